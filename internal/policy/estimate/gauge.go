@@ -1,16 +1,7 @@
-// Package estimate works out what nodes want from what their sensors show. A mistake
-// here wastes watts but cannot break the cap.
-//
-// A node's demand is taken to be a level with noise about it. The level changes when the
-// job changes phase, and a fall that is expected to be undone is a dip. Each agent's Gauge
-// learns these for its own node. A manager's Job lets the nodes of one job profit from
-// what the first of them have seen, and its Patience learns what no single node lives to see.
 package estimate
 
 import (
-	"cmp"
 	"math"
-	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -18,164 +9,100 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// Gauge estimates one node's want.
+// Sample is what the sensor showed, with the bounds that it was taken under.
+type Sample struct {
+	At        clock.Time
+	Draw      power.Watts
+	Throttled bool        // as the sensor says, if it has a flag
+	Bound     power.Watts // the mean over its window
+	Highest   power.Watts // the most that the node may have been let draw in its window
+}
+
+// Gauge is the agent's part. It corrects the sensor's readings for its bias, sums them up
+// between two reports, and says when one should not wait for the next renewal.
 type Gauge struct {
-	sheet    datasheet.Sheet
-	belief   wire.Belief
-	idleSeen bool // belief.Idle was measured
-	phases   phases
-	peaks    peaks
-	starts   starts
-	since    clock.Time // readings from before this are of another job
-	last     reading
-	pinned   int // the job's latest readings that were pinned, in a row
-	// Until wary the node probes often, since a probe has lately found it throttled.
-	wary  clock.Time
-	gain  gain
-	cycle cycle
+	sheet datasheet.Sheet
+	// gain is the least that the sensor can read for each watt. A node draws no more than it is let, so
+	// each reading over its bound, less the error, is such a gain. The highest comes close once it is throttled.
+	gain      float64
+	pinned    float64    // how many readings that rests on, of times when it had less than it wanted
+	forgotten float64    // the part of both that each reading forgets
+	overshot  clock.Time // when a reading was last above what any gain explains
+	newest    Sample
+	since     wire.Sensed // the readings since the last report, with sums in place of means
+
+	// The manager takes the node to draw told, under toldOf's bound, until it hears otherwise.
+	told, alike float64 // the second is how many readings the first is the mean of
+	toldOf      Sample
+	news        bool
+	spent       clock.Time // until when the news so far has used up the node's allowance
 }
 
 // NewGauge returns the gauge of a node that has not been measured.
-func NewGauge(now clock.Time, sheet datasheet.Sheet) Gauge {
-	// Readings whose windows mostly overlap would show a step as a slow slope, so some are skipped.
-	sheet.Sample = max((sheet.Window / 2).Truncate(sheet.Sample), sheet.Sample)
-	return Gauge{
-		sheet: sheet, phases: newPhases(sheet, float64(sheet.Max)), since: now,
-		peaks: newPeaks(sheet, false), gain: gain{sensor: sheet.Sensor}, cycle: newCycle(sheet.Timing),
-		belief: wire.Belief{Want: sheet.Max, Peak: sheet.Max, Idle: sheet.Min},
-	}
+func NewGauge(sheet datasheet.Sheet) Gauge {
+	return Gauge{sheet: sheet, gain: 1 - sheet.Bias, forgotten: sheet.Sample.Seconds() / gainMemory.Seconds()}
 }
 
-// Belief returns the estimate.
-func (g *Gauge) Belief() wire.Belief { return g.belief }
-
-// Throttled reports whether the last readings show the node held clearly under its demand. A want above
-// the setting does not show that, since it may be a guess or have a margin. With no flag, one pinned reading
-// does not either: a setting that was low for a moment of its window is enough for that.
-func (g *Gauge) Throttled() bool {
-	lacks := min(g.phases.level.mean, float64(g.sheet.Max)) - g.last.setting
-	shown := g.pinned > 1 || g.pinned == 1 && g.sheet.Flag
-	return shown && wire.Throttled(power.Watts(lacks), g.sheet.Span())
-}
-
-// News reports whether a manager that has heard of that want should be told the new one.
-// A node with watts to spare lets small changes wait for its next renewal.
-func (g *Gauge) News(heard, setting power.Watts) bool {
-	want := g.belief.Want
-	return max(want-heard, heard-want) > max((setting-max(want, heard))/4, 0)
-}
-
-// SetJob starts afresh if the node's job has changed.
-func (g *Gauge) SetJob(now clock.Time, job uint32) {
-	if job == g.belief.Job {
-		return
-	}
-	g.belief, g.since, g.pinned = Assume(g.belief, job, g.sheet.Range), now, 0
-	guess := float64(g.belief.Want)
-	if job != 0 {
-		g.starts.begin(now)
-	}
-	if job != 0 && g.belief.Want < g.sheet.Max {
-		guess /= startMargin(g.sheet.Sensor)
-	}
-	g.phases, g.peaks = newPhases(g.sheet, guess), newPeaks(g.sheet, g.belief.Want == g.sheet.Max)
-}
-
-// SetCycle says what the root leader's clock reads now.
-func (g *Gauge) SetCycle(now clock.Time, root time.Duration) {
-	g.cycle.ahead = root - now.Sub(0)
-}
-
-// Assume returns what to believe of a node whose job has changed, until it is measured.
-func Assume(old wire.Belief, job uint32, r datasheet.Range) wire.Belief {
-	if job == 0 {
-		return wire.Belief{Want: old.Idle, Peak: old.Idle, Idle: old.Idle, Start: old.Start}
-	}
-	return wire.Belief{Job: job, Want: min(cmp.Or(old.Start, r.Max), r.Max), Peak: r.Max, Idle: old.Idle, Start: old.Start}
-}
-
-// Observe takes in a sample.
-func (g *Gauge) Observe(s Sample) {
-	if s.At.Add(-g.sheet.Window) < g.since || s.At.Sub(g.last.at).Abs() < g.sheet.Window*2/5 {
-		return
-	}
-	s.Draw = min(max(s.Draw, (g.sheet.Min+1)/2), 2*g.sheet.Max) // whatever a broken sensor says
-	g.calibrate(s)
-	r := read(s, g.sheet.Sensor, g.gain.least())
-	hasMargin := r.setting >= math.Floor(g.clearOfNoise())
-	newCycle := g.cycle.begins(r.at)
-	extra := g.cycle.extraProbesBegin(r.at) && !g.seemsIdle()
-	g.timeProbe(r, extra || newCycle && !g.cycle.none)
-	outgrown := r.pinned && hasMargin && s.Lowest < g.sheet.Max
-	before := g.phases.level
-	g.phases.observe(r, g.last, outgrown)
-	if before.measured && before.probe.on && g.phases.level.mean > before.mean+g.phases.step()/2 {
-		g.wary = r.at.Add(waryFor)
-	}
-	g.peaks.observe(read(s, g.sheet.Sensor, 1-g.sheet.Bias), newCycle, g.phases.level.measured) // a gain that is too high would look like a clipped swing
-	g.learnIdle(r)
-	g.learnStart(r)
-	g.publish(r)
-	if g.last, g.pinned = r, g.pinned+1; !r.pinned {
-		g.pinned = 0
-	}
-}
-
-func (g *Gauge) learnIdle(r reading) {
-	if g.belief.Job != 0 || r.pinned {
-		return
-	}
-	if draw := max(power.Watts(r.watts), g.sheet.Min); !g.idleSeen || draw < g.belief.Idle {
-		g.belief.Idle, g.idleSeen = draw, true
-	}
-}
-
-func (g *Gauge) learnStart(r reading) {
-	if g.belief.Job != 0 {
-		g.starts.observe(g.phases.level, g.peaks.held)
-	}
-	g.belief.Start = g.starts.want(r.at, g.belief.Start, g.sheet)
-}
-
-func (g *Gauge) publish(r reading) {
-	p, most := &g.phases, float64(g.sheet.Max)
-	want, searching := min(g.want(r), most), g.peaks.stage != watching
-	dip, watch := p.dipping && !p.ridingOut(r.at) && !searching, 0.0
-	if dip && !p.strides.striding() && !p.noise.trackable(g.sheet.Device) {
-		watch = max(want-g.probe(), 0)
-	}
-	moved := math.Abs(want-float64(g.belief.Want)) > worthTelling*p.amplitude()
-	moved = moved || math.Abs(watch-float64(g.belief.Watch)) > spareMargin*p.amplitude()
-	moved = moved || g.yields(r) && want < float64(g.belief.Want)
-	if moved || dip != g.belief.Dip || searching || want == most {
-		peak := max(max(p.high.mean, p.level.mean)+g.margin(), g.peaks.want)
-		g.belief.Want, g.belief.Peak = power.Watts(want), power.Watts(min(peak, most))
-		g.belief.Dip, g.belief.FirstDip = dip, dip && p.dips.count == 0
-		g.belief.Watch = power.Watts(watch)
-	}
-}
-
-// want chooses between the node's level, its latest reading and a margin above them.
-//
-// A watt that sits unused costs as much as one that a node lacks, so a margin is dear. But
-// only a node that has one can show that it has risen.
-func (g *Gauge) want(r reading) float64 {
-	p := &g.phases
-	tracking := p.noise.trackable(g.sheet.Device)
+// Observe takes in a sample. short says that the node has less than its manager thinks it wants.
+func (g *Gauge) Observe(s Sample, short bool) {
+	g.calibrate(s, short)
+	s.Draw = min(power.Watts(math.Round(float64(s.Draw)/g.gain)), 2*g.sheet.Max) // whatever a broken sensor says
+	g.newest, g.since.Count, g.since.Pinned = s, g.since.Count+1, g.since.Pinned+uint32(is(g.atBound(s)))
+	g.since.MeanDraw, g.since.MeanBound = g.since.MeanDraw+s.Draw, g.since.MeanBound+s.Bound
+	draw, was := float64(s.Draw), g.toldOf
+	tolerance := draw*g.sheet.Error*(1+1/max(g.alike, 1)) + leastNews*float64(g.sheet.Span())
 	switch {
-	case g.peaks.stage != watching:
-		return g.peaks.want
-	case p.ridingOut(r.at):
-		return p.high.mean
-	case g.yields(r):
-		return g.surelyUsed(r, tracking)
-	case tracking && r.pinned && !g.last.pinned && p.noise.wide(g.sheet.Sensor):
-		return r.setting + firstTry*(float64(g.sheet.Max)-r.setting)
-	case g.needsMargin(r, tracking):
-		return max(p.level.mean+g.margin(), g.probe())
-	case tracking:
-		return r.watts + 2*clearance(r.watts, g.sheet.Sensor)
+	case short && g.atBound(s) && g.atBound(was): // it draws what it is given, as expected
+		g.told, g.toldOf, g.alike = draw, s, 1
+	case math.Abs(draw-g.told) > tolerance, float64(s.Bound-was.Bound) > tolerance && g.atBound(was), s.Throttled && !was.Throttled:
+		g.news = true
 	default:
-		return g.probe()
+		g.alike++
+		g.told += (draw - g.told) / g.alike
 	}
+}
+
+func (g *Gauge) calibrate(s Sample, short bool) {
+	shown := (float64(s.Draw)-0.5)/float64(s.Highest) - g.sheet.Error // readings are rounded
+	if shown > 1+g.sheet.Bias {
+		// Real nodes pass their settings for a while when demand jumps. The readings on either side hold part of that.
+		g.gain, g.pinned, g.overshot = 1-g.sheet.Bias, 0, s.At
+	}
+	if g.overshot != 0 && s.At.Sub(g.overshot) <= g.sheet.Window+2*g.sheet.Sample {
+		return
+	}
+	// The gain is forgotten slowly, so that one misleading reading does not count for good.
+	g.gain, g.pinned = max(g.gain-g.forgotten*g.sheet.Bias, 1-g.sheet.Bias, shown), g.pinned*(1-g.forgotten)
+	if short && shown+2*g.sheet.Error+1/float64(s.Highest) >= g.gain {
+		g.pinned++
+	}
+}
+
+func (g *Gauge) atBound(s Sample) bool {
+	return g.sheet.Flag && s.Throttled || !g.sheet.Flag && float64(s.Draw)+1 >= float64(s.Bound)*(1-g.sheet.Error)
+}
+
+// Pinned reports whether the newest reading was at its bound.
+func (g *Gauge) Pinned() bool { return g.newest.At != 0 && g.atBound(g.newest) }
+
+// News returns by how much the newest reading differs from what the manager knows, if it should be told.
+func (g *Gauge) News() (by power.Watts, due bool) {
+	return power.Watts(math.Abs(float64(g.newest.Draw) - g.told)), g.news && g.spent.Sub(g.newest.At) < newsBurst
+}
+
+// Tell returns the readings since it was last called, or else the newest again.
+func (g *Gauge) Tell(now clock.Time) wire.Sensed {
+	s, sensed := g.newest, g.since
+	if s.At == 0 {
+		return wire.Sensed{}
+	}
+	count, draw := power.Watts(max(sensed.Count, 1)), float64(s.Draw)
+	sensed.Age, sensed.Draw, sensed.Bound, sensed.MeanDraw, sensed.MeanBound = now.Sub(s.At), s.Draw, s.Bound, sensed.MeanDraw/count, sensed.MeanBound/count
+	sensed.Error, sensed.Flag, sensed.AtBound = power.Watts(math.Ceil(draw*g.sheet.Error)), g.sheet.Flag, g.atBound(s)
+	sensed.Doubt = power.Watts(draw * min(1+g.sheet.Bias-g.gain, 2*(g.sheet.Bias+g.sheet.Error)/(1+g.pinned)))
+	if g.news {
+		g.told, g.alike, g.spent = draw, 1, max(g.spent, now).Add(newsGap)
+	}
+	g.toldOf, g.news, g.since = s, false, wire.Sensed{}
+	return sensed
 }

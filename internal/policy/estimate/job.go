@@ -1,173 +1,127 @@
 package estimate
 
 import (
-	"math"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
-	"wattlease/internal/base/power"
-	"wattlease/internal/protocol/wire"
 )
 
-// Job pools what the nodes of one job in one enclave have seen. They turn one after another, and their
-// sensors are read at different instants, so the first to show a dip, or its end, speak for the rest until
-// those have readings of their own. If the job keeps a rhythm, its nodes do not wait even for the first.
+// Job pools what the nodes of one job in one enclave have shown. They turn at about the same time, and their
+// sensors are read at different instants, so the first to show a turn speak for the rest. The nodes with no job are a Job too.
 type Job struct {
-	Nodes int // that it has in the enclave
+	key uint64
+	enclave *Enclave
+	members []*Node
+	due clock.Time // the earliest of theirs
+	nodes, dipping float32
+	habits         *Habits
 
-	timing datasheet.Timing // of the node that was heard last
-	rhythm rhythm
-	rises  rises
-
-	// Of the nodes that have followed into this dip: how many, and the sum of their delays.
-	followers int
-	delays    time.Duration
-	spread    time.Duration // over which they followed into the dip before
-
-	// Depths are wants in a dip, as fractions of the peak.
-	depth float64 // the lowest reported in this dip
-	usual float64 // that of the dip before; 0 if there was none
-
-	next clock.Time // when Advance next has news
+	at     clock.Time
+	recent [3]sums // over half a sample, two samples and a few seconds
+	stir   float32 // how far its nodes' forecasts have moved, in all, since they were all renewed
+	woken  clock.Time
 }
 
-// Place is where one node comes in its job's turns. The zero value is for a new job.
-type Place struct {
-	Rank int // among the job's nodes in the enclave, from 0
+// sums are over reports, and fade with time.
+type sums [summed]float32
 
-	rose    rise
-	joined  int           // the number of the job's last dip that it was in
-	late    time.Duration // how long after the job's turn it reports its own
-	erratic bool          // that differed much between its last two dips, or it stayed out of the dip before its last
+const (
+	sumReports = iota
+	sumFell    // by a step or more
+	sumRose
+	sumCaught // newly pinned in spite of a cushion
+	sumChange
+	sumPushed    // the square of the bound's change, between readings that were not pinned
+	sumFollowed  // that change times the draw's
+	sumFreeMoved // the square of the draw's
+	sumPinned
+	sumGap
+	sumDraw
+	sumMoved // weighs sumMovedTo
+	sumMovedTo
+	summed
+)
+
+// Habits is what an enclave's nodes have shown of the jobs that come to them. No single node sees enough of it.
+type Habits struct {
+	brief   float32     // from -1 to 1: gaps between jobs are over before watts could move
+	lasting float32     // from 0 to 1: jobs outlast a move of watts
+	alike   float32     // from -1 to 1: a job starts at the level of its node's job before
+	starts  float32     // the level at which jobs start, less the highest
+
+	readings, rose, fell, unannounced float32 // count readings, and fade over a minute
+	at                                clock.Time
 }
 
-// Hear takes in a change of one node's belief.
-func (j *Job) Hear(now clock.Time, p *Place, old, b wire.Belief, t datasheet.Timing) {
-	j.timing = t
-	if b.Dip != old.Dip {
-		j.count(now, p, old)
+// join counts a node among the job's.
+func (j *Job) join(n *Node) {
+	if len(j.members) == 0 {
+		j.nodes, j.dipping, j.habits = 0, 0, &j.enclave.habits
 	}
-	depth := math.Ceil(float64(b.Want)/float64(max(b.Peak, 1))/depthStep+0.5) * depthStep
-	if b.Dip && depth < j.depth && now.Sub(j.rhythm.fell) < roundTrip(t) {
-		j.depth, j.next = depth, now
+	j.members = append(j.members, n)
+	n.job, n.rank = j, int(j.nodes)
+	j.nodes, j.dipping = j.nodes+1, j.dipping+is(n.history.rhythm.dipping)
+}
+
+// learn moves a habit towards what one node has shown. All the nodes of a job count as one piece of evidence.
+func (j *Job) learn(habit *float32, shown float32) { *habit += (shown - *habit) / (4 * j.nodes) }
+
+// learnHabits takes in a node's newest reading, before its levels have.
+func (j *Job) learnHabits(now clock.Time, h *history) {
+	b, r := j.habits, &h.last
+	kept := max(1-float32(max(now.Sub(b.at), 0))/float32(time.Minute), 0)
+	first := h.hasJob && !h.seenFree
+	started := !h.hasJob && h.before.draw <= h.idle+dipDepth && h.idle+dipDepth < r.draw
+	b.at, b.readings, b.unannounced = now, kept*b.readings+r.count, kept*b.unannounced+is(r.pinned && started)
+	b.rose = kept*b.rose + is(!r.pinned && !first && r.draw > h.known+dipDepth)
+	b.fell = kept*b.fell + is(!r.pinned && !first && r.draw < h.known-dipDepth)
+	if !r.pinned && first {
+		j.learn(&b.alike, is(h.jobs > 1)*(1-2*squash(abs(r.draw-h.prior), step)))
+		j.learn(&b.starts, r.draw-1)
 	}
 }
 
-// count takes in a node that has fallen or risen from an old belief.
-func (j *Job) count(now clock.Time, p *Place, old wire.Belief) {
-	fell, watching := !old.Dip, j.Nodes
-	if old.Watch > 0 {
-		watching = lookouts(j.Nodes)
-	}
-	convinced := j.rhythm.risesConvince(j.Nodes)
-	turned := j.rhythm.hear(now, fell, j.Nodes, watching)
-	if convinced != j.rhythm.risesConvince(j.Nodes) {
-		j.next = now
-	}
-	if turned && fell {
-		j.usual, j.depth, j.followers, j.delays, j.next = j.depth, 1, 0, 0, now
-	} else if turned {
-		j.spread, j.next = 2*j.delays/time.Duration(max(j.followers, 1)), now
-	}
-	if fell {
-		j.rises.learn(now, p.rose, j.Nodes, j.timing)
-		j.join(now, p)
-	} else {
-		p.rose = rise{now, old.Want}
-	}
-}
-
-// join learns from a node's fall how late it is.
-func (j *Job) join(now clock.Time, p *Place) {
-	dip, late := j.rhythm.falls, now.Sub(j.rhythm.fell)
-	straggles := p.joined < dip && late <= j.spread+roundTrip(j.timing)
-	if !j.rhythm.dipping && !straggles { // it is among the first in the next dip
-		dip, late = dip+1, 0
-	}
-	if p.joined == dip {
+func (j *Job) fade(now clock.Time, t datasheet.Timing) {
+	if now <= j.at {
 		return
 	}
-	if late > 0 {
-		j.followers, j.delays = j.followers+1, j.delays+late
+	for i, over := range [...]time.Duration{t.Sample / 2, 2 * t.Sample, memory + 8*t.Sample} {
+		kept := exp(max(-float32(now.Sub(j.at))/float32(max(over, 1)), -40))
+		for k, v := range &j.recent[i] {
+			j.recent[i][k] = v * kept * is(abs(v) > 1e-9) // numbers near 0 are slow to work with
+		}
 	}
-	if p.joined > 0 {
-		p.erratic, late = (late-p.late).Abs() > roundTrip(j.timing), (late+p.late)/2
-	}
-	p.erratic = p.erratic || p.joined < dip-1
-	p.joined, p.late = dip, late
+	j.at = now
 }
 
-// Advance reports whether what Want returns may have changed since it last said so, and when to ask again.
-func (j *Job) Advance(now clock.Time) (changed bool, next clock.Time) {
-	if now < j.next {
-		return false, j.next
+// add takes in one node's newest reading.
+func (j *Job) add(now clock.Time, h *history, t datasheet.Timing) {
+	j.fade(now, t)
+	r, before := &h.last, &h.before
+	change, pushed := r.draw-before.draw, h.pushed()
+	one := sums{
+		sumReports: 1, sumFell: is(change < -step && !r.pinned), sumRose: is(change > step), sumCaught: is(h.outgrew(r) && !h.outgrew(before)),
+		sumChange: change, sumPushed: pushed * pushed, sumFollowed: pushed * change, sumFreeMoved: is(pushed != 0) * change * change,
+		sumPinned: is(r.pinned), sumGap: squash(r.bound-r.draw, step), sumDraw: r.draw,
+		sumMoved: change * change, sumMovedTo: change * change * r.draw,
 	}
-	from, until := j.rhythm.nextTurn(j.timing)
-	if now < from {
-		j.next, until = from, j.rhythm.turned()
-	} else {
-		j.next = clock.Never
-	}
-	if now.Sub(until) < j.spread+trust(j.timing) { // a turn is passing through the nodes
-		j.next = min(j.next, now.Add(max(j.timing.Sample/4, lead(j.timing)/8)))
-	}
-	return true, j.next
-}
-
-// Want returns what a node with that belief is likely to want by the time that a change takes effect.
-func (j *Job) Want(now clock.Time, p Place, b wire.Belief) power.Watts {
-	r, t := &j.rhythm, j.timing
-	if !b.Dip && j.rises.doubted(now, p.rose, t) {
-		return p.rose.firstPart(b.Want)
-	}
-	inStep := !p.erratic && p.joined >= r.falls-1
-	if r.falls == 0 || r.apart || !inStep {
-		return b.Want
-	}
-	now = now.Add(-j.lateness(p))
-	falling, rising := j.turning(now)
-	// Readings may still hold part of the level before the dip.
-	blurred := r.dipping && j.usual > 0 && now.Sub(r.fell) < t.Window*3/2
-	switch {
-	case rising && b.Dip:
-		return b.Peak
-	case falling && blurred:
-		return dipped(b, min(j.depth, j.usual+depthStep/2))
-	case falling && !b.Dip:
-		return dipped(b, j.depth)
-	case r.dipping && !isLookout(p.Rank, j.Nodes):
-		return b.Want - b.Watch
-	default:
-		return b.Want
+	for i := range j.recent {
+		for k, v := range &one {
+			j.recent[i][k] += v
+		}
 	}
 }
 
-// turning reports whether the job's first nodes should have their watts placed for a fall at that time, or for a rise.
-func (j *Job) turning(at clock.Time) (falling, rising bool) {
-	r, t := &j.rhythm, j.timing
-	follows := func(turn clock.Time) bool { return turn.Add(-lead(t)) <= at && at < turn.Add(trust(t)) }
-	from, until := r.nextTurn(t)
-	falling, rising = follows(r.fell), follows(r.rose)
-	switch {
-	case from <= at && at < until:
-		falling, rising = !r.dipping, r.dipping
-	case falling && rising:
-		falling, rising = r.dipping, !r.dipping
+// stirs reports whether forecasts in the node's job have moved so far that the others should be renewed now.
+func (n *Node) stirs(now clock.Time) bool {
+	j := n.job
+	if j.nodes < 2 || abs(j.stir) < stirring*j.nodes || now.Sub(j.woken) < n.timing.Sample/4 {
+		return false
 	}
-	return falling && r.dipsLast(t), rising && r.risesConvince(j.Nodes)
+	j.stir, j.woken = 0, now
+	return true
 }
 
-// lateness returns how long after the job's first nodes a node turns. Up to one sample of the
-// spread of their reports is owed to the sensors alone.
-func (j *Job) lateness(p Place) time.Duration {
-	if j.spread <= j.timing.Sample {
-		return 0
-	}
-	return time.Duration(float64(p.late) * float64(j.spread-j.timing.Sample) / float64(j.spread))
-}
-
-// dipped returns a node's want at that depth.
-func dipped(b wire.Belief, depth float64) power.Watts {
-	return min(b.Want, power.Watts(float64(b.Peak)*depth))
-}
+// turned returns the part of the job's nodes that are not in a dip, or with false the part that are.
+func (j *Job) turned(dipping bool) float32 { return abs(is(dipping) - j.dipping/max(j.nodes, 1)) }

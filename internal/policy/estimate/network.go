@@ -1,0 +1,121 @@
+package estimate
+
+import (
+	"embed"
+	"encoding/binary"
+	"math"
+	"sync"
+	"time"
+
+	"gonum.org/v1/gonum/blas/gonum"
+
+	"wattlease/internal/base/datasheet"
+)
+
+// The sizes of a Network and of its Evidence.
+const (
+	Anchors    = 9
+	Features   = 89
+	Remembered = 16 // values in a Memory
+	Inputs     = Features + Remembered
+	Width      = 48 // units in a layer
+	// Outputs are a weight, an offset and a scale for each anchor, the two measures of throttling,
+	// and for each remembered value a gate and its replacement.
+	Outputs    = ForMemory + 2*Remembered
+	ForLack    = 3 * Anchors
+	ForMemory  = ForLack + 2
+	OffsetUnit = 0.02 // turns an output into a part of the range
+	LeastScale = 0.001
+)
+
+// Memory is what a network keeps of one node from one forecast to the next.
+type Memory [Remembered]float32
+
+// Network is the weights of a small recurrent one: two layers of rectified units, and a gated memory.
+type Network [(Inputs+1)*Width + (Width+1)*(Width+Outputs)]float32
+
+// Layers returns three matrices. Each has a row for each of its inputs, and a last one for the biases.
+func (n *Network) Layers() [3][]float32 {
+	const second, third = (Inputs + 1) * Width, (Inputs+1)*Width + (Width+1)*Width
+	return [...][]float32{n[:second], n[second:third], n[third:]}
+}
+
+// Activations are the values in a network during one forecast. The sums come first: in an allocation
+// of its own they then start at multiples of 16 bytes, where the library adds to them a third faster.
+type Activations struct {
+	Hidden [2][Width]float32
+	Out    [Outputs]float32
+	In     [Inputs]float32
+}
+
+// Classes name the kinds of device that have a network each.
+var Classes = [...]string{"quick", "middling", "slow"}
+
+// ClassOf returns a device's place in Classes, by its delays.
+func ClassOf(t datasheet.Timing) int {
+	delays := t.Write + t.Settle + t.Sample + t.Window
+	return int(is(delays >= 150*time.Millisecond) + is(delays >= 1300*time.Millisecond))
+}
+
+// Forecaster turns evidence into a forecast. The trainer puts its own in place of the Trained one.
+type Forecaster interface {
+	Forecast(node string, e *Evidence, m *Memory, scratch *Activations) Forecast
+}
+
+// Networks has one for each class.
+type Networks [len(Classes)]Network
+
+//go:embed weights
+var weights embed.FS
+
+// Trained returns the networks that cmd/train wrote.
+var Trained = sync.OnceValue(func() Forecaster {
+	var all Networks
+	for i, class := range Classes {
+		data, _ := weights.ReadFile("weights/" + class) // if it is missing, there is too little to decode
+		if _, err := binary.Decode(data, binary.LittleEndian, all[i][:]); err != nil {
+			panic("the weights do not fit the networks; run cmd/train: " + err.Error())
+		}
+	}
+	return &all
+})
+
+// Forecast runs the network of the node's class.
+func (all *Networks) Forecast(_ string, e *Evidence, m *Memory, scratch *Activations) Forecast {
+	all[e.Class].Run(&e.Features, m, scratch)
+	return Read(&scratch.Out, &e.Anchors)
+}
+
+// Run works out a.Out, and updates the memory.
+func (n *Network) Run(features *[Features]float32, m *Memory, a *Activations) {
+	copy(a.In[:], features[:])
+	copy(a.In[Features:], m[:])
+	in, layers := a.In[:], n.Layers()
+	for i, out := range [...][]float32{a.Hidden[0][:], a.Hidden[1][:], a.Out[:]} {
+		copy(out, layers[i][len(in)*len(out):])
+		// Half the inputs are zero, in no pattern. Listing the others takes no branch, where skipping them would.
+		live, count := [Inputs]uint8{}, 0
+		for row, v := range in {
+			live[count] = uint8(row)
+			count += int(min(math.Float32bits(abs(v)), 1))
+		}
+		for _, row := range live[:count] {
+			gonum.Implementation{}.Saxpy(len(out), in[row], layers[i][int(row)*len(out):], 1, out, 1)
+		}
+		if in = out; i < len(a.Hidden) {
+			for k, v := range out {
+				out[k] = (v + abs(v)) / 2 // max(v, 0), with no branch
+			}
+		}
+	}
+	for k := range m {
+		gate, value := Sigmoid(a.Out[ForMemory+k]), 2*Sigmoid(a.Out[ForMemory+Remembered+k])-1
+		m[k] += gate * (value - m[k])
+	}
+}
+
+// Sigmoid rises from 0 to 1. It is also the distribution function of a Mode.
+func Sigmoid(x float32) float32 { return 0.5 + 0.5*x/Hypot(x) }
+
+// Hypot returns √(1+x²).
+func Hypot(x float32) float32 { return float32(math.Sqrt(float64(1 + x*x))) }
