@@ -80,9 +80,18 @@ func OffsetsOf(location *time.Location) (offsets Offsets) {
 	return offsets
 }
 
-func (o Offsets) at(t int64) int64 {
-	later := sort.Search(len(o), func(i int) bool { return o[i].Since > t })
-	return o[max(later-1, 0)].Seconds
+func (o Offsets) index(t int64) int {
+	return max(sort.Search(len(o), func(i int) bool { return o[i].Since > t })-1, 0)
+}
+
+func (o Offsets) at(t int64) int64 { return o[o.index(t)].Seconds }
+
+// During returns only the offsets that daily hours within a period depend on.
+func (o Offsets) During(p Period) Offsets {
+	if o == nil {
+		return nil
+	}
+	return o[o.index(p.From-2*day) : o.index(p.Until+2*day)+1]
 }
 
 // resolve returns the time at which the zone's clocks show a reading, which is given as if it were UTC.
@@ -101,8 +110,15 @@ func (o Offsets) resolve(reading int64) (early, late int64) {
 func (o Offsets) shows(t, reading int64) bool { return t+o.at(t) == reading }
 
 // Hours are a part of each day, in seconds from midnight. An End that is not after Start is on the next day.
-type Hours struct{ Start, End int64 }
+type Hours struct {
+	Start, End int64
+	Days       Days `cbor:",omitzero" format:"4"` // on which the hours begin
+}
 
+// AllDay reports whether the hours are from midnight to midnight.
+func (h Hours) AllDay() bool { return h.Start == h.End }
+
+// String leaves out the days.
 func (h Hours) String() string {
 	return time.Unix(h.Start, 0).UTC().Format(layoutFor(h.Start)) + "-" + time.Unix(h.End, 0).UTC().Format(layoutFor(h.End))
 }
@@ -114,18 +130,28 @@ func layoutFor(seconds int64) string {
 	return "15:04"
 }
 
-// Around returns the periods that begin from two days before t to two days after it, in order. Where a
-// change of summer time skips or repeats a start or an end, it takes the longer period.
-func (h Hours) Around(t int64, zone Offsets) (periods [5]Period) {
-	end := h.End
+// Around returns, in order, at least the period that holds t and the nearest on each side of t. Where a change
+// of summer time skips or repeats a start or an end, it takes the longer period. Whole days in a row are one period.
+func (h Hours) Around(t int64, zone Offsets) (periods []Period) {
+	end, reach := h.End, int64(2*day)
 	if end <= h.Start {
 		end += day
 	}
+	if h.Days != 0 {
+		reach = 14 * day
+	}
 	today := (t + zone.at(t)) / day * day
-	for i := range periods {
-		midnight := today + int64(i-len(periods)/2)*day
-		periods[i].From, _ = zone.resolve(midnight + h.Start)
-		_, periods[i].Until = zone.resolve(midnight + end)
+	for midnight := today - reach; midnight <= today+reach; midnight += day {
+		if !h.Days.has(time.Unix(midnight, 0).UTC().Weekday()) {
+			continue
+		}
+		from, _ := zone.resolve(midnight + h.Start)
+		_, until := zone.resolve(midnight + end)
+		if last := len(periods) - 1; last >= 0 && h.AllDay() && periods[last].Until >= from {
+			periods[last].Until = until
+		} else {
+			periods = append(periods, Period{From: from, Until: until})
+		}
 	}
 	return periods
 }

@@ -38,7 +38,7 @@ func ParseHours(s string) (Hours, error) {
 	case start == end%day:
 		return Hours{}, fmt.Errorf("hours %.40q end when they start; a limit that always holds needs none", s)
 	}
-	return Hours{start, end % day}, nil
+	return Hours{Start: start, End: end % day}, nil
 }
 
 func timeOfDay(s string) (seconds int64, ok bool) {
@@ -54,7 +54,7 @@ func timeOfDay(s string) (seconds int64, ok bool) {
 	return 0, false
 }
 
-// ParseStart reads a time in now's zone: now, 14:00 (which is today's), 'tomorrow 14:00',
+// ParseStart reads a time in now's zone: now, +10m (from now), 14:00 (which is today's), 'tomorrow 14:00',
 // '2027-01-06 14:00', or one with an offset, such as 2027-01-06T14:00+01:00.
 func ParseStart(s string, now time.Time) (time.Time, error) { return parse(s, now, now, false) }
 
@@ -85,6 +85,9 @@ func parse(s string, now, base time.Time, afterBase bool) (time.Time, error) {
 	if strings.EqualFold(s, "now") {
 		return now, nil
 	}
+	if ahead, err := time.ParseDuration(s); err == nil && strings.HasPrefix(s, "+") {
+		return now.Add(ahead), nil
+	}
 	if t, ok := ParseWithOffset(s); ok {
 		return t.In(now.Location()), nil
 	}
@@ -95,7 +98,7 @@ func parse(s string, now, base time.Time, afterBase bool) (time.Time, error) {
 	seconds, clockOK := timeOfDay(clock)
 	midnight, dateOK := midnightOf(date, now, base)
 	if !clockOK || !dateOK {
-		return time.Time{}, fmt.Errorf("time %.40q is not understood: write it like 14:00, 'tomorrow 14:00', '2027-01-06 14:00' or 2027-01-06T14:00+01:00", s)
+		return time.Time{}, fmt.Errorf("time %.40q is not understood: write it like +10m, 14:00, 'tomorrow 14:00', '2027-01-06 14:00' or 2027-01-06T14:00+01:00", s)
 	}
 	zone, reading := OffsetsOf(now.Location()), midnight+seconds
 	if date == "" && afterBase && reading <= base.Unix()+zone.at(base.Unix()) {

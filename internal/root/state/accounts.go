@@ -11,6 +11,7 @@ import (
 const (
 	AdminRole     = "admin"     // manages accounts
 	schedulerRole = "scheduler" // is expected to keep reconciling, once it has begun
+	gridRole      = "grid"      // changes only the named limits that it added
 )
 
 // maxAccounts bounds the list, which each change copies.
@@ -50,10 +51,15 @@ func (s *State) findAccount(name string) (int, bool) {
 	})
 }
 
-func (s *State) isScheduler(name string) bool {
-	i, found := s.findAccount(name)
-	return found && s.Accounts[i].Role == schedulerRole
+// roleOf returns "" if no token has that name.
+func (s *State) roleOf(name string) string {
+	if i, found := s.findAccount(name); found {
+		return s.Accounts[i].Role
+	}
+	return ""
 }
+
+func (s *State) isScheduler(name string) bool { return s.roleOf(name) == schedulerRole }
 
 func (s *State) planAddToken(a *Account) (func(), *Refusal) {
 	if a == nil {

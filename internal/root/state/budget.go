@@ -42,7 +42,7 @@ type budget struct {
 
 func (s *State) capBudget() budget { return budget{s.Ceiling(), s.floors, s.Held()} }
 
-func (c *Circuit) budget() budget { return budget{c.Limit, c.floors, c.held} }
+func (c *Circuit) budget() budget { return budget{c.Ceiling(), c.floors, c.held} }
 
 // committed returns the most that the nodes may be set to.
 func (b budget) committed() power.Watts { return b.reserved + b.held }
@@ -123,8 +123,13 @@ func underFloors(name string, limit, floors, loads power.Watts) *Refusal {
 	return r
 }
 
-func circuitUnderFloors(name string, limit, needed power.Watts) *Refusal {
-	r := refuse(UnderFloors, "a limit of %v does not fit the floors in circuit %s; the lowest limit that would fit is %v", limit, name, needed)
-	r.Circuit, r.LowestLimit = name, needed
+// circuitUnderFloors refuses a named limit on a circuit, or the circuit's own limit if name is empty.
+func circuitUnderFloors(circuit, name string, limit, needed power.Watts) *Refusal {
+	subject := fmt.Sprintf("a limit of %v", limit)
+	if name != "" {
+		subject = fmt.Sprintf("limit %s, of %v,", name, limit)
+	}
+	r := refuse(UnderFloors, "%s does not fit the floors in circuit %s; the lowest limit that would fit is %v", subject, circuit, needed)
+	r.Circuit, r.LowestLimit = circuit, needed
 	return r
 }

@@ -43,7 +43,7 @@ func (s *State) awaitCap(next Pending) {
 
 // awaitsCap reports whether p set a cap or a named limit that is not yet in force. machine is the cap's budget.
 func (s *State) awaitsCap(p Pending, machine budget) bool {
-	if !p.Kind.setsCap() && p.Kind != AddLimit {
+	if !p.Kind.setsCap() && p.Kind != AddLimit || p.Circuit != "" {
 		return false
 	}
 	if s.OnItsRamp(p) || s.Recovering {

@@ -30,7 +30,7 @@ func (s *State) checkLimit(c *Circuit, limit power.Watts) *Refusal {
 	case limit <= 0 || limit > power.Max:
 		return refuse(Invalid, "the limit of circuit %s must be above 0 W and at most %v, not %v", c.Name, power.Max, limit)
 	case limit < lowest:
-		return circuitUnderFloors(c.Name, limit, lowest)
+		return circuitUnderFloors(c.Name, "", limit, lowest)
 	}
 	return nil
 }
@@ -61,7 +61,7 @@ func (s *State) replaceLimits(undone func(AwaitedLimit) bool) {
 			s.Pending[i].Limits = s.WaitingLimits(p)
 		}
 	}
-	s.markReplaced(func(p Pending) bool { return slices.ContainsFunc(p.Limits, undone) })
+	s.markReplaced(func(p Pending) bool { return p.Kind != AddLimit && slices.ContainsFunc(p.Limits, undone) }) // a named limit stays
 }
 
 func (s *State) awaitsLimit(l AwaitedLimit) bool {

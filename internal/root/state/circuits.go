@@ -35,6 +35,8 @@ type Circuit struct {
 	Parts    []*Part  // by the names of their enclaves
 	Touched  uint64   // the last revision that set State.Wiring for its sake
 
+	lowestNamed power.Watts // of the named limits that apply to it now; 0 for none
+
 	floors floorSums
 	held   power.Watts // sum of Part.Held
 	proof  proof
@@ -69,10 +71,10 @@ func (c *Circuit) Floors() power.Watts { return c.floors.reserved }
 func (c *Circuit) Held() power.Watts { return c.held }
 
 // Excess returns by how much the circuit's reserved floors pass its limit, as State.Excess does for the cap.
-func (c *Circuit) Excess() power.Watts { return max(c.floors.reserved-c.Limit, 0) }
+func (c *Circuit) Excess() power.Watts { return max(c.floors.reserved-c.Ceiling(), 0) }
 
 // CircuitHeadroom returns what the root may lease out to a circuit's parts.
-func (s *State) CircuitHeadroom(c *Circuit) power.Watts { return s.headroom(c.Limit, c.floors) }
+func (s *State) CircuitHeadroom(c *Circuit) power.Watts { return s.headroom(c.Ceiling(), c.floors) }
 
 // LowestLimit returns the lowest limit that a request may give a circuit.
 func (s *State) LowestLimit(c *Circuit) power.Watts { return s.lowestLimit(c.floors) }

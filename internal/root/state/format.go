@@ -72,6 +72,10 @@ func (r *Request) neededFormat() Format {
 	if r.Hold != (datasheet.HoldSpec{}) || anyHold(r.Types) {
 		return Format4
 	}
+	hasDays := r.Times != nil && r.Times.Daily != nil && r.Times.Daily.Days != 0
+	if r.Circuit != "" || r.Band != 0 || hasDays || r.Account != nil && r.Account.Role == gridRole {
+		return Format4
+	}
 	return cmp.Or(kinds[r.Kind].format, Format1)
 }
 

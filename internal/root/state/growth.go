@@ -37,7 +37,7 @@ func (g *growth) add(innermost *Circuit, r rise) {
 	g.circuits[innermost] = g.circuits[innermost].with(r)
 }
 
-// checkGrowth refuses a request that makes the floors need more than a circuit's limit, or than any ceiling that is to come.
+// checkGrowth refuses a request that makes the floors need more than the ceiling of the machine or of a circuit, now or to come.
 func (s *State) checkGrowth(g growth) *Refusal {
 	name, limit, loads := s.Tightest()
 	if s.CapUnnamed() && !s.legacy { // no cap that is named later can be above the feed
@@ -54,12 +54,20 @@ func (s *State) checkGrowth(g growth) *Refusal {
 			all[c] = all[c].with(r)
 		}
 	}
-	maps.DeleteFunc(all, func(c *Circuit, r rise) bool { return s.unmetNeed(c.budget(), r) == 0 })
+	maps.DeleteFunc(all, func(c *Circuit, r rise) bool { return s.checkRiseIn(c, r) == nil })
 	if len(all) == 0 {
 		return nil
 	}
 	c := slices.MinFunc(slices.Collect(maps.Keys(all)), func(a, b *Circuit) int { return cmp.Or(a.Size-b.Size, byName(a, b)) })
-	return circuitUnderFloors(c.Name, c.Limit, s.unmetNeed(c.budget(), all[c]))
+	return s.checkRiseIn(c, all[c])
+}
+
+func (s *State) checkRiseIn(c *Circuit, r rise) *Refusal {
+	name, limit := s.Schedule.tightestOn(c.Name, c.Limit)
+	if need := s.unmetNeed(budget{limit: limit, floorSums: c.floors}, r); need != 0 {
+		return circuitUnderFloors(c.Name, name, limit, need)
+	}
+	return nil
 }
 
 // unmetNeed returns the lowest limit that would allow a rise, or 0 if b's does. A request

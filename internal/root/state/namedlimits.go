@@ -11,11 +11,14 @@ import (
 // MaxLimits is how many named limits there may be, those that are still to come included.
 const MaxLimits = 100
 
+// limitsForOperators is how many of those places no grid token can take, so that one gone wrong does not shut operators out.
+const limitsForOperators = 20
+
 // CapRamp names the limit that takes the machine gently from one cap to another. On the way down the
 // cap stays as it was until that limit starts; on the way up the limit is the old cap, and has just ended.
 const CapRamp = "cap"
 
-// NamedLimit holds the whole machine under Watts for some time.
+// NamedLimit holds the whole machine, or one circuit, under Watts for some time.
 type NamedLimit struct {
 	Name  string
 	Watts power.Watts
@@ -26,6 +29,11 @@ type NamedLimit struct {
 	// Left is the seconds that remain of a limit that was given a length while the clocks
 	// disagreed. Its Until is then counted from the later clock, and is only a bound.
 	Left int64 `cbor:",omitempty"`
+
+	Circuit string `cbor:",omitempty"` // empty for the whole machine
+	Share   string `cbor:",omitempty"` // how Watts was asked for, such as "20% under the cap of 24MW"
+	Changed int64  `cbor:",omitempty"` // when a change last began a new spell; see spells.go
+	Rise    Rise   `cbor:",omitzero"`
 }
 
 // Times say when a limit is in effect. In a request, a From of 0 is now, and an Until of 0 is For later, or never.
@@ -74,10 +82,10 @@ func (t *Times) Ended(window calendar.Period) bool {
 
 // Lowest returns the least that the limit allows anywhere in a window, its ramps included, or power.Max.
 func (l *NamedLimit) Lowest(window calendar.Period) power.Watts {
-	lowest := power.Max
+	lowest := l.Rise.at(window.From, l.Ramp)
 	for _, p := range l.Periods(window.From) {
 		if gap := p.Gap(window); gap == 0 {
-			return l.Watts
+			return min(lowest, l.Watts)
 		} else if l.Ramp != 0 {
 			lowest = min(lowest, l.Watts+l.Ramp.Over(gap))
 		}
@@ -87,7 +95,7 @@ func (l *NamedLimit) Lowest(window calendar.Period) power.Watts {
 
 // NewLimit returns the limit that a request of the kind AddLimit makes.
 func (r *Request) NewLimit() NamedLimit {
-	l := NamedLimit{Name: r.Name, Watts: r.Watts, Ramp: r.Ramp, Actor: r.Actor, Reason: r.Reason}
+	l := NamedLimit{Name: r.Name, Watts: r.Watts, Ramp: r.Ramp, Actor: r.Actor, Reason: r.Reason, Circuit: r.Circuit, Share: r.Share}
 	if r.Times != nil {
 		l.Times = *r.Times
 	}
@@ -100,60 +108,103 @@ func (r *Request) NewLimit() NamedLimit {
 
 func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 	l := r.NewLimit()
-	if refusal := cmp.Or(checkName("a limit", l.Name), checkRamp(l.Ramp), s.checkNewLimit(&l, r.Now)); refusal != nil {
+	if refusal := cmp.Or(checkName("a limit", l.Name), l.check(r.Now), s.checkRoomForLimit(&l)); refusal != nil {
 		return nil, refusal
 	}
 	return func() {
-		sc := &s.Schedule
 		if t := r.Times; t != nil && t.For != 0 && t.From == 0 && disagree(r.Now) && !s.legacy {
 			l.Left = t.For + waver
 		}
-		sc.Limits = with(sc.Limits, l)
-		s.updateCeiling()
-		if watts := l.Lowest(sc.Window); watts < power.Max {
-			s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: AddLimit, Cap: watts, Limit: l.Name})
-		}
-	}, nil
+		s.saveLimit(l)
+	}, s.checkFloorsFit(&l)
 }
 
-func (s *State) checkNewLimit(l *NamedLimit, now calendar.Period) *Refusal {
-	_, exists := s.Schedule.Limit(l.Name)
-	switch {
+// saveLimit puts a new or changed limit in the schedule. If the limit applies now, this entry waits until it is met.
+func (s *State) saveLimit(l NamedLimit) {
+	s.Schedule.Limits = with(s.Schedule.Limits, l)
+	s.updateCeiling()
+	l.Rise = Rise{} // nobody waits for that
+	p := Pending{Revision: s.Revision, Kind: AddLimit, Cap: l.Lowest(s.Schedule.Window), Limit: l.Name, Circuit: l.Circuit}
+	if l.Circuit != "" {
+		p.Limits = []AwaitedLimit{{Circuit: l.Circuit, Limit: p.Cap}}
+	}
+	if p.Cap < power.Max {
+		s.Pending = append(s.Pending, p)
+	}
+}
+
+// check refuses a limit that makes no sense in any cluster.
+func (l *NamedLimit) check(now calendar.Period) *Refusal {
+	switch refusal := checkRamp(l.Ramp); {
+	case refusal != nil:
+		return refusal
 	case l.Name == CapRamp:
 		return refuse(Invalid, "a limit cannot be named %q, which stands for the cap itself", l.Name)
 	case l.Watts <= 0 || l.Watts > power.Max:
 		return refuse(Invalid, "a limit must be above 0 W and at most %v, not %v", power.Max, l.Watts)
 	case l.Ended(now):
 		return refuse(Invalid, "limit %s would never be in effect: by the roots' clocks, its time is over; check the day and the zone", l.Name)
-	case exists: // replacing it would silently cancel somebody else's
+	case l.Circuit != "" && l.Ramp != 0: // no floor could be reserved in a circuit whose limit kept falling
+		return refuse(Invalid, "a limit on a circuit takes no ramp; `wattlease ramp set` bounds how fast the whole machine's draw rises")
+	}
+	return nil
+}
+
+func (s *State) checkRoomForLimit(l *NamedLimit) *Refusal {
+	_, exists := s.Schedule.Limit(l.Name)
+	switch count := len(without(s.Schedule.Limits, CapRamp)); {
+	case exists && s.Format() >= Format4: // replacing it would silently cancel somebody else's
+		return refuse(Conflict, "a limit named %s exists; add this one under another name, or change that one with `wattlease limit set`", l.Name)
+	case exists:
 		return refuse(Conflict, "a limit named %s exists; add this one under another name, and remove that one if it is no longer wanted", l.Name)
-	case len(without(s.Schedule.Limits, CapRamp)) >= MaxLimits:
+	case count >= MaxLimits:
 		return refuse(Conflict, "a cluster has at most %d limits, those still to come included; remove one first", MaxLimits)
+	case count >= MaxLimits-limitsForOperators && s.roleOf(l.Actor) == gridRole:
+		return refuse(Conflict, "the cluster has %d limits, and keeps its last %d places for operators; remove one first", count, limitsForOperators)
+	}
+	return nil
+}
+
+func (s *State) checkFloorsFit(l *NamedLimit) *Refusal {
+	switch c := s.Circuit(l.Circuit); {
+	case c != nil:
+		return s.checkLimit(c, l.Watts)
+	case l.Circuit != "":
+		return noSuchCircuit(l.Circuit)
 	case l.Watts < s.LowestCap():
 		return underFloors(l.Name, l.Watts, s.lowestLimit(s.floors), s.Schedule.Loaded)
 	}
 	return nil
 }
 
-// planRemoveLimit leaves a limit that has a ramp at that ramp's rate. Removing it again ends the ramp.
-func (s *State) planRemoveLimit(name string) (func(), *Refusal) {
-	sc := &s.Schedule
-	l, found := sc.Limit(name)
-	switch {
+// limitToChange returns the limit that a request names, unless its actor may not change that one.
+func (s *State) limitToChange(r *Request) (NamedLimit, *Refusal) {
+	switch l, found := s.Schedule.Limit(r.Name); {
 	case !found:
-		return nil, refuse(NotFound, "no limit is named %.60q; `wattlease limit list` shows them", name)
-	case name == CapRamp:
-		return nil, refuse(Invalid, "that is the cap on its way to another value; `wattlease cap set` ends the ramp")
+		return l, refuse(NotFound, "no limit is named %.60q; `wattlease limit list` shows them", r.Name)
+	case r.Name == CapRamp:
+		return l, refuse(Invalid, "that is the cap on its way to another value; `wattlease cap set` ends the ramp")
+	case l.Actor != r.Actor && s.roleOf(r.Actor) == gridRole:
+		return l, refuse(NotOwner, "the token %s has the role %s, and may change only the limits that it added", r.Actor, gridRole)
+	default:
+		return l, nil
 	}
+}
+
+// planRemoveLimit leaves a limit that has a ramp at that ramp's rate. Removing it again ends the ramp.
+func (s *State) planRemoveLimit(r *Request) (func(), *Refusal) {
+	sc := &s.Schedule
+	l, refusal := s.limitToChange(r)
 	return func() {
-		s.markReplaced(func(p Pending) bool { return p.Limit == name })
-		sc.Limits = without(sc.Limits, name)
+		s.markReplaced(func(p Pending) bool { return p.Limit == l.Name })
+		s.endSpell(l)
+		sc.Limits = without(sc.Limits, l.Name)
 		if l.Ramp != 0 && !l.Ended(sc.Window) {
-			l.Watts, l.Left, l.Times = l.Lowest(sc.Window), 0, Times{Until: sc.Window.From, Zone: l.Zone}
+			l.Watts, l.Left, l.Rise, l.Times = l.Lowest(sc.Window), 0, Rise{}, Times{Until: sc.Window.From, Zone: l.Zone}
 			sc.Limits = with(sc.Limits, l)
 		}
 		s.updateCeiling()
-	}, nil
+	}, refusal
 }
 
 // fallsToCap reports whether the limit CapRamp is on its way down.

@@ -9,13 +9,23 @@ import (
 // Idle nodes have spare watts until a ramp is set, and could draw all of them at once. So a ramp is enforced only
 // once the leader says that they have been taken back. Like a cap, it then waits for the sensors to agree.
 
-func (s *State) setRamp(rate power.Rate) {
-	if rate == 0 || rate > s.Schedule.Ramp || s.pendingIsFull() {
+func (s *State) setRamp(rate power.Rate, band power.Watts) {
+	if rate == 0 || rate > s.Schedule.Ramp || band > s.Schedule.Band || s.pendingIsFull() {
 		s.markReplaced(isRamp)
 	}
-	if s.Schedule.Ramp = rate; rate != 0 && !s.legacy {
+	if s.Schedule.Ramp, s.Schedule.Band = rate, band; rate != 0 && !s.legacy {
 		s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: SetRamp})
 	}
+}
+
+func checkBand(r *Request) *Refusal {
+	switch {
+	case r.Band < 0 || r.Band > power.Max:
+		return refuse(Invalid, "a band must be from 0 W to %v, not %v", power.Max, r.Band)
+	case r.Band != 0 && r.Ramp == 0:
+		return refuse(Invalid, "a band needs a rate, at which the draw may rise beyond it")
+	}
+	return nil
 }
 
 func isRamp(p Pending) bool { return p.Kind == SetRamp }

@@ -27,6 +27,7 @@ type Pending struct {
 	Nodes    []string       // may include some that are done; Waiting leaves those out
 	Cap      power.Watts    `cbor:",omitempty"` // that it set
 	Limit    string         `cbor:",omitempty"` // the named limit that Cap is for, if any
+	Circuit  string         `cbor:",omitempty"` // that the named limit is on, if any
 	Limits   []AwaitedLimit `cbor:",omitempty"` // of circuits; WaitingLimits leaves out those that are done
 
 	Risen power.Watts `cbor:",omitempty"` // by how much the loads are above their lowest since Cap applied; the later readings wait for that

@@ -39,6 +39,10 @@ type Request struct {
 	Terms LoadTerms       `cbor:",omitzero"`
 	Taken int64           `cbor:",omitempty"` // when a reading was first sent, in Unix milliseconds on its meter's clock; 0 if unknown
 
+	Circuit string      `cbor:",omitzero" format:"4"` // as in a NamedLimit
+	Share   string      `cbor:",omitzero" format:"4"` // as in a NamedLimit
+	Band    power.Watts `cbor:",omitzero" format:"4"` // as in a Schedule
+
 	Circuits []ListedCircuit `cbor:",omitempty"`
 	Cells    []Cell          `cbor:",omitempty"` // of the circuits that it lists or adds; see Divide
 	Omitted  int             `cbor:",omitempty"` // in the history: how many of Circuits were left out

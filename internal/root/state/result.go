@@ -40,6 +40,7 @@ const (
 	StillHeard  Code = "still_heard"
 	Conflict    Code = "conflict"
 	Denied      Code = "denied"
+	NotOwner    Code = "not_owner"
 
 	UpgradeUnfinished Code = "upgrade_unfinished" // see CheckFormat
 )

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"wattlease/internal/base/hostlist"
@@ -42,7 +43,7 @@ func (s *State) planCircuits(r *Request) (func(), *Refusal) {
 	}
 	lines := r.circuitLines()
 	w := s.draft(lines, divided.Cells, r.Prune)
-	if refusal := s.checkRewiring(w); refusal != nil {
+	if refusal := cmp.Or(s.checkRewiring(w), s.checkLimitsStay(w)); refusal != nil {
 		return nil, refusal
 	}
 	limits := make([]AwaitedLimit, len(lines))
@@ -57,6 +58,7 @@ func (s *State) planCircuits(r *Request) (func(), *Refusal) {
 	return func() {
 		s.removeCircuits(w.removed)
 		s.addCircuits(w)
+		s.limitCircuits()
 		s.offerShares(w)
 		s.setLimits(r.Kind, limits)
 	}, nil
@@ -67,7 +69,8 @@ func (s *State) planRemoveCircuit(name string) (func(), *Refusal) {
 	if c == nil {
 		return nil, noSuchCircuit(name)
 	}
-	return func() { s.removeCircuits(map[*Circuit]bool{c: true}) }, nil
+	w := &rewiring{removed: map[*Circuit]bool{c: true}}
+	return func() { s.removeCircuits(w.removed) }, s.checkLimitsStay(w)
 }
 
 // draft works out which circuits a list adds and removes. With prune, it removes all that are not listed.

@@ -14,6 +14,8 @@ type Schedule struct {
 	Limits []NamedLimit `cbor:",omitempty"` // by name
 	Loads  []Load       `cbor:",omitempty"` // by name
 	Ramp   power.Rate   `cbor:",omitempty"` // how fast the machine's draw may rise; 0 for no bound
+	Band   power.Watts  `cbor:",omitempty"` // by how much it may rise beyond that, in any period
+	Ended  []NamedLimit `cbor:",omitempty"` // oldest first, and never changed in place; see spells.go
 
 	// Now holds the true time at which the last entry that told it was proposed. Window begins just
 	// before it, and ends after any lease that is renewed by then has run out and settled. Whatever
@@ -57,9 +59,17 @@ func (s *State) updateCeiling() {
 	}
 	over := func(l NamedLimit) bool { return l.Ended(sc.Window) && l.Lowest(sc.Window) >= cmp.Or(s.Cap, s.Feed) }
 	if slices.ContainsFunc(sc.Limits, over) {
+		for _, l := range sc.Limits {
+			if over(l) {
+				s.endSpell(l)
+			}
+		}
 		sc.Limits = slices.DeleteFunc(slices.Clone(sc.Limits), over)
 	}
 	sc.sum()
+	for _, c := range s.limitCircuits() {
+		s.touchCircuit(c)
+	}
 	s.followRisingRamps()
 	s.markReplaced(func(p Pending) bool {
 		l, found := sc.Limit(p.Limit)
@@ -83,26 +93,27 @@ func (s *State) followRisingRamps() {
 
 // sum works out Lowest, Binding and Loaded.
 func (sc *Schedule) sum() {
-	sc.Lowest, sc.Binding, sc.Loaded = 0, "", 0
-	for _, l := range sc.Limits {
-		if watts := l.Lowest(sc.Window); watts < cmp.Or(sc.Lowest, power.Max) {
-			sc.Lowest, sc.Binding = watts, l.Name
-		}
-	}
+	sc.Binding, sc.Lowest = sc.LowestOn("")
+	sc.Loaded = 0
 	for _, l := range sc.Loads {
 		sc.Loaded += l.Most(sc.Window)
 	}
 }
 
 // CeilingAfter returns the ceiling once a request is in full effect, if nothing else has changed by then.
-func (m *Machine) CeilingAfter(r *Request) power.Watts {
+func (m *Machine) CeilingAfter(r *Request) power.Watts { return m.After(r).Ceiling() }
+
+// After returns the cap, the limits and the loads once a request is in full effect.
+func (m *Machine) After(r *Request) *Machine {
 	m = new(*m)
 	sc := &m.Schedule
 	switch r.Kind {
 	case SetCap:
 		m.Cap, sc.Limits = r.Watts, without(sc.Limits, CapRamp)
-	case AddLimit:
-		m.Cap = min(m.Cap, r.Watts)
+	case AddLimit, ChangeLimit:
+		if l, found := sc.LimitAfter(r); found {
+			sc.Limits = with(sc.Limits, NamedLimit{Name: l.Name, Circuit: l.Circuit, Watts: l.Watts, Times: Times{Until: calendar.Forever}})
+		}
 	case RemoveLimit:
 		sc.Limits = without(sc.Limits, r.Name)
 	case SetLoad:
@@ -112,17 +123,12 @@ func (m *Machine) CeilingAfter(r *Request) power.Watts {
 	default:
 	}
 	sc.sum()
-	return m.Ceiling()
+	return m
 }
 
 // Tightest returns the lowest limit that is or will be in effect, or "" and the cap, and what the loads take if every meter is silent.
 func (m *Machine) Tightest() (name string, limit, loads power.Watts) {
-	name, limit = m.BindingLimit(), m.Gross()
-	for _, l := range m.Schedule.Limits {
-		if l.Watts < limit && !l.Ended(m.Schedule.Window) {
-			name, limit = l.Name, l.Watts
-		}
-	}
+	name, limit = m.Schedule.tightestOn("", m.Cap)
 	for _, l := range m.Schedule.Loads {
 		loads += l.WhenSilent()
 	}
@@ -134,7 +140,7 @@ func (s *State) planSchedule(r *Request) (func(), *Refusal) {
 	case AddLimit:
 		return s.planAddLimit(r)
 	case RemoveLimit:
-		return s.planRemoveLimit(r.Name)
+		return s.planRemoveLimit(r)
 	case ConfirmLimits:
 		return s.confirmLimits, nil
 	case SetLoad:
@@ -142,7 +148,7 @@ func (s *State) planSchedule(r *Request) (func(), *Refusal) {
 	case RemoveLoad:
 		return s.planRemoveLoad(r.Name)
 	default:
-		return func() { s.setRamp(r.Ramp) }, checkRamp(r.Ramp)
+		return func() { s.setRamp(r.Ramp, r.Band) }, cmp.Or(checkRamp(r.Ramp), checkBand(r))
 	}
 }
 

@@ -104,7 +104,7 @@ func (t *turn) addTo(circuits map[*Circuit]power.Watts, sign power.Watts) {
 
 func (s *State) circuitsHaveRoom(n *Node, later map[*Circuit]power.Watts) bool {
 	for c := range n.Circuit.Outward() {
-		if !s.hasRoom(c.budget(), c.Limit, later[c]) {
+		if !s.hasRoom(c.budget(), c.Ceiling(), later[c]) {
 			return false
 		}
 	}

@@ -24,7 +24,7 @@ const (
 
 // NeedsTime reports whether the request must carry Now.
 func (r *Request) NeedsTime() bool {
-	timed := r.Kind == AddLimit || r.Kind == SetLoad || r.Ramp != 0
+	timed := r.Kind == AddLimit || r.Kind == ChangeLimit || r.Kind == SetLoad || r.Ramp != 0
 	return timed && r.Denied == ""
 }
 
@@ -74,7 +74,7 @@ func (s *State) advanceTime(now calendar.Period) {
 	if window := s.windowAt(sc.Now); window != sc.Window {
 		if !s.legacy {
 			sc.carryRamps(window)
-			sc.countDown(window)
+			s.countDown(window)
 		}
 		sc.Window = window
 		s.updateCeiling()
@@ -97,6 +97,8 @@ func (sc *Schedule) carryRamps(next calendar.Period) {
 			l.From += min(late, 0)
 		case l.From == 0: // all that is left of it is its rise
 			l.Until += early - passed
+		case l.Rise.Watts != 0:
+			l.Rise.Since += early - passed
 		}
 	}
 }
@@ -106,7 +108,8 @@ func disagree(now calendar.Period) bool { return now.Until-now.From > waver+2 }
 
 // countDown ends the limits whose lengths have passed, although nobody knows the time. It counts only the window's small
 // steps, since a larger one may be a clock that was set. Once the clocks agree, what is left gives the limit its true end.
-func (sc *Schedule) countDown(next calendar.Period) {
+func (s *State) countDown(next calendar.Period) {
+	sc := &s.Schedule
 	if !slices.ContainsFunc(sc.Limits, func(l NamedLimit) bool { return l.Left != 0 }) {
 		return
 	}
@@ -119,6 +122,7 @@ func (sc *Schedule) countDown(next calendar.Period) {
 		switch l := &sc.Limits[i]; {
 		case l.Left == 0:
 		case l.Left <= passed: // as after a removal, only its ramp is left
+			s.endSpell(*l)
 			l.Left, l.Times = 0, Times{Until: next.From - 1, Zone: l.Zone}
 		case disagree(sc.Now):
 			l.Left -= passed

@@ -57,6 +57,7 @@ func (s *State) restoreWiring(stored storedWiring) error {
 		return fmt.Errorf("the snapshot's circuits: %s", refusal.Message)
 	}
 	s.addCircuits(w)
+	s.limitCircuits()
 	for i, c := range w.listed[:min(len(w.listed), len(stored.LimitSet))] {
 		c.LimitSet = stored.LimitSet[i]
 	}
