@@ -145,7 +145,7 @@ func TestTheLowestLimitOnACircuitWins(t *testing.T) {
 		t.Error("a limit that the rack fits is not enforced")
 	}
 	a.wantRackUnder(50, 2500)
-	a.ask(Request{Kind: ImportCircuits, Circuits: []ListedCircuit{{Name: "rack", Nodes: "n[001-010]", Limit: 5000}}}, "")
+	a.ask(importOf("rack n[001-010] 5000"), "")
 	a.wantRackUnder(50, 2500)
 	a.wantRackUnder(150, 2800)
 	a.wantRackUnder(250, 5000)
