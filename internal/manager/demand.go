@@ -36,7 +36,7 @@ func (n *member) review(now clock.Time) {
 	switch {
 	case n.sharing:
 		need = n.underRamp(now, n.need(now, most))
-	case !n.answering(now) && !n.hasFallen(now):
+	case !n.answering(now) && (!n.hasFallen(now) || n.Hold != 0):
 		stuck = n.lease.Held()
 	}
 	n.corrected = n.Floor+need.Want != n.want()

@@ -46,6 +46,11 @@ type Hardware struct {
 	Sheet
 }
 
+// Described returns what the agent of a machine with this sheet reports.
+func (s Sheet) Described(id uint64) Hardware {
+	return Hardware{id, Sheet{Range: s.Range, Device: s.Device}}
+}
+
 // Key returns a short name for the description, which is never 0.
 func (h Hardware) Key() uint32 {
 	described := struct {

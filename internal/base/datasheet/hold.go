@@ -68,11 +68,19 @@ func (s HoldSpec) Amend(h Hold) (Hold, error) {
 	case s.WhenCutOff == toFloor, s.WhenCutOff == "" && h != KeepSetting:
 		return reclaim, nil
 	case s.WhenCutOff != keep && s.WhenCutOff != "":
-		return h, fmt.Errorf("when_cut_off is floor or keep, not %.40q", s.WhenCutOff)
+		return h, fmt.Errorf("%.40q is neither floor nor keep", s.WhenCutOff)
 	case s.ReclaimAfter == "", reclaim == NeverReclaim, reclaim == 0 && s.WhenCutOff == keep: // 0s only spells the default out
 		return KeepSetting, nil
 	}
 	return h, errors.New("a node that keeps its setting is never reclaimed; leave reclaim_after out, or set when_cut_off to floor")
+}
+
+// KeyAtFault names the setting that an error of Amend is about.
+func (s HoldSpec) KeyAtFault() string {
+	if _, err := (HoldSpec{WhenCutOff: s.WhenCutOff}).Amend(0); err != nil {
+		return "when_cut_off"
+	}
+	return "reclaim_after"
 }
 
 func parseReclaimAfter(text string, otherwise Hold) (Hold, error) {
@@ -84,7 +92,7 @@ func parseReclaimAfter(text string, otherwise Hold) (Hold, error) {
 	}
 	d, err := time.ParseDuration(strings.ReplaceAll(text, " ", ""))
 	if err != nil || d < 0 || d > MaxReclaimAfter {
-		return 0, fmt.Errorf("reclaim_after is never, or a time of up to 24h such as 30s, not %.40q", text)
+		return 0, fmt.Errorf("%.40q is neither never nor a time of up to 24h, such as 30s", text)
 	}
 	return Hold(d), nil
 }

@@ -34,9 +34,10 @@ type Config struct {
 	Roots       []string // host:port; root N is Roots[N-1]
 	Nodes       string   // a hostlist, left unexpanded because only roots need it
 	Cap         power.Watts
-	Feed        power.Watts      // no cap may be higher; by default Cap
-	Min, Max    power.Watts      // the range of a node with no type; its first floor is Min
-	Device      datasheet.Device // of a node with no type; by default datasheet.Ideal
+	Feed        power.Watts        // no cap may be higher; by default Cap
+	Min, Max    power.Watts        // the range of a node with no type; its first floor is Min
+	Device      datasheet.Device   // of a node with no type; by default datasheet.Ideal
+	Holds       datasheet.HoldSpec // of a node with no type
 	Types       []Type
 	Circuits    []Circuit
 	EnclaveSize int
@@ -115,7 +116,16 @@ func (c *Config) Complete() error {
 	if err := c.Device.Check(); err != nil {
 		return faultIn("device", "%w", err)
 	}
+	if _, err := c.Holds.Amend(0); err != nil {
+		return faultIn(c.Holds.KeyAtFault(), "%w", err)
+	}
 	return c.checkTypes()
+}
+
+// Hold returns that of a node with no type.
+func (c *Config) Hold() datasheet.Hold {
+	hold, _ := c.Holds.Amend(0) // Complete refuses bad ones
+	return hold
 }
 
 func withPort(address string) (string, error) {

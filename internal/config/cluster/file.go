@@ -44,6 +44,8 @@ func (c *Config) fields() []field {
 		{key: "admin_token_sha256", value: &c.AdminHash},
 		{key: "feed", value: &c.Feed, optional: true},
 		{key: "device", value: (*datasheet.Spec)(&c.Device), optional: true},
+		{key: "reclaim_after", value: &c.Holds.ReclaimAfter, optional: true},
+		{key: "when_cut_off", value: &c.Holds.WhenCutOff, optional: true},
 		{key: "types", value: &c.Types, optional: true},
 		{key: "circuits", value: &c.Circuits, optional: true},
 	}
@@ -153,7 +155,7 @@ func decode(value *yaml.Node, into any) error {
 		}
 		return fmt.Errorf("this program reads version %d, not %d", formatVersion, found)
 	case *[]Type:
-		return decodeList(value, into, "type", "a name and nodes, and may have min, max and device", func(t *Type, line int) []field {
+		return decodeList(value, into, "type", "a name and nodes, and may have min, max, device, reclaim_after and when_cut_off", func(t *Type, line int) []field {
 			t.line = line
 			return t.fields()
 		})
@@ -215,6 +217,9 @@ func (c *Config) marshal() ([]byte, error) {
 func encodeFields(fields []field) (*yaml.Node, error) {
 	mapping := &yaml.Node{Kind: yaml.MappingNode}
 	for _, f := range fields {
+		if text, isText := f.value.(*string); isText && f.optional && *text == "" {
+			continue
+		}
 		key, value := scalar(f.key), new(yaml.Node)
 		key.HeadComment = f.comment
 		if err := value.Encode(f.value); err != nil {

@@ -20,6 +20,7 @@ type Type struct {
 	Name  string
 	Nodes string // a hostlist
 	datasheet.Sheet
+	Holds datasheet.HoldSpec // where they differ from the cluster's; Load and Create set Hold by them
 
 	line int // in the cluster file, until the type has been checked
 }
@@ -36,6 +37,8 @@ func (t *Type) fields() []field {
 		{key: "min", value: &t.Min, optional: true},
 		{key: "max", value: &t.Max, optional: true},
 		{key: "device", value: (*datasheet.Spec)(&t.Device), optional: true},
+		{key: "reclaim_after", value: &t.Holds.ReclaimAfter, optional: true},
+		{key: "when_cut_off", value: &t.Holds.WhenCutOff, optional: true},
 	}
 }
 
@@ -61,7 +64,7 @@ func (c *Config) Sheet(node string) datasheet.Sheet {
 	if i, typed := c.typeOf[node]; typed {
 		return c.Types[i].Sheet
 	}
-	return datasheet.Sheet{Range: datasheet.Range{Min: c.Min, Max: c.Max}, Device: c.Device}
+	return datasheet.Sheet{Range: datasheet.Range{Min: c.Min, Max: c.Max}, Device: c.Device, Hold: c.Hold()}
 }
 
 // TypesOf returns the types that any of these nodes have, each with only those nodes.
@@ -110,6 +113,11 @@ func (c *Config) addType(i int) error {
 	if err := t.Check(); err != nil {
 		return err
 	}
+	hold, err := t.Holds.Amend(c.Hold())
+	if err != nil {
+		return fmt.Errorf("%s: %w", t.Holds.KeyAtFault(), err)
+	}
+	c.Types[i].Hold = hold
 	names, err := ExpandNodes(t.Nodes)
 	if err != nil {
 		return err

@@ -19,6 +19,15 @@ func (n *Lease) endedBy() clock.Time {
 	return lease.EndedBy(confirmed, settle, n.terms.Hold)
 }
 
+// unreplaced returns what a report's node may hold beyond its deadlines. An agent that wakes from a hang cannot tell when its device
+// fell, or whether it has. So only a later write, once it has settled, shows that a node with a hold has given watts up.
+func (n *Lease) unreplaced(r *wire.Report) power.Watts {
+	if n.terms.Hold == 0 {
+		return 0
+	}
+	return r.Unreplaced
+}
+
 // HearSuccessor takes a report from the node's address that the lease does not accept. If the machine that waits for the lease
 // answers there, the listed one has been rebooted and will never acknowledge, so its hold ends. The roots cannot tell that from an
 // announcement, which may be a late one from before a reboot. A report cannot be, as the node gets a new fence with each machine.

@@ -57,7 +57,7 @@ func (n *Lease) Hear(now clock.Time, r *wire.Report) Hearing {
 	// that restarted and forgot that this manager has a successor.
 	if r.Acked != 0 {
 		held := n.account.Held()
-		n.account.Ack(r.Acked, r.Holding)
+		n.account.Ack(r.Acked, max(r.Holding, n.unreplaced(r)))
 		h.Freed, h.FloorTaken = n.account.Held() < held, n.terms.FloorPending && r.FloorVersion > n.floorAcked
 		n.floorAcked = max(n.floorAcked, r.FloorVersion)
 	}

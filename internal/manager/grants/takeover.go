@@ -92,7 +92,7 @@ func (t *Tenure) Advance(now clock.Time) (fitted, awaitsRoot bool) {
 		if !k.fitted && !l.ledger.Fits() {
 			t.dropEndedClaims(now, l.leases)
 		}
-		// What still does not fit after the deadlines is with silent nodes, and must not stop the others' grants for good.
+		// What still does not fit after the deadlines may never lapse, and must not stop all grants for good.
 		k.fitted = k.fitted || t.waitedOut && t.holds
 		if !k.fitted && l.Held()-settling(l.leases) <= k.highest {
 			k.fitted, fitted = true, true
@@ -113,10 +113,8 @@ func (n *Lease) takeClaim(now clock.Time, r *wire.Report) (setting power.Watts) 
 	// Only the setting in the device may be renewed, not a higher one that is settling. That
 	// would get the deadline of the cut that replaced it, and outlast a lowering's 5 s.
 	setting = min(r.Landed, holding)
-	held := holding
-	if n.terms.Hold != 0 { // only a write shows that it has fallen. Those watts may have been reclaimed, so they do not come out of the reserve
-		held = max(held, min(r.Unreplaced, n.terms.Widest))
-	}
+	// Unreplaced watts may have been reclaimed long ago, so they do not come out of the reserve.
+	held := max(holding, min(n.unreplaced(r), n.terms.Widest))
 	n.account.Inherit(setting, held, now.Add(lease.Stretch(lease.NodeTerm)))
 	// A setting that was kept through a recovery or a wrong `node off` is reserved as a floor, and is in no ledger.
 	reserved := n.Inherited() && (!r.Keeps || !n.terms.FloorPending)
@@ -168,7 +166,7 @@ func settling(leases []*Lease) (watts power.Watts) {
 
 // confirmTakeovers ends a takeover only on the root's word that this manager was still in charge afterwards.
 func (t *Tenure) confirmTakeovers() {
-	if t.whole().takeover.stage == over {
+	if t.whole().takeover.stage == over && (!t.holds || t.Fitted()) {
 		return
 	}
 	lapsed := t.confirmed.Sent > t.predecessorsEnd().Add(lease.Aftermath(t.slowestSettle()))

@@ -21,6 +21,9 @@ type Node struct {
 	// Dial is nil for a clock that does not drift. It must know the drift in advance,
 	// because a deadline is converted when it is written.
 	Dial model.Dial
+
+	// HungUntil returns the end of the node's latest hang, or 0. It is nil outside the lab.
+	HungUntil func() clock.Time
 }
 
 // Device is one node's simulated hardware: the model, and the files that keep its state.
@@ -38,6 +41,8 @@ type Device struct {
 	latest  clock.Time  // the highest reading of the device's clock
 	sampled clock.Time  // when sample was taken, in true time
 	sample  device.Reading
+
+	hungUntil clock.Time // as the model has it
 }
 
 var _ device.Device = (*Device)(nil)
@@ -72,7 +77,7 @@ func (d *Device) Now() clock.Time {
 
 // Describe implements device.Device.
 func (d *Device) Describe() datasheet.Hardware {
-	return datasheet.Hardware{ID: d.registers.id().Load(), Sheet: d.node.Sheet}
+	return d.node.Sheet.Described(d.registers.id().Load())
 }
 
 // Sense implements device.Device.
@@ -123,12 +128,20 @@ func (d *Device) prepare(now clock.Time) (landed bool) {
 		d.extension.waiting = false
 		landed = d.model.Extend(now, d.extension.Serial, d.extension.Setting)
 	}
+	if d.hangIsNews() {
+		d.hungUntil = d.node.HungUntil()
+		landed = d.model.Hang(now, d.hungUntil, d.node.Sheet.Hold) || landed
+	}
 	if !landed && !d.model.Land(now) {
 		return false
 	}
 	d.registers.spare().fill(d.model.Landed(), d.model.Expires())
 	d.history.add(d.registers.flips.Load()+1, now, d.model.Expires(), d.model.Landed().Setting)
 	return true
+}
+
+func (d *Device) hangIsNews() bool {
+	return d.node.HungUntil != nil && d.node.HungUntil() != d.hungUntil
 }
 
 // refresh takes the newest sample that is due, and returns when the next is.

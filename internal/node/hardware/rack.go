@@ -152,6 +152,9 @@ func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
 	if r.now >= r.sampling {
 		r.sampling = clock.Never
 		for i, d := range r.devices {
+			if d.hangIsNews() {
+				r.due = 0
+			}
 			fresh, next := d.refresh()
 			r.sampling = min(r.sampling, next)
 			if fresh {

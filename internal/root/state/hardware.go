@@ -101,7 +101,7 @@ func (r *Request) amend(sheet datasheet.Sheet) (*datasheet.Sheet, *Refusal) {
 	}
 	var err error
 	if sheet.Hold, err = r.Hold.Amend(sheet.Hold); err != nil {
-		return nil, refuse(Invalid, "%v", err)
+		return nil, refuse(Invalid, "%s: %v", r.Hold.KeyAtFault(), err)
 	}
 	if sheet.Max > power.Max {
 		return nil, refuse(Invalid, "a node's highest setting is at most %v, not %v", power.Max, sheet.Max)

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/record"
 )
@@ -8,9 +9,12 @@ import (
 // checkCutoff checks that a node which cannot be reached is soon at its floor.
 func (a *auditor) checkCutoff() {
 	a.eachNode(func(_, node int, rows []record.Row) {
+		if a.sheets[node-1].Hold == datasheet.KeepSetting {
+			return
+		}
 		for row := range a.tenures(rows) {
 			// Even if a later row came in time: nothing promised that it would.
-			if row.Cap > row.Floor && row.UntilUS > row.TimeUS+floorWithin {
+			if row.Cap > row.Floor && row.UntilUS > row.TimeUS+floorWithin && row.UntilUS > a.fallsBy(node, row.TimeUS) {
 				a.violatedAt(FloorOnCutoff, row.TimeUS+floorWithin, a.machine.NodeName(node),
 					"a setting of %v outlasts its write by %v", power.Watts(row.Cap), duration(min(row.UntilUS-row.TimeUS, longestRun)))
 			}
@@ -43,6 +47,7 @@ func (a *auditor) checkFault(f *fault, node int, rows []record.Row) {
 	if window.empty() || !maySeparate {
 		return
 	}
+	window.from = a.fallsBy(node, f.from)
 	first := max(newestAt(rows, window.from), 0)
 	for row, tenure := range a.tenures(rows[first:]) {
 		if tenure.from >= window.to {

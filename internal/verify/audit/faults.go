@@ -146,7 +146,9 @@ func (a *auditor) comesBackWith(line record.Fault, root int, disk scenario.Disk)
 }
 
 // halts tells a fault under which a process does not run at all.
-func (f *fault) halts() bool { return f.do == scenario.Kill || f.do == scenario.Pause }
+func (f *fault) halts() bool {
+	return f.do == scenario.Kill || f.do == scenario.Pause || f.do == scenario.Hang
+}
 
 // hampers tells a fault under which a process runs, but cannot be relied on.
 func (f *fault) hampers() bool {

@@ -114,7 +114,7 @@ func (a *auditor) settingsUnder(l *limit) signal {
 // checkSumFits checks a sum against the limit in force, which a lowering takes over once it
 // is done, or some time after it was applied. It returns the least margin between the two.
 func (a *auditor) checkSumFits(l *limit, name string, sum signal, within time.Duration) power.Watts {
-	deadline := func(c *change) int64 { return min(c.done, c.applied+microseconds(within)) }
+	deadline := func(c *change) int64 { return min(c.done, a.possibleFrom(l, c)+microseconds(within)) }
 	over := sum.plus(l.minusInForce(deadline))
 	margin := -over.highest(a.judged())
 	for _, e := range a.excessesOf(over, a.judged()) {

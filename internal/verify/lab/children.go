@@ -69,11 +69,11 @@ func clusterConfig(dir string, s *scenario.Scenario, l layout.Layout) cluster.Co
 	m := &s.Machine
 	config := cluster.Config{
 		Dir: dir, Nodes: m.AllNodes(),
-		Cap: m.Cap, Feed: s.Feed(), Min: m.Min, Max: m.Max, Device: m.Device, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs,
+		Cap: m.Cap, Feed: s.Feed(), Min: m.Min, Max: m.Max, Device: m.Device, Holds: m.Holds, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs,
 	}
 	for i, t := range m.Types {
 		// A scenario's types may have any name or none, and a cluster's may not.
-		config.Types = append(config.Types, cluster.Type{Name: fmt.Sprint("type", i+1), Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet})
+		config.Types = append(config.Types, cluster.Type{Name: fmt.Sprint("type", i+1), Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet, Holds: t.Holds})
 	}
 	for _, c := range m.Circuits {
 		config.Circuits = append(config.Circuits, cluster.Circuit{Name: c.Name, Nodes: m.Hostlist(c.Nodes), Limit: c.Limit})

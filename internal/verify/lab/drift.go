@@ -54,9 +54,13 @@ func (r *run) setZero(zero clock.Time) error {
 }
 
 func newDrift(e *scenario.Event, target layout.Set, from clock.Time) fault.Drift {
-	drift := fault.Drift{Target: target, From: from, To: clock.Never, Rate: e.Rate}
-	if e.For > 0 {
-		drift.To = from.Add(e.For)
+	return fault.Drift{Target: target, From: from, To: endOf(e, from), Rate: e.Rate}
+}
+
+// endOf returns when a fault that begins at some time ends.
+func endOf(e *scenario.Event, from clock.Time) clock.Time {
+	if e.For == 0 {
+		return clock.Never
 	}
-	return drift
+	return from.Add(e.For)
 }

@@ -65,7 +65,7 @@ func (r *run) inject(ctx context.Context, e *scenario.Event) error {
 		r.tell("%s %s", e.Do, briefly(line.Target))
 	}
 	end := inEffect.Add(e.For)
-	if e.Do == scenario.Drift { // which lifts itself
+	if e.Do == scenario.Drift || e.Do == scenario.Hang { // which lift themselves
 		end = max(inEffect, began.Add(e.For))
 	}
 	if e.For == 0 || !sleepUntil(ctx, end) {
@@ -88,6 +88,9 @@ func (r *run) impose(e *scenario.Event, target, mine, from layout.Set, now clock
 	case scenario.Pause:
 		lift = func() error { return r.each(mine, (*process.Process).Resume) }
 		return lift, r.each(mine, func(p *process.Process) error { p.Pause(); return nil })
+	case scenario.Hang:
+		hang := fault.Hang{Target: mine, To: endOf(e, now)}
+		return func() error { return nil }, r.board.Change(func(rules *fault.Rules) { rules.Hangs = append(rules.Hangs, hang) })
 	case scenario.Cut:
 		return post(r.board, func(rules *fault.Rules) *[]*fault.Cut { return &rules.Cuts },
 			&fault.Cut{Target: mine, From: from, OneWay: e.OneWay})

@@ -10,6 +10,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 )
@@ -51,6 +52,7 @@ func (p *parser) machine(node *yaml.Node) {
 	between("nodes_per_process", c.NodesPerProcess, 1, hostlist.MaxNames)
 	m.require(c.Roots == 3 || c.Roots == 5, "roots", "must be 3 or 5, not %d", c.Roots)
 	m.checkRange(c.baseType())
+	m.hold(c.Holds, 0)
 	m.require(c.Feed == 0 || c.Cap <= c.Feed, "cap", "%s is above the feed, %s", c.Cap, c.Feed)
 	floors := c.FirstFloors()
 	m.require(c.Cap >= floors, "cap", "%s is under the nodes' floors: the lowest cap that fits is %s", c.Cap, floors)
@@ -65,12 +67,19 @@ func (m *mapping) checkRange(t Type) {
 	m.require(t.Idle <= t.Max, "idle", "%s is above max (%s)", t.Idle, t.Max)
 }
 
+func (m *mapping) hold(spec datasheet.HoldSpec, usual datasheet.Hold) datasheet.Hold {
+	hold, err := spec.Amend(usual)
+	m.require(err == nil, spec.KeyAtFault(), "%v", err)
+	return hold
+}
+
 func (p *parser) nodeType(node *yaml.Node) {
 	c := &p.s.Machine
 	t := c.baseType()
 	m := p.mapping(node, "type")
 	m.read(t.fields())
 	m.checkRange(t)
+	t.Hold = m.hold(t.Holds, t.Hold)
 	m.require(len(c.Types) < maxTypes, "name", "a machine may have at most %d types", maxTypes)
 	for _, number := range t.Nodes {
 		if other, taken := p.typeOf[number]; taken {
@@ -174,6 +183,8 @@ func (p *parser) event(node *yaml.Node) {
 	m.require(math.Abs(e.Rate) <= MaxDrift || e.Rate == StoppedClock, "rate", "must be from -0.05 to 0.05, or -1 to stop the clock")
 	hitsNodes := slices.ContainsFunc(e.Target, func(t Target) bool { return t.Kind == TargetNodes })
 	m.require(e.Rate != StoppedClock || !hitsNodes, "rate", "only a root's or a manager's clock can be stopped")
+	hitsServers := slices.ContainsFunc(e.Target, func(t Target) bool { return t.Kind != TargetNodes })
+	m.require(e.Do != Hang || !hitsServers, "target", "only nodes can hang: pause a root or a manager")
 	if e.Do == Kill {
 		e.Disk = cmp.Or(e.Disk, DiskKept)
 		m.require(e.Disk == DiskKept || slices.ContainsFunc(e.Target, Target.IsRoot), "disk", "only a root has one")

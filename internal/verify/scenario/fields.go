@@ -48,6 +48,8 @@ func (m *Machine) fields() []field {
 		{"nodes_per_process", &m.NodesPerProcess, defaulted},
 		{"feed", &m.Feed, optional},
 		{"device", (*datasheet.Spec)(&m.Device), defaulted},
+		{"reclaim_after", &m.Holds.ReclaimAfter, optional},
+		{"when_cut_off", &m.Holds.WhenCutOff, optional},
 		{"types", &m.Types, optional},       // after the fields that are a type's defaults
 		{"circuits", &m.Circuits, optional}, // after the types, whose floors they must fit
 	}
@@ -60,6 +62,8 @@ func (t *Type) fields() []field {
 		{"max", &t.Max, defaulted},
 		{"idle", (*demand)(&t.Idle), defaulted},
 		{"device", (*datasheet.Spec)(&t.Device), defaulted},
+		{"reclaim_after", &t.Holds.ReclaimAfter, optional},
+		{"when_cut_off", &t.Holds.WhenCutOff, optional},
 		{"nodes", &t.Nodes, required},
 	}
 }
@@ -100,6 +104,7 @@ func (e *Event) fields() []field {
 		Move:     {{"nodes", &e.Nodes, required}, {"to", &e.To, required}},
 		Kill:     {{"disk", &e.Disk, optional}},
 		Pause:    {},
+		Hang:     {},
 		Cut:      {{"from", &e.From, optional}, {"one_way", &e.OneWay, optional}},
 		Degrade: {
 			{"loss", &e.Loss, optional}, {"duplicate", &e.Duplicate, optional},

@@ -21,10 +21,11 @@ const (
 type Machine struct {
 	Nodes           int
 	Cap             power.Watts
-	Feed            power.Watts      // no cap may be higher
-	Min, Max        power.Watts      // the settings that a node of no type takes; see Sheet
-	Idle            power.Watts      // the demand of such a node with no job
-	Device          datasheet.Device // of such a node
+	Feed            power.Watts        // no cap may be higher
+	Min, Max        power.Watts        // the settings that a node of no type takes; see Sheet
+	Idle            power.Watts        // the demand of such a node with no job
+	Device          datasheet.Device   // of such a node
+	Holds           datasheet.HoldSpec // of such a node
 	Types           []Type
 	Circuits        []Circuit
 	EnclaveSize     int

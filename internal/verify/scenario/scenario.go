@@ -75,6 +75,7 @@ const (
 	Move     Action = "move"
 	Kill     Action = "kill"
 	Pause    Action = "pause"
+	Hang     Action = "hang"
 	Cut      Action = "cut"
 	Degrade  Action = "degrade"
 	Drift    Action = "drift"

@@ -13,12 +13,19 @@ type Type struct {
 	Name  string
 	Nodes []int // ascending
 	datasheet.Sheet
-	Idle power.Watts
+	Idle  power.Watts
+	Holds datasheet.HoldSpec // as written; Hold has what follows from them
 }
 
 // baseType is the hardware of the nodes that no type lists.
 func (m *Machine) baseType() Type {
-	return Type{Sheet: datasheet.Sheet{Range: datasheet.Range{Min: m.Min, Max: m.Max}, Device: m.Device}, Idle: m.Idle}
+	return Type{Sheet: datasheet.Sheet{Range: datasheet.Range{Min: m.Min, Max: m.Max}, Device: m.Device, Hold: m.Hold()}, Idle: m.Idle}
+}
+
+// Hold returns that of the nodes that no type lists.
+func (m *Machine) Hold() datasheet.Hold {
+	hold, _ := m.Holds.Amend(0) // Parse refuses bad ones
+	return hold
 }
 
 func (m *Machine) typeOf(node int) Type {

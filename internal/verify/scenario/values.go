@@ -94,7 +94,7 @@ func (p *parser) scalar(node *yaml.Node, into any) (err error) {
 		*v, err = p.s.Machine.ParseNodes(s)
 		p.items += cap(*v) // which counts repeats too
 	case *Action:
-		return oneOf(v, s, SetCap, SetFloor, SetLimit, Move, Kill, Pause, Cut, Degrade, Drift)
+		return oneOf(v, s, SetCap, SetFloor, SetLimit, Move, Kill, Pause, Hang, Cut, Degrade, Drift)
 	case *Outcome:
 		return oneOf(v, s, OK, Refused)
 	case *Disk:

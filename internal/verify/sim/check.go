@@ -34,6 +34,8 @@ type checker struct {
 	changed bool          // since the last check
 	settle  time.Duration // the longest of any device
 
+	holding bool // some nodes may have holds
+
 	missingMachine func(faulty *node) string // names a machine that the roots must yet find; nil if none was changed
 
 	feed            power.Watts // as last saved
@@ -118,6 +120,7 @@ func (c *checker) check() {
 		}
 		set := n.potential()
 		most := n.withSettling(set)
+		c.endExcuse(n, most)
 		reserved, own := n.reserve(c.state)
 		c.checkReserve(n, most, reserved, own)
 		c.checkEnforced(n, most, own)

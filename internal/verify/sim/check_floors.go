@@ -51,7 +51,7 @@ func (c *checker) checkReserve(n *watchedNode, most potential, reserved power.Wa
 // replaced takes in that a machine has lost its power, and with it any lease.
 func (c *checker) replaced(p *node) {
 	n := c.watched(p.self())
-	n.counted, n.landings, n.floorRevision, n.highestRevision = false, []landing{{p.setting, c.now}}, 0, 0
+	n.counted, n.landings, n.floorRevision, n.highestRevision = false, []landing{{Setting: p.setting, at: c.now}}, 0, 0
 }
 
 func (n *node) is(stray state.Stray) bool {
@@ -89,6 +89,9 @@ func (c *checker) saved(r *state.Request) {
 		switch {
 		case r.Kind == state.NodesOff:
 			n.counted = n.counted && r.Spare && own != nil
+			if !r.Spare && n.mayOverstay() {
+				c.excuseKept(n)
+			}
 		case own == nil || !n.counted || *own.Hardware != n.Describe(): // the roots have yet to hear of this machine
 		case r.Kind == state.SetFloor:
 			n.floor, n.floorRevision = r.Watts, c.state.Revision

@@ -33,6 +33,8 @@ type watchedNode struct {
 	highest         power.Watts // as last saved; 0 for any
 	highestRevision uint64
 	outdated        clock.Time  // until then its grants may come from before a restore
+	toldToKeep      bool        // by some grant
+	excusedUntil    clock.Time  // see excuseKept
 	counted         bool        // the roots have reserved its floor, and must go on doing so
 	announced       power.Watts // the highest floor that it has told the roots since the last restore
 }
@@ -76,6 +78,7 @@ func (c *checker) sent(from, to *process, message wire.Message) {
 			c.fail("floor_on_cutoff", "%s sent %s a grant that outlasts its last report by %v", from, n, lasts)
 		}
 		c.checkNoRaise(n, m)
+		c.checkKeep(n, m)
 		n.grants, c.changed = append(n.grants, grantOf(m)), true
 	}
 }
@@ -93,8 +96,8 @@ func (c *checker) received(from, to *process, message wire.Message) {
 
 func (c *checker) landed(n *node) {
 	s, limits, watched := n.setting, n.sheet.Range, c.watched(n.self())
-	watched.landings = append(watched.landings, landing{s, c.now})
-	if lasts := s.Until.Sub(n.now()); s.Cap > s.Floor && lasts > longestLease {
+	watched.landings = append(watched.landings, landing{s, c.now, n.device.Expires()})
+	if lasts := s.Until.Sub(n.now()); s.Cap > s.Floor && lasts > longestLease && (!s.Kept() || !watched.toldToKeep) {
 		c.fail("floor_on_cutoff", "%s was set above its floor for %v", n, lasts)
 	}
 	if s.Floor < limits.Min || s.Cap < s.Floor || s.Cap > limits.Max {
@@ -123,6 +126,9 @@ func (n *watchedNode) potential() potential {
 	n.grants = slices.DeleteFunc(n.grants, func(g sentGrant) bool { return !n.mayTake(g) })
 	p := potential{lowestFloor: n.setting.Floor}
 	p.add(&n.setting, now)
+	if n.limit() > n.setting.At(now) { // it hangs
+		p.add(&n.setting, 0)
+	}
 	for i := range n.late {
 		p.add(&n.late[i].Setting, now)
 	}

@@ -194,6 +194,9 @@ func (c *checker) excess(l *watchedLimit) string {
 		}
 	}
 	b, forSettings, forBounds := l.ledger(s), l.inForce(c.now, loweringLimit), l.inForce(c.now, loweringLimit+c.settle)
+	if c.holding && c.mayHaveSilentHolds(l) {
+		forSettings, forBounds = l.inForce(c.now, forGood), l.inForce(c.now, forGood)
+	}
 	switch {
 	case l.settings > forSettings:
 		return fmt.Sprintf("the settings may sum to %d W with %d W in force", l.settings, forSettings)

@@ -40,6 +40,9 @@ func (c *checker) restored(g *state.Genesis, before *state.State) {
 		n.counted = own != nil && *own.Hardware == n.Describe() && !n.unpowered
 		n.floorRevision, n.highestRevision, n.announced = 0, 0, 0
 		n.outdated = c.now.Add(loweringLimit + c.settle)
+		if c.holding {
+			c.excuseKept(n)
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // landing is a setting that was in force from a true time until the next landing.
 type landing struct {
 	device.Setting
-	at clock.Time
+	at, falls clock.Time // in a hang, it falls after its deadline
 }
 
 // withSettling adds to a potential the earlier settings that the node may still be drawing.
@@ -24,7 +24,12 @@ func (n *watchedNode) withSettling(p potential) potential {
 	lowestFloor := p.lowestFloor
 	for i := range n.landings {
 		l := &n.landings[i]
-		if then := n.clock.Reading(max(horizon, l.at)); l.At(then) > n.limit() {
+		since := max(horizon, l.at)
+		then := n.clock.Reading(since)
+		if since < l.falls {
+			then = min(then, l.Until-1)
+		}
+		if l.At(then) > n.limit() {
 			p.add(&l.Setting, then)
 		}
 	}

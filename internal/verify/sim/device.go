@@ -36,7 +36,7 @@ func (n *node) Sense() device.Reading { return n.reading }
 
 // Describe implements device.Device.
 func (n *node) Describe() datasheet.Hardware {
-	described := datasheet.Hardware{ID: n.id, Sheet: n.sheet}
+	described := n.sheet.Described(n.id)
 	if n.hidesSettle {
 		described.Settle = 0
 	}

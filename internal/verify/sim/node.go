@@ -40,6 +40,9 @@ type node struct {
 	exposure    exposure // of that
 	hidesSettle bool     // its device describes itself as obeying at once, whatever its sheet says
 
+	hangs   []clock.Time // the ends of those that are on
+	hasHung bool         // with a hold, at any time
+
 	likeness
 }
 

@@ -50,7 +50,7 @@ func newPlayback(s *scenario.Scenario, seed uint64, trace io.Writer) *playback {
 	l.genesis = state.Genesis{
 		Epoch: 1, Cap: m.Cap, Nodes: m.AllNodes(),
 		Limits: state.Limits{Min: m.Min, Max: m.Max, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs},
-		Feed:   s.Feed(), Device: m.Device,
+		Feed:   s.Feed(), Device: m.Device, Hold: m.Hold(),
 	}
 	for _, t := range m.Types {
 		l.genesis.Types = append(l.genesis.Types, state.NodeType{Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet})

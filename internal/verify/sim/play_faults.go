@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+
 	"wattlease/internal/root/consensus"
 	labLayout "wattlease/internal/verify/lab/layout"
 	"wattlease/internal/verify/scenario"
@@ -54,6 +56,9 @@ func (p *playback) strike(e *scenario.Event, target *process) (lift func()) {
 	case scenario.Pause:
 		resume, allow := target.pause(), target.keepFromStarting() // a restart must not end a pause
 		return func() { resume(); allow() }
+	case scenario.Hang:
+		n := target.program.(*node)
+		return n.hang(cmp.Or(e.For, p.scenario.Duration-e.At), n.sheet.Hold)
 	case scenario.Drift:
 		target.setDrift(e.Rate)
 		return func() { target.setDrift(0) }

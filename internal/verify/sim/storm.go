@@ -42,7 +42,11 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	if seed >= FirstRampSeed {
 		draw = drawRampLayout
 	}
+	if isHoldSeed(seed) {
+		draw = withHolds(draw)
+	}
 	s := &storm{checker: newChecker(newWorld(seed, draw)), wired: Wired(seed)}
+	s.holding = isHoldSeed(seed)
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
 	defer func() {
 		if r := recover(); r != nil {
@@ -59,7 +63,9 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.note("%s limits %s to %d W", c.Name, c.Nodes, c.Limit)
 	}
 	s.drawConditions()
-	s.drawUpgrade(seed)
+	if !s.genesis.HasHolds() { // or it could not be created
+		s.drawUpgrade(seed)
+	}
 	if seed >= FirstRampSeed {
 		s.runUnderRamp()
 		return nil
@@ -69,6 +75,8 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.fail("reuse", "a healthy cluster did not start")
 	}
 	switch kind, half := s.rng.IntN(10), drawHalfKind(seed); {
+	case s.holding:
+		s.runStormWithHolds()
 	case isCopySeed(seed):
 		s.runStormWithCopy()
 	case drawsDisobedience(seed):

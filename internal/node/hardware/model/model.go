@@ -49,9 +49,11 @@ type Write struct {
 type Device struct {
 	config Config
 
-	landed  Write
-	expires clock.Time // landed.Until, in true time
-	steps   []Step     // the recent settings, oldest first; the last is landed.Cap
+	landed   Write
+	deadline clock.Time // landed.Until, in true time
+	expires  clock.Time // the deadline, or later in a hang
+	hang     hang
+	steps    []Step // the recent settings, oldest first; the last is landed.Cap
 
 	queue  [2]Write // the write under way, and the one that waits
 	queued int
@@ -65,7 +67,7 @@ type Device struct {
 // New returns a device that has held a setting for longer than it remembers.
 func New(config Config, inForce Write) Device {
 	d := Device{config: config, landed: inForce, expires: config.Dial.When(inForce.Until), due: clock.Never}
-	d.steps = []Step{{From: longAgo, Setting: inForce.Cap}}
+	d.deadline, d.steps = d.expires, []Step{{From: longAgo, Setting: inForce.Cap}}
 	d.bias = config.Bias * uniform(config.Seed, longAgo)
 	return d
 }
@@ -126,7 +128,7 @@ func (d *Device) Abandon() { d.queued, d.due = 0, clock.Never }
 // Extend gives the write with that serial the deadline, enclave and manager of s, at
 // once. It reports false if that write is not in force or has run out.
 func (d *Device) Extend(now clock.Time, serial uint64, s device.Setting) bool {
-	if serial != d.landed.Serial || now >= d.expires {
+	if serial != d.landed.Serial || now >= d.deadline {
 		return false
 	}
 	s.Cap, s.Floor = d.landed.Cap, d.landed.Floor
@@ -136,8 +138,9 @@ func (d *Device) Extend(now clock.Time, serial uint64, s device.Setting) bool {
 
 // Retime must be called when the dial's rate has changed.
 func (d *Device) Retime(now clock.Time) {
-	if now < d.expires {
-		d.expires = d.config.Dial.When(d.landed.Until)
+	if now < d.deadline {
+		d.deadline = d.config.Dial.When(d.landed.Until)
+		d.expires = d.fall(now)
 	}
 }
 
@@ -146,8 +149,9 @@ func (d *Device) Put(now clock.Time, w Write) {
 	if d.expires < now {
 		d.record(d.expires, d.landed.Floor)
 	}
-	d.landed, d.expires = w, max(d.config.Dial.When(w.Until), now)
-	if now < d.expires {
+	d.landed, d.deadline, d.expires = w, d.config.Dial.When(w.Until), now
+	if now < d.deadline {
+		d.expires = d.fall(now)
 		d.record(now, w.Cap)
 	} else {
 		d.record(now, w.Floor)

@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/node/agentd"
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/node/hardware/model"
+	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/lab/layout"
 	"wattlease/internal/verify/lab/pace"
 	"wattlease/internal/verify/lockstep"
@@ -39,6 +40,7 @@ func (c *child) nodes(ctx context.Context) error {
 		if c.Drifting[i] {
 			node.Dial = c.board.Clock(e)
 		}
+		node.HungUntil = func() clock.Time { return c.board.HungUntil(e) }
 		nodes = append(nodes, node)
 		agents.Nodes = append(agents.Nodes, agentd.Node{Name: node.Name, Key: c.Keys[i]})
 	}
@@ -55,6 +57,10 @@ func (c *child) nodes(ctx context.Context) error {
 	}
 	defer rack.Close()
 	agents.Rack = rack
+	agents.Hung = func(i int) bool {
+		until := nodes[i].HungUntil()
+		return until != 0 && fault.True.Now() < until
+	}
 	return agentd.Run(ctx, agents)
 }
 

@@ -44,6 +44,7 @@ type Rules struct {
 	Cuts     []*Cut
 	Degrades []*Degrade
 	Drifts   []Drift // past ones too, as they have moved clocks for good
+	Hangs    []Hang
 }
 
 // Board carries Rules from a lab to its children. Nothing polls it and nobody is

@@ -1,0 +1,92 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/verify/scenario"
+)
+
+// fallsBy returns by when a node must be at its floor if it gets no grant after some time. A hang gives it up to its reclaim_after more.
+func (a *auditor) fallsBy(node int, lastGrant int64) int64 {
+	hold, usual := a.sheets[node-1].Hold, lastGrant+floorWithin
+	if hold == 0 {
+		return usual
+	}
+	end := usual
+	for i := range a.faults {
+		if f := &a.faults[i]; f.do == scenario.Hang && f.target.nodes[node] && f.from <= end {
+			end = max(end, f.to)
+		}
+	}
+	if hold.Endless() {
+		return end
+	}
+	return min(end, usual+microseconds(time.Duration(hold)))
+}
+
+// possibleFrom returns when the time for a lowering begins. That is when it was applied, unless the grants
+// of silent nodes that have holds and the others' floors do not fit it. Then it is once they do.
+func (a *auditor) possibleFrom(l *limit, c *change) int64 {
+	if c.applied == longAgo || !slices.ContainsFunc(l.nodes, func(node int) bool { return a.sheets[node-1].Hold != 0 }) {
+		return c.applied
+	}
+	from := c.applied
+	for from <= a.end {
+		var least power.Watts
+		window, next := interval{from, from + lowerWithin}, never
+		for _, node := range l.nodes {
+			watts, until := a.leastSetting(node, window)
+			least, next = least+watts, min(next, until)
+		}
+		if least <= c.watts || next == never {
+			break
+		}
+		from = next
+	}
+	return from
+}
+
+// leastSetting returns the least that a node can be cut to within a window. If that is for a silence, it also returns when that ends.
+func (a *auditor) leastSetting(node int, window interval) (least power.Watts, until int64) {
+	rows, sheet := a.Settings.Rows[node-1], a.sheets[node-1]
+	least = sheet.Min
+	if i := newestAt(rows, window.from); i >= 0 {
+		least = power.Watts(rows[i].Floor)
+	}
+	silent := a.silence(node, sheet.Hold, window)
+	if silent.empty() {
+		return least, never
+	}
+	// A cut that landed just before the silence may not have been acknowledged.
+	first := newestAt(rows, silent.from-floorWithin-microseconds(sheet.Settle))
+	for _, row := range rows[max(first, 0) : newestAt(rows, window.to)+1] {
+		least = max(least, power.Watts(row.Cap))
+	}
+	return least, min(silent.to, a.end+1)
+}
+
+// silence returns the span of the faults in a window that may keep a node with a hold from hearing of a lowering.
+func (a *auditor) silence(node int, hold datasheet.Hold, window interval) interval {
+	span := interval{never, longAgo}
+	if hold == 0 {
+		return span
+	}
+	add := func(i interval) {
+		if !i.within(window).empty() {
+			span = interval{min(span.from, i.from), max(span.to, i.to)}
+		}
+	}
+	for i := range a.faults {
+		f := &a.faults[i]
+		if (f.halts() || f.hampers()) && (f.target.nodes[node] || f.other.nodes[node] && anyOf(f.target.managers)) {
+			add(f.interval)
+		}
+	}
+	for _, outage := range a.unhealthyTimes() {
+		add(outage)
+	}
+	return span
+}
