@@ -15,17 +15,19 @@ type clusterFlag struct {
 }
 
 type initCommand struct {
-	Dir         string         `arg:"" help:"Directory to create. It must be empty or absent."`
-	Nodes       string         `required:"" help:"Every node, as a Slurm hostlist such as 'n[0001-9600]'. At most 250000." placeholder:"HOSTLIST"`
-	Cap         power.Watts    `required:"" help:"The first cap, such as 24MW." placeholder:"POWER"`
-	Feed        power.Watts    `help:"What the building can supply. No cap may be higher. The default is the first cap." placeholder:"POWER"`
-	Roots       []string       `required:"" help:"Addresses of the 3 or 5 roots. The default port is 7400." placeholder:"HOST[:PORT]"`
-	Min         power.Watts    `default:"1.2kW" help:"Lowest setting that the hardware takes, and every node's first floor."`
-	Max         power.Watts    `default:"3.1kW" help:"Highest setting that the hardware takes."`
-	Device      string         `default:"ideal" help:"The capping hardware: ideal, inband, bmc, or figures such as write=20ms,settle=100ms."`
-	Types       []cluster.Type `name:"type" sep:"none" help:"Nodes with other hardware, such as 'name=cpu nodes=n[6401-9600] min=300W max=900W device=bmc'. Repeat it for each type." placeholder:"'KEY=VALUE ...'"`
-	EnclaveSize int            `default:"256" help:"Nodes in each of the first enclaves, 64 to 512."`
-	FollowJobs  bool           `help:"Regroup enclaves as jobs start and end."`
+	Dir          string         `arg:"" help:"Directory to create. It must be empty or absent."`
+	Nodes        string         `required:"" help:"Every node, as a Slurm hostlist such as 'n[0001-9600]'. At most 250000." placeholder:"HOSTLIST"`
+	Cap          power.Watts    `required:"" help:"The first cap, such as 24MW." placeholder:"POWER"`
+	Feed         power.Watts    `help:"What the building can supply. No cap may be higher. The default is the first cap." placeholder:"POWER"`
+	Roots        []string       `required:"" help:"Addresses of the 3 or 5 roots. The default port is 7400." placeholder:"HOST[:PORT]"`
+	Min          power.Watts    `default:"1.2kW" help:"Lowest setting that the hardware takes, and every node's first floor."`
+	Max          power.Watts    `default:"3.1kW" help:"Highest setting that the hardware takes."`
+	Device       string         `default:"ideal" help:"The capping hardware: ideal, inband, bmc, or figures such as write=20ms,settle=100ms."`
+	Types        []cluster.Type `name:"type" sep:"none" help:"Nodes with other hardware, such as 'name=cpu nodes=n[6401-9600] min=300W max=900W device=bmc'. Repeat it for each type." placeholder:"'KEY=VALUE ...'"`
+	ReclaimAfter string         `help:"For how long after its deadline a silent node's watts stay reserved, or never. The default is 0s." placeholder:"TIME"`
+	WhenCutOff   string         `help:"What a node does when its grants stop. The default is floor." placeholder:"floor|keep"`
+	EnclaveSize  int            `default:"256" help:"Nodes in each of the first enclaves, 64 to 512."`
+	FollowJobs   bool           `help:"Regroup enclaves as jobs start and end."`
 }
 
 const initAdvice = `Created a cluster of %d nodes under a cap of %v in %s.
@@ -45,6 +47,7 @@ func (c *initCommand) Run() error {
 	config := cluster.Config{
 		Dir: c.Dir, Roots: c.Roots, Nodes: c.Nodes, Cap: c.Cap, Feed: c.Feed,
 		Min: c.Min, Max: c.Max, Device: device, Types: c.Types,
+		Holds:       datasheet.HoldSpec{ReclaimAfter: c.ReclaimAfter, WhenCutOff: c.WhenCutOff},
 		EnclaveSize: c.EnclaveSize, FollowJobs: c.FollowJobs,
 	}
 	if err := config.Complete(); err != nil {

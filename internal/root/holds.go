@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -21,4 +22,44 @@ func (l *leader) vacate(now clock.Time, u *state.Update) {
 			u.Assignments = slices.Insert(u.Assignments, 0, state.Assignment{Enclave: e.Name})
 		}
 	}
+}
+
+func (e *enclave) mayHaveSilentHolds() bool {
+	return e.lease.Hold() != 0 && e.answering() < len(e.Members)
+}
+
+// SilentHolds describes the nodes that do not answer, and whose watts a hold keeps from being reused.
+type SilentHolds struct {
+	Nodes []*state.Node
+	Watts power.Watts // above their floors
+}
+
+// SilentHolds returns them as the leader last heard. It costs a step for each node of an enclave that has any.
+func (r *Root) SilentHolds(now clock.Time) (all SilentHolds) {
+	if r.leader == nil {
+		return all
+	}
+	for _, e := range r.leader.enclaves {
+		var sum power.Watts
+		add := func(n *state.Node, watts power.Watts) {
+			if n.Hold() != 0 && watts > 0 && e.Held > 0 {
+				all.Nodes, sum = append(all.Nodes, n), sum+watts
+			}
+		}
+		switch readings := &e.tenure.readings.whole; {
+		case e.lease.Hold() != 0 && e.abandoned(now):
+			for _, n := range e.Members {
+				add(n, n.Widest())
+			}
+		case e.mayHaveSilentHolds():
+			for i, reading := range readings.Nodes {
+				if n := r.state.Node(readings.Names[i]); n != nil && !reading.Answering {
+					add(n, reading.Setting-n.Published)
+				}
+			}
+			sum = min(sum, e.stuck()) // any of them may have a takeover's reserve, but not all at once
+		}
+		all.Watts += min(sum, e.Held)
+	}
+	return all
 }

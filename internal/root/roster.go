@@ -112,7 +112,7 @@ func (e *enclave) sendMembers() {
 			Node: n.Name, Number: n.Number, Addr: n.Addr, Joined: n.Joined, Leaving: n.Leaving,
 			Floor: n.Published, FloorVersion: n.FloorVersion, FloorPending: n.Unconfirmed,
 			Serial: e.leader.state.KeySerial(n.Name), Hardware: n.Key, Range: n.Grantable(), Timing: n.Timing(),
-			Hold: n.Hold(), Keep: n.Keeps(), Widest: n.Widest(), Successor: n.SuccessorKey(),
+			Hold: n.Hold(), Keep: n.Keeps(), Widest: n.Widest(), Successor: e.leader.state.SuccessorKey(n),
 		}
 		if !e.leader.state.MayCall(n.FoundIn) {
 			m.Addr = netip.AddrPort{}

@@ -77,7 +77,8 @@ func (s HoldSpec) Amend(h Hold) (Hold, error) {
 
 // KeyAtFault names the setting that an error of Amend is about.
 func (s HoldSpec) KeyAtFault() string {
-	if _, err := (HoldSpec{WhenCutOff: s.WhenCutOff}).Amend(0); err != nil {
+	_, badTime := parseReclaimAfter(s.ReclaimAfter, 0)
+	if _, err := (HoldSpec{WhenCutOff: s.WhenCutOff}).Amend(0); err != nil && badTime == nil {
 		return "when_cut_off"
 	}
 	return "reclaim_after"

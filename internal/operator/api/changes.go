@@ -49,6 +49,9 @@ type HardwareChange struct {
 	MinW   int64  `json:"min_w,omitempty" minimum:"1" doc:"The lowest setting"`
 	MaxW   int64  `json:"max_w,omitempty" minimum:"1" doc:"The highest setting"`
 	Device Device `json:"device,omitempty" maxLength:"200" doc:"ideal, inband, bmc, or fields such as write=20ms,settle=100ms"`
+
+	ReclaimAfter ReclaimAfter `json:"reclaim_after,omitempty" maxLength:"40" doc:"For how long after its deadline a silent node's watts stay reserved: a time such as 30s, or never"`
+	WhenCutOff   WhenCutOff   `json:"when_cut_off,omitempty" doc:"floor, or keep for a setting that has no deadline"`
 }
 
 // Device is a device's name or its fields. It decodes only from text that describes one.
@@ -58,6 +61,26 @@ type Device string
 func (d *Device) UnmarshalText(text []byte) error {
 	_, err := datasheet.Parse(string(text))
 	*d = Device(text)
+	return err
+}
+
+// ReclaimAfter decodes only from a time or "never".
+type ReclaimAfter string
+
+// UnmarshalText checks the text, and keeps it as it is.
+func (r *ReclaimAfter) UnmarshalText(text []byte) error {
+	_, err := datasheet.HoldSpec{ReclaimAfter: string(text)}.Amend(0)
+	*r = ReclaimAfter(text)
+	return err
+}
+
+// WhenCutOff decodes only from "floor" or "keep".
+type WhenCutOff string
+
+// UnmarshalText checks the text, and keeps it as it is.
+func (w *WhenCutOff) UnmarshalText(text []byte) error {
+	_, err := datasheet.HoldSpec{WhenCutOff: string(text)}.Amend(0)
+	*w = WhenCutOff(text)
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
@@ -53,20 +54,21 @@ type Status struct {
 	Cap
 	Schedule
 	Usage
-	FloorsW  int64     `json:"floors_w" doc:"Reserved for floors"`
-	HeldW    int64     `json:"held_w" doc:"The most that the enclaves may have above their floors"`
-	MinW     int64     `json:"min_w" doc:"The lowest setting of a node that is added with none"`
-	MaxW     int64     `json:"max_w" doc:"The highest setting of a node that is added with none"`
-	Enclaves int       `json:"enclaves"`
-	Off      int       `json:"off" doc:"Nodes that are said to be powered down. They are not counted in nodes"`
-	Jobs     int       `json:"jobs"`
-	Circuits int       `json:"circuits"`
-	Binding  int       `json:"binding" doc:"Circuits whose own limits hold nodes back"`
-	Roots    []Root    `json:"roots"`
-	Managers []Manager `json:"managers"`
-	Agents   []Agents  `json:"agents" doc:"The commonest versions first, and at most 20"`
-	Pending  []Pending `json:"pending" doc:"Changes that are saved but not yet enforced"`
-	Warnings []Warning `json:"warnings" doc:"The gravest first"`
+	FloorsW     int64     `json:"floors_w" doc:"Reserved for floors"`
+	HeldW       int64     `json:"held_w" doc:"The most that the enclaves may have above their floors"`
+	SilentHeldW int64     `json:"silent_held_w" doc:"The part of held_w that is reserved for silent nodes, by their reclaim_after"`
+	MinW        int64     `json:"min_w" doc:"The lowest setting of a node that is added with none"`
+	MaxW        int64     `json:"max_w" doc:"The highest setting of a node that is added with none"`
+	Enclaves    int       `json:"enclaves"`
+	Off         int       `json:"off" doc:"Nodes that are said to be powered down. They are not counted in nodes"`
+	Jobs        int       `json:"jobs"`
+	Circuits    int       `json:"circuits"`
+	Binding     int       `json:"binding" doc:"Circuits whose own limits hold nodes back"`
+	Roots       []Root    `json:"roots"`
+	Managers    []Manager `json:"managers"`
+	Agents      []Agents  `json:"agents" doc:"The commonest versions first, and at most 20"`
+	Pending     []Pending `json:"pending" doc:"Changes that are saved but not yet enforced"`
+	Warnings    []Warning `json:"warnings" doc:"The gravest first"`
 }
 
 // Manager is a manager that the leader hears.
@@ -176,11 +178,18 @@ type Hardware struct {
 	MinW   int64  `json:"min_w"`
 	MaxW   int64  `json:"max_w"`
 	Device string `json:"device" doc:"A name such as inband, or fields such as write=20ms,settle=100ms"`
+
+	ReclaimAfter string `json:"reclaim_after,omitempty" doc:"A time, or never. Left out if it is 0s"`
+	WhenCutOff   string `json:"when_cut_off,omitempty" enum:"floor,keep" doc:"Left out with reclaim_after"`
 }
 
 // Describe puts it into words.
 func (h Hardware) Describe() string {
-	return fmt.Sprintf("%v-%v %s", power.Watts(h.MinW), power.Watts(h.MaxW), h.Device)
+	words := fmt.Sprintf("%v-%v %s", power.Watts(h.MinW), power.Watts(h.MaxW), h.Device)
+	if hold, _ := (datasheet.HoldSpec{ReclaimAfter: h.ReclaimAfter, WhenCutOff: h.WhenCutOff}).Amend(0); hold != 0 {
+		words += fmt.Sprintf(" (%v)", hold)
+	}
+	return words
 }
 
 // Readings holds every node's reading, compactly.
@@ -232,7 +241,7 @@ type Why struct {
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,limit,ramp,circuit,floors,hardware,catching_up,departing,probation,silent,key,off,unregistered,no_manager,moving,hold_off,stalled,no_lease"`
+	Code  string `json:"code" enum:"none,cap,limit,ramp,circuit,floors,hardware,catching_up,departing,probation,silent,held,key,off,unregistered,no_manager,moving,hold_off,stalled,no_lease"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`

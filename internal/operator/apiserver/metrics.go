@@ -217,6 +217,7 @@ func collectCluster(out emitter, s api.Status, now time.Time) {
 	gauge(out, "feed_watts", "What the building delivers, and so the highest cap.", s.FeedW)
 	gauge(out, "floors_watts", "Reserved for floors.", s.FloorsW)
 	gauge(out, "held_watts", "The most that the enclaves may have above their floors.", s.HeldW)
+	gauge(out, "silent_held_watts", "The part of held_watts that is reserved for silent nodes, by their reclaim_after.", s.SilentHeldW)
 	gauge(out, "setting_watts", "Sum of the nodes' settings.", s.SettingW)
 	gauge(out, "draw_watts", "Sum of the nodes' draw, with each node that does not answer at its setting.", s.DrawW)
 	gauge(out, "draw_unmeasured_watts", "The part of the draw that no sensor has read.", s.UnmeasuredW)

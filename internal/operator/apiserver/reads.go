@@ -209,8 +209,8 @@ func (s *server) waitingFor(ctx context.Context, revision uint64) (*answer[api.P
 	err := s.inTurn(ctx, func() error {
 		var stamp overview.Stamp
 		var nodes []string
-		err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
-			stamp, nodes = overview.CaptureStamp(r.State()), overview.CaptureWaiting(r.State(), revision)
+		err := s.whileLeading(ctx, func(now clock.Time, r *root.Root) {
+			stamp, nodes = overview.CaptureStamp(r.State()), overview.CaptureAwaited(now, r, revision)
 		})
 		if err != nil {
 			return err

@@ -35,7 +35,7 @@ func printPreview(p printer, saved api.Saved) {
 		p.linef("and %d more; --json lists all", more)
 	}
 	if preview.Silent > 0 {
-		p.linef("%s not answer; each is counted at its floor", text.Count(preview.Silent, "node does", "nodes do"))
+		p.linef("%s not answer; each is counted at its floor, or at what is held for it", text.Count(preview.Silent, "node does", "nodes do"))
 	}
 	p.linef("nothing was changed; to go ahead, replace --dry-run with --if-revision %d", saved.Revision)
 }

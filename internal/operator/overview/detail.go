@@ -56,6 +56,7 @@ type member struct {
 	registered   *datasheet.Sheet    // never changed
 	reported     *datasheet.Hardware // never changed; nil until its agent has been heard
 	circuit      *state.Circuit      // the innermost, or nil; only its name is read
+	hold         datasheet.Hold
 	enclave      int32
 	floorPending bool
 	moving       bool

@@ -126,5 +126,9 @@ func (s *Summary) warnOfHardware(w *warning.List) {
 }
 
 func describeSheet(sheet datasheet.Sheet) api.Hardware {
-	return api.Hardware{MinW: int64(sheet.Min), MaxW: int64(sheet.Max), Device: datasheet.Spec(sheet.Device).String()}
+	described := api.Hardware{MinW: int64(sheet.Min), MaxW: int64(sheet.Max), Device: datasheet.Spec(sheet.Device).String()}
+	if spec := sheet.Hold.Spec(); sheet.Hold != 0 {
+		described.ReclaimAfter, described.WhenCutOff = spec.ReclaimAfter, spec.WhenCutOff
+	}
+	return described
 }

@@ -223,12 +223,14 @@ func (n nodeJobs) foremost(id string, replacement *state.Job) *state.Job {
 }
 
 // draws returns what each node would draw once the cluster had settled. A
-// silent node gets nothing above its floor, and may draw all of that.
+// silent node gets nothing above its floor but what is held for it, and may draw all of that.
 func (m *model) draws() []power.Watts {
 	needs := make([]allocate.Need, len(m.members))
+	var held power.Watts
 	for i := range m.members {
 		n := &m.members[i]
 		needs[i] = allocate.Need{Priority: priorityOf(n.job), Span: max(n.limits.Span(), 1)}
+		held += n.heldSilently()
 		if n.Answering && m.asides[n.name] == 0 {
 			needs[i].Most = max(n.limits.Max-n.floor, 0)
 			needs[i].Want = min(max(n.Want-n.floor, 0), needs[i].Most)
@@ -241,13 +243,13 @@ func (m *model) draws() []power.Watts {
 	for _, c := range innerFirst {
 		m.holdUnder(c, needs)
 	}
-	draws := allocate.Share(needs, max(m.ceiling-m.floors-m.aside, 0))
+	draws := allocate.Share(needs, max(m.ceiling-m.floors-m.aside-held, 0))
 	for _, c := range innerFirst {
 		c.binds = c.binds && c.isFull(draws)
 	}
 	for i := range draws {
 		n := &m.members[i]
-		draws[i] += n.floor
+		draws[i] += n.floor + n.heldSilently()
 		switch {
 		case n.Departing:
 			draws[i] = n.Draw // no grant changes that

@@ -51,7 +51,7 @@ func (d *Detail) describeNode(m *member, described hardwareCache) api.Node {
 	if m.Want != 0 {
 		n.WantW = (*int64)(&m.Want)
 	}
-	if m.reported != nil && m.reported.Sheet != *m.registered {
+	if m.reported != nil && *m.reported != m.registered.Described(m.reported.ID) {
 		n.Reported = new(described.of(m.reported.Sheet))
 	}
 	switch {

@@ -127,6 +127,12 @@ func describeHardware(r *state.Request) string {
 	if r.Device != nil {
 		parts = append(parts, "device "+datasheet.Spec(*r.Device).String())
 	}
+	if r.Hold.ReclaimAfter != "" {
+		parts = append(parts, "reclaim_after "+r.Hold.ReclaimAfter)
+	}
+	if r.Hold.WhenCutOff != "" {
+		parts = append(parts, "when_cut_off "+r.Hold.WhenCutOff)
+	}
 	if len(parts) == 0 {
 		return ""
 	}

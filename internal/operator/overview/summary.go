@@ -39,6 +39,7 @@ type Summary struct {
 	pending          []pending
 	asides           map[string]power.Watts // what each overdrawn node can draw above its floor
 	sightings        sightings
+	holds            silentHolds
 	agents
 	surprises
 	circuitCounts
@@ -116,8 +117,10 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager, e.Offer, e.Held, len(e.Members), summary.Time})
 	}
 	summary.circuitCounts, summary.breaches = countCircuits(now, r, summary.view.Level, summary.sightings), summary.captureBreaches(s)
+	holds := r.SilentHolds(now)
+	summary.holds = copySilentHolds(holds)
 	for _, p := range listedPending(s) {
-		captured := pending{Pending: p, waiting: CaptureWaiting(s, p.Revision)}
+		captured := pending{Pending: p, waiting: awaited(s, p.Revision, holds.Nodes)}
 		for _, l := range s.WaitingLimits(p) {
 			captured.circuits = append(captured.circuits, l.Circuit)
 		}
@@ -267,7 +270,7 @@ type Surroundings struct {
 // Status describes the whole cluster.
 func (s *Summary) Status(around Surroundings) api.Status {
 	status := api.Status{
-		Time: s.Time, Cap: s.DescribeCap(), Schedule: s.DescribeSchedule(), Usage: s.Usage(), FloorsW: int64(s.Floors), HeldW: int64(s.Held),
+		Time: s.Time, Cap: s.DescribeCap(), Schedule: s.DescribeSchedule(), Usage: s.Usage(), FloorsW: int64(s.Floors), HeldW: int64(s.Held), SilentHeldW: int64(s.holds.watts),
 		MinW: int64(s.Min), MaxW: int64(s.Max), Enclaves: len(s.enclaves), Off: s.off, Jobs: s.jobs, Circuits: s.circuits, Binding: s.binding,
 		Roots: around.Roots, Managers: s.describeManagers(), Agents: s.describeVersions(), Pending: s.describePending(),
 	}

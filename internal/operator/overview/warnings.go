@@ -33,6 +33,7 @@ func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning
 	s.warnOfNeighbourTables(&w, around.Datagrams.NeighbourLimit)
 	s.warnOfManagers(&w)
 	warnOfUpgrade(&w, s.view, around.Roots)
+	s.warnOfHolds(&w)
 	s.warnOfSilence(&w, status)
 	s.warnOfChanges(&w, status)
 	s.warnOfScheduler(&w)
@@ -144,10 +145,11 @@ func (s *Summary) warnOfSilence(w *warning.List, status api.Status) {
 		}
 	}
 	if len(status.Managers) == 0 {
-		w.Add(warning.NoManagers, "no manager answers, so every node falls to its floor: start `wattlease manager`")
+		w.Add(warning.NoManagers, "no manager answers, so every node falls to its floor or keeps its setting: start `wattlease manager`")
 	} else if len(unserved) > 0 {
 		w.Add(warning.EnclavesUnserved, "no manager answers for %s yet, so those nodes' readings are old or unknown", briefList(unserved))
 	}
+	silent -= len(s.holds.names)
 	w.AboutUnnamed(silent, warning.NodesSilent, "%s not answer and will stay at the floor: `wattlease node list --state silent` names them", text.Count(silent, "node does", "nodes do"))
 }
 

@@ -102,6 +102,8 @@ func (d *Detail) limitCode(m *member) string {
 		return "off"
 	case m.outsider != nil:
 		return "unregistered"
+	case m.heldSilently() > 0 && d.enclaves[m.enclave].Answering:
+		return "held"
 	case !m.Answering && d.keys[m.name] != "":
 		return "key"
 	case d.stalled:
@@ -148,8 +150,9 @@ func (d *Detail) explain(l limit) string {
 	if l.code != "cap" && l.code != "limit" {
 		return map[string]string{
 			"none":         "not limited by power: nothing is being throttled",
-			"no_manager":   "at the floor, or about to be, because no manager answers for the enclave; see `wattlease status`",
+			"no_manager":   "at the floor, or about to be, because no manager answers for the enclave, unless it keeps its setting; see `wattlease status`",
 			"stalled":      "at the floor, or about to be, because a limit is due and the roots cannot save that; see `wattlease status`",
+			"held":         "the agent does not answer and the node may not have fallen, so its last grant stays reserved. " + howToFreeHolds,
 			"moving":       "at the floor while moving to another enclave",
 			"silent":       "at the floor because the agent does not answer; check `wattlease node` there, and the network",
 			"key":          "at the floor because its key was revoked or replaced, and no agent runs with a new one; see `wattlease node rotate-key`",

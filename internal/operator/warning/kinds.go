@@ -53,9 +53,10 @@ var (
 	KeyUnused             = declare("key_unused", ticket)
 	VersionMismatch       = declare("version_mismatch", ticket)
 	NeighbourTableSmall   = declare("neighbour_table_small", ticket)
+	SilentNodesHold       = declare("silent_nodes_hold", ticket, NoManagers, EnclavesUnserved)
 	NodesSilent           = declare("nodes_silent", ticket, HardwareRefused, FloorsAssumed, KeyRevoked, KeyUnused)
 	ChangeOverdue         = declare("change_overdue", ticket,
-		FloorsOverCap, LeasesStopped, NoManagers, CannotSave, EnclavesUnserved, HoldOff, DevicesDeparting, FloorsAssumed, NodesSilent)
+		FloorsOverCap, LeasesStopped, NoManagers, CannotSave, EnclavesUnserved, HoldOff, DevicesDeparting, FloorsAssumed, SilentNodesHold, NodesSilent)
 
 	// Watts move late, or the records are out of date.
 	ManagerMissesNodes = declare("manager_misses_nodes", ticket)

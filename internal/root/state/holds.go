@@ -37,12 +37,18 @@ func (n *Node) Widest() power.Watts {
 	return max(n.Range().Max-n.Published, 0)
 }
 
-// SuccessorKey returns the key of a machine that has been heard at the address of a node with a hold, as after a reboot, or 0.
-func (n *Node) SuccessorKey() uint32 {
-	if n.Hold() == 0 || n.Successor == nil || n.Successor.Addr != n.Addr {
+// SuccessorKey is for a node with a hold whose lease is passing on. It returns the key of another machine
+// that has been heard at the node's own address, as after a reboot, or 0.
+func (s *State) SuccessorKey(n *Node) uint32 {
+	if n.Hold() == 0 || n.Successor == nil {
 		return 0
 	}
-	return n.Successor.Hardware.Key()
+	for _, other := range append([]Stray{*n.Successor}, s.strays[n.Name]...) {
+		if other.Addr == n.Addr && other.Hardware != nil {
+			return other.Hardware.Key()
+		}
+	}
+	return 0
 }
 
 // LongestHold returns the most cautious hold of the enclave's members. It changes only with Roster.

@@ -53,6 +53,7 @@ type checker struct {
 
 func newChecker(w *world) *checker {
 	c := &checker{world: w, nodes: make([]watchedNode, len(w.nodes)), settle: w.slowest().Settle}
+	c.holding = w.genesis.HasHolds()
 	c.around, c.schedule.loads = map[string][]*watchedLimit{}, map[string][]reading{}
 	c.limits, c.reserved = []*watchedLimit{{above: map[string]power.Watts{}}}, map[string]power.Watts{}
 	for i, n := range w.nodes {

@@ -67,6 +67,9 @@ func (c *checker) checkAnnounced(u *state.Update) {
 		}
 		n := c.watched(p)
 		reserved, _ := n.reserve(c.state)
+		if strays := c.state.StraysOf(n.name); c.holding && slices.ContainsFunc(strays, n.is) { // it has restarted as another, with a setting that it keeps
+			reserved = max(reserved, strays[slices.IndexFunc(strays, n.is)].Floor)
+		}
 		if n.knownAs() == a.Hardware.ID && reserved < max(a.Floor, a.Hardware.Min) && !c.confirms(u, n.name) {
 			c.fail("cap", "%s announced a floor of %d W, but only %d W is reserved", n, a.Floor, reserved)
 		}

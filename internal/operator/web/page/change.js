@@ -168,7 +168,7 @@ export class ChangeDialog {
       ],
     })));
     const more = preview.effects.length > EFFECT_ROWS ? `${count(preview.effects.length - EFFECT_ROWS)} more jobs are affected. ` : "";
-    const silent = preview.silent ? `${counted(preview.silent, "silent node")}: each is counted at its floor. ` : "";
+    const silent = preview.silent ? `${counted(preview.silent, "silent node")}: each is counted at its floor, or at what is held for it. ` : "";
     setText(byId("preview-note"), `${more}${silent}The change is refused if someone else changes the cluster after revision ${revision}.`);
     setText(byId("change-confirm"), `Set the ${target.noun}${target.on} to ${exactWatts(w)}`);
     byId("preview-effects").hidden = !preview.effects.length;

@@ -50,7 +50,8 @@ export function showStatus(s) {
   if (!s.unmeasured_w) figure("draw", watts(measured), shareOfCeiling(measured, s));
   else figure("draw", measured ? `≥ ${watts(measured)}` : "unknown", `at most ${watts(s.draw_w)}`);
   const silent = s.nodes - s.answering;
-  figure("answering", count(s.answering), silent ? `${count(silent)} silent` : "none is silent", silent ? "bad" : "good");
+  const holding = s.silent_held_w ? `, holding ${watts(s.silent_held_w)}` : "";
+  figure("answering", count(s.answering), silent ? `${count(silent)} silent${holding}` : "none is silent", silent ? "bad" : "good");
 
   showWarnings(s);
   setRows(byId("roots"), s.roots.map((root) => ({

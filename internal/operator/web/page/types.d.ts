@@ -13,7 +13,7 @@ export interface Load { name: string; load_w: number; reading_w: number; read: s
 export interface Warning { code: string; text: string; severity: string; part_of?: string }
 export interface Status extends Usage {
   ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; ramping?: boolean;
-  time: string; cap_w: number; enforced_w: number; standing?: Standing; overdrawn?: number; feed_w: number; lowest_w: number; floors_w: number;
+  time: string; cap_w: number; enforced_w: number; standing?: Standing; overdrawn?: number; feed_w: number; lowest_w: number; floors_w: number; silent_held_w?: number;
   revision: number; approaching?: boolean; recovering?: boolean; former_w?: number; cap_ramp_at_w?: number; falling_to_w?: number; off: number;
   enclaves: number; circuits: number; jobs: number; roots: Root[]; managers: { id: number; version?: string }[];
   agents: { version: string; nodes: number }[]; pending: Pending[]; warnings: Warning[];

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"testing"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/record"
+)
+
+// Each case takes away what excused a sound record, which must then fail its audit.
+func TestTheAuditExcusesOnlyWhatAHoldAllows(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		spoil  func(*record.Record)
+		broken audit.Promise
+	}{
+		"a shorter hold": {func(r *record.Record) { r.Scenario.Machine.Holds = datasheet.HoldSpec{ReclaimAfter: "1s"} }, audit.FloorOnCutoff},
+		"no hang":        {func(r *record.Record) { r.Faults = nil }, audit.FloorOnCutoff},
+		"one hung node":  {func(r *record.Record) { r.Faults[0].Target = []string{"n0001"} }, audit.CapChange},
+	} {
+		played, _, err := Play(parse(t, `
+duration: 10s
+machine: {nodes: 64, cap: 140kW, enclave_size: 64, reclaim_after: never}
+jobs: [{id: a, nodes: "n[0001-0064]", power: 3kW}]
+events: [{at: 1s, do: hang, target: "n[0001-0020]", for: 8s}, {at: 2s, do: set_cap, cap: 85kW}]
+`), 1, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if report, err := audit.Judge(played); err != nil || !report.OK {
+			t.Fatalf("the sound record fails: %v", err)
+		}
+		c.spoil(played)
+		if report, err := audit.Judge(played); err != nil || report.Promises[c.broken].OK {
+			t.Errorf("with %s, %s still holds: %v", name, c.broken, err)
+		}
+	}
+}

@@ -1,0 +1,303 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// longWait outlasts every lease and every takeover of a cluster with no holds.
+const longWait = 12 * time.Second
+
+// newHoldScript gives each node about 1 kW above its floor, and those in the hostlist a hold.
+func newHoldScript(t *testing.T, nodes string, hold datasheet.Hold) *script {
+	t.Helper()
+	inband, _ := datasheet.Named("inband")
+	l, sheet := tinyLayout("n", 3, 3, 2, 2, 4*lowest+4000), datasheet.Sheet{Range: usualRange, Device: inband}
+	l.genesis.Device, l.sheets = inband, slices.Repeat([]datasheet.Sheet{sheet}, len(l.nodes))
+	sheet.Hold = hold
+	l.genesis.Types = []state.NodeType{{Nodes: nodes, Sheet: sheet}}
+	return newScriptIn(t, l)
+}
+
+func (s *script) killAll(processes []*process) (restart func()) {
+	var restarts []func()
+	for _, p := range processes {
+		restarts = append(restarts, p.down())
+	}
+	return func() {
+		for _, restart := range restarts {
+			restart()
+		}
+	}
+}
+
+func (s *script) demandNear(what string, got, want power.Watts) {
+	s.t.Helper()
+	if max(got-want, want-got) > 80 {
+		s.t.Fatalf("%s is %v, not about %v", what, got, want)
+	}
+}
+
+func (s *script) demandPending(revision uint64) {
+	s.t.Helper()
+	if s.wait(longWait); s.log.state.Enforced(revision) {
+		s.t.Fatal("the change is called enforced while the node is silent")
+	}
+}
+
+func (s *script) untilEnforced(revision uint64) {
+	s.t.Helper()
+	s.until("the change is enforced", func() bool { return s.log.state.Enforced(revision) })
+}
+
+func holdOf(nodes string, hold datasheet.Hold) state.Request {
+	return state.Request{Kind: state.SetHardware, Nodes: nodes, Hold: hold.Spec()}
+}
+
+func TestHoldSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(FirstHoldSeed); seed < FirstHoldSeed+16; seed++ {
+		if failure := Run(seed, Trace{}); failure != nil {
+			t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
+		}
+	}
+}
+
+func TestAHoldOutlastsManagersAndLeaders(t *testing.T) {
+	for name, fault := range map[string]func(s *script){
+		"nothing":     func(*script) {},
+		"a takeover":  func(s *script) { s.managerFor(s.node(1)).down() },
+		"an election": func(s *script) { s.lasting(forGood, s.leader().down()); s.managerFor(s.node(1)).down() },
+		"no managers": func(s *script) { s.after(longWait, s.killAll(processesOf(s.managers))) },
+		"no roster": func(s *script) {
+			s.after(longWait, s.lose(traffic(nil, nil, wire.KindRoster)))
+			s.killAll(processesOf(s.managers[1:]))
+			s.restart(s.managers[0].self())
+		},
+		"a new circuit": func(s *script) {
+			s.managerFor(s.node(1)).down()
+			s.wait(longWait)
+			s.after(time.Second/2, s.lose(traffic(nil, nil, wire.KindRoster)))
+			s.save(state.Request{Kind: state.AddCircuit, Name: "c", Nodes: "n1,n3", Watts: 2*lowest + 2000})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newHoldScript(t, "n1", datasheet.NeverReclaim)
+			s.lasting(forGood, s.node(1).hang(forGood, datasheet.NeverReclaim))
+			fault(s)
+			s.wait(2 * longWait)
+			s.demandNear("the hung node's setting", s.node(1).limit(), lowest+1000)
+			if s.node(2).limit() < lowest+600 {
+				t.Errorf("its neighbour has only %v", s.node(2).limit())
+			}
+			s.finish()
+		})
+	}
+}
+
+func TestAHoldThatHasAnEndFreesTheWatts(t *testing.T) {
+	for _, takeover := range []bool{false, true} {
+		t.Run(fmt.Sprint("takeover ", takeover), func(t *testing.T) {
+			const hold = datasheet.Hold(20 * time.Second)
+			s := newHoldScript(t, "n[1-4]", hold)
+			s.node(1).hang(forGood, hold)
+			if takeover {
+				s.managerFor(s.node(1)).down()
+			}
+			s.wait(32 * time.Second)
+			s.demandNear("a neighbour's setting", s.node(2).limit(), lowest+1333)
+		})
+	}
+}
+
+func TestWithNoManagerOnlyNodesWithHoldsStayReserved(t *testing.T) {
+	s := newHoldScript(t, "n1", datasheet.NeverReclaim)
+	s.enforce(capOf(7000))
+	s.wait(3 * time.Second)
+	s.lasting(forGood, s.node(1).hang(forGood, datasheet.NeverReclaim))
+	fence := s.log.state.Enclave("e001").Fence
+	reconnect := s.lose(s.between(processesOf(s.managers), processesOf(s.roots), false))
+	s.wait(longWait)
+	s.demandNear("what the ledger holds", s.log.state.Held(), usualRange.Span())
+	if s.log.state.Enclave("e001").Fence == fence {
+		t.Error("the last manager could return, and renew what the ledger has freed")
+	}
+	reconnect()
+	s.finish()
+}
+
+func TestNodesThatKeepLoseNothingWithoutControl(t *testing.T) {
+	for _, lost := range []string{"roots", "managers"} {
+		for _, ramp := range []power.Rate{0, 600} {
+			t.Run(fmt.Sprint(lost, " ramp ", ramp), func(t *testing.T) {
+				s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+				s.save(state.Request{Kind: state.SetRamp, Ramp: ramp})
+				s.wait(3 * time.Second)
+				s.after(longWait, s.killAll(map[string][]*process{"roots": processesOf(s.roots), "managers": processesOf(s.managers)}[lost]))
+				s.await(2*longWait, func() bool {
+					for number := 1; number <= 4; number++ {
+						s.demandNear("a setting", s.node(number).limit(), lowest+1000)
+					}
+					return false
+				})
+				s.finish()
+			})
+		}
+	}
+}
+
+func TestALoweringCutsTheOthersForANodeThatKeeps(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+	reconnect := s.isolate(s.node(1).self())
+	fitting := s.save(capOf(1100))
+	if s.wait(loweringLimit); !s.log.state.Enforced(fitting) {
+		t.Fatal("a cap that has room for the silent node is not enforced in time")
+	}
+	tooLow := s.save(capOf(500))
+	s.wait(loweringLimit)
+	s.demandNear("the others' settings", s.node(2).limit()+s.node(3).limit()+s.node(4).limit(), 3*lowest)
+	s.demandPending(tooLow)
+	if silent := s.leader().root.SilentHolds(s.leader().now()); len(silent.Nodes) != 1 || silent.Nodes[0].Name != "n1" {
+		t.Errorf("the leader blames %+v", silent)
+	}
+	reconnect()
+	s.untilEnforced(tooLow)
+}
+
+func TestChangesThatWaitALeaseOutWaitForAHold(t *testing.T) {
+	for _, r := range []state.Request{
+		moveOf("n1", "e002"), {Kind: state.RemoveNodes, Nodes: "n1"}, {Kind: state.RevokeKeys, Nodes: "n1"}, holdOf("n1", 0),
+	} {
+		t.Run(string(r.Kind), func(t *testing.T) {
+			s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+			s.isolate(s.node(1).self())
+			change := s.save(r)
+			s.demandPending(change)
+			s.managerFor(s.node(1)).down()
+			s.demandPending(change)
+			s.powerDown(s.node(1))
+			s.enforce(state.Request{Kind: state.NodesOff, Nodes: "n1"})
+			s.until("the others have its watts", func() bool { return s.node(3).limit() > lowest+1600 })
+		})
+	}
+}
+
+func TestANodeThatStopsKeepingFallsAgain(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+	s.enforce(capOf(8000)) // so that no setting changes any more
+	s.wait(3 * time.Second)
+	s.enforce(holdOf("n1", 0))
+	s.isolate(s.node(1).self())
+	s.wait(cutoffLimit)
+	s.demandNear("its setting", s.node(1).limit(), lowest)
+}
+
+func TestARebootEndsAHold(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
+	n := s.node(1)
+	s.powerDown(n)
+	s.wait(longWait)
+	n.id += 100
+	s.powerUp(n)
+	s.until("the node has a lease again", func() bool { return n.limit() > lowest+900 })
+}
+
+func TestALateAnnouncementFromBeforeARebootEndsNoHold(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+	n := s.node(1)
+	announce := s.delayFirst(traffic(n.self(), s.leader().self(), wire.KindAnnounce))
+	report := s.delayFirst(traffic(n.self(), nil, wire.KindReport))
+	s.restart(n.self())
+	s.wait(2 * time.Second)
+	s.powerDown(n)
+	n.id += 100
+	s.powerUp(n)
+	s.wait(longWait)
+	s.lasting(forGood, n.pause())
+	announce()
+	s.wait(time.Second)
+	report()
+	s.wait(longWait)
+	s.demandNear("its setting", n.limit(), lowest+1000)
+}
+
+func TestASettingThatIsKeptThroughAWrongNodeOffIsReservedOnceHeard(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+	reconnect := s.isolate(s.node(1).self())
+	s.wait(longWait)
+	s.enforce(state.Request{Kind: state.NodesOff, Nodes: "n1"})
+	reconnect()
+	s.wait(longWait)
+	s.demandNear("its reserve", reservedUnder(s.log.state, "n1"), lowest+1000)
+	s.enforce(state.Request{Kind: state.NodesOn, Nodes: "n1"})
+	s.finish()
+}
+
+func TestASettingThatIsKeptThroughARestoreStaysReserved(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+	reconnect := s.isolate(s.node(1).self())
+	s.restore(s.log.state.Snapshot(), s.log.state.Cap)
+	for _, kind := range confirmations {
+		s.save(state.Request{Kind: kind})
+	}
+	s.wait(3 * longWait)
+	s.demandNear("its setting", s.node(1).limit(), lowest+1000)
+	s.demandNear("its neighbour's", s.node(2).limit(), lowest+700)
+
+	// Its claim must not come out of the reserve, which is all that neighbour's.
+	s.isolate(s.node(2).self())
+	s.managerFor(s.node(2)).down()
+	reconnect()
+	s.finish()
+}
+
+func TestScenariosWithHangsPassTheirAudit(t *testing.T) {
+	t.Parallel()
+	report, _ := play(t, parse(t, `
+duration: 24s
+machine:
+  {nodes: 128, cap: 280kW, enclave_size: 64, device: inband, reclaim_after: never,
+   types: [{nodes: "n[0065-0096]", when_cut_off: keep}, {nodes: "n[0097-0128]", reclaim_after: 2s}]}
+jobs: [{id: a, nodes: "n[0001-0128]", power: 3kW}]
+events:
+  - {at: 2s, do: hang, target: "n[0001-0010,0090-0100]", for: 16s}
+  - {at: 3s, do: set_cap, cap: 200kW, expect: ok}
+  - {at: 9s, do: set_cap, cap: 160kW, expect: ok}
+  - {at: 10s, do: kill, target: "manager:e001"}
+`))
+	if slowest := report.Scores.LowerMS.Max; slowest < 8000 {
+		t.Errorf("the slower lowering took %v ms, so the hung nodes did not keep their settings", slowest)
+	}
+}
+
+// age has a manager's heartbeats name the rules from before holds.
+func (s *script) age(old *process) {
+	s.lose(func(from, _ *process, m wire.Message) bool {
+		if hello, is := m.(*wire.Hello); is && from == old {
+			hello.Rules = wire.HoldRules - 1
+			s.encoder.Append(s.buffer[:0], m)
+		}
+		return false
+	})
+}
+
+func TestAnOlderManagerServesNoNodeWithAHold(t *testing.T) {
+	s := newHoldScript(t, "n4", datasheet.NeverReclaim)
+	n := s.node(1)
+	old := s.managerFor(n)
+	restart := s.killAll(slices.DeleteFunc(processesOf(s.managers), func(p *process) bool { return p == old }))
+	s.age(old)
+	s.wait(time.Second)
+	change := s.save(holdOf("n1", datasheet.NeverReclaim))
+	s.demandPending(change)
+	s.demandNear("its setting", n.limit(), lowest)
+	restart()
+	s.untilEnforced(change)
+}
