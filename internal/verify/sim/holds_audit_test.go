@@ -13,7 +13,7 @@ func TestTheAuditExcusesOnlyWhatAHoldAllows(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		spoil  func(*record.Record)
-		broken audit.Promise
+		broken audit.Key
 	}{
 		"a shorter hold": {func(r *record.Record) { r.Scenario.Machine.Holds = datasheet.HoldSpec{ReclaimAfter: "1s"} }, audit.FloorOnCutoff},
 		"no hang":        {func(r *record.Record) { r.Faults = nil }, audit.FloorOnCutoff},

@@ -68,7 +68,7 @@ func dialOf(drifts []Drift, e layout.Endpoint) dial {
 
 func (d dial) reading(t clock.Time) clock.Time {
 	for _, l := range slices.Backward(d) {
-		if l.from <= t {
+		if l.from <= t && t != clock.Never {
 			return l.at(t)
 		}
 	}
@@ -77,7 +77,7 @@ func (d dial) reading(t clock.Time) clock.Time {
 
 func (d dial) when(reading clock.Time) clock.Time {
 	for _, l := range slices.Backward(d) {
-		if l.reading <= reading {
+		if l.reading <= reading && reading != clock.Never {
 			return l.from + clock.Time(float64(reading-l.reading)/(1+l.rate))
 		}
 	}
