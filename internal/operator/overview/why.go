@@ -95,8 +95,6 @@ func (s Stamp) heldByRecovery() bool {
 }
 
 func (d *Detail) limitCode(m *member) string {
-	level, binder := d.levelOf(m)
-	filling, _, spare := level.Split()
 	switch {
 	case m.state() == api.NodeOff:
 		return "off"
@@ -122,6 +120,15 @@ func (d *Detail) limitCode(m *member) string {
 		return "hardware"
 	case !m.Throttled:
 		return "none"
+	}
+	return d.shortageCode(m)
+}
+
+// shortageCode says what keeps watts from a node that is served and wants more.
+func (d *Detail) shortageCode(m *member) string {
+	level, binder := d.levelOf(m)
+	filling, _, spare := level.Split()
+	switch {
 	case d.heldByRecovery():
 		return "hold_off"
 	case floorsTakeAll(d.Gross(), d.Lowest):

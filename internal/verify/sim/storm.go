@@ -74,6 +74,18 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	if s.chance(0.95) && !s.await(reuseLimit, s.serving) {
 		s.fail("reuse", "a healthy cluster did not start")
 	}
+	s.runDrawnKind(seed)
+	s.heal()
+	s.demandMachinesFound(nil)
+	s.demandRecovery()
+	if seed >= FirstOddSeed {
+		s.varyDemands()
+	}
+	return nil
+}
+
+// runDrawnKind draws the kind of storm, and plays it.
+func (s *storm) runDrawnKind(seed uint64) {
 	switch kind, half := s.rng.IntN(10), drawHalfKind(seed); {
 	case s.holding:
 		s.runStormWithHolds()
@@ -102,13 +114,6 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	default:
 		s.runStorm()
 	}
-	s.heal()
-	s.demandMachinesFound(nil)
-	s.demandRecovery()
-	if seed >= FirstOddSeed {
-		s.varyDemands()
-	}
-	return nil
 }
 
 // varyDemands changes demands on a healed cluster, at times that find its nodes at any stage of their probes.

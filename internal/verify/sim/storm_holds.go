@@ -62,8 +62,8 @@ func (s *storm) hangNode(n *node) {
 
 func (s *storm) setHold(n *node) {
 	if s.log.state.Format() >= state.Format4 {
-	s.request(state.Request{Kind: state.SetHardware, Nodes: s.group(n), Hold: s.drawHold().Spec()})
-}
+		s.request(state.Request{Kind: state.SetHardware, Nodes: s.group(n), Hold: s.drawHold().Spec()})
+	}
 }
 
 func (s *storm) runStormWithHolds() {
