@@ -37,7 +37,7 @@ func (b *bills) step(now clock.Time, l *leader) clock.Time {
 	if b.proposed || b.root.config.Date == nil || b.root.state.Format() < state.Format4 {
 		return clock.Never
 	}
-	if next := b.turn.Add(billing.Tick); now < next {
+	if next := b.collector.NextTurn(); now < next {
 		return next
 	}
 	if next := b.turn.Add(billsYield); now < next && l.books.Lowering() {
@@ -60,7 +60,7 @@ func (b *bills) step(now clock.Time, l *leader) clock.Time {
 		listed.questions = nil
 	}
 	b.asked = b.asked[:0]
-	return now.Add(billing.Tick)
+	return b.collector.NextTurn()
 }
 
 // route divides a question among the enclaves of its nodes. It leaves out nodes that are in none.

@@ -195,11 +195,12 @@ func (a *Agent) countReading(now clock.Time) {
 // given more. A node at its floor or under a ramp is not given more, so there it is enough that it draws all of its setting.
 func (a *Agent) isThrottled(now clock.Time, cause wire.Cause) bool {
 	landed, span := a.writes.landed, a.hardware.Span()
-	if cause != wire.NoLease && a.grant.AtMax && landed.Cap >= a.grant.Floor+a.grant.Headroom { // as at the hardware's own highest setting
+	setting := landed.At(now)
+	atFloor := !wire.Throttled(setting-landed.Floor, span)
+	if !atFloor && a.grant.AtMax && landed.Cap >= a.grant.Floor+a.grant.Headroom { // as at the hardware's own highest setting
 		return false
 	}
-	setting := landed.At(now)
-	untried := !wire.Throttled(setting-landed.Floor, span) || cause == wire.ByRamp
+	untried := atFloor || cause == wire.ByRamp
 	return a.meter.gauge.Throttled() || untried && wire.Throttled(a.hardware.Max-setting, span) && a.meter.drawsAllOfSetting()
 }
 

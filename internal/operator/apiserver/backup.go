@@ -21,6 +21,9 @@ func withoutRecords(err error) *api.Problem {
 func (s *server) backup(ctx context.Context, in *struct {
 	Records bool `query:"records" default:"true" doc:"Include the records of ended jobs, and the daily totals"`
 }) (*answer[none], error) {
+	if in.Records {
+		_ = s.root.AwaitSaved(ctx, "") // the state has any run that has no record yet
+	}
 	file := &answer[none]{contentType: "application/gzip"}
 	err := s.inTurn(ctx, func() error {
 		var snapshot func() []byte
@@ -42,7 +45,7 @@ func (s *server) backup(ctx context.Context, in *struct {
 // followWithRecords returns what writes a whole file. It takes a turn for each batch, so that neither a full archive nor a slow
 // caller holds up others. The first is read now, while a failure can still be explained; a later one aborts the answer.
 func (s *server) followWithRecords(ctx context.Context, start []byte) (func(io.Writer) error, error) {
-	if err := s.root.AwaitRecords(ctx); err != nil {
+	if err := s.root.Jobs().AwaitWhole(ctx); err != nil {
 		return nil, withoutRecords(err)
 	}
 	var cursor joblog.Cursor

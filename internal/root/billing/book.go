@@ -10,7 +10,6 @@ package billing
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -45,6 +44,8 @@ type Head struct {
 	// Converted is when the book took over a state of format 3, or 0. What the running jobs had drawn by then comes as Entry.Inherited.
 	Converted int64 `cbor:",omitempty"`
 
+	InDoubt bool `cbor:",omitempty"` // there has been a recovery, and no list since
+
 	Bindings []binding `cbor:",omitempty"` // the oldest first
 }
 
@@ -58,8 +59,7 @@ type binding struct {
 type Book struct {
 	Head
 
-	running  map[Key]*Run
-	jobs     [3]int // counts them by priority
+	jobs     [3]int // counts the running ones by priority
 	ended    []*Run // in the order of Run.Closed
 	weight   int    // theirs
 	bySerial map[uint64]*Run
@@ -102,36 +102,51 @@ func (b *Book) Load(img Image) {
 	}
 }
 
-func (b *Book) runs() []*Run {
-	running := slices.SortedFunc(maps.Values(b.running), func(a, b *Run) int { return cmp.Compare(a.Serial, b.Serial) })
-	return append(running, b.ended...)
+// running yields the runs that have not ended, in no fixed order.
+func (b *Book) running(yield func(*Run) bool) {
+	for _, r := range b.bySerial {
+		if r.Ended == 0 && !yield(r) {
+			return
+		}
+	}
 }
 
+func (b *Book) runs() []*Run { return append(sortedOnce(slices.Collect(b.running)), b.ended...) }
+
 func (b *Book) insert(r *Run) {
-	if b.running == nil {
-		b.running, b.bySerial, b.byID, b.index = map[Key]*Run{}, map[uint64]*Run{}, map[string][]*Run{}, newIndex()
+	if b.bySerial == nil {
+		b.bySerial, b.byID, b.index = map[uint64]*Run{}, map[string][]*Run{}, index{}
 	}
 	b.bySerial[r.Serial], b.byID[r.ID] = r, append(b.byID[r.ID], r)
-	b.index.add(r)
-	if r.Ended == 0 {
-		b.running[r.Key] = r
-		b.jobs[r.Priority]++
-	} else {
-		b.ended, b.weight = append(b.ended, r), b.weight+b.index.weight(r)
-	}
+	b.list(r)
 }
 
 func (b *Book) remove(r *Run) {
+	b.unlist(r)
+	delete(b.bySerial, r.Serial)
+	if others := withoutRun(b.byID[r.ID], r); len(others) > 0 {
+		b.byID[r.ID] = others
+	} else {
+		delete(b.byID, r.ID)
+	}
+}
+
+// list files a run by its nodes, its priority and its end. Call unlist before any of those changes.
+func (b *Book) list(r *Run) {
+	b.index.add(r)
 	if r.Ended == 0 {
-		delete(b.running, r.Key)
+		b.jobs[r.Priority]++
+	} else {
+		b.ended, b.weight = append(b.ended, r), b.weight+r.weight()
+	}
+}
+
+func (b *Book) unlist(r *Run) {
+	b.index.remove(r)
+	if r.Ended == 0 {
 		b.jobs[r.Priority]--
 	} else {
-		b.ended, b.weight = withoutRun(b.ended, r), b.weight-b.index.weight(r)
-	}
-	b.index.remove(r)
-	delete(b.bySerial, r.Serial)
-	if b.byID[r.ID] = withoutRun(b.byID[r.ID], r); len(b.byID[r.ID]) == 0 {
-		delete(b.byID, r.ID)
+		b.ended, b.weight = withoutRun(b.ended, r), b.weight-r.weight()
 	}
 }
 
@@ -173,22 +188,22 @@ func (b *Book) Place(p Placement, date int64) *Run {
 	r, at := b.Find(p.Key), b.timeOf(date)
 	if r == nil {
 		b.LastRun, at = b.LastRun+1, b.timeOf(p.Started)
-		r = &Run{Serial: b.LastRun, Tag: p.Tag, Resumed: p.Repeat, Order: p.Order, Period: Period{at, Forever}}
+		r = &Run{Label: Label{Key: p.Key}, Serial: b.LastRun, Tag: p.Tag, Resumed: p.Repeat, Order: p.Order, Period: Period{at, Forever}}
 		r.Repeat = slices.ContainsFunc(b.byID[p.ID], func(other *Run) bool { return other.Owner.MayBe(p.Owner) })
-	} else {
-		b.remove(r)
+		b.insert(r)
 	}
+	b.unlist(r)
 	if r.Ended != 0 { // a start with the very date of an ended run, which therefore goes on
 		r.endAt(Forever)
 		r.Ended, r.EndGuessed, r.Closed, r.Stale = 0, false, 0, 0
 	}
 	p.Members, p.Repeat = r.Members, p.Repeat || r.Repeat
-	if p.Nodes.Size() >= r.mostNodes() && (r.Stays == nil || !slices.Equal(p.Nodes, r.Stays[len(r.Stays)-1].Nodes)) {
+	if p.Nodes.Size() >= r.MostNodes && (r.Stays == nil || !slices.Equal(p.Nodes, r.Stays[len(r.Stays)-1].Nodes)) {
 		p.Members = Shorten(p.Hostlist())
 	}
 	r.Label = p.Label
 	r.stay(at, p.Nodes, p.Priority)
-	b.insert(r)
+	b.list(r)
 	b.note(r)
 	return r
 }
@@ -214,7 +229,7 @@ func (b *Book) Open(epoch uint64, converted bool) {
 		return
 	}
 	b.Converted, b.KnownSince = b.Now, b.Now
-	for _, r := range b.running {
+	for r := range b.running {
 		r.Owed, r.Disturbed = r.Owed.during(Period{b.Now, Forever}), Region{}
 	}
 }
@@ -243,10 +258,10 @@ func (b *Book) End(r *Run, date int64, by Evidence) {
 	if date == 0 || at != b.timeOf(date) {
 		date = b.DateOf(at)
 	}
-	b.remove(r)
+	b.unlist(r)
 	r.endAt(at)
 	r.Ended, r.EndGuessed, r.Closed = date, guessed, b.Now
-	b.insert(r)
+	b.list(r)
 	b.note(r)
 }
 

@@ -278,6 +278,20 @@ func TestARunThatOutlastsTheUpgradeKeepsTheLongestCountFromBefore(t *testing.T) 
 	w.wantBill(job, 59_000, 66_000, 10_000)
 }
 
+func TestARunThatKeepsChangingTakesBoundedRoomAndLosesNothing(t *testing.T) {
+	w := newWorld(t)
+	job := Key{"7", w.date()}
+	for i := range uint32(4 * maxStays) {
+		w.place(job, power.Normal, ranges.Set{1, 2 + i%2})
+		w.pass(2000)
+	}
+	w.end(job, 0, Noticed)
+	w.pass(200)
+	if w.wantBill(job, 2*maxStays*12_000, 2*maxStays*6000, 0); len(w.book.Find(job).Stays) > maxStays {
+		t.Error("it has too many stays")
+	}
+}
+
 func TestAFloodOfJobsTakesBoundedRoomAndLosesNoRecord(t *testing.T) {
 	const jobs = 70_000
 	w := newWorld(t)

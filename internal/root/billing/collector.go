@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// Tick is how often the collector takes a turn, and so the least time between two of its entries.
+	// Tick is how often the collector takes a turn.
 	Tick = 100 * time.Millisecond
 
 	// Patience is for how long an ended run waits for its last counts. Its record is then saved with a gap, and corrected if they come.
@@ -137,6 +137,14 @@ func (c *Collector) Hear(now clock.Time, said *wire.Answer, circuits []Hold) {
 		other.repeat = min(other.repeat, now.Add(leastRepeat))
 	}
 	c.wake(a.run)
+}
+
+// NextTurn returns when the next turn is due. That is sooner if the last one left work undone, as when thousands of jobs have ended together.
+func (c *Collector) NextTurn() clock.Time {
+	if c.work >= turnWork {
+		return c.now.Add(Tick / 10)
+	}
+	return c.now.Add(Tick)
 }
 
 // Turn asks the questions that are due, at one of the book's times. If it returns an entry, that must be applied before the next turn.

@@ -11,17 +11,12 @@ import (
 const blockSize = 32
 
 // index finds the runs that may have had some nodes at some time.
-type index struct {
-	blocks   map[uint32]*block
-	blocksOf map[*Run]ranges.Set
-}
+type index map[uint32]*block
 
 type block struct {
 	running []*Run
 	ended   []*Run // in the order of Run.Closed
 }
-
-func newIndex() index { return index{map[uint32]*block{}, map[*Run]ranges.Set{}} }
 
 func blocksOf(nodes ranges.Set) ranges.Set {
 	var blocks []uint32
@@ -45,27 +40,26 @@ func (x index) add(r *Run) {
 	for _, s := range r.Stays {
 		nodes = nodes.Union(s.Nodes)
 	}
-	x.blocksOf[r] = blocksOf(nodes)
-	for n := range x.blocksOf[r].All {
-		if x.blocks[n] == nil {
-			x.blocks[n] = new(block)
+	r.blocks = blocksOf(nodes)
+	for n := range r.blocks.All {
+		if x[n] == nil {
+			x[n] = new(block)
 		}
-		list := x.blocks[n].listFor(r)
+		list := x[n].listFor(r)
 		*list = append(*list, r)
 	}
 }
 
 func (x index) remove(r *Run) {
-	for n := range x.blocksOf[r].All {
-		list := x.blocks[n].listFor(r)
+	for n := range r.blocks.All {
+		list := x[n].listFor(r)
 		*list = withoutRun(*list, r)
 	}
-	delete(x.blocksOf, r)
 }
 
 // weight is about in proportion to the memory that a run takes.
-func (x index) weight(r *Run) int {
-	weight := 10 + x.blocksOf[r].Size()/8
+func (r *Run) weight() int {
+	weight := 10 + r.blocks.Size()/8
 	for _, s := range r.Stays {
 		weight += 2 + len(s.Nodes)/16
 	}
@@ -76,7 +70,7 @@ func (x index) weight(r *Run) int {
 func (x index) near(region Region) iter.Seq[*Run] {
 	return func(yield func(*Run) bool) {
 		for n := range blocksOf(region.Nodes).All {
-			b := x.blocks[n]
+			b := x[n]
 			if b == nil {
 				continue
 			}

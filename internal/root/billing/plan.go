@@ -26,7 +26,7 @@ const (
 // checkpointGap doubles, so that the checkpoints stay where they are when it changes.
 func (b *Book) checkpointGap() int64 {
 	gap := int64(leastGap)
-	for gap*jobsPerSecond < int64(len(b.running))*1000 {
+	for gap*jobsPerSecond < int64(len(b.bySerial)-len(b.ended))*1000 {
 		gap *= 2
 	}
 	return gap
@@ -57,11 +57,8 @@ func (c *Collector) neighbours(r *Run, region Region) (found []*Run) {
 		}
 	}
 	shares := func(s Stay) bool { return !s.common(region).empty() }
-	if len(region.Nodes) > 0 && region.Nodes[0]/blockSize != (region.Nodes[len(region.Nodes)-1]-1)/blockSize { // so some are listed several times
-		c.work += 8 * len(found)
-		found = sortedOnce(found)
-	}
-	return sortedOnce(slices.DeleteFunc(found, func(other *Run) bool { return !slices.ContainsFunc(other.Stays, shares) }))
+	c.work += 8 * len(found)
+	return slices.DeleteFunc(sortedOnce(found), func(other *Run) bool { return !slices.ContainsFunc(other.Stays, shares) })
 }
 
 func sortedOnce(runs []*Run) []*Run {

@@ -21,8 +21,8 @@ const (
 
 // Recover begins a new epoch, at the book's present time. kept is the time of the last entry from before.
 func (b *Book) Recover(epoch uint64, kept int64) {
-	b.LastRecord, b.KnownSince = epoch<<32, b.Now
-	for _, r := range b.running {
+	b.LastRecord, b.KnownSince, b.InDoubt = epoch<<32, b.Now, true
+	for r := range b.running {
 		lost := Period{min(max(kept, r.From), b.Now), b.Now}
 		if r.inDoubt() {
 			lost.From = r.Revival.Lost.From
@@ -42,7 +42,11 @@ func (r *Run) Confirm() {
 
 // ConfirmAll follows a scheduler's list, which has ended every job that it lacks.
 func (b *Book) ConfirmAll() {
-	for _, r := range b.running {
+	if !b.InDoubt {
+		return
+	}
+	b.InDoubt = false
+	for r := range b.running {
 		r.Confirm()
 	}
 }

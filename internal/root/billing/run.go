@@ -16,6 +16,9 @@ const (
 
 	// maxOwed bounds a run's list of owed regions. Past it the oldest is given up, and stays a gap.
 	maxOwed = 256
+
+	// maxStays bounds the stays of a run that keeps changing. Past it the oldest are folded into one.
+	maxStays = 64
 )
 
 // Run is one run of a job in the book. Each node-millisecond of its stays is owed at first, and then moves to one of its slices.
@@ -31,11 +34,12 @@ type Run struct {
 	EndGuessed bool  `cbor:",omitempty"`
 	Closed     int64 `cbor:",omitempty"` // when the book learned of that end
 
-	Stays   []Stay         // they follow each other, and fill the Period
-	Highest power.Priority `cbor:",omitempty"` // of all its stays, and of those that an earlier end has removed
-	Undated Period         `cbor:",omitzero"`  // nobody knows when in this time the job really ran, so none of it is charged
-	Owed    regions        `cbor:",omitempty"`
-	Slices  []Slice        `cbor:",omitempty"` // in order, and apart
+	Stays     []Stay // they follow each other, and fill the Period
+	MostNodes int
+	Highest   power.Priority `cbor:",omitempty"` // of all its stays, and of those that an earlier end has removed
+	Undated   Period         `cbor:",omitzero"`  // nobody knows when in this time the job really ran, so none of it is charged
+	Owed      regions        `cbor:",omitempty"`
+	Slices    []Slice        `cbor:",omitempty"` // in order, and apart
 
 	// Disturbed is the time in which its stays have changed, so that other runs on its nodes may have been counted wrongly.
 	// Nothing is counted for it until the leader has had those counted again.
@@ -47,12 +51,26 @@ type Run struct {
 
 	Saved *Record `cbor:",omitempty"` // its last record
 	Stale int64   `cbor:",omitempty"` // since when it has had an end or a count that no record shows, or 0
+
+	blocks ranges.Set // of the index that list it
 }
 
 // Stay is a time in which a run had the same nodes and the same priority.
 type Stay struct {
 	Region
 	Priority power.Priority `cbor:"33,keyasint,omitempty"`
+
+	// Folded is 0, unless this stands for several stays. It is then their node-milliseconds, Nodes has those of any of them, and its time is never asked for again.
+	Folded int64 `cbor:"34,keyasint,omitempty"`
+}
+
+// nodeMillis returns the stay's size within a period that has an end.
+func (s Stay) nodeMillis(p Period) int64 {
+	length := s.Period.common(p).Length()
+	if s.Folded != 0 && length > 0 {
+		return int64(float64(s.Folded) * (float64(length) / float64(s.Length())))
+	}
+	return int64(s.Nodes.Size()) * length
 }
 
 // Slice sums all that has been counted for a run within one period.
@@ -76,7 +94,7 @@ func (r *Run) outranks(own power.Priority, other *Run, theirs power.Priority) bo
 
 func (r *Run) stayed(p Period) (list regions) {
 	for _, s := range r.Stays {
-		if s.Overlaps(p) {
+		if s.Overlaps(p) && s.Folded == 0 {
 			list = append(list, Region{s.Nodes, s.Period.common(p)})
 		}
 	}
@@ -97,8 +115,14 @@ func (r *Run) stay(at int64, nodes ranges.Set, priority power.Priority) {
 		r.endAt(at)
 	}
 	region := Region{nodes, Period{at, Forever}}
-	r.Stays, r.Until, r.Owed = append(r.Stays, Stay{region, priority}), Forever, r.Owed.with(region)
+	r.Stays, r.Until, r.Owed = append(r.Stays, Stay{Region: region, Priority: priority}), Forever, r.Owed.with(region)
+	r.MostNodes = max(r.MostNodes, nodes.Size())
 	r.disturb(region)
+	if len(r.Stays) > maxStays {
+		a, b := r.Stays[0], r.Stays[1]
+		both := Region{a.Nodes.Union(b.Nodes), Period{a.From, b.Until}}
+		r.Stays = slices.Replace(r.Stays, 0, 2, Stay{both, r.Highest, a.nodeMillis(both.Period) + b.nodeMillis(both.Period)})
+	}
 }
 
 // endAt moves the run's end, in either direction.
@@ -115,7 +139,11 @@ func (r *Run) endAt(at int64) {
 	for len(r.Stays) > 1 && r.Stays[len(r.Stays)-1].From >= at {
 		r.Stays = r.Stays[:len(r.Stays)-1]
 	}
-	r.Until, r.Stays[len(r.Stays)-1].Until = at, at
+	last := &r.Stays[len(r.Stays)-1]
+	if last.Folded != 0 {
+		last.Folded = last.nodeMillis(Period{last.From, at})
+	}
+	r.Until, last.Until = at, at
 	r.Owed = r.Owed.during(r.Period)
 }
 
@@ -187,8 +215,10 @@ func (r *Run) thin(now int64) {
 
 // record describes the part of the run that lies in a period.
 func (r *Run) record(p Period) Record {
-	record := Record{Label: r.Label, Ended: r.Ended, EndGuessed: r.EndGuessed, Nodes: r.mostNodes(), Lasted: r.common(p).Length()}
-	record.Sums.Had = r.stayed(p).nodeMillis(p)
+	record := Record{Label: r.Label, Ended: r.Ended, EndGuessed: r.EndGuessed, Nodes: r.MostNodes, Lasted: r.common(p).Length()}
+	for _, s := range r.Stays {
+		record.Sums.Had += s.nodeMillis(p)
+	}
 	var sum Measurement
 	for _, s := range r.Slices {
 		if s.Overlaps(p) {
@@ -200,11 +230,4 @@ func (r *Run) record(p Period) Record {
 	}
 	record.Charge(sum)
 	return record
-}
-
-func (r *Run) mostNodes() (most int) {
-	for _, s := range r.Stays {
-		most = max(most, s.Nodes.Size())
-	}
-	return most
 }

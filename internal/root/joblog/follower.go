@@ -20,9 +20,11 @@ type position struct {
 // follower takes the new records out of each state that a root applies, and notices when it has missed some.
 type follower struct {
 	news
-	state  *state.State
-	fence  lease.Fence // of the last entry
-	former formerBook
+	state *state.State
+	fence lease.Fence // of the last entry
+
+	former    formerBook
+	converted int64 // the date of the switch to format 4. A day later the former book has served its purpose
 }
 
 // news is what the archive has yet to be told.
@@ -46,7 +48,11 @@ func (f *follower) follow(s *state.State, now func() int64) {
 		f.converts = true
 		f.Last, f.newEpoch = epochOf(book.LastRecord)<<32, book.LastRecord != 0
 	}
-	if book.LastRecord == 0 || book.LastRecord < f.Last { // a root that restarts applies old entries again
+	// A root that restarts applies old entries again. But a new entry of a lower epoch shows that the file is from another log.
+	if epochOf(book.LastRecord) < epochOf(f.Last) && book.LastRecord != 0 && book.DateOf(book.Now) > f.Seen {
+		f.Last = 0
+	}
+	if book.LastRecord == 0 || book.LastRecord < f.Last {
 		return
 	}
 	saved := book.Saved()
@@ -63,6 +69,9 @@ func (f *follower) follow(s *state.State, now func() int64) {
 			f.records = append(f.records, r)
 		}
 	}
+	if book.Converted != 0 {
+		f.converted = book.DateOf(book.Converted)
+	}
 	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now)}, f.newEpoch || newEpoch
 }
 
@@ -74,6 +83,9 @@ func (f *follower) take(withBook bool) news {
 	taken := f.news
 	if f.Last == 0 && f.state != nil && (withBook || f.missed.Sought) { // or a restart would miss the same entries again
 		taken.book = f.former.pieces()
+	}
+	if withBook && len(f.former.runs) > 0 && f.converted != 0 && f.Seen-f.converted > dayMillis {
+		f.former, taken.book = newFormerBook(), [][]byte{}
 	}
 	f.missed, f.newEpoch = lack{}, false
 	return taken

@@ -22,9 +22,9 @@ func (s *Server) keepRecords() {
 	s.work.Go(s.offerInheritances)
 }
 
-// awaitSaved waits for the records of jobs that have only just ended, so that a reader finds every job whose end was
+// AwaitSaved waits for the records of jobs that have only just ended, so that a reader finds every job whose end was
 // confirmed before it asked. That takes about a second, and no time if none has. An empty id is any job's.
-func (s *Server) awaitSaved(ctx context.Context, id string) error {
+func (s *Server) AwaitSaved(ctx context.Context, id string) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, billing.Patience+2*time.Second, errUnsaved)
 	defer cancel()
 	var asked int64
@@ -44,7 +44,7 @@ func (s *Server) awaitSaved(ctx context.Context, id string) error {
 
 // AwaitRecords returns nil once this root's archive has the record of every job that has ended in its state.
 func (s *Server) AwaitRecords(ctx context.Context) error {
-	if err := s.awaitSaved(ctx, ""); err != nil {
+	if err := s.AwaitSaved(ctx, ""); err != nil {
 		return err
 	}
 	return s.jobs.AwaitWhole(ctx)
@@ -52,7 +52,7 @@ func (s *Server) AwaitRecords(ctx context.Context) error {
 
 // JobRuns returns a job's last runs, the newest first. Only a running job is answered for while the archive lacks records.
 func (s *Server) JobRuns(ctx context.Context, id string) (runs []billing.Record, _ error) {
-	_ = s.awaitSaved(ctx, id) // the book can describe a run that has no record yet
+	_ = s.AwaitSaved(ctx, id) // the book can describe a run that has no record yet
 	err := s.Do(ctx, func(_ clock.Time, r *root.Root) {
 		runs = r.State().Bills.Unsaved(id, r.BillClock().Now)
 		if j := r.State().Job(id); j != nil && r.State().Format() < state.Format4 {

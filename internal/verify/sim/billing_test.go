@@ -63,38 +63,44 @@ func TestBillingSeeds(t *testing.T) {
 	for seed := *firstBillingSeed; seed < *firstBillingSeed+*billingSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			b := newBilling(t, seed)
-			defer b.close()
-			if b.startAll(); !b.await(joinLimit, b.serving) {
-				t.Fatal("the nodes did not all join")
-			}
-			b.begin()
-			b.every(meterGap, b.meter)
-			twists := twistsOf(seed)
-			if twists.guests {
-				b.drawGuests()
-			}
-			b.playScheduler()
-			b.drawDiskFaults()
-			if twists.step {
-				b.drawStep()
-			}
-			if twists.restore {
-				b.drawRestore()
-			}
-			b.every(2*time.Second, func() { b.readBills() })
-			if b.run(billingDay + billingRest); b.failure != nil {
-				t.Fatal(b.failure)
-			}
-			b.checkUsage()
-			b.checkSharing()
-			b.checkRootsAgree()
+			b, twists := newBilling(t, drawBillingDay(t, seed), seed), twistsOf(seed)
+			b.playAndCheck(func() {
+				if twists.guests {
+					b.drawGuests()
+				}
+				b.playScheduler(pick(b.world, 0, 0.2, 0.5))
+				b.drawDiskFaults()
+				if twists.step {
+					b.drawStep()
+				}
+				if twists.restore {
+					b.drawRestore()
+				}
+			})
 			b.checkTwistsHappened(seed)
 		})
 	}
 }
 
-func newBilling(t *testing.T, seed uint64) *billingRun {
+// playAndCheck calls plan as the day begins.
+func (b *billingRun) playAndCheck(plan func()) {
+	defer b.close()
+	if b.startAll(); !b.await(joinLimit, b.serving) {
+		b.t.Fatal("the nodes did not all join")
+	}
+	b.begin()
+	b.every(meterGap, b.meter)
+	plan()
+	b.every(2*time.Second, func() { b.readBills() })
+	if b.run(billingDay + billingRest); b.failure != nil {
+		b.t.Fatal(b.failure)
+	}
+	b.checkUsage()
+	b.checkSharing()
+	b.checkRootsAgree()
+}
+
+func drawBillingDay(t *testing.T, seed uint64) *scenario.Scenario {
 	nodes := 128
 	if twistsOf(seed) != (twists{}) {
 		nodes = 64 // which halves the cost
@@ -106,13 +112,17 @@ func newBilling(t *testing.T, seed uint64) *billingRun {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for i := range day.Jobs {
-		day.Jobs[i].Unannounced = true // playScheduler tells of them
-	}
 	for i, e := range day.Events {
 		if !e.Do.IsRequest() && e.For == 0 {
 			day.Events[i].For = billingDay - e.At // all faults end with the day
 		}
+	}
+	return day
+}
+
+func newBilling(t *testing.T, day *scenario.Scenario, seed uint64) *billingRun {
+	for i := range day.Jobs {
+		day.Jobs[i].Unannounced = true // playScheduler tells of them
 	}
 	b := &billingRun{playback: newPlayback(day, seed, nil), t: t, jobs: slices.Clone(day.Jobs), started: map[string]bool{}, read: map[billing.Key]billing.Record{}}
 	if testing.Verbose() && *billingSeeds == 1 {
@@ -210,8 +220,7 @@ func (b *billingRun) gather(c *clerk) error {
 }
 
 // playScheduler sends notices as Slurm's hook does, but for some that it loses, and a list every listGap.
-func (b *billingRun) playScheduler() {
-	loss := pick(b.world, 0, 0.2, 0.5)
+func (b *billingRun) playScheduler(loss float64) {
 	send := func(r state.Request) {
 		q := b.ask(r)
 		q.At += b.step.Milliseconds()

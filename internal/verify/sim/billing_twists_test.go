@@ -57,14 +57,14 @@ func guestOf(host string) string { return "guest-of-" + host }
 // drawStep steps the clocks of all roots by an hour. All roots run then, and so see it.
 func (b *billingRun) drawStep() {
 	allRun := func() bool { return !slices.ContainsFunc(b.roots, func(r *rootProcess) bool { return !r.running() }) }
-	step := func() {
-		b.step = pick(b.world, time.Hour, -time.Hour)
-		b.note("all clocks are stepped by %v", b.step)
-		for _, c := range b.clerks {
-			c.root.clockError = b.step
-		}
+	b.after(b.span(0, billingDay+10*time.Second), func() { b.once(allRun, func() { b.stepClocks(pick(b.world, time.Hour, -time.Hour)) }) })
+}
+
+func (b *billingRun) stepClocks(step time.Duration) {
+	b.note("all clocks are stepped by %v", step)
+	for _, c := range b.clerks {
+		b.step, c.root.clockError = step, step
 	}
-	b.after(b.span(0, billingDay+10*time.Second), func() { b.once(allRun, step) })
 }
 
 // trueDate takes the step out of a date that has it.
@@ -75,8 +75,12 @@ func (b *billingRun) trueDate(date int64) int64 {
 	return date
 }
 
-// drawRestore takes a backup, and later restores it on all roots. Their files of records are put back, or lost.
 func (b *billingRun) drawRestore() {
+	b.planRestore(b.span(0, billingDay/2), b.span(0, billingDay/2), b.chance(0.5))
+}
+
+// planRestore takes a backup, and some time later restores it on all roots. Their files of records are kept, or lost.
+func (b *billingRun) planRestore(at, later time.Duration, kept bool) {
 	var snapshot, records []byte
 	backUp := func() bool {
 		_, answered := b.readBills()
@@ -87,13 +91,12 @@ func (b *billingRun) drawRestore() {
 		}
 		return answered
 	}
-	b.after(b.span(0, billingDay/2), func() {
-		b.once(backUp, func() { b.after(b.span(0, billingDay/2), func() { b.restoreFrom(snapshot, records) }) })
+	b.after(at, func() {
+		b.once(backUp, func() { b.after(later, func() { b.restoreFrom(snapshot, records, kept) }) })
 	})
 }
 
-func (b *billingRun) restoreFrom(snapshot, records []byte) {
-	kept := b.chance(0.5)
+func (b *billingRun) restoreFrom(snapshot, records []byte, kept bool) {
 	b.note("a backup is restored, and the files are kept is %v", kept)
 	b.genesis.Backup, b.genesis.Cap, b.genesis.Epoch = snapshot, b.log.state.Cap, uint64(b.wallTime().Unix())
 	if clear(b.started); !kept {

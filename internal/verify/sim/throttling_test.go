@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/state"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -15,9 +16,14 @@ import (
 type lack struct{ joules, nodeSeconds float64 }
 
 // playLacks plays a scenario, and gives each job's record with the truth.
-func playLacks(t *testing.T, s *scenario.Scenario, each func(r billing.Record, truth lack)) {
+func playLacks(t *testing.T, s *scenario.Scenario, each func(r billing.Record, truth lack), requests ...state.Request) {
 	const step = 7 * time.Millisecond // in step with no job's rhythm
 	k := newPlayback(s, 1, nil)
+	k.once(func() bool { return k.zero != 0 }, func() {
+		for _, r := range requests {
+			k.ask(r)
+		}
+	})
 	truths := make([]lack, len(s.Jobs))
 	var look func()
 	look = func() {
@@ -77,5 +83,45 @@ func TestARecordSaysOnlyWhatTheReadingsShowOfThrottling(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The job starts on a machine that was idle, and the ramp takes about half a minute to give it what it wants.
+const dayUnderARamp = `
+machine: {nodes: 64, cap: 200kW, enclave_size: 64, managers: 1, device: DEVICE}
+duration: 60s
+jobs:
+  - {id: a, start: 10s, end: 55s, power: 2500W, nodes: "n[0001-0064]"}
+events:
+  - {at: 2s, do: set_cap, cap: 78kW}
+  - {at: 10s, do: set_cap, cap: 200kW}
+`
+
+// The cap leaves the nodes only their floors, before the job starts and throughout.
+const dayAtTheFloors = `
+machine: {nodes: 64, cap: 76800W, enclave_size: 64, managers: 1, device: DEVICE}
+duration: 25s
+jobs:
+  - {id: a, start: 5s, end: 20s, power: 2500W, nodes: "n[0001-0032]"}
+  - {id: light, start: 5s, end: 20s, power: 1200W, nodes: "n[0033-0064]"}
+`
+
+func TestTimeUnderARampOrAtTheFloorCountsAsThrottled(t *testing.T) {
+	for cause, text := range map[string]string{"ramp": dayUnderARamp, "cap": dayAtTheFloors} {
+		for _, device := range []string{"ideal", "inband", "bmc"} {
+			t.Run(cause+" "+device, func(t *testing.T) {
+				t.Parallel()
+				playLacks(t, parse(t, strings.Replace(text, "DEVICE", device, 1)), func(r billing.Record, truth lack) {
+					if r.ID == "light" && device != "ideal" {
+						return // it wants exactly its floor, which only a flag can tell from wanting more
+					}
+					seen := float64(r.Sums.Throttled) / 1000
+					t.Logf("%s: seen throttled for %.0f node-seconds, truly %.0f: %v", r.ID, seen, truth.nodeSeconds, r.Holds)
+					if math.Abs(seen-truth.nodeSeconds) > 0.06*float64(r.Sums.Had)/1000 || r.ID == "a" && r.Holds[0].Code != cause {
+						t.Errorf("the time throttled of %s is wrong", r.ID)
+					}
+				}, map[string][]state.Request{"ramp": {{Kind: state.SetRamp, Ramp: 150_000}}}[cause]...)
+			})
+		}
 	}
 }
