@@ -35,6 +35,8 @@ type tallies struct {
 	last   usage // at the last reading
 	stints []stint
 
+	level, reached float32 // the mean of the last few readings, and the highest that this has been in the present stint
+
 	asked     []wire.Span // by the last grant
 	stopping  bool        // the next report is the last
 	startSent bool        // a report has had the counter of the agent's start
@@ -66,7 +68,8 @@ func (t *tallies) count(from, at clock.Time, period time.Duration, u usage) {
 	}
 	t.add(earlier, before)
 	t.add(span-earlier, u)
-	t.last = u
+	t.last, t.level = u, t.level+(u.draw-t.level)/8
+	t.reached = max(t.reached, t.level)
 }
 
 func (t *tallies) add(millis float64, u usage) {
@@ -88,6 +91,7 @@ func (t *tallies) hear(now clock.Time, g *wire.Grant, lag time.Duration) {
 		return
 	}
 	t.stints = append(slices.Delete(t.stints, 0, max(len(t.stints)+1-maxStints, 0)), stint{g.Job, at, at})
+	t.level, t.reached = 0, 0
 }
 
 // fill gives a report the answers that are ready, and perhaps the node's counter. They are valid until the next call.
@@ -191,8 +195,8 @@ func (a *Agent) countReading(now clock.Time) {
 	a.tallies.count(m.readingBegan(a.tallies.dating.read), m.sampled, a.hardware.Sample, u)
 }
 
-// isThrottled reports whether the last reading shows the node held under its demand. The gauge learns that demand by being
-// given more. A node at its floor or under a ramp is not given more, so there it is enough that it draws all of its setting.
+// isThrottled reports whether the last reading shows the node held under its demand. The gauge learns that demand by being given more, and a node
+// at its floor or under a ramp is not. So there it is enough that the node draws all of its setting, and under a ramp with no flag that its job has drawn more.
 func (a *Agent) isThrottled(now clock.Time, cause wire.Cause) bool {
 	landed, span := a.writes.landed, a.hardware.Span()
 	setting := landed.At(now)
@@ -200,8 +204,9 @@ func (a *Agent) isThrottled(now clock.Time, cause wire.Cause) bool {
 	if !atFloor && a.grant.AtMax && landed.Cap >= a.grant.Floor+a.grant.Headroom { // as at the hardware's own highest setting
 		return false
 	}
-	untried := atFloor || cause == wire.ByRamp
-	return a.meter.gauge.Throttled() || untried && wire.Throttled(a.hardware.Max-setting, span) && a.meter.drawsAllOfSetting()
+	unseen := cause == wire.ByRamp && !a.hardware.Flag
+	heldBack := atFloor && wire.Throttled(a.hardware.Max-setting, span) || unseen && wire.Throttled(power.Watts(a.tallies.reached)-setting, span)
+	return a.meter.gauge.Throttled() || heldBack && a.meter.drawsAllOfSetting()
 }
 
 // drawsAllOfSetting reports whether the last reading is that of a node which is held back.

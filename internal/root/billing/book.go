@@ -283,6 +283,7 @@ func (b *Book) SetUndated(r *Run, from, until int64) {
 		r.recount(undated)
 	}
 	r.Undated = undated
+	r.Edits++
 	b.note(r)
 }
 

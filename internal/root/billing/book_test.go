@@ -13,7 +13,7 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-var histories = flag.Uint64("histories", 100, "how many TestBillsAreExactWhateverComesLate draws")
+var histories = flag.Uint64("histories", 250, "how many TestBillsAreExactWhateverComesLate draws")
 
 // truth is what the test knows of a run, apart from the book.
 type truth struct {
@@ -146,7 +146,7 @@ func TestTheBookTakesACountOnlyOnce(t *testing.T) {
 	w := newWorld(t)
 	job := w.start("7", 1, 2)
 	w.pass(10_000)
-	again := Count{Run: 1, Region: Region{ranges.Of(1), Period{noon + 1000, noon + 10_001}}, Measurement: Measurement{Millis: 9001, Joules: 1}}
+	again := Count{Run: 1, Edits: w.book.Find(job).Edits, Region: Region{ranges.Of(1), Period{noon + 1000, noon + 10_001}}, Measurement: Measurement{Millis: 9001, Joules: 1}}
 	w.entry(func() { w.book.Apply(&Entry{Counts: []Count{again}}) })
 	w.pass(10_000)
 	w.end(job, 0, Noticed)

@@ -220,7 +220,7 @@ func (c *Collector) count(r *Run, q *question, owed regions) regions {
 		if limit := c.book.limitAt(a.From); limit != "" {
 			named = append(named, Hold{Code: ByLimit, Name: limit, NodeMillis: t.Throttled[wire.ByCap]})
 		}
-		count := Count{Run: r.Serial, Region: a.Region, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), HoldsOf(t.Throttled, named)}}
+		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), HoldsOf(t.Throttled, named)}}
 		switch {
 		case r.Revival == nil || a.Until != r.Revival.Lost.Until:
 		case t.Kept > t.Left:

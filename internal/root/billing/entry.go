@@ -29,8 +29,9 @@ type Settlement struct {
 
 // Count is all that was measured for a run in one region. It is empty for one that the run does not pay for.
 type Count struct {
-	Run  uint64 `cbor:"1,keyasint"`
-	Fate Fate   `cbor:"2,keyasint,omitempty"` // what these nodes show, if the run was revived
+	Run   uint64 `cbor:"1,keyasint"`
+	Edits uint64 `cbor:"3,keyasint"`           // the run's, when the leader decided this. A change that overtakes the entry voids the count
+	Fate  Fate   `cbor:"2,keyasint,omitempty"` // what these nodes show, if the run was revived
 	Region
 	Measurement
 }

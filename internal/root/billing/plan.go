@@ -99,7 +99,7 @@ func (c *Collector) plan(a *account, owed regions) regions {
 		for _, free := range c.notCharged(r, region) {
 			for _, part := range own {
 				if part = part.common(free); !part.empty() {
-					c.entry.Counts, owed = append(c.entry.Counts, Count{Run: r.Serial, Region: part}), owed.without(part)
+					c.entry.Counts, owed = append(c.entry.Counts, Count{Run: r.Serial, Edits: r.Edits, Region: part}), owed.without(part)
 				}
 			}
 			own, c.work = own.without(free), c.work+visitWork

@@ -44,7 +44,7 @@ type Run struct {
 	// Disturbed is the time in which its stays have changed, so that other runs on its nodes may have been counted wrongly.
 	// Nothing is counted for it until the leader has had those counted again.
 	Disturbed Region `cbor:",omitzero"`
-	Edits     uint64 // counts the changes of its stays
+	Edits     uint64 // counts the changes of its stays and of Undated
 
 	Revival   *Revival    `cbor:",omitempty"`
 	Inherited Measurement `cbor:",omitzero"` // of its time before Head.Converted
@@ -171,7 +171,7 @@ func (r *Run) recount(p Period) {
 
 // count takes a measurement only if all of its region is owed. So no node's time is counted twice, whoever repeats an answer.
 func (r *Run) count(now int64, c *Count) (taken bool) {
-	if c.empty() || !r.Owed.covers(c.Region) || c.Millis > 0 && c.Overlaps(r.Undated) {
+	if c.Edits != r.Edits || !r.Owed.covers(c.Region) {
 		return false
 	}
 	r.Owed = r.Owed.without(c.Region)

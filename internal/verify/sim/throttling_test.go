@@ -86,15 +86,15 @@ func TestARecordSaysOnlyWhatTheReadingsShowOfThrottling(t *testing.T) {
 	}
 }
 
-// The job starts on a machine that was idle, and the ramp takes about half a minute to give it what it wants.
+// A short lowering takes watts from a job that has phases, and the ramp gives them back very slowly.
 const dayUnderARamp = `
-machine: {nodes: 64, cap: 200kW, enclave_size: 64, managers: 1, device: DEVICE}
-duration: 60s
+machine: {nodes: 64, cap: 200kW, enclave_size: 64, managers: 1, nodes_per_process: 64, device: DEVICE}
+duration: 70s
 jobs:
-  - {id: a, start: 10s, end: 55s, power: 2500W, nodes: "n[0001-0064]"}
+  - {id: a, start: 0s, end: 65s, power: [[0s, 2500W], [9s, 1500W]], period: 20s, nodes: "n[0001-0064]"}
 events:
-  - {at: 2s, do: set_cap, cap: 78kW}
-  - {at: 10s, do: set_cap, cap: 200kW}
+  - {at: 10s, do: set_cap, cap: 120kW}
+  - {at: 15s, do: set_cap, cap: 200kW}
 `
 
 // The cap leaves the nodes only their floors, before the job starts and throughout.
@@ -120,7 +120,7 @@ func TestTimeUnderARampOrAtTheFloorCountsAsThrottled(t *testing.T) {
 					if math.Abs(seen-truth.nodeSeconds) > 0.06*float64(r.Sums.Had)/1000 || r.ID == "a" && r.Holds[0].Code != cause {
 						t.Errorf("the time throttled of %s is wrong", r.ID)
 					}
-				}, map[string][]state.Request{"ramp": {{Kind: state.SetRamp, Ramp: 150_000}}}[cause]...)
+				}, map[string][]state.Request{"ramp": {{Kind: state.SetRamp, Ramp: 6000}}}[cause]...)
 			})
 		}
 	}
