@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -19,15 +18,21 @@ import (
 //	the newcomer itself answers there       one machine on two networks    the record moves
 //	another run has echoed the newcomer     a copy (see sightings.go)      it is told to take its own ID
 //	silence, under a name with twins        perhaps one of those           it is told to take its own ID
-//	silence, under any other name           a new address                  the record moves
+//	silence, and a new run at a new IP      perhaps a paused one's copy    it is told to take its own ID
+//	any other silence                       a new port or address          the record moves
 //
 // With its own ID a copy is a second machine like any other, with its own floor and its own record of overdraws.
 
 const (
 	// moveProbes, probeGap apart, go to a machine's address before it counts as having moved. Its lease must outlast them.
 	moveProbes = 4
+	// maxMoves bounds the newcomers that are checked at once under one name. It must be less than maxSightings.
+	maxMoves = maxSightings - 2
 	// slowProbeGap spaces any further ones.
 	slowProbeGap = 400 * time.Millisecond
+	// strangerWait is how long a new run at a new IP address has to answer at the old one too. More leaves a copy's floor
+	// unreserved for longer, and with less a slow machine on two networks would have a second floor reserved.
+	strangerWait = 2 * time.Second
 	// deafCopyWait is how long a copy may go on announcing its original's ID before it is counted all the same.
 	// With less, the late datagrams of an agent that has restarted would reserve a second floor.
 	deafCopyWait = 8 * time.Second
@@ -35,14 +40,9 @@ const (
 
 // moves are the IDs that have been announced from another address than the one on record.
 type moves struct {
-	queue     []*move // the next to be probed first
-	byMachine map[machineID]*move
-	probed    clock.Time
-}
-
-type machineID struct {
-	node string
-	id   uint64
+	queue      []*move // the next to be probed first
+	byNewcomer map[*sighting]*move
+	probed     clock.Time
 }
 
 // move is one announcement that waits for the probes of the address on record.
@@ -51,6 +51,8 @@ type move struct {
 	newcomer     *sighting
 	relayed      bool // its address is the one that a manager sees
 	former       netip.AddrPort
+	// stranger says that the newcomer is at another IP address and has never had a grant. Nothing can tell its machine from a copy.
+	stranger bool
 
 	probes    int
 	nextProbe clock.Time // on the hearing's listening clock
@@ -90,16 +92,14 @@ func (r *Root) checkAddress(a *state.Announcement, m *wire.Announce, came way) b
 		r.hearing.sightings = sightings{}
 	}
 	all, l, relayed := r.hearing.sightings, r.leader, came == throughManager
-	seen := all.see(m)
+	seen := all.see(m, r.isChecking)
 	if !relayed {
 		seen.addr = a.Addr
 	}
 	r.askForEcho(a, seen, came)
 	answersMove := m.Echo != 0 && m.Echo == m.Run
-	if l != nil && answersMove {
-		if pending := l.moves.byMachine[machineID{a.Node, seen.id}]; pending != nil && pending.newcomer == seen {
-			all.settle(a.Node, seen, pending.former)
-		}
+	if answersMove && r.isChecking(seen) {
+		all.settle(a.Node, seen, l.moves.byNewcomer[seen].former)
 	}
 	switch recorded := r.recordedAddress(a); {
 	case !recorded.IsValid() || recorded == a.Addr:
@@ -115,13 +115,18 @@ func (r *Root) checkAddress(a *state.Announcement, m *wire.Announce, came way) b
 	return l != nil && !l.correctsAddress(a)
 }
 
+// isChecking reports whether this root leads, and is probing for a run's sake.
+func (r *Root) isChecking(s *sighting) bool {
+	return r.leader != nil && r.leader.moves.byNewcomer[s] != nil
+}
+
 // askForEcho has a run echo the number of another with its ID. That one may only be paused, and return after this one has ended.
 func (r *Root) askForEcho(a *state.Announcement, seen *sighting, came way) {
 	other := r.hearing.sightings.unechoed(a.Node, seen)
 	if other == 0 {
 		return
 	}
-	if p := (wire.Probe{Node: a.Node, Serial: a.Serial, Echo: other}); came == throughManager {
+	if p := (wire.Probe{Node: a.Node, Serial: a.Serial, Echo: mention(other)}); came == throughManager {
 		r.leader.relayProbe(a.Addr, p)
 	} else {
 		r.out.Send(a.Addr, &p)
@@ -145,22 +150,25 @@ func (l *leader) correctsAddress(a *state.Announcement) bool {
 	return true
 }
 
-// beginMove begins to probe, unless another newcomer with the same ID is waiting.
+// beginMove begins to probe, unless that is under way for this newcomer, or for too many others.
 func (l *leader) beginMove(m *move, heard *wire.Announce) {
 	a, ms := &m.announcement, &l.moves
-	key := machineID{a.Node, a.Hardware.ID}
-	if ms.byMachine[key] != nil {
+	checked := 0
+	for _, s := range l.hearing.sightings[a.Node] {
+		if l.root.isChecking(s) {
+			checked++
+		}
+	}
+	if l.root.isChecking(m.newcomer) || checked == maxMoves {
 		return
 	}
-	// A newcomer with no lease in its device loses only time by waiting. The machine on record may have a lease, and be paused
-	// or between two managers. If the record moved, a successor would hear that the node holds nothing, and give those watts away.
-	if heard.Unleased && a.Addr.Addr() != m.former.Addr() && l.state.Speaker(a) == state.OwnMachine && l.state.AddressOf(a).IsValid() {
-		m.probeUntil = l.placer.Managers.Time.Add(lease.Stretch(lease.RootTerm) + lease.Aftermath(l.state.Node(a.Node).Timing().Settle))
+	if m.stranger = !heard.Served && a.Addr.Addr() != m.former.Addr(); m.stranger && l.state.AddressOf(a).IsValid() {
+		m.probeUntil = l.placer.Managers.Time.Add(strangerWait)
 	}
-	if ms.byMachine == nil {
-		ms.byMachine = map[machineID]*move{}
+	if ms.byNewcomer == nil {
+		ms.byNewcomer = map[*sighting]*move{}
 	}
-	ms.byMachine[key], ms.queue = m, append(ms.queue, m)
+	ms.byNewcomer[m.newcomer], ms.queue = m, append(ms.queue, m)
 }
 
 // probeMoves sends the probes that are due, and ends each move that can be decided.
@@ -178,7 +186,7 @@ func (l *leader) probeMoves(now clock.Time) {
 		allowance--
 		a := &m.announcement
 		if l.decideMove(now, m) {
-			delete(ms.byMachine, machineID{a.Node, a.Hardware.ID})
+			delete(ms.byNewcomer, m.newcomer)
 			return true
 		}
 		l.root.probe(m.former, wire.Probe{Node: a.Node, Serial: a.Serial, Echo: m.newcomer.run})
@@ -192,17 +200,18 @@ func (l *leader) probeMoves(now clock.Time) {
 
 // decideMove follows the table at the top of this file, and reports whether the move is over.
 func (l *leader) decideMove(now clock.Time, m *move) (over bool) {
-	a, silent := &m.announcement, m.probes >= moveProbes
+	a, silent := &m.announcement, m.probes >= moveProbes && l.placer.Managers.Time >= m.probeUntil
+	mayBeAnother := m.stranger && l.state.AddressOf(a).IsValid() || l.state.MayBeAnotherTwin(a)
 	sameMachine := m.newcomer.home == m.former || m.newcomer.hasOwnID()
 	switch {
 	case l.root.recordedAddress(a) != m.former, !slices.Contains(l.hearing.sightings[a.Node], m.newcomer):
 		// The record has moved meanwhile, or the newcomer has taken its own ID.
 	case m.newcomer.home == m.former && m.relayed:
 		// The address on record still works, and is the one by which the roots know a reboot.
-	case !sameMachine && (m.newcomer.echoedBy != 0 || m.newcomer.told != 0 || silent && l.state.MayBeAnotherTwin(a)):
+	case !sameMachine && (m.newcomer.echoedBy != 0 || m.newcomer.told != 0 || silent && mayBeAnother):
 		l.root.probe(a.Addr, wire.Probe{Node: a.Node, Serial: a.Serial, Copy: true, Echo: m.newcomer.run})
 		m.newcomer.told = cmp.Or(m.newcomer.told, l.hearing.Time)
-	case sameMachine || silent && l.placer.Managers.Time >= m.probeUntil:
+	case sameMachine || silent:
 		l.hearing.sightings.settle(a.Node, m.newcomer, a.Addr)
 		l.takeAnnouncement(now, *a, l.state.Speaker(a) == state.StrayMachine, false)
 	default:

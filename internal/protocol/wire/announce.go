@@ -23,7 +23,9 @@ type Announce struct {
 
 	Doubted uint64 // the epoch of a call that it will follow only if one of its roots has that epoch, or 0
 
-	Unleased bool // its device has no lease that has yet to run out
+	Served bool // this run has had a grant, so it has answered at its node's address on record
+
+	Kept power.Watts // as Floor, of the settings that have no deadline; 0 for none
 }
 
 // Route implements Message.
@@ -31,7 +33,7 @@ func (m *Announce) Route() Route { return Route{KindAnnounce, RoleNode, RoleRoot
 
 func (m *Announce) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within, &m.Unleased)
+	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within, &m.Served)
 	number(c, &m.Hardware.ID)
 	c.settings(&m.Hardware.Range)
 	c.timing(&m.Hardware.Timing)
@@ -42,6 +44,7 @@ func (m *Announce) fields(c *codec) {
 	number(c, &m.Run)
 	number(c, &m.Echo)
 	number(c, &m.Doubted)
+	c.watts(&m.Kept)
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.

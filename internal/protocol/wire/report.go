@@ -41,6 +41,9 @@ type Report struct {
 	Counters []Counter // in the order of their times
 
 	Lapses []OwnLapse // its recent ones, the oldest first
+
+	Unreplaced power.Watts // what Holding would be if its device missed every deadline; 0 if that is no more
+	Keeps      bool        // Holding covers a setting that has no deadline
 }
 
 // Route implements Message.
@@ -63,7 +66,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Belief.Peak)
 	c.watts(&m.Belief.Watch)
 	c.watts(&m.Belief.Idle)
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool))
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps)
 	c.skipList()
 	number(c, &m.Awaits)
 	c.watts(&m.Above)
@@ -73,6 +76,7 @@ func (m *Report) fields(c *codec) {
 	list(c, &m.Lapses)
 	list(c, &m.Tallies)
 	list(c, &m.Counters)
+	c.watts(&m.Unreplaced)
 }
 
 // Belief is an agent's estimate of what its node would draw with no limit. All powers
