@@ -204,16 +204,21 @@ func (a *Agent) isThrottled(now clock.Time, cause wire.Cause) bool {
 	if !atFloor && a.grant.AtMax && landed.Cap >= a.grant.Floor+a.grant.Headroom { // as at the hardware's own highest setting
 		return false
 	}
-	unseen := cause == wire.ByRamp && !a.hardware.Flag
-	heldBack := atFloor && wire.Throttled(a.hardware.Max-setting, span) || unseen && wire.Throttled(power.Watts(a.tallies.reached)-setting, span)
-	return a.meter.gauge.Throttled() || heldBack && a.meter.drawsAllOfSetting()
+	switch m := &a.meter; {
+	case m.gauge.Throttled():
+		return true
+	case atFloor:
+		return wire.Throttled(a.hardware.Max-setting, span) && m.drawsAllOfSetting(m.sheet.Error+m.sheet.Bias)
+	default:
+		return cause == wire.ByRamp && !m.sheet.Flag && wire.Throttled(power.Watts(a.tallies.reached)-setting, span) && m.drawsAllOfSetting(m.sheet.Error)
+	}
 }
 
-// drawsAllOfSetting reports whether the last reading is that of a node which is held back.
-func (m *meter) drawsAllOfSetting() bool {
+// drawsAllOfSetting reports whether the last reading is that of a node which is held back. With no flag, it may be some fraction short of the setting.
+func (m *meter) drawsAllOfSetting(short float64) bool {
 	if m.sheet.Flag {
 		return m.device.Sense().Throttled
 	}
 	lowest, _ := m.settings.between(m.sampled.Add(-lease.Settling(m.sheet.Window)), m.sampled)
-	return math.Abs(float64(m.draw-lowest)) <= float64(lowest)*(m.sheet.Error+m.sheet.Bias)+1
+	return float64(m.draw+1) >= float64(lowest)*(1-short) && m.leastDrawn() <= lowest
 }

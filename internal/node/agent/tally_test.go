@@ -147,3 +147,16 @@ func TestANodeAtItsRegisteredMaximumIsNotCountedAsWaitingForWatts(t *testing.T) 
 		}
 	}
 }
+
+// A node on probation is offered only its floor, so its grants say that it has all that it may.
+func TestANodeThatIsKeptAtItsFloorIsThrottled(t *testing.T) {
+	b := newBench()
+	b.reading.Draw, b.reading.Throttled = 1200, true
+	b.Receive(somewhere, &wire.Grant{
+		Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: 1, Floor: 1200, Job: 7, AtMax: true, Cause: wire.Departing,
+		Anchor: b.now, Until: b.now.Add(lease.NodeTerm),
+	})
+	if b.wait(time.Second); b.tallies.total.throttled[wire.Departing] < 900 {
+		t.Errorf("it was throttled for %v ms", b.tallies.total.throttled)
+	}
+}

@@ -38,13 +38,15 @@ type Head struct {
 	LastRun    uint64 // the highest Run.Serial
 	LastRecord uint64 // the last Record.Number, or the epoch alone; 0 until the book is opened
 
-	KnownSince int64  // it has every run that ended after this time
-	Forgotten  uint64 // the highest Number of any record whose run it no longer has
+	KnownSince     int64  // it has every run that ended after this time
+	ForgottenUntil int64  // the latest end of any run that it no longer has
+	Forgotten      uint64 // the highest Number of any record whose run it no longer has
 
 	// Converted is when the book took over a state of format 3, or 0. What the running jobs had drawn by then comes as Entry.Inherited.
 	Converted int64 `cbor:",omitempty"`
 
-	InDoubt bool `cbor:",omitempty"` // there has been a recovery, and no list since
+	LastLost Period `cbor:",omitzero"`  // the time whose entries the last recovery may have lost
+	InDoubt  bool   `cbor:",omitempty"` // there has been a recovery, and no list since
 
 	Bindings []binding `cbor:",omitempty"` // the oldest first
 }
@@ -190,6 +192,9 @@ func (b *Book) Place(p Placement, date int64) *Run {
 		b.LastRun, at = b.LastRun+1, b.timeOf(p.Started)
 		r = &Run{Label: Label{Key: p.Key}, Serial: b.LastRun, Tag: p.Tag, Resumed: p.Repeat, Order: p.Order, Period: Period{at, Forever}}
 		r.Repeat = slices.ContainsFunc(b.byID[p.ID], func(other *Run) bool { return other.Owner.MayBe(p.Owner) })
+		if at < b.KnownSince {
+			r.UnknownBefore = b.KnownSince
+		}
 		b.insert(r)
 	}
 	b.unlist(r)
@@ -307,6 +312,7 @@ func (b *Book) Finish(limit string) {
 		b.save(r)
 		b.remove(r)
 		b.forgotten = append(b.forgotten, r)
+		b.ForgottenUntil = max(b.ForgottenUntil, r.Until)
 		b.KnownSince, b.Forgotten = max(b.KnownSince, r.Until), max(b.Forgotten, r.Saved.Number)
 	}
 }

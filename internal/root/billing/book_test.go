@@ -270,7 +270,7 @@ func TestARunThatOutlastsTheUpgradeKeepsTheLongestCountFromBefore(t *testing.T) 
 	job := w.place(Key{"7", noon - 60_000}, power.Normal, ranges.Of(1))
 	w.entry(func() { w.book.Open(1, true) })
 	for _, millis := range []int64{40_000, 50_000, 30_000} {
-		w.collector.Inherit([]Inheritance{{job, Measurement{Millis: millis, Joules: millis}}})
+		w.collector.Inherit([]Inheritance{{Record: Record{Label: Label{Key: job}, Measured: millis, Sums: Sums{Joules: millis}}}})
 		w.pass(2000)
 	}
 	w.end(job, 0, Noticed)
@@ -296,10 +296,48 @@ func TestAFloodOfJobsTakesBoundedRoomAndLosesNoRecord(t *testing.T) {
 	const jobs = 70_000
 	w := newWorld(t)
 	for i := range jobs {
-		w.end(w.start(fmt.Sprint(i), 1, 1), 0, Noticed)
+		w.end(w.place(Key{fmt.Sprint(i), noon - 50}, power.Normal, ranges.Of(1)), 0, Noticed)
 	}
 	if len(w.book.ended) > 60_000 || len(w.collector.accounts) > 60_000 || len(w.book.ended)+len(w.records) != jobs {
 		t.Errorf("the book has %d runs, and %d have records", len(w.book.ended), len(w.records))
+	}
+	if w.pass(Patience.Milliseconds() + 6100); w.book.Saving("", noon+100) {
+		t.Errorf("only %d records have been saved", len(w.records))
+	}
+}
+
+func TestAHostNeverPaysForAGuestThatTheBookHasForgotten(t *testing.T) {
+	w := newWorld(t)
+	host := w.start("host", 1, 1)
+	w.pass(2000)
+	guest := w.start("guest", 1, 1)
+	w.pass(10_000)
+	w.end(guest, 0, Noticed)
+	w.pass(Memory.Milliseconds() + 8000)
+	w.end(host, Memory.Milliseconds(), Dated)
+	w.pass(1000)
+	w.wantBill(host, 12_000, 20_000, 12_000)
+}
+
+func TestARunWhoseStartARecoveryLostGetsItsRecordFromARootsFile(t *testing.T) {
+	w := newWorld(t)
+	backup := copied(w.book.Image())
+	job := w.start("7", 1, 1)
+	var files []Inheritance
+	for range 2 {
+		w.pass(10_000)
+		w.entry(func() { files = append(files, w.book.Bequest(w.book.Find(job))) })
+	}
+	w.book = new(Book)
+	w.book.Load(backup)
+	w.elect()
+	w.entry(func() { w.book.Recover(2, noon) })
+	for _, file := range []int{0, 1, 0} {
+		w.collector.Inherit(files[file : file+1])
+		w.pass(1000)
+	}
+	if r := w.wantBill(job, 27_000, 20_000, 2000); !r.EndGuessed || len(w.records) != 2 {
+		t.Errorf("the records are %+v", w.records)
 	}
 }
 

@@ -1,6 +1,7 @@
 package billing
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 	"time"
@@ -38,6 +39,7 @@ type Collector struct {
 	accounts  map[uint64]*account // by Run.Serial, for the runs that need anything
 	rota      rota
 	inherited []Inheritance
+	unsaved   []staleRun // in the order in which they became so
 
 	// These belong to the present turn.
 	now   clock.Time
@@ -46,12 +48,18 @@ type Collector struct {
 	entry Entry
 }
 
+type staleRun struct {
+	*Run
+	since int64 // its Stale when it was listed
+}
+
 // account is what the collector is doing for one run.
 type account struct {
 	run       *Run
 	questions []*question
 	due       clock.Time
-	place     int // in the rota
+	listed    int64 // the run's Stale when it was last put among the unsaved
+	place     int   // in the rota
 }
 
 // question is for one region that is owed.
@@ -98,7 +106,10 @@ func (c *Collector) wake(r *Run) {
 		c.accounts[r.Serial] = a
 		heap.Push(&c.rota, a)
 	}
-	a.due = min(a.due, c.now)
+	if r.Stale != 0 && r.Stale != a.listed {
+		c.unsaved = append(c.unsaved, staleRun{r, r.Stale})
+	}
+	a.due, a.listed = min(a.due, c.now), r.Stale
 	heap.Fix(&c.rota, a.place)
 }
 
@@ -109,7 +120,10 @@ func (c *Collector) drop(a *account) {
 
 // Inherit has the next entries carry those of these that the book still lacks.
 func (c *Collector) Inherit(all []Inheritance) {
-	c.inherited = slices.DeleteFunc(slices.Clone(all), func(i Inheritance) bool { return c.book.heir(i) == nil })
+	c.inherited = slices.DeleteFunc(slices.Clone(all), func(i Inheritance) bool { return !c.book.gainsBy(&i) })
+	slices.SortFunc(c.inherited, func(a, b Inheritance) int {
+		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Started, b.Started), cmp.Compare(a.Measured, b.Measured))
+	})
 }
 
 // Hear takes in a manager's answer, with the circuits that it names. It ignores one for any node or time that is no longer missing.
@@ -170,10 +184,25 @@ func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	}
 	e.Counts = slices.DeleteFunc(e.Counts, func(count Count) bool { return count.Overlaps(recounts[count.Run]) })
 	e.Save = slices.DeleteFunc(e.Save, func(serial uint64) bool { return recounts[serial].Length() > 0 })
+	c.saveOverdue()
 	if len(e.Settled)+len(e.Counts)+len(e.Inherited)+len(e.Save) == 0 {
 		return nil
 	}
 	return e
+}
+
+// saveOverdue saves the records that have waited long enough for their counts, however much other work there is.
+func (c *Collector) saveOverdue() {
+	const perTurn = 1000
+	for saved := 0; len(c.unsaved) > 0 && c.time-c.unsaved[0].since >= Patience.Milliseconds(); c.unsaved = c.unsaved[1:] {
+		if saved == perTurn {
+			c.work = turnWork
+			return
+		}
+		if r := c.unsaved[0]; r.Stale == r.since {
+			c.entry.Save, saved = append(c.entry.Save, r.Serial), saved+1
+		}
+	}
 }
 
 // visit does what a run needs, and returns when it will next need anything.
@@ -198,10 +227,8 @@ func (c *Collector) visit(a *account) clock.Time {
 	switch {
 	case r.Ended == 0:
 		due = min(due, c.now.Add(time.Duration(c.nextCheckpoint(r)-c.time)*time.Millisecond))
-	case r.Stale != 0 && (len(owed) == 0 || c.time-r.Stale >= Patience.Milliseconds()):
+	case r.Stale != 0 && len(owed) == 0:
 		c.entry.Save = append(c.entry.Save, r.Serial)
-	case r.Stale != 0:
-		due = min(due, c.now.Add(time.Duration(r.Stale-c.time)*time.Millisecond+Patience))
 	}
 	return due
 }

@@ -32,13 +32,8 @@ type Count struct {
 	Run   uint64 `cbor:"1,keyasint"`
 	Edits uint64 `cbor:"3,keyasint"`           // the run's, when the leader decided this. A change that overtakes the entry voids the count
 	Fate  Fate   `cbor:"2,keyasint,omitempty"` // what these nodes show, if the run was revived
+	Lent  bool   `cbor:"4,keyasint,omitempty"` // the nodes counted for another run
 	Region
-	Measurement
-}
-
-// Inheritance is what a root of format 3 had measured for a run that was still running.
-type Inheritance struct {
-	Key
 	Measurement
 }
 
@@ -47,6 +42,7 @@ func (b *Book) Apply(e *Entry) {
 	for _, c := range e.Recounts {
 		if r := b.bySerial[c.Run]; r != nil {
 			r.recount(c.Period)
+			r.Outranked = true
 			b.note(r)
 		}
 	}
@@ -60,16 +56,15 @@ func (b *Book) Apply(e *Entry) {
 	}
 	for _, c := range e.Counts {
 		if r := b.bySerial[c.Run]; r != nil && r.count(b.Now, &c) {
-			if r.Revival != nil && r.Revival.Fate == Unknown {
+			if r.Outranked = r.Outranked || c.Lent; r.Revival != nil && r.Revival.Fate == Unknown {
 				r.Revival.Fate = c.Fate
 			}
 			b.note(r)
 		}
 	}
 	for _, i := range e.Inherited {
-		if r := b.heir(i); r != nil {
-			r.Inherited = i.Measurement
-			b.note(r)
+		if b.gainsBy(&i) {
+			b.inherit(&i)
 		}
 	}
 	for _, serial := range e.Save {
@@ -77,14 +72,6 @@ func (b *Book) Apply(e *Entry) {
 			b.save(r)
 		}
 	}
-}
-
-// heir returns the run that would gain by an inheritance, or nil. Each root of format 3 had counted for itself, and the longest count is kept.
-func (b *Book) heir(i Inheritance) *Run {
-	if r := b.Find(i.Key); r != nil && r.From < b.Converted && r.Inherited.Millis < i.Millis {
-		return r
-	}
-	return nil
 }
 
 // save makes an ended run's first record, or a correction if the last one no longer holds.
@@ -113,6 +100,9 @@ func (b *Book) save(r *Run) {
 	record.Number = b.LastRecord
 	r.Saved, b.saved = &record, append(b.saved, record)
 }
+
+// Changed returns the runs that the last entry changed.
+func (b *Book) Changed() []*Run { return b.changed }
 
 // Saved returns the records that the last entry saved. A reader may keep them.
 func (b *Book) Saved() []Record { return b.saved }

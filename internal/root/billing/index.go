@@ -1,14 +1,17 @@
 package billing
 
 import (
-	"iter"
 	"slices"
+	"sort"
 
 	"wattlease/internal/base/ranges"
 )
 
 // blockSize is how many neighbouring nodes share one list of runs.
 const blockSize = 32
+
+// floodPerNode is how many jobs a node may have ended since some time, before that time is given up.
+const floodPerNode = 128
 
 // index finds the runs that may have had some nodes at some time.
 type index map[uint32]*block
@@ -66,27 +69,21 @@ func (r *Run) weight() int {
 	return weight
 }
 
-// near yields every run that has any of a region, and some others. It may yield one several times.
-func (x index) near(region Region) iter.Seq[*Run] {
-	return func(yield func(*Run) bool) {
-		for n := range blocksOf(region.Nodes).All {
-			b := x[n]
-			if b == nil {
-				continue
-			}
-			recent := len(b.ended)
-			for recent > 0 && b.ended[recent-1].Closed > region.From {
-				recent--
-			}
-			for _, list := range [][]*Run{b.running, b.ended[recent:]} {
-				for _, r := range list {
-					if !yield(r) {
-						return
-					}
-				}
-			}
+// near returns lists with every run that has any of a region, and some others. A run may be in several.
+// It gives up on nodes that have had a flood of jobs since, as looking through those for each would take hours.
+func (x index) near(region Region) (lists [][]*Run, ok bool) {
+	for n := range blocksOf(region.Nodes).All {
+		b := x[n]
+		if b == nil {
+			continue
 		}
+		recent := b.ended[sort.Search(len(b.ended), func(i int) bool { return b.ended[i].Closed > region.From }):]
+		if len(recent) > blockSize*floodPerNode {
+			return nil, false
+		}
+		lists = append(lists, b.running, recent)
 	}
+	return lists, true
 }
 
 // withoutRun is quick for the first of a list, which is the usual case.

@@ -49,16 +49,26 @@ func (c *Collector) nextCheckpoint(r *Run) int64 {
 	return (c.time/gap + 1) * gap
 }
 
-// neighbours returns the other runs that had any of a region.
-func (c *Collector) neighbours(r *Run, region Region) (found []*Run) {
-	for other := range c.book.index.near(region) {
-		if c.work++; other != r && other.Overlaps(region.Period) {
-			found = append(found, other)
+// neighbours returns the other runs that had any of a region, or false if that is not known.
+func (c *Collector) neighbours(r *Run, region Region) (found []*Run, known bool) {
+	lists, known := c.book.index.near(region)
+	shares := func(s Stay) bool { return !s.common(region).empty() }
+	large := map[*Run]bool{} // those that are in several lists
+	for _, list := range lists {
+		c.work += len(list)
+		for _, other := range list {
+			if other == r || !other.Overlaps(region.Period) || large[other] {
+				continue
+			}
+			if other.blocks.Size() > 1 {
+				large[other] = true
+			}
+			if slices.ContainsFunc(other.Stays, shares) {
+				found = append(found, other)
+			}
 		}
 	}
-	shares := func(s Stay) bool { return !s.common(region).empty() }
-	c.work += 8 * len(found)
-	return slices.DeleteFunc(sortedOnce(found), func(other *Run) bool { return !slices.ContainsFunc(other.Stays, shares) })
+	return sortedOnce(found), known
 }
 
 func sortedOnce(runs []*Run) []*Run {
@@ -70,7 +80,8 @@ func sortedOnce(runs []*Run) []*Run {
 func (c *Collector) settle(a *account) {
 	r := a.run
 	c.withdraw(r, r.Disturbed.Period)
-	for _, other := range c.neighbours(r, r.Disturbed) {
+	neighbours, _ := c.neighbours(r, r.Disturbed) // if they are not known, this run is not charged
+	for _, other := range neighbours {
 		if r.everOutranks(other) {
 			c.work += visitWork
 			c.entry.Recounts = append(c.entry.Recounts, Recount{other.Serial, r.Disturbed.Period})
@@ -98,11 +109,11 @@ func (c *Collector) plan(a *account, owed regions) regions {
 		own := regions{region}
 		for _, free := range c.notCharged(r, region) {
 			for _, part := range own {
-				if part = part.common(free); !part.empty() {
-					c.entry.Counts, owed = append(c.entry.Counts, Count{Run: r.Serial, Edits: r.Edits, Region: part}), owed.without(part)
+				if part = part.common(free.Region); !part.empty() {
+					c.entry.Counts, owed = append(c.entry.Counts, Count{Run: r.Serial, Edits: r.Edits, Lent: free.Lent, Region: part}), owed.without(part)
 				}
 			}
-			own, c.work = own.without(free), c.work+visitWork
+			own, c.work = own.without(free.Region), c.work+len(own)*visitWork/10
 		}
 		for _, part := range c.divide(r, own) {
 			span := wire.Span{From: part.From, Until: part.Until, Slack: uint32(max((min(r.Until, c.time)-r.From)/slackPart, leastSlack))}
@@ -141,13 +152,20 @@ func (c *Collector) unasked(a *account, owed regions) (ready regions) {
 }
 
 // notCharged returns the parts of a region that a run does not pay for. They may overlap.
-func (c *Collector) notCharged(r *Run, region Region) []Region {
-	free := []Region{{region.Nodes, r.Undated}}
-	for _, other := range c.neighbours(r, region) {
+func (c *Collector) notCharged(r *Run, region Region) []Count {
+	neighbours, known := c.neighbours(r, region)
+	unknown := Period{0, r.UnknownBefore}
+	if !known {
+		unknown.Until = region.Until
+	} else if r.Outranked {
+		unknown.Until = max(unknown.Until, c.book.ForgottenUntil)
+	}
+	free := []Count{{Region: Region{region.Nodes, r.Undated}}, {Region: Region{region.Nodes, unknown}}}
+	for _, other := range neighbours {
 		for _, own := range r.Stays {
 			for _, theirs := range other.Stays {
 				if own.Overlaps(region.Period) && own.Overlaps(theirs.Period) && other.outranks(theirs.Priority, r, own.Priority) {
-					free = append(free, Region{theirs.Nodes, theirs.Period.common(own.Period)})
+					free = append(free, Count{Lent: true, Region: Region{theirs.Nodes, theirs.Period.common(own.Period)}})
 				}
 			}
 		}

@@ -22,6 +22,7 @@ const (
 // Recover begins a new epoch, at the book's present time. kept is the time of the last entry from before.
 func (b *Book) Recover(epoch uint64, kept int64) {
 	b.LastRecord, b.KnownSince, b.InDoubt = epoch<<32, b.Now, true
+	b.LastLost = Period{kept, b.Now}
 	for r := range b.running {
 		lost := Period{min(max(kept, r.From), b.Now), b.Now}
 		if r.inDoubt() {

@@ -46,6 +46,10 @@ type Run struct {
 	Disturbed Region `cbor:",omitzero"`
 	Edits     uint64 // counts the changes of its stays and of Undated
 
+	// Other runs that the book does not have may have been charged for its nodes: before UnknownBefore, and if it was ever Outranked, before Head.ForgottenUntil.
+	UnknownBefore int64 `cbor:",omitempty"`
+	Outranked     bool  `cbor:",omitempty"`
+
 	Revival   *Revival    `cbor:",omitempty"`
 	Inherited Measurement `cbor:",omitzero"` // of its time before Head.Converted
 

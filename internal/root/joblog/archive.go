@@ -345,6 +345,11 @@ func (a *archive) save(n news, now int64) (refused int, _ error) {
 		if refused, c.position = c.refused, n.position; c.Last != 0 {
 			c.Format = format
 		}
+		if n.copies != nil {
+			if err := c.meta.put(runningKey, encode(n.copies)); err != nil {
+				return err
+			}
+		}
 		if c.Native = c.Native && !n.converts; n.book == nil {
 			return nil
 		}

@@ -73,7 +73,7 @@ func (f *file) start(creating bool) (found follower) {
 		return err
 	})
 	if err != nil {
-		return follower{former: newFormerBook()}
+		return newFollower()
 	}
 	return found
 }

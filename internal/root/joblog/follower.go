@@ -1,6 +1,7 @@
 package joblog
 
 import (
+	"maps"
 	"slices"
 
 	"wattlease/internal/protocol/lease"
@@ -23,8 +24,16 @@ type follower struct {
 	state *state.State
 	fence lease.Fence // of the last entry
 
+	running    runningCopies // that this root keeps in its file
+	heard      runningCopies // from other roots, and from a book of format 3
+	inheriting bool          // as the book last said
+
 	former    formerBook
 	converted int64 // the date of the switch to format 4. A day later the former book has served its purpose
+}
+
+func newFollower() follower {
+	return follower{former: newFormerBook(), running: runningCopies{}, heard: runningCopies{}}
 }
 
 // news is what the archive has yet to be told.
@@ -33,8 +42,9 @@ type news struct {
 	records  []billing.Record
 	missed   lack
 	newEpoch bool
-	converts bool     // the log had format 3
-	book     [][]byte // of format 3, if that is to be written
+	converts bool                  // the log had format 3
+	copies   []billing.Inheritance // of the running jobs; nil if those are not to be written
+	book     [][]byte              // of format 3, if that is to be written
 }
 
 func epochOf(number uint64) uint64 { return number >> 32 }
@@ -69,6 +79,11 @@ func (f *follower) follow(s *state.State, now func() int64) {
 			f.records = append(f.records, r)
 		}
 	}
+	if jumped && !newEpoch || f.inheriting && !book.Inheriting() {
+		f.running.prune(book)
+	}
+	f.inheriting = book.Inheriting()
+	f.running.follow(book, book.Changed(), copyAge)
 	if book.Converted != 0 {
 		f.converted = book.DateOf(book.Converted)
 	}
@@ -81,6 +96,9 @@ func (f *follower) miss(now int64) { f.missed.add(f.Last, Period{f.Seen, max(now
 // take returns what is to be written. Call settle afterwards.
 func (f *follower) take(withBook bool) news {
 	taken := f.news
+	if withBook && f.Last != 0 {
+		taken.copies = slices.AppendSeq([]billing.Inheritance{}, maps.Values(f.running))
+	}
 	if f.Last == 0 && f.state != nil && (withBook || f.missed.Sought) { // or a restart would miss the same entries again
 		taken.book = f.former.pieces()
 	}

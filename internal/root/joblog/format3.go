@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -34,13 +35,11 @@ type formerBook struct {
 	Stepped int64       `cbor:",omitempty"`
 	Known   int64       // it has no job that ended before this time
 
-	runs      map[billing.Key]*formerRun
-	inherited map[billing.Key]billing.Measurement // the fullest of this root's and of those that have been asked
-	asked     map[int]bool
+	runs map[billing.Key]*formerRun
 }
 
 func newFormerBook() formerBook {
-	return formerBook{Exact: true, runs: map[billing.Key]*formerRun{}, inherited: map[billing.Key]billing.Measurement{}, asked: map[int]bool{}}
+	return formerBook{Exact: true, runs: map[billing.Key]*formerRun{}}
 }
 
 type formerRun struct {
@@ -113,9 +112,14 @@ func (r *formerRun) record() billing.Record {
 // follower reads how far the file has followed the log. The records that it returns with that are of
 // jobs which had ended just before a root of format 3 stopped, and are only in its book.
 func (a *archive) follower() (follower, error) {
-	f := follower{former: newFormerBook()}
+	f := newFollower()
 	b := &f.former
 	err := a.view(func(c *contents) error {
+		var running []billing.Inheritance
+		if _, err := c.meta.get(runningKey, &running); err != nil {
+			return err
+		}
+		f.running.add(running...)
 		if f.position, b.Exact = c.position, !a.plain; c.book.bucket == nil {
 			return nil
 		}
@@ -129,7 +133,9 @@ func (a *archive) follower() (follower, error) {
 			_, err := c.book.read(place, piece, r)
 			switch record := r.record(); {
 			case r.Size > 0:
-				b.runs[record.Key], b.inherited[record.Key] = r, r.measurement()
+				record.Sums.Had = math.MaxInt64 // the book cuts it to the run's time
+				record.Charge(r.measurement())
+				b.runs[record.Key], f.heard[record.Key] = r, billing.Inheritance{Record: record}
 			case c.Last == 0 && c.jobs.bucket.Get(jobKey(record.Key)) == nil:
 				f.records = append(f.records, record)
 			}
@@ -231,37 +237,6 @@ func (k *Keeper) FormerRun(key billing.Key) (records []billing.Record) {
 	return records
 }
 
-// Inheritances returns what this root and the others had measured in format 3, for the jobs that were running then.
-func (k *Keeper) Inheritances() (all []billing.Inheritance) {
-	k.withFollower(func(f *follower) {
-		for key, m := range f.former.inherited {
-			all = append(all, billing.Inheritance{Key: key, Measurement: m})
-		}
-	})
-	return all
-}
-
-func (k *Keeper) inheritFrom(id int, fetch Fetch) error {
-	var asked bool
-	if k.withFollower(func(f *follower) { asked = f.former.asked[id] }); asked {
-		return nil
-	}
-	theirs, err := fetch.batch(runningOnly)
-	if err != nil {
-		return err
-	}
-	k.withFollower(func(f *follower) {
-		b := &f.former
-		for _, i := range theirs.Running {
-			if b.inherited[i.Key].Millis < i.Millis {
-				b.inherited[i.Key] = i.Measurement
-			}
-		}
-		b.asked[id] = true
-	})
-	return nil
-}
-
 func (h *head) hasMerged(root int) bool { return h.Native || slices.Contains(h.Merged, root) }
 
 // hasMergedEnough reports whether the records of a majority have been copied, and those of every root that answers.
@@ -276,8 +251,8 @@ func (h *head) hasMergedEnough(roots map[int]other) bool {
 
 // mergeFormer copies another root's records of format 3, from where the last release had got to. It is done once both roots have seen the switch.
 func (k *Keeper) mergeFormer(id int, fetch Fetch, h head, theirs standing) error {
-	if err := k.inheritFrom(id, fetch); err != nil || h.hasMerged(id) {
-		return err
+	if h.hasMerged(id) {
+		return nil
 	}
 	err := k.fetchRange(fetch, h, h.Cursors[id], func(c *change, next Cursor) bool {
 		if next.Place < firstNumber {

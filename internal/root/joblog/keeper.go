@@ -92,8 +92,13 @@ func repeat(ctx context.Context, gap time.Duration, f func()) {
 	}
 }
 
-// Close writes what is left.
+// Close writes what is left. The loop must have stopped.
 func (k *Keeper) Close() error {
+	k.withFollower(func(f *follower) {
+		if s := f.state; s != nil {
+			f.running.follow(&s.Bills, s.Bills.Image().Runs, 0)
+		}
+	})
 	_ = k.Save(true)       // it logs its error
 	_ = k.file.keepNamed() // or the next start says that the file is gone
 	return k.file.close()

@@ -41,6 +41,7 @@ type others struct {
 type other struct {
 	standing
 	foreign, unreachable bool
+	inherited            bool // it has been asked for its running jobs
 
 	// This archive has had that lack since it followed this entry, so a root that has come as far knows what it lacks of that time itself.
 	lack  lack
@@ -168,7 +169,7 @@ func (k *Keeper) CopyFrom(id int, fetch Fetch) error {
 	if o.unreachable {
 		return err
 	}
-	if err := k.mergeFormer(id, fetch, h, status.standing); err != nil {
+	if err := errors.Join(k.inheritFrom(&o, fetch), k.mergeFormer(id, fetch, h, status.standing)); err != nil {
 		return err
 	}
 	if !h.Lacks.Sought && !status.Lacks.Sought && !status.Fence.Less(fence) && !status.Lacks.includes(h.Lacks.Periods) {

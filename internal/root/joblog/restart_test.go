@@ -49,7 +49,7 @@ func TestWhatOneRootHadMeasuredInFormat3ReachesAll(t *testing.T) {
 			r.start(i, false)
 		}
 		time.Sleep(2 * pollGap)
-		if got := r.keepers[0].Load().Inheritances(); len(got) != 1 || got[0].ID != "running" || got[0].Joules == 0 {
+		if got := r.keepers[0].Load().Inheritances(); len(got) != 1 || got[0].ID != "running" || got[0].Sums.Joules == 0 {
 			t.Errorf("%+v", got)
 		}
 	})

@@ -100,20 +100,18 @@ func (s *Server) JobIDs(ctx context.Context, prefix string, most int) []string {
 	return ids[:min(len(ids), most)]
 }
 
-// offerInheritances hands on what was measured in format 3, for an hour after the switch. Whichever root leads puts it into the log.
+// offerInheritances hands on what the roots' files have of running jobs, whenever this root leads and the book takes that.
 func (s *Server) offerInheritances() {
-	for converting := true; converting; {
-		all := s.jobs.Inheritances()
-		err := s.Do(s.ctx, func(_ clock.Time, r *root.Root) {
-			r.Inherit(all)
-			book := &r.State().Bills
-			converting = book.LastRecord == 0 || book.Now-book.Converted < billing.Memory.Milliseconds()
-		})
+	for {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-time.After(500 * time.Millisecond):
-			converting = converting && err == nil
+		}
+		var wanted bool // it stays false if the root stops
+		if _ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { wanted = r.Leading() && r.State().Bills.Inheriting() }); wanted {
+			all := s.jobs.Inheritances()
+			_ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { r.Inherit(all) })
 		}
 	}
 }

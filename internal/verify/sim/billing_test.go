@@ -133,7 +133,7 @@ func newBilling(t *testing.T, day *scenario.Scenario, seed uint64) *billingRun {
 	for _, r := range b.roots {
 		c := &clerk{root: r}
 		r.equip, b.clerks = func(config *root.Config) { b.open(c, config) }, append(b.clerks, c)
-		b.every(3*time.Second, c.whileRunning(func() { _ = b.gather(c) }))
+		b.every(3*time.Second, c.whileRunning(func() { _ = b.gather(c); c.root.root.Inherit(c.Inheritances()) }))
 		b.every(30*time.Second, c.whileRunning(func() { _ = c.Save(true) }))
 	}
 	return b

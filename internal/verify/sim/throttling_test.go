@@ -111,13 +111,15 @@ func TestTimeUnderARampOrAtTheFloorCountsAsThrottled(t *testing.T) {
 		for _, device := range []string{"ideal", "inband", "bmc"} {
 			t.Run(cause+" "+device, func(t *testing.T) {
 				t.Parallel()
-				playLacks(t, parse(t, strings.Replace(text, "DEVICE", device, 1)), func(r billing.Record, truth lack) {
+				day := parse(t, strings.Replace(text, "DEVICE", device, 1))
+				blur := 7 * day.Machine.Sheet(1).Window.Seconds() // each change of phase is seen only to within a window
+				playLacks(t, day, func(r billing.Record, truth lack) {
 					if r.ID == "light" && device != "ideal" {
 						return // it wants exactly its floor, which only a flag can tell from wanting more
 					}
 					seen := float64(r.Sums.Throttled) / 1000
 					t.Logf("%s: seen throttled for %.0f node-seconds, truly %.0f: %v", r.ID, seen, truth.nodeSeconds, r.Holds)
-					if math.Abs(seen-truth.nodeSeconds) > 0.06*float64(r.Sums.Had)/1000 || r.ID == "a" && r.Holds[0].Code != cause {
+					if math.Abs(seen-truth.nodeSeconds) > 0.02*float64(r.Sums.Had)/1000+blur*float64(r.Nodes) || r.ID == "a" && r.Holds[0].Code != cause {
 						t.Errorf("the time throttled of %s is wrong", r.ID)
 					}
 				}, map[string][]state.Request{"ramp": {{Kind: state.SetRamp, Ramp: 6000}}}[cause]...)

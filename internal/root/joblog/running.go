@@ -1,0 +1,66 @@
+package joblog
+
+import (
+	"maps"
+	"slices"
+
+	"wattlease/internal/root/billing"
+)
+
+// The file also has a copy of what the running jobs have drawn. The log has that too, but a restore loses the
+// log's end, and with it the jobs that started after the backup. A file that is put back then offers them to the leader.
+
+// copyAge is how many milliseconds the copy of a running job may be behind when the job changes.
+const copyAge = 10_000
+
+var runningKey = []byte("running")
+
+// runningCopies has the fullest copy of each run.
+type runningCopies map[billing.Key]billing.Inheritance
+
+// follow takes the runs that may have changed.
+func (copies runningCopies) follow(book *billing.Book, changed []*billing.Run, age int64) {
+	for _, r := range changed {
+		switch old := copies[r.Key]; {
+		case r.Ended != 0 && old.Epoch == epochOf(book.LastRecord):
+			delete(copies, r.Key)
+		case r.Ended == 0 && book.Now-r.From-old.Lasted >= age:
+			copies[r.Key] = book.Bequest(r)
+		}
+	}
+}
+
+// prune drops the copies of runs that have ended unseen, and those of an earlier epoch once the book takes none.
+func (copies runningCopies) prune(book *billing.Book) {
+	maps.DeleteFunc(copies, func(key billing.Key, i billing.Inheritance) bool {
+		r := book.Find(key)
+		return (r == nil || r.Ended != 0) && (i.Epoch == epochOf(book.LastRecord) || !book.Inheriting())
+	})
+}
+
+func (copies runningCopies) add(more ...billing.Inheritance) {
+	for _, i := range more {
+		if old, found := copies[i.Key]; !found || old.Measured < i.Measured {
+			copies[i.Key] = i
+		}
+	}
+}
+
+// Inheritances returns what this root's file and the others' have of running jobs.
+func (k *Keeper) Inheritances() (all []billing.Inheritance) {
+	k.withFollower(func(f *follower) {
+		all = slices.AppendSeq(slices.Collect(maps.Values(f.running)), maps.Values(f.heard))
+	})
+	return all
+}
+
+// inheritFrom asks another root for its copies, once.
+func (k *Keeper) inheritFrom(o *other, fetch Fetch) error {
+	if o.inherited {
+		return nil
+	}
+	theirs, err := fetch.batch(runningOnly)
+	k.withFollower(func(f *follower) { f.heard.add(theirs.Running...) })
+	o.inherited = err == nil
+	return err
+}
