@@ -72,7 +72,7 @@ func (r *trio) run(id string, joules int64) {
 	time.Sleep(time.Second)
 	r.notice(state.EndJob, id)
 	run := r.state.Bills.RunsOf(id)[0]
-	count := billing.Count{Run: run.Serial, Region: run.Owed[0], Measurement: billing.Measurement{Millis: 1000, Joules: joules}}
+	count := billing.Count{Run: run.Serial, Edits: run.Edits, Region: run.Owed[0], Measurement: billing.Measurement{Millis: 1000, Joules: joules}}
 	r.apply(state.Command{Bills: &billing.Entry{Counts: []billing.Count{count}, Save: []uint64{run.Serial}}})
 }
 
