@@ -18,6 +18,9 @@ const (
 	// sensorDrift is how fast the bounds on the leader's time are taken to loosen. It is twice what a poor crystal loses.
 	sensorDrift = 0.0002
 
+	// leadersApart is by how much two leaders' clocks can differ while each is within 100 ms of the roots' agreed time.
+	leadersApart = 250
+
 	// A new agent answers no question until its bounds are within closeEnough, or have not become so in longestSearch.
 	closeEnough, longestSearch = 30, 3000
 )
@@ -96,9 +99,11 @@ func (d *dating) check(now clock.Time, said wire.Dating, p *past) {
 		p.spread(p.end()-unchecked, by)
 	case !d.found || agrees: // the dates have been this wrong all along
 		p.shift(by)
-	case by > 0: // the leader's clock has jumped, and the time that it skipped was not measured
+	case by > leadersApart: // the node may have stood still, clock and all, so the time in between was not measured
 		p.add(by, usage{})
-	default: // or it goes through some time again, which must not be charged twice
+	case by > 0: // a new leader's clock is ahead of the last one's, and nothing was drawn in the time that it skips
+		p.add(by, usage{measured: 1})
+	default: // the leader's clock goes through some time again, which must not be charged twice
 		p.forgetAfter(p.end() + by)
 	}
 	d.checked = d.elapsed

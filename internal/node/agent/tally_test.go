@@ -111,6 +111,14 @@ func TestAJumpOfTheLeadersClockChargesNothingTwice(t *testing.T) {
 	}
 }
 
+func TestANewLeaderWhoseClockIsALittleAheadLeavesNoGapAndAddsNoEnergy(t *testing.T) {
+	m := newMetered()
+	m.draw(1000, 1000)
+	m.leaderAhead = 80
+	m.draw(1000, 3000)
+	wantTally(t, m.ask(0, 5080, 0), 5080, 5000)
+}
+
 func TestASpanThatNamesAJobCountsOnlyWhileGrantsDid(t *testing.T) {
 	m := newMetered()
 	for _, m.job = range []uint32{7, 8} {
