@@ -82,7 +82,7 @@ func fill(v reflect.Value) {
 		v.Set(reflect.ValueOf(netip.MustParseAddrPort("192.0.2.1:7401")))
 	case v.Kind() == reflect.Struct:
 		for field, value := range v.Fields() {
-			if field.IsExported() && field.Tag.Get("cbor") != "-" {
+			if field.IsExported() && field.Tag.Get("cbor") != "-" && field.Type != reflect.PointerTo(v.Type()) { // or it would never end
 				fill(value)
 			}
 		}

@@ -92,7 +92,7 @@ func (d *listDater) applyEnd(t *timeline, end, began int64) (until int64) {
 		return d.list.At
 	}
 	if run := d.ended[t.line.Name]; run != nil && run.RanBefore == 0 {
-		end = max(end, run.At)
+		end = max(end, t.startOf(run))
 	}
 	t.end(end, stillRuns)
 	return end
@@ -100,10 +100,10 @@ func (d *listDater) applyEnd(t *timeline, end, began int64) (until int64) {
 
 // applyUndatedEnd is for a run that has stopped at some time since the last list. Another job may have had its id since began.
 func (d *listDater) applyUndatedEnd(t *timeline, run *Job, began int64) {
-	if began > run.At {
+	if began > t.startOf(run) {
 		t.end(began, d.list.At)
 	}
-	t.undate(between(max(d.last.At, run.At, d.RunsKnownSince()), d.list.At))
+	t.undate(between(max(d.last.At, t.startOf(run), d.RunsKnownSince()), d.list.At))
 }
 
 // applyTotal gives a job the time by which its total has grown since the last list.

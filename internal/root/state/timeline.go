@@ -75,6 +75,14 @@ func (s *State) timelineOf(line ListedJob) *timeline {
 	return t
 }
 
+// startOf returns when a job's run began by the present clocks, which may have been stepped since.
+func (t *timeline) startOf(j *Job) int64 {
+	if i := slices.IndexFunc(t.booked, func(run stretch) bool { return run.key == j.At }); i >= 0 {
+		return t.booked[i].From
+	}
+	return j.At
+}
+
 func (t *timeline) runsNow() bool { return slices.ContainsFunc(t.runs, stretch.isOpen) }
 
 func (r stretch) isOpen() bool { return r.Until == stillRuns }
