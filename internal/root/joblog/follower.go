@@ -79,7 +79,13 @@ func (f *follower) follow(s *state.State, now func() int64) {
 			f.records = append(f.records, r)
 		}
 	}
-	if jumped && !newEpoch || f.inheriting && !book.Inheriting() {
+	f.followRunning(book, jumped && !newEpoch)
+	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now)}, f.newEpoch || newEpoch
+}
+
+// followRunning keeps the copies of the running jobs up to date. skipped says that entries of this epoch have gone unseen.
+func (f *follower) followRunning(book *billing.Book, skipped bool) {
+	if skipped || f.inheriting && !book.Inheriting() {
 		f.running.prune(book)
 	}
 	f.inheriting = book.Inheriting()
@@ -87,7 +93,6 @@ func (f *follower) follow(s *state.State, now func() int64) {
 	if book.Converted != 0 {
 		f.converted = book.DateOf(book.Converted)
 	}
-	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now)}, f.newEpoch || newEpoch
 }
 
 // miss notes that the archive may lack the records since the last entry that was followed. The present may seem earlier, by a clock that is behind.
