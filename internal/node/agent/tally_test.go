@@ -111,6 +111,14 @@ func TestAJumpOfTheLeadersClockChargesNothingTwice(t *testing.T) {
 	}
 }
 
+func TestANewLeaderWhoseClockIsALittleAheadLeavesNoGapAndAddsNoEnergy(t *testing.T) {
+	m := newMetered()
+	m.draw(1000, 1000)
+	m.leaderAhead = 80
+	m.draw(1000, 3000)
+	wantTally(t, m.ask(0, 5080, 0), 5080, 5000)
+}
+
 func TestASpanThatNamesAJobCountsOnlyWhileGrantsDid(t *testing.T) {
 	m := newMetered()
 	for _, m.job = range []uint32{7, 8} {
@@ -145,5 +153,18 @@ func TestANodeAtItsRegisteredMaximumIsNotCountedAsWaitingForWatts(t *testing.T) 
 		if waited := b.tallies.total.throttled[wire.CatchingUp]; (waited > 100) == atMax {
 			t.Errorf("at its maximum: %v; it waited for %v", atMax, waited)
 		}
+	}
+}
+
+// A node on probation is offered only its floor, so its grants say that it has all that it may.
+func TestANodeThatIsKeptAtItsFloorIsThrottled(t *testing.T) {
+	b := newBench()
+	b.reading.Draw, b.reading.Throttled = 1200, true
+	b.Receive(somewhere, &wire.Grant{
+		Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: 1, Floor: 1200, Job: 7, AtMax: true, Cause: wire.Departing,
+		Anchor: b.now, Until: b.now.Add(lease.NodeTerm),
+	})
+	if b.wait(time.Second); b.tallies.total.throttled[wire.Departing] < 900 {
+		t.Errorf("it was throttled for %v ms", b.tallies.total.throttled)
 	}
 }

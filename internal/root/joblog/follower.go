@@ -1,6 +1,7 @@
 package joblog
 
 import (
+	"maps"
 	"slices"
 
 	"wattlease/internal/protocol/lease"
@@ -20,9 +21,19 @@ type position struct {
 // follower takes the new records out of each state that a root applies, and notices when it has missed some.
 type follower struct {
 	news
-	state  *state.State
-	fence  lease.Fence // of the last entry
-	former formerBook
+	state *state.State
+	fence lease.Fence // of the last entry
+
+	running    runningCopies // that this root keeps in its file
+	heard      runningCopies // from other roots, and from a book of format 3
+	inheriting bool          // as the book last said
+
+	former    formerBook
+	converted int64 // the date of the switch to format 4. A day later the former book has served its purpose
+}
+
+func newFollower() follower {
+	return follower{former: newFormerBook(), running: runningCopies{}, heard: runningCopies{}}
 }
 
 // news is what the archive has yet to be told.
@@ -31,8 +42,9 @@ type news struct {
 	records  []billing.Record
 	missed   lack
 	newEpoch bool
-	converts bool     // the log had format 3
-	book     [][]byte // of format 3, if that is to be written
+	converts bool                  // the log had format 3
+	copies   []billing.Inheritance // of the running jobs; nil if those are not to be written
+	book     [][]byte              // of format 3, if that is to be written
 }
 
 func epochOf(number uint64) uint64 { return number >> 32 }
@@ -46,7 +58,11 @@ func (f *follower) follow(s *state.State, now func() int64) {
 		f.converts = true
 		f.Last, f.newEpoch = epochOf(book.LastRecord)<<32, book.LastRecord != 0
 	}
-	if book.LastRecord == 0 || book.LastRecord < f.Last { // a root that restarts applies old entries again
+	// A root that restarts applies old entries again. But a new entry of a lower epoch shows that the file is from another log.
+	if epochOf(book.LastRecord) < epochOf(f.Last) && book.LastRecord != 0 && book.DateOf(book.Now) > f.Seen {
+		f.Last = 0
+	}
+	if book.LastRecord == 0 || book.LastRecord < f.Last {
 		return
 	}
 	saved := book.Saved()
@@ -63,7 +79,20 @@ func (f *follower) follow(s *state.State, now func() int64) {
 			f.records = append(f.records, r)
 		}
 	}
+	f.followRunning(book, jumped && !newEpoch)
 	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now)}, f.newEpoch || newEpoch
+}
+
+// followRunning keeps the copies of the running jobs up to date. skipped says that entries of this epoch have gone unseen.
+func (f *follower) followRunning(book *billing.Book, skipped bool) {
+	if skipped || f.inheriting && !book.Inheriting() {
+		f.running.prune(book)
+	}
+	f.inheriting = book.Inheriting()
+	f.running.follow(book, book.Changed(), copyAge)
+	if book.Converted != 0 {
+		f.converted = book.DateOf(book.Converted)
+	}
 }
 
 // miss notes that the archive may lack the records since the last entry that was followed. The present may seem earlier, by a clock that is behind.
@@ -72,8 +101,14 @@ func (f *follower) miss(now int64) { f.missed.add(f.Last, Period{f.Seen, max(now
 // take returns what is to be written. Call settle afterwards.
 func (f *follower) take(withBook bool) news {
 	taken := f.news
+	if withBook && f.Last != 0 {
+		taken.copies = slices.AppendSeq([]billing.Inheritance{}, maps.Values(f.running))
+	}
 	if f.Last == 0 && f.state != nil && (withBook || f.missed.Sought) { // or a restart would miss the same entries again
 		taken.book = f.former.pieces()
+	}
+	if withBook && len(f.former.runs) > 0 && f.converted != 0 && f.Seen-f.converted > dayMillis {
+		f.former, taken.book = newFormerBook(), [][]byte{}
 	}
 	f.missed, f.newEpoch = lack{}, false
 	return taken
