@@ -1,8 +1,8 @@
 package billing
 
 import (
-	"iter"
 	"slices"
+	"sort"
 
 	"wattlease/internal/base/ranges"
 )
@@ -10,18 +10,16 @@ import (
 // blockSize is how many neighbouring nodes share one list of runs.
 const blockSize = 32
 
+// floodPerNode is how many jobs a node may have ended since some time, before that time is given up.
+const floodPerNode = 128
+
 // index finds the runs that may have had some nodes at some time.
-type index struct {
-	blocks   map[uint32]*block
-	blocksOf map[*Run]ranges.Set
-}
+type index map[uint32]*block
 
 type block struct {
 	running []*Run
 	ended   []*Run // in the order of Run.Closed
 }
-
-func newIndex() index { return index{map[uint32]*block{}, map[*Run]ranges.Set{}} }
 
 func blocksOf(nodes ranges.Set) ranges.Set {
 	var blocks []uint32
@@ -45,54 +43,47 @@ func (x index) add(r *Run) {
 	for _, s := range r.Stays {
 		nodes = nodes.Union(s.Nodes)
 	}
-	x.blocksOf[r] = blocksOf(nodes)
-	for n := range x.blocksOf[r].All {
-		if x.blocks[n] == nil {
-			x.blocks[n] = new(block)
+	r.blocks = blocksOf(nodes)
+	for n := range r.blocks.All {
+		if x[n] == nil {
+			x[n] = new(block)
 		}
-		list := x.blocks[n].listFor(r)
+		list := x[n].listFor(r)
 		*list = append(*list, r)
 	}
 }
 
 func (x index) remove(r *Run) {
-	for n := range x.blocksOf[r].All {
-		list := x.blocks[n].listFor(r)
+	for n := range r.blocks.All {
+		list := x[n].listFor(r)
 		*list = withoutRun(*list, r)
 	}
-	delete(x.blocksOf, r)
 }
 
 // weight is about in proportion to the memory that a run takes.
-func (x index) weight(r *Run) int {
-	weight := 10 + x.blocksOf[r].Size()/8
+func (r *Run) weight() int {
+	weight := 10 + r.blocks.Size()/8
 	for _, s := range r.Stays {
 		weight += 2 + len(s.Nodes)/16
 	}
 	return weight
 }
 
-// near yields every run that has any of a region, and some others. It may yield one several times.
-func (x index) near(region Region) iter.Seq[*Run] {
-	return func(yield func(*Run) bool) {
-		for n := range blocksOf(region.Nodes).All {
-			b := x.blocks[n]
-			if b == nil {
-				continue
-			}
-			recent := len(b.ended)
-			for recent > 0 && b.ended[recent-1].Closed > region.From {
-				recent--
-			}
-			for _, list := range [][]*Run{b.running, b.ended[recent:]} {
-				for _, r := range list {
-					if !yield(r) {
-						return
-					}
-				}
-			}
+// near returns lists with every run that has any of a region, and some others. A run may be in several.
+// It gives up on nodes that have had a flood of jobs since, as looking through those for each would take hours.
+func (x index) near(region Region) (lists [][]*Run, ok bool) {
+	for n := range blocksOf(region.Nodes).All {
+		b := x[n]
+		if b == nil {
+			continue
 		}
+		recent := b.ended[sort.Search(len(b.ended), func(i int) bool { return b.ended[i].Closed > region.From }):]
+		if len(recent) > blockSize*floodPerNode {
+			return nil, false
+		}
+		lists = append(lists, b.running, recent)
 	}
+	return lists, true
 }
 
 // withoutRun is quick for the first of a list, which is the usual case.
