@@ -9,15 +9,22 @@ type billClock struct {
 
 // BillClock returns the book's time by this root's clock, or zero if it has none.
 func (r *Root) BillClock() billing.Clock {
+	c := r.ownBillClock()
+	// The clocks may have been set back while no root ran. The book's time must not go through the same hours again.
+	if behind := r.state.Bills.Now - c.Now; r.config.Date != nil && behind > billing.ClockSlack {
+		r.billClock.base -= behind
+		return billing.Clock{Now: c.Now + behind, Stepped: c.Stepped - behind}
+	}
+	return c
+}
+
+// ownBillClock is BillClock without a look at the state.
+func (r *Root) ownBillClock() billing.Clock {
 	if r.config.Date == nil {
 		return billing.Clock{}
 	}
 	date, seen := r.config.Date()
 	stepped := r.billClock.base + seen.Milliseconds()
-	// The clocks may have been set back while no root ran. The book's time must not go through the same hours again.
-	if behind := r.state.Bills.Now - (date.UnixMilli() - stepped); behind > billing.ClockSlack {
-		r.billClock.base, stepped = r.billClock.base-behind, stepped-behind
-	}
 	return billing.Clock{Now: date.UnixMilli() - stepped, Stepped: stepped}
 }
 

@@ -8,6 +8,7 @@ import (
 	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/billing"
 	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
 )
@@ -129,11 +130,7 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
 		l.placer.Managers.Hear(now, from, m, l.fence)
-		wall, _ := l.root.Now() // zero if it is unknown
-		l.root.out.Send(from, &wire.Welcome{
-			Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed()), Wall: uint64(wall.Until),
-			Millis: l.root.BillClock().Now,
-		})
+		l.welcome(now, from, m, l.root.BillClock())
 	case *wire.Reached:
 		if m.Serial == l.state.KeySerial(m.Node) {
 			l.placer.HearReached(m)
@@ -164,6 +161,14 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 			e.receiveReadings(now, m)
 		}
 	}
+}
+
+func (l *leader) welcome(now clock.Time, from netip.AddrPort, m *wire.Hello, bills billing.Clock) {
+	wall, _ := l.root.Now() // zero if it is unknown
+	l.root.out.Send(from, &wire.Welcome{
+		Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed()), Wall: uint64(wall.Until),
+		Millis: bills.Now,
+	})
 }
 
 func (l *leader) served(t wire.Tenure) *enclave {

@@ -32,6 +32,8 @@ type leadership struct {
 	reads     []read                      // oldest first
 	offChecks []*offCheck
 
+	untilLowered int // how many proposals there are up to the last one that may lower a limit
+
 	started clock.Time // of the newest barrier
 	open    bool       // it has not been confirmed
 	hurry   bool       // something waits for the next
@@ -55,6 +57,9 @@ func (ls *leadership) create() {
 
 func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 	ls.proposals = append(ls.proposals, done)
+	if c.MayLower() {
+		ls.untilLowered = len(ls.proposals)
+	}
 	c.Format, c.Saved = ls.entryFormat(), ls.root.state.Revision
 	if c.Format >= state.Format4 {
 		c.Clock = ls.root.BillClock()
@@ -64,7 +69,7 @@ func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 
 func (ls *leadership) applied(result state.Result) {
 	done := ls.proposals[0]
-	ls.proposals = ls.proposals[1:]
+	ls.proposals, ls.untilLowered = ls.proposals[1:], max(ls.untilLowered-1, 0)
 	if done != nil {
 		done(result, nil)
 	}

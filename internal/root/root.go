@@ -4,7 +4,8 @@
 // also keeps a ledger that runs ahead of the committed one. Each Step of the leader divides the headroom
 // among the enclaves, puts what has changed into one log entry, and sends each manager its offer and roster.
 //
-// That ledger is in package offers, which alone holds the cap. leader.go, enclave.go, batch.go and leadership.go drive it. The rest is:
+// That ledger is in package offers, which alone holds the cap. leader.go, enclave.go, batch.go and leadership.go drive it.
+// aside.go and renewer.go keep it going while a long entry is applied. The rest is:
 //
 //   - who serves which enclave: placing.go, which informs package placement;
 //   - which machines run: announce.go, addresses.go, sightings.go, relays.go, hearing.go, newcomers.go, overheard.go, poweroff.go, probes.go, twins.go, earlier.go and recovery.go;
@@ -18,7 +19,9 @@ package root
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/netip"
+	"sync"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -51,7 +54,7 @@ type Config struct {
 	Genesis func() state.Genesis
 
 	// Applied, if set, is called after each change to the state, before anything
-	// that depends on the change is sent.
+	// that depends on the change is sent. It may be called on the Helper's goroutine.
 	Applied func(*state.State)
 
 	// Draws, if set, gets each wire.Draws and wire.PartDraws, and must not keep it.
@@ -65,15 +68,21 @@ type Config struct {
 
 	// Time is what the roots' wall clocks say. Without it, no limit or load can be set.
 	Time func() (consensus.Time, bool)
+
+	// Helper, if set, does long work beside the Root. Without it, the Root does all its work itself.
+	Helper Helper
 }
 
-// Root is one replica. It implements consensus.Machine.
+// Root is one replica. It implements consensus.Machine. If it has a Helper, all its methods
+// but that interface's, Receive, Step, Err and Stuck must be called from within Do.
 type Root struct {
 	config Config
 	log    consensus.Log
 	out    wire.Outbox
 	state  *state.State
 	replay replay
+	aside  aside
+	err    error
 
 	hearing hearing
 
@@ -103,11 +112,24 @@ func (r *Root) Leading() bool { return r.leader != nil }
 
 // Apply implements consensus.Machine.
 func (r *Root) Apply(index uint64, data []byte) {
-	command := mustRead(state.DecodeCommand(data))
 	r.replay.entries = append(r.replay.entries, entry{index, data})
-	epoch := r.state.Epoch
-	result := r.state.Apply(index, command)
-	r.applied()
+	command := sync.OnceValue(func() state.Command { return mustRead(state.DecodeCommand(data)) })
+	var epoch uint64
+	var result state.Result
+	r.enqueue(task{
+		cost: func() time.Duration { return r.state.Effort(len(data), command) },
+		work: func() {
+			epoch = r.state.Epoch
+			result = r.state.Apply(index, command())
+			r.applied()
+		},
+		then: func() { r.followEntry(command(), result, epoch) },
+	})
+}
+
+// followEntry takes in an entry that has been applied to a state of that epoch.
+func (r *Root) followEntry(command state.Command, result state.Result, epoch uint64) {
+	r.followBillClock()
 	if r.state.Epoch != epoch { // a recovery has ended every tenure and lease that it knew, and agents' grants stop only now
 		r.leader, r.hearing = nil, hearing{}
 	}
@@ -128,45 +150,75 @@ func (r *Root) Apply(index uint64, data []byte) {
 // Snapshot implements consensus.Machine.
 func (r *Root) Snapshot() func() []byte { return r.replay.snapshot() }
 
-// Restore implements consensus.Machine.
+// Restore implements consensus.Machine. A snapshot that cannot be read may show only later, in Err.
 func (r *Root) Restore(data []byte) error {
-	s, err := state.Restore(data)
-	if err != nil {
-		return err
-	}
-	r.state, r.replay = s, replay{base: func() []byte { return data }}
-	r.hearing = hearing{} // the snapshot may skip releases, or a recovery
-	r.applied()
-	return nil
+	r.replay = replay{base: func() []byte { return data }}
+	var restored *state.State
+	var err error
+	r.enqueue(task{
+		cost: func() time.Duration { return state.EffortToRestore(len(data)) },
+		work: func() {
+			if restored, err = state.Restore(data); err == nil {
+				r.state = restored
+				r.applied()
+			}
+		},
+		then: func() {
+			if err != nil {
+				r.err = fmt.Errorf("a snapshot cannot be read: %w", err)
+			}
+			r.hearing = hearing{} // the snapshot may skip releases, or a recovery
+			r.followBillClock()
+		},
+	})
+	return r.err
 }
 
+// Err returns the reason why the replica must stop for good, if there is one.
+func (r *Root) Err() error { return r.err }
+
 func (r *Root) applied() {
-	r.followBillClock()
 	if r.config.Applied != nil && r.state.Created() {
 		r.config.Applied(r.state)
 	}
 }
 
 // Lead implements consensus.Machine.
-func (r *Root) Lead(index uint64) { r.leadership = &leadership{root: r, index: index} }
+func (r *Root) Lead(index uint64) {
+	r.aside.noteElection()
+	r.enqueue(task{then: func() { r.leadership, r.aside.elected = &leadership{root: r, index: index}, false }})
+}
 
 // Follow implements consensus.Machine.
 func (r *Root) Follow() {
-	if s := r.leadership; s != nil {
-		r.leadership, r.leader = nil, nil
-		s.end()
-	}
+	r.aside.depositions++
+	r.enqueue(task{then: func() {
+		r.aside.depositions--
+		if s := r.leadership; s != nil {
+			r.leadership, r.leader = nil, nil
+			s.end()
+		}
+	}})
 }
 
 // Confirmed implements consensus.Machine.
 func (r *Root) Confirmed(id uint64) {
-	if r.leadership != nil {
-		r.leadership.confirmed(id)
+	if w := r.aside.renewer; w != nil {
+		w.confirmed(id)
 	}
+	r.enqueue(task{then: func() { // reads wait for the entries that came before
+		if r.leadership != nil {
+			r.leadership.confirmed(id)
+		}
+	}})
 }
 
 // Receive takes in an authenticated message.
 func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
+	if r.behind() {
+		r.receiveWhileBehind(now, from, m)
+		return
+	}
 	if r.holdsBack(m) {
 		return
 	}
@@ -180,12 +232,18 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	}
 	hello, isHello := m.(*wire.Hello)
 	if isHello {
-		r.favour.Hear(now, hello)
-		r.log.Remind(consensus.Commit(hello.Saved)) // or roots that were rolled back could elect a log without a saved lowering
+		r.hearHello(now, from, hello)
 	}
 	if r.leader != nil {
 		r.leader.receive(now, from, m)
-	} else if isHello {
+	}
+}
+
+// hearHello does what every replica does for a manager's heartbeat, and answers for one that does not lead.
+func (r *Root) hearHello(now clock.Time, from netip.AddrPort, hello *wire.Hello) {
+	r.favour.Hear(now, hello)
+	r.log.Remind(consensus.Commit(hello.Saved)) // or roots that were rolled back could elect a log without a saved lowering
+	if r.leader == nil {
 		r.out.Send(from, &wire.Welcome{Session: hello.Session, Beat: hello.Beat, Follower: true})
 	}
 }
@@ -193,6 +251,14 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 // Step does what is due, and returns when it must be called next. It must also
 // be called after each batch of other calls.
 func (r *Root) Step(now clock.Time) clock.Time {
+	if r.catchUp(now); r.behind() {
+		return r.stepWhileBehind(now)
+	}
+	more := r.takeUpPostponed(now)
+	return min(r.step(now), more)
+}
+
+func (r *Root) step(now clock.Time) clock.Time {
 	r.hearing.step(now)
 	agents := &r.hearing.newcomers
 	r.log.Stand(consensus.Standing{

@@ -9,7 +9,7 @@ import (
 )
 
 // StillBusy shows the others that this replica lives, while the goroutine that drives it has other work. It
-// changes nothing, so it may run beside Machine.Apply, Machine.Confirmed, Machine.Restore, Status, Time and the calls of Log.
+// changes nothing, so it may be called in the middle of that work.
 //
 // Work that takes long is no reason for an election: the next leader would have to do it
 // too, and be deposed in its turn.

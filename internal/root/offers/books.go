@@ -33,7 +33,7 @@ import (
 
 // Books are the accounts of one leader.
 type Books struct {
-	state *state.State
+	state *state.State // nil while the books are detached
 	fence lease.Fence
 	out   wire.Outbox
 
@@ -48,6 +48,8 @@ type Books struct {
 	answered uint64 // the newest read barrier that may confirm renewals
 	entry    entryStage
 	raises   ledger.Raises
+
+	coveredUntil int64 // while they are detached, the last second in which a renewal may be confirmed
 }
 
 // Open begins a leadership. All that the state says is held counts as just renewed.
@@ -153,7 +155,7 @@ func (b *Books) followsCircuits() bool { return b.circuits != nil && b.wiring ==
 // a limit is near that the state has not yet applied. Say one starts at 14:00:00, and the disks stall at 13:59:50: leases
 // that were renewed under the old ceiling until 13:59:59 would outlast it by 4 s.
 func (b *Books) Confirm(barrier uint64, wall calendar.Period) {
-	if !b.state.Schedule.Active() || b.state.Covers(wall) {
+	if b.covers(wall) {
 		b.answered = barrier
 	}
 }

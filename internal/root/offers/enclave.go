@@ -32,6 +32,8 @@ type tenure struct {
 	anchors lease.Anchors[heardRenewal]
 	urgent  uint64 // the newest renewal that something waits for
 
+	summarized uint64 // the newest renewal whose summary has been heard whole
+
 	// The newest summary names the newest offer that the manager has, by its leader and its number.
 	seenLeader lease.Fence
 	seen       uint64
@@ -91,24 +93,36 @@ type Heard struct {
 // Hear takes in a summary of the manager in office. nextBarrier is the number that the leader's next read barrier will have.
 func (e *Enclave) Hear(now clock.Time, s *wire.Summary, nextBarrier uint64) Heard {
 	t := &e.tenure
-	assert(s.Tenure == t.Tenure, "only the manager in office is heard")
-	newest := t.anchors.Newest().Number
-	if s.Renewal.Number < newest {
+	if !e.HearRenewal(now, s, nextBarrier) {
 		return Heard{}
 	}
-	heard := Heard{Current: true, First: s.Renewal.Number != newest}
+	heard := Heard{Current: true, First: s.Renewal.Number != t.summarized}
 	for i := range s.Uses {
 		heard.Freed = e.hearUse(s, &s.Uses[i]) || heard.Freed
 	}
 	if !heard.First {
 		return heard
 	}
-	t.seenLeader, t.seen = s.Leader, s.Seen
-	t.anchors.Hear(heardRenewal{s.Renewal, now}, nextBarrier, e.books.answered)
+	t.summarized = s.Renewal.Number
 	if s.Urgent || t.offer.Confirmed.Number == 0 {
 		t.urgent, heard.Urgent = s.Renewal.Number, true
 	}
 	return heard
+}
+
+// HearRenewal takes in only a summary's wish to be renewed, and reports whether that is the newest. Hear may be given the same summary later.
+func (e *Enclave) HearRenewal(now clock.Time, s *wire.Summary, nextBarrier uint64) (current bool) {
+	t := &e.tenure
+	assert(s.Tenure == t.Tenure, "only the manager in office is heard")
+	newest := t.anchors.Newest().Number
+	if s.Renewal.Number < newest {
+		return false
+	}
+	if s.Renewal.Number != newest {
+		t.seenLeader, t.seen = s.Leader, s.Seen
+		t.anchors.Hear(heardRenewal{s.Renewal, now}, nextBarrier, e.books.answered)
+	}
+	return true
 }
 
 func (e *Enclave) hearUse(s *wire.Summary, use *wire.Use) (freed bool) {

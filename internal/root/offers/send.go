@@ -70,7 +70,7 @@ func (e *Enclave) confirmed() heardRenewal {
 // the fields that only advise the manager or ask it something. All those that make up the lease are set here.
 func (e *Enclave) Send(now clock.Time, to netip.AddrPort, why Reason, draft wire.Offer) wire.Offer {
 	b, t, confirmed := e.books, &e.tenure, e.confirmed()
-	assert(b.followsCircuits(), "offers are made under the committed circuits")
+	assert(b.detached() || b.followsCircuits(), "offers are made under the committed circuits")
 	b.seq++
 	if why == News {
 		t.changed = b.seq

@@ -70,7 +70,7 @@ func (s *Server) followAdmin() {
 		if file, err := c.Cluster.Reload(); err == nil {
 			c.Cluster = file
 			hash := c.trustedAdmin()
-			s.post(func() { s.root.TrustAdmin(hash) })
+			s.post(func() { s.root.Do(func() { s.root.TrustAdmin(hash) }) })
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package rootd
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -9,10 +10,20 @@ import (
 	"wattlease/internal/root/consensus"
 )
 
+const (
+	// longestPiece is the most work that the loop does itself in one piece. Handing one over costs about 0.1 ms.
+	longestPiece = 3 * time.Millisecond
+	// breathGap spaces heartbeats within a long turn. A follower campaigns after missing about six.
+	breathGap = 25 * time.Millisecond
+	// sendsPerLook is how many messages are sent between two looks at the clock.
+	sendsPerLook = 64
+)
+
 // handler implements datagram.Handler.
 type handler struct{ *Server }
 
 func (h handler) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
+	h.breathe(now)
 	h.root.Receive(now, from, m)
 }
 
@@ -24,7 +35,7 @@ func (h handler) Step(now clock.Time) (next clock.Time) {
 	}
 	for again := true; again; again = h.replica.Pending() {
 		next = h.stepReplica(now)
-		if err := h.replica.Err(); err != nil {
+		if err := cmp.Or(h.replica.Err(), h.root.Err()); err != nil {
 			h.stop(err)
 			return clock.Never
 		}
@@ -35,17 +46,50 @@ func (h handler) Step(now clock.Time) (next clock.Time) {
 	return next
 }
 
-func (s *Server) stepReplica(now clock.Time) (next clock.Time) {
-	s.withReplica(func() {
-		s.pulse.noteStep()
-		next = s.replica.Step(now)
-		s.links.Flush()
-	})
+func (s *Server) stepReplica(now clock.Time) clock.Time {
+	if s.root.Stuck(now) {
+		s.replica.Resign()
+	}
+	next := s.replica.Step(now)
+	s.links.Flush()
+	s.breathed = now
 	return next
 }
 
-// post has the loop run f with the replica, unless the root stops first.
-func (s *Server) post(f func()) { _ = s.loop.Post(s.ctx, func() { s.withReplica(f) }) }
+// breathe sends Raft's heartbeats between two pieces of work, if the turn has become long. So only
+// a loop that makes no progress falls silent, and it is replaced as quickly as one that has died.
+func (s *Server) breathe(now clock.Time) {
+	if now.Sub(s.breathed) > breathGap {
+		s.breathed = now
+		s.replica.StillBusy(now)
+		s.links.Flush()
+	}
+}
+
+// post has the loop run f, unless the root stops first.
+func (s *Server) post(f func()) { _ = s.loop.Post(s.ctx, f) }
+
+// outbox implements wire.Outbox.
+type outbox struct{ *Server }
+
+func (o outbox) Send(to netip.AddrPort, m wire.Message) {
+	o.loop.Send(to, m)
+	if o.sends++; o.sends%sendsPerLook == 0 {
+		o.breathe(o.config.Clock.Now())
+	}
+}
+
+// helper implements root.Helper.
+type helper struct{ *Server }
+
+func (helper) Takes(cost time.Duration) bool { return cost > longestPiece }
+
+func (h helper) Run(work, done func()) {
+	h.work.Go(func() {
+		work()
+		h.post(done)
+	})
+}
 
 // network implements consensus.Network.
 type network struct{ *Server }

@@ -135,9 +135,8 @@ func (s *Server) load() (err error) {
 			c.Applied(current)
 		}
 	}
-	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Draws: s.jobs.Hear, Date: date, Time: s.replica.Time, Admin: c.trustedAdmin()}, s.replica, s.loop)
-	s.withReplica(func() { err = s.replica.Start(machine{s.root, &s.pulse}) })
-	return err
+	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Draws: s.jobs.Hear, Date: date, Time: s.replica.Time, Admin: c.trustedAdmin(), Helper: helper{s}}, s.replica, outbox{s})
+	return s.replica.Start(s.root)
 }
 
 // openMark returns the mark's stamp, or zero if there is none.

@@ -1,8 +1,8 @@
 // Package rootd is the root's shell: it gives a root.Root and its replica a
 // clock, sockets and a disk, and serves the API beside them.
 //
-// One goroutine, the loop, owns both. Others read sockets, write the disk and
-// encode snapshots, and post what they have done to the loop.
+// One goroutine, the loop, owns both. Others read sockets, write the disk, apply long entries, divide
+// circuits and encode snapshots, and post what they have done to the loop.
 package rootd
 
 import (
@@ -118,8 +118,10 @@ type Server struct {
 	// These belong to the loop.
 	replica   *consensus.Replica
 	root      *root.Root
+	breathed  clock.Time // when the replica last had a chance to send heartbeats
+	sends     int        // counts the root's messages
 	mayCreate bool
-	founding  bool // it must create a cluster, and does not know yet that all the other roots would too
+	founding  atomic.Bool // it must create a cluster, and does not know yet that all the other roots would too
 
 	// These are the state's after the last entry.
 	accounts      []state.Account
@@ -129,7 +131,6 @@ type Server struct {
 	created chan struct{} // closed once this root has applied the cluster's first entry
 
 	watch watch
-	pulse pulse
 	close func() error
 }
 
@@ -185,11 +186,10 @@ func (s *Server) start() error {
 		},
 		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
 	}
-	if s.founding = s.config.mustCreate(); !s.founding {
+	if s.founding.Store(s.config.mustCreate()); !s.founding.Load() {
 		s.keepRecords()
 	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
-	s.work.Go(s.beat)
 	s.work.Go(s.followAdmin)
 	if s.config.notesCreation() {
 		s.work.Go(s.noteCreation)
@@ -207,8 +207,12 @@ func (s *Server) Do(ctx context.Context, f func(now clock.Time, r *root.Root)) e
 	var claim sync.Once
 	done := make(chan struct{})
 	err := s.loop.Post(ctx, func() {
-		claim.Do(func() { f(s.config.Clock.Now(), s.root) })
-		close(done)
+		s.root.Do(func() {
+			now := s.config.Clock.Now()
+			s.breathe(now)
+			claim.Do(func() { f(now, s.root) })
+			close(done)
+		})
 	})
 	if err != nil {
 		return err
@@ -268,7 +272,7 @@ func (s *Server) release() (err error) {
 	if s.http != nil {
 		<-s.loop.Stopped()
 		if s.replica.Err() == nil {
-			s.withReplica(s.replica.Resign)
+			s.replica.Resign()
 		}
 		err = errors.Join(err, s.http.Close())
 	}

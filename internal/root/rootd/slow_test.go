@@ -5,17 +5,15 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/root"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
 	"wattlease/internal/testutil/clustertest"
-	"wattlease/internal/testutil/poll"
 )
 
 // slowLink returns an address that passes each connection on to target at 2 MB/s.
@@ -68,41 +66,66 @@ func TestEntryThatTakesSecondsToSendIsCommitted(t *testing.T) {
 	})
 }
 
+// startWithSlowEntries returns roots that each take as long as they are told over an entry that sets slowCap.
+func startWithSlowEntries(t *testing.T, length func(id int) time.Duration) *roots {
+	return startRoots(t, 3, func(c *rootd.Config) {
+		pause := sync.OnceFunc(func() { time.Sleep(length(c.ID)) })
+		c.Applied = func(s *state.State) {
+			if s.Cap == slowCap {
+				pause()
+			}
+		}
+	})
+}
+
+const slowCap = 250_000
+
+var slowEntry = state.Request{Kind: state.SetCap, Watts: slowCap, Title: strings.Repeat("x", 1<<20)}
+
 // The first entry of the largest cluster takes a second.
 func TestEntryThatIsSlowToApplyCausesNoElection(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
-		const slowCap = 250_000
-		r := startRoots(t, 3, func(c *rootd.Config) {
-			pause := sync.OnceFunc(func() { time.Sleep(time.Duration(c.ID) * 400 * time.Millisecond) })
-			c.Applied = func(s *state.State) {
-				if s.Cap == slowCap {
-					pause()
-				}
-			}
-		})
+		r := startWithSlowEntries(t, func(id int) time.Duration { return time.Duration(id+1) * time.Second })
 		term := r.servers[r.setCap(200_000)].Replicas().Term
-		r.setCap(slowCap)
+		r.save(slowEntry)
+		r.expectCap(slowCap)
 		if after := r.servers[r.setCap(210_000)].Replicas().Term; after != term {
 			t.Fatalf("the term went from %d to %d", term, after)
 		}
 	})
 }
 
-// Such work is a division among thousands of circuits, or a view of the largest cluster.
-func TestOtherWorkOnALoopCausesNoElection(t *testing.T) {
+func TestALeaderThatIsStuckAtAnEntryResigns(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		var lengths [4]time.Duration
+		r := startWithSlowEntries(t, func(id int) time.Duration { return lengths[id] })
+		stuck := r.setCap(200_000)
+		lengths[stuck] = time.Minute
+		r.do(stuck, func(own *root.Root) { own.Submit(slowEntry, func(state.Result, error) {}) })
+		r.expectSuccessor(stuck, 5300*time.Millisecond)
+	})
+}
+
+func (r *roots) expectSuccessor(leader int, within time.Duration) {
+	r.t.Helper()
+	time.Sleep(within)
+	if !r.servers[leader%3+1].Replicas().Leading && !r.servers[(leader+1)%3+1].Replicas().Leading {
+		r.t.Errorf("root %d has no successor after %v", leader, within)
+	}
+}
+
+// All the pieces wait together, and so make one turn of 4 s.
+func TestALongTurnOfShortPiecesCausesNoElection(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		r := startRoots(t, 3, nil)
 		leader := r.setCap(200_000)
 		term := r.servers[leader].Replicas().Term
 		for _, busy := range [][]int{{leader}, {leader%3 + 1, (leader+1)%3 + 1}} {
-			var releases []func()
-			for _, id := range busy {
-				releases = append(releases, clustertest.HoldLoop(r.servers[id]))
+			var pieces sync.WaitGroup
+			for _, id := range slices.Repeat(busy, 100) {
+				pieces.Go(func() { r.do(id, func(*root.Root) { time.Sleep(40 * time.Millisecond) }) })
 			}
-			time.Sleep(1400 * time.Millisecond)
-			for _, release := range releases {
-				release()
-			}
+			pieces.Wait()
 			if after := r.servers[r.setCap(210_000)].Replicas().Term; after != term {
 				t.Fatalf("with roots %v busy, the term went from %d to %d", busy, term, after)
 			}
@@ -110,39 +133,17 @@ func TestOtherWorkOnALoopCausesNoElection(t *testing.T) {
 	})
 }
 
-// A read is answered from within the replica's code, which heartbeats otherwise wait for.
-func TestALongReadHoldsUpNoHeartbeat(t *testing.T) {
-	clustertest.Virtual(t, func(t *testing.T) {
-		var sent [4]atomic.Int64 // by each root to the others
-		r := startRoots(t, 3, func(c *rootd.Config) {
-			c.PeerFilter = func(_ int, outbound bool) (pass datagram.Verdict) {
-				if outbound {
-					sent[c.ID].Add(1)
-				}
-				return pass
-			}
-		})
-		r.await("a read during which its root went on sending", func() bool {
-			leader, wentOn := r.setCap(200_000), make(chan bool, 1)
-			r.do(leader, func(own *root.Root) {
-				own.Read(func(err error) {
-					before := sent[leader].Load()
-					wentOn <- err == nil && poll.Until(func() bool { return sent[leader].Load() > before })
-				})
-			})
-			return <-wentOn
-		})
-	})
-}
-
-// TestKeepalivesCoverABusyLoopAndEndForAStuckOne checks how soon, in virtual time.
-func TestALeaderWhoseLoopIsStuckIsReplaced(t *testing.T) {
+func TestALeaderWhoseLoopHangsIsReplacedAtOnce(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		r := startRoots(t, 3, nil)
-		stuck := r.setCap(200_000)
-		defer clustertest.HoldLoop(r.servers[stuck])()
-		r.await("another to lead", func() bool {
-			return r.servers[stuck%3+1].Replicas().Leading || r.servers[(stuck+1)%3+1].Replicas().Leading
-		})
+		hung := r.setCap(200_000)
+		time.Sleep(10 * time.Second) // in which the first election's back-off ends
+		term := r.servers[hung].Replicas().Term
+		defer clustertest.HoldLoop(r.servers[hung])()
+		time.Sleep(330 * time.Millisecond)
+		if r.servers[hung%3+1].Replicas().Term == term {
+			t.Error("no election has begun")
+		}
+		r.expectSuccessor(hung, 3*time.Second) // which allows for split votes
 	})
 }

@@ -55,7 +55,7 @@ func (w *world) attempt(q *request, r *rootProcess) {
 	}
 	w.after(w.latency, func() {
 		if !q.dropped {
-			r.post(func() { r.root.Submit(q.Request, answer) })
+			r.do(func() { r.root.Submit(q.Request, answer) })
 		}
 	})
 }
@@ -82,7 +82,7 @@ func sameOutcome(a, b state.Result) bool {
 // read asks a root for the state, and demands all that was committed before.
 func (w *world) read(r *rootProcess) {
 	committed := w.log.state.Revision
-	r.post(func() {
+	r.do(func() {
 		r.root.Read(func(err error) {
 			if got := r.root.State().Revision; err == nil && got < committed {
 				w.fail("cap_change", "%s answered a read with revision %d after %d was committed", r, got, committed)

@@ -61,7 +61,7 @@ func (r *rootProcess) boot() {
 	}
 	var err error
 	if r.replica, err = consensus.New(config, r.disk, replicaLinks{r}, replicaLinks{r}); err == nil {
-		own := root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time, Date: r.date}
+		own := root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time, Date: r.date, Helper: slowHelper{r}}
 		if r.equip != nil {
 			r.equip(&own)
 		}
@@ -87,6 +87,9 @@ func (r *rootProcess) step(now clock.Time) (next clock.Time) {
 	}
 	return next
 }
+
+// do has f run in a turn of the process in which its root may be called.
+func (r *rootProcess) do(f func()) { r.post(func() { r.root.Do(f) }) }
 
 func (r *rootProcess) caughtUp() bool { return r.up && r.replica.Status().Phase() == consensus.Trusted }
 

@@ -146,7 +146,7 @@ func (s *storm) readState(*node) {
 func (s *storm) inspect(*node) {
 	s.repeat(func(bool) {
 		r := s.leader()
-		r.post(func() {
+		r.do(func() {
 			r.root.Inspect(r.now())
 			r.root.View(r.now())
 			r.root.Readings(s.anyEnclave())

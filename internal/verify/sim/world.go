@@ -70,6 +70,7 @@ type world struct {
 	rootAddrs []netip.AddrPort
 
 	upgradedAt clock.Time // until then the roots keep to format 3
+	starving   starving
 
 	log       committedLog
 	requests  []*request

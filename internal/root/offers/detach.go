@@ -1,0 +1,54 @@
+package offers
+
+import (
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/root/state"
+)
+
+// longestDetached is for how many seconds Detach looks ahead for limits. After that, no renewal is confirmed under a schedule.
+const longestDetached = 10
+
+// Detach lets the books go on from a copy of what they need, while another goroutine changes the state. Until reattach is
+// called they can only renew: by InOffice, HearRenewal, Confirm, Due and Send. wall is the time by the roots' clocks.
+func (b *Books) Detach(wall calendar.Period) (reattach func()) {
+	assert(b.followsCircuits(), "the books are detached under the committed circuits")
+	b.coveredUntil = b.coveredAhead(wall)
+	attached, enclaves, lines := b.state, []*state.Enclave{}, []*state.Line{}
+	b.state = nil
+	for _, e := range b.enclaves {
+		enclaves, e.saved = append(enclaves, e.saved), new(*e.saved)
+		for _, n := range e.lines {
+			lines, n.saved = append(lines, n.saved), new(*n.saved)
+		}
+	}
+	return func() {
+		b.state = attached
+		for i, e := range b.enclaves {
+			e.saved = enclaves[i]
+			for _, n := range e.lines {
+				n.saved, lines = lines[0], lines[1:]
+			}
+		}
+	}
+}
+
+func (b *Books) detached() bool { return b.state == nil }
+
+// covers reports whether a lease that is renewed at that time would break no coming limit.
+func (b *Books) covers(wall calendar.Period) bool {
+	if b.detached() {
+		return wall.Until <= b.coveredUntil
+	}
+	return !b.state.Schedule.Active() || b.state.Covers(wall)
+}
+
+// coveredAhead returns the last second until which covers will hold, or 0.
+func (b *Books) coveredAhead(wall calendar.Period) (until int64) {
+	if !b.state.Schedule.Active() {
+		return calendar.Forever
+	}
+	for ahead := wall; wall.Until != calendar.Forever && ahead.Until <= wall.Until+longestDetached && b.covers(ahead); ahead.Until++ {
+		until = ahead.Until
+	}
+	return until
+}

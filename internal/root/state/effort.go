@@ -1,0 +1,41 @@
+package state
+
+import "time"
+
+// These are rough, and only decide on which goroutine the work is done.
+const (
+	effortPerByte = 40 * time.Nanosecond
+	effortPerNode = 250 * time.Nanosecond // for a visit; a change takes up to ten times as long
+
+	// largestDecoded is the longest entry that is decoded just to see what it is.
+	largestDecoded = 256 << 10
+)
+
+// EffortToRestore returns about how long a snapshot of that many bytes takes to read.
+func EffortToRestore(bytes int) time.Duration { return time.Duration(bytes) * effortPerByte }
+
+// Effort returns about how long an entry of that many bytes takes to decode and apply. Most kinds may visit every node.
+func (s *State) Effort(bytes int, decode func() Command) time.Duration {
+	effort := time.Duration(bytes) * effortPerByte
+	if bytes > largestDecoded {
+		return effort + MaxNodes*effortPerNode
+	}
+	switch c := decode(); {
+	case c.Genesis != nil, c.Request != nil && c.Request.Kind == AddNodes:
+		return effort + MaxNodes*effortPerNode
+	case c.Request != nil && c.Request.Kind != StartJob && c.Request.Kind != EndJob:
+		return effort + time.Duration(s.NodeCount())*effortPerNode
+	}
+	return effort
+}
+
+// MayLower reports whether the command may lower a limit, which must then hold within 5 s of its being saved.
+func (c Command) MayLower() bool {
+	if c.Request == nil {
+		return c.Genesis != nil
+	}
+	_, keepsLimits := kindsThatKeepLimits[c.Request.Kind]
+	return !keepsLimits
+}
+
+var kindsThatKeepLimits = joinKinds(nodeKinds, jobKinds, tokenKinds, eventKinds)
