@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/consensus"
@@ -39,11 +38,6 @@ func (d *desk) renews() bool {
 		d.Confirmed(d.barrier)
 	}
 	return d.offer.Confirmed.Number == number
-}
-
-func (d *desk) save(r state.Request) {
-	d.Submit(r, func(state.Result, error) {})
-	d.commit()
 }
 
 var longEntry = state.Request{Kind: state.SetFloor, Nodes: "n1", Watts: 1300}
@@ -93,7 +87,7 @@ func TestNoLeaseIsRenewedIntoALimitThatComesDuringAnEntry(t *testing.T) {
 		now := time.Unix(began, int64(d.now))
 		return consensus.Time{Earliest: now, Latest: now}, true
 	}
-	d.save(state.Request{Kind: state.AddLimit, Name: "dip", Watts: 3000, Times: calendar.Times{Period: calendar.Period{From: began + 12, Until: began + 99}}})
+	d.save(state.Request{Kind: state.AddLimit, Name: "dip", Watts: 3000, Times: &state.Times{From: began + 12, Until: began + 99}})
 	d.renews()
 	d.commit()
 	d.holdWork()
