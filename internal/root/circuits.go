@@ -6,8 +6,6 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/policy/allocate"
-	"wattlease/internal/protocol/water"
 	"wattlease/internal/root/state"
 )
 
@@ -62,6 +60,7 @@ func (e *enclave) syncParts(lines map[*state.Part]*line) {
 	kept := slices.EqualFunc(e.lines[1:], e.Parts, func(n *line, p *state.Part) bool { return n.Part() == p.ID })
 	if !kept {
 		e.rewired, e.rewiredAfter = e.Roster, e.leader.books.Seq()
+		e.shape++
 	}
 	e.lines = e.lines[:1]
 	for _, p := range e.Parts {
@@ -97,17 +96,16 @@ func (c *circuit) delegate() {
 	for _, n := range c.lines {
 		most += n.most
 	}
-	c.Shared = len(c.lines) > 1 && most > c.Headroom()
+	if shared := len(c.lines) > 1 && most > c.Headroom(); shared != c.Shared {
+		c.Shared = shared
+		for _, n := range c.lines {
+			n.enclave.shape++
+		}
+	}
 }
 
-// aim sets the targets of the circuit's parts, once it and all around it have been divided.
+// aim sets the constant targets of a circuit that is not shared.
 func (c *circuit) aim(now clock.Time) {
-	if c.Shared {
-		if !c.suffices() {
-			c.aimAtShares()
-		}
-		return
-	}
 	for _, n := range c.lines {
 		if n.enclave.heardLately(now) {
 			n.Aim(min(n.most, c.Headroom()))
@@ -125,34 +123,3 @@ func (e *enclave) wantsAreWhole() bool { return e.tenure.summary.Roster >= e.rew
 // knowsItsOffers reports whether the last summary was made under an offer for each part. Until a new part has
 // had one, its wants count only up to what the enclave held when it was made.
 func (e *enclave) knowsItsOffers() bool { return e.tenure.summary.Seen > e.rewiredAfter }
-
-// suffices reports whether the parts' shares fit the circuit and hold nobody back. While a limit
-// further out binds first, new ones would cost offers and log entries, and move no watts.
-func (c *circuit) suffices() bool {
-	var shares power.Watts
-	for i, n := range c.lines {
-		if claim := &c.claims[i]; len(claim.Zones) == 0 || !claim.Suffices(n.Target()) {
-			return false
-		}
-		shares += n.Target()
-	}
-	return shares <= c.Headroom()
-}
-
-// gatherZones lists under each of the enclave's lines the wants that count against it.
-func (e *enclave) gatherZones() {
-	for _, n := range e.lines {
-		n.zones = n.zones[:0]
-	}
-	e.partUnheard = false
-	for _, n := range e.lines {
-		if n.use.Wants == nil {
-			e.partUnheard = e.partUnheard || n.budget.Shared
-			continue
-		}
-		n.zone = allocate.Zone{Wants: n.use.Wants, Top: water.Top}
-		for outer := n; outer != nil; outer = outer.outer {
-			outer.zones = append(outer.zones, &n.zone)
-		}
-	}
-}

@@ -3,8 +3,8 @@ package root
 import (
 	"fmt"
 	"testing"
-	"time"
 
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -23,26 +23,34 @@ func newStripedDesk() *desk {
 	return newDeskFor(g)
 }
 
-func TestThousandsOfSharedPartsAreDividedSeldomButALoweringAtOnce(t *testing.T) {
+func TestADivisionThatNeverEndsCostsNoRenewalAndNoLowering(t *testing.T) {
 	d := newStripedDesk()
-	rebalances := 0
-	for renewal := range uint64(time.Second / sweep) {
-		d.summarize(wire.Summary{Renewal: wire.Renewal{Number: renewal + 1}})
-		if d.wait(sweep); d.leader.passed == d.now {
-			rebalances++
+	wants := new(water.Curve)
+	for knot := range wants {
+		wants[knot] = 1900
+	}
+	renew := func() {
+		s := wire.Summary{Renewal: wire.Renewal{Number: uint64(d.now)}, Roster: d.state.Revision, Uses: stuck(0)}
+		for _, p := range d.state.Enclaves[0].Parts {
+			s.Uses = append(s.Uses, wire.Use{Part: p.ID, Wants: wants})
 		}
-		if d.offer.Confirmed.Number+1 < renewal {
-			t.Fatalf("after renewal %d, only %d is confirmed", renewal+1, d.offer.Confirmed.Number)
+		d.summarize(s)
+		if d.wait(5 * sweep); d.offer.Confirmed != s.Renewal {
+			t.Fatalf("renewal %d is not confirmed", s.Renewal.Number)
 		}
 	}
-	if rebalances < 10 || rebalances > 16 {
-		t.Errorf("%d rebalances in a second", rebalances)
+	renew()
+	part := d.leader.enclaves[0].lines[1]
+	if d.offer.Headroom < 64*1900 || part.Offer() < 1900 {
+		t.Fatalf("offered %v, and %v in a part", d.offer.Headroom, part.Offer())
 	}
-	for d.leader.passed != d.now {
-		d.wait(sweep)
-	}
-	d.setHeadroom(d.state.Cap - 10_000)
-	if d.step(); d.leader.passed != d.now {
-		t.Error("a lowering waits for the next rebalance")
+	d.holdWork()
+	d.step()
+	d.config.Helper = nil // so that it has only the division
+	d.save(state.Request{Kind: state.SetCap, Watts: 64*64*1200 + 50_000})
+	d.save(state.Request{Kind: state.SetLimit, Name: d.state.Enclaves[0].Parts[0].Circuit.Name, Watts: 64*1200 + 500})
+	renew()
+	if d.leader.dividing.stage != running || d.offer.Headroom > 50_000 || part.Offer() != 500 || part.Target() != 500 {
+		t.Errorf("offered %v, and %v in a part that aims at %v", d.offer.Headroom, part.Offer(), part.Target())
 	}
 }

@@ -27,7 +27,7 @@ type recentWants struct {
 // keepRecentWants raises the wants that were just heard to the highest recent ones, if the roots are distant.
 func (n *line) keepRecentWants(now clock.Time) {
 	lag := n.enclave.leader.placer.Managers.UsualLag()
-	if lag < distantLag || n.use.Wants == nil {
+	if lag < distantLag {
 		n.recent = nil
 		return
 	}

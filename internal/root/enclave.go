@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
 	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/offers"
@@ -22,11 +23,16 @@ type enclave struct {
 	measured       uint64  // the roster that their most is for
 	rewired        uint64  // the roster with which it last gained or lost a part
 	rewiredAfter   uint64  // the leader's last offer before that
-	partUnheard    bool    // at the last rebalance, the wants of a shared part were unknown
+	partUnheard    bool    // at the last division, the wants of a shared part were unknown
 	floorSum       floorSum
 	placed         *placement.Enclave
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never
 	tenure         tenure
+
+	shape      uint64 // counts the changes to which of its lines tell of their wants
+	partsWants partsWants
+	zones      [2]allocate.Zone // storage for its claim: its own wants, and its parts'
+	zoneList   [2]*allocate.Zone
 
 	lapsed        power.Watts // is still held for leases that have run out, so a ramp does not count it
 	floorsCounted uint64      // as in wire.Offer

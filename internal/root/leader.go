@@ -17,9 +17,9 @@ import (
 // every handover between enclaves, and the second what only time brings, such as a lapse.
 const coalesce, sweep = 2 * time.Millisecond, 20 * time.Millisecond
 
-// restPerPart spaces rebalances further, for each part of a shared circuit. It is a few times what dividing for
-// a part takes, so that renewals have most of the loop however many there are. A new limit does not wait for it.
-const restPerPart = 15 * time.Microsecond
+// pausePerPart spaces the steps that visit every line, for each part of a shared circuit. It is a few times what such a visit and its
+// offer take, so that the loop has time to read however many there are. A new limit does not wait for it.
+const pausePerPart = time.Microsecond
 
 // leader is what a replica knows only while it leads. Its books hold the cap, and all the rest only advises them.
 type leader struct {
@@ -30,6 +30,7 @@ type leader struct {
 
 	cap      budget
 	circuits circuits
+	dividing dividing
 	enclaves []*enclave // as in the state
 	byName   map[string]*enclave
 	rosters  rosters
@@ -52,7 +53,7 @@ type leader struct {
 
 	passed    clock.Time
 	due       clock.Time
-	rested    clock.Time // before which only a change of limits or tenures is worth a rebalance
+	rested    clock.Time // before which only a change of limits or tenures is worth a visit to every line
 	dirty     bool       // a rebalance is needed
 	news      bool       // there may be something to send or to propose
 	inspected clock.Time // until when operators want readings
@@ -120,7 +121,7 @@ func (l *leader) sync() {
 }
 
 // rebalanceSoon is for a change that must not wait for the rest between rebalances.
-func (l *leader) rebalanceSoon() { l.dirty, l.rested = true, 0 }
+func (l *leader) rebalanceSoon() { l.dirty, l.rested, l.dividing.rested = true, 0, 0 }
 
 func (l *leader) confirmed(barrier uint64) {
 	l.barrier, l.news = max(l.barrier, barrier), true
@@ -185,18 +186,19 @@ func (l *leader) step(now clock.Time) clock.Time {
 	l.probeStrays(now)
 	l.testHearing()
 	l.watchOverdrawn(now)
+	if now < l.rested {
+		return min(l.rested, l.bills.step(now, l))
+	}
 	if l.dirty {
-		l.due = min(l.due, max(l.passed.Add(coalesce), l.rested))
+		l.due = min(l.due, l.passed.Add(coalesce))
 	}
 	if now >= l.due {
 		l.due, l.news = now.Add(sweep), true
-		if now >= l.rested {
-			l.passed, l.rested, l.dirty = now, now.Add(time.Duration(l.circuits.sharedParts)*restPerPart), false
-			l.rebalance(now)
-		}
+		l.passed, l.dirty = now, false
+		l.rebalance(now)
 	}
 	if l.news {
-		l.news = false
+		l.news, l.rested = false, now.Add(time.Duration(l.circuits.sharedParts)*pausePerPart)
 		l.watchTime()
 		l.books.Raise()
 		l.propose(now)

@@ -9,7 +9,7 @@
 //
 //   - who serves which enclave: placing.go, which informs package placement;
 //   - which machines run: announce.go, addresses.go, sightings.go, relays.go, hearing.go, newcomers.go, overheard.go, poweroff.go, probes.go, twins.go, earlier.go and recovery.go;
-//   - what each enclave should have: shares.go, circuits.go and ramp.go;
+//   - what each enclave should have: shares.go, circuits.go, dividing.go, division.go and ramp.go;
 //   - policy that only saves watts: coldstart.go, distant.go and regroup.go;
 //   - what operators see: view.go, readings.go and overdraws.go.
 //

@@ -9,14 +9,14 @@ import (
 	"wattlease/internal/root/offers"
 )
 
-// This file and circuits.go work out each line's share from what the enclaves want. The shares are only
+// This file, circuits.go and division.go work out each line's share from what the enclaves want. The shares are only
 // targets for package offers, so a mistake here wastes watts and cannot break a limit.
 
 // budget is the sharing of one limit: the cap, or a circuit's.
 type budget struct {
 	*offers.Limit
 	lines     []*line
-	claims    []allocate.Claim // one for each line
+	claims    []allocate.Claim // one for each line; kept only for the cap
 	tightness                  // kept only for the cap
 }
 
@@ -29,28 +29,25 @@ type line struct {
 	most    power.Watts // takes all its nodes to their highest settings; kept only for parts
 
 	use    wire.Use     // the last one heard
-	wants  water.Curve  // storage for use.Wants
+	wants  *water.Curve // storage for use.Wants; nil until there are some
+	lent   *water.Curve // the storage that the last division was given, which may be the same
+	spare  *water.Curve // storage that neither uses
 	recent *recentWants // nil unless the roots are distant
-	zone   allocate.Zone
-	zones  []*allocate.Zone // its own, and those of the parts within it
+	place  int          // among the last division's parts
 }
 
-// rebalance divides the circuits from the innermost outwards, and then the cap. So the watts
-// that a full circuit cannot use go to nodes elsewhere.
+// noWants stands for the wants of a part whose nodes all lie in shared parts further in. Nothing changes it.
+var noWants = new(water.Curve)
+
+// rebalance divides the cap. That takes little time, since the circuits are divided apart from it.
 func (l *leader) rebalance(now clock.Time) {
 	for _, e := range l.enclaves {
 		if e.abandoned(now) {
 			e.lapse(now)
 		}
-		e.gatherZones()
 	}
 	l.books.Reclaim(now)
-	for _, c := range l.circuits.list {
-		if c.Shared {
-			c.gather(now)
-			c.divide(c.Headroom(), water.Top)
-		}
-	}
+	l.divideCircuits(now)
 	l.cap.gather(now)
 	allowed := l.rampedHeadroom(now)
 	l.restrainRaises()
@@ -58,7 +55,9 @@ func (l *leader) rebalance(now clock.Time) {
 	l.cap.aimAtShares()
 	l.followTightness(now)
 	for _, c := range l.circuits.list {
-		c.aim(now)
+		if !c.Shared {
+			c.aim(now)
+		}
 	}
 }
 
@@ -66,7 +65,7 @@ func (l *leader) rebalance(now clock.Time) {
 func (b *budget) gather(now clock.Time) {
 	b.claims = b.claims[:0]
 	for _, n := range b.lines {
-		b.claims = append(b.claims, n.claim(now))
+		b.claims = append(b.claims, n.enclave.claim(now))
 	}
 }
 
@@ -87,20 +86,64 @@ func (b *budget) aimAtShares() {
 	}
 }
 
-func (n *line) claim(now clock.Time) allocate.Claim {
+// claim returns what the enclave wants of the cap.
+func (e *enclave) claim(now clock.Time) allocate.Claim {
+	n := e.whole()
+	fixed, movable := n.fixed(now)
+	if !movable {
+		return allocate.Claim{Fixed: fixed}
+	}
+	e.zones = [...]allocate.Zone{{Wants: n.use.Wants, Top: water.Top}, {Wants: &e.partsWants.curve, Top: water.Top}}
+	e.zoneList = [...]*allocate.Zone{&e.zones[0], &e.zones[1]}
+	switch hasParts := len(e.lines) > 1; {
+	case hasParts && e.partsWants.shape != e.shape: // some wants would count twice, or not at all
+		return allocate.Claim{Fixed: n.Offer()}
+	case hasParts && e.partsWants.curve.Most() > 0:
+		return allocate.Claim{Fixed: fixed, Zones: e.zoneList[:]}
+	}
+	return allocate.Claim{Fixed: fixed, Zones: e.zoneList[:1]}
+}
+
+// fixed returns the line's watts that are out of reach for now, and whether the rest may be moved.
+func (n *line) fixed(now clock.Time) (watts power.Watts, movable bool) {
 	if !n.enclave.heardLately(now) || n.use.Wants == nil {
-		return allocate.Claim{Fixed: n.Held()}
+		return n.Held(), false
 	}
 	if !n.enclave.wantsAreWhole() {
-		return allocate.Claim{Fixed: n.Offer()}
+		return n.Offer(), false
 	}
-	return allocate.Claim{Fixed: n.use.Stuck, Zones: n.zones}
+	return n.use.Stuck, true
 }
 
 func (n *line) hear(now clock.Time, use *wire.Use) {
-	n.use = *use
-	if use.Wants != nil {
-		n.wants, n.use.Wants = *use.Wants, &n.wants
+	if (use.Wants == nil) != (n.use.Wants == nil) {
+		n.enclave.shape++
 	}
-	n.keepRecentWants(now)
+	n.use = *use
+	switch {
+	case use.Wants == nil:
+		n.recent = nil
+	case use.Wants.Most() == 0 && n.recent == nil:
+		n.use.Wants = noWants
+	default:
+		if n.wants == n.lent {
+			n.wants, n.spare = n.spare, nil
+		}
+		if n.wants == nil {
+			n.wants = new(water.Curve)
+		}
+		*n.wants, n.use.Wants = *use.Wants, n.wants
+		n.keepRecentWants(now)
+	}
+}
+
+// lendWants returns the line's wants for a division, or nil if they take nothing. They do not change until the next call.
+func (n *line) lendWants() *water.Curve {
+	if n.use.Wants == nil || n.use.Wants == noWants {
+		return nil
+	}
+	if n.lent != n.wants {
+		n.lent, n.spare = n.wants, n.lent
+	}
+	return n.lent
 }

@@ -1,0 +1,139 @@
+package root
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/water"
+)
+
+// Dividing takes about effortPerPart for each part of a shared circuit. Divisions begin restPerPart
+// apart for each, so that they leave most of a core to a root that has only one.
+const effortPerPart, restPerPart = 600 * time.Nanosecond, 2 * time.Microsecond
+
+// divisionStage says who has the division.
+//
+//	resting ── the rest has passed ──▶ running ── the Helper is done ──▶ answered ── the next rebalance ──▶ resting
+type divisionStage uint8
+
+const (
+	resting divisionStage = iota
+	running
+	answered
+)
+
+// dividing runs one division at a time. While that is slow, the parts keep their last targets.
+type dividing struct {
+	division division
+	stage    divisionStage
+	rested   clock.Time
+
+	// What the division's parts, circuits and enclaves stand for. Any may have ended since it began.
+	lines    []*line
+	circuits []*circuit
+	enclaves []shapedEnclave
+}
+
+// shapedEnclave is an enclave with the shape that it had when a division began.
+type shapedEnclave struct {
+	*enclave
+	shapeThen uint64
+}
+
+// partsWants is what an enclave's shared parts want of the cap, by the last division.
+type partsWants struct {
+	curve water.Curve
+	shape uint64 // that the enclave had then
+}
+
+// divideCircuits takes the last division's answers, and begins the next if that is due.
+func (l *leader) divideCircuits(now clock.Time) {
+	d := &l.dividing
+	if d.stage == answered {
+		d.takeAnswers()
+	}
+	if d.stage != resting || now < d.rested {
+		return
+	}
+	parts := time.Duration(l.circuits.sharedParts)
+	d.stage, d.rested = running, now.Add(parts*restPerPart)
+	l.briefDivision(now)
+	if parts > 0 && l.root.handsOver(parts*effortPerPart) {
+		l.root.config.Helper.Run(d.division.run, func() {
+			d.stage = answered
+			l.dirty, l.rested = true, 0
+		})
+		return
+	}
+	d.division.run()
+	d.takeAnswers()
+}
+
+func (l *leader) briefDivision(now clock.Time) {
+	d, v := &l.dividing, &l.dividing.division
+	d.lines, d.circuits, d.enclaves = d.lines[:0], d.circuits[:0], d.enclaves[:0]
+	*v = division{l.cap.Level, v.parts[:0], v.circuits[:0], v.enclaves[:0]}
+	for _, e := range l.enclaves {
+		if e.partUnheard = false; len(e.lines) > 1 {
+			d.briefEnclave(now, e)
+		}
+	}
+	for _, c := range l.circuits.list {
+		if !c.Shared {
+			continue
+		}
+		d.circuits = append(d.circuits, c)
+		brief := extend(&v.circuits)
+		brief.parts, brief.headroom, brief.level, brief.scarce = brief.parts[:0], c.Headroom(), c.Level, c.Scarce
+		for _, n := range c.lines {
+			brief.parts = append(brief.parts, n.place)
+		}
+	}
+}
+
+func (d *dividing) briefEnclave(now clock.Time, e *enclave) {
+	v, first := &d.division, len(d.lines)
+	e.whole().place = -1
+	for _, n := range e.lines[1:] {
+		n.place, d.lines = len(d.lines), append(d.lines, n)
+		e.partUnheard = e.partUnheard || n.use.Wants == nil && n.budget.Shared
+	}
+	for _, n := range e.lines[1:] {
+		p := extend(&v.parts)
+		p.outer, p.wants, p.target = n.outer.place, n.lendWants(), n.Target()
+		p.fixed, p.movable = n.fixed(now)
+	}
+	d.enclaves = append(d.enclaves, shapedEnclave{e, e.shape})
+	brief := extend(&v.enclaves)
+	brief.first, brief.end = first, len(d.lines)
+}
+
+func (d *dividing) takeAnswers() {
+	d.stage = resting
+	for i, e := range d.enclaves {
+		e.partsWants.curve, e.partsWants.shape = d.division.enclaves[i].wants, e.shapeThen
+	}
+	for i, c := range d.circuits {
+		if c.Shared {
+			d.aim(c, &d.division.circuits[i])
+		}
+	}
+}
+
+// aim gives a circuit's parts their shares. One whose wants are unknown keeps its offer.
+func (d *dividing) aim(c *circuit, answer *dividedCircuit) {
+	c.Level, c.Scarce = answer.level, answer.scarce
+	if !answer.moved {
+		return
+	}
+	for _, place := range answer.parts {
+		if p, n := &d.division.parts[place], d.lines[place]; p.movable {
+			n.Aim(p.target)
+		} else {
+			n.Aim(n.Offer())
+		}
+	}
+	if c.Headroom() < answer.headroom {
+		c.FitTargets()
+	}
+}
