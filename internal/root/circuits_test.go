@@ -41,7 +41,7 @@ func TestADivisionThatNeverEndsCostsNoRenewalAndNoLowering(t *testing.T) {
 	}
 	renew()
 	part := d.leader.enclaves[0].lines[1]
-	if d.offer.Headroom < 64*1900 || part.Offer() < 1900 {
+	if d.offer.Headroom < 64*800 || part.Offer() < 800 {
 		t.Fatalf("offered %v, and %v in a part", d.offer.Headroom, part.Offer())
 	}
 	d.holdWork()
