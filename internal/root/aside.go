@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
 // New floors for 250,000 nodes take half a second to apply, and followers wait only 0.16 s for a heartbeat. So
@@ -44,12 +45,13 @@ type task struct {
 type aside struct {
 	stepped bool // the Root has had a Step, before which nothing can be late
 
-	tasks       []task     // oldest first
-	lent        bool       // the Helper has the first of them, and the state
-	since       clock.Time // of that, or of a later election; 0 until the next Step
-	renewer     *renewer   // nil unless a leader has lent the state
-	elected     bool       // a Lead is among the tasks
-	depositions int        // how many Follows are among them
+	tasks       []task       // oldest first
+	lent        bool         // the Helper has the first of them, and the state
+	since       clock.Time   // of that, or of a later election; 0 until the next Step
+	format      state.Format // of the state when it was lent
+	renewer     *renewer     // nil unless a leader has lent the state
+	elected     bool         // a Lead is among the tasks
+	depositions int          // how many Follows are among them
 
 	calls    []func()
 	messages []postponed
@@ -74,6 +76,14 @@ func (r *Root) Stuck(now clock.Time) bool {
 		limit = stuckElectedAfter
 	}
 	return a.lent && a.since != 0 && now.Sub(a.since) > limit
+}
+
+// Format returns that of the last entry applied.
+func (r *Root) Format() state.Format {
+	if r.aside.lent {
+		return r.aside.format
+	}
+	return r.state.Format()
 }
 
 // Do calls f once the state holds every entry that the log has handed over, which is mostly at once.
@@ -125,7 +135,7 @@ func (r *Root) catchUp(now clock.Time) {
 
 func (r *Root) lend(now clock.Time) {
 	a := &r.aside
-	a.lent, a.since = true, now
+	a.lent, a.since, a.format = true, now, r.state.Format()
 	if r.leader != nil {
 		a.renewer = newRenewer(r.leader, now)
 	}

@@ -50,7 +50,7 @@ func TestADivisionThatNeverEndsCostsNoRenewalAndNoLowering(t *testing.T) {
 	d.save(state.Request{Kind: state.SetCap, Watts: 64*64*1200 + 50_000})
 	d.save(state.Request{Kind: state.SetLimit, Name: d.state.Enclaves[0].Parts[0].Circuit.Name, Watts: 64*1200 + 500})
 	renew()
-	if d.leader.dividing.stage != running || d.offer.Headroom > 50_000 || part.Offer() != 500 || part.Target() != 500 {
+	if d.leader.dividing.stage != running || d.offer.Headroom > 50_000 || part.Offer() != 500/64 || part.Target() != 500/64 { // all 64 parts had even targets
 		t.Errorf("offered %v, and %v in a part that aims at %v", d.offer.Headroom, part.Offer(), part.Target())
 	}
 }

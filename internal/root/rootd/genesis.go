@@ -60,7 +60,7 @@ func (s *Server) genesis() state.Genesis {
 // lossEntry has the state go on from an accepted loss as it would from a backup.
 func (s *Server) lossEntry(namedCap uint64) []byte {
 	g := state.Genesis{Epoch: uint64(s.epochTime().Unix()), Recover: true, Cap: power.Watts(namedCap), Feed: s.config.Cluster.Feed}
-	return state.Command{Format: s.root.State().Format(), Genesis: &g}.Encode()
+	return state.Command{Format: s.root.Format(), Genesis: &g}.Encode()
 }
 
 // creation returns the replica's Config.Create. It is a digest of the first
@@ -114,15 +114,12 @@ var errJoined = errors.New("nothing was restored or created, since other roots h
 // followFounding comes before each step of the replica. A backup's records go in once all roots are known to restore it: any sooner, a
 // restore that fails would leave them behind. And they go in before this root helps to create the cluster, after which no restore can be repeated.
 func (s *Server) followFounding() error {
-	if !s.founding {
+	switch {
+	case !s.founding.Load():
 		return nil
-	}
-	var founded, preceded bool
-	s.withReplica(func() { founded, preceded = s.replica.Founded(), s.replica.Preceded() })
-	if preceded {
+	case s.replica.Preceded():
 		return errJoined
-	}
-	if !founded {
+	case !s.replica.Founded():
 		return nil
 	}
 	if s.config.Backup != nil {
@@ -131,14 +128,14 @@ func (s *Server) followFounding() error {
 			return fmt.Errorf("the records of jobs cannot be restored: %w", err)
 		}
 	}
-	s.founding = false
+	s.founding.Store(false)
 	s.keepRecords()
 	return nil
 }
 
 // firstApplied is called once this root holds a cluster.
 func (s *Server) firstApplied() {
-	if s.founding {
+	if s.founding.Load() {
 		s.stop(errJoined)
 		return
 	}
