@@ -57,6 +57,9 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		n.followClaimUnderRamp(now, r)
 		n.meet()
 	case grants.Restart:
+		if n.awaited != 0 { // a new agent can acknowledge nothing until its own writes have settled
+			n.awaited = now
+		}
 		n.meet()
 	case grants.Routine:
 		if !answered {

@@ -51,6 +51,7 @@ type Agent struct {
 
 	report     wire.Report // the last one sent
 	reported   clock.Time  // when a report last asked for a grant
+	renewedAt  power.Watts // the Landed of that report
 	fell       clock.Time  // when a report last told of a new fall under a ramp
 	unanswered int         // such reports since the newest grant
 	lossy      clock.Time  // until then, news is repeated until a grant echoes it

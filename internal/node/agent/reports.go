@@ -153,7 +153,16 @@ func (a *Agent) nextRenewal(now clock.Time) clock.Time {
 	if now < a.lossy && a.hasNews(a.grant.Want) {
 		return a.reported.Add(gap)
 	}
-	return max(a.reported.Add(gap), a.grant.Anchor.Add(lease.NodeRenewal-min(a.writes.timing.Write, maxHeadStart)))
+	return max(a.reported.Add(gap), a.leaseBegan(now).Add(lease.NodeRenewal-min(a.writes.timing.Write, maxHeadStart)))
+}
+
+// leaseBegan returns the time from which the next renewal is counted. A slow raise lands with the deadline that it set out with,
+// up to a second earlier. If a cut has come meanwhile, only a reprieve can extend it, and the manager must hear of the raise first.
+func (a *Agent) leaseBegan(now clock.Time) clock.Time {
+	if landed := &a.writes.landed; landed.At(now)-landed.Floor > a.renewedAt {
+		return min(a.grant.Anchor, landed.Until.Add(-lease.NodeTerm))
+	}
+	return a.grant.Anchor
 }
 
 func (a *Agent) send(now clock.Time, renew bool) {
@@ -180,7 +189,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	a.tallies.fill(&a.report)
 	a.ackOwed = a.ackOwed && a.report.Acked != a.grant.Seq
 	if renew {
-		a.reported = now
+		a.reported, a.renewedAt = now, a.report.Landed
 		a.unanswered++
 	}
 	a.out.Send(a.manager, &a.report)
