@@ -42,7 +42,11 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	if seed >= FirstRampSeed {
 		draw = drawRampLayout
 	}
+	if isHoldSeed(seed) {
+		draw = withHolds(draw)
+	}
 	s := &storm{checker: newChecker(newWorld(seed, draw)), wired: Wired(seed)}
+	s.holding = isHoldSeed(seed)
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
 	defer func() {
 		if r := recover(); r != nil {
@@ -59,7 +63,9 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.note("%s limits %s to %d W", c.Name, c.Nodes, c.Limit)
 	}
 	s.drawConditions()
-	s.drawUpgrade(seed)
+	if !s.genesis.HasHolds() { // or it could not be created
+		s.drawUpgrade(seed)
+	}
 	if seed >= FirstRampSeed {
 		s.runUnderRamp()
 		return nil
@@ -68,7 +74,21 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	if s.chance(0.95) && !s.await(reuseLimit, s.serving) {
 		s.fail("reuse", "a healthy cluster did not start")
 	}
+	s.runDrawnKind(seed)
+	s.heal()
+	s.demandMachinesFound(nil)
+	s.demandRecovery()
+	if seed >= FirstOddSeed {
+		s.varyDemands()
+	}
+	return nil
+}
+
+// runDrawnKind draws the kind of storm, and plays it.
+func (s *storm) runDrawnKind(seed uint64) {
 	switch kind, half := s.rng.IntN(10), drawHalfKind(seed); {
+	case s.holding:
+		s.runStormWithHolds()
 	case isCopySeed(seed):
 		s.runStormWithCopy()
 	case drawsDisobedience(seed):
@@ -94,13 +114,6 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	default:
 		s.runStorm()
 	}
-	s.heal()
-	s.demandMachinesFound(nil)
-	s.demandRecovery()
-	if seed >= FirstOddSeed {
-		s.varyDemands()
-	}
-	return nil
 }
 
 // varyDemands changes demands on a healed cluster, at times that find its nodes at any stage of their probes.
