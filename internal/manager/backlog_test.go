@@ -30,7 +30,7 @@ func newCrowd(enclaves int) *crowd {
 		}
 		c.hear(&wire.Roster{Tenure: tenure, Page: wire.Page{Version: 2, Total: turnGrants}, Members: members})
 		for _, m := range members {
-			c.hear(&wire.Report{Node: m.Node, Run: 1, Fence: tenure.Fence, Clock: c.now, Belief: wire.Belief{Want: 3100}})
+			c.hear(&wire.Report{Node: m.Node, Run: 1, Fence: tenure.Fence, Clock: c.now, Want: 3100})
 		}
 	}
 	for range 20 {

@@ -58,7 +58,7 @@ func TestASummaryLeavesOutPartsThatHaveNotChanged(t *testing.T) {
 	for len(d.summary.Uses) < 3 || d.summary.Renewal.Sent != d.now {
 		d.wait(tick)
 	}
-	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Belief: wire.Belief{Want: 1500}})
+	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Want: 1500})
 	d.step()
 	if uses := d.summary.Uses; len(uses) != 2 || uses[1].Part != changing.Part {
 		t.Fatalf("after a new want in one part: %+v", uses)

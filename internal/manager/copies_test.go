@@ -13,7 +13,7 @@ var unlisted = netip.MustParseAddrPort("127.0.0.9:9")
 
 // reportFrom has a run ask for a grant, with a lease in its device that ends at until.
 func (d *desk) reportFrom(from netip.AddrPort, run uint64, until clock.Time) {
-	d.Receive(d.now, from, &wire.Report{Node: "n1", Run: run, Fence: d.tenure.Fence, Clock: d.now, Until: until, Renew: true, Belief: wire.Belief{Want: 3100}})
+	d.Receive(d.now, from, &wire.Report{Node: "n1", Run: run, Fence: d.tenure.Fence, Clock: d.now, Until: until, Renew: true, Want: 3100})
 }
 
 // relist gives the node another address in the roster.

@@ -14,7 +14,7 @@ type demand struct {
 	seat   allocate.Seat
 
 	sharing   bool        // its watts can be moved, as of the last pass that looked at it
-	corrected bool        // its need is not what its agent believes
+	corrected bool        // its need is not its want, as under a ramp
 	stuck     power.Watts // what its limits count for it outside the sharing
 	kept      power.Watts // the part of stuck that it may be granted; see underFormerFloor
 	uncovered power.Watts // what its last change of floor added to a ramp
@@ -35,7 +35,7 @@ func (n *member) review(now clock.Time) {
 	n.sharing = n.answering(now) && n.Leaving == 0
 	switch {
 	case n.sharing:
-		need = n.underRamp(now, n.need(now, most))
+		need = n.underRamp(now, n.need(most))
 	case !n.answering(now) && (!n.hasFallen(now) || n.Hold != 0):
 		stuck = n.lease.Held()
 	}

@@ -128,6 +128,6 @@ func (d *desk) report() { d.reportThat(wire.Report{}) }
 // reportThat has the node ask for all that it can have, by default in run 1 and under the tenure's fence.
 func (d *desk) reportThat(r wire.Report) {
 	r.Node, r.Run, r.Fence = "n1", cmp.Or(r.Run, 1), cmp.Or(r.Fence, d.tenure.Fence)
-	r.Clock, r.Draw, r.Belief.Want, r.Renew = d.now, 1200, 3100, true
+	r.Clock, r.Draw, r.Want, r.Renew = d.now, 1200, 3100, true
 	d.hear(&r)
 }

@@ -65,7 +65,7 @@ func (e *enclave) addDraws(now clock.Time, draws *wire.Draws) {
 
 // readsForJob reports whether the node's draw is known, and cannot be that of the job before.
 func (n *member) readsForJob(now clock.Time) bool {
-	return n.job != nil && n.heardLately(now) && n.lease.Heard().Sub(n.jobStarted) > n.Timing.Window+n.Timing.Sample
+	return n.Job != 0 && n.heardLately(now) && n.lease.Heard().Sub(n.jobStarted) > n.Timing.Window+n.Timing.Sample
 }
 
 // tellOfParts gives the leader the energy of the enclave's parts over some time.

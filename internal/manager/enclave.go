@@ -3,6 +3,7 @@ package manager
 import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/manager/grants"
+	"wattlease/internal/policy/estimate"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
@@ -20,7 +21,7 @@ type enclave struct {
 	byPart  map[uint32]*limit
 	roster  roster
 	members []*member
-	habits
+	wants   estimate.Enclave
 	passes
 	ramp       ramp
 	congestion congestion

@@ -127,7 +127,7 @@ func TestANodeThatHasGivenWattsBackGetsNoGrantToSaySo(t *testing.T) {
 	d.offer.Headroom, d.offer.Level = 300, water.TierPeak
 	d.confirm()
 	d.hear(&wire.Report{
-		Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Belief: wire.Belief{Want: 1500},
+		Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Want: 1500,
 		Acked: d.granted().Seq, Holding: 300, Landed: 300, Obeying: true,
 	})
 	if d.wait(2 * tick); len(d.grants) != before || d.Stats().Held != 300 {

@@ -103,11 +103,6 @@ func (m *Manager) listedLeader() netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-// rootTicks returns about what the leader's clock reads.
-func (c *contact) rootTicks(now clock.Time) uint32 {
-	return uint32((c.welcome.Stamp.Sub(0) + now.Sub(c.welcomed)) / wire.RootTick)
-}
-
 // ping does a manager's part in a survey.
 func (m *Manager) ping(s *wire.Survey) {
 	if s.Session != m.config.Session {

@@ -17,7 +17,7 @@ type limit struct {
 	members []*member
 	pool    allocate.Pool
 	stuck   power.Watts // held by the members that do not answer
-	scarce  bool        // as in wire.Grant. The root says so of a shared limit, and each sweep of any other
+	scarce  bool        // as in wire.Offer. The root says so of a shared limit, and each sweep of any other
 	starves bool        // it had no room for a member that has waited long, in the last pass
 
 	// From the newest offer that had it.

@@ -30,7 +30,7 @@ const (
 type passes struct {
 	awake      []*member
 	watched    []*member // for the next recheck
-	tight      bool      // as in wire.Grant
+	tight      bool      // as in wire.Offer
 	raiseWaits bool      // for room
 
 	queued clock.Time  // since when it has been in the backlog; 0 if it is not
@@ -100,7 +100,7 @@ func (e *enclave) pass(now clock.Time) {
 	}
 	e.passed, e.due, e.dirty = now, e.swept.Add(sweep), false
 	e.whole().pool.SetInertia(allocate.InertiaAt(now, e.pace()))
-	e.followJobs(now)
+	e.updateWants(now)
 	for _, n := range e.awake {
 		n.review(now)
 	}

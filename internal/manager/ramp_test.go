@@ -17,7 +17,7 @@ func (d *desk) draws(watts power.Watts, fell bool) {
 	g := d.granted()
 	d.hear(&wire.Report{
 		Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Renew: true, Acked: g.Seq, Holding: g.Headroom, Landed: g.Headroom,
-		Draw: watts, Fell: fell, Belief: wire.Belief{Want: 3100},
+		Draw: watts, Fell: fell, Want: 3100,
 	})
 	d.wait(2 * lease.RootRenewal)
 }

@@ -41,7 +41,9 @@ func (n *member) followClaimedFloor(now clock.Time, r *wire.Report) {
 	known := upTo != 0 && n.lease.Inherited()
 	if known && from == n.Floor { // its setting has moved with its floor, and so may its draw
 		from = cmp.Or(r.FormerFloor, from)
-		draw = min(draw+from-n.Floor, r.Belief.Want)
+		if draw += from - n.Floor; !r.Sensed.AtBound {
+			draw = min(draw, r.Draw)
+		}
 	}
 	n.noteUncovered(from, draw)
 	if !known || n.FloorVersion > upTo {

@@ -73,7 +73,7 @@ func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 	}
 	e.grants.KeepRoster(page.Version)
 	e.dirty = true
-	e.groupByJob()
+	e.groupByJob(now)
 }
 
 func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
@@ -108,7 +108,7 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 	e.members = members
 	e.grants.SetRoster(page.Version, leases)
 	e.reseat()
-	e.groupByJob()
+	e.groupByJob(now)
 }
 
 func (e *enclave) admit(m wire.Member) *member {

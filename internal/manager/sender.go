@@ -135,9 +135,8 @@ func (n *member) grant(now clock.Time) {
 		n.awaited = now
 	}
 	e.manager.backlog.grants++
-	g.Want, g.Job, g.Pace, g.Witness, g.Moved = n.belief.Want, n.jobTag(), pace, n.witness, n.Addr != n.listed
-	g.Ramped, g.Tight, g.Scarce = e.ramped(), e.tight, slices.ContainsFunc(n.limits, (*limit).isScarce)
-	g.Cause, g.AtMax, g.RootTicks = n.cause(), !wire.Throttled(n.lease.Most()-g.Headroom, n.Range.Span()), e.manager.rootTicks(now)
+	g.Want, g.Job, g.Pace, g.Witness, g.Moved = n.want(), n.jobTag(), pace, n.witness, n.Addr != n.listed
+	g.Cause, g.AtMax, g.Ramped = n.cause(), !wire.Throttled(n.lease.Most()-g.Headroom, n.Range.Span()), e.ramped()
 	n.askInGrant(now, g)
 	e.manager.out.Send(n.Addr, g)
 }

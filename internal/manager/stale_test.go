@@ -89,7 +89,7 @@ func TestANewRunGetsNoGrantUntilTheRootHasConfirmedIt(t *testing.T) {
 
 func TestALateReportDoesNotPutAnOldWantBack(t *testing.T) {
 	d := newServingDesk(0)
-	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: 1, Belief: wire.Belief{Want: 1300}})
+	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: 1, Want: 1300})
 	if want := d.members["n1"].want(); want != 3100 {
 		t.Fatalf("want %v", want)
 	}

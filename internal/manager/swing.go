@@ -18,13 +18,13 @@ type swing struct {
 	at       clock.Time
 }
 
-// watchSwing takes a fall of the draw for a dip only if the want fell too, since a cut also lowers the draw.
+// watchSwing takes a fall of the draw for a dip only if the draw is under its bound, since a cut also lowers the draw.
 func (n *member) watchSwing(now clock.Time, r *wire.Report) {
 	s, level := &n.trough.swing, max(r.Draw, n.Floor)
 	switch {
 	case n.trough.jobBegan != 0 && now.Sub(n.trough.jobBegan) < n.measuring(): // the reading may be of the last job
 		*s = swing{}
-	case r.Fell || wire.Fell(s.highest-max(level, r.Belief.Want), n.Range.Span()):
+	case r.Fell || !r.Sensed.AtBound && wire.Fell(s.highest-level, n.Range.Span()):
 		*s = swing{level, max(s.from, s.highest), level, now}
 	default:
 		s.highest = max(s.highest, level)

@@ -61,7 +61,7 @@ func (n *member) watchDraw(now clock.Time, r *wire.Report) {
 func (n *member) followShown(r *wire.Report) {
 	t := &n.trough
 	switch {
-	case r.Draw == 0 || n.want() < n.Range.Max:
+	case r.Draw == 0 || !n.estimate.Guessed():
 		t.shown = 0
 	case !t.reported && r.Floor != 0:
 		t.shown = n.Range.Max
@@ -76,7 +76,7 @@ func (n *member) followTrial(now clock.Time, setting power.Watts) {
 	t := &n.trough
 	t.trying = min(t.trying, setting)
 	switch {
-	case n.want() < n.Range.Max:
+	case !n.estimate.Guessed():
 		t.trying, t.outgrown, t.tryingFrom = setting, 0, now
 	case now.Sub(t.tryingFrom) >= n.measuring():
 		t.trying, t.outgrown, t.tryingFrom = setting, t.trying, now
@@ -140,9 +140,9 @@ func (n *member) trial() power.Watts {
 	return level + max(n.Range.Span()/20, level-cmp.Or(n.trough.base, level))
 }
 
-// wantIsGuessed reports whether the node's job has yet to be measured, or its agent knows no bound to its demand.
+// wantIsGuessed reports whether the node's job has yet to be measured, or no reading shows a bound to its demand.
 func (n *member) wantIsGuessed(now clock.Time) bool {
 	began := n.trough.jobBegan
 	newJob := began != 0 && now.Sub(began) < n.measuring()
-	return newJob || n.want() >= n.Range.Max
+	return newJob || n.estimate.Guessed()
 }

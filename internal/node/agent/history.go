@@ -38,3 +38,18 @@ func (h history) between(from, to clock.Time) (lowest, highest power.Watts) {
 	}
 	return lowest, highest
 }
+
+// meanBound takes the watts as settings, and returns the mean of the node's bound over a window.
+func (h history) meanBound(end clock.Time, window, settle time.Duration) power.Watts {
+	if lowest, highest := h.between(end.Add(-window-settle), end); lowest == highest || window == 0 {
+		return highest
+	}
+	const instants = 16
+	var sum power.Watts
+	for i := range instants {
+		at := end.Add(-window * time.Duration(2*i+1) / (2 * instants))
+		_, bound := h.between(at.Add(-settle), at)
+		sum += bound
+	}
+	return sum / instants
+}

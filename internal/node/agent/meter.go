@@ -36,7 +36,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 	sheet := dev.Describe().Sheet
 	landed, _ := dev.Read()
 	return meter{
-		device: dev, sheet: sheet, gauge: estimate.NewGauge(now, sheet),
+		device: dev, sheet: sheet, gauge: estimate.NewGauge(sheet),
 		// What came before is unknown, and may not have settled.
 		settings: history{{now, sheet.Max}, {now, landed.At(now)}}, ceilings: history{{now, sheet.Max}},
 		began: now, awaited: now, conduct: conduct{obedient: clock.Never},
@@ -44,8 +44,8 @@ func newMeter(now clock.Time, dev device.Device) meter {
 }
 
 // read notes the setting in force, and takes in the sensor's sample if it is new. ceiling is the most that
-// the node may draw from now on, which takes in a higher floor that is still settling.
-func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts) {
+// the node may draw from now on, which takes in a higher floor that is still settling. short is as in Gauge.Observe.
+func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts, short bool) {
 	window := lease.Settling(m.sheet.Window) // the device's clock may run fast
 	reach := window + lease.Settling(m.sheet.Settle)
 	m.settings.note(now, landed.At(now), reach+2*m.sheet.Sample)
@@ -61,16 +61,15 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 	m.awaited, m.mayLack = now, m.mostLacked(r)
 	m.sampled, m.draw, m.counted = r.At, min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	sample := estimate.Sample{At: r.At, Draw: m.draw, Throttled: r.Throttled}
-	sample.Lowest, _ = m.settings.between(r.At.Add(-window), r.At)
+	sample.Bound = m.settings.meanBound(r.At, m.sheet.Window, m.sheet.Settle)
 	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
 	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.
 		mean := (m.mostDrawn(r.At, window, now) + m.mostDrawn(r.At, window/2, now) + 1) / 2
 		m.conduct.judge(r.At, m.sheet.Sample, m.leastDrawn(), mean, m.possible())
+		m.gauge.Observe(sample, short)
 	}
 	m.dips.note(r.At, m.draw, r.Throttled, m.sheet.Device)
-	sample.Departing = m.conduct.departs()
-	m.gauge.Observe(sample)
 }
 
 // mostDrawn returns the most that a node which obeys can have drawn in the last part of a reading's window.

@@ -10,10 +10,10 @@ import (
 // Job pools what the nodes of one job in one enclave have shown. They turn at about the same time, and their
 // sensors are read at different instants, so the first to show a turn speak for the rest. The nodes with no job are a Job too.
 type Job struct {
-	key uint64
-	enclave *Enclave
-	members []*Node
-	due clock.Time // the earliest of theirs
+	key            uint64
+	enclave        *Enclave
+	members        []*Node
+	due            clock.Time // the earliest of theirs
 	nodes, dipping float32
 	habits         *Habits
 
@@ -45,10 +45,10 @@ const (
 
 // Habits is what an enclave's nodes have shown of the jobs that come to them. No single node sees enough of it.
 type Habits struct {
-	brief   float32     // from -1 to 1: gaps between jobs are over before watts could move
-	lasting float32     // from 0 to 1: jobs outlast a move of watts
-	alike   float32     // from -1 to 1: a job starts at the level of its node's job before
-	starts  float32     // the level at which jobs start, less the highest
+	brief   float32 // from -1 to 1: gaps between jobs are over before watts could move
+	lasting float32 // from 0 to 1: jobs outlast a move of watts
+	alike   float32 // from -1 to 1: a job starts at the level of its node's job before
+	starts  float32 // the level at which jobs start, less the highest
 
 	readings, rose, fell, unannounced float32 // count readings, and fade over a minute
 	at                                clock.Time

@@ -19,10 +19,10 @@ import (
 type Node struct {
 	Want, Peak power.Watts // with the floor
 
-	own power.Watts // its want by its own forecast
-	due clock.Time  // when it next needs a forecast
-	place int // in the enclave
-	sensed bool // its last report had a reading
+	own    power.Watts // its want by its own forecast
+	due    clock.Time  // when it next needs a forecast
+	place  int         // in the enclave
+	sensed bool        // its last report had a reading
 
 	job             *Job
 	rank            int     // among the job's nodes, from 0

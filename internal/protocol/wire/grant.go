@@ -21,7 +21,7 @@ type Grant struct {
 	Floor        power.Watts
 	FloorVersion uint64
 	Headroom     power.Watts   // above Floor
-	Want         power.Watts   // the last Belief.Want heard
+	Want         power.Watts   // what the manager thinks that the node wants
 	Job          uint32        // changes when an announced job starts or ends; 0 for none
 	Until        clock.Time    // on the device's clock
 	Anchor       clock.Time    // the newest Report.Clock heard
@@ -31,9 +31,6 @@ type Grant struct {
 	Ramped       bool          // report a fall of the draw at once
 	Cause        Cause         // of any want that it does not meet
 	AtMax        bool          // it is about the highest setting that the node is registered for
-	Scarce       bool          // a few throttled nodes pay for all that the others leave unused
-	Tight        bool          // they do so under a cap whose whole headroom is little more than the probes of idle nodes would take
-	RootTicks    uint32        // the root leader's clock, in RootTicks, by which all nodes time their probes
 
 	Timing datasheet.Timing // the Member's, which counts where it is slower than the device's own
 
@@ -67,9 +64,9 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Pace)
 	reprieved := m.Reprieve != Reprieve{} // few grants have one
 	metered := m.Dating != Dating{} || len(m.Asks) > 0
-	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce, &m.Moved, &reprieved, &m.Tight, &m.AtMax, &m.Held, &m.Keep, &metered)
+	c.flags(&m.Witness, &m.Ack, &m.Ramped, new(bool), &m.Moved, &reprieved, new(bool), &m.AtMax, &m.Held, &m.Keep, &metered)
 	number(c, &m.Cause)
-	number(c, &m.RootTicks)
+	c.skipNumbers(1)
 	c.timing(&m.Timing)
 	if reprieved {
 		c.watts(&m.Reprieve.Headroom)
@@ -91,5 +88,10 @@ type Reprieve struct {
 	Until    clock.Time
 }
 
-// RootTick is the unit of Grant.RootTicks.
-const RootTick = 50 * time.Millisecond
+// skipNumbers stands in the place of numbers that the last release sends and this one does not use.
+func (c *codec) skipNumbers(count int) {
+	for range count {
+		var unused uint64
+		number(c, &unused)
+	}
+}

@@ -20,8 +20,8 @@ type Offer struct {
 	Inspect   bool // answer with Readings
 	Proving   bool // a change waits for Summary.Unproven to rise
 	Ramping   bool // the ramp holds nodes under their wants
-	Scarce    bool // as in a Grant, under the cap
-	Tight     bool // as in a Grant
+	Scarce    bool // a few throttled nodes pay for all that the others leave unused under the cap
+	Tight     bool // they do so under a cap that is hardly above the floors
 	Holds     bool // some member has a Hold
 
 	Wired        uint64 // the oldest roster that says which nodes are in these parts
@@ -67,7 +67,7 @@ type PartOffer struct {
 	// OverLimit says that the circuit's parts together may hold more than it has room for. No node
 	// in it may rise until they fit, even if this part is under its own offer.
 	OverLimit bool
-	Scarce    bool // as in a Grant, under a shared circuit
+	Scarce    bool // as in an Offer, under a shared circuit
 }
 
 func (p *PartOffer) fields(c *codec) {

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
@@ -20,14 +22,15 @@ type Report struct {
 	Until        clock.Time  // the deadline in the device
 	FloorVersion uint64      // carried by the grant Acked
 	Draw         power.Watts // the sensor's latest
-	Belief       Belief
-	Departing    bool // as in Reading
-	Excused      bool // as in Reading
-	Within       bool // as in Reading
-	Fell         bool // under a ramp: Draw has fallen by more than the sensor's noise, and no grant shows that this was heard
-	Renew        bool // answer with a grant
-	Obeying      bool // Landed is that of a grant under Fence, which has not run out
-	Unsure       bool // Holding may be too low: what an earlier agent replaced may still be settling
+	Sensed       Sensed
+	Want         power.Watts // with its floor. It counts only while Sensed is zero
+	Departing    bool        // as in Reading
+	Excused      bool        // as in Reading
+	Within       bool        // as in Reading
+	Fell         bool        // under a ramp: Draw has fallen by more than the sensor's noise, and no grant shows that this was heard
+	Renew        bool        // answer with a grant
+	Obeying      bool        // Landed is that of a grant under Fence, which has not run out
+	Unsure       bool        // Holding may be too low: what an earlier agent replaced may still be settling
 
 	Above power.Watts // the least that it drew by the latest reading, if that is more than it may draw now; otherwise 0
 
@@ -61,33 +64,44 @@ func (m *Report) fields(c *codec) {
 	number(c, &m.Until)
 	number(c, &m.FloorVersion)
 	c.watts(&m.Draw)
-	number(c, &m.Belief.Job)
-	c.watts(&m.Belief.Want)
-	c.watts(&m.Belief.Peak)
-	c.watts(&m.Belief.Watch)
-	c.watts(&m.Belief.Idle)
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps)
+	c.skipNumbers(1)
+	c.watts(&m.Want)
+	c.skipNumbers(3)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, new(bool), new(bool), &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps)
 	c.skipList()
 	number(c, &m.Awaits)
 	c.watts(&m.Above)
 	c.watts(&m.Floor)
-	c.watts(&m.Belief.Start)
+	c.skipNumbers(1)
 	c.watts(&m.FormerFloor)
 	list(c, &m.Lapses)
 	list(c, &m.Tallies)
 	list(c, &m.Counters)
 	c.watts(&m.Unreplaced)
+	m.Sensed.fields(c)
 }
 
-// Belief is an agent's estimate of what its node would draw with no limit. All powers
-// include the floor.
-type Belief struct {
-	Job      uint32 // the Grant.Job that it is for
-	Want     power.Watts
-	Peak     power.Watts // the most that it is likely to want soon
-	Watch    power.Watts // the part of Want that is there only to see a dip end
-	Idle     power.Watts // what the node wants with no job
-	Start    power.Watts // what it wants when its next job starts; 0 for its highest setting
-	Dip      bool        // its demand has fallen from Peak, and is expected back
-	FirstDip bool        // and its job has had no dip before, so nothing says for how long
+// Sensed is what a node's sensor has shown since the last report, corrected for its bias. It is zero until there is a reading.
+type Sensed struct {
+	Count               uint32        // of readings; 0 repeats the newest
+	Pinned              uint32        // how many of them were AtBound
+	Age                 time.Duration // of the newest, at Report.Clock
+	Draw, Bound         power.Watts   // the means over the newest one's window
+	MeanDraw, MeanBound power.Watts   // over all of them
+	Error, Doubt        power.Watts   // the most that Draw is off by chance, and through what is left of the bias
+	Flag                bool          // the sensor says when the node is throttled
+	AtBound             bool          // the newest says so, or is within the error of its bound
+}
+
+func (s *Sensed) fields(c *codec) {
+	number(c, &s.Count)
+	number(c, &s.Pinned)
+	number(c, &s.Age)
+	c.watts(&s.Draw)
+	c.watts(&s.Bound)
+	c.watts(&s.MeanDraw)
+	c.watts(&s.MeanBound)
+	c.watts(&s.Error)
+	c.watts(&s.Doubt)
+	c.flags(&s.Flag, &s.AtBound)
 }

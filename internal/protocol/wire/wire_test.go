@@ -183,7 +183,7 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 		{}, {byte(KindCall), 3, 'a', 'b'}, {byte(KindCall), 1, 'a', 0x80},
 		append(encode(&Revoke{}), make([]byte, MaxMessage)...),
 		bytes.TrimSuffix(encode(&Progress{Steps: []Step{{Floor: 9}}}), []byte{9}),
-		encode(&Report{Belief: Belief{Want: -1}}), encode(&Report{Draw: maxWatts + 1}),
+		encode(&Report{Want: -1}), encode(&Report{Draw: maxWatts + 1}),
 		encode(&Offer{Level: water.Level(math.NaN())}),
 		encode(&Summary{Uses: []Use{{Wants: &water.Curve{5, 4}}}}),
 		encode(&Call{Node: strings.Repeat("x", MaxName+1)}),
