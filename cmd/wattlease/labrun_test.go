@@ -64,6 +64,24 @@ func stateOf(pid int) string {
 	return strings.Trim(stat.State, "ZX")
 }
 
+func TestACutHitsOnlyItsNodesWhenEachHasItsOwnAddress(t *testing.T) {
+	t.Parallel()
+	out := filepath.Join(t.TempDir(), "out")
+	lab := start(t, "lab", "run", "--out", out, saveScenario(t, `
+duration: 4s
+machine: {nodes: 128, cap: 320kW, enclave_size: 64, roots: 3, managers: 2, nodes_per_process: 32, own_addresses: true}
+jobs: [{id: busy, nodes: "n[0001-0128]", power: 3kW}]
+events: [{at: 0.5s, do: cut, target: "n[0040-0042]", for: 3.4s}]`))
+	lab.finish(0)
+	_, report, err := auditDir(out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Scores.FloorDrops != 3 {
+		t.Errorf("%d leases ran out, and 3 nodes were cut off", report.Scores.FloorDrops)
+	}
+}
+
 func TestACircuitIsHeldThroughAMoveAndATakeover(t *testing.T) {
 	t.Parallel()
 	out := filepath.Join(t.TempDir(), "out")

@@ -1,7 +1,6 @@
 package datagram
 
 import (
-	"fmt"
 	"log/slog"
 	"net/netip"
 	"slices"
@@ -38,7 +37,7 @@ type udp struct {
 func openUDP(config Config) (medium, netip.AddrPort, error) {
 	p, err := newPoller()
 	if err != nil {
-		return nil, config.Addr, fmt.Errorf("start the event loop: %w", err)
+		return nil, config.Addr, err
 	}
 	u := &udp{poller: p, buffer: config.Buffer}
 	if err := u.open(config); err != nil {

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"runtime"
 	"time"
@@ -49,7 +50,7 @@ func newPoller() (*poller, error) {
 	}
 	if err != nil {
 		p.close()
-		return nil, err
+		return nil, fmt.Errorf("start the event loop: %w", err)
 	}
 	return p, nil
 }

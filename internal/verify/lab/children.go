@@ -31,7 +31,7 @@ const (
 	// mostProcesses is well under Go's limit on threads, of which each takes one in the lab.
 	mostProcesses = 5000
 
-	// spareFiles is what a process opens besides its sockets or its children.
+	// spareFiles is what a process opens besides the files of its nodes or its children.
 	spareFiles = 256
 )
 
@@ -42,8 +42,11 @@ func (r *run) checkLimits() error {
 		return err
 	}
 	l := r.layout
-	processes, sockets := len(r.localProcesses()), min(l.NodesPerProcess, l.Nodes)
-	need, room := max(processes, sockets)+spareFiles, process.Room(os.DirFS("/proc"))
+	processes, nodeFiles := len(r.localProcesses()), min(l.NodesPerProcess, l.Nodes)
+	if l.OwnAddresses { // a socket beside each device
+		nodeFiles *= 2
+	}
+	need, room := max(processes, nodeFiles)+spareFiles, process.Room(os.DirFS("/proc"))
 	switch {
 	case l.Nodes > state.MaxNodes:
 		return fmt.Errorf("a cluster takes at most %d nodes, not %d", state.MaxNodes, l.Nodes)

@@ -11,7 +11,7 @@ import (
 
 // Layout returns a machine's processes, not yet placed anywhere.
 func Layout(m *scenario.Machine) layout.Layout {
-	return layout.Layout{Roots: m.Roots, Managers: m.Managers, Nodes: m.Nodes, NodesPerProcess: m.NodesPerProcess}
+	return layout.Layout{Roots: m.Roots, Managers: m.Managers, Nodes: m.Nodes, NodesPerProcess: m.NodesPerProcess, OwnAddresses: m.OwnAddresses}
 }
 
 // Targets turns events' targets into endpoints, by what was last seen of the cluster.

@@ -46,6 +46,7 @@ func (m *Machine) fields() []field {
 		{"roots", &m.Roots, defaulted},
 		{"managers", &m.Managers, defaulted},
 		{"nodes_per_process", &m.NodesPerProcess, defaulted},
+		{"own_addresses", &m.OwnAddresses, optional},
 		{"feed", &m.Feed, optional},
 		{"device", (*datasheet.Spec)(&m.Device), defaulted},
 		{"reclaim_after", &m.Holds.ReclaimAfter, optional},

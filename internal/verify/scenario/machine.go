@@ -32,6 +32,7 @@ type Machine struct {
 	FollowJobs      bool
 	Roots, Managers int
 	NodesPerProcess int
+	OwnAddresses    bool // each node has its own socket and shares no datagram
 }
 
 // NewMachine returns a machine with every other field at its default.

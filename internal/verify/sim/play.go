@@ -42,7 +42,7 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 
 func newPlayback(s *scenario.Scenario, seed uint64, trace io.Writer) *playback {
 	m := &s.Machine
-	l := layout{roots: m.Roots, managers: m.Managers, nodesPerProcess: m.NodesPerProcess}
+	l := layout{roots: m.Roots, managers: m.Managers, nodesPerProcess: m.NodesPerProcess, ownAddresses: m.OwnAddresses}
 	for node := range m.Nodes {
 		l.nodes = append(l.nodes, m.NodeName(node+1))
 		l.sheets = append(l.sheets, m.Sheet(node+1))

@@ -35,6 +35,9 @@ func (w *world) shareSockets() {
 	for _, m := range w.managers {
 		m.socket = new(socket)
 	}
+	if w.ownAddresses {
+		return
+	}
 	for nodes := range slices.Chunk(w.nodes, w.nodesPerProcess) {
 		shared := &socket{nodes: nodes}
 		for _, n := range nodes {

@@ -32,6 +32,7 @@ type layout struct {
 	nodes           []string
 	spareMachine    bool              // the last node is not registered, and is powered down
 	nodesPerProcess int               // consecutive nodes that share an agent, and so their sensors' instants and datagrams; 0 for no sharing at all
+	ownAddresses    bool              // the nodes of an agent share no datagram after all
 	sheets          []datasheet.Sheet // by node; nil for ideal devices with the range in genesis
 	variedWrites    bool              // a write lands anywhere within its sheet's time, not at the end of it
 	snapshotAfter   int

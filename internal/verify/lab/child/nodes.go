@@ -2,6 +2,7 @@ package child
 
 import (
 	"context"
+	"net/netip"
 	"os"
 	"time"
 
@@ -33,6 +34,9 @@ func (c *child) nodes(ctx context.Context) error {
 	indexes := map[string]int{}
 	var nodes []hardware.Node
 	agents := agentd.Config{Addr: c.Layout.Addr(c.First), Log: c.log, Filter: c.board.Filter(c.Layout, c.First), Roots: c.Layout.RootAddrs()}
+	if c.Layout.OwnAddresses {
+		agents.NodeAddrs = map[string]netip.AddrPort{}
+	}
 	for i, trace := range c.Share.Traces(c.n, c.n+len(c.Keys)-1) {
 		e := c.First + layout.Endpoint(i)
 		node := hardware.Node{Name: m.NodeName(c.n + i), Sheet: m.Sheet(c.n + i), Demand: c.demand(&trace, paced, c.n+i-1)}
@@ -41,6 +45,9 @@ func (c *child) nodes(ctx context.Context) error {
 			node.Dial = c.board.Clock(e)
 		}
 		node.HungUntil = func() clock.Time { return c.board.HungUntil(e) }
+		if agents.NodeAddrs != nil {
+			agents.NodeAddrs[node.Name] = c.Layout.Addr(e)
+		}
 		nodes = append(nodes, node)
 		agents.Nodes = append(agents.Nodes, agentd.Node{Name: node.Name, Key: c.Keys[i]})
 	}

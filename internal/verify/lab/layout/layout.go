@@ -27,9 +27,10 @@ const (
 type Layout struct {
 	Roots, Managers, Nodes int
 	NodesPerProcess        int
+	OwnAddresses           bool // each node has an address, and not each agent
 
 	// Each machine has a row of slots: its lab's, one for every root and manager,
-	// whether it runs there or not, then one for each of its agents. They take
+	// whether it runs there or not, then one for each of its agents or nodes. They take
 	// Ports ports from FirstPort on, and then the same ports of the next address.
 	Machines  []netip.Addr // IPv4
 	FirstPort int
@@ -100,19 +101,35 @@ func (l Layout) agentsBefore(m int) int {
 	return processes * max(0, m-l.rootsOnly()) / (len(l.Machines) - l.rootsOnly())
 }
 
+// nodesPerAddr returns how many neighbouring nodes share an address.
+func (l Layout) nodesPerAddr() int {
+	if l.OwnAddresses {
+		return 1
+	}
+	return l.NodesPerProcess
+}
+
+// addrsBefore counts the nodes' addresses on the machines before m.
+func (l Layout) addrsBefore(m int) int {
+	if l.OwnAddresses {
+		return min(l.agentsBefore(m)*l.NodesPerProcess, l.Nodes)
+	}
+	return l.agentsBefore(m)
+}
+
 // Slots returns the length of machine m's row.
 func (l Layout) Slots(m int) int {
-	return 1 + l.Roots + l.Managers + l.agentsBefore(m+1) - l.agentsBefore(m)
+	return 1 + l.Roots + l.Managers + l.addrsBefore(m+1) - l.addrsBefore(m)
 }
 
 // LabAddr returns where machine m's lab answers clock probes.
 func (l Layout) LabAddr(m int) netip.AddrPort { return l.slotAddr(m, 0) }
 
-// Addr returns where e listens. The nodes of a process share an address.
+// Addr returns where e listens.
 func (l Layout) Addr(e Endpoint) netip.AddrPort {
 	m, slot := l.MachineOf(e), 1+int(e)
 	if role, n := l.Role(e); role == Node {
-		slot = 1 + l.Roots + l.Managers + (n-1)/l.NodesPerProcess - l.agentsBefore(m)
+		slot = 1 + l.Roots + l.Managers + (n-1)/l.nodesPerAddr() - l.addrsBefore(m)
 	}
 	return l.slotAddr(m, slot)
 }
@@ -126,7 +143,7 @@ func (l Layout) RootAddrs() []string {
 	return addrs
 }
 
-// At returns the first endpoint of the process that listens on addr.
+// At returns the first endpoint that listens on addr.
 func (l Layout) At(addr netip.AddrPort) (Endpoint, bool) {
 	ip, port := addr.Addr().Unmap(), int(addr.Port())-l.FirstPort
 	if !ip.Is4() || port < 0 || port >= l.Ports {
@@ -138,8 +155,8 @@ func (l Layout) At(addr netip.AddrPort) (Endpoint, bool) {
 			continue
 		}
 		e := Endpoint(slot - 1)
-		if role, agent := l.Role(e); role == Node {
-			e = l.Endpoint(Node, 1+(l.agentsBefore(m)+agent-1)*l.NodesPerProcess)
+		if role, place := l.Role(e); role == Node {
+			e = l.Endpoint(Node, 1+(l.addrsBefore(m)+place-1)*l.nodesPerAddr())
 		}
 		return e, true
 	}

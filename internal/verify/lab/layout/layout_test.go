@@ -14,7 +14,7 @@ func TestAddressesNameTheirEndpoints(t *testing.T) {
 		l := Layout{
 			Roots: rapid.IntRange(1, 5).Draw(t, "roots"), Managers: rapid.IntRange(1, 20).Draw(t, "managers"),
 			Nodes: rapid.IntRange(1, 900).Draw(t, "nodes"), NodesPerProcess: rapid.IntRange(1, 70).Draw(t, "per process"),
-			FirstPort: 2000, Ports: 1000,
+			OwnAddresses: rapid.Bool().Draw(t, "own addresses"), FirstPort: 2000, Ports: 1000,
 		}
 		for m := range rapid.IntRange(1, 20).Draw(t, "machines") {
 			l.Machines = append(l.Machines, netip.AddrFrom4([4]byte{127, 0, 0, byte(230 + m)}))
@@ -24,7 +24,11 @@ func TestAddressesNameTheirEndpoints(t *testing.T) {
 		}
 		for e := range Endpoint(l.Endpoints()) {
 			first, last := l.Process(e)
-			if got, ok := l.At(l.Addr(e)); !ok || got != first {
+			want := first
+			if l.OwnAddresses {
+				want = e
+			}
+			if got, ok := l.At(l.Addr(e)); !ok || got != want {
 				t.Fatalf("%d listens on %v, which is taken for %d", e, l.Addr(e), got)
 			}
 			if first > e || last < e || l.MachineOf(first) != l.MachineOf(last) {
