@@ -26,5 +26,4 @@ var nodeRules = []rule{
 	{"an agent with no reading confirms no cut", "node/agent/meter.go", "if m.sampled == 0 {", "if false {"},
 	{"a reading in a short dip confirms no cut", "node/agent/meter.go", "m.dips.drawnBefore()", "0"},
 	{"one reading within its bound clears no overdraw", "node/agent/conduct.go", "at.Sub(c.obedient) >= probation+c.extension", "true"},
-	{"under a ramp, an agent gives nothing back on a guess", "node/agent/reports.go", "if a.grant.Ramped {", "if false {"},
 }

@@ -53,6 +53,7 @@ type Agent struct {
 	reported   clock.Time  // when a report last asked for a grant
 	renewedAt  power.Watts // the Landed of that report
 	fell       clock.Time  // when a report last told of a new fall under a ramp
+	told       clock.Time  // when a report last had news
 	unanswered int         // such reports since the newest grant
 	lossy      clock.Time  // until then, news is repeated until a grant echoes it
 }
@@ -89,7 +90,7 @@ func (a *Agent) look() clock.Time {
 	}
 	a.looked = now
 	a.lapses.follow(now, a.writes.serial, a.writes.landed.Until)
-	a.meter.read(now, a.writes.landed, a.writes.highestFloor()+a.writes.holding(now))
+	a.meter.read(now, a.writes.landed, a.writes.highestFloor()+a.writes.holding(now), a.grant.Want > a.grant.Floor+a.grant.Headroom)
 	a.countReading(now)
 	return now
 }
@@ -165,9 +166,6 @@ func (a *Agent) take(g *wire.Grant) {
 	}
 	a.unanswered = 0
 	a.announcer.noteGrant(now, g.Moved)
-	a.meter.gauge.SetJob(now, g.Job)
-	a.meter.gauge.SetCycle(now, time.Duration(g.RootTicks)*wire.RootTick)
-	a.meter.gauge.SetScarcity(g)
 	a.tallies.hear(now, g, a.sensorLag())
 	setting := device.Setting{Cap: g.Floor + g.Headroom, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager}
 	if g.Keep {

@@ -87,7 +87,7 @@ func (b *bench) call(fence uint64) {
 func (b *bench) grant(run, fence, seq uint64, headroom power.Watts) {
 	b.Receive(somewhere, &wire.Grant{
 		Node: "n1", Run: run, Fence: lease.Fence{Revision: fence}, Seq: seq, Floor: 1200, Headroom: headroom,
-		Want: b.last().Belief.Want, Anchor: b.now, Until: b.now.Add(lease.NodeTerm), Ack: true,
+		Anchor: b.now, Until: b.now.Add(lease.NodeTerm), Ack: true,
 	})
 	b.Step()
 }

@@ -66,8 +66,8 @@ func TestARestartedAgentDoesNotTakeASettlingDrawForItsSensorsGain(t *testing.T) 
 	b.wait(time.Second / 2)
 	b.reading.Draw = 1200
 	b.wait(2 * time.Second)
-	if want := b.meter.gauge.Belief().Want; want != 3100 {
-		t.Errorf("a node that is throttled at its floor wants %v", want)
+	if !b.meter.gauge.Pinned() {
+		t.Error("a node that is throttled at its floor seems to draw less")
 	}
 }
 
@@ -83,7 +83,7 @@ func TestAFloorThatIsStillSettlingIsNotTakenForTheSensorsGain(t *testing.T) {
 	b.wait(time.Second / 2)
 	b.reading.Draw = 1200
 	b.wait(time.Second)
-	if want := b.meter.gauge.Belief().Want; want != 3100 {
-		t.Errorf("a node that is throttled at its floor wants %v", want)
+	if !b.meter.gauge.Pinned() {
+		t.Error("a node that is throttled at its floor seems to draw less")
 	}
 }

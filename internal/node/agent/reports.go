@@ -4,12 +4,11 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
-// A report goes for one of three reasons: to renew the lease, to tell of a new want (news), or to acknowledge a cut.
+// A report goes for one of three reasons: to renew the lease, to tell of an unexpected reading (news), or to acknowledge a cut.
 
 const (
 	// Renewals that get no answer back off from firstGap, so as not to add to an overload.
@@ -26,7 +25,7 @@ const (
 	renewWithNewsAfter = lease.NodeRenewal * 7 / 10
 	// For lossMemory after a grant has gone missing, news is repeated until it is answered.
 	lossMemory = 10 * time.Second
-	// Under a pace, a want that has moved by one in largeNewsPart of the range waits only one in largeNewsHaste of it.
+	// Under a pace, a draw that has moved by one in largeNewsPart of the range waits only one in largeNewsHaste of it.
 	// More of either strands fewer watts, and gives an overloaded manager less relief.
 	largeNewsPart, largeNewsHaste = 8, 4
 	// A draw that a cut has lowered by one in shownCutPart of the range is worth a report. More keeps the
@@ -40,12 +39,9 @@ const (
 func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 	renew := now >= a.nextRenewal(now).Add(-leeway)
 	mayTell := a.unanswered == 0 && now.Sub(a.report.Clock) >= a.newsGap() // or news would undo the back-off
-	tell := mayTell && (a.hasNews(a.report.Belief.Want) || a.fellUnderRamp() || a.overdrawIsNews())
+	tell := mayTell && (a.hasNews() || a.fellUnderRamp() || a.overdrawIsNews())
 	canAck := a.ackOwed && a.writes.acked.seq != a.report.Acked
 	switch {
-	case (renew || tell) && a.mayGiveBack(now):
-		a.giveBack()
-		return now.Add(firstGap) // or sooner, when the write lands
 	case renew || tell:
 		a.send(now, renew || now.Sub(a.grant.Anchor) > renewWithNewsAfter)
 	case canAck, mayTell && (a.landingAwaited(now) || a.cutShows(now)):
@@ -61,37 +57,12 @@ func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 	return next
 }
 
-// newsGap returns how long after the last report a new want may be told.
+// newsGap returns how long after the last report news may be told.
 func (a *Agent) newsGap() time.Duration {
-	change := a.meter.gauge.Belief().Want - a.report.Belief.Want
-	if max(change, -change) >= a.hardware.Span()/largeNewsPart {
+	if change, _ := a.meter.gauge.News(); change >= a.hardware.Span()/largeNewsPart {
 		return a.pace / largeNewsHaste
 	}
 	return a.pace
-}
-
-// mayGiveBack reports whether the node has exactly what it wanted, now wants less, and may lower its own setting. The report
-// of its new want then frees the watts, with no cut to acknowledge. That takes a device which obeys at once.
-func (a *Agent) mayGiveBack(now clock.Time) bool {
-	w, instant := &a.writes, a.writes.timing.Write+a.writes.timing.Settle == 0
-	if !instant || a.unanswered > 0 { // a node that gets no answers could not get the watts back
-		return false
-	}
-	if a.grant.Ramped { // the want may be a guess, and the watts would come back only at the ramp's rate
-		return false
-	}
-	satisfied := w.obeying(now) && w.landed == w.granted && w.granted.Cap == a.report.Belief.Want
-	return satisfied && a.wantedSetting() < w.granted.Cap
-}
-
-func (a *Agent) wantedSetting() power.Watts {
-	return max(a.meter.gauge.Belief().Want, a.writes.granted.Floor)
-}
-
-func (a *Agent) giveBack() {
-	lower := a.writes.granted
-	lower.Cap = a.wantedSetting()
-	a.writes.take(lower, receipt{a.grant.Seq, a.grant.FloorVersion}, a.grant.Anchor)
 }
 
 // landingAwaited reports whether the manager has yet to hear of a cut that has landed, and may be
@@ -117,9 +88,10 @@ func (a *Agent) cutShows(now clock.Time) bool {
 	return outrun && a.report.Draw-max(a.meter.draw, w.landed.Cap) >= a.hardware.Span()/shownCutPart
 }
 
-// hasNews reports whether a manager that knows of that want should be told the new one.
-func (a *Agent) hasNews(known power.Watts) bool {
-	return a.meter.gauge.News(known, a.writes.granted.Cap)
+// hasNews reports whether the manager should be told of the newest reading.
+func (a *Agent) hasNews() bool {
+	_, due := a.meter.gauge.News()
+	return due
 }
 
 // overdrawIsNews reports whether the manager has yet to be told that the device ignores its grants.
@@ -150,7 +122,7 @@ func (a *Agent) nextRenewal(now clock.Time) clock.Time {
 	if a.lastTriesBegin() <= now && now < a.writes.landed.Until {
 		gap = lastTryGap + a.pace/4
 	}
-	if now < a.lossy && a.hasNews(a.grant.Want) {
+	if now < a.lossy && (a.hasNews() || a.grant.Anchor < a.told) {
 		return a.reported.Add(gap)
 	}
 	return max(a.reported.Add(gap), a.leaseBegan(now).Add(lease.NodeRenewal-min(a.writes.timing.Write, maxHeadStart)))
@@ -171,12 +143,15 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	if a.fellUnderRamp() {
 		a.fell = now
 	}
+	if a.hasNews() {
+		a.told = now
+	}
 	a.sensorAwaited = a.sensorAwaited && a.report.Above > 0
 	fallUnheard := a.fell == now || a.grant.Anchor < a.fell // a grant names the newest report that has arrived
 	a.report = wire.Report{
 		Node: a.config.Node, Serial: a.config.Serial, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
-		Draw: a.meter.draw, Belief: a.meter.gauge.Belief(), Renew: renew,
+		Draw: a.meter.draw, Want: a.hardware.Max, Sensed: a.meter.gauge.Tell(now), Renew: renew,
 		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: fallUnheard,
 		Departing: departing, Excused: departing && !a.meter.conduct.overdrawn(), Within: a.meter.conduct.within,
 		Awaits: a.grant.Seq + 1, Missed: a.missed, Above: a.meter.above(now, w.highestFloor()+w.holding(now)),

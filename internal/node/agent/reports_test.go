@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
@@ -27,7 +26,7 @@ func TestAQuietNodeReportsOnlyNewsAndRenewals(t *testing.T) {
 	}
 	b.grant(7, 5, 2, 800)
 	b.reading.Throttled = true
-	if b.tick(); b.last().Belief.Want <= 2000 {
+	if b.tick(); !b.last().Sensed.AtBound {
 		t.Fatal("did not report being throttled")
 	}
 }
@@ -66,42 +65,12 @@ func TestSlowAnswersKeepNewsBack(t *testing.T) {
 	}
 }
 
-// satisfy grants the node exactly what it wants, until that stays the same.
+// satisfy grants the node a little more than it draws, for some seconds.
 func (b *bench) satisfy() {
 	for range 100 {
 		b.tick()
 		b.call(5)
-		b.grant(7, 5, b.Agent.grant.Seq+1, b.last().Belief.Want-1200)
-	}
-}
-
-func TestWattsAreGivenBackUnaskedOnlyIfThatSavesAnAcknowledgement(t *testing.T) {
-	for name, c := range map[string]struct {
-		device  datasheet.Device
-		prepare func(*bench)
-		gives   bool
-	}{
-		"satisfied":        {datasheet.Ideal, func(*bench) {}, true},
-		"with spare watts": {datasheet.Ideal, func(b *bench) { b.grant(7, 5, 1000, 1900) }, false},
-		"with no answers":  {datasheet.Ideal, func(b *bench) { b.wait(time.Second) }, false},
-		"on a slow device": {settling, func(*bench) {}, false},
-	} {
-		b := benchOf(c.device)
-		b.satisfy()
-		c.prepare(b)
-		before, _ := b.Read()
-		sent := len(b.reports)
-		for b.reading.Draw = 1500; len(b.reports) == sent || b.last().Belief.Want > 1600; b.Step() {
-			b.tick()
-		}
-		after, _ := b.Read()
-		r := b.last()
-		if gave := after.Cap != before.Cap; gave != c.gives || after.Until != before.Until {
-			t.Errorf("%s: %+v became %+v", name, before, after)
-		}
-		if c.gives && (r.Holding != r.Belief.Want-1200 || r.Acked != b.Agent.grant.Seq) {
-			t.Errorf("%s: reported %+v", name, r)
-		}
+		b.grant(7, 5, b.Agent.grant.Seq+1, 810)
 	}
 }
 
@@ -114,7 +83,7 @@ func TestNewsAsksForAnAnswerOnlyAfterLosses(t *testing.T) {
 		b.reading.Draw = 1500
 		b.wait(renewWithNewsAfter)
 		news := b.reports[sent:]
-		if len(news) == 0 || news[0].Renew != wantAnswer || news[0].Belief.Want == b.Agent.grant.Want {
+		if len(news) == 0 || news[0].Renew != wantAnswer || news[0].Sensed.Draw != 1500 {
 			t.Fatalf("with %d grants lost: %+v", lost, news)
 		}
 		if b.wait(lease.NodeRenewal); !b.last().Renew {
@@ -136,7 +105,7 @@ func TestNewsDoesNotUndoTheBackOff(t *testing.T) {
 	}
 }
 
-func TestALargeChangeOfWantWaitsForOnlyPartOfAPace(t *testing.T) {
+func TestALargeChangeOfDrawWaitsForOnlyPartOfAPace(t *testing.T) {
 	for draw, told := range map[power.Watts]bool{1500: true, 1950: false} {
 		b := newBench()
 		b.satisfy()

@@ -205,7 +205,7 @@ func (a *Agent) isThrottled(now clock.Time, cause wire.Cause) bool {
 		return false
 	}
 	switch m := &a.meter; {
-	case m.gauge.Throttled():
+	case m.gauge.Pinned() && wire.Throttled(a.grant.Want-setting, span):
 		return true
 	case atFloor:
 		return wire.Throttled(a.hardware.Max-setting, span) && m.drawsAllOfSetting(m.sheet.Error+m.sheet.Bias)

@@ -29,6 +29,7 @@ type Gauge struct {
 	forgotten float64    // the part of both that each reading forgets
 	overshot  clock.Time // when a reading was last above what any gain explains
 	newest    Sample
+	inRow     int         // the latest readings that were at their bounds
 	since     wire.Sensed // the readings since the last report, with sums in place of means
 
 	// The manager takes the node to draw told, under toldOf's bound, until it hears otherwise.
@@ -49,6 +50,9 @@ func (g *Gauge) Observe(s Sample, short bool) {
 	s.Draw = min(power.Watts(math.Round(float64(s.Draw)/g.gain)), 2*g.sheet.Max) // whatever a broken sensor says
 	g.newest, g.since.Count, g.since.Pinned = s, g.since.Count+1, g.since.Pinned+uint32(is(g.atBound(s)))
 	g.since.MeanDraw, g.since.MeanBound = g.since.MeanDraw+s.Draw, g.since.MeanBound+s.Bound
+	if g.inRow++; !g.atBound(s) {
+		g.inRow = 0
+	}
 	draw, was := float64(s.Draw), g.toldOf
 	tolerance := draw*g.sheet.Error*(1+1/max(g.alike, 1)) + leastNews*float64(g.sheet.Span())
 	switch {
@@ -82,8 +86,8 @@ func (g *Gauge) atBound(s Sample) bool {
 	return g.sheet.Flag && s.Throttled || !g.sheet.Flag && float64(s.Draw)+1 >= float64(s.Bound)*(1-g.sheet.Error)
 }
 
-// Pinned reports whether the newest reading was at its bound.
-func (g *Gauge) Pinned() bool { return g.newest.At != 0 && g.atBound(g.newest) }
+// Pinned reports whether the node draws all that it may. Without a flag that takes two readings, since one may be chance.
+func (g *Gauge) Pinned() bool { return g.inRow > 1 || g.inRow == 1 && g.sheet.Flag }
 
 // News returns by how much the newest reading differs from what the manager knows, if it should be told.
 func (g *Gauge) News() (by power.Watts, due bool) {
