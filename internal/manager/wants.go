@@ -42,7 +42,8 @@ func (n *member) leaveJob(now clock.Time) {
 
 // observe reports whether a report may change what the node wants.
 func (n *member) observe(now clock.Time, r *wire.Report) bool {
-	supply := estimate.Supply{Scarce: slices.ContainsFunc(n.limits, (*limit).isScarce), Tight: n.enclave.tight}
+	m := n.enclave.manager
+	supply := estimate.Supply{Scarce: slices.ContainsFunc(n.limits, (*limit).isScarce), Tight: n.enclave.tight, Ahead: m.welcome.Stamp.Sub(m.welcomed)}
 	news := n.estimate.Hear(now, r, supply)
 	if news {
 		n.wake()
@@ -58,6 +59,6 @@ func (n *member) jobTag() uint32 { return wire.JobTag(n.Job) }
 // need returns the node's part in the sharing.
 func (n *member) need(most power.Watts) allocate.Need {
 	return allocate.Need{
-		Priority: n.Priority, Span: max(n.Range.Span(), 1), Want: n.want() - n.Floor, Peak: n.estimate.Peak - n.Floor, Most: most,
+		Priority: n.Priority, Span: max(n.Range.Span(), 1), Extra: n.estimate.Extra, Want: n.want() - n.Floor, Peak: n.estimate.Peak - n.Floor, Most: most,
 	}
 }

@@ -12,6 +12,7 @@ import (
 type Need struct {
 	Priority power.Priority
 	Span     power.Watts // the width of its range
+	Extra    float32     // the fraction by which it rises faster than others towards its want
 	Want     power.Watts
 	Peak     power.Watts
 	Most     power.Watts // takes it to its highest setting
@@ -112,9 +113,10 @@ func (p *Pool) setStep(step float64) {
 func (s Seat) Set(to Need) {
 	p, n := s.pool, &s.pool.needs[s.index]
 	old, most := *n, min(to.Most, to.Span)
-	want := min(max(to.Want, 0), most)
-	n.span, n.tier = int32(to.Span), water.TierOf(to.Priority)
-	n.want, n.peak, n.most = int32(want), int32(min(max(to.Peak, want), most)), int32(most)
+	span := to.Span + power.Watts(to.Extra*float32(to.Span))
+	want := min(max(to.Want, 0), most, span) // the rest of it would come all at once, at the end of its tier
+	n.span, n.tier = int32(span), water.TierOf(to.Priority)
+	n.want, n.peak, n.most = int32(want), int32(min(max(to.Peak, to.Want, 0), most)), int32(most)
 	n.share = p.line.share(n)
 	if *n == old {
 		return

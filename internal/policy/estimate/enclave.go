@@ -1,12 +1,10 @@
 package estimate
 
 import (
-	"cmp"
 	"iter"
-	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -14,101 +12,117 @@ import (
 //
 // Its owner calls Regroup after each change of the roster, Node.Hear with each report, and Update in each pass.
 type Enclave struct {
-	jobs   []*Job // in the order of their first nodes
-	habits Habits
-	due    clock.Time // the earliest of the jobs'
+	// The trainer sets these two. Network takes the place of the trained ones, and Watch sees the evidence for each decision.
+	Network *Network
+	Watch   func(place int, e *Evidence)
+
+	jobs  []*job     // in the order of their first nodes
+	due   clock.Time // the earliest of the jobs' and the cycle's
+	cycle cycle
 
 	evidence Evidence
-	scratch  *Activations
-	wants    []power.Watts
-}
-
-// Supply is what the sharing can tell of the watts that a node competes for.
-type Supply struct {
-	Scarce bool // a few throttled nodes pay for all that the others leave unused
-	Tight  bool // and the cap is hardly above the floors
+	scratch  Activations
 }
 
 // Regroup takes all the enclave's nodes in the order of their places. It keeps what is known of the jobs that still have nodes.
 func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) {
-	known := make(map[uint64]*Job, len(e.jobs))
+	known := make(map[uint64]*job, len(e.jobs))
 	for _, j := range e.jobs {
 		known[j.key], j.members = j, j.members[:0]
 	}
-	e.jobs, e.due = e.jobs[:0], now
-	var moved []*Node
+	e.jobs, e.due, e.cycle.longestWrite = e.jobs[:0], now, 0
 	place := 0
 	for n, m := range nodes {
-		j := cmp.Or(known[m.Job], &Job{key: m.Job, enclave: e})
-		if len(j.members) == 0 {
-			known[m.Job], e.jobs = j, append(e.jobs, j)
+		j, before := known[m.Job], n.job
+		if j == nil {
+			j = &job{key: m.Job, enclave: e}
+			known[m.Job] = j
 		}
-		if n.job != j && (n.job != nil || m.Job != 0) {
-			moved = append(moved, n)
+		if len(j.members) == 0 {
+			e.jobs, j.due, j.hinted = append(e.jobs, j), now, m.Lockstep
 		}
 		j.join(n)
 		n.place, n.span, n.timing = place, m.Range, m.Timing
+		n.timing.Sample = max(n.timing.Sample, time.Millisecond)
+		if before == nil {
+			n.history.hasJob = m.Job != 0
+		} else if before != j {
+			n.beginJob(now)
+		}
+		e.cycle.longestWrite = max(e.cycle.longestWrite, m.Timing.Write)
 		place++
 	}
-	for _, n := range moved {
-		n.beginJob(now, n.job.key != 0)
-		n.job.due = now
+	for _, j := range e.jobs {
+		for _, n := range j.members {
+			j.count(n)
+		}
 	}
 }
 
-// Update renews the wants that are due, and calls changed with the place of each node whose want or peak has moved.
+// Update renews the wants that are due, and calls changed with the place of each node whose exported fields have changed.
 // It returns when it should be called again, unless Hear asks for that sooner.
 func (e *Enclave) Update(now clock.Time, changed func(place int)) clock.Time {
 	if now < e.due {
 		return e.due
 	}
+	turned := now >= e.cycle.nextTurn
+	if turned {
+		e.cycle.nextTurn = clock.Never
+	}
 	e.due = clock.Never
 	for _, j := range e.jobs {
-		if j.due <= now {
-			e.renew(now, j)
-			e.publish(j, changed)
+		if turned || j.due <= now {
+			e.renew(now, j, turned, changed)
 		}
 		e.due = min(e.due, j.due)
 	}
+	e.cycle.nextTurn = min(e.cycle.nextTurn, now.Add(cyclePeriod))
+	e.due = min(e.due, e.cycle.nextTurn)
 	return e.due
 }
 
-// renew forecasts for the nodes that have news or are about to turn, and for all if those stir the job.
-func (e *Enclave) renew(now clock.Time, j *Job) {
-	for _, n := range j.members {
-		if n.taken != 0 && n.due <= now {
-			e.forecast(now, n)
-		}
-	}
-	stirred := j.members[0].stirs(now)
+// renew decides for the job's nodes that are due. If the cycle has turned, the limits of all may have changed.
+func (e *Enclave) renew(now clock.Time, j *job, turned bool, changed func(place int)) {
 	j.due = clock.Never
 	for _, n := range j.members {
+		if turned {
+			e.cycle.nextTurn = min(e.cycle.nextTurn, e.cycle.turnAfter(now, n.timing))
+		}
 		if n.taken == 0 {
 			continue
 		}
-		if stirred {
-			e.forecast(now, n)
+		due := n.due <= now
+		if due {
+			e.decide(now, n)
+		}
+		if (due || turned) && n.publish(now) {
+			changed(n.place)
 		}
 		j.due = min(j.due, n.due)
 	}
 }
 
-// publish leaves no node wanting less than its job's median. One that waits for the others reads low, and if it were cut it would hold them all up.
-func (e *Enclave) publish(j *Job, changed func(place int)) {
-	var median power.Watts
-	if j.key != 0 {
-		e.wants = e.wants[:0]
-		for _, n := range j.members {
-			e.wants = append(e.wants, n.own)
-		}
-		slices.Sort(e.wants)
-		median = e.wants[(len(e.wants)-1)/2]
-	}
+// renewAll has the next Update decide for all the job's nodes.
+func (j *job) renewAll(now clock.Time) {
+	j.due = now
 	for _, n := range j.members {
-		want := max(n.own, median)
-		if peak := max(want, n.watts(n.peak)); n.sensed && (want != n.Want || peak != n.Peak) {
-			n.Want, n.Peak = want, peak
-			changed(n.place)
+		if n.decided != now {
+			n.due = now
 		}
 	}
+}
+
+// decide asks the network about a node that has been heard.
+func (e *Enclave) decide(now clock.Time, n *Node) {
+	n.gather(now, &e.evidence)
+	if e.Watch != nil {
+		e.Watch(n.place, &e.evidence)
+	}
+	network := e.Network
+	if network == nil {
+		network = &trained()[ClassOf(n.timing)]
+	}
+	n.follow(now, network.Decide(&e.evidence, &e.scratch))
+	j := n.job
+	j.lockstep = j.key != 0 && (j.hinted || j.mean(stateLockstep) > sureOfLockstep-is(j.lockstep)*lockstepHysteresis)
 }

@@ -25,8 +25,7 @@ type Gauge struct {
 	// gain is the least that the sensor can read for each watt. A node draws no more than it is let, so
 	// each reading over its bound, less the error, is such a gain. The highest comes close once it is throttled.
 	gain      float64
-	pinned    float64    // how many readings that rests on, of times when it had less than it wanted
-	forgotten float64    // the part of both that each reading forgets
+	forgotten float64    // the part of it that each reading forgets
 	overshot  clock.Time // when a reading was last above what any gain explains
 	newest    Sample
 	inRow     int         // the latest readings that were at their bounds
@@ -46,7 +45,7 @@ func NewGauge(sheet datasheet.Sheet) Gauge {
 
 // Observe takes in a sample. short says that the node has less than its manager thinks it wants.
 func (g *Gauge) Observe(s Sample, short bool) {
-	g.calibrate(s, short)
+	g.calibrate(s)
 	s.Draw = min(power.Watts(math.Round(float64(s.Draw)/g.gain)), 2*g.sheet.Max) // whatever a broken sensor says
 	g.newest, g.since.Count, g.since.Pinned = s, g.since.Count+1, g.since.Pinned+uint32(is(g.atBound(s)))
 	g.since.MeanDraw, g.since.MeanBound = g.since.MeanDraw+s.Draw, g.since.MeanBound+s.Bound
@@ -66,20 +65,17 @@ func (g *Gauge) Observe(s Sample, short bool) {
 	}
 }
 
-func (g *Gauge) calibrate(s Sample, short bool) {
+func (g *Gauge) calibrate(s Sample) {
 	shown := (float64(s.Draw)-0.5)/float64(s.Highest) - g.sheet.Error // readings are rounded
 	if shown > 1+g.sheet.Bias {
 		// Real nodes pass their settings for a while when demand jumps. The readings on either side hold part of that.
-		g.gain, g.pinned, g.overshot = 1-g.sheet.Bias, 0, s.At
+		g.gain, g.overshot = 1-g.sheet.Bias, s.At
 	}
 	if g.overshot != 0 && s.At.Sub(g.overshot) <= g.sheet.Window+2*g.sheet.Sample {
 		return
 	}
 	// The gain is forgotten slowly, so that one misleading reading does not count for good.
-	g.gain, g.pinned = max(g.gain-g.forgotten*g.sheet.Bias, 1-g.sheet.Bias, shown), g.pinned*(1-g.forgotten)
-	if short && shown+2*g.sheet.Error+1/float64(s.Highest) >= g.gain {
-		g.pinned++
-	}
+	g.gain = max(g.gain-g.forgotten*g.sheet.Bias, 1-g.sheet.Bias, shown)
 }
 
 func (g *Gauge) atBound(s Sample) bool {
@@ -103,7 +99,7 @@ func (g *Gauge) Tell(now clock.Time) wire.Sensed {
 	count, draw := power.Watts(max(sensed.Count, 1)), float64(s.Draw)
 	sensed.Age, sensed.Draw, sensed.Bound, sensed.MeanDraw, sensed.MeanBound = now.Sub(s.At), s.Draw, s.Bound, sensed.MeanDraw/count, sensed.MeanBound/count
 	sensed.Error, sensed.Flag, sensed.AtBound = power.Watts(math.Ceil(draw*g.sheet.Error)), g.sheet.Flag, g.atBound(s)
-	sensed.Doubt = power.Watts(draw * min(1+g.sheet.Bias-g.gain, 2*(g.sheet.Bias+g.sheet.Error)/(1+g.pinned)))
+	sensed.Doubt = power.Watts(math.Round(draw * (1 - g.gain/(1+g.sheet.Bias))))
 	if g.news {
 		g.told, g.alike, g.spent = draw, 1, max(g.spent, now).Add(newsGap)
 	}

@@ -1,9 +1,10 @@
 // Package estimate works out what nodes want from what their sensors show. A mistake here wastes watts but cannot break the cap.
 //
-// A reading is a mean of the lower of demand and bound. One at its bound says only that the demand was at least that. One
-// under it may be the demand, or the mean of a swing whose peaks are clipped, and only its change with the bound tells which.
-// So no rule turns a reading into a want. Each agent's Gauge tells its manager of readings, which go into the node's history
-// and its Job. A small trained Network turns that Evidence into a Forecast, and a want is chosen from the forecast.
+// A reading is a mean of the lower of demand and bound. One at its bound says only that the demand was at least that. One under
+// it may be the demand, or the mean of a swing whose peaks are cut off, or a wait for the job's other nodes. So no rule turns a
+// reading into a want. Each agent's Gauge tells its manager of readings, which go into the node's history and its job's. A small
+// Network, trained on closed loops by package train, turns that Evidence into a Decision. The limits in limits.go, which depend on
+// no network, then keep any mistake from lasting.
 package estimate
 
 import (
@@ -17,26 +18,34 @@ import (
 
 // Node is what a manager has worked out about one node's demand.
 type Node struct {
-	Want, Peak power.Watts // with the floor
+	Want, Peak power.Watts // with the floor. The peak is what it may want soon
+	// Extra is the fraction by which its share should be above an equal one, or if negative under it. The extras of a job sum to about 0.
+	Extra float32
 
-	own    power.Watts // its want by its own forecast
-	due    clock.Time  // when it next needs a forecast
-	place  int         // in the enclave
-	sensed bool        // its last report had a reading
+	job    *job
+	place  int // in the enclave
+	rank   int // in the job
+	timing datasheet.Timing
+	span   datasheet.Range
+	supply Supply
 
-	job             *Job
-	rank            int     // among the job's nodes, from 0
-	even            float32 // its even part of the headroom
-	timing          datasheet.Timing
-	span            datasheet.Range
-	history         history
-	taken           clock.Time // its newest reading, on the device's clock; 0 before the first
-	unused          float32    // readings since the last forecast
-	forecast        clock.Time // when the last one was made
-	memory          Memory
-	want            want
-	mean, peak      float32 // of that forecast
-	throttled, lack float32 // as in a Forecast, over about the last second
+	history history
+	sensed  bool       // its last report had a reading
+	taken   clock.Time // its newest reading, on the device's clock; 0 before the first
+	fresh   bool       // that has come since the last decision
+
+	decided, due   clock.Time // the last decision, and the next
+	aim, cushion   float32    // as decided
+	lockstep, need float32    // means of recent decisions
+	counted        states     // its part in its job's sums
+	limits         limits
+}
+
+// Supply is what the sharing can tell of the watts that a node competes for.
+type Supply struct {
+	Scarce bool          // a few throttled nodes pay for all that the others leave unused
+	Tight  bool          // and the cap is hardly above the floors
+	Ahead  time.Duration // the root leader's clock, less the manager's
 }
 
 // Hear takes in a report, and returns whether the node's want may change. If so, Enclave.Update is due.
@@ -46,92 +55,94 @@ func (n *Node) Hear(now clock.Time, report *wire.Report, supply Supply) bool {
 		n.Want, n.Peak = report.Want, report.Want
 		return n.Want != before
 	}
-	switch n.even = 0.6; {
-	case supply.Tight:
-		n.even = 0.005
-	case supply.Scarce:
-		n.even = 0.02
+	j, e := n.job, n.job.enclave
+	n.supply, e.cycle.ahead = supply, supply.Ahead
+	if n.read(now, report) {
+		e.decide(now, n)
 	}
-	if !n.read(now, report) {
-		return false
+	if j.due = min(j.due, n.due); j.stirred(now) {
+		j.renewAll(now)
 	}
-	n.job.due, n.job.enclave.due = now, now
-	return true
+	sooner := j.due < e.due
+	e.due = min(e.due, j.due)
+	return n.publish(now) || sooner
 }
 
-// read takes in a report's readings, and returns whether a forecast is due.
+// read takes in a report's readings, and returns whether they are worth a decision.
 func (n *Node) read(now clock.Time, report *wire.Report) bool {
-	t, r := n.timing, n.span
-	h, next, taken := &n.history, newReading(now, &report.Sensed, r), report.Clock.Add(-report.Sensed.Age)
+	h, next, taken := &n.history, newReading(now, &report.Sensed, n.span), report.Clock.Add(-report.Sensed.Age)
 	if taken == n.taken { // the passing of time is evidence too
-		if now.Sub(n.forecast) > t.Sample/3 {
-			n.due = now
-		}
-		return n.due <= now
+		return now.Sub(n.decided) >= quietGap/2
 	}
-	if next.count == 0 || n.taken == 0 { // the report that first had it was lost, or went to another manager
+	first := n.taken == 0
+	if next.count == 0 || first { // the report that first had it was lost, or went to another manager
 		next.count, next.meanDraw, next.meanBound, next.atBound = 1, next.draw, next.bound, is(next.pinned)
 	}
-	if n.taken == 0 {
-		h.last, h.freed, h.usual, n.want = next, now, 1, want{level: next.bound, guess: next.bound}
+	if first {
+		h.last, h.freed, h.usual, h.began, n.aim = next, now, 1, next.at.Add(-n.timing.Window), next.bound
+		h.level.guess(now, 0)
 	}
-	h.add(now, next, n.job, t)
-	n.job.add(now, h, t)
+	h.add(next, n.job, n.timing)
+	n.job.add(now, n)
+	n.taken, n.fresh = taken, true
 	// A node that is held well under its want only draws what it is given, which says little that is new.
-	if held := h.before.pinned && next.pinned && max(h.before.bound, next.bound) < n.want.level-step; !held || now.Sub(n.forecast) >= heldGap {
-		n.due = now
-	}
-	n.taken, n.unused = taken, n.unused+next.count
-	return n.due <= now
+	held := h.before.pinned && next.pinned && max(h.before.bound, next.bound) < n.aim-step
+	return !held || now.Sub(n.decided) >= quietGap
 }
 
-// beginJob says that the node's job has changed, once it has joined the new Job.
-func (n *Node) beginJob(now clock.Time, hasJob bool) {
-	h := &n.history
-	if long := ratio(now.Sub(h.began), roundTrip(n.timing)/2); h.jobs > 0 && h.hasJob {
-		n.job.habits.lasting += (long - n.job.habits.lasting) / 64 // the nodes of about one job
-	} else if h.jobs > 0 && hasJob {
-		n.job.learn(&n.job.habits.brief, 1-2*long)
-	}
-	if h.hasJob = hasJob; n.taken != 0 {
-		n.job.dipping -= is(h.rhythm.dipping)
-		h.restart(now)
-		n.due, n.want.climb, n.throttled, n.lack = now, 0, 0, 0
-	}
+// beginJob says that the node has moved to another job, or to none.
+func (n *Node) beginJob(now clock.Time) {
+	n.history.restart(now, n.job.key != 0)
+	n.due, n.lockstep, n.need, n.limits = now, 0, 0, limits{}
 }
 
-// forecast renews the want of a node that has been heard, unless it has just done so.
-func (e *Enclave) forecast(now clock.Time, n *Node) {
-	if n.forecast == now && n.due > now {
-		return
+// follow takes in a decision.
+func (n *Node) follow(now clock.Time, d Decision) {
+	aim, cushion := clamp(d.Aim, 0, 1), d.Cushion*n.margin()
+	if abs(aim+cushion-n.aim-n.cushion) > d.Deadband {
+		n.job.stir += is(n.fresh) * (aim - n.aim)
+		n.aim, n.cushion = aim, cushion
 	}
-	n.gather(now, &e.evidence)
-	if e.scratch == nil {
-		e.scratch = new(Activations)
-	}
-	f := Trained().Forecast("", &e.evidence, &n.memory, e.scratch)
-	n.want.choose(&f, n)
-	n.own = n.watts(n.want.sum())
-	if peak := f.quantile(0.95, 4) - 1.0/32; abs(peak-n.peak) > dipDepth || peak == 0 { // each change of it may cost a write
-		n.peak = peak
-	}
-
-	mean, recent := f.above(0)-f.above(1), ratio(e.evidence.Covered, time.Second)
-	n.job.stir += is(n.unused > 0) * (mean - n.mean)
-	n.throttled, n.lack = n.throttled+recent*(f.Throttled-n.throttled), n.lack+recent*(f.Lack-n.lack)
-	n.mean, n.unused, n.forecast, n.due = mean, 0, now, clock.Never
+	since := now.Sub(n.decided)
+	n.lockstep += ratio(since, time.Second) * (d.Lockstep - n.lockstep)
+	n.need += d.Haste * ratio(since, time.Second/4) * (clamp(d.Need, -mostExtra, mostExtra) - n.need)
+	n.job.count(n)
+	n.fresh, n.decided, n.due = false, now, clock.Never
 	y := &n.history.rhythm
 	if _, _, until := y.foretell(now.Add(Horizon(n.timing))); until > 0 && y.period.mean > max(2*n.timing.Sample, shortestPeriod) {
 		n.due = now.Add(until + time.Microsecond)
 	}
 }
 
-// Guessed reports whether the node's want rests on no reading, since it has drawn all that it was given.
+// publish works out the exported fields, and reports whether any has changed.
+func (n *Node) publish(now clock.Time) bool {
+	if !n.sensed {
+		return false
+	}
+	h, j := &n.history, n.job
+	want, peak, extra := n.watts(n.limit(now, n.aim+n.cushion)), n.watts(h.top+2*n.margin()), float32(0)
+	if h.hasJob && !h.level.measured {
+		peak = n.span.Max
+	}
+	if max(peak-n.Peak, n.Peak-peak) < n.span.Span()/peakSteps { // each change of it may cost a write
+		peak = n.Peak
+	}
+	if j.lockstep {
+		if extra = n.need - j.mean(stateNeed); abs(extra-n.Extra) < extraStep {
+			extra = n.Extra
+		}
+	}
+	changed := want != n.Want || peak != n.Peak || extra != n.Extra
+	n.Want, n.Peak, n.Extra = want, peak, extra
+	return changed
+}
+
+// Guessed reports whether the node's want rests on no reading.
 func (n *Node) Guessed() bool {
-	h := &n.history
-	return n.Want >= n.span.Max || n.sensed && h.last.pinned && (!h.seenFree || h.last.draw > h.known+fine)
+	l := &n.history.level
+	return n.Want >= n.span.Max || n.sensed && n.Want > n.watts(l.mean+step)
 }
 
 func (n *Node) watts(part float32) power.Watts {
-	return n.span.Min + power.Watts(min(part, 1)*float32(n.span.Span())+0.5)
+	return n.span.Min + power.Watts(clamp(part, 0, 1)*float32(n.span.Span())+0.5)
 }

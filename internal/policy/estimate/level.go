@@ -1,0 +1,78 @@
+package estimate
+
+import (
+	"math"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
+)
+
+// level is the mean of a node's demand since that last changed, as far as readings prove it.
+type level struct {
+	mean     float32
+	readings float32    // in the mean
+	measured bool       // a free reading has shown it. Otherwise the demand is only known to be at least the mean
+	since    clock.Time // when it last changed, or ceased to be measured
+	unrest   float32    // how much free readings have lately differed, beyond the sensor's error
+
+	// The gauge takes the sensor to read as low as it can, so the mean may be too high. Readings under a bound
+	// that surely held the node back rule some of that out. These two are fractions of the draw.
+	gaugeDoubt, ruledOut float32
+	held                 float32 // counts those readings
+	doubt                float32 // by how much the mean may still be too high
+}
+
+// guess starts a level that no reading has shown.
+func (l *level) guess(now clock.Time, mean float32) {
+	l.mean, l.readings, l.measured, l.since, l.unrest = mean, 0, false, now, 0
+}
+
+// add takes in a reading, which followed another.
+func (l *level) add(r, before *reading, t datasheet.Timing) {
+	l.followGain(r)
+	l.unrest *= fading(r.at.Sub(before.at), memory/2)
+	if !r.pinned && !before.pinned {
+		l.unrest += clamp(abs(r.draw-before.draw)-2*r.error, 0, step) / 8
+	}
+	off, blur := r.draw-l.mean, r.error*(1+1/sqrt(max(l.readings, 1)))+rounding
+	switch {
+	case r.pinned && r.bound <= l.mean+rounding: // it shows nothing new
+	case r.pinned && !l.measured:
+		l.mean = max(l.mean, min(r.draw, r.bound))
+	case r.pinned && off > blur+2*l.unrest:
+		l.mean, l.readings, l.measured, l.since = min(r.draw, r.bound), 0, false, r.at
+	case !l.measured || abs(off) > blur+step:
+		l.mean, l.readings, l.measured, l.since = r.draw, 1, true, r.at
+	default:
+		if abs(off) > blur+2*l.unrest { // the demand has moved a little, so older readings count for less
+			l.readings /= 2
+		}
+		count, draw := r.count, r.meanDraw
+		if r.meanBound < r.bound-rounding || abs(draw-r.draw) > 2*r.error+step { // the earlier ones may have been cut short
+			count, draw = 1, r.draw
+		}
+		enough := max(float32(memory/2)/float32(t.Sample), r.error*r.error/(precision*precision))
+		l.readings = max(min(l.readings+count, enough), count)
+		l.mean += (draw - l.mean) * count / l.readings
+	}
+}
+
+// followGain moves the mean as the gauge corrects its readings anew, and works out the doubt.
+func (l *level) followGain(r *reading) {
+	whole, gaugeDoubt := r.whole+l.mean-r.draw, r.doubt/r.whole
+	if l.readings > 0 {
+		l.mean += (gaugeDoubt - l.gaugeDoubt) * whole
+	}
+	if r.pinned && r.bound <= max(l.mean-l.doubt, 0)+rounding {
+		l.held += r.count
+		l.ruledOut = max(gaugeDoubt-2*r.error/r.whole/(l.held+1), 0)
+	}
+	l.gaugeDoubt, l.doubt = gaugeDoubt, max(gaugeDoubt-l.ruledOut, 0)*whole
+}
+
+// chance returns the standard error of the mean, given the most that one reading is off.
+func (l *level) chance(readingError float32) float32 {
+	return readingError / sqrt(3*max(l.readings, 1))
+}
+
+func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }

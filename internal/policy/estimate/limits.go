@@ -1,0 +1,125 @@
+package estimate
+
+import (
+	"cmp"
+	"time"
+
+	"wattlease/internal/base/clock"
+)
+
+// A network is right on average, but the promise of reuse is about every case. Two limits hold whatever a network says.
+// A node whose draw is steady cannot keep watts that it does not use, and a node that is pinned is soon given more.
+
+// limits is what those two keep between decisions.
+type limits struct {
+	level   clock.Time // when the level began that over is about
+	over    clock.Time // since when the network has asked for more than the ceiling; 0 if it does not
+	probing clock.Time // since when the node has tried a higher setting; 0 if it does not
+	probed  int        // the last cycle in which it could begin to
+}
+
+// margin returns how far above a steady demand a bound must be for a rise to show soon.
+func (n *Node) margin() float32 {
+	r := &n.history.last
+	return is(!r.flag)*(r.error+n.history.level.doubt/2) + leastNews
+}
+
+// limit returns the want that is nearest to a network's, and within the limits.
+func (n *Node) limit(now clock.Time, want float32) float32 {
+	l := &n.history.level
+	if !l.measured && !n.seemsIdle() {
+		n.limits.probing = 0
+		if n.history.last.pinned && n.history.last.at.Sub(l.since) >= n.patience() {
+			return 1
+		}
+		return want
+	}
+	return max(n.underCeiling(now, want), n.probe(now))
+}
+
+// patience returns for how long a network may look for the demand of a node that has outgrown its level.
+func (n *Node) patience() time.Duration {
+	if isSluggish(n.timing) {
+		return 0
+	}
+	return min(3*roundTrip(n.timing)+time.Second/2, longestSearch)
+}
+
+// seemsIdle reports whether the node has no job, and has drawn nothing that its sensor could tell from its lowest setting.
+func (n *Node) seemsIdle() bool {
+	h := &n.history
+	return !h.hasJob && h.level.mean <= h.level.doubt+min(h.last.error, 3*h.level.chance(h.last.error))+rounding
+}
+
+// underCeiling holds a steady node to its level: closely while it rests, and loosely once it has asked for more for too long.
+func (n *Node) underCeiling(now clock.Time, want float32) float32 {
+	h, l, t, c := &n.history, &n.history.level, n.timing, &n.job.enclave.cycle
+	if h.clipped > provenClipped {
+		return want
+	}
+	delays := float32((t.Write + t.Settle + t.Sample + t.Window).Seconds())
+	loose := max(l.mean, h.last.draw-h.last.error) + 2*l.unrest + h.last.error/2 + h.last.whole*(looseCeiling+looseCeilingPerSecond*delays)
+	if want <= loose || n.limits.level != l.since {
+		n.limits.level, n.limits.over = l.since, 0
+	}
+	if want > loose {
+		if n.limits.over = cmp.Or(n.limits.over, now); now.Sub(n.limits.over) >= longestExcess {
+			want = loose
+		}
+	}
+	_, into := c.position(now)
+	resting := into >= c.restBegins(t) || n.supply.Scarce || isSluggish(t)
+	switch {
+	case !resting || n.job.lockstep:
+		return want
+	case n.seemsIdle():
+		return 0
+	case now.Sub(l.since) < steadyAfter:
+		return want
+	}
+	sure := l.mean - l.doubt - l.chance(h.last.error)/4
+	if n.supply.Scarce {
+		return min(want, sure)
+	}
+	return clamp(want, sure-restSlack-2*l.unrest, sure+restSlack+l.unrest)
+}
+
+// probe returns the least that the node wants. A node that is held at its level reads the same whether or not its demand has
+// risen. So from time to time it tries a higher setting, and the higher the longer it takes, until a reading is free.
+func (n *Node) probe(now clock.Time) float32 {
+	h, p := &n.history, &n.limits
+	if due := n.probeIsDue(now); !h.last.pinned {
+		p.probing = 0
+	} else if due && p.probing == 0 {
+		p.probing = now
+	}
+	if p.probing == 0 {
+		return 0
+	}
+	if h.last.bound < h.level.mean-step { // the sharing holds it down, so a higher want would show nothing
+		p.probing = now
+	}
+	trips := float32(now.Sub(p.probing) / (roundTrip(n.timing) + n.timing.Write + n.timing.Sample))
+	return max(h.level.mean, 0) + n.margin()*(1+trips*trips)
+}
+
+// probeIsDue reports whether a node that is pinned should begin a probe now.
+func (n *Node) probeIsDue(now clock.Time) bool {
+	t, blind := n.timing, now.Sub(n.history.freed)
+	if isSlow(t) {
+		switch {
+		case n.supply.Tight && n.seemsIdle(): // there are not watts enough for all to probe at once
+			return blind >= longestBlind*time.Duration(tightTurns+n.place%(2*tightTurns))
+		case n.supply.Scarce:
+			return blind >= 2*longestBlind
+		}
+		return blind >= longestBlind
+	}
+	number, _ := n.job.enclave.cycle.position(now)
+	if isSluggish(t) {
+		number /= 2
+	}
+	begun := number != n.limits.probed
+	n.limits.probed = number
+	return begun && (blind >= time.Second || isSluggish(t))
+}
