@@ -58,8 +58,11 @@ func (l *leader) propose(now clock.Time) {
 		u.Feed = max(l.root.config.Genesis().Feed, l.state.Cap)
 	}
 	differs, raises := l.books.Uncommitted()
+	if l.borrower != nil {
+		u.Tie, raises = l.borrower.update(), raises+l.borrower.loan.Returnable()
+	}
 	due := b.proposed.Add(min(allocate.Worth(raises, l.cap.claims), lazy))
-	if l.books.Lowering() {
+	if l.books.Lowering() || l.borrower != nil && l.borrower.loan.Stalled() {
 		due = now
 	}
 	idle := u.Empty() && !l.timeIsNews() && !l.root.leadership.switchIsDue()

@@ -38,7 +38,7 @@ func (l *leader) highestLevel(now clock.Time) water.Level {
 		return water.Top
 	}
 	if c.even == 0 {
-		c.even = water.TierNormal + water.Level(l.cap.Headroom())/water.Level(l.spans())
+		c.even = water.TierNormal + water.Level(l.headroom())/water.Level(l.spans())
 	}
 	return min(c.even, water.Top)
 }

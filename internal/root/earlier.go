@@ -27,6 +27,8 @@ func (r *Root) showsEarlierCluster(m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Hello:
 		return m.Leader.Epoch != 0 && m.Leader.Epoch != r.state.Epoch
+	case *wire.HallSummary:
+		return m.Terms.Base.Version.Epoch != 0 && m.Terms.Base.Version.Epoch != r.state.Epoch
 	case *wire.Announce:
 		// It has had grants. This cluster gives none before it has recorded an address, and forgets one only with a node that leaves.
 		n := r.state.Node(m.Node)

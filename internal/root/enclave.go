@@ -54,6 +54,10 @@ type tenure struct {
 	readings  readings
 	lapses    lapses
 	evidence  evidence
+
+	// Only a hall has these.
+	terms wire.HallTerms // as last heard
+	hall  HallView
 }
 
 // whole returns the enclave's line under the cap.
@@ -95,6 +99,9 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 	}
 	if heard.Urgent {
 		l.root.leadership.hurry = true
+		if l.borrower != nil {
+			l.borrower.urgent = cmp.Or(l.borrower.urgent, l.root.barriers+1)
+		}
 	}
 }
 
@@ -126,6 +133,9 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 	}
 	if why := max(e.lease.Due(now), e.adviceDue()); why != offers.NotDue && !e.lease.Withheld() {
 		e.sendOffer(now, why)
+	}
+	if e.Hall != nil || e.lease.Undeclared() {
+		return clock.Never
 	}
 	return e.serveRoster(now)
 }

@@ -44,10 +44,16 @@ func (l *leader) gatherEvidence(now clock.Time) {
 	oldest, newest := l.state.AwaitingProof()
 	proven := l.state.Revision
 	unproven := false
+	if l.borrower != nil {
+		newest = max(newest, l.borrower.proving.revision)
+	}
 	for _, e := range l.enclaves {
 		if e.followEvidence(now, newest) {
 			proven, unproven = min(proven, e.tenure.evidence.proven), true
 		}
+	}
+	if l.unproven = unproven; l.borrower != nil {
+		l.borrower.followProofs(proven)
 	}
 	u := &l.next.update
 	u.Unproven, u.Proves = 0, oldest != 0 && oldest <= proven && !l.books.Proposing()

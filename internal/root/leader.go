@@ -48,9 +48,14 @@ type leader struct {
 	newRamp newRamp
 	bills   *bills
 
+	borrower *borrower // nil unless the cluster is a hall
+	stranger stranger
+	unproven bool // some sensor has yet to show a cut
+
 	moves  moves
 	relays relays
 
+	elected   clock.Time
 	passed    clock.Time
 	due       clock.Time
 	rested    clock.Time // before which only a change of limits or tenures is worth a visit to every line
@@ -63,9 +68,9 @@ type leader struct {
 func newLeader(r *Root, now clock.Time) *leader {
 	l := &leader{
 		root: r, state: r.state, fence: r.state.FenceAt(r.leadership.index), byName: map[string]*enclave{},
-		passed: now, due: now, inspected: now, hearing: &r.hearing, placer: placement.Placer{Out: r.out}, bills: newBills(r, now),
+		elected: now, passed: now, due: now, inspected: now, hearing: &r.hearing, placer: placement.Placer{Out: r.out}, bills: newBills(r, now),
 	}
-	l.books = offers.Open(now, l.state, l.fence, r.out)
+	l.books = offers.Open(now, l.state, l.fence, r.offersOutbox())
 	l.cap.Limit = l.books.Cap()
 	l.sync()
 	l.regroup.begin(l.state)
@@ -77,6 +82,7 @@ func (l *leader) applied(c state.Command, result state.Result) {
 	l.bills.collector.Applied()
 	if c.Update != nil {
 		l.books.Applied()
+		l.borrower.applied(c.Update.Tie)
 	}
 	r := c.Request
 	if r != nil && r.Kind == state.StartJob && result.Refusal == nil {
@@ -94,6 +100,7 @@ func (l *leader) sync() {
 		l.rebalanceSoon()
 	}
 	l.books.Follow()
+	l.followTie()
 	for _, e := range l.enclaves {
 		if l.books.Enclave(e.Name) != e.lease {
 			delete(l.byName, e.Name)
@@ -115,7 +122,9 @@ func (l *leader) sync() {
 			l.rebalanceSoon()
 		}
 		l.enclaves, l.cap.lines = append(l.enclaves, e), append(l.cap.lines, e.whole())
-		l.placer.Enclaves = append(l.placer.Enclaves, e.placed)
+		if e.Hall == nil { // a hall chooses its own leader
+			l.placer.Enclaves = append(l.placer.Enclaves, e.placed)
+		}
 	}
 	l.restrainRaises()
 }
@@ -148,6 +157,10 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 			// it knows to have ended has ended.
 			l.root.out.Send(from, &wire.Revoke{Tenure: m.Tenure})
 		}
+	case *wire.HallSummary:
+		l.receiveHallSummary(now, from, m)
+	case *wire.HallOffer:
+		l.borrower.receive(now, from, m)
 	case *wire.Progress:
 		if e := l.served(m.Tenure); e != nil && !e.outrunsManager() {
 			l.next.addProgress(l.state, m)
@@ -181,6 +194,9 @@ func (l *leader) served(t wire.Tenure) *enclave {
 
 func (l *leader) step(now clock.Time) clock.Time {
 	l.syncCircuits(now)
+	if l.borrower != nil && l.borrower.loan.Watch(now) {
+		l.due = now
+	}
 	l.checkOff(now)
 	l.probeMoves(now)
 	l.probeStrays(now)
@@ -204,6 +220,9 @@ func (l *leader) step(now clock.Time) clock.Time {
 		l.propose(now)
 		for _, e := range l.enclaves {
 			l.due = min(l.due, e.serve(now))
+		}
+		if l.borrower != nil {
+			l.due = min(l.due, l.borrower.summarize(now))
 		}
 	}
 	return min(l.due, l.bills.step(now, l))

@@ -47,7 +47,7 @@ type read struct {
 func (ls *leadership) create() {
 	if !ls.creating {
 		genesis := ls.root.config.Genesis()
-		if genesis.HasHolds() && ls.entryFormat() < state.Format4 { // an older root would drop them
+		if (genesis.HasHolds() || genesis.IsSite) && ls.entryFormat() < state.Format4 { // an older root would drop them
 			return
 		}
 		ls.creating = true

@@ -35,6 +35,7 @@ type ramp struct {
 
 	passable float64 // watts; see rampPassing
 
+	reach   power.Watts // the most that the next rebalances could share out, if a site lent that much
 	shared  power.Watts // what the last rebalance shared out
 	falls   recent      // watts that nodes have lost, which may still be held for them
 	fellFar bool        // those are more than may pass to other nodes in a second
@@ -203,9 +204,9 @@ func (e *enclave) lapse(now clock.Time) {
 
 // rampedHeadroom returns how much of the headroom may be shared out now, among claims that have been gathered.
 func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
-	r, rate, headroom := &l.ramp, l.state.Schedule.Ramp, l.cap.Headroom()
+	r, rate, headroom := &l.ramp, l.state.Schedule.Ramp, l.headroom()
 	if rate == 0 {
-		*r = ramp{allowed: float64(headroom), raised: now, floors: l.neededFloors(), shared: headroom}
+		*r = ramp{allowed: float64(headroom), raised: now, floors: l.neededFloors(), shared: headroom, reach: l.cap.Headroom()}
 		return headroom
 	}
 	l.followTransits(now)
@@ -225,6 +226,7 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	r.allowed, r.raised = max(min(r.allowed+rise, goal), kept), now
 	r.binds = power.Watts(r.allowed) < min(wanted, headroom)
 	r.shared, r.fellFar = min(power.Watts(r.allowed)+lapsed, headroom), float64(r.falls.sumSince(l.handoverBegan(now))) > passing
+	r.reach = min(power.Watts(r.allowed+inHand)+lapsed, l.cap.Headroom())
 	return r.shared
 }
 

@@ -10,6 +10,7 @@
 //   - who serves which enclave: placing.go, which informs package placement;
 //   - which machines run: announce.go, addresses.go, sightings.go, relays.go, hearing.go, newcomers.go, overheard.go, poweroff.go, probes.go, twins.go, earlier.go and recovery.go;
 //   - what each enclave should have: shares.go, circuits.go, dividing.go, division.go and ramp.go;
+//   - a site and its halls: halls.go at the site, and borrower.go in a hall;
 //   - policy that only saves watts: coldstart.go, distant.go and regroup.go;
 //   - what operators see: view.go, readings.go and overdraws.go.
 //
@@ -68,6 +69,9 @@ type Config struct {
 
 	// Time is what the roots' wall clocks say. Without it, no limit or load can be set.
 	Time func() (consensus.Time, bool)
+
+	// Site readies the outbox for the site that a ticket names, and returns its roots' addresses. Only a hall needs it.
+	Site func(*state.Ticket) []netip.AddrPort
 
 	// Helper, if set, does long work beside the Root. Without it, the Root does all its work itself.
 	Helper Helper
@@ -219,7 +223,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		r.receiveWhileBehind(now, from, m)
 		return
 	}
-	if r.holdsBack(m) {
+	if _, fromHall := m.(*wire.HallSummary); fromHall != r.state.IsSite || r.holdsBack(m) { // a hall's key could sign a node's messages too
 		return
 	}
 	switch m := m.(type) {

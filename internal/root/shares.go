@@ -50,6 +50,9 @@ func (l *leader) rebalance(now clock.Time) {
 	l.divideCircuits(now)
 	l.cap.gather(now)
 	allowed := l.rampedHeadroom(now)
+	if l.borrower != nil {
+		l.borrower.followDemand(l.cap.claims, l.ramp.reach)
+	}
 	l.restrainRaises()
 	l.cap.divide(allowed, l.highestLevel(now))
 	l.cap.aimAtShares()

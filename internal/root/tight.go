@@ -28,5 +28,5 @@ func (l *leader) followTightness(now clock.Time) {
 			}
 		}
 	}
-	t.tight = l.cap.Scarce && l.cap.Headroom() < t.under
+	t.tight = l.cap.Scarce && l.headroom() < t.under
 }

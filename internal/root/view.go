@@ -22,6 +22,8 @@ type View struct {
 	Clocks    consensus.Time // zero unless a majority's have been heard
 	Managers  []ManagerView
 	Enclaves  []EnclaveView // in the state's order
+	Loan      *LoanView     // nil unless the cluster is a hall
+	Stranger  string        // a hall that this site has removed, and that still asks it for watts
 }
 
 // ManagerView describes one run of a manager.
@@ -45,6 +47,7 @@ type EnclaveView struct {
 	Totals    wire.Totals
 	Stuck     power.Watts
 	Lapses    Lapses
+	Hall      HallView // zero unless the enclave is a hall
 }
 
 // View returns the leader's view, or an empty one if this replica does not lead.
@@ -54,6 +57,7 @@ func (r *Root) View(now clock.Time) (v View) {
 		return v
 	}
 	v.Level, v.Ramping = l.cap.Level, l.ramp.binds
+	v.Loan, v.Stranger = l.borrower.view(now), l.stranger.view(now)
 	v.Clocks, _ = r.clocks()
 	v.Upgrading, v.Lag = r.state.Format() < state.Newest, l.placer.Managers.UsualLag()
 	for _, m := range l.placer.Managers.Describe(now) {
@@ -62,7 +66,7 @@ func (r *Root) View(now clock.Time) (v View) {
 	}
 	for _, e := range l.enclaves {
 		reported := e.heardLately(now) && e.tenure.summary.Roster != 0 // without a roster, its totals have no node
-		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck(), e.tenure.lapses.view(now)})
+		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck(), e.tenure.lapses.view(now), e.tenure.hall})
 	}
 	return v
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/subtle"
 	"log/slog"
 	"strconv"
 )
@@ -44,3 +45,10 @@ func (Key) String() string { return "(secret)" }
 
 // LogValue keeps a key out of logs.
 func (k Key) LogValue() slog.Value { return slog.StringValue(k.String()) }
+
+// Wrap hides another key under this secret and a name, or reveals one that it has hidden.
+func (k Key) Wrap(name string, other Key) Key {
+	pad := k.derive("wrapping of " + name)
+	subtle.XORBytes(other[:], other[:], pad[:])
+	return other
+}

@@ -95,6 +95,7 @@ type Sealer struct {
 	run      uint64
 	nodes    map[string]*channel
 	managers map[uint32]*channel
+	site     *channel // nil unless this is a root of a hall
 	encoder  wire.Encoder
 	decoder  wire.Decoder
 	signer   signer
@@ -119,6 +120,13 @@ func ForManager(secret Key, id uint32) *Sealer {
 // ForRoot returns the Sealer of a root.
 func ForRoot(secret Key) *Sealer { return newSealer(wire.RoleRoot, &secret) }
 
+// UseSiteKey gives a hall's root the key that its site has derived for the hall, as for a node.
+func (s *Sealer) UseSiteKey(key Key) {
+	if s.site == nil || s.site.key != key {
+		s.site = &channel{key: key}
+	}
+}
+
 func newSealer(role wire.Role, secret *Key) *Sealer {
 	return &Sealer{
 		role: role, secret: secret,
@@ -130,7 +138,7 @@ func newSealer(role wire.Role, secret *Key) *Sealer {
 // Seal appends m to buf, sealed. It fails if m is too long, or is not this process's to send.
 func (s *Sealer) Seal(buf []byte, m wire.Message) ([]byte, error) {
 	route := m.Route()
-	c, known := channelOf(s, route, route.Node)
+	c, known := channelOf(s, route, route.From, route.Node)
 	if c == nil || !route.SentBy(s.role) {
 		return buf, ErrMisaddressed
 	}
@@ -232,7 +240,7 @@ func (s *Sealer) verify(sealed []byte) (wire.Route, *channel, error) {
 	if sealed[0] == 1 { // that version had no serials
 		route.Serial = 0
 	}
-	c, known := channelOf(s, route, node)
+	c, known := channelOf(s, route, route.To, node)
 	if c == nil {
 		return route, nil, ErrMisaddressed
 	}
@@ -261,8 +269,11 @@ func Sender(route wire.Route) string {
 }
 
 // channelOf returns the state for the key of a route with that node, or nil if that key is
-// not this process's to use. A channel that is not yet known has still to be kept.
-func channelOf[Name string | []byte](s *Sealer, r wire.Route, node Name) (c *channel, known bool) {
+// not this process's to use. own is this process's end. A channel that is not yet known has still to be kept.
+func channelOf[Name string | []byte](s *Sealer, r wire.Route, own wire.Role, node Name) (c *channel, known bool) {
+	if own == wire.RoleHall {
+		return s.site, true
+	}
 	if r.HasNode() {
 		c = s.nodes[string(node)]
 	} else {

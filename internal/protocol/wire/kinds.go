@@ -34,6 +34,8 @@ const (
 	KindLapses
 	KindQuestions
 	KindAnswers
+	KindHallSummary
+	KindHallOffer
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -46,6 +48,7 @@ func blanks() []Message {
 		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
 		KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindQuestions: &Questions{}, KindAnswers: &Answers{},
 		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{}, KindLapses: &Lapses{},
+		KindHallSummary: &HallSummary{}, KindHallOffer: &HallOffer{},
 	}
 }
 
@@ -62,10 +65,11 @@ const (
 	RoleNode Role = iota + 1
 	RoleManager
 	RoleRoot
+	RoleHall // a root, towards its site
 )
 
 // Route says between whom a message travels. Node is set when either end is a
-// node, and otherwise Manager; that party's key signs the message.
+// node or a hall, and otherwise Manager; that party's key signs the message.
 type Route struct {
 	Kind     Kind
 	From, To Role
@@ -74,8 +78,10 @@ type Route struct {
 	Manager  uint32
 }
 
-// HasNode reports whether either end is a node.
-func (r Route) HasNode() bool { return r.From == RoleNode || r.To == RoleNode }
+// HasNode reports whether the route names its key by Node and Serial.
+func (r Route) HasNode() bool {
+	return r.From == RoleNode || r.To == RoleNode || r.From == RoleHall || r.To == RoleHall
+}
 
 // Message is a pointer to one of this package's message types.
 type Message interface {

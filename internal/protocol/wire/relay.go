@@ -39,10 +39,10 @@ func (m *RelayedAnnounce) fields(c *codec) {
 
 // SentBy reports whether a process of that role may send on the route.
 func (r Route) SentBy(role Role) bool {
-	return r.From == role || r.Kind == KindProbe && role == RoleManager
+	return r.From == role || r.Kind == KindProbe && role == RoleManager || r.From == RoleHall && role == RoleRoot
 }
 
 // ReadBy reports whether a process of that role may receive on the route.
 func (r Route) ReadBy(role Role) bool {
-	return r.To == role || r.Kind == KindAnnounce && role == RoleManager
+	return r.To == role || r.Kind == KindAnnounce && role == RoleManager || r.To == RoleHall && role == RoleRoot
 }

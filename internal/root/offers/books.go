@@ -48,6 +48,8 @@ type Books struct {
 	answered uint64 // the newest read barrier that may confirm renewals
 	entry    entryStage
 	raises   ledger.Raises
+	proposed state.Line // the sums of the cap's lines in the entry under way
+	loan     *Loan      // nil unless the cluster is a hall
 
 	coveredUntil int64 // while they are detached, the last second in which a renewal may be confirmed
 }
@@ -155,6 +157,9 @@ func (b *Books) followsCircuits() bool { return b.circuits != nil && b.wiring ==
 // a limit is near that the state has not yet applied. Say one starts at 14:00:00, and the disks stall at 13:59:50: leases
 // that were renewed under the old ceiling until 13:59:59 would outlast it by 4 s.
 func (b *Books) Confirm(barrier uint64, wall calendar.Period) {
+	if b.loan != nil {
+		barrier = b.loan.confirms(barrier)
+	}
 	if b.covers(wall) {
 		b.answered = barrier
 	}
@@ -180,6 +185,9 @@ func (b *Books) Restrain(watts power.Watts) {
 // Raise lifts offers towards their targets, as far as there is room.
 func (b *Books) Raise() {
 	assert(b.followsCircuits(), "raises are made under the committed circuits")
+	if b.loan != nil {
+		b.loan.fit()
+	}
 	for _, e := range b.enclaves {
 		for _, n := range e.lines {
 			b.raises.Add(n.account, n.target)

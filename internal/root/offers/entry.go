@@ -46,7 +46,7 @@ func (b *Books) Lowering() bool {
 func (b *Books) Propose(u *state.Update) {
 	assert(b.entry == noEntry, "only one entry is under way")
 	assert(b.followsCircuits(), "entries are made under the committed circuits")
-	b.entry = underWay
+	b.entry, b.proposed = underWay, state.Line{Offer: b.Cap().ledger.Offered(), Held: b.Cap().Held()}
 	for _, e := range b.enclaves {
 		for _, n := range e.lines {
 			n.proposed = n.Offer()
@@ -63,7 +63,7 @@ func (b *Books) Propose(u *state.Update) {
 
 // Applied takes in that the entry is in the state, which may have refused its lines.
 func (b *Books) Applied() {
-	b.entry = noEntry
+	b.entry, b.proposed = noEntry, state.Line{}
 	for _, e := range b.enclaves {
 		for _, n := range e.lines {
 			n.proposed = unlimited

@@ -42,6 +42,13 @@ func (e *Enclave) overstays() map[uint32]overstay {
 	if e.Hold() == 0 {
 		return nil
 	}
+	if e.saved.Hall != nil { // a site knows nothing of a hall's nodes, so they may have the whole loan
+		whole := overstay{held: unlimited}
+		if e.Hold() == datasheet.KeepSetting {
+			whole.kept = unlimited
+		}
+		return map[uint32]overstay{wire.Whole: whole}
+	}
 	sums := map[uint32]overstay{}
 	for _, n := range e.saved.Members {
 		own := overstay{held: n.Widest()}

@@ -93,10 +93,11 @@ func (s *State) enact(index uint64, c Command, request func(*Request) Result, up
 	s.followLoads(s.Schedule.Loaded - loaded)
 	if !s.frozen() {
 		s.reserveFloors()
+		s.reserveBases()
 	}
 	s.prunePending()
 	s.followBounds(s.touched)
 	s.keepBook(&c)
-	s.touched = nil
+	s.touched, s.leasesFit = nil, false
 	return result
 }

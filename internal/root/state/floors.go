@@ -129,7 +129,7 @@ func (s *State) publishIfReserved(n *Node) {
 // After a restore it is a guess, and a backup's floor that went out under it could undo a lost lowering.
 func (s *State) roomIsKnown(n *Node) bool {
 	fits := func(b budget) bool { return b.needed <= b.limit }
-	return !s.frozen() && s.floors.needed <= s.Ceiling() && allCircuits(n.Circuit, fits)
+	return !s.frozen() && s.floors.needed <= s.Ceiling() && s.floorsFitBase() && allCircuits(n.Circuit, fits)
 }
 
 // mayBePowered reports whether the floor that a node draws as soon as it has power is reserved, and has room.

@@ -45,6 +45,8 @@ type Genesis struct {
 
 	Circuits []ListedCircuit `cbor:",omitempty"`
 
+	IsSite bool `cbor:",omitempty" json:",omitempty" format:"4"` // it has no Nodes, and halls are added later
+
 	format Format // of its entry; zero means Newest
 }
 
@@ -119,15 +121,18 @@ func (g *Genesis) build(index uint64) (*State, error) {
 	s.MinEnclave, s.MaxEnclave = cmp.Or(s.MinEnclave, lease.MinEnclave), cmp.Or(s.MaxEnclave, lease.MaxEnclave)
 	s.EnclaveSize = cmp.Or(s.EnclaveSize, s.MaxEnclave/2)
 	s.Feed, s.Device = cmp.Or(g.Feed, g.Cap), cmp.Or(g.Device, datasheet.Ideal)
-	s.Hold = g.Hold
+	s.Hold, s.IsSite = g.Hold, g.IsSite
 	if s.Cap > s.Feed {
 		return nil, fmt.Errorf("the cap of %v is above the feed of %v", s.Cap, s.Feed)
 	}
+	var steps []Request
 	sheets, err := g.sheets()
-	if err = errors.Join(err, s.defaultSheet().Check()); err != nil {
+	if !g.IsSite {
+		steps, err = []Request{{Kind: AddNodes, Nodes: g.Nodes, sheets: sheets}}, errors.Join(err, s.defaultSheet().Check())
+	}
+	if err != nil {
 		return nil, err
 	}
-	steps := []Request{{Kind: AddNodes, Nodes: g.Nodes, sheets: sheets}}
 	if len(g.Circuits) > 0 {
 		steps = append(steps, Request{Kind: ImportCircuits, Circuits: g.Circuits})
 	}

@@ -48,6 +48,9 @@ func (s *State) checkGrowth(g growth) *Refusal {
 	if need := s.unmetNeed(budget{limit: limit - loads, floorSums: s.floors}, g.total); need != 0 {
 		return underFloors(name, limit, need, loads)
 	}
+	if refusal := s.checkBaseGrowth(g.total); refusal != nil {
+		return refusal
+	}
 	all := map[*Circuit]rise{}
 	for innermost, r := range g.circuits {
 		for c := range innermost.Outward() {

@@ -127,6 +127,9 @@ func record(r *Request, result Result) *Change {
 	for _, line := range r.Circuits[:min(len(r.Circuits), RecordedCircuits)] {
 		c.Request.Circuits = append(c.Request.Circuits, ListedCircuit{Name: line.Name, Limit: line.Limit})
 	}
+	if r.Ticket != nil {
+		c.Request.Ticket = &Ticket{HallID: r.Ticket.HallID, Roots: r.Ticket.Roots}
+	}
 	if r.Times != nil {
 		times := *r.Times
 		times.Offsets, c.Request.Times = nil, &times

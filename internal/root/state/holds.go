@@ -53,6 +53,9 @@ func (s *State) SuccessorKey(n *Node) uint32 {
 
 // LongestHold returns the most cautious hold of the enclave's members. It changes only with Roster.
 func (e *Enclave) LongestHold() (longest datasheet.Hold) {
+	if e.Hall != nil {
+		return e.Hall.Terms.Linger.Hold
+	}
 	for _, n := range e.Members {
 		longest = max(longest, n.Hold())
 	}

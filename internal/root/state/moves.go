@@ -207,5 +207,5 @@ func (s *State) join(n *Node) {
 // endEmptyEnclaves also frees what they held: every node that could have used
 // it has been released.
 func (s *State) endEmptyEnclaves() {
-	s.Enclaves = slices.DeleteFunc(s.Enclaves, func(e *Enclave) bool { return e.Size == 0 && len(e.Members) == 0 })
+	s.Enclaves = slices.DeleteFunc(s.Enclaves, func(e *Enclave) bool { return e.Size == 0 && len(e.Members) == 0 && e.Hall == nil })
 }

@@ -30,6 +30,8 @@ type Pending struct {
 	Circuit  string         `cbor:",omitempty"` // that the named limit is on, if any
 	Limits   []AwaitedLimit `cbor:",omitempty"` // of circuits; WaitingLimits leaves out those that are done
 
+	Hall string `cbor:",omitempty"` // whose base it set
+
 	Risen power.Watts `cbor:",omitempty"` // by how much the loads are above their lowest since Cap applied; the later readings wait for that
 
 	Fitted      uint64 `cbor:",omitempty"` // revision since which it has waited only for sensors; see evidence.go
@@ -187,7 +189,7 @@ func (s *State) prunePending() {
 			p.Nodes = s.Waiting(p)
 		}
 		done := s.skipLimitsInForce(&p)
-		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || s.awaitsRamp(p, machine) {
+		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || s.awaitsRamp(p, machine) || s.awaitsHall(p) || s.awaitsSite(p, machine) {
 			p.Fitted = 0
 			kept = append(kept, p)
 		} else if s.awaitsSensors(&p) {

@@ -60,6 +60,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	s.beginEpoch(g.Epoch, index, s.lastKnownSaved(g))
 	s.Recovering, s.LastFound, s.FormerCap = true, 0, cmp.Or(s.Cap, s.FormerCap)
 	s.doubtWhatWasKept()
+	s.Tie = s.Tie.doubted()
 	s.dropFallingRamp(g.Cap)
 	s.touchAllCircuits()
 	s.setCap(Restored, g.Cap)
@@ -79,7 +80,10 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	widest := s.widestSetting()
 	s.distrustStrays(widest)
 	for _, e := range s.Enclaves {
-		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Parts: e.Parts, LastPart: e.LastPart, LongestSettle: e.LongestSettle}
+		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Parts: e.Parts, LastPart: e.LastPart, LongestSettle: e.LongestSettle, Hall: e.Hall}
+		if e.Hall != nil {
+			s.setHall(e.Name, e.Hall.doubted())
+		}
 		for _, p := range e.Parts {
 			p.set(0, 0)
 		}
@@ -107,6 +111,9 @@ func (s *State) noteFound(foundIn uint64) uint64 {
 
 // QuietSince returns the revision from which a recovery's wait is counted, or 0 if that cannot begin yet.
 func (s *State) QuietSince() uint64 {
+	if s.IsSite && slices.ContainsFunc(s.Enclaves, func(e *Enclave) bool { return e.Hall.Unaccounted() }) {
+		return 0
+	}
 	if s.Recovering && s.LastFound == 0 && s.Floors() == 0 && !s.legacy {
 		return s.Gaps[len(s.Gaps)-1].Recovery
 	}

@@ -60,6 +60,9 @@ type Request struct {
 	Overtaken   string `cbor:",omitempty"` // set by the leader: some of Nodes that a later request switches on
 	WereRemoved bool   `cbor:",omitempty"` // set by the leader: its history has the removal of all of Nodes that the state does not know
 
+	Ticket *Ticket `cbor:",omitempty" format:"4"`
+	Force  bool    `cbor:",omitempty" format:"4"` // a hall and its site part without the other's word
+
 	exclusive bool   // its jobs share no node; see jobsPerNode
 	was       string // for its Change; set while it is applied
 
@@ -117,7 +120,7 @@ func (s *State) planKind(r *Request) (func(), *Refusal) {
 	if !known {
 		return nil, refuse(Invalid, "unknown kind of request %q", r.Kind)
 	}
-	if refusal := s.CheckFormat(r); refusal != nil {
+	if refusal := cmp.Or(s.CheckFormat(r), s.checkLevel(r.Kind)); refusal != nil {
 		return nil, refusal
 	}
 	return kind.plan(s, r)

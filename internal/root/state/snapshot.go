@@ -50,6 +50,7 @@ var sections = []section{
 	{(*State).storeMachine, (*State).restoreMachine},
 	historySection,
 	nodeSection,
+	hallSection,
 	wiringSection,
 	jobSection,
 	billSection,

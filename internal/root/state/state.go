@@ -62,6 +62,7 @@ type State struct {
 	overdrawn   map[string]*Node    // those that have an Overdraw
 	format      Format              // see State.Format
 	proofs      proofs
+	leasesFit   bool // the entry being applied says that a hall's leases fit its base and its loan
 	legacy      bool // the entry being applied has format 1 or 2; see Apply
 }
 
@@ -88,6 +89,9 @@ type Machine struct {
 	Reconciled Reconciliation `cbor:",omitzero"` // the last
 
 	Runs runs `cbor:",omitzero"`
+
+	IsSite bool `cbor:",omitempty"` // its enclaves are halls; see halls.go
+	Tie    *Tie `cbor:",omitempty"` // nil unless it is a hall of some site
 
 	// What a recovery leaves; see State.recover.
 	Recovering bool        // nothing is leased, as machines may be running that nobody has heard
@@ -124,6 +128,8 @@ type Enclave struct {
 	Wired    uint64  `cbor:",omitempty"` // revision that last put any of its members into a new circuit
 
 	LongestSettle time.Duration // of all the members that it has had
+
+	Hall *Hall `cbor:",omitempty"` // nil unless the cluster is a site
 }
 
 // Settle returns at least the longest that one of its nodes goes on drawing a setting that has fallen.

@@ -62,7 +62,7 @@ func (s *State) leaveTurn(n *Node) {
 // of the node's circuits. Any sooner, a floor would rise in a rack whose other nodes still have those watts.
 func (s *State) reserveFloors() {
 	due := s.turnsWithRoom()
-	if len(due) == 0 {
+	if len(due) == 0 || !s.baseHasRoom() {
 		return
 	}
 	later := map[*Circuit]power.Watts{} // what the turns after the one at hand need

@@ -32,6 +32,9 @@ type Update struct {
 
 	Now calendar.Period `cbor:",omitzero"` // as in Schedule, if that is active
 
+	Halls []HallReport `cbor:",omitempty" format:"4"`
+	Tie   *TieUpdate   `cbor:",omitempty" format:"4"`
+
 	// Only format 1 has these.
 	Addresses []Address `cbor:",omitempty"`
 	Gone      []string  `cbor:",omitempty"` // removed nodes that had fallen silent
@@ -53,10 +56,11 @@ type Progress struct {
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
 	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Strays) + len(u.Moves)
-	return items == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0
+	return items == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls) == 0 && u.Tie == nil
 }
 
 func (s *State) update(u *Update) {
+	s.hearHalls(u.Halls)
 	s.setLeases(u.Leases, u.PartLeases)
 	s.Unproven, s.Allowance = u.Unproven, u.Allowance
 	s.fitRamps(u.Ramped)
@@ -88,6 +92,7 @@ func (s *State) update(u *Update) {
 	if len(u.Moves) > 0 {
 		s.regroup(u.Moves)
 	}
+	s.updateTie(u.Tie)
 }
 
 func (s *State) assign(assignments []Assignment) {

@@ -19,6 +19,8 @@ func (s *State) former(r *Request) string {
 		return wattsIfAny(s.Cap)
 	case SetFeed:
 		return wattsIfAny(s.Feed)
+	case SetBase, RemoveHall:
+		return s.Enclave(r.Name).Hall.Base.String()
 	case SetRamp:
 		if s.Schedule.Ramp != 0 {
 			return s.Schedule.Ramp.String()

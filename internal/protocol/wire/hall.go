@@ -1,0 +1,111 @@
+package wire
+
+import (
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+)
+
+// A hall's leader is to its site what a manager is to its root: it sends summaries and gets offers, whose
+// watts count from the hall's base. Both travel under the hall's own key, with what has no expiry beside them.
+
+// HallID names a hall and its key.
+type HallID struct {
+	Hall   string
+	Serial uint64 // the site's revision that added the hall
+}
+
+// Base is the watts that a hall is sure of.
+type Base struct {
+	Watts   power.Watts
+	Version lease.Fence // of the site's entry that set it; zero if the site has yet to say
+}
+
+func (b *Base) fields(c *codec) {
+	c.watts(&b.Watts)
+	c.fence(&b.Version)
+}
+
+// Linger is for how long some nodes may go on drawing a lease that has run out.
+type Linger struct {
+	Settle time.Duration
+	Hold   datasheet.Hold
+}
+
+// Within reports whether waiting for other covers l.
+func (l Linger) Within(other Linger) bool { return l.Settle <= other.Settle && l.Hold <= other.Hold }
+
+// HallTerms is what a hall has committed, and what its site must therefore commit too. It changes seldom.
+type HallTerms struct {
+	Base      Base
+	Settled   bool // its floors and leases have fitted that base and its loan
+	Left      bool // it has left the site, and has no borrowed watt
+	Linger    Linger
+	Declared  uint64      // the hall's revision that set Linger
+	Floors    power.Watts // what it may draw with no lease at all
+	Capacity  power.Watts // the most that its devices can be set to
+	Overdrawn uint32      // machines that draw more than they were granted
+}
+
+func (t *HallTerms) fields(c *codec) {
+	t.Base.fields(c)
+	c.flags(&t.Settled, &t.Left)
+	number(c, &t.Linger.Settle)
+	number(c, &t.Linger.Hold)
+	number(c, &t.Declared)
+	c.watts(&t.Floors)
+	c.watts(&t.Capacity)
+	number(c, &t.Overdrawn)
+	c.bad = c.bad || t.Linger.Hold < 0 || t.Linger.Settle < 0 || t.Linger.Settle > time.Hour
+}
+
+// HallSummary renews a hall's loan, and says what the hall wants above its base.
+type HallSummary struct {
+	HallID
+	Terms   HallTerms
+	Summary Summary // of its Tenure only Run is set, which is higher for each later leader of the hall
+
+	// These are for operators.
+	Nodes, Jobs uint32
+	Ceiling     power.Watts // the hall's own
+	Alone       bool        // it does not hear the site
+}
+
+// Route implements Message.
+func (m *HallSummary) Route() Route {
+	return Route{KindHallSummary, RoleHall, RoleRoot, m.Hall, m.Serial, 0}
+}
+
+func (m *HallSummary) fields(c *codec) {
+	c.node(&m.Hall, &m.Serial)
+	framed(c, &m.Terms)
+	framed(c, &m.Summary)
+	number(c, &m.Nodes)
+	number(c, &m.Jobs)
+	c.watts(&m.Ceiling)
+	c.flags(&m.Alone)
+}
+
+// HallOffer is a hall's base and its loan.
+type HallOffer struct {
+	HallID
+	Base     Base
+	Declared uint64 // as in the terms that the site has committed
+	Left     bool   // as in those terms
+	Offer    Offer  // its Headroom is the loan
+}
+
+// Route implements Message.
+func (m *HallOffer) Route() Route {
+	return Route{KindHallOffer, RoleRoot, RoleHall, m.Hall, m.Serial, 0}
+}
+
+func (m *HallOffer) fields(c *codec) {
+	c.node(&m.Hall, &m.Serial)
+	m.Base.fields(c)
+	number(c, &m.Declared)
+	c.flags(&m.Left)
+	framed(c, &m.Offer)
+}

@@ -1,0 +1,247 @@
+package root
+
+import (
+	"net/netip"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/water"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/offers"
+	"wattlease/internal/root/state"
+)
+
+// searchAfter is the silence after which all of the site's roots are asked, since another may lead by now.
+const searchAfter = 250 * time.Millisecond
+
+// borrower is the part of a hall's leader that plays a manager to the site. Its loan holds the
+// rules. It tells the site what the hall wants, and has the log keep what the site says of the base.
+type borrower struct {
+	leader *leader
+	loan   *offers.Loan
+	joined uint64 // names the state's Tie
+
+	offer wire.HallOffer // the newest
+	from  netip.AddrPort
+	heard clock.Time // 0 for never
+
+	demand, told allocate.Demand // as of the last rebalance, and in the last summary
+	last         wire.HallSummary
+	holding      power.Watts // in the last summary
+	urgent       uint64      // the read barrier that a manager's urgent renewal waits for; 0 for none
+	fitted       uint64      // the revision of the last entry that said that the leases fit
+	proving      question    // what the sensors are being asked for the site; zero for nothing
+	proven       uint64      // the sensors have shown every cut before the summary with this number
+}
+
+// followTie begins or ends the borrowing, once the cluster has joined a site or left it.
+func (l *leader) followTie() {
+	switch tie := l.state.Tie; {
+	case tie == nil:
+		l.borrower = nil
+		l.books.EndLoan()
+	case l.borrower == nil || l.borrower.joined != tie.Joined:
+		l.borrower = &borrower{leader: l, loan: l.books.Borrow(l.passed), joined: tie.Joined}
+	}
+}
+
+// run names this leader to the site.
+func (b *borrower) run() uint64 { return max(b.leader.fence.Revision, b.joined) }
+
+func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffer) {
+	if b == nil {
+		return
+	}
+	l, tie := b.leader, b.leader.state.Tie
+	if m.HallID != tie.HallID || m.Offer.Run != b.run() || m.Offer.Leader.Epoch < tie.Base.Version.Epoch {
+		return
+	}
+	usable := m.Base.Watts != 0 && tie.Base.Watts != 0 && !tie.Leaving && b.linger().Within(tie.Known)
+	room, budget := b.loan.Room(), b.budget()
+	if !b.loan.Accept(now, &m.Offer, usable) {
+		return
+	}
+	b.offer, b.from, b.heard, l.news = *m, from, now, true
+	if b.loan.Room() < room || b.budget() != budget {
+		l.due = now // or the kernel would cut all enclaves alike
+	}
+}
+
+// linger returns for how long any of the hall's nodes may go on drawing a lease that has run out.
+func (b *borrower) linger() (longest wire.Linger) {
+	for _, e := range b.leader.enclaves {
+		own := e.lease.Linger()
+		longest = wire.Linger{Settle: max(longest.Settle, own.Settle), Hold: max(longest.Hold, own.Hold)}
+	}
+	return longest
+}
+
+// budget returns what the hall will have to share out, once other halls have made room.
+func (b *borrower) budget() power.Watts {
+	if b.loan.Stage() != offers.Borrowing {
+		return b.loan.Room()
+	}
+	return b.loan.Room() + max(b.offer.Offer.Share-b.loan.Watts(), 0)
+}
+
+// headroom returns what the leader has to share out, under its own ceiling and any site.
+func (l *leader) headroom() power.Watts {
+	if l.borrower == nil {
+		return l.cap.Headroom()
+	}
+	return min(l.cap.Headroom(), l.borrower.budget())
+}
+
+// update returns what the next entry should say of the site, or nil.
+func (b *borrower) update() *state.TieUpdate {
+	s := b.leader.state
+	u := state.TieUpdate{Joined: b.joined, Base: b.offer.Base, Heard: b.offer.Declared, Left: b.offer.Left && s.Tie.Leaving}
+	if linger := b.linger(); linger != s.Tie.Linger {
+		u.Linger = &linger
+	}
+	if s.AwaitsFit() && b.fitted != s.Revision && b.loan.Fits() {
+		u.Fit = new(s.Spare())
+	}
+	next := s.Tie.After(&u, s.Revision)
+	if u.Linger == nil && u.Fit == nil && !u.Left && next.Base == s.Tie.Base && next.Known == s.Tie.Known {
+		return nil
+	}
+	return new(u)
+}
+
+// applied takes in an entry's word on the site, if it has one.
+func (b *borrower) applied(u *state.TieUpdate) {
+	if b == nil || u == nil {
+		return
+	}
+	if b.leader.due = b.leader.passed; u.Fit != nil { // a new base must be divided before the kernel fits the offers to it
+		b.fitted = b.leader.state.Revision
+	}
+}
+
+// followDemand takes the claims of a rebalance, and the most that the hall's own ceiling and ramp would let them have.
+func (b *borrower) followDemand(claims []allocate.Claim, most power.Watts) {
+	b.demand.Sum(claims, b.leader.state.Spare(), most)
+}
+
+// followProofs takes the revision up to which the hall's sensors have shown its cuts. The site asks for that as a root asks a manager.
+func (b *borrower) followProofs(proven uint64) {
+	if b.proving != (question{}) && b.proving.revision <= proven {
+		b.proven, b.proving = b.proving.renewal, question{}
+	}
+	if b.proving == (question{}) && b.offer.Offer.Proving {
+		b.proving = question{b.leader.state.Revision, b.last.Summary.Renewal.Number}
+	}
+}
+
+// unproven returns the value for wire.Summary.
+func (b *borrower) unproven() uint64 {
+	if b.leader.unproven {
+		return b.proven + 1
+	}
+	return 0
+}
+
+// summarize renews the loan, at once if there is news for the site. It returns when the next summary is due.
+func (b *borrower) summarize(now clock.Time) clock.Time {
+	l, s := b.leader, b.leader.state
+	// A restore that is only rehearsed never gets further, and must not depose the hall's true leader. And a
+	// recovery's terms must cover the holds, before they take the place of those that the site has.
+	if s.Recovering || s.Tie.Declared == 0 && b.linger() != s.Tie.Linger {
+		return clock.Never
+	}
+	terms, holding := s.Terms(), b.loan.Holding()
+	terms.Left = s.Tie.Leaving && holding == 0
+	urgent := b.urgent != 0 && b.urgent <= l.root.barriers
+	hasNews := urgent || terms != b.last.Terms || holding < b.holding || b.demand.Differs(&b.told, b.offer.Offer.Level) ||
+		b.offer.Offer.Proving && b.unproven() != b.last.Summary.Unproven
+	if now < b.due() && (!hasNews || !b.hearsSite(now)) {
+		return b.due()
+	}
+	b.told, b.holding = b.demand, holding
+	b.last = wire.HallSummary{
+		HallID: s.Tie.HallID, Terms: terms, Summary: b.loan.Renew(now, l.root.barriers),
+		Nodes: uint32(s.NodeCount()), Jobs: uint32(s.JobCount()), Ceiling: s.Ceiling(), Alone: b.loan.Stage() == offers.Alone,
+	}
+	m := &b.last.Summary
+	m.Run, m.Roster, m.Totals, m.Unproven, m.Uses = b.run(), s.Revision, l.totals(now), b.unproven(), []wire.Use{b.use(now)}
+	if urgent {
+		m.Urgent, b.urgent = true, 0
+	}
+	b.send(now)
+	return b.due()
+}
+
+func (b *borrower) due() clock.Time {
+	switch sent := b.last.Summary.Renewal; {
+	case sent.Number == 0:
+		return -clock.Never
+	case b.loan.Stage() == offers.Asking:
+		return sent.Sent.Add(offers.Resend)
+	default:
+		return sent.Sent.Add(lease.RootRenewal)
+	}
+}
+
+func (b *borrower) hearsSite(now clock.Time) bool {
+	return b.heard != 0 && now.Sub(b.heard) < searchAfter
+}
+
+// use asks for nothing while the site's offers do not arrive. The site may still hear the hall, and would lend to it in vain.
+func (b *borrower) use(now clock.Time) wire.Use {
+	if b.loan.Stage() == offers.Alone && (!b.hearsSite(now) || b.leader.state.Tie.Leaving) {
+		return wire.Use{Holding: b.holding, Stuck: b.holding, Wants: noWants, Level: water.Top}
+	}
+	return wire.Use{Holding: b.holding, Stuck: b.told.Fixed, Wants: &b.told.Wants, Level: water.Top}
+}
+
+func (b *borrower) send(now clock.Time) {
+	r := b.leader.root
+	roots := r.config.Site(&r.state.Tie.Ticket)
+	if b.hearsSite(now) {
+		roots = []netip.AddrPort{b.from}
+	}
+	for _, to := range roots {
+		r.out.Send(to, &b.last)
+	}
+}
+
+// totals sums up the enclaves for the site's operators. One whose manager is silent counts at the most that it may have.
+func (l *leader) totals(now clock.Time) (sum wire.Totals) {
+	unmeasured := l.state.Floors()
+	for _, e := range l.enclaves {
+		t := e.tenure.summary.Totals.AtMost(e.tenure.summary.Totals.Floors + e.Held)
+		if !e.heardLately(now) || e.tenure.summary.Roster == 0 {
+			unmeasured += e.Held
+			continue
+		}
+		unmeasured -= t.Floors
+		sum = wire.Totals{
+			Setting: sum.Setting + t.Setting, Draw: sum.Draw + t.Draw, Want: sum.Want + t.Want, Unmeasured: sum.Unmeasured + t.Unmeasured,
+			Answering: sum.Answering + t.Answering, Throttled: sum.Throttled + t.Throttled, Departing: sum.Departing + t.Departing, Excess: sum.Excess + t.Excess,
+		}
+	}
+	unmeasured = max(unmeasured, 0)
+	sum.Setting, sum.Want, sum.Unmeasured = sum.Setting+unmeasured, sum.Want+unmeasured, sum.Unmeasured+unmeasured
+	return sum
+}
+
+// LoanView describes a hall's loan.
+type LoanView struct {
+	Stage   offers.Stage
+	Watts   power.Watts
+	Silence time.Duration // since the site was last heard, or since this leader took office
+	Binds   bool          // the base and the loan leave less than the hall's own ceiling does
+}
+
+func (b *borrower) view(now clock.Time) *LoanView {
+	if b == nil {
+		return nil
+	}
+	l := b.leader
+	held := l.cap.Headroom()-l.headroom() > allocate.Rounding(l.cap.claims)
+	return &LoanView{b.loan.Stage(), b.loan.Watts(), now.Sub(max(b.heard, l.elected)), held}
+}

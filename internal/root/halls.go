@@ -1,0 +1,85 @@
+package root
+
+import (
+	"net/netip"
+	"slices"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// A site's leader is any root's leader, whose enclaves are halls. This file turns a hall's messages into a manager's and back.
+
+// HallView is what a hall has told the site for its operators.
+type HallView struct {
+	Nodes, Jobs int
+	Ceiling     power.Watts // its own
+	Alone       bool        // it borrows nothing
+}
+
+// stranger is a hall that goes on asking, although the site has removed it.
+type stranger struct {
+	name  string
+	heard clock.Time
+}
+
+func (s stranger) view(now clock.Time) string {
+	if now.Sub(s.heard) > lease.RootTerm {
+		return ""
+	}
+	return s.name
+}
+
+func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire.HallSummary) {
+	report := state.HallReport{HallID: m.HallID, Leader: m.Summary.Run, Terms: m.Terms}
+	e := l.byName[m.Hall]
+	known := e != nil && e.Hall.Serial == m.Serial
+	inOffice := known && e.Fence != 0 && e.Manager.Run == report.Leader
+	if inOffice && m.Summary.Renewal.Number <= e.tenure.summary.Renewal.Number {
+		return
+	}
+	// An entry under way may hold the terms of the last summary, so a change counts even if it is back to what the state has.
+	if l.state.TakesReport(&report) || inOffice && m.Terms != e.tenure.terms {
+		l.next.addReport(report)
+		l.news = true
+	} else if !known && !m.Terms.Left {
+		l.stranger = stranger{m.Hall, now}
+	}
+	if !inOffice {
+		return
+	}
+	summary := m.Summary
+	summary.Tenure = e.tenure.Tenure // so a hall can speak for no other
+	e.receiveSummary(now, from, &summary)
+	e.tenure.terms, e.tenure.hall = m.Terms, HallView{int(m.Nodes), int(m.Jobs), m.Ceiling, m.Alone}
+}
+
+// addReport keeps the newest report of each of a hall's leaders.
+func (b *batch) addReport(r state.HallReport) {
+	older := func(o state.HallReport) bool { return o.HallID == r.HallID && o.Leader <= r.Leader }
+	b.update.Halls = append(slices.DeleteFunc(b.update.Halls, older), r)
+}
+
+// hallsOutbox sends the kernel's offers to halls, each with what the site has committed of its hall.
+type hallsOutbox struct{ root *Root }
+
+func (o hallsOutbox) Send(to netip.AddrPort, m wire.Message) {
+	offer := m.(*wire.Offer)
+	h := o.root.state.Enclave(offer.Enclave).Hall
+	message := wire.HallOffer{HallID: wire.HallID{Hall: offer.Enclave, Serial: h.Serial}, Declared: h.Terms.Declared, Left: h.Terms.Left, Offer: *offer}
+	if !h.Outside() { // an operator may remove such a hall at any moment
+		message.Base = h.Published
+	}
+	o.root.out.Send(to, &message)
+}
+
+// offersOutbox returns what the kernel sends through.
+func (r *Root) offersOutbox() wire.Outbox {
+	if r.state.IsSite {
+		return hallsOutbox{r}
+	}
+	return r.out
+}

@@ -1,0 +1,228 @@
+package offers
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+// A hall's leader has a parent beyond its quorum: the site. The one rule of every level holds here too. Borrowed watts are
+// extended only as far as the site has confirmed: for the managers' renewals that arrived before a question which it has answered.
+// So a grant of borrowed watts counts from a reading that is older than the site's read barrier. The terms overlap and do not
+// add, and a lowering at the site has the same 5 s as any other.
+
+const (
+	// GiveUpAfter is the age of the newest answered question at which a hall goes down to its base. Its nodes' leases
+	// then have 1.5 s left, which a commit and two slow writes need. Less would cost the loan at a slow election of the site.
+	GiveUpAfter = 1800 * time.Millisecond
+	// firstPatience is that wait for a new leader, whose predecessor may have used up most of it.
+	firstPatience = 700 * time.Millisecond
+)
+
+// Stage says how a hall stands with its site.
+//
+//	           any fresh answer               an answer that is newer than every confirmation
+//	Alone ────────────────────────▶ Asking ───────────────────────────────────────────────────▶ Borrowing
+//	  ▲                               │                                                             │
+//	  └───────────────────────────────┴───────────────── no answer in time ─────────────────────────┘
+//
+// A hall that went straight from Alone to Borrowing would raise leases that it had confirmed after the site's
+// barrier, and those would outlast the loan.
+type Stage uint8
+
+// The stages.
+const (
+	Alone     Stage = iota // it has no loan, and confirms every renewal once its offers fit the base
+	Asking                 // it keeps its offers, raises only within the base, and confirms nothing new
+	Borrowing              // it confirms as far as the site has
+)
+
+// Loan is a hall's lease from its site.
+type Loan struct {
+	books  *Books
+	stage  Stage
+	giveUp clock.Time
+
+	asked     uint64      // the number of the newest question
+	questions []question  // the first after each read barrier, oldest first, for as long as an answer is of use
+	site      lease.Fence // the sender of the newest offer
+	seen      uint64      // that offer's number
+
+	// Under a loan that keeps falling, the log never fits the newest answer. So an older one waits its turn.
+	newest, waiting answer
+	covered         uint64 // renewals from before this read barrier may be confirmed
+	withinBase      bool   // it is Alone, and its offers have fitted the base
+}
+
+// question is a summary that was sent to the site after a read barrier had begun.
+type question struct {
+	wire.Renewal
+	barrier uint64
+}
+
+// answer allows a loan for the renewals that arrived before a read barrier began.
+type answer struct {
+	watts   power.Watts
+	barrier uint64
+}
+
+// Borrow makes these the books of a hall, until EndLoan.
+func (b *Books) Borrow(now clock.Time) *Loan {
+	b.loan = &Loan{books: b, covered: b.answered}
+	if b.mostOffered() > b.state.Spare() && b.answered == 0 { // an earlier leader had a loan
+		b.loan.stage, b.loan.giveUp = Asking, now.Add(firstPatience)
+	}
+	return b.loan
+}
+
+// EndLoan is for a cluster that has left its site.
+func (b *Books) EndLoan() { b.loan = nil }
+
+// Stage returns how the hall stands with its site.
+func (l *Loan) Stage() Stage { return l.stage }
+
+// Watts returns the loan in use.
+func (l *Loan) Watts() power.Watts { return l.newest.watts }
+
+// Room returns what the hall's offers may sum to. While it is Asking, that is what they do sum to.
+func (l *Loan) Room() power.Watts {
+	if l.stage == Asking {
+		return max(l.allowed(), l.books.Cap().ledger.Offered())
+	}
+	return l.allowed()
+}
+
+func (l *Loan) allowed() power.Watts { return l.books.state.Spare() + l.newest.watts }
+
+// Holding returns the most that the hall may have above its base without a newer offer.
+func (l *Loan) Holding() power.Watts {
+	return max(l.books.mostHeld()-l.books.state.Spare(), l.newest.watts)
+}
+
+// Fits reports whether all that the hall's nodes may have is within its base and its loan.
+func (l *Loan) Fits() bool { return l.books.mostHeld() <= l.allowed() }
+
+// Renew returns the start of the next summary for the site. barriers is how many read barriers have begun.
+func (l *Loan) Renew(now clock.Time, barriers uint64) wire.Summary {
+	l.asked++
+	q := question{wire.Renewal{Number: l.asked, Sent: now}, barriers}
+	l.questions = slices.DeleteFunc(l.questions, func(q question) bool { return now.Sub(q.Sent) > GiveUpAfter })
+	if last := len(l.questions) - 1; last < 0 || l.questions[last].barrier != barriers {
+		l.questions = append(l.questions, q)
+	}
+	return wire.Summary{Renewal: q.Renewal, Leader: l.site, Seen: l.seen, Urgent: l.stage == Asking}
+}
+
+// Accept takes in an offer of the site, and reports whether it is the newest. usable is
+// false while the hall may not borrow: the log lacks the offer's base, say, or the site has yet to learn of a hold.
+func (l *Loan) Accept(now clock.Time, o *wire.Offer, usable bool) bool {
+	if o.Leader.Less(l.site) || o.Leader == l.site && o.Seq <= l.seen {
+		return false
+	}
+	l.site, l.seen = o.Leader, o.Seq
+	barrier, fresh := l.answeredBy(now, o)
+	if l.stage == Alone && fresh && usable && l.withinBase {
+		l.stage, l.giveUp, l.withinBase = Asking, now.Add(GiveUpAfter), false
+	}
+	if l.stage == Asking && fresh && usable && barrier >= l.books.answered {
+		l.stage = Borrowing
+	}
+	if l.stage != Borrowing {
+		return true
+	}
+	if fresh && barrier >= l.newest.barrier {
+		l.newest.barrier, l.giveUp = barrier, o.Confirmed.Sent.Add(GiveUpAfter)
+	}
+	l.newest.watts = o.Headroom
+	return true
+}
+
+// answeredBy returns the newest read barrier that had begun before the question which an offer confirms.
+func (l *Loan) answeredBy(now clock.Time, o *wire.Offer) (barrier uint64, fresh bool) {
+	for _, q := range slices.Backward(l.questions) {
+		if q.Number <= o.Confirmed.Number {
+			return q.barrier, now.Sub(o.Confirmed.Sent) < GiveUpAfter
+		}
+	}
+	return 0, false
+}
+
+// Watch gives the loan up if the site has been silent for too long, or if the hall is leaving. It reports whether it has.
+func (l *Loan) Watch(now clock.Time) (gaveUp bool) {
+	if l.stage == Alone || now < l.giveUp && !l.books.state.Tie.Leaving {
+		return false
+	}
+	l.stage, l.newest, l.waiting = Alone, answer{}, answer{}
+	return true
+}
+
+// fit cuts the offers to the room that there is, and keeps raises within it.
+func (l *Loan) fit() {
+	machine := &l.books.Cap().ledger
+	limit := machine.Limit()
+	machine.SetLimit(l.Room())
+	machine.Fit()
+	machine.SetLimit(min(limit, l.allowed()))
+}
+
+// confirms takes the newest read barrier that a quorum has answered, and returns the newest that the site's word covers.
+func (l *Loan) confirms(barrier uint64) uint64 {
+	if !l.books.detached() {
+		l.review()
+	}
+	if l.withinBase {
+		l.covered = barrier
+	}
+	return min(barrier, l.covered)
+}
+
+// review takes up the answers that the offers fit. Those in the log must fit too: a successor inherits them,
+// and would otherwise renew one enclave on watts that this leader had just renewed for another.
+func (l *Loan) review() {
+	borrowed := l.books.mostOffered() - l.books.state.Spare()
+	l.withinBase = l.stage == Alone && borrowed <= 0
+	for _, a := range [...]answer{l.waiting, l.newest} {
+		if borrowed <= a.watts {
+			l.covered = max(l.covered, a.barrier)
+		}
+	}
+	if l.waiting.barrier <= l.covered {
+		l.waiting = l.newest
+	}
+}
+
+// Returnable returns the watts that the next entry would let the hall give back to the site.
+func (l *Loan) Returnable() power.Watts {
+	return max(l.books.state.Held()-max(l.books.Cap().Held(), l.allowed()), 0)
+}
+
+// Stalled reports whether confirmations wait for the next entry.
+func (l *Loan) Stalled() bool {
+	return l.stage == Alone && !l.withinBase || l.waiting.barrier > l.covered
+}
+
+// mostOffered returns the highest sum of offers: in the books, in the log, or in the entry under way.
+func (b *Books) mostOffered() power.Watts {
+	var saved power.Watts
+	for _, e := range b.state.Enclaves {
+		saved += e.Offer
+	}
+	return max(b.Cap().ledger.Offered(), saved, b.proposed.Offer)
+}
+
+// mostHeld is like mostOffered, for what is held.
+func (b *Books) mostHeld() power.Watts { return max(b.Cap().Held(), b.state.Held(), b.proposed.Held) }
+
+// Linger returns for how long the enclave's nodes may go on drawing a lease that has run out.
+func (e *Enclave) Linger() wire.Linger { return wire.Linger{Settle: e.saved.Settle(), Hold: e.Hold()} }
+
+// Undeclared reports whether the enclave's roster must be kept back, since it would let a node
+// have borrowed watts for longer than the site waits before it lends them again.
+func (e *Enclave) Undeclared() bool {
+	loan := e.books.loan
+	return loan != nil && !e.Linger().Within(e.books.state.Tie.Known) && (loan.stage != Alone || !loan.Fits())
+}

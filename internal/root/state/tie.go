@@ -1,0 +1,185 @@
+package state
+
+import (
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+)
+
+// A cluster that is a hall has a base, which is committed here, and a loan, which only its leader's books know. The state keeps
+// the floors within the base. Package offers keeps the leases within what the base has to spare, and the loan.
+//
+//	no Tie ── join ──▶ joining ── the site names a base ──▶ member ── leave ──▶ Leaving ── the site has heard that ──▶ no Tie
+//
+// halls.go has the site's side.
+
+// maxSiteRoots bounds a ticket's addresses.
+const maxSiteRoots = 16
+
+// Ticket is what a cluster needs to speak for one of a site's halls.
+type Ticket struct {
+	wire.HallID
+	Roots []string // the site's addresses
+	Key   [32]byte // wrapped in the cluster's secret, so that no log or backup shows it
+}
+
+// Tie is a hall's tie to its site. It is replaced whole, so a reader may keep it.
+type Tie struct {
+	Ticket
+	Joined  uint64 // revision
+	Joining bool   // the site has yet to name a base, and the cluster's own cap is all that holds it
+	Leaving bool   // it borrows nothing more
+
+	Base    wire.Base
+	Settled bool // as in wire.HallTerms
+
+	// The site frees a silent hall's loan after Known. No node that lingers for longer may get a borrowed watt.
+	Linger   wire.Linger // what the site is being told
+	Declared uint64      // revision that set Linger
+	Known    wire.Linger // the least that the site may have on record
+}
+
+// TieUpdate is what a hall's leader has to commit about its site.
+type TieUpdate struct {
+	Joined uint64       // the Tie that this is about
+	Base   wire.Base    `cbor:",omitzero"`  // as in the site's offer
+	Heard  uint64       `cbor:",omitempty"` // that offer's Declared
+	Left   bool         `cbor:",omitempty"` // as in that offer
+	Linger *wire.Linger `cbor:",omitempty"` // that of the hall's nodes, if it has changed
+	Fit    *power.Watts `cbor:",omitempty"` // all leases fit the loan and a Spare of this much
+}
+
+func (s *State) planJoin(r *Request) (func(), *Refusal) {
+	t, old := r.Ticket, s.Tie
+	switch {
+	case t == nil || t.Serial == 0 || len(t.Roots) == 0 || len(t.Roots) > maxSiteRoots:
+		return nil, refuse(Invalid, "that is not a ticket; `wattlease hall ticket` at the site writes one")
+	case old != nil && old.Leaving:
+		return nil, refuse(Conflict, "this cluster is still leaving its site; wait for that, or run `wattlease site leave --force`")
+	case old != nil && old.HallID != t.HallID && !old.Joining:
+		return nil, refuse(Conflict, "this cluster is hall %s of a site already; run `wattlease site leave` first", old.Hall)
+	}
+	return func() {
+		tie := Tie{Joined: s.Revision, Joining: true}
+		if old != nil && old.HallID == t.HallID { // the site has new addresses, or one of the two a new secret
+			tie = *old
+		}
+		tie.Ticket, s.Tie = *t, &tie
+		s.awaitTie(JoinSite)
+	}, checkName("a hall", t.Hall)
+}
+
+// planLeave lowers the cap to the base, which the site keeps reserved until its operator removes the hall.
+func (s *State) planLeave(r *Request) (func(), *Refusal) {
+	if s.Tie == nil {
+		return nil, refuse(Conflict, "this cluster is in no site")
+	}
+	return func() {
+		s.leaveSite()
+		s.awaitTie(LeaveSite)
+		if r.Force {
+			s.Tie = nil
+		}
+	}, nil
+}
+
+func (s *State) leaveSite() {
+	tie := *s.Tie
+	if limit := max(tie.Base.Watts, s.LowestCap()); tie.Base.Watts != 0 && limit < s.Cap && !tie.Leaving {
+		limit = min(limit, s.CapGoal())
+		s.endCapRamp(limit)
+		s.Cap = limit
+	}
+	tie.Leaving, s.Tie = true, &tie
+}
+
+func (s *State) awaitTie(kind Kind) {
+	s.markReplaced(func(p Pending) bool { return p.Kind == JoinSite || p.Kind == LeaveSite })
+	s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: kind})
+}
+
+// awaitsSite reports whether p is a joining or a leaving that is not over. machine is the cap's budget.
+func (s *State) awaitsSite(p Pending, machine budget) bool {
+	if p.Kind == JoinSite {
+		return !s.Tie.Settled
+	}
+	return p.Kind == LeaveSite && (s.Tie != nil || machine.committed() > machine.limit)
+}
+
+// Bound reports whether the cluster keeps to a base and a loan.
+func (m *Machine) Bound() bool { return m.Tie != nil && !m.Tie.Joining }
+
+// Spare returns what may be leased out with no loan, as far as the base goes. Headroom bounds the leases too.
+func (s *State) Spare() power.Watts {
+	if !s.Bound() {
+		return power.Max
+	}
+	return s.headroom(s.Tie.Base.Watts, s.floors)
+}
+
+// Terms returns what the site must know of a hall, but for whether it has left.
+func (s *State) Terms() wire.HallTerms {
+	t, f := s.Tie, s.floors
+	return wire.HallTerms{
+		Base: t.Base, Settled: t.Settled, Linger: t.Linger, Declared: t.Declared,
+		Floors: f.reserved + f.aside, Capacity: f.capacity, Overdrawn: uint32(f.overdrawn),
+	}
+}
+
+// AwaitsFit reports whether something waits for the leader's word that the leases fit the base and the loan.
+func (s *State) AwaitsFit() bool { return s.Bound() && (!s.Tie.Settled || len(s.turns) > 0) }
+
+// floorsFitBase reports whether all floors, reserved or asked for, need no loan. A floor has no expiry, so it cannot be borrowed.
+func (s *State) floorsFitBase() bool {
+	return !s.Bound() || s.floorsFit(budget{limit: s.Tie.Base.Watts, floorSums: s.floors})
+}
+
+// baseHasRoom reports whether the entry being applied may reserve floors, as far as the site goes.
+func (s *State) baseHasRoom() bool { return !s.Bound() || s.leasesFit && s.floorsFitBase() }
+
+// checkBaseGrowth refuses a request that makes a hall's floors need more than its base.
+func (s *State) checkBaseGrowth(r rise) *Refusal {
+	if !s.Bound() || s.Tie.Base.Watts == 0 { // after a recovery, floors wait until the site has named the base
+		return nil
+	}
+	if need := s.unmetNeed(budget{limit: s.Tie.Base.Watts, floorSums: s.floors}, r); need != 0 {
+		return refuse(UnderFloors, "this hall's base of %v does not fit the floors; they need a base of %v, which `wattlease hall base` sets at the site", s.Tie.Base.Watts, need)
+	}
+	return nil
+}
+
+// After returns the tie once an update has been applied at that revision, but for its Fit and its Left.
+func (t Tie) After(u *TieUpdate, revision uint64) Tie {
+	if t.Base.Version.Less(u.Base.Version) {
+		t.Base, t.Joining, t.Settled = u.Base, false, false
+	}
+	if u.Heard == t.Declared {
+		t.Known = t.Linger
+	}
+	if u.Linger != nil {
+		t.Linger, t.Declared = *u.Linger, revision
+		t.Known = wire.Linger{Settle: min(t.Known.Settle, t.Linger.Settle), Hold: min(t.Known.Hold, t.Linger.Hold)}
+	}
+	return t
+}
+
+// updateTie ends a leader's entry, since the rest of it may change the floors.
+func (s *State) updateTie(u *TieUpdate) {
+	if u == nil || s.Tie == nil || u.Joined != s.Tie.Joined {
+		return
+	}
+	tie := s.Tie.After(u, s.Revision)
+	s.Tie = &tie
+	s.leasesFit = u.Fit != nil && *u.Fit <= s.Spare()
+	tie.Settled = tie.Settled || s.leasesFit && tie.Base.Watts != 0
+	if u.Left && tie.Leaving {
+		s.Tie = nil
+	}
+}
+
+// doubted returns a tie after a recovery, which may have lost a lowering of the base. Nothing is leased until the site has named it again.
+func (t *Tie) doubted() *Tie {
+	if t == nil {
+		return nil
+	}
+	return &Tie{Ticket: t.Ticket, Joined: t.Joined, Leaving: t.Leaving}
+}
