@@ -54,6 +54,12 @@ func (f filler) fill(v reflect.Value) {
 		}
 	case *[]Question: // one may fill most of a page
 		*p = []Question{*filled[Question](f)}
+	case *Linger:
+		*p = Linger{time.Duration(f.upTo(1<<40 - 1)), datasheet.Hold(f.upTo(1<<63 - 1))}
+	case *HallSummary: // a hall's summary names no enclave, and tells nothing of ramps
+		f.fillKind(v)
+		s := &p.Summary
+		*s = Summary{Tenure: Tenure{Session: s.Session}, Renewal: s.Renewal, Leader: s.Leader, Seen: s.Seen, Roster: s.Roster, Totals: s.Totals, Uses: s.Uses, Unproven: s.Unproven}
 	case *[]Answer:
 		*p = []Answer{*filled[Answer](f)}
 	case *Dating:
@@ -113,7 +119,7 @@ func (f filler) messages() []Message {
 		filled[Summary](f), filled[Offer](f), filled[Revoke](f), filled[Roster](f), filled[Progress](f), filled[Readings](f),
 		filled[Survey](f), filled[Ping](f), filled[Pong](f), filled[Reached](f),
 		filled[Jobs](f), filled[Draws](f), filled[PartDraws](f), filled[Questions](f), filled[Answers](f), filled[Copied](f),
-		filled[RelayedProbe](f), filled[RelayedAnnounce](f), filled[Lapses](f),
+		filled[RelayedProbe](f), filled[RelayedAnnounce](f), filled[Lapses](f), filled[HallSummary](f), filled[HallOffer](f),
 	}
 }
 

@@ -65,6 +65,9 @@ func (s *State) doubtWhatWasKept() {
 		return
 	}
 	s.Doubts |= DoubtsThatFreeze
+	if s.IsSite { // it can have had no circuit
+		s.Doubts &^= DoubtCircuits
+	}
 	s.setAccountsInDoubt(true)
 	for name, key := range s.keys {
 		key.Latest = false

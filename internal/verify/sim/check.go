@@ -57,7 +57,7 @@ func newChecker(w *world) *checker {
 	c.around, c.schedule.loads = map[string][]*watchedLimit{}, map[string][]reading{}
 	c.limits, c.reserved = []*watchedLimit{{above: map[string]power.Watts{}}}, map[string]power.Watts{}
 	for i, n := range w.nodes {
-		c.nodes[i] = watchedNode{node: n, heard: make([]clock.Time, len(w.processes))}
+		c.nodes[i] = watchedNode{node: n, heard: make([]clock.Time, len(w.everyone))}
 	}
 	w.observers, w.afterStep = append(w.observers, c), c.check
 	return c

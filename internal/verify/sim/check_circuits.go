@@ -27,6 +27,10 @@ func (c *checker) circuit(name string) *watchedLimit {
 func (c *checker) followRequest(r *state.Request) {
 	revision := c.state.Revision
 	switch r.Kind {
+	case state.LeaveSite: // it may lower the cap, and never raises it
+		if c.state.Cap < c.theCap().limit {
+			c.save(c.theCap(), c.state.Cap, c.state.Revision)
+		}
 	case state.SetFeed:
 		c.feed = r.Watts
 	case state.SetCap:

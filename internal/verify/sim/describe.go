@@ -12,6 +12,9 @@ import (
 func kindName(m wire.Message) string { return strings.TrimPrefix(fmt.Sprintf("%T", m), "*wire.") }
 
 func describe(message wire.Message) string {
+	if m, ok := message.(*wire.HallSummary); ok {
+		return fmt.Sprintf("%s %+v %s", m.Hall, m.Terms, describe(&m.Summary))
+	}
 	if m, ok := message.(*wire.Summary); ok { // without its long curve
 		return fmt.Sprintf("Summary %s fence %d renewal %d urgent %t seen %d/%d holding %d stuck %d roster %d",
 			m.Enclave, m.Fence.Revision, m.Renewal.Number, m.Urgent, m.Leader.Revision, m.Seen, m.Uses[0].Holding, m.Uses[0].Stuck, m.Roster)
@@ -65,6 +68,12 @@ func describeEntry(s *state.State, c state.Command, result state.Result) string 
 		}
 		for _, h := range c.Update.Handovers {
 			fmt.Fprintf(&b, " %s goes to another machine;", h.Node)
+		}
+		for _, r := range c.Update.Halls {
+			fmt.Fprintf(&b, " %+v;", r)
+		}
+		if t := s.Tie; t != nil && c.Update.Tie != nil {
+			fmt.Fprintf(&b, " base %d, settled %t, the site knows of %+v;", t.Base.Watts, t.Settled, t.Known)
 		}
 		if c.Update.Quiet != 0 {
 			b.WriteString(" no more machines are found;")

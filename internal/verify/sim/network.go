@@ -84,7 +84,7 @@ func either(a, b matcher) matcher {
 // between matches what a sends to b, and unless oneWay what b sends to a. A nil
 // b is every other process.
 func (w *world) between(a, b []*process, oneWay bool) matcher {
-	inA, inB := make([]bool, len(w.processes)), slices.Repeat([]bool{b == nil}, len(w.processes))
+	inA, inB := make([]bool, len(w.everyone)), slices.Repeat([]bool{b == nil}, len(w.everyone))
 	for _, p := range a {
 		inA[p.index], inB[p.index] = true, false
 	}

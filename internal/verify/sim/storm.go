@@ -38,6 +38,9 @@ const FirstOddSeed = 1_000_000_000_000
 // Run plays one seed: a tiny cluster goes through a storm of faults and requests,
 // is healed, and must then use its whole cap again. It returns nil if all held.
 func Run(seed uint64, trace Trace) (failure *Failure) {
+	if isSiteSeed(seed) {
+		return runSite(seed, trace)
+	}
 	draw := func(w *world) layout { return drawLayout(w, Wired(seed), seed >= FirstOddSeed) }
 	if seed >= FirstRampSeed {
 		draw = drawRampLayout

@@ -55,14 +55,24 @@ type observer interface {
 	committed(c state.Command, result state.Result)
 }
 
-// world is one simulated cluster. It is not safe for concurrent use, but worlds
-// share nothing.
-type world struct {
-	layout
+// universe is the time and the network of one run. It is not safe for concurrent use, but runs share nothing.
+type universe struct {
 	now   clock.Time // true time
 	queue queue
 	rng   *rand.Rand
 	network
+
+	everyone  []*process
+	afterStep func()
+	failure   *Failure
+	trace     io.Writer // nil for none
+	verbose   bool      // the trace has every message
+}
+
+// world is one simulated cluster. A site and its halls are several worlds in one universe.
+type world struct {
+	*universe
+	layout
 
 	processes []*process
 	roots     []*rootProcess
@@ -76,10 +86,6 @@ type world struct {
 	log       committedLog
 	requests  []*request
 	observers []observer
-	afterStep func()
-	failure   *Failure
-	trace     io.Writer // nil for none
-	verbose   bool      // the trace has every message
 }
 
 // Failure is the first thing that went wrong in a run.
@@ -95,18 +101,27 @@ func (f *Failure) Error() string {
 
 // newWorld returns a cluster whose processes have not started.
 func newWorld(seed uint64, plan func(*world) layout) *world {
-	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), afterStep: func() {}}
+	return newUniverse(seed).newCluster("", plan)
+}
+
+func newUniverse(seed uint64) *universe {
+	return &universe{rng: rand.New(rand.NewPCG(seed, 0)), afterStep: func() {}, network: network{latency: 100 * time.Microsecond}}
+}
+
+// newCluster adds a world. The names of its roots and managers begin with prefix.
+func (u *universe) newCluster(prefix string, plan func(*world) layout) *world {
+	w := &world{universe: u}
 	l := plan(w)
-	w.layout, w.latency = l, 100*time.Microsecond
+	w.layout = l
 	w.log.reset()
 	for id := 1; id <= l.roots; id++ {
 		r := &rootProcess{id: id, syncTime: time.Millisecond}
-		w.add(&r.process, r, wire.RoleRoot, fmt.Sprint("root:", id))
+		w.add(&r.process, r, wire.RoleRoot, fmt.Sprint(prefix, "root:", id))
 		w.roots, w.rootAddrs = append(w.roots, r), append(w.rootAddrs, r.addr)
 	}
 	for id := 1; id <= l.managers; id++ {
 		m := &managerProcess{id: uint32(id)}
-		w.add(&m.process, m, wire.RoleManager, fmt.Sprint("manager:", id))
+		w.add(&m.process, m, wire.RoleManager, fmt.Sprint(prefix, "manager:", id))
 		w.managers = append(w.managers, m)
 	}
 	nodes := make([]node, len(l.nodes))
@@ -124,11 +139,11 @@ func newWorld(seed uint64, plan func(*world) layout) *world {
 }
 
 func (w *world) add(p *process, code program, role wire.Role, name string) {
-	index := len(w.processes)
+	index := len(w.everyone)
 	ip := netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)})
 	*p = process{w: w, program: code, role: role, name: name, index: index, addr: netip.AddrPortFrom(ip, 1), alarm: clock.Never}
 	p.clock.reading = clock.Time(w.span(time.Second, 1000*time.Hour))
-	w.processes = append(w.processes, p)
+	w.processes, w.everyone = append(w.processes, p), append(w.everyone, p)
 }
 
 // processAt returns the process that listens on an address, or nil.
@@ -137,7 +152,7 @@ func (w *world) processAt(addr netip.AddrPort) *process {
 		return nil
 	}
 	ip := addr.Addr().As4()
-	if p := w.processes[int(ip[1])<<16|int(ip[2])<<8|int(ip[3])]; p.addr == addr {
+	if p := w.everyone[int(ip[1])<<16|int(ip[2])<<8|int(ip[3])]; p.addr == addr {
 		return p
 	}
 	return nil
@@ -178,7 +193,7 @@ func (w *world) await(limit time.Duration, done func() bool) bool {
 // close ends the steps that are suspended halfway.
 func (w *world) close() {
 	w.trace = nil
-	for _, p := range w.processes {
+	for _, p := range w.everyone {
 		p.kill()
 	}
 }
