@@ -30,6 +30,7 @@ type Node struct {
 type Device struct {
 	node      Node
 	rack      *Rack
+	index     int // in the rack
 	lock      int
 	registers *registers
 	history   *history // nil if the node forgets a setting as soon as it falls
@@ -108,9 +109,13 @@ func (d *Device) ask(r *request, serial uint64, s device.Setting) error {
 	if len(s.Enclave) > wire.MaxName {
 		return fmt.Errorf("the enclave's name is over %d bytes", wire.MaxName)
 	}
-	*r, d.rack.due = request{model.Write{Setting: s, Serial: serial}, true}, 0
+	*r = request{model.Write{Setting: s, Serial: serial}, true}
+	d.wake()
 	return nil
 }
+
+// wake has the next Rack.Advance look at the device.
+func (d *Device) wake() { d.rack.dues[d.index], d.rack.due = 0, 0 }
 
 // request is a write or an extension that waits for Rack.Advance.
 type request struct {

@@ -40,10 +40,11 @@ type Rack struct {
 	failure error        // of the log; nothing lands after it
 
 	now      clock.Time
-	due      clock.Time // when a write next lands or sets out
-	sampling clock.Time // when a sample is next taken
-	landed   clock.Time // when writes last landed
-	landing  []int      // scratch space
+	dues     []clock.Time // by device: when a write next lands or sets out
+	due      clock.Time   // the first of those
+	sampling clock.Time   // when a sample is next taken
+	landed   clock.Time   // when writes last landed
+	landing  []int        // scratch space
 }
 
 var _ device.Rack = (*Rack)(nil)
@@ -107,11 +108,11 @@ func (r *Rack) add(node Node) (err error) {
 	if node.Dial == nil {
 		node.Dial = model.Exact{}
 	}
-	d, path := &Device{node: node, rack: r}, Path(r.config.Dir, node.Name)
+	d, path := &Device{node: node, rack: r, index: len(r.devices)}, Path(r.config.Dir, node.Name)
 	if d.lock, err = lock(path); err != nil {
 		return err
 	}
-	r.devices = append(r.devices, d)
+	r.devices, r.dues = append(r.devices, d), append(r.dues, clock.Never)
 	d.registers, err = mapFile[registers](path)
 	return err
 }
@@ -153,7 +154,7 @@ func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
 		r.sampling = clock.Never
 		for i, d := range r.devices {
 			if d.hangIsNews() {
-				r.due = 0
+				d.wake()
 			}
 			fresh, next := d.refresh()
 			r.sampling = min(r.sampling, next)
@@ -174,11 +175,16 @@ func (r *Rack) land(changed func(index int)) error {
 		r.Now()
 	}
 	r.landed, r.due, r.landing = r.now, clock.Never, r.landing[:0]
-	for i, d := range r.devices {
-		if d.prepare(r.now) {
-			r.landing = append(r.landing, i)
+	for i, due := range r.dues {
+		if due <= r.now {
+			d := r.devices[i]
+			if d.prepare(r.now) {
+				r.landing = append(r.landing, i)
+			}
+			due = d.model.Due()
+			r.dues[i] = due
 		}
-		r.due = min(r.due, d.model.Due())
+		r.due = min(r.due, due)
 	}
 	if len(r.landing) == 0 {
 		return nil
