@@ -19,8 +19,8 @@ type medium interface {
 	ring()
 	close()
 
-	// receive fills the batch from a source that is ready, and returns the number of datagrams.
-	receive(source int, in *batch) int
+	// receive fills the slots from first on with what a ready source has, and returns the number of datagrams.
+	receive(source int, in *batch, first int) int
 	// send sends some of the slots from up to end, and returns how many. An error is about the first slot alone.
 	send(out *batch, from, end int) (int, error)
 }
@@ -71,7 +71,9 @@ func (u *udp) add(addr netip.AddrPort, join bool) error {
 	return u.watch(s.fd, len(u.sockets)-1, 0)
 }
 
-func (u *udp) receive(source int, in *batch) int { return in.receive(u.sockets[source].fd) }
+func (u *udp) receive(source int, in *batch, first int) int {
+	return in.receive(u.sockets[source].fd, first)
+}
 
 func (u *udp) close() {
 	for _, s := range u.sockets {

@@ -143,11 +143,11 @@ func newBatch() *batch {
 	return b
 }
 
-// receive fills the batch from fd and returns the number of datagrams.
-func (b *batch) receive(fd int) int {
-	n, _ := b.transfer(unix.SYS_RECVMMSG, fd, 0, batchSize) // an unconnected socket's only error is "empty"
+// receive fills the slots from first on, and returns the number of datagrams.
+func (b *batch) receive(fd, first int) int {
+	n, _ := b.transfer(unix.SYS_RECVMMSG, fd, first, batchSize) // an unconnected socket's only error is "empty"
 	for i := range n {
-		b.headers[i].Namelen = unix.SizeofSockaddrInet6
+		b.headers[first+i].Namelen = unix.SizeofSockaddrInet6
 	}
 	return n
 }

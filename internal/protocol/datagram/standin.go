@@ -70,16 +70,16 @@ func (s *standIn) ring() {
 	}
 }
 
-func (s *standIn) receive(_ int, in *batch) int {
-	for i := range batchSize {
+func (s *standIn) receive(_ int, in *batch, first int) int {
+	for i := first; i < batchSize; i++ {
 		from, datagram := s.port.Receive()
 		if datagram == nil {
-			return i
+			return i - first
 		}
 		in.peers[i].set(from)
 		in.headers[i].length = uint32(copy(in.data[i][:], datagram))
 	}
-	return batchSize
+	return batchSize - first
 }
 
 func (s *standIn) send(out *batch, from, end int) (int, error) {
