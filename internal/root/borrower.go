@@ -48,8 +48,10 @@ func (l *leader) followTie() {
 	}
 }
 
-// run names this leader to the site.
-func (b *borrower) run() uint64 { return max(b.leader.fence.Revision, b.joined) }
+// run names this leader to the site. It is a revision, so it rises across recoveries too.
+func (b *borrower) run() uint64 {
+	return max(b.leader.state.Base+b.leader.root.leadership.index, b.joined)
+}
 
 func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffer) {
 	if b == nil {

@@ -44,7 +44,7 @@ type HallTerms struct {
 	Left      bool // it has left the site, and has no borrowed watt
 	Linger    Linger
 	Declared  uint64      // the hall's revision that set Linger
-	Floors    power.Watts // what it may draw with no lease at all
+	Floors    power.Watts // what it needs with no lease at all
 	Capacity  power.Watts // the most that its devices can be set to
 	Overdrawn uint32      // machines that draw more than they were granted
 }

@@ -30,6 +30,7 @@ type Hall struct {
 	Published wire.Base      // what offers carry; zero until there is room, and from a recovery until the hall is heard
 	Terms     wire.HallTerms // as the hall last said
 	Heard     bool           // it may have been sent a base
+	Doubted   bool           // a recovery has yet to learn what it may draw
 }
 
 // Settled reports whether the hall is known to keep to its published base and its loan.
@@ -191,16 +192,16 @@ func (s *State) hearHalls(reports []HallReport) {
 			continue
 		}
 		var h Hall
-		e := s.Enclave(r.Hall)
-		if e != nil {
+		if e := s.Enclave(r.Hall); e != nil {
 			h = *e.Hall
 		}
-		if lost := h.Serial != r.Serial || h.Heard && e.Fence == 0; lost {
+		if lost := h.Serial != r.Serial || h.Doubted && h.Published.Watts == 0; lost {
 			s.findHall(&h, &r)
 		}
 		if h.Terms, h.Heard = r.Terms, true; h.Settled() {
 			h.Reserved = h.Published.Watts
 		}
+		h.Doubted = h.Doubted && !h.Settled() && !h.Outside()
 		s.setHall(r.Hall, &h)
 		if leader := (wire.Session{Run: r.Leader}); s.Enclave(r.Hall).Manager != leader {
 			s.assign([]Assignment{{r.Hall, leader}})
@@ -214,7 +215,7 @@ func (s *State) findHall(h *Hall, r *HallReport) {
 		s.markReplaced(func(p Pending) bool { return p.Hall == r.Hall })
 		h.Base = base
 	}
-	h.Serial, h.Heard = r.Serial, true
+	h.Serial, h.Heard, h.Doubted = r.Serial, true, true
 	s.publishBase(h)
 	s.noteFound(0)
 }
@@ -222,9 +223,6 @@ func (s *State) findHall(h *Hall, r *HallReport) {
 // doubted returns a hall's record after a recovery, which may have lost its joining or a change of its base.
 func (h *Hall) doubted() *Hall {
 	after := *h
-	after.Published, after.Heard, after.Terms.Left = wire.Base{}, true, false
+	after.Published, after.Heard, after.Doubted, after.Terms.Left = wire.Base{}, true, true, false
 	return &after
 }
-
-// Unaccounted reports whether a recovery has yet to learn what the hall may draw.
-func (h *Hall) Unaccounted() bool { return !h.Settled() && !h.Outside() }

@@ -111,7 +111,7 @@ func (s *State) noteFound(foundIn uint64) uint64 {
 
 // QuietSince returns the revision from which a recovery's wait is counted, or 0 if that cannot begin yet.
 func (s *State) QuietSince() uint64 {
-	if s.IsSite && slices.ContainsFunc(s.Enclaves, func(e *Enclave) bool { return e.Hall.Unaccounted() }) {
+	if s.IsSite && slices.ContainsFunc(s.Enclaves, func(e *Enclave) bool { return e.Hall.Doubted }) {
 		return 0
 	}
 	if s.Recovering && s.LastFound == 0 && s.Floors() == 0 && !s.legacy {

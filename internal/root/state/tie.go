@@ -121,12 +121,14 @@ func (s *State) Terms() wire.HallTerms {
 	t, f := s.Tie, s.floors
 	return wire.HallTerms{
 		Base: t.Base, Settled: t.Settled, Linger: t.Linger, Declared: t.Declared,
-		Floors: f.reserved + f.aside, Capacity: f.capacity, Overdrawn: uint32(f.overdrawn),
+		Floors: f.needed + f.aside, Capacity: f.capacity, Overdrawn: uint32(f.overdrawn),
 	}
 }
 
 // AwaitsFit reports whether something waits for the leader's word that the leases fit the base and the loan.
-func (s *State) AwaitsFit() bool { return s.Bound() && (!s.Tie.Settled || len(s.turns) > 0) }
+func (s *State) AwaitsFit() bool {
+	return s.Tie.Base.Watts != 0 && (!s.Tie.Settled || len(s.turns) > 0)
+}
 
 // floorsFitBase reports whether all floors, reserved or asked for, need no loan. A floor has no expiry, so it cannot be borrowed.
 func (s *State) floorsFitBase() bool {
@@ -170,7 +172,7 @@ func (s *State) updateTie(u *TieUpdate) {
 	tie := s.Tie.After(u, s.Revision)
 	s.Tie = &tie
 	s.leasesFit = u.Fit != nil && *u.Fit <= s.Spare()
-	tie.Settled = tie.Settled || s.leasesFit && tie.Base.Watts != 0
+	tie.Settled = tie.Settled || s.leasesFit
 	if u.Left && tie.Leaving {
 		s.Tie = nil
 	}

@@ -119,14 +119,17 @@ func (c *siteChecker) record(h *watchedHall) *state.Enclave {
 }
 
 func (c *siteChecker) check() {
-	for _, h := range c.halls {
-		c.changed = c.changed || h.changed
-		h.check()
-	}
-	if !c.changed || c.state == nil {
+	if !c.changed && !slices.ContainsFunc(c.halls, func(h *watchedHall) bool { return h.changed }) {
 		return
 	}
 	c.changed = false
+	for _, h := range c.halls {
+		h.changed = true // time alone lowers its sums
+		h.check()
+	}
+	if c.state == nil {
+		return
+	}
 	var settings, bounds power.Watts
 	within, settle := loweringLimit, c.halls[0].settle
 	for _, h := range c.halls {

@@ -78,6 +78,8 @@ func (s *siteStorm) keepRepairingSite() {
 			h.ask(state.Request{Kind: state.JoinSite, Ticket: ticket})
 		case tie.HallID != ticket.HallID:
 			h.ask(state.Request{Kind: state.LeaveSite, Force: true})
+		case site.Enclave(h.name).Hall.Base < site.Enclave(h.name).Hall.Terms.Floors:
+			s.ask(state.Request{Kind: state.SetBase, Name: h.name, Watts: site.Enclave(h.name).Hall.Terms.Floors})
 		}
 	}
 	if lowest > site.Feed {
