@@ -12,7 +12,7 @@ import (
 const description = `Holds a supercomputer under a power cap, and gives busy jobs the watts that idle ones do not need.
 
   To try it:                 wattlease demo
-  The utility asks for less: wattlease cap lower 6MW --reason "utility request"
+  The utility asks for less: wattlease limit add dr --less 20% --from +10m --for 2h
   A job is slow:             wattlease why JOB
   A root's disk has died:    wattlease root replace --id N`
 

@@ -50,3 +50,11 @@ func (r Rate) Over(seconds int64) Watts {
 
 // Seconds returns how long a change takes, rounded up.
 func (r Rate) Seconds(change Watts) int64 { return (int64(change)*60 + int64(r) - 1) / int64(r) }
+
+// Beyond describes a ramp that has this rate and a band, which may be zero.
+func (r Rate) Beyond(band Watts) string {
+	if band == 0 {
+		return r.String()
+	}
+	return fmt.Sprintf("%v beyond a band of %v", r, band)
+}

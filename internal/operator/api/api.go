@@ -33,6 +33,7 @@ const (
 	RoleScheduler = "scheduler" // job notices and nothing else
 	RolePower     = "power"     // lists nodes, and says that they are off or on
 	RoleMeter     = "meter"     // readings of other loads and nothing else
+	RoleGrid      = "grid"      // adds named limits, and lists, changes and removes its own
 	RoleOperator  = "operator"  // reads, job notices, cap, limits, loads, circuits, floors, nodes and enclaves
 	RoleAdmin     = "admin"     // all that, and the feed, tokens, roots and backups
 )
@@ -54,11 +55,14 @@ type Problem struct { //nolint:errname // the published schema's name for it
 	Status     int    `json:"status" doc:"The HTTP status"`
 	Code       string `json:"code" enum:"invalid,unauthorized,forbidden,not_found,refused,rate_limited,not_leader,unknown"`
 	Message    string `json:"message" doc:"What went wrong and what to do next"`
-	Cause      string `json:"cause,omitempty" enum:"invalid,not_found,under_floors,overlap,enclave_size,above_feed,still_heard,conflict,upgrade_unfinished" doc:"Set when the cluster's state refused a change"`
+	Cause      string `json:"cause,omitempty" enum:"invalid,not_found,under_floors,overlap,enclave_size,above_feed,still_heard,conflict,not_owner,upgrade_unfinished" doc:"Set when the cluster's state refused a change"`
 	LowestCapW int64  `json:"lowest_cap_w,omitempty" doc:"With under_floors: the lowest cap that would fit"`
 
 	Circuit      string `json:"circuit,omitempty" doc:"With under_floors, in place of lowest_cap_w: the circuit that the floors do not fit"`
 	LowestLimitW int64  `json:"lowest_limit_w,omitempty" doc:"The lowest limit of that circuit that would fit"`
+
+	SwitchOffCount int    `json:"switch_off_count,omitempty" doc:"With under_floors: how many nodes to switch off, for the cap or limit that was asked for to fit"`
+	SwitchOff      string `json:"switch_off,omitempty" doc:"Such nodes, idle ones first, if the token may list nodes"`
 
 	Heard      string `json:"heard,omitempty" doc:"With still_heard: some of the nodes whose agents were heard"`
 	SwitchedOn string `json:"switched_on,omitempty" doc:"With conflict: the nodes that were switched on after the caller began to switch them off"`
@@ -112,7 +116,7 @@ type Root struct {
 // Account is a token without its secret.
 type Account struct {
 	Name    string    `json:"name"`
-	Role    string    `json:"role" enum:"viewer,scheduler,power,meter,operator,admin"`
+	Role    string    `json:"role" enum:"viewer,scheduler,power,meter,grid,operator,admin"`
 	Created time.Time `json:"created,omitzero" required:"false"`
 	Expires time.Time `json:"expires,omitzero" required:"false" doc:"Absent if it never does"`
 	InDoubt bool      `json:"in_doubt,omitempty" doc:"It does not work until an admin confirms the tokens after a recovery"`

@@ -265,7 +265,7 @@ type EndedJob struct {
 type CreateToken struct {
 	Change
 	Name   string `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._@-]{0,62}$" patternDescription:"1 to 63 letters, digits and ._@-"`
-	Role   string `json:"role" enum:"viewer,scheduler,power,meter,operator,admin"`
+	Role   string `json:"role" enum:"viewer,scheduler,power,meter,grid,operator,admin"`
 	SHA256 string `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of the token, which the client draws at random and never sends"`
 
 	Expires time.Time `json:"expires,omitzero" required:"false" doc:"When it stops working; never by default"`

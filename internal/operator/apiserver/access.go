@@ -32,15 +32,16 @@ type access struct {
 }
 
 var (
-	everyRole   = []string{api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleOperator, api.RoleAdmin}
+	everyRole   = []string{api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleGrid, api.RoleOperator, api.RoleAdmin}
 	readerRoles = []string{api.RoleViewer, api.RoleOperator, api.RoleAdmin}
 	capRoles    = []string{api.RoleOperator, api.RoleAdmin}
 
-	anyone      = &access{roles: everyRole, perSecond: 1000, burst: 2000}
-	readers     = &access{roles: readerRoles, perSecond: 1000, burst: 2000}
-	jobReaders  = &access{roles: append([]string{api.RoleScheduler}, readerRoles...), perSecond: 1000, burst: 2000}
-	nodeReaders = &access{roles: append([]string{api.RolePower}, readerRoles...), perSecond: 1000, burst: 2000}
-	scrapers    = &access{roles: readerRoles, perSecond: 10, burst: 20}
+	anyone       = &access{roles: everyRole, perSecond: 1000, burst: 2000}
+	readers      = &access{roles: readerRoles, perSecond: 1000, burst: 2000}
+	jobReaders   = &access{roles: append([]string{api.RoleScheduler}, readerRoles...), perSecond: 1000, burst: 2000}
+	nodeReaders  = &access{roles: append([]string{api.RolePower}, readerRoles...), perSecond: 1000, burst: 2000}
+	limitReaders = &access{roles: append([]string{api.RoleGrid}, readerRoles...), perSecond: 1000, burst: 2000}
+	scrapers     = &access{roles: readerRoles, perSecond: 10, burst: 20}
 
 	notifiers = &access{
 		roles: []string{api.RoleScheduler, api.RoleOperator, api.RoleAdmin}, perSecond: 3000, burst: 4000,
@@ -57,6 +58,10 @@ var (
 	capSetters = &access{
 		roles: capRoles, perSecond: 200, burst: 1000,
 		mostBody: smallBody, work: limit.Rate{PerSecond: 20_000, Burst: 200_000},
+	}
+	limiters = &access{
+		roles: append([]string{api.RoleGrid}, capRoles...), perSecond: capSetters.perSecond, burst: capSetters.burst,
+		mostBody: capSetters.mostBody, work: capSetters.work,
 	}
 	meters = &access{
 		roles: []string{api.RoleMeter, api.RoleOperator, api.RoleAdmin}, perSecond: 100, burst: 200,

@@ -35,9 +35,10 @@ const (
 	// longestPause is how long other calls wait for a lowering to be enforced.
 	longestPause = 200 * time.Millisecond
 
-	capPath      = "/v1/cap"
-	limitPath    = "/v1/circuits/set"
-	addLimitPath = "/v1/limits/add"
+	capPath         = "/v1/cap"
+	limitPath       = "/v1/circuits/set"
+	addLimitPath    = "/v1/limits/add"
+	changeLimitPath = "/v1/limits/set"
 )
 
 // admission bounds the calls that a root takes on, whatever they turn out to ask.
@@ -120,7 +121,7 @@ func (s *server) classify(r *http.Request) (name string, _ *limit.Budget) {
 		return "address " + conn.Address, s.admission.anonymous
 	}
 	conn.Claim(account.Name)
-	if isUrgent(r.URL.Path) && operators.allow(account.Role) {
+	if isUrgent(r.URL.Path) && limiters.allow(account.Role) {
 		return "urgent " + account.Name, s.admission.urgent
 	}
 	return "token " + account.Name, s.admission.others
@@ -136,7 +137,7 @@ func (s *server) recognize(r *http.Request) (state.Account, bool) {
 	return account, known && !account.Expired(stamp.TokenTime)
 }
 
-// holderOfPass lets the handshakes of those who may lower the cap go ahead of others.
+// holderOfPass lets the handshakes of those who may lower the ceiling go ahead of others.
 func (s *server) holderOfPass(protocols []string) (account string, found bool) {
 	i := slices.IndexFunc(protocols, func(protocol string) bool { return strings.HasPrefix(protocol, cluster.PassPrefix) })
 	if i < 0 {
@@ -144,7 +145,7 @@ func (s *server) holderOfPass(protocols []string) (account string, found bool) {
 	}
 	stamp := s.latestStamp()
 	for _, a := range stamp.Accounts {
-		if operators.allow(a.Role) && !a.Expired(stamp.TokenTime) && cluster.Pass(a.Hash) == protocols[i] {
+		if limiters.allow(a.Role) && !a.Expired(stamp.TokenTime) && cluster.Pass(a.Hash) == protocols[i] {
 			return a.Name, true
 		}
 	}
@@ -164,7 +165,7 @@ func (s *server) latestStamp() overview.Stamp {
 // follow that, or to end a token. No other call can use up an operator's room for these.
 func isUrgent(path string) bool {
 	switch path {
-	case "/healthz", capPath, limitPath, addLimitPath, "/v1/tokens/revoke":
+	case "/healthz", capPath, limitPath, addLimitPath, changeLimitPath, "/v1/tokens/revoke":
 		return true
 	}
 	return strings.HasPrefix(path, "/v1/revisions/")

@@ -10,7 +10,9 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/overview"
 	"wattlease/internal/root"
 	"wattlease/internal/root/state"
 )
@@ -56,6 +58,9 @@ func validationProblem(status int, message string, causes ...error) huma.StatusE
 // may read the history whose and what that was.
 func (s *server) refused(ctx context.Context, r *state.Request, refusal *state.Refusal, revision uint64) *api.Problem {
 	problem := refusalProblem(refusal, revision)
+	if excess := overview.FloorsAbove(r, refusal); excess > 0 {
+		s.adviseSwitchingOff(ctx, problem, excess)
+	}
 	if refusal.Code != state.Conflict || r.IfRevision == 0 || !readers.allow(callerOf(ctx).Role) {
 		return problem
 	}
@@ -70,6 +75,20 @@ func (s *server) refused(ctx context.Context, r *state.Request, refusal *state.R
 	return problem
 }
 
+// adviseSwitchingOff says which nodes would free so many watts of floors. It leaves the refusal as it is if it cannot find out.
+func (s *server) adviseSwitchingOff(ctx context.Context, problem *api.Problem, excess power.Watts) {
+	c := callerOf(ctx)
+	seen, err := s.confirmed.fresh(ctx)
+	if err != nil {
+		return
+	}
+	c.seen = seen
+	_ = s.withDetail(ctx, func(d *detail) error {
+		d.AdviseSwitchingOff(problem, excess, nodeReaders.allow(c.Role))
+		return nil
+	})
+}
+
 func refusalProblem(refusal *state.Refusal, revision uint64) *api.Problem {
 	code := api.CodeRefused
 	switch refusal.Code {
@@ -77,6 +96,8 @@ func refusalProblem(refusal *state.Refusal, revision uint64) *api.Problem {
 		code = api.CodeInvalid
 	case state.Denied: // a wrong role never gets this far, so the token has been revoked
 		code = api.CodeUnauthorized
+	case state.NotOwner:
+		code = api.CodeForbidden
 	case state.NotFound:
 		code = api.CodeNotFound
 	}

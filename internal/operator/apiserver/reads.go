@@ -78,7 +78,7 @@ func (s *server) registerReads() {
 		seen, err := s.withDepartures(ctx, callerOf(ctx).seen)
 		return encode(seen.DescribeCap()), err
 	})
-	get(s, "limits", "Named limits, other loads and the ramp", readers, s.limits)
+	get(s, "limits", "Named limits, other loads and the ramp; for a grid token, only its own limits", limitReaders, s.limits)
 	get(s, "whoami", "The caller's account", anyone, func(ctx context.Context, _ *none) (*answer[api.Account], error) {
 		return encode(callerOf(ctx).describe()), nil
 	})
@@ -104,11 +104,15 @@ func (s *server) status(ctx context.Context, _ *none) (*answer[api.Status], erro
 }
 
 func (s *server) nodes(ctx context.Context, in *struct {
-	Nodes string `query:"nodes" doc:"A hostlist; all nodes by default"`
+	Nodes string `query:"nodes" doc:"A hostlist of nodes or circuits; all nodes by default"`
 	State string `query:"state" enum:"ok,throttled,departing,silent,off,removed,unknown" doc:"Only nodes in this state"`
 }) (*answer[[]api.Node], error) {
+	list, err := s.nodesOf(ctx, in.Nodes)
+	if err != nil {
+		return nil, err
+	}
 	return buildAnswer(ctx, s, func(d *detail) ([]api.Node, error) {
-		names, err := expand(in.Nodes)
+		names, err := expand(list)
 		if err != nil {
 			return nil, err
 		}
@@ -162,7 +166,7 @@ func (s *server) circuits(ctx context.Context, in *struct {
 		}
 		circuits, found := d.Circuits(in.Name)
 		if !found {
-			return problemf(api.CodeNotFound, "no circuit is named %q; `wattlease circuit list` shows them", in.Name)
+			return noSuchCircuit(in.Name)
 		}
 		a = encode(circuits).ready()
 		return nil

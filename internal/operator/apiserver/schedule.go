@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/calendar"
@@ -11,10 +12,17 @@ import (
 )
 
 func (s *server) registerSchedule() {
-	post(s, addLimitPath, state.AddLimit, "Hold the machine under a named limit for some time", capSetters, func(in *api.AddLimit, r *state.Request) {
-		r.Name, r.Watts, r.Ramp, r.Times = in.Name, power.Watts(in.LimitW), power.Rate(in.RampWPerMin), timesOf(in)
+	post(s, addLimitPath, state.AddLimit, "Hold the machine or a circuit under a named limit for some time", limiters, func(in *api.AddLimit, r *state.Request) {
+		r.Name, r.Circuit = in.Name, in.Circuit
+		fillLimit(&in.LimitTerms, r)
 	})
-	post(s, "/v1/limits/remove", state.RemoveLimit, "End a named limit", operators, func(in *api.RemoveLimit, r *state.Request) {
+	post(s, changeLimitPath, state.ChangeLimit, "Change a named limit, with no gap", limiters, func(in *api.ChangeLimit, r *state.Request) {
+		r.Name = in.Name
+		if fillLimit(&in.LimitTerms, r); in.Forever {
+			r.Times.Until = calendar.Forever
+		}
+	})
+	post(s, "/v1/limits/remove", state.RemoveLimit, "End a named limit", limiters, func(in *api.RemoveLimit, r *state.Request) {
 		r.Name = in.Name
 	})
 	post(s, "/v1/limits/confirm", state.ConfirmLimits, "Say that the limits and loads are right after a recovery", operators, func(*api.ConfirmLimits, *state.Request) {})
@@ -25,28 +33,28 @@ func (s *server) registerSchedule() {
 		r.Name = in.Name
 	})
 	post(s, "/v1/ramp", state.SetRamp, "Bound how fast the machine's draw may rise", operators, func(in *api.SetRamp, r *state.Request) {
-		r.Ramp = power.Rate(in.RampWPerMin)
+		r.Ramp, r.Band = power.Rate(in.RampWPerMin), power.Watts(in.BandW)
 	})
 }
 
-// timesOf rounds outwards to whole seconds. It returns nil for a request that fails its Check.
-func timesOf(in *api.AddLimit) *state.Times {
-	if in.Check() != nil {
-		return nil
-	}
-	t := &state.Times{For: in.ForS, Zone: in.Zone}
+// fillLimit rounds times outwards to whole seconds. It skips what Check refuses, since a denied request is recorded unchecked.
+func fillLimit(in *api.LimitTerms, r *state.Request) {
+	t := &state.Times{For: in.ForS}
+	r.Watts, r.Ramp, r.Times = power.Watts(in.LimitW), power.Rate(in.RampWPerMin), t
 	if !in.From.IsZero() {
 		t.From = in.From.Unix()
 	}
 	if !in.Until.IsZero() {
 		t.Until = in.Until.Add(time.Second - 1).Unix()
 	}
-	if in.Daily != "" {
-		hours, _ := calendar.ParseHours(in.Daily)
-		location, _ := calendar.Location(in.Zone)
-		t.Daily, t.Offsets = &hours, calendar.OffsetsOf(location)
+	location, err := calendar.Location(in.Zone)
+	if err != nil {
+		return
 	}
-	return t
+	t.Zone = in.Zone
+	if t.Daily, _ = in.Hours(); t.Daily != nil || r.Kind == state.ChangeLimit && t.Zone != "" { // the limit may have hours already
+		t.Offsets = calendar.OffsetsOf(location)
+	}
 }
 
 func (s *server) limits(ctx context.Context, _ *none) (*answer[api.Limits], error) {
@@ -55,16 +63,22 @@ func (s *server) limits(ctx context.Context, _ *none) (*answer[api.Limits], erro
 		return nil, err
 	}
 	status := summary.described()
-	return encode(api.Limits{Cap: status.Cap, Schedule: status.Schedule}), nil
+	list := api.Limits{Cap: status.Cap, Schedule: status.Schedule}
+	if c := callerOf(ctx); c.Role == api.RoleGrid {
+		others := func(l api.NamedLimit) bool { return l.Actor != c.Name }
+		list.Schedule = api.Schedule{Limits: slices.DeleteFunc(slices.Clone(list.Limits), others), Loads: []api.Load{}}
+	}
+	return encode(list), nil
 }
 
 func collectSchedule(out emitter, s api.Status) {
 	gauge(out, "ceiling_watts", "The lowest of the cap and the limits in effect, less other loads.", s.CeilingW)
 	gauge(out, "ramp_watts_per_minute", "How fast the machine's draw may rise, or 0 for no bound.", s.RampWPerMin)
+	gauge(out, "ramp_band_watts", "By how much the draw may rise beyond the ramp's rate, in any period.", s.BandW)
 	flag(out, "ramp_binds", "Whether the ramp holds nodes back.", s.Ramping)
 	for _, l := range s.Limits {
 		gauge(out, "limit_watts", "A named limit, in effect or still to come.", l.LimitW, "limit", l.Name)
-		flag(out, "limit_binds", "Whether a named limit is under the cap and all others.", l.Binds, "limit", l.Name)
+		flag(out, "limit_binds", "Whether a named limit is under the cap, or its circuit's own limit, and all others.", l.Binds, "limit", l.Name)
 		if !l.From.IsZero() {
 			gauge(out, "limit_start_timestamp_seconds", "The start of a named limit's present or next period.", l.From.Unix(), "limit", l.Name)
 		}

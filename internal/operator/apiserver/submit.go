@@ -77,7 +77,7 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 				return nil, problemf(api.CodeInvalid, "%v", err)
 			}
 		}
-		saved, err := s.change(ctx, request, body.Common().DryRun)
+		saved, err := s.changeAs(ctx, body, request)
 		if err != nil {
 			return nil, s.undone(err)
 		}
@@ -94,6 +94,19 @@ func requestID(actor string, kind state.Kind, body any) (string, error) {
 	hash := sha256.New()
 	err := json.NewEncoder(hash).Encode([]any{actor, kind, body})
 	return base64.RawStdEncoding.EncodeToString(hash.Sum(nil)[:16]), err
+}
+
+// changeAs works out first what a body has left to the cluster's present state.
+func (s *server) changeAs(ctx context.Context, body interface{ Common() *api.Change }, request state.Request) (saved api.Saved, err error) {
+	note := ""
+	if limit, ok := body.(interface{ Terms() *api.LimitTerms }); ok && limit.Terms().IsShare() {
+		note, err = s.takeShare(ctx, limit.Terms(), &request)
+	}
+	if err = cmp.Or(err, s.replaceCircuitNames(ctx, &request)); err == nil {
+		saved, err = s.change(ctx, request, body.Common().DryRun)
+	}
+	saved.Note = overview.JoinNotes(saved.Note, note)
+	return saved, err
 }
 
 func (s *server) change(ctx context.Context, request state.Request, dryRun bool) (api.Saved, error) {
@@ -131,6 +144,9 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 			s.changes.write(&request, result)
 		}
 		return api.Saved{}, s.refused(ctx, &request, result.Refusal, result.Revision)
+	}
+	if slices.Contains([]state.Kind{state.AddCircuit, state.RemoveCircuit, state.ImportCircuits}, request.Kind) {
+		_, _ = s.applied.fresh(ctx) // so that the caller's next change knows the circuits' names; this one is saved either way
 	}
 	saved := api.Saved{Revision: result.Revision, Note: note}
 	if request.Kind == state.RotateKey {

@@ -12,7 +12,7 @@ import (
 type capCmd struct {
 	Get   capGetCmd   `cmd:"" default:"withargs" help:"Show the cap, and whether it is enforced."`
 	Set   capSetCmd   `cmd:"" help:"Set the cap, as in: cap set 18MW"`
-	Lower capLowerCmd `cmd:"" help:"Lower the cap by an amount, as in: cap lower 6MW"`
+	Lower capLowerCmd `cmd:"" help:"Lower the cap for good, as in: cap lower 6MW. For some hours, use: limit add"`
 	Raise capRaiseCmd `cmd:"" help:"Raise the cap by an amount, as in: cap raise 6MW"`
 }
 

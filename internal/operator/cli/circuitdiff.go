@@ -2,6 +2,7 @@ package cli
 
 import (
 	"slices"
+	"strings"
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
@@ -20,9 +21,12 @@ const (
 
 // compareCircuits groups circuits' names by what an import does to them.
 func compareCircuits(before []api.Circuit, request api.ImportCircuits) map[string][]string {
-	existing, names := map[string]api.Circuit{}, map[string][]string{}
+	existing, names, groups := map[string]api.Circuit{}, map[string][]string{}, hostlist.Groups{}
 	for _, c := range before {
-		existing[c.Name] = c
+		existing[c.Name], groups[c.Name] = c, c.Members
+	}
+	for _, c := range request.Circuits {
+		groups[c.Name] = c.Nodes
 	}
 	for _, c := range request.Circuits {
 		old, exists := existing[c.Name]
@@ -31,7 +35,7 @@ func compareCircuits(before []api.Circuit, request api.ImportCircuits) map[strin
 		switch {
 		case !exists:
 			change = added
-		case !sameNodes(old.Members, c.Nodes):
+		case !sameNodes(old.Members, c.Nodes) && !sameNodes(old.Members, resolved(groups, c.Nodes)):
 			change = rewired
 		case c.LimitW < old.LimitW:
 			change = lowered
@@ -50,6 +54,11 @@ func compareCircuits(before []api.Circuit, request api.ImportCircuits) map[strin
 		}
 	}
 	return names
+}
+
+func resolved(groups hostlist.Groups, list string) string {
+	lists, _ := groups.Resolve(list) // the roots have taken it
+	return strings.Join(lists, "")
 }
 
 func sameNodes(a, b string) bool {

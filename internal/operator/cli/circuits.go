@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -12,7 +13,7 @@ import (
 type circuitCmd struct {
 	List    circuitListCmd    `cmd:"" default:"withargs" help:"Show the circuits as a tree, with their draws and margins."`
 	Add     circuitAddCmd     `cmd:"" help:"Give some nodes a limit of their own, as in: circuit add rack001 'n[0001-0064]' 178kW"`
-	Set     circuitSetCmd     `cmd:"" help:"Set a circuit's limit, as in: circuit set rack001 150kW"`
+	Set     circuitSetCmd     `cmd:"" help:"Set a circuit's own limit, as in: circuit set rack001 150kW. To lower it for a while, use: limit add --circuit"`
 	Remove  circuitRemoveCmd  `cmd:"" help:"End a circuit. Those inside it stay."`
 	Import  circuitImportCmd  `cmd:"" help:"Add and change circuits from a CSV file of name, nodes and limit, as one change."`
 	Confirm circuitConfirmCmd `cmd:"" help:"Say that the circuits are right after a recovery. Until then, nodes stay at their floors."`
@@ -33,9 +34,16 @@ func (cmd *circuitListCmd) Run(ctx context.Context) error {
 		p.row("CIRCUIT", "LIMIT", "DRAW", "MARGIN", "FLOORS", "STATE", "NODES")
 		for _, c := range list.Circuits {
 			indent := strings.Repeat("  ", max(c.Depth-list.Circuits[0].Depth, 0))
-			p.row(indent+c.Name, exact(c.LimitW), drawOf(c.Usage), marginOf(c), about(c.FloorsW), stateOf(c), brief(c.Members))
+			p.row(indent+c.Name, limitOf(c), drawOf(c.Usage), marginOf(c), about(c.FloorsW), stateOf(c), brief(c.Members))
 		}
 	})
+}
+
+func limitOf(c api.Circuit) string {
+	if c.BindingLimit != "" {
+		return fmt.Sprintf("%s (limit %s; its own is %s)", exact(c.CeilingW), c.BindingLimit, exact(c.LimitW))
+	}
+	return exact(c.LimitW).String()
 }
 
 // marginOf gives only the least where some nodes do not answer.
@@ -47,7 +55,7 @@ func marginOf(c api.Circuit) string {
 }
 
 func stateOf(c api.Circuit) string {
-	switch why := whyUnenforced(c.Standing, c.LimitW, c.EnforcedW, c.Overdrawn); {
+	switch why := whyUnenforced(c.Standing, cmp.Or(c.CeilingW, c.LimitW), c.EnforcedW, c.Overdrawn); {
 	case why != "":
 		return why
 	case c.Binds:
@@ -59,7 +67,7 @@ func stateOf(c api.Circuit) string {
 type circuitAddCmd struct {
 	changing
 	Name  string   `arg:"" help:"A name for it."`
-	Nodes string   `arg:"" help:"A hostlist of nodes that are registered, or in another circuit."`
+	Nodes string   `arg:"" help:"A hostlist of nodes or circuits. Each node must be registered, or in another circuit."`
 	Power []string `arg:"" name:"limit" help:"The most that they may draw together, with its unit."`
 }
 

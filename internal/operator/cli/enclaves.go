@@ -33,7 +33,7 @@ func (cmd *enclaveListCmd) Run(ctx context.Context) error {
 type enclaveCreateCmd struct {
 	changing
 	Name  string `arg:"" help:"The new enclave's name."`
-	Nodes string `arg:"" help:"A hostlist."`
+	Nodes string `arg:"" help:"A hostlist of nodes or circuits."`
 }
 
 func (cmd *enclaveCreateCmd) Run(ctx context.Context) error {

@@ -25,7 +25,7 @@ func (cmd *floorListCmd) Run(ctx context.Context) error {
 
 type floorSetCmd struct {
 	changing
-	Nodes string   `arg:"" help:"A hostlist."`
+	Nodes string   `arg:"" help:"A hostlist of nodes or circuits."`
 	Power []string `arg:"" help:"Each node's new floor, with its unit."`
 }
 

@@ -9,7 +9,7 @@ import (
 
 type revokeKeyCmd struct {
 	changing
-	Nodes string `arg:"" help:"A hostlist. It may name removed nodes, and unknown ones whose floors are reserved."`
+	Nodes string `arg:"" help:"A hostlist of nodes or circuits. It may name removed nodes, and unknown ones whose floors are reserved."`
 }
 
 func (cmd *revokeKeyCmd) Run(ctx context.Context) error {

@@ -17,7 +17,8 @@ import (
 
 type limitCmd struct {
 	List    limitListCmd    `cmd:"" default:"withargs" help:"Show the limits that are in effect or still to come."`
-	Add     limitAddCmd     `cmd:"" help:"Add a limit, as in: limit add dr-4711 18MW --from 'tomorrow 14:00' --until 18:00"`
+	Add     limitAddCmd     `cmd:"" help:"Add a limit, as in: limit add dr --less 20% --from +10m --for 2h"`
+	Set     limitSetCmd     `cmd:"" help:"Change a limit with no gap, as in: limit set dr --until 19:30"`
 	Remove  limitRemoveCmd  `cmd:"" help:"End a limit. One with a ramp is left at that rate, unless you remove it again."`
 	Confirm limitConfirmCmd `cmd:"" help:"Say that the limits and loads are right after a recovery. Until then, nodes stay at their floors."`
 }
@@ -34,14 +35,14 @@ func (cmd *limitListCmd) Run(ctx context.Context) error {
 		p.linef("")
 		p.row("NAME", "LIMIT", "STATE", "RAMP", "BY", "WHEN", "REASON")
 		for _, l := range list.Limits {
-			p.row(l.Name, exact(l.LimitW), limitState(l), orDash(rateOf(l.RampWPerMin)), l.Actor, l.When, orDash(l.Reason))
+			p.row(l.Name, api.DescribeLimit(l.LimitW, l.Share, l.Circuit), limitState(l), orDash(rateOf(l.RampWPerMin)), l.Actor, l.When, orDash(l.Reason))
 		}
 	})
 }
 
 func limitState(l api.NamedLimit) string {
 	state := strings.ReplaceAll(l.State, "_", " ")
-	if l.NowW > l.LimitW {
+	if l.NowW != 0 && l.NowW != l.LimitW {
 		state += fmt.Sprintf(", now at %s", about(l.NowW))
 	}
 	if l.Binds {
@@ -59,7 +60,7 @@ func rateOf(perMinute int64) string {
 
 func describeLimit(l api.NamedLimit) string {
 	if l.Name != api.CapRamp {
-		return fmt.Sprintf("%s of %s (%s): %s", l.Name, exact(l.LimitW), limitState(l), l.When)
+		return fmt.Sprintf("%s of %s (%s): %s", l.Name, api.DescribeLimit(l.LimitW, l.Share, l.Circuit), limitState(l), l.When)
 	}
 	if l.From.IsZero() {
 		return fmt.Sprintf("the cap is rising at %s, and is now at %s", rateOf(l.RampWPerMin), about(l.NowW))
@@ -86,95 +87,80 @@ func printSchedule(p printer, s api.Schedule) {
 
 type limitAddCmd struct {
 	changing
-	Name  string         `arg:"" help:"A name for it, such as the utility's number for the event."`
-	Power []string       `arg:"" name:"limit" help:"The most that the machine and the other loads may draw together, with its unit."`
-	From  string         `placeholder:"TIME" help:"When it must be in force: 14:00 (today), 'tomorrow 14:00', '2027-01-06 14:00' or 2027-01-06T14:00+01:00. Now by default."`
-	Until string         `placeholder:"TIME" xor:"end" help:"When it ends. A bare time of day is the next after its start. Never by default."`
-	For   *time.Duration `placeholder:"4h" xor:"end" help:"How long it lasts."`
-	Daily string         `placeholder:"22:00-06:00" help:"It is in effect only in these hours of each day."`
-	Zone  string         `placeholder:"Europe/Berlin" help:"The zone of its times. This machine's by default."`
-	Ramp  power.Rate     `placeholder:"RATE" help:"Approach and leave it at this rate, such as 1MW/min. It is still reached by its start."`
+	Name string `arg:"" help:"A name for it, such as the utility's number for the event."`
+	limitFlags
+	Circuit string `placeholder:"NAME" help:"Limit only this circuit, and not the whole machine."`
+}
+
+// Help is kong's longer description.
+func (*limitAddCmd) Help() string {
+	return `A limit starts now and never ends, unless you say otherwise. The lowest of all limits wins.
+
+  wattlease limit add dr --less 20% --from +10m --for 2h
+  wattlease limit add peak 20MW --days mon-fri --daily 08:00-18:00
+  wattlease limit add cdu3 900kW --circuit hallA --for 4h`
 }
 
 func (cmd *limitAddCmd) Run(ctx context.Context) error {
-	request, err := cmd.request()
-	if err != nil {
+	terms, err := cmd.terms(time.Time{})
+	request := api.AddLimit{Change: cmd.change(), Name: cmd.Name, Circuit: cmd.Circuit, LimitTerms: terms}
+	if cmd.From == "now" { // which is left to the roots' clocks
+		request.From = time.Time{}
+	}
+	if err == nil && len(cmd.Power) == 0 && cmd.Less == "" {
+		err = errors.New("give the limit a name and its power, as in `limit add dr 18MW`, or how much less, as in `limit add dr --less 20%`")
+	}
+	if err = cmp.Or(err, request.Check()); err != nil {
 		return Report(err, cmd.JSON)
 	}
 	return applyLimit(ctx, &cmd.changing, cmd.Name, (*client.Client).AddLimit, request)
 }
 
-func (cmd *limitAddCmd) request() (api.AddLimit, error) {
-	watts, err := parsePower(cmd.Power)
+type limitSetCmd struct {
+	changing
+	Name string `arg:"" help:"The limit."`
+	limitFlags
+}
+
+// Help is kong's longer description.
+func (*limitSetCmd) Help() string {
+	return `What you leave out stays as it is. Times are in the limit's zone, and --for counts from its start.
+
+  wattlease limit set dr --until 19:30
+  wattlease limit set dr --less 30%
+  wattlease limit set heat --until never`
+}
+
+func (cmd *limitSetCmd) Run(ctx context.Context) error {
+	request := api.ChangeLimit{Change: cmd.change(), Name: cmd.Name, Forever: cmd.Until == "never"}
+	return applyLimit(ctx, &cmd.changing, cmd.Name, cmd.send, request)
+}
+
+// send reads the limit first, for the zone and the day of the times that were typed.
+func (cmd *limitSetCmd) send(c *client.Client, ctx context.Context, r api.ChangeLimit) (api.Saved, error) { //nolint:revive // the order of a sender
+	old, err := findLimit(ctx, c, r.Name)
 	if err != nil {
-		return api.AddLimit{}, err
+		return api.Saved{}, err
 	}
-	r := api.AddLimit{Change: cmd.change(), Name: cmd.Name, LimitW: watts, Daily: cmd.Daily, Zone: cmd.Zone, RampWPerMin: int64(cmd.Ramp)}
-	for _, read := range []func(*api.AddLimit) error{cmd.readLength, cmd.readZone, cmd.readTimes} {
-		if err := read(&r); err != nil {
-			return api.AddLimit{}, err
-		}
+	namedZone := cmd.Zone != ""
+	cmd.Zone = cmp.Or(cmd.Zone, old.Zone)
+	r.LimitTerms, err = cmd.terms(old.From)
+	if !namedZone && !cmd.namesTime() {
+		r.Zone = ""
 	}
-	return r, r.Check()
+	if err = cmp.Or(err, r.Check()); err != nil {
+		return api.Saved{}, err
+	}
+	return c.ChangeLimit(ctx, r)
 }
 
-func (cmd *limitAddCmd) readLength(r *api.AddLimit) (err error) {
-	if cmd.For == nil {
-		return nil
+// findLimit returns zeros if no limit has the name.
+func findLimit(ctx context.Context, c *client.Client, name string) (api.NamedLimit, error) {
+	list, err := c.Limits(ctx)
+	if i := slices.IndexFunc(list.Limits, func(l api.NamedLimit) bool { return l.Name == name }); i >= 0 {
+		return list.Limits[i], nil
 	}
-	if *cmd.For == 0 {
-		return errors.New("--for must be above zero")
-	}
-	r.ForS, err = wholeSeconds("--for", *cmd.For)
-	return err
-}
-
-// readZone does without this machine's zone if the limit names no time.
-func (cmd *limitAddCmd) readZone(r *api.AddLimit) (err error) {
-	if r.Zone == "" {
-		r.Zone, err = calendar.LocalZone()
-	}
-	if cmp.Or(cmd.From, cmd.Until, cmd.Daily) == "" {
-		return nil
-	}
-	return err
-}
-
-func (cmd *limitAddCmd) readTimes(r *api.AddLimit) error {
-	location, err := calendar.Location(r.Zone)
-	if err != nil {
-		return err
-	}
-	if err := cmd.checkZones(location); err != nil {
-		return err
-	}
-	now := time.Now().In(location)
-	start := now
-	if cmd.From != "" && cmd.From != "now" { // which is left to the roots' clocks
-		start, err = calendar.ParseStart(cmd.From, now)
-		r.From = start
-	}
-	if err == nil && cmd.Until != "" {
-		r.Until, err = calendar.ParseEnd(cmd.Until, now, start)
-	}
-	return err
-}
-
-// checkZones refuses to guess whether a time with no offset is in this machine's zone, or in that of another flag's time.
-func (cmd *limitAddCmd) checkZones(local *time.Location) error {
-	var foreign, bare string
-	for _, text := range []string{cmd.From, cmd.Until, cmd.Daily} {
-		switch t, hasOffset := calendar.ParseWithOffset(text); {
-		case hasOffset && !calendar.SameOffset(t, local):
-			foreign = text
-		case !hasOffset && text != "" && !strings.EqualFold(text, "now"):
-			bare = text
-		}
-	}
-	if cmd.Zone != "" || foreign == "" || bare == "" {
-		return nil
-	}
-	return fmt.Errorf("%.40q could be in this machine's zone, %s, or in that of %.40q; say which with --zone, as in --zone America/New_York", bare, local, foreign)
+	return api.NamedLimit{}, err
 }
 
 func wholeSeconds(flag string, d time.Duration) (int64, error) {
@@ -195,15 +181,11 @@ func applyLimit[R any](ctx context.Context, f *changing, name string, send sende
 
 // printLimit returns the limit's state, or "" if it is not listed.
 func (f *changing) printLimit(ctx context.Context, c *client.Client, name string) (state string) {
-	list, _ := c.Limits(ctx) // the change is saved either way, and the wait reports an outage
-	i := slices.IndexFunc(list.Limits, func(l api.NamedLimit) bool { return l.Name == name })
-	if i < 0 {
-		return ""
+	l, _ := findLimit(ctx, c, name) // the change is saved either way, and the wait reports an outage
+	if l.Name != "" && !f.JSON {
+		fmt.Println(describeLimit(l))
 	}
-	if !f.JSON {
-		fmt.Println(describeLimit(list.Limits[i]))
-	}
-	return list.Limits[i].State
+	return l.State
 }
 
 type limitRemoveCmd struct {

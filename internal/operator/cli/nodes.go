@@ -30,7 +30,7 @@ type nodeCmd struct {
 
 type nodeListCmd struct {
 	common
-	Nodes string `arg:"" optional:"" help:"A hostlist; all nodes by default."`
+	Nodes string `arg:"" optional:"" help:"A hostlist of nodes or circuits; all nodes by default."`
 	State string `enum:"any,ok,throttled,departing,silent,off,removed,unknown" default:"any" help:"Show only nodes in this state: ${enum}."`
 }
 
@@ -90,7 +90,7 @@ func (f hardwareFlags) hardware() api.HardwareChange {
 type nodeAddCmd struct {
 	changing
 	hardwareFlags
-	Nodes string `arg:"" help:"A hostlist."`
+	Nodes string `arg:"" help:"A hostlist of nodes or circuits."`
 	To    string `placeholder:"ENCLAVE" help:"Their enclave; by default the root chooses."`
 }
 
@@ -102,7 +102,7 @@ func (cmd *nodeAddCmd) Run(ctx context.Context) error {
 type nodeSetCmd struct {
 	changing
 	hardwareFlags
-	Nodes string `arg:"" help:"A hostlist."`
+	Nodes string `arg:"" help:"A hostlist of nodes or circuits."`
 }
 
 func (cmd *nodeSetCmd) Run(ctx context.Context) error {
@@ -114,7 +114,7 @@ func (cmd *nodeSetCmd) Run(ctx context.Context) error {
 
 type nodeOffCmd struct {
 	changing
-	Nodes string `arg:"" help:"A hostlist. It may name removed or unknown nodes whose floors are reserved."`
+	Nodes string `arg:"" help:"A hostlist of nodes or circuits. It may name removed or unknown nodes whose floors are reserved."`
 	Spare bool   `help:"Only the second machines under these names are down. The nodes stay on."`
 }
 
@@ -124,7 +124,7 @@ func (cmd *nodeOffCmd) Run(ctx context.Context) error {
 
 type nodeOnCmd struct {
 	changing
-	Nodes string `arg:"" help:"A hostlist."`
+	Nodes string `arg:"" help:"A hostlist of nodes or circuits."`
 }
 
 func (cmd *nodeOnCmd) Run(ctx context.Context) error {
@@ -133,7 +133,7 @@ func (cmd *nodeOnCmd) Run(ctx context.Context) error {
 
 type nodeRemoveCmd struct {
 	changing
-	Nodes string `arg:"" help:"A hostlist."`
+	Nodes string `arg:"" help:"A hostlist of nodes or circuits."`
 }
 
 func (cmd *nodeRemoveCmd) Run(ctx context.Context) error {
@@ -142,7 +142,7 @@ func (cmd *nodeRemoveCmd) Run(ctx context.Context) error {
 
 type nodeMoveCmd struct {
 	changing
-	Nodes string `arg:"" help:"A hostlist."`
+	Nodes string `arg:"" help:"A hostlist of nodes or circuits."`
 	To    string `arg:"" name:"enclave" help:"A new name makes an enclave; an emptied one ends."`
 }
 

@@ -12,7 +12,7 @@ import (
 type Commands struct {
 	Status  statusCmd  `cmd:"" group:"Operating" help:"Show the cap, the draw, what is not yet enforced and what is wrong."`
 	Cap     capCmd     `cmd:"" group:"Operating" help:"Show or change the machine's power cap."`
-	Limit   limitCmd   `cmd:"" group:"Operating" help:"Show, add or remove named limits, which come and go by themselves. The lowest wins."`
+	Limit   limitCmd   `cmd:"" group:"Operating" help:"Show, add, change or remove named limits on the machine or a circuit, which come and go by themselves."`
 	Load    loadCmd    `cmd:"" group:"Operating" help:"Show or set other loads on the feed, which are taken off the cap."`
 	Ramp    rampCmd    `cmd:"" group:"Operating" help:"Show or bound how fast the machine's draw may rise."`
 	Feed    feedCmd    `cmd:"" group:"Operating" help:"Show or change what the building delivers, which no cap may pass."`

@@ -49,6 +49,11 @@ func (c *Client) AddLimit(ctx context.Context, r api.AddLimit) (api.Saved, error
 	return c.change(ctx, "/v1/limits/add", &r)
 }
 
+// ChangeLimit changes a named limit, with no gap.
+func (c *Client) ChangeLimit(ctx context.Context, r api.ChangeLimit) (api.Saved, error) {
+	return c.change(ctx, "/v1/limits/set", &r)
+}
+
 // RemoveLimit ends a named limit.
 func (c *Client) RemoveLimit(ctx context.Context, r api.RemoveLimit) (api.Saved, error) {
 	return c.change(ctx, "/v1/limits/remove", &r)

@@ -25,7 +25,7 @@ func (s *Summary) captureBreaches(saved *state.State) (found []breach) {
 	}
 	check("", saved.Ceiling(), saved.Floors(), saved.Overdraws(), len(s.mended))
 	for _, c := range saved.Circuits {
-		check(c.Name, c.Limit, c.Floors(), c.Overdraws(), s.sightings[c].Mended)
+		check(c.Name, c.Ceiling(), c.Floors(), c.Overdraws(), s.sightings[c].Mended)
 	}
 	slices.SortStableFunc(found, func(a, b breach) int { return cmp.Compare(b.percent(), a.percent()) })
 	return found

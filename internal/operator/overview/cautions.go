@@ -19,10 +19,15 @@ func Caution(s *state.State, r *state.Request) string {
 	if r.Denied != "" { // it is only recorded, and nothing has bounded what it names
 		return ""
 	}
-	notes := []string{cautionOfMachine(s, r), cautionOfJob(s.Job(r.Name), r), cautionOfSchedule(s, r), cautionOfOffNodes(s, r)}
+	notes := []string{cautionOfMachine(s, r), cautionOfJob(s.Job(r.Name), r), cautionOfSchedule(s, r), cautionOfNamedLimit(s, r), cautionOfOffNodes(s, r)}
 	if command := awaitedConfirmation(s, r.Kind); command != "" {
 		notes = slices.Insert(notes, 0, fmt.Sprintf("since the recovery, nodes stay at their floors until `wattlease %s`", command))
 	}
+	return JoinNotes(notes...)
+}
+
+// JoinNotes makes one note of those that are not empty.
+func JoinNotes(notes ...string) string {
 	return strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; ")
 }
 
@@ -31,7 +36,7 @@ func awaitedConfirmation(s *state.State, kind state.Kind) string {
 	switch {
 	case s.Doubts.Has(state.DoubtCircuits) && slices.Contains([]state.Kind{state.SetCap, state.SetLimit, state.AddCircuit, state.ImportCircuits}, kind):
 		return "circuit confirm"
-	case s.Doubts.Has(state.DoubtLimits) && slices.Contains([]state.Kind{state.SetCap, state.AddLimit}, kind):
+	case s.Doubts.Has(state.DoubtLimits) && slices.Contains([]state.Kind{state.SetCap, state.AddLimit, state.ChangeLimit}, kind):
 		return "limit confirm"
 	case s.Doubts.Has(state.DoubtKeys) && kind == state.SetCap:
 		return "token confirm"
@@ -105,12 +110,8 @@ func cautionOfSchedule(s *state.State, r *state.Request) string {
 	switch {
 	case r.Kind == state.ConfirmLimits && !s.Doubts.Has(state.DoubtLimits):
 		return "no recovery has put the limits in doubt"
-	case r.Kind == state.AddLimit && r.Watts >= s.Cap && !s.CapUnnamed():
-		return fmt.Sprintf("a limit of %v holds nothing back while the cap is %v", r.Watts, s.Cap)
-	case r.Kind == state.AddLimit && r.Ramp != 0 && rampBeginsAt(r) < s.Gross():
-		return fmt.Sprintf("the limit starts too soon for its ramp, so what the machine may take falls at once from %v to %v, and only then at %v", s.Gross(), rampBeginsAt(r), r.Ramp)
-	case r.Kind == state.SetRamp && r.Ramp != 0 && s.Schedule.Ramp == 0:
-		return "under a ramp, a job whose draw swings stays near the level of its dips, and a new job gets its power only at that rate"
+	case r.Kind == state.SetRamp && r.Ramp != 0 && r.Band == 0 && (s.Schedule.Ramp == 0 || s.Schedule.Band != 0):
+		return "under a ramp with no --band, a job whose draw swings stays near the level of its dips, and a new job gets its power only at that rate"
 	case r.Kind == state.SetLoad && load.KeepsTerms(r):
 		return fmt.Sprintf("load %s gets no longer TTL and no lower fallback, since terms that were sent later have come first; if none were, check the senders' clocks", r.Name)
 	case r.Kind == state.SetLoad && load.Outdates(r) && r.Watts < load.Watts:
@@ -125,30 +126,45 @@ func cautionOfSchedule(s *state.State, r *state.Request) string {
 	return ""
 }
 
-// rampBeginsAt returns what a new limit allows as it is added.
-func rampBeginsAt(r *state.Request) power.Watts {
-	l := r.NewLimit()
-	return l.Lowest(r.Now)
+func cautionOfNamedLimit(s *state.State, r *state.Request) string {
+	l, found := s.Schedule.LimitAfter(r)
+	switch c := s.Circuit(l.Circuit); {
+	case !found:
+	case c != nil && l.Watts >= c.Limit:
+		return fmt.Sprintf("a limit of %v holds nothing back while that of circuit %s is %v", l.Watts, c.Name, c.Limit)
+	case l.Watts >= s.Cap && !s.CapUnnamed():
+		return fmt.Sprintf("a limit of %v holds nothing back while the cap is %v", l.Watts, s.Cap)
+	case l.Ramp != 0 && l.Lowest(r.Now) < s.Gross():
+		return fmt.Sprintf("the limit starts too soon for its ramp, so what the machine may take falls at once from %v to %v, and only then at %v", s.Gross(), l.Lowest(r.Now), l.Ramp)
+	case l.Actor != r.Actor:
+		return fmt.Sprintf("limit %s is that of %s, who may need to be told", l.Name, l.Actor)
+	}
+	return ""
 }
 
 // cautionOfOffNodes is for a limit that will have `node on` refused. That holds from now, however far off the limit's start is.
 func cautionOfOffNodes(s *state.State, r *state.Request) string {
-	if r.Kind != state.AddLimit || s.OffCount() == 0 {
+	l, found := s.Schedule.LimitAfter(r)
+	if !found || s.OffCount() == 0 {
 		return ""
 	}
-	lowest := lowestWithAllOn(s)
-	if r.Watts >= lowest {
+	lowest := lowestWithAllOn(s, s.Circuit(l.Circuit))
+	if l.Watts >= lowest {
 		return ""
 	}
 	return fmt.Sprintf("from now until the limit has ended, the nodes that are off cannot all be switched on, by you or by Slurm; their floors would need a limit of %v", lowest)
 }
 
-// lowestWithAllOn returns the lowest limit under which every node that is off could be switched on. Other loads count at their fallbacks, as they will then.
-func lowestWithAllOn(s *state.State) power.Watts {
+// lowestWithAllOn returns the lowest limit on a circuit, or on the machine if c is nil, under which every node that is off could
+// be switched on. Other loads count at their fallbacks, as they will then.
+func lowestWithAllOn(s *state.State, c *state.Circuit) power.Watts {
 	_, _, loads := s.Tightest()
 	lowest := s.LowestCap() - s.Schedule.Loaded + loads
+	if c != nil {
+		lowest = s.LowestLimit(c)
+	}
 	for n := range s.OffNodes() {
-		if !s.HasFloor(n.Name) {
+		if !s.HasFloor(n.Name) && (c == nil || slices.Contains(slices.Collect(n.Circuit.Outward()), c)) {
 			lowest += max(n.TargetFloor(), n.Dormant)
 		}
 	}

@@ -2,6 +2,7 @@ package overview
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -18,7 +19,7 @@ import (
 // circuit is a copy of what may change in a circuit. Of the original, only its name, nodes and size are read.
 type circuit struct {
 	original, parent     *state.Circuit
-	limit                power.Watts
+	limit, own           power.Watts // its ceiling, and its own limit
 	floors, lowest, held power.Watts
 	// level is the lowest water level of the circuit, those around it, and the cap. binder is the circuit that has it, or nil for the cap.
 	level  water.Level
@@ -30,7 +31,7 @@ type circuit struct {
 
 func captureCircuit(now clock.Time, r *root.Root, c *state.Circuit, machine water.Level) circuit {
 	captured := circuit{
-		original: c, parent: c.Parent, limit: c.Limit, floors: c.Floors(), lowest: r.State().LowestLimit(c), held: c.Held(), level: machine,
+		original: c, parent: c.Parent, limit: c.Ceiling(), own: c.Limit, floors: c.Floors(), lowest: r.State().LowestLimit(c), held: c.Held(), level: machine,
 		overdraws: c.Overdraws(), enforcement: r.State().CircuitEnforcement(c),
 	}
 	lowest := water.Top
@@ -45,16 +46,39 @@ func captureCircuit(now clock.Time, r *root.Root, c *state.Circuit, machine wate
 
 func (c circuit) binds() bool { return c.binder == c.original }
 
+// bindingOn returns the named limit that is under a circuit's own limit and all others, or "".
+func (s Stamp) bindingOn(c *circuit) (name string) {
+	if c.limit < c.own {
+		name, _ = s.Schedule.LowestOn(c.original.Name)
+	}
+	return name
+}
+
+// describeLimitOf names a circuit and says what it is held under.
+func (s Stamp) describeLimitOf(c *circuit) string {
+	if name := s.bindingOn(c); name != "" {
+		return fmt.Sprintf("%s, which limit %s holds under %v", c.original.Name, name, c.limit)
+	}
+	return fmt.Sprintf("%s, whose limit is %v", c.original.Name, c.limit)
+}
+
 // circuitCounts is what a summary has of the circuits.
 type circuitCounts struct {
 	circuits, binding int
 	unenforced        int
 	overLimit         []circuit // their reserved floors pass their limits
+
+	ownLimits map[string]power.Watts // of those that have named limits
 }
 
 // countCircuits costs a step for each circuit.
 func countCircuits(now clock.Time, r *root.Root, machine water.Level, seen sightings) (counts circuitCounts) {
-	counts.circuits = len(r.State().Circuits)
+	counts.circuits, counts.ownLimits = len(r.State().Circuits), map[string]power.Watts{}
+	for _, l := range r.State().Schedule.Limits {
+		if c := r.State().Circuit(l.Circuit); c != nil {
+			counts.ownLimits[c.Name] = c.Limit
+		}
+	}
 	for _, original := range r.State().Circuits {
 		if r.CircuitLevel(now, original) < water.TierPeak && captureCircuit(now, r, original, machine).binds() {
 			counts.binding++
@@ -205,11 +229,12 @@ func (d *Detail) describeCircuit(b *branch) api.Circuit {
 	verdict := b.enforcement.With(d.sightings[b.original])
 	described := api.Circuit{
 		Name: b.original.Name, Depth: b.depth, Members: b.original.Nodes, Binds: b.binds(), Overdrawn: b.overdraws.Machines,
-		LimitW: int64(b.limit), EnforcedW: int64(verdict.Watts), Standing: api.Standing(verdict.Standing), FloorsW: int64(b.floors), HeldW: int64(b.held),
+		LimitW: int64(b.own), CeilingW: int64(b.limit), BindingLimit: d.bindingOn(b.circuit),
+		EnforcedW: int64(verdict.Watts), Standing: api.Standing(verdict.Standing), FloorsW: int64(b.floors), HeldW: int64(b.held),
 		Usage: usageOf(len(b.members), totals),
 	}
 	addUsage(&described.Usage, unleased(b.floors-membersFloors))
-	described.MarginW = described.LimitW - described.DrawW
+	described.MarginW = described.CeilingW - described.DrawW
 	if b.parent != nil {
 		described.Parent = b.parent.Name
 	}

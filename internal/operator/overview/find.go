@@ -74,9 +74,22 @@ func (d *Detail) membersOf(kind, name string) (_ group, found bool) {
 		}
 	case "nodes":
 		names, _ := hostlist.Expand(name) // what is no hostlist names nothing
+		names = d.withNodesOfCircuits(names)
 		slices.Sort(names)
 		members, unknown := d.named(slices.Compact(names))
 		return members, unknown == "" && len(members) > 0
 	}
 	return nil, false
+}
+
+// withNodesOfCircuits replaces each name that is a circuit's, and no node's.
+func (d *Detail) withNodesOfCircuits(names []string) (nodes []string) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if d.entryOf(name) == nil && d.circuitNamed(name) != nil {
+			nodes = append(nodes, d.circuitNamed(name).members.names()...)
+		} else {
+			nodes = append(nodes, name)
+		}
+	}
+	return nodes
 }

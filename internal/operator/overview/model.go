@@ -26,7 +26,8 @@ type model struct {
 
 type modelCircuit struct {
 	name    string
-	limit   power.Watts
+	limit   power.Watts // its ceiling
+	own     power.Watts
 	outside power.Watts // the floors that are no member's
 	places  []int32     // in members
 	set     bool        // by the request
@@ -44,7 +45,7 @@ func (d *Detail) model() *model {
 		m.members[d.places[member.name]].nodeJobs = jobs
 	}
 	for _, b := range d.tree().ordered {
-		c := &modelCircuit{name: b.original.Name, limit: b.limit, outside: b.lowest, places: make([]int32, len(b.members))}
+		c := &modelCircuit{name: b.original.Name, limit: b.limit, own: b.own, outside: b.lowest, places: make([]int32, len(b.members))}
 		for i, member := range b.members {
 			c.places[i] = d.places[member.name]
 			c.outside -= member.floor
@@ -81,7 +82,7 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 		d.followList(after, r)
 	case state.SetLimit:
 		if c := after.circuits[r.Name]; c != nil { // it may have been removed since the check
-			c.limit, c.set = r.Watts, true
+			c.own, c.set = r.Watts, true
 		}
 	case state.RemoveCircuit:
 		delete(after.circuits, r.Name)
@@ -95,6 +96,7 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 			after.circuits[c.Name] = d.newCircuit(c.Name, c.Nodes, c.Limit)
 		}
 	}
+	d.limitCircuits(after, r)
 	sheets, _ := r.Sheets() // the state has checked them
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		d.growOutside(after, r, d.entryOf(name), sheets[name])
@@ -106,6 +108,16 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 		}
 	}
 	return after
+}
+
+// limitCircuits holds the circuits of a model under the named limits that a request would leave.
+func (d *Detail) limitCircuits(after *model, r *state.Request) {
+	schedule := &d.After(r).Schedule
+	asked, _ := d.Schedule.LimitAfter(r)
+	for name, c := range after.circuits {
+		_, lowest := schedule.LowestOn(name)
+		c.limit, c.set = min(c.own, cmp.Or(lowest, c.own)), c.set || name == asked.Circuit
+	}
 }
 
 // startedJob returns the job that a start would leave on its nodes.
@@ -137,7 +149,7 @@ func (d *Detail) repeatedRun(r *state.Request, names []string) *state.Job {
 }
 
 func (d *Detail) newCircuit(name, nodes string, limit power.Watts) *modelCircuit {
-	c := &modelCircuit{name: name, limit: limit, set: true}
+	c := &modelCircuit{name: name, own: limit, set: true}
 	_ = hostlist.Each(nodes, func(name []byte) { // the state has checked it
 		if m := d.entryOf(string(name)); m != nil {
 			c.outside += floorsOf(m.strays)

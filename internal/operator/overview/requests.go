@@ -9,6 +9,7 @@ import (
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
 	"wattlease/internal/root/state"
 )
 
@@ -157,7 +158,9 @@ func describeRamp(rate power.Rate) string {
 func describeScheduling(r *state.Request) string {
 	switch r.Kind {
 	case state.AddLimit:
-		return fmt.Sprintf("add limit %s of %v%s%s", r.Name, r.Watts, describeTimes(r), describeRamp(r.Ramp))
+		return fmt.Sprintf("add limit %s of %s%s%s", r.Name, api.DescribeLimit(int64(r.Watts), r.Share, r.Circuit), describeTimes(r), describeRamp(r.Ramp))
+	case state.ChangeLimit:
+		return fmt.Sprintf("change limit %s: %s", r.Name, describeNewTerms(r))
 	case state.RemoveLimit:
 		return "remove limit " + r.Name
 	case state.ConfirmLimits:
@@ -170,7 +173,7 @@ func describeScheduling(r *state.Request) string {
 		if r.Ramp == 0 {
 			return "turn the ramp off"
 		}
-		return fmt.Sprintf("let the draw rise by at most %v", r.Ramp)
+		return fmt.Sprintf("let the draw rise by at most %s", r.Ramp.Beyond(r.Band))
 	}
 	return ""
 }
@@ -182,9 +185,32 @@ func describeTimes(r *state.Request) (described string) {
 		described = " " + describePeriod(calendar.Period{From: l.From, Until: l.Until}, l.Zone)
 	}
 	if l.Daily != nil {
-		described = fmt.Sprintf(" daily %v %s%s", l.Daily, l.Zone, described)
+		described = " " + describeHours(&l.Times) + described
 	}
 	return described
+}
+
+// describeNewTerms lists what a request changes of a limit.
+func describeNewTerms(r *state.Request) string {
+	t := cmp.Or(r.Times, &state.Times{})
+	var terms []string
+	for _, term := range []struct {
+		given bool
+		words string
+	}{
+		{r.Watts != 0, api.DescribeLimit(int64(r.Watts), r.Share, "")},
+		{t.From != 0, "from " + calendar.Format(inZone(t.From, t.Zone))},
+		{t.Until != 0 && t.Until != calendar.Forever, "until " + calendar.Format(inZone(t.Until, t.Zone))},
+		{t.Until == calendar.Forever, "with no end"},
+		{t.For != 0, fmt.Sprintf("for %v in all", time.Duration(t.For)*time.Second)},
+		{t.Daily != nil, describeHours(t)},
+		{r.Ramp != 0, fmt.Sprintf("with a ramp of %v", r.Ramp)},
+	} {
+		if term.given {
+			terms = append(terms, term.words)
+		}
+	}
+	return cmp.Or(strings.Join(terms, ", "), "in the zone "+t.Zone)
 }
 
 func describeTerms(t state.LoadTerms) (described string) {

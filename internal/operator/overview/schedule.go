@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -50,7 +51,7 @@ func (s Stamp) grossNoun() string {
 // DescribeSchedule gives the limits' states by the roots' agreed time, and their watts as the log has applied them.
 func (s *Summary) DescribeSchedule() api.Schedule {
 	sc := &s.Schedule
-	described := api.Schedule{Limits: []api.NamedLimit{}, Loads: []api.Load{}, RampWPerMin: int64(sc.Ramp), Ramping: s.view.Ramping}
+	described := api.Schedule{Limits: []api.NamedLimit{}, Loads: []api.Load{}, RampWPerMin: int64(sc.Ramp), BandW: int64(sc.Band), Ramping: s.view.Ramping}
 	for _, l := range sc.Limits {
 		described.Limits = append(described.Limits, s.describeLimit(l))
 	}
@@ -69,8 +70,10 @@ func (s *Summary) describeLimit(l state.NamedLimit) api.NamedLimit {
 	if s.now.Until > at.Until { // the log lags, as when the disks stall
 		at = sc.After(s.now)
 	}
+	own := cmp.Or(s.ownLimits[l.Circuit], s.Cap)
+	lowest, watts := sc.LowestOn(l.Circuit)
 	d := api.NamedLimit{
-		Name: l.Name, LimitW: int64(l.Watts), Binds: l.Name == s.BindingLimit(), Zone: cmp.Or(l.Zone, "UTC"),
+		Name: l.Name, LimitW: int64(l.Watts), Binds: l.Name == lowest && watts < own, Zone: cmp.Or(l.Zone, "UTC"), Circuit: l.Circuit, Share: l.Share,
 		RampWPerMin: int64(l.Ramp), Actor: l.Actor, Reason: l.Reason, When: "over",
 	}
 	next, found := l.Next(at.From)
@@ -81,14 +84,15 @@ func (s *Summary) describeLimit(l state.NamedLimit) api.NamedLimit {
 		d.Until = inZone(next.Until, l.Zone)
 	}
 	if l.Daily != nil {
-		d.Daily, d.When = l.Daily.String(), fmt.Sprintf("%s; daily %v %s", d.When, l.Daily, l.Zone)
+		d.Days, d.Daily = daysAndHours(l.Daily)
+		d.When += "; " + describeHours(&l.Times)
 	}
 	now := l.Lowest(sc.Window)
 	ahead := state.NamedLimit{Watts: l.Watts, Ramp: l.Ramp, Times: state.Times{From: next.From, Until: next.Until}}
 	switch {
 	case found && next.From < at.Until:
-		d.State, now = api.LimitInEffect, l.Watts
-	case found && now >= s.Cap:
+		d.State, now = api.LimitInEffect, min(now, l.Watts)
+	case found && now >= own:
 		d.State, now = api.LimitComing, 0
 	case found && ahead.Lowest(sc.Window) == now:
 		d.State = api.LimitApproaching
@@ -97,6 +101,23 @@ func (s *Summary) describeLimit(l state.NamedLimit) api.NamedLimit {
 	}
 	d.NowW = int64(now)
 	return d
+}
+
+// daysAndHours gives "" for every day, and for the whole day.
+func daysAndHours(h *calendar.Hours) (days, hours string) {
+	if h != nil && h.Days != 0 {
+		days = h.Days.String()
+	}
+	if h != nil && !h.AllDay() {
+		hours = h.String()
+	}
+	return days, hours
+}
+
+// describeHours gives "daily 22:00-06:00 UTC" or "mon-fri UTC".
+func describeHours(t *state.Times) string {
+	days, hours := daysAndHours(t.Daily)
+	return strings.TrimSpace(cmp.Or(days, "daily")+" "+hours) + " " + t.Zone
 }
 
 // locations saves reading a zone's file for each status. Only names of zones that exist get into it.

@@ -3,6 +3,7 @@ package overview
 import (
 	"time"
 
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/state"
@@ -18,6 +19,8 @@ type Stamp struct {
 	JobsPerNode          int
 	Accounts             []state.Account
 	TokenTime            time.Time // what they expire by; set only where tokens are checked
+
+	CircuitNodes hostlist.Groups
 
 	Overdrawn bool // some node was last seen above its grant
 
@@ -37,7 +40,7 @@ func CaptureStamp(s *state.State) Stamp {
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
 		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount() + s.OffCount(), JobsPerNode: s.JobsPerNode(),
 		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), overdraws: s.Overdraws(), enforcement: s.CeilingEnforcement(), capUnnamed: s.CapUnnamed(),
-		history: s.History, denials: s.Denials, events: s.Events, outcomes: s.Outcomes(),
+		history: s.History, denials: s.Denials, events: s.Events, outcomes: s.Outcomes(), CircuitNodes: s.CircuitNodes(),
 	}
 }
 

@@ -165,7 +165,7 @@ func (s *Summary) warnOfChanges(w *warning.List, status api.Status) {
 		}
 		said := fmt.Sprintf("revision %d was saved %s ago and is not yet enforced", p.Revision, age.Round(time.Second))
 		switch {
-		case p.Action == string(state.SetCap) || p.Action == string(state.AddLimit):
+		case p.Action == string(state.SetCap) || s.pending[i].Kind == state.AddLimit && s.pending[i].Circuit == "":
 			w.Add(warning.CapOverdue, "%s", said)
 		case p.Circuits != "":
 			w.Add(warning.LimitOverdue, "%s, so %s may still be over the limit", said, shorten(p.Circuits))

@@ -167,7 +167,7 @@ func (d *Detail) explain(l limit) string {
 			"departing":    "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
 			"probation":    "at the floor for now: the device drew more than it was granted, and has yet to obey for long enough",
 			"floors":       fmt.Sprintf("at the floor because the floors, %v, leave nothing of %s. For more, raise %s or lower other nodes' floors", d.neededFloors(), d.describeCeiling(), d.grossNoun()),
-			"ramp":         fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp),
+			"ramp":         fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp.Beyond(d.Schedule.Band)),
 			"hold_off":     "at the floor after a recovery of the roots; `wattlease status` says what ends that",
 			"off":          "an operator has said that it is powered down; `wattlease node on` brings it back",
 			"unregistered": "at the floor because it is not registered; see `wattlease node add`",
@@ -207,9 +207,9 @@ func (d *Detail) explainCircuits(l limit, nodes group) (names, text string) {
 	b := slices.MinFunc(binders, func(a, b *branch) int {
 		return cmp.Or(cmp.Compare(a.level, b.level), cmp.Compare(a.original.Name, b.original.Name))
 	})
-	which := fmt.Sprintf("circuit %s, whose limit is %v", b.original.Name, b.limit)
+	which := "circuit " + d.describeLimitOf(b.circuit)
 	if len(binders) > 1 {
-		which = fmt.Sprintf("the circuits %s, and most by %s, whose limit is %v", shorten(names), b.original.Name, b.limit)
+		which = fmt.Sprintf("the circuits %s, and most by %s", shorten(names), d.describeLimitOf(b.circuit))
 	}
 	if floorsTakeAll(b.limit, b.lowest) {
 		return names, fmt.Sprintf("limited by %s: its floors, %v, leave nothing of that. For more, raise the limit or lower its other nodes' floors", which, b.lowest)

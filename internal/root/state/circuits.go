@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 )
@@ -86,6 +87,19 @@ func (s *State) Circuit(name string) *Circuit {
 		return nil
 	}
 	return s.Circuits[i]
+}
+
+// CircuitNodes returns each circuit's hostlist, by its name. It is replaced whole, so a reader may keep it.
+func (s *State) CircuitNodes() hostlist.Groups { return s.wiredNames }
+
+func (s *State) listCircuitNodes() {
+	s.wiredNames = nil
+	if len(s.Circuits) > 0 {
+		s.wiredNames = make(hostlist.Groups, len(s.Circuits))
+	}
+	for _, c := range s.Circuits {
+		s.wiredNames[c.Name] = c.Nodes
+	}
 }
 
 // CircuitOf returns the innermost circuit that has a node's name, or nil.

@@ -201,6 +201,7 @@ func (s *State) removeCircuits(removed map[*Circuit]bool) {
 	for _, c := range s.Circuits {
 		c.Parent = surviving(c.Parent)
 	}
+	s.listCircuitNodes()
 }
 
 // addCircuits puts the new circuits in their places. They have no parts yet.
@@ -211,6 +212,7 @@ func (s *State) addCircuits(w *rewiring) {
 		}
 	}
 	slices.SortFunc(s.Circuits, byName)
+	s.listCircuitNodes()
 	for c, parent := range w.parents {
 		c.Parent = parent
 	}

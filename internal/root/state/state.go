@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
@@ -55,6 +56,7 @@ type State struct {
 	results     map[string]Result
 	floors      floorSums           // of all members and strays
 	vacant      map[string]*Circuit // the innermost circuit of each name that no registered node has
+	wiredNames  hostlist.Groups     // see CircuitNodes
 	touched     []*Circuit          // by the entry being applied
 	jobChanges  JobChanges          // by the last entry
 	turns       []*turn             // the nodes that wait for a floor to be reserved, oldest first

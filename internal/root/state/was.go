@@ -21,9 +21,9 @@ func (s *State) former(r *Request) string {
 		return wattsIfAny(s.Feed)
 	case SetRamp:
 		if s.Schedule.Ramp != 0 {
-			return s.Schedule.Ramp.String()
+			return s.Schedule.Ramp.Beyond(s.Schedule.Band)
 		}
-	case AddLimit, RemoveLimit:
+	case AddLimit, ChangeLimit, RemoveLimit:
 		limit, _ := s.Schedule.Limit(r.Name)
 		return wattsIfAny(limit.Watts)
 	case SetLoad, RemoveLoad:

@@ -1,0 +1,66 @@
+package apiserver
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root"
+	"wattlease/internal/root/state"
+)
+
+// A circuit's name stands for its nodes in any hostlist, unless a node has that name too. The names are replaced
+// before a request is saved, so the history says which nodes were meant, whatever becomes of the circuit.
+
+// nodesOf replaces the names of circuits in a hostlist.
+func (s *server) nodesOf(ctx context.Context, list string) (string, error) {
+	lists, err := s.resolve(ctx, s.latestStamp().CircuitNodes, list)
+	if err != nil {
+		return "", err
+	}
+	return lists[0], nil
+}
+
+// replaceCircuitNames lets a row of an import name the file's other circuits too. A scheduler names only nodes, and may have some that are not ours.
+func (s *server) replaceCircuitNames(ctx context.Context, r *state.Request) (err error) {
+	if r.Nodes != "" && r.Kind != state.RotateKey && callerOf(ctx).Role != api.RoleScheduler {
+		r.Nodes, err = s.nodesOf(ctx, r.Nodes)
+	}
+	if r.Kind != state.ImportCircuits {
+		return err
+	}
+	circuits, lists := hostlist.Groups{}, make([]string, len(r.Circuits))
+	maps.Copy(circuits, s.latestStamp().CircuitNodes)
+	for i, c := range r.Circuits {
+		circuits[c.Name], lists[i] = c.Nodes, c.Nodes
+	}
+	lists, err = s.resolve(ctx, circuits, lists...)
+	for i, list := range lists {
+		r.Circuits[i].Nodes = list
+	}
+	return err
+}
+
+// resolve visits the loop only for lists that name a circuit.
+func (s *server) resolve(ctx context.Context, circuits hostlist.Groups, lists ...string) ([]string, error) {
+	if len(circuits) == 0 {
+		return lists, nil
+	}
+	resolved, err := circuits.Resolve(lists...)
+	if err == nil && !slices.Equal(resolved, lists) {
+		circuits = maps.Clone(circuits)
+		if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
+			maps.DeleteFunc(circuits, func(name, _ string) bool { return r.State().HasFloor(name) || r.State().OffNode(name) != nil })
+		}); err != nil {
+			return nil, err
+		}
+		resolved, err = circuits.Resolve(lists...)
+	}
+	if err != nil {
+		return nil, problemf(api.CodeInvalid, "%v", err)
+	}
+	return resolved, nil
+}
