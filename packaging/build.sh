@@ -32,9 +32,7 @@ CGO_ENABLED=$cgo CGO_CFLAGS="-O2 -Wno-deprecated-declarations" build wattlease-g
 LIBC=$({ grep -ao 'GLIBC_2\.[0-9]\+' "$STAGE/bin/wattlease-guard" || true; } | sort -V | sed -n '$s/GLIBC_\(.*\)/libc6 (>= \1)/p')
 export LIBC
 cp -r packaging/lib "$STAGE"
-cp -r CHANGELOG.md docs/* "$STAGE/share/doc/wattlease"
-cp packaging/prometheus/alerts.yml "$STAGE/share/doc/wattlease"
-cp LICENSE "$STAGE/share/doc/wattlease/copyright"
+packaging/docs.sh "$STAGE/share/doc/wattlease"
 packaging/licences.sh "$STAGE/share/doc/wattlease/licences"
 
 name=wattlease_${VERSION}_$GOARCH

@@ -122,8 +122,8 @@ func TestPageShowsWhichLimitBindsAndWhatIsComing(t *testing.T) {
 	c := startBusyCluster(t)
 	tab := browsertest.Open(t, c.start("page", "--port", "0").await(`http://\S+`)[0]+"#token="+c.token("night-shift", api.RoleOperator))
 	tab.See("#enforced", "160 kW")
-	if tab.Shown("#schedule-section") {
-		t.Error("the page has a section for limits though there are none")
+	if tab.Shown("#schedule-list") {
+		t.Error("the page has a list of limits though there are none")
 	}
 	c.run(0, words("limit", "add", "dr-4711", "140kW", "--for", "4h", "--reason", "<b>the utility</b>"))
 	c.run(0, words("limit", "add", "night", "120kW", "--daily", "22:00-06:00", "--from", "2090-01-01 12:00", "--zone", "Europe/Berlin", "--ramp", "10kW/min"))

@@ -5,8 +5,11 @@ import (
 	"strings"
 )
 
-// maxVisits bounds the names that one call of Resolve looks at, since groups may name each other many times over.
-const maxVisits = 4 * MaxNames
+// These bound the work of one call of Resolve, since groups may name each other many times over.
+const (
+	maxVisits  = 4 * MaxNames
+	maxNesting = 8
+)
 
 // Groups gives the hostlists that some names stand for, such as those of racks. A group may name other groups.
 type Groups map[string]string
@@ -17,21 +20,23 @@ func (g Groups) Resolve(lists ...string) ([]string, error) {
 	for i, list := range lists {
 		resolved[i] = r.resolve(list, map[string]bool{})
 	}
-	if r.visits > maxVisits {
-		return nil, fmt.Errorf("the hostlists together name over %d nodes", maxVisits)
+	if r.tooLarge {
+		return nil, fmt.Errorf("the hostlists name each other over %d deep, or together name over %d nodes", maxNesting, maxVisits)
 	}
 	return resolved, nil
 }
 
 type resolver struct {
-	groups Groups
-	visits int
+	groups   Groups
+	visits   int
+	tooLarge bool
 }
 
 // resolve takes the groups that the list lies within. Their names count as those of hosts, which ends any cycle.
 func (r *resolver) resolve(list string, within map[string]bool) string {
 	count, err := Count(list)
-	if r.visits += count; err != nil || r.visits > maxVisits {
+	r.visits += count
+	if r.tooLarge = r.tooLarge || r.visits > maxVisits || len(within) > maxNesting; r.tooLarge || err != nil {
 		return list
 	}
 	isGroup := func(name []byte) bool { return r.groups[string(name)] != "" && !within[string(name)] }
@@ -45,7 +50,7 @@ func (r *resolver) resolve(list string, within map[string]bool) string {
 		return list
 	}
 	for i, group := range parts {
-		if r.visits > maxVisits {
+		if r.tooLarge {
 			return ""
 		}
 		within[group] = true

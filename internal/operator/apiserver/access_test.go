@@ -19,7 +19,7 @@ import (
 var calls = []struct{ path, body, roles string }{
 	{"/v1/status", "", "voa"},
 	{"/v1/cap", "", "voa"},
-	{"/v1/limits", "", "voa"},
+	{"/v1/limits", "", "vgoa"},
 	{"/v1/series", "", "voa"},
 	{"/v1/floors", "", "voa"},
 	{"/v1/nodes", "", "vpoa"},
@@ -33,14 +33,15 @@ var calls = []struct{ path, body, roles string }{
 	{"/metrics", "", "voa"},
 	{"/v1/jobs", "", "vsoa"},
 	{"/v1/accounting", "", "vsoa"},
-	{"/v1/whoami", "", "vspmoa"},
-	{"/v1/revisions/{revision}", "", "vspmoa"},
-	{"/openapi.json", "", "vspmoa"},
+	{"/v1/whoami", "", "vspmgoa"},
+	{"/v1/revisions/{revision}", "", "vspmgoa"},
+	{"/openapi.json", "", "vspmgoa"},
 	{"/v1/tokens", "", "a"},
 	{"/v1/backup", "", "a"},
 	{"/v1/cap", `{"cap_w":1}`, "oa"},
-	{"/v1/limits/add", `{"name":"x","limit_w":1}`, "oa"},
-	{"/v1/limits/remove", `{"name":"x"}`, "oa"},
+	{"/v1/limits/add", `{"name":"x","limit_w":1}`, "goa"},
+	{"/v1/limits/set", `{"name":"x","limit_w":1}`, "goa"},
+	{"/v1/limits/remove", `{"name":"x"}`, "goa"},
 	{"/v1/limits/confirm", `{}`, "oa"},
 	{"/v1/loads/set", `{"name":"pumps","load_w":0}`, "moa"},
 	{"/v1/loads/remove", `{"name":"x"}`, "oa"},
@@ -78,7 +79,7 @@ func TestEachRoleGetsOnlyItsOwnCalls(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		r := start(t)
 		saved := must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "shown", Nodes: "n256"}}))
-		for i, role := range []string{api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleOperator, api.RoleAdmin} {
+		for i, role := range []string{api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleGrid, api.RoleOperator, api.RoleAdmin} {
 			token := r.Token("a-"+role, role)
 			for _, c := range calls {
 				status, answer := r.call(1+i%3, token, strings.Replace(c.path, "{revision}", strconv.FormatUint(saved.Revision, 10), 1), c.body)

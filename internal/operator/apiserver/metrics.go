@@ -199,7 +199,7 @@ func collectCircuits(out emitter, circuits []api.Circuit, joules map[string]uint
 	slices.SortStableFunc(circuits, func(a, b api.Circuit) int { return a.Depth - b.Depth })
 	for _, circuit := range circuits[:min(len(circuits), maxCircuitSeries)] {
 		label := []string{"circuit", circuit.Name}
-		gauge(out, "circuit_limit_watts", "A circuit's limit as last saved.", circuit.LimitW, label...)
+		gauge(out, "circuit_limit_watts", "A circuit's own limit, or a lower named limit that applies to it.", circuit.CeilingW, label...)
 		gauge(out, "circuit_enforced_watts", "The lowest limit that is known to hold for a circuit, and at least its own.", circuit.EnforcedW, label...)
 		flag(out, "circuit_in_force", "Whether a circuit's limit is enforced.", circuit.Standing == api.Enforced, label...)
 		gauge(out, "circuit_draw_watts", "A circuit's draw, with each node that does not answer at its setting.", circuit.DrawW, label...)

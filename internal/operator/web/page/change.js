@@ -1,8 +1,10 @@
-// Changing the cap or a circuit's limit: preview, then confirm.
+// Changing the cap, a limit or the ramp: preview, then confirm.
 import { count, counted, exactWatts, unitOf, watts } from "../plot/format.js";
+import { readWatts, typed } from "./amount.js";
 import { messageOf, Problem } from "./api.js";
 import { byId, element, number, setItems, setRows, setText, userText } from "./dom.js";
 import { shortJobLabel } from "./jobs.js";
+import { newLimit, newRamp } from "./limitform.js";
 import { follow, showNotice } from "./progress.js";
 import { capHeading, presentCap } from "./schedule.js";
 
@@ -11,25 +13,31 @@ const CIRCUIT_ROWS = 3;
 
 /**
  * @typedef {object} Target What the dialog changes.
- * @property {string} noun Such as "cap".
- * @property {string} on Whose it is, such as " on rack1".
+ * @property {string} title
+ * @property {string} now How things stand, in words.
+ * @property {string} [label] Of the amount, if it asks for one.
+ * @property {boolean} [optional] The amount may be left empty.
+ * @property {number | "cap"} unit The amount starts in the unit of so many watts, or as a share of the cap.
+ * @property {string[]} [parts] The other fields to show, by their data-part.
+ * @property {string} [circuit] What that field starts with.
  * @property {string} path
- * @property {(w: number) => object} body
- * @property {number} nowW
- * @property {string} now In words, with what bounds it.
- * @property {string} button The id of the one that opens the dialog.
+ * @property {() => Request} read Throws what is wrong with the fields.
+ * @property {string} button The id of the one that has the focus afterwards.
+ *
+ * @typedef {object} Request
+ * @property {object} body
+ * @property {string} confirm The words on the button that sends it.
+ * @property {string} subject Of the notice that follows it.
+ * @property {string} [limit] The named limit that it adds or changes.
  */
 
-/**
- * The field is text because a number field drops a comma as it is typed, which turns 2,4 into 24.
- * @param {string} amount
- * @param {string} exponent Of the unit.
- */
-function readWatts(amount, exponent) {
-  if (!/^(\d+\.?\d*|\.\d+)$/.test(amount)) throw new Error("Type only digits and a decimal point, such as 18.5, and choose the unit beside them.");
-  const w = Number(`${amount}e${exponent}`);
-  if (!Number.isSafeInteger(w)) throw new Error("That is not a whole number of watts within reason. Check the unit.");
-  return w;
+/** The dialog for the cap, or for a circuit's own limit. @param {string} noun @param {string} on @param {(w: number) => object} body */
+function ownLimit(noun, on, body) {
+  const read = () => {
+    const w = readWatts("change-amount", "change-unit");
+    return { body: body(w), confirm: `Set the ${noun}${on} to ${exactWatts(w)}`, subject: `The ${noun} of ${exactWatts(w)}${on}` };
+  };
+  return { title: `Change the ${noun}${on}`, label: `New ${noun}`, read };
 }
 
 /** @param {import("./types").CircuitEffect[]} circuits */
@@ -55,7 +63,9 @@ export class ChangeDialog {
   #unit = element("change-unit", HTMLSelectElement);
   /** @type {Target | undefined} */
   #target;
-  /** What was previewed, which alone can be confirmed. @type {{target: Target, w: number, body: {request_id: string}} | undefined} */
+  /** @type {import("./types").Status | undefined} */
+  #status;
+  /** What was previewed, which alone can be confirmed. @type {Request & {path: string, body: {request_id: string}} | undefined} */
   #request;
 
   /** @param {import("./api.js").Client} client @param {() => void} onChange */
@@ -71,40 +81,49 @@ export class ChangeDialog {
     };
   }
 
-  /** @param {import("./types").Status} status */
+  /** Offers the changes that concern the whole machine. @param {import("./types").Status} status */
   offerCap(status) {
-    const now = describeCap(status);
+    this.#status = status;
     this.#offer({
-      noun: "cap", on: "", path: "/v1/cap", body: (w) => ({ cap_w: w }), nowW: status.former_w ?? status.cap_w, button: "change-cap",
-      now: `${now} The floors${status.loads_w ? " and other loads" : ""} allow no less than ${exactWatts(status.lowest_w)}, and the feed no more than ${exactWatts(status.feed_w)}.`,
+      ...ownLimit("cap", "", (w) => ({ cap_w: w })), path: "/v1/cap", unit: status.former_w ?? status.cap_w, button: "change-cap",
+      now: `${describeCap(status)} The floors${status.loads_w ? " and other loads" : ""} allow no less than ${exactWatts(status.lowest_w)}, and the feed no more than ${exactWatts(status.feed_w)}.`,
     });
+    this.#offer(newLimit(status));
+    this.#offer(newRamp(status));
   }
 
   /** @param {import("./types").Circuit} [circuit] */
   offerLimit(circuit) {
-    byId("change-limit").hidden = !circuit;
+    byId("change-limit").hidden = byId("limit-circuit").hidden = !circuit;
     if (!circuit) return;
     this.#offer({
-      noun: "limit", on: ` on ${circuit.name}`, path: "/v1/circuits/set", body: (w) => ({ name: circuit.name, limit_w: w }), nowW: circuit.limit_w,
+      ...ownLimit("limit", ` on ${circuit.name}`, (w) => ({ name: circuit.name, limit_w: w })), path: "/v1/circuits/set", unit: circuit.limit_w,
       now: `It is ${exactWatts(circuit.limit_w)} now. The floors take ${exactWatts(circuit.floors_w)}.`, button: "change-limit",
     });
+    if (this.#status) this.#offer(newLimit(this.#status, circuit));
   }
 
   /** Shows the target's button, and keeps the dialog's figures current. @param {Target} target */
   #offer(target) {
     byId(target.button).hidden = false;
-    byId(target.button).onclick = () => this.#open(target);
-    if (this.#target?.on === target.on) setText(byId("change-now"), target.now);
+    byId(target.button).onclick = () => this.open(target);
+    if (this.#target?.title === target.title && this.#target.button === target.button) setText(byId("change-now"), target.now);
   }
 
   /** @param {Target} target */
-  #open(target) {
+  open(target) {
     this.#target = target;
     element("change-form", HTMLFormElement).reset();
-    setText(byId("change-title"), `Change the ${target.noun}${target.on}`);
-    setText(byId("change-label"), `New ${target.noun}`);
+    const parts = [...(target.parts ?? []), target.label && "amount"];
+    for (const part of this.#dialog.querySelectorAll("[data-part]")) {
+      for (const attribute of ["hidden", "disabled"]) part.toggleAttribute(attribute, !parts.includes(part.getAttribute("data-part") ?? ""));
+    }
+    setText(byId("change-title"), target.title);
+    setText(byId("change-label"), target.label ?? "");
     setText(byId("change-now"), target.now);
-    this.#unit.value = String(Math.log10(unitOf(target.nowW).size));
+    element("limit-on", HTMLInputElement).value = target.circuit ?? "";
+    this.#amount.required = !target.optional;
+    this.#unit.value = target.unit === "cap" ? target.unit : String(Math.log10(unitOf(target.unit).size));
     this.#forget();
     this.#dialog.showModal();
   }
@@ -112,6 +131,7 @@ export class ChangeDialog {
   #forget() {
     this.#request = undefined;
     byId("preview").hidden = byId("change-confirm").hidden = true;
+    setText(byId("share-of-cap"), typed("limit-on") ? "% under its own limit" : "% under the cap");
     setText(byId("change-problem"), "");
   }
 
@@ -122,7 +142,7 @@ export class ChangeDialog {
    */
   async #busy(doing, work) {
     const lock = (/** @type {boolean} */ locked) => {
-      for (const id of ["change-fields", "change-preview", "change-confirm", "change-cap", "change-limit"]) byId(id).toggleAttribute("disabled", locked);
+      for (const control of document.querySelectorAll("#change-fields, #change-preview, #change-confirm, .opens, #schedule button")) control.toggleAttribute("disabled", locked);
       setText(byId("change-busy"), locked ? doing : "");
     };
     setText(byId("change-problem"), "");
@@ -147,14 +167,14 @@ export class ChangeDialog {
     this.#forget();
     const target = this.#target;
     if (!target) return;
-    const w = readWatts(this.#amount.value.trim(), this.#unit.value);
-    const reason = element("change-reason", HTMLInputElement).value.trim();
+    const request = target.read();
+    const reason = typed("change-reason");
     if (!/[^\s\p{C}]/u.test(reason)) throw new Error("Give a reason, so that others can tell from the history why this was changed.");
-    const change = { ...target.body(w), reason };
+    const change = { ...request.body, reason };
     /** @type {Required<import("./types").Saved>} */
     const { revision, preview, note } = await this.#client.call(target.path, { body: { ...change, dry_run: true } });
     const body = { ...change, if_revision: revision, request_id: crypto.randomUUID() };
-    this.#request = { target, w, body };
+    this.#request = { ...request, path: target.path, body };
     setText(byId("preview-summary"), `${preview.summary}. The machine's draw would go from ${watts(preview.draw_before_w)} to about ${watts(preview.draw_after_w)}.`);
     setItems(byId("preview-circuits"), describeCircuits(preview.circuits ?? []).map((text) => ({ text })));
     setText(byId("preview-doubt"), note ? `Note: ${note}.` : "");
@@ -170,7 +190,7 @@ export class ChangeDialog {
     const more = preview.effects.length > EFFECT_ROWS ? `${count(preview.effects.length - EFFECT_ROWS)} more jobs are affected. ` : "";
     const silent = preview.silent ? `${counted(preview.silent, "silent node")}: each is counted at its floor, or at what is held for it. ` : "";
     setText(byId("preview-note"), `${more}${silent}The change is refused if someone else changes the cluster after revision ${revision}.`);
-    setText(byId("change-confirm"), `Set the ${target.noun}${target.on} to ${exactWatts(w)}`);
+    setText(byId("change-confirm"), request.confirm);
     byId("preview-effects").hidden = !preview.effects.length;
     byId("preview").hidden = byId("change-confirm").hidden = false;
   }
@@ -178,13 +198,13 @@ export class ChangeDialog {
   /** After an unknown outcome the request is kept, so that confirming again cannot apply it twice. */
   async #confirm() {
     if (!this.#request) return;
-    const { target, w, body } = this.#request;
-    const saved = await this.#client.change(target.path, body).catch((error) => {
+    const { path, body, subject, limit } = this.#request;
+    const saved = await this.#client.change(path, body).catch((error) => {
       if (!(error instanceof Problem)) throw error;
       this.#forget();
       throw new Error(`Refused, and nothing was changed: ${error.message}`, { cause: error });
     }).finally(this.#onChange);
     this.#dialog.close();
-    follow(this.#client, saved.revision, `The ${target.noun} of ${exactWatts(w)}${target.on}`).then(this.#onChange);
+    follow(this.#client, saved.revision, subject, limit).then(this.#onChange);
   }
 }

@@ -12,22 +12,25 @@ const ROWS = 200;
 /** The tree starts unfolded to the depth at which it has at most this many rows. */
 const FIRST_ROWS = 40;
 
+/** A leader of the last release gives only a circuit's own limit. @param {Circuit} c */
+export const ceilingOf = (c) => c.ceiling_w || c.limit_w;
+
 /** @param {Circuit} c */
-const isOver = (c) => standingOf(c, c.limit_w) !== "enforced";
+const isOver = (c) => standingOf(c, ceilingOf(c)) !== "enforced";
 
 /**
  * Sensors are read at different instants, so their sum may pass a limit that is enforced while watts move.
  * @param {Circuit} c
  */
-const drawsTooMuch = (c) => isOver(c) && c.draw_w - c.unmeasured_w > c.limit_w;
+const drawsTooMuch = (c) => isOver(c) && c.draw_w - c.unmeasured_w > ceilingOf(c);
 
 /** @param {Circuit} c @param {Inside} [inside] Of a circuit that is folded. @returns {import("./dom.js").Cell} */
 export function circuitState(c, inside) {
-  if (c.floors_w > c.limit_w) return { text: "floors pass the limit", className: "bad" };
-  if (drawsTooMuch(c)) return { text: `draws ${Math.ceil((100 * (c.draw_w - c.unmeasured_w)) / c.limit_w)}% of its limit`, className: "bad" };
+  if (c.floors_w > ceilingOf(c)) return { text: "floors pass the limit", className: "bad" };
+  if (drawsTooMuch(c)) return { text: `draws ${Math.ceil((100 * (c.draw_w - c.unmeasured_w)) / ceilingOf(c))}% of its limit`, className: "bad" };
   if (isOver(c)) return { text: "not yet enforced", className: "bad" };
   if (inside?.over) return { text: `${count(inside.over)} inside not enforced`, className: "bad" };
-  if (c.binds) return { text: "binds", className: "binds" };
+  if (c.binds) return { text: c.binding_limit ? `limit ${c.binding_limit} binds` : "binds", className: "binds" };
   return { text: inside?.binding ? `${count(inside.binding)} inside binding` : "not binding", className: "muted" };
 }
 
@@ -83,7 +86,7 @@ export class CircuitTree {
     const wanted = this.#filter.value.trim().toLowerCase();
     const asTree = !wanted && this.#order.value === "tree";
     const listed = asTree ? this.#unfoldedRows() : this.all.filter((c) => c.name.toLowerCase().includes(wanted));
-    if (this.#order.value === "fullest") listed.sort((a, b) => b.draw_w / b.limit_w - a.draw_w / a.limit_w);
+    if (this.#order.value === "fullest") listed.sort((a, b) => b.draw_w / ceilingOf(b) - a.draw_w / ceilingOf(a));
     const cut = listed.length > ROWS ? `; the first ${ROWS} of ${count(listed.length)} rows are shown, so filter to see others` : "";
     const none = listed.length ? "" : "; none has that in its name";
     setText(byId("circuits-note"), `${count(this.all.filter((c) => c.binds).length)} of ${counted(this.all.length, "circuit")} binding${cut}${none}`);
@@ -98,12 +101,12 @@ export class CircuitTree {
       this.#unfolded.set(c.name, !unfolded);
       this.#draw();
     };
-    const share = (/** @type {number} */ w) => `${Math.min(100, (100 * w) / c.limit_w).toFixed(1)}%`;
+    const share = (/** @type {number} */ w) => `${Math.min(100, (100 * w) / ceilingOf(c)).toFixed(1)}%`;
     return [
       asTree && inside?.children ? { text: unfolded ? "▾" : "▸", label: `${unfolded ? "Fold" : "Unfold"} ${c.name}`, className: "fold", onClick: toggle } : "",
       { text: c.name, className: "text nested", style: { "--depth": String(asTree ? c.depth : 0) }, onClick: () => this.#onSelect(c.name) },
       {
-        text: `${drawOf(c)} of ${watts(c.limit_w)}`,
+        text: `${drawOf(c)} of ${watts(ceilingOf(c))}`,
         className: `gauge${c.binds ? " full" : ""}${drawsTooMuch(c) ? " over" : ""}`,
         style: { "--measured": share(c.draw_w - c.unmeasured_w), "--most": share(c.draw_w) },
       },

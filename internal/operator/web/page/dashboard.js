@@ -8,9 +8,11 @@ import { byId, setText } from "./dom.js";
 import { Feed } from "./feed.js";
 import { loadHistory } from "./history.js";
 import { showJobs } from "./jobs.js";
+import { changedLimit, removedLimit } from "./limitform.js";
 import { NodeMap } from "./map.js";
 import { loadUsage } from "./past.js";
 import { compareNoticeWith } from "./progress.js";
+import { showSchedule } from "./schedule.js";
 import { showStatus, showThrottled } from "./status.js";
 
 /** The map is refreshed less often on a large machine, so that one page reads at most this many nodes a second. So are the circuits. */
@@ -52,6 +54,7 @@ export function startDashboard(client, mayChange, onError) {
     const first = !status;
     status = /** @type {import("./types").Status} */ (await client.call("/v1/status"));
     showStatus(status);
+    showSchedule(status, dialog && { change: (l) => dialog.open(changedLimit(l)), remove: (l) => dialog.open(removedLimit(l)) });
     compareNoticeWith(status);
     dialog?.offerCap(status);
     circuitFeed.everyMs = 1000 * Math.max(2, status.circuits / CIRCUITS_A_SECOND);

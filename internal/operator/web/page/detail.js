@@ -1,7 +1,7 @@
 // The chosen nodes, job, enclave or circuit, and what limits it.
 import { count, counted, exactWatts, watts } from "../plot/format.js";
 import { Problem } from "./api.js";
-import { circuitState } from "./circuits.js";
+import { ceilingOf, circuitState } from "./circuits.js";
 import { byId, element, setItems, setRows, setText, shorten, userText } from "./dom.js";
 import { jobLabel, shortJobLabel } from "./jobs.js";
 import { jobFacts } from "./past.js";
@@ -165,7 +165,7 @@ export class Detail {
   #circuit(circuit, members) {
     const { parent } = circuit;
     const facts = {
-      Limit: exactWatts(circuit.limit_w),
+      Limit: userText(exactWatts(ceilingOf(circuit)) + (circuit.binding_limit ? `, by limit ${circuit.binding_limit}; its own is ${exactWatts(circuit.limit_w)}` : "")),
       State: circuitState(circuit),
       ...usageFacts(circuit),
       Margin: marginOf(circuit),

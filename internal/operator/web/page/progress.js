@@ -50,8 +50,15 @@ function ending(progress) {
   return progress.forgotten ? ". Whether it was enforced or replaced is no longer kept." : undefined;
 }
 
-/** @param {import("./api.js").Client} client @param {number} revision @param {string} what */
-export async function follow(client, revision, what) {
+/** The change of a limit that is still to come is done at once, though no node has been cut for it. @param {import("./api.js").Client} client @param {string} [name] */
+async function comingTimes(client, name) {
+  /** @type {import("./types").NamedLimit[]} */
+  const limits = name ? (await client.call("/v1/limits")).limits : [];
+  return limits.find((l) => l.name === name && l.state === "coming")?.when;
+}
+
+/** @param {import("./api.js").Client} client @param {number} revision @param {string} what @param {string} [limit] The named limit that it adds or changes. */
+export async function follow(client, revision, what, limit) {
   followed = revision;
   const show = (/** @type {string} */ text, className = "notice") => {
     if (followed === revision) showNotice(text, className);
@@ -63,6 +70,8 @@ export async function follow(client, revision, what) {
   while (followed === revision) {
     if (enforcedAt && Date.now() - enforcedAt.getTime() > NOTICE_MS) return show("");
     try {
+      const coming = !enforcedAt && (await comingTimes(client, limit));
+      if (coming) return show(`${saved}. It is to hold ${coming}.`);
       /** @type {import("./types").Progress} */
       const progress = await client.call(`/v1/revisions/${revision}?wait_ms=${WAIT_MS}`, { waitMs: WAIT_MS });
       const end = ending(progress);

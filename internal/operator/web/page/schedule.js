@@ -8,6 +8,9 @@ const CAP_RAMP = "cap";
 /** @param {number} perMinute */
 const rate = (perMinute) => `${exactWatts(perMinute)}/min`;
 
+/** @param {{ramp_w_per_min?: number, band_w?: number}} s */
+export const describeRamp = (s) => rate(s.ramp_w_per_min ?? 0) + (s.band_w ? ` beyond a band of ${exactWatts(s.band_w)}` : "");
+
 /** @param {string} name */
 const limitName = (name) => (name === CAP_RAMP ? "the cap's ramp" : `limit ${name}`);
 
@@ -31,18 +34,30 @@ const STATES = { coming: "coming", approaching: "ramping down", in_effect: "in e
 /** One with no ramp holds in full for a few seconds around its period. @type {Record<string, string>} */
 const SHARP_STATES = { ...STATES, approaching: "about to start", leaving: "just ended" };
 
-/** A limit on its ramp shows what it allows now. @param {import("./types").NamedLimit} l @returns {import("./dom.js").Row} */
-function limitRow(l) {
+/** @typedef {Record<"change" | "remove", (l: import("./types").NamedLimit) => void>} Actions What the buttons of a limit do. */
+
+/** @param {import("./types").NamedLimit} l @param {Actions} [actions] @returns {import("./dom.js").Cell[]} */
+function buttons(l, actions) {
+  if (!actions || l.name === CAP_RAMP) return ["", ""];
+  return [
+    { text: "Change", label: `Change limit ${l.name}`, className: "change", onClick: () => actions.change(l) },
+    { text: "Remove", label: `Remove limit ${l.name}`, className: "remove", onClick: () => actions.remove(l) },
+  ];
+}
+
+/** A limit on its ramp shows what it allows now. @param {import("./types").NamedLimit} l @param {Actions} [actions] @returns {import("./dom.js").Row} */
+function limitRow(l, actions) {
   const ends = l.ramp_w_per_min && { approaching: `to ${exactWatts(l.limit_w)}`, leaving: `from ${exactWatts(l.limit_w)}` }[l.state];
   const times = l.state === "leaving" && !l.daily ? "" : l.when;
-  const details = [ends, times, l.ramp_w_per_min && `ramp ${rate(l.ramp_w_per_min)}`, `by ${l.actor}`, l.reason && `“${l.reason}”`];
+  const details = [ends, l.share, times, l.ramp_w_per_min && `ramp ${rate(l.ramp_w_per_min)}`, `by ${l.actor}`, l.reason && `“${l.reason}”`];
   return {
     key: `limit ${l.name}`,
     cells: [
-      userText(limitName(l.name)),
+      userText(limitName(l.name) + (l.circuit ? ` on ${l.circuit}` : "")),
       number(ends ? watts(l.now_w ?? l.limit_w) : exactWatts(l.limit_w)),
       { text: (l.ramp_w_per_min ? STATES : SHARP_STATES)[l.state] + (l.binds ? ", binds" : ""), className: l.binds ? "binds" : "muted" },
       userText(details.filter(Boolean).join("; ")),
+      ...buttons(l, actions),
     ],
   };
 }
@@ -57,21 +72,23 @@ function loadRow(l) {
       number(`−${watts(l.load_w)}`),
       l.silent ? { text: "meter silent", className: "bad" } : { text: l.ttl_s ? "metered" : "fixed", className: "muted" },
       userText(`read ${watts(l.reading_w)} at ${zonedTime(new Date(l.read))}${fallback}`),
+      "", "",
     ],
   };
 }
 
-/** @param {import("./types").Status} s */
-export function showSchedule(s) {
+/** @param {import("./types").Status} s @param {Actions} [actions] Given if the token may make changes. */
+export function showSchedule(s, actions) {
   // The list may scroll, so what sets the ceiling is first.
-  const limitRows = (/** @type {boolean} */ binds) => s.limits.filter((l) => l.binds === binds).map(limitRow);
+  const limitRows = (/** @type {boolean} */ binds) => s.limits.filter((l) => l.binds === binds).map((l) => limitRow(l, actions));
   const rows = [...limitRows(true), ...s.loads.map(loadRow)];
   if (s.ramp_w_per_min) {
     const state = s.ramping ? { text: "holds nodes back", className: "binds" } : { text: "not binding", className: "muted" };
-    rows.push({ key: "ramp", cells: [userText("ramp"), number(rate(s.ramp_w_per_min)), state, userText("bounds how fast the draw may rise")] });
+    rows.push({ key: "ramp", cells: [userText("ramp"), number(rate(s.ramp_w_per_min)), state, userText(`the draw may rise by ${describeRamp(s)}`), "", ""] });
   }
   rows.push(...limitRows(false));
-  byId("schedule-section").hidden = !rows.length;
+  byId("schedule-section").hidden = !rows.length && !actions;
+  byId("schedule-list").hidden = !rows.length;
   setText(byId("schedule-note"), `the ceiling is ${exactWatts(s.ceiling_w)}: ${ceilingSource(s)}`);
   setRows(byId("schedule"), rows);
 }

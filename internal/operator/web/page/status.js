@@ -1,7 +1,7 @@
 // The figures at the top, and the cluster's health.
 import { count, counted, exactWatts, watts } from "../plot/format.js";
 import { byId, setItems, setRows, setText, userText } from "./dom.js";
-import { capHeading, ceilingSource, presentCap, showSchedule } from "./schedule.js";
+import { capHeading, ceilingSource, presentCap } from "./schedule.js";
 import { standingOf } from "./standing.js";
 import { showWarnings } from "./warnings.js";
 
@@ -44,7 +44,6 @@ export function showStatus(s) {
   const standing = standingOf(s, s.ceiling_w);
   if (s.approaching && ["over", "unconfirmed"].includes(standing)) figure("enforced", exactWatts(enforced), `falling on schedule, for ${ceilingSource(s)}`, "muted");
   else figure("enforced", exactWatts(enforced), standingNote(s), standing === "enforced" ? "good" : "bad");
-  showSchedule(s);
   figure("settings", watts(s.setting_w), shareOfCeiling(s.setting_w, s));
   const measured = s.draw_w - s.unmeasured_w;
   if (!s.unmeasured_w) figure("draw", watts(measured), shareOfCeiling(measured, s));

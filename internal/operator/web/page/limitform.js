@@ -1,0 +1,67 @@
+// What the dialog asks for when it adds, changes or removes a named limit, or sets the ramp.
+import { exactWatts, watts } from "../plot/format.js";
+import { chosen, readDigits, readWatts, typed } from "./amount.js";
+import { describeRamp, presentCap } from "./schedule.js";
+
+/** @typedef {import("./change.js").Target} Target */
+
+/** The unit of the amount may also be a percentage of the cap or of the draw. */
+function readPower() {
+  if (!typed("change-amount")) return {};
+  const unit = chosen("change-unit");
+  return ["cap", "draw"].includes(unit) ? { less_pct: Number(readDigits("change-amount")), of: unit } : { limit_w: readWatts("change-amount", "change-unit") };
+}
+
+/** Empty fields are left out of the request. @param {string} zone Of the hours and days. */
+function readTimes(zone) {
+  const time = (/** @type {string} */ id) => typed(id) && new Date(typed(id)).toISOString();
+  const seconds = typed("limit-hours") && Math.round(3600 * Number(readDigits("limit-hours")));
+  const fields = { from: time("limit-from"), until: time("limit-until"), for_s: seconds, daily: typed("limit-daily"), days: typed("limit-days") };
+  const given = Object.entries(fields).filter(([, value]) => value !== "");
+  return given.length ? { ...Object.fromEntries(given), zone } : {};
+}
+
+/** @param {import("./types").Status} status @param {import("./types").Circuit} [circuit] The one that the dialog opens with. @returns {Target} */
+export function newLimit(status, circuit) {
+  return {
+    title: "Add a limit", label: "Hold the draw to", path: "/v1/limits/add", unit: "cap", button: circuit ? "limit-circuit" : "add-limit",
+    parts: ["name", "share", "times", ...(status.circuits ? ["circuit"] : [])], circuit: circuit?.name,
+    now: circuit
+      ? `The circuit's own limit is ${exactWatts(circuit.limit_w)}, and it draws ${watts(circuit.draw_w)}. The lowest limit wins.`
+      : `The cap is ${presentCap(status)}, and the machine draws ${watts(status.draw_w)}. The lowest limit wins.`,
+    read() {
+      const name = typed("limit-name");
+      const body = { name, circuit: typed("limit-on") || undefined, ...readPower(), ...readTimes(Intl.DateTimeFormat().resolvedOptions().timeZone) };
+      return { body, confirm: `Add limit ${name}`, subject: `Limit ${name}`, limit: name };
+    },
+  };
+}
+
+/** @param {import("./types").NamedLimit} l @returns {Target} */
+export function changedLimit(l) {
+  return {
+    title: `Change limit ${l.name}`, label: "Hold the draw to", path: "/v1/limits/set", unit: l.limit_w, button: "add-limit", parts: ["share", "times"], optional: true,
+    now: `It is ${exactWatts(l.limit_w)}, ${l.when}. What you leave empty stays as it is. Hours and days are in the zone ${l.zone}.`,
+    read: () => ({ body: { name: l.name, ...readPower(), ...readTimes(l.zone) }, confirm: `Change limit ${l.name}`, subject: `The change of limit ${l.name}`, limit: l.name }),
+  };
+}
+
+/** @param {import("./types").NamedLimit} l @returns {Target} */
+export function removedLimit(l) {
+  return {
+    title: `Remove limit ${l.name}`, path: "/v1/limits/remove", unit: l.limit_w, button: "add-limit", now: `It is ${exactWatts(l.limit_w)}, ${l.when}. ${l.actor} added it.`,
+    read: () => ({ body: { name: l.name }, confirm: `Remove limit ${l.name}`, subject: `The removal of limit ${l.name}` }),
+  };
+}
+
+/** @param {import("./types").Status} status @returns {Target} */
+export function newRamp(status) {
+  return {
+    title: "Set the ramp", label: "The draw may rise each minute by", path: "/v1/ramp", unit: status.cap_w, button: "change-ramp",
+    now: status.ramp_w_per_min ? `It is ${describeRamp(status)} now. 0 turns it off.` : "It is off, so the draw may rise at once.",
+    read() {
+      const body = { ramp_w_per_min: readWatts("change-amount", "change-unit") };
+      return body.ramp_w_per_min ? { body, confirm: `Set the ramp to ${describeRamp(body)}`, subject: "The ramp" } : { body, confirm: "Turn the ramp off", subject: "The ramp's end" };
+    },
+  };
+}
