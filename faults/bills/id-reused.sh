@@ -5,7 +5,6 @@
 . "$(dirname "$0")/../lib/lib.sh"; . "$(dirname "$0")/../lib/queuelib.sh"
 CAP=150kW; up; priorities
 hook prolog 1 'n[01-32]' ana fluids batch; hook prolog 2 'n[33-40]' cy quake batch; wl job priority 2 high >/dev/null; sleep 8
-queue '1 n[01-32] ana fluids batch' '2 n[33-40] cy quake batch'; wl slurm reconcile # nothing dates the jobs' ends, so they pay up to this list
 hook prolog 2 'n[45-60]' dee filler spare; queue '1 n[61-62] bob genes batch' '2 n[45-60] dee filler spare'; wl slurm reconcile; sleep 6
 try job list; pinned=$(wl job list | grep -c high)
 queue; wl slurm reconcile; sleep 7; try usage --csv

@@ -1,10 +1,10 @@
 #!/bin/bash
-# Needs a real Slurm with slurmdbd: see dbdlib.sh. Jobs are suspended by hand 8 s before a reconciliation. One is resumed 8 s after it, and one is requeued.
+# Needs a real Slurm: see slurmlib.sh. Jobs are suspended by hand 8 s before a reconciliation. One is resumed 8 s after it, and one is requeued.
 # Two more are suspended after it: one is cancelled, and one is resumed and ends, before the next.
 # Right: each is billed the time that Slurm counts. 541ef50: each is billed its suspension up to the next reconciliation or its end.
 [ "$INSIDE" ] || exec env INSIDE=1 unshare -n bash -c 'ip link set lo up; ip addr add 10.0.0.1/32 dev lo; exec bash "$0"' "$0"
-. "$(dirname "$0")/../lib/lib.sh"; . "$(dirname "$0")/../lib/slurmlib.sh"; . "$(dirname "$0")/../lib/dbdlib.sh"
-CAP=190kW; up; accounted; accounts resumed requeued cancelled unseen
+. "$(dirname "$0")/../lib/lib.sh"; . "$(dirname "$0")/../lib/slurmlib.sh"
+CAP=190kW; up; slurm
 job() { submit -N1 -A "$1" --wrap "until [ -e $D/over ]; do sleep 0.2; done"; }
 resumed=$(job resumed) requeued=$(job requeued) cancelled=$(job cancelled) unseen=$(job unseen); sleep 5
 scontrol suspend "$resumed,$requeued"; sleep 8; reconcile || exit 2

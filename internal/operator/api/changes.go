@@ -253,6 +253,8 @@ type RunTime struct {
 	MS int64  `json:"ms" minimum:"1" maximum:"31622400000"`
 
 	AgeMS int64 `json:"age_ms,omitempty" minimum:"0" maximum:"31622400000" doc:"How long ago the scheduler began to count ms, which may be after the job's nodes had booted"`
+
+	SwitchedAgoMS int64 `json:"switched_ago_ms,omitempty" minimum:"0" maximum:"31622400000" doc:"How long ago it was last suspended, or if it runs, last resumed"`
 }
 
 // EndedJob says when a job ended whose notice may have been lost.

@@ -123,7 +123,7 @@ func listNotes(in *api.ReconcileJobs, at int64) state.ListNotes {
 		notes.Ended[j.ID] = at - j.AgoMS
 	}
 	if count := len(in.Ran) + len(in.Started); count > 0 {
-		notes.Ran, notes.Began = make(map[string]int64, len(in.Ran)), make(map[string]int64, count)
+		notes.Ran, notes.Began, notes.Switched = make(map[string]int64, len(in.Ran)), make(map[string]int64, count), map[string]int64{}
 	}
 	for _, j := range in.Started {
 		notes.Began[j.ID] = at - j.AgoMS
@@ -131,6 +131,9 @@ func listNotes(in *api.ReconcileJobs, at int64) state.ListNotes {
 	for _, j := range in.Ran {
 		if notes.Ran[j.ID] = j.MS; j.AgeMS != 0 {
 			notes.Began[j.ID] = at - j.AgeMS
+		}
+		if j.SwitchedAgoMS != 0 {
+			notes.Switched[j.ID] = at - j.SwitchedAgoMS
 		}
 	}
 	return notes

@@ -42,6 +42,7 @@ type queuedJob struct {
 	held                   bool // it was suspended by hand
 	completing             bool // its nodes are in their epilogs, and squeue names only those that still are
 	submitted, start, stop time.Time
+	switched               time.Time     // when it was last suspended or resumed; see readSwitches
 	used                   time.Duration // leaves out suspensions; it is negative if squeue does not give it
 }
 

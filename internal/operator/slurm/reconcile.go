@@ -50,6 +50,7 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconci
 	if err := commands.Wait(); err != nil {
 		return Reconciled{}, err
 	}
+	readSwitches(ctx, queue, known)
 	list := listOf(queue, priorities, known, asked, time.Now())
 	list.AsOf = before.Revision
 	omitKnown(&list, known)
@@ -100,7 +101,11 @@ func addTimes(list *api.ReconcileJobs, j queuedJob, announced *api.Job, asked, n
 	age := millisecondsSince(middleOf(j.start), now, longestRun)
 	switch {
 	case j.wasSuspended(asked):
-		list.Ran = append(list.Ran, api.RunTime{ID: j.id(), MS: max(j.used.Milliseconds(), 1), AgeMS: age})
+		ran := api.RunTime{ID: j.id(), MS: max(j.used.Milliseconds(), 1), AgeMS: age}
+		if !j.switched.IsZero() {
+			ran.SwitchedAgoMS = max(millisecondsSince(middleOf(j.switched), now, longestRun), 1)
+		}
+		list.Ran = append(list.Ran, ran)
 	case j.phase == running && (announced == nil || requeued) && !j.start.IsZero():
 		list.Started = append(list.Started, api.StartedJob{ID: j.id(), AgoMS: age})
 	}

@@ -155,3 +155,9 @@ printf "%s$s" 7 7 $task 7 PENDING 9 N/A batch "" ana physics normal x N/A 0:00 9
 		t.Errorf("the queue is %+v: %v", queue, err)
 	}
 }
+
+func TestScontrolDatesASuspensionUnlessItGivesSeveralDates(t *testing.T) {
+	standIns(t, map[string]string{"scontrol": `[ $3 = 4 ] && echo "   SuspendTime=1 forged"; echo "   SuspendTime=950 SecsPreSuspend=5"`})
+	expect(t, readSwitch(t.Context(), "3"), time.Unix(950, 0))
+	expect(t, readSwitch(t.Context(), "4"), time.Time{})
+}

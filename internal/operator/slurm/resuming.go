@@ -24,13 +24,19 @@ func presumeResumed(list *api.ReconcileJobs, completing []string) {
 	for _, j := range list.Jobs {
 		taken.add(j.Nodes)
 	}
+	presumed := map[string]bool{}
 	list.Suspended = slices.DeleteFunc(list.Suspended, func(j api.JobNotice) bool {
 		resumes := freed.meets(j.Nodes) && !taken.meets(j.Nodes)
 		if resumes {
-			list.Jobs = append(list.Jobs, j)
+			list.Jobs, presumed[j.ID] = append(list.Jobs, j), true
 		}
 		return resumes
 	})
+	for i, ran := range list.Ran {
+		if presumed[ran.ID] { // or its suspension would be taken for its resumption
+			list.Ran[i].SwitchedAgoMS = 0
+		}
+	}
 }
 
 // nodeSet takes no note of a malformed hostlist, for which the roots refuse the list.

@@ -41,7 +41,7 @@ func (r *Request) TextSize() int {
 	for _, j := range r.Jobs {
 		size += len(j.Name) + len(j.Title) + len(j.Nodes) + j.Owner.textSize()
 	}
-	for _, times := range []map[string]int64{r.Notes.Ended, r.Notes.Ran, r.Notes.Began} {
+	for _, times := range []map[string]int64{r.Notes.Ended, r.Notes.Ran, r.Notes.Began, r.Notes.Switched} {
 		for name := range times {
 			size += len(name)
 		}

@@ -10,6 +10,8 @@ import (
 type dated struct {
 	asked
 	quick bool // it does not restore a snapshot after each entry
+
+	switched float64 // the next list says that the job was suspended or resumed then
 }
 
 var seven = ListedJob{Name: "7", Nodes: "n[001-004]", Owner: ana}
@@ -57,6 +59,9 @@ func (d *dated) list(second float64, as string, began, ran, ended float64) {
 	}
 	if ended != 0 {
 		r.Notes.Ended["7"] = atSecond(ended)
+	}
+	if d.switched != 0 {
+		r.Notes.Switched, d.switched = map[string]int64{"7": atSecond(d.switched)}, 0
 	}
 	d.do(second, r)
 }
@@ -134,6 +139,19 @@ func TestAJobThatIsResumedByHandGetsItsTimeFromTheList(t *testing.T) {
 	d.want("10-15 80-125")
 }
 
+func TestAListDatesAJobsLastSuspensionOrResumption(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.switched = 15
+	d.list(30, "held", 10, 5, 0)
+	d.switched = 50
+	d.list(60, "running", 10, 15, 0)
+	d.want("10-15 50-")
+	d.switched = 80 // and it was suspended for 10 s before that
+	d.list(90, "held", 10, 25, 0)
+	d.want("10-15 50-70[60-70]")
+}
+
 func TestAnEndThatNobodyDatesLeavesAGapSinceTheLastList(t *testing.T) {
 	d := newDated(t)
 	d.start(10)
@@ -153,7 +171,7 @@ func TestNoticesKeepTheirDatesWhereWholeSecondsAgree(t *testing.T) {
 	d.want("10.75-20.125")
 }
 
-func TestAJobThatIsRequeuedWhileSuspendedLosesTheTimeThatWasPresumed(t *testing.T) {
+func TestAJobThatIsRequeuedWhileSuspendedGetsNoMoreTime(t *testing.T) {
 	d := newDated(t)
 	d.start(10)
 	d.list(30, "held", 10, 5, 0)
@@ -161,7 +179,7 @@ func TestAJobThatIsRequeuedWhileSuspendedLosesTheTimeThatWasPresumed(t *testing.
 	d.list(60, "held", 10, 5, 0)
 	d.end(70)
 	d.list(90, "", 0, 0, 0)
-	d.want("10-15 60-70[60-70]")
+	d.want("10-15")
 	d.start(91)
 	d.account(45, 92, []float64{10, 15})
 	d.want("10-15 91-")
@@ -219,7 +237,7 @@ func TestAccountingEndsAJobWhoseNoticeIsLostAndKeepsItsBookmark(t *testing.T) {
 }
 
 func TestAnotherOwnersJobUnderTheSameIDGetsNoneOfTheOldOnesTime(t *testing.T) {
-	for began, want := range map[int64]string{0: "10-60[30-60] 60-", atSecond(50): "10-50[30-50] 50-"} {
+	for began, want := range map[int64]string{0: "10-60 60-", atSecond(50): "10-50 50-"} {
 		d := newDated(t)
 		d.start(10)
 		d.list(30, "running", 0, 0, 0)

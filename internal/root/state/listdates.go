@@ -7,8 +7,8 @@ import (
 )
 
 // Slurm runs no hook when it suspends or resumes a job, and notices can be lost. A list then shows that something
-// has happened since the list before. What it dates is billed by those dates. Of a suspension it gives only a total,
-// so the job gets that node time, but no energy for it, until accounting has dated it; see dates.go.
+// has happened since the list before. What it dates is billed by those dates. It dates only a job's last suspension or resumption,
+// and gives a total for the rest. The job gets that node time, but no energy for it, until accounting has dated it; see dates.go.
 
 // lastList is what is kept of a list for the next one.
 type lastList struct {
@@ -69,8 +69,7 @@ func (d *listDater) dateJob(id string) {
 	} else if run := d.ended[id]; run != nil && (notes.Ran[id] == 0 || t.runsNow()) {
 		d.applyUndatedEnd(t, run, began)
 	}
-	waited, wasSuspended := d.wasSuspended[id]
-	_, isSuspended := d.suspended[id]
+	_, wasSuspended := d.wasSuspended[id]
 	switch {
 	case notes.Ran[id] != 0:
 		d.applyTotal(t, began, until)
@@ -78,8 +77,8 @@ func (d *listDater) dateJob(id string) {
 		if d.last.At != 0 && t.runsNow() {
 			t.fill(between(began, until), false)
 		}
-	case wasSuspended && !isSuspended && (t.runsNow() || end != 0 || waited.Ended != 0): // it may have been resumed at any time since
-		t.fillUndated(between(d.last.At, min(until, cmp.Or(waited.Ended, until))), true)
+	case wasSuspended && t.runsNow(): // it has been resumed at some time since
+		t.fillUndated(between(d.last.At, until), true)
 	}
 	t.save()
 }
@@ -103,6 +102,9 @@ func (d *listDater) applyUndatedEnd(t *timeline, run *Job, began int64) {
 	if began > t.startOf(run) {
 		t.end(began, d.list.At)
 	}
+	if next := d.jobs[run.Name]; next != nil && !next.Owner.MayBe(run.Owner) {
+		return // the other job's start ends the run, just as if its notice had come
+	}
 	t.undate(between(max(d.last.At, t.startOf(run), d.RunsKnownSince()), d.list.At))
 }
 
@@ -125,11 +127,24 @@ func (d *listDater) applyTotal(t *timeline, began, until int64) {
 	default:
 		return
 	}
-	t.fit(period, min(max(ran, 0), period.length()), period.From != began || t.runsAt(began-1))
+	resumed := period.From != began || t.runsAt(began-1)
+	switch switched := min(d.list.Notes.Switched[id], until); {
+	case switched <= period.From-dateSlack:
+		t.fit(period, ran, resumed)
+	case t.runsNow():
+		since := between(max(switched, period.From), until)
+		t.fit(between(period.From, since.From), ran-since.length(), resumed)
+		t.fill(since, true)
+	default:
+		since := between(max(switched, period.From), until)
+		t.cut(since)
+		t.fit(between(period.From, since.From), ran, resumed)
+	}
 }
 
 // fit says for how long the job ran in a period. If its runs add up to that, they stand. Otherwise nobody knows which part of the period was the job's.
 func (t *timeline) fit(period Interval, ran int64, resumed bool) {
+	ran = min(max(ran, 0), period.length())
 	if had := t.timeWithin(period); max(had-ran, ran-had) <= dateSlack {
 		return
 	}
