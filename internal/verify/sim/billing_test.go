@@ -300,13 +300,18 @@ func (b *billingRun) meter() {
 
 // joules returns what some nodes drew between two dates.
 func (b *billingRun) joules(nodes []int, from, until int64) (sum float64) {
-	place := func(date int64) int {
-		return min(max(int((date-b.dateOf(0))/meterGap.Milliseconds())-1, 0), len(b.drawn[0])-1)
-	}
 	for _, node := range nodes {
-		sum += b.drawn[node-1][place(until)] - b.drawn[node-1][place(from)]
+		sum += b.joulesBy(node, until) - b.joulesBy(node, from)
 	}
 	return sum
+}
+
+// joulesBy reads a node's meter at a date, which may lie between two of its readings.
+func (b *billingRun) joulesBy(node int, date int64) float64 {
+	drawn := b.drawn[node-1]
+	place := min(max(float64(date-b.dateOf(0))/float64(meterGap.Milliseconds())-1, 0), float64(len(drawn)-1))
+	before, after := drawn[int(place)], drawn[int(math.Ceil(place))]
+	return before + (after-before)*(place-math.Floor(place))
 }
 
 // readBills asks the leader for every job, as `job show` does. It reports whether it got an answer.
@@ -339,10 +344,7 @@ func (b *billingRun) readBills() (usage joblog.Usage, answered bool) {
 // tolerance is 1% plus the sensor's bias, of all that a run's nodes drew, or of 100 samples of that if the run is shorter.
 func (b *billingRun) tolerance(job scenario.Job, r billing.Record) float64 {
 	sheet, drawn := b.scenario.Machine.Sheet(job.Nodes[0]), b.joules(job.Nodes, b.trueDate(r.Started), b.trueDate(r.Ended))
-	if r.Lasted < meterGap.Milliseconds() { // the meter is too slow for it
-		return float64(r.Sums.Had)*float64(sheet.Max)/1000 + 1
-	}
-	return (0.01 + sheet.Bias) * drawn * max(1, 100*sheet.Sample.Seconds()*1000/float64(r.Lasted))
+	return (0.01 + sheet.Bias) * drawn * max(1, 100*sheet.Sample.Seconds()*1000/float64(max(r.Lasted, 1)))
 }
 
 func (b *billingRun) checkBill(job scenario.Job, saved billing.Record) {
