@@ -23,7 +23,8 @@ func readSwitches(ctx context.Context, queue []queuedJob, known map[string]*api.
 	calls.SetLimit(switchesAtOnce)
 	for i, j := range queue {
 		ran := known[j.id()] != nil
-		if j.phase == suspended && ran || j.phase == running && !ran && j.wasSuspended(time.Now()) {
+		isNews := j.phase == suspended && ran || j.phase == running && !ran || j.phase == ended && time.Since(j.stop) < time.Minute
+		if isNews && j.wasSuspended(time.Now()) {
 			calls.Go(func() error {
 				queue[i].switched = readSwitch(ctx, j.number)
 				return nil

@@ -150,6 +150,10 @@ func TestAListDatesAJobsLastSuspensionOrResumption(t *testing.T) {
 	d.switched = 80 // and it was suspended for 10 s before that
 	d.list(90, "held", 10, 25, 0)
 	d.want("10-15 50-70[60-70]")
+	d.end(110)
+	d.switched = 100
+	d.list(120, "", 10, 35, 110)
+	d.want("10-15 50-70[60-70] 100-110")
 }
 
 func TestAnEndThatNobodyDatesLeavesAGapSinceTheLastList(t *testing.T) {

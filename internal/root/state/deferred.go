@@ -17,7 +17,7 @@ type deferredJob struct {
 
 	// A job that was suspended by hand, or is behind no other, gets no nodes until a list has it run.
 	Held  int64 `cbor:",omitempty"` // the date of the last list that had it so
-	Ended int64 `cbor:",omitempty"` // the date of an end notice since then, which only a root of format 3 reads
+	Ended int64 `cbor:",omitempty"` // the date of an end notice since then
 }
 
 // deferJobs adds to the deferred jobs, as far as there is room.

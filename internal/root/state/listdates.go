@@ -69,7 +69,7 @@ func (d *listDater) dateJob(id string) {
 	} else if run := d.ended[id]; run != nil && (notes.Ran[id] == 0 || t.runsNow()) {
 		d.applyUndatedEnd(t, run, began)
 	}
-	_, wasSuspended := d.wasSuspended[id]
+	waited, wasSuspended := d.wasSuspended[id]
 	switch {
 	case notes.Ran[id] != 0:
 		d.applyTotal(t, began, until)
@@ -79,6 +79,8 @@ func (d *listDater) dateJob(id string) {
 		}
 	case wasSuspended && t.runsNow(): // it has been resumed at some time since
 		t.fillUndated(between(d.last.At, until), true)
+	case wasSuspended && waited.Ran == 0 && (end != 0 || waited.Ended != 0): // its scheduler gives no totals, so it may have run until its end
+		t.fillUndated(between(d.last.At, min(until, cmp.Or(waited.Ended, until))), true)
 	}
 	t.save()
 }
@@ -127,11 +129,12 @@ func (d *listDater) applyTotal(t *timeline, began, until int64) {
 	default:
 		return
 	}
+	_, isSuspended := d.suspended[id]
 	resumed := period.From != began || t.runsAt(began-1)
 	switch switched := min(d.list.Notes.Switched[id], until); {
 	case switched <= period.From-dateSlack:
 		t.fit(period, ran, resumed)
-	case t.runsNow():
+	case t.runsNow() || !isSuspended && switched < until-dateSlack: // it was resumed
 		since := between(max(switched, period.From), until)
 		t.fit(between(period.From, since.From), ran-since.length(), resumed)
 		t.fill(since, true)
