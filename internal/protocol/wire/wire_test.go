@@ -16,6 +16,7 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/base/ranges"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/water"
 )
 
@@ -361,6 +362,26 @@ func TestAPaddedPingIsAsLongAsAMessageCanBe(t *testing.T) {
 	for _, ping := range []*Ping{{Node: "n1", Survey: 1}, filled[Ping](filler{})} {
 		if ping.Pad(); len(encode(ping)) != MaxMessage {
 			t.Errorf("%+v takes %d bytes", ping, len(encode(ping)))
+		}
+	}
+}
+
+// Most of a cluster's messages are these two, with numbers of about these sizes.
+func BenchmarkReportAndGrant(b *testing.B) {
+	const run, now = 1<<63 + 1, 1 << 50
+	fence := lease.Fence{Epoch: 1 << 60, Revision: 5000}
+	messages := []Message{
+		&Report{Node: "n012345", Run: run, Hardware: 1 << 31, Fence: fence, Clock: now, Acked: 900, Holding: 1500, Landed: 1500, Until: now, Draw: 2600, Awaits: 901},
+		&Grant{Node: "n012345", Run: run, Fence: fence, Seq: 901, Enclave: "e025", Floor: 1200, Headroom: 1500, Job: 1 << 30, Until: now, Anchor: now, RootTicks: 1 << 20},
+	}
+	var encoder Encoder
+	var decoder Decoder
+	buf := make([]byte, 0, MaxMessage)
+	for b.Loop() {
+		for _, m := range messages {
+			if _, err := decoder.Decode(encoder.Append(buf, m)); err != nil {
+				b.Fatal(err)
+			}
 		}
 	}
 }
