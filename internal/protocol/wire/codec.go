@@ -142,13 +142,17 @@ type codec struct {
 
 func number[T ~uint8 | ~uint32 | ~uint64 | ~int64 | ~int](c *codec, v *T) {
 	if !c.decoding {
-		c.putVarint(uint64(*v))
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
 		return
 	}
-	x := c.takeVarint()
-	if *v = T(x); uint64(*v) != x {
+	x, n := binary.Uvarint(c.buf)
+	*v = T(x)
+	absent := len(c.buf) == 0 // the sender does not know this field, and x and n are 0
+	if n <= 0 && !absent || uint64(*v) != x {
 		c.fail()
+		return
 	}
+	c.buf = c.buf[n:]
 }
 
 func (c *codec) fail() { c.bad, c.buf = true, nil }
