@@ -3,6 +3,7 @@
 package ideal
 
 import (
+	"iter"
 	"slices"
 
 	"wattlease/internal/base/power"
@@ -14,6 +15,9 @@ var fillOrder = [...]power.Priority{power.High, power.Normal, power.Low}
 
 // roundingError is the most room that sums of fractions can leave in a circuit that is full.
 const roundingError = 1e-3
+
+// unbounded is a fraction of a range that is above any demand.
+const unbounded = 1 << 32
 
 // Node is what the ideal takes from one node, in watts, and what it gives.
 type Node struct {
@@ -37,18 +41,22 @@ type circuit struct {
 	after  int // the index of the first circuit that follows and is not inside it
 	first  int // the index of its first node
 
-	// What Solve found in all the nodes before its first.
-	floorsBefore power.Watts
-	risersBefore [len(fillOrder)]int
+	floorsBefore power.Watts // of all the nodes before its first
+	room         float64     // above the floors, that no class has taken yet
+	classes      [len(fillOrder)]filling
+}
 
-	room float64 // above the floors, that no class has taken yet
+// filling is how one class fills one circuit.
+type filling struct {
+	risersBefore int   // how many the class has before the circuit's first node
+	ownWants     int64 // of the risers that are in no circuit further in
+
+	fraction float64 // of their ranges, at which the circuit stops its nodes; unbounded if it stops none
+	taken    float64 // by all its nodes, if no circuit further out stopped them
 }
 
 // riser is a node that wants more than its floor.
-type riser struct {
-	node       *Node
-	rise, span float64 // rise starts as its want, and each full circuit lowers it
-}
+type riser struct{ want, span int32 }
 
 // New returns a solver for some nodes, of which the first is node 1 of the wiring.
 func New(w *scenario.Wiring, nodes []*Node) *Solver {
@@ -82,6 +90,11 @@ func New(w *scenario.Wiring, nodes []*Node) *Solver {
 // nest, that is the same as cutting the wants down to fit each circuit, innermost first.
 func (s *Solver) Solve(limits []power.Watts) {
 	s.gather()
+	s.SolveAgain(limits)
+}
+
+// SolveAgain is Solve under other limits, for nodes that have not changed since.
+func (s *Solver) SolveAgain(limits []power.Watts) {
 	circuits := s.circuits[:len(s.circuits)-1]
 	for i := range circuits {
 		c := &circuits[i]
@@ -90,82 +103,115 @@ func (s *Solver) Solve(limits []power.Watts) {
 	}
 	for _, class := range fillOrder {
 		for i := range slices.Backward(circuits) {
-			cutToFit(s.risersOf(&circuits[i], class), circuits[i].room)
+			s.cutToFit(i, class)
 		}
-		for i := range circuits {
-			c := &circuits[i]
-			c.room -= totalRise(s.risersOf(c, class))
-			if c.room < roundingError {
-				c.room = 0
-			}
-		}
-		for _, r := range s.rising[class] {
-			r.node.Ideal += r.rise
+		s.take(0, class, unbounded)
+	}
+	for i := range circuits {
+		c := &circuits[i]
+		for _, n := range s.nodes[c.first:s.circuits[i+1].first] {
+			n.Ideal = min(float64(n.Demand), float64(n.Floor)+float64(c.classes[n.Class].fraction*float64(n.Span)))
 		}
 	}
 }
 
-// gather gives every node its demand up to its floor, and lists those that want more.
+// gather lists the nodes that want more than their floors.
 func (s *Solver) gather() {
 	for class := range s.rising {
 		s.rising[class] = s.rising[class][:0]
 	}
 	var floors power.Watts
-	next := 0
-	for i := range s.circuits {
-		c := &s.circuits[i]
-		for _, n := range s.nodes[next:c.first] {
+	for i := range len(s.circuits) - 1 {
+		c, next := &s.circuits[i], &s.circuits[i+1]
+		var wants [len(fillOrder)]int64
+		for _, n := range s.nodes[c.first:next.first] {
 			floors += power.Watts(n.Floor)
-			n.Ideal = float64(min(n.Demand, n.Floor))
-			if n.Demand > n.Floor {
-				s.rising[n.Class] = append(s.rising[n.Class], riser{n, float64(n.Demand - n.Floor), float64(n.Span)})
+			if want := n.Demand - n.Floor; want > 0 {
+				s.rising[n.Class] = append(s.rising[n.Class], riser{want, n.Span})
+				wants[n.Class] += int64(want)
 			}
 		}
-		next, c.floorsBefore = c.first, floors
+		next.floorsBefore = floors
 		for class, risers := range s.rising {
-			c.risersBefore[class] = len(risers)
+			c.classes[class].ownWants, next.classes[class].risersBefore = wants[class], len(risers)
 		}
 	}
 }
 
-func (s *Solver) risersOf(c *circuit, class power.Priority) []riser {
-	return s.rising[class][c.risersBefore[class]:s.circuits[c.after].risersBefore[class]]
-}
-
-func totalRise(risers []riser) (sum float64) {
-	for i := range risers {
-		sum += risers[i].rise
+// inside yields the index of each circuit that is directly inside another.
+func (s *Solver) inside(index int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := index + 1; i < s.circuits[index].after && yield(i); {
+			i = s.circuits[i].after
+		}
 	}
-	return sum
 }
 
-// cutToFit lowers the highest rises to one fraction of their ranges, so that all fit room.
+// cutToFit finds the fraction at which a class fills a circuit, once those inside it have theirs.
 //
-// It finds the fraction by Newton's method: those that a guess satisfies take their rises, and
-// the rest share what is left. That gives a higher guess, or the answer, in a few passes.
-func cutToFit(risers []riser, room float64) {
-	if totalRise(risers) <= room {
+// It uses Newton's method: those that a guess satisfies take their wants, and the rest share what is left. From
+// any guess that gives a fraction which is not too high, and from there higher ones, or the answer, in a few passes.
+func (s *Solver) cutToFit(index int, class power.Priority) {
+	room, f := s.circuits[index].room, &s.circuits[index].classes[class]
+	f.taken = float64(f.ownWants)
+	for i := range s.inside(index) {
+		f.taken += s.circuits[i].classes[class].taken
+	}
+	if f.taken <= room {
+		f.fraction = unbounded
 		return
 	}
-	fraction := 0.0
-	for {
-		left, spans := room, 0.0
-		for i := range risers {
-			if r := &risers[i]; r.rise <= fraction*r.span {
-				left -= r.rise
-			} else {
-				spans += r.span
-			}
+	improve := func(guess float64) float64 {
+		stopped, spans := s.takenAt(index, class, guess)
+		if spans == 0 {
+			return 0
 		}
-		if spans == 0 || left/spans <= fraction {
-			break
-		}
-		fraction = left / spans
+		return max(room-stopped, 0) / spans
 	}
-	for i := range risers {
-		r := &risers[i]
-		if most := fraction * r.span; most < r.rise {
-			r.rise = most
+	if f.taken = room; room == 0 {
+		f.fraction = 0
+		return
+	}
+	f.fraction = improve(f.fraction) // the last answer is a good guess
+	for better := improve(f.fraction); better > f.fraction; better = improve(better) {
+		f.fraction = better
+	}
+}
+
+// takenAt returns what a circuit's nodes of one class take if they stop before a fraction, and the ranges of the others.
+func (s *Solver) takenAt(index int, class power.Priority, fraction float64) (stopped, spans float64) {
+	var ownStopped, ownSpans int64
+	for _, r := range s.rising[class][s.circuits[index].classes[class].risersBefore:s.circuits[index+1].classes[class].risersBefore] {
+		if float64(r.want) <= fraction*float64(r.span) {
+			ownStopped += int64(r.want)
+		} else {
+			ownSpans += int64(r.span)
 		}
+	}
+	stopped, spans = float64(ownStopped), float64(ownSpans)
+	for i := range s.inside(index) {
+		if f := &s.circuits[i].classes[class]; f.fraction <= fraction {
+			stopped += f.taken
+		} else {
+			innerStopped, innerSpans := s.takenAt(i, class, fraction)
+			stopped, spans = stopped+innerStopped, spans+innerSpans
+		}
+	}
+	return stopped, spans
+}
+
+// take stops a class at the fraction of the circuits further out, and takes what it then has off the room of a circuit and of those inside it.
+func (s *Solver) take(index int, class power.Priority, outer float64) {
+	c := &s.circuits[index]
+	f := &c.classes[class]
+	if outer < f.fraction {
+		stopped, spans := s.takenAt(index, class, outer)
+		f.fraction, f.taken = outer, stopped+float64(outer*spans)
+	}
+	if c.room -= f.taken; c.room < roundingError {
+		c.room = 0
+	}
+	for i := range s.inside(index) {
+		s.take(i, class, f.fraction)
 	}
 }

@@ -69,13 +69,17 @@ func (g *Gauge) Sample(limits []power.Watts, t *Tick) {
 	for c, limit := range limits {
 		g.lowered[c] = g.rule.lower(c, limit)
 	}
-	g.solveAndSum(g.lowered)
+	g.solver.Solve(g.lowered)
+	g.sumJobs()
 	for i, n := range g.nodes {
 		if ideal, _ := g.judged(n); first || ideal < t.lowest[i].lowered {
 			t.lowest[i].lowered = ideal
 		}
 	}
-	g.solveAndSum(limits)
+	g.solver.SolveAgain(limits)
+	if len(g.jobs) > 0 {
+		g.sumJobs()
+	}
 	for i, n := range g.nodes {
 		if ideal, _ := g.judged(n); first || ideal < t.lowest[i].whole {
 			t.lowest[i].whole = ideal
@@ -91,9 +95,8 @@ func (g *Gauge) Sample(limits []power.Watts, t *Tick) {
 	}
 }
 
-// solveAndSum does what Solve does, and adds up each synchronous job.
-func (g *Gauge) solveAndSum(limits []power.Watts) {
-	g.Solve(limits)
+// sumJobs adds up each synchronous job.
+func (g *Gauge) sumJobs() {
 	clear(g.jobs)
 	for _, n := range g.nodes {
 		if !n.Synchronous {
