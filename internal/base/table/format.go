@@ -37,11 +37,13 @@ func (f format) split(cells []string, row string) []string {
 	case f.separator == ' ':
 		cells = strings.Fields(row)
 	default:
-		for more := true; more; {
-			var cell string
-			cell, row, more = strings.Cut(row, string(f.separator))
-			cells = append(cells, cell)
+		start := 0
+		for i := range len(row) { // cells are too short for strings.Cut to pay
+			if rune(row[i]) == f.separator {
+				cells, start = append(cells, row[start:i]), i+1
+			}
 		}
+		cells = append(cells, row[start:])
 	}
 	for i := range cells {
 		cells[i] = strings.TrimSpace(cells[i])

@@ -26,7 +26,8 @@ func (a *auditor) readLevels() {
 }
 
 func (a *auditor) levelsOf(rows []record.Row, sheet datasheet.Sheet) []level {
-	s := settling{settle: microseconds(sheet.Settle), levels: []level{{longAgo, int32(sheet.Min), int32(sheet.Min)}}}
+	s := settling{settle: microseconds(sheet.Settle), levels: make([]level, 1, 2+len(rows))}
+	s.levels[0] = level{longAgo, int32(sheet.Min), int32(sheet.Min)}
 	for row, tenure := range a.tenures(rows) {
 		if tenure.empty() {
 			continue

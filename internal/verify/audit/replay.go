@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/lockstep"
 	"wattlease/internal/verify/reuse"
@@ -72,6 +73,7 @@ type replay struct {
 	nodes   []nodeNow
 	asSaved []power.Watts // the cap and the limits, by circuit
 	gauge   *reuse.Gauge
+	changed []int // scratch space
 }
 
 func (w *sampler) replay() *replay {
@@ -106,8 +108,18 @@ func (r *replay) read(at int64) {
 			r.nodes[node-1].Floor = int32(min(max(c.watts, r.sheets[node-1].Min), r.sheets[node-1].Max))
 		}
 	}
+	r.changed = r.changed[:0]
 	for i := range r.nodes {
-		if n := &r.nodes[i]; at >= n.until {
+		if at >= r.nodes[i].until {
+			r.changed = append(r.changed, i)
+		}
+	}
+	for some := range slices.Chunk(r.changed, 64) {
+		for _, i := range some {
+			cache.Warm(&r.levels[i][min(int(r.nodes[i].levels), len(r.levels[i])-1)])
+		}
+		for _, i := range some {
+			n := &r.nodes[i]
 			if at >= n.demandUntil {
 				r.readDemand(n, r.demand.Span(i, duration(at-r.zero)))
 			}

@@ -90,8 +90,9 @@ func (w *sampler) analyze(judge *reuse.Judge) *Analysis {
 		count := w.samplesBefore(w.instant(job.End), SamplePeriod) - first
 		out.Jobs[i].ID, out.jobs[i] = job.ID, jobSamples{first: first, started: make([]bool, count), short: make([]bool, count)}
 	}
-	due := make(chan *lockstep.Run, 1)
+	due, reused := make(chan *lockstep.Run, 1), make(chan Waits, 1)
 	go func() { due <- w.dueWork() }()
+	go func() { reused <- w.reuseWaits() }()
 	// Each second is replayed on its own, and they are added up in order so that
 	// the scores do not depend on the number of cores.
 	parallelThenInOrder((len(out.Series)+samplesPerSecond-1)/samplesPerSecond, func(second int) func() {
@@ -130,7 +131,7 @@ func (w *sampler) analyze(judge *reuse.Judge) *Analysis {
 	out.Scores = Scores{
 		MisplacedPct: 100 * misplaced / max(ideal, 1), StrandedPct: 100 * stranded / max(ideal, 1),
 		WorkLostPct: WorkLostPct(out.Jobs), WithheldPct: 100 * withheld / max(demand, 1),
-		ReuseMS: w.reuseWaits(), StartMS: w.startWaits(out), SpreadW: spread / max(throttled, 1),
+		ReuseMS: <-reused, StartMS: w.startWaits(out), SpreadW: spread / max(throttled, 1),
 		LowerMS: w.lowerWaits(w.limits[:1]), LimitMS: w.lowerWaits(w.limits[1:]),
 	}
 	out.Scores.FloorDrops, out.Scores.ChangesPerS = w.countRows()

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -70,10 +69,37 @@ func (a *auditor) merge(parts ...signal) signal {
 			next[i]++
 		}
 	}
-	parallel(int(stretches), func(i int) {
-		slices.SortFunc(all[starts[i]:starts[i+1]], func(x, y delta) int { return cmp.Compare(x.at, y.at) })
-	})
+	parallel(int(stretches), func(i int) { all[starts[i]:starts[i+1]].sort() })
 	return all
+}
+
+// sort puts the deltas in time order. It is a radix sort, since the times of one stretch differ in only two or three bytes.
+func (s signal) sort() {
+	if len(s) == 0 {
+		return
+	}
+	first, last := s[0].at, s[0].at
+	for _, d := range s {
+		first, last = min(first, d.at), max(last, d.at)
+	}
+	from, to := s, make(signal, len(s))
+	for shift := 0; uint64(last-first)>>shift > 0; shift += 8 {
+		var next [256]int // first each byte's count, then where its next delta goes
+		for _, d := range from {
+			next[byte(uint64(d.at-first)>>shift)]++
+		}
+		start := 0
+		for b, count := range next {
+			next[b], start = start, start+count
+		}
+		for _, d := range from {
+			b := byte(uint64(d.at-first) >> shift)
+			to[next[b]] = d
+			next[b]++
+		}
+		from, to = to, from
+	}
+	copy(s, from)
 }
 
 // plus adds two signals that are in time order. It is quick if the second is short.

@@ -55,6 +55,7 @@ type rowParser struct {
 	place  [columns]int // where each column is
 	fields []string
 	names  map[string]string
+	above  [columns]string // the names of the row before
 	err    error
 }
 
@@ -72,11 +73,15 @@ func (p *rowParser) row(cells []string) (Setting, error) {
 
 func (p *rowParser) name(column int) string {
 	field := p.fields[p.place[column]]
+	if field == p.above[column] {
+		return p.above[column]
+	}
 	name, ok := p.names[field]
 	if !ok {
 		name = strings.Clone(field) // or it would keep its whole block of the file
 		p.names[name] = name
 	}
+	p.above[column] = name
 	return name
 }
 

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -91,7 +92,7 @@ func AppendSetting(b []byte, s Setting) []byte {
 }
 
 func appendText(b []byte, s string) []byte {
-	if strings.ContainsAny(s, `,"`) {
+	if slices.ContainsFunc([]byte(s), func(c byte) bool { return c == ',' || c == '"' }) {
 		s = `"` + strings.ReplaceAll(s, `"`, `""`) + `"`
 	}
 	return append(b, s...)

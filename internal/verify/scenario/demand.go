@@ -44,8 +44,14 @@ func within(nodes []int, first, last int) []int {
 type Trace struct {
 	node      int
 	idle, max power.Watts
-	jobs      []Job // the scenario's
-	mine      []int // indexes into jobs, in order of start
+	jobs      []Job  // the scenario's
+	mine      []turn // in order of start
+}
+
+// turn is one of a node's jobs. It repeats the end, so that a search need not fetch each job from memory.
+type turn struct {
+	job int
+	end time.Duration
 }
 
 // Traces returns the traces of nodes first to last.
@@ -53,14 +59,14 @@ func (s *Scenario) Traces(first, last int) []Trace {
 	traces := make([]Trace, last-first+1)
 	for j := range s.Jobs {
 		for _, node := range within(s.Jobs[j].Nodes, first, last) {
-			traces[node-first].mine = append(traces[node-first].mine, j)
+			traces[node-first].mine = append(traces[node-first].mine, turn{j, s.Jobs[j].End})
 		}
 	}
 	for i := range traces {
 		t := &traces[i]
 		kind := s.Machine.typeOf(first + i)
 		t.node, t.idle, t.max, t.jobs = first+i, kind.Idle, kind.Max, s.Jobs
-		slices.SortFunc(t.mine, func(a, b int) int { return cmp.Compare(s.Jobs[a].Start, s.Jobs[b].Start) })
+		slices.SortFunc(t.mine, func(a, b turn) int { return cmp.Compare(s.Jobs[a.job].Start, s.Jobs[b.job].Start) })
 	}
 	return traces
 }
@@ -88,16 +94,16 @@ func (t *Trace) Demand(at time.Duration) power.Watts { return t.Span(at).Demand 
 // Span returns the stretch that holds a time. It takes a synchronous job to run at full
 // speed; package lockstep knows how far one has really got.
 func (t *Trace) Span(at time.Duration) Span {
-	next := sort.Search(len(t.mine), func(i int) bool { return t.jobs[t.mine[i]].End > at })
+	next := sort.Search(len(t.mine), func(i int) bool { return t.mine[i].end > at })
 	if next == len(t.mine) {
 		return Span{t.idle, -1, forever}
 	}
-	job := &t.jobs[t.mine[next]]
+	job := &t.jobs[t.mine[next].job]
 	if at < job.Start {
 		return Span{t.idle, -1, job.Start}
 	}
 	phase := t.Phase(job, at-job.Start, at)
-	return Span{phase.Demand, t.mine[next], min(job.Start+min(phase.doneUntil, job.End-job.Start), phase.until)}
+	return Span{phase.Demand, t.mine[next].job, min(job.Start+min(phase.doneUntil, job.End-job.Start), phase.until)}
 }
 
 // Phase is a node's demand for as long as its job stays at one step, and its noise stays the same.
