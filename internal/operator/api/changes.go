@@ -253,6 +253,8 @@ type RunTime struct {
 	MS int64  `json:"ms" minimum:"1" maximum:"31622400000"`
 
 	AgeMS int64 `json:"age_ms,omitempty" minimum:"0" maximum:"31622400000" doc:"How long ago the scheduler began to count ms, which may be after the job's nodes had booted"`
+
+	SwitchedAgoMS int64 `json:"switched_ago_ms,omitempty" minimum:"0" maximum:"31622400000" doc:"How long ago it was last suspended, or if it runs, last resumed"`
 }
 
 // EndedJob says when a job ended whose notice may have been lost.
@@ -265,7 +267,7 @@ type EndedJob struct {
 type CreateToken struct {
 	Change
 	Name   string `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._@-]{0,62}$" patternDescription:"1 to 63 letters, digits and ._@-"`
-	Role   string `json:"role" enum:"viewer,scheduler,power,meter,operator,admin"`
+	Role   string `json:"role" enum:"viewer,scheduler,power,meter,grid,operator,admin"`
 	SHA256 string `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of the token, which the client draws at random and never sends"`
 
 	Expires time.Time `json:"expires,omitzero" required:"false" doc:"When it stops working; never by default"`
