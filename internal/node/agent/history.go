@@ -39,17 +39,17 @@ func (h history) between(from, to clock.Time) (lowest, highest power.Watts) {
 	return lowest, highest
 }
 
-// meanBound takes the watts as settings, and returns the mean of the node's bound over a window.
-func (h history) meanBound(end clock.Time, window, settle time.Duration) power.Watts {
-	if lowest, highest := h.between(end.Add(-window-settle), end); lowest == highest || window == 0 {
-		return highest
+// meanBound takes the watts as settings. It returns the mean of the node's bound over a window, and how far the bound moved within it.
+func (h history) meanBound(end clock.Time, window, settle time.Duration) (mean, moved power.Watts) {
+	highest, lowest := h.between(end.Add(-window-settle), end) // the wrong way round, so that the first instant replaces both
+	if lowest == highest || window == 0 {
+		return lowest, 0
 	}
 	const instants = 16
-	var sum power.Watts
 	for i := range instants {
 		at := end.Add(-window * time.Duration(2*i+1) / (2 * instants))
 		_, bound := h.between(at.Add(-settle), at)
-		sum += bound
+		mean, lowest, highest = mean+bound, min(lowest, bound), max(highest, bound)
 	}
-	return sum / instants
+	return mean / instants, highest - lowest
 }

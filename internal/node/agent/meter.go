@@ -61,7 +61,7 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts,
 	m.awaited, m.mayLack = now, m.mostLacked(r)
 	m.sampled, m.draw, m.counted = r.At, min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	sample := estimate.Sample{At: r.At, Draw: m.draw, Throttled: r.Throttled}
-	sample.Bound = m.settings.meanBound(r.At, m.sheet.Window, m.sheet.Settle)
+	sample.Bound, sample.Unsteady = m.settings.meanBound(r.At, m.sheet.Window, m.sheet.Settle)
 	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
 	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.

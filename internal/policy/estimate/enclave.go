@@ -17,6 +17,7 @@ type Enclave struct {
 	Watch   func(place int, e *Evidence)
 
 	jobs  []*job     // in the order of their first nodes
+	heard []*Node    // those whose new readings await a decision
 	due   clock.Time // the earliest of the jobs' and the cycle's
 	cycle cycle
 
@@ -31,6 +32,10 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 		known[j.key], j.members = j, j.members[:0]
 	}
 	e.jobs, e.due, e.cycle.longestWrite = e.jobs[:0], now, 0
+	for _, n := range e.heard { // some may have left
+		n.listed, n.due = false, now
+	}
+	e.heard = e.heard[:0]
 	place := 0
 	for n, m := range nodes {
 		j, before := known[m.Job], n.job
@@ -62,7 +67,17 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 // Update renews the wants that are due, and calls changed with the place of each node whose exported fields have changed.
 // It returns when it should be called again, unless Hear asks for that sooner.
 func (e *Enclave) Update(now clock.Time, changed func(place int)) clock.Time {
-	if now < e.due {
+	for _, n := range e.heard {
+		n.listed = false
+		if e.decide(now, n); n.publish(now) {
+			changed(n.place)
+		}
+		if n.job.due = min(n.job.due, n.due); n.job.stirred(now) {
+			n.job.renewAll(now)
+		}
+		e.due = min(e.due, n.job.due)
+	}
+	if e.heard = e.heard[:0]; now < e.due {
 		return e.due
 	}
 	turned := now >= e.cycle.nextTurn

@@ -15,6 +15,9 @@ type Evidence struct {
 	Need     float32           // the node's need so far, as in a Decision
 }
 
+// LastAim is the place among the anchors of the aim that is in force.
+const LastAim = 2
+
 // Horizon returns how long after a decision the watts that it moves are in place: a cut
 // lands and settles, and then the raise that it pays for lands.
 func Horizon(t datasheet.Timing) time.Duration { return t.Write*3/2 + t.Settle + controlDelay }
@@ -30,10 +33,11 @@ func (n *Node) gather(now clock.Time, e *Evidence) {
 	movers := (j.events[0][eventMovedTo] + prior*r.draw) / (j.events[0][eventMoved] + prior)
 	ahead := r.draw + j.mean(stateTrend)*float32(roundTrip(n.timing).Seconds())
 	e.Need = n.need
-	e.Anchors = [Anchors]float32{r.draw, h.level.mean - h.level.doubt/2, n.aim, h.high, h.low, h.crest, h.top, h.usual, movers, j.mean(stateCrest), ahead, 1}
+	e.Anchors = [Anchors]float32{r.draw, h.level.least - h.level.doubt/2, n.aim, h.high, h.low, h.crest, h.top, h.usual, movers, j.mean(stateCrest), ahead, 1,
+		j.mean(stateReach), j.mean(stateAim), h.lately.highest(), h.known, r.bound, h.idle}
 
 	f := e.Features[:0]
-	for _, anchor := range e.Anchors[1:] {
+	for _, anchor := range e.Anchors[1 : Anchors-3] {
 		f = append(f, squash(anchor-r.draw, 2*step))
 	}
 	f = n.appendReadings(f, now)
@@ -71,8 +75,9 @@ func (n *Node) appendPeers(f []float32) []float32 {
 	gap := j.mean(stateGap)
 	return append(f, squash(j.events[0][eventChange]*each, step), sqrt(max(each, 1.0/32)), is(n.rank%lookoutEvery == 0), j.mean(statePinned), j.mean(stateOutgrown), j.mean(stateOftenPinned),
 		squash(j.mean(stateDraw)-h.last.draw, step), j.mean(stateClipped), squash(j.mean(stateJitter), step),
-		squash(gap, step), squash(h.gap-gap, abs(gap)+fine/4), squash(j.mean(stateApart), fine), squash(h.crest-j.mean(stateCrest), step),
-		j.mean(stateLockstep), is(j.hinted), 5*(n.need-j.mean(stateNeed)), is(j.lockstep))
+		squash(gap, step), squash(h.gap-gap, abs(gap)+fine/4), squash(j.mean(stateGapApart), fine), squash(h.crest-j.mean(stateCrest), step),
+		squash(j.mean(stateWaitsApart), 0.05), squash(h.waits-j.mean(stateWaits), 0.1), squash(j.mean(stateDipApart), j.mean(stateDip)/4+float32(n.timing.Sample.Seconds())/2),
+		is(j.hinted), 5*(n.need-j.mean(stateNeed)))
 }
 
 // appendRhythm describes the node's dips, and where among them a decision would take effect.

@@ -15,6 +15,7 @@ type Sample struct {
 	Draw      power.Watts
 	Throttled bool        // as the sensor says, if it has a flag
 	Bound     power.Watts // the mean over its window
+	Unsteady  power.Watts // as in wire.Sensed
 	Highest   power.Watts // the most that the node may have been let draw in its window
 }
 
@@ -78,8 +79,9 @@ func (g *Gauge) calibrate(s Sample) {
 	g.gain = max(g.gain-g.forgotten*g.sheet.Bias, 1-g.sheet.Bias, shown)
 }
 
+// atBound allows for the agent not knowing just when in the window a write landed.
 func (g *Gauge) atBound(s Sample) bool {
-	return g.sheet.Flag && s.Throttled || !g.sheet.Flag && float64(s.Draw)+1 >= float64(s.Bound)*(1-g.sheet.Error)
+	return g.sheet.Flag && s.Throttled || !g.sheet.Flag && float64(s.Draw)+1 >= float64(s.Bound-s.Unsteady/12)*(1-g.sheet.Error)
 }
 
 // Pinned reports whether the node draws all that it may. Without a flag that takes two readings, since one may be chance.
@@ -99,6 +101,7 @@ func (g *Gauge) Tell(now clock.Time) wire.Sensed {
 	count, draw := power.Watts(max(sensed.Count, 1)), float64(s.Draw)
 	sensed.Age, sensed.Draw, sensed.Bound, sensed.MeanDraw, sensed.MeanBound = now.Sub(s.At), s.Draw, s.Bound, sensed.MeanDraw/count, sensed.MeanBound/count
 	sensed.Error, sensed.Flag, sensed.AtBound = power.Watts(math.Ceil(draw*g.sheet.Error)), g.sheet.Flag, g.atBound(s)
+	sensed.Unsteady = s.Unsteady
 	sensed.Doubt = power.Watts(math.Round(draw * (1 - g.gain/(1+g.sheet.Bias))))
 	if g.news {
 		g.told, g.alike, g.spent = draw, 1, max(g.spent, now).Add(newsGap)

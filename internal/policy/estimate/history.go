@@ -13,12 +13,15 @@ type history struct {
 	freed        clock.Time // when a reading was last free
 	level        level
 	rhythm       rhythm
+	peaks        peaks
+	lately       lately
 
 	// These are of the present job, or of the present time with none.
 	began    clock.Time
 	hasJob   bool
 	readings float32
 	seenFree bool
+	free     float32 // the last free reading
 	known    float32 // the level as of the last free reading
 	high     float32 // the level outside dips, or the most that is known of it
 	low      float32 // the level of the latest dip
@@ -29,7 +32,7 @@ type history struct {
 	jitter   float32 // the mean change from one report to the next
 	gap      float32 // the mean of the watts left unused, outside the job's dips
 	pinned   float32 // the part of the recent readings that were
-	clipped  float32 // from 0 to 1: free readings have followed the bound, so the sensor's window hides peaks
+	waits    float32 // the long mean of the part of the time for which it is well under its bound
 	rises    float32 // a count of large rises, which fades
 	order    float32 // the part of its job that usually turns before it
 
@@ -54,16 +57,14 @@ func (h *history) restart(now clock.Time, hasJob bool) {
 	}
 	h.began, h.hasJob, h.readings, h.seenFree, h.rhythm = now, hasJob, 0, false, rhythm{}
 	h.known, h.high, h.low, h.crest = guess, guess, h.idle, guess
-	h.trend, h.gap, h.clipped, h.rises = 0, 0, 0, 0
+	h.trend, h.gap, h.rises, h.peaks, h.freed = 0, 0, 0, peaks{}, now
 }
 
 // add takes in a reading. One whose window began before the job did says nothing of the job.
 func (h *history) add(next reading, j *job, t datasheet.Timing) {
 	h.before, h.last = h.last, next
 	r := &h.last
-	if !r.pinned {
-		h.freed = r.at
-	}
+	h.lately.add(r.at, r.draw)
 	if r.at.Add(-t.Window) < h.began {
 		return
 	}
@@ -74,12 +75,18 @@ func (h *history) add(next reading, j *job, t datasheet.Timing) {
 	h.readings += r.count
 	dipping := h.rhythm.dipping
 	if h.rhythm.add(h, t); h.rhythm.dipping != dipping {
+		if !dipping {
+			h.low = r.draw
+		}
 		h.order += (j.turned(dipping) - h.order) / float32(min(2*h.rhythm.dip.count+1, 4))
 	}
 	h.level.add(r, &h.before, t)
 	h.followMeans(j, t)
 	h.followLevels(t)
-	h.followClipping()
+	h.peaks.add(r, &h.before, t)
+	if !r.pinned {
+		h.freed = r.at
+	}
 }
 
 // weight returns the newest report's part in a mean over some time.
@@ -93,8 +100,13 @@ func (h *history) followMeans(j *job, t datasheet.Timing) {
 	h.jitter += recent * (abs(change) - h.jitter)
 	h.pinned += recent * (r.atBound - h.pinned)
 	h.gap += recent * min(4*(1-j.mean(stateDipping)), 1) * (r.meanBound - r.meanDraw - h.gap)
-	if seconds := r.count * float32(t.Sample.Seconds()); abs(change) < 2*step+seconds*dipDepth && !r.pinned && !h.before.pinned {
-		h.trend += h.weight(t, memory/2+2*t.Sample) * (change/seconds - h.trend)
+	h.waits += max(h.weight(t, longMemory), r.count/h.readings) * ((1-r.atBound)*min((r.meanBound-r.meanDraw)/max(1-r.atBound, 0.01)/step, 1) - h.waits)
+	if !r.pinned {
+		apart := max(r.at.Sub(h.freed), t.Sample)
+		if seconds, moved := float32(apart.Seconds()), r.draw-h.free; h.seenFree && abs(moved) < dipDepth*(1+seconds) {
+			h.trend += ratio(apart, memory/2+t.Sample) * (moved/seconds - h.trend)
+		}
+		h.free = r.draw
 	}
 	switch {
 	case !h.hasJob, r.pinned && !h.seenFree && r.draw < h.usual:
@@ -106,7 +118,7 @@ func (h *history) followMeans(j *job, t datasheet.Timing) {
 }
 
 func (h *history) followLevels(t datasheet.Timing) {
-	r, level := &h.last, h.level.mean
+	r, level := &h.last, h.level.least
 	h.rises *= fading(r.at.Sub(h.before.at), longMemory)
 	if !r.pinned {
 		if h.hasJob && !h.seenFree && h.lastJob > 0 {
@@ -119,7 +131,9 @@ func (h *history) followLevels(t datasheet.Timing) {
 		}
 	}
 	if h.rhythm.dipping {
-		h.low = h.known
+		if h.known < h.low+fine { // a slow rise must end the dip too
+			h.low = min(h.known, h.low+h.weight(t, memory)*fine)
+		}
 	} else {
 		h.high = max(level, h.high+is(!r.pinned)*h.weight(t, 2*roundTrip(t))*(level-h.high))
 	}
@@ -127,18 +141,17 @@ func (h *history) followLevels(t datasheet.Timing) {
 	h.top = max(level, h.top+is(!r.pinned)*h.weight(t, time.Minute)*(level-h.top))
 }
 
-// followClipping looks for the mark of a swing whose peaks are cut off: a free draw that moves with its bound.
-func (h *history) followClipping() {
-	r, before := &h.last, &h.before
-	h.clipped *= fading(r.at.Sub(before.at), longMemory)
-	pushed := r.bound - before.bound
-	if r.pinned || before.pinned || abs(pushed) < 3*r.error+fine {
-		return
-	}
-	switch slope := (r.draw - before.draw) / pushed; {
-	case slope > 0.3 && slope < 1.1 && abs(r.draw-before.draw) > 2*r.error:
-		h.clipped += (1 - h.clipped) / 2
-	case min(r.bound, before.bound) < r.draw+dipDepth: // further up, even a swing would not follow
-		h.clipped -= h.clipped / 4
-	}
+// lately is the highest draws of two stretches of time, which together reach back about a second.
+type lately struct {
+	began        clock.Time // the newer one
+	newer, older float32
 }
+
+func (l *lately) add(at clock.Time, draw float32) {
+	if at.Sub(l.began) > 700*time.Millisecond {
+		l.began, l.newer, l.older = at, draw, l.newer
+	}
+	l.newer = max(l.newer, draw)
+}
+
+func (l *lately) highest() float32 { return max(l.newer, l.older) }

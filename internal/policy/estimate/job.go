@@ -38,7 +38,13 @@ const (
 	stateClipped
 	stateTrend
 	stateJitter
-	stateApart // how far its draw is from the others'
+	stateReach
+	stateAim
+	stateGapApart // how far its gap is from the others'
+	stateWaits
+	stateWaitsApart
+	stateDip // the length of its dips, in seconds
+	stateDipApart
 	stateLockstep
 	stateNeed
 	stateCount
@@ -69,10 +75,12 @@ func (j *job) join(n *Node) {
 // count brings a member's part in the sums up to date.
 func (j *job) count(n *Node) {
 	h, r := &n.history, &n.history.last
+	dip := float32(h.rhythm.dip.mean) / float32(time.Second)
 	now := states{
 		statePinned: is(r.pinned), stateDipping: is(h.rhythm.dipping), stateOutgrown: is(h.outgrew(r)), stateDraw: r.draw, stateCrest: h.crest,
-		stateGap: h.gap, stateOftenPinned: h.pinned, stateClipped: h.clipped, stateTrend: h.trend, stateJitter: h.jitter,
-		stateApart: abs(h.gap - j.mean(stateGap)), stateLockstep: n.lockstep, stateNeed: n.need,
+		stateGap: h.gap, stateOftenPinned: h.pinned, stateClipped: h.peaks.clipped, stateReach: max(h.peaks.reach, h.lately.highest()), stateAim: n.aim, stateTrend: h.trend, stateJitter: h.jitter,
+		stateGapApart: abs(h.gap - j.mean(stateGap)), stateWaits: h.waits, stateWaitsApart: abs(h.waits - j.mean(stateWaits)),
+		stateDip: dip, stateDipApart: abs(dip - j.mean(stateDip)), stateLockstep: n.lockstep, stateNeed: n.need,
 	}
 	for k := range now {
 		j.states[k] += now[k] - n.counted[k]

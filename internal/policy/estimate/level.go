@@ -11,9 +11,12 @@ import (
 type level struct {
 	mean     float32
 	readings float32    // in the mean
-	measured bool       // a free reading has shown it. Otherwise the demand is only known to be at least the mean
-	since    clock.Time // when it last changed, or ceased to be measured
-	unrest   float32    // how much free readings have lately differed, beyond the sensor's error
+	since    clock.Time // when it last changed by a step
+	unrest   float32    // how far readings have lately been from it, beyond the sensor's error
+
+	measured bool       // no reading has been pinned above it since the last free one
+	outgrown clock.Time // when that ceased to be so
+	least    float32    // the highest such reading, or the mean while it is measured
 
 	// The gauge takes the sensor to read as low as it can, so the mean may be too high. Readings under a bound
 	// that surely held the node back rule some of that out. These two are fractions of the draw.
@@ -24,36 +27,36 @@ type level struct {
 
 // guess starts a level that no reading has shown.
 func (l *level) guess(now clock.Time, mean float32) {
-	l.mean, l.readings, l.measured, l.since, l.unrest = mean, 0, false, now, 0
+	l.mean, l.readings, l.since, l.unrest = mean, 0, now, 0
+	l.measured, l.outgrown, l.least = false, now, mean
 }
 
 // add takes in a reading, which followed another.
 func (l *level) add(r, before *reading, t datasheet.Timing) {
 	l.followGain(r)
 	l.unrest *= fading(r.at.Sub(before.at), memory/2)
-	if !r.pinned && !before.pinned {
-		l.unrest += clamp(abs(r.draw-before.draw)-2*r.error, 0, step) / 8
-	}
 	off, blur := r.draw-l.mean, r.error*(1+1/sqrt(max(l.readings, 1)))+rounding
 	switch {
 	case r.pinned && r.bound <= l.mean+rounding: // it shows nothing new
 	case r.pinned && !l.measured:
-		l.mean = max(l.mean, min(r.draw, r.bound))
+		l.least = max(l.least, min(r.draw, r.bound))
 	case r.pinned && off > blur+2*l.unrest:
-		l.mean, l.readings, l.measured, l.since = min(r.draw, r.bound), 0, false, r.at
-	case !l.measured || abs(off) > blur+step:
-		l.mean, l.readings, l.measured, l.since = r.draw, 1, true, r.at
+		l.measured, l.outgrown, l.least = false, r.at, min(r.draw, r.bound)
+	case l.readings == 0 || abs(off) > blur+step:
+		l.mean, l.least, l.readings, l.measured, l.since = r.draw, r.draw, 1, true, r.at
 	default:
 		if abs(off) > blur+2*l.unrest { // the demand has moved a little, so older readings count for less
-			l.readings /= 2
+			l.readings /= 3
 		}
+		l.unrest += max(abs(off)-blur-l.unrest, 0) / 4
 		count, draw := r.count, r.meanDraw
-		if r.meanBound < r.bound-rounding || abs(draw-r.draw) > 2*r.error+step { // the earlier ones may have been cut short
+		if r.meanBound < r.bound-rounding || !l.measured || abs(draw-r.draw) > 2*r.error+step { // the earlier ones may have been cut short
 			count, draw = 1, r.draw
 		}
 		enough := max(float32(memory/2)/float32(t.Sample), r.error*r.error/(precision*precision))
 		l.readings = max(min(l.readings+count, enough), count)
 		l.mean += (draw - l.mean) * count / l.readings
+		l.measured, l.least = true, l.mean
 	}
 }
 
@@ -63,7 +66,7 @@ func (l *level) followGain(r *reading) {
 	if l.readings > 0 {
 		l.mean += (gaugeDoubt - l.gaugeDoubt) * whole
 	}
-	if r.pinned && r.bound <= max(l.mean-l.doubt, 0)+rounding {
+	if r.pinned && r.bound <= max(l.least-l.doubt, 0)+rounding {
 		l.held += r.count
 		l.ruledOut = max(gaugeDoubt-2*r.error/r.whole/(l.held+1), 0)
 	}

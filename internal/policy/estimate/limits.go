@@ -29,8 +29,11 @@ func (n *Node) limit(now clock.Time, want float32) float32 {
 	l := &n.history.level
 	if !l.measured && !n.seemsIdle() {
 		n.limits.probing = 0
-		if n.history.last.pinned && n.history.last.at.Sub(l.since) >= n.patience() {
+		if n.history.last.pinned && n.history.last.at.Sub(l.outgrown) >= n.patience() {
 			return 1
+		}
+		if l.least < l.mean+step && l.unrest > rounding && n.rests(now) { // it is most likely noise
+			return min(want, l.least)
 		}
 		return want
 	}
@@ -48,13 +51,13 @@ func (n *Node) patience() time.Duration {
 // seemsIdle reports whether the node has no job, and has drawn nothing that its sensor could tell from its lowest setting.
 func (n *Node) seemsIdle() bool {
 	h := &n.history
-	return !h.hasJob && h.level.mean <= h.level.doubt+min(h.last.error, 3*h.level.chance(h.last.error))+rounding
+	return !h.hasJob && h.level.least <= h.level.doubt+min(h.last.error, 3*h.level.chance(h.last.error))+rounding
 }
 
 // underCeiling holds a steady node to its level: closely while it rests, and loosely once it has asked for more for too long.
 func (n *Node) underCeiling(now clock.Time, want float32) float32 {
-	h, l, t, c := &n.history, &n.history.level, n.timing, &n.job.enclave.cycle
-	if h.clipped > provenClipped {
+	h, l, t := &n.history, &n.history.level, n.timing
+	if n.job.mean(stateClipped) > provenClipped && h.last.bound > h.last.draw+step/2 {
 		return want
 	}
 	delays := float32((t.Write + t.Settle + t.Sample + t.Window).Seconds())
@@ -67,21 +70,29 @@ func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 			want = loose
 		}
 	}
-	_, into := c.position(now)
-	resting := into >= c.restBegins(t) || n.supply.Scarce || isSluggish(t)
+	rests := n.rests(now)
 	switch {
-	case !resting || n.job.lockstep:
+	case !rests && !n.supply.Scarce && !isSluggish(t), n.job.lockstep:
 		return want
 	case n.seemsIdle():
 		return 0
+	case now.Sub(l.since) < steadyAfter && rests && !isSluggish(t):
+		return min(want, h.lately.highest()-h.last.error/2)
 	case now.Sub(l.since) < steadyAfter:
 		return want
 	}
 	sure := l.mean - l.doubt - l.chance(h.last.error)/4
-	if n.supply.Scarce {
-		return min(want, sure)
+	if n.supply.Scarce && (rests || isSlow(t)) {
+		return min(want, sure, h.last.draw+h.last.error+is(h.last.pinned))
 	}
 	return clamp(want, sure-restSlack-2*l.unrest, sure+restSlack+l.unrest)
+}
+
+// rests reports whether it is the time of the node's rest.
+func (n *Node) rests(now clock.Time) bool {
+	c := &n.job.enclave.cycle
+	_, into := c.position(now)
+	return into >= c.restBegins(n.timing) && !n.job.lockstep
 }
 
 // probe returns the least that the node wants. A node that is held at its level reads the same whether or not its demand has

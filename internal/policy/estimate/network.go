@@ -12,8 +12,8 @@ import (
 
 // The sizes of a Network and of its Evidence.
 const (
-	Anchors  = 12
-	Features = 76
+	Anchors  = 18
+	Features = 80
 	Width    = 24 // units in a hidden layer
 )
 

@@ -32,6 +32,7 @@ type Node struct {
 	history history
 	sensed  bool       // its last report had a reading
 	taken   clock.Time // its newest reading, on the device's clock; 0 before the first
+	listed  bool       // it is in Enclave.heard
 	fresh   bool       // that has come since the last decision
 
 	decided, due   clock.Time // the last decision, and the next
@@ -55,31 +56,29 @@ func (n *Node) Hear(now clock.Time, report *wire.Report, supply Supply) bool {
 		n.Want, n.Peak = report.Want, report.Want
 		return n.Want != before
 	}
-	j, e := n.job, n.job.enclave
+	e := n.job.enclave
 	n.supply, e.cycle.ahead = supply, supply.Ahead
 	if n.read(now, report) {
-		e.decide(now, n)
+		if !n.listed {
+			n.listed, e.heard = true, append(e.heard, n)
+		}
+		return true
 	}
-	if j.due = min(j.due, n.due); j.stirred(now) {
-		j.renewAll(now)
-	}
-	sooner := j.due < e.due
-	e.due = min(e.due, j.due)
-	return n.publish(now) || sooner
+	return n.publish(now)
 }
 
 // read takes in a report's readings, and returns whether they are worth a decision.
 func (n *Node) read(now clock.Time, report *wire.Report) bool {
 	h, next, taken := &n.history, newReading(now, &report.Sensed, n.span), report.Clock.Add(-report.Sensed.Age)
-	if taken == n.taken { // the passing of time is evidence too
-		return now.Sub(n.decided) >= quietGap/2
+	if taken == n.taken {
+		return false
 	}
 	first := n.taken == 0
 	if next.count == 0 || first { // the report that first had it was lost, or went to another manager
 		next.count, next.meanDraw, next.meanBound, next.atBound = 1, next.draw, next.bound, is(next.pinned)
 	}
 	if first {
-		h.last, h.freed, h.usual, h.began, n.aim = next, now, 1, next.at.Add(-n.timing.Window), next.bound
+		h.last, h.freed, h.usual, h.began, n.aim, n.decided = next, now, 1, next.at.Add(-n.timing.Window), next.bound, now
 		h.level.guess(now, 0)
 	}
 	h.add(next, n.job, n.timing)
@@ -87,7 +86,8 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 	n.taken, n.fresh = taken, true
 	// A node that is held well under its want only draws what it is given, which says little that is new.
 	held := h.before.pinned && next.pinned && max(h.before.bound, next.bound) < n.aim-step
-	return !held || now.Sub(n.decided) >= quietGap
+	steady := h.level.measured && !next.pinned && !h.before.pinned && abs(next.draw-h.before.draw) < 2*next.error+leastNews && n.decided.Sub(h.level.since) > memory
+	return !held && !steady || now.Sub(n.decided) >= quietGap
 }
 
 // beginJob says that the node has moved to another job, or to none.
@@ -104,8 +104,12 @@ func (n *Node) follow(now clock.Time, d Decision) {
 		n.aim, n.cushion = aim, cushion
 	}
 	since := now.Sub(n.decided)
-	n.lockstep += ratio(since, time.Second) * (d.Lockstep - n.lockstep)
-	n.need += d.Haste * ratio(since, time.Second/4) * (clamp(d.Need, -mostExtra, mostExtra) - n.need)
+	if n.job.lockstep { // the right shares end the waits that showed it, so it is doubted only slowly
+		n.lockstep += ratio(since, longMemory) * (d.Lockstep - n.lockstep)
+		n.need += d.Haste * ratio(since, time.Second/4) * (clamp(d.Need, -mostExtra, mostExtra) - n.need)
+	} else {
+		n.lockstep, n.need = n.lockstep+ratio(since, time.Second)*(d.Lockstep-n.lockstep), 0
+	}
 	n.job.count(n)
 	n.fresh, n.decided, n.due = false, now, clock.Never
 	y := &n.history.rhythm
@@ -134,13 +138,14 @@ func (n *Node) publish(now clock.Time) bool {
 	}
 	changed := want != n.Want || peak != n.Peak || extra != n.Extra
 	n.Want, n.Peak, n.Extra = want, peak, extra
+	n.debug(now) //DEBUG
 	return changed
 }
 
 // Guessed reports whether the node's want rests on no reading.
 func (n *Node) Guessed() bool {
 	l := &n.history.level
-	return n.Want >= n.span.Max || n.sensed && n.Want > n.watts(l.mean+step)
+	return n.Want >= n.span.Max || n.sensed && n.Want > n.watts(l.least+step)
 }
 
 func (n *Node) watts(part float32) power.Watts {

@@ -15,6 +15,7 @@ type reading struct {
 	draw, bound         float32
 	meanDraw, meanBound float32
 	error, doubt        float32
+	unsteady            float32
 	whole               float32 // the draw, counted from no watts
 	flag                bool
 	// pinned means that the bound may have held the node back throughout, so its demand is at least its draw. A
@@ -29,6 +30,6 @@ func newReading(now clock.Time, s *wire.Sensed, r datasheet.Range) reading {
 		at: now.Add(-min(max(s.Age, 0), memory)), count: float32(s.Count), atBound: min(float32(s.Pinned)/float32(max(s.Count, 1)), 1),
 		draw: part(s.Draw), bound: part(s.Bound), meanDraw: part(s.MeanDraw), meanBound: part(s.MeanBound),
 		error: min(float32(s.Error)*watt, 1), doubt: min(float32(s.Doubt)*watt, 1), whole: float32(max(s.Draw, 1)) * watt,
-		flag: s.Flag, pinned: s.AtBound,
+		unsteady: float32(s.Unsteady) * watt, flag: s.Flag, pinned: s.AtBound,
 	}
 }

@@ -26,8 +26,8 @@ const (
 	newsGap, newsBurst = 170 * time.Millisecond, 1300 * time.Millisecond
 	// All of a job's nodes get a decision when the mean of their aims has moved by stirring.
 	stirring = 0.04
-	// A node that is held under its want gets a decision once in quietGap, unless its job stirs.
-	quietGap = time.Second
+	// A node that is steady, or held under its want, gets a decision once in quietGap unless its job stirs.
+	quietGap = 1400 * time.Millisecond
 	// Turns are not timed in a period under shortestPeriod.
 	shortestPeriod = 250 * time.Millisecond
 	// A node's Peak moves by one in peakSteps of its range or more, and its Extra by extraStep or more.
@@ -37,7 +37,7 @@ const (
 // These are for jobs whose nodes wait for each other.
 const (
 	// A job is taken for such once the networks' mean chance of that passes sureOfLockstep, and until it is lockstepHysteresis lower.
-	sureOfLockstep, lockstepHysteresis = 0.7, 0.25
+	sureOfLockstep, lockstepHysteresis = 0.8, 0.3
 	// mostExtra bounds a node's Extra.
 	mostExtra = 0.25
 )

@@ -88,6 +88,7 @@ type Sensed struct {
 	Age                 time.Duration // of the newest, at Report.Clock
 	Draw, Bound         power.Watts   // the means over the newest one's window
 	MeanDraw, MeanBound power.Watts   // over all of them
+	Unsteady            power.Watts   // how far the bound moved within the newest one's window
 	Error, Doubt        power.Watts   // the most that Draw is off by chance, and through what is left of the bias
 	Flag                bool          // the sensor says when the node is throttled
 	AtBound             bool          // the newest says so, or is within the error of its bound
@@ -101,6 +102,7 @@ func (s *Sensed) fields(c *codec) {
 	c.watts(&s.Bound)
 	c.watts(&s.MeanDraw)
 	c.watts(&s.MeanBound)
+	c.watts(&s.Unsteady)
 	c.watts(&s.Error)
 	c.watts(&s.Doubt)
 	c.flags(&s.Flag, &s.AtBound)

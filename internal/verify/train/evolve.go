@@ -20,7 +20,7 @@ func (p Plan) evolve(network *estimate.Network, class int, rng *rand.Rand, done 
 		slopes := inParallel(p.Exercises, func(i int) *estimate.Network { return p.try(network, newExercise(class, seed+uint64(i)), class) })
 		left := 1 - float64(generation)/float64(p.Generations)
 		optimizer.descend(network, sum(slopes), p.Rate*min(1, 0.05+1.5*left), 0)
-		if generation%50 == 49 || generation == p.Generations-1 {
+		if generation%40 == 39 || generation == p.Generations-1 {
 			if err := done("evolving", generation+1, network); err != nil {
 				return err
 			}

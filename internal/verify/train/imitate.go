@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	playsPerRound, roundsKept = 1000, 4
-	updatesPerRound           = 2500
+	playsPerRound, roundsKept = 1000, 5
+	updatesPerRound           = 4000
 	pupils, lessonsPerPupil   = 4, 64
 )
 
@@ -29,11 +29,8 @@ func imitate(network *estimate.Network, class, rounds int, rng *rand.Rand, done 
 			progress := (float64(round) + float64(update)/updatesPerRound) / float64(rounds)
 			optimizer.descend(network, sum(slopes), 0.003*min(1, 1.5*(1.02-progress)), 0.03)
 		}
-		if err := done("imitating", round+1, network); err != nil {
-			return err
-		}
 	}
-	return nil
+	return done("imitating", rounds, network)
 }
 
 // study returns the slope of some lessons' loss against each weight.
@@ -76,7 +73,7 @@ func back(weights, slopes, in, byOut, byIn []float32) {
 func (l *lesson) judge(d estimate.Decision, a *estimate.Activations) (by [estimate.Outputs]float32) {
 	quantile, lockstep := float32(0.55), float32(0)
 	if l.lockstep {
-		quantile, lockstep = 0.75, 1
+		quantile, lockstep = 0.85, 1
 	}
 	var byAim float32
 	for _, demand := range l.demands {
@@ -86,6 +83,7 @@ func (l *lesson) judge(d estimate.Decision, a *estimate.Activations) (by [estima
 	if d.Aim > l.supply && l.supply < 1 { // it makes no difference unless the supply rises
 		byAim /= 4
 	}
+	byAim += 9 * l.friction * min(max((d.Aim-l.Anchors[estimate.LastAim])/0.02, -1), 1)
 	offset := a.Out[estimate.ForOffset]
 	size := max(offset, -offset)
 	blend := d.Aim - estimate.OffsetUnit*offset*(1+size)
@@ -93,8 +91,8 @@ func (l *lesson) judge(d estimate.Decision, a *estimate.Activations) (by [estima
 		by[k] = byAim*vote*(l.Anchors[k]-blend) + 2e-4*a.Out[k] // votes that drift far apart could never change places
 	}
 	by[estimate.ForOffset] = byAim * estimate.OffsetUnit * (1 + 2*size)
-	by[estimate.ForLockstep] = 0.15 * (d.Lockstep - lockstep)
-	if l.lockstep {
+	by[estimate.ForLockstep] = 0.3 * (d.Lockstep - lockstep)
+	if l.lockstep || l.Need != 0 {
 		by[estimate.ForNeed] = 0.15 * min(max((d.Need-l.need)/estimate.NeedUnit, -1), 1)
 	}
 	// The rest keep their first values until the closed loop moves them.

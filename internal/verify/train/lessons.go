@@ -13,12 +13,13 @@ type lesson struct {
 	estimate.Evidence
 	demands  [3]float32 // at instants for which the decision set the node's bound. A node that waits counts as if it worked
 	supply   float32    // the most that the node could have had
+	friction float32    // what moving a watt wastes, beside misplacing it until the next decision
 	lockstep bool
 	need     float32 // as in estimate.Decision
 }
 
 // lessonsPerPlay is about how many are kept, since those of one play are much alike.
-const lessonsPerPlay = 120
+const lessonsPerPlay = 160
 
 // lessons lets a network play, and returns some of what it had to decide. So it learns from the readings that its own settings lead to.
 func (x *exercise) lessons(network *estimate.Network) []lesson {
@@ -47,6 +48,7 @@ func (x *exercise) lessons(network *estimate.Network) []lesson {
 	for i, a := range kept {
 		l, trace := &lessons[i], &traces[a.node]
 		l.Evidence, l.supply = a.Evidence, min(x.levels[a.at/tick], 1)
+		l.friction = float32(min((x.sheet.Write+transit).Seconds()/lasts.Seconds(), 0.6)) / 5
 		for k := range l.demands {
 			l.demands[k] = p.working(trace, a.at+estimate.Horizon(x.sheet.Timing)+lasts*time.Duration(2*k+1)/6)
 		}

@@ -136,10 +136,14 @@ func (p *play) sense(n *node) {
 	r := n.device.Sample(p.now - 1)
 	n.nextSample = n.nextSample.Add(p.sheet.Sample)
 	s := estimate.Sample{At: p.now, Draw: r.Draw, Throttled: r.Throttled}
-	for _, bound := range n.bounds {
-		s.Bound, s.Highest = s.Bound+bound, max(s.Highest, bound, n.offer)
+	s.Bound, s.Highest = n.bound, n.bound
+	if p.now <= n.changing.Add(p.sheet.Window) {
+		sum, lowest := power.Watts(0), n.bound
+		for _, bound := range n.bounds {
+			sum, lowest, s.Highest = sum+bound, min(lowest, bound), max(s.Highest, bound)
+		}
+		s.Bound, s.Unsteady, s.Highest = sum/power.Watts(len(n.bounds)), s.Highest-lowest, max(s.Highest, n.offer)
 	}
-	s.Bound /= power.Watts(len(n.bounds))
 	n.gauge.Observe(s, n.estimate.Want > n.offer)
 	if _, news := n.gauge.News(); !news && p.now < n.nextReport {
 		return
