@@ -21,6 +21,7 @@ import (
 	"wattlease/internal/node/agentd"
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/node/hardware/model"
+	"wattlease/internal/node/ports"
 )
 
 type nodeAgentCommand struct {
@@ -63,6 +64,11 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer release()
+	for i, node := range agents.Nodes {
+		if agents.Nodes[i].Unmoved, err = ports.Note(c.Devices, node.Name, agents.Addr.Port()); err != nil {
+			return fmt.Errorf("%w; choose another directory with --devices", err)
+		}
+	}
 	return adviseOnPort(agentd.Run(ctx, agents))
 }
 

@@ -19,6 +19,7 @@ import (
 //	another run has echoed the newcomer     a copy (see sightings.go)      it is told to take its own ID
 //	silence, under a name with twins        perhaps one of those           it is told to take its own ID
 //	silence, and a new run at a new IP      perhaps a paused one's copy    it is told to take its own ID
+//	or at a new port that it did not pick   perhaps one behind its NAT     it is told to take its own ID
 //	any other silence                       a new port or address          the record moves
 //
 // With its own ID a copy is a second machine like any other, with its own floor and its own record of overdraws.
@@ -51,7 +52,7 @@ type move struct {
 	newcomer     *sighting
 	relayed      bool // its address is the one that a manager sees
 	former       netip.AddrPort
-	// stranger says that the newcomer is at another IP address and has never had a grant. Nothing can tell its machine from a copy.
+	// stranger says that the newcomer has never had a grant, and cannot account for its new address. Nothing can tell its machine from a copy.
 	stranger bool
 
 	probes    int
@@ -162,7 +163,8 @@ func (l *leader) beginMove(m *move, heard *wire.Announce) {
 	if l.root.isChecking(m.newcomer) || checked == maxMoves {
 		return
 	}
-	if m.stranger = !heard.Served && a.Addr.Addr() != m.former.Addr(); m.stranger && l.state.AddressOf(a).IsValid() {
+	m.stranger = !heard.Served && (heard.Unmoved || a.Addr.Addr() != m.former.Addr())
+	if m.stranger && l.state.AddressOf(a).IsValid() {
 		m.probeUntil = l.placer.Managers.Time.Add(strangerWait)
 	}
 	if ms.byNewcomer == nil {

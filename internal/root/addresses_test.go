@@ -70,6 +70,19 @@ func TestOnlyARunThatWasServedTakesASilentMachinesRecordToAnotherIPAddress(t *te
 	}
 }
 
+func TestOnlyARunThatPickedItsNewPortTakesASilentMachinesRecordThere(t *testing.T) {
+	for _, unmoved := range []bool{true, false} {
+		d := newDesk(datasheet.Ideal)
+		d.announceFrom(agentAddr, 7, 1)
+		d.waitWithManager(time.Second)
+		d.Receive(d.now, otherPort, &wire.Announce{Node: "n1", Run: 2, Unmoved: unmoved, Floor: 1200, Hardware: *d.state.Node("n1").Hardware})
+		d.waitWithManager(6 * time.Second)
+		if told, moved := slices.Contains(d.copies, otherPort), d.state.Node("n1").Addr == otherPort; told != unmoved || moved == unmoved {
+			t.Errorf("unmoved: %v; told to take another ID: %v; the record has moved: %v", unmoved, told, moved)
+		}
+	}
+}
+
 func TestManyCopiesOfASilentMachineDoNotCrowdEachOtherOut(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.announceFrom(agentAddr, 7, 1)

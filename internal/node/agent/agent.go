@@ -20,6 +20,7 @@ type Config struct {
 	Serial  uint64 // of its key
 	Version string // of its program
 	Run     uint64 // random, and not 0
+	Unmoved bool   // as in wire.Announce
 	Roots   []netip.AddrPort
 }
 

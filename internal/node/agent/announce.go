@@ -103,7 +103,7 @@ func (a *Agent) announcement(orphaned bool) *wire.Announce {
 	return &wire.Announce{
 		Node: a.config.Node, Serial: a.config.Serial, Version: a.config.Version, Run: a.config.Run,
 		Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor(), Kept: a.writes.kept(),
-		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, Served: a.announcer.served,
+		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, Served: a.announcer.served, Unmoved: a.config.Unmoved,
 	}
 }
 

@@ -24,6 +24,8 @@ type Announce struct {
 	Doubted uint64 // the epoch of a call that it will follow only if one of its roots has that epoch, or 0
 
 	Served bool // this run has had a grant, so it has answered at its node's address on record
+	// Unmoved says that this machine has not changed its agent's port, so one that is on record at another port may be another machine.
+	Unmoved bool
 
 	Kept power.Watts // as Floor, of the settings that have no deadline; 0 for none
 }
@@ -33,7 +35,7 @@ func (m *Announce) Route() Route { return Route{KindAnnounce, RoleNode, RoleRoot
 
 func (m *Announce) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within, &m.Served)
+	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within, &m.Served, &m.Unmoved)
 	number(c, &m.Hardware.ID)
 	c.settings(&m.Hardware.Range)
 	c.timing(&m.Hardware.Timing)
