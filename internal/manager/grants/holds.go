@@ -31,9 +31,13 @@ func (n *Lease) unreplaced(r *wire.Report) power.Watts {
 // HearSuccessor takes a report from the node's address that the lease does not accept. If the machine that waits for the lease
 // answers there, the listed one has been rebooted and will never acknowledge, so its hold ends. The roots cannot tell that from an
 // announcement, which may be a late one from before a reboot. A report cannot be, as the node gets a new fence with each machine.
+//
+// A copy's agent has a new ID after a mere restart, with the old lease still in its device. It must first have seen that
+// lease end, since it could hang again. A setting that it keeps is reserved as its floor.
 func (n *Lease) HearSuccessor(now clock.Time, r *wire.Report) {
 	awaited := n.terms.Successor != 0 && r.Hardware == n.terms.Successor && r.Serial == n.terms.Serial
-	if awaited && r.Fence == n.fence && n.succeeded == 0 {
+	fallen := r.Holding == 0 || r.Keeps
+	if awaited && fallen && r.Fence == n.fence && n.succeeded == 0 {
 		n.succeeded = now
 	}
 }

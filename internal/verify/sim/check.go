@@ -125,7 +125,7 @@ func (c *checker) check() {
 		reserved, own := n.reserve(c.state)
 		c.checkReserve(n, most, reserved, own)
 		c.checkEnforced(n, most, own)
-		c.checkEnclave(n, most, own)
+		c.checkEnclave(n, most, reserved, own)
 		if c.now < n.outdated {
 			own = nil // its grants may be in no ledger
 		}
@@ -146,7 +146,7 @@ func (c *checker) check() {
 // lease it has, or nil. Its floor counts only once the roots have reserved that.
 func (l *watchedLimit) count(n *watchedNode, set, most potential, own *state.Node) {
 	if own != nil {
-		l.above[own.Enclave] += most.headroom
+		l.above[own.Enclave] += n.leased(most, own.Reserved)
 	}
 	if n.counted {
 		l.settings, l.bounds = l.settings+set.setting, l.bounds+most.setting
@@ -156,12 +156,12 @@ func (l *watchedLimit) count(n *watchedNode, set, most potential, own *state.Nod
 }
 
 // checkEnclave takes the machine's node if that node's lease is for this machine.
-func (c *checker) checkEnclave(n *watchedNode, most potential, own *state.Node) {
+func (c *checker) checkEnclave(n *watchedNode, most potential, reserved power.Watts, own *state.Node) {
 	if most.rival != "" {
 		c.fail("one_enclave", "%s has live grants from both %s and %s", n, most.enclave, most.rival)
 	}
 	isMember := own != nil && own.Enclave == most.enclave
-	if most.headroom > 0 && c.now >= n.outdated && !isMember {
+	if n.leased(most, reserved) > 0 && c.now >= n.outdated && !isMember {
 		c.fail("one_enclave", "%s has a live grant from %s, which it has left", n, most.enclave)
 	}
 }

@@ -66,6 +66,7 @@ func (c *checker) checkAnnounced(u *state.Update) {
 			continue
 		}
 		n := c.watched(p)
+		n.announced = max(n.announced, min(a.Floor, n.setting.Floor)) // It may have been sent before a restore.
 		reserved, _ := n.reserve(c.state)
 		if strays := c.state.StraysOf(n.name); c.holding && slices.ContainsFunc(strays, n.is) { // it has restarted as another, with a setting that it keeps
 			reserved = max(reserved, strays[slices.IndexFunc(strays, n.is)].Floor)

@@ -5,6 +5,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -43,4 +44,13 @@ func (c *checker) endExcuse(n *watchedNode, most potential) {
 	if confirmed && c.now >= n.outdated && n.setting.Kept() && n.setting.Cap > n.setting.Floor && own.Hold() != datasheet.KeepSetting {
 		c.fail("floor_on_cutoff", "%s keeps its setting, though its hold is %v", n, own.Hold())
 	}
+}
+
+// leased returns what its enclave's line must hold for a machine. A copy that keeps its setting
+// through a restart comes back under another ID, and the roots then reserve that setting as its floor.
+func (n *watchedNode) leased(most potential, reserved power.Watts) power.Watts {
+	if n.copied && n.toldToKeep {
+		return min(most.headroom, max(most.setting-reserved, 0))
+	}
+	return most.headroom
 }

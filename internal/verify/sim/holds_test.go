@@ -209,6 +209,18 @@ func TestARebootEndsAHold(t *testing.T) {
 	s.until("the node has a lease again", func() bool { return n.limit() > lowest+900 })
 }
 
+// A copy's agent does that, as the ID that it was told to take ends with its run.
+func TestAnAgentThatRestartsUnderAnotherIDAndHangsEndsNoHold(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
+	n := s.node(1)
+	n.copied, n.id = true, n.id+100
+	s.restart(n.self())
+	s.wait(2 * time.Second)
+	s.lasting(forGood, n.hang(forGood, datasheet.NeverReclaim))
+	s.wait(longWait)
+	s.demandNear("its setting", n.limit(), lowest+1000)
+}
+
 func TestALateAnnouncementFromBeforeARebootEndsNoHold(t *testing.T) {
 	s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
 	n := s.node(1)

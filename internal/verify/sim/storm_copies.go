@@ -75,6 +75,9 @@ func (s *storm) runStormWithCopy() {
 func (s *storm) disobeyOutOfReach(n *node) {
 	s.heal()
 	s.run(2 * time.Second) // in which a restarted agent says where it is
+	if s.holding {
+		s.freeHeldWatts()
+	}
 	s.demandMachinesFound(nil)
 	s.demandOrder()
 	reconnect := s.impose(&rule{match: s.between([]*process{n.self()}, processesOf(s.roots), false), loss: 1})
