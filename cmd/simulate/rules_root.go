@@ -45,6 +45,7 @@ var rootRules = []rule{
 	{"a copy that hears nothing is counted", "root/announce.go", "r.renameCopy(from, m)", ""},
 	{"only a probe to the address on record carries a run's own number", "root/sightings.go", "return ^run", "return run"},
 	{"a name with twins has no moves", "root/addresses.go", "l.state.MayBeAnotherTwin(a)", "false"},
+	{"a new run at a port that it did not pick is a second machine", "root/addresses.go", "heard.Unmoved || ", ""},
 	{"a new run at a new IP address is a second machine", "root/addresses.go", "mayBeAnother := m.stranger", "mayBeAnother := false"},
 	{"a stray's ID is checked as a node's is", "root/state/announcements.go", "speaker == StrayMachine && i >= 0", "false && i >= 0"},
 	{"a copy that only a manager of the last release hears has a floor", "root/leader.go", "l.receiveCopied(m)", ""},

@@ -30,5 +30,25 @@ Without the excuse, 2 of 5,000 seeds with copies failed. Reading the code showed
 
 **Cost.** An agent that is restarted at a new IP address loses its lease, and its old floor stays reserved until `node off --spare`. A reboot at a new address already did both.
 
-**What is left.** A copy at another port of the same IP address still passes for a restart while its original is silent. The two count as one until both have answered, and a takeover
-in the first 3 s would not know of the original's last lease.
+## The same IP address
+
+A copy at another port of the original's IP address, as behind NAT, still passed for a restart: `paused-machine-copied-behind-nat` had 149.6 kW under an enforced 140 kW.
+No rule in the roots could mend that, since the two send the same datagrams. The agent had to say more.
+
+| Option | Verdict |
+|---|---|
+| A stopping agent leaves a mark in its device | Not built. A killed agent leaves none, so every crash on port 0 would reserve a second floor |
+| Make the ID from the device file's inode | Not built. It finds copied files, but not a cloned virtual machine, whose inodes are the same |
+| Every new port is a second machine, and an agent on port 0 binds its last port again | Not built. The first upgrade of agents on port 0 would double all floors, as the old ones left no word of their ports. So would splitting one agent's nodes over two processes |
+| **A new port is the same machine only if the agent accounts for it** | Chosen |
+
+The agent keeps a note beside its device, with the note's own inode and the port that the agent was told to use. It reads the note while it holds the device's lock, so every earlier run on those files has ended.
+It accounts for a new port only if the note is still the same file, and the port is 0 or has been changed. A copy of the files fails the first test. A cloned machine on the default port fails the second, though its kernel is identical: only the NAT can have changed its port.
+
+Our first draft compared each run's port with the last run's. A run that changed the port and died unheard would then have made its successor a second machine. So a change is remembered until the machine boots, and `restart-at-another-port` kills a run after 50 ms.
+
+**Cost.** An agent behind NAT that is down for so long that the NAT gives it another port becomes a second machine, as it already did after a reboot.
+
+**What is left, and why it must be.** A clone of a running kernel has every local fact that its original has. While the original is silent, the roots see only the clone, so they must treat it as they would treat the original doing the same thing.
+Two such things are allowed: a running agent may change its address, and an agent may restart at a port of its own choosing. A clone that does either passes for its silent original until both have answered. Only forbidding both would close that, at a second floor for each.
+An agent from before this change leaves no note, so its copy passes too.
