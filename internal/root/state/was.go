@@ -23,9 +23,9 @@ func (s *State) former(r *Request) string {
 		return s.Enclave(r.Name).Hall.Base.String()
 	case SetRamp:
 		if s.Schedule.Ramp != 0 {
-			return s.Schedule.Ramp.String()
+			return s.Schedule.Ramp.Beyond(s.Schedule.Band)
 		}
-	case AddLimit, RemoveLimit:
+	case AddLimit, ChangeLimit, RemoveLimit:
 		limit, _ := s.Schedule.Limit(r.Name)
 		return wattsIfAny(limit.Watts)
 	case SetLoad, RemoveLoad:
