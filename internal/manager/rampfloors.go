@@ -16,6 +16,9 @@ import (
 // what the node still draws and wants, and nothing until it can reach the node.
 func (n *member) followNewFloor(now clock.Time, from power.Watts) {
 	draw := min(n.draw, n.want())
+	if n.Job == 0 && n.trough.jobBegan != 0 && now.Sub(n.trough.jobBegan) < n.measuring() { // the reading may be of the job that ended
+		draw = min(draw, n.estimate.Idle())
+	}
 	if n.Floor < from && n.lease.Run() != 0 && !n.served(now) {
 		n.trough.keptFloor, draw = max(n.trough.keptFloor, from), 0
 	}

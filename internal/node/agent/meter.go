@@ -30,6 +30,7 @@ type meter struct {
 	mayLack power.Watts // the most that the node can have lacked since the reading before
 	conduct conduct
 	dips    dips
+	doubted bool // above last found a cut unconfirmed
 }
 
 func newMeter(now clock.Time, dev device.Device) meter {
@@ -107,8 +108,10 @@ func (m *meter) above(now clock.Time, bound power.Watts) power.Watts {
 		drawn = max(drawn, m.conduct.passed)
 	}
 	drawn = max(drawn, m.dips.drawnBefore())
+	// A raise in a short dip confirms nothing either. It is paid for by cuts of other nodes, which the same dip may hide.
+	suspect = suspect || m.doubted && m.dips.drawnBefore() > m.sheet.MostDrawn(m.draw)
 	stopped := now.Sub(m.awaited) >= 2*m.sheet.Sample+stalledAfter
-	if m.conduct.overdrawn() || !stopped && m.possible() && (drawn > bound || suspect) {
+	if m.doubted = m.conduct.overdrawn() || !stopped && m.possible() && (drawn > bound || suspect); m.doubted {
 		return max(drawn, bound)
 	}
 	return 0

@@ -146,7 +146,7 @@ func TestANodeAtItsRegisteredMaximumIsNotCountedAsWaitingForWatts(t *testing.T) 
 		b := newBench()
 		b.reading.Draw, b.reading.Throttled = 1800, true
 		b.Receive(somewhere, &wire.Grant{
-			Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: 1, Floor: 1200, Headroom: 600, Job: 7, AtMax: atMax,
+			Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: 1, Floor: 1200, Headroom: 600, Want: 3100, Job: 7, AtMax: atMax,
 			Anchor: b.now, Until: b.now.Add(lease.NodeTerm),
 		})
 		b.wait(time.Second)

@@ -58,7 +58,7 @@ func (g *Gauge) Observe(s Sample, short bool) {
 	switch {
 	case short && g.atBound(s) && g.atBound(was): // it draws what it is given, as expected
 		g.told, g.toldOf, g.alike = draw, s, 1
-	case math.Abs(draw-g.told) > tolerance, float64(s.Bound-was.Bound) > tolerance && g.atBound(was), s.Throttled && !was.Throttled:
+	case math.Abs(draw-g.told) > tolerance, float64(s.Bound-was.Bound) > tolerance/3 && g.atBound(was) && !g.atBound(s), s.Throttled && !was.Throttled:
 		g.news = true
 	default:
 		g.alike++

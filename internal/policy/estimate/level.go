@@ -38,7 +38,7 @@ func (l *level) add(r, before *reading, t datasheet.Timing) {
 	off, blur := r.draw-l.mean, r.error*(1+1/sqrt(max(l.readings, 1)))+rounding
 	switch {
 	case r.pinned && r.bound <= l.mean+rounding: // it shows nothing new
-	case r.pinned && !l.measured:
+	case !l.measured && (r.pinned || r.bound-r.draw < r.unsteady/3): // it may have been held back for part of the window
 		l.least = max(l.least, min(r.draw, r.bound))
 	case r.pinned && off > blur+2*l.unrest:
 		l.measured, l.outgrown, l.least = false, r.at, min(r.draw, r.bound)

@@ -26,26 +26,45 @@ func (n *Node) margin() float32 {
 
 // limit returns the want that is nearest to a network's, and within the limits.
 func (n *Node) limit(now clock.Time, want float32) float32 {
-	l := &n.history.level
-	if !l.measured && !n.seemsIdle() {
+	if !n.history.level.measured && !n.seemsIdle() {
 		n.limits.probing = 0
-		if n.history.last.pinned && n.history.last.at.Sub(l.outgrown) >= n.patience() {
-			return 1
-		}
-		if l.least < l.mean+step && l.unrest > rounding && n.rests(now) { // it is most likely noise
-			return min(want, l.least)
-		}
-		return want
+		return n.search(now, want)
+	}
+	if reach := n.hiddenPeaks(); reach > 0 {
+		return clamp(want, reach-step/2, reach+dipDepth)
 	}
 	return max(n.underCeiling(now, want), n.probe(now))
 }
 
-// patience returns for how long a network may look for the demand of a node that has outgrown its level.
-func (n *Node) patience() time.Duration {
-	if isSluggish(n.timing) {
+// search limits the want of a node whose demand no reading shows. A network has some time to find it, and then the tries grow quickly.
+func (n *Node) search(now clock.Time, want float32) float32 {
+	h, l := &n.history, &n.history.level
+	patience, blind := max(roundTrip(n.timing)+n.timing.Write, longestSearch), h.last.at.Sub(l.outgrown)
+	newJob, inStream := h.hasJob && !h.seenFree, h.lastJob > 0 && h.lastJob < shortJob
+	switch {
+	case newJob && !inStream: // nothing is known of it
+		return 1
+	case newJob && h.alike > 0 && l.least < h.prior+step/2:
+		return clamp(want, is(blind >= patience)*(h.prior+step), h.prior+step)
+	case !h.last.pinned:
+		return want
+	case blind >= 2*patience, isSluggish(n.timing) && blind >= 0, !h.hasJob && l.mean < h.idle+step && l.least > l.mean+h.last.error:
+		return 1
+	case blind >= patience:
+		return max(want, l.least+max(step, searchGrowth*(l.least-l.mean)))
+	case l.least < l.mean+step && l.unrest > rounding && n.rests(now): // it is most likely noise
+		return min(want, l.least)
+	}
+	return want
+}
+
+// hiddenPeaks returns about how high the node's demand swings unseen, or 0 if its job has not shown that it does.
+func (n *Node) hiddenPeaks() float32 {
+	h, j := &n.history, n.job
+	if j.mean(stateClipped) < provenClipped || h.last.pinned || h.last.draw < h.usual-dipDepth {
 		return 0
 	}
-	return min(3*roundTrip(n.timing)+time.Second/2, longestSearch)
+	return max(j.mean(stateReach), h.lately.highest())
 }
 
 // seemsIdle reports whether the node has no job, and has drawn nothing that its sensor could tell from its lowest setting.
@@ -57,9 +76,6 @@ func (n *Node) seemsIdle() bool {
 // underCeiling holds a steady node to its level: closely while it rests, and loosely once it has asked for more for too long.
 func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 	h, l, t := &n.history, &n.history.level, n.timing
-	if n.job.mean(stateClipped) > provenClipped && h.last.bound > h.last.draw+step/2 {
-		return want
-	}
 	delays := float32((t.Write + t.Settle + t.Sample + t.Window).Seconds())
 	loose := max(l.mean, h.last.draw-h.last.error) + 2*l.unrest + h.last.error/2 + h.last.whole*(looseCeiling+looseCeilingPerSecond*delays)
 	if want <= loose || n.limits.level != l.since {
@@ -72,12 +88,12 @@ func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 	}
 	rests := n.rests(now)
 	switch {
-	case !rests && !n.supply.Scarce && !isSluggish(t), n.job.lockstep:
+	case !rests && (n.job.lockstep || !n.supply.Scarce && !isSluggish(t)), n.job.lockstep && h.rhythm.dipping:
 		return want
 	case n.seemsIdle():
 		return 0
 	case now.Sub(l.since) < steadyAfter && rests && !isSluggish(t):
-		return min(want, h.lately.highest()-h.last.error/2)
+		return min(want, max(h.lately.highest()-2*h.last.error-fine, l.mean-l.doubt))
 	case now.Sub(l.since) < steadyAfter:
 		return want
 	}
@@ -92,7 +108,7 @@ func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 func (n *Node) rests(now clock.Time) bool {
 	c := &n.job.enclave.cycle
 	_, into := c.position(now)
-	return into >= c.restBegins(n.timing) && !n.job.lockstep
+	return into >= c.restBegins(n.timing)
 }
 
 // probe returns the least that the node wants. A node that is held at its level reads the same whether or not its demand has

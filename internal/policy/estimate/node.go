@@ -80,6 +80,7 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 	if first {
 		h.last, h.freed, h.usual, h.began, n.aim, n.decided = next, now, 1, next.at.Add(-n.timing.Window), next.bound, now
 		h.level.guess(now, 0)
+		n.Want = report.Want
 	}
 	h.add(next, n.job, n.timing)
 	n.job.add(now, n)
@@ -147,6 +148,9 @@ func (n *Node) Guessed() bool {
 	l := &n.history.level
 	return n.Want >= n.span.Max || n.sensed && n.Want > n.watts(l.least+step)
 }
+
+// Idle returns what the node draws with no job.
+func (n *Node) Idle() power.Watts { return n.watts(n.history.idle) }
 
 func (n *Node) watts(part float32) power.Watts {
 	return n.span.Min + power.Watts(clamp(part, 0, 1)*float32(n.span.Span())+0.5)

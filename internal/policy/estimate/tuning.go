@@ -58,6 +58,8 @@ const (
 	provenClipped = 0.3
 	// A slow device probes after longestBlind with no free reading. On a tight machine, an idle one waits tightTurns times as long or more.
 	longestBlind, tightTurns = 3 * time.Second, 8
-	// A node that stays pinned above its level wants its highest setting after longestSearch at most.
-	longestSearch = 3 * time.Second
+	// A network has longestSearch, or one try, to find a demand. Then a node tries searchGrowth times as far again as it has risen.
+	longestSearch, searchGrowth = time.Second, 2.5
+	// A job may be like the one before it, if that lasted less than shortJob.
+	shortJob = time.Minute
 )

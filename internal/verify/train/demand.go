@@ -37,6 +37,9 @@ func (d dice) job(m *scenario.Machine, length time.Duration, style style) scenar
 	restless := 1.0
 	if style.synchronous {
 		d.synchronize(&job, m)
+	}
+	if style.parallel {
+		job.Noise, job.Spread, job.Skew = d.sometimes(0.85, 0.002, 0.04), d.sometimes(0.75, 0.015, 0.12), seconds(d.sometimes(0.1, 0.02, 0.4))
 		level, restless = min(max(level, d.between(0.15, 0.6)), d.between(0.7, 1.1)), 0.4
 	}
 	var movements []movement
@@ -65,7 +68,6 @@ func (d dice) job(m *scenario.Machine, length time.Duration, style style) scenar
 // synchronize makes a job's nodes wait for each other.
 func (d dice) synchronize(job *scenario.Job, m *scenario.Machine) {
 	job.Sync, job.Curve = seconds(d.anyScale(0.05, 8)), min(d.between(0.4, 1.2), 1)
-	job.Noise, job.Spread, job.Skew = d.sometimes(0.85, 0.002, 0.03), d.sometimes(0.75, 0.015, 0.12), seconds(d.sometimes(0.1, 0.02, 0.4))
 	if d.chance(0.8) { // the others spin while they wait
 		job.Wait = m.Idle + power.Watts(d.between(0.03, 0.65)*float64(m.Max-m.Idle))
 	}

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	playsPerRound, roundsKept = 1000, 5
+	playsPerRound, roundsKept = 800, 5
 	updatesPerRound           = 4000
-	pupils, lessonsPerPupil   = 4, 64
+	lessonsPerUpdate          = 128
 )
 
 // imitate fits a network to the true demands. That is quick, but teaches it nothing of what a setting will let it see.
@@ -24,10 +24,8 @@ func imitate(network *estimate.Network, class, rounds int, rng *rand.Rand, done 
 		kept = append(kept[len(kept)-min(roundsKept-1, round/2):], slices.Concat(taken...))
 		all := slices.Concat(kept...)
 		for update := range updatesPerRound {
-			seed := rng.Uint64()
-			slopes := inParallel(pupils, func(i int) *estimate.Network { return study(network, all, rand.New(rand.NewPCG(seed, uint64(i)))) })
 			progress := (float64(round) + float64(update)/updatesPerRound) / float64(rounds)
-			optimizer.descend(network, sum(slopes), 0.003*min(1, 1.5*(1.02-progress)), 0.03)
+			optimizer.descend(network, study(network, all, rng), 0.003*min(1, 1.5*(1.02-progress)), 0.03)
 		}
 	}
 	return done("imitating", rounds, network)
@@ -38,7 +36,7 @@ func study(network *estimate.Network, lessons []lesson, rng *rand.Rand) *estimat
 	slope := new(estimate.Network)
 	weights, slopes := network.Layers(), slope.Layers()
 	var a estimate.Activations
-	for range lessonsPerPupil {
+	for range lessonsPerUpdate {
 		l := &lessons[rng.IntN(len(lessons))]
 		byOutput := l.judge(network.Decide(&l.Evidence, &a), &a)
 		var byHidden [2][estimate.Width]float32

@@ -83,6 +83,7 @@ type style struct {
 	variety            float64 // the factor by which lengths and gaps may differ from the usual
 	unannounced        float64 // the part of the jobs that the scheduler does not tell of
 	alike              bool    // each is the same as the one before, as in an array
+	parallel           bool    // they are like synchronous jobs in all but perhaps that, so that only waits can tell the two apart
 	synchronous        bool
 	movements          uint64 // decides which kinds of movement its jobs have; 0 leaves that to each
 }
@@ -93,8 +94,9 @@ func (d dice) style() style {
 		s.length, s.gap, s.variety = d.anyScale(0.3, 5), d.anyScale(0.05, 6), d.between(2, 8)
 	}
 	s.unannounced = [...]float64{0, 0, 0, 0, 0, 0, 0.1, 0.1, 0.25, 1}[d.IntN(10)]
-	if s.synchronous = d.chance(0.36); s.synchronous {
-		s.nodes, s.length, s.unannounced = d.anyScale(6, 24), d.anyScale(15, 600), s.unannounced/4
+	if s.parallel = d.chance(0.55); s.parallel {
+		s.synchronous = d.chance(0.58)
+		s.nodes, s.length, s.unannounced = d.anyScale(5, 20), d.anyScale(15, 600), s.unannounced/4
 	}
 	if d.chance(0.6) {
 		s.movements = d.Uint64()
