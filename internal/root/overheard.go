@@ -49,7 +49,9 @@ func (o *overhearing) recently(now clock.Time, who outsider) bool {
 
 // HeardOtherVersion takes in that a node has sent an authentic datagram which this version cannot read.
 func (r *Root) HeardOtherVersion(node string, serial uint64) {
-	r.overhear(outsider{node, r.state.HasEndedKey(&state.Announcement{Node: node, Serial: serial})})
+	if !r.behind() { // otherwise the hearing's clock stands still, so the agent's next datagram is in time
+		r.overhear(outsider{node, r.state.HasEndedKey(&state.Announcement{Node: node, Serial: serial})})
+	}
 }
 
 // overhear has a floor reserved for the machine, if there is none under its name. An ended key can do

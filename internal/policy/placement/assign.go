@@ -1,7 +1,7 @@
 // Package placement decides which manager serves which enclave. It is policy alone: it returns assignments, which
 // the leader commits under new fences. A wrong one costs time, and cannot break the cap.
 //
-// Start with Placer.Assign. It acts on what managers.go, health.go, unserved.go and survey.go find.
+// Start with Placer.Assign. It acts on what managers.go, health.go, unserved.go, survey.go and rescue.go find.
 package placement
 
 import (
@@ -57,12 +57,9 @@ func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
 	p.reviewed, p.surveysInReview = now, 0
 	p.Managers.refresh(now, p.Enclaves)
 	for _, e := range p.Enclaves {
-		if e.tenure.successor != nil {
-			continue
-		}
-		from := p.Managers.find(e.status.Manager)
+		from := e.manager
 		to := p.review(now, e, from)
-		if to == nil {
+		if to == nil || e.tenure.successor != nil {
 			continue
 		}
 		if from != nil {
@@ -91,10 +88,20 @@ func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 	if from == nil {
 		return nil
 	}
-	if t.survey == nil && p.surveysInReview < surveysPerReview {
+	if t.survey == nil && t.successor == nil && p.surveysInReview < surveysPerReview {
 		p.surveyUnserved(now, e, from)
 	}
-	s := t.survey
+	if to := p.followSurvey(now, e, from); to != nil {
+		return to
+	}
+	to := ms.rescuer(e, from)
+	t.rescued = t.rescued || to != nil
+	return to
+}
+
+// followSurvey returns the survey's winner once it is over, unless the enclave has moved meanwhile.
+func (p *Placer) followSurvey(now clock.Time, e *Enclave, from *manager) *manager {
+	s := e.tenure.survey
 	if s == nil {
 		return nil
 	}
@@ -102,9 +109,12 @@ func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 		s.ask(now, p.Out)
 		return nil
 	}
-	t.survey = nil
+	e.tenure.survey = nil
 	s.discountLosses()
 	s.noteUnreached(e.status.Name)
+	if s.entrants[0].manager != from {
+		return nil
+	}
 	return p.winner(now, e, s)
 }
 
@@ -165,7 +175,7 @@ func (p *Placer) surveyForRelief(now clock.Time) {
 	var chosen *Enclave
 	var busiest *manager
 	for _, e := range p.Enclaves {
-		m := ms.find(e.status.Manager)
+		m := e.manager
 		if m == nil || e.tenure.survey != nil {
 			continue
 		}
@@ -193,7 +203,7 @@ func (p *Placer) surveyMissedNodes() {
 			continue
 		}
 		e := p.Enclaves[i]
-		from := ms.find(e.status.Manager)
+		from := e.manager
 		if from == nil || !m.up || e.tenure.survey != nil {
 			continue
 		}

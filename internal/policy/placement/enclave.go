@@ -48,7 +48,8 @@ func (s Status) RunsSmoothly() bool { return s.InTouch && !s.Stuck && s.Roster !
 // Enclave is what a Placer knows of one enclave.
 type Enclave struct {
 	source        Source
-	status        Status // as of the last review
+	status        Status   // as of the last review
+	manager       *manager // as of the last review; nil if the leader has not heard it
 	surveyBackoff surveyBackoff
 	tenure        tenure
 }
@@ -60,6 +61,8 @@ type tenure struct {
 	hadRoster uint64        // the version that it had then
 	successor *manager      // chosen, and on its way to the log
 	survey    *survey       // nil unless one is under way
+	losses    losses
+	rescued   bool // its successor was chosen without waiting for the survey
 	// orphans are its nodes that reach the root but get no grants, and when each last said so. Their manager may well hear them.
 	orphans map[string]clock.Time
 }
@@ -68,7 +71,12 @@ type tenure struct {
 func NewEnclave(source Source) *Enclave { return &Enclave{source: source} }
 
 // BeginTenure is called when the enclave has a new fence.
-func (e *Enclave) BeginTenure() { e.tenure = tenure{} }
+func (e *Enclave) BeginTenure() {
+	former := e.tenure
+	if e.tenure = (tenure{}); former.rescued {
+		e.tenure.survey = former.survey
+	}
+}
 
 // Lag returns that of the enclave's manager, as in wire.Hello.
 func (e *Enclave) Lag() time.Duration { return e.tenure.lag }

@@ -26,6 +26,7 @@ type health struct {
 	lag       time.Duration
 	overdue   time.Duration // how far past reportGrace its most silent enclave is
 	keptUp    clock.Time    // when its delay was last like the others'
+	lostNodes clock.Time    // when one of its enclaves had last lately lost some
 	slow      bool
 	unreached *unreached // nil unless a survey has shown that it misses nodes which others reach
 

@@ -16,6 +16,8 @@ const (
 	// Less would move enclaves at each hiccup, and more would leave a dead manager's watts where they are.
 	// A wrong suspicion is safe, but doubles that wait for backoffMemory, up to maxSuspicion.
 	minSuspicion, maxSuspicion = 300 * time.Millisecond, 1200 * time.Millisecond
+	// A silence must also be gapsToSuspect times the gaps that are usual. A gap is forgotten in gapMemory times its length.
+	gapsToSuspect, gapMemory = 3, 30
 	// backoffMemory is how long a wrong suspicion, or a manager's relapse, lengthens the next wait.
 	backoffMemory = 10 * time.Second
 	// unlistedAfter is how long a dead manager stays listed, so that operators can see it.
@@ -30,8 +32,10 @@ type Managers struct {
 	// All times here and in manager are on it, unless they say otherwise.
 	clock.Listening
 
-	list     []*manager    // in order of first hearing
-	usualLag time.Duration // see usual
+	list      []*manager // in order of first hearing
+	bySession map[wire.Session]*manager
+	usualLag  time.Duration // see usual
+	usualGap  time.Duration // the usual one of the managers' longest gaps
 
 	lastMistake   clock.Time    // when a suspected manager last turned out to be up
 	longSuspicion time.Duration // the wait for backoffMemory after that
@@ -41,12 +45,14 @@ type Managers struct {
 type manager struct {
 	wire.Session
 	addr      netip.AddrPort
-	echoed    clock.Time // the newest stamp that came back, on the leader's own clock
-	heard     clock.Time // when it did
-	first     clock.Time // when the leader first heard of this run, on its own clock
-	up        bool       // false too until its first echo
-	suspected bool       // it was up, and fell silent
-	load      int        // nodes
+	echoed    clock.Time    // the newest stamp that came back, on the leader's own clock
+	heard     clock.Time    // when it did
+	first     clock.Time    // when the leader first heard of this run, on its own clock
+	up        bool          // false too until its first echo
+	suspected bool          // it was up, and fell silent
+	load      int           // nodes
+	gap       time.Duration // the longest lately between two of its echoes, on the leader's own clock
+	arrived   clock.Time    // when the last came, on that clock
 	health
 
 	hello wire.Hello // its last heartbeat
@@ -54,10 +60,11 @@ type manager struct {
 
 // Hear takes in a heartbeat. Only one that echoes a newer answer shows that messages pass both ways.
 func (ms *Managers) Hear(now clock.Time, from netip.AddrPort, h *wire.Hello, leader lease.Fence) {
-	m := ms.find(h.Session)
+	m := ms.bySession[h.Session]
 	if m == nil {
 		m = &manager{Session: h.Session, echoed: -clock.Never, heard: ms.Time, first: now, health: health{probation: minProbation}}
 		ms.list = append(ms.list, m)
+		ms.index()
 	}
 	m.addr, m.hello = from, *h
 	if h.Leader != leader || h.Stamp <= m.echoed {
@@ -68,15 +75,27 @@ func (ms *Managers) Hear(now clock.Time, from netip.AddrPort, h *wire.Hello, lea
 	if m.suspected && ms.Since(m.heard) < ms.suspicion()+maxSuspicion {
 		ms.longSuspicion, ms.lastMistake = min(2*ms.suspicion(), maxSuspicion), ms.Time
 	}
+	if gap := now.Sub(m.arrived); m.arrived != 0 {
+		m.gap = max(min(gap, maxSuspicion), m.gap-gap/gapMemory)
+	}
+	m.arrived = now
 	if !m.up {
 		m.up, m.suspected, m.wellSince, m.keptUp = true, false, ms.Time, ms.Time
 	}
 	m.echoed, m.heard, m.lag = h.Stamp, ms.Time, h.Lag+h.Pace/paceShare
 }
 
-// suspicion returns the silence after which a manager is suspected. It is a little longer if all lag.
+func (ms *Managers) index() {
+	ms.bySession = make(map[wire.Session]*manager, len(ms.list))
+	for _, m := range ms.list {
+		ms.bySession[m.Session] = m
+	}
+}
+
+// suspicion returns the silence after which a manager is suspected. It is a little longer if all lag, and
+// much longer while all are heard in fits and starts: the leader itself is then short of time, or everyone is.
 func (ms *Managers) suspicion() time.Duration {
-	least := minSuspicion + min(ms.usualLag, minSuspicion/3)
+	least := max(minSuspicion+min(ms.usualLag, minSuspicion/3), min(gapsToSuspect*ms.usualGap, maxSuspicion))
 	if ms.Since(ms.lastMistake) < backoffMemory {
 		return max(ms.longSuspicion, least)
 	}
@@ -85,13 +104,6 @@ func (ms *Managers) suspicion() time.Duration {
 
 func (ms *Managers) silent(heard clock.Time) bool { return ms.Since(heard) > ms.suspicion() }
 
-func (ms *Managers) find(s wire.Session) *manager {
-	if i := slices.IndexFunc(ms.list, func(m *manager) bool { return m.Session == s }); i >= 0 {
-		return ms.list[i]
-	}
-	return nil
-}
-
 // restarted reports whether a later run with a manager's id has taken its place. If both go on answering, they are two managers.
 func (ms *Managers) restarted(m *manager) bool {
 	return slices.ContainsFunc(ms.list, func(later *manager) bool { return later.Manager == m.Manager && later.first > max(m.first, m.echoed) })
@@ -99,7 +111,7 @@ func (ms *Managers) restarted(m *manager) bool {
 
 // Addr returns where a manager's heartbeats come from. It is invalid for one that has not been heard.
 func (ms *Managers) Addr(s wire.Session) netip.AddrPort {
-	if m := ms.find(s); m != nil {
+	if m := ms.bySession[s]; m != nil {
 		return m.addr
 	}
 	return netip.AddrPort{}
@@ -107,7 +119,7 @@ func (ms *Managers) Addr(s wire.Session) netip.AddrPort {
 
 // Rules returns those of a manager, or the first if it has not been heard.
 func (ms *Managers) Rules(s wire.Session) wire.Rules {
-	if m := ms.find(s); m != nil {
+	if m := ms.bySession[s]; m != nil {
 		return m.hello.Rules
 	}
 	return wire.FirstRules
@@ -125,6 +137,9 @@ func (ms *Managers) successors(e *Enclave, from *manager) []*manager {
 // refresh notes who is up, how many nodes each manager serves, and how well.
 func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 	ms.list = slices.DeleteFunc(ms.list, func(m *manager) bool { return ms.Since(m.heard) > unlistedAfter })
+	if len(ms.list) != len(ms.bySession) {
+		ms.index()
+	}
 	for _, m := range ms.list {
 		m.load, m.overdue = 0, 0
 		if m.up && ms.silent(m.heard) {
@@ -139,13 +154,18 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 		if t.reported == 0 || e.status.InTouch && getsRosters {
 			t.reported, t.hadRoster = ms.Time, e.status.Roster
 		}
-		if m := cmp.Or(t.successor, ms.find(e.status.Manager)); m != nil {
+		t.losses.note(ms.Time, e.status.Answering)
+		if e.manager = ms.bySession[e.status.Manager]; e.manager != nil && e.hasLost(soundShare) {
+			e.manager.lostNodes = ms.Time
+		}
+		if m := cmp.Or(t.successor, e.manager); m != nil {
 			m.load += e.weight()
 			m.overdue = max(m.overdue, ms.Since(t.reported)-reportGrace)
 			t.lag = m.lag
 		}
 	}
 	ms.usualLag = ms.usual(func(m *manager) time.Duration { return m.lag })
+	ms.usualGap = ms.usual(func(m *manager) time.Duration { return m.gap })
 	usualDelay := ms.usual((*manager).delay)
 	for _, m := range ms.list {
 		ms.judge(m, usualDelay)
