@@ -4,6 +4,7 @@
 # Right: the file becomes root.db.damaged, and the root copies the others. CONTROL=1 points at the page after the file's end, and that happens.
 . "$(dirname "$0")/../lib/lib.sh"
 roots; for i in $(seq 40); do wl cap set $((150 + i))kW --no-wait --reason "$(printf '%0400d' "$i")" >/dev/null; done; stop root3
+root 3; sleep 2; stop root3 # a start moves the appended entries into bbolt's pages
 python3 - "$D/data-3/root.db" "$CONTROL" <<'P' || exit 2
 import struct, sys
 f = open(sys.argv[1], "r+b"); b = f.read(); size = struct.unpack_from("<I", b, 24)[0]

@@ -18,6 +18,7 @@ import (
 // open it until it gets an entry that is new to that program. Every later version must keep the "format" record as it is.
 const (
 	layoutFormat = 3
+	tailFormat   = 4 // the first in which writes are appended
 
 	// Format is the highest that this version reads.
 	Format = 4
@@ -101,13 +102,27 @@ func get(bucket *bbolt.Bucket, key []byte) ([]byte, error) {
 	return record[:end], nil
 }
 
-func initialize(tx *bbolt.Tx) error {
+// initialize fills a new file.
+func initialize(tx *bbolt.Tx, stored consensus.Stored) error {
 	for _, name := range [][]byte{metaBucket, logBucket, snapshotBucket} {
 		if _, err := tx.CreateBucket(name); err != nil {
 			return err
 		}
 	}
-	return nil
+	return write(tx, head{}, writeOf(stored))
+}
+
+// writeOf returns the write that takes an empty disk to this one.
+func writeOf(stored consensus.Stored) consensus.Write {
+	return consensus.Write{Label: stored.Label, Snapshot: &stored.Snapshot, From: stored.Snapshot.Index + 1, Entries: stored.Entries}
+}
+
+func headOf(stored consensus.Stored) head { return head{}.after(writeOf(stored)) }
+
+// hasTail goes by one more byte in the "format" record, which has a checksum. A record of its own could be lost unnoticed.
+func hasTail(tx *bbolt.Tx) bool {
+	value, _ := get(tx.Bucket(metaBucket), formatKey) // it has been read once already
+	return len(value) > 8
 }
 
 // after returns the head once w is stored.
@@ -148,8 +163,11 @@ func write(tx *bbolt.Tx, old head, w consensus.Write) error {
 	if err != nil {
 		return err
 	}
-	meta := tx.Bucket(metaBucket)
-	return errors.Join(put(meta, formatKey, number(uint64(max(w.Format, layoutFormat)))), put(meta, headKey, encoded))
+	meta, format := tx.Bucket(metaBucket), number(uint64(max(w.Format, layoutFormat)))
+	if w.Format >= tailFormat {
+		format = append(format, 1)
+	}
+	return errors.Join(put(meta, formatKey, format), put(meta, headKey, encoded))
 }
 
 func writeSnapshot(tx *bbolt.Tx, data []byte) error {

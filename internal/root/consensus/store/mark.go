@@ -104,10 +104,7 @@ func (m *Mark) Set(stamp uint64) error {
 	if err := binary.Write(io.NewOffsetWriter(m.file, 0), order, m.record(stamp)); err != nil {
 		return err
 	}
-	if err := unix.Fdatasync(int(m.file.Fd())); err != nil {
-		return &fs.PathError{Op: "sync", Path: m.file.Name(), Err: err}
-	}
-	return nil
+	return syncData(m.file)
 }
 
 // Close closes the file.

@@ -1,5 +1,5 @@
-// Package store keeps a replica's term, snapshot and log in one bbolt file, and
-// its mark in another file.
+// Package store keeps a replica's term, snapshot and log in one file, and its mark in another.
+// format.go has the part of the file that bbolt keeps, and tail.go the part that is appended to.
 package store
 
 import (
@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"syscall"
 
 	"go.etcd.io/bbolt"
@@ -39,13 +40,16 @@ type Store struct {
 	// Damage is why the file was set aside and the store began empty, if it did.
 	Damage error
 
-	path string   // of the directory
-	dir  *os.File // locked
-	db   *bbolt.DB
-	file fs.FileInfo // which file db is
-	head head
+	path   string           // of the directory
+	dir    *os.File         // locked
+	stored consensus.Stored // what the file holds; the replica has the same data
 
-	spoilt bool // db may not be written again, so its records must be copied to a new file
+	// The file is written through one of these.
+	db   *bbolt.DB // while an older program must be able to open it
+	tail *tail
+	file fs.FileInfo // which file that is
+
+	spoilt bool // the file may not be written again, so a new one must be made
 }
 
 // Open locks a data directory, which it creates if need be, and returns what it
@@ -74,7 +78,9 @@ func (s *Store) open() (stored consensus.Stored, err error) {
 	if err != nil {
 		return stored, err
 	}
-	return stored, s.rewrite(stored)
+	own := stored
+	own.Entries = slices.Clone(own.Entries)
+	return stored, s.rewrite(own)
 }
 
 func (s *Store) name(file string) string { return filepath.Join(s.path, file) }
@@ -158,13 +164,11 @@ func load(path string) (stored consensus.Stored, err error) {
 		return stored, fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	defer db.Close()
-	return readAll(db)
-}
-
-func readAll(db *bbolt.DB) (stored consensus.Stored, err error) {
 	err = db.View(func(tx *bbolt.Tx) error {
-		stored, err = read(tx)
-		return err
+		if stored, err = read(tx); err != nil || !hasTail(tx) {
+			return err
+		}
+		return readTail(file, tx.Size(), &stored)
 	})
 	return stored, err
 }
@@ -174,44 +178,54 @@ func (s *Store) rewrite(stored consensus.Stored) error {
 	if err := os.RemoveAll(s.name(newName)); err != nil {
 		return err
 	}
-	db, err := bbolt.Open(s.name(newName), 0o600, &options)
-	if err != nil {
-		return err
-	}
-	all := consensus.Write{Label: stored.Label, Snapshot: &stored.Snapshot, From: stored.Snapshot.Index + 1, Entries: stored.Entries}
-	file, err := os.Stat(s.name(newName))
-	if err == nil {
-		err = db.Update(initialize)
-	}
-	if err == nil {
-		err = db.Update(func(tx *bbolt.Tx) error { return write(tx, head{}, all) })
-	}
+	fresh := new(Store)
+	err := fresh.create(s.name(newName), stored)
 	if err == nil {
 		err = os.Rename(s.name(newName), s.name(FileName))
 	}
 	if err != nil {
-		return errors.Join(err, db.Close(), os.Remove(s.name(newName)))
+		return errors.Join(err, fresh.closeFile(), os.RemoveAll(s.name(newName)))
 	}
-	if s.db != nil {
-		_ = s.db.Close() // it may well fail, and nothing depends on that file now
+	_ = s.closeFile() // it may well fail, and nothing depends on that file now
+	s.db, s.tail, s.file = fresh.db, fresh.tail, fresh.file
+	err = s.dir.Sync()
+	if s.spoilt = err != nil; !s.spoilt {
+		s.stored = stored
 	}
-	s.db, s.file, s.head = db, file, head{}.after(all)
-	return s.dir.Sync()
+	return err
 }
 
-// renew copies the records of the open file to a new one.
-func (s *Store) renew() error {
+func (s *Store) create(path string, stored consensus.Stored) (err error) {
+	if s.db, err = bbolt.Open(path, 0o600, &options); err != nil {
+		return err
+	}
+	if s.file, err = os.Stat(path); err != nil {
+		return err
+	}
+	err = s.db.Update(func(tx *bbolt.Tx) error { return initialize(tx, stored) })
+	if err != nil || stored.Format < tailFormat {
+		return err
+	}
+	var end int64
+	if err = errors.Join(s.db.View(func(tx *bbolt.Tx) error { end = tx.Size(); return nil }), s.closeFile()); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err == nil {
+		s.tail, err = beginTail(file, end)
+	}
+	return err
+}
+
+// renew makes a new file that has w too.
+func (s *Store) renew(w consensus.Write) error {
 	if _, err := os.Lstat(s.name(FileName)); err == nil && !isAt(s.name(FileName), s.file) {
 		return fmt.Errorf("another file was put in the place of %s while this root ran: move it away", s.name(FileName))
 	}
 	if err := s.lock(); err != nil {
 		return err
 	}
-	stored, err := readAll(s.db)
-	if err != nil {
-		return err
-	}
-	return s.rewrite(stored)
+	return s.rewrite(s.stored.After(w))
 }
 
 // WasDamaged reports whether a file that was set aside, at this start or an
@@ -223,35 +237,54 @@ func (s *Store) WasDamaged() bool {
 
 // Write stores w and syncs it. After an error it may be given the same w again.
 func (s *Store) Write(w consensus.Write) error {
-	if s.spoilt {
-		if err := s.renew(); err != nil {
-			return err
-		}
-		s.spoilt = false
+	if s.spoilt || w.Format >= tailFormat && (s.tail == nil || w.Snapshot != nil) {
+		return s.renew(w)
 	}
-	err := s.db.Update(func(tx *bbolt.Tx) error { return write(tx, s.head, w) })
+	harmless, err := s.change(w)
 	if refusal, ok := errors.AsType[*fs.PathError](err); ok {
-		refusal.Path = s.name(FileName) // bbolt knows it by its first name
-		return err
+		refusal.Path = s.name(FileName) // it was opened under its first name
+		err = refusal
 	}
 	if err == nil && !isAt(s.name(FileName), s.file) {
 		err = fmt.Errorf("%s was deleted or moved while this root ran, so it will be written again", s.name(FileName))
 	}
-	// A write that the system refuses, as on a full disk, spoils nothing. But after a failed sync the disk
-	// may hold another meta page than bbolt sees, and bbolt would reuse the pages that that one leads to.
-	if s.spoilt = err != nil; !s.spoilt {
-		s.head = s.head.after(w)
+	switch {
+	case err != nil:
+		s.spoilt = !harmless
+	case w.Snapshot != nil:
+		s.stored = s.stored.After(w)
+	default:
+		extend(&s.stored, w)
 	}
 	return err
 }
 
-// Close closes the file and unlocks the directory.
-func (s *Store) Close() (err error) {
+// change writes to the open file. A write that the system refuses, as on a full disk, is harmless. But after
+// a failed sync the disk may hold other pages than the kernel shows, and no later sync would mend them.
+func (s *Store) change(w consensus.Write) (harmless bool, err error) {
+	if s.tail != nil {
+		err = s.tail.append(w)
+		return errors.Is(err, errNoRoom), err
+	}
+	err = s.db.Update(func(tx *bbolt.Tx) error { return write(tx, headOf(s.stored), w) })
+	_, refused := errors.AsType[*fs.PathError](err)
+	return refused, err
+}
+
+func (s *Store) closeFile() (err error) {
 	if s.db != nil {
 		err = s.db.Close()
+	} else if s.tail != nil {
+		err = s.tail.file.Close()
 	}
-	if s.dir != nil {
-		err = errors.Join(err, s.dir.Close())
-	}
+	s.db, s.tail = nil, nil
 	return err
+}
+
+// Close closes the file and unlocks the directory.
+func (s *Store) Close() error {
+	if s.dir == nil {
+		return nil
+	}
+	return errors.Join(s.closeFile(), s.dir.Close())
 }

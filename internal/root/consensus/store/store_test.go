@@ -49,7 +49,8 @@ func appending(from uint64, count, size int) consensus.Write {
 }
 
 // randomWrite appends, overwrites, compacts or installs a snapshot from beyond the log.
-func randomWrite(r *rand.Rand, s consensus.Stored) consensus.Write {
+func randomWrite(r *rand.Rand, s consensus.Stored, format uint8) (w consensus.Write) {
+	defer func() { w.Format = format }()
 	first, next := s.Snapshot.Index+1, s.Snapshot.Index+1+uint64(len(s.Entries))
 	from := next
 	if r.IntN(4) == 0 {
@@ -59,7 +60,7 @@ func randomWrite(r *rand.Rand, s consensus.Stored) consensus.Write {
 		return appending(from, r.IntN(30), r.IntN(300))
 	}
 	index := first + r.Uint64N(next-first+10)
-	w := appending(max(from, index+1), r.IntN(30), r.IntN(300))
+	w = appending(max(from, index+1), r.IntN(30), r.IntN(300))
 	w.Snapshot = &consensus.Snapshot{Position: consensus.Position{Term: from, Index: index}, Data: noise(r.IntN(3*chunkSize), index)}
 	return w
 }
@@ -75,15 +76,22 @@ func equal(a, b consensus.Stored) bool {
 func TestAgreesWithStored(t *testing.T) {
 	dir, r := t.TempDir(), rand.New(rand.NewPCG(1, 1))
 	var want consensus.Stored
-	for range 30 {
+	for round := range 60 {
 		s, got := open(t, dir)
 		if s.Damage != nil || !equal(got, want) {
 			t.Fatalf("read back other data than were written; damage: %v", s.Damage)
 		}
-		for range 8 {
-			w := randomWrite(r, want)
+		for i := range 8 {
+			w := randomWrite(r, want, 0)
+			if 8*round+i > 244 { // the switch comes in the middle of a run
+				w.Format = tailFormat
+			}
 			check(t, s.Write(w))
 			want = want.After(w)
+		}
+		if s.tail != nil {
+			check(t, s.Close())
+			continue
 		}
 		check(t, s.db.View(func(tx *bbolt.Tx) error {
 			if n := tx.Bucket(logBucket).Stats().KeyN; n != len(want.Entries) {
@@ -96,16 +104,22 @@ func TestAgreesWithStored(t *testing.T) {
 }
 
 // A damaged file is called so, or else reads as it was last written.
-func TestDamageIsFound(t *testing.T) {
+func TestDamageIsFound(t *testing.T) { inBothLayouts(t, testDamageIsFound) }
+
+func inBothLayouts(t *testing.T, test func(t *testing.T, format uint8)) {
+	t.Run("in place", func(t *testing.T) { test(t, 0) })
+	t.Run("appended", func(t *testing.T) { test(t, tailFormat) })
+}
+
+func testDamageIsFound(t *testing.T, format uint8) {
 	dir, r := t.TempDir(), rand.New(rand.NewPCG(2, 2))
 	s, stored := open(t, dir)
-	for range 12 {
-		w := randomWrite(r, stored)
+	for i := 0; i < 12 || s.tail != nil && s.tail.next < 12; i++ {
+		w := randomWrite(r, stored, format)
 		check(t, s.Write(w))
 		stored = stored.After(w)
 	}
-	var used int
-	check(t, s.db.View(func(tx *bbolt.Tx) error { used = int(tx.Size()); return nil }))
+	used := int(bytesUsed(t, s))
 	check(t, s.Close())
 	path := filepath.Join(dir, FileName)
 	sound, err := os.ReadFile(path)
@@ -185,7 +199,7 @@ func TestDiskOfFormat1IsWholeOnlyIfItHasALog(t *testing.T) {
 		dir := t.TempDir()
 		s, _ := open(t, dir)
 		check(t, s.Write(appending(1, entries, 10)))
-		old, err := binary.Append(nil, order, headOfFormat1{7, 3, s.head.extent})
+		old, err := binary.Append(nil, order, headOfFormat1{7, 3, headOf(s.stored).extent})
 		check(t, err)
 		check(t, s.db.Update(func(tx *bbolt.Tx) error {
 			return errors.Join(put(tx.Bucket(metaBucket), formatKey, number(1)), put(tx.Bucket(metaBucket), headKey, old))
@@ -246,11 +260,14 @@ func TestFileIsNotWrittenAgainAfterAFailureThatWasNoRefusal(t *testing.T) {
 	}
 }
 
-func TestWriteThatSucceedsIsInTheDirectory(t *testing.T) {
+func TestWriteThatSucceedsIsInTheDirectory(t *testing.T) { inBothLayouts(t, testWriteIsInTheDirectory) }
+
+func testWriteIsInTheDirectory(t *testing.T, format uint8) {
 	for _, deleted := range []string{"", FileName} {
 		dir := filepath.Join(t.TempDir(), "data")
 		s, want := open(t, dir)
 		first, second := appending(1, 3, 10), appending(4, 3, 10)
+		first.Format, second.Format = format, format
 		check(t, s.Write(first))
 		check(t, os.RemoveAll(filepath.Join(dir, deleted)))
 		if s.Write(second) != nil {
@@ -284,49 +301,67 @@ func TestFileThatWasPutInPlaceOfTheOpenOneIsLeftAlone(t *testing.T) {
 	}
 }
 
+// next returns a write that goes on from the store's last.
+func next(s *Store, count, size int) consensus.Write {
+	w := appending(headOf(s.stored).Last+1, count, size)
+	w.Format = s.stored.Format
+	return w
+}
+
+func openIn(t testing.TB, dir string, format uint8) *Store {
+	s, _ := open(t, dir)
+	check(t, s.Write(consensus.Write{Label: consensus.Label{Format: format}, From: 1}))
+	return s
+}
+
 // cycle writes some entries, then a snapshot that covers them.
 func cycle(t testing.TB, s *Store, snapshotSize int) {
 	for range 5 {
-		check(t, s.Write(appending(s.head.Last+1, snapshotSize/5/500, 400)))
+		check(t, s.Write(next(s, snapshotSize/5/500, 400)))
 	}
-	w := appending(s.head.Last+1, 1, 400)
-	w.Snapshot = &consensus.Snapshot{Position: consensus.Position{Term: 1, Index: s.head.Last}, Data: make([]byte, snapshotSize)}
+	w := next(s, 1, 400)
+	w.Snapshot = &consensus.Snapshot{Position: consensus.Position{Term: 1, Index: headOf(s.stored).Last}, Data: make([]byte, snapshotSize)}
 	check(t, s.Write(w))
 }
 
-func pagesUsed(t testing.TB, s *Store) (size int64) {
+func bytesUsed(t testing.TB, s *Store) (size int64) {
+	if s.tail != nil {
+		return s.tail.start + slotSize + (s.tail.records.Size()/4096+1)*4096
+	}
 	check(t, s.db.View(func(tx *bbolt.Tx) error { size = tx.Size(); return nil }))
 	return size
 }
 
-func TestFileStopsGrowing(t *testing.T) {
-	s, _ := open(t, t.TempDir())
+func TestFileStopsGrowing(t *testing.T) { inBothLayouts(t, testFileStopsGrowing) }
+
+func testFileStopsGrowing(t *testing.T, format uint8) {
+	s := openIn(t, t.TempDir(), format)
 	defer s.Close()
 	const snapshotSize = 500 << 10
 	for i := range 40 {
 		cycle(t, s, snapshotSize+i*1000)
 	}
-	if size := pagesUsed(t, s); size > 5*snapshotSize {
+	if size := bytesUsed(t, s); size > 5*snapshotSize {
 		t.Errorf("%d bytes hold a snapshot of %d", size, snapshotSize)
 	}
 }
 
 func BenchmarkAppend(b *testing.B) {
-	s, _ := open(b, b.TempDir())
+	s := openIn(b, b.TempDir(), Format)
 	defer s.Close()
 	for range 3 {
 		cycle(b, s, 15<<20)
 	}
 	for b.Loop() {
-		check(b, s.Write(appending(s.head.Last+1, 1, 200)))
+		check(b, s.Write(next(s, 1, 200)))
 	}
 }
 
 func BenchmarkSnapshot(b *testing.B) {
-	s, _ := open(b, b.TempDir())
+	s := openIn(b, b.TempDir(), Format)
 	defer s.Close()
 	for size := 15 << 20; b.Loop(); size += 10_000 {
 		cycle(b, s, size)
 	}
-	b.ReportMetric(float64(pagesUsed(b, s)>>20), "MiB")
+	b.ReportMetric(float64(bytesUsed(b, s)>>20), "MiB")
 }
