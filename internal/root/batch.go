@@ -17,12 +17,16 @@ const (
 	maxItems = 1 << 15
 )
 
-// batch gathers the leader's next entry. Only one is under way at a time.
+// batch gathers the leader's next entry. Only one with leases is under way at a time.
 type batch struct {
 	update   state.Update
 	steps    map[state.Progress]bool // those in update
 	time     calendar.Period         // by the roots' clocks; zero if the state needs none, or they have not been heard
 	proposed clock.Time
+
+	// Every entry sets these two, so one that has only assignments repeats those of the last.
+	unproven  uint64
+	allowance wire.Allowance
 }
 
 func (b *batch) addProgress(s *state.State, m *wire.Progress) {
@@ -48,6 +52,7 @@ func (l *leader) propose(now clock.Time) {
 		u.Assignments = append(u.Assignments, state.Assignment(a))
 	}
 	if l.books.Proposing() {
+		l.proposeAssignments()
 		return
 	}
 	l.vacate(now, u)
@@ -71,6 +76,14 @@ func (l *leader) propose(now clock.Time) {
 	}
 	l.books.Propose(u)
 	u.Now, u.Allowance = b.time, l.allowance(l.books.Seq())
-	l.root.leadership.propose(state.Command{Update: u}, nil)
-	*b = batch{update: state.Update{Leases: u.Leases[:0], PartLeases: u.PartLeases[:0]}, proposed: now}
+	l.root.leadership.propose(state.Command{Update: u}, func(state.Result, error) { l.books.Applied() })
+	*b = batch{update: state.Update{Leases: u.Leases[:0], PartLeases: u.PartLeases[:0]}, proposed: now, unproven: u.Unproven, allowance: u.Allowance}
+}
+
+// proposeAssignments spares a takeover the wait for the entry that is under way, which is up to a round trip between the roots.
+func (l *leader) proposeAssignments() {
+	if b := &l.next; len(b.update.Assignments) > 0 {
+		l.root.leadership.propose(state.Command{Update: &state.Update{Assignments: b.update.Assignments, Unproven: b.unproven, Allowance: b.allowance}}, nil)
+		b.update.Assignments = nil
+	}
 }

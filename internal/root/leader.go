@@ -75,9 +75,6 @@ func newLeader(r *Root, now clock.Time) *leader {
 
 func (l *leader) applied(c state.Command, result state.Result) {
 	l.bills.collector.Applied()
-	if c.Update != nil {
-		l.books.Applied()
-	}
 	r := c.Request
 	if r != nil && r.Kind == state.StartJob && result.Refusal == nil {
 		l.regroup.started(l.state, r.Name)
