@@ -63,8 +63,11 @@ func (l *leader) propose(now clock.Time) {
 		u.Feed = max(l.root.config.Genesis().Feed, l.state.Cap)
 	}
 	differs, raises := l.books.Uncommitted()
+	if l.borrower != nil {
+		u.Tie, raises = l.borrower.update(), raises+l.borrower.loan.Returnable()
+	}
 	due := b.proposed.Add(min(allocate.Worth(raises, l.cap.claims), lazy))
-	if l.books.Lowering() {
+	if l.books.Lowering() || l.borrower != nil && l.borrower.loan.Stalled() {
 		due = now
 	}
 	idle := u.Empty() && !l.timeIsNews() && !l.root.leadership.switchIsDue()
@@ -76,14 +79,27 @@ func (l *leader) propose(now clock.Time) {
 	}
 	l.books.Propose(u)
 	u.Now, u.Allowance = b.time, l.allowance(l.books.Seq())
-	l.root.leadership.propose(state.Command{Update: u}, func(state.Result, error) { l.books.Applied() })
+	l.proposeUpdate(withLeases, u)
 	*b = batch{update: state.Update{Leases: u.Leases[:0], PartLeases: u.PartLeases[:0]}, proposed: now, unproven: u.Unproven, allowance: u.Allowance}
 }
 
 // proposeAssignments spares a takeover the wait for the entry that is under way, which is up to a round trip between the roots.
 func (l *leader) proposeAssignments() {
 	if b := &l.next; len(b.update.Assignments) > 0 {
-		l.root.leadership.propose(state.Command{Update: &state.Update{Assignments: b.update.Assignments, Unproven: b.unproven, Allowance: b.allowance}}, nil)
+		l.proposeUpdate(onlyAssignments, &state.Update{Assignments: b.update.Assignments, Unproven: b.unproven, Allowance: b.allowance})
 		b.update.Assignments = nil
 	}
+}
+
+type updateKind uint8
+
+const (
+	withLeases updateKind = iota
+	onlyAssignments
+)
+
+func (l *leader) proposeUpdate(kind updateKind, u *state.Update) {
+	ls := l.root.leadership
+	ls.updates = append(ls.updates, kind)
+	ls.propose(state.Command{Update: u}, nil)
 }

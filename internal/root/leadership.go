@@ -29,6 +29,7 @@ type leadership struct {
 	recovering bool // a recovery has been proposed, since an earlier cluster has shown itself
 
 	proposals []func(state.Result, error) // applied in this order; nil for the leader's own
+	updates   []updateKind                // of the Updates among them
 	reads     []read                      // oldest first
 	offChecks []*offCheck
 
@@ -47,7 +48,7 @@ type read struct {
 func (ls *leadership) create() {
 	if !ls.creating {
 		genesis := ls.root.config.Genesis()
-		if genesis.HasHolds() && ls.entryFormat() < state.Format4 { // an older root would drop them
+		if (genesis.HasHolds() || genesis.IsSite) && ls.entryFormat() < state.Format4 { // an older root would drop them
 			return
 		}
 		ls.creating = true
@@ -67,7 +68,10 @@ func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 	ls.root.log.Propose(c.Encode())
 }
 
-func (ls *leadership) applied(result state.Result) {
+func (ls *leadership) applied(c state.Command, result state.Result) {
+	if c.Update != nil {
+		shift(&ls.updates)
+	}
 	done := ls.proposals[0]
 	ls.proposals, ls.untilLowered = ls.proposals[1:], max(ls.untilLowered-1, 0)
 	if done != nil {

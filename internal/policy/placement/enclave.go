@@ -38,6 +38,7 @@ type Status struct {
 
 	Answering int        // the nodes that its manager last said that it hears
 	Lossy     bool       // many of its grants are being lost
+	Deaf      bool       // as in wire.Summary
 	Stuck     bool       // it has watts that its manager cannot move
 	LastStuck clock.Time // when a summary last showed such watts
 }
@@ -61,8 +62,7 @@ type tenure struct {
 	hadRoster uint64        // the version that it had then
 	successor *manager      // chosen, and on its way to the log
 	survey    *survey       // nil unless one is under way
-	losses    losses
-	rescued   bool // its successor was chosen without waiting for the survey
+	rescued   bool          // its successor was chosen without waiting for the survey
 	// orphans are its nodes that reach the root but get no grants, and when each last said so. Their manager may well hear them.
 	orphans map[string]clock.Time
 }

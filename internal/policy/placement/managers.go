@@ -154,9 +154,8 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 		if t.reported == 0 || e.status.InTouch && getsRosters {
 			t.reported, t.hadRoster = ms.Time, e.status.Roster
 		}
-		t.losses.note(ms.Time, e.status.Answering)
-		if e.manager = ms.bySession[e.status.Manager]; e.manager != nil && e.hasLost(soundShare) {
-			e.manager.lostNodes = ms.Time
+		if e.manager = ms.bySession[e.status.Manager]; e.manager != nil && e.status.Deaf {
+			e.manager.deaf = ms.Time
 		}
 		if m := cmp.Or(t.successor, e.manager); m != nil {
 			m.load += e.weight()

@@ -51,7 +51,7 @@ func (b *surveyBackoff) begun(now clock.Time, unserved int) {
 // unserved returns about how many of the enclave's nodes are not being served.
 func (e *Enclave) unserved() int {
 	unserved := max(e.status.Members-e.status.Answering, len(e.tenure.orphans))
-	if e.status.Stuck || e.status.Lossy { // these show sooner than silence does
+	if e.status.Stuck || e.status.Lossy || e.status.Deaf { // these show sooner than silence does
 		return max(unserved, 1)
 	}
 	return unserved
