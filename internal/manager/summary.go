@@ -47,6 +47,7 @@ func (e *enclave) summarize(now clock.Time) {
 	}
 	*last = e.grants.Renew(now)
 	last.Urgent, last.Lossy, last.Totals, last.Unproven = e.urgent, e.lossShare > lossyShare, totals, e.unproven
+	last.Deaf = e.congestion.deaf
 	e.reportRamp(now, last)
 	for _, last.Uses = range wire.Pages(uses) {
 		m.out.Send(m.root, last)

@@ -79,27 +79,16 @@ func (l *leader) propose(now clock.Time) {
 	}
 	l.books.Propose(u)
 	u.Now, u.Allowance = b.time, l.allowance(l.books.Seq())
-	l.proposeUpdate(withLeases, u)
+	l.root.leadership.propose(state.Command{Update: u}, nil)
+	l.root.leadership.untilLeases = len(l.root.leadership.proposals)
 	*b = batch{update: state.Update{Leases: u.Leases[:0], PartLeases: u.PartLeases[:0]}, proposed: now, unproven: u.Unproven, allowance: u.Allowance}
 }
 
 // proposeAssignments spares a takeover the wait for the entry that is under way, which is up to a round trip between the roots.
 func (l *leader) proposeAssignments() {
 	if b := &l.next; len(b.update.Assignments) > 0 {
-		l.proposeUpdate(onlyAssignments, &state.Update{Assignments: b.update.Assignments, Unproven: b.unproven, Allowance: b.allowance})
+		u := &state.Update{Assignments: b.update.Assignments, Unproven: b.unproven, Allowance: b.allowance}
+		l.root.leadership.propose(state.Command{Update: u}, nil)
 		b.update.Assignments = nil
 	}
-}
-
-type updateKind uint8
-
-const (
-	withLeases updateKind = iota
-	onlyAssignments
-)
-
-func (l *leader) proposeUpdate(kind updateKind, u *state.Update) {
-	ls := l.root.leadership
-	ls.updates = append(ls.updates, kind)
-	ls.propose(state.Command{Update: u}, nil)
 }

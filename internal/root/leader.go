@@ -80,7 +80,7 @@ func newLeader(r *Root, now clock.Time) *leader {
 
 func (l *leader) applied(c state.Command, result state.Result) {
 	l.bills.collector.Applied()
-	if c.Update != nil && l.root.leadership.updates[0] == withLeases {
+	if l.root.leadership.untilLeases == 1 {
 		l.books.Applied()
 		l.borrower.applied(c.Update.Tie)
 	}

@@ -29,11 +29,11 @@ type leadership struct {
 	recovering bool // a recovery has been proposed, since an earlier cluster has shown itself
 
 	proposals []func(state.Result, error) // applied in this order; nil for the leader's own
-	updates   []updateKind                // of the Updates among them
 	reads     []read                      // oldest first
 	offChecks []*offCheck
 
 	untilLowered int // how many proposals there are up to the last one that may lower a limit
+	untilLeases  int // and up to the one that has the books' lines
 
 	started clock.Time // of the newest barrier
 	open    bool       // it has not been confirmed
@@ -68,12 +68,9 @@ func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 	ls.root.log.Propose(c.Encode())
 }
 
-func (ls *leadership) applied(c state.Command, result state.Result) {
-	if c.Update != nil {
-		shift(&ls.updates)
-	}
+func (ls *leadership) applied(result state.Result) {
 	done := ls.proposals[0]
-	ls.proposals, ls.untilLowered = ls.proposals[1:], max(ls.untilLowered-1, 0)
+	ls.proposals, ls.untilLowered, ls.untilLeases = ls.proposals[1:], max(ls.untilLowered-1, 0), max(ls.untilLeases-1, 0)
 	if done != nil {
 		done(result, nil)
 	}

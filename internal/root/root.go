@@ -147,7 +147,7 @@ func (r *Root) followEntry(command state.Command, result state.Result, epoch uin
 		r.leader.applied(command, result)
 	}
 	if r.leadership != nil {
-		r.leadership.applied(command, result)
+		r.leadership.applied(result)
 	}
 }
 

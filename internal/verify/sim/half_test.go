@@ -212,14 +212,16 @@ func TestADeafManagerUnderDistantRootsIsNamedAndCostsNoLease(t *testing.T) {
 
 func TestADeafManagerCostsNoLeaseWhereASurveyWouldComeTooLate(t *testing.T) {
 	for phase := range 5 { // of the renewals, which are 500 ms apart
-		s := newScript(t, 5, 4000)
-		s.rule(&rule{match: s.between(processesOf(s.roots), s.processes, false), delay: 200 * time.Millisecond})
-		s.keepLeases(5*time.Second + time.Duration(phase)*190*time.Millisecond)
-		deaf := s.managerFor(s.node(1))
-		s.lose(s.between([]*process{deaf}, processesOf(s.world.nodes), false))
-		if s.keepLeases(7 * time.Second); len(s.viewOf(deaf).Unreached) == 0 {
-			t.Errorf("it is shown as %+v", s.viewOf(deaf))
-		}
+		t.Run("", func(t *testing.T) {
+			s := newScript(t, 5, 4000)
+			s.rule(&rule{match: s.between(processesOf(s.roots), s.processes, false), delay: 200 * time.Millisecond})
+			s.keepLeases(5*time.Second + time.Duration(phase)*190*time.Millisecond)
+			deaf := s.managerFor(s.node(1))
+			s.lose(s.between([]*process{deaf}, processesOf(s.world.nodes), false))
+			if s.keepLeases(7 * time.Second); len(s.viewOf(deaf).Unreached) == 0 {
+				t.Errorf("it is shown as %+v", s.viewOf(deaf))
+			}
+		})
 	}
 }
 
