@@ -55,10 +55,10 @@ func (l *leader) divideCircuits(now clock.Time) {
 	if d.stage != resting || now < d.rested {
 		return
 	}
-	parts := time.Duration(l.circuits.sharedParts)
-	d.stage, d.rested = running, now.Add(parts*restPerPart)
+	parts := l.circuits.sharedParts
+	d.stage, d.rested = running, now.Add(time.Duration(parts)*restPerPart)
 	l.briefDivision(now)
-	if parts > 0 && l.root.handsOver(parts*effortPerPart) {
+	if parts > 0 && l.root.handsOver(time.Duration(parts)*effortPerPart) {
 		l.root.config.Helper.Run(d.division.run, func() {
 			d.stage = answered
 			l.dirty, l.rested = true, 0

@@ -17,7 +17,7 @@ const (
 	// A wrong suspicion is safe, but doubles that wait for backoffMemory, up to maxSuspicion.
 	minSuspicion, maxSuspicion = 300 * time.Millisecond, 1200 * time.Millisecond
 	// A silence must also be gapsToSuspect times the gaps that are usual. A gap is forgotten in gapMemory times its length.
-	gapsToSuspect, gapMemory = 3, 30
+	gapsToSuspect, gapMemory = 3, 5
 	// backoffMemory is how long a wrong suspicion, or a manager's relapse, lengthens the next wait.
 	backoffMemory = 10 * time.Second
 	// unlistedAfter is how long a dead manager stays listed, so that operators can see it.

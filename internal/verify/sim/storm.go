@@ -66,6 +66,7 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.note("%s limits %s to %d W", c.Name, c.Nodes, c.Limit)
 	}
 	s.drawConditions()
+	s.drawStarving(seed)
 	if !s.genesis.HasHolds() { // or it could not be created
 		s.drawUpgrade(seed)
 	}
@@ -174,6 +175,7 @@ func (s *storm) runStorm() {
 	if s.chance(0.3) {
 		s.degradeAll(length)
 	}
+	s.starveRoots(length)
 	focus := s.anyNode()
 	for range 1 + s.rng.IntN(2) {
 		s.soon(s.span(0, length/4), func() { s.chainFaults(focus, 1+s.rng.IntN(6)) })

@@ -30,8 +30,9 @@ func (s *storm) starveRoots(length time.Duration) {
 // slowHelper implements root.Helper.
 type slowHelper struct{ *rootProcess }
 
+// Takes nothing until an accepted loss is applied, since the checker then copies that root's state.
 func (h slowHelper) Takes(time.Duration) bool {
-	return h.w.starving.share > 0 && h.w.starving.rng.Float64() < h.w.starving.share
+	return h.w.starving.share > 0 && !h.w.log.awaitsLoss && h.w.starving.rng.Float64() < h.w.starving.share
 }
 
 // Run does the work at once and tells of it late, so a root that looked at it meanwhile would act on what it cannot know yet.
