@@ -88,3 +88,44 @@ func TestFloorsThatRiseInAMergeDoNotMoveARamp(t *testing.T) {
 		t.Errorf("the draw went from %v to %v", before, s.draw())
 	}
 }
+
+// Only the log can tell the next leader which floors the last one had counted. With stalled disks, the log lags behind what managers have heard.
+func TestAChangeOfFloorsCountsOnceOnARampThoughTheLeaderAndTheManagerAreReplaced(t *testing.T) {
+	troubles := map[string]func(s *script, manager *process){
+		"no other trouble": func(*script, *process) {},
+		"roots unreached":  func(s *script, m *process) { s.lose(s.between([]*process{m}, processesOf(s.roots), true)) },
+		"nodes unreached":  func(s *script, m *process) { s.lose(s.between([]*process{m}, processesOf(s.world.nodes), true)) },
+	}
+	for name, trouble := range troubles {
+		for _, change := range []state.Request{floorOf("n[1-2]", lowest), floorOf("n[3-4]", lowest+500)} {
+			for _, gap := range []time.Duration{0, time.Millisecond, 2*time.Millisecond, 3*time.Millisecond, 5 * time.Millisecond, 10*time.Millisecond, 30*time.Millisecond, 120 * time.Millisecond, 250*time.Millisecond} {
+				for _, stalled := range []bool{false, true} {
+				for _, device := range datasheet.Names() {
+					t.Run(fmt.Sprint(name, ", floors of ", change.Watts, ", after ", gap, ", stalled ", stalled, device), func(t *testing.T) {
+						s := withRaisedFloors(t, device)
+						replaced := s.managerFor(s.node(map[bool]int{true: 1, false: 3}[change.Watts == lowest]))
+						s.demandDrawBack(func() {
+							s.demandSlowRise(func() {
+								trouble(s, replaced)
+								s.save(change)
+								s.replaceLeaderAnd(replaced, gap, stalled)
+							})
+						})
+					})
+				}}
+			}
+		}
+	}
+}
+
+func (s *script) replaceLeaderAnd(manager *process, after time.Duration, stalled bool) {
+	for _, r := range s.roots {
+		if stalled {
+			r.stalls++
+			s.lasting(after+time.Millisecond, func() { r.stalls-- })
+		}
+	}
+	s.wait(after)
+	s.leader().down()
+	manager.down()
+}
