@@ -39,9 +39,9 @@ func (n *member) followKeptFloor(now clock.Time, draw power.Watts) {
 func (n *member) followClaimedFloor(now clock.Time, r *wire.Report) {
 	from, draw, upTo := r.Floor, r.Draw, n.enclave.ramp.floorsCounted
 	known := upTo != 0 && n.lease.Inherited()
-	if known && from == n.Floor { // its setting has moved with its floor, and so may its draw
+	if known && from == n.Floor { // its setting has fallen with a lower floor, and so may its draw
 		from = cmp.Or(r.FormerFloor, from)
-		draw = min(draw+from-n.Floor, r.Belief.Want)
+		draw = min(draw+max(from-n.Floor, 0), r.Belief.Want)
 	}
 	n.noteUncovered(from, draw)
 	if !known || n.FloorVersion > upTo {

@@ -21,6 +21,7 @@ func (l *leader) watchOverdrawn(now clock.Time) {
 	if l.news || l.dirty || now >= l.due { // or nothing is proposed in this step
 		l.gatherEvidence(now)
 		l.watchNewRamp(now)
+		l.logCounts()
 	}
 	if now.Sub(l.watched) < inspectionGap {
 		return

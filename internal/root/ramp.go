@@ -49,6 +49,7 @@ type ramp struct {
 
 	inherited wire.Allowance // the last leader's, as far as it is known
 	logged    wire.Allowance // the last leader's, in its last entry
+	unlogged  bool           // the allowance has counted more than the log says; see rampcounts.go
 }
 
 // recent lists amounts of watts that count only for a while.
@@ -121,7 +122,7 @@ func (l *leader) rampPerNode() power.Rate {
 	return (l.state.Schedule.Ramp + nodes - 1) / nodes
 }
 
-// allowance returns what managers keep for the next leader as of the offer with that number, or nothing if there is no ramp.
+// allowance returns what the next leader goes on from, as of the offer with that number, or nothing if there is no ramp.
 func (l *leader) allowance(seq uint64) wire.Allowance {
 	if l.state.Schedule.Ramp == 0 {
 		return wire.Allowance{}
@@ -159,9 +160,7 @@ func (l *leader) loggedTransits() power.Watts {
 // followRamp takes in a summary before it becomes the tenure's newest.
 func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	r, last := &e.leader.ramp, &e.tenure.summary
-	if s.Totals.Answering > 0 { // or its manager cannot have told of any floor yet
-		e.floorsCounted = s.Roster
-	}
+	e.count(s)
 	if !e.inheritedUnheard() {
 		r.extend(now, s.Uncovered-last.Uncovered)
 		e.fall(now, s.Fallen-last.Fallen)
@@ -173,8 +172,9 @@ func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	if r.inherited.Before(s.Allowance) {
 		r.inherit(now, s.Allowance)
 	}
-	r.extend(now, s.Unheard.Uncovered)
-	e.fall(now, s.Unheard.Fallen)
+	uncounted := e.uncounted(s)
+	r.extend(now, uncounted.Uncovered)
+	e.fall(now, uncounted.Fallen)
 }
 
 // inherit takes in an allowance that a manager has had lately. The log's may be newer, if the managers that had that one have died too.

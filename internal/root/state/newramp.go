@@ -13,6 +13,9 @@ func (s *State) setRamp(rate power.Rate, band power.Watts) {
 	if rate == 0 || rate > s.Schedule.Ramp || band > s.Schedule.Band || s.pendingIsFull() {
 		s.markReplaced(isRamp)
 	}
+	if rate == 0 {
+		s.forgetRampCounts()
+	}
 	if s.Schedule.Ramp, s.Schedule.Band = rate, band; rate != 0 && !s.legacy {
 		s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: SetRamp})
 	}

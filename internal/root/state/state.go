@@ -129,6 +129,8 @@ type Enclave struct {
 	LastPart uint32  `cbor:",omitempty"` // the highest ID that a part has had
 	Wired    uint64  `cbor:",omitempty"` // revision that last put any of its members into a new circuit
 
+	Counted RampCount `cbor:",omitzero"` // zero without a ramp, or before format 4
+
 	LongestSettle time.Duration // of all the members that it has had
 
 	Hall *Hall `cbor:",omitempty"` // nil unless the cluster is a site

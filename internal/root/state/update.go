@@ -28,7 +28,8 @@ type Update struct {
 
 	Ramped uint64 `cbor:",omitempty"` // the revision that set a ramp, once the ledger fits it
 
-	Allowance wire.Allowance `cbor:",omitzero"` // of the ramp, when these leases were proposed
+	Allowance wire.Allowance `cbor:",omitzero"`            // of the ramp, when these leases were proposed
+	Counted   []EnclaveCount `cbor:",omitzero" format:"4"` // in that allowance, where it differs from the last
 
 	Now calendar.Period `cbor:",omitzero"` // as in Schedule, if that is active
 
@@ -55,7 +56,7 @@ type Progress struct {
 
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
-	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Strays) + len(u.Moves)
+	items := len(u.Counted) + len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Strays) + len(u.Moves)
 	return items == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls) == 0 && u.Tie == nil
 }
 
@@ -63,6 +64,7 @@ func (s *State) update(u *Update) {
 	s.hearHalls(u.Halls)
 	s.setLeases(u.Leases, u.PartLeases)
 	s.Unproven, s.Allowance = u.Unproven, u.Allowance
+	s.noteRampCounts(u.Counted)
 	s.fitRamps(u.Ramped)
 	for _, name := range u.Gone { // before any removal that this entry finishes
 		s.dropStrays(name)
