@@ -39,15 +39,19 @@ func (n *member) followKeptFloor(now clock.Time, draw power.Watts) {
 func (n *member) followClaimedFloor(now clock.Time, r *wire.Report) {
 	from, draw, upTo := r.Floor, r.Draw, n.enclave.ramp.floorsCounted
 	known := upTo != 0 && n.lease.Inherited()
-	if known && from == n.Floor { // its setting has fallen with a lower floor, and so may its draw
+	if known && from == n.Floor { // its setting has moved with its floor, and so may its draw
 		from = cmp.Or(r.FormerFloor, from)
-		draw = min(draw+max(from-n.Floor, 0), r.Belief.Want)
+		draw = min(draw+from-n.Floor, r.Belief.Want)
 	}
 	n.noteUncovered(from, draw)
 	if !known || n.FloorVersion > upTo {
-		n.countFloor(now, from, draw)
+		n.countFloor(now, from, max(draw, min(r.Draw, n.Floor))) // a higher floor has not moved its draw
 	}
 	n.keepSetting(r.Floor)
+	// While a higher floor is landing, the node still claims the headroom that it has above the former one.
+	if n.enclave.ramped() && n.FloorPending && from < r.Floor {
+		n.lease.Lower(max(n.lease.Offer()+from, r.Draw) - r.Floor)
+	}
 }
 
 func (n *member) noteUncovered(from, draw power.Watts) {
@@ -63,6 +67,9 @@ func (n *member) countFloor(now clock.Time, from, draw power.Watts) {
 	used := max(from+n.lease.Offer(), draw, n.knownDemand(now))
 	if covered := min(n.Floor, used) - from; covered > 0 {
 		n.enclave.giveUp(now, covered)
+		if wire.Fell(covered, n.Range.Span()) {
+			n.trough.pinnedUntil = now.Add(n.settling())
+		}
 	}
 }
 

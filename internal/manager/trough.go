@@ -29,6 +29,10 @@ type trough struct {
 	reported  bool        // this manager has had a report
 	keptFloor power.Watts // the higher floor that it has kept while out of reach; 0 for none
 
+	// A higher floor leaves the enclave with an offer that it does not use. If the node rose into that at once, it would draw watts
+	// whose cuts in other enclaves had yet to settle. So it first asks for no more than it has, which takes the offer down.
+	pinnedUntil clock.Time
+
 	// A sensor may read low. But a want that is still a guess after a whole measurement shows that the node has drawn its setting.
 	trying, outgrown power.Watts // the lowest setting of this measurement, and of the last
 	tryingFrom       clock.Time
@@ -125,6 +129,10 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 	need.Want, need.Peak = min(need.Want, n.regained(now)-n.Floor), need.Want
 	if n.wantIsGuessed(now) {
 		need.Want = min(need.Want, max(n.trial()-n.Floor, n.trough.shown-n.Floor, n.lease.Offer()))
+	}
+	if now < n.trough.pinnedUntil {
+		need.Want = min(need.Want, max(n.lease.Offer(), n.draw-n.Floor))
+		need.Peak = need.Want
 	}
 	// No raise can come until the roots are back. Watts that others lost to this node would be drawn by nobody, and yet stay on the ramp.
 	if n.enclave.awaitsRamp() && !n.enclave.confirmedLately(now) {

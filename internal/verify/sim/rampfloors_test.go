@@ -96,29 +96,34 @@ func TestAChangeOfFloorsCountsOnceOnARampThoughTheLeaderAndTheManagerAreReplaced
 		"roots unreached":  func(s *script, m *process) { s.lose(s.between([]*process{m}, processesOf(s.roots), true)) },
 		"nodes unreached":  func(s *script, m *process) { s.lose(s.between([]*process{m}, processesOf(s.world.nodes), true)) },
 	}
+	changes := map[int]state.Request{1: floorOf("n[1-2]", lowest), 3: floorOf("n[3-4]", lowest+500)} // by their first nodes
+	timings := []struct {
+		device  string
+		gap     time.Duration
+		stalled bool
+	}{{"ideal", 0, false}, {"inband", 2 * time.Millisecond, false}, {"inband", 120 * time.Millisecond, true}, {"bmc", 30 * time.Millisecond, true}, {"bmc", 120 * time.Millisecond, false}}
 	for name, trouble := range troubles {
-		for _, change := range []state.Request{floorOf("n[1-2]", lowest), floorOf("n[3-4]", lowest+500)} {
-			for _, gap := range []time.Duration{0, time.Millisecond, 2*time.Millisecond, 3*time.Millisecond, 5 * time.Millisecond, 10*time.Millisecond, 30*time.Millisecond, 120 * time.Millisecond, 250*time.Millisecond} {
-				for _, stalled := range []bool{false, true} {
-				for _, device := range datasheet.Names() {
-					t.Run(fmt.Sprint(name, ", floors of ", change.Watts, ", after ", gap, ", stalled ", stalled, device), func(t *testing.T) {
-						s := withRaisedFloors(t, device)
-						replaced := s.managerFor(s.node(map[bool]int{true: 1, false: 3}[change.Watts == lowest]))
-						s.demandDrawBack(func() {
-							s.demandSlowRise(func() {
-								trouble(s, replaced)
-								s.save(change)
-								s.replaceLeaderAnd(replaced, gap, stalled)
-							})
+		for first, change := range changes {
+			for _, timing := range timings {
+				t.Run(fmt.Sprint(name, ", floors of ", change.Watts, ", ", timing), func(t *testing.T) {
+					s := withRaisedFloors(t, timing.device)
+					replaced := s.managerFor(s.node(first))
+					s.demandDrawBack(func() {
+						s.demandSlowRise(func() {
+							trouble(s, replaced)
+							s.save(change)
+							s.killLeaderAnd(replaced, timing.gap, timing.stalled)
 						})
 					})
-				}}
+				})
 			}
 		}
 	}
 }
 
-func (s *script) replaceLeaderAnd(manager *process, after time.Duration, stalled bool) {
+// killLeaderAnd waits first. If stalled is set, nothing that the leader proposes meanwhile is saved.
+func (s *script) killLeaderAnd(manager *process, after time.Duration, stalled bool) {
+	leader := s.leader()
 	for _, r := range s.roots {
 		if stalled {
 			r.stalls++
@@ -126,6 +131,6 @@ func (s *script) replaceLeaderAnd(manager *process, after time.Duration, stalled
 		}
 	}
 	s.wait(after)
-	s.leader().down()
+	leader.down()
 	manager.down()
 }

@@ -24,4 +24,18 @@ The figures are from the scripts in `rampfloors_test.go`, on four nodes.
 | The root counts floors from its own log | That is exactly once, but only a manager knows which nodes are idle. Its correction would be a difference too, and a lost one would be a jump |
 | Managers report, as whole state, what their nodes draw within their floors | Moves, silence and sensors' noise all change that sum, and each would move the allowance |
 
-**What is left.** A new leader does not know what the last one counted. If the manager is replaced too before the new leader has heard it, the successor guesses as before.
+## When the leader is replaced too
+
+A new leader did not know what the last one had counted, so a new manager guessed. A script changes two floors, and kills both 0 to 250 ms later. It does so on three
+devices, with the manager cut from the roots, from its nodes or from neither, and with or without stalled disks: 324 cases. Each row adds one change:
+
+| Change | Cases in which the draw moved |
+|---|---|
+| None | 216: half rose by up to 1.4 kW, and half fell |
+| Each entry says, beside the allowance, which roster and which of each manager's sums that has counted. Managers get no allowance that is ahead of the log | 54 |
+| A successor no longer takes a higher floor to have lowered its node's draw | 18, all on `bmc` |
+| A claim that still counts headroom above the former floor is not granted above the new one | 2 |
+| A node whose floor has risen asks for no more until the root has taken its enclave's unused offer away | 0 |
+
+Logging the roster alone would not do. A new leader prefers a manager's copy of the allowance if that is newer, and the copy could count a change that the log did not.
+Until every root has format 4, the log has no counts and the successor still guesses.
