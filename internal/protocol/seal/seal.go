@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/text"
 	"wattlease/internal/protocol/wire"
 )
@@ -278,6 +279,9 @@ func channelOf[Name string | []byte](s *Sealer, r wire.Route, own wire.Role, nod
 		c = s.nodes[string(node)]
 	} else {
 		c = s.managers[r.Manager]
+	}
+	if c != nil {
+		cache.Warm(c)
 	}
 	if s.secret == nil { // an agent has one key for each node
 		return c, true

@@ -1,6 +1,8 @@
 package seal
 
-const wordBits = 64
+import "slices"
+
+const wordBits, nodeWords = 64, 8
 
 // memory says how much a receiver remembers under one key.
 type memory struct {
@@ -11,7 +13,7 @@ type memory struct {
 var (
 	// A node's key carries tens of messages a second, among one node and the
 	// few managers that have lately served it.
-	nodeMemory = memory{runs: 4, words: 8}
+	nodeMemory = memory{runs: 4, words: nodeWords}
 
 	// A manager's key carries thousands, and bursts of pages, from up to five roots.
 	managerMemory = memory{runs: 16, words: 512}
@@ -44,26 +46,27 @@ func (w *window) admit(counter uint64) bool {
 	return fresh
 }
 
-// windows holds one window for each recent run, the last one heard first.
-type windows []window
+// windows holds one window for each recent run. Nearly every message is of the last run
+// heard, so a node's first window lies in place, where it is fetched from memory with the key.
+type windows struct {
+	last    window
+	earlier []window // the one that has been silent longest is last
+	room    [nodeWords]uint64
+}
 
 // of returns run's window. A new run displaces the one that has been silent longest.
 func (ws *windows) of(run uint64, m memory) *window {
-	all, i := *ws, 0
-	for i < len(all) && all[i].run != run {
-		i++
+	switch {
+	case ws.last.seen == nil:
+		ws.last = window{run: run, seen: slices.Grow(ws.room[:0], m.words)[:m.words]}
+	case ws.last.run != run:
+		ws.earlier = slices.Insert(ws.earlier, 0, ws.last)
+		if i := slices.IndexFunc(ws.earlier, func(w window) bool { return w.run == run }); i >= 0 {
+			ws.last = ws.earlier[i]
+			ws.earlier = slices.Delete(ws.earlier, i, i+1)
+		} else {
+			ws.last, ws.earlier = window{run: run, seen: make([]uint64, m.words)}, ws.earlier[:min(len(ws.earlier), m.runs-1)]
+		}
 	}
-	switch i {
-	case m.runs:
-		i--
-		clear(all[i].seen)
-		all[i].run, all[i].newest = run, 0
-	case len(all):
-		all = append(all, window{run: run, seen: make([]uint64, m.words)})
-		*ws = all
-	}
-	found := all[i]
-	copy(all[1:], all[:i])
-	all[0] = found
-	return &all[0]
+	return &ws.last
 }
