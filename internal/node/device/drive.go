@@ -59,6 +59,8 @@ func (r *drivenRack) Devices() []Device {
 	return devices
 }
 
+func (*drivenRack) Warm(int) {}
+
 func (r *drivenRack) Advance(changed func(int)) (clock.Time, error) {
 	news := false
 	for i, d := range r.devices {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware/model"
@@ -145,6 +146,14 @@ func (r *Rack) Now() clock.Time {
 	return r.now
 }
 
+// Warm implements device.Rack.
+func (r *Rack) Warm(index int) {
+	d := r.devices[index]
+	cache.Warm(d)
+	cache.Warm(d.registers.hold())
+	d.model.Warm()
+}
+
 // Advance implements device.Rack.
 func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
 	for r.now >= r.due && r.failure == nil {
@@ -156,6 +165,7 @@ func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
 			if d.hangIsNews() {
 				d.wake()
 			}
+			r.Warm(i)
 			fresh, next := d.refresh()
 			r.sampling = min(r.sampling, next)
 			if fresh {

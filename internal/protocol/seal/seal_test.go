@@ -153,7 +153,7 @@ func TestRecentRunsAreRememberedInBoundedMemory(t *testing.T) {
 	for _, data := range append(restarts[len(restarts)-nodeMemory.runs+1:], first) {
 		expect(t, manager, data, ErrReplayed)
 	}
-	if n := len(manager.nodes["a"].heard); n != nodeMemory.runs {
+	if n := 1 + len(manager.nodes["a"].heard.earlier); n != nodeMemory.runs {
 		t.Errorf("%d runs are kept", n)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 )
@@ -16,6 +17,9 @@ type Step struct {
 	From    clock.Time
 	Setting power.Watts
 }
+
+// Warm fetches the recent settings from memory.
+func (d *Device) Warm() { cache.WarmAll(d.steps) }
 
 func (d *Device) record(from clock.Time, setting power.Watts) {
 	if d.steps[len(d.steps)-1].Setting != setting {
