@@ -5,7 +5,6 @@
 package cache
 
 import (
-	"runtime"
 	"unsafe"
 )
 
@@ -21,10 +20,5 @@ func WarmAll[T any](s []T) {
 	}
 }
 
-func fetch(start unsafe.Pointer, size uintptr) {
-	sum := *(*byte)(unsafe.Add(start, size-1))
-	for offset := uintptr(0); offset < size; offset += lineSize {
-		sum += *(*byte)(unsafe.Add(start, offset))
-	}
-	runtime.KeepAlive(sum) // or the compiler would leave the loads out
-}
+//go:noescape
+func fetch(start unsafe.Pointer, size uintptr)
