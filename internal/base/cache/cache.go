@@ -5,6 +5,7 @@
 package cache
 
 import (
+	"runtime"
 	"unsafe"
 )
 
@@ -20,5 +21,10 @@ func WarmAll[T any](s []T) {
 	}
 }
 
-//go:noescape
-func fetch(start unsafe.Pointer, size uintptr)
+func fetch(start unsafe.Pointer, size uintptr) {
+	sum := *(*byte)(unsafe.Add(start, size-1))
+	for offset := uintptr(0); offset < size; offset += lineSize {
+		sum += *(*byte)(unsafe.Add(start, offset))
+	}
+	runtime.KeepAlive(sum) // or the compiler would leave the loads out
+}
