@@ -91,6 +91,12 @@ func (c *checker) received(from, to *process, message wire.Message) {
 	case *wire.Announce:
 		n := c.watched(from)
 		n.announced = max(n.announced, m.Floor)
+	case *wire.RelayedAnnounce: // the manager may have heard it before a restore
+		for i := range c.nodes {
+			if n := &c.nodes[i]; n.addr == m.From {
+				n.announced = max(n.announced, m.Announce.Floor)
+			}
+		}
 	}
 }
 
