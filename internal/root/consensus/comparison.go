@@ -65,7 +65,7 @@ func (r *Replica) compareLogs() {
 	switch {
 	case c.create:
 		r.startFrom(c)
-		r.earlyVoter = true
+		r.suffrage = max(r.suffrage, earlyVote)
 	case !r.mostAreWhole(c) || r.rolledBack(c):
 		r.acceptLoss(c, awaited)
 	case r.enough(c) && !mayHaveForgotten:
@@ -76,7 +76,7 @@ func (r *Replica) compareLogs() {
 // startFrom admits this run. The bar that this gives may be an entry that was never
 // committed, and is then lost with its only holder. So a later comparison may lower it.
 func (r *Replica) startFrom(c comparison) {
-	if r.node == nil {
+	if r.stage == Recovering {
 		r.admit(c.term, c.last)
 	} else {
 		r.lowerBar(c.last)

@@ -106,7 +106,7 @@ func (r *Replica) standAside(rival int, log Position) {
 }
 
 func (r *Replica) mayLead() bool {
-	return r.voter && (!r.stalled() || r.isLastResort()) && !r.lacksCommit(r.last())
+	return r.suffrage == fullVote && (!r.stalled() || r.isLastResort()) && !r.lacksCommit(r.last())
 }
 
 // awaitsOwnDisk reports whether a campaign must wait until its term is saved.

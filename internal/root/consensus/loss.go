@@ -24,9 +24,17 @@ type succession struct {
 	Entry Position // of Config.LossEntry
 }
 
+// losses is what a run knows of accepted losses.
+type losses struct {
+	inSuccession bool       // this process has begun or joined a succession
+	accepted     Acceptance // the one under which it did so, if it knows
+	succession   succession // zero unless this run began one
+	forebears    []forebear // those in its log when it started, or last accepted a loss
+}
+
 // pendingAcceptance returns one that has not been acted on yet, or nil.
 func (r *Replica) pendingAcceptance() *Acceptance {
-	if r.config.Acceptance.Given && !r.trusted {
+	if r.config.Acceptance.Given && r.stage != Trusted {
 		return &r.config.Acceptance
 	}
 	for _, p := range r.peers {
@@ -50,7 +58,7 @@ func (r *Replica) dropAcceptances() {
 // renewAcceptance is called when a run that a succession counted on has been replaced. If the succession has
 // not got going, most disks may still be lost, and then only the operator's word can admit the new run.
 func (r *Replica) renewAcceptance() {
-	if r.inSuccession && !r.trusted {
+	if r.inSuccession && r.stage != Trusted {
 		r.config.Acceptance = r.accepted
 	}
 }
@@ -112,6 +120,6 @@ func (r *Replica) enterLineage(lineage uint64, entry Position) {
 		r.accepted = *acceptance
 	}
 	r.dropAcceptances()
-	r.voter, r.earlyVoter, r.trusted = false, true, false
+	r.suffrage = earlyVote
 	r.admit(entry.Term, entry)
 }

@@ -21,27 +21,27 @@ import "go.etcd.io/raft/v3/raftpb"
 // then rolled back, B and C look exactly as they would if the change had never been made.
 // Only A can tell them apart, so they wait for it, or for an operator's word: Config.Without.
 type recovery struct {
+	stage     Phase // Recovering until it is admitted, then CatchingUp until it has applied the log as far as the bar, then Trusted
+	suffrage  suffrage
 	bar       Position
-	soundness Soundness // of the disk, once it holds all that is in memory
-
-	voter bool // it votes and campaigns as in plain Raft
-
-	// earlyVoter lets a run that is no voter yet vote for a log that reaches the bar.
-	// It is for the times when there can be no leader to catch up from otherwise.
-	earlyVoter bool
-
-	founders replicaSet // see Founded
-
-	answerAt    int  // the tick from which an earlier run's hello is again answered at once
-	startedOver bool // this process has had an earlier run
-	twinUntil   int  // the tick until which it says that another process has its id
-
-	accepted Acceptance // under which it began or joined a succession, if it knows
-
-	inSuccession bool // it has begun or joined a succession
-	trusted      bool // it has applied the log as far as the bar
-	helloDue     bool // there is news for the peers
+	soundness Soundness  // of the disk, once it holds all that is in memory
+	founders  replicaSet // see Founded
 }
+
+// suffrage is the part that a run may take in elections. It only rises, until the run starts over or enters another lineage.
+type suffrage uint8
+
+const (
+	// noVote is for a run that is not admitted, and for a lost disk until its log reaches the bar.
+	noVote suffrage = iota
+
+	// earlyVote lets a run vote for a log that reaches the bar, although its own does not yet.
+	// It is for the times when there can be no leader to catch up from otherwise.
+	earlyVote
+
+	// fullVote lets a run vote and campaign as in plain Raft.
+	fullVote
+)
 
 // advanceRecovery takes whichever steps of a recovery have become possible.
 func (r *Replica) advanceRecovery() {
@@ -49,11 +49,11 @@ func (r *Replica) advanceRecovery() {
 	if r.leadTerm != 0 && r.lacksCommit(r.last()) {
 		r.resignTo(func(*peer) bool { return false })
 	}
-	if !r.trusted || r.pendingAcceptance() != nil {
+	if r.stage != Trusted || r.pendingAcceptance() != nil {
 		r.compareLogs()
 	}
-	if r.node != nil && !r.last().before(r.bar) {
-		r.voter, r.soundness = true, Whole
+	if r.stage != Recovering && !r.last().before(r.bar) {
+		r.suffrage, r.soundness = fullVote, Whole
 	}
 }
 
@@ -64,7 +64,7 @@ func (r *Replica) mayVoteFor(candidate Position) bool {
 	if r.lacksCommit(candidate) {
 		return false
 	}
-	return r.voter || r.earlyVoter && !candidate.before(r.bar)
+	return r.suffrage == fullVote || r.suffrage == earlyVote && !candidate.before(r.bar)
 }
 
 func (r *Replica) receiveHello(p *peer, m Message) {
@@ -83,10 +83,10 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	r.Remind(m.hello.Committed)
 	admitted := m.toRun == r.run && m.hello.Admit.Index > 0
 	switch {
-	case admitted && r.node == nil:
+	case admitted && r.stage == Recovering:
 		r.dropAcceptances()
 		r.admit(m.hello.Admit.Term, m.hello.Admit)
-	case r.node != nil:
+	case r.stage != Recovering:
 		for _, q := range r.peers { // this hello may complete the majority that knows another's run
 			r.proposeAdmission(q)
 		}
@@ -108,8 +108,10 @@ func (r *Replica) proposeAdmission(p *peer) {
 
 func (r *Replica) admit(term uint64, bar Position) {
 	r.term, r.bar = max(r.term, term), bar
-	// The whole disks are a majority, so they can elect a leader without the lost ones.
-	r.earlyVoter = r.earlyVoter || r.soundness == Whole
+	r.stage = CatchingUp
+	if r.soundness == Whole { // the whole disks are a majority, so they can elect a leader without the lost ones
+		r.suffrage = earlyVote
+	}
 	r.startRaft()
 	r.resetElection()
 	r.silence = recentTicks // it has no leader, so it may help a candidate at once
@@ -127,8 +129,8 @@ func (r *Replica) lowerBar(bar Position) {
 // A leader's own entry comes after all of that, whatever the bar.
 func (r *Replica) checkTrust() {
 	ownEntry := r.leadTerm != 0 && r.applied.Term == r.leadTerm
-	if !r.trusted && (ownEntry || !r.applied.before(r.bar)) {
-		r.trusted, r.helloDue = true, true
+	if r.stage != Trusted && (ownEntry || !r.applied.before(r.bar)) {
+		r.stage, r.helloDue = Trusted, true
 		r.config.Acceptance, r.accepted = Acceptance{}, Acceptance{} // or a later loss would be accepted unasked, should this run start over
 	}
 }
@@ -141,7 +143,7 @@ func (r *Replica) report() hello {
 		Last: later(r.saved.last, r.applied),
 		Runs: r.runs(), Term: r.term, Soundness: r.reportedSoundness(), Committed: r.Committed(),
 		Phase: r.phase(), Stalled: r.stalled(), Yielded: r.ticks < r.yieldedUntil,
-		Votes: r.voter || r.earlyVoter, SavingTerm: r.saved.term < r.term, Format: r.config.Format,
+		Votes: r.suffrage != noVote, SavingTerm: r.saved.term < r.term, Format: r.config.Format,
 	}
 	if r.mayLead() {
 		report.Favour, report.Newcomer = uint32(r.standing.Favour), r.standing.Newcomer

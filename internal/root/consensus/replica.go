@@ -112,11 +112,12 @@ type Replica struct {
 	applied Position
 	peers   []*peer
 
-	succession succession // zero unless this run began one
-	forebears  []forebear // those in its log when it started, or last accepted a loss
+	helloDue bool // there is news for the peers
 
 	verdict
 	recovery
+	rivalry
+	losses
 	reminder
 	timers
 	leadership
@@ -138,7 +139,7 @@ func New(config Config, stored Stored, network Network, disk Disk) (*Replica, er
 			r.peers = append(r.peers, &peer{id: id, run: stored.Runs[id-1]})
 		}
 	}
-	r.helloDue = true
+	r.stage, r.helloDue = Recovering, true
 	r.load(stored, disk)
 	return r, nil
 }

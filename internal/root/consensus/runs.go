@@ -12,6 +12,13 @@ import "go.etcd.io/raft/v3/raftpb"
 // admitted only once a majority of the others know it, so no earlier run can make a majority again.
 type Runs [MaxReplicas]uint64
 
+// rivalry is what a process knows of others that have had its id.
+type rivalry struct {
+	startedOver bool // this process has had an earlier run
+	twinUntil   int  // the tick until which it says that another process has its id
+	answerAt    int  // the tick from which an earlier run's hello is again answered at once
+}
+
 // runAfter returns a run that is later than another. Its upper half counts, and its lower half is random.
 func (r *Replica) runAfter(earlier uint64) uint64 {
 	return (earlier>>32+1)<<32 | uint64(r.config.Rand.Uint32())
@@ -83,7 +90,7 @@ func (r *Replica) startOver(rival uint64) {
 		r.drain()
 		r.leaveOffice()
 		r.node, r.promises, r.writePromises, r.config.Without = nil, nil, nil, nil
-		r.voter, r.earlyVoter, r.trusted = false, false, false
+		r.stage, r.suffrage = Recovering, noVote
 	}
 	r.run, r.startedOver = r.runAfter(rival), true
 }

@@ -91,7 +91,7 @@ func (r *Replica) Status() Status {
 	}
 	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.shownPhase(), r.last().Index, r.saved.soundness, r.stalled(), r.ticks < r.yieldedUntil, r.config.Format})
 	switch {
-	case r.node == nil || r.ticks < r.twinUntil && !r.trusted || r.leadTerm == 0 && r.silence >= missingTicks:
+	case r.node == nil || r.ticks < r.twinUntil && r.stage != Trusted || r.leadTerm == 0 && r.silence >= missingTicks:
 		status.Waiting = r.waiting(status.Replicas)
 	case r.leadTerm != 0 || r.silence < quorumTicks:
 		status.Leader = int(r.node.BasicStatus().Lead)
@@ -113,15 +113,12 @@ func (r *Replica) shownPhase() Phase {
 	return r.phase()
 }
 
+// phase is the run's stage, except that it shows Trusted only once the cluster exists and the disk is whole.
 func (r *Replica) phase() Phase {
-	switch {
-	case r.trusted && r.lineage != 0 && r.saved.soundness == Whole:
-		return Trusted
-	case r.node != nil:
-		return CatchingUp
-	default:
-		return Recovering
+	if r.lineage == 0 || r.saved.soundness != Whole {
+		return min(r.stage, CatchingUp)
 	}
+	return r.stage
 }
 
 func (p *peer) phase(ticks int) Phase {
