@@ -6,6 +6,7 @@ const (
 	forebearsFile  = "root/consensus/forebears.go"
 	lossFile       = "root/consensus/loss.go"
 	recoveryFile   = "root/consensus/recovery.go"
+	ticketFile     = "root/consensus/ticket.go"
 	runsFile       = "root/consensus/runs.go"
 	replicaFile    = "root/consensus/replica.go"
 )
@@ -19,6 +20,13 @@ var consensusRules = []rule{
 	{"managers remind the roots of commits", "root/root.go", "r.log.Remind(consensus.Commit(hello.Saved))", ""},
 	{"a commit that is on no disk is a loss", comparisonFile, " && !c.last.before(c.committed)", ""},
 	{"a restarted root waits to be admitted (trap 3)", comparisonFile, "if !without.has(p.id) || p.quiet < missingTicks && !p.foreign {", "if p.quiet < missingTicks {"},
+	{"a ticket is for one disk", ticketFile, " || !namesTheDisk", " || !namesTheDisk && false"},
+	{"a ticket keeps the bar", ticketFile, ", Bar: r.bar}", "}"},
+	{"a ticket keeps the term", ticketFile, " Term: r.term,", ""},
+	{"a ticket keeps the runs that were reported", ticketFile, "r.learnRuns(t.Runs)", ""},
+	{"a ticket takes no id back", ticketFile, "t.Runs[r.config.ID-1] + 1", "r.runAfter(t.Runs[r.config.ID-1])"},
+	{"a ticket gives no trust", ticketFile, "r.trustAt = unknownYet", "r.checkTrust()"},
+	{"a ticket ends with its file and its boot", "root/consensus/store/ticket.go", "bytes.HasPrefix(record, f.origin)", "bytes.HasPrefix(record, nil)"},
 	{"a mark exposes an old copy", "root/consensus/soundness.go", "default:\n\t\treturn Lost", "default:\n\t\treturn s.Soundness"},
 	{"a copy of a mark is no mark", "root/consensus/store/mark.go", "markRecord{stamp, m.identity,", "markRecord{stamp, identity{},"},
 	{"a run moves the mark before it promises anything", durabilityFile, "r.node != nil && !r.saved.stamped", "false"},
@@ -44,7 +52,7 @@ var consensusRules = []rule{
 	{"a root that has gone on joins no new lineage", lossFile, "r.applied.Index < s.Entry.Index", "true"},
 	{"a root that missed a loss follows into the new lineage", replicaFile, "r.followSuccession(m)", ""},
 	{"a root that missed a loss stays out if its log is longer", forebearsFile, " || f.Last.before(r.last())", ""},
-	{"a root that missed a loss stays out while it takes part", forebearsFile, "r.node == nil && ", ""},
+	{"a root that missed a loss stays out while it takes part", forebearsFile, "(r.stage == Recovering || r.isOnlyResumed()) && ", ""},
 	{"a root that missed a loss counts as lost", forebearsFile, "r.saved.lineage != 0 && r.saved.lineage != r.lineage", "false"},
 	{"a disk of format 1 with only a term is lost", "root/consensus/store/format.go", "if old.Last > 0 {", "if true {"},
 	{"a mark that cannot be written is not left behind", "root/consensus/store/mark.go", "errors.Is(absent, fs.ErrNotExist)", "absent != err"},
@@ -52,12 +60,12 @@ var consensusRules = []rule{
 	{"a write to a file that has lost its name is not saved", "root/consensus/store/store.go", "err == nil && !isAt(s.name(FileName), s.file) {\n\t\terr =", "false {\n\t\terr ="},
 	{"a root is replaced only beside a majority that has caught up", "operator/cli/replace.go", "case health.Ready:", "default:"},
 	{"a new leader's recovery waits for news that was never saved", "root/recovery.go", "min(w.sinceFound, w.sinceNews)", "w.sinceFound"},
-	{"a run is admitted only once a majority knows it", recoveryFile, " || !r.isKnownToMajority(p)", ""},
+	{"a run is admitted only once a majority knows it", recoveryFile, " && r.isKnownToMajority(p)", ""},
 	{"a root saves the runs that it knows", durabilityFile, "stamps, r.runs(),", "stamps, Runs{},"},
 	{"a run that another has overtaken must be admitted again", runsFile, "if r.node != nil {\n\t\tr.drain()", "if false {\n\t\tr.drain()"},
 	{"a root never goes back to a peer's earlier run", recoveryFile, "if m.run < p.run {\n\t\tr.hearEarlierRun(m.hello.Runs)\n\t\treturn", "if m.run < p.run {\n\t\tr.switchRun(p, m.run)"},
 	{"a run that is not admitted takes an earlier run's word of a rival", runsFile, "rival > r.run && r.node == nil", "rival > r.run && false"},
-	{"a succession whose holder starts over is begun again", runsFile, "r.renewAcceptance()\n\tif r.node", "if r.node"},
+	{"a succession whose holder starts over is begun again", runsFile, "r.renewAcceptance()\n\tr.beginRun", "r.beginRun"},
 	{"a succession whose members start over is begun again", runsFile, "if p.invited {", "if false {"},
 	{"an acceptance ends once its root is trusted", recoveryFile, "r.config.Acceptance, r.accepted = Acceptance{}, Acceptance{}", ""},
 	{"a mark is kept outside the data directory", "root/rootd/open.go", "if within(c.DataDir, path) {", "if false {"},

@@ -8,9 +8,10 @@ type commands struct {
 
 	Page pageCommand `cmd:"" group:"Operating" help:"Serve the live page to a browser on this machine."`
 	Root struct {
-		Run     rootCommand    `cmd:"" default:"withargs" help:"Run one root. The word 'run' may be left out."`
-		List    cli.RootList   `cmd:"" help:"Ask each root what it is. This needs no majority and no token."`
-		Replace replaceCommand `cmd:"" help:"Ready this machine to stand in for a root whose disk or machine has died."`
+		Run     rootCommand     `cmd:"" default:"withargs" help:"Run one root. The word 'run' may be left out."`
+		List    cli.RootList    `cmd:"" help:"Ask each root what it is. This needs no majority and no token."`
+		CanStop cli.RootCanStop `cmd:"" help:"Say whether a root may be stopped or rebooted now, in the exit code too. This needs no token."`
+		Replace replaceCommand  `cmd:"" help:"Ready this machine to stand in for a root whose disk or machine has died."`
 	} `cmd:"" group:"Operating" help:"Run and list the roots, or replace one whose disk has died."`
 	Restore restoreCommand `cmd:"" group:"Operating" help:"Run an empty root from a backup."`
 

@@ -38,7 +38,7 @@ func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Co
 		return errNoID
 	}
 	config.ID, config.DataDir, config.Handler = f.ID, f.dataDir(), apiserver.Handler
-	config.Mark, config.Log, config.MustCreate = f.Mark, newLog(), exit
+	config.Mark, config.Ticket, config.Log, config.MustCreate = f.Mark, rootd.TicketPath(config.DataDir), newLog(), exit
 	if config.Cluster, err = cluster.Load(clusterDir); err != nil {
 		return err
 	}

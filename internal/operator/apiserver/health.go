@@ -64,19 +64,8 @@ func (s *server) health(status consensus.Status) api.Health {
 			self.State = api.RootRecovering
 		}
 	}
-	health.MayRestart = ready && othersAreAMajority(status)
+	health.MayRestart = health.CanSpare(status.ID)
 	return health
-}
-
-// othersAreAMajority leaves this root out, since one that has restarted counts only once a majority of the others has admitted it.
-func othersAreAMajority(status consensus.Status) bool {
-	others := 0
-	for _, replica := range status.Replicas {
-		if replica.ID != status.ID && replica.Phase == consensus.Trusted && !replica.Stalled {
-			others++
-		}
-	}
-	return others > len(status.Replicas)/2
 }
 
 // surroundings is what a status needs that is not on the root's loop.

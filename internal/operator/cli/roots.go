@@ -2,6 +2,9 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
@@ -18,18 +21,82 @@ func (cmd *RootList) Run(ctx context.Context) error {
 
 func printRoots(p printer, roots []api.Root) {
 	p.row("ROOT", "ADDRESS", "STATE", "NOTE")
-	missing, counting := false, 0
+	missing, needed := false, false
 	for _, root := range roots {
 		p.row(root.ID, root.Address, root.State, orDash(root.Note))
 		missing = missing || root.State == api.RootMissing && root.Note != client.Untrusted
-		if (root.State == api.RootLeader || root.State == api.RootFollower) && !root.DiskStalled {
-			counting++
-		}
+		needed = needed || root.State == api.RootLeader && !api.MajorityWithout(roots, root.ID)
 	}
-	if counting == len(roots)/2+1 && counting < len(roots) {
-		p.linef("do not restart a root that counts: the rest are no majority, so all nodes would fall to their floors")
+	if needed {
+		p.linef("do not stop or reboot a root that counts: the rest are no majority, so all leases would run out")
 	}
 	if missing {
 		p.linef("start each missing root again; if its disk or machine is lost, see `wattlease root replace --help`")
 	}
+}
+
+// RootCanStop is the command that says whether the other roots can do without one.
+type RootCanStop struct {
+	common
+	ID int `arg:"" name:"N" help:"The root's number."`
+}
+
+// Help is kong's longer description.
+func (*RootCanStop) Help() string {
+	return `It exits with 0 if a majority would go on without that root, with 1 if not, and with 3 if no root answers. It reserves nothing, so stop one root at a time, and ask again before the next.`
+}
+
+type stopVerdict struct {
+	Root    int  `json:"root"`
+	CanStop bool `json:"can_stop"`
+}
+
+// Run asks every root, since one of them may have lost touch with another.
+func (cmd *RootCanStop) Run(ctx context.Context) error {
+	cmd.Anonymous = true
+	return cmd.run(func(c *client.Client) error {
+		if err := canStop(c.ProbeRoots(ctx, cmd.Timeout), cmd.ID); err != nil {
+			return err
+		}
+		return show(&cmd.common, stopVerdict{cmd.ID, true}, func(p printer, v stopVerdict) {
+			p.linef("root %d may be stopped or rebooted now: the others are a majority", v.Root)
+		})
+	})
+}
+
+// canStop wants some root to be ready, and each that is to agree.
+func canStop(probes []client.Probe, id int) error {
+	if !slices.ContainsFunc(probes, func(p client.Probe) bool { return p.Root.ID == id }) {
+		return fmt.Errorf("there is no root %d; `wattlease root list` shows the roots", id)
+	}
+	answered, ready := false, false
+	for _, probe := range probes {
+		health := probe.Health
+		answered, ready = answered || health.Root != 0, ready || health.Ready
+		if health.Ready && !health.CanSpare(id) {
+			return &exitError{exitRefused, fmt.Sprintf("do not stop or reboot root %d: the others are no majority, since %s", id, describeAbsent(health.Roots, id))}
+		}
+	}
+	switch {
+	case !answered:
+		return &exitError{exitNoAnswer, "no root answers; `wattlease root list` says why"}
+	case !ready:
+		return &exitError{exitRefused, fmt.Sprintf("do not stop or reboot root %d: no majority works now; `wattlease root list` says why", id)}
+	}
+	return nil
+}
+
+// describeAbsent names the other roots that do not count.
+func describeAbsent(roots []api.Root, id int) string {
+	var absent []string
+	for _, root := range roots {
+		switch {
+		case root.ID == id || root.Counts():
+		case root.DiskStalled:
+			absent = append(absent, fmt.Sprintf("root %d cannot write its disk", root.ID))
+		default:
+			absent = append(absent, fmt.Sprintf("root %d is %s", root.ID, root.State))
+		}
+	}
+	return strings.Join(absent, " and ")
 }

@@ -49,6 +49,7 @@ type saved struct {
 	lineage, term uint64
 	soundness     Soundness
 	last          Position
+	stamp         uint64
 	stamped       bool // this run has written it
 }
 
@@ -60,7 +61,7 @@ func (r *Replica) load(stored Stored, disk Disk) {
 	r.forebears = r.forebearsInLog()
 	r.disk, r.spread = disk, r.config.Rand.Float64()
 	r.soundness, r.unsavedFrom = stored.soundness(r.config.Mark), r.last().Index+1
-	r.saved = saved{lineage: r.lineage, term: r.term, soundness: r.soundness, last: r.last()}
+	r.saved = saved{lineage: r.lineage, term: r.term, soundness: r.soundness, last: r.last(), stamp: stored.Stamps.Latest}
 	r.write.Stamps.Latest = r.config.Mark
 }
 
@@ -161,13 +162,15 @@ func (r *Replica) startWrite(last uint64) {
 		r.write.Entries = entries
 	}
 	r.unsavedSnapshot, r.unsavedFrom = false, last+1
+	r.keepTicket()
 	r.disk.Write(r.write)
 }
 
 // Written says that the outstanding Write is synced.
 func (r *Replica) Written() {
 	r.helloDue = r.helloDue || r.saved.soundness != r.write.Soundness || r.saved.lineage != r.write.Lineage
-	r.saved = saved{lineage: r.write.Lineage, term: r.write.Term, soundness: r.write.Soundness, last: r.writeLast, stamped: true}
+	r.saved = saved{lineage: r.write.Lineage, term: r.write.Term, soundness: r.write.Soundness, last: r.writeLast, stamp: r.write.Stamps.Latest, stamped: true}
+	r.keepTicket()
 	r.sendPromises(r.writePromises)
 	r.writing, r.writeTicks, r.writePromises = false, 0, nil
 }

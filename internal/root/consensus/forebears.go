@@ -43,12 +43,15 @@ func (r *Replica) forebearOf(p *peer) forebear {
 }
 
 // followSuccession takes the new lineage from a hello that names this one as a forebear. A run that
-// has been admitted stays, since the old lineage may still be working and count on it.
+// the others have admitted stays, since the old lineage may still be working and count on it.
 func (r *Replica) followSuccession(m Message) {
 	f := m.hello.Forebear
-	leftBehind := r.node == nil && r.lineage != 0 && r.lineage == f.Lineage
+	leftBehind := (r.stage == Recovering || r.isOnlyResumed()) && r.lineage != 0 && r.lineage == f.Lineage
 	if !leftBehind || f.Last.before(r.last()) || f.Last.Index < r.applied.Index {
 		return
+	}
+	if r.isOnlyResumed() {
+		r.beginRun(r.run)
 	}
 	r.changeLineage(m.lineage)
 	for _, p := range r.peers {

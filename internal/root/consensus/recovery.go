@@ -17,13 +17,14 @@ import "go.etcd.io/raft/v3/raftpb"
 //     voted for lacks that entry, and so can no longer win.
 //   - The run compares its log with those of all the others: see comparison.go.
 //
-// A run never admits itself. If A and B commit a change while C is down, and B's machine is
+// A run that has no Ticket never admits itself. If A and B commit a change while C is down, and B's machine is
 // then rolled back, B and C look exactly as they would if the change had never been made.
 // Only A can tell them apart, so they wait for it, or for an operator's word: Config.Without.
 type recovery struct {
-	stage     Phase // Recovering until it is admitted, then CatchingUp until it has applied the log as far as the bar, then Trusted
+	stage     Phase // Recovering until it is admitted, then CatchingUp until it has applied the log as far as trustAt, then Trusted
 	suffrage  suffrage
 	bar       Position
+	trustAt   Position   // no earlier than any entry that was committed when the run began
 	soundness Soundness  // of the disk, once it holds all that is in memory
 	founders  replicaSet // see Founded
 }
@@ -86,6 +87,9 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	case admitted && r.stage == Recovering:
 		r.dropAcceptances()
 		r.admit(m.hello.Admit.Term, m.hello.Admit)
+	case admitted && r.isOnlyResumed():
+		r.dropAcceptances()
+		r.lowerBar(m.hello.Admit)
 	case r.stage != Recovering:
 		for _, q := range r.peers { // this hello may complete the majority that knows another's run
 			r.proposeAdmission(q)
@@ -93,10 +97,11 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	}
 }
 
-// proposeAdmission has a leader append the entry that will admit a peer's run.
+// proposeAdmission has a leader append the entry that will admit a peer's run, or tell it how far to catch up.
 func (r *Replica) proposeAdmission(p *peer) {
-	awaitsAdmission := p.report.Phase == Recovering || p.report.Phase == CatchingUp
-	if !awaitsAdmission || p.admitAt != 0 || !r.isKnownToMajority(p) {
+	awaitsAdmission := p.report.Phase == Recovering && r.isKnownToMajority(p)
+	awaitsTrust := p.report.Phase == CatchingUp
+	if !awaitsAdmission && !awaitsTrust || p.admitAt != 0 {
 		return
 	}
 	r.drain()
@@ -108,7 +113,7 @@ func (r *Replica) proposeAdmission(p *peer) {
 
 func (r *Replica) admit(term uint64, bar Position) {
 	r.term, r.bar = max(r.term, term), bar
-	r.stage = CatchingUp
+	r.stage, r.trustAt = CatchingUp, bar
 	if r.soundness == Whole { // the whole disks are a majority, so they can elect a leader without the lost ones
 		r.suffrage = earlyVote
 	}
@@ -121,6 +126,9 @@ func (r *Replica) admit(term uint64, bar Position) {
 func (r *Replica) lowerBar(bar Position) {
 	if bar.before(r.bar) {
 		r.bar = bar
+	}
+	if bar.before(r.trustAt) {
+		r.trustAt = bar
 		r.checkTrust()
 	}
 }
@@ -129,7 +137,7 @@ func (r *Replica) lowerBar(bar Position) {
 // A leader's own entry comes after all of that, whatever the bar.
 func (r *Replica) checkTrust() {
 	ownEntry := r.leadTerm != 0 && r.applied.Term == r.leadTerm
-	if r.stage != Trusted && (ownEntry || !r.applied.before(r.bar)) {
+	if r.stage != Trusted && (ownEntry || !r.applied.before(r.trustAt)) {
 		r.stage, r.helloDue = Trusted, true
 		r.config.Acceptance, r.accepted = Acceptance{}, Acceptance{} // or a later loss would be accepted unasked, should this run start over
 	}

@@ -8,7 +8,7 @@
 // Raft assumes that a disk never forgets. A replica's disk may be empty or an old
 // copy, so every start is a recovery. Beside replica.go, leader.go and peer.go, which drive raft:
 //
-//   - recovery.go, comparison.go, soundness.go and commits.go decide when a disk may take part;
+//   - recovery.go, comparison.go, soundness.go, ticket.go and commits.go decide when a disk may take part;
 //   - seat.go keeps replicas that disagree about their number apart, and runs.go two that have one id;
 //   - loss.go goes on after most disks are lost, and forebears.go brings along the replicas that missed that;
 //   - durability.go and deferral.go write the disk;
@@ -68,6 +68,11 @@ type Config struct {
 	// Mark is the stamp of the last Write that reached the disk's mark, or zero if
 	// there is no mark.
 	Mark uint64
+
+	// Ticket is the last one that KeepTicket was given on this machine since it booted. KeepTicket
+	// must have stored its argument when it returns, and not wait for a disk. It may be nil.
+	Ticket     Ticket
+	KeepTicket func(Ticket)
 
 	// Without lists replicas that whole disks need not wait for. It is an operator's word
 	// that none of those disks was rolled back. It is enough to give it to one replica.
@@ -141,6 +146,7 @@ func New(config Config, stored Stored, network Network, disk Disk) (*Replica, er
 	}
 	r.stage, r.helloDue = Recovering, true
 	r.load(stored, disk)
+	r.resume(config.Ticket)
 	return r, nil
 }
 
@@ -195,6 +201,7 @@ func (r *Replica) Step(now clock.Time) (next clock.Time) {
 		r.save()
 	}
 	r.mustSave = false
+	r.keepTicket()
 	r.sendHellos()
 	return next
 }
@@ -286,6 +293,7 @@ func (r *Replica) drain() {
 	for r.err == nil && r.node.HasReady() {
 		ready := r.node.Ready()
 		r.noteRole()
+		r.keepTicket()
 		confirmed = append(confirmed, ready.ReadStates...)
 		for _, m := range ready.Messages {
 			switch m.GetTo() {

@@ -86,13 +86,19 @@ func (r *Replica) startOver(rival uint64) {
 		r.helloDue = true // twins would otherwise outbid each other as fast as the network allows
 	}
 	r.renewAcceptance()
+	r.beginRun(rival)
+	r.startedOver = true
+}
+
+// beginRun ends this process's run, and begins one that is not admitted.
+func (r *Replica) beginRun(after uint64) {
 	if r.node != nil {
 		r.drain()
 		r.leaveOffice()
 		r.node, r.promises, r.writePromises, r.config.Without = nil, nil, nil, nil
 		r.stage, r.suffrage = Recovering, noVote
 	}
-	r.run, r.startedOver = r.runAfter(rival), true
+	r.run = r.runAfter(after)
 }
 
 // isKnownToMajority reports whether a majority, without the peer itself, will no longer talk to its earlier runs.

@@ -31,6 +31,7 @@ type storm struct {
 	replay   float64 // the share of messages that bring back an earlier one, of any run
 	sent     []consensus.Message
 	pace     float64 // the chance of a fault in each 20 ms
+	resumes  float64 // the share of reboots that restart only the process
 
 	marks      marks
 	keepsDisks bool // no reboot loses a disk, or gives one up
@@ -107,7 +108,7 @@ func (s *storm) reboot(h *host, down time.Duration) {
 		old := copies[max(0, len(copies)-1<<s.rand.IntN(8))]
 		h.stored, s.lost[h] = old.stored, true
 		if s.rollsBack {
-			h.mark = old.mark
+			h.mark, h.ticket = old.mark, consensus.Ticket{}
 		}
 	}
 	if s.marks == fickleMarks && s.chance(0.3) {
@@ -123,9 +124,12 @@ func (s *storm) reboot(h *host, down time.Duration) {
 	if s.editsFiles {
 		s.editFile(h)
 	}
+	if s.resumes == 0 || !s.chance(s.resumes) {
+		h.ticket = consensus.Ticket{}
+	}
 	s.after(down, func() {
 		if !s.over && h.run == nil {
-			h.start()
+			h.resume()
 		}
 	})
 }

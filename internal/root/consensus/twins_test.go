@@ -92,30 +92,31 @@ func TestTwinsThatAreBothHeardAreNamed(t *testing.T) {
 
 // One host has a twin throughout. Each of the other hosts reaches one of the two, or both, and that keeps changing.
 func TestSeedsWithTwoMachinesUnderOneID(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) *world {
-		s := newStorm(t, seed)
-		s.marks, s.keepsDisks = allMarks, true
-		s.startAll()
-		s.settle()
-		original := s.hosts[s.rand.IntN(len(s.hosts))]
-		twin := s.startTwin(original)
-		for range 8 {
-			hidden := map[*host]*host{original: twin, twin: original}
-			for _, h := range s.hosts {
-				if h != original {
-					hidden[h] = []*host{original, twin, twin, original, nil}[s.rand.IntN(5)]
-				}
+	runSeeds(t, func(t *testing.T, seed uint64) *world { return newStorm(t, seed).blowWithTwins() })
+}
+
+func (s *storm) blowWithTwins() *world {
+	s.marks, s.keepsDisks = allMarks, true
+	s.startAll()
+	s.settle()
+	original := s.hosts[s.rand.IntN(len(s.hosts))]
+	twin := s.startTwin(original)
+	for range 8 {
+		hidden := map[*host]*host{original: twin, twin: original}
+		for _, h := range s.hosts {
+			if h != original {
+				hidden[h] = []*host{original, twin, twin, original, nil}[s.rand.IntN(5)]
 			}
-			if s.linked = func(from, to *host) bool { return hidden[from] != to && hidden[to] != from }; s.chance(0.5) {
-				s.divide(append(slices.Clone(s.hosts[:s.rand.IntN(len(s.hosts))]), twin)...)
-			}
-			s.rage(50)
 		}
-		twin.crash()
-		s.linked = nil
-		s.calm()
-		s.startAll()
-		s.settle()
-		return s.world
-	})
+		if s.linked = func(from, to *host) bool { return hidden[from] != to && hidden[to] != from }; s.chance(0.5) {
+			s.divide(append(slices.Clone(s.hosts[:s.rand.IntN(len(s.hosts))]), twin)...)
+		}
+		s.rage(50)
+	}
+	twin.crash()
+	s.linked = nil
+	s.calm()
+	s.startAll()
+	s.settle()
+	return s.world
 }

@@ -56,6 +56,9 @@ func (r *Replica) awaitedDisks(members []Member) string {
 		return idsOf(members, func(m Member) bool { return m.Phase >= Recovering && m.Disk == disk })
 	}
 	missing, restarted := inPhase(members, Missing), inPhase(members, Recovering, CatchingUp)
+	if unadmitted := inPhase(members, Recovering); len(unadmitted) > 0 {
+		restarted = unadmitted
+	}
 	lost, mostAreWhole := withDisk(Lost), len(withDisk(Whole)) > len(members)/2
 	all := r.compare(r.peers)
 	live := r.compare(slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return slices.Contains(missing, p.id) }))

@@ -222,6 +222,7 @@ type host struct {
 	stored consensus.Stored
 	run    *run // nil while down
 
+	ticket   consensus.Ticket
 	mark     uint64
 	markless bool // it has nowhere to keep one
 	unjudged bool // its snapshot is from before a loss
@@ -231,9 +232,16 @@ type host struct {
 	behind                             time.Duration
 }
 
+// start boots the machine.
 func (h *host) start() {
+	h.ticket = consensus.Ticket{}
+	h.resume()
+}
+
+// resume starts a process on a machine that has kept its memory.
+func (h *host) resume() {
 	r := &run{host: h}
-	h.config.Mark = h.mark
+	h.config.Mark, h.config.Ticket, h.config.KeepTicket = h.mark, h.ticket, func(t consensus.Ticket) { h.ticket = t }
 	var err error
 	if r.Replica, err = consensus.New(h.config, h.stored, h, r); err == nil {
 		err = r.Start(r)

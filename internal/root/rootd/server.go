@@ -52,6 +52,7 @@ type Config struct {
 	ID      int // from 1
 	DataDir string
 	Mark    string // the file that exposes an old copy of DataDir; empty for the one in the cluster directory
+	Ticket  string // the file on a tmpfs that lets a restarted process take part at once, as from TicketPath; empty for none
 
 	// Create makes a new cluster if every root is empty and has it set. Its first
 	// state is Backup, a snapshot, or without one the cluster file's, which serves once.
@@ -114,6 +115,8 @@ type Server struct {
 	wall    agreedWall
 	peerKey string
 	secret  seal.Key
+
+	ticket *store.TicketFile // nil if none can be kept
 
 	// These belong to the loop.
 	replica   *consensus.Replica
@@ -285,6 +288,9 @@ func (s *Server) release() (err error) {
 	}
 	if s.store != nil {
 		err = errors.Join(err, s.store.Close())
+	}
+	if s.ticket != nil {
+		err = errors.Join(err, s.ticket.Close())
 	}
 	if s.mark != nil {
 		err = errors.Join(err, s.mark.Close())

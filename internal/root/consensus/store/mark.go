@@ -69,12 +69,16 @@ func (m *Mark) claim() (stamp uint64, err error) {
 	return stamp, err
 }
 
-func (m *Mark) read() (stamp uint64, err error) {
+func identityOf(file *os.File) (identity, error) {
 	var stat unix.Statx_t
-	if err := unix.Statx(int(m.file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat)
+	return identity{stat.Ino, stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)}, err
+}
+
+func (m *Mark) read() (stamp uint64, err error) {
+	if m.identity, err = identityOf(m.file); err != nil {
 		return 0, err
 	}
-	m.identity = identity{stat.Ino, stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)}
 	// After a crash the file's name or content may be only in the kernel's cache, and a
 	// power cut must not bring back an older mark than the one that this run starts from.
 	dir, err := os.Open(filepath.Dir(m.file.Name()))

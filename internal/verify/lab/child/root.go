@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 
 	"wattlease/internal/base/limit"
 	"wattlease/internal/config/cluster"
@@ -36,6 +37,7 @@ func (c *child) root(ctx context.Context) error {
 		Cluster: config, ID: c.n, DataDir: c.Disk, Log: c.log, Handler: c.handler,
 		Mark:       c.Disk + ".mark",                  // on a real disk, which the cluster directory is not, so that its syncs count
 		Create:     fault.True.Now() < c.board.Zero(), // later, an empty disk is a fault
+		Ticket:     filepath.Join(c.Board, filepath.Base(c.Disk)+".ticket"),
 		Disposable: true,
 		Clock:      c.board.Clock(c.First),
 		Filter:     c.board.Filter(c.Layout, c.First),

@@ -1,0 +1,21 @@
+package api
+
+// Counts reports whether the root helps to save changes.
+func (r Root) Counts() bool {
+	return (r.State == RootLeader || r.State == RootFollower) && !r.DiskStalled
+}
+
+// MajorityWithout reports whether the roots that count are a majority without one of them.
+func MajorityWithout(roots []Root, id int) bool {
+	others := 0
+	for _, r := range roots {
+		if r.ID != id && r.Counts() {
+			others++
+		}
+	}
+	return others > len(roots)/2
+}
+
+// CanSpare reports whether a root may be stopped or rebooted, as the root that answered sees it.
+// A root that has rebooted counts only once a majority of the others has admitted it.
+func (h Health) CanSpare(id int) bool { return h.Ready && MajorityWithout(h.Roots, id) }

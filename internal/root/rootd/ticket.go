@@ -1,0 +1,44 @@
+package rootd
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/consensus/store"
+)
+
+// TicketPath returns where a root with this data directory keeps its consensus.Ticket:
+// in the directory that systemd has made for it, or else in the one that every user has.
+func TicketPath(dataDir string) string {
+	dir, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
+	dataDir, _ = filepath.Abs(dataDir) // any name is safe, since a ticket names its disk
+	name := sha256.Sum256([]byte(dataDir))
+	return filepath.Join(cmp.Or(dir, "/dev/shm"), fmt.Sprintf("wattlease-ticket-%d-%x", os.Geteuid(), name[:8]))
+}
+
+// openTicket returns the ticket that the last process left, if there is one.
+func (s *Server) openTicket() (ticket consensus.Ticket) {
+	if s.config.Ticket == "" {
+		return ticket
+	}
+	var err error
+	if s.ticket, ticket, err = store.OpenTicket(s.config.Ticket); err != nil {
+		s.config.Log.Warn("no ticket can be kept, so every restart counts as a reboot; name a directory on a tmpfs in RUNTIME_DIRECTORY", "cause", err)
+	}
+	return ticket
+}
+
+// keepTicket implements consensus.Config.KeepTicket.
+func (s *Server) keepTicket(ticket consensus.Ticket) {
+	if s.ticket == nil {
+		return
+	}
+	if err := s.ticket.Set(ticket); err != nil {
+		panic(fmt.Errorf("keep the ticket: %w", err)) // the old ticket is true only as long as nothing more is sent
+	}
+}
