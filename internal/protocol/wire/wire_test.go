@@ -16,6 +16,7 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/base/ranges"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/water"
 )
 
@@ -54,6 +55,12 @@ func (f filler) fill(v reflect.Value) {
 		}
 	case *[]Question: // one may fill most of a page
 		*p = []Question{*filled[Question](f)}
+	case *Linger:
+		*p = Linger{time.Duration(f.upTo(1<<40 - 1)), datasheet.Hold(f.upTo(1<<63 - 1))}
+	case *HallSummary: // a hall's summary names no enclave, and tells nothing of ramps
+		f.fillKind(v)
+		s := &p.Summary
+		*s = Summary{Tenure: Tenure{Session: s.Session}, Renewal: s.Renewal, Leader: s.Leader, Seen: s.Seen, Roster: s.Roster, Totals: s.Totals, Uses: s.Uses, Unproven: s.Unproven}
 	case *[]Answer:
 		*p = []Answer{*filled[Answer](f)}
 	case *Dating:
@@ -113,7 +120,7 @@ func (f filler) messages() []Message {
 		filled[Summary](f), filled[Offer](f), filled[Revoke](f), filled[Roster](f), filled[Progress](f), filled[Readings](f),
 		filled[Survey](f), filled[Ping](f), filled[Pong](f), filled[Reached](f),
 		filled[Jobs](f), filled[Draws](f), filled[PartDraws](f), filled[Questions](f), filled[Answers](f), filled[Copied](f),
-		filled[RelayedProbe](f), filled[RelayedAnnounce](f), filled[Lapses](f),
+		filled[RelayedProbe](f), filled[RelayedAnnounce](f), filled[Lapses](f), filled[HallSummary](f), filled[HallOffer](f),
 	}
 }
 
@@ -361,6 +368,26 @@ func TestAPaddedPingIsAsLongAsAMessageCanBe(t *testing.T) {
 	for _, ping := range []*Ping{{Node: "n1", Survey: 1}, filled[Ping](filler{})} {
 		if ping.Pad(); len(encode(ping)) != MaxMessage {
 			t.Errorf("%+v takes %d bytes", ping, len(encode(ping)))
+		}
+	}
+}
+
+// Most of a cluster's messages are these two, with numbers of about these sizes.
+func BenchmarkReportAndGrant(b *testing.B) {
+	const run, now = 1<<63 + 1, 1 << 50
+	fence := lease.Fence{Epoch: 1 << 60, Revision: 5000}
+	messages := []Message{
+		&Report{Node: "n012345", Run: run, Hardware: 1 << 31, Fence: fence, Clock: now, Acked: 900, Holding: 1500, Landed: 1500, Until: now, Draw: 2600, Awaits: 901},
+		&Grant{Node: "n012345", Run: run, Fence: fence, Seq: 901, Enclave: "e025", Floor: 1200, Headroom: 1500, Job: 1 << 30, Until: now, Anchor: now, RootTicks: 1 << 20},
+	}
+	var encoder Encoder
+	var decoder Decoder
+	buf := make([]byte, 0, MaxMessage)
+	for b.Loop() {
+		for _, m := range messages {
+			if _, err := decoder.Decode(encoder.Append(buf, m)); err != nil {
+				b.Fatal(err)
+			}
 		}
 	}
 }
