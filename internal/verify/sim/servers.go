@@ -40,6 +40,7 @@ type rootProcess struct {
 	disk     consensus.Stored
 	oldDisk  consensus.Stored // an earlier copy
 	mark     uint64           // which no fault of the disk touches
+	ticket   consensus.Ticket // which only a blackout takes
 	diskLost bool             // it was swapped for an old or empty one, and may not be whole again
 	syncTime time.Duration    // a write takes from half of this to one and a half
 	stalls   int              // while above zero, no write is synced
@@ -56,6 +57,7 @@ func (r *rootProcess) boot() {
 	w := r.w
 	config := consensus.Config{
 		ID: r.id, Replicas: len(w.roots), Create: w.genesis.Epoch, Mark: r.mark, SnapshotAfter: w.snapshotAfter,
+		Ticket: r.ticket, KeepTicket: func(t consensus.Ticket) { r.ticket = t },
 		Acceptance: w.acceptance(), LossEntry: w.lossEntry, Wall: func() time.Time { return w.wallTime().Add(r.clockError) },
 		Format: uint8(state.Newest), FormatOf: state.FormatOf, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
 	}

@@ -232,10 +232,13 @@ func (s *storm) loseDisk(*node) {
 	}
 }
 
-// blackout kills every root or every manager.
+// blackout cuts the power of every root or every manager.
 func (s *storm) blackout(*node) {
 	d := s.duration()
 	for _, p := range pick(s.world, processesOf(s.roots), processesOf(s.roots), processesOf(s.managers)) {
 		s.takeDown(p, d+s.span(0, 200*time.Millisecond))
+		if r, isRoot := p.program.(*rootProcess); isRoot {
+			r.ticket = consensus.Ticket{}
+		}
 	}
 }
