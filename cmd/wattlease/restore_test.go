@@ -68,7 +68,7 @@ func TestRestoreUnderOldLeases(t *testing.T) {
 		wattlease("restore", file, "--cap", limit.String(), "--id", fmt.Sprint(id), "--data", t.TempDir())
 	}
 	wattlease("token", "list", "--timeout", "1m").finish(0)
-	if _, err := viewer.Status(ctx); err == nil || !strings.Contains(err.Error(), "token confirm") {
+	if _, err := viewer.Status(ctx); err == nil || !strings.Contains(err.Error(), "wattlease confirm") {
 		t.Errorf("before the tokens are confirmed, one of the backup's gets %v", err)
 	}
 	for _, noun := range []string{"token", "circuit", "limit"} {

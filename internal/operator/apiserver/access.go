@@ -151,7 +151,7 @@ func validAccount(accounts []state.Account, hash [sha256.Size]byte, now time.Tim
 		return account, badToken("is unknown or revoked")
 	case account.InDoubt:
 		return account, problemf(api.CodeUnauthorized, "the roots were recovered and may have lost this token's revocation, so it does not work until "+
-			"`wattlease token confirm`. Only the admin token that admin_token_sha256 names in the roots' cluster file can say that, if it was never revoked")
+			"`wattlease confirm`. Only the admin token that admin_token_sha256 names in the roots' cluster file can say that, if it was never revoked")
 	case account.Expires != 0 && now.IsZero():
 		return account, root.ErrNoTime
 	case account.Expired(now):

@@ -16,7 +16,7 @@ type circuitCmd struct {
 	Set     circuitSetCmd     `cmd:"" help:"Set a circuit's own limit, as in: circuit set rack001 150kW. To lower it for a while, use: limit add --circuit"`
 	Remove  circuitRemoveCmd  `cmd:"" help:"End a circuit. Those inside it stay."`
 	Import  circuitImportCmd  `cmd:"" help:"Add and change circuits from a CSV file of name, nodes and limit, as one change."`
-	Confirm circuitConfirmCmd `cmd:"" help:"Say that the circuits are right after a recovery. Until then, nodes stay at their floors."`
+	Confirm circuitConfirmCmd `cmd:"" hidden:"" help:"Confirm only the circuits after a recovery. 'wattlease confirm' does it all."`
 }
 
 type circuitListCmd struct {

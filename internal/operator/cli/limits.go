@@ -20,7 +20,7 @@ type limitCmd struct {
 	Add     limitAddCmd     `cmd:"" help:"Add a limit, as in: limit add dr --less 20% --from +10m --for 2h"`
 	Set     limitSetCmd     `cmd:"" help:"Change a limit with no gap, as in: limit set dr --until 19:30"`
 	Remove  limitRemoveCmd  `cmd:"" help:"End a limit. One with a ramp is left at that rate, unless you remove it again."`
-	Confirm limitConfirmCmd `cmd:"" help:"Say that the limits and loads are right after a recovery. Until then, nodes stay at their floors."`
+	Confirm limitConfirmCmd `cmd:"" hidden:"" help:"Confirm only the limits after a recovery. 'wattlease confirm' does it all."`
 }
 
 type limitListCmd struct{ common }

@@ -22,7 +22,7 @@ type Restore struct {
 func (*Restore) Help() string {
 	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for at least 16 seconds, while the roots listen for them. Later starts are plain "wattlease root".
 
-Changes made after the backup are lost. So the backup's cap is not trusted: name today's with --cap. Nor is the rest: nodes stay at their floors until you have said "wattlease token confirm", "wattlease circuit confirm" and "wattlease limit confirm". Until the first of those, only admin.token works.`
+Changes made after the backup are lost. So the backup's cap is not trusted: name today's with --cap. Nor is the rest: nodes stay at their floors until you have said "wattlease confirm". Until then, only admin.token works.`
 }
 
 // Open says what the backup holds, and returns it as it is to be restored.
@@ -51,7 +51,7 @@ func (cmd *Restore) noteWhatFollows(s *state.State) {
 	if goal := s.CapGoal(); goal < s.Cap {
 		notef("the backup's cap was on its way down to %s", exact(int64(goal)))
 	}
-	notef("nodes will stay at their floors until `wattlease token confirm`, `wattlease circuit confirm` and `wattlease limit confirm`, since changes of those may have been lost")
+	notef("nodes will stay at their floors until `wattlease confirm`, since changes of tokens, circuits and limits may have been lost")
 }
 
 // checkNamedCap refuses what `cap set` would. A backup of format 1 has no feed, so the roots check that.

@@ -26,6 +26,7 @@ type Commands struct {
 	History historyCmd `cmd:"" group:"Operating" help:"Show who changed what, when and why."`
 	Token   tokenCmd   `cmd:"" group:"Operating" help:"List, create and revoke tokens."`
 	Backup  backupCmd  `cmd:"" group:"Operating" help:"Save the cluster's state to a file."`
+	Confirm confirmCmd `cmd:"" group:"Operating" help:"After a restore or an accepted loss, show what the roots will trust, and confirm it."`
 }
 
 // common holds the flags of every command that calls the API.

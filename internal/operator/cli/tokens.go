@@ -17,7 +17,7 @@ type tokenCmd struct {
 	List    tokenListCmd    `cmd:"" default:"withargs" help:"Show the tokens' names and roles."`
 	Create  tokenCreateCmd  `cmd:"" help:"Make a token and print it, this once."`
 	Revoke  tokenRevokeCmd  `cmd:"" help:"End a token at once, on every root."`
-	Confirm tokenConfirmCmd `cmd:"" help:"After a recovery, say that you have revoked again every token and node's key that had been revoked."`
+	Confirm tokenConfirmCmd `cmd:"" hidden:"" help:"Confirm only the tokens after a recovery. 'wattlease confirm' does it all."`
 	Whoami  whoamiCmd       `cmd:"" help:"Show the name and role of your own token."`
 }
 

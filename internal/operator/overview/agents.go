@@ -42,7 +42,7 @@ func (a agents) describeVersions() []api.Agents {
 func (s *Summary) warnOfKeys(w *warning.List) {
 	if s.Doubts.Has(state.DoubtKeys) {
 		w.Add(warning.TokensInDoubt, "the roots were recovered and may have lost a revocation, so all nodes stay at their floors and other tokens do not work: "+
-			"revoke again each token and node's key that had been revoked, rotate again the keys of any nodes that are down and had new ones, and then say `wattlease token confirm`")
+			"revoke again each token and node's key that had been revoked, rotate again the keys of any nodes that are down and had new ones, and then say `wattlease confirm`")
 	}
 	names := map[string][]string{}
 	for node, key := range s.keys {

@@ -20,8 +20,8 @@ func Caution(s *state.State, r *state.Request) string {
 		return ""
 	}
 	notes := []string{cautionOfMachine(s, r), cautionOfJob(s.Job(r.Name), r), cautionOfSchedule(s, r), cautionOfNamedLimit(s, r), cautionOfOffNodes(s, r)}
-	if command := awaitedConfirmation(s, r.Kind); command != "" {
-		notes = slices.Insert(notes, 0, fmt.Sprintf("since the recovery, nodes stay at their floors until `wattlease %s`", command))
+	if s.Doubts.Has(state.DoubtsThatFreeze) && slices.Contains([]state.Kind{state.SetCap, state.SetLimit, state.AddCircuit, state.ImportCircuits, state.AddLimit, state.ChangeLimit}, r.Kind) {
+		notes = slices.Insert(notes, 0, "since the recovery, nodes stay at their floors until `wattlease confirm`")
 	}
 	return JoinNotes(notes...)
 }
@@ -29,19 +29,6 @@ func Caution(s *state.State, r *state.Request) string {
 // JoinNotes makes one note of those that are not empty.
 func JoinNotes(notes ...string) string {
 	return strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; ")
-}
-
-// awaitedConfirmation returns the command without which a change of that kind has no effect, or "".
-func awaitedConfirmation(s *state.State, kind state.Kind) string {
-	switch {
-	case s.Doubts.Has(state.DoubtCircuits) && slices.Contains([]state.Kind{state.SetCap, state.SetLimit, state.AddCircuit, state.ImportCircuits}, kind):
-		return "circuit confirm"
-	case s.Doubts.Has(state.DoubtLimits) && slices.Contains([]state.Kind{state.SetCap, state.AddLimit, state.ChangeLimit}, kind):
-		return "limit confirm"
-	case s.Doubts.Has(state.DoubtKeys) && kind == state.SetCap:
-		return "token confirm"
-	}
-	return ""
 }
 
 func cautionOfMachine(s *state.State, r *state.Request) string {

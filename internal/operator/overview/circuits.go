@@ -126,7 +126,7 @@ func waitingForLimits(s *state.State, limits []state.AwaitedLimit) (nodes []stri
 func (s *Summary) warnOfCircuits(w *warning.List) {
 	if s.Doubts.Has(state.DoubtCircuits) {
 		w.Add(warning.CircuitsInDoubt, "the roots were recovered and may have lost a circuit or a lowering of one, so all nodes stay at their floors: "+
-			"check `wattlease circuit list`, import what is missing, and then say `wattlease circuit confirm`")
+			"check `wattlease circuit list`, import what is missing, and then say `wattlease confirm`")
 	}
 	if len(s.overLimit) == 0 || s.Recovering {
 		return

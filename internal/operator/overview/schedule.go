@@ -147,7 +147,7 @@ func (s *Summary) warnOfSchedule(w *warning.List) {
 	sc, clocks := &s.Schedule, s.view.Clocks
 	if s.Doubts.Has(state.DoubtLimits) {
 		w.Add(warning.LimitsInDoubt, "the roots were recovered and may have lost a limit or a load, so all nodes stay at their floors "+
-			"until you have checked `wattlease limit list` and `wattlease load list`, and said `wattlease limit confirm`")
+			"until you have checked `wattlease limit list` and `wattlease load list`, and said `wattlease confirm`")
 	}
 	if !sc.Active() {
 		return

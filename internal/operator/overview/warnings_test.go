@@ -52,7 +52,7 @@ func TestWarningsNameTheirCauseAndAreDocumented(t *testing.T) {
 		"floors_over_cap":      "by 9kW",
 		"floors_over_limit":    "circuit r2, 7kW, pass its limit by 2kW",
 		"limit_overdue":        "6s ago and is not yet enforced, so r3",
-		"circuits_in_doubt":    "circuit confirm",
+		"circuits_in_doubt":    "wattlease confirm",
 		"node_heard_off":       "n[1-2]: said to be off, but an agent was heard, so 4.3kW",
 		"node_heard_removed":   "n3: ",
 		"node_removed_not_off": "n4: ",

@@ -30,6 +30,11 @@ func declare(code, severity string, partOf ...*Kind) *Kind {
 	return k
 }
 
+// IsAmong reports whether a status has this warning.
+func (k *Kind) IsAmong(warnings []api.Warning) bool {
+	return slices.ContainsFunc(warnings, func(w api.Warning) bool { return w.Code == k.code })
+}
+
 // List collects the warnings of one status. Its zero value is empty.
 type List struct{ raised []raised }
 
