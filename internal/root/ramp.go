@@ -164,7 +164,7 @@ func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	}
 	if !e.inheritedUnheard() {
 		r.extend(now, s.Uncovered-last.Uncovered)
-		e.fall(now, s.Fallen-last.Fallen)
+		e.fall(now, s.Fallen-last.Fallen, e.whole().Offer())
 		r.shed(s.Shed - last.Shed)
 		return
 	}
@@ -174,7 +174,7 @@ func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 		r.inherit(now, s.Allowance)
 	}
 	r.extend(now, s.Unheard.Uncovered)
-	e.fall(now, s.Unheard.Fallen)
+	e.fall(now, s.Unheard.Fallen, e.whole().Held()) // its offer may have been cut since, for another enclave's fall
 }
 
 // inherit takes in an allowance that a manager has had lately. The log's may be newer, if the managers that had that one have died too.
@@ -189,8 +189,8 @@ func (r *ramp) inherit(now clock.Time, a wire.Allowance) {
 
 // fall takes watts that an enclave's nodes have lost off the ramp. It takes no more than the ramp counts for the
 // enclave and its leaving nodes, because the root and a manager may each tell of the same fall.
-func (e *enclave) fall(now clock.Time, watts power.Watts) {
-	watts = min(watts, max(e.whole().Offer()-e.lapsed, 0)+e.tenure.summary.Leaving)
+func (e *enclave) fall(now clock.Time, watts, counted power.Watts) {
+	watts = min(watts, max(counted-e.lapsed, 0)+e.tenure.summary.Leaving)
 	e.leader.ramp.lower(watts)
 	e.leader.ramp.falls.add(now, watts)
 }
@@ -198,7 +198,7 @@ func (e *enclave) fall(now clock.Time, watts power.Watts) {
 // lapse takes an enclave off the ramp once its lease has run out, but for what its nodes keep.
 func (e *enclave) lapse(now clock.Time) {
 	kept := e.lease.Kept()
-	e.fall(now, e.whole().Offer()-kept)
+	e.fall(now, e.whole().Offer()-kept, e.whole().Offer())
 	e.lapsed = e.whole().Held() - kept
 }
 
