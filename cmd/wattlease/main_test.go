@@ -31,7 +31,10 @@ func TestMain(m *testing.M) {
 	}
 	// These tests mostly wait for leases and ramps, so even two cores can run four at once. A -parallel flag still counts.
 	must(0, flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), 4))))
-	os.Exit(m.Run())
+	tickets := must(os.MkdirTemp("/dev/shm", "wattlease-test"))
+	defer os.RemoveAll(tickets)
+	must(0, os.Setenv("RUNTIME_DIRECTORY", tickets))
+	m.Run()
 }
 
 // program is a running wattlease, which does not outlast its test.

@@ -10,6 +10,7 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/root/rootd"
 	"wattlease/internal/testutil/poll"
 )
 
@@ -63,7 +64,7 @@ func (s *site) startRestore(i int, file string, flags ...string) *program {
 	return s.start(append(words("restore", file, "--id", fmt.Sprint(i+1), "--data", s.disk(i)), flags...)...)
 }
 
-func TestRootsThatRestartWithTheThirdDeadGoOnAtTheOperatorsWord(t *testing.T) {
+func TestRootsThatRebootWithTheThirdDeadGoOnAtTheOperatorsWord(t *testing.T) {
 	s := startRunningSite(t)
 	s.leader()
 	s.killRoots(2)
@@ -72,6 +73,7 @@ func TestRootsThatRestartWithTheThirdDeadGoOnAtTheOperatorsWord(t *testing.T) {
 	for _, restarted := range [][]int{{0}, {0, 1}} {
 		s.killRoots(restarted...)
 		for _, i := range restarted {
+			must(0, os.Remove(rootd.TicketPath(s.disk(i)))) // as a reboot does
 			s.roots[i] = s.startRoot(i)
 		}
 		s.roots[0].await(`waiting for roots \[3\], since .* --without`)

@@ -30,7 +30,7 @@ func OpenTicket(path string) (f *TicketFile, ticket consensus.Ticket, err error)
 	f = &TicketFile{file: file}
 	if err = f.claim(); err == nil {
 		ticket = f.read()
-		err = f.Set(ticket) // a new file gets its room now, so that no later write needs any
+		err = f.write(ticket) // a new file gets its room now, so that no later write needs any
 	}
 	if err != nil {
 		return nil, consensus.Ticket{}, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
@@ -67,8 +67,16 @@ func (f *TicketFile) read() (ticket consensus.Ticket) {
 	return ticket
 }
 
-// Set replaces the ticket. It is one write within one page, which a process that is killed makes whole or not at all.
+// Set replaces the ticket, or else leaves none. It fails only if the old one may still be there.
 func (f *TicketFile) Set(ticket consensus.Ticket) error {
+	if f.write(ticket) != nil {
+		return f.file.Truncate(0)
+	}
+	return nil
+}
+
+// write is one call within one page, which a process that is killed makes whole or not at all.
+func (f *TicketFile) write(ticket consensus.Ticket) error {
 	record, err := binary.Append(f.origin, order, ticket)
 	if err == nil {
 		_, err = f.file.WriteAt(record, 0)
