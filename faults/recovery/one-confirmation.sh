@@ -3,7 +3,7 @@
 # Right: one command shows the cap, feed, circuits, limits and tokens, confirms nothing that was changed while it asked, and then lets the nodes rise.
 . "$(dirname "$0")/../lib/lib.sh"
 CAP=150kW; up --feed 190kW
-wl circuit add rack 'n[01-08]' 16kW; wl limit add storm 140kW; wl load set chiller 5kW; wl token create ana --role viewer >"$D/ana"
+wl circuit add rack 'n[01-08]' 16kW; wl limit add storm 140kW; wl load set chiller 5kW; wl token create ana --role viewer >"$D/ana"; chmod 600 "$D/ana"
 wl confirm --yes; (($? == 1)) && wl backup "$D/b" || exit 1
 for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done
 for n in 1 2 3; do bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n"; done
