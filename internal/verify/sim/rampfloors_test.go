@@ -88,3 +88,49 @@ func TestFloorsThatRiseInAMergeDoNotMoveARamp(t *testing.T) {
 		t.Errorf("the draw went from %v to %v", before, s.draw())
 	}
 }
+
+// Only the log can tell the next leader which floors the last one had counted. With stalled disks, the log lags behind what managers have heard.
+func TestAChangeOfFloorsCountsOnceOnARampThoughTheLeaderAndTheManagerAreReplaced(t *testing.T) {
+	troubles := map[string]func(s *script, manager *process){
+		"no other trouble": func(*script, *process) {},
+		"roots unreached":  func(s *script, m *process) { s.lose(s.between([]*process{m}, processesOf(s.roots), true)) },
+		"nodes unreached":  func(s *script, m *process) { s.lose(s.between([]*process{m}, processesOf(s.world.nodes), true)) },
+	}
+	changes := map[int]state.Request{1: floorOf("n[1-2]", lowest), 3: floorOf("n[3-4]", lowest+500)} // by their first nodes
+	timings := []struct {
+		device  string
+		gap     time.Duration
+		stalled bool
+	}{{"ideal", 0, false}, {"inband", 2 * time.Millisecond, false}, {"inband", 120 * time.Millisecond, true}, {"bmc", 30 * time.Millisecond, true}, {"bmc", 120 * time.Millisecond, false}}
+	for name, trouble := range troubles {
+		for first, change := range changes {
+			for _, timing := range timings {
+				t.Run(fmt.Sprint(name, ", floors of ", change.Watts, ", ", timing), func(t *testing.T) {
+					s := withRaisedFloors(t, timing.device)
+					replaced := s.managerFor(s.node(first))
+					s.demandDrawBack(func() {
+						s.demandSlowRise(func() {
+							trouble(s, replaced)
+							s.save(change)
+							s.killLeaderAnd(replaced, timing.gap, timing.stalled)
+						})
+					})
+				})
+			}
+		}
+	}
+}
+
+// killLeaderAnd waits first. If stalled is set, nothing that the leader proposes meanwhile is saved.
+func (s *script) killLeaderAnd(manager *process, after time.Duration, stalled bool) {
+	leader := s.leader()
+	for _, r := range s.roots {
+		if stalled {
+			r.stalls++
+			s.lasting(after+time.Millisecond, func() { r.stalls-- })
+		}
+	}
+	s.wait(after)
+	leader.down()
+	manager.down()
+}
