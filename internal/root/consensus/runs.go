@@ -12,6 +12,13 @@ import "go.etcd.io/raft/v3/raftpb"
 // admitted only once a majority of the others know it, so no earlier run can make a majority again.
 type Runs [MaxReplicas]uint64
 
+// rivalry is what a process knows of others that have had its id.
+type rivalry struct {
+	startedOver bool // this process has had an earlier run
+	twinUntil   int  // the tick until which it says that another process has its id
+	answerAt    int  // the tick from which an earlier run's hello is again answered at once
+}
+
 // runAfter returns a run that is later than another. Its upper half counts, and its lower half is random.
 func (r *Replica) runAfter(earlier uint64) uint64 {
 	return (earlier>>32+1)<<32 | uint64(r.config.Rand.Uint32())
@@ -79,13 +86,19 @@ func (r *Replica) startOver(rival uint64) {
 		r.helloDue = true // twins would otherwise outbid each other as fast as the network allows
 	}
 	r.renewAcceptance()
+	r.beginRun(rival)
+	r.startedOver = true
+}
+
+// beginRun ends this process's run, and begins one that is not admitted.
+func (r *Replica) beginRun(after uint64) {
 	if r.node != nil {
 		r.drain()
 		r.leaveOffice()
 		r.node, r.promises, r.writePromises, r.config.Without = nil, nil, nil, nil
-		r.voter, r.earlyVoter, r.trusted = false, false, false
+		r.stage, r.suffrage = Recovering, noVote
 	}
-	r.run, r.startedOver = r.runAfter(rival), true
+	r.run = r.runAfter(after)
 }
 
 // isKnownToMajority reports whether a majority, without the peer itself, will no longer talk to its earlier runs.
