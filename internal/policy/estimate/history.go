@@ -83,7 +83,7 @@ func (h *history) add(next reading, j *job, t datasheet.Timing) {
 	h.level.add(r, &h.before, t)
 	h.followMeans(j, t)
 	h.followLevels(t)
-	h.peaks.add(r, &h.before, t)
+	h.peaks.add(r, &h.before)
 	if !r.pinned {
 		h.freed = r.at
 	}

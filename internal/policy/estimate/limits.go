@@ -86,9 +86,12 @@ func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 			want = loose
 		}
 	}
-	rests := n.rests(now)
-	switch {
-	case !rests && (n.job.lockstep || !n.supply.Scarce && !isSluggish(t)), n.job.lockstep && h.rhythm.dipping:
+	// Where cushions are dear a node rests between all its probes. So it does until that has shown its sensor's gain.
+	rests, staysLow := n.rests(now), n.supply.Scarce || isSluggish(t) || l.doubt > mostDoubt
+	switch chance := l.chance(h.last.error); {
+	case !rests && chance > mostDoubt && h.last.error > step/2 && isSluggish(t): // a level that a poor sensor has put too low would learn nothing more
+		return clamp(want, l.mean+chance, l.mean+2*chance)
+	case !rests && (n.job.lockstep || !staysLow), n.job.lockstep && h.rhythm.dipping:
 		return want
 	case n.seemsIdle():
 		return 0
@@ -120,7 +123,7 @@ func (n *Node) probe(now clock.Time) float32 {
 	} else if due && p.probing == 0 {
 		p.probing = now
 	}
-	if p.probing == 0 {
+	if p.probing == 0 || n.rests(now) && Horizon(n.timing) < n.timing.Window/4 { // so short a rest spoils no reading
 		return 0
 	}
 	if h.last.bound < h.level.mean-step { // the sharing holds it down, so a higher want would show nothing

@@ -2,7 +2,6 @@ package estimate
 
 import (
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/datasheet"
 )
 
 // peaks looks for a swing that is too quick for the sensor's window. Such a node reads under its bound though its peaks are cut
@@ -16,8 +15,8 @@ type peaks struct {
 	from reading // the free reading that the next is compared with; its time is 0 if there is none
 }
 
-func (p *peaks) add(r, before *reading, t datasheet.Timing) {
-	p.clipped *= fading(r.at.Sub(before.at), longMemory)
+func (p *peaks) add(r, before *reading) {
+	p.clipped *= fading(r.at.Sub(before.at), 2*longMemory)
 	if r.at.Sub(p.tested) > 2*memory { // a lower guess makes a cut, which is the next test
 		p.reach, p.tested = max(p.reach-1.5*step, 0), r.at
 	}
@@ -27,17 +26,19 @@ func (p *peaks) add(r, before *reading, t datasheet.Timing) {
 	}
 	from := p.from
 	pushed, followed := r.bound-from.bound, r.draw-from.draw
-	comparable := from.at != 0 && r.at.Sub(from.at) < 2*roundTrip(t)+memory/4
-	if !comparable || abs(pushed) < rounding {
+	if from.at == 0 || r.at.Sub(from.at) > 3*memory || abs(followed) > abs(pushed)+2*r.error+fine { // the demand has moved by itself
 		p.from = *r
+		return
 	}
-	if !comparable || abs(pushed) < 4*r.error+fine {
+	if abs(pushed) < 4*r.error+fine {
 		return
 	}
 	p.from = *r
 	low, high := min(r.bound, from.bound), max(r.bound, from.bound)
 	switch slope := followed / pushed; {
-	case slope > 1.3 || slope < -0.5: // the demand has moved by itself
+	case min(r.bound-r.draw, from.bound-from.draw) < step*2/3: // too near the draw for any swing
+		p.clipped, p.reach, p.beyond = p.clipped/4, 0, 0
+	case slope > 1.15 || slope < -0.5:
 		return
 	case slope > 0.5:
 		p.clipped, p.reach = (p.clipped+1)/2, max(p.reach, high)
@@ -48,9 +49,6 @@ func (p *peaks) add(r, before *reading, t datasheet.Timing) {
 		p.reach, p.beyond = (low+high)/2, high
 	case low < p.reach+step:
 		p.reach, p.beyond = min(p.reach, low), low
-		if low < r.draw+step { // too near the draw for any swing
-			p.clipped, p.reach, p.beyond = p.clipped/4, 0, 0
-		}
 	default:
 		return
 	}

@@ -49,6 +49,8 @@ const (
 	cyclePeriod, restSpare = 4 * time.Second, 160 * time.Millisecond
 	// A node is steady once its level has stood for steadyAfter. It rests within restSlack of what it is sure to use.
 	steadyAfter, restSlack = 1500 * time.Millisecond, 0.001
+	// A level is known well enough once it is within about mostDoubt.
+	mostDoubt = 0.008
 	// slowSettle is the promise's own mark of a slow device.
 	slowSettle = 500 * time.Millisecond
 	// After longestExcess a node is held to a ceiling, whose height above its level is about half of what the promise
