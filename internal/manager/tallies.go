@@ -157,6 +157,6 @@ func (n *member) cause() wire.Cause {
 type metering struct {
 	leaderTime leaderTime
 	undated    []*nodeDating // those that wait for the next reading of the leader's clock
-	draws      drawReports
+	drawsDue   clock.Time
 	asks       []wire.Span // storage for a grant's
 }

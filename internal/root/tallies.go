@@ -9,6 +9,7 @@ import (
 	"wattlease/internal/base/ranges"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/drawlog"
 	"wattlease/internal/root/state"
 )
 
@@ -102,6 +103,15 @@ func (r *Root) Inherit(all []billing.Inheritance) {
 	if r.leader != nil {
 		r.leader.bills.collector.Inherit(all)
 	}
+}
+
+// RecordDraw puts what a leader has measured into the log. It calls done once that has been applied, or may never be.
+func (r *Root) RecordDraw(e *drawlog.Entry, done func()) {
+	if r.admit() != nil || r.state.Format() < state.Format4 {
+		done()
+		return
+	}
+	r.leadership.propose(state.Command{Bills: &billing.Entry{Draw: e}}, func(state.Result, error) { done() })
 }
 
 // directory finds the enclaves of nodes by their numbers.

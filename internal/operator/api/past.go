@@ -57,6 +57,10 @@ type UsageReport struct {
 	Until  string     `json:"until" format:"date"`
 	Oldest string     `json:"oldest,omitempty" format:"date" doc:"The first day that has any record"`
 	Rows   []UsageRow `json:"rows" doc:"The most energy first"`
+	Total  UsageRow   `json:"total" doc:"The sum of the rows"`
+
+	Machine      *Drawn `json:"machine" doc:"What the whole machine drew in those days; null if that was not recorded from the first"`
+	OutsideJobsJ *int64 `json:"outside_jobs_j" doc:"The machine's energy less the total. It may be negative, since a job counts whole on the day of its end"`
 
 	Lost []Period `json:"lost,omitempty" doc:"Jobs that ended in these periods may be missing, since no root has their records, as after a restore"`
 }

@@ -8,7 +8,8 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/root/consensus"
-	"wattlease/internal/root/joblog"
+	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/draws"
 )
 
 const (
@@ -34,7 +35,7 @@ type energy struct {
 
 type joules struct {
 	measured, unmeasured float64
-	byEnclave            map[string]float64
+	byEnclave, byCircuit map[string]float64
 	byPriority           map[power.Priority]float64
 }
 
@@ -70,11 +71,14 @@ func (e *energy) tick(now time.Time, status consensus.Status) {
 	}
 }
 
-func (e *energy) add(s *overview.Summary, classes map[power.Priority]joblog.Class) {
+func (e *energy) add(s *overview.Summary, classes map[power.Priority]draws.Class, circuits map[string]drawlog.Draw) {
 	all := s.Usage()
-	watts := joules{float64(all.DrawW - all.UnmeasuredW), float64(all.UnmeasuredW), map[string]float64{}, map[power.Priority]float64{}}
+	watts := joules{float64(all.DrawW - all.UnmeasuredW), float64(all.UnmeasuredW), map[string]float64{}, map[string]float64{}, map[power.Priority]float64{}}
 	for _, enclave := range s.EnclaveTotals() {
 		watts.byEnclave[enclave.Name] = float64(enclave.DrawW - enclave.UnmeasuredW)
+	}
+	for name, draw := range circuits {
+		watts.byCircuit[name] = float64(draw.Measured)
 	}
 	for priority, class := range classes {
 		watts.byPriority[priority] = float64(class.Draw)
@@ -93,7 +97,7 @@ func (e *energy) count() {
 	seconds := e.led.Seconds()
 	e.led, e.joules = 0, joules{
 		e.measured + seconds*e.watts.measured, e.unmeasured + seconds*e.watts.unmeasured,
-		grown(e.byEnclave, e.watts.byEnclave, seconds), grown(e.byPriority, e.watts.byPriority, seconds),
+		grown(e.byEnclave, e.watts.byEnclave, seconds), grown(e.byCircuit, e.watts.byCircuit, seconds), grown(e.byPriority, e.watts.byPriority, seconds),
 	}
 }
 
@@ -114,7 +118,7 @@ func (e *energy) read() joules {
 	return e.joules
 }
 
-func collectCircuitEnergy(out emitter, circuit string, joules uint64) {
+func collectCircuitEnergy(out emitter, circuit string, joules float64) {
 	counter(out, "circuit_energy_joules_total", "What a circuit's sensors measured while this root led.", joules, "circuit", circuit)
 }
 
@@ -141,7 +145,7 @@ func collectEnclaves(out emitter, enclaves []api.Enclave) {
 	}
 }
 
-func collectPriorities(out emitter, classes map[power.Priority]joblog.Class) {
+func collectPriorities(out emitter, classes map[power.Priority]draws.Class) {
 	for priority, c := range classes {
 		label := []string{"priority", priority.String()}
 		gauge(out, "priority_jobs", "Announced jobs of one priority.", c.Jobs, label...)

@@ -34,7 +34,7 @@ type counters struct {
 	Measured, Unmeasured float64
 	ByEnclave            map[string]float64
 	ByPriority           map[power.Priority]float64
-	ByCircuit            map[string]uint64
+	ByCircuit            map[string]float64
 }
 
 // moment is a reading of a machine's uptime, and of its date.
@@ -113,13 +113,12 @@ func (s *server) keepEnergy() {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	now := func() moment { return moment{string(boot), clock.Uptime{}.Now(), time.Now()} }
 	kept := s.energyFile.open(s.root.DataDir(), now())
-	s.energy.joules = joules{kept.Measured, kept.Unmeasured, kept.ByEnclave, kept.ByPriority}
-	s.root.Jobs().AddCircuitJoules(kept.ByCircuit)
+	s.energy.joules = joules{kept.Measured, kept.Unmeasured, kept.ByEnclave, kept.ByCircuit, kept.ByPriority}
 	go func() {
 		defer s.energyFile.close()
 		for took := time.Duration(0); s.pause(max(energyWriteGap, energyWriteShare*min(took, energyWriteGap))); {
 			began, j := time.Now(), s.energy.read()
-			s.energyFile.write(counters{j.measured, j.unmeasured, j.byEnclave, j.byPriority, s.root.Jobs().CircuitJoules()}, now())
+			s.energyFile.write(counters{j.measured, j.unmeasured, j.byEnclave, j.byPriority, j.byCircuit}, now())
 			took = time.Since(began)
 		}
 	}()

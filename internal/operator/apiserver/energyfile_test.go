@@ -12,7 +12,7 @@ import (
 )
 
 func TestARootGoesOnFromItsCountersUnlessTheyMayBeOld(t *testing.T) {
-	last := counters{5, 1, map[string]float64{"e1": 5}, map[power.Priority]float64{power.High: 2}, map[string]uint64{"rack": 3}}
+	last := counters{5, 1, map[string]float64{"e1": 5}, map[power.Priority]float64{power.High: 2}, map[string]float64{"rack": 3}}
 	for name, c := range map[string]struct {
 		now    moment
 		torn   bool
@@ -29,7 +29,7 @@ func TestARootGoesOnFromItsCountersUnlessTheyMayBeOld(t *testing.T) {
 		dir := t.TempDir()
 		var before, after energyFile
 		before.open(dir, moment{Boot: "a"})
-		before.write(counters{ByCircuit: map[string]uint64{"one with a long name, which has been removed": 1, "and another that is as long": 2}}, moment{Boot: "a"})
+		before.write(counters{ByCircuit: map[string]float64{"one with a long name, which has been removed": 1, "and another that is as long": 2}}, moment{Boot: "a"})
 		date := time.Now().Add(time.Hour) // so that the file's ctime is not later, however long this takes
 		if c.copied {
 			date = time.Now().Add(-time.Second)

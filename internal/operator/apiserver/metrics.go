@@ -184,7 +184,7 @@ func (c scrape) Collect(metrics chan<- prometheus.Metric) {
 	collectCluster(out, summary.described(), summary.AgreedTime())
 	collectFalls(out, summary)
 	collectEnclaves(out, summary.EnclaveTotals())
-	collectPriorities(out, c.root.Jobs().Classes())
+	collectPriorities(out, c.root.Draws().Classes())
 	gauge(out, "circuits_unenforced", "Circuits whose limits are not enforced.", summary.UnenforcedCircuits())
 	if c.detail != nil {
 		collectCircuits(out, c.detail.AllCircuits().Circuits, counted.ByCircuit)
@@ -195,7 +195,7 @@ func (c scrape) Collect(metrics chan<- prometheus.Metric) {
 const maxCircuitSeries = 2000
 
 // collectCircuits takes the outermost circuits, so that the same ones are left out of each scrape.
-func collectCircuits(out emitter, circuits []api.Circuit, joules map[string]uint64) {
+func collectCircuits(out emitter, circuits []api.Circuit, joules map[string]float64) {
 	slices.SortStableFunc(circuits, func(a, b api.Circuit) int { return a.Depth - b.Depth })
 	for _, circuit := range circuits[:min(len(circuits), maxCircuitSeries)] {
 		label := []string{"circuit", circuit.Name}

@@ -67,12 +67,20 @@ func (s *server) usage(ctx context.Context, in *api.UsageQuery) (a *answer[api.U
 	if err := s.root.AwaitRecords(ctx); err != nil {
 		return nil, unreadable(err)
 	}
-	err := s.inTurn(ctx, func() error {
+	record, err := s.readDraw(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = s.inTurn(ctx, func() error {
 		usage, err := s.root.Jobs().Usage(by, joblog.DayOf(q.Since), joblog.DayOf(q.Until))
 		if err != nil {
 			return unreadable(err)
 		}
-		a = encode(overview.DescribeUsage(q, usage)).ready()
+		report := overview.DescribeUsage(q, usage)
+		if err := s.addMachine(&report, record, q.Since, q.Until.AddDate(0, 0, 1)); err != nil {
+			return unreadable(err)
+		}
+		a = encode(report).ready()
 		return nil
 	})
 	return a, err

@@ -60,6 +60,7 @@ type server struct {
 	energy     energy
 	energyFile energyFile
 	series     series
+	recording  recording
 	watcher    overview.Watcher // belongs to sample
 	metrics    *metrics
 	changes    *changeLog

@@ -9,25 +9,11 @@ import (
 )
 
 type jobCmd struct {
-	List     jobListCmd     `cmd:"" default:"withargs" help:"Show the announced jobs, the most throttled first."`
+	List     jobListCmd     `cmd:"" default:"withargs" help:"Show the running jobs, the most throttled first, or find ended ones, as in: job list --since yesterday --user ana"`
 	Show     jobShowCmd     `cmd:"" help:"Show a job's energy and what throttled it, while it runs or for at least 35 days afterwards."`
 	Priority jobPriorityCmd `cmd:"" help:"Change a running job's priority. It lasts until the job ends, whatever the scheduler says."`
 	Start    jobStartCmd    `cmd:"" help:"Announce that a job has started."`
 	End      jobEndCmd      `cmd:"" help:"Announce that a job has ended."`
-}
-
-type jobListCmd struct{ common }
-
-func (cmd *jobListCmd) Run(ctx context.Context) error {
-	return query(ctx, &cmd.common, (*client.Client).Jobs, func(p printer, jobs api.Jobs) {
-		p.row("JOB", "PRIORITY", "NODES", "THROTTLED", "SETTING", "DRAW", "STARTED", "MEMBERS", "NAME")
-		for _, j := range jobs.Jobs {
-			if j.Pinned {
-				j.Priority += " (pinned)"
-			}
-			p.row(j.ID, j.Priority, j.Nodes, j.Throttled, about(j.SettingW), drawOf(j.Usage), stamp(j.Started), brief(j.Members), orDash(j.Name))
-		}
-	})
 }
 
 type jobPriorityCmd struct {

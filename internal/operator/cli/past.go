@@ -3,14 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"os"
+	"math"
 	"strings"
-	"time"
 
-	"wattlease/internal/base/calendar"
-	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/root/state"
@@ -129,81 +125,10 @@ func energy(joules *int64) string {
 		return "?"
 	}
 	amount, units := float64(*joules)/joulesPerWh, []string{"Wh", "kWh", "MWh", "GWh", "TWh"}
-	for amount >= 999.95 && len(units) > 1 {
+	for math.Abs(amount) >= 999.95 && len(units) > 1 {
 		amount, units = amount/1000, units[1:]
 	}
 	return fmt.Sprintf("%.4g%s", amount, units[0])
-}
-
-type usageCmd struct {
-	common
-	Since string `placeholder:"DAY" help:"The first day, in UTC: 2026-12-01, yesterday or 7d. By default the first of the month."`
-	Until string `placeholder:"DAY" help:"The last day. By default today."`
-	By    string `enum:"account,user,partition" default:"account" help:"One row for each: ${enum}."`
-	CSV   bool   `name:"csv" help:"Print a table for a spreadsheet."`
-}
-
-// Validate is called by kong.
-func (cmd *usageCmd) Validate() error {
-	if cmd.CSV && cmd.JSON {
-		return errors.New("give --csv or --json, not both")
-	}
-	return nil
-}
-
-func parseDay(day string) (time.Time, error) {
-	if day == "" {
-		return time.Time{}, nil
-	}
-	now := time.Now().UTC()
-	t, err := calendar.ParsePast(day, now)
-	// 7d names a day, although it is read as the present time of that day.
-	if whole := 24 * time.Hour; err == nil && !t.Equal(t.Truncate(whole)) && now.Sub(t)%whole != 0 {
-		err = fmt.Errorf("usage is summed by whole days in UTC, and %.40q has a time of day; give a day, such as %s", day, t.UTC().Format(time.DateOnly))
-	}
-	return t, err
-}
-
-func (cmd *usageCmd) Run(ctx context.Context) error {
-	since, sinceErr := parseDay(cmd.Since)
-	until, untilErr := parseDay(cmd.Until)
-	if err := cmp.Or(sinceErr, untilErr); err != nil {
-		return Report(err, cmd.JSON)
-	}
-	return cmd.run(func(c *client.Client) error {
-		report, err := c.Usage(ctx, api.UsageQuery{By: cmd.By, Since: since, Until: until})
-		if err != nil {
-			return err
-		}
-		for _, p := range report.Lost {
-			notef("note: jobs that ended from %s to %s may be missing, since no root has records of that time", stamp(p.From), stamp(p.Until))
-		}
-		if cmd.CSV {
-			_, err := os.Stdout.WriteString(usageCSV(report))
-			return err
-		}
-		return show(&cmd.common, report, printUsage)
-	})
-}
-
-func rowName(row api.UsageRow) string {
-	if row.Others {
-		return "(others)"
-	}
-	return cmp.Or(row.Name, "(none)")
-}
-
-func printUsage(p printer, report api.UsageReport) {
-	p.row(strings.ToUpper(report.By), "JOBS", "RUNS", "NODE-HOURS", "ENERGY", "SEEN-THROTTLED", "MAX-WITHHELD", "UNMEASURED")
-	for _, row := range report.Rows {
-		p.row(rowName(row), row.Jobs, row.Runs, fmt.Sprintf("%.1f", row.NodeS/3600), energy(row.EnergyJ),
-			share(row.ThrottledNodeS, row.NodeS), energy(row.WithheldJ), share(row.GapNodeS, row.NodeS))
-	}
-	footer := fmt.Sprintf("jobs that ended from %s to %s, in UTC", report.Since, report.Until)
-	if report.Oldest > report.Since {
-		footer += "; the records begin on " + report.Oldest
-	}
-	p.linef("%s", footer)
 }
 
 func share(part, whole float64) string {
@@ -214,21 +139,4 @@ func share(part, whole float64) string {
 		return "<0.1%"
 	}
 	return fmt.Sprintf("%.1f%%", 100*part/whole)
-}
-
-// usageCSV leaves an unknown energy empty.
-func usageCSV(report api.UsageReport) string {
-	known := func(joules *int64) string {
-		if joules == nil {
-			return ""
-		}
-		return fmt.Sprint(*joules)
-	}
-	var table strings.Builder
-	fmt.Fprintf(&table, "%s,jobs,node_s,energy_j,throttled_node_s,withheld_j,gap_node_s\n", report.By)
-	for _, row := range report.Rows {
-		fmt.Fprintf(&table, "%s,%d,%.3f,%s,%.3f,%s,%.3f\n",
-			text.Cell(rowName(row)), row.Jobs, row.NodeS, known(row.EnergyJ), row.ThrottledNodeS, known(row.WithheldJ), row.GapNodeS)
-	}
-	return table.String()
 }

@@ -12,6 +12,9 @@ import (
 	"wattlease/internal/root/state"
 )
 
+// shownMembers is how many bytes of a run's hostlist an answer has. Its record has more, for searches.
+const shownMembers = 400
+
 // DescribeJob takes a job's runs, the newest first.
 func DescribeJob(runs []billing.Record) api.JobReport {
 	report := api.JobReport{JobRun: describeRun(&runs[0])}
@@ -27,6 +30,9 @@ func describeRun(r *billing.Record) api.JobRun {
 		ID: r.ID, Name: r.Title, Priority: r.Priority.String(), JobOwner: api.JobOwner{User: r.Owner.User, Account: r.Owner.Account, QOS: r.Owner.QOS, Partition: r.Owner.Partition}, Nodes: r.Nodes, Members: r.Members,
 		Running: r.Ended == 0, Started: fromMillis(r.Started), Ended: fromMillis(r.Ended), EndGuessed: r.EndGuessed, Corrected: r.Corrects != 0,
 		MeasuredS: perNode(r.Measured), GapS: perNode(r.Sums.Gap), ThrottledS: perNode(r.Sums.Throttled), ThrottledBy: []api.Hold{},
+	}
+	if len(r.Members) > shownMembers {
+		run.Members = r.Members[:shownMembers] + billing.Cut
 	}
 	if r.Measured > 0 {
 		run.EnergyJ, run.WithheldJ, run.MeanDrawW, run.PeakDrawW = new(r.Sums.Joules), new(r.Sums.Withheld), new(int64(r.Mean())), new(int64(r.Peak))
@@ -120,13 +126,17 @@ func DescribeUsage(q api.UsageQuery, usage joblog.Usage) api.UsageReport {
 		report.Oldest = usage.Oldest.Time().Format(time.DateOnly)
 	}
 	for _, p := range usage.Lost {
-		report.Lost = append(report.Lost, api.Period{From: time.UnixMilli(p.From).UTC(), Until: time.UnixMilli(p.Until).UTC()})
+		report.Lost = append(report.Lost, describeLost(p))
 	}
+	total, repeats := usage.Others, usage.OtherRepeats
 	for name, sums := range usage.Names {
 		if sums.Runs > 0 {
 			report.Rows = append(report.Rows, usageRow(name, sums, usage.Repeats[name]))
+			total.Add(sums, 1)
+			repeats += usage.Repeats[name]
 		}
 	}
+	report.Total = usageRow("", total, repeats)
 	slices.SortFunc(report.Rows, func(a, b api.UsageRow) int {
 		return cmp.Or(cmp.Compare(usage.Names[b.Name].Joules, usage.Names[a.Name].Joules), cmp.Compare(a.Name, b.Name))
 	})
@@ -136,6 +146,10 @@ func DescribeUsage(q api.UsageQuery, usage joblog.Usage) api.UsageReport {
 		report.Rows = append(report.Rows, others)
 	}
 	return report
+}
+
+func describeLost(p joblog.Period) api.Period {
+	return api.Period{From: time.UnixMilli(p.From).UTC(), Until: time.UnixMilli(p.Until).UTC()}
 }
 
 func usageRow(name string, s billing.Sums, repeats int64) api.UsageRow {

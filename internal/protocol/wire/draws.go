@@ -14,17 +14,19 @@ type ClassDraw struct {
 	Draw             power.Watts
 }
 
-// PartDraws tells the leader, once a second, what the parts of circuits in one enclave have drawn.
+// PartDraws tells a root, once a second, what the parts of circuits in one enclave draw.
 type PartDraws struct {
 	Session
 	Enclave string
-	Energy  []PartEnergy
+	Parts   []PartDraw
 }
 
-// PartEnergy is what a part's nodes that answer have drawn since the last word of it.
-type PartEnergy struct {
-	Part   uint32
-	Joules uint64
+// PartDraw sums the readings of a part's nodes.
+type PartDraw struct {
+	Part       uint32
+	Draw       power.Watts // of those that answer. The last release takes this for the joules of the past second
+	Unmeasured power.Watts // the settings of the others
+	Bound      power.Watts // all their settings, and what overdrawn nodes draw above theirs; 0 from an older manager
 }
 
 // Route implements Message.
@@ -46,10 +48,12 @@ func (m *Draws) fields(c *codec) {
 func (m *PartDraws) fields(c *codec) {
 	m.Session.fields(c)
 	c.name(&m.Enclave)
-	list(c, &m.Energy)
+	list(c, &m.Parts)
 }
 
-func (e *PartEnergy) fields(c *codec) {
-	number(c, &e.Part)
-	number(c, &e.Joules)
+func (p *PartDraw) fields(c *codec) {
+	number(c, &p.Part)
+	c.watts(&p.Draw)
+	c.watts(&p.Unmeasured)
+	c.watts(&p.Bound)
 }

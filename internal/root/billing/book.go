@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/ranges"
+	"wattlease/internal/root/drawlog"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 	// and past mostWeight even those that still wait for their last counts. A flood of notices must not fill memory.
 	usualWeight, mostWeight = 120_000, 720_000
 
-	maxMembers  = 400 // bytes
+	maxMembers  = 4000 // bytes
 	maxBindings = 64
 )
 
@@ -49,6 +50,8 @@ type Head struct {
 	InDoubt  bool   `cbor:",omitempty"` // there has been a recovery, and no list since
 
 	Bindings []binding `cbor:",omitempty"` // the oldest first
+
+	Draw drawlog.Log `cbor:",omitzero"` // the machine's; its pages are numbered along with the records
 }
 
 // binding says which named limit has set the machine's ceiling from some time on. An empty name is the cap.
@@ -219,10 +222,13 @@ func (o Owner) MayBe(other Owner) bool {
 	return agree(o.User, other.User) && agree(o.Account, other.Account)
 }
 
+// Cut ends a hostlist that has been shortened.
+const Cut = "..."
+
 // Shorten returns a hostlist as a record has it.
 func Shorten(list string) string {
 	if len(list) > maxMembers {
-		return strings.Clone(list[:maxMembers]) + "..."
+		return strings.Clone(list[:maxMembers]) + Cut
 	}
 	return list
 }

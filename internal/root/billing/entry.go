@@ -4,15 +4,18 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+
+	"wattlease/internal/root/drawlog"
 )
 
 // Entry is what the leader adds to the book at one time. Its parts take effect in this order.
 type Entry struct {
-	Recounts  []Recount     `cbor:",omitempty"`
-	Settled   []Settlement  `cbor:",omitempty"`
-	Counts    []Count       `cbor:",omitempty"`
-	Inherited []Inheritance `cbor:",omitempty"`
-	Save      []uint64      `cbor:",omitempty"` // the serials of ended runs whose records are to be saved
+	Recounts  []Recount      `cbor:",omitempty"`
+	Settled   []Settlement   `cbor:",omitempty"`
+	Counts    []Count        `cbor:",omitempty"`
+	Inherited []Inheritance  `cbor:",omitempty"`
+	Save      []uint64       `cbor:",omitempty"` // the serials of ended runs whose records are to be saved
+	Draw      *drawlog.Entry `cbor:",omitempty"`
 }
 
 // Recount has some of a run's time counted again, since another run has turned out to share its nodes, or not to.
@@ -71,6 +74,16 @@ func (b *Book) Apply(e *Entry) {
 		if r := b.bySerial[serial]; r != nil {
 			b.save(r)
 		}
+	}
+	if e.Draw != nil {
+		b.Draw.Apply(e.Draw, b.closePage)
+	}
+}
+
+func (b *Book) closePage() {
+	if len(b.Draw.Open.Minutes) > 0 {
+		b.LastRecord++
+		b.Forgotten = max(b.Forgotten, b.Draw.Close(b.LastRecord))
 	}
 }
 

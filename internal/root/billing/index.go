@@ -62,7 +62,7 @@ func (x index) remove(r *Run) {
 
 // weight is about in proportion to the memory that a run takes.
 func (r *Run) weight() int {
-	weight := 10 + r.blocks.Size()/8
+	weight := 10 + r.blocks.Size()/8 + len(r.Members)/100
 	for _, s := range r.Stays {
 		weight += 2 + len(s.Nodes)/16
 	}

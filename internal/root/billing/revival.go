@@ -23,6 +23,7 @@ const (
 func (b *Book) Recover(epoch uint64, kept int64) {
 	b.LastRecord, b.KnownSince, b.InDoubt = epoch<<32, b.Now, true
 	b.LastLost = Period{kept, b.Now}
+	b.closePage() // a file that was kept may have the rest of its hour
 	for r := range b.running {
 		lost := Period{min(max(kept, r.From), b.Now), b.Now}
 		if r.inDoubt() {

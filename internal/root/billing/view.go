@@ -1,13 +1,24 @@
 package billing
 
-import "slices"
+import (
+	"iter"
+	"maps"
+	"slices"
+)
 
 // usualLag is how many milliseconds after a checkpoint its counts are in the book, at the most, while nothing fails for long.
 const usualLag = 4000
 
 // Unsaved describes a job's runs that no saved record shows as they are at one of the book's times: those that run, and those that have just changed.
-func (b *Book) Unsaved(id string, at int64) (records []Record) {
-	for _, r := range b.RunsOf(id) {
+func (b *Book) Unsaved(id string, at int64) []Record {
+	return b.unsavedAmong(slices.Values(b.RunsOf(id)), at)
+}
+
+// AllUnsaved is Unsaved for every job, in no fixed order.
+func (b *Book) AllUnsaved(at int64) []Record { return b.unsavedAmong(maps.Values(b.bySerial), at) }
+
+func (b *Book) unsavedAmong(runs iter.Seq[*Run], at int64) (records []Record) {
+	for r := range runs {
 		if r.Ended != 0 && r.Stale == 0 {
 			continue
 		}

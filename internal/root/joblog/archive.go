@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/boltfile"
 )
 
 // An archive goes by the days that it has, and not by a clock, so a wrong one deletes nothing.
@@ -34,6 +35,7 @@ type head struct {
 	ID     uint64 // random, so that others can tell a new file from the one that they were copying; see branch
 	Sealed Day    // the days up to this one have only their totals
 	Bytes  int    // of the records
+	Pages  int    `cbor:",omitempty"` // of the draw
 	Place  uint64 // the last that the feed has given out to anything but a numbered record
 
 	position
@@ -68,9 +70,9 @@ type contents struct {
 	jobs   table // jobKey to storedRecord
 	ended  table // the day, then jobKey, to nothing
 	totals table // totalsKey to storedTotals
-	feed   table // a place to 'j' and a jobKey, or 't' and a totalsKey
+	feed   table // a place to 'j' and a jobKey, 't' and a totalsKey, or 'p' and a pageKey
 	book   table // a sequence number to one of formerBook.pieces
-	meta   table // headKey to the head
+	meta   table // headKey to the head, runningKey to the running jobs, and a pageKey to a drawlog.Page
 }
 
 func (c *contents) tables() map[string]*table {
@@ -79,9 +81,9 @@ func (c *contents) tables() map[string]*table {
 
 func (c *contents) open(tx *bbolt.Tx, plain bool) error {
 	for name, t := range c.tables() {
-		*t = table{tx.Bucket([]byte(name)), plain}
-		if t.bucket == nil && (!plain || t != &c.book) { // in format 1, the first save made the book's
-			return damaged("the bucket %q is missing", name)
+		*t = table{boltfile.Table{Bucket: tx.Bucket([]byte(name)), Plain: plain}}
+		if t.Bucket == nil && (!plain || t != &c.book) { // in format 1, the first save made the book's
+			return boltfile.Damaged("the bucket %q is missing", name)
 		}
 	}
 	size, err := c.meta.get(headKey, &c.head)
@@ -89,7 +91,7 @@ func (c *contents) open(tx *bbolt.Tx, plain bool) error {
 	case err != nil:
 		return err
 	case size == 0 || plain && c.Format != 1:
-		return damaged("the head is missing")
+		return boltfile.Damaged("the head is missing")
 	case c.Format > format:
 		return fmt.Errorf("the file has format %d, and this version reads formats 1 to %d", c.Format, format)
 	}
@@ -123,12 +125,12 @@ func createArchive(path string, h head, fill func(*archive) error) error {
 	err = a.db.Update(func(tx *bbolt.Tx) (err error) {
 		var c contents
 		for name, t := range c.tables() {
-			if t.bucket, err = tx.CreateBucket([]byte(name)); err != nil {
+			if t.Bucket, err = tx.CreateBucket([]byte(name)); err != nil {
 				return err
 			}
 		}
 		h.Format, h.ID, h.Cursors = formerFormat, rand.Uint64(), map[int]Cursor{}
-		return c.meta.put(headKey, encode(h))
+		return c.meta.Put(headKey, encode(h))
 	})
 	if err != nil {
 		return err
@@ -151,10 +153,10 @@ func (a *archive) view(look func(*contents) error) error {
 
 func (c *contents) verify() error {
 	for _, t := range c.tables() {
-		if t.bucket == nil {
+		if t.Bucket == nil {
 			continue
 		}
-		if err := t.verify(); err != nil {
+		if err := t.Verify(); err != nil {
 			return err
 		}
 	}
@@ -175,7 +177,7 @@ func (a *archive) update(edit func(*change) error) error {
 		if err := c.open(tx, false); err != nil {
 			return err
 		}
-		c.feed.bucket.FillPercent = 1 // it only grows at its end
+		c.feed.Bucket.FillPercent = 1 // it only grows at its end
 		if !a.branched {
 			c.branch()
 			tx.OnCommit(func() { a.branched = true })
@@ -186,7 +188,7 @@ func (a *archive) update(edit func(*change) error) error {
 		if err := errors.Join(c.writeTotals(), c.prune(), c.writeTotals()); err != nil {
 			return err
 		}
-		return c.meta.put(headKey, encode(c.head))
+		return c.meta.Put(headKey, encode(c.head))
 	})
 }
 
@@ -247,18 +249,18 @@ func (c *change) insert(key []byte, r billing.Record) error {
 	place, err := c.publish('j', key, r.Number)
 	value := encode(storedRecord{Place: place, Record: r})
 	c.Bytes += len(value)
-	return errors.Join(err, c.jobs.put(key, value), c.ended.put(endedKey(&r), nil), c.count(&r, 1))
+	return errors.Join(err, c.jobs.Put(key, value), c.ended.Put(endedKey(&r), nil), c.count(&r, 1))
 }
 
 // remove leaves the totals as they are.
 func (c *change) remove(stored *storedRecord, size int) error {
 	c.Bytes -= size
-	return errors.Join(c.jobs.delete(jobKey(stored.Record.Key)), c.ended.delete(endedKey(&stored.Record)), c.feed.delete(placeKey(stored.Place)))
+	return errors.Join(c.jobs.Delete(jobKey(stored.Record.Key)), c.ended.Delete(endedKey(&stored.Record)), c.feed.Delete(placeKey(stored.Place)))
 }
 
 // oldestDay returns that of the records, or 0.
 func (c *change) oldestDay() Day {
-	key, _ := c.ended.bucket.Cursor().First()
+	key, _ := c.ended.Bucket.Cursor().First()
 	if key == nil {
 		return 0
 	}
@@ -298,7 +300,7 @@ func (c *change) seal(last Day) error {
 	c.Sealed = last
 	// Seeking from the start each time would pass all the pages that have been emptied.
 	var keys [][]byte
-	cursor := c.ended.bucket.Cursor()
+	cursor := c.ended.Bucket.Cursor()
 	for key, _ := cursor.First(); key != nil && Day(binary.BigEndian.Uint32(key)) <= last; key, _ = cursor.Next() {
 		keys = append(keys, bytes.Clone(key[4:]))
 	}
@@ -316,7 +318,7 @@ func (c *change) seal(last Day) error {
 // records returns a job's last runs, the newest first.
 func (a *archive) records(id string, most int) (records []billing.Record, _ error) {
 	err := a.view(func(c *contents) error {
-		cursor, prefix := c.jobs.bucket.Cursor(), idPrefix(id)
+		cursor, prefix := c.jobs.Bucket.Cursor(), idPrefix(id)
 		cursor.Seek(jobKey(billing.Key{ID: id, Started: -1})) // past them all
 		for key, value := cursor.Prev(); bytes.HasPrefix(key, prefix) && len(records) < most; key, value = cursor.Prev() {
 			var stored storedRecord
@@ -342,11 +344,14 @@ func (a *archive) save(n news, now int64) (refused int, _ error) {
 				return err
 			}
 		}
+		if err := c.putAll(&batch{Pages: n.pages}); err != nil {
+			return err
+		}
 		if refused, c.position = c.refused, n.position; c.Last != 0 {
 			c.Format = format
 		}
 		if n.copies != nil {
-			if err := c.meta.put(runningKey, encode(n.copies)); err != nil {
+			if err := c.meta.Put(runningKey, encode(n.copies)); err != nil {
 				return err
 			}
 		}

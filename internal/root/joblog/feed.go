@@ -10,6 +10,8 @@ import (
 
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/boltfile"
+	"wattlease/internal/root/drawlog"
 )
 
 // An archive's feed lists all that another root or a backup may need. First come the totals of sealed days and the records
@@ -27,11 +29,12 @@ type Cursor struct {
 var standingOnly, runningOnly = Cursor{math.MaxUint64, 0}, Cursor{math.MaxUint64, 1}
 
 // batchOf is one read of a feed.
-type batchOf[Record, Totals any] struct {
+type batchOf[Record, Totals, Page any] struct {
 	Next    Cursor
 	More    bool
 	Records []Record
 	Totals  []sealed[Totals]
+	Pages   []Page                `cbor:",omitempty"`
 	Running []billing.Inheritance `cbor:",omitempty"`
 	standing
 
@@ -40,8 +43,8 @@ type batchOf[Record, Totals any] struct {
 
 // A batch is sent as it is stored, since decoding and encoding it took most of a backup's time.
 type (
-	batch    = batchOf[billing.Record, Totals]
-	rawBatch = batchOf[cbor.RawMessage, cbor.RawMessage]
+	batch    = batchOf[billing.Record, Totals, drawlog.Page]
+	rawBatch = batchOf[cbor.RawMessage, cbor.RawMessage, cbor.RawMessage]
 )
 
 // standing says how an archive and its root stood. Format 1 had none of it.
@@ -66,7 +69,7 @@ func (c *change) publish(kind byte, key []byte, number uint64) (place uint64, er
 		c.Place++
 		place = c.Place
 	}
-	return place, c.feed.put(placeKey(place), append([]byte{kind}, key...))
+	return place, c.feed.Put(placeKey(place), append([]byte{kind}, key...))
 }
 
 func (a *archive) head() (h head, _ error) {
@@ -107,13 +110,13 @@ func (a *archive) read(after Cursor) (b rawBatch, _ error) {
 		if !isRange && !c.has(after) && (!a.plain || after.Archive != c.ID) { // the head of format 1 has no place
 			b.Next.Place, b.anew = 0, true
 		}
-		cursor, size := c.feed.bucket.Cursor(), 0
+		cursor, size := c.feed.Bucket.Cursor(), 0
 		for place, value := cursor.Seek(placeKey(b.Next.Place + 1)); place != nil; place, value = cursor.Next() {
 			if size >= batchBytes {
 				b.More = true
 				break
 			}
-			item, _, err := c.feed.unwrap(place, value)
+			item, err := c.feed.Unwrap(place, value)
 			if err != nil {
 				return err
 			}
@@ -141,6 +144,11 @@ func (c *contents) addItem(b *rawBatch, item []byte) (size int, err error) {
 		}
 		size, err = c.jobs.get(key, &stored)
 		b.Records, place = append(b.Records, stored.Record), stored.Place
+	case 'p':
+		var page cbor.RawMessage
+		if size, err = c.meta.get(key, &page); size > 0 {
+			b.Pages, place = append(b.Pages, page), b.Next.Place
+		}
 	case 't':
 		var raw cbor.RawMessage
 		var stored struct{ Place uint64 }
@@ -150,7 +158,7 @@ func (c *contents) addItem(b *rawBatch, item []byte) (size int, err error) {
 		b.Totals, place = append(b.Totals, sealed[cbor.RawMessage]{parseTotalsKey(key), raw}), stored.Place
 	}
 	if err == nil && place != b.Next.Place {
-		err = damaged("place %d of the feed names nothing", b.Next.Place)
+		err = boltfile.Damaged("place %d of the feed names nothing", b.Next.Place)
 	}
 	return size, err
 }
@@ -158,6 +166,11 @@ func (c *contents) addItem(b *rawBatch, item []byte) (size int, err error) {
 func (c *change) putAll(b *batch) error {
 	for _, r := range b.Records {
 		if err := c.put(r); err != nil {
+			return err
+		}
+	}
+	for _, p := range b.Pages {
+		if err := c.putPage(p); err != nil {
 			return err
 		}
 	}

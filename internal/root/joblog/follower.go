@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/drawlog"
 	"wattlease/internal/root/state"
 )
 
@@ -40,6 +41,7 @@ func newFollower() follower {
 type news struct {
 	position
 	records  []billing.Record
+	pages    []drawlog.Page
 	missed   lack
 	newEpoch bool
 	converts bool                  // the log had format 3
@@ -79,8 +81,17 @@ func (f *follower) follow(s *state.State, now func() int64) {
 			f.records = append(f.records, r)
 		}
 	}
+	f.followPages(&book.Draw)
 	f.followRunning(book, jumped && !newEpoch)
 	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now)}, f.newEpoch || newEpoch
+}
+
+func (f *follower) followPages(log *drawlog.Log) {
+	for _, p := range log.Closed {
+		if p.Number > f.Last {
+			f.pages = append(f.pages, p)
+		}
+	}
 }
 
 // followRunning keeps the copies of the running jobs up to date. skipped says that entries of this epoch have gone unseen.
@@ -116,7 +127,7 @@ func (f *follower) take(withBook bool) news {
 
 func (f *follower) settle(taken news, written bool) {
 	if written {
-		f.records = slices.Clone(f.records[len(taken.records):])
+		f.records, f.pages = slices.Clone(f.records[len(taken.records):]), f.pages[len(taken.pages):]
 	} else {
 		f.missed.add(taken.missed.After, taken.missed.Periods...)
 		f.newEpoch = f.newEpoch || taken.newEpoch

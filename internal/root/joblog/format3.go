@@ -120,10 +120,10 @@ func (a *archive) follower() (follower, error) {
 			return err
 		}
 		f.running.add(running...)
-		if f.position, b.Exact = c.position, !a.plain; c.book.bucket == nil {
+		if f.position, b.Exact = c.position, !a.plain; c.book.Bucket == nil {
 			return nil
 		}
-		return c.book.bucket.ForEach(func(place, piece []byte) error {
+		return c.book.Bucket.ForEach(func(place, piece []byte) error {
 			if bytes.Equal(place, placeKey(0)) {
 				b.Exact = false // unless the piece says so
 				_, err := c.book.read(place, piece, b)
@@ -136,7 +136,7 @@ func (a *archive) follower() (follower, error) {
 				record.Sums.Had = math.MaxInt64 // the book cuts it to the run's time
 				record.Charge(r.measurement())
 				b.runs[record.Key], f.heard[record.Key] = r, billing.Inheritance{Record: record}
-			case c.Last == 0 && c.jobs.bucket.Get(jobKey(record.Key)) == nil:
+			case c.Last == 0 && c.jobs.Bucket.Get(jobKey(record.Key)) == nil:
 				f.records = append(f.records, record)
 			}
 			return err
@@ -158,16 +158,16 @@ func (b *formerBook) pieces() [][]byte {
 }
 
 func (c *change) putBook(pieces [][]byte) (err error) {
-	tx, name := c.book.bucket.Tx(), []byte("book")
+	tx, name := c.book.Bucket.Tx(), []byte("book")
 	if err := tx.DeleteBucket(name); err != nil {
 		return err
 	}
-	if c.book.bucket, err = tx.CreateBucket(name); err != nil {
+	if c.book.Bucket, err = tx.CreateBucket(name); err != nil {
 		return err
 	}
-	c.book.bucket.FillPercent = 1
+	c.book.Bucket.FillPercent = 1
 	for i, piece := range pieces {
-		err = errors.Join(err, c.book.put(placeKey(uint64(i)), piece))
+		err = errors.Join(err, c.book.Put(placeKey(uint64(i)), piece))
 	}
 	return err
 }

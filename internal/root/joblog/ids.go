@@ -13,18 +13,16 @@ const longestSuffix = 16
 
 // IDsWithPrefix returns the first ids of recorded jobs that go on from a prefix, the shortest first.
 func (k *Keeper) IDsWithPrefix(prefix string, most int) (ids []string) {
-	_ = k.file.use(func(a *archive) error { // whoever asks for a job's runs hears of a file that cannot be read
-		return a.view(func(c *contents) error {
-			ids = c.idsWithPrefix(prefix, most)
-			return nil
-		})
+	_ = k.view(func(c *contents) error { // whoever asks for a job's runs hears of a file that cannot be read
+		ids = c.idsWithPrefix(prefix, most)
+		return nil
 	})
 	return ids
 }
 
 // idsWithPrefix seeks once for each length of id, since a key begins with that length.
 func (c *contents) idsWithPrefix(prefix string, most int) (ids []string) {
-	cursor := c.jobs.bucket.Cursor()
+	cursor := c.jobs.Bucket.Cursor()
 	for length := len(prefix) + 1; length <= len(prefix)+longestSuffix; length++ {
 		header := binary.AppendUvarint(nil, uint64(length))
 		wanted := slices.Concat(header, []byte(prefix))

@@ -1,4 +1,4 @@
-// Package joblog keeps the records of ended jobs, and their totals by day, in a file beside the roots' log.
+// Package joblog keeps the records of ended jobs, their totals by day and the machine's draw, in a file beside the roots' log.
 //
 // Records are made in package billing, and reach every root through the log, with rising numbers. They are too many for
 // snapshots. So a root that has skipped part of the log, or has lost its file, fetches the range that it lacks from another.
@@ -30,8 +30,6 @@ const (
 
 // Keeper runs one root's archive beside its loop, which never waits for the disk.
 type Keeper struct {
-	Draws
-
 	// Clock gives the date. It may be replaced before the first use.
 	Clock func() time.Time
 
@@ -67,7 +65,6 @@ func (k *Keeper) withFollower(f func(*follower)) {
 
 // Applied must be called on the loop after each change to the state.
 func (k *Keeper) Applied(s *state.State) {
-	k.countJobs(s)
 	k.withFollower(func(f *follower) { f.follow(s, k.date) })
 }
 
@@ -110,7 +107,7 @@ func (k *Keeper) Save(always bool) error {
 	defer k.writing.Unlock()
 	var news news
 	k.withFollower(func(f *follower) { news = f.take(always) })
-	if !always && len(news.records)+len(news.missed.Periods) == 0 && !news.newEpoch {
+	if !always && len(news.records)+len(news.pages)+len(news.missed.Periods) == 0 && !news.newEpoch {
 		return nil
 	}
 	refused := 0
@@ -142,6 +139,10 @@ func (k *Keeper) ownProblem() string {
 		return (*err).Error()
 	}
 	return ""
+}
+
+func (k *Keeper) view(look func(*contents) error) error {
+	return k.file.use(func(a *archive) error { return a.view(look) })
 }
 
 // Runs returns the records of a job's last runs, the newest first. Call AwaitWhole first.

@@ -123,7 +123,7 @@ func (c *change) editTotals(key totalsKey) (*storedTotals, error) {
 
 func (c *change) writeTotals() error {
 	for key, stored := range c.edited {
-		if err := c.totals.put(key.bytes(), encode(stored)); err != nil {
+		if err := c.totals.Put(key.bytes(), encode(stored)); err != nil {
 			return err
 		}
 	}
@@ -150,8 +150,8 @@ func (c *change) count(r *billing.Record, sign int64) error {
 }
 
 // days returns those that have totals written, in order.
-func (c *change) days() (days []Day) {
-	cursor := c.totals.bucket.Cursor()
+func (c *contents) days() (days []Day) {
+	cursor := c.totals.Bucket.Cursor()
 	for key, _ := cursor.Seek(totalsKey{By: ByAccount}.bytes()); parseTotalsKey(key).By == ByAccount; key, _ = cursor.Next() {
 		days = append(days, parseTotalsKey(key).Day)
 	}
@@ -176,7 +176,7 @@ func (c *change) republish(key totalsKey, stored *storedTotals) error {
 	old := placeKey(stored.Place)
 	place, err := c.publish('t', key.bytes(), 0)
 	stored.Place = place
-	return errors.Join(err, c.feed.delete(old))
+	return errors.Join(err, c.feed.Delete(old))
 }
 
 // putTotals takes in a day that another root has sealed.
@@ -198,7 +198,7 @@ func (c *change) dropTotals(days []Day) error {
 			key := totalsKey{by, day}
 			stored, err := c.editTotals(key)
 			delete(c.edited, key)
-			if err := errors.Join(err, c.feed.delete(placeKey(stored.Place)), c.totals.delete(key.bytes())); err != nil {
+			if err := errors.Join(err, c.feed.Delete(placeKey(stored.Place)), c.totals.Delete(key.bytes())); err != nil {
 				return err
 			}
 		}
@@ -219,11 +219,11 @@ type Usage struct {
 func (a *archive) usage(by Grouping, first, last Day) (Usage, error) {
 	usage := Usage{Totals: Totals{Names: map[string]billing.Sums{}}}
 	err := a.view(func(c *contents) error {
-		if err := errors.Join(c.totals.verify(), c.Lacks.check()); err != nil {
+		if err := errors.Join(c.totals.Verify(), c.Lacks.check()); err != nil {
 			return err
 		}
 		usage.Lost = overlap(c.Lacks.Periods, []Period{{first.Time().UnixMilli(), (last + 1).Time().UnixMilli()}})
-		cursor := c.totals.bucket.Cursor()
+		cursor := c.totals.Bucket.Cursor()
 		oldest, _ := cursor.First()
 		usage.Oldest = parseTotalsKey(oldest).Day
 		day := storedTotals{Totals: Totals{Names: map[string]billing.Sums{}}}

@@ -55,7 +55,7 @@ func (a *archive) copyTo(fresh *archive) error {
 			return err
 		}
 		if !before.agrees(&after.Totals) {
-			return damaged("the records do not add up to their totals")
+			return boltfile.Damaged("the records do not add up to their totals")
 		}
 	}
 	return nil
@@ -66,33 +66,33 @@ func (c *change) copyFormat1(old *contents) error {
 	c.ID, c.Sealed = old.ID, old.Sealed
 	maps.Copy(c.Cursors, old.Cursors)
 	var ended [][]byte
-	err := old.jobs.bucket.ForEach(func(key, value []byte) error {
+	err := old.jobs.Bucket.ForEach(func(key, value []byte) error {
 		var stored storedRecord
 		if err := decode(value, &stored); err != nil || !bytes.Equal(key, jobKey(stored.Record.Key)) {
-			return damaged("the record under the key %.40q is not that job's", key)
+			return boltfile.Damaged("the record under the key %.40q is not that job's", key)
 		}
 		ended, c.Bytes = append(ended, endedKey(&stored.Record)), c.Bytes+len(value)
-		return errors.Join(c.jobs.put(key, value), c.count(&stored.Record, 1))
+		return errors.Join(c.jobs.Put(key, value), c.count(&stored.Record, 1))
 	})
 	slices.SortFunc(ended, bytes.Compare)
 	for _, key := range ended {
-		err = errors.Join(err, c.ended.put(key, nil))
+		err = errors.Join(err, c.ended.Put(key, nil))
 	}
-	err = errors.Join(err, old.totals.bucket.ForEach(func(key, value []byte) error {
+	err = errors.Join(err, old.totals.Bucket.ForEach(func(key, value []byte) error {
 		if parseTotalsKey(key).Day > old.Sealed {
 			return nil
 		}
-		return c.totals.put(key, value)
+		return c.totals.Put(key, value)
 	}))
-	err = errors.Join(err, old.feed.bucket.ForEach(func(place, item []byte) error {
-		c.Place = max(binary.BigEndian.Uint64(place), old.feed.bucket.Sequence())
-		return c.feed.put(place, item)
+	err = errors.Join(err, old.feed.Bucket.ForEach(func(place, item []byte) error {
+		c.Place = max(binary.BigEndian.Uint64(place), old.feed.Bucket.Sequence())
+		return c.feed.Put(place, item)
 	}))
-	if old.book.bucket != nil {
-		err = errors.Join(err, old.book.bucket.ForEach(c.book.put))
+	if old.book.Bucket != nil {
+		err = errors.Join(err, old.book.Bucket.ForEach(c.book.Put))
 	}
 	if c.oldestDay() != 0 && c.oldestDay() <= c.Sealed {
-		return damaged("it has records of a sealed day")
+		return boltfile.Damaged("it has records of a sealed day")
 	}
 	return err
 }

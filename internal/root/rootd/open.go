@@ -131,11 +131,12 @@ func (s *Server) load() (err error) {
 		firstApplied()
 		s.watchAdmin(current)
 		s.jobs.Applied(current)
+		s.draws.Applied(current)
 		if c.Applied != nil {
 			c.Applied(current)
 		}
 	}
-	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Draws: s.jobs.Hear, Date: date, Time: s.replica.Time, Admin: c.trustedAdmin(), Helper: helper{s}}, s.replica, outbox{s})
+	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Draws: s.draws.Hear, Date: date, Time: s.replica.Time, Admin: c.trustedAdmin(), Helper: helper{s}}, s.replica, outbox{s})
 	return s.replica.Start(s.root)
 }
 

@@ -75,6 +75,17 @@ func (s *Server) JobRuns(ctx context.Context, id string) (runs []billing.Record,
 	return newestRuns(append(runs, saved...)), nil
 }
 
+// UnsavedRuns is called on the loop. It describes the jobs that run, and those that have changed since their last records.
+func (s *Server) UnsavedRuns(r *root.Root) (runs []billing.Record) {
+	if r.State().Format() >= state.Format4 {
+		return r.State().Bills.AllUnsaved(r.BillClock().Now)
+	}
+	for j := range r.State().Jobs() {
+		runs = append(runs, s.jobs.FormerRun(j.Label().Key)...)
+	}
+	return runs
+}
+
 // newestRuns keeps the first record of each run. It leaves out runs that turned out to have had no time, if there are others.
 func newestRuns(runs []billing.Record) []billing.Record {
 	slices.SortStableFunc(runs, func(a, b billing.Record) int { return cmp.Compare(b.Started, a.Started) })

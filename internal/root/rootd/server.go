@@ -28,6 +28,7 @@ import (
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/consensus/peers"
 	"wattlease/internal/root/consensus/store"
+	"wattlease/internal/root/draws"
 	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"
 )
@@ -111,6 +112,7 @@ type Server struct {
 	links   *peers.Links
 	http    *http.Server
 	jobs    *joblog.Keeper
+	draws   draws.Draws
 	wall    agreedWall
 	peerKey string
 	secret  seal.Key
@@ -229,6 +231,9 @@ func (s *Server) Do(ctx context.Context, f func(now clock.Time, r *root.Root)) e
 
 // Cluster returns the cluster file that the root was started with.
 func (s *Server) Cluster() *cluster.Config { return s.config.Cluster }
+
+// Draws returns what managers have told this root of the present draw.
+func (s *Server) Draws() *draws.Draws { return &s.draws }
 
 // Jobs returns this root's records of jobs.
 func (s *Server) Jobs() *joblog.Keeper { return s.jobs }

@@ -1,0 +1,136 @@
+package apiserver
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/overview"
+	"wattlease/internal/root"
+	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/state"
+)
+
+// recording puts the leader's samples of the draw into the log.
+type recording struct {
+	mu       sync.Mutex
+	term     uint64
+	recorder drawlog.Recorder
+	saved    chan struct{} // is closed once the last entry has been applied
+}
+
+// recordDraw takes in one sample, and returns the circuits' draws.
+func (s *server) recordDraw(ctx context.Context, summary *summary) (circuits map[string]drawlog.Draw, _ error) {
+	if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { circuits = s.root.Draws().Circuits(r.State()) }); err != nil {
+		return nil, err
+	}
+	rec := &s.recording
+	rec.mu.Lock()
+	if rec.term != summary.term { // another root may have led in between
+		rec.term, rec.recorder = summary.term, drawlog.Recorder{}
+	}
+	rec.recorder.Add(summary.DrawSample(circuits), summary.LimitsSince)
+	rec.mu.Unlock()
+	s.saveDraw(ctx, false)
+	return circuits, nil
+}
+
+// saveDraw proposes an entry if one is due. It returns a channel that is closed once all entries so far have been applied, or nil if there was none.
+func (s *server) saveDraw(ctx context.Context, hurried bool) <-chan struct{} {
+	rec := &s.recording
+	_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { // if this root no longer leads, the time stays unmeasured
+		rec.mu.Lock()
+		defer rec.mu.Unlock()
+		if entry := rec.recorder.Take(hurried); entry != nil {
+			saved := make(chan struct{})
+			rec.saved = saved
+			r.RecordDraw(entry, func() { close(saved) })
+		}
+	})
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
+	return rec.saved
+}
+
+// drawRecord is a copy of the state's part of the draw's past.
+type drawRecord struct {
+	pages      []drawlog.Page
+	tallies    []drawlog.Tally
+	knownSince int64
+	end        int64 // the date up to which it is complete
+	upgraded   bool  // the cluster is older than the record
+}
+
+// readDraw has the newest samples saved first.
+func (s *server) readDraw(ctx context.Context) (drawRecord, error) {
+	if saved := s.saveDraw(ctx, true); saved != nil {
+		select {
+		case <-saved:
+		case <-time.After(time.Second): // the disks have stalled, so the last seconds will show as unmeasured
+		}
+	}
+	return afterBarrier(ctx, s, func(r *root.Root) drawRecord {
+		book, now := &r.State().Bills, s.root.Now().UnixMilli()
+		return drawRecord{
+			pages: book.Draw.Pages(), tallies: slices.Clone(book.Draw.Tallies), knownSince: book.Draw.KnownSince,
+			end:      min(max(book.Draw.Until, now-3*samplePeriod.Milliseconds()), now),
+			upgraded: book.Converted != 0 || r.State().Format() < state.Format4,
+		}
+	})
+}
+
+func (s *server) power(ctx context.Context, in *api.PowerQuery) (a *answer[api.PowerReport], _ error) {
+	steps, err := overview.PlanSteps(in, s.root.Now())
+	if err != nil {
+		return nil, problemf(api.CodeInvalid, "%v", err)
+	}
+	record, err := s.readDraw(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.root.Jobs().AwaitWhole(ctx); err != nil {
+		return nil, unreadable(err)
+	}
+	err = s.inTurn(ctx, func() error {
+		oldest, err := s.root.Jobs().SumDraw(steps, record.pages)
+		if err != nil {
+			return unreadable(err)
+		}
+		a = encode(overview.DescribePower(*in, steps, oldest, record.end)).ready()
+		return nil
+	})
+	return a, err
+}
+
+// addMachine gives a report of usage the machine's energy, unless jobs were recorded in its days before the draw was.
+func (s *server) addMachine(report *api.UsageReport, record drawRecord, from, until time.Time) error {
+	steps := drawlog.NewSteps(from.UnixMilli(), until.UnixMilli())
+	oldest, err := s.root.Jobs().SumDraw(steps, record.pages)
+	if !record.upgraded || oldest <= from.UnixMilli() {
+		overview.AddMachine(report, steps.Spans[0], min(until.UnixMilli(), record.end)-max(from.UnixMilli(), oldest))
+	}
+	return err
+}
+
+func (s *server) limitPeriods(ctx context.Context, in *api.LimitQuery) (a *answer[api.LimitReport], _ error) {
+	record, err := s.readDraw(ctx)
+	if err != nil {
+		return nil, err
+	}
+	caller, actor := callerOf(ctx), ""
+	if caller.Role == api.RoleGrid {
+		actor = caller.Name
+	}
+	err = s.inTurn(ctx, func() error {
+		report := caller.seen.DescribeLimitPeriods(*in, actor, record.tallies, record.knownSince, record.end)
+		if in.Name != "" && len(report.Periods) == 0 {
+			return problemf(api.CodeNotFound, "no limit named %q has been in effect or is to come; `wattlease limit show` lists those that have", in.Name)
+		}
+		a = encode(report).ready()
+		return nil
+	})
+	return a, err
+}

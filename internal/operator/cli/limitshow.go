@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+type limitShowCmd struct {
+	common
+	Name string `arg:"" optional:"" help:"The limit's name. With none, one line for each limit of the last 13 months."`
+	Last int    `placeholder:"N" default:"50" help:"Show at most this many periods. A daily limit has one for each day."`
+}
+
+func (cmd *limitShowCmd) Run(ctx context.Context) error {
+	fetch := func(c *client.Client, ctx context.Context) (api.LimitReport, error) {
+		return c.LimitPeriods(ctx, api.LimitQuery{Name: cmd.Name, Limit: cmd.Last})
+	}
+	return query(ctx, &cmd.common, fetch, func(p printer, report api.LimitReport) {
+		switch {
+		case len(report.Periods) == 0:
+			p.linef("no limit has been in effect; `wattlease limit add` makes one")
+		case len(report.Periods) == 1 && cmd.Name != "":
+			printLimitPeriod(p, report.Periods[0])
+		default:
+			printLimitPeriods(p, report.Periods)
+		}
+		if report.More {
+			p.linef("there are earlier periods; raise --last to see them")
+		}
+	})
+}
+
+func printLimitPeriod(p printer, l api.LimitPeriod) {
+	limit := fmt.Sprintf("%s: %s", l.Name, exact(l.LimitW))
+	if l.Share != "" {
+		limit += ", " + l.Share + ","
+	}
+	if l.Circuit != "" {
+		p.row("limit", limit+" on circuit "+l.Circuit)
+	} else {
+		p.row("limit", limit+" on the machine and any other loads")
+	}
+	p.row("time", l.When+map[string]string{api.LimitComing: ", still to come", api.LimitInEffect: ", in effect now"}[l.State])
+	if l.Reason != "" {
+		l.Actor += `, because "` + l.Reason + `"`
+	}
+	if p.row("set by", l.Actor); l.State == api.LimitComing {
+		return
+	}
+	p.row("draw before", aboutOrUnknown(l.BeforeW))
+	p.row("met", describeMet(l))
+	p.row("mean", aboutOrUnknown(l.MeanW))
+	p.row("peak", describePeak(l))
+	p.row("energy", energy(l.EnergyJ))
+	p.row("over", api.Seconds(l.OverS))
+	p.row("unmeasured", api.Seconds(l.UnmeasuredS))
+}
+
+func printLimitPeriods(p printer, periods []api.LimitPeriod) {
+	p.row("NAME", "LIMIT", "ON", "FROM", "UNTIL", "BEFORE", "MET", "MEAN", "PEAK-SINCE-MET", "OVER", "UNMEASURED", "WHO")
+	for _, l := range periods {
+		p.row(l.Name, exact(l.LimitW), cmp.Or(l.Circuit, "(machine)"), stamp(l.From), stamp(l.Until), aboutOrUnknown(l.BeforeW), describeMet(l),
+			aboutOrUnknown(l.MeanW), aboutOrUnknown(l.PeakSinceMetW), secondsOrDash(l.OverS), secondsOrDash(l.UnmeasuredS), l.Actor)
+	}
+}
+
+func describeMet(l api.LimitPeriod) string {
+	switch {
+	case l.State == api.LimitComing:
+		return "to come"
+	case l.Met.IsZero() && l.OverS > 0:
+		return "no"
+	case l.Met.IsZero():
+		return "not known"
+	case !l.Met.After(l.From):
+		return "at its start"
+	}
+	return "after " + api.Seconds(l.Met.Sub(l.From).Seconds())
+}
+
+func describePeak(l api.LimitPeriod) string {
+	peak := aboutOrUnknown(l.PeakW)
+	switch {
+	case l.PeakW == nil || *l.PeakW <= l.LimitW:
+	case l.OverS == 0:
+		peak += ", which passes the limit only by the sensors' error"
+	case l.PeakSinceMetW != nil && *l.PeakSinceMetW < *l.PeakW:
+		peak += fmt.Sprintf(", and %s once it was met", about(*l.PeakSinceMetW))
+	}
+	return peak
+}

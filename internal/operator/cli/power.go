@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+type powerCmd struct {
+	tabular
+	Since string `placeholder:"TIME" help:"The start: 12h, 7d, 'yesterday 22:00' or 2026-12-01. By default an hour before the end."`
+	Until string `placeholder:"TIME" help:"The end, or the last day. By default now."`
+	Step  string `placeholder:"LENGTH" help:"One row for each: 1m, 15m, 1h or 1d. By default it fits the time."`
+}
+
+func parseStep(text string) (seconds int64, _ error) {
+	step, err := time.ParseDuration(cmp.Or(text, "0"))
+	if days, dayErr := strconv.ParseUint(strings.TrimSuffix(text, "d"), 10, 16); dayErr == nil && strings.HasSuffix(text, "d") {
+		step, err = time.Duration(days)*24*time.Hour, nil
+	}
+	if err != nil || text != "" && step <= 0 || step%time.Minute != 0 {
+		return 0, fmt.Errorf("the draw is kept by the minute, so give a step of whole minutes, such as 1m, 15m, 1h or 1d, and not %.40q", text)
+	}
+	return int64(step / time.Second), nil
+}
+
+func (cmd *powerCmd) Run(ctx context.Context) error {
+	since, until, periodErr := parsePeriod(cmd.Since, cmd.Until)
+	step, stepErr := parseStep(cmd.Step)
+	if err := cmp.Or(periodErr, stepErr); err != nil {
+		return Report(err, cmd.JSON)
+	}
+	zone, _ := calendar.LocalZone() // with none, the steps follow UTC
+	return cmd.run(func(c *client.Client) error {
+		report, err := c.Power(ctx, api.PowerQuery{Since: since, Until: until, StepS: step, Zone: zone})
+		switch {
+		case err != nil:
+			return err
+		case report.Oldest.IsZero():
+			notef("note: no draw has been recorded yet; that begins once every root runs this version")
+		case len(report.Steps) == 0 || !since.IsZero() && since.Before(report.Oldest):
+			notef("note: the record begins at %s", stamp(report.Oldest))
+		}
+		if cmd.CSV {
+			return writePowerCSV(report)
+		}
+		return show(&cmd.common, report, printPower)
+	})
+}
+
+func printPower(p printer, report api.PowerReport) {
+	row := func(name string, s api.PowerStep) {
+		ceiling := aboutOrUnknown(s.LowestCeilingW)
+		if highest := aboutOrUnknown(s.HighestCeilingW); highest != ceiling {
+			ceiling += " to " + highest
+		}
+		p.row(name, aboutOrUnknown(s.MeanW), aboutOrUnknown(s.PeakW), ceiling, energy(s.EnergyJ), secondsOrDash(s.UnmeasuredS))
+	}
+	p.row("FROM", "MEAN", "PEAK", "CEILING", "ENERGY", "UNMEASURED")
+	for _, s := range report.Steps {
+		row(s.From.Local().Format("2006-01-02 15:04 MST"), s)
+	}
+	if report.Total != nil {
+		row("all", *report.Total)
+	}
+}
+
+func secondsOrDash(seconds float64) string {
+	if seconds == 0 {
+		return "-"
+	}
+	return api.Seconds(seconds)
+}
+
+func writePowerCSV(report api.PowerReport) error {
+	out := bufio.NewWriter(os.Stdout)
+	fmt.Fprintln(out, "from,until,mean_w,peak_w,lowest_ceiling_w,highest_ceiling_w,energy_j,unmeasured_s")
+	for _, s := range report.Steps {
+		fmt.Fprintf(out, "%s,%s,%s,%s,%s,%s,%s,%.3f\n", timeCell(s.From), timeCell(s.Until),
+			numberCell(s.MeanW), numberCell(s.PeakW), numberCell(s.LowestCeilingW), numberCell(s.HighestCeilingW), numberCell(s.EnergyJ), s.UnmeasuredS)
+	}
+	return out.Flush()
+}

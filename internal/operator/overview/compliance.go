@@ -1,0 +1,99 @@
+package overview
+
+import (
+	"cmp"
+	"slices"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/state"
+)
+
+// A schedule's times are seconds, and those of package drawlog are milliseconds.
+
+// spellsSince returns the spells of all limits, but for those that had ended by a time.
+func spellsSince(sc *state.Schedule, since int64) (spells []state.NamedLimit) {
+	for _, l := range sc.Ended {
+		if l.Until > since {
+			spells = append(spells, l)
+		}
+	}
+	present := state.Schedule{Limits: sc.Limits}
+	for _, l := range sc.Limits {
+		spells = append(spells, present.Spells(l.Name)...)
+	}
+	return spells
+}
+
+// LimitsSince returns the first period of each limit that had not ended by a date.
+func (s *Summary) LimitsSince(date int64) (limits []drawlog.Limit) {
+	for _, l := range spellsSince(&s.Schedule, date/1000) {
+		if p, found := l.Next(date / 1000); found {
+			ahead := state.NamedLimit{Watts: l.Watts, Ramp: l.Ramp, Times: state.Times{From: p.From, Until: p.Until}}
+			limits = append(limits, drawlog.Limit{
+				Name: l.Name, Circuit: l.Circuit, Watts: l.Watts, From: p.From * 1000, Until: min(p.Until, calendar.Last) * 1000,
+				Approaches: ahead.Lowest(s.Schedule.Window) < cmp.Or(s.ownLimits[l.Circuit], s.Cap),
+			})
+		}
+	}
+	return limits
+}
+
+type limitPeriod struct {
+	limit *state.NamedLimit
+	calendar.Period
+}
+
+// DescribeLimitPeriods takes the log's tallies, the date since which those are known, and that at which the record ends. An empty actor is anyone.
+func (s Stamp) DescribeLimitPeriods(q api.LimitQuery, actor string, tallies []drawlog.Tally, knownSince, end int64) api.LimitReport {
+	var periods []limitPeriod
+	since := cmp.Or(knownSince, end) / 1000
+	for _, l := range spellsSince(&s.Schedule, since) {
+		if cmp.Or(q.Name, l.Name) != l.Name || cmp.Or(actor, l.Actor) != l.Actor {
+			continue
+		}
+		for p, found := l.Next(since); found; p, found = l.Next(p.Until) {
+			if periods = append(periods, limitPeriod{&l, p}); p.Until > end/1000 {
+				break
+			}
+		}
+	}
+	slices.SortFunc(periods, func(a, b limitPeriod) int {
+		return cmp.Or(cmp.Compare(b.From, a.From), cmp.Compare(a.limit.Name, b.limit.Name))
+	})
+	byName := map[string][]drawlog.Tally{}
+	for _, t := range tallies {
+		byName[t.Name] = append(byName[t.Name], t)
+	}
+	report := api.LimitReport{Periods: []api.LimitPeriod{}, More: len(periods) > q.Limit}
+	for _, p := range periods[:min(len(periods), q.Limit)] {
+		report.Periods = append(report.Periods, p.describe(byName[p.limit.Name], end))
+	}
+	return report
+}
+
+func (p limitPeriod) describe(tallies []drawlog.Tally, end int64) api.LimitPeriod {
+	l, from, until := p.limit, p.From*1000, min(p.Until, calendar.Last)*1000
+	var sum drawlog.Tally
+	for _, t := range tallies {
+		if from <= t.From && t.From < until {
+			sum.Add(t)
+		}
+	}
+	d := api.LimitPeriod{
+		Name: l.Name, Circuit: l.Circuit, LimitW: int64(l.Watts), Share: l.Share, Actor: l.Actor, Reason: l.Reason,
+		State: api.LimitInEffect, From: inZone(p.From, l.Zone), When: describePeriod(p.Period, l.Zone),
+		Drawn: describeDrawn(sum.Span, min(until, end)-from), BeforeW: unlessZero(sum.Before),
+		Met: fromMillis(sum.Met), PeakSinceMetW: unlessZero(sum.PeakSinceMet), OverS: seconds(sum.Over),
+	}
+	if p.Until != calendar.Forever {
+		d.Until = inZone(p.Until, l.Zone)
+	}
+	if end < from {
+		d.State = api.LimitComing
+	} else if end >= until {
+		d.State = api.LimitEnded
+	}
+	return d
+}

@@ -1,0 +1,117 @@
+package overview
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/drawlog"
+)
+
+const day = 24 * time.Hour
+
+// DrawSample returns the summary as a sample of the draw's past.
+func (s *Summary) DrawSample(circuits map[string]drawlog.Draw) drawlog.Sample {
+	u := s.Usage()
+	return drawlog.Sample{
+		At: s.AgreedTime().UnixMilli(), Circuits: circuits, Ceiling: s.Ceiling(), Loads: s.Schedule.Loaded,
+		Machine: drawlog.Draw{Measured: power.Watts(u.DrawW - u.UnmeasuredW), Unmeasured: power.Watts(u.UnmeasuredW), Bound: power.Watts(u.SettingW) + s.Excess},
+	}
+}
+
+// PlanSteps divides the time that a query asks for, and fills in its step.
+func PlanSteps(q *api.PowerQuery, now time.Time) (*drawlog.Steps, error) {
+	zone, err := calendar.Location(q.Zone)
+	until := now
+	if !q.Until.IsZero() && q.Until.Before(now) {
+		until = q.Until
+	}
+	since := cmp.Or(q.Since, until.Add(-time.Hour))
+	step := cmp.Or(time.Duration(q.StepS)*time.Second, roundStep(until.Sub(since)))
+	switch {
+	case err != nil:
+		return nil, err
+	case since.After(now):
+		return nil, fmt.Errorf("the start, %s, is still to come", calendar.Format(since.In(zone)))
+	case !since.Before(until):
+		return nil, fmt.Errorf("the start, %s, is not before the end, %s", calendar.Format(since.In(zone)), calendar.Format(until.In(zone)))
+	case step%time.Minute != 0:
+		return nil, fmt.Errorf("the draw is kept by the minute, so a step cannot be %v", step)
+	case until.Sub(since)/step >= api.MaxSteps || since.Year() < 2000:
+		return nil, fmt.Errorf("steps of %v since %s are more than %d, or begin before 2000; give a longer step or a shorter time", step, calendar.Format(since.In(zone)), api.MaxSteps)
+	}
+	q.StepS = int64(step / time.Second)
+	return drawlog.NewSteps(edgesOf(since.In(zone), until, step)...), nil
+}
+
+func roundStep(whole time.Duration) time.Duration {
+	for _, step := range []time.Duration{time.Minute, 5 * time.Minute, 15 * time.Minute, time.Hour} {
+		if whole/step <= 100 {
+			return step
+		}
+	}
+	return day
+}
+
+// edgesOf counts steps from the midnight before since. Steps of whole days keep to midnight through summer time.
+func edgesOf(since, until time.Time, step time.Duration) (edges []int64) {
+	midnight := time.Date(since.Year(), since.Month(), since.Day(), 0, 0, 0, 0, since.Location())
+	edge, next := midnight.Add(since.Sub(midnight).Truncate(step)), func(t time.Time) time.Time { return t.Add(step) }
+	if step%day == 0 {
+		edge, next = midnight, func(t time.Time) time.Time { return t.AddDate(0, 0, int(step/day)) }
+	}
+	for ; edge.Before(until); edge = next(edge) {
+		edges = append(edges, edge.UnixMilli())
+	}
+	return append(edges, until.Add(time.Minute-1).Truncate(time.Minute).UnixMilli())
+}
+
+// DescribePower leaves out the steps before the oldest sample, and ends the last one where the record does. Both are dates.
+func DescribePower(q api.PowerQuery, steps *drawlog.Steps, oldest, end int64) api.PowerReport {
+	report := api.PowerReport{StepS: q.StepS, Oldest: fromMillis(oldest), Steps: []api.PowerStep{}}
+	var total drawlog.Span
+	for i, span := range steps.Spans {
+		if from, until := steps.Edges[i], min(steps.Edges[i+1], end); oldest != 0 && until > max(from, oldest) {
+			report.Steps = append(report.Steps, describeStep(span, from, until))
+			total.Add(span)
+		}
+	}
+	if n := len(report.Steps); n > 0 {
+		report.Total = new(describeStep(total, report.Steps[0].From.UnixMilli(), report.Steps[n-1].Until.UnixMilli()))
+	}
+	return report
+}
+
+func describeStep(span drawlog.Span, from, until int64) api.PowerStep {
+	return api.PowerStep{
+		Period: api.Period{From: fromMillis(from), Until: fromMillis(until)}, Drawn: describeDrawn(span, until-from),
+		LowestCeilingW: unlessZero(span.LowestCeiling), HighestCeilingW: unlessZero(span.HighestCeiling),
+	}
+}
+
+func describeDrawn(span drawlog.Span, millis int64) api.Drawn {
+	drawn := api.Drawn{UnmeasuredS: seconds(max(millis-span.Millis, 0))}
+	if span.Millis > 0 {
+		drawn.MeanW, drawn.PeakW, drawn.EnergyJ = new(int64(span.Mean())), new(int64(max(span.Peak, span.Mean()))), &span.Joules
+	}
+	return drawn
+}
+
+func unlessZero(w power.Watts) *int64 {
+	if w == 0 {
+		return nil
+	}
+	return new(int64(w))
+}
+
+// AddMachine gives a report of usage what the whole machine drew in its days, of which the record covers some milliseconds.
+func AddMachine(report *api.UsageReport, span drawlog.Span, millis int64) {
+	if span.Millis > 0 {
+		report.Machine = new(describeDrawn(span, millis))
+		report.OutsideJobsJ = new(span.Joules - *cmp.Or(report.Total.EnergyJ, new(int64)))
+	}
+}

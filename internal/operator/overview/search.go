@@ -1,0 +1,131 @@
+package overview
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/billing"
+	"wattlease/internal/root/joblog"
+)
+
+// UnsavedDay stands in a search for the runs that have no record yet. They come first.
+const UnsavedDay joblog.Day = math.MaxUint32
+
+// Search gathers the runs that fit a query, a day at a time and the newest first.
+type Search struct {
+	query        api.RunQuery
+	since, until int64    // dates
+	texts        [][]byte // that a fitting record must have in it
+	nodes        hostlist.Matcher
+
+	after  place // of the last run that has been given
+	given  map[billing.Key]bool
+	answer api.FoundRuns
+}
+
+// place orders the runs of a search.
+type place struct {
+	day            joblog.Day
+	ended, started int64
+	id             string
+}
+
+const placeFormat = "%d %d %d %q"
+
+func (p place) compare(other place) int {
+	return cmp.Or(cmp.Compare(other.day, p.day), cmp.Compare(other.ended, p.ended), cmp.Compare(other.started, p.started), strings.Compare(other.id, p.id))
+}
+
+// NewSearch returns what is wrong with a query. Its nodes must name no circuit.
+func NewSearch(q api.RunQuery) (_ *Search, err error) {
+	s := &Search{
+		query: q, since: q.Since.UnixMilli(), until: math.MaxInt64, texts: [][]byte{[]byte(q.Name), []byte(q.User), []byte(q.Account)},
+		after: place{UnsavedDay, math.MaxInt64, math.MaxInt64, ""}, given: map[billing.Key]bool{}, answer: api.FoundRuns{Runs: []api.JobRun{}},
+	}
+	if !q.Until.IsZero() {
+		s.until = q.Until.UnixMilli()
+	}
+	if s.until <= s.since {
+		return nil, fmt.Errorf("the start, %s, is not before the end, %s", calendar.Format(q.Since), calendar.Format(q.Until))
+	}
+	if _, err := fmt.Sscanf(q.After, placeFormat, &s.after.day, &s.after.ended, &s.after.started, &s.after.id); err != nil && q.After != "" {
+		return nil, fmt.Errorf("after must be the next of an earlier answer, not %.60q", q.After)
+	}
+	s.nodes, err = hostlist.NewMatcher(q.Nodes)
+	return s, err
+}
+
+// Wants reports whether a day may add anything.
+func (s *Search) Wants(day joblog.Day) bool {
+	return s.answer.Next == "" && day <= s.after.day && day >= joblog.DayOf(s.query.Since)
+}
+
+// MayFit is a quick test of a record that has not been decoded.
+func (s *Search) MayFit(started int64, encoded []byte) bool {
+	return started < s.until && !slices.ContainsFunc(s.texts, func(text []byte) bool { return !bytes.Contains(encoded, text) })
+}
+
+// Fits reads only a record's label and its end.
+func (s *Search) Fits(r *billing.Record) bool {
+	q := &s.query
+	return r.Started < s.until && cmp.Or(r.Ended, math.MaxInt64) >= s.since && r.Ended != r.Started && strings.Contains(r.Title, q.Name) &&
+		cmp.Or(q.User, r.Owner.User) == r.Owner.User && cmp.Or(q.Account, r.Owner.Account) == r.Owner.Account &&
+		(q.Nodes == "" || strings.HasSuffix(r.Members, billing.Cut) || s.nodes.Meets(r.Members))
+}
+
+// Add takes the fitting runs of one day. It leaves out a saved record if the run has changed since, and has been given as it is now.
+func (s *Search) Add(day joblog.Day, records []billing.Record) {
+	placeOf := func(r *billing.Record) place { return place{day, cmp.Or(r.Ended, math.MaxInt64), r.Started, r.ID} }
+	var fresh []*billing.Record
+	for i := range records {
+		if r := &records[i]; s.after.compare(placeOf(r)) < 0 && !s.given[r.Key] {
+			fresh = append(fresh, r)
+		}
+	}
+	slices.SortFunc(fresh, func(a, b *billing.Record) int { return placeOf(a).compare(placeOf(b)) })
+	for _, r := range fresh {
+		if len(s.answer.Runs) == s.query.Limit {
+			s.answer.Next = fmt.Sprintf(placeFormat, s.after.day, s.after.ended, s.after.started, s.after.id)
+			return
+		}
+		s.answer.Runs, s.after = append(s.answer.Runs, describeRun(r)), placeOf(r)
+		if day == UnsavedDay {
+			s.given[r.Key] = true
+		}
+		if s.query.Nodes != "" && !s.nodes.Meets(wholePart(r.Members)) {
+			s.answer.Unsure++
+		}
+	}
+}
+
+// wholePart returns as much of a hostlist as can be read, if it has been cut short.
+func wholePart(members string) string {
+	if !strings.HasSuffix(members, billing.Cut) {
+		return members
+	}
+	members = members[:max(strings.LastIndex(members, ","), 0)]
+	if strings.LastIndex(members, "[") > strings.LastIndex(members, "]") {
+		return members + "]"
+	}
+	return members
+}
+
+// Answer adds what the archive lacks of the time that was searched.
+func (s *Search) Answer(extent joblog.Extent) api.FoundRuns {
+	if kept := (extent.Sealed + 1).Time(); extent.Sealed != 0 && s.query.Since.Before(kept) && s.answer.Next == "" {
+		s.answer.KeptSince = kept
+	}
+	for _, p := range extent.Lost {
+		if p.Until > s.since {
+			s.answer.Lost = append(s.answer.Lost, describeLost(p))
+		}
+	}
+	return s.answer
+}

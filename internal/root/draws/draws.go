@@ -1,0 +1,129 @@
+// Package draws sums what managers say that jobs and circuits draw now. No lease and no bill depends on it.
+package draws
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/state"
+)
+
+// A manager's word stands this long: on the jobs' draw, and on a part's.
+const drawAge, partAge = 1500 * time.Millisecond, 2500 * time.Millisecond
+
+// Draws has the managers' last words. Every root hears them, so a new leader lacks none.
+type Draws struct {
+	mu     sync.Mutex
+	state  *state.State // the last that was applied; it is only compared
+	served state.Served
+	jobs   [3]int       // by priority
+	heard  []heardDraws // one for each manager, the newest last
+	parts  map[partKey]heardPart
+	swept  time.Time // when parts was last cleared of old words
+}
+
+type partKey struct {
+	enclave string
+	id      uint32
+}
+
+type heardPart struct {
+	wire.PartDraw
+	at time.Time
+}
+
+type heardDraws struct {
+	wire.Draws
+	at time.Time
+}
+
+// Class describes the running jobs of one priority.
+type Class struct {
+	Jobs, Nodes, Throttled int
+	Draw                   power.Watts // of the nodes that managers hear
+}
+
+// Applied must be called after each change to the state.
+func (d *Draws) Applied(s *state.State) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if s.Format() >= state.Format4 {
+		d.jobs = s.Bills.Running()
+	} else if s != d.state || len(s.JobChanges().Jobs) > 0 {
+		d.jobs = [3]int{}
+		for j := range s.Jobs() {
+			d.jobs[j.Priority]++
+		}
+	}
+	d.state, d.served = s, s.Served()
+}
+
+// Hear takes a wire.Draws or a wire.PartDraws.
+func (d *Draws) Hear(m wire.Message) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	switch m := m.(type) {
+	case *wire.Draws:
+		d.heard = slices.DeleteFunc(d.heard, func(h heardDraws) bool { return h.Manager == m.Manager })
+		d.heard = append(d.heard, heardDraws{*m, now})
+	case *wire.PartDraws:
+		if d.parts == nil {
+			d.parts = map[partKey]heardPart{}
+		}
+		if now.Sub(d.swept) > time.Minute {
+			maps.DeleteFunc(d.parts, func(_ partKey, h heardPart) bool { return now.Sub(h.at) > partAge })
+			d.swept = now
+		}
+		for _, part := range m.Parts {
+			d.parts[partKey{m.Enclave, part.Part}] = heardPart{part, now}
+		}
+	}
+}
+
+// Classes sums the running jobs by priority. After a move or a takeover two managers may have counted the same
+// nodes, so it takes their words from the newest on, and stops at the number of nodes that there are.
+func (d *Draws) Classes() map[power.Priority]Class {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	classes := map[power.Priority]Class{}
+	for _, priority := range []power.Priority{power.High, power.Normal, power.Low} {
+		class, counted := Class{Jobs: d.jobs[priority], Nodes: d.served[priority]}, 0
+		for _, h := range slices.Backward(d.heard) {
+			if said := h.Classes[priority]; time.Since(h.at) <= drawAge && counted+int(said.Nodes) <= class.Nodes {
+				counted, class.Throttled, class.Draw = counted+int(said.Nodes), class.Throttled+int(said.Throttled), class.Draw+said.Draw
+			}
+		}
+		classes[priority] = class
+	}
+	return classes
+}
+
+// Circuits sums the parts of each circuit. Those that no manager has told of are unmeasured, at all that is left of what the circuit holds.
+func (d *Draws) Circuits(s *state.State) map[string]drawlog.Draw {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	circuits, now := make(map[string]drawlog.Draw, len(s.Circuits)), time.Now()
+	for _, c := range s.Circuits {
+		var sum drawlog.Draw
+		told := 0
+		for _, p := range c.Parts {
+			if h := d.parts[partKey{p.Enclave.Name, p.ID}]; now.Sub(h.at) <= partAge {
+				sum.Measured, sum.Unmeasured, sum.Bound = sum.Measured+h.Draw, sum.Unmeasured+h.Unmeasured, sum.Bound+cmp.Or(h.Bound, h.Draw)
+				told++
+			}
+		}
+		if told < len(c.Parts) {
+			rest := max(c.Floors()+c.Held()-sum.Bound, 0)
+			sum.Unmeasured, sum.Bound = sum.Unmeasured+rest, sum.Bound+rest
+		}
+		circuits[c.Name] = sum
+	}
+	return circuits
+}

@@ -1,0 +1,63 @@
+package joblog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"wattlease/internal/root/drawlog"
+)
+
+// The pages of the machine's draw are kept for as long as the jobs' totals. They lie in the table meta, which files of every format have.
+
+// maxPages goes by count, and not by a clock, so a wrong one deletes nothing.
+const maxPages = totalDays * 24
+
+func pageKey(from int64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{'p'}, uint64(max(from, 0)))
+}
+
+// putPage keeps the fuller of two pages with one name. There are two if a backup was restored that had the page while it was open.
+func (c *change) putPage(p drawlog.Page) error {
+	key := pageKey(p.From)
+	var old *drawlog.Page
+	_, err := c.meta.get(key, &old)
+	if err != nil || old != nil && old.Sum().Millis >= p.Sum().Millis {
+		return err
+	}
+	if old == nil && c.Pages == maxPages {
+		oldest, value := c.meta.Bucket.Cursor().Seek(pageKey(0))
+		_, err = c.meta.read(oldest, value, &old)
+	}
+	if c.Pages++; old != nil {
+		c.Pages, err = c.Pages-1, errors.Join(err, c.meta.Delete(pageKey(old.From)), c.feed.Delete(placeKey(old.Number)))
+	}
+	_, unpublished := c.publish('p', key, p.Number)
+	return errors.Join(err, unpublished, c.meta.Put(key, encode(p)))
+}
+
+// SumDraw adds the archive's pages and the log's to some steps, and returns the date of the oldest sample, or 0. Call AwaitWhole first.
+func (k *Keeper) SumDraw(steps *drawlog.Steps, ofLog []drawlog.Page) (oldest int64, _ error) {
+	err := k.view(func(c *contents) error {
+		cursor, end := c.meta.Bucket.Cursor(), pageKey(steps.Edges[len(steps.Edges)-1])
+		if key, _ := cursor.Seek(pageKey(0)); len(key) == len(end) {
+			oldest = int64(binary.BigEndian.Uint64(key[1:]))
+		}
+		var page drawlog.Page
+		for key, value := cursor.Seek(pageKey(steps.Edges[0] - drawlog.PageLength)); key != nil && bytes.Compare(key, end) < 0; key, value = cursor.Next() {
+			if _, err := c.meta.read(key, value, &page); err != nil {
+				return err
+			}
+			steps.Add(&page)
+			ofLog = slices.DeleteFunc(ofLog, func(p drawlog.Page) bool { return p.From == page.From })
+		}
+		return nil
+	})
+	for _, page := range ofLog {
+		if steps.Add(&page); oldest == 0 {
+			oldest = page.From
+		}
+	}
+	return oldest, err
+}
