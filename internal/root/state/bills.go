@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"wattlease/internal/base/ranges"
@@ -119,9 +120,10 @@ func (j *Job) Label() billing.Label {
 func (s *State) placeRun(j *Job) {
 	p := billing.Placement{Label: j.Label(), Tag: wire.JobTag(j.Key()), Hostlist: j.Hostlist()}
 	numbers := make([]uint32, 0, j.has)
+	lowest := uint32(math.MaxUint32) // a replica that started from a snapshot has the nodes in another order
 	for n := range j.AllNodes() {
-		if numbers = append(numbers, n.Number); len(numbers) == 1 {
-			p.Order = max(slices.Index(n.sharing, j), 0)
+		if numbers = append(numbers, n.Number); n.Number < lowest {
+			lowest, p.Order = n.Number, max(slices.Index(n.sharing, j), 0)
 		}
 	}
 	p.Nodes = ranges.Of(numbers...)
