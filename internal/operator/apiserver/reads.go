@@ -73,7 +73,10 @@ func (s *server) registerReads() {
 	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s, func(d *detail) *answer[api.Readings] { return d.readings() }))
 	get(s, "jobs", "The announced jobs, the most throttled first", jobReaders, s.jobs)
 	get(s, "job", "What a job has got, while it runs or afterwards", readers, s.job)
-	get(s, "usage", "The energy of ended jobs, by account, user or partition", readers, s.usage)
+	get(s, "runs", "Finds jobs that run or have ended", readers, s.findRuns)
+	get(s, "usage", "The energy of ended jobs, by account, user or partition, and the machine's", readers, s.usage)
+	get(s, "power", "The machine's draw and ceiling, by the minute or in longer steps, for the last 13 months", readers, s.power)
+	get(s, "limit", "How the draw stood to named limits, also after their ends; for a grid token, only its own", limitReaders, s.limitPeriods)
 	get(s, "cap", "The cap", readers, func(ctx context.Context, _ *none) (*answer[api.Cap], error) {
 		seen, err := s.withDepartures(ctx, callerOf(ctx).seen)
 		return encode(seen.DescribeCap()), err

@@ -17,6 +17,7 @@ import (
 
 type limitCmd struct {
 	List    limitListCmd    `cmd:"" default:"withargs" help:"Show the limits that are in effect or still to come."`
+	Show    limitShowCmd    `cmd:"" help:"Show whether the draw kept to a limit, also after its end."`
 	Add     limitAddCmd     `cmd:"" help:"Add a limit, as in: limit add dr --less 20% --from +10m --for 2h"`
 	Set     limitSetCmd     `cmd:"" help:"Change a limit with no gap, as in: limit set dr --until 19:30"`
 	Remove  limitRemoveCmd  `cmd:"" help:"End a limit. One with a ramp is left at that rate, unless you remove it again."`

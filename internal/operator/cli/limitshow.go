@@ -35,15 +35,7 @@ func (cmd *limitShowCmd) Run(ctx context.Context) error {
 }
 
 func printLimitPeriod(p printer, l api.LimitPeriod) {
-	limit := fmt.Sprintf("%s: %s", l.Name, exact(l.LimitW))
-	if l.Share != "" {
-		limit += ", " + l.Share + ","
-	}
-	if l.Circuit != "" {
-		p.row("limit", limit+" on circuit "+l.Circuit)
-	} else {
-		p.row("limit", limit+" on the machine and any other loads")
-	}
+	p.row("limit", l.Name+" of "+api.DescribeLimit(l.LimitW, l.Share, l.Circuit))
 	p.row("time", l.When+map[string]string{api.LimitComing: ", still to come", api.LimitInEffect: ", in effect now"}[l.State])
 	if l.Reason != "" {
 		l.Actor += `, because "` + l.Reason + `"`

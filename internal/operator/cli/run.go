@@ -22,7 +22,8 @@ type Commands struct {
 	Node    nodeCmd    `cmd:"" group:"Operating" help:"Run a node's agent, or list, add, change, move, switch and remove nodes."`
 	Enclave enclaveCmd `cmd:"" group:"Operating" help:"List, create, split, merge and end enclaves."`
 	Job     jobCmd     `cmd:"" group:"Operating" help:"List jobs, show what one got, change a priority, or announce a start or an end."`
-	Usage   usageCmd   `cmd:"" group:"Operating" help:"Sum the energy of ended jobs by account, user or partition."`
+	Usage   usageCmd   `cmd:"" group:"Operating" help:"Sum the energy of ended jobs by account, user or partition, as for a month's bill."`
+	Power   powerCmd   `cmd:"" group:"Operating" help:"Show what the machine drew, and its ceiling, at any time in the last 13 months."`
 	History historyCmd `cmd:"" group:"Operating" help:"Show who changed what, when and why."`
 	Token   tokenCmd   `cmd:"" group:"Operating" help:"List, create and revoke tokens."`
 	Backup  backupCmd  `cmd:"" group:"Operating" help:"Save the cluster's state to a file."`

@@ -3,7 +3,6 @@ package overview
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"wattlease/internal/base/calendar"

@@ -62,6 +62,7 @@ func openScripted(t *testing.T, enclaves ...api.EnclaveReadings) (*script, *brow
 		"/v1/history": always([]api.Entry{}),
 		"/v1/jobs":    always(api.Jobs{Jobs: []api.Job{}}),
 		"/v1/usage":   always(api.UsageReport{Rows: []api.UsageRow{}}),
+		"/v1/limit":   always(api.LimitReport{Periods: []api.LimitPeriod{}}),
 		"/v1/why":     always(api.Why{Kind: "node", Limits: []api.Limit{}}),
 		"/v1/nodes":   always([]api.Node{{State: api.NodeOK}}),
 		"/v1/readings": func(*http.Request) any {

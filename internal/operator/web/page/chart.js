@@ -2,7 +2,7 @@
 import { powerPlot } from "../plot/plot.js";
 import { byId, element } from "./dom.js";
 
-const KEEP_MS = 10 * 60 * 1000;
+export const KEEP_MS = 10 * 60 * 1000;
 
 /** Samples further apart than this are not joined by a line. */
 const GAP_MS = 2000;
@@ -17,7 +17,7 @@ export class Chart {
   #plot = powerPlot(byId("plot"), { lines: ["draw", "most", "settings", "enforced", "cap"], height: 210, live: true });
 
   constructor() {
-    this.#span.onchange = () => this.#draw();
+    this.#span.addEventListener("change", () => this.#draw());
   }
 
   /** Where to ask from. One sample is asked for again, so that an empty answer shows a leader whose clock is behind. */

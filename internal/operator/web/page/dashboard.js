@@ -11,7 +11,9 @@ import { showJobs } from "./jobs.js";
 import { changedLimit, removedLimit } from "./limitform.js";
 import { NodeMap } from "./map.js";
 import { loadUsage } from "./past.js";
+import { loadKeptLimits, PastChart } from "./power.js";
 import { compareNoticeWith } from "./progress.js";
+import { offerSearch } from "./search.js";
 import { showSchedule } from "./schedule.js";
 import { showStatus, showThrottled } from "./status.js";
 
@@ -84,6 +86,10 @@ export function startDashboard(client, mayChange, onError) {
   byId("history-who").oninput = byId("history-hours").onchange = () => historyFeed.refresh();
   const usageFeed = new Feed("usage", 30000, () => loadUsage(client), onError);
   byId("usage-by").onchange = byId("usage-days").onchange = () => usageFeed.refresh();
+  const pastChart = new PastChart();
+  const pastFeed = new Feed("past draw", 30000, () => pastChart.load(client), onError);
+  byId("span").addEventListener("change", () => pastFeed.refresh());
+  offerSearch(client, (id) => selectBelow(id, "job"));
   const feeds = [
     statusFeed,
     mapFeed,
@@ -96,6 +102,8 @@ export function startDashboard(client, mayChange, onError) {
     }, onError),
     historyFeed,
     usageFeed,
+    pastFeed,
+    new Feed("kept limits", 5000, () => loadKeptLimits(client), onError),
   ];
   statusFeed.refresh();
   setInterval(() => {

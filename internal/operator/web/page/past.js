@@ -5,14 +5,14 @@ import { byId, element, number, setRows, setText, shorten, userText } from "./do
 const USAGE_ROWS = 50;
 
 /** @param {number | null} joules */
-function energy(joules) {
+export function energy(joules) {
   if (joules === null) return "unknown";
   const wattHours = joules / 3600;
-  return wattHours < 10 ? `${wattHours.toFixed(1)} Wh` : `${watts(wattHours)}h`;
+  return Math.abs(wattHours) < 10 ? `${wattHours.toFixed(1)} Wh` : `${watts(wattHours)}h`;
 }
 
 /** @param {number} seconds */
-function duration(seconds) {
+export function duration(seconds) {
   if (seconds < 1) return `${Math.round(seconds * 1000)} ms`;
   if (seconds < 120) return `${seconds.toFixed(1)} s`;
   return seconds < 7200 ? `${(seconds / 60).toFixed(1)} min` : `${(seconds / 3600).toFixed(1)} h`;
@@ -42,29 +42,51 @@ export function jobFacts(job) {
 }
 
 /** @param {number} part @param {number} whole */
-function share(part, whole) {
+export function share(part, whole) {
   if (!part) return "–";
   return part < whole / 1000 ? "<0.1%" : `${(100 * part / whole).toFixed(1)}%`;
+}
+
+/** The days that are chosen, as the API takes them. @returns {Record<string, string>} */
+function usageDays() {
+  const choice = element("usage-days", HTMLSelectElement).value;
+  const daysAgo = (/** @type {number} */ days) => new Date(Date.now() - days * 86400000).toISOString().slice(0, 10);
+  if (choice === "last") return { until: daysAgo(new Date().getUTCDate()) };
+  return choice === "0" ? {} : { since: daysAgo(Number(choice) - 1) };
 }
 
 /** @param {import("./api.js").Client} client */
 export async function loadUsage(client) {
   const by = element("usage-by", HTMLSelectElement).value;
-  const days = Number(element("usage-days", HTMLSelectElement).value);
-  const since = new Date(Date.now() - (days - 1) * 86400000).toISOString().slice(0, 10);
   /** @type {import("./types").UsageReport} */
-  const report = await client.call(`/v1/usage?${new URLSearchParams({ by, ...(days > 0 && { since }) })}`);
-  const cut = report.rows.length > USAGE_ROWS ? `; the first ${USAGE_ROWS} of ${count(report.rows.length)}` : "";
-  setText(byId("usage-note"), `jobs that ended since ${report.since}, UTC${cut}${report.lost ? "; some may be missing, as records were lost" : ""}`);
-  setRows(byId("usage"), report.rows.slice(0, USAGE_ROWS).map((row) => ({
+  const report = await client.call(`/v1/usage?${new URLSearchParams({ by, ...usageDays() })}`);
+  const { rows, total, machine } = report;
+  setText(byId("usage-note"), [
+    `jobs that ended from ${report.since} to ${report.until}, UTC`,
+    rows.length > USAGE_ROWS && `the first ${USAGE_ROWS} of ${count(rows.length)}`,
+    report.lost && "some may be missing, as records were lost",
+    machine && machine.unmeasured_s >= 1 && `the total leaves out ${duration(machine.unmeasured_s)} that nobody measured`,
+  ].filter(Boolean).join("; "));
+  setRows(byId("usage"), rows.slice(0, USAGE_ROWS).map((row) => ({
     key: row.others ? "others" : `name ${row.name}`,
-    cells: [
-      row.name ? userText(row.name) : { text: row.others ? "others" : "none given", className: "muted" },
-      number(count(row.jobs)),
-      number((row.gap_node_s > 0 && row.energy_j !== null ? "≥ " : "") + energy(row.energy_j)),
-      number(share(row.throttled_node_s, row.node_s)),
-      number(energy(row.withheld_j)),
-      { text: share(row.gap_node_s, row.node_s), className: row.gap_node_s > 0 ? "number bad" : "number" },
-    ],
+    cells: usageCells(row.name ? userText(row.name) : { text: row.others ? "others" : "none given", className: "muted" }, row),
   })));
+  setRows(byId("usage-total"), machine
+    ? [
+      { key: "outside", cells: ["Outside ended jobs", "", number(energy(report.outside_jobs_j)), "", "", ""] },
+      { key: "total", cells: usageCells("Total", total).with(2, number(energy(machine.energy_j))) },
+    ]
+    : [{ key: "jobs", cells: usageCells("All ended jobs", total) }]);
+}
+
+/** @param {import("./dom.js").Cell} name @param {import("./types").UsageRow} row @returns {import("./dom.js").Cell[]} */
+function usageCells(name, row) {
+  return [
+    name,
+    number(count(row.jobs)),
+    number((row.gap_node_s > 0 && row.energy_j !== null ? "≥ " : "") + energy(row.energy_j)),
+    number(share(row.throttled_node_s, row.node_s)),
+    number(energy(row.withheld_j)),
+    { text: share(row.gap_node_s, row.node_s), className: row.gap_node_s > 0 ? "number bad" : "number" },
+  ];
 }

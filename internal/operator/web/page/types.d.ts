@@ -42,10 +42,17 @@ export interface Saved { revision: number; preview?: Preview; note?: string }
 export interface Progress { enforced: boolean; forgotten?: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }
 export interface JobReport {
   id: string; name?: string; priority: string; user?: string; account?: string; qos?: string; partition?: string; nodes: number; members: string;
-  started: string; ended?: string; end_guessed?: boolean; earlier?: object[]; measured_s: number; gap_s: number;
+  started: string; ended?: string; end_guessed?: boolean; earlier?: object[]; measured_s: number; gap_s: number; throttled_s: number;
   energy_j: number | null; mean_draw_w: number | null; peak_draw_w: number | null; withheld_j: number | null; throttled_by: { seconds: number; text: string }[];
 }
 export interface UsageRow {
   name: string; others?: boolean; jobs: number; energy_j: number | null; withheld_j: number | null; node_s: number; throttled_node_s: number; gap_node_s: number;
 }
-export interface UsageReport { since: string; lost?: { from: string; until: string }[]; rows: UsageRow[] }
+export interface Period { from: string; until: string }
+export interface Drawn { mean_w: number | null; peak_w: number | null; energy_j: number | null; unmeasured_s: number }
+export interface UsageReport { since: string; until: string; lost?: Period[]; rows: UsageRow[]; total: UsageRow; machine: Drawn | null; outside_jobs_j: number | null }
+export interface FoundRuns { runs: JobReport[]; next?: string; unsure?: number; kept_since?: string; lost?: Period[] }
+export interface PowerStep extends Period, Drawn { lowest_ceiling_w: number | null }
+export interface LimitPeriod extends Drawn {
+  name: string; circuit?: string; limit_w: number; state: string; from: string; when: string; before_w: number | null; met?: string; peak_since_met_w: number | null; over_s: number;
+}

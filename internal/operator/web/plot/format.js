@@ -36,6 +36,12 @@ export function timeOfDay(date) {
   return date.toLocaleTimeString("en-GB");
 }
 
+/** Midnight gets its year in place of its time. @param {Date} date */
+export function dayAndTime(date) {
+  const midnight = date.getHours() + date.getMinutes() === 0;
+  return date.toLocaleString("en-GB", { day: "numeric", month: "short", ...(midnight ? { year: "numeric" } : { hour: "2-digit", minute: "2-digit" }) });
+}
+
 /** The browser's time zone may not be that of a limit or of the roots, so a time that stands alone names it. @param {Date} date */
 export function zonedTime(date) {
   return date.toLocaleTimeString("en-GB", { timeStyle: "long" }).replace(" ", "\u00a0");

@@ -1,5 +1,5 @@
 // Power over time, for the live page and the report. uPlot is loaded before it, as a global.
-import { exactWatts, timeOfDay, watts } from "./format.js";
+import { dayAndTime, exactWatts, timeOfDay, watts } from "./format.js";
 
 /**
  * @typedef {object} Mark Something that happened.
@@ -14,6 +14,9 @@ const DASHES = { dotted: [2, 2], dashed: [7, 3] };
 /** Lines differ in dash and width too, so that colour is never the only cue. @type {Record<string, Line>} */
 const LINES = {
   cap: { label: "Cap", colour: "--ink", width: 2, steps: true },
+  ceiling: { label: "Lowest ceiling", colour: "--ink", width: 2, steps: true },
+  mean: { label: "Mean draw", colour: "--blue", width: 1.5, area: true, steps: true },
+  peak: { label: "Peak", colour: "--orange", width: 1.5, style: "dashed", steps: true },
   enforced: { label: "Enforced", colour: "--red", width: 2, style: "dotted", steps: true },
   settings: { label: "Settings", colour: "--orange", width: 1.5, style: "dashed" },
   bounds: { label: "Bounds", colour: "--green", width: 1 },
@@ -98,9 +101,10 @@ function drawMarks(plot, marks, lanes) {
  * @param {string[]} options.lines Keys of LINES.
  * @param {number} options.height
  * @param {boolean} [options.live] Seconds are Unix time, and the caller chooses the range shown.
+ * @param {boolean} [options.dated] Its times are live, and span hours or more.
  * @param {Mark[]} [options.marks] In order of time.
  */
-export function powerPlot(element, { lines, height, live = false, marks = [] }) {
+export function powerPlot(element, { lines, height, dated = false, live = dated, marks = [] }) {
   /** @type {uPlot.Axis} */
   const axis = {
     stroke: () => colour("--muted"),
@@ -108,7 +112,7 @@ export function powerPlot(element, { lines, height, live = false, marks = [] }) 
     grid: { stroke: () => colour("--rule"), width: 1 },
     ticks: { show: false },
   };
-  const time = (/** @type {number} */ s) => (live ? timeOfDay(new Date(s * 1000)) : `${Number(s.toFixed(2))} s`);
+  const time = (/** @type {number} */ s) => (live ? (dated ? dayAndTime : timeOfDay)(new Date(s * 1000)) : `${Number(s.toFixed(2))} s`);
   const lanes = lanesOf(marks);
   const plot = new uPlot({
     width: element.clientWidth,
@@ -125,7 +129,7 @@ export function powerPlot(element, { lines, height, live = false, marks = [] }) 
       ...lines.map((name) => series(LINES[name])),
     ],
     axes: [
-      { ...axis, size: 28, space: 90, values: (_, ticks) => ticks.map(time) },
+      { ...axis, size: 28, space: dated ? 120 : 90, values: (_, ticks) => ticks.map(time) },
       { ...axis, size: 72, values: (_, ticks) => ticks.map(exactWatts) },
     ],
     hooks: { drawAxes: [(self) => drawMarks(self, marks, lanes)] },
