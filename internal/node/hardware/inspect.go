@@ -49,9 +49,10 @@ func Nodes(dir string) ([]string, error) {
 
 // Inspect reads a node's device. It takes no lock, and works whether the agent
 // is running, stopped or dead.
-func Inspect(dir, node string) (State, error) { return inspectBy(clock.Uptime{}, dir, node) }
+func Inspect(dir, node string) (State, error) { return InspectBy(clock.Uptime{}, dir, node) }
 
-func inspectBy(uptime clock.Clock, dir, node string) (State, error) {
+// InspectBy is Inspect for a device that was opened with another clock.
+func InspectBy(uptime clock.Clock, dir, node string) (State, error) {
 	boot, err := thisBoot()
 	if err != nil {
 		return State{}, err

@@ -267,7 +267,7 @@ func TestABoundShowsFromOutside(t *testing.T) {
 	config.Clock, config.Nodes[0].Sheet.Settle = c, time.Second
 	check := func(setting, bound power.Watts, left time.Duration) {
 		t.Helper()
-		s, err := inspectBy(c, config.Dir, "a")
+		s, err := InspectBy(c, config.Dir, "a")
 		got := (time.Duration(s.BoundLeftUS) * time.Microsecond).Round(time.Millisecond)
 		if err != nil || s.Setting != setting || s.Bound != bound || got != left || s.SettleUS != config.Nodes[0].Sheet.Settle.Microseconds() {
 			t.Errorf("got %+v, %v; want %v under %v for %v", s, err, setting, bound, left)

@@ -2,6 +2,7 @@ package overview
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"wattlease/internal/base/calendar"
@@ -80,6 +81,10 @@ func (p limitPeriod) describe(tallies []drawlog.Tally, end int64) api.LimitPerio
 		if from <= t.From && t.From < until {
 			sum.Add(t)
 		}
+	}
+	if sum.Until > until {
+		within := func(n int64) int64 { return int64(math.Round(float64(n) * float64(until-from) / float64(sum.Until-from))) }
+		sum.Span.Millis, sum.Span.Joules, sum.Over = within(sum.Span.Millis), within(sum.Span.Joules), min(sum.Over, until-from)
 	}
 	d := api.LimitPeriod{
 		Name: l.Name, Circuit: l.Circuit, LimitW: int64(l.Watts), Share: l.Share, Actor: l.Actor, Reason: l.Reason,

@@ -10,6 +10,9 @@ const (
 	// longestStand is for how long a sample stands if the next is late. The rest of that time is unmeasured.
 	longestStand = 1500
 
+	// So many samples are kept. A limit that is added "now" starts at a whole second, and up to two before it was asked for.
+	keptSamples = 8
+
 	// The draw before a limit is the mean over one to two times this.
 	beforeWindow = 30_000
 )
@@ -62,9 +65,9 @@ type Limit struct {
 
 // Recorder sums one leader's samples. Its zero value is ready for a new term.
 type Recorder struct {
-	last    Sample
+	recent  []Sample // the newest last
 	entry   Entry
-	bearing map[string]bool // the limits that bore on the last sample
+	bearing map[string]int64 // the limits that bore on the last sample, each with the start of that period
 
 	// These have the recent draw of each circuit, and under "" the machine's. The newer began at turned.
 	newer, older map[string]Span
@@ -73,31 +76,46 @@ type Recorder struct {
 
 // Add lets the last sample stand until this one. limitsSince returns the first period of each limit that had not ended by a date.
 func (r *Recorder) Add(next Sample, limitsSince func(date int64) []Limit) {
-	s := r.last
-	r.last = next
-	until := min(next.At, s.At+longestStand)
-	if s.At == 0 || until <= s.At {
+	r.recent = append(r.recent[max(len(r.recent)+1-keptSamples, 0):], next)
+	last := len(r.recent) - 2
+	if last < 0 || next.At <= r.recent[last].At { // the clocks may have been set back
+		r.recent = []Sample{next}
 		return
 	}
+	s, until := r.recent[last], r.standsUntil(last)
 	for from := s.At; from < until; from = (from/Minute + 1) * Minute {
 		r.addMinute(&s, from, min(until, (from/Minute+1)*Minute))
 	}
-	bearing := map[string]bool{}
+	bearing := map[string]int64{}
 	for _, l := range limitsSince(s.At) {
-		from, until := max(s.At, l.From), min(until, l.Until)
-		if from >= until && !l.Approaches {
-			continue
+		if l.From < until || l.Approaches {
+			r.addTally(l)
+			bearing[l.Name] = l.From
 		}
-		tally := l.tally(s.subject(l.Circuit), from, until)
-		if bearing[l.Name] = true; !r.bearing[l.Name] {
-			recent := r.older[l.Circuit]
-			recent.Add(r.newer[l.Circuit])
-			tally.Before = recent.Mean()
-		}
-		r.entry.Tallies = withTally(r.entry.Tallies, tally)
 	}
 	r.bearing, r.entry.Until = bearing, until
 	r.remember(&s, until-s.At)
+}
+
+func (r *Recorder) standsUntil(i int) int64 {
+	return min(r.recent[i+1].At, r.recent[i].At+longestStand)
+}
+
+// addTally counts the last whole sample for a limit, or all the recent ones for a period that is new.
+func (r *Recorder) addTally(l Limit) {
+	tally, first := Tally{Name: l.Name, From: l.From}, 0
+	switch from, bore := r.bearing[l.Name]; {
+	case !bore:
+		before := r.older[l.Circuit]
+		before.Add(r.newer[l.Circuit])
+		tally.Before = before.Mean()
+	case from == l.From:
+		first = len(r.recent) - 2
+	}
+	for i := first; i < len(r.recent)-1; i++ {
+		tally.Add(l.tally(r.recent[i].subject(l.Circuit), max(r.recent[i].At, l.From), min(r.standsUntil(i), l.Until)))
+	}
+	r.entry.Tallies = withTally(r.entry.Tallies, tally)
 }
 
 func (r *Recorder) addMinute(s *Sample, from, until int64) {
@@ -111,7 +129,7 @@ func (r *Recorder) addMinute(s *Sample, from, until int64) {
 }
 
 func (l *Limit) tally(d Draw, from, until int64) Tally {
-	t := Tally{Name: l.Name, From: l.From}
+	t := Tally{Until: until}
 	if from >= until || d.Measured <= 0 {
 		return t
 	}

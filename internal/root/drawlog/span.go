@@ -44,9 +44,10 @@ func (s *Span) Mean() power.Watts {
 
 // Tally sums the samples of one period of a named limit.
 type Tally struct {
-	Name string
-	From int64 // the period's start
-	Span Span
+	Name  string
+	From  int64 // the period's start
+	Until int64 // where its samples end. A limit that is removed ends at a whole second, up to two before this
+	Span  Span
 
 	Before power.Watts `cbor:",omitempty"` // the mean draw just before the limit began to bear; 0 if that is not known
 	Over   int64       `cbor:",omitempty"` // milliseconds in which the draw was above the limit
@@ -66,5 +67,5 @@ func (t *Tally) Add(later Tally) {
 		t.Before = cmp.Or(later.Before, t.Before)
 	}
 	t.Span.Add(later.Span)
-	t.Over += later.Over
+	t.Over, t.Until = t.Over+later.Over, later.Until
 }

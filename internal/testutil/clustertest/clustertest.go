@@ -168,12 +168,12 @@ func (c *Cluster) StartNodes() {
 	})
 	for first := 0; first < Nodes; first += rackSize {
 		devices, agents := hardware.Config{Dir: c.Devices, Clock: c.Host.Clock}, agentd.Config{Addr: anyPort, Roots: c.Config.Roots, Network: c.Host.Network}
-		demand := model.Steady([...]power.Watts{Max, Min}[2*first/Nodes])
+		demand := [...]power.Watts{Max, Min}[2*first/Nodes]
 		for _, name := range names[first : first+rackSize] {
-			devices.Nodes = append(devices.Nodes, hardware.Node{Name: name, Sheet: c.Config.Sheet(name), Demand: demand})
+			devices.Nodes = append(devices.Nodes, hardware.Node{Name: name, Sheet: c.Config.Sheet(name), Demand: model.Steady(demand)})
 			agents.Nodes = append(agents.Nodes, agentd.Node{Name: name, Key: secret.Node(name)})
 		}
-		c.racks = append(c.racks, &rack{hardware: devices, agents: agents})
+		c.racks = append(c.racks, &rack{hardware: devices, agents: agents, demand: demand})
 		c.StartRack(len(c.racks))
 	}
 	c.Await("the nodes to get their watts", func(s api.Status) bool { return s.Answering == Nodes && s.DrawW > Nodes/2*(Min+Max)*99/100 })
@@ -183,7 +183,18 @@ func (c *Cluster) StartNodes() {
 type rack struct {
 	hardware hardware.Config
 	agents   agentd.Config
+	demand   power.Watts // of each node
 	stop     func()
+}
+
+// TrueDraw returns what a rack's devices let their nodes draw now.
+func (c *Cluster) TrueDraw(rack int) (sum power.Watts) {
+	for _, node := range c.racks[rack-1].hardware.Nodes {
+		device, err := hardware.InspectBy(c.Host.Clock, c.Devices, node.Name)
+		c.check(err)
+		sum += min(device.Bound, c.racks[rack-1].demand)
+	}
+	return sum
 }
 
 // StartRack starts agents that are stopped.

@@ -29,6 +29,9 @@ function queryOf(form) {
   return new URLSearchParams(filled.map(({ name, type, value }) => [name, type === "datetime-local" ? new Date(value).toISOString() : value.trim()]));
 }
 
+/** On a phone, the zone takes a line of its own. @param {string} time */
+const timeCell = (time) => number(when(time).replace("\u00a0", " "));
+
 /** @param {import("./types").FoundRuns} found @param {(id: string) => void} onSelect */
 function showFound({ runs, next, unsure, kept_since: keptSince, lost }, onSelect) {
   setText(byId("runs-note"), [
@@ -43,8 +46,8 @@ function showFound({ runs, next, unsure, kept_since: keptSince, lost }, onSelect
     cells: [
       userText([shortJobLabel(run.id, run.name), run.user, run.account].filter(Boolean).join(", "), () => onSelect(run.id)),
       number(count(run.nodes)),
-      number(when(run.started)),
-      number(run.ended ? when(run.ended) : "running"),
+      timeCell(run.started),
+      run.ended ? timeCell(run.ended) : number("running"),
       number((run.gap_s > 0 && run.energy_j !== null ? "≥ " : "") + energy(run.energy_j)),
       number(share(run.throttled_s, run.measured_s + run.gap_s)),
     ],

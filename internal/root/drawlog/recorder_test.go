@@ -1,0 +1,42 @@
+package drawlog
+
+import (
+	"testing"
+
+	"wattlease/internal/base/power"
+)
+
+// record plays one sample a second from 59 s on, under a limit of 100 W from 61 s to 65 s. Each sample is an entry of its own.
+func record(loads power.Watts, draws ...Draw) (log Log) {
+	var r Recorder
+	for i, d := range draws {
+		r.Add(Sample{At: 59_000 + 1000*int64(i), Machine: d, Ceiling: 200 - power.Watts(i), Loads: loads}, func(int64) []Limit {
+			return []Limit{{Name: "dr", Watts: 100, From: 61_000, Until: 65_000}}
+		})
+		if e := r.Take(true); e != nil {
+			log.Apply(e, func() {})
+		}
+	}
+	return log
+}
+
+func TestATallyTellsADrawOverTheLimitFromNoiseAndFromSilence(t *testing.T) {
+	free := Draw{Measured: 150, Bound: 200}
+	log := record(0, free, free, free, Draw{Measured: 60, Unmeasured: 60, Bound: 120}, Draw{Measured: 90, Bound: 100}, Draw{Measured: 102, Bound: 100}, free, free)
+	want := Tally{Name: "dr", From: 61_000, Until: 65_000, Span: Span{Millis: 3500, Joules: 402, Peak: 150}, Before: 150, Over: 1000, Met: 63_000, PeakSinceMet: 102}
+	if len(log.Tallies) != 1 || log.Tallies[0] != want {
+		t.Errorf("the tallies are %+v", log.Tallies)
+	}
+	steps := NewSteps(Minute, 2*Minute)
+	if steps.Add(&log.Open); steps.Spans[0] != (Span{Millis: 5500, Joules: 702, Peak: 150, LowestCeiling: 194, HighestCeiling: 199}) {
+		t.Errorf("the second minute is %+v", steps.Spans[0])
+	}
+}
+
+func TestOtherLoadsCountAgainstALimitAndNotAsTheMachinesEnergy(t *testing.T) {
+	d := Draw{Measured: 90, Bound: 90}
+	log := record(20, d, d, d, d)
+	if tally := log.Tallies[0]; tally.Over != 1000 || tally.Span.Peak != 110 || log.Open.Sum().Joules != 270 {
+		t.Errorf("the log is %+v", log)
+	}
+}
