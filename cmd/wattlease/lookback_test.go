@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -20,7 +21,9 @@ func (s *site) playANight() {
 	s.run(0, words("job", "start", "8", "n[17-32]", "--name", "fold", "--user", "bob", "--account", "genes"))
 	s.run(0, words("limit", "add", "dr", "130kW", "--reason", "the utility called"))
 	eventually(s.t, "the limit is met and the job measured", func() bool {
-		return !ask[api.LimitReport](s, "limit", "show", "dr").Periods[0].Met.IsZero() && ask[api.JobReport](s, "job", "show", "7").MeasuredS > 1
+		dr := ask[api.LimitReport](s, "limit", "show", "dr").Periods[0]
+		lasted := time.Since(dr.From) > 4*time.Second // a removal is dated up to 2 s early, and a limit that had no time leaves no period
+		return lasted && !dr.Met.IsZero() && ask[api.JobReport](s, "job", "show", "7").MeasuredS > 1
 	})
 	s.run(0, words("limit", "remove", "dr"))
 	s.run(0, words("job", "end", "7"))
@@ -40,7 +43,8 @@ func TestAnOperatorLooksBack(t *testing.T) {
 
 	month := ask[api.JobReport](s.site, "job", "show", "7").Ended.UTC().Format("2006-01")
 	bill := s.run(0, words("usage", "--month", month, "--unit", "kWh", "--csv"), `,energy_kwh,.*\nclimate,1,.*\n.*outside ended jobs.*\n.*total`)
-	rows := must(csv.NewReader(strings.NewReader(bill[strings.Index(bill, "account,"):])).ReadAll())
+	_, table, _ := strings.Cut(bill, "account") // notes may come before it
+	rows := must(csv.NewReader(strings.NewReader(table)).ReadAll())
 	kWh := func(row int) float64 { return must(strconv.ParseFloat(rows[row][3], 64)) }
 	if kWh(1) <= 0 || math.Abs(kWh(1)+kWh(2)-kWh(3)) > 0.0015 {
 		t.Errorf("the bill does not add up:\n%s", bill)

@@ -71,11 +71,14 @@ func (cmd *jobListCmd) query() (q api.RunQuery, err error) {
 
 // findRuns fetches as many pages as the query's limit takes. It returns the last, with the unsure runs of all.
 func findRuns(ctx context.Context, c *client.Client, q api.RunQuery, visit func([]api.JobRun)) (api.FoundRuns, error) {
+	var visiting sync.WaitGroup // while the next page is fetched
+	defer visiting.Wait()
 	for left, unsure := q.Limit, 0; ; {
 		q.Limit = min(left, api.MaxFound)
 		page, err := c.FindRuns(ctx, q)
-		visit(page.Runs)
 		page.Unsure += unsure
+		visiting.Wait()
+		visiting.Go(func() { visit(page.Runs) })
 		if left -= len(page.Runs); err != nil || page.Next == "" || left == 0 {
 			return page, err
 		}

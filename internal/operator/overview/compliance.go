@@ -83,7 +83,9 @@ func (p limitPeriod) describe(tallies []drawlog.Tally, end int64) api.LimitPerio
 		}
 	}
 	if sum.Until > until {
-		within := func(n int64) int64 { return int64(math.Round(float64(n) * float64(until-from) / float64(sum.Until-from))) }
+		within := func(n int64) int64 {
+			return int64(math.Round(float64(n) * float64(until-from) / float64(sum.Until-from)))
+		}
 		sum.Span.Millis, sum.Span.Joules, sum.Over = within(sum.Span.Millis), within(sum.Span.Joules), min(sum.Over, until-from)
 	}
 	d := api.LimitPeriod{

@@ -69,7 +69,12 @@ func (s *Search) Wants(day joblog.Day) bool {
 
 // MayFit is a quick test of a record that has not been decoded.
 func (s *Search) MayFit(started int64, encoded []byte) bool {
-	return started < s.until && !slices.ContainsFunc(s.texts, func(text []byte) bool { return !bytes.Contains(encoded, text) })
+	return started < s.until && !slices.ContainsFunc(s.texts, func(text []byte) bool { return !bytes.Contains(encoded, text) }) &&
+		(s.query.Nodes == "" || s.mayHaveNodes(cmp.Or(billing.MembersIn(encoded), billing.Cut)))
+}
+
+func (s *Search) mayHaveNodes(members string) bool {
+	return strings.HasSuffix(members, billing.Cut) || s.nodes.Meets(members)
 }
 
 // Fits reads only a record's label and its end.
@@ -77,7 +82,7 @@ func (s *Search) Fits(r *billing.Record) bool {
 	q := &s.query
 	return r.Started < s.until && cmp.Or(r.Ended, math.MaxInt64) >= s.since && r.Ended != r.Started && strings.Contains(r.Title, q.Name) &&
 		cmp.Or(q.User, r.Owner.User) == r.Owner.User && cmp.Or(q.Account, r.Owner.Account) == r.Owner.Account &&
-		(q.Nodes == "" || strings.HasSuffix(r.Members, billing.Cut) || s.nodes.Meets(r.Members))
+		(q.Nodes == "" || s.mayHaveNodes(r.Members))
 }
 
 // Add takes the fitting runs of one day. It leaves out a saved record if the run has changed since, and has been given as it is now.

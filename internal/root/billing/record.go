@@ -3,6 +3,8 @@ package billing
 import (
 	"cmp"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"wattlease/internal/base/power"
 )
 
@@ -26,6 +28,19 @@ type Label struct {
 	Priority power.Priority `cbor:"5,keyasint,omitempty"`  // the last that it had
 	Members  string         `cbor:"6,keyasint"`            // a hostlist of the most nodes that it had, shortened to maxMembers
 	Repeat   bool           `cbor:"22,keyasint,omitempty"` // its job has had an earlier run
+}
+
+// MembersIn returns the Members of a record in CBOR, or "" if it cannot find them. It reads no further than that.
+func MembersIn(record []byte) (members string) {
+	const membersKey = 6
+	var skipped cbor.RawMessage
+	for rest := record[min(len(record), 1):]; len(rest) > 0; rest, _ = cbor.UnmarshalFirst(rest[1:], &skipped) { // the map's head and each key take one byte
+		if rest[0] == membersKey {
+			_, _ = cbor.UnmarshalFirst(rest[1:], &members)
+			break
+		}
+	}
+	return members
 }
 
 // Record is what one run of a job got. Once it is saved it never changes: later knowledge makes another, which names it.

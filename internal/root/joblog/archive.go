@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+	"golang.org/x/sync/errgroup"
 
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/boltfile"
@@ -55,6 +56,12 @@ type storedRecord struct {
 	Record billing.Record
 }
 
+// splitStored takes an encoded storedRecord apart, without reading its record.
+func splitStored(data []byte) (place uint64, record []byte) {
+	record, _ = decoder.UnmarshalFirst(data[min(len(data), 1):], &place) // past the array's head; no place is 0
+	return place, record
+}
+
 // archive holds the records of ended jobs, and their totals by day, in one bbolt file.
 type archive struct {
 	db       *bbolt.DB
@@ -98,25 +105,26 @@ func (c *contents) open(tx *bbolt.Tx, plain bool) error {
 	return nil
 }
 
-func openBolt(path string) (*archive, error) {
+// openBolt maps that many bytes at once. Each time that bbolt maps more, it copies all that the transaction has changed.
+func openBolt(path string, mapped int) (*archive, error) {
 	a := &archive{maxBytes: maxBytes}
 	open := func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
 		a.file, err = os.OpenFile(name, flag, mode)
 		return a.file, err
 	}
 	var err error
-	a.db, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType, OpenFile: open})
+	a.db, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType, OpenFile: open, InitialMmapSize: mapped})
 	return a, err
 }
 
 // createArchive gives the file its name only once fill has succeeded, so that a file with that name has all its parts.
-func createArchive(path string, h head, fill func(*archive) error) error {
+func createArchive(path string, h head, mapped int, fill func(*archive) error) error {
 	draft := path + ".new"
 	defer os.Remove(draft)
 	if err := os.RemoveAll(draft); err != nil {
 		return err
 	}
-	a, err := openBolt(draft)
+	a, err := openBolt(draft, mapped)
 	if err != nil {
 		return err
 	}
@@ -152,15 +160,13 @@ func (a *archive) view(look func(*contents) error) error {
 }
 
 func (c *contents) verify() error {
+	var checks errgroup.Group
 	for _, t := range c.tables() {
-		if t.Bucket == nil {
-			continue
-		}
-		if err := t.Verify(); err != nil {
-			return err
+		if t.Bucket != nil {
+			checks.Go(func() error { return guard(t.Verify) })
 		}
 	}
-	return nil
+	return checks.Wait()
 }
 
 // change is one transaction that writes.

@@ -137,13 +137,10 @@ func (c *contents) addItem(b *rawBatch, item []byte) (size int, err error) {
 	var place uint64
 	switch kind, key := item[0], item[1:]; kind {
 	case 'j':
-		var stored struct {
-			_      struct{} `cbor:",toarray"`
-			Place  uint64
-			Record cbor.RawMessage
-		}
-		size, err = c.jobs.get(key, &stored)
-		b.Records, place = append(b.Records, stored.Record), stored.Place
+		var stored, record []byte
+		stored, err = c.jobs.Unwrap(key, c.jobs.Bucket.Get(key))
+		place, record = splitStored(stored)
+		b.Records, size = append(b.Records, slices.Clone(record)), len(stored)
 	case 'p':
 		var page cbor.RawMessage
 		if size, err = c.meta.get(key, &page); size > 0 {

@@ -66,7 +66,7 @@ func touch(path string) {
 func (f *file) start(creating bool) (found follower) {
 	defer touch(filepath.Join(filepath.Dir(f.path), witnessName))
 	if creating && !exists(f.path) {
-		_ = createArchive(f.path, head{Native: true}, leaveEmpty) // the next use tries again, and reports
+		_ = createArchive(f.path, head{Native: true}, 0, leaveEmpty) // the next use tries again, and reports
 	}
 	err := f.attempt(func(a *archive) (err error) {
 		found, err = a.follower()
@@ -174,7 +174,7 @@ func (f *file) open() error {
 	}
 	var past lack
 	past.add(0, Period{0, f.now()})
-	if err := createArchive(f.path, head{Lacks: past}, leaveEmpty); err != nil {
+	if err := createArchive(f.path, head{Lacks: past}, 0, leaveEmpty); err != nil {
 		return err
 	}
 	return f.openChecked()
@@ -185,7 +185,7 @@ func (f *file) openChecked() error {
 		return err
 	}
 	err := guard(func() error {
-		a, err := openBolt(f.path)
+		a, err := openBolt(f.path, 0)
 		if err != nil {
 			return err
 		}

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/drawlog"
 )
 
 var (
@@ -65,11 +66,47 @@ func BenchmarkAMonthOfJobs(b *testing.B) {
 	}
 }
 
+// BenchmarkLookingBack times whole commands against three real roots that have all that they keep.
+func BenchmarkLookingBack(b *testing.B) {
+	if *program == "" {
+		b.Skip("name a build of wattlease with -binary")
+	}
+	cluster, disks := filepath.Join(b.TempDir(), "cluster"), b.TempDir()
+	fillDisks(b, disks, 3)
+	must(0, exec.Command(*program, "init", cluster, "--nodes", "n[0001-9600]", "--cap", "24MW", "--roots", "127.0.77.1,127.0.77.2,127.0.77.3").Run())
+	for _, id := range []string{"1", "2", "3"} {
+		root := exec.CommandContext(b.Context(), *program, "root", "--cluster", cluster, "--create", "--id", id, "--data", filepath.Join(disks, "root-"+id))
+		must(0, root.Start())
+		b.Cleanup(func() { _ = root.Wait() }) // it has been killed
+	}
+	timeCommand(b, cluster, "ACCOUNT", "usage", "--timeout", "2m")
+	for _, c := range []struct{ command, wanted string }{
+		{"job show 1800000", "ocean"},
+		{"job list --since 2d", "ocean"},
+		{"job list --user user1999 --csv", "ocean"},
+		{"job list --nodes n9507 --csv", "ocean"},
+		{"job list --name ocean --account project1 --nodes n9600", "no job"},
+		{"job list --csv", "ocean"},
+		{"usage --month last --unit kWh --by user", "(total)"},
+		{"usage --since 420d --by user", "(total)"},
+		{"power --since 1d --step 15m", "all"},
+		{"power --since 31d --step 1m --csv", "24000000"},
+		{"power --since 410d --step 1d", "all"},
+		{"backup " + filepath.Join(disks, "backup"), "700000 job records"},
+	} {
+		var took []time.Duration
+		for range *pairs {
+			took = append(took, timeCommand(b, cluster, c.wanted, strings.Fields(c.command)...).Round(time.Millisecond))
+		}
+		fmt.Printf("%.55s: %v\n", c.command, took) // a benchmark's log keeps only ten lines
+	}
+}
+
 func median[T float64 | time.Duration](values []T) T {
 	return slices.Sorted(slices.Values(values))[len(values)/2]
 }
 
-// fill gives an archive 13 months of 20,000 jobs a day, by 2,000 users.
+// fill gives an archive 13 months of the draw, and of 20,000 jobs a day by 2,000 users.
 func fill(a *archive, last Day) {
 	id := 1_000_000
 	for day := last - totalDays + 1; day <= last; day++ {
@@ -79,14 +116,21 @@ func fill(a *archive, last Day) {
 		}
 		for i := range records {
 			id++
+			node := 1 + id*37%9400
+			members := fmt.Sprintf("n[%04d-%04d,%04d-%04d]", node, node+7, node+100, node+107)
 			r := ended(fmt.Sprint(id), day, fmt.Sprint("user", i%2000), 3e10)
-			r.Started, r.Title, r.Members, r.Nodes, r.Peak = r.Ended-1e6, "ocean-ensemble-member", "n[0001-0008,0100-0107]", 16, 48_000
+			r.Started, r.Title, r.Members, r.Nodes, r.Peak = r.Ended-1e6, "ocean-ensemble-member", members, 16, 48_000
 			r.Owner.Account, r.Owner.Partition, r.Owner.QOS = fmt.Sprint("project", i%400), "gpu", "normal"
 			r.Holds = []billing.Hold{{Code: "cap", NodeMillis: 1e7}, {Code: "catching_up", NodeMillis: 1e4}}
 			r.Sums.Had, r.Sums.Throttled, r.Sums.Withheld = 16e6, 1e7, 1e9
 			records[i] = numbered(r, firstNumber+uint64(id), 0)
 		}
-		must(a.save(news{records: records}, 0))
+		pages := make([]drawlog.Page, 24)
+		for i := range pages {
+			hour := int64(day)*24 + int64(i)
+			pages[i] = pageOf(hour, uint64(hour), 60)
+		}
+		must(a.save(news{records: records, pages: pages}, 0))
 	}
 }
 

@@ -46,7 +46,8 @@ func (k *Keeper) Sift(day Day, mayKeep func(started int64, encoded []byte) bool,
 			sift := func() error {
 				for _, key := range share {
 					_, value := jobs.Seek(key)
-					if encoded, err := c.jobs.Unwrap(key, value); err == nil && !mayKeep(int64(binary.BigEndian.Uint64(key[len(key)-8:])), encoded) {
+					data, err := c.jobs.Unwrap(key, value)
+					if _, encoded := splitStored(data); err == nil && !mayKeep(int64(binary.BigEndian.Uint64(key[len(key)-8:])), encoded) {
 						continue
 					}
 					var stored storedRecord

@@ -21,7 +21,7 @@ func (a *archive) hasFormat1() bool {
 // upgrade replaces a file of format 1 with a copy that has checksums. Until the copy is whole, the old file stays as it is.
 func (f *file) upgrade() error {
 	old := f.archive
-	err := guard(func() error { return createArchive(f.path, head{}, old.copyTo) })
+	err := guard(func() error { return createArchive(f.path, head{}, 4*maxBytes, old.copyTo) })
 	switch {
 	case errors.Is(err, boltfile.ErrDamaged):
 		_ = f.setAside(err) // if it stays, the next use tries again
