@@ -53,6 +53,23 @@ func (l *link) trip(now clock.Time) (shortest time.Duration, newest uint64) {
 	return shortest, newest
 }
 
+// hasFallenSilent reports whether the link has carried answers, and none lately though it has been tried all that time.
+func (l *link) hasFallenSilent(now clock.Time) bool {
+	var last beat
+	for _, b := range l.beats {
+		if b.answered != clock.Never && b.number > last.number {
+			last = b
+		}
+	}
+	var tried time.Duration
+	for _, b := range l.beats {
+		if b.number != 0 && b.sent > last.answered {
+			tried += heartbeat
+		}
+	}
+	return last.number != 0 && min(tried, now.Sub(last.answered)) >= lately
+}
+
 // lag returns the round trip, plus a charge for the share of heartbeats after that one that were lost.
 func (l *link) lag(now clock.Time, after uint64) time.Duration {
 	trip, newest := l.trip(now)

@@ -29,6 +29,10 @@ const (
 
 	// RootRenewal is the longest time between two renewals of an enclave's lease.
 	RootRenewal = 100 * time.Millisecond
+
+	// TooFarToSurvey is the round trip to the roots from which a manager that is cut from its nodes is replaced without a survey. Missing
+	// a node takes up to 0.85 s of its NodeTerm. A survey and a takeover then take five round trips and 0.3 s, and a slow write more.
+	TooFarToSurvey = 240 * time.Millisecond
 )
 
 // Stretch returns how long a parent whose clock is 5% fast must wait to be sure
