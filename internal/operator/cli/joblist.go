@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"regexp"
+	"sync"
 
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
