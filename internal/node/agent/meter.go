@@ -68,6 +68,7 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts,
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.
 		mean := (m.mostDrawn(r.At, window, now) + m.mostDrawn(r.At, window/2, now) + 1) / 2
 		m.conduct.judge(r.At, m.sheet.Sample, m.leastDrawn(), mean, m.possible())
+		sample.Departing = m.conduct.departs()
 		m.gauge.Observe(sample, short)
 	}
 	m.dips.note(r.At, m.draw, r.Throttled, m.sheet.Device)

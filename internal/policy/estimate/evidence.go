@@ -34,7 +34,7 @@ func (n *Node) gather(now clock.Time, e *Evidence) {
 	ahead := r.draw + j.mean(stateTrend)*float32(roundTrip(n.timing).Seconds())
 	e.Need = n.need
 	e.Anchors = [Anchors]float32{r.draw, h.level.least - h.level.doubt/2, n.aim, h.high, h.low, h.crest, h.top, h.usual, movers, j.mean(stateCrest), ahead, 1,
-		j.mean(stateReach), j.mean(stateAim), h.lately.highest(), h.known, r.bound, h.idle}
+		max(j.peaks.hidden(j), j.mean(stateLately)), j.mean(stateAim), h.lately.highest(), h.known, r.bound, h.idle}
 
 	f := e.Features[:0]
 	for _, anchor := range e.Anchors[1 : Anchors-3] {
@@ -74,7 +74,7 @@ func (n *Node) appendPeers(f []float32) []float32 {
 	}
 	gap := j.mean(stateGap)
 	return append(f, squash(j.events[0][eventChange]*each, step), sqrt(max(each, 1.0/32)), is(n.rank%lookoutEvery == 0), j.mean(statePinned), j.mean(stateOutgrown), j.mean(stateOftenPinned),
-		squash(j.mean(stateDraw)-h.last.draw, step), j.mean(stateClipped), squash(j.mean(stateJitter), step),
+		squash(j.mean(stateDraw)-h.last.draw, step), j.peaks.slope, squash(j.mean(stateJitter), step),
 		squash(gap, step), squash(h.gap-gap, abs(gap)+fine/4), squash(j.mean(stateGapApart), fine), squash(h.crest-j.mean(stateCrest), step),
 		squash(j.mean(stateWaitsApart), 0.05), squash(h.waits-j.mean(stateWaits), 0.1), squash(j.mean(stateDipApart), j.mean(stateDip)/4+float32(n.timing.Sample.Seconds())/2),
 		is(j.hinted), 5*(n.need-j.mean(stateNeed)))

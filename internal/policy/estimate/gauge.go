@@ -16,6 +16,7 @@ type Sample struct {
 	Throttled bool        // as the sensor says, if it has a flag
 	Bound     power.Watts // the mean over its window
 	Unsteady  power.Watts // as in wire.Sensed
+	Departing bool        // the device has lately drawn more than it was let
 	Highest   power.Watts // the most that the node may have been let draw in its window
 }
 
@@ -68,7 +69,7 @@ func (g *Gauge) Observe(s Sample, short bool) {
 
 func (g *Gauge) calibrate(s Sample) {
 	shown := (float64(s.Draw)-0.5)/float64(s.Highest) - g.sheet.Error // readings are rounded
-	if shown > 1+g.sheet.Bias {
+	if shown > 1+g.sheet.Bias || s.Departing {
 		// Real nodes pass their settings for a while when demand jumps. The readings on either side hold part of that.
 		g.gain, g.overshot = 1-g.sheet.Bias, s.At
 	}

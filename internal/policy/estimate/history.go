@@ -13,7 +13,6 @@ type history struct {
 	freed        clock.Time // when a reading was last free
 	level        level
 	rhythm       rhythm
-	peaks        peaks
 	lately       lately
 
 	// These are of the present job, or of the present time with none.
@@ -31,6 +30,7 @@ type history struct {
 	trend    float32 // the change of the level in a second, apart from steps
 	jitter   float32 // the mean change from one report to the next
 	gap      float32 // the mean of the watts left unused, outside the job's dips
+	unused   float32 // how far even its highest readings have lately been under its bound
 	pinned   float32 // the part of the recent readings that were
 	waits    float32 // the long mean of the part of the time for which it is well under its bound
 	rises    float32 // a count of large rises, which fades
@@ -57,7 +57,7 @@ func (h *history) restart(now clock.Time, hasJob bool) {
 	}
 	h.began, h.hasJob, h.readings, h.seenFree, h.rhythm = now, hasJob, 0, false, rhythm{}
 	h.known, h.high, h.low, h.crest = guess, guess, h.idle, guess
-	h.trend, h.gap, h.rises, h.peaks, h.freed = 0, 0, 0, peaks{}, now
+	h.trend, h.gap, h.rises, h.unused, h.freed = 0, 0, 0, 0, now
 }
 
 // add takes in a reading. One whose window began before the job did says nothing of the job.
@@ -83,7 +83,6 @@ func (h *history) add(next reading, j *job, t datasheet.Timing) {
 	h.level.add(r, &h.before, t)
 	h.followMeans(j, t)
 	h.followLevels(t)
-	h.peaks.add(r, &h.before)
 	if !r.pinned {
 		h.freed = r.at
 	}
@@ -98,6 +97,7 @@ func (h *history) followMeans(j *job, t datasheet.Timing) {
 	r := &h.last
 	recent, change := max(h.weight(t, memory), r.count/h.readings), r.draw-h.before.draw
 	h.jitter += recent * (abs(change) - h.jitter)
+	h.unused += h.weight(t, time.Second+t.Sample) * (min(r.bound-h.lately.highest(), 2*deepestSwing) - h.unused)
 	h.pinned += recent * (r.atBound - h.pinned)
 	h.gap += recent * min(4*(1-j.mean(stateDipping)), 1) * (r.meanBound - r.meanDraw - h.gap)
 	h.waits += max(h.weight(t, longMemory), r.count/h.readings) * ((1-r.atBound)*min((r.meanBound-r.meanDraw)/max(1-r.atBound, 0.01)/step, 1) - h.waits)

@@ -18,6 +18,7 @@ type job struct {
 	states states    // summed over its members
 	events [2]events // over about one sample, and over several
 	faded  clock.Time
+	peaks  peaks
 
 	stir     float32 // how far its members' wants have moved, in all, since all were last renewed
 	woken    clock.Time
@@ -35,10 +36,11 @@ const (
 	stateCrest
 	stateGap
 	stateOftenPinned
-	stateClipped
+	stateUnused
+	stateBound
 	stateTrend
 	stateJitter
-	stateReach
+	stateLately
 	stateAim
 	stateGapApart // how far its gap is from the others'
 	stateWaits
@@ -78,7 +80,7 @@ func (j *job) count(n *Node) {
 	dip := float32(h.rhythm.dip.mean) / float32(time.Second)
 	now := states{
 		statePinned: is(r.pinned), stateDipping: is(h.rhythm.dipping), stateOutgrown: is(h.outgrew(r)), stateDraw: r.draw, stateCrest: h.crest,
-		stateGap: h.gap, stateOftenPinned: h.pinned, stateClipped: h.peaks.clipped, stateReach: max(h.peaks.reach, h.lately.highest()), stateAim: n.aim, stateTrend: h.trend, stateJitter: h.jitter,
+		stateGap: h.gap, stateOftenPinned: h.pinned, stateUnused: h.unused, stateBound: r.bound, stateLately: h.lately.highest(), stateAim: n.aim, stateTrend: h.trend, stateJitter: h.jitter,
 		stateGapApart: abs(h.gap - j.mean(stateGap)), stateWaits: h.waits, stateWaitsApart: abs(h.waits - j.mean(stateWaits)),
 		stateDip: dip, stateDipApart: abs(dip - j.mean(stateDip)), stateLockstep: n.lockstep, stateNeed: n.need,
 	}

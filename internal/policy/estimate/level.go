@@ -36,12 +36,15 @@ func (l *level) add(r, before *reading, t datasheet.Timing) {
 	l.followGain(r)
 	l.unrest *= fading(r.at.Sub(before.at), memory/2)
 	off, blur := r.draw-l.mean, r.error*(1+1/sqrt(max(l.readings, 1)))+rounding
+	if r.pinned && r.flag { // no correction of the reading can be as sure as that
+		off = max(off, r.bound-l.mean)
+	}
 	switch {
 	case r.pinned && r.bound <= l.mean+rounding: // it shows nothing new
 	case !l.measured && (r.pinned || r.bound-r.draw < r.unsteady/3): // it may have been held back for part of the window
-		l.least = max(l.least, min(r.draw, r.bound))
-	case r.pinned && off > blur+2*l.unrest:
-		l.measured, l.outgrown, l.least = false, r.at, min(r.draw, r.bound)
+		l.least = max(l.least, r.least())
+	case r.pinned && off > max(blur, r.error*5/4)+2*l.unrest && r.bound > l.mean+r.error/3:
+		l.measured, l.outgrown, l.least = false, r.at, r.least()
 	case l.readings == 0 || abs(off) > blur+step:
 		l.mean, l.least, l.readings, l.measured, l.since = r.draw, r.draw, 1, true, r.at
 	default:

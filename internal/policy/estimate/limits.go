@@ -1,7 +1,6 @@
 package estimate
 
 import (
-	"cmp"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -12,10 +11,22 @@ import (
 
 // limits is what those two keep between decisions.
 type limits struct {
-	level   clock.Time // when the level began that over is about
-	over    clock.Time // since when the network has asked for more than the ceiling; 0 if it does not
-	probing clock.Time // since when the node has tried a higher setting; 0 if it does not
-	probed  int        // the last cycle in which it could begin to
+	excess  time.Duration // for how long the network has lately asked for more than the ceiling
+	over    bool          // it does so
+	counted clock.Time    // since when
+	probing clock.Time    // since when the node has tried a higher setting; 0 if it does not
+	probed  int           // the last cycle in which it could begin to
+}
+
+// spend takes in whether the network now asks for more than the ceiling, and reports whether it has done so for too long.
+func (l *limits) spend(now clock.Time, over bool) bool {
+	if passed := now.Sub(l.counted); l.over {
+		l.excess = min(l.excess+passed, longestExcess*4/3)
+	} else {
+		l.excess = max(l.excess-passed/2, 0)
+	}
+	l.over, l.counted = over, now
+	return l.excess >= longestExcess
 }
 
 // margin returns how far above a steady demand a bound must be for a rise to show soon.
@@ -30,10 +41,13 @@ func (n *Node) limit(now clock.Time, want float32) float32 {
 		n.limits.probing = 0
 		return n.search(now, want)
 	}
-	if reach := n.hiddenPeaks(); reach > 0 {
-		return clamp(want, reach-step/2, reach+dipDepth)
+	if reach := n.job.peaks.hidden(n.job); reach > 0 && !n.history.last.pinned && !n.seemsIdle() {
+		return n.experiment(now, max(reach, n.history.lately.highest()))
 	}
-	return max(n.underCeiling(now, want), n.probe(now))
+	if want = n.underCeiling(now, want); !n.rests(now) {
+		want = n.experiment(now, want)
+	}
+	return max(want, n.probe(now))
 }
 
 // search limits the want of a node whose demand no reading shows. A network has some time to find it, and then the tries grow quickly.
@@ -41,6 +55,7 @@ func (n *Node) search(now clock.Time, want float32) float32 {
 	h, l := &n.history, &n.history.level
 	patience, blind := max(roundTrip(n.timing)+n.timing.Write, longestSearch), h.last.at.Sub(l.outgrown)
 	newJob, inStream := h.hasJob && !h.seenFree, h.lastJob > 0 && h.lastJob < shortJob
+	surelyRose := l.least > l.mean+n.margin()*3/4
 	switch {
 	case newJob && !inStream: // nothing is known of it
 		return 1
@@ -48,23 +63,16 @@ func (n *Node) search(now clock.Time, want float32) float32 {
 		return clamp(want, is(blind >= patience)*(h.prior+step), h.prior+step)
 	case !h.last.pinned:
 		return want
-	case blind >= 2*patience, isSluggish(n.timing) && blind >= 0, !h.hasJob && l.mean < h.idle+step && l.least > l.mean+h.last.error:
+	case blind >= 2*patience, surelyRose && (isSluggish(n.timing) || !h.hasJob && l.mean < h.idle+step):
 		return 1
+	case surelyRose && h.rhythm.dipping && n.job.mean(stateTrend) < fine/2 && isSlow(n.timing): // there is no time for small tries
+		return max(want, h.high, l.least+dipDepth)
 	case blind >= patience:
 		return max(want, l.least+max(step, searchGrowth*(l.least-l.mean)))
 	case l.least < l.mean+step && l.unrest > rounding && n.rests(now): // it is most likely noise
 		return min(want, l.least)
 	}
-	return want
-}
-
-// hiddenPeaks returns about how high the node's demand swings unseen, or 0 if its job has not shown that it does.
-func (n *Node) hiddenPeaks() float32 {
-	h, j := &n.history, n.job
-	if j.mean(stateClipped) < provenClipped || h.last.pinned || h.last.draw < h.usual-dipDepth {
-		return 0
-	}
-	return max(j.mean(stateReach), h.lately.highest())
+	return max(want, is(surelyRose && isSlow(n.timing))*(l.least+2*(l.least-l.mean)))
 }
 
 // seemsIdle reports whether the node has no job, and has drawn nothing that its sensor could tell from its lowest setting.
@@ -77,14 +85,10 @@ func (n *Node) seemsIdle() bool {
 func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 	h, l, t := &n.history, &n.history.level, n.timing
 	delays := float32((t.Write + t.Settle + t.Sample + t.Window).Seconds())
-	loose := max(l.mean, h.last.draw-h.last.error) + 2*l.unrest + h.last.error/2 + h.last.whole*(looseCeiling+looseCeilingPerSecond*delays)
-	if want <= loose || n.limits.level != l.since {
-		n.limits.level, n.limits.over = l.since, 0
-	}
-	if want > loose {
-		if n.limits.over = cmp.Or(n.limits.over, now); now.Sub(n.limits.over) >= longestExcess {
-			want = loose
-		}
+	loose := max(l.mean+2*l.unrest, h.lately.highest()-h.last.error) + h.last.error/2 + h.last.whole*(looseCeiling+looseCeilingPerSecond*delays)
+	loose += max(n.job.mean(stateTrend), 0) * float32(roundTrip(t).Seconds())
+	if n.limits.spend(now, want > loose) || h.rhythm.dip.count == 0 && now.Sub(l.since) > longestExcess {
+		want = min(want, loose)
 	}
 	// Where cushions are dear a node rests between all its probes. So it does until that has shown its sensor's gain.
 	rests, staysLow := n.rests(now), n.supply.Scarce || isSluggish(t) || l.doubt > mostDoubt

@@ -30,6 +30,7 @@ type Node struct {
 	supply Supply
 
 	history history
+	rounds  rounds
 	sensed  bool       // its last report had a reading
 	taken   clock.Time // its newest reading, on the device's clock; 0 before the first
 	listed  bool       // it is in Enclave.heard
@@ -84,6 +85,7 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 	}
 	h.add(next, n.job, n.timing)
 	n.job.add(now, n)
+	n.followRounds(now)
 	n.taken, n.fresh = taken, true
 	// A node that is held well under its want only draws what it is given, which says little that is new.
 	held := h.before.pinned && next.pinned && max(h.before.bound, next.bound) < n.aim-step
@@ -94,7 +96,7 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 // beginJob says that the node has moved to another job, or to none.
 func (n *Node) beginJob(now clock.Time) {
 	n.history.restart(now, n.job.key != 0)
-	n.due, n.lockstep, n.need, n.limits = now, 0, 0, limits{}
+	n.due, n.lockstep, n.need, n.limits, n.rounds = now, 0, 0, limits{}, rounds{}
 }
 
 // follow takes in a decision.

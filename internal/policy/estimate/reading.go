@@ -33,3 +33,11 @@ func newReading(now clock.Time, s *wire.Sensed, r datasheet.Range) reading {
 		unsteady: float32(s.Unsteady) * watt, flag: s.Flag, pinned: s.AtBound,
 	}
 }
+
+// least returns what a node that was held back has shown that it would draw.
+func (r *reading) least() float32 {
+	if r.flag && r.pinned && r.bound-r.draw < step {
+		return r.bound
+	}
+	return min(r.draw, r.bound)
+}

@@ -14,6 +14,10 @@ const (
 	memory, longMemory, gainMemory = 4 * time.Second, 30 * time.Second, time.Minute
 	// controlDelay is about how long it takes to cut one node and raise another, apart from their devices.
 	controlDelay = 5 * time.Millisecond
+	// A round of the search for hidden peaks lasts at least shortestRound, which is time for a few renewals.
+	shortestRound = 1400 * time.Millisecond
+	// A swing whose peaks are worth their watts leaves no more than deepestSwing unused.
+	deepestSwing = 0.35
 	// One node in lookoutEvery of a job is marked, so that a network can have those few watch for all.
 	lookoutEvery = 4
 )
