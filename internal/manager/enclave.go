@@ -53,7 +53,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 		return
 	}
 	e.followLimits()
-	e.ramp.binds, e.dirty = o.Ramping, true
+	e.ramp.binds, e.ramp.band, e.dirty = o.Ramping, o.Band, true
 	e.setRampRate(now, o.Ramp)
 	e.level, e.proving, e.tight = o.Level, o.Proving, o.Tight
 	e.followOffer(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce})

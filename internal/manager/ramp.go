@@ -9,8 +9,9 @@ import (
 
 // ramp is the manager's part in bounding how fast the machine's draw rises.
 type ramp struct {
-	rate  power.Rate // see wire.Offer
-	binds bool       // see wire.Offer.Ramping
+	rate  power.Rate  // see wire.Offer
+	band  power.Watts // see wire.Offer
+	binds bool        // see wire.Offer.Ramping
 
 	// These are as in wire.Summary.
 	fallen, shed, uncovered power.Watts
@@ -52,6 +53,12 @@ func (e *enclave) reportRamp(now clock.Time, s *wire.Summary) {
 	for _, n := range e.members {
 		if n.Leaving != 0 && !n.hasFallen(now) {
 			s.Leaving += min(max(n.want()-n.Floor, 0), n.lease.Most())
+		}
+		if n.served(now) {
+			s.Drawn += max(n.draw-n.Floor, 0)
+		}
+		if n.regained(now) < n.Range.Max {
+			s.Dipped++
 		}
 	}
 	if e.confirmedLately(now) {

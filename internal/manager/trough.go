@@ -18,10 +18,11 @@ import (
 // A job that dips from 3 kW to 1.9 kW for half a second is back before a cut can land, and the machine's draw
 // jumps by 1.1 kW a node. So the node is held at 1.9 kW, and its next dip is no deeper than it has been let rise since.
 type trough struct {
-	drawn power.Watts // what the node was last known to draw, or less if it has been cut since
-	low   power.Watts // the lowest that it has fallen to in its job; 0 if it has not
-	at    clock.Time  // when it was there
-	run   uint64      // of the agent that told of drawn
+	drawn  power.Watts // what the node was last known to draw, or less if it has been cut since
+	low    power.Watts // the lowest that it has fallen to in its job; 0 if it has not
+	at     clock.Time  // when it was there
+	before power.Watts // under a band, what it drew before that
+	run    uint64      // of the agent that told of drawn
 
 	jobBegan  clock.Time  // when its job last changed
 	base      power.Watts // the least that it has drawn since its want became a guess; 0 before its first report
@@ -40,7 +41,7 @@ type trough struct {
 	swing swing
 }
 
-func (t *trough) beginJob(now clock.Time) { t.low, t.shown, t.jobBegan = 0, 0, now }
+func (t *trough) beginJob(now clock.Time) { t.low, t.before, t.shown, t.jobBegan = 0, 0, 0, now }
 
 // watchDraw takes in a report's draw.
 func (n *member) watchDraw(now clock.Time, r *wire.Report) {
@@ -104,6 +105,9 @@ func (n *member) noteFall(now clock.Time, level power.Watts) {
 	t, level := &n.trough, max(level, n.Floor)
 	if wire.Fell(n.lastDrawn()-level, n.Range.Span()) {
 		n.enclave.ramp.shed += t.drawn - level
+		if t.before = 0; n.enclave.ramp.band > 0 { // it may return from the dip in one step
+			t.before = t.drawn
+		}
 		t.drawn, t.shown, t.low, t.at = level, 0, min(level, n.regained(now)), now
 		n.wake()
 	}
@@ -126,9 +130,9 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 	if drawn := n.lastDrawn() - n.Floor; wire.Fell(drawn-need.Want, n.Range.Span()) {
 		need.Want = drawn
 	}
-	need.Want, need.Peak = min(need.Want, n.regained(now)-n.Floor), need.Want
+	need.Want, need.Peak = min(need.Want, n.regained(now)+n.enclave.ramp.band-n.Floor), need.Want
 	if n.wantIsGuessed(now) {
-		need.Want = min(need.Want, max(n.trial()-n.Floor, n.trough.shown-n.Floor, n.lease.Offer()))
+		need.Want = min(need.Want, max(n.trial()-n.Floor, n.trough.shown-n.Floor, n.trough.before-n.Floor, n.lease.Offer()))
 	}
 	if now < n.trough.pinnedUntil {
 		need.Want = min(need.Want, max(n.lease.Offer(), n.draw-n.Floor))

@@ -34,6 +34,7 @@ type enclave struct {
 	zones      [2]allocate.Zone // storage for its claim: its own wants, and its parts'
 	zoneList   [2]*allocate.Zone
 
+	drawn   power.Watts     // as in wire.Summary, kept through a takeover
 	lapsed  power.Watts     // is still held for leases that have run out, so a ramp does not count it
 	counted state.RampCount // by this leader; zero until it has heard a summary
 	wanted  timedWatts      // under a ramp, when all its nodes last answered
@@ -155,7 +156,7 @@ func (e *enclave) sendOffer(now clock.Time, why offers.Reason) {
 	l, t := e.leader, &e.tenure
 	t.offer = e.lease.Send(now, t.addr, why, wire.Offer{
 		Inspect: e.inspect(now), Proving: t.evidence.waits(), Tight: l.cap.tight, FloorsCounted: e.countedNow().Roster,
-		Ramp: l.rampPerNode(), Ramping: l.ramp.binds, Allowance: l.allowanceToKeep(),
+		Ramp: l.rampPerNode(), Band: l.ramp.band.perNode, Ramping: l.ramp.binds, Allowance: l.allowanceToKeep(),
 	})
 	if t.since == 0 && t.offer.Confirmed.Number != 0 {
 		t.since = now

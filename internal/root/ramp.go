@@ -33,6 +33,7 @@ type ramp struct {
 	raised  clock.Time // until when that has been raised
 	binds   bool       // it holds nodes under their wants, and the ceiling would not
 
+	band     band
 	passable float64 // watts; see rampPassing
 
 	reach   power.Watts // the most that the next rebalances could share out, if a site lent that much
@@ -111,6 +112,10 @@ func (r *ramp) extend(now clock.Time, watts power.Watts) {
 
 // shed takes in watts that nodes have stopped wanting. Those that may not pass to other nodes come off the ramp.
 func (r *ramp) shed(watts power.Watts) {
+	if r.band.watts != 0 {
+		r.band.shed += watts
+		return
+	}
 	passed := min(float64(watts), r.passable)
 	r.passable -= passed
 	r.lower(watts - power.Watts(passed))
@@ -139,9 +144,9 @@ func (l *leader) beginRamp(now clock.Time) {
 	// Watts that were cut for waiting floors stay in the allowance until managers grant those.
 	waiting := max(l.neededFloors()-l.state.Floors(), 0)
 	inTransit := l.loggedTransits()
-	allowed := max(offers, min(l.state.Allowance.Headroom, offers+waiting+inTransit))
+	allowed := max(offers, min(l.state.Allowance.Headroom, offers+waiting+inTransit+l.state.Schedule.Band))
 	l.ramp = ramp{
-		allowed: float64(allowed), raised: now, floors: l.state.Floors(),
+		allowed: float64(allowed), raised: now, floors: l.state.Floors(), band: band{watts: l.state.Schedule.Band, perNode: l.state.Schedule.Band},
 		inherited: wire.Allowance{Headroom: allowed, InTransit: inTransit}, logged: l.state.Allowance,
 	}
 	l.ramp.transits.add(now, inTransit)
@@ -161,6 +166,9 @@ func (l *leader) loggedTransits() power.Watts {
 func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	r, last := &e.leader.ramp, &e.tenure.summary
 	e.count(s)
+	if s.Totals.Answering > 0 { // a successor has yet to hear its nodes
+		e.drawn = s.Drawn
+	}
 	if !e.inheritedUnheard() {
 		r.extend(now, s.Uncovered-last.Uncovered)
 		e.fall(now, s.Fallen-last.Fallen)
@@ -199,7 +207,7 @@ func (e *enclave) fall(now clock.Time, watts power.Watts) {
 func (e *enclave) lapse(now clock.Time) {
 	kept := e.lease.Kept()
 	e.fall(now, e.whole().Offer()-kept)
-	e.lapsed = e.whole().Held() - kept
+	e.lapsed, e.drawn = e.whole().Held()-kept, min(e.drawn, kept)
 }
 
 // rampedHeadroom returns how much of the headroom may be shared out now, among claims that have been gathered.
@@ -210,6 +218,7 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 		return headroom
 	}
 	l.followTransits(now)
+	l.followBand(now)
 	perSecond, elapsed := float64(rate)/60, now.Sub(r.raised)
 	passing := perSecond * rampPassing.Seconds()
 	r.passable = min(r.passable+passing*elapsed.Seconds(), passing)
@@ -221,8 +230,8 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 
 	wanted, unheard, lapsed := l.sumClaims(now)
 	inHand := float64(allocate.Rounding(l.cap.claims)) + perSecond*rampLead.Seconds()
-	goal := min(float64(wanted)+inHand, float64(headroom))
-	kept := min(r.allowed, min(float64(wanted+unheard)+inHand, float64(headroom))+float64(r.inTransit))
+	goal := min(float64(wanted)+inHand, float64(headroom)) + float64(r.band.watts)
+	kept := min(r.allowed, min(float64(wanted+unheard)+inHand, float64(headroom))+float64(r.inTransit+r.band.watts))
 	r.allowed, r.raised = max(min(r.allowed+rise, goal), kept), now
 	r.binds = power.Watts(r.allowed) < min(wanted, headroom)
 	r.shared, r.fellFar = min(power.Watts(r.allowed)+lapsed, headroom), float64(r.falls.sumSince(l.handoverBegan(now))) > passing

@@ -29,7 +29,8 @@ type Offer struct {
 	Parts        []PartOffer
 	Since        uint64 // the oldest Seq whose pages may stand in, as no part has been cut, added or ended after it; 0 for none
 
-	Ramp power.Rate // one node's even part of how fast the machine's draw may rise; 0 for no ramp
+	Ramp power.Rate  // one node's even part of how fast the machine's draw may rise; 0 for no ramp
+	Band power.Watts // how far above its last dip a node may rise at once; 0 if the ramp has no band
 
 	Allowance     Allowance // zero for no ramp
 	FloorsCounted uint64    // the ramp has counted the changes of floors up to this version of the roster; 0 if that is unknown
@@ -56,6 +57,7 @@ func (m *Offer) fields(c *codec) {
 	number(c, &m.Since)
 	m.Allowance.fields(c)
 	number(c, &m.FloorsCounted)
+	c.watts(&m.Band)
 }
 
 // PartOffer is a part's lease from its circuit. Its watts mean what an Offer's do.

@@ -54,6 +54,9 @@ type Summary struct {
 	Leaving   power.Watts // under a ramp: the headroom that its leaving nodes want, which Uses leave out
 	Unheard   Unheard
 	Allowance Allowance // from the last Offer that confirmed a renewal, for the next leader; zero if that is long ago
+
+	Drawn  power.Watts // under a ramp: what its nodes draw above their floors
+	Dipped uint32      // under a ramp: the nodes that have yet to regain a dip at the ramp's rate
 }
 
 // Route implements Message.
@@ -84,6 +87,8 @@ func (m *Summary) fields(c *codec) {
 	c.watts(&m.Leaving)
 	c.watts(&m.Unheard.Uncovered)
 	m.Allowance.fields(c)
+	c.watts(&m.Drawn)
+	number(c, &m.Dipped)
 }
 
 // Unheard has the parts of a Summary's sums that no leader is known to have followed.
