@@ -123,5 +123,7 @@ func TestPageAddsChangesAndRemovesLimitsOnAPhone(t *testing.T) {
 
 	tab.Click("#change-ramp")
 	tab.Fill("#change-amount", "60")
-	confirm("rise by at most 60kW/min", "was enforced")
+	tab.Fill("#ramp-band", "30")
+	confirm("rise by at most 60kW/min beyond a band of 30kW", "was enforced")
+	tab.See(`#schedule [data-key="ramp"]`, "beyond a band of 30 kW")
 }

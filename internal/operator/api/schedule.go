@@ -164,6 +164,7 @@ type RemoveLoad struct {
 type SetRamp struct {
 	Change
 	RampWPerMin int64 `json:"ramp_w_per_min" minimum:"0" doc:"0 for no bound"`
+	BandW       int64 `json:"band_w,omitempty" minimum:"0" doc:"In any period the draw may rise by this much, plus the rate's worth"`
 }
 
 // Schedule is what may hold the machine under less than the cap.

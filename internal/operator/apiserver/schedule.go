@@ -33,7 +33,7 @@ func (s *server) registerSchedule() {
 		r.Name = in.Name
 	})
 	post(s, "/v1/ramp", state.SetRamp, "Bound how fast the machine's draw may rise", operators, func(in *api.SetRamp, r *state.Request) {
-		r.Ramp = power.Rate(in.RampWPerMin)
+		r.Ramp, r.Band = power.Rate(in.RampWPerMin), power.Watts(in.BandW)
 	})
 }
 
@@ -74,6 +74,7 @@ func (s *server) limits(ctx context.Context, _ *none) (*answer[api.Limits], erro
 func collectSchedule(out emitter, s api.Status) {
 	gauge(out, "ceiling_watts", "The lowest of the cap and the limits in effect, less other loads.", s.CeilingW)
 	gauge(out, "ramp_watts_per_minute", "How fast the machine's draw may rise, or 0 for no bound.", s.RampWPerMin)
+	gauge(out, "ramp_band_watts", "By how much the draw may rise beyond the ramp's rate, in any period.", s.BandW)
 	flag(out, "ramp_binds", "Whether the ramp holds nodes back.", s.Ramping)
 	for _, l := range s.Limits {
 		gauge(out, "limit_watts", "A named limit, in effect or still to come.", l.LimitW, "limit", l.Name)

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"strings"
 
 	"wattlease/internal/base/power"
@@ -12,7 +11,7 @@ import (
 
 type rampCmd struct {
 	Get rampGetCmd `cmd:"" default:"withargs" help:"Show how fast the machine's draw may rise."`
-	Set rampSetCmd `cmd:"" help:"Bound that, as in: ramp set 2MW/min"`
+	Set rampSetCmd `cmd:"" help:"Bound that, as in: ramp set 20MW/min --band 10MW"`
 	Off rampOffCmd `cmd:"" help:"Let the draw rise at once again."`
 }
 
@@ -23,18 +22,20 @@ func (cmd *rampGetCmd) Run(ctx context.Context) error {
 }
 
 func describeRamp(s api.Schedule) string {
+	rise := "the draw may rise by " + power.Rate(s.RampWPerMin).Beyond(exact(s.BandW))
 	switch {
 	case s.RampWPerMin == 0:
 		return "off"
 	case s.Ramping:
-		return fmt.Sprintf("the draw may rise by %s, which holds nodes back now", rateOf(s.RampWPerMin))
+		return rise + ", which holds nodes back now"
 	}
-	return "the draw may rise by " + rateOf(s.RampWPerMin)
+	return rise
 }
 
 type rampSetCmd struct {
 	changing
-	Rate []string `arg:"" help:"Such as 2MW/min or 30kW/s."`
+	Rate []string    `arg:"" help:"Such as 2MW/min or 30kW/s."`
+	Band power.Watts `placeholder:"POWER" help:"In any period the draw may rise by this much, plus the rate's worth, so that jobs can swing within it. None by default."`
 }
 
 func (cmd *rampSetCmd) Run(ctx context.Context) error {
@@ -42,7 +43,7 @@ func (cmd *rampSetCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return Report(err, cmd.JSON)
 	}
-	return apply(ctx, &cmd.changing, (*client.Client).SetRamp, api.SetRamp{Change: cmd.change(), RampWPerMin: int64(rate)})
+	return apply(ctx, &cmd.changing, (*client.Client).SetRamp, api.SetRamp{Change: cmd.change(), RampWPerMin: int64(rate), BandW: int64(cmd.Band)})
 }
 
 type rampOffCmd struct{ changing }

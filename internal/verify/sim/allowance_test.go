@@ -14,7 +14,7 @@ func TestRampSeeds(t *testing.T) {
 	t.Parallel()
 	offsets := []uint64{775, 1380, 2540, 5208, 6768, 8483, 9125, 9600, 10413, 10452, 12786, 18286} // these once failed
 	for offset := range uint64(20) {
-		offsets = append(offsets, offset)
+		offsets = append(offsets, offset, FirstBandSeed-FirstRampSeed+offset)
 	}
 	for _, offset := range offsets {
 		seed := FirstRampSeed + offset

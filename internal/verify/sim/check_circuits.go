@@ -64,7 +64,7 @@ func (c *checker) wire(listed state.ListedCircuit, revision uint64) *watchedLimi
 	l := c.circuit(listed.Name)
 	if l == nil || !slices.Equal(l.names, names) {
 		c.unwire(func(name string) bool { return name == listed.Name })
-		l = &watchedLimit{circuit: listed.Name, names: names, saved: []savedLimit{noLimit}, above: map[string]power.Watts{}}
+		l = &watchedLimit{circuit: listed.Name, names: names, wired: c.now, saved: []savedLimit{noLimit}, above: map[string]power.Watts{}}
 		c.limits = append(c.limits, l)
 		for _, name := range names {
 			c.around[name] = append(c.around[name], l)

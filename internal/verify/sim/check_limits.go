@@ -12,13 +12,15 @@ import (
 
 // watchedLimit is what the checker knows of the cap, or of a circuit. Both obey the same rules.
 type watchedLimit struct {
-	circuit string   // empty for the cap
-	names   []string // of the circuit's nodes, in order
+	circuit string     // empty for the cap
+	names   []string   // of the circuit's nodes, in order
+	wired   clock.Time // when it got those
 
 	limit          power.Watts  // as last saved
 	saved          []savedLimit // that no later one has replaced, oldest first
 	floors, needed power.Watts  // after the last entry
 	asked          power.Watts  // the floors that operators had asked for then
+	found          power.Watts  // floors that nobody had reserved, for the time of a lowering after they were found
 
 	// What its nodes may have, which each step adds up anew.
 	settings, bounds power.Watts
@@ -95,9 +97,9 @@ func (c *checker) excuseFound(l *watchedLimit, u *state.Update) {
 	}
 	if l == c.theCap() {
 		c.met.excuse(found)
-		c.schedule.excused += found
-		c.after(loweringLimit+c.settle, func() { c.schedule.excused -= found })
 	}
+	l.found += found
+	c.after(loweringLimit+c.settle, func() { l.found -= found })
 	for i := range l.saved {
 		l.saved[i].excused += found
 	}

@@ -45,8 +45,11 @@ func (c *checker) checkMetCeilings(r *state.Request) {
 	case r == nil:
 	case r.Kind == state.SetLoad:
 		m.awaited = append(m.awaited, awaitedCeiling{revision: s.Revision})
-	case r.Kind == state.AddLimit:
-		m.awaited = append(m.awaited, awaitedCeiling{revision: s.Revision, name: r.Name, limit: new(r.NewLimit()).Lowest(s.Schedule.Window)})
+	case r.Kind == state.AddLimit, r.Kind == state.ChangeLimit:
+		l, _ := s.Schedule.LimitAfter(r)
+		if l.Rise = (state.Rise{}); l.Circuit == "" {
+			m.awaited = append(m.awaited, awaitedCeiling{revision: s.Revision, name: r.Name, limit: l.Lowest(s.Schedule.Window)})
+		}
 	}
 	meet := func(watts power.Watts) { m.lowest = max(min(cmp.Or(m.lowest, power.Max), watts), s.Ceiling()) }
 	meet(power.Max)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,13 +15,13 @@ import (
 type watchedSchedule struct {
 	limits  []timedLimit
 	loads   map[string][]reading // oldest first
-	excused power.Watts          // floors that nobody had reserved, for the time of a lowering after they were found
 	inDoubt bool                 // no operator has confirmed it since a recovery
 	looking bool                 // keepLooking has begun
 }
 
 type timedLimit struct {
 	name        string
+	circuit     string // empty for the whole machine
 	watts       power.Watts
 	ramp        power.Rate
 	from, until time.Time
@@ -46,10 +47,12 @@ func (c *checker) followSchedule(r *state.Request) {
 	w := &c.schedule
 	switch r.Kind {
 	case state.AddLimit:
-		l := timedLimit{r.Name, r.Watts, r.Ramp, time.Unix(r.Times.From, 0), time.Unix(r.Times.Until, 0), c.now}
+		l := timedLimit{r.Name, r.Circuit, r.Watts, r.Ramp, time.Unix(r.Times.From, 0), time.Unix(r.Times.Until, 0), c.now}
 		if r.Times.Daily == nil {
 			w.limits = append(w.limits, l)
 		}
+	case state.ChangeLimit:
+		c.changeLimit(r)
 	case state.RemoveLimit:
 		w.limits = slices.DeleteFunc(w.limits, func(l timedLimit) bool { return l.name == r.Name })
 	case state.SetLoad:
@@ -66,6 +69,29 @@ func (c *checker) followSchedule(r *state.Request) {
 		w.looking = true
 		c.keepLooking()
 	}
+}
+
+// changeLimit gives the new terms the time of a lowering. What both the old and the new terms ask for must hold with no gap.
+func (c *checker) changeLimit(r *state.Request) {
+	limits := c.schedule.limits
+	var changed timedLimit
+	for _, l := range limits {
+		if l.name == r.Name {
+			changed = l
+		}
+	}
+	if changed.name == "" { // the checker has forgotten it in a recovery
+		return
+	}
+	changed.watts, changed.saved = cmp.Or(r.Watts, changed.watts), c.now
+	changed.from, changed.until = time.Unix(cmp.Or(r.Times.From, changed.from.Unix()), 0), time.Unix(cmp.Or(r.Times.Until, changed.until.Unix()), 0)
+	for i := range limits {
+		if l := &limits[i]; l.name == r.Name {
+			l.watts = max(l.watts, changed.watts)
+			l.from, l.until = time.Unix(max(l.from.Unix(), changed.from.Unix()), 0), time.Unix(min(l.until.Unix(), changed.until.Unix()), 0)
+		}
+	}
+	c.schedule.limits = append(limits, changed)
 }
 
 // keepLooking has the sums checked at each whole second and between, as the ceiling falls with no step of any process.
@@ -86,7 +112,7 @@ func (c *checker) restoreSchedule() {
 func (c *checker) ceiling(grace time.Duration) power.Watts {
 	ceiling, now := c.theCap().inForce(c.now, grace), c.wallTime()
 	for _, l := range c.schedule.limits {
-		if c.now >= l.saved.Add(grace) {
+		if l.circuit == "" && c.now >= l.saved.Add(grace) {
 			ceiling = min(ceiling, l.at(now))
 		}
 	}
@@ -111,11 +137,26 @@ func (c *checker) checkCeiling() {
 	}
 	sums, now := c.theCap(), c.wallTime()
 	c.schedule.limits = slices.DeleteFunc(c.schedule.limits, func(l timedLimit) bool { return now.After(l.until) && l.at(now) >= sums.limit })
-	allowed := func(grace time.Duration) power.Watts { return max(c.ceiling(grace), sums.floors) + c.schedule.excused }
+	c.checkLimitsOnCircuits()
+	allowed := func(grace time.Duration) power.Watts { return max(c.ceiling(grace), sums.floors) + sums.found }
 	if ceiling := allowed(loweringLimit); sums.settings > ceiling {
 		c.fail("cap", "the settings may sum to %d W under a ceiling of %d W: %s", sums.settings, ceiling, c.potentials())
 	}
 	if ceiling := allowed(loweringLimit + c.settle); sums.bounds > ceiling {
 		c.fail("cap", "the bounds may sum to %d W under a ceiling of %d W: %s", sums.bounds, ceiling, c.potentials())
+	}
+}
+
+// checkLimitsOnCircuits holds each to the promises of a limit on the machine. A circuit that gets other nodes has the time of a lowering.
+func (c *checker) checkLimitsOnCircuits() {
+	for _, l := range c.schedule.limits {
+		sums := c.circuit(l.circuit)
+		if sums == nil {
+			continue
+		}
+		allowed, age := max(l.at(c.wallTime()), sums.floors)+sums.found, c.now.Sub(max(l.saved, sums.wired))
+		if age >= loweringLimit && sums.settings > allowed || age >= loweringLimit+c.settle && sums.bounds > allowed {
+			c.fail("cap", "under limit %s of %d W, circuit %s may have settings of %d W and bounds of %d W: %s", l.name, l.watts, l.circuit, sums.settings, sums.bounds, c.potentials())
+		}
 	}
 }

@@ -22,9 +22,13 @@ jobs:
 
 // playUnderRamp returns the machine's draw every 10 ms.
 func playUnderRamp(t *testing.T, day *scenario.Scenario, rate power.Rate) []audit.Sample {
+	return playUnderBand(t, day, rate, 0).Series
+}
+
+func playUnderBand(t *testing.T, day *scenario.Scenario, rate power.Rate, band power.Watts) *audit.Analysis {
 	p := newPlayback(day, 1, nil)
 	p.once(func() bool { return p.zero != 0 }, func() {
-		p.after(2*time.Second, func() { p.ask(state.Request{Kind: state.SetRamp, Ramp: rate}) })
+		p.after(2*time.Second, func() { p.ask(state.Request{Kind: state.SetRamp, Ramp: rate, Band: band}) })
 	})
 	record, _, err := p.play()
 	if err != nil {
@@ -34,7 +38,7 @@ func playUnderRamp(t *testing.T, day *scenario.Scenario, rate power.Rate) []audi
 	if err != nil {
 		t.Fatal(err)
 	}
-	return analysis.Series
+	return analysis
 }
 
 // The first dips may end before a cut can land, so the first 12 s are not judged.

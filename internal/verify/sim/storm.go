@@ -67,11 +67,11 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	}
 	s.drawConditions()
 	s.drawStarving(seed)
-	if !s.genesis.HasHolds() { // or it could not be created
+	if !s.genesis.HasHolds() && seed < FirstBandSeed { // or it could not be created, or get its band
 		s.drawUpgrade(seed)
 	}
 	if seed >= FirstRampSeed {
-		s.runUnderRamp()
+		s.runUnderRamp(seed >= FirstBandSeed)
 		return nil
 	}
 	s.startAll()

@@ -36,13 +36,20 @@ type rampStory struct {
 	*storm
 	rack, others []*node
 	ceiling      power.Watts // the cap that it began with
+	band         power.Watts
 
 	settings [rampGroup]power.Watts // the rack's, when followLifts last looked
 	lifted   power.Watts            // by how much floors have risen above those
 }
 
-func (s *storm) runUnderRamp() {
+// FirstBandSeed and the ramp seeds after it give the ramp a band.
+const FirstBandSeed = FirstRampSeed + 500_000_000_000
+
+func (s *storm) runUnderRamp(banded bool) {
 	r := &rampStory{storm: s, ceiling: s.genesis.Cap}
+	if banded {
+		r.band = s.watts(1000, 5000)
+	}
 	for i, number := range s.rng.Perm(2 * rampGroup) {
 		n := s.world.nodes[number]
 		if i < rampGroup {
@@ -58,9 +65,13 @@ func (s *storm) runUnderRamp() {
 	s.ask(state.Request{Kind: state.AddCircuit, Name: "rack", Nodes: namesOf(r.rack), Watts: beyondDraw})
 	s.ask(floorsOf(r.others, pick(s.world, lowest, lowest+600)))
 	s.run(12 * time.Second)
-	s.ask(state.Request{Kind: state.SetRamp, Ramp: seedRamp})
+	s.ask(state.Request{Kind: state.SetRamp, Ramp: seedRamp, Band: r.band})
 	s.run(3 * time.Second)
-	pick(s.world, r.demandNoLoss, r.demandNoJump)()
+	stories := []func(){r.demandNoLoss, r.demandNoJump}
+	if banded {
+		stories = append(stories, r.demandFreeSwings)
+	}
+	pick(s.world, stories...)()
 }
 
 func namesOf(nodes []*node) string {
@@ -109,7 +120,7 @@ func (r *rampStory) demandNoLoss() {
 	if !lapsed && after < before-rampSlack {
 		r.fail("ramp", "harmless changes took the draw from %d W to %d W: %s", before, after, r.potentials())
 	}
-	if after > before+r.lifted+seedRamp.Over(20)+rampSlack {
+	if after > before+r.lifted+r.band+seedRamp.Over(20)+rampSlack {
 		r.fail("ramp", "harmless changes raised the draw from %d W to %d W: %s", before, after, r.potentials())
 	}
 }
@@ -135,9 +146,29 @@ func (r *rampStory) demandNoJump() {
 		r.soon(r.span(0, 2*time.Second), func() { r.takeDown(pick(r.world, r.leader().self(), r.managerFor(r.anyNode())), time.Second) })
 	}
 	for seconds := int64(1); seconds <= 10; seconds++ {
-		if draw := r.drawOver(time.Second); draw > low+seedRamp.Over(seconds)+rampSlack {
+		if draw := r.drawOver(time.Second); draw > low+r.band+seedRamp.Over(seconds)+rampSlack {
 			r.fail("ramp", "in %d s the draw rose from %d W to %d W: %s", seconds, low, draw, r.potentials())
 		}
+	}
+}
+
+// demandFreeSwings dips the rack again and again by most of the band, perhaps during a failure that costs no lease.
+func (r *rampStory) demandFreeSwings() {
+	before := r.drawOver(time.Second)
+	if r.chance(0.5) {
+		r.soon(r.span(0, 6*time.Second), func() { pick(r.world, singleFailures...).strike(r.storm, r.anyNode()) })
+	}
+	dip := r.span(time.Second/2, 2*time.Second)
+	for _, n := range r.rack {
+		high, low := n.demand(), max(n.draw()-r.band*3/4/rampGroup, lowest)
+		for at := time.Duration(0); at < 7*dip; at += 3 * dip {
+			r.soon(at, func() { r.setDemand(n, low) })
+			r.soon(at+dip, func() { r.setDemand(n, high) })
+		}
+	}
+	lapsed := r.await(7*dip+reuseLimit, func() bool { return slices.ContainsFunc(r.world.nodes, (*node).lapsed) })
+	if after := r.drawOver(4 * time.Second); !lapsed && after < before-rampSlack {
+		r.fail("ramp", "swings within the band took the draw from %d W to %d W: %s", before, after, r.potentials())
 	}
 }
 

@@ -29,6 +29,11 @@ func (s *storm) runStormWithSchedule() {
 	for range pick(s.world, 0, 2, 6) {
 		s.soon(s.span(0, 2*quiet), s.changeSchedule)
 	}
+	for range pick(s.world, 0, 1, 3) {
+		s.limitCircuit(s.span(quiet, 2*quiet+4*time.Second))
+		s.soon(s.span(0, 2*quiet), func() { s.limitCircuit(s.span(0, 8*time.Second)) })
+		s.soon(s.span(0, 2*quiet), s.changeLimit)
+	}
 	s.run(quiet)
 	s.runStorm()
 	s.run(s.span(0, 4*time.Second))
@@ -44,6 +49,27 @@ func (s *storm) addLimit(in time.Duration) {
 	})
 }
 
+func (s *storm) limitCircuit(in time.Duration) {
+	if circuits := s.log.state.Circuits; len(circuits) > 0 {
+		from, c := s.wallTime().Add(in).Unix(), pick(s.world, circuits...)
+		s.request(state.Request{
+			Kind: state.AddLimit, Name: s.limitName() + c.Name, Circuit: c.Name, Watts: s.bindingLimit(c),
+			Times: &state.Times{From: from, Until: from + 1 + s.rng.Int64N(15)},
+		})
+	}
+}
+
+// changeLimit moves a limit's start or its end, or gives it other watts.
+func (s *storm) changeLimit() {
+	if limits := s.log.state.Schedule.Limits; len(limits) > 0 {
+		l, shift := pick(s.world, limits...), s.rng.Int64N(15)-5
+		s.request(state.Request{
+			Kind: state.ChangeLimit, Name: l.Name, Watts: pick(s.world, 0, s.watts(l.Watts*4/5, l.Watts*6/5)),
+			Times: pick(s.world, &state.Times{}, &state.Times{From: l.From - shift}, &state.Times{Until: l.Until + shift}),
+		})
+	}
+}
+
 func (s *storm) changeSchedule() {
 	spare := max(s.log.state.Cap-s.log.state.Floors(), 0)
 	switch s.rng.IntN(6) {
@@ -52,7 +78,7 @@ func (s *storm) changeSchedule() {
 	case 1:
 		s.request(state.Request{Kind: state.RemoveLimit, Name: s.limitName()})
 	case 2:
-		s.request(state.Request{Kind: state.SetRamp, Ramp: pick[power.Rate](s.world, 0, 6000, 60_000)})
+		s.request(state.Request{Kind: state.SetRamp, Ramp: pick[power.Rate](s.world, 0, 6000, 60_000), Band: pick[power.Watts](s.world, 0, 0, 2000)})
 	default:
 		s.request(loadOf(s.watts(0, spare/2), s.log.state.ShortestTTL()+s.rng.Int64N(4), s.watts(0, spare*5/4)))
 	}

@@ -57,10 +57,10 @@ export function removedLimit(l) {
 /** @param {import("./types").Status} status @returns {Target} */
 export function newRamp(status) {
   return {
-    title: "Set the ramp", label: "The draw may rise each minute by", path: "/v1/ramp", unit: status.cap_w, button: "change-ramp",
+    title: "Set the ramp", label: "The draw may rise each minute by", path: "/v1/ramp", unit: status.cap_w, button: "change-ramp", parts: ["band"],
     now: status.ramp_w_per_min ? `It is ${describeRamp(status)} now. 0 turns it off.` : "It is off, so the draw may rise at once.",
     read() {
-      const body = { ramp_w_per_min: readWatts("change-amount", "change-unit") };
+      const body = { ramp_w_per_min: readWatts("change-amount", "change-unit"), band_w: typed("ramp-band") ? readWatts("ramp-band", "change-unit") : 0 };
       return body.ramp_w_per_min ? { body, confirm: `Set the ramp to ${describeRamp(body)}`, subject: "The ramp" } : { body, confirm: "Turn the ramp off", subject: "The ramp's end" };
     },
   };

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/scenario"
+)
+
+// dayOfDeepDips swings the machine by 157 kW, or by 103 kW under a cap of 640 kW.
+func dayOfDeepDips(t *testing.T, limit power.Watts) *scenario.Scenario {
+	day, err := scenario.Parse(fmt.Appendf(nil, dayOfDips, "inband", "power: [[0s, 3000W], [6s, 1500W]], period: 7s"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	day.Machine.Cap, day.Machine.Feed = limit, limit
+	return day
+}
+
+func TestSwingsWithinABandCostNothing(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []power.Watts{640_000, 800_000} {
+		free := playUnderBand(t, dayOfDeepDips(t, limit), 0, 0).Scores.MisplacedPct
+		if banded := playUnderBand(t, dayOfDeepDips(t, limit), 60_000, 200_000).Scores.MisplacedPct; banded > free+0.5 {
+			t.Errorf("under a cap of %v, %.2f%% is misplaced within a band, and %.2f%% with no ramp", limit, banded, free)
+		}
+	}
+}
+
+// The first dip may end before a cut can land, so the first 12 s are not judged.
+func TestSwingsBeyondABandAreCutDownToIt(t *testing.T) {
+	t.Parallel()
+	const rate, band = power.Rate(60_000), 60 * power.Kilowatt
+	for _, limit := range []power.Watts{640_000, 800_000} {
+		low, steepest := math.Inf(1), power.Watts(0)
+		for _, sample := range playUnderBand(t, dayOfDeepDips(t, limit), rate, band).Series[12*time.Second/audit.SamplePeriod:] {
+			low = min(low+float64(rate)*audit.SamplePeriod.Minutes(), float64(sample.Draw))
+			steepest = max(steepest, sample.Draw-power.Watts(low))
+		}
+		if steepest > band+rate.Over(6) || steepest < band*3/4 {
+			t.Errorf("under a cap of %v, the draw rose by %v beyond the rate, with a band of %v", limit, steepest, band)
+		}
+	}
+}
