@@ -192,7 +192,8 @@ func (c *checker) checkHistory() {
 				found = append(found, change.Result)
 			}
 		}
-		if len(found) != 1 || !sameOutcome(found[0], q.result) {
+		unsaved := len(found) == 0 && q.result.Refusal != nil && q.result.Refusal.Code == state.UpgradeUnfinished
+		if !unsaved && (len(found) != 1 || !sameOutcome(found[0], q.result)) {
 			c.fail("cap_change", "%s was answered with revision %d, but the history has %v", q.ID, q.result.Revision, found)
 		}
 	}
