@@ -56,6 +56,7 @@ var rootRules = []rule{
 	{"a fallen node's watts come off the ramp", "root/ramp.go", "e.fall(now, s.Fallen-last.Fallen)", ""},
 	{"a ramp lets only small falls pass to other nodes", "root/ramp.go", "min(float64(watts), r.passable)", "float64(watts)"},
 	{"a new leader takes no old falls off the ramp", "root/ramp.go", "e.inheritedUnheard()", "false"},
+	{"a fall beyond the band comes off the ramp", "root/band.go", "r.lower(min(b.shed,", "r.lower(min(0,"},
 	{"the log says which floors a ramp has counted", "root/state/rampcounts.go", "e.Counted = c.Count", "_ = c"},
 	{"a ramp starts again after an outage of the roots", "root/ramp.go", "e.fall(now, uncounted.Fallen)", ""},
 	{"an enclave whose lease has run out comes off the ramp", "root/shares.go", "e.lapse(now)", ""},

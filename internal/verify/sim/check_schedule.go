@@ -91,7 +91,7 @@ func (c *checker) changeLimit(r *state.Request) {
 			l.from, l.until = time.Unix(max(l.from.Unix(), changed.from.Unix()), 0), time.Unix(min(l.until.Unix(), changed.until.Unix()), 0)
 		}
 	}
-	c.schedule.limits = append(limits, changed)
+	c.schedule.limits = append(c.schedule.limits, changed)
 }
 
 // keepLooking has the sums checked at each whole second and between, as the ceiling falls with no step of any process.

@@ -1,0 +1,35 @@
+# How can a ramp leave training jobs their swings?
+
+A ramp holds a node where it dipped to. A job that dips for 1 s in 7 therefore lost half its power, although grid rules allow a swing of some megawatts.
+With a band, the draw may rise in any period by the band plus the rate's worth.
+
+## The design
+
+The allowance stays a band above the draw. Managers report what their nodes draw above their floors, and a fall of demand lowers the allowance only down to that sum plus the band.
+
+A bucket that falls refill was weighed first, and not built. A large dip is reported in pieces over 100 ms. Each piece would be refunded and spent again before any node had drawn it,
+so a dip of three bands would pass whole. The measured sum has no such memory, and an enclave that is unheard only makes it stricter.
+
+## What each part gains
+
+256 `inband` nodes in the simulator, under 60 kW/min. One job on 104 of them dips from 3 kW to 1.5 kW for 1 s in 7, beside a steady one. The machine swings by 157 kW with a cap
+of 800 kW, and by 103 kW with one of 640 kW. Each cell has `misplaced_pct`, and then the steepest rise beyond the rate in kW, from 12 s on.
+
+| | 640 kW, band 200 | 800 kW, band 200 | 640 kW, band 60 | 800 kW, band 60 |
+|---|---|---|---|---|
+| No ramp | 0.43, 103 | 0, 157 | | |
+| A ramp with no band | 12.0, 11 | 15.1, 6 | | |
+| The allowance alone; every dip is still held | 7.2, 43 | 0, 157 | 9.9, 32 | 9.6, 62 |
+| No dip is held | 0.77, 103 | 0, 157 | 8.4, 65 | 15.4, 78 |
+| Dips share the band for a minute after a reported fall has passed it | 0.77, 103 | 0, 157 | 5.4, 62 | 14.0, 78 |
+| Dips share the band for a minute after the ramp has bound | 0.77, 103 | 0, 157 | 5.4, 62 | 9.6, 62 |
+| **That, and a node returns from a dip in one step** | 0.58, 103 | 0, 157 | 5.4, 61 | |
+
+With no holds, a job that swings beyond the band lowers the level of every job until its own dips fit. The first trigger was a wrong guess: wants often
+fall before a sensor reports, so the allowance had followed them down already, and the report changed nothing.
+
+The 0.15 that is left within the band is unexplained. A likely cause is that a ramp cuts no node for a dip until its own sensor shows it.
+
+## What is left
+
+A `bmc` sensor gives means over a second. It sees a dip of 120 kW for 0.46 s as about 55 kW, so a band of 60 kW let that job swing by all 120. With dips of 1 s, the draw rose by up to 103 kW.
