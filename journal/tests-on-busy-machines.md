@@ -54,3 +54,10 @@ would explain it, and it did not recur in 116 runs. It now prints the status if 
 A leader's live heap once rose from 9 to 18 MB in 30 minutes. Three roots, a manager and 256 nodes in one process then ran 186,000 jobs and about 10,000 changes of the cap in 36 minutes. Their heap
 was 83 MB after 20,000 jobs, and 105 to 125 MB in the second half, apart from snapshots. Between the 20th and the 30th minute, only the history and the snapshots that hold it grew by over 1 MB in the
 product, and it is bounded at 20,000 entries. The answers that are kept for retries are bounded at 20,000 too, and the log by its snapshots.
+
+## Syncs of ten seconds
+
+Three tests of `cmd/wattlease` on real disks failed in one run at a load average of 180. All three roots logged stalled disks at the same instants, for about 10 s at a time.
+That run had the real-time I/O class and a niceness of -15, which we had thought would shield it. But the disk's scheduler lets such a class hold back all other requests,
+the kernel's own write-back among them, for 10 s, and a sync waits for those. The niceness did nothing, since the kernel shared the cores by login session.
+In one try each, the worst of some thousand syncs took 1.2 s with those settings, and 0.25 s in the ordinary class with sharing by session turned off. We did not repeat the 10 s.
