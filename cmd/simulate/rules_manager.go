@@ -66,7 +66,7 @@ var managerRules = []rule{
 	{"a manager introduces an agent that it does not serve", "manager/copies.go", "introduce(&m.introductions.unserved, unservedGap)", ""},
 	{"a lease passes to another machine only once it has run out", "manager/copies.go", "another && r.Until <= r.Clock", "another && false"},
 	{"a ramp starts again for nodes that fell before a takeover", "manager/ramp.go", "t.firstOffer-t.claimed", "0"},
-	{"under a ramp, watts that were given up are not shared out again", "manager/pass.go", "e.awaitsRamp()", "false"},
+	{"under a ramp, watts that were given up are not shared out again", "manager/raises.go", "e.awaitsRamp()", "false"},
 	{"a ramp starts again for a node that fell to its floor", "manager/ramp.go", "n.sent.headroom > 0 &&", "false &&"},
 	{"a floor that replaces headroom comes off the ramp", "manager/rampfloors.go", "n.enclave.giveUp(now, covered)", ""},
 	{"a dip's watts come off the ramp", "manager/trough.go", "n.enclave.ramp.shed += t.drawn - level", ""},

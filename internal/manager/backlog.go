@@ -6,15 +6,13 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 )
 
 const (
 	// turnGrants is about how many grants a manager sends before it reads again. Fewer cost more passes,
 	// and more leave acknowledgements unread, and their watts unused.
 	turnGrants = 1000
-	// queuedRest is the least time between two passes over an enclave that waits to be served. Less takes
-	// CPU from sending, and more tells the root late.
-	queuedRest = 8 * time.Millisecond
 	// longestQueue is how long larger changes may keep an enclave waiting. Less serves in plain turns, whatever the watts.
 	longestQueue = 150 * time.Millisecond
 )
@@ -30,15 +28,31 @@ type backlog struct {
 	behind bool // the last turn left some in the queue
 }
 
-func (b *backlog) add(now clock.Time, e *enclave) {
-	if e.queued == 0 {
+// outbox is an enclave's part in the backlog.
+type outbox struct {
+	unsent places      // the nodes that may be due a grant
+	queued clock.Time  // since when it has been in the backlog; 0 if it is not
+	worth  power.Watts // of serving it
+}
+
+// queue has the node served in its enclave's next turn.
+func (n *member) queue(now clock.Time) {
+	e, change := n.enclave, n.lease.Offer()-n.sent.headroom
+	e.unsent.add(n.rosterPlace)
+	e.worth += max(2*change, -change) // a raise counts double: it ends a loss, where a cut only makes room for one
+	e.queue(now)
+}
+
+func (e *enclave) queue(now clock.Time) {
+	if b := &e.manager.backlog; e.queued == 0 {
 		e.queued, b.queue = now, append(b.queue, e)
 	}
-	e.worth = 0
-	for _, n := range e.awake {
-		// A raise counts double: it ends a loss, where a cut only makes room for one.
-		change := n.lease.Offer() - n.sent.headroom
-		e.worth += max(2*change, -change)
+}
+
+func (e *enclave) serve(now clock.Time) {
+	e.queued, e.worth = 0, 0
+	for n := range e.among(e.unsent) {
+		n.serve(now)
 	}
 }
 
@@ -51,7 +65,6 @@ func (b *backlog) serve(now clock.Time) {
 	served := 0
 	for b.grants = 0; served < len(b.queue) && b.grants < turnGrants; served++ {
 		b.queue[served].serve(now)
-		b.queue[served].queued = 0
 	}
 	b.queue = slices.Delete(b.queue, 0, served)
 	b.behind = len(b.queue) > 0

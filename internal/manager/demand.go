@@ -46,21 +46,21 @@ func (n *member) review(now clock.Time) {
 		stuck = max(stuck, n.underFormerFloor())
 	}
 	n.seat.Set(need)
-	if stuck != n.stuck {
-		for _, l := range n.limits {
-			l.stuck += stuck - n.stuck
-		}
-		n.stuck = stuck
+	n.setStuck(stuck)
+}
+
+// setStuck changes what the node's limits count for it outside the sharing.
+func (n *member) setStuck(stuck power.Watts) {
+	if stuck == n.stuck {
+		return
 	}
+	for _, l := range n.limits {
+		l.stuck += stuck - n.stuck
+	}
+	n.stuck = stuck
 }
 
 // share returns the headroom that the node is to have.
 func (n *member) share() power.Watts { return n.seat.Share() + n.kept }
 
 func (n *member) belowShare() bool { return n.lease.Offer() < n.share() }
-
-// nearlySatisfied reports whether a small raise would give the node all that it wants.
-func (n *member) nearlySatisfied() bool {
-	share := n.share()
-	return n.belowShare() && share-n.lease.Offer() < n.Range.Span()/8 && n.Floor+share == n.want()
-}

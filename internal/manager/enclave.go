@@ -1,7 +1,10 @@
 package manager
 
 import (
+	"cmp"
+
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/manager/grants"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
@@ -22,6 +25,13 @@ type enclave struct {
 	members []*member
 	habits
 	passes
+	upkeep
+	outbox
+	moving   places         // the members that are inProgress
+	doubtful places         // those whose sensors may have yet to show a cut
+	readings []wire.Reading // by place, as of when each was last served
+	floors   power.Watts    // of all members
+
 	ramp       ramp
 	congestion congestion
 	questions  questions
@@ -54,6 +64,10 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	}
 	e.followLimits()
 	e.ramp.binds, e.dirty = o.Ramping, true
+	e.unshared = cmp.Or(e.unshared, now)
+	if !e.unsent.empty() { // they may have waited for this confirmation
+		e.queue(now)
+	}
 	e.setRampRate(now, o.Ramp)
 	e.level, e.proving, e.tight = o.Level, o.Proving, o.Tight
 	e.followOffer(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce})

@@ -68,12 +68,15 @@ func (n *member) hearEvidence(now clock.Time, r *wire.Report) {
 	if n.evidence.heard == 0 && n.lease.Inherited() { // the cut is a predecessor's, of any age
 		newest.renewal = 1
 	}
-	n.evidence.hear(now, r, newest)
+	if n.evidence.hear(now, r, newest); r.Above > 0 {
+		e.doubtful.add(n.rosterPlace)
+	}
 	if !doubted && e.unproven == 0 { // the summary that frees its cut must say so, and may have no new totals
 		e.unproven = n.evidence.since()
 	}
 	if doubted && r.Above == 0 {
 		e.doubted--
+		e.doubtful.remove(n.rosterPlace)
 		e.urgent = e.urgent || e.proving && e.doubted == 0
 		if n.inProgress() {
 			n.wake()
@@ -107,11 +110,14 @@ func (n *member) aboveRange(now clock.Time) bool {
 // that, it also asks the nodes not to wait for their renewals.
 func (e *enclave) gatherEvidence(now clock.Time) {
 	e.unproven, e.doubted = 0, 0
-	for _, n := range e.members {
+	for n := range e.among(e.doubtful) {
 		since := n.evidence.since()
 		switch {
 		case n.mayHaveBeenDoubted(now):
 			since = 1
+		case n.evidence.above == 0:
+			e.doubtful.remove(n.rosterPlace)
+			continue
 		case !n.unproven(now):
 			continue
 		case (e.proving || n.Leaving != 0) && !n.evidence.asked && e.pace() == 0:

@@ -79,9 +79,9 @@ func (e *enclave) reseat() {
 			n.limits, l.members = append(n.limits, l), append(l.members, n)
 		}
 		n.seat, n.stuck = n.limits[len(n.limits)-1].pool.Add(place, len(e.members), n.lease.Offer()), 0
+		n.setStuck(n.lease.Held()) // until a pass has given its seat a need
 	}
 	e.whole().pool.SetSteps(e.nodesPerAgent())
-	e.wakeAll()
 }
 
 func (e *enclave) nodesPerAgent() float64 {

@@ -44,7 +44,13 @@ type Manager struct {
 	pacer    pacer
 	backlog  backlog
 	metering
-	grant wire.Grant
+
+	shared clock.Time // when passes were last made
+	looks  int        // by those passes
+
+	// These are scratch space.
+	passing []*enclave
+	grant   wire.Grant
 
 	introductions introductions
 }
@@ -97,6 +103,16 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 
 // Step does what is due, and returns when it must be called next.
 func (m *Manager) Step(now clock.Time) clock.Time {
+	m.share(now)
+	next := m.KeepUp(now)
+	for _, e := range m.enclaves {
+		next = min(next, e.nextPass())
+	}
+	return max(next, now)
+}
+
+// KeepUp is Step without the sharing. However long it stands in for Step, leases are renewed and lowerings enforced.
+func (m *Manager) KeepUp(now clock.Time) clock.Time {
 	if now >= m.nextHello {
 		m.hello(now)
 		m.tellRoots(now)
@@ -105,8 +121,8 @@ func (m *Manager) Step(now clock.Time) clock.Time {
 		}
 	}
 	for _, e := range m.enclaves {
-		if now >= e.nextPass() {
-			e.pass(now)
+		if now >= e.nextUpkeep() {
+			e.keepUp(now)
 		}
 	}
 	m.backlog.serve(now)
@@ -115,7 +131,7 @@ func (m *Manager) Step(now clock.Time) clock.Time {
 	}
 	next := m.nextHello
 	for _, e := range m.enclaves {
-		next = min(next, e.nextPass())
+		next = min(next, e.nextUpkeep())
 	}
 	return next
 }

@@ -22,8 +22,9 @@ const (
 // member is a manager's view of one node. Only its lease bears on what the node may draw.
 type member struct {
 	wire.Member
-	enclave *enclave
-	lease   *grants.Lease
+	enclave     *enclave
+	rosterPlace int // -1 until the enclave has been renumbered
+	lease       *grants.Lease
 	sender
 	sensor
 	demand
@@ -32,9 +33,6 @@ type member struct {
 	listed    netip.AddrPort // the roster's address; Addr follows its reports
 	heardFrom netip.AddrPort
 	resident  resident
-
-	awake   bool // the enclave's next pass looks at it
-	watched bool // the enclave's next recheck looks at it
 
 	tallies nodeTallies
 }
@@ -54,6 +52,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		return
 	case grants.Claim:
 		n.sent.headroom, n.sent.ends = heard.Claimed, now.Add(min(r.Until.Sub(r.Clock), lease.RootTerm))
+		n.setStuck(n.lease.Held()) // until a pass has found its want, or the root would take it to have none
 		n.followClaimUnderRamp(now, r)
 		n.meet()
 	case grants.Restart:
@@ -78,13 +77,11 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	}
 	news := n.observe(now, r)
 	n.watchDraw(now, r)
-	// A renewal does not wait for the next pass, unless that pass may change it.
 	n.asked = n.asked || r.Renew
-	if n.asked && !news {
+	if news { // the next pass may change its grant
+		n.ringBy(now.Add(passWait))
+	} else {
 		n.serve(now)
-	}
-	if n.asked {
-		n.list()
 	}
 }
 

@@ -1,52 +1,45 @@
 package manager
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
-	"wattlease/internal/protocol/lease"
 )
+
+// A pass shares an enclave's offer out again. It only sets its nodes' targets, and sends nothing.
+// Passes get a bounded part of each turn, so too many of them make the targets stale and delay no lease; see upkeep.go.
 
 const (
 	// coalesce is the least time between two passes over an enclave. More saves CPU, and delays each hop of a handover.
 	coalesce = time.Millisecond
-	// sweep spaces the passes that look at every member, for what only time has changed. More saves
-	// CPU, and notices a silent node later.
+	// sweep is the longest. Under a ramp, where time alone changes what nodes may have, a pass that often looks at them all.
 	sweep = 100 * time.Millisecond
-	// recheck spaces those that look at the members with a timer running. More saves CPU, and makes resends and calls late.
-	recheck = 25 * time.Millisecond
 	// A pace of p also keeps an enclave's passes p/passesPerPace apart. Fewer save CPU, and delay each hop of a handover.
 	passesPerPace = 15
+	// turnLooks is about how many nodes and limits the passes of one turn look at. More delays the leases' upkeep, and less tells the root of a swing in pieces.
+	turnLooks = 4000
 	// claimWait is how long a successor waits for claims before it shares its offer out. Less cuts prompt
 	// nodes for the sake of late ones, and more leaves less of their leases for the cuts to land in.
 	claimWait = 200 * time.Millisecond
 )
 
-// passes is what an enclave keeps from one pass to the next. A pass looks only at the members
-// that are awake: those to which something has happened, or for which something is left to do.
+// passes is what an enclave keeps from one pass to the next. A pass looks only at the members to which something has happened.
 type passes struct {
-	awake      []*member
-	watched    []*member // for the next recheck
-	tight      bool      // as in wire.Grant
-	raiseWaits bool      // for room
+	unreviewed places // their needs may have changed
+	reshared   places // their shares may have changed
+	raises     raises
+	tight      bool // as in wire.Offer
 
-	queued clock.Time  // since when it has been in the backlog; 0 if it is not
-	worth  power.Watts // of serving it, as of the last pass
-
-	passed, swept, rechecked clock.Time
-	due                      clock.Time
-	dirty                    bool // something has happened that should not wait for the next sweep
+	passed, swept clock.Time
+	due           clock.Time
+	dirty         bool // something has happened that should not wait for the next sweep
 }
 
 // list has the next pass look at the node.
-func (n *member) list() {
-	if !n.awake {
-		n.awake, n.enclave.awake = true, append(n.enclave.awake, n)
-	}
-}
+func (n *member) list() { n.enclave.unreviewed.add(n.rosterPlace) }
 
 // wake also brings that pass forward.
 func (n *member) wake() {
@@ -54,80 +47,63 @@ func (n *member) wake() {
 	n.enclave.dirty = true
 }
 
-// wakeAll makes the next pass a sweep, and brings it forward.
-func (e *enclave) wakeAll() { e.swept, e.dirty = -clock.Never, true }
-
 func (e *enclave) listAll() {
-	e.awake, e.watched = append(e.awake[:0], e.members...), e.watched[:0]
-	for _, n := range e.members {
-		n.awake, n.watched = true, false
+	for place := range e.members {
+		e.unreviewed.add(place)
 	}
 }
 
-func (e *enclave) listWatched(now clock.Time) {
-	for _, n := range e.watched {
-		n.watched = false
-		n.list()
-	}
-	e.watched, e.rechecked = e.watched[:0], now
+func (e *enclave) wakeAll() {
+	e.listAll()
+	e.dirty = true
 }
 
 // nextPass returns when a pass is due.
 func (e *enclave) nextPass() clock.Time {
-	if e.dirty || e.urgent {
+	if e.dirty {
 		e.due = min(e.due, e.passed.Add(coalesce))
 	}
-	due := min(e.due, e.summary.Renewal.Sent.Add(lease.RootRenewal))
-	if len(e.watched) > 0 {
-		due = min(due, e.rechecked.Add(recheck))
-	}
-	rest := e.pace() / passesPerPace
-	if e.queued != 0 {
-		rest = max(rest, queuedRest)
-	}
-	return max(due, e.passed.Add(rest))
+	return max(e.due, e.passed.Add(e.pace()/passesPerPace))
 }
 
-// pass shares the offer out again, tells the root, and queues the enclave to tell its nodes.
+// share makes one turn's passes. The enclave that has gone longest without one is first.
+func (m *Manager) share(now clock.Time) {
+	m.passing = m.passing[:0]
+	for _, e := range m.enclaves {
+		if now >= e.nextPass() {
+			m.passing = append(m.passing, e)
+		}
+	}
+	slices.SortStableFunc(m.passing, func(x, y *enclave) int { return cmp.Compare(x.passed, y.passed) })
+	m.shared, m.looks = now, 0
+	for _, e := range m.passing {
+		if m.looks < turnLooks {
+			e.pass(now)
+		}
+	}
+}
+
 func (e *enclave) pass(now clock.Time) {
-	if now >= e.swept.Add(sweep) || !e.grants.Fitted() { // a takeover may move on without any news of a node
+	sweeps := now >= e.swept.Add(sweep)
+	if sweeps {
 		e.swept = now
 		e.followScarcity()
+	}
+	if sweeps && (e.ramped() || e.pace() > 0) || !e.grants.Fitted() { // a takeover may move on without any news of a node
 		e.listAll()
 	}
-	if now >= e.rechecked.Add(recheck) {
-		e.listWatched(now)
-	}
 	e.passed, e.due, e.dirty = now, e.swept.Add(sweep), false
+	e.manager.looks += len(e.limits)
 	e.whole().pool.SetInertia(allocate.InertiaAt(now, e.pace()))
 	e.followJobs(now)
-	for _, n := range e.awake {
+	for n := range e.among(e.unreviewed) {
 		n.review(now)
+		e.unreviewed.remove(n.rosterPlace)
+		e.reshared.add(n.rosterPlace)
 	}
 	e.lower(now)
 	e.raise(now)
-	fitted, awaitsRoot := e.grants.Advance(now)
-	e.dirty, e.urgent = e.dirty || fitted, e.urgent || awaitsRoot
-	e.summarize(now)
-	e.manager.backlog.add(now, e)
-}
-
-// serve sends the nodes what the passes since the last time have changed.
-func (e *enclave) serve(now clock.Time) {
-	if e.dirty {
-		e.pass(now)
-	}
-	for _, n := range e.awake {
-		n.serve(now)
-		if !n.watched && n.hasTimer(now) {
-			n.watched, e.watched = true, append(e.watched, n)
-		}
-	}
-	e.reportProgress(now)
-	e.awake = slices.DeleteFunc(e.awake, func(n *member) bool {
-		n.awake = n.unfinished(now)
-		return !n.awake
-	})
+	e.unshared, e.upkeepDue = 0, now
 }
 
 // lower finds the level and makes its cuts. Afterwards the offers fit under every limit.
@@ -143,23 +119,25 @@ func (e *enclave) lower(now clock.Time) {
 			hurried = true
 		}
 	}
-	if hurried { // the policy's cuts are better than Fit's
+	if hurried { // the policy's cuts are better than the kernel's
 		e.cut(now)
 	}
-	if e.grants.Fit() {
-		e.listAll()
-	}
+	e.fit(now)
 }
 
 func (e *enclave) cut(now clock.Time) {
-	e.due = min(e.due, e.whole().pool.Pour(now, func(place int) { e.members[place].list() }))
-	if e.collecting(now) {
-		return
-	}
-	for _, n := range e.awake {
-		if n.sharing {
+	e.due = min(e.due, e.whole().pool.Pour(now, e.reshared.add))
+	collecting := e.collecting(now)
+	for n := range e.among(e.reshared) {
+		if !collecting {
+			e.reshared.remove(n.rosterPlace)
+		}
+		if n.sharing && !collecting {
 			n.lease.Lower(n.share())
 		}
+		n.awaitRoom(now)
+		n.queue(now)
+		e.manager.looks++
 	}
 }
 
@@ -167,44 +145,4 @@ func (e *enclave) cut(now clock.Time) {
 // reserve begins as all that the root counts, with watts that have settled since, and the first to answer would pay for those.
 func (e *enclave) collecting(now clock.Time) bool {
 	return e.whole().Reserve() > 0 && now.Sub(e.began) < claimWait
-}
-
-// raise hands out the room that there is, to the nodes that are below their shares.
-func (e *enclave) raise(now clock.Time) {
-	if !e.grants.Wired() {
-		return
-	}
-	if e.awaitsRamp() {
-		return
-	}
-	e.raiseStarving(now)
-	// A margin is a small raise. Behind all the larger ones it would wait for as long as any cut is
-	// settling, and until it comes its node cannot show that it wants more.
-	for _, n := range e.awake {
-		if n.nearlySatisfied() && !n.mustSettle() {
-			n.lease.Raise(n.share())
-		}
-	}
-	for _, n := range e.awake {
-		if !n.mustSettle() {
-			n.lease.QueueRaise(n.share())
-		}
-	}
-	e.grants.MakeRaises()
-	for _, n := range e.awake {
-		n.noteWait(now)
-	}
-	e.raiseWaits = slices.ContainsFunc(e.awake, (*member).belowShare)
-}
-
-// unfinished reports whether the node waits for room, for a grant or to be reported to the root.
-func (n *member) unfinished(now clock.Time) bool {
-	unserved := (n.asked || n.changed()) && n.heardLately(now)
-	return unserved || n.belowShare() || n.inProgress()
-}
-
-// hasTimer reports whether the node may soon need a call or a grant again, or a correction of its want end.
-func (n *member) hasTimer(now clock.Time) bool {
-	mayResend := n.owesAck() || n.sent.resend
-	return mayResend || n.corrected || !n.heardLately(now)
 }

@@ -36,10 +36,7 @@ func (n *member) inProgress() bool { return n.Leaving != 0 || n.FloorPending }
 
 func (e *enclave) reportProgress(now clock.Time) {
 	var all, unsent []*member
-	for _, n := range e.awake {
-		if !n.inProgress() {
-			continue
-		}
+	for n := range e.among(e.moving) {
 		step := wire.Step{Node: n.Node}
 		if n.release(now) {
 			step.Released, step.Answering = n.Leaving, n.heardLately(now)
@@ -64,7 +61,7 @@ func (e *enclave) reportProgress(now clock.Time) {
 		return
 	}
 	if next := e.progressed.Add(progressGap); now < next {
-		e.due = min(e.due, next)
+		e.upkeepDue = min(e.upkeepDue, next)
 		return
 	}
 	e.progressed = now

@@ -75,6 +75,7 @@ func (e *enclave) setRampRate(now clock.Time, rate power.Rate) {
 		}
 	}
 	e.ramp.rate = rate
+	e.listAll()
 }
 
 func (e *enclave) ramped() bool { return e.ramp.rate != 0 }

@@ -108,11 +108,12 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 	e.members = members
 	e.grants.SetRoster(page.Version, leases)
 	e.reseat()
+	e.renumber(now)
 	e.groupByJob()
 }
 
 func (e *enclave) admit(m wire.Member) *member {
-	n := &member{Member: m, listed: m.Addr, enclave: e, lease: e.grants.Admit(m)}
+	n := &member{Member: m, listed: m.Addr, enclave: e, rosterPlace: -1, lease: e.grants.Admit(m)}
 	if other := e.manager.members[m.Node]; other == nil || other.lease.Fence().Less(n.lease.Fence()) {
 		e.manager.members[m.Node] = n
 	}

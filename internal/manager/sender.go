@@ -8,6 +8,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/manager/grants"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -44,6 +45,7 @@ type sentGrant struct {
 	until        clock.Time
 	ends         clock.Time // about when until is, on the manager's clock
 	pace         time.Duration
+	brief        bool // until is short of a whole term
 	resend       bool // a large raise that no report has confirmed
 }
 
@@ -56,7 +58,7 @@ func (n *member) followAck(now clock.Time, r *wire.Report, heard grants.Hearing)
 			n.sent.headroom = min(n.sent.headroom, r.Landed)
 		}
 	}
-	awaited := e.raiseWaits || n.Leaving != 0 || slices.ContainsFunc(n.limits, (*limit).awaited)
+	awaited := !e.raises.waiting.empty() || n.Leaving != 0 || slices.ContainsFunc(n.limits, (*limit).awaited)
 	if heard.Freed && awaited || heard.FloorTaken {
 		e.dirty = true
 	}
@@ -71,6 +73,22 @@ func (n *member) owesAck() bool { return n.lease.OwesCut() || n.lease.OwesFloor(
 
 // serve sends the node whatever is due.
 func (n *member) serve(now clock.Time) {
+	e := n.enclave
+	if n.sendWhatIsDue(now); n.isUnserved(now) {
+		e.unsent.add(n.rosterPlace)
+	} else {
+		e.unsent.remove(n.rosterPlace)
+	}
+	e.readings[n.rosterPlace] = n.reading(now)
+	n.resetAlarm(now)
+}
+
+// isUnserved reports whether the node is due a grant that it has not been sent.
+func (n *member) isUnserved(now clock.Time) bool {
+	return (n.asked || n.changed()) && n.heardLately(now)
+}
+
+func (n *member) sendWhatIsDue(now clock.Time) {
 	if n.lease.Released() {
 		return
 	}
@@ -88,11 +106,11 @@ func (n *member) serve(now clock.Time) {
 		n.awaited = 0
 	}
 	waited := now.Sub(n.sent.at) - n.sent.pace
-	ackLate := waited > n.settling()+resendGap
+	ackLate := waited >= n.settling()+resendGap
 	if ackLate && n.awaited != 0 {
 		n.enclave.congestion.suspect(now)
 	}
-	cutMaybeLost, raiseMaybeLost := owed && ackLate, n.sent.resend && waited > resendGap
+	cutMaybeLost, raiseMaybeLost := owed && ackLate, n.sent.resend && waited >= resendGap
 	outOfDate := n.asked || n.changed() || until.Sub(n.sent.until) > silence
 	if outOfDate || cutMaybeLost || raiseMaybeLost {
 		n.grantOrHoldBack(now)
@@ -103,11 +121,8 @@ func (n *member) serve(now clock.Time) {
 // nodes' cuts free watts a few at a time, and each would cost a grant.
 func (n *member) grantOrHoldBack(now clock.Time) {
 	cut := n.lease.Offer() < n.sent.headroom
-	paced := n.enclave.pace() > 0 // the next pass may then be too far off for a renewal to wait
-	if n.belowShare() && !cut && !paced {
-		n.heldBack = cmp.Or(n.heldBack, now)
-		if end := n.heldBack.Add(roomWait); now < end {
-			n.enclave.due = min(n.enclave.due, end)
+	if n.belowShare() && !cut {
+		if n.heldBack = cmp.Or(n.heldBack, now); now < n.heldBack.Add(roomWait) {
 			return
 		}
 	}
@@ -128,6 +143,7 @@ func (n *member) grant(now clock.Time) {
 	n.sent = sentGrant{
 		seq: g.Seq, at: now, headroom: g.Headroom, job: n.jobTag(), floorVersion: n.FloorVersion,
 		until: g.Until, ends: n.lease.Heard().Add(g.Until.Sub(g.Anchor)), pace: pace, resend: large && !busy,
+		brief: g.Until.Sub(g.Anchor) < lease.NodeTerm,
 	}
 	n.asked, n.heldBack = false, 0
 	n.delivery.send(now, g.Seq)

@@ -106,15 +106,16 @@ func (l *limit) report() wire.Use {
 
 func (e *enclave) totals(now clock.Time) (t wire.Totals) {
 	unclaimed := e.whole().Reserve()
-	for _, n := range e.members {
-		r := n.reading(now)
-		if n.lease.Unclaimed() { // any of these nodes may have the reserve, but together they have it only once
-			above := min(r.Setting-n.Floor, unclaimed)
-			r.Setting, unclaimed = n.Floor+above, unclaimed-above
+	for place, r := range e.readings {
+		if n := e.members[place]; !r.Answering { // its reading changes with the ledger
+			if r = n.reading(now); n.lease.Unclaimed() { // any of these nodes may have the reserve, but together they have it only once
+				above := min(r.Setting-n.Floor, unclaimed)
+				r.Setting, unclaimed = n.Floor+above, unclaimed-above
+			}
 		}
 		t.Add(r)
-		t.Floors += n.Floor
 	}
+	t.Floors = e.floors
 	return t
 }
 

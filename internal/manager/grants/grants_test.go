@@ -72,9 +72,7 @@ func TestNoTargetRaisesANodeUntilTheRosterHasANewCircuit(t *testing.T) {
 	b.offer.Wired = 2
 	b.confirm(1000)
 	n := b.leases[0]
-	n.Raise(500)
-	n.QueueRaise(500)
-	if b.MakeRaises(); n.Offer() != 0 {
+	if n.Raise(500); n.Offer() != 0 {
 		t.Fatalf("it is offered %v", n.Offer())
 	}
 	b.KeepRoster(2)

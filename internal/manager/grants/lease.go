@@ -115,13 +115,6 @@ func (n *Lease) Raise(target power.Watts) {
 	}
 }
 
-// QueueRaise is like Raise, but waits for Tenure.MakeRaises, which must come before any message is taken in.
-func (n *Lease) QueueRaise(target power.Watts) {
-	if n.mayRise() {
-		n.tenure.raises.Add(&n.account, target)
-	}
-}
-
 // mayRise waits for the roster that has a new circuit's nodes. The root counts 1.5 kW for the new part,
 // all that the enclave held then. A raise into an offer of 3 kW that came since would be granted
 // once the roster arrived, before the cuts that make room for it in that part have landed.

@@ -20,7 +20,6 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
-	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -60,7 +59,6 @@ type Tenure struct {
 	leases []*Lease // in that list's order
 	limits []*Limit // the enclave's own is the first
 	byPart map[uint32]*Limit
-	raises ledger.Raises
 }
 
 // Begin starts a tenure, with all that its first offer says a predecessor may have granted. Accept that offer next.
@@ -167,6 +165,3 @@ func (t *Tenure) Fit() (lowered bool) {
 	assert(!lowered || !slices.ContainsFunc(t.limits, (*Limit).OverOffered), "offers fit once they have been fitted")
 	return lowered
 }
-
-// MakeRaises gives the queued raises as much as there is room for, the largest first.
-func (t *Tenure) MakeRaises() { t.raises.Make() }

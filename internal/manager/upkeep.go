@@ -1,0 +1,140 @@
+package manager
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+// Upkeep is all that an enclave's leases need: renewals both ways, lowerings, takeovers, resends and calls.
+// It is done in every turn in which it is due. It waits a moment for a pass, whose targets are better, but never depends on one.
+
+const (
+	// passWait is the longest that a renewal waits for the pass that may change it. It ends before the agent asks again.
+	passWait = 15 * time.Millisecond
+	// loweringWait is the longest that a lower offer waits for a pass. Less has many nodes written twice just when CPU is short.
+	loweringWait = 60 * time.Millisecond
+	// recheck spaces the looks at a node that is in no steady state. More saves CPU, and makes resends and calls late.
+	recheck = 25 * time.Millisecond
+	// alarmGap is the least time between two searches of an enclave's alarms.
+	alarmGap = 4 * time.Millisecond
+)
+
+type upkeep struct {
+	alarms    []clock.Time // by place: when time alone may next change what a node is due
+	nextAlarm clock.Time   // no later than the first of those, but for alarmGap
+	unshared  clock.Time   // when the oldest offer came that no pass has followed; 0 if there is none
+
+	keptUp, upkeepDue clock.Time
+}
+
+// renumber gives the members their places, after a new roster. Each is then looked at afresh.
+func (e *enclave) renumber(now clock.Time) {
+	count, waits := len(e.members), e.raises.byPlace
+	for _, set := range []*places{&e.unreviewed, &e.reshared, &e.raises.waiting, &e.raises.fresh, &e.unsent, &e.moving, &e.doubtful} {
+		*set = newPlaces(count)
+	}
+	e.raises.byPlace, e.readings, e.alarms = make([]raise, count), make([]wire.Reading, count), slices.Repeat([]clock.Time{clock.Never}, count)
+	e.floors = 0
+	for place, n := range e.members {
+		if n.rosterPlace >= 0 {
+			e.raises.byPlace[place] = waits[n.rosterPlace]
+		}
+		n.rosterPlace, e.readings[place], e.floors = place, n.reading(now), e.floors+n.Floor
+		n.ringBy(now.Add(passWait))
+		e.doubtful.add(place)
+		if n.inProgress() {
+			e.moving.add(place)
+		}
+	}
+	e.wakeAll()
+}
+
+func (e *enclave) nextUpkeep() clock.Time {
+	due := min(e.upkeepDue, e.nextAlarm, e.summary.Renewal.Sent.Add(lease.RootRenewal))
+	if e.urgent {
+		due = min(due, e.keptUp.Add(coalesce))
+	}
+	if e.unshared != 0 {
+		due = min(due, e.fitBy())
+	}
+	return due
+}
+
+func (e *enclave) fitBy() clock.Time { return e.unshared.Add(loweringWait + e.pace()/passesPerPace) }
+
+func (e *enclave) keepUp(now clock.Time) {
+	e.keptUp, e.upkeepDue = now, clock.Never
+	if e.unshared != 0 && now >= e.fitBy() {
+		e.unshared = 0
+		e.fit(now)
+	}
+	fitted, awaitsRoot := e.grants.Advance(now)
+	if fitted { // the offers need another fit, and the deadlines may be extended
+		e.unshared = now
+		e.revisitAll(now)
+	}
+	e.urgent = e.urgent || awaitsRoot
+	if now >= e.nextAlarm {
+		e.ringAlarms(now)
+	}
+	e.summarize(now)
+	e.reportProgress(now)
+}
+
+// fit has the kernel scale the last targets down, where they pass a limit.
+func (e *enclave) fit(now clock.Time) {
+	if e.grants.Fit() {
+		e.revisitAll(now)
+	}
+}
+
+func (e *enclave) revisitAll(now clock.Time) {
+	e.wakeAll()
+	for _, n := range e.members {
+		n.queue(now)
+	}
+}
+
+func (e *enclave) ringAlarms(now clock.Time) {
+	next := clock.Never
+	for place, at := range e.alarms {
+		if at <= now {
+			n := e.members[place]
+			n.serve(now)
+			n.wake()
+		}
+		next = min(next, e.alarms[place])
+	}
+	e.nextAlarm = max(next, now.Add(alarmGap))
+}
+
+// ringBy has the node served no later than some time.
+func (n *member) ringBy(at clock.Time) {
+	e := n.enclave
+	e.alarms[n.rosterPlace], e.nextAlarm = min(e.alarms[n.rosterPlace], at), min(e.nextAlarm, at)
+}
+
+// resetAlarm follows each look at what the node is due.
+func (n *member) resetAlarm(now clock.Time) {
+	at := n.lease.Heard().Add(silence + n.sent.pace)
+	if n.owesAck() {
+		at = min(at, min(n.sent.at, cmp.Or(n.awaited, now)).Add(n.sent.pace+n.settling()+resendGap))
+	}
+	if n.sent.resend {
+		at = min(at, n.sent.at.Add(resendGap))
+	}
+	steady := n.sharing && !n.corrected && !n.sent.brief && !n.isUnserved(now)
+	if !steady || at <= now {
+		at = now - now%clock.Time(recheck) + clock.Time(recheck) // all such nodes share a turn
+	}
+	if end := n.heldBack.Add(roomWait); n.heldBack != 0 && end > now {
+		at = min(at, end)
+	}
+	n.enclave.alarms[n.rosterPlace] = clock.Never
+	n.ringBy(at)
+}
