@@ -33,6 +33,7 @@ type leadership struct {
 	offChecks []*offCheck
 
 	untilLowered int // how many proposals there are up to the last one that may lower a limit
+	untilLeases  int // and up to the one that has the books' lines
 
 	started clock.Time // of the newest barrier
 	open    bool       // it has not been confirmed
@@ -69,7 +70,7 @@ func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 
 func (ls *leadership) applied(result state.Result) {
 	done := ls.proposals[0]
-	ls.proposals, ls.untilLowered = ls.proposals[1:], max(ls.untilLowered-1, 0)
+	ls.proposals, ls.untilLowered, ls.untilLeases = ls.proposals[1:], max(ls.untilLowered-1, 0), max(ls.untilLeases-1, 0)
 	if done != nil {
 		done(result, nil)
 	}
