@@ -103,6 +103,9 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 
 // Step does what is due, and returns when it must be called next.
 func (m *Manager) Step(now clock.Time) clock.Time {
+	for _, e := range m.enclaves {
+		e.ringAlarms(now) // first, so that the passes know what time has changed
+	}
 	m.share(now)
 	next := m.KeepUp(now)
 	for _, e := range m.enclaves {

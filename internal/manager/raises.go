@@ -28,18 +28,13 @@ type raise struct {
 	nearly  bool       // it is nearly satisfied
 }
 
-// rank is lower for a node that gets room sooner.
-type rank struct {
-	within int64
-	group  int32
-	place  int32
-}
+// rank is lower for a node that gets room sooner. It is one number, since those sort quickly, and its low bits are the node's place.
+type rank int64
 
-const (
-	starving int32 = iota
-	nearlySatisfied
-	bySize
-)
+// The ranks of the first two groups begin under these. Those of the third are minus what they lack.
+const starving, nearlySatisfied rank = -2 << 58, -1 << 58
+
+func (r rank) place() int { return int(r & (maxRoster - 1)) }
 
 // awaitRoom lists the node for a raise if it is below its share, and otherwise takes it off the list.
 func (n *member) awaitRoom(now clock.Time) {
@@ -56,21 +51,21 @@ func (n *member) awaitRoom(now clock.Time) {
 	all.fresh.add(n.rosterPlace)
 }
 
-func (all *raises) ranked(now clock.Time) []rank {
+// ranked leaves out all but the starving if the enclave is full.
+func (all *raises) ranked(now clock.Time, full bool) []rank {
 	all.order = all.order[:0]
 	for place := range all.waiting.all {
 		switch r := &all.byPlace[place]; {
 		case now > r.starves:
-			all.order = append(all.order, rank{int64(r.starves), starving, int32(place)})
+			all.order = append(all.order, starving-rank(1+now.Sub(r.starves).Milliseconds())*maxRoster+rank(place))
+		case full:
 		case r.nearly:
-			all.order = append(all.order, rank{0, nearlySatisfied, int32(place)})
+			all.order = append(all.order, nearlySatisfied+rank(place))
 		default:
-			all.order = append(all.order, rank{-int64(r.lacks), bySize, int32(place)})
+			all.order = append(all.order, -rank(r.lacks)*maxRoster+rank(place))
 		}
 	}
-	slices.SortFunc(all.order, func(x, y rank) int {
-		return cmp.Or(int(x.group-y.group), int(x.within-y.within), int(x.place-y.place))
-	})
+	slices.Sort(all.order)
 	return all.order
 }
 
@@ -85,9 +80,9 @@ func (e *enclave) raise(now clock.Time) {
 	for _, l := range e.limits {
 		l.starves = false
 	}
-	for _, next := range e.raises.ranked(now) {
-		n := e.members[next.place]
-		if next.group == starving {
+	for _, next := range e.raises.ranked(now, e.whole().isFull()) {
+		n := e.members[next.place()]
+		if next < starving {
 			n.raiseStarving(now)
 		} else if !n.mustSettle() {
 			n.raiseTo(now, n.share())

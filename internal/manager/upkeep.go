@@ -79,9 +79,7 @@ func (e *enclave) keepUp(now clock.Time) {
 		e.revisitAll(now)
 	}
 	e.urgent = e.urgent || awaitsRoot
-	if now >= e.nextAlarm {
-		e.ringAlarms(now)
-	}
+	e.ringAlarms(now)
 	e.summarize(now)
 	e.reportProgress(now)
 }
@@ -101,16 +99,27 @@ func (e *enclave) revisitAll(now clock.Time) {
 }
 
 func (e *enclave) ringAlarms(now clock.Time) {
+	if now < e.nextAlarm {
+		return
+	}
 	next := clock.Never
 	for place, at := range e.alarms {
 		if at <= now {
-			n := e.members[place]
-			n.serve(now)
-			n.wake()
+			e.members[place].ring(now)
 		}
 		next = min(next, e.alarms[place])
 	}
 	e.nextAlarm = max(next, now.Add(alarmGap))
+}
+
+func (n *member) ring(now clock.Time) {
+	e := n.enclave
+	n.serve(now)
+	n.list()
+	if n.sharing && !n.answering(now) {
+		e.dirty, e.lastFull = true, 0 // the root learns of silent nodes from the totals
+	}
+	e.dirty = e.dirty || n.corrected
 }
 
 // ringBy has the node served no later than some time.
