@@ -358,9 +358,14 @@ func (b *billingRun) checkBill(job scenario.Job, saved billing.Record) {
 		b.fail("bill", "%.0f J were drawn, and more are billed: %+v", drawn, r)
 	case billed < drawn-allowed-float64(power.Watts(r.Sums.Gap)*sheet.Max)/1000:
 		b.fail("bill", "%.0f J were drawn, and its gap does not explain the bill: %+v", drawn, r)
-	case earlier.Number != 0 && !reflect.DeepEqual(earlier, saved) && (r.Number <= earlier.Number || r.Corrects != earlier.First()):
+	case earlier.Number != 0 && !reflect.DeepEqual(earlier, saved) && !mayReplace(saved, earlier):
 		b.fail("bill", "%+v was read, and is now %+v", earlier, r)
 	}
+}
+
+// mayReplace accepts a correction, and a record from before a restore that has turned up in an old file with no more of a gap.
+func mayReplace(r, earlier billing.Record) bool {
+	return r.Number > earlier.Number && r.Corrects == earlier.First() || r.Number>>32 < earlier.Number>>32 && r.Sums.Gap <= earlier.Sums.Gap
 }
 
 // checkUsage demands that the totals are those of the bills, and that no job is missing without a word.
