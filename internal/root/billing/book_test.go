@@ -339,6 +339,13 @@ func TestARunWhoseStartARecoveryLostGetsItsRecordFromARootsFile(t *testing.T) {
 	if r := w.wantBill(job, 27_000, 20_000, 2000); !r.EndGuessed || len(w.records) != 2 {
 		t.Errorf("the records are %+v", w.records)
 	}
+	w.pass(10_000)
+	for lasted, measured := range map[int64]int64{10_000: 0, 30_000: 18_000} { // a scheduler dates its end, and the file's sum cannot be divided
+		w.entry(func() { w.book.End(w.book.Find(job), job.Started+lasted, Dated) })
+		if r := w.book.Find(job).record(Period{0, Forever}); r.Measured != measured || r.Sums.Had != lasted {
+			t.Errorf("after %d ms the record is %+v", lasted, r)
+		}
+	}
 }
 
 // BenchmarkASecondOfRunningJobs includes the encoding of entries, and answers that are worked out node by node.

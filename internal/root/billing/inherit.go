@@ -47,7 +47,7 @@ func (b *Book) inherit(i *Inheritance) {
 	}
 	if i.Epoch != 0 { // it is given no nodes, since the lost log may have numbered them otherwise
 		r.From = b.timeOf(i.Started)
-		r.Until, r.MostNodes = r.From+i.Lasted, i.Nodes
+		r.Until, r.CopiedAt, r.MostNodes = r.From+i.Lasted, r.From+i.Lasted, i.Nodes
 		r.Ended, r.Stays[0] = b.DateOf(r.Until), Stay{Region: Region{Period: r.Period}, Folded: i.Sums.Had}
 	}
 	r.Inherited = i.measurement()

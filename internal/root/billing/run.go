@@ -51,7 +51,8 @@ type Run struct {
 	Outranked     bool  `cbor:",omitempty"`
 
 	Revival   *Revival    `cbor:",omitempty"`
-	Inherited Measurement `cbor:",omitzero"` // of its time before Head.Converted
+	Inherited Measurement `cbor:",omitzero"` // of its time before Head.Converted, or of all of it if a recovery lost its start
+	CopiedAt int64 `cbor:",omitempty"` // in the second case, the time up to which Inherited reaches
 
 	Saved *Record `cbor:",omitempty"` // its last record
 	Stale int64   `cbor:",omitempty"` // since when it has had an end or a count that no record shows, or 0
@@ -144,8 +145,8 @@ func (r *Run) endAt(at int64) {
 		r.Stays = r.Stays[:len(r.Stays)-1]
 	}
 	last := &r.Stays[len(r.Stays)-1]
-	if last.Folded != 0 {
-		last.Folded = last.nodeMillis(Period{last.From, at})
+	if last.Folded != 0 && last.Length() > 0 && at != Forever {
+		last.Folded = int64(float64(last.Folded) * (float64(at-last.From) / float64(last.Length())))
 	}
 	r.Until, last.Until = at, at
 	r.Owed = r.Owed.during(r.Period)
@@ -229,7 +230,8 @@ func (r *Run) record(p Period) Record {
 			sum.add(s.Measurement)
 		}
 	}
-	if p.From <= r.From {
+	endedBeforeCopy := r.Until < r.CopiedAt-r.Length()/slackPart // nobody can divide that sum, so the run is a gap
+	if p.From <= r.From && !endedBeforeCopy {
 		sum.add(r.Inherited.AtMost(record.Sums.Had - sum.Millis))
 	}
 	record.Charge(sum)
