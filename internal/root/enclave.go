@@ -42,6 +42,7 @@ type enclave struct {
 // tenure is what the leader knows of an enclave under its present fence.
 type tenure struct {
 	wire.Tenure
+	offered clock.Time // when the first offer was sent
 	since   clock.Time // of the first offer that confirmed a renewal
 	inTouch clock.Time // since when its summaries have come with no break
 	addr    netip.AddrPort
@@ -157,6 +158,7 @@ func (e *enclave) sendOffer(now clock.Time, why offers.Reason) {
 		Inspect: e.inspect(now), Proving: t.evidence.waits(), Tight: l.cap.tight, FloorsCounted: e.countedNow().Roster,
 		Ramp: l.rampPerNode(), Ramping: l.ramp.binds, Allowance: l.allowanceToKeep(),
 	})
+	t.offered = cmp.Or(t.offered, now)
 	if t.since == 0 && t.offer.Confirmed.Number != 0 {
 		t.since = now
 	}

@@ -96,7 +96,8 @@ func (e *enclave) rosterDue(now clock.Time) clock.Time {
 	case t.summary.Roster >= version || mayHaveIt:
 		return clock.Never
 	case t.roster.version == 0:
-		return now
+		// A manager drops a roster that overtakes its first offer, which costs a round trip. So the offer gets a hundredth of one as a head start.
+		return t.offered.Add(e.leader.placer.Managers.UsualLag() / 100)
 	case t.roster.version != version:
 		return t.roster.at.Add(rosterGap)
 	case e.heardLately(now):

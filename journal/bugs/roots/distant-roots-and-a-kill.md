@@ -17,3 +17,6 @@
 
 **What is left.** In 16 simulated runs of each death with 128 nodes, none drops at 200 ms on `ideal` and `inband`. On `bmc` up to 20 do, at 250 ms up to all, and at 300 ms always most.
 A manager that runs but reaches no node [has a lower limit](../leases/survey-waits-out-the-distance.md).
+
+**A third cause** showed later, in 2 of 12 runs with 512 nodes. A page of the roster overtook the successor's first offer, was dropped, and came again a round trip later. The offer now has a head start.
+I first blamed `lease.Anchors` again, but 16 or 32 waiting readings changed nothing, and nor did barriers twice as often.
