@@ -59,7 +59,7 @@ var consensusRules = []rule{
 	{"a damaged meta page takes no disk back", "root/consensus/store/store.go", "boltfile.Check(path)", "boltfile.Check(path); errors.Is(err, errDamaged) {\n\t} else if err := err"},
 	{"a write to a file that has lost its name is not saved", "root/consensus/store/store.go", "err == nil && !isAt(s.name(FileName), s.file) {\n\t\terr =", "false {\n\t\terr ="},
 	{"a root is replaced only beside a majority that has caught up", "operator/cli/replace.go", "case health.Ready:", "default:"},
-	{"a new leader's recovery waits for news that was never saved", "root/recovery.go", "min(w.sinceFound, w.sinceNews)", "w.sinceFound"},
+	{"a new leader's recovery waits for news that was never saved", "root/presence/recovery.go", "min(w.sinceFound, w.sinceNews)", "w.sinceFound"},
 	{"a run is admitted only once a majority knows it", recoveryFile, " && r.isKnownToMajority(p)", ""},
 	{"a root saves the runs that it knows", durabilityFile, "stamps, r.runs(),", "stamps, Runs{},"},
 	{"a run that another has overtaken must be admitted again", runsFile, "if r.node != nil {\n\t\tr.drain()", "if false {\n\t\tr.drain()"},

@@ -14,7 +14,7 @@ var layers = [][]string{
 }
 
 // The folders and packages that decide where watts go.
-var controller = []string{"protocol/", "policy/", "node/agent", "manager", "root", "root/offers", "root/state", "root/consensus"}
+var controller = []string{"protocol/", "policy/", "node/agent", "manager", "root", "root/offers", "root/presence", "root/state", "root/consensus"}
 
 // Each rule forbids imports, direct or not, that the layers would allow. Names are
 // relative to internal/, and one that ends in a slash stands for a whole folder.
@@ -27,7 +27,7 @@ var importRules = []struct {
 	{[]string{"node/agentd", "node/device"}, []string{"node/hardware"}, "an agent must run on any driver"},
 	{[]string{"wattlease/cmd/wattlease", "verify/", "node/agentd"}, []string{"node/parts/", "github.com/NVIDIA/"}, "only wattlease-guard touches hardware, and only it is built with cgo"},
 	{[]string{"verify/baseline"}, controller, "a model that borrowed from wattlease would not be something to compare it with"},
-	{[]string{"manager/grants"}, []string{"policy/"}, "the cap must hold whatever the policy does"},
+	{[]string{"manager/grants", "root/offers"}, []string{"policy/", "root/presence"}, "the cap must hold whatever the policy does"},
 	{[]string{"policy/"}, []string{"protocol/ledger"}, "a bad policy may waste watts, but must have no way to over-grant them"},
 	{[]string{"wattlease/cmd/wattlease"}, []string{"verify/baseline", "verify/sim", "testutil/", "testing"}, "models, the simulator and tests' helpers are no part of a release"},
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A machine and a whole copy of it have one name, one key and one ID. Only the root leader decides which is
-// which (root/addresses.go). A manager keeps two rules, so that neither machine can answer for the other:
+// which (root/presence/addresses.go). A manager keeps two rules, so that neither machine can answer for the other:
 //
 //   - It serves only the run that answers at the roster's address. That is the machine whose floor the
 //     roots have reserved for the node, and the one that a successor will call.

@@ -9,6 +9,7 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/presence"
 )
 
 var otherAddr, otherPort = netip.MustParseAddrPort("127.0.0.2:2"), netip.MustParseAddrPort("127.0.0.1:3")
@@ -88,7 +89,7 @@ func TestManyCopiesOfASilentMachineDoNotCrowdEachOtherOut(t *testing.T) {
 	d.announceFrom(agentAddr, 7, 1)
 	for range 5 {
 		d.waitWithManager(time.Second)
-		for i := range uint16(2 * maxSightings) {
+		for i := range uint16(2 * presence.MaxSightings) {
 			d.announceFrom(netip.AddrPortFrom(otherAddr.Addr(), 100+i), 7, 100+uint64(i))
 		}
 	}
@@ -159,7 +160,7 @@ func TestLateAnnouncementsOfADeadRunMakeNoCopyOfTheNext(t *testing.T) {
 	d.wait(time.Second)
 	d.announceFrom(otherPort, 7, 2)
 	for range 3 {
-		d.wait(probeGap)
+		d.wait(presence.ProbeGap)
 		d.announceFrom(agentAddr, 7, 1)
 	}
 	if d.wait(time.Second); len(d.copies) > 0 || d.state.Node("n1").Addr != otherPort {

@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/presence"
 	"wattlease/internal/root/state"
 )
 
@@ -35,23 +36,11 @@ type source struct {
 	addr netip.AddrPort
 }
 
-// way is how an announcement has reached this root.
-type way int
-
-const (
-	directly way = iota
-	throughManager
-)
-
-func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Announce) {
-	r.hearAgent(now, from, m, directly)
-}
-
-func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, came way) {
-	r.renameCopy(from, m)
+func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, came presence.Way) {
+	r.agents.RenameCopy(from, m)
 	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor, Serial: m.Serial, Version: m.Version}
 	if r.state.HasEndedKey(&a) {
-		r.overhear(outsider{a.Node, true})
+		r.overhear(a.Node, true)
 		if r.leader != nil {
 			r.leader.watchEndedKey(now, a.Node)
 		}
@@ -63,36 +52,51 @@ func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, 
 	if m.Kept != 0 && !r.state.HasLease(&a) {
 		a.Floor = max(a.Floor, m.Kept)
 	}
-	stray := r.state.Speaker(&a) == state.StrayMachine
-	if came == directly {
-		r.hearing.newcomers.hear(r.hearing.Time, r.state, a)
-	}
-	r.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
-	if r.state.Recovering && r.state.IsNews(&a) {
-		r.hearing.recovery.noteNews(stray)
-	}
-	if r.checkAddress(&a, m, came) {
-		r.leader.takeAnnouncement(now, a, stray, m.Orphaned)
+	if r.agents.Hear(&a, m, came) {
+		r.leader.takeAnnouncement(now, a, m.Orphaned)
 		r.leader.noteAnnouncedOverdraw(m)
 	}
 }
 
-func (l *leader) takeAnnouncement(now clock.Time, a state.Announcement, stray, orphaned bool) {
-	n := l.state.Node(a.Node)
+func (l *leader) takeAnnouncement(now clock.Time, a state.Announcement, orphaned bool) {
+	n, stray := l.state.Node(a.Node), l.state.Speaker(&a) == state.StrayMachine
 	switch {
 	case l.state.IsNews(&a):
-		enclave := ""
-		if n != nil {
-			enclave = n.Enclave
-		}
-		l.heard.enqueue(enclave, a)
-		l.news = true
+		l.record(a)
 	case !stray && orphaned && n.Leaving == 0:
 		l.byName[n.Enclave].placed.HearOrphan(now, n.Name)
 	}
 	if stray && n != nil {
-		l.twins.watch(n.Name)
+		l.agents.WatchTwin(n.Name)
 	}
+}
+
+func (l *leader) record(a state.Announcement) {
+	enclave := ""
+	if n := l.state.Node(a.Node); n != nil {
+		enclave = n.Enclave
+	}
+	l.heard.enqueue(enclave, a)
+	l.news = true
+}
+
+// listeningLeader implements presence.Leader.
+type listeningLeader struct{ *leader }
+
+func (l listeningLeader) Relay(to netip.AddrPort, p wire.Probe) { l.relayProbe(to, p) }
+
+func (l listeningLeader) ManagersTime() clock.Time { return l.placer.Managers.Time }
+
+func (l listeningLeader) Take(now clock.Time, a state.Announcement) {
+	l.takeAnnouncement(now, a, false)
+}
+
+func (l listeningLeader) Record(a state.Announcement) { l.record(a) }
+
+func (l listeningLeader) ShowsSilent(now clock.Time, n *state.Node) bool {
+	e := l.byName[n.Enclave]
+	e.wantReadings(now)
+	return e.showsSilent(now, n.Name)
 }
 
 // enqueue may drop an announcement, since its agent sends it again.

@@ -57,7 +57,7 @@ func (l *leader) propose(now clock.Time) {
 	}
 	l.vacate(now, u)
 	u.Moves = l.regroup.plan(l, now)
-	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.twins.handovers(l, now), l.hearing.recovery.quiet(now, l.state)
+	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.agents.Handovers(now), l.agents.Quiet(now)
 	l.due = min(l.due, l.heard.due())
 	if l.state.Feed == 0 { // the state is from a version that had none
 		u.Feed = max(l.root.config.Genesis().Feed, l.state.Cap)

@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/offers"
+	"wattlease/internal/root/presence"
 	"wattlease/internal/root/state"
 )
 
@@ -39,9 +40,7 @@ type leader struct {
 	placer  placement.Placer
 	next    batch
 	heard   announcements
-	hearing *hearing // the root's
-	probes  probes
-	twins   twins
+	agents  *presence.Listener // the root's
 	regroup regrouper
 	cold    coldStart
 	ramp    ramp
@@ -52,7 +51,6 @@ type leader struct {
 	stranger stranger
 	unproven bool // some sensor has yet to show a cut
 
-	moves  moves
 	relays relays
 
 	elected   clock.Time
@@ -68,7 +66,7 @@ type leader struct {
 func newLeader(r *Root, now clock.Time) *leader {
 	l := &leader{
 		root: r, state: r.state, fence: r.state.FenceAt(r.leadership.index), byName: map[string]*enclave{},
-		elected: now, passed: now, due: now, inspected: now, hearing: &r.hearing, placer: placement.Placer{Out: r.out}, bills: newBills(r, now),
+		elected: now, passed: now, due: now, inspected: now, agents: r.agents, placer: placement.Placer{Out: r.out}, bills: newBills(r, now),
 	}
 	l.books = offers.Open(now, l.state, l.fence, r.offersOutbox())
 	l.cap.Limit = l.books.Cap()
@@ -146,7 +144,7 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 			l.placer.HearReached(m)
 		}
 	case *wire.RelayedAnnounce:
-		l.root.hearAgent(now, m.From, &m.Announce, throughManager)
+		l.root.hearAgent(now, m.From, &m.Announce, presence.ThroughManager)
 	case *wire.Copied:
 		l.receiveCopied(m)
 	case *wire.Summary:
@@ -198,9 +196,9 @@ func (l *leader) step(now clock.Time) clock.Time {
 		l.due = now
 	}
 	l.checkOff(now)
-	l.probeMoves(now)
+	l.agents.ProbeMoves(now)
 	l.probeStrays(now)
-	l.testHearing()
+	l.agents.TestHearing(l.root.log.NewcomerElsewhere)
 	l.watchOverdrawn(now)
 	if now < l.rested {
 		return min(l.rested, l.bills.step(now, l))

@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/presence"
 	"wattlease/internal/root/state"
 )
 
@@ -28,7 +29,7 @@ func TestANodeWhoseKeyHasEndedIsNotOffWhileItsAgentSends(t *testing.T) {
 	for _, kind := range []state.Kind{state.RevokeKeys, state.RotateKey} {
 		for runs, want := range map[bool]string{true: "refused", false: "saved"} {
 			d := newDesk(datasheet.Ideal)
-			d.manageSilent(2 * firstOverheard)
+			d.manageSilent(2 * presence.FirstOverheard)
 			d.save(state.Request{Kind: kind, Nodes: "n1"})
 			announces := d.now.Add(10 * time.Second)
 			got := d.offOnceDecided("n1", func(length time.Duration) {
@@ -45,13 +46,13 @@ func TestANodeWhoseKeyHasEndedIsNotOffWhileItsAgentSends(t *testing.T) {
 
 func TestANodeIsNotOffWhileAnAgentOfAnotherVersionSends(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
-	d.manageSilent(2 * firstOverheard)
+	d.manageSilent(2 * presence.FirstOverheard)
 	d.HeardOtherVersion("n1", 0)
 	d.manageSilent(9 * time.Second) // two announcements are lost
 	if got := d.offOnceDecided("n1", d.manageSilent); got != "refused" {
 		t.Fatalf("while it runs: %s", got)
 	}
-	d.manageSilent(overheardFor)
+	d.manageSilent(presence.OverheardFor)
 	if got := d.offOnceDecided("n1", d.manageSilent); got != "saved" {
 		t.Fatalf("once it is silent: %s", got)
 	}
@@ -79,7 +80,7 @@ func TestAnEndedKeyKeepsNoFloorOfAMachineThatIsNoNode(t *testing.T) {
 	d.announce("n9")
 	d.wait(time.Second)
 	d.save(state.Request{Kind: state.RevokeKeys, Nodes: "n9"})
-	d.wait(firstOverheard)
+	d.wait(presence.FirstOverheard)
 	d.Submit(state.Request{Kind: state.NodesOff, Nodes: "n9", Spare: true}, func(state.Result, error) {})
 	for range 2 * offTimeout / sweep {
 		d.announce("n9")

@@ -41,7 +41,9 @@ func (e placementSource) Target(node string) (t wire.Target, member bool) {
 	return wire.Target{Node: node, Addr: n.Addr, Serial: e.leader.state.KeySerial(node)}, n.Enclave == e.Name
 }
 
-func (e placementSource) AwaitsNodes() bool { return e.hasLeavers() || e.leader.probes.concern(e.Name) }
+func (e placementSource) AwaitsNodes() bool {
+	return e.hasLeavers() || e.leader.agents.IsProbingIn(e.Name)
+}
 
 func (e placementSource) WantReadings(now clock.Time) { e.wantReadings(now) }
 

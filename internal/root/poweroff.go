@@ -8,12 +8,13 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/root/presence"
 	"wattlease/internal/root/state"
 )
 
 // `node off` frees floors, so the leader first makes sure that no agent runs on those machines. It has
-// three sources: managers' readings, for agents that have grants; announcements (hearing.go and overheard.go), for those that
-// have none; and probes (probes.go), in case those were lost. The request then enters the log with the names
+// three sources: managers' readings, for agents that have grants; announcements, for those that
+// have none; and probes, in case those were lost. Package presence has the last two. The request then enters the log with the names
 // that were heard, and the state refuses it if there are any.
 
 const (
@@ -37,7 +38,7 @@ type offCheck struct {
 	request       state.Request
 	done          func(state.Result, error)
 	names         []string
-	probing       *probing // shared with its retries; nil until the first step after its arrival
+	probing       *presence.Probing // shared with its retries; nil until the first step after its arrival
 	asked, looked clock.Time
 }
 
@@ -54,7 +55,7 @@ func (l *leader) submitOff(request state.Request, done func(state.Result, error)
 func (l *leader) checkOff(now clock.Time) {
 	s := l.root.leadership
 	s.offChecks = slices.DeleteFunc(s.offChecks, func(c *offCheck) bool { return l.decideOff(now, c) })
-	l.probes.dropUnwanted(l.hearing.Time)
+	l.agents.DropUnwantedProbings()
 }
 
 // decideOff reports whether it has proposed the request or answered it.
@@ -62,8 +63,8 @@ func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
 	if c.probing == nil {
 		l.beginOff(now, c)
 	}
-	if c.probing.sent > 0 || now.Sub(c.asked) >= probeDelay {
-		l.probes.send(l.hearing.Time, c.probing, l.root.probe)
+	if c.probing.Begun() || now.Sub(c.asked) >= probeDelay {
+		l.agents.Ask(c.probing)
 	}
 	mayWait := now.Sub(c.asked) < offTimeout
 	tooSoon := now.Sub(max(c.asked, c.looked)) < offLookGap
@@ -73,7 +74,7 @@ func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
 	c.request.Heard, c.looked = l.heardOf(c), now
 	switch {
 	case c.request.Heard != "" || l.believesSilence(now, c):
-		c.probing.decided = true // the machines may be powered up just after, so a later request probes anew
+		c.probing.Decide()
 		l.root.leadership.propose(state.Command{Request: &c.request}, c.done)
 	case mayWait:
 		l.askForReadings(now, c)
@@ -85,21 +86,20 @@ func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
 }
 
 func (l *leader) beginOff(now clock.Time, c *offCheck) {
-	c.probing, c.asked = l.probes.of(l.state, &c.request, c.names), now
-	c.probing.enclaves = map[string]bool{}
+	c.probing, c.asked = l.agents.ProbingOf(&c.request, c.names), now
+	c.probing.Enclaves = map[string]bool{}
 	for _, name := range c.names {
 		if n := l.state.Node(name); n != nil && !c.request.Spare {
-			c.probing.enclaves[n.Enclave] = true
+			c.probing.Enclaves[n.Enclave] = true
 		}
 	}
-	c.probing.wanted = l.hearing.Time
 	l.askForReadings(now, c)
 }
 
 // enclavesOf yields the enclaves of a request's nodes, in no fixed order.
 func (l *leader) enclavesOf(c *offCheck) iter.Seq[*enclave] {
 	return func(yield func(*enclave) bool) {
-		for name := range c.probing.enclaves {
+		for name := range c.probing.Enclaves {
 			if e := l.byName[name]; e != nil && !yield(e) {
 				return
 			}
@@ -126,13 +126,13 @@ func (l *leader) lacksReadings(c *offCheck) bool {
 // Without it, a request just after a root's start frees the floors of running strays, which
 // announce themselves only every 4 s, and their watts are leased to others until they do.
 func (l *leader) believesSilence(now clock.Time, c *offCheck) bool {
-	if !c.probing.allProbed() {
+	if !c.probing.AllProbed() {
 		return false
 	}
-	if !c.request.Spare && slices.ContainsFunc(c.names, l.mayYetBeOverheard) {
+	if !c.request.Spare && slices.ContainsFunc(c.names, l.agents.MayYetBeOverheard) {
 		return false
 	}
-	if !l.hearing.longEnough(l.state.Recovering) && slices.ContainsFunc(c.names, l.state.HasFloor) {
+	if !l.agents.LongEnough() && slices.ContainsFunc(c.names, l.state.HasFloor) {
 		return false
 	}
 	for e := range l.enclavesOf(c) {
@@ -152,7 +152,7 @@ func (e *enclave) wouldHaveHeard(now, asked clock.Time) bool {
 		return t.readings.whole.At >= max(asked, t.inTouch.Add(callsAnswered))
 	}
 	// A silent manager may still be serving its nodes, which then announce nothing until its lease has run out.
-	return now.Sub(e.lease.Renewed()) > lease.Stretch(lease.RootTerm)+firstAnnouncement
+	return now.Sub(e.lease.Renewed()) > lease.Stretch(lease.RootTerm)+presence.FirstAnnouncement
 }
 
 // heardOf returns a hostlist of some of the request's nodes that a manager or the leader hears.
@@ -167,10 +167,7 @@ func (l *leader) heardOf(c *offCheck) string {
 	}
 	var heard []string
 	for _, name := range c.names {
-		_, announced := l.hearing.recently(speaker{name, false})
-		_, strayAnnounced := l.hearing.recently(speaker{name, true})
-		own, stray := announced || answering[name], strayAnnounced || l.hearing.justReleased(name)
-		if stray || own && !c.request.Spare || l.hearing.overheardUnder(name, c.request.Spare) {
+		if answering[name] && !c.request.Spare || l.agents.Runs(name, c.request.Spare) {
 			heard = append(heard, name)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/presence"
 	"wattlease/internal/root/state"
 )
 
@@ -84,13 +85,13 @@ func TestSilenceIsBelievedOnlyOnceTheAgentWouldHaveBeenHeard(t *testing.T) {
 			snapshot := d.state.Snapshot()
 			d.Root = New(Config{}, d, d)
 			d.install(snapshot)
-			return "n9", firstAnnouncement
+			return "n9", presence.FirstAnnouncement
 		},
 		"a snapshot from the leader": func(d *desk) (string, time.Duration) {
 			d.announce("n9")
 			d.manageSilent(time.Second)
 			d.install(d.state.Snapshot())
-			return "n9", firstAnnouncement
+			return "n9", presence.FirstAnnouncement
 		},
 		"a manager's pause": func(d *desk) (string, time.Duration) {
 			d.wait(time.Second)
@@ -99,7 +100,7 @@ func TestSilenceIsBelievedOnlyOnceTheAgentWouldHaveBeenHeard(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(datasheet.Ideal)
-			d.manageSilent(2 * firstAnnouncement)
+			d.manageSilent(2 * presence.FirstAnnouncement)
 			node, least := interrupt(d)
 			began, got := d.now, "listening"
 			for got == "listening" && d.now.Sub(began) < least+time.Second {
@@ -119,7 +120,7 @@ func TestALeaderGoesByWhatItHeardAsAFollower(t *testing.T) {
 		d.wait(time.Second)
 		d.Follow()
 		d.proposed = nil
-		if d.wait(firstAnnouncement); runs {
+		if d.wait(presence.FirstAnnouncement); runs {
 			d.announce("n9")
 		}
 		d.elect()
@@ -131,11 +132,11 @@ func TestALeaderGoesByWhatItHeardAsAFollower(t *testing.T) {
 
 func TestANodeWithoutAManagerIsOffOnlyOnceItWouldHaveAnnouncedItself(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
-	d.manageSilent(2 * firstAnnouncement)
+	d.manageSilent(2 * presence.FirstAnnouncement)
 	if got := d.off("n1", d.wait); got != "listening" {
 		t.Fatalf("at once: %s", got)
 	}
-	d.wait(2 * firstAnnouncement)
+	d.wait(2 * presence.FirstAnnouncement)
 	if got := d.off("n1", d.wait); got != "saved" {
 		t.Fatalf("after listening: %s", got)
 	}
@@ -143,10 +144,10 @@ func TestANodeWithoutAManagerIsOffOnlyOnceItWouldHaveAnnouncedItself(t *testing.
 
 func TestALeadersPauseIsNotItsAgentsSilence(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
-	d.wait(2 * firstAnnouncement)
+	d.wait(2 * presence.FirstAnnouncement)
 	d.announce("n9")
 	d.wait(time.Second)
-	d.now = d.now.Add(2 * heardFor)
+	d.now = d.now.Add(2 * presence.HeardFor)
 	if got := d.off("n9", d.wait); got != "refused" {
 		t.Fatal(got)
 	}
@@ -179,12 +180,12 @@ func TestARunningNodeThatWasJustRemovedCountsAsHeard(t *testing.T) {
 	for answering, want := range map[bool]string{true: "refused", false: "saved"} {
 		d := newDesk(datasheet.Ideal)
 		d.announce("n1")
-		d.manageSilent(2 * firstAnnouncement)
+		d.manageSilent(2 * presence.FirstAnnouncement)
 		d.Submit(state.Request{Kind: state.RemoveNodes, Nodes: "n1"}, func(state.Result, error) {})
 		d.commit()
 		step := wire.Step{Node: "n1", Released: d.state.Node("n1").Leaving, Answering: answering}
 		d.Receive(d.now, agentAddr, &wire.Progress{Tenure: d.leader.enclaves[0].tenure.Tenure, Steps: []wire.Step{step}})
-		d.manageSilent(heardFor + time.Second)
+		d.manageSilent(presence.HeardFor + time.Second)
 		if got := d.off("n1", d.manageSilent); got != want {
 			t.Errorf("answering %v: %s", answering, got)
 		}
@@ -197,10 +198,10 @@ func TestARunningNodeThatWasJustRemovedCountsAsHeard(t *testing.T) {
 
 // The stray's announcements are all lost, and so are its answers to all probes but one.
 func TestOneAnsweredProbeShowsThatAStrayRuns(t *testing.T) {
-	for answered := 1; answered <= probeRounds; answered++ {
+	for answered := 1; answered <= presence.ProbeRounds; answered++ {
 		d := newDesk(datasheet.Ideal)
 		d.announce("n9")
-		d.wait(2 * firstAnnouncement)
+		d.wait(2 * presence.FirstAnnouncement)
 		got := d.off("n9", func(length time.Duration) {
 			if d.wait(length); len(d.probed) == answered {
 				d.announce("n9")
@@ -215,12 +216,12 @@ func TestOneAnsweredProbeShowsThatAStrayRuns(t *testing.T) {
 func TestEachDecisionProbesAnew(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.announce("n9")
-	d.wait(2 * firstAnnouncement)
+	d.wait(2 * presence.FirstAnnouncement)
 	d.Submit(state.Request{Kind: state.NodesOff, Nodes: "n9", IfRevision: 1}, func(state.Result, error) {})
 	d.Submit(state.Request{Kind: state.SetCap, Watts: 4000}, func(state.Result, error) {}) // so that the first is refused
 	d.wait(offTimeout)
 	d.probed = nil
-	if got := d.off("n9", d.wait); got != "saved" || len(d.probed) < probeRounds {
+	if got := d.off("n9", d.wait); got != "saved" || len(d.probed) < presence.ProbeRounds {
 		t.Fatalf("%s after %d probes", got, len(d.probed))
 	}
 }
@@ -231,10 +232,10 @@ func TestALargeRequestIsProbedAtAPaceAndAcrossItsRetries(t *testing.T) {
 	for i := range machines {
 		d.announce(fmt.Sprint("s", i))
 	}
-	d.wait(2 * firstAnnouncement)
+	d.wait(2 * presence.FirstAnnouncement)
 	pass := func(length time.Duration) {
 		before := len(d.probed)
-		if d.wait(length); len(d.probed)-before > probesPerSweep {
+		if d.wait(length); len(d.probed)-before > presence.ProbesPerSweep {
 			t.Fatalf("%d probes at once", len(d.probed)-before)
 		}
 	}
@@ -242,7 +243,7 @@ func TestALargeRequestIsProbedAtAPaceAndAcrossItsRetries(t *testing.T) {
 	if first, second := d.off(all, pass), d.off(all, pass); first != "listening" || second != "saved" {
 		t.Fatalf("%s, and then %s", first, second)
 	}
-	if len(d.probed) < probeRounds*machines {
+	if len(d.probed) < presence.ProbeRounds*machines {
 		t.Fatalf("%d probes", len(d.probed))
 	}
 }
@@ -258,7 +259,7 @@ func TestAnEnclaveIsNotMovedForBalanceWhileItsNodeIsSaidToBeOff(t *testing.T) {
 	if got := d.off("n1", d.manageSilent); got != "listening" || movable() {
 		t.Fatalf("%s, and movable is %v", got, movable())
 	}
-	if d.manageSilent(2 * probingLife); !movable() {
+	if d.manageSilent(2 * presence.ProbingLife); !movable() {
 		t.Fatal("it stays where it is, though nobody asks any more")
 	}
 }
@@ -275,13 +276,13 @@ func (d *desk) acceptLoss() {
 func TestSilenceJustAfterARecoveryIsNotBelieved(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.announce("n9")
-	d.wait(afterRecovery)
+	d.wait(presence.AfterRecovery)
 	d.acceptLoss()
-	d.wait(firstAnnouncement + time.Second)
+	d.wait(presence.FirstAnnouncement + time.Second)
 	if got := d.off("n9", d.wait); got != "listening" {
 		t.Fatalf("at first: %s", got)
 	}
-	d.wait(afterRecovery)
+	d.wait(presence.AfterRecovery)
 	if got := d.off("n9", d.wait); got != "saved" {
 		t.Fatalf("after listening: %s", got)
 	}
@@ -290,10 +291,10 @@ func TestSilenceJustAfterARecoveryIsNotBelieved(t *testing.T) {
 func TestTheEndOfARecoveryDoesNotShortenTheListening(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.announce("n9")
-	d.wait(afterRecovery)
+	d.wait(presence.AfterRecovery)
 	d.acceptLoss()
 	d.announce("n1")
-	d.wait((quietSeconds + 2) * time.Second)
+	d.wait((presence.QuietSeconds + 2) * time.Second)
 	if got := d.off("n9", d.wait); got != "listening" || d.state.Recovering {
 		t.Fatalf("%s, while recovering is %t", got, d.state.Recovering)
 	}
@@ -302,7 +303,7 @@ func TestTheEndOfARecoveryDoesNotShortenTheListening(t *testing.T) {
 func TestRequestsThatWaitTogetherShareTheirProbes(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.announce("n9")
-	d.wait(2 * firstAnnouncement)
+	d.wait(2 * presence.FirstAnnouncement)
 	decided := 0
 	for range maxOffChecks {
 		d.Submit(state.Request{Kind: state.NodesOff, Nodes: "n9"}, func(_ state.Result, err error) {

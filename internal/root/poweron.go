@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"wattlease/internal/base/hostlist"
-	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -13,7 +12,7 @@ import (
 // later would free the floors of machines that are booting, and so are still silent.
 func (l *leader) overtakeOff(nodes string) {
 	ls := l.root.leadership
-	if len(ls.offChecks) == 0 && len(l.probes.byRequest) == 0 {
+	if len(ls.offChecks) == 0 && !l.agents.IsProbing() {
 		return
 	}
 	on := map[string]bool{}
@@ -27,8 +26,5 @@ func (l *leader) overtakeOff(nodes string) {
 		ls.propose(state.Command{Request: &c.request}, c.done)
 		return true
 	})
-	// The silence of those machines so far says nothing of a later request.
-	for _, p := range l.probes.byRequest {
-		p.decided = p.decided || slices.ContainsFunc(p.machines, func(m wire.Target) bool { return on[m.Node] })
-	}
+	l.agents.SwitchOn(on)
 }

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/root/presence"
 	"wattlease/internal/root/state"
 )
 
 func TestARequestToSwitchOffIsNotSavedAfterALaterOneToSwitchOn(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.announce("n1")
-	d.manageSilent(2 * firstAnnouncement)
+	d.manageSilent(2 * presence.FirstAnnouncement)
 	results := map[string]state.Result{}
 	submit := func(id string, kind state.Kind, nodes string) {
 		d.Submit(state.Request{ID: id, Kind: kind, Nodes: nodes}, func(result state.Result, _ error) { results[id] = result })

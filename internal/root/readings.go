@@ -1,6 +1,7 @@
 package root
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -103,4 +104,11 @@ func (e *enclave) boundSilent() {
 			r.Setting = min(r.Setting, n.HighestSetting())
 		}
 	}
+}
+
+// showsSilent reports whether recent readings say that a node does not answer.
+func (e *enclave) showsSilent(now clock.Time, node string) bool {
+	readings := e.tenure.readings.whole
+	i := slices.Index(readings.Names, node)
+	return i >= 0 && now.Sub(readings.At) < 2*inspectionGap && !readings.Nodes[i].Heard()
 }

@@ -30,14 +30,6 @@ type relays struct {
 	round, swept clock.Time
 }
 
-// probe sends a probe directly and, on the leader, through managers too.
-func (r *Root) probe(to netip.AddrPort, p wire.Probe) {
-	r.out.Send(to, &p)
-	if r.leader != nil {
-		r.leader.relayProbe(to, p)
-	}
-}
-
 // relayProbe sends a probe through the node's manager, and through one other. The turns of the others are scrambled:
 // in a plain rotation, as many machines as there are managers would each meet the same one in every round.
 func (l *leader) relayProbe(to netip.AddrPort, p wire.Probe) {
@@ -99,9 +91,8 @@ func (l *leader) receiveCopied(m *wire.Copied) {
 	}
 	a := state.Announcement{Node: m.Node, Addr: m.Addr, Hardware: *n.Hardware, Floor: m.Floor, Serial: m.Serial, Version: n.Version}
 	a.Hardware.ID ^= uint64(crc32.ChecksumIEEE([]byte(a.Addr.String())))<<1 | 2
-	l.hearing.note(speaker{m.Node, true}, a.Hardware.ID)
+	l.agents.NoteStray(m.Node, a.Hardware.ID)
 	if l.state.IsNews(&a) { // it is not watched as a twin, since no agent could take a lease under that ID
-		l.heard.enqueue(n.Enclave, a)
-		l.news = true
+		l.record(a)
 	}
 }

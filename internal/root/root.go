@@ -8,7 +8,7 @@
 // aside.go and renewer.go keep it going while a long entry is applied. The rest is:
 //
 //   - who serves which enclave: placing.go, which informs package placement;
-//   - which machines run: announce.go, addresses.go, sightings.go, relays.go, hearing.go, newcomers.go, overheard.go, poweroff.go, probes.go, twins.go, earlier.go and recovery.go;
+//   - which machines run: announce.go, relays.go, overheard.go, poweroff.go and earlier.go, which inform package presence;
 //   - what each enclave should have: shares.go, circuits.go, dividing.go, division.go and ramp.go;
 //   - a site and its halls: halls.go at the site, and borrower.go in a hall;
 //   - policy that only saves watts: coldstart.go, distant.go and regroup.go;
@@ -29,6 +29,7 @@ import (
 	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/presence"
 	"wattlease/internal/root/state"
 )
 
@@ -88,7 +89,7 @@ type Root struct {
 	aside  aside
 	err    error
 
-	hearing hearing
+	agents *presence.Listener
 
 	leadership *leadership // nil unless it leads
 	leader     *leader     // nil until its first Step as the leader of a created cluster
@@ -99,7 +100,8 @@ type Root struct {
 
 // New returns a replica with an empty state.
 func New(config Config, log consensus.Log, out wire.Outbox) *Root {
-	return &Root{config: config, log: log, out: out, state: state.New()}
+	s := state.New()
+	return &Root{config: config, log: log, out: out, state: s, agents: presence.New(s, out)}
 }
 
 // State returns the applied state, which may be stale unless a Read has just succeeded.
@@ -135,13 +137,13 @@ func (r *Root) Apply(index uint64, data []byte) {
 func (r *Root) followEntry(command state.Command, result state.Result, epoch uint64) {
 	r.followBillClock()
 	if r.state.Epoch != epoch { // a recovery has ended every tenure and lease that it knew, and agents' grants stop only now
-		r.leader, r.hearing = nil, hearing{}
+		r.leader, r.agents = nil, presence.New(r.state, r.out)
 	}
 	if command.Update != nil {
-		r.hearing.noteReleases(command.Update.Progress)
+		r.agents.NoteReleases(command.Update.Progress)
 	}
 	if command.Request != nil {
-		r.hearing.noteRequest(command.Request, result)
+		r.agents.NoteRequest(command.Request, result)
 	}
 	if r.leader != nil {
 		r.leader.applied(command, result)
@@ -171,7 +173,7 @@ func (r *Root) Restore(data []byte) error {
 			if err != nil {
 				r.err = fmt.Errorf("a snapshot cannot be read: %w", err)
 			}
-			r.hearing = hearing{} // the snapshot may skip releases, or a recovery
+			r.agents = presence.New(r.state, r.out) // the snapshot may skip releases, or a recovery
 			r.followBillClock()
 		},
 	})
@@ -200,6 +202,7 @@ func (r *Root) Follow() {
 		r.aside.depositions--
 		if s := r.leadership; s != nil {
 			r.leadership, r.leader = nil, nil
+			r.agents.Follow()
 			s.end()
 		}
 	}})
@@ -228,7 +231,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Announce:
-		r.receiveAnnounce(now, from, m)
+		r.hearAgent(now, from, m, presence.Directly)
 		return
 	case *wire.Answers, *wire.Draws, *wire.PartDraws:
 		r.receiveCounts(now, m)
@@ -263,14 +266,12 @@ func (r *Root) Step(now clock.Time) clock.Time {
 }
 
 func (r *Root) step(now clock.Time) clock.Time {
-	r.hearing.step(now)
-	agents := &r.hearing.newcomers
-	r.log.Stand(consensus.Standing{
-		Favour: r.favour.Count(now), Newcomer: agents.neglected(r.hearing.Time, r.state), Deaf: agents.deaf(r.hearing.Time),
-	})
+	r.agents.Step(now)
+	newcomer, deaf := r.agents.Standing()
+	r.log.Stand(consensus.Standing{Favour: r.favour.Count(now), Newcomer: newcomer, Deaf: deaf})
 	s := r.leadership
 	if s == nil {
-		r.hearing.recovery.quiet(now, r.state) // a follower only counts
+		r.agents.Quiet(now) // a follower only counts
 		return clock.Never
 	}
 	if !r.state.Created() {
@@ -279,8 +280,7 @@ func (r *Root) step(now clock.Time) clock.Time {
 	}
 	if r.leader == nil {
 		r.leader = newLeader(r, now)
-		r.hearing.recovery.takeOffice()
-		r.leader.callNewcomer()
+		r.agents.Lead(listeningLeader{r.leader})
 	}
 	return min(r.leader.step(now), s.step(now))
 }

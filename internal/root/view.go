@@ -105,8 +105,7 @@ type floorSum struct {
 
 // HearsStray reports whether a machine with no lease has lately announced itself under a name, or this root cannot tell yet.
 func (r *Root) HearsStray(node string) bool {
-	_, heard := r.hearing.recently(speaker{node, true})
-	return heard || r.hearing.Since(0) < firstAnnouncement
+	return r.agents.MayHearStray(node)
 }
 
 // CircuitLevel returns the level at which a circuit's own limit would hold its nodes back, or

@@ -1,4 +1,4 @@
-package root
+package presence
 
 import (
 	"testing"
@@ -42,10 +42,10 @@ func TestANewLeaderWaitsForNewsThatWasNeverSaved(t *testing.T) {
 		}
 		return quiet
 	}
-	pass(quietSeconds + 1)
+	pass(QuietSeconds + 1)
 	c.noteNews(false)
 	c.takeOffice()
-	if pass(quietSeconds-1) || !pass(1) {
+	if pass(QuietSeconds-1) || !pass(1) {
 		t.Fatal("the wait did not begin anew at the news")
 	}
 }

@@ -1,4 +1,4 @@
-package root
+package presence
 
 import (
 	"time"
@@ -45,7 +45,7 @@ func (c *newcomers) hear(now clock.Time, s *state.State, a state.Announcement) {
 
 // neglected reports whether this root hears a newcomer that the leader should have recorded by now.
 func (c *newcomers) neglected(now clock.Time, s *state.State) bool {
-	if c.waiting.Node != "" && (now.Sub(c.last) > heardFor || !s.IsNews(&c.waiting)) {
+	if c.waiting.Node != "" && (now.Sub(c.last) > HeardFor || !s.IsNews(&c.waiting)) {
 		c.waiting = state.Announcement{}
 	}
 	return c.waiting.Node != "" && now.Sub(c.first) >= neglect && now.Sub(c.last) < newcomerLasts
@@ -55,28 +55,33 @@ func (c *newcomers) deaf(now clock.Time) bool {
 	return c.unanswered >= deafRounds && now.Sub(c.anyHeard) >= deafAfter
 }
 
+// Standing reports whether this root hears a newcomer that waits for the leader in vain, and whether it has tried and hears no agent.
+func (h *Listener) Standing() (newcomer, deaf bool) {
+	return h.newcomers.neglected(h.Time, h.state), h.newcomers.deaf(h.Time)
+}
+
 // callNewcomer is for a new leader, which would otherwise wait for the newcomer's next announcement.
-func (l *leader) callNewcomer() {
-	if a := &l.hearing.newcomers.waiting; a.Node != "" {
-		l.root.out.Send(a.Addr, &wire.Probe{Node: a.Node, Serial: a.Serial})
+func (h *Listener) callNewcomer() {
+	if a := &h.newcomers.waiting; a.Node != "" {
+		h.out.Send(a.Addr, &wire.Probe{Node: a.Node, Serial: a.Serial})
 	}
 }
 
-// testHearing probes a few agents while a follower hears a newcomer, and this leader has not lately heard anyone.
-func (l *leader) testHearing() {
-	c, now := &l.hearing.newcomers, l.hearing.Time
-	if now < c.nextRound || now.Sub(c.anyHeard) < deafAfter/2 || !l.root.log.NewcomerElsewhere() {
+// TestHearing probes a few agents while a follower hears a newcomer, and this leader has not lately heard anyone.
+func (h *Listener) TestHearing(followerHears func() bool) {
+	c, now := &h.newcomers, h.Time
+	if now < c.nextRound || now.Sub(c.anyHeard) < deafAfter/2 || !followerHears() {
 		return
 	}
-	c.unanswered, c.nextRound = c.unanswered+1, now.Add(probeGap)
-	for i := 0; i < deafSample && len(l.enclaves) > 0; i++ {
+	c.unanswered, c.nextRound = c.unanswered+1, now.Add(ProbeGap)
+	for i := 0; i < deafSample && len(h.state.Enclaves) > 0; i++ {
 		c.probes++
-		members := l.enclaves[c.probes%len(l.enclaves)].Members
+		members := h.state.Enclaves[c.probes%len(h.state.Enclaves)].Members
 		if len(members) == 0 {
 			continue
 		}
-		if n := members[c.probes/len(l.enclaves)%len(members)]; n.Addr.IsValid() && l.state.MayCall(n.FoundIn) {
-			l.root.out.Send(n.Addr, &wire.Probe{Node: n.Name, Serial: l.state.KeySerial(n.Name)})
+		if n := members[c.probes/len(h.state.Enclaves)%len(members)]; n.Addr.IsValid() && h.state.MayCall(n.FoundIn) {
+			h.out.Send(n.Addr, &wire.Probe{Node: n.Name, Serial: h.state.KeySerial(n.Name)})
 		}
 	}
 }

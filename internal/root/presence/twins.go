@@ -1,4 +1,4 @@
-package root
+package presence
 
 import (
 	"maps"
@@ -13,6 +13,9 @@ import (
 // under its name gets the lease. A shorter pause costs the first one nothing, and a replacement is at its floor meanwhile.
 const twinWait = 3 * time.Second
 
+// twinLookGap spaces the looks at such nodes. Managers send readings no more often.
+const twinLookGap = time.Second
+
 // twins watches the nodes under whose names a second machine is heard. If only that one
 // runs, as when a node has been replaced and has a new address, it gets the lease.
 // A wrong guess is safe: both floors stay reserved, and the lease is waited out.
@@ -21,7 +24,9 @@ type twins struct {
 	looked      clock.Time
 }
 
-func (t *twins) watch(node string) {
+// WatchTwin is called when a second machine is heard under a member's name.
+func (h *Listener) WatchTwin(node string) {
+	t := &h.twins
 	if t.silentSince == nil {
 		t.silentSince = map[string]clock.Time{}
 	}
@@ -30,23 +35,21 @@ func (t *twins) watch(node string) {
 	}
 }
 
-// handovers returns the leases that should go to a second machine now.
-func (t *twins) handovers(l *leader, now clock.Time) (handovers []state.Handover) {
-	if len(t.silentSince) == 0 || now.Sub(t.looked) < inspectionGap {
+// Handovers returns the leases that should go to a second machine now.
+func (h *Listener) Handovers(now clock.Time) (handovers []state.Handover) {
+	t := &h.twins
+	if len(t.silentSince) == 0 || now.Sub(t.looked) < twinLookGap {
 		return nil
 	}
 	t.looked = now
 	for _, name := range slices.Sorted(maps.Keys(t.silentSince)) {
-		n := l.state.Node(name)
-		id, heard := l.hearing.recently(speaker{name, true})
+		n := h.state.Node(name)
+		id, heard := h.recently(speaker{name, true})
 		if n == nil || !heard {
 			delete(t.silentSince, name)
 			continue
 		}
-		e := l.byName[n.Enclave]
-		e.wantReadings(now)
-		_, announced := l.hearing.recently(speaker{name, false})
-		if announced || n.Leaving != 0 || !e.showsSilent(now, name) {
+		if !h.leader.ShowsSilent(now, n) || h.HearsOwn(name) || n.Leaving != 0 {
 			t.silentSince[name] = clock.Never
 			continue
 		}
@@ -57,11 +60,4 @@ func (t *twins) handovers(l *leader, now clock.Time) (handovers []state.Handover
 		}
 	}
 	return handovers
-}
-
-// showsSilent reports whether recent readings say that a node does not answer.
-func (e *enclave) showsSilent(now clock.Time, node string) bool {
-	readings := e.tenure.readings.whole
-	i := slices.Index(readings.Names, node)
-	return i >= 0 && now.Sub(readings.At) < 2*inspectionGap && !readings.Nodes[i].Heard()
 }

@@ -1,4 +1,4 @@
-package root
+package presence
 
 import (
 	"cmp"
@@ -25,10 +25,10 @@ import (
 // With its own ID a copy is a second machine like any other, with its own floor and its own record of overdraws.
 
 const (
-	// moveProbes, probeGap apart, go to a machine's address before it counts as having moved. Its lease must outlast them.
+	// moveProbes, ProbeGap apart, go to a machine's address before it counts as having moved. Its lease must outlast them.
 	moveProbes = 4
-	// maxMoves bounds the newcomers that are checked at once under one name. It must be less than maxSightings.
-	maxMoves = maxSightings - 2
+	// maxMoves bounds the newcomers that are checked at once under one name. It must be less than MaxSightings.
+	maxMoves = MaxSightings - 2
 	// slowProbeGap spaces any further ones.
 	slowProbeGap = 400 * time.Millisecond
 	// strangerWait is how long a new run at a new IP address has to answer at the old one too. More leaves a copy's floor
@@ -62,11 +62,11 @@ type move struct {
 }
 
 // recordedAddress returns where the machine with an announcement's ID is known to be, if anywhere.
-func (r *Root) recordedAddress(a *state.Announcement) netip.AddrPort {
-	if addr := r.state.AddressOf(a); addr.IsValid() {
+func (h *Listener) recordedAddress(a *state.Announcement) netip.AddrPort {
+	if addr := h.state.AddressOf(a); addr.IsValid() {
 		return addr
 	}
-	for _, s := range r.hearing.sightings.withID(a.Node, a.Hardware.ID) { // its first announcement may not have been applied yet
+	for _, s := range h.sightings.withID(a.Node, a.Hardware.ID) { // its first announcement may not have been applied yet
 		if s.home.IsValid() {
 			return s.home
 		}
@@ -74,98 +74,94 @@ func (r *Root) recordedAddress(a *state.Announcement) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-// renameCopy gives an announcement the ID that its run has been told to take, if it is a late one from
+// RenameCopy gives an announcement the ID that its run has been told to take, if it is a late one from
 // before that, or if the run seems to hear nothing. A machine that can only send draws its floor too.
-func (r *Root) renameCopy(from netip.AddrPort, m *wire.Announce) {
-	for _, s := range r.hearing.sightings[m.Node] {
-		deaf := s.told != 0 && r.hearing.Since(s.told) > deafCopyWait
+func (h *Listener) RenameCopy(from netip.AddrPort, m *wire.Announce) {
+	for _, s := range h.sightings[m.Node] {
+		deaf := s.told != 0 && h.Since(s.told) > deafCopyWait
 		if s.run == m.Run && m.Hardware.ID != m.Run && (s.hasOwnID() || deaf) {
 			m.Hardware.ID = m.Run
-			r.probe(from, wire.Probe{Node: m.Node, Serial: m.Serial, Copy: true, Echo: m.Run})
+			h.probe(from, wire.Probe{Node: m.Node, Serial: m.Serial, Copy: true, Echo: m.Run})
 		}
 	}
 }
 
 // checkAddress reports whether this root leads, and is to take an announcement in now. Otherwise that comes again, or is taken in
-// by probeMoves. If a manager has only heard a known machine on another network, the address on record is put in.
-func (r *Root) checkAddress(a *state.Announcement, m *wire.Announce, came way) bool {
-	if r.hearing.sightings == nil {
-		r.hearing.sightings = sightings{}
-	}
-	all, l, relayed := r.hearing.sightings, r.leader, came == throughManager
-	seen := all.see(m, r.isChecking)
+// by ProbeMoves. If a manager has only heard a known machine on another network, the address on record is put in.
+func (h *Listener) checkAddress(a *state.Announcement, m *wire.Announce, came Way) bool {
+	all, leads, relayed := h.sightings, h.office != nil, came == ThroughManager
+	seen := all.see(m, h.isChecking)
 	if !relayed {
 		seen.addr = a.Addr
 	}
-	r.askForEcho(a, seen, came)
+	h.askForEcho(a, seen, came)
 	answersMove := m.Echo != 0 && m.Echo == m.Run
-	if answersMove && r.isChecking(seen) {
-		all.settle(a.Node, seen, l.moves.byNewcomer[seen].former)
+	if answersMove && h.isChecking(seen) {
+		all.settle(a.Node, seen, h.moves.byNewcomer[seen].former)
 	}
-	switch recorded := r.recordedAddress(a); {
+	switch recorded := h.recordedAddress(a); {
 	case !recorded.IsValid() || recorded == a.Addr:
 		all.settle(a.Node, seen, a.Addr)
 	case seen.home == recorded && (relayed || answersMove):
 		a.Addr = recorded
 	default:
-		if l != nil && !answersMove {
-			l.beginMove(&move{announcement: *a, newcomer: seen, relayed: relayed, former: recorded}, m)
+		if leads && !answersMove {
+			h.beginMove(&move{announcement: *a, newcomer: seen, relayed: relayed, former: recorded}, m)
 		}
 		return false
 	}
-	return l != nil && !l.correctsAddress(a)
+	return leads && !h.correctsAddress(a)
 }
 
 // isChecking reports whether this root leads, and is probing for a run's sake.
-func (r *Root) isChecking(s *sighting) bool {
-	return r.leader != nil && r.leader.moves.byNewcomer[s] != nil
+func (h *Listener) isChecking(s *sighting) bool {
+	return h.office != nil && h.moves.byNewcomer[s] != nil
 }
 
 // askForEcho has a run echo the number of another with its ID. That one may only be paused, and return after this one has ended.
-func (r *Root) askForEcho(a *state.Announcement, seen *sighting, came way) {
-	other := r.hearing.sightings.unechoed(a.Node, seen)
+func (h *Listener) askForEcho(a *state.Announcement, seen *sighting, came Way) {
+	other := h.sightings.unechoed(a.Node, seen)
 	if other == 0 {
 		return
 	}
-	if p := (wire.Probe{Node: a.Node, Serial: a.Serial, Echo: mention(other)}); came == throughManager {
-		r.leader.relayProbe(a.Addr, p)
+	if p := (wire.Probe{Node: a.Node, Serial: a.Serial, Echo: mention(other)}); came == ThroughManager {
+		h.leader.Relay(a.Addr, p)
 	} else {
-		r.out.Send(a.Addr, &p)
+		h.out.Send(a.Addr, &p)
 	}
 }
 
 // correctsAddress is for a new ID from where this root has seen the node's only machine, while the state has the address
 // that an earlier leader saw. Unless that is corrected first, the reboot is taken for a second machine.
-func (l *leader) correctsAddress(a *state.Announcement) bool {
-	n := l.state.Node(a.Node)
+func (h *Listener) correctsAddress(a *state.Announcement) bool {
+	n := h.state.Node(a.Node)
 	if n == nil || n.Hardware == nil || n.Hardware.ID == a.Hardware.ID || n.Addr == a.Addr || n.Unheard() {
 		return false
 	}
-	before := l.hearing.sightings.withID(n.Name, n.Hardware.ID)
+	before := h.sightings.withID(n.Name, n.Hardware.ID)
 	elsewhere := func(s *sighting) bool { return s.addr != a.Addr }
-	if len(before) == 0 || slices.ContainsFunc(before, elsewhere) || len(l.state.StraysOf(n.Name)) > 0 {
+	if len(before) == 0 || slices.ContainsFunc(before, elsewhere) || len(h.state.StraysOf(n.Name)) > 0 {
 		return false
 	}
-	l.heard.enqueue(n.Enclave, state.Announcement{Node: n.Name, Addr: a.Addr, Hardware: *n.Hardware, Floor: n.Published, Serial: a.Serial, Version: n.Version})
-	l.news = true
+	h.leader.Record(state.Announcement{Node: n.Name, Addr: a.Addr, Hardware: *n.Hardware, Floor: n.Published, Serial: a.Serial, Version: n.Version})
 	return true
 }
 
 // beginMove begins to probe, unless that is under way for this newcomer, or for too many others.
-func (l *leader) beginMove(m *move, heard *wire.Announce) {
-	a, ms := &m.announcement, &l.moves
+func (h *Listener) beginMove(m *move, heard *wire.Announce) {
+	a, ms := &m.announcement, &h.moves
 	checked := 0
-	for _, s := range l.hearing.sightings[a.Node] {
-		if l.root.isChecking(s) {
+	for _, s := range h.sightings[a.Node] {
+		if h.isChecking(s) {
 			checked++
 		}
 	}
-	if l.root.isChecking(m.newcomer) || checked == maxMoves {
+	if h.isChecking(m.newcomer) || checked == maxMoves {
 		return
 	}
 	m.stranger = !heard.Served && (heard.Unmoved || a.Addr.Addr() != m.former.Addr())
-	if m.stranger && l.state.AddressOf(a).IsValid() {
-		m.probeUntil = l.placer.Managers.Time.Add(strangerWait)
+	if m.stranger && h.state.AddressOf(a).IsValid() {
+		m.probeUntil = h.leader.ManagersTime().Add(strangerWait)
 	}
 	if ms.byNewcomer == nil {
 		ms.byNewcomer = map[*sighting]*move{}
@@ -173,49 +169,49 @@ func (l *leader) beginMove(m *move, heard *wire.Announce) {
 	ms.byNewcomer[m.newcomer], ms.queue = m, append(ms.queue, m)
 }
 
-// probeMoves sends the probes that are due, and ends each move that can be decided.
-func (l *leader) probeMoves(now clock.Time) {
-	ms := &l.moves
+// ProbeMoves sends the probes that are due, and ends each move that can be decided.
+func (h *Listener) ProbeMoves(now clock.Time) {
+	ms := &h.moves
 	if len(ms.queue) == 0 || now.Sub(ms.probed) < sweep {
 		return
 	}
 	ms.probed = now
-	allowance := probesPerSweep
+	allowance := ProbesPerSweep
 	ms.queue = slices.DeleteFunc(ms.queue, func(m *move) bool {
-		if allowance == 0 || l.hearing.Time < m.nextProbe {
+		if allowance == 0 || h.Time < m.nextProbe {
 			return false
 		}
 		allowance--
 		a := &m.announcement
-		if l.decideMove(now, m) {
+		if h.decideMove(now, m) {
 			delete(ms.byNewcomer, m.newcomer)
 			return true
 		}
-		l.root.probe(m.former, wire.Probe{Node: a.Node, Serial: a.Serial, Echo: m.newcomer.run})
-		m.probes, m.nextProbe = m.probes+1, l.hearing.Time.Add(probeGap)
+		h.probe(m.former, wire.Probe{Node: a.Node, Serial: a.Serial, Echo: m.newcomer.run})
+		m.probes, m.nextProbe = m.probes+1, h.Time.Add(ProbeGap)
 		if m.probes > moveProbes {
-			m.nextProbe = l.hearing.Time.Add(slowProbeGap)
+			m.nextProbe = h.Time.Add(slowProbeGap)
 		}
 		return false
 	})
 }
 
 // decideMove follows the table at the top of this file, and reports whether the move is over.
-func (l *leader) decideMove(now clock.Time, m *move) (over bool) {
-	a, silent := &m.announcement, m.probes >= moveProbes && l.placer.Managers.Time >= m.probeUntil
-	mayBeAnother := m.stranger && l.state.AddressOf(a).IsValid() || l.state.MayBeAnotherTwin(a)
+func (h *Listener) decideMove(now clock.Time, m *move) (over bool) {
+	a, silent := &m.announcement, m.probes >= moveProbes && h.leader.ManagersTime() >= m.probeUntil
+	mayBeAnother := m.stranger && h.state.AddressOf(a).IsValid() || h.state.MayBeAnotherTwin(a)
 	sameMachine := m.newcomer.home == m.former || m.newcomer.hasOwnID()
 	switch {
-	case l.root.recordedAddress(a) != m.former, !slices.Contains(l.hearing.sightings[a.Node], m.newcomer):
+	case h.recordedAddress(a) != m.former, !slices.Contains(h.sightings[a.Node], m.newcomer):
 		// The record has moved meanwhile, or the newcomer has taken its own ID.
 	case m.newcomer.home == m.former && m.relayed:
 		// The address on record still works, and is the one by which the roots know a reboot.
 	case !sameMachine && (m.newcomer.echoedBy != 0 || m.newcomer.told != 0 || silent && mayBeAnother):
-		l.root.probe(a.Addr, wire.Probe{Node: a.Node, Serial: a.Serial, Copy: true, Echo: m.newcomer.run})
-		m.newcomer.told = cmp.Or(m.newcomer.told, l.hearing.Time)
+		h.probe(a.Addr, wire.Probe{Node: a.Node, Serial: a.Serial, Copy: true, Echo: m.newcomer.run})
+		m.newcomer.told = cmp.Or(m.newcomer.told, h.Time)
 	case sameMachine || silent:
-		l.hearing.sightings.settle(a.Node, m.newcomer, a.Addr)
-		l.takeAnnouncement(now, *a, l.state.Speaker(a) == state.StrayMachine, false)
+		h.sightings.settle(a.Node, m.newcomer, a.Addr)
+		h.leader.Take(now, *a)
 	default:
 		return false
 	}

@@ -1,4 +1,4 @@
-package root
+package presence
 
 import (
 	"time"
@@ -7,10 +7,10 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// quietSeconds is how long no further machine must have been found for a recovery to end.
+// QuietSeconds is how long no further machine must have been found for a recovery to end.
 // An agent of the old epoch can get grants for 4.6 s after its roots have stopped, and
 // announces itself 6.3 s after the last. Twelve seconds on a fast clock are more than both.
-const quietSeconds = 12
+const QuietSeconds = 12
 
 // Once only registered nodes have been found for longSeconds, briefSeconds are quiet enough: more
 // than agents leave between announcements. Otherwise each straggler, such as a node on a bad
@@ -44,7 +44,10 @@ func (w *recoveryWait) begun() bool { return w.lastFound != 0 }
 // takeOffice gives up the quiet from before the last news, which the leader of the time may never have saved.
 func (w *recoveryWait) takeOffice() { w.sinceFound = min(w.sinceFound, w.sinceNews) }
 
-// quiet returns the value for Update.Quiet: 0 until the wait is over. It does not begin to count until
+// Quiet returns the value for Update.Quiet. A follower calls it too, only to count.
+func (h *Listener) Quiet(now clock.Time) uint64 { return h.recovery.quiet(now, h.state) }
+
+// quiet returns 0 until the wait is over. It does not begin to count until
 // some agent has been heard: roots that are cut off from all nodes have learned nothing by waiting. But it counts
 // if every known machine is said to be off, since none of them may be powered until the recovery is over.
 func (w *recoveryWait) quiet(now clock.Time, s *state.State) uint64 {
@@ -57,7 +60,7 @@ func (w *recoveryWait) quiet(now clock.Time, s *state.State) uint64 {
 	if w.lastFound != 0 && now.Sub(w.counted) >= time.Second {
 		w.sinceFound, w.sinceStray, w.sinceNews, w.counted = w.sinceFound+1, w.sinceStray+1, w.sinceNews+1, now
 	}
-	needed := quietSeconds
+	needed := QuietSeconds
 	if w.sinceStray >= longSeconds {
 		needed = briefSeconds
 	}

@@ -1,4 +1,4 @@
-package root
+package presence
 
 import (
 	"net/netip"
@@ -8,8 +8,8 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// maxSightings bounds the runs that are remembered under one name. Those heard longest ago are forgotten.
-const maxSightings = 8
+// MaxSightings bounds the runs that are remembered under one name. Those heard longest ago are forgotten.
+const MaxSightings = 8
 
 // sightings are the runs of agents that this root has heard, by node, the most recently heard last.
 //
@@ -47,7 +47,7 @@ func (all sightings) see(m *wire.Announce, beingChecked func(*sighting) bool) *s
 			other.echoedBy = 0
 		}
 	}
-	if len(runs) == maxSightings {
+	if len(runs) == MaxSightings {
 		oldest := slices.IndexFunc(runs, func(s *sighting) bool { return !beingChecked(s) })
 		runs = slices.Delete(runs, oldest, oldest+1)
 	}
