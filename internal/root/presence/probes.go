@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	// A machine is silent once it has answered none of ProbeRounds probes, at least ProbeGap apart.
+	// ProbeRounds is how many probes a machine must leave unanswered to be silent.
 	// More would be surer on a lossy link, and every `node off` waits for them all.
 	ProbeRounds = 12
-	ProbeGap    = 80 * time.Millisecond
+	// ProbeGap is the least time between two of them.
+	ProbeGap = 80 * time.Millisecond
 	// ProbesPerSweep keeps a request for a whole machine from holding up renewals.
 	ProbesPerSweep = 400
 	sweep          = 20 * time.Millisecond
