@@ -9,6 +9,7 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/presence"
 )
 
 var otherAddr, otherPort = netip.MustParseAddrPort("127.0.0.2:2"), netip.MustParseAddrPort("127.0.0.1:3")
@@ -70,12 +71,25 @@ func TestOnlyARunThatWasServedTakesASilentMachinesRecordToAnotherIPAddress(t *te
 	}
 }
 
+func TestOnlyARunThatPickedItsNewPortTakesASilentMachinesRecordThere(t *testing.T) {
+	for _, unmoved := range []bool{true, false} {
+		d := newDesk(datasheet.Ideal)
+		d.announceFrom(agentAddr, 7, 1)
+		d.waitWithManager(time.Second)
+		d.Receive(d.now, otherPort, &wire.Announce{Node: "n1", Run: 2, Unmoved: unmoved, Floor: 1200, Hardware: *d.state.Node("n1").Hardware})
+		d.waitWithManager(6 * time.Second)
+		if told, moved := slices.Contains(d.copies, otherPort), d.state.Node("n1").Addr == otherPort; told != unmoved || moved == unmoved {
+			t.Errorf("unmoved: %v; told to take another ID: %v; the record has moved: %v", unmoved, told, moved)
+		}
+	}
+}
+
 func TestManyCopiesOfASilentMachineDoNotCrowdEachOtherOut(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.announceFrom(agentAddr, 7, 1)
 	for range 5 {
 		d.waitWithManager(time.Second)
-		for i := range uint16(2 * maxSightings) {
+		for i := range uint16(2 * presence.MaxSightings) {
 			d.announceFrom(netip.AddrPortFrom(otherAddr.Addr(), 100+i), 7, 100+uint64(i))
 		}
 	}
@@ -146,7 +160,7 @@ func TestLateAnnouncementsOfADeadRunMakeNoCopyOfTheNext(t *testing.T) {
 	d.wait(time.Second)
 	d.announceFrom(otherPort, 7, 2)
 	for range 3 {
-		d.wait(probeGap)
+		d.wait(presence.ProbeGap)
 		d.announceFrom(agentAddr, 7, 1)
 	}
 	if d.wait(time.Second); len(d.copies) > 0 || d.state.Node("n1").Addr != otherPort {

@@ -17,12 +17,16 @@ const (
 	maxItems = 1 << 15
 )
 
-// batch gathers the leader's next entry. Only one is under way at a time.
+// batch gathers the leader's next entry. Only one with leases is under way at a time.
 type batch struct {
 	update   state.Update
 	steps    map[state.Progress]bool // those in update
 	time     calendar.Period         // by the roots' clocks; zero if the state needs none, or they have not been heard
 	proposed clock.Time
+
+	// Every entry sets these two, so one that has only assignments repeats those of the last.
+	unproven  uint64
+	allowance wire.Allowance
 }
 
 func (b *batch) addProgress(s *state.State, m *wire.Progress) {
@@ -48,18 +52,22 @@ func (l *leader) propose(now clock.Time) {
 		u.Assignments = append(u.Assignments, state.Assignment(a))
 	}
 	if l.books.Proposing() {
+		l.proposeAssignments()
 		return
 	}
 	l.vacate(now, u)
 	u.Moves = l.regroup.plan(l, now)
-	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.twins.handovers(l, now), l.hearing.recovery.quiet(now, l.state)
+	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.agents.Handovers(now), l.agents.Quiet(now)
 	l.due = min(l.due, l.heard.due())
 	if l.state.Feed == 0 { // the state is from a version that had none
 		u.Feed = max(l.root.config.Genesis().Feed, l.state.Cap)
 	}
 	differs, raises := l.books.Uncommitted()
+	if l.borrower != nil {
+		u.Tie, raises = l.borrower.update(), raises+l.borrower.loan.Returnable()
+	}
 	due := b.proposed.Add(min(allocate.Worth(raises, l.cap.claims), lazy))
-	if l.books.Lowering() {
+	if l.books.Lowering() || l.borrower != nil && l.borrower.loan.Stalled() {
 		due = now
 	}
 	idle := u.Empty() && !l.timeIsNews() && !l.root.leadership.switchIsDue()
@@ -72,5 +80,15 @@ func (l *leader) propose(now clock.Time) {
 	l.books.Propose(u)
 	u.Now, u.Allowance = b.time, l.allowance(l.books.Seq())
 	l.root.leadership.propose(state.Command{Update: u}, nil)
-	*b = batch{update: state.Update{Leases: u.Leases[:0], PartLeases: u.PartLeases[:0]}, proposed: now}
+	l.root.leadership.untilLeases = len(l.root.leadership.proposals)
+	*b = batch{update: state.Update{Leases: u.Leases[:0], PartLeases: u.PartLeases[:0]}, proposed: now, unproven: u.Unproven, allowance: u.Allowance}
+}
+
+// proposeAssignments spares a takeover the wait for the entry that is under way, which is up to a round trip between the roots.
+func (l *leader) proposeAssignments() {
+	if b := &l.next; len(b.update.Assignments) > 0 {
+		u := &state.Update{Assignments: b.update.Assignments, Unproven: b.unproven, Allowance: b.allowance}
+		l.root.leadership.propose(state.Command{Update: u}, nil)
+		b.update.Assignments = nil
+	}
 }

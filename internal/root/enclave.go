@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
 	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/offers"
@@ -22,20 +23,26 @@ type enclave struct {
 	measured       uint64  // the roster that their most is for
 	rewired        uint64  // the roster with which it last gained or lost a part
 	rewiredAfter   uint64  // the leader's last offer before that
-	partUnheard    bool    // at the last rebalance, the wants of a shared part were unknown
+	partUnheard    bool    // at the last division, the wants of a shared part were unknown
 	floorSum       floorSum
 	placed         *placement.Enclave
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never
 	tenure         tenure
 
-	lapsed        power.Watts // is still held for leases that have run out, so a ramp does not count it
-	floorsCounted uint64      // as in wire.Offer
-	wanted        timedWatts  // under a ramp, when all its nodes last answered
+	shape      uint64 // counts the changes to which of its lines tell of their wants
+	partsWants partsWants
+	zones      [2]allocate.Zone // storage for its claim: its own wants, and its parts'
+	zoneList   [2]*allocate.Zone
+
+	lapsed  power.Watts     // is still held for leases that have run out, so a ramp does not count it
+	counted state.RampCount // by this leader; zero until it has heard a summary
+	wanted  timedWatts      // under a ramp, when all its nodes last answered
 }
 
 // tenure is what the leader knows of an enclave under its present fence.
 type tenure struct {
 	wire.Tenure
+	offered clock.Time // when the first offer was sent
 	since   clock.Time // of the first offer that confirmed a renewal
 	inTouch clock.Time // since when its summaries have come with no break
 	addr    netip.AddrPort
@@ -48,6 +55,10 @@ type tenure struct {
 	readings  readings
 	lapses    lapses
 	evidence  evidence
+
+	// Only a hall has these.
+	terms wire.HallTerms // as last heard
+	hall  HallView
 }
 
 // whole returns the enclave's line under the cap.
@@ -89,6 +100,9 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 	}
 	if heard.Urgent {
 		l.root.leadership.hurry = true
+		if l.borrower != nil {
+			l.borrower.urgent = cmp.Or(l.borrower.urgent, l.root.barriers+1)
+		}
 	}
 }
 
@@ -121,6 +135,9 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 	if why := max(e.lease.Due(now), e.adviceDue()); why != offers.NotDue && !e.lease.Withheld() {
 		e.sendOffer(now, why)
 	}
+	if e.Hall != nil || e.lease.Undeclared() {
+		return clock.Never
+	}
 	return e.serveRoster(now)
 }
 
@@ -138,9 +155,10 @@ func (e *enclave) adviceDue() offers.Reason {
 func (e *enclave) sendOffer(now clock.Time, why offers.Reason) {
 	l, t := e.leader, &e.tenure
 	t.offer = e.lease.Send(now, t.addr, why, wire.Offer{
-		Inspect: e.inspect(now), Proving: t.evidence.waits(), Tight: l.cap.tight, FloorsCounted: e.floorsCounted,
-		Ramp: l.rampPerNode(), Ramping: l.ramp.binds, Allowance: l.allowance(l.books.Seq() + 1),
+		Inspect: e.inspect(now), Proving: t.evidence.waits(), Tight: l.cap.tight, FloorsCounted: e.countedNow().Roster,
+		Ramp: l.rampPerNode(), Ramping: l.ramp.binds, Allowance: l.allowanceToKeep(),
 	})
+	t.offered = cmp.Or(t.offered, now)
 	if t.since == 0 && t.offer.Confirmed.Number != 0 {
 		t.since = now
 	}

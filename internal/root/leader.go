@@ -8,7 +8,9 @@ import (
 	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/billing"
 	"wattlease/internal/root/offers"
+	"wattlease/internal/root/presence"
 	"wattlease/internal/root/state"
 )
 
@@ -16,9 +18,9 @@ import (
 // every handover between enclaves, and the second what only time brings, such as a lapse.
 const coalesce, sweep = 2 * time.Millisecond, 20 * time.Millisecond
 
-// restPerPart spaces rebalances further, for each part of a shared circuit. It is a few times what dividing for
-// a part takes, so that renewals have most of the loop however many there are. A new limit does not wait for it.
-const restPerPart = 15 * time.Microsecond
+// pausePerPart spaces the steps that visit every line, for each part of a shared circuit. It is a few times what such a visit and its
+// offer take, so that the loop has time to read however many there are. A new limit does not wait for it.
+const pausePerPart = time.Microsecond
 
 // leader is what a replica knows only while it leads. Its books hold the cap, and all the rest only advises them.
 type leader struct {
@@ -29,6 +31,7 @@ type leader struct {
 
 	cap      budget
 	circuits circuits
+	dividing dividing
 	enclaves []*enclave // as in the state
 	byName   map[string]*enclave
 	rosters  rosters
@@ -37,21 +40,23 @@ type leader struct {
 	placer  placement.Placer
 	next    batch
 	heard   announcements
-	hearing *hearing // the root's
-	probes  probes
-	twins   twins
+	agents  *presence.Listener // the root's
 	regroup regrouper
 	cold    coldStart
 	ramp    ramp
 	newRamp newRamp
 	bills   *bills
 
-	moves  moves
+	borrower *borrower // nil unless the cluster is a hall
+	stranger stranger
+	unproven bool // some sensor has yet to show a cut
+
 	relays relays
 
+	elected   clock.Time
 	passed    clock.Time
 	due       clock.Time
-	rested    clock.Time // before which only a change of limits or tenures is worth a rebalance
+	rested    clock.Time // before which only a change of limits or tenures is worth a visit to every line
 	dirty     bool       // a rebalance is needed
 	news      bool       // there may be something to send or to propose
 	inspected clock.Time // until when operators want readings
@@ -61,9 +66,9 @@ type leader struct {
 func newLeader(r *Root, now clock.Time) *leader {
 	l := &leader{
 		root: r, state: r.state, fence: r.state.FenceAt(r.leadership.index), byName: map[string]*enclave{},
-		passed: now, due: now, inspected: now, hearing: &r.hearing, placer: placement.Placer{Out: r.out}, bills: newBills(r, now),
+		elected: now, passed: now, due: now, inspected: now, agents: r.agents, placer: placement.Placer{Out: r.out}, bills: newBills(r, now),
 	}
-	l.books = offers.Open(now, l.state, l.fence, r.out)
+	l.books = offers.Open(now, l.state, l.fence, r.offersOutbox())
 	l.cap.Limit = l.books.Cap()
 	l.sync()
 	l.regroup.begin(l.state)
@@ -73,8 +78,9 @@ func newLeader(r *Root, now clock.Time) *leader {
 
 func (l *leader) applied(c state.Command, result state.Result) {
 	l.bills.collector.Applied()
-	if c.Update != nil {
+	if l.root.leadership.untilLeases == 1 {
 		l.books.Applied()
+		l.borrower.applied(c.Update.Tie)
 	}
 	r := c.Request
 	if r != nil && r.Kind == state.StartJob && result.Refusal == nil {
@@ -92,6 +98,7 @@ func (l *leader) sync() {
 		l.rebalanceSoon()
 	}
 	l.books.Follow()
+	l.followTie()
 	for _, e := range l.enclaves {
 		if l.books.Enclave(e.Name) != e.lease {
 			delete(l.byName, e.Name)
@@ -113,13 +120,15 @@ func (l *leader) sync() {
 			l.rebalanceSoon()
 		}
 		l.enclaves, l.cap.lines = append(l.enclaves, e), append(l.cap.lines, e.whole())
-		l.placer.Enclaves = append(l.placer.Enclaves, e.placed)
+		if e.Hall == nil { // a hall chooses its own leader
+			l.placer.Enclaves = append(l.placer.Enclaves, e.placed)
+		}
 	}
 	l.restrainRaises()
 }
 
 // rebalanceSoon is for a change that must not wait for the rest between rebalances.
-func (l *leader) rebalanceSoon() { l.dirty, l.rested = true, 0 }
+func (l *leader) rebalanceSoon() { l.dirty, l.rested, l.dividing.rested = true, 0, 0 }
 
 func (l *leader) confirmed(barrier uint64) {
 	l.barrier, l.news = max(l.barrier, barrier), true
@@ -129,17 +138,13 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
 		l.placer.Managers.Hear(now, from, m, l.fence)
-		wall, _ := l.root.Now() // zero if it is unknown
-		l.root.out.Send(from, &wire.Welcome{
-			Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed()), Wall: uint64(wall.Until),
-			Millis: l.root.BillClock().Now,
-		})
+		l.welcome(now, from, m, l.root.BillClock())
 	case *wire.Reached:
 		if m.Serial == l.state.KeySerial(m.Node) {
 			l.placer.HearReached(m)
 		}
 	case *wire.RelayedAnnounce:
-		l.root.hearAgent(now, m.From, &m.Announce, throughManager)
+		l.root.hearAgent(now, m.From, &m.Announce, presence.ThroughManager)
 	case *wire.Copied:
 		l.receiveCopied(m)
 	case *wire.Summary:
@@ -150,6 +155,10 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 			// it knows to have ended has ended.
 			l.root.out.Send(from, &wire.Revoke{Tenure: m.Tenure})
 		}
+	case *wire.HallSummary:
+		l.receiveHallSummary(now, from, m)
+	case *wire.HallOffer:
+		l.borrower.receive(now, from, m)
 	case *wire.Progress:
 		if e := l.served(m.Tenure); e != nil && !e.outrunsManager() {
 			l.next.addProgress(l.state, m)
@@ -166,6 +175,14 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	}
 }
 
+func (l *leader) welcome(now clock.Time, from netip.AddrPort, m *wire.Hello, bills billing.Clock) {
+	wall, _ := l.root.Now() // zero if it is unknown
+	l.root.out.Send(from, &wire.Welcome{
+		Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed()), Wall: uint64(wall.Until),
+		Millis: bills.Now,
+	})
+}
+
 func (l *leader) served(t wire.Tenure) *enclave {
 	if l.books.InOffice(t) {
 		return l.byName[t.Enclave]
@@ -175,28 +192,35 @@ func (l *leader) served(t wire.Tenure) *enclave {
 
 func (l *leader) step(now clock.Time) clock.Time {
 	l.syncCircuits(now)
+	if l.borrower != nil && l.borrower.loan.Watch(now) {
+		l.due = now
+	}
 	l.checkOff(now)
-	l.probeMoves(now)
+	l.agents.ProbeMoves(now)
 	l.probeStrays(now)
-	l.testHearing()
+	l.agents.TestHearing(l.root.log.NewcomerElsewhere)
 	l.watchOverdrawn(now)
+	if now < l.rested {
+		return min(l.rested, l.bills.step(now, l))
+	}
 	if l.dirty {
-		l.due = min(l.due, max(l.passed.Add(coalesce), l.rested))
+		l.due = min(l.due, l.passed.Add(coalesce))
 	}
 	if now >= l.due {
 		l.due, l.news = now.Add(sweep), true
-		if now >= l.rested {
-			l.passed, l.rested, l.dirty = now, now.Add(time.Duration(l.circuits.sharedParts)*restPerPart), false
-			l.rebalance(now)
-		}
+		l.passed, l.dirty = now, false
+		l.rebalance(now)
 	}
 	if l.news {
-		l.news = false
+		l.news, l.rested = false, now.Add(time.Duration(l.circuits.sharedParts)*pausePerPart)
 		l.watchTime()
 		l.books.Raise()
 		l.propose(now)
 		for _, e := range l.enclaves {
 			l.due = min(l.due, e.serve(now))
+		}
+		if l.borrower != nil {
+			l.due = min(l.due, l.borrower.summarize(now))
 		}
 	}
 	return min(l.due, l.bills.step(now, l))

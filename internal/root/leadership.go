@@ -32,6 +32,9 @@ type leadership struct {
 	reads     []read                      // oldest first
 	offChecks []*offCheck
 
+	untilLowered int // how many proposals there are up to the last one that may lower a limit
+	untilLeases  int // and up to the one that has the books' lines
+
 	started clock.Time // of the newest barrier
 	open    bool       // it has not been confirmed
 	hurry   bool       // something waits for the next
@@ -45,7 +48,7 @@ type read struct {
 func (ls *leadership) create() {
 	if !ls.creating {
 		genesis := ls.root.config.Genesis()
-		if genesis.HasHolds() && ls.entryFormat() < state.Format4 { // an older root would drop them
+		if (genesis.HasHolds() || genesis.IsSite) && ls.entryFormat() < state.Format4 { // an older root would drop them
 			return
 		}
 		ls.creating = true
@@ -55,6 +58,9 @@ func (ls *leadership) create() {
 
 func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 	ls.proposals = append(ls.proposals, done)
+	if c.MayLower() {
+		ls.untilLowered = len(ls.proposals)
+	}
 	c.Format, c.Saved = ls.entryFormat(), ls.root.state.Revision
 	if c.Format >= state.Format4 {
 		c.Clock = ls.root.BillClock()
@@ -64,7 +70,7 @@ func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 
 func (ls *leadership) applied(result state.Result) {
 	done := ls.proposals[0]
-	ls.proposals = ls.proposals[1:]
+	ls.proposals, ls.untilLowered, ls.untilLeases = ls.proposals[1:], max(ls.untilLowered-1, 0), max(ls.untilLeases-1, 0)
 	if done != nil {
 		done(result, nil)
 	}

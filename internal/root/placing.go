@@ -17,7 +17,7 @@ func (e placementSource) Status(now clock.Time) placement.Status {
 	return placement.Status{
 		Name: e.Name, Manager: e.Manager, Assigned: e.Fence != 0, Size: e.Size, Members: len(e.Members),
 		InTouch: e.heardLately(now), Confirmed: t.since, Roster: t.summary.Roster, SentRoster: t.roster.version,
-		Answering: e.answering(), Lossy: t.summary.Lossy, Stuck: e.stuck() > 0, LastStuck: t.stuck, Holds: e.lease.Hold() != 0,
+		Answering: e.answering(), Lossy: t.summary.Lossy, Deaf: t.summary.Deaf, Stuck: e.stuck() > 0, LastStuck: t.stuck, Holds: e.lease.Hold() != 0,
 	}
 }
 
@@ -41,7 +41,9 @@ func (e placementSource) Target(node string) (t wire.Target, member bool) {
 	return wire.Target{Node: node, Addr: n.Addr, Serial: e.leader.state.KeySerial(node)}, n.Enclave == e.Name
 }
 
-func (e placementSource) AwaitsNodes() bool { return e.hasLeavers() || e.leader.probes.concern(e.Name) }
+func (e placementSource) AwaitsNodes() bool {
+	return e.hasLeavers() || e.leader.agents.IsProbingIn(e.Name)
+}
 
 func (e placementSource) WantReadings(now clock.Time) { e.wantReadings(now) }
 

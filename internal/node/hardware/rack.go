@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware/model"
@@ -40,10 +41,11 @@ type Rack struct {
 	failure error        // of the log; nothing lands after it
 
 	now      clock.Time
-	due      clock.Time // when a write next lands or sets out
-	sampling clock.Time // when a sample is next taken
-	landed   clock.Time // when writes last landed
-	landing  []int      // scratch space
+	dues     []clock.Time // by device: when a write next lands or sets out
+	due      clock.Time   // the first of those
+	sampling clock.Time   // when a sample is next taken
+	landed   clock.Time   // when writes last landed
+	landing  []int        // scratch space
 }
 
 var _ device.Rack = (*Rack)(nil)
@@ -107,11 +109,11 @@ func (r *Rack) add(node Node) (err error) {
 	if node.Dial == nil {
 		node.Dial = model.Exact{}
 	}
-	d, path := &Device{node: node, rack: r}, Path(r.config.Dir, node.Name)
+	d, path := &Device{node: node, rack: r, index: len(r.devices)}, Path(r.config.Dir, node.Name)
 	if d.lock, err = lock(path); err != nil {
 		return err
 	}
-	r.devices = append(r.devices, d)
+	r.devices, r.dues = append(r.devices, d), append(r.dues, clock.Never)
 	d.registers, err = mapFile[registers](path)
 	return err
 }
@@ -144,6 +146,14 @@ func (r *Rack) Now() clock.Time {
 	return r.now
 }
 
+// Warm implements device.Rack.
+func (r *Rack) Warm(index int) {
+	d := r.devices[index]
+	cache.Warm(d)
+	cache.Warm(d.registers.hold())
+	d.model.Warm()
+}
+
 // Advance implements device.Rack.
 func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
 	for r.now >= r.due && r.failure == nil {
@@ -153,8 +163,9 @@ func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
 		r.sampling = clock.Never
 		for i, d := range r.devices {
 			if d.hangIsNews() {
-				r.due = 0
+				d.wake()
 			}
+			r.Warm(i)
 			fresh, next := d.refresh()
 			r.sampling = min(r.sampling, next)
 			if fresh {
@@ -174,11 +185,16 @@ func (r *Rack) land(changed func(index int)) error {
 		r.Now()
 	}
 	r.landed, r.due, r.landing = r.now, clock.Never, r.landing[:0]
-	for i, d := range r.devices {
-		if d.prepare(r.now) {
-			r.landing = append(r.landing, i)
+	for i, due := range r.dues {
+		if due <= r.now {
+			d := r.devices[i]
+			if d.prepare(r.now) {
+				r.landing = append(r.landing, i)
+			}
+			due = d.model.Due()
+			r.dues[i] = due
 		}
-		r.due = min(r.due, d.model.Due())
+		r.due = min(r.due, due)
 	}
 	if len(r.landing) == 0 {
 		return nil

@@ -12,7 +12,7 @@ import (
 type Commands struct {
 	Status  statusCmd  `cmd:"" group:"Operating" help:"Show the cap, the draw, what is not yet enforced and what is wrong."`
 	Cap     capCmd     `cmd:"" group:"Operating" help:"Show or change the machine's power cap."`
-	Limit   limitCmd   `cmd:"" group:"Operating" help:"Show, add or remove named limits, which come and go by themselves. The lowest wins."`
+	Limit   limitCmd   `cmd:"" group:"Operating" help:"Show, add, change or remove named limits on the machine or a circuit, which come and go by themselves."`
 	Load    loadCmd    `cmd:"" group:"Operating" help:"Show or set other loads on the feed, which are taken off the cap."`
 	Ramp    rampCmd    `cmd:"" group:"Operating" help:"Show or bound how fast the machine's draw may rise."`
 	Feed    feedCmd    `cmd:"" group:"Operating" help:"Show or change what the building delivers, which no cap may pass."`
@@ -22,10 +22,12 @@ type Commands struct {
 	Node    nodeCmd    `cmd:"" group:"Operating" help:"Run a node's agent, or list, add, change, move, switch and remove nodes."`
 	Enclave enclaveCmd `cmd:"" group:"Operating" help:"List, create, split, merge and end enclaves."`
 	Job     jobCmd     `cmd:"" group:"Operating" help:"List jobs, show what one got, change a priority, or announce a start or an end."`
-	Usage   usageCmd   `cmd:"" group:"Operating" help:"Sum the energy of ended jobs by account, user or partition."`
+	Usage   usageCmd   `cmd:"" group:"Operating" help:"Sum the energy of ended jobs by account, user or partition, as for a month's bill."`
+	Power   powerCmd   `cmd:"" group:"Operating" help:"Show what the machine drew, and its ceiling, at any time in the last 13 months."`
 	History historyCmd `cmd:"" group:"Operating" help:"Show who changed what, when and why."`
 	Token   tokenCmd   `cmd:"" group:"Operating" help:"List, create and revoke tokens."`
 	Backup  backupCmd  `cmd:"" group:"Operating" help:"Save the cluster's state to a file."`
+	Confirm confirmCmd `cmd:"" group:"Operating" help:"After a restore or an accepted loss, show what the roots will trust, and confirm it."`
 }
 
 // common holds the flags of every command that calls the API.

@@ -17,7 +17,7 @@ type tokenCmd struct {
 	List    tokenListCmd    `cmd:"" default:"withargs" help:"Show the tokens' names and roles."`
 	Create  tokenCreateCmd  `cmd:"" help:"Make a token and print it, this once."`
 	Revoke  tokenRevokeCmd  `cmd:"" help:"End a token at once, on every root."`
-	Confirm tokenConfirmCmd `cmd:"" help:"After a recovery, say that you have revoked again every token and node's key that had been revoked."`
+	Confirm tokenConfirmCmd `cmd:"" hidden:"" help:"Confirm only the tokens after a recovery. 'wattlease confirm' does it all."`
 	Whoami  whoamiCmd       `cmd:"" help:"Show the name and role of your own token."`
 }
 
@@ -46,7 +46,7 @@ func printAccounts(p printer, accounts []api.Account) {
 type tokenCreateCmd struct {
 	changing
 	Name string `arg:"" help:"Whose it is; the history shows this name."`
-	Role string `required:"" enum:"viewer,scheduler,power,meter,operator,admin" help:"One of ${enum}."`
+	Role string `required:"" enum:"viewer,scheduler,power,meter,grid,operator,admin" help:"One of ${enum}."`
 
 	Expires *string `placeholder:"TIME" help:"When it stops working: 12h, 90d, 'tomorrow 14:00' or 2027-06-30 (as that day begins). Never by default."`
 }

@@ -114,6 +114,7 @@ func (s *Server) load() (err error) {
 	}
 	s.replica, err = consensus.New(consensus.Config{
 		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Mark: mark, Without: c.Without,
+		Ticket: s.openTicket(), KeepTicket: s.keepTicket,
 		Acceptance: consensus.Acceptance{Given: c.AcceptLoss, Terms: uint64(c.Cap)}, LossEntry: s.lossEntry, Wall: s.ownWall,
 		Format: uint8(state.Newest), FormatOf: state.FormatOf, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, stored, network{s}, disk{s})
@@ -131,13 +132,13 @@ func (s *Server) load() (err error) {
 		firstApplied()
 		s.watchAdmin(current)
 		s.jobs.Applied(current)
+		s.draws.Applied(current)
 		if c.Applied != nil {
 			c.Applied(current)
 		}
 	}
-	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Draws: s.jobs.Hear, Date: date, Time: s.replica.Time, Admin: c.trustedAdmin()}, s.replica, s.loop)
-	s.withReplica(func() { err = s.replica.Start(machine{s.root, &s.pulse}) })
-	return err
+	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Draws: s.draws.Hear, Date: date, Time: s.replica.Time, Admin: c.trustedAdmin(), Helper: helper{s}}, s.replica, outbox{s})
+	return s.replica.Start(s.root)
 }
 
 // openMark returns the mark's stamp, or zero if there is none.

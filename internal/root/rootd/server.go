@@ -1,8 +1,8 @@
 // Package rootd is the root's shell: it gives a root.Root and its replica a
 // clock, sockets and a disk, and serves the API beside them.
 //
-// One goroutine, the loop, owns both. Others read sockets, write the disk and
-// encode snapshots, and post what they have done to the loop.
+// One goroutine, the loop, owns both. Others read sockets, write the disk, apply long entries, divide
+// circuits and encode snapshots, and post what they have done to the loop.
 package rootd
 
 import (
@@ -28,6 +28,7 @@ import (
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/consensus/peers"
 	"wattlease/internal/root/consensus/store"
+	"wattlease/internal/root/draws"
 	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"
 )
@@ -52,6 +53,7 @@ type Config struct {
 	ID      int // from 1
 	DataDir string
 	Mark    string // the file that exposes an old copy of DataDir; empty for the one in the cluster directory
+	Ticket  string // the file on a tmpfs that lets a restarted process take part at once, as from TicketPath; empty for none
 
 	// Create makes a new cluster if every root is empty and has it set. Its first
 	// state is Backup, a snapshot, or without one the cluster file's, which serves once.
@@ -111,15 +113,20 @@ type Server struct {
 	links   *peers.Links
 	http    *http.Server
 	jobs    *joblog.Keeper
+	draws   draws.Draws
 	wall    agreedWall
 	peerKey string
 	secret  seal.Key
 
+	ticket *store.TicketFile // nil if none can be kept
+
 	// These belong to the loop.
 	replica   *consensus.Replica
 	root      *root.Root
+	breathed  clock.Time // when the replica last had a chance to send heartbeats
+	sends     int        // counts the root's messages
 	mayCreate bool
-	founding  bool // it must create a cluster, and does not know yet that all the other roots would too
+	founding  atomic.Bool // it must create a cluster, and does not know yet that all the other roots would too
 
 	// These are the state's after the last entry.
 	accounts      []state.Account
@@ -129,7 +136,6 @@ type Server struct {
 	created chan struct{} // closed once this root has applied the cluster's first entry
 
 	watch watch
-	pulse pulse
 	close func() error
 }
 
@@ -185,11 +191,10 @@ func (s *Server) start() error {
 		},
 		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
 	}
-	if s.founding = s.config.mustCreate(); !s.founding {
+	if s.founding.Store(s.config.mustCreate()); !s.founding.Load() {
 		s.keepRecords()
 	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
-	s.work.Go(s.beat)
 	s.work.Go(s.followAdmin)
 	if s.config.notesCreation() {
 		s.work.Go(s.noteCreation)
@@ -207,8 +212,12 @@ func (s *Server) Do(ctx context.Context, f func(now clock.Time, r *root.Root)) e
 	var claim sync.Once
 	done := make(chan struct{})
 	err := s.loop.Post(ctx, func() {
-		claim.Do(func() { f(s.config.Clock.Now(), s.root) })
-		close(done)
+		s.root.Do(func() {
+			now := s.config.Clock.Now()
+			s.breathe(now)
+			claim.Do(func() { f(now, s.root) })
+			close(done)
+		})
 	})
 	if err != nil {
 		return err
@@ -225,6 +234,9 @@ func (s *Server) Do(ctx context.Context, f func(now clock.Time, r *root.Root)) e
 
 // Cluster returns the cluster file that the root was started with.
 func (s *Server) Cluster() *cluster.Config { return s.config.Cluster }
+
+// Draws returns what managers have told this root of the present draw.
+func (s *Server) Draws() *draws.Draws { return &s.draws }
 
 // Jobs returns this root's records of jobs.
 func (s *Server) Jobs() *joblog.Keeper { return s.jobs }
@@ -268,7 +280,7 @@ func (s *Server) release() (err error) {
 	if s.http != nil {
 		<-s.loop.Stopped()
 		if s.replica.Err() == nil {
-			s.withReplica(s.replica.Resign)
+			s.replica.Resign()
 		}
 		err = errors.Join(err, s.http.Close())
 	}
@@ -281,6 +293,9 @@ func (s *Server) release() (err error) {
 	}
 	if s.store != nil {
 		err = errors.Join(err, s.store.Close())
+	}
+	if s.ticket != nil {
+		err = errors.Join(err, s.ticket.Close())
 	}
 	if s.mark != nil {
 		err = errors.Join(err, s.mark.Close())

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 )
@@ -34,6 +35,8 @@ type Circuit struct {
 	Parent   *Circuit // the next around it, or nil; of two with the same nodes, the first by name is the outer
 	Parts    []*Part  // by the names of their enclaves
 	Touched  uint64   // the last revision that set State.Wiring for its sake
+
+	lowestNamed power.Watts // of the named limits that apply to it now; 0 for none
 
 	floors floorSums
 	held   power.Watts // sum of Part.Held
@@ -69,10 +72,10 @@ func (c *Circuit) Floors() power.Watts { return c.floors.reserved }
 func (c *Circuit) Held() power.Watts { return c.held }
 
 // Excess returns by how much the circuit's reserved floors pass its limit, as State.Excess does for the cap.
-func (c *Circuit) Excess() power.Watts { return max(c.floors.reserved-c.Limit, 0) }
+func (c *Circuit) Excess() power.Watts { return max(c.floors.reserved-c.Ceiling(), 0) }
 
 // CircuitHeadroom returns what the root may lease out to a circuit's parts.
-func (s *State) CircuitHeadroom(c *Circuit) power.Watts { return s.headroom(c.Limit, c.floors) }
+func (s *State) CircuitHeadroom(c *Circuit) power.Watts { return s.headroom(c.Ceiling(), c.floors) }
 
 // LowestLimit returns the lowest limit that a request may give a circuit.
 func (s *State) LowestLimit(c *Circuit) power.Watts { return s.lowestLimit(c.floors) }
@@ -84,6 +87,19 @@ func (s *State) Circuit(name string) *Circuit {
 		return nil
 	}
 	return s.Circuits[i]
+}
+
+// CircuitNodes returns each circuit's hostlist, by its name. It is replaced whole, so a reader may keep it.
+func (s *State) CircuitNodes() hostlist.Groups { return s.wiredNames }
+
+func (s *State) listCircuitNodes() {
+	s.wiredNames = nil
+	if len(s.Circuits) > 0 {
+		s.wiredNames = make(hostlist.Groups, len(s.Circuits))
+	}
+	for _, c := range s.Circuits {
+		s.wiredNames[c.Name] = c.Nodes
+	}
 }
 
 // CircuitOf returns the innermost circuit that has a node's name, or nil.

@@ -39,6 +39,10 @@ type Request struct {
 	Terms LoadTerms       `cbor:",omitzero"`
 	Taken int64           `cbor:",omitempty"` // when a reading was first sent, in Unix milliseconds on its meter's clock; 0 if unknown
 
+	Circuit string      `cbor:",omitzero" format:"4"` // as in a NamedLimit
+	Share   string      `cbor:",omitzero" format:"4"` // as in a NamedLimit
+	Band    power.Watts `cbor:",omitzero" format:"4"` // as in a Schedule
+
 	Circuits []ListedCircuit `cbor:",omitempty"`
 	Cells    []Cell          `cbor:",omitempty"` // of the circuits that it lists or adds; see Divide
 	Omitted  int             `cbor:",omitempty"` // in the history: how many of Circuits were left out
@@ -55,6 +59,9 @@ type Request struct {
 
 	Overtaken   string `cbor:",omitempty"` // set by the leader: some of Nodes that a later request switches on
 	WereRemoved bool   `cbor:",omitempty"` // set by the leader: its history has the removal of all of Nodes that the state does not know
+
+	Ticket *Ticket `cbor:",omitempty" format:"4"`
+	Force  bool    `cbor:",omitempty" format:"4"` // a hall and its site part without the other's word
 
 	exclusive bool   // its jobs share no node; see jobsPerNode
 	was       string // for its Change; set while it is applied
@@ -113,7 +120,7 @@ func (s *State) planKind(r *Request) (func(), *Refusal) {
 	if !known {
 		return nil, refuse(Invalid, "unknown kind of request %q", r.Kind)
 	}
-	if refusal := s.CheckFormat(r); refusal != nil {
+	if refusal := cmp.Or(s.CheckFormat(r), s.checkLevel(r.Kind)); refusal != nil {
 		return nil, refusal
 	}
 	return kind.plan(s, r)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
@@ -55,6 +56,7 @@ type State struct {
 	results     map[string]Result
 	floors      floorSums           // of all members and strays
 	vacant      map[string]*Circuit // the innermost circuit of each name that no registered node has
+	wiredNames  hostlist.Groups     // see CircuitNodes
 	touched     []*Circuit          // by the entry being applied
 	jobChanges  JobChanges          // by the last entry
 	turns       []*turn             // the nodes that wait for a floor to be reserved, oldest first
@@ -62,6 +64,7 @@ type State struct {
 	overdrawn   map[string]*Node    // those that have an Overdraw
 	format      Format              // see State.Format
 	proofs      proofs
+	leasesFit   bool // the entry being applied says that a hall's leases fit its base and its loan
 	legacy      bool // the entry being applied has format 1 or 2; see Apply
 }
 
@@ -88,6 +91,9 @@ type Machine struct {
 	Reconciled Reconciliation `cbor:",omitzero"` // the last
 
 	Runs runs `cbor:",omitzero"`
+
+	IsSite bool `cbor:",omitempty"` // its enclaves are halls; see halls.go
+	Tie    *Tie `cbor:",omitempty"` // nil unless it is a hall of some site
 
 	// What a recovery leaves; see State.recover.
 	Recovering bool        // nothing is leased, as machines may be running that nobody has heard
@@ -123,7 +129,11 @@ type Enclave struct {
 	LastPart uint32  `cbor:",omitempty"` // the highest ID that a part has had
 	Wired    uint64  `cbor:",omitempty"` // revision that last put any of its members into a new circuit
 
+	Counted RampCount `cbor:",omitzero"` // zero without a ramp, or before format 4
+
 	LongestSettle time.Duration // of all the members that it has had
+
+	Hall *Hall `cbor:",omitempty"` // nil unless the cluster is a site
 }
 
 // Settle returns at least the longest that one of its nodes goes on drawing a setting that has fallen.

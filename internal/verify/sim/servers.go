@@ -40,6 +40,7 @@ type rootProcess struct {
 	disk     consensus.Stored
 	oldDisk  consensus.Stored // an earlier copy
 	mark     uint64           // which no fault of the disk touches
+	ticket   consensus.Ticket // which only a blackout takes
 	diskLost bool             // it was swapped for an old or empty one, and may not be whole again
 	syncTime time.Duration    // a write takes from half of this to one and a half
 	stalls   int              // while above zero, no write is synced
@@ -56,12 +57,13 @@ func (r *rootProcess) boot() {
 	w := r.w
 	config := consensus.Config{
 		ID: r.id, Replicas: len(w.roots), Create: w.genesis.Epoch, Mark: r.mark, SnapshotAfter: w.snapshotAfter,
+		Ticket: r.ticket, KeepTicket: func(t consensus.Ticket) { r.ticket = t },
 		Acceptance: w.acceptance(), LossEntry: w.lossEntry, Wall: func() time.Time { return w.wallTime().Add(r.clockError) },
 		Format: uint8(state.Newest), FormatOf: state.FormatOf, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
 	}
 	var err error
 	if r.replica, err = consensus.New(config, r.disk, replicaLinks{r}, replicaLinks{r}); err == nil {
-		own := root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time, Date: r.date}
+		own := root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time, Date: r.date, Site: siteRoots, Helper: slowHelper{r}}
 		if r.equip != nil {
 			r.equip(&own)
 		}
@@ -87,6 +89,9 @@ func (r *rootProcess) step(now clock.Time) (next clock.Time) {
 	}
 	return next
 }
+
+// do has f run in a turn of the process in which its root may be called.
+func (r *rootProcess) do(f func()) { r.post(func() { r.root.Do(f) }) }
 
 func (r *rootProcess) caughtUp() bool { return r.up && r.replica.Status().Phase() == consensus.Trusted }
 

@@ -38,6 +38,9 @@ const FirstOddSeed = 1_000_000_000_000
 // Run plays one seed: a tiny cluster goes through a storm of faults and requests,
 // is healed, and must then use its whole cap again. It returns nil if all held.
 func Run(seed uint64, trace Trace) (failure *Failure) {
+	if isSiteSeed(seed) {
+		return runSite(seed, trace)
+	}
 	draw := func(w *world) layout { return drawLayout(w, Wired(seed), seed >= FirstOddSeed) }
 	if seed >= FirstRampSeed {
 		draw = drawRampLayout
@@ -63,6 +66,7 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.note("%s limits %s to %d W", c.Name, c.Nodes, c.Limit)
 	}
 	s.drawConditions()
+	s.drawStarving(seed)
 	if !s.genesis.HasHolds() { // or it could not be created
 		s.drawUpgrade(seed)
 	}
@@ -171,6 +175,7 @@ func (s *storm) runStorm() {
 	if s.chance(0.3) {
 		s.degradeAll(length)
 	}
+	s.starveRoots(length)
 	focus := s.anyNode()
 	for range 1 + s.rng.IntN(2) {
 		s.soon(s.span(0, length/4), func() { s.chainFaults(focus, 1+s.rng.IntN(6)) })

@@ -8,9 +8,13 @@ import { byId, setText } from "./dom.js";
 import { Feed } from "./feed.js";
 import { loadHistory } from "./history.js";
 import { showJobs } from "./jobs.js";
+import { changedLimit, removedLimit } from "./limitform.js";
 import { NodeMap } from "./map.js";
 import { loadUsage } from "./past.js";
+import { loadKeptLimits, PastChart } from "./power.js";
 import { compareNoticeWith } from "./progress.js";
+import { offerSearch } from "./search.js";
+import { showSchedule } from "./schedule.js";
 import { showStatus, showThrottled } from "./status.js";
 
 /** The map is refreshed less often on a large machine, so that one page reads at most this many nodes a second. So are the circuits. */
@@ -52,6 +56,7 @@ export function startDashboard(client, mayChange, onError) {
     const first = !status;
     status = /** @type {import("./types").Status} */ (await client.call("/v1/status"));
     showStatus(status);
+    showSchedule(status, dialog && { change: (l) => dialog.open(changedLimit(l)), remove: (l) => dialog.open(removedLimit(l)) });
     compareNoticeWith(status);
     dialog?.offerCap(status);
     circuitFeed.everyMs = 1000 * Math.max(2, status.circuits / CIRCUITS_A_SECOND);
@@ -81,6 +86,10 @@ export function startDashboard(client, mayChange, onError) {
   byId("history-who").oninput = byId("history-hours").onchange = () => historyFeed.refresh();
   const usageFeed = new Feed("usage", 30000, () => loadUsage(client), onError);
   byId("usage-by").onchange = byId("usage-days").onchange = () => usageFeed.refresh();
+  const pastChart = new PastChart();
+  const pastFeed = new Feed("past draw", 30000, () => pastChart.load(client), onError);
+  byId("span").addEventListener("change", () => pastFeed.refresh());
+  offerSearch(client, (id) => selectBelow(id, "job"));
   const feeds = [
     statusFeed,
     mapFeed,
@@ -93,6 +102,8 @@ export function startDashboard(client, mayChange, onError) {
     }, onError),
     historyFeed,
     usageFeed,
+    pastFeed,
+    new Feed("kept limits", 5000, () => loadKeptLimits(client), onError),
   ];
   statusFeed.refresh();
   setInterval(() => {

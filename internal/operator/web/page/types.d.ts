@@ -8,11 +8,12 @@ export interface Entry { revision: number; time: string; actor: string; summary:
 export interface Pending extends Entry { waiting_for: string }
 export interface NamedLimit {
   name: string; limit_w: number; state: string; now_w?: number; binds: boolean; when: string; daily?: string; ramp_w_per_min?: number; actor: string; reason?: string;
+  zone: string; circuit?: string; share?: string;
 }
 export interface Load { name: string; load_w: number; reading_w: number; read: string; ttl_s?: number; fallback_w?: number; silent: boolean }
 export interface Warning { code: string; text: string; severity: string; part_of?: string }
 export interface Status extends Usage {
-  ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; ramping?: boolean;
+  ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; band_w?: number; ramping?: boolean;
   time: string; cap_w: number; enforced_w: number; standing?: Standing; overdrawn?: number; feed_w: number; lowest_w: number; floors_w: number; silent_held_w?: number;
   revision: number; approaching?: boolean; recovering?: boolean; former_w?: number; cap_ramp_at_w?: number; falling_to_w?: number; off: number;
   enclaves: number; circuits: number; jobs: number; roots: Root[]; managers: { id: number; version?: string }[];
@@ -30,6 +31,7 @@ export interface Node extends Hardware {
 export interface Job extends Usage { id: string; name?: string; priority: string; pinned?: boolean; members: string; started: string }
 export interface Circuit extends Usage {
   name: string; parent?: string; depth: number; limit_w: number; enforced_w: number; standing?: Standing; overdrawn?: number; floors_w: number; held_w: number; margin_w: number; binds: boolean;
+  ceiling_w?: number; binding_limit?: string;
 }
 export type Kind = "node" | "job" | "enclave" | "circuit" | "nodes";
 export interface Why extends Usage { subject: string; kind: Kind; members: string; circuit?: Circuit; ended?: JobReport; limits: { count: number; nodes: string; text: string }[] }
@@ -40,10 +42,17 @@ export interface Saved { revision: number; preview?: Preview; note?: string }
 export interface Progress { enforced: boolean; forgotten?: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }
 export interface JobReport {
   id: string; name?: string; priority: string; user?: string; account?: string; qos?: string; partition?: string; nodes: number; members: string;
-  started: string; ended?: string; end_guessed?: boolean; earlier?: object[]; measured_s: number; gap_s: number;
+  started: string; ended?: string; end_guessed?: boolean; earlier?: object[]; measured_s: number; gap_s: number; throttled_s: number;
   energy_j: number | null; mean_draw_w: number | null; peak_draw_w: number | null; withheld_j: number | null; throttled_by: { seconds: number; text: string }[];
 }
 export interface UsageRow {
   name: string; others?: boolean; jobs: number; energy_j: number | null; withheld_j: number | null; node_s: number; throttled_node_s: number; gap_node_s: number;
 }
-export interface UsageReport { since: string; lost?: { from: string; until: string }[]; rows: UsageRow[] }
+export interface Period { from: string; until: string }
+export interface Drawn { mean_w: number | null; peak_w: number | null; energy_j: number | null; unmeasured_s: number }
+export interface UsageReport { since: string; until: string; lost?: Period[]; rows: UsageRow[]; total: UsageRow; machine: Drawn | null; outside_jobs_j: number | null }
+export interface FoundRuns { runs: JobReport[]; next?: string; unsure?: number; kept_since?: string; lost?: Period[] }
+export interface PowerStep extends Period, Drawn { lowest_ceiling_w: number | null }
+export interface LimitPeriod extends Drawn {
+  name: string; circuit?: string; limit_w: number; state: string; from: string; when: string; before_w: number | null; met?: string; peak_since_met_w: number | null; over_s: number;
+}

@@ -69,12 +69,16 @@ func (m *Mark) claim() (stamp uint64, err error) {
 	return stamp, err
 }
 
-func (m *Mark) read() (stamp uint64, err error) {
+func identityOf(file *os.File) (identity, error) {
 	var stat unix.Statx_t
-	if err := unix.Statx(int(m.file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat)
+	return identity{stat.Ino, stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)}, err
+}
+
+func (m *Mark) read() (stamp uint64, err error) {
+	if m.identity, err = identityOf(m.file); err != nil {
 		return 0, err
 	}
-	m.identity = identity{stat.Ino, stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)}
 	// After a crash the file's name or content may be only in the kernel's cache, and a
 	// power cut must not bring back an older mark than the one that this run starts from.
 	dir, err := os.Open(filepath.Dir(m.file.Name()))
@@ -104,10 +108,7 @@ func (m *Mark) Set(stamp uint64) error {
 	if err := binary.Write(io.NewOffsetWriter(m.file, 0), order, m.record(stamp)); err != nil {
 		return err
 	}
-	if err := unix.Fdatasync(int(m.file.Fd())); err != nil {
-		return &fs.PathError{Op: "sync", Path: m.file.Name(), Err: err}
-	}
-	return nil
+	return syncData(m.file)
 }
 
 // Close closes the file.

@@ -1,0 +1,63 @@
+package presence
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/root/state"
+)
+
+// twinWait is how long a node's machine must be silent before a second machine
+// under its name gets the lease. A shorter pause costs the first one nothing, and a replacement is at its floor meanwhile.
+const twinWait = 3 * time.Second
+
+// twinLookGap spaces the looks at such nodes. Managers send readings no more often.
+const twinLookGap = time.Second
+
+// twins watches the nodes under whose names a second machine is heard. If only that one
+// runs, as when a node has been replaced and has a new address, it gets the lease.
+// A wrong guess is safe: both floors stay reserved, and the lease is waited out.
+type twins struct {
+	silentSince map[string]clock.Time // by node; Never while its own machine answers
+	looked      clock.Time
+}
+
+// WatchTwin is called when a second machine is heard under a member's name.
+func (h *Listener) WatchTwin(node string) {
+	t := &h.twins
+	if t.silentSince == nil {
+		t.silentSince = map[string]clock.Time{}
+	}
+	if _, watched := t.silentSince[node]; !watched {
+		t.silentSince[node] = clock.Never
+	}
+}
+
+// Handovers returns the leases that should go to a second machine now.
+func (h *Listener) Handovers(now clock.Time) (handovers []state.Handover) {
+	t := &h.twins
+	if len(t.silentSince) == 0 || now.Sub(t.looked) < twinLookGap {
+		return nil
+	}
+	t.looked = now
+	for _, name := range slices.Sorted(maps.Keys(t.silentSince)) {
+		n := h.state.Node(name)
+		id, heard := h.recently(speaker{name, true})
+		if n == nil || !heard {
+			delete(t.silentSince, name)
+			continue
+		}
+		if !h.leader.ShowsSilent(now, n) || h.HearsOwn(name) || n.Leaving != 0 {
+			t.silentSince[name] = clock.Never
+			continue
+		}
+		t.silentSince[name] = min(t.silentSince[name], now)
+		if now.Sub(t.silentSince[name]) >= twinWait {
+			handovers = append(handovers, state.Handover{Node: name, ID: id})
+			t.silentSince[name] = clock.Never
+		}
+	}
+	return handovers
+}
