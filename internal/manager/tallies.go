@@ -66,6 +66,9 @@ func (list counters) within(span wire.Span) (counts wire.Counts, from, until int
 	}
 	counts = last.Counts
 	counts.Add(first.Counts, -1)
+	if counts.Millis == last.At-first.At-1 { // each counter was rounded by itself
+		counts.Millis++
+	}
 	return counts, first.At, last.At
 }
 

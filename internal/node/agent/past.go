@@ -143,9 +143,8 @@ func (p *past) join(i int) {
 func (p *past) sum(s *sums, from, until, slack, sign float64) {
 	for i := p.find(from); i < len(p.stretches) && p.beginning(i) < until; i++ {
 		st, began := &p.stretches[i], p.beginning(i)
-		part := max(min(st.until, until)-max(began, from), 0)
-		if whole := from <= began && st.until <= until; whole || part <= slack || float64(st.uneven) <= slack*float64(st.draw) {
-			s.add(sign*part, st.usage)
+		if whole := from <= began && st.until <= until; whole || float64(st.uneven) <= slack*float64(st.draw) {
+			s.add(sign*max(min(st.until, until)-max(began, from), 0), st.usage)
 		}
 	}
 }

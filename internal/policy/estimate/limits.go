@@ -56,6 +56,7 @@ func (n *Node) search(now clock.Time, want float32) float32 {
 	patience, blind := max(roundTrip(n.timing)+n.timing.Write, longestSearch), h.last.at.Sub(l.outgrown)
 	newJob, inStream := h.hasJob && !h.seenFree, h.lastJob > 0 && h.lastJob < shortJob
 	surelyRose := l.least > l.mean+n.margin()*3/4
+	jobRose := surelyRose && (!h.hasJob || n.job.mean(statePinned) > 0.9) // noise pins only some of a job's nodes
 	switch {
 	case newJob && !inStream: // nothing is known of it
 		return 1
@@ -65,14 +66,14 @@ func (n *Node) search(now clock.Time, want float32) float32 {
 		return want
 	case blind >= 2*patience, surelyRose && (isSluggish(n.timing) || !h.hasJob && l.mean < h.idle+step):
 		return 1
-	case surelyRose && h.rhythm.dipping && n.job.mean(stateTrend) < fine/2 && isSlow(n.timing): // there is no time for small tries
-		return max(want, h.high, l.least+dipDepth)
+	case jobRose && l.unrest < leastNews && n.job.mean(stateTrend) < leastNews/2 && isSlow(n.timing): // it was a step, and there is no time for small tries
+		return max(want, h.high, l.least+3*dipDepth)
 	case blind >= patience:
 		return max(want, l.least+max(step, searchGrowth*(l.least-l.mean)))
 	case l.least < l.mean+step && l.unrest > rounding && n.rests(now): // it is most likely noise
 		return min(want, l.least)
 	}
-	return max(want, is(surelyRose && isSlow(n.timing))*(l.least+2*(l.least-l.mean)))
+	return max(want, is(jobRose && isSlow(n.timing))*(l.least+2*(l.least-l.mean)))
 }
 
 // seemsIdle reports whether the node has no job, and has drawn nothing that its sensor could tell from its lowest setting.
@@ -94,7 +95,7 @@ func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 	rests, staysLow := n.rests(now), n.supply.Scarce || isSluggish(t) || l.doubt > mostDoubt
 	switch chance := l.chance(h.last.error); {
 	case !rests && chance > mostDoubt && h.last.error > step/2 && isSluggish(t): // a level that a poor sensor has put too low would learn nothing more
-		return clamp(want, l.mean+chance, l.mean+2*chance)
+		return clamp(want, l.mean+2*chance, l.mean+3*chance)
 	case !rests && (n.job.lockstep || !staysLow), n.job.lockstep && h.rhythm.dipping:
 		return want
 	case n.seemsIdle():
@@ -134,7 +135,7 @@ func (n *Node) probe(now clock.Time) float32 {
 		p.probing = now
 	}
 	trips := float32(now.Sub(p.probing) / (roundTrip(n.timing) + n.timing.Write + n.timing.Sample))
-	return max(h.level.mean, 0) + n.margin()*(1+trips*trips)
+	return max(h.level.mean, 0) + n.margin()*(1+is(isSlow(n.timing) && !n.supply.Scarce)/2+trips*trips)
 }
 
 // probeIsDue reports whether a node that is pinned should begin a probe now.
@@ -145,7 +146,7 @@ func (n *Node) probeIsDue(now clock.Time) bool {
 		case n.supply.Tight && n.seemsIdle(): // there are not watts enough for all to probe at once
 			return blind >= longestBlind*time.Duration(tightTurns+n.place%(2*tightTurns))
 		case n.supply.Scarce:
-			return blind >= 2*longestBlind
+			return blind >= 3*longestBlind
 		}
 		return blind >= longestBlind
 	}

@@ -66,7 +66,7 @@ func (n *Node) followRounds(now clock.Time) {
 	number := roundAt(middle.Add(-Horizon(n.timing)), n.timing)
 	if number > own.number {
 		draw, bound := own.draws/max(own.count, 1), own.bounds/max(own.count, 1)
-		if sign := 2*is(n.hasTurn(own.number)) - 1; own.knowsBefore {
+		if sign := 2*is(n.hasTurn(own.number)) - 1; own.knowsBefore && abs(draw-own.drawBefore) < abs(bound-own.boundBefore)+dipDepth {
 			p.pushed, p.followed = p.pushed+sign*(bound-own.boundBefore), p.followed+sign*(draw-own.drawBefore)
 			p.bounds, p.nodes = p.bounds+(bound+own.boundBefore)/2, p.nodes+1
 		}
@@ -89,15 +89,17 @@ func (p *peaks) judge(now clock.Time, j *job, t datasheet.Timing, readingError f
 	if p.pushed < push*j.size()/2 { // there was no experiment, or the sharing left no room for one
 		p.pushed, p.followed, p.bounds, p.nodes = p.pushed/2, p.followed/2, p.bounds/2, p.nodes/2
 		if now.Sub(p.confirmed) > 2*roundTrip(t)+shortestRound {
-			p.reach = min(p.reach, j.mean(stateBound)-push/2)
+			p.reach = clamp(j.mean(stateBound)-push/2, 0, p.reach)
 		}
 		return
 	}
 	bound, draw := p.bounds/p.nodes, j.mean(stateDraw)
+	before := p.slope
 	p.slope = clamp(p.followed/p.pushed, -0.5, 1.5)
 	p.pushed, p.followed, p.bounds, p.nodes = 0, 0, 0, 0
 	switch {
 	case p.slope > 1.1: // the demand has moved by itself
+	case p.slope > 0.4 && before <= 0.4 && p.reach == 0 && j.size() < 2*lookoutEvery: // among so few it may have, so it must show again
 	case p.slope > 0.4:
 		p.reach, p.draw, p.confirmed = max(p.reach, bound+(p.slope-0.45)*3*dipDepth), draw, now
 	case p.reach == 0:

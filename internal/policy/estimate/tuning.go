@@ -63,7 +63,7 @@ const (
 	// provenClipped is the evidence of hidden peaks above which a node is not steady, however its readings look.
 	provenClipped = 0.3
 	// A slow device probes after longestBlind with no free reading. On a tight machine, an idle one waits tightTurns times as long or more.
-	longestBlind, tightTurns = 3 * time.Second, 8
+	longestBlind, tightTurns = 2 * time.Second, 12
 	// A network has longestSearch, or one try, to find a demand. Then a node tries searchGrowth times as far again as it has risen.
 	longestSearch, searchGrowth = time.Second, 2.5
 	// A job may be like the one before it, if that lasted less than shortJob.
