@@ -13,7 +13,6 @@ import (
 
 type checkCommand struct {
 	nodeFlags
-	Boot power.Watts   `help:"The most that the node draws from a reset until the guard has run, as an outside meter shows it. No floor will be lower." placeholder:"POWER"`
 	For  time.Duration `help:"How long to count each part's energy for." default:"1s" placeholder:"DURATION"`
 	JSON bool          `help:"Print a JSON object."`
 }
@@ -42,44 +41,26 @@ func (c *checkCommand) check(ctx context.Context, r *report) error {
 	if err != nil {
 		return err
 	}
+	if c.Boot == 0 {
+		r.Assumed = append(r.Assumed, fmt.Sprintf("the node boots at %v, with its GPUs idle and all else at its peak; a measured --boot allows lower floors", node.Boot))
+	}
 	sheet, err := node.Sheet()
 	if err != nil {
 		return err
 	}
-	boot := c.Boot
-	if boot == 0 {
-		boot = node.Rest + assumeBoot(found)
-		r.Assumed = append(r.Assumed, fmt.Sprintf("the node boots at %v, with its GPUs idle and all else at its peak; a measured --boot allows lower floors", boot))
-	}
-	if boot >= sheet.Max {
-		return fmt.Errorf("a node boots uncapped, so its floor must cover %v, which leaves nothing under its highest setting of %v; "+
-			"watch a reset on an outside meter, and give the most that it draws with --boot", boot, sheet.Max)
-	}
-	sheet.Min = max(sheet.Min, boot)
 	if c.Write == 0 || c.Settle == 0 {
 		r.Assumed = append(r.Assumed, "write and settle are typical figures, and the cap depends on settle; give measured ones with --write and --settle")
 	}
-	r.Type, r.Flags = newTypeReport(sheet), c.flagsFor(found)
+	r.Type, r.Flags = newTypeReport(sheet), c.flagsFor(found, node.Boot)
 	return nil
 }
 
-// assumeBoot returns what the parts may draw before the guard has run. A GPU counts at its lowest limit, since no job can load it by then.
-func assumeBoot(found parts.Inventory) (boot power.Watts) {
-	for _, p := range found.Parts {
-		if d := p.Describe(); d.Kind == parts.GPU {
-			boot += d.Min
-		} else {
-			boot += d.Peak()
-		}
-	}
-	return boot
-}
-
 // flagsFor returns the flags that make a guard serve the same type, and refuse to start without any of its parts.
-func (c *checkCommand) flagsFor(found parts.Inventory) (flags []string) {
+func (c *checkCommand) flagsFor(found parts.Inventory, boot power.Watts) (flags []string) {
 	if rest, err := power.ParseReading(c.Rest); err == nil {
 		flags = append(flags, "--rest="+rest.String())
 	}
+	flags = append(flags, "--boot="+boot.String())
 	if c.Write != 0 {
 		flags = append(flags, "--write="+c.Write.String())
 	}

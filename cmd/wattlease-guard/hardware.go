@@ -67,6 +67,7 @@ func formatRange(r datasheet.Range) string {
 type nodeFlags struct {
 	hardwareFlags
 	Rest   string        `help:"The most that the node draws outside its parts, such as in fans, memory and disks. Required unless one limit covers the whole node." placeholder:"POWER"`
+	Boot   power.Watts   `help:"The most that the node draws from a reset until the guard has run, as an outside meter shows it. No floor will be lower." placeholder:"POWER"`
 	Write  time.Duration `help:"The longest that any part takes to write a limit and read it back, in place of the drivers' figures." placeholder:"DURATION"`
 	Settle time.Duration `help:"The longest that any part goes on drawing a limit that has fallen, in place of the drivers' figures." placeholder:"DURATION"`
 }
@@ -90,9 +91,22 @@ func (f *nodeFlags) node(found parts.Inventory) (node guard.Config, err error) {
 		}
 	}
 	node = guard.ConfigOf(found, rest)
+	node.Boot = cmp.Or(f.Boot, rest+assumeBoot(found))
 	for i := range node.Parts {
 		p := &node.Parts[i]
 		p.Write, p.Settle = cmp.Or(f.Write, p.Write), cmp.Or(f.Settle, p.Settle)
 	}
 	return node, nil
+}
+
+// assumeBoot returns what the parts may draw before the guard has run. A GPU counts at its lowest limit, since no job can load it by then.
+func assumeBoot(found parts.Inventory) (boot power.Watts) {
+	for _, p := range found.Parts {
+		if d := p.Describe(); d.Kind == parts.GPU {
+			boot += d.Min
+		} else {
+			boot += d.Peak()
+		}
+	}
+	return boot
 }

@@ -13,11 +13,13 @@ import (
 
 	"wattlease/internal/base/flags"
 	"wattlease/internal/base/version"
+	"wattlease/internal/node/guard/link"
 )
 
 type commands struct {
 	Check   checkCommand     `cmd:"" help:"Find the parts of this node, and print its type for the cluster file. It only reads."`
-	Enforce enforceCommand   `cmd:"" help:"Put this node at its floor, and keep it there but for a lease. No agent brings one yet."`
+	Watch   watchCommand     `cmd:"" help:"Give this node's agent its readings, and what its leases would withhold. It only reads."`
+	Enforce enforceCommand   `cmd:"" help:"Put this node at its floor, and keep it there but for the leases that its agent brings."`
 	Restore restoreCommand   `cmd:"" help:"Give a retired node the limits that it had before the first guard ran."`
 	Version kong.VersionFlag `help:"Print the version."`
 }
@@ -45,6 +47,6 @@ func newParser(ctx context.Context, line *commands) *kong.Kong {
 	return kong.Must(line,
 		kong.Name("wattlease-guard"),
 		kong.Description("Drives a real node's power hardware."),
-		kong.Vars{"version": version.String()},
+		kong.Vars{"version": version.String(), "socket": link.Socket},
 		kong.BindTo(ctx, (*context.Context)(nil)))
 }

@@ -154,7 +154,7 @@ func (r *report) writeText(w io.Writer) error {
 	if t := r.Type; t != nil {
 		fmt.Fprintf(&out, "Give wattlease-guard these flags:\n  %s\n\n", strings.Join(r.Flags, " "))
 		fmt.Fprintf(&out, "Add this type to cluster.yaml, with all the nodes that are like this one:\ntypes:\n"+
-			"  - name: real\n    nodes: %q\n    min: %v\n    max: %v\n    device: %s\n", t.Nodes, t.Min, t.Max, t.Device)
+			"  - name: real\n    nodes: %q\n    min: %v\n    max: %v\n    device: %s\n    mode: watch\n", t.Nodes, t.Min, t.Max, t.Device)
 	}
 	_, err := out.WriteTo(w)
 	return err

@@ -19,6 +19,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/node/agentd"
+	"wattlease/internal/node/guard/link"
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/node/ports"
@@ -29,6 +30,7 @@ type nodeAgentCommand struct {
 	devicesFlag
 	Name   string         `help:"This node's name; the default is the short host name. A hostlist serves several nodes." placeholder:"HOSTLIST"`
 	Listen string         `help:"UDP address, which several nodes share. Port 0 takes a free one." default:":7401" placeholder:"[IP]:PORT"`
+	Guard  string         `help:"The socket of this real node's wattlease-guard. The packaged one is the default if the node's type has a mode of watch or enforce." placeholder:"PATH"`
 	Device datasheet.Spec `help:"The simulated hardware: ideal, inband, bmc, or fields such as 'write=20ms,flag=false'. The default is that of the node's type in the cluster file." placeholder:"DEVICE"`
 	Min    power.Watts    `help:"Its lowest setting, if not that of the node's type." placeholder:"POWER"`
 	Max    power.Watts    `help:"Its highest setting, if not that of the node's type." placeholder:"POWER"`
@@ -46,15 +48,19 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	nodes, err := c.hardware(config, names)
-	if err != nil {
-		return err
-	}
 	agents := agentd.Config{Roots: config.Roots, Log: newLog()}
 	if agents.Addr, err = listenAddr(c.Listen); err != nil {
 		return err
 	}
 	if agents.Nodes, err = c.nodes(config, names); err != nil {
+		return err
+	}
+	isReal := func(name string) bool { return config.Sheet(name).Mode != datasheet.Simulate }
+	if c.Guard != "" || slices.ContainsFunc(names, isReal) {
+		return c.serveGuarded(ctx, cmp.Or(c.Guard, link.Socket), agents)
+	}
+	nodes, err := c.hardware(config, names)
+	if err != nil {
 		return err
 	}
 	release, err := c.open(nodes, &agents)
@@ -64,6 +70,11 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer release()
+	return c.serve(ctx, agents)
+}
+
+// serve runs agents whose devices are open.
+func (c *nodeAgentCommand) serve(ctx context.Context, agents agentd.Config) (err error) {
 	for i, node := range agents.Nodes {
 		if agents.Nodes[i].Unmoved, err = ports.Note(c.Devices, node.Name, agents.Addr.Port()); err != nil {
 			return fmt.Errorf("%w; choose another directory with --devices", err)

@@ -36,6 +36,8 @@ type Sheet struct {
 
 	// Only an operator sets this. No agent reports it.
 	Hold Hold `cbor:",omitempty" json:",omitempty" format:"4"`
+	// An operator registers the mode that a node should have, and its agent reports the one that it has.
+	Mode Mode `cbor:",omitempty" json:",omitempty" format:"4"`
 }
 
 // Hardware is one machine's device, as its agent describes it.
@@ -48,7 +50,7 @@ type Hardware struct {
 
 // Described returns what the agent of a machine with this sheet reports.
 func (s Sheet) Described(id uint64) Hardware {
-	return Hardware{id, Sheet{Range: s.Range, Device: s.Device}}
+	return Hardware{id, Sheet{Range: s.Range, Device: s.Device, Mode: s.Mode}}
 }
 
 // Key returns a short name for the description, which is never 0.
@@ -59,6 +61,9 @@ func (h Hardware) Key() uint32 {
 		Device
 	}{h.ID, h.Range, h.Device}
 	fields, _ := binary.Append(nil, binary.BigEndian, described) // every field has a fixed size
+	if h.Mode != Simulate {                                      // Older versions know no modes, so they never serve such a machine.
+		fields = append(fields, byte(h.Mode))
+	}
 	return max(crc32.ChecksumIEEE(fields), 1)
 }
 

@@ -20,7 +20,8 @@ type Type struct {
 	Name  string
 	Nodes string // a hostlist
 	datasheet.Sheet
-	Holds datasheet.HoldSpec // where they differ from the cluster's; Load and Create set Hold by them
+	Holds    datasheet.HoldSpec // where they differ from the cluster's; Load and Create set Hold by them
+	ModeName string             // Load and Create set Mode by it, unless it is empty
 
 	line int // in the cluster file, until the type has been checked
 }
@@ -39,6 +40,7 @@ func (t *Type) fields() []field {
 		{key: "device", value: (*datasheet.Spec)(&t.Device), optional: true},
 		{key: "reclaim_after", value: &t.Holds.ReclaimAfter, optional: true},
 		{key: "when_cut_off", value: &t.Holds.WhenCutOff, optional: true},
+		{key: "mode", value: &t.ModeName, optional: true},
 	}
 }
 
@@ -118,6 +120,9 @@ func (c *Config) addType(i int) error {
 		return fmt.Errorf("%s: %w", t.Holds.KeyAtFault(), err)
 	}
 	c.Types[i].Hold = hold
+	if c.Types[i].Mode, err = datasheet.ParseMode(cmp.Or(t.ModeName, t.Mode.String())); err != nil {
+		return fmt.Errorf("mode: %w", err)
+	}
 	names, err := ExpandNodes(t.Nodes)
 	if err != nil {
 		return err

@@ -38,9 +38,10 @@ type Reading struct {
 	// whose window is shorter than its sample needs one for jobs' energy, since a job's rhythm can fall in step with it.
 	Counted power.Watts
 
-	// Only a node that is made of parts sets these two, and the agent does not use them yet.
+	// Only a node that is made of parts sets these.
 	Incomplete bool        // a sensor has failed, so Counted leaves some energy out
 	Tied       power.Watts // what the node needs beyond Draw, since an idle part ties up its lowest limit
+	Withheld   power.Watts // what a watched node draws beyond Draw, which is what it would draw if it obeyed
 }
 
 // Device is one node's power hardware, as the lease loop sees it: no call blocks.

@@ -136,7 +136,9 @@ func (g *Guard) Write(now clock.Time, serial uint64, s device.Setting) error {
 	case s.Floor < g.sheet.Min || s.Cap < s.Floor || s.Cap > g.sheet.Max:
 		return fmt.Errorf("a cap of %v with a floor of %v does not fit the node's range, %v to %v", s.Cap, s.Floor, g.sheet.Min, g.sheet.Max)
 	}
-	s.Until = withinTerm(now, s.Until)
+	if !s.Kept() {
+		s.Until = withinTerm(now, s.Until)
+	}
 	if g.newest.serial != g.landed.serial && g.newest.At(now) >= g.replaced.At(now) {
 		g.replaced = g.newest.Setting
 	}
@@ -157,7 +159,7 @@ func (g *Guard) Extend(now clock.Time, serial uint64, s device.Setting) {
 	}
 }
 
-// withinTerm keeps the fall to the floor from depending on the agent's being right. No true grant is longer.
+// withinTerm keeps the fall to the floor from depending on the agent's being right. No true deadline is later.
 func withinTerm(now, until clock.Time) clock.Time { return min(until, now.Add(lease.NodeTerm)) }
 
 // Stop begins the last fall to the floor. It is split evenly, since nothing will follow the parts' demand.

@@ -21,12 +21,13 @@ var errSilent = errors.New("it does not answer")
 // sensor is what the guard knows of a part's sensor, or of the meter.
 type sensor struct {
 	datasheet.Timing
-	parts.Reading            // the last that succeeded
-	failure       error      // of the last sample
-	overdue       clock.Time // when the last sample stops counting
-	fresh         bool       // it has been sampled since the node's last reading
-	resumed       bool       // that sample is its first after a failure
-	joules        float64    // measured since the node's last reading
+	parts.Reading             // the last that succeeded
+	failure       error       // of the last sample
+	overdue       clock.Time  // when the last sample stops counting
+	fresh         bool        // it has been sampled since the node's last reading
+	resumed       bool        // that sample is its first after a failure
+	withheld      power.Watts // what a watched part draws beyond Reading.Draw
+	joules        float64     // measured since the node's last reading
 }
 
 func (s *sensor) works(now clock.Time) bool { return s.failure == nil && now < s.overdue }
@@ -49,6 +50,7 @@ func (g *Guard) Sampled(now clock.Time, index int, r parts.Reading, err error) {
 		}
 		r.Draw = min(max(r.Draw, 0), power.Max)
 		s.Reading = r
+		g.pretendObedience(index)
 	}
 	s.failure, s.fresh, s.overdue = err, true, now.Add(s.Sample+sampleGrace)
 	if !slices.ContainsFunc(g.sensors, func(s sensor) bool { return !s.fresh }) && now > g.reading.At {
@@ -71,7 +73,7 @@ func (g *Guard) failSilentSensors(now clock.Time) (next clock.Time) {
 }
 
 func (g *Guard) takeReading(now clock.Time) {
-	r := device.Reading{Draw: g.mostDrawn(now), At: now}
+	r := device.Reading{Draw: g.mostDrawn(now), Withheld: g.withheld(now), At: now}
 	r.Counted, r.Incomplete = g.countEnergy(now)
 	needs, throttled := g.estimateDemand(now)
 	r.Tied, r.Throttled = max(needs-r.Draw, 0), throttled
@@ -106,7 +108,7 @@ func (g *Guard) mostDrawn(now clock.Time) power.Watts {
 		}
 	}
 	if meter := g.meter(now); meter != nil {
-		draw = meter.Draw
+		draw = max(meter.Draw-g.withheld(now), 0)
 	}
 	// The agent takes it that a setting falls at its deadline. While limits are stuck above the
 	// setting the node could draw them at any moment, and only its reading can tell the agent so.

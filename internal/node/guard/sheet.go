@@ -26,6 +26,10 @@ type Config struct {
 	Meter *datasheet.Device
 	// Rest is the most that the node draws outside its parts. It is in every setting.
 	Rest power.Watts
+	// Boot is the most that the node draws from a reset until a guard has run. No setting is lower.
+	Boot power.Watts
+	// Watch says that the limits are only pretended. The parts then draw freely, and each reading is split at its limit.
+	Watch bool
 	// Floor is what the node had when the last guard ended. If the node cannot be set to that, its lowest setting is used.
 	Floor power.Watts
 }
@@ -44,7 +48,10 @@ func ConfigOf(found parts.Inventory, rest power.Watts) Config {
 
 // Sheet returns the data sheet of the node as a whole, or why such a node cannot be served.
 func (c Config) Sheet() (datasheet.Sheet, error) {
-	node := datasheet.Sheet{Range: datasheet.Range{Min: c.Rest, Max: c.Rest}}
+	node := datasheet.Sheet{Range: datasheet.Range{Min: c.Rest, Max: c.Rest}, Mode: datasheet.Enforce}
+	if c.Watch {
+		node.Mode = datasheet.Watch
+	}
 	include := func(d datasheet.Device) {
 		node.Timing, node.Error, node.Bias = node.Slower(d.Timing), max(node.Error, d.Error), max(node.Bias, d.Bias)
 	}
@@ -58,6 +65,11 @@ func (c Config) Sheet() (datasheet.Sheet, error) {
 	if node.Min == node.Max {
 		return node, errors.New("no part of this node has a power limit that can be set")
 	}
+	if c.Boot >= node.Max {
+		return node, fmt.Errorf("a node boots uncapped, so its floor must cover %v, which leaves nothing under its highest setting of %v; "+
+			"watch a reset on an outside meter, and give the most that it draws with --boot", c.Boot, node.Max)
+	}
+	node.Min = max(node.Min, c.Boot)
 	// A manager believes a flag at once. A part that has none looks held back whenever its sensor reads a little high.
 	node.Flag = !slices.ContainsFunc(c.Parts, func(p parts.Rating) bool { return !p.Fixed() && !p.Flag })
 

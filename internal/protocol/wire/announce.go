@@ -47,6 +47,7 @@ func (m *Announce) fields(c *codec) {
 	number(c, &m.Echo)
 	number(c, &m.Doubted)
 	c.watts(&m.Kept)
+	number(c, &m.Hardware.Mode)
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.

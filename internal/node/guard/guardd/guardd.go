@@ -84,9 +84,12 @@ func Run(ctx context.Context, config Config) error {
 	}
 	go d.accept(listener)
 	landed, _ := d.Read()
-	config.Log.Info("guard ready", "floor", landed.Floor, "min", sheet.Min, "max", sheet.Max)
+	config.Log.Info("guard ready", "mode", sheet.Mode, "floor", landed.Floor, "min", sheet.Min, "max", sheet.Max)
 	d.runUntil(ctx.Done(), func() bool { return false })
 	listener.Close()
+	if config.Node.Watch {
+		return nil
+	}
 	d.Stop()
 	if err := d.awaitFloor(guard.Stopped); err != nil {
 		return err

@@ -12,7 +12,21 @@ import (
 // on each of them, so there is always room in their channels.
 type workers struct {
 	daemon *daemon
+	parts  []parts.Part
 	limits []worker
+}
+
+// watched is a part whose limit exists only here.
+type watched struct {
+	parts.Part
+	limit power.Watts
+}
+
+func (w *watched) Limit() (power.Watts, error) { return w.limit, nil }
+
+func (w *watched) Set(limit power.Watts) error {
+	w.limit = limit
+	return nil
 }
 
 // worker is a goroutine that makes calls which may block.
@@ -36,8 +50,11 @@ func (d *daemon) startWorker() worker {
 func (d *daemon) startWorkers() *workers {
 	w, found := &workers{daemon: d}, d.config.Parts
 	for i, p := range found.Parts {
-		w.limits = append(w.limits, d.startWorker())
 		go d.sample(i, p)
+		if d.config.Node.Watch {
+			p = &watched{Part: p, limit: parts.Uncapped}
+		}
+		w.parts, w.limits = append(w.parts, p), append(w.limits, d.startWorker())
 	}
 	if found.Meter != nil {
 		go d.sample(len(found.Parts), found.Meter)
@@ -55,7 +72,7 @@ func (w *workers) ReadLimit(part int) { w.call(part, parts.Part.Limit) }
 func (w *workers) call(part int, find func(parts.Part) (power.Watts, error)) {
 	d := w.daemon
 	w.limits[part] <- func() {
-		limit, err := find(d.config.Parts.Parts[part])
+		limit, err := find(w.parts[part])
 		d.do(func(now clock.Time) { d.Limited(now, part, limit, err) })
 	}
 }

@@ -81,6 +81,9 @@ func (d *Driver) receive() {
 	}
 }
 
+// Open returns a context that ends with the connection.
+func (d *Driver) Open() context.Context { return d.open }
+
 // Close lets another agent in. The lease runs on.
 func (d *Driver) Close() { d.end(net.ErrClosed) }
 

@@ -16,6 +16,9 @@ import (
 // Network is the kind of socket, which keeps messages apart and tells each end when the other has gone.
 const Network = "unixpacket"
 
+// Socket is where the packaged guard listens.
+const Socket = "/run/wattlease-guard/guard.sock"
+
 // The bounds on a message, and on the texts in it. JSON can take six bytes for one of text.
 const (
 	maxMessage = 4096

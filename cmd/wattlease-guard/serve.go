@@ -21,13 +21,39 @@ import (
 	"wattlease/internal/node/parts/originals"
 )
 
-type enforceCommand struct {
+// guardFlags are those of the two commands that serve an agent.
+type guardFlags struct {
 	nodeFlags
+	Socket string `help:"Where an agent connects. The guard's user and group may. The last floor is kept beside it." default:"${socket}" placeholder:"PATH" type:"path"`
+}
+
+type watchCommand struct{ guardFlags }
+
+func (c *watchCommand) Run(ctx context.Context) error {
+	return c.serve(ctx, parts.ReadOnly, func(guardd.Config) error { return nil })
+}
+
+type enforceCommand struct {
+	guardFlags
 	originalsFlag
-	Socket string `help:"Where an agent connects. The guard's user and group may. The last floor is kept beside it." default:"/run/wattlease-guard/guard.sock" placeholder:"PATH" type:"path"`
 }
 
 func (c *enforceCommand) Run(ctx context.Context) error {
+	unlock, err := lock(c.Originals)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return c.serve(ctx, parts.Writable, func(config guardd.Config) error {
+		if err := lockMemory(); err != nil {
+			config.Log.Warn("jobs that fill the node's memory may delay the floor", "error", err)
+		}
+		return originals.Save(c.Originals, config.Parts.Parts)
+	})
+}
+
+// serve runs a guard until ctx ends. It calls opened once the parts are open, before it uses any.
+func (c *guardFlags) serve(ctx context.Context, access parts.Access, opened func(guardd.Config) error) error {
 	// A closed terminal or a stuck log must neither end the guard nor hold it up.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	lines := logqueue.New(os.Stderr)
@@ -37,29 +63,27 @@ func (c *enforceCommand) Run(ctx context.Context) error {
 	if len(c.Socket) > longestSocketPath {
 		return fmt.Errorf("--socket can have at most %d bytes", longestSocketPath)
 	}
-	for _, path := range []string{c.Socket, c.Originals} {
-		unlock, err := lock(path)
-		if err != nil {
-			return err
-		}
-		defer unlock()
-	}
-	config, err := c.prepare(log)
+	unlock, err := lock(c.Socket)
 	if err != nil {
 		return err
 	}
-	if err := lockMemory(); err != nil {
-		log.Warn("jobs that fill the node's memory may delay the floor", "error", err)
+	defer unlock()
+	config, err := c.prepare(access, log)
+	if err == nil {
+		err = opened(config)
+	}
+	if err != nil {
+		return err
 	}
 	// That is a thread for each call that may block, and one for the rules. With more, the garbage collector would interrupt jobs on every core.
 	runtime.GOMAXPROCS(2*len(config.Parts.Parts) + 2)
 	return guardd.Run(ctx, config)
 }
 
-// prepare opens the parts and saves their limits. They are never closed, since a call of one may still hang when the guard ends.
-func (c *enforceCommand) prepare(log *slog.Logger) (config guardd.Config, err error) {
+// prepare opens the parts. They are never closed, since a call of one may still hang when the guard ends.
+func (c *guardFlags) prepare(access parts.Access, log *slog.Logger) (config guardd.Config, err error) {
 	config = guardd.Config{FloorFile: c.Socket + ".floor", Listen: c.listen, Clock: clock.Uptime{}, Log: log}
-	if config.Parts, err = c.open(parts.Writable); err != nil {
+	if config.Parts, err = c.open(access); err != nil {
 		return config, err
 	}
 	for _, reason := range config.Parts.Unused {
@@ -68,17 +92,16 @@ func (c *enforceCommand) prepare(log *slog.Logger) (config guardd.Config, err er
 	if config.Node, err = c.node(config.Parts); err != nil {
 		return config, err
 	}
-	if config.ID, err = machineID(c.Socket); err != nil {
-		return config, err
-	}
-	return config, originals.Save(c.Originals, config.Parts.Parts)
+	config.Node.Watch = access == parts.ReadOnly
+	config.ID, err = machineID(c.Socket)
+	return config, err
 }
 
 // longestSocketPath is Linux's limit, and socketMode lets in the guard's user and group.
 const longestSocketPath, socketMode = 107, 0o660
 
 // listen opens the socket, and tells systemd that the guard is ready.
-func (c *enforceCommand) listen() (net.Listener, error) {
+func (c *guardFlags) listen() (net.Listener, error) {
 	// The lock shows that a socket which is there already was left by a guard that has died.
 	if info, err := os.Lstat(c.Socket); err == nil && info.Mode().Type() == fs.ModeSocket {
 		_ = os.Remove(c.Socket) // If this fails, Listen says what is wrong.
