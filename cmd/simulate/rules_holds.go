@@ -15,7 +15,7 @@ var holdRules = []rule{
 	{"a hold delays an enclave's lapse", "root/offers/enclave.go", "e.Hold())", "0)"},
 	{"a line shrinks to its holds only with no manager", "root/offers/holds.go", "e.vacant() && e.ranOut(now)", "e.ranOut(now)"},
 	{"a line keeps what its nodes with holds can have", "root/offers/holds.go", "math.MaxUint64, most[n.part].held", "math.MaxUint64, 0"},
-	{"the more cautious hold counts until the node acknowledges", "root/state/holds.go", "max(n.Sheet.Hold, n.FormerHold)", "n.Sheet.Hold"},
+	{"the more cautious hold counts until the node acknowledges", "root/state/holds.go", "max(n.givenHold(), n.FormerHold)", "n.givenHold()"},
 	{"a hold that no ledger has is reserved as a floor", "root/announce.go", "max(a.Floor, m.Kept)", "max(a.Floor, 0)"},
 	{"a change of hold is written to the device", "node/agent/writes.go", "o.Kept() != w.granted.Kept()", "false"},
 	{"a manager that knows no holds is not given any", "policy/placement/managers.go", "!e.status.Holds ||", "true ||"},

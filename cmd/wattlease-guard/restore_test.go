@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 
 	"wattlease/internal/node/guard/guardd"
+	"wattlease/internal/node/parts"
 	"wattlease/internal/testutil/drivertest"
 	"wattlease/internal/testutil/fakesys"
 )
@@ -32,7 +33,10 @@ func putAtFloor(t *testing.T, tree fakesys.Tree, args ...string) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		line := parseFor(t, tree, append([]string{"enforce", "--socket", tree.Root + ".sock"}, args...)...)
 		var config guardd.Config
-		if config, err = line.Enforce.prepare(slog.New(slog.DiscardHandler)); err != nil {
+		if config, err = line.Enforce.prepare(parts.Writable, slog.New(slog.DiscardHandler)); err != nil {
+			return
+		}
+		if err = line.Enforce.saveOriginals(config); err != nil {
 			return
 		}
 		config.Clock, config.Listen = drivertest.Clock{}, func() (net.Listener, error) { return nil, context.Canceled }

@@ -48,8 +48,12 @@ func (c *enforceCommand) Run(ctx context.Context) error {
 		if err := lockMemory(); err != nil {
 			config.Log.Warn("jobs that fill the node's memory may delay the floor", "error", err)
 		}
-		return originals.Save(c.Originals, config.Parts.Parts)
+		return c.saveOriginals(config)
 	})
+}
+
+func (c *enforceCommand) saveOriginals(config guardd.Config) error {
+	return originals.Save(c.Originals, config.Parts.Parts)
 }
 
 // serve runs a guard until ctx ends. It calls opened once the parts are open, before it uses any.

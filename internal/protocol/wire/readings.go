@@ -23,6 +23,7 @@ type Reading struct {
 	Setting   power.Watts // as granted; for a node that does not answer, the most that it may have
 	Draw      power.Watts // what its sensor says; 0 for unknown if it does not answer
 	Want      power.Watts // as last known; 0 if it never answered this manager
+	Withheld  power.Watts // the part of a watched node's Draw that its setting would withhold
 	Throttled bool
 	Answering bool // it is heard, and its grants arrive
 	OneWay    bool // it is heard, and its grants do not arrive
@@ -53,4 +54,5 @@ func (r *Reading) fields(c *codec) {
 	c.watts(&r.Swing.From)
 	c.watts(&r.Swing.To)
 	number(c, &r.Swing.SecondsAgo)
+	c.watts(&r.Withheld)
 }

@@ -20,17 +20,23 @@ type floorSums struct {
 
 	overdrawn int         // how many of the machines were last seen to draw more than they were granted
 	aside     power.Watts // what those can draw beyond needed; see overdraws.go
+
+	watched  int         // how many of the machines are only watched
+	uncapped power.Watts // what those can draw beyond reserved and aside; see watching.go
 }
 
 // lasting returns what the floors will need once every device that has power has answered.
 func (f floorSums) lasting() power.Watts { return f.asked + f.found }
 
 func (f *floorSums) add(more floorSums) {
-	*f = floorSums{f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.unmade + more.unmade, f.capacity + more.capacity, f.overdrawn + more.overdrawn, f.aside + more.aside}
+	*f = floorSums{
+		f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.unmade + more.unmade, f.capacity + more.capacity,
+		f.overdrawn + more.overdrawn, f.aside + more.aside, f.watched + more.watched, f.uncapped + more.uncapped,
+	}
 }
 
 func (f floorSums) negated() floorSums {
-	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.capacity, -f.overdrawn, -f.aside}
+	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.capacity, -f.overdrawn, -f.aside, -f.watched, -f.uncapped}
 }
 
 // budget is a limit, the floors under it, and the most that is held above those.

@@ -16,6 +16,7 @@ const (
 	Probation   Standing = "probation"   // all such devices are within their grants again, but have not been for long enough
 	Recovering  Standing = "recovering"  // the roots are listening for machines that they may have lost
 	Unconfirmed Standing = "unconfirmed" // the devices have acknowledged their cuts, and some sensor has yet to show that
+	Watched     Standing = "watched"     // some machine under it is only watched, and draws what it likes
 	InForce     Standing = "enforced"
 )
 
@@ -68,7 +69,10 @@ func (s *State) promisedBudget() budget {
 
 func (s *State) enforcement(b budget, p *proof) Enforcement {
 	e := Enforcement{Standing: s.ledgerStanding(b.limit, b), Watts: b.limit, budget: b}
-	e.allow(b.committed() + b.aside)
+	e.allow(b.committed() + b.aside + b.uncapped)
+	if b.watched > 0 && e.Standing != Disobeyed {
+		e.Standing = Watched
+	}
 	if falls := p.fallsAfter(s.proofs.confirmed); len(falls) > 0 {
 		e.allow(falls[0].from)
 		if e.Standing == InForce {
@@ -81,6 +85,9 @@ func (s *State) enforcement(b budget, p *proof) Enforcement {
 // allow notes that the nodes may draw so much, as far as their hardware can. An enclave's lease may be more than
 // its nodes can take, and still counts the watts of a node whose whole range has just been set aside.
 func (e *Enforcement) allow(watts power.Watts) { e.Watts = max(e.Watts, min(watts, e.budget.capacity)) }
+
+// Watched returns how many machines under the limit are only watched.
+func (e Enforcement) Watched() int { return e.budget.watched }
 
 // Sighting is what the newest readings say of the devices under a limit. The log may not have it yet.
 type Sighting struct {

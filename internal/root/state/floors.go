@@ -49,7 +49,7 @@ func (n *Node) sums() floorSums {
 	if n.Hardware != nil && !n.Entering && !n.Guessed {
 		sums.unmade = sums.needed - sums.reserved
 	}
-	return sums.withOverdraw(n.Overdraw, n.Hardware)
+	return sums.withOverdraw(n.Overdraw, n.Hardware).watchedIf(n.watched())
 }
 
 // floorShift says which ways a request moves the floors of members.

@@ -69,7 +69,7 @@ func (s *State) CheckFormat(r *Request) *Refusal {
 // neededFormat returns the oldest format in which the request means what its sender asked for. A new
 // field counts here if the request would do harm without it.
 func (r *Request) neededFormat() Format {
-	if r.Hold != (datasheet.HoldSpec{}) || anyHold(r.Types) {
+	if r.Hold != (datasheet.HoldSpec{}) || r.Mode != "" || anyHold(r.Types) {
 		return Format4
 	}
 	hasDays := r.Times != nil && r.Times.Daily != nil && r.Times.Daily.Days != 0

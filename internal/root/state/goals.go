@@ -46,7 +46,7 @@ func (w wishes) undoneBy(next wishes) Goals {
 	return floorGoal.when(w.floor != next.floor) |
 		minGoal.when(w.sheet.Min != next.sheet.Min) |
 		maxGoal.when(w.sheet.Max != next.sheet.Max) |
-		deviceGoal.when(w.sheet.Device != next.sheet.Device || w.sheet.Hold != next.sheet.Hold) |
+		deviceGoal.when(w.sheet.Device != next.sheet.Device || w.sheet.Hold != next.sheet.Hold || w.sheet.Mode != next.sheet.Mode) |
 		enclaveGoal.when(w.enclave != next.enclave) |
 		onGoal.when(wasOn && !isOn) |
 		offGoal.when(!wasOn && isOn)

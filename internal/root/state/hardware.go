@@ -68,7 +68,7 @@ func (n *Node) mismatched() bool {
 	if h == nil {
 		return false
 	}
-	return h.Range != n.Sheet.Range || h.Timing != n.Sheet.Timing || n.FoundFloor != 0
+	return h.Range != n.Sheet.Range || h.Timing != n.Sheet.Timing || h.Mode != n.Sheet.Mode || n.FoundFloor != 0
 }
 
 // setHardware takes what a node's agent reports, or nil. The caller must count the node's floors anew.
@@ -103,6 +103,9 @@ func (r *Request) amend(sheet datasheet.Sheet) (*datasheet.Sheet, *Refusal) {
 	if sheet.Hold, err = r.Hold.Amend(sheet.Hold); err != nil {
 		return nil, refuse(Invalid, "%s: %v", r.Hold.KeyAtFault(), err)
 	}
+	if sheet.Mode, err = datasheet.ParseMode(cmp.Or(r.Mode, sheet.Mode.String())); err != nil {
+		return nil, refuse(Invalid, "mode: %v", err)
+	}
 	if sheet.Max > power.Max {
 		return nil, refuse(Invalid, "a node's highest setting is at most %v, not %v", power.Max, sheet.Max)
 	}
@@ -112,8 +115,12 @@ func (r *Request) amend(sheet datasheet.Sheet) (*datasheet.Sheet, *Refusal) {
 	return &sheet, nil
 }
 
+func (r *Request) sparesDevice() bool {
+	return r.Device == nil && r.Hold == datasheet.HoldSpec{} && r.Mode == ""
+}
+
 func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
-	if r.Min == 0 && r.Max == 0 && r.Device == nil && r.Hold == (datasheet.HoldSpec{}) {
+	if r.Min == 0 && r.Max == 0 && r.sparesDevice() {
 		return nil, refuse(Invalid, "the request changes none of min, max and device")
 	}
 	amended := map[*datasheet.Sheet]*datasheet.Sheet{}
@@ -140,7 +147,7 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 	}
 	awaited := Pending{Kind: SetHardware}
 	if !s.legacy {
-		awaited.Spared = minGoal.when(r.Min == 0) | maxGoal.when(r.Max == 0) | deviceGoal.when(r.Device == nil && r.Hold == datasheet.HoldSpec{})
+		awaited.Spared = minGoal.when(r.Min == 0) | maxGoal.when(r.Max == 0) | deviceGoal.when(r.sparesDevice())
 		awaited.RaisesFloor = r.Min != 0 && growth.shift.raises()
 	}
 	return s.pursue(awaited, namesOf(nodes), func() {
@@ -160,7 +167,7 @@ func (n *Node) refuseSheet(sheet *datasheet.Sheet) *Refusal {
 	if floor := n.ownFloor(); sheet.Max < floor {
 		return refuse(UnderFloors, "a highest setting of %v is under the floor of %v on %s; lower that first with `wattlease floor set`, after a lower --min if it needs one", sheet.Max, floor, n.Name)
 	}
-	return nil
+	return n.refuseMode(sheet)
 }
 
 // refuseRange refuses a range that shares no setting with the node's device, since it could never be enforced.
@@ -196,7 +203,7 @@ func (n *Node) floorUnder(sheet *datasheet.Sheet) power.Watts {
 
 func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
 	highest, timing, own := n.Range().Max, n.Timing(), n.ownFloor()
-	hold := n.Sheet.Hold
+	hold := n.givenHold()
 	s.dropDormantIfRefitted(n, sheet)
 	n.Floor, n.Sheet, n.HiddenFloor = n.floorUnder(sheet), sheet, 0
 	if own <= sheet.Min && !s.legacy {
@@ -210,7 +217,7 @@ func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
 	if n.Range().Max < highest || slower {
 		s.awaitConfirmation(n)
 	}
-	if sheet.Hold != hold {
+	if n.givenHold() != hold {
 		n.FormerHold = max(n.FormerHold, hold)
 		s.awaitConfirmation(n)
 	}

@@ -36,6 +36,7 @@ type Change struct {
 	ReplacedBy uint64 `cbor:",omitempty"` // as in Outcome
 	Doubted    bool   `cbor:",omitempty"` // it is from format 1, and may have been replaced
 	NewTerms   bool   `cbor:",omitempty"` // it changed a load's TTL or fallback
+	Watched    bool   `cbor:",omitempty"` // as in Outcome
 }
 
 func (s *State) findChange(revision uint64) (int, bool) { return FindChange(s.History, revision) }
@@ -93,7 +94,9 @@ func (s *State) remember(r *Request, result Result) {
 		if result.Refusal == nil && r.Kind.Conflicts() {
 			s.Changed = s.Revision
 		}
-		s.addToHistory(record(r, result))
+		c := record(r, result)
+		c.Watched = result.Refusal == nil && s.limitsWatched(r)
+		s.addToHistory(c)
 	}
 }
 

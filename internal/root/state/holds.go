@@ -20,7 +20,16 @@ func (n *Node) Hold() datasheet.Hold {
 	if n.Down || n.WasDown || n.Hardware == nil { // a machine that was never heard was never served
 		return 0
 	}
-	return max(n.Sheet.Hold, n.FormerHold)
+	return max(n.givenHold(), n.FormerHold)
+}
+
+// givenHold returns the registered hold. A real node has one though none was registered, and even if it is registered as simulated.
+func (n *Node) givenHold() datasheet.Hold {
+	hold := n.Sheet.Mode.Hold(n.Sheet.Hold)
+	if n.Hardware != nil {
+		return n.Hardware.Mode.Hold(hold)
+	}
+	return hold
 }
 
 // Keeps reports whether the node's new grants have no deadline.
@@ -69,7 +78,7 @@ func (s *State) HasLease(a *Announcement) bool {
 	return s.Speaker(a) == OwnMachine && n.Hardware != nil && !n.Down && !n.WasDown
 }
 
-func (n *Node) hasHoldOnRecord() bool { return n.Sheet.Hold != 0 || n.FormerHold != 0 }
+func (n *Node) hasHoldOnRecord() bool { return n.givenHold() != 0 || n.FormerHold != 0 }
 
 // touchHold follows a change that managers need to learn only for a node with a hold.
 func (s *State) touchHold(n *Node) {
@@ -79,7 +88,7 @@ func (s *State) touchHold(n *Node) {
 }
 
 func anyHold(types []NodeType) bool {
-	return slices.ContainsFunc(types, func(t NodeType) bool { return t.Hold != 0 })
+	return slices.ContainsFunc(types, func(t NodeType) bool { return t.Mode.Hold(t.Hold) != 0 })
 }
 
 // HasHolds reports whether the cluster needs format 4 from its first entry.

@@ -8,6 +8,7 @@ import (
 // Outcome says what has become of a revision. If no field is set, it is still under way.
 type Outcome struct {
 	Enforced   bool   // every node concerned has obeyed it, and has settled
+	Watched    bool   // with Enforced: it sets a limit over watched nodes, which only pretend to obey
 	ReplacedBy uint64 // the revision that undid it, on some nodes at least, before then
 	Lost       bool   // if it was ever saved, the recovery in ReplacedBy lost it
 	Forgotten  bool   // it was either enforced or replaced, and the history does not say which
@@ -23,7 +24,7 @@ type Outcomes struct {
 func (s *State) Outcomes() *Outcomes {
 	return &Outcomes{State{
 		Machine: s.Machine, History: s.History, Denials: s.Denials, Gaps: s.Gaps,
-		Pending: slices.Clone(s.Pending), notices: s.notices, readings: s.readings,
+		Pending: slices.Clone(s.Pending), notices: s.notices, readings: s.readings, floors: s.floors,
 	}}
 }
 
@@ -53,6 +54,7 @@ func (s *State) Outcome(revision uint64) Outcome {
 		return Outcome{Unsaved: true}
 	}
 	if outcome, known := s.Schedule.Outcomes.of(revision, found); known {
+		outcome.Watched = outcome.Enforced && s.Watched() > 0
 		return outcome
 	}
 	// Only its record says that a change was replaced or refused. Without that, a lowering
@@ -63,7 +65,7 @@ func (s *State) Outcome(revision uint64) Outcome {
 	case !recorded:
 		return Outcome{Unsaved: true}
 	}
-	return Outcome{Enforced: true}
+	return Outcome{Enforced: true, Watched: found && s.History[i].Watched}
 }
 
 // resultAt looks for a request's result wherever those are kept.

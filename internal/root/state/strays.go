@@ -162,7 +162,7 @@ func (stray Stray) knownFloor() power.Watts {
 
 func (stray Stray) sums() floorSums {
 	sums := floorSums{reserved: stray.Floor, needed: stray.Floor, found: stray.knownFloor()}
-	return sums.withOverdraw(stray.Overdraw, stray.Hardware)
+	return sums.withOverdraw(stray.Overdraw, stray.Hardware).watchedIf(stray.Hardware != nil && stray.Hardware.Mode == datasheet.Watch)
 }
 
 func (s *State) addStray(stray Stray) {

@@ -56,6 +56,9 @@ type wordedSheet datasheet.Sheet
 
 func (w wordedSheet) String() string {
 	words := fmt.Sprintf("%v-%v %v", w.Min, w.Max, datasheet.Spec(w.Device))
+	if w.Mode != datasheet.Simulate {
+		words += fmt.Sprintf(" (mode: %v)", w.Mode)
+	}
 	if w.Hold != 0 {
 		words += fmt.Sprintf(" (%v)", w.Hold)
 	}

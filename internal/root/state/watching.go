@@ -1,0 +1,115 @@
+package state
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/power"
+)
+
+// A watched node is leased like any other, so a pilot runs the very controller that will later enforce. But the node
+// draws what it likes. So no limit over it is called enforced, and the state adds up how the real draw compares with each such limit.
+
+// Unguarded reports whether the node is meant to obey, while its agent says that nothing caps it.
+// The leader records such a node as overdrawn, so one guard that was started wrongly lifts no limit.
+func (n *Node) Unguarded() bool {
+	meant := n.Sheet.Mode
+	return n.Hardware != nil && meant != datasheet.Watch && n.Hardware.Mode != meant && n.Hardware.Mode != datasheet.Enforce
+}
+
+func (n *Node) watched() bool { return n.Sheet.Mode == datasheet.Watch || n.Unguarded() }
+
+// watchedIf completes the sums of one machine, after withOverdraw.
+func (f floorSums) watchedIf(watched bool) floorSums {
+	if watched {
+		f.watched, f.uncapped = 1, f.capacity-f.reserved-f.aside
+	}
+	return f
+}
+
+// Watched returns how many machines are only watched.
+func (s *State) Watched() int { return s.floors.watched }
+
+// Watched returns how many of the circuit's machines are only watched.
+func (c *Circuit) Watched() int { return c.floors.watched }
+
+// refuseMode refuses to register a mode that the node's agent does not have yet.
+func (n *Node) refuseMode(sheet *datasheet.Sheet) *Refusal {
+	after := Node{Sheet: sheet, Hardware: n.Hardware}
+	if sheet.Mode == n.Sheet.Mode || !n.member() || !after.Unguarded() {
+		return nil
+	}
+	return refuse(Conflict, "the agent of %s has the mode %v, so nothing would hold the node; first run it with `wattlease-guard enforce`", n.Name, n.Hardware.Mode)
+}
+
+// limitsWatched reports whether a request that has just been saved sets a limit over some watched machine.
+func (s *State) limitsWatched(r *Request) (watched bool) {
+	inCircuit := func(name string) bool { return s.Circuit(name) != nil && s.Circuit(name).Watched() > 0 }
+	switch {
+	case s.Watched() == 0:
+	case slices.Contains([]Kind{SetCap, SetLoad, SetRamp}, r.Kind):
+		return true
+	case r.Kind == AddLimit, r.Kind == ChangeLimit:
+		limit, _ := s.Schedule.Limit(r.Name)
+		return limit.Circuit == "" || inCircuit(limit.Circuit)
+	case r.Kind == AddCircuit, r.Kind == SetLimit:
+		return inCircuit(r.Name)
+	case r.Kind == ImportCircuits:
+		return slices.ContainsFunc(r.Circuits, func(c ListedCircuit) bool { return inCircuit(c.Name) })
+	case r.Kind == SetFloor, r.Kind == SetHardware:
+		_ = hostlist.Each(r.Nodes, func(name []byte) { // The request has been checked.
+			watched = watched || s.registered(string(name)).watched()
+		})
+	}
+	return watched
+}
+
+// Watching is what the leader has seen of the limits over watched machines, for some time.
+type Watching struct {
+	For   time.Duration
+	Draws []WatchedDraw
+}
+
+// WatchedDraw sums the readings under one limit.
+type WatchedDraw struct {
+	_        struct{}    `cbor:",toarray"`
+	Circuit  string      // empty for the machine's ceiling
+	Draw     power.Watts // the real one
+	Withheld power.Watts // the part of it that the watched nodes' settings would have withheld
+}
+
+// WatchTotals add up all the time for which a limit was over watched machines.
+type WatchTotals struct {
+	For, Over              time.Duration // Over is the part in which the draw was above the limit
+	Peak                   power.Watts
+	Joules, WithheldJoules int64
+}
+
+func (s *State) addWatching(w Watching) {
+	if len(w.Draws) == 0 {
+		return
+	}
+	totals := make(map[string]WatchTotals, len(s.WatchTotals))
+	maps.Copy(totals, s.WatchTotals)
+	maps.DeleteFunc(totals, func(name string, _ WatchTotals) bool { return name != "" && s.Circuit(name) == nil })
+	for _, d := range w.Draws {
+		limit := s.Ceiling()
+		if c := s.Circuit(d.Circuit); c != nil {
+			limit = c.Ceiling()
+		} else if d.Circuit != "" {
+			continue
+		}
+		t := totals[d.Circuit]
+		t.For, t.Peak = t.For+w.For, max(t.Peak, d.Draw)
+		t.Joules += int64(d.Draw) * w.For.Milliseconds() / 1000
+		t.WithheldJoules += int64(d.Withheld) * w.For.Milliseconds() / 1000
+		if d.Draw > limit {
+			t.Over += w.For
+		}
+		totals[d.Circuit] = t
+	}
+	s.WatchTotals = totals
+}
