@@ -26,6 +26,7 @@ func (l *leader) watchOverdrawn(now clock.Time) {
 	if now.Sub(l.watched) < inspectionGap {
 		return
 	}
+	l.sumWatchedDraws(now, now.Sub(l.watched))
 	l.watched = now
 	for n := range l.state.Overdrawn() {
 		l.byName[n.Enclave].wantReadings(now)
@@ -37,7 +38,7 @@ func (l *leader) watchOverdrawn(now clock.Time) {
 func (e *enclave) noteOverdraws() {
 	for i, reading := range e.tenure.readings.whole.Nodes {
 		n := e.Members[i]
-		e.leader.noteOverdraw(n.Name, n.Overdraw, reading)
+		e.leader.noteOverdraw(n, reading)
 	}
 }
 
@@ -48,7 +49,7 @@ func (l *leader) noteAnnouncedOverdraw(m *wire.Announce) {
 	if n := l.state.Node(m.Node); n != nil && announced(n.Hardware) {
 		own := reading
 		own.Within = m.Within && m.Orphaned // or its manager has newer readings
-		l.noteOverdraw(n.Name, n.Overdraw, own)
+		l.noteOverdraw(n, own)
 	}
 	for _, stray := range l.state.StraysOf(m.Node) {
 		u, draw := &l.next.update, overdrawAfter(stray.Overdraw, reading)
@@ -58,10 +59,13 @@ func (l *leader) noteAnnouncedOverdraw(m *wire.Announce) {
 	}
 }
 
-func (l *leader) noteOverdraw(node string, recorded power.Watts, r wire.Reading) {
-	u, draw := &l.next.update, overdrawAfter(recorded, r)
-	if draw != recorded && len(u.Overdraws) < maxOverdraws {
-		u.Overdraws, l.news = append(u.Overdraws, state.Overdraw{Node: node, Draw: draw}), true
+func (l *leader) noteOverdraw(n *state.Node, r wire.Reading) {
+	u, draw := &l.next.update, overdrawAfter(n.Overdraw, r)
+	if n.Unguarded() { // Its readings only pretend that it obeys.
+		draw = n.Hardware.Max
+	}
+	if draw != n.Overdraw && len(u.Overdraws) < maxOverdraws {
+		u.Overdraws, l.news = append(u.Overdraws, state.Overdraw{Node: n.Name, Draw: draw}), true
 	}
 }
 

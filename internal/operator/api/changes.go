@@ -52,6 +52,7 @@ type HardwareChange struct {
 
 	ReclaimAfter ReclaimAfter `json:"reclaim_after,omitempty" maxLength:"40" doc:"For how long after its deadline a silent node's watts stay reserved: a time such as 30s, or never"`
 	WhenCutOff   WhenCutOff   `json:"when_cut_off,omitempty" doc:"floor, or keep for a setting that has no deadline"`
+	Mode         Mode         `json:"mode,omitempty" doc:"simulate, watch or enforce"`
 }
 
 // Device is a device's name or its fields. It decodes only from text that describes one.
@@ -322,6 +323,7 @@ type Effect struct {
 type Progress struct {
 	Revision   uint64 `json:"revision"`
 	Enforced   bool   `json:"enforced"`
+	Watched    bool   `json:"watched,omitempty" doc:"It has taken effect, but is not enforced, since some of its nodes are only watched"`
 	ReplacedBy uint64 `json:"replaced_by,omitempty" doc:"The revision that replaced it before it took effect. It will never be enforced"`
 	Lost       bool   `json:"lost,omitempty" doc:"The roots lost it, and replaced_by is their recovery"`
 	Forgotten  bool   `json:"forgotten,omitempty" doc:"It was either enforced or replaced. It has left the history, or is from version 0.1.0, which kept no record of that"`
@@ -329,7 +331,7 @@ type Progress struct {
 }
 
 // Done reports whether there is nothing left to wait for.
-func (p Progress) Done() bool { return p.Enforced || p.ReplacedBy != 0 || p.Forgotten }
+func (p Progress) Done() bool { return p.Enforced || p.Watched || p.ReplacedBy != 0 || p.Forgotten }
 
 // Entry is one request in the history.
 type Entry struct {

@@ -14,13 +14,15 @@ type Circuit struct {
 	BindingLimit string `json:"binding_limit,omitempty" doc:"The named limit that is lowest, if it is under limit_w"`
 
 	EnforcedW int64    `json:"enforced_w" doc:"The lowest limit that is known to hold, and at least ceiling_w. It follows a lowering once the sensors have confirmed that"`
-	Standing  Standing `json:"standing" enum:"enforced,over,disobeyed,probation,recovering,unconfirmed" doc:"Whether ceiling_w is enforced, or else why not"`
+	Standing  Standing `json:"standing" enum:"enforced,over,disobeyed,probation,recovering,unconfirmed,watched" doc:"Whether ceiling_w is enforced, or else why not"`
 	Overdrawn int      `json:"overdrawn,omitempty" doc:"Its machines that draw more than they were granted. enforced_w counts them at their highest settings"`
 	FloorsW   int64    `json:"floors_w" doc:"Reserved for floors"`
 	HeldW     int64    `json:"held_w" doc:"The most that its nodes may have above their floors"`
 	Usage
 	MarginW int64 `json:"margin_w" doc:"ceiling_w less draw_w. The true margin may be up to unmeasured_w more"`
 	Binds   bool  `json:"binds" doc:"Its ceiling holds some of its nodes under their wants"`
+
+	Watching Watching `json:"watching,omitzero" doc:"Left out unless some of its nodes are or were only watched"`
 }
 
 // Circuits lists circuits as a tree: each is followed by those inside it, by name.

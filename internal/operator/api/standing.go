@@ -11,4 +11,5 @@ const (
 	Probation   Standing = "probation"   // they have stopped, but only lately
 	Recovering  Standing = "recovering"  // the roots are listening for machines that they may have lost
 	Unconfirmed Standing = "unconfirmed" // sensors have yet to show the cuts
+	Watched     Standing = "watched"     // some nodes are only watched
 )

@@ -16,7 +16,7 @@ type Cap struct {
 	LowestW   int64  `json:"lowest_w" doc:"The lowest cap that the floors and the other loads fit"`
 	Revision  uint64 `json:"revision" doc:"Of the last change by an operator; pass it as if_revision"`
 
-	Standing Standing `json:"standing" enum:"enforced,over,disobeyed,probation,recovering,unconfirmed" doc:"Whether ceiling_w is enforced, or else why not"`
+	Standing Standing `json:"standing" enum:"enforced,over,disobeyed,probation,recovering,unconfirmed,watched" doc:"Whether ceiling_w is enforced, or else why not"`
 
 	CeilingW     int64  `json:"ceiling_w" doc:"What the machine is held under: the lowest of the cap and the limits in effect, less loads_w"`
 	BindingLimit string `json:"binding_limit,omitempty" doc:"The limit that is lowest, if it is under the cap"`
@@ -29,6 +29,8 @@ type Cap struct {
 	CapRampWPerMin int64 `json:"cap_ramp_w_per_min,omitempty" doc:"The rate of that ramp"`
 
 	Overdrawn int `json:"overdrawn,omitempty" doc:"Machines that draw more than they were granted. enforced_w counts them at their highest settings"`
+
+	Watching Watching `json:"watching,omitzero" doc:"Left out unless some of its nodes are or were only watched"`
 
 	Recovering bool  `json:"recovering,omitempty" doc:"The roots are listening for machines that they may have lost, so enforced_w may leave some out"`
 	FormerW    int64 `json:"former_w,omitempty" doc:"While cap_w is 0, the last cap known before the recovery"`
@@ -181,11 +183,15 @@ type Hardware struct {
 
 	ReclaimAfter string `json:"reclaim_after,omitempty" doc:"A time, or never. Left out if it is 0s"`
 	WhenCutOff   string `json:"when_cut_off,omitempty" enum:"floor,keep" doc:"Left out with reclaim_after"`
+	Mode         string `json:"mode,omitempty" enum:"watch,enforce" doc:"Left out for a simulated device"`
 }
 
 // Describe puts it into words.
 func (h Hardware) Describe() string {
 	words := fmt.Sprintf("%v-%v %s", power.Watts(h.MinW), power.Watts(h.MaxW), h.Device)
+	if h.Mode != "" {
+		words += " (mode: " + h.Mode + ")"
+	}
 	if hold, _ := (datasheet.HoldSpec{ReclaimAfter: h.ReclaimAfter, WhenCutOff: h.WhenCutOff}).Amend(0); hold != 0 {
 		words += fmt.Sprintf(" (%v)", hold)
 	}

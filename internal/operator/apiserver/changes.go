@@ -29,7 +29,7 @@ func (s *server) registerChanges() {
 		r.Nodes, r.To = in.Nodes, in.To
 		fillHardware(in.HardwareChange, r)
 	})
-	post(s, "/v1/nodes/set", state.SetHardware, "Change the range, the device or the hold that is registered for nodes", operators, func(in *api.SetNodes, r *state.Request) {
+	post(s, "/v1/nodes/set", state.SetHardware, "Change the range, the device, the mode or the hold that is registered for nodes", operators, func(in *api.SetNodes, r *state.Request) {
 		r.Nodes = in.Nodes
 		fillHardware(in.HardwareChange, r)
 	})
@@ -107,6 +107,7 @@ func (s *server) registerChanges() {
 
 func fillHardware(in api.HardwareChange, r *state.Request) {
 	r.Min, r.Max = power.Watts(in.MinW), power.Watts(in.MaxW)
+	r.Mode = string(in.Mode)
 	r.Hold = datasheet.HoldSpec{ReclaimAfter: string(in.ReclaimAfter), WhenCutOff: string(in.WhenCutOff)}
 	if in.Device != "" {
 		device, _ := datasheet.Parse(string(in.Device)) // or the body would not have decoded

@@ -72,7 +72,9 @@ func apply[R any](ctx context.Context, f *changing, send sender[R], request R) e
 			progress, err = f.follow(ctx, c, saved.Revision)
 		}
 		return errors.Join(err, show(&f.common, progress, func(p printer, progress api.Progress) {
-			if progress.Enforced {
+			if progress.Watched {
+				p.linef("in effect after %s, but only watched: some of its nodes draw what they like", time.Since(sent).Round(time.Millisecond))
+			} else if progress.Enforced {
 				p.linef("enforced after %s", time.Since(sent).Round(time.Millisecond))
 			}
 		}))
@@ -93,7 +95,7 @@ func (f *changing) follow(ctx context.Context, c *client.Client, revision uint64
 		if err != nil {
 			continue // an outage, which the change outlasts
 		}
-		if progress.Enforced {
+		if progress.Enforced || progress.Watched {
 			return progress, nil
 		}
 		if progress.Done() {

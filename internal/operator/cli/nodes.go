@@ -18,7 +18,7 @@ type nodeCmd struct {
 	kong.Plugins
 	List   nodeListCmd   `cmd:"" help:"Show nodes with their readings."`
 	Add    nodeAddCmd    `cmd:"" help:"Register nodes and reserve their floors."`
-	Set    nodeSetCmd    `cmd:"" help:"Change the range or the device that is registered for nodes, or what they do when cut off."`
+	Set    nodeSetCmd    `cmd:"" help:"Change the range, device or mode that is registered for nodes, or what they do when cut off."`
 	Off    nodeOffCmd    `cmd:"" help:"Say that nodes have been powered down, which frees their floors. Refused while their agents are heard."`
 	On     nodeOnCmd     `cmd:"" help:"Reserve the floors of nodes that are off. Power them up once this is enforced."`
 	Remove nodeRemoveCmd `cmd:"" help:"Give up nodes. Each keeps its floor reserved until it is off; see 'node off'."`
@@ -81,10 +81,11 @@ type hardwareFlags struct {
 
 	ReclaimAfter api.ReclaimAfter `placeholder:"TIME" help:"For how long after its deadline a silent node's watts stay reserved, or never."`
 	WhenCutOff   api.WhenCutOff   `placeholder:"floor|keep" help:"What a node does when its grants stop. With keep, its watts are never reclaimed."`
+	Mode         api.Mode         `placeholder:"MODE" help:"simulate, or for a real node watch or enforce. A limit is enforced only once none of its nodes is watched."`
 }
 
 func (f hardwareFlags) hardware() api.HardwareChange {
-	return api.HardwareChange{MinW: int64(f.Min), MaxW: int64(f.Max), Device: f.Device, ReclaimAfter: f.ReclaimAfter, WhenCutOff: f.WhenCutOff}
+	return api.HardwareChange{MinW: int64(f.Min), MaxW: int64(f.Max), Device: f.Device, ReclaimAfter: f.ReclaimAfter, WhenCutOff: f.WhenCutOff, Mode: f.Mode}
 }
 
 type nodeAddCmd struct {
@@ -107,7 +108,7 @@ type nodeSetCmd struct {
 
 func (cmd *nodeSetCmd) Run(ctx context.Context) error {
 	if cmd.hardwareFlags == (hardwareFlags{}) {
-		return Report(errors.New("give --min, --max, --device, --reclaim-after or --when-cut-off; for a floor, see `wattlease floor set`"), cmd.JSON)
+		return Report(errors.New("give --min, --max, --device, --mode, --reclaim-after or --when-cut-off; for a floor, see `wattlease floor set`"), cmd.JSON)
 	}
 	return apply(ctx, &cmd.changing, (*client.Client).SetNodes, api.SetNodes{Change: cmd.change(), Nodes: cmd.Nodes, HardwareChange: cmd.hardware()})
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"time"
 
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
@@ -12,6 +13,8 @@ import (
 func whyUnenforced(standing api.Standing, limitW, enforcedW int64, overdrawn int) string {
 	const unknown = "not yet known to be in force: "
 	switch {
+	case standing == api.Watched:
+		return "only watched"
 	case standing == api.Unconfirmed:
 		return unknown + "the sensors have yet to show the cuts"
 	case standing == api.Probation:
@@ -28,4 +31,15 @@ func whyUnenforced(standing api.Standing, limitW, enforcedW int64, overdrawn int
 		return unknown + "the roots are listening for machines that they may have lost"
 	}
 	return ""
+}
+
+// describeWatching says what a limit has shown while some of its nodes were only watched.
+func describeWatching(w api.Watching) string {
+	said := text.Count(w.Nodes, "node is", "nodes are") + " not capped"
+	if w.EnergyJ == 0 {
+		return said
+	}
+	length := func(seconds float64) time.Duration { return time.Duration(seconds+0.5) * time.Second }
+	return fmt.Sprintf("%s; over the limit for %s of %s, peak %s; %s (%.1f%%) would have been withheld",
+		said, length(w.OverS), length(w.Seconds), about(w.PeakW), energy(w.WithheldJ), 100*float64(w.WithheldJ)/float64(w.EnergyJ))
 }

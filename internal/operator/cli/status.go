@@ -59,6 +59,9 @@ func printStatus(p printer, s api.Status) {
 	printSchedule(p, s.Schedule)
 	p.row("feed", exact(s.FeedW))
 	p.row("draw", describeDraw(s))
+	if s.Watching.Nodes > 0 {
+		p.row("watching", describeWatching(s.Watching))
+	}
 	p.row("floors", fmt.Sprintf("%s reserved; %s held above them", about(s.FloorsW), about(s.HeldW)))
 	p.row("nodes", describeNodes(s))
 	if s.Circuits > 0 {

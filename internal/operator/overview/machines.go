@@ -38,7 +38,7 @@ func captureSurprises(r *root.Root) surprises {
 		if n.FoundFloor != 0 {
 			found.foundFloor = append(found.foundFloor, n.Name)
 		}
-		if n.Hardware.Range != n.Sheet.Range || n.Hardware.Timing != n.Sheet.Timing {
+		if n.Hardware.Range != n.Sheet.Range || n.Hardware.Timing != n.Sheet.Timing || n.Hardware.Mode != n.Sheet.Mode {
 			found.mismatches = append(found.mismatches, mismatch{n.Name, n.Sheet, &n.Hardware.Sheet})
 		}
 	}
@@ -127,6 +127,9 @@ func (s *Summary) warnOfHardware(w *warning.List) {
 
 func describeSheet(sheet datasheet.Sheet) api.Hardware {
 	described := api.Hardware{MinW: int64(sheet.Min), MaxW: int64(sheet.Max), Device: datasheet.Spec(sheet.Device).String()}
+	if sheet.Mode != datasheet.Simulate {
+		described.Mode, sheet.Hold = sheet.Mode.String(), sheet.Mode.Hold(sheet.Hold)
+	}
 	if spec := sheet.Hold.Spec(); sheet.Hold != 0 {
 		described.ReclaimAfter, described.WhenCutOff = spec.ReclaimAfter, spec.WhenCutOff
 	}

@@ -128,6 +128,9 @@ func describeHardware(r *state.Request) string {
 	if r.Device != nil {
 		parts = append(parts, "device "+datasheet.Spec(*r.Device).String())
 	}
+	if r.Mode != "" {
+		parts = append(parts, "mode "+r.Mode)
+	}
 	if r.Hold.ReclaimAfter != "" {
 		parts = append(parts, "reclaim_after "+r.Hold.ReclaimAfter)
 	}

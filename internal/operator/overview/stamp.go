@@ -68,7 +68,10 @@ func (s Stamp) WithDepartures(recent *Summary) Stamp {
 // the ledger waits for.
 func (s Stamp) Progress(revision uint64) api.Progress {
 	outcome := s.outcomes.Of(revision)
-	return api.Progress{Revision: revision, Enforced: outcome.Enforced, ReplacedBy: outcome.ReplacedBy, Lost: outcome.Lost, Forgotten: outcome.Forgotten}
+	return api.Progress{
+		Revision: revision, Enforced: outcome.Enforced && !outcome.Watched, Watched: outcome.Watched,
+		ReplacedBy: outcome.ReplacedBy, Lost: outcome.Lost, Forgotten: outcome.Forgotten,
+	}
 }
 
 // Saved reports whether a change may have been saved at a revision.
@@ -92,7 +95,7 @@ func (s Stamp) DescribeCap() api.Cap {
 			c.CapRampAtW, c.CapRampWPerMin = int64(s.CapNow()), int64(ramp.Ramp)
 		}
 	}
-	c.Approaching = s.approaching()
+	c.Approaching, c.Watching = s.approaching(), s.describeWatching("", verdict)
 	if s.capUnnamed {
 		c.FormerW = int64(s.FormerCap)
 	}

@@ -90,6 +90,8 @@ type Machine struct {
 
 	Reconciled Reconciliation `cbor:",omitzero"` // the last
 
+	WatchTotals watchTotals `cbor:",omitempty"` // never changed in place
+
 	Runs runs `cbor:",omitzero"`
 
 	IsSite bool `cbor:",omitempty"` // its enclaves are halls; see halls.go

@@ -36,6 +36,8 @@ type Update struct {
 	Halls []HallReport `cbor:",omitempty" format:"4"`
 	Tie   *TieUpdate   `cbor:",omitempty" format:"4"`
 
+	Watching Watching `cbor:",omitzero" format:"4"`
+
 	// Only format 1 has these.
 	Addresses []Address `cbor:",omitempty"`
 	Gone      []string  `cbor:",omitempty"` // removed nodes that had fallen silent
@@ -57,7 +59,7 @@ type Progress struct {
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
 	items := len(u.Counted) + len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Strays) + len(u.Moves)
-	return items == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls) == 0 && u.Tie == nil
+	return items+len(u.Watching.Draws) == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls) == 0 && u.Tie == nil
 }
 
 func (s *State) update(u *Update) {
@@ -83,6 +85,7 @@ func (s *State) update(u *Update) {
 	}
 	s.recordOverdraws(u.Overdraws)
 	s.recordStrayOverdraws(u.Strays)
+	s.addWatching(u.Watching)
 	if u.Feed != 0 && s.Feed == 0 {
 		s.Feed = max(s.Cap, u.Feed)
 	}

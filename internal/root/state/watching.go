@@ -1,7 +1,7 @@
 package state
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -81,35 +81,57 @@ type WatchedDraw struct {
 	Withheld power.Watts // the part of it that the watched nodes' settings would have withheld
 }
 
-// WatchTotals add up all the time for which a limit was over watched machines.
-type WatchTotals struct {
+// WatchTotal adds up all the time for which a limit was over watched machines.
+type WatchTotal struct {
+	Circuit                string        // empty for the machine's ceiling
 	For, Over              time.Duration // Over is the part in which the draw was above the limit
 	Peak                   power.Watts
 	Joules, WithheldJoules int64
+}
+
+// watchTotals are in the order of their circuits' names.
+type watchTotals []WatchTotal
+
+func (all watchTotals) find(circuit string) (int, bool) {
+	return slices.BinarySearchFunc(all, circuit, func(t WatchTotal, name string) int { return cmp.Compare(t.Circuit, name) })
+}
+
+// Of returns the total of a circuit, or that of the machine for an empty name. It is zero if nothing there was ever watched.
+func (all watchTotals) Of(circuit string) WatchTotal {
+	if i, found := all.find(circuit); found {
+		return all[i]
+	}
+	return WatchTotal{}
 }
 
 func (s *State) addWatching(w Watching) {
 	if len(w.Draws) == 0 {
 		return
 	}
-	totals := make(map[string]WatchTotals, len(s.WatchTotals))
-	maps.Copy(totals, s.WatchTotals)
-	maps.DeleteFunc(totals, func(name string, _ WatchTotals) bool { return name != "" && s.Circuit(name) == nil })
+	removed := func(circuit string) bool { return circuit != "" && s.Circuit(circuit) == nil }
+	totals := slices.DeleteFunc(slices.Clone(s.WatchTotals), func(t WatchTotal) bool { return removed(t.Circuit) })
 	for _, d := range w.Draws {
-		limit := s.Ceiling()
-		if c := s.Circuit(d.Circuit); c != nil {
-			limit = c.Ceiling()
-		} else if d.Circuit != "" {
+		if removed(d.Circuit) {
 			continue
 		}
-		t := totals[d.Circuit]
-		t.For, t.Peak = t.For+w.For, max(t.Peak, d.Draw)
-		t.Joules += int64(d.Draw) * w.For.Milliseconds() / 1000
-		t.WithheldJoules += int64(d.Withheld) * w.For.Milliseconds() / 1000
-		if d.Draw > limit {
-			t.Over += w.For
+		i, found := totals.find(d.Circuit)
+		if !found {
+			totals = slices.Insert(totals, i, WatchTotal{Circuit: d.Circuit})
 		}
-		totals[d.Circuit] = t
+		limit := s.Ceiling()
+		if d.Circuit != "" {
+			limit = s.Circuit(d.Circuit).Ceiling()
+		}
+		totals[i].add(d, w.For, limit)
 	}
 	s.WatchTotals = totals
+}
+
+func (t *WatchTotal) add(d WatchedDraw, span time.Duration, limit power.Watts) {
+	t.For, t.Peak = t.For+span, max(t.Peak, d.Draw)
+	t.Joules += int64(d.Draw) * span.Milliseconds() / 1000
+	t.WithheldJoules += int64(d.Withheld) * span.Milliseconds() / 1000
+	if d.Draw > limit {
+		t.Over += span
+	}
 }
