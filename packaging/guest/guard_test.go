@@ -27,7 +27,7 @@ func onEachModel(t *testing.T, test func(*testing.T, model)) {
 func TestGuestIsCheckedGuardedAndRetired(t *testing.T) {
 	onEachModel(t, func(t *testing.T, m model) {
 		n := bootAlone(t, m, "")
-		report := n.run(fmt.Sprintf("dpkg -i /root/*.deb; wattlease device check --boot %v %s", m.floor, m.guardOptions))
+		report := n.run("dpkg -i /root/*.deb; wattlease device check " + m.guardOptions)
 		expect(t, report, fmt.Sprintf("min: %v\n    max: %v", m.floor, m.max))
 		if len(n.limits()) > 1 || strings.Contains(report, "Before this node") {
 			t.Fatalf("the check found an obstacle, or wrote: %v", n.limits())
@@ -35,7 +35,7 @@ func TestGuestIsCheckedGuardedAndRetired(t *testing.T) {
 		original := n.limitNow()
 
 		n.guardOptions = regexp.MustCompile(`flags:\s+(.*)`).FindStringSubmatch(report)[1]
-		if n.runAt(n.options() + "systemctl enable --now wattlease-guard"); n.limitNow() != m.floor {
+		if n.runAt(n.options("enforce") + "systemctl enable --now wattlease-guard"); n.limitNow() != m.floor {
 			t.Errorf("the guard is ready at %v", n.limitNow())
 		}
 		refusal, _ := n.try("wattlease-guard restore")
@@ -121,7 +121,7 @@ func TestGuestWithLockedLimitsTakesNoWork(t *testing.T) {
 	t.Parallel()
 	m := rapl
 	m.load += " locked=1"
-	n := bootAlone(t, m, m.options()+"systemctl enable wattlease-guard")
+	n := bootAlone(t, m, m.options("enforce")+"systemctl enable wattlease-guard")
 	n.awaitLine("the floor was not in force")
 	n.awaitLine("firmware may have locked it")
 	n.run("sleep 3; test ! -e /run/wattlease-guard/guard.sock")

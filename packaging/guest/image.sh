@@ -41,7 +41,7 @@ xz --decompress --single-stream < <(tail -c "+$start" "$packed") >"$out/vmlinux"
 cp -r testdata/hardware "$out"
 make -s -C "$kernel/usr/src/linux-headers-$release" M="$out/hardware" CONFIG_DEBUG_INFO_BTF_MODULES= modules
 install -D -t "$root/lib/modules/$release" "$out/hardware/hardware.ko"
-for module in qemu_fw_cfg acpi_power_meter intel_rapl_common; do
+for module in qemu_fw_cfg acpi_power_meter intel_rapl_common virtio{,_ring,_pci,_pci_legacy_dev,_pci_modern_dev,_net} {,net_}failover; do
 	find "$modules" -name "$module.ko" -exec cp -t "$root/lib/modules/$release" {} +
 done
 busybox depmod -b "$root" "$release"

@@ -19,6 +19,7 @@ type model struct {
 	guardOptions  string
 	rest          power.Watts
 	floor, max    power.Watts
+	demand        power.Watts // with the rest
 	partsInTheLog int
 }
 
@@ -27,9 +28,9 @@ const timing = " --write 20ms --settle 50ms"
 
 var (
 	meter = model{name: "meter", load: "modprobe hardware; modprobe acpi_power_meter force_cap_on=1", tables: []string{"meter.aml"},
-		guardOptions: "--part meter=1.2kW-3.1kW" + timing, floor: 1200, max: 3100, partsInTheLog: 1}
+		guardOptions: "--boot 1.2kW --part meter=1.2kW-3.1kW" + timing, floor: 1200, max: 3100, demand: 2970, partsInTheLog: 1}
 	rapl = model{name: "rapl", load: "modprobe hardware rapl=1",
-		guardOptions: "--rest 100W" + timing, rest: 100, floor: 450, max: 800, partsInTheLog: 2}
+		guardOptions: "--boot 450W --rest 100W" + timing, rest: 100, floor: 450, max: 800, demand: 780, partsInTheLog: 2}
 )
 
 // node is a guest of some model.
@@ -40,22 +41,21 @@ type node struct {
 }
 
 // bootAlone boots a guest that has loaded the model's driver, and has run some commands before systemd.
-func bootAlone(t *testing.T, m model, disk string) *node {
-	var devices []string
+func bootAlone(t *testing.T, m model, disk string, devices ...string) *node {
 	for _, table := range m.tables {
 		devices = append(devices, "-acpitable", "file="+built(t, table))
 	}
 	return &node{emulator: emulate(t, m.load+"\n"+disk, devices...), model: m}
 }
 
-// options returns the command that gives the guard its flags.
-func (m model) options() string {
-	return fmt.Sprintf("echo 'GUARD_OPTIONS=%s' >/etc/default/wattlease\n", m.guardOptions)
+// options returns the commands that give the guard its mode and its flags.
+func (m model) options(mode string) string {
+	return writeFile("/etc/default/wattlease", "GUARD_MODE="+mode+"\nGUARD_OPTIONS="+m.guardOptions)
 }
 
 // bootGuarded returns once the guard is ready.
 func bootGuarded(t *testing.T, m model) *node {
-	n := bootAlone(t, m, m.options()+"systemctl enable wattlease-guard")
+	n := bootAlone(t, m, m.options("enforce")+"systemctl enable wattlease-guard")
 	n.awaitLine("guard ready")
 	return n
 }

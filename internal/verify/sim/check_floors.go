@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
@@ -43,7 +44,8 @@ func (c *checker) checkReserve(n *watchedNode, most potential, reserved power.Wa
 	if n.counted && drawn > reserved {
 		c.fail("cap", "%s may have %d W with no new lease, but only %d W is reserved", n, drawn, reserved)
 	}
-	if !n.counted && drawn <= reserved && c.now >= n.outdated {
+	keptAsFloor := own == nil && n.outdated == clock.Never && c.now >= n.excusedUntil
+	if !n.counted && drawn <= reserved && (c.now >= n.outdated || keptAsFloor) {
 		n.counted = own != nil && !own.Down || slices.ContainsFunc(c.state.StraysOf(n.name), n.is)
 	}
 }
