@@ -56,6 +56,8 @@ func marginOf(c api.Circuit) string {
 
 func stateOf(c api.Circuit) string {
 	switch why := whyUnenforced(c.Standing, cmp.Or(c.CeilingW, c.LimitW), c.EnforcedW, c.Overdrawn); {
+	case c.Standing == api.Watched:
+		return why + ": " + describeWatching(c.Watching)
 	case why != "":
 		return why
 	case c.Binds:

@@ -234,6 +234,7 @@ func (d *Detail) describeCircuit(b *branch) api.Circuit {
 		Usage: usageOf(len(b.members), totals),
 	}
 	addUsage(&described.Usage, unleased(b.floors-membersFloors))
+	described.Watching = d.describeWatching(described.Name, verdict)
 	described.MarginW = described.CeilingW - described.DrawW
 	if b.parent != nil {
 		described.Parent = b.parent.Name

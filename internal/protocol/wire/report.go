@@ -44,6 +44,8 @@ type Report struct {
 
 	Unreplaced power.Watts // what Holding would be if its device missed every deadline; 0 if that is no more
 	Keeps      bool        // Holding covers a setting that has no deadline
+
+	Withheld power.Watts // what a watched node draws beyond Draw
 }
 
 // Route implements Message.
@@ -77,6 +79,7 @@ func (m *Report) fields(c *codec) {
 	list(c, &m.Tallies)
 	list(c, &m.Counters)
 	c.watts(&m.Unreplaced)
+	c.watts(&m.Withheld)
 }
 
 // Belief is an agent's estimate of what its node would draw with no limit. All powers

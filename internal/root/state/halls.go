@@ -48,7 +48,10 @@ func (h *Hall) sums() floorSums {
 	}
 	reserved := max(h.Reserved, h.Terms.Floors)
 	needed := max(reserved, h.Base)
-	return floorSums{reserved: reserved, needed: needed, asked: h.Base, capacity: max(h.Terms.Capacity, needed), overdrawn: int(h.Terms.Overdrawn)}
+	return floorSums{
+		reserved: reserved, needed: needed, asked: h.Base, capacity: max(h.Terms.Capacity, needed),
+		overdrawn: int(h.Terms.Overdrawn), watched: int(h.Terms.Watched), uncapped: h.Terms.Uncapped,
+	}
 }
 
 // setHall replaces a hall's record, and keeps the totals. A nil record removes the hall.
