@@ -20,4 +20,8 @@ var holdRules = []rule{
 	{"a change of hold is written to the device", "node/agent/writes.go", "o.Kept() != w.granted.Kept()", "false"},
 	{"a manager that knows no holds is not given any", "policy/placement/managers.go", "!e.status.Holds ||", "true ||"},
 	{"a manager that knows no holds is not believed", "root/holds.go", "< wire.HoldRules", "< wire.FirstRules"},
+	{"a real node has a hold though none is registered", "root/state/holds.go", "n.Hardware.Mode.Hold(hold)", "hold"},
+	{"no limit over a watched node is enforced", "root/state/enforcement.go", "b.watched > 0 &&", "false &&"},
+	{"no change of a limit over a watched node is enforced", "root/state/history.go", "&& s.limitsWatched(r)", "&& false"},
+	{"a node that is watched by mistake counts at its maximum", "root/overdraws.go", "if n.Unguarded() {", "if false {"},
 }

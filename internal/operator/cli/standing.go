@@ -41,5 +41,5 @@ func describeWatching(w api.Watching) string {
 	}
 	length := func(seconds float64) time.Duration { return time.Duration(seconds+0.5) * time.Second }
 	return fmt.Sprintf("%s; over the limit for %s of %s, peak %s; %s (%.1f%%) would have been withheld",
-		said, length(w.OverS), length(w.Seconds), about(w.PeakW), energy(w.WithheldJ), 100*float64(w.WithheldJ)/float64(w.EnergyJ))
+		said, length(w.OverS), length(w.Seconds), about(w.PeakW), energy(&w.WithheldJ), 100*float64(w.WithheldJ)/float64(w.EnergyJ))
 }

@@ -37,6 +37,7 @@ func (n *node) Sense() device.Reading { return n.reading }
 // Describe implements device.Device.
 func (n *node) Describe() datasheet.Hardware {
 	described := n.sheet.Described(n.id)
+	described.Mode = n.mode
 	if n.hidesSettle {
 		described.Settle = 0
 	}

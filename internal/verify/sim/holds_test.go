@@ -102,6 +102,21 @@ func TestAHoldOutlastsManagersAndLeaders(t *testing.T) {
 	}
 }
 
+// The agent goes on, and takes its lease to have run out.
+func TestASuccessorHoldsTheWattsOfANodeWhoseGuardAloneHangs(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
+	n := s.node(1)
+	n.flaws.ignore, n.hasHung = 1, true
+	if n.device.Hang(s.now, s.now.Add(forGood), datasheet.NeverReclaim) {
+		n.landed()
+	}
+	n.flaws.stuck = true
+	s.wait(longWait)
+	s.managerFor(n).down()
+	s.wait(longWait)
+	s.demandNear("its setting", n.limit(), lowest+1000)
+}
+
 func TestAHoldThatHasAnEndFreesTheWatts(t *testing.T) {
 	for _, takeover := range []bool{false, true} {
 		t.Run(fmt.Sprint("takeover ", takeover), func(t *testing.T) {

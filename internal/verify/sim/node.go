@@ -40,8 +40,9 @@ type node struct {
 	exposure    exposure // of that
 	hidesSettle bool     // its device describes itself as obeying at once, whatever its sheet says
 
-	hangs   []clock.Time // the ends of those that are on
-	hasHung bool         // with a hold, at any time
+	mode    datasheet.Mode // of its guard, if it has one
+	hangs   []clock.Time   // the ends of those that are on
+	hasHung bool           // with a hold, at any time
 
 	likeness
 }

@@ -37,6 +37,9 @@ func (s *sensors) happen() {
 			n.reading.At = n.now()
 		default:
 			n.reading = n.device.Sample(w.now)
+			if n.mode == datasheet.Watch {
+				n.reading.Withheld, n.reading.Counted = n.demand()-n.draw(), n.demand()
+			}
 		}
 		n.nextSample = next
 		n.wake()

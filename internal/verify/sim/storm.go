@@ -66,7 +66,9 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.note("%s limits %s to %d W", c.Name, c.Nodes, c.Limit)
 	}
 	s.drawConditions()
-	if !s.genesis.HasHolds() { // or it could not be created
+	if s.holding && seed >= FirstRealSeed {
+		s.fitGuards()
+	} else if !s.genesis.HasHolds() { // or it could not be created
 		s.drawUpgrade(seed)
 	}
 	if seed >= FirstRampSeed {

@@ -54,9 +54,9 @@ func (n *node) hang(d time.Duration, hold datasheet.Hold) (wake func()) {
 // hangNode lets a node overstay for as long as the roots have allowed for.
 func (s *storm) hangNode(n *node) {
 	_, own := n.reserve(s.log.state)
-	if own != nil && !own.Unconfirmed && !n.unpowered && len(n.hangs) == 0 {
+	if own != nil && !own.Unconfirmed && !own.Down && !own.WasDown && !n.unpowered && len(n.hangs) == 0 {
 		d := s.longDuration()
-		s.lasting(d, n.hang(d, own.Hold()))
+		s.lasting(d, n.hang(d, n.mode.Hold(own.Hold())))
 	}
 }
 
@@ -69,7 +69,7 @@ func (s *storm) setHold(n *node) {
 func (s *storm) runStormWithHolds() {
 	s.faults = append(slices.Clip(s.faults), (*storm).hangNode, (*storm).hangNode)
 	s.acts = append(slices.Clip(s.acts), (*storm).setHold)
-	if s.chance(0.15) {
+	if s.chance(0.15) && s.spare().mode == datasheet.Simulate {
 		s.await(reuseLimit, s.serving)
 		for range 3 { // once both machines are counted
 			s.soon(reuseLimit+s.span(0, 20*time.Second), func() { s.hangNode(pick(s.world, s.world.nodes...)) })
@@ -82,6 +82,9 @@ func (s *storm) runStormWithHolds() {
 		}
 	}
 	s.heal()
+	if s.spare().mode != datasheet.Simulate {
+		s.enforceEverywhere()
+	}
 	s.freeHeldWatts()
 }
 
