@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -29,6 +30,7 @@ type congestion struct {
 	watchUntil clock.Time
 	link       link
 	pace       time.Duration
+	deaf       bool // as in wire.Summary
 
 	usual, shortest time.Duration // shortest is of this period alone
 	periodEnd       clock.Time
@@ -50,9 +52,23 @@ func (c *congestion) adjust(now clock.Time) {
 	c.pace = max(c.pace, min(queueGain*(trip-c.usual-slightQueue), congestedPace))
 }
 
-// watchCongestion pings one member, while there is reason to.
+func (m *Manager) isFarFromRoots(now clock.Time) bool {
+	if int(m.welcome.Root) >= len(m.links) {
+		return false
+	}
+	trip, _ := m.links[m.welcome.Root].trip(now)
+	return lease.TooFarToSurvey <= trip && trip < unanswered
+}
+
+// watchCongestion pings one member, while there is reason to. Far from the roots there always is, since pings show a cut 0.5 s sooner than renewals do.
 func (e *enclave) watchCongestion(now clock.Time, beat uint64) {
 	c := &e.congestion
+	if e.manager.isFarFromRoots(now) {
+		c.suspect(now)
+		c.deaf = c.link.hasFallenSilent(now)
+	} else {
+		c.deaf = false
+	}
 	if now >= c.watchUntil && c.pace == 0 || len(e.members) == 0 {
 		return
 	}

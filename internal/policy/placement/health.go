@@ -26,6 +26,7 @@ type health struct {
 	lag       time.Duration
 	overdue   time.Duration // how far past reportGrace its most silent enclave is
 	keptUp    clock.Time    // when its delay was last like the others'
+	deaf      clock.Time    // when it last said that the nodes of an enclave had stopped answering
 	slow      bool
 	unreached *unreached // nil unless a survey has shown that it misses nodes which others reach
 

@@ -73,8 +73,8 @@ func TestWatchingAddsUpTheRealDrawThroughAnElection(t *testing.T) {
 	s.lasting(forGood, s.leader().down())
 	s.wait(20 * time.Second)
 	after, rack := s.log.state.WatchTotals.Of(""), s.log.state.WatchTotals.Of("rack")
-	span := after.For - before.For
-	if span < 37*time.Second || span > 41*time.Second || after.Over-before.Over != span || rack.For < span || rack.Over != 0 {
+	span := after.For - before.For // The leaders' clocks run 5% fast.
+	if span < 37*time.Second || span > 43*time.Second || after.Over-before.Over != span || rack.For < span || rack.Over != 0 {
 		t.Fatalf("in 40 s the machine went from %+v to %+v, and the rack has %+v", before, after, rack)
 	}
 	s.demandNear("the draw", power.Watts(float64(after.Joules-before.Joules)/span.Seconds()), 4*highest)
