@@ -31,7 +31,7 @@ func parseFor(t *testing.T, tree fakesys.Tree, args ...string) (line commands) {
 // putAtFloor runs a guard on a tree of files until it is ready.
 func putAtFloor(t *testing.T, tree fakesys.Tree, args ...string) (err error) {
 	synctest.Test(t, func(t *testing.T) {
-		line := parseFor(t, tree, append([]string{"enforce", "--socket", tree.Root + ".sock"}, args...)...)
+		line := parseFor(t, tree, append([]string{"enforce", "--boot=100W", "--socket", tree.Root + ".sock"}, args...)...)
 		var config guardd.Config
 		if config, err = line.Enforce.prepare(parts.Writable, slog.New(slog.DiscardHandler)); err != nil {
 			return
@@ -124,5 +124,22 @@ func TestNoLimitIsWrittenUnlessTheOriginalsAreSafe(t *testing.T) {
 		if putAtFloor(t, tree, "--rest=200W") == nil || restoreTree(t, tree) == nil || written() {
 			t.Errorf("with %q it wrote, or succeeded", damaged)
 		}
+	}
+}
+
+func TestAGuardThatWatchesWritesNothing(t *testing.T) {
+	tree := packageAndGPU(t)
+	written := tree.Watch()
+	synctest.Test(t, func(t *testing.T) {
+		var watch watchCommand
+		watch.Sysfs, watch.Rest = tree.Root, "200W"
+		config, err := watch.prepare(parts.ReadOnly, slog.New(slog.DiscardHandler))
+		config.Clock, config.Listen = drivertest.Clock{}, func() (net.Listener, error) { return nil, context.Canceled }
+		if err != nil || !errors.Is(guardd.Run(t.Context(), config), context.Canceled) {
+			t.Fatal("it did not get ready: ", err)
+		}
+	})
+	if written() {
+		t.Error("it wrote")
 	}
 }

@@ -37,7 +37,7 @@ func leased(t *testing.T) (*node, clock.Time) {
 
 func TestSheet(t *testing.T) {
 	sheet, err := mixed.Sheet()
-	want := datasheet.Sheet{Range: datasheet.Range{Min: 700, Max: 2000}, Device: gpu.Device}
+	want := datasheet.Sheet{Range: datasheet.Range{Min: 700, Max: 2000}, Device: gpu.Device, Mode: datasheet.Enforce}
 	if want.Write, want.Flag = 100*ms, false; err != nil || sheet != want {
 		t.Errorf("got %+v, %v; want %+v", sheet, err, want)
 	}

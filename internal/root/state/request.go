@@ -52,10 +52,11 @@ type Request struct {
 	Max    power.Watts        `cbor:",omitempty"`
 	Device *datasheet.Device  `cbor:",omitempty"`
 	Hold   datasheet.HoldSpec `cbor:",omitzero" format:"4"`
-	Types  []NodeType         `cbor:",omitempty"` // set by the leader: of the nodes to add
-	Spare  bool               `cbor:",omitempty"` // only the strays under these names are off
-	Heard  string             `cbor:",omitempty"` // set by the leader: some of Nodes that are not off
-	Waited int64              `cbor:",omitempty"` // for how many milliseconds before At the caller had been trying to switch Nodes off
+	Mode   string             `cbor:",omitempty" format:"4"` // a datasheet.Mode
+	Types  []NodeType         `cbor:",omitempty"`            // set by the leader: of the nodes to add
+	Spare  bool               `cbor:",omitempty"`            // only the strays under these names are off
+	Heard  string             `cbor:",omitempty"`            // set by the leader: some of Nodes that are not off
+	Waited int64              `cbor:",omitempty"`            // for how many milliseconds before At the caller had been trying to switch Nodes off
 
 	Overtaken   string `cbor:",omitempty"` // set by the leader: some of Nodes that a later request switches on
 	WereRemoved bool   `cbor:",omitempty"` // set by the leader: its history has the removal of all of Nodes that the state does not know
