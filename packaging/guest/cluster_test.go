@@ -15,11 +15,10 @@ import (
 func TestSiteGoesFromWatchingToEnforcing(t *testing.T) {
 	onEachModel(t, func(t *testing.T, m model) {
 		s := bootSite(t, m, "watch")
-		await(t, "the guest answers", func() bool { return s.status().Answering == 2 })
-		s.run("sleep 5")
+		await(t, "the guest has answered for a while", func() bool { return s.status().Watching.OverS > 10 })
 		s.operate("job", "start", "j", "n1")
 		before := s.status().Watching
-		s.run("sleep 10")
+		await(t, "10 s more are watched", func() bool { return s.status().Watching.Seconds > before.Seconds+10 })
 		status, job := s.status(), read[api.JobReport](s, "job", "show", "j")
 		seconds := status.Watching.Seconds - before.Seconds
 		withheld, share := float64(status.Watching.WithheldJ-before.WithheldJ)/seconds, (m.floor+m.max)/2

@@ -16,9 +16,13 @@ const day = 24 * time.Hour
 // DrawSample returns the summary as a sample of the draw's past.
 func (s *Summary) DrawSample(circuits map[string]drawlog.Draw) drawlog.Sample {
 	u := s.Usage()
+	bound := power.Watts(u.SettingW) + s.Excess
+	if s.enforcement.Watched() > 0 { // Settings do not bound what watched nodes draw.
+		bound = max(bound, power.Watts(u.DrawW))
+	}
 	return drawlog.Sample{
 		At: s.AgreedTime().UnixMilli(), Circuits: circuits, Ceiling: s.Ceiling(), Loads: s.Schedule.Loaded,
-		Machine: drawlog.Draw{Measured: power.Watts(u.DrawW - u.UnmeasuredW), Unmeasured: power.Watts(u.UnmeasuredW), Bound: power.Watts(u.SettingW) + s.Excess},
+		Machine: drawlog.Draw{Measured: power.Watts(u.DrawW - u.UnmeasuredW), Unmeasured: power.Watts(u.UnmeasuredW), Bound: bound},
 	}
 }
 

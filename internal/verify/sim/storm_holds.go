@@ -88,16 +88,17 @@ func (s *storm) runStormWithHolds() {
 	s.freeHeldWatts()
 }
 
-// freeHeldWatts does what only an operator can, for each node whose lease is held for a machine that is gone.
+// freeHeldWatts does what only an operator can, for each node whose watts are held for a machine that is gone.
 func (s *storm) freeHeldWatts() {
-	if !s.rearranged {
+	if !s.rearranged && !s.recovered {
 		return
 	}
 	s.run(2 * reuseLimit)
 	for _, name := range s.layout.nodes {
 		saved := s.log.state.Node(name)
 		present := func(n *node) bool { return !n.unpowered && n.name == name && n.addr == saved.Addr }
-		if saved != nil && saved.Hold().Endless() && !slices.ContainsFunc(s.world.nodes, present) {
+		overdrawn := slices.ContainsFunc(s.log.state.StraysOf(name), func(stray state.Stray) bool { return stray.Overdraw != 0 })
+		if overdrawn || saved != nil && saved.Hold().Endless() && !slices.ContainsFunc(s.world.nodes, present) {
 			s.powerCycle(name)
 		}
 	}
