@@ -38,6 +38,12 @@ func CaptureAwaited(now clock.Time, r *root.Root, revision uint64) []string {
 func awaited(s *state.State, revision uint64, silent []*state.Node) []string {
 	waiting := CaptureWaiting(s, revision)
 	i := slices.IndexFunc(s.Pending, func(p state.Pending) bool { return p.Revision == revision })
+	silent = slices.Clip(silent)
+	for n := range s.Overdrawn() { // A guard may hang, or its hardware fail, while its agent answers.
+		if n.Hold() != 0 {
+			silent = append(silent, n)
+		}
+	}
 	if len(silent) == 0 || i < 0 || len(s.Pending[i].Nodes) > 0 {
 		return waiting
 	}
@@ -59,7 +65,7 @@ func awaited(s *state.State, revision uint64, silent []*state.Node) []string {
 	}
 	return append(slices.DeleteFunc(waiting, func(name string) bool {
 		n := s.Node(name)
-		return n != nil && n.Overdraw == 0 && explained[n.Enclave]
+		return n != nil && (n.Overdraw == 0 || n.Hold() != 0) && explained[n.Enclave]
 	}), holding...)
 }
 
