@@ -59,7 +59,9 @@ func (e *enclave) tellOfParts(now clock.Time) {
 	for _, l := range e.limits[1:] {
 		var sum wire.Totals
 		for _, n := range l.members {
-			sum.Add(n.reading(now))
+			r := n.reading(now)
+			sum.Add(r)
+			sum.Excess += r.Withheld
 		}
 		parts = append(parts, wire.PartDraw{Part: l.Part(), Draw: sum.Draw, Unmeasured: sum.Unmeasured, Bound: sum.Setting + sum.Excess})
 	}

@@ -15,7 +15,8 @@ import (
 // sensor is what a node's reports say of its draw.
 type sensor struct {
 	draw                       power.Watts
-	departing, excused, within bool // as in wire.Reading
+	withheld                   power.Watts // as in wire.Reading
+	departing, excused, within bool        // as in wire.Reading
 	evidence                   evidence
 }
 

@@ -66,7 +66,8 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		}
 	}
 	n.Addr, n.heardFrom, n.callGap = from, from, 0
-	n.draw, n.departing, n.excused, n.within = r.Draw, r.Departing, r.Excused, r.Within
+	n.draw, n.withheld = r.Draw+r.Withheld, r.Withheld
+	n.departing, n.excused, n.within = r.Departing, r.Excused, r.Within
 	n.followDelivery(now, r)
 	n.hearEvidence(now, r)
 	if r.Acked != 0 {

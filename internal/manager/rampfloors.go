@@ -15,7 +15,7 @@ import (
 // followNewFloor is called once the roster has given the node a floor in place of another. A lower one uncovers only
 // what the node still draws and wants, and nothing until it can reach the node.
 func (n *member) followNewFloor(now clock.Time, from power.Watts) {
-	draw := min(n.draw, n.want())
+	draw := min(n.draw-n.withheld, n.want())
 	if n.Floor < from && n.lease.Run() != 0 && !n.served(now) {
 		n.trough.keptFloor, draw = max(n.trough.keptFloor, from), 0
 	}

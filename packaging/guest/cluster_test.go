@@ -4,6 +4,7 @@ package guest_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,7 +96,7 @@ func TestSiteHoldsTheWattsOfAHungNodeUntilItReboots(t *testing.T) {
 		expect(t, s.operate("status"), "silent_nodes_hold")
 
 		s.reset()
-		if works := s.awaitLine("test: takes work"); s.highest(works, works) > m.floor {
+		if works := s.awaitLine("test: takes work"); slices.Min(s.during(0, works)) > m.floor || s.highest(works, forever) >= m.max { // Its first lease may come sooner still.
 			t.Errorf("it took work at %v, and the limits were %v", works, s.limits())
 		}
 		s.awaitShare()

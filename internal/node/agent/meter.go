@@ -22,14 +22,16 @@ type meter struct {
 	// and was replaced before the agent looked, which would pass for a high gain of the sensor.
 	ceilings history
 
-	began   clock.Time
-	sampled clock.Time // 0 until there is a reading
-	awaited clock.Time // since when the next reading has been waited for, less the agent's pauses
-	draw    power.Watts
-	counted power.Watts // as in device.Reading
-	mayLack power.Watts // the most that the node can have lacked since the reading before
-	conduct conduct
-	dips    dips
+	began      clock.Time
+	sampled    clock.Time // 0 until there is a reading
+	awaited    clock.Time // since when the next reading has been waited for, less the agent's pauses
+	draw       power.Watts
+	counted    power.Watts // as in device.Reading
+	withheld   power.Watts // as in device.Reading
+	incomplete bool        // as in device.Reading
+	mayLack    power.Watts // the most that the node can have lacked since the reading before
+	conduct    conduct
+	dips       dips
 }
 
 func newMeter(now clock.Time, dev device.Device) meter {
@@ -60,7 +62,10 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 	}
 	m.awaited, m.mayLack = now, m.mostLacked(r)
 	m.sampled, m.draw, m.counted = r.At, min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
-	sample := estimate.Sample{At: r.At, Draw: m.draw, Throttled: r.Throttled}
+	m.withheld, m.incomplete = min(max(r.Withheld, 0), power.Max), r.Incomplete
+	// Watts that an idle part ties up must be granted too, so the gauge takes them for drawn.
+	needed := max(m.draw, min(m.draw+r.Tied, landed.At(now)))
+	sample := estimate.Sample{At: r.At, Draw: needed, Throttled: r.Throttled}
 	sample.Lowest, _ = m.settings.between(r.At.Add(-window), r.At)
 	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
 	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown
@@ -83,6 +88,9 @@ func (m *meter) mostDrawn(read clock.Time, part time.Duration, now clock.Time) p
 // mostLacked returns how far the demand can have been above the setting, between the last reading and a new one.
 // No sensor shows how much more a node would have drawn, and most cannot even show that it would have drawn no more.
 func (m *meter) mostLacked(r device.Reading) power.Watts {
+	if m.sheet.Mode == datasheet.Watch { // It lacks nothing, so its bill says what it would have lacked.
+		return r.Withheld
+	}
 	if m.sheet.SeesEveryPeak() && !r.Throttled {
 		return 0
 	}

@@ -182,7 +182,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		Awaits: a.grant.Seq + 1, Missed: a.missed, Above: a.meter.above(now, w.highestFloor()+w.holding(now)),
 	}
 	a.report.Unreplaced, a.report.Keeps = w.unreplaced(a.report.Holding), w.kept() > 0
-	a.report.Lapses = a.lapses.report(now)
+	a.report.Lapses, a.report.Withheld = a.lapses.report(now), a.meter.withheld
 	if !a.report.Obeying {
 		a.report.Floor, a.report.FormerFloor = a.grant.Floor, a.formerFloor
 	}

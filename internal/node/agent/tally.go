@@ -192,6 +192,9 @@ func (a *Agent) countReading(now clock.Time) {
 	if a.isThrottled(now, u.cause) {
 		u.throttled = 1
 	}
+	if m.incomplete {
+		u = usage{}
+	}
 	a.tallies.count(m.readingBegan(a.tallies.dating.read), m.sampled, a.hardware.Sample, u)
 }
 
