@@ -48,7 +48,6 @@ type HallTerms struct {
 	Capacity  power.Watts // the most that its devices can be set to
 	Overdrawn uint32      // machines that draw more than they were granted
 	Watched   uint32      // machines that are only watched
-	Uncapped  power.Watts // what those can draw above their floors
 }
 
 func (t *HallTerms) fields(c *codec) {
@@ -61,7 +60,6 @@ func (t *HallTerms) fields(c *codec) {
 	c.watts(&t.Capacity)
 	number(c, &t.Overdrawn)
 	number(c, &t.Watched)
-	c.watts(&t.Uncapped)
 	c.bad = c.bad || t.Linger.Hold < 0 || t.Linger.Settle < 0 || t.Linger.Settle > time.Hour
 }
 

@@ -50,7 +50,7 @@ func (h *Hall) sums() floorSums {
 	needed := max(reserved, h.Base)
 	return floorSums{
 		reserved: reserved, needed: needed, asked: h.Base, capacity: max(h.Terms.Capacity, needed),
-		overdrawn: int(h.Terms.Overdrawn), watched: int(h.Terms.Watched), uncapped: h.Terms.Uncapped,
+		overdrawn: int(h.Terms.Overdrawn), watched: int(h.Terms.Watched), uncapped: h.uncapped(),
 	}
 }
 

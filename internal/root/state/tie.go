@@ -121,7 +121,7 @@ func (s *State) Terms() wire.HallTerms {
 	t, f := s.Tie, s.floors
 	return wire.HallTerms{
 		Base: t.Base, Settled: t.Settled, Linger: t.Linger, Declared: t.Declared,
-		Floors: f.needed + f.aside, Capacity: f.capacity, Overdrawn: uint32(f.overdrawn), Watched: uint32(f.watched), Uncapped: f.uncapped,
+		Floors: f.needed + f.aside, Capacity: f.capacity, Overdrawn: uint32(f.overdrawn), Watched: uint32(f.watched),
 	}
 }
 

@@ -135,3 +135,11 @@ func (t *WatchTotal) add(d WatchedDraw, span time.Duration, limit power.Watts) {
 		t.Over += span
 	}
 }
+
+// uncapped returns the most that a hall's watched machines can draw beyond its lease, as far as its site knows.
+func (h *Hall) uncapped() power.Watts {
+	if h.Terms.Watched == 0 {
+		return 0
+	}
+	return h.Terms.Capacity
+}
