@@ -102,20 +102,34 @@ func (s Set) Without(other Set) Set {
 }
 
 // combine walks both lists. A number is in a set if an odd count of that list's entries are at or below it.
+//
+// It takes all of one list's entries before the other's next together, so a small set meets a large one in a few steps.
 func combine(a, b Set, keep func(inA, inB bool) bool) (result Set) {
 	for i, j := 0, 0; i < len(a) || j < len(b); {
-		var at uint32
-		switch {
-		case j == len(b) || i < len(a) && a[i] < b[j]:
-			at, i = a[i], i+1
-		case i == len(a) || b[j] < a[i]:
-			at, j = b[j], j+1
-		default:
-			at, i, j = a[i], i+1, j+1
-		}
-		if keep(i%2 == 1, j%2 == 1) != (len(result)%2 == 1) {
-			result = append(result, at)
+		inA, inB := i%2 == 1, j%2 == 1
+		if own := a[i:].before(b[j:]); len(own) > 0 {
+			if i += len(own); keep(true, inB) != keep(false, inB) {
+				result = append(result, own...)
+			}
+		} else if own := b[j:].before(a[i:]); len(own) > 0 {
+			if j += len(own); keep(inA, true) != keep(inA, false) {
+				result = append(result, own...)
+			}
+		} else if i, j = i+1, j+1; keep(!inA, !inB) != keep(inA, inB) {
+			result = append(result, a[i-1])
 		}
 	}
 	return result
+}
+
+// before returns the entries of a list that are lower than all of another's.
+func (s Set) before(other Set) Set {
+	if len(other) == 0 {
+		return s
+	}
+	if len(s) == 0 || s[0] >= other[0] {
+		return nil
+	}
+	count, _ := slices.BinarySearch(s, other[0])
+	return s[:count]
 }
