@@ -121,7 +121,7 @@ func TestRestoringABackupFromBeforeACircuitsLoweringRaisesNothing(t *testing.T) 
 		inDoubt := slices.ContainsFunc(status.Warnings, func(w api.Warning) bool { return w.Code == "circuits_in_doubt" })
 		return status.Answering == 96 && inDoubt && !status.Recovering
 	})
-	s.run(0, words("circuit", "set", "rack", lowered.String()), "circuit confirm")
+	s.run(0, words("circuit", "set", "rack", lowered.String()), "wattlease confirm")
 	if sum := sumOfSettings(s.mostDevices, s.fewDevices); sum != 96*1200 {
 		t.Errorf("before the circuits are confirmed, the devices are set to %v", sum)
 	}
