@@ -12,10 +12,10 @@ import (
 type Need struct {
 	Priority power.Priority
 	Span     power.Watts // the width of its range
-	Extra    float32     // the fraction by which it rises faster than others towards its want
 	Want     power.Watts
 	Peak     power.Watts
 	Most     power.Watts // takes it to its highest setting
+	Extra    float32     // the fraction by which it rises faster than others towards its want
 }
 
 // Share returns what each node gets of a budget once nothing moves any more.

@@ -67,7 +67,9 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	}
 	s.drawConditions()
 	s.drawStarving(seed)
-	if !s.genesis.HasHolds() && seed < FirstBandSeed { // or it could not be created, or get its band
+	if s.holding && seed >= FirstRealSeed {
+		s.fitGuards()
+	} else if !s.genesis.HasHolds() && seed < FirstBandSeed { // or it could not be created, or get its band
 		s.drawUpgrade(seed)
 	}
 	if seed >= FirstRampSeed {
