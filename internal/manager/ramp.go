@@ -101,7 +101,7 @@ func (n *member) giveUpIfFallen(now clock.Time) {
 	if n.sent.headroom > 0 && n.hasFallen(now) {
 		n.lease.Lower(0)
 		n.enclave.giveUp(now, n.sent.headroom)
-		n.sent.headroom = 0
+		n.sent.headroom, n.trough.shown = 0, 0 // it cannot be raised until the root answers, so it takes only a trial from others
 		n.wake()
 	}
 }

@@ -151,7 +151,7 @@ func (n *member) grant(now clock.Time) {
 		n.awaited = now
 	}
 	e.manager.backlog.grants++
-	g.Want, g.Job, g.Pace, g.Witness, g.Moved = n.want(), n.jobTag(), pace, n.witness, n.Addr != n.listed
+	g.Want, g.Job, g.Pace, g.Witness, g.Moved = n.estimate.Shown(), n.jobTag(), pace, n.witness, n.Addr != n.listed
 	g.Cause, g.AtMax, g.Ramped = n.cause(), !wire.Throttled(n.lease.Most()-g.Headroom, n.Range.Span()), e.ramped()
 	n.askInGrant(now, g)
 	e.manager.out.Send(n.Addr, g)

@@ -11,11 +11,13 @@ import (
 
 // limits is what those two keep between decisions.
 type limits struct {
-	excess  time.Duration // for how long the network has lately asked for more than the ceiling
-	over    bool          // it does so
-	counted clock.Time    // since when
-	probing clock.Time    // since when the node has tried a higher setting; 0 if it does not
-	probed  int           // the last cycle in which it could begin to
+	excess   time.Duration // for how long the network has lately asked for more than the ceiling
+	over     bool          // it does so
+	counted  clock.Time    // since when
+	searched float32       // the last want while no reading showed the demand
+	wary     clock.Time    // until then, it takes more to show a rise
+	probing  clock.Time    // since when the node has tried a higher setting; 0 if it does not
+	probed   int           // the last cycle in which it could begin to
 }
 
 // spend takes in whether the network now asks for more than the ceiling, and reports whether it has done so for too long.
@@ -38,9 +40,13 @@ func (n *Node) margin() float32 {
 // limit returns the want that is nearest to a network's, and within the limits.
 func (n *Node) limit(now clock.Time, want float32) float32 {
 	if !n.history.level.measured && !n.seemsIdle() {
-		n.limits.probing = 0
-		return n.search(now, want)
+		n.limits.probing, n.limits.searched = 0, n.search(now, want)
+		return n.limits.searched
 	}
+	if l := &n.history.level; n.limits.searched > l.mean+2*dipDepth && l.since < l.outgrown { // it leapt for nothing
+		n.limits.wary = now.Add(longMemory)
+	}
+	n.limits.searched = 0
 	if reach := n.job.peaks.hidden(n.job); reach > 0 && !n.history.last.pinned && !n.seemsIdle() {
 		return n.experiment(now, max(reach, n.history.lately.highest()))
 	}
@@ -55,9 +61,11 @@ func (n *Node) search(now clock.Time, want float32) float32 {
 	h, l := &n.history, &n.history.level
 	patience, blind := max(roundTrip(n.timing)+n.timing.Write, longestSearch), h.last.at.Sub(l.outgrown)
 	newJob, inStream := h.hasJob && !h.seenFree, h.lastJob > 0 && h.lastJob < shortJob
-	surelyRose := l.least > l.mean+n.margin()*3/4
+	surelyRose := l.least > l.mean+n.margin()*3/4+step/2*is(now < n.limits.wary)
 	jobRose := surelyRose && (!h.hasJob || n.job.mean(statePinned) > 0.9) // noise pins only some of a job's nodes
 	switch {
+	case !h.hasJob && h.readings == 0 && (h.lastGap == 0 || h.lastGap > Horizon(n.timing)): // its job has ended, and no other is likely to come before its watts can move
+		return min(want, h.idle+n.margin())
 	case newJob && !inStream: // nothing is known of it
 		return 1
 	case newJob && h.alike > 0 && l.least < h.prior+step/2:
@@ -90,6 +98,9 @@ func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 	loose += max(n.job.mean(stateTrend), 0) * float32(roundTrip(t).Seconds())
 	if n.limits.spend(now, want > loose) || h.rhythm.dip.count == 0 && now.Sub(l.since) > longestExcess {
 		want = min(want, loose)
+	}
+	if h.rhythm.dip.count == 0 && h.last.pinned { // nothing says that it wants less than it did
+		want = max(want, l.mean-l.doubt-2*l.unrest)
 	}
 	// Where cushions are dear a node rests between all its probes. So it does until that has shown its sensor's gain.
 	rests, staysLow := n.rests(now), n.supply.Scarce || isSluggish(t) || l.doubt > mostDoubt

@@ -147,8 +147,16 @@ func (n *Node) publish(now clock.Time) bool {
 
 // Guessed reports whether the node's want rests on no reading.
 func (n *Node) Guessed() bool {
-	l := &n.history.level
-	return n.Want >= n.span.Max || n.sensed && n.Want > n.watts(l.least+step)
+	h := &n.history
+	return n.Want >= n.span.Max || n.sensed && n.Want > n.watts(max(h.level.least, is(h.seenFree)*h.high)+step)
+}
+
+// Shown returns the node's want without the part that only tries whether its demand has risen.
+func (n *Node) Shown() power.Watts {
+	if h := &n.history; n.sensed && h.seenFree && (h.level.measured || h.last.at.Sub(h.level.outgrown) < 2*roundTrip(n.timing)) {
+		return min(n.Want, n.watts(max(h.level.least, h.high)))
+	}
+	return n.Want
 }
 
 // Idle returns what the node draws with no job.
