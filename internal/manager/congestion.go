@@ -12,12 +12,9 @@ const (
 	// watching is how long an enclave's nodes are pinged after a cut had to be sent again. More costs pings, and less may miss a queue.
 	watching = time.Second
 	// The usual round trip is the shortest of the last one or two periods. One that is longer by
-	// more than slightQueue sets a pace of queueGain times the rest, up to congestedPace.
-	// A smaller slightQueue takes jitter for a queue, and a smaller gain drains a real one more slowly.
-	period        = 2 * time.Second
-	slightQueue   = 30 * time.Millisecond
-	queueGain     = 8
-	congestedPace = 600 * time.Millisecond
+	// more than slightQueue has waited for the rest. A smaller slightQueue takes jitter for a queue.
+	period      = 2 * time.Second
+	slightQueue = 20 * time.Millisecond
 	// stride takes successive pings to members that are far apart. It is a prime above any enclave's size.
 	stride = 7919
 )
@@ -29,8 +26,8 @@ const (
 type congestion struct {
 	watchUntil clock.Time
 	link       link
-	pace       time.Duration
-	deaf       bool // as in wire.Summary
+	pacer
+	deaf bool // as in wire.Summary
 
 	usual, shortest time.Duration // shortest is of this period alone
 	periodEnd       clock.Time
@@ -38,18 +35,17 @@ type congestion struct {
 
 func (c *congestion) suspect(now clock.Time) { c.watchUntil = now.Add(watching) }
 
-// adjust is called at each heartbeat. The pace rises at once, and halves in about a second.
-func (c *congestion) adjust(now clock.Time) {
-	c.pace = max(c.pace-c.pace/32-time.Millisecond, 0)
+// queued returns how long messages wait on their way. It is called at each heartbeat.
+func (c *congestion) queued(now clock.Time) time.Duration {
 	trip, _ := c.link.trip(now)
 	if trip == unanswered {
-		return
+		return 0
 	}
 	if now >= c.periodEnd {
 		c.usual, c.shortest, c.periodEnd = c.shortest, trip, now.Add(period)
 	}
 	c.usual, c.shortest = min(c.usual, trip), min(c.shortest, trip)
-	c.pace = max(c.pace, min(queueGain*(trip-c.usual-slightQueue), congestedPace))
+	return max(trip-c.usual-slightQueue, 0)
 }
 
 func (m *Manager) isFarFromRoots(now clock.Time) bool {
@@ -69,16 +65,12 @@ func (e *enclave) watchCongestion(now clock.Time, beat uint64) {
 	} else {
 		c.deaf = false
 	}
-	if now >= c.watchUntil && c.pace == 0 || len(e.members) == 0 {
+	if now >= c.watchUntil && c.strain == 0 || len(e.members) == 0 {
 		return
 	}
-	c.adjust(now)
+	c.beat(c.queued(now))
 	if n := e.members[beat*stride%uint64(len(e.members))]; n.heardLately(now) {
 		c.link.send(now, beat)
 		e.manager.out.Send(n.Addr, &wire.Ping{Node: n.Node, Serial: n.Serial, Beat: beat})
 	}
 }
-
-// pace returns the least time between a member's reports, and the extra wait before anything is
-// sent again. It is 0 unless the manager is short of CPU or the network is congested.
-func (e *enclave) pace() time.Duration { return max(e.manager.pacer.pace(), e.congestion.pace) }

@@ -43,7 +43,7 @@ func (n *member) followDelivery(now clock.Time, r *wire.Report) {
 	if r.Awaits == 0 || r.Awaits > d.owed {
 		d.owed = 0
 	}
-	d.cutOff = d.owed != 0 && now.Sub(d.owedFrom) > longestDelivery+n.sent.pace
+	d.cutOff = d.owed != 0 && now.Sub(d.owedFrom) > longestDelivery+n.leeway()
 	if d.cutOff != wasCutOff {
 		n.wake()
 	}

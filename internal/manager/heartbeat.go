@@ -32,7 +32,9 @@ type contact struct {
 // could do clearly better, all roots get one, and each is told whether it is among the best.
 func (m *Manager) hello(now clock.Time) {
 	if m.root.IsValid() {
-		m.pacer.beat(now.Sub(m.nextHello))
+		late := now.Sub(m.nextHello)
+		m.lateness.beat(late)
+		m.pacer.beat(max(late, min(now.Sub(m.caughtUp), heartbeat)))
 	}
 	m.nextHello = now.Add(heartbeat)
 	m.beats++
@@ -67,7 +69,7 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 		return
 	}
 	if int(w.Root) < len(m.links) {
-		m.links[w.Root].answer(now, w.Number, m.pacer.turn)
+		m.links[w.Root].answer(now, w.Number, m.lateness.inSocket())
 	}
 	if !w.Follower && m.welcome.Leader.Misdated(w.Leader, w.Wall) && now.Sub(m.welcomed) > lease.RootTerm {
 		m.startAgain()
@@ -129,6 +131,6 @@ func (m *Manager) receivePong(now clock.Time, p *wire.Pong) {
 		m.out.Send(m.root, &wire.Reached{Session: m.config.Session, Pong: *p})
 	case n == nil || p.Serial != n.Serial:
 	default:
-		n.enclave.congestion.link.answer(now, p.Beat, m.pacer.turn)
+		n.enclave.congestion.link.answer(now, p.Beat, m.lateness.inSocket())
 	}
 }

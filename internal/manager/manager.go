@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/manager/grants"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -42,11 +43,13 @@ type Manager struct {
 	members  map[string]*member // under its highest fence
 	paged    grants.PagedOffers
 	pacer    pacer
+	lateness lateness
 	backlog  backlog
 	metering
 
-	shared clock.Time // when passes were last made
-	looks  int        // by those passes
+	caughtUp clock.Time // when a turn last found no work left over
+	shared   clock.Time // when passes were last made
+	looks    int        // by those passes
 
 	// These are scratch space.
 	passing []*enclave
@@ -103,10 +106,26 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 
 // Step does what is due, and returns when it must be called next.
 func (m *Manager) Step(now clock.Time) clock.Time {
+	m.lateness.readAll, m.lateness.unread = now, 0
+	return m.turn(now)
+}
+
+// StepBehind is Step for a turn that has left messages unread. Those come before the sharing, and the time for which they wait is not their senders' silence.
+func (m *Manager) StepBehind(now clock.Time) clock.Time {
+	m.lateness.unread = min(now.Sub(m.lateness.readAll), lease.NodeTerm)
+	if now.Sub(m.shared) < passWait {
+		return m.KeepUp(now)
+	}
+	return m.turn(now)
+}
+
+func (m *Manager) turn(now clock.Time) clock.Time {
 	for _, e := range m.enclaves {
 		e.ringAlarms(now) // first, so that the passes know what time has changed
 	}
-	m.share(now)
+	if sharedAll := m.share(now); sharedAll && !m.backlog.behind && m.lateness.unread == 0 {
+		m.caughtUp = now
+	}
 	next := m.KeepUp(now)
 	for _, e := range m.enclaves {
 		next = min(next, e.nextPass())

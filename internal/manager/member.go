@@ -97,17 +97,17 @@ func (n *member) settling() time.Duration {
 }
 
 func (n *member) heardLately(now clock.Time) bool {
-	return n.lease.Run() != 0 && n.lease.Run() == n.resident.run && now.Sub(n.lease.Heard()) < silence+n.sent.pace
+	return n.lease.Run() != 0 && n.lease.Run() == n.resident.run && now.Sub(n.lease.Heard()) < silence+n.leeway()
 }
 
 // lost reports whether the node has been unserved, or has owed an acknowledgement,
 // for so long that it can have no use for its offer.
 func (n *member) lost(now clock.Time) bool {
-	term := lease.Stretch(lease.NodeTerm)
+	term := lease.Stretch(lease.NodeTerm) + n.enclave.manager.lateness.unread
 	return now.Sub(n.lastServed()) > term || n.awaited != 0 && now.Sub(n.awaited) > term+n.settling()
 }
 
 // answering reports whether the node's watts can be moved now.
 func (n *member) answering(now clock.Time) bool {
-	return n.served(now) && (n.awaited == 0 || now.Sub(n.awaited) < n.settling()+overdue+n.sent.pace)
+	return n.served(now) && (n.awaited == 0 || now.Sub(n.awaited) < n.settling()+overdue+n.leeway())
 }

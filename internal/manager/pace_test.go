@@ -3,6 +3,8 @@ package manager
 import (
 	"testing"
 	"time"
+
+	"wattlease/internal/protocol/wire"
 )
 
 func TestOnlyLastingLatenessSetsAPace(t *testing.T) {
@@ -21,5 +23,16 @@ func TestOnlyLastingLatenessSetsAPace(t *testing.T) {
 	}
 	if pace := beats(50, 0); pace != 0 {
 		t.Errorf("pace %v two seconds after it", pace)
+	}
+}
+
+func TestANodeIsNotSilentWhileItsManagerHasNotRead(t *testing.T) {
+	d := newServingDesk(0)
+	d.call, d.now = wire.Call{}, d.now.Add(2*time.Second)
+	if d.StepBehind(d.now); d.call.Node != "" || d.summary.Totals.Answering != 1 {
+		t.Fatalf("it was called: %t; the root was told of %+v", d.call.Node != "", d.summary.Totals)
+	}
+	if d.wait(sweep + recheck); d.call.Node == "" || d.summary.Totals.Answering != 0 {
+		t.Errorf("once all was read, it was called: %t; the root was told of %+v", d.call.Node != "", d.summary.Totals)
 	}
 }

@@ -67,7 +67,7 @@ func (e *enclave) nextPass() clock.Time {
 }
 
 // share makes one turn's passes. The enclave that has gone longest without one is first.
-func (m *Manager) share(now clock.Time) {
+func (m *Manager) share(now clock.Time) (sharedAll bool) {
 	m.passing = m.passing[:0]
 	for _, e := range m.enclaves {
 		if now >= e.nextPass() {
@@ -77,10 +77,12 @@ func (m *Manager) share(now clock.Time) {
 	slices.SortStableFunc(m.passing, func(x, y *enclave) int { return cmp.Compare(x.passed, y.passed) })
 	m.shared, m.looks = now, 0
 	for _, e := range m.passing {
-		if m.looks < turnLooks {
-			e.pass(now)
+		if m.looks >= turnLooks {
+			return false
 		}
+		e.pass(now)
 	}
+	return true
 }
 
 func (e *enclave) pass(now clock.Time) {

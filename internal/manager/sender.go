@@ -105,7 +105,7 @@ func (n *member) sendWhatIsDue(now clock.Time) {
 	if !owed {
 		n.awaited = 0
 	}
-	waited := now.Sub(n.sent.at) - n.sent.pace
+	waited := now.Sub(n.sent.at) - n.leeway()
 	ackLate := waited >= n.settling()+resendGap
 	if ackLate && n.awaited != 0 {
 		n.enclave.congestion.suspect(now)

@@ -53,7 +53,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer loop.Close()
 	session := wire.Session{Manager: config.ID, Run: rand.Uint64() | 1}
-	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: loop.Roots()}, outbox{loop}), log: config.Log}
+	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: loop.Roots()}, outbox{loop}), loop: loop, log: config.Log}
 	if config.Monitor != "" {
 		stop, err := serveMonitor(config.Monitor, loop, h)
 		if err != nil {
@@ -83,6 +83,7 @@ type status struct {
 
 type handler struct {
 	manager    *manager.Manager
+	loop       *datagram.Loop
 	log        *slog.Logger
 	nextLook   clock.Time
 	status     status
@@ -94,7 +95,11 @@ func (h *handler) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 }
 
 func (h *handler) Step(now clock.Time) clock.Time {
-	next := h.manager.Step(now)
+	step := h.manager.Step
+	if h.loop.Behind() {
+		step = h.manager.StepBehind
+	}
+	next := step(now)
 	if now >= h.nextLook { // the manager's heartbeat is frequent enough to need no timer for this
 		h.look(now)
 	}

@@ -51,8 +51,8 @@ type Run struct {
 	Outranked     bool  `cbor:",omitempty"`
 
 	Revival   *Revival    `cbor:",omitempty"`
-	Inherited Measurement `cbor:",omitzero"` // of its time before Head.Converted, or of all of it if a recovery lost its start
-	CopiedAt int64 `cbor:",omitempty"` // in the second case, the time up to which Inherited reaches
+	Inherited Measurement `cbor:",omitzero"`  // of its time before Head.Converted, or of all of it if a recovery lost its start
+	CopiedAt  int64       `cbor:",omitempty"` // in the second case, the time up to which Inherited reaches
 
 	Saved *Record `cbor:",omitempty"` // its last record
 	Stale int64   `cbor:",omitempty"` // since when it has had an end or a count that no record shows, or 0
