@@ -18,7 +18,6 @@ type demand struct {
 	stuck     power.Watts // what its limits count for it outside the sharing
 	kept      power.Watts // the part of stuck that it may be granted; see underFormerFloor
 	uncovered power.Watts // what its last change of floor added to a ramp
-	short     clock.Time  // since when it has been below its share; 0 if it is not
 }
 
 // review decides whether the node shares in the offer, or its watts are stuck.

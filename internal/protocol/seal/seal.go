@@ -2,7 +2,7 @@
 //
 // A sealed message is a version byte, the sender's run (8 bytes), its own length (2 bytes),
 // a counter (6 bytes), the encoded message, and the first 16 bytes of the HMAC-SHA256 of
-// all that. The key is that of the node or manager that the message's route names.
+// all that, or a quick tag of it. The key is that of the node or manager that the message's route names.
 // Any key that a node has ever had opens here: the state machines know which serial is valid.
 //
 // A datagram is one or more of them. Each stands alone, so nodes that share an agent share
@@ -80,6 +80,7 @@ type channel struct {
 	node  string // "" for a manager's key
 	key   Key
 	sent  uint64
+	quick quickTags
 	heard windows
 
 	// A node's keys each keep their own counters. If they shared them, a revoked key could
@@ -146,17 +147,19 @@ func (s *Sealer) Seal(buf []byte, m wire.Message) ([]byte, error) {
 	if !known {
 		s.keep(route, c)
 	}
-	start := len(buf)
+	start, quick := len(buf), c.quick.suit(m)
 	buf = s.encoder.Append(append(buf, make([]byte, headerSize)...), m)
 	signed := buf[start:]
 	if len(signed) > headerSize+wire.MaxMessage {
 		return buf[:start], ErrOversized
 	}
 	c.sent++
-	signed[0] = version
+	if signed[0] = version; quick {
+		signed[0] += quickMark
+	}
 	binary.BigEndian.PutUint64(signed[runAt:], s.run)
 	binary.BigEndian.PutUint64(signed[lengthAt:], uint64(len(signed)+tagSize)<<counterBits|c.sent)
-	return append(buf, s.signer.tag(&c.key, signed)...), nil
+	return append(buf, s.tag(c, signed)...), nil
 }
 
 // Split takes the first sealed message off a datagram. If the datagram makes no sense,
@@ -199,10 +202,10 @@ func (s *Sealer) Open(sealed []byte) (wire.Message, error) {
 		return nil, ErrMalformed
 	}
 	route, c, err := s.verify(sealed)
-	switch {
-	case sealed[0] != version && err == nil:
+	switch known := sealed[0] == version || isQuick(sealed); {
+	case !known && err == nil:
 		return nil, versionError(route, sealed[0])
-	case sealed[0] != version:
+	case !known:
 		// Its sender is not named, or any stray datagram could make operators look for
 		// a machine that was never upgraded.
 		return nil, ErrVersion
@@ -222,6 +225,7 @@ func (s *Sealer) Open(sealed []byte) (wire.Message, error) {
 	if !c.heard.of(run, limits).admit(counter) {
 		return nil, ErrReplayed
 	}
+	c.quick.follow(m, isQuick(sealed))
 	return m, nil
 }
 
@@ -246,7 +250,7 @@ func (s *Sealer) verify(sealed []byte) (wire.Route, *channel, error) {
 		return route, nil, ErrMisaddressed
 	}
 	signed, tag := sealed[:len(sealed)-tagSize], sealed[len(sealed)-tagSize:]
-	if !hmac.Equal(tag, s.signer.tag(&c.key, signed)) {
+	if !hmac.Equal(tag, s.tag(c, signed)) {
 		return route, nil, ErrSignature
 	}
 	if !known { // only now, so that forged names take no memory

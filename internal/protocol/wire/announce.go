@@ -76,6 +76,8 @@ type Call struct {
 	Timing datasheet.Timing // as in Grant
 	Wall   uint64           // as in the manager's newest Welcome
 	Root   netip.AddrPort   // the manager's leader, as its cluster file lists it; invalid from an older manager
+
+	QuickTags bool // the caller knows them; package seal sets it
 }
 
 // Route implements Message.
@@ -87,4 +89,5 @@ func (m *Call) fields(c *codec) {
 	c.timing(&m.Timing)
 	number(c, &m.Wall)
 	c.addr(&m.Root)
+	c.flags(&m.QuickTags)
 }

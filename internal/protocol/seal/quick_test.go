@@ -1,0 +1,45 @@
+package seal
+
+import (
+	"slices"
+	"testing"
+
+	"wattlease/internal/protocol/wire"
+)
+
+func TestQuickTagsAreUsedOnlyWhileThePeerKnowsThem(t *testing.T) {
+	agent, manager := node("a"), ForManager(secret, 1)
+	pass := func(from, to *Sealer, m wire.Message, quick bool) {
+		t.Helper()
+		data := sealed(t, from, m)
+		if expect(t, to, data, nil); isQuick(data) != quick {
+			t.Fatalf("%T has a quick tag: %t", m, !quick)
+		}
+	}
+	report, grant := &wire.Report{Node: "a"}, &wire.Grant{Node: "a"}
+	pass(agent, manager, report, false)
+	pass(manager, agent, &wire.Call{Node: "a"}, false)
+	pass(agent, manager, report, true)
+	pass(manager, agent, grant, true)
+
+	// A sealer that has heard no call behaves as an older release does.
+	pass(ForManager(secret, 2), agent, grant, false)
+	pass(agent, manager, report, false)
+	pass(manager, agent, grant, false)
+}
+
+func TestAQuickTagCoversEveryByteAndIsGoodForOneKey(t *testing.T) {
+	agent, manager := node("a"), ForManager(secret, 1)
+	expect(t, agent, sealed(t, manager, &wire.Call{Node: "a"}), nil)
+	data := sealed(t, agent, &wire.Report{Node: "a", Draw: 2000})
+	for i := range data {
+		altered := slices.Clone(data)
+		altered[i] ^= quickMark
+		if _, err := manager.Open(altered); err == nil {
+			t.Errorf("it opened with byte %d changed", i)
+		}
+	}
+	expect(t, ForManager(Key{2}, 1), data, ErrSignature)
+	expect(t, manager, data, nil)
+	expect(t, manager, data, ErrReplayed)
+}
