@@ -51,6 +51,7 @@ type packet struct {
 	data         []byte
 	peer         consensus.Message
 	call         func()
+	leads        bool // it is the first message of its datagram
 }
 
 // impose returns the function that lifts the rule.
@@ -142,7 +143,7 @@ func (w *world) carry(from, to *process, m wire.Message, data []byte, peer conse
 }
 
 func (w *world) dispatch(k *packet, rules []*rule, duplicate bool) {
-	delay := w.transit(k.from, k.to)
+	delay := w.transit(k)
 	for _, r := range rules {
 		if r.hold {
 			r.held = append(r.held, k)

@@ -60,7 +60,9 @@ func newPlayback(s *scenario.Scenario, seed uint64, trace io.Writer) *playback {
 	}
 	p := &playback{world: newWorld(seed, func(*world) layout { return l }), scenario: s, targets: player.NewTargets(m), record: record.New(s), names: map[string]*int{}}
 	for _, server := range append(processesOf(p.roots), processesOf(p.managers)...) {
-		server.costed = true
+		if server.costs = rootCosts; server.role == wire.RoleManager {
+			server.costs = managerCosts
+		}
 	}
 	p.observers, p.trace = []observer{p}, trace
 	for i, trace := range s.Traces(1, m.Nodes) {

@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/manager"
+	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -13,10 +14,6 @@ const (
 	// turnTime is how long a root or a manager is busy with one turn, so that what
 	// arrives meanwhile makes a batch.
 	turnTime = 50 * time.Microsecond
-
-	// What a root's or a manager's core spends on each message in or out, and on each datagram
-	// that it sends, as measured on loopback. Only a process that is costed pays them.
-	messageCost, datagramCost = 1500 * time.Nanosecond, 12 * time.Microsecond
 
 	// stoppedNap is how often a process whose clock has stopped takes a turn that is due.
 	stoppedNap = 5 * time.Millisecond
@@ -55,7 +52,8 @@ type process struct {
 	due       clock.Time // on its clock: when it asked for its next step
 	alarm     clock.Time // true time of its next turn
 	busyUntil clock.Time
-	costed    bool
+	costs     costs         // zero if it has CPU without limit
+	readFor   time.Duration // how long its next turn may read
 	spent     time.Duration // in this turn, which delays what it sends
 
 	interruption *interruption
@@ -193,14 +191,18 @@ func (p *process) takeTurn() {
 // turn does what the production loop does: it reads the clock after a batch has
 // arrived, hands over the batch, and steps.
 func (p *process) turn() {
-	batch, now := len(p.inbox), p.now()
 	p.spent = 0
-	p.spend(time.Duration(batch) * messageCost)
+	batch, now := p.payForReading(), p.now()
 	for i := range batch {
 		p.w.open(p.inbox[i], p, now)
 	}
 	p.inbox = p.inbox[:copy(p.inbox, p.inbox[batch:])]
+	read := p.spent
 	p.due = p.program.step(p.now())
+	p.readFor = datagram.ReadFor(p.spent - read)
+	if p.isBehind() {
+		p.due = p.now()
+	}
 	p.busyUntil = p.w.now.Add(max(turnTime, p.spent))
 	if p.role == wire.RoleManager && batch > 0 {
 		p.busyUntil = max(p.busyUntil, p.w.now.Add(manager.TurnGap))
@@ -215,12 +217,6 @@ func (p *process) turn() {
 // Send implements wire.Outbox.
 func (p *process) Send(to netip.AddrPort, m wire.Message) {
 	p.effect()
-	p.spend(messageCost)
+	p.spent += p.costs.message
 	p.w.send(p, to, m)
-}
-
-func (p *process) spend(d time.Duration) {
-	if p.costed {
-		p.spent += d
-	}
 }

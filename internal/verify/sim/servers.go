@@ -25,10 +25,19 @@ func (m *managerProcess) boot() {
 }
 
 func (m *managerProcess) receive(now clock.Time, from netip.AddrPort, message wire.Message) {
+	m.w.starving.garble(message)
 	m.manager.Receive(now, from, message)
 }
 
-func (m *managerProcess) step(now clock.Time) clock.Time { return m.manager.Step(now) }
+func (m *managerProcess) step(now clock.Time) clock.Time {
+	switch {
+	case m.w.starving.noPasses > 0:
+		return m.manager.KeepUp(now)
+	case m.isBehind():
+		return m.manager.StepBehind(now)
+	}
+	return m.manager.Step(now)
+}
 
 // rootProcess is a root, its replica, and the disk that outlives them.
 type rootProcess struct {

@@ -61,7 +61,8 @@ func (w *world) receiver(addr netip.AddrPort, m wire.Message) *process {
 }
 
 // transit returns how long a message that is sent now takes on a sound network.
-func (w *world) transit(from, to *process) time.Duration {
+func (w *world) transit(k *packet) time.Duration {
+	from, to := k.from, k.to
 	f, peer := new(flight), to
 	switch {
 	case from.role < to.role && from.socket != nil:
@@ -71,11 +72,12 @@ func (w *world) transit(from, to *process) time.Duration {
 	}
 	if f.room == 0 || f.peer != peer || f.sent != w.now {
 		if from.role != to.role { // roots talk to each other off their loops
-			from.spend(datagramCost)
+			from.spent += from.costs.datagramOut
 		}
 		if from.role == wire.RoleNode || to.role == wire.RoleNode {
 			w.agentDatagrams++
 		}
+		k.leads = true
 		*f = flight{peer, w.now, perDatagram, from.spent + w.span(w.latency/2, w.latency*3/2)}
 	}
 	f.room--

@@ -176,6 +176,7 @@ func (s *storm) runStorm() {
 		s.degradeAll(length)
 	}
 	s.starveRoots(length)
+	s.starveManagers(length)
 	focus := s.anyNode()
 	for range 1 + s.rng.IntN(2) {
 		s.soon(s.span(0, length/4), func() { s.chainFaults(focus, 1+s.rng.IntN(6)) })

@@ -3,12 +3,20 @@ package sim
 import (
 	"math/rand/v2"
 	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/water"
+	"wattlease/internal/protocol/wire"
 )
 
-// starving makes the work that roots do beside their loops slow: applying entries, and dividing watts.
+// starving makes the work that roots do beside their loops slow: applying entries, and dividing watts. It also
+// keeps managers from sharing watts, or has their sharing aim at nonsense.
 type starving struct {
 	rng   *rand.Rand // its own, so that it changes no other draw; nil if this seed starves nothing
 	share float64    // of all such work that is handed over for now
+
+	noPasses int        // while above zero, managers only keep their leases up
+	garbling *rand.Rand // nil unless offers are garbled
 }
 
 // drawStarving picks one seed in four.
@@ -24,6 +32,43 @@ func (s *storm) starveRoots(length time.Duration) {
 		s.starving.share = [...]float64{0.05, 0.3, 1}[rng.IntN(3)]
 		s.note("the roots hand %.0f%% of their work to slow helpers", 100*s.starving.share)
 		s.lasting(length, func() { s.starving.share = 0 })
+	}
+}
+
+func (s *storm) starveManagers(length time.Duration) {
+	switch rng := s.starving.rng; {
+	case rng == nil:
+	case rng.IntN(2) == 0:
+		s.stopPasses(time.Duration(rng.Int64N(int64(length) + 1)))
+	default:
+		s.garbleTargets(length, rng)
+	}
+}
+
+func (s *storm) stopPasses(length time.Duration) {
+	s.note("the managers make no passes for %v", length)
+	s.starving.noPasses++
+	s.lasting(length, func() { s.starving.noPasses-- })
+}
+
+func (s *storm) garbleTargets(length time.Duration, rng *rand.Rand) {
+	s.note("the managers' sharing is told nonsense")
+	s.starving.garbling = rng
+	s.lasting(length, func() { s.starving.garbling = nil })
+}
+
+// garble spoils what only a manager's sharing reads of an offer. Its kernel then gets targets of any sum.
+func (s *starving) garble(m wire.Message) {
+	o, isOffer := m.(*wire.Offer)
+	if !isOffer || s.garbling == nil {
+		return
+	}
+	nonsense := func() (power.Watts, water.Level) {
+		return power.Watts(s.garbling.IntN(100_000)), water.Level(s.garbling.Float64()) * water.Top
+	}
+	o.Share, o.Level = nonsense()
+	for i := range o.Parts {
+		o.Parts[i].Share, o.Parts[i].Level = nonsense()
 	}
 }
 
