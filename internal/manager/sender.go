@@ -74,7 +74,7 @@ func (n *member) owesAck() bool { return n.lease.OwesCut() || n.lease.OwesFloor(
 // serve sends the node whatever is due.
 func (n *member) serve(now clock.Time) {
 	e := n.enclave
-	if n.sendWhatIsDue(now); n.isUnserved(now) {
+	if n.sendWhatIsDue(now); n.isUnserved(now) || n.sent.brief { // the next confirmation may let it have more
 		e.unsent.add(n.rosterPlace)
 	} else {
 		e.unsent.remove(n.rosterPlace)

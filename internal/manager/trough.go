@@ -138,8 +138,8 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 		need.Want = min(need.Want, max(n.lease.Offer(), n.draw-n.Floor))
 		need.Peak = need.Want
 	}
-	// No raise can come until the roots are back. Watts that others lost to this node would be drawn by nobody, and yet stay on the ramp.
-	if n.enclave.awaitsRamp() && !n.enclave.confirmedLately(now) {
+	// No raise can come until the roots are back, and have followed a fall. Watts that others lost to this node would be drawn by nobody, and yet stay on the ramp.
+	if n.enclave.awaitsRamp() && (!n.enclave.confirmedLately(now) || n.lease.Offer() == 0) {
 		need.Want = min(need.Want, n.lease.Offer())
 	}
 	return need
