@@ -9,7 +9,7 @@ The watchdog did two jobs, and each needed a successor.
 
 | Case | Now |
 |---|---|
-| The guard or the kernel hangs | The node's parent must keep its last grant reserved. Managers and roots cannot do that yet, so `wattlease node` has no way to use a guard |
+| The guard or the kernel hangs | The node's parent must keep its last grant reserved. That is its [hold](holds.md) |
 | The guard runs, and a part does not obey | See below. The agent is still heard, and takes it that a setting falls at its deadline, so a reservation for silent nodes does not cover this |
 
 ## A part that does not obey

@@ -319,12 +319,16 @@ func TestAnOlderManagerServesNoNodeWithAHold(t *testing.T) {
 	s := newHoldScript(t, "n4", datasheet.NeverReclaim)
 	n := s.node(1)
 	old := s.managerFor(n)
-	restart := s.killAll(slices.DeleteFunc(processesOf(s.managers), func(p *process) bool { return p == old }))
 	s.age(old)
+	s.wait(time.Second)
+	restart := s.killAll(slices.DeleteFunc(processesOf(s.managers), func(p *process) bool { return p == old }))
 	s.wait(time.Second)
 	change := s.save(holdOf("n1", datasheet.NeverReclaim))
 	s.demandPending(change)
 	s.demandNear("its setting", n.limit(), lowest)
+	if s.managerFor(s.node(4)) == old {
+		t.Error("it was given the other enclave, which had a hold already")
+	}
 	restart()
 	s.untilEnforced(change)
 }
