@@ -120,7 +120,7 @@ func (h *history) followMeans(j *job, t datasheet.Timing) {
 func (h *history) followLevels(t datasheet.Timing) {
 	r, level := &h.last, h.level.least
 	h.rises *= fading(r.at.Sub(h.before.at), longMemory)
-	if !r.pinned {
+	if !r.pinned && h.level.measured {
 		if h.hasJob && !h.seenFree && h.lastJob > 0 {
 			h.alike += (1 - 2*squash(abs(r.draw-h.prior), step) - h.alike) / 2
 		}

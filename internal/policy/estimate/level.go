@@ -69,7 +69,7 @@ func (l *level) followGain(r *reading) {
 	if l.readings > 0 {
 		l.mean += (gaugeDoubt - l.gaugeDoubt) * whole
 	}
-	if r.pinned && r.bound <= max(l.least-l.doubt*7/8, 0)+rounding {
+	if r.pinned && r.bound <= max(l.least-max(l.doubt*7/8, 3*rounding), 0)+rounding {
 		l.held += r.count
 		l.ruledOut = max(gaugeDoubt-2*r.error/r.whole/(l.held+1), 0)
 	}

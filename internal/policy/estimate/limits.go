@@ -156,6 +156,8 @@ func (n *Node) probeIsDue(now clock.Time) bool {
 		switch {
 		case n.supply.Tight && n.seemsIdle(): // there are not watts enough for all to probe at once
 			return blind >= longestBlind*time.Duration(tightTurns+n.place%(2*tightTurns))
+		case n.supply.Scarce && n.seemsIdle():
+			return blind >= 2*longestBlind
 		case n.supply.Scarce:
 			return blind >= 3*longestBlind
 		}

@@ -8,6 +8,7 @@
 package estimate
 
 import (
+	"cmp"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -79,7 +80,8 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 		next.count, next.meanDraw, next.meanBound, next.atBound = 1, next.draw, next.bound, is(next.pinned)
 	}
 	if first {
-		h.last, h.freed, h.usual, h.began, n.aim, n.decided = next, now, 1, next.at.Add(-n.timing.Window), next.bound, now
+		h.last, h.freed, h.usual, n.aim, n.decided = next, now, 1, next.bound, now
+		h.began = cmp.Or(h.began, next.at.Add(-n.timing.Window)) // a successor does not know when the job did
 		h.level.guess(now, 0)
 		n.Want = report.Want
 	}
@@ -148,7 +150,7 @@ func (n *Node) publish(now clock.Time) bool {
 // Guessed reports whether the node's want rests on no reading.
 func (n *Node) Guessed() bool {
 	h := &n.history
-	return n.Want >= n.span.Max || n.sensed && n.Want > n.watts(max(h.level.least, is(h.seenFree)*h.high)+step)
+	return n.Want >= n.span.Max || n.sensed && n.Want > n.watts(max(h.level.least, is(h.rhythm.dip.count > 0)*h.high)+step)
 }
 
 // Shown returns the node's want without the part that only tries whether its demand has risen.

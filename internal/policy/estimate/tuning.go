@@ -11,7 +11,7 @@ const (
 	// A level is averaged over enough readings to bring the sensor's error down to about precision.
 	precision = 0.006
 	// Recent means reach back over memory, and counts of rare events over longMemory. gainMemory is for a sensor's gain.
-	memory, longMemory, gainMemory = 4 * time.Second, 30 * time.Second, time.Minute
+	memory, longMemory, gainMemory = 4 * time.Second, 30 * time.Second, 5 * time.Minute
 	// controlDelay is about how long it takes to cut one node and raise another, apart from their devices.
 	controlDelay = 5 * time.Millisecond
 	// A round of the search for hidden peaks lasts at least shortestRound, which is time for a few renewals.
