@@ -45,7 +45,8 @@ type Genesis struct {
 
 	Circuits []ListedCircuit `cbor:",omitempty"`
 
-	IsSite bool `cbor:",omitempty" json:",omitempty" format:"4"` // it has no Nodes, and halls are added later
+	EnclavesBefore int  `cbor:",omitempty" json:",omitempty" format:"4"` // its first enclaves are numbered from the next
+	IsSite         bool `cbor:",omitempty" json:",omitempty" format:"4"` // it has no Nodes, and halls are added later
 
 	format Format // of its entry; zero means Newest
 }
@@ -128,7 +129,7 @@ func (g *Genesis) build(index uint64) (*State, error) {
 	var steps []Request
 	sheets, err := g.sheets()
 	if !g.IsSite {
-		steps, err = []Request{{Kind: AddNodes, Nodes: g.Nodes, sheets: sheets}}, errors.Join(err, s.defaultSheet().Check())
+		steps, err = []Request{{Kind: AddNodes, Nodes: g.Nodes, sheets: sheets, enclavesBefore: g.EnclavesBefore}}, errors.Join(err, s.defaultSheet().Check())
 	}
 	if err != nil {
 		return nil, err

@@ -32,7 +32,7 @@ func (s *State) planAdd(names []string, r *Request) (func(), *Refusal) {
 		sheet := sheetOf(name)
 		s.countEntry(&growth, &Node{Name: name, Sheet: sheet, Floor: sheet.Min, Circuit: s.vacant[name]})
 	}
-	moves := s.place(names, r.To)
+	moves := s.place(names, r.To, r.enclavesBefore)
 	return s.pursue(Pending{Kind: AddNodes}, names, func() {
 		for _, m := range moves {
 			sheet := sheetOf(m.Node)
@@ -89,13 +89,13 @@ func (s *State) planRemove(nodes []*Node) (func(), *Refusal) {
 }
 
 // place chooses enclaves for new nodes unless to names one: new enclaves if
-// there are enough nodes, and otherwise the smallest.
-func (s *State) place(names []string, to string) []Move {
+// there are enough nodes, and otherwise the smallest. New ones are numbered from after number.
+func (s *State) place(names []string, to string, number int) []Move {
 	if to == "" && len(names) < s.MinEnclave && len(s.Enclaves) > 0 {
 		to = slices.MinFunc(s.Enclaves, func(a, b *Enclave) int { return a.Size - b.Size }).Name
 	}
 	moves := make([]Move, 0, len(names))
-	for number := 0; len(names) > 0; {
+	for len(names) > 0 {
 		size, name := len(names), to
 		if to == "" {
 			size = s.nextSize(len(names))

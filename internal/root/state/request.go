@@ -68,7 +68,8 @@ type Request struct {
 
 	newTerms bool // for its Change too
 
-	sheets map[string]*datasheet.Sheet // by node, from a Genesis
+	sheets         map[string]*datasheet.Sheet // by node, from a Genesis
+	enclavesBefore int                         // from a Genesis
 }
 
 // Check returns why r would be refused now, or nil. It changes nothing.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/reuse"
 	"wattlease/internal/verify/scenario"
@@ -49,7 +50,8 @@ const longestRun = 48 * 3600 * second
 // Judge checks every promise and takes the scores. An error means that the
 // record cannot be judged at all.
 func Judge(r *record.Record) (*Report, error) {
-	if len(r.Ledger) == 0 || !slices.ContainsFunc(r.Settings.Rows, func(rows []record.Row) bool { return len(rows) > 0 }) {
+	lacksHall := slices.ContainsFunc(r.HallLedgers, func(lines []record.Ledger) bool { return len(lines) == 0 })
+	if len(r.Ledger) == 0 || lacksHall || !slices.ContainsFunc(r.Settings.Rows, func(rows []record.Row) bool { return len(rows) > 0 }) {
 		return nil, errors.New("the record has no settings or no ledger, so it proves nothing")
 	}
 	a, err := newAuditor(r)
@@ -62,9 +64,19 @@ func Judge(r *record.Record) (*Report, error) {
 		analysis = w.checkDebts()
 		a.checkShortfall(analysis)
 	}
-	checks := []func(){a.checkCap, a.checkCutoff, a.checkFloors, a.checkRequests, a.checkEnclaves, a.checkReplicas, a.checkFeed, w.checkOwed, score}
+	checks := a.clusterChecks()
+	if len(a.halls) > 0 {
+		checks = a.siteChecks()
+	}
+	checks = append(checks, w.checkOwed, score)
 	parallel(len(checks), func(i int) { checks[i]() })
+	a.takeHallsMargins()
 	return a.report(analysis), nil
+}
+
+// clusterChecks returns the exact checks of a cluster that has nodes.
+func (a *auditor) clusterChecks() []func() {
+	return []func(){a.checkCap, a.checkCutoff, a.checkFloors, a.checkRequests, a.checkEnclaves, a.checkReplicas, a.checkFeed}
 }
 
 // Score takes the scores alone. It needs no ledger, so it also suits a model of
@@ -90,31 +102,45 @@ type auditor struct {
 	wiring         *scenario.Wiring
 	circuitNumbers map[string]int
 	margins        []CircuitMargin
+	capMargin      power.Watts
+	halls          []hall
+	prefix         string      // of the places in violations
+	base           power.Watts // that the floors must fit; power.Max unless this is a hall's auditor
 	history
-	findings
+	*findings
 	settingChanges func() signal // of the sum of all settings, in time order
 	unhealthyTimes func() []interval
 }
 
-func newAuditor(r *record.Record) (*auditor, error) {
-	a := &auditor{Record: r, machine: &r.Scenario.Machine, zero: r.Run.ZeroUS, end: r.Run.EndUS, clockError: r.Run.ClockErrorUS}
-	inRange := longAgo/2 <= a.zero && a.zero < a.end && a.end <= never/2
-	if !inRange || a.end-a.zero > longestRun || a.clockError > longestRun {
-		return nil, fmt.Errorf("a run must end within %v after its time zero: are the times in microseconds?", duration(longestRun))
-	}
-	a.promises = newPromises()
+// newBareAuditor prepares what follows from the scenario alone.
+func newBareAuditor(r *record.Record) *auditor {
+	a := &auditor{Record: r, machine: &r.Scenario.Machine, zero: r.Run.ZeroUS, end: r.Run.EndUS, clockError: r.Run.ClockErrorUS, base: power.Max}
 	a.settingChanges = sync.OnceValue(func() signal { return a.sumLevels(a.theCap().nodes, level.settingOf) })
-	a.unhealthyTimes = sync.OnceValue(a.unhealthy)
 	a.sheets = make([]datasheet.Sheet, a.machine.Nodes)
 	for i := range a.sheets {
 		a.sheets[i] = a.machine.Sheet(i + 1)
 	}
-	a.readLevels()
 	a.readLimits()
+	return a
+}
+
+func newAuditor(r *record.Record) (*auditor, error) {
+	a := newBareAuditor(r)
+	inRange := longAgo/2 <= a.zero && a.zero < a.end && a.end <= never/2
+	if !inRange || a.end-a.zero > longestRun || a.clockError > longestRun {
+		return nil, fmt.Errorf("a run must end within %v after its time zero: are the times in microseconds?", duration(longestRun))
+	}
+	a.findings, a.unhealthyTimes = &findings{promises: newPromises()}, sync.OnceValue(a.unhealthy)
+	a.readLevels()
 	if err := a.readFaults(); err != nil {
 		return nil, err
 	}
-	return a, a.readHistory()
+	requests, err := a.readHalls()
+	if err == nil {
+		err = a.readHistory(requests)
+	}
+	a.adoptHallsChanges()
+	return a, err
 }
 
 // incomplete lists the signs that the record stops short of its scenario.

@@ -47,9 +47,9 @@ func (a *auditor) checkLedgerFits() {
 	}
 }
 
-// checkFloorsFit checks that the floors in the nodes sum to no more than the ledger reserves.
-func (a *auditor) checkFloorsFit() {
-	parts := a.perBatch(func(s *signal, node int, rows []record.Row) {
+// floorSums returns the sum of the floors in the nodes, in parts.
+func (a *auditor) floorSums() []signal {
+	return a.perBatch(func(s *signal, node int, rows []record.Row) {
 		floor := a.sheets[node-1].Min
 		s.add(longAgo, floor)
 		for i := range rows {
@@ -57,8 +57,12 @@ func (a *auditor) checkFloorsFit() {
 			floor = power.Watts(rows[i].Floor)
 		}
 	})
+}
+
+// checkFloorsFit checks that the floors in the nodes sum to no more than the ledger reserves.
+func (a *auditor) checkFloorsFit() {
 	reserved := a.ledgerSignal(-a.machine.FirstFloors(), func(line *record.Ledger) power.Watts { return -line.Floors })
-	for _, e := range a.excesses(interval{a.zero, a.end + 1}, append(parts, reserved)...) {
+	for _, e := range a.excesses(interval{a.zero, a.end + 1}, append(a.floorSums(), reserved)...) {
 		a.violatedDuring(Cap, e, "the machine", "the nodes' floors sum to as much as %v over floors_w", e.peak)
 	}
 }

@@ -53,7 +53,7 @@ func (a *auditor) movesOf(job int) (times []interval) {
 		_, own := slices.BinarySearch(a.Scenario.Jobs[job].Nodes, node)
 		return own
 	}
-	for _, c := range a.saved {
+	for _, c := range slices.Concat(a.saved, a.adopted) {
 		if c.do == scenario.Move && slices.ContainsFunc(c.nodes, isOwn) {
 			times = append(times, interval{c.sent, c.done})
 		}

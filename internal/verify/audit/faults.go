@@ -9,7 +9,7 @@ import (
 	"wattlease/internal/verify/scenario"
 )
 
-// side is a set of processes, each indexed by its number.
+// side is a set of processes, each indexed by its number. With halls, those of one cluster follow those of the last.
 type side struct{ roots, managers, nodes []bool }
 
 func (s side) hasManager(n uint32) bool { return int64(n) < int64(len(s.managers)) && s.managers[n] }
@@ -86,7 +86,8 @@ func combine(x, y side, op func(x, y bool) bool) side {
 }
 
 func (a *auditor) side(items []string) (side, error) {
-	s := side{make([]bool, a.machine.Roots+1), make([]bool, a.machine.Managers+1), make([]bool, a.machine.Nodes+1)}
+	m := a.machine
+	s := side{make([]bool, m.Clusters()*m.Roots+1), make([]bool, max(len(m.Halls), 1)*m.Managers+1), make([]bool, m.Nodes+1)}
 	for _, item := range items {
 		t, err := a.machine.ParseTarget(item)
 		if err != nil {
@@ -98,9 +99,9 @@ func (a *auditor) side(items []string) (side, error) {
 				s.nodes[node] = true
 			}
 		case scenario.TargetRoot:
-			s.roots[t.N] = true
+			s.roots[t.Cluster*m.Roots+t.N] = true
 		case scenario.TargetManager:
-			s.managers[t.N] = true
+			s.managers[max(t.Cluster-1, 0)*m.Managers+t.N] = true
 		default:
 			return s, fmt.Errorf("%.40q must be resolved to root:N, manager:N or a hostlist", item)
 		}
@@ -139,8 +140,11 @@ func (a *auditor) comesBackWith(line record.Fault, root int, disk scenario.Disk)
 	if line.Disk != "" {
 		return line.Disk == disk
 	}
+	cluster, own := (root-1)/a.machine.Roots, (root-1)%a.machine.Roots+1
 	events := a.nearestEvents(line, func(e *scenario.Event) bool {
-		return slices.ContainsFunc(e.Target, func(t scenario.Target) bool { return t.IsRoot() && (t.N == 0 || t.N == root) })
+		return slices.ContainsFunc(e.Target, func(t scenario.Target) bool {
+			return t.IsRoot() && (t.Cluster == cluster || t.Cluster == scenario.EveryHall) && (t.N == 0 || t.N == own)
+		})
 	})
 	return slices.ContainsFunc(events, func(e *scenario.Event) bool { return e.Disk == disk })
 }

@@ -31,7 +31,7 @@ func (a *auditor) violatedDuring(key Key, e excess, where, format string, args .
 	if e.from == longAgo { // as far back as the record goes
 		e.from = min(a.zero, e.to)
 	}
-	v := Violation{e.from, duration(e.from - a.zero).Seconds(), e.to - e.from, where, fmt.Sprintf(format, args...)}
+	v := Violation{e.from, duration(e.from - a.zero).Seconds(), e.to - e.from, a.prefix + where, fmt.Sprintf(format, args...)}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	p := a.promises[key]

@@ -12,6 +12,9 @@ const restartTime = second
 // unhealthy returns the times that no healthy window may touch.
 func (a *auditor) unhealthy() []interval {
 	var all []interval
+	for _, h := range a.halls {
+		all = append(all, h.unhealthy()...)
+	}
 	var times []int64
 	for _, f := range a.faults {
 		times = append(times, f.from, f.to, f.to+restartTime)
@@ -24,7 +27,7 @@ func (a *auditor) unhealthy() []interval {
 	restarted, lost := make([]bool, a.machine.Roots+1), make([]bool, a.machine.Roots+1)
 	for i, at := range times[:len(times)-1] {
 		rootsWork := a.rootsWork(at, restarted, lost)
-		if !rootsWork || !a.aManagerWorks(at) {
+		if !rootsWork || len(a.halls) == 0 && !a.aManagerWorks(at) {
 			all = append(all, interval{at, times[i+1]})
 		}
 	}
@@ -54,7 +57,7 @@ func (a *auditor) rootsWork(at int64, restarted, lost []bool) bool {
 	for i := range a.faults {
 		f := &a.faults[i]
 		killed := f.do == scenario.Kill && interval{f.from, f.to + restartTime}.holds(at)
-		for n, hit := range f.hit.roots {
+		for n, hit := range f.hit.roots[:len(out)] { // a site's come before its halls'
 			if !hit {
 				continue
 			}

@@ -39,17 +39,18 @@ type history struct {
 	saved     []*change       // by revision
 	refused   []*change
 	doubtful  []*change // floors and moves that may or may not have been saved
+	adopted   []*change // a site's halls' changes that have taken effect
 
 	limits           []limit   // by circuit, so the cap is first
 	floors, enclaves [][]claim // of node 1 first
 }
 
 // readHistory sorts the requests by outcome, and puts the saved ones in the order of their revisions.
-func (a *auditor) readHistory() error {
+func (a *auditor) readHistory(requests []record.Request) error {
 	a.readRevisions()
 	var unknownLimits []*change
-	for i := range a.Requests {
-		c, err := a.newChange(&a.Requests[i])
+	for i := range requests {
+		c, err := a.newChange(&requests[i])
 		switch {
 		case err != nil:
 			return fmt.Errorf("%s: request %d: %w", record.RequestsFile, i+1, err)

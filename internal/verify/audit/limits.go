@@ -98,7 +98,9 @@ func (a *auditor) checkLimit(circuit int, longestSettle time.Duration) {
 	if longestSettle > 0 { // or else the bounds are the settings
 		margin = a.checkSumFits(l, "bounds", a.sumLevels(l.nodes, level.boundOf), LowerWithin+longestSettle)
 	}
-	if circuit != scenario.WholeMachine {
+	if circuit == scenario.WholeMachine {
+		a.capMargin = margin
+	} else {
 		a.margins[circuit-1].Least = margin
 	}
 }

@@ -30,6 +30,9 @@ func (a *auditor) outcomes(c *change, happened int) possible {
 		return possible{refused: true}
 	}
 	floors := a.floorsAfter(c, happened)[c.circuit]
+	if len(a.halls) > 0 {
+		floors = reserved{a.machine.Bases(), a.machine.Bases()}
+	}
 	return possible{saved: floors.least <= c.watts, refused: floors.most > c.watts || aboveFeed}
 }
 
@@ -52,7 +55,7 @@ func (a *auditor) floorOutcomes(c *change, happened int) possible {
 	p, floors := possible{saved: true}, a.floorsAfter(c, happened)
 	for _, node := range c.nodes {
 		for circuit := range a.wiring.Around(node) {
-			limit := a.limits[circuit].after(happened)
+			limit := min(a.limits[circuit].after(happened), a.base)
 			p.saved = p.saved && floors[circuit].least <= limit
 			p.refused = p.refused || floors[circuit].most > limit
 		}

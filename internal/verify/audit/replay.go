@@ -31,20 +31,25 @@ type sampler struct {
 
 func (a *auditor) sampler() *sampler {
 	w := &sampler{auditor: a, rule: reuse.NewRule(a.wiring, a.sheets), demand: a.replayWork()}
-	for _, c := range a.saved {
+	for _, c := range slices.Concat(a.saved, a.shownFloors(), a.adopted) {
 		if c.do != scenario.Move {
 			w.changes = append(w.changes, c)
 		}
 	}
+	slices.SortStableFunc(w.changes, func(x, y *change) int { return cmp.Compare(x.applied, y.applied) })
+	return w
+}
+
+// shownFloors returns the doubtful floors, each applied when a node first shows it.
+func (a *auditor) shownFloors() (all []*change) {
 	for _, c := range a.doubtful {
 		if c.do == scenario.SetFloor {
 			shown := *c
 			shown.applied = a.firstCarried(c)
-			w.changes = append(w.changes, &shown)
+			all = append(all, &shown)
 		}
 	}
-	slices.SortStableFunc(w.changes, func(x, y *change) int { return cmp.Compare(x.applied, y.applied) })
-	return w
+	return all
 }
 
 // firstCarried returns when a node first changed to a doubtful floor that no

@@ -11,7 +11,14 @@ import (
 
 // Layout returns a machine's processes, not yet placed anywhere.
 func Layout(m *scenario.Machine) layout.Layout {
-	return layout.Layout{Roots: m.Roots, Managers: m.Managers, Nodes: m.Nodes, NodesPerProcess: m.NodesPerProcess, OwnAddresses: m.OwnAddresses}
+	l := layout.Layout{
+		Roots: m.Roots * m.Clusters(), Managers: m.Managers * max(len(m.Halls), 1), Nodes: m.Nodes,
+		NodesPerProcess: m.NodesPerProcess, OwnAddresses: m.OwnAddresses,
+	}
+	for _, h := range m.Halls {
+		l.Halls = append(l.Halls, h.Nodes[len(h.Nodes)-1])
+	}
+	return l
 }
 
 // Targets turns events' targets into endpoints, by what was last seen of the cluster.
@@ -21,36 +28,41 @@ type Targets struct {
 	layout  layout.Layout
 
 	mu       sync.Mutex
-	leader   int
-	managers map[string]int // by enclave
-	faults   map[int]int    // how many each root is under
+	leaders  map[int]int // by cluster; these and the others are numbered as in the layout
+	managers map[enclave]int
+	faults   map[int]int // how many each root is under
+}
+
+type enclave struct {
+	cluster int
+	name    string
 }
 
 // NewTargets has seen no leader and no manager.
 func NewTargets(m *scenario.Machine) *Targets {
-	return &Targets{machine: m, layout: Layout(m), managers: map[string]int{}, faults: map[int]int{}}
+	return &Targets{machine: m, layout: Layout(m), leaders: map[int]int{}, managers: map[enclave]int{}, faults: map[int]int{}}
 }
 
-// SawLeader notes which root leads, counted from 1.
-func (t *Targets) SawLeader(root int) {
+// SawLeader notes which of a cluster's roots leads, counted from 1.
+func (t *Targets) SawLeader(cluster, root int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.leader = root
+	t.leaders[cluster] = t.layout.Number(cluster, layout.Root, root)
 }
 
-// Leader returns the last root that was seen to lead, or 0.
+// Leader returns the last root that was seen to lead the top cluster, or 0.
 func (t *Targets) Leader() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.leader
+	return t.leaders[scenario.Top]
 }
 
 // SawManager notes who serves an enclave. While nobody does, which is 0, the last one stands.
-func (t *Targets) SawManager(enclave string, manager int) {
+func (t *Targets) SawManager(cluster int, name string, manager int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if manager != 0 {
-		t.managers[enclave] = manager
+		t.managers[enclave{cluster, name}] = t.layout.Number(cluster, layout.Manager, manager)
 	}
 }
 
@@ -115,38 +127,54 @@ func (t *Targets) Nodes(targets []scenario.Target) (set layout.Set) {
 // resolve takes no follower from others.
 func (t *Targets) resolve(targets []scenario.Target, others layout.Set) layout.Set {
 	set := t.Nodes(targets)
-	add := func(role layout.Role, first, last int) {
-		for n := max(first, 1); n <= last; n++ {
-			set.Add(t.layout.Endpoint(role, n))
-		}
-	}
 	for _, target := range targets {
-		switch target.Kind {
-		case scenario.TargetRoot:
-			add(layout.Root, target.N, target.N)
-		case scenario.TargetLeader:
-			add(layout.Root, t.leader, t.leader)
-		case scenario.TargetFollower:
-			n := t.follower(func(e layout.Endpoint) bool { return set.Has(e) || others.Has(e) })
-			add(layout.Root, n, n)
-		case scenario.TargetAllRoots:
-			add(layout.Root, 1, t.layout.Roots)
-		case scenario.TargetManager:
-			add(layout.Manager, target.N, target.N)
-		case scenario.TargetEnclaveManager:
-			add(layout.Manager, t.managers[target.Enclave], t.managers[target.Enclave])
-		case scenario.TargetAllManagers:
-			add(layout.Manager, 1, t.layout.Managers)
+		for cluster := range t.layout.Clusters() {
+			if target.Cluster == cluster || target.Cluster == scenario.EveryHall && cluster != scenario.Top {
+				t.addServers(&set, target, cluster, others)
+			}
 		}
 	}
 	return set
 }
 
-// follower picks the root under the fewest faults that neither leads nor is taken,
+// addServers adds the roots and managers that a target picks in one cluster.
+func (t *Targets) addServers(set *layout.Set, target scenario.Target, cluster int, others layout.Set) {
+	add := func(role layout.Role, n int) {
+		if n != 0 {
+			set.Add(t.layout.Endpoint(role, n))
+		}
+	}
+	addAll := func(role layout.Role) {
+		for n, last := t.layout.Members(cluster, role); n <= last; n++ {
+			add(role, n)
+		}
+	}
+	switch target.Kind {
+	case scenario.TargetRoot:
+		add(layout.Root, t.layout.Number(cluster, layout.Root, target.N))
+	case scenario.TargetLeader:
+		add(layout.Root, t.leaders[cluster])
+	case scenario.TargetFollower:
+		add(layout.Root, t.follower(cluster, func(e layout.Endpoint) bool { return set.Has(e) || others.Has(e) }))
+	case scenario.TargetAllRoots:
+		addAll(layout.Root)
+	case scenario.TargetManager:
+		add(layout.Manager, t.layout.Number(cluster, layout.Manager, target.N))
+	case scenario.TargetEnclaveManager:
+		add(layout.Manager, t.managers[enclave{cluster, target.Enclave}])
+	case scenario.TargetAllManagers:
+		addAll(layout.Manager)
+	case scenario.TargetHall:
+		addAll(layout.Root)
+		addAll(layout.Manager)
+	}
+}
+
+// follower picks the cluster's root under the fewest faults that neither leads nor is taken,
 // or 0. It draws nothing, so that all machines of a run pick the same.
-func (t *Targets) follower(taken func(layout.Endpoint) bool) (best int) {
-	for n := 1; n <= t.layout.Roots; n++ {
-		free := n != t.leader && !taken(t.layout.Endpoint(layout.Root, n))
+func (t *Targets) follower(cluster int, taken func(layout.Endpoint) bool) (best int) {
+	for n, last := t.layout.Members(cluster, layout.Root); n <= last; n++ {
+		free := n != t.leaders[cluster] && !taken(t.layout.Endpoint(layout.Root, n))
 		if free && (best == 0 || t.faults[n] < t.faults[best]) {
 			best = n
 		}

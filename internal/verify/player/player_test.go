@@ -53,9 +53,9 @@ func TestFaultsHitWhomTheirTargetsNameWhenTheyFire(t *testing.T) {
   - {at: 6s, do: kill, target: "manager:e002"}
 `)
 	targets := NewTargets(&s.Machine)
-	targets.SawLeader(1)
-	targets.SawManager("e001", 2)
-	targets.SawManager("e001", 0)
+	targets.SawLeader(scenario.Top, 1)
+	targets.SawManager(scenario.Top, "e001", 2)
+	targets.SawManager(scenario.Top, "e001", 0)
 	for i, want := range []string{
 		"[n[0005-0008]] []", "[n0006] []", "[root:2] []", "[root:3] [root:4]",
 		"[root:1 root:2 root:3 root:4 root:5 manager:2] [manager:1 n[0001-0128]]", "its target has never been seen",

@@ -13,11 +13,12 @@ import (
 
 // ledger decodes each distinct line once. Every replica writes every revision,
 // and those lines differ only in their time.
-func (r *reader) ledger() error {
+func (r *reader) ledger(cluster int) error {
+	var all []Ledger
 	var sources []*Ledger
 	decoded := map[string]*Ledger{}
 	group := onAllCores()
-	for _, name := range Glob(r.dir, ledgerFiles) {
+	for _, name := range Glob(r.dir, LedgerDirOf(&r.Scenario.Machine, cluster)+"/*.jsonl") {
 		path, root := filepath.Join(r.dir, name), rootOf(name)
 		lines, err := eachLine(path, func(line []byte, number int) error {
 			us, rest := cutTime(line)
@@ -27,7 +28,7 @@ func (r *reader) ledger() error {
 				decoded[string(rest)] = source
 				group.Go(func() error { return decodeLedger(line, source, path, number) })
 			}
-			r.Ledger, sources = append(r.Ledger, Ledger{TimeUS: us, Root: root}), append(sources, source)
+			all, sources = append(all, Ledger{TimeUS: us, Root: root}), append(sources, source)
 			return nil
 		})
 		if err != nil {
@@ -37,13 +38,14 @@ func (r *reader) ledger() error {
 	}
 	err := group.Wait()
 	for i, source := range sources {
-		us, root := r.Ledger[i].TimeUS, r.Ledger[i].Root
-		r.Ledger[i] = *source
-		r.Ledger[i].Root = root
+		us, root := all[i].TimeUS, all[i].Root
+		all[i] = *source
+		all[i].Root = root
 		if us != noTime {
-			r.Ledger[i].TimeUS = us
+			all[i].TimeUS = us
 		}
 	}
+	*r.LedgerOf(cluster) = all
 	return err
 }
 

@@ -22,14 +22,20 @@ import (
 )
 
 const (
-	settingsFiles = SettingsDir + "/*.csv"
-	ledgerFiles   = LedgerDir + "/*.jsonl"
+	settingsFiles   = SettingsDir + "/*.csv"
+	ledgerFiles     = LedgerDir + "/*.jsonl"
+	hallLedgerFiles = HallsDir + "/*/" + ledgerFiles
 )
 
 // Glob lists names relative to dir, whose own name may hold any character.
 func Glob(dir, pattern string) []string {
 	names, _ := fs.Glob(os.DirFS(dir), pattern) // only a bad pattern is an error
 	return names
+}
+
+// LedgerFiles lists the files of all the ledgers in a record.
+func LedgerFiles(dir string) []string {
+	return append(Glob(dir, ledgerFiles), Glob(dir, hallLedgerFiles)...)
 }
 
 // ReadRun reads the run file of the record in dir.
@@ -96,7 +102,9 @@ func Read(dir string) (*Record, error) {
 	r.Run = run
 	var all errgroup.Group
 	all.Go(r.settings)
-	all.Go(r.ledger)
+	for cluster := range s.Machine.Clusters() {
+		all.Go(func() error { return r.ledger(cluster) })
+	}
 	all.Go(func() error { return readOptional(r, RequestsFile, &r.Requests, Request{}) })
 	all.Go(func() error { return readOptional(r, FaultsFile, &r.Faults, Fault{ToUS: run.EndUS}) })
 	if err := all.Wait(); err != nil {

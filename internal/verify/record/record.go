@@ -4,6 +4,7 @@ package record
 
 import (
 	"fmt"
+	"path"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/scenario"
@@ -15,24 +16,42 @@ const (
 	RunFile      = "run.json"
 	SettingsDir  = "settings" // of *.csv
 	LedgerDir    = "ledger"   // of *.jsonl
+	HallsDir     = "halls"    // of NAME/ledger
 	RequestsFile = "requests.jsonl"
 	FaultsFile   = "faults.jsonl"
 )
 
 // Record is a whole run in memory.
 type Record struct {
-	Scenario *scenario.Scenario
-	Run      Run
-	Settings *Settings
-	Ledger   []Ledger // with repeats; only one root's lines are in the order written
-	Requests []Request
-	Faults   []Fault
-	Missing  []string // how the files fall short of Run.Lines
+	Scenario    *scenario.Scenario
+	Run         Run
+	Settings    *Settings
+	Ledger      []Ledger   // with repeats; only one root's lines are in the order written
+	HallLedgers [][]Ledger // one for each of the machine's halls; Ledger is then the site's
+	Requests    []Request
+	Faults      []Fault
+	Missing     []string // how the files fall short of Run.Lines
 }
 
 // New returns an empty record, for a run that is played in memory.
 func New(s *scenario.Scenario) *Record {
-	return &Record{Scenario: s, Settings: NewSettings(&s.Machine)}
+	return &Record{Scenario: s, Settings: NewSettings(&s.Machine), HallLedgers: make([][]Ledger, len(s.Machine.Halls))}
+}
+
+// LedgerOf returns the ledger of one of the machine's clusters.
+func (r *Record) LedgerOf(cluster int) *[]Ledger {
+	if cluster == scenario.Top {
+		return &r.Ledger
+	}
+	return &r.HallLedgers[cluster-1]
+}
+
+// LedgerDirOf returns where in a record that ledger lies.
+func LedgerDirOf(m *scenario.Machine, cluster int) string {
+	if cluster == scenario.Top {
+		return LedgerDir
+	}
+	return path.Join(HallsDir, m.Halls[cluster-1].Name, LedgerDir)
 }
 
 // Run is when a run began and ended.

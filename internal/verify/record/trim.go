@@ -11,7 +11,7 @@ import (
 // Trim removes the half lines that SIGKILL can leave at the ends of a record's
 // files. Their writers never acted on them. No process may be appending.
 func Trim(dir string) (err error) {
-	for _, pattern := range []string{settingsFiles, ledgerFiles, "*.jsonl"} {
+	for _, pattern := range []string{settingsFiles, ledgerFiles, hallLedgerFiles, "*.jsonl"} {
 		for _, name := range Glob(dir, pattern) {
 			err = errors.Join(err, trim(filepath.Join(dir, name)))
 		}

@@ -25,7 +25,11 @@ func Create(dir string, s *scenario.Scenario) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{SettingsDir, LedgerDir} {
+	names := []string{SettingsDir}
+	for cluster := range s.Machine.Clusters() {
+		names = append(names, LedgerDirOf(&s.Machine, cluster))
+	}
+	for _, name := range names {
 		if err := os.MkdirAll(filepath.Join(dir, name), 0o750); err != nil {
 			return err
 		}
@@ -52,7 +56,7 @@ func WriteRun(dir string, run Run) (err error) {
 func CountLines(dir string) (map[string]int, error) {
 	lines := map[string]int{}
 	buffer := make([]byte, 1<<20)
-	for _, pattern := range []string{settingsFiles, ledgerFiles, RequestsFile, FaultsFile} {
+	for _, pattern := range []string{settingsFiles, ledgerFiles, hallLedgerFiles, RequestsFile, FaultsFile} {
 		for _, name := range Glob(dir, pattern) {
 			var err error
 			if lines[name], err = countLines(filepath.Join(dir, name), buffer); err != nil {

@@ -35,6 +35,11 @@ func (p *parser) scenario(node *yaml.Node) {
 	p.checkJobs(func(i int) int { return lineOf("jobs", i) })
 	p.checkEnclaveNames(func(i int) int { return lineOf("events", i) })
 	p.s.Machine.Feed = p.s.Feed()
+	var events []Event
+	for _, e := range p.s.Events {
+		events = append(events, p.s.Machine.byHall(e)...)
+	}
+	p.s.Events = events
 	slices.SortStableFunc(p.s.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 }
 
@@ -56,6 +61,8 @@ func (p *parser) machine(node *yaml.Node) {
 	m.require(c.Feed == 0 || c.Cap <= c.Feed, "cap", "%s is above the feed, %s", c.Cap, c.Feed)
 	floors := c.FirstFloors()
 	m.require(c.Cap >= floors, "cap", "%s is under the nodes' floors: the lowest cap that fits is %s", c.Cap, floors)
+	m.require(c.Cap >= c.Bases(), "cap", "%s is under the halls' bases: the lowest cap that fits is %s", c.Cap, c.Bases())
+	m.require(c.SiteRoundTrip == 0 || len(c.Halls) > 0, "site_round_trip", "means nothing without halls: add halls, or take it out")
 	if p.err == nil {
 		last := c.Nodes - (c.Enclaves()-1)*c.EnclaveSize
 		m.require(last <= MaxEnclave, "enclave_size", "leaves %d nodes over, too few for an enclave and too many to join the last: choose a smaller size", c.Nodes%c.EnclaveSize)
@@ -108,7 +115,7 @@ func (p *parser) circuits(list *yaml.Node) error {
 	if !found {
 		return nil
 	}
-	circuit, line := c.Circuits[bad.Circuit-1], list.Content[bad.Circuit-1].Line
+	circuit, line := c.Circuits[bad.Circuit-1], list.Content[bad.Circuit-1-len(c.Halls)].Line
 	if bad.Other == 0 {
 		p.fail(line, "circuit %.40q lies inside %d others: circuits nest at most %d deep", circuit.Name, MaxDepth, MaxDepth)
 		return nil
@@ -129,14 +136,21 @@ func (p *parser) circuit(node *yaml.Node) {
 	m.read(circuit.fields())
 	m.require(circuit.Name != "", "name", "is empty")
 	m.require(!p.hasCircuit[circuit.Name], "name", "another circuit is called %.40q", circuit.Name)
-	floors := c.Min * power.Watts(len(circuit.Nodes))
-	for _, number := range circuit.Nodes {
+	m.require(!c.crossesHalls(circuit.Nodes), "nodes", "lie in several halls: no circuit crosses halls")
+	floors := p.floorsOf(circuit.Nodes)
+	m.require(circuit.Limit >= floors, "limit", "%s is under the floors of %.40q: the lowest limit that fits is %s", circuit.Limit, circuit.Name, floors)
+	p.hasCircuit[circuit.Name], c.Circuits = true, append(c.Circuits, circuit)
+}
+
+func (p *parser) floorsOf(nodes []int) power.Watts {
+	c := &p.s.Machine
+	floors := c.Min * power.Watts(len(nodes))
+	for _, number := range nodes {
 		if t, listed := p.typeOf[number]; listed {
 			floors += c.Types[t].Min - c.Min
 		}
 	}
-	m.require(circuit.Limit >= floors, "limit", "%s is under the floors of %.40q: the lowest limit that fits is %s", circuit.Limit, circuit.Name, floors)
-	p.hasCircuit[circuit.Name], c.Circuits = true, append(c.Circuits, circuit)
+	return floors
 }
 
 func (p *parser) job(node *yaml.Node) {
@@ -175,13 +189,14 @@ func (p *parser) event(node *yaml.Node) {
 	m.read(e.fields())
 	m.require(e.At <= p.s.Duration, "at", "%s is after the end of the run, %s", e.At, p.s.Duration)
 	m.require(e.Do != Move || e.To != "", "to", "is empty")
+	m.require(!p.s.Machine.leavesHall(&e), "nodes", "and the enclave that they go to must be in one hall: no move crosses halls")
 	if e.Do == SetLimit && e.Expect != Refused {
 		m.require(p.hasCircuit[e.Circuit], "circuit", "the machine has no circuit %.40q", e.Circuit)
 	}
 	m.fraction("loss", e.Loss)
 	m.fraction("duplicate", e.Duplicate)
 	m.require(math.Abs(e.Rate) <= MaxDrift || e.Rate == StoppedClock, "rate", "must be from -0.05 to 0.05, or -1 to stop the clock")
-	hitsNodes := slices.ContainsFunc(e.Target, func(t Target) bool { return t.Kind == TargetNodes })
+	hitsNodes := slices.ContainsFunc(e.Target, func(t Target) bool { return len(t.Nodes) > 0 })
 	m.require(e.Rate != StoppedClock || !hitsNodes, "rate", "only a root's or a manager's clock can be stopped")
 	hitsServers := slices.ContainsFunc(e.Target, func(t Target) bool { return t.Kind != TargetNodes })
 	m.require(e.Do != Hang || !hitsServers, "target", "only nodes can hang: pause a root or a manager")

@@ -20,6 +20,8 @@ type Circuit struct {
 	Name  string
 	Nodes []int // ascending, and never empty
 	Limit power.Watts
+
+	OfHall bool `json:",omitempty"` // it stands for a Hall, and is no circuit to any cluster
 }
 
 // WholeMachine stands in a Wiring for the circuit whose limit is the cap.
@@ -62,7 +64,9 @@ func Nest(nodes int, circuits []Circuit) (*Wiring, error) {
 			}
 			w.Innermost[node-1] = c
 		}
-		w.Parent[c], depth[c] = parent, depth[parent]+1
+		if w.Parent[c] = parent; !circuits[c-1].OfHall {
+			depth[c] = depth[parent] + 1
+		}
 		if depth[c] > MaxDepth {
 			return nil, &NestingError{Circuit: c}
 		}

@@ -20,7 +20,7 @@ const (
 // and only its own part of the types and jobs. It is small, and survives JSON and gob.
 func (s *Scenario) Share(first, last int) *Scenario {
 	share := &Scenario{Name: s.Name, Duration: s.Duration, Machine: s.Machine}
-	share.Machine.Types, share.Machine.Circuits = nil, nil
+	share.Machine.Types, share.Machine.Circuits, share.Machine.Halls = nil, nil, nil
 	for _, t := range s.Machine.Types {
 		t.Nodes = within(t.Nodes, first, last)
 		if len(t.Nodes) > 0 {

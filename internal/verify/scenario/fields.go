@@ -51,8 +51,10 @@ func (m *Machine) fields() []field {
 		{"device", (*datasheet.Spec)(&m.Device), defaulted},
 		{"reclaim_after", &m.Holds.ReclaimAfter, optional},
 		{"when_cut_off", &m.Holds.WhenCutOff, optional},
-		{"types", &m.Types, optional},       // after the fields that are a type's defaults
-		{"circuits", &m.Circuits, optional}, // after the types, whose floors they must fit
+		{"types", &m.Types, optional}, // after the fields that are a type's defaults
+		{"site_round_trip", &m.SiteRoundTrip, optional},
+		{"halls", &m.Halls, optional},
+		{"circuits", &m.Circuits, optional}, // after the types, whose floors they must fit, and the halls, which they must not cross
 	}
 }
 
@@ -74,6 +76,15 @@ func (c *Circuit) fields() []field {
 		{"name", &c.Name, required},
 		{"nodes", &c.Nodes, required},
 		{"limit", &c.Limit, required},
+	}
+}
+
+func (h *Hall) fields() []field {
+	return []field{
+		{"name", &h.Name, required},
+		{"nodes", &h.Nodes, required},
+		{"base", &h.Base, required},
+		{"limit", &h.Limit, required},
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
@@ -28,11 +29,16 @@ type Machine struct {
 	Holds           datasheet.HoldSpec // of such a node
 	Types           []Type
 	Circuits        []Circuit
+	Halls           []Hall // in the order of their nodes
+	SiteRoundTrip   time.Duration
 	EnclaveSize     int
 	FollowJobs      bool
 	Roots, Managers int
 	NodesPerProcess int
 	OwnAddresses    bool // each node has its own socket and shares no datagram
+
+	// Only the machine of one hall has these; see Scenario.Cluster.
+	before, siteNodes int
 }
 
 // NewMachine returns a machine with every other field at its default.
@@ -46,14 +52,14 @@ func NewMachine(nodes int, limit power.Watts) Machine {
 // digits is the width that node numbers are padded to.
 func (m *Machine) digits() int {
 	width := 4
-	for n := m.Nodes; n > 9999; n /= 10 {
+	for n := max(m.Nodes, m.siteNodes); n > 9999; n /= 10 {
 		width++
 	}
 	return width
 }
 
 // NodeName gives n0001 for 1.
-func (m *Machine) NodeName(node int) string { return fmt.Sprintf("n%0*d", m.digits(), node) }
+func (m *Machine) NodeName(node int) string { return fmt.Sprintf("n%0*d", m.digits(), m.before+node) }
 
 // NodeNumber gives 1 for n0001, and 0 for a name that the machine does not have.
 func (m *Machine) NodeNumber(name string) int {
@@ -61,7 +67,7 @@ func (m *Machine) NodeNumber(name string) int {
 		return 0
 	}
 	node, err := strconv.Atoi(name[1:])
-	if err != nil || node < 1 || node > m.Nodes {
+	if node -= m.before; err != nil || node < 1 || node > m.Nodes {
 		return 0
 	}
 	return node
@@ -114,18 +120,10 @@ func (m *Machine) Enclaves() int {
 	return count
 }
 
+// EnclavesBefore counts those of the halls before this one, if this is the machine of a hall.
+func (m *Machine) EnclavesBefore() int { return m.before / max(m.EnclaveSize, 1) }
+
 // EnclaveOf names a node's enclave at time zero.
 func (m *Machine) EnclaveOf(node int) string {
-	return fmt.Sprintf("e%03d", min((node-1)/m.EnclaveSize+1, m.Enclaves()))
-}
-
-// Processes counts the agent processes.
-func (m *Machine) Processes() int { return m.ProcessOf(m.Nodes) }
-
-// ProcessOf gives the agent process that runs a node, counting from 1.
-func (m *Machine) ProcessOf(node int) int { return (node-1)/m.NodesPerProcess + 1 }
-
-// NodesOf gives the first and the last node of an agent process.
-func (m *Machine) NodesOf(process int) (first, last int) {
-	return (process-1)*m.NodesPerProcess + 1, min(process*m.NodesPerProcess, m.Nodes)
+	return fmt.Sprintf("e%03d", m.EnclavesBefore()+min((node-1)/m.EnclaveSize+1, m.Enclaves()))
 }

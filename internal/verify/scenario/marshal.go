@@ -31,6 +31,7 @@ func (s *Scenario) mappingNode(fields []field, style yaml.Style) *yaml.Node {
 func (s *Scenario) valueNode(value any) *yaml.Node {
 	switch v := value.(type) {
 	case Machine:
+		v.Circuits = v.Circuits[len(v.Halls):]
 		return s.mappingNode(v.fields(), yaml.FlowStyle)
 	case datasheet.Spec:
 		return v.YAML()
@@ -38,6 +39,8 @@ func (s *Scenario) valueNode(value any) *yaml.Node {
 		return list(v, 0, func(t Type) *yaml.Node { return s.mappingNode(t.fields(), yaml.FlowStyle) })
 	case []Circuit:
 		return list(v, 0, func(c Circuit) *yaml.Node { return s.mappingNode(c.fields(), yaml.FlowStyle) })
+	case []Hall:
+		return list(v, 0, func(h Hall) *yaml.Node { return s.mappingNode(h.fields(), yaml.FlowStyle) })
 	case []Job:
 		return list(v, 0, func(j Job) *yaml.Node { return s.mappingNode(j.fields(), yaml.FlowStyle) })
 	case []Event:

@@ -19,11 +19,13 @@ const (
 	TargetManager        // N
 	TargetEnclaveManager // Enclave: whichever manager serves it
 	TargetAllManagers
+	TargetHall // Nodes, and the hall's roots and managers
 )
 
 // Target is one item of a fault's target or from.
 type Target struct {
 	Kind    TargetKind
+	Cluster int // whose roots or managers it picks
 	N       int // counts from 1
 	Enclave string
 	Nodes   []int // ascending
@@ -33,15 +35,38 @@ type Target struct {
 func (k TargetKind) IsRoot() bool { return TargetRoot <= k && k <= TargetAllRoots }
 
 // IsRoot reports whether the target picks roots.
-func (t Target) IsRoot() bool { return t.Kind.IsRoot() }
+func (t Target) IsRoot() bool { return t.Kind.IsRoot() || t.Kind == TargetHall }
 
 var namedTargets = map[TargetKind]string{
 	TargetLeader: "root:leader", TargetFollower: "root:follower",
 	TargetAllRoots: "root:all", TargetAllManagers: "manager:all",
 }
 
-// ParseTarget reads a hostlist, root:WHICH or manager:WHICH.
+// ParseTarget reads a hostlist, root:WHICH or manager:WHICH. With halls, those two
+// follow a hall's name and a slash, and it also reads site:WHICH and hall:NAME.
 func (m *Machine) ParseTarget(s string) (Target, error) {
+	if len(m.Halls) == 0 || !strings.Contains(s, ":") {
+		return m.parseInCluster(s)
+	}
+	if name, isHall := strings.CutPrefix(s, "hall:"); isHall && m.IsHall(name) {
+		return Target{Kind: TargetHall, Cluster: m.hallNumber(name), Nodes: m.Halls[m.hallNumber(name)-1].Nodes}, nil
+	}
+	cluster, own := EveryHall, s
+	if which, ofSite := strings.CutPrefix(s, "site:"); ofSite {
+		cluster, own = Top, "root:"+which
+	} else if name, rest, _ := strings.Cut(s, "/"); m.IsHall(name) {
+		cluster, own = m.hallNumber(name), rest
+	}
+	t, err := m.parseInCluster(own)
+	t.Cluster = cluster
+	if needsNoHall := t.Kind == TargetAllRoots || t.Kind == TargetAllManagers || t.Kind == TargetEnclaveManager; err == nil && (cluster != EveryHall || needsNoHall) {
+		return t, nil
+	}
+	return Target{}, fmt.Errorf("no such target as %.40q: with halls, use a hostlist, site:leader, site:all, site:1 to site:%d, hall:NAME, manager:ENCLAVE, "+
+		"or a hall's own as in %[3]s/root:leader and %[3]s/manager:1", s, m.Roots, m.Halls[0].Name)
+}
+
+func (m *Machine) parseInCluster(s string) (Target, error) {
 	for kind, name := range namedTargets {
 		if s == name {
 			return Target{Kind: kind}, nil
@@ -67,6 +92,19 @@ func (m *Machine) ParseTarget(s string) (Target, error) {
 
 // FormatTarget writes what ParseTarget reads.
 func (m *Machine) FormatTarget(t Target) string {
+	switch own := m.formatInCluster(t); {
+	case t.Kind == TargetHall:
+		return "hall:" + m.Halls[t.Cluster-1].Name
+	case len(m.Halls) == 0 || t.Kind == TargetNodes || t.Cluster == EveryHall:
+		return own
+	case t.Cluster == Top:
+		return "site:" + strings.TrimPrefix(own, "root:")
+	default:
+		return m.Halls[t.Cluster-1].Name + "/" + own
+	}
+}
+
+func (m *Machine) formatInCluster(t Target) string {
 	switch t.Kind {
 	case TargetNodes:
 		return m.Hostlist(t.Nodes)

@@ -29,6 +29,8 @@ func (p *parser) value(node *yaml.Node, into any) error {
 		return p.each(node, p.nodeType)
 	case *[]Circuit:
 		return p.circuits(node)
+	case *[]Hall:
+		return p.halls(node)
 	case *[]Job:
 		return p.each(node, p.job)
 	case *[]Event:

@@ -24,7 +24,9 @@ type Counts map[string]int
 
 // playback carries out a scenario, and keeps the record that a lab would.
 type playback struct {
-	*world
+	*world   // of the top cluster
+	clusters []*playedCluster
+	allNodes []*node
 	scenario *scenario.Scenario
 	targets  *player.Targets
 	record   *record.Record
@@ -34,21 +36,34 @@ type playback struct {
 	names    map[string]*int
 }
 
+// playedCluster is the only cluster of a playback, or its site, or one of its halls.
+type playedCluster struct {
+	*world
+	*playback
+	number      int
+	own         *scenario.Scenario
+	nodesBefore int
+}
+
 // Play runs a scenario on a fast network and disks, with no limit on CPU. The seed
 // decides only the sensors' phases, the latencies and the random faults' details.
 func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, Counts, error) {
 	return newPlayback(s, seed, trace).play()
 }
 
-func newPlayback(s *scenario.Scenario, seed uint64, trace io.Writer) *playback {
+// layoutOf takes the scenario of one cluster.
+func layoutOf(s *scenario.Scenario) layout {
 	m := &s.Machine
+	if m.Nodes == 0 {
+		return siteLayout(m.Roots, m.Cap, s.Feed())
+	}
 	l := layout{roots: m.Roots, managers: m.Managers, nodesPerProcess: m.NodesPerProcess, ownAddresses: m.OwnAddresses}
 	for node := range m.Nodes {
 		l.nodes = append(l.nodes, m.NodeName(node+1))
 		l.sheets = append(l.sheets, m.Sheet(node+1))
 	}
 	l.genesis = state.Genesis{
-		Epoch: 1, Cap: m.Cap, Nodes: m.AllNodes(),
+		Epoch: 1, Cap: m.Cap, Nodes: m.AllNodes(), EnclavesBefore: m.EnclavesBefore(),
 		Limits: state.Limits{Min: m.Min, Max: m.Max, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs},
 		Feed:   s.Feed(), Device: m.Device, Hold: m.Hold(),
 	}
@@ -58,21 +73,55 @@ func newPlayback(s *scenario.Scenario, seed uint64, trace io.Writer) *playback {
 	for _, c := range m.Circuits {
 		l.genesis.Circuits = append(l.genesis.Circuits, state.ListedCircuit{Name: c.Name, Nodes: m.Hostlist(c.Nodes), Limit: c.Limit})
 	}
-	p := &playback{world: newWorld(seed, func(*world) layout { return l }), scenario: s, targets: player.NewTargets(m), record: record.New(s), names: map[string]*int{}}
-	for _, server := range append(processesOf(p.roots), processesOf(p.managers)...) {
-		server.costed = true
+	return l
+}
+
+func newPlayback(s *scenario.Scenario, seed uint64, trace io.Writer) *playback {
+	m, all := &s.Machine, newUniverse(seed)
+	p := &playback{scenario: s, targets: player.NewTargets(m), record: record.New(s), names: map[string]*int{}}
+	for i := range m.Clusters() {
+		c, prefix := &playedCluster{playback: p, number: i, own: s.Cluster(i), nodesBefore: len(p.allNodes)}, ""
+		if i != scenario.Top {
+			prefix = m.Halls[i-1].Name + "/"
+		}
+		c.world = all.newCluster(prefix, func(*world) layout { return layoutOf(c.own) })
+		for _, server := range append(processesOf(c.roots), processesOf(c.managers)...) {
+			server.costed = true
+		}
+		c.observers, p.clusters, p.allNodes = []observer{c}, append(p.clusters, c), append(p.allNodes, c.nodes...)
 	}
-	p.observers, p.trace = []observer{p}, trace
+	p.world, all.trace = p.clusters[scenario.Top].world, trace
+	if m.SiteRoundTrip > 0 {
+		p.impose(&rule{match: p.across, delay: m.SiteRoundTrip / 2})
+	}
 	for i, trace := range s.Traces(1, m.Nodes) {
-		p.nodes[i].device.SetDemand(0, model.Steady(trace.Idle()))
+		p.allNodes[i].device.SetDemand(0, model.Steady(trace.Idle()))
 	}
 	return p
 }
 
+// assemble starts the clusters, and reports whether every node has joined. A hall's nodes start once it is under the site.
+func (p *playback) assemble() bool {
+	p.startAll()
+	for i, h := range p.scenario.Machine.Halls {
+		for _, r := range p.clusters[i+1].roots {
+			r.start()
+		}
+		if !p.admit(p.clusters[i+1].world, h.Name, h.Base) {
+			return false
+		}
+	}
+	for _, c := range p.clusters {
+		c.startAll()
+	}
+	return p.await(joinLimit, func() bool {
+		return !slices.ContainsFunc(p.clusters, func(c *playedCluster) bool { return !c.serving() })
+	})
+}
+
 func (p *playback) play() (*record.Record, Counts, error) {
 	defer p.close()
-	p.startAll()
-	if !p.await(joinLimit, p.serving) && p.failure == nil {
+	if !p.assemble() && p.failure == nil {
 		return nil, nil, errors.New("the nodes did not all join")
 	}
 	p.begin()
@@ -94,11 +143,13 @@ func (p *playback) begin() {
 	for _, count := range p.names {
 		*count = 0
 	}
-	for _, r := range p.roots {
-		r.oldDisk = r.disk
-	}
 	p.startJobs()
-	p.scheduleNotices()
+	for _, c := range p.clusters {
+		for _, r := range c.roots {
+			r.oldDisk = r.disk
+		}
+		c.scheduleNotices()
+	}
 	for _, e := range p.scenario.Events {
 		p.after(e.At, func() {
 			if e.Do.IsRequest() {
@@ -129,9 +180,9 @@ func (p *playback) received(_, _ *process, _ wire.Message)  {}
 func (p *playback) handled(*process, wire.Message)          {}
 func (p *playback) extending(*node, uint64, device.Setting) {}
 
-func (p *playback) landed(n *node) {
+func (p *playedCluster) landed(n *node) {
 	s, settings := &n.setting, p.record.Settings
-	rows := &settings.Rows[n.number]
+	rows := &settings.Rows[p.nodesBefore+n.number]
 	if last := len(*rows) - 1; last >= 0 && (*rows)[last].At(p.now.Microseconds()) == s.Cap {
 		*p.counter("write that only renews")++
 	} else {
@@ -146,7 +197,7 @@ func (p *playback) landed(n *node) {
 	})
 }
 
-func (p *playback) committed(c state.Command, _ state.Result) {
+func (p *playedCluster) committed(c state.Command, _ state.Result) {
 	if c.Request != nil {
 		*p.counter("log entry of a request")++
 	} else {
@@ -158,5 +209,6 @@ func (p *playback) committed(c state.Command, _ state.Result) {
 	for _, e := range s.Enclaves {
 		line.Held[e.Name] = e.Held
 	}
-	p.record.Ledger = append(p.record.Ledger, line)
+	ledger := p.record.LedgerOf(p.number)
+	*ledger = append(*ledger, line)
 }

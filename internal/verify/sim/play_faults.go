@@ -5,14 +5,17 @@ import (
 
 	"wattlease/internal/root/consensus"
 	labLayout "wattlease/internal/verify/lab/layout"
+	"wattlease/internal/verify/player"
 	"wattlease/internal/verify/scenario"
 )
 
 // fault makes one of a scenario's faults, and records it.
 func (p *playback) fault(e *scenario.Event) {
-	p.targets.SawLeader(p.leader().id)
-	for _, enclave := range p.log.state.Enclaves {
-		p.targets.SawManager(enclave.Name, int(enclave.Manager.Manager))
+	for _, c := range p.clusters {
+		p.targets.SawLeader(c.number, c.leader().id)
+		for _, enclave := range c.log.state.Enclaves {
+			p.targets.SawManager(c.number, enclave.Name, int(enclave.Manager.Manager))
+		}
 	}
 	f, skipped := p.targets.Aim(e)
 	if skipped != nil {
@@ -42,10 +45,18 @@ func (p *playback) fault(e *scenario.Event) {
 	p.record.Faults = append(p.record.Faults, line)
 }
 
-// processesIn relies on a world's processes being in the order of the lab's endpoints.
 func (p *playback) processesIn(set labLayout.Set) (found []*process) {
+	places := player.Layout(&p.scenario.Machine)
 	for e := range set.All() {
-		found = append(found, p.processes[e])
+		cluster, n := places.ClusterOf(e)
+		switch role, _ := places.Role(e); role {
+		case labLayout.Root:
+			found = append(found, p.clusters[cluster].roots[n-1].self())
+		case labLayout.Manager:
+			found = append(found, p.clusters[cluster].managers[n-1].self())
+		case labLayout.Node:
+			found = append(found, p.clusters[cluster].nodes[n-1].self())
+		}
 	}
 	return found
 }

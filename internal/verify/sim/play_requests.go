@@ -21,7 +21,7 @@ func (p *playback) once(ready func() bool, f func()) {
 	}
 }
 
-func (p *playback) scheduleNotices() {
+func (p *playedCluster) scheduleNotices() {
 	listed, sent := p.log.state.Revision, map[*player.Notice]*request{}
 	isOver := func(n *player.Notice) bool {
 		if n == nil || p.now >= p.zero.Add(n.Until) {
@@ -42,14 +42,14 @@ func (p *playback) scheduleNotices() {
 			}
 		})
 	}
-	for _, n := range player.Notices(p.scenario, false) {
+	for _, n := range player.Notices(p.own, false) {
 		p.after(n.Due, func() { p.once(func() bool { return isOver(n.After) }, func() { send(n) }) })
 	}
 }
 
 // notice returns a notice's request. The list of time zero was made at revision listed.
-func (p *playback) notice(n *player.Notice, listed uint64) state.Request {
-	m, job := &p.scenario.Machine, n.Jobs[0]
+func (p *playedCluster) notice(n *player.Notice, listed uint64) state.Request {
+	m, job := &p.own.Machine, n.Jobs[0]
 	switch n.Kind {
 	case player.Started:
 		return state.Request{Kind: state.StartJob, Name: job.ID, Nodes: m.Hostlist(job.Nodes), Priority: job.Priority}
@@ -66,7 +66,11 @@ func (p *playback) notice(n *player.Notice, listed uint64) state.Request {
 // request plays one operator: it sends a change, and follows it until it is done.
 func (p *playback) request(e *scenario.Event) {
 	m, line := &p.scenario.Machine, len(p.record.Requests)
-	q := p.ask(state.Request{Kind: state.Kind(e.Do), Name: e.Circuit, Watts: e.Cap + e.Floor + e.Limit, Nodes: m.Hostlist(e.Nodes), To: e.To})
+	cluster, kind := p.clusters[m.ClusterFor(e.Do, e.Nodes, e.Circuit)], state.Kind(e.Do)
+	if m.IsHall(e.Circuit) {
+		kind = state.SetCap
+	}
+	q := cluster.ask(state.Request{Kind: kind, Name: e.Circuit, Watts: e.Cap + e.Floor + e.Limit, Nodes: m.Hostlist(e.Nodes), To: e.To})
 	p.record.Requests = append(p.record.Requests, record.NewRequest(m, e, p.now.Microseconds()))
 	givenUp := p.now.Add(min(player.Patience, p.scenario.Duration-e.At))
 	p.once(func() bool { return q.answered || p.now >= givenUp }, func() {
@@ -74,14 +78,14 @@ func (p *playback) request(e *scenario.Event) {
 		answer := answerTo(q)
 		answer.Record(&p.record.Requests[line])
 		if answer.Outcome == scenario.OK {
-			done := func() bool { return p.isDone(e.Do, answer.Revision) }
+			done := func() bool { return cluster.isDone(e.Do, answer.Revision) }
 			p.once(done, func() { p.record.Requests[line].DoneUS = new(p.now.Microseconds()) })
 		}
 	})
 }
 
 // isDone reports whether a change is enforced or, for a cap or a limit, the one that replaced it.
-func (p *playback) isDone(do scenario.Action, revision uint64) bool {
+func (p *playedCluster) isDone(do scenario.Action, revision uint64) bool {
 	outcome := p.log.state.Outcome(revision)
 	for player.Replaceable(do) && outcome.ReplacedBy != 0 && !outcome.Lost {
 		outcome = p.log.state.Outcome(outcome.ReplacedBy)

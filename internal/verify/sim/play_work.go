@@ -9,12 +9,12 @@ import (
 // startJobs gives the devices the scenario's demand, and keeps the work clocks of its synchronous jobs going.
 func (p *playback) startJobs() {
 	run := lockstep.New(p.scenario)
-	for i, n := range p.nodes {
+	for i, n := range p.allNodes {
 		n.device.SetDemand(p.zero, run.Demand(i, p.zero))
 	}
 	var tick func()
 	tick = func() {
-		run.Step(func(i int) float64 { return float64(p.nodes[i].device.Bound(p.now)) })
+		run.Step(func(i int) float64 { return float64(p.allNodes[i].device.Bound(p.now)) })
 		if !run.Over() {
 			p.after(lockstep.Tick, tick)
 		}

@@ -25,7 +25,8 @@ const (
 
 // Layout is a cluster's size and its machines.
 type Layout struct {
-	Roots, Managers, Nodes int
+	Roots, Managers, Nodes int   // in all clusters together
+	Halls                  []int // the last node of each; see clusters.go
 	NodesPerProcess        int
 	OwnAddresses           bool // each node has an address, and not each agent
 
@@ -70,8 +71,8 @@ func (l Layout) Process(e Endpoint) (first, last Endpoint) {
 	if role != Node {
 		return e, e
 	}
-	first = e - Endpoint((n-1)%l.NodesPerProcess)
-	return first, min(first+Endpoint(l.NodesPerProcess), Endpoint(l.Endpoints())) - 1
+	agent := l.groupOf(n, l.NodesPerProcess)
+	return l.Endpoint(Node, l.firstOf(agent, l.NodesPerProcess)), l.Endpoint(Node, l.firstOf(agent+1, l.NodesPerProcess)-1)
 }
 
 // MachineOf returns the index of the machine that runs e.
@@ -82,7 +83,7 @@ func (l Layout) MachineOf(e Endpoint) int {
 	case Manager:
 		return l.rootsOnly() + (n-1)%(len(l.Machines)-l.rootsOnly())
 	default:
-		return sort.Search(len(l.Machines), func(m int) bool { return l.agentsBefore(m+1) > (n-1)/l.NodesPerProcess })
+		return sort.Search(len(l.Machines), func(m int) bool { return l.agentsBefore(m+1) > l.groupOf(n, l.NodesPerProcess) })
 	}
 }
 
@@ -97,8 +98,7 @@ func (l Layout) rootsOnly() int {
 
 // agentsBefore counts the nodes' processes on the machines before m.
 func (l Layout) agentsBefore(m int) int {
-	processes := (l.Nodes + l.NodesPerProcess - 1) / l.NodesPerProcess
-	return processes * max(0, m-l.rootsOnly()) / (len(l.Machines) - l.rootsOnly())
+	return l.Agents() * max(0, m-l.rootsOnly()) / (len(l.Machines) - l.rootsOnly())
 }
 
 // nodesPerAddr returns how many neighbouring nodes share an address.
@@ -112,7 +112,7 @@ func (l Layout) nodesPerAddr() int {
 // addrsBefore counts the nodes' addresses on the machines before m.
 func (l Layout) addrsBefore(m int) int {
 	if l.OwnAddresses {
-		return min(l.agentsBefore(m)*l.NodesPerProcess, l.Nodes)
+		return l.firstOf(l.agentsBefore(m), l.NodesPerProcess) - 1
 	}
 	return l.agentsBefore(m)
 }
@@ -129,18 +129,9 @@ func (l Layout) LabAddr(m int) netip.AddrPort { return l.slotAddr(m, 0) }
 func (l Layout) Addr(e Endpoint) netip.AddrPort {
 	m, slot := l.MachineOf(e), 1+int(e)
 	if role, n := l.Role(e); role == Node {
-		slot = 1 + l.Roots + l.Managers + (n-1)/l.nodesPerAddr() - l.addrsBefore(m)
+		slot = 1 + l.Roots + l.Managers + l.groupOf(n, l.nodesPerAddr()) - l.addrsBefore(m)
 	}
 	return l.slotAddr(m, slot)
-}
-
-// RootAddrs returns every root's address, in order, as a cluster file has them.
-func (l Layout) RootAddrs() []string {
-	addrs := make([]string, l.Roots)
-	for i := range addrs {
-		addrs[i] = l.Addr(l.Endpoint(Root, i+1)).String()
-	}
-	return addrs
 }
 
 // At returns the first endpoint that listens on addr.
@@ -156,7 +147,7 @@ func (l Layout) At(addr netip.AddrPort) (Endpoint, bool) {
 		}
 		e := Endpoint(slot - 1)
 		if role, place := l.Role(e); role == Node {
-			e = l.Endpoint(Node, 1+(l.addrsBefore(m)+place-1)*l.nodesPerAddr())
+			e = l.Endpoint(Node, l.firstOf(l.addrsBefore(m)+place-1, l.nodesPerAddr()))
 		}
 		return e, true
 	}

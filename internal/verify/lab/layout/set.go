@@ -50,11 +50,12 @@ func (l Layout) Targets(m *scenario.Machine, set Set) []string {
 	names := []string{}
 	var nodes []int
 	for e := range set.All() {
+		cluster, own := l.ClusterOf(e)
 		switch role, n := l.Role(e); role {
 		case Root:
-			names = append(names, m.FormatTarget(scenario.Target{Kind: scenario.TargetRoot, N: n}))
+			names = append(names, m.FormatTarget(scenario.Target{Kind: scenario.TargetRoot, Cluster: cluster, N: own}))
 		case Manager:
-			names = append(names, m.FormatTarget(scenario.Target{Kind: scenario.TargetManager, N: n}))
+			names = append(names, m.FormatTarget(scenario.Target{Kind: scenario.TargetManager, Cluster: cluster, N: own}))
 		case Node:
 			nodes = append(nodes, n)
 		}

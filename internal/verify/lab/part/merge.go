@@ -135,7 +135,7 @@ func (m *merger) write() error {
 		for _, name := range record.Glob(l.dir, record.SettingsDir+"/*.csv") {
 			files.Go(func() error { return l.copySettings(m.out, name) })
 		}
-		for _, name := range record.Glob(l.dir, record.LedgerDir+"/*.jsonl") {
+		for _, name := range record.LedgerFiles(l.dir) {
 			files.Go(func() error { return l.copyLedger(m.out, name) })
 		}
 		requests, unread := record.ReadLog[record.Request](filepath.Join(l.dir, record.RequestsFile)) // only the reference has any
