@@ -84,7 +84,7 @@ func (s *site) startRoots() {
 	s.must(err)
 	s.Cleanup(release)
 	args := []string{s.binary, "init", s.cluster, "--nodes", "n[0001-0064]", "--cap", "150kW"}
-	for _, addr := range ports.RootAddrs() {
+	for _, addr := range ports.RootAddrs(0) {
 		args = append(args, "--roots", addr)
 	}
 	run(s.T, args...)

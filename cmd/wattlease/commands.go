@@ -27,6 +27,9 @@ type commands struct {
 	} `cmd:"" group:"Setting up" help:"Tell the cluster of Slurm's jobs, and of the nodes that it powers down and up."`
 	Version versionCommand `cmd:"" group:"Setting up" help:"Print the version."`
 
+	Site siteCommands     `cmd:"" group:"Several clusters on one feed" help:"Make a site, whose cap several clusters share as its halls, or join or leave one."`
+	Hall cli.HallCommands `cmd:"" group:"Several clusters on one feed" help:"List, add and remove a site's halls, or change one's base."`
+
 	Audit  auditCommand `cmd:"" group:"Trying and testing" help:"Check a run's record against the promises, and score it. Exits 0 if they held, 1 if one broke or a request missed its expect, and 2 if it cannot be judged."`
 	Demo   demoCommand  `cmd:"" group:"Trying and testing" help:"Start a real cluster on this machine, play a day on it, and audit it."`
 	Device struct {

@@ -9,27 +9,27 @@ import (
 	"sync"
 	"time"
 
-	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/cli"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/operator/slurm"
 )
 
-type slurmHookCommand struct{ cli.Connection }
+type slurmHookCommand struct{ controller }
 
 func (c *slurmHookCommand) Run(ctx context.Context) error {
-	roots, err := c.Client()
-	if err != nil {
-		return err
-	}
-	defer roots.Close()
 	// A mistake in the priorities is reported, but the job is still announced, as normal.
-	priorities, err := loadPriorities(c.Cluster)
-	return cli.ReportAfter(roots, errors.Join(err, slurm.Hook(ctx, roots, priorities, os.Getenv)), false)
+	priorities, mistake := c.priorities()
+	return unlessElsewhere(c.each(func(hall string, roots *client.Client) error {
+		err := errors.Join(mistake, slurm.Hook(ctx, roots, priorities, os.Getenv))
+		if hall != "" {
+			return err
+		}
+		return cli.ReportAfter(roots, err, false)
+	}))
 }
 
 type slurmReconcileCommand struct {
-	cli.Connection
+	controller
 	JSON  bool          `help:"Print one line of JSON."`
 	Watch time.Duration `help:"If there is a qos.yaml, stay this long, and reconcile again within 2s of each start whose QOS the hook was not told."`
 }
@@ -40,12 +40,7 @@ func (c *slurmReconcileCommand) Run(ctx context.Context) error {
 
 func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 	began := time.Now()
-	roots, err := c.Client()
-	if err != nil {
-		return err
-	}
-	defer roots.Close()
-	priorities, err := loadPriorities(c.Cluster)
+	priorities, err := c.priorities()
 	if err != nil {
 		return err
 	}
@@ -53,20 +48,39 @@ func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { warn(priorities.Check(ctx)...) })
-	done, err := slurm.Reconcile(ctx, roots, priorities)
-	if err != nil {
-		return err
-	}
-	c.print(done)
-	beside.Go(func() {
+	var printing sync.Mutex
+	var halls []slurm.Reconciled
+	return errors.Join(c.each(func(hall string, roots *client.Client) error {
+		done, err := slurm.Reconcile(ctx, roots, priorities)
+		if err != nil {
+			return err
+		}
+		printing.Lock()
+		if halls = append(halls, done); hall != "" { // most of the nodes that one hall lacks are in others
+			done.Hall, done.Warning = hall, slurm.Homeless(halls, len(c.halls()))
+		}
+		c.print(done)
+		printing.Unlock()
+		return followUp(ctx, roots, priorities, done, began.Add(c.Watch))
+	})...)
+}
+
+// followUp does what comes after a cluster has taken a list.
+func followUp(ctx context.Context, roots *client.Client, priorities slurm.Priorities, done slurm.Reconciled, watchUntil time.Time) error {
+	var dating sync.WaitGroup
+	defer dating.Wait()
+	dating.Go(func() {
 		if err := slurm.DateRuns(ctx, roots, priorities, done); err != nil {
 			warn(err.Error())
 		}
 	})
-	return slurm.Watch(ctx, roots, priorities, done, began.Add(c.Watch))
+	return slurm.Watch(ctx, roots, priorities, done, watchUntil)
 }
 
 func (c *slurmReconcileCommand) print(done slurm.Reconciled) {
+	if done.Hall != "" && !c.JSON {
+		fmt.Printf("hall %s: ", done.Hall)
+	}
 	switch {
 	case c.JSON:
 		_ = json.NewEncoder(os.Stdout).Encode(done) // as with Println, a closed output stops nothing
@@ -88,7 +102,7 @@ func warn(warnings ...string) {
 
 // slurmSwitch holds what both commands of power saving take.
 type slurmSwitch struct {
-	cli.Connection
+	controller
 	Nodes string        `arg:"" help:"The hostlist that Slurm gave. Nodes that are not registered are ignored."`
 	Wait  time.Duration `default:"25s" help:"When to give up. Keep it under SuspendTimeout, less the time that powering down takes."`
 }
@@ -97,14 +111,11 @@ func (c *slurmSwitch) run(ctx context.Context, do func(context.Context, *client.
 	if c.Wait <= 0 {
 		return errors.New("--wait must be above zero")
 	}
-	roots, err := c.Client()
-	if err != nil {
-		return cli.Report(err, false)
-	}
-	defer roots.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.Wait)
 	defer cancel()
-	return cli.ReportAfter(roots, do(ctx, roots, c.Nodes), false)
+	return errors.Join(c.each(func(_ string, roots *client.Client) error {
+		return cli.ReportAfter(roots, do(ctx, roots, c.Nodes), false)
+	})...)
 }
 
 type slurmOffCommand struct{ slurmSwitch }
@@ -114,11 +125,3 @@ func (c *slurmOffCommand) Run(ctx context.Context) error { return c.run(ctx, slu
 type slurmOnCommand struct{ slurmSwitch }
 
 func (c *slurmOnCommand) Run(ctx context.Context) error { return c.run(ctx, slurm.SwitchOn) }
-
-func loadPriorities(clusterPath string) (slurm.Priorities, error) {
-	config, err := cluster.Load(clusterPath)
-	if err != nil {
-		return slurm.Priorities{}, err
-	}
-	return slurm.LoadPriorities(config.Dir)
-}

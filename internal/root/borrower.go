@@ -17,11 +17,15 @@ import (
 // searchAfter is the silence after which all of the site's roots are asked, since another may lead by now.
 const searchAfter = 250 * time.Millisecond
 
+// complainAfter is the silence after which the site is asked to change its leader. That leaves time for an election before the loan is given up.
+const complainAfter = offers.GiveUpAfter / 3
+
 // borrower is the part of a hall's leader that plays a manager to the site. Its loan holds the
 // rules. It tells the site what the hall wants, and has the log keep what the site says of the base.
 type borrower struct {
 	leader *leader
 	loan   *offers.Loan
+	began  clock.Time
 	joined uint64 // names the state's Tie
 
 	offer wire.HallOffer // the newest
@@ -44,13 +48,14 @@ func (l *leader) followTie() {
 		l.borrower = nil
 		l.books.EndLoan()
 	case l.borrower == nil || l.borrower.joined != tie.Joined:
-		l.borrower = &borrower{leader: l, loan: l.books.Borrow(l.passed), joined: tie.Joined}
+		l.borrower = &borrower{leader: l, loan: l.books.Borrow(l.passed), began: l.passed, joined: tie.Joined}
 	}
 }
 
-// run names this leader to the site. It is a revision, so it rises across recoveries too.
-func (b *borrower) run() uint64 {
-	return max(b.leader.state.Base+b.leader.root.leadership.index, b.joined)
+// session names this leader to the site. Its Run is a revision, so it rises across recoveries too.
+func (b *borrower) session() wire.Session {
+	s := b.leader.state
+	return wire.Session{Manager: s.Tie.Holder, Run: max(s.Base+b.leader.root.leadership.index, b.joined)}
 }
 
 func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffer) {
@@ -58,7 +63,7 @@ func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffe
 		return
 	}
 	l, tie := b.leader, b.leader.state.Tie
-	if m.HallID != tie.HallID || m.Offer.Run != b.run() || m.Offer.Leader.Epoch < tie.Base.Version.Epoch {
+	if m.HallID != tie.HallID || m.Offer.Session != b.session() || m.Offer.Leader.Epoch < tie.Base.Version.Epoch {
 		return
 	}
 	usable := m.Base.Watts != 0 && tie.Base.Watts != 0 && !tie.Leaving && b.linger().Within(tie.Known)
@@ -165,11 +170,11 @@ func (b *borrower) summarize(now clock.Time) clock.Time {
 	}
 	b.told, b.holding = b.demand, holding
 	b.last = wire.HallSummary{
-		HallID: s.Tie.HallID, Terms: terms, Summary: b.loan.Renew(now, l.root.barriers),
+		HallID: s.Tie.HallID, Terms: terms, Summary: b.loan.Renew(now, l.root.barriers), Unanswered: b.silence(now) > complainAfter,
 		Nodes: uint32(s.NodeCount()), Jobs: uint32(s.JobCount()), Ceiling: s.Ceiling(), Alone: b.loan.Stage() == offers.Alone,
 	}
 	m := &b.last.Summary
-	m.Run, m.Roster, m.Totals, m.Unproven, m.Uses = b.run(), s.Revision, l.totals(now), b.unproven(), []wire.Use{b.use(now)}
+	m.Session, m.Roster, m.Totals, m.Unproven, m.Uses = b.session(), s.Revision, l.totals(now), b.unproven(), []wire.Use{b.use(now)}
 	if urgent {
 		m.Urgent, b.urgent = true, 0
 	}
@@ -187,6 +192,8 @@ func (b *borrower) due() clock.Time {
 		return sent.Sent.Add(lease.RootRenewal)
 	}
 }
+
+func (b *borrower) silence(now clock.Time) time.Duration { return now.Sub(max(b.heard, b.began)) }
 
 func (b *borrower) hearsSite(now clock.Time) bool {
 	return b.heard != 0 && now.Sub(b.heard) < searchAfter
@@ -245,5 +252,5 @@ func (b *borrower) view(now clock.Time) *LoanView {
 	}
 	l := b.leader
 	held := l.cap.Headroom()-l.headroom() > allocate.Rounding(l.cap.claims)
-	return &LoanView{b.loan.Stage(), b.loan.Watts(), now.Sub(max(b.heard, l.elected)), held}
+	return &LoanView{b.loan.Stage(), b.loan.Watts(), b.silence(now), held}
 }

@@ -56,8 +56,9 @@ type tenure struct {
 	evidence  evidence
 
 	// Only a hall has these.
-	terms wire.HallTerms // as last heard
-	hall  HallView
+	terms      wire.HallTerms // as last heard
+	unanswered bool           // as last heard
+	hall       HallView
 }
 
 // whole returns the enclave's line under the cap.

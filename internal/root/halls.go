@@ -8,6 +8,8 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
 )
 
@@ -34,10 +36,10 @@ func (s stranger) view(now clock.Time) string {
 }
 
 func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire.HallSummary) {
-	report := state.HallReport{HallID: m.HallID, Leader: m.Summary.Run, Terms: m.Terms}
+	report := state.HallReport{HallID: m.HallID, Leader: m.Summary.Session, Terms: m.Terms}
 	e := l.byName[m.Hall]
 	known := e != nil && e.Hall.Serial == m.Serial
-	inOffice := known && e.Fence != 0 && e.Manager.Run == report.Leader
+	inOffice := known && e.Fence != 0 && e.Manager == report.Leader
 	if inOffice && m.Summary.Renewal.Number <= e.tenure.summary.Renewal.Number {
 		return
 	}
@@ -45,7 +47,7 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	if l.state.TakesReport(&report) || inOffice && m.Terms != e.tenure.terms {
 		l.next.addReport(report)
 		l.news = true
-	} else if !known && !m.Terms.Left {
+	} else if (!known || e.Manager.Manager != report.Leader.Manager) && !m.Terms.Left {
 		l.stranger = stranger{m.Hall, now}
 	}
 	if !inOffice {
@@ -54,12 +56,30 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	summary := m.Summary
 	summary.Tenure = e.tenure.Tenure // so a hall can speak for no other
 	e.receiveSummary(now, from, &summary)
-	e.tenure.terms, e.tenure.hall = m.Terms, HallView{int(m.Nodes), int(m.Jobs), m.Ceiling, m.Alone}
+	e.tenure.terms, e.tenure.unanswered, e.tenure.hall = m.Terms, m.Unanswered, HallView{int(m.Nodes), int(m.Jobs), m.Ceiling, m.Alone}
+}
+
+// hearComplaint notes, on any of a site's roots, that a hall gets no answer from the leader.
+func (r *Root) hearComplaint(now clock.Time, m *wire.HallSummary) {
+	e := r.state.Enclave(m.Hall)
+	if m.Unanswered && e != nil && e.Hall.Serial == m.Serial && e.Manager.Manager == m.Summary.Manager {
+		r.complained = now
+	}
+}
+
+// siteStanding has a leader that misses a hall hand over to a follower that hears it.
+func (r *Root) siteStanding(now clock.Time) consensus.Standing {
+	missed := func(e *enclave) bool { return !e.Hall.Outside() && (!e.heardLately(now) || e.tenure.unanswered) }
+	l := r.leader
+	return consensus.Standing{
+		Newcomer: r.complained != 0 && now.Sub(r.complained) < offers.Silence,
+		Deaf:     l != nil && now.Sub(l.elected) > complainAfter && slices.ContainsFunc(l.enclaves, missed),
+	}
 }
 
 // addReport keeps the newest report of each of a hall's leaders.
 func (b *batch) addReport(r state.HallReport) {
-	older := func(o state.HallReport) bool { return o.HallID == r.HallID && o.Leader <= r.Leader }
+	older := func(o state.HallReport) bool { return o.HallID == r.HallID && o.Leader == r.Leader }
 	b.update.Halls = append(slices.DeleteFunc(b.update.Halls, older), r)
 }
 

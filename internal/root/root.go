@@ -88,7 +88,8 @@ type Root struct {
 	aside  aside
 	err    error
 
-	hearing hearing
+	hearing    hearing
+	complained clock.Time // when a hall last said that the site does not answer; 0 for never
 
 	leadership *leadership // nil unless it leads
 	leader     *leader     // nil until its first Step as the leader of a created cluster
@@ -227,6 +228,8 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		return
 	}
 	switch m := m.(type) {
+	case *wire.HallSummary:
+		r.hearComplaint(now, m)
 	case *wire.Announce:
 		r.receiveAnnounce(now, from, m)
 		return
@@ -264,10 +267,7 @@ func (r *Root) Step(now clock.Time) clock.Time {
 
 func (r *Root) step(now clock.Time) clock.Time {
 	r.hearing.step(now)
-	agents := &r.hearing.newcomers
-	r.log.Stand(consensus.Standing{
-		Favour: r.favour.Count(now), Newcomer: agents.neglected(r.hearing.Time, r.state), Deaf: agents.deaf(r.hearing.Time),
-	})
+	r.log.Stand(r.standing(now))
 	s := r.leadership
 	if s == nil {
 		r.hearing.recovery.quiet(now, r.state) // a follower only counts
@@ -283,6 +283,16 @@ func (r *Root) step(now clock.Time) clock.Time {
 		r.leader.callNewcomer()
 	}
 	return min(r.leader.step(now), s.step(now))
+}
+
+func (r *Root) standing(now clock.Time) consensus.Standing {
+	if r.state.IsSite {
+		return r.siteStanding(now)
+	}
+	agents := &r.hearing.newcomers
+	return consensus.Standing{
+		Favour: r.favour.Count(now), Newcomer: agents.neglected(r.hearing.Time, r.state), Deaf: agents.deaf(r.hearing.Time),
+	}
 }
 
 // Submit saves a request. done is called once, and must not call the Root.

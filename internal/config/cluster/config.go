@@ -42,6 +42,7 @@ type Config struct {
 	Circuits    []Circuit
 	EnclaveSize int
 	FollowJobs  bool
+	IsSite      bool // it has halls and no nodes, so of the fields above only Roots, Cap and Feed count
 	AdminHash   TokenHash
 
 	// Dir holds the cluster file, and the keys that this machine needs.
@@ -106,6 +107,8 @@ func (c *Config) Complete() error {
 		}
 	}
 	switch {
+	case c.IsSite:
+		return nil
 	case c.Min <= 0:
 		return faultIn("min", "must be above zero")
 	case c.Max <= c.Min:

@@ -16,7 +16,7 @@ func Create(c Config) (created *Config, adminToken string, err error) {
 	if err := c.Complete(); err != nil {
 		return nil, "", err
 	}
-	if _, err := c.NodeNames(); err != nil {
+	if _, err := c.NodeNames(); err != nil && !c.IsSite {
 		return nil, "", err
 	}
 	adminToken, c.AdminHash = NewToken()
@@ -47,6 +47,9 @@ func Create(c Config) (created *Config, adminToken string, err error) {
 		{caName, ca, 0o644},
 		{fileName, document, 0o644}, // last, so that a half-written directory does not load
 	} {
+		if c.IsSite && filepath.Dir(f.name) == managersDir {
+			continue
+		}
 		if err := writeNew(filepath.Join(c.Dir, f.name), f.data, f.mode); err != nil {
 			return nil, "", err
 		}

@@ -18,6 +18,7 @@ import (
 const (
 	fileName      = "cluster.yaml"
 	formatVersion = 1
+	siteKey       = "site"
 	maxFileSize   = 16 << 20
 )
 
@@ -31,7 +32,19 @@ type field struct {
 // version is the file's format. It refuses any but this program's.
 type version int
 
+// fields returns those of a cluster's file, or of a site's.
 func (c *Config) fields() []field {
+	if !c.IsSite {
+		return c.clusterFields()
+	}
+	forNodes := func(f field) bool {
+		return !slices.Contains([]string{"version", "roots", "cap", "feed", "admin_token_sha256"}, f.key)
+	}
+	isSite := field{key: siteKey, value: &c.IsSite, comment: "A site has halls and no nodes. Its roots read the rest once, when it is created."}
+	return slices.Insert(slices.DeleteFunc(c.clusterFields(), forNodes), 2, isSite)
+}
+
+func (c *Config) clusterFields() []field {
 	return []field{
 		{key: "version", value: new(version(formatVersion)), comment: "The same file goes on every machine. It holds no secret."},
 		{key: "roots", value: &c.Roots, comment: "Each root serves UDP and TCP on its one port."},
@@ -95,6 +108,9 @@ func (c *Config) parse(data []byte) error {
 	}
 	if len(documents) == 0 || documents[0].Content[0].Kind != yaml.MappingNode {
 		return errors.New("this is not a cluster file; `wattlease init` writes one")
+	}
+	for pair := range slices.Chunk(documents[0].Content[0].Content, 2) {
+		c.IsSite = c.IsSite || pair[0].Value == siteKey && pair[1].Value == "true"
 	}
 	lines, err := decodeFields(documents[0].Content[0], c.fields())
 	if err != nil {

@@ -29,6 +29,9 @@ const (
 	ownerOnly = 0o600
 )
 
+// HallsDir may hold a directory for each of a site's halls, for a client that serves them all.
+const HallsDir = "halls"
+
 // CAFile returns the path of the certificate that clients must trust.
 func (c *Config) CAFile() string { return filepath.Join(c.Dir, caName) }
 

@@ -286,11 +286,12 @@ type RevokeToken struct {
 
 // Saved answers a change that a majority of roots has on disk, or a dry run.
 type Saved struct {
-	Revision uint64   `json:"revision" doc:"Of the change; for a dry run, the one to pass as if_revision"`
-	Preview  *Preview `json:"preview,omitempty" doc:"Set for a dry run, which saves nothing"`
-	Note     string   `json:"note,omitempty" doc:"Set if the request looks like a slip, though it is valid"`
-	Key      string   `json:"key,omitempty" doc:"Set for a rotation: the text of the node's new key file"`
-	Ignored  int      `json:"ignored,omitempty" doc:"Set for a list of jobs: how many of those that run have no registered node"`
+	Revision     uint64   `json:"revision" doc:"Of the change; for a dry run, the one to pass as if_revision"`
+	Preview      *Preview `json:"preview,omitempty" doc:"Set for a dry run, which saves nothing"`
+	Note         string   `json:"note,omitempty" doc:"Set if the request looks like a slip, though it is valid"`
+	Key          string   `json:"key,omitempty" doc:"Set for a rotation: the text of the node's new key file"`
+	Unregistered string   `json:"unregistered,omitempty" doc:"Set for a list of jobs: a hostlist of the running jobs' nodes that are not registered"`
+	Ignored      int      `json:"ignored,omitempty" doc:"Set for a list of jobs: how many of those that run have no registered node"`
 }
 
 // Preview estimates what a change would do if the nodes' wants stayed as they are.
@@ -303,6 +304,7 @@ type Preview struct {
 	DrawAfterW  int64    `json:"draw_after_w"`
 	Silent      int      `json:"silent" doc:"Nodes that do not answer. They are counted at their floors"`
 	Effects     []Effect `json:"effects" doc:"Losses, then gains; the largest of each first"`
+	OfSite      bool     `json:"of_site,omitempty" doc:"A site knows no jobs, so effects is empty"`
 	Hidden      bool     `json:"hidden,omitempty" doc:"The token may not read jobs, so effects and circuits are left empty"`
 
 	Circuits []CircuitEffect `json:"circuits,omitempty" doc:"Those whose limits the change sets, and those that would start or stop binding; at most 100"`

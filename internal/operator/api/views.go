@@ -64,6 +64,9 @@ type Status struct {
 	Jobs        int       `json:"jobs"`
 	Circuits    int       `json:"circuits"`
 	Binding     int       `json:"binding" doc:"Circuits whose own limits hold nodes back"`
+	IsSite      bool      `json:"is_site,omitempty" doc:"It has halls. Its floors are their bases, and its enclaves the halls themselves"`
+	Halls       []Hall    `json:"halls,omitempty"`
+	Site        *Site     `json:"site,omitempty" doc:"Set if the cluster is a hall"`
 	Roots       []Root    `json:"roots"`
 	Managers    []Manager `json:"managers"`
 	Agents      []Agents  `json:"agents" doc:"The commonest versions first, and at most 20"`
@@ -241,7 +244,7 @@ type Why struct {
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,limit,ramp,circuit,floors,hardware,catching_up,departing,probation,silent,held,key,off,unregistered,no_manager,moving,hold_off,stalled,no_lease"`
+	Code  string `json:"code" enum:"none,cap,limit,site,ramp,circuit,floors,hardware,catching_up,departing,probation,silent,held,key,off,unregistered,no_manager,moving,hold_off,stalled,no_lease"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`

@@ -18,6 +18,7 @@ func (s *server) registerChanges() {
 		r.Watts, r.Ramp = power.Watts(in.CapW), power.Rate(in.RampWPerMin)
 	})
 	s.registerSchedule()
+	s.registerHalls()
 	s.registerRuns()
 	post(s, "/v1/feed", state.SetFeed, "Say what the building delivers, which no cap may pass", admins, func(in *api.SetFeed, r *state.Request) {
 		r.Watts = power.Watts(in.FeedW)

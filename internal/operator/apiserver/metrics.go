@@ -214,6 +214,7 @@ func collectCluster(out emitter, s api.Status, now time.Time) {
 	gauge(out, "cap_enforced_watts", "The lowest ceiling that is known to hold, and at least the present one.", s.EnforcedW)
 	flag(out, "ceiling_in_force", "Whether the cap and the named limits are enforced.", s.Standing == api.Enforced)
 	collectSchedule(out, s)
+	collectHalls(out, s)
 	gauge(out, "feed_watts", "What the building delivers, and so the highest cap.", s.FeedW)
 	gauge(out, "floors_watts", "Reserved for floors.", s.FloorsW)
 	gauge(out, "held_watts", "The most that the enclaves may have above their floors.", s.HeldW)

@@ -37,8 +37,10 @@ func (s *server) noteUnregistered(ctx context.Context, jobs []api.JobNotice, sav
 			}
 		}
 		if affected > 0 {
+			names := slices.Sorted(maps.Keys(unknown))
+			saved.Unregistered = hostlist.Compress(names)
 			saved.Note = fmt.Sprintf("these nodes of %s are not registered, and so get no priority and no bill: %s; if they should, `wattlease node list` must have the same names",
-				text.Count(affected, "running job", "running jobs"), hostlist.Brief(slices.Sorted(maps.Keys(unknown))))
+				text.Count(affected, "running job", "running jobs"), hostlist.Brief(names))
 		}
 		return nil
 	})

@@ -20,6 +20,7 @@ func printPreview(p printer, saved api.Saved) {
 	}
 	printCircuitEffects(p, preview.Circuits, shown)
 	switch {
+	case preview.OfSite: // which knows no jobs
 	case preview.Hidden:
 		p.linef("this token may not see which jobs would lose or gain power")
 	case len(preview.Effects) == 0:

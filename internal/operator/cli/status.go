@@ -59,13 +59,11 @@ func printStatus(p printer, s api.Status) {
 	printSchedule(p, s.Schedule)
 	p.row("feed", exact(s.FeedW))
 	p.row("draw", describeDraw(s))
-	p.row("floors", fmt.Sprintf("%s reserved; %s held above them", about(s.FloorsW), about(s.HeldW)))
-	p.row("nodes", describeNodes(s))
-	if s.Circuits > 0 {
-		p.row("circuits", fmt.Sprintf("%d, of which %d hold nodes back", s.Circuits, s.Binding))
+	if s.IsSite {
+		p.row("bases", fmt.Sprintf("%s reserved; %s lent above them", about(s.FloorsW), about(s.HeldW)))
+	} else {
+		printMachine(p, s)
 	}
-	p.row("jobs", s.Jobs)
-	p.row("managers", describeManagers(s.Managers))
 	roots := make([]string, len(s.Roots))
 	for i, root := range s.Roots {
 		roots[i] = fmt.Sprintf("%d %s", root.ID, root.State)
@@ -84,6 +82,23 @@ func printStatus(p printer, s api.Status) {
 		p.row("pending", line)
 	}
 	printWarnings(p, s.Warnings)
+	if s.IsSite {
+		p.linef("")
+		printHalls(p, s.Halls)
+	}
+}
+
+func printMachine(p printer, s api.Status) {
+	if s.Site != nil {
+		p.row("site", describeSite(s.Site))
+	}
+	p.row("floors", fmt.Sprintf("%s reserved; %s held above them", about(s.FloorsW), about(s.HeldW)))
+	p.row("nodes", describeNodes(s))
+	if s.Circuits > 0 {
+		p.row("circuits", fmt.Sprintf("%d, of which %d hold nodes back", s.Circuits, s.Binding))
+	}
+	p.row("jobs", s.Jobs)
+	p.row("managers", describeManagers(s.Managers))
 }
 
 // printWarnings has one row called "warning" for each trouble, with all of its codes. The warnings that are part of it come beneath.

@@ -16,6 +16,7 @@ import (
 // model is a copy of the machine that a preview may change.
 type model struct {
 	cap, ceiling power.Watts
+	site         power.Watts // what a hall's site lets it have now; power.Max if that does not bind
 	floors       power.Watts
 	outside      power.Watts            // those of them that are no member's
 	aside        power.Watts            // what is kept for machines that ignore their grants
@@ -39,7 +40,7 @@ type modelCircuit struct {
 }
 
 func (d *Detail) model() *model {
-	m := &model{cap: d.Cap, ceiling: d.Ceiling(), floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
+	m := &model{cap: d.Cap, ceiling: d.Ceiling(), site: d.siteCeiling(), floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
 	m.aside, m.asides = d.overdraws.SetAside, d.asides
 	for member, jobs := range d.newJobs {
 		m.members[d.places[member.name]].nodeJobs = jobs
@@ -255,7 +256,7 @@ func (m *model) draws() []power.Watts {
 	for _, c := range innerFirst {
 		m.holdUnder(c, needs)
 	}
-	draws := allocate.Share(needs, max(m.ceiling-m.floors-m.aside-held, 0))
+	draws := allocate.Share(needs, max(min(m.ceiling, m.site)-m.floors-m.aside-held, 0))
 	for _, c := range innerFirst {
 		c.binds = c.binds && c.isFull(draws)
 	}

@@ -21,6 +21,9 @@ const (
 // the change. Both sides come from the model, since measured draws would also show
 // whichever jobs were in the middle of a swing.
 func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
+	if d.IsSite {
+		return d.previewSite(r)
+	}
 	before, after := d.model(), d.after(r, names)
 	d.compareRamps(before, after, r)
 	preview := &api.Preview{Summary: Describe(r), CapW: int64(after.cap), CeilingW: int64(after.ceiling), FloorsW: int64(after.floors), Effects: []api.Effect{}}

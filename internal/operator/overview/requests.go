@@ -44,7 +44,7 @@ func Describe(r *state.Request) string {
 	case state.RevokeToken:
 		return "revoke the token " + r.Name
 	}
-	return cmp.Or(describeNodesRequest(r), describeWiring(r), describeScheduling(r), string(r.Kind))
+	return cmp.Or(describeNodesRequest(r), describeWiring(r), describeScheduling(r), describeHallRequest(r), string(r.Kind))
 }
 
 // describeNodesRequest returns "" for a request that is not about nodes or enclaves.

@@ -76,6 +76,7 @@ func sumOfMaxima(s *state.State) (most power.Watts) {
 type enclave struct {
 	root.EnclaveView
 	manager     wire.Session
+	hall        *state.Hall // nil unless the cluster is a site
 	offer, held power.Watts
 	nodes       int
 	heard       time.Time // when Totals were current
@@ -114,7 +115,8 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		}
 		summary.settle = max(summary.settle, e.Settle())
 		summary.Excess += view.Totals.Excess
-		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager, e.Offer, e.Held, len(e.Members), summary.Time})
+		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager, e.Hall, e.Offer, e.Held, len(e.Members) + view.Hall.Nodes, summary.Time})
+		summary.jobs += view.Hall.Jobs
 	}
 	summary.circuitCounts, summary.breaches = countCircuits(now, r, summary.view.Level, summary.sightings), summary.captureBreaches(s)
 	holds := r.SilentHolds(now)
@@ -150,11 +152,14 @@ func viewOf(e *state.Enclave, position int, all root.View) root.EnclaveView {
 			return view
 		}
 	}
-	most := e.Held
+	most, hall := e.Held, root.HallView{}
+	if e.Hall != nil && position < len(all.Enclaves) && !e.Hall.Outside() {
+		most, hall.Nodes = most+e.Hall.Floors(), all.Enclaves[position].Hall.Nodes
+	}
 	for _, n := range e.Members {
 		most += n.Published
 	}
-	return root.EnclaveView{Name: e.Name, Totals: wire.Totals{Setting: most, Want: most, Unmeasured: most}}
+	return root.EnclaveView{Name: e.Name, Totals: wire.Totals{Setting: most, Want: most, Unmeasured: most}, Hall: hall}
 }
 
 // CaptureWaiting lists the nodes that the change saved at a revision waits for.
@@ -247,6 +252,9 @@ func (s *Summary) EnclaveTotals() []api.Enclave {
 	enclaves := make([]api.Enclave, len(s.enclaves))
 	for i, e := range s.enclaves {
 		enclaves[i] = api.Enclave{Name: e.Name, Manager: int(e.manager.Manager), Usage: e.usage(), OfferW: int64(e.offer), HeldW: int64(e.held)}
+		if e.hall != nil {
+			enclaves[i].Manager = 0
+		}
 	}
 	return enclaves
 }
@@ -274,6 +282,7 @@ func (s *Summary) Status(around Surroundings) api.Status {
 		MinW: int64(s.Min), MaxW: int64(s.Max), Enclaves: len(s.enclaves), Off: s.off, Jobs: s.jobs, Circuits: s.circuits, Binding: s.binding,
 		Roots: around.Roots, Managers: s.describeManagers(), Agents: s.describeVersions(), Pending: s.describePending(),
 	}
+	status.IsSite, status.Halls, status.Site = s.IsSite, s.describeHalls(), s.describeSite()
 	status.Warnings = s.warnings(status, around)
 	return status
 }

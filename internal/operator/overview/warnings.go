@@ -34,7 +34,12 @@ func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning
 	s.warnOfManagers(&w)
 	warnOfUpgrade(&w, s.view, around.Roots)
 	s.warnOfHolds(&w)
-	s.warnOfSilence(&w, status)
+	if s.IsSite {
+		s.warnOfHalls(&w)
+	} else {
+		s.warnOfSite(&w, status.Site)
+		s.warnOfSilence(&w, status)
+	}
 	s.warnOfChanges(&w, status)
 	s.warnOfScheduler(&w)
 	return w.Describe()
@@ -45,6 +50,8 @@ func (s *Summary) warnOfCap(w *warning.List) {
 	case s.capUnnamed:
 		w.Add(warning.CapUnnamed, "the roots were recovered and may have lost a lowering, so all nodes stay at their floors until you name the cap "+
 			"with `wattlease cap set`. The last one known was %v", s.FormerCap)
+	case s.Floors > s.Ceiling() && !s.Recovering && s.IsSite:
+		w.Add(warning.FloorsOverCap, "the halls' bases, %v, pass %s, and no hall can be held under its base: lower some with `wattlease hall base`", s.Floors, s.describeCeiling())
 	case s.Floors > s.Ceiling() && !s.Recovering:
 		passed := "the cap"
 		if s.Ceiling() < s.Cap {
@@ -52,6 +59,9 @@ func (s *Summary) warnOfCap(w *warning.List) {
 		}
 		w.Add(warning.FloorsOverCap, "the reserved floors, %v, pass %s by %v, so all nodes stay at their floors: "+
 			"lower some floors, power nodes down and say `wattlease node off`, or raise %s", s.Floors, passed, s.Floors+s.Schedule.Loaded-s.Gross(), s.grossNoun())
+	}
+	if s.IsSite {
+		return
 	}
 	if s.Recovering {
 		w.Add(warning.HoldOff, "the roots were recovered, so all nodes stay at their floors until no new agent has been heard for about 12 s. "+

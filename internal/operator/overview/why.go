@@ -59,7 +59,7 @@ func atHighest(watts power.Watts, r datasheet.Range) bool { return watts >= r.Ma
 func (d *Detail) limitOf(m *member) limit {
 	l := limit{code: d.limitCode(m)}
 	switch l.code {
-	case "cap", "limit", "circuit":
+	case "cap", "limit", "circuit", "site":
 		l.priority, l.limits = priorityOf(d.jobOf(m)), m.limits
 	case "hardware":
 		l.limits = m.limits
@@ -141,6 +141,8 @@ func (d *Detail) shortageCode(m *member) string {
 		return "circuit"
 	case d.view.Ramping:
 		return "ramp"
+	case d.siteBinds():
+		return "site"
 	case d.BindingLimit() != "":
 		return "limit"
 	}
@@ -153,6 +155,9 @@ func (d *Detail) explain(l limit) string {
 	}
 	if l.uncertain {
 		return unseenText
+	}
+	if l.code == "site" {
+		return d.explainSite(l)
 	}
 	if l.code != "cap" && l.code != "limit" {
 		return map[string]string{

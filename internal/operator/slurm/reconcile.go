@@ -20,12 +20,14 @@ const maxMissedStarts = 10_000
 
 // Reconciled describes a list that the roots have taken.
 type Reconciled struct {
+	Hall    string `json:"hall,omitempty"`    // set by a caller that serves several
 	Jobs    int    `json:"jobs"`              // that run on registered nodes
 	Ignored int    `json:"ignored,omitempty"` // running jobs that have no registered node
 	Warning string `json:"-"`                 // names the nodes that are not registered
 
-	listed map[string]string // the priorities of those that run, by id
-	queue  []queuedJob
+	listed       map[string]string // the priorities of those that run, by id
+	queue        []queuedJob
+	unregistered string // a hostlist
 }
 
 // Reconcile makes the roots' list of jobs that of squeue. If squeue fails or may hide jobs, nothing is changed.
@@ -56,6 +58,7 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconci
 	omitKnown(&list, known)
 	saved, err := roots.ReconcileJobs(ctx, list)
 	done := Reconciled{Jobs: len(list.Jobs) - saved.Ignored, Ignored: saved.Ignored, Warning: saved.Note, listed: map[string]string{}, queue: queue}
+	done.unregistered = saved.Unregistered
 	for _, j := range list.Jobs {
 		done.listed[j.ID] = j.Priority
 	}

@@ -13,6 +13,7 @@ var (
 	OverdrawsOverLimit = declare("overdraws_over_limit", page)
 	FloorsOverCap      = declare("floors_over_cap", page)
 	FloorsOverLimit    = declare("floors_over_limit", page)
+	HallUncounted      = declare("hall_uncounted", page)
 
 	// Nodes are held at their floors, or a lowering does not take effect.
 	LeasesStopped    = declare("leases_stopped", page)
@@ -38,6 +39,9 @@ var (
 	RecordsUnwritten = declare("records_unwritten", ticket, RootDiskStalled)
 
 	// Some watts go unused, or a limit is at risk later.
+	HallCutOff            = declare("hall_cut_off", ticket, HoldOff)
+	SiteUnheard           = declare("site_unheard", ticket)
+	FloorsOverBase        = declare("floors_over_base", ticket, HoldOff)
 	DevicesDeparting      = declare("devices_departing", ticket, OverdrawsOverLimit)
 	FloorsOverComingLimit = declare("floors_over_coming_limit", ticket)
 	LoadSilent            = declare("load_silent", ticket, LeasesStopped, CannotSave)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"wattlease/internal/protocol/seal"
 )
 
 const (
@@ -32,7 +34,8 @@ func systemLookup(ctx context.Context, host string) ([]netip.Addr, error) {
 
 // rootName is a root that is known by its host's name.
 type rootName struct {
-	index      int // into Config.Roots
+	index      int // into its list
+	found      *netip.AddrPort
 	host, port string
 	used       chan struct{} // holds a token if a root was sent something since the last lookup
 }
@@ -43,7 +46,7 @@ type rootName struct {
 func (l *Loop) Roots() []netip.AddrPort { return l.roots }
 
 func (l *Loop) parseRoots() error {
-	l.roots = make([]netip.AddrPort, len(l.config.Roots))
+	l.roots, l.rootNames = make([]netip.AddrPort, len(l.config.Roots)), nil
 	for i, root := range l.config.Roots {
 		if addr, err := netip.ParseAddrPort(root); err == nil {
 			l.roots[i] = addr
@@ -53,9 +56,23 @@ func (l *Loop) parseRoots() error {
 		if err != nil {
 			return err
 		}
-		l.rootNames = append(l.rootNames, rootName{i, host, port, make(chan struct{}, 1)})
+		l.rootNames = append(l.rootNames, rootName{i, &l.roots[i], host, port, make(chan struct{}, 1)})
 	}
 	return nil
+}
+
+// UseSite is for a hall's root, whose own roots are its site's. It must be called on the loop's goroutine.
+// It takes the hall's key and the site's addresses, follows those until ctx ends, and returns Roots.
+func (l *Loop) UseSite(ctx context.Context, key seal.Key, roots []string) []netip.AddrPort {
+	l.config.Sealer.UseSiteKey(key)
+	l.config.Roots = roots
+	if err := l.parseRoots(); err != nil {
+		l.config.Log.Warn("an address of the site cannot be used", slog.Any("cause", err))
+	}
+	for _, name := range l.rootNames {
+		go l.follow(ctx, name, func() {})
+	}
+	return l.roots
 }
 
 // findRoots follows each name on a goroutine of its own, so that one which does
@@ -91,7 +108,7 @@ func (l *Loop) follow(ctx context.Context, name rootName, tried func()) {
 		case err == nil && (failing || addr != known):
 			log.Info("found a root", slog.Any("address", addr))
 			known = addr
-			_ = l.Post(ctx, func() { l.roots[name.index] = addr }) // fails only if the loop has ended
+			_ = l.Post(ctx, func() { *name.found = addr }) // fails only if the loop has ended
 		}
 		failing = err != nil
 		tried()

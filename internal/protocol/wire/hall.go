@@ -64,13 +64,14 @@ func (t *HallTerms) fields(c *codec) {
 // HallSummary renews a hall's loan, and says what the hall wants above its base.
 type HallSummary struct {
 	HallID
-	Terms   HallTerms
-	Summary Summary // of its Tenure only Run is set, which is higher for each later leader of the hall
+	Terms      HallTerms
+	Summary    Summary // its Manager names the cluster, and its Run is higher for each later leader of that
+	Unanswered bool    // no offer has come for a while, so another of the site's roots may do better
 
 	// These are for operators.
 	Nodes, Jobs uint32
 	Ceiling     power.Watts // the hall's own
-	Alone       bool        // it does not hear the site
+	Alone       bool        // it borrows nothing
 }
 
 // Route implements Message.
@@ -85,7 +86,7 @@ func (m *HallSummary) fields(c *codec) {
 	number(c, &m.Nodes)
 	number(c, &m.Jobs)
 	c.watts(&m.Ceiling)
-	c.flags(&m.Alone)
+	c.flags(&m.Alone, &m.Unanswered)
 }
 
 // HallOffer is a hall's base and its loan.

@@ -22,6 +22,7 @@ func (c Config) genesis(now time.Time) state.Genesis {
 	if file := c.Cluster; c.Backup == nil {
 		g.Limits = state.Limits{Min: file.Min, Max: file.Max, EnclaveSize: file.EnclaveSize, FollowJobs: file.FollowJobs}
 		g.Cap, g.Nodes, g.Device, g.Hold = file.Cap, file.Nodes, file.Device, file.Hold()
+		g.IsSite, g.EnclavesBefore = file.IsSite, c.EnclavesBefore
 		for _, t := range file.Types {
 			g.Types = append(g.Types, state.NodeType{Nodes: t.Nodes, Sheet: t.Sheet})
 		}

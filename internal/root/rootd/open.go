@@ -136,7 +136,7 @@ func (s *Server) load() (err error) {
 			c.Applied(current)
 		}
 	}
-	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Draws: s.jobs.Hear, Date: date, Time: s.replica.Time, Admin: c.trustedAdmin(), Helper: helper{s}}, s.replica, outbox{s})
+	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Draws: s.jobs.Hear, Date: date, Time: s.replica.Time, Site: s.reachSite, Admin: c.trustedAdmin(), Helper: helper{s}}, s.replica, outbox{s})
 	return s.replica.Start(s.root)
 }
 

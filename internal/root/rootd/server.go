@@ -68,6 +68,8 @@ type Config struct {
 	// Disposable is for the lab, which makes a new cluster from one directory for
 	// every run. Its creation is not noted there.
 	Disposable bool
+	// EnclavesBefore is as in state.Genesis. The lab numbers enclaves across its halls.
+	EnclavesBefore int
 
 	// Without lists roots that need not be waited for; see consensus.Config.
 	Without []int
@@ -123,6 +125,7 @@ type Server struct {
 	root      *root.Root
 	breathed  clock.Time // when the replica last had a chance to send heartbeats
 	sends     int        // counts the root's messages
+	site      siteLink
 	mayCreate bool
 	founding  atomic.Bool // it must create a cluster, and does not know yet that all the other roots would too
 

@@ -41,12 +41,14 @@ func (h *Hall) Settled() bool {
 // Outside reports whether no cluster is using the hall's place: none has joined yet, or it has left.
 func (h *Hall) Outside() bool { return !h.Heard || h.Terms.Left }
 
-// sums counts a hall's floors where they pass its base, as they do if it finds machines that nobody had registered.
+// Floors returns what is reserved for the hall. Its nodes' floors can pass its base, if it finds machines that nobody had registered.
+func (h *Hall) Floors() power.Watts { return max(h.Reserved, h.Terms.Floors) }
+
 func (h *Hall) sums() floorSums {
 	if h == nil {
 		return floorSums{}
 	}
-	reserved := max(h.Reserved, h.Terms.Floors)
+	reserved := h.Floors()
 	needed := max(reserved, h.Base)
 	return floorSums{reserved: reserved, needed: needed, asked: h.Base, capacity: max(h.Terms.Capacity, needed), overdrawn: int(h.Terms.Overdrawn)}
 }
@@ -170,7 +172,7 @@ func (s *State) planRemoveHall(r *Request) (func(), *Refusal) {
 // HallReport is a hall's word on itself.
 type HallReport struct {
 	wire.HallID
-	Leader uint64 // as in wire.HallSummary
+	Leader wire.Session // as in wire.HallSummary
 	Terms  wire.HallTerms
 }
 
@@ -181,8 +183,13 @@ func (s *State) TakesReport(r *HallReport) bool {
 	if e == nil || e.Hall.Serial < r.Serial {
 		return !r.Terms.Left && s.Outcome(r.Serial).Lost && len(s.Enclaves) < 2*MaxHalls
 	}
-	differs := r.Leader > e.Manager.Run || r.Terms != e.Hall.Terms
-	return e.Hall.Serial == r.Serial && r.Leader >= e.Manager.Run && differs
+	switch h := e.Hall; {
+	case h.Serial != r.Serial:
+		return false
+	case r.Leader.Manager != e.Manager.Manager: // two clusters with one ticket would each take the base
+		return h.unheard() || h.Outside() && !r.Terms.Left
+	}
+	return r.Leader.Run > e.Manager.Run || r.Leader == e.Manager && r.Terms != e.Hall.Terms
 }
 
 // hearHalls comes before an entry's leases, so that none is raised into floors that the same entry finds.
@@ -195,7 +202,7 @@ func (s *State) hearHalls(reports []HallReport) {
 		if e := s.Enclave(r.Hall); e != nil {
 			h = *e.Hall
 		}
-		if lost := h.Serial != r.Serial || h.Doubted && h.Published.Watts == 0; lost {
+		if lost := h.Serial != r.Serial || h.unheard(); lost {
 			s.findHall(&h, &r)
 		}
 		if h.Terms, h.Heard = r.Terms, true; h.Settled() {
@@ -203,11 +210,14 @@ func (s *State) hearHalls(reports []HallReport) {
 		}
 		h.Doubted = h.Doubted && !h.Settled() && !h.Outside()
 		s.setHall(r.Hall, &h)
-		if leader := (wire.Session{Run: r.Leader}); s.Enclave(r.Hall).Manager != leader {
-			s.assign([]Assignment{{r.Hall, leader}})
+		if s.Enclave(r.Hall).Manager != r.Leader {
+			s.assign([]Assignment{{r.Hall, r.Leader}})
 		}
 	}
 }
+
+// unheard reports whether the hall has said nothing since a recovery.
+func (h *Hall) unheard() bool { return h.Doubted && h.Published.Watts == 0 }
 
 // findHall takes a hall's first word since a recovery. The base that it has counts, whether or not there is room.
 func (s *State) findHall(h *Hall, r *HallReport) {

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"hash/crc32"
+
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
@@ -26,6 +28,7 @@ type Ticket struct {
 type Tie struct {
 	Ticket
 	Joined  uint64 // revision
+	Holder  uint32 // tells this cluster from any other that is given the same ticket
 	Joining bool   // the site has yet to name a base, and the cluster's own cap is all that holds it
 	Leaving bool   // it borrows nothing more
 
@@ -59,7 +62,7 @@ func (s *State) planJoin(r *Request) (func(), *Refusal) {
 		return nil, refuse(Conflict, "this cluster is hall %s of a site already; run `wattlease site leave` first", old.Hall)
 	}
 	return func() {
-		tie := Tie{Joined: s.Revision, Joining: true}
+		tie := Tie{Joined: s.Revision, Holder: crc32.ChecksumIEEE(t.Key[:]), Joining: true}
 		if old != nil && old.HallID == t.HallID { // the site has new addresses, or one of the two a new secret
 			tie = *old
 		}
@@ -183,5 +186,5 @@ func (t *Tie) doubted() *Tie {
 	if t == nil {
 		return nil
 	}
-	return &Tie{Ticket: t.Ticket, Joined: t.Joined, Leaving: t.Leaving}
+	return &Tie{Ticket: t.Ticket, Joined: t.Joined, Holder: t.Holder, Leaving: t.Leaving}
 }

@@ -143,7 +143,7 @@ func (a *auditor) comesBackWith(line record.Fault, root int, disk scenario.Disk)
 	cluster, own := (root-1)/a.machine.Roots, (root-1)%a.machine.Roots+1
 	events := a.nearestEvents(line, func(e *scenario.Event) bool {
 		return slices.ContainsFunc(e.Target, func(t scenario.Target) bool {
-			return t.IsRoot() && (t.Cluster == cluster || t.Cluster == scenario.EveryHall) && (t.N == 0 || t.N == own)
+			return t.IsRoot() && t.Concerns(cluster) && (t.N == 0 || t.N == own)
 		})
 	})
 	return slices.ContainsFunc(events, func(e *scenario.Event) bool { return e.Disk == disk })

@@ -12,9 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"wattlease/internal/config/cluster"
-	"wattlease/internal/operator/cli"
-	"wattlease/internal/operator/client"
 	"wattlease/internal/protocol/seal"
 	"wattlease/internal/root/state"
 	"wattlease/internal/verify/lab/child"
@@ -48,7 +45,7 @@ func (r *run) checkLimits() error {
 	}
 	need, room := max(processes, nodeFiles)+spareFiles, process.Room(os.DirFS("/proc"))
 	switch {
-	case l.Nodes > state.MaxNodes:
+	case l.Nodes > state.MaxNodes && len(l.Halls) == 0:
 		return fmt.Errorf("a cluster takes at most %d nodes, not %d", state.MaxNodes, l.Nodes)
 	case processes > mostProcesses:
 		return fmt.Errorf("this machine would run %d processes, and the most is %d; raise nodes_per_process", processes, mostProcesses)
@@ -68,35 +65,13 @@ func (r *run) localProcesses() []layout.Endpoint {
 	}).All())
 }
 
-func clusterConfig(dir string, s *scenario.Scenario, l layout.Layout) cluster.Config {
-	m := &s.Machine
-	config := cluster.Config{
-		Dir: dir, Nodes: m.AllNodes(),
-		Cap: m.Cap, Feed: s.Feed(), Min: m.Min, Max: m.Max, Device: m.Device, Holds: m.Holds, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs,
-	}
-	for i, t := range m.Types {
-		// A scenario's types may have any name or none, and a cluster's may not.
-		config.Types = append(config.Types, cluster.Type{Name: fmt.Sprint("type", i+1), Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet, Holds: t.Holds})
-	}
-	for _, c := range m.Circuits {
-		config.Circuits = append(config.Circuits, cluster.Circuit{Name: c.Name, Nodes: m.Hostlist(c.Nodes), Limit: c.Limit})
-	}
-	config.Roots = l.RootAddrs()
-	return config
-}
-
-func createCluster(dir string, s *scenario.Scenario, l layout.Layout) (*cluster.Config, error) {
-	created, _, err := cluster.Create(clusterConfig(dir, s, l))
-	return created, err
-}
-
 func (r *run) devices() string { return filepath.Join(r.scratch, "devices") }
 
 // program leads to the running binary under its usual name. A restarted child must
 // be that, even if its file has been replaced.
 func (r *run) program() string { return filepath.Join(r.scratch, "wattlease") }
 
-// prepare begins the record, and makes the client and this machine's processes.
+// prepare begins the record, and makes this machine's processes.
 func (r *run) prepare() (err error) {
 	if err := record.Create(r.record, r.Scenario); err != nil {
 		return err
@@ -106,19 +81,6 @@ func (r *run) prepare() (err error) {
 			return err
 		}
 	}
-	admin := cli.Connection{Cluster: r.cluster.Dir, TokenFile: r.cluster.AdminTokenFile()}
-	if r.access, err = admin.Config(); err != nil {
-		return err
-	}
-	own := r.access
-	own.UserAgent = child.OwnAgent
-	if r.client, err = client.New(own); err != nil {
-		return err
-	}
-	secret, err := r.cluster.ManagerSecret()
-	if err != nil {
-		return err
-	}
 	var drifting layout.Set
 	for _, e := range r.Scenario.Events {
 		for node := range r.driftedNodes(&e).All() {
@@ -127,7 +89,7 @@ func (r *run) prepare() (err error) {
 	}
 	r.processes = map[layout.Endpoint]*process.Process{}
 	for _, e := range r.localProcesses() {
-		if r.processes[e], err = r.newProcess(e, secret, drifting); err != nil {
+		if r.processes[e], err = r.newProcess(e, drifting); err != nil {
 			return err
 		}
 	}
@@ -135,27 +97,33 @@ func (r *run) prepare() (err error) {
 }
 
 // newProcess writes the plan of the process that starts with endpoint first.
-func (r *run) newProcess(first layout.Endpoint, secret seal.Key, drifting layout.Set) (*process.Process, error) {
+func (r *run) newProcess(first layout.Endpoint, drifting layout.Set) (*process.Process, error) {
 	m := &r.Scenario.Machine
 	role, n := r.layout.Role(first)
+	number, own := r.layout.ClusterOf(first)
+	g := r.groups[number]
 	plan := child.Plan{Layout: r.layout, First: first, Board: r.scratch}
 	// An agent or a manager is one loop, and idle threads of Go's runtime would only add wake-ups.
-	spec := process.Spec{Name: fmt.Sprintf("%s-%d", role, n), Env: []string{"GOMAXPROCS=1"}}
+	spec := process.Spec{Name: fmt.Sprintf("%s-%d", role, own), Env: []string{"GOMAXPROCS=1"}}
+	if number != scenario.Top {
+		spec.Name = m.Halls[number-1].Name + "-" + spec.Name
+	}
 	switch role {
 	case layout.Root:
 		spec.Env = nil
-		plan.Cluster, plan.Disk, plan.Visitors = r.cluster.Dir, r.disk(n), r.visitorsFile(n)
-		plan.Unrecorded = r.unrecordedFile()
-		plan.Record = filepath.Join(r.record, record.LedgerDir, spec.Name+".jsonl")
+		plan.Cluster, plan.Disk, plan.Visitors = g.config.Dir, r.disk(n), r.visitorsFile(n)
+		plan.Unrecorded, plan.EnclavesBefore, plan.SiteRoundTrip = r.unrecordedFile(), g.own.Machine.EnclavesBefore(), m.SiteRoundTrip
+		plan.Record = filepath.Join(r.record, record.LedgerDirOf(m, number), fmt.Sprintf("root-%d.jsonl", own))
 	case layout.Manager:
-		plan.Keys = []seal.Key{secret}
+		plan.Keys = []seal.Key{g.secret}
 	case layout.Node:
 		spec.Name = m.NodeName(n)
-		_, last := m.NodesOf(m.ProcessOf(n))
+		_, end := r.layout.Process(first)
+		last := n + int(end-first)
 		plan.Share, plan.Devices, plan.Paced = r.Scenario.Share(n, last), r.devices(), r.Scenario.Synchronous()
 		plan.Record = filepath.Join(r.record, record.SettingsDir, spec.Name+".csv")
 		for node := n; node <= last; node++ {
-			plan.Keys = append(plan.Keys, secret.Node(m.NodeName(node)))
+			plan.Keys = append(plan.Keys, g.secret.Node(m.NodeName(node)))
 			plan.Drifting = append(plan.Drifting, drifting.Has(r.layout.Endpoint(layout.Node, node)))
 		}
 	}
@@ -200,5 +168,7 @@ func (r *run) stop() {
 		grace = profileGrace
 	}
 	_ = r.each(r.layout.Where(r.local), func(p *process.Process) error { p.Quit(grace); return nil })
-	r.client.Close()
+	for _, g := range r.groups {
+		g.client.Close()
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -54,12 +53,10 @@ type Access struct {
 type run struct {
 	Config
 	layout  layout.Layout
-	machine int    // this one's index in layout.Machines
-	record  string // Out, or a directory in it when the run spans machines
-	scratch string // for keys, plans, the board and devices
-	cluster *cluster.Config
-	access  client.Config
-	client  *client.Client
+	machine int      // this one's index in layout.Machines
+	record  string   // Out, or a directory in it when the run spans machines
+	scratch string   // for keys, plans, the board and devices
+	groups  []*group // by number
 	board   *fault.Board
 	zero    clock.Time
 	began   clock.Time // when a lab that rejoins started its processes; else 0
@@ -127,7 +124,11 @@ func (r *run) alone(ctx context.Context) error {
 	if err := claimOut(r.Out); err != nil {
 		return err
 	}
-	if r.cluster, err = createCluster(filepath.Join(r.scratch, "cluster"), r.Scenario, r.layout); err != nil {
+	top := filepath.Join(r.scratch, "cluster")
+	if err := createClusters(top, r.Scenario, r.layout); err != nil {
+		return err
+	}
+	if err := r.loadClusters(top); err != nil {
 		return err
 	}
 	if err := r.prepare(); err != nil {
@@ -149,7 +150,7 @@ func (r *run) alone(ctx context.Context) error {
 		return err
 	}
 	if r.Ready != nil {
-		if err := r.Ready(Access{r.cluster, r.access, r.devices()}); err != nil {
+		if err := r.Ready(Access{r.groups[scenario.Top].config, r.groups[scenario.Top].access, r.devices()}); err != nil {
 			return err
 		}
 	}
@@ -163,27 +164,44 @@ func (r *run) alone(ctx context.Context) error {
 	return r.finish()
 }
 
-// assemble starts the cluster. The nodes come last, so that they join the managers
-// that will keep them.
+// assemble starts the cluster.
 func (r *run) assemble(ctx context.Context) error {
-	m, began := &r.Scenario.Machine, time.Now()
-	r.printf("starting %d roots, %d managers, and %d nodes in %d processes", m.Roots, m.Managers, m.Nodes, m.Processes())
+	l, began := r.layout, time.Now()
+	r.printf("starting %d roots, %d managers, and %d nodes in %d processes", l.Roots, l.Managers, l.Nodes, l.Agents())
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
+	if err := r.startAll(ctx); err != nil {
+		return err
+	}
+	r.printf("every node joined in %.1f s", time.Since(began).Seconds())
+	return nil
+}
+
+// startAll starts this machine's processes, and returns once every node has joined. The nodes come last, so
+// that they join the managers that will keep them, and are under the site from their first grant.
+func (r *run) startAll(ctx context.Context) error {
 	if err := r.start(layout.Root, layout.Manager); err != nil {
 		return err
 	}
-	if err := r.awaitJoined(ctx, 0); err != nil {
+	if err := r.await(ctx, lacksServers); err != nil {
+		return err
+	}
+	if r.sendsRequests() {
+		if err := r.admitHalls(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.await(ctx, lacksSite); err != nil {
 		return err
 	}
 	if err := r.start(layout.Node); err != nil {
 		return err
 	}
-	if err := r.awaitJoined(ctx, m.Nodes); err != nil {
-		return err
+	err := r.await(ctx, lacksNodes)
+	for _, g := range r.groups {
+		r.lookUpManagers(ctx, g)
 	}
-	r.printf("every node joined in %.1f s", time.Since(began).Seconds())
-	return nil
+	return err
 }
 
 // cues prepares all that this machine does in the scenario. That takes a while on a
@@ -192,7 +210,11 @@ func (r *run) cues(ctx context.Context) []cue {
 	if !r.sendsRequests() {
 		return r.faultCues()
 	}
-	return slices.Concat(r.faultCues(), r.noticeCues(ctx), r.requestCues())
+	cues := r.faultCues()
+	for _, g := range r.groups {
+		cues = append(cues, r.noticeCues(ctx, g)...)
+	}
+	return append(cues, r.requestCues()...)
 }
 
 // play follows the cues for a time, and then until its requests are settled.
@@ -200,6 +222,9 @@ func (r *run) play(ctx context.Context, cues []cue, length time.Duration) error 
 	playing, cancel := context.WithCancel(ctx)
 	r.meter = r.newMeter()
 	r.tasks.Go(func() { r.watch(playing) })
+	for _, hall := range r.groups[1:] {
+		r.tasks.Go(func() { r.keepInTouch(playing, hall) })
+	}
 	r.perform(playing, append(cues, r.meter.cues()...))
 	if sleepUntil(playing, r.zero.Add(length)) {
 		r.open.Wait()

@@ -24,11 +24,11 @@ type notice struct {
 	through chan struct{} // closed once it is saved or given up
 }
 
-// noticeCues plays the scheduler. Every notice is built beforehand, as its delay is scored.
-func (r *run) noticeCues(ctx context.Context) (cues []cue) {
+// noticeCues plays the scheduler of one cluster. Every notice is built beforehand, as its delay is scored.
+func (r *run) noticeCues(ctx context.Context, g *group) (cues []cue) {
 	built := map[*player.Notice]*notice{}
-	for _, planned := range player.Notices(r.Scenario, r.missed(0)) {
-		n := &notice{planned, r.sender(ctx, planned), built[planned.After], make(chan struct{})}
+	for _, planned := range player.Notices(g.own, r.missed(0)) {
+		n := &notice{planned, r.sender(ctx, g, planned), built[planned.After], make(chan struct{})}
 		built[planned] = n
 		cues = append(cues, cue{at: n.Due, do: func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, r.zero.Add(n.Until).Sub(fault.True.Now()))
@@ -39,23 +39,23 @@ func (r *run) noticeCues(ctx context.Context) (cues []cue) {
 	return cues
 }
 
-func (r *run) sender(ctx context.Context, n *player.Notice) func(context.Context) (api.Saved, error) {
+func (r *run) sender(ctx context.Context, g *group, n *player.Notice) func(context.Context) (api.Saved, error) {
 	if n.Kind == player.Ended {
 		request := api.EndJob{Change: newChange(), ID: n.Jobs[0].ID}
-		return func(ctx context.Context) (api.Saved, error) { return r.client.EndJob(ctx, request) }
+		return func(ctx context.Context) (api.Saved, error) { return g.client.EndJob(ctx, request) }
 	}
 	jobs := []api.JobNotice{}
 	for _, job := range n.Jobs {
-		jobs = append(jobs, api.JobNotice{ID: job.ID, Nodes: r.Scenario.Machine.Hostlist(job.Nodes), Priority: job.Priority.String()})
+		jobs = append(jobs, api.JobNotice{ID: job.ID, Nodes: g.own.Machine.Hostlist(job.Nodes), Priority: job.Priority.String()})
 	}
 	if n.Kind == player.Started {
 		request := api.StartJob{Change: newChange(), JobNotice: jobs[0]}
-		return func(ctx context.Context) (api.Saved, error) { return r.client.StartJob(ctx, request) }
+		return func(ctx context.Context) (api.Saved, error) { return g.client.StartJob(ctx, request) }
 	}
-	known, err := r.client.Jobs(ctx)
+	known, err := g.client.Jobs(ctx)
 	r.check(err)
 	request := api.ReconcileJobs{Change: newChange(), Jobs: jobs, AsOf: known.Revision}
-	return func(ctx context.Context) (api.Saved, error) { return r.client.ReconcileJobs(ctx, request) }
+	return func(ctx context.Context) (api.Saved, error) { return g.client.ReconcileJobs(ctx, request) }
 }
 
 // newChange has an id of its own, which outlasts the client's retries.

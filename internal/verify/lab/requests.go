@@ -29,20 +29,21 @@ func (r *run) doneGrace(do scenario.Action) time.Duration {
 func (r *run) requestCues() (cues []cue) {
 	for _, e := range r.Scenario.Events {
 		if e.Do.IsRequest() && !r.missed(e.At) {
+			g := r.groups[r.Scenario.Machine.ClusterFor(e.Do, e.Nodes, e.Circuit)]
 			line := record.NewRequest(&r.Scenario.Machine, &e, 0)
-			cues = append(cues, cue{at: e.At, awaited: true, do: func(ctx context.Context) { r.request(ctx, &line) }})
+			cues = append(cues, cue{at: e.At, awaited: true, do: func(ctx context.Context) { r.request(ctx, g, &line) }})
 		}
 	}
 	return cues
 }
 
 // request plays one operator: it sends a change, and follows it until it is enforced.
-func (r *run) request(ctx context.Context, line *record.Request) {
+func (r *run) request(ctx context.Context, g *group, line *record.Request) {
 	letRunEnd := sync.OnceFunc(r.open.Done)
 	defer letRunEnd()
 	what := line.Describe(brief)
 	r.note(func(h *history) { line.SentUS, h.requests = nowMicros(), append(h.requests, line) })
-	saved, err := r.send(ctx, line)
+	saved, err := r.send(ctx, g, line)
 	answered := nowMicros()
 	r.note(func(h *history) {
 		h.settledUS = max(h.settledUS, answered)
@@ -53,7 +54,7 @@ func (r *run) request(ctx context.Context, line *record.Request) {
 		return
 	}
 	defer time.AfterFunc(r.doneGrace(line.Do), letRunEnd).Stop()
-	outcome, done := r.awaitDone(ctx, line.Do, saved.Revision)
+	outcome, done := g.awaitDone(ctx, line.Do, saved.Revision)
 	savedMS := (answered - line.SentUS) / 1000
 	if !done {
 		r.tell("%s: saved in %d ms, and %s", what, savedMS, outcome)
@@ -66,10 +67,10 @@ func (r *run) request(ctx context.Context, line *record.Request) {
 
 // awaitDone follows a saved change. The roots call one replaced as soon as its successor is
 // saved, when the nodes may have obeyed neither, so the successor is followed in its place.
-func (r *run) awaitDone(ctx context.Context, do scenario.Action, revision uint64) (outcome string, done bool) {
+func (g *group) awaitDone(ctx context.Context, do scenario.Action, revision uint64) (outcome string, done bool) {
 	outcome = "enforced"
 	for {
-		progress, err := r.client.WaitDone(ctx, revision)
+		progress, err := g.client.WaitDone(ctx, revision)
 		switch {
 		case err != nil || progress.Lost:
 			return "not seen enforced", false
@@ -101,17 +102,20 @@ func refused(err error) bool {
 }
 
 // send makes the call, which the client retries under one request id.
-func (r *run) send(ctx context.Context, line *record.Request) (api.Saved, error) {
+func (r *run) send(ctx context.Context, g *group, line *record.Request) (api.Saved, error) {
 	own := api.Change{Reason: child.OwnReason}
 	switch line.Do {
 	case scenario.SetCap:
-		return r.client.SetCap(ctx, api.SetCap{Change: own, CapW: int64(*line.Cap)})
+		return g.client.SetCap(ctx, api.SetCap{Change: own, CapW: int64(*line.Cap)})
 	case scenario.SetLimit:
-		return r.client.SetLimit(ctx, api.SetLimit{Change: own, Name: *line.Circuit, LimitW: int64(*line.Limit)})
+		if r.Scenario.Machine.IsHall(*line.Circuit) {
+			return g.client.SetCap(ctx, api.SetCap{Change: own, CapW: int64(*line.Limit)})
+		}
+		return g.client.SetLimit(ctx, api.SetLimit{Change: own, Name: *line.Circuit, LimitW: int64(*line.Limit)})
 	case scenario.SetFloor:
-		return r.client.SetFloor(ctx, api.SetFloor{Change: own, Nodes: *line.Nodes, FloorW: int64(*line.Floor)})
+		return g.client.SetFloor(ctx, api.SetFloor{Change: own, Nodes: *line.Nodes, FloorW: int64(*line.Floor)})
 	default:
-		return r.client.Move(ctx, api.Move{Change: own, Nodes: *line.Nodes, To: *line.To})
+		return g.client.Move(ctx, api.Move{Change: own, Nodes: *line.Nodes, To: *line.To})
 	}
 }
 

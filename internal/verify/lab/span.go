@@ -12,12 +12,10 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
 
-	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/lab/fault"
@@ -50,7 +48,7 @@ func Prepare(ctx context.Context, s *scenario.Scenario, machines Machines, out i
 	if err != nil {
 		return err
 	}
-	if _, err := createCluster(machines.Cluster, s, l); err != nil {
+	if err := createClusters(machines.Cluster, s, l); err != nil {
 		return err
 	}
 	for i, ip := range l.Machines {
@@ -140,16 +138,8 @@ func (r *run) takePlace(ctx context.Context) (info part.Info, err error) {
 	if err := r.checkLimits(); err != nil {
 		return info, err
 	}
-	if r.cluster, err = cluster.Load(span.Cluster); err != nil {
+	if err := r.loadClusters(span.Cluster); err != nil {
 		return info, err
-	}
-	want := clusterConfig(r.cluster.Dir, r.Scenario, r.layout)
-	want.AdminHash = r.cluster.AdminHash
-	if err := want.Complete(); err != nil {
-		return info, err
-	}
-	if !reflect.DeepEqual(&want, r.cluster) {
-		return info, fmt.Errorf("%s was made for other machines or another scenario; run `wattlease lab prepare` again", span.Cluster)
 	}
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
@@ -219,12 +209,12 @@ func (r *run) join(ctx context.Context, info *part.Info, pulse *pulse) error {
 	}
 	pulse.link.Recording.Store(true)
 	r.tell("machine %d of %d starts %d processes", r.machine+1, len(r.layout.Machines), len(r.processes))
-	if err := r.start(layout.Root, layout.Manager, layout.Node); err != nil || late {
-		return err
+	if late {
+		return r.start(layout.Root, layout.Manager, layout.Node)
 	}
 	joining, cancel := context.WithTimeout(ctx, r.zero.Sub(fault.True.Now())-firstGrants)
 	defer cancel()
-	if err := r.awaitJoined(joining, r.layout.Nodes); err != nil {
+	if err := r.startAll(joining); err != nil {
 		return fmt.Errorf("%w; or give a later --start", err)
 	}
 	r.tell("every node has joined")

@@ -15,14 +15,16 @@ const lookAhead = 200 * time.Millisecond
 
 // lookUpCues keep the view fresh up to the moment of an event that needs it.
 func (r *run) lookUpCues(e *scenario.Event) (cues []cue) {
-	names := func(kind scenario.TargetKind) bool {
-		return slices.ContainsFunc(slices.Concat(e.Target, e.From), func(t scenario.Target) bool { return t.Kind == kind })
-	}
-	if names(scenario.TargetLeader) || names(scenario.TargetFollower) {
-		cues = append(cues, r.lookUntil(e.At, func(ctx context.Context) { _, _ = r.status(ctx) }))
-	}
-	if names(scenario.TargetEnclaveManager) {
-		cues = append(cues, r.lookUntil(e.At, r.lookUpManagers))
+	for _, g := range r.groups {
+		names := func(kind scenario.TargetKind) bool {
+			return slices.ContainsFunc(slices.Concat(e.Target, e.From), func(t scenario.Target) bool { return t.Kind == kind && t.Concerns(g.number) })
+		}
+		if names(scenario.TargetLeader) || names(scenario.TargetFollower) {
+			cues = append(cues, r.lookUntil(e.At, func(ctx context.Context) { _, _ = r.status(ctx, g) }))
+		}
+		if names(scenario.TargetEnclaveManager) {
+			cues = append(cues, r.lookUntil(e.At, func(ctx context.Context) { r.lookUpManagers(ctx, g) }))
+		}
 	}
 	return cues
 }

@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"wattlease/internal/verify/lab/layout"
 	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
 )
 
 // ErrChangedByHand says that the record is complete, but its scenario no longer
@@ -45,13 +47,25 @@ func (r *run) addVisitors() error {
 	if err := record.Trim(r.scratch); err != nil {
 		return err
 	}
+	for number := range r.layout.Clusters() {
+		if err := r.addVisitorsOf(number); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) addVisitorsOf(cluster int) error {
 	first := map[uint64]*record.Request{}
-	for root := 1; root <= r.layout.Roots; root++ {
+	for root, last := r.layout.Members(cluster, layout.Root); root <= last; root++ {
 		seen, err := record.ReadLog[*record.Request](r.visitorsFile(root))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		for _, line := range seen {
+			if line.Do == scenario.SetCap && cluster != scenario.Top { // a hall's own cap is its limit
+				line.Do, line.Cap, line.Limit, line.Circuit = scenario.SetLimit, nil, line.Cap, &r.Scenario.Machine.Halls[cluster-1].Name
+			}
 			if other := first[*line.Revision]; other == nil || line.SentUS < other.SentUS {
 				first[*line.Revision] = line
 			}

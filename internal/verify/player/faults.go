@@ -129,7 +129,7 @@ func (t *Targets) resolve(targets []scenario.Target, others layout.Set) layout.S
 	set := t.Nodes(targets)
 	for _, target := range targets {
 		for cluster := range t.layout.Clusters() {
-			if target.Cluster == cluster || target.Cluster == scenario.EveryHall && cluster != scenario.Top {
+			if target.Concerns(cluster) {
 				t.addServers(&set, target, cluster, others)
 			}
 		}

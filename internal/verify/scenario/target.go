@@ -37,6 +37,11 @@ func (k TargetKind) IsRoot() bool { return TargetRoot <= k && k <= TargetAllRoot
 // IsRoot reports whether the target picks roots.
 func (t Target) IsRoot() bool { return t.Kind.IsRoot() || t.Kind == TargetHall }
 
+// Concerns reports whether the target picks among that cluster's roots or managers.
+func (t Target) Concerns(cluster int) bool {
+	return t.Cluster == cluster || t.Cluster == EveryHall && cluster != Top
+}
+
 var namedTargets = map[TargetKind]string{
 	TargetLeader: "root:leader", TargetFollower: "root:follower",
 	TargetAllRoots: "root:all", TargetAllManagers: "manager:all",

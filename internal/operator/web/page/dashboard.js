@@ -6,6 +6,7 @@ import { CircuitTree } from "./circuits.js";
 import { Detail } from "./detail.js";
 import { byId, setText } from "./dom.js";
 import { Feed } from "./feed.js";
+import { showHalls } from "./halls.js";
 import { loadHistory } from "./history.js";
 import { showJobs } from "./jobs.js";
 import { changedLimit, removedLimit } from "./limitform.js";
@@ -54,6 +55,7 @@ export function startDashboard(client, mayChange, onError) {
     const first = !status;
     status = /** @type {import("./types").Status} */ (await client.call("/v1/status"));
     showStatus(status);
+    showHalls(status);
     showSchedule(status, dialog && { change: (l) => dialog.open(changedLimit(l)), remove: (l) => dialog.open(removedLimit(l)) });
     compareNoticeWith(status);
     dialog?.offerCap(status);
@@ -63,6 +65,7 @@ export function startDashboard(client, mayChange, onError) {
     return status.time;
   }, onError);
   const mapFeed = new Feed("map", 2000, async () => {
+    if (status?.is_site) return undefined;
     /** @type {import("./types").Readings} */
     const readings = await client.call("/v1/readings");
     map.setRange(readings.min_w, readings.max_w);

@@ -37,8 +37,8 @@ function figure(id, value, note, className) {
 /** @param {import("./types").Status} s */
 export function showStatus(s) {
   const circuits = s.circuits ? [counted(s.circuits, "circuit")] : [];
-  setText(byId("machine"), [counted(s.nodes, "node") + (s.off ? ` and ${count(s.off)} off` : ""), counted(s.enclaves, "enclave"), ...circuits, counted(s.jobs, "job")].join(" · "));
-  const capNotes = [capHeading(s), `feed ${exactWatts(s.feed_w)}`, `floors take ${watts(s.floors_w)}`];
+  setText(byId("machine"), [counted(s.nodes, "node") + (s.off ? ` and ${count(s.off)} off` : ""), counted(s.enclaves, s.is_site ? "hall" : "enclave"), ...circuits, counted(s.jobs, "job")].join(" · "));
+  const capNotes = [capHeading(s), `feed ${exactWatts(s.feed_w)}`, `${s.is_site ? "bases" : "floors"} take ${watts(s.floors_w)}`];
   figure("cap", s.former_w ? "none named" : presentCap(s), capNotes.filter(Boolean).join("; "));
   const enforced = s.enforced_w > s.ceiling_w && !s.former_w ? Number(s.enforced_w.toPrecision(4)) : s.enforced_w;
   const standing = standingOf(s, s.ceiling_w);
@@ -51,6 +51,8 @@ export function showStatus(s) {
   const silent = s.nodes - s.answering;
   const holding = s.silent_held_w ? `, holding ${watts(s.silent_held_w)}` : "";
   figure("answering", count(s.answering), silent ? `${count(silent)} silent${holding}` : "none is silent", silent ? "bad" : "good");
+
+  if (s.is_site) figure("throttled", count(s.throttled), `${percent(s.throttled, s.nodes)} seen to want more`);
 
   showWarnings(s);
   setRows(byId("roots"), s.roots.map((root) => ({

@@ -12,7 +12,9 @@ export interface NamedLimit {
 }
 export interface Load { name: string; load_w: number; reading_w: number; read: string; ttl_s?: number; fallback_w?: number; silent: boolean }
 export interface Warning { code: string; text: string; severity: string; part_of?: string }
+export interface Hall extends Usage { name: string; state: string; jobs: number; base_w: number; held_w: number }
 export interface Status extends Usage {
+  is_site?: boolean; halls?: Hall[]; site?: { hall: string; state: string; base_w: number; loan_w: number };
   ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; band_w?: number; ramping?: boolean;
   time: string; cap_w: number; enforced_w: number; standing?: Standing; overdrawn?: number; feed_w: number; lowest_w: number; floors_w: number; silent_held_w?: number;
   revision: number; approaching?: boolean; recovering?: boolean; former_w?: number; cap_ramp_at_w?: number; falling_to_w?: number; off: number;

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"os"
+	"time"
 
 	"wattlease/internal/manager/managerd"
 	"wattlease/internal/protocol/seal"
@@ -32,6 +33,9 @@ type Plan struct {
 	Visitors   string // file for the changes that others than the lab asked for
 	Unrecorded string // file that is made if they ask for one that Visitors cannot hold
 
+	EnclavesBefore int           // a root's too, as in rootd.Config
+	SiteRoundTrip  time.Duration // a site's roots add it to their datagrams
+
 	Keys     []seal.Key         // a manager's secret, or one key for each node
 	Share    *scenario.Scenario // an agent's, as are the fields below
 	Devices  string             // directory
@@ -42,9 +46,10 @@ type Plan struct {
 // child is a Plan in action.
 type child struct {
 	Plan
-	n     int // First's number in its role
-	board *fault.Board
-	log   *slog.Logger
+	n           int // First's number in its role
+	cluster, id int // whose it is, and its number there
+	board       *fault.Board
+	log         *slog.Logger
 }
 
 // Run carries out the plan in a file until ctx ends.
@@ -66,6 +71,7 @@ func Run(ctx context.Context, path string) error {
 func (c *child) run(ctx context.Context) error {
 	var role layout.Role
 	role, c.n = c.Layout.Role(c.First)
+	c.cluster, c.id = c.Layout.ClusterOf(c.First)
 	switch role {
 	case layout.Root:
 		return c.root(ctx)
@@ -78,7 +84,7 @@ func (c *child) run(ctx context.Context) error {
 
 func (c *child) manager(ctx context.Context) error {
 	return managerd.Run(ctx, managerd.Config{
-		ID: uint32(c.n), Addr: c.Layout.Addr(c.First), Secret: c.Keys[0], Roots: c.Layout.RootAddrs(), Log: c.log,
+		ID: uint32(c.id), Addr: c.Layout.Addr(c.First), Secret: c.Keys[0], Roots: c.Layout.RootAddrs(c.cluster), Log: c.log,
 		Clock: c.board.Clock(c.First), Filter: c.board.Filter(c.Layout, c.First),
 	})
 }

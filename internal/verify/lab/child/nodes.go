@@ -33,7 +33,7 @@ func (c *child) nodes(ctx context.Context) error {
 	}
 	indexes := map[string]int{}
 	var nodes []hardware.Node
-	agents := agentd.Config{Addr: c.Layout.Addr(c.First), Log: c.log, Filter: c.board.Filter(c.Layout, c.First), Roots: c.Layout.RootAddrs()}
+	agents := agentd.Config{Addr: c.Layout.Addr(c.First), Log: c.log, Filter: c.board.Filter(c.Layout, c.First), Roots: c.Layout.RootAddrs(c.cluster)}
 	if c.Layout.OwnAddresses {
 		agents.NodeAddrs = map[string]netip.AddrPort{}
 	}

@@ -14,6 +14,7 @@ import (
 	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/lab/layout"
 	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
 )
 
 func (c *child) root(ctx context.Context) error {
@@ -34,16 +35,16 @@ func (c *child) root(ctx context.Context) error {
 	var encoder ledgerEncoder
 	traffic := c.board.Traffic(c.n)
 	server, err := rootd.Start(rootd.Config{
-		Cluster: config, ID: c.n, DataDir: c.Disk, Log: c.log, Handler: c.handler,
+		Cluster: config, ID: c.id, DataDir: c.Disk, Log: c.log, Handler: c.handler,
 		Mark:       c.Disk + ".mark",                  // on a real disk, which the cluster directory is not, so that its syncs count
 		Create:     fault.True.Now() < c.board.Zero(), // later, an empty disk is a fault
 		Ticket:     filepath.Join(c.Board, filepath.Base(c.Disk)+".ticket"),
-		Disposable: true,
-		Clock:      c.board.Clock(c.First),
-		Filter:     c.board.Filter(c.Layout, c.First),
+		Disposable: true, EnclavesBefore: c.EnclavesBefore,
+		Clock:  c.board.Clock(c.First),
+		Filter: c.rootFilter(),
 		PeerFilter: func(peer int, outbound bool) datagram.Verdict {
 			traffic.Peer.Add(1)
-			return c.board.Judge(c.First, c.Layout.Endpoint(layout.Root, peer), outbound)
+			return c.board.Judge(c.First, c.Layout.Endpoint(layout.Root, c.Layout.Number(c.cluster, layout.Root, peer)), outbound)
 		},
 		Applied: func(s *state.State) {
 			us := fault.True.Now().Microseconds()
@@ -64,4 +65,16 @@ func (c *child) root(ctx context.Context) error {
 	}
 	go limit.SpaceCollections(ctx)
 	return server.Wait(ctx)
+}
+
+func (c *child) rootFilter() datagram.Filter {
+	faults := c.board.Filter(c.Layout, c.First)
+	if c.cluster != scenario.Top || c.SiteRoundTrip == 0 {
+		return faults
+	}
+	return func(p datagram.Packet) datagram.Verdict {
+		v := faults(p)
+		v.Delay, v.DuplicateDelay = v.Delay+c.SiteRoundTrip/2, v.DuplicateDelay+c.SiteRoundTrip/2
+		return v
+	}
 }

@@ -19,7 +19,7 @@ import (
 const OwnAgent = "wattlease-lab"
 
 // unrecordedPaths begin the changes that a record has no line for.
-var unrecordedPaths = []string{"/v1/feed", "/v1/jobs/", "/v1/nodes/", "/v1/enclaves/", "/v1/circuits/add", "/v1/circuits/remove", "/v1/circuits/import"}
+var unrecordedPaths = []string{"/v1/feed", "/v1/halls/", "/v1/site/", "/v1/jobs/", "/v1/nodes/", "/v1/enclaves/", "/v1/circuits/add", "/v1/circuits/remove", "/v1/circuits/import"}
 
 // handler is the API. It leaves a mark when a visitor asks for one of unrecordedPaths.
 func (c *child) handler(root *rootd.Server) http.Handler {

@@ -20,7 +20,7 @@ import (
 const (
 	pageFile  = "board"
 	rulesFile = "rules.json"
-	mostRoots = 16
+	mostRoots = 256
 )
 
 // page is the memory that a lab shares with its children.

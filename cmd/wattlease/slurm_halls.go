@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/cli"
+	"wattlease/internal/operator/client"
+	"wattlease/internal/operator/slurm"
+)
+
+// controller is the way from one Slurm controller to its cluster, or to each of the halls that its directory lists.
+type controller struct{ cli.Connection }
+
+// halls returns the names of the directories in halls/. Each has a cluster's file, its certificate and a token.
+func (c *controller) halls() (names []string) {
+	dir := filepath.Join(c.Cluster, cluster.HallsDir)
+	entries, _ := os.ReadDir(dir) // most clusters have none
+	for _, entry := range entries {
+		if info, err := os.Stat(filepath.Join(dir, entry.Name())); err != nil || info.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names
+}
+
+// each calls do for the cluster, or for all halls at once, so that one which is down delays no other. It returns each one's error.
+func (c *controller) each(do func(hall string, roots *client.Client) error) []error {
+	halls := c.halls()
+	if len(halls) == 0 {
+		return []error{call(c.Connection, "", do)}
+	}
+	errs := make([]error, len(halls))
+	var all sync.WaitGroup
+	for i, hall := range halls {
+		own := c.Connection
+		own.Cluster = filepath.Join(c.Cluster, cluster.HallsDir, hall)
+		if own.TokenFile != "" {
+			own.TokenFile = filepath.Join(own.Cluster, filepath.Base(c.TokenFile))
+		}
+		all.Go(func() {
+			if err := call(own, hall, do); err != nil {
+				errs[i] = fmt.Errorf("hall %s: %w", hall, err)
+			}
+		})
+	}
+	all.Wait()
+	return errs
+}
+
+func call(to cli.Connection, hall string, do func(string, *client.Client) error) error {
+	roots, err := to.Client()
+	if err != nil {
+		return cli.Report(err, false)
+	}
+	defer roots.Close()
+	return do(hall, roots)
+}
+
+// unlessElsewhere joins the halls' answers to a job's notice. It is no error that a hall has none of the job's nodes, if another has some.
+func unlessElsewhere(errs []error) error {
+	others := slices.DeleteFunc(slices.Clone(errs), func(err error) bool {
+		problem, ok := errors.AsType[*api.Problem](err)
+		return ok && problem.Code == api.CodeNotFound
+	})
+	if len(others) == 0 {
+		return cmp.Or(errs...)
+	}
+	return errors.Join(others...)
+}
+
+func (c *controller) priorities() (slurm.Priorities, error) {
+	if len(c.halls()) > 0 {
+		return slurm.LoadPriorities(c.Cluster)
+	}
+	config, err := cluster.Load(c.Cluster)
+	if err != nil {
+		return slurm.Priorities{}, err
+	}
+	return slurm.LoadPriorities(config.Dir)
+}

@@ -1,0 +1,73 @@
+package apiserver
+
+import (
+	"context"
+	"encoding/hex"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/seal"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root"
+	"wattlease/internal/root/state"
+)
+
+func (s *server) registerHalls() {
+	base := func(in *api.SetBase, r *state.Request) { r.Name, r.Watts = in.Name, power.Watts(in.BaseW) }
+	post(s, "/v1/halls/add", state.AddHall, "At a site: reserve a base for a new hall", admins, base)
+	post(s, "/v1/halls/base", state.SetBase, "At a site: change a hall's base", operators, base)
+	post(s, "/v1/halls/remove", state.RemoveHall, "At a site: free the base of a hall that has left", admins, func(in *api.RemoveHall, r *state.Request) {
+		r.Name, r.Force = in.Name, in.Force
+	})
+	get(s, "ticket", "At a site: the secret with which a cluster joins as a hall", admins, s.ticket)
+	post(s, "/v1/site/join", state.JoinSite, "Become a hall of a site", admins, func(in *api.JoinSite, r *state.Request) {
+		var key seal.Key
+		_, _ = hex.Decode(key[:], []byte(in.Ticket.Key[:min(len(in.Ticket.Key), 2*len(key))])) // the schema has checked it, unless the call is denied
+		id := wire.HallID{Hall: in.Ticket.Hall, Serial: in.Ticket.Serial}
+		r.Ticket = &state.Ticket{HallID: id, Roots: in.Ticket.Roots, Key: s.root.WrapSiteKey(id, key)}
+	})
+	post(s, "/v1/site/leave", state.LeaveSite, "Leave the site, with the base as the cap", admins, func(in *api.LeaveSite, r *state.Request) {
+		r.Force = in.Force
+	})
+}
+
+func (s *server) ticket(ctx context.Context, in *struct {
+	Hall string `query:"hall" required:"true" maxLength:"256"`
+}) (*answer[api.Ticket], error) {
+	if _, err := s.confirmed.fresh(ctx); err != nil {
+		return nil, err
+	}
+	ticket := api.Ticket{Hall: in.Hall}
+	for _, member := range s.root.Replicas().Replicas {
+		ticket.Roots = append(ticket.Roots, s.root.Find(member.ID).Address)
+	}
+	err := s.root.Do(ctx, func(_ clock.Time, r *root.Root) {
+		if e := r.State().Enclave(in.Hall); e != nil && e.Hall != nil {
+			ticket.Serial = e.Hall.Serial
+		}
+	})
+	if err == nil && ticket.Serial == 0 {
+		err = problemf(api.CodeNotFound, "there is no hall %.80q here; `wattlease hall add` makes one at a site", in.Hall)
+	}
+	key := s.root.NodeKey(ticket.Hall, ticket.Serial).Key
+	ticket.Key = hex.EncodeToString(key[:])
+	return encode(ticket), err
+}
+
+func collectHalls(out emitter, s api.Status) {
+	for _, h := range s.Halls {
+		label := []string{"hall", h.Name}
+		flag(out, "hall_borrowing", "Whether a hall and the site hear each other.", h.State == api.HallBorrowing, label...)
+		gauge(out, "hall_base_watts", "What a hall is sure of.", h.BaseW, label...)
+		gauge(out, "hall_loan_watts", "What a hall is offered above its base.", h.LoanW, label...)
+		gauge(out, "hall_held_watts", "The most that a hall may have above its base.", h.HeldW, label...)
+		gauge(out, "hall_draw_watts", "A hall's draw, or the most that it may draw while it is silent.", h.DrawW, label...)
+		gauge(out, "hall_want_watts", "Sum of the estimated wants of a hall's nodes.", h.WantW, label...)
+	}
+	if site := s.Site; site != nil {
+		flag(out, "site_borrowing", "Whether this hall hears its site, and may borrow.", site.State == api.HallBorrowing)
+		gauge(out, "site_base_watts", "What this hall is sure of.", site.BaseW)
+		gauge(out, "site_loan_watts", "What this hall has borrowed above its base.", site.LoanW)
+	}
+}

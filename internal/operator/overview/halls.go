@@ -1,0 +1,178 @@
+package overview
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/warning"
+	"wattlease/internal/root/offers"
+	"wattlease/internal/root/state"
+)
+
+// describeHalls returns nil unless the cluster is a site.
+func (s *Summary) describeHalls() (halls []api.Hall) {
+	for _, e := range s.enclaves {
+		if h := e.hall; h != nil {
+			halls = append(halls, api.Hall{
+				Name: e.Name, State: e.hallState(), Usage: e.usage(), Jobs: e.Hall.Jobs, BaseW: int64(h.Base), ReservedW: int64(h.Floors()),
+				LoanW: int64(e.offer), HeldW: int64(e.held), FloorsW: int64(h.Terms.Floors), CeilingW: int64(e.Hall.Ceiling), Reclaim: h.Terms.Linger.Hold.Spec().ReclaimAfter,
+			})
+		}
+	}
+	return halls
+}
+
+func (e enclave) hallState() string {
+	switch {
+	case e.hall.Outside():
+		return api.HallOutside
+	case !e.Answering:
+		return api.HallSilent
+	case e.hall.Terms.Base.Watts == 0:
+		return api.HallJoining
+	case e.Hall.Alone:
+		return api.HallAlone
+	}
+	return api.HallBorrowing
+}
+
+// describeSite returns nil unless the cluster is a hall.
+func (s *Summary) describeSite() *api.Site {
+	tie, loan := s.Tie, s.view.Loan
+	if tie == nil || loan == nil {
+		return nil
+	}
+	site := &api.Site{
+		Hall: tie.Hall, Roots: tie.Roots, State: api.HallBorrowing,
+		BaseW: int64(tie.Base.Watts), LoanW: int64(loan.Watts), Binds: loan.Binds, SilenceMS: loan.Silence.Milliseconds(),
+	}
+	switch {
+	case tie.Leaving:
+		site.State = api.HallLeaving
+	case tie.Base.Watts == 0:
+		site.State = api.HallJoining
+	case loan.Stage == offers.Alone:
+		site.State = api.HallAlone
+	}
+	return site
+}
+
+func (s *Summary) siteBinds() bool { return s.view.Loan != nil && s.view.Loan.Binds }
+
+func (s *Summary) siteCeiling() power.Watts {
+	if !s.siteBinds() {
+		return power.Max
+	}
+	return s.Tie.Base.Watts + s.view.Loan.Watts
+}
+
+func (d *Detail) explainSite(l limit) string {
+	base, loan, share := d.Tie.Base.Watts, d.view.Loan, l.shareAt(d.view.Level)
+	if floorsTakeAll(base+loan.Watts, d.neededFloors()) {
+		share = "the floors leave nothing of that"
+	}
+	if loan.Stage == offers.Alone {
+		return fmt.Sprintf("limited by this hall's base of %v, since it gets no loan from its site: %s. `wattlease status` says why", base, share)
+	}
+	return fmt.Sprintf("limited by the site, which lends this hall %v above its base of %v: %s. A higher cap here would not help; for more, raise %s",
+		loan.Watts.Round(), base, share, l.remedy("the site's cap, the hall's base"))
+}
+
+func (s *Summary) warnOfHalls(w *warning.List) {
+	var doubted []string
+	for _, e := range s.enclaves {
+		if e.hall.Doubted {
+			doubted = append(doubted, e.Name)
+		}
+		switch state, hold := e.hallState(), e.hall.Terms.Linger.Hold; {
+		case state == api.HallSilent && hold != 0 && e.held > 0:
+			w.Add(warning.HallCutOff, "hall %s is not heard, and its loan of %v stays held beside its base, since it has nodes with %v: check its roots and the link", e.Name, e.held.Round(), hold)
+		case state == api.HallSilent:
+			w.Add(warning.HallCutOff, "hall %s is not heard, so it gets only its base of %v: check its roots and the link", e.Name, e.hall.Base)
+		case state == api.HallAlone:
+			w.Add(warning.HallCutOff, "hall %s does not hear the site in time, so it gets only its base of %v: check the link", e.Name, e.hall.Base)
+		}
+		if floors := e.hall.Terms.Floors; floors > e.hall.Base {
+			w.Add(warning.FloorsOverBase, "the floors of hall %s, %v, pass its base of %v: raise that with `wattlease hall base`", e.Name, floors, e.hall.Base)
+		}
+	}
+	if len(doubted) > 0 && s.Recovering {
+		w.Add(warning.HoldOff, "the site was recovered, so it lends nothing until it has heard the base of %s. If a hall is gone for good, run `wattlease hall remove --force`", briefList(doubted))
+	} else if s.Recovering {
+		w.Add(warning.HoldOff, "the site was recovered, so it lends nothing until no further hall has been heard for about 12 s")
+	}
+	if name := s.view.Stranger; name != "" {
+		w.Add(warning.HallUncounted, "a cluster asks for watts as hall %s, which was removed or is another cluster by now, so its draw is not counted: run `wattlease site leave --force` there", name)
+	}
+}
+
+func (s *Summary) warnOfSite(w *warning.List, site *api.Site) {
+	if site == nil {
+		return
+	}
+	advice := fmt.Sprintf("check the site's roots (%s), the link, and that its `wattlease status` lists hall %s", shorten(strings.Join(site.Roots, ", ")), site.Hall)
+	silent, base := s.view.Loan.Silence > time.Second, s.Tie.Base.Watts
+	switch {
+	case site.State == api.HallJoining && s.Tie.Joining && silent:
+		w.Add(warning.SiteUnheard, "the site has not answered, so only this cluster's own cap holds: %s", advice)
+	case site.State == api.HallJoining && !s.Tie.Joining && !s.Recovering:
+		w.Add(warning.HoldOff, "the roots were recovered, so all nodes stay at their floors until the site has named the base: %s", advice)
+	case site.State == api.HallLeaving && silent:
+		w.Add(warning.SiteUnheard, "the site has not heard that this hall is leaving; if the site is gone for good, run `wattlease site leave --force`")
+	case site.State == api.HallAlone:
+		w.Add(warning.SiteUnheard, "the site does not answer in time, so this hall shares only its base of %v: %s", base, advice)
+	}
+	if floors := s.neededFloors(); floors > base && base != 0 {
+		w.Add(warning.FloorsOverBase, "the floors, %v, pass this hall's base of %v, so no floor can rise: run `wattlease hall base` at the site", floors, base)
+	}
+}
+
+// previewSite estimates a change at a site, which knows its halls' totals and no job.
+func (s *Summary) previewSite(r *state.Request) *api.Preview {
+	ceiling, floors, usage := s.CeilingAfter(r), s.neededFloors(), s.Usage()
+	var unusable, wanted power.Watts
+	if r.Kind == state.AddHall {
+		floors, unusable = floors+r.Watts, r.Watts
+	}
+	for _, e := range s.enclaves {
+		base, want := e.hall.Base, e.Totals.Want
+		if e.Name == r.Name && (r.Kind == state.SetBase || r.Kind == state.RemoveHall) {
+			floors, base = floors+r.Watts-base, r.Watts
+		}
+		if e.Answering {
+			want = min(want, e.Hall.Ceiling)
+		}
+		unusable, wanted = unusable+max(base-want, 0), wanted+want
+	}
+	preview := &api.Preview{
+		Summary: Describe(r), CapW: int64(s.Cap), CeilingW: int64(ceiling), FloorsW: int64(floors), Effects: []api.Effect{}, OfSite: true,
+		DrawBeforeW: usage.DrawW, DrawAfterW: int64(min(wanted, max(ceiling, floors)-unusable)),
+	}
+	if r.Kind == state.SetCap {
+		preview.CapW = int64(r.Watts)
+	}
+	return preview
+}
+
+// describeHallRequest returns "" for a request that is not about a hall or its site.
+func describeHallRequest(r *state.Request) (described string) {
+	switch r.Kind {
+	case state.AddHall:
+		described = fmt.Sprintf("add hall %s with a base of %v", r.Name, r.Watts)
+	case state.SetBase:
+		described = fmt.Sprintf("set the base of %s to %v", r.Name, r.Watts)
+	case state.RemoveHall:
+		described = "remove hall " + r.Name
+	case state.JoinSite:
+		described = fmt.Sprintf("join the site at %s as hall %s", shorten(strings.Join(r.Ticket.Roots, ", ")), r.Ticket.Hall)
+	case state.LeaveSite:
+		described = "leave the site, with no higher cap than the base"
+	}
+	if r.Force {
+		described += ", by force"
+	}
+	return described
+}
