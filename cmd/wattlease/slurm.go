@@ -14,7 +14,7 @@ import (
 	"wattlease/internal/operator/slurm"
 )
 
-type slurmHookCommand struct{ controller }
+type slurmHookCommand struct{ slurmController }
 
 func (c *slurmHookCommand) Run(ctx context.Context) error {
 	// A mistake in the priorities is reported, but the job is still announced, as normal.
@@ -29,7 +29,7 @@ func (c *slurmHookCommand) Run(ctx context.Context) error {
 }
 
 type slurmReconcileCommand struct {
-	controller
+	slurmController
 	JSON  bool          `help:"Print one line of JSON."`
 	Watch time.Duration `help:"If there is a qos.yaml, stay this long, and reconcile again within 2s of each start whose QOS the hook was not told."`
 }
@@ -102,7 +102,7 @@ func warn(warnings ...string) {
 
 // slurmSwitch holds what both commands of power saving take.
 type slurmSwitch struct {
-	controller
+	slurmController
 	Nodes string        `arg:"" help:"The hostlist that Slurm gave. Nodes that are not registered are ignored."`
 	Wait  time.Duration `default:"25s" help:"When to give up. Keep it under SuspendTimeout, less the time that powering down takes."`
 }

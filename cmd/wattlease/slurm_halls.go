@@ -16,11 +16,11 @@ import (
 	"wattlease/internal/operator/slurm"
 )
 
-// controller is the way from one Slurm controller to its cluster, or to each of the halls that its directory lists.
-type controller struct{ cli.Connection }
+// slurmController is the way from one Slurm controller to its cluster, or to each of the halls that its directory lists.
+type slurmController struct{ cli.Connection }
 
 // halls returns the names of the directories in halls/. Each has a cluster's file, its certificate and a token.
-func (c *controller) halls() (names []string) {
+func (c *slurmController) halls() (names []string) {
 	dir := filepath.Join(c.Cluster, cluster.HallsDir)
 	entries, _ := os.ReadDir(dir) // most clusters have none
 	for _, entry := range entries {
@@ -32,7 +32,7 @@ func (c *controller) halls() (names []string) {
 }
 
 // each calls do for the cluster, or for all halls at once, so that one which is down delays no other. It returns each one's error.
-func (c *controller) each(do func(hall string, roots *client.Client) error) []error {
+func (c *slurmController) each(do func(hall string, roots *client.Client) error) []error {
 	halls := c.halls()
 	if len(halls) == 0 {
 		return []error{call(c.Connection, "", do)}
@@ -76,7 +76,7 @@ func unlessElsewhere(errs []error) error {
 	return errors.Join(others...)
 }
 
-func (c *controller) priorities() (slurm.Priorities, error) {
+func (c *slurmController) priorities() (slurm.Priorities, error) {
 	if len(c.halls()) > 0 {
 		return slurm.LoadPriorities(c.Cluster)
 	}

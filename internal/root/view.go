@@ -75,6 +75,9 @@ func (r *Root) View(now clock.Time) (v View) {
 // Nodes hold nothing as they join or leave, so the difference is in their floors.
 func (e *enclave) totals() wire.Totals {
 	t := e.tenure.summary.Totals
+	if e.Hall != nil {
+		return t.AtMost(e.Hall.Floors() + e.Held)
+	}
 	most, joined := e.floors()+e.Held, e.floors()-t.Floors
 	switch {
 	case joined > 0:

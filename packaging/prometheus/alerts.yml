@@ -170,7 +170,7 @@ groups:
       # This one takes every warning that no other rule covers.
       - record: wattlease:nodes_need_attention
         expr: >-
-          max without (instance) (wattlease_warnings{code!~"overdraws_over_limit|cap_overdue|floors_over_cap|floors_over_limit|limit_overdue|cap_unnamed|.*_in_doubt|hold_off|cannot_save|leases_stopped|no_managers|enclaves_unserved|root_missing|root_recovering|root_foreign|root_other_version|root_disk_stalled|nodes_silent|node_removed_not_off",part_of=""} > 0)
+          max without (instance) (wattlease_warnings{code!~"overdraws_over_limit|hall_uncounted|cap_overdue|floors_over_cap|floors_over_limit|limit_overdue|cap_unnamed|.*_in_doubt|hold_off|cannot_save|leases_stopped|no_managers|enclaves_unserved|root_missing|root_recovering|root_foreign|root_other_version|root_disk_stalled|nodes_silent|node_removed_not_off",part_of=""} > 0)
           or wattlease:nodes_need_attention and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseNodesNeedAttention
         expr: wattlease:nodes_need_attention
@@ -190,9 +190,16 @@ groups:
         annotations:
           summary: Floors are still reserved for nodes that were removed.
           action: Once they are powered down, run "wattlease node off".
+      - alert: WattleaseHallUncounted
+        expr: max without (instance) (wattlease_warnings{code="hall_uncounted"} > 0)
+        keep_firing_for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: A cluster draws a base that its site does not count.
+          action: Run "wattlease status" at the site.
       - record: wattlease:watts_stranded
         expr: >-
-          max without (instance) (wattlease_want_watts > wattlease_ceiling_watts and wattlease_draw_watts < 0.95 * wattlease_ceiling_watts unless wattlease_circuits_binding > 0 unless wattlease_ramp_binds > 0)
+          max without (instance) (wattlease_want_watts > wattlease_ceiling_watts and wattlease_draw_watts < 0.95 * wattlease_ceiling_watts unless wattlease_circuits_binding > 0 unless wattlease_ramp_binds > 0 unless wattlease_site_binds > 0)
           or wattlease:watts_stranded and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseWattsStranded
         expr: wattlease:watts_stranded

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"encoding/hex"
+	"slices"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
@@ -55,6 +56,15 @@ func (s *server) ticket(ctx context.Context, in *struct {
 	return encode(ticket), err
 }
 
+// refuseAtSite refuses the reads to which a site would answer that there is nothing, though its halls have plenty.
+func (s *server) refuseAtSite(path string) *api.Problem {
+	ofNodes := []string{"/v1/nodes", "/v1/why", "/v1/enclaves", "/v1/floors", "/v1/readings", "/v1/jobs", "/v1/job", "/v1/usage"}
+	if s.root.Cluster().IsSite && slices.Contains(ofNodes, path) {
+		return problemf(api.CodeInvalid, state.AskAHall)
+	}
+	return nil
+}
+
 func collectHalls(out emitter, s api.Status) {
 	for _, h := range s.Halls {
 		label := []string{"hall", h.Name}
@@ -67,6 +77,7 @@ func collectHalls(out emitter, s api.Status) {
 	}
 	if site := s.Site; site != nil {
 		flag(out, "site_borrowing", "Whether this hall hears its site, and may borrow.", site.State == api.HallBorrowing)
+		flag(out, "site_binds", "Whether the base and the loan leave less than this hall's own ceiling.", site.Binds)
 		gauge(out, "site_base_watts", "What this hall is sure of.", site.BaseW)
 		gauge(out, "site_loan_watts", "What this hall has borrowed above its base.", site.LoanW)
 	}

@@ -24,6 +24,9 @@ func registerRead[In, Out any](s *server, op huma.Operation, who *access, read f
 		return s.permit(r.Context(), who, callerOf(r.Context()).describe())
 	})
 	huma.Register(s.api, op, func(ctx context.Context, in *In) (*huma.StreamResponse, error) {
+		if problem := s.refuseAtSite(op.Path); problem != nil {
+			return nil, problem
+		}
 		a, err := read(ctx, in)
 		if err != nil {
 			return nil, s.undone(err)

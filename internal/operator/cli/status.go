@@ -11,6 +11,7 @@ import (
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/text"
+	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 )
@@ -45,6 +46,9 @@ func (cmd *statusCmd) Run(ctx context.Context) error {
 			down.Message = fmt.Sprintf("root %d leads, but gave no status in time; try again, or give a longer --timeout", roots[i].ID)
 		} else if !slices.ContainsFunc(roots, func(r api.Root) bool { return r.State != api.RootMissing }) {
 			down.Message = "no root can be reached from this machine; if none runs, nodes are at their floors"
+		}
+		if file, err := cluster.Load(cmd.Cluster); err == nil && file.IsSite {
+			down.Message = "the site does not answer; without a leader no change can be saved, and each hall goes on under its base"
 		}
 		return show(&cmd.common, outage{down, roots}, func(p printer, o outage) { printRoots(p, o.Roots) })
 	})

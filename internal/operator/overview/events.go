@@ -21,6 +21,8 @@ type Watcher struct {
 	leader   int                     // the last root that was known to lead; 0 for none
 	term     uint64                  // in which this root last led
 
+	borrowing map[string]bool // by hall
+
 	elected time.Time
 	told    []int64 // the times of the falls that are in the history or on their way there, in order
 
@@ -64,6 +66,10 @@ func (w *Watcher) Lead(id int, term uint64, s *Summary, samples []api.Sample) (e
 		w.resume(s, samples)
 	}
 	w.leader, w.term = id, term
+	add(state.Request{Kind: state.Contact, Title: w.contacts(s)})
+	if s.IsSite { // a silent hall's nodes do not fall
+		return events
+	}
 	add(state.Request{Kind: state.TookOver, Title: w.takeovers(s)})
 	add(w.falls(s))
 	add(w.pastFall(s))

@@ -130,6 +130,32 @@ func (s *Summary) warnOfSite(w *warning.List, site *api.Site) {
 	}
 }
 
+// contacts tells of the halls that have stopped borrowing since the last summary, or begun again. In a hall that is the hall itself.
+func (w *Watcher) contacts(s *Summary) string {
+	if s.Time.Sub(w.elected) < offers.GiveUpAfter { // a new leader has yet to hear from the other level
+		w.borrowing = map[string]bool{}
+		return ""
+	}
+	halls := s.describeHalls()
+	if site := s.describeSite(); site != nil {
+		halls = []api.Hall{{Name: site.Hall, State: site.State}}
+	}
+	var changes []string
+	for _, h := range halls {
+		switch was, known := w.borrowing[h.Name]; {
+		case h.State == api.HallBorrowing && known && !was:
+			changes = append(changes, "hall "+h.Name+" borrows from the site again")
+		case (h.State == api.HallAlone || h.State == api.HallSilent) && was:
+			changes = append(changes, "hall "+h.Name+" and the site lost contact")
+		case h.State == api.HallOutside || h.State == api.HallJoining || h.State == api.HallLeaving:
+			delete(w.borrowing, h.Name)
+			continue
+		}
+		w.borrowing[h.Name] = h.State == api.HallBorrowing
+	}
+	return shorten(strings.Join(changes, "; "))
+}
+
 // previewSite estimates a change at a site, which knows its halls' totals and no job.
 func (s *Summary) previewSite(r *state.Request) *api.Preview {
 	ceiling, floors, usage := s.CeilingAfter(r), s.neededFloors(), s.Usage()

@@ -115,7 +115,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		}
 		summary.settle = max(summary.settle, e.Settle())
 		summary.Excess += view.Totals.Excess
-		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager, e.Hall, e.Offer, e.Held, len(e.Members) + view.Hall.Nodes, summary.Time})
+		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager, e.Hall, e.Offer, e.Held, len(e.Members), summary.Time})
 		summary.jobs += view.Hall.Jobs
 	}
 	summary.circuitCounts, summary.breaches = countCircuits(now, r, summary.view.Level, summary.sightings), summary.captureBreaches(s)
@@ -169,6 +169,9 @@ func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 	if i < 0 { // it may be a reading
 		return overdrawnUnder(s, nil)
 	}
+	if hall := s.Pending[i].Hall; hall != "" {
+		return []string{hall}
+	}
 	if limits := s.WaitingLimits(s.Pending[i]); len(limits) > 0 {
 		return append(waitingForLimits(s, limits), overdrawnUnder(s, limits)...)
 	}
@@ -178,6 +181,9 @@ func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 	cutting := s.AwaitsCuts(s.Pending[i]) // later rebalances make cuts too
 	for _, e := range s.Enclaves {
 		if cutting && e.Held > e.Offer {
+			if e.Hall != nil {
+				nodes = append(nodes, e.Name)
+			}
 			for _, n := range e.Members {
 				nodes = append(nodes, n.Name)
 			}
@@ -188,7 +194,7 @@ func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 
 // Reported says whether every enclave's manager has been heard lately.
 func (s *Summary) Reported() bool {
-	return !slices.ContainsFunc(s.enclaves, func(e enclave) bool { return !e.Answering && e.nodes > 0 })
+	return !slices.ContainsFunc(s.enclaves, func(e enclave) bool { return !e.Answering && (e.nodes > 0 || e.hall != nil && !e.hall.Outside()) })
 }
 
 // Follow gives an enclave that is between managers the powers of an earlier
@@ -212,7 +218,7 @@ func (s *Summary) Follow(earlier *Summary) {
 
 func (e enclave) measured() bool { return e.Totals.Draw > 0 }
 
-func (e enclave) usage() api.Usage { return usageOf(e.nodes, e.Totals) }
+func (e enclave) usage() api.Usage { return usageOf(e.nodes+e.Hall.Nodes, e.Totals) }
 
 func usageOf(nodes int, t wire.Totals) api.Usage {
 	return api.Usage{

@@ -110,7 +110,7 @@ func fitOffers[L leased](lines []L, headroom power.Watts) {
 }
 
 // underFloors refuses a named limit, or the cap if name is empty.
-func underFloors(name string, limit, floors, loads power.Watts) *Refusal {
+func (s *State) underFloors(name string, limit, floors, loads power.Watts) *Refusal {
 	subject, noun, besides := fmt.Sprintf("a cap of %v", limit), "cap", ""
 	if name != "" && name != CapRamp {
 		subject, noun = fmt.Sprintf("limit %s, of %v,", name, limit), "limit"
@@ -118,7 +118,11 @@ func underFloors(name string, limit, floors, loads power.Watts) *Refusal {
 	if loads != 0 {
 		besides = fmt.Sprintf(" and other loads of %v", loads)
 	}
-	r := refuse(UnderFloors, "%s does not fit the floors%s; the lowest %s that would fit is %v", subject, besides, noun, floors+loads)
+	reserves := "the floors"
+	if s.IsSite {
+		reserves = "the halls' bases"
+	}
+	r := refuse(UnderFloors, "%s does not fit %s%s; the lowest %s that would fit is %v", subject, reserves, besides, noun, floors+loads)
 	r.LowestCap = floors + loads
 	return r
 }

@@ -9,7 +9,7 @@ func (s *State) planCap(r *Request) (func(), *Refusal) {
 	}
 	lowest := max(s.LowestCap(), 1) // 0 stands for a cap that nobody has named
 	if limit < lowest {
-		return nil, underFloors("", limit, lowest-s.Schedule.Loaded, s.Schedule.Loaded)
+		return nil, s.underFloors("", limit, lowest-s.Schedule.Loaded, s.Schedule.Loaded)
 	}
 	if r.Ramp != 0 && s.CapUnnamed() && s.frozen() && !s.legacy { // the ramp would run out meanwhile
 		return nil, refuse(Conflict, "a ramp cannot begin while a recovery holds the nodes at their floors; `wattlease status` says what that waits for")

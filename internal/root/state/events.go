@@ -5,8 +5,9 @@ package state
 const (
 	Elected  Kind = "election"
 	TookOver Kind = "takeover"
-	Fell     Kind = "fall"   // many nodes, to their floors
-	Returned Kind = "return" // many nodes, from their floors
+	Fell     Kind = "fall"    // many nodes, to their floors
+	Returned Kind = "return"  // many nodes, from their floors
+	Contact  Kind = "contact" // a hall and its site have lost it, or found it again
 )
 
 // MostNodes is the Name of a fall of more than half of the nodes.
@@ -17,6 +18,7 @@ var eventKinds = kindTable{
 	TookOver: {plan: planEvent},
 	Fell:     {plan: planEvent},
 	Returned: {plan: planEvent},
+	Contact:  {plan: planEvent, format: Format4},
 }
 
 func planEvent(*State, *Request) (func(), *Refusal) { return func() {}, nil }

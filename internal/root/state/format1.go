@@ -119,7 +119,7 @@ func (s *State) planAsFormat1(r *Request) (func(), *Refusal) {
 
 func refuseUnlessFit(floors, limit power.Watts) *Refusal {
 	if floors > limit {
-		return underFloors("", limit, floors, 0)
+		return new(State).underFloors("", limit, floors, 0)
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func (s *State) checkGrowth(g growth) *Refusal {
 		name, limit, loads = highest.Tightest()
 	}
 	if need := s.unmetNeed(budget{limit: limit - loads, floorSums: s.floors}, g.total); need != 0 {
-		return underFloors(name, limit, need, loads)
+		return s.underFloors(name, limit, need, loads)
 	}
 	if refusal := s.checkBaseGrowth(g.total); refusal != nil {
 		return refusal

@@ -27,6 +27,9 @@ var tieKinds = kindTable{
 // siteKinds has the kinds that a site takes. It has no nodes, and so no jobs or circuits.
 var siteKinds = joinKinds(limitKinds, tokenKinds, eventKinds, hallKinds)
 
+// AskAHall is a site's answer to a call about nodes or jobs.
+const AskAHall = "this is a site, which has halls and no nodes; name a hall's directory with --cluster"
+
 // checkLevel refuses a request that belongs to the other level of the tree.
 func (s *State) checkLevel(kind Kind) *Refusal {
 	_, forSite := siteKinds[kind]
@@ -35,7 +38,7 @@ func (s *State) checkLevel(kind Kind) *Refusal {
 	case s.IsSite && kind == SetRamp: // a hall's draw rises to its base without asking
 		return refuse(Invalid, "a site cannot bound how fast its halls' draw rises; set a ramp in each hall")
 	case s.IsSite && !forSite:
-		return refuse(Invalid, "this is a site, which has halls and no nodes; name a hall's directory with --cluster")
+		return refuse(Invalid, AskAHall)
 	case !s.IsSite && aboutHalls:
 		return refuse(Invalid, "this cluster is not a site; name the site's directory with --cluster")
 	}

@@ -54,7 +54,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 		return errors.New(aboveFeed(g.Cap, feed).Message)
 	}
 	if floors, loads := s.floors.lasting(), s.Schedule.Loaded; g.Cap != 0 && g.Cap < floors+loads && !s.legacy {
-		return errors.New(underFloors("", g.Cap, floors, loads).Message)
+		return errors.New(s.underFloors("", g.Cap, floors, loads).Message)
 	}
 	s.Feed, s.Doubts = feed, s.Doubts|DoubtFeed
 	s.beginEpoch(g.Epoch, index, s.lastKnownSaved(g))

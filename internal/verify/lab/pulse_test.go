@@ -21,9 +21,7 @@ func TestAnInterruptedLabShowsThatItLivesUntilItsProcessesAreDead(t *testing.T) 
 		t.Fatal(err)
 	}
 	defer release()
-	if r.cluster, err = createCluster(filepath.Join(t.TempDir(), "cluster"), s, r.layout); err != nil {
-		t.Fatal(err)
-	}
+	r.groups = []*group{{}}
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
 	p, err := r.startPulse(ctx, &part.Info{})

@@ -80,7 +80,12 @@ func (s *Scenario) Cluster(cluster int) *Scenario {
 	}
 	hall, part := m.Halls[cluster-1], &own.Machine
 	*part = *m
-	part.Nodes, part.Cap, part.Feed = len(hall.Nodes), hall.Limit, power.Max
+	part.Nodes, part.Cap, part.Feed = len(hall.Nodes), hall.Limit, hall.Limit
+	for _, e := range s.Events {
+		if e.Circuit == hall.Name {
+			part.Feed = max(part.Feed, e.Limit)
+		}
+	}
 	part.before, part.siteNodes = hall.Nodes[0]-1, m.Nodes
 	part.Halls, part.Types, part.Circuits = nil, nil, nil
 	for _, t := range m.Types {

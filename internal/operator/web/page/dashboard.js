@@ -63,11 +63,11 @@ export function startDashboard(client, mayChange, onError) {
     dialog?.offerCap(status);
     circuitFeed.everyMs = 1000 * Math.max(2, status.circuits / CIRCUITS_A_SECOND);
     mapFeed.everyMs = 1000 * Math.max(2, status.nodes / NODES_A_SECOND);
+    if (status.is_site) feeds = feeds.filter((feed) => !["map", "details", "jobs", "usage"].includes(feed.name));
     if (first) feeds.slice(1).forEach((feed) => feed.refresh());
     return status.time;
   }, onError);
   const mapFeed = new Feed("map", 2000, async () => {
-    if (status?.is_site) return undefined;
     /** @type {import("./types").Readings} */
     const readings = await client.call("/v1/readings");
     map.setRange(readings.min_w, readings.max_w);
@@ -93,7 +93,7 @@ export function startDashboard(client, mayChange, onError) {
   const pastFeed = new Feed("past draw", 30000, () => pastChart.load(client), onError);
   byId("span").addEventListener("change", () => pastFeed.refresh());
   offerSearch(client, (id) => selectBelow(id, "job"));
-  const feeds = [
+  let feeds = [
     statusFeed,
     mapFeed,
     circuitFeed,
