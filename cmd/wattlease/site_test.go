@@ -26,7 +26,7 @@ type site struct {
 func newSite(t *testing.T, nodes, limit string, flags ...string) *site {
 	ports := layout.Layout{Roots: 3}
 	t.Cleanup(must(ports.ClaimLoopback()))
-	s := &site{t: t, dir: filepath.Join(t.TempDir(), "cluster"), disks: t.TempDir(), addrs: ports.RootAddrs()}
+	s := &site{t: t, dir: filepath.Join(t.TempDir(), "cluster"), disks: t.TempDir(), addrs: ports.RootAddrs(0)}
 	start(t, append(words("init", s.dir, "--nodes", nodes, "--cap", limit, "--roots", strings.Join(s.addrs, ",")), flags...)...).finish(0)
 	return s
 }

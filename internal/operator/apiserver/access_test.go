@@ -41,6 +41,12 @@ var calls = []struct{ path, body, roles string }{
 	{"/openapi.json", "", "vspmgoa"},
 	{"/v1/tokens", "", "a"},
 	{"/v1/backup", "", "a"},
+	{"/v1/ticket?hall=x", "", "a"},
+	{"/v1/halls/add", `{"name":"x","base_w":1}`, "a"},
+	{"/v1/halls/base", `{"name":"x","base_w":1}`, "oa"},
+	{"/v1/halls/remove", `{"name":"x"}`, "a"},
+	{"/v1/site/join", `{"ticket":{"hall":"?","serial":1,"roots":["127.0.0.1:1"],"key":"` + strings.Repeat("0", 64) + `"}}`, "a"},
+	{"/v1/site/leave", `{}`, "a"},
 	{"/v1/cap", `{"cap_w":1}`, "oa"},
 	{"/v1/limits/add", `{"name":"x","limit_w":1}`, "goa"},
 	{"/v1/limits/set", `{"name":"x","limit_w":1}`, "goa"},
@@ -89,6 +95,9 @@ func TestEachRoleGetsOnlyItsOwnCalls(t *testing.T) {
 				wanted := []int{http.StatusForbidden}
 				if strings.Contains(c.roles, role[:1]) {
 					wanted = []int{http.StatusOK, http.StatusBadRequest, http.StatusNotFound, http.StatusConflict}
+				}
+				if role == api.RoleAdmin && strings.HasPrefix(c.path, "/v1/ticket") { // only a site has any
+					wanted = []int{http.StatusNotFound}
 				}
 				if !slices.Contains(wanted, status) || c.body == "" && status != wanted[0] {
 					t.Errorf("%s, %s %s: got %d %.200s", role, c.path, c.body, status, answer)

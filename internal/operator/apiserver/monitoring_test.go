@@ -77,7 +77,7 @@ func TestMetricsAndAlertRules(t *testing.T) {
 			}
 		}
 		for _, name := range regexp.MustCompile(`wattlease_\w+`).FindAllString(string(must(os.ReadFile(rules+"alerts.yml"))), -1) {
-			if !strings.Contains(metrics, "# TYPE "+name+" ") && name != "wattlease_datagrams_dropped_total" && name != "wattlease_last_fall_age_seconds" { // these appear with the first drop or fall
+			if !strings.Contains(metrics, "# TYPE "+name+" ") && name != "wattlease_datagrams_dropped_total" && name != "wattlease_last_fall_age_seconds" && name != "wattlease_site_binds" { // these appear with the first drop or fall, or in a hall
 				t.Errorf("an alert uses %s, which no root exports", name)
 			}
 		}

@@ -16,7 +16,7 @@ import (
 // Describe puts a request into words.
 func Describe(r *state.Request) string {
 	switch r.Kind {
-	case state.Elected, state.TookOver, state.Fell, state.Returned:
+	case state.Elected, state.TookOver, state.Fell, state.Returned, state.Contact:
 		return r.Title
 	case state.SetCap:
 		return fmt.Sprintf("set the cap to %v%s", r.Watts, describeRamp(r.Ramp))

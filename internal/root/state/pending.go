@@ -189,7 +189,7 @@ func (s *State) prunePending() {
 			p.Nodes = s.Waiting(p)
 		}
 		done := s.skipLimitsInForce(&p)
-		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || s.awaitsRamp(p, machine) || s.awaitsHall(p) || s.awaitsSite(p, machine) {
+		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || s.awaitsRamp(p, machine) || s.awaitsHall(p) || s.awaitsSite(p) {
 			p.Fitted = 0
 			kept = append(kept, p)
 		} else if s.awaitsSensors(&p) {

@@ -88,9 +88,7 @@ func (s *State) planLeave(r *Request) (func(), *Refusal) {
 func (s *State) leaveSite() {
 	tie := *s.Tie
 	if limit := max(tie.Base.Watts, s.LowestCap()); tie.Base.Watts != 0 && limit < s.Cap && !tie.Leaving {
-		limit = min(limit, s.CapGoal())
-		s.endCapRamp(limit)
-		s.Cap = limit
+		s.setCap(SetCap, min(limit, s.CapGoal()))
 	}
 	tie.Leaving, s.Tie = true, &tie
 }
@@ -100,12 +98,12 @@ func (s *State) awaitTie(kind Kind) {
 	s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: kind})
 }
 
-// awaitsSite reports whether p is a joining or a leaving that is not over. machine is the cap's budget.
-func (s *State) awaitsSite(p Pending, machine budget) bool {
+// awaitsSite reports whether p is a joining or a leaving that is not over.
+func (s *State) awaitsSite(p Pending) bool {
 	if p.Kind == JoinSite {
 		return !s.Tie.Settled
 	}
-	return p.Kind == LeaveSite && (s.Tie != nil || machine.committed() > machine.limit)
+	return p.Kind == LeaveSite && s.Tie != nil
 }
 
 // Bound reports whether the cluster keeps to a base and a loan.

@@ -29,7 +29,7 @@ func (c *checker) followRequest(r *state.Request) {
 	switch r.Kind {
 	case state.LeaveSite: // it may lower the cap, and never raises it
 		if c.state.Cap < c.theCap().limit {
-			c.save(c.theCap(), c.state.Cap, 0)
+			c.save(c.theCap(), c.state.Cap, revision)
 		}
 	case state.SetFeed:
 		c.feed = r.Watts

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/wire"
@@ -29,6 +30,7 @@ type watchedHall struct {
 	doubted bool        // the site was restored, and has yet to account for it
 	floors  power.Watts // reserved after its last entry
 	found   power.Watts // floors that it has found, and may not have made room for yet
+	foundAt clock.Time
 }
 
 // onCommit is an observer of entries alone.
@@ -58,8 +60,9 @@ func (h *watchedHall) followEntry(command state.Command, _ state.Result) {
 	case tie == nil || tie.HallID != h.settled:
 		h.settled = wire.HallID{}
 	}
-	if u := command.Update; command.Genesis != nil && s.Recovering || u != nil && len(u.Heard)+len(u.Overheard) > 0 {
-		h.found += max(s.Floors()-h.floors, 0)
+	u := command.Update
+	if mayFind := command.Genesis != nil && s.Recovering || u != nil && len(u.Heard)+len(u.Overheard) > 0; mayFind && s.Floors() > h.floors {
+		h.found, h.foundAt = h.found+s.Floors()-h.floors, h.now
 	}
 	h.floors = s.Floors()
 }
@@ -156,7 +159,7 @@ func (c *siteChecker) check() {
 // checkHall holds a hall to what the site's ledger has for it. It returns the floors that the site may not have made room for yet.
 func (c *siteChecker) checkHall(h *watchedHall, e *state.Enclave) (excused power.Watts) {
 	allowed := e.Hall.Reserved + e.Held
-	if s := h.log.state; s.Created() && s.Floors()+s.Held() <= e.Hall.Reserved+e.Offer && !s.Recovering {
+	if s := h.log.state; s.Created() && s.Floors()+s.Held() <= e.Hall.Reserved+e.Offer && c.now.Sub(h.foundAt) > loweringLimit+h.settle {
 		h.found = 0
 	}
 	excused = max(h.found, h.floors-e.Hall.Reserved)

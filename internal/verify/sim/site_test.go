@@ -1,0 +1,259 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/record"
+)
+
+const (
+	hallBase = 4*lowest + 800
+	siteCap  = 2*hallBase + 6000
+)
+
+// siteScript is a script for a settled site with two halls of four nodes, which all demand the most.
+type siteScript struct {
+	*script
+	site       *siteStorm
+	east, west *watchedHall
+}
+
+func newSiteScript(t *testing.T, deviceName string, hold datasheet.Hold) *siteScript {
+	t.Parallel()
+	var trace strings.Builder
+	device, _ := datasheet.Named(deviceName)
+	l := tinyLayout("n", 3, 2, 2, 2, 4*highest)
+	l.genesis.Device, l.genesis.Hold, l.sheets = device, hold, slices.Repeat([]datasheet.Sheet{{Range: usualRange, Device: device}}, len(l.nodes))
+	site := newSiteStorm(1, Trace{To: &trace}, func(*world) []layout { return []layout{l, l} })
+	s := &siteScript{&script{site.storm, t}, site, site.halls[0], site.halls[1]}
+	t.Cleanup(func() {
+		if s.close(); t.Failed() || testing.Verbose() {
+			t.Log("\n" + trace.String())
+		}
+	})
+	for _, p := range s.everyone {
+		p.setDrift(worstDrift(p))
+	}
+	for _, n := range slices.Concat(s.east.world.nodes, s.west.world.nodes) {
+		s.setDemand(n, highest)
+	}
+	s.genesis.Cap = siteCap
+	site.assemble([]power.Watts{hallBase, hallBase})
+	s.reach(siteCap/2, siteCap/2)
+	s.wait(time.Second)
+	return s
+}
+
+func (h *watchedHall) has(watts power.Watts) bool {
+	for _, n := range h.world.nodes[:4] {
+		watts -= n.limit()
+	}
+	return max(watts, -watts) < 150
+}
+
+// reach waits until the halls have about those settings, and lets no lease run out meanwhile.
+func (s *siteScript) reach(east, west power.Watts) {
+	s.t.Helper()
+	s.until(fmt.Sprint("the halls have ", east, " and ", west), func() bool {
+		if slices.ContainsFunc(slices.Concat(s.east.world.nodes, s.west.world.nodes), (*node).lapsed) {
+			s.t.Fatal("a lease has run out")
+		}
+		return s.east.has(east) && s.west.has(west)
+	})
+}
+
+func TestSiteSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(FirstSiteSeed); seed < FirstSiteSeed+20; seed++ {
+		if failure := Run(seed, Trace{}); failure != nil {
+			t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
+		}
+	}
+}
+
+func TestSiteLendsACutOffHallsLoanToTheOther(t *testing.T) {
+	for _, device := range []string{"ideal", "inband", "bmc"} {
+		for _, oneWay := range []bool{false, true} {
+			t.Run(fmt.Sprint(device, oneWay), func(t *testing.T) {
+				s := newSiteScript(t, device, 0)
+				heal := s.lose(s.between(processesOf(s.roots), processesOf(s.east.roots), oneWay))
+				s.reach(hallBase, siteCap-hallBase)
+				heal()
+				s.reach(siteCap/2, siteCap/2)
+			})
+		}
+	}
+}
+
+func TestSiteKeepsPrioritiesAndOwnCapsAcrossHalls(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.east.ask(state.Request{Kind: state.StartJob, Name: "urgent", Nodes: "n[1-4]", Priority: power.High})
+	s.reach(siteCap-hallBase, hallBase)
+	s.east.ask(state.Request{Kind: state.SetCap, Watts: 10_000})
+	s.reach(10_000, siteCap-10_000)
+	s.east.ask(state.Request{Kind: state.EndJob, Name: "urgent"})
+	s.reach(siteCap/2, siteCap/2)
+}
+
+func TestSiteLoweringHoldsThoughEveryCutIsLost(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.lose(s.site.link(s.east))
+	s.lose(func(from, _ *process, m wire.Message) bool {
+		o, isOffer := m.(*wire.Offer)
+		return isOffer && from.w == s.east.world && o.Headroom < o.Held
+	})
+	s.enforce(state.Request{Kind: state.SetCap, Watts: 2 * hallBase})
+	s.wait(3 * time.Second)
+}
+
+func TestSiteElectionsCostNoLoan(t *testing.T) {
+	s := newSiteScript(t, "inband", 0)
+	steady := func() {
+		t.Helper()
+		if s.await(5*time.Second, func() bool { return !s.east.has(siteCap / 2) }) {
+			t.Fatal("the hall has lost watts")
+		}
+		s.verdict()
+	}
+	heal := s.lose(s.between([]*process{s.leader().self()}, []*process{s.east.leader().self()}, false))
+	steady()
+	heal()
+	s.leader().kill()
+	s.east.leader().kill()
+	steady()
+}
+
+func TestSiteHoldsTheLoanOfNodesThatMayNotFall(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
+	var restarts []func()
+	for _, r := range s.east.roots {
+		restarts = append(restarts, r.down())
+	}
+	s.wait(time.Minute)
+	s.enforce(state.Request{Kind: state.SetCap, Watts: siteCap - 2000})
+	s.reach(siteCap/2, siteCap/2-2000)
+	for _, restart := range restarts {
+		restart()
+	}
+	s.reach(siteCap/2-1000, siteCap/2-1000)
+}
+
+// The site never hears of the hold, whether the hall borrows when it is set or only afterwards.
+func TestSiteMustKnowOfAHoldBeforeItsNodeBorrows(t *testing.T) {
+	for _, alone := range []bool{false, true} {
+		t.Run(fmt.Sprint(alone), func(t *testing.T) {
+			s := newSiteScript(t, "ideal", 0)
+			s.east.holding = true
+			s.stall(s.roots, 8*time.Second)
+			heal := func() {}
+			if alone {
+				heal = s.lose(s.site.link(s.east))
+				s.wait(2 * time.Second)
+			}
+			s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Hold: datasheet.KeepSetting.Spec()})
+			s.wait(100 * time.Millisecond)
+			heal()
+			s.wait(time.Second)
+			for _, p := range append(processesOf(s.east.roots), s.leader().self()) {
+				p.kill()
+			}
+			for _, r := range s.roots { // so that no root keeps the entry that it has not saved
+				r.down()()
+			}
+			s.wait(20 * time.Second)
+		})
+	}
+}
+
+func TestSiteCallsNoCapEnforcedThatADeviceIgnores(t *testing.T) {
+	s := newSiteScript(t, "bmc", 0)
+	s.enforce(state.Request{Kind: state.SetCap, Watts: 8 * highest})
+	s.reach(4*highest, 4*highest)
+	s.east.disobey(s.east.world.nodes[0])
+	lowering := s.save(state.Request{Kind: state.SetCap, Watts: siteCap})
+	if s.await(15*time.Second, func() bool { return s.log.state.Enforced(lowering) }) {
+		t.Fatal("the cap is called enforced")
+	}
+}
+
+func TestSiteHearsNoRestoreOfAHallThatIsOnlyRehearsed(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	before := s.log.state.Enclave(s.east.name).Manager
+	s.lose(s.between(processesOf(s.east.roots), append(processesOf(s.east.world.nodes), processesOf(s.east.managers)...), false))
+	s.east.restore(s.east.log.state.Snapshot(), 4*highest)
+	if s.wait(20 * time.Second); s.log.state.Enclave(s.east.name).Manager != before {
+		t.Fatal("the rehearsal has deposed the hall's leader")
+	}
+}
+
+const siteScenario = `
+duration: 14s
+machine:
+  nodes: 192
+  cap: 480kW
+  enclave_size: 64
+  nodes_per_process: 10
+  site_round_trip: 20ms
+  halls: [{name: a, nodes: "n[0001-0064]", base: 100kW, limit: 190kW}, {name: b, nodes: "n[0065-0192]", base: 200kW, limit: 380kW}]
+  circuits: [{name: rack, nodes: "n[0100-0139]", limit: 110kW}]
+jobs: [{id: wide, nodes: "n[0001-0192]", power: 3kW}]
+events:
+  - {at: 1s, do: set_floor, nodes: "n[0060-0070]", floor: 1.5kW, expect: ok}
+  - {at: 1s, do: set_floor, nodes: "n[0001-0050]", floor: 2kW, expect: refused}
+  - {at: 1s, do: set_limit, circuit: rack, limit: 90kW, expect: ok}
+  - {at: 1s, do: move, nodes: "n[0129-0192]", to: e002, expect: ok}
+  - {at: 2s, do: cut, target: "hall:a", for: 8s}
+  - {at: 2s, do: kill, target: ["site:leader", "b/root:leader"], for: 2s, disk: old}
+  - {at: 3s, do: set_cap, cap: 400kW, expect: ok}
+  - {at: 4s, do: set_cap, cap: 299kW, expect: refused}
+  - {at: 11s, do: kill, target: "manager:e002"}
+  - {at: 12s, do: set_limit, circuit: a, limit: 110kW, expect: ok}
+`
+
+// Each case but the first spoils a sound record of a site, which must then fail its audit.
+func TestSiteAudit(t *testing.T) {
+	t.Parallel()
+	each := func(lines []record.Ledger, spoil func(*record.Ledger)) {
+		for i := range lines {
+			spoil(&lines[i])
+		}
+	}
+	for name, c := range map[string]struct {
+		spoil  func(*record.Record)
+		broken audit.Key
+	}{
+		"nothing":            {func(*record.Record) {}, ""},
+		"a loan not held":    {func(r *record.Record) { each(r.Ledger, func(l *record.Ledger) { l.Held["a"] /= 2 }) }, audit.Cap},
+		"bases not reserved": {func(r *record.Record) { each(r.Ledger, func(l *record.Ledger) { l.Floors-- }) }, audit.Cap},
+		"a lease not held":   {func(r *record.Record) { each(r.HallLedgers[1], func(l *record.Ledger) { l.Held["e002"] /= 2 }) }, audit.Cap},
+		"floors over a base": {func(r *record.Record) { r.Scenario.Machine.Halls[0].Base = 77_000 }, audit.CapChange},
+		"a wrong refusal":    {func(r *record.Record) { *r.Requests[6].Cap = 300_000 }, audit.CapChange},
+		"a lost limit":       {func(r *record.Record) { *r.Requests[7].Limit = 105_000 }, audit.CapChange},
+		"a manager cut off": {func(r *record.Record) {
+			r.Faults[0].Target, r.Faults[0].From = []string{"b/manager:1", "b/manager:2"}, nil
+		}, audit.FloorOnCutoff},
+	} {
+		played, _, err := Play(parse(t, siteScenario), 1, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.spoil(played)
+		switch report, err := audit.Judge(played); {
+		case err != nil:
+			t.Errorf("with %s: %v", name, err)
+		case c.broken == "" && (!report.OK || report.Scores.FloorDrops > 0):
+			t.Errorf("the sound record fails: %v, with %d floor drops", report.Err(), report.Scores.FloorDrops)
+		case c.broken != "" && report.Promises[c.broken].OK:
+			t.Errorf("with %s, %s still holds", name, c.broken)
+		}
+	}
+}
