@@ -63,6 +63,9 @@ func printStatus(p printer, s api.Status) {
 	printSchedule(p, s.Schedule)
 	p.row("feed", exact(s.FeedW))
 	p.row("draw", describeDraw(s))
+	if s.Watching.Nodes > 0 {
+		p.row("watching", describeWatching(s.Watching))
+	}
 	if s.IsSite {
 		p.row("bases", fmt.Sprintf("%s reserved; %s lent above them", about(s.FloorsW), about(s.HeldW)))
 	} else {

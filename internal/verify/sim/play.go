@@ -86,7 +86,9 @@ func newPlayback(s *scenario.Scenario, seed uint64, trace io.Writer) *playback {
 		}
 		c.world = all.newCluster(prefix, func(*world) layout { return layoutOf(c.own) })
 		for _, server := range append(processesOf(c.roots), processesOf(c.managers)...) {
-			server.costed = true
+			if server.costs = rootCosts; server.role == wire.RoleManager {
+				server.costs = managerCosts
+			}
 		}
 		c.observers, p.clusters, p.allNodes = []observer{c}, append(p.clusters, c), append(p.allNodes, c.nodes...)
 	}
