@@ -1,5 +1,5 @@
 #!/bin/bash
-# Two clusters of four nodes with poor sensors, in which watts stay unused for over 10 s. The simulator's seeds found them.
+# Two clusters of four nodes with poor sensors, in which watts once stayed unused for over 10 s. The simulator's seeds found them.
 # It needs Go, and runs the source and not $WL. Right: every check holds.
 cd "$(dirname "$0")/../.." || exit 2
-go test ./internal/verify/sim -run FourNodesWithPoorSensors -reuse.open
+go test ./internal/verify/sim -run FourNodesWithPoorSensors

@@ -143,7 +143,6 @@ func (n *Node) publish(now clock.Time) bool {
 	}
 	changed := want != n.Want || peak != n.Peak || extra != n.Extra
 	n.Want, n.Peak, n.Extra = want, peak, extra
-	n.debug(now) //DEBUG
 	return changed
 }
 

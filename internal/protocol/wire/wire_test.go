@@ -378,7 +378,7 @@ func BenchmarkReportAndGrant(b *testing.B) {
 	fence := lease.Fence{Epoch: 1 << 60, Revision: 5000}
 	messages := []Message{
 		&Report{Node: "n012345", Run: run, Hardware: 1 << 31, Fence: fence, Clock: now, Acked: 900, Holding: 1500, Landed: 1500, Until: now, Draw: 2600, Awaits: 901},
-		&Grant{Node: "n012345", Run: run, Fence: fence, Seq: 901, Enclave: "e025", Floor: 1200, Headroom: 1500, Job: 1 << 30, Until: now, Anchor: now,},
+		&Grant{Node: "n012345", Run: run, Fence: fence, Seq: 901, Enclave: "e025", Floor: 1200, Headroom: 1500, Job: 1 << 30, Until: now, Anchor: now},
 	}
 	var encoder Encoder
 	var decoder Decoder

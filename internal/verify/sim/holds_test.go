@@ -326,7 +326,7 @@ func TestAnOlderManagerServesNoNodeWithAHold(t *testing.T) {
 	change := s.save(holdOf("n1", datasheet.NeverReclaim))
 	s.demandPending(change)
 	s.demandNear("its setting", n.limit(), lowest)
-	if s.log.state.Node("n4").Enclave.Manager != 0 {
+	if m := s.managerOf(s.log.state.Node("n4").Enclave); m != nil && m.self() == old {
 		t.Error("it was given the other enclave, which had a hold already")
 	}
 	restart()

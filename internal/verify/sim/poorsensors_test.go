@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -10,14 +9,10 @@ import (
 	"wattlease/internal/base/power"
 )
 
-var openReuse = flag.Bool("reuse.open", false, "also run the cases in which reuse is known to break")
-
 // Four nodes have sensors that err by 2%, and each watt that the lighter ones leave unused is lacked by another.
 // Whether reuse holds depends on the sensors' errors, so each case is begun at many instants.
 func TestFourNodesWithPoorSensorsLeaveFewWattsUnused(t *testing.T) {
-	if !*openReuse {
-		t.Skip("a known issue; faults/run reuse-in-seeds runs it")
-	}
+	t.Parallel()
 	for name, c := range map[string]struct {
 		device   string
 		headroom power.Watts
