@@ -23,7 +23,7 @@ const examined = 1000
 type options struct {
 	train.Plan
 	Out     string   `type:"existingdir" default:"internal/policy/estimate/weights" help:"Where to write the weights."`
-	From    string   `type:"existingdir" help:"Go on evolving the weights in this directory." placeholder:"DIR"`
+	From    string   `type:"existingdir" help:"Go on training the weights in this directory." placeholder:"DIR"`
 	Classes []string `default:"quick,middling,slow" enum:"quick,middling,slow" help:"Of the devices to train for."`
 }
 
@@ -54,9 +54,9 @@ func (o *options) train(class int, name string) error {
 		}
 	}
 	began := time.Now()
-	return o.Run(class, network, func(stage string, step int, n *estimate.Network) error {
+	return o.Run(class, network, func(round int, fit float64, n *estimate.Network) error {
 		plain, synchronous := train.Examine(n, class, examined)
-		fmt.Printf("%4.0fs  %-8s  %-9s %4d  loses %.3f%%, and %.3f%% with synchronous jobs\n", time.Since(began).Seconds(), name, stage, step, plain, synchronous)
+		fmt.Printf("%4.0fs  %-8s  round %2d  fit %.3f  loses %.3f%%, and %.3f%% with synchronous jobs\n", time.Since(began).Seconds(), name, round+1, fit, plain, synchronous)
 		data, _ := binary.Append(nil, binary.LittleEndian, n[:]) // its size is fixed
 		return os.WriteFile(filepath.Join(o.Out, name), data, 0o644)
 	})

@@ -12,17 +12,19 @@ import (
 //
 // Its owner calls Regroup after each change of the roster, Node.Hear with each report, and Update in each pass.
 type Enclave struct {
-	// The trainer sets these two. Network takes the place of the trained ones, and Watch sees the evidence for each decision.
+	// The trainer sets these two. Network takes the place of the trained ones, and Watch sees the evidence for each forecast.
 	Network *Network
 	Watch   func(place int, e *Evidence)
 
-	jobs  []*job     // in the order of their first nodes
-	heard []*Node    // those whose new readings await a decision
-	due   clock.Time // the earliest of the jobs' and the cycle's
-	cycle cycle
+	jobs   []*job     // in the order of their first nodes
+	heard  []*Node    // those whose new readings await a forecast
+	due    clock.Time // the earliest of the jobs' and the cycle's
+	cycle  cycle
+	habits habits
 
 	evidence Evidence
-	scratch  Activations
+	scratch  *Activations
+	wants    []float32
 }
 
 // Regroup takes all the enclave's nodes in the order of their places. It keeps what is known of the jobs that still have nodes.
@@ -36,6 +38,7 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 		n.listed, n.due = false, now
 	}
 	e.heard = e.heard[:0]
+	var moved []*Node
 	place := 0
 	for n, m := range nodes {
 		j, before := known[m.Job], n.job
@@ -44,7 +47,7 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 			known[m.Job] = j
 		}
 		if len(j.members) == 0 {
-			e.jobs, j.due, j.hinted = append(e.jobs, j), now, m.Lockstep
+			e.jobs, j.due, j.balance.hinted = append(e.jobs, j), now, m.Lockstep
 		}
 		j.join(n)
 		n.place, n.span, n.timing = place, m.Range, m.Timing
@@ -52,15 +55,13 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 		if before == nil {
 			n.history.hasJob = m.Job != 0
 		} else if before != j {
-			n.beginJob(now)
+			moved = append(moved, n)
 		}
 		e.cycle.longestWrite = max(e.cycle.longestWrite, m.Timing.Write)
 		place++
 	}
-	for _, j := range e.jobs {
-		for _, n := range j.members {
-			j.count(n)
-		}
+	for _, n := range moved {
+		n.beginJob(now)
 	}
 }
 
@@ -69,34 +70,37 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 func (e *Enclave) Update(now clock.Time, changed func(place int)) clock.Time {
 	for _, n := range e.heard {
 		n.listed = false
-		if e.decide(now, n); n.publish(now) {
+		e.forecast(now, n)
+	}
+	for _, n := range e.heard {
+		j := n.job
+		if j.due = min(j.due, n.due); n.stirs(now) {
+			j.renewAll(now)
+		} else if j.medianMoved() {
+			j.due = now
+		} else if n.publish(now) {
 			changed(n.place)
 		}
-		if n.job.due = min(n.job.due, n.due); n.job.stirred(now) {
-			n.job.renewAll(now)
-		}
-		e.due = min(e.due, n.job.due)
+		e.due = min(e.due, j.due)
 	}
 	if e.heard = e.heard[:0]; now < e.due {
 		return e.due
 	}
 	turned := now >= e.cycle.nextTurn
-	if turned {
-		e.cycle.nextTurn = clock.Never
+	if e.due = clock.Never; turned {
+		e.cycle.nextTurn = now.Add(cyclePeriod)
 	}
-	e.due = clock.Never
 	for _, j := range e.jobs {
 		if turned || j.due <= now {
 			e.renew(now, j, turned, changed)
 		}
 		e.due = min(e.due, j.due)
 	}
-	e.cycle.nextTurn = min(e.cycle.nextTurn, now.Add(cyclePeriod))
 	e.due = min(e.due, e.cycle.nextTurn)
 	return e.due
 }
 
-// renew decides for the job's nodes that are due. If the cycle has turned, the limits of all may have changed.
+// renew forecasts for the job's nodes that are due, and then brings the wants of all up to date.
 func (e *Enclave) renew(now clock.Time, j *job, turned bool, changed func(place int)) {
 	j.due = clock.Never
 	for _, n := range j.members {
@@ -106,38 +110,46 @@ func (e *Enclave) renew(now clock.Time, j *job, turned bool, changed func(place 
 		if n.taken == 0 {
 			continue
 		}
-		due := n.due <= now
-		if due {
-			e.decide(now, n)
-		}
-		if (due || turned) && n.publish(now) {
-			changed(n.place)
+		if n.due <= now {
+			e.forecast(now, n)
 		}
 		j.due = min(j.due, n.due)
 	}
+	all := turned || j.medianMoved() || j.balance.moved
+	if j.balance.moved = false; j.medianMoved() {
+		e.wants = j.findMedian(e.wants[:0])
+	}
+	for _, n := range j.members {
+		if (all || n.forecast == now) && n.publish(now) {
+			changed(n.place)
+		}
+	}
 }
 
-// renewAll has the next Update decide for all the job's nodes.
+// renewAll has this Update forecast for all the job's nodes.
 func (j *job) renewAll(now clock.Time) {
 	j.due = now
 	for _, n := range j.members {
-		if n.decided != now {
+		if n.forecast != now {
 			n.due = now
 		}
 	}
 }
 
-// decide asks the network about a node that has been heard.
-func (e *Enclave) decide(now clock.Time, n *Node) {
+// forecast asks the network about a node that has been heard.
+func (e *Enclave) forecast(now clock.Time, n *Node) {
 	n.gather(now, &e.evidence)
 	if e.Watch != nil {
 		e.Watch(n.place, &e.evidence)
+	}
+	if e.scratch == nil {
+		e.scratch = new(Activations)
 	}
 	network := e.Network
 	if network == nil {
 		network = &trained()[ClassOf(n.timing)]
 	}
-	n.follow(now, network.Decide(&e.evidence, &e.scratch))
-	j := n.job
-	j.lockstep = j.key != 0 && (j.hinted || j.mean(stateLockstep) > sureOfLockstep-is(j.lockstep)*lockstepHysteresis)
+	network.Run(&e.evidence.Features, &n.memory, e.scratch)
+	f := Read(&e.scratch.Out, &e.evidence.Anchors)
+	n.follow(now, &f)
 }

@@ -8,105 +8,78 @@ import (
 	"wattlease/internal/base/datasheet"
 )
 
-// Evidence is all that a Network decides from.
+// Evidence is all that a forecast is made from, beside the network's own memory.
 type Evidence struct {
 	Anchors  [Anchors]float32  // levels that the demand may be near
 	Features [Features]float32 // each between about -1 and 1
-	Need     float32           // the node's need so far, as in a Decision
+
+	// The readings that came since the last forecast stand for the time Covered, which ended Age ago.
+	Covered, Age time.Duration
 }
 
-// LastAim is the place among the anchors of the aim that is in force.
-const LastAim = 2
-
-// Horizon returns how long after a decision the watts that it moves are in place: a cut
+// Horizon returns how long after a forecast the watts that it moves are in place: a cut
 // lands and settles, and then the raise that it pays for lands.
 func Horizon(t datasheet.Timing) time.Duration { return t.Write*3/2 + t.Settle + controlDelay }
 
-// roundTrip returns how long it takes from a decision until a reading shows what became of it.
+// roundTrip returns how long it takes from a forecast until a reading shows what became of it.
 func roundTrip(t datasheet.Timing) time.Duration { return Horizon(t) + t.Window + t.Sample }
 
-// gather fills in the evidence for a decision now.
+// gather fills in the evidence for a forecast now.
 func (n *Node) gather(now clock.Time, e *Evidence) {
-	h, r, j := &n.history, &n.history.last, n.job
-	j.fade(now, n.timing.Sample)
-	const prior = 1e-4 // with no move to go by, the movers are where the node is
-	movers := (j.events[0][eventMovedTo] + prior*r.draw) / (j.events[0][eventMoved] + prior)
-	ahead := r.draw + j.mean(stateTrend)*float32(roundTrip(n.timing).Seconds())
-	e.Need = n.need
-	e.Anchors = [Anchors]float32{r.draw, h.level.least - h.level.doubt/2, n.aim, h.high, h.low, h.crest, h.top, h.usual, movers, j.mean(stateCrest), ahead, 1,
-		max(j.peaks.hidden(j), j.mean(stateLately)), j.mean(stateAim), h.lately.highest(), h.known, r.bound, h.idle}
+	h, r, t := &n.history, &n.history.last, n.timing
+	j, habits := n.job, n.job.habits
+	j.fade(now, t)
+	quick, lately, long := &j.recent[0], &j.recent[1], &j.recent[2]
+	const prior = 1e-4 // with no report to go by, a mean over the job is the node's own value
+	peers := (lately[sumDraw] + prior*r.draw) / (lately[sumReports] + prior)
+	movers := (quick[sumMovedTo] + prior*peers) / (quick[sumMoved] + prior)
+	e.Covered, e.Age = time.Duration(n.unused)*t.Sample, now.Sub(r.at)
+	e.Anchors = [Anchors]float32{r.draw, h.level, r.bound, h.high, h.low, h.top, h.usual, movers, 1}
 
 	f := e.Features[:0]
-	for _, anchor := range e.Anchors[1 : Anchors-3] {
-		f = append(f, squash(anchor-r.draw, 2*step))
+	for _, anchor := range e.Anchors[1:] {
+		f = append(f, anchor-r.draw, squash(anchor-r.draw, fine))
 	}
-	f = n.appendReadings(f, now)
-	f = n.appendPast(f, now)
-	f = n.appendPeers(f)
-	f = n.appendRhythm(f, now)
-	t := n.timing
-	f = append(f, ratio(Horizon(t), t.Sample), ratio(t.Window, t.Sample), squash(r.error, fine), is(r.flag), is(n.supply.Scarce))
-	_ = f[Features-1 : Features : Features]
-}
+	change := r.draw - h.before.draw
+	f = append(f, squash(r.draw, step), is(r.pinned), r.atBound, squash(r.meanBound-r.meanDraw, fine), squash(r.meanDraw-r.draw, step),
+		change, squash(change, fine), squash(r.bound-h.before.bound, step), squash(h.pushed(), step)*squash(change, step), squash(h.jitter, step), squash(h.readings, 8),
+		squash(n.unused, 2), ratio(e.Age, t.Sample), ratio(now.Sub(n.forecast), t.Sample), ratio(now.Sub(h.freed), roundTrip(t)), ratio(now.Sub(h.freed), memory),
+		is(h.hasJob), squash(h.jobs, 2), ratio(r.at.Sub(h.began), t.Window+t.Sample), ratio(now.Sub(h.began), memory), is(h.seenFree),
+		r.draw-h.known, squash(r.draw-h.known, fine), squash(r.bound-h.known, fine))
+	perSecond := float32(time.Second) / float32(max(t.Sample, 1)) / (habits.readings + 1)
+	f = append(f, habits.brief, habits.alike, habits.starts, squash(habits.rose*perSecond, 0.05), squash(habits.fell*perSecond, 0.05), squash(habits.unannounced*perSecond, 0.005))
 
-// appendReadings describes the node's latest readings.
-func (n *Node) appendReadings(f []float32, now clock.Time) []float32 {
-	h, r := &n.history, &n.history.last
-	return append(f, is(r.pinned), r.atBound, squash(r.bound-r.draw, step), squash(r.meanBound-r.meanDraw, fine), squash(n.aim-r.bound, step),
-		squash(r.draw-h.before.draw, step), squash(r.bound-h.before.bound, step), squash(r.draw-h.level.mean, fine), squash(r.draw-h.known, fine), squash(r.draw-h.known, 4*step),
-		is(n.fresh), ratio(now.Sub(h.freed), 2*roundTrip(n.timing)), is(h.level.measured), ratio(now.Sub(h.level.since), memory))
-}
-
-// appendPast describes the node's job so far, and the jobs before.
-func (n *Node) appendPast(f []float32, now clock.Time) []float32 {
-	h, trip := &n.history, roundTrip(n.timing)
-	return append(f, squash(h.jitter, step), h.pinned, squash(h.rises, 1), is(h.hasJob), is(h.seenFree), is(h.readings > 0), ratio(now.Sub(h.began), 2*memory),
-		h.alike, ratio(h.lastJob, 4*trip), ratio(h.lastGap, trip))
-}
-
-// appendPeers describes the job's other nodes, and how this one differs from them.
-func (n *Node) appendPeers(f []float32) []float32 {
-	h, j := &n.history, n.job
-	each := 1 / j.size()
-	for i := range j.events {
-		s := &j.events[i]
-		f = append(f, squash(s[eventFell]*each, 0.2), squash(s[eventRose]*each, 0.2), squash(s[eventCaught]*each, 0.2))
+	nodes := max(j.nodes, 1)
+	for i := range j.recent {
+		s := &j.recent[i]
+		f = append(f, squash(s[sumFell]/nodes, 0.2), squash(s[sumRose]/nodes, 0.2), squash(s[sumCaught]/nodes, 0.2), squash(s[sumChange]/nodes, step))
 	}
-	gap := j.mean(stateGap)
-	return append(f, squash(j.events[0][eventChange]*each, step), sqrt(max(each, 1.0/32)), is(n.rank%lookoutEvery == 0), j.mean(statePinned), j.mean(stateOutgrown), j.mean(stateOftenPinned),
-		squash(j.mean(stateDraw)-h.last.draw, step), j.peaks.slope, squash(j.mean(stateJitter), step),
-		squash(gap, step), squash(h.gap-gap, abs(gap)+fine/4), squash(j.mean(stateGapApart), fine), squash(h.crest-j.mean(stateCrest), step),
-		squash(j.mean(stateWaitsApart), 0.05), squash(h.waits-j.mean(stateWaits), 0.1), squash(j.mean(stateDipApart), j.mean(stateDip)/4+float32(n.timing.Sample.Seconds())/2),
-		is(j.hinted), 5*(n.need-j.mean(stateNeed)))
-}
+	f = append(f, 1/Hypot(min(nodes, 48)/4), squash(peers-r.draw, step), lately[sumPinned]/(lately[sumReports]+prior), lately[sumGap]/(lately[sumReports]+prior),
+		squash(long[sumFollowed]/(long[sumPushed]+prior), 1), squash(long[sumPushed], step*step), long[sumFollowed]/(float32(math.Sqrt(float64(long[sumPushed]*long[sumFreeMoved])))+prior))
 
-// appendRhythm describes the node's dips, and where among them a decision would take effect.
-func (n *Node) appendRhythm(f []float32, now clock.Time) []float32 {
-	h, y, t := &n.history, &n.history.rhythm, n.timing
-	effect, trip := now.Add(Horizon(t)), roundTrip(t)
+	y, effect, trip := &h.rhythm, now.Add(Horizon(t)), roundTrip(t)
 	dipping, since, until := y.foretell(effect)
 	side := is(until > 0) * (1 - 2*is(dipping))
-	return append(f, is(y.dipping), squash(float32(y.dip.count), 2), side, side*ratio(since, y.period.scatter+t.Sample), side*ratio(until, y.period.scatter+t.Sample),
+	f = append(f, is(y.dipping), squash(float32(y.dip.count), 2), side, side*ratio(since, y.period.scatter+t.Sample), side*ratio(until, y.period.scatter+t.Sample),
 		is(y.period.count > 1)*(1-ratio(y.period.scatter, t.Sample)), is(y.dip.count > 1)*(1-ratio(y.dip.scatter, trip)), ratio(y.dip.mean, trip), ratio(y.period.mean, 4*trip),
 		is(y.dipping)*ratio(effect.Sub(y.fell)-y.dip.mean, y.dip.scatter+t.Sample), ratio(now.Sub(max(y.fell, y.rose, h.began)), trip),
-		n.job.turned(y.dipping), squash(n.job.turned(y.dipping)-h.order, 0.2))
+		is(y.dipping && y.rising != 0), j.turned(y.dipping), h.order, squash(j.turned(y.dipping)-h.order, 0.2))
+
+	e.Features = [Features]float32(append(f, ratio(t.Write, t.Sample), ratio(t.Settle, t.Sample), ratio(t.Window, t.Sample), ratio(t.Sample, time.Second/4), squash(r.error, fine), squash(r.doubt, fine), is(r.flag), n.supply.even(), habits.lasting))
+}
+
+// pushed returns the bound's last change, if neither reading was pinned. A draw that follows it is the mark of a swing
+// whose peaks are clipped: the slope of the mean draw against the bound is the part of the time that the node is throttled.
+func (h *history) pushed() float32 {
+	return is(!h.last.pinned && !h.before.pinned) * (h.last.bound - h.before.bound)
 }
 
 // squash maps all numbers to between -1 and 1, and half to 0.5.
 func squash(x, half float32) float32 { return x / (abs(x) + half) }
 
-// ratio squashes a time.
+func abs(x float32) float32               { return math.Float32frombits(math.Float32bits(x) &^ (1 << 31)) }
+func exp(x float32) float32               { return float32(math.Exp(float64(x))) }
 func ratio(d, half time.Duration) float32 { return squash(float32(d), float32(max(half, 1))) }
-
-// fading returns about how much is left, after some time, of what decays with a time constant.
-func fading(after, constant time.Duration) float32 {
-	x := float32(max(after, 0)) / float32(constant)
-	return 1 / (1 + x + x*x/2)
-}
-
-func abs(x float32) float32 { return math.Float32frombits(math.Float32bits(x) &^ (1 << 31)) }
-
-func clamp(x, low, high float32) float32 { return min(max(x, low), high) }
 
 func is(b bool) float32 {
 	if b {

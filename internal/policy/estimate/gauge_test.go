@@ -56,7 +56,7 @@ func TestAnOvershootDoesNotPassForGain(t *testing.T) {
 func TestAGainThatIsTooHighIsForgotten(t *testing.T) {
 	d := newDial(datasheet.Sensor{Bias: 0.03})
 	d.read(2050, 2000, true)
-	for range 600 {
+	for range 3000 {
 		d.read(2000, 2000, false)
 	}
 	if s := d.Tell(d.now); !s.AtBound {

@@ -4,140 +4,129 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 )
 
 // job pools what the nodes of one job in one enclave have shown. They turn at about the same time, and their
 // sensors are read at different instants, so the first to show a turn speak for the rest. The nodes with no job are a job too.
 type job struct {
-	key     uint64
-	hinted  bool // its user has said that its nodes wait for each other
-	enclave *Enclave
-	members []*Node
-	due     clock.Time // the earliest of its members'
+	key            uint64
+	enclave        *Enclave
+	members        []*Node
+	due            clock.Time // the earliest of theirs
+	nodes, dipping float32
+	habits         *habits
 
-	states states    // summed over its members
-	events [2]events // over about one sample, and over several
-	faded  clock.Time
-	peaks  peaks
+	at     clock.Time
+	recent [3]sums // over half a sample, two samples and a few seconds
+	stir   float32 // how far its nodes' forecasts have moved, in all, since they were all renewed
+	woken  clock.Time
 
-	stir     float32 // how far its members' wants have moved, in all, since all were last renewed
-	woken    clock.Time
-	lockstep bool // its nodes are taken to wait for each other, so their shares are weighted
+	median       float32 // of its members' own wants
+	above, below int     // how many of those are well above and below it
+	balance      balance
 }
 
-// states is how a node stands.
-type states [stateCount]float32
+// sums are over reports, and fade with time.
+type sums [summed]float32
 
 const (
-	statePinned = iota
-	stateDipping
-	stateOutgrown // pinned above the level at which it was last free
-	stateDraw
-	stateCrest
-	stateGap
-	stateOftenPinned
-	stateUnused
-	stateBound
-	stateTrend
-	stateJitter
-	stateLately
-	stateAim
-	stateGapApart // how far its gap is from the others'
-	stateWaits
-	stateWaitsApart
-	stateDip // the length of its dips, in seconds
-	stateDipApart
-	stateLockstep
-	stateNeed
-	stateCount
+	sumReports = iota
+	sumFell    // by a step or more
+	sumRose
+	sumCaught // newly pinned in spite of a cushion
+	sumChange
+	sumPushed    // the square of the bound's change, between readings that were not pinned
+	sumFollowed  // that change times the draw's
+	sumFreeMoved // the square of the draw's
+	sumPinned
+	sumGap
+	sumDraw
+	sumMoved // weighs sumMovedTo
+	sumMovedTo
+	summed
 )
 
-// events are sums over reports, which fade with time.
-type events [eventCount]float32
+// habits is what an enclave's nodes have shown of the jobs that come to them. No single node sees enough of it.
+type habits struct {
+	brief   float32 // from -1 to 1: gaps between jobs are over before watts could move
+	lasting float32 // from 0 to 1: jobs outlast a move of watts
+	alike   float32 // from -1 to 1: a job starts at the level of its node's job before
+	starts  float32 // the level at which jobs start, less the highest
 
-const (
-	eventFell = iota // by a step or more
-	eventRose
-	eventCaught // newly outgrown
-	eventChange
-	eventMoved // weighs eventMovedTo
-	eventMovedTo
-	eventCount
-)
+	readings, rose, fell, unannounced float32 // count readings, and fade over a minute
+	at                                clock.Time
+}
 
 // join counts a node among the job's.
 func (j *job) join(n *Node) {
 	if len(j.members) == 0 {
-		j.states = states{}
+		j.nodes, j.dipping, j.above, j.below, j.habits = 0, 0, 0, 0, &j.enclave.habits
 	}
-	n.job, n.rank, n.counted = j, len(j.members), states{}
 	j.members = append(j.members, n)
+	n.job, n.rank, n.side = j, int(j.nodes), 0
+	j.noteSide(n)
+	j.nodes, j.dipping = j.nodes+1, j.dipping+is(n.history.rhythm.dipping)
 }
 
-// count brings a member's part in the sums up to date.
-func (j *job) count(n *Node) {
-	h, r := &n.history, &n.history.last
-	dip := float32(h.rhythm.dip.mean) / float32(time.Second)
-	now := states{
-		statePinned: is(r.pinned), stateDipping: is(h.rhythm.dipping), stateOutgrown: is(h.outgrew(r)), stateDraw: r.draw, stateCrest: h.crest,
-		stateGap: h.gap, stateOftenPinned: h.pinned, stateUnused: h.unused, stateBound: r.bound, stateLately: h.lately.highest(), stateAim: n.aim, stateTrend: h.trend, stateJitter: h.jitter,
-		stateGapApart: abs(h.gap - j.mean(stateGap)), stateWaits: h.waits, stateWaitsApart: abs(h.waits - j.mean(stateWaits)),
-		stateDip: dip, stateDipApart: abs(dip - j.mean(stateDip)), stateLockstep: n.lockstep, stateNeed: n.need,
+// learn moves a habit towards what one node has shown. All the nodes of a job count as one piece of evidence.
+func (j *job) learn(habit *float32, shown float32) { *habit += (shown - *habit) / (4 * j.nodes) }
+
+// learnHabits takes in a node's newest reading, before its levels have.
+func (j *job) learnHabits(now clock.Time, h *history) {
+	b, r := j.habits, &h.last
+	kept := max(1-float32(max(now.Sub(b.at), 0))/float32(time.Minute), 0)
+	first := h.hasJob && !h.seenFree
+	started := !h.hasJob && h.before.draw <= h.idle+dipDepth && h.idle+dipDepth < r.draw
+	b.at, b.readings, b.unannounced = now, kept*b.readings+r.count, kept*b.unannounced+is(r.pinned && started)
+	b.rose = kept*b.rose + is(!r.pinned && !first && r.draw > h.known+dipDepth)
+	b.fell = kept*b.fell + is(!r.pinned && !first && r.draw < h.known-dipDepth)
+	if !r.pinned && first {
+		j.learn(&b.alike, is(h.jobs > 1)*(1-2*squash(abs(r.draw-h.prior), step)))
+		j.learn(&b.starts, r.draw-1)
 	}
-	for k := range now {
-		j.states[k] += now[k] - n.counted[k]
-	}
-	n.counted = now
 }
 
-func (j *job) size() float32 { return float32(len(j.members)) }
-
-func (j *job) mean(state int) float32 { return j.states[state] / j.size() }
-
-// turned returns the part of the job's nodes that are not in a dip, or with false the part that are.
-func (j *job) turned(dipping bool) float32 { return abs(is(dipping) - j.mean(stateDipping)) }
-
-func (j *job) fade(now clock.Time, sample time.Duration) {
-	if now <= j.faded {
+func (j *job) fade(now clock.Time, t datasheet.Timing) {
+	if now <= j.at {
 		return
 	}
-	for i, over := range [...]time.Duration{sample * 2 / 3, 4 * sample} {
-		kept := fading(now.Sub(j.faded), over)
-		for k, v := range &j.events[i] {
-			if j.events[i][k] = v * kept; abs(v) < 1e-9 { // numbers near 0 are slow to work with
-				j.events[i][k] = 0
-			}
+	for i, over := range [...]time.Duration{t.Sample / 2, 2 * t.Sample, memory + 8*t.Sample} {
+		kept := exp(max(-float32(now.Sub(j.at))/float32(max(over, 1)), -40))
+		for k, v := range &j.recent[i] {
+			j.recent[i][k] = v * kept * is(abs(v) > 1e-9) // numbers near 0 are slow to work with
 		}
 	}
-	j.faded = now
+	j.at = now
 }
 
-// add takes in one member's newest reading.
-func (j *job) add(now clock.Time, n *Node) {
-	j.fade(now, n.timing.Sample)
-	j.count(n)
-	h, r := &n.history, &n.history.last
-	change := r.draw - h.before.draw
-	moved := is(!r.pinned) * change * change
-	one := events{
-		eventFell: is(change < -step && !r.pinned), eventRose: is(change > step), eventCaught: is(h.outgrew(r) && !h.outgrew(&h.before)),
-		eventChange: change, eventMoved: moved, eventMovedTo: moved * r.draw,
+// add takes in one node's newest reading.
+func (j *job) add(now clock.Time, h *history, t datasheet.Timing) {
+	j.fade(now, t)
+	r, before := &h.last, &h.before
+	change, pushed := r.draw-before.draw, h.pushed()
+	one := sums{
+		sumReports: 1, sumFell: is(change < -step && !r.pinned), sumRose: is(change > step), sumCaught: is(h.outgrew(r) && !h.outgrew(before)),
+		sumChange: change, sumPushed: pushed * pushed, sumFollowed: pushed * change, sumFreeMoved: is(pushed != 0) * change * change,
+		sumPinned: is(r.pinned), sumGap: squash(r.bound-r.draw, step), sumDraw: r.draw,
+		sumMoved: change * change, sumMovedTo: change * change * r.draw,
 	}
-	for i := range j.events {
+	for i := range j.recent {
 		for k, v := range &one {
-			j.events[i][k] += v
+			j.recent[i][k] += v
 		}
 	}
 }
 
-// stirred reports whether some members' wants have moved so far that the others should be renewed now.
-func (j *job) stirred(now clock.Time) bool {
-	if len(j.members) < 2 || abs(j.stir) < stirring*j.size() || now.Sub(j.woken) < j.members[0].timing.Sample/4 {
+// stirs reports whether forecasts in the node's job have moved so far that the others should be renewed now.
+func (n *Node) stirs(now clock.Time) bool {
+	j := n.job
+	if j.nodes < 2 || abs(j.stir) < stirring*j.nodes || now.Sub(j.woken) < n.timing.Sample/4 {
 		return false
 	}
 	j.stir, j.woken = 0, now
 	return true
 }
 
-// outgrew reports whether a reading was pinned clearly above the level at which the node was last free.
-func (h *history) outgrew(r *reading) bool { return r.pinned && r.draw > h.known+r.error }
+// turned returns the part of the job's nodes that are not in a dip, or with false the part that are.
+func (j *job) turned(dipping bool) float32 { return abs(is(dipping) - j.dipping/max(j.nodes, 1)) }

@@ -2,6 +2,7 @@ package estimate
 
 import (
 	"math"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -82,3 +83,26 @@ func (l *level) chance(readingError float32) float32 {
 }
 
 func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }
+
+// lately is the highest draws of two stretches of time, which together reach back about a second.
+type lately struct {
+	began        clock.Time // the newer one
+	newer, older float32
+}
+
+func (l *lately) add(at clock.Time, draw float32) {
+	if at.Sub(l.began) > 700*time.Millisecond {
+		l.began, l.newer, l.older = at, draw, l.newer
+	}
+	l.newer = max(l.newer, draw)
+}
+
+func (l *lately) highest() float32 { return max(l.newer, l.older) }
+
+// fading returns about how much is left, after some time, of what decays with a time constant.
+func fading(after, constant time.Duration) float32 {
+	x := float32(max(after, 0)) / float32(constant)
+	return 1 / (1 + x + x*x/2)
+}
+
+func clamp(x, low, high float32) float32 { return min(max(x, low), high) }

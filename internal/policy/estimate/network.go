@@ -3,131 +3,50 @@ package estimate
 import (
 	"embed"
 	"encoding/binary"
-	"slices"
+	"math"
 	"sync"
 	"time"
+
+	"gonum.org/v1/gonum/blas/gonum"
 
 	"wattlease/internal/base/datasheet"
 )
 
 // The sizes of a Network and of its Evidence.
 const (
-	Anchors  = 18
-	Features = 80
-	Width    = 24 // units in a hidden layer
+	Anchors    = 9
+	Features   = 89
+	Remembered = 16 // values in a Memory
+	Inputs     = Features + Remembered
+	Width      = 48 // units in a layer
+	// Outputs are a weight, an offset and a scale for each anchor, the two measures of throttling,
+	// and for each remembered value a gate and its replacement.
+	Outputs    = ForMemory + 2*Remembered
+	ForLack    = 3 * Anchors
+	ForMemory  = ForLack + 2
+	OffsetUnit = 0.02 // turns an output into a part of the range
+	LeastScale = 0.001
 )
 
-// A network's outputs are a vote for each anchor, and then these.
-const (
-	ForOffset = Anchors + iota
-	ForCushion
-	ForLockstep
-	ForNeed
-	ForDeadband
-	ForHaste
-	Outputs
-)
+// Memory is what a network keeps of one node from one forecast to the next.
+type Memory [Remembered]float32
 
-// Network is the weights of a small neural network, with two hidden layers of rectified units.
-type Network [(Features+1)*Width + (Width+1)*(Width+Outputs)]float32
+// Network is the weights of a small recurrent one: two layers of rectified units, and a gated memory.
+type Network [(Inputs+1)*Width + (Width+1)*(Width+Outputs)]float32
 
-// Layers returns three matrices. Each has a row for each of its outputs, which ends with the bias.
+// Layers returns three matrices. Each has a row for each of its inputs, and a last one for the biases.
 func (n *Network) Layers() [3][]float32 {
-	const second, third = (Features + 1) * Width, (Features+1)*Width + (Width+1)*Width
+	const second, third = (Inputs + 1) * Width, (Inputs+1)*Width + (Width+1)*Width
 	return [...][]float32{n[:second], n[second:third], n[third:]}
 }
 
-// Activations are the values in a network during one decision.
+// Activations are the values in a network during one forecast. The sums come first: in an allocation
+// of its own they then start at multiples of 16 bytes, where the library adds to them a third faster.
 type Activations struct {
 	Hidden [2][Width]float32
 	Out    [Outputs]float32
-	Votes  [Anchors]float32 // they sum to 1
+	In     [Inputs]float32
 }
-
-// Decision is what a network makes of some Evidence.
-type Decision struct {
-	// Aim is the setting that the node should have, apart from its cushion. It is a blend of the anchors and
-	// an offset, so a network only chooses among levels that were measured, and need not reproduce them to the watt.
-	Aim float32
-	// Cushion is how much of the margin that would show a rise is worth its watts.
-	Cushion float32
-	// Deadband is the least change of the want that is worth a write.
-	Deadband float32
-	// Lockstep is the chance that the job's nodes wait for each other.
-	Lockstep float32
-	// Need is the fraction by which the node needs more watts than the others of such a job, for the same speed.
-	Need float32
-	// Haste, from 0 to 1, says how quickly the node's share should follow that.
-	Haste float32
-}
-
-// The units of two outputs.
-const OffsetUnit, NeedUnit = 0.01, 0.03
-
-// Decide runs the network.
-func (n *Network) Decide(e *Evidence, a *Activations) Decision {
-	layers := n.Layers()
-	multiply(layers[0], e.Features[:], a.Hidden[0][:])
-	rectify(&a.Hidden[0])
-	multiply(layers[1], a.Hidden[0][:], a.Hidden[1][:])
-	rectify(&a.Hidden[1])
-	multiply(layers[2], a.Hidden[1][:], a.Out[:])
-
-	highest, sum := slices.Max(a.Out[:Anchors]), float32(0)
-	for k := range a.Votes {
-		a.Votes[k] = exp(a.Out[k] - highest)
-		sum += a.Votes[k]
-	}
-	offset := a.Out[ForOffset]
-	d := Decision{
-		Aim: OffsetUnit * offset * (1 + abs(offset)), Cushion: 1.5 * Sigmoid(a.Out[ForCushion]), Deadband: step * exp(min(a.Out[ForDeadband], 0)),
-		Lockstep: Sigmoid(a.Out[ForLockstep]), Need: e.Need + NeedUnit*a.Out[ForNeed], Haste: Sigmoid(a.Out[ForHaste]),
-	}
-	for k, anchor := range &e.Anchors {
-		a.Votes[k] /= sum
-		d.Aim += a.Votes[k] * anchor
-	}
-	return d
-}
-
-// multiply works on six rows at once, so that their sums stay in registers and need not wait for each other.
-func multiply(matrix, in, out []float32) {
-	n := len(in)
-	row := func(i int) ([]float32, float32) { return matrix[i*(n+1):][:n], matrix[i*(n+1)+n] }
-	for i := 0; i < len(out); i += 6 {
-		w0, s0 := row(i)
-		w1, s1 := row(i + 1)
-		w2, s2 := row(i + 2)
-		w3, s3 := row(i + 3)
-		w4, s4 := row(i + 4)
-		w5, s5 := row(i + 5)
-		for k, v := range in {
-			s0, s1, s2, s3, s4, s5 = s0+v*w0[k], s1+v*w1[k], s2+v*w2[k], s3+v*w3[k], s4+v*w4[k], s5+v*w5[k]
-		}
-		*(*[6]float32)(out[i:]) = [...]float32{s0, s1, s2, s3, s4, s5}
-	}
-}
-
-func rectify(values *[Width]float32) {
-	for k, v := range values {
-		values[k] = (v + abs(v)) / 2 // max(v, 0), with no branch
-	}
-}
-
-// exp is close to e to the power of x, which must not be positive. It is exactly 0 from -14 down.
-func exp(x float32) float32 {
-	if x < -14 {
-		return 0
-	}
-	x = 1 + x/16
-	x *= x
-	x *= x
-	x *= x
-	return x * x
-}
-
-// Sigmoid rises from 0 to 1.
-func Sigmoid(x float32) float32 { return 0.5 + 0.5*x/sqrt(1+x*x) }
 
 // Classes name the kinds of device that have a network each.
 var Classes = [...]string{"quick", "middling", "slow"}
@@ -138,12 +57,15 @@ func ClassOf(t datasheet.Timing) int {
 	return int(is(delays >= 150*time.Millisecond) + is(delays >= 1300*time.Millisecond))
 }
 
+// Networks has one for each class.
+type Networks [len(Classes)]Network
+
 //go:embed weights
 var weights embed.FS
 
 // trained returns the networks that cmd/train wrote.
-var trained = sync.OnceValue(func() *[len(Classes)]Network {
-	var all [len(Classes)]Network
+var trained = sync.OnceValue(func() *Networks {
+	var all Networks
 	for i, class := range Classes {
 		data, _ := weights.ReadFile("weights/" + class) // if it is missing, there is too little to decode
 		if _, err := binary.Decode(data, binary.LittleEndian, all[i][:]); err != nil {
@@ -152,3 +74,37 @@ var trained = sync.OnceValue(func() *[len(Classes)]Network {
 	}
 	return &all
 })
+
+// Run works out a.Out, and updates the memory.
+func (n *Network) Run(features *[Features]float32, m *Memory, a *Activations) {
+	copy(a.In[:], features[:])
+	copy(a.In[Features:], m[:])
+	in, layers := a.In[:], n.Layers()
+	for i, out := range [...][]float32{a.Hidden[0][:], a.Hidden[1][:], a.Out[:]} {
+		copy(out, layers[i][len(in)*len(out):])
+		// Half the inputs are zero, in no pattern. Listing the others takes no branch, where skipping them would.
+		live, count := [Inputs]uint8{}, 0
+		for row, v := range in {
+			live[count] = uint8(row)
+			count += int(min(math.Float32bits(abs(v)), 1))
+		}
+		for _, row := range live[:count] {
+			gonum.Implementation{}.Saxpy(len(out), in[row], layers[i][int(row)*len(out):], 1, out, 1)
+		}
+		if in = out; i < len(a.Hidden) {
+			for k, v := range out {
+				out[k] = (v + abs(v)) / 2 // max(v, 0), with no branch
+			}
+		}
+	}
+	for k := range m {
+		gate, value := Sigmoid(a.Out[ForMemory+k]), 2*Sigmoid(a.Out[ForMemory+Remembered+k])-1
+		m[k] += gate * (value - m[k])
+	}
+}
+
+// Sigmoid rises from 0 to 1. It is also the distribution function of a Mode.
+func Sigmoid(x float32) float32 { return 0.5 + 0.5*x/Hypot(x) }
+
+// Hypot returns √(1+x²).
+func Hypot(x float32) float32 { return float32(math.Sqrt(float64(1 + x*x))) }

@@ -3,12 +3,11 @@
 // A reading is a mean of the lower of demand and bound. One at its bound says only that the demand was at least that. One under
 // it may be the demand, or the mean of a swing whose peaks are cut off, or a wait for the job's other nodes. So no rule turns a
 // reading into a want. Each agent's Gauge tells its manager of readings, which go into the node's history and its job's. A small
-// Network, trained on closed loops by package train, turns that Evidence into a Decision. The limits in limits.go, which depend on
-// no network, then keep any mistake from lasting.
+// Network, which package train teaches, turns that Evidence into a Forecast, and a want is chosen from the forecast. lockstep.go then
+// treats a job's nodes together, and limits.go keeps any mistake of a network from lasting.
 package estimate
 
 import (
-	"cmp"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -31,17 +30,19 @@ type Node struct {
 	supply Supply
 
 	history history
-	rounds  rounds
 	sensed  bool       // its last report had a reading
 	taken   clock.Time // its newest reading, on the device's clock; 0 before the first
+	unused  float32    // how many readings have come since the last forecast
 	listed  bool       // it is in Enclave.heard
-	fresh   bool       // that has come since the last decision
 
-	decided, due   clock.Time // the last decision, and the next
-	aim, cushion   float32    // as decided
-	lockstep, need float32    // means of recent decisions
-	counted        states     // its part in its job's sums
-	limits         limits
+	forecast, due clock.Time // the last forecast, and the next
+	memory        Memory
+	want          want
+	mean, peak    float32 // of the last forecast
+	side          int     // of its job's median that its own want is on
+
+	limits limits
+	waits  waits
 }
 
 // Supply is what the sharing can tell of the watts that a node competes for.
@@ -49,6 +50,17 @@ type Supply struct {
 	Scarce bool          // a few throttled nodes pay for all that the others leave unused
 	Tight  bool          // and the cap is hardly above the floors
 	Ahead  time.Duration // the root leader's clock, less the manager's
+}
+
+// even returns about how much of its range each node could have, if the headroom were split evenly.
+func (s Supply) even() float32 {
+	switch {
+	case s.Tight:
+		return 0.005
+	case s.Scarce:
+		return 0.02
+	}
+	return 0.6
 }
 
 // Hear takes in a report, and returns whether the node's want may change. If so, Enclave.Update is due.
@@ -69,54 +81,67 @@ func (n *Node) Hear(now clock.Time, report *wire.Report, supply Supply) bool {
 	return n.publish(now)
 }
 
-// read takes in a report's readings, and returns whether they are worth a decision.
+// read takes in a report's readings, and returns whether they are worth a forecast.
 func (n *Node) read(now clock.Time, report *wire.Report) bool {
-	h, next, taken := &n.history, newReading(now, &report.Sensed, n.span), report.Clock.Add(-report.Sensed.Age)
-	if taken == n.taken {
-		return false
+	h, t, next, taken := &n.history, n.timing, newReading(now, &report.Sensed, n.span), report.Clock.Add(-report.Sensed.Age)
+	if taken == n.taken { // the passing of time is evidence too
+		return now.Sub(n.forecast) > max(t.Sample/3, quietGap/5) && !n.isQuiet(now)
 	}
-	first := n.taken == 0
-	if next.count == 0 || first { // the report that first had it was lost, or went to another manager
+	if next.count == 0 || n.taken == 0 { // the report that first had it was lost, or went to another manager
 		next.count, next.meanDraw, next.meanBound, next.atBound = 1, next.draw, next.bound, is(next.pinned)
 	}
-	if first {
-		h.last, h.freed, h.usual, n.aim, n.decided = next, now, 1, next.bound, now
-		h.began = cmp.Or(h.began, next.at.Add(-n.timing.Window)) // a successor does not know when the job did
-		h.level.guess(now, 0)
-		n.Want = report.Want
+	if n.taken == 0 {
+		h.last, h.freed, h.usual, n.want, n.Want = next, now, 1, want{level: next.bound, guess: next.bound}, report.Want
+		n.limits.level.guess(now, 0)
 	}
-	h.add(next, n.job, n.timing)
-	n.job.add(now, n)
-	n.followRounds(now)
-	n.taken, n.fresh = taken, true
-	// A node that is held well under its want only draws what it is given, which says little that is new.
-	held := h.before.pinned && next.pinned && max(h.before.bound, next.bound) < n.aim-step
-	steady := h.level.measured && !next.pinned && !h.before.pinned && abs(next.draw-h.before.draw) < 2*next.error+leastNews && n.decided.Sub(h.level.since) > memory
-	return !held && !steady || now.Sub(n.decided) >= quietGap
+	h.add(now, next, n.job, t)
+	n.job.add(now, h, t)
+	if n.limits.lately.add(next.at, next.draw); h.ofJob > 0 {
+		n.limits.level.add(&h.last, &h.before, t)
+		n.countWaits(now)
+	}
+	n.taken, n.unused = taken, n.unused+next.count
+	return !n.isQuiet(now)
+}
+
+// isQuiet reports whether the node's latest readings say so little that its last forecast can stand. That is
+// so if it is held well under its want, and only draws what it is given, or if it has long been steady.
+func (n *Node) isQuiet(now clock.Time) bool {
+	h, l := &n.history, &n.limits.level
+	r, before := &h.last, &h.before
+	held := before.pinned && r.pinned && max(before.bound, r.bound) < n.want.level-step
+	steady := on(0) && l.measured && r.pinned == before.pinned && abs(r.draw-before.draw) < 2*r.error+leastNews && n.forecast.Sub(l.since) > memory && n.want.climb == 0
+	return held && now.Sub(n.forecast) < quietGap || steady && now.Sub(n.forecast) < quietGap*2/3
 }
 
 // beginJob says that the node has moved to another job, or to none.
 func (n *Node) beginJob(now clock.Time) {
-	n.history.restart(now, n.job.key != 0)
-	n.due, n.lockstep, n.need, n.limits, n.rounds = now, 0, 0, limits{}, rounds{}
+	h, j := &n.history, n.job
+	if long := ratio(now.Sub(h.began), roundTrip(n.timing)/2); h.jobs > 0 && h.hasJob {
+		j.habits.lasting += (long - j.habits.lasting) / 64 // the nodes of about one job
+	} else if h.jobs > 0 && j.key != 0 {
+		j.learn(&j.habits.brief, 1-2*long)
+	}
+	if h.hasJob {
+		n.limits.lastJob = now.Sub(h.began)
+	}
+	j.dipping -= is(h.rhythm.dipping)
+	h.hasJob = j.key != 0
+	h.restart(now)
+	n.limits.restart(now, h.idle)
+	n.due, n.want.climb, n.waits = now, 0, waits{}
 }
 
-// follow takes in a decision.
-func (n *Node) follow(now clock.Time, d Decision) {
-	aim, cushion := clamp(d.Aim, 0, 1), d.Cushion*n.margin()
-	if abs(aim+cushion-n.aim-n.cushion) > d.Deadband {
-		n.job.stir += is(n.fresh) * (aim - n.aim)
-		n.aim, n.cushion = aim, cushion
+// follow takes in a forecast.
+func (n *Node) follow(now clock.Time, f *Forecast) {
+	n.want.choose(f, n)
+	if peak := f.quantile(0.95, 4) - 1.0/32; abs(peak-n.peak) > dipDepth || peak == 0 { // each change of it may cost a write
+		n.peak = peak
 	}
-	since := now.Sub(n.decided)
-	if n.job.lockstep { // the right shares end the waits that showed it, so it is doubted only slowly
-		n.lockstep += ratio(since, longMemory) * (d.Lockstep - n.lockstep)
-		n.need += d.Haste * ratio(since, time.Second/4) * (clamp(d.Need, -mostExtra, mostExtra) - n.need)
-	} else {
-		n.lockstep, n.need = n.lockstep+ratio(since, time.Second)*(d.Lockstep-n.lockstep), 0
-	}
-	n.job.count(n)
-	n.fresh, n.decided, n.due = false, now, clock.Never
+	mean := f.above(0) - f.above(1)
+	n.job.stir += is(n.unused > 0) * (mean - n.mean)
+	n.job.noteSide(n)
+	n.mean, n.unused, n.forecast, n.due = mean, 0, now, clock.Never
 	y := &n.history.rhythm
 	if _, _, until := y.foretell(now.Add(Horizon(n.timing))); until > 0 && y.period.mean > max(2*n.timing.Sample, shortestPeriod) {
 		n.due = now.Add(until + time.Microsecond)
@@ -125,37 +150,26 @@ func (n *Node) follow(now clock.Time, d Decision) {
 
 // publish works out the exported fields, and reports whether any has changed.
 func (n *Node) publish(now clock.Time) bool {
-	if !n.sensed {
+	if !n.sensed || n.forecast == 0 {
 		return false
 	}
-	h, j := &n.history, n.job
-	want, peak, extra := n.watts(n.limit(now, n.aim+n.cushion)), n.watts(h.top+2*n.margin()), float32(0)
-	if h.hasJob && !h.level.measured {
-		peak = n.span.Max
-	}
-	if max(peak-n.Peak, n.Peak-peak) < n.span.Span()/peakSteps { // each change of it may cost a write
-		peak = n.Peak
-	}
-	if j.lockstep {
-		if extra = n.need - j.mean(stateNeed); abs(extra-n.Extra) < extraStep {
-			extra = n.Extra
-		}
-	}
-	changed := want != n.Want || peak != n.Peak || extra != n.Extra
-	n.Want, n.Peak, n.Extra = want, peak, extra
+	want := n.watts(n.limit(now, n.withJob(now, n.want.sum())))
+	peak := n.watts(max(n.peak, n.want.sum()))
+	changed := want != n.Want || peak != n.Peak || n.waits.extra != n.Extra
+	n.Want, n.Peak, n.Extra = want, peak, n.waits.extra
 	return changed
 }
 
 // Guessed reports whether the node's want rests on no reading.
 func (n *Node) Guessed() bool {
 	h := &n.history
-	return n.Want >= n.span.Max || n.sensed && n.Want > n.watts(max(h.level.least, is(h.rhythm.dip.count > 0)*h.high)+step)
+	return n.Want >= n.span.Max || n.sensed && n.Want > n.watts(max(n.limits.level.least, is(h.rhythm.dip.count > 0)*h.high)+step)
 }
 
 // Shown returns the node's want without the part that only tries whether its demand has risen.
 func (n *Node) Shown() power.Watts {
-	if h := &n.history; n.sensed && h.seenFree && (h.level.measured || h.last.at.Sub(h.level.outgrown) < 2*roundTrip(n.timing)) {
-		return min(n.Want, n.watts(max(h.level.least, h.high)))
+	if h := &n.history; n.sensed && n.limits.level.readings > 0 && (n.limits.level.measured || h.last.at.Sub(n.limits.level.outgrown) < 2*roundTrip(n.timing)) {
+		return min(n.Want, n.watts(max(n.limits.level.least, h.high)))
 	}
 	return n.Want
 }

@@ -4,67 +4,86 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/policy/estimate"
 	"wattlease/internal/verify/scenario"
 )
 
-// lesson is one decision's evidence, and the truth that only the trainer knows.
+// lesson is one forecast's evidence, and the truth that only the trainer knows.
 type lesson struct {
 	estimate.Evidence
-	demands  [3]float32 // at instants for which the decision set the node's bound. A node that waits counts as if it worked
-	supply   float32    // the most that the node could have had
-	friction float32    // what moving a watt wastes, beside misplacing it until the next decision
-	lockstep bool
-	need     float32 // as in estimate.Decision
+	at time.Duration
+
+	demands [4]float32 // at instants for which the forecast decided the node's setting. A node that waits counts as if it worked
+	weight  float32    // follows how long that was
+
+	throttled, lack float32 // as in estimate.Forecast
+	measured        float32 // the weight of those two
 }
 
-// lessonsPerPlay is about how many are kept, since those of one play are much alike.
-const lessonsPerPlay = 160
+// course is all the forecasts for one node, in order.
+type course []lesson
 
-// lessons lets a network play, and returns some of what it had to decide. So it learns from the readings that its own settings lead to.
-func (x *exercise) lessons(network *estimate.Network) []lesson {
-	type asked struct {
-		estimate.Evidence
-		node int
-		at   time.Duration
+// watched is a node to learn from.
+type watched struct {
+	node   int // from 0
+	course course
+	bounds []power.Watts // by tick
+}
+
+// practise lets a network play, so that it learns from the readings that its own settings
+// lead to. It returns the course of one node in each group, since the others show much the same.
+func (x *exercise) practise(network *estimate.Network) (courses []course) {
+	d, p := dice{rand.New(rand.NewPCG(x.seed, 2))}, x.newPlay(network)
+	for _, group := range x.groups {
+		p.watched = append(p.watched, &watched{node: group[d.IntN(len(group))] - 1})
 	}
-	rng, p := rand.New(rand.NewPCG(x.seed, 2)), x.newPlay(network)
-	var kept []asked
-	seen := 0
 	p.enclave.Watch = func(node int, e *estimate.Evidence) {
-		if p.now < zero {
-			return
-		}
-		if seen++; len(kept) < lessonsPerPlay {
-			kept = append(kept, asked{*e, node, p.now.Sub(zero)})
-		} else if i := rng.IntN(seen); i < len(kept) {
-			kept[i] = asked{*e, node, p.now.Sub(zero)}
+		for _, w := range p.watched {
+			if w.node == node {
+				w.course = append(w.course, lesson{Evidence: *e, at: p.now.Sub(zero)})
+			}
 		}
 	}
 	p.progress = make([][]time.Duration, len(x.Jobs))
 	p.finish()
-	traces, lessons := x.Traces(1, x.Machine.Nodes), make([]lesson, len(kept))
-	lasts := max(x.sheet.Sample, 150*time.Millisecond)
-	for i, a := range kept {
-		l, trace := &lessons[i], &traces[a.node]
-		l.Evidence, l.supply = a.Evidence, min(x.levels[a.at/tick], 1)
-		l.friction = float32(min((x.sheet.Write+transit).Seconds()/lasts.Seconds(), 0.6)) / 5
-		for k := range l.demands {
-			l.demands[k] = p.working(trace, a.at+estimate.Horizon(x.sheet.Timing)+lasts*time.Duration(2*k+1)/6)
+	traces := x.Traces(1, x.Machine.Nodes)
+	for _, w := range p.watched {
+		for i := range len(w.course) - 1 {
+			p.mark(&w.course[i], w.course[i+1].at, w, &traces[w.node], d)
 		}
-		if j := trace.Span(a.at).Job; j >= 0 && x.Jobs[j].Synchronous() {
-			var mean float32
-			for _, number := range x.Jobs[j].Nodes {
-				mean += p.working(&traces[number-1], a.at) / float32(len(x.Jobs[j].Nodes))
-			}
-			l.lockstep, l.need = true, min(max((p.working(trace, a.at)-mean)/max(mean, 0.5), -0.3), 0.3)
-		}
+		courses = append(courses, append(course(nil), w.course...)) // without room to grow
 	}
-	return lessons
+	return courses
 }
 
-// noteProgress keeps how far each synchronous job has got by this tick.
+// mark fills in the truth of a lesson, given the time of the next.
+func (p *play) mark(l *lesson, next time.Duration, w *watched, trace *scenario.Trace, d dice) {
+	// A setting that would be replaced sooner than this is hardly worth writing.
+	from, lasts := l.at+estimate.Horizon(p.sheet.Timing), max(next-l.at, p.sheet.Write+p.sheet.Sample/4, 70*time.Millisecond)
+	if l.at < 0 || from+lasts > p.Duration {
+		return
+	}
+	l.weight = float32(min(next-l.at, time.Second).Seconds()+0.12) / 0.4
+	for k := range l.demands {
+		l.demands[k] = p.working(trace, from+time.Duration(float64(lasts)*(float64(k)+d.Float64())/float64(len(l.demands))))
+	}
+	const instants = 8
+	l.measured = float32(min(l.Covered, time.Second).Seconds()) / 0.3
+	for k := 0.0; k < instants && l.Covered > 0; k++ {
+		at := max(l.at-l.Age-time.Duration(float64(l.Covered)*(k+d.Float64())/instants), 0)
+		lacks := float32(max(p.run.Span(w.node, at).Demand-w.bounds[at/tick], 0)) / float32(p.sheet.Span())
+		if l.lack += lacks / instants; lacks > 0.02 {
+			l.throttled += 1.0 / instants
+		}
+	}
+}
+
+// noteProgress keeps how far each synchronous job has got by this tick, and the watched nodes' bounds.
 func (p *play) noteProgress() {
+	for _, w := range p.watched {
+		w.bounds = append(w.bounds, p.nodes[w.node].bound)
+	}
 	for j := range p.progress {
 		if job := &p.Jobs[j]; job.Synchronous() {
 			p.progress[j] = append(p.progress[j], seconds(p.run.Work(j)/float64(len(job.Nodes))))

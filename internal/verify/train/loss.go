@@ -1,107 +1,86 @@
 package train
 
 import (
-	"time"
+	"math"
 
-	"wattlease/internal/base/power"
-	"wattlease/internal/protocol/wire"
+	"wattlease/internal/policy/estimate"
 )
 
-// A play's loss is about what it would add to misplaced_pct or work_lost_pct, on a machine where all nodes fared alike.
-
+// The weights of the parts of the loss, beside the likelihood's 1.
 const (
-	// scoreEvery spaces the instants at which watts are compared with the ideal.
-	scoreEvery = 3 * tick
-	// Watts that the nodes lack do go to others, and make up for a part refund of what is wasted elsewhere.
-	refund = 0.25
-	// scarcePrice is how much more an unused watt costs where watts are scarce.
-	scarcePrice = 3
-	// writePrice is the percent of loss that one write a second on every node is taken to cost, in messages and CPU.
-	writePrice = 0.02
-	// usualLevel is how far up their ranges a machine's nodes are taken to run.
-	usualLevel = 0.6
-	// transit is how long freed watts take to reach another node, apart from the devices.
-	transit = 6 * time.Millisecond
+	rankedWeight   = 20
+	throttleWeight = 0.5
+	lackWeight     = 3
 )
 
-// tally adds up a play's loss.
-type tally struct {
-	misplaced float64   // joules, outside synchronous jobs
-	held      []float64 // by synchronous job: the joules above their floors that its nodes kept from others
-	writes    float64
-	report    wire.Report // storage
-}
+// thresholds is at how many points of the range a forecast's distribution is compared with the truth.
+const thresholds = 6
 
-// countWrite takes how far the write lowers a setting. Those watts are of no use to anyone until another node's write has landed.
-func (p *play) countWrite(cut power.Watts) {
-	p.writes++
-	p.misplaced += float64(max(cut, 0)) * transit.Seconds()
-}
-
-func (p *play) price() float64 {
-	if p.scarce {
-		return scarcePrice
+// judge returns the loss of a network's outputs on a lesson, and sets its slope against each.
+//
+// The likelihood of the true demands teaches it to be exact where it can. But it makes no more of a miss of 1 kW than of
+// one of 100 W, so the ranked probability score is added, which is in watts. shift, from 0 to 1, places its thresholds.
+func judge(l *lesson, out *[estimate.Outputs]float32, shift float32, slope *[estimate.Outputs]float32) (loss float32) {
+	f := estimate.Read(out, &l.Anchors)
+	var by [estimate.Anchors]estimate.Mode // the slopes against each mode's fields
+	for _, demand := range l.demands {
+		loss += likelihood(&f, demand, l.weight/float32(len(l.demands)), &by)
 	}
-	return 1
+	for k := range thresholds {
+		loss += ranked(&f, l, (float32(k)+shift)/thresholds, l.weight*rankedWeight/thresholds, &by)
+	}
+	var byAll float32
+	for k, m := range &f.Modes {
+		byAll += m.Weight * by[k].Weight
+	}
+	for k, m := range &f.Modes {
+		offset := out[estimate.Anchors+k]
+		slope[k] = m.Weight * (by[k].Weight - byAll)
+		slope[estimate.Anchors+k] = by[k].Centre * estimate.OffsetUnit * (1 + 2*offset*offset) / estimate.Hypot(offset)
+		slope[2*estimate.Anchors+k] = by[k].Scale * (m.Scale - estimate.LeastScale)
+	}
+	// Both of these are least at the mean, so that sums over a job are right.
+	miss := f.Throttled - l.throttled
+	slope[estimate.ForLack] = l.measured * throttleWeight * 2 * miss * sigmoidSlope(out[estimate.ForLack])
+	slope[estimate.ForLack+1] = l.measured * lackWeight * (f.Lack - l.lack)
+	return loss + l.measured*(throttleWeight*miss*miss+lackWeight*(f.Lack-l.lack*out[estimate.ForLack+1]))
 }
 
-// score compares each group's watts with its ideal.
-func (p *play) score(at time.Duration) {
-	if at%scoreEvery != 0 {
-		return
+func likelihood(f *estimate.Forecast, demand, weight float32, by *[estimate.Anchors]estimate.Mode) float32 {
+	var densities [estimate.Anchors]float32
+	total := float32(1e-9)
+	for k, m := range &f.Modes {
+		densities[k] = sigmoidSlope((demand-m.Centre)/m.Scale) / m.Scale
+		total += m.Weight * densities[k]
 	}
-	supply := p.supply(at)
-	for _, group := range p.groups {
-		job := p.run.Span(group[0]-1, at).Job
-		if job >= 0 && p.Jobs[job].Synchronous() {
-			p.scoreSynchronous(job, at)
-			continue
-		}
-		var lack, excess float64
-		for _, number := range group {
-			n := &p.nodes[number-1]
-			ideal := min(float64(n.device.Demand(p.now)), supply)
-			lack, excess = lack+max(ideal-float64(n.bound), 0), excess+float64(p.keeps(n))-ideal
-		}
-		if p.level > 1 {
-			excess = 0
-		}
-		p.misplaced += (lack + max(p.price()*excess, refund*excess)) * scoreEvery.Seconds()
+	for k, m := range &f.Modes {
+		z, part := (demand-m.Centre)/m.Scale, weight*densities[k]/total
+		pull := 3 * z / (1 + z*z)
+		by[k].Weight -= part
+		by[k].Centre -= part * m.Weight * pull / m.Scale
+		by[k].Scale -= part * m.Weight * (pull*z - 1) / m.Scale
 	}
+	return -weight * float32(math.Log(float64(total)))
 }
 
-// keeps returns the watts that no other node can draw for this one's sake. Another's raise lands a write after this one's cut has settled.
-func (p *play) keeps(n *node) power.Watts {
-	if p.now > n.changing.Add(p.sheet.Write) {
-		return n.bound
-	}
-	return max(n.bound, n.offer, n.device.Bound(p.now.Add(-p.sheet.Write)))
-}
-
-func (p *play) scoreSynchronous(job int, at time.Duration) {
-	for _, number := range p.Jobs[job].Nodes {
-		kept := p.keeps(&p.nodes[number-1])
-		if p.level > 1 {
-			kept = min(kept, p.run.Span(number-1, at).Demand)
-		}
-		p.held[job] += float64(kept-p.sheet.Min) * scoreEvery.Seconds()
-	}
-}
-
-// loss returns the percent that a finished play has lost.
-func (p *play) loss() float64 {
-	nodeSeconds, usual := float64(len(p.nodes))*p.Duration.Seconds(), usualLevel*float64(p.sheet.Span())
-	lost := p.misplaced / (float64(p.sheet.Min) + usual)
-	for j := range p.Jobs {
-		if job := &p.Jobs[j]; job.Synchronous() {
-			// Work and watts are weighed alike: the watts that the job was short of, and those that it kept from jobs like it.
-			behind := (p.dueWork[j] - p.run.Work(j)) * max(p.dueEnergy[j]/max(p.dueWork[j], 1e-9)/job.Curve, usual)
-			excess := p.held[j] - p.dueEnergy[j]
-			lost += syncWeight * (max(behind, refund*behind) + max(p.price()*excess, 2*refund*excess)) / (float64(p.sheet.Min) + usual)
+func ranked(f *estimate.Forecast, l *lesson, threshold, weight float32, by *[estimate.Anchors]estimate.Mode) float32 {
+	miss := f.Under(threshold)
+	for _, demand := range l.demands {
+		if demand < threshold {
+			miss -= 1 / float32(len(l.demands))
 		}
 	}
-	return (100*lost + writePrice*p.writes) / nodeSeconds
+	for k, m := range &f.Modes {
+		z := (threshold - m.Centre) / m.Scale
+		by[k].Weight += 2 * weight * miss * estimate.Sigmoid(z)
+		byCentre := -2 * weight * miss * m.Weight * sigmoidSlope(z) / m.Scale
+		by[k].Centre += byCentre
+		by[k].Scale += byCentre * z
+	}
+	return weight * miss * miss
 }
 
-// syncWeight is how much a synchronous job's loss counts beside another's.
-const syncWeight = 1.0
+func sigmoidSlope(x float32) float32 {
+	h := estimate.Hypot(x)
+	return 0.5 / (h * h * h)
+}

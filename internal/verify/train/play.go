@@ -34,6 +34,7 @@ type play struct {
 	notice   time.Duration     // when a job next starts or ends
 	ahead    time.Duration     // as in estimate.Supply
 	progress [][]time.Duration // by job and tick; nil unless lessons are taken
+	watched  []*watched
 	tally
 }
 
@@ -89,6 +90,8 @@ func (p *play) finish() *play {
 		for i := range p.nodes {
 			if n := &p.nodes[i]; n.nextSample <= p.now {
 				p.sense(n)
+			} else if n.nextReport != 0 && n.nextReport <= p.now {
+				p.tell(n)
 			}
 		}
 		p.enclave.Update(p.now, func(place int) { p.share(&p.nodes[place]) })
@@ -145,9 +148,13 @@ func (p *play) sense(n *node) {
 		s.Bound, s.Unsteady, s.Highest = sum/power.Watts(len(n.bounds)), s.Highest-lowest, max(s.Highest, n.offer)
 	}
 	n.gauge.Observe(s, n.estimate.Want > n.offer)
-	if _, news := n.gauge.News(); !news && p.now < n.nextReport {
-		return
+	if _, news := n.gauge.News(); news || n.nextReport <= p.now {
+		p.tell(n)
 	}
+}
+
+// tell sends the node's manager a report.
+func (p *play) tell(n *node) {
 	n.nextReport = p.now.Add(lease.NodeRenewal)
 	p.report.Clock, p.report.Sensed = p.now, n.gauge.Tell(p.now)
 	if n.estimate.Hear(p.now, &p.report, estimate.Supply{Scarce: p.scarce, Ahead: p.ahead}) {

@@ -1,13 +1,16 @@
-// Package train teaches the estimator's networks. The same plan gives the same weights, on any number of cores.
+// Package train teaches the estimator's networks. The same plan gives the same weights,
+// on any number of cores.
 //
-// A setting decides what the sensor shows next, and in a synchronous job what the other nodes demand. So a network is
-// trained in a closed loop, on drawn exercises: first to imitate the true demand, and then to lose as little as it can.
+// A setting decides what the sensor can show next, and in a synchronous job what the other nodes demand.
+// So a network must learn from readings that it caused itself.
+// Each round lets it play some drawn exercises, and then fits it to the true demands of the latest rounds.
 package train
 
 import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,27 +19,114 @@ import (
 
 // Plan says how to train one network.
 type Plan struct {
-	Seed        uint64  `default:"1" help:"Decides everything that is drawn."`
-	Rounds      int     `default:"10" help:"Of imitating the true demand."`
-	Generations int     `default:"400" help:"Of evolving on the loss."`
-	Exercises   int     `default:"256" help:"In each generation."`
-	Spread      float64 `default:"0.02" help:"How far a trial moves each weight."`
-	Rate        float64 `default:"0.004" help:"How far a generation may move each weight."`
+	Seed      uint64  `default:"1" help:"Decides everything that is drawn."`
+	Rounds    int     `default:"6" help:"Of practice and fitting."`
+	Exercises int     `default:"2500" help:"Drawn in each round."`
+	Updates   int     `default:"1500" help:"Of the weights, in each round."`
+	Rate      float64 `default:"0.001" help:"The largest step of a weight."`
 }
 
-// Progress is called from time to time, with the network so far.
-type Progress func(stage string, step int, n *estimate.Network) error
+const (
+	pupils     = 4
+	roundsKept = 5
+)
 
-// Run trains the network of a class of devices. It goes on from a network, unless that is nil.
-func (p Plan) Run(class int, network *estimate.Network, done Progress) error {
+// Run trains a class's network. It goes on from a network unless that is nil, and calls done after each round.
+func (p Plan) Run(class int, network *estimate.Network, done func(round int, loss float64, n *estimate.Network) error) error {
 	rng := rand.New(rand.NewPCG(p.Seed, uint64(class)))
 	if network == nil {
 		network = newNetwork(rng)
-		if err := imitate(network, class, p.Rounds, rng, done); err != nil {
+	}
+	f := newFitter(network, rng)
+	var rounds [][]course
+	for round := range p.Rounds {
+		seed := rng.Uint64()
+		courses := slices.Concat(inParallel(p.Exercises, func(i int) []course { return newExercise(class, seed+uint64(i)).practise(network) })...)
+		// The first rounds' networks know so little that what they practise is soon of no use.
+		rounds = append(rounds[max(len(rounds)-min(roundsKept-1, round/2), 0):], courses)
+		all := slices.Concat(rounds...)
+		for update := range p.Updates {
+			progress := (float64(round) + float64(update)/float64(p.Updates)) / float64(p.Rounds)
+			f.update(all, p.Rate*min(1, 200*progress+0.01, 1.5*(1.01-progress)))
+		}
+		if err := done(round, f.loss(), network); err != nil {
 			return err
 		}
 	}
-	return p.evolve(network, class, rng, done)
+	return nil
+}
+
+func newNetwork(rng *rand.Rand) *estimate.Network {
+	n := new(estimate.Network)
+	layers := n.Layers()
+	for i, l := range []struct {
+		inputs, outputs int
+		spread          float64
+	}{{estimate.Inputs, estimate.Width, 1}, {estimate.Width, estimate.Width, 1}, {estimate.Width, estimate.Outputs, 0.2}} {
+		for k := range l.inputs * l.outputs {
+			layers[i][k] = float32(l.spread * math.Sqrt(2/float64(l.inputs)) * rng.NormFloat64())
+		}
+	}
+	biases := layers[2][estimate.Width*estimate.Outputs:]
+	biases[estimate.ForLack+1] = -3
+	for k := range estimate.Remembered { // some values start out being kept for long, and some not
+		biases[estimate.ForMemory+k] = -float32(k) / 5
+	}
+	return n
+}
+
+// fitter moves a network's weights by Adam's method.
+type fitter struct {
+	network      *estimate.Network
+	pupils       [pupils]pupil
+	mean, square estimate.Network // of each weight's recent slopes
+	usual        float32          // the recent length of the whole slope
+	updates      float64
+}
+
+func newFitter(network *estimate.Network, rng *rand.Rand) *fitter {
+	f := &fitter{network: network}
+	for i := range f.pupils {
+		f.pupils[i].rng = rand.New(rand.NewPCG(rng.Uint64(), 0))
+	}
+	return f
+}
+
+func (f *fitter) update(courses []course, rate float64) {
+	var all sync.WaitGroup
+	for i := range f.pupils {
+		all.Go(func() { f.pupils[i].study(f.network, courses) })
+	}
+	all.Wait()
+	slope := f.pupils[0].slope[:]
+	for i := 1; i < pupils; i++ {
+		math32.Saxpy(len(slope), 1, f.pupils[i].slope[:], 1, slope, 1)
+	}
+	// A slope that is far steeper than the usual one is cut down to it.
+	length := float32(math.Sqrt(float64(dot(slope, slope))))
+	if f.updates++; f.updates == 1 {
+		f.usual = length
+	}
+	scale := min(1, 1.5*f.usual/length)
+	f.usual += (scale*length - f.usual) / 50
+	const meanKept, squareKept, decay = 0.9, 0.995, 0.02
+	step := float32(rate * math.Sqrt(1-math.Pow(squareKept, f.updates)) / (1 - math.Pow(meanKept, f.updates)))
+	for k, s := range slope {
+		s *= scale
+		f.mean[k] += (1 - meanKept) * (s - f.mean[k])
+		f.square[k] += (1 - squareKept) * (s*s - f.square[k])
+		f.network[k] -= step*f.mean[k]/(float32(math.Sqrt(float64(f.square[k])))+1e-6) + float32(rate*decay)*f.network[k]
+	}
+}
+
+// loss returns the mean since it was last called.
+func (f *fitter) loss() float64 {
+	var loss, count float64
+	for i := range f.pupils {
+		p := &f.pupils[i]
+		loss, count, p.loss, p.count = loss+p.loss, count+p.count, 0, 0
+	}
+	return loss / count
 }
 
 // Examine returns a network's mean loss on exercises that are always the same: those with no synchronous job, and the rest.
@@ -58,17 +148,6 @@ func Examine(network *estimate.Network, class, exercises int) (plain, synchronou
 	return sums[0] / counts[0], sums[1] / counts[1]
 }
 
-func newNetwork(rng *rand.Rand) *estimate.Network {
-	n := new(estimate.Network)
-	spreads := [...]float64{math.Sqrt(2.0 / estimate.Features), math.Sqrt(2.0 / estimate.Width), 0.05}
-	for i, layer := range n.Layers() {
-		for k := range layer {
-			layer[k] = float32(spreads[i] * rng.NormFloat64())
-		}
-	}
-	return n
-}
-
 // inParallel returns the results of so many tasks, in order.
 func inParallel[T any](count int, task func(i int) T) []T {
 	results := make([]T, count)
@@ -83,32 +162,4 @@ func inParallel[T any](count int, task func(i int) T) []T {
 	}
 	workers.Wait()
 	return results
-}
-
-// sum adds the other slopes to the first, and returns it.
-func sum(slopes []*estimate.Network) *estimate.Network {
-	for _, slope := range slopes[1:] {
-		for k, v := range slope {
-			slopes[0][k] += v
-		}
-	}
-	return slopes[0]
-}
-
-// adam moves weights down their slopes by Adam's method.
-type adam struct {
-	mean, square estimate.Network // of each weight's recent slopes
-	updates      float64
-}
-
-// descend also shrinks each weight, by decay times the rate.
-func (a *adam) descend(network, slope *estimate.Network, rate, decay float64) {
-	const meanKept, squareKept = 0.9, 0.995
-	a.updates++
-	step := float32(rate * math.Sqrt(1-math.Pow(squareKept, a.updates)) / (1 - math.Pow(meanKept, a.updates)))
-	for k, s := range slope {
-		a.mean[k] += (1 - meanKept) * (s - a.mean[k])
-		a.square[k] += (1 - squareKept) * (s*s - a.square[k])
-		network[k] -= step*a.mean[k]/(float32(math.Sqrt(float64(a.square[k])))+1e-6) + float32(rate*decay)*network[k]
-	}
 }

@@ -23,14 +23,14 @@ func shipped(t testing.TB, class int) *estimate.Network {
 	return network
 }
 
-func TestEvolvingRepeatsOnAnyNumberOfCores(t *testing.T) {
+func TestTrainingRepeatsOnAnyNumberOfCores(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	var results [2]*estimate.Network
 	for i := range results {
 		runtime.GOMAXPROCS(1 + 2*i)
 		results[i] = shipped(t, 2)
-		plan := Plan{Seed: 1, Generations: 2, Exercises: 5, Spread: 0.02, Rate: 0.01}
-		if err := plan.Run(2, results[i], func(string, int, *estimate.Network) error { return nil }); err != nil {
+		plan := Plan{Seed: 1, Rounds: 2, Exercises: 5, Updates: 3, Rate: 0.01}
+		if err := plan.Run(2, results[i], func(int, float64, *estimate.Network) error { return nil }); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -44,20 +44,8 @@ func TestTheShippedNetworksLoseLessThanUntrainedOnes(t *testing.T) {
 	for class, name := range estimate.Classes {
 		trained, _ := Examine(shipped(t, class), class, 40)
 		untrained, _ := Examine(newNetwork(rand.New(rand.NewPCG(1, 1))), class, 40)
-		if trained >= untrained {
+		if trained > 0.8*untrained {
 			t.Errorf("%s loses %.2f%%, and an untrained network %.2f%%", name, trained, untrained)
 		}
-	}
-}
-
-func BenchmarkTrial(b *testing.B) {
-	for class, name := range estimate.Classes {
-		b.Run(name, func(b *testing.B) {
-			network, seed := shipped(b, class), uint64(0)
-			for b.Loop() {
-				seed++
-				Plan{Spread: 0.02}.try(network, newExercise(class, seed), class)
-			}
-		})
 	}
 }

@@ -1,0 +1,119 @@
+package estimate
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+)
+
+// A parallel job advances at its slowest node's pace. A node that waits for the others reads low, and if it were cut for that it would
+// hold them all up. So no node wants less than its job's median. And the nodes that always wait need fewer watts than the rest for the
+// same speed, so their shares are lowered and the others' raised until none waits.
+
+const (
+	// A job's median is found again once it is wrong by medianSlack. Less costs more CPU and writes.
+	medianSlack = 0.003
+	// Waits are compared over periods of waitPeriod and two round trips. Less follows sooner, and takes more chance for a pattern.
+	waitPeriod = 2500 * time.Millisecond
+	// A node is taken to draw waitDepth under its bound while it waits.
+	waitDepth = 0.25
+	// A period in which the nodes were under their bounds for more than mostWaiting of the time had a dip in it, and shows nothing.
+	mostWaiting = 0.45
+	// A node's extra stays within mostExtra, and loses extraLeak of itself in each period, so that none outlasts its cause.
+	mostExtra, extraLeak = 0.25, 0.01
+)
+
+// withJob returns the want of a node, given its own.
+func (n *Node) withJob(now clock.Time, own float32) float32 {
+	l := &n.limits.level
+	// A node whose draw has long been steady does not wait now and then: it is simply lighter.
+	lighter := on(5) && l.measured && now.Sub(l.since) > memory && l.unrest < leastNews && !n.job.balance.lockstep()
+	if n.job.key == 0 || lighter || !on(6) {
+		return own
+	}
+	return max(own, n.job.median)
+}
+
+// noteSide keeps count of the members whose own wants are well above and below the median.
+func (j *job) noteSide(n *Node) {
+	off := n.want.sum() - j.median
+	side := int(is(off > medianSlack) - is(off < -medianSlack))
+	j.above, j.below, n.side = j.above+max(side, 0)-max(n.side, 0), j.below+max(-side, 0)-max(-n.side, 0), side
+}
+
+func (j *job) medianMoved() bool {
+	return j.key != 0 && (2*j.above > len(j.members) || 2*j.below >= len(j.members))
+}
+
+// findMedian takes and returns scratch space.
+func (j *job) findMedian(wants []float32) []float32 {
+	for _, n := range j.members {
+		wants = append(wants, n.want.sum())
+	}
+	slices.Sort(wants)
+	j.median = wants[(len(wants)-1)/2]
+	for _, n := range j.members {
+		j.noteSide(n)
+	}
+	return wants
+}
+
+// balance is what is known of whether a job's nodes wait for each other.
+type balance struct {
+	hinted  bool       // its user has said so
+	periods float32    // how many have been acted on; 0 until the same nodes have waited in two in a row
+	began   clock.Time // the present period
+	moved   bool       // the members' extras have yet to be published
+}
+
+func (b *balance) lockstep() bool { return b.hinted || b.periods > 0 }
+
+// waits is one node's part in that.
+type waits struct {
+	readings, waited, short float32 // in this period: all its readings, and about how many showed it waiting, and short of its want
+	excess                  float32 // how much more of the last period it waited than its job's nodes did on average
+	extra                   float32 // as in Node
+}
+
+// countWaits takes in the node's newest readings.
+func (n *Node) countWaits(now clock.Time) {
+	r, w, j := &n.history.last, &n.waits, n.job
+	w.readings += r.count
+	w.waited += r.count * min(max(r.meanBound-r.meanDraw, 0)/waitDepth+is(r.flag && n.timing.Window == 0), 1-r.atBound)
+	w.short += r.count * is(n.Want > n.watts(r.meanBound+fine))
+	if j.key != 0 && on(7) && now.Sub(j.balance.began) >= waitPeriod+2*roundTrip(n.timing)*time.Duration(tune(0, 10))/10 {
+		j.balance.began = now
+		j.rebalance(now)
+	}
+}
+
+// rebalance ends a period. If the same nodes have waited in it as in the one before, it moves watts from those to the others.
+func (j *job) rebalance(now clock.Time) {
+	var mean, short float32
+	for _, n := range j.members {
+		w := &n.waits
+		w.waited /= max(w.readings, 1)
+		mean, short = mean+w.waited/j.nodes, short+w.short/max(w.readings, 1)/j.nodes
+	}
+	telling := mean < mostWaiting && short > 0.25
+	var both, present, last float32
+	for _, n := range j.members {
+		w := &n.waits
+		excess := is(telling) * (w.waited - mean)
+		both, present, last = both+excess*w.excess, present+excess*excess, last+w.excess*w.excess
+		*w = waits{excess: excess, extra: w.extra}
+	}
+	b := &j.balance
+	alike := both > (0.4+1.3/sqrt(j.nodes))*sqrt(present*last) && present > rounding*rounding*j.nodes
+	if !telling || !alike && !b.lockstep() {
+		return
+	}
+	// Later steps are smaller, since more of what is left is chance.
+	b.periods++
+	gain := max(tune(1, 0.8)/sqrt(b.periods), tune(2, 0.3))
+	for _, n := range j.members {
+		n.waits.extra = clamp(n.waits.extra*(1-extraLeak)-gain*clamp(n.waits.excess, -dipDepth, dipDepth), -mostExtra, mostExtra)
+	}
+	b.moved, j.due, j.enclave.due = true, now, now
+}
