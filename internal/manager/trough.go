@@ -127,7 +127,7 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 	if !n.enclave.ramped() {
 		return need
 	}
-	if drawn := n.lastDrawn() - n.Floor; wire.Fell(drawn-need.Want, n.Range.Span()) {
+	if drawn := n.lastDrawn() - n.Floor; drawn-need.Want > n.Range.Span()/32 {
 		need.Want = drawn
 	}
 	need.Want, need.Peak = min(need.Want, n.regained(now)+n.enclave.ramp.band-n.Floor), need.Want

@@ -20,6 +20,7 @@ type limits struct {
 	counted  clock.Time    // since when
 	searched float32       // the last want while no reading showed the demand
 	wary     clock.Time    // until then, it takes more to show a rise
+	pinned   clock.Time    // when a reading last was, outside a rest
 	probing  clock.Time    // since when the node has tried a higher setting; 0 if it does not
 	probed   int           // the last cycle in which it could begin to
 }
@@ -28,6 +29,17 @@ type limits struct {
 func (l *limits) restart(now clock.Time, idle float32) {
 	*l = limits{level: l.level, lately: l.lately, lastJob: l.lastJob}
 	l.level.guess(now, idle)
+}
+
+// followLevel takes in the node's newest reading.
+func (n *Node) followLevel() {
+	r, l, j := &n.history.last, &n.limits.level, n.job
+	if l.add(r, &n.history.before, n.timing); r.atBound > 0 && !n.rests(r.at.Add(-Horizon(n.timing)-n.timing.Window)) {
+		n.limits.pinned = r.at
+	}
+	if j.key != 0 {
+		j.stepped, j.outgrown = max(j.stepped, l.since), max(j.outgrown, l.outgrown)
+	}
 }
 
 // spend takes in whether the network now asks for more than the ceiling, and reports whether it has done so for too long.
@@ -90,7 +102,8 @@ func (n *Node) search(now clock.Time, want float32) float32 {
 // demand then swings too quickly for the sensor, and each cut to its reading would lead to another.
 func (n *Node) hidesPeaks() bool {
 	r, long := &n.history.last, &n.job.recent[2]
-	return n.timing.Window > 0 && r.bound-n.limits.lately.highest() > step/2 && long[sumFollowed] > long[sumPushed]/4
+	followed := long[sumFollowed] > long[sumPushed]/4+r.error*sqrt(long[sumPushed]) // by more than the sensor's error explains
+	return followed && n.timing.Window > 0 && r.bound-n.limits.lately.highest() > step/3+r.error+n.limits.level.doubt
 }
 
 // seemsIdle reports whether the node has no job, and has drawn nothing that its sensor could tell from its lowest setting.
@@ -103,8 +116,9 @@ func (n *Node) seemsIdle() bool {
 func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 	h, l, t := &n.history, &n.limits.level, n.timing
 	delays := float32((t.Write + t.Settle + t.Sample + t.Window).Seconds())
-	ceiling := max(l.mean+2*l.unrest, n.limits.lately.highest()-h.last.error) + h.last.error/2 + h.last.whole*(looseCeiling+looseCeilingPerSecond*delays)
-	if on(2) && (n.limits.spend(now, want > ceiling) && !isSlow(t) || h.rhythm.dip.count == 0 && now.Sub(l.since) > longestExcess) {
+	ceiling := max(l.mean+2*l.unrest, n.limits.lately.highest()-h.last.error) + min(h.last.error/2, precision) - l.doubt/2 + h.last.whole*(looseCeiling+looseCeilingPerSecond*delays)
+	unused := n.limits.spend(now, want > ceiling) && !isSlow(t) && now.Sub(n.limits.pinned) > steadyAfter
+	if on(2) && (unused || h.rhythm.dip.count == 0 && now.Sub(max(l.since, n.job.stepped, n.job.outgrown)) > longestExcess) {
 		return min(want, ceiling)
 	}
 	return want
@@ -119,7 +133,7 @@ func (n *Node) rest(now clock.Time, want float32) float32 {
 	if h.rhythm.dip.count == 0 && h.last.pinned && h.last.bound < l.mean-step { // nothing says that it wants less than it did
 		want = max(want, l.mean-l.doubt)
 	}
-	rests, staysLow := n.rests(now), n.supply.Scarce || isSluggish(t) || l.doubt > mostDoubt && !isSlow(t)
+	rests, staysLow := n.rests(now), n.supply.Scarce && now.Sub(n.job.stepped) > steadyAfter || isSluggish(t) || l.doubt > mostDoubt && !isSlow(t)
 	chance := l.chance(h.last.error)
 	switch {
 	case !rests && chance > mostDoubt && h.last.error > step/2 && isSluggish(t): // a level that a poor sensor has put too low would learn nothing more
@@ -128,7 +142,7 @@ func (n *Node) rest(now clock.Time, want float32) float32 {
 		return want
 	case n.seemsIdle():
 		return 0
-	case now.Sub(l.since) < steadyAfter && rests && !isSluggish(t):
+	case now.Sub(l.since) < steadyAfter && rests && !isSluggish(t) && (n.job.key == 0 || !on(8) || now.Sub(n.limits.pinned) > steadyAfter/2):
 		return min(want, max(n.limits.lately.highest()-2*h.last.error-fine, l.mean-l.doubt))
 	case now.Sub(l.since) < steadyAfter:
 		return want
@@ -180,7 +194,7 @@ func (n *Node) probeIsDue(now clock.Time) bool {
 		case n.supply.Tight && n.seemsIdle(): // there are not watts enough for all to probe at once
 			return blind >= probeGap*time.Duration(tightTurns+n.place%(2*tightTurns))
 		case n.supply.Scarce && n.seemsIdle():
-			return blind >= 2*probeGap
+			return blind >= probeGap*3/2
 		case n.supply.Scarce:
 			return blind >= 3*probeGap
 		}

@@ -26,9 +26,9 @@ const (
 
 // withJob returns the want of a node, given its own.
 func (n *Node) withJob(now clock.Time, own float32) float32 {
-	l := &n.limits.level
-	// A node whose draw has long been steady does not wait now and then: it is simply lighter.
-	lighter := on(5) && l.measured && now.Sub(l.since) > memory && l.unrest < leastNews && !n.job.balance.lockstep()
+	// If the whole job has long been steady, and has what it wants, then nobody waits. A node that reads low is simply lighter.
+	j := n.job
+	lighter := on(5) && n.limits.level.measured && now.Sub(j.stepped) > memory && j.median < j.recent[2][sumDraw]/j.recent[2][sumReports]+step && !j.balance.lockstep()
 	if n.job.key == 0 || lighter || !on(6) {
 		return own
 	}

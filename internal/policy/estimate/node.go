@@ -28,6 +28,7 @@ type Node struct {
 	timing datasheet.Timing
 	span   datasheet.Range
 	supply Supply
+	plenty clock.Time // when watts were last not scarce
 
 	history history
 	sensed  bool       // its last report had a reading
@@ -71,6 +72,11 @@ func (n *Node) Hear(now clock.Time, report *wire.Report, supply Supply) bool {
 		return n.Want != before
 	}
 	e := n.job.enclave
+	if !supply.Scarce {
+		n.plenty = now
+	}
+	// Watts also seem scarce for a moment whenever the level passes from one priority to the next.
+	supply.Scarce = supply.Tight || now.Sub(n.plenty) >= steadyAfter
 	n.supply, e.cycle.ahead = supply, supply.Ahead
 	if n.read(now, report) {
 		if !n.listed {
@@ -97,7 +103,7 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 	h.add(now, next, n.job, t)
 	n.job.add(now, h, t)
 	if n.limits.lately.add(next.at, next.draw); h.ofJob > 0 {
-		n.limits.level.add(&h.last, &h.before, t)
+		n.followLevel()
 		n.countWaits(now)
 	}
 	n.taken, n.unused = taken, n.unused+next.count
