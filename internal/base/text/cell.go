@@ -7,7 +7,7 @@ import (
 
 // A spreadsheet keeps what matches word as text, unless it matches value too.
 var (
-	word  = regexp.MustCompile(`^\pL|^\([a-z]+\)$`)
+	word  = regexp.MustCompile(`^\pL|^\([a-z ]+\)$`)
 	value = regexp.MustCompile(`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/ .]?\d[-/ .,\d]*)$`)
 )
 

@@ -49,21 +49,20 @@ func (s *server) followWithRecords(ctx context.Context, start []byte) (func(io.W
 		return nil, withoutRecords(err)
 	}
 	var cursor joblog.Cursor
-	var packed []byte
+	var batch []byte
 	var more bool
-	packNext := func() (err error) {
-		packed, more, err = s.root.Jobs().Export(&cursor)
-		packed = backup.PackRecords(packed)
+	readNext := func() (err error) {
+		batch, more, err = s.root.Jobs().Export(&cursor)
 		return err
 	}
-	if err := s.inTurn(ctx, packNext); err != nil {
+	if err := s.inTurn(ctx, readNext); err != nil {
 		return nil, withoutRecords(err)
 	}
 	return func(w io.Writer) error {
-		_, err := w.Write(append(start, packed...))
+		_, err := w.Write(append(start, backup.PackRecords(batch)...))
 		for err == nil && more {
-			if err = s.inTurn(ctx, packNext); err == nil {
-				_, err = w.Write(packed)
+			if err = s.inTurn(ctx, readNext); err == nil {
+				_, err = w.Write(backup.PackRecords(batch)) // packing fits into the rest that follows the turn
 			}
 		}
 		return err

@@ -8,10 +8,10 @@ import (
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/root"
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/joblog"
 )
 
-// findRuns takes a turn for each day, so that a long search holds up no other caller. It reads the book before the
-// archive, so a run whose record is saved in between is in both, and never in neither.
+// findRuns reads the book before the archive, so a run whose record is saved in between is in both, and never in neither.
 func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.FoundRuns], err error) {
 	if in.Nodes, err = s.nodesOf(ctx, in.Nodes); err != nil {
 		return nil, err
@@ -29,34 +29,29 @@ func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.
 	if err != nil {
 		return nil, err
 	}
-	search.Add(overview.UnsavedDay, slices.DeleteFunc(unsaved, func(r billing.Record) bool { return !search.Fits(&r) }))
-	archive := s.root.Jobs()
-	if err := archive.AwaitWhole(ctx); err != nil {
+	if err := s.root.Jobs().AwaitWhole(ctx); err != nil {
 		return nil, unreadable(err)
-	}
-	extent, err := archive.Extent()
-	if err != nil {
-		return nil, unreadable(err)
-	}
-	for _, day := range slices.Backward(extent.Days) {
-		if !search.Wants(day) {
-			continue
-		}
-		err := s.inTurn(ctx, func() error {
-			records, err := archive.Sift(day, search.MayFit, search.Fits)
-			if err != nil {
-				return unreadable(err)
-			}
-			search.Add(day, records)
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
 	}
 	err = s.inTurn(ctx, func() error {
-		a = encode(search.Answer(extent)).ready()
+		search.Add(overview.UnsavedDay, slices.DeleteFunc(unsaved, func(r billing.Record) bool { return !search.Fits(&r) }))
+		found, err := searchArchive(search, s.root.Jobs())
+		if err != nil {
+			return unreadable(err)
+		}
+		a = encode(found).ready()
 		return nil
 	})
 	return a, err
+}
+
+func searchArchive(search *overview.Search, archive *joblog.Keeper) (api.FoundRuns, error) {
+	extent, err := archive.Extent()
+	for _, day := range slices.Backward(extent.Days) {
+		if err == nil && search.Wants(day) {
+			var records []billing.Record
+			records, err = archive.Sift(day, search.MayFit, search.Fits)
+			search.Add(day, records)
+		}
+	}
+	return search.Answer(extent), err
 }

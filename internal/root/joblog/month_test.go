@@ -97,6 +97,7 @@ func BenchmarkLookingBack(b *testing.B) {
 		var took []time.Duration
 		for range *pairs {
 			took = append(took, timeCommand(b, cluster, c.wanted, strings.Fields(c.command)...).Round(time.Millisecond))
+			time.Sleep(min(took[len(took)-1], time.Second)) // a root lets each caller rest for as long as its last answer took
 		}
 		fmt.Printf("%.55s: %v\n", c.command, took) // a benchmark's log keeps only ten lines
 	}
