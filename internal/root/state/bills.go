@@ -123,7 +123,7 @@ func (s *State) placeRun(j *Job) {
 	lowest := uint32(math.MaxUint32) // a replica that started from a snapshot has the nodes in another order
 	for n := range j.AllNodes() {
 		if numbers = append(numbers, n.Number); n.Number < lowest {
-			lowest, p.Order = n.Number, max(slices.Index(n.sharing, j), 0)
+			lowest, p.Order = n.Number, max(slices.Index(n.Sharing(), j), 0)
 		}
 	}
 	p.Nodes = ranges.Of(numbers...)

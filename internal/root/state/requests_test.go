@@ -150,7 +150,7 @@ func BenchmarkLargeJob(b *testing.B) {
 	}
 }
 
-func TestASnapshotAllocatesLittleMoreThanItsCaptureAndItsBytes(t *testing.T) {
+func TestASnapshotAllocatesLittleForEachNode(t *testing.T) {
 	s := New()
 	s.Apply(1, Command{Genesis: &Genesis{Epoch: 1, Limits: Limits{Min: 100, Max: 300}, Cap: power.Gigawatt, Nodes: "n[00001-20000]"}})
 	var heard []Announcement
@@ -159,7 +159,7 @@ func TestASnapshotAllocatesLittleMoreThanItsCaptureAndItsBytes(t *testing.T) {
 	}
 	s.Apply(2, Command{Update: &Update{Heard: Group(heard)}})
 	var size uint64
-	if bytes := allocated.By(func() { size = uint64(len(s.Snapshot())) }); bytes > 4*size {
+	if bytes := allocated.By(func() { size = uint64(len(s.Snapshot())) }); bytes > 150*20_000 { // format 3 took 380 for each node
 		t.Errorf("a snapshot of %d bytes allocated %d", size, bytes)
 	}
 }

@@ -30,16 +30,21 @@ type Served [3]int
 func (s *State) Served() Served { return s.served }
 
 // Sharing returns all the node's jobs if it has several, and otherwise nil. A reader may keep the list.
-func (n *Node) Sharing() []*Job { return n.sharing }
+func (n *Node) Sharing() []*Job {
+	if n.sharing == nil {
+		return nil
+	}
+	return *n.sharing
+}
 
-func (n *Node) runs(j *Job) bool { return n.Job == j || slices.Contains(n.sharing, j) }
+func (n *Node) runs(j *Job) bool { return n.Job == j || slices.Contains(n.Sharing(), j) }
 
 // jobs returns the node's jobs, the oldest first. The list must not be changed.
 func (n *Node) jobs() []*Job {
 	if n.sharing == nil && n.Job != nil {
 		return []*Job{n.Job}
 	}
-	return n.sharing
+	return n.Sharing()
 }
 
 // editJobs gives each node the jobs that edit makes of a copy of its own. edit is
@@ -72,27 +77,29 @@ func (s *State) setJobs(n *Node, jobs []*Job) {
 // jobChange takes some nodes from one list of jobs to another.
 type jobChange struct {
 	before, after   []*Job
-	counted, counts *Job // of before, and of after
+	counted, counts *Job    // of before, and of after
+	sharing         *[]*Job // after, if that has several
 	nodes           int
 }
 
 func newJobChange(n *Node, after []*Job) jobChange {
-	return jobChange{before: n.jobs(), after: after, counted: n.Job, counts: Foremost(after)}
+	c := jobChange{before: n.jobs(), after: after, counted: n.Job, counts: Foremost(after)}
+	if len(after) > 1 {
+		c.sharing = new(after)
+	}
+	return c
 }
 
 func (c *jobChange) fits(n *Node) bool {
 	if n.sharing == nil {
 		return n.Job == c.counted && len(c.before) <= 1
 	}
-	return slices.Equal(n.sharing, c.before)
+	return slices.Equal(*n.sharing, c.before)
 }
 
 func (c *jobChange) apply(n *Node) {
 	c.nodes++
-	n.Job, n.sharing = c.counts, nil
-	if len(c.after) > 1 {
-		n.sharing = c.after
-	}
+	n.Job, n.sharing = c.counts, c.sharing
 }
 
 // settle resizes the jobs that the nodes have gained or lost. Of a shared node's many, that is one or two.
@@ -158,15 +165,11 @@ func Foremost(jobs []*Job) (best *Job) {
 }
 
 // storeSharing names the jobs of shared nodes by their places in the image.
-func (img *image) storeSharing() {
-	places := make(map[string]int, len(img.Jobs))
-	for i, j := range img.Jobs {
-		places[j.Name] = i
-	}
+func (img *image) storeSharing(places map[string]int) {
 	for i := range img.Nodes {
 		stored := &img.Nodes[i]
 		stored.Sharing = nil
-		for _, j := range stored.sharing {
+		for _, j := range stored.Node.Sharing() {
 			stored.Sharing = append(stored.Sharing, places[j.Name])
 		}
 	}
@@ -175,21 +178,31 @@ func (img *image) storeSharing() {
 // restoreJobs is called once the image's nodes and jobs are in the state.
 func (s *State) restoreJobs(img *image) error {
 	for _, stored := range img.Nodes {
-		var jobs []*Job
-		for _, place := range stored.Sharing {
-			if place < 0 || place >= len(img.Jobs) {
-				return fmt.Errorf("the snapshot lacks a job of node %q", stored.Name)
-			}
-			jobs = append(jobs, s.jobs[img.Jobs[place].Name])
+		jobs, found := s.jobsAt(img, stored.Sharing)
+		if !found {
+			return fmt.Errorf("the snapshot lacks a job of node %q", stored.Name)
 		}
 		if j := s.jobs[stored.JobName]; jobs == nil && j != nil {
 			jobs = []*Job{j}
 		}
-		n := s.nodes[stored.Name]
-		for _, j := range jobs {
-			j.named = append(j.named, n)
-		}
-		s.setJobs(n, jobs)
+		s.restoreJobsOf(s.nodes[stored.Name], jobs)
 	}
 	return nil
+}
+
+func (s *State) jobsAt(img *image, places []int) (jobs []*Job, found bool) {
+	for _, place := range places {
+		if place < 0 || place >= len(img.Jobs) {
+			return nil, false
+		}
+		jobs = append(jobs, s.jobs[img.Jobs[place].Name])
+	}
+	return jobs, true
+}
+
+func (s *State) restoreJobsOf(n *Node, jobs []*Job) {
+	for _, j := range jobs {
+		j.named = append(j.named, n)
+	}
+	s.setJobs(n, jobs)
 }

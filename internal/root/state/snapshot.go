@@ -19,7 +19,8 @@ type image struct {
 	Machine  storedMachine
 	Enclaves []Enclave
 	Sheets   []datasheet.Sheet // each once
-	Nodes    []storedNode      // by enclave, in order of joining
+	Nodes    []storedNode      // by enclave, in order of joining; before format 4
+	Columns  *columns          `cbor:",omitempty"` // the same, from format 4 on
 	Off      []storedNode      `cbor:",omitempty"` // by name
 	Strays   []Stray           `cbor:",omitempty"` // by name
 	Departed []storedFloor     `cbor:",omitempty"` // only in format 1
@@ -84,9 +85,13 @@ func (s *State) Snapshot() []byte {
 // roomNeeded returns a little more than the image's encoded size.
 func (img *image) roomNeeded() int {
 	const changeSize, jobSize, noticeSize = 200, 80, 48 // without their texts
+	const columnsSize = 56                              // of a node with a usual name
 	room := (len(img.Nodes) + len(img.Off) + len(img.Strays) + len(img.Keys)) * storedNodeSize
 	for _, n := range img.Nodes {
 		room += len(n.Name) - wire.MaxName + len(n.Version) + len(n.JobName) + 3*len(n.Sharing)
+	}
+	if c := img.Columns; c != nil {
+		room += len(c.Likes)*storedNodeSize + len(c.Names)*columnsSize
 	}
 	for _, j := range img.Jobs {
 		room += jobSize + len(j.Name) + len(j.Title) + j.Owner.textSize()

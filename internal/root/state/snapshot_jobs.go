@@ -13,19 +13,30 @@ func (s *State) storeRunningJobs(img *image) {
 		img.Jobs = append(img.Jobs, *j)
 	}
 	slices.SortFunc(img.Jobs, func(a, b Job) int { return cmp.Compare(a.Name, b.Name) })
+	places := make(map[string]int, len(img.Jobs))
+	for i, j := range img.Jobs {
+		places[j.Name] = i
+	}
+	if img.Columns != nil {
+		img.Columns.Jobs = storeJobRuns(s.members, places)
+	}
 	for i := range img.Nodes {
 		if n := &img.Nodes[i]; n.Job != nil {
 			n.JobName = n.Job.Name
 		}
 	}
-	img.storeSharing()
+	img.storeSharing(places)
 }
 
 func (s *State) restoreRunningJobs(img *image) error {
 	for _, j := range img.Jobs {
 		s.putJob(&j)
 	}
-	err := s.restoreJobs(img)
+	restore := s.restoreJobs
+	if img.Columns != nil {
+		restore = s.restoreJobRuns
+	}
+	err := restore(img)
 	s.jobChanges = JobChanges{}
 	return err
 }

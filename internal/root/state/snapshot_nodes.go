@@ -24,24 +24,32 @@ type storedNode struct {
 }
 
 func (s *State) storeMembership(img *image) {
-	img.Nodes, img.Strays, img.Keys = make([]storedNode, 0, len(s.nodes)), s.storedStrays(), s.storeKeys()
+	img.Strays, img.Keys = s.storedStrays(), s.storeKeys()
 	for _, e := range s.Enclaves {
 		img.Enclaves = append(img.Enclaves, *e)
-		for _, n := range e.Members {
-			img.Nodes = append(img.Nodes, storedNode{Node: n})
+	}
+	var members []storedNode
+	if img.Format >= Format4 {
+		img.Columns = s.storeColumns()
+		members = img.Columns.Likes
+	} else {
+		members = make([]storedNode, 0, len(s.nodes))
+		for n := range s.members {
+			members = append(members, storedNode{Node: n})
 		}
+		img.Nodes = members
 	}
 	for _, n := range s.off {
 		img.Off = append(img.Off, storedNode{Node: n})
 	}
 	slices.SortFunc(img.Off, func(a, b storedNode) int { return cmp.Compare(a.Name, b.Name) })
 	slices.SortStableFunc(img.Strays, func(a, b Stray) int { return cmp.Compare(a.Node, b.Node) })
-	img.storeSheets()
+	img.storeSheets(members)
 }
 
 func (s *State) restoreMembership(img *image) error {
-	if slices.ContainsFunc(slices.Concat(img.Nodes, img.Off), func(n storedNode) bool { return n.Node == nil }) {
-		return errors.New("the snapshot has an empty node")
+	if slices.ContainsFunc(img.Nodes, func(n storedNode) bool { return n.Node == nil }) {
+		return errEmptyNode
 	}
 	for _, e := range img.Enclaves {
 		s.Enclaves = append(s.Enclaves, &e)
@@ -60,7 +68,7 @@ func (s *State) restoreMembership(img *image) error {
 }
 
 // storeSheets stores each data sheet once, as thousands of nodes have the same.
-func (img *image) storeSheets() {
+func (img *image) storeSheets(members []storedNode) {
 	img.Sheets = nil
 	places := map[datasheet.Sheet]int{}
 	place := func(sheet datasheet.Sheet) int {
@@ -69,7 +77,7 @@ func (img *image) storeSheets() {
 		}
 		return places[sheet]
 	}
-	for _, nodes := range [][]storedNode{img.Nodes, img.Off} {
+	for _, nodes := range [][]storedNode{members, img.Off} {
 		for i := range nodes {
 			n := &nodes[i]
 			n.SheetAt = place(*n.Sheet)
@@ -80,32 +88,43 @@ func (img *image) storeSheets() {
 	}
 }
 
-// node undoes storeSheets for one node.
-func (img *image) node(stored *storedNode) (*Node, error) {
-	n := *stored.Node
-	if min(stored.SheetAt, stored.ReportedAt) < 0 || max(stored.SheetAt, stored.ReportedAt) >= len(img.Sheets) {
-		return nil, fmt.Errorf("the snapshot lacks a data sheet of node %q", n.Name)
+var errEmptyNode = errors.New("the snapshot has an empty node")
+
+// nodes undoes storeSheets.
+func (img *image) nodes(all []storedNode) ([]Node, error) {
+	nodes := make([]Node, len(all))
+	for i, stored := range all {
+		if stored.Node == nil {
+			return nil, errEmptyNode
+		}
+		if min(stored.SheetAt, stored.ReportedAt) < 0 || max(stored.SheetAt, stored.ReportedAt) >= len(img.Sheets) {
+			return nil, fmt.Errorf("the snapshot lacks a data sheet of node %q", stored.Name)
+		}
+		n := &nodes[i]
+		*n = *stored.Node
+		n.Sheet = &img.Sheets[stored.SheetAt]
+		if stored.ID != 0 {
+			n.Hardware = &datasheet.Hardware{ID: stored.ID, Sheet: img.Sheets[stored.ReportedAt]}
+		}
 	}
-	n.Sheet = &img.Sheets[stored.SheetAt]
-	if stored.ID != 0 {
-		n.Hardware = &datasheet.Hardware{ID: stored.ID, Sheet: img.Sheets[stored.ReportedAt]}
-	}
-	return &n, nil
+	return nodes, nil
 }
 
 func (s *State) restoreNodes(img *image) error {
-	for i := range img.Off {
-		n, err := img.node(&img.Off[i])
-		if err != nil {
-			return err
-		}
-		s.off[n.Name] = n
+	off, err := img.nodes(img.Off)
+	if err != nil {
+		return err
 	}
-	for i := range img.Nodes {
-		n, err := img.node(&img.Nodes[i])
-		if err != nil {
-			return err
-		}
+	for i := range off {
+		s.off[off[i].Name] = &off[i]
+	}
+	members, err := img.members()
+	if err != nil {
+		return err
+	}
+	s.nodes = make(map[string]*Node, len(members))
+	for i := range members {
+		n := &members[i]
 		e, target := s.Enclave(n.Enclave), s.Enclave(n.Target)
 		if e == nil || target == nil && n.Target != "" {
 			return fmt.Errorf("the snapshot lacks an enclave of node %q", n.Name)

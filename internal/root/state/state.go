@@ -151,11 +151,11 @@ func (s *State) LongestSettle() (settle time.Duration) {
 type Node struct {
 	// A job notice visits only these, so they lie together in memory.
 	Name    string
-	place   int    // in State.ordered, while it is a member
-	Number  uint32 `cbor:",omitempty"` // names it in bills; 0 before format 4
-	Job     *Job   `cbor:"-"`          // the one that it counts for
-	sharing []*Job // all its jobs, the oldest first, if it has several; replaced whole
-	Enclave string // it draws from this one; empty while it is off
+	place   int     // in State.ordered, while it is a member
+	Number  uint32  `cbor:",omitempty"` // names it in bills; 0 before format 4
+	Job     *Job    `cbor:"-"`          // the one that it counts for
+	sharing *[]*Job // all its jobs, the oldest first, if it has several; replaced whole
+	Enclave string  // it draws from this one; empty while it is off
 
 	Addr    netip.AddrPort
 	Version string `cbor:",omitempty"` // of its agent, as last announced
