@@ -47,6 +47,7 @@ func (m *Announce) fields(c *codec) {
 	number(c, &m.Echo)
 	number(c, &m.Doubted)
 	c.watts(&m.Kept)
+	number(c, &m.Hardware.Mode)
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.
@@ -76,6 +77,8 @@ type Call struct {
 	Timing datasheet.Timing // as in Grant
 	Wall   uint64           // as in the manager's newest Welcome
 	Root   netip.AddrPort   // the manager's leader, as its cluster file lists it; invalid from an older manager
+
+	QuickTags bool // the caller knows them; package seal sets it
 }
 
 // Route implements Message.
@@ -87,4 +90,5 @@ func (m *Call) fields(c *codec) {
 	c.timing(&m.Timing)
 	number(c, &m.Wall)
 	c.addr(&m.Root)
+	c.flags(&m.QuickTags)
 }

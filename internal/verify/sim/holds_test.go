@@ -102,6 +102,21 @@ func TestAHoldOutlastsManagersAndLeaders(t *testing.T) {
 	}
 }
 
+// The agent goes on, and takes its lease to have run out.
+func TestASuccessorHoldsTheWattsOfANodeWhoseGuardAloneHangs(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
+	n := s.node(1)
+	n.flaws.ignore, n.hasHung = 1, true
+	if n.device.Hang(s.now, s.now.Add(forGood), datasheet.NeverReclaim) {
+		n.landed()
+	}
+	n.flaws.stuck = true
+	s.wait(longWait)
+	s.managerFor(n).down()
+	s.wait(longWait)
+	s.demandNear("its setting", n.limit(), lowest+1000)
+}
+
 func TestAHoldThatHasAnEndFreesTheWatts(t *testing.T) {
 	for _, takeover := range []bool{false, true} {
 		t.Run(fmt.Sprint("takeover ", takeover), func(t *testing.T) {
@@ -304,12 +319,16 @@ func TestAnOlderManagerServesNoNodeWithAHold(t *testing.T) {
 	s := newHoldScript(t, "n4", datasheet.NeverReclaim)
 	n := s.node(1)
 	old := s.managerFor(n)
-	restart := s.killAll(slices.DeleteFunc(processesOf(s.managers), func(p *process) bool { return p == old }))
 	s.age(old)
+	s.wait(time.Second)
+	restart := s.killAll(slices.DeleteFunc(processesOf(s.managers), func(p *process) bool { return p == old }))
 	s.wait(time.Second)
 	change := s.save(holdOf("n1", datasheet.NeverReclaim))
 	s.demandPending(change)
 	s.demandNear("its setting", n.limit(), lowest)
+	if s.managerFor(s.node(4)) == old {
+		t.Error("it was given the other enclave, which had a hold already")
+	}
 	restart()
 	s.untilEnforced(change)
 }

@@ -67,7 +67,9 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	}
 	s.drawConditions()
 	s.drawStarving(seed)
-	if !s.genesis.HasHolds() && seed < FirstBandSeed { // or it could not be created, or get its band
+	if s.holding && seed >= FirstRealSeed {
+		s.fitGuards()
+	} else if !s.genesis.HasHolds() && seed < FirstBandSeed { // or it could not be created, or get its band
 		s.drawUpgrade(seed)
 	}
 	if seed >= FirstRampSeed {
@@ -176,6 +178,7 @@ func (s *storm) runStorm() {
 		s.degradeAll(length)
 	}
 	s.starveRoots(length)
+	s.starveManagers(length)
 	focus := s.anyNode()
 	for range 1 + s.rng.IntN(2) {
 		s.soon(s.span(0, length/4), func() { s.chainFaults(focus, 1+s.rng.IntN(6)) })
