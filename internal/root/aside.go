@@ -185,7 +185,7 @@ func (r *Root) takeUpPostponed(now clock.Time) clock.Time {
 		}
 	}
 	// A call may ask who has been heard, so it waits for the messages.
-	for taken := 0; taken < postponedPerStep && len(a.calls) > 0 && len(a.messages) == 0; taken++ {
+	for taken := 0; taken < postponedPerStep && len(a.calls) > 0 && len(a.messages) == 0 && !r.behind(); taken++ {
 		shift(&a.calls)()
 	}
 	if len(a.calls)+len(a.messages) > 0 {

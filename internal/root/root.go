@@ -85,7 +85,6 @@ type Root struct {
 	log    consensus.Log
 	out    wire.Outbox
 	state  *state.State
-	replay replay
 	aside  aside
 	err    error
 
@@ -118,7 +117,6 @@ func (r *Root) Leading() bool { return r.leader != nil }
 
 // Apply implements consensus.Machine.
 func (r *Root) Apply(index uint64, data []byte) {
-	r.replay.entries = append(r.replay.entries, entry{index, data})
 	command := sync.OnceValue(func() state.Command { return mustRead(state.DecodeCommand(data)) })
 	var epoch uint64
 	var result state.Result
@@ -153,12 +151,8 @@ func (r *Root) followEntry(command state.Command, result state.Result, epoch uin
 	}
 }
 
-// Snapshot implements consensus.Machine.
-func (r *Root) Snapshot() func() []byte { return r.replay.snapshot() }
-
 // Restore implements consensus.Machine. A snapshot that cannot be read may show only later, in Err.
 func (r *Root) Restore(data []byte) error {
-	r.replay = replay{base: func() []byte { return data }}
 	var restored *state.State
 	var err error
 	r.enqueue(task{
@@ -262,6 +256,9 @@ func (r *Root) Step(now clock.Time) clock.Time {
 		return r.stepWhileBehind(now)
 	}
 	more := r.takeUpPostponed(now)
+	if r.behind() { // a call has taken a snapshot
+		return now
+	}
 	return min(r.step(now), more)
 }
 

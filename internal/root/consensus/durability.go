@@ -192,9 +192,12 @@ func (r *Replica) stalled() bool { return r.writeTicks >= stalledTicks }
 // one's size, so that snapshots never write more than the log does.
 func (r *Replica) startSnapshot() {
 	due := max(cmp.Or(r.config.SnapshotAfter, defaultSnapshotAfter), len(r.snapshot.Data))
-	if r.encoding.Index == 0 && float64(r.growth) >= float64(due)*(1+r.spread/2) {
+	if r.encoding.Index != 0 || float64(r.growth) < float64(due)*(1+r.spread/2) {
+		return
+	}
+	if encode := r.machine.Snapshot(); encode != nil {
 		r.encoding, r.growth, r.spread = r.applied, 0, r.config.Rand.Float64()
-		r.disk.Encode(r.machine.Snapshot())
+		r.disk.Encode(encode)
 	}
 }
 

@@ -9,7 +9,7 @@ type Machine interface {
 	Apply(index uint64, data []byte)
 
 	// Snapshot captures the state. The function it returns encodes that capture,
-	// and may run later on another goroutine.
+	// and may run later on another goroutine. It is nil if the Machine is busy, and should be asked again.
 	Snapshot() func() []byte
 
 	// Restore replaces the state with a snapshot's.

@@ -14,6 +14,12 @@ const (
 // EffortToRestore returns about how long a snapshot of that many bytes takes to read.
 func EffortToRestore(bytes int) time.Duration { return time.Duration(bytes) * effortPerByte }
 
+// EffortToSnapshot returns about how long Snapshot takes.
+func (s *State) EffortToSnapshot() time.Duration {
+	const nodesPerJob = 40 // for a job and its bill, which outlasts it
+	return time.Duration(len(s.nodes)+len(s.off)+nodesPerJob*(len(s.jobs)+len(s.notices)+len(s.History))) * effortPerNode
+}
+
 // Effort returns about how long an entry of that many bytes takes to decode and apply. Most kinds may visit every node.
 func (s *State) Effort(bytes int, decode func() Command) time.Duration {
 	effort := time.Duration(bytes) * effortPerByte

@@ -179,9 +179,6 @@ func (c *checker) checkHistory() {
 		if own := r.root.State(); own.Revision == s.Revision && !bytes.Equal(own.Snapshot(), whole) {
 			c.fail("cap_change", "%s has another state at revision %d than the log gives", r, s.Revision)
 		}
-		if !bytes.Equal(r.root.Snapshot()(), r.root.State().Snapshot()) {
-			c.fail("cap_change", "%s would store another state than it has", r)
-		}
 	}
 	for _, q := range c.requests {
 		if q.dropped || q.Kind.IsNotice() || q.Kind == state.SetLoad {

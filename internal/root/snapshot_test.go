@@ -4,14 +4,23 @@ import (
 	"bytes"
 	"testing"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/root/state"
-	"wattlease/internal/testutil/allocated"
 )
 
-func TestTakingASnapshotCopiesNoNode(t *testing.T) {
-	d := newRosterDesk()
-	if copied := allocated.By(func() { d.Snapshot() }); copied > rosterDeskNodes {
-		t.Fatalf("allocated %d bytes for %d nodes", copied, rosterDeskNodes)
+func TestLeasesAreRenewedWhileASnapshotIsTakenAndEntriesWait(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.renews()
+	d.commit()
+	want := d.state.Snapshot()
+	d.Submit(longEntry, func(state.Result, error) {})
+	release := d.holdWork()
+	taken := d.Snapshot()
+	if d.commit(); !d.renews() || d.Snapshot() != nil {
+		t.Error("no lease was renewed, or a snapshot was taken of a state that is behind its log")
+	}
+	if release(); !bytes.Equal(taken(), want) || d.state.Node(longEntry.Nodes).Floor != longEntry.Watts {
+		t.Error("the entry is in the snapshot, or is not in the state")
 	}
 }
 

@@ -1,0 +1,23 @@
+package root
+
+import "sync"
+
+// Snapshot implements consensus.Machine. The state is lent out while it is encoded, as for a long entry, which
+// takes about 0.1 s at 250,000 nodes. Building a second state from the log would spare that wait, and double the memory.
+func (r *Root) Snapshot() func() []byte {
+	if r.behind() {
+		return nil
+	}
+	encode := sync.OnceValue(r.state.Snapshot)
+	r.enqueue(task{cost: r.state.EffortToSnapshot, work: func() { encode() }, then: func() {}})
+	return encode
+}
+
+// mustRead is for stored data. That is checksummed and its format checked, so an error is a
+// bug. Skipping an entry could lose a saved change.
+func mustRead[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
