@@ -18,9 +18,9 @@ import (
 // every handover between enclaves, and the second what only time brings, such as a lapse.
 const coalesce, sweep = 2 * time.Millisecond, 20 * time.Millisecond
 
-// pausePerPart spaces the steps that visit every line, for each part of a shared circuit. It is a few times what such a visit and its
-// offer take, so that the loop has time to read however many there are. A new limit does not wait for it.
-const pausePerPart = time.Microsecond
+// These space the steps that visit every line, for each enclave and each part of a shared circuit. They are a few times what such a visit and its
+// offer take, so that the loop is mostly free for whatever arrives, however many there are. A new limit does not wait for them.
+const pausePerEnclave, pausePerPart = 8 * time.Microsecond, time.Microsecond
 
 // leader is what a replica knows only while it leads. Its books hold the cap, and all the rest only advises them.
 type leader struct {
@@ -199,10 +199,14 @@ func (l *leader) step(now clock.Time) clock.Time {
 	l.agents.ProbeMoves(now)
 	l.probeStrays(now)
 	l.agents.TestHearing(l.root.log.NewcomerElsewhere)
-	l.watchOverdrawn(now)
 	if now < l.rested {
-		return min(l.rested, l.bills.step(now, l))
+		next := l.rested
+		if !l.news && !l.dirty {
+			next = max(next, l.due)
+		}
+		return min(next, l.bills.step(now, l))
 	}
+	l.watchOverdrawn(now)
 	if l.dirty {
 		l.due = min(l.due, l.passed.Add(coalesce))
 	}
@@ -212,7 +216,7 @@ func (l *leader) step(now clock.Time) clock.Time {
 		l.rebalance(now)
 	}
 	if l.news {
-		l.news, l.rested = false, now.Add(time.Duration(l.circuits.sharedParts)*pausePerPart)
+		l.news, l.rested = false, now.Add(time.Duration(len(l.enclaves))*pausePerEnclave+time.Duration(l.circuits.sharedParts)*pausePerPart)
 		l.watchTime()
 		l.books.Raise()
 		l.propose(now)
