@@ -1,7 +1,9 @@
 package root
 
 import (
+	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -29,13 +31,14 @@ type leader struct {
 	fence lease.Fence
 	books *offers.Books
 
-	cap      budget
-	circuits circuits
-	dividing dividing
-	enclaves []*enclave // as in the state
-	byName   map[string]*enclave
-	rosters  rosters
-	barrier  uint64 // the newest confirmed
+	cap       budget
+	circuits  circuits
+	dividing  dividing
+	enclaves  []*enclave // as in the state
+	byManager []*enclave // the same; empty if they must be sorted anew
+	byName    map[string]*enclave
+	rosters   rosters
+	barrier   uint64 // the newest confirmed
 
 	placer  placement.Placer
 	next    batch
@@ -102,6 +105,7 @@ func (l *leader) sync() {
 	for _, e := range l.enclaves {
 		if l.books.Enclave(e.Name) != e.lease {
 			delete(l.byName, e.Name)
+			l.byManager = nil
 		}
 	}
 	l.enclaves, l.cap.lines = l.enclaves[:0], l.cap.lines[:0]
@@ -112,10 +116,10 @@ func (l *leader) sync() {
 			e = &enclave{Enclave: saved, leader: l, lease: l.books.Enclave(saved.Name)}
 			e.lines = []*line{{Line: e.lease.Whole(), budget: &l.cap, enclave: e}}
 			e.placed = placement.NewEnclave(placementSource{e})
-			l.byName[e.Name] = e
+			l.byName[e.Name], l.byManager = e, nil
 		}
 		if e.tenure.Fence.Revision != e.Fence {
-			e.tenure = tenure{Tenure: e.lease.Tenure()}
+			e.tenure, l.byManager = tenure{Tenure: e.lease.Tenure()}, nil
 			e.placed.BeginTenure()
 			l.rebalanceSoon()
 		}
@@ -220,7 +224,7 @@ func (l *leader) step(now clock.Time) clock.Time {
 		l.watchTime()
 		l.books.Raise()
 		l.propose(now)
-		for _, e := range l.enclaves {
+		for _, e := range l.inSendingOrder() {
 			l.due = min(l.due, e.serve(now))
 		}
 		if l.borrower != nil {
@@ -228,4 +232,12 @@ func (l *leader) step(now clock.Time) clock.Time {
 		}
 	}
 	return min(l.due, l.bills.step(now, l))
+}
+
+// inSendingOrder returns the enclaves manager by manager, so that each manager's offers share a datagram.
+func (l *leader) inSendingOrder() []*enclave {
+	if l.byManager == nil {
+		l.byManager = slices.SortedStableFunc(slices.Values(l.enclaves), func(a, b *enclave) int { return cmp.Compare(a.Manager.Manager, b.Manager.Manager) })
+	}
+	return l.byManager
 }
