@@ -95,6 +95,11 @@ func (r *Root) Do(f func()) {
 	}
 }
 
+// Look calls f with the state, which it must not change. If f takes long, that is done later and on the Helper's goroutine.
+func (r *Root) Look(cost time.Duration, f func(*state.State)) {
+	r.enqueue(task{cost: func() time.Duration { return cost }, work: func() { f(r.state) }, then: func() {}})
+}
+
 func (r *Root) handsOver(cost time.Duration) bool {
 	return r.config.Helper != nil && r.aside.stepped && r.config.Helper.Takes(cost)
 }

@@ -256,7 +256,7 @@ func (r *Root) Step(now clock.Time) clock.Time {
 		return r.stepWhileBehind(now)
 	}
 	more := r.takeUpPostponed(now)
-	if r.behind() { // a call has taken a snapshot
+	if r.behind() { // a call needs a long look
 		return now
 	}
 	return min(r.step(now), more)

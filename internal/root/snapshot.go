@@ -1,6 +1,10 @@
 package root
 
-import "sync"
+import (
+	"sync"
+
+	"wattlease/internal/root/state"
+)
 
 // Snapshot implements consensus.Machine. The state is lent out while it is encoded, as for a long entry, which
 // takes about 0.1 s at 250,000 nodes. Building a second state from the log would spare that wait, and double the memory.
@@ -9,7 +13,7 @@ func (r *Root) Snapshot() func() []byte {
 		return nil
 	}
 	encode := sync.OnceValue(r.state.Snapshot)
-	r.enqueue(task{cost: r.state.EffortToSnapshot, work: func() { encode() }, then: func() {}})
+	r.Look(r.state.EffortToSnapshot(), func(*state.State) { encode() })
 	return encode
 }
 

@@ -16,7 +16,8 @@ func TestLeasesAreRenewedWhileASnapshotIsTakenAndEntriesWait(t *testing.T) {
 	d.Submit(longEntry, func(state.Result, error) {})
 	release := d.holdWork()
 	taken := d.Snapshot()
-	if d.commit(); !d.renews() || d.Snapshot() != nil {
+	d.commit()
+	if d.step(); !d.renews() || d.Snapshot() != nil {
 		t.Error("no lease was renewed, or a snapshot was taken of a state that is behind its log")
 	}
 	if release(); !bytes.Equal(taken(), want) || d.state.Node(longEntry.Nodes).Floor != longEntry.Watts {

@@ -123,6 +123,8 @@ type caller struct {
 	bill   bill           // for a change
 	waited int64          // for a change, as in api.HeaderWaited
 	began  int64          // for a reading, as in api.HeaderBegan
+
+	allRegistered bool // for a list, that it is known to name no unregistered node
 }
 
 type callerKey struct{}

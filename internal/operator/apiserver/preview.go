@@ -26,13 +26,25 @@ func (s *server) check(ctx context.Context, q *queued) (now checked, _ error) {
 		return now, err
 	}
 	var failure error
+	request, answers := q.Request, make(chan checked, 1)
 	err := s.visit(ctx, q, func(r *root.Root, done func()) {
-		defer done()
-		failure = cmp.Or(callerOf(ctx).recheck(r), r.Date(&q.Request))
-		r.State().FindRemovals(&q.Request)
-		now = checked{overview.CaptureStamp(r.State()), r.State().Check(&q.Request), overview.Caution(r.State(), &q.Request)}
+		failure = cmp.Or(callerOf(ctx).recheck(r), r.Date(&request))
+		r.Look(state.EffortToVisit(q.work+r.State().Unnamed(&request)), func(current *state.State) {
+			defer done()
+			current.FindRemovals(&request)
+			answers <- checked{overview.CaptureStamp(current), current.Check(&request), overview.Caution(current, &request)}
+		})
 	})
-	return now, cmp.Or(err, failure)
+	if err = cmp.Or(err, failure); err != nil {
+		return now, err
+	}
+	select {
+	case now = <-answers:
+		q.Request = request
+		return now, nil
+	case <-ctx.Done():
+		return now, ctx.Err()
+	}
 }
 
 // preview answers a dry run.

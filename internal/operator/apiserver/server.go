@@ -56,6 +56,7 @@ type server struct {
 	raises     *limit.Budget // caps that lower nothing
 	turns      *limit.Turns
 	lowerings  *semaphore.Weighted // their own queue
+	longLists  *semaphore.Weighted // held while one is abridged
 	denials    *rate.Limiter
 	energy     energy
 	energyFile energyFile
@@ -75,7 +76,7 @@ func start(root *rootd.Server) *server {
 		root: root, log: root.Log(), peers: transportToPeers(root, ca), capPeers: transportToPeers(root, ca),
 		admission: newAdmission(), turns: limit.NewTurns(heavyAtOnce), denials: rate.NewLimiter(rate.Every(time.Second), 100),
 		raises:    limit.NewBudget(limit.Rate{PerSecond: 200, Burst: 1000, Together: 1.5}),
-		lowerings: semaphore.NewWeighted(queueWork),
+		lowerings: semaphore.NewWeighted(queueWork), longLists: semaphore.NewWeighted(1),
 	}
 	s.peers.TLSClientConfig.ServerName = cluster.ServerName
 	s.peers.ExpectContinueTimeout = bodyWait // so that a caller who asks first hears the leader's refusal, and sends nothing

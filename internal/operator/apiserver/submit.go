@@ -81,7 +81,7 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 		if err != nil {
 			return nil, s.undone(err)
 		}
-		if list, isList := any(body).(*api.ReconcileJobs); isList {
+		if list, isList := any(body).(*api.ReconcileJobs); isList && !callerOf(ctx).allRegistered {
 			_ = s.noteUnregistered(ctx, list.Jobs, &saved) // the list is saved even if the note cannot be made
 		}
 		return encode(saved).response(), nil
@@ -123,6 +123,11 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 	}
 	if err := s.addTypes(ctx, &request); err != nil {
 		return api.Saved{}, err
+	}
+	if !dryRun {
+		if named, err = s.abridge(ctx, &request, named); err != nil {
+			return api.Saved{}, err
+		}
 	}
 	q, err := s.enqueue(ctx, request, named)
 	if err != nil {

@@ -22,7 +22,9 @@ func (s *State) Unnamed(r *Request) (nodes int) {
 		for _, j := range s.jobsCalled(r.Name) {
 			nodes += j.has
 		}
-	case ReconcileJobs, SplitEnclave, MergeEnclaves, EndEnclave:
+	case ReconcileJobs:
+		nodes += s.mayEnd(r.Notes.Abridged)
+	case SplitEnclave, MergeEnclaves, EndEnclave:
 		nodes += len(s.nodes)
 	case RemoveCircuit, SetLimit:
 		if c := s.Circuit(r.Name); c != nil && (r.Kind == RemoveCircuit || r.Watts > c.Limit) { // a raise is compared with its nodes
@@ -33,6 +35,20 @@ func (s *State) Unnamed(r *Request) (nodes int) {
 	default:
 	}
 	return nodes
+}
+
+// mayEnd returns how many nodes the jobs have that a list may end.
+func (s *State) mayEnd(a Abridgement) int {
+	if a.Part {
+		return 0
+	}
+	nodes := s.jobSizes
+	for _, name := range a.Kept {
+		if j := s.jobs[name]; j != nil {
+			nodes -= j.has
+		}
+	}
+	return min(nodes, len(s.nodes))
 }
 
 // TextSize returns about how many bytes of text r has.

@@ -1,6 +1,10 @@
 package state
 
-import "time"
+import (
+	"time"
+
+	"wattlease/internal/base/hostlist"
+)
 
 // These are rough, and only decide on which goroutine the work is done.
 const (
@@ -13,6 +17,9 @@ const (
 
 // EffortToRestore returns about how long a snapshot of that many bytes takes to read.
 func EffortToRestore(bytes int) time.Duration { return time.Duration(bytes) * effortPerByte }
+
+// EffortToVisit returns about how long a look at that many nodes takes.
+func EffortToVisit(nodes int) time.Duration { return time.Duration(nodes) * effortPerNode }
 
 // EffortToSnapshot returns about how long Snapshot takes.
 func (s *State) EffortToSnapshot() time.Duration {
@@ -31,6 +38,9 @@ func (s *State) Effort(bytes int, decode func() Command) time.Duration {
 		return effort + MaxNodes*effortPerNode
 	case c.Request != nil && c.Request.Kind != StartJob && c.Request.Kind != EndJob:
 		return effort + time.Duration(s.NodeCount())*effortPerNode
+	case c.Request != nil:
+		named, _ := hostlist.Count(c.Request.Nodes) // a bad list is soon refused
+		return effort + EffortToVisit(named+s.Unnamed(c.Request))
 	}
 	return effort
 }

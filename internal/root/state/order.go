@@ -30,10 +30,11 @@ func (s *State) dropMember(n *Node) {
 
 // finder looks up the names of one list.
 type finder struct {
-	state *State
-	next  int   // the place after that of the last node found
-	found []int // storage for places
-	off   int   // how many nodes of the last list are off
+	state        *State
+	next         int   // the place after that of the last node found
+	found        []int // storage for places
+	off          int   // how many nodes of the last list are off
+	unregistered int   // and how many are not registered
 }
 
 // member returns the node with that name, or nil if there is none or it is off.
@@ -87,7 +88,7 @@ func (f *finder) places(list string) ([]int, *Refusal) {
 			f.off++
 		}
 	})
-	f.found = places
+	f.found, f.unregistered = places, named-len(places)-f.off
 	return withoutRepeats(places, cmp.Compare[int]), checkHostlist(named, err)
 }
 

@@ -34,6 +34,7 @@ type ListNotes struct {
 
 	Switched map[string]int64 `cbor:",omitzero" format:"4"` // when some of those in Ran were last suspended or resumed, in Unix milliseconds
 	Dates    *Dates           `cbor:",omitzero" format:"4"` // of DateRuns, which has no other notes
+	Abridged Abridgement      `cbor:",omitzero" format:"4"`
 }
 
 // Running returns the lines of a list whose jobs run.
@@ -62,6 +63,14 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	if refusal != nil {
 		return nil, refusal
 	}
+	start := func() {
+		for _, j := range plan.starts { // the last line first, so each goes behind those before it
+			s.startJob(j, min(asOf, s.Revision-1), r.jobsPerNode())
+		}
+	}
+	if r.Notes.Abridged.Part {
+		return start, s.checkJobCount(len(s.jobs) + len(plan.starts))
+	}
 	over := func(j *Job) bool { return !plan.kept[j] && !plan.resized[j] && j.Started <= asOf }
 	unexplained := func(j *Job) bool { return over(j) && r.Notes.Ended[j.Name] == 0 }
 	if len(r.Jobs) > 0 && !plan.matched && !s.legacy && slices.ContainsFunc(slices.Collect(s.Jobs()), unexplained) {
@@ -79,9 +88,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		for _, j := range plan.amended {
 			s.amendJob(s.jobs[j.Name], j)
 		}
-		for _, j := range plan.starts { // the last line first, so each goes behind those before it
-			s.startJob(j, min(asOf, s.Revision-1), r.jobsPerNode())
-		}
+		start()
 		replaced := s.takeDeferred(func(d deferredJob) bool { return d.Since <= asOf })
 		if s.Format() >= Format4 {
 			s.dateListedJobs(r, ended, replaced, plan.newer)
@@ -94,8 +101,8 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 
 func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
-	ahead := s.countByPlace(newer) // each node's newer jobs, and then the later lines that name it
-	full := func(place int) bool { return int(ahead[place]) >= r.jobsPerNode() }
+	ahead := make([]uint8, len(s.nodes)) // how many later lines name each node
+	full := func(place int) bool { return int(ahead[place])+s.ordered[place].countJobs(newer) >= r.jobsPerNode() }
 	settled := s.settledSince(asOf)     // jobs whose line is not to be followed
 	overtaken := s.Runs.Relisted > asOf // by another list, which may have ended a job that this one would start again
 	find := finder{state: s}
@@ -105,6 +112,12 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 		if newer(j) {
 			plan.newer[j.Name] = true
 		}
+	}
+	for _, name := range r.Notes.Abridged.Kept {
+		if j := s.jobs[name]; j != nil {
+			plan.kept[j] = true
+		}
+		settled[name], plan.matched = true, true
 	}
 	for i, line := range slices.Backward(r.Jobs) {
 		places, refusal := find.placesOfJob(line.Name, line.Nodes)
@@ -143,7 +156,7 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 			continue
 		}
 		plan.kept[old] = true
-		if j.Owner != old.Owner || j.Title != old.Title || j.Priority != old.Priority {
+		if j.hasNewsOf(old) {
 			plan.amended = append(plan.amended, j)
 		}
 	}
@@ -151,29 +164,33 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 	return plan, nil
 }
 
-// endAll ends the jobs that are over in one pass over the nodes, and returns them in no fixed
-// order. A pass for each job would visit a shared node up to MaxJobsPerNode times.
+// endAll ends the jobs that are over and returns them in no fixed order. It changes a shared node only once.
 func (s *State) endAll(over func(*Job) bool) []*Job {
 	ended := slices.DeleteFunc(slices.Collect(s.Jobs()), func(j *Job) bool { return !over(j) })
-	if len(ended) > 0 {
-		for _, e := range s.Enclaves {
-			s.endJobs(slices.Values(e.Members), over)
+	switch {
+	case s.Format() >= Format4: // it leaves the rosters of other enclaves as they are
+		for _, j := range ended {
+			s.endJobs(j.AllNodes(), over)
 		}
+	case len(ended) > 0:
+		s.endJobs(s.members, over)
 	}
 	return ended
 }
 
-// countByPlace counts how many of the wanted jobs each node has.
-func (s *State) countByPlace(wanted func(*Job) bool) []uint8 {
-	counts := make([]uint8, len(s.nodes))
-	for j := range s.Jobs() {
+// countJobs counts the node's jobs that are wanted.
+func (n *Node) countJobs(wanted func(*Job) bool) (count int) {
+	for _, j := range n.jobs() {
 		if wanted(j) {
-			for n := range j.AllNodes() {
-				counts[n.place]++
-			}
+			count++
 		}
 	}
-	return counts
+	return count
+}
+
+// hasNewsOf reports whether a listed job differs from the running one that it continues.
+func (j *Job) hasNewsOf(old *Job) bool {
+	return j.Owner != old.Owner || j.Title != old.Title || j.Priority != old.Priority
 }
 
 // settledSince returns the jobs that have been ended or deferred after a revision.

@@ -1,0 +1,101 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"wattlease/internal/base/power"
+)
+
+// describeJobs says which jobs each node has and in what order, and what the bills know of each job's time.
+func describeJobs(s *State) (lines []string) {
+	for n := range s.members {
+		line := n.Name
+		for _, j := range n.jobs() {
+			line += fmt.Sprint(" ", j.Name, j.Priority, j.Title, j.At, j.RanBefore)
+		}
+		lines = append(lines, line)
+	}
+	for _, id := range slices.Sorted(s.Bills.IDs) {
+		for _, r := range s.Bills.RunsOf(id) {
+			lines = append(lines, fmt.Sprint(r.Key, r.Period, r.Undated, r.Stays))
+		}
+	}
+	for _, d := range s.Runs.Deferred {
+		lines = append(lines, fmt.Sprint(d.Line, d.Behind, d.Held != 0))
+	}
+	return lines
+}
+
+func randomList(r *rand.Rand, last []ListedJob, at int64) Request {
+	list := Request{Kind: ReconcileJobs, At: at, Notes: ListNotes{Began: map[string]int64{}}}
+	for _, line := range last {
+		if r.IntN(10) == 0 {
+			line.Title += "x"
+		}
+		if r.IntN(4) > 0 {
+			list.Jobs = append(list.Jobs, line)
+		}
+	}
+	for range r.IntN(12) {
+		first := 1 + r.IntN(120)
+		line := ListedJob{Name: fmt.Sprint("j", r.IntN(150)), Nodes: fmt.Sprintf("n[%03d-%03d]", first, first+r.IntN(6)), Priority: power.Priority(r.IntN(3))}
+		if list.Jobs = append(list.Jobs, line); r.IntN(2) == 0 {
+			list.Notes.Began[line.Name] = at - 3000 - r.Int64N(5000)
+		}
+	}
+	list.Notes.Held = min(r.IntN(4)/3, len(list.Jobs))
+	return list
+}
+
+func TestAnAbridgedListDoesWhatTheWholeOneWould(t *testing.T) {
+	parts, logged, listed := 0, 0, 0
+	for seed := range uint64(40) {
+		r, whole, abridged := rand.New(rand.NewPCG(seed, 0)), newAsked(t), newAsked(t)
+		var list Request
+		for round := range int64(15) {
+			list = randomList(r, list.Jobs, 100_000+round*10_000)
+			whole.ask(list, "")
+			a := NewAbridger(list, MaxNodes)
+			for a.step = 40; !a.Done(); {
+				if part := a.Step(abridged.State); part != nil {
+					abridged.ask(*part, "")
+					parts++
+				}
+			}
+			abridged.ask(a.Rest(), "")
+			logged, listed = logged+len(a.Rest().Jobs), listed+len(list.Jobs)
+			want, got := describeJobs(whole.State), describeJobs(abridged.State)
+			for i := range max(len(want), len(got)) {
+				if i >= min(len(want), len(got)) || want[i] != got[i] {
+					t.Fatalf("seed %d, list %d: got %.200s\nwant %.200s", seed, round, strings.Join(got[i:], "; "), strings.Join(want[i:], "; "))
+				}
+			}
+		}
+	}
+	if parts < 400 || logged > listed/3 {
+		t.Errorf("there were %d parts, and %d lines of %d stayed", parts, logged, listed)
+	}
+}
+
+func TestNoticesBetweenThePartsOfAListWin(t *testing.T) {
+	s := newAsked(t)
+	s.ask(Request{Kind: StartJob, Name: "over", Nodes: "n009"}, "")
+	a := NewAbridger(Request{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "a", Nodes: "n001"}, {Name: "b", Nodes: "n002"}, {Name: "c", Nodes: "n003"}}}, MaxNodes)
+	a.step = 1
+	s.ask(*a.Step(s.State), "")
+	s.ask(Request{Kind: EndJob, Name: "c"}, "")
+	s.ask(Request{Kind: EndJob, Name: "b"}, "")
+	s.ask(Request{Kind: StartJob, Name: "late", Nodes: "n001"}, "")
+	for !a.Done() {
+		s.ask(*a.Step(s.State), "")
+	}
+	s.ask(a.Rest(), "")
+	if got := slices.Sorted(maps.Keys(s.jobs)); !slices.Equal(got, []string{"a", "late"}) || s.Node("n001").Job.Name != "late" {
+		t.Errorf("%v run, and n001 counts for %s", got, s.Node("n001").Job.Name)
+	}
+}
