@@ -2,7 +2,9 @@ package limit
 
 import (
 	"context"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"time"
 )
@@ -25,12 +27,26 @@ const (
 // the stacks, is larger than the block has that room already, and gets none.
 func SpaceCollections(ctx context.Context) {
 	var s slack
+	percent := 100
 	heap := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	for tick := time.Tick(lookGap); ctx.Err() == nil; <-tick {
 		metrics.Read(heap)
-		s.look(time.Now(), heap[0].Value.Uint64(), heap[1].Value.Uint64()+heap[2].Value.Uint64())
+		live := heap[1].Value.Uint64() + heap[2].Value.Uint64()
+		s.look(time.Now(), heap[0].Value.Uint64(), live)
+		if want := garbagePercent(live); want != percent && os.Getenv("GOGC") == "" {
+			percent = want
+			debug.SetGCPercent(percent)
+		}
 	}
 	runtime.KeepAlive(s.block)
+}
+
+// garbagePercent is Go's GOGC. Most of a large root's heap is its nodes, which make no garbage, so it need not double between collections.
+func garbagePercent(live uint64) int {
+	if live > 2*slackBytes+slackBytes/4 {
+		return 40
+	}
+	return 100
 }
 
 type slack struct {
