@@ -11,6 +11,7 @@ import (
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/text"
+	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 )
@@ -46,6 +47,9 @@ func (cmd *statusCmd) Run(ctx context.Context) error {
 		} else if !slices.ContainsFunc(roots, func(r api.Root) bool { return r.State != api.RootMissing }) {
 			down.Message = "no root can be reached from this machine; if none runs, nodes are at their floors"
 		}
+		if file, err := cluster.Load(cmd.Cluster); err == nil && file.IsSite {
+			down.Message = "the site does not answer; without a leader no change can be saved, and each hall goes on under its base"
+		}
 		return show(&cmd.common, outage{down, roots}, func(p printer, o outage) { printRoots(p, o.Roots) })
 	})
 	if down != nil {
@@ -62,13 +66,11 @@ func printStatus(p printer, s api.Status) {
 	if s.Watching.Nodes > 0 {
 		p.row("watching", describeWatching(s.Watching))
 	}
-	p.row("floors", fmt.Sprintf("%s reserved; %s held above them", about(s.FloorsW), about(s.HeldW)))
-	p.row("nodes", describeNodes(s))
-	if s.Circuits > 0 {
-		p.row("circuits", fmt.Sprintf("%d, of which %d hold nodes back", s.Circuits, s.Binding))
+	if s.IsSite {
+		p.row("bases", fmt.Sprintf("%s reserved; %s lent above them", about(s.FloorsW), about(s.HeldW)))
+	} else {
+		printMachine(p, s)
 	}
-	p.row("jobs", s.Jobs)
-	p.row("managers", describeManagers(s.Managers))
 	roots := make([]string, len(s.Roots))
 	for i, root := range s.Roots {
 		roots[i] = fmt.Sprintf("%d %s", root.ID, root.State)
@@ -87,6 +89,23 @@ func printStatus(p printer, s api.Status) {
 		p.row("pending", line)
 	}
 	printWarnings(p, s.Warnings)
+	if s.IsSite {
+		p.linef("")
+		printHalls(p, s.Halls)
+	}
+}
+
+func printMachine(p printer, s api.Status) {
+	if s.Site != nil {
+		p.row("site", describeSite(s.Site))
+	}
+	p.row("floors", fmt.Sprintf("%s reserved; %s held above them", about(s.FloorsW), about(s.HeldW)))
+	p.row("nodes", describeNodes(s))
+	if s.Circuits > 0 {
+		p.row("circuits", fmt.Sprintf("%d, of which %d hold nodes back", s.Circuits, s.Binding))
+	}
+	p.row("jobs", s.Jobs)
+	p.row("managers", describeManagers(s.Managers))
 }
 
 // printWarnings has one row called "warning" for each trouble, with all of its codes. The warnings that are part of it come beneath.

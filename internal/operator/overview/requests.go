@@ -16,7 +16,7 @@ import (
 // Describe puts a request into words.
 func Describe(r *state.Request) string {
 	switch r.Kind {
-	case state.Elected, state.TookOver, state.Fell, state.Returned:
+	case state.Elected, state.TookOver, state.Fell, state.Returned, state.Contact:
 		return r.Title
 	case state.SetCap:
 		return fmt.Sprintf("set the cap to %v%s", r.Watts, describeRamp(r.Ramp))
@@ -44,7 +44,7 @@ func Describe(r *state.Request) string {
 	case state.RevokeToken:
 		return "revoke the token " + r.Name
 	}
-	return cmp.Or(describeNodesRequest(r), describeWiring(r), describeScheduling(r), string(r.Kind))
+	return cmp.Or(describeNodesRequest(r), describeWiring(r), describeScheduling(r), describeHallRequest(r), string(r.Kind))
 }
 
 // describeNodesRequest returns "" for a request that is not about nodes or enclaves.
