@@ -99,6 +99,7 @@ func (c *checker) saved(r *state.Request) {
 				c.excuseKept(n)
 			}
 		case own == nil || !n.counted || *own.Hardware != n.Describe(): // the roots have yet to hear of this machine
+			n.floorRevision, n.highestRevision = 0, 0
 		case r.Kind == state.SetFloor:
 			n.floor, n.floorRevision = r.Watts, c.state.Revision
 		case r.Kind == state.SetHardware:

@@ -112,7 +112,7 @@ func (s *storm) powerCycle(name string) {
 	}
 	s.run(2 * reuseLimit) // for the last echo of its announcements
 	s.ask(state.Request{Kind: state.NodesOff, Nodes: name})
-	if !s.await(2*reuseLimit, func() bool { return s.log.state.Node(name) == nil }) {
+	if !s.await(2*reuseLimit, func() bool { return s.log.state.Node(name) == nil && len(s.log.state.StraysOf(name)) == 0 }) {
 		s.fail("reuse", "`node off` has not freed the watts of %s", name)
 	}
 	if len(running) > 0 {
