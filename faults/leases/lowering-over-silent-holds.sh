@@ -9,5 +9,5 @@ wl cap set 100kW --wait 5s && (($(sum) <= 100000)) || exit 1
 led=$(leader); stop "root$led"; stop manager; bg manager "$WL" manager --id 2 --listen "$NET.10:0"
 wl cap set 80kW --wait 12s; (($? == 5)) || exit 1
 wl status | tee "$D/status"; wl why j | tee "$D/why"; echo "settings of $(sum) W"
-grep -q 'waits for n\[01-08\]$' "$D/status" && grep -q silent_nodes_hold "$D/status" && grep -q 'node off' "$D/why" && (($(sum) <= 84800)) || exit 1
+grep -q 'waits for n\[01-08\]$' "$D/status" && grep -q silent_nodes_hold "$D/status" && grep -q 'node off' "$D/why" && grep -q 'for silent nodes' "$D/why" && (($(sum) <= 84800)) || exit 1
 kill -KILL "$PID_agents"; wl node off 'n[01-08]' --timeout 30s && wl cap set 80kW --wait 5s

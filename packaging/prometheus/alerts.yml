@@ -40,7 +40,7 @@ groups:
           action: Run "wattlease history", which says why and whether they are back.
       - record: wattlease:cap_not_enforced
         expr: >-
-          max without (instance) (wattlease_cap_enforced_watts - (wattlease_cap_watts > 0) > 0)
+          max without (instance) (wattlease_cap_enforced_watts - (wattlease_cap_watts > 0) > 0 unless wattlease_ceiling_watched == 1)
           or wattlease:cap_not_enforced and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseCapNotEnforced
         expr: wattlease:cap_not_enforced
@@ -53,7 +53,7 @@ groups:
       # A ramp or a meter lowers the ceiling every second, and slow devices are always a step behind. So this goes by the last minute's highest.
       - record: wattlease:ceiling_not_enforced
         expr: >-
-          max without (instance) (wattlease_cap_enforced_watts and wattlease_ceiling_watts < wattlease_cap_watts)
+          max without (instance) (wattlease_cap_enforced_watts and wattlease_ceiling_watts < wattlease_cap_watts unless wattlease_ceiling_watched == 1)
           - max without (instance) (max_over_time(wattlease_ceiling_watts[70s])) > 0
           or wattlease:ceiling_not_enforced and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseCeilingNotEnforced
@@ -67,7 +67,8 @@ groups:
       # Devices that ignore their grants keep a lowering from being enforced, even once the other nodes have made room.
       - record: wattlease:lowering_overdue
         expr: >-
-          max without (instance) (wattlease_warnings{code="cap_overdue",part_of=""} > 0 unless on (job, cluster) wattlease_cap_enforced_watts > wattlease_ceiling_watts)
+          max without (instance) (wattlease_warnings{code="cap_overdue",part_of=""} > 0
+          unless on (job, cluster) (wattlease_cap_enforced_watts > wattlease_ceiling_watts unless wattlease_ceiling_watched == 1))
           or wattlease:lowering_overdue and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseLoweringOverdue
         expr: wattlease:lowering_overdue
@@ -79,7 +80,7 @@ groups:
           action: Run "wattlease status", which says why and names the nodes.
       - record: wattlease:limit_not_enforced
         expr: >-
-          max without (instance) (wattlease_circuit_enforced_watts - wattlease_circuit_limit_watts > 0)
+          max without (instance) (wattlease_circuit_enforced_watts - wattlease_circuit_limit_watts > 0 unless wattlease_circuit_watched == 1)
           or wattlease:limit_not_enforced and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseLimitNotEnforced
         expr: wattlease:limit_not_enforced
@@ -93,7 +94,7 @@ groups:
       - record: wattlease:circuits_need_attention
         expr: >-
           max without (instance) (wattlease_warnings{code=~"overdraws_over_limit|floors_over_limit|limit_overdue",part_of=""} > 0
-          unless on (job, cluster) (wattlease_circuit_enforced_watts > wattlease_circuit_limit_watts or wattlease:cap_not_enforced or wattlease:ceiling_not_enforced))
+          unless on (job, cluster) (wattlease:limit_not_enforced or wattlease:cap_not_enforced or wattlease:ceiling_not_enforced))
           or wattlease:circuits_need_attention and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseCircuitsNeedAttention
         expr: wattlease:circuits_need_attention

@@ -28,6 +28,18 @@ tests:
             exp_annotations:
               summary: Root 3 does not count towards a majority.
               action: Start it, or see "wattlease root replace --help".
+  - name: limits that are only watched page nobody
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_cap_watts{instance="a"}', values: 128000x10}
+      - {series: 'wattlease_cap_enforced_watts{instance="a"}', values: 160000x10}
+      - {series: 'wattlease_ceiling_watched{instance="a"}', values: 1x10}
+      - {series: 'wattlease_circuit_limit_watts{instance="a",circuit="r"}', values: 1000x10}
+      - {series: 'wattlease_circuit_enforced_watts{instance="a",circuit="r"}', values: 2000x10}
+      - {series: 'wattlease_circuit_watched{instance="a",circuit="r"}', values: 1x10}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: WattleaseCapNotEnforced, exp_alerts: []}
+      - {eval_time: 2m, alertname: WattleaseLimitNotEnforced, exp_alerts: []}
   - name: a lowering passes, and devices that stay above the cap do not
     interval: 15s
     input_series:

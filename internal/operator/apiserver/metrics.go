@@ -205,6 +205,7 @@ func collectCircuits(out emitter, circuits []api.Circuit, joules map[string]floa
 		gauge(out, "circuit_draw_watts", "A circuit's draw, with each node that does not answer at its setting.", circuit.DrawW, label...)
 		gauge(out, "circuit_draw_unmeasured_watts", "The part of a circuit's draw that no sensor has read.", circuit.UnmeasuredW, label...)
 		collectCircuitEnergy(out, circuit.Name, joules[circuit.Name])
+		collectWatching(out, "circuit_", circuit.Standing, circuit.Watching, label...)
 		flag(out, "circuit_binds", "Whether a circuit's own limit holds nodes back.", circuit.Binds, label...)
 	}
 }
@@ -214,6 +215,7 @@ func collectCluster(out emitter, s api.Status, now time.Time) {
 	gauge(out, "cap_enforced_watts", "The lowest ceiling that is known to hold, and at least the present one.", s.EnforcedW)
 	flag(out, "ceiling_in_force", "Whether the cap and the named limits are enforced.", s.Standing == api.Enforced)
 	collectSchedule(out, s)
+	collectWatching(out, "ceiling_", s.Standing, s.Watching)
 	collectHalls(out, s)
 	gauge(out, "feed_watts", "What the building delivers, and so the highest cap.", s.FeedW)
 	gauge(out, "floors_watts", "Reserved for floors.", s.FloorsW)

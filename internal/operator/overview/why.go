@@ -183,7 +183,7 @@ func (d *Detail) explain(l limit) string {
 	if d.Schedule.Loaded != 0 {
 		remedy += ", or lower the other loads"
 	}
-	return fmt.Sprintf("limited by %s: %s. For more, raise %s%s", d.describeCeiling(), l.shareAt(d.view.Level), remedy, idleFloors(d.all, d.Ceiling()))
+	return fmt.Sprintf("limited by %s: %s. For more, raise %s%s", d.describeCeiling(), l.shareAt(d.view.Level, d.holds), remedy, idleFloors(d.all, d.Ceiling()))
 }
 
 // idleFloors names the nodes whose raised floors keep over a hundredth of a limit unused, or returns "".
@@ -220,11 +220,14 @@ func (d *Detail) explainCircuits(l limit, nodes group) (names, text string) {
 		return names, fmt.Sprintf("limited by %s: its floors, %v, leave nothing of that. For more, raise the limit or lower its other nodes' floors", which, b.lowest)
 	}
 	return names, fmt.Sprintf("limited by %s: %s. A higher cap would not help; for more, raise %s%s",
-		which, l.shareAt(b.level), l.remedy("the limit"), idleFloors(b.members, b.limit))
+		which, l.shareAt(b.level, d.holds), l.remedy("the limit"), idleFloors(b.members, b.limit))
 }
 
-func (l limit) shareAt(level water.Level) string {
+func (l limit) shareAt(level water.Level, holds silentHolds) string {
 	filling, fraction, _ := level.Split()
+	if level == 0 && holds.watts > 0 {
+		return "all that the floors leave is reserved for silent nodes, which `wattlease status` names"
+	}
 	if filling != l.priority {
 		return fmt.Sprintf("higher priorities take all that the floors leave, so %v-priority nodes stay at the floor", l.priority)
 	}

@@ -1,7 +1,7 @@
 // The circuits as a tree. Only the rows that are unfolded or found are in the document, since there may be 10,000.
 import { count, counted, watts } from "../plot/format.js";
 import { byId, element, number, setRows, setText } from "./dom.js";
-import { standingOf } from "./standing.js";
+import { standingOf, watchingNote } from "./standing.js";
 import { drawOf, marginOf } from "./readings.js";
 
 /** @typedef {import("./types").Circuit} Circuit */
@@ -27,6 +27,7 @@ const drawsTooMuch = (c) => isOver(c) && c.draw_w - c.unmeasured_w > ceilingOf(c
 /** @param {Circuit} c @param {Inside} [inside] Of a circuit that is folded. @returns {import("./dom.js").Cell} */
 export function circuitState(c, inside) {
   if (c.floors_w > ceilingOf(c)) return { text: "floors pass the limit", className: "bad" };
+  if (c.standing === "watched") return { text: watchingNote(c.watching), className: drawsTooMuch(c) ? "bad" : "muted" };
   if (drawsTooMuch(c)) return { text: `draws ${Math.ceil((100 * (c.draw_w - c.unmeasured_w)) / ceilingOf(c))}% of its limit`, className: "bad" };
   if (isOver(c)) return { text: "not yet enforced", className: "bad" };
   if (inside?.over) return { text: `${count(inside.over)} inside not enforced`, className: "bad" };

@@ -10,3 +10,10 @@ export function standingOf(limit, limitW) {
   if (limit.overdrawn) return "disobeyed";
   return limit.recovering ? "recovering" : "enforced";
 }
+
+/** @param {import("./types").Watching} [w] */
+export function watchingNote(w) {
+  if (!w?.energy_j) return "only watched";
+  const percent = (/** @type {number} */ share) => `${(100 * share).toFixed(1)}%`;
+  return `only watched: over for ${percent(w.over_s / w.seconds)} of the time, and ${percent(w.withheld_j / w.energy_j)} would have been withheld`;
+}

@@ -2,7 +2,7 @@
 import { count, counted, exactWatts, watts } from "../plot/format.js";
 import { byId, setItems, setRows, setText, userText } from "./dom.js";
 import { capHeading, ceilingSource, presentCap } from "./schedule.js";
-import { standingOf } from "./standing.js";
+import { standingOf, watchingNote } from "./standing.js";
 import { showWarnings } from "./warnings.js";
 
 /** @param {number} part @param {number} whole */
@@ -25,6 +25,7 @@ function standingNote(s) {
     probation: "mended devices are on probation",
     recovering: "on the nodes that are known so far",
     unconfirmed: "the sensors have yet to show the cuts",
+    watched: watchingNote(s.watching),
   }[standingOf(s, s.ceiling_w)];
 }
 

@@ -1,6 +1,7 @@
 // The fields of internal/operator/api's types that the page reads.
 
-export type Standing = "enforced" | "over" | "disobeyed" | "probation" | "recovering" | "unconfirmed";
+export type Standing = "enforced" | "over" | "disobeyed" | "probation" | "recovering" | "unconfirmed" | "watched";
+export interface Watching { nodes: number; seconds: number; over_s: number; energy_j: number; withheld_j: number }
 export interface Usage { nodes: number; answering: number; throttled: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Account { name: string; role: string }
 export interface Root { id: number; address: string; state: string; version?: string; disk_stalled?: boolean }
@@ -16,7 +17,7 @@ export interface Hall extends Usage { name: string; state: string; jobs: number;
 export interface Status extends Usage {
   is_site?: boolean; halls?: Hall[]; site?: { hall: string; state: string; base_w: number; loan_w: number };
   ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; band_w?: number; ramping?: boolean;
-  time: string; cap_w: number; enforced_w: number; standing?: Standing; overdrawn?: number; feed_w: number; lowest_w: number; floors_w: number; silent_held_w?: number;
+  time: string; cap_w: number; enforced_w: number; standing?: Standing; watching?: Watching; overdrawn?: number; feed_w: number; lowest_w: number; floors_w: number; silent_held_w?: number;
   revision: number; approaching?: boolean; recovering?: boolean; former_w?: number; cap_ramp_at_w?: number; falling_to_w?: number; off: number;
   enclaves: number; circuits: number; jobs: number; roots: Root[]; managers: { id: number; version?: string }[];
   agents: { version: string; nodes: number }[]; pending: Pending[]; warnings: Warning[];
@@ -32,7 +33,7 @@ export interface Node extends Hardware {
 }
 export interface Job extends Usage { id: string; name?: string; priority: string; pinned?: boolean; members: string; started: string }
 export interface Circuit extends Usage {
-  name: string; parent?: string; depth: number; limit_w: number; enforced_w: number; standing?: Standing; overdrawn?: number; floors_w: number; held_w: number; margin_w: number; binds: boolean;
+  name: string; parent?: string; depth: number; limit_w: number; enforced_w: number; standing?: Standing; watching?: Watching; overdrawn?: number; floors_w: number; held_w: number; margin_w: number; binds: boolean;
   ceiling_w?: number; binding_limit?: string;
 }
 export type Kind = "node" | "job" | "enclave" | "circuit" | "nodes";
@@ -41,7 +42,7 @@ export interface CircuitEffect { name: string; limit_w: number; before_w: number
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
 export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[]; circuits?: CircuitEffect[] }
 export interface Saved { revision: number; preview?: Preview; note?: string }
-export interface Progress { enforced: boolean; forgotten?: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }
+export interface Progress { enforced: boolean; watched?: boolean; forgotten?: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }
 export interface JobReport {
   id: string; name?: string; priority: string; user?: string; account?: string; qos?: string; partition?: string; nodes: number; members: string;
   started: string; ended?: string; end_guessed?: boolean; earlier?: object[]; measured_s: number; gap_s: number; throttled_s: number;

@@ -10,7 +10,7 @@ export function showWarnings(s) {
     ...[...warnings].map((warning) => ({ text: warning.text, className: warning.part_of ? "part" : `bad ${warning.severity}` })),
     ...s.pending.map((change) => ({ text: `Saved, not yet enforced: ${change.summary}. ${waitingFor(change.waiting_for)}`, className: "bad" })),
   ];
-  setItems(byId("warnings"), items.length ? items : [{ text: "No warnings, and every saved change is enforced.", className: "good" }]);
+  setItems(byId("warnings"), items.length ? items : [{ text: s.watching?.nodes ? "No warnings." : "No warnings, and every saved change is enforced.", className: "good" }]);
 
   const counts = [heads.length && counted(heads.length, "warning"), s.pending.length && counted(s.pending.length, "pending change")];
   setText(byId("trouble-count"), counts.filter(Boolean).join(", "), items.length ? "bad" : "");
