@@ -70,7 +70,7 @@ func (s *Summary) siteCeiling() power.Watts {
 }
 
 func (d *Detail) explainSite(l limit) string {
-	base, loan, share := d.Tie.Base.Watts, d.view.Loan, l.shareAt(d.view.Level)
+	base, loan, share := d.Tie.Base.Watts, d.view.Loan, l.shareAt(d.view.Level, d.holds)
 	if floorsTakeAll(base+loan.Watts, d.neededFloors()) {
 		share = "the floors leave nothing of that"
 	}
