@@ -45,7 +45,7 @@ func bootSite(t *testing.T, m model, mode string) *site {
 	release, err := ports.ClaimLoopback()
 	must(t, err)
 	t.Cleanup(release)
-	s.operate("init", s.in("cluster"), "--nodes", "n[1-2]", "--roots", strings.Join(ports.RootAddrs(), ","), "--cap", s.cap.String(),
+	s.operate("init", s.in("cluster"), "--nodes", "n[1-2]", "--roots", strings.Join(ports.RootAddrs(0), ","), "--cap", s.cap.String(),
 		"--max", (neighbourFloor + m.max - m.floor).String(), "--type", fmt.Sprintf("name=real nodes=n1 min=%v max=%v mode=%s", m.floor, m.max, mode))
 	for _, id := range []string{"1", "2", "3"} {
 		start(t, s.in("root"+id+".log"), s.command("root", "--id", id, "--create", "--data", s.in("root"+id))...)
