@@ -1,6 +1,7 @@
 package lockstep
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -82,11 +83,16 @@ func (w *worker) gainUnder(bound, curve float64) time.Duration {
 		return 0
 	}
 	if bound != w.gainBound || w.demand != w.gainDemand {
-		speed := (bound - float64(w.idle)) / float64(w.demand-w.idle)
-		if curve > 0 {
-			speed = math.Pow(speed, curve)
-		}
+		speed := Speed(bound-float64(w.idle), float64(w.demand-w.idle), cmp.Or(curve, 1))
 		w.gain, w.gainBound, w.gainDemand = time.Duration(math.Round(speed*float64(Tick))), bound, w.demand
 	}
 	return w.gain
+}
+
+// Speed returns a node's share of its full speed, from the watts above idle that it gets and that it demands.
+func Speed(gets, demands, curve float64) float64 {
+	if gets >= demands {
+		return 1
+	}
+	return math.Pow(max(gets, 0)/demands, curve)
 }

@@ -3,22 +3,12 @@
 package report
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/sha256"
 	_ "embed" // the page's template and script
-	"encoding/base64"
-	"fmt"
-	"html/template"
-	"io/fs"
 	"path/filepath"
-	"regexp"
 	"slices"
 
-	"github.com/google/renameio/v2"
-
 	"wattlease/internal/base/power"
-	"wattlease/internal/base/text"
 	"wattlease/internal/operator/web/plot"
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/record"
@@ -55,9 +45,7 @@ type page struct {
 	Jobs     []job
 	Tightest []audit.CircuitMargin
 
-	Policy        string
-	Style         template.CSS
-	UPlot, Script template.JS
+	plot.Inlined
 }
 
 // job is one job's energy, in kilowatt-hours.
@@ -75,20 +63,10 @@ func Write(dir string, r *record.Record, verdict *audit.Report) (string, error) 
 	p := page{
 		Record: r, Report: verdict, Keys: audit.Keys, Meanings: meanings,
 		Series: columns(thin(verdict.Analysis.Series)), Events: events(r, verdict.Unexpected), Jobs: jobs(r, verdict.Analysis), Tightest: tightest(verdict.Circuits),
-	}
-	if err := p.inline(); err != nil {
-		return "", err
-	}
-	t, err := template.New(File).Funcs(template.FuncMap{"printable": text.Printable}).Parse(markup)
-	if err != nil {
-		return "", err
-	}
-	var out bytes.Buffer
-	if err := t.Execute(&out, p); err != nil {
-		return "", err
+		Inlined: plot.Inline(script, style),
 	}
 	path := filepath.Join(dir, File)
-	return path, renameio.WriteFile(path, out.Bytes(), 0o644)
+	return path, plot.WritePage(path, markup, p)
 }
 
 // jobs lists the jobs, the one that went shortest first.
@@ -115,30 +93,4 @@ const circuitsShown = 200
 func tightest(circuits []audit.CircuitMargin) []audit.CircuitMargin {
 	sorted := slices.SortedStableFunc(slices.Values(circuits), func(a, b audit.CircuitMargin) int { return cmp.Compare(a.Least, b.Least) })
 	return sorted[:min(len(sorted), circuitsShown)]
-}
-
-var importLine = regexp.MustCompile(`(?m)^import .*$`)
-
-// inline fills in the scripts and styles, and a policy that allows only them. The
-// modules become one, in the order of their imports, since a browser loads no
-// module from a file.
-func (p *page) inline() error {
-	var failure error
-	read := func(names ...string) (all string) {
-		for _, name := range names {
-			data, err := fs.ReadFile(plot.Files, name)
-			all, failure = all+string(data), cmp.Or(failure, err)
-		}
-		return all
-	}
-	p.UPlot = template.JS("/*\n" + read("uplot/LICENSE") + "*/\n" + read("uplot/uPlot.iife.min.js"))
-	p.Script = template.JS(importLine.ReplaceAllString(read("format.js", "plot.js")+script, ""))
-	p.Style = template.CSS(read("uplot/uPlot.min.css", "theme.css") + style)
-	p.Policy = fmt.Sprintf("default-src 'none'; base-uri 'none'; script-src %s %s; style-src %s", hash(p.UPlot), hash(p.Script), hash(p.Style))
-	return failure
-}
-
-func hash[T ~string](content T) string {
-	sum := sha256.Sum256([]byte(content))
-	return "'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
 }

@@ -163,3 +163,15 @@ func uniform(node int, slot uint64) float64 {
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return float64(x^x>>31)/(1<<63) - 1
 }
+
+// MeanDemand returns what the job's nodes demand on average, once each has done so much of its work. It leaves out their skew.
+func (j *Job) MeanDemand(done time.Duration, idle, highest power.Watts) float64 {
+	const points = 8 // of the spread, and of the noise
+	step, _ := j.step(done, 0)
+	sum := 0.0
+	for i := range points * points {
+		spread, noise := float64(2*(i/points)+1)/points-1, float64(2*(i%points)+1)/points-1
+		sum += min(max(float64(step)*(1+j.Spread*spread+j.Noise*noise), float64(idle)), float64(highest))
+	}
+	return sum / (points * points)
+}

@@ -1,4 +1,4 @@
-// Package workload turns real job logs and measured power into lab scenarios.
+// Package workload turns real job logs and measured power into lab scenarios, and into queues for a planner.
 package workload
 
 import (
@@ -31,6 +31,8 @@ type Hints struct {
 	// TimeUnit is that of a time column with bare numbers: days, h, min, s, ms, us or ns.
 	TimeUnit     string
 	CoresPerNode int
+	// ForQueue also reads when a table's jobs were submitted, and their measured power.
+	ForQueue bool
 }
 
 type notes []string

@@ -26,6 +26,12 @@ const (
 	capShare = 0.85
 )
 
+// A job whose power nobody has measured demands usualBusy on each node.
+var (
+	usualNode = scenario.NewMachine(1, 0)
+	usualBusy = usualNode.Max * 95 / 100
+)
+
 // Import makes a scenario. The notes say what was chosen, changed and left out.
 func Import(file File, o Options) (s *scenario.Scenario, _ []string, err error) {
 	if err := o.check(); err != nil {
@@ -68,11 +74,18 @@ func (im *importer) build(nodes int, duration time.Duration) {
 	im.scenario = scenario.Scenario{Name: im.Name, Duration: duration, Machine: m}
 }
 
-func (im *importer) fromLog(log *Log) error {
-	for partition := range im.Priorities {
-		if !slices.ContainsFunc(log.jobs, func(job logJob) bool { return job.partition == partition }) {
+func (l *Log) checkPartitions(priorities map[string]power.Priority) error {
+	for partition := range priorities {
+		if !slices.ContainsFunc(l.jobs, func(job logJob) bool { return job.partition == partition }) {
 			return fmt.Errorf("no job in the log ran in partition %q; check --priority", partition)
 		}
+	}
+	return nil
+}
+
+func (im *importer) fromLog(log *Log) error {
+	if err := log.checkPartitions(im.Priorities); err != nil {
+		return err
 	}
 	duration, err := im.pace(24 * time.Hour)
 	if err != nil {
@@ -204,7 +217,7 @@ func (im *importer) powerJobs(shape *Shape, speedUp float64, from time.Duration)
 	for i := range im.scenario.Jobs {
 		job := &im.scenario.Jobs[i]
 		if shape == nil {
-			job.Power, job.Spread, job.Noise = []scenario.Step{{Power: highest * 95 / 100}}, 0.03, 0.02
+			job.Power, job.Spread, job.Noise = []scenario.Step{{Power: usualBusy}}, 0.03, 0.02
 			continue
 		}
 		r := &shape.runs[i%len(shape.runs)]

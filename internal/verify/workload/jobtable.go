@@ -22,13 +22,17 @@ type jobColumns struct {
 	nodes, cores, nodelist         int
 }
 
-func findJobColumns(h table.Header) jobColumns {
-	// Words may be joined or not: StartTime and start_time are the same.
+// finder returns a function that finds the first of some columns. Words may be joined or not: StartTime and start_time are the same.
+func finder(h table.Header) func(keys string) int {
 	joined := table.Header{Keys: slices.Clone(h.Keys)}
 	for i, key := range h.Keys {
 		joined.Keys[i] = strings.ReplaceAll(key, "_", "")
 	}
-	find := func(keys string) int { return joined.Column(strings.Fields(keys)...) }
+	return func(keys string) int { return joined.Column(strings.Fields(keys)...) }
+}
+
+func findJobColumns(h table.Header) jobColumns {
+	find := finder(h)
 	return jobColumns{
 		id:        find("jobid jobidraw idjob jobnumber job id"),
 		cluster:   find("cluster clustername"),
@@ -63,6 +67,7 @@ func (c jobColumns) missing(hints Hints) string {
 type jobReader struct {
 	jobColumns
 	*table.Table
+	extra                     extraColumns
 	coresPerNode              float64
 	dates                     dateReader
 	log                       Log
@@ -72,7 +77,7 @@ type jobReader struct {
 }
 
 func readJobs(t *table.Table, hints Hints, n *notes) (*Log, error) {
-	r := &jobReader{jobColumns: findJobColumns(t.Header), Table: t, coresPerNode: 1}
+	r := &jobReader{jobColumns: findJobColumns(t.Header), Table: t, coresPerNode: 1, extra: extraColumns{submit: -1, measured: -1}}
 	r.ids, r.partitions, r.clusters = map[string]bool{}, map[string]bool{}, map[string]bool{}
 	if missing := r.missing(hints); missing != "" {
 		return nil, fmt.Errorf("a column is missing: %s. From Slurm, export with: %s", missing, sacctCommand)
@@ -83,6 +88,11 @@ func readJobs(t *table.Table, hints Hints, n *notes) (*Log, error) {
 	r.log.mayShareIDs = r.task < 0
 	r.log.sacctHeaders = slices.Contains([]string{"nnodes", "n_nodes", "allocnodes", "reqnodes"}, r.Keys[r.nodes])
 	n.note("read the columns %s", columnNames(t.Header, r.cluster, r.id, r.task, r.partition, r.start, r.end, r.elapsed, r.suspended, r.nodes, r.nodelist))
+	if hints.ForQueue {
+		if err := r.findExtra(hints, n); err != nil {
+			return nil, err
+		}
+	}
 	t.Mend = r.mend
 	if err := t.Rows(r.row); err != nil {
 		return nil, r.blameLineBreak(err)
@@ -166,8 +176,9 @@ func (r *jobReader) row(cells []string) (err error) {
 	case suspended > roundingSeconds:
 		job.suspend(suspended)
 	}
+	err = r.readExtra(&job, cells)
 	r.log.add(job)
-	return nil
+	return err
 }
 
 // isStep reports whether an id is that of a step within one of Slurm's jobs. In other tables

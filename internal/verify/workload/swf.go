@@ -123,7 +123,7 @@ func readSWF(lines []string, hints Hints, n *notes) (*Log, error) {
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
-		job := logJob{id: fields[swfID], partition: fields[swfPartition], start: v[swfSubmit] + max(0, v[swfWait]), nodes: v[swfAllocated]}
+		job := logJob{id: fields[swfID], partition: fields[swfPartition], start: v[swfSubmit] + max(0, v[swfWait]), waited: max(0, v[swfWait]), nodes: v[swfAllocated]}
 		job.end = job.start + v[swfRun]
 		if job.nodes <= 0 {
 			job.nodes = v[swfRequested]

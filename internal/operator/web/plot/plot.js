@@ -94,6 +94,22 @@ function drawMarks(plot, marks, lanes) {
   ctx.restore();
 }
 
+/** @param {HTMLElement} element @returns {uPlot.Axis} */
+export function themedAxis(element) {
+  return {
+    stroke: () => colour("--muted"),
+    font: `12px ${getComputedStyle(element).fontFamily}`,
+    grid: { stroke: () => colour("--rule"), width: 1 },
+    ticks: { show: false },
+  };
+}
+
+/** Has a plot follow its element's width, and the system's light or dark mode. @param {uPlot} plot @param {HTMLElement} element */
+export function keepFitted(plot, element) {
+  new ResizeObserver(() => plot.setSize({ width: element.clientWidth, height: plot.height })).observe(element);
+  matchMedia("(prefers-color-scheme: dark)").addEventListener("change", () => plot.redraw());
+}
+
 /**
  * Makes a plot that follows its element's width. Its data is seconds, then watts for each line.
  * @param {HTMLElement} element
@@ -105,13 +121,7 @@ function drawMarks(plot, marks, lanes) {
  * @param {Mark[]} [options.marks] In order of time.
  */
 export function powerPlot(element, { lines, height, dated = false, live = dated, marks = [] }) {
-  /** @type {uPlot.Axis} */
-  const axis = {
-    stroke: () => colour("--muted"),
-    font: `12px ${getComputedStyle(element).fontFamily}`,
-    grid: { stroke: () => colour("--rule"), width: 1 },
-    ticks: { show: false },
-  };
+  const axis = themedAxis(element);
   const time = (/** @type {number} */ s) => (live ? (dated ? dayAndTime : timeOfDay)(new Date(s * 1000)) : `${Number(s.toFixed(2))} s`);
   const lanes = lanesOf(marks);
   const plot = new uPlot({
@@ -134,7 +144,6 @@ export function powerPlot(element, { lines, height, dated = false, live = dated,
     ],
     hooks: { drawAxes: [(self) => drawMarks(self, marks, lanes)] },
   }, [[], ...lines.map(() => [])], element);
-  new ResizeObserver(() => plot.setSize({ width: element.clientWidth, height })).observe(element);
-  matchMedia("(prefers-color-scheme: dark)").addEventListener("change", () => plot.redraw());
+  keepFitted(plot, element);
   return plot;
 }
