@@ -29,6 +29,7 @@ type commands struct {
 
 	Audit  auditCommand `cmd:"" group:"Trying and testing" help:"Check a run's record against the promises, and score it. Exits 0 if they held, 1 if one broke or a request missed its expect, and 2 if it cannot be judged."`
 	Demo   demoCommand  `cmd:"" group:"Trying and testing" help:"Start a real cluster on this machine, play a day on it, and audit it."`
+	Plan   planCommand  `cmd:"" group:"Trying and testing" help:"Model what a cap would cost in work and waiting, from a log of jobs. This needs no cluster."`
 	Device struct {
 		Check   deviceCheckCommand   `cmd:"" passthrough:"" help:"Find a real node's parts, and print its type for the cluster file. It only reads."`
 		Show    deviceShowCommand    `cmd:"" help:"Print devices' settings, whether their agents run or not."`

@@ -9,7 +9,7 @@ import (
 )
 
 func TestImportRefusesTwoPrioritiesForAPartition(t *testing.T) {
-	command := importCommand{Device: "ideal", Priority: []string{"a=high", "a=low"}}
+	command := importCommand{Device: "ideal", logFlags: logFlags{Priority: []string{"a=high", "a=low"}}}
 	if err := command.Run(); err == nil || !strings.Contains(err.Error(), `"a" is both high and low`) {
 		t.Errorf("got %v, want a refusal that names the partition", err)
 	}

@@ -89,6 +89,8 @@ func (p *Plan) check() error {
 		return errors.New("--load must be from 0.1 to 10")
 	case !(p.Curve >= 0 && p.Curve <= 1):
 		return errors.New("--curve must be from 0 to 1")
+	case p.Queue.Highest > power.Megawatt:
+		return fmt.Errorf("a node would demand %v; --power and --shape are for one node", p.Queue.Highest)
 	case p.Queue.Highest <= least:
 		return fmt.Errorf("no job demands more than the %v that every node gets; check --power, --idle and --floor", least)
 	case p.Caps[0] <= least*power.Watts(largest):

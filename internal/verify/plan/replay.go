@@ -16,7 +16,7 @@ const (
 	// The watts are shared out anew once in each step. A step is a minute, or less if the period would have too few.
 	// Jobs start and end at their own times in between.
 	longestStep = 60
-	fewestSteps = 20_000
+	fewestSteps = 6000
 
 	// A replay goes on after the period, to see its last jobs end, but for no longer than so many periods in all.
 	mostPeriods = 3
@@ -34,6 +34,7 @@ type replay struct {
 
 	groups allocate.Groups
 	share  func(allocate.Need) power.Watts // at this step's level
+	stale  bool                            // some job's demand has changed since that was found
 }
 
 // job is one that runs.
@@ -63,7 +64,7 @@ func arrivalOrder(jobs []workload.Submission) []int32 {
 }
 
 func newReplay(p *Plan, result *Result, arrivals []int32) *replay {
-	r := &replay{Plan: p, Result: result, step: min(longestStep, p.Period()/fewestSteps), arrivals: arrivals}
+	r := &replay{Plan: p, Result: result, step: min(longestStep, p.Period()/fewestSteps), arrivals: arrivals, stale: true}
 	r.free = result.Nodes
 	return r
 }
@@ -86,22 +87,33 @@ func (r *replay) run(ctx context.Context) error {
 
 // shareOut divides the cap for the step that ends at until, and counts that step's energy.
 func (r *replay) shareOut(until float64) {
-	r.groups.Clear()
 	for _, j := range r.running {
 		r.advance(j)
 		r.sample(j)
-		r.groups.Add(r.needOf(j), j.nodes)
 	}
-	r.share, r.ending = r.groups.Pour(r.Cap-r.Queue.Floor*power.Watts(r.Result.Nodes)), r.ending[:0]
+	if r.stale {
+		r.pour()
+	}
 	demand, withheld := r.Queue.Idle*power.Watts(r.free), power.Watts(0)
 	for _, j := range r.running {
-		r.feed(j, until)
+		r.expectEnd(j, until)
 		demand, withheld = demand+j.demand*power.Watts(j.nodes), withheld+(j.demand-j.gets)*power.Watts(j.nodes)
 	}
 	seconds := max(min(until, r.Period())-r.now, 0)
 	r.DemandJ, r.WithheldJ = r.DemandJ+float64(demand)*seconds, r.WithheldJ+float64(withheld)*seconds
 	if withheld > 0 {
 		r.CappedS += seconds
+	}
+}
+
+func (r *replay) pour() {
+	r.groups.Clear()
+	for _, j := range r.running {
+		r.groups.Add(r.needOf(j), j.nodes)
+	}
+	r.share, r.stale = r.groups.Pour(r.Cap-r.Queue.Floor*power.Watts(r.Result.Nodes)), false
+	for _, j := range r.running {
+		r.feed(j)
 	}
 }
 
@@ -116,7 +128,8 @@ func (r *replay) advance(j *job) {
 func (r *replay) sample(j *job) {
 	if phase := math.Floor(j.done / r.step); phase != j.phase {
 		_, scatter := math.Modf((phase + 1) * math.Phi)
-		j.phase, j.demand = phase, max(power.Watts(j.Demand((phase+scatter)*r.step)), r.Queue.Idle)
+		demand := max(power.Watts(j.Demand((phase+scatter)*r.step)), r.Queue.Idle)
+		j.phase, j.demand, r.stale = phase, demand, r.stale || demand != j.demand
 	}
 }
 
@@ -125,9 +138,12 @@ func (r *replay) needOf(j *job) allocate.Need {
 }
 
 // feed gives a job its watts and its speed for the rest of the step.
-func (r *replay) feed(j *job, until float64) {
+func (r *replay) feed(j *job) {
 	j.gets = min(r.Queue.Floor+r.share(r.needOf(j)), j.demand)
 	j.speed = lockstep.Speed(float64(j.gets-r.Queue.Idle), float64(j.demand-r.Queue.Idle), r.Curve)
+}
+
+func (r *replay) expectEnd(j *job, until float64) {
 	if j.end() <= until {
 		r.ending = insertBy(r.ending, j, (*job).end)
 	}
@@ -146,7 +162,7 @@ func (r *replay) playUntil(until float64) {
 		switch arrival := r.nextArrival(); {
 		case len(r.ending) > 0 && r.ending[0].end() <= arrival:
 			j := r.ending[0]
-			r.now, r.ending = j.end(), r.ending[1:]
+			r.now, r.ending, r.stale = j.end(), r.ending[1:], true
 			r.release(j)
 			r.finish(j)
 		case arrival <= until:
@@ -160,7 +176,8 @@ func (r *replay) playUntil(until float64) {
 		r.schedule(r.now, func(w request) *job {
 			j := &job{Submission: &r.Queue.Jobs[w.rank], nodes: int(w.nodes), length: w.length, started: r.now, due: r.now + w.length, at: r.now, phase: -1}
 			r.sample(j)
-			r.feed(j, until)
+			r.feed(j)
+			r.expectEnd(j, until)
 			return j
 		})
 	}

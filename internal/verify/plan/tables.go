@@ -108,6 +108,8 @@ func (p *Plan) Assumptions() []string {
 	speed := fmt.Sprintf("a job's speed is ((draw - idle) / (demand - idle))^%g (--curve sets the exponent), and none is killed at its time limit", p.Curve)
 	if p.Curve == 0 {
 		speed = "no job is slowed by being throttled"
+	} else if p.Curve == 1 && len(p.Nodes) > 1 {
+		speed += ". With an exponent of 1, more nodes only add idle power once the cap binds, so measure your own codes' before you compare sizes"
 	}
 	all := []string{
 		"work done is the node-hours of the log's jobs that are done in that time, beside those of the same machine with no cap",

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"wattlease/internal/base/table"
@@ -21,6 +23,9 @@ type extraColumns struct {
 
 // joulesIn gives the size of a unit of energy, by its folded name.
 var joulesIn = map[string]float64{"j": 1, "joule": 1, "joules": 1, "kj": 1e3, "wh": 3600, "kwh": 3.6e6, "mwh": 3.6e9}
+
+// splitPrefix matches the k of kWh, in a name that was split into words at its capitals.
+var splitPrefix = regexp.MustCompile(`_([a-z])_`)
 
 func (r *jobReader) findExtra(hints Hints, n *notes) error {
 	find, x := finder(r.Header), &r.extra
@@ -40,7 +45,7 @@ func (r *jobReader) findExtra(hints Hints, n *notes) error {
 	}
 	key, name := r.Keys[x.measured], columnNames(r.Header, x.measured)
 	x.energy, x.perNode = x.measured == slurms || otherQuantity(key) == "energy", strings.Contains(key, "node")
-	switch x.unit = joulesIn[lastWord(key)]; {
+	switch x.unit = joulesIn[lastWord(splitPrefix.ReplaceAllString(key, "_$1"))]; {
 	case x.measured == slurms:
 		x.unit = 1
 	case !x.energy:
@@ -94,7 +99,10 @@ func (x *extraColumns) read(cell string, seconds float64) (float64, error) {
 		number, unit, err := parseReading(cell)
 		return number * cmp.Or(unit, x.unit), err
 	}
-	thousands := 1 + strings.IndexByte("KMGT", cell[len(cell)-1])
+	if n, err := strconv.ParseFloat(cell, 64); err == nil && n > math.MaxInt64 { // Slurm's counter has gone below zero
+		return 0, nil
+	}
+	thousands := 1 + strings.IndexByte("KMGTP", cell[len(cell)-1])
 	number, err := parseNumber(cell[:len(cell)-min(thousands, 1)])
 	return number * math.Pow(1000, float64(thousands)) * x.unit / seconds, err
 }

@@ -53,7 +53,7 @@ func QueueOf(file File, o QueueOptions) (*Queue, error) {
 	if log == nil {
 		return nil, errors.New("that file holds power and no jobs; give a log of jobs, and this file as --shape")
 	}
-	if err := log.checkPartitions(o.Priorities); err != nil {
+	if err := cmp.Or(log.checkPartitions(o.Priorities), log.checkMeasured()); err != nil {
 		return nil, err
 	}
 	jobs, err := log.unbroken((*notes)(&q.Notes))
@@ -124,6 +124,20 @@ func (q *Queue) setDemands(jobs []logJob, o QueueOptions) {
 }
 
 func (job *logJob) isMeasured() bool { return job.watts >= leastMeasured && job.watts <= mostMeasured }
+
+// checkMeasured refuses a log most of whose figures make no sense, as the few that do would be wrong too.
+func (l *Log) checkMeasured() error {
+	var figures []float64
+	for _, job := range l.jobs {
+		if job.watts > 0 {
+			figures = append(figures, job.watts)
+		}
+	}
+	if median := (logJob{watts: quantile(figures, 0.5)}); figures != nil && !median.isMeasured() {
+		return fmt.Errorf("by the log, a usual job's nodes each drew %.3g W; check the unit in the name of its column of energy or power", median.watts)
+	}
+	return nil
+}
 
 func (job *logJob) nodeSeconds() float64 { return job.nodes * (job.end - job.start) }
 

@@ -1,0 +1,42 @@
+package workload
+
+import (
+	"math"
+	"strings"
+	"testing"
+)
+
+// queueWith reads two jobs of 2 nodes and 1,000 s, with one more column. The first waited 600 s.
+func queueWith(column, first, second string) (*Queue, error) {
+	file, err := Read(strings.NewReader("JobID|Submit|Start|End|NNodes|"+column+"\n"+
+		"1|2026-03-01T09:50:00|2026-03-01T10:00:00|2026-03-01T10:16:40|2|"+first+"\n"+
+		"2|Unknown|2026-03-01T11:00:00|2026-03-01T11:16:40|2|"+second+"\n"), Hints{ForQueue: true})
+	if err != nil {
+		return nil, err
+	}
+	return QueueOf(file, QueueOptions{})
+}
+
+func TestAQueueHasItsJobsWaitsAndMeasuredPower(t *testing.T) {
+	for _, c := range [][3]string{
+		{"ConsumedEnergyRaw", "1800000", "0"}, {"ConsumedEnergyRaw", "1800000", "18446744073709551614"}, {"ConsumedEnergy", "1.80M", ""},
+		{"Energy (kWh)", "0.5", "N/A"}, {"Energy K Wh", "0.5", ""}, {"avg_node_power", "900", ""}, {"mean_draw_kW", "1.8", "1800 W"},
+	} {
+		q, err := queueWith(c[0], c[1], c[2])
+		if err != nil {
+			t.Errorf("%q: %v", c, err)
+			continue
+		}
+		if first, second := q.Jobs[0], q.Jobs[1]; math.Round(first.Demand(0)) != 900 || math.Round(second.Demand(0)) != 900 || second.At != 4200 || q.Span != 5200 {
+			t.Errorf("%q: the jobs demand %v and %v in %+v", c, first.Demand(0), second.Demand(0), q)
+		}
+	}
+}
+
+func TestEnergyThatCouldBeMisreadIsRefused(t *testing.T) {
+	for cause, c := range map[string][2]string{"does not end in its unit": {"energy", "5"}, "check the unit": {"energy_J", "0.5"}, "has a comma": {"energy_kWh", "0,5"}} {
+		if _, err := queueWith(c[0], c[1], ""); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q: got %v, want %q", c, err, cause)
+		}
+	}
+}
