@@ -89,7 +89,8 @@ type Root struct {
 	aside  aside
 	err    error
 
-	agents *presence.Listener
+	agents     *presence.Listener
+	complained clock.Time // when a hall last said that the site does not answer; 0 for never
 
 	leadership *leadership // nil unless it leads
 	leader     *leader     // nil until its first Step as the leader of a created cluster
@@ -230,6 +231,8 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		return
 	}
 	switch m := m.(type) {
+	case *wire.HallSummary:
+		r.hearComplaint(now, m)
 	case *wire.Announce:
 		r.hearAgent(now, from, m, presence.Directly)
 		return
@@ -267,8 +270,7 @@ func (r *Root) Step(now clock.Time) clock.Time {
 
 func (r *Root) step(now clock.Time) clock.Time {
 	r.agents.Step(now)
-	newcomer, deaf := r.agents.Standing()
-	r.log.Stand(consensus.Standing{Favour: r.favour.Count(now), Newcomer: newcomer, Deaf: deaf})
+	r.log.Stand(r.standing(now))
 	s := r.leadership
 	if s == nil {
 		r.agents.Quiet(now) // a follower only counts
@@ -283,6 +285,14 @@ func (r *Root) step(now clock.Time) clock.Time {
 		r.agents.Lead(listeningLeader{r.leader})
 	}
 	return min(r.leader.step(now), s.step(now))
+}
+
+func (r *Root) standing(now clock.Time) consensus.Standing {
+	if r.state.IsSite {
+		return r.siteStanding(now)
+	}
+	newcomer, deaf := r.agents.Standing()
+	return consensus.Standing{Favour: r.favour.Count(now), Newcomer: newcomer, Deaf: deaf}
 }
 
 // Submit saves a request. done is called once, and must not call the Root.

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"hash/crc32"
+
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
@@ -26,6 +28,7 @@ type Ticket struct {
 type Tie struct {
 	Ticket
 	Joined  uint64 // revision
+	Holder  uint32 // tells this cluster from any other that is given the same ticket
 	Joining bool   // the site has yet to name a base, and the cluster's own cap is all that holds it
 	Leaving bool   // it borrows nothing more
 
@@ -59,7 +62,7 @@ func (s *State) planJoin(r *Request) (func(), *Refusal) {
 		return nil, refuse(Conflict, "this cluster is hall %s of a site already; run `wattlease site leave` first", old.Hall)
 	}
 	return func() {
-		tie := Tie{Joined: s.Revision, Joining: true}
+		tie := Tie{Joined: s.Revision, Holder: crc32.ChecksumIEEE(t.Key[:]), Joining: true}
 		if old != nil && old.HallID == t.HallID { // the site has new addresses, or one of the two a new secret
 			tie = *old
 		}
@@ -85,9 +88,7 @@ func (s *State) planLeave(r *Request) (func(), *Refusal) {
 func (s *State) leaveSite() {
 	tie := *s.Tie
 	if limit := max(tie.Base.Watts, s.LowestCap()); tie.Base.Watts != 0 && limit < s.Cap && !tie.Leaving {
-		limit = min(limit, s.CapGoal())
-		s.endCapRamp(limit)
-		s.Cap = limit
+		s.setCap(SetCap, min(limit, s.CapGoal()))
 	}
 	tie.Leaving, s.Tie = true, &tie
 }
@@ -97,12 +98,12 @@ func (s *State) awaitTie(kind Kind) {
 	s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: kind})
 }
 
-// awaitsSite reports whether p is a joining or a leaving that is not over. machine is the cap's budget.
-func (s *State) awaitsSite(p Pending, machine budget) bool {
+// awaitsSite reports whether p is a joining or a leaving that is not over.
+func (s *State) awaitsSite(p Pending) bool {
 	if p.Kind == JoinSite {
 		return !s.Tie.Settled
 	}
-	return p.Kind == LeaveSite && (s.Tie != nil || machine.committed() > machine.limit)
+	return p.Kind == LeaveSite && s.Tie != nil
 }
 
 // Bound reports whether the cluster keeps to a base and a loan.
@@ -183,5 +184,5 @@ func (t *Tie) doubted() *Tie {
 	if t == nil {
 		return nil
 	}
-	return &Tie{Ticket: t.Ticket, Joined: t.Joined, Leaving: t.Leaving}
+	return &Tie{Ticket: t.Ticket, Joined: t.Joined, Holder: t.Holder, Leaving: t.Leaving}
 }
