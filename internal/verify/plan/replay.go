@@ -111,7 +111,7 @@ func (r *replay) pour() {
 	for _, j := range r.running {
 		r.groups.Add(r.needOf(j), j.nodes)
 	}
-	r.share, r.stale = r.groups.Pour(r.Cap-r.Queue.Floor*power.Watts(r.Result.Nodes)), false
+	r.share, r.stale = r.groups.Pour(r.Cap-r.Queue.Floor*power.Watts(r.Nodes)), false
 	for _, j := range r.running {
 		r.feed(j)
 	}
@@ -187,7 +187,7 @@ func (r *replay) playUntil(until float64) {
 func (r *replay) request(rank int32) request {
 	submitted := &r.Queue.Jobs[rank]
 	asked := r.sizeOf(submitted)
-	nodes := min(asked, r.Result.Nodes)
+	nodes := min(asked, r.Nodes)
 	return request{rank: rank, nodes: int32(nodes), length: submitted.Length * float64(asked) / float64(nodes)}
 }
 
