@@ -199,9 +199,12 @@ func (b *borrower) hearsSite(now clock.Time) bool {
 	return b.heard != 0 && now.Sub(b.heard) < searchAfter
 }
 
-// use asks for nothing while the site's offers do not arrive. The site may still hear the hall, and would lend to it in vain.
+// use asks only to keep what the hall has while it can follow no change of its loan. If the site's offers do not arrive, more would be lent in
+// vain. If the hall's log has stalled, it could take up no cut, and all its leases would run out.
 func (b *borrower) use(now clock.Time) wire.Use {
-	if b.loan.Stage() == offers.Alone && (!b.hearsSite(now) || b.leader.state.Tie.Leaving) {
+	l := b.leader
+	stalled := l.books.Proposing() && now.Sub(l.next.proposed) > offers.Silence
+	if stalled || b.loan.Stage() == offers.Alone && (!b.hearsSite(now) || l.state.Tie.Leaving) {
 		return wire.Use{Holding: b.holding, Stuck: b.holding, Wants: noWants, Level: water.Top}
 	}
 	return wire.Use{Holding: b.holding, Stuck: b.told.Fixed, Wants: &b.told.Wants, Level: water.Top}

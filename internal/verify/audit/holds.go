@@ -35,11 +35,16 @@ func (a *auditor) possibleFrom(l *limit, c *change) int64 {
 	}
 	from := c.applied
 	for from <= a.end {
-		var least power.Watts
+		byCluster := make([]power.Watts, a.machine.Clusters())
 		window, next := interval{from, from + lowerWithin}, never
 		for _, node := range l.nodes {
 			watts, until := a.leastSetting(node, window)
-			least, next = least+watts, min(next, until)
+			byCluster[a.machine.ClusterOf(node)] += watts
+			next = min(next, until)
+		}
+		least := byCluster[scenario.Top]
+		for i, h := range a.machine.Halls { // a base is to a site what a floor is to a cluster
+			least += max(byCluster[i+1], h.Base)
 		}
 		if least <= c.watts || next == never {
 			break

@@ -132,6 +132,13 @@ func TestSiteElectionsCostNoLoan(t *testing.T) {
 	steady()
 }
 
+func TestSiteCutsNoLoanOfAHallWhoseDisksHaveStalled(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.stall(s.east.roots, 8*time.Second)
+	s.west.ask(state.Request{Kind: state.StartJob, Name: "urgent", Nodes: "n[1-4]", Priority: power.High})
+	s.reach(hallBase, siteCap-hallBase)
+}
+
 func TestSiteHoldsTheLoanOfNodesThatMayNotFall(t *testing.T) {
 	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
 	var restarts []func()
