@@ -33,9 +33,6 @@ type borrower struct {
 	heard clock.Time // 0 for never
 
 	demand, told allocate.Demand // as of the last rebalance, and in the last summary
-	answered     power.Watts     // what the hall wanted at the site's level when its share last changed
-	expected     power.Watts
-	expecting    clock.Time
 	last         wire.HallSummary
 	holding      power.Watts // in the last summary
 	urgent       uint64      // the read barrier that a manager's urgent renewal waits for; 0 for none
@@ -74,9 +71,6 @@ func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffe
 	if !b.loan.Accept(now, &m.Offer, usable) {
 		return
 	}
-	if m.Offer.Share != b.offer.Offer.Share || m.Offer.Level != b.offer.Offer.Level {
-		b.answered, b.expected = b.told.Fixed+b.told.Wants.At(m.Offer.Level), 0
-	}
 	b.offer, b.from, b.heard, l.news = *m, from, now, true
 	if b.loan.Room() < room || b.budget() != budget {
 		l.due = now // or the kernel would cut all enclaves alike
@@ -97,7 +91,7 @@ func (b *borrower) budget() power.Watts {
 	if b.loan.Stage() != offers.Borrowing {
 		return b.loan.Room()
 	}
-	return b.loan.Room() + max(b.offer.Offer.Share-b.loan.Watts(), 0) + b.expected
+	return b.loan.Room() + max(b.offer.Offer.Share-b.loan.Watts(), 0)
 }
 
 // headroom returns what the leader has to share out, under its own ceiling and any site.
@@ -136,16 +130,8 @@ func (b *borrower) applied(u *state.TieUpdate) {
 }
 
 // followDemand takes the claims of a rebalance, and the most that the hall's own ceiling and ramp would let them have.
-func (b *borrower) followDemand(now clock.Time, claims []allocate.Claim, most power.Watts) {
+func (b *borrower) followDemand(claims []allocate.Claim, most power.Watts) {
 	b.demand.Sum(claims, b.leader.state.Spare(), most)
-	wants := b.demand.Fixed + b.demand.Wants.At(b.offer.Offer.Level)
-	if b.expected == 0 {
-		b.expecting = now
-	}
-	if now.Sub(b.expecting) > 20*time.Millisecond {
-		b.answered = wants
-	}
-	b.expected = wants - b.answered
 }
 
 // followProofs takes the revision up to which the hall's sensors have shown its cuts. The site asks for that as a root asks a manager.

@@ -51,10 +51,7 @@ func (l *leader) rebalance(now clock.Time) {
 	l.cap.gather(now)
 	allowed := l.rampedHeadroom(now)
 	if l.borrower != nil {
-		l.borrower.followDemand(now, l.cap.claims, l.ramp.reach)
-		if l.state.Schedule.Ramp == 0 {
-			allowed = max(l.headroom(), 0)
-		}
+		l.borrower.followDemand(l.cap.claims, l.ramp.reach)
 	}
 	l.restrainRaises()
 	l.cap.divide(allowed, l.highestLevel(now))
