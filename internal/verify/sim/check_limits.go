@@ -152,6 +152,12 @@ func anyPending(s *state.State, limits []savedLimit) bool {
 // calledEnforced reports what the roots say of the limit that a revision set. An import may
 // still wait for its other circuits.
 func (l *watchedLimit) calledEnforced(s *state.State, revision uint64) bool {
+	waits := func(kind state.Kind) bool {
+		return slices.ContainsFunc(s.Pending, func(p state.Pending) bool { return p.Revision == revision && p.Kind == kind })
+	}
+	if waits(state.LeaveSite) { // a hall may wait for its site after its lower cap holds
+		return !waits(state.SetCap)
+	}
 	i := slices.IndexFunc(s.Pending, func(p state.Pending) bool { return p.Revision == revision && p.Kind == state.ImportCircuits })
 	if i < 0 {
 		return s.Enforced(revision)
