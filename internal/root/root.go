@@ -85,11 +85,11 @@ type Root struct {
 	log    consensus.Log
 	out    wire.Outbox
 	state  *state.State
-	replay replay
 	aside  aside
 	err    error
 
-	agents *presence.Listener
+	agents     *presence.Listener
+	complained clock.Time // when a hall last said that the site does not answer; 0 for never
 
 	leadership *leadership // nil unless it leads
 	leader     *leader     // nil until its first Step as the leader of a created cluster
@@ -118,7 +118,6 @@ func (r *Root) Leading() bool { return r.leader != nil }
 
 // Apply implements consensus.Machine.
 func (r *Root) Apply(index uint64, data []byte) {
-	r.replay.entries = append(r.replay.entries, entry{index, data})
 	command := sync.OnceValue(func() state.Command { return mustRead(state.DecodeCommand(data)) })
 	var epoch uint64
 	var result state.Result
@@ -153,12 +152,8 @@ func (r *Root) followEntry(command state.Command, result state.Result, epoch uin
 	}
 }
 
-// Snapshot implements consensus.Machine.
-func (r *Root) Snapshot() func() []byte { return r.replay.snapshot() }
-
 // Restore implements consensus.Machine. A snapshot that cannot be read may show only later, in Err.
 func (r *Root) Restore(data []byte) error {
-	r.replay = replay{base: func() []byte { return data }}
 	var restored *state.State
 	var err error
 	r.enqueue(task{
@@ -230,6 +225,8 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		return
 	}
 	switch m := m.(type) {
+	case *wire.HallSummary:
+		r.hearComplaint(now, m)
 	case *wire.Announce:
 		r.hearAgent(now, from, m, presence.Directly)
 		return
@@ -262,13 +259,15 @@ func (r *Root) Step(now clock.Time) clock.Time {
 		return r.stepWhileBehind(now)
 	}
 	more := r.takeUpPostponed(now)
+	if r.behind() { // a call needs a long look
+		return now
+	}
 	return min(r.step(now), more)
 }
 
 func (r *Root) step(now clock.Time) clock.Time {
 	r.agents.Step(now)
-	newcomer, deaf := r.agents.Standing()
-	r.log.Stand(consensus.Standing{Favour: r.favour.Count(now), Newcomer: newcomer, Deaf: deaf})
+	r.log.Stand(r.standing(now))
 	s := r.leadership
 	if s == nil {
 		r.agents.Quiet(now) // a follower only counts
@@ -283,6 +282,14 @@ func (r *Root) step(now clock.Time) clock.Time {
 		r.agents.Lead(listeningLeader{r.leader})
 	}
 	return min(r.leader.step(now), s.step(now))
+}
+
+func (r *Root) standing(now clock.Time) consensus.Standing {
+	if r.state.IsSite {
+		return r.siteStanding(now)
+	}
+	newcomer, deaf := r.agents.Standing()
+	return consensus.Standing{Favour: r.favour.Count(now), Newcomer: newcomer, Deaf: deaf}
 }
 
 // Submit saves a request. done is called once, and must not call the Root.
