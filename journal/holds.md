@@ -45,6 +45,17 @@ The first 16 seeds with holds passed, and so did every script. Of the first 17,3
 
 Removing each rule showed two that no test noticed: the claim of a node whose guard alone has hung, and giving an old manager an enclave with holds. Each has a script now.
 
+## At full size
+
+`SIZE=9600 faults/run BINARY keep-through-lost-control` runs 9,600 nodes in 150 processes, with ten managers, under 21.12 MW. Every node wants more than its share, and its demand is steady. The figure is the sum of all settings' changes, read from the devices, in one run on a busy machine.
+
+| Down for a minute, and then back | The settings moved by at most |
+|---|---|
+| All roots | 8.2 kW, or 0.04% of the cap |
+| Then all managers | 45.8 kW, or 0.22% |
+
+The script passed while the history said that all nodes had fallen to their floors, which would have paged the operators. The leader took silence for a fall. It now leaves out the nodes that keep.
+
 ## What it costs
 
 A node that is replaced or renumbered without `node off` stays at its floor, with its old watts held, until an operator says `node off` and `node on`. Without a hold that needs no operator.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Nodes keep their settings when cut off. All roots are killed for a minute (or DOWN seconds) and come back, and then all managers are. SIZE=9600 gives the full machine.
-# Right: the settings, read from the devices, never move by 1% of the cap in all. CONTROL=1 kills nothing; CUT_OFF=floor shows the fall.
+# Right: the settings, read from the devices, never move by 1% of the cap in all, and the history has no fall. CONTROL=1 kills nothing; CUT_OFF=floor shows the fall.
 . "$(dirname "$0")/../lib/lib.sh"
 size=${SIZE:-256}; cap=$((size * 2200)); NODES="n[0001-$(printf %04d "$size")]" CAP=${cap}W
 managers() { local n; for n in $(seq $((2 + size / 1200))); do bg "manager$n" "$WL" manager --id "$n" --listen "$NET.10:0"; done; }
@@ -22,5 +22,6 @@ outage root1 root2 root3; [ "$CONTROL" ] || for n in 1 2 3; do root $n; done
 watch 10 0; echo "without roots, the settings moved by at most $most W of $cap"
 outage $(compgen -v PID_manager | cut -c 5-); [ "$CONTROL" ] || managers
 watch 10 0; echo "and without managers too, by at most $most W"
+wl history | grep ' fall ' && exit 1
 wl cap set $((size * 2000))W --timeout 20s || exit 1 # control is back
 ((most * 100 < cap && $(sum) <= size * 2000))

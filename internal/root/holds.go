@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -26,6 +27,20 @@ func (l *leader) vacate(now clock.Time, u *state.Update) {
 
 func (e *enclave) mayHaveSilentHolds() bool {
 	return e.lease.Hold() != 0 && e.answering() < len(e.Members)
+}
+
+// silentKeepers counts the members that keep their settings and do not answer. None answers unless the manager has reported.
+func (e *enclave) silentKeepers(reported bool) (count int) {
+	if e.lease.Hold() != datasheet.KeepSetting || reported && !e.mayHaveSilentHolds() {
+		return 0
+	}
+	readings := e.tenure.readings.whole.Nodes
+	for i, n := range e.Members {
+		if n.Keeps() && (!reported || i >= len(readings) || !readings[i].Answering) {
+			count++
+		}
+	}
+	return count
 }
 
 // SilentHolds describes the nodes that do not answer, and whose watts a hold keeps from being reused.

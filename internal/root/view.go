@@ -46,6 +46,7 @@ type EnclaveView struct {
 	Answering bool // if not, Totals are old or zero
 	Totals    wire.Totals
 	Stuck     power.Watts
+	Keeping   int // its nodes that do not answer, and keep their settings
 	Lapses    Lapses
 	Hall      HallView // zero unless the enclave is a hall
 }
@@ -66,7 +67,7 @@ func (r *Root) View(now clock.Time) (v View) {
 	}
 	for _, e := range l.enclaves {
 		reported := e.heardLately(now) && e.tenure.summary.Roster != 0 // without a roster, its totals have no node
-		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck(), e.tenure.lapses.view(now), e.tenure.hall})
+		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck(), e.silentKeepers(reported), e.tenure.lapses.view(now), e.tenure.hall})
 	}
 	return v
 }

@@ -41,11 +41,11 @@ func (cmd *statusCmd) Run(ctx context.Context) error {
 			return err
 		}
 		roots := c.Roots(ctx, given)
-		down = &exitError{exitNoAnswer, "no root leads, so nodes fall to their floors and no change can be saved"}
+		down = &exitError{exitNoAnswer, "no root leads, so no change can be saved, and nodes fall to their floors unless they keep their settings"}
 		if i := slices.IndexFunc(roots, func(r api.Root) bool { return r.State == api.RootLeader }); i >= 0 {
 			down.Message = fmt.Sprintf("root %d leads, but gave no status in time; try again, or give a longer --timeout", roots[i].ID)
 		} else if !slices.ContainsFunc(roots, func(r api.Root) bool { return r.State != api.RootMissing }) {
-			down.Message = "no root can be reached from this machine; if none runs, nodes are at their floors"
+			down.Message = "no root can be reached from this machine; if none runs, nodes are at their floors unless they keep their settings"
 		}
 		if file, err := cluster.Load(cmd.Cluster); err == nil && file.IsSite {
 			down.Message = "the site does not answer; without a leader no change can be saved, and each hall goes on under its base"

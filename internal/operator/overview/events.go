@@ -111,8 +111,8 @@ func (w *Watcher) takeovers(s *Summary) string {
 	moved, managers := map[string][]string{}, make(map[string]wire.Session, len(s.enclaves))
 	for _, e := range s.enclaves {
 		before := w.managers[e.Name]
-		managers[e.Name] = e.manager
-		if before == e.manager || before == (wire.Session{}) {
+		managers[e.Name] = cmp.Or(e.manager, before) // An enclave with holds may be left with no manager.
+		if before == managers[e.Name] || before == (wire.Session{}) {
 			continue
 		}
 		how := fmt.Sprintf("from manager %d to manager %d", before.Manager, e.manager.Manager)
@@ -131,12 +131,15 @@ func (w *Watcher) takeovers(s *Summary) string {
 	return shorten(strings.Join(parts, "; "))
 }
 
-// falls takes a node to be at its floor if it has not answered for a whole lease, or has said for that long that it has none.
+// falls takes a node to be at its floor if it has said for a whole lease that it has none, or has been silent for that long and does not keep its setting.
 func (w *Watcher) falls(s *Summary) state.Request {
 	u := s.Usage()
 	leased := u.Answering
 	for _, e := range s.enclaves {
 		leased -= min(e.Lapses.Unleased, e.usage().Answering)
+	}
+	for _, e := range s.view.Enclaves {
+		leased = min(leased+e.Keeping, u.Nodes)
 	}
 	w.counts = append(w.countsOver(s.Time, lease.Stretch(lease.RootTerm)), answering{s.Time, leased, s.silence(), s.Reported()})
 	// The cause is that of the best moment too. A manager that is late just now did not make them fall.

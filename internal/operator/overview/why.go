@@ -30,6 +30,9 @@ func (d *Detail) Why(subject, kind string) (api.Why, error) {
 		} else {
 			described.Text = d.explain(limit)
 		}
+		if limit.watched {
+			described.Text = "only watched, so nothing holds it back. If it were enforced: " + described.Text
+		}
 		if limit.code == "limit" {
 			described.Limit = d.BindingLimit()
 		}
@@ -48,6 +51,7 @@ type limit struct {
 	limits    datasheet.Range // only where one of those or the hardware does
 	allowed   power.Watts     // the hardware's own maximum, only where a lower one is registered and does
 	uncertain bool            // nothing is seen to, but the readings cannot prove it
+	watched   bool            // it only would, since the node is watched
 }
 
 // unseenText is the answer where the readings show no throttling and cannot rule it out.
@@ -57,7 +61,7 @@ const unseenText = "cannot tell: no throttling is seen, but the sensors can miss
 func atHighest(watts power.Watts, r datasheet.Range) bool { return watts >= r.Max-r.Max/100 }
 
 func (d *Detail) limitOf(m *member) limit {
-	l := limit{code: d.limitCode(m)}
+	l := limit{code: d.limitCode(m), watched: m.reported != nil && m.reported.Mode == datasheet.Watch}
 	switch l.code {
 	case "cap", "limit", "circuit", "site":
 		l.priority, l.limits = priorityOf(d.jobOf(m)), m.limits
@@ -163,7 +167,7 @@ func (d *Detail) explain(l limit) string {
 		return map[string]string{
 			"none":         "not limited by power: nothing is being throttled",
 			"no_manager":   "at the floor, or about to be, because no manager answers for the enclave, unless it keeps its setting; see `wattlease status`",
-			"stalled":      "at the floor, or about to be, because a limit is due and the roots cannot save that; see `wattlease status`",
+			"stalled":      "at the floor, or about to be, because a limit is due and the roots cannot save that, unless it keeps its setting; see `wattlease status`",
 			"held":         "the agent does not answer and the node may not have fallen, so its last grant stays reserved. " + howToFreeHolds,
 			"moving":       "at the floor while moving to another enclave",
 			"silent":       "at the floor because the agent does not answer; check `wattlease node` there, and the network",

@@ -111,8 +111,12 @@ func TestASuccessorHoldsTheWattsOfANodeWhoseGuardAloneHangs(t *testing.T) {
 		n.landed()
 	}
 	n.flaws.stuck = true
+	reconnect := s.isolate(n.self()) // Its manager's last grant runs out too.
 	s.wait(longWait)
 	s.managerFor(n).down()
+	s.wait(time.Second)
+	s.save(capOf(1100))
+	reconnect()
 	s.wait(longWait)
 	s.demandNear("its setting", n.limit(), lowest+1000)
 }
