@@ -1,5 +1,7 @@
 package consensus
 
+import "slices"
+
 // comparison sums up the reports of this replica and of some peers.
 //
 // A run that has heard from every other replica may start from the highest term and
@@ -11,7 +13,7 @@ type comparison struct {
 	last       Position // the end of the longest log
 	committed  Position // the latest that any knows of
 	holder     int      // the lowest id that has that log
-	whole      int      // disks that are not lost
+	whole      int      // voters' disks that are not lost
 	hasLineage bool     // somebody knows the cluster's lineage
 	create     bool     // all would create the same cluster
 }
@@ -19,22 +21,23 @@ type comparison struct {
 func (r *Replica) compare(peers []*peer) comparison {
 	own := r.report()
 	c := comparison{hasLineage: r.lineage != 0, create: own.Create != 0 && len(peers) == len(r.peers)}
-	count := func(id int, report hello) {
+	count := func(id int, report hello, m Membership) {
 		c.term = max(c.term, report.Term)
 		if r.lineage == 0 || report.Committed.Lineage == r.lineage {
 			c.committed = later(c.committed, report.Committed.position())
 		}
 		c.create = c.create && report.Create == own.Create
-		if c.last.before(report.Last) || c.last == report.Last && id < c.holder {
+		mayLead := m.votersFor(id).has(id) // nobody could catch up with any other's log
+		if mayLead && (c.last.before(report.Last) || c.last == report.Last && id < c.holder) {
 			c.last, c.holder = report.Last, id
 		}
-		if report.Soundness != Lost {
+		if report.Soundness != Lost && r.view.Role(id).Votes() {
 			c.whole++
 		}
 	}
-	count(r.config.ID, own)
+	count(r.config.ID, own, r.membership())
 	for _, p := range peers {
-		count(p.id, p.report)
+		count(p.id, p.report, p.membership)
 		c.hasLineage = c.hasLineage || p.lineage != 0
 	}
 	return c
@@ -46,7 +49,7 @@ func (r *Replica) compare(peers []*peer) comparison {
 func (r *Replica) enough(c comparison) bool { return r.mostAreWhole(c) && !c.last.before(c.committed) }
 
 func (r *Replica) mostAreWhole(c comparison) bool {
-	return c.hasLineage && c.whole > r.config.Replicas/2
+	return c.hasLineage && c.whole > r.view.voters().size()/2
 }
 
 // compareLogs goes on from the longest log, if all the others have reported.
@@ -61,7 +64,9 @@ func (r *Replica) compareLogs() {
 	}
 	// A root that an operator has given up may only be paused, with a vote or an
 	// acknowledgement that a lost disk has forgotten. Such a disk waits for a leader.
-	mayHaveForgotten := r.soundness == Lost && len(awaited) < len(r.peers)
+	mayHaveForgotten := r.soundness == Lost && slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return r.view.Role(p.id) != Invited && !slices.Contains(awaited, p)
+	})
 	switch {
 	case c.create:
 		r.startFrom(c)
@@ -77,6 +82,7 @@ func (r *Replica) compareLogs() {
 // committed, and is then lost with its only holder. So a later comparison may lower it.
 func (r *Replica) startFrom(c comparison) {
 	if r.stage == Recovering {
+		r.founders = r.view.Founders
 		r.admit(c.term, c.last)
 	} else {
 		r.lowerBar(c.last)
@@ -99,16 +105,17 @@ func (r *Replica) haveReported(peers []*peer) bool {
 	return true
 }
 
-// awaited returns the peers whose reports compareLogs needs: all, except for a minority that an operator
-// has given up, and that is silent or foreign. A foreign replica runs, but never reports.
+// awaited returns the peers whose reports compareLogs needs: all, except for those that are only Invited and a minority
+// that an operator has given up, if they are silent or foreign. A foreign replica runs, but never reports.
 func (r *Replica) awaited() []*peer {
 	without := setOf(r.config.Without)
 	for _, p := range r.peers {
 		without |= p.report.Without
 	}
-	if without.size() > r.config.Replicas/2 {
-		return r.peers
+	if voters := r.view.voters(); 2*(without&voters).size() >= voters.size() {
+		without = 0
 	}
+	without |= r.view.with(Invited)
 	var awaited []*peer
 	for _, p := range r.peers {
 		if !without.has(p.id) || p.quiet < missingTicks && !p.foreign {

@@ -31,11 +31,11 @@ type deferral struct {
 func (r *Replica) chooseEager() {
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if p := r.peer(int(id)); p != nil {
-			p.match = progress.Match
+			p.match, p.lazy = progress.Match, false
 		}
 	})
-	ranked := slices.SortedStableFunc(slices.Values(r.peers), func(p, q *peer) int { return cmp.Compare(q.match, p.match) })
-	majority := r.config.Replicas/2 + 1
+	ranked := slices.SortedStableFunc(slices.Values(r.voters), func(p, q *peer) int { return cmp.Compare(q.match, p.match) })
+	majority := r.voterCount()/2 + 1
 	r.lazyDisk = len(ranked) >= majority && ranked[majority-1].match >= r.lastTick && ranked[majority-1].quiet < recentTicks
 	for rank, p := range ranked {
 		p.lazy = r.lazyDisk && rank >= majority

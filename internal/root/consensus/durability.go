@@ -58,6 +58,7 @@ func (r *Replica) load(stored Stored, disk Disk) {
 	r.term, r.lineage, r.format, r.applied = stored.Term, stored.Lineage, stored.Format, stored.Snapshot.Position
 	r.resetLog(stored.Snapshot)
 	must(r.log.Append(stored.Entries))
+	r.noteMemberships(stored.Entries)
 	r.forebears = r.forebearsInLog()
 	r.disk, r.spread = disk, r.config.Rand.Float64()
 	r.soundness, r.unsavedFrom = stored.soundness(r.config.Mark), r.last().Index+1
@@ -66,18 +67,16 @@ func (r *Replica) load(stored Stored, disk Disk) {
 }
 
 func (r *Replica) resetLog(snapshot Snapshot) {
-	voters := new(raftpb.ConfState)
-	for id := range r.config.Replicas {
-		voters.Voters = append(voters.Voters, uint64(id+1))
-	}
+	r.logged, _ = snapshot.unwrap()
 	must(r.log.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		ConfState: voters, Index: new(snapshot.Index), Term: new(snapshot.Term),
+		ConfState: r.confState(), Index: new(snapshot.Index), Term: new(snapshot.Term),
 	}}))
 	r.snapshot, r.growth = snapshot, 0
 }
 
 func (r *Replica) restoreMachine() {
-	if err := r.machine.Restore(r.snapshot.Data); err != nil {
+	_, data := r.snapshot.unwrap()
+	if err := r.machine.Restore(data); err != nil {
 		r.err = fmt.Errorf("cannot read the snapshot at index %d: %w", r.snapshot.Index, err)
 	}
 }
@@ -93,10 +92,12 @@ func (r *Replica) last() Position {
 
 // append carries out raft's request to change the log.
 func (r *Replica) append(m *raftpb.Message) {
+	before := r.membership()
 	if s := m.GetSnapshot(); s != nil {
 		r.resetLog(Snapshot{Position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}, s.GetData()})
 		r.unsavedSnapshot, r.unsavedFrom = true, r.snapshot.Index+1
-		r.noteFormat(r.snapshot.Data)
+		_, data := r.snapshot.unwrap()
+		r.noteFormat(data)
 		r.restoreMachine()
 		r.reach(r.snapshot.Position)
 	}
@@ -115,6 +116,9 @@ func (r *Replica) append(m *raftpb.Message) {
 		}
 		promise.raft = response
 		r.promise(promise)
+	}
+	if m.GetSnapshot() != nil || r.membership() != before {
+		r.configureRaft()
 	}
 }
 
@@ -152,7 +156,7 @@ func (r *Replica) labelIsStale() bool {
 
 func (r *Replica) startWrite(last uint64) {
 	stamps := Stamps{Latest: r.config.Rand.Uint64() | 1, Previous: r.write.Stamps.Latest}
-	r.write, r.writeLast = Write{Label: Label{r.config.seat(), r.lineage, r.term, r.soundness, stamps, r.runs(), r.format}, From: r.unsavedFrom}, r.last()
+	r.write, r.writeLast = Write{Label: Label{r.seat(), r.lineage, r.term, r.soundness, stamps, r.runs(), r.format}, From: r.unsavedFrom}, r.last()
 	if r.unsavedSnapshot {
 		r.write.Snapshot = new(r.snapshot)
 	}
@@ -208,7 +212,7 @@ func (r *Replica) Encoded(data []byte) {
 	}
 	_, err := r.log.CreateSnapshot(position.Index, nil, nil)
 	must(err)
-	r.snapshot = Snapshot{position, data}
+	r.snapshot = Snapshot{position, r.wrapSnapshot(position.Index, data)}
 	r.unsavedSnapshot, r.unsavedFrom = true, max(r.unsavedFrom, position.Index+1)
 	// Memory keeps the entries since the previous snapshot, for followers that lag.
 	first, err := r.log.FirstIndex()

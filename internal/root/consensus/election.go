@@ -63,7 +63,7 @@ func (r *Replica) tick() {
 	if r.writing {
 		r.writeTicks++
 	}
-	for _, p := range r.peers {
+	for _, p := range r.everyone {
 		p.quiet++
 	}
 	switch {
@@ -116,7 +116,7 @@ func (r *Replica) awaitsOwnDisk() bool { return r.saved.term < r.term && !r.isLa
 // campaign would throw away the vote that is on its way, and would then wait for the same disk.
 func (r *Replica) awaitsVotersDisks() bool {
 	ready, saving := 1, 0
-	for _, p := range r.peers {
+	for _, p := range r.voters {
 		switch {
 		case p.quiet >= missingTicks || p.absent || p.foreign || !p.report.Votes:
 		case p.report.SavingTerm:
@@ -125,7 +125,7 @@ func (r *Replica) awaitsVotersDisks() bool {
 			ready++
 		}
 	}
-	return saving > 0 && ready <= r.config.Replicas/2
+	return saving > 0 && ready <= r.voterCount()/2
 }
 
 // isLastResort reports whether this replica must lead although its disk has stalled, because
@@ -137,7 +137,7 @@ func (r *Replica) isLastResort() bool {
 	couldLead := func(p *peer) bool {
 		return p.quiet < missingTicks && !p.report.Stalled && !p.report.Last.before(r.saved.last)
 	}
-	return r.stalled() && r.saved.soundness == Whole && r.silence >= missingTicks && !slices.ContainsFunc(r.peers, couldLead)
+	return r.stalled() && r.saved.soundness == Whole && r.silence >= missingTicks && !slices.ContainsFunc(r.voters, couldLead)
 }
 
 // accepts decides whether raft sees a message, and notes what the message shows.
@@ -194,6 +194,7 @@ func (r *Replica) noteRole() {
 	}
 	if leads && r.leadTerm == 0 {
 		r.leadTerm = r.term
+		r.updateView()
 		for _, p := range r.peers {
 			p.absent = p.absent || p.quiet >= recentTicks
 		}

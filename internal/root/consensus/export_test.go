@@ -18,7 +18,10 @@ func (r *Replica) Stalled() bool { return r.stalled() }
 // count their runs from the start, so one from before a loss can be.
 func DeadHello(from, to, replicas int) Message {
 	const run = 1000 << 32
-	m := Message{From: from, To: to, replicas: replicas, run: run, hello: &hello{Phase: Recovering}}
+	m := Message{From: from, To: to, founders: firstIDs(replicas), run: run, hello: &hello{Phase: Recovering}}
 	m.hello.Runs[from-1] = run
 	return m
 }
+
+// Membership returns the latest in the replica's log.
+func (r *Replica) Membership() Membership { return r.membership() }

@@ -54,7 +54,7 @@ func (r *Replica) followSuccession(m Message) {
 		r.beginRun(r.run)
 	}
 	r.changeLineage(m.lineage)
-	for _, p := range r.peers {
+	for _, p := range r.everyone {
 		p.report = hello{} // it was about the old lineage
 	}
 }

@@ -42,6 +42,7 @@ func (r *Replica) appendToLog(entries []*raftpb.Entry) {
 		r.noteFormat(proposalIn(e))
 	}
 	must(r.log.Append(entries))
+	r.noteMemberships(entries)
 }
 
 // shutsOut reports whether a message is the hello of a replica that could not apply this log.

@@ -30,7 +30,7 @@ func (r *Replica) Stand(s Standing) {
 }
 
 // NewcomerElsewhere implements Log.
-func (r *Replica) NewcomerElsewhere() bool { return slices.ContainsFunc(r.peers, r.hearsNewcomer) }
+func (r *Replica) NewcomerElsewhere() bool { return slices.ContainsFunc(r.voters, r.hearsNewcomer) }
 
 // hearsNewcomer leaves out a follower that is slow, or that has lately given up the lead: it would soon hand it back.
 func (r *Replica) hearsNewcomer(p *peer) bool {
@@ -96,7 +96,7 @@ func (r *Replica) nextLeader(eligible func(*peer) bool) (next uint64) {
 	var longest uint64
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		p := r.peer(int(id))
-		if p == nil || p.quiet >= recentTicks {
+		if p == nil || p.quiet >= recentTicks || r.view.Role(p.id) != Voter {
 			return
 		}
 		if progress.Match > longest && eligible(p) {

@@ -10,9 +10,10 @@ import (
 
 // The first byte of an entry says what it holds. An empty entry holds nothing.
 const (
-	entryProposal = 1 // the Machine's data
-	entryLineage  = 2 // a lineage; the first one applied is the cluster's
-	entryLoss     = 3 // the lineage that an accepted loss ends, and then the Machine's data
+	entryProposal   = 1 // the Machine's data
+	entryLineage    = 2 // a lineage; the first one applied is the cluster's
+	entryLoss       = 3 // the lineage that an accepted loss ends, and then the Machine's data
+	entryMembership = 4 // a Membership
 )
 
 // proposalIn returns the Machine's data in an entry, or nil.
@@ -32,6 +33,7 @@ func proposalIn(e *raftpb.Entry) []byte {
 type leadership struct {
 	leadTerm        uint64 // the term in which raft has this replica lead, or zero
 	leading         bool   // the Machine has been told
+	ledFrom         uint64 // the index that it was told
 	lineageProposed bool   // it has proposed a lineage
 	proposals       []*raftpb.Entry
 	barriers        []byte // ids, 8 bytes each
@@ -118,14 +120,14 @@ func (r *Replica) takeOffice() {
 		r.proposeLineage()
 		return
 	}
-	r.leading = true
+	r.leading, r.ledFrom = true, r.applied.Index
 	r.machine.Lead(r.applied.Index)
 }
 
 // proposeLineage ends a cluster's creation, once every disk is whole. A disk that was
 // never written would later count as lost, and make one real loss a majority.
 func (r *Replica) proposeLineage() {
-	everywhere := r.compare(r.peers).whole == r.config.Replicas
+	everywhere := r.compare(r.peers).whole == r.voterCount()
 	if everywhere && !r.lineageProposed {
 		r.lineageProposed = true
 		must(r.node.Propose(binary.BigEndian.AppendUint64([]byte{entryLineage}, r.config.Rand.Uint64()|1)))
@@ -137,8 +139,8 @@ func (r *Replica) leaveOffice() {
 		r.machine.Follow()
 	}
 	r.leadership = leadership{}
-	for _, p := range r.peers {
-		p.unanswered, p.snapshotTicks, p.admitAt, p.lazy, p.held = 0, 0, 0, false, nil
+	for _, p := range r.everyone {
+		p.unanswered, p.snapshotTicks, p.admitAt, p.match, p.lazy, p.held = 0, 0, 0, 0, false, nil
 	}
 	r.resetElection()
 	r.silence = recentTicks
@@ -148,7 +150,7 @@ func (r *Replica) tickLeader(late time.Duration) {
 	answering := 1
 	for _, p := range r.peers {
 		p.unanswered++
-		if p.follows() {
+		if p.follows() && r.view.Role(p.id).Votes() {
 			answering++
 		}
 		p.snapshotTicks--
@@ -160,7 +162,7 @@ func (r *Replica) tickLeader(late time.Duration) {
 	// A stalled disk is a reason to go only while the others commit without it.
 	// When all have stalled, staying keeps read barriers, and so leases, going.
 	committing := r.applied.Term == r.leadTerm && r.applied.Index > r.lastTick
-	if answering <= r.config.Replicas/2 || r.stalled() && committing {
+	if answering <= r.voterCount()/2 || r.stalled() && committing {
 		r.Resign()
 		return
 	}

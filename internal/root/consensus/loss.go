@@ -107,6 +107,7 @@ func (r *Replica) joinSuccession(m Message) {
 	if invited && related && fits {
 		r.drain()
 		r.leaveOffice()
+		r.founders = m.founders
 		r.enterLineage(m.lineage, s.Entry)
 	}
 }

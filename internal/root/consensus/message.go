@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -17,7 +18,7 @@ import (
 type Message struct {
 	From, To int
 
-	replicas   int // how many the sender counts in the cluster
+	founders   replicaSet // the sender's; see Seat
 	run, toRun uint64
 	lineage    uint64
 	clock      clock.Time // the sender's
@@ -25,6 +26,8 @@ type Message struct {
 	// One of these is set.
 	raft  *raftpb.Message
 	hello *hello
+
+	membership *Membership // with a hello: the latest in the sender's log, if that has any
 }
 
 // hello is what replicas tell each other outside raft.
@@ -60,6 +63,9 @@ type hello struct {
 
 	// A hello gains fields only at its end, where an older reader skips them.
 	Format uint8 // the sender's Config.Format
+	Holds  bool  // see Replica.Hold
+
+	MembershipSize uint16 // of the encoding that ends the message
 }
 
 // Position is a place in a log.
@@ -87,6 +93,24 @@ func setOf(ids []int) (s replicaSet) {
 	return s
 }
 
+func firstIDs(count int) replicaSet { return 1<<(count+1) - 2 }
+
+// code is how a set is sent and stored: as its size if it is the first ids, which is all that older programs know.
+// Any other set of two or more is above MaxReplicas.
+func (s replicaSet) code() uint8 {
+	if s == firstIDs(s.size()) {
+		return uint8(s.size())
+	}
+	return uint8(s)
+}
+
+func setOfCode(code uint8) replicaSet {
+	if code <= MaxReplicas {
+		return firstIDs(int(code))
+	}
+	return replicaSet(code)
+}
+
 func (s replicaSet) has(id int) bool { return s&(1<<id) != 0 }
 func (s replicaSet) size() int       { return bits.OnesCount8(uint8(s)) }
 
@@ -102,7 +126,7 @@ func (s replicaSet) ids() (ids []int) {
 // header is the fixed start of an encoded Message.
 type header struct {
 	From, To   uint8
-	Replicas   uint8
+	Founders   uint8
 	Hello      bool
 	Run, ToRun uint64
 	Lineage    uint64
@@ -128,14 +152,36 @@ func (m Message) Appends() bool {
 // AppendBinary appends the message's encoding to b.
 func (m Message) AppendBinary(b []byte) ([]byte, error) {
 	b, err := binary.Append(b, binary.BigEndian,
-		header{uint8(m.From), uint8(m.To), uint8(m.replicas), m.hello != nil, m.run, m.toRun, m.lineage, m.clock})
+		header{uint8(m.From), uint8(m.To), m.founders.code(), m.hello != nil, m.run, m.toRun, m.lineage, m.clock})
 	if err != nil {
 		return nil, err
 	}
 	if m.hello != nil {
-		return binary.Append(b, binary.BigEndian, m.hello)
+		return m.appendHello(b)
 	}
 	return proto.MarshalOptions{}.MarshalAppend(b, m.raft)
+}
+
+func (m Message) appendHello(b []byte) ([]byte, error) {
+	var membership []byte
+	if m.membership != nil {
+		membership = m.membership.encode()
+	}
+	h := *m.hello
+	h.MembershipSize = uint16(len(membership))
+	b, err := binary.Append(b, binary.BigEndian, &h)
+	return append(b, membership...), err
+}
+
+func (m *Message) decodeHello(b []byte) error {
+	m.hello = new(hello)
+	laterFields := []byte{unnamedFormat, 0, 0, 0} // as an older program means them
+	n, err := binary.Decode(slices.Concat(b, laterFields), binary.BigEndian, m.hello)
+	if size := int(m.hello.MembershipSize); err == nil && size > 0 {
+		m.membership = new(Membership)
+		return json.Unmarshal(b[min(max(n, len(b)-size), len(b)):], m.membership)
+	}
+	return err
 }
 
 // UnmarshalBinary reads what AppendBinary wrote, and keeps no part of b.
@@ -145,11 +191,9 @@ func (m *Message) UnmarshalBinary(b []byte) error {
 	if err != nil {
 		return fmt.Errorf("message header: %w", err)
 	}
-	*m = Message{From: int(h.From), To: int(h.To), replicas: int(h.Replicas), run: h.Run, toRun: h.ToRun, lineage: h.Lineage, clock: h.Clock}
+	*m = Message{From: int(h.From), To: int(h.To), founders: setOfCode(h.Founders), run: h.Run, toRun: h.ToRun, lineage: h.Lineage, clock: h.Clock}
 	if h.Hello {
-		m.hello = new(hello)
-		_, err = binary.Decode(slices.Concat(b[n:], []byte{unnamedFormat}), binary.BigEndian, m.hello)
-		return err
+		return m.decodeHello(b[n:])
 	}
 	m.raft = new(raftpb.Message)
 	if err := proto.Unmarshal(b[n:], m.raft); err != nil {

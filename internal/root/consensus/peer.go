@@ -18,9 +18,12 @@ type peer struct {
 	report  hello  // the last hello of that run
 	lineage uint64 // which came with it
 
-	replicas       int    // how many it counts in the cluster; zero before its first message
-	foreign        bool   // its disk is another cluster's, or it counts another number of replicas
-	foreignLineage uint64 // that of its last foreign message
+	membership Membership // the latest in its log, as of that hello
+
+	founders       replicaSet // as it has them; zero before its first message
+	resized        bool       // its last hello had a Membership
+	foreign        bool       // its disk is another cluster's, or it counts another number of replicas
+	foreignLineage uint64     // that of its last foreign message
 
 	otherVersionUntil int  // the tick until which it is shown as OtherVersion
 	invited           bool // its run may join this run's succession
@@ -70,15 +73,16 @@ func (p *peer) trip() time.Duration { return slices.Min(p.trips[:]) }
 func (r *Replica) quorumTrip() time.Duration {
 	const longest = 2 * time.Second
 	var trips [MaxReplicas]time.Duration // the last one in use is this replica's own
-	for i, p := range r.peers {
+	for i, p := range r.voters {
 		trips[i] = min(p.trip(), longest)
 	}
-	slices.Sort(trips[:r.config.Replicas])
-	return trips[r.config.Replicas/2]
+	count := len(r.voters) + 1
+	slices.Sort(trips[:count])
+	return trips[count/2]
 }
 
 func (r *Replica) peer(id int) *peer {
-	for _, p := range r.peers {
+	for _, p := range r.everyone {
 		if p.id == id {
 			return p
 		}
@@ -88,7 +92,7 @@ func (r *Replica) peer(id int) *peer {
 
 // address returns an empty message for the peer's present run.
 func (r *Replica) address(p *peer) Message {
-	return Message{From: r.config.ID, To: p.id, replicas: r.config.Replicas, run: r.run, toRun: p.run, lineage: r.lineage, clock: r.now}
+	return Message{From: r.config.ID, To: p.id, founders: r.foundersFor(p), run: r.run, toRun: p.run, lineage: r.lineage, clock: r.now}
 }
 
 // isProbing reports whether raft is looking for where the peer's log ends. It then repeats
@@ -101,6 +105,9 @@ func (r *Replica) isProbing(p *peer) (probing bool) {
 }
 
 func (r *Replica) sendRaft(m *raftpb.Message) {
+	if m.GetTo() == nobody {
+		return
+	}
 	p := r.peer(int(m.GetTo()))
 	if m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 {
 		// Raft announces every commit with an empty append, which doubles the
@@ -114,7 +121,11 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		m.Entries = nil // the answer is the same without them, and raft then sends them once
 	}
 	if m.GetType() == raftpb.MsgSnap {
-		m.Snapshot.Data = r.snapshot.Data
+		// Raft refuses a snapshot whose members lack the receiver, as one from before its invitation does.
+		at := m.GetSnapshot().GetMetadata()
+		m.Snapshot = &raftpb.Snapshot{Data: r.snapshot.Data, Metadata: &raftpb.SnapshotMetadata{
+			ConfState: r.confState(), Index: new(at.GetIndex()), Term: new(at.GetTerm()),
+		}}
 		p.snapshotTicks = snapshotWaitTicks + len(r.snapshot.Data)/snapshotBytesPerTick
 	}
 	out := r.address(p)

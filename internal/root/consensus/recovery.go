@@ -26,7 +26,7 @@ type recovery struct {
 	bar       Position
 	trustAt   Position   // no earlier than any entry that was committed when the run began
 	soundness Soundness  // of the disk, once it holds all that is in memory
-	founders  replicaSet // see Founded
+	creators  replicaSet // see Founded
 }
 
 // suffrage is the part that a run may take in elections. It only rises, until the run starts over or enters another lineage.
@@ -79,13 +79,17 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	}
 	r.heard(p, m.clock)
 	r.hearWall(p, m)
-	p.report, p.lineage = *m.hello, m.lineage
+	p.report, p.lineage, p.membership = *m.hello, m.lineage, founding(m.founders)
+	if m.membership != nil {
+		p.membership = *m.membership
+	}
 	r.noteFounder(p)
 	r.Remind(m.hello.Committed)
 	admitted := m.toRun == r.run && m.hello.Admit.Index > 0
 	switch {
 	case admitted && r.stage == Recovering:
 		r.dropAcceptances()
+		r.founders = m.founders
 		r.admit(m.hello.Admit.Term, m.hello.Admit)
 	case admitted && r.isOnlyResumed():
 		r.dropAcceptances()
@@ -151,7 +155,7 @@ func (r *Replica) report() hello {
 		Last: later(r.saved.last, r.applied),
 		Runs: r.runs(), Term: r.term, Soundness: r.reportedSoundness(), Committed: r.Committed(),
 		Phase: r.phase(), Stalled: r.stalled(), Yielded: r.ticks < r.yieldedUntil,
-		Votes: r.suffrage != noVote, SavingTerm: r.saved.term < r.term, Format: r.config.Format,
+		Votes: r.suffrage != noVote, SavingTerm: r.saved.term < r.term, Format: r.config.Format, Holds: r.holds,
 	}
 	if r.mayLead() {
 		report.Favour, report.Newcomer = uint32(r.standing.Favour), r.standing.Newcomer
@@ -174,9 +178,17 @@ func (r *Replica) sendHellos() {
 	report.Wall = r.wall().UnixMilli()
 	r.Time() // so that a follower knows which clock is wrong by the time that it leads
 	report.Outvoted = setOf(r.outvoted)
-	for _, p := range r.peers {
+	var membership *Membership
+	if len(r.logged) > 0 {
+		membership = new(r.membership())
+	}
+	for _, p := range r.everyone {
+		// One that is heard may know of a later Membership, or have yet to learn of its removal.
+		if r.view.Role(p.id) == Outside && p.quiet >= missingTicks && (r.stage == Trusted || !r.config.listed().has(p.id)) {
+			continue
+		}
 		m := r.address(p)
-		m.hello = new(report)
+		m.hello, m.membership = new(report), membership
 		m.hello.Echo = p.clock.Add(r.now.Sub(p.heardAt))
 		if p.admitAt != 0 && p.admitAt <= r.applied.Index {
 			m.hello.Admit = Position{r.leadTerm, p.admitAt}

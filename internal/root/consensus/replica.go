@@ -1,4 +1,4 @@
-// Package consensus replicates a Machine over a fixed set of roots, on etcd's
+// Package consensus replicates a Machine over a set of roots, on etcd's
 // raft.
 //
 // A Replica does no I/O and starts no goroutine: time, messages and disk
@@ -12,6 +12,7 @@
 //   - seat.go keeps replicas that disagree about their number apart, and runs.go two that have one id;
 //   - loss.go goes on after most disks are lost, and forebears.go brings along the replicas that missed that;
 //   - durability.go and deferral.go write the disk;
+//   - membership.go and resizing.go add and remove replicas;
 //   - formats.go lets replicas be upgraded one at a time;
 //   - election.go and handover.go decide who leads;
 //   - time.go agrees on the wall time, and status.go and waiting.go tell operators.
@@ -38,6 +39,9 @@ import (
 // MaxReplicas is the largest cluster.
 const MaxReplicas = 7
 
+// nobody is an id that raft takes and no replica has.
+const nobody uint64 = MaxReplicas + 1
+
 // Bounds on what raft keeps in flight.
 const (
 	maxAppendBytes      = 1 << 20
@@ -49,8 +53,11 @@ const (
 
 // Config describes one run of one replica.
 type Config struct {
-	ID       int // from 1 to Replicas
-	Replicas int // odd
+	ID int // from 1 to Replicas
+
+	// A new cluster has the ids from 1 to Replicas, but for those that are Vacant. Any other goes by its Membership.
+	Replicas int
+	Vacant   []int
 
 	// Rand gives the run its id and its timeouts. It must not repeat an earlier
 	// run's sequence.
@@ -115,10 +122,11 @@ type Replica struct {
 	lineage uint64 // tells this cluster from any other; zero until known
 	format  uint8  // the highest that the log has held
 	applied Position
-	peers   []*peer
 
 	helloDue bool // there is news for the peers
+	holds    bool // see Hold
 
+	members
 	verdict
 	recovery
 	rivalry
@@ -131,39 +139,43 @@ type Replica struct {
 
 // New returns a replica that begins with what its disk held. Call Start next.
 func New(config Config, stored Stored, network Network, disk Disk) (*Replica, error) {
-	if err := config.check(); err != nil {
-		return nil, err
-	}
-	if err := stored.Seat.admits(config.seat()); err != nil {
-		return nil, err
+	if config.Replicas > MaxReplicas || config.ID < 1 || config.ID > config.Replicas {
+		return nil, fmt.Errorf("there is no root %d among %d, and a cluster has at most %d", config.ID, config.Replicas, MaxReplicas)
 	}
 	r := &Replica{config: config, network: network}
+	if err := r.takeSeat(stored.Seat); err != nil {
+		return nil, err
+	}
 	r.run = r.runAfter(stored.Runs[config.ID-1])
-	for id := 1; id <= config.Replicas; id++ {
+	for id := 1; id <= MaxReplicas; id++ {
 		if id != config.ID {
-			r.peers = append(r.peers, &peer{id: id, run: stored.Runs[id-1]})
+			r.everyone = append(r.everyone, &peer{id: id, run: stored.Runs[id-1], quiet: missingTicks})
 		}
 	}
-	r.stage, r.helloDue = Recovering, true
+	r.stage = Recovering
 	r.load(stored, disk)
+	r.updateView()
+	if err := config.checkWithout(config.listed() | firstIDs(MaxReplicas)&^r.view.with(Outside)); err != nil {
+		return nil, err
+	}
+	for _, p := range r.peers {
+		p.quiet = 0 // a member is not missing before it has had time to be heard
+	}
 	r.resume(config.Ticket)
 	return r, nil
 }
 
-func (c Config) check() error {
-	if c.Replicas < 1 || c.Replicas > MaxReplicas || c.Replicas%2 == 0 {
-		return fmt.Errorf("a cluster needs an odd number of roots, at most %d, not %d", MaxReplicas, c.Replicas)
-	}
-	for _, id := range append([]int{c.ID}, c.Without...) {
-		if id < 1 || id > c.Replicas {
-			return fmt.Errorf("there is no root %d: the roots are numbered 1 to %d", id, c.Replicas)
+func (c Config) checkWithout(known replicaSet) error {
+	for _, id := range c.Without {
+		if id < 1 || !known.has(id) {
+			return fmt.Errorf("there is no root %d: the roots are %v", id, known.ids())
 		}
 	}
 	without := setOf(c.Without)
 	if without.has(c.ID) {
 		return fmt.Errorf("root %d cannot go on without itself", c.ID)
 	}
-	if without.size() > c.Replicas/2 {
+	if without.size() > known.size()/2 {
 		return errors.New("the cluster cannot go on without a majority of its roots: restore a backup, or start empty roots in their places and give this one --accept-loss")
 	}
 	return nil
@@ -189,10 +201,13 @@ func (r *Replica) Step(now clock.Time) (next clock.Time) {
 	}
 	r.now = now
 	r.drain()
+	r.updateView()
 	r.advanceRecovery()
 	r.submit()
 	if now >= r.nextTick {
 		r.tick()
+		r.drain()
+		r.advanceMembership()
 	}
 	r.drain()
 	next = min(r.nextTick, r.releaseIfLate())
@@ -218,7 +233,10 @@ func (r *Replica) Receive(m Message) {
 	if p == nil || m.To != r.config.ID || r.err != nil || r.shutsOut(p, m) {
 		return
 	}
-	p.otherVersionUntil, p.replicas = 0, m.replicas
+	p.otherVersionUntil, p.founders = 0, m.founders
+	if m.hello != nil {
+		p.resized = m.membership != nil
+	}
 	if m.hello != nil && !r.countsOtherwise(p) {
 		r.joinSuccession(m)
 		r.followSuccession(m)
@@ -258,7 +276,7 @@ func (r *Replica) startRaft() {
 	// No vote is stored. Instead the replica takes itself to have voted, for a
 	// replica that does not exist, in the term in which it starts.
 	must(r.log.SetHardState(&raftpb.HardState{
-		Term: new(r.term), Vote: new(uint64(MaxReplicas + 1)), Commit: new(r.applied.Index),
+		Term: new(r.term), Vote: new(nobody), Commit: new(r.applied.Index),
 	}))
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:      uint64(r.config.ID),
@@ -281,6 +299,7 @@ func (r *Replica) startRaft() {
 	})
 	must(err)
 	r.node = node
+	r.configureRaft()
 }
 
 // drain carries out everything that raft has asked for. Afterwards r.log and

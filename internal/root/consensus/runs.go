@@ -26,7 +26,7 @@ func (r *Replica) runAfter(earlier uint64) uint64 {
 
 func (r *Replica) runs() (runs Runs) {
 	runs[r.config.ID-1] = r.run
-	for _, p := range r.peers {
+	for _, p := range r.everyone {
 		runs[p.id-1] = p.run
 	}
 	return runs
@@ -34,7 +34,7 @@ func (r *Replica) runs() (runs Runs) {
 
 // learnRuns takes those of a hello that are later than the ones known here.
 func (r *Replica) learnRuns(runs Runs) {
-	for _, p := range r.peers {
+	for _, p := range r.everyone {
 		if runs[p.id-1] > p.run {
 			r.switchRun(p, runs[p.id-1])
 		}
@@ -64,17 +64,20 @@ func (r *Replica) switchRun(p *peer, run uint64) {
 	if p.invited {
 		r.renewAcceptance()
 	}
-	*p = peer{id: p.id, run: run, replicas: p.replicas, quiet: p.quiet, absent: p.absent, unanswered: p.unanswered}
+	*p = peer{id: p.id, run: run, founders: p.founders, resized: p.resized, quiet: p.quiet, absent: p.absent, unanswered: p.unanswered}
 	r.helloDue = true
-	if r.leadTerm == 0 {
-		return
+	if r.leadTerm != 0 && r.view.Role(p.id) != Outside {
+		r.forgetProgress(p)
 	}
-	// Raft never lowers what it believes a follower to hold, except by removing
-	// the follower. Doing that here alone is safe: with an odd number of voters, a
-	// majority of all but one is a majority of all.
-	for _, change := range []raftpb.ConfChangeType{raftpb.ConfChangeRemoveNode, raftpb.ConfChangeAddNode} {
-		r.node.ApplyConfChange(&raftpb.ConfChange{Type: change.Enum(), NodeId: new(uint64(p.id))})
-	}
+}
+
+// forgetProgress removes a follower from raft and adds it again, since raft never lowers what it believes a follower
+// to hold. Raft commits what it can after each step, so a voter that holds nothing stands in: two of four are no majority.
+func (r *Replica) forgetProgress(p *peer) {
+	r.changeRaft(raftpb.ConfChangeAddNode, nobody)
+	r.changeRaft(raftpb.ConfChangeRemoveNode, uint64(p.id))
+	r.configureRaft()
+	r.changeRaft(raftpb.ConfChangeRemoveNode, nobody)
 }
 
 // startOver begins a run that is later than a rival, and that must be admitted like any other. It is
@@ -104,10 +107,10 @@ func (r *Replica) beginRun(after uint64) {
 // isKnownToMajority reports whether a majority, without the peer itself, will no longer talk to its earlier runs.
 func (r *Replica) isKnownToMajority(p *peer) bool {
 	knowing := 1
-	for _, q := range r.peers {
+	for _, q := range r.voters {
 		if q != p && q.report.Runs[p.id-1] == p.run {
 			knowing++
 		}
 	}
-	return knowing > r.config.Replicas/2
+	return knowing > r.voterCount()/2
 }

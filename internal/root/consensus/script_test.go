@@ -206,7 +206,7 @@ func TestLogStaysShort(t *testing.T) {
 
 func TestConfigIsChecked(t *testing.T) {
 	for want, config := range map[string]consensus.Config{
-		"odd number":         {ID: 1, Replicas: 4},
+		"at most 7":          {ID: 1, Replicas: 8},
 		"no root 4":          {ID: 4, Replicas: 3},
 		"no root 0":          {ID: 1, Replicas: 3, Without: []int{0}},
 		"without itself":     {ID: 1, Replicas: 3, Without: []int{1}},

@@ -8,17 +8,25 @@ import (
 	"wattlease/internal/root/consensus"
 )
 
-func TestDiskKeepsItsSeat(t *testing.T) {
+func TestDiskKeepsItsID(t *testing.T) {
 	h := newCluster(t, 1, 5).hosts[0]
-	for want, seat := range map[string][2]int{
-		"a cluster of 5 roots, but the cluster file lists 3": {1, 3},
-		"belongs to root 1, not to root 2":                   {2, 5},
-	} {
-		config := h.config
-		config.ID, config.Replicas = seat[0], seat[1]
-		if _, err := consensus.New(config, h.stored, nil, nil); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
+	h.config.ID = 2
+	if _, err := consensus.New(h.config, h.stored, nil, nil); err == nil || !strings.Contains(err.Error(), "belongs to root 1, not to root 2") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// Three replicas of five are told that they are all. Two of them would be a majority of those.
+func TestDiskKeepsItsNumberOfReplicas(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newCluster(t, seed, 5)
+		for _, h := range w.hosts[:3] {
+			h.config.Replicas = 3
+			h.restart()
 		}
+		w.settle()
+		w.route = only(func(m consensus.Message) bool { return among(m, w.hosts[:2]...) })
+		w.expectNoCommit(3 * time.Second)
 	}
 }
 

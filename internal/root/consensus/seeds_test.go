@@ -25,6 +25,7 @@ type storm struct {
 	cut      [consensus.MaxReplicas + 1][consensus.MaxReplicas + 1]bool
 	copies   map[*host][]image
 	lost     map[*host]bool
+	mayLose  int // how many disks at once
 	loss     float64
 	late     float64 // the share of messages that take seconds
 	betrayal float64 // the share of votes and acknowledgements whose sender then loses its disk
@@ -35,6 +36,7 @@ type storm struct {
 
 	marks      marks
 	keepsDisks bool // no reboot loses a disk, or gives one up
+	awaitsAll  bool // no operator gives up a root
 	passHellos bool // whatever else is cut
 	rollsBack  bool // an old disk comes with its old mark
 	editsFiles bool // a reboot may change how many replicas a host is told of
@@ -57,6 +59,7 @@ const (
 
 func newStorm(t *testing.T, seed uint64) *storm {
 	s := &storm{world: newWorld(t, seed, 3+2*int(seed%2)), copies: map[*host][]image{}, lost: map[*host]bool{}}
+	s.mayLose = len(s.hosts) / 2
 	s.loss, s.late, s.betrayal = s.oneOf(0, 0.01, 0.1), s.oneOf(0, 0.02, 0.2), s.oneOf(0, 0.1, 0.5)
 	s.batching, s.replay, s.pace = s.oneOf(0, 0.3, 0.7), s.oneOf(0, 0.02, 0.3), s.oneOf(0.03, 0.1, 0.2)
 	s.marks = []marks{allMarks, allMarks, noMarks, fickleMarks}[s.rand.IntN(4)]
@@ -102,7 +105,7 @@ func (s *storm) reboot(h *host, down time.Duration) {
 		return
 	}
 	h.crash()
-	mayLose := s.lost[h] || len(s.lost) < len(s.hosts)/2
+	mayLose := s.lost[h] || len(s.lost) < s.mayLose
 	if mayLose && !s.keepsDisks && s.chance(0.6) {
 		copies := s.copies[h]
 		old := copies[max(0, len(copies)-1<<s.rand.IntN(8))]
@@ -117,7 +120,7 @@ func (s *storm) reboot(h *host, down time.Duration) {
 	// An operator may give up a root that is only paused or cut off. With no mark to expose
 	// an old copy, that is the operator's word that there is none.
 	h.config.Without = nil
-	mayGiveUp := s.marks == allMarks && !s.keepsDisks && !s.rollsBack
+	mayGiveUp := s.marks == allMarks && !s.keepsDisks && !s.rollsBack && !s.awaitsAll
 	if other := 1 + s.rand.IntN(len(s.hosts)); other != h.config.ID && s.chance(0.3) && mayGiveUp {
 		h.config.Without = []int{other}
 	}

@@ -33,7 +33,10 @@ type Status struct {
 	Term     uint64
 	Applied  uint64
 	Stalled  bool     // this replica's disk has been at one write for a second or more
-	Replicas []Member // by id, this replica too
+	Replicas []Member // in the order of their ids, which may have gaps; this replica is always one
+
+	Committed Membership // the latest that this replica has applied
+	Removed   bool       // this replica is no longer one of the cluster
 
 	// Waiting says why this replica takes no part, or has had no leader for a second,
 	// and what to do about it. Otherwise it is empty.
@@ -42,10 +45,12 @@ type Status struct {
 
 // Member is one replica in a Status.
 type Member struct {
-	ID    int
-	Phase Phase
-	Last  uint64 // the last index in its log, as lately reported
-	Disk  Soundness
+	ID      int
+	Role    Role
+	Address string // empty unless it was added to a running cluster
+	Phase   Phase
+	Last    uint64 // the last index in its log, as lately reported
+	Disk    Soundness
 
 	// Stalled means that its disk has been at one write for a second or more, as a
 	// full one is. It is false for a replica that is Missing.
@@ -61,18 +66,33 @@ type Member struct {
 // CanCommit reports whether a majority of the replicas take part and can write
 // their disks. Without one a leader still renews leases, but saves nothing.
 func (s Status) CanCommit() bool {
-	writers := 0
-	for _, m := range s.Replicas {
-		if m.Phase >= CatchingUp && !m.Stalled {
-			writers++
+	return isMajority(s.Replicas, func(m Member) bool { return m.Phase >= CatchingUp && !m.Stalled })
+}
+
+// isMajority reports whether most of the members that vote match.
+func isMajority(members []Member, match func(Member) bool) bool {
+	lead := 0
+	for _, m := range members {
+		if m.Role.Votes() && match(m) {
+			lead++
+		} else if m.Role.Votes() {
+			lead--
 		}
 	}
-	return writers > len(s.Replicas)/2
+	return lead > 0
 }
 
 // Phase returns the phase of the replica that gave the status. Unless that is
 // Trusted, its Machine's state must not be used to answer anyone.
-func (s Status) Phase() Phase { return s.Replicas[s.ID-1].Phase }
+func (s Status) Phase() Phase { return s.Member(s.ID).Phase }
+
+// Member returns the replica with that id, or the zero value.
+func (s Status) Member(id int) Member {
+	if i := slices.IndexFunc(s.Replicas, func(m Member) bool { return m.ID == id }); i >= 0 {
+		return s.Replicas[i]
+	}
+	return Member{}
+}
 
 // HungUp says that a connection from a replica has ended. It changes only Status.
 func (r *Replica) HungUp(id int) {
@@ -84,12 +104,7 @@ func (r *Replica) HungUp(id int) {
 // Status describes the cluster.
 func (r *Replica) Status() Status {
 	status := Status{ID: r.config.ID, Leading: r.leading, Lineage: r.lineage, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled()}
-	for _, p := range r.peers {
-		phase := p.phase(r.ticks)
-		running := phase >= Recovering
-		status.Replicas = append(status.Replicas, Member{p.id, phase, p.report.Last.Index, p.report.Soundness, p.report.Stalled && running, r.slow(p) && running, p.format(r.ticks)})
-	}
-	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.shownPhase(), r.last().Index, r.saved.soundness, r.stalled(), r.ticks < r.yieldedUntil, r.config.Format})
+	status.Replicas, status.Committed, status.Removed = r.describeMembers(), r.membershipAt(r.applied.Index), r.wasRemoved()
 	switch {
 	case r.node == nil || r.ticks < r.twinUntil && r.stage != Trusted || r.leadTerm == 0 && r.silence >= missingTicks:
 		status.Waiting = r.waiting(status.Replicas)
@@ -99,15 +114,36 @@ func (r *Replica) Status() Status {
 	return status
 }
 
+func (r *Replica) describeMembers() []Member {
+	members := make([]Member, 0, len(r.peers)+1)
+	for id := 1; id <= MaxReplicas; id++ {
+		var m Member
+		switch p := r.peer(id); {
+		case p == nil:
+			m = Member{Phase: r.shownPhase(), Last: r.last().Index, Disk: r.saved.soundness, Stalled: r.stalled(), Slow: r.ticks < r.yieldedUntil, Format: r.config.Format}
+		case r.view.Role(id) == Outside:
+			continue
+		default:
+			m = Member{Phase: p.phase(r.ticks), Last: p.report.Last.Index, Disk: p.report.Soundness, Format: p.format(r.ticks)}
+			if m.Phase >= Recovering {
+				m.Stalled, m.Slow = p.report.Stalled, r.slow(p)
+			}
+		}
+		m.ID, m.Role, m.Address = id, r.view.Role(id), r.view.Addresses[id-1]
+		members = append(members, m)
+	}
+	return members
+}
+
 // shownPhase is Foreign if a majority belongs to another cluster than this replica does.
 func (r *Replica) shownPhase() Phase {
 	foreign := 0
-	for _, p := range r.peers {
+	for _, p := range r.voters {
 		if p.phase(r.ticks) == Foreign {
 			foreign++
 		}
 	}
-	if foreign > r.config.Replicas/2 {
+	if foreign > r.voterCount()/2 {
 		return Foreign
 	}
 	return r.phase()

@@ -80,7 +80,7 @@ func (r *Replica) wallWasSet(voting bool) bool {
 func (r *Replica) votes() (votes []vote, whole bool) {
 	now := r.wall()
 	votes = append(make([]vote, 0, MaxReplicas), vote{r.config.ID, now, now})
-	for _, p := range r.peers {
+	for _, p := range r.voters {
 		steadyAge, wallAge := r.now.Sub(p.wall.heard), now.Sub(p.wall.heardWall)
 		switch {
 		case p.wall.sent == 0 || steadyAge >= readingLife:
@@ -104,12 +104,12 @@ func (r *Replica) Time() (t Time, known bool) {
 	if !whole {
 		return t, false
 	}
-	mayBeWrong := r.config.Replicas / 2
+	mayBeWrong, heardMost := len(r.voters)/2, 2*len(votes) > len(r.voters)+1
 	unheard := slices.DeleteFunc(slices.Clone(r.outvoted), func(id int) bool {
 		return slices.ContainsFunc(votes, func(v vote) bool { return v.id == id })
 	})
-	wasSet := r.wallWasSet(len(votes) > mayBeWrong)
-	if len(votes) <= mayBeWrong {
+	wasSet := r.wallWasSet(heardMost)
+	if !heardMost {
 		if wasSet {
 			r.outvoted = nil
 		}

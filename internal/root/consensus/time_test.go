@@ -11,21 +11,21 @@ import (
 func TestAStepOfTheOwnClockIsNeverTakenForADisagreement(t *testing.T) {
 	right := time.Unix(2e9, 0)
 	own := right
-	r := &Replica{config: Config{ID: 1, Replicas: 3, Wall: func() time.Time { return own }}, peers: []*peer{{id: 2}, {id: 3}}}
+	r := &Replica{config: Config{ID: 1, Replicas: 3, Wall: func() time.Time { return own }}, members: members{voters: []*peer{{id: 2}, {id: 3}}}}
 	r.now = 1e9
 	hear := func(p *peer) {
 		r.now = r.now.Add(time.Millisecond)
 		r.hearWall(p, Message{clock: r.now, hello: &hello{Wall: right.UnixMilli(), Echo: r.now}})
 	}
-	hear(r.peers[0])
-	hear(r.peers[1])
+	hear(r.voters[0])
+	hear(r.voters[1])
 	own = own.Add(time.Hour)
 
-	hear(r.peers[0])
+	hear(r.voters[0])
 	if now, known := r.Time(); known && now.Latest.Sub(right) > ClockError {
 		t.Errorf("with one peer heard since the step, it may be %v", now.Latest)
 	}
-	hear(r.peers[1])
+	hear(r.voters[1])
 	if now, known := r.Time(); !known || now.Latest.Sub(right) > ClockError || !slices.Equal(now.Outvoted, []int{1}) {
 		t.Errorf("with both heard, the time is %+v, known %t", now, known)
 	}
@@ -38,7 +38,8 @@ func TestAClockStaysOutvotedThroughRestartsUnlessTheOneThatRunsOnIsSet(t *testin
 		now, off := clock.Time(1e9), map[int]time.Duration{1: time.Hour}
 		start := func(id int) *Replica {
 			wall := func() time.Time { return time.Unix(2e9, 0).Add(now.Sub(0) + off[id]) }
-			return &Replica{config: Config{ID: id, Replicas: 3, Wall: wall}, peers: []*peer{{id: id%3 + 1}, {id: (id+1)%3 + 1}}}
+			others := []*peer{{id: id%3 + 1}, {id: (id+1)%3 + 1}}
+			return &Replica{config: Config{ID: id, Replicas: 3, Wall: wall}, members: members{everyone: others, voters: others}}
 		}
 		talk := func(running ...*Replica) {
 			for range 50 {

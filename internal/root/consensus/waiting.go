@@ -34,11 +34,13 @@ func (r *Replica) unableToTakePart(members []Member) string {
 	switch {
 	case r.ticks < r.twinUntil:
 		return fmt.Sprintf("another process has started as root %d, on this machine or another: stop one of the two", r.config.ID)
+	case r.view.Role(r.config.ID) == Outside:
+		return fmt.Sprintf("the cluster has no root %d: add it with `wattlease root add`", r.config.ID)
 	case len(otherVersion) > 0:
 		return fmt.Sprintf("roots %v run an older version of wattlease than root %d, and cannot read its log: upgrade and restart them", otherVersion, r.config.ID)
 	case len(miscounting) > 0:
 		return fmt.Sprintf("root %d's cluster file lists %d roots, and those of roots %v list another number: correct the file that was changed, and restart its root",
-			r.config.ID, r.config.Replicas, miscounting)
+			r.config.ID, r.founders.size(), miscounting)
 	case slices.Contains(foreign, r.config.ID):
 		return fmt.Sprintf("root %d holds another cluster's data than most roots do: stop it, and see `wattlease root replace --help`", r.config.ID)
 	case len(foreign) > 0:
@@ -52,6 +54,7 @@ func (r *Replica) unableToTakePart(members []Member) string {
 
 // awaitedDisks says why the disks that are up are not enough.
 func (r *Replica) awaitedDisks(members []Member) string {
+	members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Role == Invited })
 	withDisk := func(disk Soundness) []int {
 		return idsOf(members, func(m Member) bool { return m.Phase >= Recovering && m.Disk == disk })
 	}
@@ -59,7 +62,7 @@ func (r *Replica) awaitedDisks(members []Member) string {
 	if unadmitted := inPhase(members, Recovering); len(unadmitted) > 0 {
 		restarted = unadmitted
 	}
-	lost, mostAreWhole := withDisk(Lost), len(withDisk(Whole)) > len(members)/2
+	lost, mostAreWhole := withDisk(Lost), isMajority(members, func(m Member) bool { return m.Phase >= Recovering && m.Disk == Whole })
 	all := r.compare(r.peers)
 	live := r.compare(slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return slices.Contains(missing, p.id) }))
 	rolledBack := mostAreWhole && live.last.before(live.committed)

@@ -1,0 +1,81 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"wattlease/internal/base/text"
+	"wattlease/internal/protocol/wire"
+)
+
+// checkRoots gives each root its port. A running cluster may have come to any number that `root add` and `root remove` allow.
+func (c *Config) checkRoots() error {
+	if n := len(c.Roots) - len(c.Vacant()); n < 2 || len(c.Roots) > wire.MaxRoots {
+		return fmt.Errorf("a cluster has 3 or 5 roots, or from 2 to %d while they are being changed, not %d", wire.MaxRoots, n)
+	}
+	for i, root := range c.Roots {
+		if root == "" {
+			continue
+		}
+		address, err := RootAddress(root)
+		if err != nil {
+			return err
+		}
+		if c.Roots[i] = address; slices.Contains(c.Roots[:i], address) {
+			return fmt.Errorf("%s is listed twice", address)
+		}
+	}
+	return nil
+}
+
+// Vacant returns the numbers in the list of roots that no root has.
+func (c *Config) Vacant() (ids []int) {
+	for i, root := range c.Roots {
+		if root == "" {
+			ids = append(ids, i+1)
+		}
+	}
+	return ids
+}
+
+// RootsLine returns a list of roots as a cluster file has it.
+func RootsLine(roots []string) string {
+	quoted := make([]string, len(roots))
+	for i, root := range roots {
+		quoted[i] = strconv.Quote(root)
+	}
+	return "roots: [" + strings.Join(quoted, ", ") + "]"
+}
+
+// HasRootKeys reports whether the directory is one that roots can run from.
+func (c *Config) HasRootKeys() bool {
+	_, err := c.RootCertificate()
+	return err == nil
+}
+
+var rootsEntry = regexp.MustCompile(`(?m)^roots *:.*(\n([ \t\]]|- ).*)*`)
+
+// SetRoots rewrites the roots in the cluster file, and leaves the rest of its text as it is.
+func (c *Config) SetRoots(roots []string) error {
+	path, err := filepath.EvalSymlinks(filepath.Join(c.Dir, cmp.Or(c.otherName, fileName)))
+	if err != nil {
+		return err
+	}
+	data, err := text.Read(path)
+	if err != nil {
+		return err
+	}
+	data = rootsEntry.ReplaceAllLiteral(data, []byte(RootsLine(roots)))
+	if edited := new(Config); edited.parse(data) != nil || !slices.Equal(edited.Roots, roots) {
+		return errors.New("its roots are written in a way that cannot be edited safely")
+	}
+	return renameio.WriteFile(path, data, 0o644, renameio.WithTempDir(filepath.Dir(path)))
+}

@@ -1,0 +1,80 @@
+package wire
+
+const (
+	// MaxRoots is the highest number that a root can have.
+	MaxRoots = 7
+
+	// MaxAddress is the longest host:port that a RootList can carry, in bytes.
+	MaxAddress = 140
+)
+
+// RootsVersion orders the lists of roots that a cluster has had. The zero value is that of a cluster file.
+type RootsVersion struct {
+	Epoch uint64
+	Index uint64 // of the log's entry that last changed the roots, or 0
+}
+
+// RootList says where the roots are.
+type RootList struct {
+	RootsVersion
+	Addresses [MaxRoots]string // each root's host:port, by its number; empty where there is none
+}
+
+// Replaces reports whether a process that has that version should take this list. One that
+// has only its cluster file goes on with that until the roots change, since it may know them by other addresses.
+func (l *RootList) Replaces(v RootsVersion) bool {
+	later := l.Epoch > v.Epoch || l.Epoch == v.Epoch && l.Index > v.Index
+	return later && (l.Index != 0 || v != RootsVersion{})
+}
+
+func (l *RootList) fields(c *codec) {
+	number(c, &l.Epoch)
+	number(c, &l.Index)
+	for i := range l.Addresses {
+		c.text(&l.Addresses[i], MaxAddress)
+	}
+}
+
+// RootsQuery asks a root for its list, if that is later. A process asks only the roots that it has listed,
+// or a cluster that has been replaced could put itself back on the list.
+type RootsQuery struct {
+	Asks bool
+	Has  RootsVersion
+}
+
+func (q *RootsQuery) fields(c *codec) {
+	c.flags(&q.Asks)
+	number(c, &q.Has.Epoch)
+	number(c, &q.Has.Index)
+}
+
+// RootsForNode answers the RootsQuery of an Announce.
+type RootsForNode struct {
+	Node   string
+	Serial uint64
+	List   RootList
+}
+
+// Route implements Message.
+func (m *RootsForNode) Route() Route {
+	return Route{KindRootsForNode, RoleRoot, RoleNode, m.Node, m.Serial, 0}
+}
+
+func (m *RootsForNode) fields(c *codec) {
+	c.node(&m.Node, &m.Serial)
+	m.List.fields(c)
+}
+
+// RootsForManager answers the RootsQuery of a Hello.
+type RootsForManager struct {
+	Session
+	List RootList
+}
+
+// Route implements Message.
+func (m *RootsForManager) Route() Route { return m.down(KindRootsForManager) }
+
+func (m *RootsForManager) fields(c *codec) {
+	m.Session.fields(c)
+	m.List.fields(c)
+}

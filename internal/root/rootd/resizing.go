@@ -1,0 +1,205 @@
+package rootd
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/datagram"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root"
+	"wattlease/internal/root/consensus"
+)
+
+const (
+	// holdGap spaces the looks at whether a change of the roots must wait for this one.
+	holdGap = 100 * time.Millisecond
+
+	// Agents are asked to look up a new root in several rounds, since datagrams get lost. Each that is asked announces
+	// itself to every root, so a round goes at about 10,000 a second.
+	askRounds, askedAtOnce, askGap = 3, 50, 5 * time.Millisecond
+
+	// ExitRemoved is the exit code of a root that is no longer one of the cluster. Its unit is not restarted then.
+	ExitRemoved = 10
+)
+
+// directory is the list of roots that this one gives to managers, agents and clients.
+type directory struct {
+	epoch atomic.Uint64 // the state's
+	list  atomic.Pointer[wire.RootList]
+}
+
+type removedError struct{ error }
+
+// ExitCode returns ExitRemoved.
+func (removedError) ExitCode() int { return ExitRemoved }
+
+// Roots returns the list of roots as far as it is committed. It must not be changed.
+func (s *Server) Roots() *wire.RootList { return s.directory.list.Load() }
+
+// followMembers runs after each turn of the loop.
+func (s *Server) followMembers(status consensus.Status) {
+	for _, m := range status.Replicas {
+		if m.Address != "" {
+			s.links.Add(m.ID, m.Address)
+		}
+	}
+	if listed, own := status.Member(status.ID).Address, s.Find(status.ID).Address; listed != "" && listed != own && status.Committed.Addresses[status.ID-1] == listed && status.Phase() == consensus.Trusted {
+		s.stop(removedError{fmt.Errorf("root %d was added at %s, not at %s: correct the cluster file, or remove the root and add it again", status.ID, listed, own)})
+	}
+	if status.Removed {
+		s.stop(removedError{fmt.Errorf("root %d has been removed from the cluster: disable its unit, and delete %s", status.ID, s.config.DataDir)})
+	}
+	list := wire.RootList{RootsVersion: wire.RootsVersion{Epoch: s.directory.epoch.Load(), Index: status.Committed.Index}}
+	if old := s.Roots(); old != nil && old.RootsVersion == list.RootsVersion {
+		return
+	}
+	for i, role := range status.Committed.Roles {
+		if role != consensus.Outside {
+			list.Addresses[i] = cmp.Or(status.Committed.Addresses[i], s.Find(i+1).Address)
+		}
+	}
+	s.directory.list.Store(new(list))
+}
+
+// answerRootsQuery sends the list of roots to a manager or an agent that has an older one.
+func (s *Server) answerRootsQuery(from netip.AddrPort, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Hello:
+		if list := s.Roots(); m.Roots.Asks && list.Replaces(m.Roots.Has) {
+			s.loop.Send(from, &wire.RootsForManager{Session: m.Session, List: *list})
+		}
+	case *wire.Announce:
+		if list := s.Roots(); m.Roots.Asks && list.Replaces(m.Roots.Has) {
+			s.loop.Send(from, &wire.RootsForNode{Node: m.Node, Serial: m.Serial, List: *list})
+		}
+	}
+}
+
+// holdChanges keeps the voters as they are while this root copies records of jobs,
+// and while it leads and has yet to tell the agents of a new root. It runs until the root stops.
+func (s *Server) holdChanges() {
+	var told [wire.MaxRoots]string
+	for held := true; s.pause(holdGap); {
+		status, addresses := s.Replicas(), s.Roots().Addresses
+		newcomer := slices.ContainsFunc(status.Replicas, func(m consensus.Member) bool { return m.Role < consensus.Voter })
+		if status.Leading && newcomer && told != addresses {
+			s.post(func() { s.replica.Hold(true) })
+			s.askAgentsToLook()
+			told, held = addresses, true
+		}
+		if copying := s.jobs.Copying(); copying != held {
+			s.post(func() { s.replica.Hold(copying) })
+			held = copying
+		}
+	}
+}
+
+// askAgentsToLook has every agent announce itself to its roots, which it would otherwise do only within ten minutes.
+func (s *Server) askAgentsToLook() {
+	var agents []wire.Target
+	seen := map[netip.AddrPort]bool{}
+	for enclave, more := 0, true; more && s.ctx.Err() == nil; enclave++ {
+		_ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { // it fails only if the root stops
+			current := r.State()
+			if more = enclave < len(current.Enclaves); !more {
+				return
+			}
+			for _, n := range current.Enclaves[enclave].Members {
+				if n.Addr.IsValid() && current.MayCall(n.FoundIn) && !seen[n.Addr] {
+					seen[n.Addr], agents = true, append(agents, wire.Target{Node: n.Name, Addr: n.Addr, Serial: current.KeySerial(n.Name)})
+				}
+			}
+		})
+	}
+	for round := 0; round < askRounds && s.pause(holdGap); round++ {
+		for some := range slices.Chunk(agents, askedAtOnce) {
+			s.post(func() {
+				for _, a := range some {
+					s.loop.Send(a.Addr, &wire.Probe{Node: a.Node, Serial: a.Serial, TellRoots: true})
+				}
+			})
+			s.pause(askGap)
+		}
+	}
+}
+
+// pause reports whether the root still runs afterwards.
+func (s *Server) pause(d time.Duration) bool {
+	select {
+	case <-s.ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// RootChange adds the root at Address or, without one, removes root ID.
+type RootChange struct {
+	Address string
+	ID      int
+}
+
+// CheckChange returns the number of the root that a change is about, or why it cannot be made now.
+func (s *Server) CheckChange(ctx context.Context, change RootChange) (int, error) {
+	return s.changeRoots(ctx, change, false)
+}
+
+// ProposeChange is CheckChange, and also proposes the change. Replicas shows it once it is committed.
+func (s *Server) ProposeChange(ctx context.Context, change RootChange) (int, error) {
+	return s.changeRoots(ctx, change, true)
+}
+
+func (s *Server) changeRoots(ctx context.Context, change RootChange, propose bool) (int, error) {
+	done := make(chan error, 1)
+	err := s.loop.Post(ctx, func() {
+		m, err := s.planChange(&change)
+		if err == nil && propose && m != nil {
+			err = s.replica.Change(*m)
+		}
+		done <- err
+	})
+	if err != nil {
+		return 0, err
+	}
+	select {
+	case err = <-done:
+		return change.ID, err
+	case <-s.loop.Stopped():
+		return 0, datagram.ErrStopped
+	}
+}
+
+// planChange fills in the change's ID. It returns nil for a root that has been there from the start.
+func (s *Server) planChange(change *RootChange) (_ *consensus.Membership, err error) {
+	status := s.replica.Status()
+	if !status.Leading {
+		return nil, consensus.ErrNotLeader
+	}
+	var m consensus.Membership
+	if change.Address == "" {
+		m, err = s.replica.WithRemoved(change.ID)
+		return &m, refusal(err)
+	}
+	for _, member := range status.Replicas {
+		if place := s.Find(member.ID); member.Address != change.Address && (place.Address == change.Address || place.Endpoint == change.Address) {
+			return nil, refusal(fmt.Errorf("root %d is at %s already", member.ID, change.Address))
+		}
+	}
+	m, change.ID, err = s.replica.WithAdded(change.Address)
+	return &m, refusal(err)
+}
+
+// RefusedError says why the roots cannot be changed now.
+type RefusedError struct{ error }
+
+func refusal(err error) error {
+	if err == nil {
+		return nil
+	}
+	return RefusedError{err}
+}
