@@ -40,6 +40,7 @@ type Summary struct {
 	Renewal Renewal
 	Urgent  bool        // something waits for this renewal to be confirmed
 	Lossy   bool        // many of its grants are being lost
+	Deaf    bool        // its nodes have stopped answering pings; only a manager that is far from the roots looks for that
 	Leader  lease.Fence // with Seen, names the newest Offer received
 	Seen    uint64
 	Roster  uint64 // version of the newest whole roster received
@@ -62,7 +63,7 @@ func (m *Summary) Route() Route { return m.up(KindSummary) }
 func (m *Summary) fields(c *codec) {
 	m.Tenure.fields(c)
 	m.Renewal.fields(c)
-	c.flags(&m.Urgent, &m.Lossy)
+	c.flags(&m.Urgent, &m.Lossy, &m.Deaf)
 	c.fence(&m.Leader)
 	number(c, &m.Seen)
 	number(c, &m.Roster)
