@@ -7,6 +7,8 @@ const (
 	lossFile       = "root/consensus/loss.go"
 	recoveryFile   = "root/consensus/recovery.go"
 	ticketFile     = "root/consensus/ticket.go"
+	membersFile    = "root/consensus/membership.go"
+	resizingFile   = "root/consensus/resizing.go"
 	runsFile       = "root/consensus/runs.go"
 	replicaFile    = "root/consensus/replica.go"
 )
@@ -27,6 +29,20 @@ var consensusRules = []rule{
 	{"a ticket takes no id back", ticketFile, "t.Runs[r.config.ID-1] + 1", "r.runAfter(t.Runs[r.config.ID-1])"},
 	{"a ticket gives no trust", ticketFile, "r.trustAt = unknownYet", "r.checkTrust()"},
 	{"a ticket ends with its file and its boot", "root/consensus/store/ticket.go", "bytes.HasPrefix(record, f.origin)", "bytes.HasPrefix(record, nil)"},
+	{"raft counts by the log's latest roots", durabilityFile, "r.membership() != before", "before != before"},
+	{"a snapshot has the roots", durabilityFile, "r.wrapSnapshot(position.Index, data)", "data"},
+	{"a change of the roots that is overwritten is forgotten", membersFile, "m.Index >= entries[0].GetIndex()", "false"},
+	{"a restarted root waits for the roots of the longest log", membersFile, " && longest.before(p.report.Last)", " && longest != longest"},
+	{"a restarted root waits for one that is joining", comparisonFile, "r.view.with(Invited)", "r.view.with(Invited, Joining)"},
+	{"a restarted root waits for one that is leaving", comparisonFile, "r.view.with(Invited)", "r.view.with(Invited, Leaving)"},
+	{"a root that is leaving can still lead", membersFile, " | m.with(Leaving)&(1<<id)", ""},
+	{"a restarted follower does not shrink the majority", runsFile, "r.changeRaft(raftpb.ConfChangeAddNode, nobody)", ""},
+	{"a leader commits before it changes the roots", resizingFile, "if !r.leading {", "if r.leadTerm == 0 {"},
+	{"a change of the roots waits for the one before", resizingFile, " || m.Index > r.applied.Index", ""},
+	{"a root votes only once all have saved it", resizingFile, "m.voters()&^ready == 0", "true"},
+	{"the voters change only once all know every run", resizingFile, "p.report.Runs == runs", "runs == runs"},
+	{"a root that works stays while another is down", resizingFile, "working.has(id) && unready != 0, ", ""},
+	{"the voters stay while records are copied", resizingFile, "case held && working.has(id):", "case held && false:"},
 	{"a mark exposes an old copy", "root/consensus/soundness.go", "default:\n\t\treturn Lost", "default:\n\t\treturn s.Soundness"},
 	{"a copy of a mark is no mark", "root/consensus/store/mark.go", "markRecord{stamp, m.identity,", "markRecord{stamp, identity{},"},
 	{"a run moves the mark before it promises anything", durabilityFile, "r.node != nil && !r.saved.stamped", "false"},
@@ -40,8 +56,8 @@ var consensusRules = []rule{
 	{"reports name this run", comparisonFile, " || p.report.Runs[r.config.ID-1] != r.run", ""},
 	{"reports name the same runs", comparisonFile, "p.report.Runs[q.id-1] != q.run", "q == nil"},
 	{"reports count what is committed but not yet saved", recoveryFile, "later(r.saved.last, r.applied)", "r.saved.last"},
-	{"the roots wait when most disks are lost", comparisonFile, "c.whole > r.config.Replicas/2", "c.whole > 0"},
-	{"a lost disk goes on without nobody", comparisonFile, "r.soundness == Lost && len(awaited) < len(r.peers)", "false"},
+	{"the roots wait when most disks are lost", comparisonFile, "c.whole > r.view.voters().size()/2", "c.whole > 0"},
+	{"a lost disk goes on without nobody", comparisonFile, "r.soundness == Lost && ", "false && "},
 	{"a root that knows a cluster creates none", recoveryFile, "if r.lineage == 0 {\n\t\treport.Create", "if true {\n\t\treport.Create"},
 	{"an accepted loss is in every later leader's log", lossFile, "append(binary.BigEndian.AppendUint64([]byte{entryLoss}, from), r.config.LossEntry(acceptance.Terms)...)", "binary.BigEndian.AppendUint64([]byte{0}, from)"},
 	{"an accepted loss starts a new lineage", lossFile, "r.enterLineage(r.config.Rand.Uint64()|1, position)", "r.enterLineage(r.lineage, position)"},
@@ -72,11 +88,11 @@ var consensusRules = []rule{
 	{"a root that was not told to create a cluster creates none", "root/rootd/genesis.go", "if s.mayCreate {", "if true {"},
 	{"messages to an earlier run are dropped", replicaFile, " || m.toRun != r.run", ""},
 	{"messages from another run are dropped", replicaFile, " || m.run != p.run", ""},
-	{"a leader forgets a restarted follower's progress", runsFile, "if r.leadTerm == 0 {\n\t\treturn", "if true {\n\t\treturn"},
-	{"no vote in the term in which a run starts", replicaFile, " Vote: new(uint64(MaxReplicas + 1)),", ""},
+	{"a leader forgets a restarted follower's progress", runsFile, "r.forgetProgress(p)", ""},
+	{"no vote in the term in which a run starts", replicaFile, " Vote: new(nobody),", ""},
 	{"a candidate saves its term before it counts votes", replicaFile, "raftpb.MsgVoteResp && r.awaitsOwnDisk()", "raftpb.MsgVoteResp && false"},
 	{"a root promises nothing before its disk has synced", durabilityFile, "r.writing, r.writePromises = true, promises", "r.writing = true; defer r.sendPromises(promises)"},
-	{"a disk keeps its id and its number of roots", replicaFile, "stored.Seat.admits(config.seat())", "config.check()"},
+	{"a disk keeps its id and its number of roots", replicaFile, "r.takeSeat(stored.Seat)", "r.takeSeat(Seat{})"},
 	{"a root that counts another number of roots is ignored", replicaFile, "r.countsOtherwise(p) || ", ""},
 	{"another cluster's disk is ignored", replicaFile, "if p.foreign {", "if false {"},
 	{"a minority of clocks ends no limit", "root/consensus/time.go", "earliest = votes[mayBeWrong].earliest", "earliest = votes[0].earliest"},

@@ -11,8 +11,10 @@ type commands struct {
 		Run     rootCommand     `cmd:"" default:"withargs" help:"Run one root. The word 'run' may be left out."`
 		List    cli.RootList    `cmd:"" help:"Ask each root what it is. This needs no majority and no token."`
 		CanStop cli.RootCanStop `cmd:"" help:"Say whether a root may be stopped or rebooted now, in the exit code too. This needs no token."`
+		Add     cli.RootAdd     `cmd:"" help:"Add a root to the running cluster."`
+		Remove  cli.RootRemove  `cmd:"" help:"Take a root out of the running cluster."`
 		Replace replaceCommand  `cmd:"" help:"Ready this machine to stand in for a root whose disk or machine has died."`
-	} `cmd:"" group:"Operating" help:"Run and list the roots, or replace one whose disk has died."`
+	} `cmd:"" group:"Operating" help:"Run, list, add and remove roots, or replace one whose disk has died."`
 	Restore restoreCommand `cmd:"" group:"Operating" help:"Run an empty root from a backup."`
 
 	Completion completionCommand `cmd:"" group:"Setting up" help:"Print the lines that turn on completion in bash, zsh or fish."`

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"time"
 
+	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/web"
 	"wattlease/internal/verify/generate"
 	"wattlease/internal/verify/lab"
@@ -48,7 +49,7 @@ func (c *demoCommand) play(ctx context.Context, cores int, progress io.Writer) e
 		}
 	}()
 	return play(ctx, lab.Config{Scenario: day, Out: cmp.Or(c.Out, out), Progress: progress, Every: time.Second, Ready: func(a lab.Access) (err error) {
-		if gateway, err = web.StartGateway(0, a.Client.Roots, a.Client.CA); err == nil {
+		if gateway, err = web.StartGateway(0, cluster.NewDirectory(a.Client.Roots), a.Client.CA); err == nil {
 			fmt.Fprintf(progress, demoAdvice, gateway.URL(a.Client.Token), a.Cluster.Dir, a.Devices, os.Args[0])
 		}
 		return err

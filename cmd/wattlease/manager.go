@@ -34,7 +34,7 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m := managerd.Config{ID: c.ID, Addr: addr, Roots: config.Roots, Monitor: c.Monitor, Log: newLog()}
+	m := managerd.Config{ID: c.ID, Addr: addr, Directory: config.Directory(), Monitor: c.Monitor, Log: newLog()}
 	if m.Secret, err = config.ManagerSecret(); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func (c *pageCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	gateway, err := web.StartGateway(c.Port, config.Roots, ca)
+	gateway, err := web.StartGateway(c.Port, config.Directory(), ca)
 	if err != nil {
 		return err
 	}

@@ -1,14 +1,14 @@
 # Sourced after lib.sh, by scripts in which no node may fall. SIZE=9600 gives the full machine in place of 64 nodes.
 # `machine` starts a cluster, keeps changing its cap, and watches its devices. `steady` ends that, and fails if a node fell or a saved cap was lost.
 SIZE=${SIZE:-64}; NODES="n[0001-$(printf %04d "$SIZE")]" CAP=$((SIZE * 2400))W
-machine() {
+machine() { roots; serve || exit 2; bg devices watch_devices; bg caps change_caps; }
+# serve starts the managers and the agents, and waits until every node is above its floor.
+serve() {
 	local n last
-	roots
 	for n in $(seq $((2 + SIZE / 1200))); do bg "manager$n" "$WL" manager --id "$n" --listen "$NET.10:0"; done
 	for n in $(seq 1 400 "$SIZE"); do last=$((n + 399 < SIZE ? n + 399 : SIZE)); agent "$(printf 'n[%04d-%04d]' "$n" $last)" "$n"; done
 	for n in $(seq 60); do sleep 1; [ "$(lowest 2>/dev/null)" = "$SIZE above" ] && break; done
-	((n < 60)) || exit 2
-	bg devices watch_devices; bg caps change_caps
+	((n < 60))
 }
 lowest() { wl device show --json | python3 -c 'import json, sys; print(sum(d["setting_w"] > 1200 for d in json.load(sys.stdin)), "above")'; }
 watch_devices() { until [ -e "$D/end" ]; do lowest; sleep 0.05; done; }

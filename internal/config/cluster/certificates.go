@@ -8,10 +8,14 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"time"
+
+	"github.com/google/renameio/v2"
 
 	"wattlease/internal/base/text"
 )
@@ -48,9 +52,12 @@ func (c *Config) CA() (*x509.CertPool, error) {
 }
 
 // RootCertificate reads the certificate with which roots serve and call each other.
-// The CA has signed no other, so whoever presents it is a root.
+// The CA has signed no other for callers or for ServerName, so whoever presents it is a root.
 func (c *Config) RootCertificate() (tls.Certificate, error) {
-	path := filepath.Join(c.Dir, rootsDir, tlsName)
+	return readCertificate(filepath.Join(c.Dir, rootsDir, tlsName))
+}
+
+func readCertificate(path string) (tls.Certificate, error) {
 	data, err := readSecret(path)
 	if err != nil {
 		return tls.Certificate{}, err
@@ -62,48 +69,111 @@ func (c *Config) RootCertificate() (tls.Certificate, error) {
 	return certificate, err
 }
 
-// issue makes a CA and the roots' certificate with its key, both as PEM. The CA's
-// key is thrown away, so there is none to steal.
-func issue(roots []string) (caPEM, rootPEM []byte, err error) {
-	ca := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "wattlease CA"}, NotBefore: validFrom, NotAfter: validUntil,
+// caKeyName is the file with the CA's key. Only `root add` needs it, so it is copied to no machine.
+const caKeyName = "ca.key"
+
+// issue makes a CA and the roots' certificate, as PEM. The last two each hold a certificate and its key.
+func issue(roots []string) (caPEM, caKeyPEM, rootPEM []byte, err error) {
+	ca, caKeyPEM, err := newCA("wattlease CA")
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	root := serverTemplate(ServerName, roots)
+	root.DNSNames, root.ExtKeyUsage = append([]string{ServerName}, root.DNSNames...), append(root.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
+	_, rootPEM, err = sign(root, &ca)
+	return encodePEM("CERTIFICATE", ca.Leaf.Raw), caKeyPEM, rootPEM, err
+}
+
+func newCA(name string) (tls.Certificate, []byte, error) {
+	return sign(&x509.Certificate{
+		Subject: pkix.Name{CommonName: name}, NotBefore: validFrom, NotAfter: validUntil,
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+	}, nil)
+}
+
+// serverTemplate names the addresses for curl and browsers, which verify the name that they dial.
+func serverTemplate(name string, addresses []string) *x509.Certificate {
+	server := &x509.Certificate{
+		Subject: pkix.Name{CommonName: name}, NotBefore: validFrom, NotAfter: validUntil,
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+		DNSNames: []string{"localhost"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
 	}
-	root := &x509.Certificate{
-		Subject: pkix.Name{CommonName: ServerName}, NotBefore: validFrom, NotAfter: validUntil,
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-		DNSNames:    []string{ServerName, "localhost"},
-		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
-	}
-	for _, address := range roots { // for curl and browsers, which verify the name that they dial
+	for _, address := range addresses {
 		host, _, _ := net.SplitHostPort(address) // checked before
 		if ip := net.ParseIP(host); ip != nil {
-			root.IPAddresses = append(root.IPAddresses, ip)
+			server.IPAddresses = append(server.IPAddresses, ip)
 		} else {
-			root.DNSNames = append(root.DNSNames, host)
+			server.DNSNames = append(server.DNSNames, host)
 		}
 	}
-	caKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	return server
+}
+
+// sign makes a key and its certificate, and returns both as PEM too. Without a CA, the certificate signs itself.
+func sign(template *x509.Certificate, ca *tls.Certificate) (made tls.Certificate, both []byte, err error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return nil, nil, err
+		return made, nil, err
 	}
-	rootKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if ca == nil {
+		ca = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, ca.Leaf, key.Public(), ca.PrivateKey)
+	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
+	if err = errors.Join(err, keyErr); err != nil {
+		return made, nil, err
+	}
+	both = append(encodePEM("CERTIFICATE", der), encodePEM("PRIVATE KEY", keyDER)...)
+	made, err = tls.X509KeyPair(both, both)
+	return made, both, err
+}
+
+func encodePEM(kind string, der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
+}
+
+func (c *Config) hostCertificateFile(id int) string {
+	return filepath.Join(c.Dir, rootsDir, fmt.Sprintf("host-%d.pem", id))
+}
+
+// HostCertificate reads the one that a root which was added shows to curl and browsers. It returns nil if there is none.
+func (c *Config) HostCertificate(id int) (*tls.Certificate, error) {
+	if !mayExist(c.hostCertificateFile(id)) {
+		return nil, nil //nolint:nilnil // most roots have none
+	}
+	certificate, err := readCertificate(c.hostCertificateFile(id))
+	return &certificate, err
+}
+
+// IssueHostCertificate writes that certificate. It cannot pass for a root among wattlease's own programs.
+// A directory that lacks the CA's key gets a second CA, which is added to the first.
+func (c *Config) IssueHostCertificate(id int, address string) (hasNewCA bool, err error) {
+	keyFile := filepath.Join(c.Dir, caKeyName)
+	if hasNewCA = !mayExist(keyFile); hasNewCA {
+		if err := c.addCA(keyFile); err != nil {
+			return false, err
+		}
+	}
+	ca, err := readCertificate(keyFile)
 	if err != nil {
-		return nil, nil, err
+		return hasNewCA, err
 	}
-	caDER, err := x509.CreateCertificate(rand.Reader, ca, ca, caKey.Public(), caKey)
+	_, both, err := sign(serverTemplate(fmt.Sprint("wattlease root ", id), []string{address}), &ca)
 	if err != nil {
-		return nil, nil, err
+		return hasNewCA, err
 	}
-	if ca, err = x509.ParseCertificate(caDER); err != nil { // now with the key id that strict verifiers want
-		return nil, nil, err
+	return hasNewCA, writeNote(c.hostCertificateFile(id), string(both))
+}
+
+func (c *Config) addCA(keyFile string) error {
+	trusted, err := text.Read(c.CAFile())
+	ca, both, caErr := newCA("wattlease CA " + rand.Text()[:8]) // some verifiers try only the first CA of a name
+	if err = errors.Join(err, caErr); err != nil {
+		return err
 	}
-	rootDER, err := x509.CreateCertificate(rand.Reader, root, ca, rootKey.Public(), caKey)
-	if err != nil {
-		return nil, nil, err
+	trusted = slices.Concat(trusted, []byte("\n"), encodePEM("CERTIFICATE", ca.Leaf.Raw))
+	if err := renameio.WriteFile(c.CAFile(), trusted, 0o644, renameio.WithTempDir(c.Dir)); err != nil {
+		return err
 	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(rootKey)
-	encode := func(kind string, der []byte) []byte { return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}) }
-	return encode("CERTIFICATE", caDER), append(encode("CERTIFICATE", rootDER), encode("PRIVATE KEY", keyDER)...), err
+	return writeNote(keyFile, string(both))
 }

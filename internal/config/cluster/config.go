@@ -31,7 +31,7 @@ const (
 // Config is a cluster file. Roots says where the cluster is. The other fields
 // are its first state, which operators then change through the API.
 type Config struct {
-	Roots       []string // host:port; root N is Roots[N-1]
+	Roots       []string // host:port; root N is Roots[N-1], which is empty if there is none
 	Nodes       string   // a hostlist, left unexpanded because only roots need it
 	Cap         power.Watts
 	Feed        power.Watts        // no cap may be higher; by default Cap
@@ -92,18 +92,8 @@ func faultIn(field, format string, args ...any) error {
 func (c *Config) Complete() error {
 	c.Roots, c.Types = slices.Clone(c.Roots), slices.Clone(c.Types)
 	c.Feed, c.Device = cmp.Or(c.Feed, c.Cap), cmp.Or(c.Device, datasheet.Ideal)
-	if n := len(c.Roots); n != 3 && n != 5 {
-		return faultIn("roots", "a cluster has 3 or 5 roots, not %d", n)
-	}
-	for i, root := range c.Roots {
-		address, err := withPort(root)
-		if err != nil {
-			return faultIn("roots", "%w", err)
-		}
-		c.Roots[i] = address
-		if slices.Contains(c.Roots[:i], c.Roots[i]) {
-			return faultIn("roots", "%s is listed twice", c.Roots[i])
-		}
+	if err := c.checkRoots(); err != nil {
+		return faultIn("roots", "%w", err)
 	}
 	switch {
 	case c.Min <= 0:
@@ -128,7 +118,8 @@ func (c *Config) Hold() datasheet.Hold {
 	return hold
 }
 
-func withPort(address string) (string, error) {
+// RootAddress checks a root's address, and adds the default port if it has none.
+func RootAddress(address string) (string, error) {
 	address = strings.TrimSpace(address)
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {

@@ -13,6 +13,9 @@ import (
 // returns it with the first admin token. It sets AdminHash. Nodes' keys are left
 // to WriteNodeKeys.
 func Create(c Config) (created *Config, adminToken string, err error) {
+	if n := len(c.Roots) - len(c.Vacant()); n != 3 && n != 5 || n != len(c.Roots) {
+		return nil, "", faultIn("roots", "a cluster has 3 or 5 roots, not %d, and none has an empty address", len(c.Roots))
+	}
 	if err := c.Complete(); err != nil {
 		return nil, "", err
 	}
@@ -24,7 +27,7 @@ func Create(c Config) (created *Config, adminToken string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
-	ca, certificate, err := issue(c.Roots)
+	ca, caKey, certificate, err := issue(c.Roots)
 	if err != nil {
 		return nil, "", err
 	}
@@ -44,6 +47,7 @@ func Create(c Config) (created *Config, adminToken string, err error) {
 		{filepath.Join(rootsDir, tlsName), certificate, ownerOnly},
 		{filepath.Join(managersDir, secretName), secret, ownerOnly},
 		{tokenName, []byte(adminToken + "\n"), ownerOnly},
+		{caKeyName, caKey, ownerOnly},
 		{caName, ca, 0o644},
 		{fileName, document, 0o644}, // last, so that a half-written directory does not load
 	} {

@@ -31,6 +31,8 @@ type Config struct {
 	Monitor string       // TCP address for metrics and health; "" for none
 	Log     *slog.Logger // nil for none
 
+	Directory datagram.Directory // if set, it takes the place of Roots, and follows their changes
+
 	// Only the lab and tests set these.
 	Lookup  datagram.Lookup
 	Clock   clock.Clock
@@ -46,7 +48,7 @@ func Run(ctx context.Context, config Config) error {
 	loop, err := datagram.Listen(datagram.Config{
 		Addr: config.Addr, Sealer: seal.ForManager(config.Secret, config.ID),
 		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter, Network: config.Network,
-		Roots: config.Roots, Lookup: config.Lookup, WatchNeighbours: true, TurnGap: manager.TurnGap,
+		Roots: config.Roots, Directory: config.Directory, Lookup: config.Lookup, WatchNeighbours: true, TurnGap: manager.TurnGap,
 	})
 	if err != nil {
 		return err

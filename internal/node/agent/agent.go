@@ -102,6 +102,10 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Probe:
+		if m.TellRoots {
+			a.tellRoots(a.look(), false)
+			return
+		}
 		if m.Copy && m.Echo == a.config.Run {
 			a.takeOwnID()
 		}

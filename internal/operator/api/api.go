@@ -110,6 +110,9 @@ type Root struct {
 	DiskStalled bool `json:"disk_stalled,omitempty" doc:"Its disk is full, or has been at one write for a second"`
 	Slow        bool `json:"slow,omitempty" doc:"It answers far later than the others, or lately gave up the lead because managers reached them better"`
 
+	Change   string `json:"change,omitempty" enum:"joining,leaving" doc:"Set while it is being added or removed"`
+	NonVoter bool   `json:"non_voter,omitempty" doc:"It is no part of any majority, as during most of such a change"`
+
 	RecordsProblem string `json:"records_problem,omitempty" doc:"Why it cannot write its records of jobs"`
 }
 

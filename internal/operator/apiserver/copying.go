@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"cmp"
 	"context"
 	"crypto/subtle"
 	"encoding/json"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/joblog"
 )
 
@@ -110,22 +110,50 @@ func (s *server) pause(d time.Duration) bool {
 	}
 }
 
-// copyRecords has this root follow the others' archives until it stops.
+// copyRecords has this root follow the archives of the others, whichever those are, until it stops.
 func (s *server) copyRecords() {
-	others := map[int]joblog.Fetch{}
-	for i := range s.root.Cluster().Roots {
-		others[i+1] = func(after joblog.Cursor) ([]byte, error) {
-			return s.fetchFromRoot(i+1, fmt.Sprintf("%s?archive=%d&place=%d", recordsPath, after.Archive, after.Place))
+	followed := map[int]context.CancelCauseFunc{}
+	changed := s.followArchives(followed) // before anything asks whether the archive is whole
+	go func() {
+		for {
+			select {
+			case <-changed:
+				changed = s.followArchives(followed)
+			case <-s.root.Context().Done():
+				return
+			}
+		}
+	}()
+}
+
+// followArchives brings followed up to date, and returns a channel that is closed when it may no longer be.
+func (s *server) followArchives(followed map[int]context.CancelCauseFunc) <-chan struct{} {
+	changed, status := s.root.Changed(), s.root.Replicas()
+	for _, m := range status.Replicas {
+		if m.ID == status.ID || followed[m.ID] != nil || m.Role == consensus.Invited { // which has nothing, and may never start
+			continue
+		}
+		var ctx context.Context
+		ctx, followed[m.ID] = context.WithCancelCause(s.root.Context())
+		s.root.Jobs().Copy(ctx, map[int]joblog.Fetch{m.ID: func(after joblog.Cursor) ([]byte, error) {
+			return s.fetchFromRoot(m.ID, fmt.Sprintf("%s?archive=%d&place=%d", recordsPath, after.Archive, after.Place))
+		}})
+	}
+	for id, end := range followed {
+		if status.Member(id).Role == consensus.Outside {
+			end(joblog.ErrRemoved)
+			delete(followed, id)
 		}
 	}
-	delete(others, s.root.Replicas().ID)
-	s.root.Jobs().Copy(s.root.Context(), others)
+	return changed
 }
 
 // addRecordsProblems notes the roots that cannot write their records of jobs.
 func (s *server) addRecordsProblems(roots []api.Root, self int) {
-	for id, problem := range s.root.Jobs().Problems() {
-		roots[cmp.Or(id, self)-1].RecordsProblem = problem
+	problems := s.root.Jobs().Problems()
+	problems[self] = problems[0]
+	for i, root := range roots {
+		roots[i].RecordsProblem = problems[root.ID]
 	}
 }
 

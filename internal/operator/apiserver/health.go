@@ -58,7 +58,7 @@ func (s *server) health(status consensus.Status) api.Health {
 	ready := led && !status.Stalled && status.CanCommit()
 	health := api.Health{Root: status.ID, Ready: ready, Leading: status.Leading, Created: s.root.Created(), Copying: s.root.Jobs().Copying(), Roots: s.roots(status)}
 	// Operators go on to the next root's disk once this one is a follower.
-	if self := &health.Roots[status.ID-1]; health.Copying && ready {
+	if self := api.FindRoot(health.Roots, status.ID); health.Copying && ready {
 		self.Note = "it votes, but has yet to copy the records of jobs, so keep the other roots' disks"
 		if self.State == api.RootFollower {
 			self.State = api.RootRecovering
@@ -81,7 +81,12 @@ func (s *server) roots(status consensus.Status) []api.Root {
 	roots := make([]api.Root, len(status.Replicas))
 	for i, replica := range status.Replicas {
 		roots[i] = api.Root{ID: replica.ID, Address: s.root.Find(replica.ID).Address, State: api.RootRecovering, DiskStalled: replica.Stalled, Slow: replica.Slow}
-		roots[i].Format = int(replica.Format)
+		roots[i].Format, roots[i].NonVoter = int(replica.Format), !replica.Role.Votes()
+		if replica.Role < consensus.Voter {
+			roots[i].Change = api.RootJoining
+		} else if replica.Role > consensus.Voter {
+			roots[i].Change = api.RootLeaving
+		}
 		switch {
 		case replica.Phase == consensus.Missing:
 			roots[i].State = api.RootMissing
@@ -95,7 +100,7 @@ func (s *server) roots(status consensus.Status) []api.Root {
 			roots[i].State = api.RootFollower
 		}
 	}
-	self := &roots[status.ID-1]
+	self := api.FindRoot(roots, status.ID)
 	self.Version = version.String()
 	self.Note = status.Waiting
 	if status.Stalled {

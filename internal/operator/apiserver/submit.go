@@ -110,6 +110,13 @@ func (s *server) changeAs(ctx context.Context, body interface{ Common() *api.Cha
 }
 
 func (s *server) change(ctx context.Context, request state.Request, dryRun bool) (api.Saved, error) {
+	if request.Kind == state.AddRoot || request.Kind == state.RemoveRoot {
+		return s.changeRoots(ctx, request, dryRun)
+	}
+	return s.changeState(ctx, request, dryRun)
+}
+
+func (s *server) changeState(ctx context.Context, request state.Request, dryRun bool) (api.Saved, error) {
 	c := callerOf(ctx)
 	if c.Role == api.RoleScheduler || c.Role == api.RoleMeter {
 		request.Reason = "" // or its notices could push operators' changes out of the history

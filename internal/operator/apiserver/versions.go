@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
+	"wattlease/internal/root/consensus"
 )
 
 // versionsLife is how often the leader asks the roots what they run.
@@ -28,9 +29,9 @@ func (s *server) followVersions(ca *x509.CertPool) {
 
 // askRoots has each root describe itself, wherever it is now.
 func (s *server) askRoots(ca *x509.CertPool) []api.Root {
-	config := client.Config{CA: ca, ServerName: cluster.ServerName}
+	config := client.Config{CA: ca, ServerName: cluster.ServerName, Roots: make([]string, consensus.MaxReplicas)}
 	for _, replica := range s.root.Replicas().Replicas {
-		config.Roots = append(config.Roots, s.root.Find(replica.ID).Endpoint)
+		config.Roots[replica.ID-1] = s.root.Find(replica.ID).Endpoint
 	}
 	roots, _ := client.New(config) // there are roots
 	defer roots.Close()
@@ -45,7 +46,7 @@ func (s *server) addVersions(roots []api.Root) {
 	}
 	for i, root := range roots {
 		if root.Version == "" && root.State != api.RootMissing {
-			roots[i].Version = (*described)[i].Version
+			roots[i].Version = api.FindRoot(*described, root.ID).Version
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"wattlease/internal/operator/api"
@@ -25,7 +26,7 @@ type RootReplace struct {
 func (*RootReplace) Help() string {
 	return `Run this on the root's machine once it has a working disk, then start the root as usual. It copies everything from the others, and counts again when it has caught up. The cluster keeps running meanwhile.
 
-A new machine first needs cluster.yaml, ca.pem and roots/ from another root. If its address is new, first change that in cluster.yaml everywhere, and restart the managers and the nodes, one at a time.`
+A new machine first needs cluster.yaml, ca.pem and roots/ from another root. For a new address, use "wattlease root remove" and "wattlease root add" instead.`
 }
 
 type replacement struct {
@@ -68,10 +69,11 @@ func cannotReplace(format string, args ...any) error {
 // canReplace wants a majority that works without the root. One of those has each saved change, even
 // one that the lost root helped to save. It goes by what the roots say, since this machine's file may differ.
 func canReplace(probes []client.Probe, id int) error {
-	if id < 1 || id > len(probes) {
-		return fmt.Errorf("there is no root %d: the cluster has roots 1 to %d", id, len(probes))
+	place := slices.IndexFunc(probes, func(p client.Probe) bool { return p.Root.ID == id })
+	if place < 0 {
+		return fmt.Errorf("there is no root %d; `wattlease root list` shows the roots", id)
 	}
-	if root := probes[id-1].Root; root.State != api.RootMissing || root.Note == client.Untrusted {
+	if root := probes[place].Root; root.State != api.RootMissing || root.Note == client.Untrusted {
 		return cannotReplace("root %d is running; stop it first", id)
 	}
 	ready := map[int]bool{}
@@ -80,7 +82,7 @@ func canReplace(probes []client.Probe, id int) error {
 		case len(health.Roots) == 0:
 		case len(health.Roots) != len(probes):
 			return cannotReplace("root %d counts %d roots, but this machine's cluster file lists %d; correct the file", health.Root, len(health.Roots), len(probes))
-		case health.Roots[id-1].State != api.RootMissing:
+		case api.FindRoot(health.Roots, id).State != api.RootMissing:
 			return cannotReplace("root %d is running, since root %d hears it; stop it first", id, health.Root)
 		case health.Ready && health.Copying:
 			return cannotReplace("root %d has yet to copy the records of jobs, so this one's may be the last copy of some; "+
@@ -89,9 +91,16 @@ func canReplace(probes []client.Probe, id int) error {
 			ready[health.Root] = true
 		}
 	}
-	if len(ready) <= len(probes)/2 {
+	voters := len(probes)
+	for _, probe := range probes {
+		if probe.Root.NonVoter {
+			voters--
+			delete(ready, probe.Root.ID)
+		}
+	}
+	if len(ready) <= voters/2 {
 		return cannotReplace("only %d of %d roots have caught up and have a leader, so this one's data may be the last copy of a change; "+
-			"start it and the others as they are, and see what `wattlease root list` says. A root whose disk is empty needs no replacing: just start it", len(ready), len(probes))
+			"start it and the others as they are, and see what `wattlease root list` says. A root whose disk is empty needs no replacing: just start it", len(ready), voters)
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ func printRoots(p printer, roots []api.Root) {
 	p.row("ROOT", "ADDRESS", "STATE", "NOTE")
 	missing, needed := false, false
 	for _, root := range roots {
-		p.row(root.ID, root.Address, root.State, orDash(root.Note))
+		p.row(root.ID, root.Address, root.State, orDash(strings.Trim(root.Change+"; "+root.Note, "; ")))
 		missing = missing || root.State == api.RootMissing && root.Note != client.Untrusted
 		needed = needed || root.State == api.RootLeader && !api.MajorityWithout(roots, root.ID)
 	}

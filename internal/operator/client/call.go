@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptrace"
 	"slices"
@@ -60,27 +61,31 @@ func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte
 	go c.pursue(ctx, r, presumed, true, tries)
 	search := time.NewTimer(patience)
 	defer search.Stop()
-	searching := false
+	searching, pursued := false, map[int]bool{presumed: true}
 	failed := failures{latest: "no root replied", untrusted: map[int]bool{}}
 	for {
 		select {
 		case <-ctx.Done():
 			return nil, r.unanswered(failed)
 		case <-search.C:
-			searching = true
-			for root := range c.config.Roots {
-				if root != presumed {
+			for root := range c.places() {
+				if !pursued[root] {
+					pursued[root] = true
 					go c.pursue(ctx, r, root, false, tries)
 				}
 			}
-			go c.detour(ctx, r, tries)
+			if !searching {
+				go c.detour(ctx, r, tries)
+			}
+			searching = true
+			search.Reset(patience) // an answer may tell of further roots
 		case t := <-tries:
 			if t.final() {
 				c.leader.Store(int32(t.root))
 				return r.result(t)
 			}
 			failed.add(t)
-			if len(failed.untrusted) == len(c.config.Roots) {
+			if len(failed.untrusted) == len(maps.Collect(c.places())) {
 				return nil, r.unanswered(failed)
 			}
 			if !searching {
@@ -120,10 +125,10 @@ func (r *call) unanswered(failed failures) error {
 
 // findSlowLeader asks every root whether it leads, so that a call which is only slow is not taken for an outage.
 func (c *Client) findSlowLeader(ctx context.Context, r *call) {
-	for root := range c.config.Roots {
+	for root := range c.places() {
 		go func() {
 			if health, _ := c.health(ctx, root, 0); health.Leading { // a root that does not answer does not lead
-				r.slowLeader.Store(int32(root + 1))
+				r.slowLeader.Store(int32(numberAt(root)))
 			}
 		}()
 	}
@@ -144,12 +149,12 @@ func (f *failures) add(t try) {
 	problem, answered := errors.AsType[*api.Problem](t.err)
 	switch {
 	case answered && problem.Code != api.CodeNotLeader:
-		f.latest, f.leader = t.err.Error(), t.root+1
-	case f.leader != 0 && f.leader != t.root+1:
+		f.latest, f.leader = t.err.Error(), numberAt(t.root)
+	case f.leader != 0 && f.leader != numberAt(t.root):
 	case answered:
 		f.latest, f.leader = t.err.Error(), 0
 	default:
-		f.latest, f.leader = fmt.Sprintf("root %d: %s", t.root+1, describeSilence(t.err)), 0
+		f.latest, f.leader = fmt.Sprintf("root %d: %s", numberAt(t.root), describeSilence(t.err)), 0
 	}
 }
 
@@ -209,7 +214,10 @@ func (c *Client) send(ctx context.Context, r *call, root int, how route) ([]byte
 		r.open.Add(1)
 		c.reached[root].Store(true)
 	}})
-	address := c.config.Roots[root]
+	address := c.config.Directory.Addresses()[root]
+	if address == "" {
+		return nil, errors.New("it has been removed")
+	}
 	request, err := http.NewRequestWithContext(ctx, r.method, "https://"+address+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err

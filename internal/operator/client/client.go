@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"wattlease/internal/base/dial"
 	"wattlease/internal/config/cluster"
+	"wattlease/internal/protocol/wire"
 )
 
 // DefaultTimeout is how long a call is retried unless Config says otherwise.
@@ -22,9 +24,10 @@ const DefaultTimeout = 10 * time.Second
 
 // Config says how to reach a cluster.
 type Config struct {
-	Roots      []string       // host:port of each root
-	CA         *x509.CertPool // signs the roots' certificates
-	ServerName string         // to verify roots under; by default, each one's host
+	Roots      []string           // host:port of each root
+	Directory  *cluster.Directory // if set, it takes the place of Roots
+	CA         *x509.CertPool     // signs the roots' certificates
+	ServerName string             // to verify roots under; by default, each one's host
 	Token      string
 	UserAgent  string        // Go's if empty
 	Timeout    time.Duration // for one call with its retries; DefaultTimeout if zero
@@ -33,18 +36,23 @@ type Config struct {
 
 // Client is safe for concurrent use, and keeps its connections open.
 type Client struct {
-	config  Config
-	http    *http.Client
-	leader  atomic.Int32 // position in config.Roots of the last root that answered as leader
-	probes  singleflight.Group
-	reached []atomic.Bool // by position: it took a connection, and none has failed since
+	config    Config
+	transport *http.Transport
+	http      *http.Client
+	leader    atomic.Int32 // position in the directory of the last root that answered as leader
+	probes    singleflight.Group
+	reached   [2 * wire.MaxRoots]atomic.Bool // by position: it took a connection, and none has failed since
 
 	saved, doubted atomic.Bool // see Changed
 }
 
 // New returns a client. It connects on the first call.
 func New(config Config) (*Client, error) {
-	if len(config.Roots) == 0 {
+	if config.Directory == nil {
+		config.Directory = cluster.NewDirectory(config.Roots)
+	}
+	first := slices.IndexFunc(config.Directory.Addresses(), func(address string) bool { return address != "" })
+	if first < 0 {
 		return nil, errors.New("no root addresses were given")
 	}
 	if config.Timeout <= 0 {
@@ -56,7 +64,9 @@ func New(config Config) (*Client, error) {
 	}
 	transport.TLSClientConfig.ServerName = config.ServerName
 	transport.TLSClientConfig.NextProtos = []string{cluster.Pass(sha256.Sum256([]byte(config.Token)))} // the transport adds HTTP's
-	return &Client{config: config, http: &http.Client{Transport: transport}, reached: make([]atomic.Bool, len(config.Roots))}, nil
+	c := &Client{config: config, transport: transport, http: &http.Client{Transport: Learning(transport, config.Directory)}}
+	c.leader.Store(int32(first))
+	return c, nil
 }
 
 // NewTransport returns a transport to roots. It notices a dead connection by
@@ -76,4 +86,4 @@ func NewTransport(ca *x509.CertPool) *http.Transport {
 func (c *Client) Changed() (saved, doubted bool) { return c.saved.Load(), c.doubted.Load() }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() { c.transport.CloseIdleConnections() }

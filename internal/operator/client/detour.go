@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/wire"
 )
 
 // detourWait is how long the leader has to take a connection before another root is asked to pass a call on.
@@ -28,7 +29,7 @@ func (c *Client) detour(ctx context.Context, r *call, tries chan<- try) {
 		case <-ctx.Done():
 			return
 		}
-		for root := range c.config.Roots {
+		for root := range c.places() {
 			if !c.reached[root].Load() || !c.leadsToLeader(ctx, root) {
 				continue
 			}
@@ -51,7 +52,7 @@ func (c *Client) leadsToLeader(ctx context.Context, root int) bool {
 	defer cancel()
 	health, _ := c.health(ctx, root, 0) // without an answer it names no leader
 	leader := slices.IndexFunc(health.Roots, func(r api.Root) bool { return r.State == api.RootLeader })
-	if leader < 0 || leader < len(c.reached) && c.reached[leader].Load() {
+	if leader < 0 || c.reached[uint(health.Roots[leader].ID-1)%wire.MaxRoots].Load() {
 		return false
 	}
 	_, err := c.send(ctx, &call{method: http.MethodGet, path: "/v1/whoami"}, root, forwarded)

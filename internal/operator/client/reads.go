@@ -15,6 +15,7 @@ import (
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/wire"
 )
 
 // maxQuery is the longest hostlist that goes in a URL. For a longer one, the client
@@ -151,7 +152,7 @@ const answerWait = 3 * time.Second
 func (c *Client) AllCreated(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
-	for i := range c.config.Roots {
+	for i := range c.places() {
 		health, err := c.health(ctx, i, 0)
 		if !health.Created && !errors.Is(err, syscall.ECONNREFUSED) {
 			return false
@@ -177,14 +178,30 @@ func (c *Client) Roots(ctx context.Context, wait time.Duration) (roots []api.Roo
 
 // ProbeRoots is Roots with each root's view of the others.
 func (c *Client) ProbeRoots(ctx context.Context, wait time.Duration) []Probe {
+	known := c.config.Directory.Addresses()
+	probes := c.probe(ctx, known, wait)
+	if learned := c.config.Directory.Addresses(); !slices.Equal(known, learned) {
+		return c.probe(ctx, learned, wait)
+	}
+	return probes
+}
+
+// probe leaves out an address that only the cluster file still has, unless something answers there.
+func (c *Client) probe(ctx context.Context, addresses []string, wait time.Duration) []Probe {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(wait, answerWait))
 	defer cancel()
-	probes := make([]Probe, len(c.config.Roots))
+	probes := make([]Probe, len(addresses))
 	var asked sync.WaitGroup
-	for i, address := range c.config.Roots {
+	for i, address := range addresses {
+		if address == "" {
+			continue
+		}
 		asked.Go(func() {
 			health, err := c.health(ctx, i, 0)
-			self := api.Root{ID: i + 1, State: api.RootMissing}
+			if err != nil && i >= wire.MaxRoots {
+				return
+			}
+			self := api.Root{ID: numberAt(i), State: api.RootMissing}
 			if err != nil {
 				self.Note = describeSilence(err)
 			}
@@ -198,5 +215,14 @@ func (c *Client) ProbeRoots(ctx context.Context, wait time.Duration) []Probe {
 		})
 	}
 	asked.Wait()
+	probes = slices.DeleteFunc(probes, func(p Probe) bool { return p.Root.ID == 0 })
+	for i := range probes { // only the others can say that a silent root is joining or leaving
+		for _, other := range probes {
+			if root := &probes[i].Root; root.State == api.RootMissing && other.Health.Ready {
+				seen := api.FindRoot(other.Health.Roots, root.ID)
+				root.Change, root.NonVoter = seen.Change, seen.NonVoter
+			}
+		}
+	}
 	return probes
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"time"
 
 	"wattlease/internal/config/cluster"
@@ -23,13 +24,23 @@ type Gateway struct {
 }
 
 // StartGateway serves until Close. Port 0 takes any free port.
-func StartGateway(port int, roots []string, ca *x509.CertPool) (*Gateway, error) {
+func StartGateway(port int, roots *cluster.Directory, ca *x509.CertPool) (*Gateway, error) {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 	if err != nil {
 		return nil, fmt.Errorf("cannot serve the live page: %w; choose another port", err)
 	}
 	g := &Gateway{listener: listener, transport: client.NewTransport(ca)}
 	g.transport.TLSClientConfig.ServerName = cluster.ServerName
+	transport := client.Learning(g.transport, roots)
+	handler := Following(roots.Addresses, func(addresses []string) http.Handler { return proxies(addresses, transport) })
+	g.server = &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
+	go func() { _ = g.server.Serve(listener) }() // it returns only after Close
+	return g, nil
+}
+
+// proxies serves the page, and a path that leads to each root.
+func proxies(roots []string, transport http.RoundTripper) http.Handler {
+	roots = slices.DeleteFunc(slices.Clone(roots), func(address string) bool { return address == "" })
 	bases := make([]string, len(roots))
 	for i := range roots {
 		bases[i] = fmt.Sprintf("/root/%d", i+1)
@@ -37,7 +48,7 @@ func StartGateway(port int, roots []string, ca *x509.CertPool) (*Gateway, error)
 	mux := pageMux(bases, nil)
 	for i, address := range roots {
 		mux.Handle(bases[i]+"/v1/", http.StripPrefix(bases[i], &httputil.ReverseProxy{
-			Transport: g.transport,
+			Transport: transport,
 			Rewrite: func(r *httputil.ProxyRequest) {
 				r.SetURL(&url.URL{Scheme: "https", Host: address})
 				r.Out.URL.RawQuery = r.In.URL.RawQuery // whole, for the root to judge
@@ -47,9 +58,7 @@ func StartGateway(port int, roots []string, ca *x509.CertPool) (*Gateway, error)
 			},
 		}))
 	}
-	g.server = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go func() { _ = g.server.Serve(listener) }() // it returns only after Close
-	return g, nil
+	return mux
 }
 
 // URL is the page's address. With a token, opening it signs in: the token is in

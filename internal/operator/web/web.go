@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"wattlease/internal/operator/web/plot"
 )
@@ -19,13 +20,32 @@ var pageFiles embed.FS
 // are the host:port of all replicas: a page whose own root dies goes on with another,
 // so each lets the others' pages call it.
 func Handler(roots []string, api http.Handler) http.Handler {
-	origins := make([]string, len(roots))
-	for i, address := range roots {
-		origins[i] = "https://" + strings.ToLower(strings.TrimSuffix(address, ":443"))
+	var origins []string
+	for _, address := range roots {
+		if address != "" {
+			origins = append(origins, "https://"+strings.ToLower(strings.TrimSuffix(address, ":443")))
+		}
 	}
 	mux := pageMux(append([]string{""}, origins...), origins)
 	mux.Handle("/", allowOrigins(origins, api))
 	return mux
+}
+
+// Following returns a handler that is built again whenever the list of roots has changed.
+func Following(roots func() []string, build func(roots []string) http.Handler) http.Handler {
+	type built struct {
+		http.Handler
+		roots []string
+	}
+	var latest atomic.Pointer[built]
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		b, now := latest.Load(), roots()
+		if b == nil || !slices.Equal(b.roots, now) {
+			b = &built{build(now), now}
+			latest.Store(b)
+		}
+		b.ServeHTTP(w, r)
+	})
 }
 
 // pageMux serves the page's files. The page puts one of bases before each path of

@@ -9,6 +9,9 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
 )
 
 const (
@@ -30,23 +33,51 @@ func systemLookup(ctx context.Context, host string) ([]netip.Addr, error) {
 	return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 }
 
+// Directory keeps the list of roots.
+type Directory interface {
+	Addresses() []string // at most twice wire.MaxRoots, of which any may be empty
+	Version() wire.RootsVersion
+	Learn(list wire.RootList) (isNews bool)
+	Save() error
+}
+
+// knownRoots is where a loop's roots are.
+type knownRoots struct {
+	listed    []string
+	roots     []netip.AddrPort // in the same order
+	rootNames []rootName
+	endNames  context.CancelFunc // stops following those
+}
+
 // rootName is a root that is known by its host's name.
 type rootName struct {
-	index      int // into Config.Roots
+	index      int // into roots
 	host, port string
 	used       chan struct{} // holds a token if a root was sent something since the last lookup
 }
 
-// Roots returns the addresses of Config.Roots, for use on the loop's goroutine.
-// The loop updates this very slice as names resolve or move, so keep it and not a
-// copy. A root that has not been found has the zero address, which Send ignores.
+// Roots returns the roots' addresses, for use on the loop's goroutine. The loop updates this very slice as names
+// resolve or move and as roots come and go, so keep it and not a copy. Send ignores the zero addresses in it.
 func (l *Loop) Roots() []netip.AddrPort { return l.roots }
 
 func (l *Loop) parseRoots() error {
-	l.roots = make([]netip.AddrPort, len(l.config.Roots))
-	for i, root := range l.config.Roots {
-		if addr, err := netip.ParseAddrPort(root); err == nil {
-			l.roots[i] = addr
+	listed, places := l.config.Roots, len(l.config.Roots)
+	if l.config.Directory != nil {
+		listed, places = l.config.Directory.Addresses(), 2*wire.MaxRoots
+	}
+	l.listed, l.roots = make([]string, places), make([]netip.AddrPort, places)
+	return l.listRoots(listed)
+}
+
+// listRoots keeps the address of a name that has not changed.
+func (l *Loop) listRoots(listed []string) error {
+	l.rootNames = nil
+	for i, root := range append(slices.Clone(listed), make([]string, len(l.roots)-len(listed))...) {
+		addr, err := netip.ParseAddrPort(root)
+		if root != l.listed[i] {
+			l.listed[i], l.roots[i] = root, addr
+		}
+		if err == nil || root == "" {
 			continue
 		}
 		host, port, err := net.SplitHostPort(root)
@@ -58,15 +89,58 @@ func (l *Loop) parseRoots() error {
 	return nil
 }
 
+// learner takes the lists of roots out of a Handler's messages.
+type learner struct {
+	Handler
+	learn func(wire.RootList)
+}
+
+func (l learner) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.RootsForNode:
+		l.learn(m.List)
+	case *wire.RootsForManager:
+		l.learn(m.List)
+	default:
+		l.Handler.Receive(now, from, m)
+	}
+}
+
+func (l *Loop) learnRoots(ctx context.Context, list wire.RootList) {
+	directory, log := l.config.Directory, l.config.Log
+	if !directory.Learn(list) {
+		return
+	}
+	before := slices.Clone(l.listed)
+	if err := l.listRoots(directory.Addresses()); err != nil {
+		log.Warn("a root's address cannot be used", slog.Any("cause", err))
+	} else if !slices.Equal(before, l.listed) {
+		log.Info("the roots have changed", slog.Any("roots", list.Addresses))
+	}
+	l.endNames()
+	l.followNames(ctx, func() {})
+	go func() {
+		if err := directory.Save(); err != nil {
+			log.Warn("the list of roots cannot be kept, so put it in the cluster file before this process restarts", slog.Any("cause", err))
+		}
+	}()
+}
+
+// followNames calls tried once for each name, after its first lookup.
+func (l *Loop) followNames(ctx context.Context, tried func()) {
+	ctx, l.endNames = context.WithCancel(ctx)
+	for _, name := range l.rootNames {
+		go l.follow(ctx, name, sync.OnceFunc(tried))
+	}
+}
+
 // findRoots follows each name on a goroutine of its own, so that one which does
 // not resolve delays no other. They end with ctx.
 func (l *Loop) findRoots(ctx context.Context) {
 	starting, cancel := context.WithTimeout(ctx, startWait)
 	defer cancel()
 	tried := make(chan struct{}, len(l.rootNames))
-	for _, name := range l.rootNames {
-		go l.follow(ctx, name, sync.OnceFunc(func() { tried <- struct{}{} }))
-	}
+	l.followNames(ctx, func() { tried <- struct{}{} })
 	for range l.rootNames {
 		select {
 		case <-tried:
@@ -78,7 +152,7 @@ func (l *Loop) findRoots(ctx context.Context) {
 // follow keeps one root's address up to date. While lookups fail, the last
 // address stays in use.
 func (l *Loop) follow(ctx context.Context, name rootName, tried func()) {
-	log := l.config.Log.With(slog.Int("root", name.index+1), slog.String("name", name.host))
+	log := l.config.Log.With(slog.Int("root", name.index%wire.MaxRoots+1), slog.String("name", name.host))
 	var known netip.AddrPort
 	var failing bool
 	for gap := firstLookupGap; ; gap = min(2*gap, lastLookupGap) {
@@ -91,7 +165,11 @@ func (l *Loop) follow(ctx context.Context, name rootName, tried func()) {
 		case err == nil && (failing || addr != known):
 			log.Info("found a root", slog.Any("address", addr))
 			known = addr
-			_ = l.Post(ctx, func() { l.roots[name.index] = addr }) // fails only if the loop has ended
+			_ = l.Post(ctx, func() { // fails only if the loop has ended
+				if ctx.Err() == nil { // or the place may be another root's by now
+					l.roots[name.index] = addr
+				}
+			})
 		}
 		failing = err != nil
 		tried()
@@ -139,12 +217,25 @@ func (n rootName) await(ctx context.Context, gap time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// useRoots notes that a message is meant for a root.
-func (l *Loop) useRoots() {
+// useRoots notes that a message is meant for a root, and has it ask for any later list of them.
+func (l *Loop) useRoots(to netip.AddrPort, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Hello:
+		m.Roots = l.rootsQuery(to)
+	case *wire.Announce:
+		m.Roots = l.rootsQuery(to)
+	}
 	for _, name := range l.rootNames {
 		select {
 		case name.used <- struct{}{}:
 		default:
 		}
 	}
+}
+
+func (l *Loop) rootsQuery(to netip.AddrPort) wire.RootsQuery {
+	if l.config.Directory == nil || !to.IsValid() || !slices.Contains(l.roots, to) {
+		return wire.RootsQuery{}
+	}
+	return wire.RootsQuery{Asks: true, Has: l.config.Directory.Version()}
 }

@@ -189,8 +189,10 @@ func (c *codec) watts(w *power.Watts) {
 	}
 }
 
-func (c *codec) name(s *string) {
-	n := c.length(len(*s), MaxName)
+func (c *codec) name(s *string) { c.text(s, MaxName) }
+
+func (c *codec) text(s *string, limit int) {
+	n := c.length(len(*s), limit)
 	if !c.decoding {
 		c.buf = append(c.buf, *s...)
 		return

@@ -40,6 +40,8 @@ type Hello struct {
 
 	Version string // of its program, for people
 	Rules   Rules  // the newest that it knows
+
+	Roots RootsQuery
 }
 
 // Route implements Message.
@@ -57,6 +59,7 @@ func (m *Hello) fields(c *codec) {
 	m.Saved.fields(c)
 	c.name(&m.Version)
 	number(c, &m.Rules)
+	m.Roots.fields(c)
 }
 
 // Commit names an entry of the roots' log that has been saved.

@@ -36,6 +36,8 @@ const (
 	KindAnswers
 	KindHallSummary
 	KindHallOffer
+	KindRootsForNode
+	KindRootsForManager
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -44,7 +46,7 @@ func blanks() []Message {
 		KindAnnounce: &Announce{}, KindCall: &Call{}, KindReport: &Report{}, KindGrant: &Grant{},
 		KindHello: &Hello{}, KindWelcome: &Welcome{}, KindSummary: &Summary{}, KindOffer: &Offer{},
 		KindRevoke: &Revoke{}, KindRoster: &Roster{}, KindProgress: &Progress{}, KindReadings: &Readings{},
-		KindJobs: &Jobs{}, KindProbe: &Probe{},
+		KindJobs: &Jobs{}, KindProbe: &Probe{}, KindRootsForNode: &RootsForNode{}, KindRootsForManager: &RootsForManager{},
 		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
 		KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindQuestions: &Questions{}, KindAnswers: &Answers{},
 		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{}, KindLapses: &Lapses{},

@@ -25,3 +25,10 @@ func DeadHello(from, to, replicas int) Message {
 
 // Membership returns the latest in the replica's log.
 func (r *Replica) Membership() Membership { return r.membership() }
+
+// Has reports whether the message carries a Membership in which some replica has that role.
+func (m Message) Has(role Role) bool {
+	var log Replica
+	log.noteMemberships(m.raft.GetEntries())
+	return len(log.logged) > 0 && log.logged[len(log.logged)-1].with(role) != 0
+}

@@ -26,6 +26,10 @@ const (
 	Leaving       // it no longer counts
 )
 
+func (r Role) String() string {
+	return []string{"outside", "invited", "joining", "voter", "retiring", "leaving", "unknown"}[min(r, Leaving+1)]
+}
+
 // Votes reports whether a replica in this role counts in a majority.
 func (r Role) Votes() bool { return r == Voter || r == Retiring }
 

@@ -212,6 +212,7 @@ func TestConfigIsChecked(t *testing.T) {
 		"without itself":     {ID: 1, Replicas: 3, Without: []int{1}},
 		"without a majority": {ID: 1, Replicas: 3, Without: []int{2, 3}},
 	} {
+		config.Rand = newWorld(t, 1, 3).rand
 		if _, err := consensus.New(config, consensus.Stored{}, nil, nil); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want %q", config, err, want)
 		}

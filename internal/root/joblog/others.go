@@ -55,6 +55,12 @@ func (o *others) all() map[int]other {
 	return maps.Clone(o.roots)
 }
 
+func (o *others) forget(id int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.roots, id)
+}
+
 func (o *others) set(id int, root other) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -123,6 +129,9 @@ func (k *Keeper) Copying() (copying bool) {
 	return copying || !k.others.whole.Load()
 }
 
+// ErrRemoved, as the cause that ends a Copy, says that its roots have left the cluster and are to be waited for no more.
+var ErrRemoved = errors.New("the root has been removed")
+
 // Copy watches the other roots, and fetches from them what this one lacks, until ctx ends. It returns at once.
 func (k *Keeper) Copy(ctx context.Context, roots map[int]Fetch) {
 	for id := range roots {
@@ -130,11 +139,16 @@ func (k *Keeper) Copy(ctx context.Context, roots map[int]Fetch) {
 	}
 	for id, fetch := range roots {
 		var polled time.Time
-		go repeat(ctx, seekGap, func() {
-			if time.Since(polled) >= pollGap || k.wantsFrom(id) {
-				polled, _ = time.Now(), k.CopyFrom(id, fetch) // the next round tries again
+		go func() {
+			repeat(ctx, seekGap, func() {
+				if time.Since(polled) >= pollGap || k.wantsFrom(id) {
+					polled, _ = time.Now(), k.CopyFrom(id, fetch) // the next round tries again
+				}
+			})
+			if errors.Is(context.Cause(ctx), ErrRemoved) {
+				k.others.forget(id)
 			}
-		})
+		}()
 	}
 	go repeat(ctx, 3*seekGap, func() {
 		if k.Copying() {

@@ -24,6 +24,7 @@ type handler struct{ *Server }
 
 func (h handler) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	h.breathe(now)
+	h.answerRootsQuery(from, m)
 	h.root.Receive(now, from, m)
 }
 

@@ -1,6 +1,7 @@
 package rootd
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -48,7 +49,8 @@ func (s *Server) followMembers(status consensus.Status) {
 			s.links.Add(m.ID, m.Address)
 		}
 	}
-	if listed, own := status.Member(status.ID).Address, s.Find(status.ID).Address; listed != "" && listed != own && status.Committed.Addresses[status.ID-1] == listed && status.Phase() == consensus.Trusted {
+	heardOthers := slices.ContainsFunc(status.Replicas, func(m consensus.Member) bool { return m.Phase == consensus.Trusted })
+	if listed, own := status.Member(status.ID).Address, s.Find(status.ID).Address; listed != "" && listed != own && heardOthers {
 		s.stop(removedError{fmt.Errorf("root %d was added at %s, not at %s: correct the cluster file, or remove the root and add it again", status.ID, listed, own)})
 	}
 	if status.Removed {
@@ -83,11 +85,15 @@ func (s *Server) answerRootsQuery(from netip.AddrPort, m wire.Message) {
 // holdChanges keeps the voters as they are while this root copies records of jobs,
 // and while it leads and has yet to tell the agents of a new root. It runs until the root stops.
 func (s *Server) holdChanges() {
-	var told [wire.MaxRoots]string
+	var told [wire.MaxRoots]string // the list that the agents are taken to have
 	for held := true; s.pause(holdGap); {
 		status, addresses := s.Replicas(), s.Roots().Addresses
 		newcomer := slices.ContainsFunc(status.Replicas, func(m consensus.Member) bool { return m.Role < consensus.Voter })
-		if status.Leading && newcomer && told != addresses {
+		switch {
+		case status.Phase() != consensus.Trusted:
+		case !newcomer && (!status.Leading || told == [wire.MaxRoots]string{}):
+			told = addresses
+		case status.Leading && told != addresses:
 			s.post(func() { s.replica.Hold(true) })
 			s.askAgentsToLook()
 			told, held = addresses, true

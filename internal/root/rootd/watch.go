@@ -34,7 +34,7 @@ func (s *Server) Replicas() consensus.Status {
 func (s *Server) Find(id int) peers.Place { return s.links.Find(id) }
 
 // Changed returns a channel that is closed when Replicas next shows another
-// leader, phase or stalled disk. Get it before calling Replicas.
+// leader, set of roots, phase or stalled disk. Get it before calling Replicas.
 func (s *Server) Changed() <-chan struct{} {
 	s.watch.Lock()
 	defer s.watch.Unlock()
@@ -43,8 +43,9 @@ func (s *Server) Changed() <-chan struct{} {
 
 func (s *Server) publish() {
 	old, status := s.watch.status, s.replica.Status() // only this goroutine writes it
-	changed := old.Leader != status.Leader || old.Leading != status.Leading ||
-		!slices.EqualFunc(old.Replicas, status.Replicas, func(a, b consensus.Member) bool { return a.Phase == b.Phase && a.Stalled == b.Stalled })
+	changed := old.Leader != status.Leader || old.Leading != status.Leading || old.Committed.Index != status.Committed.Index ||
+		!slices.EqualFunc(old.Replicas, status.Replicas, func(a, b consensus.Member) bool { return a.ID == b.ID && a.Phase == b.Phase && a.Stalled == b.Stalled })
+	s.followMembers(status)
 	s.watch.Lock()
 	s.watch.status = status
 	if changed {
@@ -72,14 +73,16 @@ func (s *Server) report(old, status consensus.Status) {
 	default:
 		log.Info("a root leads", "root", status.Leader, "term", status.Term)
 	}
-	if own := status.ID - 1; status.Replicas[own].Slow && old.Leading && !status.Leading {
+	if status.Member(status.ID).Slow && old.Leading && !status.Leading {
 		log.Warn("handed the lead to a root that the managers or the agents reach better; check this one's network")
 	}
 	if status.Stalled && !old.Stalled {
 		log.Error("the disk has stalled", "directory", s.config.DataDir)
 	}
-	for i, before := range old.Replicas {
-		if now := status.Replicas[i]; now.Phase != before.Phase {
+	for _, before := range old.Replicas {
+		if now := status.Member(before.ID); now.Role != before.Role {
+			log.Info("a root's role changed", "root", before.ID, "role", now.Role.String())
+		} else if now.Phase != before.Phase {
 			log.Info("a root's phase changed", "root", now.ID, "phase", now.Phase.String(), "disk", now.Disk.String())
 		}
 	}

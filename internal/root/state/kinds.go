@@ -16,7 +16,7 @@ type kindTable map[Kind]struct {
 }
 
 // kinds has every kind of request.
-var kinds = joinKinds(limitKinds, nodeKinds, circuitKinds, jobKinds, tokenKinds, eventKinds, hallKinds, tieKinds)
+var kinds = joinKinds(limitKinds, nodeKinds, circuitKinds, jobKinds, tokenKinds, rootKinds, eventKinds, hallKinds, tieKinds)
 
 func joinKinds(tables ...kindTable) kindTable {
 	all := kindTable{}

@@ -31,6 +31,8 @@ const (
 	maxDirectBytes = 64 << 10
 )
 
+var errSuperseded = errors.New("that machine has been removed, and another has its number")
+
 // link is one connection to another root, which it dials again when it breaks.
 type link struct {
 	*address
@@ -41,10 +43,11 @@ type link struct {
 	wake    chan struct{}
 
 	// Whoever holds writer may use these. The link's goroutine holds it while it writes.
-	writer sync.Mutex
-	conn   *tls.Conn // nil between connections
-	stream *stream
-	frames []byte
+	writer  sync.Mutex
+	conn    *tls.Conn // nil between connections
+	stream  *stream
+	frames  []byte
+	dialled string // the address that conn was made to
 
 	mu     sync.Mutex
 	queue  []consensus.Message
@@ -79,7 +82,7 @@ func (l *link) writeDirect() (done bool) {
 		return false
 	}
 	defer l.writer.Unlock()
-	if l.conn == nil || l.stream.raw == nil || len(l.stream.backlog) > 0 {
+	if l.conn == nil || l.stream.raw == nil || len(l.stream.backlog) > 0 || l.isSuperseded(l.dialled) {
 		return false
 	}
 	l.stream.rawWrites = true
@@ -136,6 +139,9 @@ func (l *link) wait(ctx context.Context) bool {
 func (l *link) reach(ctx context.Context) (conn *tls.Conn, stream *stream, err error) {
 	for _, addr := range l.candidates() {
 		if conn, stream, err = l.dial(ctx, addr); err == nil {
+			l.writer.Lock()
+			l.dialled = addr
+			l.writer.Unlock()
 			l.reached.Store(&Place{addr, conn.RemoteAddr().String()})
 			break
 		}
@@ -199,7 +205,9 @@ func (l *link) serve(ctx context.Context, conn *tls.Conn, stream *stream) (err e
 	l.conn, l.stream = conn, stream
 	for open := true; ; {
 		stream.rawWrites = false
-		if err = stream.catchUp(); err == nil {
+		if l.isSuperseded(l.dialled) {
+			err = errSuperseded
+		} else if err = stream.catchUp(); err == nil {
 			err = l.writeQueue()
 		}
 		if err != nil || !open {

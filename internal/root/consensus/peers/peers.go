@@ -40,13 +40,15 @@ const (
 // Config describes one root's links.
 type Config struct {
 	ID    int
-	Addrs []string // of all roots, by id; a name is looked up at every dial
+	Addrs []string // the cluster file's, by id; a name is looked up at every dial
 
 	// Certificate is the roots' own, which CA has signed for ServerName.
 	Certificate tls.Certificate
 	CA          *x509.CertPool
 	ServerName  string
 	Time        func() time.Time // at which certificates are verified
+
+	HostCertificate *tls.Certificate // if set, it is shown to clients that ask for another name than ServerName
 
 	Dial dial.Func // nil for the machine's own network
 	Log  *slog.Logger
@@ -83,7 +85,7 @@ func New(config Config) *Links {
 		config.Dial = dial.New(connectFor).DialContext
 	}
 	preface := fmt.Sprintf(prefaceFormat, config.ID, config.Addrs[config.ID-1])
-	for i, addr := range config.Addrs {
+	for i, addr := range slices.Concat(config.Addrs, make([]string, consensus.MaxReplicas-len(config.Addrs))) {
 		r := &route{address: address{listed: addr}}
 		start := func() *link {
 			link := &link{address: &r.address, dialer: config.Dial, preface: preface, tls: client, log: config.Log.With("root", i+1), wake: make(chan struct{}, 1)}
@@ -140,7 +142,13 @@ func (l *Links) Serve(server *http.Server, listener net.Listener, receiver Recei
 		NextProtos: []string{protocol}, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
 	}
 	server.TLSConfig = &tls.Config{
-		Certificates: certificates, MinVersion: tls.VersionTLS12,
+		MinVersion: tls.VersionTLS12,
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if l.config.HostCertificate != nil && hello.ServerName != l.config.ServerName {
+				return l.config.HostCertificate, nil
+			}
+			return &l.config.Certificate, nil
+		},
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (config *tls.Config, _ error) {
 			if slices.Contains(hello.SupportedProtos, protocol) {
 				config = mutual
@@ -170,7 +178,7 @@ func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
 		return err
 	}
 	caller := l.routes[id]
-	if caller != nil {
+	if caller != nil && !caller.isSuperseded(claimed) {
 		defer receiver.HungUp(id)
 	}
 	var frame []byte
@@ -185,6 +193,9 @@ func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
 		frame = slices.Grow(reuse(frame), size)[:size]
 		if _, err := io.ReadFull(from, frame); err != nil {
 			return err
+		}
+		if caller != nil && caller.isSuperseded(claimed) { // or it would displace that one, as a twin
+			return errSuperseded
 		}
 		if caller != nil {
 			caller.claimed.Store(&claimed) // at each message, since another machine may have called under that id meanwhile
