@@ -14,7 +14,7 @@ import (
 func (w *world) invite() *host {
 	w.t.Helper()
 	leader, _ := w.roles()
-	m, id, err := leader.run.WithAdded(fmt.Sprint("host-", w.now))
+	m, id, err := leader.run.WithAdded(fmt.Sprint("host-", w.rand.Uint32()))
 	if err != nil || leader.run.Change(m) != nil {
 		w.failf("cannot add a replica: %v", err)
 	}
