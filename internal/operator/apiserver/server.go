@@ -31,6 +31,8 @@ import (
 const heavyAtOnce = 2
 
 type server struct {
+	resizing sync.Mutex // held during a change of the roots
+
 	root *rootd.Server
 	log  *slog.Logger
 	api  huma.API
@@ -96,7 +98,8 @@ func start(root *rootd.Server) *server {
 }
 
 func (s *server) handler() http.Handler {
-	return s.admitted(web.Handler(s.root.Cluster().Roots, s.routes()))
+	routes := s.routes()
+	return s.admitted(web.Following(func() []string { return s.root.Roots().Addresses[:] }, func(roots []string) http.Handler { return web.Handler(roots, routes) }))
 }
 
 func (s *server) routes() http.Handler {
@@ -114,6 +117,7 @@ func (s *server) routes() http.Handler {
 	s.registerHealth()
 	s.registerReads()
 	s.registerChanges()
+	s.registerResizing()
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", operations)
@@ -128,6 +132,7 @@ func (s *server) routes() http.Handler {
 		r.Header.Set("Content-Type", "application/json")
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
+		s.tellOfRoots(w, r)
 		mux.ServeHTTP(w, r)
 	})
 }
