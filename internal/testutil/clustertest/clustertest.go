@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -98,9 +99,23 @@ func (c *Cluster) StartRoot(id int) {
 	c.check(err)
 	c.servers[id] = server
 	c.tb.Cleanup(func() {
-		c.check(server.Close())
+		if err := server.Close(); !server.Replicas().Removed {
+			c.check(err)
+		}
 		c.convoy.leave(id)
 	})
+}
+
+// AddRoot adds a root to the running cluster, and starts it. No other process is told of it.
+func (c *Cluster) AddRoot() {
+	file, address := *c.Config, FreeAddress(c.tb)
+	saved, err := c.Admin.AddRoot(c.tb.Context(), api.AddRoot{Address: address})
+	c.check(err)
+	id := saved.Root
+	file.Roots = slices.Concat(file.Roots, make([]string, max(id-len(file.Roots), 0)))
+	file.Roots[id-1] = address
+	c.Roots[id] = c.Host.Root(rootd.Config{Cluster: &file, ID: id, DataDir: c.tb.TempDir(), Handler: apiserver.Handler, Log: c.Log.Root(id)})
+	c.StartRoot(id)
 }
 
 // Server returns a root as it was last started.
@@ -164,10 +179,10 @@ func (c *Cluster) StartNodes() {
 	names, err := c.Config.NodeNames()
 	c.check(err)
 	c.run(func(ctx context.Context) error {
-		return managerd.Run(ctx, managerd.Config{ID: 1, Addr: anyPort, Secret: secret, Roots: c.Config.Roots, Network: c.Host.Network, Clock: c.Host.Clock})
+		return managerd.Run(ctx, managerd.Config{ID: 1, Addr: anyPort, Secret: secret, Directory: cluster.NewDirectory(c.Config.Roots), Network: c.Host.Network, Clock: c.Host.Clock})
 	})
 	for first := 0; first < Nodes; first += rackSize {
-		devices, agents := hardware.Config{Dir: c.Devices, Clock: c.Host.Clock}, agentd.Config{Addr: anyPort, Roots: c.Config.Roots, Network: c.Host.Network}
+		devices, agents := hardware.Config{Dir: c.Devices, Clock: c.Host.Clock}, agentd.Config{Addr: anyPort, Directory: cluster.NewDirectory(c.Config.Roots), Network: c.Host.Network}
 		demand := [...]power.Watts{Max, Min}[2*first/Nodes]
 		for _, name := range names[first : first+rackSize] {
 			devices.Nodes = append(devices.Nodes, hardware.Node{Name: name, Sheet: c.Config.Sheet(name), Demand: model.Steady(demand)})

@@ -1,0 +1,53 @@
+package apiserver_test
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/clustertest"
+)
+
+// The manager, the agents and the client are told only of the first three.
+func TestEveryRootIsExchangedWhileTheClusterRuns(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r, ctx := start(t), t.Context()
+		r.StartNodes()
+		r.want(1, r.AdminToken, "/v1/jobs/start", `{"id":"early","nodes":"n001"}`, http.StatusOK, "")
+		time.Sleep(3 * time.Second)
+		r.want(1, r.AdminToken, "/v1/jobs/end", `{"id":"early"}`, http.StatusOK, "")
+		r.want(1, r.AdminToken, "/v1/roots/remove", `{"id":2}`, http.StatusConflict, "add another first")
+		r.want(1, r.AdminToken, "/v1/roots/add", `{"address":"`+r.Config.Roots[1]+`"}`, http.StatusConflict, "root 2 is at")
+		r.want(1, r.AdminToken, "/v1/roots/add", `{"address":"127.0.0.9","dry_run":true}`, http.StatusOK, "add root 4 at 127.0.0.9:7400")
+		awaitRoots := func(count int) {
+			r.Await("the change to end", func(s api.Status) bool {
+				return len(s.Roots) == count && !slices.ContainsFunc(s.Roots, func(root api.Root) bool { return root.Change != "" })
+			})
+		}
+		for count := 4; count <= 6; count++ {
+			r.AddRoot()
+			awaitRoots(count)
+		}
+		for id := 1; id <= 3; id++ {
+			for range 2 { // the second is a retry
+				if _, err := r.Admin.RemoveRoot(ctx, api.RemoveRoot{Change: api.Change{RequestID: "once"}, ID: id}); err != nil {
+					t.Fatal(err)
+				}
+				awaitRoots(6 - id)
+			}
+			<-r.Server(id).Context().Done()
+		}
+		for range 50 {
+			if time.Sleep(200 * time.Millisecond); r.TrueDraw(1) < 63*clustertest.Max*9/10 {
+				t.Fatalf("the busy nodes have fallen to %v", r.TrueDraw(1))
+			}
+		}
+		r.want(5, r.AdminToken, "/v1/jobs/early", "", http.StatusOK, `"early"`)
+		r.StopRack(1)
+		time.Sleep(10 * time.Second)
+		r.StartRack(1)
+		r.Await("the agents to find the new roots", func(s api.Status) bool { return s.Answering == clustertest.Nodes })
+	})
+}
