@@ -195,10 +195,10 @@ func (r *ramp) inherit(now clock.Time, a wire.Allowance) {
 	r.inherited = a
 }
 
-// fall takes watts that an enclave's nodes have lost off the ramp. It takes no more than the ramp counts for the
-// enclave and its leaving nodes, because the root and a manager may each tell of the same fall.
+// fall takes watts that an enclave's nodes have lost off the ramp. It takes no more than the enclave and its leaving nodes hold, because
+// the root and a manager may each tell of the same fall. Its offer is no bound, as that may have been cut for another enclave's fall.
 func (e *enclave) fall(now clock.Time, watts power.Watts) {
-	watts = min(watts, max(e.whole().Offer()-e.lapsed, 0)+e.tenure.summary.Leaving)
+	watts = min(watts, max(e.whole().Held()-e.lapsed, 0)+e.tenure.summary.Leaving)
 	e.leader.ramp.lower(watts)
 	e.leader.ramp.falls.add(now, watts)
 }

@@ -117,7 +117,7 @@ func TestARampBoundsTheRiseAfterAnOutageOfAnyLength(t *testing.T) {
 		"of the managers": func(s *script) []*process { return processesOf(s.managers) },
 		"of the roots":    func(s *script) []*process { return processesOf(s.roots) },
 	} {
-		for outage := 2 * time.Second; outage < 5*time.Second; outage += 300 * time.Millisecond {
+		for outage := 2 * time.Second; outage < 5*time.Second; outage += 50 * time.Millisecond {
 			t.Run(name+" for "+outage.String(), func(t *testing.T) {
 				s := newScript(t, 3, 4000)
 				s.save(slowRamp)
