@@ -225,7 +225,7 @@ func (s *storm) loseDisk(*node) {
 			lost++
 		}
 	}
-	if lost <= len(s.roots)/2 {
+	if lost <= s.minority() {
 		s.takeDown(victim.self(), pick(s.world, time.Millisecond, s.duration()))
 		victim.disk, victim.diskLost = pick(s.world, consensus.Stored{}, victim.oldDisk), true
 		s.note("%s is left with a disk of %d entries", victim, victim.diskEnd())

@@ -63,7 +63,7 @@ func (s *storm) wipeRoots() {
 // loseMostDisks later leaves the roots with one disk, which has missed all that happens from now on.
 func (s *storm) loseMostDisks(*node) {
 	survivor := pick(s.world, s.roots...)
-	if !survivor.repaired() || !survivor.root.State().Created() {
+	if !survivor.repaired() || !survivor.root.State().Created() || survivor.replica.Status().Member(survivor.id).Role != consensus.Voter {
 		return
 	}
 	disk, mark, epoch := survivor.disk, survivor.mark, s.genesis.Epoch
