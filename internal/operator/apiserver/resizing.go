@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/config/cluster"
@@ -18,9 +17,6 @@ import (
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
 )
-
-// commitWait bounds the wait for a change of the roots to be saved.
-const commitWait = 5 * time.Second
 
 func (s *server) registerResizing() {
 	post(s, "/v1/roots/add", state.AddRoot, "Add a root, which votes once it has caught up", admins, func(in *api.AddRoot, r *state.Request) {
