@@ -5,10 +5,10 @@
 . "$(dirname "$0")/../lib/lib.sh"; . "$(dirname "$0")/../lib/fallslib.sh"
 bg() { local name=$1; shift; CACHE_DIRECTORY=$D/cache-$name "$@" >>"$D/$name.log" 2>&1 & printf -v "PID_$name" %s $!; } # each must learn for itself
 admin() { echo "\$ wattlease $*"; local began=$(date +%s%3N); wl "$@" --cluster "$D/admin" || exit 1; echo "  [$(($(date +%s%3N) - began)) ms]"; }
-add() { admin root add "$NET.$2"; cp -a "$D/admin" "$D/c-$2"; bg "root$2" "$WL" root --id "$1" --data "$D/data-$2" --cluster "$D/c-$2"; sleep 1; admin root add "$NET.$2" | tee /dev/stderr | grep -q votes || exit 1; }
+add() { admin root add "$NET.$2"; cp -a "$D/admin" "$D/c-$2"; bg "root$2" "$WL" root --id "$1" --data "$D/data-$2" --cluster "$D/c-$2"; sleep 1; admin root add "$NET.$2" | grep -A3 votes || exit 1; }
 remove() { local v=PID_root$1; admin root remove "$1"; wait "${!v}"; (($? == 10)) || exit 1; rm -r "$D/data-$1"; }
 machine; mkdir "$D/admin"; cp -a "$D"/c/{cluster.yaml,ca.*,admin.token,roots} "$D/admin"; rm "$D"/admin/roots/mark-*
-wl job start early 'n[0001-0008]'; sleep 1; wl job start late 'n[0001-0008]'; sleep 2
+wl job start early 'n[0001-0008]'; sleep 1; wl job end early; sleep 2
 ! wl root remove 3 || exit 1
 add 4 4; rm "$D/admin/ca.key"; add 5 5; wl root list
 curl -fsS --cacert "$D/c/ca.pem" "https://$NET.4:7400/readyz" && curl -fsS --cacert "$D/admin/ca.pem" "https://$NET.5:7400/readyz" || exit 1

@@ -69,7 +69,7 @@ func (r rig) send(root int, token, method, path string, body io.Reader) (status 
 }
 
 func (r rig) open(root int, token, method, path string, body io.Reader) *http.Response {
-	request := must(http.NewRequestWithContext(r.t.Context(), method, "https://"+r.Config.Roots[root-1]+path, body))
+	request := must(http.NewRequestWithContext(r.t.Context(), method, "https://"+r.Roots[root].Cluster.Roots[root-1]+path, body))
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)

@@ -26,7 +26,7 @@ func answerOf(id int, states ...string) client.Probe {
 
 func TestRootIsReplacedOnlyBesideAWorkingMajority(t *testing.T) {
 	const leader, follower, recovering, missing = api.RootLeader, api.RootFollower, api.RootRecovering, api.RootMissing
-	silent := client.Probe{Root: api.Root{State: missing}}
+	silent := client.Probe{Root: api.Root{ID: 3, State: missing}}
 	seenByBoth := func(states ...string) []client.Probe {
 		return []client.Probe{answerOf(1, states...), answerOf(2, states...), silent}
 	}
