@@ -148,12 +148,19 @@ func (r *Replica) updateView() {
 	}
 }
 
-// wasRemoved reports whether this replica has had a part in the cluster, and a committed entry has ended that.
+// wasRemoved reports whether this replica has had a part in the cluster, and most voters say that a committed
+// entry has ended that. One alone may lag, and not know that the replica has been added.
 func (r *Replica) wasRemoved() bool {
-	return r.lineage != 0 && r.view.Role(r.config.ID) == Outside && slices.ContainsFunc(r.peers, func(p *peer) bool {
-		committed := p.report.Committed
-		return p.membership == r.view && r.last().before(committed.position()) && committed.Index >= r.view.Index
-	})
+	if r.lineage == 0 || r.view.Role(r.config.ID) != Outside {
+		return false
+	}
+	agreeing := 0
+	for _, p := range r.voters {
+		if p.membership == r.view && p.report.Committed.Index >= r.view.Index {
+			agreeing++
+		}
+	}
+	return agreeing > len(r.voters)/2
 }
 
 // confState returns the log's latest Membership as raft takes it.
