@@ -129,7 +129,7 @@ func (k *Keeper) Copying() (copying bool) {
 	return copying || !k.others.whole.Load()
 }
 
-// ErrRemoved, as the cause that ends a Copy, says that its roots have left the cluster and are to be waited for no more.
+// ErrRemoved is the cause that ends a Copy whose roots have left the cluster and are to be waited for no more.
 var ErrRemoved = errors.New("the root has been removed")
 
 // Copy watches the other roots, and fetches from them what this one lacks, until ctx ends. It returns at once.

@@ -8,8 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"sync"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 
