@@ -44,7 +44,7 @@ func TestEveryRootIsExchangedWhileTheClusterRuns(t *testing.T) {
 				t.Fatalf("the busy nodes have fallen to %v", r.TrueDraw(1))
 			}
 		}
-		r.want(5, r.AdminToken, "/v1/jobs/early", "", http.StatusOK, `"early"`)
+		r.want(5, r.AdminToken, "/v1/job?id=early", "", http.StatusOK, `"early"`)
 		r.StopRack(1)
 		time.Sleep(10 * time.Second)
 		r.StartRack(1)

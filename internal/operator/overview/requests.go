@@ -16,7 +16,7 @@ import (
 // Describe puts a request into words.
 func Describe(r *state.Request) string {
 	switch r.Kind {
-	case state.Elected, state.TookOver, state.Fell, state.Returned:
+	case state.Elected, state.TookOver, state.Fell, state.Returned, state.Contact:
 		return r.Title
 	case state.SetCap:
 		return fmt.Sprintf("set the cap to %v%s", r.Watts, describeRamp(r.Ramp))
@@ -39,12 +39,16 @@ func Describe(r *state.Request) string {
 		return "date the runs of jobs"
 	case state.AddToken:
 		return fmt.Sprintf("create the %s token %s%s", r.Account.Role, r.Account.Name, describeExpiry(r.Account))
+	case state.AddRoot:
+		return fmt.Sprintf("add root %s at %s", r.Name, r.To)
+	case state.RemoveRoot:
+		return "remove root " + r.Name
 	case state.ConfirmTokens:
 		return "confirm the tokens and keys after a recovery"
 	case state.RevokeToken:
 		return "revoke the token " + r.Name
 	}
-	return cmp.Or(describeNodesRequest(r), describeWiring(r), describeScheduling(r), string(r.Kind))
+	return cmp.Or(describeNodesRequest(r), describeWiring(r), describeScheduling(r), describeHallRequest(r), string(r.Kind))
 }
 
 // describeNodesRequest returns "" for a request that is not about nodes or enclaves.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/seal"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -51,7 +52,8 @@ type knownRoots struct {
 
 // rootName is a root that is known by its host's name.
 type rootName struct {
-	index      int // into roots
+	index      int // into its list
+	found      *netip.AddrPort
 	host, port string
 	used       chan struct{} // holds a token if a root was sent something since the last lookup
 }
@@ -84,7 +86,7 @@ func (l *Loop) listRoots(listed []string) error {
 		if err != nil {
 			return err
 		}
-		l.rootNames = append(l.rootNames, rootName{i, host, port, make(chan struct{}, 1)})
+		l.rootNames = append(l.rootNames, rootName{i, &l.roots[i], host, port, make(chan struct{}, 1)})
 	}
 	return nil
 }
@@ -134,6 +136,18 @@ func (l *Loop) followNames(ctx context.Context, tried func()) {
 	}
 }
 
+// UseSite is for a hall's root, whose own roots are its site's. It must be called on the loop's goroutine.
+// It takes the hall's key and the site's addresses, follows those until ctx ends, and returns Roots.
+func (l *Loop) UseSite(ctx context.Context, key seal.Key, roots []string) []netip.AddrPort {
+	l.config.Sealer.UseSiteKey(key)
+	l.config.Roots = roots
+	if err := l.parseRoots(); err != nil {
+		l.config.Log.Warn("an address of the site cannot be used", slog.Any("cause", err))
+	}
+	l.followNames(ctx, func() {})
+	return l.roots
+}
+
 // findRoots follows each name on a goroutine of its own, so that one which does
 // not resolve delays no other. They end with ctx.
 func (l *Loop) findRoots(ctx context.Context) {
@@ -167,7 +181,7 @@ func (l *Loop) follow(ctx context.Context, name rootName, tried func()) {
 			known = addr
 			_ = l.Post(ctx, func() { // fails only if the loop has ended
 				if ctx.Err() == nil { // or the place may be another root's by now
-					l.roots[name.index] = addr
+					*name.found = addr
 				}
 			})
 		}

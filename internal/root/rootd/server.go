@@ -69,6 +69,8 @@ type Config struct {
 	// Disposable is for the lab, which makes a new cluster from one directory for
 	// every run. Its creation is not noted there.
 	Disposable bool
+	// EnclavesBefore is as in state.Genesis. The lab numbers enclaves across its halls.
+	EnclavesBefore int
 
 	// Without lists roots that need not be waited for; see consensus.Config.
 	Without []int
@@ -125,6 +127,7 @@ type Server struct {
 	root      *root.Root
 	breathed  clock.Time // when the replica last had a chance to send heartbeats
 	sends     int        // counts the root's messages
+	site      siteLink
 	mayCreate bool
 	founding  atomic.Bool // it must create a cluster, and does not know yet that all the other roots would too
 
@@ -135,8 +138,9 @@ type Server struct {
 
 	created chan struct{} // closed once this root has applied the cluster's first entry
 
-	watch watch
-	close func() error
+	directory directory
+	watch     watch
+	close     func() error
 }
 
 // errClosed is the cause with which Close stops a server.
@@ -147,6 +151,9 @@ var errClosed = errors.New("the root was closed")
 func Start(config Config) (*Server, error) {
 	if n := len(config.Cluster.Roots); config.ID < 1 || config.ID > n {
 		return nil, fmt.Errorf("there is no root %d: %s lists roots 1 to %d", config.ID, config.Cluster.File(), n)
+	}
+	if config.Cluster.Roots[config.ID-1] == "" {
+		return nil, removedError{fmt.Errorf("there is no root %d: %s has no address in its place", config.ID, config.Cluster.File())}
 	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.Clock == nil {
@@ -196,6 +203,7 @@ func (s *Server) start() error {
 	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
 	s.work.Go(s.followAdmin)
+	s.work.Go(s.holdChanges)
 	if s.config.notesCreation() {
 		s.work.Go(s.noteCreation)
 	}

@@ -28,10 +28,7 @@ type pulse struct {
 
 // startPulse returns once info has this machine's time zero.
 func (r *run) startPulse(ctx context.Context, info *part.Info) (*pulse, error) {
-	secret, err := r.cluster.ManagerSecret()
-	if err != nil {
-		return nil, err
-	}
+	secret := r.groups[0].secret
 	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(r.layout.LabAddr(r.machine)))
 	if err != nil {
 		return nil, fmt.Errorf("%w; is this machine number %d in the list, and is no other lab running on it?", err, r.machine+1)

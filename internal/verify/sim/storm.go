@@ -27,6 +27,7 @@ type storm struct {
 	backups    [][]byte
 	rearranged bool // machines were changed or the roots restored, so some may have to be found
 	recovered  bool // the roots were restored, or a loss was accepted
+	resizing   bool // roots are removed and added
 	repairing  bool // the operator's repairs have begun
 	mix
 }
@@ -118,6 +119,7 @@ func (s *storm) runDrawnKind(seed uint64) {
 	case drawsCopy(seed):
 		s.runStormWithCopy()
 	default:
+		s.drawResizing(seed)
 		s.runStorm()
 	}
 }

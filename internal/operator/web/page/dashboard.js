@@ -6,6 +6,7 @@ import { CircuitTree } from "./circuits.js";
 import { Detail } from "./detail.js";
 import { byId, setText } from "./dom.js";
 import { Feed } from "./feed.js";
+import { showHalls } from "./halls.js";
 import { loadHistory } from "./history.js";
 import { showJobs } from "./jobs.js";
 import { changedLimit, removedLimit } from "./limitform.js";
@@ -56,11 +57,13 @@ export function startDashboard(client, mayChange, onError) {
     const first = !status;
     status = /** @type {import("./types").Status} */ (await client.call("/v1/status"));
     showStatus(status);
+    showHalls(status);
     showSchedule(status, dialog && { change: (l) => dialog.open(changedLimit(l)), remove: (l) => dialog.open(removedLimit(l)) });
     compareNoticeWith(status);
     dialog?.offerCap(status);
     circuitFeed.everyMs = 1000 * Math.max(2, status.circuits / CIRCUITS_A_SECOND);
     mapFeed.everyMs = 1000 * Math.max(2, status.nodes / NODES_A_SECOND);
+    if (status.is_site) feeds = feeds.filter((feed) => !["map", "details", "jobs", "usage"].includes(feed.name));
     if (first) feeds.slice(1).forEach((feed) => feed.refresh());
     return status.time;
   }, onError);
@@ -90,7 +93,7 @@ export function startDashboard(client, mayChange, onError) {
   const pastFeed = new Feed("past draw", 30000, () => pastChart.load(client), onError);
   byId("span").addEventListener("change", () => pastFeed.refresh());
   offerSearch(client, (id) => selectBelow(id, "job"));
-  const feeds = [
+  let feeds = [
     statusFeed,
     mapFeed,
     circuitFeed,
