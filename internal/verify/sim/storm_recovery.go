@@ -118,7 +118,7 @@ func (w *world) lossEntry(namedCap uint64) []byte {
 // goOnFrom has the committed log begin again at an accepted loss, from the state of the first
 // root that applies it.
 func (w *world) goOnFrom(r *rootProcess, index uint64) {
-	kept, err := state.Restore(r.root.State().Snapshot())
+	kept, err := state.Restore(r.root.Snapshot()()) // its State may still be some entries behind
 	if err != nil {
 		panic(err) // the snapshot is the simulator's own
 	}
