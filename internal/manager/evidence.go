@@ -45,6 +45,14 @@ func (ev *evidence) since() uint64 {
 	return ev.cuts[0].renewal
 }
 
+// raiseTo follows a node that has been raised since some of its cuts. Its sensor will never show those, and under
+// a ceiling that keeps falling it is never within its newest bound either.
+func (ev *evidence) raiseTo(bound power.Watts) {
+	for i := range ev.cuts {
+		ev.cuts[i].bound = max(ev.cuts[i].bound, bound)
+	}
+}
+
 // hear takes in a report, and the node's bound by it.
 func (ev *evidence) hear(now clock.Time, r *wire.Report, newest cut) {
 	ev.above, ev.heard = r.Above, now
@@ -66,6 +74,9 @@ func (ev *evidence) hear(now clock.Time, r *wire.Report, newest cut) {
 func (n *member) hearEvidence(now clock.Time, r *wire.Report) {
 	e, doubted := n.enclave, n.evidence.above > 0
 	newest := cut{renewal: e.manager.renewals.Next(), bound: n.Floor + r.Holding}
+	if !n.FloorPending { // or Holding may count from another floor
+		n.evidence.raiseTo(newest.bound)
+	}
 	if n.evidence.heard == 0 && n.lease.Inherited() { // the cut is a predecessor's, of any age
 		newest.renewal = 1
 	}
