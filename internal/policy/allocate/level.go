@@ -49,12 +49,13 @@ func (p *Pool) Hurry(now clock.Time) {
 // leaves its budget unused or overdrawn. The root will most likely change the budget, and each node
 // that had been moved meanwhile would be written twice.
 func (p *Pool) choose(now clock.Time) water.Level {
+	p.trials = p.trials[:0]
 	if !p.shared {
 		return p.alone()
 	}
 	root := min(p.root, p.ceiling)
 	l := p.prefer(root, p.fill(min(p.level, root), min(max(p.level, root), p.ceiling)))
-	unused := p.budget - p.Taken(l)
+	unused := p.budget - p.try(l)
 	if unused >= 0 && (unused <= p.slackAt(l) || l == p.ceiling) {
 		p.waitUntil = 0
 		return l
@@ -71,7 +72,7 @@ func (p *Pool) choose(now clock.Time) water.Level {
 
 // alone returns the level at which the pool comes nearest to taking its budget.
 func (p *Pool) alone() water.Level {
-	if p.Taken(p.ceiling) <= p.budget {
+	if p.try(p.ceiling) <= p.budget {
 		return p.ceiling
 	}
 	l := p.fill(0, p.ceiling)
@@ -83,7 +84,7 @@ func (p *Pool) alone() water.Level {
 
 // fill looks from low to high, and keeps the present level if that will do.
 func (p *Pool) fill(low, high water.Level) water.Level {
-	return fill(min(max(p.level, low), high), low, high, p.budget, p.slackAt, p.Taken)
+	return fill(min(max(p.level, low), high), low, high, p.budget, p.slackAt, p.try)
 }
 
 // slackAt allows for one node's step once all wants are met, or no level might do.
@@ -101,8 +102,25 @@ func (p *Pool) prefer(better, l water.Level) water.Level {
 	if l == better {
 		return l
 	}
-	if taken := p.Taken(better); taken <= p.budget && taken >= p.Taken(l) {
+	if taken := p.try(better); taken <= p.budget && taken >= p.try(l) {
 		return better
 	}
 	return l
+}
+
+// trial is what a pool would take at a level.
+type trial struct {
+	level water.Level
+	taken power.Watts
+}
+
+// try is Taken, but walks the nodes only once for each level in one choice.
+func (p *Pool) try(l water.Level) power.Watts {
+	for _, t := range p.trials {
+		if t.level == l {
+			return t.taken
+		}
+	}
+	p.trials = append(p.trials, trial{l, p.Taken(l)})
+	return p.trials[len(p.trials)-1].taken
 }

@@ -51,6 +51,7 @@ type Pool struct {
 	aligned  water.Level // where it last stood still; 0 if that is far off
 	stepless bool        // only while it is being aligned
 	needs    []need
+	trials   []trial     // since it last began to choose a level
 	nodes    int         // with those of the inner pools
 	taken    power.Watts // by needs, at level
 	spans    power.Watts // of needs, and of the inner pools'
