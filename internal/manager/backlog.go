@@ -52,6 +52,7 @@ func (e *enclave) queue(now clock.Time) {
 func (e *enclave) serve(now clock.Time) {
 	e.queued, e.worth = 0, 0
 	for n := range e.among(e.unsent) {
+		n.warm()
 		n.serve(now)
 	}
 }

@@ -65,7 +65,7 @@ func (m *Manager) senderOf(now clock.Time, from netip.AddrPort, r *wire.Report) 
 			m.out.Send(from, &wire.Probe{Node: r.Node, Serial: r.Serial})
 		}
 	}
-	switch n := m.members[r.Node]; {
+	switch n := m.memberOf(r); {
 	case n == nil:
 	case !n.lease.Accepts(r):
 		if from == n.listed {

@@ -222,3 +222,12 @@ func (m *Manager) forget(n *member) {
 		delete(m.members, n.Node)
 	}
 }
+
+// memberOf returns the member that a report names, or nil.
+func (m *Manager) memberOf(r *wire.Report) *member {
+	n := m.members[r.Node]
+	if n != nil {
+		n.warm()
+	}
+	return n
+}

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/manager/grants"
 	"wattlease/internal/protocol/lease"
@@ -24,7 +25,7 @@ type member struct {
 	wire.Member
 	enclave     *enclave
 	rosterPlace int // -1 until the enclave has been renumbered
-	lease       *grants.Lease
+	lease       grants.Lease
 	sender
 	sensor
 	demand
@@ -35,6 +36,13 @@ type member struct {
 	resident  resident
 
 	tallies nodeTallies
+}
+
+// warm fetches the node's state from memory.
+func (n *member) warm() {
+	cache.Warm(n)
+	cache.WarmAll(n.limits)
+	n.lease.Warm()
 }
 
 // receive takes in a report of the node's agent.

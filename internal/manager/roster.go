@@ -86,7 +86,8 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 	// Both lists are in order of joining, so one walk matches them.
 	old, members := e.members, make([]*member, 0, len(listed))
 	leases := make([]*grants.Lease, 0, len(listed))
-	for _, m := range listed {
+	var newcomers []member // in one array, since passes take them in this order
+	for place, m := range listed {
 		for len(old) > 0 && (old[0].Node != m.Node || old[0].Joined != m.Joined) {
 			e.dismiss(old[0])
 			old = old[1:]
@@ -96,11 +97,15 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 			n, old = old[0], old[1:]
 			n.update(now, m)
 		} else {
-			n = e.admit(m)
+			if newcomers == nil { // all the rest are new too
+				newcomers = make([]member, len(listed)-place)
+			}
+			n, newcomers = &newcomers[0], newcomers[1:]
+			e.admit(n, m)
 			n.jobStarted = now
 		}
 		n.witness = len(members)%max(len(listed)/lease.Witnesses, 1) == 0
-		members, leases = append(members, n), append(leases, n.lease)
+		members, leases = append(members, n), append(leases, &n.lease)
 	}
 	for _, n := range old {
 		e.dismiss(n)
@@ -112,12 +117,11 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 	e.groupByJob()
 }
 
-func (e *enclave) admit(m wire.Member) *member {
-	n := &member{Member: m, listed: m.Addr, enclave: e, rosterPlace: -1, lease: e.grants.Admit(m)}
+func (e *enclave) admit(n *member, m wire.Member) {
+	*n = member{Member: m, listed: m.Addr, enclave: e, rosterPlace: -1, lease: e.grants.Admit(m)}
 	if other := e.manager.members[m.Node]; other == nil || other.lease.Fence().Less(n.lease.Fence()) {
 		e.manager.members[m.Node] = n
 	}
-	return n
 }
 
 // dismiss forgets a node that this manager has released.

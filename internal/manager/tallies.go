@@ -103,7 +103,10 @@ func (t *nodeTallies) agent(run uint64) *heardAgent {
 func (t *nodeTallies) addStopped(run uint64, tally *wire.Tally) {
 	const overlap = 50 // by how many milliseconds two agents' dates may differ
 	for _, agent := range t.agents {
-		if counts, _, _ := agent.within(tally.Span); agent.run != run && tally.Millis+counts.Millis <= tally.Until-tally.From+overlap {
+		if agent.run == run {
+			continue
+		}
+		if counts, _, _ := agent.within(tally.Span); tally.Millis+counts.Millis <= tally.Until-tally.From+overlap {
 			tally.Add(counts, 1)
 		}
 	}

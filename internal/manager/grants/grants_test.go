@@ -29,7 +29,7 @@ func newBench(nodes int, offer, inherited power.Watts) *bench {
 	b.confirm(offer)
 	var leases []*Lease
 	for i := range nodes {
-		leases = append(leases, b.Admit(wire.Member{Node: fmt.Sprint("n", i), Floor: 1200, Range: datasheet.Range{Min: 1200, Max: 3100}}))
+		leases = append(leases, new(b.Admit(wire.Member{Node: fmt.Sprint("n", i), Floor: 1200, Range: datasheet.Range{Min: 1200, Max: 3100}})))
 	}
 	b.SetRoster(1, leases)
 	return b

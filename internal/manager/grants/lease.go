@@ -1,6 +1,7 @@
 package grants
 
 import (
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
@@ -44,14 +45,21 @@ type Lease struct {
 	reprieves reprieves
 }
 
-// Admit returns the lease of a node that is new in the roster. Pass it to SetRoster.
-func (t *Tenure) Admit(m wire.Member) *Lease {
-	n := &Lease{tenure: t, terms: m, fence: t.name.Fence, stage: unheard}
+// Admit returns the lease of a node that is new in the roster. Pass it to SetRoster, and copy it no more.
+func (t *Tenure) Admit(m wire.Member) Lease {
+	n := Lease{tenure: t, terms: m, fence: t.name.Fence, stage: unheard}
 	n.fence.Revision = max(n.fence.Revision, m.Joined)
 	if n.Inherited() {
 		n.stage = unclaimed
 	}
 	return n
+}
+
+// Warm fetches the lease's lists from memory.
+func (n *Lease) Warm() {
+	n.account.Warm()
+	cache.WarmAll(n.limits)
+	cache.WarmAll(n.reprieves.given)
 }
 
 // SetTerms takes in a newer roster's line for the node.

@@ -14,6 +14,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 )
@@ -113,6 +114,12 @@ func (a *Account) Close() {
 	for len(a.ledgers) > 0 {
 		a.Leave(a.ledgers[0])
 	}
+}
+
+// Warm fetches the account's lists from memory.
+func (a *Account) Warm() {
+	cache.WarmAll(a.ledgers)
+	cache.WarmAll(a.steps)
 }
 
 // Inherit records what a predecessor left: the child may hold held until expiry,

@@ -65,7 +65,7 @@ func (c *child) nodes(ctx context.Context) error {
 	defer rack.Close()
 	agents.Rack = rack
 	agents.Hung = func(i int) bool {
-		until := nodes[i].HungUntil()
+		until := c.board.HungUntil(c.First + layout.Endpoint(i))
 		return until != 0 && fault.True.Now() < until
 	}
 	return agentd.Run(ctx, agents)
