@@ -41,6 +41,7 @@ type Manager struct {
 
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence
+	byHandle []*member          // those of members that have reported since it last changed
 	paged    grants.PagedOffers
 	pacer    pacer
 	lateness lateness
@@ -220,12 +221,19 @@ func (m *Manager) drop(e *enclave) {
 func (m *Manager) forget(n *member) {
 	if m.members[n.Node] == n {
 		delete(m.members, n.Node)
+		m.byHandle = m.byHandle[:0]
 	}
 }
 
 // memberOf returns the member that a report names, or nil.
 func (m *Manager) memberOf(r *wire.Report) *member {
-	n := m.members[r.Node]
+	for len(m.byHandle) <= int(r.Handle) {
+		m.byHandle = append(m.byHandle, nil)
+	}
+	if m.byHandle[r.Handle] == nil || r.Handle == 0 {
+		m.byHandle[r.Handle] = m.members[r.Node]
+	}
+	n := m.byHandle[r.Handle]
 	if n != nil {
 		n.warm()
 	}

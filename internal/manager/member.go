@@ -73,7 +73,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 			n.wake()
 		}
 	}
-	n.Addr, n.heardFrom, n.callGap = from, from, 0
+	n.Addr, n.heardFrom, n.handle, n.callGap = from, from, r.Handle, 0
 	n.draw, n.withheld = r.Draw+r.Withheld, r.Withheld
 	n.departing, n.excused, n.within = r.Departing, r.Excused, r.Within
 	n.followDelivery(now, r)

@@ -27,6 +27,7 @@ const (
 // sender decides when a node is sent a grant or a call. Its lease decides what a grant may say.
 type sender struct {
 	sent     sentGrant
+	handle   wire.Handle // of its last report
 	delivery delivery
 	asked    bool       // the node has asked for a grant, and has not had it
 	awaited  clock.Time // since when an acknowledgement has been due; 0 if none is
@@ -155,6 +156,7 @@ func (n *member) grant(now clock.Time) {
 	g.Ramped, g.Tight, g.Scarce = e.ramped(), e.tight, slices.ContainsFunc(n.limits, (*limit).isScarce)
 	g.Cause, g.AtMax, g.RootTicks = n.cause(), !wire.Throttled(n.lease.Most()-g.Headroom, n.Range.Span()), e.manager.rootTicks(now)
 	n.askInGrant(now, g)
+	g.Handle = n.handle
 	e.manager.out.Send(n.Addr, g)
 }
 

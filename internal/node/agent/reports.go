@@ -174,7 +174,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	a.sensorAwaited = a.sensorAwaited && a.report.Above > 0
 	fallUnheard := a.fell == now || a.grant.Anchor < a.fell // a grant names the newest report that has arrived
 	a.report = wire.Report{
-		Node: a.config.Node, Serial: a.config.Serial, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
+		Node: a.config.Node, Serial: a.config.Serial, Handle: a.grant.Handle, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
 		Draw: a.meter.draw, Belief: a.meter.gauge.Belief(), Renew: renew,
 		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: fallUnheard,

@@ -43,3 +43,14 @@ func TestAQuickTagCoversEveryByteAndIsGoodForOneKey(t *testing.T) {
 	expect(t, manager, data, nil)
 	expect(t, manager, data, ErrReplayed)
 }
+
+func TestAHandleStandsOnlyForTheKeyThatItCameWith(t *testing.T) {
+	manager, old, current := ForManager(secret, 1), node("a"), ForNodes(map[string]Key{"a": secret.NodeKey("a", 7)})
+	m, err := manager.Open(sealed(t, old, &wire.Report{Node: "a"}))
+	if err != nil || m.(*wire.Report).Handle == 0 {
+		t.Fatal(m, err)
+	}
+	handle := m.(*wire.Report).Handle
+	expect(t, old, sealed(t, manager, &wire.Grant{Node: "a", Handle: handle}), nil)
+	expect(t, current, sealed(t, manager, &wire.Grant{Node: "a", Serial: 7, Handle: handle}), nil)
+}

@@ -77,11 +77,12 @@ func (e VersionError) Error() string {
 // channel is the state kept for one key. Counting for each key, not for each
 // sender, keeps a receiver's window small however many others the sender has.
 type channel struct {
-	node  string // "" for a manager's key
-	key   Key
-	sent  uint64
-	quick quickTags
-	heard windows
+	node   string // "" for a manager's key
+	handle wire.Handle
+	key    Key
+	sent   uint64
+	quick  quickTags
+	heard  windows
 
 	// A node's keys each keep their own counters. If they shared them, a revoked key could
 	// push the valid one's messages out of the window.
@@ -96,6 +97,7 @@ type Sealer struct {
 	secret   *Key   // nil on a node
 	run      uint64
 	nodes    map[string]*channel
+	byHandle []*channel // the nodes'
 	managers map[uint32]*channel
 	site     *channel // nil unless this is a root of a hall
 	encoder  wire.Encoder
@@ -107,7 +109,7 @@ type Sealer struct {
 func ForNodes(keys map[string]Key) *Sealer {
 	s := newSealer(wire.RoleNode, nil)
 	for name, key := range keys {
-		s.nodes[name] = &channel{node: name, key: key}
+		s.keepNode(&channel{node: name, key: key})
 	}
 	return s
 }
@@ -140,7 +142,7 @@ func newSealer(role wire.Role, secret *Key) *Sealer {
 // Seal appends m to buf, sealed. It fails if m is too long, or is not this process's to send.
 func (s *Sealer) Seal(buf []byte, m wire.Message) ([]byte, error) {
 	route := m.Route()
-	c, known := channelOf(s, route, route.From, route.Node)
+	c, known := s.channelFor(route, m)
 	if c == nil || !route.SentBy(s.role) {
 		return buf, ErrMisaddressed
 	}
@@ -225,6 +227,9 @@ func (s *Sealer) Open(sealed []byte) (wire.Message, error) {
 	if !c.heard.of(run, limits).admit(counter) {
 		return nil, ErrReplayed
 	}
+	if handle := handleIn(m); handle != nil {
+		*handle = c.handle
+	}
 	c.quick.follow(m, isQuick(sealed))
 	return m, nil
 }
@@ -307,8 +312,7 @@ func channelOf[Name string | []byte](s *Sealer, r wire.Route, own wire.Role, nod
 
 func (s *Sealer) keep(r wire.Route, c *channel) {
 	if r.HasNode() {
-		c.other = s.nodes[c.node]
-		s.nodes[c.node] = c
+		s.keepNode(c)
 	} else {
 		s.managers[r.Manager] = c
 	}

@@ -13,6 +13,7 @@ import (
 type Grant struct {
 	Node         string
 	Serial       uint64
+	Handle       Handle
 	Run          uint64
 	Fence        lease.Fence
 	Seq          uint64

@@ -83,6 +83,10 @@ func (r Route) HasNode() bool {
 	return r.From == RoleNode || r.To == RoleNode || r.From == RoleHall || r.To == RoleHall
 }
 
+// Handle is one process's own number for a node's key, counted from 1, and is never sent. The process's sealer sets it in the
+// reports and grants that it opens. An answer that repeats it spares the search for a name among thousands; 0 has that search made.
+type Handle uint32
+
 // Message is a pointer to one of this package's message types.
 type Message interface {
 	Route() Route

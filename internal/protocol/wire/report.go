@@ -10,6 +10,7 @@ import (
 type Report struct {
 	Node         string
 	Serial       uint64
+	Handle       Handle
 	Run          uint64
 	Hardware     uint32 // datasheet.Hardware.Key
 	Fence        lease.Fence
