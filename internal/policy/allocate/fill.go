@@ -24,6 +24,12 @@ func fill(old, low, top water.Level, budget power.Watts, slackAt, taken func(wat
 	if unused >= 0 && unused <= slack {
 		return old
 	}
+	if unused > slack && budget-taken(top) >= slackAt(top)/2 {
+		return top
+	}
+	if unused < 0 && budget-taken(low) < 0 {
+		return low
+	}
 	// The shares' sum is nearly straight over a short way, so the first guesses follow the line through the last two trials.
 	// Where that fails, gallop away from the old level until the aim is bracketed, and then bisect.
 	high := top
@@ -50,7 +56,8 @@ func fill(old, low, top water.Level, budget power.Watts, slackAt, taken func(wat
 		}
 		stride *= 4
 		unused, slack = budget-taken(level), slackAt(level)
-		if unused >= slack*3/8 && unused <= slack*5/8 {
+		nearMiddle := unused >= slack*3/8 && unused <= slack*5/8
+		if nearMiddle || trials >= straightGuesses && unused >= 0 && unused <= slack { // a small pool's steps may pass over the middle
 			return level
 		}
 	}
