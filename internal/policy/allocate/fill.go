@@ -56,8 +56,7 @@ func fill(old, low, top water.Level, budget power.Watts, slackAt, taken func(wat
 		}
 		stride *= 4
 		unused, slack = budget-taken(level), slackAt(level)
-		nearMiddle := unused >= slack*3/8 && unused <= slack*5/8
-		if nearMiddle || trials >= straightGuesses && unused >= 0 && unused <= slack { // a small pool's steps may pass over the middle
+		if unused >= slack*3/8 && unused <= slack*5/8 {
 			return level
 		}
 	}

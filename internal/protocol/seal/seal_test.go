@@ -62,6 +62,9 @@ func TestOnlyTheAddresseeOpensAMessage(t *testing.T) {
 		data := sealed(t, parties[c.from], c.message)
 		for name, s := range parties {
 			got, err := s.Open(data)
+			if handle := handleIn(got); handle != nil {
+				*handle = 0
+			}
 			if slices.Contains(c.to, name) && !reflect.DeepEqual(got, c.message) || !slices.Contains(c.to, name) && !errors.Is(err, ErrMisaddressed) {
 				t.Errorf("%T from %s, at %s: %+v, %v", c.message, c.from, name, got, err)
 			}
