@@ -81,7 +81,16 @@ func (e *enclave) reseat() {
 		n.seat, n.stuck = n.limits[len(n.limits)-1].pool.Add(place, len(e.members), n.lease.Offer()), 0
 		n.setStuck(n.lease.Held()) // until a pass has given its seat a need
 	}
-	e.whole().pool.SetSteps(e.nodesPerAgent())
+	e.whole().pool.SetSteps(e.cheapness())
+}
+
+// fullLoad is how many nodes keep a manager so busy that a grant is dear even if it shares a datagram.
+const fullLoad = 5000
+
+// cheapness returns how many of the enclave's grants cost as much as one to a lone node. Its steps are that much finer, by the square root.
+func (e *enclave) cheapness() float64 {
+	idleness := max(fullLoad/float64(max(len(e.manager.members), 1)), 1)
+	return min(e.nodesPerAgent(), idleness*idleness)
 }
 
 func (e *enclave) nodesPerAgent() float64 {
