@@ -137,7 +137,7 @@ func (s *Server) load() (err error) {
 			c.Applied(current)
 		}
 	}
-	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Draws: s.draws.Hear, Date: date, Time: s.replica.Time, Admin: c.trustedAdmin(), Helper: helper{s}}, s.replica, outbox{s})
+	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Draws: s.draws.Hear, Date: date, Time: s.replica.Time, Site: s.reachSite, Admin: c.trustedAdmin(), Helper: helper{s}}, s.replica, outbox{s})
 	return s.replica.Start(s.root)
 }
 
