@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"time"
 
@@ -36,6 +37,7 @@ type Config struct {
 	Clock   clock.Clock
 	Filter  datagram.Filter
 	Network datagram.Network
+	Listen  func(network, address string) (net.Listener, error)
 }
 
 // Run serves as a manager until ctx ends.
@@ -55,7 +57,7 @@ func Run(ctx context.Context, config Config) error {
 	session := wire.Session{Manager: config.ID, Run: rand.Uint64() | 1}
 	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: loop.Roots()}, outbox{loop}), loop: loop, log: config.Log}
 	if config.Monitor != "" {
-		stop, err := serveMonitor(config.Monitor, loop, h)
+		stop, err := serveMonitor(config, loop, h)
 		if err != nil {
 			return err
 		}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
+	"net"
 	"net/http"
 	"net/netip"
 	"os/exec"
@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/datagram"
@@ -20,6 +21,7 @@ import (
 	"wattlease/internal/protocol/seal"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/testutil/installed"
+	"wattlease/internal/testutil/memnet"
 	"wattlease/internal/testutil/poll"
 )
 
@@ -39,10 +41,17 @@ func (l *leader) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	}
 }
 
-func call(t *testing.T, method, url string) (int, string) {
+// site is a manager under a root that does not lead yet, on a network in memory.
+type site struct {
+	network *memnet.Network
+	root    *leader
+	url     string // of the manager's monitor
+}
+
+func (s *site) call(t *testing.T, method, path string) (int, string) {
 	t.Helper()
-	request, _ := http.NewRequestWithContext(t.Context(), method, url, nil)
-	response, err := http.DefaultClient.Do(request)
+	request, _ := http.NewRequestWithContext(t.Context(), method, s.url+path, nil)
+	response, err := (&http.Transport{DialContext: s.network.Dial, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,58 +60,55 @@ func call(t *testing.T, method, url string) (int, string) {
 	return response.StatusCode, string(body)
 }
 
-// start runs a manager under a root that does not lead yet, and returns its monitor's URL.
-// That root's name resolves only at the second try, and the other's never does.
-func start(t *testing.T) (root *leader, url string) {
-	secret, loopback := seal.Key{1}, netip.MustParseAddrPort("127.0.0.1:0")
-	loop, err := datagram.Listen(datagram.Config{Addr: loopback, Sealer: seal.ForRoot(secret)})
+// start has the root's name resolve only at the second try, and another root's never.
+func start(t *testing.T) *site {
+	network, secret, now := memnet.New(), seal.Key{1}, memnet.NewClock()
+	loop, err := datagram.Listen(datagram.Config{Addr: network.FreeAddress(), Sealer: seal.ForRoot(secret), Network: network, Clock: now})
 	if err != nil {
 		t.Fatal(err)
 	}
-	root = &leader{Loop: loop}
-	monitor := make(chan string, 1)
-	log := slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
-		if a.Key == "url" {
-			monitor <- a.Value.String()
-		}
-		return a
-	}}))
 	var asked atomic.Bool
 	lookup := func(_ context.Context, host string) ([]netip.Addr, error) {
 		if host == "late" && asked.Swap(true) {
-			return []netip.Addr{loopback.Addr()}, nil
+			return []netip.Addr{loop.Addr().Addr()}, nil
 		}
 		return nil, errors.New("no such host")
 	}
+	monitor := network.FreeAddress()
+	s := &site{network, &leader{Loop: loop}, "http://" + monitor.String()}
 	var running sync.WaitGroup
-	running.Go(func() { _ = loop.Run(t.Context(), root) })
+	running.Go(func() { _ = loop.Run(t.Context(), s.root) })
 	running.Go(func() {
-		defer close(monitor)
 		config := Config{
-			ID: 1, Addr: loopback, Secret: secret, Monitor: loopback.String(), Log: log,
+			ID: 1, Addr: network.FreeAddress(), Secret: secret, Monitor: monitor.String(), Network: network, Clock: now,
 			Roots: []string{"gone:1", fmt.Sprint("late:", loop.Addr().Port())}, Lookup: lookup,
+			Listen: func(string, string) (net.Listener, error) { return network.Listen(monitor) },
 		}
 		if err := Run(t.Context(), config); err != nil {
 			t.Error(err)
 		}
 	})
-	t.Cleanup(func() { running.Wait(); loop.Close() })
-	return root, <-monitor
+	t.Cleanup(func() { running.Wait(); loop.Close(); network.Close() })
+	synctest.Wait()
+	return s
 }
 
 func TestHealthAndMetricsFollowTheManager(t *testing.T) {
-	root, url := start(t)
-	alive, _ := call(t, "GET", url+"/healthz")
-	ready, why := call(t, "GET", url+"/readyz")
-	posted, _ := call(t, "POST", url+"/metrics")
-	if alive != http.StatusOK || ready != http.StatusServiceUnavailable || !strings.Contains(why, "leader") || posted != http.StatusMethodNotAllowed {
-		t.Errorf("with no leader: healthz %d, readyz %d %q, POST %d", alive, ready, why, posted)
-	}
-	_ = root.Post(t.Context(), func() { root.elected = true })
-	if !poll.Until(func() bool { ready, _ = call(t, "GET", url+"/readyz"); return ready == http.StatusOK }) {
-		t.Fatal("the manager never became ready")
-	}
-	_, metrics := call(t, "GET", url+"/metrics")
+	var metrics string
+	synctest.Test(t, func(t *testing.T) {
+		s := start(t)
+		alive, _ := s.call(t, "GET", "/healthz")
+		ready, why := s.call(t, "GET", "/readyz")
+		posted, _ := s.call(t, "POST", "/metrics")
+		if alive != http.StatusOK || ready != http.StatusServiceUnavailable || !strings.Contains(why, "leader") || posted != http.StatusMethodNotAllowed {
+			t.Errorf("with no leader: healthz %d, readyz %d %q, POST %d", alive, ready, why, posted)
+		}
+		_ = s.root.Post(t.Context(), func() { s.root.elected = true })
+		if !poll.Until(func() bool { ready, _ = s.call(t, "GET", "/readyz"); return ready == http.StatusOK }) {
+			t.Fatal("the manager never became ready")
+		}
+		_, metrics = s.call(t, "GET", "/metrics")
+	})
 	for _, want := range []string{"wattlease_manager_has_leader 1", `wattlease_manager_dropped_datagrams_total{reason="misaddressed"}`} {
 		if !strings.Contains(metrics, want) {
 			t.Errorf("no %s in\n%s", want, metrics)

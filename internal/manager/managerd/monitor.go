@@ -23,8 +23,11 @@ type monitor struct {
 	handler *handler
 }
 
-func serveMonitor(address string, loop *datagram.Loop, h *handler) (stop func(), err error) {
-	listener, err := net.Listen("tcp", address)
+func serveMonitor(config Config, loop *datagram.Loop, h *handler) (stop func(), err error) {
+	if config.Listen == nil {
+		config.Listen = net.Listen
+	}
+	listener, err := config.Listen("tcp", config.Monitor)
 	if err != nil {
 		return nil, fmt.Errorf("serve metrics: %w", err)
 	}

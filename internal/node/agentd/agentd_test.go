@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -19,6 +20,7 @@ import (
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/seal"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/testutil/memnet"
 )
 
 var (
@@ -36,8 +38,27 @@ type party struct {
 func (p *party) Receive(_ clock.Time, from netip.AddrPort, m wire.Message) { p.receive(from, m) }
 func (p *party) Step(clock.Time) clock.Time                                { return clock.Never }
 
-func listen(t *testing.T, s *seal.Sealer) *party {
-	l, err := datagram.Listen(datagram.Config{Addr: loopback, Sealer: s})
+// host is what a test runs on. The zero value is the machine itself.
+type host struct {
+	network datagram.Network
+	clock   clock.Clock
+}
+
+func onVirtualTime(t *testing.T, test func(*testing.T, host)) {
+	synctest.Test(t, func(t *testing.T) { test(t, host{memnet.New(), memnet.NewClock()}) })
+}
+
+func (h host) rack(t *testing.T, dir string, nodes ...hardware.Node) *hardware.Rack {
+	rack, err := hardware.Open(hardware.Config{Dir: dir, Nodes: nodes, Clock: h.clock})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(rack.Close)
+	return rack
+}
+
+func (h host) listen(t *testing.T, s *seal.Sealer) *party {
+	l, err := datagram.Listen(datagram.Config{Addr: loopback, Sealer: s, Network: h.network, Clock: h.clock})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,14 +72,12 @@ func TestAGrantHasLandedWhenItIsAcknowledged(t *testing.T) {
 		sheet.Device, _ = datasheet.Named(name)
 		nodes := []hardware.Node{{Name: "a", Sheet: sheet, Demand: model.Steady(3000)}, {Name: "b", Sheet: sheet, Demand: model.Steady(3000)}}
 		t.Run("a rack of "+name, func(t *testing.T) {
-			dir := t.TempDir()
-			rack, err := hardware.Open(hardware.Config{Dir: dir, Nodes: nodes})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer rack.Close()
-			grantAndInspect(t, dir, Config{Rack: rack})
+			onVirtualTime(t, func(t *testing.T, h host) {
+				dir := t.TempDir()
+				h.grantAndInspect(t, dir, Config{Rack: h.rack(t, dir, nodes...)})
+			})
 		})
+		// Drivers keep the machine's own time. No outcome depends on how long they take.
 		t.Run("drivers of "+name, func(t *testing.T) {
 			dir := t.TempDir()
 			drivers, release, err := hardware.OpenDrivers(dir, nodes)
@@ -66,16 +85,16 @@ func TestAGrantHasLandedWhenItIsAcknowledged(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer release()
-			grantAndInspect(t, dir, Config{Drivers: drivers})
+			host{}.grantAndInspect(t, dir, Config{Drivers: drivers})
 		})
 	}
 }
 
 // grantAndInspect runs agents a and b, and reads their devices as they acknowledge a grant.
-func grantAndInspect(t *testing.T, dir string, config Config) {
+func (h host) grantAndInspect(t *testing.T, dir string, config Config) {
 	ctx, done := context.WithTimeout(t.Context(), 20*time.Second)
 	defer done()
-	root, manager := listen(t, seal.ForRoot(secret)), listen(t, seal.ForManager(secret, 1))
+	root, manager := h.listen(t, seal.ForRoot(secret)), h.listen(t, seal.ForManager(secret, 1))
 	root.receive = func(from netip.AddrPort, m wire.Message) {
 		call := &wire.Call{Node: m.Route().Node, Fence: fence, Root: root.Addr()}
 		_ = manager.Post(ctx, func() { manager.Send(from, call) })
@@ -99,7 +118,7 @@ func grantAndInspect(t *testing.T, dir string, config Config) {
 		go func() { _ = p.Run(ctx, p) }()
 	}
 	config.Nodes = []Node{{Name: "a", Key: secret.Node("a")}, {Name: "b", Key: secret.Node("b")}}
-	config.Addr = loopback
+	config.Addr, config.Network = loopback, h.network
 	config.Roots = []string{root.Addr().String()}
 	err := Run(ctx, config)
 	<-root.Stopped()
@@ -125,16 +144,14 @@ func TestAFailedWriteIsLoggedButNotEveryTime(t *testing.T) {
 }
 
 // Root 2 is not among the agent's roots, so only its probe can bring it an announcement.
-func TestARootsProbeIsAnswered(t *testing.T) {
+func TestARootsProbeIsAnswered(t *testing.T) { onVirtualTime(t, answerAProbe) }
+
+func answerAProbe(t *testing.T, h host) {
 	ctx, done := context.WithTimeout(t.Context(), 20*time.Second)
 	defer done()
 	sheet := datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}, Device: datasheet.Ideal}
-	rack, err := hardware.Open(hardware.Config{Dir: t.TempDir(), Nodes: []hardware.Node{{Name: "a", Sheet: sheet, Demand: model.Steady(3000)}}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer rack.Close()
-	first, second := listen(t, seal.ForRoot(secret)), listen(t, seal.ForRoot(secret))
+	rack := h.rack(t, t.TempDir(), hardware.Node{Name: "a", Sheet: sheet, Demand: model.Steady(3000)})
+	first, second := h.listen(t, seal.ForRoot(secret)), h.listen(t, seal.ForRoot(secret))
 	first.receive = func(from netip.AddrPort, _ wire.Message) {
 		_ = second.Post(ctx, func() { second.Send(from, &wire.Probe{Node: "a"}) })
 	}
@@ -146,7 +163,7 @@ func TestARootsProbeIsAnswered(t *testing.T) {
 	for _, p := range []*party{first, second} {
 		go func() { _ = p.Run(ctx, p) }()
 	}
-	err = Run(ctx, Config{Rack: rack, Nodes: []Node{{Name: "a", Key: secret.Node("a")}}, Addr: loopback, Roots: []string{first.Addr().String()}})
+	err := Run(ctx, Config{Network: h.network, Rack: rack, Nodes: []Node{{Name: "a", Key: secret.Node("a")}}, Addr: loopback, Roots: []string{first.Addr().String()}})
 	<-first.Stopped()
 	<-second.Stopped()
 	if err != nil || !answered {

@@ -64,7 +64,7 @@ type Host struct {
 // HostOf returns a test's host.
 func HostOf(tb testing.TB) Host {
 	if network := networkOf(tb); network != nil {
-		return Host{network, network.Dial, virtualClock{}}
+		return Host{network, network.Dial, memnet.Clock{Booted: virtualStart.Add(-time.Hour)}}
 	}
 	return Host{}
 }
@@ -87,8 +87,3 @@ func DialTLS(tb testing.TB, address string, config *tls.Config) (*tls.Conn, erro
 	secure := tls.Client(conn, config)
 	return secure, secure.Handshake()
 }
-
-// virtualClock is that of a machine which booted an hour before the test.
-type virtualClock struct{}
-
-func (virtualClock) Now() clock.Time { return clock.Time(time.Since(virtualStart) + time.Hour) }
