@@ -32,15 +32,20 @@ type backlog struct {
 type outbox struct {
 	unsent places      // the nodes that may be due a grant
 	queued clock.Time  // since when it has been in the backlog; 0 if it is not
-	worth  power.Watts // of serving it
+	worth  power.Watts // of serving it: the sum of its nodes'
 }
 
 // queue has the node served in its enclave's next turn.
 func (n *member) queue(now clock.Time) {
 	e, change := n.enclave, n.lease.Offer()-n.sent.headroom
 	e.unsent.add(n.rosterPlace)
-	e.worth += max(2*change, -change) // a raise counts double: it ends a loss, where a cut only makes room for one
+	n.setWorth(max(2*change, -change)) // a raise counts double: it ends a loss, where a cut only makes room for one
 	e.queue(now)
+}
+
+func (n *member) setWorth(worth power.Watts) {
+	n.enclave.worth += worth - n.worth
+	n.worth = worth
 }
 
 func (e *enclave) queue(now clock.Time) {
@@ -50,7 +55,7 @@ func (e *enclave) queue(now clock.Time) {
 }
 
 func (e *enclave) serve(now clock.Time) {
-	e.queued, e.worth = 0, 0
+	e.queued = 0
 	for n := range e.among(e.unsent) {
 		n.warm()
 		n.serve(now)

@@ -127,6 +127,7 @@ func (e *enclave) admit(n *member, m wire.Member) {
 // dismiss forgets a node that this manager has released.
 func (e *enclave) dismiss(n *member) {
 	n.lease.Dismiss()
+	n.setWorth(0)
 	e.manager.forget(n)
 }
 

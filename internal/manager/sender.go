@@ -28,6 +28,7 @@ const (
 type sender struct {
 	sent     sentGrant
 	handle   wire.Handle // of its last report
+	worth    power.Watts // of the change that waits in the backlog
 	delivery delivery
 	asked    bool       // the node has asked for a grant, and has not had it
 	awaited  clock.Time // since when an acknowledgement has been due; 0 if none is
@@ -81,6 +82,7 @@ func (n *member) serve(now clock.Time) {
 		e.unsent.remove(n.rosterPlace)
 	}
 	e.readings[n.rosterPlace] = n.reading(now)
+	n.setWorth(0)
 	n.resetAlarm(now)
 }
 
