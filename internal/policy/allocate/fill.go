@@ -13,9 +13,6 @@ const resolution = 1e-5
 // firstStride is how far from the old level the search looks first.
 const firstStride = 1e-3
 
-// straightGuesses is how many trials after that may follow a straight line.
-const straightGuesses = 3
-
 // fill returns a level from low to top at which taken leaves between nothing and
 // slack of the budget unused. It keeps the old level if that one does, so small
 // changes of wants move nobody else's watts. taken must not fall as the level rises.
@@ -24,29 +21,23 @@ func fill(old, low, top water.Level, budget power.Watts, slackAt, taken func(wat
 	if unused >= 0 && unused <= slack {
 		return old
 	}
-	if unused > slack && budget-taken(top) >= slackAt(top)/2 {
+	// A search that cannot reach the budget would creep up to its end, with a walk over the nodes for each step.
+	if unused > slack && budget-taken(top) > slackAt(top) {
 		return top
 	}
 	if unused < 0 && budget-taken(low) < 0 {
 		return low
 	}
-	// The shares' sum is nearly straight over a short way, so the first guesses follow the line through the last two trials.
-	// Where that fails, gallop away from the old level until the aim is bracketed, and then bisect.
+	// Gallop away from the old level until the aim is bracketed, then bisect.
 	high := top
 	level, stride := old, water.Level(firstStride)
-	before, unusedBefore := level, unused
-	for trials := 0; ; trials++ {
-		guess := level + (level-before)*water.Level(unused-slack/2)/water.Level(unusedBefore-unused)
-		before, unusedBefore = level, unused
+	for {
 		if unused >= slack/2 {
 			low = level
 			level = min(low+stride, (low+high)/2)
 		} else {
 			high = level
 			level = max(high-stride, (low+high)/2)
-		}
-		if trials <= straightGuesses && low < guess && guess < high && int(guess) == int(before) { // false if the two trials took the same
-			level = guess
 		}
 		if high-low < resolution {
 			if high == top && taken(top) <= budget {
