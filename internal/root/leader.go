@@ -1,7 +1,9 @@
 package root
 
 import (
+	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -18,9 +20,9 @@ import (
 // every handover between enclaves, and the second what only time brings, such as a lapse.
 const coalesce, sweep = 2 * time.Millisecond, 20 * time.Millisecond
 
-// pausePerPart spaces the steps that visit every line, for each part of a shared circuit. It is a few times what such a visit and its
-// offer take, so that the loop has time to read however many there are. A new limit does not wait for it.
-const pausePerPart = time.Microsecond
+// These space the steps that visit every line, for each enclave and each part of a shared circuit. They are a few times what such a visit and its
+// offer take, so that the loop is mostly free for whatever arrives, however many there are. A new limit does not wait for them.
+const pausePerEnclave, pausePerPart = 8 * time.Microsecond, time.Microsecond
 
 // leader is what a replica knows only while it leads. Its books hold the cap, and all the rest only advises them.
 type leader struct {
@@ -29,13 +31,14 @@ type leader struct {
 	fence lease.Fence
 	books *offers.Books
 
-	cap      budget
-	circuits circuits
-	dividing dividing
-	enclaves []*enclave // as in the state
-	byName   map[string]*enclave
-	rosters  rosters
-	barrier  uint64 // the newest confirmed
+	cap       budget
+	circuits  circuits
+	dividing  dividing
+	enclaves  []*enclave // as in the state
+	byManager []*enclave // the same; empty if they must be sorted anew
+	byName    map[string]*enclave
+	rosters   rosters
+	barrier   uint64 // the newest confirmed
 
 	placer  placement.Placer
 	next    batch
@@ -102,6 +105,7 @@ func (l *leader) sync() {
 	for _, e := range l.enclaves {
 		if l.books.Enclave(e.Name) != e.lease {
 			delete(l.byName, e.Name)
+			l.byManager = nil
 		}
 	}
 	l.enclaves, l.cap.lines = l.enclaves[:0], l.cap.lines[:0]
@@ -112,10 +116,10 @@ func (l *leader) sync() {
 			e = &enclave{Enclave: saved, leader: l, lease: l.books.Enclave(saved.Name)}
 			e.lines = []*line{{Line: e.lease.Whole(), budget: &l.cap, enclave: e}}
 			e.placed = placement.NewEnclave(placementSource{e})
-			l.byName[e.Name] = e
+			l.byName[e.Name], l.byManager = e, nil
 		}
 		if e.tenure.Fence.Revision != e.Fence {
-			e.tenure = tenure{Tenure: e.lease.Tenure()}
+			e.tenure, l.byManager = tenure{Tenure: e.lease.Tenure()}, nil
 			e.placed.BeginTenure()
 			l.rebalanceSoon()
 		}
@@ -199,10 +203,14 @@ func (l *leader) step(now clock.Time) clock.Time {
 	l.agents.ProbeMoves(now)
 	l.probeStrays(now)
 	l.agents.TestHearing(l.root.log.NewcomerElsewhere)
-	l.watchOverdrawn(now)
 	if now < l.rested {
-		return min(l.rested, l.bills.step(now, l))
+		next := l.rested
+		if !l.news && !l.dirty {
+			next = max(next, l.due)
+		}
+		return min(next, l.bills.step(now, l))
 	}
+	l.watchOverdrawn(now)
 	if l.dirty {
 		l.due = min(l.due, l.passed.Add(coalesce))
 	}
@@ -212,11 +220,11 @@ func (l *leader) step(now clock.Time) clock.Time {
 		l.rebalance(now)
 	}
 	if l.news {
-		l.news, l.rested = false, now.Add(time.Duration(l.circuits.sharedParts)*pausePerPart)
+		l.news, l.rested = false, now.Add(time.Duration(len(l.enclaves))*pausePerEnclave+time.Duration(l.circuits.sharedParts)*pausePerPart)
 		l.watchTime()
 		l.books.Raise()
 		l.propose(now)
-		for _, e := range l.enclaves {
+		for _, e := range l.inSendingOrder() {
 			l.due = min(l.due, e.serve(now))
 		}
 		if l.borrower != nil {
@@ -224,4 +232,12 @@ func (l *leader) step(now clock.Time) clock.Time {
 		}
 	}
 	return min(l.due, l.bills.step(now, l))
+}
+
+// inSendingOrder returns the enclaves manager by manager, so that each manager's offers share a datagram.
+func (l *leader) inSendingOrder() []*enclave {
+	if l.byManager == nil {
+		l.byManager = slices.SortedStableFunc(slices.Values(l.enclaves), func(a, b *enclave) int { return cmp.Compare(a.Manager.Manager, b.Manager.Manager) })
+	}
+	return l.byManager
 }
