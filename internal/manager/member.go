@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/manager/grants"
 	"wattlease/internal/protocol/lease"
@@ -24,7 +25,7 @@ type member struct {
 	wire.Member
 	enclave     *enclave
 	rosterPlace int // -1 until the enclave has been renumbered
-	lease       *grants.Lease
+	lease       grants.Lease
 	sender
 	sensor
 	demand
@@ -35,6 +36,13 @@ type member struct {
 	resident  resident
 
 	tallies nodeTallies
+}
+
+// warm fetches the node's state from memory.
+func (n *member) warm() {
+	cache.Warm(n)
+	cache.WarmAll(n.limits)
+	n.lease.Warm()
 }
 
 // receive takes in a report of the node's agent.
@@ -65,7 +73,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 			n.wake()
 		}
 	}
-	n.Addr, n.heardFrom, n.callGap = from, from, 0
+	n.Addr, n.heardFrom, n.handle, n.callGap = from, from, r.Handle, 0
 	n.draw, n.withheld = r.Draw+r.Withheld, r.Withheld
 	n.departing, n.excused, n.within = r.Departing, r.Excused, r.Within
 	n.followDelivery(now, r)
