@@ -48,7 +48,7 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	agents := agentd.Config{Roots: config.Roots, Log: newLog()}
+	agents := agentd.Config{Directory: config.Directory(), Log: newLog()}
 	if agents.Addr, err = listenAddr(c.Listen); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"time"
 
@@ -31,11 +32,14 @@ type Config struct {
 	Monitor string       // TCP address for metrics and health; "" for none
 	Log     *slog.Logger // nil for none
 
+	Directory datagram.Directory // if set, it takes the place of Roots, and follows their changes
+
 	// Only the lab and tests set these.
 	Lookup  datagram.Lookup
 	Clock   clock.Clock
 	Filter  datagram.Filter
 	Network datagram.Network
+	Listen  func(network, address string) (net.Listener, error)
 }
 
 // Run serves as a manager until ctx ends.
@@ -46,7 +50,7 @@ func Run(ctx context.Context, config Config) error {
 	loop, err := datagram.Listen(datagram.Config{
 		Addr: config.Addr, Sealer: seal.ForManager(config.Secret, config.ID),
 		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter, Network: config.Network,
-		Roots: config.Roots, Lookup: config.Lookup, WatchNeighbours: true, TurnGap: manager.TurnGap,
+		Roots: config.Roots, Directory: config.Directory, Lookup: config.Lookup, WatchNeighbours: true, TurnGap: manager.TurnGap,
 	})
 	if err != nil {
 		return err
@@ -55,7 +59,7 @@ func Run(ctx context.Context, config Config) error {
 	session := wire.Session{Manager: config.ID, Run: rand.Uint64() | 1}
 	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: loop.Roots()}, outbox{loop}), loop: loop, log: config.Log}
 	if config.Monitor != "" {
-		stop, err := serveMonitor(config.Monitor, loop, h)
+		stop, err := serveMonitor(config, loop, h)
 		if err != nil {
 			return err
 		}
