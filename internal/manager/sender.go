@@ -27,6 +27,8 @@ const (
 // sender decides when a node is sent a grant or a call. Its lease decides what a grant may say.
 type sender struct {
 	sent     sentGrant
+	handle   wire.Handle // of its last report
+	worth    power.Watts // of the change that waits in the backlog
 	delivery delivery
 	asked    bool       // the node has asked for a grant, and has not had it
 	awaited  clock.Time // since when an acknowledgement has been due; 0 if none is
@@ -80,6 +82,7 @@ func (n *member) serve(now clock.Time) {
 		e.unsent.remove(n.rosterPlace)
 	}
 	e.readings[n.rosterPlace] = n.reading(now)
+	n.setWorth(0)
 	n.resetAlarm(now)
 }
 
@@ -154,6 +157,7 @@ func (n *member) grant(now clock.Time) {
 	g.Want, g.Job, g.Pace, g.Witness, g.Moved = n.estimate.Shown(), n.jobTag(), pace, n.witness, n.Addr != n.listed
 	g.Cause, g.AtMax, g.Ramped = n.cause(), !wire.Throttled(n.lease.Most()-g.Headroom, n.Range.Span()), e.ramped()
 	n.askInGrant(now, g)
+	g.Handle = n.handle
 	e.manager.out.Send(n.Addr, g)
 }
 

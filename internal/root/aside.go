@@ -95,6 +95,11 @@ func (r *Root) Do(f func()) {
 	}
 }
 
+// Look calls f with the state, which it must not change. If f takes long, that is done later and on the Helper's goroutine.
+func (r *Root) Look(cost time.Duration, f func(*state.State)) {
+	r.enqueue(task{cost: func() time.Duration { return cost }, work: func() { f(r.state) }, then: func() {}})
+}
+
 func (r *Root) handsOver(cost time.Duration) bool {
 	return r.config.Helper != nil && r.aside.stepped && r.config.Helper.Takes(cost)
 }
@@ -185,7 +190,7 @@ func (r *Root) takeUpPostponed(now clock.Time) clock.Time {
 		}
 	}
 	// A call may ask who has been heard, so it waits for the messages.
-	for taken := 0; taken < postponedPerStep && len(a.calls) > 0 && len(a.messages) == 0; taken++ {
+	for taken := 0; taken < postponedPerStep && len(a.calls) > 0 && len(a.messages) == 0 && !r.behind(); taken++ {
 		shift(&a.calls)()
 	}
 	if len(a.calls)+len(a.messages) > 0 {

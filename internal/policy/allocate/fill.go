@@ -21,6 +21,13 @@ func fill(old, low, top water.Level, budget power.Watts, slackAt, taken func(wat
 	if unused >= 0 && unused <= slack {
 		return old
 	}
+	// A search that cannot reach the budget would creep up to its end, with a walk over the nodes for each step.
+	if unused > slack && budget-taken(top) > slackAt(top) {
+		return top
+	}
+	if unused < 0 && budget-taken(low) < 0 {
+		return low
+	}
 	// Gallop away from the old level until the aim is bracketed, then bisect.
 	high := top
 	level, stride := old, water.Level(firstStride)

@@ -28,6 +28,8 @@ type Announce struct {
 	Unmoved bool
 
 	Kept power.Watts // as Floor, of the settings that have no deadline; 0 for none
+
+	Roots RootsQuery
 }
 
 // Route implements Message.
@@ -48,6 +50,7 @@ func (m *Announce) fields(c *codec) {
 	number(c, &m.Doubted)
 	c.watts(&m.Kept)
 	number(c, &m.Hardware.Mode)
+	m.Roots.fields(c)
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.
@@ -57,6 +60,8 @@ type Probe struct {
 	Copy   bool   // another machine has its ID, so the run that Echo names is to take another
 	Echo   uint64 // comes back in the answer, to tell that from a late announcement
 	Epoch  uint64 // the Announce.Doubted that it answers, which is this root's epoch; otherwise 0
+
+	TellRoots bool // the roots have changed, so it is to announce itself to those that it knows, and not to the sender
 }
 
 // Route implements Message.
@@ -64,7 +69,7 @@ func (m *Probe) Route() Route { return Route{KindProbe, RoleRoot, RoleNode, m.No
 
 func (m *Probe) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	c.flags(&m.Copy)
+	c.flags(&m.Copy, &m.TellRoots)
 	number(c, &m.Echo)
 	number(c, &m.Epoch)
 }

@@ -57,6 +57,10 @@ func (s *Server) connect(addr netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
+	hostCertificate, err := c.Cluster.HostCertificate(c.ID)
+	if err != nil {
+		return err
+	}
 	s.secret = secret
 	s.peerKey, err = peerKey(certificate)
 	if err != nil {
@@ -71,7 +75,7 @@ func (s *Server) connect(addr netip.AddrPort) error {
 		return fmt.Errorf("%w; is this root %d's machine, and is its port free?", err, c.ID)
 	}
 	s.links = peers.New(peers.Config{
-		ID: c.ID, Addrs: c.Cluster.Roots, Certificate: certificate, Dial: c.dial(), Log: c.Log,
+		ID: c.ID, Addrs: c.Cluster.Roots, Certificate: certificate, HostCertificate: hostCertificate, Dial: c.dial(), Log: c.Log,
 		CA: ca, ServerName: cluster.ServerName, Time: cluster.CertificateTime,
 	})
 	return nil
@@ -113,7 +117,7 @@ func (s *Server) load() (err error) {
 		return err
 	}
 	s.replica, err = consensus.New(consensus.Config{
-		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Mark: mark, Without: c.Without,
+		ID: c.ID, Replicas: len(c.Cluster.Roots), Vacant: c.Cluster.Vacant(), Create: create, Mark: mark, Without: c.Without,
 		Ticket: s.openTicket(), KeepTicket: s.keepTicket,
 		Acceptance: consensus.Acceptance{Given: c.AcceptLoss, Terms: uint64(c.Cap)}, LossEntry: s.lossEntry, Wall: s.ownWall,
 		Format: uint8(state.Newest), FormatOf: state.FormatOf, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -131,6 +135,7 @@ func (s *Server) load() (err error) {
 	applied := func(current *state.State) {
 		firstApplied()
 		s.watchAdmin(current)
+		s.directory.epoch.Store(current.Epoch)
 		s.jobs.Applied(current)
 		s.draws.Applied(current)
 		if c.Applied != nil {
