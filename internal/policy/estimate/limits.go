@@ -20,7 +20,6 @@ type limits struct {
 	counted  clock.Time    // since when
 	searched float32       // the last want while no reading showed the demand
 	wary     clock.Time    // until then, it takes more to show a rise
-	pinned   clock.Time    // when a reading last was, outside a rest
 	probing  clock.Time    // since when the node has tried a higher setting; 0 if it does not
 	probed   int           // the last cycle in which it could begin to
 }
@@ -33,11 +32,8 @@ func (l *limits) restart(now clock.Time, idle float32) {
 
 // followLevel takes in the node's newest reading.
 func (n *Node) followLevel() {
-	r, l, j := &n.history.last, &n.limits.level, n.job
-	if l.add(r, &n.history.before, n.timing); r.atBound > 0 && !n.rests(r.at.Add(-Horizon(n.timing)-n.timing.Window)) {
-		n.limits.pinned = r.at
-	}
-	if j.key != 0 {
+	l, j := &n.limits.level, n.job
+	if l.add(&n.history.last, &n.history.before, n.timing); j.key != 0 {
 		j.stepped, j.outgrown = max(j.stepped, l.since), max(j.outgrown, l.outgrown)
 	}
 }
@@ -78,9 +74,6 @@ func (n *Node) limit(now clock.Time, want float32) float32 {
 // search limits the want of a node whose demand no reading shows.
 func (n *Node) search(now clock.Time, want float32) float32 {
 	h, p, l := &n.history, &n.limits, &n.limits.level
-	if !on(1) {
-		return want
-	}
 	if h.hasJob && l.readings == 0 && (p.lastJob == 0 || p.lastJob > shortJob) { // nothing is known of its job
 		return 1
 	}
@@ -117,8 +110,8 @@ func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 	h, l, t := &n.history, &n.limits.level, n.timing
 	delays := float32((t.Write + t.Settle + t.Sample + t.Window).Seconds())
 	ceiling := max(l.mean+2*l.unrest, n.limits.lately.highest()-h.last.error) + min(h.last.error/2, precision) - l.doubt/2 + h.last.whole*(looseCeiling+looseCeilingPerSecond*delays)
-	unused := n.limits.spend(now, want > ceiling) && !isSlow(t) && now.Sub(n.limits.pinned) > steadyAfter
-	if on(2) && (unused || h.rhythm.dip.count == 0 && now.Sub(max(l.since, n.job.stepped, n.job.outgrown)) > longestExcess) {
+	unused := n.limits.spend(now, want > ceiling) && !isSlow(t) && n.job.recent[2][sumPinned] < n.job.recent[2][sumReports]*seldomPinned
+	if unused || h.rhythm.dip.count == 0 && now.Sub(max(l.since, n.job.stepped, n.job.outgrown)) > longestExcess {
 		return min(want, ceiling)
 	}
 	return want
@@ -127,9 +120,6 @@ func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 // rest holds a node to what it is sure to use, at the end of each cycle. Where cushions are dear it does so between all probes.
 func (n *Node) rest(now clock.Time, want float32) float32 {
 	h, l, t := &n.history, &n.limits.level, n.timing
-	if !on(3) {
-		return want
-	}
 	if h.rhythm.dip.count == 0 && h.last.pinned && h.last.bound < l.mean-step { // nothing says that it wants less than it did
 		want = max(want, l.mean-l.doubt)
 	}
@@ -142,7 +132,7 @@ func (n *Node) rest(now clock.Time, want float32) float32 {
 		return want
 	case n.seemsIdle():
 		return 0
-	case now.Sub(l.since) < steadyAfter && rests && !isSluggish(t) && (n.job.key == 0 || !on(8) || now.Sub(n.limits.pinned) > steadyAfter/2):
+	case now.Sub(l.since) < steadyAfter && rests && !isSluggish(t):
 		return min(want, max(n.limits.lately.highest()-2*h.last.error-fine, l.mean-l.doubt))
 	case now.Sub(l.since) < steadyAfter:
 		return want
@@ -171,7 +161,7 @@ func (n *Node) rests(now clock.Time) bool {
 // risen. So from time to time it tries a higher setting, and the higher the longer it takes, until a reading is free.
 func (n *Node) probe(now clock.Time) float32 {
 	h, p := &n.history, &n.limits
-	if due := n.probeIsDue(now); !h.last.pinned || !on(4) {
+	if due := n.probeIsDue(now); !h.last.pinned {
 		p.probing = 0
 	} else if due && p.probing == 0 {
 		p.probing = now

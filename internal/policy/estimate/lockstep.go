@@ -24,17 +24,6 @@ const (
 	mostExtra, extraLeak = 0.25, 0.01
 )
 
-// withJob returns the want of a node, given its own.
-func (n *Node) withJob(now clock.Time, own float32) float32 {
-	// If the whole job has long been steady, and has what it wants, then nobody waits. A node that reads low is simply lighter.
-	j := n.job
-	lighter := on(5) && n.limits.level.measured && now.Sub(j.stepped) > memory && j.median < j.recent[2][sumDraw]/j.recent[2][sumReports]+step && !j.balance.lockstep()
-	if n.job.key == 0 || lighter || !on(6) {
-		return own
-	}
-	return max(own, n.job.median)
-}
-
 // noteSide keeps count of the members whose own wants are well above and below the median.
 func (j *job) noteSide(n *Node) {
 	off := n.want.sum() - j.median
@@ -82,7 +71,7 @@ func (n *Node) countWaits(now clock.Time) {
 	w.readings += r.count
 	w.waited += r.count * min(max(r.meanBound-r.meanDraw, 0)/waitDepth+is(r.flag && n.timing.Window == 0), 1-r.atBound)
 	w.short += r.count * is(n.Want > n.watts(r.meanBound+fine))
-	if j.key != 0 && on(7) && now.Sub(j.balance.began) >= waitPeriod+2*roundTrip(n.timing)*time.Duration(tune(0, 10))/10 {
+	if j.key != 0 && now.Sub(j.balance.began) >= waitPeriod+2*roundTrip(n.timing) {
 		j.balance.began = now
 		j.rebalance(now)
 	}
@@ -111,7 +100,7 @@ func (j *job) rebalance(now clock.Time) {
 	}
 	// Later steps are smaller, since more of what is left is chance.
 	b.periods++
-	gain := max(tune(1, 0.8)/sqrt(b.periods), tune(2, 0.3))
+	gain := max(0.8/sqrt(b.periods), 0.3)
 	for _, n := range j.members {
 		n.waits.extra = clamp(n.waits.extra*(1-extraLeak)-gain*clamp(n.waits.excess, -dipDepth, dipDepth), -mostExtra, mostExtra)
 	}

@@ -116,7 +116,7 @@ func (n *Node) isQuiet(now clock.Time) bool {
 	h, l := &n.history, &n.limits.level
 	r, before := &h.last, &h.before
 	held := before.pinned && r.pinned && max(before.bound, r.bound) < n.want.level-step
-	steady := on(0) && l.measured && r.pinned == before.pinned && abs(r.draw-before.draw) < 2*r.error+leastNews && n.forecast.Sub(l.since) > memory && n.want.climb == 0
+	steady := l.measured && r.pinned == before.pinned && abs(r.draw-before.draw) < 2*r.error+leastNews && n.forecast.Sub(l.since) > memory && n.want.climb == 0
 	return held && now.Sub(n.forecast) < quietGap || steady && now.Sub(n.forecast) < quietGap*2/3
 }
 
@@ -159,7 +159,7 @@ func (n *Node) publish(now clock.Time) bool {
 	if !n.sensed || n.forecast == 0 {
 		return false
 	}
-	want := n.watts(n.limit(now, n.withJob(now, n.want.sum())))
+	want := n.watts(n.limit(now, max(n.want.sum(), n.job.median)))
 	peak := n.watts(max(n.peak, n.want.sum()))
 	changed := want != n.Want || peak != n.Peak || n.waits.extra != n.Extra
 	n.Want, n.Peak, n.Extra = want, peak, n.waits.extra

@@ -59,6 +59,8 @@ const (
 	steadyAfter, restSlack = 1500 * time.Millisecond, 0.001
 	// A level is known well enough once it is within about mostDoubt.
 	mostDoubt = 0.008
+	// A job that is pinned in under seldomPinned of its reports has no use for more than it draws.
+	seldomPinned = 0.15
 	// slowSettle is the promise's own mark of a slow device.
 	slowSettle = 500 * time.Millisecond
 	// After longestExcess a node is held to a ceiling, whose height above its level is about half of what the promise
