@@ -32,7 +32,8 @@ type meter struct {
 	mayLack    power.Watts // the most that the node can have lacked since the reading before
 	conduct    conduct
 	dips       dips
-	doubted    bool // above last found a cut unconfirmed
+	doubtLasts clock.Time // readings before this confirm no cut
+	doubted    bool       // above last found a cut unconfirmed
 }
 
 func newMeter(now clock.Time, dev device.Device) meter {
@@ -118,7 +119,10 @@ func (m *meter) above(now clock.Time, bound power.Watts) power.Watts {
 	}
 	drawn = max(drawn, m.dips.drawnBefore())
 	// A raise in a short dip confirms nothing either. It is paid for by cuts of other nodes, which the same dip may hide.
-	suspect = suspect || m.doubted && m.dips.drawnBefore() > m.sheet.MostDrawn(m.draw)
+	if m.doubted && m.dips.drawnBefore() > m.sheet.MostDrawn(m.draw) && drawn <= bound {
+		m.doubtLasts = m.sampled.Add(m.sheet.Sample * 3 / 2) // until their sensors have shown its end too
+	}
+	suspect = suspect || m.sampled < m.doubtLasts
 	stopped := now.Sub(m.awaited) >= 2*m.sheet.Sample+stalledAfter
 	if m.doubted = m.conduct.overdrawn() || !stopped && m.possible() && (drawn > bound || suspect); m.doubted {
 		return max(drawn, bound)

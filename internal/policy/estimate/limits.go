@@ -30,6 +30,9 @@ func (l *limits) restart(now clock.Time, idle float32) {
 	l.level.guess(now, idle)
 }
 
+// inStream reports whether the node's last job was so short that the next may be like it.
+func (l *limits) inStream() bool { return l.lastJob > 0 && l.lastJob <= shortJob }
+
 // followLevel takes in the node's newest reading.
 func (n *Node) followLevel() {
 	l, j := &n.limits.level, n.job
@@ -74,7 +77,7 @@ func (n *Node) limit(now clock.Time, want float32) float32 {
 // search limits the want of a node whose demand no reading shows.
 func (n *Node) search(now clock.Time, want float32) float32 {
 	h, p, l := &n.history, &n.limits, &n.limits.level
-	if h.hasJob && l.readings == 0 && (p.lastJob == 0 || p.lastJob > shortJob) { // nothing is known of its job
+	if h.hasJob && l.readings == 0 && !p.inStream() { // nothing is known of its job
 		return 1
 	}
 	surelyRose := l.least > l.mean+n.margin()*3/4+step/2*is(now < p.wary)

@@ -174,7 +174,7 @@ func (n *Node) Guessed() bool {
 
 // Shown returns the node's want without the part that only tries whether its demand has risen.
 func (n *Node) Shown() power.Watts {
-	if h := &n.history; n.sensed && n.limits.level.readings > 0 && (n.limits.level.measured || h.last.at.Sub(n.limits.level.outgrown) < 2*roundTrip(n.timing)) {
+	if h := &n.history; n.sensed && (n.limits.level.readings > 0 || n.limits.inStream()) && (n.limits.level.measured || h.last.at.Sub(n.limits.level.outgrown) < 2*roundTrip(n.timing)) {
 		return min(n.Want, n.watts(max(n.limits.level.least, h.high)))
 	}
 	return n.Want
