@@ -32,8 +32,9 @@ type meter struct {
 	mayLack    power.Watts // the most that the node can have lacked since the reading before
 	conduct    conduct
 	dips       dips
-	doubtLasts clock.Time // readings before this confirm no cut
-	doubted    bool       // above last found a cut unconfirmed
+	raisedTo   power.Watts // the highest bound in a dip that hid a cut; 0 for none
+	doubtLasts clock.Time  // readings before this confirm no cut
+	doubted    bool        // above last found a cut unconfirmed
 }
 
 func newMeter(now clock.Time, dev device.Device) meter {
@@ -119,10 +120,15 @@ func (m *meter) above(now clock.Time, bound power.Watts) power.Watts {
 	}
 	drawn = max(drawn, m.dips.drawnBefore())
 	// A raise in a short dip confirms nothing either. It is paid for by cuts of other nodes, which the same dip may hide.
-	if m.doubted && m.dips.drawnBefore() > m.sheet.MostDrawn(m.draw) && drawn <= bound {
-		m.doubtLasts = m.sampled.Add(m.sheet.Sample * 3 / 2) // until their sensors have shown its end too
+	dipping := m.doubted && m.dips.drawnBefore() > m.sheet.MostDrawn(m.draw)
+	if dipping && drawn <= bound || m.raisedTo > 0 && (dipping || suspect) {
+		m.raisedTo, m.doubtLasts = max(m.raisedTo, bound), m.sampled.Add(m.sheet.Sample*3/2) // until their sensors have shown its end too
 	}
-	suspect = suspect || m.sampled < m.doubtLasts
+	if m.sampled < m.doubtLasts {
+		drawn = max(drawn, m.raisedTo+1)
+	} else {
+		m.raisedTo = 0
+	}
 	stopped := now.Sub(m.awaited) >= 2*m.sheet.Sample+stalledAfter
 	if m.doubted = m.conduct.overdrawn() || !stopped && m.possible() && (drawn > bound || suspect); m.doubted {
 		return max(drawn, bound)
