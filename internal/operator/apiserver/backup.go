@@ -2,7 +2,10 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"io"
+
+	"golang.org/x/sync/errgroup"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/operator/api"
@@ -49,7 +52,7 @@ func (s *server) followWithRecords(ctx context.Context, start []byte) (func(io.W
 		return nil, withoutRecords(err)
 	}
 	var cursor joblog.Cursor
-	var batch []byte
+	var batch func() []byte
 	var more bool
 	readNext := func() (err error) {
 		batch, more, err = s.root.Jobs().Export(&cursor)
@@ -59,12 +62,17 @@ func (s *server) followWithRecords(ctx context.Context, start []byte) (func(io.W
 		return nil, withoutRecords(err)
 	}
 	return func(w io.Writer) error {
-		_, err := w.Write(append(start, backup.PackRecords(batch)...))
+		_, err := w.Write(append(start, backup.PackRecords(batch())...))
+		var sending errgroup.Group // one batch is packed and sent while the next is read
 		for err == nil && more {
-			if err = s.inTurn(ctx, readNext); err == nil {
-				_, err = w.Write(backup.PackRecords(batch)) // packing fits into the rest that follows the turn
+			if err = errors.Join(s.inTurn(ctx, readNext), sending.Wait()); err == nil {
+				encoded := batch
+				sending.Go(func() error {
+					_, err := w.Write(backup.PackRecords(encoded()))
+					return err
+				})
 			}
 		}
-		return err
+		return errors.Join(err, sending.Wait())
 	}, nil
 }

@@ -21,7 +21,7 @@ func packed(t *testing.T) []byte {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return append(PackState(s.Snapshot(), time.Now(), true), PackRecords(batch)...)
+	return append(PackState(s.Snapshot(), time.Now(), true), PackRecords(batch())...)
 }
 
 func TestAFileThatIsCutOffAnywhereIsRefused(t *testing.T) {

@@ -7,15 +7,13 @@ import (
 	"io"
 	"math"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"wattlease/internal/protocol/lease"
 )
 
 // A backup holds an archive as the batches of its feed, one after another.
 
-// Export returns the batch that follows a cursor, and moves that on. The zero cursor is the start. Call AwaitWhole first.
-func (k *Keeper) Export(cursor *Cursor) (data []byte, more bool, _ error) {
+// Export reads the batch that follows a cursor, moves that on, and returns what encodes the batch. The zero cursor is the start. Call AwaitWhole first.
+func (k *Keeper) Export(cursor *Cursor) (encoded func() []byte, more bool, _ error) {
 	b, err := k.read(*cursor)
 	if err == nil && cursor.Archive != 0 && b.anew {
 		err = errors.New("the file was found damaged, and has been replaced")
@@ -24,14 +22,14 @@ func (k *Keeper) Export(cursor *Cursor) (data []byte, more bool, _ error) {
 		return nil, false, err
 	}
 	*cursor = b.Next
-	return encode(b), b.More, nil
+	return func() []byte { return encode(b) }, b.More, nil
 }
 
 // Import adds all the batches that Export gave to the archive, or none if that is nil. It is for a restore, and comes before any call of Applied.
 func (k *Keeper) Import(batches io.Reader) error {
 	var backup position
 	var newest int64
-	stream := decoder.NewDecoder(batches)
+	stream := decoder.NewDecoder(filling{batches})
 	for more := batches != nil; more; {
 		var b batch
 		if err := stream.Decode(&b); err != nil {
@@ -69,13 +67,29 @@ func (c *change) takeBackup(backup position, lacks lack) {
 	c.Native = c.Native || backup.Last != 0
 }
 
+// filling reads as much as it is asked for. The decoder goes through an unfinished batch again after each read, and gzip gives 32 kB at a time.
+type filling struct{ from io.Reader }
+
+func (f filling) Read(room []byte) (filled int, err error) {
+	for n := 0; filled < len(room) && err == nil; filled += n {
+		n, err = f.from.Read(room[filled:])
+	}
+	return filled, err
+}
+
+// skipped stands for any value, and keeps none of it.
+type skipped struct{}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (*skipped) UnmarshalCBOR([]byte) error { return nil }
+
 // CountExported checks that no batch is missing at the end, and returns how many runs of jobs they hold.
 func CountExported(batches io.Reader) (runs int, _ error) {
-	stream := decoder.NewDecoder(batches)
+	stream := decoder.NewDecoder(filling{batches})
 	for more := true; ; {
 		var b struct {
 			More    bool
-			Records []cbor.RawMessage
+			Records []skipped
 		}
 		err := stream.Decode(&b)
 		switch {

@@ -23,12 +23,12 @@ func TestAnExportBringsBackJobsAndOldTotalsAndIsCheckedToItsEnd(t *testing.T) {
 	var batches [][]byte
 	var cursor Cursor
 	for more := true; more; {
-		var data []byte
+		var data func() []byte
 		var err error
 		if data, more, err = old.Export(&cursor); err != nil {
 			t.Fatal(err)
 		}
-		batches = append(batches, data)
+		batches = append(batches, data())
 	}
 	whole := slices.Concat(batches...)
 	if runs := must(CountExported(bytes.NewReader(whole))); runs != JobDays*perDay || len(batches) < 2 {

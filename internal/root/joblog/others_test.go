@@ -233,7 +233,7 @@ func TestARestoreNamesTheTimeThatItLostThoughItsFileWasMadeUnderASlowClock(t *te
 		must(0, err)
 		taken := time.Now().UnixMilli()
 		time.Sleep(time.Minute)
-		must(0, opened.Import(bytes.NewReader(backup)))
+		must(0, opened.Import(bytes.NewReader(backup())))
 		r.restore(r.state.Snapshot())
 		opened.Applied(r.state)
 		must(0, opened.Save(false))
@@ -294,7 +294,7 @@ func TestARestoreNamesTheTimeThatNoFileHas(t *testing.T) {
 				if i < 2 || !kept {
 					r.dirs[i] = t.TempDir()
 				}
-				r.start(i, false, backup...)
+				r.start(i, false, backup()...)
 			}
 			want := []Period{{lostFrom, time.Now().UnixMilli()}}
 			time.Sleep(5 * time.Second)

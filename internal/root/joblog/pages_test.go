@@ -50,7 +50,7 @@ func TestABackupHasThirteenMonthsOfTheDrawAndARestoreCountsNoMinuteTwice(t *test
 	var backup []byte
 	for cursor, more := (Cursor{}), true; more; {
 		batch, rest, err := old.Export(&cursor)
-		backup, more = append(backup, must(batch, err)...), rest
+		backup, more = append(backup, must(batch, err)()...), rest
 	}
 	restored, b := newKeeper(t)
 	must(b.save(news{pages: []drawlog.Page{pageOf(100, firstNumber, 1)}}, 0)) // an older backup had this page while it was open

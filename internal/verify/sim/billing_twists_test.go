@@ -87,7 +87,9 @@ func (b *billingRun) planRestore(at, later time.Duration, kept bool) {
 		records, snapshot = nil, b.log.state.Snapshot()
 		for cursor, more := (joblog.Cursor{}), answered; more; {
 			batch, rest, err := b.clerks[b.log.leader].Export(&cursor)
-			records, more, answered = append(records, batch...), rest, err == nil
+			if more, answered = rest, err == nil; answered {
+				records = append(records, batch()...)
+			}
 		}
 		return answered
 	}
