@@ -50,7 +50,11 @@ func (cmd *jobListCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		found.Runs = runs
+		if found.Runs = runs; len(runs) == 0 && q.Nodes != "" {
+			if _, err := c.Nodes(ctx, q.Nodes, api.NodeOff); err != nil { // a misspelt name is no error, since a removed node has had jobs too
+				notef("note: %v", err)
+			}
+		}
 		defer noteFound(found)
 		return show(&cmd.common, found, printRuns)
 	})

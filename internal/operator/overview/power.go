@@ -9,6 +9,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/state"
 )
 
 const day = 24 * time.Hour
@@ -21,9 +22,19 @@ func (s *Summary) DrawSample(circuits map[string]drawlog.Draw) drawlog.Sample {
 		bound = max(bound, power.Watts(u.DrawW))
 	}
 	return drawlog.Sample{
-		At: s.AgreedTime().UnixMilli(), Circuits: circuits, Ceiling: s.Ceiling(), Loads: s.Schedule.Loaded,
+		At: s.AgreedTime().UnixMilli(), Circuits: circuits, Ceiling: s.Ceiling(), Loads: s.Schedule.Loaded, Doubt: s.capacity.doubt,
 		Machine: drawlog.Draw{Measured: power.Watts(u.DrawW - u.UnmeasuredW), Unmeasured: power.Watts(u.UnmeasuredW), Bound: bound},
 	}
+}
+
+// sensorDoubt returns the fraction by which the poorest sensor may read too high.
+func sensorDoubt(s *state.State) (doubt float64) {
+	for _, e := range s.Enclaves {
+		for _, n := range e.Members {
+			doubt = max(doubt, (1+n.Sheet.Error)*(1+n.Sheet.Bias)-1)
+		}
+	}
+	return doubt
 }
 
 // PlanSteps divides the time that a query asks for, and fills in its step.
@@ -78,7 +89,7 @@ func DescribePower(q api.PowerQuery, steps *drawlog.Steps, oldest, end int64) ap
 	report := api.PowerReport{StepS: q.StepS, Oldest: fromMillis(oldest), Steps: []api.PowerStep{}}
 	var total drawlog.Span
 	for i, span := range steps.Spans {
-		if from, until := steps.Edges[i], min(steps.Edges[i+1], end); oldest != 0 && until > max(from, oldest) {
+		if from, until := max(steps.Edges[i], oldest/drawlog.Minute*drawlog.Minute), min(steps.Edges[i+1], end); oldest != 0 && until > max(from, oldest) {
 			report.Steps = append(report.Steps, describeStep(span, from, until))
 			total.Add(span)
 		}

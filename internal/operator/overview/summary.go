@@ -49,6 +49,7 @@ type Summary struct {
 // only when they may have changed.
 type capacity struct {
 	most    power.Watts
+	doubt   float64 // see sensorDoubt
 	changed uint64
 	nodes   int
 }
@@ -58,7 +59,7 @@ func (c capacity) update(s *state.State) capacity {
 	if c.changed == s.Changed && c.nodes == nodes {
 		return c
 	}
-	return capacity{sumOfMaxima(s), s.Changed, nodes}
+	return capacity{sumOfMaxima(s), sensorDoubt(s), s.Changed, nodes}
 }
 
 func sumOfMaxima(s *state.State) (most power.Watts) {

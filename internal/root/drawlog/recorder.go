@@ -13,6 +13,9 @@ const (
 	// So many samples are kept. A limit that is added "now" starts at a whole second, and up to two before it was asked for.
 	keptSamples = 8
 
+	// leastDoubt is the error of a sum of exact sensors, which are read at different instants while watts move between nodes.
+	leastDoubt = 0.02
+
 	// The draw before a limit is the mean over one to two times this.
 	beforeWindow = 30_000
 )
@@ -22,7 +25,7 @@ type Draw struct {
 	Measured   power.Watts
 	Unmeasured power.Watts // the most that its silent nodes can draw
 
-	// Bound is the sum of its settings, and of what devices are known to draw above theirs. Any more in Measured is the sensors' error.
+	// Bound is the sum of its settings, and of what devices are known to draw above theirs.
 	Bound power.Watts
 }
 
@@ -41,6 +44,7 @@ type Sample struct {
 	Circuits map[string]Draw
 	Ceiling  power.Watts
 	Loads    power.Watts // the other loads on the feed, which count against a limit on the machine
+	Doubt    float64     // the fraction by which sensors may read too high
 }
 
 // subject returns what a limit on a circuit is held against, or with "" one on the machine.
@@ -113,7 +117,7 @@ func (r *Recorder) addTally(l Limit) {
 		first = len(r.recent) - 2
 	}
 	for i := first; i < len(r.recent)-1; i++ {
-		tally.Add(l.tally(r.recent[i].subject(l.Circuit), max(r.recent[i].At, l.From), min(r.standsUntil(i), l.Until)))
+		tally.Add(l.tally(&r.recent[i], max(r.recent[i].At, l.From), min(r.standsUntil(i), l.Until)))
 	}
 	r.entry.Tallies = withTally(r.entry.Tallies, tally)
 }
@@ -128,13 +132,14 @@ func (r *Recorder) addMinute(s *Sample, from, until int64) {
 	}
 }
 
-func (l *Limit) tally(d Draw, from, until int64) Tally {
-	t := Tally{Until: until}
+// tally excuses a reading above the limit only if the settings are within it, and the sensors' error can explain the rest.
+func (l *Limit) tally(s *Sample, from, until int64) Tally {
+	t, d := Tally{Until: until}, s.subject(l.Circuit)
 	if from >= until || d.Measured <= 0 {
 		return t
 	}
 	switch t.Span = d.over(until - from); {
-	case min(d.Measured, d.Bound) > l.Watts:
+	case min(d.Measured, d.Bound) > l.Watts || float64(d.Measured) > float64(l.Watts)*(1+max(s.Doubt, leastDoubt)):
 		t.Over = until - from
 	case min(d.Measured+d.Unmeasured, d.Bound) <= l.Watts:
 		t.Met, t.PeakSinceMet = from, d.Measured

@@ -40,3 +40,10 @@ func TestOtherLoadsCountAgainstALimitAndNotAsTheMachinesEnergy(t *testing.T) {
 		t.Errorf("the log is %+v", log)
 	}
 }
+
+func TestADrawFarAboveTheSettingsIsOverBeforeAnyDeviceIsBlamed(t *testing.T) {
+	d := Draw{Measured: 115, Bound: 100}
+	if tally := record(0, d, d, d, d).Tallies[0]; tally.Over != 1000 || tally.Met != 0 {
+		t.Errorf("the tally is %+v", tally)
+	}
+}
