@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // JobReport says what a job got.
 type JobReport struct {
@@ -57,12 +60,28 @@ type UsageReport struct {
 	Until  string     `json:"until" format:"date"`
 	Oldest string     `json:"oldest,omitempty" format:"date" doc:"The first day that has any record"`
 	Rows   []UsageRow `json:"rows" doc:"The most energy first"`
-	Total  UsageRow   `json:"total" doc:"The sum of the rows"`
 
-	Machine      *Drawn `json:"machine" doc:"What the whole machine drew in those days; null if that was not recorded from the first"`
-	OutsideJobsJ *int64 `json:"outside_jobs_j" doc:"The machine's energy less the total. It may be negative, since a job counts whole on the day of its end"`
+	MachineJ           *int64  `json:"machine_j" doc:"What the whole machine drew in those days; null if that was not recorded from the first"`
+	MachineUnmeasuredS float64 `json:"machine_unmeasured_s" doc:"The time that machine_j leaves out"`
+	OutsideJobsJ       *int64  `json:"outside_jobs_j" doc:"The machine's energy less that of all rows. It may be negative, since a job counts whole on the day of its end"`
 
 	Lost []Period `json:"lost,omitempty" doc:"Jobs that ended in these periods may be missing, since no root has their records, as after a restore"`
+}
+
+// Total adds up the rows.
+func (r *UsageReport) Total() (total UsageRow) {
+	plus := func(sum, more *int64) *int64 {
+		if sum == nil || more == nil {
+			return cmp.Or(sum, more)
+		}
+		return new(*sum + *more)
+	}
+	for _, row := range r.Rows {
+		total.Jobs, total.Runs = total.Jobs+row.Jobs, total.Runs+row.Runs
+		total.EnergyJ, total.WithheldJ = plus(total.EnergyJ, row.EnergyJ), plus(total.WithheldJ, row.WithheldJ)
+		total.NodeS, total.ThrottledNodeS, total.GapNodeS = total.NodeS+row.NodeS, total.ThrottledNodeS+row.ThrottledNodeS, total.GapNodeS+row.GapNodeS
+	}
+	return total
 }
 
 // Period is a span of time.

@@ -129,24 +129,24 @@ func (cmd *usageCmd) Run(ctx context.Context) error {
 
 // totalRows returns the rows that make a report add up to the machine's energy, or only the jobs' total if that is not known.
 func totalRows(report api.UsageReport) []api.UsageRow {
-	total := report.Total
-	if report.Machine == nil {
+	total := report.Total()
+	if report.MachineJ == nil {
 		total.Name = "(all ended jobs)"
 		return []api.UsageRow{total}
 	}
-	total.Name, total.EnergyJ = "(total)", report.Machine.EnergyJ
+	total.Name, total.EnergyJ = "(total)", report.MachineJ
 	return []api.UsageRow{{Name: "(outside ended jobs)", EnergyJ: report.OutsideJobsJ}, total}
 }
 
 func remarksOnTotal(report api.UsageReport) (remarks []string) {
-	if report.Machine == nil {
+	if report.MachineJ == nil {
 		return []string{"the machine's total is not known, since its draw was not recorded from the first of these days"}
 	}
 	if *report.OutsideJobsJ < 0 {
 		remarks = append(remarks, "the row outside ended jobs is negative, since a job counts whole on the day of its end, with what it drew before these days or while the total was not measured")
 	}
-	if report.Machine.UnmeasuredS >= 1 {
-		remarks = append(remarks, fmt.Sprintf("the total leaves out %s in which the machine was not measured", api.Seconds(report.Machine.UnmeasuredS)))
+	if report.MachineUnmeasuredS >= 1 {
+		remarks = append(remarks, fmt.Sprintf("the total leaves out %s in which the machine was not measured", api.Seconds(report.MachineUnmeasuredS)))
 	}
 	return remarks
 }

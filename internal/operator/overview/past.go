@@ -128,15 +128,11 @@ func DescribeUsage(q api.UsageQuery, usage joblog.Usage) api.UsageReport {
 	for _, p := range usage.Lost {
 		report.Lost = append(report.Lost, describeLost(p))
 	}
-	total, repeats := usage.Others, usage.OtherRepeats
 	for name, sums := range usage.Names {
 		if sums.Runs > 0 {
 			report.Rows = append(report.Rows, usageRow(name, sums, usage.Repeats[name]))
-			total.Add(sums, 1)
-			repeats += usage.Repeats[name]
 		}
 	}
-	report.Total = usageRow("", total, repeats)
 	slices.SortFunc(report.Rows, func(a, b api.UsageRow) int {
 		return cmp.Or(cmp.Compare(usage.Names[b.Name].Joules, usage.Names[a.Name].Joules), cmp.Compare(a.Name, b.Name))
 	})

@@ -84,12 +84,12 @@ func edgesOf(since, until time.Time, step time.Duration) (edges []int64) {
 	return append(edges, until.Add(time.Minute-1).Truncate(time.Minute).UnixMilli())
 }
 
-// DescribePower leaves out the steps before the oldest sample, and ends the last one where the record does. Both are dates.
+// DescribePower leaves out the time before the oldest sample, and ends the last step where the record does. Both are dates.
 func DescribePower(q api.PowerQuery, steps *drawlog.Steps, oldest, end int64) api.PowerReport {
 	report := api.PowerReport{StepS: q.StepS, Oldest: fromMillis(oldest), Steps: []api.PowerStep{}}
 	var total drawlog.Span
 	for i, span := range steps.Spans {
-		if from, until := max(steps.Edges[i], oldest/drawlog.Minute*drawlog.Minute), min(steps.Edges[i+1], end); oldest != 0 && until > max(from, oldest) {
+		if from, until := max(steps.Edges[i], oldest), min(steps.Edges[i+1], end); oldest != 0 && until > from {
 			report.Steps = append(report.Steps, describeStep(span, from, until))
 			total.Add(span)
 		}
@@ -125,7 +125,7 @@ func unlessZero(w power.Watts) *int64 {
 // AddMachine gives a report of usage what the whole machine drew in its days, of which the record covers some milliseconds.
 func AddMachine(report *api.UsageReport, span drawlog.Span, millis int64) {
 	if span.Millis > 0 {
-		report.Machine = new(describeDrawn(span, millis))
-		report.OutsideJobsJ = new(span.Joules - *cmp.Or(report.Total.EnergyJ, new(int64)))
+		report.MachineJ, report.MachineUnmeasuredS = &span.Joules, describeDrawn(span, millis).UnmeasuredS
+		report.OutsideJobsJ = new(span.Joules - *cmp.Or(report.Total().EnergyJ, new(int64)))
 	}
 }

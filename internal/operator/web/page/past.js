@@ -60,12 +60,13 @@ export async function loadUsage(client) {
   const by = element("usage-by", HTMLSelectElement).value;
   /** @type {import("./types").UsageReport} */
   const report = await client.call(`/v1/usage?${new URLSearchParams({ by, ...usageDays() })}`);
-  const { rows, total, machine } = report;
+  const { rows, machine_j: machine, machine_unmeasured_s: unmeasured } = report;
+  const total = totalOf(rows);
   setText(byId("usage-note"), [
     `jobs that ended from ${report.since} to ${report.until}, UTC`,
     rows.length > USAGE_ROWS && `the first ${USAGE_ROWS} of ${count(rows.length)}`,
     report.lost && "some may be missing, as records were lost",
-    machine && machine.unmeasured_s >= 1 && `the total leaves out ${duration(machine.unmeasured_s)} that nobody measured`,
+    unmeasured >= 1 && `the total leaves out ${duration(unmeasured)} that nobody measured`,
   ].filter(Boolean).join("; "));
   setRows(byId("usage"), rows.slice(0, USAGE_ROWS).map((row) => ({
     key: row.others ? "others" : `name ${row.name}`,
@@ -74,7 +75,7 @@ export async function loadUsage(client) {
   setRows(byId("usage-total"), machine
     ? [
       { key: "outside", cells: ["Outside ended jobs", "", number(energy(report.outside_jobs_j)), "", "", ""] },
-      { key: "total", cells: usageCells("Total", total).with(2, number(energy(machine.energy_j))) },
+      { key: "total", cells: usageCells("Total", total).with(2, number(energy(machine))) },
     ]
     : [{ key: "jobs", cells: usageCells("All ended jobs", total) }]);
 }
@@ -89,4 +90,13 @@ function usageCells(name, row) {
     number(energy(row.withheld_j)),
     { text: share(row.gap_node_s, row.node_s), className: row.gap_node_s > 0 ? "number bad" : "number" },
   ];
+}
+
+/** @param {import("./types").UsageRow[]} rows @returns {import("./types").UsageRow} */
+function totalOf(rows) {
+  const sum = (/** @type {Exclude<keyof import("./types").UsageRow, "name" | "others">} */ field) => rows.reduce((all, row) => all + (row[field] ?? 0), 0);
+  return {
+    name: "", jobs: sum("jobs"), energy_j: sum("energy_j"), withheld_j: sum("withheld_j"),
+    node_s: sum("node_s"), throttled_node_s: sum("throttled_node_s"), gap_node_s: sum("gap_node_s"),
+  };
 }

@@ -53,7 +53,7 @@ export interface UsageRow {
 }
 export interface Period { from: string; until: string }
 export interface Drawn { mean_w: number | null; peak_w: number | null; energy_j: number | null; unmeasured_s: number }
-export interface UsageReport { since: string; until: string; lost?: Period[]; rows: UsageRow[]; total: UsageRow; machine: Drawn | null; outside_jobs_j: number | null }
+export interface UsageReport { since: string; until: string; lost?: Period[]; rows: UsageRow[]; machine_j: number | null; machine_unmeasured_s: number; outside_jobs_j: number | null }
 export interface FoundRuns { runs: JobReport[]; next?: string; unsure?: number; kept_since?: string; lost?: Period[] }
 export interface PowerStep extends Period, Drawn { lowest_ceiling_w: number | null }
 export interface LimitPeriod extends Drawn {
