@@ -39,6 +39,10 @@ func Describe(r *state.Request) string {
 		return "date the runs of jobs"
 	case state.AddToken:
 		return fmt.Sprintf("create the %s token %s%s", r.Account.Role, r.Account.Name, describeExpiry(r.Account))
+	case state.AddRoot:
+		return fmt.Sprintf("add root %s at %s", r.Name, r.To)
+	case state.RemoveRoot:
+		return "remove root " + r.Name
 	case state.ConfirmTokens:
 		return "confirm the tokens and keys after a recovery"
 	case state.RevokeToken:
