@@ -26,6 +26,7 @@ const (
 type past struct {
 	start     float64
 	stretches []stretch // each begins where the one before ends
+	total     sums      // of all stretches, and of any that were forgotten
 
 	// The stretches in this time are not joined. While a node is cut off, the leader's next question will begin there.
 	keepFrom, keepUntil float64
@@ -90,6 +91,7 @@ func (p *past) add(millis float64, u usage) {
 		return
 	}
 	p.stretches = append(p.stretches, stretch{until: end + millis, usage: u})
+	p.total.add(p.end()-end, u)
 	if last := len(p.stretches) - 2; last >= 0 && p.misplaced(last) <= evenEnough*float64(u.draw) {
 		p.join(last)
 	} else if len(p.stretches) == maxStretches {
@@ -167,8 +169,12 @@ func (p *past) shift(by float64) {
 
 // spread moves the last date, and those since some time in proportion.
 func (p *past) spread(since, by float64) {
+	var moved float64 // the stretch before
 	for i, end := p.find(since), p.end(); i < len(p.stretches); i++ {
-		p.stretches[i].until += by * (p.stretches[i].until - since) / (end - since)
+		st := &p.stretches[i]
+		until := st.until + by*(st.until-since)/(end-since)
+		p.total.add(until-st.until-moved, st.usage)
+		st.until, moved = until, until-st.until
 	}
 }
 

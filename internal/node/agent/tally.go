@@ -31,7 +31,6 @@ const maxStints = 32
 type tallies struct {
 	past   past
 	dating dating
-	total  sums  // of all the past
 	last   usage // at the last reading
 	stints []stint
 
@@ -66,15 +65,10 @@ func (t *tallies) count(from, at clock.Time, period time.Duration, u usage) {
 			earlier, before = missed, usage{}
 		}
 	}
-	t.add(earlier, before)
-	t.add(span-earlier, u)
+	t.past.add(earlier, before)
+	t.past.add(span-earlier, u)
 	t.last, t.level = u, t.level+(u.draw-t.level)/8
 	t.reached = max(t.reached, t.level)
-}
-
-func (t *tallies) add(millis float64, u usage) {
-	t.past.add(millis, u)
-	t.total.add(millis, u)
 }
 
 // hear takes in a grant. lag is by how long the sensor's readings trail the draw.
@@ -131,7 +125,7 @@ func (t *tallies) latelyHadJob() bool {
 }
 
 func (t *tallies) counterAt(at int64) wire.Counter {
-	s := t.total
+	s := t.past.total
 	t.past.sum(&s, float64(at), t.past.end(), math.MaxFloat32, -1)
 	return wire.Counter{At: at, Counts: s.onWire()}
 }

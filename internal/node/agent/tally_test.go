@@ -119,6 +119,17 @@ func TestANewLeaderWhoseClockIsALittleAheadLeavesNoGapAndAddsNoEnergy(t *testing
 	wantTally(t, m.ask(0, 5080, 0), 5080, 5000)
 }
 
+// A manager answers for a silent node by the difference of two counters.
+func TestCountersFollowACorrectionOfTheDates(t *testing.T) {
+	m := newMetered()
+	before := m.counterAt(leadersZero + 900)
+	m.leaderAhead = 5
+	m.draw(1000, 2000)
+	if after := m.counterAt(leadersZero + 2900); after.Millis-before.Millis != 2000 {
+		t.Errorf("the counters are %+v and %+v", before, after)
+	}
+}
+
 func TestASpanThatNamesAJobCountsOnlyWhileGrantsDid(t *testing.T) {
 	m := newMetered()
 	for _, m.job = range []uint32{7, 8} {
@@ -150,7 +161,7 @@ func TestANodeAtItsRegisteredMaximumIsNotCountedAsWaitingForWatts(t *testing.T) 
 			Anchor: b.now, Until: b.now.Add(lease.NodeTerm),
 		})
 		b.wait(time.Second)
-		if waited := b.tallies.total.throttled[wire.CatchingUp]; (waited > 100) == atMax {
+		if waited := b.tallies.past.total.throttled[wire.CatchingUp]; (waited > 100) == atMax {
 			t.Errorf("at its maximum: %v; it waited for %v", atMax, waited)
 		}
 	}
@@ -164,7 +175,7 @@ func TestANodeThatIsKeptAtItsFloorIsThrottled(t *testing.T) {
 		Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: 1, Floor: 1200, Job: 7, AtMax: true, Cause: wire.Departing,
 		Anchor: b.now, Until: b.now.Add(lease.NodeTerm),
 	})
-	if b.wait(time.Second); b.tallies.total.throttled[wire.Departing] < 900 {
-		t.Errorf("it was throttled for %v ms", b.tallies.total.throttled)
+	if b.wait(time.Second); b.tallies.past.total.throttled[wire.Departing] < 900 {
+		t.Errorf("it was throttled for %v ms", b.tallies.past.total.throttled)
 	}
 }
