@@ -77,9 +77,17 @@ func (s *server) readDraw(ctx context.Context) (drawRecord, error) {
 		return drawRecord{
 			pages: book.Draw.Pages(), tallies: slices.Clone(book.Draw.Tallies), knownSince: book.Draw.KnownSince,
 			end:      min(max(book.Draw.Until, now-3*samplePeriod.Milliseconds()), now),
-			upgraded: book.Converted != 0 || r.State().Format() < state.Format4,
+			upgraded: predatesRecord(r.State()),
 		}
 	})
+}
+
+// predatesRecord reports whether a cluster may have run jobs before its draw was recorded. A new one
+// has format 3 too, for the moments until its leader has heard every root.
+func predatesRecord(s *state.State) bool {
+	const founding = 30 * time.Second
+	switched := time.UnixMilli(s.Bills.DateOf(s.Bills.Converted))
+	return s.Format() < state.Format4 || s.Bills.Converted != 0 && (len(s.Gaps) > 0 || switched.Sub(time.Unix(int64(s.Epoch), 0)) > founding)
 }
 
 func (s *server) power(ctx context.Context, in *api.PowerQuery) (a *answer[api.PowerReport], _ error) {
