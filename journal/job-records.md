@@ -1,5 +1,7 @@
 # Counting each job's energy, and keeping it
 
+**Overturned** by [one-author](one-author.md), but for the file in which records are kept.
+
 **Problem.** Nobody could say why a job had been slow last night, or what to charge for it. The energy must be within 1% for a job of
 100 samples, through failovers. A month is 600,000 records, and none of this may slow a lease.
 

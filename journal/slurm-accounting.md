@@ -66,3 +66,15 @@ at the end of a period, kept the time before it undated. With that mended, 3,000
 A missed start used to be a second run, with no energy. It now moves the start of the job's one run.
 
 On the roots' loop, 500 suspensions take 8 ms, and a list that ends 10,000 jobs 63 to 74 ms, about a third of it for dating (`BenchmarkDating`, at a load of 80).
+
+## Sites with no database, again
+
+A review found two scripts weaker than they had been released: `id-reused` had gained a list, and `suspended-time-billed` a database. Both are back as they were, and the product changed instead.
+
+| wrong guess | change |
+|---|---|
+| only accounting dates a suspension | `scontrol show job` has each job's last suspension or resumption. The list asks for it, for 0.5 s at most, if the job's state is news or it has just ended. In `suspended-time-billed` all four jobs now have no gap. A job can forge that line in its name, so two dates count as none |
+| a job that was last seen suspended, and then got an end notice, may have run until then | that gave a job which was requeued while suspended three times its node time, as a gap. It now gets none, unless its scheduler gives no totals at all |
+| a job whose id another has taken ended at an unknown time | true, but the other job's notice would have ended it at that start. A list now does the same, so the bill does not depend on which told |
+
+`held-on-real-slurm` demanded a gap for time that is now dated. It now demands Slurm's time to 1.5 s, and its energy.

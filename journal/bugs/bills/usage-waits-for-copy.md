@@ -1,4 +1,4 @@
-# `usage` fails while the leader reads a long feed (open)
+# `usage` fails while the leader reads a long feed
 
 **Found by** one failed run of `long-gone-root-rebills` on a crowded host, whose first `usage` got no answer, and by measuring the upgrade.
 
@@ -13,3 +13,5 @@ After the upgrade every feed is new: 400,000 jobs took 59 s (`usage-waits-for-co
 **A fix that failed.** Not writing the batches that bring nothing new. With slow syncs `usage` still failed for 22 s and for over 40 s, and the upgrade took 57 s.
 
 **Rejected.** Keeping the cursors through the upgrade: the new reading is what mends a record that 0.2.0 skipped. Reading with no rest risks the leases for the sake of a report.
+
+**Fixed later** by [one-author](../../one-author.md).

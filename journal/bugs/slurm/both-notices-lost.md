@@ -1,4 +1,4 @@
-# A job's start and end between two lists were both missed (open)
+# A job's start and end between two lists were both missed
 
 **Found by** an independent test of the clients and connectors, by a model. It wrote `missed-start-unbilled`; `requeued-and-restarted` came from reading the code.
 
@@ -12,3 +12,5 @@
   and would bill it twice. It needs a look into the archive on which all roots agree.
 - A running job whose submission is later than its run's start has been requeued. But those dates are from two clocks, and a step of the roots' clocks would cut healthy runs short.
   It needs Slurm's count of restarts in both the notices and the lists.
+
+**Fixed later** by [slurm-accounting](../../slurm-accounting.md), at sites with `slurmdbd`.

@@ -1,4 +1,4 @@
-# A requeue hides a suspension or a resume (open)
+# A requeue hides a suspension or a resume
 
 **Found** by reading the code, by a model, and shown on Slurm 22.05.8: `suspended-then-requeued` and `resumed-then-requeued`.
 
@@ -12,3 +12,5 @@ So the sequences "suspend, requeue, release" and "resume, requeue" look the same
 
 **Rejected.** A gap wherever it may have happened. For the first case that drops up to 30 s of measured energy from every requeued job, and the node time is still billed. For the second it bills node time
 to each job that is requeued while suspended. `sacct` should have the times, but needs a database that wattlease does not otherwise use; that was not tried.
+
+**Fixed later** by [slurm-accounting](../../slurm-accounting.md), at sites with `slurmdbd`.

@@ -1,0 +1,47 @@
+# Keeping the draw's past, and finding ended jobs
+
+**Problem.** After a utility's call nothing could show that the site had complied: the draw was kept for ten minutes. An ended job could not be found without its id, and a month's bill did not add up to the meter.
+
+## Where the draw comes from, and where it goes
+
+All but the chosen one were weighed on paper.
+
+| option | why not, or why |
+|---|---|
+| ask the agents, as [bills](one-author.md) do | exact, even through an outage. But seconds over a limit need a sum at each instant, and an answer has four for its whole span |
+| each root writes the samples that it copies from the leader | a second way to catch up, to check and to back up, and roots that disagree |
+| every sample in the log, and compliance worked out when asked | 34 million seconds to keep for 13 months, to answer for a few hours |
+| **the leader sums its samples by minute and by limit, and the log adds up those sums** | chosen. Each hour's page takes a number from the jobs' records, so fetching, checksums and backups needed 90 lines |
+
+An entry goes out every 5 s, or every second under a limit. A reader has the rest saved first. What a dead leader had not saved is unmeasured; no guess fills it.
+
+Against the devices, on virtual time with 256 nodes (`TestTheDrawsPastAgreesWithTheDevices…`):
+
+| | recorded | true |
+|---|---|---|
+| a minute with two limits and an election: mean, peak | 482.6, 550.4 kW | 483.5, 550.4 kW |
+| a scheduled limit, through that election: mean | 449.5 kW, with 1 s unmeasured | 449.5 kW |
+| a limit on a rack, at once: seconds over | 1.0 | 1.1 |
+
+- **A limit for "now" starts in the past,** at the log's whole second. Its first second came out unmeasured, since those samples had been summed already. The recorder now keeps eight.
+- **A machine that is held at its limit reads above it half of the time.** So a sample is over only if the settings, with what devices are known to overdraw, are over too. That alone was wrong: by hand, a rack that began to overdraw gave a peak 15% above the limit and no second over, since no device had been blamed yet. Only the sensors' error is now excused.
+- **With 9,600 nodes one is always silent,** so "any node unmeasured" would be all the time. Silent nodes count by their share of the watts.
+- Managers used to send each circuit's joules, and a kill of the leader lost a second's worth: `circuit-energy-lost` had 92.6% of the energy after nine kills. They now send watts to every root, and the leader sums them as it does the machine's.
+- The machine's total is withheld for days that began before an upgrade. Stalled processes showed, in one run of 20, that a new cluster is upgraded too, if its leader has yet to hear one root.
+- A total among the rows of `usage --csv` would double the sum of any program that adds them. Only `--month` has it.
+
+## Finding jobs
+
+No index was built: it would need an upgrade of every file, and none helps with part of a name or with a hostlist. A search reads the days from the newest, on four cores, until it has enough.
+Whole commands over 700,000 jobs, in seconds, three runs each (`BenchmarkLookingBack`):
+
+| change | one user's | one node's |
+|---|---|---|
+| a record is decoded only if its bytes have the text; hostlists are compared by ranges | 0.59 to 0.97 | 2.37 to 2.50 |
+| only the hostlist is decoded | 0.72 to 0.82 | 1.40 to 1.78 |
+| the same, on a slower host | 0.85 to 1.37 | 1.73 to 1.92 |
+| there, one turn of the API for the search, where each day had one and a rest as long | 0.39 to 0.41 | 0.80 to 0.85 |
+
+Writing all 700,000 to a CSV file takes 21 to 28 s. That was left: it passes through JSON.
+
+A record had 400 bytes of its hostlist, so a search by node would have missed scattered jobs with no word. It now has 4,000, and a job with more is listed as unsure.
