@@ -71,8 +71,10 @@ func (c *change) takeBackup(backup position, lacks lack) {
 type filling struct{ from io.Reader }
 
 func (f filling) Read(room []byte) (filled int, err error) {
-	for n := 0; filled < len(room) && err == nil; filled += n {
+	for filled < len(room) && err == nil {
+		var n int
 		n, err = f.from.Read(room[filled:])
+		filled += n
 	}
 	return filled, err
 }
