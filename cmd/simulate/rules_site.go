@@ -26,7 +26,7 @@ var siteRules = []rule{
 	{"site: and under that very base", "root/state/halls.go", " && h.Terms.Base == h.Published", ""},
 	{"site: floors above a base are reserved", "root/state/halls.go", "max(h.Reserved, h.Terms.Floors)", "h.Reserved"},
 	{"site: a hall's deposed leader is ignored", "root/state/halls.go", "r.Leader.Run > e.Manager.Run", "r.Leader.Run != e.Manager.Run"},
-	{"site: a second cluster with the ticket is ignored", "root/state/halls.go", "return h.unheard() || h.Outside() && !r.Terms.Left", "return true"},
+	{"site: a second cluster with the ticket is ignored", "root/state/halls.go", "return h.unheard() || h.Outside()", "return true"},
 	{"site: an ended ticket is ignored", "root/state/halls.go", "case h.Serial != r.Serial:", "case false:"},
 	{"site: only a hall that has left is removed", "root/state/halls.go", "!e.Hall.Outside() && !r.Force", "false"},
 	{"site: a recovery waits for every hall", "root/state/recovery.go", "return e.Hall.Doubted", "return false"},

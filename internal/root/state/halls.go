@@ -190,7 +190,7 @@ func (s *State) TakesReport(r *HallReport) bool {
 	case h.Serial != r.Serial:
 		return false
 	case r.Leader.Manager != e.Manager.Manager: // two clusters with one ticket would each take the base
-		return h.unheard() || h.Outside() && !r.Terms.Left
+		return h.unheard() || h.Outside()
 	}
 	return r.Leader.Run > e.Manager.Run || r.Leader == e.Manager && r.Terms != e.Hall.Terms
 }

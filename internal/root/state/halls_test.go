@@ -123,6 +123,15 @@ func TestOnlyAHallThatHasLeftIsRemoved(t *testing.T) {
 	l.is("its base is free", l.Floors() == 0)
 }
 
+func TestASiteHearsAClusterThatLeavesBeforeItHasJoined(t *testing.T) {
+	l := newSite(t)
+	l.ask(Request{Kind: AddHall, Name: "b", Watts: 1000}, "")
+	left := l.obeying("b")
+	left.Terms = wire.HallTerms{Left: true}
+	l.hear(left)
+	l.is("its offers will tell the cluster that it has left", l.Enclave("b").Hall.Terms.Left && l.Enclave("b").Manager == left.Leader)
+}
+
 func TestARestoredSiteLendsNothingUntilItHasHeardEveryBase(t *testing.T) {
 	old := newSite(t)
 	old.ask(Request{Kind: AddHall, Name: "b", Watts: 1000}, "")

@@ -160,12 +160,16 @@ func TestSiteMustKnowOfAHoldBeforeItsNodeBorrows(t *testing.T) {
 		t.Run(fmt.Sprint(alone), func(t *testing.T) {
 			s := newSiteScript(t, "ideal", 0)
 			s.east.holding = true
-			s.stall(s.roots, 8*time.Second)
 			heal := func() {}
 			if alone {
-				heal = s.lose(s.site.link(s.east))
-				s.wait(2 * time.Second)
+				// A late offer makes the hall ask for its loan in its first summary, so the site needs no commit to lend it.
+				deliver := s.hold(s.between(processesOf(s.roots), processesOf(s.east.roots), true))
+				s.wait(200 * time.Millisecond)
+				lift := s.lose(s.between(processesOf(s.east.roots), processesOf(s.roots), true))
+				s.wait(1800 * time.Millisecond)
+				heal = func() { deliver(); s.wait(10 * time.Millisecond); lift() }
 			}
+			s.stall(s.roots, 8*time.Second)
 			s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Hold: datasheet.KeepSetting.Spec()})
 			s.wait(100 * time.Millisecond)
 			heal()
