@@ -80,7 +80,7 @@ type nodeKeyCommand struct {
 }
 
 func (c *nodeKeyCommand) Run() error {
-	config, err := cluster.Load(c.Cluster)
+	config, err := cluster.LoadForNodes(c.Cluster)
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config, err := cluster.Load(c.Cluster)
+	config, err := cluster.LoadForNodes(c.Cluster)
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ type nodeAgentCommand struct {
 
 func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	runtime.GOMAXPROCS(1) // more threads would only wake each other
-	config, err := cluster.Load(c.Cluster)
+	config, err := cluster.LoadForNodes(c.Cluster)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: No root leads, so nodes are at their floors and the cap cannot be changed.
+          summary: No root leads, so nodes are at their floors (or a site's halls at their bases) and the cap cannot be changed.
           action: Run "wattlease root list", and start the roots that are missing.
       # A fall may be over before a scrape sees it, so these two go by the history. Machines that are powered down count as a fall too.
       - record: wattlease:fell

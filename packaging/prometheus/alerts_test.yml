@@ -13,7 +13,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations:
-              summary: No root leads, so nodes are at their floors and the cap cannot be changed.
+              summary: No root leads, so nodes are at their floors (or a site's halls at their bases) and the cap cannot be changed.
               action: Run "wattlease root list", and start the roots that are missing.
   - name: a root stays missing while the leader changes
     interval: 15s

@@ -94,6 +94,15 @@ func Load(path string) (*Config, error) {
 	return c, nil
 }
 
+// LoadForNodes is Load for a program that serves nodes, of which a site has none.
+func LoadForNodes(path string) (*Config, error) {
+	c, err := Load(path)
+	if err == nil && c.IsSite {
+		return nil, fmt.Errorf("%s is a site's, and a site has only roots; name a hall's directory with --cluster", path)
+	}
+	return c, err
+}
+
 // Reload reads the same file again.
 func (c *Config) Reload() (*Config, error) { return Load(filepath.Join(c.Dir, c.otherName)) }
 

@@ -64,6 +64,10 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 	switch r.Kind {
 	case state.SetCap:
 		after.cap = r.Watts
+	case state.LeaveSite:
+		if tie := d.Tie; tie != nil && tie.Base.Watts != 0 {
+			after.cap, after.ceiling = min(after.cap, tie.Base.Watts), min(after.ceiling, tie.Base.Watts)
+		}
 	case state.StartJob:
 		job = d.startedJob(r)
 		if old := d.repeatedRun(r, names); old != nil { // managers see no new start, so only its priority can change
