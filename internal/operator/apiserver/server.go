@@ -31,6 +31,8 @@ import (
 const heavyAtOnce = 2
 
 type server struct {
+	resizing sync.Mutex // held during a change of the roots
+
 	root *rootd.Server
 	log  *slog.Logger
 	api  huma.API
@@ -56,6 +58,7 @@ type server struct {
 	raises     *limit.Budget // caps that lower nothing
 	turns      *limit.Turns
 	lowerings  *semaphore.Weighted // their own queue
+	longLists  *semaphore.Weighted // held while one is abridged
 	denials    *rate.Limiter
 	energy     energy
 	energyFile energyFile
@@ -75,7 +78,7 @@ func start(root *rootd.Server) *server {
 		root: root, log: root.Log(), peers: transportToPeers(root, ca), capPeers: transportToPeers(root, ca),
 		admission: newAdmission(), turns: limit.NewTurns(heavyAtOnce), denials: rate.NewLimiter(rate.Every(time.Second), 100),
 		raises:    limit.NewBudget(limit.Rate{PerSecond: 200, Burst: 1000, Together: 1.5}),
-		lowerings: semaphore.NewWeighted(queueWork),
+		lowerings: semaphore.NewWeighted(queueWork), longLists: semaphore.NewWeighted(1),
 	}
 	s.peers.TLSClientConfig.ServerName = cluster.ServerName
 	s.peers.ExpectContinueTimeout = bodyWait // so that a caller who asks first hears the leader's refusal, and sends nothing
@@ -96,7 +99,8 @@ func start(root *rootd.Server) *server {
 }
 
 func (s *server) handler() http.Handler {
-	return s.admitted(web.Handler(s.root.Cluster().Roots, s.routes()))
+	routes := s.routes()
+	return s.admitted(web.Following(func() []string { return s.root.Roots().Addresses[:] }, func(roots []string) http.Handler { return web.Handler(roots, routes) }))
 }
 
 func (s *server) routes() http.Handler {
@@ -114,6 +118,7 @@ func (s *server) routes() http.Handler {
 	s.registerHealth()
 	s.registerReads()
 	s.registerChanges()
+	s.registerResizing()
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", operations)
@@ -128,6 +133,7 @@ func (s *server) routes() http.Handler {
 		r.Header.Set("Content-Type", "application/json")
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
+		s.tellOfRoots(w, r)
 		mux.ServeHTTP(w, r)
 	})
 }

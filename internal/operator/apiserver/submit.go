@@ -81,7 +81,7 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 		if err != nil {
 			return nil, s.undone(err)
 		}
-		if list, isList := any(body).(*api.ReconcileJobs); isList {
+		if list, isList := any(body).(*api.ReconcileJobs); isList && !callerOf(ctx).allRegistered {
 			_ = s.noteUnregistered(ctx, list.Jobs, &saved) // the list is saved even if the note cannot be made
 		}
 		return encode(saved).response(), nil
@@ -110,6 +110,13 @@ func (s *server) changeAs(ctx context.Context, body interface{ Common() *api.Cha
 }
 
 func (s *server) change(ctx context.Context, request state.Request, dryRun bool) (api.Saved, error) {
+	if request.Kind == state.AddRoot || request.Kind == state.RemoveRoot {
+		return s.changeRoots(ctx, request, dryRun)
+	}
+	return s.changeState(ctx, request, dryRun)
+}
+
+func (s *server) changeState(ctx context.Context, request state.Request, dryRun bool) (api.Saved, error) {
 	c := callerOf(ctx)
 	if c.Role == api.RoleScheduler || c.Role == api.RoleMeter {
 		request.Reason = "" // or its notices could push operators' changes out of the history
@@ -123,6 +130,11 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 	}
 	if err := s.addTypes(ctx, &request); err != nil {
 		return api.Saved{}, err
+	}
+	if !dryRun {
+		if named, err = s.abridge(ctx, &request, named); err != nil {
+			return api.Saved{}, err
+		}
 	}
 	q, err := s.enqueue(ctx, request, named)
 	if err != nil {
