@@ -156,7 +156,7 @@ func (l *watchedLimit) calledEnforced(s *state.State, revision uint64) bool {
 		return slices.ContainsFunc(s.Pending, func(p state.Pending) bool { return p.Revision == revision && p.Kind == kind })
 	}
 	if waits(state.LeaveSite) { // a hall may wait for its site after its lower cap holds
-		return !waits(state.SetCap)
+		return !waits(state.SetCap) && s.Outcome(revision).ReplacedBy == 0
 	}
 	i := slices.IndexFunc(s.Pending, func(p state.Pending) bool { return p.Revision == revision && p.Kind == state.ImportCircuits })
 	if i < 0 {
