@@ -30,7 +30,8 @@ type borrower struct {
 
 	offer wire.HallOffer // the newest
 	from  netip.AddrPort
-	heard clock.Time // 0 for never
+	heard clock.Time    // 0 for never
+	roots wire.RootList // the site's, as last told
 
 	demand, told allocate.Demand // as of the last rebalance, and in the last summary
 	last         wire.HallSummary
@@ -77,6 +78,12 @@ func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffe
 	}
 }
 
+func (b *borrower) receiveRoots(m *wire.RootsForHall) {
+	if b != nil && m.HallID == b.leader.state.Tie.HallID && m.List.Replaces(b.leader.state.Tie.Listed) {
+		b.roots, b.leader.news = m.List, true
+	}
+}
+
 // linger returns for how long any of the hall's nodes may go on drawing a lease that has run out.
 func (b *borrower) linger() (longest wire.Linger) {
 	for _, e := range b.leader.enclaves {
@@ -112,8 +119,11 @@ func (b *borrower) update() *state.TieUpdate {
 	if s.AwaitsFit() && b.fitted != s.Revision && b.loan.Fits() {
 		u.Fit = new(s.Spare())
 	}
+	if b.roots.Replaces(s.Tie.Listed) {
+		u.Roots = new(b.roots)
+	}
 	next := s.Tie.After(&u, s.Revision)
-	if u.Linger == nil && u.Fit == nil && !u.Left && next.Base == s.Tie.Base && next.Known == s.Tie.Known {
+	if u.Linger == nil && u.Fit == nil && u.Roots == nil && !u.Left && next.Base == s.Tie.Base && next.Known == s.Tie.Known {
 		return nil
 	}
 	return new(u)

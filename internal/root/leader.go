@@ -163,6 +163,8 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		l.receiveHallSummary(now, from, m)
 	case *wire.HallOffer:
 		l.borrower.receive(now, from, m)
+	case *wire.RootsForHall:
+		l.borrower.receiveRoots(m)
 	case *wire.Progress:
 		if e := l.served(m.Tenure); e != nil && !e.outrunsManager() {
 			l.next.addProgress(l.state, m)

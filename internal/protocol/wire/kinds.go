@@ -38,6 +38,7 @@ const (
 	KindHallOffer
 	KindRootsForNode
 	KindRootsForManager
+	KindRootsForHall
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -50,7 +51,7 @@ func blanks() []Message {
 		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
 		KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindQuestions: &Questions{}, KindAnswers: &Answers{},
 		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{}, KindLapses: &Lapses{},
-		KindHallSummary: &HallSummary{}, KindHallOffer: &HallOffer{},
+		KindHallSummary: &HallSummary{}, KindHallOffer: &HallOffer{}, KindRootsForHall: &RootsForHall{},
 	}
 }
 

@@ -78,3 +78,19 @@ func (m *RootsForManager) fields(c *codec) {
 	m.Session.fields(c)
 	m.List.fields(c)
 }
+
+// RootsForHall tells a hall of its site's roots. It comes unasked, since a HallSummary has no room for a RootsQuery.
+type RootsForHall struct {
+	HallID
+	List RootList
+}
+
+// Route implements Message.
+func (m *RootsForHall) Route() Route {
+	return Route{KindRootsForHall, RoleRoot, RoleHall, m.Hall, m.Serial, 0}
+}
+
+func (m *RootsForHall) fields(c *codec) {
+	c.node(&m.Hall, &m.Serial)
+	m.List.fields(c)
+}

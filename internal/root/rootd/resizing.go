@@ -24,6 +24,9 @@ const (
 	// itself to every root, so a round goes at about 10,000 a second.
 	askRounds, askedAtOnce, askGap = 3, 50, 5 * time.Millisecond
 
+	// summariesPerList has a hall told of its site's roots about once a second.
+	summariesPerList = 8
+
 	// ExitRemoved is the exit code of a root that is no longer one of the cluster. Its unit is not restarted then.
 	ExitRemoved = 10
 )
@@ -68,12 +71,16 @@ func (s *Server) followMembers(status consensus.Status) {
 	s.directory.list.Store(new(list))
 }
 
-// answerRootsQuery sends the list of roots to a manager or an agent that has an older one.
+// answerRootsQuery sends the list of roots to a manager or an agent that has an older one, and now and then to a hall.
 func (s *Server) answerRootsQuery(from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
 		if list := s.Roots(); m.Roots.Asks && list.Replaces(m.Roots.Has) {
 			s.loop.Send(from, &wire.RootsForManager{Session: m.Session, List: *list})
+		}
+	case *wire.HallSummary:
+		if m.Summary.Renewal.Number%summariesPerList == 0 {
+			s.loop.Send(from, &wire.RootsForHall{HallID: m.HallID, List: *s.Roots()})
 		}
 	case *wire.Announce:
 		if list := s.Roots(); m.Roots.Asks && list.Replaces(m.Roots.Has) {

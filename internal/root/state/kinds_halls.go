@@ -25,7 +25,7 @@ var tieKinds = kindTable{
 }
 
 // siteKinds has the kinds that a site takes. It has no nodes, and so no jobs or circuits.
-var siteKinds = joinKinds(limitKinds, tokenKinds, eventKinds, hallKinds)
+var siteKinds = joinKinds(limitKinds, tokenKinds, eventKinds, rootKinds, hallKinds)
 
 // AskAHall is a site's answer to a call about nodes or jobs.
 const AskAHall = "this is a site, which has halls and no nodes; name a hall's directory with --cluster"

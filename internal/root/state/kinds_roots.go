@@ -11,9 +11,4 @@ var rootKinds = kindTable{
 	RemoveRoot: {plan: (*State).planRootChange, format: Format4},
 }
 
-func (s *State) planRootChange(*Request) (func(), *Refusal) {
-	if s.IsSite {
-		return nil, refuse(Invalid, "a site's roots cannot be changed, since its halls would not learn of it")
-	}
-	return func() {}, nil
-}
+func (s *State) planRootChange(*Request) (func(), *Refusal) { return func() {}, nil }

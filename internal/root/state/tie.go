@@ -2,6 +2,7 @@ package state
 
 import (
 	"hash/crc32"
+	"slices"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
@@ -27,10 +28,11 @@ type Ticket struct {
 // Tie is a hall's tie to its site. It is replaced whole, so a reader may keep it.
 type Tie struct {
 	Ticket
-	Joined  uint64 // revision
-	Holder  uint32 // tells this cluster from any other that is given the same ticket
-	Joining bool   // the site has yet to name a base, and the cluster's own cap is all that holds it
-	Leaving bool   // it borrows nothing more
+	Listed  wire.RootsVersion // of the ticket's Roots, once the site has changed them
+	Joined  uint64            // revision
+	Holder  uint32            // tells this cluster from any other that is given the same ticket
+	Joining bool              // the site has yet to name a base, and the cluster's own cap is all that holds it
+	Leaving bool              // it borrows nothing more
 
 	Base    wire.Base
 	Settled bool // as in wire.HallTerms
@@ -43,12 +45,13 @@ type Tie struct {
 
 // TieUpdate is what a hall's leader has to commit about its site.
 type TieUpdate struct {
-	Joined uint64       // the Tie that this is about
-	Base   wire.Base    `cbor:",omitzero"`  // as in the site's offer
-	Heard  uint64       `cbor:",omitempty"` // that offer's Declared
-	Left   bool         `cbor:",omitempty"` // as in that offer
-	Linger *wire.Linger `cbor:",omitempty"` // that of the hall's nodes, if it has changed
-	Fit    *power.Watts `cbor:",omitempty"` // all leases fit the loan and a Spare of this much
+	Joined uint64         // the Tie that this is about
+	Base   wire.Base      `cbor:",omitzero"`  // as in the site's offer
+	Heard  uint64         `cbor:",omitempty"` // that offer's Declared
+	Left   bool           `cbor:",omitempty"` // as in that offer
+	Linger *wire.Linger   `cbor:",omitempty"` // that of the hall's nodes, if it has changed
+	Fit    *power.Watts   `cbor:",omitempty"` // all leases fit the loan and a Spare of this much
+	Roots  *wire.RootList `cbor:",omitempty"` // the site's, if they have changed
 }
 
 func (s *State) planJoin(r *Request) (func(), *Refusal) {
@@ -66,7 +69,7 @@ func (s *State) planJoin(r *Request) (func(), *Refusal) {
 		if old != nil && old.HallID == t.HallID { // the site has new addresses, or one of the two a new secret
 			tie = *old
 		}
-		tie.Ticket, s.Tie = *t, &tie
+		tie.Ticket, tie.Listed, s.Tie = *t, wire.RootsVersion{}, &tie
 		s.awaitTie(JoinSite)
 	}, checkName("a hall", t.Hall)
 }
@@ -154,6 +157,9 @@ func (s *State) checkBaseGrowth(r rise) *Refusal {
 func (t Tie) After(u *TieUpdate, revision uint64) Tie {
 	if t.Base.Version.Less(u.Base.Version) {
 		t.Base, t.Joining, t.Settled = u.Base, false, false
+	}
+	if u.Roots != nil {
+		t.Listed, t.Roots = u.Roots.RootsVersion, slices.DeleteFunc(slices.Clone(u.Roots.Addresses[:]), func(a string) bool { return a == "" })
 	}
 	if u.Heard == t.Declared {
 		t.Known = t.Linger
