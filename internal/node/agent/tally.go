@@ -185,7 +185,7 @@ func (a *Agent) countReading(now clock.Time) {
 	if m.sampled <= a.tallies.dating.read {
 		return
 	}
-	u := usage{draw: float32(cmp.Or(m.counted, m.draw)), mayLack: float32(m.mayLack), measured: 1, cause: min(a.grant.Cause, wire.Departing)}
+	u := usage{draw: float32(cmp.Or(m.counted, m.draw)), mayLack: float32(m.mayLack), measured: 1, cause: min(a.grant.Cause, wire.Causes-1)}
 	if now >= a.writes.landed.Until {
 		u.cause = wire.NoLease
 	}

@@ -197,6 +197,7 @@ type JobNotice struct {
 	Nodes    string `json:"nodes"`
 	Priority string `json:"priority,omitempty" enum:"high,normal,low" doc:"normal by default"`
 	JobOwner
+	JobRange
 }
 
 // JobOwner says whose a job is, as its scheduler does.

@@ -14,6 +14,7 @@ type JobRun struct {
 	Name     string `json:"name,omitempty"`
 	Priority string `json:"priority" enum:"high,normal,low" doc:"The last that it had"`
 	JobOwner
+	JobRange
 	Nodes   int    `json:"nodes"`
 	Members string `json:"members" doc:"Cut short with ... after 400 bytes"`
 
@@ -36,7 +37,7 @@ type JobRun struct {
 
 // Hold is how long one thing throttled a job.
 type Hold struct {
-	Code    string  `json:"code" enum:"cap,limit,circuit,ramp,catching_up,no_lease,departing"`
+	Code    string  `json:"code" enum:"cap,limit,circuit,ramp,catching_up,no_lease,departing,under_minimum"`
 	Limit   string  `json:"limit,omitempty" doc:"With the code limit: its name"`
 	Circuit string  `json:"circuit,omitempty" doc:"With the code circuit: its name. Empty for all beyond the first eight that throttled the job"`
 	Seconds float64 `json:"seconds"`

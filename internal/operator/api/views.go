@@ -228,7 +228,10 @@ type Job struct {
 	Members  string    `json:"members"`
 	Started  time.Time `json:"started"`
 	JobOwner
+	JobRange
 	Usage
+
+	RangePinned bool `json:"range_pinned,omitempty" doc:"An operator chose the range"`
 }
 
 // Jobs lists the announced jobs.
@@ -250,7 +253,7 @@ type Why struct {
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,limit,site,ramp,circuit,floors,hardware,catching_up,departing,probation,silent,held,key,off,unregistered,no_manager,moving,hold_off,stalled,no_lease"`
+	Code  string `json:"code" enum:"none,cap,limit,site,ramp,circuit,floors,hardware,job_max,minimums,under_minimum,catching_up,departing,probation,silent,held,key,off,unregistered,no_manager,moving,hold_off,stalled,no_lease"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`

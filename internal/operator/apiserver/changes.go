@@ -20,6 +20,7 @@ func (s *server) registerChanges() {
 	s.registerSchedule()
 	s.registerHalls()
 	s.registerRuns()
+	s.registerJobRanges()
 	post(s, "/v1/feed", state.SetFeed, "Say what the building delivers, which no cap may pass", admins, func(in *api.SetFeed, r *state.Request) {
 		r.Watts = power.Watts(in.FeedW)
 	})
@@ -80,6 +81,7 @@ func (s *server) registerChanges() {
 	post(s, "/v1/jobs/start", state.StartJob, "Announce a job's start", notifiers, func(in *api.StartJob, r *state.Request) {
 		r.Name, r.Title, r.Nodes, r.Priority = in.ID, in.Name, in.Nodes, priority(in.Priority)
 		r.Owner = owner(in.JobOwner)
+		r.AddRange(in.ID, in.Range())
 	})
 	post(s, "/v1/jobs/end", state.EndJob, "Announce a job's end", notifiers, func(in *api.EndJob, r *state.Request) {
 		r.Name = in.ID
@@ -88,6 +90,7 @@ func (s *server) registerChanges() {
 		r.AsOf, r.Notes = in.AsOf, listNotes(in, r.At)
 		for _, j := range slices.Concat(in.Jobs, in.Suspended, in.Held) {
 			r.Jobs = append(r.Jobs, listedJob(j))
+			r.AddRange(j.ID, j.Range())
 		}
 	})
 	post(s, "/v1/jobs/priority", state.SetJobPriority, "Give a running job a priority that lasts", operators, func(in *api.SetJobPriority, r *state.Request) {

@@ -106,6 +106,9 @@ func printRunning(p printer, jobs api.Jobs) {
 		if j.Pinned {
 			j.Priority += " (pinned)"
 		}
+		if j.JobRange != (api.JobRange{}) {
+			j.Priority += ", " + j.Range().String()
+		}
 		p.row(j.ID, j.Priority, j.Nodes, j.Throttled, about(j.SettingW), drawOf(j.Usage), stamp(j.Started), brief(j.Members), orDash(j.Name))
 	}
 }

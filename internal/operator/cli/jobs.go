@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 )
@@ -12,6 +13,8 @@ type jobCmd struct {
 	List     jobListCmd     `cmd:"" default:"withargs" help:"Show the running jobs, the most throttled first, or find ended ones, as in: job list --since yesterday --user ana"`
 	Show     jobShowCmd     `cmd:"" help:"Show a job's energy and what throttled it, while it runs or for at least 35 days afterwards."`
 	Priority jobPriorityCmd `cmd:"" help:"Change a running job's priority. It lasts until the job ends, whatever the scheduler says."`
+	Set      jobSetCmd      `cmd:"" help:"Give a running job its own range for each node, as in: job set 4711 --min 2.8kW --max 3kW"`
+	Check    jobCheckCmd    `cmd:"" help:"Say what a job would get if it started now, and who would lose. Exits 0 if it would get its want, and 1 if not."`
 	Start    jobStartCmd    `cmd:"" help:"Announce that a job has started."`
 	End      jobEndCmd      `cmd:"" help:"Announce that a job has ended."`
 }
@@ -28,10 +31,12 @@ func (cmd *jobPriorityCmd) Run(ctx context.Context) error {
 
 type jobStartCmd struct {
 	changing
-	ID       string `arg:"" help:"The job's id."`
-	Nodes    string `arg:"" help:"A hostlist."`
-	Priority string `enum:"high,normal,low" default:"normal" help:"Low jobs go short first: ${enum}."`
-	Name     string `blank:"" help:"Shown beside the id."`
+	ID       string      `arg:"" help:"The job's id."`
+	Nodes    string      `arg:"" help:"A hostlist of nodes or circuits."`
+	Priority string      `enum:"high,normal,low" default:"normal" help:"Low jobs go short first: ${enum}."`
+	Name     string      `blank:"" help:"Shown beside the id."`
+	Min      power.Watts `placeholder:"POWER" help:"What each node gets before any priority, as far as it wants that."`
+	Max      power.Watts `placeholder:"POWER" help:"The most that each node gets."`
 
 	User      string `blank:"" help:"Whose it is."`
 	Account   string `blank:"" help:"What its energy is charged to."`
@@ -45,6 +50,7 @@ const byHand = "announced by hand"
 func (cmd *jobStartCmd) Run(ctx context.Context) error {
 	cmd.Reason = cmp.Or(cmd.Reason, byHand)
 	job := api.JobNotice{ID: cmd.ID, Name: cmd.Name, Nodes: cmd.Nodes, Priority: cmd.Priority}
+	job.JobRange = api.RangeOf(power.JobRange{Min: cmd.Min, Max: cmd.Max})
 	job.JobOwner = api.JobOwner{User: cmd.User, Account: cmd.Account, QOS: cmd.QOS, Partition: cmd.Partition}
 	return apply(ctx, &cmd.changing, (*client.Client).StartJob, api.StartJob{Change: cmd.change(), JobNotice: job})
 }

@@ -30,6 +30,9 @@ func printJob(p printer, j api.JobReport) {
 		}
 	}
 	p.row("priority", j.Priority)
+	if j.JobRange != (api.JobRange{}) {
+		p.row("range", j.Range())
+	}
 	p.row("nodes", fmt.Sprintf("%d: %s", j.Nodes, brief(j.Members)))
 	p.row("time", describeSpan(j.JobRun))
 	p.row("energy", describeEnergy(j.JobRun))

@@ -8,8 +8,10 @@ import (
 	"wattlease/internal/operator/api"
 )
 
+// effectsShown is how many jobs a preview lists, and how many circuits.
+const effectsShown = 15
+
 func printPreview(p printer, saved api.Saved) {
-	const shown = 15
 	preview := saved.Preview
 	p.linef("would %s", preview.Summary)
 	if preview.CeilingW != preview.CapW {
@@ -18,42 +20,47 @@ func printPreview(p printer, saved api.Saved) {
 	if about(preview.DrawAfterW) != about(preview.DrawBeforeW) {
 		p.linef("the draw would go from about %s to %s", about(preview.DrawBeforeW), about(preview.DrawAfterW))
 	}
-	printCircuitEffects(p, preview.Circuits, shown)
+	printCircuitEffects(p, preview.Circuits)
 	switch {
 	case preview.OfSite: // which knows no jobs
 	case preview.Hidden:
 		p.linef("this token may not see which jobs would lose or gain power")
 	case len(preview.Effects) == 0:
 		p.linef("no job would lose or gain power")
-	default:
-		p.row("JOB", "PRIORITY", "NODES", "NOW", "AFTER", "CHANGE", "NAME")
 	}
-	for _, e := range preview.Effects[:min(shown, len(preview.Effects))] {
-		change := fmt.Sprintf("%s (%+.0f%%)", about(e.AfterW-e.BeforeW), 100*float64(e.AfterW-e.BeforeW)/float64(max(e.BeforeW, 1)))
-		p.row(cmp.Or(e.Job, "(no job)"), e.Priority, e.Nodes, about(e.BeforeW), about(e.AfterW), change, orDash(e.Name))
-	}
-	if more := len(preview.Effects) - shown; more > 0 {
-		p.linef("and %d more; --json lists all", more)
-	}
+	printEffects(p, preview.Effects)
 	if preview.Silent > 0 {
 		p.linef("%s not answer; each is counted at its floor, or at what is held for it", text.Count(preview.Silent, "node does", "nodes do"))
 	}
 	p.linef("nothing was changed; to go ahead, replace --dry-run with --if-revision %d", saved.Revision)
 }
 
-func printCircuitEffects(p printer, effects []api.CircuitEffect, shown int) {
+func printEffects(p printer, effects []api.Effect) {
+	if len(effects) > 0 {
+		p.row("JOB", "PRIORITY", "NODES", "NOW", "AFTER", "CHANGE", "NAME")
+	}
+	for _, e := range effects[:min(effectsShown, len(effects))] {
+		change := fmt.Sprintf("%s (%+.0f%%)", about(e.AfterW-e.BeforeW), 100*float64(e.AfterW-e.BeforeW)/float64(max(e.BeforeW, 1)))
+		p.row(cmp.Or(e.Job, "(no job)"), e.Priority, e.Nodes, about(e.BeforeW), about(e.AfterW), change, orDash(e.Name))
+	}
+	if more := len(effects) - effectsShown; more > 0 {
+		p.linef("and %d more; --json lists all", more)
+	}
+}
+
+func printCircuitEffects(p printer, effects []api.CircuitEffect) {
 	if len(effects) == 0 {
 		return
 	}
 	p.row("CIRCUIT", "LIMIT", "FLOORS", "NOW", "AFTER", "WOULD BIND")
-	for _, e := range effects[:min(shown, len(effects))] {
+	for _, e := range effects[:min(effectsShown, len(effects))] {
 		binds := "no"
 		if e.Binds {
 			binds = "yes"
 		}
 		p.row(e.Name, exact(e.LimitW), about(e.FloorsW), about(e.BeforeW), about(e.AfterW), binds)
 	}
-	if len(effects) > shown {
+	if len(effects) > effectsShown {
 		p.linef("and more; --json lists up to 100")
 	}
 	p.linef("")

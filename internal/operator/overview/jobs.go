@@ -114,7 +114,7 @@ func (d *Detail) Jobs() api.Jobs {
 	jobs := make([]api.Job, 0, len(d.inJob))
 	for j, members := range d.inJob {
 		jobs = append(jobs, api.Job{
-			ID: j.Name, Name: j.Title, Priority: j.Priority.String(), Pinned: j.Pinned, JobOwner: describeOwner(j.Owner),
+			ID: j.Name, Name: j.Title, Priority: j.Priority.String(), Pinned: j.Pinned, JobRange: api.RangeOf(j.Range), RangePinned: j.RangePinned, JobOwner: describeOwner(j.Owner),
 			Members: d.byJob[j].hostlist(), Started: fromMillis(j.At), Usage: d.usage(members),
 		})
 	}

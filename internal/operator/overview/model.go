@@ -66,8 +66,8 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 		after.cap = r.Watts
 	case state.StartJob:
 		job = d.startedJob(r)
-		if old := d.repeatedRun(r, names); old != nil { // managers see no new start, so only its priority can change
-			if old.Priority != job.Priority {
+		if old := d.repeatedRun(r, names); old != nil { // managers see no new start, so only its priority and range can change
+			if old.Priority != job.Priority || old.Range != job.Range {
 				after.replaceJob(r.Name, job)
 			}
 			return after
@@ -77,7 +77,11 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 		after.replaceJob(r.Name, nil)
 	case state.SetJobPriority:
 		for _, part := range d.jobsCalled(r.Name) {
-			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: r.Priority})
+			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: r.Priority, Range: part.Range})
+		}
+	case state.SetJobRange:
+		for _, part := range d.jobsCalled(r.Name) {
+			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: part.Priority, Range: r.NewRange.Of(part.Range)})
 		}
 	case state.ReconcileJobs:
 		d.followList(after, r)
@@ -97,7 +101,10 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 			after.circuits[c.Name] = d.newCircuit(c.Name, c.Nodes, c.Limit)
 		}
 	}
-	d.limitCircuits(after, r)
+	after.limitCircuits(&d.After(r).Schedule)
+	if asked, _ := d.Schedule.LimitAfter(r); after.circuits[asked.Circuit] != nil {
+		after.circuits[asked.Circuit].set = true
+	}
 	sheets, _ := r.Sheets() // the state has checked them
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		d.growOutside(after, r, d.entryOf(name), sheets[name])
@@ -111,13 +118,11 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 	return after
 }
 
-// limitCircuits holds the circuits of a model under the named limits that a request would leave.
-func (d *Detail) limitCircuits(after *model, r *state.Request) {
-	schedule := &d.After(r).Schedule
-	asked, _ := d.Schedule.LimitAfter(r)
-	for name, c := range after.circuits {
+// limitCircuits holds the circuits under the named limits of a schedule.
+func (m *model) limitCircuits(schedule *state.Schedule) {
+	for name, c := range m.circuits {
 		_, lowest := schedule.LowestOn(name)
-		c.limit, c.set = min(c.own, cmp.Or(lowest, c.own)), c.set || name == asked.Circuit
+		c.limit = min(c.own, cmp.Or(lowest, c.own))
 	}
 }
 
@@ -128,7 +133,7 @@ func (d *Detail) startedJob(r *state.Request) *state.Job {
 			return old
 		}
 	}
-	return &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority}
+	return &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority, Range: r.Ranges[r.Name]}
 }
 
 // repeatedRun returns the running job that a start names again on the same nodes, or nil.
@@ -245,7 +250,7 @@ func (m *model) draws() []power.Watts {
 		needs[i] = allocate.Need{Priority: priorityOf(n.job), Span: max(n.limits.Span(), 1)}
 		held += n.heldSilently()
 		if n.Answering && m.asides[n.name] == 0 {
-			needs[i].Most = max(n.limits.Max-n.floor, 0)
+			needs[i].Least, needs[i].Most = rangeOf(n.job).Above(n.floor, max(n.limits.Max-n.floor, 0))
 			needs[i].Want = min(max(n.Want-n.floor, 0), needs[i].Most)
 		}
 	}

@@ -28,7 +28,7 @@ func describeRun(r *billing.Record) api.JobRun {
 	perNode := func(nodeMillis int64) float64 { return seconds(int64(float64(nodeMillis) / r.MeanNodes())) }
 	run := api.JobRun{
 		ID: r.ID, Name: r.Title, Priority: r.Priority.String(), JobOwner: api.JobOwner{User: r.Owner.User, Account: r.Owner.Account, QOS: r.Owner.QOS, Partition: r.Owner.Partition}, Nodes: r.Nodes, Members: r.Members,
-		Running: r.Ended == 0, Started: fromMillis(r.Started), Ended: fromMillis(r.Ended), EndGuessed: r.EndGuessed, Corrected: r.Corrects != 0,
+		JobRange: api.RangeOf(r.Range), Running: r.Ended == 0, Started: fromMillis(r.Started), Ended: fromMillis(r.Ended), EndGuessed: r.EndGuessed, Corrected: r.Corrects != 0,
 		MeasuredS: perNode(r.Measured), GapS: perNode(r.Sums.Gap), ThrottledS: perNode(r.Sums.Throttled), ThrottledBy: []api.Hold{},
 	}
 	if len(r.Members) > shownMembers {
@@ -48,13 +48,14 @@ func describeRun(r *billing.Record) api.JobRun {
 func seconds(millis int64) float64 { return float64(millis) / 1000 }
 
 var holdTexts = map[string]string{
-	"cap":         "the cap",
-	"limit":       "limits that the record does not name",
-	"circuit":     "circuits that the record does not name",
-	"ramp":        "the ramp on the machine's draw",
-	"catching_up": "waits for watts that were on their way",
-	"no_lease":    "leases that ran out, leaving nodes at their floors",
-	"departing":   "devices that had not followed their grants, and were kept at their floors",
+	"cap":           "the cap",
+	"limit":         "limits that the record does not name",
+	"circuit":       "circuits that the record does not name",
+	"ramp":          "the ramp on the machine's draw",
+	"catching_up":   "waits for watts that were on their way",
+	"no_lease":      "leases that ran out, leaving nodes at their floors",
+	"under_minimum": "limits that left too little for its minimum, which gave way",
+	"departing":     "devices that had not followed their grants, and were kept at their floors",
 }
 
 func describeHold(h billing.Hold, held float64) api.Hold {

@@ -26,12 +26,18 @@ func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
 	}
 	before, after := d.model(), d.after(r, names)
 	d.compareRamps(before, after, r)
-	preview := &api.Preview{Summary: Describe(r), CapW: int64(after.cap), CeilingW: int64(after.ceiling), FloorsW: int64(after.floors), Effects: []api.Effect{}}
+	preview := compare(before, after, before.draws(), after.draws())
+	preview.Summary = Describe(r)
+	return preview
+}
+
+// compare takes two models of the same nodes, and what those draw in each.
+func compare(before, after *model, old, changed []power.Watts) *api.Preview {
+	preview := &api.Preview{CapW: int64(after.cap), CeilingW: int64(after.ceiling), FloorsW: int64(after.floors), Effects: []api.Effect{}}
 	preview.DrawBeforeW, preview.DrawAfterW = int64(before.outside), int64(after.outside)
-	old, changed := before.draws(), after.draws()
 	effects := map[*state.Job]*api.Effect{}
-	for i := range d.members {
-		if !d.members[i].Answering {
+	for i := range before.members {
+		if !before.members[i].Answering {
 			preview.Silent++
 		}
 		j := cmp.Or(after.members[i].job, before.members[i].job) // a job that starts or ends is listed too

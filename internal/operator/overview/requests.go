@@ -28,7 +28,9 @@ func Describe(r *state.Request) string {
 		}
 		return fmt.Sprintf("recover from lost data, with a cap and a feed of %v", r.Watts)
 	case state.StartJob:
-		return fmt.Sprintf("start job %s on %s at %v priority", r.Name, shorten(r.Nodes), r.Priority)
+		return fmt.Sprintf("start job %s on %s at %v priority%s", r.Name, shorten(r.Nodes), r.Priority, describeRange(r.Ranges[r.Name]))
+	case state.SetJobRange:
+		return fmt.Sprintf("give job %s %s", r.Name, describeNewRange(r.NewRange))
 	case state.EndJob:
 		return "end job " + r.Name
 	case state.SetJobPriority:

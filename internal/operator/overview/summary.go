@@ -43,6 +43,7 @@ type Summary struct {
 	agents
 	surprises
 	circuitCounts
+	shortage *state.Shortage // nil unless jobs' minimums have given way
 }
 
 // capacity is what all registered nodes can be set to together. It is worked out anew
@@ -119,6 +120,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.jobs += view.Hall.Jobs
 	}
 	summary.circuitCounts, summary.breaches = countCircuits(now, r, summary.view.Level, summary.sightings), summary.captureBreaches(s)
+	summary.shortage = captureShortage(now, r, summary.view.Level)
 	holds := r.SilentHolds(now)
 	summary.holds = copySilentHolds(holds)
 	for _, p := range listedPending(s) {

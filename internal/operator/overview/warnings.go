@@ -24,6 +24,7 @@ func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning
 	s.warnOfCap(&w)
 	s.warnOfSchedule(&w)
 	s.warnOfCircuits(&w)
+	s.warnOfMinimums(&w)
 	s.warnOfDepartures(&w, status)
 	s.warnOfStrays(&w)
 	s.warnOfKeys(&w)

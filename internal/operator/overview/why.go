@@ -47,6 +47,7 @@ type limit struct {
 	priority  power.Priority  // only where the cap or a circuit does
 	limits    datasheet.Range // only where one of those or the hardware does
 	allowed   power.Watts     // the hardware's own maximum, only where a lower one is registered and does
+	own       power.JobRange  // only where its job's maximum does, or its minimum has given way
 	uncertain bool            // nothing is seen to, but the readings cannot prove it
 }
 
@@ -61,6 +62,8 @@ func (d *Detail) limitOf(m *member) limit {
 	switch l.code {
 	case "cap", "limit", "circuit", "site":
 		l.priority, l.limits = priorityOf(d.jobOf(m)), m.limits
+	case "job_max", "under_minimum":
+		l.own = rangeOf(d.jobOf(m))
 	case "hardware":
 		l.limits = m.limits
 		if m.reported != nil && m.reported.Max > m.limits.Max {
@@ -116,6 +119,8 @@ func (d *Detail) limitCode(m *member) string {
 		return "silent"
 	case m.Departing:
 		return m.departureCode()
+	case m.atJobsMax(d.jobOf(m)):
+		return "job_max"
 	case atHighest(min(m.Setting, m.Want), m.limits):
 		return "hardware"
 	case !m.Throttled:
@@ -133,6 +138,8 @@ func (d *Detail) shortageCode(m *member) string {
 		return "hold_off"
 	case floorsTakeAll(d.Gross(), d.Lowest):
 		return "floors"
+	case d.minimumsBind(level):
+		return m.shortageCode(d.jobOf(m))
 	case d.Schedule.Ramp != 0 && spare && level < water.TierSpare: // it is held where it dipped to
 		return "ramp"
 	case spare || servedBefore(priorityOf(d.jobOf(m)), filling):
@@ -161,29 +168,32 @@ func (d *Detail) explain(l limit) string {
 	}
 	if l.code != "cap" && l.code != "limit" {
 		return map[string]string{
-			"none":         "not limited by power: nothing is being throttled",
-			"no_manager":   "at the floor, or about to be, because no manager answers for the enclave, unless it keeps its setting; see `wattlease status`",
-			"stalled":      "at the floor, or about to be, because a limit is due and the roots cannot save that; see `wattlease status`",
-			"held":         "the agent does not answer and the node may not have fallen, so its last grant stays reserved. " + howToFreeHolds,
-			"moving":       "at the floor while moving to another enclave",
-			"silent":       "at the floor because the agent does not answer; check `wattlease node` there, and the network",
-			"key":          "at the floor because its key was revoked or replaced, and no agent runs with a new one; see `wattlease node rotate-key`",
-			"hardware":     fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", l.limits.Max),
-			"departing":    "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
-			"probation":    "at the floor for now: the device drew more than it was granted, and has yet to obey for long enough",
-			"floors":       fmt.Sprintf("at the floor because the floors, %v, leave nothing of %s. For more, raise %s or lower other nodes' floors", d.neededFloors(), d.describeCeiling(), d.grossNoun()),
-			"ramp":         fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp.Beyond(d.Schedule.Band)),
-			"hold_off":     "at the floor after a recovery of the roots; `wattlease status` says what ends that",
-			"off":          "an operator has said that it is powered down; `wattlease node on` brings it back",
-			"unregistered": "at the floor because it is not registered; see `wattlease node add`",
-			"catching_up":  "throttled for the moment: demand has just risen, and the watts for it are on their way",
+			"none":          "not limited by power: nothing is being throttled",
+			"no_manager":    "at the floor, or about to be, because no manager answers for the enclave, unless it keeps its setting; see `wattlease status`",
+			"stalled":       "at the floor, or about to be, because a limit is due and the roots cannot save that; see `wattlease status`",
+			"held":          "the agent does not answer and the node may not have fallen, so its last grant stays reserved. " + howToFreeHolds,
+			"moving":        "at the floor while moving to another enclave",
+			"silent":        "at the floor because the agent does not answer; check `wattlease node` there, and the network",
+			"key":           "at the floor because its key was revoked or replaced, and no agent runs with a new one; see `wattlease node rotate-key`",
+			"hardware":      fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", l.limits.Max),
+			"job_max":       fmt.Sprintf("at its job's own maximum, %v; `wattlease job set --max` changes that", l.own.Max),
+			"minimums":      "at the floor because other jobs' minimums take all that the floors leave" + d.minimumsAmong(d.all),
+			"under_minimum": fmt.Sprintf("under its job's minimum of %v, which has given way to a limit; see `wattlease status`", l.own.Min),
+			"departing":     "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
+			"probation":     "at the floor for now: the device drew more than it was granted, and has yet to obey for long enough",
+			"floors":        fmt.Sprintf("at the floor because the floors, %v, leave nothing of %s. For more, raise %s or lower other nodes' floors", d.neededFloors(), d.describeCeiling(), d.grossNoun()),
+			"ramp":          fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp.Beyond(d.Schedule.Band)),
+			"hold_off":      "at the floor after a recovery of the roots; `wattlease status` says what ends that",
+			"off":           "an operator has said that it is powered down; `wattlease node on` brings it back",
+			"unregistered":  "at the floor because it is not registered; see `wattlease node add`",
+			"catching_up":   "throttled for the moment: demand has just risen, and the watts for it are on their way",
 		}[l.code]
 	}
 	remedy := l.remedy(d.grossNoun())
 	if d.Schedule.Loaded != 0 {
 		remedy += ", or lower the other loads"
 	}
-	return fmt.Sprintf("limited by %s: %s. For more, raise %s%s", d.describeCeiling(), l.shareAt(d.view.Level, d.holds), remedy, idleFloors(d.all, d.Ceiling()))
+	return fmt.Sprintf("limited by %s: %s. For more, raise %s%s", d.describeCeiling(), l.shareAt(d.view.Level, d.holds), remedy, idleFloors(d.all, d.Ceiling())+d.minimumsAmong(d.all))
 }
 
 // idleFloors names the nodes whose raised floors keep over a hundredth of a limit unused, or returns "".
@@ -220,7 +230,7 @@ func (d *Detail) explainCircuits(l limit, nodes group) (names, text string) {
 		return names, fmt.Sprintf("limited by %s: its floors, %v, leave nothing of that. For more, raise the limit or lower its other nodes' floors", which, b.lowest)
 	}
 	return names, fmt.Sprintf("limited by %s: %s. A higher cap would not help; for more, raise %s%s",
-		which, l.shareAt(b.level, d.holds), l.remedy("the limit"), idleFloors(b.members, b.limit))
+		which, l.shareAt(b.level, d.holds), l.remedy("the limit"), idleFloors(b.members, b.limit)+d.minimumsAmong(b.members))
 }
 
 func (l limit) shareAt(level water.Level, holds silentHolds) string {

@@ -38,7 +38,8 @@ func (j job) notice(priorities Priorities) api.JobNotice {
 	if owner.User == "nobody" { // as Slurm 22.05 calls a user whom it cannot look up. A later list may have the name
 		owner.User = ""
 	}
-	return api.JobNotice{ID: j.id(), Name: shorten(j.name, maxName), Nodes: j.nodes, Priority: priorities.of(owner).String(), JobOwner: owner}
+	class := priorities.of(owner)
+	return api.JobNotice{ID: j.id(), Name: shorten(j.name, maxName), Nodes: j.nodes, Priority: class.priority.String(), JobOwner: owner, JobRange: api.RangeOf(class.JobRange)}
 }
 
 func ownerField(value string) string {

@@ -1,7 +1,9 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
+	"encoding"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,11 +21,39 @@ import (
 	"wattlease/internal/operator/api"
 )
 
-// Priorities gives a job the priority of its QOS, or else of its partition, or else normal.
+// Priorities gives a job the priority and the range of its QOS, or else of its partition, or else normal and none.
 type Priorities struct{ partitions, qos classes }
 
-// classes maps the names of partitions, or of QOSs, to priorities.
-type classes map[string]power.Priority
+// classes maps the names of partitions, or of QOSs, to what their jobs get.
+type classes map[string]class
+
+type class struct {
+	priority power.Priority
+	power.JobRange
+}
+
+// parseClass reads `high`, or `{priority: high, min: 2.8kW, max: 3kW}`.
+func parseClass(value any) (c class, err error) {
+	fields, isMap := value.(map[string]any)
+	if !isMap {
+		fields = map[string]any{"priority": value}
+	}
+	targets := map[string]encoding.TextUnmarshaler{"priority": &c.priority, "min": &c.Min, "max": &c.Max}
+	for key, field := range fields {
+		if targets[key] == nil {
+			return c, fmt.Errorf("%.40q is not priority, min or max", key)
+		}
+		err = cmp.Or(err, targets[key].UnmarshalText(fmt.Append(nil, field)))
+	}
+	return c, cmp.Or(err, c.Check())
+}
+
+func (c class) String() string {
+	if c.JobRange == (power.JobRange{}) {
+		return c.priority.String()
+	}
+	return fmt.Sprintf("%v with %v", c.priority, c.JobRange)
+}
 
 const (
 	partitionsFile = "partitions.yaml"
@@ -37,9 +67,9 @@ func LoadPriorities(dir string) (Priorities, error) {
 	return Priorities{partitions, qos}, errors.Join(partitionsErr, qosErr)
 }
 
-func (p Priorities) of(owner api.JobOwner) power.Priority {
-	if priority, named := p.qos[owner.QOS]; named {
-		return priority
+func (p Priorities) of(owner api.JobOwner) class {
+	if c, named := p.qos[owner.QOS]; named {
+		return c
 	}
 	return p.partitions[owner.Partition]
 }
@@ -52,15 +82,15 @@ func loadClasses(path, noun string) (classes, error) {
 	if err != nil {
 		return nil, err
 	}
-	var documents []map[string]string // none, if the file holds only comments
+	var documents []map[string]any // none, if the file holds only comments
 	if err := yaml.Load(data, &documents, yaml.WithAllDocuments()); err != nil {
 		line, cause := text.ExplainYAML(err, data)
 		return nil, fmt.Errorf("%s: line %d: %s; write one line for each %s, such as `urgent: high`", path, line, cause, noun)
 	}
 	c := classes{}
 	for _, document := range documents {
-		for names, priority := range document {
-			if err := c.add(names, priority); err != nil {
+		for names, value := range document {
+			if err := c.add(names, value); err != nil {
 				return nil, fmt.Errorf("%s: %s %q: %w", path, noun, names, err)
 			}
 		}
@@ -81,16 +111,16 @@ func checkSpelling(path string) error {
 }
 
 // add takes a list of names, as Slurm's own options do.
-func (c classes) add(names, priorityName string) error {
-	priority, err := power.ParsePriority(priorityName)
+func (c classes) add(names string, value any) error {
+	given, err := parseClass(value)
 	if err != nil {
 		return err
 	}
 	for name := range strings.FieldsSeq(strings.ReplaceAll(names, ",", " ")) {
-		if earlier, named := c[name]; named && earlier != priority {
-			return fmt.Errorf("%s is both %v and %v", name, earlier, priority)
+		if earlier, named := c[name]; named && earlier != given {
+			return fmt.Errorf("%s is both %v and %v", name, earlier, given)
 		}
-		c[name] = priority
+		c[name] = given
 	}
 	return nil
 }

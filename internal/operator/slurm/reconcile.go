@@ -25,7 +25,7 @@ type Reconciled struct {
 	Ignored int    `json:"ignored,omitempty"` // running jobs that have no registered node
 	Warning string `json:"-"`                 // names the nodes that are not registered
 
-	listed       map[string]string // the priorities of those that run, by id
+	listed       map[string]api.JobNotice // those that run, by id
 	queue        []queuedJob
 	unregistered string // a hostlist
 }
@@ -57,10 +57,10 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconci
 	list.AsOf = before.Revision
 	omitKnown(&list, known)
 	saved, err := roots.ReconcileJobs(ctx, list)
-	done := Reconciled{Jobs: len(list.Jobs) - saved.Ignored, Ignored: saved.Ignored, Warning: saved.Note, listed: map[string]string{}, queue: queue}
+	done := Reconciled{Jobs: len(list.Jobs) - saved.Ignored, Ignored: saved.Ignored, Warning: saved.Note, listed: map[string]api.JobNotice{}, queue: queue}
 	done.unregistered = saved.Unregistered
 	for _, j := range list.Jobs {
-		done.listed[j.ID] = j.Priority
+		done.listed[j.ID] = j
 	}
 	return done, err
 }

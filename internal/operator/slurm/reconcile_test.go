@@ -10,7 +10,7 @@ import (
 	"wattlease/internal/operator/api"
 )
 
-var testPriorities = Priorities{classes{"urgent": power.High}, classes{"spare": power.Low, "plain": power.Normal}}
+var testPriorities = Priorities{classes{"urgent": {priority: power.High}}, classes{"spare": {priority: power.Low}, "plain": {priority: power.Normal}}}
 
 // listAt returns the list for the jobs that squeue prints at that second; see standInQueue.
 func listAt(t *testing.T, second int64, known map[string]*api.Job, jobs ...string) api.ReconcileJobs {

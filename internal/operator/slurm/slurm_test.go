@@ -20,8 +20,8 @@ func TestLongNameIsCutBetweenCharacters(t *testing.T) {
 
 func TestPrioritiesFile(t *testing.T) {
 	for content, want := range map[string]classes{
-		"\ufeffurgent: high\r\n\r\n7: low # a comment\r\n": {"urgent": power.High, "7": power.Low},
-		"urgent,debug: high\n":                             {"urgent": power.High, "debug": power.High},
+		"\ufeffurgent: high\r\n\r\n7: low # a comment\r\n": {"urgent": {priority: power.High}, "7": {priority: power.Low}},
+		"urgent,debug: high\n":                             {"urgent": {priority: power.High}, "debug": {priority: power.High}},
 		"a, b: high\nb: low\n":                             nil,
 		"# nothing yet\n":                                  {},
 		"urgent: highest\n":                                nil,
@@ -40,7 +40,7 @@ func TestPrioritiesFile(t *testing.T) {
 
 func TestNamesThatSlurmDoesNotKnowGetAWarning(t *testing.T) {
 	standIns(t, map[string]string{"sinfo": "echo urgent; echo batch"})
-	got := Priorities{partitions: classes{"urgent": power.High, "urgent*": power.High, "bacth": power.Low}}.Check(t.Context())
+	got := Priorities{partitions: classes{"urgent": {priority: power.High}, "urgent*": {priority: power.High}, "bacth": {priority: power.Low}}}.Check(t.Context())
 	if len(got) != 2 || !strings.Contains(got[0], `"bacth"`) || !strings.Contains(got[1], `"urgent*"`) {
 		t.Errorf("got %q", got)
 	}

@@ -31,10 +31,10 @@ func Watch(ctx context.Context, roots Roots, priorities Priorities, last Reconci
 	return nil
 }
 
-// mayMisrank reports whether the job may lack the priority of its QOS: the list did not have it, or its hook fired later and undid that.
+// mayMisrank reports whether the job may lack the priority or the range of its QOS: the list did not have it, or its hook fired later and undid that.
 func (r Reconciled) mayMisrank(j api.Job) bool {
-	if priority, listed := r.listed[j.ID]; listed {
-		return j.Priority != priority && !j.Pinned
+	if line, listed := r.listed[j.ID]; listed {
+		return j.Priority != line.Priority && !j.Pinned || j.JobRange != line.JobRange && !j.RangePinned
 	}
 	return j.QOS == ""
 }

@@ -38,10 +38,10 @@ func (r *lateRoots) ReconcileJobs(_ context.Context, list api.ReconcileJobs) (ap
 func TestAJobWithNoQOSFromTheHookIsReconciledSoonAndOnce(t *testing.T) {
 	standInQueue(t, "A=7 q=rush")
 	// In the second case a list had the job before its hook fired.
-	for qos, last := range map[string]Reconciled{"": {}, "rush": {listed: map[string]string{"7": "high"}}} {
+	for qos, last := range map[string]Reconciled{"": {}, "rush": {listed: map[string]api.JobNotice{"7": {Priority: "high"}}}} {
 		synctest.Test(t, func(t *testing.T) {
 			roots := &lateRoots{starts: time.Now().Add(5 * time.Second), qos: qos}
-			err := Watch(t.Context(), roots, Priorities{qos: classes{"rush": power.High}}, last, time.Now().Add(28*time.Second))
+			err := Watch(t.Context(), roots, Priorities{qos: classes{"rush": {priority: power.High}}}, last, time.Now().Add(28*time.Second))
 			if err != nil || len(roots.lists) != 1 || roots.lists[0] > watchGap {
 				t.Errorf("with the QOS %q, the lists came after %v: %v", qos, roots.lists, err)
 			}

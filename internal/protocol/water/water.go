@@ -29,6 +29,18 @@ type Level float64
 // Top is the level at which every node has its highest setting.
 const Top Level = Tiers
 
+// Minimums is the level by which jobs have their minimums. They fill the first knot of the high tier, and high jobs rise in the
+// others. So the root needs no rule for them, and a level means nearly the same to a manager that knows of none.
+const Minimums Level = 1.0 / KnotsPerTier
+
+// Within returns the fraction of its range by which a node of a tier may rise at this level. It passes 1 once the tier is full.
+func (l Level) Within(tier int) float64 {
+	if tier == TierHigh {
+		return max(float64((l-Minimums)/(1-Minimums)), 0)
+	}
+	return max(float64(l)-float64(tier), 0)
+}
+
 // Split returns the priority that is being filled at this level, and the fraction of
 // their ranges that its nodes get above their floors. If every want is met, spare is
 // true and the fraction says how far the level is from there to the Top.
@@ -36,7 +48,7 @@ func (l Level) Split() (p power.Priority, fraction float64, spare bool) {
 	if l >= TierPeak {
 		return power.Low, float64(l-TierPeak) / (Tiers - TierPeak), true
 	}
-	return [...]power.Priority{power.High, power.Normal, power.Low}[int(l)], float64(l) - float64(int(l)), false
+	return [...]power.Priority{power.High, power.Normal, power.Low}[int(l)], l.Within(int(l)), false
 }
 
 // TierOf returns the tier in which a priority's wants are met.

@@ -26,8 +26,9 @@ const (
 	ByCircuit
 	ByRamp
 	NoLease
-	Departing // it is kept at its floor, since its device has not followed its grants
-	Causes    // counts them
+	Departing    // it is kept at its floor, since its device has not followed its grants
+	UnderMinimum // its job's minimum has given way to a limit
+	Causes       // counts them
 )
 
 // Throttled reports whether a node lacks more than the steps that shares move in.

@@ -19,7 +19,7 @@ const maxNamed = 8
 
 var codes = [wire.Causes]string{
 	wire.CatchingUp: "catching_up", wire.ByCap: "cap", wire.ByCircuit: ByCircuit, wire.ByRamp: "ramp", wire.NoLease: "no_lease",
-	wire.Departing: "departing",
+	wire.Departing: "departing", wire.UnderMinimum: "under_minimum",
 }
 
 // Hold is how long one thing throttled a job.

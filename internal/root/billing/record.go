@@ -28,6 +28,7 @@ type Label struct {
 	Priority power.Priority `cbor:"5,keyasint,omitempty"`  // the last that it had
 	Members  string         `cbor:"6,keyasint"`            // a hostlist of the most nodes that it had, shortened to maxMembers
 	Repeat   bool           `cbor:"22,keyasint,omitempty"` // its job has had an earlier run
+	Range    power.JobRange `cbor:"25,keyasint,omitzero"`  // the last that it had
 }
 
 // MembersIn returns the Members of a record in CBOR, or "" if it cannot find them. It reads no further than that.

@@ -112,7 +112,7 @@ func (s *State) confirmRun(j *Job) {
 // Label describes the job as its record does, but for its nodes.
 func (j *Job) Label() billing.Label {
 	return billing.Label{
-		Key: billing.Key{ID: j.Name, Started: j.At}, Title: j.Title, Priority: j.Priority, Repeat: j.RanBefore != 0,
+		Key: billing.Key{ID: j.Name, Started: j.At}, Title: j.Title, Priority: j.Priority, Range: j.Range, Repeat: j.RanBefore != 0,
 		Owner: billing.Owner{User: j.Owner.User, Account: j.Owner.Account, QOS: j.Owner.QOS, Partition: j.Owner.Partition},
 	}
 }

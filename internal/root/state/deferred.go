@@ -1,6 +1,10 @@
 package state
 
-import "slices"
+import (
+	"slices"
+
+	"wattlease/internal/base/power"
+)
 
 // So many jobs may be deferred, and together they may name each node that often. Any other is found by the next list, and its time until then is not billed.
 const maxDeferred, deferredPerNode = 1000, 8
@@ -9,11 +13,12 @@ const maxDeferred, deferredPerNode = 1000, 8
 // that it was suspended for ends. Until the next list they would be served at the wrong priority, and billed to nobody.
 type deferredJob struct {
 	Line   ListedJob
-	Size   int    // registered nodes that the line names
-	Behind string `cbor:",omitempty"` // a job on those nodes, if this one is suspended
-	Since  uint64 // revision
-	Ran    int64  `cbor:",omitempty"` // as in the ListNotes of the list that deferred it
-	Epoch  uint64 `cbor:",omitempty"` // that list's
+	Range  power.JobRange `cbor:",omitzero"`
+	Size   int            // registered nodes that the line names
+	Behind string         `cbor:",omitempty"` // a job on those nodes, if this one is suspended
+	Since  uint64         // revision
+	Ran    int64          `cbor:",omitempty"` // as in the ListNotes of the list that deferred it
+	Epoch  uint64         `cbor:",omitempty"` // that list's
 
 	// A job that was suspended by hand, or is behind no other, gets no nodes until a list has it run.
 	Held  int64 `cbor:",omitempty"` // the date of the last list that had it so
@@ -105,7 +110,7 @@ func (s *State) noteEnd(name string) {
 
 func (s *State) startDeferred(d deferredJob, places []int) {
 	if len(places) > 0 && s.checkJobCount(len(s.jobs)+1) == nil {
-		s.startJob(s.jobOf(d.Line, places, s.jobChanges.At, d.Ran, true), s.Revision, MaxJobsPerNode)
+		s.startJob(s.jobOf(d.Line, d.Range, places, s.jobChanges.At, d.Ran, true), s.Revision, MaxJobsPerNode)
 	}
 }
 

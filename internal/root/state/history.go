@@ -127,6 +127,9 @@ func record(r *Request, result Result) *Change {
 	c.Request.was, c.Request.newTerms, c.Request.Token = "", false, 0
 	c.Request.Jobs, c.Request.Cells, c.Request.Circuits, c.Request.Types = nil, nil, nil, nil
 	c.Request.Notes = ListNotes{}
+	if r.Kind != StartJob {
+		c.Request.Ranges = nil
+	}
 	for _, line := range r.Circuits[:min(len(r.Circuits), RecordedCircuits)] {
 		c.Request.Circuits = append(c.Request.Circuits, ListedCircuit{Name: line.Name, Limit: line.Limit})
 	}

@@ -33,6 +33,9 @@ type Job struct {
 
 	RanBefore int64 `cbor:",omitempty"` // for how many milliseconds it had run when this run began, as its scheduler counts
 
+	Range       power.JobRange `cbor:",omitzero"`
+	RangePinned bool           `cbor:",omitempty"` // an operator chose Range, so no notice changes it
+
 	nameSum   uint32
 	named     []*Node // it may have lost up to half of them since
 	has       int     // nodes
@@ -151,14 +154,17 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 		return nil, refuse(NotFound, "none of the nodes %.60s is registered", r.Nodes)
 	}
 	line := ListedJob{Name: r.Name, Title: r.Title, Nodes: r.Nodes, Priority: r.Priority, Owner: r.Owner}
-	j, old := s.jobOf(line, places, r.At, 0, false), s.jobs[r.Name]
+	j, old := s.jobOf(line, r.Ranges[r.Name], places, r.At, 0, false), s.jobs[r.Name]
 	if old == nil {
 		refusal = s.checkJobCount(len(s.jobs) + 1)
+	}
+	if r.setsRange() {
+		refusal = cmp.Or(refusal, s.checkRanges(j))
 	}
 	return func() {
 		s.forgetDeferred(j.Name)
 		if find.off > 0 {
-			s.deferJobs(deferredJob{Line: line, Size: len(places) + find.off})
+			s.deferJobs(deferredJob{Line: line, Range: r.Ranges[r.Name], Size: len(places) + find.off})
 		}
 		switch {
 		case len(places) == 0:
@@ -187,19 +193,26 @@ func (s *State) jobsCalled(name string) []*Job {
 	return members
 }
 
-func (s *State) planJobPriority(name string, priority power.Priority) (func(), *Refusal) {
-	parts := s.jobsCalled(name)
-	if len(parts) == 0 {
-		if s.Format() >= Format4 && slices.ContainsFunc(slices.Collect(s.Jobs()), func(j *Job) bool { return j.Title == name }) {
-			return nil, refuse(NotFound, "%q is a job's name; give its id, which `wattlease job list` shows", name)
-		}
-		return nil, refuse(NotFound, "no job %q is running; see `wattlease job list`", name)
+// jobsToChange is jobsCalled for a request, which is refused if there are none.
+func (s *State) jobsToChange(name string) ([]*Job, *Refusal) {
+	switch parts := s.jobsCalled(name); {
+	case len(parts) > 0:
+		return parts, nil
+	case s.Format() >= Format4 && slices.ContainsFunc(slices.Collect(s.Jobs()), func(j *Job) bool { return j.Title == name }):
+		return nil, refuse(NotFound, "%q is a job's name; give its id, which `wattlease job list` shows", name)
 	}
+	return nil, refuse(NotFound, "no job %q is running; see `wattlease job list`", name)
+}
+
+func (s *State) planJobPriority(name string, priority power.Priority) (func(), *Refusal) {
+	parts, refusal := s.jobsToChange(name)
 	return func() {
 		for _, old := range parts {
-			s.amendJob(old, &Job{Name: old.Name, Title: old.Title, Owner: old.Owner, Priority: priority, Pinned: true, At: old.At, Tag: old.Tag, RanBefore: old.RanBefore})
+			j := old.anew()
+			j.Priority, j.Pinned = priority, true
+			s.amendJob(old, j)
 		}
-	}, nil
+	}, refusal
 }
 
 // amendJob puts j in old's place, on its nodes and with its Key, so that managers see no new start.

@@ -2,12 +2,13 @@ package state
 
 // The kinds of request about jobs.
 const (
-	StartJob      Kind = "start_job"      // Name, Title, Owner, Nodes, Priority
+	StartJob      Kind = "start_job"      // Name, Title, Owner, Nodes, Priority, Ranges
 	EndJob        Kind = "end_job"        // Name
-	ReconcileJobs Kind = "reconcile_jobs" // Jobs, Notes, AsOf
+	ReconcileJobs Kind = "reconcile_jobs" // Jobs, Ranges, Notes, AsOf
 	DateRuns      Kind = "date_runs"      // Jobs, Notes
 
 	SetJobPriority Kind = "set_job_priority" // Name, Priority
+	SetJobRange    Kind = "set_job_range"    // Name, NewRange
 )
 
 var jobKinds = kindTable{
@@ -15,5 +16,6 @@ var jobKinds = kindTable{
 	EndJob:         {plan: func(s *State, r *Request) (func(), *Refusal) { return func() { s.noteEnd(r.Name) }, nil }},
 	ReconcileJobs:  {plan: (*State).planReconcile},
 	DateRuns:       {plan: (*State).planDateRuns, format: Format4},
+	SetJobRange:    {plan: (*State).planJobRange, format: Format4},
 	SetJobPriority: {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planJobPriority(r.Name, r.Priority) }},
 }

@@ -45,6 +45,7 @@ type Pending struct {
 
 	Job      string         `cbor:",omitempty"` // whose Priority it set
 	Priority power.Priority `cbor:",omitempty"`
+	Range    *RangeChange   `cbor:",omitempty"` // set if it gave that job a range, which then counts in place of Priority
 }
 
 // Waiting returns the nodes that p still waits for. A cap waits instead for the

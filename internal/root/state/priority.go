@@ -7,15 +7,20 @@ import (
 	"wattlease/internal/base/power"
 )
 
-// setsPriority reports whether an operator gives a job a priority. A scheduler's notices are hints, and wait for nothing.
+// setsPriority reports whether an operator gives a job a priority or a range. A scheduler's notices are hints, and wait for nothing.
 func (r *Request) setsPriority() bool {
-	return r.Kind == SetJobPriority || r.Kind == StartJob && r.Reason != "" && r.Priority != power.Normal
+	return r.Kind == SetJobPriority || r.Kind == StartJob && r.Reason != "" && r.Priority != power.Normal || r.setsRange()
 }
 
-// awaitPriority makes a job's new priority pending until each of its nodes has acknowledged a grant
+// awaitPriority makes a job's new priority or range pending until each of its nodes has acknowledged a grant
 // from a manager that knows of it. Managers report such an acknowledgement as they do that of a floor.
 func (s *State) awaitPriority(r *Request) {
 	p := Pending{Kind: SetJobPriority, Job: r.Name, Priority: r.Priority}
+	if asked := r.Ranges[r.Name]; r.Kind == SetJobRange {
+		p.Range = new(r.NewRange)
+	} else if r.setsRange() {
+		p.Range = &RangeChange{&asked.Min, &asked.Max}
+	}
 	if s.legacy || !r.setsPriority() || s.priorityIsUndone(p) { // a start leaves a pinned priority as it is
 		return
 	}
@@ -30,10 +35,15 @@ func (s *State) awaitPriority(r *Request) {
 	s.awaitNames(p, namesOf(nodes))
 }
 
-// priorityIsUndone reports whether p set the priority of a job that has since ended or got another.
+// priorityIsUndone reports whether p set the priority or the range of a job that has since ended or got another.
 func (s *State) priorityIsUndone(p Pending) bool {
 	if p.Kind != SetJobPriority {
 		return false
 	}
-	return !slices.ContainsFunc(s.jobsCalled(p.Job), func(j *Job) bool { return j.Priority == p.Priority })
+	return !slices.ContainsFunc(s.jobsCalled(p.Job), func(j *Job) bool {
+		if p.Range != nil {
+			return p.Range.Of(j.Range) == j.Range
+		}
+		return j.Priority == p.Priority
+	})
 }

@@ -33,6 +33,9 @@ type Request struct {
 	AsOf     uint64         `cbor:",omitempty"`
 	Account  *Account       `cbor:",omitempty"`
 
+	Ranges   map[string]power.JobRange `cbor:",omitzero" format:"4"` // of the jobs that have one, by name
+	NewRange RangeChange               `cbor:",omitzero" format:"4"`
+
 	Now   calendar.Period `cbor:",omitzero"` // set by the leader, as in Schedule, if the request NeedsTime
 	Times *Times          `cbor:",omitempty"`
 	Ramp  power.Rate      `cbor:",omitempty"`

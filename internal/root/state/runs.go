@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"wattlease/internal/base/power"
+
 	"wattlease/internal/protocol/wire"
 )
 
@@ -53,8 +55,8 @@ func (s *State) nextTag() uint64 {
 
 // jobOf returns the job that a start or a list's line describes, with what it takes over from the running job of its id.
 // It takes over nothing from another owner's. It is the same run if a start repeats that job's nodes, or a list keeps one.
-func (s *State) jobOf(line ListedJob, places []int, at, ran int64, listed bool) *Job {
-	j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, At: at, RanBefore: ran, named: s.nodesAt(places)}
+func (s *State) jobOf(line ListedJob, asked power.JobRange, places []int, at, ran int64, listed bool) *Job {
+	j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, Range: asked, At: at, RanBefore: ran, named: s.nodesAt(places)}
 	old := s.jobs[j.Name]
 	if old == nil {
 		return j
@@ -103,6 +105,9 @@ func (j *Job) PinnedFor(owner Owner) bool { return j != nil && j.Pinned && owner
 func (j *Job) keepPin(old *Job) {
 	if old.Pinned {
 		j.Priority, j.Pinned = old.Priority, true
+	}
+	if old.RangePinned {
+		j.Range, j.RangePinned = old.Range, true
 	}
 }
 

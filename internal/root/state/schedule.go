@@ -100,6 +100,13 @@ func (sc *Schedule) sum() {
 	}
 }
 
+// During returns the schedule with the limits of another window. The loads stay as they are now.
+func (sc Schedule) During(window calendar.Period) Schedule {
+	sc.Window = window
+	sc.Binding, sc.Lowest = sc.LowestOn("")
+	return sc
+}
+
 // CeilingAfter returns the ceiling once a request is in full effect, if nothing else has changed by then.
 func (m *Machine) CeilingAfter(r *Request) power.Watts { return m.After(r).Ceiling() }
 

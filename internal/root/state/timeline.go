@@ -272,7 +272,8 @@ func (t *timeline) moveStart(old *Job, at int64, resumed bool) {
 	if at == old.At {
 		return
 	}
-	j := &Job{Name: old.Name, Title: old.Title, Owner: old.Owner, Priority: old.Priority, Pinned: old.Pinned, At: at, Tag: t.state.nextTag()}
+	j := old.anew()
+	j.At, j.Tag, j.RanBefore = at, t.state.nextTag(), 0
 	if resumed {
 		j.RanBefore = max(t.timeWithin(between(0, at)), 1) // the book may have forgotten the earlier runs
 	}

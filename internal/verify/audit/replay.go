@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -136,9 +137,11 @@ func (r *replay) read(at int64) {
 func (r *replay) readDemand(n *nodeNow, span scenario.Span) {
 	n.Demand, n.demandUntil = int32(span.Demand), r.instant(span.Until)
 	n.Job, n.Class, n.Synchronous = int32(span.Job), power.Normal, false
+	n.Min, n.Max = 0, 0
 	if span.Job >= 0 {
 		job := &r.Scenario.Jobs[span.Job]
 		n.Class, n.Synchronous = job.Class(), job.Synchronous()
+		n.Min, n.Max = int32(min(job.Range.Min, math.MaxInt32)), int32(min(job.Range.Max, math.MaxInt32))
 	}
 }
 

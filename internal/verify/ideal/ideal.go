@@ -4,14 +4,18 @@ package ideal
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/scenario"
 )
 
-// fillOrder is the order in which the priorities are served.
-var fillOrder = [...]power.Priority{power.High, power.Normal, power.Low}
+// minimums stands for the jobs' minimums, which are filled as a class of their own: each to the same fraction.
+const minimums power.Priority = 3
+
+// fillOrder is the order in which the classes are served.
+var fillOrder = [...]power.Priority{minimums, power.High, power.Normal, power.Low}
 
 // roundingError is the most room that sums of fractions can leave in a circuit that is full.
 const roundingError = 1e-3
@@ -23,6 +27,7 @@ const unbounded = 1 << 32
 type Node struct {
 	Floor, Demand int32
 	Span          int32 // its highest setting less its lowest
+	Min, Max      int32 // of its job; 0 for none
 	Class         power.Priority
 	Ideal         float64 // set by Solve
 }
@@ -55,8 +60,16 @@ type filling struct {
 	taken    float64 // by all its nodes, if no circuit further out stopped them
 }
 
-// riser is a node that wants more than its floor.
-type riser struct{ want, span int32 }
+// riser is a node that wants more than its floor and its minimum. Its watts are above the floor.
+type riser struct{ want, span, least int32 }
+
+// wants returns what the node wants above its floor, and the part of that which is within its minimum.
+func (n *Node) wants() (want, least int32) {
+	if want = n.Demand - n.Floor; n.Max != 0 {
+		want = min(want, max(n.Max-n.Floor, 0))
+	}
+	return want, max(min(n.Min-n.Floor, want), 0)
+}
 
 // New returns a solver for some nodes, of which the first is node 1 of the wiring.
 func New(w *scenario.Wiring, nodes []*Node) *Solver {
@@ -85,7 +98,7 @@ func New(w *scenario.Wiring, nodes []*Node) *Solver {
 
 // Solve sets every node's Ideal. limits holds the cap, and then each circuit's limit.
 //
-// Every floor is reserved. Then each class in turn rises by an equal fraction of its nodes'
+// Every floor is reserved, and then the jobs' minimums. Then each class in turn rises by an equal fraction of its nodes'
 // ranges, and a node stops at its demand or when one of its circuits is full. Since circuits
 // nest, that is the same as cutting the wants down to fit each circuit, innermost first.
 func (s *Solver) Solve(limits []power.Watts) {
@@ -110,7 +123,12 @@ func (s *Solver) SolveAgain(limits []power.Watts) {
 	for i := range circuits {
 		c := &circuits[i]
 		for _, n := range s.nodes[c.first:s.circuits[i+1].first] {
-			n.Ideal = min(float64(n.Demand), float64(n.Floor)+float64(c.classes[n.Class].fraction*float64(n.Span)))
+			want, least := n.wants()
+			share := float64(c.classes[n.Class].fraction * float64(n.Span))
+			if least > 0 {
+				share = max(share, min(c.classes[minimums].fraction, 1)*float64(least))
+			}
+			n.Ideal = float64(n.Floor) + min(float64(want), share)
 		}
 	}
 }
@@ -126,9 +144,14 @@ func (s *Solver) gather() {
 		var wants [len(fillOrder)]int64
 		for _, n := range s.nodes[c.first:next.first] {
 			floors += power.Watts(n.Floor)
-			if want := n.Demand - n.Floor; want > 0 {
-				s.rising[n.Class] = append(s.rising[n.Class], riser{want, n.Span})
-				wants[n.Class] += int64(want)
+			want, least := n.wants()
+			if least > 0 {
+				s.rising[minimums] = append(s.rising[minimums], riser{want: least, span: least})
+				wants[minimums] += int64(least)
+			}
+			if want > least {
+				s.rising[n.Class] = append(s.rising[n.Class], riser{want, n.Span, least})
+				wants[n.Class] += int64(want - least)
 			}
 		}
 		next.floorsBefore = floors
@@ -172,10 +195,34 @@ func (s *Solver) cutToFit(index int, class power.Priority) {
 		f.fraction = 0
 		return
 	}
+	if len(s.rising[minimums]) > 0 {
+		f.fraction = s.bisect(index, class, improve)
+		return
+	}
 	f.fraction = improve(f.fraction) // the last answer is a good guess
 	for better := improve(f.fraction); better > f.fraction; better = improve(better) {
 		f.fraction = better
 	}
+}
+
+// bisect keeps Newton's method within a bracket. A node that has a minimum takes nothing until its class has passed that, so a guess may overshoot.
+func (s *Solver) bisect(index int, class power.Priority, improve func(float64) float64) float64 {
+	c := &s.circuits[index]
+	low, high := 0.0, 1.0
+	for guess := c.classes[class].fraction; high-low > 1e-9; guess = improve(guess) {
+		if guess <= low || guess >= high {
+			guess = (low + high) / 2
+		}
+		switch stopped, spans := s.takenAt(index, class, guess); {
+		case math.Abs(stopped+guess*spans-c.room) < roundingError:
+			return guess
+		case stopped+guess*spans < c.room:
+			low = guess
+		default:
+			high = guess
+		}
+	}
+	return low
 }
 
 // takenAt returns what a circuit's nodes of one class take if they stop before a fraction, and the ranges of the others.
@@ -183,9 +230,9 @@ func (s *Solver) takenAt(index int, class power.Priority, fraction float64) (sto
 	var ownStopped, ownSpans int64
 	for _, r := range s.rising[class][s.circuits[index].classes[class].risersBefore:s.circuits[index+1].classes[class].risersBefore] {
 		if float64(r.want) <= fraction*float64(r.span) {
-			ownStopped += int64(r.want)
-		} else {
-			ownSpans += int64(r.span)
+			ownStopped += int64(r.want - r.least)
+		} else if float64(r.least) <= fraction*float64(r.span) {
+			ownStopped, ownSpans = ownStopped-int64(r.least), ownSpans+int64(r.span)
 		}
 	}
 	stopped, spans = float64(ownStopped), float64(ownSpans)

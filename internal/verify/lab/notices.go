@@ -46,7 +46,7 @@ func (r *run) sender(ctx context.Context, g *group, n *player.Notice) func(conte
 	}
 	jobs := []api.JobNotice{}
 	for _, job := range n.Jobs {
-		jobs = append(jobs, api.JobNotice{ID: job.ID, Nodes: g.own.Machine.Hostlist(job.Nodes), Priority: job.Priority.String()})
+		jobs = append(jobs, api.JobNotice{ID: job.ID, Nodes: g.own.Machine.Hostlist(job.Nodes), Priority: job.Priority.String(), JobRange: api.RangeOf(job.Range)})
 	}
 	if n.Kind == player.Started {
 		request := api.StartJob{Change: newChange(), JobNotice: jobs[0]}

@@ -174,6 +174,8 @@ func (p *parser) job(node *yaml.Node) {
 	for _, key := range []string{"wait", "curve"} {
 		m.require(m.has("sync") || !m.has(key), key, "means nothing without sync: add sync, or take it out")
 	}
+	m.require(job.Range.Check() == nil, "min", "%v", job.Range.Check())
+	m.require(!job.Unannounced || job.Range == power.JobRange{}, "announce", "must be true for a job that has a min or a max")
 	p.s.Jobs = append(p.s.Jobs, job)
 }
 

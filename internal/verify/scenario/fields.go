@@ -94,6 +94,8 @@ func (j *Job) fields() []field {
 		{"start", &j.Start, defaulted},
 		{"end", &j.End, optional},
 		{"priority", &j.Priority, optional},
+		{"min", &j.Range.Min, optional},
+		{"max", &j.Range.Max, optional},
 		{"announce", (*negated)(&j.Unannounced), optional},
 		{"power", &j.Power, required},
 		{"period", &j.Period, optional},

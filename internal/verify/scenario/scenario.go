@@ -33,6 +33,8 @@ type Job struct {
 	Noise       float64       // difference that changes every 500 ms, as a fraction
 	Skew        time.Duration // its nodes take each step up to this much late
 
+	Range power.JobRange // for each of its nodes
+
 	Sync  time.Duration // the work between two barriers; 0 if its demand follows the clock
 	Wait  power.Watts   // the most that a node demands while it waits at a barrier; 0 for no limit
 	Curve float64       // a node's speed is the fed part of its demand above idle, to this power; 0 stands for 1

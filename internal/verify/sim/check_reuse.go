@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -150,7 +151,8 @@ func (c *checker) shares(faulty *node) (shares []share) {
 		if n == faulty {
 			has, wanted = 0, limits.Max-floor
 		}
-		shares = append(shares, share{n, ideal.Node{Demand: int32(wanted), Span: int32(max(limits.Span(), 1)), Class: classOf(saved)}, has})
+		least, wanted := cmp.Or(saved.Job, &state.Job{}).Range.Above(floor, wanted)
+		shares = append(shares, share{n, ideal.Node{Demand: int32(wanted), Min: int32(least), Span: int32(max(limits.Span(), 1)), Class: classOf(saved)}, has})
 	}
 	return shares
 }

@@ -52,15 +52,23 @@ func (p *playedCluster) notice(n *player.Notice, listed uint64) state.Request {
 	m, job := &p.own.Machine, n.Jobs[0]
 	switch n.Kind {
 	case player.Started:
-		return state.Request{Kind: state.StartJob, Name: job.ID, Nodes: m.Hostlist(job.Nodes), Priority: job.Priority}
+		return state.Request{Kind: state.StartJob, Name: job.ID, Nodes: m.Hostlist(job.Nodes), Priority: job.Priority, Ranges: rangesOf(job)}
 	case player.Ended:
 		return state.Request{Kind: state.EndJob, Name: job.ID}
 	}
-	list := state.Request{Kind: state.ReconcileJobs, AsOf: listed}
+	list := state.Request{Kind: state.ReconcileJobs, AsOf: listed, Ranges: rangesOf(n.Jobs...)}
 	for _, job := range n.Jobs {
 		list.Jobs = append(list.Jobs, state.ListedJob{Name: job.ID, Nodes: m.Hostlist(job.Nodes), Priority: job.Priority})
 	}
 	return list
+}
+
+func rangesOf(jobs ...*scenario.Job) map[string]power.JobRange {
+	var r state.Request
+	for _, job := range jobs {
+		r.AddRange(job.ID, job.Range)
+	}
+	return r.Ranges
 }
 
 // request plays one operator: it sends a change, and follows it until it is done.

@@ -95,6 +95,8 @@ func (s *storm) runDrawnKind(seed uint64) {
 	switch kind, half := s.rng.IntN(10), drawHalfKind(seed); {
 	case s.holding:
 		s.runStormWithHolds()
+	case isJobRangeSeed(seed):
+		s.runStormWithJobRanges()
 	case isCopySeed(seed):
 		s.runStormWithCopy()
 	case drawsDisobedience(seed):

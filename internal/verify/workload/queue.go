@@ -217,7 +217,7 @@ func QueueOfScenario(s *scenario.Scenario) (*Queue, error) {
 		return nil, errors.New("a plan needs a scenario that has jobs, and one type of node")
 	}
 	q := &Queue{Span: s.Duration.Seconds(), Nodes: m.Nodes, Idle: m.Idle, Floor: m.Min, Busy: m.Max, Highest: m.Max, Cap: m.Cap}
-	q.note("a scenario's events, circuits, halls and barriers are left out")
+	q.note("a scenario's events, circuits, halls, barriers and jobs' ranges are left out")
 	for _, job := range slices.SortedStableFunc(slices.Values(s.Jobs), func(a, b scenario.Job) int { return cmp.Compare(a.Start, b.Start) }) {
 		q.Jobs = append(q.Jobs, Submission{
 			At: job.Start.Seconds(), Length: (min(job.End, s.Duration) - job.Start).Seconds(), Nodes: len(job.Nodes), Priority: job.Class(),

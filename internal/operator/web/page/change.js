@@ -4,7 +4,7 @@ import { readWatts, typed } from "./amount.js";
 import { messageOf, Problem } from "./api.js";
 import { byId, element, number, setItems, setRows, setText, userText } from "./dom.js";
 import { shortJobLabel } from "./jobs.js";
-import { newLimit, newRamp } from "./limitform.js";
+import { newLimit, newRamp, newRange } from "./limitform.js";
 import { follow, showNotice } from "./progress.js";
 import { capHeading, presentCap } from "./schedule.js";
 
@@ -101,6 +101,12 @@ export class ChangeDialog {
       now: `It is ${exactWatts(circuit.limit_w)} now. The floors take ${exactWatts(circuit.floors_w)}.`, button: "change-limit",
     });
     if (this.#status) this.#offer(newLimit(this.#status, circuit));
+  }
+
+  /** @param {import("./types").JobReport} [job] */
+  offerRange(job) {
+    byId("change-range").hidden = !job;
+    if (job) this.#offer(newRange(job));
   }
 
   /** Shows the target's button, and keeps the dialog's figures current. @param {Target} target */

@@ -38,6 +38,7 @@ export function startDashboard(client, mayChange, onError) {
   const select = (name, kind) => {
     detail.choose(name, kind);
     dialog?.offerLimit(undefined); // until the new subject has loaded
+    dialog?.offerRange(undefined);
     detailFeed.refresh();
   };
   const chart = new Chart();
@@ -78,6 +79,7 @@ export function startDashboard(client, mayChange, onError) {
   const detailFeed = new Feed("details", 2000, async () => {
     await detail.load();
     dialog?.offerLimit(detail.circuit);
+    dialog?.offerRange(detail.job);
   }, onError);
   const circuitFeed = new Feed("circuits", 2000, async () => {
     /** @type {{time?: string, circuits: import("./types").Circuit[]}} */

@@ -15,6 +15,7 @@ import { drawOf, marginOf, wattsOrUnknown } from "./readings.js";
  * @property {Record<string, import("./dom.js").Cell>} [facts]
  * @property {{node?: string, members?: string}} [marked] What to show on the map.
  * @property {import("./types").Circuit} [circuit] The one whose limit may be changed.
+ * @property {import("./types").JobReport} [job] The running one whose range may be changed.
  * @typedef {{jobs: import("./types").Job[], circuits: import("./types").Circuit[]}} Lists
  */
 
@@ -47,6 +48,8 @@ export class Detail {
   #marked = "{}";
   /** The circuit that is shown, if one is. @type {import("./types").Circuit | undefined} */
   circuit;
+  /** The running job that is shown, if one is. @type {import("./types").JobReport | undefined} */
+  job;
 
   /**
    * @param {import("./api.js").Client} client
@@ -72,7 +75,7 @@ export class Detail {
   choose(name, kind) {
     this.#subject = { name, kind };
     this.#field.value = name;
-    this.circuit = undefined;
+    this.circuit = this.job = undefined;
     if (kind === "node") this.#mark({ node: name });
   }
 
@@ -89,6 +92,7 @@ export class Detail {
     setRows(byId("facts"), Object.entries(view.facts ?? {}).map(([key, cell]) => ({ key, cells: [{ text: key, className: "muted" }, cell] })));
     this.#mark(view.marked ?? {});
     this.circuit = view.circuit;
+    this.job = view.job;
   }
 
   /** @param {NonNullable<View["marked"]>} marked */
@@ -158,7 +162,7 @@ export class Detail {
   async #job(why) {
     /** @type {import("./types").JobReport} */
     const job = await this.#client.call(`/v1/job?${new URLSearchParams({ id: why.subject })}`);
-    return { title: `Job ${jobLabel(why.subject, job.name)}`, facts: { ...usageFacts(why), ...jobFacts(job) } };
+    return { title: `Job ${jobLabel(why.subject, job.name)}`, facts: { ...usageFacts(why), ...jobFacts(job) }, job };
   }
 
   /** @param {import("./types").Circuit} circuit @param {string} members */

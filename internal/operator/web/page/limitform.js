@@ -1,4 +1,4 @@
-// What the dialog asks for when it adds, changes or removes a named limit, or sets the ramp.
+// What the dialog asks for when it adds, changes or removes a named limit, or sets the ramp or a job's range.
 import { exactWatts, watts } from "../plot/format.js";
 import { chosen, readDigits, readWatts, typed } from "./amount.js";
 import { describeRamp, presentCap } from "./schedule.js";
@@ -63,5 +63,16 @@ export function newRamp(status) {
       const body = { ramp_w_per_min: readWatts("change-amount", "change-unit"), band_w: typed("ramp-band") ? readWatts("ramp-band", "change-unit") : 0 };
       return body.ramp_w_per_min ? { body, confirm: `Set the ramp to ${describeRamp(body)}`, subject: "The ramp" } : { body, confirm: "Turn the ramp off", subject: "The ramp's end" };
     },
+  };
+}
+
+/** @param {import("./types").JobReport} job @returns {Target} */
+export function newRange(job) {
+  const end = (/** @type {number | undefined} */ w) => (w ? exactWatts(w) : "none");
+  const read = (/** @type {string} */ id) => (typed(id) ? Math.round(1000 * Number(readDigits(id))) : undefined);
+  return {
+    title: `Set the range of job ${job.id}`, path: "/v1/jobs/set", unit: 1000, button: "change-range", parts: ["range"],
+    now: `Its minimum is ${end(job.min_w)}, and its maximum ${end(job.max_w)}. Both end with the job. An empty field stays as it is, and 0 is none.`,
+    read: () => ({ body: { id: job.id, min_w: read("range-min"), max_w: read("range-max") }, confirm: "Set the range", subject: `The range of job ${job.id}` }),
   };
 }

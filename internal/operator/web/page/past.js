@@ -1,5 +1,5 @@
 // What a job got, and the sums over ended jobs.
-import { count, counted, watts, when } from "../plot/format.js";
+import { count, counted, exactWatts, watts, when } from "../plot/format.js";
 import { byId, element, number, setRows, setText, shorten, userText } from "./dom.js";
 
 const USAGE_ROWS = 50;
@@ -25,6 +25,8 @@ export function jobFacts(job) {
   const atLeast = job.gap_s > 0 && job.energy_j !== null ? "at least " : "";
   return {
     Priority: job.priority,
+    ...(job.min_w && { Minimum: `${exactWatts(job.min_w)} a node` }),
+    ...(job.max_w && { Maximum: `${exactWatts(job.max_w)} a node` }),
     ...(user && { User: userText(user) }),
     ...(account && { Account: userText(account) }),
     ...(qos && { QOS: userText(qos) }),

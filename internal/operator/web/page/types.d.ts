@@ -44,6 +44,7 @@ export interface Preview { summary: string; draw_before_w: number; draw_after_w:
 export interface Saved { revision: number; preview?: Preview; note?: string }
 export interface Progress { enforced: boolean; watched?: boolean; forgotten?: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }
 export interface JobReport {
+  min_w?: number; max_w?: number;
   id: string; name?: string; priority: string; user?: string; account?: string; qos?: string; partition?: string; nodes: number; members: string;
   started: string; ended?: string; end_guessed?: boolean; earlier?: object[]; measured_s: number; gap_s: number; throttled_s: number;
   energy_j: number | null; mean_draw_w: number | null; peak_draw_w: number | null; withheld_j: number | null; throttled_by: { seconds: number; text: string }[];

@@ -1,0 +1,130 @@
+package overview
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// candidate is a job that may start.
+type candidate struct {
+	job   *state.Job
+	nodes group
+	want  power.Watts
+}
+
+// CheckJob says what a job would get on some nodes, now and under each limit that starts within so many seconds.
+// The job takes the place of any that is on those nodes, and the ones that are off are switched on for it.
+func (d *Detail) CheckJob(names []string, want power.Watts, priority power.Priority, within int64) (api.JobCheck, error) {
+	nodes, unknown := d.named(slices.Compact(slices.Sorted(slices.Values(names))))
+	switch {
+	case unknown != "":
+		return api.JobCheck{}, fmt.Errorf("node %s is not registered", unknown)
+	case len(nodes) == 0:
+		return api.JobCheck{}, errors.New("the hostlist names no node")
+	}
+	if weakest := slices.MinFunc(nodes, func(a, b *member) int { return cmp.Compare(a.limits.Max, b.limits.Max) }); want > weakest.limits.Max {
+		return api.JobCheck{}, fmt.Errorf("a want is for each node, and %s takes at most %v, not %v", weakest.name, weakest.limits.Max, want)
+	}
+	c := candidate{&state.Job{Priority: priority}, nodes, want}
+	check := api.JobCheck{Nodes: len(nodes), WantW: int64(want), Now: d.outlook(c, d.Stamp)}
+	worst := check.Now
+	for _, then := range d.comingLows(within) {
+		if outlook := d.outlook(c, then); outlook.GetsW < worst.GetsW {
+			worst, check.Coming = outlook, &outlook
+			outlook.From = inZone(then.Schedule.Window.From, "")
+		}
+	}
+	check.Fits = worst.GetsW >= check.WantW*99/100
+	return check, nil
+}
+
+// comingLows returns the state as it will be at each start of a limit within so many seconds, in order.
+func (d *Detail) comingLows(within int64) (lows []Stamp) {
+	now, starts := d.Schedule.Now.Until, map[int64]bool{}
+	for _, l := range d.Schedule.Limits {
+		if next, found := l.Next(now); found && next.From > now && next.From <= now+within {
+			starts[next.From] = true
+		}
+	}
+	for _, start := range slices.Sorted(maps.Keys(starts)) {
+		then := d.Stamp
+		then.Schedule = d.Schedule.During(calendar.Period{From: start, Until: start})
+		lows = append(lows, then)
+	}
+	return lows
+}
+
+// outlook compares the machine with the job and without it, under the limits of one time.
+func (d *Detail) outlook(c candidate, then Stamp) api.Outlook {
+	without, places := d.modelFor(c, then)
+	with, _ := d.modelFor(c, then)
+	for _, place := range places {
+		with.members[place].Want = c.want
+	}
+	draws, gets := with.draws(), power.Watts(0)
+	for _, place := range places {
+		gets += min(draws[place], c.want)
+	}
+	effects := slices.DeleteFunc(compare(without, with, without.draws(), draws).Effects, func(e api.Effect) bool { return e.AfterW > e.BeforeW })
+	outlook := api.Outlook{GetsW: int64(gets) / int64(len(places)), Effects: effects}
+	if outlook.GetsW < int64(c.want) || len(effects) > 0 {
+		outlook.Binds = d.bindersOf(c, with, draws, then)
+	}
+	return outlook
+}
+
+// modelFor returns a model in which the job has its nodes and wants nothing yet, and those nodes' places in it.
+func (d *Detail) modelFor(c candidate, then Stamp) (m *model, places []int32) {
+	m = d.model()
+	m.ceiling = then.Ceiling()
+	m.limitCircuits(&then.Schedule)
+	for _, n := range c.nodes {
+		place, isOn := d.places[n.name]
+		if !isOn {
+			place, m.members, m.floors = int32(len(m.members)), append(m.members, *n), m.floors+n.floor
+			m.members[place].Reading = wire.Reading{Answering: true}
+			for b := d.tree().byState[n.circuit]; b != nil; b = b.outer {
+				m.circuits[b.original.Name].places = append(m.circuits[b.original.Name].places, place)
+			}
+		}
+		m.members[place].job, m.members[place].Want, places = c.job, 0, append(places, place)
+	}
+	return m, places
+}
+
+// bindersOf names the job's circuits that would be full, the ceiling if that would be reached, and any of its nodes that get no lease.
+func (d *Detail) bindersOf(c candidate, m *model, draws []power.Watts, then Stamp) string {
+	full, silent := map[string]bool{}, group{}
+	for _, n := range c.nodes {
+		for b := d.tree().byState[n.circuit]; b != nil; b = b.outer {
+			if modelled := m.circuits[b.original.Name]; modelled.binds {
+				full["circuit "+then.describeLimitOf(&circuit{original: b.original, own: b.own, limit: modelled.limit})] = true
+			}
+		}
+		if n.state() == api.NodeSilent {
+			silent = append(silent, n)
+		}
+	}
+	var binders []string
+	taken := m.floors + m.aside
+	for i, draw := range draws {
+		taken += max(draw-m.members[i].floor, 0)
+	}
+	if taken >= m.ceiling-m.ceiling/200 {
+		binders = append(binders, then.describeCeiling())
+	}
+	if len(silent) > 0 {
+		binders = append(binders, "the floors of "+shorten(silent.hostlist())+", which do not answer")
+	}
+	return api.Shorten(strings.Join(append(binders, slices.Sorted(maps.Keys(full))...), "; "), 400)
+}

@@ -1,0 +1,141 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"wattlease/internal/base/power"
+)
+
+// RangeChange gives a job's range new ends. One that is nil stays as it is.
+type RangeChange struct {
+	Min, Max *power.Watts `cbor:",omitempty"`
+}
+
+// Of returns a range as the change would leave it.
+func (c RangeChange) Of(old power.JobRange) power.JobRange {
+	return power.JobRange{Min: *cmp.Or(c.Min, &old.Min), Max: *cmp.Or(c.Max, &old.Max)}
+}
+
+// AddRange gives one of a notice's jobs its range, which may be none.
+func (r *Request) AddRange(job string, asked power.JobRange) {
+	if asked == (power.JobRange{}) {
+		return
+	}
+	if r.Ranges == nil {
+		r.Ranges = map[string]power.JobRange{}
+	}
+	r.Ranges[job] = asked
+}
+
+// setsRange reports whether an operator gives a job a range. A scheduler's notices give no reason, and are never refused for one.
+func (r *Request) setsRange() bool {
+	return r.Kind == SetJobRange || r.Kind == StartJob && r.Reason != "" && r.Ranges != nil
+}
+
+// anew returns a job that differs from j only in having no nodes yet.
+func (j *Job) anew() *Job {
+	next := *j
+	next.named, next.has, next.counted, next.changed, next.resized, next.recounted = nil, 0, 0, 0, 0, 0
+	return &next
+}
+
+func (s *State) planJobRange(r *Request) (func(), *Refusal) {
+	parts, refusal := s.jobsToChange(r.Name)
+	changed := make([]*Job, len(parts))
+	for i, old := range parts {
+		j := old.anew()
+		j.Range, j.RangePinned, j.named = r.NewRange.Of(old.Range), true, slices.Collect(old.AllNodes())
+		changed[i] = j
+	}
+	return func() {
+		for i, old := range parts {
+			s.amendJob(old, changed[i])
+		}
+	}, cmp.Or(refusal, s.checkRanges(changed...))
+}
+
+// checkRanges takes jobs that are about to start, or to replace those of their names. A request that raises no minimum
+// passes whether or not the minimums fit, as it may be the operator's way out.
+func (s *State) checkRanges(jobs ...*Job) *Refusal {
+	raises := false
+	for _, j := range jobs {
+		if refusal := j.checkRange(); refusal != nil {
+			return refusal
+		}
+		old := s.jobs[j.Name]
+		raises = raises || j.Range.Min != 0 && (old == nil || j.Range.Min > old.Range.Min || !j.hasNodesOf(old))
+	}
+	if !raises {
+		return nil
+	}
+	if short := s.UnfitMinimums(jobs...); short != nil {
+		return refuse(Conflict, "the jobs' minimums would need %v above the floors, and %s leaves %v; ask for less, or lower another job's minimum", short.Need, short.Limit(), short.Room)
+	}
+	return nil
+}
+
+func (j *Job) checkRange() *Refusal {
+	floor, highest := power.Watts(0), power.Max
+	for _, n := range j.named {
+		floor, highest = max(floor, n.TargetFloor()), min(highest, n.Range().Max)
+	}
+	switch r := j.Range; {
+	case r.Check() != nil:
+		return refuse(Invalid, "%v", r.Check())
+	case r.Min > highest:
+		return refuse(Invalid, "a minimum is for each node, and some of the job's take at most %v, not %v", highest, r.Min)
+	case r.Max != 0 && r.Max < floor:
+		return refuse(Invalid, "a maximum of %v is under the floor of some of the job's nodes, which is %v", r.Max, floor)
+	}
+	return nil
+}
+
+// Shortage says that the minimums of the jobs under a limit need more than its headroom.
+type Shortage struct {
+	Circuit    string // empty for the machine's ceiling
+	Need, Room power.Watts
+}
+
+// Limit names the limit.
+func (s *Shortage) Limit() string {
+	if s.Circuit == "" {
+		return "the machine's ceiling"
+	}
+	return "circuit " + s.Circuit
+}
+
+// UnfitMinimums returns the first limit that the jobs' minimums do not fit, or nil. The given jobs count in
+// the place of the running ones of their names. It costs a step for each job, and for each node of those that have a minimum.
+func (s *State) UnfitMinimums(instead ...*Job) *Shortage {
+	jobs, needs := maps.Clone(s.jobs), map[*Node]power.Watts{}
+	for _, j := range instead {
+		jobs[j.Name] = j
+	}
+	maps.DeleteFunc(jobs, func(_ string, j *Job) bool { return j.Range.Min == 0 })
+	for _, j := range jobs {
+		for _, n := range j.named {
+			if j.has == 0 || n.runs(j) {
+				least, _ := j.Range.Above(n.TargetFloor(), n.Range().Max-n.TargetFloor())
+				needs[n] = max(needs[n], least)
+			}
+		}
+	}
+	under := map[*Circuit]power.Watts{} // nil stands for the machine
+	for n, need := range needs {
+		under[nil] += need
+		for c := range n.Circuit.Outward() {
+			under[c] += need
+		}
+	}
+	if under[nil] > s.Headroom() {
+		return &Shortage{"", under[nil], s.Headroom()}
+	}
+	for _, c := range s.Circuits {
+		if under[c] > s.CircuitHeadroom(c) {
+			return &Shortage{c.Name, under[c], s.CircuitHeadroom(c)}
+		}
+	}
+	return nil
+}

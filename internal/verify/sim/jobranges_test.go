@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/scenario"
+)
+
+func TestJobRangeSeeds(t *testing.T) {
+	t.Parallel()
+	for offset := range uint64(12) {
+		if failure := Run(FirstJobRangeSeed+offset, Trace{}); failure != nil {
+			t.Errorf("go run ./cmd/simulate replay %d: %v", FirstJobRangeSeed+offset, failure)
+		}
+	}
+}
+
+// The high job alone could take all the headroom. The lower cap leaves the low job half of its minimum.
+const dayOfRanges = `
+machine: {nodes: 192, cap: %s, enclave_size: 64, managers: 2, nodes_per_process: 4, device: inband}
+duration: 15s
+jobs:
+  - {id: benchmark, priority: low, min: 2.8kW, power: 3.1kW, nodes: "n[0001-0016,0065-0080]"}
+  - {id: thrifty, priority: high, max: 1.5kW, power: 3.1kW, nodes: "n[0017-0064]"}
+  - {id: urgent, priority: high, power: 3.1kW, nodes: "n[0081-0192]"}
+`
+
+func TestAMinimumComesBeforeAnyPriorityAndGivesWayToTheCap(t *testing.T) {
+	t.Parallel()
+	for limit, want := range map[string][3]float64{"408kW": {2800, 1500, 2200}, "256kW": {2000, 1200, 1200}} {
+		day, err := scenario.Parse(fmt.Appendf(nil, dayOfRanges, limit))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, job := range playUnderBand(t, day, 0, 0).Jobs {
+			checkMeans(t, job, day.Duration.Seconds()*float64(len(day.Jobs[i].Nodes)), want[i])
+		}
+	}
+}
+
+func checkMeans(t *testing.T, job audit.JobScore, nodeSeconds, want float64) {
+	if ideal, drawn := job.IdealJ/nodeSeconds, job.DrawJ/nodeSeconds; max(ideal-want, want-ideal) > 1 || max(drawn-want, want-drawn) > want/100 {
+		t.Errorf("%s draws %.0f W a node, and its ideal is %.0f W; want %.0f W", job.ID, drawn, ideal, want)
+	}
+}
