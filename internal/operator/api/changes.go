@@ -293,6 +293,7 @@ type Saved struct {
 	Note         string   `json:"note,omitempty" doc:"Set if the request looks like a slip, though it is valid"`
 	Key          string   `json:"key,omitempty" doc:"Set for a rotation: the text of the node's new key file"`
 	Unregistered string   `json:"unregistered,omitempty" doc:"Set for a list of jobs: a hostlist of the running jobs' nodes that are not registered"`
+	Root         int      `json:"root,omitempty" doc:"Set for a change of the roots: the number of the one that is added or removed"`
 	Ignored      int      `json:"ignored,omitempty" doc:"Set for a list of jobs: how many of those that run have no registered node"`
 }
 

@@ -206,12 +206,13 @@ func TestLogStaysShort(t *testing.T) {
 
 func TestConfigIsChecked(t *testing.T) {
 	for want, config := range map[string]consensus.Config{
-		"odd number":         {ID: 1, Replicas: 4},
+		"at most 7":          {ID: 1, Replicas: 8},
 		"no root 4":          {ID: 4, Replicas: 3},
 		"no root 0":          {ID: 1, Replicas: 3, Without: []int{0}},
 		"without itself":     {ID: 1, Replicas: 3, Without: []int{1}},
 		"without a majority": {ID: 1, Replicas: 3, Without: []int{2, 3}},
 	} {
+		config.Rand = newWorld(t, 1, 3).rand
 		if _, err := consensus.New(config, consensus.Stored{}, nil, nil); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want %q", config, err, want)
 		}

@@ -138,8 +138,9 @@ type Server struct {
 
 	created chan struct{} // closed once this root has applied the cluster's first entry
 
-	watch watch
-	close func() error
+	directory directory
+	watch     watch
+	close     func() error
 }
 
 // errClosed is the cause with which Close stops a server.
@@ -150,6 +151,9 @@ var errClosed = errors.New("the root was closed")
 func Start(config Config) (*Server, error) {
 	if n := len(config.Cluster.Roots); config.ID < 1 || config.ID > n {
 		return nil, fmt.Errorf("there is no root %d: %s lists roots 1 to %d", config.ID, config.Cluster.File(), n)
+	}
+	if config.Cluster.Roots[config.ID-1] == "" {
+		return nil, removedError{fmt.Errorf("there is no root %d: %s has no address in its place", config.ID, config.Cluster.File())}
 	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.Clock == nil {
@@ -199,6 +203,7 @@ func (s *Server) start() error {
 	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
 	s.work.Go(s.followAdmin)
+	s.work.Go(s.holdChanges)
 	if s.config.notesCreation() {
 		s.work.Go(s.noteCreation)
 	}
