@@ -19,7 +19,7 @@ type generateCommand struct {
 
 	Nodes      int           `group:"A drawn schedule" help:"Size of the machine." default:"960"`
 	Duration   time.Duration `group:"A drawn schedule" help:"Length of the run. No fault lasts into its final 12s, unless it lasts for good." default:"40s"`
-	Workload   string        `group:"A drawn schedule" help:"Kind of jobs: ${enum}." enum:"mixed,hover,swing,tight,unannounced,aperiodic,lockstep" default:"mixed"`
+	Workload   string        `group:"A drawn schedule" help:"Kind of jobs: ${enum}." enum:"mixed,hover,swing,tight,unannounced,aperiodic,lockstep,ranged" default:"mixed"`
 	FollowJobs bool          `group:"A drawn schedule" help:"Have the root regroup enclaves as jobs start and end."`
 	Circuits   bool          `group:"A drawn schedule" help:"Wire the machine with nested circuits, whose limits the operators change too."`
 	Operators  int           `group:"A drawn schedule" help:"How many change caps and floors, twice at the same instant and once alone." default:"3"`

@@ -23,7 +23,7 @@ type demand struct {
 // review decides whether the node shares in the offer, or its watts are stuck.
 func (n *member) review(now clock.Time) {
 	n.giveUpIfFallen(now)
-	most := n.lease.Most()
+	least, most := n.JobRange.Above(n.Floor, n.lease.Most())
 	if n.Leaving != 0 || n.lost(now) && !n.Keep { // one that keeps must not be cut just as it returns
 		most = 0
 	}
@@ -44,8 +44,15 @@ func (n *member) review(now clock.Time) {
 	} else if !n.hasFallen(now) {
 		stuck = max(stuck, n.underFormerFloor())
 	}
+	need.Least = least - n.kept
 	n.seat.Set(need)
 	n.setStuck(stuck)
+}
+
+// most returns the headroom that takes the node to its highest setting, or to its job's maximum.
+func (n *member) most() power.Watts {
+	_, most := n.JobRange.Above(n.Floor, n.lease.Most())
+	return most
 }
 
 // setStuck changes what the node's limits count for it outside the sharing.

@@ -62,9 +62,9 @@ func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 	for _, run := range r.jobs.items {
 		count := min(int(run.Members), len(rest))
 		for _, n := range rest[:count] {
-			if n.Job != run.Job || n.Priority != run.Priority {
+			if n.Job != run.Job || n.Priority != run.Priority || n.JobRange != run.Range {
 				m := n.Member
-				m.Addr, m.Job, m.Priority = n.listed, run.Job, run.Priority
+				m.Addr, m.Job, m.Priority, m.JobRange = n.listed, run.Job, run.Priority, run.Range
 				n.update(now, m)
 				n.wake()
 			}
@@ -147,5 +147,8 @@ func (n *member) update(now clock.Time, m wire.Member) {
 		m.Addr = n.Addr
 	}
 	n.Member = m
+	if m.JobRange.Max != 0 { // at once, since the node's next acknowledgement is taken to confirm it
+		n.lease.Lower(n.most())
+	}
 	n.followNewFloor(now, floor)
 }

@@ -156,7 +156,7 @@ func (n *member) grant(now clock.Time) {
 	e.manager.backlog.grants++
 	g.Want, g.Job, g.Pace, g.Witness, g.Moved = n.belief.Want, n.jobTag(), pace, n.witness, n.Addr != n.listed
 	g.Ramped, g.Tight, g.Scarce = e.ramped(), e.tight, slices.ContainsFunc(n.limits, (*limit).isScarce)
-	g.Cause, g.AtMax, g.RootTicks = n.cause(), !wire.Throttled(n.lease.Most()-g.Headroom, n.Range.Span()), e.manager.rootTicks(now)
+	g.Cause, g.AtMax, g.RootTicks = n.cause(), !wire.Throttled(n.most()-g.Headroom, n.Range.Span()), e.manager.rootTicks(now)
 	n.askInGrant(now, g)
 	g.Handle = n.handle
 	e.manager.out.Send(n.Addr, g)

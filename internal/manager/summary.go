@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -139,7 +140,7 @@ func (n *member) reading(now clock.Time) wire.Reading {
 	if n.heardLately(now) { // its sensor counts even if its grants do not arrive
 		r.Departing, r.Excused, r.Within = n.departing, n.excused, n.within
 	}
-	r.Throttled = wire.Throttled(r.Want-r.Setting, n.Range.Span())
+	r.Throttled = wire.Throttled(min(r.Want, cmp.Or(n.JobRange.Max, r.Want))-r.Setting, n.Range.Span())
 	return r
 }
 

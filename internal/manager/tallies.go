@@ -129,6 +129,15 @@ func (n *member) askInGrant(now clock.Time, g *wire.Grant) {
 // met returns the level at which the node has its want.
 func (n *member) met() water.Level { return water.Level(water.TierOf(n.Priority) + 1) }
 
+// underMinimum reports whether the minimum of the node's job has given way to a limit.
+func (n *member) underMinimum() bool {
+	if n.JobRange.Min <= n.Floor+n.lease.Offer() {
+		return false
+	}
+	binder := n.binder()
+	return binder != nil && binder.pool.Binds() < water.Minimums || n.enclave.level < water.Minimums && !n.enclave.ramp.binds
+}
+
 // binder returns the part that holds the node lowest, if that is under its want and under the machine's level.
 func (n *member) binder() (binder *limit) {
 	level := min(n.met(), n.enclave.level)
@@ -146,6 +155,8 @@ func (n *member) cause() wire.Cause {
 	switch {
 	case n.departing:
 		return wire.Departing
+	case n.underMinimum():
+		return wire.UnderMinimum
 	case n.binder() != nil:
 		return wire.ByCircuit
 	case e.level < n.met() && !e.ramp.binds:

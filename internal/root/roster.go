@@ -118,7 +118,7 @@ func (e *enclave) sendMembers() {
 		if !e.leader.state.MayCall(n.FoundIn) {
 			m.Addr = netip.AddrPort{}
 		}
-		m.Job, m.Priority = describeJob(n.Job)
+		m.Job, m.Priority, m.JobRange = describeJob(n.Job)
 		depth := n.Circuit.Depth()
 		for c := range n.Circuit.Outward() {
 			depth--
@@ -136,8 +136,8 @@ func (e *enclave) sendJobs() {
 	t, runs := &e.tenure, e.leader.rosters.runs[:0]
 	for i, n := range e.Members {
 		if i == 0 || n.Job != e.Members[i-1].Job {
-			key, priority := describeJob(n.Job)
-			runs = append(runs, wire.JobRun{Job: key, Priority: priority})
+			key, priority, asked := describeJob(n.Job)
+			runs = append(runs, wire.JobRun{Job: key, Priority: priority, Range: asked})
 		}
 		runs[len(runs)-1].Members++
 	}
@@ -152,9 +152,9 @@ func (e *enclave) page(first uint32, total int) wire.Page {
 }
 
 // describeJob takes nil for no job.
-func describeJob(j *state.Job) (key uint64, priority power.Priority) {
+func describeJob(j *state.Job) (key uint64, priority power.Priority, asked power.JobRange) {
 	if j == nil {
-		return 0, power.Normal
+		return 0, power.Normal, asked
 	}
-	return j.Key(), j.Priority
+	return j.Key(), j.Priority, j.Range
 }

@@ -17,7 +17,7 @@ const span = 1900
 
 func drawNeed(t *rapid.T) Need {
 	watts := func(low, high int) power.Watts { return power.Watts(rapid.IntRange(low, high).Draw(t, "watts")) }
-	return Need{power.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), span, watts(-100, 5000), watts(0, span), watts(0, span)}
+	return Need{power.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), span, watts(-100, 5000), watts(0, span), watts(0, span), 0}
 }
 
 func drawPool(t *rapid.T) *Pool {
@@ -88,10 +88,10 @@ func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
 
 func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
 	changed := func(pace time.Duration) (nodes int) {
-		p := alike(400, Need{power.Normal, span, 1000, 1000, 1000}, 2)
+		p := alike(400, Need{power.Normal, span, 1000, 1000, 1000, 0}, 2)
 		p.SetInertia(Inertia{most: 1 << 30}) // so that they keep 1000 W while they come to want more
 		for i := range 400 {
-			Seat{p, i}.Set(Need{power.Normal, span, span, span, span})
+			Seat{p, i}.Set(Need{power.Normal, span, span, span, span, 0})
 		}
 		p.SetInertia(InertiaAt(0, pace))
 		level := fillTo(p, 400*950)
@@ -111,7 +111,7 @@ func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
 }
 
 func TestSmallNodesGetFineSteps(t *testing.T) {
-	p := alike(100, Need{power.Normal, span / 10, span / 10, 0, span / 10}, 0)
+	p := alike(100, Need{power.Normal, span / 10, span / 10, 0, span / 10, 0}, 0)
 	shares := pour(p, fillTo(p, 100*100))
 	if low, high := slices.Min(shares), slices.Max(shares); low < 97 || high > 103 {
 		t.Fatalf("shares from %d W to %d W, want about 100 W", low, high)
@@ -152,11 +152,11 @@ func TestALevelThatChangesNoShareStaysNearTheRoots(t *testing.T) {
 }
 
 func TestNoNodeStaysShortUnderLastingLoad(t *testing.T) {
-	p := alike(100, Need{power.High, span, 700, 700, 1000}, 1)
+	p := alike(100, Need{power.High, span, 700, 700, 1000, 0}, 1)
 	for now := ms(0); now <= clock.Time(inertiaRound); now += ms(50) {
 		p.SetInertia(InertiaAt(now, 4*time.Second))
 		for i := range 100 {
-			Seat{p, i}.Set(Need{power.High, span, 1000, 1000, 1000})
+			Seat{p, i}.Set(Need{power.High, span, 1000, 1000, 1000, 0})
 		}
 	}
 	if least := slices.Min(pour(p, 1)); least != 1000 {
@@ -183,7 +183,7 @@ func TestCurveAgainstAPlainSum(t *testing.T) {
 }
 
 func claim(nodes int, want power.Watts) Claim {
-	return Claim{Zones: []*Zone{{alike(nodes, Need{power.Normal, span, want, want, span}, 0).Curve(), water.Top}}}
+	return Claim{Zones: []*Zone{{alike(nodes, Need{power.Normal, span, want, want, span, 0}, 0).Curve(), water.Top}}}
 }
 
 func TestWattsThatAFullCircuitCannotUseGoElsewhere(t *testing.T) {
@@ -234,7 +234,7 @@ func TestNestedPoolsAgainstAPlainFill(t *testing.T) {
 		for range 3 { // each round starts from what the last has left
 			for i := range nodes {
 				wants[i] = power.Watts(rapid.IntRange(0, span).Draw(t, "want"))
-				seats[i].Set(Need{power.Normal, span, wants[i], wants[i], wants[i]})
+				seats[i].Set(Need{power.Normal, span, wants[i], wants[i], wants[i], 0})
 			}
 			for _, p := range pools {
 				p.SetBudget(power.Watts(rapid.IntRange(0, nodes*span/2).Draw(t, "budget")))

@@ -8,34 +8,51 @@ import (
 )
 
 // histogram groups nodes by the first knot at which they have all that they take in a tier.
-type histogram [water.Tiers][water.KnotsPerTier]struct{ spans, amounts int64 }
+type histogram struct {
+	bins     [water.Tiers][water.KnotsPerTier]struct{ spans, amounts int64 }
+	minimums int64
+}
+
+// idleKnots returns at how many of a tier's knots its nodes have yet to rise; see water.Minimums.
+func idleKnots(tier uint8) int64 {
+	if tier == water.TierHigh {
+		return 1
+	}
+	return 0
+}
 
 // count adds a node, or with a sign of -1 takes it out again.
 func (h *histogram) count(n *need, sign int64) {
 	if n.span == 0 {
 		return
 	}
-	add := func(tier uint8, amount int32) {
-		bin := &h[tier][min(int64(amount)*water.KnotsPerTier/int64(n.span), water.KnotsPerTier-1)]
+	add := func(tier uint8, amount int32, sign int64) {
+		idle := idleKnots(tier)
+		bin := &h.bins[tier][min(idle+int64(amount)*(water.KnotsPerTier-idle)/int64(n.span), water.KnotsPerTier-1)]
 		bin.spans += sign * int64(n.span)
 		bin.amounts += sign * int64(amount)
 	}
-	add(n.tier, n.want)
-	add(water.TierPeak, n.peak-n.want)
-	add(water.TierSpare, n.most-n.peak)
+	add(n.tier, n.want, sign)
+	add(water.TierPeak, n.peak-n.want, sign)
+	add(water.TierSpare, n.most-n.peak, sign)
+	if n.least != 0 { // it has that much already when its tier begins
+		h.minimums += sign * int64(n.least)
+		add(n.tier, n.least, -sign)
+	}
 }
 
 func (h *histogram) curve(c *water.Curve) {
-	var filled int64 // by the nodes that have all they take
-	for tier := range h {
+	filled := h.minimums // and by the nodes that have all they take
+	for tier := range h.bins {
 		var rising int64 // the ranges of the others
-		for _, bin := range &h[tier] {
+		for _, bin := range &h.bins[tier] {
 			rising += bin.spans
 		}
-		for k, bin := range &h[tier] {
+		idle := idleKnots(uint8(tier))
+		for k, bin := range &h.bins[tier] {
 			filled += bin.amounts
 			rising -= bin.spans
-			c[tier*water.KnotsPerTier+k] = filled + rising*int64(k+1)/water.KnotsPerTier
+			c[tier*water.KnotsPerTier+k] = filled + rising*(int64(k+1)-idle)/(water.KnotsPerTier-idle)
 		}
 	}
 }

@@ -15,6 +15,7 @@ type Need struct {
 	Want     power.Watts
 	Peak     power.Watts
 	Most     power.Watts // takes it to its highest setting
+	Least    power.Watts // its job's minimum, which counts as far as it is wanted
 }
 
 // Share returns what each node gets of a budget once nothing moves any more.
@@ -116,6 +117,7 @@ func (s Seat) Set(to Need) {
 	want := min(max(to.Want, 0), most)
 	n.span, n.tier = int32(to.Span), water.TierOf(to.Priority)
 	n.want, n.peak, n.most = int32(want), int32(min(max(to.Peak, want), most)), int32(most)
+	n.least = int32(min(max(to.Least, 0), want))
 	n.share = p.line.share(n)
 	if *n == old {
 		return

@@ -10,7 +10,7 @@ import (
 )
 
 func TestALevelThatStandsStillGivesEveryNodeExactlyItsShare(t *testing.T) {
-	p := alike(100, Need{power.Normal, span, span, span, span}, 0)
+	p := alike(100, Need{power.Normal, span, span, span, span, 0}, 0)
 	p.SetSteps(1)
 	spread := func(now time.Duration, budget power.Watts) (written int, gap int32) {
 		p.SetBudget(budget)
@@ -31,7 +31,7 @@ func TestALevelThatStandsStillGivesEveryNodeExactlyItsShare(t *testing.T) {
 
 // The node skips all shares near the one that it has, so it is cut far deeper than the budget asks.
 func TestWattsThatInertiaLeftUnusedAreUsedOnceItEnds(t *testing.T) {
-	p := alike(1, Need{power.Normal, span, span, span, span}, 0)
+	p := alike(1, Need{power.Normal, span, span, span, span, 0}, 0)
 	p.SetSteps(1)
 	pourUnder := func(budget power.Watts) power.Watts {
 		p.SetBudget(budget)
@@ -50,7 +50,7 @@ func TestWattsThatInertiaLeftUnusedAreUsedOnceItEnds(t *testing.T) {
 }
 
 func TestNoShareFallsAsTheLevelRisesFromALowOneThatStoodStill(t *testing.T) {
-	p := alike(20, Need{power.Normal, span, span, span, span}, 0)
+	p := alike(20, Need{power.Normal, span, span, span, span, 0}, 0)
 	p.SetSteps(1)
 	p.SetBudget(20 * 12)
 	p.Pour(0, func(int) {})
@@ -73,7 +73,7 @@ func TestASmallCircuitUsesItsBudgetThoughNoLevelStands(t *testing.T) {
 		enclave.Add(place, 64, 0)
 	}
 	enclave.SetSteps(1)
-	seat.Set(Need{power.Normal, span, span, span, span})
+	seat.Set(Need{power.Normal, span, span, span, span, 0})
 	enclave.SetBudget(span)
 	for i := range 100 {
 		budget := power.Watts(200 + i*37%100)
@@ -93,7 +93,7 @@ func TestAnEnclaveKeepsToItsBudgetWhenACircuitsStepsChange(t *testing.T) {
 		var seats []Seat
 		for place := range nodes {
 			seats = append(seats, []*Pool{&enclave, &circuit}[2*place/nodes].Add(place, nodes, 0))
-			seats[place].Set(Need{power.Normal, span, span, span, span})
+			seats[place].Set(Need{power.Normal, span, span, span, span, 0})
 		}
 		for i := range 1000 {
 			budget := power.Watts(i * 397 % 1000)

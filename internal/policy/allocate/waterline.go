@@ -10,6 +10,7 @@ import (
 // need is a Need packed for loops over many. Its span is 0 while the node takes no part.
 type need struct {
 	span, want, peak, most int32
+	least                  int32  // the part of want that comes before all tiers
 	share                  int32  // at its pool's level
 	place                  int32  // in the enclave
 	dither                 uint16 // when it takes its turn at a step
@@ -25,6 +26,7 @@ type waterline struct {
 	// In it, the level is that many steps, in parts of a whole one. A step is in parts of a whole range.
 	steps, step int64
 	aligned     int64 // the level at which all nodes have a step, in the units of steps; 0 for none
+	minimums    int64 // the part of them that is met, in parts of a whole one
 	inertia     Inertia
 }
 
@@ -34,8 +36,9 @@ func (p *Pool) lineAt(l water.Level) waterline {
 	if tier >= water.TierPeak {
 		step = spareStep
 	}
-	inSteps := func(l water.Level) int64 { return int64(max(float64(l)-float64(tier), 0) / step * whole) }
+	inSteps := func(l water.Level) int64 { return int64(l.Within(tier) / step * whole) }
 	w := waterline{tier: uint8(tier), steps: inSteps(l), step: int64(math.Ceil(step * whole)), inertia: p.line.inertia}
+	w.minimums = int64(min(max(l/water.Minimums, 0), 1) * whole)
 	if p.stepless && tier < water.TierPeak {
 		w.aligned = w.steps
 	} else if int(p.aligned) == tier {
@@ -48,8 +51,9 @@ func (w *waterline) share(n *need) int32 {
 	var share int32
 	switch {
 	case w.tier < n.tier:
+		share = w.minimum(n)
 	case w.tier == n.tier:
-		share = min(w.depth(n), n.want)
+		share = max(min(w.depth(n), n.want), w.minimum(n))
 	case w.tier < water.TierPeak:
 		share = n.want
 	case w.tier == water.TierPeak:
@@ -62,6 +66,8 @@ func (w *waterline) share(n *need) int32 {
 	}
 	return share
 }
+
+func (w *waterline) minimum(n *need) int32 { return int32(int64(n.least) * w.minimums >> 16) }
 
 // depth returns the node's nearest step to the level. Its dither shifts its steps, so nodes move one
 // after another as the level does, and none is more than half a step away. Aligned

@@ -51,6 +51,7 @@ type Member struct {
 	Parts        Parts
 	Serial       uint64 // of its valid key
 	Number       uint32 // names it in a Question
+	JobRange     power.JobRange
 
 	// Only the agent whose Report has this key is served, so one name has one lease.
 	// It is 0 until an agent has announced itself.
@@ -98,6 +99,12 @@ func (m *Member) fields(c *codec) {
 		m.Hold, m.Widest, m.Successor = 0, 0, 0
 	}
 	number(c, &m.Number)
+	c.jobRange(&m.JobRange)
+}
+
+func (c *codec) jobRange(r *power.JobRange) {
+	c.watts(&r.Min)
+	c.watts(&r.Max)
 }
 
 // Jobs is a page of the jobs of an enclave's members, in roster order. It stands for the
@@ -119,17 +126,19 @@ func (m *Jobs) fields(c *codec) {
 	list(c, &m.Runs)
 }
 
-// JobRun gives the same Job and Priority to the next members.
+// JobRun gives the same Job, Priority and Range to the next members.
 type JobRun struct {
 	Members  uint32
 	Job      uint64
 	Priority power.Priority
+	Range    power.JobRange
 }
 
 func (r *JobRun) fields(c *codec) {
 	number(c, &r.Members)
 	number(c, &r.Job)
 	number(c, &r.Priority)
+	c.jobRange(&r.Range)
 }
 
 // Parts are those that a node lies in, the outermost first. The rest are 0.

@@ -71,6 +71,7 @@ func (a *Abridger) Step(s *State) *Request {
 		list.Notes.Abridged.Kept = append(list.Notes.Abridged.Kept, line.Name)
 		if fate == lineStarts {
 			part.Jobs = append(part.Jobs, line)
+			part.AddRange(line.Name, list.Ranges[line.Name])
 		}
 	}
 	if slices.Reverse(part.Jobs); len(part.Jobs) == 0 {
@@ -92,7 +93,7 @@ func (a *Abridger) judge(find *finder, line ListedJob, deferred bool) lineFate {
 	s, old := find.state, find.state.jobs[line.Name]
 	places, refusal := find.placesOfJob(line.Name, line.Nodes)
 	a.Unregistered = a.Unregistered || find.unregistered > 0
-	j := s.jobOf(line, places, a.list.At, 0, true)
+	j := s.jobOf(line, a.list.Ranges[line.Name], places, a.list.At, 0, true)
 	plain := refusal == nil && find.off == 0 && len(places) > 0 && !deferred && !a.named[line.Name] &&
 		!slices.ContainsFunc(j.named, func(n *Node) bool { return len(n.Sharing()) > MaxJobsPerNode/2 })
 	switch continues := j.continues(old, false); {
@@ -118,7 +119,10 @@ func (a *Abridger) mayStartAhead(s *State, job string, places []int) bool {
 // Rest returns the abridged list, once the Abridger is done.
 func (a *Abridger) Rest() Request {
 	list := a.list
-	list.Jobs = slices.Clone(a.rest)
+	list.Jobs, list.Ranges = slices.Clone(a.rest), nil
 	slices.Reverse(list.Jobs)
+	for _, line := range list.Jobs {
+		list.AddRange(line.Name, a.list.Ranges[line.Name])
+	}
 	return list
 }

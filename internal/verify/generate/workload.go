@@ -20,6 +20,7 @@ const (
 	Unannounced Workload = "unannounced" // the cluster is told of no job
 	Aperiodic   Workload = "aperiodic"   // phases of any length and height, never repeated
 	Lockstep    Workload = "lockstep"    // every job advances at its slowest node's pace
+	Ranged      Workload = "ranged"      // many jobs have a minimum or a maximum of their own
 )
 
 // workloads shape one job of each family.
@@ -46,6 +47,11 @@ var workloads = map[Workload]func(*generator, *scenario.Job){
 	Lockstep: func(g *generator, j *scenario.Job) {
 		g.anyJob(j)
 		g.barriers(j)
+	},
+	Ranged: func(g *generator, j *scenario.Job) {
+		g.anyJob(j)
+		least := g.watts(usual.Min, usual.Max)
+		j.Unannounced, j.Range = false, power.JobRange{Min: pick(g, 0, 0, least), Max: pick(g, 0, 0, g.watts(least, usual.Max))}
 	},
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 	"wattlease/internal/verify/player"
 	"wattlease/internal/verify/record"
