@@ -5,8 +5,7 @@ import "fmt"
 // JobRange is what a job asks for each of its nodes. Each end is 0 if the job has none.
 // Min is served before any priority, as far as the job wants it. It is no floor, and gives way to any limit.
 type JobRange struct {
-	_        struct{} `cbor:",toarray"`
-	Min, Max Watts
+	Min, Max Watts `cbor:",omitempty"`
 }
 
 // Above returns both ends as watts above a node's floor. most is what the node's hardware allows above that floor.

@@ -16,7 +16,7 @@ func describeJobs(s *State) (lines []string) {
 	for n := range s.members {
 		line := n.Name
 		for _, j := range n.jobs() {
-			line += fmt.Sprint(" ", j.Name, j.Priority, j.Title, j.At, j.RanBefore)
+			line += fmt.Sprint(" ", j.Name, j.Priority, j.Range, j.Title, j.At, j.RanBefore)
 		}
 		lines = append(lines, line)
 	}
@@ -26,7 +26,7 @@ func describeJobs(s *State) (lines []string) {
 		}
 	}
 	for _, d := range s.Runs.Deferred {
-		lines = append(lines, fmt.Sprint(d.Line, d.Behind, d.Held != 0))
+		lines = append(lines, fmt.Sprint(d.Line, d.Range, d.Behind, d.Held != 0))
 	}
 	return lines
 }
@@ -46,6 +46,11 @@ func randomList(r *rand.Rand, last []ListedJob, at int64) Request {
 		line := ListedJob{Name: fmt.Sprint("j", r.IntN(150)), Nodes: fmt.Sprintf("n[%03d-%03d]", first, first+r.IntN(6)), Priority: power.Priority(r.IntN(3))}
 		if list.Jobs = append(list.Jobs, line); r.IntN(2) == 0 {
 			list.Notes.Began[line.Name] = at - 3000 - r.Int64N(5000)
+		}
+	}
+	for _, line := range list.Jobs {
+		if number := len(line.Title) + int(line.Name[len(line.Name)-1]); number%4 == 0 || r.IntN(50) == 0 {
+			list.AddRange(line.Name, power.JobRange{Max: 2000})
 		}
 	}
 	list.Notes.Held = min(r.IntN(4)/3, len(list.Jobs))
