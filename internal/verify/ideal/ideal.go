@@ -124,9 +124,9 @@ func (s *Solver) SolveAgain(limits []power.Watts) {
 		c := &circuits[i]
 		for _, n := range s.nodes[c.first:s.circuits[i+1].first] {
 			want, least := n.wants()
-			share := float64(c.classes[n.Class].fraction * float64(n.Span))
-			if least > 0 {
-				share = max(share, min(c.classes[minimums].fraction, 1)*float64(least))
+			share := max(float64(c.classes[n.Class].fraction*float64(n.Span)), float64(least))
+			if met := c.classes[minimums].fraction; met < 1 {
+				share = met * float64(least)
 			}
 			n.Ideal = float64(n.Floor) + min(float64(want), share)
 		}
