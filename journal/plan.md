@@ -11,7 +11,7 @@ Watts are shared by the cluster's own code, over groups of like nodes, so a step
 
 A year of Theta's 23,911 jobs, scaled to 9,600 nodes, at six settings and two uncapped ones. The machine was busy, so CPU time varied.
 
-| | A year | Ten years |
+| | A year | Ten times the log |
 |---|---|---|
 | Sharing at every step | about 10 CPU-s | 84 CPU-s |
 | Sharing only when a demand has changed, with the same results | 2.2 to 5.8 CPU-s, and 4 s by the clock | 21 to 29 CPU-s, and 18 to 24 s |
