@@ -6,6 +6,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/manager/grants"
+	"wattlease/internal/policy/estimate"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
@@ -23,7 +24,7 @@ type enclave struct {
 	byPart  map[uint32]*limit
 	roster  roster
 	members []*member
-	habits
+	wants   estimate.Enclave
 	passes
 	upkeep
 	outbox

@@ -16,6 +16,9 @@ import (
 // what the node still draws and wants, and nothing until it can reach the node.
 func (n *member) followNewFloor(now clock.Time, from power.Watts) {
 	draw := min(n.draw-n.withheld, n.want())
+	if n.Job == 0 && n.trough.jobBegan != 0 && now.Sub(n.trough.jobBegan) < n.measuring() { // the reading may be of the job that ended
+		draw = min(draw, n.estimate.Idle())
+	}
 	if n.Floor < from && n.lease.Run() != 0 && !n.served(now) {
 		n.trough.keptFloor, draw = max(n.trough.keptFloor, from), 0
 	}
@@ -41,7 +44,9 @@ func (n *member) followClaimedFloor(now clock.Time, r *wire.Report) {
 	known := upTo != 0 && n.lease.Inherited()
 	if known && from == n.Floor { // its setting has moved with its floor, and so may its draw
 		from = cmp.Or(r.FormerFloor, from)
-		draw = min(draw+from-n.Floor, r.Belief.Want)
+		if draw += from - n.Floor; !r.Sensed.AtBound {
+			draw = min(draw, r.Draw)
+		}
 	}
 	n.noteUncovered(from, draw)
 	if !known || n.FloorVersion > upTo {

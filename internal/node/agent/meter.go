@@ -32,13 +32,16 @@ type meter struct {
 	mayLack    power.Watts // the most that the node can have lacked since the reading before
 	conduct    conduct
 	dips       dips
+	raisedTo   power.Watts // the highest bound in a dip that hid a cut; 0 for none
+	doubtLasts clock.Time  // readings before this confirm no cut
+	doubted    bool        // above last found a cut unconfirmed
 }
 
 func newMeter(now clock.Time, dev device.Device) meter {
 	sheet := dev.Describe().Sheet
 	landed, _ := dev.Read()
 	return meter{
-		device: dev, sheet: sheet, gauge: estimate.NewGauge(now, sheet),
+		device: dev, sheet: sheet, gauge: estimate.NewGauge(sheet),
 		// What came before is unknown, and may not have settled.
 		settings: history{{now, sheet.Max}, {now, landed.At(now)}}, ceilings: history{{now, sheet.Max}},
 		began: now, awaited: now, conduct: conduct{obedient: clock.Never},
@@ -46,8 +49,8 @@ func newMeter(now clock.Time, dev device.Device) meter {
 }
 
 // read notes the setting in force, and takes in the sensor's sample if it is new. ceiling is the most that
-// the node may draw from now on, which takes in a higher floor that is still settling.
-func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts) {
+// the node may draw from now on, which takes in a higher floor that is still settling. short is as in Gauge.Observe.
+func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts, short bool) {
 	window := lease.Settling(m.sheet.Window) // the device's clock may run fast
 	reach := window + lease.Settling(m.sheet.Settle)
 	m.settings.note(now, landed.At(now), reach+2*m.sheet.Sample)
@@ -66,16 +69,16 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 	// Watts that an idle part ties up must be granted too, so the gauge takes them for drawn.
 	needed := max(m.draw, min(m.draw+r.Tied, landed.At(now)))
 	sample := estimate.Sample{At: r.At, Draw: needed, Throttled: r.Throttled}
-	sample.Lowest, _ = m.settings.between(r.At.Add(-window), r.At)
+	sample.Bound, sample.Unsteady = m.settings.meanBound(r.At, m.sheet.Window, m.sheet.Settle)
 	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
 	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.
 		mean := (m.mostDrawn(r.At, window, now) + m.mostDrawn(r.At, window/2, now) + 1) / 2
 		m.conduct.judge(r.At, m.sheet.Sample, m.leastDrawn(), mean, m.possible())
+		sample.Departing = m.conduct.departs()
+		m.gauge.Observe(sample, short)
 	}
 	m.dips.note(r.At, m.draw, r.Throttled, m.sheet.Device)
-	sample.Departing = m.conduct.departs()
-	m.gauge.Observe(sample)
 }
 
 // mostDrawn returns the most that a node which obeys can have drawn in the last part of a reading's window.
@@ -116,8 +119,18 @@ func (m *meter) above(now clock.Time, bound power.Watts) power.Watts {
 		drawn = max(drawn, m.conduct.passed)
 	}
 	drawn = max(drawn, m.dips.drawnBefore())
+	// A raise in a short dip confirms nothing either. It is paid for by cuts of other nodes, which the same dip may hide.
+	dipping := m.doubted && m.dips.drawnBefore() > m.sheet.MostDrawn(m.draw)
+	if dipping && drawn <= bound || m.raisedTo > 0 && (dipping || suspect) {
+		m.raisedTo, m.doubtLasts = max(m.raisedTo, bound), m.sampled.Add(m.sheet.Sample*3/2) // until their sensors have shown its end too
+	}
+	if m.sampled < m.doubtLasts {
+		drawn = max(drawn, m.raisedTo+1)
+	} else {
+		m.raisedTo = 0
+	}
 	stopped := now.Sub(m.awaited) >= 2*m.sheet.Sample+stalledAfter
-	if m.conduct.overdrawn() || !stopped && m.possible() && (drawn > bound || suspect) {
+	if m.doubted = m.conduct.overdrawn() || !stopped && m.possible() && (drawn > bound || suspect); m.doubted {
 		return max(drawn, bound)
 	}
 	return 0

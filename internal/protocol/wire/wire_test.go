@@ -191,7 +191,7 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 		{}, {byte(KindCall), 3, 'a', 'b'}, {byte(KindCall), 1, 'a', 0x80},
 		append(encode(&Revoke{}), make([]byte, MaxMessage)...),
 		bytes.TrimSuffix(encode(&Progress{Steps: []Step{{Floor: 9}}}), []byte{9}),
-		encode(&Report{Belief: Belief{Want: -1}}), encode(&Report{Draw: maxWatts + 1}),
+		encode(&Report{Want: -1}), encode(&Report{Draw: maxWatts + 1}),
 		encode(&Offer{Level: water.Level(math.NaN())}),
 		encode(&Summary{Uses: []Use{{Wants: &water.Curve{5, 4}}}}),
 		encode(&Call{Node: strings.Repeat("x", MaxName+1)}),
@@ -379,7 +379,7 @@ func BenchmarkReportAndGrant(b *testing.B) {
 	fence := lease.Fence{Epoch: 1 << 60, Revision: 5000}
 	messages := []Message{
 		&Report{Node: "n012345", Run: run, Hardware: 1 << 31, Fence: fence, Clock: now, Acked: 900, Holding: 1500, Landed: 1500, Until: now, Draw: 2600, Awaits: 901},
-		&Grant{Node: "n012345", Run: run, Fence: fence, Seq: 901, Enclave: "e025", Floor: 1200, Headroom: 1500, Job: 1 << 30, Until: now, Anchor: now, RootTicks: 1 << 20},
+		&Grant{Node: "n012345", Run: run, Fence: fence, Seq: 901, Enclave: "e025", Floor: 1200, Headroom: 1500, Job: 1 << 30, Until: now, Anchor: now},
 	}
 	var encoder Encoder
 	var decoder Decoder
