@@ -125,9 +125,10 @@ func TestARampBoundsTheRiseAfterAnOutageOfAnyLength(t *testing.T) {
 				for _, p := range victims(s) {
 					s.lasting(outage, p.down())
 				}
-				least := s.settings()
+				least, last := s.settings(), s.settings()
 				s.watchUntil(s.seconds()+10, func() {
-					if least = min(least, s.settings()); s.settings() > least+300 {
+					// A low must last for two looks. Watts that move between nodes are with neither for a few milliseconds.
+					if least, last = min(least, max(last, s.settings())), s.settings(); last > least+300 {
 						t.Fatalf("the settings rose from %v to %v", least, s.settings())
 					}
 				})
