@@ -175,12 +175,12 @@ func TestCurveAgainstAPlainSum(t *testing.T) {
 		level := power.Watts(rapid.IntRange(0, water.Tiers*span).Draw(t, "level"))
 		var want power.Watts
 		for _, n := range p.needs {
-			want += min(max(level-power.Watts(n.tier)*span, 0), power.Watts(n.want))
+			want += min(part(span, (water.Level(level)/span).Within(int(n.tier))), power.Watts(n.want))
 			want += min(max(level-water.TierPeak*span, 0), power.Watts(n.peak-n.want))
 			want += min(max(level-water.TierSpare*span, 0), power.Watts(n.most-n.peak))
 		}
 		// Between knots, a node is wrong by at most a quarter of their distance.
-		if got, bound := c.At(water.Level(level)/span), power.Watts(len(p.needs))*(span/water.KnotsPerTier/4+3); got < want-bound || got > want+bound {
+		if got, bound := c.At(water.Level(level)/span), power.Watts(len(p.needs))*(span/(water.KnotsPerTier-water.MinimumKnots)/4+3); got < want-bound || got > want+bound {
 			t.Fatalf("curve gives %d, the plain sum %d", got, want)
 		}
 	})

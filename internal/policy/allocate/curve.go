@@ -7,18 +7,24 @@ import (
 	"wattlease/internal/protocol/water"
 )
 
-// histogram groups nodes by the first knot at which they have all that they take in a tier.
-type histogram struct {
-	bins     [water.Tiers][water.KnotsPerTier]struct{ spans, amounts int64 }
-	minimums int64
+// histogram groups nodes by the first knot at which they have all that they take in a stage.
+type histogram [water.Tiers * water.KnotsPerTier]bin
+
+type bin struct{ spans, amounts int64 }
+
+// stage holds the knots of the minimums, or those of a tier.
+type stage []bin
+
+func (h *histogram) minimums() stage { return h[:water.MinimumKnots] }
+
+func (h *histogram) tier(tier int) stage {
+	return h[max(tier*water.KnotsPerTier, water.MinimumKnots) : (tier+1)*water.KnotsPerTier]
 }
 
-// idleKnots returns at how many of a tier's knots its nodes have yet to rise; see water.Minimums.
-func idleKnots(tier uint8) int64 {
-	if tier == water.TierHigh {
-		return 1
-	}
-	return 0
+func (s stage) add(amount, span int32, sign int64) {
+	b := &s[min(int(amount)*len(s)/int(span), len(s)-1)]
+	b.spans += sign * int64(span)
+	b.amounts += sign * int64(amount)
 }
 
 // count adds a node, or with a sign of -1 takes it out again.
@@ -26,35 +32,34 @@ func (h *histogram) count(n *need, sign int64) {
 	if n.span == 0 {
 		return
 	}
-	add := func(tier uint8, amount int32, sign int64) {
-		idle := idleKnots(tier)
-		bin := &h.bins[tier][min(idle+int64(amount)*(water.KnotsPerTier-idle)/int64(n.span), water.KnotsPerTier-1)]
-		bin.spans += sign * int64(n.span)
-		bin.amounts += sign * int64(amount)
-	}
-	add(n.tier, n.want, sign)
-	add(water.TierPeak, n.peak-n.want, sign)
-	add(water.TierSpare, n.most-n.peak, sign)
-	if n.least != 0 { // it has that much already when its tier begins
-		h.minimums += sign * int64(n.least)
-		add(n.tier, n.least, -sign)
+	own := h.tier(int(n.tier))
+	own.add(n.want, n.span, sign)
+	h.tier(water.TierPeak).add(n.peak-n.want, n.span, sign)
+	h.tier(water.TierSpare).add(n.most-n.peak, n.span, sign)
+	if least := min(n.least, n.want); least != 0 { // it has that much already when its tier begins
+		h.minimums().add(least, n.least, sign)
+		own.add(least, n.span, -sign)
 	}
 }
 
 func (h *histogram) curve(c *water.Curve) {
-	filled := h.minimums // and by the nodes that have all they take
-	for tier := range h.bins {
-		var rising int64 // the ranges of the others
-		for _, bin := range &h.bins[tier] {
-			rising += bin.spans
-		}
-		idle := idleKnots(uint8(tier))
-		for k, bin := range &h.bins[tier] {
-			filled += bin.amounts
-			rising -= bin.spans
-			c[tier*water.KnotsPerTier+k] = filled + rising*(int64(k+1)-idle)/(water.KnotsPerTier-idle)
-		}
+	knots := h.minimums().appendTo(c[:0], 0)
+	for tier := range water.Tiers {
+		knots = h.tier(tier).appendTo(knots, knots[len(knots)-1])
 	}
+}
+
+// appendTo appends what is taken at each knot. filled is what the earlier stages take.
+func (s stage) appendTo(knots []int64, filled int64) []int64 {
+	var rising int64 // the spans of the nodes that do not yet have all they take
+	for _, b := range s {
+		rising += b.spans
+	}
+	for k, b := range s {
+		filled, rising = filled+b.amounts, rising-b.spans
+		knots = append(knots, filled+rising*int64(k+1)/int64(len(s)))
+	}
+	return knots
 }
 
 // Curve returns what the pool takes at each level, less what it has in shared pools.

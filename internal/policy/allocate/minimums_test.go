@@ -17,7 +17,7 @@ func TestMinimumsComeFirstAndGiveWayTogether(t *testing.T) {
 		{Priority: power.High, Span: span, Want: span, Most: span},
 	}
 	for budget, want := range map[power.Watts][]power.Watts{
-		1000: {500, 250, 250, 0}, 2300: {1000, 500, 500, 300}, 3500: {1000, 500, 1000, 1000}, 5800: {1500, 500, span, span},
+		1000: {400, 400, 200, 0}, 1700: {800, 500, 400, 0}, 2300: {1000, 500, 500, 300}, 3500: {1000, 500, 1000, 1000}, 5800: {1500, 500, span, span},
 	} {
 		for i, share := range Share(needs, budget) {
 			if max(share-want[i], want[i]-share) > part(span, 2*finestStep) {

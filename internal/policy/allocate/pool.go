@@ -119,7 +119,7 @@ func (s Seat) Set(to Need) {
 	want := min(max(to.Want, 0), most, span) // the rest of it would come all at once, at the end of its tier
 	n.span, n.tier = int32(span), water.TierOf(to.Priority)
 	n.want, n.peak, n.most = int32(want), int32(min(max(to.Peak, to.Want, 0), most)), int32(most)
-	n.least = int32(min(max(to.Least, 0), want))
+	n.least = int32(min(max(to.Least, 0), most))
 	n.share = p.line.share(n)
 	if *n == old {
 		return

@@ -10,7 +10,7 @@ import (
 // need is a Need packed for loops over many. Its span is 0 while the node takes no part.
 type need struct {
 	span, want, peak, most int32
-	least                  int32  // the part of want that comes before all tiers
+	least                  int32  // up to here, want comes before all tiers
 	share                  int32  // at its pool's level
 	place                  int32  // in the enclave
 	dither                 uint16 // when it takes its turn at a step
@@ -67,7 +67,9 @@ func (w *waterline) share(n *need) int32 {
 	return share
 }
 
-func (w *waterline) minimum(n *need) int32 { return int32(int64(n.least) * w.minimums >> 16) }
+func (w *waterline) minimum(n *need) int32 {
+	return min(int32(int64(n.least)*w.minimums>>16), n.want)
+}
 
 // depth returns the node's nearest step to the level. Its dither shifts its steps, so nodes move one
 // after another as the level does, and none is more than half a step away. Aligned

@@ -29,9 +29,12 @@ type Level float64
 // Top is the level at which every node has its highest setting.
 const Top Level = Tiers
 
-// Minimums is the level by which jobs have their minimums. They fill the first knot of the high tier, and high jobs rise in the
-// others. So the root needs no rule for them, and a level means nearly the same to a manager that knows of none.
-const Minimums Level = 1.0 / KnotsPerTier
+// Jobs' minimums fill the first knots of the high tier, and high jobs rise in the others. So the root needs no rule for them,
+// and the other tiers' levels mean the same to a manager that knows of none.
+const (
+	MinimumKnots = 4
+	Minimums     = Level(MinimumKnots) / KnotsPerTier // the level by which all are met
+)
 
 // Within returns the fraction of its range by which a node of a tier may rise at this level. It passes 1 once the tier is full.
 func (l Level) Within(tier int) float64 {

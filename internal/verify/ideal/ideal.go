@@ -126,7 +126,7 @@ func (s *Solver) SolveAgain(limits []power.Watts) {
 			want, least := n.wants()
 			share := max(float64(c.classes[n.Class].fraction*float64(n.Span)), float64(least))
 			if met := c.classes[minimums].fraction; met < 1 {
-				share = met * float64(least)
+				share = met * float64(max(n.Min-n.Floor, 0))
 			}
 			n.Ideal = float64(n.Floor) + min(float64(want), share)
 		}
@@ -146,7 +146,7 @@ func (s *Solver) gather() {
 			floors += power.Watts(n.Floor)
 			want, least := n.wants()
 			if least > 0 {
-				s.rising[minimums] = append(s.rising[minimums], riser{want: least, span: least})
+				s.rising[minimums] = append(s.rising[minimums], riser{want: least, span: n.Min - n.Floor})
 				wants[minimums] += int64(least)
 			}
 			if want > least {

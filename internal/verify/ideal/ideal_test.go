@@ -25,7 +25,7 @@ func plainIdeal(nodes []*Node, circuits []scenario.Circuit) []float64 {
 		for i, n := range nodes {
 			goal := min(n.Demand, cmp.Or(n.Max, n.Demand))
 			if least := min(goal, n.Min); class == minimums && least > n.Floor {
-				rising[i] = climb{goal: float64(least), span: float64(least - n.Floor)}
+				rising[i] = climb{goal: float64(least), span: float64(n.Min - n.Floor)}
 			} else if n.Class == class && goal > n.Floor {
 				rising[i] = climb{float64(goal), float64(n.Span), (has[i] - float64(n.Floor)) / float64(n.Span)}
 			}

@@ -40,6 +40,26 @@ func TestAMinimumComesBeforeAnyPriorityAndGivesWayToTheCap(t *testing.T) {
 	}
 }
 
+// A throttled node cannot show how much it wants, so what is left of its minimum must not depend on that.
+func TestMinimumsGiveWayAlikeThoughOneJobWantsLess(t *testing.T) {
+	t.Parallel()
+	for limit, want := range map[string][2]float64{"254.4kW": {1450, 1450}, "302.4kW": {1700, 2200}} {
+		day, err := scenario.Parse(fmt.Appendf(nil, `
+machine: {nodes: 192, cap: %s, enclave_size: 64, managers: 2, nodes_per_process: 4}
+duration: 15s
+jobs:
+  - {id: modest, min: 3kW, power: 1.7kW, nodes: "n[0001-0048]"}
+  - {id: hungry, min: 3kW, power: 3.1kW, nodes: "n[0065-0112]"}
+`, limit))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, job := range playUnderBand(t, day, 0, 0).Jobs {
+			checkMeans(t, job, 15*48, want[i])
+		}
+	}
+}
+
 func checkMeans(t *testing.T, job audit.JobScore, nodeSeconds, want float64) {
 	if ideal, drawn := job.IdealJ/nodeSeconds, job.DrawJ/nodeSeconds; max(ideal-want, want-ideal) > 1 || max(drawn-want, want-drawn) > want/100 {
 		t.Errorf("%s draws %.0f W a node, and its ideal is %.0f W; want %.0f W", job.ID, drawn, ideal, want)
