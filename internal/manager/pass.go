@@ -91,7 +91,7 @@ func (e *enclave) pass(now clock.Time) {
 		e.swept = now
 		e.followScarcity()
 	}
-	if sweeps && (e.ramped() || e.pace() > 0) || !e.grants.Fitted() { // a takeover may move on without any news of a node
+	if sweeps && (e.ramped() || !e.grants.Fitted()) { // a takeover may move on without any news of a node
 		e.listAll()
 	}
 	e.passed, e.due, e.dirty = now, e.swept.Add(sweep), false

@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +17,7 @@ const (
 	passWait = 15 * time.Millisecond
 	// loweringWait is the longest that a lower offer waits for a pass. Less has many nodes written twice just when CPU is short.
 	loweringWait = 60 * time.Millisecond
-	// recheck spaces the looks at a node that is in no steady state. More saves CPU, and makes resends and calls late.
+	// recheck spaces the looks at a node whose state has no known end, as under a ramp.
 	recheck = 25 * time.Millisecond
 	// alarmGap is the least time between two searches of an enclave's alarms.
 	alarmGap = 4 * time.Millisecond
@@ -130,20 +129,35 @@ func (n *member) ringBy(at clock.Time) {
 
 // resetAlarm follows each look at what the node is due.
 func (n *member) resetAlarm(now clock.Time) {
-	at := n.lease.Heard().Add(silence + n.sent.pace)
+	n.enclave.alarms[n.rosterPlace] = clock.Never
+	n.ringBy(n.nextChange(now))
+}
+
+// nextChange returns when time alone may next change what the node is due. Alarms that rang more often
+// would take a manager's whole core just when most of its nodes are silent, as in a start or an overload.
+func (n *member) nextChange(now clock.Time) clock.Time {
+	next := now.Add(silence)
+	consider := func(at clock.Time) {
+		if at > now {
+			next = min(next, at)
+		}
+	}
+	if n.corrected || n.enclave.manager.lateness.unread > 0 && now.Sub(n.lease.Heard()) >= silence+n.sent.pace {
+		consider(now.Add(recheck + n.enclave.pace()))
+	}
+	if !n.heardLately(now) {
+		consider(n.called.Add(n.callGap + n.enclave.pace()))
+		consider(n.lastServed().Add(lease.Stretch(lease.NodeTerm) + 1))
+		return next
+	}
+	consider(n.lease.Heard().Add(silence + n.sent.pace))
 	if n.owesAck() {
-		at = min(at, min(n.sent.at, cmp.Or(n.awaited, now)).Add(n.sent.pace+n.settling()+resendGap))
+		consider(n.sent.at.Add(n.leeway() + n.settling() + resendGap))
+		consider(n.awaited.Add(n.leeway() + n.settling() + overdue))
 	}
 	if n.sent.resend {
-		at = min(at, n.sent.at.Add(resendGap))
+		consider(n.sent.at.Add(n.leeway() + resendGap))
 	}
-	steady := n.sharing && !n.corrected && !n.sent.brief && !n.isUnserved(now)
-	if !steady || at <= now {
-		at = now - now%clock.Time(recheck) + clock.Time(recheck) // all such nodes share a turn
-	}
-	if end := n.heldBack.Add(roomWait); n.heldBack != 0 && end > now {
-		at = min(at, end)
-	}
-	n.enclave.alarms[n.rosterPlace] = clock.Never
-	n.ringBy(at)
+	consider(n.heldBack.Add(roomWait))
+	return next
 }
