@@ -38,7 +38,7 @@ func (n *member) review(now clock.Time) {
 	case !n.answering(now) && (!n.hasFallen(now) || n.Hold != 0):
 		stuck = n.lease.Held()
 	}
-	n.corrected = n.Floor+need.Want != n.want()
+	n.corrected = n.sharing && n.Floor+need.Want != n.want()
 	if n.kept = min(n.underFormerFloor(), max(need.Want, 0), need.Most); n.kept > 0 {
 		need.Want, need.Peak, need.Most, stuck = need.Want-n.kept, need.Peak-n.kept, need.Most-n.kept, n.kept
 	} else if !n.hasFallen(now) {

@@ -56,11 +56,12 @@ func digest(name string) uint64 {
 
 // resume takes over from the last agent. logged is the size of the settings file.
 func (d *Device) resume(logged int64) (err error) {
+	used := d.registers.magic != [8]byte{}
 	rebooted, err := d.registers.resume(d.node.Sheet.Range, logged)
 	if err != nil {
 		return err
 	}
-	if d.history, err = openHistory(historyPath(d.rack.config.Dir, d.node.Name), d.node.Sheet.Timing, rebooted); err != nil {
+	if d.history, err = openHistory(historyPath(d.rack.config.Dir, d.node.Name), d.node.Sheet.Timing, used, rebooted); err != nil {
 		return err
 	}
 	d.landed = d.registers.inForce().write()

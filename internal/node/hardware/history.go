@@ -36,9 +36,9 @@ func historyPath(dir, node string) string {
 }
 
 // openHistory returns nil for a device whose past does not matter.
-func openHistory(path string, timing datasheet.Timing, rebooted bool) (*history, error) {
+func openHistory(path string, timing datasheet.Timing, used, rebooted bool) (*history, error) {
 	needed := timing.Settle > 0 || timing.Window > 0
-	if rebooted || !needed {
+	if used && (rebooted || !needed) { // each removal locks the directory, for which all of a lab's agents wait
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}

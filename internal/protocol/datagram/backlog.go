@@ -2,17 +2,19 @@ package datagram
 
 import (
 	"errors"
+	"hash/maphash"
 	"slices"
+	"time"
 
 	"wattlease/internal/protocol/seal"
 	"wattlease/internal/protocol/wire"
 )
 
 const (
-	// announcementsPerTurn take about 5 ms to check.
-	announcementsPerTurn = 1024
-	// maxBacklog is a second's work or two, in bytes. Agents repeat what does not fit.
-	maxBacklog = 16 << 20
+	// announcementsPerTurn take about 5 ms to check. A loop whose turns are long takes more, for up to longestCatchUp.
+	announcementsPerTurn, longestCatchUp = 1024, 20 * time.Millisecond
+	// maxBacklog holds one announcement of each node of the largest cluster, in bytes. Agents repeat what does not fit.
+	maxBacklog = 48 << 20
 )
 
 var errBacklogFull = errors.New("too many announcements at once; agents send them again")
@@ -21,8 +23,19 @@ var errBacklogFull = errors.New("too many announcements at once; agents send the
 // they would fill the socket for seconds, and the managers' renewals would be lost behind them.
 type backlog struct {
 	waiting []Packet
+	said    map[saying]bool // by those that wait
 	bytes   int
 	opened  int // in this turn
+}
+
+// saying is what one address has announced. Agents repeat themselves every second or so,
+// and a root that checked each repeat would have little time for the nodes that it has not yet heard.
+type saying uint64
+
+var sayingSeed = maphash.MakeSeed()
+
+func sayingOf(p Packet) saying {
+	return saying(maphash.Comparable(sayingSeed, p.Peer) ^ maphash.Bytes(sayingSeed, seal.Body(p.Sealed)))
 }
 
 // postpone reports whether a message must wait for a later turn.
@@ -34,7 +47,12 @@ func (l *Loop) postpone(p Packet) bool {
 	case b.opened < announcementsPerTurn:
 		b.opened++
 		return false
+	case b.said[sayingOf(p)]:
 	case b.bytes < maxBacklog:
+		if b.said == nil {
+			b.said = map[saying]bool{}
+		}
+		b.said[sayingOf(p)] = true
 		p.Sealed = slices.Clone(p.Sealed)
 		b.waiting, b.bytes = append(b.waiting, p), b.bytes+len(p.Sealed)
 	case !p.Joined: // it is datagrams that are counted
@@ -46,19 +64,20 @@ func (l *Loop) postpone(p Packet) bool {
 // catchUp begins a turn with the oldest announcements.
 func (l *Loop) catchUp() {
 	b := &l.backlog
-	b.opened = min(len(b.waiting), announcementsPerTurn)
-	if b.opened == 0 {
-		return
-	}
-	now := l.config.Clock.Now()
-	for _, p := range b.waiting[:b.opened] {
-		b.bytes -= len(p.Sealed)
-		if l.deliver(p, now) && !p.Joined {
-			l.counters.received.Add(1)
+	b.opened = 0
+	for began := time.Now(); len(b.waiting) > 0 && (b.opened == 0 || time.Since(began) < min(l.readFor, longestCatchUp)); {
+		some, now := b.waiting[:min(len(b.waiting), announcementsPerTurn)], l.config.Clock.Now()
+		for _, p := range some {
+			b.bytes -= len(p.Sealed)
+			delete(b.said, sayingOf(p))
+			if l.deliver(p, now) && !p.Joined {
+				l.counters.received.Add(1)
+			}
 		}
+		clear(some)
+		b.waiting, b.opened = b.waiting[len(some):], b.opened+len(some)
 	}
-	b.waiting = b.waiting[b.opened:]
 	if len(b.waiting) == 0 {
-		b.waiting = nil // which frees what a whole machine's start took
+		b.waiting, b.said = nil, nil // which frees what a whole machine's start took
 	}
 }

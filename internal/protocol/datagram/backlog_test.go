@@ -17,7 +17,7 @@ func (a *arrivals) Receive(_ clock.Time, _ netip.AddrPort, m wire.Message) {
 }
 func (a *arrivals) Step(clock.Time) clock.Time { return clock.Never }
 
-func TestAHeartbeatPassesAFloodOfAnnouncementsAndNoneIsLost(t *testing.T) {
+func TestAHeartbeatPassesAFloodOfAnnouncementsAndOnlyRepeatsAreLost(t *testing.T) {
 	l, err := Listen(Config{Addr: loopback, Sealer: seal.ForRoot(secret)})
 	if err != nil {
 		t.Fatal(err)
@@ -27,8 +27,8 @@ func TestAHeartbeatPassesAFloodOfAnnouncementsAndNoneIsLost(t *testing.T) {
 	l.handler = &got
 	const flood = 3 * announcementsPerTurn
 	agent := seal.ForNodes(map[string]seal.Key{"a": secret.Node("a")})
-	for range flood {
-		sealed, _ := agent.Seal(nil, &wire.Announce{Node: "a"})
+	for run := range uint64(2 * flood) {
+		sealed, _ := agent.Seal(nil, &wire.Announce{Node: "a", Run: min(run+1, flood)})
 		l.unpack(loopback, sealed, 0)
 	}
 	sealed, _ := seal.ForManager(secret, 1).Seal(nil, &wire.Hello{Session: wire.Session{Manager: 1}})

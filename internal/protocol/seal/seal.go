@@ -215,7 +215,7 @@ func (s *Sealer) Open(sealed []byte) (wire.Message, error) {
 		return nil, err
 	}
 	s.decoder.Known = c.node
-	m, err := s.decoder.Decode(body(sealed))
+	m, err := s.decoder.Decode(Body(sealed))
 	if err != nil {
 		return nil, ErrMalformed
 	}
@@ -234,11 +234,17 @@ func (s *Sealer) Open(sealed []byte) (wire.Message, error) {
 	return m, nil
 }
 
-func body(sealed []byte) []byte { return sealed[headerSize : len(sealed)-tagSize] }
+// Body returns the encoding within a sealed message, or nil if that is too short to have one.
+func Body(sealed []byte) []byte {
+	if len(sealed) < headerSize+tagSize {
+		return nil
+	}
+	return sealed[headerSize : len(sealed)-tagSize]
+}
 
 // verify checks that a message is meant for this process, and signed with its route's key.
 func (s *Sealer) verify(sealed []byte) (wire.Route, *channel, error) {
-	route, node, err := wire.Peek(body(sealed))
+	route, node, err := wire.Peek(Body(sealed))
 	switch {
 	case errors.Is(err, wire.ErrUnknownKind):
 		return route, nil, ErrKind
