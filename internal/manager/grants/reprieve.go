@@ -61,6 +61,12 @@ func (n *Lease) reprieve(headroom power.Watts, until, expiry clock.Time) (r wire
 			r, over = wire.Reprieve{Headroom: p.landed, Until: min(g.Until, until)}, g.over
 		}
 	}
+	// A raise may land before the next report, with the old deadline that it set out with. It is covered too if that shortens nothing.
+	for _, g := range slices.Backward(p.given) {
+		if r.Until != 0 && g.Until >= r.Until && r.Headroom < g.Headroom && g.Headroom <= n.account.Sent() {
+			r.Headroom = g.Headroom
+		}
+	}
 	if r.Until != 0 { // reports that are seconds late would otherwise hold the watts long after the deadline
 		n.account.Prolong(r.Headroom, min(expiry, over))
 	}
