@@ -151,7 +151,7 @@ func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
 
 func (a *Agent) take(g *wire.Grant) {
 	a.setTiming(g.Timing)
-	now := a.look()
+	now := a.writes.device.Now()
 	if g.Until <= now {
 		return
 	}
@@ -180,4 +180,5 @@ func (a *Agent) take(g *wire.Grant) {
 	}
 	a.writes.reprieve = g.Reprieve
 	a.writes.take(setting, receipt{g.Seq, g.FloorVersion}, g.Anchor)
+	a.writes.extend(now) // so that the next Step already finds a renewal in the device
 }
