@@ -180,5 +180,4 @@ func (a *Agent) take(g *wire.Grant) {
 	}
 	a.writes.reprieve = g.Reprieve
 	a.writes.take(setting, receipt{g.Seq, g.FloorVersion}, g.Anchor)
-	a.writes.extend(now) // so that the next Step already finds a renewal in the device
 }
