@@ -1,87 +1,77 @@
 package estimate
 
 import (
-	"cmp"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 )
 
-// rhythm follows a job's turns, into a dip and out of it, and foretells the next.
+// rhythm times a node's dips, and foretells the next as if they were regular.
 type rhythm struct {
-	dipping      bool
-	apart        bool       // fewer than half of its nodes were in the last dip at once
-	roseTogether bool       // at least half came out of the dip before that at once
-	falls        int        // turns into a dip so far
-	fell, rose   clock.Time // when the last turn of each kind was heard of
-	// against is how many more nodes are on the other side than when fewest were, since the last turn.
-	// So a node that turns by mistake and comes back leaves no trace.
-	against int
-	// with is how many had come over by then.
-	with       int
-	work, dips lengths
+	dipping     bool
+	fell, rose  clock.Time
+	rising      clock.Time // in a dip, since when readings have been pinned in spite of a cushion; 0 if the last was not
+	period, dip lengths
 }
 
-// hear counts a node that has fallen or risen, and reports whether the job has turned with it.
-// Of its nodes, those that are watching could have told of the turn.
-func (r *rhythm) hear(now clock.Time, fell bool, nodes, watching int) bool {
+// lengths is the mean of some times, and how far each was from the mean of those before.
+type lengths struct {
+	count         int
+	mean, scatter time.Duration
+}
+
+// add averages over longer while the times differ by no more than a sensor's timing explains.
+func (l *lengths) add(length, blur time.Duration) {
+	miss := length - l.mean
+	l.count++
+	if l.count > 1 {
+		l.scatter += (miss.Abs() - l.scatter) / time.Duration(min(l.count-1, 4))
+	}
+	over := 2 + 6*int(is(miss.Abs() <= blur))
+	l.mean += miss / time.Duration(min(l.count, over))
+}
+
+// add takes in the history's newest reading, before its levels have.
+func (y *rhythm) add(h *history, t datasheet.Timing) {
+	r := &h.last
+	between := r.at.Add(-(t.Window + t.Sample) / 2)
 	switch {
-	case fell != r.dipping:
-		r.against++
-	case r.against > 0:
-		r.against--
-	default:
-		r.with++
+	case !y.dipping && !r.pinned && r.draw < h.high-dipDepth:
+		fell := between
+		if y.period.count > 0 && h.high-h.low > dipDepth { // the part of the window before the fall shows in the mean
+			fell = fell.Add(time.Duration(float32(t.Window) * min(max((r.draw-h.low)/(h.high-h.low), 0), 1)))
+		}
+		if y.fell != 0 {
+			expected := y.fell.Add(y.period.mean)
+			y.period.add(fell.Sub(y.fell), t.Sample)
+			if fell.Sub(expected).Abs() < t.Sample {
+				fell = expected + (fell-expected)/2
+			}
+		}
+		y.dipping, y.fell, y.rising = true, fell, 0
+	case !y.dipping:
+	case r.draw > h.low+dipDepth:
+		y.dipping, y.rose = false, between
+		if y.rising != 0 {
+			y.rose = y.rising
+		}
+		y.dip.add(y.rose.Sub(y.fell), t.Sample)
+	case !r.pinned:
+		y.rising = 0
+	case y.rising == 0 && (r.flag || r.bound > h.low+r.error):
+		y.rising = between.Add(-t.Window / 4)
 	}
-	if r.against < max(quorum, watching/quorumPart) {
-		return false
-	}
-	if r.falls > 0 {
-		r.phase().learn(now.Sub(r.turned()), 1)
-	}
-	if r.dipping {
-		r.apart = 2*r.with < nodes
-	} else if r.falls > 0 {
-		r.roseTogether = 2*r.with >= nodes
-	}
-	r.dipping, r.with, r.against = fell, r.against, 0
-	if fell {
-		r.fell = now
-		r.falls++
-	} else {
-		r.rose = now
-	}
-	return true
 }
 
-// risesConvince reports whether the job's first nodes to rise should be followed.
-func (r *rhythm) risesConvince(nodes int) bool {
-	return r.roseTogether || !r.dipping && (r.with-r.against)*convincingPart >= nodes
-}
-
-// dipsLast reports whether the job's dips are long enough for their watts to be worth moving.
-func (r *rhythm) dipsLast(t datasheet.Timing) bool {
-	return cmp.Or(r.dips.mean, usualDip) > shortestChase(t)
-}
-
-func (r *rhythm) turned() clock.Time { return max(r.fell, r.rose) }
-
-func (r *rhythm) phase() *lengths {
-	if r.dipping {
-		return &r.dips
+// foretell returns whether the node would be in a dip at a time, and for how long it would have been, and be, as it is then.
+func (y *rhythm) foretell(at clock.Time) (dipping bool, since, until time.Duration) {
+	into := at.Sub(y.fell)
+	if y.period.mean <= y.dip.mean || into < 0 || into > 3*y.period.mean {
+		return false, 0, 0
 	}
-	return &r.work
-}
-
-// nextTurn returns from when, and until when, watts should be placed as if the job had turned again.
-func (r *rhythm) nextTurn(t datasheet.Timing) (from, until clock.Time) {
-	l, tolerated := r.phase(), lead(t)
-	if !r.dipping {
-		tolerated /= 3 // a cut that comes too soon starves nodes that were working
+	if into %= y.period.mean; into < y.dip.mean {
+		return true, into, y.dip.mean - into
 	}
-	// Unless phases are regular, a guess would miss by more than waiting for the sensors does.
-	if l.count == 0 || l.scatter > tolerated || l.mean < 2*lead(t) {
-		return clock.Never, clock.Never
-	}
-	return r.turned().Add(l.mean - lead(t)), r.turned().Add(l.overdue() + t.Sample/2)
+	return false, into - y.dip.mean, y.period.mean - into
 }

@@ -1,0 +1,203 @@
+package estimate
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+)
+
+// A network is right on average, but the promise of reuse is about every case. Two limits hold whatever a network says.
+// A node whose draw is steady cannot keep watts that it does not use, and a node that is pinned is soon given more.
+
+// limits is what those two keep between decisions.
+type limits struct {
+	level   level
+	lately  lately
+	lastJob time.Duration // how long the node's last job lasted; 0 if it has had none
+
+	excess   time.Duration // for how long the network has lately asked for more than the ceiling
+	over     bool          // it does so
+	counted  clock.Time    // since when
+	searched float32       // the last want while no reading showed the demand
+	wary     clock.Time    // until then, it takes more to show a rise
+	probing  clock.Time    // since when the node has tried a higher setting; 0 if it does not
+	probed   int           // the last cycle in which it could begin to
+}
+
+// restart forgets what was true only of the job before.
+func (l *limits) restart(now clock.Time, idle float32) {
+	*l = limits{level: l.level, lately: l.lately, lastJob: l.lastJob}
+	l.level.guess(now, idle)
+}
+
+// inStream reports whether the node's last job was so short that the next may be like it.
+func (l *limits) inStream() bool { return l.lastJob > 0 && l.lastJob <= shortJob }
+
+// followLevel takes in the node's newest reading.
+func (n *Node) followLevel() {
+	l, j := &n.limits.level, n.job
+	if l.add(&n.history.last, &n.history.before, n.timing); j.key != 0 {
+		j.stepped, j.outgrown = max(j.stepped, l.since), max(j.outgrown, l.outgrown)
+	}
+}
+
+// spend takes in whether the network now asks for more than the ceiling, and reports whether it has done so for too long.
+func (l *limits) spend(now clock.Time, over bool) bool {
+	if passed := now.Sub(l.counted); l.over {
+		l.excess = min(l.excess+passed, longestExcess*4/3)
+	} else {
+		l.excess = max(l.excess-passed/2, 0)
+	}
+	l.over, l.counted = over, now
+	return l.excess >= longestExcess
+}
+
+// margin returns how far above a steady demand a bound must be for a rise to show soon.
+func (n *Node) margin() float32 {
+	r := &n.history.last
+	return is(!r.flag)*(r.error+n.limits.level.doubt/2) + leastNews
+}
+
+// limit returns the want that is nearest to a network's, and within the limits.
+func (n *Node) limit(now clock.Time, want float32) float32 {
+	p, l := &n.limits, &n.limits.level
+	if !l.measured && !n.seemsIdle() {
+		p.probing, p.searched = 0, n.search(now, want)
+		return p.searched
+	}
+	if p.searched > l.mean+2*dipDepth && l.since < l.outgrown { // it leapt for nothing
+		p.wary = now.Add(longMemory)
+	}
+	if p.searched = 0; n.hidesPeaks() {
+		return want
+	}
+	return max(n.rest(now, n.underCeiling(now, want)), n.probe(now))
+}
+
+// search limits the want of a node whose demand no reading shows.
+func (n *Node) search(now clock.Time, want float32) float32 {
+	h, p, l := &n.history, &n.limits, &n.limits.level
+	if h.hasJob && l.readings == 0 && !p.inStream() { // nothing is known of its job
+		return 1
+	}
+	surelyRose := l.least > l.mean+n.margin()*3/4+step/2*is(now < p.wary)
+	switch {
+	case !h.last.pinned || h.ofJob == 0:
+		return want
+	case h.last.at.Sub(l.outgrown) >= 2*(roundTrip(n.timing)+time.Second): // it is held under its want, so it cannot climb
+		return 1
+	case surelyRose && (isSluggish(n.timing) || !h.hasJob && l.mean < h.idle+step): // it has no time to climb, or a job has begun unannounced
+		return 1
+	case l.least < l.mean+step && l.unrest > rounding && n.rests(now): // it is most likely noise
+		return min(want, l.least)
+	}
+	return want
+}
+
+// hidesPeaks reports whether the node reads well under its bound, in a job whose draws have followed their bounds. Its
+// demand then swings too quickly for the sensor, and each cut to its reading would lead to another.
+func (n *Node) hidesPeaks() bool {
+	r, long := &n.history.last, &n.job.recent[2]
+	followed := long[sumFollowed] > long[sumPushed]/4+r.error*sqrt(long[sumPushed]) // by more than the sensor's error explains
+	return followed && n.timing.Window > 0 && r.bound-n.limits.lately.highest() > step/3+r.error+n.limits.level.doubt
+}
+
+// seemsIdle reports whether the node has no job, and has drawn nothing that its sensor could tell from its lowest setting.
+func (n *Node) seemsIdle() bool {
+	h := &n.history
+	return !h.hasJob && n.limits.level.least <= n.limits.level.doubt+min(h.last.error, 3*n.limits.level.chance(h.last.error))+rounding
+}
+
+// underCeiling holds a node a little above its recent draws, once it has asked for more for too long.
+func (n *Node) underCeiling(now clock.Time, want float32) float32 {
+	h, l, t := &n.history, &n.limits.level, n.timing
+	delays := float32((t.Write + t.Settle + t.Sample + t.Window).Seconds())
+	ceiling := max(l.mean+2*l.unrest, n.limits.lately.highest()-h.last.error) + min(h.last.error/2, precision) - l.doubt/2 + h.last.whole*(looseCeiling+looseCeilingPerSecond*delays)
+	unused := n.limits.spend(now, want > ceiling) && !isSlow(t) && n.job.recent[2][sumPinned] < n.job.recent[2][sumReports]*seldomPinned
+	if unused || h.rhythm.dip.count == 0 && now.Sub(max(l.since, n.job.stepped, n.job.outgrown)) > longestExcess {
+		return min(want, ceiling)
+	}
+	return want
+}
+
+// rest holds a node to what it is sure to use, at the end of each cycle. Where cushions are dear it does so between all probes.
+func (n *Node) rest(now clock.Time, want float32) float32 {
+	h, l, t := &n.history, &n.limits.level, n.timing
+	if h.rhythm.dip.count == 0 && h.last.pinned && h.last.bound < l.mean-step { // nothing says that it wants less than it did
+		want = max(want, l.mean-l.doubt)
+	}
+	rests, staysLow := n.rests(now), n.supply.Scarce && now.Sub(n.job.stepped) > steadyAfter || isSluggish(t) || l.doubt > mostDoubt && !isSlow(t)
+	chance := l.chance(h.last.error)
+	switch {
+	case !rests && chance > mostDoubt && h.last.error > step/2 && isSluggish(t): // a level that a poor sensor has put too low would learn nothing more
+		return clamp(want, l.mean+2*chance, l.mean+3*chance)
+	case !rests && !staysLow, n.job.balance.lockstep() && (!rests || h.rhythm.dipping):
+		return want
+	case n.seemsIdle():
+		return 0
+	case now.Sub(l.since) < steadyAfter && rests && !isSluggish(t):
+		return min(want, max(n.limits.lately.highest()-2*h.last.error-fine, l.mean-l.doubt))
+	case now.Sub(l.since) < steadyAfter:
+		return want
+	}
+	return n.sureOf(want, rests)
+}
+
+// sureOf returns the want of a steady node at rest.
+func (n *Node) sureOf(want float32, cycleEnds bool) float32 {
+	r, l := &n.history.last, &n.limits.level
+	sure := l.mean - l.doubt - l.chance(r.error)/4
+	if n.supply.Scarce && (cycleEnds || isSlow(n.timing)) {
+		return min(want, sure, r.draw+r.error+is(r.pinned))
+	}
+	return clamp(want, sure-restSlack-2*l.unrest, sure+restSlack+l.unrest)
+}
+
+// rests reports whether it is the time of the node's rest.
+func (n *Node) rests(now clock.Time) bool {
+	c := &n.job.enclave.cycle
+	_, into := c.position(now)
+	return into >= c.restBegins(n.timing)
+}
+
+// probe returns the least that the node wants. A node that is held at its level reads the same whether or not its demand has
+// risen. So from time to time it tries a higher setting, and the higher the longer it takes, until a reading is free.
+func (n *Node) probe(now clock.Time) float32 {
+	h, p := &n.history, &n.limits
+	if due := n.probeIsDue(now); !h.last.pinned {
+		p.probing = 0
+	} else if due && p.probing == 0 {
+		p.probing = now
+	}
+	if p.probing == 0 || n.rests(now) && Horizon(n.timing) < n.timing.Window/4 { // so short a rest spoils no reading
+		return 0
+	}
+	if h.last.bound < n.limits.level.mean-step { // the sharing holds it down, so a higher want would show nothing
+		p.probing = now
+	}
+	trips := float32(now.Sub(p.probing) / (roundTrip(n.timing) + n.timing.Write + n.timing.Sample))
+	return max(n.limits.level.mean, 0) + n.margin()*(1+trips*trips)
+}
+
+// probeIsDue reports whether a node that is pinned should begin a probe now.
+func (n *Node) probeIsDue(now clock.Time) bool {
+	t, blind := n.timing, now.Sub(n.history.freed)
+	if isSlow(t) {
+		switch {
+		case n.supply.Tight && n.seemsIdle(): // there are not watts enough for all to probe at once
+			return blind >= probeGap*time.Duration(tightTurns+n.place%(2*tightTurns))
+		case n.supply.Scarce && n.seemsIdle():
+			return blind >= probeGap*3/2
+		case n.supply.Scarce:
+			return blind >= 3*probeGap
+		}
+		return false // its climb comes soon enough
+	}
+	number, _ := n.job.enclave.cycle.position(now)
+	if isSluggish(t) {
+		number /= 2
+	}
+	begun := number != n.limits.probed
+	n.limits.probed = number
+	return begun && (blind >= time.Second || isSluggish(t))
+}
