@@ -143,7 +143,7 @@ func (n *member) nextChange(now clock.Time) clock.Time {
 		}
 	}
 	if n.corrected || n.enclave.manager.lateness.unread > 0 && now.Sub(n.lease.Heard()) >= silence+n.sent.pace {
-		consider(now.Add(recheck + n.enclave.pace()))
+		consider((now - now%clock.Time(recheck)).Add(recheck + n.enclave.pace())) // all such nodes share a turn
 	}
 	if !n.heardLately(now) {
 		consider(n.called.Add(n.callGap + n.enclave.pace()))
