@@ -85,6 +85,7 @@ func TestBillingSeeds(t *testing.T) {
 // playAndCheck calls plan as the day begins.
 func (b *billingRun) playAndCheck(plan func()) {
 	defer b.close()
+	defer b.closeFiles()
 	if b.startAll(); !b.await(joinLimit, b.serving) {
 		b.t.Fatal("the nodes did not all join")
 	}
@@ -98,6 +99,15 @@ func (b *billingRun) playAndCheck(plan func()) {
 	b.checkUsage()
 	b.checkSharing()
 	b.checkRootsAgree()
+}
+
+// closeFiles is no Cleanup, since package testing would keep that, and with it the whole world, until the last seed has ended.
+func (b *billingRun) closeFiles() {
+	for _, c := range b.clerks {
+		if c.Keeper != nil {
+			_ = c.Close() // nothing reads the file again
+		}
+	}
 }
 
 func drawBillingDay(t *testing.T, seed uint64) *scenario.Scenario {
@@ -181,7 +191,6 @@ func (b *billingRun) open(c *clerk, config *root.Config) {
 		b.t.Fatal("a backup's records cannot be restored")
 	}
 	c.records = nil
-	b.t.Cleanup(func() { k.Close() })
 	c.Keeper, c.dir = k, dir
 	config.Applied = func(s *state.State) {
 		k.Applied(s)
