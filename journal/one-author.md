@@ -41,6 +41,7 @@ Those jobs have neighbouring nodes. One of 3,000 scattered ranges held the loop 
 | a fixed case | after the clocks stepped back, a list could not date an end, which seemed to lie before the start | the start is read by the present clocks |
 | a storm seed | two replicas stored different states. Runs that begin together are ranked on their first node, and a snapshot lists nodes in another order | the lowest node decides |
 | billing seed 8502 | 23% too little, with no gap. A restore lost a job's start, a kept file gave its sum, and a list then moved its end. The sum was cut at its mean draw, against the rule above. Both managers' clocks had stopped in that seed, and were suspected first, wrongly | such a run is a gap |
+| billing seed 3411 | `usage` refused for good. All roots were killed 2 s after a restore, before their files said how far the backup had reached, so they took all the past for missing | the restore writes that with the records |
 | two other seeds | nothing: the check held a run of 3 ms to the energy of 10, and took a true record from before a restore for a changed one | the check interpolates, and knows that case |
 
 ## Upgrade and backup

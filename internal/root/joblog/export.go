@@ -65,6 +65,7 @@ func (c *change) takeBackup(backup position, lacks lack) {
 	lacks.add(0, Period{backup.Seen, math.MaxInt64})
 	c.Lacks.fill(lacks)
 	c.Native = c.Native || backup.Last != 0
+	c.position = position{backup.Last, max(c.Seen, backup.Seen)} // or a root that is killed now would take all the past for missed
 }
 
 // filling reads as much as it is asked for. The decoder goes through an unfinished batch again after each read, and gzip gives 32 kB at a time.

@@ -49,3 +49,14 @@ func TestAnExportBringsBackJobsAndOldTotalsAndIsCheckedToItsEnd(t *testing.T) {
 		t.Errorf("a job has the runs %+v", runs)
 	}
 }
+
+func TestARootThatIsKilledJustAfterARestoreKnowsHowFarItsBackupReached(t *testing.T) {
+	old, a := newKeeper(t)
+	must(a.save(news{position: position{Last: firstNumber + 5}}, 0))
+	batch, _, err := old.Export(new(Cursor))
+	restored, _ := newKeeper(t)
+	must(0, restored.Import(bytes.NewReader(must(batch, err)())))
+	if h := must(restored.head()); h.Last != firstNumber+5 || h.Seen == 0 {
+		t.Errorf("its file has got to %+v", h.position)
+	}
+}
