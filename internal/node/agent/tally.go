@@ -179,7 +179,7 @@ func (a *Agent) countReading(now clock.Time) {
 	if m.sampled <= a.tallies.dating.read {
 		return
 	}
-	u := usage{draw: float32(cmp.Or(m.counted, m.draw)), mayLack: float32(m.mayLack), measured: 1, cause: min(a.grant.Cause, wire.Departing)}
+	u := usage{draw: float32(cmp.Or(m.counted, m.draw)), mayLack: float32(m.mayLack), measured: 1, cause: min(a.grant.Cause, wire.Causes-1)}
 	if now >= a.writes.landed.Until {
 		u.cause = wire.NoLease
 	}
@@ -202,7 +202,7 @@ func (a *Agent) isThrottled(now clock.Time, cause wire.Cause) bool {
 		return false
 	}
 	switch m := &a.meter; {
-	case m.gauge.Throttled():
+	case m.gauge.Pinned() && wire.Throttled(a.grant.Want-setting, span):
 		return true
 	case atFloor:
 		return wire.Throttled(a.hardware.Max-setting, span) && m.drawsAllOfSetting(m.sheet.Error+m.sheet.Bias)
