@@ -21,3 +21,9 @@ The API's shared captures slept with a mutex held, and now wait on a channel. A 
 
 **What stays on real time.** The CLI's scripts start processes, which need real sockets. Their three roots share a clock that waits for whichever has not run for 80 ms. A root's clock
 is allowed to stop, so that needs nothing in the product. Those tests, the lab and `faults/` are now what covers the raw system calls of `peers`.
+
+## A crash in the race detector
+
+One run of `apiserver` under the race detector died of a segmentation fault inside Go 1.26's timers. On virtual time, a timer that is already due runs at once in the goroutine that sets it,
+and all timers of a test share one context of the detector. Two goroutines that set such timers together corrupt that context, as a test of three lines showed. Work takes no virtual time, so each rest after a reader's
+turn was a timer of zero. Those rests now sleep, which makes no timer for zero.

@@ -30,12 +30,21 @@ func (t *Turns) Run(ctx context.Context, caller string, work func() error) error
 	}
 	began := time.Now()
 	defer func() {
-		time.AfterFunc(time.Since(began), func() {
+		AfterRest(time.Since(began), func() {
 			<-t.all
 			<-own
 		})
 	}()
 	return work()
+}
+
+// AfterRest calls release once rest has passed, and does not wait for that. Unlike time.AfterFunc, it
+// makes no timer for a rest of zero, which would crash the race detector (journal/virtual-time.md).
+func AfterRest(rest time.Duration, release func()) {
+	go func() {
+		time.Sleep(rest)
+		release()
+	}()
 }
 
 func enter(ctx context.Context, places chan<- struct{}) error {

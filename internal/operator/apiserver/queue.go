@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/limit"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/root"
@@ -97,7 +98,7 @@ func (s *server) enter(ctx context.Context, q *queued, work int) (leave func(), 
 	if room < queueWork {
 		return sync.OnceFunc(release), nil
 	}
-	return sync.OnceFunc(func() { time.AfterFunc(min(time.Since(began), longestRest), release) }), nil
+	return sync.OnceFunc(func() { limit.AfterRest(min(time.Since(began), longestRest), release) }), nil
 }
 
 // visit runs f on the loop once the queue has room for the change. f must call
