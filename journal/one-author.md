@@ -54,6 +54,6 @@ Those jobs have neighbouring nodes. One of 3,000 scattered ranges held the loop 
 | records are not decoded, and tables are checked together | 9.3 to 12.0 s, which is no clear gain |
 | gzip leaves the API's turn, since a rest as long follows each turn | 13.5 to 14.0 s before and 10.3 to 12.3 s after, on a slower host |
 | encoding leaves it too, and runs beside the next read | the server's part fell from 11.3 to 4.9 s, on a busy host |
-| the client's check fills its buffer; the decoder had gone through each batch 16 times | the client's CPU fell from 4.4 to 1.8 s |
+| the client's check fills its buffer; the decoder had gone through each batch 16 times | the client's CPU fell from 4.4 to 1.8 s. The whole now takes 6.5 to 6.9 s at a load of 113, and took 8.7 s once |
 
 The profile of the functions explained only half of a backup's time. The rests and the client were not in it.
