@@ -60,7 +60,7 @@ Honest readings cost at most 0.4 points. Sharing by demand loses up to 1.9 point
 
 ## In guests
 
-The guests' clocks count instructions, so a busy host changes nothing that they measure. They run Debian's Linux 6.1 over a module that stands in for the registers, whose draw obeys at once. A small program stands in for the agent.
+The guests' clocks count instructions, so a busy host changes nothing that they measure. They run Debian's Linux 6.1 over a module that stands in for the registers, whose draw obeys at once. A small program stood in for the agent here. With real agents in a cluster, stopped, killed or cut off, the floor came after 2.33 to 2.76 s in twelve trials.
 
 | Fault | The floor came after |
 |---|---|

@@ -103,6 +103,7 @@ func TestNodesGoOffForMaintenance(t *testing.T) {
 	if warning := s.awaitWarning("floors_over_cap", ""); !strings.Contains(warning.Text, "28kW") {
 		t.Errorf("the warning does not say by how much: %s", warning.Text)
 	}
+	s.awaitStatus("the sensors have confirmed the cuts", func(status api.Status) bool { return status.EnforcedW == 128_000 })
 	s.run(0, words("status"), `100kW saved, but NOT in force: the nodes may take 128kW, which is 28kW over`)
 
 	s.run(0, words("cap", "set", "200kW"))
