@@ -43,6 +43,7 @@ var consensusRules = []rule{
 	{"the voters change only once all know every run", resizingFile, "p.report.Runs == runs", "runs == runs"},
 	{"a root that works stays while another is down", resizingFile, "working.has(id) && unready != 0, ", ""},
 	{"the voters stay while records are copied", resizingFile, "case held && working.has(id):", "case held && false:"},
+	{"only a listed root is asked for the list of roots", "protocol/datagram/roots.go", " || !slices.Contains(l.roots, to)", ""},
 	{"a mark exposes an old copy", "root/consensus/soundness.go", "default:\n\t\treturn Lost", "default:\n\t\treturn s.Soundness"},
 	{"a copy of a mark is no mark", "root/consensus/store/mark.go", "markRecord{stamp, m.identity,", "markRecord{stamp, identity{},"},
 	{"a run moves the mark before it promises anything", durabilityFile, "r.node != nil && !r.saved.stamped", "false"},

@@ -85,3 +85,36 @@ func TestANameResolvesToAnAddressThatTheSocketCanReach(t *testing.T) {
 		t.Error("a socket on IPv4's loopback address reaches that, and no IPv6 address")
 	}
 }
+
+// trustingDirectory takes every list.
+type trustingDirectory struct{ list wire.RootList }
+
+func (d *trustingDirectory) Addresses() []string        { return d.list.Addresses[:] }
+func (d *trustingDirectory) Version() wire.RootsVersion { return d.list.RootsVersion }
+func (d *trustingDirectory) Save() error                { return nil }
+
+func (d *trustingDirectory) Learn(list wire.RootList) bool {
+	d.list = list
+	return true
+}
+
+func TestALearnedListIsLookedUpAndOnlyItsRootsAreAskedForTheNext(t *testing.T) {
+	gone, added := netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("127.0.0.2:3")
+	e := start(t, Config{
+		Directory: &trustingDirectory{wire.RootList{Addresses: [wire.MaxRoots]string{gone.String()}}},
+		Lookup:    func(context.Context, string) ([]netip.Addr, error) { return []netip.Addr{added.Addr()}, nil },
+	}, nil)
+	list := wire.RootList{RootsVersion: wire.RootsVersion{Index: 7}, Addresses: [wire.MaxRoots]string{2: "new:3"}}
+	_ = e.Post(t.Context(), func() { e.learnRoots(t.Context(), list) })
+	if !poll.Until(func() bool { return rootsOf(t, e) == [3]netip.AddrPort{2: added} }) {
+		t.Fatalf("got %v", rootsOf(t, e))
+	}
+	done := make(chan struct{})
+	_ = e.Post(t.Context(), func() {
+		if e.rootsQuery(gone).Asks || e.rootsQuery(added) != (wire.RootsQuery{Asks: true, Has: list.RootsVersion}) {
+			t.Error("the wrong roots are asked")
+		}
+		close(done)
+	})
+	await(t, done)
+}
