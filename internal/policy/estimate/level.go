@@ -3,63 +3,106 @@ package estimate
 import (
 	"math"
 	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 )
 
-// level is a node's mean demand during one phase of its job.
+// level is the mean of a node's demand since that last changed, as far as readings prove it.
 type level struct {
-	mean float64
-	// measured is false while mean is a guess. Then only least is known: the most that
-	// the node has been seen to draw.
-	measured bool
-	least    float64
-	age      time.Duration // of the readings in mean
-	drift    float64       // by how much the latest readings have been above mean
-	slide    slide
+	mean     float32
+	readings float32    // in the mean
+	since    clock.Time // when it last changed by a step
+	unrest   float32    // how far readings have lately been from it, beyond the sensor's error
 
-	probe   probe
-	probes  int           // that have found it still at this level
-	watched time.Duration // for how long it has had a margin
+	measured bool       // no reading has been pinned above it since the last free one
+	outgrown clock.Time // when that ceased to be so
+	least    float32    // the highest such reading, or the mean while it is measured
+
+	// The gauge takes the sensor to read as low as it can, so the mean may be too high. Readings under a bound
+	// that surely held the node back rule some of that out. These two are fractions of the draw.
+	gaugeDoubt, ruledOut float32
+	held                 float32 // counts those readings
+	doubt                float32 // by how much the mean may still be too high
 }
 
-// known returns what the demand is known to have reached.
-func (l *level) known() float64 {
-	if l.measured {
-		return l.mean
+// guess starts a level that no reading has shown.
+func (l *level) guess(now clock.Time, mean float32) {
+	l.mean, l.readings, l.since, l.unrest = mean, 0, now, 0
+	l.measured, l.outgrown, l.least = false, now, mean
+}
+
+// add takes in a reading, which followed another.
+func (l *level) add(r, before *reading, t datasheet.Timing) {
+	l.followGain(r)
+	l.unrest *= fading(r.at.Sub(before.at), memory/2)
+	off, blur := r.draw-l.mean, r.error*(1+1/sqrt(max(l.readings, 1)))+rounding
+	if r.pinned && r.flag { // no correction of the reading can be as sure as that
+		off = max(off, r.bound-l.mean)
 	}
-	return l.least
-}
-
-// rescale corrects a level that was measured for a change of the sensor's gain.
-func (l *level) rescale(factor float64) {
-	if l.measured {
-		l.mean *= factor
+	switch {
+	case r.pinned && r.bound <= l.mean+rounding: // it shows nothing new
+	case !l.measured && (r.pinned || r.bound-r.draw < r.unsteady/3): // it may have been held back for part of the window
+		l.least = max(l.least, r.least())
+	case r.pinned && off > max(blur, r.error*5/4)+2*l.unrest && r.bound > l.mean+r.error/3:
+		l.measured, l.outgrown, l.least = false, r.at, r.least()
+	case l.readings == 0 || abs(off) > blur+step:
+		l.mean, l.least, l.readings, l.measured, l.since = r.draw, r.draw, 1, true, r.at
+	default:
+		if abs(off) > blur+2*l.unrest { // the demand has moved a little, so older readings count for less
+			l.readings /= 3
+		}
+		l.unrest += max(abs(off)-blur-l.unrest, 0) / 4
+		count, draw := r.count, r.meanDraw
+		if r.meanBound < r.bound-rounding || !l.measured || abs(draw-r.draw) > 2*r.error+step { // the earlier ones may have been cut short
+			count, draw = 1, r.draw
+		}
+		enough := max(float32(memory/2)/float32(t.Sample), r.error*r.error/(precision*precision))
+		l.readings = max(min(l.readings+count, enough), count)
+		l.mean += (draw - l.mean) * count / l.readings
+		l.measured, l.least = true, l.mean
 	}
 }
 
-// driftReadings returns how many of the latest readings are in the drift.
-func driftReadings(sample time.Duration) float64 {
-	return max(driftTime.Seconds()/sample.Seconds(), averaged)
-}
-
-// lag returns how far the mean is behind a demand that falls, less what a sensor with that error makes up by chance.
-func (l *level) lag(sample time.Duration, sensor float64) float64 {
-	return max(-l.drift-l.mean*sensor/math.Sqrt(6*driftReadings(sample)), 0)
-}
-
-// average takes a reading into the mean, with a weight of up to 1. The wider the noise is, the longer
-// readings are remembered, unless the latest are too far to one side for the noise to explain.
-// The amplitudes of the demand's noise and of the sensor's are fractions of the level.
-func (l *level) average(watts, weight float64, sample time.Duration, demand, sensor float64) {
-	seconds := sample.Seconds()
-	recent := driftReadings(sample)
-	l.drift += (watts - l.mean - l.drift) * weight / recent
-	// Each reading has a fresh error, but a demand's noise may last for many.
-	chance := l.mean * math.Hypot(sensor/math.Sqrt(6*recent), demand/4)
-	longest := max(math.Hypot(demand, sensor)*math.Sqrt(seconds/3)/wander, memory.Seconds())
-	if math.Abs(l.drift) > driftStep*chance {
-		longest = min(longest, recent*seconds*2/3)
+// followGain moves the mean as the gauge corrects its readings anew, and works out the doubt.
+func (l *level) followGain(r *reading) {
+	whole, gaugeDoubt := r.whole+l.mean-r.draw, r.doubt/r.whole
+	if l.readings > 0 {
+		l.mean += (gaugeDoubt - l.gaugeDoubt) * whole
 	}
-	age := min(l.age.Seconds()+weight*seconds, longest)
-	l.age = time.Duration(age * float64(time.Second))
-	l.mean += (watts - l.mean) * weight * seconds / (age + seconds)
+	if r.pinned && r.bound <= max(l.least-max(l.doubt*7/8, 3*rounding), 0)+rounding {
+		l.held += r.count
+		l.ruledOut = max(gaugeDoubt-2*r.error/r.whole/(l.held+1), 0)
+	}
+	l.gaugeDoubt, l.doubt = gaugeDoubt, max(gaugeDoubt-l.ruledOut, 0)*whole
 }
+
+// chance returns the standard error of the mean, given the most that one reading is off.
+func (l *level) chance(readingError float32) float32 {
+	return readingError / sqrt(3*max(l.readings, 1))
+}
+
+func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }
+
+// lately is the highest draws of two stretches of time, which together reach back about a second.
+type lately struct {
+	began        clock.Time // the newer one
+	newer, older float32
+}
+
+func (l *lately) add(at clock.Time, draw float32) {
+	if at.Sub(l.began) > 700*time.Millisecond {
+		l.began, l.newer, l.older = at, draw, l.newer
+	}
+	l.newer = max(l.newer, draw)
+}
+
+func (l *lately) highest() float32 { return max(l.newer, l.older) }
+
+// fading returns about how much is left, after some time, of what decays with a time constant.
+func fading(after, constant time.Duration) float32 {
+	x := float32(max(after, 0)) / float32(constant)
+	return 1 / (1 + x + x*x/2)
+}
+
+func clamp(x, low, high float32) float32 { return min(max(x, low), high) }
