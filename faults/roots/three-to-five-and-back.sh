@@ -4,7 +4,7 @@
 # Right: no node falls, no change is lost, curl accepts a new root, a job's record survives, and all still find the roots. f1db4f7 needs a restore.
 . "$(dirname "$0")/../lib/lib.sh"; . "$(dirname "$0")/../lib/fallslib.sh"
 bg() { local name=$1; shift; CACHE_DIRECTORY=$D/cache-$name "$@" >>"$D/$name.log" 2>&1 & printf -v "PID_$name" %s $!; } # each must learn for itself
-admin() { echo "\$ wattlease $*"; local began=$(date +%s%3N); wl "$@" --cluster "$D/admin" || exit 1; echo "  [$(($(date +%s%3N) - began)) ms]"; }
+admin() { echo "\$ wattlease $*"; local began; began=$(date +%s%3N); wl "$@" --cluster "$D/admin" || exit 1; echo "  [$(($(date +%s%3N) - began)) ms]"; }
 add() { admin root add "$NET.$2"; cp -a "$D/admin" "$D/c-$2"; bg "root$2" "$WL" root --id "$1" --data "$D/data-$2" --cluster "$D/c-$2"; sleep 1; admin root add "$NET.$2" | grep -A3 votes || exit 1; }
 remove() { local v=PID_root$1; admin root remove "$1"; wait "${!v}"; (($? == 10)) || exit 1; rm -r "$D/data-$1"; }
 machine; mkdir "$D/admin"; cp -a "$D"/c/{cluster.yaml,ca.*,admin.token,roots} "$D/admin"; rm "$D"/admin/roots/mark-*

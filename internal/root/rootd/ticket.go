@@ -3,7 +3,9 @@ package rootd
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,7 +20,23 @@ func TicketPath(dataDir string) string {
 	dir, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
 	dataDir, _ = filepath.Abs(dataDir) // any name is safe, since a ticket names its disk
 	name := sha256.Sum256([]byte(dataDir))
-	return filepath.Join(cmp.Or(dir, "/dev/shm"), fmt.Sprintf("wattlease-ticket-%d-%x", os.Geteuid(), name[:8]))
+	return filepath.Join(cmp.Or(dir, "/dev/shm"), fmt.Sprintf("%s%x", ticketPrefix(), name[:8]))
+}
+
+func ticketPrefix() string { return fmt.Sprintf("wattlease-ticket-%d-", os.Geteuid()) }
+
+// sweepTickets deletes this user's tickets whose data directories are gone, as those of trial clusters soon
+// are. A link beside each ticket names its directory. A failure only leaves a small file until the next boot.
+func (c Config) sweepTickets() {
+	const linkSuffix = ".data"
+	dataDir, _ := filepath.Abs(c.DataDir)
+	_ = os.Symlink(dataDir, c.Ticket+linkSuffix)
+	links, _ := filepath.Glob(filepath.Join(filepath.Dir(c.Ticket), ticketPrefix()+"*"+linkSuffix))
+	for _, link := range links {
+		if _, err := os.Stat(link); errors.Is(err, fs.ErrNotExist) {
+			_, _ = os.Remove(strings.TrimSuffix(link, linkSuffix)), os.Remove(link)
+		}
+	}
 }
 
 // openTicket returns the ticket that the last process left, if there is one.
@@ -26,6 +44,7 @@ func (s *Server) openTicket() (ticket consensus.Ticket) {
 	if s.config.Ticket == "" {
 		return ticket
 	}
+	s.config.sweepTickets()
 	var err error
 	if s.ticket, ticket, err = store.OpenTicket(s.config.Ticket); err != nil {
 		s.config.Log.Warn("no ticket can be kept, so every restart counts as a reboot; name a directory on a tmpfs in RUNTIME_DIRECTORY", "cause", err)

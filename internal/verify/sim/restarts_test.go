@@ -27,12 +27,12 @@ func TestRepeatedRestartsOfAllAgentsTakeNoSlowNodeToItsFloor(t *testing.T) {
 				n.setDrift(0)
 			}
 			s.wait(10 * time.Second)
-			for round := range time.Duration(30) {
+			for round := range 30 {
 				for _, n := range registered {
 					s.lasting(away, n.down())
 					n.device.Abandon()
 				}
-				fell := s.await(away+2*time.Second+round*100*time.Millisecond, func() bool {
+				fell := s.await(away+2*time.Second+time.Duration(round)*100*time.Millisecond, func() bool {
 					return slices.ContainsFunc(registered, func(n *node) bool { return n.limit() == lowest })
 				})
 				if s.verdict(); fell {
