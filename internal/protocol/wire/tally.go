@@ -34,8 +34,9 @@ const (
 // Throttled reports whether a node lacks more than the steps that shares move in.
 func Throttled(lacks, span power.Watts) bool { return lacks > span/50 }
 
-// Fell reports whether a node's draw has fallen by enough for a ramp to take note.
-func Fell(by, span power.Watts) bool { return by > span/20 }
+// Fell reports whether a node's draw has fallen by enough for a ramp to take note. A slow sensor shows a brief
+// dip at a third of its depth, so a job can return from one three times as deep unnoticed.
+func Fell(by, span power.Watts) bool { return by > span/32 }
 
 // Dating tells an agent the leader's time. Both bounds hold however long any message was on its way.
 type Dating struct {
