@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
 )
 
 // A manager has one way to slow down: its pace. That is the least time between a node's reports, and passes and resends are spaced
@@ -16,8 +17,8 @@ const (
 	onTime, latest = 10 * time.Millisecond, 600 * time.Millisecond
 	// burst is the strain that a swing of the whole machine may cause with no pace. More reacts later to an overload.
 	burst = 200 * time.Millisecond
-	// slowest leaves a node time for two tries at each renewal.
-	slowest = time.Second
+	// slowest delays no renewal. A lease that was older would not last through an election and a takeover.
+	slowest = lease.NodeRenewal
 	// Each heartbeat forgets one in strainMemory of the strain, and one in turnMemory of the longest turn.
 	// More keeps a pace for longer after an overload, and less lets the overload come back.
 	strainMemory, turnMemory = 32, 16
