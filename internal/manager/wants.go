@@ -12,6 +12,13 @@ import (
 
 // This file is all that a manager knows of package estimate.
 
+const (
+	// A forecast takes as long as looksPerForecast looks at a node.
+	looksPerForecast = 10
+	// Under a pace, a forecast stands through small changes for restsPerPace times as long.
+	restsPerPace = 4
+)
+
 // outlook is what a manager knows of one node's want.
 type outlook struct {
 	estimate   estimate.Node
@@ -31,7 +38,9 @@ func (e *enclave) groupByJob(now clock.Time) {
 
 // updateWants has this pass look at the nodes whose wants have changed.
 func (e *enclave) updateWants(now clock.Time) {
+	before := e.wants.Forecasts
 	e.due = min(e.due, e.wants.Update(now, func(place int) { e.members[place].list() }))
+	e.manager.looks += looksPerForecast * (e.wants.Forecasts - before)
 }
 
 // leaveJob must be called before the node's job changes.
@@ -44,6 +53,7 @@ func (n *member) leaveJob(now clock.Time) {
 func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	m := n.enclave.manager
 	supply := estimate.Supply{Scarce: slices.ContainsFunc(n.limits, (*limit).isScarce), Tight: n.enclave.tight, Ahead: m.welcome.Stamp.Sub(m.welcomed)}
+	supply.Rest = restsPerPace * n.enclave.pace()
 	news := n.estimate.Hear(now, r, supply)
 	if news {
 		n.wake()

@@ -16,6 +16,8 @@ type Enclave struct {
 	Network *Network
 	Watch   func(place int, e *Evidence)
 
+	Forecasts int // how many have been made
+
 	jobs   []*job     // in the order of their first nodes
 	heard  []*Node    // those whose new readings await a forecast
 	due    clock.Time // the earliest of the jobs' and the cycle's
@@ -138,6 +140,7 @@ func (j *job) renewAll(now clock.Time) {
 
 // forecast asks the network about a node that has been heard.
 func (e *Enclave) forecast(now clock.Time, n *Node) {
+	e.Forecasts++
 	n.gather(now, &e.evidence)
 	if e.Watch != nil {
 		e.Watch(n.place, &e.evidence)

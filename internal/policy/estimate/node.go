@@ -51,6 +51,7 @@ type Supply struct {
 	Scarce bool          // a few throttled nodes pay for all that the others leave unused
 	Tight  bool          // and the cap is hardly above the floors
 	Ahead  time.Duration // the root leader's clock, less the manager's
+	Rest   time.Duration // how long a forecast stands through small changes, since the manager is short of CPU
 }
 
 // even returns about how much of its range each node could have, if the headroom were split evenly.
@@ -117,6 +118,9 @@ func (n *Node) isQuiet(now clock.Time) bool {
 	r, before := &h.last, &h.before
 	held := before.pinned && r.pinned && max(before.bound, r.bound) < n.want.level-step
 	steady := l.measured && r.pinned == before.pinned && abs(r.draw-before.draw) < 2*r.error+leastNews && n.forecast.Sub(l.since) > memory && n.want.climb == 0
+	if alike := r.pinned == before.pinned && abs(r.draw-before.draw) < step; alike && n.want.climb == 0 && now.Sub(n.forecast) < n.supply.Rest {
+		return true
+	}
 	return held && now.Sub(n.forecast) < quietGap || steady && now.Sub(n.forecast) < quietGap*2/3
 }
 
