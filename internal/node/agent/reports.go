@@ -44,7 +44,7 @@ func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 	switch {
 	case renew || tell:
 		a.send(now, renew || now.Sub(a.grant.Anchor) > renewWithNewsAfter)
-	case canAck, a.landingAwaited(now), mayTell && a.cutShows(now):
+	case canAck, (mayTell || a.ackOwed) && a.landingAwaited(now), mayTell && a.cutShows(now):
 		a.send(now, false)
 	}
 	next := a.nextRenewal(now).Add(leeway)
