@@ -151,8 +151,8 @@ func (c *checker) shares(faulty *node) (shares []share) {
 		if n == faulty {
 			has, wanted = 0, limits.Max-floor
 		}
-		least, wanted := cmp.Or(saved.Job, &state.Job{}).Range.Above(floor, wanted)
-		shares = append(shares, share{n, ideal.Node{Demand: int32(wanted), Min: int32(least), Span: int32(max(limits.Span(), 1)), Class: classOf(saved)}, has})
+		least, most := cmp.Or(saved.Job, &state.Job{}).Range.Above(floor, max(limits.Max-floor, 0))
+		shares = append(shares, share{n, ideal.Node{Demand: int32(min(wanted, most)), Min: int32(least), Span: int32(max(limits.Span(), 1)), Class: classOf(saved)}, has})
 	}
 	return shares
 }
