@@ -23,7 +23,7 @@ Managers add up their nodes. Nothing is subtracted from a sum: a changed date dr
 
 | | before | after |
 |---|---|---|
-| billing seeds that fail | 8 of 1,200 | none of 4,000 |
+| billing seeds that fail | 8 of 1,200 | 2 of 6,500, of which one is mended |
 | worst bill with no gap, 9,600 real nodes under every fault | 1 to 8% off, in seven bills | 0.34%, in three runs with 3,059 long jobs |
 | the same at 512 nodes | | 0.13%, in six runs |
 | `usage` after an upgrade with 400,000 jobs | 59 s | 7.3 and 8.5 s, at a load of 115 on 32 cores |
@@ -42,6 +42,7 @@ Those jobs have neighbouring nodes. One of 3,000 scattered ranges held the loop 
 | a storm seed | two replicas stored different states. Runs that begin together are ranked on their first node, and a snapshot lists nodes in another order | the lowest node decides |
 | billing seed 8502 | 23% too little, with no gap. A restore lost a job's start, a kept file gave its sum, and a list then moved its end. The sum was cut at its mean draw, against the rule above. Both managers' clocks had stopped in that seed, and were suspected first, wrongly | such a run is a gap |
 | billing seed 3411 | `usage` refused for good. All roots were killed 2 s after a restore, before their files said how far the backup had reached, so they took all the past for missing | the restore writes that with the records |
+| billing seed 6627, at ce9f89bb | 3.4 s of one node were billed twice. A guest came and went in the time that a restore lost, and a kept file had its record. The host was then counted again for that time | **none yet.** The likely cause is that the node's grants went on naming the host, which is all that the book has to go by |
 | two other seeds | nothing: the check held a run of 3 ms to the energy of 10, and took a true record from before a restore for a changed one | the check interpolates, and knows that case |
 
 ## Upgrade and backup
