@@ -205,7 +205,7 @@ func TestFoundersThatAreRolledBackWaitForThoseThatWereAdded(t *testing.T) {
 	})
 }
 
-// Only A and X have the entry by which X no longer votes, and the changes before it. Then A loses its disk.
+// Only A and X have the entry by which X no longer votes, and the changes before it. After a power cut the others wait for X, and A loses its disk.
 func TestAReplicaThatIsLeavingLeadsIfItAloneHasTheLog(t *testing.T) {
 	eachOfThree(t, func(w *world, _, _, _ *host) {
 		w.growTo(4)
@@ -219,10 +219,11 @@ func TestAReplicaThatIsLeavingLeadsIfItAloneHasTheLog(t *testing.T) {
 		})
 		w.expectRoleAfterAWhile(x, consensus.Leaving) // and no further, since that is not committed
 		w.powerCut()
-		a.stored, w.route = consensus.Stored{}, healthy
+		w.route = healthy
 		w.divide(x)
 		w.startAll()
 		w.expectNoCommit(3 * time.Second)
+		a.restartWith(consensus.Stored{})
 		w.linked = nil
 		w.settleMembers()
 	})
