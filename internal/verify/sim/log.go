@@ -40,7 +40,33 @@ type watchedMachine struct {
 
 func (m watchedMachine) Apply(index uint64, data []byte) {
 	m.r.w.commit(m.r, index, data)
+	m.r.given.entries = append(m.r.given.entries, entry{index, data})
 	m.Machine.Apply(index, data)
+}
+
+func (m watchedMachine) Restore(data []byte) error {
+	m.r.given = given{snapshot: data}
+	return m.Machine.Restore(data)
+}
+
+// given is all that a root has been told to apply. Its own state may still be some entries behind.
+type given struct {
+	snapshot []byte
+	entries  []entry
+}
+
+func (g given) state() *state.State {
+	s, err := state.New(), error(nil)
+	if g.snapshot != nil {
+		if s, err = state.Restore(g.snapshot); err != nil {
+			panic(err) // the snapshot is the simulator's own
+		}
+	}
+	for _, e := range g.entries {
+		command, _ := state.DecodeCommand(e.data) // the root stops at one that cannot be read
+		s.Apply(e.index, command)
+	}
+	return s
 }
 
 func (m watchedMachine) Lead(index uint64) {

@@ -45,6 +45,7 @@ type rootProcess struct {
 	id      int
 	root    *root.Root
 	replica *consensus.Replica
+	given   given
 
 	disk     consensus.Stored
 	oldDisk  consensus.Stored // an earlier copy
@@ -77,6 +78,7 @@ func (r *rootProcess) boot() {
 			r.equip(&own)
 		}
 		r.root = root.New(own, upgradingLog{r.replica, w}, &r.process)
+		r.given = given{}
 		err = r.replica.Start(watchedMachine{r.root, r})
 	}
 	if err != nil {

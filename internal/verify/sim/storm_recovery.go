@@ -118,9 +118,5 @@ func (w *world) lossEntry(namedCap uint64) []byte {
 // goOnFrom has the committed log begin again at an accepted loss, from the state of the first
 // root that applies it.
 func (w *world) goOnFrom(r *rootProcess, index uint64) {
-	kept, err := state.Restore(r.root.Snapshot()()) // its State may still be some entries behind
-	if err != nil {
-		panic(err) // the snapshot is the simulator's own
-	}
-	w.log.state, w.log.first, w.log.entries, w.log.awaitsLoss = kept, index, nil, false
+	w.log.state, w.log.first, w.log.entries, w.log.awaitsLoss = r.given.state(), index, nil, false
 }
