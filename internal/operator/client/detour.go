@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"wattlease/internal/operator/api"
 )
 
@@ -22,16 +24,14 @@ const (
 
 // detour sends a call through a follower while the leader is out of this machine's reach.
 func (c *Client) detour(ctx context.Context, r *call, tries chan<- try) {
-	for {
+	for ctx.Err() == nil {
+		var found singleflight.Result
 		select {
-		case <-time.After(detourWait):
+		case found = <-c.probes.DoChan("detour", func() (any, error) { return c.findDetours(ctx), nil }):
 		case <-ctx.Done():
 			return
 		}
-		for root := range c.config.Roots {
-			if !c.reached[root].Load() || !c.leadsToLeader(ctx, root) {
-				continue
-			}
+		for _, root := range found.Val.([]int) {
 			t := try{root: root}
 			if t.body, t.err = c.send(ctx, r, root, forwarded); ctx.Err() != nil {
 				return
@@ -42,6 +42,23 @@ func (c *Client) detour(ctx context.Context, r *call, tries chan<- try) {
 			}
 		}
 	}
+}
+
+// findDetours waits for detourWait, and returns the first root that leads to the leader, if any does.
+// Concurrent calls share one search.
+// If each of a thousand slow calls asked every root, they would keep the leader from answering any.
+func (c *Client) findDetours(ctx context.Context) []int {
+	select {
+	case <-time.After(detourWait):
+	case <-ctx.Done(): // the calls that are still open begin another search
+		return nil
+	}
+	for root := range c.config.Roots {
+		if c.reached[root].Load() && c.leadsToLeader(ctx, root) {
+			return []int{root}
+		}
+	}
+	return nil
 }
 
 // leadsToLeader reports whether a root reaches a leader that this client does not. It tries that with a read,
