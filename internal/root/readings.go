@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
 const (
@@ -83,9 +84,7 @@ func (e *enclave) receiveReadings(now clock.Time, page *wire.Readings) {
 	}
 	if r.version != page.Version {
 		r.version, r.received, r.next = page.Version, 0, Readings{Nodes: make([]wire.Reading, page.Total), At: now}
-		for _, n := range e.Members {
-			r.next.Names = append(r.next.Names, n.Name)
-		}
+		r.next.Names = e.memberNames()
 	}
 	if len(page.Nodes) > 0 && r.next.Nodes[page.First] == (wire.Reading{}) { // or it is a copy
 		r.received += copy(r.next.Nodes[page.First:], page.Nodes)
@@ -95,6 +94,18 @@ func (e *enclave) receiveReadings(now clock.Time, page *wire.Readings) {
 		e.boundSilent()
 		e.noteOverdraws()
 	}
+}
+
+// memberNames shares the list of the last readings if that is still right.
+func (e *enclave) memberNames() []string {
+	names := e.tenure.readings.whole.Names
+	if !slices.EqualFunc(names, e.Members, func(name string, n *state.Node) bool { return name == n.Name }) {
+		names = make([]string, len(e.Members))
+		for i, n := range e.Members {
+			names[i] = n.Name
+		}
+	}
+	return names
 }
 
 // boundSilent is for a successor, which lists a silent node whose range is changing with all the watts that nobody has claimed.

@@ -18,7 +18,7 @@ const (
 	Patience = 3 * time.Second
 
 	// A turn stops after this much work, which takes about 2 ms. Its unit is a look at one run that may share a node.
-	turnWork, visitWork = 200_000, 300
+	turnWork, visitWork = 40_000, 300
 
 	// A question is repeated after an eighth of the time since it was first asked, within these bounds.
 	leastRepeat, mostRepeat = 500 * time.Millisecond, 30 * time.Second
@@ -156,7 +156,7 @@ func (c *Collector) Hear(now clock.Time, said *wire.Answer, circuits []Hold) {
 // NextTurn returns when the next turn is due. That is sooner if the last one left work undone, as when thousands of jobs have ended together.
 func (c *Collector) NextTurn() clock.Time {
 	if c.work >= turnWork {
-		return c.now.Add(Tick / 10)
+		return c.now.Add(Tick / 25)
 	}
 	return c.now.Add(Tick)
 }

@@ -12,8 +12,8 @@ import (
 //   - New jobs are started ahead, in parts. Each is an entry of its own, and others' entries pass between them.
 //   - The abridged list comes last. It ends the jobs that are over, and does all else that a list does.
 
-// stepNodes is how many nodes one step reads, or about 3 ms of applying a part. A line counts as lineNodes more.
-const stepNodes, lineNodes = 8000, 10
+// stepNodes is how many nodes one step reads, in about 3 ms; applying them as a part takes 8. A line counts as lineNodes more.
+const stepNodes, lineNodes = 20_000, 10
 
 // Abridgement says what a list leaves out.
 type Abridgement struct {
@@ -36,7 +36,7 @@ type Abridger struct {
 
 // NewAbridger takes a request that names that many nodes. It returns nil unless that is a long list.
 func NewAbridger(r Request, nodes int) *Abridger {
-	if r.Kind != ReconcileJobs || r.IfRevision != 0 || nodes+lineNodes*len(r.Jobs) <= 2*stepNodes {
+	if r.Kind != ReconcileJobs || r.IfRevision != 0 || nodes+lineNodes*len(r.Jobs) <= stepNodes {
 		return nil
 	}
 	return &Abridger{list: r, unread: len(r.Jobs), named: make(map[string]bool, len(r.Jobs)), blocked: map[int]bool{}, step: stepNodes}
