@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/wire"
 )
 
 // detourWait is how long the leader has to take a connection before another root is asked to pass a call on.
@@ -45,15 +46,14 @@ func (c *Client) detour(ctx context.Context, r *call, tries chan<- try) {
 }
 
 // findDetours waits for detourWait, and returns the first root that leads to the leader, if any does.
-// Concurrent calls share one search.
-// If each of a thousand slow calls asked every root, they would keep the leader from answering any.
+// Concurrent calls share one search. If each of a thousand slow calls asked every root, they would keep the leader from answering any.
 func (c *Client) findDetours(ctx context.Context) []int {
 	select {
 	case <-time.After(detourWait):
 	case <-ctx.Done(): // the calls that are still open begin another search
 		return nil
 	}
-	for root := range c.config.Roots {
+	for root := range c.places() {
 		if c.reached[root].Load() && c.leadsToLeader(ctx, root) {
 			return []int{root}
 		}
@@ -68,7 +68,7 @@ func (c *Client) leadsToLeader(ctx context.Context, root int) bool {
 	defer cancel()
 	health, _ := c.health(ctx, root, 0) // without an answer it names no leader
 	leader := slices.IndexFunc(health.Roots, func(r api.Root) bool { return r.State == api.RootLeader })
-	if leader < 0 || leader < len(c.reached) && c.reached[leader].Load() {
+	if leader < 0 || c.reached[uint(health.Roots[leader].ID-1)%wire.MaxRoots].Load() {
 		return false
 	}
 	_, err := c.send(ctx, &call{method: http.MethodGet, path: "/v1/whoami"}, root, forwarded)

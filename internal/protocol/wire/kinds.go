@@ -36,6 +36,8 @@ const (
 	KindAnswers
 	KindHallSummary
 	KindHallOffer
+	KindRootsForNode
+	KindRootsForManager
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -44,7 +46,7 @@ func blanks() []Message {
 		KindAnnounce: &Announce{}, KindCall: &Call{}, KindReport: &Report{}, KindGrant: &Grant{},
 		KindHello: &Hello{}, KindWelcome: &Welcome{}, KindSummary: &Summary{}, KindOffer: &Offer{},
 		KindRevoke: &Revoke{}, KindRoster: &Roster{}, KindProgress: &Progress{}, KindReadings: &Readings{},
-		KindJobs: &Jobs{}, KindProbe: &Probe{},
+		KindJobs: &Jobs{}, KindProbe: &Probe{}, KindRootsForNode: &RootsForNode{}, KindRootsForManager: &RootsForManager{},
 		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
 		KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindQuestions: &Questions{}, KindAnswers: &Answers{},
 		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{}, KindLapses: &Lapses{},
@@ -82,6 +84,10 @@ type Route struct {
 func (r Route) HasNode() bool {
 	return r.From == RoleNode || r.To == RoleNode || r.From == RoleHall || r.To == RoleHall
 }
+
+// Handle is one process's own number for a node's key, counted from 1, and is never sent. The process's sealer sets it in the
+// reports and grants that it opens. An answer that repeats it spares the search for a name among thousands; 0 has that search made.
+type Handle uint32
 
 // Message is a pointer to one of this package's message types.
 type Message interface {

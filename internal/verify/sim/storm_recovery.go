@@ -63,7 +63,7 @@ func (s *storm) wipeRoots() {
 // loseMostDisks later leaves the roots with one disk, which has missed all that happens from now on.
 func (s *storm) loseMostDisks(*node) {
 	survivor := pick(s.world, s.roots...)
-	if !survivor.repaired() || !survivor.root.State().Created() {
+	if !survivor.repaired() || !survivor.root.State().Created() || survivor.replica.Status().Member(survivor.id).Role != consensus.Voter {
 		return
 	}
 	disk, mark, epoch := survivor.disk, survivor.mark, s.genesis.Epoch
@@ -118,7 +118,7 @@ func (w *world) lossEntry(namedCap uint64) []byte {
 // goOnFrom has the committed log begin again at an accepted loss, from the state of the first
 // root that applies it.
 func (w *world) goOnFrom(r *rootProcess, index uint64) {
-	kept, err := state.Restore(r.root.State().Snapshot())
+	kept, err := state.Restore(r.root.Snapshot()()) // its State may still be some entries behind
 	if err != nil {
 		panic(err) // the snapshot is the simulator's own
 	}
