@@ -45,6 +45,7 @@ type timers struct {
 	asideUntil      int    // the tick until which this replica does not stand; see standAside
 	asideIn         uint64 // the term that that election is for
 	backoff         int
+	strain          strain
 	standing        Standing
 	busyUntil       clock.Time // see yieldToFavourite
 	yieldedUntil    int        // the tick until which hellos say that this replica handed over to a favourite
@@ -54,6 +55,7 @@ func (r *Replica) tick() {
 	late := r.now.Sub(r.nextTick)
 	r.nextTick = r.now.Add(shortestTick + time.Duration(r.config.Rand.Int64N(int64(tickRange))))
 	r.ticks++
+	r.strain.note(late)
 	if r.ticks%helloTicks == 0 {
 		r.helloDue = true
 	}
@@ -81,7 +83,7 @@ func (r *Replica) tickFollower() {
 		return // an election is waiting for a disk, so another would not help
 	}
 	r.waited++
-	if r.waited >= r.electionTimeout*max(r.backoff, 1) && r.mayLead() {
+	if r.waited >= r.electionTimeout*max(r.backoff, 1)+r.patienceWithLeader() && r.mayLead() {
 		r.resetElection()
 		must(r.node.Campaign())
 	}
@@ -160,7 +162,7 @@ func (r *Replica) accepts(p *peer, m *raftpb.Message) bool {
 		p.unanswered, p.mayHaveGap, p.flowing = 0, p.mayHaveGap || !p.flowing, false
 		return true
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		hasLeader := r.leadTerm != 0 || r.silence < recentTicks
+		hasLeader := r.leadTerm != 0 || r.silence < recentTicks+r.patienceWithLeader()
 		if hasLeader && string(m.GetContext()) != transferContext {
 			return false
 		}

@@ -150,7 +150,7 @@ func (r *Replica) tickLeader(late time.Duration) {
 	answering := 1
 	for _, p := range r.peers {
 		p.unanswered++
-		if p.follows() && r.view.Role(p.id).Votes() {
+		if p.follows(r.strain.patience(p)) && r.view.Role(p.id).Votes() {
 			answering++
 		}
 		p.snapshotTicks--

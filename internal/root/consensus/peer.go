@@ -59,7 +59,9 @@ func (r *Replica) heard(p *peer, reading clock.Time) {
 
 // follows reports whether a leader may count on the peer. When its link turns slow, answers
 // pause for twice as long as its own messages do, so they get more time.
-func (p *peer) follows() bool { return p.quiet < quorumTicks && p.unanswered < 2*quorumTicks }
+func (p *peer) follows(patience int) bool {
+	return p.quiet < quorumTicks+patience && p.unanswered < 2*quorumTicks+patience
+}
 
 func (p *peer) noteTrip(trip time.Duration) {
 	copy(p.trips[1:], p.trips[:])

@@ -14,7 +14,7 @@
 //   - durability.go and deferral.go write the disk;
 //   - membership.go and resizing.go add and remove replicas;
 //   - formats.go lets replicas be upgraded one at a time;
-//   - election.go and handover.go decide who leads;
+//   - election.go, strain.go and handover.go decide who leads;
 //   - time.go agrees on the wall time, and status.go and waiting.go tell operators.
 //
 // A run is one process of a replica, from its start until it ends or another takes its id.

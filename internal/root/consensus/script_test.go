@@ -162,6 +162,31 @@ func TestPauseOfAllCausesNoElection(t *testing.T) {
 	})
 }
 
+func TestReplicasThatAreShortOfCPUBearWithTheirLeader(t *testing.T) {
+	eachSize(t, func(w *world) {
+		old, _ := w.roles()
+		replaced := func() bool { leader, _ := w.roles(); return leader != nil && leader != old }
+		starve := func(length time.Duration) bool {
+			for range length / (25 * ms) {
+				for _, h := range w.hosts {
+					h.pausedUntil = max(h.pausedUntil, w.now.Add(time.Duration(w.rand.IntN(24))*ms))
+				}
+				if w.runUntil(25*ms, replaced) {
+					return true
+				}
+			}
+			return false
+		}
+		starve(3 * time.Second)
+		if old.pausedUntil = w.now.Add(450 * ms); starve(time.Second) {
+			w.failf("the leader was replaced for one stall")
+		}
+		if old.pausedUntil = w.now.Add(time.Hour); !starve(1800 * ms) {
+			w.failf("the hung leader was not replaced")
+		}
+	})
+}
+
 func TestStalledMajorityCommitsNothingButStillConfirms(t *testing.T) {
 	eachSize(t, func(w *world) {
 		for _, h := range w.hosts[:len(w.hosts)/2+1] {
