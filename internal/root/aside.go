@@ -28,6 +28,8 @@ const (
 	maxPostponedBytes = 16 << 20
 	// postponedPerStep bounds the calls, and the messages, that one Step takes up. They take about 5 ms.
 	postponedPerStep = 512
+	// tasksPerStep does the same for the short entries that have waited behind a long one.
+	tasksPerStep = 128
 
 	// A leader is stuck once one entry has taken stuckAfter. A successor has the same entry to apply, so less would depose them
 	// all in turn. One that was elected meanwhile renews no leases, and has only stuckElectedAfter, so that a successor still can.
@@ -126,7 +128,7 @@ func (t task) run() {
 func (r *Root) catchUp(now clock.Time) {
 	a := &r.aside
 	a.stepped = true
-	for len(a.tasks) > 0 && !a.lent && r.err == nil {
+	for taken := 0; taken < tasksPerStep && len(a.tasks) > 0 && !a.lent && r.err == nil; taken++ {
 		if r.isLong(a.tasks[0]) {
 			r.lend(now)
 		} else {
@@ -175,6 +177,9 @@ func (r *Root) receiveWhileBehind(now clock.Time, from netip.AddrPort, m wire.Me
 func (r *Root) stepWhileBehind(now clock.Time) clock.Time {
 	if w := r.aside.renewer; w != nil {
 		return w.step(now)
+	}
+	if !r.aside.lent && r.err == nil {
+		return now
 	}
 	return clock.Never
 }
