@@ -123,9 +123,6 @@ func (d *dividing) takeAnswers() {
 // aim gives a circuit's parts their shares. One whose wants are unknown keeps its offer.
 func (d *dividing) aim(c *circuit, answer *dividedCircuit) {
 	c.Level, c.Scarce = answer.level, answer.scarce
-	if !answer.moved {
-		return
-	}
 	for _, place := range answer.parts {
 		if p, n := &d.division.parts[place], d.lines[place]; p.movable {
 			n.Aim(p.target)

@@ -37,7 +37,6 @@ type dividedCircuit struct {
 	scarce   bool
 
 	claims []allocate.Claim // one for each part
-	moved  bool             // run has given its parts new targets
 }
 
 // dividedEnclave is an enclave whose parts have the places from first up to end.
@@ -60,10 +59,8 @@ func (d *division) run() {
 	}
 	for i := range d.circuits {
 		c := &d.circuits[i]
-		if c.moved = !d.suffices(c); c.moved {
-			for k, place := range c.parts {
-				d.parts[place].target = c.claims[k].Share
-			}
+		for k, place := range c.parts {
+			d.parts[place].target = c.claims[k].Settle(d.parts[place].target)
 		}
 	}
 }
@@ -106,20 +103,6 @@ func (d *division) sum(e *dividedEnclave) {
 			}
 		}
 	}
-}
-
-// suffices reports whether the parts' old shares fit the circuit and hold nobody back. While a limit
-// further out binds first, new ones would cost offers and log entries, and move no watts.
-func (d *division) suffices(c *dividedCircuit) bool {
-	var shares power.Watts
-	for i, place := range c.parts {
-		p := &d.parts[place]
-		if !p.movable || !c.claims[i].Suffices(p.target) {
-			return false
-		}
-		shares += p.target
-	}
-	return shares <= c.headroom
 }
 
 // extend lengthens a list by one item, and returns it. The item keeps the storage that it had in an earlier division.

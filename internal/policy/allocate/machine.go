@@ -106,11 +106,14 @@ func movable(claims []Claim) (total power.Watts) {
 	return total
 }
 
-// Suffices reports whether an earlier share will do, once the limits further out have been divided too.
-// It must leave some room above what those let the claim take.
-func (c *Claim) Suffices(share power.Watts) bool {
+// Settle returns the share to aim at, once the limits further out have been divided too. What those keep the claim from taking is spare.
+// The earlier share stays while it has from a quarter to all of that. A new one has half, so that most raises need no other claim's cut.
+func (c *Claim) Settle(earlier power.Watts) power.Watts {
 	taken := c.wanted(highest)
-	return share >= taken+(c.Share-taken)/4
+	if spare := c.Share - taken; earlier < taken+spare/4 || earlier > c.Share {
+		return c.Share - spare/2
+	}
+	return earlier
 }
 
 // wanted returns what the claim takes at a level.
