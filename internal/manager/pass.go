@@ -97,7 +97,7 @@ func (e *enclave) pass(now clock.Time) {
 	e.passed, e.due, e.dirty = now, e.swept.Add(sweep), false
 	e.manager.looks += len(e.limits)
 	e.whole().pool.SetInertia(allocate.InertiaAt(now, e.pace()))
-	e.followJobs(now)
+	e.updateWants(now)
 	for n := range e.among(e.unreviewed) {
 		n.review(now)
 		e.unreviewed.remove(n.rosterPlace)

@@ -62,9 +62,9 @@ func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 	for _, run := range r.jobs.items {
 		count := min(int(run.Members), len(rest))
 		for _, n := range rest[:count] {
-			if n.Job != run.Job || n.Priority != run.Priority {
+			if n.Job != run.Job || n.Priority != run.Priority || n.JobRange != run.Range {
 				m := n.Member
-				m.Addr, m.Job, m.Priority = n.listed, run.Job, run.Priority
+				m.Addr, m.Job, m.Priority, m.JobRange = n.listed, run.Job, run.Priority, run.Range
 				n.update(now, m)
 				n.wake()
 			}
@@ -73,7 +73,7 @@ func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 	}
 	e.grants.KeepRoster(page.Version)
 	e.dirty = true
-	e.groupByJob()
+	e.groupByJob(now)
 }
 
 func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
@@ -114,7 +114,7 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 	e.grants.SetRoster(page.Version, leases)
 	e.reseat()
 	e.renumber(now)
-	e.groupByJob()
+	e.groupByJob(now)
 }
 
 func (e *enclave) admit(n *member, m wire.Member) {
@@ -147,5 +147,8 @@ func (n *member) update(now clock.Time, m wire.Member) {
 		m.Addr = n.Addr
 	}
 	n.Member = m
+	if m.JobRange.Max != 0 { // at once, since the node's next acknowledgement is taken to confirm it
+		n.lease.Lower(n.most())
+	}
 	n.followNewFloor(now, floor)
 }

@@ -43,12 +43,14 @@ type Summary struct {
 	agents
 	surprises
 	circuitCounts
+	shortage *state.Shortage // nil unless jobs' minimums have given way
 }
 
 // capacity is what all registered nodes can be set to together. It is worked out anew
 // only when they may have changed.
 type capacity struct {
 	most    power.Watts
+	doubt   float64 // see sensorDoubt
 	changed uint64
 	nodes   int
 }
@@ -58,7 +60,7 @@ func (c capacity) update(s *state.State) capacity {
 	if c.changed == s.Changed && c.nodes == nodes {
 		return c
 	}
-	return capacity{sumOfMaxima(s), s.Changed, nodes}
+	return capacity{sumOfMaxima(s), sensorDoubt(s), s.Changed, nodes}
 }
 
 func sumOfMaxima(s *state.State) (most power.Watts) {
@@ -119,6 +121,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.jobs += view.Hall.Jobs
 	}
 	summary.circuitCounts, summary.breaches = countCircuits(now, r, summary.view.Level, summary.sightings), summary.captureBreaches(s)
+	summary.shortage = captureShortage(now, r, summary.view.Level)
 	holds := r.SilentHolds(now)
 	summary.holds = copySilentHolds(holds)
 	for _, p := range listedPending(s) {

@@ -23,12 +23,12 @@ func TestAnExportBringsBackJobsAndOldTotalsAndIsCheckedToItsEnd(t *testing.T) {
 	var batches [][]byte
 	var cursor Cursor
 	for more := true; more; {
-		var data []byte
+		var data func() []byte
 		var err error
 		if data, more, err = old.Export(&cursor); err != nil {
 			t.Fatal(err)
 		}
-		batches = append(batches, data)
+		batches = append(batches, data())
 	}
 	whole := slices.Concat(batches...)
 	if runs := must(CountExported(bytes.NewReader(whole))); runs != JobDays*perDay || len(batches) < 2 {
@@ -47,5 +47,16 @@ func TestAnExportBringsBackJobsAndOldTotalsAndIsCheckedToItsEnd(t *testing.T) {
 	}
 	if runs := must(restored.Runs(fmt.Sprint(days, "-7"))); len(runs) != 1 {
 		t.Errorf("a job has the runs %+v", runs)
+	}
+}
+
+func TestARootThatIsKilledJustAfterARestoreKnowsHowFarItsBackupReached(t *testing.T) {
+	old, a := newKeeper(t)
+	must(a.save(news{position: position{Last: firstNumber + 5}}, 0))
+	batch, _, err := old.Export(new(Cursor))
+	restored, _ := newKeeper(t)
+	must(0, restored.Import(bytes.NewReader(must(batch, err)())))
+	if h := must(restored.head()); h.Last != firstNumber+5 || h.Seen == 0 {
+		t.Errorf("its file has got to %+v", h.position)
 	}
 }

@@ -13,7 +13,7 @@ export interface NamedLimit {
 }
 export interface Load { name: string; load_w: number; reading_w: number; read: string; ttl_s?: number; fallback_w?: number; silent: boolean }
 export interface Warning { code: string; text: string; severity: string; part_of?: string }
-export interface Hall extends Usage { name: string; state: string; jobs: number; base_w: number; held_w: number }
+export interface Hall extends Usage { name: string; state: string; jobs: number; want_w: number; base_w: number; held_w: number }
 export interface Status extends Usage {
   is_site?: boolean; halls?: Hall[]; site?: { hall: string; state: string; base_w: number; loan_w: number };
   ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; band_w?: number; ramping?: boolean;
@@ -44,6 +44,7 @@ export interface Preview { summary: string; draw_before_w: number; draw_after_w:
 export interface Saved { revision: number; preview?: Preview; note?: string }
 export interface Progress { enforced: boolean; watched?: boolean; forgotten?: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }
 export interface JobReport {
+  min_w?: number; max_w?: number;
   id: string; name?: string; priority: string; user?: string; account?: string; qos?: string; partition?: string; nodes: number; members: string;
   started: string; ended?: string; end_guessed?: boolean; earlier?: object[]; measured_s: number; gap_s: number; throttled_s: number;
   energy_j: number | null; mean_draw_w: number | null; peak_draw_w: number | null; withheld_j: number | null; throttled_by: { seconds: number; text: string }[];
@@ -53,7 +54,7 @@ export interface UsageRow {
 }
 export interface Period { from: string; until: string }
 export interface Drawn { mean_w: number | null; peak_w: number | null; energy_j: number | null; unmeasured_s: number }
-export interface UsageReport { since: string; until: string; lost?: Period[]; rows: UsageRow[]; total: UsageRow; machine: Drawn | null; outside_jobs_j: number | null }
+export interface UsageReport { since: string; until: string; lost?: Period[]; rows: UsageRow[]; machine_j: number | null; machine_unmeasured_s: number; outside_jobs_j: number | null }
 export interface FoundRuns { runs: JobReport[]; next?: string; unsure?: number; kept_since?: string; lost?: Period[] }
 export interface PowerStep extends Period, Drawn { lowest_ceiling_w: number | null }
 export interface LimitPeriod extends Drawn {
