@@ -21,11 +21,13 @@ const (
 func (e *enclave) summarize(now clock.Time) {
 	m, last := e.manager, &e.summary
 	// Without the roster, a new part would seem to hold nothing.
-	limits := e.limits
-	if !e.grants.Wired() || e.partsRest(now) {
+	limits, resting := e.limits, e.partsRest(now)
+	if !e.grants.Wired() {
 		limits = limits[:1]
+	} else if resting {
+		limits = e.pressingLimits()
 	}
-	partsDue := len(limits) > 1 && e.partsRested != 0 // a rest has ended
+	partsDue := !resting && len(limits) > 1 && e.partsRested != 0 // a rest has ended
 	due := e.urgent || partsDue || now.Sub(last.Renewal.Sent) >= lease.RootRenewal || e.grants.Roster() != last.Roster
 	slack := e.whole().pool.Slack()
 	if !due && !slices.ContainsFunc(limits, func(l *limit) bool { return l.hasNews(slack) }) {
@@ -43,7 +45,7 @@ func (e *enclave) summarize(now clock.Time) {
 			uses = append(uses, l.report())
 		}
 	}
-	if full && len(limits) > 1 {
+	if full && !resting && len(limits) > 1 {
 		e.restParts(now)
 	}
 	*last = e.grants.Renew(now)
@@ -76,6 +78,19 @@ func (e *enclave) restParts(now clock.Time) {
 func (e *enclave) partsRest(now clock.Time) bool {
 	sameLeader := e.summary.Leader == e.manager.welcome.Leader
 	return now < e.partsRested && sameLeader && !slices.ContainsFunc(e.limits, (*limit).sharingChanged)
+}
+
+// pressingLimits returns the enclave's own limit, and the parts whose news cannot wait for the end of a rest:
+// those that have made a cut, and those that hold their nodes back.
+func (e *enclave) pressingLimits() []*limit {
+	limits := e.limits[:1:1]
+	for _, l := range e.limits[1:] {
+		madeCut := l.counted > l.Offer() && l.Holding() < l.counted
+		if madeCut || l.pool.Shared() && l.version != l.pool.Version() && l.pool.Binds() < e.level {
+			limits = append(limits, l)
+		}
+	}
+	return limits
 }
 
 // sharingChanged reports whether the limit's wants have moved into or out of those of the limit around it since its last report.
