@@ -134,7 +134,7 @@ func TestEveryModuleInTheBinariesHasItsLicence(t *testing.T) {
 		t.Errorf("the notice of NVIDIA's header is missing: %v", err)
 	}
 	for _, name := range names {
-		if found, _ := filepath.Glob(filepath.Join(prefix, name, "[LC][IO][CP]*")); len(found) == 0 { // LICENSE or COPYING
+		if found, _ := filepath.Glob(filepath.Join(prefix, name, "[LC][IiO][CcP]*")); len(found) == 0 { // LICENSE, License or COPYING
 			t.Errorf("%s has no licence", name)
 		}
 	}
