@@ -55,7 +55,7 @@ func (r *Replica) tick() {
 	late := r.now.Sub(r.nextTick)
 	r.nextTick = r.now.Add(shortestTick + time.Duration(r.config.Rand.Int64N(int64(tickRange))))
 	r.ticks++
-	r.strain.note(late)
+	r.strain.tick(late)
 	if r.ticks%helloTicks == 0 {
 		r.helloDue = true
 	}

@@ -51,7 +51,7 @@ func (r *Replica) yieldToFavourite(late time.Duration) bool {
 	if late > maxTickDelay {
 		r.busyUntil = max(r.busyUntil, r.now.Add(min(busyFactor*(late-maxTickDelay), longestBusy)))
 	}
-	if r.now < r.busyUntil || r.strain.mean > maxTickDelay/3 || r.nextLeader(r.isFavourite) == raft.None {
+	if r.now < r.busyUntil || r.nextLeader(r.isFavourite) == raft.None {
 		r.favouriteTicks = 0
 		return false
 	}

@@ -253,6 +253,9 @@ func (r *Replica) Receive(m Message) {
 	if r.node == nil || m.run != p.run || m.toRun != r.run {
 		return
 	}
+	if m.raft.GetType() == raftpb.MsgHeartbeat {
+		r.strain.noteHeartbeat(m.raft.GetTerm(), m.clock)
+	}
 	r.heard(p, m.clock)
 	if !r.accepts(p, m.raft) {
 		return

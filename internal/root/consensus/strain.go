@@ -1,21 +1,47 @@
 package consensus
 
-import "time"
+import (
+	"time"
 
-// A replica whose own ticks keep coming late is short of CPU, and its peers probably are too: they have the same work, and often the same
-// hosts. An election would add to that work. So it gives them more time, up to a second, unless their connections have closed.
-const (
-	// One tick counts as late by at most longestLateness, so that a single pause is soon forgotten. The mean is over about strainTicks.
-	longestLateness, strainTicks = 30 * time.Millisecond, 64
-	// A mean lateness under usualLateness is no strain. Each latenessPerTick more adds one tick, up to mostPatience.
-	usualLateness, latenessPerTick, mostPatience = time.Millisecond, 50 * time.Microsecond, 50
+	"wattlease/internal/base/clock"
 )
 
-// strain is the mean lateness of a replica's recent ticks.
-type strain struct{ mean time.Duration }
+// Short stalls, of this replica or of its leader, show that CPU is short, and longer ones then follow. An election would add to the work,
+// and the next leader would stall too. So after such a stall the replica gives its peers more time, unless their connections have closed.
+const (
+	// A stall under usualStall means nothing. One over longestStall is a pause or a cut, and says nothing of the next.
+	usualStall, longestStall = 10 * time.Millisecond, 500 * time.Millisecond
+	// Each stallPerTick beyond usualStall adds one tick, up to mostPatience. It is forgotten at forgetting a tick, so within about 8 s.
+	stallPerTick, mostPatience, forgetting = 500 * time.Microsecond, 40, 50 * time.Microsecond
+)
 
-func (s *strain) note(late time.Duration) {
-	s.mean += (min(late, longestLateness) - s.mean) / strainTicks
+// strain is by how much the worst recent stall was longer than usual.
+type strain struct {
+	excess time.Duration
+
+	// The leader's last heartbeat was sent in this term, at this time by its own clock.
+	term uint64
+	sent clock.Time
+}
+
+func (s *strain) note(stall time.Duration) {
+	if stall < longestStall {
+		s.excess = max(s.excess, min(stall-usualStall, mostPatience*stallPerTick))
+	}
+}
+
+func (s *strain) tick(late time.Duration) {
+	s.excess = max(s.excess-forgetting, 0)
+	s.note(late)
+}
+
+// noteHeartbeat finds the leader's stalls, since it sends a heartbeat at each tick.
+func (s *strain) noteHeartbeat(term uint64, sent clock.Time) {
+	if term != s.term {
+		s.term, s.sent = term, sent
+	}
+	s.note(sent.Sub(s.sent) - shortestTick - tickRange)
+	s.sent = max(s.sent, sent)
 }
 
 // patience returns how many ticks to add to the wait for a peer, which may be nil.
@@ -23,7 +49,7 @@ func (s *strain) patience(p *peer) int {
 	if p == nil || p.absent {
 		return 0
 	}
-	return min(int(max(s.mean-usualLateness, 0)/latenessPerTick), mostPatience)
+	return int(s.excess / stallPerTick)
 }
 
 func (r *Replica) patienceWithLeader() int {
