@@ -38,6 +38,7 @@ type Placer struct {
 
 	reviewed        clock.Time
 	surveysInReview int        // of unserved nodes, begun in that review
+	surveyedLikeAll clock.Time // see commonGap
 	relieved        clock.Time // when relief was last sought, on the managers' clock
 	surveys         uint64     // counts them all
 }

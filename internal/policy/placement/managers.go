@@ -32,10 +32,11 @@ type Managers struct {
 	// All times here and in manager are on it, unless they say otherwise.
 	clock.Listening
 
-	list      []*manager // in order of first hearing
-	bySession map[wire.Session]*manager
-	usualLag  time.Duration // see usual
-	usualGap  time.Duration // the usual one of the managers' longest gaps
+	list          []*manager // in order of first hearing
+	bySession     map[wire.Session]*manager
+	usualLag      time.Duration // see usual
+	usualGap      time.Duration // the usual one of the managers' longest gaps
+	leastUnserved float64       // the lowest share of its nodes that any manager leaves unserved
 
 	lastMistake   clock.Time    // when a suspected manager last turned out to be up
 	longSuspicion time.Duration // the wait for backoffMemory after that
@@ -51,6 +52,7 @@ type manager struct {
 	up        bool          // false too until its first echo
 	suspected bool          // it was up, and fell silent
 	load      int           // nodes
+	unserved  int           // of those nodes
 	gap       time.Duration // the longest lately between two of its echoes, on the leader's own clock
 	arrived   clock.Time    // when the last came, on that clock
 	health
@@ -141,7 +143,7 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 		ms.index()
 	}
 	for _, m := range ms.list {
-		m.load, m.overdue = 0, 0
+		m.load, m.unserved, m.overdue = 0, 0, 0
 		if m.up && ms.silent(m.heard) {
 			m.up, m.suspected = false, true
 		}
@@ -158,7 +160,7 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 			e.manager.deaf = ms.Time
 		}
 		if m := cmp.Or(t.successor, e.manager); m != nil {
-			m.load += e.weight()
+			m.load, m.unserved = m.load+e.weight(), m.unserved+e.unserved()
 			m.overdue = max(m.overdue, ms.Since(t.reported)-reportGrace)
 			t.lag = m.lag
 		}
@@ -166,8 +168,11 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 	ms.usualLag = ms.usual(func(m *manager) time.Duration { return m.lag })
 	ms.usualGap = ms.usual(func(m *manager) time.Duration { return m.gap })
 	usualDelay := ms.usual((*manager).delay)
+	ms.leastUnserved = 1
 	for _, m := range ms.list {
-		ms.judge(m, usualDelay)
+		if ms.judge(m, usualDelay); m.up {
+			ms.leastUnserved = min(ms.leastUnserved, float64(m.unserved)/float64(max(m.load, 1)))
+		}
 	}
 }
 

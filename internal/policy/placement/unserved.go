@@ -16,6 +16,9 @@ const (
 	// While the same nodes stay unserved, surveys back off from the first gap to the second. Dead nodes
 	// then cost few pings, and a manager that comes to reach them is found within maxSurveyGap.
 	minSurveyGap, maxSurveyGap = 125 * time.Millisecond, 4 * time.Second
+	// commonGap spaces the surveys of enclaves that fare no worse than the best manager's, as when the whole machine starts or is
+	// short of CPU. No rival is likely to win those, and their pings would add to everyone's work.
+	commonGap = 100 * time.Millisecond
 	// backoffReset is how long all must be served for the back-off to begin anew. With less, a node
 	// that comes and goes would be surveyed at the highest rate.
 	backoffReset = 500 * time.Millisecond
@@ -65,9 +68,12 @@ func (p *Placer) surveyUnserved(now clock.Time, e *Enclave, from *manager) {
 		return
 	}
 	maps.DeleteFunc(t.orphans, func(_ string, at clock.Time) bool { return now.Sub(at) > orphanWindow })
-	due := backoff.due(now, e.unserved())
-	if !due {
+	likeAll := float64(e.unserved()) < 2*p.Managers.leastUnserved*float64(e.weight())
+	if !backoff.due(now, e.unserved()) || likeAll && now.Sub(p.surveyedLikeAll) < commonGap {
 		return
+	}
+	if likeAll {
+		p.surveyedLikeAll = now
 	}
 	e.source.WantReadings(now) // which name the silent nodes, for the next survey
 	p.beginSurvey(e, from, chooseRivals(p.Managers.candidates(from), backoff.rounds))
