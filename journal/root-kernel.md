@@ -26,4 +26,4 @@ the ledger, which a test checks. Policy has three ways in, and none can raise a 
 
 Placement followed into `policy/placement`, checked in the same way on 200 seeds, once both sides drew a probe's second relay alike. It sees an enclave only through a `Source`, and returns assignments.
 
-**What is left.** The kernel still runs on one loop with the division, and `Reclaim` is called only by a rebalance. Each step still visits every line: 0b43656's resting lines are not here.
+`root/presence` followed too, with the same traces on 60 seeds. [The leader's loop](root-loop.md) says how other work was then kept from delaying the kernel.

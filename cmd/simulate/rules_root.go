@@ -14,6 +14,8 @@ var rootRules = []rule{
 	{"a successor inherits the enclave's held", "root/offers/line.go", "n.sent.Held = n.account.Sent()", "n.sent.Held = n.sent.Headroom"},
 	{"a lowering takes the room of raises not yet committed", "root/offers/limit.go", "n.account.Lower(n.sendable())", "_ = n"},
 	{"no lease is renewed while a limit is near that the log lacks", "root/offers/detach.go", "b.state.Covers(wall)", "true"},
+	{"no lease is renewed while a lowering waits behind a long entry", "root/renewer.go", "ls.untilLowered == 0", "ls != nil"},
+	{"a list starts no job ahead of a newer one on the same node", "root/state/abridge.go", "a.blocked[place] = true", "_ = place"},
 	{"no policy can lift the headroom", "root/offers/books.go", "min(watts, b.Cap().headroom)", "watts"},
 	{"no policy can make an offer negative", "root/offers/line.go", "max(target, 0)", "target"},
 

@@ -10,7 +10,7 @@ import (
 )
 
 // starving makes the work that roots do beside their loops slow: applying entries, and dividing watts. It also
-// keeps managers from sharing watts, or has their sharing aim at nonsense.
+// keeps managers from sharing watts, or has all sharing aim at nonsense.
 type starving struct {
 	rng   *rand.Rand // its own, so that it changes no other draw; nil if this seed starves nothing
 	share float64    // of all such work that is handed over for now
@@ -52,13 +52,16 @@ func (s *storm) stopPasses(length time.Duration) {
 }
 
 func (s *storm) garbleTargets(length time.Duration, rng *rand.Rand) {
-	s.note("the managers' sharing is told nonsense")
+	s.note("the sharing is told nonsense")
 	s.starving.garbling = rng
 	s.lasting(length, func() { s.starving.garbling = nil })
 }
 
-// garble spoils what only a manager's sharing reads of an offer. Its kernel then gets targets of any sum.
+// garble spoils what only the sharing reads of an offer or a summary. The kernels then get targets of any sum.
 func (s *starving) garble(m wire.Message) {
+	if summary, isSummary := m.(*wire.Summary); isSummary && s.garbling != nil {
+		s.garbleWants(summary)
+	}
 	o, isOffer := m.(*wire.Offer)
 	if !isOffer || s.garbling == nil {
 		return
@@ -69,6 +72,19 @@ func (s *starving) garble(m wire.Message) {
 	o.Share, o.Level = nonsense()
 	for i := range o.Parts {
 		o.Parts[i].Share, o.Parts[i].Level = nonsense()
+	}
+}
+
+func (s *starving) garbleWants(summary *wire.Summary) {
+	for i := range summary.Uses {
+		if use := &summary.Uses[i]; use.Wants != nil {
+			use.Stuck, use.Wants = power.Watts(s.garbling.IntN(2)*s.garbling.IntN(100_000)), new(water.Curve)
+			var wanted int64
+			for knot := range use.Wants {
+				wanted += s.garbling.Int64N(2) * s.garbling.Int64N(5000)
+				use.Wants[knot] = wanted
+			}
+		}
 	}
 }
 
