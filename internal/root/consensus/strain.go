@@ -35,12 +35,12 @@ func (s *strain) tick(late time.Duration) {
 	s.note(late)
 }
 
-// noteHeartbeat finds the leader's stalls, since it sends a heartbeat at each tick.
+// noteHeartbeat finds the leader's stalls, since it sends a heartbeat at least at every second tick.
 func (s *strain) noteHeartbeat(term uint64, sent clock.Time) {
 	if term != s.term {
 		s.term, s.sent = term, sent
 	}
-	s.note(sent.Sub(s.sent) - shortestTick - tickRange)
+	s.note(sent.Sub(s.sent) - 2*(shortestTick+tickRange))
 	s.sent = max(s.sent, sent)
 }
 
