@@ -113,3 +113,15 @@ func TestAMessageThatComesDuringAnEntryIsHeardAfterIt(t *testing.T) {
 		t.Errorf("%v are stuck, by %+v", e.stuck(), e.tenure.summary)
 	}
 }
+
+func TestNoLeaseIsRenewedWhileAFoundMachineWaitsBehindAnEntry(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.renews()
+	d.commit()
+	d.holdWork()
+	d.leadership.propose(state.Command{Update: &state.Update{Overheard: []string{"unknown"}}}, nil)
+	d.commit()
+	if d.step(); d.renews() {
+		t.Error("watts were renewed that the machine's floor may need")
+	}
+}
