@@ -152,7 +152,7 @@ func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
 
 func (a *Agent) take(g *wire.Grant) {
 	a.setTiming(g.Timing)
-	now := a.look()
+	now := a.writes.device.Now()
 	if g.Until <= now {
 		return
 	}
