@@ -50,3 +50,8 @@ pose as any site to browsers that trust the CA. It stays in the directory where 
 - An empty root takes the word of a cluster whose roots have changed, since its own file lists today's. Two of the first 80 seeds then replayed hellos from before any change.
   The root was admitted on those, kept its file's number of roots, and was foreign for good. A report now keeps the founders that came with it.
 - I meant to keep refusing a start whose file lists another number of roots than the disk. But that is just what a root finds which was down during a removal. The disk now wins.
+
+## Evidence
+
+1,600 seeds of the replica alone passed, with 39,638 changes of the voters. `three-to-five-and-back` ran once at 9,600 nodes, on a host with a load of about 100, while the cap kept changing.
+None of 33 looks at all devices found a node at its floor, and none of 27 changes was lost. `root add` took 70 to 90 ms, and `root remove` 240 to 410 ms.

@@ -49,6 +49,9 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	if isHoldSeed(seed) {
 		draw = withHolds(draw)
 	}
+	if isResizingSeed(seed) {
+		draw = withFiveRoots(draw)
+	}
 	s := &storm{checker: newChecker(newWorld(seed, draw)), wired: Wired(seed)}
 	s.holding = isHoldSeed(seed)
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
@@ -98,6 +101,9 @@ func (s *storm) runDrawnKind(seed uint64) {
 		s.runStormWithHolds()
 	case isJobRangeSeed(seed):
 		s.runStormWithJobRanges()
+	case isResizingSeed(seed):
+		s.drawResizing(seed)
+		s.runStorm()
 	case isCopySeed(seed):
 		s.runStormWithCopy()
 	case drawsDisobedience(seed):

@@ -10,11 +10,24 @@ import (
 	"wattlease/internal/root/state"
 )
 
+// FirstResizingSeed begins a billion seeds that all remove and add roots.
+const FirstResizingSeed = 150_000_000_000
+
+func isResizingSeed(seed uint64) bool { return seed-FirstResizingSeed < 1_000_000_000 }
+
+func withFiveRoots(draw func(*world) layout) func(*world) layout {
+	return func(w *world) layout {
+		l := draw(w)
+		l.roots = 5
+		return l
+	}
+}
+
 // drawResizing has a third of the plain storms with five roots remove roots and add them again, all the
 // while. It has random numbers of its own, so that it changes no other draw.
 func (s *storm) drawResizing(seed uint64) {
 	const stream = 0x726f6f74
-	if rng := rand.New(rand.NewPCG(seed, stream)); len(s.roots) == 5 && rng.IntN(3) == 0 {
+	if rng := rand.New(rand.NewPCG(seed, stream)); len(s.roots) == 5 && rng.IntN(3) == 0 || isResizingSeed(seed) {
 		s.resizing = true
 		s.resize(rng)
 	}
