@@ -23,7 +23,7 @@ type demand struct {
 // review decides whether the node shares in the offer, or its watts are stuck.
 func (n *member) review(now clock.Time) {
 	n.giveUpIfFallen(now)
-	most := n.lease.Most()
+	least, most := n.JobRange.Above(n.Floor, n.lease.Most())
 	if n.Leaving != 0 || n.lost(now) && !n.Keep { // one that keeps must not be cut just as it returns
 		most = 0
 	}
@@ -38,14 +38,21 @@ func (n *member) review(now clock.Time) {
 	case !n.answering(now) && (!n.hasFallen(now) || n.Hold != 0):
 		stuck = n.lease.Held()
 	}
-	n.corrected = n.Floor+need.Want != n.want()
+	n.corrected = n.sharing && n.Floor+need.Want != n.want()
 	if n.kept = min(n.underFormerFloor(), max(need.Want, 0), need.Most); n.kept > 0 {
 		need.Want, need.Peak, need.Most, stuck = need.Want-n.kept, need.Peak-n.kept, need.Most-n.kept, n.kept
 	} else if !n.hasFallen(now) {
 		stuck = max(stuck, n.underFormerFloor())
 	}
+	need.Least = least - n.kept
 	n.seat.Set(need)
 	n.setStuck(stuck)
+}
+
+// most returns the headroom that takes the node to its highest setting, or to its job's maximum.
+func (n *member) most() power.Watts {
+	_, most := n.JobRange.Above(n.Floor, n.lease.Most())
+	return most
 }
 
 // setStuck changes what the node's limits count for it outside the sharing.

@@ -12,8 +12,8 @@ import (
 //   - New jobs are started ahead, in parts. Each is an entry of its own, and others' entries pass between them.
 //   - The abridged list comes last. It ends the jobs that are over, and does all else that a list does.
 
-// stepNodes is how many nodes one step reads, or about 3 ms of applying a part. A line counts as lineNodes more.
-const stepNodes, lineNodes = 8000, 10
+// stepNodes is how many nodes one step reads, in about 3 ms; applying them as a part takes 8. A line counts as lineNodes more.
+const stepNodes, lineNodes = 20_000, 10
 
 // Abridgement says what a list leaves out.
 type Abridgement struct {
@@ -36,7 +36,7 @@ type Abridger struct {
 
 // NewAbridger takes a request that names that many nodes. It returns nil unless that is a long list.
 func NewAbridger(r Request, nodes int) *Abridger {
-	if r.Kind != ReconcileJobs || r.IfRevision != 0 || nodes+lineNodes*len(r.Jobs) <= 2*stepNodes {
+	if r.Kind != ReconcileJobs || r.IfRevision != 0 || nodes+lineNodes*len(r.Jobs) <= stepNodes {
 		return nil
 	}
 	return &Abridger{list: r, unread: len(r.Jobs), named: make(map[string]bool, len(r.Jobs)), blocked: map[int]bool{}, step: stepNodes}
@@ -71,6 +71,7 @@ func (a *Abridger) Step(s *State) *Request {
 		list.Notes.Abridged.Kept = append(list.Notes.Abridged.Kept, line.Name)
 		if fate == lineStarts {
 			part.Jobs = append(part.Jobs, line)
+			part.AddRange(line.Name, list.Ranges[line.Name])
 		}
 	}
 	if slices.Reverse(part.Jobs); len(part.Jobs) == 0 {
@@ -92,7 +93,7 @@ func (a *Abridger) judge(find *finder, line ListedJob, deferred bool) lineFate {
 	s, old := find.state, find.state.jobs[line.Name]
 	places, refusal := find.placesOfJob(line.Name, line.Nodes)
 	a.Unregistered = a.Unregistered || find.unregistered > 0
-	j := s.jobOf(line, places, a.list.At, 0, true)
+	j := s.jobOf(line, a.list.Ranges[line.Name], places, a.list.At, 0, true)
 	plain := refusal == nil && find.off == 0 && len(places) > 0 && !deferred && !a.named[line.Name] &&
 		!slices.ContainsFunc(j.named, func(n *Node) bool { return len(n.Sharing()) > MaxJobsPerNode/2 })
 	switch continues := j.continues(old, false); {
@@ -118,7 +119,10 @@ func (a *Abridger) mayStartAhead(s *State, job string, places []int) bool {
 // Rest returns the abridged list, once the Abridger is done.
 func (a *Abridger) Rest() Request {
 	list := a.list
-	list.Jobs = slices.Clone(a.rest)
+	list.Jobs, list.Ranges = slices.Clone(a.rest), nil
 	slices.Reverse(list.Jobs)
+	for _, line := range list.Jobs {
+		list.AddRange(line.Name, a.list.Ranges[line.Name])
+	}
 	return list
 }
