@@ -244,5 +244,8 @@ func (w *walk) bucket(value *io.SectionReader) error {
 	if err := read(page, 0, &h); err != nil {
 		return err
 	}
+	if h.ID != 0 { // reading ignores this, but a write would free that page
+		return damaged("a page within a bucket's record calls itself %d", h.ID)
+	}
 	return w.leaf(page, h)
 }

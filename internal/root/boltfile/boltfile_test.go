@@ -96,6 +96,7 @@ func TestDamageIsFound(t *testing.T) {
 		"a free page that is in use":      set(free+headerSize, uint64(s.branch/s.size)),
 		"a huge free list":                flip(free + 11),
 		"an inline page of another kind":  flip(inline + 8),
+		"an inline page with a number":    flip(inline),
 	} {
 		check(t, os.WriteFile(s.path, damage(slices.Clone(s.data)), 0o600))
 		if err := Check(s.path); !errors.Is(err, ErrDamaged) {
