@@ -105,6 +105,15 @@ func (r *Root) Inherit(all []billing.Inheritance) {
 	}
 }
 
+// Yield tells a leader of records from before the last recovery, so that no other job pays for their time.
+func (r *Root) Yield(kept []billing.Record) {
+	for i := range kept {
+		if r.leader != nil {
+			r.leader.bills.collector.Yield(&kept[i], r.state.NumbersOf(billing.WholePart(kept[i].Members)))
+		}
+	}
+}
+
 // RecordDraw puts what a leader has measured into the log. It calls done once that has been applied, or may never be.
 func (r *Root) RecordDraw(e *drawlog.Entry, done func()) {
 	if r.admit() != nil || r.state.Format() < state.Format4 {

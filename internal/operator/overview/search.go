@@ -104,22 +104,10 @@ func (s *Search) Add(day joblog.Day, records []billing.Record) {
 		if day == UnsavedDay {
 			s.given[r.Key] = true
 		}
-		if s.query.Nodes != "" && !s.nodes.Meets(wholePart(r.Members)) {
+		if s.query.Nodes != "" && !s.nodes.Meets(billing.WholePart(r.Members)) {
 			s.answer.Unsure++
 		}
 	}
-}
-
-// wholePart returns as much of a hostlist as can be read, if it has been cut short.
-func wholePart(members string) string {
-	if !strings.HasSuffix(members, billing.Cut) {
-		return members
-	}
-	members = members[:max(strings.LastIndex(members, ","), 0)]
-	if strings.LastIndex(members, "[") > strings.LastIndex(members, "]") {
-		return members + "]"
-	}
-	return members
 }
 
 // Answer adds what the archive lacks of the time that was searched.

@@ -233,6 +233,18 @@ func Shorten(list string) string {
 	return list
 }
 
+// WholePart returns as much of a hostlist as can be read, if it has been cut short.
+func WholePart(members string) string {
+	if !strings.HasSuffix(members, Cut) {
+		return members
+	}
+	members = members[:max(strings.LastIndex(members, ","), 0)]
+	if strings.LastIndex(members, "[") > strings.LastIndex(members, "]") {
+		return members + "]"
+	}
+	return members
+}
+
 // Open follows the first entry of format 4, once the jobs that run have been placed. If there were entries before, their time is not owed.
 func (b *Book) Open(epoch uint64, converted bool) {
 	b.LastRecord = epoch << 32

@@ -39,6 +39,7 @@ type Collector struct {
 	accounts  map[uint64]*account // by Run.Serial, for the runs that need anything
 	rota      rota
 	inherited []Inheritance
+	yielding  []Recount
 	unsaved   []staleRun // in the order in which they became so
 
 	// These belong to the present turn.
@@ -163,10 +164,12 @@ func (c *Collector) NextTurn() clock.Time {
 
 // Turn asks the questions that are due, at one of the book's times. If it returns an entry, that must be applied before the next turn.
 func (c *Collector) Turn(now clock.Time, at int64) *Entry {
-	const inheritedPerEntry = 500
+	const inheritedPerEntry, yieldsPerEntry = 500, 100
 	c.now, c.time, c.work = now, at, 0
 	first := min(len(c.inherited), inheritedPerEntry)
 	c.entry, c.inherited = Entry{Inherited: c.inherited[:first]}, c.inherited[first:]
+	first = min(len(c.yielding), yieldsPerEntry)
+	c.entry.Recounts, c.yielding = slices.Clip(c.yielding[:first]), c.yielding[first:]
 	for len(c.rota) > 0 && c.rota[0].due <= now && c.work < turnWork {
 		a := c.rota[0]
 		c.work += visitWork
@@ -185,7 +188,7 @@ func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	e.Counts = slices.DeleteFunc(e.Counts, func(count Count) bool { return count.Overlaps(recounts[count.Run]) })
 	e.Save = slices.DeleteFunc(e.Save, func(serial uint64) bool { return recounts[serial].Length() > 0 })
 	c.saveOverdue()
-	if len(e.Settled)+len(e.Counts)+len(e.Inherited)+len(e.Save) == 0 {
+	if len(e.Recounts)+len(e.Settled)+len(e.Counts)+len(e.Inherited)+len(e.Save) == 0 {
 		return nil
 	}
 	return e
@@ -236,8 +239,8 @@ func (c *Collector) visit(a *account) clock.Time {
 // isOwed reports whether the question is still about time that the run has yet to be charged for.
 func (q *question) isOwed(r *Run) bool {
 	return !r.Undated.Overlaps(Period{q.From, q.Until}) &&
-		!slices.ContainsFunc(q.missing, func(m Region) bool { return !r.Owed.covers(m) }) &&
-		!slices.ContainsFunc(q.answers, func(a answer) bool { return !r.Owed.covers(a.Region) })
+		!slices.ContainsFunc(q.missing, func(m Region) bool { return !r.owes(m) }) &&
+		!slices.ContainsFunc(q.answers, func(a answer) bool { return !r.owes(a.Region) })
 }
 
 // count puts a question's answers into the entry, and returns what is then still owed.

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 
+	"wattlease/internal/base/ranges"
 	"wattlease/internal/root/drawlog"
 )
 
@@ -22,6 +23,7 @@ type Entry struct {
 type Recount struct {
 	Run uint64 `cbor:"1,keyasint"`
 	Period
+	Taken ranges.Set `cbor:"2,keyasint,omitempty"` // the nodes that Revival.Taken gains in this period
 }
 
 // Settlement says that all the recounts have been made which a run's Disturbed called for, after that many edits.
@@ -44,6 +46,9 @@ type Count struct {
 func (b *Book) Apply(e *Entry) {
 	for _, c := range e.Recounts {
 		if r := b.bySerial[c.Run]; r != nil {
+			if c.Taken != nil && r.Revival != nil {
+				r.Revival.take(Region{c.Taken, c.Period})
+			}
 			r.recount(c.Period)
 			r.Outranked = true
 			b.note(r)

@@ -84,7 +84,7 @@ func (c *Collector) settle(a *account) {
 	for _, other := range neighbours {
 		if r.everOutranks(other) {
 			c.work += visitWork
-			c.entry.Recounts = append(c.entry.Recounts, Recount{other.Serial, r.Disturbed.Period})
+			c.entry.Recounts = append(c.entry.Recounts, Recount{Run: other.Serial, Period: r.Disturbed.Period})
 			c.withdraw(other, r.Disturbed.Period)
 		}
 	}
@@ -161,6 +161,9 @@ func (c *Collector) notCharged(r *Run, region Region) []Count {
 		unknown.Until = max(unknown.Until, c.book.ForgottenUntil)
 	}
 	free := []Count{{Region: Region{region.Nodes, r.Undated}}, {Region: Region{region.Nodes, unknown}}}
+	for _, taken := range r.taken() {
+		free = append(free, Count{Lent: true, Region: taken})
+	}
 	for _, other := range neighbours {
 		for _, own := range r.Stays {
 			for _, theirs := range other.Stays {

@@ -7,6 +7,9 @@ type Revival struct {
 	Lost Period // from the last entry that was kept, until the recovery
 	Date int64  // of the recovery
 	Fate Fate
+
+	// Taken is where other runs have paid for its nodes, by the records in files that were kept. Grants may have named it there all the same.
+	Taken regions `cbor:",omitempty"`
 }
 
 // Fate is what is known of whether a revived run outlasted the recovery.
@@ -29,7 +32,7 @@ func (b *Book) Recover(epoch uint64, kept int64) {
 		if r.inDoubt() {
 			lost.From = r.Revival.Lost.From
 		}
-		r.Revival = &Revival{Lost: lost, Date: b.DateOf(b.Now)}
+		r.Revival = &Revival{Lost: lost, Date: b.DateOf(b.Now), Taken: r.taken()}
 	}
 }
 

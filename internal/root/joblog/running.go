@@ -3,6 +3,7 @@ package joblog
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"wattlease/internal/root/billing"
 )
@@ -52,6 +53,26 @@ func (k *Keeper) Inheritances() (all []billing.Inheritance) {
 		all = slices.AppendSeq(slices.Collect(maps.Values(f.running)), maps.Values(f.heard))
 	})
 	return all
+}
+
+// FromEarlierEpochs returns the records, and the copies of running jobs, that were made before the last recovery and reach past a date.
+func (k *Keeper) FromEarlierEpochs(since int64) (all []billing.Record, _ error) {
+	var epoch uint64
+	k.withFollower(func(f *follower) { epoch = epochOf(f.Last) })
+	for _, i := range k.Inheritances() {
+		if i.Epoch != 0 && i.Epoch < epoch {
+			all = append(all, i.Record)
+		}
+	}
+	extent, err := k.Extent()
+	for _, day := range extent.Days {
+		if err == nil && day >= DayOf(time.UnixMilli(since)) {
+			var found []billing.Record
+			found, err = k.Sift(day, func(int64, []byte) bool { return true }, func(r *billing.Record) bool { return epochOf(r.Number) < epoch && r.Ended > since })
+			all = append(all, found...)
+		}
+	}
+	return all, err
 }
 
 // inheritFrom asks another root for its copies, once.

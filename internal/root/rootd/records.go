@@ -113,6 +113,8 @@ func (s *Server) JobIDs(ctx context.Context, prefix string, most int) []string {
 
 // offerInheritances hands on what the roots' files have of running jobs, whenever this root leads and the book takes that.
 func (s *Server) offerInheritances() {
+	const restPerWork = 20 // days of records take seconds to read
+	var nextYield time.Time
 	for {
 		select {
 		case <-s.ctx.Done():
@@ -124,5 +126,21 @@ func (s *Server) offerInheritances() {
 			all := s.jobs.Inheritances()
 			_ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { r.Inherit(all) })
 		}
+		if began := time.Now(); wanted && began.After(nextYield) {
+			s.offerKeptRecords()
+			nextYield = time.Now().Add(restPerWork * time.Since(began))
+		}
+	}
+}
+
+// offerKeptRecords hands on the records that a recovery has lost from the log, a few at a time so that no lease waits.
+func (s *Server) offerKeptRecords() {
+	var since int64
+	if _ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { since = r.State().Bills.LostSince() }); since == 0 {
+		return
+	}
+	kept, _ := s.jobs.FromEarlierEpochs(since) // it is tried again
+	for few := range slices.Chunk(kept, 20) {
+		_ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { r.Yield(few) })
 	}
 }

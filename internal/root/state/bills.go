@@ -216,3 +216,15 @@ func (s *State) placementOf(line ListedJob) billing.Placement {
 	job := Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority}
 	return billing.Placement{Label: job.Label(), Nodes: ranges.Of(numbers...), Hostlist: func() string { return line.Nodes }}
 }
+
+// NumbersOf returns those of a hostlist's registered nodes.
+func (s *State) NumbersOf(list string) ranges.Set {
+	names, _ := expand(list) // a list that cannot be read names no node
+	var numbers []uint32
+	for _, name := range names {
+		if n := s.registered(name); n != nil && n.Number != 0 {
+			numbers = append(numbers, n.Number)
+		}
+	}
+	return ranges.Of(numbers...)
+}

@@ -44,6 +44,10 @@ func TestBillsThatSeedsOnceFoundWrong(t *testing.T) {
 		"a guest comes and goes between a backup and its restore": {
 			`[]`, func(b *billingRun) { b.planRestore(15*second, 13*second, true) },
 		},
+		"the nodes never hear of a guest, and a restore forgets it": {
+			`[{at: 19s, do: cut, target: "n[0001-0008]", for: 7s}]`,
+			func(b *billingRun) { b.planRestore(15*second, 20*second, true) },
+		},
 		"a restore brings back a guest that had ended": {
 			`[{at: 1s, do: drift, target: "n[0001-0008]", rate: -0.05, for: 50s}]`,
 			func(b *billingRun) { b.planRestore(22*second, 6*second, true) },

@@ -143,7 +143,7 @@ func newBilling(t *testing.T, day *scenario.Scenario, seed uint64) *billingRun {
 	for _, r := range b.roots {
 		c := &clerk{root: r}
 		r.equip, b.clerks = func(config *root.Config) { b.open(c, config) }, append(b.clerks, c)
-		b.every(3*time.Second, c.whileRunning(func() { _ = b.gather(c); c.root.root.Inherit(c.Inheritances()) }))
+		b.every(3*time.Second, c.whileRunning(func() { _ = b.gather(c); c.offer() }))
 		b.every(30*time.Second, c.whileRunning(func() { _ = c.Save(true) }))
 	}
 	return b
@@ -156,6 +156,16 @@ func (b *billingRun) every(gap time.Duration, f func()) {
 		b.after(gap, again)
 	}
 	b.after(gap, again)
+}
+
+// offer tells the root what its file knows and the log may not.
+func (c *clerk) offer() {
+	r := c.root.root
+	r.Inherit(c.Inheritances())
+	if since := r.State().Bills.LostSince(); since != 0 && r.Leading() {
+		kept, _ := c.FromEarlierEpochs(since) // it is tried again
+		r.Yield(kept)
+	}
 }
 
 func (c *clerk) whileRunning(f func()) func() {

@@ -1,0 +1,63 @@
+package billing
+
+import (
+	"slices"
+
+	"wattlease/internal/base/ranges"
+)
+
+// A file that outlasts a recovery has records from the lost part of the log. Those stand, so a revived run must not pay for
+// their time. Its nodes' grants do not show all of that: they follow a notice late, and never follow a date that was put right.
+
+// maxTaken bounds Revival.Taken. Past it one region stands for all, which makes more of the run a gap.
+const maxTaken = 64
+
+// LostSince returns the earliest date at which a run may have ended whose record the last recovery has lost, or 0 if there was none.
+func (b *Book) LostSince() int64 {
+	if b.LastLost.Until == 0 {
+		return 0
+	}
+	return max(b.DateOf(b.LastLost.From)-Memory.Milliseconds(), 1)
+}
+
+// Yield has the revived runs give way to a record from before the last recovery, wherever its run outranked them.
+func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
+	b := c.book
+	if kept.Measured == 0 || kept.Ended != 0 && kept.Number <= b.Forgotten { // the log that was kept had that one
+		return
+	}
+	from := b.timeOf(kept.Started)
+	rival, region := &Run{Period: Period{From: from}}, Region{nodes, Period{from, min(from+kept.Lasted, b.LastLost.Until)}}
+	known := b.Find(kept.Key)
+	if known != nil && known.CopiedAt == 0 && known.From <= from {
+		rival, region.From = known, max(from, min(known.Until, b.LastLost.From))
+	}
+	neighbours, _ := c.neighbours(known, region)
+	for _, r := range neighbours {
+		if r.Revival != nil && rival.outranks(kept.Priority, r, r.Priority) && !r.taken().covers(region) {
+			c.yielding = append(c.yielding, Recount{Run: r.Serial, Period: region.Period, Taken: nodes})
+		}
+	}
+}
+
+func (r *Run) taken() regions {
+	if r.Revival == nil {
+		return nil
+	}
+	return r.Revival.Taken
+}
+
+func (v *Revival) take(region Region) {
+	if v.Taken = v.Taken.without(region).with(region); len(v.Taken) <= maxTaken {
+		return
+	}
+	for _, other := range v.Taken {
+		region = Region{region.Nodes.Union(other.Nodes), region.covering(other.Period)}
+	}
+	v.Taken = regions{region}
+}
+
+// owes reports whether the run has yet to be charged for all of a region.
+func (r *Run) owes(region Region) bool {
+	return r.Owed.covers(region) && !slices.ContainsFunc(r.taken(), func(t Region) bool { return !t.common(region).empty() })
+}
