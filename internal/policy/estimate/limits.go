@@ -113,11 +113,15 @@ func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 	h, l, t := &n.history, &n.limits.level, n.timing
 	delays := float32((t.Write + t.Settle + t.Sample + t.Window).Seconds())
 	ceiling := max(l.mean+2*l.unrest, n.limits.lately.highest()-h.last.error) + min(h.last.error/2, precision) - l.doubt/2 + h.last.whole*(looseCeiling+looseCeilingPerSecond*delays)
-	unused := n.limits.spend(now, want > ceiling) && !isSlow(t) && n.job.recent[2][sumPinned] < n.job.recent[2][sumReports]*seldomPinned
+	unused := n.limits.spend(now, want > ceiling) && !isSlow(t) && n.job.isSeldomPinned()
 	if unused || h.rhythm.dip.count == 0 && now.Sub(max(l.since, n.job.stepped, n.job.outgrown)) > longestExcess {
 		return min(want, ceiling)
 	}
 	return want
+}
+
+func (j *job) isSeldomPinned() bool {
+	return j.recent[2][sumPinned] < j.recent[2][sumReports]*seldomPinned
 }
 
 // rest holds a node to what it is sure to use, at the end of each cycle. Where cushions are dear it does so between all probes.
@@ -131,7 +135,7 @@ func (n *Node) rest(now clock.Time, want float32) float32 {
 	switch {
 	case !rests && chance > mostDoubt && h.last.error > step/2 && isSluggish(t): // a level that a poor sensor has put too low would learn nothing more
 		return clamp(want, l.mean+2*chance, l.mean+3*chance)
-	case !rests && !staysLow, n.job.balance.lockstep() && (!rests || h.rhythm.dipping):
+	case !rests && !staysLow, n.job.balance.lockstep() && (!rests || !n.job.isSeldomPinned()):
 		return want
 	case n.seemsIdle():
 		return 0

@@ -14,12 +14,14 @@ import (
 const (
 	// A job's median is found again once it is wrong by medianSlack. Less costs more CPU and writes.
 	medianSlack = 0.003
-	// Waits are compared over periods of waitPeriod and two round trips. Less follows sooner, and takes more chance for a pattern.
+	// Waits are compared over periods of waitPeriod and a round trip. Less follows sooner, and takes more chance for a pattern.
 	waitPeriod = 2500 * time.Millisecond
 	// A node is taken to draw waitDepth under its bound while it waits.
 	waitDepth = 0.25
 	// A period in which the nodes were under their bounds for more than mostWaiting of the time had a dip in it, and shows nothing.
 	mostWaiting = 0.45
+	// Where waits differ by unevenWaits, wants are set at a quantile that is lockstepCaution higher.
+	unevenWaits, lockstepCaution = 0.03, 0.2
 	// A node's extra stays within mostExtra, and loses extraLeak of itself in each period, so that none outlasts its cause.
 	mostExtra, extraLeak = 0.25, 0.01
 )
@@ -51,12 +53,16 @@ func (j *job) findMedian(wants []float32) []float32 {
 // balance is what is known of whether a job's nodes wait for each other.
 type balance struct {
 	hinted  bool       // its user has said so
+	uneven  bool       // some nodes waited far more than others in the last period
 	periods float32    // how many have been acted on; 0 until the same nodes have waited in two in a row
 	began   clock.Time // the present period
 	moved   bool       // the members' extras have yet to be published
 }
 
 func (b *balance) lockstep() bool { return b.hinted || b.periods > 0 }
+
+// caution returns how much likelier a node should be to have too many watts than too few, since one that lacks them holds up all.
+func (b *balance) caution() float32 { return lockstepCaution * is(b.lockstep() || b.uneven) }
 
 // waits is one node's part in that.
 type waits struct {
@@ -71,7 +77,7 @@ func (n *Node) countWaits(now clock.Time) {
 	w.readings += r.count
 	w.waited += r.count * min(max(r.meanBound-r.meanDraw, 0)/waitDepth+is(r.flag && n.timing.Window == 0), 1-r.atBound)
 	w.short += r.count * is(n.Want > n.watts(r.meanBound+fine))
-	if j.key != 0 && now.Sub(j.balance.began) >= waitPeriod+2*roundTrip(n.timing) {
+	if j.key != 0 && now.Sub(j.balance.began) >= waitPeriod+roundTrip(n.timing) {
 		j.balance.began = now
 		j.rebalance(now)
 	}
@@ -94,6 +100,9 @@ func (j *job) rebalance(now clock.Time) {
 		*w = waits{excess: excess, extra: w.extra}
 	}
 	b := &j.balance
+	if telling {
+		b.uneven = present > unevenWaits*unevenWaits*j.nodes
+	}
 	alike := both > (0.4+1.3/sqrt(j.nodes))*sqrt(present*last) && present > rounding*rounding*j.nodes
 	if !telling || !alike && !b.lockstep() {
 		return
