@@ -22,6 +22,7 @@ type limit struct {
 
 	// From the newest offer that had it.
 	promised power.Watts // what the offer will rise to
+	level    water.Level // the root's, if it divides the limit
 
 	counted  power.Watts // what the root counts as held, as far as this manager knows
 	reported wire.Use    // in the last summary that had it
@@ -55,7 +56,7 @@ func (e *enclave) followOffer(o wire.PartOffer) {
 	l.promised, l.counted = max(o.Share, o.Headroom), o.Held
 	l.pool.SetRoot(o.Shared, o.Level)
 	if o.Shared {
-		l.scarce = o.Scarce
+		l.scarce, l.level = o.Scarce, o.Level
 	}
 }
 

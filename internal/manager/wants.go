@@ -59,6 +59,6 @@ func (n *member) jobTag() uint32 { return wire.JobTag(n.Job) }
 // need returns the node's part in the sharing.
 func (n *member) need(most power.Watts) allocate.Need {
 	return allocate.Need{
-		Priority: n.Priority, Span: max(n.Range.Span(), 1), Extra: n.estimate.Extra, Want: n.want() - n.Floor, Peak: n.estimate.Peak - n.Floor, Most: most,
+		Priority: n.Priority, Span: max(n.Range.Span(), 1), Extra: n.estimate.Extra, Want: n.want() - n.Floor, Peak: n.estimate.Peak - n.Floor, Most: n.usableAtPace(most),
 	}
 }

@@ -158,7 +158,7 @@ func (e *enclave) sendOffer(now clock.Time, why offers.Reason) {
 	l, t := e.leader, &e.tenure
 	t.offer = e.lease.Send(now, t.addr, why, wire.Offer{
 		Inspect: e.inspect(now), Proving: t.evidence.waits(), Tight: l.cap.tight, FloorsCounted: e.countedNow().Roster,
-		Ramp: l.rampPerNode(), Band: l.ramp.band.perNode, Ramping: l.ramp.binds, Allowance: l.allowanceToKeep(),
+		Ramp: l.rampPerNode(), Band: l.ramp.band.perNode, Ramping: l.ramp.binds, Allowance: l.allowanceToKeep(), Paces: l.pacesFor(now, e),
 	})
 	t.offered = cmp.Or(t.offered, now)
 	if t.since == 0 && t.offer.Confirmed.Number != 0 {

@@ -38,6 +38,7 @@ type leader struct {
 	byManager []*enclave // the same; empty if they must be sorted anew
 	byName    map[string]*enclave
 	rosters   rosters
+	paces     paces
 	barrier   uint64 // the newest confirmed
 
 	placer  placement.Placer

@@ -6,6 +6,7 @@ import "fmt"
 // Min is served before any priority, as far as the job wants it. It is no floor, and gives way to any limit.
 type JobRange struct {
 	Min, Max Watts `cbor:",omitempty"`
+	Lockstep bool  `cbor:",omitempty"` // its nodes wait for each other, so none can use more than keeps pace with the slowest
 }
 
 // Above returns both ends as watts above a node's floor. most is what the node's hardware allows above that floor.
@@ -20,6 +21,10 @@ func (r JobRange) String() string {
 	switch {
 	case r == JobRange{}:
 		return "none"
+	case r == JobRange{Lockstep: true}:
+		return "nodes in lockstep"
+	case r.Lockstep:
+		return JobRange{Min: r.Min, Max: r.Max}.String() + ", in lockstep"
 	case r.Max == 0:
 		return fmt.Sprintf("at least %v a node", r.Min)
 	case r.Min == 0:

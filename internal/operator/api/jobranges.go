@@ -9,16 +9,17 @@ import (
 
 // JobRange is what a job asks for each of its nodes.
 type JobRange struct {
-	MinW int64 `json:"min_w,omitempty" minimum:"0" maximum:"1000000000" doc:"For each node. It is served before any priority, as far as the job wants it, and gives way to any limit"`
-	MaxW int64 `json:"max_w,omitempty" minimum:"0" maximum:"1000000000" doc:"For each node"`
+	MinW     int64 `json:"min_w,omitempty" minimum:"0" maximum:"1000000000" doc:"For each node. It is served before any priority, as far as the job wants it, and gives way to any limit"`
+	MaxW     int64 `json:"max_w,omitempty" minimum:"0" maximum:"1000000000" doc:"For each node"`
+	Lockstep bool  `json:"lockstep,omitempty" doc:"Its nodes wait for each other, so none gets more than it can use at the slowest one's pace"`
 }
 
 // RangeOf describes a range.
-func RangeOf(r power.JobRange) JobRange { return JobRange{int64(r.Min), int64(r.Max)} }
+func RangeOf(r power.JobRange) JobRange { return JobRange{int64(r.Min), int64(r.Max), r.Lockstep} }
 
 // Range undoes RangeOf.
 func (r JobRange) Range() power.JobRange {
-	return power.JobRange{Min: power.Watts(r.MinW), Max: power.Watts(r.MaxW)}
+	return power.JobRange{Min: power.Watts(r.MinW), Max: power.Watts(r.MaxW), Lockstep: r.Lockstep}
 }
 
 // SetJobRange gives a running job a range, which lasts until the job ends. What it leaves out stays as it is.

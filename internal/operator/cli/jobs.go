@@ -37,6 +37,7 @@ type jobStartCmd struct {
 	Name     string      `blank:"" help:"Shown beside the id."`
 	Min      power.Watts `placeholder:"POWER" help:"What each node gets before any priority, as far as it wants that."`
 	Max      power.Watts `placeholder:"POWER" help:"The most that each node gets."`
+	Lockstep bool        `help:"Its nodes wait for each other. If a circuit holds some back, the rest get no more than they can use."`
 
 	User      string `blank:"" help:"Whose it is."`
 	Account   string `blank:"" help:"What its energy is charged to."`
@@ -50,7 +51,7 @@ const byHand = "announced by hand"
 func (cmd *jobStartCmd) Run(ctx context.Context) error {
 	cmd.Reason = cmp.Or(cmd.Reason, byHand)
 	job := api.JobNotice{ID: cmd.ID, Name: cmd.Name, Nodes: cmd.Nodes, Priority: cmd.Priority}
-	job.JobRange = api.RangeOf(power.JobRange{Min: cmd.Min, Max: cmd.Max})
+	job.JobRange = api.RangeOf(power.JobRange{Min: cmd.Min, Max: cmd.Max, Lockstep: cmd.Lockstep})
 	job.JobOwner = api.JobOwner{User: cmd.User, Account: cmd.Account, QOS: cmd.QOS, Partition: cmd.Partition}
 	return apply(ctx, &cmd.changing, (*client.Client).StartJob, api.StartJob{Change: cmd.change(), JobNotice: job})
 }

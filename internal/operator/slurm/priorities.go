@@ -32,7 +32,7 @@ type class struct {
 	power.JobRange
 }
 
-// parseClass reads `high`, or `{priority: high, min: 2.8kW, max: 3kW}`.
+// parseClass reads `high`, or `{priority: high, min: 2.8kW, max: 3kW, lockstep: true}`.
 func parseClass(value any) (c class, err error) {
 	fields, isMap := value.(map[string]any)
 	if !isMap {
@@ -40,10 +40,16 @@ func parseClass(value any) (c class, err error) {
 	}
 	targets := map[string]encoding.TextUnmarshaler{"priority": &c.priority, "min": &c.Min, "max": &c.Max}
 	for key, field := range fields {
-		if targets[key] == nil {
-			return c, fmt.Errorf("%.40q is not priority, min or max", key)
+		switch said, isBool := field.(bool); {
+		case key == "lockstep" && isBool:
+			c.Lockstep = said
+		case key == "lockstep":
+			return c, errors.New("lockstep must be true or false")
+		case targets[key] == nil:
+			return c, fmt.Errorf("%.40q is not priority, min, max or lockstep", key)
+		default:
+			err = cmp.Or(err, targets[key].UnmarshalText(fmt.Append(nil, field)))
 		}
-		err = cmp.Or(err, targets[key].UnmarshalText(fmt.Append(nil, field)))
 	}
 	return c, cmp.Or(err, c.Check())
 }

@@ -115,7 +115,7 @@ func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
 }
 
 func TestSmallNodesGetFineSteps(t *testing.T) {
-	p := alike(100, needOf(power.Normal, span / 10, span / 10, 0, span / 10), 0)
+	p := alike(100, needOf(power.Normal, span/10, span/10, 0, span/10), 0)
 	shares := pour(p, fillTo(p, 100*100))
 	if low, high := slices.Min(shares), slices.Max(shares); low < 97 || high > 103 {
 		t.Fatalf("shares from %d W to %d W, want about 100 W", low, high)

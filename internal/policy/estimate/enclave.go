@@ -47,7 +47,7 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 			known[m.Job] = j
 		}
 		if len(j.members) == 0 {
-			e.jobs, j.due, j.balance.hinted = append(e.jobs, j), now, m.Lockstep
+			e.jobs, j.due, j.balance.hinted = append(e.jobs, j), now, m.JobRange.Lockstep
 		}
 		j.join(n)
 		n.place, n.span, n.timing = place, m.Range, m.Timing
@@ -74,8 +74,9 @@ func (e *Enclave) Update(now clock.Time, changed func(place int)) clock.Time {
 	}
 	for _, n := range e.heard {
 		j := n.job
+		rising := j.stir > 0
 		if j.due = min(j.due, n.due); n.stirs(now) {
-			j.renewAll(now)
+			j.renewAll(now, rising)
 		} else if j.medianMoved() {
 			j.due = now
 		} else if n.publish(now) {
@@ -126,11 +127,11 @@ func (e *Enclave) renew(now clock.Time, j *job, turned bool, changed func(place 
 	}
 }
 
-// renewAll has this Update forecast for all the job's nodes.
-func (j *job) renewAll(now clock.Time) {
+// renewAll has this Update forecast for all the job's nodes. A rise means nothing to those that are held under their wants already.
+func (j *job) renewAll(now clock.Time, rising bool) {
 	j.due = now
 	for _, n := range j.members {
-		if n.forecast != now {
+		if held := n.history.last.bound < n.want.level-dipDepth; n.forecast != now && (!rising || !held) {
 			n.due = now
 		}
 	}

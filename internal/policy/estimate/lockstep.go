@@ -22,6 +22,8 @@ const (
 	mostWaiting = 0.45
 	// Where waits differ by unevenWaits, wants are set at a quantile that is lockstepCaution higher.
 	unevenWaits, lockstepCaution = 0.03, 0.2
+	// That takes a job whose median has moved by less than mostStrayed in the period.
+	mostStrayed = 0.3
 	// A node's extra stays within mostExtra, and loses extraLeak of itself in each period, so that none outlasts its cause.
 	mostExtra, extraLeak = 0.25, 0.01
 )
@@ -43,7 +45,8 @@ func (j *job) findMedian(wants []float32) []float32 {
 		wants = append(wants, n.want.sum())
 	}
 	slices.Sort(wants)
-	j.median = wants[(len(wants)-1)/2]
+	median := wants[(len(wants)-1)/2]
+	j.median, j.balance.strayed = median, j.balance.strayed+abs(median-j.median)
 	for _, n := range j.members {
 		j.noteSide(n)
 	}
@@ -56,6 +59,8 @@ type balance struct {
 	uneven  bool       // some nodes waited far more than others in the last period
 	periods float32    // how many have been acted on; 0 until the same nodes have waited in two in a row
 	began   clock.Time // the present period
+	bound   float32    // about the mean of its nodes' latest, without their extras
+	strayed float32    // how far its median has moved in this period, in all
 	moved   bool       // the members' extras have yet to be published
 }
 
@@ -74,8 +79,11 @@ type waits struct {
 // countWaits takes in the node's newest readings.
 func (n *Node) countWaits(now clock.Time) {
 	r, w, j := &n.history.last, &n.waits, n.job
+	// A node with more watts than the others may read under its bound for that alone.
+	j.balance.bound += (r.meanBound/(1+w.extra) - j.balance.bound) * min(2/j.nodes, 1)
+	gap := max(min(r.meanBound, j.balance.bound*(1+w.extra))-r.meanDraw, 0)
 	w.readings += r.count
-	w.waited += r.count * min(max(r.meanBound-r.meanDraw, 0)/waitDepth+is(r.flag && n.timing.Window == 0), 1-r.atBound)
+	w.waited += r.count * min(gap/waitDepth+is(n.timing.Window == 0 && gap > step), 1-r.atBound)
 	w.short += r.count * is(n.Want > n.watts(r.meanBound+fine))
 	if j.key != 0 && now.Sub(j.balance.began) >= waitPeriod+roundTrip(n.timing) {
 		j.balance.began = now
@@ -100,9 +108,10 @@ func (j *job) rebalance(now clock.Time) {
 		*w = waits{excess: excess, extra: w.extra}
 	}
 	b := &j.balance
-	if telling {
-		b.uneven = present > unevenWaits*unevenWaits*j.nodes
+	if telling { // sensors that are read at different instants disagree about a demand that keeps moving, too
+		b.uneven = present > unevenWaits*unevenWaits*j.nodes && b.strayed < mostStrayed
 	}
+	b.strayed = 0
 	alike := both > (0.4+1.3/sqrt(j.nodes))*sqrt(present*last) && present > rounding*rounding*j.nodes
 	if !telling || !alike && !b.lockstep() {
 		return

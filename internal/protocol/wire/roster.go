@@ -48,7 +48,6 @@ type Member struct {
 	FloorPending bool   // the root waits for the node to acknowledge FloorVersion
 	Job          uint64 // the same for the nodes of one announced job; 0 for none
 	Priority     power.Priority
-	Lockstep     bool // its job's user has said that the nodes wait for each other
 	Parts        Parts
 	Serial       uint64 // of its valid key
 	Number       uint32 // names it in a Question
@@ -77,7 +76,7 @@ func (m *Member) fields(c *codec) {
 	number(c, &m.FloorVersion)
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
 	held := m.Hold != 0
-	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.Lockstep)
+	c.flags(&m.FloorPending, &differs, &held, &m.Keep)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)
@@ -106,6 +105,7 @@ func (m *Member) fields(c *codec) {
 func (c *codec) jobRange(r *power.JobRange) {
 	c.watts(&r.Min)
 	c.watts(&r.Max)
+	c.flags(&r.Lockstep)
 }
 
 // Jobs is a page of the jobs of an enclave's members, in roster order. It stands for the

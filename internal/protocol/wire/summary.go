@@ -58,6 +58,8 @@ type Summary struct {
 
 	Drawn  power.Watts // under a ramp: what its nodes draw above their floors
 	Dipped uint32      // under a ramp: the nodes that have yet to regain a dip at the ramp's rate
+
+	Paces Paces // to which the enclave's circuits hold jobs
 }
 
 // Route implements Message.
@@ -90,6 +92,7 @@ func (m *Summary) fields(c *codec) {
 	m.Allowance.fields(c)
 	c.watts(&m.Drawn)
 	number(c, &m.Dipped)
+	m.Paces.fields(c)
 }
 
 // Unheard has the parts of a Summary's sums that no leader is known to have followed.

@@ -15,7 +15,7 @@ type RangeChange struct {
 
 // Of returns a range as the change would leave it.
 func (c RangeChange) Of(old power.JobRange) power.JobRange {
-	return power.JobRange{Min: *cmp.Or(c.Min, &old.Min), Max: *cmp.Or(c.Max, &old.Max)}
+	return power.JobRange{Min: *cmp.Or(c.Min, &old.Min), Max: *cmp.Or(c.Max, &old.Max), Lockstep: old.Lockstep}
 }
 
 // AddRange gives one of a notice's jobs its range, which may be none.

@@ -175,7 +175,7 @@ func (p *parser) job(node *yaml.Node) {
 		m.require(m.has("sync") || !m.has(key), key, "means nothing without sync: add sync, or take it out")
 	}
 	m.require(job.Range.Check() == nil, "min", "%v", job.Range.Check())
-	m.require(!job.Unannounced || job.Range == power.JobRange{}, "announce", "must be true for a job that has a min or a max")
+	m.require(!job.Unannounced || job.Range == power.JobRange{}, "announce", "must be true for a job that has min, max or lockstep")
 	p.s.Jobs = append(p.s.Jobs, job)
 }
 

@@ -96,6 +96,7 @@ func (j *Job) fields() []field {
 		{"priority", &j.Priority, optional},
 		{"min", &j.Range.Min, optional},
 		{"max", &j.Range.Max, optional},
+		{"lockstep", &j.Range.Lockstep, optional},
 		{"announce", (*negated)(&j.Unannounced), optional},
 		{"power", &j.Power, required},
 		{"period", &j.Period, optional},

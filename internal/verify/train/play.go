@@ -113,7 +113,7 @@ func (p *play) announce() {
 	at := p.now.Sub(zero)
 	p.notice = p.Duration
 	for i := range p.nodes {
-		p.nodes[i].Job, p.nodes[i].Lockstep = 0, false
+		p.nodes[i].Job, p.nodes[i].JobRange.Lockstep = 0, false
 	}
 	for j := range p.Jobs {
 		switch job := &p.Jobs[j]; {
@@ -123,7 +123,7 @@ func (p *play) announce() {
 		default:
 			p.notice = min(p.notice, job.End)
 			for _, number := range job.Nodes {
-				p.nodes[number-1].Job, p.nodes[number-1].Lockstep = uint64(j+1), p.hinted && job.Synchronous()
+				p.nodes[number-1].Job, p.nodes[number-1].JobRange.Lockstep = uint64(j+1), p.hinted && job.Synchronous()
 			}
 		}
 	}

@@ -1,0 +1,63 @@
+package manager
+
+import (
+	"math"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/water"
+	"wattlease/internal/protocol/wire"
+)
+
+// A job in lockstep runs at the pace of its most throttled nodes. If a circuit holds those back, more watts would only make its other
+// nodes wait longer. So each manager tells the root of such paces, and the root tells every manager that has nodes of those jobs.
+
+// paceLead is how far above the pace the other nodes may rise, in parts of wire.FullDepth. It keeps the circuit the one that binds.
+const paceLead = 4
+
+// findPaces returns the paces to which the enclave's circuits hold jobs in lockstep.
+func (e *enclave) findPaces() (paces wire.Paces) {
+	for _, l := range e.limits[1:] {
+		level := l.level // a shared circuit's part is often short for a moment, until the root has heard what it wants
+		if !l.pool.Shared() {
+			level = l.pool.Binds()
+		}
+		if level >= water.TierPeak || !l.Offered() {
+			continue
+		}
+		for _, n := range l.members {
+			if !n.JobRange.Lockstep {
+				continue
+			}
+			least, _ := n.JobRange.Above(n.Floor, n.lease.Most())
+			span := float64(max(n.Range.Span(), 1))
+			depth := max(float64(level)-float64(water.TierOf(n.Priority)), float64(least)/span)
+			if depth*span < float64(n.want()-n.Floor) {
+				paces.Add(wire.Pace{Job: n.jobTag(), Depth: uint8(math.Ceil(min(depth, 1) * wire.FullDepth))})
+			}
+		}
+	}
+	return paces
+}
+
+// followPaces takes in the paces that the root knows of.
+func (e *enclave) followPaces(paces wire.Paces) {
+	if paces == e.paces {
+		return
+	}
+	e.paces = paces
+	for _, n := range e.members {
+		if n.JobRange.Lockstep {
+			n.list()
+		}
+	}
+}
+
+// usableAtPace returns how much of some headroom the node can use at its job's pace.
+func (n *member) usableAtPace(headroom power.Watts) power.Watts {
+	depth := n.enclave.paces.Of(n.jobTag())
+	if depth >= wire.FullDepth {
+		return headroom
+	}
+	part := (float32(depth) + paceLead) / wire.FullDepth * (1 + n.estimate.Extra)
+	return min(headroom, max(power.Watts(part*float32(n.Range.Span())), n.JobRange.Min-n.Floor))
+}

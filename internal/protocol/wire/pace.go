@@ -1,0 +1,43 @@
+package wire
+
+// Paces are the jobs in lockstep that a circuit holds back, the slowest first. The rest are zero.
+type Paces [3]Pace
+
+// Pace says how far up their ranges a job's most throttled nodes get.
+type Pace struct {
+	Job   uint32 // its JobTag
+	Depth uint8  // in parts of FullDepth
+}
+
+// FullDepth is a node's whole range.
+const FullDepth = 250
+
+// Add keeps the lower of a job's paces. If there is no room, the quickest job is left out.
+func (all *Paces) Add(p Pace) {
+	job := p.Job
+	for i, other := range all {
+		if other.Job == 0 || p.Depth < other.Depth || p.Job != job {
+			all[i], p = p, other
+		}
+		if other.Job == 0 || other.Job == job {
+			return
+		}
+	}
+}
+
+// Of returns a job's depth, or FullDepth if nothing holds it back.
+func (all *Paces) Of(job uint32) uint8 {
+	for _, p := range all {
+		if p.Job == job && job != 0 {
+			return p.Depth
+		}
+	}
+	return FullDepth
+}
+
+func (all *Paces) fields(c *codec) {
+	for i := range all {
+		number(c, &all[i].Job)
+		number(c, &all[i].Depth)
+	}
+}

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+// lastSettings plays a scenario that must keep every promise, and returns each node's last setting and the work lost.
+func lastSettings(t *testing.T, text string) (settings []int32, workLost float64) {
+	t.Helper()
+	day := parse(t, text)
+	report, _ := play(t, day)
+	record, _, err := Play(day, 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, rows := range record.Settings.Rows {
+		settings = append(settings, rows[len(rows)-1].Cap)
+	}
+	return settings, report.Scores.WorkLostPct
+}
+
+// The rack holds 16 of the job's nodes at 1.6 kW. It lies in one enclave, or in two.
+const jobAcrossARack = `
+duration: 9s
+machine: {nodes: 128, cap: 300kW, enclave_size: 64, roots: 3, managers: 2, device: inband, circuits: [{name: rack, nodes: "%s", limit: 25.6kW}]}
+jobs:
+  - {id: wide, nodes: "n[0001-0096]", power: 3kW, lockstep: %v}
+  - {id: other, nodes: "n[0097-0128]", power: 3.1kW}
+events: [%s]
+`
+
+func TestAJobInLockstepGetsNoMoreThanItsSlowestRackLetsItUse(t *testing.T) {
+	for name, c := range map[string]struct {
+		hint        bool
+		events      string
+		least, most int32
+	}{
+		"with the hint":           {true, "", 1600, 1700},
+		"without it":              {false, "", 2350, 2550},
+		"once the rack has watts": {true, "{at: 5s, do: set_limit, circuit: rack, limit: 50kW}", 2250, 2450},
+	} {
+		for _, rack := range []string{"n[0033-0048]", "n[0057-0072]"} {
+			t.Run(name+" "+rack, func(t *testing.T) {
+				t.Parallel()
+				settings, _ := lastSettings(t, fmt.Sprintf(jobAcrossARack, rack, c.hint, c.events))
+				for _, node := range []int{1, 96} {
+					if got := settings[node-1]; got < c.least || got > c.most {
+						t.Errorf("n%04d is set to %d W", node, got)
+					}
+				}
+			})
+		}
+	}
+}
+
+const unevenJob = `
+duration: 40s
+machine: {nodes: 64, cap: 150kW, roots: 3, managers: 1, device: inband}
+jobs: [{id: a, nodes: "n[0001-0064]", power: 2.8kW, spread: 0.08, noise: 0.005%s}]
+`
+
+// With equal shares this job would lose 12% of its work.
+func TestTheNodesThatAJobWaitsForGetMoreWatts(t *testing.T) {
+	t.Parallel()
+	if _, lost := lastSettings(t, fmt.Sprintf(unevenJob, ", sync: 300ms, wait: 1.5kW")); lost > 7 {
+		t.Errorf("it loses %.1f%% of its work", lost)
+	}
+}
+
+func TestUnrelatedNodesOfAJobKeepEqualShares(t *testing.T) {
+	t.Parallel()
+	settings, _ := lastSettings(t, fmt.Sprintf(unevenJob, ""))
+	for i, setting := range settings {
+		if max(setting-settings[0], settings[0]-setting) > 3 {
+			t.Fatalf("n0001 is set to %d W, and n%04d to %d W", settings[0], i+1, setting)
+		}
+	}
+}
