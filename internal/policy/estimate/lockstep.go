@@ -23,7 +23,9 @@ const (
 	// Where waits differ by unevenWaits, wants are set at a quantile that is lockstepCaution higher.
 	unevenWaits, lockstepCaution = 0.03, 0.2
 	// That takes a job whose median has moved by less than mostStrayed in the period.
-	mostStrayed = 0.3
+	mostStrayed = 0.15
+	// A node's extra first moves by firstGain of what would end its wait, and in the end by leastGain.
+	firstGain, leastGain = 0.7, 0.25
 	// A node's extra stays within mostExtra, and loses extraLeak of itself in each period, so that none outlasts its cause.
 	mostExtra, extraLeak = 0.25, 0.01
 )
@@ -118,7 +120,7 @@ func (j *job) rebalance(now clock.Time) {
 	}
 	// Later steps are smaller, since more of what is left is chance.
 	b.periods++
-	gain := max(0.8/sqrt(b.periods), 0.3)
+	gain := max(firstGain/sqrt(b.periods), leastGain)
 	for _, n := range j.members {
 		n.waits.extra = clamp(n.waits.extra*(1-extraLeak)-gain*clamp(n.waits.excess, -dipDepth, dipDepth), -mostExtra, mostExtra)
 	}

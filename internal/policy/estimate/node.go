@@ -159,7 +159,7 @@ func (n *Node) publish(now clock.Time) bool {
 	if !n.sensed || n.forecast == 0 {
 		return false
 	}
-	want := n.watts(n.limit(now, max(n.want.sum(), n.job.median)))
+	want := n.watts(n.limit(now, max(n.want.sum(), n.job.median*(1+n.waits.extra))))
 	peak := n.watts(max(n.peak, n.want.sum()))
 	changed := want != n.Want || peak != n.Peak || n.waits.extra != n.Extra
 	n.Want, n.Peak, n.Extra = want, peak, n.waits.extra

@@ -1,7 +1,7 @@
 package wire
 
 // Paces are the jobs in lockstep that a circuit holds back, the slowest first. The rest are zero.
-type Paces [3]Pace
+type Paces [2]Pace
 
 // Pace says how far up their ranges a job's most throttled nodes get.
 type Pace struct {
@@ -36,8 +36,9 @@ func (all *Paces) Of(job uint32) uint8 {
 }
 
 func (all *Paces) fields(c *codec) {
-	for i := range all {
-		number(c, &all[i].Job)
-		number(c, &all[i].Depth)
+	for i, p := range all {
+		packed := uint64(p.Job)<<8 | uint64(p.Depth) // so that an empty one takes a byte
+		number(c, &packed)
+		all[i] = Pace{uint32(packed >> 8), uint8(packed)}
 	}
 }
