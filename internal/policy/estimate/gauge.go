@@ -13,6 +13,7 @@ import (
 type Sample struct {
 	At        clock.Time
 	Draw      power.Watts
+	Counted   power.Watts // the mean since the sample before, by an energy counter; 0 if there is none
 	Throttled bool        // as the sensor says, if it has a flag
 	Bound     power.Watts // the mean over its window
 	Unsteady  power.Watts // as in wire.Sensed
@@ -27,8 +28,9 @@ type Gauge struct {
 	// gain is the least that the sensor can read for each watt. A node draws no more than it is let, so
 	// each reading over its bound, less the error, is such a gain. The highest comes close once it is throttled.
 	gain      float64
-	forgotten float64    // the part of it that each reading forgets
-	overshot  clock.Time // when a reading was last above what any gain explains
+	forgotten float64     // the part of it that each reading forgets
+	overshot  clock.Time  // when a reading was last above what any gain explains
+	instant   power.Watts // the last reading, as the sensor gave it
 	newest    Sample
 	inRow     int         // the latest readings that were at their bounds
 	since     wire.Sensed // the readings since the last report, with sums in place of means
@@ -48,6 +50,7 @@ func NewGauge(sheet datasheet.Sheet) Gauge {
 // Observe takes in a sample. short says that the node has less than its manager thinks it wants.
 func (g *Gauge) Observe(s Sample, short bool) {
 	g.calibrate(s)
+	g.lookBetween(&s)
 	s.Draw = min(power.Watts(math.Round(float64(s.Draw)/g.gain)), 2*g.sheet.Max) // whatever a broken sensor says
 	g.newest, g.since.Count, g.since.Pinned = s, g.since.Count+1, g.since.Pinned+uint32(is(g.atBound(s)))
 	g.since.MeanDraw, g.since.MeanBound = g.since.MeanDraw+s.Draw, g.since.MeanBound+s.Bound
@@ -64,6 +67,16 @@ func (g *Gauge) Observe(s Sample, short bool) {
 	default:
 		g.alike++
 		g.told += (draw - g.told) / g.alike
+	}
+}
+
+// lookBetween puts a guess at the peak in the place of a reading, if the node has drawn far more between two readings than at either.
+// A swing that is in step with a sensor of instants may show nothing but its dips.
+func (g *Gauge) lookBetween(s *Sample) {
+	missed := s.Counted - max(s.Draw, g.instant)
+	if g.instant = s.Draw; float64(missed) > step*float64(g.sheet.Span())+2*g.sheet.Error*float64(s.Draw) {
+		peak := s.Draw + power.Watts(float64(s.Counted-s.Draw)/leastDuty)
+		s.Draw, s.Throttled = min(peak, s.Bound), peak > s.Bound
 	}
 }
 

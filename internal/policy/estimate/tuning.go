@@ -38,6 +38,8 @@ const (
 	idleLookouts = 12
 	// Cushions and climbs are rarer where a node's even part of the headroom is under cushionsAfforded of them.
 	cushionsAfforded = 2.5
+	// Peaks between readings are taken to last leastDuty of the time, so those that last less stay cut off.
+	leastDuty = 0.55
 	// leastCushion keeps a node whose demand is known exactly from being throttled by a watt.
 	leastCushion = 0.001
 	// A node that has all that it wants, and is pinned, climbs within longestBlind. It is then set above its bound by climbGrowth times as much as it has climbed.

@@ -25,7 +25,7 @@ const (
 	maxWatts = 1 << 40
 
 	// pageBytes is what a list's items may take beside the rest of the longest message.
-	pageBytes = MaxMessage - 305
+	pageBytes = MaxMessage - 317
 )
 
 // The reasons for which a Decoder refuses bytes.

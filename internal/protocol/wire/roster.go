@@ -76,7 +76,7 @@ func (m *Member) fields(c *codec) {
 	number(c, &m.FloorVersion)
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
 	held := m.Hold != 0
-	c.flags(&m.FloorPending, &differs, &held, &m.Keep)
+	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)
@@ -105,7 +105,6 @@ func (m *Member) fields(c *codec) {
 func (c *codec) jobRange(r *power.JobRange) {
 	c.watts(&r.Min)
 	c.watts(&r.Max)
-	c.flags(&r.Lockstep)
 }
 
 // Jobs is a page of the jobs of an enclave's members, in roster order. It stands for the
@@ -140,6 +139,7 @@ func (r *JobRun) fields(c *codec) {
 	number(c, &r.Job)
 	number(c, &r.Priority)
 	c.jobRange(&r.Range)
+	c.flags(&r.Range.Lockstep)
 }
 
 // Parts are those that a node lies in, the outermost first. The rest are 0.

@@ -68,7 +68,8 @@ func (m *Summary) Route() Route { return m.up(KindSummary) }
 func (m *Summary) fields(c *codec) {
 	m.Tenure.fields(c)
 	m.Renewal.fields(c)
-	c.flags(&m.Urgent, &m.Lossy, &m.Deaf)
+	paced := m.Paces != Paces{} // few summaries have any
+	c.flags(&m.Urgent, &m.Lossy, &m.Deaf, &paced)
 	c.fence(&m.Leader)
 	number(c, &m.Seen)
 	number(c, &m.Roster)
@@ -92,7 +93,11 @@ func (m *Summary) fields(c *codec) {
 	m.Allowance.fields(c)
 	c.watts(&m.Drawn)
 	number(c, &m.Dipped)
-	m.Paces.fields(c)
+	if paced {
+		m.Paces.fields(c)
+	} else if c.decoding {
+		m.Paces = Paces{}
+	}
 }
 
 // Unheard has the parts of a Summary's sums that no leader is known to have followed.
