@@ -31,6 +31,7 @@ const (
 // These trade watts left unused against how soon a rise is seen.
 const (
 	// A node that has long been pinned is set at a quantile up to hope above the median.
+	// It is half of that on a slow device, where too high a guess stays for seconds.
 	hope = 0.2
 	// One node in lookoutEvery of a job watches for all. The others count only othersRisk of their risk.
 	lookoutEvery, othersRisk = 4, 0.3
