@@ -10,7 +10,7 @@ import (
 // cycle times rests and probes by one clock, the root leader's. Cushions that came and went at times of their own would keep
 // some watts unused at every moment. So at the end of each cycle all steady nodes rest, which is to go without, and then they probe.
 type cycle struct {
-	ahead        time.Duration // as in Supply
+	ahead, pace  time.Duration // as in Supply
 	longestWrite time.Duration // in the enclave
 	nextTurn     clock.Time    // when a rest next begins or ends
 }
@@ -26,7 +26,7 @@ func (c *cycle) restBegins(t datasheet.Timing) time.Duration {
 	if isSlow(t) {
 		return cyclePeriod
 	}
-	return cyclePeriod - (t.Write+t.Settle+c.longestWrite)*9/8 - restSpare
+	return cyclePeriod - (t.Write+t.Settle+c.longestWrite)*9/8 - restSpare - c.pace
 }
 
 // turnAfter returns when a device's rest next begins or ends.

@@ -19,6 +19,7 @@ type Enclave struct {
 	Forecasts int // how many have been made
 
 	jobs   []*job     // in the order of their first nodes
+	size   int        // its nodes
 	heard  []*Node    // those whose new readings await a forecast
 	due    clock.Time // the earliest of the jobs' and the cycle's
 	cycle  cycle
@@ -62,6 +63,7 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 		e.cycle.longestWrite = max(e.cycle.longestWrite, m.Timing.Write)
 		place++
 	}
+	e.size = place
 	for _, n := range moved {
 		n.beginJob(now)
 	}

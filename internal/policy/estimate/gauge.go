@@ -93,11 +93,6 @@ func (g *Gauge) calibrate(s Sample) {
 	g.gain = max(g.gain-g.forgotten*g.sheet.Bias, 1-g.sheet.Bias, shown)
 }
 
-// atBound allows for the agent not knowing just when in the window a write landed.
-func (g *Gauge) atBound(s Sample) bool {
-	return g.sheet.Flag && s.Throttled || !g.sheet.Flag && float64(s.Draw)+1 >= float64(s.Bound-s.Unsteady/12)*(1-g.sheet.Error)
-}
-
 // Pinned reports whether the node draws all that it may. Without a flag that takes two readings, since one may be chance.
 func (g *Gauge) Pinned() bool { return g.inRow > 1 || g.inRow == 1 && g.sheet.Flag }
 
@@ -122,4 +117,14 @@ func (g *Gauge) Tell(now clock.Time) wire.Sensed {
 	}
 	g.toldOf, g.news, g.since = s, false, wire.Sensed{}
 	return sensed
+}
+
+// atBound allows for the agent not knowing just when in the window a write landed. A flag
+// alone is believed only under a steady bound, since the lowest in the window may have raised it.
+func (g *Gauge) atBound(s Sample) bool {
+	near := float64(s.Draw)+1 >= float64(s.Bound-s.Unsteady/12)*(1-g.sheet.Error)
+	if g.sheet.Flag {
+		return s.Throttled && (near || s.Unsteady == 0)
+	}
+	return near
 }

@@ -22,6 +22,7 @@ type job struct {
 	stir   float32 // how far its nodes' forecasts have moved, in all, since they were all renewed
 	woken  clock.Time
 
+	alarmed           clock.Time // until then, a job may have started unannounced
 	stepped, outgrown clock.Time // when a member's level last changed by a step, and was last outgrown. They stay 0 for the nodes with no job
 
 	median       float32 // of its members' own wants

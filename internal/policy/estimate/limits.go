@@ -38,6 +38,8 @@ func (n *Node) followLevel() {
 	l, j := &n.limits.level, n.job
 	if l.add(&n.history.last, &n.history.before, n.timing); j.key != 0 {
 		j.stepped, j.outgrown = max(j.stepped, l.since), max(j.outgrown, l.outgrown)
+	} else if l.outgrown == n.history.last.at && l.mean < n.history.idle+step && l.outgrown > j.alarmed {
+		j.alarmed, j.balance.moved, j.due, j.enclave.due = l.outgrown.Add(3*roundTrip(n.timing)), true, 0, 0
 	}
 }
 
@@ -71,13 +73,14 @@ func (n *Node) limit(now clock.Time, want float32) float32 {
 	if p.searched = 0; n.hidesPeaks() {
 		return want
 	}
-	return max(n.rest(now, n.underCeiling(now, want)), n.probe(now))
+	return max(n.rest(now, n.underCeiling(now, want)), n.probe(now), n.watch(now))
 }
 
 // search limits the want of a node whose demand no reading shows.
 func (n *Node) search(now clock.Time, want float32) float32 {
 	h, p, l := &n.history, &n.limits, &n.limits.level
-	if h.hasJob && l.readings == 0 && !p.inStream() { // nothing is known of its job
+	foreseen := p.inStream() && (isSlow(n.timing) || n.job.habits.alike > 0)
+	if h.hasJob && l.readings == 0 && !foreseen { // nothing is known of its job
 		return 1
 	}
 	surelyRose := l.least > l.mean+n.margin()*3/4+step/2*is(now < p.wary)
@@ -162,6 +165,17 @@ func (n *Node) rests(now clock.Time) bool {
 	c := &n.job.enclave.cycle
 	_, into := c.position(now)
 	return into >= c.restBegins(n.timing)
+}
+
+// watch returns the least that an idle node wants. A job may start unannounced on any of them, so some keep
+// a cushion: the more, the fewer are idle. Once one has risen all do for a moment, since its job has other nodes.
+func (n *Node) watch(now clock.Time) float32 {
+	j := n.job
+	every := min(1+lookoutEvery*len(j.members)/j.enclave.size, lookoutEvery)
+	if !n.seemsIdle() || n.rank%every != 0 && now >= j.alarmed || n.supply.Scarce || roundTrip(n.timing) > cyclePeriod/4 || n.rests(now) {
+		return 0
+	}
+	return n.margin() * is(!n.history.last.flag) // a flag shows a rise with no cushion
 }
 
 // probe returns the least that the node wants. A node that is held at its level reads the same whether or not its demand has

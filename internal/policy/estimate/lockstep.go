@@ -14,6 +14,8 @@ import (
 const (
 	// A job's median is found again once it is wrong by medianSlack. Less costs more CPU and writes.
 	medianSlack = 0.003
+	// A node's noise is taken to reach noiseReach times its level's unrest.
+	noiseReach = 3
 	// Waits are compared over periods of waitPeriod and a round trip. Less follows sooner, and takes more chance for a pattern.
 	waitPeriod = 2500 * time.Millisecond
 	// A node is taken to draw waitDepth under its bound while it waits.
@@ -29,6 +31,25 @@ const (
 	// A node's extra stays within mostExtra, and loses extraLeak of itself in each period, so that none outlasts its cause.
 	mostExtra, extraLeak = 0.25, 0.01
 )
+
+// leastInJob returns the least that a node wants for its job's sake. Until the job's nodes have been seen to
+// wait unevenly, one that is usually under the rest is simply lighter, and may follow its own noise.
+// A slow sensor blurs waits too much to tell the two apart.
+func (n *Node) leastInJob(now clock.Time) float32 {
+	j, u := n.job, &n.usually
+	since, age := now.Sub(max(u.at, n.history.began)), now.Sub(n.history.began)
+	u.at, u.off = now, u.off+ratio(since, min(age/3, memory))*(clamp(n.want.sum()-j.median, -dipDepth, dipDepth)-u.off)
+	if j.balance.lockstep() || isSlow(n.timing) || now < j.balance.suspected {
+		return j.median * (1 + n.waits.extra)
+	}
+	return j.median + min(u.off, 0) - noiseReach*n.limits.level.unrest
+}
+
+// usually is how far a node's own want has lately been from its job's median, on average.
+type usually struct {
+	off float32
+	at  clock.Time
+}
 
 // noteSide keeps count of the members whose own wants are well above and below the median.
 func (j *job) noteSide(n *Node) {
@@ -57,13 +78,14 @@ func (j *job) findMedian(wants []float32) []float32 {
 
 // balance is what is known of whether a job's nodes wait for each other.
 type balance struct {
-	hinted  bool       // its user has said so
-	uneven  bool       // some nodes waited far more than others in the last period
-	periods float32    // how many have been acted on; 0 until the same nodes have waited in two in a row
-	began   clock.Time // the present period
-	bound   float32    // about the mean of its nodes' latest, without their extras
-	strayed float32    // how far its median has moved in this period, in all
-	moved   bool       // the members' extras have yet to be published
+	hinted    bool       // its user has said so
+	uneven    bool       // some nodes waited far more than others in the last period
+	periods   float32    // how many have been acted on; 0 until the same nodes have waited in two in a row
+	suspected clock.Time // until then, it counts that they did in some period
+	began     clock.Time // the present period
+	bound     float32    // about the mean of its nodes' latest, without their extras
+	strayed   float32    // how far its median has moved in this period, in all
+	moved     bool       // the members' extras have yet to be published
 }
 
 func (b *balance) lockstep() bool { return b.hinted || b.periods > 0 }
@@ -110,11 +132,14 @@ func (j *job) rebalance(now clock.Time) {
 		*w = waits{excess: excess, extra: w.extra}
 	}
 	b := &j.balance
+	if telling && present > unevenWaits*unevenWaits*j.nodes {
+		b.suspected, b.moved = now.Add(longMemory), true
+	}
 	if telling { // sensors that are read at different instants disagree about a demand that keeps moving, too
 		b.uneven = present > unevenWaits*unevenWaits*j.nodes && b.strayed < mostStrayed
 	}
 	b.strayed = 0
-	alike := both > (0.4+1.3/sqrt(j.nodes))*sqrt(present*last) && present > rounding*rounding*j.nodes
+	alike := both > (0.4+1.3/sqrt(j.nodes))*sqrt(present*last) && present > leastNews*leastNews*j.nodes
 	if !telling || !alike && !b.lockstep() {
 		return
 	}

@@ -42,14 +42,16 @@ type Node struct {
 	mean, peak    float32 // of the last forecast
 	side          int     // of its job's median that its own want is on
 
-	limits limits
-	waits  waits
+	limits  limits
+	waits   waits
+	usually usually
 }
 
 // Supply is what the sharing can tell of the watts that a node competes for.
 type Supply struct {
 	Scarce bool          // a few throttled nodes pay for all that the others leave unused
 	Tight  bool          // and the cap is hardly above the floors
+	Pace   time.Duration // how late an overloaded manager's grants may be
 	Ahead  time.Duration // the root leader's clock, less the manager's
 	Rest   time.Duration // how long a forecast stands through small changes, since the manager is short of CPU
 }
@@ -78,7 +80,7 @@ func (n *Node) Hear(now clock.Time, report *wire.Report, supply Supply) bool {
 	}
 	// Watts also seem scarce for a moment whenever the level passes from one priority to the next.
 	supply.Scarce = supply.Tight || now.Sub(n.plenty) >= steadyAfter
-	n.supply, e.cycle.ahead = supply, supply.Ahead
+	n.supply, e.cycle.ahead, e.cycle.pace = supply, supply.Ahead, min(supply.Pace, cyclePeriod/4)
 	if n.read(now, report) {
 		if !n.listed {
 			n.listed, e.heard = true, append(e.heard, n)
@@ -139,7 +141,7 @@ func (n *Node) beginJob(now clock.Time) {
 	h.hasJob = j.key != 0
 	h.restart(now)
 	n.limits.restart(now, h.idle)
-	n.due, n.want.climb, n.waits = now, 0, waits{}
+	n.due, n.want.climb, n.waits, n.usually = now, 0, waits{}, usually{}
 }
 
 // follow takes in a forecast.
@@ -163,7 +165,7 @@ func (n *Node) publish(now clock.Time) bool {
 	if !n.sensed || n.forecast == 0 {
 		return false
 	}
-	want := n.watts(n.limit(now, max(n.want.sum(), n.job.median*(1+n.waits.extra))))
+	want := n.watts(n.limit(now, max(n.want.sum(), n.leastInJob(now))))
 	peak := n.watts(max(n.peak, n.want.sum()))
 	changed := want != n.Want || peak != n.Peak || n.waits.extra != n.Extra
 	n.Want, n.Peak, n.Extra = want, peak, n.waits.extra

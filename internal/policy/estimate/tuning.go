@@ -35,7 +35,7 @@ const (
 	hope = 0.2
 	// One node in lookoutEvery of a job watches for all. The others count only othersRisk of their risk.
 	lookoutEvery, othersRisk = 4, 0.3
-	// A job may start unannounced on any idle node, so up to idleLookouts of them in an enclave always have cushions.
+	// A job may start unannounced on any idle node, so up to idleLookouts of the slow ones in an enclave always have cushions.
 	idleLookouts = 12
 	// Cushions and climbs are rarer where a node's even part of the headroom is under cushionsAfforded of them.
 	cushionsAfforded = 2.5

@@ -31,7 +31,7 @@ func (w *want) choose(f *Forecast, n *Node) {
 	level := f.quantile(chance, 11)
 
 	risk, patience := afforded*max(f.above(level+whole+fine)-f.above(1), 0), longestBlind-roundTrip(n.timing)
-	if !h.hasJob && n.rank < idleLookouts {
+	if !h.hasJob && n.rank < idleLookouts && isSlow(n.timing) {
 		risk = max(risk, afforded*whole)
 	} else if n.rank%lookoutEvery != 0 {
 		risk, patience = risk*othersRisk, longestBlind
