@@ -39,7 +39,7 @@ func (n *Node) leastInJob(now clock.Time) float32 {
 	j, u := n.job, &n.usually
 	since, age := now.Sub(max(u.at, n.history.began)), now.Sub(n.history.began)
 	u.at, u.off = now, u.off+ratio(since, min(age/3, memory))*(clamp(n.want.sum()-j.median, -dipDepth, dipDepth)-u.off)
-	if j.balance.lockstep() || isSlow(n.timing) || now < j.balance.suspected {
+	if j.balance.lockstep() || isSlow(n.timing) {
 		return j.median * (1 + n.waits.extra)
 	}
 	return j.median + min(u.off, 0) - noiseReach*n.limits.level.unrest
@@ -78,14 +78,13 @@ func (j *job) findMedian(wants []float32) []float32 {
 
 // balance is what is known of whether a job's nodes wait for each other.
 type balance struct {
-	hinted    bool       // its user has said so
-	uneven    bool       // some nodes waited far more than others in the last period
-	periods   float32    // how many have been acted on; 0 until the same nodes have waited in two in a row
-	suspected clock.Time // until then, it counts that they did in some period
-	began     clock.Time // the present period
-	bound     float32    // about the mean of its nodes' latest, without their extras
-	strayed   float32    // how far its median has moved in this period, in all
-	moved     bool       // the members' extras have yet to be published
+	hinted  bool       // its user has said so
+	uneven  bool       // some nodes waited far more than others in the last period
+	periods float32    // how many have been acted on; 0 until the same nodes have waited in two in a row
+	began   clock.Time // the present period
+	bound   float32    // about the mean of its nodes' latest, without their extras
+	strayed float32    // how far its median has moved in this period, in all
+	moved   bool       // the members' extras have yet to be published
 }
 
 func (b *balance) lockstep() bool { return b.hinted || b.periods > 0 }
@@ -132,9 +131,6 @@ func (j *job) rebalance(now clock.Time) {
 		*w = waits{excess: excess, extra: w.extra}
 	}
 	b := &j.balance
-	if telling && present > unevenWaits*unevenWaits*j.nodes {
-		b.suspected, b.moved = now.Add(longMemory), true
-	}
 	if telling { // sensors that are read at different instants disagree about a demand that keeps moving, too
 		b.uneven = present > unevenWaits*unevenWaits*j.nodes && b.strayed < mostStrayed
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,11 +22,21 @@ func dayOfDeepDips(t *testing.T, limit power.Watts) *scenario.Scenario {
 	return day
 }
 
+// The dips keep no rhythm. With no ramp a manager would cut ahead of a regular one, and under any ramp it waits for the sensor.
 func TestSwingsWithinABandCostNothing(t *testing.T) {
 	t.Parallel()
+	irregular := func(limit power.Watts) *scenario.Scenario {
+		day := dayOfDeepDips(t, limit)
+		job := &day.Jobs[slices.IndexFunc(day.Jobs, func(j scenario.Job) bool { return j.Period > 0 })]
+		job.Power, job.Period = job.Power[:1], 0
+		for at, k := 6*time.Second, 1; at < day.Duration; at, k = at+4*time.Second+time.Duration(k*k%7)*1500*time.Millisecond, k+1 {
+			job.Power = append(job.Power, scenario.Step{At: at, Power: 1500}, scenario.Step{At: at + time.Second, Power: 3000})
+		}
+		return day
+	}
 	for _, limit := range []power.Watts{640_000, 800_000} {
-		free := playUnderBand(t, dayOfDeepDips(t, limit), 0, 0).Scores.MisplacedPct
-		if banded := playUnderBand(t, dayOfDeepDips(t, limit), 60_000, 200_000).Scores.MisplacedPct; banded > free+0.5 {
+		free := playUnderBand(t, irregular(limit), 0, 0).Scores.MisplacedPct
+		if banded := playUnderBand(t, irregular(limit), 60_000, 200_000).Scores.MisplacedPct; banded > free+0.5 {
 			t.Errorf("under a cap of %v, %.2f%% is misplaced within a band, and %.2f%% with no ramp", limit, banded, free)
 		}
 	}
