@@ -41,6 +41,8 @@ func (s *site) followPage() {
 			write(s.T, filepath.Join(s.dir, "suspend"), "#!/bin/sh\n"+text)
 		case strings.Contains(text, "slurm on"):
 			write(s.T, filepath.Join(s.dir, "resume"), "#!/bin/sh\n"+text+`echo "$1" >`+filepath.Join(s.dir, "powered"))
+		case strings.Contains(text, "job check"):
+			// This recipe closes the partition, so it has a cluster of its own in faults/slurm/jobs-wait-for-power.sh.
 		default:
 			s.Fatalf("the page has a block that this test cannot follow:\n%s", text)
 		}
