@@ -118,7 +118,9 @@ func (j *Job) Label() billing.Label {
 }
 
 func (s *State) placeRun(j *Job) {
-	p := billing.Placement{Label: j.Label(), Tag: wire.JobTag(j.Key()), Hostlist: j.Hostlist()}
+	p := billing.Placement{Label: j.Label(), Tag: wire.JobTag(j.Key())}
+	// Not j.Hostlist, which may name nodes that the job has lost. A replica that started from a snapshot does not know those.
+	p.Hostlist = func() string { return (&Job{named: slices.Collect(j.AllNodes())}).Hostlist()() }
 	numbers := make([]uint32, 0, j.has)
 	lowest := uint32(math.MaxUint32) // a replica that started from a snapshot has the nodes in another order
 	for n := range j.AllNodes() {
