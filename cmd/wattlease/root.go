@@ -45,6 +45,7 @@ func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Co
 	if exit && config.Backup == nil && !config.AcceptLoss && config.Cluster.Created() {
 		return fmt.Errorf("%s says that the cluster was created before, so nothing was done; start the root without --create", config.Cluster.CreatedFile())
 	}
+	rootd.RaisePriority()
 	server, err := rootd.Start(config)
 	if err != nil {
 		return err
