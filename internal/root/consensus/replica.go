@@ -14,7 +14,7 @@
 //   - durability.go and deferral.go write the disk;
 //   - membership.go and resizing.go add and remove replicas;
 //   - formats.go lets replicas be upgraded one at a time;
-//   - election.go and handover.go decide who leads;
+//   - election.go, strain.go and handover.go decide who leads;
 //   - time.go agrees on the wall time, and status.go and waiting.go tell operators.
 //
 // A run is one process of a replica, from its start until it ends or another takes its id.
@@ -252,6 +252,9 @@ func (r *Replica) Receive(m Message) {
 	}
 	if r.node == nil || m.run != p.run || m.toRun != r.run {
 		return
+	}
+	if m.raft.GetType() == raftpb.MsgHeartbeat {
+		r.strain.noteHeartbeat(m.raft.GetTerm(), m.clock)
 	}
 	r.heard(p, m.clock)
 	if !r.accepts(p, m.raft) {
