@@ -155,7 +155,7 @@ func (p *Placer) winner(now clock.Time, e *Enclave, s *survey) (best *manager) {
 // relieves reports whether a move would take an enclave from a slow manager, or even the load. The loads
 // must differ by clearly more than the enclave, or it would soon be moved back.
 func (p *Placer) relieves(now clock.Time, e *Enclave, from, to *manager) bool {
-	if !p.Managers.pastProbation(to) {
+	if !p.Managers.pastProbation(to) || p.Managers.allStrained && to.load*2 > from.load { // only an idle one can help then
 		return false
 	}
 	uneven := from.load-to.load > e.weight()*5/4

@@ -19,16 +19,19 @@ const (
 	// A manager gets enclaves that others serve only once it has been well for its probation, which
 	// each relapse doubles. So one that flaps soon gets none, and one that restarts gets its share quickly.
 	minProbation, maxProbation = time.Second, 32 * time.Second
+	// strainMemory is how long a manager counts as short of CPU after it has set a pace.
+	strainMemory = 5 * time.Second
 )
 
 // health is how well a manager is doing.
 type health struct {
-	lag       time.Duration
-	overdue   time.Duration // how far past reportGrace its most silent enclave is
-	keptUp    clock.Time    // when its delay was last like the others'
-	deaf      clock.Time    // when it last said that the nodes of an enclave had stopped answering
-	slow      bool
-	unreached *unreached // nil unless a survey has shown that it misses nodes which others reach
+	lag           time.Duration
+	overdue       time.Duration // how far past reportGrace its most silent enclave is
+	keptUp        clock.Time    // when its delay was last like the others'
+	deaf          clock.Time    // when it last said that the nodes of an enclave had stopped answering
+	strainedUntil clock.Time
+	slow          bool
+	unreached     *unreached // nil unless a survey has shown that it misses nodes which others reach
 
 	unwell    bool       // as of the last refresh: suspected, slow or missing nodes
 	wellSince clock.Time // or since when it has been up
@@ -55,9 +58,24 @@ func (ms *Managers) usual(figure func(*manager) time.Duration) time.Duration {
 	return figures[(len(figures)-1)/3]
 }
 
+// judgeStrain finds out whether all managers are short of CPU, or over a quarter of them and at least three. Which
+// of them lags then changes from second to second, and a takeover is only more work, which may outlast the leases.
+func (ms *Managers) judgeStrain() {
+	var up, strained int
+	for _, m := range ms.list {
+		if m.up {
+			up++
+		}
+		if m.up && ms.Time < m.strainedUntil {
+			strained++
+		}
+	}
+	ms.allStrained = strained > max(up/4, 2) || strained == up && up > 1
+}
+
 // judge brings a manager's health up to date.
 func (ms *Managers) judge(m *manager, usualDelay time.Duration) {
-	if !m.up || !lease.ClearlySlower(m.delay(), usualDelay) {
+	if !m.up || ms.allStrained || !lease.ClearlySlower(m.delay(), usualDelay) {
 		m.keptUp = ms.Time
 	}
 	m.slow = ms.Since(m.keptUp) > slowAfter

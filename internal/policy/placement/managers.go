@@ -36,6 +36,7 @@ type Managers struct {
 	bySession     map[wire.Session]*manager
 	usualLag      time.Duration // see usual
 	usualGap      time.Duration // the usual one of the managers' longest gaps
+	allStrained   bool          // see judgeStrain
 	leastUnserved float64       // the lowest share of its nodes that any manager leaves unserved
 
 	lastMistake   clock.Time    // when a suspected manager last turned out to be up
@@ -83,6 +84,9 @@ func (ms *Managers) Hear(now clock.Time, from netip.AddrPort, h *wire.Hello, lea
 	m.arrived = now
 	if !m.up {
 		m.up, m.suspected, m.wellSince, m.keptUp = true, false, ms.Time, ms.Time
+	}
+	if h.Pace > 0 {
+		m.strainedUntil = ms.Time.Add(strainMemory)
 	}
 	m.echoed, m.heard, m.lag = h.Stamp, ms.Time, h.Lag+h.Pace/paceShare
 }
@@ -167,6 +171,7 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 	}
 	ms.usualLag = ms.usual(func(m *manager) time.Duration { return m.lag })
 	ms.usualGap = ms.usual(func(m *manager) time.Duration { return m.gap })
+	ms.judgeStrain()
 	usualDelay := ms.usual((*manager).delay)
 	ms.leastUnserved = 1
 	for _, m := range ms.list {

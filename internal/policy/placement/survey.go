@@ -221,7 +221,7 @@ func (s *survey) over() bool {
 	if slices.ContainsFunc(s.entrants, func(m *entrant) bool { return m.reached != 0 }) {
 		wait = lastTries + 2*s.ownLag() // an answer has already come the rest of the way
 	}
-	stopped := own.heard.Sub(s.answered) > wait
+	stopped := own.heard.Sub(s.answered) > wait+own.hello.Pace
 	return stopped || s.undecided() == 0 && !s.measuresLoss
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -56,5 +57,28 @@ events: [{at: 10s, do: set_cap, cap: 1000kW, expect: ok}]
 	if !report.Promises[audit.Cap].OK || !report.Promises[audit.CapChange].OK || report.Scores.FloorDrops > 0 {
 		report.Print(t.Output())
 		t.Fail()
+	}
+}
+
+func TestManagersThatAreAllShortOfCPUKeepTheirEnclaves(t *testing.T) {
+	s := newScriptIn(t, tinyLayout("n", 3, 4, 4, 2, 8*(lowest+1000)))
+	owners := func() (all []*process) {
+		for _, n := range s.world.nodes[:8] {
+			all = append(all, s.managerFor(n))
+		}
+		return all
+	}
+	before := owners()
+	for round := range 60 {
+		for _, m := range s.managers {
+			s.lasting(150*time.Millisecond, m.pause())
+		}
+		if round == 10 { // and one of them is also late in reading
+			s.rule(&rule{match: traffic(nil, before[0]), delay: 400 * time.Millisecond})
+		}
+		s.keepLeases(160 * time.Millisecond)
+	}
+	if after := owners(); !slices.Equal(before, after) {
+		t.Errorf("the nodes went from %v to %v", before, after)
 	}
 }
