@@ -20,4 +20,4 @@ Two safety rules stay outside, as they need addresses or sensors: which of two m
 **Check.** The move changed no behaviour. `simulate replay --messages` gave the same bytes before and after it for seeds 1 to 300 and the first 101 ramp seeds.
 A property test feeds the kernel arbitrary targets with lost and late grants.
 
-**Not done.** The kernel still runs in the loop that shares watts, so too much sharing can delay a renewal.
+[Upkeep](upkeep.md) is what keeps the sharing from delaying the kernel.
