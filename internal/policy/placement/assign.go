@@ -89,7 +89,7 @@ func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 	if from == nil {
 		return nil
 	}
-	if t.survey == nil && t.successor == nil && p.surveysInReview < surveysPerReview {
+	if t.survey == nil && t.successor == nil && p.surveysInReview < surveysPerReview && !ms.strainedLikeAll(from) {
 		p.surveyUnserved(now, e, from)
 	}
 	if to := p.followSurvey(now, e, from); to != nil {
@@ -195,7 +195,7 @@ func (p *Placer) surveyMissedNodes() {
 	ms := &p.Managers
 	for _, m := range ms.list {
 		u := m.unreached
-		if u == nil || ms.Since(u.checked) < recheckGap {
+		if u == nil || ms.Since(u.checked) < recheckGap || ms.strainedLikeAll(m) {
 			continue
 		}
 		i := slices.IndexFunc(p.Enclaves, func(e *Enclave) bool { return e.status.Name == u.enclave })

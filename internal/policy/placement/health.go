@@ -73,6 +73,11 @@ func (ms *Managers) judgeStrain() {
 	ms.allStrained = strained > max(up/4, 2) || strained == up && up > 1
 }
 
+// strainedLikeAll reports whether that is reason enough for a manager to miss nodes. A survey's pings could then take a quarter of its time.
+func (ms *Managers) strainedLikeAll(m *manager) bool {
+	return ms.allStrained && ms.Time < m.strainedUntil
+}
+
 // judge brings a manager's health up to date.
 func (ms *Managers) judge(m *manager, usualDelay time.Duration) {
 	if !m.up || ms.allStrained || !lease.ClearlySlower(m.delay(), usualDelay) {
