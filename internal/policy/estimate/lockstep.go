@@ -14,15 +14,42 @@ import (
 const (
 	// A job's median is found again once it is wrong by medianSlack. Less costs more CPU and writes.
 	medianSlack = 0.003
-	// Waits are compared over periods of waitPeriod and two round trips. Less follows sooner, and takes more chance for a pattern.
+	// A node's noise is taken to reach noiseReach times its level's unrest.
+	noiseReach = 3
+	// Waits are compared over periods of waitPeriod and a round trip. Less follows sooner, and takes more chance for a pattern.
 	waitPeriod = 2500 * time.Millisecond
 	// A node is taken to draw waitDepth under its bound while it waits.
 	waitDepth = 0.25
 	// A period in which the nodes were under their bounds for more than mostWaiting of the time had a dip in it, and shows nothing.
 	mostWaiting = 0.45
+	// Where waits differ by unevenWaits, wants are set at a quantile that is lockstepCaution higher.
+	unevenWaits, lockstepCaution = 0.03, 0.2
+	// That takes a job whose median has moved by less than mostStrayed in the period.
+	mostStrayed = 0.15
+	// A node's extra first moves by firstGain of what would end its wait, and in the end by leastGain.
+	firstGain, leastGain = 0.7, 0.25
 	// A node's extra stays within mostExtra, and loses extraLeak of itself in each period, so that none outlasts its cause.
 	mostExtra, extraLeak = 0.25, 0.01
 )
+
+// leastInJob returns the least that a node wants for its job's sake. Until the job's nodes have been seen to
+// wait unevenly, one that is usually under the rest is simply lighter, and may follow its own noise.
+// A slow sensor blurs waits too much to tell the two apart.
+func (n *Node) leastInJob(now clock.Time) float32 {
+	j, u := n.job, &n.usually
+	since, age := now.Sub(max(u.at, n.history.began)), now.Sub(n.history.began)
+	u.at, u.off = now, u.off+ratio(since, min(age/3, memory))*(clamp(n.want.sum()-j.median, -dipDepth, dipDepth)-u.off)
+	if j.balance.lockstep() || isSlow(n.timing) {
+		return j.median * (1 + n.waits.extra)
+	}
+	return j.median + min(u.off, 0) - noiseReach*n.limits.level.unrest
+}
+
+// usually is how far a node's own want has lately been from its job's median, on average.
+type usually struct {
+	off float32
+	at  clock.Time
+}
 
 // noteSide keeps count of the members whose own wants are well above and below the median.
 func (j *job) noteSide(n *Node) {
@@ -41,7 +68,8 @@ func (j *job) findMedian(wants []float32) []float32 {
 		wants = append(wants, n.want.sum())
 	}
 	slices.Sort(wants)
-	j.median = wants[(len(wants)-1)/2]
+	median := wants[(len(wants)-1)/2]
+	j.median, j.balance.strayed = median, j.balance.strayed+abs(median-j.median)
 	for _, n := range j.members {
 		j.noteSide(n)
 	}
@@ -51,12 +79,18 @@ func (j *job) findMedian(wants []float32) []float32 {
 // balance is what is known of whether a job's nodes wait for each other.
 type balance struct {
 	hinted  bool       // its user has said so
+	uneven  bool       // some nodes waited far more than others in the last period
 	periods float32    // how many have been acted on; 0 until the same nodes have waited in two in a row
 	began   clock.Time // the present period
+	bound   float32    // about the mean of its nodes' latest, without their extras
+	strayed float32    // how far its median has moved in this period, in all
 	moved   bool       // the members' extras have yet to be published
 }
 
 func (b *balance) lockstep() bool { return b.hinted || b.periods > 0 }
+
+// caution returns how much likelier a node should be to have too many watts than too few, since one that lacks them holds up all.
+func (b *balance) caution() float32 { return lockstepCaution * is(b.lockstep() || b.uneven) }
 
 // waits is one node's part in that.
 type waits struct {
@@ -68,10 +102,13 @@ type waits struct {
 // countWaits takes in the node's newest readings.
 func (n *Node) countWaits(now clock.Time) {
 	r, w, j := &n.history.last, &n.waits, n.job
+	// A node with more watts than the others may read under its bound for that alone.
+	j.balance.bound += (r.meanBound/(1+w.extra) - j.balance.bound) * min(2/j.nodes, 1)
+	gap := max(min(r.meanBound, j.balance.bound*(1+w.extra))-r.meanDraw, 0)
 	w.readings += r.count
-	w.waited += r.count * min(max(r.meanBound-r.meanDraw, 0)/waitDepth+is(r.flag && n.timing.Window == 0), 1-r.atBound)
+	w.waited += r.count * min(gap/waitDepth+is(n.timing.Window == 0 && gap > step), 1-r.atBound)
 	w.short += r.count * is(n.Want > n.watts(r.meanBound+fine))
-	if j.key != 0 && now.Sub(j.balance.began) >= waitPeriod+2*roundTrip(n.timing) {
+	if j.key != 0 && now.Sub(j.balance.began) >= waitPeriod+roundTrip(n.timing) {
 		j.balance.began = now
 		j.rebalance(now)
 	}
@@ -94,13 +131,17 @@ func (j *job) rebalance(now clock.Time) {
 		*w = waits{excess: excess, extra: w.extra}
 	}
 	b := &j.balance
-	alike := both > (0.4+1.3/sqrt(j.nodes))*sqrt(present*last) && present > rounding*rounding*j.nodes
+	if telling { // sensors that are read at different instants disagree about a demand that keeps moving, too
+		b.uneven = present > unevenWaits*unevenWaits*j.nodes && b.strayed < mostStrayed
+	}
+	b.strayed = 0
+	alike := both > (0.4+1.3/sqrt(j.nodes))*sqrt(present*last) && present > leastNews*leastNews*j.nodes
 	if !telling || !alike && !b.lockstep() {
 		return
 	}
 	// Later steps are smaller, since more of what is left is chance.
 	b.periods++
-	gain := max(0.8/sqrt(b.periods), 0.3)
+	gain := max(firstGain/sqrt(b.periods), leastGain)
 	for _, n := range j.members {
 		n.waits.extra = clamp(n.waits.extra*(1-extraLeak)-gain*clamp(n.waits.excess, -dipDepth, dipDepth), -mostExtra, mostExtra)
 	}
