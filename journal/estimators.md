@@ -1,5 +1,7 @@
 # Estimating wants with slow, noisy sensors
 
+[Forecasting](forecasting.md) has replaced the estimator that this entry describes.
+
 **Problem.** The first estimator needed an exact reading and a throttle flag. With a 20 ms write it misplaced 1.38%, with a reading 1 W
 under the setting 6.28%, and with a 1 s sensor more than an equal split. It had 22 constants and six special cases, so I started again.
 

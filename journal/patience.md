@@ -1,5 +1,7 @@
 # Patience on slow devices
 
+[Forecasting](forecasting.md) has replaced the estimator that this entry describes.
+
 **Problem.** On `bmc`, watts take 2 s to pass from one node to another, and a fall takes 1 s more to be seen. The gap between two jobs is
 often shorter than that, and so are many dips. Giving the watts up then loses twice: they lie unused on the way out, and the node lacks
 them on the way back. An agent learns how long its job's dips last, but it has no record for a first dip, and sees too few gaps.

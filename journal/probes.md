@@ -1,5 +1,7 @@
 # Bounding how long an estimate can be wrong
 
+[Forecasting](forecasting.md) has replaced the estimator that this entry describes.
+
 **Problem.** At 4703c60, 7 of 200,000 seeds missed `reuse` on slow devices, and it broke under steady load on half of the other devices tried.
 No belief of a gauge had a time limit of its own.
 

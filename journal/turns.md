@@ -1,5 +1,7 @@
 # Following and foretelling a job's turns
 
+[Forecasting](forecasting.md) has replaced the estimator that this entry describes.
+
 **Problem.** `hard/fast-swing` misplaced 4.48% on real processes against a must of 2.9, nearly all of it in the time from a turn until its watts
 have moved. An agent could not foretell a turn better than its one sensor times it, which is to 50 ms.
 

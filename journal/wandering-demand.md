@@ -1,5 +1,7 @@
 # Demand that wanders
 
+[Forecasting](forecasting.md) has replaced the estimator that this entry describes.
+
 **Problem.** On MLPerf's measured power the 1 s poller beat wattlease on every slow device: 4.02% against 6.34 on `bmc`. An earlier breakdown
 left 1.3 points unexplained. Plotting single nodes' demand, ideal and setting showed them at once. Inside a dip the demand drifts by a few
 percent, passes the margin, and the node leaps to its peak. Three such nodes were a quorum, so the whole job leapt with them, two to five
