@@ -6,8 +6,9 @@
 CAP=190kW; up; slurm
 resumed=$(submit -N2 -A resumed --wrap "until [ -e $D/go ]; do sleep 0.2; done; sleep 8") cancelled=$(submit -N2 -A cancelled --wrap 'sleep 100'); sleep 4
 scontrol suspend "$resumed,$cancelled"; sleep 3; reconcile || exit 2
+before=$(squeue -h -j "$cancelled" -o %M)
 touch "$D/go"; scontrol resume "$resumed"; sleep 6; scancel "$cancelled"; sleep 7
 squeue -t all -o '%i %T %Q %N'; reconcile; sleep 3; reconcile; try usage
 wl usage --json | python3 -c 'import json, sys; rows = {r["name"]: r for r in json.load(sys.stdin)["rows"]}
 r, ran = rows["resumed"], int(sys.argv[1][2:]) # Slurm counts whole seconds
-sys.exit(rows["cancelled"]["runs"] != 1 or abs(r["node_s"] / 2 - ran) > 1.5 or r["gap_node_s"] > 1 or abs(r["energy_j"] / r["node_s"] / 2500 - 1) > 0.05)' "$(squeue -h -t all -j "$resumed" -o %M)"
+sys.exit(rows["cancelled"]["runs"] != 1 or rows["cancelled"]["node_s"] / 2 > int(sys.argv[2][2:]) + 1.5 or abs(r["node_s"] / 2 - ran) > 1.5 or r["gap_node_s"] > 1 or abs(r["energy_j"] / r["node_s"] / 2500 - 1) > 0.05)' "$(squeue -h -t all -j "$resumed" -o %M)" "$before"

@@ -84,7 +84,7 @@ func (b *billingRun) planRestore(at, later time.Duration, kept bool) {
 	var snapshot, records []byte
 	backUp := func() bool {
 		_, answered := b.readBills()
-		records, snapshot = nil, b.log.state.Snapshot()
+		records, snapshot, b.lost.From = nil, b.log.state.Snapshot(), b.log.state.Bills.Now
 		for cursor, more := (joblog.Cursor{}), answered; more; {
 			batch, rest, err := b.clerks[b.log.leader].Export(&cursor)
 			if more, answered = rest, err == nil; answered {
@@ -101,6 +101,7 @@ func (b *billingRun) planRestore(at, later time.Duration, kept bool) {
 func (b *billingRun) restoreFrom(snapshot, records []byte, kept bool) {
 	b.note("a backup is restored, and the files are kept is %v", kept)
 	b.genesis.Backup, b.genesis.Cap, b.genesis.Epoch = snapshot, b.log.state.Cap, uint64(b.wallTime().Unix())
+	b.lost.Until = b.wallTime().UnixMilli()
 	if clear(b.started); !kept {
 		clear(b.read)
 	}
