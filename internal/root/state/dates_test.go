@@ -241,7 +241,7 @@ func TestAccountingEndsAJobWhoseNoticeIsLostAndKeepsItsBookmark(t *testing.T) {
 }
 
 func TestAnotherOwnersJobUnderTheSameIDGetsNoneOfTheOldOnesTime(t *testing.T) {
-	for began, want := range map[int64]string{0: "10-60 60-", atSecond(50): "10-50 50-"} {
+	for began, want := range map[int64]string{0: "10-60[30-60] 60-", atSecond(50): "10-50[30-50] 50-"} {
 		d := newDated(t)
 		d.start(10)
 		d.list(30, "running", 0, 0, 0)

@@ -104,8 +104,8 @@ func (d *listDater) applyUndatedEnd(t *timeline, run *Job, began int64) {
 	if began > t.startOf(run) {
 		t.end(began, d.list.At)
 	}
-	if next := d.jobs[run.Name]; next != nil && !next.Owner.MayBe(run.Owner) {
-		return // the other job's start ends the run, just as if its notice had come
+	if next := d.jobs[run.Name]; next != nil && !next.Owner.MayBe(run.Owner) && d.last.At < t.startOf(run) {
+		return // only notices have dated this run, so the other job's start ends it as its notice would have
 	}
 	t.undate(between(max(d.last.At, t.startOf(run), d.RunsKnownSince()), d.list.At))
 }
