@@ -21,7 +21,7 @@ type jobListCmd struct {
 	tabular
 	Since   string `placeholder:"TIME" help:"Find the jobs that ran after this: 12h, 7d, 'yesterday 22:00' or 2026-12-01."`
 	Until   string `placeholder:"TIME" help:"Find those that started before this, or by the end of this day."`
-	Name    string `placeholder:"TEXT" help:"Find those whose names have this text."`
+	Name    string `placeholder:"TEXT" help:"Find those whose names have this text. A job with no name goes by its id."`
 	User    string `placeholder:"NAME" help:"Find this user's."`
 	Account string `placeholder:"NAME" help:"Find this account's."`
 	Nodes   string `placeholder:"HOSTLIST" help:"Find those that had any of these nodes, or any node of these circuits."`

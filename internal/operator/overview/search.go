@@ -80,7 +80,7 @@ func (s *Search) mayHaveNodes(members string) bool {
 // Fits reads only a record's label and its end.
 func (s *Search) Fits(r *billing.Record) bool {
 	q := &s.query
-	return r.Started < s.until && cmp.Or(r.Ended, math.MaxInt64) >= s.since && r.Ended != r.Started && strings.Contains(r.Title, q.Name) &&
+	return r.Started < s.until && cmp.Or(r.Ended, math.MaxInt64) >= s.since && r.Ended != r.Started && strings.Contains(cmp.Or(r.Title, r.ID), q.Name) &&
 		cmp.Or(q.User, r.Owner.User) == r.Owner.User && cmp.Or(q.Account, r.Owner.Account) == r.Owner.Account &&
 		(q.Nodes == "" || s.mayHaveNodes(r.Members))
 }
