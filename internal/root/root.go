@@ -305,6 +305,10 @@ func (r *Root) Submit(request state.Request, done func(state.Result, error)) {
 	r.state.FindRemovals(&request)
 	isNew := request.Denied == "" && !r.state.Answered(request.ID)
 	switch {
+	case isNew && request.SetsRange() && r.leader.usesManagerWithout(wire.HoldRules):
+		const message = "a manager of an older version would ignore the range; `wattlease status` names the ones to upgrade"
+		done(state.Result{Refusal: &state.Refusal{Code: state.UpgradeUnfinished, Message: message}}, nil)
+		return
 	case isNew && request.Kind == state.NodesOff:
 		r.leader.submitOff(request, done)
 		return

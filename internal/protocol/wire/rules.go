@@ -10,7 +10,7 @@ const (
 	FirstRules Rules = iota
 	// RelayRules add RelayedProbe.
 	RelayRules
-	// HoldRules add Member.Hold.
+	// HoldRules add Member.Hold, and jobs' ranges.
 	HoldRules
 
 	NewestRules = HoldRules

@@ -73,7 +73,7 @@ func (r *Request) neededFormat() Format {
 		return Format4
 	}
 	hasDays := r.Times != nil && r.Times.Daily != nil && r.Times.Daily.Days != 0
-	if r.Circuit != "" || r.Band != 0 || hasDays || r.setsRange() || r.Account != nil && r.Account.Role == gridRole {
+	if r.Circuit != "" || r.Band != 0 || hasDays || r.SetsRange() || r.Account != nil && r.Account.Role == gridRole {
 		return Format4
 	}
 	return cmp.Or(kinds[r.Kind].format, Format1)

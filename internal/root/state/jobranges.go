@@ -29,8 +29,8 @@ func (r *Request) AddRange(job string, asked power.JobRange) {
 	r.Ranges[job] = asked
 }
 
-// setsRange reports whether an operator gives a job a range. A scheduler's notices give no reason, and are never refused for one.
-func (r *Request) setsRange() bool {
+// SetsRange reports whether an operator gives a job a range. A scheduler's notices give no reason, and are never refused for one.
+func (r *Request) SetsRange() bool {
 	return r.Kind == SetJobRange || r.Kind == StartJob && r.Reason != "" && r.Ranges != nil
 }
 

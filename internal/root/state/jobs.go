@@ -158,7 +158,7 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 	if old == nil {
 		refusal = s.checkJobCount(len(s.jobs) + 1)
 	}
-	if r.setsRange() {
+	if r.SetsRange() {
 		refusal = cmp.Or(refusal, s.checkRanges(j))
 	}
 	return func() {

@@ -9,7 +9,7 @@ import (
 
 // setsPriority reports whether an operator gives a job a priority or a range. A scheduler's notices are hints, and wait for nothing.
 func (r *Request) setsPriority() bool {
-	return r.Kind == SetJobPriority || r.Kind == StartJob && r.Reason != "" && r.Priority != power.Normal || r.setsRange()
+	return r.Kind == SetJobPriority || r.Kind == StartJob && r.Reason != "" && r.Priority != power.Normal || r.SetsRange()
 }
 
 // awaitPriority makes a job's new priority or range pending until each of its nodes has acknowledged a grant
@@ -18,7 +18,7 @@ func (s *State) awaitPriority(r *Request) {
 	p := Pending{Kind: SetJobPriority, Job: r.Name, Priority: r.Priority}
 	if asked := r.Ranges[r.Name]; r.Kind == SetJobRange {
 		p.Range = new(r.NewRange)
-	} else if r.setsRange() {
+	} else if r.SetsRange() {
 		p.Range = &RangeChange{&asked.Min, &asked.Max}
 	}
 	if s.legacy || !r.setsPriority() || s.priorityIsUndone(p) { // a start leaves a pinned priority as it is
