@@ -20,10 +20,16 @@ func (s *Summary) DrawSample(circuits map[string]drawlog.Draw) drawlog.Sample {
 	bound := power.Watts(u.SettingW) + s.Excess
 	if s.enforcement.Watched() > 0 { // Settings do not bound what watched nodes draw.
 		bound = max(bound, power.Watts(u.DrawW))
+	} else if s.Excess == 0 {
+		for name, d := range circuits { // Its parts' settings are of different ages, and may have the same watts twice.
+			d.Bound = min(d.Bound, d.Allowed)
+			circuits[name] = d
+		}
 	}
+	rough := s.Recovering && u.UnmeasuredW > 0 // The settings of the nodes that have yet to be heard are taken to be their highest.
 	return drawlog.Sample{
-		At: s.AgreedTime().UnixMilli(), Circuits: circuits, Ceiling: s.Ceiling(), Loads: s.Schedule.Loaded, Doubt: s.capacity.doubt,
-		Machine: drawlog.Draw{Measured: power.Watts(u.DrawW - u.UnmeasuredW), Unmeasured: power.Watts(u.UnmeasuredW), Bound: bound},
+		At: s.AgreedTime().UnixMilli(), Circuits: circuits, Ceiling: s.Ceiling(), Loads: s.Schedule.Loaded, Doubt: s.capacity.doubt, Overdrawn: s.Excess > 0,
+		Machine: drawlog.Draw{Measured: power.Watts(u.DrawW - u.UnmeasuredW), Unmeasured: power.Watts(u.UnmeasuredW), Bound: bound, Rough: rough},
 	}
 }
 

@@ -16,6 +16,9 @@ const (
 	// leastDoubt is the error of a sum of exact sensors, which are read at different instants while watts move between nodes.
 	leastDoubt = 0.02
 
+	// A sum of readings counts watts that have moved twice, for less than this long.
+	longestEcho = 2000
+
 	// The draw before a limit is the mean over one to two times this.
 	beforeWindow = 30_000
 )
@@ -27,10 +30,17 @@ type Draw struct {
 
 	// Bound is the sum of its settings, and of what devices are known to draw above theirs.
 	Bound power.Watts
+
+	Allowed power.Watts // what the ledger lets a circuit's settings add up to
+
+	// Rough says that the figures are unfit for the record, so that the time is unmeasured.
+	Rough bool
 }
 
+func (d Draw) known() bool { return d.Measured > 0 && !d.Rough }
+
 func (d Draw) over(millis int64) Span {
-	if d.Measured <= 0 {
+	if !d.known() {
 		return Span{}
 	}
 	share := float64(d.Measured) / float64(d.Measured+d.Unmeasured)
@@ -45,6 +55,8 @@ type Sample struct {
 	Ceiling  power.Watts
 	Loads    power.Watts // the other loads on the feed, which count against a limit on the machine
 	Doubt    float64     // the fraction by which sensors may read too high
+
+	Overdrawn bool // some device is known to draw above its setting
 }
 
 // subject returns what a limit on a circuit is held against, or with "" one on the machine.
@@ -88,7 +100,7 @@ func (r *Recorder) Add(next Sample, limitsSince func(date int64) []Limit) {
 	}
 	s, until := r.recent[last], r.standsUntil(last)
 	for from := s.At; from < until; from = (from/Minute + 1) * Minute {
-		r.addMinute(&s, from, min(until, (from/Minute+1)*Minute))
+		r.addMinute(last, from, min(until, (from/Minute+1)*Minute))
 	}
 	bearing := map[string]int64{}
 	for _, l := range limitsSince(s.At) {
@@ -117,13 +129,35 @@ func (r *Recorder) addTally(l Limit) {
 		first = len(r.recent) - 2
 	}
 	for i := first; i < len(r.recent)-1; i++ {
-		tally.Add(l.tally(&r.recent[i], max(r.recent[i].At, l.From), min(r.standsUntil(i), l.Until)))
+		tally.Add(r.tally(&l, i, max(r.recent[i].At, l.From), min(r.standsUntil(i), l.Until)))
 	}
 	r.entry.Tallies = withTally(r.entry.Tallies, tally)
 }
 
-func (r *Recorder) addMinute(s *Sample, from, until int64) {
+// exceeds reports whether a reading is above some watts by more than the sensors' error.
+func (s *Sample) exceeds(d Draw, watts power.Watts) bool {
+	return float64(d.Measured) > float64(watts)*(1+max(s.Doubt, leastDoubt))
+}
+
+// isEcho reports whether a sample is above a limit only since its readings are of different ages. Watts that have just moved are then in those
+// of both nodes. A true draw above the settings has its device blamed by the next sample, or else goes on for longer.
+func (r *Recorder) isEcho(i int, circuit string, limit power.Watts) bool {
+	s := &r.recent[i]
+	if d := s.subject(circuit); s.Overdrawn || r.recent[i+1].Overdrawn || !s.exceeds(d, max(d.Bound, limit)) {
+		return false
+	}
+	for i > 0 && s.exceeds(r.recent[i-1].subject(circuit), limit) {
+		i--
+	}
+	return s.At-r.recent[i].At < longestEcho
+}
+
+func (r *Recorder) addMinute(i int, from, until int64) {
+	s := &r.recent[i]
 	span := s.Machine.over(until - from)
+	if r.isEcho(i, "", s.Ceiling+s.Loads) {
+		span.Peak = 0
+	}
 	span.LowestCeiling, span.HighestCeiling = s.Ceiling, s.Ceiling
 	if last := len(r.entry.Minutes) - 1; last >= 0 && r.entry.Minutes[last].From/Minute == from/Minute {
 		r.entry.Minutes[last].Span.Add(span)
@@ -132,14 +166,19 @@ func (r *Recorder) addMinute(s *Sample, from, until int64) {
 	}
 }
 
-// tally excuses a reading above the limit only if the settings are within it, and the sensors' error can explain the rest.
-func (l *Limit) tally(s *Sample, from, until int64) Tally {
+// tally excuses a reading above the limit only if the settings are within it, and the sensors' error or an echo can explain the rest.
+func (r *Recorder) tally(l *Limit, i int, from, until int64) Tally {
+	s := &r.recent[i]
 	t, d := Tally{Until: until}, s.subject(l.Circuit)
-	if from >= until || d.Measured <= 0 {
+	if from >= until || !d.known() {
 		return t
 	}
-	switch t.Span = d.over(until - from); {
-	case min(d.Measured, d.Bound) > l.Watts || float64(d.Measured) > float64(l.Watts)*(1+max(s.Doubt, leastDoubt)):
+	echo := r.isEcho(i, l.Circuit, l.Watts)
+	if t.Span = d.over(until - from); echo {
+		t.Span.Peak = 0
+	}
+	switch {
+	case min(d.Measured, d.Bound) > l.Watts || s.exceeds(d, l.Watts) && !echo:
 		t.Over = until - from
 	case min(d.Measured+d.Unmeasured, d.Bound) <= l.Watts:
 		t.Met, t.PeakSinceMet = from, d.Measured

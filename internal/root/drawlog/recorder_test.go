@@ -47,3 +47,10 @@ func TestADrawFarAboveTheSettingsIsOverBeforeAnyDeviceIsBlamed(t *testing.T) {
 		t.Errorf("the tally is %+v", tally)
 	}
 }
+
+func TestWattsThatAreReadTwiceAsTheyMoveAreNeitherOverNorAPeak(t *testing.T) {
+	held, echo := Draw{Measured: 99, Bound: 100}, Draw{Measured: 110, Bound: 100}
+	if tally := record(0, held, held, held, echo, echo, held, held).Tallies[0]; tally.Over != 0 || tally.Span.Peak != 99 {
+		t.Errorf("the tally is %+v", tally)
+	}
+}

@@ -2,7 +2,6 @@
 package draws
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -111,16 +110,17 @@ func (d *Draws) Circuits(s *state.State) map[string]drawlog.Draw {
 	defer d.mu.Unlock()
 	circuits, now := make(map[string]drawlog.Draw, len(s.Circuits)), time.Now()
 	for _, c := range s.Circuits {
-		var sum drawlog.Draw
+		sum := drawlog.Draw{Allowed: c.Floors() + c.Held()}
 		told := 0
 		for _, p := range c.Parts {
 			if h := d.parts[partKey{p.Enclave.Name, p.ID}]; now.Sub(h.at) <= partAge {
-				sum.Measured, sum.Unmeasured, sum.Bound = sum.Measured+h.Draw, sum.Unmeasured+h.Unmeasured, sum.Bound+cmp.Or(h.Bound, h.Draw)
+				sum.Measured, sum.Unmeasured, sum.Bound = sum.Measured+h.Draw, sum.Unmeasured+h.Unmeasured, sum.Bound+h.Bound
+				sum.Rough = sum.Rough || h.Bound == 0 && h.Draw > 0 // an older manager gives the joules of a second or more
 				told++
 			}
 		}
 		if told < len(c.Parts) {
-			rest := max(c.Floors()+c.Held()-sum.Bound, 0)
+			rest := max(sum.Allowed-sum.Bound, 0)
 			sum.Unmeasured, sum.Bound = sum.Unmeasured+rest, sum.Bound+rest
 		}
 		circuits[c.Name] = sum
