@@ -17,8 +17,6 @@ const (
 	coalesce = time.Millisecond
 	// sweep is the longest. Under a ramp, where time alone changes what nodes may have, a pass that often looks at them all.
 	sweep = 100 * time.Millisecond
-	// A pace of p also keeps an enclave's passes p/passesPerPace apart. Fewer save CPU, and delay each hop of a handover.
-	passesPerPace = 15
 	// turnLooks is about how many nodes and limits the passes of one turn look at. More delays the leases' upkeep, and less tells the root of a swing in pieces.
 	turnLooks = 4000
 	// claimWait is how long a successor waits for claims before it shares its offer out. Less cuts prompt
@@ -63,7 +61,13 @@ func (e *enclave) nextPass() clock.Time {
 	if e.dirty {
 		e.due = min(e.due, e.passed.Add(coalesce))
 	}
-	return max(e.due, e.passed.Add(e.pace()/passesPerPace))
+	return max(e.due, e.passed.Add(e.passGap()))
+}
+
+// passGap returns how far apart the pace keeps passes. That delays each hop of a handover, so it is slight under a
+// short pace. Under the slowest it is a quarter of that, since the passes' CPU is then all that is left to save.
+func (e *enclave) passGap() time.Duration {
+	return time.Duration(float64(e.pace()) * float64(e.pace()) / float64(4*slowest))
 }
 
 // share makes one turn's passes. The enclave that has gone longest without one is first.

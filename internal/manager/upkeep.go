@@ -64,7 +64,7 @@ func (e *enclave) nextUpkeep() clock.Time {
 	return due
 }
 
-func (e *enclave) fitBy() clock.Time { return e.unshared.Add(loweringWait + e.pace()/passesPerPace) }
+func (e *enclave) fitBy() clock.Time { return e.unshared.Add(loweringWait + e.passGap()) }
 
 func (e *enclave) keepUp(now clock.Time) {
 	e.keptUp, e.upkeepDue = now, clock.Never
