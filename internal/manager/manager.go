@@ -114,7 +114,7 @@ func (m *Manager) Step(now clock.Time) clock.Time {
 // StepBehind is Step for a turn that has left messages unread. Those come before the sharing, and the time for which they wait is not their senders' silence.
 func (m *Manager) StepBehind(now clock.Time) clock.Time {
 	m.lateness.unread = min(now.Sub(m.lateness.readAll), lease.NodeTerm)
-	if now.Sub(m.shared) < max(passWait, m.lateness.unread/4) {
+	if now.Sub(m.shared) < max(passWait, m.pacer.pace(), m.lateness.unread/4) {
 		return m.KeepUp(now)
 	}
 	return m.turn(now)
