@@ -88,3 +88,14 @@ func BenchmarkLargestScheduler(b *testing.B) {
 	b.ReportMetric(listed.Seconds()*1000/float64(b.N), "ms/list")
 	b.ReportMetric(ended.Seconds()*1000/float64(b.N), "ms/burst")
 }
+
+// BenchmarkNodeList times the list of 100,000 nodes, from the request until the client has decoded it.
+func BenchmarkNodeList(b *testing.B) {
+	c := clustertest.StartSized(b, 100_000)
+	for b.Loop() {
+		b.StopTimer()
+		time.Sleep(1500 * time.Millisecond) // so that each needs a new capture
+		b.StartTimer()
+		must(c.Admin.Nodes(b.Context(), "", ""))
+	}
+}

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	jsonv2 "github.com/go-json-experiment/json"
+
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/wire"
@@ -43,7 +45,12 @@ func (c *Client) Floors(ctx context.Context) ([]api.Floor, error) {
 // not empty leaves out the others.
 func (c *Client) Nodes(ctx context.Context, nodes, state string) ([]api.Node, error) {
 	if query := url.QueryEscape(nodes); len(query) <= maxQuery {
-		return get[[]api.Node](ctx, c, "/v1/nodes?nodes="+query+"&state="+url.QueryEscape(state))
+		var list []api.Node
+		body, err := c.do(ctx, &call{method: http.MethodGet, path: "/v1/nodes?nodes=" + query + "&state=" + url.QueryEscape(state)}, c.config.Timeout)
+		if err == nil {
+			err = jsonv2.Unmarshal(body, &list) // encoding/json takes three times as long, and this answer can have 60 MB
+		}
+		return list, err
 	}
 	names, err := hostlist.Expand(nodes)
 	if err != nil {
