@@ -38,6 +38,7 @@ type leader struct {
 	byManager []*enclave // the same; empty if they must be sorted anew
 	byName    map[string]*enclave
 	rosters   rosters
+	paces     paces
 	barrier   uint64 // the newest confirmed
 
 	placer  placement.Placer
@@ -163,6 +164,8 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		l.receiveHallSummary(now, from, m)
 	case *wire.HallOffer:
 		l.borrower.receive(now, from, m)
+	case *wire.RootsForHall:
+		l.borrower.receiveRoots(m)
 	case *wire.Progress:
 		if e := l.served(m.Tenure); e != nil && !e.outrunsManager() {
 			l.next.addProgress(l.state, m)

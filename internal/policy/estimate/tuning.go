@@ -31,13 +31,16 @@ const (
 // These trade watts left unused against how soon a rise is seen.
 const (
 	// A node that has long been pinned is set at a quantile up to hope above the median.
+	// It is half of that on a slow device, where too high a guess stays for seconds.
 	hope = 0.2
 	// One node in lookoutEvery of a job watches for all. The others count only othersRisk of their risk.
 	lookoutEvery, othersRisk = 4, 0.3
-	// A job may start unannounced on any idle node, so up to idleLookouts of them in an enclave always have cushions.
+	// A job may start unannounced on any idle node, so up to idleLookouts of the slow ones in an enclave always have cushions.
 	idleLookouts = 12
 	// Cushions and climbs are rarer where a node's even part of the headroom is under cushionsAfforded of them.
 	cushionsAfforded = 2.5
+	// Peaks between readings are taken to last leastDuty of the time, so those that last less stay cut off.
+	leastDuty = 0.55
 	// leastCushion keeps a node whose demand is known exactly from being throttled by a watt.
 	leastCushion = 0.001
 	// A node that has all that it wants, and is pinned, climbs within longestBlind. It is then set above its bound by climbGrowth times as much as it has climbed.

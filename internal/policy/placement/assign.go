@@ -89,7 +89,7 @@ func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 	if from == nil {
 		return nil
 	}
-	if t.survey == nil && t.successor == nil && p.surveysInReview < surveysPerReview {
+	if t.survey == nil && t.successor == nil && p.surveysInReview < surveysPerReview && !ms.strainedLikeAll(from) {
 		p.surveyUnserved(now, e, from)
 	}
 	if to := p.followSurvey(now, e, from); to != nil {
@@ -155,7 +155,7 @@ func (p *Placer) winner(now clock.Time, e *Enclave, s *survey) (best *manager) {
 // relieves reports whether a move would take an enclave from a slow manager, or even the load. The loads
 // must differ by clearly more than the enclave, or it would soon be moved back.
 func (p *Placer) relieves(now clock.Time, e *Enclave, from, to *manager) bool {
-	if !p.Managers.pastProbation(to) {
+	if !p.Managers.pastProbation(to) || p.Managers.allStrained && to.load*2 > from.load { // only an idle one can help then
 		return false
 	}
 	uneven := from.load-to.load > e.weight()*5/4
@@ -195,7 +195,7 @@ func (p *Placer) surveyMissedNodes() {
 	ms := &p.Managers
 	for _, m := range ms.list {
 		u := m.unreached
-		if u == nil || ms.Since(u.checked) < recheckGap {
+		if u == nil || ms.Since(u.checked) < recheckGap || ms.strainedLikeAll(m) {
 			continue
 		}
 		i := slices.IndexFunc(p.Enclaves, func(e *Enclave) bool { return e.status.Name == u.enclave })
