@@ -22,5 +22,5 @@ which is `meta-page-rollback` again. So each write is also copied to a slot, in 
 | `BenchmarkAppend`, ms | 0.50, 0.80 | 0.27, 0.28 | alternately, on a loaded host |
 | `BenchmarkCommit`, ms | 1.74, 1.75, 1.86 | 1.33, 1.48, 1.43 | alternately, on 32 idle cores |
 
-**What is left.** The commit misses its 1.2 ms. Two syncs remain, one after the other, and three followers share the benchmark's one disk. The rest is about nine wake-ups.
+**What is left.** The commit misses its 1.2 ms. Two syncs remain, one after the other, and three followers share the benchmark's one disk. With the disks in memory it takes 0.54 ms.
 Syncing the mark beside the log was not built: a power cut could leave every mark ahead of its disk, and all disks would count as lost.

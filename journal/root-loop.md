@@ -35,7 +35,8 @@ The host had a load of 60 to 180 on 32 cores, so memory and datagrams are sound,
 
 - By themselves, columns take `BenchmarkLargest`'s snapshot from 56 to 19 MB, its encoding from 640 to 225 ms, and its reading from 1,310 to 710.
 - The lower GOGC accounts for the memory in its row, and the collector then takes 0.16 of a core.
-- **A first list is slower in parts,** since each waits for a commit. Other entries now pass between the parts, which took 16 to 67 ms each where the whole took over 100. A periodic list has no parts.
+- **A first list is slower in parts,** since each waits for a commit. `BenchmarkLargestScheduler` takes 447 to 560 ms for it, bills included, where f1db4f7 took 155 to 195.
+  Other entries now pass between the parts, which took 16 to 67 ms each where the whole took over 100. A periodic list has no parts.
 - Grouping offers gained less than I expected. The outbox had already joined messages for up to 64 addresses, and most datagrams are summaries.
 
 ## Overload that fed itself
@@ -50,6 +51,17 @@ The host had a load of 60 to 180 on 32 cores, so memory and datagrams are sound,
 My first patience went by the mean lateness of a follower's own ticks. With it, `crowd overload`'s `together` had an election in two runs of three, and f1db4f7 in none: a flood
 strains the leader, and begins suddenly. It now goes by the worst recent stall, the leader's too.
 
+Each of the API's defences was then taken out in turn, under 6 s of `together` on 32 idle cores, three runs each. Its other cases were not run.
+
+| | Elections | Root's peak, MB | Lowering: median; worst, ms |
+|---|---|---|---|
+| f1db4f7 | 0 | 668 to 747 | 242 to 272; 279 to 645 |
+| All defences | 0 | 554 to 650 | 131 to 148; 167 to 335 |
+| **No heap ballast:** removed | 0 | 559 to 605 | 137 to 157; 187 to 348 |
+| No pause of other calls during a lowering: kept | 0 | 633 to 734 | 130 to 182; 153 to 710 |
+
+The pass for handshakes had one run without it, with a median of 206 ms, and was kept.
+
 ## Stripes
 
 `hard/striped` has 28,800 parts. Each of the lower rows is a change to the first, in the simulator, where work takes no time.
@@ -63,8 +75,14 @@ strains the leader, and begins suddenly. It now goes by the worst recent stall, 
 | **Half of a circuit's spare room stays unoffered** | 3.52 | 13,400; 3,500 |
 | **That, and parts that bind or were cut are told at once** | 2.70 | 16,400; 5,300 |
 
-So the late wants cost most, and not the late division, as I had assumed. On real processes the leader's loop is full, and more summaries gain little. Every offer still carries all of an enclave's 750 parts.
+So the late wants cost most, and not the late division, as I had assumed. On 16 idle cores, the row before the last misplaced 4.20 to 4.40%, and f1db4f7 5.02 to 5.53. With a core for each root they
+misplaced 4.69 to 5.59, and 5.52 to 6.06. The last row gave 3.7 and 3.8 on a loaded host, beside 4.0 without it. The leader's loop is full there, so the aim of 2.5% is missed.
+Every offer still carries all of an enclave's 750 parts.
 Offers that carry only the changed ones are the next step, and need a new message.
+
+## The list of nodes
+
+Decoding was over half of `BenchmarkNodeList`. The second version of Go's JSON package took the whole from 0.97 to 0.69 s, in one run each on a loaded host. Encoding and sorting are next.
 
 ## Not built
 

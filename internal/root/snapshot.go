@@ -7,7 +7,7 @@ import (
 )
 
 // Snapshot implements consensus.Machine. The state is lent out while it is encoded, as for a long entry, which
-// takes about 0.1 s at 250,000 nodes. Building a second state from the log would spare that wait, and double the memory.
+// takes up to 0.25 s at 250,000 nodes. Building a second state from the log would spare that wait, and double the memory.
 func (r *Root) Snapshot() func() []byte {
 	if r.behind() {
 		return nil

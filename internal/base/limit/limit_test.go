@@ -193,34 +193,6 @@ func TestHandshakesArePacedButAPassGoesAhead(t *testing.T) {
 	})
 }
 
-func TestSlackIsHeldOnlyWhileAllocationIsFast(t *testing.T) {
-	var s slack
-	now, allocated := time.Now(), uint64(0)
-	for i, step := range []struct {
-		after time.Duration
-		bytes uint64
-		held  bool
-	}{{lookGap, floodBytes - 1, false}, {lookGap, floodBytes, true}, {slackLife, floodBytes, true}, {slackLife, 0, true}, {lookGap, 0, false}} {
-		now, allocated = now.Add(step.after), allocated+step.bytes
-		if s.look(now, allocated, 0); (s.block != nil) != step.held {
-			t.Errorf("at step %d, held is not %v", i, step.held)
-		}
-	}
-}
-
-func TestALargeHeapGetsNoSlack(t *testing.T) {
-	var s slack
-	for i, step := range []struct {
-		live uint64
-		held bool
-	}{{slackBytes, false}, {slackBytes / 2, true}, {2 * slackBytes, true}, {3 * slackBytes, false}, {2 * slackBytes, false}} {
-		s.look(time.Now(), uint64(i+1)*floodBytes, step.live)
-		if (s.block != nil) != step.held {
-			t.Errorf("at step %d, held is not %v", i, step.held)
-		}
-	}
-}
-
 func TestOrdinaryWorkPausesForUrgentWorkAndKeepsHalfTheTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := NewPrecedence(200 * time.Millisecond)
