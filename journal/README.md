@@ -3,12 +3,31 @@
 One entry for each key decision: the problem, the options with their numbers, the choice, and what failed. Figures are those of their
 day; [docs/performance.md](../docs/performance.md) has the current ones.
 
+## Ten lessons
+
+1. **Score what users lose.** One parallel job lost 69% of its work while under 8% of the energy was misplaced. Its waiting nodes drew little, so cutting them looked right.
+2. **When patches stop converging, change who decides.** Nine tie-breaks chose among the roots' guesses at a bill. [One author](one-author.md) needed none.
+3. **Count what the breaker counts.** The ledger counted names, so [a copied machine](bugs/machines/README.md) broke the cap after each of several fixes.
+4. **Silence proves nothing.** A silent machine [may be on](counting-machines.md), and a missing reading [is no good reading](bugs/enforced/no-reading-is-no-proof.md).
+5. **One word needs one rule.** Four places each decided what was ["enforced"](bugs/enforced/README.md), and they disagreed.
+6. **Keep safety in a kernel that policy can only advise.** A reader then checks the cap in [two](manager-kernel.md) small [packages](root-kernel.md), and a bad forecast can only waste watts.
+7. **Leases at two levels must overlap, and not add.** With a lease of its own for each [hall](halls.md), a lowering took 6.4 s. Chained leases take 4.5.
+8. **A workaround hides the next stall.** A goroutine sent heartbeats for a busy leader. [Removing it](root-loop.md) at once exposed a turn that outlasted an election.
+9. **An excuse in a checker hides more than its own case.** Taking one out [found a second bug](bugs/machines/copy-passes-for-a-move.md).
+10. **A test that fails by chance may be right.** One that failed one time in three had found [a gap in bills after elections](one-author.md#what-went-wrong-afterwards).
+
+## Entries
+
 | Area | Entry | Question |
 |---|---|---|
 | Aim | [main-job](main-job.md) | What is the target, and what do earlier systems teach? |
 | | [baselines](baselines.md) | Which rivals are fair? |
 | | [baseline](baseline.md) | What did the first whole version score, run by run? |
 | Protocol | [ledger](ledger.md) | How does one ledger serve both levels? |
+| | [manager-kernel](manager-kernel.md) | Which part of a manager can break the cap? |
+| | [root-kernel](root-kernel.md) | Which part of a root can? |
+| | [holds](holds.md) | What is reserved for a node that may not fall to its floor? |
+| | [halls](halls.md) | How do several clusters share one cap? |
 | | [log-on-the-path](log-on-the-path.md) | How much of a rebalance waits for a commit? |
 | | [finding-managers](finding-managers.md) | How do nodes and managers find each other? |
 | | [overload](overload.md) | What gives way when CPU or network runs out? |
@@ -18,6 +37,8 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [recovering-state](recovering-state.md) | What may a recovery believe? |
 | | [leasing-circuits](leasing-circuits.md) | How are racks and rows held, when enclaves cut across them? |
 | | [limits-and-time](limits-and-time.md) | How can a limit start by itself, when leases must not depend on wall clocks? |
+| | [named-limits](named-limits.md) | How does an operator answer a utility without undoing somebody else's limit? |
+| | [band](band.md) | How can a ramp leave training jobs their swings? |
 | | [half-failures](half-failures.md) | How is a manager or leader that half works found out? |
 | Policy | [estimators](estimators.md) | What does a node want, when its sensor is slow and noisy and has no flag? |
 | | [probes](probes.md) | How long can an estimate be wrong? |
@@ -28,14 +49,20 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [writes](writes.md) | How closely should settings follow the level? |
 | | [incremental-passes](incremental-passes.md) | How does a manager work only on what changed, and change fewer settings? |
 | | [regrouping](regrouping.md) | Should enclaves follow jobs, and how? |
+| | [job-ranges](job-ranges.md) | How does a job get a minimum that is no floor? |
 | Roots | [root-recovery](root-recovery.md) | What may a root with an old or empty disk do? |
 | | [root-marks](root-marks.md) | How does a root know that its disk is intact? |
+| | [root-tickets](root-tickets.md) | When may a restarted root vote at once? |
+| | [root-resizing](root-resizing.md) | How are roots added and removed while the cluster runs? |
+| | [formats](formats.md) | How do the log's rules change while roots run? |
 | | [root-loss](root-loss.md) | How do the roots go on after most disks are lost? |
 | | [root-elections](root-elections.md) | How is a leader replaced fast, and only when needed? |
 | | [api-overload](api-overload.md) | How much may callers of the API make a root do? |
 | | [root-storage](root-storage.md) | What is in the data file? |
 | | [root-at-size](root-at-size.md) | What holds up the root's loop at 250,000 nodes? |
 | | [commit-cost](commit-cost.md) | What does a commit cost the leader? |
+| | [root-log](root-log.md) | How does a commit get by with one sync of the log? |
+| | [root-loop](root-loop.md) | How does long work stay off the loop that renews leases? |
 | Plumbing | [event-loop](event-loop.md) | How do 1,000 processes stay cheap? |
 | | [shared-datagrams](shared-datagrams.md) | What does a message cost, and how do an agent's nodes share that? |
 | | [fewer-datagrams](fewer-datagrams.md) | Which messages does a lone node not need? |
@@ -45,16 +72,25 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [node-keys](node-keys.md) | How is one node's key ended with no stop? |
 | | [device](device.md) | How does a setting outlive its agent? |
 | | [drivers](drivers.md) | How does a loop that must not wait drive slow hardware? |
+| | [parts](parts.md) | How are real packages and GPUs read and set? |
+| | [guard](guard.md) | What sets a real node's floor when its agent hangs? |
+| | [watching](watching.md) | How does a site try wattlease before it caps anything? |
 | | [dead-nodes](dead-nodes.md) | What happens to datagrams for machines that are off? |
 | | [messages](messages.md) | How do messages gain fields, and what does a mix of versions do? |
 | Interfaces | [api-client](api-client.md) | How does a client find the leader and learn an outcome? |
 | | [api-reads](api-reads.md) | How do reads stay current and cheap? |
 | | [telling-operators](telling-operators.md) | How are unknown, replaced and departing told apart? |
+| | [warnings](warnings.md) | How does one cause give one warning? |
+| | [falls](falls.md) | Who witnesses a fall to the floors? |
 | | [operating-circuits](operating-circuits.md) | How are circuits stored, imported and recovered? |
 | | [job-records](job-records.md) | How is a job's energy counted, and where is it kept? |
+| | [one-author](one-author.md) | Who makes a bill? This overturns job-records |
+| | [draws-past](draws-past.md) | How are the draw and ended jobs kept and found? |
 | | [live-page](live-page.md) | How are 9,600 nodes shown? |
 | | [slurm](slurm.md) | How is a job heard of without being harmed? |
+| | [slurm-accounting](slurm-accounting.md) | What dates a run? |
 | | [importing](importing.md) | How do real logs become scenarios? |
+| | [plan](plan.md) | What would a cap cost a site? |
 | | [packaging](packaging.md) | What is shipped? |
 | Checks | [auditor](auditor.md) | Why believe the audit? |
 | | [one-generator](one-generator.md) | How are days drawn, and are they the same as before? |
@@ -65,6 +101,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [simulator](simulator.md) | What do the seeds check, and what did they find? |
 | | [rule-removal](rule-removal.md) | Is each safety rule needed, and would its loss be noticed? |
 | | [tests-on-busy-machines](tests-on-busy-machines.md) | Why did tests of real clusters fail under load? |
+| | [virtual-time](virtual-time.md) | How do the daemons' tests do without real time? |
 | | [reading-the-root](reading-the-root.md) | What could a new reader not follow in the root, and why does the cold start stay? |
 | | [reading-the-rigs](reading-the-rigs.md) | What could one not follow in the auditor, simulator and page, and which checks were too loose? |
 | | [promise-check](promise-check.md) | Do recorded client histories keep every promise? |
