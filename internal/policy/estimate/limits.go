@@ -38,6 +38,8 @@ func (n *Node) followLevel() {
 	l, j := &n.limits.level, n.job
 	if l.add(&n.history.last, &n.history.before, n.timing); j.key != 0 {
 		j.stepped, j.outgrown = max(j.stepped, l.since), max(j.outgrown, l.outgrown)
+	} else if l.outgrown == n.history.last.at && l.mean < n.history.idle+step && l.outgrown > j.alarmed {
+		j.alarmed, j.balance.moved, j.due, j.enclave.due = l.outgrown.Add(3*roundTrip(n.timing)), true, 0, 0
 	}
 }
 
@@ -71,13 +73,14 @@ func (n *Node) limit(now clock.Time, want float32) float32 {
 	if p.searched = 0; n.hidesPeaks() {
 		return want
 	}
-	return max(n.rest(now, n.underCeiling(now, want)), n.probe(now))
+	return max(n.rest(now, n.underCeiling(now, want)), n.probe(now), n.watch(now))
 }
 
 // search limits the want of a node whose demand no reading shows.
 func (n *Node) search(now clock.Time, want float32) float32 {
 	h, p, l := &n.history, &n.limits, &n.limits.level
-	if h.hasJob && l.readings == 0 && !p.inStream() { // nothing is known of its job
+	foreseen := p.inStream() && (isSlow(n.timing) || n.job.habits.alike > 0)
+	if h.hasJob && l.readings == 0 && !foreseen { // nothing is known of its job
 		return 1
 	}
 	surelyRose := l.least > l.mean+n.margin()*3/4+step/2*is(now < p.wary)
@@ -113,11 +116,15 @@ func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 	h, l, t := &n.history, &n.limits.level, n.timing
 	delays := float32((t.Write + t.Settle + t.Sample + t.Window).Seconds())
 	ceiling := max(l.mean+2*l.unrest, n.limits.lately.highest()-h.last.error) + min(h.last.error/2, precision) - l.doubt/2 + h.last.whole*(looseCeiling+looseCeilingPerSecond*delays)
-	unused := n.limits.spend(now, want > ceiling) && !isSlow(t) && n.job.recent[2][sumPinned] < n.job.recent[2][sumReports]*seldomPinned
+	unused := n.limits.spend(now, want > ceiling) && !isSlow(t) && n.job.isSeldomPinned()
 	if unused || h.rhythm.dip.count == 0 && now.Sub(max(l.since, n.job.stepped, n.job.outgrown)) > longestExcess {
 		return min(want, ceiling)
 	}
 	return want
+}
+
+func (j *job) isSeldomPinned() bool {
+	return j.recent[2][sumPinned] < j.recent[2][sumReports]*seldomPinned
 }
 
 // rest holds a node to what it is sure to use, at the end of each cycle. Where cushions are dear it does so between all probes.
@@ -131,7 +138,7 @@ func (n *Node) rest(now clock.Time, want float32) float32 {
 	switch {
 	case !rests && chance > mostDoubt && h.last.error > step/2 && isSluggish(t): // a level that a poor sensor has put too low would learn nothing more
 		return clamp(want, l.mean+2*chance, l.mean+3*chance)
-	case !rests && !staysLow, n.job.balance.lockstep() && (!rests || h.rhythm.dipping):
+	case !rests && !staysLow, n.job.balance.lockstep() && (!rests || !n.job.isSeldomPinned()):
 		return want
 	case n.seemsIdle():
 		return 0
@@ -158,6 +165,17 @@ func (n *Node) rests(now clock.Time) bool {
 	c := &n.job.enclave.cycle
 	_, into := c.position(now)
 	return into >= c.restBegins(n.timing)
+}
+
+// watch returns the least that an idle node wants. A job may start unannounced on any of them, so some keep
+// a cushion: the more, the fewer are idle. Once one has risen all do for a moment, since its job has other nodes.
+func (n *Node) watch(now clock.Time) float32 {
+	j := n.job
+	every := min(1+lookoutEvery*len(j.members)/j.enclave.size, lookoutEvery)
+	if !n.seemsIdle() || n.rank%every != 0 && now >= j.alarmed || n.supply.Scarce || roundTrip(n.timing) > cyclePeriod/4 || n.rests(now) {
+		return 0
+	}
+	return n.margin() * is(!n.history.last.flag) // a flag shows a rise with no cushion
 }
 
 // probe returns the least that the node wants. A node that is held at its level reads the same whether or not its demand has
