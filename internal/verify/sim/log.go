@@ -56,8 +56,9 @@ type given struct {
 }
 
 func (g given) state() *state.State {
-	s, err := state.New(), error(nil)
+	s := state.New()
 	if g.snapshot != nil {
+		var err error
 		if s, err = state.Restore(g.snapshot); err != nil {
 			panic(err) // the snapshot is the simulator's own
 		}
