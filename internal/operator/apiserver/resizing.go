@@ -27,52 +27,53 @@ func (s *server) registerResizing() {
 	})
 }
 
-// changeRoots first saves the request like any other, which checks its conditions and puts it in the history.
-// If the leader is lost before the roots have changed too, a retry does the rest.
+// changeRoots saves the request like any other, which checks its conditions and puts it in the history.
+// Then it waits until the list of roots has followed.
 func (s *server) changeRoots(ctx context.Context, request state.Request, dryRun bool) (api.Saved, error) {
 	s.resizing.Lock() // so that the number which is recorded is the one that the root gets
 	defer s.resizing.Unlock()
-	change, err := s.checkRootChange(ctx, &request)
-	if err != nil {
+	if err := s.checkRootChange(ctx, &request); err != nil {
 		return api.Saved{}, err
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commitWait) // a caller that hangs up must not free the lock
+	defer cancel()
 	saved, err := s.changeState(ctx, request, dryRun)
-	isDone := func(now consensus.Status) bool {
-		role := now.Committed.Role(change.ID)
-		isWanted := role != consensus.Outside && role <= consensus.Voter
-		return isWanted == (request.Kind == state.AddRoot) && (!isWanted || now.Committed.Addresses[change.ID-1] == change.Address)
-	}
-	if saved.Root = change.ID; err != nil || dryRun || isDone(s.root.Replicas()) {
+	if saved.Root = request.RootChange().ID; err != nil || dryRun {
 		return saved, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, commitWait)
-	defer cancel()
-	if _, err := s.root.ProposeChange(ctx, change); err != nil || !isDone(s.await(ctx, func(now consensus.Status) bool { return isDone(now) || !now.Leading })) {
-		return api.Saved{}, unknownOutcome()
+	for ctx.Err() == nil {
+		before := s.root.Replicas().Committed
+		if begun, err := s.root.BeginChanges(ctx); begun {
+			return saved, nil
+		} else if err != nil {
+			break
+		}
+		s.await(ctx, func(now consensus.Status) bool { return now.Committed != before || !now.Leading })
 	}
-	return saved, nil
+	return api.Saved{}, unknownOutcome()
 }
 
-// checkRootChange completes the request with the root's number and port.
-func (s *server) checkRootChange(ctx context.Context, request *state.Request) (change rootd.RootChange, err error) {
-	if request.Kind == state.RemoveRoot {
-		change.ID, _ = strconv.Atoi(request.Name) // it was a number
-	} else if change.Address, err = cluster.RootAddress(request.To); err != nil {
-		return change, problemf(api.CodeInvalid, "%v", err)
+// checkRootChange completes the request with the root's number and port. A retry gets those of its first try.
+func (s *server) checkRootChange(ctx context.Context, request *state.Request) (err error) {
+	if request.Kind == state.AddRoot {
+		if request.To, err = cluster.RootAddress(request.To); err != nil {
+			return problemf(api.CodeInvalid, "%v", err)
+		}
 	}
-	var isRetry bool
-	if err := s.root.Do(ctx, func(_ clock.Time, r *root.Root) { isRetry = r.State().Answered(request.ID) }); err != nil {
-		return change, err
+	var first *state.Request
+	if err := s.root.Do(ctx, func(_ clock.Time, r *root.Root) { first = r.State().FirstTry(request.ID) }); err != nil {
+		return err
 	}
-	if isRetry && change.ID != 0 && s.root.Replicas().Member(change.ID).Role == consensus.Outside {
-		return change, nil
+	if first != nil {
+		request.Name = first.Name
+		return nil
 	}
-	change.ID, err = s.root.CheckChange(ctx, change)
+	id, err := s.root.CheckChange(ctx, request.RootChange())
 	if refused, ok := errors.AsType[rootd.RefusedError](err); ok {
-		return change, problemf(api.CodeRefused, "%v", refused)
+		return problemf(api.CodeRefused, "%v", refused)
 	}
-	request.Name, request.To = strconv.Itoa(change.ID), change.Address
-	return change, err
+	request.Name = strconv.Itoa(id)
+	return err
 }
 
 // tellOfRoots puts the list of roots in an answer, if it is later than the one that the caller has.

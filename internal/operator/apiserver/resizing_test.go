@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/root"
+	"wattlease/internal/root/state"
 	"wattlease/internal/testutil/clustertest"
 )
 
@@ -49,5 +52,21 @@ func TestEveryRootIsExchangedWhileTheClusterRuns(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		r.StartRack(1)
 		r.Await("the agents to find the new roots", func(s api.Status) bool { return s.Answering == clustertest.Nodes })
+	})
+}
+
+func TestASavedChangeOfTheRootsNeedsNoRetry(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		leader := r.Server(1).Replicas().Leader
+		saved := make(chan error, 1)
+		err := r.Server(leader).Do(t.Context(), func(_ clock.Time, own *root.Root) {
+			own.Submit(state.Request{Kind: state.AddRoot, Name: "4", To: "127.0.0.9:7400"}, func(_ state.Result, err error) { saved <- err })
+		})
+		if err != nil || <-saved != nil {
+			t.Fatal("the request was not saved")
+		}
+		r.StopRoot(leader)
+		r.Await("the next leader to invite root 4", func(s api.Status) bool { return len(s.Roots) == 4 })
 	})
 }

@@ -37,7 +37,18 @@ func (r *Replica) WithAdded(address string) (m Membership, id int, err error) {
 	return m, id, nil
 }
 
+// WithInvited is WithAdded for an addition that has been checked already, and has its id. An id that is in use stays as it is.
+func (r *Replica) WithInvited(id int, address string) Membership {
+	r.drain()
+	m := r.membership()
+	if m.Role(id) == Outside {
+		m.Roles[id-1], m.Addresses[id-1] = Invited, address
+	}
+	return m
+}
+
 // WithRemoved returns the Membership that begins a replica's removal. That is the present one if it has begun.
+// With an error it is still safe to propose, since the replica goes on voting until the others can do without it.
 func (r *Replica) WithRemoved(id int) (Membership, error) {
 	r.drain()
 	m := r.membership()

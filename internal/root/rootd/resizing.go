@@ -10,15 +10,18 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
 	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/state"
 )
 
 const (
 	// holdGap spaces the looks at whether a change of the roots must wait for this one.
 	holdGap = 100 * time.Millisecond
+
+	// resumeGap spaces the looks for a change of the roots that was saved, and has not begun.
+	resumeGap = time.Second
 
 	// Agents are asked to look up a new root in several rounds, since datagrams get lost. Each that is asked announces
 	// itself to every root, so a round goes at about 10,000 a second.
@@ -151,60 +154,78 @@ func (s *Server) pause(d time.Duration) bool {
 	}
 }
 
-// RootChange adds the root at Address or, without one, removes root ID.
-type RootChange struct {
-	Address string
-	ID      int
-}
-
 // CheckChange returns the number of the root that a change is about, or why it cannot be made now.
-func (s *Server) CheckChange(ctx context.Context, change RootChange) (int, error) {
-	return s.changeRoots(ctx, change, false)
-}
-
-// ProposeChange is CheckChange, and also proposes the change. Replicas shows it once it is committed.
-func (s *Server) ProposeChange(ctx context.Context, change RootChange) (int, error) {
-	return s.changeRoots(ctx, change, true)
-}
-
-func (s *Server) changeRoots(ctx context.Context, change RootChange, propose bool) (int, error) {
-	done := make(chan error, 1)
-	err := s.loop.Post(ctx, func() {
-		m, err := s.planChange(&change)
-		if err == nil && propose && m != nil {
-			err = s.replica.Change(*m)
+func (s *Server) CheckChange(ctx context.Context, change state.RootChange) (int, error) {
+	var failure error
+	if err := s.Do(ctx, func(_ clock.Time, r *root.Root) {
+		if failure = s.followHistory(r.State()); failure == nil {
+			change.ID, failure = s.checkChange(change)
 		}
-		done <- err
-	})
-	if err != nil {
+	}); err != nil {
 		return 0, err
 	}
-	select {
-	case err = <-done:
-		return change.ID, err
-	case <-s.loop.Stopped():
-		return 0, datagram.ErrStopped
-	}
+	return change.ID, failure
 }
 
-// planChange fills in the change's ID. It returns nil for a root that has been there from the start.
-func (s *Server) planChange(change *RootChange) (_ *consensus.Membership, err error) {
-	status := s.replica.Status()
-	if !status.Leading {
-		return nil, consensus.ErrNotLeader
-	}
-	var m consensus.Membership
+func (s *Server) checkChange(change state.RootChange) (int, error) {
 	if change.Address == "" {
-		m, err = s.replica.WithRemoved(change.ID)
-		return &m, refusal(err)
+		_, err := s.replica.WithRemoved(change.ID)
+		return change.ID, refusal(err)
 	}
-	for _, member := range status.Replicas {
+	for _, member := range s.replica.Status().Replicas {
 		if place := s.Find(member.ID); member.Address != change.Address && (place.Address == change.Address || place.Endpoint == change.Address) {
-			return nil, refusal(fmt.Errorf("root %d is at %s already", member.ID, change.Address))
+			return 0, refusal(fmt.Errorf("root %d is at %s already", member.ID, change.Address))
 		}
 	}
-	m, change.ID, err = s.replica.WithAdded(change.Address)
-	return &m, refusal(err)
+	_, id, err := s.replica.WithAdded(change.Address)
+	return id, refusal(err)
+}
+
+// BeginChanges has a leader propose each saved change of the roots that has not begun. It reports whether all have, in committed entries.
+func (s *Server) BeginChanges(ctx context.Context) (bool, error) {
+	var begun bool
+	var failure error
+	if err := s.Do(ctx, func(_ clock.Time, r *root.Root) {
+		failure = s.followHistory(r.State())
+		committed := s.replica.Status().Committed
+		begun = !slices.ContainsFunc(r.State().RootChanges(), func(change state.RootChange) bool {
+			role := committed.Role(change.ID)
+			isWanted := role != consensus.Outside && role <= consensus.Voter
+			return isWanted != (change.Address != "")
+		})
+	}); err != nil {
+		return false, err
+	}
+	return begun, failure
+}
+
+// followHistory is the only way from a request to the list of roots. So a request that is saved
+// takes effect even if its leader is lost, and a retry, which adds nothing to the history, takes none.
+func (s *Server) followHistory(current *state.State) error {
+	if !s.replica.Status().Leading {
+		return consensus.ErrNotLeader
+	}
+	for _, change := range current.RootChanges() {
+		var m consensus.Membership
+		if change.Address == "" {
+			m, _ = s.replica.WithRemoved(change.ID) // it is too late to refuse
+		} else {
+			m = s.replica.WithInvited(change.ID, change.Address)
+		}
+		if err := s.replica.Change(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// resumeChanges begins the changes for which no caller waits any longer. It runs until the root stops.
+func (s *Server) resumeChanges() {
+	for s.pause(resumeGap) {
+		if s.Replicas().Leading {
+			_, _ = s.BeginChanges(s.ctx) // or the next leader will
+		}
+	}
 }
 
 // RefusedError says why the roots cannot be changed now.

@@ -204,6 +204,7 @@ func (s *Server) start() error {
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
 	s.work.Go(s.followAdmin)
 	s.work.Go(s.holdChanges)
+	s.work.Go(s.resumeChanges)
 	if s.config.notesCreation() {
 		s.work.Go(s.noteCreation)
 	}

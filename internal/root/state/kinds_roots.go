@@ -1,5 +1,10 @@
 package state
 
+import (
+	"slices"
+	"strconv"
+)
+
 // The kinds of request about the roots themselves. The state only checks and records them, since package consensus keeps the list of roots.
 const (
 	AddRoot    Kind = "add_root"    // Name is its number, and To its address
@@ -12,3 +17,40 @@ var rootKinds = kindTable{
 }
 
 func (s *State) planRootChange(*Request) (func(), *Refusal) { return func() {}, nil }
+
+// RootChange adds root ID at Address or, without one, removes it.
+type RootChange struct {
+	Address string
+	ID      int
+}
+
+// RootChange returns what a request about the roots asks for.
+func (r *Request) RootChange() RootChange {
+	id, _ := strconv.Atoi(r.Name) // an addition has no number until it has been checked
+	return RootChange{Address: r.To, ID: id}
+}
+
+// RootChanges returns the last saved change of each root, the newest first. It leaves out
+// those from before a recovery, which may have begun with other roots.
+func (s *State) RootChanges() (changes []RootChange) {
+	for _, c := range slices.Backward(s.History) {
+		if len(s.Gaps) > 0 && c.Result.Revision < s.Gaps[len(s.Gaps)-1].Recovery {
+			break
+		}
+		if kind := c.Request.Kind; kind != AddRoot && kind != RemoveRoot || c.Result.Refusal != nil {
+			continue
+		}
+		if change := c.Request.RootChange(); !slices.ContainsFunc(changes, func(later RootChange) bool { return later.ID == change.ID }) {
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}
+
+// FirstTry returns the request with that ID as the history has it, or nil.
+func (s *State) FirstTry(id string) *Request {
+	if i, found := s.findChange(s.results[id].Revision); found && s.Answered(id) {
+		return new(s.History[i].Request)
+	}
+	return nil
+}
