@@ -43,10 +43,7 @@ The first 16 seeds with holds passed, and so did every script. Of the first 17,3
 | 3152, 6577 | The checker missed an announcement that was sent before a restore, and a stray whose kept setting is its floor | Both were faults of the checker |
 | 2158 | Replicas differed in the order of jobs that share a node. Holds played no part | |
 
-Of 20,000 later seeds, 8,000 of them with guards, 20 failed. Sixteen missed `reuse`, and two met a fault of the simulator. Two are open:
-
-- In one, a copy that keeps its setting restarts while it is being moved. Its new enclave serves it before it has been at its floor, which breaks `one_enclave`. The kept setting is reserved as a floor meanwhile.
-- In one, the checker finds no reserve for a removed node that was powered up again. We have not traced it.
+Of 20,000 later seeds, 8,000 of them with guards, 20 failed. Sixteen missed `reuse`, and two met a fault of the simulator. In one [a kept setting crossed into another enclave](bugs/machines/kept-setting-crosses-enclaves.md), and in one [the checker did not look again](bugs/machines/checker-misses-a-boot.md) after a boot.
 
 Removing each rule showed two that no test noticed: the claim of a node whose guard alone has hung, and giving an old manager an enclave with holds. Each has a script now.
 

@@ -12,6 +12,7 @@ var holdRules = []rule{
 	{"a hold that is reserved as a floor takes nothing from a reserve", "manager/grants/takeover.go", " && (!r.Keeps || !n.terms.FloorPending)", ""},
 	{"only a fresh report of another machine ends a hold", "manager/grants/holds.go", " && r.Fence == n.fence", ""},
 	{"a hold outlasts a lease that the next machine still has", "manager/grants/holds.go", "r.Holding == 0 || r.Keeps", "true"},
+	{"a setting that is kept from another enclave ends before any raise", "manager/grants/reports.go", "n.endForeignSetting(r)", ""},
 	{"a hold delays an enclave's lapse", "root/offers/enclave.go", "e.Hold())", "0)"},
 	{"a line shrinks to its holds only with no manager", "root/offers/holds.go", "e.vacant() && e.ranOut(now)", "e.ranOut(now)"},
 	{"a line keeps what its nodes with holds can have", "root/offers/holds.go", "math.MaxUint64, most[n.part].held", "math.MaxUint64, 0"},

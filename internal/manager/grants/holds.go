@@ -42,6 +42,14 @@ func (n *Lease) HearSuccessor(now clock.Time, r *wire.Report) {
 	}
 }
 
+// endForeignSetting takes a node to its floor if it has come with headroom from another enclave. That headroom has no deadline,
+// and its enclave could not take it back: the agent restarted under another ID, or a `node off` or a restore lost the lease.
+func (n *Lease) endForeignSetting(r *wire.Report) {
+	if n.foreign = r.KeptFrom != "" && r.KeptFrom != n.tenure.name.Enclave; n.foreign {
+		n.account.Lower(0)
+	}
+}
+
 // overstays reports whether a predecessor's grant may outlast its deadline on this node, and its claim does not yet prove otherwise.
 func (n *Lease) overstays() bool {
 	proven := n.stage == served && n.claim.renewal <= n.tenure.confirmed.Number

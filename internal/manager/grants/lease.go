@@ -38,6 +38,7 @@ type Lease struct {
 	seq        uint64                    // of the last grant
 	floorAcked uint64                    // the newest version of its floor that its device has taken
 	succeeded  clock.Time                // when the next machine first answered at its address; 0 for never
+	foreign    bool                      // it keeps another enclave's headroom, and is granted only its floor until that is gone
 
 	fence     lease.Fence
 	terms     wire.Member // as the roster lists the node
@@ -126,7 +127,7 @@ func (n *Lease) Raise(target power.Watts) {
 // mayRise waits for the roster that has a new circuit's nodes. The root counts 1.5 kW for the new part,
 // all that the enclave held then. A raise into an offer of 3 kW that came since would be granted
 // once the roster arrived, before the cuts that make room for it in that part have landed.
-func (n *Lease) mayRise() bool { return n.stage == served && n.tenure.Wired() }
+func (n *Lease) mayRise() bool { return !n.foreign && n.stage == served && n.tenure.Wired() }
 
 // Deadline returns how far a grant made now would run, on the device's clock, and whether one may be made.
 func (n *Lease) Deadline(now clock.Time) (until clock.Time, ok bool) {

@@ -51,6 +51,7 @@ func (n *Lease) Hear(now clock.Time, r *wire.Report) Hearing {
 	case Routine:
 	}
 	n.heard = now
+	n.endForeignSetting(r)
 	n.reprieves.hear(r)
 	n.anchors.Hear(r.Clock, n.tenure.renewals.Next(), n.tenure.confirmed.Number)
 	// A report that acknowledges no grant frees nothing: it may come from an agent

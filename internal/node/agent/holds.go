@@ -33,6 +33,16 @@ func (w *writes) kept() (highest power.Watts) {
 	return highest
 }
 
+// keptFrom returns the enclave that granted headroom with no deadline under an earlier fence, if the node may still draw any.
+func (w *writes) keptFrom() string {
+	for i := range w.recent {
+		if o := &w.recent[i]; o.Kept() && o.Cap > o.Floor && o.seq == 0 {
+			return o.Enclave
+		}
+	}
+	return ""
+}
+
 // makeRoom merges the last two writes upwards if the list is full. Writes with no deadline never
 // leave it by themselves, so a device that had long refused them would get no more.
 func (w *writes) makeRoom() {

@@ -156,7 +156,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		Departing: departing, Excused: departing && !a.meter.conduct.overdrawn(), Within: a.meter.conduct.within,
 		Awaits: a.grant.Seq + 1, Missed: a.missed, Above: a.meter.above(now, w.highestFloor()+w.holding(now)),
 	}
-	a.report.Unreplaced, a.report.Keeps = w.unreplaced(a.report.Holding), w.kept() > 0
+	a.report.Unreplaced, a.report.Keeps, a.report.KeptFrom = w.unreplaced(a.report.Holding), w.kept() > 0, w.keptFrom()
 	a.report.Lapses, a.report.Withheld = a.lapses.report(now), a.meter.withheld
 	if !a.report.Obeying {
 		a.report.Floor, a.report.FormerFloor = a.grant.Floor, a.formerFloor

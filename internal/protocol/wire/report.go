@@ -48,6 +48,7 @@ type Report struct {
 
 	Unreplaced power.Watts // what Holding would be if its device missed every deadline; 0 if that is no more
 	Keeps      bool        // Holding covers a setting that has no deadline
+	KeptFrom   string      // the enclave that granted such headroom before Fence, if the node may still draw any
 
 	Withheld power.Watts // what a watched node draws beyond Draw
 }
@@ -83,6 +84,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Unreplaced)
 	c.watts(&m.Withheld)
 	m.Sensed.fields(c)
+	c.name(&m.KeptFrom)
 }
 
 // Sensed is what a node's sensor has shown since the last report, corrected for its bias. It is zero until there is a reading.

@@ -336,3 +336,56 @@ func TestAnOlderManagerServesNoNodeWithAHold(t *testing.T) {
 	restart()
 	s.untilEnforced(change)
 }
+
+// Neither way lets the enclave that granted the setting take it back.
+func TestAKeptSettingEndsBeforeAnotherEnclaveRaisesTheNode(t *testing.T) {
+	for name, leave := range map[string]func(s *script, n *node){
+		"a restart under another ID": func(s *script, n *node) {
+			start := n.down()
+			s.demandPending(s.save(moveOf("n1", "e002")))
+			n.copied, n.id = true, n.id+100
+			start()
+		},
+		"a wrong node off": func(s *script, n *node) {
+			reconnect := s.isolate(n.self())
+			s.wait(longWait)
+			s.enforce(state.Request{Kind: state.NodesOff, Nodes: "n1"})
+			s.enforce(state.Request{Kind: state.NodesOn, Nodes: "n1"})
+			s.enforce(moveOf("n1", "e002"))
+			reconnect()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+			s.enforce(capOf(12000)) // so that the next enclave has room at once
+			s.wait(3 * time.Second)
+			n := s.node(1)
+			mend := s.lose(traffic(nil, n.self(), wire.KindGrant))
+			leave(s, n)
+			s.wait(longWait)
+			s.managerFor(n).down() // Its successor cannot tell from the roster that the node is new.
+			mend()
+			s.wait(longWait)
+			if s.demandNear("its setting", n.limit(), usualRange.Max); n.setting.Enclave != "e002" {
+				t.Errorf("its setting is from %s", n.setting.Enclave)
+			}
+		})
+	}
+}
+
+// With the same ID it is no news to the roots, and with no node left there are no grants, so nothing else has the checker look.
+func TestTheCheckerCountsARemovedMachineThatIsPoweredUpAgain(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
+	s.enforce(state.Request{Kind: state.RemoveNodes, Nodes: "n[1-4]"})
+	n := s.node(1)
+	for id := uint64(0); id != n.id; { // until a boot leaves it its ID
+		id = n.id
+		s.wait(longWait)
+		s.powerDown(n)
+		s.wait(longWait)
+		s.powerUp(n)
+	}
+	if s.wait(time.Second); !s.watched(n.self()).counted {
+		t.Errorf("its floor is not counted, though %v is reserved", reservedUnder(s.log.state, "n1"))
+	}
+}

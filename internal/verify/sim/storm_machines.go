@@ -32,7 +32,7 @@ func (s *storm) powerUp(n *node) {
 		n.id = s.rng.Uint64() | 1
 	}
 	s.note("%s is powered up at %v, with a floor of %d W and a range of %v", n, n.addr, n.setting.Floor, n.sheet.Range)
-	n.unpowered = false
+	n.unpowered, s.changed = false, true
 	if n.downs == 0 {
 		n.start()
 	}
