@@ -37,6 +37,7 @@ Copy cluster.yaml to /etc/wattlease on every machine, and beside it:
   on each manager     managers/                then run: wattlease manager --id N
   on each node        nodes/NAME.key           then run: wattlease node
   for the first admin ca.pem and admin.token   then run: wattlease status
+Keep ca.key here, and copy it to no machine. It is a secret that only "root add" needs.
 `
 
 func (c *initCommand) Run() error {
