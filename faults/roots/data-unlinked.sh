@@ -8,5 +8,5 @@ up --feed 200kW; wl cap set 190kW >/dev/null
 [ -n "$CONTROL" ] || { rm -r "$D/data-1" "$D/data-2"; }
 sleep 35; wl cap set 150kW || exit 0
 wl status | grep '^warning.*root' && exit 0
-try root list; for n in 1 2 3; do stop root$n; done; for n in 1 2 3; do root $n; done
+try root list; for n in 1 2 3; do stop root$n; done; rebooted; for n in 1 2 3; do root $n; done
 wl cap --timeout 6s | grep '^cap  *150kW'

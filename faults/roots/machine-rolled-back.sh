@@ -7,7 +7,7 @@ others() { bg manager "$WL" manager --id 1 --listen "$NET.10:0"; bg agent "$WL" 
 CAP=190kW; roots; others; sleep 3; mark=$D/c/roots/mark-2
 kill -STOP "$PID_root2"; cp -a "$D/data-2" "$D/image"; cp "$mark" "$D/image-mark" 2>/dev/null; kill -CONT "$PID_root2"; sleep 1
 stop root3; sleep 1; wl cap set 100kW || exit 2
-{ kill -9 "$PID_root1" "$PID_root2" "$PID_manager" "$PID_agent"; wait; } 2>/dev/null; rm -r "${D:?}/dev"
+{ kill -9 "$PID_root1" "$PID_root2" "$PID_manager" "$PID_agent"; wait; } 2>/dev/null; rm -r "${D:?}/dev"; rebooted
 [ -n "$CONTROL" ] || { cat "$D/image/root.db" >"$D/data-2/root.db"; [ ! -e "$mark" ] || cat "$D/image-mark" >"$mark"; }
 root 2; root 3; others; sleep 12
 without=$(sum); echo "without root 1: settings of $without W"

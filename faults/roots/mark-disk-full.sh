@@ -6,6 +6,6 @@
 . "$(dirname "$0")/../lib/lib.sh"
 mkdir "$D/etc"; mount -t tmpfs -o size=64k tmpfs "$D/etc"; trap 'halt; umount "$D/etc"; rm -rf "$D"' EXIT
 CAP=190kW; up; [ -n "$CONTROL" ] || cat /dev/zero >"$D/etc/fill" 2>/dev/null
-for n in 1 2 3; do stop root$n; rm "$D/c/roots/mark-$n" "$D/root$n.log"; done; for n in 1 2 3; do root $n --mark "$D/etc/mark-$n"; done; sleep 12
+for n in 1 2 3; do stop root$n; rm "$D/c/roots/mark-$n" "$D/root$n.log"; done; rebooted; for n in 1 2 3; do root $n --mark "$D/etc/mark-$n"; done; sleep 12
 try root list; grep -E 'WARN|ERROR' "$D/root1.log" | head -3; s=$(sum); echo "settings of $s W; the floors are 76800 W"
 ((s > 150000)) || ! kill -0 "$PID_root1"

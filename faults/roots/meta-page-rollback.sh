@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../lib/lib.sh"
 roots; stop root3; sleep 2
 try cap set 100kW; sleep 0.5
-kill -9 "$PID_root1" "$PID_root2"; sleep 0.5
+kill -9 "$PID_root1" "$PID_root2"; sleep 0.5; rebooted
 for n in 1 2 3; do cp "$D/c/roots/mark-$n" "$D/mark"; mv "$D/mark" "$D/c/roots/mark-$n"; done # the cluster directory is deployed again
 [ -z "${CONTROL:-}" ] && python3 -c 'import struct, sys; f = open(sys.argv[1], "r+b"); b = f.read(8192)
 at = max((0, 4096), key=lambda p: struct.unpack_from("<Q", b, p + 64)) + 40; f.seek(at); f.write(bytes([b[at] ^ 1]))' "$D/data-2/root.db"

@@ -6,5 +6,5 @@
 [ -n "$CONTROL" ] || export WATTLEASE_MARK=$D/mark
 CAP=190kW; up; for p in $PID_root1 $PID_root2 $PID_root3; do kill -0 $p || { grep -i mark "$D"/root?.log; exit; }; done
 wl cap set 150kW; echo "$(cat "$D"/root?.log | grep -ci 'warn.*mark') warnings about marks"
-for n in 1 2 3; do stop root$n; done; for n in 1 2 3; do root $n; done; sleep 15
+for n in 1 2 3; do stop root$n; done; rebooted; for n in 1 2 3; do root $n; done; sleep 15
 try root list; s=$(sum); echo "settings of $s W; the floors are 76800 W"; ((s > 140000))

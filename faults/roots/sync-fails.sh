@@ -7,5 +7,5 @@ bg strace timeout 3 strace -f -qq -o "$D/syncs" -p "$PID_root1" -P "$D/data-1/ro
 sleep 1; wl cap set 150kW --no-wait && wl cap set 140kW --no-wait && wl cap set 130kW --no-wait || exit 1
 grep -q INJECTED "$D/syncs" || exit 2
 wait "$PID_strace"; grep -h ERROR "$D/root1.log"; [ "$D/data-1/root.db" -ef "$D/first.db" ] && exit 1
-{ kill -9 "$PID_root1" "$PID_root2"; wait; } 2>/dev/null; rm -r "$D/data-2"
+{ kill -9 "$PID_root1" "$PID_root2"; wait; } 2>/dev/null; rm -r "$D/data-2"; rebooted
 for n in 1 2 3; do root $n; done; wl cap | grep '^cap  *130kW'
