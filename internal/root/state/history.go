@@ -87,6 +87,7 @@ func (s *State) remember(r *Request, result Result) {
 		if r.Reason != "" {
 			c := record(r, result)
 			c.Request.ID = "" // its retries are remembered with the notices
+			c.Watched = result.Refusal == nil && s.limitsWatched(r)
 			s.addToHistory(c)
 		}
 	default:

@@ -65,7 +65,7 @@ func (s *State) Outcome(revision uint64) Outcome {
 	case !recorded:
 		return Outcome{Unsaved: true}
 	}
-	return Outcome{Enforced: true, Watched: found && s.History[i].Watched}
+	return Outcome{Enforced: true, Watched: found && s.History[i].Watched || !found && s.startedWatched(revision)}
 }
 
 // resultAt looks for a request's result wherever those are kept.

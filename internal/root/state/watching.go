@@ -50,8 +50,10 @@ func (s *State) limitsWatched(r *Request) (watched bool) {
 	inCircuit := func(name string) bool { return s.Circuit(name) != nil && s.Circuit(name).Watched() > 0 }
 	switch {
 	case s.Watched() == 0:
-	case slices.Contains([]Kind{SetCap, SetLoad, SetRamp}, r.Kind):
+	case slices.Contains([]Kind{SetCap, SetLoad, SetRamp, JoinSite, LeaveSite}, r.Kind):
 		return true
+	case r.Kind == SetBase:
+		return s.Enclave(r.Name).Hall.Terms.Watched > 0
 	case r.Kind == AddLimit, r.Kind == ChangeLimit:
 		limit, _ := s.Schedule.Limit(r.Name)
 		return limit.Circuit == "" || inCircuit(limit.Circuit)
@@ -59,12 +61,24 @@ func (s *State) limitsWatched(r *Request) (watched bool) {
 		return inCircuit(r.Name)
 	case r.Kind == ImportCircuits:
 		return slices.ContainsFunc(r.Circuits, func(c ListedCircuit) bool { return inCircuit(c.Name) })
+	case r.Kind == StartJob, r.Kind == SetJobRange:
+		return slices.ContainsFunc(s.jobsCalled(r.Name), (*Job).limitsWatched)
 	case r.Kind == SetFloor, r.Kind == SetHardware:
 		_ = hostlist.Each(r.Nodes, func(name []byte) { // The request has been checked.
 			watched = watched || s.registered(string(name)).watched()
 		})
 	}
 	return watched
+}
+
+func (j *Job) limitsWatched() bool {
+	return j.Range.Max != 0 && slices.ContainsFunc(j.named, (*Node).watched)
+}
+
+// startedWatched is like limitsWatched, for a running job whose notice is not in the history.
+func (s *State) startedWatched(revision uint64) bool {
+	limits := func(j *Job) bool { return j.Started == revision && j.limitsWatched() }
+	return s.Watched() > 0 && slices.ContainsFunc(slices.Collect(s.Jobs()), limits)
 }
 
 // Watching is what the leader has seen of the limits over watched machines, for some time.
