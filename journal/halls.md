@@ -52,5 +52,5 @@ Reading found one more: a hall whose disks had stalled lost all its leases at an
 
 ## What it costs
 
-A cluster dips to its base while it joins, for about 0.4 s. An unused base is stranded. One node that may not fall holds its hall's whole loan.
+An unused base is stranded. One node that may not fall holds its hall's whole loan.
 A site takes no ramp, and cannot itself be a hall.

@@ -31,6 +31,7 @@ type borrower struct {
 	offer wire.HallOffer // the newest
 	from  netip.AddrPort
 	heard clock.Time    // 0 for never
+	named clock.Time    // when an offer first had a base
 	roots wire.RootList // the site's, as last told
 
 	demand, told allocate.Demand // as of the last rebalance, and in the last summary
@@ -67,10 +68,13 @@ func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffe
 	if m.HallID != tie.HallID || m.Offer.Session != b.session() || m.Offer.Leader.Epoch < tie.Base.Version.Epoch {
 		return
 	}
-	usable := m.Base.Watts != 0 && tie.Base.Watts != 0 && !tie.Leaving && b.linger().Within(tie.Known)
+	usable := m.Base.Watts != 0 && (tie.Base.Watts != 0 || tie.Joining) && !tie.Leaving && b.linger().Within(tie.Known)
 	room, budget := b.loan.Room(), b.budget()
 	if !b.loan.Accept(now, &m.Offer, usable) {
 		return
+	}
+	if b.named == 0 && m.Base.Watts != 0 {
+		b.named, l.due = now, now
 	}
 	b.offer, b.from, b.heard, l.news = *m, from, now, true
 	if b.loan.Room() < room || b.budget() != budget {
@@ -109,10 +113,24 @@ func (l *leader) headroom() power.Watts {
 	return min(l.cap.Headroom(), l.borrower.budget())
 }
 
+// awaitsFirstLoan reports whether a cluster that is joining should put off taking its base. It borrows first, or its jobs would dip to the base.
+// The site's share for it means something only once the site has answered a summary with its wants above that base.
+func (b *borrower) awaitsFirstLoan() bool {
+	l, offer := b.leader, &b.offer.Offer
+	if tie := l.state.Tie; !tie.Joining || tie.Leaving || l.passed.Sub(b.named) > lease.RootTerm {
+		return false
+	}
+	knowsWants := b.loan.Stage() == offers.Borrowing && offer.Confirmed.Sent.Sub(b.named) > 2*lease.RootRenewal
+	return !knowsWants || offer.Share-b.loan.Watts() > allocate.Rounding(l.cap.claims)
+}
+
 // update returns what the next entry should say of the site, or nil.
 func (b *borrower) update() *state.TieUpdate {
 	s := b.leader.state
 	u := state.TieUpdate{Joined: b.joined, Base: b.offer.Base, Heard: b.offer.Declared, Left: b.offer.Left && s.Tie.Leaving}
+	if b.awaitsFirstLoan() {
+		u.Base = wire.Base{}
+	}
 	if linger := b.linger(); linger != s.Tie.Linger {
 		u.Linger = &linger
 	}
@@ -141,7 +159,12 @@ func (b *borrower) applied(u *state.TieUpdate) {
 
 // followDemand takes the claims of a rebalance, and the most that the hall's own ceiling and ramp would let them have.
 func (b *borrower) followDemand(claims []allocate.Claim, most power.Watts) {
-	b.demand.Sum(claims, b.leader.state.Spare(), most)
+	s := b.leader.state
+	spare := s.Spare()
+	if s.Tie.Joining && b.offer.Base.Watts != 0 {
+		spare = s.SpareOf(b.offer.Base.Watts)
+	}
+	b.demand.Sum(claims, spare, most)
 }
 
 // followProofs takes the revision up to which the hall's sensors have shown its cuts. The site asks for that as a root asks a manager.

@@ -22,6 +22,20 @@ type HallView struct {
 	Alone       bool        // it borrows nothing
 }
 
+// hallTotals returns those of a hall's last summary. Its sensors lag its cuts, so their sum with another hall's would count the watts that
+// have just passed between the two twice. So a hall whose devices all obey counts for at most what the site holds for it.
+func (e *enclave) hallTotals() wire.Totals {
+	summary, terms, most := &e.tenure.summary, e.tenure.terms, e.Hall.Floors()+e.Held
+	if !terms.Settled && summary.Totals.Setting > most { // it has yet to come down to what the site holds
+		return summary.Totals
+	}
+	t := summary.Totals.AtMost(most)
+	if t.Departing+terms.Overdrawn+terms.Watched == 0 {
+		t.Draw = min(t.Draw, most-t.Unmeasured)
+	}
+	return t
+}
+
 // stranger is a hall that goes on asking, although the site has removed it.
 type stranger struct {
 	name  string

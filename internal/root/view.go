@@ -77,7 +77,7 @@ func (r *Root) View(now clock.Time) (v View) {
 func (e *enclave) totals() wire.Totals {
 	t := e.tenure.summary.Totals
 	if e.Hall != nil {
-		return t.AtMost(e.Hall.Floors() + e.Held)
+		return e.hallTotals()
 	}
 	most, joined := e.floors()+e.Held, e.floors()-t.Floors
 	switch {

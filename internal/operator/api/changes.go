@@ -308,6 +308,7 @@ type Preview struct {
 	Silent      int      `json:"silent" doc:"Nodes that do not answer. They are counted at their floors"`
 	Effects     []Effect `json:"effects" doc:"Losses, then gains; the largest of each first"`
 	OfSite      bool     `json:"of_site,omitempty" doc:"A site knows no jobs, so effects is empty"`
+	UpToSite    bool     `json:"up_to_site,omitempty" doc:"The site that the cluster would join decides its share, so draw_after_w and effects leave that out"`
 	Hidden      bool     `json:"hidden,omitempty" doc:"The token may not read jobs, so effects and circuits are left empty"`
 
 	Circuits []CircuitEffect `json:"circuits,omitempty" doc:"Those whose limits the change sets, and those that would start or stop binding; at most 100"`

@@ -23,6 +23,8 @@ func printPreview(p printer, saved api.Saved) {
 	printCircuitEffects(p, preview.Circuits)
 	switch {
 	case preview.OfSite: // which knows no jobs
+	case preview.UpToSite:
+		p.linef("the site would decide this cluster's share, so any job may lose power; only the hall's base is sure")
 	case preview.Hidden:
 		p.linef("this token may not see which jobs would lose or gain power")
 	case len(preview.Effects) == 0:

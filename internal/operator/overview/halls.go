@@ -31,13 +31,16 @@ func (e enclave) hallState() string {
 		return api.HallOutside
 	case !e.Answering:
 		return api.HallSilent
-	case e.hall.Terms.Base.Watts == 0:
+	case e.hall.Terms.Base.Watts == 0, e.unfit() && !e.hall.Doubted:
 		return api.HallJoining
 	case e.Hall.Alone:
 		return api.HallAlone
 	}
 	return api.HallBorrowing
 }
+
+// unfit reports whether a hall has yet to come down to what the site holds for it.
+func (e enclave) unfit() bool { return e.Answering && e.Totals.Setting > e.hall.Floors()+e.held }
 
 // describeSite returns nil unless the cluster is a hall.
 func (s *Summary) describeSite() *api.Site {
@@ -84,12 +87,16 @@ func (d *Detail) explainSite(l limit) string {
 func (s *Summary) warnOfHalls(w *warning.List) {
 	var doubted []string
 	for _, e := range s.enclaves {
-		if e.hall.Doubted {
+		if e.hall.Doubted && e.unfit() {
+			w.Add(warning.HoldOff, "the site was recovered, so it lends nothing until hall %s is down to its base; `wattlease status` there names any silent nodes that hold more", e.Name)
+		} else if e.hall.Doubted {
 			doubted = append(doubted, e.Name)
 		}
 		switch state, hold := e.hallState(), e.hall.Terms.Linger.Hold; {
 		case state == api.HallSilent && hold != 0 && e.held > 0:
 			w.Add(warning.HallCutOff, "hall %s is not heard, and its loan of %v stays held beside its base, since it has nodes with %v: check its roots and the link", e.Name, e.held.Round(), hold)
+		case state == api.HallAlone && hold != 0 && e.held > 0:
+			w.Add(warning.HallCutOff, "hall %s borrows no more, but %v stays held beside its base, since it has nodes with %v: `wattlease status` there says why", e.Name, e.held.Round(), hold)
 		case state == api.HallSilent:
 			w.Add(warning.HallCutOff, "hall %s is not heard, so it gets only its base of %v: check its roots and the link", e.Name, e.hall.Base)
 		case state == api.HallAlone:

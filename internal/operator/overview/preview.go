@@ -27,7 +27,7 @@ func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
 	before, after := d.model(), d.after(r, names)
 	d.compareRamps(before, after, r)
 	preview := compare(before, after, before.draws(), after.draws())
-	preview.Summary = Describe(r)
+	preview.Summary, preview.UpToSite = Describe(r), r.Kind == state.JoinSite && !d.Bound()
 	return preview
 }
 

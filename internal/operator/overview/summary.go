@@ -139,7 +139,8 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 func listedPending(s *state.State) (listed []state.Pending) {
 	counts := map[state.Kind]int{}
 	for _, p := range s.Pending {
-		if !s.OnItsRamp(p) && counts[p.Kind] < maxPending {
+		repeated := p.Kind == state.LeaveSite && len(listed) > 0 && listed[len(listed)-1].Revision == p.Revision // its lower cap is pending too
+		if !repeated && !s.OnItsRamp(p) && counts[p.Kind] < maxPending {
 			counts[p.Kind]++
 			listed = append(listed, p)
 		}
@@ -156,7 +157,7 @@ func viewOf(e *state.Enclave, position int, all root.View) root.EnclaveView {
 		}
 	}
 	most, hall := e.Held, root.HallView{}
-	if e.Hall != nil && position < len(all.Enclaves) && !e.Hall.Outside() {
+	if e.Hall != nil && position < len(all.Enclaves) && e.Hall.Heard { // one that has left may still draw its base
 		most, hall.Nodes = most+e.Hall.Floors(), all.Enclaves[position].Hall.Nodes
 	}
 	for _, n := range e.Members {
@@ -205,7 +206,7 @@ func (s *Summary) Reported() bool {
 func (s *Summary) Follow(earlier *Summary) {
 	for i := range s.enclaves {
 		e := &s.enclaves[i]
-		if e.Answering {
+		if e.Answering || e.hall != nil && e.hall.Outside() {
 			continue
 		}
 		k, found := slices.BinarySearchFunc(earlier.enclaves, e.Name, func(e enclave, name string) int { return strings.Compare(e.Name, name) })
@@ -215,6 +216,9 @@ func (s *Summary) Follow(earlier *Summary) {
 			s.Excess += excess - e.Totals.Excess
 			e.heard, e.Totals = old.heard, old.Totals.AtMost(e.Totals.Setting)
 			e.Totals.Answering, e.Totals.Excess = 0, excess
+			if e.hall != nil && old.Totals.Draw <= old.hall.Floors()+old.held { // its last word may have given watts back
+				e.Totals.Draw = min(e.Totals.Draw, e.hall.Floors()+e.held-e.Totals.Unmeasured)
+			}
 		}
 	}
 }

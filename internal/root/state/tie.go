@@ -80,7 +80,7 @@ func (s *State) planLeave(r *Request) (func(), *Refusal) {
 		return nil, refuse(Conflict, "this cluster is in no site")
 	}
 	return func() {
-		s.leaveSite()
+		s.leaveSite(r.Force)
 		s.awaitTie(LeaveSite)
 		if r.Force {
 			s.Tie = nil
@@ -88,9 +88,12 @@ func (s *State) planLeave(r *Request) (func(), *Refusal) {
 	}, nil
 }
 
-func (s *State) leaveSite() {
+// leaveSite makes the lower cap pending. A forced leaving waits for nothing else, so it does that even if an earlier change has set the cap.
+func (s *State) leaveSite(forced bool) {
 	tie := *s.Tie
-	if limit := max(tie.Base.Watts, s.LowestCap()); tie.Base.Watts != 0 && limit < s.Cap && !tie.Leaving {
+	limit := max(tie.Base.Watts, s.LowestCap())
+	lowers, unfit := limit < s.Cap && !tie.Leaving, forced && !s.CapUnnamed() && s.Floors()+s.Held() > limit
+	if tie.Base.Watts != 0 && (lowers || unfit) {
 		s.setCap(SetCap, min(limit, s.CapGoal()))
 	}
 	tie.Leaving, s.Tie = true, &tie
@@ -117,8 +120,11 @@ func (s *State) Spare() power.Watts {
 	if !s.Bound() {
 		return power.Max
 	}
-	return s.headroom(s.Tie.Base.Watts, s.floors)
+	return s.SpareOf(s.Tie.Base.Watts)
 }
+
+// SpareOf returns what a base would leave above the floors.
+func (s *State) SpareOf(base power.Watts) power.Watts { return s.headroom(base, s.floors) }
 
 // Terms returns what the site must know of a hall, but for whether it has left.
 func (s *State) Terms() wire.HallTerms {

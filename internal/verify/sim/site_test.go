@@ -268,3 +268,23 @@ func TestSiteAudit(t *testing.T) {
 		}
 	}
 }
+
+func TestAJoiningHallGoesStraightToItsShare(t *testing.T) {
+	for _, device := range []string{"ideal", "inband", "bmc"} {
+		t.Run(device, func(t *testing.T) {
+			s := newSiteScript(t, device, 0)
+			left := s.east.carryOut(state.Request{Kind: state.LeaveSite}) && s.east.carryOut(state.Request{Kind: state.SetCap, Watts: 4 * highest})
+			if !left {
+				t.Fatal("the hall has not left")
+			}
+			s.reach(4*highest, siteCap-hallBase)
+			s.east.ask(state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.east.name)})
+			s.until("both halls have their shares", func() bool {
+				if n := s.east.world.nodes[0]; n.limit() < siteCap/8-50 {
+					t.Fatalf("%s has dipped to %v", n, n.limit())
+				}
+				return s.east.has(siteCap/2) && s.west.has(siteCap/2)
+			})
+		})
+	}
+}
