@@ -99,12 +99,22 @@ func (c *checker) saved(r *state.Request) {
 				c.excuseKept(n)
 			}
 		case own == nil || !n.counted || *own.Hardware != n.Describe(): // the roots have yet to hear of this machine
-			n.floorRevision, n.highestRevision = 0, 0
+			n.forget(r.Kind)
 		case r.Kind == state.SetFloor:
 			n.floor, n.floorRevision = r.Watts, c.state.Revision
 		case r.Kind == state.SetHardware:
 			n.floorRevision, n.highest, n.highestRevision = 0, r.Max, c.state.Revision
 		}
+	}
+}
+
+// forget drops what a request of that kind replaces.
+func (n *watchedNode) forget(kind state.Kind) {
+	switch kind {
+	case state.SetFloor:
+		n.floorRevision = 0
+	case state.SetHardware:
+		n.floorRevision, n.highestRevision = 0, 0
 	}
 }
 

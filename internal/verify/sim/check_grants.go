@@ -34,6 +34,7 @@ type watchedNode struct {
 	highestRevision uint64
 	outdated        clock.Time  // until then its grants may come from before a restore
 	toldToKeep      bool        // by some grant
+	keptUntil       clock.Time  // when its setting last got a deadline again; 0 if it always had one
 	excusedUntil    clock.Time  // see excuseKept
 	counted         bool        // the roots have reserved its floor, and must go on doing so
 	announced       power.Watts // the highest floor that it has told the roots since the last restore

@@ -22,7 +22,12 @@ func (n *watchedNode) mayOverstay() bool { return n.toldToKeep || n.hasHung }
 
 // mayHaveSilentHolds reports whether a lowering may rightly take more than its 5 s. It is then judged only once it is called enforced.
 func (c *checker) mayHaveSilentHolds(l *watchedLimit) bool {
-	return slices.ContainsFunc(c.world.nodes, func(n *node) bool { return l.has(n.name) && c.nodes[n.number].mayOverstay() })
+	return slices.ContainsFunc(c.world.nodes, func(n *node) bool { return l.has(n.name) && (n.hasHung || c.nodes[n.number].keptLately()) })
+}
+
+// keptLately reports whether the node keeps its setting, or did so within the time of a lowering.
+func (n *watchedNode) keptLately() bool {
+	return n.setting.Kept() || n.keptUntil != 0 && n.w.now.Add(-loweringLimit-n.sheet.Settle) < n.keptUntil
 }
 
 // excuseKept follows a restore, or an operator's wrong word that a machine is off. Its grants may then
@@ -35,6 +40,9 @@ func (c *checker) excuseKept(n *watchedNode) {
 func (c *checker) endExcuse(n *watchedNode, most potential) {
 	if !c.holding {
 		return
+	}
+	if n.keptUntil = min(n.keptUntil, c.now); n.setting.Kept() {
+		n.keptUntil = clock.Never
 	}
 	_, own := n.reserve(c.state)
 	confirmed := own != nil && !own.Unconfirmed && !own.Down && !own.WasDown
@@ -49,7 +57,7 @@ func (c *checker) endExcuse(n *watchedNode, most potential) {
 // leased returns what its enclave's line must hold for a machine. A copy that keeps its setting
 // through a restart comes back under another ID, and the roots then reserve that setting as its floor.
 func (n *watchedNode) leased(most potential, reserved power.Watts) power.Watts {
-	if n.copied && n.toldToKeep {
+	if n.copied && n.keptLately() {
 		return min(most.headroom, max(most.setting-reserved, 0))
 	}
 	return most.headroom
