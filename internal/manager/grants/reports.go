@@ -59,8 +59,11 @@ func (n *Lease) Hear(now clock.Time, r *wire.Report) Hearing {
 	if r.Acked != 0 {
 		held := n.account.Held()
 		n.account.Ack(r.Acked, max(r.Holding, n.unreplaced(r)))
-		h.Freed, h.FloorTaken = n.account.Held() < held, n.terms.FloorPending && r.FloorVersion > n.floorAcked
-		n.floorAcked = max(n.floorAcked, r.FloorVersion)
+		h.Freed = n.account.Held() < held
+		if r.Keeps || !n.terms.Keep { // an older agent takes the grant, but would still fall at its deadline
+			h.FloorTaken = n.terms.FloorPending && r.FloorVersion > n.floorAcked
+			n.floorAcked = max(n.floorAcked, r.FloorVersion)
+		}
 	}
 	if !allFitted(n.limits) {
 		h.CutLanded = n.followClaim(r)
