@@ -85,9 +85,8 @@ func (s *State) remember(r *Request, result Result) {
 		}
 		s.notices = s.keepForRetries(s.notices, maxNotices, n)
 		if r.Reason != "" {
-			c := record(r, result)
+			c := s.recordChange(r, result)
 			c.Request.ID = "" // its retries are remembered with the notices
-			c.Watched = result.Refusal == nil && s.limitsWatched(r)
 			s.addToHistory(c)
 		}
 	default:
@@ -95,10 +94,14 @@ func (s *State) remember(r *Request, result Result) {
 		if result.Refusal == nil && r.Kind.Conflicts() {
 			s.Changed = s.Revision
 		}
-		c := record(r, result)
-		c.Watched = result.Refusal == nil && s.limitsWatched(r)
-		s.addToHistory(c)
+		s.addToHistory(s.recordChange(r, result))
 	}
+}
+
+func (s *State) recordChange(r *Request, result Result) *Change {
+	c := record(r, result)
+	c.Watched = result.Refusal == nil && s.limitsWatched(r)
+	return c
 }
 
 // Conflicts reports whether a change of this kind refuses later requests with an earlier IfRevision.
