@@ -41,7 +41,7 @@ type billingRun struct {
 	t       *testing.T
 	jobs    []scenario.Job // the day's, and their guests
 	step    time.Duration  // that the roots' clocks have made
-	lost    billing.Period // from a backup until its restore
+	lost    billing.Period // from a backup until the first entry after its restore
 	clerks  []*clerk
 	drawn   [][]float64                    // by node, the joules up to each meterGap
 	stopped []bool                         // by node, whether its agent has been killed or paused

@@ -101,7 +101,7 @@ func (b *billingRun) planRestore(at, later time.Duration, kept bool) {
 func (b *billingRun) restoreFrom(snapshot, records []byte, kept bool) {
 	b.note("a backup is restored, and the files are kept is %v", kept)
 	b.genesis.Backup, b.genesis.Cap, b.genesis.Epoch = snapshot, b.log.state.Cap, uint64(b.wallTime().Unix())
-	b.lost.Until = b.wallTime().UnixMilli()
+	b.after(0, func() { b.once(func() bool { return b.log.state.Epoch == b.genesis.Epoch }, b.endLostTime) })
 	if clear(b.started); !kept {
 		clear(b.read)
 	}
@@ -122,3 +122,5 @@ func (b *billingRun) restoreFrom(snapshot, records []byte, kept bool) {
 		b.ask(state.Request{Kind: kind})
 	}
 }
+
+func (b *billingRun) endLostTime() { b.lost.Until = b.wallTime().UnixMilli() }
