@@ -38,6 +38,7 @@ type watchedNode struct {
 	excusedUntil    clock.Time  // see excuseKept
 	counted         bool        // the roots have reserved its floor, and must go on doing so
 	announced       power.Watts // the highest floor that it has told the roots since the last restore
+	everAnnounced   power.Watts // the highest that it has sent at any time
 }
 
 type sentGrant struct {
@@ -68,7 +69,9 @@ func (c *checker) sent(from, to *process, message wire.Message) {
 		n := c.watched(from)
 		n.reportedRun, n.reportedFence, n.reportedSeq = m.Run, m.Fence, m.Acked
 	case *wire.Announce:
-		c.watched(from).noteAnnounced(m)
+		n := c.watched(from)
+		n.noteAnnounced(m)
+		n.everAnnounced = max(n.everAnnounced, m.Floor)
 	case *wire.Grant:
 		if to == nil {
 			return
@@ -95,7 +98,7 @@ func (c *checker) received(from, to *process, message wire.Message) {
 	case *wire.RelayedAnnounce: // the manager may have heard it before a restore
 		for i := range c.nodes {
 			if n := &c.nodes[i]; n.addr == m.From {
-				n.announced = max(n.announced, m.Announce.Floor)
+				n.announced = max(n.announced, min(m.Announce.Floor, n.everAnnounced))
 			}
 		}
 	}
