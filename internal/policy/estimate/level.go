@@ -38,7 +38,7 @@ func (l *level) add(r, before *reading, t datasheet.Timing) {
 	l.unrest *= fading(r.at.Sub(before.at), memory/2)
 	off, blur := r.draw-l.mean, r.error*(1+1/sqrt(max(l.readings, 1)))+rounding
 	if r.pinned && r.flag { // no correction of the reading can be as sure as that
-		off = max(off, r.bound-l.mean)
+		off = max(off, r.lowestBound()-l.mean)
 	}
 	switch {
 	case r.pinned && r.bound <= l.mean+rounding: // it shows nothing new

@@ -194,12 +194,24 @@ func (n *Node) probe(now clock.Time) float32 {
 		p.probing = now
 	}
 	trips := float32(now.Sub(p.probing) / (roundTrip(n.timing) + n.timing.Write + n.timing.Sample))
-	return max(n.limits.level.mean, 0) + n.margin()*(1+trips*trips)
+	stride := n.margin() * (1 + trips*trips)
+	if n.flagsLate() && (trips > 0 || n.seemsIdle()) { // it surely wants more, and only a reading beyond the sensor's error shows how much
+		stride += 2*h.last.error + h.last.doubt
+	}
+	return max(n.limits.level.mean, 0) + stride
+}
+
+// flagsLate reports whether the node's sensor says when it is throttled, but too slowly for a search in small strides.
+func (n *Node) flagsLate() bool {
+	return n.history.last.flag && roundTrip(n.timing) > cyclePeriod/4
 }
 
 // probeIsDue reports whether a node that is pinned should begin a probe now.
 func (n *Node) probeIsDue(now clock.Time) bool {
 	t, blind := n.timing, now.Sub(n.history.freed)
+	if n.flagsLate() && n.seemsIdle() && !n.supply.Tight {
+		return true
+	}
 	if isSlow(t) {
 		switch {
 		case n.supply.Tight && n.seemsIdle(): // there are not watts enough for all to probe at once

@@ -37,7 +37,10 @@ func newReading(now clock.Time, s *wire.Sensed, r datasheet.Range) reading {
 // least returns what a node that was held back has shown that it would draw.
 func (r *reading) least() float32 {
 	if r.flag && r.pinned && r.bound-r.draw < step {
-		return r.bound
+		return clamp(r.draw, r.lowestBound(), r.bound)
 	}
 	return min(r.draw, r.bound)
 }
+
+// lowestBound is all that a flag proves the demand to be above, since the bound may have moved within the window.
+func (r *reading) lowestBound() float32 { return r.bound - r.unsteady }

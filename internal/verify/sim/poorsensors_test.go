@@ -39,3 +39,18 @@ func TestFourNodesWithPoorSensorsLeaveFewWattsUnused(t *testing.T) {
 		}
 	}
 }
+
+func TestReuseHoldsOnSlowSensorsWithFlags(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ device, job string }{
+		"idle nodes rise":      {"write: 500ms, window: 1s, error: 0.02, bias: 0.01", `nodes: "n[0033-0064]", power: 3.1kW, start: 13s, announce: false`},
+		"light nodes are flat": {"write: 5ms, settle: 30ms, window: 1s, bias: 0.002", `nodes: "n[0033-0064]", power: 1233, announce: false`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, parse(t, fmt.Sprintf(`
+duration: 50s
+machine: {nodes: 64, cap: 120kW, enclave_size: 64, nodes_per_process: 8, device: {sample: 1s, %s}}
+jobs: [{id: a, nodes: "n[0001-0032]", power: 3.1kW}, {id: b, %s}]`, c.device, c.job)))
+		})
+	}
+}
