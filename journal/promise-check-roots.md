@@ -33,7 +33,7 @@ Scripts also tried a full disk, a second process on one directory or its copy, `
 
 - Three runs first reported two leaders. The check had taken the root that logged a leader for that leader. Their logs were judged again.
 - One further run gave no verdict. A paused root stopped logging, its connections broke, and the run timed out without recording how the process had ended. Its log has no panic.
-  That fits a signal from outside, but was not shown. The case did not do it again.
+  That fits a signal from outside, but was not shown. It did not recur in those four runs, or in two more that also passed.
 
 ## Left as it is, and not seen
 
