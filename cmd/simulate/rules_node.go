@@ -24,7 +24,7 @@ var nodeRules = []rule{
 	{"a pause is no part of a probation", "node/agent/conduct.go", "at.Sub(c.judged) > span+stalledAfter", "false"},
 	{"an agent's pause is no word from its sensor", "node/agent/agent.go", "a.meter.awaited = a.meter.awaited.Add(pause)", ""},
 	{"an agent with no reading confirms no cut", "node/agent/meter.go", "if m.sampled == 0 {", "if false {"},
-	{"a raise in a short dip confirms no cut", "node/agent/meter.go", "if m.sampled < m.doubtLasts {", "if false {"},
+	{"a raise in a short dip confirms no cut", "node/agent/meter.go", "return u.raisedTo + 1", "return 0"},
 	{"a reading in a short dip confirms no cut", "node/agent/meter.go", "max(drawn, m.dips.drawnBefore())", "max(drawn, 0)"},
 	{"one reading within its bound clears no overdraw", "node/agent/conduct.go", "at.Sub(c.obedient) >= probation+c.extension", "true"},
 }

@@ -59,3 +59,11 @@ func (d *dips) drawnBefore() power.Watts {
 	}
 	return d.levels[0].watts
 }
+
+// began returns the time of the first reading of a dip that may still be a short one, or Never. The node draws at most so much.
+func (d *dips) began(most power.Watts) clock.Time {
+	if d.drawnBefore() <= most {
+		return clock.Never
+	}
+	return d.levels[0].firstLow
+}

@@ -32,9 +32,7 @@ type meter struct {
 	mayLack    power.Watts // the most that the node can have lacked since the reading before
 	conduct    conduct
 	dips       dips
-	raisedTo   power.Watts // the highest bound in a dip that hid a cut; 0 for none
-	doubtLasts clock.Time  // readings before this confirm no cut
-	doubted    bool        // above last found a cut unconfirmed
+	undone     undoneCut
 }
 
 func newMeter(now clock.Time, dev device.Device) meter {
@@ -119,21 +117,41 @@ func (m *meter) above(now clock.Time, bound power.Watts) power.Watts {
 		drawn = max(drawn, m.conduct.passed)
 	}
 	drawn = max(drawn, m.dips.drawnBefore())
-	// A raise in a short dip confirms nothing either. It is paid for by cuts of other nodes, which the same dip may hide.
-	dipping := m.doubted && m.dips.drawnBefore() > m.sheet.MostDrawn(m.draw)
-	if dipping && drawn <= bound || m.raisedTo > 0 && (dipping || suspect) {
-		m.raisedTo, m.doubtLasts = max(m.raisedTo, bound), m.sampled.Add(m.sheet.Sample*3/2) // until their sensors have shown its end too
-	}
-	if m.sampled < m.doubtLasts {
-		drawn = max(drawn, m.raisedTo+1)
-	} else {
-		m.raisedTo = 0
-	}
+	drawn = max(drawn, m.undoneInDip(drawn, bound, suspect))
 	stopped := now.Sub(m.awaited) >= 2*m.sheet.Sample+stalledAfter
-	if m.doubted = m.conduct.overdrawn() || !stopped && m.possible() && (drawn > bound || suspect); m.doubted {
+	if m.conduct.overdrawn() || !stopped && m.possible() && (drawn > bound || suspect) {
 		return max(drawn, bound)
 	}
 	return 0
+}
+
+// undoneCut follows a cut that a raise may undo before the sensor has confirmed it.
+type undoneCut struct {
+	cutTo      power.Watts // the bound that the node was above when last asked; 0 if it was within it
+	raisedTo   power.Watts // the highest bound since a raise in a dip undid a cut; 0 for none
+	raised     clock.Time  // of the last reading before that raise
+	doubtLasts clock.Time  // readings before this confirm no cut
+}
+
+// undoneInDip returns a draw that confirms no cut if a raise in a short dip has lately undone one, and otherwise 0. Such a raise is paid
+// for by cuts of other nodes, which the same dip may hide. Later dips do not prolong the doubt, since each cut that is obeyed looks like one.
+func (m *meter) undoneInDip(drawn, bound power.Watts, suspect bool) power.Watts {
+	u := &m.undone
+	dipped := m.dips.began(m.sheet.MostDrawn(m.draw))
+	if dipped != clock.Never && drawn <= bound && (suspect || 0 < u.cutTo && u.cutTo < drawn) {
+		u.raisedTo, u.raised = max(u.raisedTo, bound), m.sampled
+	}
+	if u.cutTo = 0; drawn > bound {
+		u.cutTo = bound
+	}
+	if u.raisedTo > 0 && (dipped <= u.raised || suspect) {
+		u.raisedTo, u.doubtLasts = max(u.raisedTo, bound), m.sampled.Add(m.sheet.Sample*3/2) // until their sensors have shown its end too
+	}
+	if m.sampled >= u.doubtLasts {
+		u.raisedTo = 0
+		return 0
+	}
+	return u.raisedTo + 1
 }
 
 // readingBegan returns from when the last reading is likely to have held, given the time of the one before. A sensor

@@ -87,3 +87,22 @@ func TestAFloorThatIsStillSettlingIsNotTakenForTheSensorsGain(t *testing.T) {
 		t.Error("a node that is throttled at its floor seems to draw less")
 	}
 }
+
+// The first dip hides a cut, which a raise then undoes. The job goes on dipping, as it did before.
+func TestOnlyTheDipInWhichACutWasUndoneKeepsItInDoubt(t *testing.T) {
+	b := benchOf(datasheet.Device{Timing: datasheet.Timing{Sample: period}})
+	b.drawFor(time.Second, 2000)
+	b.grant(7, 5, b.Agent.grant.Seq+1, 700)
+	b.reading.Draw = 1500
+	b.tick()
+	if b.drawFor(2*period, 1500); b.last().Above == 0 {
+		t.Fatal("a raise in a dip confirmed the cut")
+	}
+	for range 10 {
+		b.drawFor(period, 2000)
+		b.drawFor(3*period, 1500)
+	}
+	if above := b.last().Above; above != 0 {
+		t.Fatalf("ten dips later, a node that is within its 2 kW reports %v", above)
+	}
+}
