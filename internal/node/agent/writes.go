@@ -160,14 +160,18 @@ func (w *writes) readBack() (now clock.Time) {
 
 // noteLag keeps track of how late the device is. Under a stream of new grants a sound device
 // never has the newest, so each write that lands leaves it owing only those that were asked later.
+// It owes no grant that came too late to be written.
 func (w *writes) noteLag(now clock.Time) {
 	if w.granted.Until <= now || sameWatts(w.landed, w.granted) {
 		w.behind = clock.Never
 		return
 	}
 	w.behind = min(w.behind, now)
-	i := slices.IndexFunc(w.recent, func(o write) bool { return o.serial == w.serial && sameWatts(o.Setting, w.landed) })
-	if i >= 0 && i+1 < len(w.recent) && w.behind <= w.recent[i].owed {
+	switch i := slices.IndexFunc(w.recent, func(o write) bool { return o.serial == w.serial && sameWatts(o.Setting, w.landed) }); {
+	case i < 0:
+	case i == len(w.recent)-1:
+		w.behind = clock.Never
+	case w.behind <= w.recent[i].owed:
 		w.behind = w.recent[i+1].owed
 	}
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -187,5 +188,20 @@ func TestADeviceThatIsAlwaysOneGrantBehindIsNotDeparting(t *testing.T) {
 		if named != departs {
 			t.Errorf("each write lands after %v, and departing is %v", time.Duration(lag)*settling.Write, named)
 		}
+	}
+}
+
+// Each grant has too little time left to be written, but keeps the lower setting alive.
+func TestADeviceIsNotBlamedForGrantsThatItWasNeverGiven(t *testing.T) {
+	b := benchOf(settling)
+	b.grant(7, 5, 1, 800)
+	for seq := uint64(2); seq < 12; seq++ {
+		b.wait(settling.Write)
+		b.Receive(somewhere, &wire.Grant{
+			Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: seq, Floor: 1200, Headroom: 900, Until: b.now.Add(900 * time.Millisecond),
+		})
+	}
+	if slices.ContainsFunc(b.reports, func(r wire.Report) bool { return r.Departing }) {
+		t.Fatalf("it is reported as departing, and took all its writes: %+v", b.writes[1:])
 	}
 }
