@@ -3,12 +3,13 @@
 # revision plus the CRC of its id, and these two get the same. With 450 jobs running, about one start in 10 million meets another job so.
 # Right: each is billed 2.5kW for each of its node-seconds. 541ef50: Bob pays for Ana's nodes too, with no gap, and Ana for little. CONTROL=1 starts it one revision later.
 . "$(dirname "$0")/../lib/lib.sh"
-CAP=190kW; up
-post() { curl -sS --noproxy '*' --cacert "$D/c/ca.pem" -H "Authorization: Bearer $(cat "$D/c/admin.token")" -d "$2" "https://$NET.$(leader):7400/v1/jobs/$1" | tail -1 | tr -dc 0-9; }
+CAP=190kW; up; asked=$(leader)
+post() { curl -sS --noproxy '*' --cacert "$D/c/ca.pem" -H "Authorization: Bearer $(cat "$D/c/admin.token")" -d "$2" "https://$NET.$asked:7400/v1/jobs/$1" | tail -1 | tr -dc 0-9; }
 first=$(post start '{"id":"779","nodes":"n[01-32]","account":"ana"}'); target=$((first + 1429 + ${CONTROL:-0})); sleep 2
 now=$(post end '{"id":"other"}')
 while ((now < target - 1)); do now=$(post "end#[1-$(((target - now) / 2))]" '{"id":"other"}'); done # other jobs' notices; curl repeats the call
-[ "$(post start '{"id":"1291","nodes":"n[63-64]","account":"bob"}')" = $target ] || { echo "missed the revision; run it again"; exit 2; }
+# An entry about leases may take that revision. Nothing has been judged then, so a new cluster is set up.
+[ "$(post start '{"id":"1291","nodes":"n[63-64]","account":"bob"}')" = $target ] || { echo "missed the revision"; halt; ((MISSES < 4)) || exit 2; MISSES=$((MISSES + 1)) "$0"; exit; }
 sleep 10; post end '{"id":"1291"}' >/dev/null; post end '{"id":"779"}' >/dev/null; sleep 7
 try job show 1291; try usage --csv
 wl usage --csv | awk -F, 'NR > 1 { rate = $4 / $3; if (rate < 2450 || rate > 2550) bad = 1 } END { exit bad || NR != 3 }'

@@ -15,7 +15,7 @@ The id is saved because it is the other fact about voting that came from outside
 another's. The order of the addresses needs no check, since each message names its sender and its receiver.
 
 **Tests.** `TestDiskKeepsItsSeat`, `TestReplicaThatCountsOtherwiseIsIgnored` and `TestSeedsWithMachinesRolledBackAndFilesThatDiffer`.
-`faults/recovery/three-to-five.sh` follows the manual from three roots to five.
+`faults/recovery/three-to-five.sh` goes from three roots to five by a restore. Since roots can be [added](../../root-resizing.md), one whose file disagrees starts, and goes by its disk.
 
 **What failed.** At first a disk with no seat still admitted itself after 300 ms, and saved the wrong number. That went with
 [the fix for machines that are rolled back](machine-rolled-back.md).
