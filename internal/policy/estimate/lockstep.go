@@ -16,6 +16,8 @@ const (
 	medianSlack = 0.003
 	// A node's noise is taken to reach noiseReach times its level's unrest.
 	noiseReach = 3
+	// A flat node that usually wants lightDepth less than its job's median is not lifted to it. Less would cut more nodes that do wait.
+	lightDepth = 0.1
 	// Waits are compared over periods of waitPeriod and a round trip. Less follows sooner, and takes more chance for a pattern.
 	waitPeriod = 2500 * time.Millisecond
 	// A node is taken to draw waitDepth under its bound while it waits.
@@ -39,10 +41,20 @@ func (n *Node) leastInJob(now clock.Time) float32 {
 	j, u := n.job, &n.usually
 	since, age := now.Sub(max(u.at, n.history.began)), now.Sub(n.history.began)
 	u.at, u.off = now, u.off+ratio(since, min(age/3, memory))*(clamp(n.want.sum()-j.median, -dipDepth, dipDepth)-u.off)
+	if n.isLight(now) {
+		return 0
+	}
 	if j.balance.lockstep() || isSlow(n.timing) {
 		return j.median * (1 + n.waits.extra)
 	}
 	return j.median + min(u.off, 0) - noiseReach*n.limits.level.unrest
+}
+
+// isLight reports whether the node's draw is flat and well under its job's. That of a node which waits would swing.
+func (n *Node) isLight(now clock.Time) bool {
+	l := &n.limits.level
+	flat := l.measured && now.Sub(l.since) > steadyAfter && l.unrest < fine
+	return flat && n.usually.off < -lightDepth && !n.job.balance.hinted && !isSlow(n.timing)
 }
 
 // usually is how far a node's own want has lately been from its job's median, on average.

@@ -64,3 +64,12 @@ func TestSmallCircuitsUseTheirLimitsThoughNoLevelStands(t *testing.T) {
 		t.Errorf("%.2f%% of the cap is owed", owed)
 	}
 }
+
+// The job's step makes its draws seem to follow their bounds, as those of nodes that wait do.
+func TestAJobsLightNodesLeaveTheirWattsToOthers(t *testing.T) {
+	t.Parallel()
+	play(t, parse(t, `
+duration: 32s
+machine: {nodes: 64, cap: 140kW, enclave_size: 64, nodes_per_process: 8, device: inband}
+jobs: [{id: a, nodes: "n[0001-0032]", power: 3.1kW}, {id: b, nodes: "n[0033-0064]", spread: 0.3, power: [[0s, 2kW], [5.3s, 1.9kW]]}]`))
+}

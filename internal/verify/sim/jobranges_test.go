@@ -65,3 +65,13 @@ func checkMeans(t *testing.T, job audit.JobScore, nodeSeconds, want float64) {
 		t.Errorf("%s draws %.0f W a node, and its ideal is %.0f W; want %.0f W", job.ID, drawn, ideal, want)
 	}
 }
+
+// Both jobs can use the same minimum, so both give way alike.
+func TestTheAuditCountsAMinimumOnlyUpToItsNodesHighestSetting(t *testing.T) {
+	t.Parallel()
+	play(t, parse(t, `
+machine: {nodes: 64, cap: 200kW, enclave_size: 64, nodes_per_process: 8}
+events: [{at: 1s, do: set_cap, cap: 128kW, expect: ok}]
+duration: 25s
+jobs: [{id: a, min: 3.1kW, power: 3.1kW, nodes: "n[0001-0032]"}, {id: b, min: 6kW, power: 3.1kW, nodes: "n[0033-0064]"}]`))
+}
