@@ -28,6 +28,7 @@ type job struct {
 	median       float32 // of its members' own wants
 	above, below int     // how many of those are well above and below it
 	balance      balance
+	peaks        peaks
 }
 
 // sums are over reports, and fade with time.

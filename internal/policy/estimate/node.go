@@ -108,6 +108,7 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 	if n.limits.lately.add(next.at, next.draw); h.ofJob > 0 {
 		n.followLevel()
 		n.countWaits(now)
+		n.followPeaks(now)
 	}
 	n.taken, n.unused = taken, n.unused+next.count
 	return !n.isQuiet(now)
@@ -166,6 +167,9 @@ func (n *Node) publish(now clock.Time) bool {
 		return false
 	}
 	want := n.watts(n.limit(now, max(n.want.sum(), n.leastInJob(now))))
+	if reach := n.job.peaks.reach; reach > 0 && !n.history.last.pinned && n.history.last.draw > n.job.peaks.draw-dipDepth {
+		want = n.watts(reach)
+	}
 	peak := n.watts(max(n.peak, n.want.sum()))
 	changed := want != n.Want || peak != n.Peak || n.waits.extra != n.Extra
 	n.Want, n.Peak, n.Extra = want, peak, n.waits.extra

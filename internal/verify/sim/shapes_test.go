@@ -71,7 +71,7 @@ func TestAJobThatDriftsUpStarvesNoOther(t *testing.T) {
 // In the first two the peaks fade between short dips. In loners some cuts are always settling, so room is always short.
 func TestHardShapesStarveNoJob(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"linpack", "fading-peaks", "loners"} {
+	for _, name := range []string{"linpack", "fading-peaks", "loners", "collapse-inband"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, err := scenario.Load("../../../scenarios/hard/" + name + ".yaml")
