@@ -15,6 +15,8 @@ const (
 	// more than slightQueue has waited for the rest. A smaller slightQueue takes jitter for a queue.
 	period      = 2 * time.Second
 	slightQueue = 20 * time.Millisecond
+	// Such a wait counts queueGain times. The pace has to pass through that queue, and a slow onset lets it fill.
+	queueGain = 8
 	// stride takes successive pings to members that are far apart. It is a prime above any enclave's size.
 	stride = 7919
 )
@@ -68,7 +70,7 @@ func (e *enclave) watchCongestion(now clock.Time, beat uint64) {
 	if now >= c.watchUntil && c.strain == 0 || len(e.members) == 0 {
 		return
 	}
-	c.beat(c.queued(now))
+	c.beat(queueGain * c.queued(now))
 	if n := e.members[beat*stride%uint64(len(e.members))]; n.heardLately(now) {
 		c.link.send(now, beat)
 		e.manager.out.Send(n.Addr, &wire.Ping{Node: n.Node, Serial: n.Serial, Beat: beat})

@@ -247,6 +247,12 @@ func (w *world) narrow(behind []*process, link bottleneck) (lift func()) {
 
 // Without a pace, the queue holds every message for a second and the leases run out.
 func TestAManagerBehindANarrowLinkKeepsItsNodes(t *testing.T) {
+	for _, seed := range []uint64{1, 6, 8} {
+		t.Run("", func(t *testing.T) { playBehindANarrowLink(t, seed) })
+	}
+}
+
+func playBehindANarrowLink(t *testing.T, seed uint64) {
 	t.Parallel()
 	p := newPlayback(parse(t, `
 duration: 15s
@@ -254,7 +260,7 @@ machine: {nodes: 240, cap: 600kW, enclave_size: 120, roots: 3, managers: 1}
 jobs:
   - {id: a, nodes: "n[0001-0096]", priority: high, power: [[0s, 3kW], [2s, 1.8kW]], period: 3s, spread: 0.03, noise: 0.02}
   - {id: b, nodes: "n[0097-0240]", power: [[0s, 3kW], [3.1s, 2.4kW]], period: 4.3s, spread: 0.03, noise: 0.02}
-`), 1, nil)
+`), seed, nil)
 	p.after(2*time.Second, func() { p.narrow(processesOf(p.managers), bottleneck{bitsPerSecond: 2e6, queue: time.Second}) })
 	record, _, err := p.play()
 	if err != nil {
