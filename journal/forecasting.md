@@ -63,3 +63,53 @@ Nodes that spin at the barrier show nothing, and a quarter of the mixes do. They
 - **Forgetting a sensor's gain is harmless.** A node held at its level confirms whatever gain is assumed, so its setting crept up by 2% a minute.
 - **A flag means that the demand is above the bound.** Over a window it may have been raised by a lower bound earlier on. Light nodes leapt to their highest setting again and again.
 - **A manager's first reading is of the job.** On `bmc` its window can lie mostly before the job's start, so a hungry job was measured at 1,470 W.
+- **The forecast holds a swing that the window hides.** No reading says how high its peaks are, so the forecast drifted from 2.9 kW to 2.6, and `hard/collapse-inband` broke `reuse` at 8.45.
+  A search by strides holds it, at 6.08. It is too slow for some deep swings, which still break `reuse` in their first 15 s.
+
+## Each mechanism, removed by itself
+
+These are at 1f675e7c, on seeds that were used for tuning: eight mixes a device, and six shapes and a small day on `inband`. One mix on `bmc` loses anything from 7 to 17 on small
+changes, so differences under 1 in that column may be chance.
+
+| Without | Mixes, `inband` | Mixes, `bmc` | Shapes | Why it stays, if it gains no score |
+|---|---|---|---|---|
+| (all in place) | 3.57 | 6.93 | 1.02 | |
+| Balancing shares by waits, and the higher quantile | 5.82 | 9.02 | 1.01 | |
+| The job's median | 4.41 | 9.32 | 1.01 | |
+| The higher quantile alone | 3.59 | 7.16 | 1.01 | 9 to 18% fewer writes |
+| A node's usual distance from the median | 3.51 | 6.93 | 1.04 | A day on `ideal`: 0.52 without, 0.36 with |
+| Leaps | 3.53 | 7.08 | 1.00 | Rises on sluggish devices, and unannounced starts |
+| The ceiling | 3.60 | 6.84 | 1.01 | `reuse` |
+| Rests | 3.43 | 7.07 | 1.02 | `reuse` |
+| Probes | 3.55 | 6.90 | 1.02 | `loners` breaks `reuse` without them |
+| Idle nodes' cushions | 3.52 | 6.93 | 1.00 | The small day's slowest start: 1,750 ms without, 1,010 with |
+| Skipping forecasts of steady nodes | 3.52 | 6.62 | 1.02 | CPU, which was not measured by itself |
+| Skipping those of held nodes when a job rises | 3.55 | 7.74 | 1.02 | The same |
+| `limitIfCalm` | 3.57 | 6.93 | 1.02 | Nothing measured. The ceiling may have made it idle, but the seeds have not been run without it |
+
+## The result
+
+Ten seeds of the mixes, 45972 to 45981, were drawn after 1f675e7c was fixed. [Performance](../docs/performance.md#parallel-jobs) has their means.
+The ratios are 0.53 / 0.61 / 1.24, against musts of 0.7 / 0.8 / 1.15. None broke `reuse`. An equal split was clearly better on 16 of the 180 files, against a must of 9.
+
+On `bmc` the excess is in `turnover` and `giant`. A job gets its first watts 2 s after it starts, and a light one keeps too many for 4 s more. A dip of 5 s
+is over before its watts can go and come back, and the network seldom dares to cut ahead of one. Seven of the 16 are one steady job, where an equal split loses almost nothing.
+
+| Seed 45972, work lost | Simulated | Real processes |
+|---|---|---|
+| `alone`, `inband` | 1.51 | 2.04 |
+| `giant`, `bmc` | 4.26 | 8.18 |
+| `peers`, `inband` | 4.37 | 4.33 |
+| `ranked`, `bmc` | 6.39 | 6.40 |
+| `half-empty`, `inband` | 2.96 | 3.00 |
+| `turnover`, `ideal` | 0.64 | 0.84 |
+
+The days of 9,600 nodes did not gain, and those on `ideal` devices lost. The simulator has also begun to charge managers more for their work, and the two causes were not told apart.
+
+| `misplaced_pct`, simulated | f1db4f7 | 1f675e7c |
+|---|---|---|
+| `inband-day`, and its `start_ms` p99 | 1.54, 2,270 | 1.57, 1,970 |
+| `mixed-day` | 2.83 | 2.67 |
+| `bmc-day` | 4.83 | 5.10 |
+| `halcyon-day` | 0.28 | 0.44 |
+| `lone-manager` | 0.41 | 0.92 |

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"slices"
@@ -22,8 +23,23 @@ func dayOfDeepDips(t *testing.T, limit power.Watts) *scenario.Scenario {
 	return day
 }
 
-// The dips keep no rhythm. With no ramp a manager would cut ahead of a regular one, and under any ramp it waits for the sensor.
+var openBand = flag.Bool("band.open", false, "also run the case in which a band is known to cost too much")
+
+// With no ramp a manager cuts ahead of a regular dip, and under any ramp it waits for the sensor.
 func TestSwingsWithinABandCostNothing(t *testing.T) {
+	if !*openBand {
+		t.Skip("a known issue; faults/run band-on-regular-dips runs it")
+	}
+	t.Parallel()
+	for _, limit := range []power.Watts{640_000, 800_000} {
+		free := playUnderBand(t, dayOfDeepDips(t, limit), 0, 0).Scores.MisplacedPct
+		if banded := playUnderBand(t, dayOfDeepDips(t, limit), 60_000, 200_000).Scores.MisplacedPct; banded > free+0.5 {
+			t.Errorf("under a cap of %v, %.2f%% is misplaced within a band, and %.2f%% with no ramp", limit, banded, free)
+		}
+	}
+}
+
+func TestIrregularSwingsWithinABandCostNothing(t *testing.T) {
 	t.Parallel()
 	irregular := func(limit power.Watts) *scenario.Scenario {
 		day := dayOfDeepDips(t, limit)
