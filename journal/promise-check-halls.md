@@ -40,6 +40,7 @@ The last one was read 0.1 s after a joining had ended. It was the status of a mo
 | [A forced leaving was enforced over silent nodes](bugs/halls/forced-leave-said-enforced.md) | Fixed |
 | [Five changes over watched nodes were called enforced](bugs/enforced/watched-hall-said-enforced.md) | Fixed |
 | [`keep` was enforced on agents that cannot keep](bugs/leases/old-agent-said-to-keep.md) | Fixed |
+| [A node that woke from a hang stayed at its floor](bugs/sharing/hang-misleads-gauge.md) | Fixed |
 | `reuse` breaks at a healthy site if a hall leaves much of its base unused: 13.6% misplaced in `unused-base-breaks-reuse` | Open. A hall would have to lend its base back, under a lease of its own |
 | The audit says that a job is owed what hung nodes rightly hold: `audit-owes-held-watts` | Open. Its ideal should count such a node at its grant |
 

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type meter struct {
 	conduct    conduct
 	dips       dips
 	undone     undoneCut
+
+	fell clock.Time // when the setting was first seen to have run out; 0 while it has not
 }
 
 func newMeter(now clock.Time, dev device.Device) meter {
@@ -55,6 +58,12 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts,
 	// An earlier agent may have replaced a higher setting. What the node still draws of that would be learned as its sensor's gain.
 	if now.Sub(m.began) < lease.Settling(m.sheet.Settle) {
 		ceiling = m.sheet.Max
+	}
+	// So would what it drew past a deadline while it hung. It may have fallen only now.
+	if now < landed.Until {
+		m.fell = 0
+	} else if m.fell = cmp.Or(m.fell, now); now.Sub(m.fell) <= lease.Settling(m.sheet.Settle) {
+		ceiling = max(ceiling, landed.Cap)
 	}
 	m.ceilings.note(now, ceiling, window+2*m.sheet.Sample)
 	r := m.device.Sense()
