@@ -42,7 +42,7 @@ func parseEnd(typed string) (end *int64, err error) {
 
 type jobCheckCmd struct {
 	common
-	Nodes    string        `arg:"" help:"A hostlist of nodes or circuits."`
+	Nodes    string        `arg:"" help:"The nodes or circuits that it would run on, as a hostlist and not a count."`
 	Want     power.Watts   `required:"" placeholder:"POWER" help:"What each node would draw if it could."`
 	Priority string        `enum:"high,normal,low" default:"normal" help:"Low jobs go short first: ${enum}."`
 	For      time.Duration `default:"4h" help:"How long it would run. The limits that start in that time count too."`
