@@ -144,7 +144,7 @@ func (t *tallies) tally(span wire.Span) wire.Tally {
 		case stint.job == span.Job:
 			t.past.sum(&s, max(from, began), min(until, ended), slack, 1)
 			tally.Kept, tally.Left = 1, 0
-		case ended > from:
+		case ended > from || tally.Kept == 1: // the span may lie wholly in an outage, long after the job has left
 			tally.Kept, tally.Left = 0, 1
 		}
 	}

@@ -139,6 +139,10 @@ func TestASpanThatNamesAJobCountsOnlyWhileGrantsDid(t *testing.T) {
 	if wantTally(t, left, 3000, 3000); left.Left != 1 || kept.Kept != 1 {
 		t.Errorf("the tallies are %+v and %+v", left, kept)
 	}
+	outage := wire.Span{From: leadersZero + 20_000, Until: leadersZero + 21_000, Job: 7}
+	if late := m.tally(outage); late.Left != 1 || late.Kept != 0 {
+		t.Errorf("for a span with no grant in it, the tally is %+v", late)
+	}
 }
 
 func TestAnAgentThatStopsSendsItsCounter(t *testing.T) {
