@@ -5,7 +5,7 @@
 add() { wl root add "$NET.$2" && root "$1" && sleep 2 && wl root add "$NET.$2" | grep "root $1 votes"; }
 remove() { local v=PID_root$1; wl root remove "$1" && { wait "${!v}"; rm -r "$D/data-$1"; }; }
 lose() { for n in 2 3 4; do stop root$n; done; for n; do rm -r "$D/data-$n"; done; }
-recovered() { wl confirm --yes --timeout 30s && wl job show early && sleep 2 && add 1 "$1" && remove 1 || { wl root list; tail "$D"/root?.log; exit 1; }; }
+recovered() { wl confirm --yes --timeout 30s && wl job show early && sleep 2 && add 1 "$1" && remove 1 && return; wl root list; tail "$D"/root?.log; exit 1; }
 up; wl job start early 'n[01-08]'; sleep 1; wl job end early; sleep 2; wl backup "$D/before"
 add 4 4 && remove 1 && wl backup "$D/after" || exit 2
 lose 2 3; root 2; root 3; root 4 --accept-loss --cap 150kW; recovered 5
