@@ -85,3 +85,9 @@ part out, and the replica's own seed 995 found a trusted majority that committed
 | a proposal is never dropped silently | `Step` returns an error at `MaxUncommittedEntriesSize`; the leader then resigns. |
 | a read is confirmed only by answers sent after it | Yes: heartbeats carry a count of reads, which is reset with each term. |
 | a candidate's own vote is saved before it leads | No. The others' votes alone can elect it: see [root-marks](root-marks.md#what-went-wrong). |
+
+## Details beyond the manual
+
+After a restore or an accepted loss:
+
+- A new epoch starts. Its number is the time by most roots' clocks, or else above the backup's. If an earlier one lies in the future, managers and agents follow the new one once that has been silent for 6 s.
