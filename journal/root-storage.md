@@ -40,3 +40,17 @@ misplaces and flips 3,000 times; each read gave an error or a state that the fil
 
 A branch page that is damaged to point at itself would overflow the stack, which Go cannot recover from. The root then fails to start
 until the file is moved away.
+
+## Details beyond the manual
+
+This is the layout of `root.db`. Numbers are 8 bytes, big-endian, and every value ends with a CRC-32C of its key and itself.
+
+| bucket | key | value |
+|---|---|---|
+| `meta` | `format` | 4 and one more byte, or 3 until an [upgrade](../docs/deploying.md#upgrading) has switched |
+| `meta` | `head` | the cluster's lineage (a random number), the term, one byte for lost or whole, this write's stamp and the one before, the snapshot's term, index and size, the last index, one byte each for the root's id and the number of roots, and seven numbers for the latest known start of each root |
+| `snapshot` | offset | up to 64 KiB of the encoded state |
+| `log` | index | the term, then the entry: nothing, or `01` and a command, or `02` and a lineage, or `03`, the lineage that an accepted loss ends, and a command, or `04` and the roots as JSON |
+
+In format 4, writes are appended after the database, as records of [Pebble's log](https://pkg.go.dev/github.com/cockroachdb/pebble/v2/record). A slot of 128 KiB between the two
+has a copy of the last write, so that damage cannot pass for a write that a power cut tore. The mark holds a stamp, its own inode number and time of birth, and a CRC-32C of the stamp.
