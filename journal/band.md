@@ -33,3 +33,20 @@ The 0.15 that is left within the band is unexplained. A likely cause is that a r
 ## What is left
 
 A `bmc` sensor gives means over a second. It sees a dip of 120 kW for 0.46 s as about 55 kW, so a band of 60 kW let that job swing by all 120. With dips of 1 s, the draw rose by up to 103 kW.
+
+## Details beyond the manual
+
+Under `ramp set`, beyond its band:
+
+| when | what happens |
+|---|---|
+| a limit holds nodes down | The sum follows at once, unless other nodes want those watts |
+| floors, circuits or enclaves change | The draw stays as it is, unless a floor rises above it. Nodes that move get their watts back at once. What an idle node's floor frees comes only at the rate, and a silent node's frees nothing |
+
+A job that rises under a ramp does so in steps. A node takes a twentieth of its range, and then as much again as its sensor shows that it has risen.
+
+Three brief falls are not ramped back up:
+
+- **A lease that runs out unknown to its manager comes back at once.** That is a dip of at most half a second, if the node's last renewal was lost.
+- **Watts in transit come back at once.** Those are the wants of nodes that move or do not answer, and the size of a change of floors, for 2 s and two `settle`s. They can hide another fall of that size for as long.
+- **A lease counts as run out once its manager must assume so,** which on a fast clock is a moment early.
