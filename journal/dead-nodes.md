@@ -52,3 +52,10 @@ nodes would warn falsely wherever nodes are behind a router, so the warning goes
 
 A real overflow was not produced. The table is shared by all namespaces, so filling it would have cut off the rest of the machine.
 The tests read the real files for their format, and a made-up `/proc` for the warning.
+
+## Details beyond the manual
+
+**Powered-off nodes** need no setting. A datagram for one waits about 3 s for an answer to ARP, and takes up send buffer meanwhile.
+When a socket's buffer is full the process sends through another on the same port, and opens up to 1,024. With stock buffers, 2,500
+dead nodes on one manager take about 90. Any datagram that the kernel still refuses is logged, and counted in the
+[metrics](../docs/monitoring.md#managers) as `unsent`.
