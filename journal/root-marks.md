@@ -63,3 +63,13 @@ A leader that was reminded too late at first resigned in the usual way, by handi
   place. A seed tripped over a leader whose disk was not yet whole, which led to it. A candidate now counts votes only after its write.
 - **The first wait was too short.** A root that all the others had admitted dropped its bar 300 ms after its start, before an election
   could finish. `TestOldImageIsAdmittedByTheOthersIfTheyCan` lost a change to that.
+
+## Details beyond the manual
+
+Each write of the data has a random
+stamp. The root syncs the data, then syncs that stamp to the mark, and only then votes or acknowledges. At a start it compares the two:
+
+| the disk is | when |
+|---|---|
+| lost | it is empty or damaged, the mark has another stamp, or it never finished catching up |
+| whole | otherwise, also if the mark is missing, damaged or a copy |
