@@ -75,3 +75,8 @@ menu, and refuses the rest.
 
 A browser loads no module from a `file:` address, so the report joins the shared ones and drops their import lines; its policy
 names their hashes. For `halcyon-day` (a 470 MB record) the file is 679 kB, and takes 2.8 s with the audit against 2.3 s without.
+
+## Details beyond the manual
+
+The certificate has what Apple asks for: SHA-256, a DNS name and the use `serverAuth`. It is dated from 1970, because Safari refuses one that
+begins after June 2019 and lasts over 825 days. One from 0.1.0 is such a one; [changing all keys](../docs/security.md#changing-all-keys) replaces it. No test runs Safari itself.

@@ -26,3 +26,23 @@ Fuzzing for 40 s each found nothing: 2.5 million inputs to the decoder, 2.0 mill
 
 The price of random runs is that a receiver which restarts accepts an old datagram once more. The protocol has to survive arbitrarily late
 datagrams in any case, so the window is a second defence, not the one that keeps the cap.
+
+## Details beyond the manual
+
+A datagram has at most 1,200 bytes. It holds one or more messages for one address, each sealed by itself, so nodes that share an agent
+share datagrams and no key:
+
+| Bytes | Content |
+|---|---|
+| 1 | Format version |
+| 8 | The sender's run, random for each start of a process |
+| 2 | The length of this sealed message |
+| 6 | A counter, one for each key that the sender uses |
+| up to 1,150 | The message |
+| 16 | HMAC-SHA256 of all the above, truncated. Reports and grants have SipHash-2-4 under a derived key instead, if both ends know it; 128 is then added to the version |
+
+A message to or from a node is signed with that node's key and names its serial, and one between a manager and the roots with that manager's. Each kind
+of message travels one way, so none can be reflected to its sender.
+
+A receiver accepts each counter once. Under a node's key it remembers 4 runs and lets a message be overtaken by 448 others; under
+a manager's, 16 runs and 32,704 others.
