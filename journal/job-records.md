@@ -106,3 +106,9 @@ The price of the pace is a gap in the records of jobs that last under a second o
 
 - A shared node's energy is not split. The other jobs show a gap.
 - A long job counts on the day that it ends. Spreading it would need its energy by day, which nobody counts.
+
+## Details beyond the manual
+
+Jobs are dated by the roots' clocks. A job that they date on a day that has only totals left is counted on the newest day.
+
+Roots fetch missing records from each other. They call each other under `/roots/`, with a key that derives from their certificate's.
