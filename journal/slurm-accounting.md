@@ -78,3 +78,15 @@ A review found two scripts weaker than they had been released: `id-reused` had g
 | a job whose id another has taken ended at an unknown time | true, but the other job's notice would have ended it at that start. A list now does the same, so the bill does not depend on which told |
 
 `held-on-real-slurm` demanded a gap for time that is now dated. It now demands Slurm's time to 1.5 s, and its energy.
+
+## Details beyond the manual
+
+A site without `slurmdbd` keeps the gaps. There, these events also leave no trace:
+
+| between two reconciliations, a job | result |
+|---|---|
+| is suspended and then requeued, or is suspended, ends, and is dropped after `MinJobAge` | it pays for that suspension. Reconciliation warns of a `MinJobAge` under 60 s |
+| is resumed, and then is requeued, or ends and is dropped | it does not pay for that time |
+| starts and is requeued, or ends and is dropped, and both notices are lost | that run is in no record |
+| starts, is suspended, is resumed and ends, and both notices are lost | the same |
+| is forgotten by `slurmctld`, which gives its id to another job | it pays until that job's start, if the hook tells of that or no list has seen the first job. Otherwise the time since the last list is a gap |
