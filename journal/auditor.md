@@ -82,3 +82,18 @@ The midpoint is nearer the true integral. The auditor keeps offset 0: it is the 
   the 512-node limit and a floor not yet reserved got tests after that count. Going through the survivors also showed that a cut of some nodes from their
   manager was excusing every other job; it now excuses only theirs.
 - Four real runs with 40 operators, moves and drawn faults raised no alarm.
+
+## Details beyond the manual
+
+| Case | Rule |
+|---|---|
+| A circuit's limit | It follows every rule that names the cap. A `set_limit` must show in the `limits_w` of its revision |
+| Requests that overlap | A value is allowed from when it is sent until a later revision is done, and the highest cap allowed is in force. For settings and bounds, a later cap also takes over once its time to be met has passed |
+| A floor or move that is never done | It must still show after 10 s without any fault |
+| An `unknown` cap or limit | It counts from the revision that shows it, if any does |
+| An `unknown` floor or move | It is allowed but not required, since no ledger line shows one. The ideal uses such a floor once a node has it |
+| `follow_jobs` | The root's own moves are not recorded. So enclave sizes go unchecked, and a done move only has to have interrupted the node's stay in its old enclave |
+| Unhealthy | A manager is cut, degraded or has a stopped clock, or none runs, or no majority of roots works. A root that restarts works once it has been up with a working majority, or with all the others while most disks are neither empty nor old, and if it kept its disk no sooner than a second after its start |
+| A fault on nodes | It excuses the machine's sums and those nodes' jobs from `reuse` |
+| A cut | It is a fault of its target. It is one of the other side too if it parts a root or a manager from some of the others but not all |
+| Clock error | An excess that vanishes when every rise is put off by `clock_error_us` passes, and is listed under `within_clock_error` |
