@@ -116,3 +116,10 @@ On real processes, with `tc` in a network namespace (`htb` at 5 Mbit/s each way 
 | the same with an agent for each node, and a queue of 1 s | | 5.50 to 5.70 |
 
 Sharing datagrams, which came in between, has a part in that: with it and no pace the first two rows were 4.12 with 2 drops, and 9.55 with 18 and `reuse` broken.
+
+## Details beyond the manual
+
+In a survey, managers ping the same nodes. The pings fill a datagram, unless grants are being lost: then 30 short ones to each node compare the managers' losses.
+
+- A survey begins when nodes are silent, report that their grants do not arrive or announce that those have stopped, when a quarter of an enclave's grants are lost, when a manager's lag has been twice the best third's plus 15 ms for 300 ms,
+  or when the load is uneven.

@@ -50,3 +50,11 @@ A raise was counted once for its enclave and again for each part when the leader
   returning watts to idle nodes, was cut 2 ms later, and had them stuck again, for good. Both now follow one rule.
 - **Dividing circuits that did not bind.** Their parts' offers followed every change of wants, for half as many messages again at the root. Old offers now stand while
   they hold nobody back, and a part's news is measured against the enclave's slack: 10,000 messages a second fell to 7,400.
+
+## Details beyond the manual
+
+- A node that moves holds nothing between two enclaves, so its new part starts from nothing and its old one can end.
+- The first offers of a new circuit that spans enclaves wait up to 250 ms for what its parts hold, so that one which binds nobody cuts nobody.
+- A new circuit counts each enclave's whole held total until the manager has reported the part. That manager grants nothing between the first offer
+  that names the part and the roster that says which nodes are in it.
+- While a circuit's parts may hold more than it has room for, their offers say so, and no manager raises a node in it.

@@ -55,3 +55,19 @@ always skipped their raises. Inertia now rotates through the nodes every 3 s.
 
 That ends the starving of one job and does not make a saturated manager keep the promise. In one run each, with the manager held to 0.68 core, the fixed inertia lost 1.53% and
 starved a job for 12 s; the rotating one lost 1.61% and starved none, but left over 0.5% of the cap unused for 13 s. The simulator showed neither failure.
+
+## Details beyond the manual
+
+| Sign | Response |
+|---|---|
+| A node's answers come late | It keeps its news for its next renewal. |
+| A node gets no answer | It backs off to one report in 500 ms, but tries about every 50 ms in the last 290 ms of its lease, plus its device's `write`. |
+| Thousands of nodes announce themselves at once | Those that a root has no time for wait behind managers' messages, and their repeats are dropped. Whole rosters take turns. |
+
+| Sign at a root | Response |
+|---|---|
+| A root or its leader has stalled for over 10 ms | That root waits up to 0.8 s longer before an election, for the next 8 s. |
+| Circuits that span enclaves have thousands of parts | A manager reports at once only the parts that bind or were cut. Its full reports are spaced by 0.5 ms for each part beyond 64, and the leader's divisions by 2 µs for each part. |
+| An operator lowers the cap or a limit | Other calls of the API pause until it is enforced, for at most 0.2 s and half of the time. |
+| Many jobs run or end | The leader works on bills in turns of about 2 ms, and asks about running jobs less often. |
+| A suspected manager turns out to be up, or all managers are late or miss nodes | The root waits longer before it suspects the next, and surveys less often. While many managers set a pace, none loses an enclave for being slow. |
