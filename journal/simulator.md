@@ -90,3 +90,32 @@ events that must replay exactly.
 
 Signatures and replay windows, the shells' sockets and bbolt, overload, roots started with `--without`, and enclaves of real
 size. Seeds never lose a majority of disks. Their faults are those that someone thought of.
+
+## Details beyond the manual
+
+| Kind of seed | About | What is asked beyond safety |
+|---|---|---|
+| A storm: rounds of faults, each begun by a dangerous message such as a cut or a claim | 4 in 10 | Full service once it ends |
+| A storm that leaves one node faulty, and often a manager down | 2 in 10 | All other nodes get their shares meanwhile |
+| A storm in which nodes are switched on twice, booted for a test and switched off again, and changes are partly undone | 1 in 10 | Full service once it ends |
+| Nodes have holds, which change, and hang among all the other faults | all seeds from 400,000,000,000. From 450,000,000,000 the nodes have guards that watch or enforce, reboot, and lose sensors | The same checks, but that a lowering over nodes which may overstay binds only once it is called enforced |
+| A machine is copied. Cuts, takeovers, restarts and changes of floors then hit the two for up to 45 s. All seeds from 500,000,000,000 draw this | under 1 in 10 | Both keep their floors reserved, and an overdraw of either is seen though it is cut off from the roots |
+| A meter that climbs, a ramp, or caps and floors in steps, while a node is switched on; half of them in a storm | 1 in 10 | With no storm, each change has an outcome within 5 s and twice the slowest device's delays |
+| Devices that ignore their grants, and then one failure | under 1 in 10 | The draw fits every limit, and no cap is called enforced |
+| The five or six faults of a known race, at drawn times | under 1 in 10 | Full service once they end |
+| One failure in a busy cluster | under 1 in 10 | No lease runs out |
+| A half failure: a manager or leader that is slow, lossy or cut from some peers | under 1 in 10 | No lease runs out, and `reuse` holds while it lasts |
+
+| In `internal/verify/sim` | Scripts |
+|---|---|
+| `traps_test.go` | The known races |
+| `found_test.go` | Bugs that seeds found |
+| `slow_test.go`, `ranges_test.go` | Slow devices, and ranges that differ |
+| `probes_test.go` | Steady loads, probes and margins on poor sensors |
+| `circuits_test.go` | Circuits that are added, lowered or restored during takeovers, moves and lost messages |
+| `schedule_test.go` | Limits, loads and ramps, under wrong clocks, summer time and failures just before a start |
+| `orphans_test.go` | Nodes that reach the roots but not their manager |
+| `keys_test.go` | Nodes' keys that are rotated or revoked |
+| `ramp_test.go`, `energy_test.go` | Whole days under a ramp, and jobs' energy against the auditor's |
+| `half_test.go` | Half failures, what `status` says of them, and a narrow link |
+| `testdata/machines` | Transcripts of removals, reboots, twins and restores |
