@@ -66,3 +66,18 @@ ledger lacks, and cutting it off would fail an `expect` for no fault of the clus
   then passed (97224f2), and so did 60 fresh ones (7cdc5fd).
 - **"Cores decide how many runs fit on a machine."** Process ids ran out first: an agent has about six threads, and three runs of 960
   agents beside 18 small ones passed a `kernel.pid_max` of 32,768. The lab now refuses a run for which too few ids are left.
+
+## Details beyond the manual
+
+How the lab plays a scenario's events:
+
+| subject | rule |
+|---|---|
+| requests, job notices | go through the API like any client's. No `cut` or `degrade` touches that client, so it can reach a leader that has been cut off. A notice is retried until it is through |
+| `for` | counts from when the fault is fully in effect |
+| `cut`, `degrade` | act on each lease message and Raft message, below authentication, so they can hit some of the nodes that share a datagram |
+| overlapping `kill` and `pause` | a process runs when none is left; one that is due to restart during a pause starts after it |
+| overlapping `drift` | a stop wins, and otherwise the one that began last |
+| `root:leader`, `manager:ENCLAVE` | the API's last answer; the lab asks every 20 ms in the 200 ms before the event. An enclave that was never seen is skipped, with a message |
+| `root:follower` | the lowest-numbered follower under the fewest faults; named twice, it is two followers |
+| the end | waits for each open request's outcome, and then for up to 1 s and the slowest `write` and `settle` to see it enforced. `end_us` is then later than `duration` |
