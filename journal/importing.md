@@ -53,3 +53,17 @@ Handing the whole stream to `encoding/csv` was passed over: with lazy quotes one
 So a row is a line, unless strict CSV says that its quoted cell goes on. Lines come in blocks of 64 KiB that share one string, so a row without quotes allocates nothing.
 
 That `sacct` may print 2,048 nodes as `2K` is from memory, and was not seen here; it is read that way.
+
+## Details beyond the manual
+
+| the log has | the scenario gets |
+|---|---|
+| one job twice, as two joined exports do | one job |
+| an array's tasks under one id | a job for each. If they cannot be told from repeats, the file is refused: add a column `array_task_id` |
+| several clusters, by `Cluster` | all their jobs on one machine. Equal ids and node names in different clusters stay apart |
+| a line break in unquoted text, such as `SubmitLine` | a refusal that names the columns to leave out |
+| jobs that share a node, by `NodeList` | the node once, for the job that had it first. Without that column it counts for each |
+| a job with no end that is over a month old, and twice as old as any other job ran | a note with its id, and no job: the scheduler has lost its end |
+| a suspended or preempted job | a job that runs from its start for as long as it ran, by `Elapsed`, `Suspended` or its bursts. It pauses while others need its nodes, and goes on as `ID-2` |
+| a change of the clocks, in dates without a zone | each job's length by `Elapsed`. Later jobs start an hour off |
+| a separator in a job's name, constraint or comment | the job, unless its times or size could be read in two ways |
