@@ -63,3 +63,7 @@ In a third, two quick elections began the 7 s again. Agents announce themselves 
 
 **What is left.** A machine draws its floor from power-up until its first announcement is committed. Two machines with one ID, or
 taking turns at one address and port, are one machine to the roots. `node off` on a running node that is paused or cut off is believed until it is heard.
+
+## Details beyond the manual
+
+`node off` takes a running machine for off only if it is paused or cut off: its manager must not hear it, and 12 probes and its announcements must all go unanswered or be lost (at least 3 announcements, if the roots have never had its address).

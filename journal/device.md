@@ -45,3 +45,7 @@ is dropped: the file is never synced, and could hold a higher floor that is no l
 Of 43 re-saved forms of a trace, one was silently misread: a spreadsheet's `#DIV/0!` passed for a comment. Four ordinary forms were
 refused (CR line ends, exponents, another column order, an extra column). All five are fixed. Of 27 forms of the cluster file, 21 load
 alike and 6 are refused.
+
+## Details beyond the manual
+
+A device that has drawn above its grant gets only its floor until it has obeyed for 5 s. Each relapse within 5 minutes doubles that, or makes it outlast the idle spell that hid the device.
