@@ -72,7 +72,7 @@ var consensusRules = []rule{
 	{"a root that missed a loss stays out while it takes part", forebearsFile, "(r.stage == Recovering || r.isOnlyResumed()) && ", ""},
 	{"a root that missed a loss counts as lost", forebearsFile, "r.saved.lineage != 0 && r.saved.lineage != r.lineage", "false"},
 	{"a disk of format 1 with only a term is lost", "root/consensus/store/format.go", "if old.Last > 0 {", "if true {"},
-	{"a mark that cannot be written is not left behind", "root/consensus/store/mark.go", "errors.Is(absent, fs.ErrNotExist)", "absent != err"},
+	{"a mark that cannot be written is not left behind", "root/consensus/store/mark.go", "errors.Is(absent, fs.ErrNotExist)", "errors.Is(absent, fs.ErrNotExist) || absent == nil"},
 	{"a damaged append takes no disk back", "root/consensus/store/tail.go", "found && last.Number >= next, next == 0", "next == 0"},
 	{"a damaged meta page takes no disk back", "root/consensus/store/store.go", "boltfile.Check(path)", "boltfile.Check(path); errors.Is(err, errDamaged) {\n\t} else if err := err"},
 	{"a write to a file that has lost its name is not saved", "root/consensus/store/store.go", "err == nil && !isAt(s.name(FileName), s.file) {\n\t\terr =", "false {\n\t\terr ="},

@@ -15,3 +15,6 @@ After the upgrade every feed is new: 400,000 jobs took 59 s (`usage-waits-for-co
 **Rejected.** Keeping the cursors through the upgrade: the new reading is what mends a record that 0.2.0 skipped. Reading with no rest risks the leases for the sake of a report.
 
 **Fixed later** by [one-author](../../one-author.md).
+
+**What is left.** Once, after the upgrade, the leader still reads what 0.2.0 had not copied, at about 65,000 records a second from each root. With 400,000 jobs `usage` waited 8 s at a load of 190 on 32 cores,
+and 16 s at about 290, where the first call failed. When 0.2.0 had been given two more minutes to copy, it waited 5.7 s.
