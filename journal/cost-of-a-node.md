@@ -22,7 +22,7 @@ Equal builds differed by about 1%.
 | SipHash for reports and grants (28c64d8b) | −7% | −6% | yes |
 | Varints a word at a time (046b01d4); then with short cuts for one and two bytes | 16% slower in a benchmark; −1% | −2% | no |
 | Sets and alarms in place of sweeps (fb18cda7) | −12% | | yes |
-| Raises ranked by one number, and fewer passes for alarms | about −8% | | yes |
+| Raises ranked by one number, and fewer passes for alarms | about −8%, from two different runs | | yes |
 | Members in one array, with their leases, each fetched at once (af998cb5) | −3% | | yes |
 | A number in place of two of the three searches for a name (2c54b0d7) | −3% | −1% | yes |
 | Straight-line guesses for a level (78ba5ddc) | −1% | | no |
@@ -59,4 +59,4 @@ Such an agent wakes 40 times a second and takes 0.18% of a core, as before. Half
 ## The auditor
 
 The ideal's solver keeps one fraction for each circuit and class, deltas are sorted by radix, and each node's next level is fetched in a batch. On a heavy day of 100,000 nodes,
-solving fell from 26 to 17 s of CPU, sorting from 13 to under 2, and reading levels from 20 to 12. The whole fell only from 131 to 109 s, and from 35 to 29 s on six busy cores. Parsing the rows is 25 s of that.
+solving fell from 26 to 17 s of CPU, sorting from 13 to under 3, and reading levels from 20 to 12. The whole fell only from 131 to 109 s, and from 35 to 29 s on six busy cores. Parsing the rows is 25 s of that.
