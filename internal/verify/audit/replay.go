@@ -127,21 +127,21 @@ func (r *replay) read(at int64) {
 		for _, i := range some {
 			n := &r.nodes[i]
 			if at >= n.demandUntil {
-				r.readDemand(n, r.demand.Span(i, duration(at-r.zero)))
+				r.readDemand(n, r.sheets[i].Max, r.demand.Span(i, duration(at-r.zero)))
 			}
 			n.readLevel(r.levels[i], at)
 		}
 	}
 }
 
-func (r *replay) readDemand(n *nodeNow, span scenario.Span) {
+func (r *replay) readDemand(n *nodeNow, highest power.Watts, span scenario.Span) {
 	n.Demand, n.demandUntil = int32(span.Demand), r.instant(span.Until)
 	n.Job, n.Class, n.Synchronous = int32(span.Job), power.Normal, false
 	n.Min, n.Max = 0, 0
 	if span.Job >= 0 {
 		job := &r.Scenario.Jobs[span.Job]
 		n.Class, n.Synchronous = job.Class(), job.Synchronous()
-		n.Min, n.Max = int32(min(job.Range.Min, math.MaxInt32)), int32(min(job.Range.Max, math.MaxInt32))
+		n.Min, n.Max = int32(min(job.Range.Min, highest)), int32(min(job.Range.Max, math.MaxInt32))
 	}
 }
 
