@@ -9,3 +9,4 @@ that has lost touch with the roots do. The device was charged for that time too,
 
 **What is not known.** The check kept no reports, so the cause was found by reading the code, and shown by `TestADeviceIsNotBlamedForGrantsThatItWasNeverGiven`. The run may have met another:
 simulated writes stall with their agent, and only the part of a stall beyond 0.5 s is excused.
+Without the fix, no obedient node was reported in one more run of that case, in six at 512 nodes, or in 3,000 seeds.
