@@ -50,7 +50,7 @@ type rootProcess struct {
 	disk     consensus.Stored
 	oldDisk  consensus.Stored // an earlier copy
 	mark     uint64           // which no fault of the disk touches
-	ticket   consensus.Ticket // which only a blackout takes
+	ticket   consensus.Ticket // which only a reboot or a blackout takes
 	diskLost bool             // it was swapped for an old or empty one, and may not be whole again
 	syncTime time.Duration    // a write takes from half of this to one and a half
 	stalls   int              // while above zero, no write is synced

@@ -28,6 +28,7 @@ type storm struct {
 	rearranged bool // machines were changed or the roots restored, so some may have to be found
 	recovered  bool // the roots were restored, or a loss was accepted
 	resizing   bool // roots are removed and added
+	rebooting  bool // a root that is killed may lose its ticket
 	repairing  bool // the operator's repairs have begun
 	mix
 }
@@ -52,7 +53,7 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	if isResizingSeed(seed) {
 		draw = withFiveRoots(draw)
 	}
-	s := &storm{checker: newChecker(newWorld(seed, draw)), wired: Wired(seed)}
+	s := &storm{checker: newChecker(newWorld(seed, draw)), wired: Wired(seed), rebooting: isRebootSeed(seed)}
 	s.holding = isHoldSeed(seed)
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
 	defer func() {

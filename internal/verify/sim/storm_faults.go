@@ -43,11 +43,20 @@ func (s *storm) victim(n *node) *process {
 	return pick(s.world, n.self(), s.managerFor(n), s.managerFor(n), s.leader().self(), s.leader().self(), pick(s.world, s.processes...))
 }
 
+// FirstRebootSeed begins a billion seeds in which half the kills of a root are reboots, which leave its disk whole and take its ticket.
+const FirstRebootSeed = 160_000_000_000
+
+func isRebootSeed(seed uint64) bool { return seed-FirstRebootSeed < 1_000_000_000 }
+
 // takeDown kills a process for a while. Only a root is sure to come back on the same port.
 func (s *storm) takeDown(p *process, d time.Duration) {
 	restart := p.down()
 	if p.role != wire.RoleRoot && s.chance(0.5) {
 		p.changePort()
+	}
+	if r, isRoot := p.program.(*rootProcess); isRoot && s.rebooting && s.chance(0.5) {
+		s.note("the machine of %s reboots", r)
+		r.ticket = consensus.Ticket{}
 	}
 	s.lasting(d, restart)
 }
