@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -29,11 +31,28 @@ func (c *Config) checkRoots() error {
 		if err != nil {
 			return err
 		}
-		if c.Roots[i] = address; slices.Contains(c.Roots[:i], address) {
+		if c.Roots[i] = address; HasAddress(c.Roots[:i], address) {
 			return fmt.Errorf("%s is listed twice", address)
 		}
 	}
 	return nil
+}
+
+// HasAddress reports whether a list has a host:port, in any spelling. It looks no name up.
+func HasAddress(list []string, address string) bool {
+	return slices.ContainsFunc(list, func(listed string) bool { return canonical(listed) == canonical(address) })
+}
+
+// canonical is only for comparing. Files and the roots' log keep an address as it was written.
+func canonical(address string) string {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return address
+	}
+	if ip, err := netip.ParseAddr(host); err == nil {
+		host = ip.Unmap().String()
+	}
+	return net.JoinHostPort(strings.ToLower(host), strings.TrimLeft(port, "0"))
 }
 
 // Vacant returns the numbers in the list of roots that no root has.

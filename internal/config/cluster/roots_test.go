@@ -31,6 +31,21 @@ func TestALearnedListLastsUntilTheFilesRootsAreEdited(t *testing.T) {
 	}
 }
 
+func TestAnAddressIsFoundInAnySpelling(t *testing.T) {
+	list := []string{"", "127.0.0.1:7400", "Root-a:7400", "[::1]:07400"}
+	for address, want := range map[string]bool{
+		"127.0.0.1:07400": true, "[::ffff:127.0.0.1]:7400": true, "[::FFFF:7f00:1]:7400": true, "rOOT-A:7400": true, "[0:0::0001]:7400": true,
+		"127.0.0.1:740": false, "127.0.0.2:7400": false, "root-b:7400": false, "[::1]:7401": false,
+	} {
+		if got := HasAddress(list, address); got != want {
+			t.Errorf("%s is found: %v", address, got)
+		}
+	}
+	if c := (Config{Roots: []string{"a", "b", "A:07400"}}); c.checkRoots() == nil {
+		t.Error("a file may list a root twice")
+	}
+}
+
 func TestRootsAreRewrittenHoweverTheyAreLaidOut(t *testing.T) {
 	roots := []string{"", "b:1", "[::1]:7", "d:1"}
 	for _, layout := range []string{"roots: [a, b, c] # three\n", "roots:\n- a\n- b\n- c\n", "roots:\r\n  - a\r\n  # the spare\r\n  - b\r\n  - c\r\n", "roots: [\n  a, b, c\n]\n"} {

@@ -3,6 +3,7 @@ package apiserver_test
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,6 +53,19 @@ func TestEveryRootIsExchangedWhileTheClusterRuns(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		r.StartRack(1)
 		r.Await("the agents to find the new roots", func(s api.Status) bool { return s.Answering == clustertest.Nodes })
+	})
+}
+
+func TestAnotherSpellingOfARootsAddressIsRefused(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		r.AddRoot()
+		for address, refusal := range map[string]string{r.Config.Roots[1]: "root 2 is at", r.Roots[4].Cluster.Roots[3]: "root 4 is at"} {
+			host, port, _ := strings.Cut(address, ":")
+			for _, spelling := range []string{host + ":0" + port, "[::ffff:" + host + "]:" + port} {
+				r.want(1, r.AdminToken, "/v1/roots/add", `{"address":"`+spelling+`"}`, http.StatusConflict, refusal)
+			}
+		}
 	})
 }
 

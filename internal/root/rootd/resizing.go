@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/config/cluster"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
 	"wattlease/internal/root/consensus"
@@ -173,7 +174,8 @@ func (s *Server) checkChange(change state.RootChange) (int, error) {
 		return change.ID, refusal(err)
 	}
 	for _, member := range s.replica.Status().Replicas {
-		if place := s.Find(member.ID); member.Address != change.Address && (place.Address == change.Address || place.Endpoint == change.Address) {
+		place := s.Find(member.ID)
+		if member.Address != change.Address && cluster.HasAddress([]string{member.Address, place.Address, place.Endpoint}, change.Address) {
 			return 0, refusal(fmt.Errorf("root %d is at %s already", member.ID, change.Address))
 		}
 	}
