@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -44,9 +45,17 @@ func TestBillsThatSeedsOnceFoundWrong(t *testing.T) {
 		"a guest comes and goes between a backup and its restore": {
 			`[]`, func(b *billingRun) { b.planRestore(15*second, 13*second, true) },
 		},
-		"the nodes never hear of a guest, and a restore forgets it": {
-			`[{at: 19s, do: cut, target: "n[0001-0008]", for: 7s}]`,
-			func(b *billingRun) { b.planRestore(15*second, 20*second, true) },
+		"a list moves a guest's start back, and a restore forgets it": {
+			`[]`,
+			func(b *billingRun) {
+				guest := &b.jobs[len(b.jobs)-1]
+				guest.Start = 15 * second // its notice still comes at 20 s
+				b.after(22*second, func() {
+					lines, began := []state.ListedJob{b.lineOf(b.jobOf("host")), b.lineOf(*guest)}, map[string]int64{guest.ID: b.dateOf(guest.Start)}
+					b.ask(state.Request{Kind: state.ReconcileJobs, AsOf: b.log.state.Revision, Jobs: lines, Notes: state.ListNotes{Began: began}})
+				})
+				b.planRestore(12*second, 23*second, true)
+			},
 		},
 		"a restore brings back a guest that had ended": {
 			`[{at: 1s, do: drift, target: "n[0001-0008]", rate: -0.05, for: 50s}]`,
