@@ -7,7 +7,7 @@
 CAP=190kW; up; cd "$D" || exit 2
 { wl job start A 'n[01-16]' --account alice; sleep 5; wl backup b; sleep 5; wl job end A; } >/dev/null || exit 2
 sleep 5; try usage
-for n in 1 2 3; do stop root$n; done; [ -n "$CONTROL" ] || stop agent
+for n in 1 2 3; do stop root$n; done; rebooted; [ -n "$CONTROL" ] || stop agent
 sleep 10; [ -n "$CONTROL" ] || agent "$NODES"; restoring=()
 for n in 1 2 3; do
 	mv "data-$n" "lost-$n"; [ -z "$KEEP" ] || { mkdir "data-$n"; cp "lost-$n/jobs.db" "data-$n"; }

@@ -6,7 +6,7 @@
 CAP=190kW up; wl job start long 'n[01-64]' --account long >/dev/null
 guests() { for i in $(seq 20); do sleep 7; wl job start "g$i" 'n[01-64]' --account guests; sleep 1; wl job end "g$i"; done; }
 bg guests guests; visits=$!; sleep 3
-[ "$CONTROL" ] || for n in 1 2 3; do stop root$n; sleep 45; root $n; sleep 6; done
+[ "$CONTROL" ] || for n in 1 2 3; do stop root$n; rebooted; sleep 45; root $n; sleep 6; done
 wait $visits; sleep 3; wl job end long; sleep 12; try job show long; try usage --csv
 wl usage --json | python3 -c 'import json, sys
 rows = {r["name"]: r for r in json.load(sys.stdin)["rows"]}; billed, drawn = sum(r["energy_j"] for r in rows.values()), 2500 * rows["long"]["node_s"]

@@ -6,7 +6,7 @@
 CAP=190kW up; wl limit add heat 120kW; sleep 8; wl job start long 'n[01-64]' >/dev/null; sleep 5; held=5
 for n in 1 2 3; do
   [ "$CONTROL" ] && [ $n = 3 ] && break
-  stop root$n; sleep 30; root $n; sleep 6; held=$((held + 36))
+  stop root$n; rebooted; sleep 30; root $n; sleep 6; held=$((held + 36))
 done
 wl job end long; sleep 6; try job show long
 wl job show long --json | python3 -c 'import json, sys

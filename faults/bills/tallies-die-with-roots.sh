@@ -3,7 +3,7 @@
 # A second job ends while the manager is paused, and the roots are restarted in order before its nodes have heard. They had forgotten the job, and dropped its last tallies.
 # Right (J6): neither has a gap but the guest's second. CONTROL=1 leaves the roots running.
 . "$(dirname "$0")/../lib/lib.sh"
-restart() { [ -n "$CONTROL" ] && return; kill "-$1" "$PID_root1" "$PID_root2" "$PID_root3"; wait "$PID_root1" "$PID_root2" "$PID_root3" 2>/dev/null; for n in 1 2 3; do root $n; done; }
+restart() { [ -n "$CONTROL" ] && return; kill "-$1" "$PID_root1" "$PID_root2" "$PID_root3"; wait "$PID_root1" "$PID_root2" "$PID_root3" 2>/dev/null; [ "$1" = TERM ] || rebooted; for n in 1 2 3; do root $n; done; }
 gap_under() { try job show "$1"; wl job show "$1" --json | python3 -c 'import json, sys; sys.exit(json.load(sys.stdin)["gap_s"] > float(sys.argv[1]))' "$2"; }
 tell() { wl job "$@" --no-wait >/dev/null || exit 2; }
 up; wrong=0

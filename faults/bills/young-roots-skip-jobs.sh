@@ -11,6 +11,6 @@ for round in {1..14}; do
 	python3 -c 'import json, sys; print(json.dumps({"jobs": [{"id": "%0100d" % i, "name": sys.argv[1].rjust(250, "x"), "nodes": "n%02d" % (i % 64 + 1)} for i in range(2000)]}))' $round |
 		curl -sSf --noproxy '*' --cacert c/ca.pem -H "Authorization: Bearer $(cat c/admin.token)" "https://$NET.$(leader):7400/v1/jobs/reconcile" -d @- -o /dev/null || exit 2
 done
-sleep 4; kill -KILL "$PID_root1" "$PID_root2" "$PID_root3"; wait "$PID_root1" "$PID_root2" "$PID_root3" 2>/dev/null
+sleep 4; kill -KILL "$PID_root1" "$PID_root2" "$PID_root3"; wait "$PID_root1" "$PID_root2" "$PID_root3" 2>/dev/null; rebooted
 for n in 1 2 3; do [ -n "$CONTROL" ] || cp "early-$n" "data-$n/jobs.db"; root $n; done
 sleep 8; try usage; wl usage --json | grep -qE 'physics|"lost"'

@@ -6,7 +6,7 @@
 list() { curl -sSf --cacert "$D/c/ca.pem" -H "Authorization: Bearer $(cat "$D/c/admin.token")" -d "$1" "https://$NET.1:7400/v1/jobs/reconcile" >/dev/null || exit 2; }
 up; [ -z "${CONTROL:-}" ] || sleep 32
 list '{"jobs": []}'; sleep 2; began=$(date +%s%3N); sleep 5
-for n in 1 2 3; do v=PID_root$n; kill -9 "${!v}"; wait "${!v}" 2>/dev/null; done; for n in 1 2 3; do root $n; done
+for n in 1 2 3; do v=PID_root$n; kill -9 "${!v}"; wait "${!v}" 2>/dev/null; done; rebooted; for n in 1 2 3; do root $n; done
 wl token whoami --timeout 30s >/dev/null; sleep 3
 list '{"jobs": [{"id": "1", "nodes": "n[01-08]", "account": "a"}], "started": [{"id": "1", "ago_ms": '$(($(date +%s%3N) - began))'}]}'
 sleep 2; wl job end 1 >/dev/null; sleep 2; wl usage --csv
