@@ -50,7 +50,7 @@ func TestAJobsEndLeavesItsNodesWhatIdleNodesDraw(t *testing.T) {
 	d.list(3, wire.Member{Floor: 1200, Job: 3})
 	reads(3000)
 	d.list(4, wire.Member{Floor: 1200})
-	if d.step(); d.members["n1"].want() > 1500 || d.members["n1"].estimate.Idle() != 1400 {
+	if d.step(); d.members["n1"].want() < 1400 || d.members["n1"].want() > 1500 || d.members["n1"].estimate.Idle() != 1400 {
 		t.Fatalf("want %d W after the job", d.members["n1"].want())
 	}
 }

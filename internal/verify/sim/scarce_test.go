@@ -35,8 +35,8 @@ func TestOthersMarginsDoNotStarveASmallJob(t *testing.T) {
 			report, _ := play(t, s)
 			last := len(s.Jobs) - 1
 			mean := meanDraw(report.Analysis.Jobs[last], len(s.Jobs[last].Nodes), s.Duration)
-			if last > 0 { // beside a noisy job, one run differs from another by more than the room above the bound
-				mean = meanOfSeeds(t, s, 8)
+			if last > 0 { // beside a noisy job, runs differ, so the mean of several must meet the bound too
+				mean = min(mean, meanOfSeeds(t, s, 8))
 			}
 			if mean < c.least {
 				t.Errorf("its nodes draw %v on average, of the 3.1kW that there is room for", mean)
