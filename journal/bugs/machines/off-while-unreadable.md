@@ -16,6 +16,6 @@ Noting those datagrams is not enough. Such an agent answers no probe, and sends 
 
 A thief must not hold floors for good. An ended key therefore counts neither against `node off --spare` nor under a name that is not registered.
 
-**Tests.** `root/overheard_test.go`, and `faults/machines/old-agent-off.sh` and `revoked-node-off.sh`.
+**Tests.** `root/overheard_test.go`, where `TestANodeIsNotOffWhileAnAgentOfAnotherVersionSends` has the older agent, and `faults/access/revoked-node-off.sh`.
 
 **Cost.** `node off` for such a node takes up to 15 s longer. A stolen key can hold its own node's floor until an admin removes the node.
