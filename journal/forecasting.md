@@ -95,6 +95,11 @@ The ratios are 0.53 / 0.61 / 1.24, against musts of 0.7 / 0.8 / 1.15. None broke
 On `bmc` the excess is in `turnover` and `giant`. A job gets its first watts 2 s after it starts, and a light one keeps too many for 4 s more. A dip of 5 s
 is over before its watts can go and come back, and the network seldom dares to cut ahead of one. Seven of the 16 are one steady job, where an equal split loses almost nothing.
 
+The shapes were run on only the first three of those seeds. Their ratios are 0.47 / 0.63 / 1.08, against musts of 0.45 / 0.6 / 1.1. Four of the 99 files broke `reuse`:
+`noisy` with seed 45974 on `ideal` and `inband`, and `shimmer` with 45972 on `inband` and `bmc`. The search for peaks came later.
+
+Each real run below kept every promise, on a machine that was overloaded. `giant` on `bmc` does not agree, and was not traced.
+
 | Seed 45972, work lost | Simulated | Real processes |
 |---|---|---|
 | `alone`, `inband` | 1.51 | 2.04 |
@@ -104,7 +109,10 @@ is over before its watts can go and come back, and the network seldom dares to c
 | `half-empty`, `inband` | 2.96 | 3.00 |
 | `turnover`, `ideal` | 0.64 | 0.84 |
 
-The days of 9,600 nodes did not gain, and those on `ideal` devices lost. The simulator has also begun to charge managers more for their work, and the two causes were not told apart.
+On real processes with 32 cores, 36 s of `inband-day` with seed 45972 misplaced 2.36, 1.83 and 1.76 at f1db4f7, and 1.72, 1.65 and 1.61 at d4825697, in turns. The p99 of `start_ms`
+went from 1,480, 930 and 1,530 to 950, 870 and 860. The first pair's cores waited for their host. One run of `lockstep-day` kept every promise and lost 7.89% of its work; it was not simulated.
+
+In the simulator the whole days of 9,600 nodes did not gain, and those on `ideal` devices lost. The simulator has also begun to charge managers more for their work, and the two causes were not told apart.
 
 | `misplaced_pct`, simulated | f1db4f7 | 1f675e7c |
 |---|---|---|
