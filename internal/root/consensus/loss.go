@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -67,6 +68,9 @@ func (r *Replica) renewAcceptance() {
 // longest log.
 func (r *Replica) acceptLoss(c comparison, members []*peer) {
 	acceptance := r.pendingAcceptance()
+	if c.holder == 0 { // no voter has a log
+		c.holder = r.holderAmongNew(members)
+	}
 	holdsLongest := c.holder == r.config.ID && r.lineage != 0
 	if acceptance == nil || !holdsLongest || r.mayBeCommitting() {
 		return
@@ -78,11 +82,35 @@ func (r *Replica) acceptLoss(c comparison, members []*peer) {
 		Term: new(position.Term), Index: new(position.Index),
 		Data: append(binary.BigEndian.AppendUint64([]byte{entryLoss}, from), r.config.LossEntry(acceptance.Terms)...),
 	}})
+	if m := r.membership(); !m.votersFor(r.config.ID).has(r.config.ID) { // it has to lead, as no other has its log
+		m.Index, m.Roles[r.config.ID-1] = position.Index+1, Voter
+		r.appendToLog([]*raftpb.Entry{{Term: new(position.Term), Index: new(m.Index), Data: append([]byte{entryMembership}, m.encode()...)}})
+		r.updateView()
+	}
 	for _, p := range members {
 		p.invited = true
 	}
 	r.enterLineage(r.config.Rand.Uint64()|1, position)
 	r.succession, r.forebears = succession{from, position}, r.forebearsInLog()
+}
+
+// holderAmongNew returns the replica with the longest log of those that do not vote yet, or zero. Nobody waits for
+// one that is Invited, so two could each choose themselves. Therefore all that any member has heard of must have reported.
+func (r *Replica) holderAmongNew(members []*peer) (holder int) {
+	logs := map[int]Position{r.config.ID: r.report().Last}
+	for _, p := range r.peers {
+		if slices.Contains(members, p) {
+			logs[p.id] = p.report.Last
+		} else if slices.ContainsFunc(members, func(q *peer) bool { return q.report.Runs[p.id-1] != 0 }) {
+			return 0
+		}
+	}
+	for _, id := range r.view.with(Invited, Joining).ids() {
+		if logs[holder].before(logs[id]) {
+			holder = id
+		}
+	}
+	return holder
 }
 
 // mayBeCommitting reports whether the lineage that this run has joined may be committing. Just after a succession the reports

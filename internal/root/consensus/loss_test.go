@@ -387,3 +387,32 @@ func TestWordThatWasTakenUpAgainEndsWithItsLoss(t *testing.T) {
 	w.expectNoCommit(5 * time.Second)
 	w.expectWaiting(holder, "--accept-loss")
 }
+
+func TestALossIsAcceptedOnAReplicaThatDoesNotVoteYet(t *testing.T) {
+	for _, role := range []consensus.Role{consensus.Invited, consensus.Joining} {
+		t.Run(role.String(), func(t *testing.T) {
+			eachOfThree(t, func(w *world, leader, b, c *host) {
+				leader.run.Hold(role == consensus.Invited)
+				added := w.invite()
+				w.appendOnlyAmong(leader, b, added)
+				w.expectRoleAfterAWhile(added, role)
+				w.powerCut()
+				for _, h := range []*host{leader, b, c} {
+					h.stored = consensus.Stored{}
+				}
+				w.route = healthy
+				w.run(2 * time.Second)
+				w.startAll()
+				w.expectNoCommit(3 * time.Second)
+				w.expectWaiting(added, "--accept-loss")
+
+				w.forgetWhatIsLost()
+				added.acceptLoss()
+				w.progress(2 * time.Second)
+				if voters := count(w.settleMembers(), consensus.Voter); voters != 4 || w.losses != 1 {
+					w.failf("%d replicas vote after %d losses", voters, w.losses)
+				}
+			})
+		})
+	}
+}
