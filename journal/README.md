@@ -5,7 +5,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 
 ## Ten lessons
 
-1. **Score what users lose.** One parallel job lost 69% of its work while under 8% of the energy was misplaced. Its waiting nodes drew little, so cutting them looked right.
+1. **Score what users lose.** [One parallel job](synchronous-jobs.md) lost 69% of its work while under 8% of the energy was misplaced. Its waiting nodes drew little, so cutting them looked right.
 2. **When patches stop converging, change who decides.** Nine tie-breaks chose among the roots' guesses at a bill. [One author](one-author.md) needed none.
 3. **Count what the breaker counts.** The ledger counted names, so [a copied machine](bugs/machines/README.md) broke the cap after each of several fixes.
 4. **Silence proves nothing.** A silent machine [may be on](counting-machines.md), and a missing reading [is no good reading](bugs/enforced/no-reading-is-no-proof.md).
@@ -31,6 +31,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [log-on-the-path](log-on-the-path.md) | How much of a rebalance waits for a commit? |
 | | [finding-managers](finding-managers.md) | How do nodes and managers find each other? |
 | | [overload](overload.md) | What gives way when CPU or network runs out? |
+| | [upkeep](upkeep.md) | How do leases outlast a shortage of CPU? |
 | | [settling](settling.md) | When may a slow device's watts be reused, and who gets them first? |
 | | [slow-takeovers](slow-takeovers.md) | How does a slow device keep its lease when its manager fails and the offer keeps falling? |
 | | [counting-machines](counting-machines.md) | Whose floor is reserved, and what frees it? |
@@ -41,6 +42,9 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [band](band.md) | How can a ramp leave training jobs their swings? |
 | | [half-failures](half-failures.md) | How is a manager or leader that half works found out? |
 | Policy | [estimators](estimators.md) | What does a node want, when its sensor is slow and noisy and has no flag? |
+| | [synchronous-jobs](synchronous-jobs.md) | How is a job that waits for its slowest node played and scored? |
+| | [forecasting](forecasting.md) | Which controller loses the least work? This overturns the estimators' rules |
+| | [lockstep-hint](lockstep-hint.md) | What should a job get when a rack holds part of it back? |
 | | [probes](probes.md) | How long can an estimate be wrong? |
 | | [turns](turns.md) | How are a job's turns followed and foretold? |
 | | [patience](patience.md) | Should a slow device keep its watts through a fall? |
@@ -67,6 +71,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [shared-datagrams](shared-datagrams.md) | What does a message cost, and how do an agent's nodes share that? |
 | | [fewer-datagrams](fewer-datagrams.md) | Which messages does a lone node not need? |
 | | [managers-cores](managers-cores.md) | What do managers spend their cores on, and where does the loss on ideal devices go? |
+| | [cost-of-a-node](cost-of-a-node.md) | What does a node cost its manager and its agent? |
 | | [backlog](backlog.md) | In what order does a manager that is behind send? |
 | | [seals](seals.md) | How are datagrams signed and replays refused? |
 | | [node-keys](node-keys.md) | How is one node's key ended with no stop? |
@@ -108,6 +113,8 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [promise-check-circuits](promise-check-circuits.md) | Do they with circuits, limits and half failures? |
 | | [promise-check-keys](promise-check-keys.md) | Do they with ended keys, jobs' records and wrong clocks? |
 | | [promise-check-fixes](promise-check-fixes.md) | Do they after the fixes, with failing disks and rolled-back machines? |
+| | [promise-check-roots](promise-check-roots.md) | Do they while roots restart, join and leave? |
+| | [promise-check-halls](promise-check-halls.md) | Do they at a site with halls? |
 
 ## Bugs
 
@@ -121,6 +128,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix, its tes
 | [ramps](bugs/ramps) | Ramps |
 | [sharing](bugs/sharing) | Watts that did not reach the nodes that wanted them |
 | [roots](bugs/roots) | Roots, their disks and their elections |
+| [halls](bugs/halls) | Sites and their halls |
 | [recovery](bugs/recovery) | Backups, restores and upgrades |
 | [access](bugs/access) | Tokens and keys |
 | [bills](bugs/bills) | Jobs' bills and records |
