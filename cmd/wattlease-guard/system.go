@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"wattlease/internal/base/filelock"
 )
 
 // lock keeps every other guard from using a path, until this process unlocks it or dies.
@@ -20,14 +22,14 @@ func lock(path string) (unlock func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := filelock.Take(file); err != nil {
 		file.Close()
-		if errors.Is(err, unix.EWOULDBLOCK) {
+		if errors.Is(err, filelock.ErrHeld) {
 			return nil, fmt.Errorf("a guard is running with %s; stop it first", path)
 		}
 		return nil, err
 	}
-	return func() { file.Close() }, nil
+	return func() { _ = filelock.Close(file) }, nil
 }
 
 // machineID returns a number that is not 0, and stays the same until this machine boots. The socket tells apart the nodes of one host.

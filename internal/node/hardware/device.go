@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"os"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -31,7 +32,7 @@ type Device struct {
 	node      Node
 	rack      *Rack
 	index     int // in the rack
-	lock      int
+	lock      *os.File
 	registers *registers
 	history   *history // nil if the node forgets a setting as soon as it falls
 	model     model.Device

@@ -9,10 +9,9 @@ import (
 	"os"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/filelock"
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware/model"
 )
@@ -123,7 +122,7 @@ func (r *Rack) Close() {
 	for _, d := range r.devices {
 		unmap(d.registers)
 		unmap(d.history)
-		_ = unix.Close(d.lock) // nothing was written through it
+		_ = filelock.Close(d.lock) // nothing was written through it
 	}
 	r.devices = nil
 	if r.log != nil {

@@ -16,6 +16,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/filelock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware/model"
@@ -93,20 +94,21 @@ func (r *registers) afterBoot() model.Write {
 	return model.Write{Setting: device.Setting{Cap: r.min, Floor: r.min}, Serial: r.issued}
 }
 
-// lock takes a device's file, which it creates if need be, until the returned
-// descriptor is closed. The mapping is made through another descriptor, because
+// lock takes a device's file, which it creates if need be, until
+// filelock.Close. The mapping is made through another descriptor, because
 // it can outlast a killed process and would keep the lock with it.
-func lock(path string) (fd int, err error) {
-	if fd, err = unix.Open(path, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC|unix.O_NOFOLLOW, 0o644); err != nil {
-		return 0, err
+func lock(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o644)
+	if err != nil {
+		return nil, err
 	}
-	if err = unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		_ = unix.Close(fd)
+	if err = filelock.Take(file); err != nil {
+		file.Close()
 	}
-	if errors.Is(err, unix.EWOULDBLOCK) {
+	if errors.Is(err, filelock.ErrHeld) {
 		err = ErrBusy
 	}
-	return fd, err
+	return file, err
 }
 
 // mapFile maps a file that holds a T, and creates it with zeros if need be.

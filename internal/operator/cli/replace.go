@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"wattlease/internal/base/filelock"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/root/consensus/store"
@@ -118,7 +119,7 @@ func setDataAside(dir string, id int, dryRun bool) (replacement, error) {
 	case err != nil:
 		return done, unusableDirectory(dir, err)
 	}
-	defer lock.Close()
+	defer func() { _ = filelock.Close(lock) }()
 	if owner := store.Owner(dir); owner != 0 && owner != id {
 		return done, cannotReplace("%s holds the data of root %d, not of root %d; check --id and --data", dir, owner, id)
 	}

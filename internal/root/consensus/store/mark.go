@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"wattlease/internal/base/filelock"
 )
 
 // ErrNoMark means that there is no mark, and that none can be made.
@@ -50,7 +52,7 @@ func OpenMark(path string) (m *Mark, stamp uint64, err error) {
 	}
 	m = &Mark{file: file}
 	if stamp, err = m.claim(); err != nil {
-		return nil, 0, errors.Join(fmt.Errorf("mark %s: %w", path, err), file.Close())
+		return nil, 0, errors.Join(fmt.Errorf("mark %s: %w", path, err), filelock.Close(file))
 	}
 	return m, stamp, nil
 }
@@ -112,4 +114,4 @@ func (m *Mark) Set(stamp uint64) error {
 }
 
 // Close closes the file.
-func (m *Mark) Close() error { return m.file.Close() }
+func (m *Mark) Close() error { return filelock.Close(m.file) }

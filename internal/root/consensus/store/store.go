@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"wattlease/internal/base/filelock"
 	"wattlease/internal/root/boltfile"
 	"wattlease/internal/root/consensus"
 )
@@ -97,13 +98,13 @@ func (s *Store) lock() error {
 	}
 	dir, err := Lock(s.path)
 	if err == nil {
-		_ = s.dir.Close() // which is nil, or no longer the data directory
+		_ = filelock.Close(s.dir) // which is nil, or no longer the data directory
 		s.dir = dir
 	}
 	return err
 }
 
-// Lock opens a data directory, and keeps every root out of it until it is closed.
+// Lock opens a data directory, and keeps every root out of it until filelock.Close.
 func Lock(path string) (*os.File, error) {
 	dir, err := os.Open(path)
 	if err != nil {
@@ -116,8 +117,8 @@ func Lock(path string) (*os.File, error) {
 }
 
 func lockFile(file *os.File) error {
-	err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
+	err := filelock.Take(file)
+	if errors.Is(err, filelock.ErrHeld) {
 		return ErrInUse
 	}
 	return err
@@ -286,5 +287,5 @@ func (s *Store) Close() error {
 	if s.dir == nil {
 		return nil
 	}
-	return errors.Join(s.closeFile(), s.dir.Close())
+	return errors.Join(s.closeFile(), filelock.Close(s.dir))
 }

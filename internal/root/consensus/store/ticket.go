@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"wattlease/internal/base/filelock"
 	"wattlease/internal/root/consensus"
 )
 
@@ -33,7 +34,7 @@ func OpenTicket(path string) (f *TicketFile, ticket consensus.Ticket, err error)
 		err = f.write(ticket) // a new file gets its room now, so that no later write needs any
 	}
 	if err != nil {
-		return nil, consensus.Ticket{}, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+		return nil, consensus.Ticket{}, errors.Join(fmt.Errorf("%s: %w", path, err), filelock.Close(file))
 	}
 	return f, ticket, nil
 }
@@ -85,4 +86,4 @@ func (f *TicketFile) write(ticket consensus.Ticket) error {
 }
 
 // Close leaves the ticket for the next process.
-func (f *TicketFile) Close() error { return f.file.Close() }
+func (f *TicketFile) Close() error { return filelock.Close(f.file) }
