@@ -72,14 +72,17 @@ func (r *Replica) wallWasSet(voting bool) bool {
 	return wasSet
 }
 
-// votes returns those of this replica and of the peers that were heard lately.
+// votes returns those of the voters that were heard lately, of which this replica may be one.
 //
 // A suspend stops the steady clock, and only the wall clock then shows how old a reading is. A step of the wall
 // clock looks the same, and the peer that is heard first after it would seem the only one that runs. So the
 // votes are not whole until each peer has been heard again, or has been silent by the steady clock too.
 func (r *Replica) votes() (votes []vote, whole bool) {
 	now := r.wall()
-	votes = append(make([]vote, 0, MaxReplicas), vote{r.config.ID, now, now})
+	votes = make([]vote, 0, MaxReplicas)
+	if r.view.votersFor(r.config.ID).has(r.config.ID) {
+		votes = append(votes, vote{r.config.ID, now, now})
+	}
 	for _, p := range r.voters {
 		steadyAge, wallAge := r.now.Sub(p.wall.heard), now.Sub(p.wall.heardWall)
 		switch {
@@ -100,11 +103,12 @@ func (r *Replica) votes() (votes []vote, whole bool) {
 // right, so the bounds are the two readings. But a clock that was outvoted before the third fell
 // silent stays so while it still disagrees: it is the minority, so the other is right.
 func (r *Replica) Time() (t Time, known bool) {
+	r.outvote(r.outvoted) // it may have been reached among other voters
 	votes, whole := r.votes()
 	if !whole {
 		return t, false
 	}
-	mayBeWrong, heardMost := len(r.voters)/2, 2*len(votes) > len(r.voters)+1
+	mayBeWrong, heardMost := r.mayBeWrong(), 2*len(votes) > r.voterCount()
 	unheard := slices.DeleteFunc(slices.Clone(r.outvoted), func(id int) bool {
 		return slices.ContainsFunc(votes, func(v vote) bool { return v.id == id })
 	})
@@ -122,14 +126,22 @@ func (r *Replica) Time() (t Time, known bool) {
 			t.Outvoted = append(t.Outvoted, v.id)
 		}
 	}
-	r.outvoted = t.Outvoted
-	if !wasSet && len(unheard)+len(t.Outvoted) <= mayBeWrong {
-		r.outvoted = slices.Concat(unheard, t.Outvoted)
+	if wasSet || len(unheard)+len(t.Outvoted) > mayBeWrong {
+		unheard = nil
 	}
-	if len(t.Outvoted) > mayBeWrong { // no majority agrees, so none is known to be right
+	r.outvote(slices.Concat(unheard, t.Outvoted))
+	return t, true
+}
+
+// mayBeWrong is the largest minority of the voters.
+func (r *Replica) mayBeWrong() int { return (r.voterCount() - 1) / 2 }
+
+// outvote remembers which voters' clocks are wrong. If they are no minority, no clock is known to be right.
+func (r *Replica) outvote(ids []int) {
+	r.outvoted = (setOf(ids) & r.view.votersFor(r.config.ID)).ids()
+	if len(r.outvoted) > r.mayBeWrong() {
 		r.outvoted = nil
 	}
-	return t, true
 }
 
 // bounds leaves out, at each end, as many votes as may be wrong.

@@ -11,7 +11,7 @@ import (
 func TestAStepOfTheOwnClockIsNeverTakenForADisagreement(t *testing.T) {
 	right := time.Unix(2e9, 0)
 	own := right
-	r := &Replica{config: Config{ID: 1, Replicas: 3, Wall: func() time.Time { return own }}, members: members{voters: []*peer{{id: 2}, {id: 3}}}}
+	r := &Replica{config: Config{ID: 1, Replicas: 3, Wall: func() time.Time { return own }}, members: members{view: founding(firstIDs(3)), voters: []*peer{{id: 2}, {id: 3}}}}
 	r.now = 1e9
 	hear := func(p *peer) {
 		r.now = r.now.Add(time.Millisecond)
@@ -39,7 +39,7 @@ func TestAClockStaysOutvotedThroughRestartsUnlessTheOneThatRunsOnIsSet(t *testin
 		start := func(id int) *Replica {
 			wall := func() time.Time { return time.Unix(2e9, 0).Add(now.Sub(0) + off[id]) }
 			others := []*peer{{id: id%3 + 1}, {id: (id+1)%3 + 1}}
-			return &Replica{config: Config{ID: id, Replicas: 3, Wall: wall}, members: members{everyone: others, voters: others}}
+			return &Replica{config: Config{ID: id, Replicas: 3, Wall: wall}, members: members{view: founding(firstIDs(3)), everyone: others, voters: others}}
 		}
 		talk := func(running ...*Replica) {
 			for range 50 {
@@ -75,6 +75,37 @@ func TestAClockStaysOutvotedThroughRestartsUnlessTheOneThatRunsOnIsSet(t *testin
 			if got, known := r.Time(); !known || slices.Equal(got.Outvoted, []int{1}) == isSet {
 				t.Errorf("with the clock set in %d steps, root %d has %+v", steps, r.config.ID, got)
 			}
+		}
+	}
+}
+
+// Root 1 has heard all of five. Each case gives the clocks that are an hour fast, and the roots that then no longer vote.
+func TestAVerdictOnClocksFollowsTheVoters(t *testing.T) {
+	for _, c := range []struct{ fast, gone, outvoted []int }{
+		{fast: []int{4, 5}, gone: []int{5}, outvoted: []int{4}},
+		{fast: []int{4, 5}, gone: []int{3}},
+		{fast: []int{1, 5}, gone: []int{1, 2}, outvoted: []int{5}},
+		{fast: []int{5}, gone: []int{1, 2, 3, 4, 5}},
+	} {
+		right := time.Unix(2e9, 0)
+		wall := func(id int) time.Time {
+			if slices.Contains(c.fast, id) {
+				return right.Add(time.Hour)
+			}
+			return right
+		}
+		r := &Replica{config: Config{ID: 1, Wall: func() time.Time { return wall(1) }}, members: members{view: founding(firstIDs(5))}}
+		r.now = 1e9
+		for id := 2; id <= 5; id++ {
+			r.voters = append(r.voters, &peer{id: id})
+			r.hearWall(r.voters[id-2], Message{clock: r.now, hello: &hello{Wall: wall(id).UnixMilli(), Echo: r.now}})
+		}
+		r.Time()
+		r.view = founding(firstIDs(5) &^ setOf(c.gone))
+		r.voters = slices.DeleteFunc(r.voters, func(p *peer) bool { return slices.Contains(c.gone, p.id) })
+		got, known := r.Time()
+		if !slices.Equal(got.Outvoted, c.outvoted) || known != (len(c.gone) < 5) || known && !got.Earliest.Equal(right) {
+			t.Errorf("%+v: the time is %+v, known %t", c, got, known)
 		}
 	}
 }

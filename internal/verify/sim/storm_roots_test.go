@@ -17,3 +17,14 @@ func TestSeedsThatChangeTheRoots(t *testing.T) {
 		t.Errorf("only %d changes were drawn", changes)
 	}
 }
+
+func TestSeedsOfTheRootsThatWereMended(t *testing.T) {
+	t.Parallel()
+	for seed, bug := range map[uint64]string{
+		150020009703: "two clocks of five were outvoted when a third root was removed",
+	} {
+		if failure := Run(seed, Trace{}); failure != nil {
+			t.Errorf("go run ./cmd/simulate replay %d (%s): %v", seed, bug, failure)
+		}
+	}
+}
