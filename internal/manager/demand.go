@@ -17,6 +17,7 @@ type demand struct {
 	corrected bool        // its need is not its want, as under a ramp
 	stuck     power.Watts // what its limits count for it outside the sharing
 	kept      power.Watts // the part of stuck that it may be granted; see underFormerFloor
+	lapsed    power.Watts // what it had when its lease ran out, as far as a ramp still counts that
 	uncovered power.Watts // what its last change of floor added to a ramp
 }
 
@@ -38,6 +39,7 @@ func (n *member) review(now clock.Time) {
 	case !n.answering(now) && (!n.hasFallen(now) || n.Hold != 0):
 		stuck = n.lease.Held()
 	}
+	n.giveUpUnheld(now, stuck)
 	n.corrected = n.sharing && n.Floor+need.Want != n.want()
 	if n.kept = min(n.underFormerFloor(), max(need.Want, 0), need.Most); n.kept > 0 {
 		need.Want, need.Peak, need.Most, stuck = need.Want-n.kept, need.Peak-n.kept, need.Most-n.kept, n.kept

@@ -100,9 +100,19 @@ func (n *member) hasFallen(now clock.Time) bool {
 func (n *member) giveUpIfFallen(now clock.Time) {
 	if n.sent.headroom > 0 && n.hasFallen(now) {
 		n.lease.Lower(0)
-		n.enclave.giveUp(now, n.sent.headroom)
+		if n.lapsed += n.sent.headroom; n.Hold == 0 {
+			n.giveUpUnheld(now, 0)
+		}
 		n.sent.headroom, n.trough.shown = 0, 0 // it cannot be raised until the root answers, so it takes only a trial from others
 		n.wake()
+	}
+}
+
+// giveUpUnheld leaves on the ramp what the node's hold keeps reserved. Those watts are part of the enclave's offer, so other nodes would pay for them.
+func (n *member) giveUpUnheld(now clock.Time, held power.Watts) {
+	if n.lapsed > held {
+		n.enclave.giveUp(now, n.lapsed-held)
+		n.lapsed = held
 	}
 }
 

@@ -1,0 +1,17 @@
+# Under a ramp, hung nodes with a hold sent the healthy ones to their floors
+
+Found by pausing agents at random on real processes, under `ramp set 60kW/min`, with `reclaim_after` set. No seed draws a ramp together with a hold.
+
+With half of 64 nodes paused, the other half went from 80.0 to 41.8 kW, of which 38.4 kW were floors. On the return, the settings rose by 45 kW in 3 s.
+With no hold, the same pause cost the healthy nodes nothing.
+
+The manager took a lapsed lease off the ramp, and also counted its watts as stuck inside the enclave's offer. So they were missing twice,
+and when the node answered, the stuck ones were free at once.
+
+| Option | Verdict |
+|---|---|
+| Have the root add such watts to the allowance, as it does for a whole enclave that has lapsed | Not built. An election forgets the sum, so it needs a field in each summary |
+| Take the watts off the ramp only as the hold frees them | Chosen. It also suits a node that really hangs, and still draws them |
+
+The healthy nodes now keep all their watts, and the rise is 3 kW in 3 s, also through a takeover, an election, `node off` and a hold that runs out.
+Shown by `hold-under-ramp-floors-others`.
