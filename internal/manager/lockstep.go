@@ -11,9 +11,6 @@ import (
 // A job in lockstep runs at the pace of its most throttled nodes. If a circuit holds those back, more watts would only make its other
 // nodes wait longer. So each manager tells the root of such paces, and the root tells every manager that has nodes of those jobs.
 
-// paceLead is how far above the pace the other nodes may rise, in parts of wire.FullDepth. It keeps the circuit the one that binds.
-const paceLead = 4
-
 // findPaces returns the paces to which the enclave's circuits hold jobs in lockstep.
 func (e *enclave) findPaces() (paces wire.Paces) {
 	for _, l := range e.limits[1:] {
@@ -30,7 +27,7 @@ func (e *enclave) findPaces() (paces wire.Paces) {
 			}
 			least, _ := n.JobRange.Above(n.Floor, n.lease.Most())
 			span := float64(max(n.Range.Span(), 1))
-			depth := max(float64(level)-float64(water.TierOf(n.Priority)), float64(least)/span)
+			depth := max(level.Within(int(water.TierOf(n.Priority))), float64(least)/span)
 			if depth*span < float64(n.want()-n.Floor) {
 				paces.Add(wire.Pace{Job: n.jobTag(), Depth: uint8(math.Ceil(min(depth, 1) * wire.FullDepth))})
 			}
@@ -58,6 +55,6 @@ func (n *member) usableAtPace(headroom power.Watts) power.Watts {
 	if depth >= wire.FullDepth {
 		return headroom
 	}
-	part := (float32(depth) + paceLead) / wire.FullDepth * (1 + n.estimate.Extra)
+	part := (float32(depth) + wire.PaceLead) / wire.FullDepth * (1 + n.estimate.Extra)
 	return min(headroom, max(power.Watts(part*float32(n.Range.Span())), n.JobRange.Min-n.Floor))
 }

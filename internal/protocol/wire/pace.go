@@ -12,6 +12,9 @@ type Pace struct {
 // FullDepth is a node's whole range.
 const FullDepth = 250
 
+// PaceLead is how far above the pace the job's other nodes may rise. It keeps the circuit the one that binds.
+const PaceLead = 4
+
 // Add keeps the lower of a job's paces. If there is no room, the quickest job is left out.
 func (all *Paces) Add(p Pace) {
 	job := p.Job

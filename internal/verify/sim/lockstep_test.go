@@ -54,6 +54,15 @@ func TestAJobInLockstepGetsNoMoreThanItsSlowestRackLetsItUse(t *testing.T) {
 	}
 }
 
+// Jobs' minimums take the first part of the high tier, which is no part of a pace.
+func TestAHighJobInLockstepFollowsItsRackAsClosely(t *testing.T) {
+	t.Parallel()
+	settings, _ := lastSettings(t, fmt.Sprintf(jobAcrossARack, "n[0033-0048]", "true, priority: high", ""))
+	if got := settings[0]; got < 1600 || got > 1700 {
+		t.Errorf("n0001 is set to %d W", got)
+	}
+}
+
 const unevenJob = `
 duration: 40s
 machine: {nodes: 64, cap: 150kW, roots: 3, managers: 1, device: inband}
