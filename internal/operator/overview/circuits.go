@@ -150,6 +150,7 @@ func (s *Summary) warnOfCircuits(w *warning.List) {
 type tree struct {
 	ordered []*branch // each is followed by those inside it, by name
 	byState map[*state.Circuit]*branch
+	slowest map[*state.Job]*branch // for each job in lockstep, the one that holds some of its nodes lowest
 }
 
 type branch struct {
@@ -161,7 +162,7 @@ type branch struct {
 
 // buildTree costs a step for each circuit of each node.
 func (d *Detail) buildTree() *tree {
-	t := &tree{byState: make(map[*state.Circuit]*branch, len(d.circuitCopies))}
+	t := &tree{byState: make(map[*state.Circuit]*branch, len(d.circuitCopies)), slowest: map[*state.Job]*branch{}}
 	inside := map[*state.Circuit][]*circuit{}
 	for i := range d.circuitCopies {
 		c := &d.circuitCopies[i]
@@ -181,6 +182,11 @@ func (d *Detail) buildTree() *tree {
 	for _, innermost := range t.ordered {
 		for b := innermost; b != nil; b = b.outer {
 			b.members = append(b.members, direct[innermost.original]...)
+		}
+		for _, m := range direct[innermost.original] {
+			if slowest := t.slowest[m.job]; rangeOf(m.job).Lockstep && innermost.binder != nil && (slowest == nil || innermost.level < slowest.level) {
+				t.slowest[m.job] = innermost
+			}
 		}
 	}
 	return t

@@ -262,9 +262,7 @@ func (m *model) draws() []power.Watts {
 	innerFirst := slices.SortedFunc(maps.Values(m.circuits), func(a, b *modelCircuit) int {
 		return cmp.Or(len(a.places)-len(b.places), cmp.Compare(a.limit, b.limit), cmp.Compare(a.name, b.name))
 	})
-	for _, c := range innerFirst {
-		m.holdUnder(c, needs)
-	}
+	needs = m.underCircuits(innerFirst, needs)
 	draws := allocate.Share(needs, max(min(m.ceiling, m.site)-m.floors-m.aside-held, 0))
 	for _, c := range innerFirst {
 		c.binds = c.binds && c.isFull(draws)
@@ -282,14 +280,45 @@ func (m *model) draws() []power.Watts {
 	return draws
 }
 
+// underCircuits returns what the circuits leave of the needs. A job in lockstep keeps to the pace of its slowest nodes in all of them.
+func (m *model) underCircuits(innerFirst []*modelCircuit, needs []allocate.Need) []allocate.Need {
+	hold := func() []allocate.Need {
+		held := slices.Clone(needs)
+		for _, c := range innerFirst {
+			m.holdUnder(c, held)
+		}
+		return held
+	}
+	held, paces := hold(), map[*state.Job]float64{}
+	for i, need := range held {
+		if j := m.members[i].job; rangeOf(j).Lockstep && need.Want < needs[i].Want {
+			depth := float64(max(need.Want, need.Least)) / float64(need.Span)
+			if slowest, found := paces[j]; !found || depth < slowest {
+				paces[j] = depth
+			}
+		}
+	}
+	if len(paces) == 0 {
+		return held
+	}
+	for i := range needs {
+		if pace, paced := paces[m.members[i].job]; paced {
+			need := &needs[i]
+			need.Most = min(need.Most, max(power.Watts((pace+wire.PaceLead/float64(wire.FullDepth))*float64(need.Span)), need.Least))
+			need.Want = min(need.Want, need.Most)
+		}
+	}
+	return hold()
+}
+
 // holdUnder shares out a circuit's limit if its nodes want more, and lets no wider limit give them more than that.
 func (m *model) holdUnder(c *modelCircuit, needs []allocate.Need) {
 	var wanted, aside power.Watts
-	c.floors = c.outside
+	c.floors, c.shared = c.outside, 0
 	for _, place := range c.places {
 		c.floors += m.members[place].floor
 		wanted += needs[place].Want
-		aside += m.asides[m.members[place].name]
+		aside += m.asides[m.members[place].name] + m.members[place].heldSilently()
 	}
 	headroom := max(c.limit-c.floors-aside, 0)
 	c.binds = wanted > headroom

@@ -5,6 +5,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -64,4 +65,29 @@ func TestARampsPreviewHoldsAJobThatDipsNearItsDips(t *testing.T) {
 	expectAfter(t, d, state.Request{Kind: state.SetRamp, Ramp: 12_000_000}, nil)
 	d.Schedule.Ramp = 12_000
 	expectAfter(t, d, state.Request{Kind: state.SetRamp}, map[string]int64{"between dips": 30_000, "in a dip": 30_000})
+}
+
+func TestACircuitsPreviewLeavesRoomForWhatSilentNodesHold(t *testing.T) {
+	d := crowded("1", "2", "silent")
+	for i := 20; i < 30; i++ {
+		d.members[i].Answering, d.members[i].hold = false, datasheet.NeverReclaim
+	}
+	expectAfter(t, d, state.Request{Kind: state.AddCircuit, Name: "rack", Nodes: "n[000000-000019]", Watts: 35_000}, map[string]int64{"1": 25_000, "2": 15_000})
+}
+
+func TestAPreviewHoldsAJobInLockstepToItsSlowestCircuit(t *testing.T) {
+	d := crowded("1", "2", "paced")
+	d.members[20].job.Range.Lockstep = true
+	expectAfter(t, d, state.Request{Kind: state.AddCircuit, Name: "rack", Nodes: "n000000", Watts: 1200}, map[string]int64{"1": 23_900, "2": 23_900, "paced": 12_200})
+}
+
+func TestWhyNamesTheCircuitThatPacesAJobInLockstep(t *testing.T) {
+	d, rack := crowded("1", "2", "paced"), &state.Circuit{}
+	rack.Name = "rack"
+	d.view.Level, d.members[20].job.Range.Lockstep, d.node("n000000").circuit = water.Top, true, rack
+	d.circuitCopies = []circuit{{original: rack, binder: rack, limit: 2000, level: water.TierNormal + 0.5}}
+	why, err := d.Why("n000001", "")
+	if err != nil || why.Limits[0].Code != "circuit" || why.Limits[0].Circuits != "rack" {
+		t.Errorf("got %+v, %v", why.Limits, err)
+	}
 }

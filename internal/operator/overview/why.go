@@ -52,6 +52,7 @@ type limit struct {
 	allowed   power.Watts     // the hardware's own maximum, only where a lower one is registered and does
 	own       power.JobRange  // only where its job's maximum does, or its minimum has given way
 	uncertain bool            // nothing is seen to, but the readings cannot prove it
+	paced     bool            // a circuit holds other nodes of its job, which is in lockstep
 	watched   bool            // it only would, since the node is watched
 }
 
@@ -65,7 +66,7 @@ func (d *Detail) limitOf(m *member) limit {
 	l := limit{code: d.limitCode(m), watched: m.reported != nil && m.reported.Mode == datasheet.Watch}
 	switch l.code {
 	case "cap", "limit", "circuit", "site":
-		l.priority, l.limits = priorityOf(d.jobOf(m)), m.limits
+		l.priority, l.limits, l.paced = priorityOf(d.jobOf(m)), m.limits, d.pacerOf(m) != nil
 	case "job_max", "under_minimum":
 		l.own = rangeOf(d.jobOf(m))
 	case "hardware":
@@ -81,11 +82,29 @@ func (d *Detail) limitOf(m *member) limit {
 
 // levelOf returns the water level that a node is served at, and the circuit that sets it. That is nil if the cap does.
 func (d *Detail) levelOf(m *member) (water.Level, *branch) {
-	if m.circuit == nil {
+	b := cmp.Or(d.pacerOf(m), d.tree().byState[m.circuit])
+	if b == nil {
 		return d.view.Level, nil
 	}
-	innermost := d.tree().byState[m.circuit]
-	return innermost.level, d.tree().byState[innermost.binder]
+	return b.level, d.tree().byState[b.binder]
+}
+
+// pacerOf returns the circuit of other nodes that this one keeps in lockstep with, or nil.
+// Only some jobs of an enclave are told their paces, so it goes by which level the setting is nearer to.
+func (d *Detail) pacerOf(m *member) *branch {
+	slowest, own := d.tree().slowest[m.job], d.view.Level
+	if b := d.tree().byState[m.circuit]; b != nil {
+		own = b.level
+	}
+	if slowest == nil || slowest.level >= own {
+		return nil
+	}
+	tier := int(water.TierOf(priorityOf(m.job)))
+	between := power.Watts((slowest.level.Within(tier) + own.Within(tier)) / 2 * float64(m.limits.Span()))
+	if m.Setting > max(m.floor+between, m.job.Range.Min+m.job.Range.Min/20) {
+		return nil
+	}
+	return slowest
 }
 
 // servedBefore reports whether a's wants are all met before b gets anything.
@@ -229,6 +248,9 @@ func (d *Detail) explainCircuits(l limit, nodes group) (names, text string) {
 	which := "circuit " + d.describeLimitOf(b.circuit)
 	if len(binders) > 1 {
 		which = fmt.Sprintf("the circuits %s, and most by %s", shorten(names), d.describeLimitOf(b.circuit))
+	}
+	if l.paced {
+		return names, fmt.Sprintf("in lockstep with its job's nodes that are limited by %s. A higher cap would not help; for more, raise that limit", which)
 	}
 	if floorsTakeAll(b.limit, b.lowest) {
 		return names, fmt.Sprintf("limited by %s: its floors, %v, leave nothing of that. For more, raise the limit or lower its other nodes' floors", which, b.lowest)
