@@ -30,6 +30,36 @@ Against the devices, on virtual time with 256 nodes (`TestTheDrawsPastAgreesWith
 - The machine's total is withheld for days that began before an upgrade. Stalled processes showed, in one run of 20, that a new cluster is upgraded too, if its leader has yet to hear one root.
 - A total among the rows of `usage --csv` would double the sum of any program that adds them. Only `--month` has it.
 
+## Sums of one second
+
+That first design summed the newest readings, which differ in age, so [watts that had just moved were counted twice](bugs/operators/moving-watts-read-twice.md). A filter hid the worst of it, and could hide a true excess as well.
+
+| option | why not, or why |
+|---|---|
+| managers integrate the readings that they get anyway | weighed on paper. A report gives one mean for all the time since the last, and a raise causes no report, so its watts would be spread back over up to 0.5 s |
+| the leader asks about each second, as it does for bills | weighed on paper. An ask and a tally for each node and second, and 2,000 questions a second at 250,000 nodes |
+| **each renewal has the node's mean draw in its last three whole seconds** | chosen. Agents already date their past for bills. It adds about 10 bytes to a renewal and 3 to other reports, and the manager only copies them |
+
+A manager sums a second once all members have told of it, or 2 s after its end, and tells every root. A new leader goes on from the log's last second, so an election loses none. A hall passes its sums on to its site.
+
+Under a limit of 450 kW, with a job that swings every 0.73 s, one that fills its dips, and an election (`TestAPeakCountsMovingWattsOnceThroughAnElection`):
+
+| | newest readings, filtered | common seconds | the devices |
+|---|---|---|---|
+| peak | 449.5 kW, of an instant | 443.2 kW | 442.9 to 443.5 kW, over a second |
+| energy | 4,688 kJ | 5,259 kJ | 5,258 kJ |
+| over or unmeasured | 1 s | 0 | 0 |
+
+On real processes `moving-watts-read-twice` gave 263.5 kW under its limit of 270, in two runs. A site's mean under 300 kW was 297.3 kW, where it had been 280.9 with a second lost (one run each).
+
+- **A bill is not the node's draw.** It leaves out the rest of a real node, which has no sensor, so that is added.
+- **A manager's sum can lack nodes.** After a restore, 8 nodes of 64 passed for the whole machine. Each sum now has its nodes' floors, and the floors that no sum has are unmeasured.
+- **A moved node could be in two enclaves' sums.** So an agent tells a new manager of no second that it has told already, and a takeover leaves up to 3 s unmeasured.
+- A hall's summary had no room for its seconds, so they have a message of their own.
+
+**What it costs.** The record is 1 to 4 s behind, and a site's up to 6. An excess that is shorter than a second shows only in that second's mean. Agents of the last release are unmeasured, and so is an enclave's second whose datagram is lost.
+Halls' seconds are as well aligned as their roots' clocks, and after a step of those they can be half a second apart. `status` and the live plot still sum the newest readings.
+
 ## Finding jobs
 
 No index was built: it would need an upgrade of every file, and none helps with part of a name or with a hostlist. A search reads the days from the newest, on four cores, until it has enough.

@@ -37,6 +37,7 @@ type enclave struct {
 	ramp       ramp
 	congestion congestion
 	questions  questions
+	summing    summing
 	lapses     lapses
 	unproven   uint64  // as in wire.Summary
 	doubted    int     // about how many nodes have such a cut

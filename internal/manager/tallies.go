@@ -23,6 +23,8 @@ type nodeTallies struct {
 	questions []*question // that it has yet to answer, the oldest first
 	binder    uint32      // the part that last held it back, or wire.Whole
 
+	seconds wire.Seconds // the newest that it has told of
+
 	agents   []heardAgent // the newest last; the others can no longer answer for their time
 	answered int64        // where the latest span that it has answered for ends
 }
@@ -77,6 +79,9 @@ func (n *member) receiveTallies(now clock.Time, r *wire.Report) {
 	t, m := &n.tallies, n.enclave.manager
 	if t.dating.hear(now, r) {
 		m.undated = append(m.undated, &t.dating)
+	}
+	if r.Seconds.End != 0 {
+		t.seconds = r.Seconds
 	}
 	for _, tally := range r.Tallies {
 		t.addStopped(r.Run, &tally)

@@ -59,7 +59,7 @@ type Config struct {
 	// that depends on the change is sent. It may be called on the Helper's goroutine.
 	Applied func(*state.State)
 
-	// Draws, if set, gets each wire.Draws and wire.PartDraws, and must not keep it.
+	// Draws, if set, gets each wire.Draws, wire.PartDraws and wire.Drawn, and must not keep it.
 	Draws func(wire.Message)
 
 	// Date is what requests are dated by, with the sum of the steps that it has made since the root started. Without it, no job is measured.
@@ -221,16 +221,19 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		r.receiveWhileBehind(now, from, m)
 		return
 	}
-	if _, fromHall := m.(*wire.HallSummary); fromHall != r.state.IsSite || r.holdsBack(m) { // a hall's key could sign a node's messages too
+	if fromHall := m.Route().From == wire.RoleHall; fromHall != r.state.IsSite || r.holdsBack(m) { // a hall's key could sign a node's messages too
 		return
 	}
 	switch m := m.(type) {
 	case *wire.HallSummary:
 		r.hearComplaint(now, m)
+	case *wire.HallDrawn:
+		r.receiveHallDrawn(now, m)
+		return
 	case *wire.Announce:
 		r.hearAgent(now, from, m, presence.Directly)
 		return
-	case *wire.Answers, *wire.Draws, *wire.PartDraws:
+	case *wire.Answers, *wire.Draws, *wire.PartDraws, *wire.Drawn:
 		r.receiveCounts(now, m)
 		return
 	}

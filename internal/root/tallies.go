@@ -123,6 +123,23 @@ func (r *Root) RecordDraw(e *drawlog.Entry, done func()) {
 	r.leadership.propose(state.Command{Bills: &billing.Entry{Draw: e}}, func(state.Result, error) { done() })
 }
 
+// TellSite has a hall pass on what it drew in the second from a date.
+func (r *Root) TellSite(from int64, sum wire.Sum) {
+	if r.leader != nil && r.leader.borrower != nil && r.state.Tie != nil {
+		for _, to := range r.config.Site(&r.state.Tie.Ticket) {
+			r.out.Send(to, &wire.HallDrawn{HallID: r.state.Tie.HallID, From: from, Sum: sum})
+		}
+	}
+}
+
+// receiveHallDrawn takes a hall for one of the site's enclaves.
+func (r *Root) receiveHallDrawn(now clock.Time, m *wire.HallDrawn) {
+	if e := r.state.Enclave(m.Hall); e != nil && e.Hall.Serial == m.Serial {
+		second := (m.From - r.state.Bills.Stepped + 500) / 1000
+		r.receiveCounts(now, &wire.Drawn{Enclave: m.Hall, Second: second, Parts: []wire.PartSum{{Sum: m.Sum, Floors: e.Hall.Floors()}}})
+	}
+}
+
 // directory finds the enclaves of nodes by their numbers.
 type directory struct {
 	listings []*listing // as the state's enclaves

@@ -144,6 +144,7 @@ func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
 	if fence != a.fence {
 		a.fence, a.grant.Seq, a.ackOwed, a.unanswered = fence, 0, false, 0
 		a.writes.disown()
+		a.tallies.seconds.Draws = wire.Seconds{}.Draws // or two enclaves might count them
 	}
 	a.manager, a.called = from, now
 	a.sensorAwaited = a.grant.Seq != 0 // a manager that already serves the node calls for its sensor

@@ -29,6 +29,7 @@ type meter struct {
 	draw       power.Watts
 	counted    power.Watts // as in device.Reading
 	withheld   power.Watts // as in device.Reading
+	rest       power.Watts // as in device.Reading
 	incomplete bool        // as in device.Reading
 	mayLack    power.Watts // the most that the node can have lacked since the reading before
 	conduct    conduct
@@ -72,7 +73,7 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts,
 	}
 	m.awaited, m.mayLack = now, m.mostLacked(r)
 	m.sampled, m.draw, m.counted = r.At, min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
-	m.withheld, m.incomplete = min(max(r.Withheld, 0), power.Max), r.Incomplete
+	m.withheld, m.rest, m.incomplete = min(max(r.Withheld, 0), power.Max), min(max(r.Rest, 0), power.Max), r.Incomplete
 	// Watts that an idle part ties up must be granted too, so the gauge takes them for drawn.
 	needed := max(m.draw, min(m.draw+r.Tied, landed.At(now)))
 	sample := estimate.Sample{At: r.At, Draw: needed, Counted: m.counted, Throttled: r.Throttled}

@@ -165,6 +165,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	a.ackOwed = a.ackOwed && a.report.Acked != a.grant.Seq
 	if renew {
 		a.reported, a.renewedAt = now, a.report.Landed
+		a.report.Seconds = a.tallies.lastSeconds(a.meter.rest)
 		a.unanswered++
 	}
 	a.out.Send(a.manager, &a.report)

@@ -34,6 +34,8 @@ type tallies struct {
 	last   usage // at the last reading
 	stints []stint
 
+	seconds wire.Seconds // as last reported
+
 	level, reached float32 // the mean of the last few readings, and the highest that this has been in the present stint
 
 	asked     []wire.Span // by the last grant
@@ -113,6 +115,26 @@ func (t *tallies) fill(r *wire.Report) {
 		t.counters = append(t.counters, t.counterAt(int64(t.past.end())/counterStep*counterStep))
 	}
 	r.Tallies, r.Counters = t.answers, t.counters
+}
+
+// lastSeconds divides the past at the leader's whole seconds. rest is what the node draws beyond its sensors.
+func (t *tallies) lastSeconds(rest power.Watts) wire.Seconds {
+	end, before := int64(t.past.end())/1000, t.seconds
+	if !t.dating.found || end == before.End {
+		return before
+	}
+	t.seconds = wire.Seconds{End: end}
+	for age := range t.seconds.Draws {
+		second := end - 1 - int64(age)
+		if t.seconds.Draws[age] = before.In(second); second < before.End && before.End < end {
+			continue
+		}
+		var s sums
+		if t.past.sum(&s, float64(1000*second), float64(1000*second+1000), math.MaxFloat32, 1); s.millis >= 1000-closeEnough {
+			t.seconds.Draws[age] = power.Watts(s.energy/s.millis+0.5) + rest
+		}
+	}
+	return t.seconds
 }
 
 func (t *tallies) latelyHadJob() bool {

@@ -40,6 +40,7 @@ type Reading struct {
 
 	// Only a node that is made of parts sets these.
 	Incomplete bool        // a sensor has failed, so Counted leaves some energy out
+	Rest       power.Watts // what is taken to be drawn by all that has no sensor. Counted leaves it out
 	Tied       power.Watts // what the node needs beyond Draw, since an idle part ties up its lowest limit
 	Withheld   power.Watts // what a watched node draws beyond Draw, which is what it would draw if it obeyed
 }

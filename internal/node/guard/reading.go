@@ -75,6 +75,9 @@ func (g *Guard) failSilentSensors(now clock.Time) (next clock.Time) {
 func (g *Guard) takeReading(now clock.Time) {
 	r := device.Reading{Draw: g.mostDrawn(now), Withheld: g.withheld(now), At: now}
 	r.Counted, r.Incomplete = g.countEnergy(now)
+	if g.meter(now) == nil {
+		r.Rest = g.config.Rest
+	}
 	needs, throttled := g.estimateDemand(now)
 	r.Tied, r.Throttled = max(needs-r.Draw, 0), throttled
 	g.reading = r

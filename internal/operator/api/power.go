@@ -24,7 +24,7 @@ type PowerReport struct {
 // Drawn is what the sensors showed in some time, by the leader's two samples a second.
 type Drawn struct {
 	MeanW       *int64  `json:"mean_w" doc:"While it was measured, with a silent node at its setting; null if nothing was"`
-	PeakW       *int64  `json:"peak_w" doc:"The highest sample"`
+	PeakW       *int64  `json:"peak_w" doc:"The highest mean of one second"`
 	EnergyJ     *int64  `json:"energy_j" doc:"As measured, which leaves out unmeasured_s"`
 	UnmeasuredS float64 `json:"unmeasured_s" doc:"Time with no leader, and that of silent nodes by their share of the watts"`
 }

@@ -8,7 +8,6 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/root/consensus"
-	"wattlease/internal/root/drawlog"
 	"wattlease/internal/root/draws"
 )
 
@@ -71,14 +70,14 @@ func (e *energy) tick(now time.Time, status consensus.Status) {
 	}
 }
 
-func (e *energy) add(s *overview.Summary, classes map[power.Priority]draws.Class, circuits map[string]drawlog.Draw) {
+func (e *energy) add(s *overview.Summary, classes map[power.Priority]draws.Class, circuits map[string]draws.Circuit) {
 	all := s.Usage()
 	watts := joules{float64(all.DrawW - all.UnmeasuredW), float64(all.UnmeasuredW), map[string]float64{}, map[string]float64{}, map[power.Priority]float64{}}
 	for _, enclave := range s.EnclaveTotals() {
 		watts.byEnclave[enclave.Name] = float64(enclave.DrawW - enclave.UnmeasuredW)
 	}
 	for name, draw := range circuits {
-		watts.byCircuit[name] = float64(draw.Measured)
+		watts.byCircuit[name] = float64(draw.Draw)
 	}
 	for priority, class := range classes {
 		watts.byPriority[priority] = float64(class.Draw)

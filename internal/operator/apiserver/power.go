@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -11,37 +12,70 @@ import (
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/root"
 	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/draws"
 	"wattlease/internal/root/state"
 )
 
-// recording puts the leader's samples of the draw into the log.
+// recording puts the draw of each second into the log.
 type recording struct {
 	mu       sync.Mutex
 	term     uint64
 	recorder drawlog.Recorder
+	next     int64         // the number of the second that comes next; only the sampling uses it
 	saved    chan struct{} // is closed once the last entry has been applied
 }
 
-// recordDraw takes in one sample, and returns the circuits' draws.
-func (s *server) recordDraw(ctx context.Context, summary *summary) (circuits map[string]drawlog.Draw, _ error) {
+// recordDraw notes the present terms, records the seconds that are ready, and returns the circuits' present draws.
+func (s *server) recordDraw(ctx context.Context, summary *summary) (circuits map[string]draws.Circuit, _ error) {
 	if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { circuits = s.root.Draws().Circuits(r.State()) }); err != nil {
 		return nil, err
 	}
 	rec := &s.recording
 	rec.mu.Lock()
 	if rec.term != summary.term { // another root may have led in between
-		rec.term, rec.recorder = summary.term, drawlog.Recorder{}
+		rec.term, rec.recorder, rec.next = summary.term, drawlog.Recorder{}, 0
 	}
-	rec.recorder.Add(summary.DrawSample(circuits), summary.LimitsSince)
+	rec.recorder.Note(summary.DrawTerms(circuits))
 	rec.mu.Unlock()
+	s.addSeconds(ctx, summary)
 	s.saveDraw(ctx, false)
 	return circuits, nil
+}
+
+// addSeconds records each second that all enclaves have told of, or that has waited too long for them.
+func (s *server) addSeconds(ctx context.Context, summary *summary) {
+	rec, heard := &s.recording, s.root.Draws()
+	var seconds []drawlog.Second
+	_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { // if this root no longer leads, the next one records them
+		now, saved := r.BillClock().Now, r.State()
+		if now == 0 {
+			return
+		}
+		rec.next = max(cmp.Or(rec.next, saved.Bills.Draw.Next, now/1000), now/1000-draws.KeptSeconds)
+		for ; rec.next < now/1000 && (now-1000*rec.next > drawLag(saved) || heard.Told(saved, rec.next)); rec.next++ {
+			seconds = append(seconds, heard.Second(saved, rec.next))
+		}
+	})
+	for _, second := range seconds {
+		rec.mu.Lock()
+		sum := rec.recorder.Add(second, summary.LimitsSince)
+		rec.mu.Unlock()
+		_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { r.TellSite(second.From, sum) })
+	}
+}
+
+// drawLag is for how many milliseconds after its beginning a second waits for its sums. A manager waits 3 s for its nodes, and a site for its halls too.
+func drawLag(s *state.State) int64 {
+	if s.IsSite {
+		return 5000
+	}
+	return 3500
 }
 
 // saveDraw proposes an entry if one is due. It returns a channel that is closed once all entries so far have been applied, or nil if there was none.
 func (s *server) saveDraw(ctx context.Context, hurried bool) <-chan struct{} {
 	rec := &s.recording
-	_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { // if this root no longer leads, the time stays unmeasured
+	_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { // if this root no longer leads, the next one records that time
 		rec.mu.Lock()
 		defer rec.mu.Unlock()
 		if entry := rec.recorder.Take(hurried); entry != nil {
@@ -64,7 +98,7 @@ type drawRecord struct {
 	upgraded   bool  // the cluster is older than the record
 }
 
-// readDraw has the newest samples saved first.
+// readDraw has the newest seconds saved first.
 func (s *server) readDraw(ctx context.Context) (drawRecord, error) {
 	if saved := s.saveDraw(ctx, true); saved != nil {
 		select {
@@ -76,7 +110,7 @@ func (s *server) readDraw(ctx context.Context) (drawRecord, error) {
 		book, now := &r.State().Bills, s.root.Now().UnixMilli()
 		return drawRecord{
 			pages: book.Draw.Pages(), tallies: slices.Clone(book.Draw.Tallies), knownSince: book.Draw.KnownSince,
-			end:      min(max(book.Draw.Until, now-3*samplePeriod.Milliseconds()), now),
+			end:      min(max(book.Draw.Until, now-drawLag(r.State())-2*samplePeriod.Milliseconds()), now),
 			upgraded: predatesRecord(r.State()),
 		}
 	})
@@ -133,7 +167,7 @@ func (s *server) limitPeriods(ctx context.Context, in *api.LimitQuery) (a *answe
 		actor = caller.Name
 	}
 	err = s.inTurn(ctx, func() error {
-		report := caller.seen.DescribeLimitPeriods(*in, actor, record.tallies, record.knownSince, record.end)
+		report := caller.seen.DescribeLimitPeriods(*in, actor, record.tallies, record.knownSince, record.end, s.root.Now().UnixMilli())
 		if in.Name != "" && len(report.Periods) == 0 {
 			return problemf(api.CodeNotFound, "no limit named %q has been in effect or is to come; `wattlease limit show` lists those that have", in.Name)
 		}

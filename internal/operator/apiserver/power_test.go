@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/testutil/clustertest"
 )
@@ -112,6 +115,44 @@ func TestTheDrawsPastAgreesWithTheDevicesThroughAnElectionAndAnOutage(t *testing
 		}
 		if *after[0].EnergyJ != *step.EnergyJ {
 			t.Errorf("the minute before it had %d J, and now has %d", *step.EnergyJ, *after[0].EnergyJ)
+		}
+	})
+}
+
+func TestAPeakCountsMovingWattsOnceThroughAnElection(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		const limit, seconds, look = 450_000, 12, 10 * time.Millisecond
+		r, ctx := start(t), t.Context()
+		r.Demands = map[int]model.Demand{1: func(at clock.Time) (power.Watts, clock.Time) {
+			const phase = clock.Time(730 * time.Millisecond)
+			return [...]power.Watts{clustertest.Max, clustertest.Min}[at/phase%2], (at/phase + 1) * phase
+		}}
+		r.StartNodes()
+		must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "swings", Nodes: "n[001-064]", Priority: "high"}}))
+		must(r.Admin.AddCircuit(ctx, api.AddCircuit{ListedCircuit: api.ListedCircuit{Name: "row", Nodes: "n[001-256]", LimitW: 600_000}}))
+		from := time.Now().Truncate(time.Minute).Add(time.Minute)
+		for name, circuit := range map[string]string{"dr": "", "cdu": "row"} {
+			must(r.Admin.AddLimit(ctx, api.AddLimit{Name: name, Circuit: circuit, LimitTerms: api.LimitTerms{LimitW: limit, From: from, ForS: seconds}}))
+		}
+		time.Sleep(time.Until(from.Add(look / 2)))
+		leader := r.leader()
+		var means [seconds]float64
+		for i := range int(seconds * time.Second / look) {
+			if time.Duration(i)*look == 4*time.Second {
+				r.StopRoot(leader)
+			}
+			means[time.Duration(i)*look/time.Second] += float64(r.TrueDraw(1)+r.TrueDraw(2)+2*64*clustertest.Min) * look.Seconds()
+			time.Sleep(time.Until(from.Add(time.Duration(i+1)*look + look/2)))
+		}
+		var joules, peak float64
+		for _, mean := range means {
+			joules, peak = joules+mean, max(peak, mean)
+		}
+		time.Sleep(3 * time.Second)
+		for _, p := range must(r.Admin.LimitPeriods(ctx, api.LimitQuery{})).Periods {
+			wantNear(t, p.Name+"'s peak", float64(*p.PeakW), peak, peak/200)
+			wantNear(t, p.Name+"'s energy", float64(*p.EnergyJ), joules, joules/500)
+			wantNear(t, p.Name+"'s time over or unmeasured", p.OverS+p.UnmeasuredS, 0, 0)
 		}
 	})
 }

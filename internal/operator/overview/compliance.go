@@ -46,8 +46,9 @@ type limitPeriod struct {
 	calendar.Period
 }
 
-// DescribeLimitPeriods takes the log's tallies, the date since which those are known, and that at which the record ends. An empty actor is anyone.
-func (s Stamp) DescribeLimitPeriods(q api.LimitQuery, actor string, tallies []drawlog.Tally, knownSince, end int64) api.LimitReport {
+// DescribeLimitPeriods takes the log's tallies, the date since which those are known, that at which the record ends, and the present.
+// An empty actor is anyone.
+func (s Stamp) DescribeLimitPeriods(q api.LimitQuery, actor string, tallies []drawlog.Tally, knownSince, end, now int64) api.LimitReport {
 	var periods []limitPeriod
 	since := cmp.Or(knownSince, end) / 1000
 	for _, l := range spellsSince(&s.Schedule, since) {
@@ -69,12 +70,12 @@ func (s Stamp) DescribeLimitPeriods(q api.LimitQuery, actor string, tallies []dr
 	}
 	report := api.LimitReport{Periods: []api.LimitPeriod{}, More: len(periods) > q.Limit}
 	for _, p := range periods[:min(len(periods), q.Limit)] {
-		report.Periods = append(report.Periods, p.describe(byName[p.limit.Name], end))
+		report.Periods = append(report.Periods, p.describe(byName[p.limit.Name], end, now))
 	}
 	return report
 }
 
-func (p limitPeriod) describe(tallies []drawlog.Tally, end int64) api.LimitPeriod {
+func (p limitPeriod) describe(tallies []drawlog.Tally, end, now int64) api.LimitPeriod {
 	l, from, until := p.limit, p.From*1000, min(p.Until, calendar.Last)*1000
 	var sum drawlog.Tally
 	for _, t := range tallies {
@@ -97,7 +98,7 @@ func (p limitPeriod) describe(tallies []drawlog.Tally, end int64) api.LimitPerio
 	if p.Until != calendar.Forever {
 		d.Until = inZone(p.Until, l.Zone)
 	}
-	if end < from {
+	if now < from {
 		d.State = api.LimitComing
 	} else if end >= until {
 		d.State = api.LimitEnded

@@ -9,28 +9,29 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/draws"
 	"wattlease/internal/root/state"
 )
 
 const day = 24 * time.Hour
 
-// DrawSample returns the summary as a sample of the draw's past.
-func (s *Summary) DrawSample(circuits map[string]drawlog.Draw) drawlog.Sample {
-	u := s.Usage()
-	bound := power.Watts(u.SettingW) + s.Excess
-	if s.enforcement.Watched() > 0 { // Settings do not bound what watched nodes draw.
-		bound = max(bound, power.Watts(u.DrawW))
-	} else if s.Excess == 0 {
-		for name, d := range circuits { // Its parts' settings are of different ages, and may have the same watts twice.
-			d.Bound = min(d.Bound, d.Allowed)
-			circuits[name] = d
+// DrawTerms returns what the draw is held against now.
+func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
+	u, watched := s.Usage(), s.enforcement.Watched() > 0
+	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Ceiling: s.Ceiling(), Loads: s.Schedule.Loaded, Doubt: s.capacity.doubt}
+	if t.Rough = s.Recovering && u.UnmeasuredW > 0; t.Rough {
+		return t
+	}
+	t.Bounds = map[string]power.Watts{"": power.Watts(u.SettingW) + s.Excess + t.Loads}
+	if watched { // Settings do not bound what watched nodes draw.
+		t.Bounds[""] = max(t.Bounds[""], power.Watts(u.DrawW)+t.Loads)
+	}
+	for name, c := range circuits {
+		if t.Bounds[name] = c.Bound; !watched && s.Excess == 0 { // Its parts' settings are of different ages, and may have the same watts twice.
+			t.Bounds[name] = min(c.Bound, c.Allowed)
 		}
 	}
-	rough := s.Recovering && u.UnmeasuredW > 0 // The settings of the nodes that have yet to be heard are taken to be their highest.
-	return drawlog.Sample{
-		At: s.AgreedTime().UnixMilli(), Circuits: circuits, Ceiling: s.Ceiling(), Loads: s.Schedule.Loaded, Doubt: s.capacity.doubt, Overdrawn: s.Excess > 0,
-		Machine: drawlog.Draw{Measured: power.Watts(u.DrawW - u.UnmeasuredW), Unmeasured: power.Watts(u.UnmeasuredW), Bound: bound, Rough: rough},
-	}
+	return t
 }
 
 // sensorDoubt returns the fraction by which the poorest sensor may read too high.

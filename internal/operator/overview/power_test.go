@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/drawlog"
 	"wattlease/internal/root/state"
 )
@@ -31,11 +32,12 @@ func TestADailyLimitHasAPeriodForEachDayAndADayWithNoLeaderIsUnmeasured(t *testi
 			at := date.Unix() + second
 			s.Schedule.Window = calendar.Period{From: at - 1, Until: at + 8}
 			draw := min(s.Cap, s.Schedule.Limits[0].Lowest(s.Schedule.Window))
-			recorder.Add(drawlog.Sample{At: 1000 * at, Machine: drawlog.Draw{Measured: draw, Bound: draw}}, s.LimitsSince)
+			recorder.Note(drawlog.Terms{At: 1000 * at})
+			recorder.Add(drawlog.Second{Number: at, From: 1000 * at, Sums: map[string]wire.Sum{"": {Measured: draw}}}, s.LimitsSince)
 		}
 		log.Apply(recorder.Take(true), func() { log.Close(1) })
 	}
-	periods := s.DescribeLimitPeriods(api.LimitQuery{Limit: 9}, "", log.Tallies, log.KnownSince, log.Until).Periods
+	periods := s.DescribeLimitPeriods(api.LimitQuery{Limit: 9}, "", log.Tallies, log.KnownSince, log.Until, log.Until).Periods
 	if len(periods) != 4 || periods[0].State != api.LimitComing || periods[2].UnmeasuredS != 600 || !periods[2].Met.IsZero() {
 		t.Fatalf("the periods are %+v", periods)
 	}

@@ -23,10 +23,9 @@ type PartDraws struct {
 
 // PartDraw sums the readings of a part's nodes.
 type PartDraw struct {
-	Part       uint32
-	Draw       power.Watts // of those that answer. The last release takes this for the joules of the past second
-	Unmeasured power.Watts // the settings of the others
-	Bound      power.Watts // all their settings, and what overdrawn nodes draw above theirs; 0 from an older manager
+	Part  uint32
+	Draw  power.Watts // of those that answer. The last release takes this for the joules of the past second
+	Bound power.Watts // all its settings, and what overdrawn nodes draw above theirs; 0 from an older manager
 }
 
 // Route implements Message.
@@ -54,6 +53,5 @@ func (m *PartDraws) fields(c *codec) {
 func (p *PartDraw) fields(c *codec) {
 	number(c, &p.Part)
 	c.watts(&p.Draw)
-	c.watts(&p.Unmeasured)
 	c.watts(&p.Bound)
 }

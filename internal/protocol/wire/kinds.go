@@ -39,6 +39,8 @@ const (
 	KindRootsForNode
 	KindRootsForManager
 	KindRootsForHall
+	KindDrawn
+	KindHallDrawn
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -52,6 +54,7 @@ func blanks() []Message {
 		KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindQuestions: &Questions{}, KindAnswers: &Answers{},
 		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{}, KindLapses: &Lapses{},
 		KindHallSummary: &HallSummary{}, KindHallOffer: &HallOffer{}, KindRootsForHall: &RootsForHall{},
+		KindDrawn: &Drawn{}, KindHallDrawn: &HallDrawn{},
 	}
 }
 

@@ -43,6 +43,7 @@ type Report struct {
 
 	Tallies  []Tally   // for those of the last grant's Asks that it has the readings for
 	Counters []Counter // in the order of their times
+	Seconds  Seconds   // only with Renew
 
 	Lapses []OwnLapse // its recent ones, the oldest first
 
@@ -85,6 +86,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Withheld)
 	m.Sensed.fields(c)
 	c.name(&m.KeptFrom)
+	m.Seconds.fields(c)
 }
 
 // Sensed is what a node's sensor has shown since the last report, corrected for its bias. It is zero until there is a reading.

@@ -13,11 +13,13 @@ const (
 	maxTallies = 10_000
 )
 
-// Entry is what a leader has measured since its last one. No two leaders sample the same time, so entries only add up.
+// Entry is what a leader has measured since its last one.
 type Entry struct {
 	Minutes []Dated `cbor:",omitempty"`
 	Tallies []Tally `cbor:",omitempty"`
 	Until   int64   // where its time ends
+
+	First, Next int64 `cbor:",omitempty"` // the numbers of its first second, and of the one after its last
 }
 
 // Dated is a span that lies within one minute.
@@ -51,6 +53,7 @@ type Log struct {
 	Open   Page   `cbor:",omitzero"`
 	Closed []Page `cbor:",omitempty"` // the last few, for a root that stopped before it had written them
 	Until  int64  `cbor:",omitempty"` // of the last entry
+	Next   int64  `cbor:",omitempty"` // of the last entry
 
 	Tallies    []Tally `cbor:",omitempty"` // the one that changed last is last
 	KnownSince int64   `cbor:",omitempty"` // a period that ended before this has no tally
@@ -58,6 +61,9 @@ type Log struct {
 
 // Apply takes in an entry. It calls turn before any minute that does not fit the open page, and turn must call Close.
 func (l *Log) Apply(e *Entry, turn func()) {
+	if e.First < l.Next { // another leader has recorded some of its seconds
+		return
+	}
 	for _, m := range e.Minutes {
 		if m.From < l.Open.Start() || m.From/PageLength != l.Open.From/PageLength {
 			turn()
@@ -75,7 +81,7 @@ func (l *Log) Apply(e *Entry, turn func()) {
 		l.Tallies = slices.Delete(l.Tallies, 0, extra)
 		l.KnownSince = max(l.KnownSince, l.Tallies[0].From)
 	}
-	l.Until = e.Until
+	l.Until, l.Next = e.Until, e.Next
 }
 
 func withTally(tallies []Tally, t Tally) []Tally {

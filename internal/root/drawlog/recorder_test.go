@@ -4,17 +4,23 @@ import (
 	"testing"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
 )
 
-// record plays one sample a second from 59 s on, under a limit of 100 W from 61 s to 65 s. Each sample is an entry of its own.
+type Draw struct{ Measured, Unmeasured, Bound power.Watts }
+
+// record plays the seconds from 59 s on, under a limit of 100 W from 61 s to 65 s. Each second is an entry of its own.
 func record(loads power.Watts, draws ...Draw) (log Log) {
 	var r Recorder
 	for i, d := range draws {
-		r.Add(Sample{At: 59_000 + 1000*int64(i), Machine: d, Ceiling: 200 - power.Watts(i), Loads: loads}, func(int64) []Limit {
+		second := 59 + int64(i)
+		r.Note(Terms{At: 1000 * second, Ceiling: 200 - power.Watts(i), Loads: loads, Doubt: 0.02, Bounds: map[string]power.Watts{"": d.Bound + loads}})
+		r.Add(Second{second, 1000 * second, map[string]wire.Sum{"": {Measured: d.Measured, Unmeasured: d.Unmeasured}}}, func(int64) []Limit {
 			return []Limit{{Name: "dr", Watts: 100, From: 61_000, Until: 65_000}}
 		})
 		if e := r.Take(true); e != nil {
 			log.Apply(e, func() {})
+			log.Apply(e, func() {}) // as a leader would that had been replaced meanwhile
 		}
 	}
 	return log
@@ -22,7 +28,7 @@ func record(loads power.Watts, draws ...Draw) (log Log) {
 
 func TestATallyTellsADrawOverTheLimitFromNoiseAndFromSilence(t *testing.T) {
 	free := Draw{Measured: 150, Bound: 200}
-	log := record(0, free, free, free, Draw{Measured: 60, Unmeasured: 60, Bound: 120}, Draw{Measured: 90, Bound: 100}, Draw{Measured: 102, Bound: 100}, free, free)
+	log := record(0, free, free, free, Draw{Measured: 60, Unmeasured: 60, Bound: 120}, Draw{Measured: 90, Bound: 100}, Draw{Measured: 102, Bound: 100}, free)
 	want := Tally{Name: "dr", From: 61_000, Until: 65_000, Span: Span{Millis: 3500, Joules: 402, Peak: 150}, Before: 150, Over: 1000, Met: 63_000, PeakSinceMet: 102}
 	if len(log.Tallies) != 1 || log.Tallies[0] != want {
 		t.Errorf("the tallies are %+v", log.Tallies)
@@ -35,7 +41,7 @@ func TestATallyTellsADrawOverTheLimitFromNoiseAndFromSilence(t *testing.T) {
 
 func TestOtherLoadsCountAgainstALimitAndNotAsTheMachinesEnergy(t *testing.T) {
 	d := Draw{Measured: 90, Bound: 90}
-	log := record(20, d, d, d, d)
+	log := record(20, d, d, d)
 	if tally := log.Tallies[0]; tally.Over != 1000 || tally.Span.Peak != 110 || log.Open.Sum().Joules != 270 {
 		t.Errorf("the log is %+v", log)
 	}
@@ -43,14 +49,14 @@ func TestOtherLoadsCountAgainstALimitAndNotAsTheMachinesEnergy(t *testing.T) {
 
 func TestADrawFarAboveTheSettingsIsOverBeforeAnyDeviceIsBlamed(t *testing.T) {
 	d := Draw{Measured: 115, Bound: 100}
-	if tally := record(0, d, d, d, d).Tallies[0]; tally.Over != 1000 || tally.Met != 0 {
+	if tally := record(0, d, d, d).Tallies[0]; tally.Over != 1000 || tally.Met != 0 {
 		t.Errorf("the tally is %+v", tally)
 	}
 }
 
-func TestWattsThatAreReadTwiceAsTheyMoveAreNeitherOverNorAPeak(t *testing.T) {
-	held, echo := Draw{Measured: 99, Bound: 100}, Draw{Measured: 110, Bound: 100}
-	if tally := record(0, held, held, held, echo, echo, held, held).Tallies[0]; tally.Over != 0 || tally.Span.Peak != 99 {
+func TestOneSecondAboveTheSettingsIsOverAndAPeak(t *testing.T) {
+	held, excess := Draw{Measured: 99, Bound: 100}, Draw{Measured: 110, Bound: 100}
+	if tally := record(0, held, held, held, excess, held, held).Tallies[0]; tally.Over != 1000 || tally.Span.Peak != 110 {
 		t.Errorf("the tally is %+v", tally)
 	}
 }

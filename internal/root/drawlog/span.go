@@ -1,6 +1,6 @@
 // Package drawlog keeps what the machine has drawn in each minute, and how the draw stood to each named limit. It does no I/O.
 //
-// The leader's Recorder sums its samples into an Entry of the log. The Log, which is part of the replicated state, adds
+// The leader's Recorder sums the seconds that agents have measured into an Entry of the log. The Log, which is part of the replicated state, adds
 // entries up. Each hour it closes a Page, which is numbered and kept like a job's record; see package joblog.
 //
 // Times are dates in Unix milliseconds.
@@ -15,16 +15,16 @@ import (
 // Minute is the finest step, in milliseconds.
 const Minute = 60_000
 
-// Span sums the samples of some time. Spans add up in any order.
+// Span sums the seconds of some time. Spans add up in any order.
 type Span struct {
 	_ struct{} `cbor:",toarray"`
 
-	// Millis is the time that was measured. A sample counts by the share of its watts that sensors have read.
+	// Millis is the time that was measured. A second counts by the share of its watts that sensors have read.
 	Millis int64
 	Joules int64
-	Peak   power.Watts
+	Peak   power.Watts // the highest mean of one second
 
-	LowestCeiling, HighestCeiling power.Watts // 0 if there was no sample
+	LowestCeiling, HighestCeiling power.Watts // 0 if no leader saw it
 }
 
 // Add takes in another span.
@@ -42,11 +42,11 @@ func (s *Span) Mean() power.Watts {
 	return power.Watts(float64(s.Joules)*1000/float64(s.Millis) + 0.5)
 }
 
-// Tally sums the samples of one period of a named limit.
+// Tally sums the seconds of one period of a named limit.
 type Tally struct {
 	Name  string
 	From  int64 // the period's start
-	Until int64 // where its samples end. A limit that is removed ends at a whole second, up to two before this
+	Until int64 // where its seconds end. A limit that is removed ends at a whole second, up to two before this
 	Span  Span
 
 	Before power.Watts `cbor:",omitempty"` // the mean draw just before the limit began to bear; 0 if that is not known

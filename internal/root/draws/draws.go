@@ -1,4 +1,4 @@
-// Package draws sums what managers say that jobs and circuits draw now. No lease and no bill depends on it.
+// Package draws sums what managers say that jobs and circuits draw now, and what they drew in the last seconds. No lease and no bill depends on it.
 package draws
 
 import (
@@ -9,7 +9,6 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/drawlog"
 	"wattlease/internal/root/state"
 )
 
@@ -25,6 +24,8 @@ type Draws struct {
 	heard  []heardDraws // one for each manager, the newest last
 	parts  map[partKey]heardPart
 	swept  time.Time // when parts was last cleared of old words
+
+	seconds map[int64]sums
 }
 
 type partKey struct {
@@ -63,7 +64,7 @@ func (d *Draws) Applied(s *state.State) {
 	d.state, d.served = s, s.Served()
 }
 
-// Hear takes a wire.Draws or a wire.PartDraws.
+// Hear takes a wire.Draws, a wire.PartDraws or a wire.Drawn.
 func (d *Draws) Hear(m wire.Message) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -72,6 +73,10 @@ func (d *Draws) Hear(m wire.Message) {
 	case *wire.Draws:
 		d.heard = slices.DeleteFunc(d.heard, func(h heardDraws) bool { return h.Manager == m.Manager })
 		d.heard = append(d.heard, heardDraws{*m, now})
+	case *wire.Drawn:
+		for _, p := range m.Parts {
+			d.hearSum(m.Second, partKey{m.Enclave, p.Part}, p)
+		}
 	case *wire.PartDraws:
 		if d.parts == nil {
 			d.parts = map[partKey]heardPart{}
@@ -104,24 +109,28 @@ func (d *Draws) Classes() map[power.Priority]Class {
 	return classes
 }
 
-// Circuits sums the parts of each circuit. Those that no manager has told of are unmeasured, at all that is left of what the circuit holds.
-func (d *Draws) Circuits(s *state.State) map[string]drawlog.Draw {
+// Circuit is what a circuit's managers have lately said of it.
+type Circuit struct {
+	Draw    power.Watts // of the nodes that answer
+	Bound   power.Watts // the sum of its settings, and of what devices are known to draw above theirs
+	Allowed power.Watts // what the ledger lets its settings add up to
+}
+
+// Circuits sums the parts of each circuit. Those that no manager has told of are bound by all that is left of what the circuit holds.
+func (d *Draws) Circuits(s *state.State) map[string]Circuit {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	circuits, now := make(map[string]drawlog.Draw, len(s.Circuits)), time.Now()
+	circuits, now := make(map[string]Circuit, len(s.Circuits)), time.Now()
 	for _, c := range s.Circuits {
-		sum := drawlog.Draw{Allowed: c.Floors() + c.Held()}
-		told := 0
+		sum, told := Circuit{Allowed: c.Floors() + c.Held()}, 0
 		for _, p := range c.Parts {
 			if h := d.parts[partKey{p.Enclave.Name, p.ID}]; now.Sub(h.at) <= partAge {
-				sum.Measured, sum.Unmeasured, sum.Bound = sum.Measured+h.Draw, sum.Unmeasured+h.Unmeasured, sum.Bound+h.Bound
-				sum.Rough = sum.Rough || h.Bound == 0 && h.Draw > 0 // an older manager gives the joules of a second or more
+				sum.Draw, sum.Bound = sum.Draw+h.Draw, sum.Bound+h.Bound
 				told++
 			}
 		}
 		if told < len(c.Parts) {
-			rest := max(sum.Allowed-sum.Bound, 0)
-			sum.Unmeasured, sum.Bound = sum.Unmeasured+rest, sum.Bound+rest
+			sum.Bound = max(sum.Bound, sum.Allowed)
 		}
 		circuits[c.Name] = sum
 	}

@@ -48,6 +48,7 @@ type Cluster struct {
 	Devices    string                // directory
 	Roots      map[int]*rootd.Config // by id, as the next StartRoot will use it
 	Log        *Log                  // of the roots
+	Demands    map[int]model.Demand  // by rack, if StartNodes is to give it another than the usual
 
 	tb      testing.TB
 	servers map[int]*rootd.Server
@@ -183,12 +184,15 @@ func (c *Cluster) StartNodes() {
 	})
 	for first := 0; first < Nodes; first += rackSize {
 		devices, agents := hardware.Config{Dir: c.Devices, Clock: c.Host.Clock}, agentd.Config{Addr: anyPort, Directory: cluster.NewDirectory(c.Config.Roots), Network: c.Host.Network}
-		demand := [...]power.Watts{Max, Min}[2*first/Nodes]
+		demand := c.Demands[len(c.racks)+1]
+		if demand == nil {
+			demand = model.Steady([...]power.Watts{Max, Min}[2*first/Nodes])
+		}
 		for _, name := range names[first : first+rackSize] {
-			devices.Nodes = append(devices.Nodes, hardware.Node{Name: name, Sheet: c.Config.Sheet(name), Demand: model.Steady(demand)})
+			devices.Nodes = append(devices.Nodes, hardware.Node{Name: name, Sheet: c.Config.Sheet(name), Demand: demand})
 			agents.Nodes = append(agents.Nodes, agentd.Node{Name: name, Key: secret.Node(name)})
 		}
-		c.racks = append(c.racks, &rack{hardware: devices, agents: agents, demand: demand})
+		c.racks = append(c.racks, &rack{hardware: devices, agents: agents})
 		c.StartRack(len(c.racks))
 	}
 	c.Await("the nodes to get their watts", func(s api.Status) bool { return s.Answering == Nodes && s.DrawW > Nodes/2*(Min+Max)*99/100 })
@@ -198,7 +202,6 @@ func (c *Cluster) StartNodes() {
 type rack struct {
 	hardware hardware.Config
 	agents   agentd.Config
-	demand   power.Watts // of each node
 	stop     func()
 }
 
@@ -207,7 +210,8 @@ func (c *Cluster) TrueDraw(rack int) (sum power.Watts) {
 	for _, node := range c.racks[rack-1].hardware.Nodes {
 		device, err := hardware.InspectBy(c.Host.Clock, c.Devices, node.Name)
 		c.check(err)
-		sum += min(device.Bound, c.racks[rack-1].demand)
+		demand, _ := node.Demand(c.Host.Clock.Now())
+		sum += min(device.Bound, demand)
 	}
 	return sum
 }
