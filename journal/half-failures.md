@@ -71,6 +71,15 @@ The wider margin keeps a leader whose traffic takes 10 ms, which costs about 0.7
 **A lossy leader elected itself.** Its call to campaign was lost three times running, and twice it timed out first and won with its longer log (seed 9098).
 A leader that yields now waits one longest election timeout more than the others. It is not barred, since it may have the only log that can win.
 
+That failed again once followers had [patience](patience.md) (seeds 20000914 and 20007032). Lost heartbeats look like a leader's stalls, so its followers waited up to 0.8 s longer,
+and refused each other their votes, while it waited only 0.28 s more. It now repeats its call at every tick until an election begins. A call overrides patience, and older roots understand it.
+We did not build a longer wait for the old leader, which costs time when only it can win, or a new field in the hello, which is lost as often and sent a fifth as often.
+
+| A leader loses 30% or 50%, in fresh seeds | Seeds | Not replaced in 3 s | Median | p99 | Longest of the rest |
+|---|---|---|---|---|---|
+| One call | 1,044 | 5 | 0.53 s | 2.21 s | 2.92 s |
+| **A call at every tick** | 1,044 | 0 | 0.46 s | 0.99 s | 1.58 s |
+
 **Agents get no vote.** A leader that hears no agent cannot record a new address, so we let a follower that kept hearing one take over (`ecc07ec`). One agent with a lossy link then caused an election
 every 2 s, and each restarted the listening after a recovery (2 of 30,000 seeds). It was taken out, and [a rule with probes](bugs/roots/deaf-leader-stays.md) has its place.
 

@@ -44,6 +44,7 @@ type timers struct {
 	electionTimeout int    // ticks that it takes, before the back-off multiplies them
 	asideUntil      int    // the tick until which this replica does not stand; see standAside
 	asideIn         uint64 // the term that that election is for
+	heir, heirIn    uint64 // the follower that this replica last handed over to, and the term that it led in
 	backoff         int
 	strain          strain
 	standing        Standing
@@ -79,6 +80,7 @@ func (r *Replica) tick() {
 
 func (r *Replica) tickFollower() {
 	r.silence++
+	r.callHeir()
 	if r.awaitsOwnDisk() || r.awaitsVotersDisks() {
 		return // an election is waiting for a disk, so another would not help
 	}

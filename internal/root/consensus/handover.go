@@ -62,8 +62,7 @@ func (r *Replica) yieldToFavourite(late time.Duration) bool {
 	}
 	r.yieldedUntil = r.ticks + shownSlowTicks
 	r.resignTo(r.isFavourite)
-	// The call to campaign may be lost on the very link that made this leader yield. The
-	// followers then time out first, or this replica would win again with its longer log.
+	// The followers go first, or this replica would win again with its longer log.
 	r.waited -= electionTicks + electionRange
 	return true
 }
@@ -82,13 +81,20 @@ func (r *Replica) resignTo(eligible func(*peer) bool) {
 	if r.leadTerm == 0 {
 		return
 	}
-	if next := r.nextLeader(eligible); next != raft.None {
-		r.sendRaft(&raftpb.Message{
-			Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(r.config.ID)), To: new(next), Term: new(r.term),
-		})
-	}
+	r.heir, r.heirIn = r.nextLeader(eligible), r.term
+	r.callHeir()
 	r.leaveOffice()
 	r.startRaft() // raft has no call for stepping down
+}
+
+// callHeir asks the chosen follower to campaign, at every tick until an election begins. A call may be lost on the very link
+// that made the leader go. The heartbeats lost there looked like stalls, so the followers would be slow to campaign unasked.
+func (r *Replica) callHeir() {
+	if r.heir != raft.None && r.heirIn == r.term {
+		r.sendRaft(&raftpb.Message{
+			Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(r.config.ID)), To: new(r.heir), Term: new(r.term),
+		})
+	}
 }
 
 // nextLeader returns the live, eligible follower with the longest log, or raft.None.

@@ -131,6 +131,22 @@ func TestLeaderThatYieldsIsReplacedThoughItsCallIsLost(t *testing.T) {
 	})
 }
 
+// Lost heartbeats look like stalls, so the followers are patient with such a leader, and only its call is quick.
+func TestALossyLeaderRepeatsItsCallToCampaign(t *testing.T) {
+	eachSize(t, func(w *world) {
+		old, _ := w.roles()
+		w.route = only(func(m consensus.Message) bool { return !is(m, "MsgHeartbeat") })
+		w.run(90 * ms)
+		w.route = healthy
+		w.run(50 * ms)
+		w.route = only(func(m consensus.Message) bool { return !is(m, "MsgTimeoutNow") })
+		old.run.input(old.run.Resign)
+		w.run(50 * ms)
+		w.route = healthy
+		w.await("successor", 60*ms, func() bool { leader, _ := w.roles(); return leader != nil && leader != old })
+	})
+}
+
 func (w *world) expectOneLeadership(d time.Duration) {
 	w.t.Helper()
 	leaderships := len(w.leaderships)
