@@ -49,7 +49,9 @@ func (h *Listener) Handovers(now clock.Time) (handovers []state.Handover) {
 			delete(t.silentSince, name)
 			continue
 		}
-		if !h.leader.ShowsSilent(now, n) || h.HearsOwn(name) || n.Leaving != 0 {
+		// A leave that is under way is let finish first. With a hold it may never, unless the manager is told of the successor.
+		leavesAnyway := n.Successor != nil || n.Leaving != 0 && n.Hold() == 0
+		if !h.leader.ShowsSilent(now, n) || h.HearsOwn(name) || leavesAnyway {
 			t.silentSince[name] = clock.Never
 			continue
 		}

@@ -228,6 +228,32 @@ func TestARebootEndsAHold(t *testing.T) {
 	s.until("the node has a lease again", func() bool { return n.limit() > lowest+900 })
 }
 
+// The old machine's word of its new port comes late and in a recovery, so its replacement is first taken for a second machine.
+func TestARebootDuringAMoveEndsAHold(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
+	n := s.node(1)
+	oldID, restart := n.id, n.down()
+	announce := s.hold(func(_, _ *process, m wire.Message) bool {
+		a, announces := m.(*wire.Announce)
+		return announces && a.Hardware.ID == oldID
+	})
+	n.changePort()
+	restart()
+	s.wait(time.Second)
+	s.powerDown(n)
+	s.restore(s.log.state.Snapshot(), s.log.state.Cap)
+	s.wait(2 * time.Second)
+	s.save(state.Request{Kind: state.MoveNodes, Nodes: "n1", To: "e002"})
+	n.id += 100
+	s.powerUp(n)
+	s.until("it is a stray", func() bool { return len(s.log.state.StraysOf("n1")) > 0 })
+	announce()
+	s.wait(3 * longWait)
+	if saved := s.log.state.Node("n1"); saved.Enclave != "e002" || saved.Hardware.ID != n.id {
+		t.Fatalf("the node is in %s, and its lease is for %+v", saved.Enclave, saved.Hardware)
+	}
+}
+
 // A copy's agent does that, as the ID that it was told to take ends with its run.
 func TestAnAgentThatRestartsUnderAnotherIDAndHangsEndsNoHold(t *testing.T) {
 	s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)

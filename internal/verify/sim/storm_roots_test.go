@@ -22,6 +22,9 @@ func TestSeedsOfTheRootsThatWereMended(t *testing.T) {
 	t.Parallel()
 	for seed, bug := range map[uint64]string{
 		150020009703: "two clocks of five were outvoted when a third root was removed",
+		20000914:     "a lossy leader's call to campaign was lost, and it was elected again",
+		20007032:     "the same, among three",
+		450020009899: "a machine with a hold was replaced during a move, and first taken for a second one",
 	} {
 		if failure := Run(seed, Trace{}); failure != nil {
 			t.Errorf("go run ./cmd/simulate replay %d (%s): %v", seed, bug, failure)
