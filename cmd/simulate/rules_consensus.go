@@ -65,6 +65,7 @@ var consensusRules = []rule{
 	{"an acceptance that was not needed is dropped", comparisonFile, "if r.enough(c) {", "if false {"},
 	{"a loss is not accepted again while the new lineage has a leader", lossFile, "r.mayBeCommitting() {", "false {"},
 	{"a loss is accepted on the longest log", lossFile, "c.holder == r.config.ID && ", ""},
+	{"a root that makes itself a voter waits for all the others", lossFile, "return madeItself && ", "return false && madeItself && "},
 	{"an invitation to a new lineage is for one run", lossFile, "s.From != 0 && m.toRun == r.run", "s.From != 0"},
 	{"a root that has gone on joins no new lineage", lossFile, "r.applied.Index < s.Entry.Index", "true"},
 	{"a root that missed a loss follows into the new lineage", replicaFile, "r.followSuccession(m)", ""},

@@ -10,9 +10,9 @@ import "slices"
 // second case what it achieved is on a majority of disks, of which one is good.
 type comparison struct {
 	term       uint64
-	last       Position // the end of the longest log
+	last       Position // the end of the longest log that can lead
 	committed  Position // the latest that any knows of
-	holder     int      // the lowest id that has that log
+	holder     int      // who has the longest log of any member: the lowest id, and one that can lead if there is any
 	whole      int      // voters' disks that are not lost
 	hasLineage bool     // somebody knows the cluster's lineage
 	create     bool     // all would create the same cluster
@@ -21,6 +21,8 @@ type comparison struct {
 func (r *Replica) compare(peers []*peer) comparison {
 	own := r.report()
 	c := comparison{hasLineage: r.lineage != 0, create: own.Create != 0 && len(peers) == len(r.peers)}
+	var newcomer int // of those that cannot lead, the one with the longest log
+	var newcomersLast Position
 	count := func(id int, report hello, m Membership) {
 		c.term = max(c.term, report.Term)
 		if r.lineage == 0 || report.Committed.Lineage == r.lineage {
@@ -31,6 +33,9 @@ func (r *Replica) compare(peers []*peer) comparison {
 		if mayLead && (c.last.before(report.Last) || c.last == report.Last && id < c.holder) {
 			c.last, c.holder = report.Last, id
 		}
+		if !mayLead && r.view.Role(id) != Outside && (newcomersLast.before(report.Last) || newcomersLast == report.Last && id < newcomer) {
+			newcomersLast, newcomer = report.Last, id
+		}
 		if report.Soundness != Lost && r.view.Role(id).Votes() {
 			c.whole++
 		}
@@ -39,6 +44,9 @@ func (r *Replica) compare(peers []*peer) comparison {
 	for _, p := range peers {
 		count(p.id, p.report, p.membership)
 		c.hasLineage = c.hasLineage || p.lineage != 0
+	}
+	if c.last.before(newcomersLast) {
+		c.holder = newcomer
 	}
 	return c
 }

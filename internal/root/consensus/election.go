@@ -110,7 +110,7 @@ func (r *Replica) standAside(rival int, log Position) {
 }
 
 func (r *Replica) mayLead() bool {
-	return r.suffrage == fullVote && (!r.stalled() || r.isLastResort()) && !r.lacksCommit(r.last())
+	return r.suffrage == fullVote && (!r.stalled() || r.isLastResort()) && !r.lacksCommit(r.last()) && !r.awaitsSuccessors()
 }
 
 // awaitsOwnDisk reports whether a campaign must wait until its term is saved.

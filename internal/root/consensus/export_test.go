@@ -32,3 +32,6 @@ func (m Message) Has(role Role) bool {
 	log.noteMemberships(m.raft.GetEntries())
 	return len(log.logged) > 0 && log.logged[len(log.logged)-1].with(role) != 0
 }
+
+// Invites reports whether the message invites its receiver to a succession.
+func (m Message) Invites() bool { return m.hello != nil && m.hello.Succession.From != 0 }

@@ -68,11 +68,8 @@ func (r *Replica) renewAcceptance() {
 // longest log.
 func (r *Replica) acceptLoss(c comparison, members []*peer) {
 	acceptance := r.pendingAcceptance()
-	if c.holder == 0 { // no voter has a log
-		c.holder = r.holderAmongNew(members)
-	}
 	holdsLongest := c.holder == r.config.ID && r.lineage != 0
-	if acceptance == nil || !holdsLongest || r.mayBeCommitting() {
+	if acceptance == nil || !holdsLongest || r.mayMissLongerLog() || r.mayBeCommitting() {
 		return
 	}
 	r.leaveOffice()
@@ -94,23 +91,22 @@ func (r *Replica) acceptLoss(c comparison, members []*peer) {
 	r.succession, r.forebears = succession{from, position}, r.forebearsInLog()
 }
 
-// holderAmongNew returns the replica with the longest log of those that do not vote yet, or zero. Nobody waits for
-// one that is Invited, so two could each choose themselves. Therefore all that any member has heard of must have reported.
-func (r *Replica) holderAmongNew(members []*peer) (holder int) {
-	logs := map[int]Position{r.config.ID: r.report().Last}
-	for _, p := range r.peers {
-		if slices.Contains(members, p) {
-			logs[p.id] = p.report.Last
-		} else if slices.ContainsFunc(members, func(q *peer) bool { return q.report.Runs[p.id-1] != 0 }) {
-			return 0
-		}
-	}
-	for _, id := range r.view.with(Invited, Joining).ids() {
-		if logs[holder].before(logs[id]) {
-			holder = id
-		}
-	}
-	return holder
+// mayMissLongerLog is about a member that this replica's log does not know. That one may have
+// yet to be heard, or have just accepted the loss, in which case its invitation is on the way.
+func (r *Replica) mayMissLongerLog() bool {
+	return r.ticks < quorumTicks || slices.ContainsFunc(r.everyone, func(p *peer) bool {
+		return p.foreign && p.quiet < missingTicks && p.lineage == r.lineage && r.last().before(p.report.Last)
+	})
+}
+
+// awaitsSuccessors reports whether a replica that made itself a voter at a loss must still wait to lead. Nobody waits
+// for one that is Invited, so two may have done that, each with half of the old voters. Only one can be joined by all.
+func (r *Replica) awaitsSuccessors() bool {
+	end := r.last().Index
+	madeItself := r.membership().Index == end && slices.ContainsFunc(r.forebears, func(f forebear) bool { return f.Last.Index+2 == end })
+	return madeItself && slices.ContainsFunc(r.awaited(), func(p *peer) bool {
+		return r.view.Role(p.id).Votes() && (p.foreign || p.lineage != r.lineage)
+	})
 }
 
 // mayBeCommitting reports whether the lineage that this run has joined may be committing. Just after a succession the reports

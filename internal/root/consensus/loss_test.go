@@ -416,3 +416,82 @@ func TestALossIsAcceptedOnAReplicaThatDoesNotVoteYet(t *testing.T) {
 		})
 	}
 }
+
+// Two of four voters and a new replica are a majority of five, and so are the other two with another new one.
+func TestTwoNewReplicasThatBothAcceptALossDoNotBothLead(t *testing.T) {
+	eachOfThree(t, func(w *world, _, _, _ *host) {
+		w.growTo(4)
+		leader, _ := w.roles()
+		voters := w.hosts[:4:4]
+		leader.run.Hold(true)
+		first := w.invite()
+		w.run(time.Second)
+		first.crash()
+		second := w.invite()
+		w.run(time.Second)
+		w.powerCut()
+		for _, h := range voters {
+			h.stored = consensus.Stored{}
+		}
+		w.run(2 * time.Second)
+		deaf := func(from, to *host) bool { return from == second && to == first }
+		w.linked = func(from, to *host) bool { return !deaf(from, to) }
+		w.startAll()
+		w.expectNoCommit(3 * time.Second)
+
+		w.forgetWhatIsLost()
+		first.acceptLoss()
+		second.acceptLoss()
+		w.route = only(func(m consensus.Message) bool {
+			return !m.Invites() || among(m, first, voters[0], voters[1]) && m.From == first.config.ID || among(m, second, voters[2], voters[3])
+		})
+		w.run(5 * time.Second)
+		if first.run.Status().Leading && second.run.Status().Leading {
+			w.failf("both lead")
+		}
+	})
+}
+
+func TestALossIsAcceptedOnANewReplicaWhoseLogIsLongerThanAVoters(t *testing.T) {
+	for asked := range 4 {
+		t.Run(fmt.Sprint("the word is given to ", asked+1), func(t *testing.T) {
+			eachOfThree(t, func(w *world, leader, b, c *host) {
+				old := c.stored
+				leader.run.Hold(true)
+				added := w.invite()
+				w.settle()
+				newest := w.newest
+				w.powerCut()
+				leader.stored, b.stored, c.stored = consensus.Stored{}, consensus.Stored{}, old
+				w.run(2 * time.Second)
+				w.startAll()
+				w.expectNoCommit(3 * time.Second)
+
+				w.forgetWhatIsLost()
+				w.hosts[asked].acceptLoss()
+				w.progress(2 * time.Second)
+				if voters := count(w.settleMembers(), consensus.Voter); voters != 4 || w.losses != 1 || added.savedIndex() < newest {
+					w.failf("%d replicas vote after %d losses", voters, w.losses)
+				}
+			})
+		})
+	}
+}
+
+func TestALossIsAcceptedThoughASecondNewReplicaIsDown(t *testing.T) {
+	eachOfThree(t, func(w *world, leader, b, c *host) {
+		leader.run.Hold(true)
+		kept, dead := w.invite(), w.invite()
+		w.settle()
+		w.powerCut()
+		leader.stored, b.stored, c.stored, dead.stored = consensus.Stored{}, consensus.Stored{}, consensus.Stored{}, consensus.Stored{}
+		w.run(2 * time.Second)
+		for _, h := range []*host{leader, b, c, kept} {
+			h.start()
+		}
+		w.expectNoCommit(3 * time.Second)
+		w.forgetWhatIsLost()
+		kept.acceptLoss()
+		w.progress(2 * time.Second)
+	})
+}

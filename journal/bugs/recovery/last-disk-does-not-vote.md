@@ -6,11 +6,23 @@
 
 **Cause.** A comparison of logs leaves out roots that cannot lead. So nobody held the longest log, and nobody acted on the operator's word.
 
-**Fix.** If no voter has a log, the invited or joining root with the longest one accepts the loss. It follows the entry of the loss with one that makes it a voter.
+**First fix (`42cecbc9`).** If no voter had a log, the invited or joining root with the longest one accepted the loss, and followed that entry with one that made it a voter.
+A refusal would have sent the operator to an older backup, although a good disk was there. A review by a model that had not written it found three faults:
 
-**Options that lost.** A refusal would send the operator to an older backup, although a good disk is there.
-Letting a joining root also win over a voter's shorter log made two lineages in the first test: the voter knew that root only as invited, and accepted the loss too.
+| Fault | Shown by |
+|---|---|
+| **Two leaders.** Four voters lose their disks, and two roots are invited. The first does not know of the second, and cannot hear it. Each accepts the loss and wins two voters, which with itself is three of five. Both committed | `TestTwoNewReplicasThatBothAcceptALossDoNotBothLead` |
+| **A saved change was dropped though a disk had it.** A voter's shorter log won over a new root's longer one | `faults/recovery/last-disk-does-not-vote.sh`, `TestALossIsAcceptedOnANewReplicaWhoseLogIsLongerThanAVoters` |
+| If a second invited root was down, the operator's word did nothing, and no message said why | `TestALossIsAcceptedThoughASecondNewReplicaIsDown` |
 
-**What is left.** A voter's log therefore wins even if it is the shorter. And by the code, a second invited root that was heard of and is now down must be started, which no message says.
+**Fix.** Safety no longer rests on choosing one root, which cannot be done among roots that nobody waits for. A root that has made itself a voter leads only once all the voters that it waits for have joined its lineage.
+It sees that from the end of its log, so a restart does not lift the rule. The longest log of any member can then win.
 
-**Test.** `TestALossIsAcceptedOnAReplicaThatDoesNotVoteYet`.
+**Options that lost.**
+- Waiting for every root that anybody has heard of: the runs of removed roots are passed on for ever.
+- Dropping one of an even number of old voters, so that majorities meet: they do not if the two logs have different voters.
+- Letting the longer log win, and nothing more. A voter whose log did not know the new root accepted the loss too: before it had heard that root, or in the moment between that root's new lineage and its invitation. It now listens for 0.4 s after its start, and waits through that moment.
+
+**What is left.** If two roots do both accept, neither leads, and the operator must empty the disks of one side. An invited root that is down is not waited for, so its log does not count.
+
+**Test** of the seed's fault: `TestALossIsAcceptedOnAReplicaThatDoesNotVoteYet`.
