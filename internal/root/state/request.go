@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
@@ -95,6 +96,9 @@ func (s *State) request(r *Request) Result {
 		return result
 	}
 	s.denyIfRevoked(r)
+	if i := s.findDenial(r); i >= 0 {
+		return s.Denials[i].Result
+	}
 	remember := s.remember
 	if s.IsReading(r) {
 		remember = s.rememberReading
@@ -110,6 +114,15 @@ func (s *State) request(r *Request) Result {
 	result.Serial = s.rotatedSerial(r, result)
 	remember(r, result)
 	return result
+}
+
+// findDenial returns the place of an earlier try of a denied request, or -1. Denials are
+// not among the results, since a new token of the same name may make the request again.
+func (s *State) findDenial(r *Request) int {
+	if r.Denied == "" || r.ID == "" || s.Format() < Format4 {
+		return -1
+	}
+	return slices.IndexFunc(s.Denials, func(c *Change) bool { return c.Request.ID == r.ID })
 }
 
 // plan checks a request and returns the function that carries it out.

@@ -16,7 +16,7 @@ func TestAChangeThatFollowsItsTokensRevocationInTheLogIsDenied(t *testing.T) {
 	a.ask(lowering("second", old), Denied)
 	a.ask(Request{Kind: AddToken, Account: &renewed}, "")
 	a.ask(lowering("second", old), Denied)
-	if retried := a.ask(lowering("first", old), ""); retried != saved || a.Cap != before || len(a.Denials) != 2 {
+	if retried := a.ask(lowering("first", old), ""); retried != saved || a.Cap != before || len(a.Denials) != 1 {
 		t.Fatalf("the retry got revision %d for %d; the cap went from %v to %v, with %d denials", retried, saved, before, a.Cap, len(a.Denials))
 	}
 	a.ask(lowering("second", renewed), "")
