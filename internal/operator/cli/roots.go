@@ -24,7 +24,7 @@ func printRoots(p printer, roots []api.Root) {
 	missing, needed := false, false
 	for _, root := range roots {
 		p.row(root.ID, root.Address, root.State, orDash(strings.Trim(root.Change+"; "+root.Note, "; ")))
-		missing = missing || root.State == api.RootMissing && root.Note != client.Untrusted
+		missing = missing || root.State == api.RootMissing && root.Note != client.Untrusted && (!root.NonVoter || root.Change != "")
 		needed = needed || root.State == api.RootLeader && !api.MajorityWithout(roots, root.ID)
 	}
 	if needed {

@@ -253,7 +253,7 @@ func (c *Client) send(ctx context.Context, r *call, root int, how route) ([]byte
 	if problem.Code != api.CodeUnknown && connections.Load() > 0 {
 		r.open.Add(-1)
 	}
-	return nil, problem
+	return nil, fromOlderRoot(problem)
 }
 
 func decode[T any](body []byte, err error) (T, error) {

@@ -193,3 +193,21 @@ func TestWaitDoneEndsWithItsContext(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestWhatAnOlderLeaderDoesNotKnowIsAnUnfinishedUpgrade(t *testing.T) {
+	for message, older := range map[string]bool{
+		"band_w: unexpected property":                                   true,
+		"query.since: unknown query parameter":                          true,
+		"there is no POST /v1/roots/add; /openapi.json lists the calls": true,
+		"there is no root 4":                                            false,
+		`no token is named "a: unexpected property"`:                    false,
+	} {
+		err := setCap(t.Context(), t, serve(t, leader(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusBadRequest)
+			_ = json.NewEncoder(w).Encode(api.Problem{Code: api.CodeInvalid, Message: message})
+		})))
+		if p, ok := errors.AsType[*api.Problem](err); !ok || (p.Code == api.CodeRefused && p.Cause == "upgrade_unfinished") != older {
+			t.Errorf("%q became %v", message, err)
+		}
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
+	"regexp"
 	"syscall"
 
 	"wattlease/internal/operator/api"
@@ -95,4 +97,19 @@ func describeSilence(err error) string {
 func untrusted(err error) bool {
 	_, unknown := errors.AsType[*tls.CertificateVerificationError](err)
 	return unknown
+}
+
+// unknownToRoot matches how a root refuses a field, a parameter or a call that it has never heard of.
+var unknownToRoot = regexp.MustCompile(`^[^" ]+: (unexpected property|unknown query parameter)|^there is no (GET|POST) /[^;]*`)
+
+// fromOlderRoot rewords such a refusal. A Client sends only what its own version knows, so the root's is older.
+func fromOlderRoot(p *api.Problem) *api.Problem {
+	unknown := unknownToRoot.FindString(p.Message)
+	if unknown == "" {
+		return p
+	}
+	return &api.Problem{
+		Status: http.StatusConflict, Code: api.CodeRefused, Cause: "upgrade_unfinished",
+		Message: fmt.Sprintf("the upgrade is not finished: this needs the roots to run the new version, and the leader is older (%s)", unknown),
+	}
 }

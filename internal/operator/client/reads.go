@@ -177,9 +177,35 @@ type Probe struct {
 // Roots asks each root what it is. It needs no quorum and no token. A root is
 // missing if it has not answered after wait, or after answerWait if that is zero.
 func (c *Client) Roots(ctx context.Context, wait time.Duration) (roots []api.Root) {
-	for _, probe := range c.ProbeRoots(ctx, wait) {
+	probes := c.ProbeRoots(ctx, wait)
+	for _, probe := range probes {
 		roots = append(roots, probe.Root)
 	}
+	witness := slices.IndexFunc(probes, func(p Probe) bool { return p.Health.Ready })
+	if witness < 0 {
+		witness = slices.IndexFunc(probes, func(p Probe) bool { return p.Health.Created && p.Root.State != api.RootForeign })
+	}
+	if witness < 0 {
+		return roots
+	}
+	return countedAs(probes[witness].Health, roots)
+}
+
+// countedAs makes a list of roots agree with a root's log on who is one, since the cluster file may have been edited.
+func countedAs(witness api.Health, roots []api.Root) []api.Root {
+	for i := range roots {
+		if root := &roots[i]; api.FindRoot(witness.Roots, root.ID).ID == 0 {
+			root.NonVoter = true
+			root.Note = strings.TrimSuffix(fmt.Sprintf("it does not count, since root %d has no such root in its log; %s", witness.Root, root.Note), "; ")
+		}
+	}
+	for _, root := range witness.Roots {
+		if api.FindRoot(roots, root.ID).ID == 0 {
+			root.Note = fmt.Sprintf("as root %d sees it; this machine's cluster file lacks it", witness.Root)
+			roots = append(roots, root)
+		}
+	}
+	slices.SortStableFunc(roots, func(a, b api.Root) int { return a.ID - b.ID })
 	return roots
 }
 
