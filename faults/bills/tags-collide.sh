@@ -9,7 +9,8 @@ first=$(post start '{"id":"779","nodes":"n[01-32]","account":"ana"}'); target=$(
 now=$(post end '{"id":"other"}')
 while ((now < target - 1)); do now=$(post "end#[1-$(((target - now) / 2))]" '{"id":"other"}'); done # other jobs' notices; curl repeats the call
 # An entry about leases may take that revision. Nothing has been judged then, so a new cluster is set up.
-[ "$(post start '{"id":"1291","nodes":"n[63-64]","account":"bob"}')" = $target ] || { echo "missed the revision"; halt; ((MISSES < 4)) || exit 2; MISSES=$((MISSES + 1)) "$0"; exit; }
+got=$(post start '{"id":"1291","nodes":"n[63-64]","account":"bob"}'); ((got >= target && got < target + 100)) || exit 2
+((got == target)) || { echo "missed the revision"; halt; ((MISSES < 4)) || exit 2; MISSES=$((MISSES + 1)) "$0"; exit; }
 sleep 10; post end '{"id":"1291"}' >/dev/null; post end '{"id":"779"}' >/dev/null; sleep 7
 try job show 1291; try usage --csv
 wl usage --csv | awk -F, 'NR > 1 { rate = $4 / $3; if (rate < 2450 || rate > 2550) bad = 1 } END { exit bad || NR != 3 }'

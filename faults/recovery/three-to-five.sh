@@ -8,7 +8,7 @@ for n in 1 2 3; do stop root$n; done
 listed "$D/c" "$NET".{1..5}
 root 1; root 2; wl cap set 150kW --no-wait --timeout 30s || exit 1
 root 4; root 5; sleep 5; try root list; [ "$(wl root list | grep -cE '^[45] .* (foreign|recovering) .* lists 5 roots')" = 2 ] || exit 1
-stop root2; ! wl cap set 150kW --no-wait --timeout 5s || exit 1 # three of the five are up
+stop root2; wl cap set 150kW --no-wait --timeout 5s; [[ $? = [34] ]] || exit 1 # three of the five are up
 for n in 1 4 5; do stop root$n; done; rm -r "$D"/data-[45]
 for n in 1 2 3; do mv "$D/data-$n" "$D/data-$n.lost"; done
 for n in {1..5}; do bg "restore$n" timeout 60 "$WL" restore "$D/backup" --id "$n" --data "$D/data-$n" --cap 150kW --exit; done
