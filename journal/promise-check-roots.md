@@ -37,6 +37,6 @@ Scripts also tried a full disk, a second process on one directory or its copy, `
 
 ## Left as it is, and not seen
 
-- A removed root does not exit if its disk is empty, its number is another's, or all the roots that it knew are gone. It waits, and did no harm.
+- A removed root does not exit if its disk is empty, its number is another's, or all the roots that it knew are gone. It waits, and did no harm. The first two are [mended](bugs/roots/removed-root-waits.md).
 - A kill does not drop unsynced writes, so torn writes were only imitated, by cutting and damaging files.
 - Nothing here ran at 9,600 nodes or on slow devices. The energy in the records was not judged.

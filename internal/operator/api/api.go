@@ -110,6 +110,7 @@ type Root struct {
 	DiskStalled bool `json:"disk_stalled,omitempty" doc:"Its disk is full, or has been at one write for a second"`
 	Slow        bool `json:"slow,omitempty" doc:"It answers far later than the others, or lately gave up the lead because managers reached them better"`
 
+	Added    bool   `json:"added,omitempty" doc:"It was added to the running cluster, so its address is fixed"`
 	Change   string `json:"change,omitempty" enum:"joining,leaving" doc:"Set while it is being added or removed"`
 	NonVoter bool   `json:"non_voter,omitempty" doc:"It is no part of any majority, as during most of such a change"`
 

@@ -13,29 +13,39 @@ import (
 // versionsLife is how often the leader asks the roots what they run.
 const versionsLife = 5 * time.Second
 
-// followVersions runs until the root stops.
+// followVersions runs until the root stops. A root that the others ignore asks them too, since its number may be another's by now.
 func (s *server) followVersions(ca *x509.CertPool) {
 	ctx := s.root.Context()
 	var asked time.Time
 	for tick := time.Tick(time.Second); ctx.Err() == nil; <-tick {
-		if !s.root.Replicas().Leading {
+		status := s.root.Replicas()
+		if !status.Leading {
 			s.described.Store(nil)
-		} else if time.Since(asked) >= versionsLife {
-			asked = time.Now()
-			s.described.Store(new(s.askRoots(ca)))
 		}
+		if !status.Leading && status.Waiting == "" || time.Since(asked) < versionsLife {
+			continue
+		}
+		asked = time.Now()
+		var described []api.Root
+		for _, probe := range s.askRoots(ca) {
+			described = append(described, probe.Root)
+			if self := api.FindRoot(probe.Health.Roots, status.ID); probe.Health.Ready && self.Added && !status.Leading {
+				s.root.StopUnlessAt(self.Address)
+			}
+		}
+		s.described.Store(&described)
 	}
 }
 
 // askRoots has each root describe itself, wherever it is now.
-func (s *server) askRoots(ca *x509.CertPool) []api.Root {
+func (s *server) askRoots(ca *x509.CertPool) []client.Probe {
 	config := client.Config{CA: ca, ServerName: cluster.ServerName, Roots: make([]string, consensus.MaxReplicas)}
 	for _, replica := range s.root.Replicas().Replicas {
 		config.Roots[replica.ID-1] = s.root.Find(replica.ID).Endpoint
 	}
 	roots, _ := client.New(config) // there are roots
 	defer roots.Close()
-	return roots.Roots(s.root.Context(), versionsLife)
+	return roots.ProbeRoots(s.root.Context(), versionsLife)
 }
 
 // addVersions says what the other roots run, as far as that is known.

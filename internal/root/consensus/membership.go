@@ -148,15 +148,15 @@ func (r *Replica) updateView() {
 	}
 }
 
-// wasRemoved reports whether this replica has had a part in the cluster, and most voters say that a committed
-// entry has ended that. One alone may lag, and not know that the replica has been added.
+// wasRemoved reports whether most voters have told this run that a committed Membership lacks it.
+// One alone may lag, and not know that the replica has been added.
 func (r *Replica) wasRemoved() bool {
-	if r.lineage == 0 || r.view.Role(r.config.ID) != Outside {
+	if r.view.Role(r.config.ID) != Outside {
 		return false
 	}
 	agreeing := 0
 	for _, p := range r.voters {
-		if p.membership == r.view && p.report.Committed.Index >= r.view.Index {
+		if p.membership == r.view && p.report.Committed.Index >= r.view.Index && p.report.Runs[r.config.ID-1] == r.run {
 			agreeing++
 		}
 	}

@@ -69,6 +69,9 @@ func (r *Replica) mayVoteFor(candidate Position) bool {
 }
 
 func (r *Replica) receiveHello(p *peer, m Message) {
+	if r.view.Role(p.id) == Outside && m.run < p.run { // it gets hellos only while it is heard, and an empty disk's run seems an old one
+		p.quiet = 0
+	}
 	if m.run < p.run {
 		r.hearEarlierRun(m.hello.Runs)
 		return

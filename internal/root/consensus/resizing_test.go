@@ -268,3 +268,17 @@ func TestALossIsAcceptedAmongTodaysMembers(t *testing.T) {
 		w.settle()
 	})
 }
+
+func TestARemovedReplicaLearnsOfItThoughItsDiskIsEmpty(t *testing.T) {
+	eachOfThree(t, func(w *world, _, b, _ *host) {
+		w.growTo(4)
+		b.crash()
+		w.run(2 * time.Second)
+		if err := w.retire(b); err != nil {
+			w.failf("%v", err)
+		}
+		w.settleMembers()
+		b.restartWith(consensus.Stored{})
+		w.await("news of its removal", 2*time.Second, func() bool { return b.run.Status().Removed })
+	})
+}

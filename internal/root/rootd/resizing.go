@@ -56,12 +56,8 @@ func (s *Server) followMembers(status consensus.Status) {
 			s.links.Add(m.ID, m.Address)
 		}
 	}
-	heardOthers := slices.ContainsFunc(status.Replicas, func(m consensus.Member) bool { return m.Phase == consensus.Trusted })
-	if listed, own := status.Member(status.ID).Address, s.Find(status.ID).Address; listed != "" && listed != own && heardOthers {
-		s.stop(removedError{fmt.Errorf("root %d was added at %s, not at %s: correct the cluster file, or remove the root and add it again", status.ID, listed, own)})
-	}
 	if status.Removed {
-		s.stop(removedError{fmt.Errorf("root %d has been removed from the cluster: disable its unit, and delete %s", status.ID, s.config.DataDir)})
+		s.stop(removedError{fmt.Errorf("root %d has been removed from the cluster, or was never added: disable its unit, and delete %s", status.ID, s.config.DataDir)})
 	}
 	list := wire.RootList{RootsVersion: wire.RootsVersion{Epoch: s.directory.epoch.Load(), Index: status.Committed.Index}}
 	if old := s.Roots(); old != nil && old.RootsVersion == list.RootsVersion {
@@ -73,6 +69,15 @@ func (s *Server) followMembers(status consensus.Status) {
 		}
 	}
 	s.directory.list.Store(new(list))
+}
+
+// StopUnlessAt takes a working root's word on where the root with this one's number was added. No root talks to a machine at another address.
+func (s *Server) StopUnlessAt(added string) {
+	id := s.Replicas().ID
+	if own := s.Find(id).Address; own != added {
+		s.stop(removedError{fmt.Errorf("root %d was added at %s, not at %s: if this root was removed, disable its unit and delete %s, "+
+			"and otherwise correct the cluster file", id, added, own, s.config.DataDir)})
+	}
 }
 
 // answerRootsQuery sends the list of roots to a manager or an agent that has an older one, and now and then to a hall.
