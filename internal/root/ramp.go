@@ -139,7 +139,8 @@ func (l *leader) allowance(seq uint64) wire.Allowance {
 func (l *leader) beginRamp(now clock.Time) {
 	var offers power.Watts
 	for _, e := range l.enclaves {
-		offers += e.Offer
+		e.lapsed = e.Counted.Lapsed
+		offers += max(e.Offer-e.lapsed, 0)
 	}
 	// Watts that were cut for waiting floors stay in the allowance until managers grant those.
 	waiting := max(l.neededFloors()-l.state.Floors(), 0)

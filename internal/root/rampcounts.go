@@ -20,6 +20,9 @@ func (e *enclave) count(s *wire.Summary) {
 	if s.Totals.Answering > 0 { // or its manager cannot have told of any floor yet
 		e.counted.Roster = s.Roster
 	}
+	if e.lease.Hold() != 0 { // other watts are soon freed
+		e.counted.Lapsed = e.lapsed
+	}
 	if e.counted != before && e.leader.logsCounts() {
 		e.leader.ramp.unlogged, e.leader.news = true, true
 	}

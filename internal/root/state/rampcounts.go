@@ -9,6 +9,7 @@ type RampCount struct {
 
 	Fence             uint64 // of the tenure that the sums belong to
 	Fallen, Uncovered power.Watts
+	Lapsed            power.Watts // what holds keep reserved of watts that the allowance has lost
 }
 
 // EnclaveCount is a RampCount in an Update.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/root/state"
 )
 
 // The hung nodes' watts stay in their enclaves' offers, so they must stay on the ramp until they are freed.
@@ -24,5 +25,25 @@ func TestUnderARampAHoldCostsOtherNodesNothing(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The whole offer came off the ramp while no manager ran, and the next leader must know that the cut-off node's hold is no part of what is left.
+func TestUnderARampAHoldThatOutlastedItsManagerSurvivesAnElection(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
+	s.wait(longWait)
+	s.enforce(state.Request{Kind: state.SetRamp, Ramp: 3000})
+	reconnect := s.isolate(s.node(1).self())
+	s.after(longWait, s.killAll(processesOf(s.managers)))
+	s.wait(2 * longWait)
+	before := s.draw()
+	s.leader().down()
+	if s.wait(4 * time.Second); s.draw() < before {
+		t.Errorf("the draw fell from %v to %v", before, s.draw())
+	}
+	before = s.draw()
+	reconnect()
+	if s.wait(4 * time.Second); s.draw() > before+400 {
+		t.Errorf("the draw rose from %v to %v", before, s.draw())
 	}
 }

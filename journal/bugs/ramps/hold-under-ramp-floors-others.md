@@ -15,3 +15,11 @@ and when the node answered, the stuck ones were free at once.
 
 The healthy nodes now keep all their watts, and the rise is 3 kW in 3 s, also through a takeover, an election, `node off` and a hold that runs out.
 Shown by `hold-under-ramp-floors-others`.
+
+## An election forgot the same for a whole enclave
+
+If no manager runs, the root takes the whole offer off the ramp, and adds what stays held to the allowance. With no hold that lasts a second or two, so no leader passed it on.
+With one it may last for good. After an election the healthy nodes fell from 8.7 kW above their floors to none, and the return brought 17 kW at once.
+The log's count for the enclave now has those watts (`election-forgets-lapsed-hold`).
+
+One error remains, on the safe side. After all that, a second takeover together with an election made the return cost the others what they had regained, which came back at the rate.
