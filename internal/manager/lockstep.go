@@ -58,3 +58,13 @@ func (n *member) usableAtPace(headroom power.Watts) power.Watts {
 	part := (float32(depth) + wire.PaceLead) / wire.FullDepth * (1 + n.estimate.Extra)
 	return min(headroom, max(power.Watts(part*float32(n.Range.Span())), n.JobRange.Min-n.Floor))
 }
+
+// isPaced reports whether its job's pace holds the node under its want and under the machine's level.
+func (n *member) isPaced() bool {
+	if !n.JobRange.Lockstep {
+		return false
+	}
+	atLevel := power.Watts(n.enclave.level.Within(int(water.TierOf(n.Priority))) * float64(n.Range.Span()))
+	unpaced := min(n.want()-n.Floor, atLevel)
+	return n.usableAtPace(unpaced) < unpaced
+}

@@ -124,7 +124,10 @@ func (t *nodeTallies) addStopped(run uint64, tally *wire.Tally) {
 func (n *member) askInGrant(now clock.Time, g *wire.Grant) {
 	t, m := &n.tallies, n.enclave.manager
 	if g.Cause == wire.ByCircuit {
-		t.binder = n.binder().Part()
+		t.binder = wire.Whole // a pace does not name its circuit
+		if binder := n.binder(); binder != nil {
+			t.binder = binder.Part()
+		}
 	}
 	t.questions = slices.DeleteFunc(t.questions, (*question).isClosed)
 	m.asks = m.asks[:0]
@@ -165,7 +168,7 @@ func (n *member) cause() wire.Cause {
 		return wire.Departing
 	case n.underMinimum():
 		return wire.UnderMinimum
-	case n.binder() != nil:
+	case n.binder() != nil || n.isPaced():
 		return wire.ByCircuit
 	case e.level < n.met() && !e.ramp.binds:
 		return wire.ByCap
