@@ -154,11 +154,15 @@ func remarksOnTotal(report api.UsageReport) (remarks []string) {
 func (u energyUnit) printUsage(p printer, report api.UsageReport) {
 	p.row(strings.ToUpper(report.By), "JOBS", "RUNS", "NODE-HOURS", "ENERGY", "SEEN-THROTTLED", "MAX-WITHHELD", "UNMEASURED")
 	for _, row := range append(report.Rows, totalRows(report)...) {
-		if row.Runs == 0 {
+		if row.Runs == 0 && row.Jobs == 0 {
 			p.row(rowName(row), "-", "-", "-", u.words(cmp.Or(row.EnergyJ, new(int64))), "-", "-", "-")
 			continue
 		}
-		p.row(rowName(row), row.Jobs, row.Runs, fmt.Sprintf("%.1f", row.NodeS/3600), u.words(row.EnergyJ),
+		var runs any = row.Runs
+		if row.Runs == 0 { // an older leader does not count them
+			runs = "-"
+		}
+		p.row(rowName(row), row.Jobs, runs, fmt.Sprintf("%.1f", row.NodeS/3600), u.words(row.EnergyJ),
 			share(row.ThrottledNodeS, row.NodeS), u.words(row.WithheldJ), share(row.GapNodeS, row.NodeS))
 	}
 	footer := fmt.Sprintf("jobs that ended from %s to %s, in UTC", report.Since, report.Until)

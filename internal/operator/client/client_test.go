@@ -196,11 +196,12 @@ func TestWaitDoneEndsWithItsContext(t *testing.T) {
 
 func TestWhatAnOlderLeaderDoesNotKnowIsAnUnfinishedUpgrade(t *testing.T) {
 	for message, older := range map[string]bool{
-		"band_w: unexpected property":                                   true,
-		"query.since: unknown query parameter":                          true,
-		"there is no POST /v1/roots/add; /openapi.json lists the calls": true,
-		"there is no root 4":                                            false,
-		`no token is named "a: unexpected property"`:                    false,
+		"band_w: unexpected property": true,
+		"body: expected required property limit_w to be present; less_pct: unexpected property": true,
+		"query.since: unknown query parameter":                                                  true,
+		"there is no POST /v1/roots/add; /openapi.json lists the calls":                         true,
+		"there is no root 4":                         false,
+		`no token is named "a: unexpected property"`: false,
 	} {
 		err := setCap(t.Context(), t, serve(t, leader(func(w http.ResponseWriter, _ *http.Request) {
 			w.WriteHeader(http.StatusBadRequest)

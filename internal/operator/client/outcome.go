@@ -100,7 +100,7 @@ func untrusted(err error) bool {
 }
 
 // unknownToRoot matches how a root refuses a field, a parameter or a call that it has never heard of.
-var unknownToRoot = regexp.MustCompile(`^[^" ]+: (unexpected property|unknown query parameter)|^there is no (GET|POST) /[^;]*`)
+var unknownToRoot = regexp.MustCompile(`^([^"]*; )?[^" ]+: (unexpected property|unknown query parameter)|^there is no (GET|POST) /[^;]*`)
 
 // fromOlderRoot rewords such a refusal. A Client sends only what its own version knows, so the root's is older.
 func fromOlderRoot(p *api.Problem) *api.Problem {
