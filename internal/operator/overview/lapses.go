@@ -70,7 +70,7 @@ func (w *Watcher) pastFall(s *Summary) (event state.Request) {
 		return event
 	}
 	cause := "their leases were not renewed in time"
-	if slices.ContainsFunc(s.events, fall.endedByElection) {
+	if fall.endedBy(state.Elected, s.events) && !fall.endedBy(state.TookOver, s.events) { // with both, either may be the cause
 		cause = "no root led"
 	}
 	lasted := max(fall.until.Sub(fall.from), 100*time.Millisecond).Round(100 * time.Millisecond)
@@ -79,8 +79,10 @@ func (w *Watcher) pastFall(s *Summary) (event state.Request) {
 	return event
 }
 
-func (l lapse) endedByElection(event *state.Change) bool {
-	return event.Request.Kind == state.Elected && fromMillis(event.Request.At).Sub(l.until).Abs() < fallSpread
+func (l lapse) endedBy(kind state.Kind, events []*state.Change) bool {
+	return slices.ContainsFunc(events, func(e *state.Change) bool {
+		return e.Request.Kind == kind && fromMillis(e.Request.At).Sub(l.until).Abs() < fallSpread
+	})
 }
 
 func fallEvent(fallen, nodes int, cause string) state.Request {

@@ -33,6 +33,7 @@ func TestAFallThatNoLeaderSawIsToldOnce(t *testing.T) {
 	const s, ms = time.Second, time.Millisecond
 	const noLeader = "200 of 200 nodes fell to their floors, as no root led. They were there for about 11s"
 	seen := []*state.Change{{Request: state.Request{Kind: state.Fell, At: 1e12 - 9000}}}
+	tookOver := []*state.Change{{Request: state.Request{Kind: state.TookOver, At: 1e12}}}
 	for name, c := range map[string]struct {
 		history []*state.Change
 		lapses  []wire.Lapse // at the start
@@ -41,6 +42,9 @@ func TestAFallThatNoLeaderSawIsToldOnce(t *testing.T) {
 		"no root led":   {nil, []wire.Lapse{{Nodes: 150, Lasted: 11 * s}, {Nodes: 50, Lasted: 10 * s}}, []string{noLeader}},
 		"it was seen":   {seen, []wire.Lapse{{Nodes: 200, Lasted: 11 * s}}, nil},
 		"a few at once": {nil, []wire.Lapse{{Nodes: 40, Lasted: s}, {Nodes: 40, Lasted: s, Ago: 5 * s}}, nil},
+		"a manager was missing too": {tookOver, []wire.Lapse{{Nodes: 200, Lasted: s}}, []string{
+			"200 of 200 nodes fell to their floors, as their leases were not renewed in time. They were there for about 1s",
+		}},
 		"two, one brief": {nil, []wire.Lapse{{Nodes: 200, Lasted: 11 * s}, {Nodes: 64, Lasted: 200 * ms, Ago: 16 * s}}, []string{
 			"64 of 200 nodes fell to their floors, as their leases were not renewed in time. They were there for about 200ms", noLeader,
 		}},
