@@ -56,6 +56,8 @@ func (e *enclave) reportRamp(now clock.Time, s *wire.Summary) {
 		}
 		if n.served(now) {
 			s.Drawn += max(n.draw-n.Floor, 0)
+		} else if !n.hasFallen(now) { // a silence that costs no lease must not pass for a dip
+			s.Drawn += min(max(n.draw-n.Floor, 0), n.sent.headroom)
 		}
 		if n.regained(now) < n.Range.Max {
 			s.Dipped++

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/scenario"
 )
@@ -55,6 +57,27 @@ func TestIrregularSwingsWithinABandCostNothing(t *testing.T) {
 		if banded := playUnderBand(t, irregular(limit), 60_000, 200_000).Scores.MisplacedPct; banded > free+0.5 {
 			t.Errorf("under a cap of %v, %.2f%% is misplaced within a band, and %.2f%% with no ramp", limit, banded, free)
 		}
+	}
+}
+
+// n1 and n2 swing by less than the band, but by more than it with n4's draw, if that were taken to have ended.
+func TestASilenceThatCostsNoLeaseTakesNothingFromABand(t *testing.T) {
+	s := newScript(t, 3, ample)
+	s.save(state.Request{Kind: state.SetRamp, Ramp: 600, Band: 2000})
+	s.wait(3 * time.Second)
+	dip := func() {
+		s.demand(1200, 1200)
+		s.wait(time.Second)
+		s.demandEverywhere(highest)
+	}
+	dip()
+	s.wait(time.Second)
+	s.lasting(2*time.Second, s.impose(&rule{match: traffic(s.node(4).self(), nil, wire.KindReport), loss: 1}))
+	s.wait(1500 * time.Millisecond)
+	dip()
+	s.wait(5 * time.Second)
+	if s.settings() < 4*highest-100 {
+		t.Errorf("the settings came back to %v", s.settings())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -111,6 +112,19 @@ func TestANewCircuitCutsNobodyThoughItsPartsFirstWantsAreLost(t *testing.T) {
 	}
 }
 
+// followCuts returns a function that says by how much live leases have been cut since it was last called. Watts that
+// pass to another node are with neither until the cut is confirmed, so such a cut is a low only if it lasts.
+func (s *script) followCuts() func() power.Watts {
+	before := make([]device.Setting, 4)
+	return func() (cut power.Watts) {
+		for i, n := range s.world.nodes[:4] {
+			cut += max(before[i].At(n.now())-n.limit(), 0)
+			before[i] = n.setting
+		}
+		return cut
+	}
+}
+
 // The leases run out just before a successor or a new leader could have renewed them.
 func TestARampBoundsTheRiseAfterAnOutageOfAnyLength(t *testing.T) {
 	for name, victims := range map[string]func(s *script) []*process{
@@ -125,10 +139,9 @@ func TestARampBoundsTheRiseAfterAnOutageOfAnyLength(t *testing.T) {
 				for _, p := range victims(s) {
 					s.lasting(outage, p.down())
 				}
-				least, last := s.settings(), s.settings()
+				least, handedOver := s.settings(), s.followCuts()
 				s.watchUntil(s.seconds()+10, func() {
-					// A low must last for two looks. Watts that move between nodes are with neither for a few milliseconds.
-					if least, last = min(least, max(last, s.settings())), s.settings(); last > least+300 {
+					if least = min(least, s.settings()+handedOver()); s.settings() > least+300 {
 						t.Fatalf("the settings rose from %v to %v", least, s.settings())
 					}
 				})
