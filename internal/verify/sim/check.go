@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/root/state"
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/scenario"
@@ -112,7 +113,7 @@ func (c *checker) check() {
 	}
 	c.changed = false
 	for _, l := range c.limits {
-		l.settings, l.bounds = 0, 0
+		l.settings, l.bounds, l.stuck = 0, 0, 0
 		clear(l.above)
 	}
 	for i := range c.nodes {
@@ -124,18 +125,29 @@ func (c *checker) check() {
 		most := n.withSettling(set)
 		c.endExcuse(n, most)
 		reserved, own := n.reserve(c.state)
+		if n.guard != nil {
+			set.addParts(n, n.guard.most((*model.Device).Setting), reserved)
+			most.addParts(n, n.guard.most((*model.Device).Bound), reserved)
+		}
 		c.checkReserve(n, most, reserved, own)
 		c.checkEnforced(n, most, own)
 		c.checkEnclave(n, most, reserved, own)
 		if c.now < n.outdated {
 			own = nil // its grants may be in no ledger
 		}
-		c.theCap().count(n, set, most, own)
+		var stuck power.Watts
+		if c.holding && n.silent() {
+			stuck = max(set.setting-reserved, 0)
+		}
+		c.theCap().count(n, stuck, set, most, own)
 		for _, l := range c.around[n.name] {
-			l.count(n, set, most, own)
+			l.count(n, stuck, set, most, own)
 		}
 	}
 	for _, l := range c.limits {
+		if c.holding {
+			l.waitForRoom(c.world, c.settle, c.starving.sharing(), func() { c.changed = true })
+		}
 		if excess := c.excess(l); excess != "" {
 			c.fail("cap", "under %s, %s: %s", l, excess, c.potentials())
 		}
@@ -143,9 +155,10 @@ func (c *checker) check() {
 	c.checkCeiling()
 }
 
-// count adds what a machine may be set to, and the most that it may draw. own is the node whose
+// count adds what a silent machine holds, what it may be set to, and the most that it may draw. own is the node whose
 // lease it has, or nil. Its floor counts only once the roots have reserved that.
-func (l *watchedLimit) count(n *watchedNode, set, most potential, own *state.Node) {
+func (l *watchedLimit) count(n *watchedNode, stuck power.Watts, set, most potential, own *state.Node) {
+	l.stuck += stuck
 	if own != nil {
 		l.above[own.Enclave] += n.leased(most, own.Reserved)
 	}

@@ -41,6 +41,11 @@ func (c *checker) checkReserve(n *watchedNode, most potential, reserved power.Wa
 	if c.now < n.outdated { // no lease from before a restore is in the ledger
 		drawn = max(drawn, most.setting)
 	}
+	if own != nil && *own.Hardware == n.Describe() {
+		n.describedFloor = most.floor
+	} else if own != nil && n.outgrewItsRecord(drawn, reserved) {
+		n.counted = false
+	}
 	if n.counted && drawn > reserved {
 		c.fail("cap", "%s may have %d W with no new lease, but only %d W is reserved", n, drawn, reserved)
 	}
@@ -50,10 +55,18 @@ func (c *checker) checkReserve(n *watchedNode, most potential, reserved power.Wa
 	}
 }
 
+// outgrewItsRecord is for a machine that was refitted under its old ID, which the roots have yet to hear. It reports whether
+// they reserve all that it had before, but not the floor that it came back with. They may have covered that for a moment, while
+// an acknowledgement from before was on its way. checkAnnounced demands the new floor as soon as they hear of it.
+func (n *watchedNode) outgrewItsRecord(drawn, reserved power.Watts) bool {
+	return n.describedFloor <= reserved && reserved < drawn && drawn == n.bootFloor
+}
+
 // replaced takes in that a machine has lost its power, and with it any lease.
 func (c *checker) replaced(p *node) {
 	n := c.watched(p.self())
 	n.counted, n.landings, n.floorRevision, n.highestRevision = false, []landing{{Setting: p.setting, at: c.now}}, 0, 0
+	n.bootFloor, n.backing = p.setting.Floor, nil
 }
 
 func (n *node) is(stray state.Stray) bool {

@@ -20,6 +20,7 @@ const longestLease = time.Duration(float64(cutoffLimit) * (1 - maxDrift))
 type watchedNode struct {
 	*node
 	grants   []sentGrant // that its agent might yet take
+	backing  []sentGrant // that were sent to it, and whose deadlines have not passed
 	newest   sentGrant   // that it has taken
 	landings []landing   // that may not have settled, oldest first
 	// The latest report of its agent, which refuses anything older from then on.
@@ -37,6 +38,8 @@ type watchedNode struct {
 	keptUntil       clock.Time  // when its setting last got a deadline again; 0 if it always had one
 	excusedUntil    clock.Time  // see excuseKept
 	counted         bool        // the roots have reserved its floor, and must go on doing so
+	describedFloor  power.Watts // the most that its floor could be when the roots' record of its hardware was last true
+	bootFloor       power.Watts // that it had when it last got power
 	announced       power.Watts // the highest floor that it has told the roots since the last restore
 	everAnnounced   power.Watts // the highest that it has sent at any time
 }
@@ -84,6 +87,9 @@ func (c *checker) sent(from, to *process, message wire.Message) {
 		c.checkNoRaise(n, m)
 		c.checkKeep(n, m)
 		n.grants, c.changed = append(n.grants, grantOf(m)), true
+		if c.holding {
+			n.backing = append(n.backing, grantOf(m))
+		}
 	}
 }
 
@@ -142,7 +148,7 @@ func (n *watchedNode) potential() potential {
 	for i := range n.late {
 		p.add(&n.late[i].Setting, now)
 	}
-	for _, queued := range n.device.Queued() {
+	for _, queued := range n.queued() {
 		p.add(&queued.Setting, now)
 	}
 	for i := range n.grants {

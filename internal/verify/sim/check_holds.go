@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -20,10 +22,38 @@ func (c *checker) checkKeep(n *watchedNode, g *wire.Grant) {
 // mayOverstay reports whether the node may keep a setting past its deadline.
 func (n *watchedNode) mayOverstay() bool { return n.toldToKeep || n.hasHung }
 
-// mayHaveSilentHolds reports whether a lowering may rightly take more than its 5 s. It is then judged only once it is called enforced.
-func (c *checker) mayHaveSilentHolds(l *watchedLimit) bool {
-	return slices.ContainsFunc(c.world.nodes, func(n *node) bool { return l.has(n.name) && (n.hasHung || c.nodes[n.number].keptLately()) })
+// silent reports whether the node has a hold, and either hangs or keeps a setting that would otherwise have run out.
+func (n *watchedNode) silent() bool {
+	now, setting := n.now(), n.limit()
+	n.backing = slices.DeleteFunc(n.backing, func(g sentGrant) bool { return g.Until <= now })
+	backed := slices.ContainsFunc(n.backing, func(g sentGrant) bool { return g.Cap >= setting })
+	if n.guard != nil {
+		setting = max(setting, n.guard.most((*model.Device).Setting))
+	}
+	return n.hasHung && (len(n.hangs) > 0 || setting > n.setting.At(now)) || n.setting.Kept() && !backed
 }
+
+// waitForRoom starts the time of a lowering anew for as long as silent nodes' settings and the others' floors do not fit it.
+// Only the sharing cuts other nodes for their sake, so that also holds while a seed has stopped it or tells it nonsense.
+// A lowering whose time is over gets no more. check has the sums looked at again.
+func (l *watchedLimit) waitForRoom(w *world, settle time.Duration, sharing bool, check func()) {
+	for i := range l.saved {
+		saved := &l.saved[i]
+		noRoom := l.stuck > 0 && (!sharing || l.needed+l.stuck > saved.limit+saved.excused)
+		blocked := noRoom && (saved.blocked || w.now <= saved.at.Add(loweringLimit+settle))
+		if blocked || saved.blocked {
+			saved.at = w.now
+		}
+		if saved.blocked && !blocked {
+			w.after(loweringLimit, check)
+			w.after(loweringLimit+settle, check)
+		}
+		saved.blocked = blocked
+	}
+}
+
+// sharing reports whether managers make passes, and are told the truth.
+func (s *starving) sharing() bool { return s.noPasses == 0 && s.garbling == nil }
 
 // keptLately reports whether the node keeps its setting, or did so within the time of a lowering.
 func (n *watchedNode) keptLately() bool {

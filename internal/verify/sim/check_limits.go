@@ -24,6 +24,7 @@ type watchedLimit struct {
 
 	// What its nodes may have, which each step adds up anew.
 	settings, bounds power.Watts
+	stuck            power.Watts            // what silent nodes have above their reserved floors
 	above            map[string]power.Watts // their floors, by enclave
 }
 
@@ -34,6 +35,7 @@ type savedLimit struct {
 	excused  power.Watts // floors that have been found since
 	revision uint64      // 0 if no request saved it
 	at       clock.Time
+	blocked  bool // silent nodes left no room for it, at the last check
 }
 
 // noLimit is in force until a limit that is new, or was restored, has been enforced.
@@ -202,9 +204,6 @@ func (c *checker) excess(l *watchedLimit) string {
 		}
 	}
 	b, forSettings, forBounds := l.ledger(s), l.inForce(c.now, loweringLimit), l.inForce(c.now, loweringLimit+c.settle)
-	if c.holding && c.mayHaveSilentHolds(l) {
-		forSettings, forBounds = l.inForce(c.now, forGood), l.inForce(c.now, forGood)
-	}
 	switch {
 	case l.settings > forSettings:
 		return fmt.Sprintf("the settings may sum to %d W with %d W in force", l.settings, forSettings)

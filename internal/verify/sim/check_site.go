@@ -135,6 +135,7 @@ func (c *siteChecker) check() {
 	}
 	var settings, bounds power.Watts
 	within, settle := loweringLimit, c.halls[0].settle
+	c.cap.needed, c.cap.stuck = c.state.Floors(), 0
 	for _, h := range c.halls {
 		e := c.record(h)
 		if e == nil {
@@ -142,10 +143,13 @@ func (c *siteChecker) check() {
 		}
 		excused := c.checkHall(h, e)
 		settings, bounds, settle = settings+h.theCap().settings-excused, bounds+h.theCap().bounds-excused, max(settle, h.settle)
-		if h.mayHaveSilentHolds(h.theCap()) || c.cap.saved[0] == noLimit {
-			within = forGood
-		}
+		c.cap.stuck += max(h.theCap().needed+h.theCap().stuck-excused-e.Hall.Reserved, 0) // the site's floors are the bases
 	}
+	if c.cap.saved[0] == noLimit {
+		within = forGood
+	}
+	sharing := !slices.ContainsFunc(c.halls, func(h *watchedHall) bool { return !h.starving.sharing() })
+	c.cap.waitForRoom(c.world, settle, sharing, func() { c.changed = true })
 	switch held := c.state.Floors() + c.state.Held(); {
 	case settings > c.cap.inForce(c.now, within):
 		c.fail("cap", "the site's settings may sum to %d W with %d W in force", settings, c.cap.inForce(c.now, within))

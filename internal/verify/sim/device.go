@@ -119,7 +119,9 @@ func (n *node) afterDelay(d time.Duration, f func()) {
 
 func (n *node) extend(number, serial uint64, s device.Setting) {
 	n.extended = number
-	if n.device.Extend(n.w.now, serial, s) {
+	if n.guard != nil {
+		n.guard.do(func() { n.guard.Extend(n.now(), serial, s) })
+	} else if n.device.Extend(n.w.now, serial, s) {
 		n.landed()
 	}
 }
@@ -129,8 +131,20 @@ func (n *node) accept(asked model.Write) {
 	for len(n.late) > 0 && n.late[0].Serial <= asked.Serial {
 		n.late = n.late[1:]
 	}
+	if n.guard != nil {
+		n.guard.write(asked)
+		return
+	}
 	n.device.Write(n.w.now, asked)
 	n.land()
+}
+
+// queued returns the writes that the device has taken, and that have yet to land.
+func (n *node) queued() []model.Write {
+	if n.guard != nil {
+		return n.guard.asked
+	}
+	return n.device.Queued()
 }
 
 // land lands the writes that are due, and comes back for the next.

@@ -41,6 +41,8 @@ type node struct {
 	hidesSettle bool     // its device describes itself as obeying at once, whatever its sheet says
 
 	mode    datasheet.Mode // of its guard, if it has one
+	guard   *guarded       // nil unless it is made of parts
+	waits   bool           // its agent does, to be admitted by that guard
 	hangs   []clock.Time   // the ends of those that are on
 	hasHung bool           // with a hold, at any time
 
@@ -58,6 +60,9 @@ func (n *node) install(sheet datasheet.Sheet, floor power.Watts) {
 	}
 	n.sheet, n.setting, n.late = sheet, device.Setting{Cap: floor, Floor: floor}, nil
 	n.device = model.New(config, model.Write{Setting: n.setting, Serial: n.serial})
+	if n.w.partDevices != nil {
+		n.assemble()
+	}
 }
 
 // limit is the node's setting now.
@@ -84,16 +89,24 @@ func (n *node) boot() {
 	}
 	n.device.Abandon()
 	n.run = n.w.rng.Uint64()
+	if n.waits = n.guard != nil && !n.guard.admit(); n.waits {
+		return
+	}
 	n.agent = agent.New(agent.Config{Node: n.name, Serial: n.key, Run: n.run, Roots: n.w.rootAddrs}, n, &n.process)
 }
 
 func (n *node) receive(_ clock.Time, from netip.AddrPort, m wire.Message) {
-	if m.Route().Serial == n.key { // or its signature would not match
+	if !n.waits && m.Route().Serial == n.key { // or its signature would not match
 		n.agent.Receive(from, m)
 	}
 }
 
 func (n *node) step(clock.Time) (next clock.Time) {
+	if n.waits {
+		if n.boot(); n.waits {
+			return clock.Never // the next sample wakes it
+		}
+	}
 	for n.unseen = true; n.unseen; {
 		n.unseen = false
 		next = n.agent.Step()

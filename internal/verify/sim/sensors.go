@@ -5,6 +5,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/node/device"
 )
 
 // sensors are the nodes whose samples are taken at the same instants: those of one
@@ -30,11 +31,17 @@ func (s *sensors) happen() {
 	w := first.w
 	next := w.now.Add(first.sheet.Sample)
 	for _, n := range *s {
+		var guards device.Reading
+		if n.guard != nil {
+			guards = n.guard.sample()
+		}
 		switch {
 		case n.flaws.stuck:
 		case n.flaws.absurd != nil:
 			n.reading = *n.flaws.absurd
 			n.reading.At = n.now()
+		case n.guard != nil:
+			n.reading = guards
 		default:
 			n.reading = n.device.Sample(w.now)
 			if n.mode == datasheet.Watch {

@@ -47,6 +47,9 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	if seed >= FirstRampSeed {
 		draw = drawRampLayout
 	}
+	if isPartSeed(seed) {
+		draw = withParts(draw)
+	}
 	if isHoldSeed(seed) {
 		draw = withHolds(draw)
 	}

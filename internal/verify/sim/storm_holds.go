@@ -16,6 +16,9 @@ const longestDrawnHold = 6 * time.Second
 func isHoldSeed(seed uint64) bool { return FirstHoldSeed <= seed && seed < FirstCopySeed }
 
 func (w *world) drawHold() datasheet.Hold {
+	if w.partDevices != nil { // nothing outside resets these machines
+		return pick(w, 0, datasheet.NeverReclaim, datasheet.KeepSetting)
+	}
 	return pick(w, 0, datasheet.Hold(w.span(0, longestDrawnHold)), datasheet.NeverReclaim, datasheet.NeverReclaim, datasheet.KeepSetting, datasheet.KeepSetting)
 }
 
@@ -46,6 +49,9 @@ func (n *node) hang(d time.Duration, hold datasheet.Hold) (wake func()) {
 		i := slices.Index(n.hangs, end)
 		n.hangs = slices.Delete(n.hangs, i, i+1)
 		retime()
+		if n.guard != nil {
+			n.guard.do(func() {})
+		}
 		resume()
 		allow()
 	}
@@ -53,11 +59,16 @@ func (n *node) hang(d time.Duration, hold datasheet.Hold) (wake func()) {
 
 // hangNode lets a node overstay for as long as the roots have allowed for.
 func (s *storm) hangNode(n *node) {
-	_, own := n.reserve(s.log.state)
-	if own != nil && !own.Unconfirmed && !own.Down && !own.WasDown && !n.unpowered && len(n.hangs) == 0 {
+	if _, own := n.reserve(s.log.state); s.hasHoldInForce(n) && len(n.hangs) == 0 {
 		d := s.longDuration()
 		s.lasting(d, n.hang(d, n.mode.Hold(own.Hold())))
 	}
+}
+
+// hasHoldInForce reports whether the roots allow for the node's hold, if it has one.
+func (s *storm) hasHoldInForce(n *node) bool {
+	_, own := n.reserve(s.log.state)
+	return own != nil && !own.Unconfirmed && !own.Down && !own.WasDown && !n.unpowered
 }
 
 func (s *storm) setHold(n *node) {
@@ -78,6 +89,9 @@ func (s *storm) runStormWithHolds() {
 	} else {
 		for range 2 { // so that the second meets what the first has left silent
 			s.soon(s.span(0, 3*time.Second), func() { s.hangNode(s.anyNode()) })
+			if s.partDevices != nil {
+				s.soon(s.span(0, 3*time.Second), func() { s.spoilPart(s.anyNode()) })
+			}
 			s.runStorm()
 		}
 	}

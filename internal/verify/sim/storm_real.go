@@ -11,10 +11,13 @@ import (
 )
 
 // FirstRealSeed and the seeds after it, up to FirstCopySeed, put every node behind a guard that watches or enforces.
-// They model what a guard shows its agent. The guard's own tests draw the faults of single parts.
+// Those before FirstPartSeed only model what a guard shows its agent.
 const FirstRealSeed = 450_000_000_000
 
 func (w *world) drawMode() datasheet.Mode {
+	if w.partDevices != nil {
+		return datasheet.Enforce
+	}
 	return pick(w, datasheet.Watch, datasheet.Enforce, datasheet.Enforce)
 }
 
@@ -22,6 +25,10 @@ func (w *world) drawMode() datasheet.Mode {
 func (s *storm) fitGuards() {
 	for _, n := range s.world.nodes {
 		n.mode = s.drawMode()
+	}
+	if s.partDevices != nil {
+		s.faults = append(slices.Clip(s.faults), (*storm).reboot, (*storm).spoilPart, (*storm).spoilPart)
+		return
 	}
 	s.faults = append(slices.Clip(s.faults), (*storm).reboot, (*storm).losePartsSensor)
 	s.acts = append(slices.Clip(s.acts), (*storm).setMode)

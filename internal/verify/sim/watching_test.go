@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,19 @@ func TestRealSeeds(t *testing.T) {
 		if failure := Run(seed, Trace{}); failure != nil {
 			t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
 		}
+	}
+}
+
+func TestPartSeeds(t *testing.T) {
+	t.Parallel()
+	var trace strings.Builder
+	for seed := uint64(FirstPartSeed); seed < FirstPartSeed+8; seed++ {
+		if failure := Run(seed, Trace{To: &trace}); failure != nil {
+			t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
+		}
+	}
+	if !strings.Contains(trace.String(), "is mended") {
+		t.Error("no part failed")
 	}
 }
 

@@ -30,11 +30,12 @@ type layout struct {
 	genesis         state.Genesis
 	roots, managers int
 	nodes           []string
-	spareMachine    bool              // the last node is not registered, and is powered down
-	nodesPerProcess int               // consecutive nodes that share an agent, and so their sensors' instants and datagrams; 0 for no sharing at all
-	ownAddresses    bool              // the nodes of an agent share no datagram after all
-	sheets          []datasheet.Sheet // by node; nil for ideal devices with the range in genesis
-	variedWrites    bool              // a write lands anywhere within its sheet's time, not at the end of it
+	spareMachine    bool               // the last node is not registered, and is powered down
+	nodesPerProcess int                // consecutive nodes that share an agent, and so their sensors' instants and datagrams; 0 for no sharing at all
+	ownAddresses    bool               // the nodes of an agent share no datagram after all
+	sheets          []datasheet.Sheet  // by node; nil for ideal devices with the range in genesis
+	variedWrites    bool               // a write lands anywhere within its sheet's time, not at the end of it
+	partDevices     []datasheet.Device // of the parts that every node is made of; nil if each is one device
 	snapshotAfter   int
 }
 

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+)
+
+// These tests hold the checker itself to the edges of what it excuses.
+
+// The roots cannot know of the new floor when the acknowledgement from before the refit frees the old one.
+func TestARefittedMachinesFloorIsOwedOnceItIsHeard(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	n := s.node(1)
+	s.enforce(floorOf("n1", 2500))
+	deliverProgress := s.hold(traffic(nil, nil, wire.KindProgress))
+	s.save(floorOf("n1", lowest))
+	s.wait(time.Second)
+	s.powerDown(n)
+	sheet, id, reconnect := n.sheet, n.id, s.isolate(n.self())
+	sheet.Max++
+	s.reinstall(n, sheet, 2000)
+	n.unpowered, s.changed = false, true
+	n.start()
+	s.wait(100 * time.Millisecond)
+	if !s.watched(n.self()).counted || n.id != id {
+		t.Fatal("the new floor was not covered by the old")
+	}
+	deliverProgress()
+	s.until("the old floor is freed", func() bool { return reservedUnder(s.log.state, "n1") == lowest })
+	reconnect()
+	s.until("the new floor counts", func() bool { return s.watched(n.self()).counted })
+}
+
+func TestALoweringWaitsOnlyWhileSilentNodesLeaveItNoRoom(t *testing.T) {
+	const floors, before, lowered = 4000, 9000, 5000
+	for name, c := range map[string]struct {
+		stuck             power.Watts
+		from, until, want time.Duration
+	}{
+		"they leave room":           {1000, 0, 20 * time.Second, loweringLimit},
+		"they leave none for 8 s":   {1001, 0, 8 * time.Second, 8*time.Second + loweringLimit},
+		"they fall silent too late": {1001, 6 * time.Second, 20 * time.Second, loweringLimit},
+	} {
+		w := &world{universe: newUniverse(1)}
+		l := watchedLimit{needed: floors, saved: []savedLimit{{limit: before}, {limit: lowered}}}
+		for ; w.now.Sub(0) < 20*time.Second; w.run(time.Second) {
+			if l.stuck = 0; c.from <= w.now.Sub(0) && w.now.Sub(0) < c.until {
+				l.stuck = c.stuck
+			}
+			l.waitForRoom(w, 0, true, func() {})
+			if inForce := l.inForce(w.now, loweringLimit) == lowered; inForce != (w.now.Sub(0) >= c.want) {
+				t.Errorf("%s: after %v, the lowering is in force: %v", name, w.now.Sub(0), inForce)
+			}
+		}
+	}
+}

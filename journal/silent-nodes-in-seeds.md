@@ -1,0 +1,32 @@
+# What may a seed excuse when nodes hang, or are made of parts?
+
+## The 5 s of a lowering
+
+**Problem.** Once any node with a hold had hung, the checker gave every later lowering all the time that it wanted. So did one node that kept its setting. The promise is narrower:
+a lowering has its 5 s if the silent nodes' settings and the others' floors fit it.
+
+**Design.** A node with a hold is *silent* while it hangs, overstays, or keeps a setting that no unexpired grant backs. Grants with no deadline still carry the one that they would have had, so the
+checker needs no model of the network. While silent nodes leave no room, the lowering's 5 s begin anew. A lowering whose time is over gets no more.
+
+| "The others' floors" were taken as | Seeds that failed | Why that was wrong |
+|---|---|---|
+| Those of machines that are counted | 1 of 600 | A machine came to be counted after the time was over |
+| Those of running machines | 5 of 1,500 | The floor of one that is powered down stays reserved |
+| All that are reserved | 1 of 700 | A higher floor had been saved before the lowering, and was reserved during it |
+| **All that are reserved or saved** | 0 of 3,000 | |
+
+**What it uncovered.** Only the sharing cuts other nodes for a silent node's sake. The kernels fit *offers* to a limit, and rely on leases to run out. So in seed 400000001049, with the sharing
+told nonsense, a node that refused its cut kept the settings above a lower cap after 5 s. The lowering was not called enforced. The checker still excuses that case, for as long as the sharing is stopped or misled and some silent node holds watts.
+
+A kernel could count a child at what it holds once a cut has been owed for a lease's term. That would do for a manager. At the root that term leaves none of the 5 s, so the root must believe a summary. It was not built.
+
+## Parts
+
+**Problem.** Seeds modelled what a guard shows its agent, and the guard's tests had no cluster. Nothing checked that the ledger covers a part that took a raise which never read back.
+
+**Design.** Seeds from 480 billion put the production guard between each agent and two to four parts, which boot uncapped and whose limits never expire. One part at a time refuses or ignores writes, cannot be
+read back, answers late, or loses its sensor. The checker adds the parts' true limits and bounds to each node's potential, with no excuse for a faulty part.
+
+Three early failures looked like a guard that admits a new agent too soon. They were the checker's: it charged a pending floor to the enclave's line, or named the wrong enclave.
+
+A part whose limit is changed from outside, a guard that is killed, and a meter are left to the guard's own tests.
