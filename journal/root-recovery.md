@@ -49,7 +49,7 @@ it heals and demands progress, from the intact disks alone if they are a majorit
 
 Each of the 37 rules in `cmd/simulate/rules_consensus.go` fails a test when it is removed:
 
-    go run ./cmd/simulate removals --seeds 0 --only 'root/consensus|root/rootd'
+    go run ./cmd/simulate removals --only 'root/consensus|root/rootd'
 
 At the first try four did not. One was `TestReportsMustNameTheSameRuns`, whose empty root no longer voted, so that the script passed for
 the wrong reason. It now uses an old disk with no mark. The other three got scripts.

@@ -3,7 +3,7 @@
 **Problem.** Clean seeds prove nothing unless the same seeds fail when the protocol is wrong. Switches in production code would
 be a hazard of their own, so each rule is removed by a textual edit, laid over the source for one build.
 
-**Result.** Each rule fails a test when it is removed. `go run ./cmd/simulate removals --seeds 0` prints which, and fails if any
+**Result.** Each rule fails a test when it is removed. `go run ./cmd/simulate removals` prints which, and fails if any
 goes unnoticed. Those outside the replica do so even without the 120 seeds that `go test` runs. The replica's have [their own notes](root-recovery.md).
 
 ## Seeds alone were not enough
