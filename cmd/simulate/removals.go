@@ -66,16 +66,17 @@ func (c *removalsCommand) testEach(chosen []rule) error {
 		})
 	}
 	_ = workers.Wait() // they report through problems
+	uncaught := errors.Join(problems...)
 	if err := demandPassing(caught); err != nil {
-		return errors.Join(append(problems, err)...)
+		return errors.Join(uncaught, err)
 	}
 	for i, r := range chosen {
 		catchers[r.name] = caught[i]
 	}
 	if c.Remember {
-		problems = append(problems, writeCatchers(catchers))
+		return errors.Join(uncaught, writeCatchers(catchers))
 	}
-	return errors.Join(problems...)
+	return uncaught
 }
 
 // playEach prints how often seeds notice each removal. Its first row has every rule in place.

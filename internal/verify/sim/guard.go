@@ -31,9 +31,9 @@ type guarded struct {
 // part is a package or a GPU. Its limit never expires.
 type part struct {
 	parts.Rating
-	model.Device
-	joules float64
-	fault  partFault
+	hardware model.Device
+	joules   float64
+	fault    partFault
 }
 
 // partFault is what is wrong with a part.
@@ -69,7 +69,7 @@ func (n *node) assemble() {
 	g := &guarded{n: n, rest: config.Rest, alarm: clock.Never}
 	for _, rating := range config.Parts {
 		hardware := model.Config{Device: rating.Device, Dial: &n.clock, Demand: model.Steady(rating.Min), Seed: n.w.rng.Uint64()}
-		g.parts = append(g.parts, &part{Rating: rating, Device: model.New(hardware, partLimit(rating.Max))})
+		g.parts = append(g.parts, &part{Rating: rating, hardware: model.New(hardware, partLimit(rating.Max))})
 	}
 	var err error
 	if g.Guard, err = guard.New(config, g); err != nil {
@@ -128,7 +128,7 @@ func (g *guarded) write(w model.Write) {
 func (g *guarded) SetLimit(index int, limit power.Watts) {
 	g.call(index, func(p *part) (failed bool) {
 		if p.fault != refusesWrites && p.fault != ignoresWrites {
-			p.Put(g.n.w.now, partLimit(limit))
+			p.hardware.Put(g.n.w.now, partLimit(limit))
 		}
 		return p.fault == refusesWrites
 	})
@@ -140,16 +140,16 @@ func (g *guarded) ReadLimit(index int) { g.call(index, func(*part) bool { return
 // call has a part act within its time for a write, and then reads its limit back.
 func (g *guarded) call(index int, act func(*part) (failed bool)) {
 	p, w := g.parts[index], g.n.w
-	g.n.afterDelay(w.span(0, p.Timing.Write), func() {
+	g.n.afterDelay(w.span(0, p.Write), func() {
 		if p.fault == answersLate {
-			w.after(p.Timing.Sample, func() { g.call(index, act) })
+			w.after(p.Sample, func() { g.call(index, act) })
 			return
 		}
 		var err error
 		if act(p) || p.fault == failsReadBack {
 			err = errDevice
 		}
-		limit := p.Setting(w.now)
+		limit := p.hardware.Setting(w.now)
 		g.do(func() { g.Limited(g.n.now(), index, limit, err) })
 	})
 }
@@ -158,8 +158,8 @@ func (g *guarded) call(index int, act func(*part) (failed bool)) {
 func (g *guarded) sample() device.Reading {
 	g.shareDemand()
 	for i, p := range g.parts {
-		sensed := p.Device.Sample(g.n.w.now)
-		p.joules += float64(sensed.Draw) * p.Timing.Sample.Seconds()
+		sensed := p.hardware.Sample(g.n.w.now)
+		p.joules += float64(sensed.Draw) * p.Sample.Seconds()
 		var err error
 		if p.fault == hasNoSensor {
 			err = errDevice
@@ -183,7 +183,7 @@ func (g *guarded) shareDemand() {
 	for _, i := range g.n.w.rng.Perm(len(g.parts)) {
 		p := g.parts[i]
 		more := min(left, p.Span())
-		p.SetDemand(g.n.w.now, model.Steady(p.Min+more))
+		p.hardware.SetDemand(g.n.w.now, model.Steady(p.Min+more))
 		left -= more
 	}
 }
@@ -195,7 +195,7 @@ func (g *guarded) most(of func(*model.Device, clock.Time) power.Watts) power.Wat
 	}
 	sum := g.rest
 	for _, p := range g.parts {
-		sum += of(&p.Device, g.n.w.now)
+		sum += of(&p.hardware, g.n.w.now)
 	}
 	return sum
 }
