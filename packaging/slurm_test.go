@@ -3,7 +3,6 @@ package packaging_test
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"os/user"
@@ -23,6 +22,7 @@ import (
 type site struct {
 	*testing.T
 	dir, binary, cluster string
+	ports                layout.Layout
 	roots                []*process.Process
 	slurmctld            *process.Process
 }
@@ -79,12 +79,12 @@ func (s *site) await(want string, get func() string) {
 }
 
 func (s *site) startRoots() {
-	ports := layout.Layout{Roots: 3}
-	release, err := ports.ClaimLoopback()
+	s.ports = layout.Layout{Roots: 3}
+	release, err := s.ports.ClaimLoopback()
 	s.must(err)
 	s.Cleanup(release)
 	args := []string{s.binary, "init", s.cluster, "--nodes", "n[0001-0064]", "--cap", "150kW"}
-	for _, addr := range ports.RootAddrs(0) {
+	for _, addr := range s.ports.RootAddrs(0) {
 		args = append(args, "--roots", addr)
 	}
 	run(s.T, args...)
@@ -101,12 +101,8 @@ func (s *site) startSlurm() {
 	host, err := os.Hostname() // NoInAddrAny makes the daemons listen on its address
 	s.must(err)
 	values := []string{"{dir}", s.dir, "{user}", me.Username, "{host}", host}
-	var held []net.Listener
-	for i := range 3 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		s.must(err)
-		held = append(held, listener)
-		values = append(values, fmt.Sprintf("{port%d}", i), fmt.Sprint(listener.Addr().(*net.TCPAddr).Port))
+	for i := range 3 { // nothing else uses the last of the site's ports for TCP
+		values = append(values, fmt.Sprintf("{port%d}", i), fmt.Sprint(s.ports.FirstPort+s.ports.Ports-1-i))
 	}
 	fill := strings.NewReplacer(values...).Replace
 	write(s.T, fill("{dir}/slurm.conf"), fill(slurmConf))
@@ -117,9 +113,6 @@ func (s *site) startSlurm() {
 	s.start("munged", "munged", "--foreground", "--force", fill("--socket={dir}/munge.socket"), fill("--key-file={dir}/munge.key"),
 		fill("--pid-file={dir}/munge.pid"), fill("--seed-file={dir}/munge.seed"))
 	s.await("<nil>", func() string { return fmt.Sprint(exec.Command("munge", "-n", "-S", fill("{dir}/munge.socket")).Run()) })
-	for _, listener := range held {
-		listener.Close()
-	}
 	s.slurmctld = s.start("slurmctld", "slurmctld", "-D")
 	s.start("n0001", "slurmd", "-D", "-N", "n0001")
 	s.start("n0002", "slurmd", "-D", "-N", "n0002")
@@ -127,7 +120,10 @@ func (s *site) startSlurm() {
 }
 
 func (s *site) awaitIdle() {
-	s.await("idle", func() string { return run(s.T, "sinfo", "--noheader", "--partition=batch", "--format=%T") })
+	s.await("idle", func() string {
+		out, _ := exec.Command("sinfo", "--noheader", "--partition=batch", "--format=%T").CombinedOutput() // it fails until slurmctld listens
+		return strings.TrimSpace(string(out))
+	})
 }
 
 // submit starts a job that lasts until it is cancelled or the test ends, and returns once it runs.
