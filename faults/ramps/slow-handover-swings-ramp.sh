@@ -1,9 +1,11 @@
 #!/bin/bash
-# 64 `bmc` nodes fill their cap under `ramp set 20kW/min`. Half of them get a low priority, and their 41kW pass to the others in one step. Nobody has them for about 2 s, and
-# they come back at once. Right (limits.md: passing watts are drawn by neither "for one `write`", here 0.5 s): the settings are 10kW short for at most 1 s.
+# 64 `bmc` nodes fill their cap under `ramp set 20kW/min`. Half of them get a low priority, and their 41kW pass to the others in one step. Nobody has them for about 1.5 s, and
+# they come back at once. Right (limits.md: passing watts are drawn by neither "for one `write`", here 0.5 s): the settings are 10kW short for at most 0.75 s.
 . "$(dirname "$0")/../lib/lib.sh"
 CAP=160kW; roots --device bmc; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; bg agent "$WL" node --name "$NODES" --listen "$NET.20:0" --demand 3.1kW; sleep 6
 wl job start a 'n[01-32]' || exit 2; sleep 6; wl ramp set 20kW/min || exit 2; sleep 5; (($(sum) > 158000)) || exit 2
-wl job priority a low --no-wait; first=0 last=0
-for _ in $(seq 30); do (($(sum) > 150000)) || { last=$(date +%s%3N); first=$((first ? first : last)); }; sleep 0.1; done
-echo "the settings were short for $((last - first)) ms"; ((last - first <= 1000))
+wl job priority a low --no-wait
+for _ in $(seq 60); do wl device show --json >"$D/at.$(date +%s%3N)"; sleep 0.05; done
+python3 -c 'import json, sys
+short = [int(f.rsplit(".", 1)[1]) for f in sys.argv[1:] if sum(d["setting_w"] for d in json.load(open(f))) < 150000] or [0]
+print(f"the settings were short for {short[-1] - short[0]} ms"); sys.exit(short[-1] - short[0] > 750)' "$D"/at.*
