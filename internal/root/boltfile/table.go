@@ -48,19 +48,22 @@ func (t Table) unwrap(key, value []byte) (data []byte, sum uint32, _ error) {
 }
 
 // Put stores data under a key.
-func (t Table) Put(key, data []byte) error {
+func (t Table) Put(key, data []byte) error { return errors.Join(t.dropSum(key), t.Add(key, data)) }
+
+// Add is Put for a key that the table does not have. It saves a search.
+func (t Table) Add(key, data []byte) error {
 	sum := checksum(key, data)
-	return errors.Join(t.replaceSum(key, sum), t.Bucket.Put(key, binary.BigEndian.AppendUint32(slices.Clip(data), sum)))
+	return errors.Join(t.Bucket.SetSequence(t.Bucket.Sequence()+uint64(sum)), t.Bucket.Put(key, binary.BigEndian.AppendUint32(slices.Clip(data), sum)))
 }
 
 // Delete removes a key, if it is there.
 func (t Table) Delete(key []byte) error {
-	return errors.Join(t.replaceSum(key, 0), t.Bucket.Delete(key))
+	return errors.Join(t.dropSum(key), t.Bucket.Delete(key))
 }
 
-func (t Table) replaceSum(key []byte, sum uint32) error {
+func (t Table) dropSum(key []byte) error {
 	_, old, err := t.unwrap(key, t.Bucket.Get(key))
-	return errors.Join(err, t.Bucket.SetSequence(t.Bucket.Sequence()-uint64(old)+uint64(sum)))
+	return errors.Join(err, t.Bucket.SetSequence(t.Bucket.Sequence()-uint64(old)))
 }
 
 // Verify checks every entry, that none is missing, and that a search finds each.

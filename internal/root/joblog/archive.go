@@ -2,6 +2,7 @@ package joblog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -74,6 +75,7 @@ type archive struct {
 // contents is an archive as one transaction sees it. Numbers in keys are big-endian.
 type contents struct {
 	head
+	failure
 	jobs   table // jobKey to storedRecord
 	ended  table // the day, then jobKey, to nothing
 	totals table // totalsKey to storedTotals
@@ -88,15 +90,14 @@ func (c *contents) tables() map[string]*table {
 
 func (c *contents) open(tx *bbolt.Tx, plain bool) error {
 	for name, t := range c.tables() {
-		*t = table{boltfile.Table{Bucket: tx.Bucket([]byte(name)), Plain: plain}}
+		*t = table{boltfile.Table{Bucket: tx.Bucket([]byte(name)), Plain: plain}, &c.failure}
 		if t.Bucket == nil && (!plain || t != &c.book) { // in format 1, the first save made the book's
 			return boltfile.Damaged("the bucket %q is missing", name)
 		}
 	}
-	size, err := c.meta.get(headKey, &c.head)
-	switch {
-	case err != nil:
-		return err
+	switch size := c.meta.get(headKey, &c.head); {
+	case c.err != nil:
+		return c.err
 	case size == 0 || plain && c.Format != 1:
 		return boltfile.Damaged("the head is missing")
 	case c.Format > format:
@@ -121,9 +122,7 @@ func openBolt(path string, mapped int) (*archive, error) {
 func createArchive(path string, h head, mapped int, fill func(*archive) error) error {
 	draft := path + ".new"
 	defer os.Remove(draft)
-	if err := os.RemoveAll(draft); err != nil {
-		return err
-	}
+	_ = os.RemoveAll(draft) // one that stays has its buckets already, which fails below
 	a, err := openBolt(draft, mapped)
 	if err != nil {
 		return err
@@ -149,24 +148,25 @@ func createArchive(path string, h head, mapped int, fill func(*archive) error) e
 	return os.Rename(draft, path)
 }
 
-func (a *archive) view(look func(*contents) error) error {
+func (a *archive) view(look func(*contents)) error {
 	return a.db.View(func(tx *bbolt.Tx) error {
 		var c contents
 		if err := c.open(tx, a.plain); err != nil {
 			return err
 		}
-		return look(&c)
+		look(&c)
+		return c.err
 	})
 }
 
-func (c *contents) verify() error {
+func (c *contents) verify() {
 	var checks errgroup.Group
 	for _, t := range c.tables() {
 		if t.Bucket != nil {
 			checks.Go(func() error { return guard(t.Verify) })
 		}
 	}
-	return checks.Wait()
+	c.fail(checks.Wait())
 }
 
 // change is one transaction that writes.
@@ -177,7 +177,7 @@ type change struct {
 	refused  int                         // records that there was no room for
 }
 
-func (a *archive) update(edit func(*change) error) error {
+func (a *archive) update(edit func(*change)) error {
 	return a.db.Update(func(tx *bbolt.Tx) error {
 		c := &change{maxBytes: a.maxBytes, edited: map[totalsKey]*storedTotals{}}
 		if err := c.open(tx, false); err != nil {
@@ -188,13 +188,11 @@ func (a *archive) update(edit func(*change) error) error {
 			c.branch()
 			tx.OnCommit(func() { a.branched = true })
 		}
-		if err := edit(c); err != nil {
-			return err
-		}
-		if err := errors.Join(c.writeTotals(), c.prune(), c.writeTotals()); err != nil {
-			return err
-		}
-		return c.meta.Put(headKey, encode(c.head))
+		edit(c)
+		c.writeTotals()
+		c.prune()
+		c.writeTotals()
+		return cmp.Or(c.err, c.meta.Put(headKey, encode(c.head)))
 	})
 }
 
@@ -211,23 +209,23 @@ func endedKey(r *billing.Record) []byte {
 func placeKey(place uint64) []byte { return binary.BigEndian.AppendUint64(nil, place) }
 
 // put keeps a record, unless it has a later one of the same run. The totals of a sealed day may have it already.
-func (c *change) put(r billing.Record) error {
-	key := jobKey(r.Key)
+func (c *change) put(r billing.Record) {
 	var old *storedRecord
-	oldSize, err := c.jobs.get(key, &old)
-	switch {
-	case err != nil || dayOf(&r) <= c.Sealed:
+	switch oldSize := c.jobs.get(jobKey(r.Key), &old); {
+	case dayOf(&r) <= c.Sealed:
 		c.Dropped = max(c.Dropped, r.Number)
-		return err
 	case old == nil && c.Bytes > c.maxBytes && dayOf(&r) == c.oldestDay():
 		c.refused++
-		return nil
 	case old == nil:
-		return c.insert(key, r)
+		c.insert(r)
 	case !replaces(&r, &old.Record):
-		return c.putAfterwards(&r, &old.Record)
+		c.putAfterwards(&r, &old.Record)
+	default:
+		count(&old.Record, -1, c.editTotals)
+		c.remove(old, oldSize)
+		c.insert(r)
+		c.putAfterwards(&old.Record, &r)
 	}
-	return errors.Join(c.count(&old.Record, -1), c.remove(old, oldSize), c.insert(key, r), c.putAfterwards(&old.Record, &r))
 }
 
 // replaces compares two records of one run. A correction replaces what came before it. Otherwise a
@@ -243,128 +241,101 @@ func replaces(r, old *billing.Record) bool {
 }
 
 // putAfterwards keeps the part of a dropped record that follows a recovery, if the run had ended before that.
-func (c *change) putAfterwards(dropped, kept *billing.Record) error {
+func (c *change) putAfterwards(dropped, kept *billing.Record) {
 	again := dropped.First() != kept.First() || dropped.Number == 0 && kept.Afterwards == nil
-	if dropped.Afterwards == nil || !again || kept.Ended > dropped.Afterwards.Started {
-		return nil
+	if dropped.Afterwards != nil && again && kept.Ended <= dropped.Afterwards.Started {
+		c.put(*dropped.Afterwards)
 	}
-	return c.put(*dropped.Afterwards)
 }
 
-func (c *change) insert(key []byte, r billing.Record) error {
-	place, err := c.publish('j', key, r.Number)
-	value := encode(storedRecord{Place: place, Record: r})
+func (c *change) insert(r billing.Record) {
+	key := jobKey(r.Key)
+	value := encode(storedRecord{Place: c.publish('j', key, r.Number), Record: r})
 	c.Bytes += len(value)
-	return errors.Join(err, c.jobs.Put(key, value), c.ended.Put(endedKey(&r), nil), c.count(&r, 1))
+	c.jobs.put(key, value)
+	c.ended.put(endedKey(&r), nil)
+	count(&r, 1, c.editTotals)
 }
 
 // remove leaves the totals as they are.
-func (c *change) remove(stored *storedRecord, size int) error {
+func (c *change) remove(stored *storedRecord, size int) {
 	c.Bytes -= size
-	return errors.Join(c.jobs.Delete(jobKey(stored.Record.Key)), c.ended.Delete(endedKey(&stored.Record)), c.feed.Delete(placeKey(stored.Place)))
+	c.jobs.delete(jobKey(stored.Record.Key))
+	c.ended.delete(endedKey(&stored.Record))
+	c.feed.delete(placeKey(stored.Place))
+}
+
+// endedOn returns copies of the jobKeys of a day's records.
+func (c *contents) endedOn(day Day) (keys [][]byte) {
+	prefix := binary.BigEndian.AppendUint32(nil, uint32(day))
+	for key := range c.ended.from(prefix) {
+		if !bytes.HasPrefix(key, prefix) {
+			break
+		}
+		keys = append(keys, bytes.Clone(key[len(prefix):]))
+	}
+	return keys
 }
 
 // oldestDay returns that of the records, or 0.
 func (c *change) oldestDay() Day {
-	key, _ := c.ended.Bucket.Cursor().First()
-	if key == nil {
-		return 0
+	for key := range c.ended.from(nil) {
+		return Day(binary.BigEndian.Uint32(key))
 	}
-	return Day(binary.BigEndian.Uint32(key))
+	return 0
 }
 
-func (c *change) prune() error {
+func (c *change) prune() {
 	days := c.days()
-	if len(days) > JobDays {
-		if err := c.seal(days[len(days)-JobDays-1]); err != nil {
-			return err
+	for i, day := range days {
+		if later := len(days) - 1 - i; later >= JobDays || later > 0 && c.Bytes > c.maxBytes {
+			c.seal(day)
 		}
 	}
-	for _, day := range days[:max(len(days)-1, 0)] {
-		if c.Bytes <= c.maxBytes {
-			break
-		}
-		if err := c.seal(day); err != nil {
-			return err
-		}
-	}
-	return c.dropTotals(days[:max(len(days)-totalDays, 0)])
+	c.dropTotals(days[:max(len(days)-totalDays, 0)])
 }
 
 // seal drops the records up to a day. From then on others copy those days' totals in their place.
-func (c *change) seal(last Day) error {
+func (c *change) seal(last Day) {
 	if last <= c.Sealed {
-		return nil
+		return
 	}
 	for _, day := range c.days() {
-		if c.Sealed < day && day <= last {
-			if err := c.publishTotals(day); err != nil {
-				return err
-			}
+		if day <= c.Sealed || day > last {
+			continue
+		}
+		for _, by := range groupings {
+			c.publishTotals(totalsKey{by, day})
+		}
+		for _, key := range c.endedOn(day) {
+			var stored storedRecord
+			c.remove(&stored, c.jobs.get(key, &stored))
+			c.Dropped = max(c.Dropped, stored.Record.Number)
 		}
 	}
 	c.Sealed = last
-	// Seeking from the start each time would pass all the pages that have been emptied.
-	var keys [][]byte
-	cursor := c.ended.Bucket.Cursor()
-	for key, _ := cursor.First(); key != nil && Day(binary.BigEndian.Uint32(key)) <= last; key, _ = cursor.Next() {
-		keys = append(keys, bytes.Clone(key[4:]))
-	}
-	for _, key := range keys {
-		var stored storedRecord
-		size, err := c.jobs.get(key, &stored)
-		c.Dropped = max(c.Dropped, stored.Record.Number)
-		if err := errors.Join(err, c.remove(&stored, size)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// records returns a job's last runs, the newest first.
-func (a *archive) records(id string, most int) (records []billing.Record, _ error) {
-	err := a.view(func(c *contents) error {
-		cursor, prefix := c.jobs.Bucket.Cursor(), idPrefix(id)
-		cursor.Seek(jobKey(billing.Key{ID: id, Started: -1})) // past them all
-		for key, value := cursor.Prev(); bytes.HasPrefix(key, prefix) && len(records) < most; key, value = cursor.Prev() {
-			var stored storedRecord
-			if _, err := c.jobs.read(key, value, &stored); err != nil {
-				return err
-			}
-			records = append(records, stored.Record)
-		}
-		return nil
-	})
-	return records, err
 }
 
 // save returns how many records there was no room for.
 func (a *archive) save(n news, now int64) (refused int, _ error) {
-	err := a.update(func(c *change) error {
+	err := a.update(func(c *change) {
 		c.Lacks.add(n.missed.After, n.missed.Periods...)
 		for _, r := range n.records {
 			if justEnded := max(now-r.Ended, r.Ended-now) < dayMillis; justEnded && dayOf(&r) <= c.Sealed {
 				r.Booked = uint32(c.dayInPlaceOf(dayOf(&r)))
 			}
-			if err := c.put(r); err != nil {
-				return err
-			}
+			c.put(r)
 		}
-		if err := c.putAll(&batch{Pages: n.pages}); err != nil {
-			return err
-		}
+		c.putAll(&batch{Pages: n.pages})
 		if refused, c.position = c.refused, n.position; c.Last != 0 {
 			c.Format = format
 		}
 		if n.copies != nil {
-			if err := c.meta.Put(runningKey, encode(n.copies)); err != nil {
-				return err
-			}
+			c.meta.put(runningKey, encode(n.copies))
 		}
-		if c.Native = c.Native && !n.converts; n.book == nil {
-			return nil
+		if c.Native = c.Native && !n.converts; n.book != nil {
+			c.fail(c.putBook(n.book))
 		}
-		return c.putBook(n.book)
 	})
 	return refused, err
 }

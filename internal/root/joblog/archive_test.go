@@ -116,7 +116,7 @@ func TestJobsAreKeptForAMonthAndTotalsForThirteen(t *testing.T) {
 			t.Errorf("the oldest day has %v, and the one before it %v", kept, gone)
 		}
 	}
-	if b := must(a.read(Cursor{})); len(b.Records) != JobDays || len(b.Totals) != 3*(totalDays-JobDays) {
+	if b := must(old.read(Cursor{})); len(b.Records) != JobDays || len(b.Totals) != 3*(totalDays-JobDays) {
 		t.Errorf("the feed has %d records and %d totals", len(b.Records), len(b.Totals))
 	}
 }

@@ -39,12 +39,12 @@ func (k *Keeper) Import(batches io.Reader) error {
 		for _, r := range b.Records {
 			newest = max(newest, r.Ended)
 		}
-		put := func(c *change) error {
+		put := func(c *change) {
 			if !more {
 				backup.Seen = cmp.Or(backup.Seen, newest) // a backup of format 1 has no date here
 				c.takeBackup(backup, b.Lacks)
 			}
-			return c.putAll(&b)
+			c.putAll(&b)
 		}
 		if err := k.file.use(func(a *archive) error { return a.update(put) }); err != nil {
 			return fmt.Errorf("%s: %w", k.file.path, err)
@@ -80,20 +80,11 @@ func (f filling) Read(room []byte) (filled int, err error) {
 	return filled, err
 }
 
-// skipped stands for any value, and keeps none of it.
-type skipped struct{}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (*skipped) UnmarshalCBOR([]byte) error { return nil }
-
 // CountExported checks that no batch is missing at the end, and returns how many runs of jobs they hold.
 func CountExported(batches io.Reader) (runs int, _ error) {
 	stream := decoder.NewDecoder(filling{batches})
 	for more := true; ; {
-		var b struct {
-			More    bool
-			Records []skipped
-		}
+		var b rawBatch
 		err := stream.Decode(&b)
 		switch {
 		case errors.Is(err, io.EOF) && more:

@@ -64,20 +64,13 @@ type sealed[Totals any] struct {
 }
 
 // publish puts something into the feed: at its number, or if that is 0 at the next place.
-func (c *change) publish(kind byte, key []byte, number uint64) (place uint64, err error) {
+func (c *change) publish(kind byte, key []byte, number uint64) (place uint64) {
 	if place = number; number == 0 {
 		c.Place++
 		place = c.Place
 	}
-	return place, c.feed.Put(placeKey(place), append([]byte{kind}, key...))
-}
-
-func (a *archive) head() (h head, _ error) {
-	err := a.view(func(c *contents) error {
-		h = c.head
-		return nil
-	})
-	return h, err
+	c.feed.put(placeKey(place), append([]byte{kind}, key...))
+	return place
 }
 
 // maxEarlier is how many former IDs a file keeps. A root that has not read it through that many starts reads it all again.
@@ -98,84 +91,67 @@ func (h *head) has(c Cursor) bool {
 	return covers(Cursor{h.ID, h.Place}) || slices.ContainsFunc(h.Earlier, covers)
 }
 
-// read returns what follows a cursor. One from another file, or from this one before it was rolled back, is the start.
-func (a *archive) read(after Cursor) (b rawBatch, _ error) {
-	err := a.view(func(c *contents) error {
-		b.Next, b.standing = Cursor{c.ID, after.Place}, standing{Lacks: c.Lacks, Last: c.Last, Dropped: c.Dropped}
-		if after == standingOnly || after == runningOnly {
-			return nil
+// batchAfter returns what follows a cursor. One from another file, or from this one before it was rolled back, is the start.
+func (c *contents) batchAfter(after Cursor) (b rawBatch) {
+	b.Next, b.standing = Cursor{c.ID, after.Place}, standing{Lacks: c.Lacks, Last: c.Last, Dropped: c.Dropped}
+	if after == standingOnly || after == runningOnly {
+		return b
+	}
+	// If records of the range have been dropped, the reader needs the totals that stand for them.
+	if isRange := after.Archive == 0 && after.Place >= max(firstNumber, c.Dropped); !isRange && !c.has(after) {
+		b.Next.Place, b.anew = 0, true
+	}
+	size := 0
+	for place, value := range c.feed.from(placeKey(b.Next.Place + 1)) {
+		if b.More = size >= batchBytes; b.More {
+			break
 		}
-		// If records of the range have been dropped, the reader needs the totals that stand for them.
-		isRange := after.Archive == 0 && after.Place >= max(firstNumber, c.Dropped)
-		if !isRange && !c.has(after) && (!a.plain || after.Archive != c.ID) { // the head of format 1 has no place
-			b.Next.Place, b.anew = 0, true
-		}
-		cursor, size := c.feed.Bucket.Cursor(), 0
-		for place, value := cursor.Seek(placeKey(b.Next.Place + 1)); place != nil; place, value = cursor.Next() {
-			if size >= batchBytes {
-				b.More = true
-				break
-			}
-			item, err := c.feed.Unwrap(place, value)
-			if err != nil {
-				return err
-			}
-			b.Next.Place = binary.BigEndian.Uint64(place)
-			added, err := c.addItem(&b, item)
-			if err != nil {
-				return err
-			}
-			size += added
-		}
-		return nil
-	})
-	return b, err
+		size += c.addItem(&b, place, value)
+	}
+	return b
 }
 
-// addItem takes the item at the place b.Next. What it names must name that place in turn, which is all that guards a file of format 1.
-func (c *contents) addItem(b *rawBatch, item []byte) (size int, err error) {
+// addItem takes an entry of the feed. What it names must name that place in turn, which is all that guards a file of format 1.
+func (c *contents) addItem(b *rawBatch, at, value []byte) (size int) {
 	var place uint64
+	item := c.feed.data(at, value)
+	if c.err != nil {
+		return 0
+	}
+	b.Next.Place = binary.BigEndian.Uint64(at)
 	switch kind, key := item[0], item[1:]; kind {
 	case 'j':
-		var stored, record []byte
-		stored, err = c.jobs.Unwrap(key, c.jobs.Bucket.Get(key))
+		stored := c.jobs.data(key, c.jobs.Bucket.Get(key))
+		var record []byte
 		place, record = splitStored(stored)
 		b.Records, size = append(b.Records, slices.Clone(record)), len(stored)
 	case 'p':
 		var page cbor.RawMessage
-		if size, err = c.meta.get(key, &page); size > 0 {
+		if size = c.meta.get(key, &page); size > 0 {
 			b.Pages, place = append(b.Pages, page), b.Next.Place
 		}
 	case 't':
 		var raw cbor.RawMessage
 		var stored struct{ Place uint64 }
-		if size, err = c.totals.get(key, &raw); err == nil {
-			err = decode(raw, &stored)
-		}
+		size = c.totals.get(key, &raw)
+		c.totals.get(key, &stored)
 		b.Totals, place = append(b.Totals, sealed[cbor.RawMessage]{parseTotalsKey(key), raw}), stored.Place
 	}
-	if err == nil && place != b.Next.Place {
-		err = boltfile.Damaged("place %d of the feed names nothing", b.Next.Place)
+	if place != b.Next.Place {
+		c.fail(boltfile.Damaged("place %d of the feed names nothing", b.Next.Place))
 	}
-	return size, err
+	return size
 }
 
-func (c *change) putAll(b *batch) error {
+func (c *change) putAll(b *batch) {
 	for _, r := range b.Records {
-		if err := c.put(r); err != nil {
-			return err
-		}
+		c.put(r)
 	}
 	for _, p := range b.Pages {
-		if err := c.putPage(p); err != nil {
-			return err
-		}
+		c.putPage(p)
 	}
 	for _, t := range b.Totals {
-		if err := c.putTotals(t.Key, t.Totals); err != nil {
-			return err
-		}
+		c.putTotals(t.Key, t.Totals)
 		c.Dropped = max(c.Dropped, b.Dropped)
 	}
-	return nil
 }

@@ -107,7 +107,7 @@ func (f *file) attempt(do func(*archive) error) error {
 
 // check looks for damage in the whole file.
 func (f *file) check() error {
-	if err := f.keepNamed(); err != nil {
+	if err := f.use(f.putBack); err != nil {
 		return err
 	}
 	return f.use(func(a *archive) error {
@@ -118,24 +118,17 @@ func (f *file) check() error {
 	})
 }
 
-// keepNamed puts the file back if it has been removed.
-func (f *file) keepNamed() error {
-	return f.use(func(*archive) error {
-		if exists(f.path) {
-			return nil
-		}
-		return f.putBack()
-	})
-}
-
-// putBack writes a file that was removed while open again, since every other root may have lost its own too.
-func (f *file) putBack() error {
+// putBack writes the file again if it was removed while open, since every other root may have lost its own too.
+func (f *file) putBack(a *archive) error {
+	if exists(f.path) {
+		return nil
+	}
 	copied, err := os.OpenFile(f.path+".copy", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(copied.Name())
-	_, err = io.Copy(copied, io.NewSectionReader(f.archive.file, 0, math.MaxInt64))
+	_, err = io.Copy(copied, io.NewSectionReader(a.file, 0, math.MaxInt64))
 	if err := errors.Join(err, copied.Sync(), copied.Close()); err != nil {
 		return err
 	}

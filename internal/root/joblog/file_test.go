@@ -101,7 +101,7 @@ func TestAFileThatIsCutShortIsSetAside(t *testing.T) {
 
 func TestAPanicDoesNotCostAWholeFile(t *testing.T) {
 	k := keeperOf(t, sealedArchive(t))
-	err := k.file.use(func(a *archive) error { return a.update(func(*change) error { panic("a bug") }) })
+	err := k.file.use(func(a *archive) error { return a.update(func(*change) { panic("a bug") }) })
 	if err == nil || k.file.wasDamaged() || len(must(k.Runs("4710"))) != 1 {
 		t.Errorf("the error is %v, and the file was set aside: %v", err, k.file.wasDamaged())
 	}

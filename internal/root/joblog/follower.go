@@ -29,8 +29,7 @@ type follower struct {
 	heard      runningCopies // from other roots, and from a book of format 3
 	inheriting bool          // as the book last said
 
-	former    formerBook
-	converted int64 // the date of the switch to format 4. A day later the former book has served its purpose
+	former formerBook // it has served its purpose a day after the switch to format 4
 }
 
 func newFollower() follower {
@@ -81,17 +80,13 @@ func (f *follower) follow(s *state.State, now func() int64) {
 			f.records = append(f.records, r)
 		}
 	}
-	f.followPages(&book.Draw)
-	f.followRunning(book, jumped && !newEpoch)
-	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now)}, f.newEpoch || newEpoch
-}
-
-func (f *follower) followPages(log *drawlog.Log) {
-	for _, p := range log.Closed {
+	for _, p := range book.Draw.Closed {
 		if p.Number > f.Last {
 			f.pages = append(f.pages, p)
 		}
 	}
+	f.followRunning(book, jumped && !newEpoch)
+	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now)}, f.newEpoch || newEpoch
 }
 
 // followRunning keeps the copies of the running jobs up to date. skipped says that entries of this epoch have gone unseen.
@@ -101,9 +96,6 @@ func (f *follower) followRunning(book *billing.Book, skipped bool) {
 	}
 	f.inheriting = book.Inheriting()
 	f.running.follow(book, book.Changed(), copyAge)
-	if book.Converted != 0 {
-		f.converted = book.DateOf(book.Converted)
-	}
 }
 
 // miss notes that the archive may lack the records since the last entry that was followed. The present may seem earlier, by a clock that is behind.
@@ -118,7 +110,7 @@ func (f *follower) take(withBook bool) news {
 	if f.Last == 0 && f.state != nil && (withBook || f.missed.Sought) { // or a restart would miss the same entries again
 		taken.book = f.former.pieces()
 	}
-	if withBook && len(f.former.runs) > 0 && f.converted != 0 && f.Seen-f.converted > dayMillis {
+	if withBook && len(f.former.runs) > 0 && f.state != nil && f.state.Bills.Converted != 0 && f.state.Bills.Now-f.state.Bills.Converted > dayMillis {
 		f.former, taken.book = newFormerBook(), [][]byte{}
 	}
 	f.missed, f.newEpoch = lack{}, false

@@ -114,23 +114,21 @@ func (r *formerRun) record() billing.Record {
 func (a *archive) follower() (follower, error) {
 	f := newFollower()
 	b := &f.former
-	err := a.view(func(c *contents) error {
+	err := a.view(func(c *contents) {
 		var running []billing.Inheritance
-		if _, err := c.meta.get(runningKey, &running); err != nil {
-			return err
-		}
+		c.meta.get(runningKey, &running)
 		f.running.add(running...)
 		if f.position, b.Exact = c.position, !a.plain; c.book.Bucket == nil {
-			return nil
+			return
 		}
-		return c.book.Bucket.ForEach(func(place, piece []byte) error {
+		for place, piece := range c.book.from(nil) {
 			if bytes.Equal(place, placeKey(0)) {
 				b.Exact = false // unless the piece says so
-				_, err := c.book.read(place, piece, b)
-				return err
+				c.book.read(place, piece, b)
+				continue
 			}
 			r := new(formerRun)
-			_, err := c.book.read(place, piece, r)
+			c.book.read(place, piece, r)
 			switch record := r.record(); {
 			case r.Size > 0:
 				record.Sums.Had = math.MaxInt64 // the book cuts it to the run's time
@@ -139,8 +137,7 @@ func (a *archive) follower() (follower, error) {
 			case c.Last == 0 && c.jobs.Bucket.Get(jobKey(record.Key)) == nil:
 				f.records = append(f.records, record)
 			}
-			return err
-		})
+		}
 	})
 	if f.Last == 0 && b.Seen != 0 {
 		f.Seen = b.Seen + b.Stepped
@@ -250,23 +247,20 @@ func (h *head) hasMergedEnough(roots map[int]other) bool {
 }
 
 // mergeFormer copies another root's records of format 3, from where the last release had got to. It is done once both roots have seen the switch.
-func (k *Keeper) mergeFormer(id int, fetch Fetch, h head, theirs standing) error {
-	if h.hasMerged(id) {
-		return nil
+func (k *Keeper) mergeFormer(id int, fetch Fetch, h head, theirs standing) (reached Cursor, _ error) {
+	if reached = h.Cursors[id]; h.hasMerged(id) {
+		return reached, nil
 	}
-	err := k.fetchRange(fetch, h, h.Cursors[id], func(c *change, next Cursor) bool {
+	err := k.fetchRange(fetch, h, reached, func(c *change, next Cursor) bool {
 		if next.Place < firstNumber {
-			c.Cursors[id] = next
+			c.Cursors[id], reached = next, next
 		}
 		return next.Place < firstNumber
 	})
 	if err != nil || h.Last == 0 || theirs.Last == 0 {
-		return err
+		return reached, err
 	}
-	return k.amend(h, func(c *change) error {
-		c.Merged = append(c.Merged, id)
-		return nil
-	})
+	return reached, k.amend(h, func(c *change) { c.Merged = append(c.Merged, id) })
 }
 
 // fuller reports whether one root's record of format 3 should replace another's of the same run.

@@ -13,24 +13,17 @@ const longestSuffix = 16
 
 // IDsWithPrefix returns the first ids of recorded jobs that go on from a prefix, the shortest first.
 func (k *Keeper) IDsWithPrefix(prefix string, most int) (ids []string) {
-	_ = k.view(func(c *contents) error { // whoever asks for a job's runs hears of a file that cannot be read
-		ids = c.idsWithPrefix(prefix, most)
-		return nil
-	})
-	return ids
-}
-
-// idsWithPrefix seeks once for each length of id, since a key begins with that length.
-func (c *contents) idsWithPrefix(prefix string, most int) (ids []string) {
-	cursor := c.jobs.Bucket.Cursor()
-	for length := len(prefix) + 1; length <= len(prefix)+longestSuffix; length++ {
-		header := binary.AppendUvarint(nil, uint64(length))
-		wanted := slices.Concat(header, []byte(prefix))
-		for key, _ := cursor.Seek(wanted); bytes.HasPrefix(key, wanted) && len(key) > len(header)+length && len(ids) < most; {
-			id := string(key[len(header):][:length])
-			ids = append(ids, id)
-			key, _ = cursor.Seek(jobKey(billing.Key{ID: id, Started: -1})) // past its other runs
+	_ = k.view(func(c *contents) { // whoever asks for a job's runs hears of a file that cannot be read
+		cursor := c.jobs.Bucket.Cursor()
+		for length := len(prefix) + 1; length <= len(prefix)+longestSuffix; length++ { // a key begins with that length
+			header := binary.AppendUvarint(nil, uint64(length))
+			wanted := slices.Concat(header, []byte(prefix))
+			for key, _ := cursor.Seek(wanted); bytes.HasPrefix(key, wanted) && len(key) > len(header)+length && len(ids) < most; {
+				id := string(key[len(header):][:length])
+				ids = append(ids, id)
+				key, _ = cursor.Seek(jobKey(billing.Key{ID: id, Started: -1})) // past its other runs
+			}
 		}
-	}
+	})
 	return ids
 }

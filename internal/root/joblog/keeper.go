@@ -5,6 +5,7 @@
 package joblog
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -33,20 +34,21 @@ type Keeper struct {
 	// Clock gives the date. It may be replaced before the first use.
 	Clock func() time.Time
 
-	file   file
-	others others
+	file  file
+	whole atomic.Bool // as the head was last read: the others have no job that this archive lacks
 
 	mu       sync.Mutex
 	follower follower
+	others   map[int]other
+	problem  string // why the last write failed
 
-	writing  sync.Mutex
-	refusing bool                  // the archive had no room for some of the last records
-	problem  atomic.Pointer[error] // why the last write failed, or nil
+	writing sync.Mutex
+	logged  string // the last trouble, until records have been written again
 }
 
 // Open returns the keeper of a data directory. creating says that the cluster is only now being created, so that a new archive lacks nothing.
 func Open(dir string, log *slog.Logger, creating bool) *Keeper {
-	k := &Keeper{Clock: time.Now}
+	k := &Keeper{Clock: time.Now, others: map[int]other{}}
 	k.file = file{path: filepath.Join(dir, FileName), log: log, now: k.date}
 	k.follower = k.file.start(creating)
 	if creating {
@@ -74,8 +76,8 @@ func (k *Keeper) Run(ctx context.Context) {
 	every := func(gap time.Duration, f func()) { work.Go(func() { repeat(ctx, gap, f) }) }
 	every(writeGap, func() { _ = k.Save(false) }) // it logs its errors
 	every(idleGap, func() { _ = k.Save(true) })
-	every(idleGap, func() { _ = k.file.keepNamed() }) // the next try may succeed
-	every(checkGap, func() { _ = k.file.check() })    // it logs what it finds
+	every(idleGap, func() { _ = k.file.use(k.file.putBack) }) // the next try may succeed
+	every(checkGap, func() { _ = k.file.check() })            // it logs what it finds
 	work.Wait()
 }
 
@@ -96,8 +98,8 @@ func (k *Keeper) Close() error {
 			f.running.follow(&s.Bills, s.Bills.Image().Runs, 0)
 		}
 	})
-	_ = k.Save(true)       // it logs its error
-	_ = k.file.keepNamed() // or the next start says that the file is gone
+	_ = k.Save(true)               // it logs its error
+	_ = k.file.use(k.file.putBack) // or the next start says that the file is gone
 	return k.file.close()
 }
 
@@ -115,50 +117,46 @@ func (k *Keeper) Save(always bool) error {
 		refused, err = a.save(news, k.date())
 		return err
 	})
-	k.withFollower(func(f *follower) { f.settle(news, err == nil) })
-	if refused > 0 && !k.refusing {
-		k.file.log.Error("jobs' records cannot be written", "file", k.file.path, "cause", "one day's jobs have taken all the room")
+	problem := ""
+	if err != nil {
+		problem = err.Error()
 	}
-	k.refusing = refused > 0 || k.refusing && len(news.records) == 0
-	k.report(err)
+	k.withFollower(func(f *follower) {
+		f.settle(news, err == nil)
+		k.problem = problem
+	})
+	if refused > 0 {
+		problem = "one day's jobs have taken all the room"
+	}
+	if problem != "" && problem != k.logged {
+		k.file.log.Error("jobs' records cannot be written", "file", k.file.path, "cause", problem)
+	}
+	if problem != "" || len(news.records) > 0 {
+		k.logged = problem
+	}
 	return err
 }
 
-// report logs each trouble once.
-func (k *Keeper) report(err error) {
-	before := k.ownProblem()
-	k.problem.Store(&err)
-	if k.ownProblem() != before && err != nil {
-		k.file.log.Error("jobs' records cannot be written", "file", k.file.path, "cause", err)
-	}
-}
-
-// ownProblem returns "" if the last write succeeded.
-func (k *Keeper) ownProblem() string {
-	if err := k.problem.Load(); err != nil && *err != nil {
-		return (*err).Error()
-	}
-	return ""
-}
-
-func (k *Keeper) view(look func(*contents) error) error {
+func (k *Keeper) view(look func(*contents)) error {
 	return k.file.use(func(a *archive) error { return a.view(look) })
 }
 
 // Runs returns the records of a job's last runs, the newest first. Call AwaitWhole first.
 func (k *Keeper) Runs(id string) (records []billing.Record, _ error) {
-	err := k.file.use(func(a *archive) (err error) {
-		records, err = a.records(id, MaxRuns)
-		return err
+	err := k.view(func(c *contents) {
+		cursor, prefix := c.jobs.Bucket.Cursor(), idPrefix(id)
+		cursor.Seek(jobKey(billing.Key{ID: id, Started: -1})) // past them all
+		for key, value := cursor.Prev(); bytes.HasPrefix(key, prefix) && len(records) < MaxRuns; key, value = cursor.Prev() {
+			var stored storedRecord
+			c.jobs.read(key, value, &stored)
+			records = append(records, stored.Record)
+		}
 	})
 	return records, err
 }
 
 // Usage sums the jobs that ended from one day to another. Call AwaitWhole first.
 func (k *Keeper) Usage(by Grouping, first, last Day) (usage Usage, _ error) {
-	err := k.file.use(func(a *archive) (err error) {
-		usage, err = a.usage(by, first, last)
-		return err
-	})
+	err := k.view(func(c *contents) { usage = c.usage(by, first, last) })
 	return usage, err
 }

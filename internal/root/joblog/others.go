@@ -5,8 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"sync"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"wattlease/internal/protocol/lease"
@@ -30,13 +29,6 @@ var ErrForeign = errors.New("that root holds another cluster's data")
 // Fetch returns the result of another root's Feed.
 type Fetch func(Cursor) ([]byte, error)
 
-// others is what a keeper knows of the other roots' archives.
-type others struct {
-	mu    sync.Mutex
-	roots map[int]other
-	whole atomic.Bool // as the head was last read: they have no job that this archive lacks
-}
-
 // other describes one root, as it was last asked.
 type other struct {
 	standing
@@ -49,31 +41,23 @@ type other struct {
 	tried bool // all that the other root has of that lack has been fetched
 }
 
-func (o *others) all() map[int]other {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return maps.Clone(o.roots)
+// known returns what this root knows of the others.
+func (k *Keeper) known() map[int]other {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return maps.Clone(k.others)
 }
 
-func (o *others) forget(id int) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	delete(o.roots, id)
-}
-
-func (o *others) set(id int, root other) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.roots == nil {
-		o.roots = map[int]other{}
-	}
-	o.roots[id] = root
+func (k *Keeper) remember(id int, o other) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.others[id] = o
 }
 
 // Meet names the other roots. It comes before any other use of the keeper that needs them.
 func (k *Keeper) Meet(ids ...int) {
 	for _, id := range ids {
-		k.others.set(id, other{})
+		k.remember(id, other{})
 	}
 }
 
@@ -85,7 +69,7 @@ func (k *Keeper) Feed(after Cursor) []byte {
 	if err != nil {
 		return encode(rawBatch{Next: after, standing: standing{Problem: err.Error()}})
 	}
-	b.Damaged, b.Problem = k.file.wasDamaged(), k.ownProblem()
+	b.Damaged, b.Problem = k.file.wasDamaged(), k.Problems()[0]
 	if unwritten == nil {
 		b.Fence = fence
 	}
@@ -98,11 +82,7 @@ func (k *Keeper) Feed(after Cursor) []byte {
 // read checks the whole file before anyone begins to copy it.
 func (k *Keeper) read(after Cursor) (b rawBatch, err error) {
 	at := k.date()
-	err = k.file.use(func(a *archive) (err error) {
-		b, err = a.read(after)
-		return err
-	})
-	if err == nil && b.anew {
+	if err = k.view(func(c *contents) { b = c.batchAfter(after) }); err == nil && b.anew {
 		err = k.file.check()
 	}
 	b.At = at
@@ -115,18 +95,15 @@ func (k *Keeper) fence() (fence lease.Fence) {
 }
 
 func (k *Keeper) head() (h head, _ error) {
-	err := k.file.use(func(a *archive) (err error) {
-		h, err = a.head()
-		return err
-	})
-	k.others.whole.Store(err == nil && !h.Lacks.Sought)
+	err := k.view(func(c *contents) { h = c.head })
+	k.whole.Store(err == nil && !h.Lacks.Sought)
 	return h, err
 }
 
 // Copying reports whether other roots may have records that this one has yet to fetch. It is up to 3 s old, and never waits for the disk.
 func (k *Keeper) Copying() (copying bool) {
 	k.withFollower(func(f *follower) { copying = f.missed.Sought })
-	return copying || !k.others.whole.Load()
+	return copying || !k.whole.Load()
 }
 
 // ErrRemoved is the cause that ends a Copy whose roots have left the cluster and are to be waited for no more.
@@ -134,9 +111,7 @@ var ErrRemoved = errors.New("the root has been removed")
 
 // Copy watches the other roots, and fetches from them what this one lacks, until ctx ends. It returns at once.
 func (k *Keeper) Copy(ctx context.Context, roots map[int]Fetch) {
-	for id := range roots {
-		k.Meet(id)
-	}
+	k.Meet(slices.Collect(maps.Keys(roots))...)
 	for id, fetch := range roots {
 		var polled time.Time
 		go func() {
@@ -146,7 +121,9 @@ func (k *Keeper) Copy(ctx context.Context, roots map[int]Fetch) {
 				}
 			})
 			if errors.Is(context.Cause(ctx), ErrRemoved) {
-				k.others.forget(id)
+				k.mu.Lock()
+				defer k.mu.Unlock()
+				delete(k.others, id)
 			}
 		}()
 	}
@@ -159,7 +136,7 @@ func (k *Keeper) Copy(ctx context.Context, roots map[int]Fetch) {
 
 func (k *Keeper) wantsFrom(id int) bool {
 	h, err := k.head()
-	o := k.others.all()[id]
+	o := k.known()[id]
 	return err == nil && !o.foreign && (o.mayHave(h.Lacks) || h.Last != 0 && !h.hasMerged(id))
 }
 
@@ -167,7 +144,7 @@ func (o other) mayHave(l lack) bool { return l.Sought && (!o.tried || !o.lack.co
 
 // CopyFrom asks one root how it stands, and fetches any records that it may have and this one lacks.
 func (k *Keeper) CopyFrom(id int, fetch Fetch) error {
-	o, fence := k.others.all()[id], k.fence()
+	o, fence := k.known()[id], k.fence()
 	_ = k.Save(false) // so that the head has all that was missed; it logs its errors
 	h, err := k.head()
 	if err != nil {
@@ -176,34 +153,41 @@ func (k *Keeper) CopyFrom(id int, fetch Fetch) error {
 	if !o.lack.covers(h.Lacks) || o.since == (lease.Fence{}) {
 		o.since, o.tried = fence, false
 	}
-	status, err := fetch.batch(standingOnly)
+	ask := standingOnly
+	if !o.inherited {
+		ask = runningOnly
+	}
+	status, err := fetch.batch(ask)
+	k.withFollower(func(f *follower) { f.heard.add(status.Running...) })
 	o.lack, o.standing, o.foreign = h.Lacks, status.standing, errors.Is(err, ErrForeign)
 	o.unreachable = err != nil || status.Problem != ""
-	defer func() { k.others.set(id, o) }()
+	defer func() { k.remember(id, o) }()
 	if o.unreachable {
 		return err
 	}
-	if err := errors.Join(k.inheritFrom(&o, fetch), k.mergeFormer(id, fetch, h, status.standing)); err != nil {
+	o.inherited = true
+	merged, err := k.mergeFormer(id, fetch, h, status.standing)
+	if err != nil {
 		return err
 	}
 	if !h.Lacks.Sought && !status.Lacks.Sought && !status.Fence.Less(fence) && !status.Lacks.includes(h.Lacks.Periods) {
-		return k.amend(h, func(c *change) error { // a file has turned up with records that had been given up
-			c.Lacks.add(0, c.Lacks.Periods[0])
-			return nil
-		})
+		return k.amend(h, func(c *change) { c.Lacks.add(0, c.Lacks.Periods[0]) }) // a file has turned up with records that had been given up
 	}
 	if !o.mayHave(h.Lacks) || o.since == (lease.Fence{}) || status.Fence.Less(o.since) {
 		return nil
 	}
-	if err := k.fetchLack(id, fetch); err != nil {
+	start := Cursor{Place: h.Lacks.After}
+	if h.Lacks.After == 0 {
+		start = merged
+	}
+	if err := k.fetchRange(fetch, h, start, func(*change, Cursor) bool { return true }); err != nil {
 		return err
 	}
 	o.tried = true
-	return k.amend(h, func(c *change) error {
+	return k.amend(h, func(c *change) {
 		if h.Lacks.covers(c.Lacks) {
 			c.Lacks.fill(status.Lacks)
 		}
-		return nil
 	})
 }
 
@@ -215,48 +199,37 @@ func (fetch Fetch) batch(after Cursor) (b batch, _ error) {
 	return b, err
 }
 
-func (k *Keeper) fetchLack(id int, fetch Fetch) error {
-	h, err := k.head()
-	if err != nil {
-		return err
-	}
-	start := Cursor{Place: h.Lacks.After}
-	if h.Lacks.After == 0 {
-		start = h.Cursors[id]
-	}
-	return k.fetchRange(fetch, h, start, func(*change, Cursor) bool { return true })
-}
-
 // fetchRange copies another root's records from a cursor on, for as long as goOn says. That is called within each batch's transaction.
 func (k *Keeper) fetchRange(fetch Fetch, h head, after Cursor, goOn func(c *change, next Cursor) bool) error {
 	for more := true; more; {
-		began := time.Now()
 		b, err := fetch.batch(after)
 		if err != nil || b.Problem != "" {
 			return errors.Join(err, errCopying)
 		}
-		err = k.amend(h, func(c *change) error {
+		began := time.Now()
+		err = k.amend(h, func(c *change) {
 			after, more = b.Next, goOn(c, b.Next) && b.More
-			return c.putAll(&b)
+			c.putAll(&b)
 		})
 		if err != nil {
 			return err
 		}
 		if more {
-			time.Sleep(min(time.Since(began)/2, time.Second)) // which leaves the disk and a core to the log
+			time.Sleep(min(time.Since(began)/2, time.Second)) // which leaves the disk to the log
 		}
 	}
 	return nil
 }
 
 // amend changes the archive, unless its file has been replaced since it had that head.
-func (k *Keeper) amend(h head, edit func(*change) error) error {
+func (k *Keeper) amend(h head, edit func(*change)) error {
 	return k.file.use(func(a *archive) error {
-		return a.update(func(c *change) error {
+		return a.update(func(c *change) {
 			if !c.has(Cursor{h.ID, h.Place}) {
-				return errCopying
+				c.fail(errCopying)
+				return
 			}
-			return edit(c)
+			edit(c)
 		})
 	})
 }
@@ -267,7 +240,7 @@ func (k *Keeper) Whole() error {
 		return fmt.Errorf("the newest cannot be written, and would be missing: %w", err)
 	}
 	h, err := k.head()
-	roots, damaged := k.others.all(), k.file.wasDamaged()
+	roots, damaged := k.known(), k.file.wasDamaged()
 	switch {
 	case err != nil:
 		return err
@@ -285,14 +258,13 @@ func (k *Keeper) Whole() error {
 	if h.Lacks.beginsAtZero() && !h.Lacks.PastGivenUp && damaged {
 		return ErrAllDamaged
 	}
-	err = k.amend(h, func(c *change) error {
+	err = k.amend(h, func(c *change) {
 		if !h.Lacks.covers(c.Lacks) {
-			return errCopying
+			c.fail(errCopying)
 		}
 		c.Lacks.Sought = false // no root has those jobs, so answers name the periods from now on
-		return nil
 	})
-	k.others.whole.Store(err == nil)
+	k.whole.Store(err == nil)
 	return err
 }
 
@@ -309,8 +281,10 @@ func (k *Keeper) AwaitWhole(ctx context.Context) error {
 
 // Problems says why roots cannot write their records, with this one's under 0.
 func (k *Keeper) Problems() map[int]string {
-	problems := map[int]string{0: k.ownProblem()}
-	for id, o := range k.others.all() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	problems := map[int]string{0: k.problem}
+	for id, o := range k.others {
 		problems[id] = o.Problem
 	}
 	maps.DeleteFunc(problems, func(_ int, problem string) bool { return problem == "" })

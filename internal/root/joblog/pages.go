@@ -3,7 +3,6 @@ package joblog
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"slices"
 
 	"wattlease/internal/root/drawlog"
@@ -19,40 +18,39 @@ func pageKey(from int64) []byte {
 }
 
 // putPage keeps the fuller of two pages with one name. There are two if a backup was restored that had the page while it was open.
-func (c *change) putPage(p drawlog.Page) error {
+func (c *change) putPage(p drawlog.Page) {
 	key := pageKey(p.From)
 	var old *drawlog.Page
-	_, err := c.meta.get(key, &old)
-	if err != nil || old != nil && old.Sum().Millis >= p.Sum().Millis {
-		return err
+	if c.meta.get(key, &old); old != nil && old.Sum().Millis >= p.Sum().Millis {
+		return
 	}
 	if old == nil && c.Pages == maxPages {
 		oldest, value := c.meta.Bucket.Cursor().Seek(pageKey(0))
-		_, err = c.meta.read(oldest, value, &old)
+		c.meta.read(oldest, value, &old)
 	}
-	if c.Pages++; old != nil {
-		c.Pages, err = c.Pages-1, errors.Join(err, c.meta.Delete(pageKey(old.From)), c.feed.Delete(placeKey(old.Number)))
+	if old == nil {
+		c.Pages++
+	} else {
+		c.meta.delete(pageKey(old.From))
+		c.feed.delete(placeKey(old.Number))
 	}
-	_, unpublished := c.publish('p', key, p.Number)
-	return errors.Join(err, unpublished, c.meta.Put(key, encode(p)))
+	c.publish('p', key, p.Number)
+	c.meta.put(key, encode(p))
 }
 
 // SumDraw adds the archive's pages and the log's to some steps, and returns the date of the oldest sample, or 0. Call AwaitWhole first.
 func (k *Keeper) SumDraw(steps *drawlog.Steps, ofLog []drawlog.Page) (oldest int64, _ error) {
-	err := k.view(func(c *contents) error {
+	err := k.view(func(c *contents) {
 		cursor, end := c.meta.Bucket.Cursor(), pageKey(steps.Edges[len(steps.Edges)-1])
 		if key, _ := cursor.Seek(pageKey(0)); len(key) == len(end) {
 			oldest = int64(binary.BigEndian.Uint64(key[1:]))
 		}
 		var page drawlog.Page
 		for key, value := cursor.Seek(pageKey(steps.Edges[0] - drawlog.PageLength)); key != nil && bytes.Compare(key, end) < 0; key, value = cursor.Next() {
-			if _, err := c.meta.read(key, value, &page); err != nil {
-				return err
-			}
+			c.meta.read(key, value, &page)
 			steps.Add(&page)
 			ofLog = slices.DeleteFunc(ofLog, func(p drawlog.Page) bool { return p.From == page.From })
 		}
-		return nil
 	})
 	for _, page := range ofLog {
 		if steps.Add(&page); oldest == 0 {

@@ -74,14 +74,3 @@ func (k *Keeper) FromEarlierEpochs(since int64) (all []billing.Record, _ error) 
 	}
 	return all, err
 }
-
-// inheritFrom asks another root for its copies, once.
-func (k *Keeper) inheritFrom(o *other, fetch Fetch) error {
-	if o.inherited {
-		return nil
-	}
-	theirs, err := fetch.batch(runningOnly)
-	k.withFollower(func(f *follower) { f.heard.add(theirs.Running...) })
-	o.inherited = err == nil
-	return err
-}

@@ -3,7 +3,6 @@ package joblog
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"time"
 
 	"wattlease/internal/root/billing"
@@ -49,25 +48,20 @@ type Totals struct {
 	Guessed int64 `cbor:",omitempty"` // how many of the jobs have a guessed end, and so may belong to another day
 }
 
-func (t *Totals) add(name string, sums billing.Sums, sign int64, room int) {
+func (t *Totals) add(name string, sums billing.Sums, repeats, sign int64, room int) {
 	named, known := t.Names[name]
 	if !known && len(t.Names) >= room {
 		t.Others.Add(sums, sign)
+		t.OtherRepeats += sign * repeats
 		return
 	}
 	named.Add(sums, sign)
 	t.Names[name] = named // even at zero, or a name under Others might come to be subtracted from itself
-}
-
-// addRepeats comes after add for the same name.
-func (t *Totals) addRepeats(name string, repeats int64) {
-	switch _, known := t.Names[name]; {
-	case !known:
-		t.OtherRepeats += repeats
-	case t.Repeats == nil:
-		t.Repeats = map[string]int64{name: repeats}
-	default:
-		t.Repeats[name] += repeats
+	if repeats != 0 {
+		if t.Repeats == nil {
+			t.Repeats = map[string]int64{}
+		}
+		t.Repeats[name] += sign * repeats
 	}
 }
 
@@ -111,42 +105,34 @@ type storedTotals struct {
 	Totals
 }
 
-func (c *change) editTotals(key totalsKey) (*storedTotals, error) {
-	if c.edited[key] != nil {
-		return c.edited[key], nil
+func (c *change) editTotals(key totalsKey) *storedTotals {
+	if c.edited[key] == nil {
+		c.edited[key] = &storedTotals{Totals: Totals{Names: map[string]billing.Sums{}}}
+		c.totals.get(key.bytes(), c.edited[key])
 	}
-	stored := &storedTotals{Totals: Totals{Names: map[string]billing.Sums{}}}
-	c.edited[key] = stored
-	_, err := c.totals.get(key.bytes(), stored)
-	return stored, err
+	return c.edited[key]
 }
 
-func (c *change) writeTotals() error {
+func (c *change) writeTotals() {
 	for key, stored := range c.edited {
-		if err := c.totals.Put(key.bytes(), encode(stored)); err != nil {
-			return err
-		}
+		c.totals.put(key.bytes(), encode(stored))
 	}
 	clear(c.edited)
-	return nil
 }
 
 // count adds a record to its day's totals, or with a sign of -1 takes it out.
-func (c *change) count(r *billing.Record, sign int64) error {
-	for by, name := range map[Grouping]string{ByAccount: r.Owner.Account, ByUser: r.Owner.User, ByPartition: r.Owner.Partition} {
-		stored, err := c.editTotals(totalsKey{by, dayOf(r)})
-		if err != nil {
-			return err
-		}
-		stored.add(name, r.Sums, sign, maxNames)
-		if r.Repeat {
-			stored.addRepeats(name, sign*r.Sums.Runs)
-		}
+func count(r *billing.Record, sign int64, totalsOf func(totalsKey) *storedTotals) {
+	var repeats int64
+	if r.Repeat {
+		repeats = r.Sums.Runs
+	}
+	for i, name := range [...]string{r.Owner.Account, r.Owner.User, r.Owner.Partition} {
+		stored := totalsOf(totalsKey{groupings[i], dayOf(r)})
+		stored.add(name, r.Sums, repeats, sign, maxNames)
 		if r.EndGuessed {
 			stored.Guessed += sign
 		}
 	}
-	return nil
 }
 
 // days returns those that have totals written, in order.
@@ -158,52 +144,32 @@ func (c *contents) days() (days []Day) {
 	return days
 }
 
-func (c *change) publishTotals(day Day) error {
-	for _, by := range groupings {
-		key := totalsKey{by, day}
-		stored, err := c.editTotals(key)
-		if err != nil {
-			return err
-		}
-		if err := c.republish(key, stored); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *change) republish(key totalsKey, stored *storedTotals) error {
-	old := placeKey(stored.Place)
-	place, err := c.publish('t', key.bytes(), 0)
-	stored.Place = place
-	return errors.Join(err, c.feed.Delete(old))
+// publishTotals gives them a new place in the feed.
+func (c *change) publishTotals(key totalsKey) {
+	stored := c.editTotals(key)
+	c.feed.delete(placeKey(stored.Place))
+	stored.Place = c.publish('t', key.bytes(), 0)
 }
 
 // putTotals takes in a day that another root has sealed.
-func (c *change) putTotals(key totalsKey, totals Totals) error {
-	if err := errors.Join(c.writeTotals(), c.seal(key.Day)); err != nil {
-		return err
+func (c *change) putTotals(key totalsKey, totals Totals) {
+	c.writeTotals()
+	c.seal(key.Day)
+	if stored := c.editTotals(key); totals.better(&stored.Totals) {
+		stored.Totals = totals
+		c.publishTotals(key)
 	}
-	stored, err := c.editTotals(key)
-	if err != nil || !totals.better(&stored.Totals) {
-		return err
-	}
-	stored.Totals = totals
-	return c.republish(key, stored)
 }
 
-func (c *change) dropTotals(days []Day) error {
+func (c *change) dropTotals(days []Day) {
 	for _, day := range days {
 		for _, by := range groupings {
 			key := totalsKey{by, day}
-			stored, err := c.editTotals(key)
+			c.feed.delete(placeKey(c.editTotals(key).Place))
+			c.totals.delete(key.bytes())
 			delete(c.edited, key)
-			if err := errors.Join(err, c.feed.Delete(placeKey(stored.Place)), c.totals.Delete(key.bytes())); err != nil {
-				return err
-			}
 		}
 	}
-	return nil
 }
 
 // maxRows is how many names one answer keeps apart.
@@ -216,36 +182,27 @@ type Usage struct {
 	Lost   []Period // those that overlap the days
 }
 
-func (a *archive) usage(by Grouping, first, last Day) (Usage, error) {
-	usage := Usage{Totals: Totals{Names: map[string]billing.Sums{}}}
-	err := a.view(func(c *contents) error {
-		if err := errors.Join(c.totals.Verify(), c.Lacks.check()); err != nil {
-			return err
+func (c *contents) usage(by Grouping, first, last Day) Usage {
+	c.fail(c.totals.Verify())
+	c.fail(c.Lacks.check())
+	oldest, _ := c.totals.Bucket.Cursor().First()
+	usage := Usage{
+		Totals: Totals{Names: map[string]billing.Sums{}}, Oldest: parseTotalsKey(oldest).Day,
+		Lost: overlap(c.Lacks.Periods, []Period{{first.Time().UnixMilli(), (last + 1).Time().UnixMilli()}}),
+	}
+	day := storedTotals{Totals: Totals{Names: map[string]billing.Sums{}}}
+	for key, value := range c.totals.from(totalsKey{by, first}.bytes()) {
+		if found := parseTotalsKey(key); found.By != by || found.Day > last {
+			break
 		}
-		usage.Lost = overlap(c.Lacks.Periods, []Period{{first.Time().UnixMilli(), (last + 1).Time().UnixMilli()}})
-		cursor := c.totals.Bucket.Cursor()
-		oldest, _ := cursor.First()
-		usage.Oldest = parseTotalsKey(oldest).Day
-		day := storedTotals{Totals: Totals{Names: map[string]billing.Sums{}}}
-		for key, value := cursor.Seek(totalsKey{by, first}.bytes()); parseTotalsKey(key).By == by; key, value = cursor.Next() {
-			if parseTotalsKey(key).Day > last {
-				break
-			}
-			clear(day.Names)
-			day.Totals = Totals{Names: day.Names}
-			if _, err := c.totals.read(key, value, &day); err != nil {
-				return err
-			}
-			usage.Others.Add(day.Others, 1)
-			for name, sums := range day.Names {
-				usage.add(name, sums, 1, maxRows)
-			}
-			usage.OtherRepeats += day.OtherRepeats
-			for name, repeats := range day.Repeats {
-				usage.addRepeats(name, repeats)
-			}
+		clear(day.Names)
+		day.Totals = Totals{Names: day.Names}
+		c.totals.read(key, value, &day)
+		usage.Others.Add(day.Others, 1)
+		for name, sums := range day.Names {
+			usage.add(name, sums, day.Repeats[name], 1, maxRows)
 		}
-		return nil
-	})
-	return usage, err
+		usage.OtherRepeats += day.OtherRepeats
+	}
+	return usage
 }

@@ -18,3 +18,15 @@ After the upgrade every feed is new: 400,000 jobs took 59 s (`usage-waits-for-co
 
 **What is left.** Once, after the upgrade, the leader still reads what 0.2.0 had not copied, at about 65,000 records a second from each root. With 400,000 jobs `usage` waited 8 s at a load of 190 on 32 cores,
 and 16 s at about 290, where the first call failed. When 0.2.0 had been given two more minutes to copy, it waited 5.7 s.
+
+**Halved since.** With 380,000 records, at a load of about 110 on 32 cores. Each row adds to the one above it.
+
+| change | converting one file | reading all of another root's |
+|---|---|---|
+| none | 4.1 to 5.0 s | 3.9 and 5.0 s |
+| decode beside the copying, put keys with no search for an old value; rest for half of a batch's write, and not of its fetch too | 3.3 and 3.7 s | 3.8 s |
+| three passes on a core each, and transactions of 5,000 entries | 2.0 and 2.0 s | 2.6 s |
+
+The reading did not change between the last two rows, so that difference is the host's. From the roots' start to the answer of `usage`, with little left to copy, it now takes 2.5 and 2.4 s, and took 5.4 and 4.2 s, run in turn.
+The CPU time is the same, about 3 s and 2 s, so a host with no core to spare gains little, and the bug stays open. Most of it is bbolt's search for each key, and CBOR.
+Answering from the old file while it is converted was not built: its totals have no checksums until they have been summed anew.
