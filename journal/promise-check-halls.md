@@ -41,11 +41,19 @@ The last one was read 0.1 s after a joining had ended. It was the status of a mo
 | [Five changes over watched nodes were called enforced](bugs/enforced/watched-hall-said-enforced.md) | Fixed |
 | [`keep` was enforced on agents that cannot keep](bugs/leases/old-agent-said-to-keep.md) | Fixed |
 | [A node that woke from a hang stayed at its floor](bugs/sharing/hang-misleads-gauge.md) | Fixed |
-| `reuse` breaks at a healthy site if a hall leaves much of its base unused: 13.6% misplaced in `unused-base-breaks-reuse` | Open. A hall would have to lend its base back, under a lease of its own |
-| The audit says that a job is owed what hung nodes rightly hold: `audit-owes-held-watts` | Open. Its ideal should count such a node at its grant |
+| `reuse` breaks at a healthy site if a hall leaves much of its base unused: 13.6% misplaced in `unused-base-breaks-reuse` | A limit; see below |
+| The audit says that a job is owed what hung nodes rightly hold: `audit-owes-held-watts` | A limit; see below |
 
 Two labs of three halls on `inband` devices had hangs, a one-way cut, old and empty disks and a round trip of 100 ms, one with `reclaim_after: 12s` and one with `keep`.
 By the audit, both kept the four exact promises, and broke `reuse`; they led to the last two rows. `demo --halls 3` kept all five for 40 s.
+
+In both, `cap` forbids what `reuse` asks for. The record must reserve every base and every silent node's grant, while the ideal knows neither bases nor faults, and a fault on nodes excuses no other job.
+The controller gives what it may. Beside the idle hall, the job can have 150 kW of the 185.6 that it wants, which is 13.57% misplaced, and the run has 13.61. Beside the hung nodes, the job lacks 77% of its range, as it must if those hang at their highest settings.
+
+| option | why not |
+|---|---|
+| the audit takes such watts off the cap before it works out what is owed | its verdict would then differ from that of any other program which judges a record by the same rules |
+| a hall lends its base back, under a lease of its own | it would no longer be sure of its base, and the ledger has no way to show it |
 
 ## Not checked
 
