@@ -27,7 +27,7 @@ Managers add up their nodes. Nothing is subtracted from a sum: a changed date dr
 | worst bill with no gap, 9,600 real nodes under every fault | 1 to 8% off, in seven bills | 0.34%, in three runs with 3,059 long jobs |
 | the same at 512 nodes | | 0.13%, in six runs |
 | `usage` after an upgrade with 400,000 jobs | 59 s | 7.3 and 8.5 s, at a load of 115 on 32 cores |
-| lines in `joblog` | 3,901 | about 1,950, and 390 for upgrades. The [draw's past and the search](draws-past.md) then added 200. Keeping a transaction's first error, in place of returning each, and some merged helpers left 1,997, and 450 for upgrades |
+| lines in `joblog` | 3,901 | about 1,950, and 390 for upgrades. The [draw's past and the search](draws-past.md) then added 200. Keeping a transaction's first error, in place of returning each, and some merged helpers left 1,998, and 450 for upgrades |
 
 The code as a whole is no shorter: `billing` has 1,700 lines, and agents and managers gained some. The leader's share takes 4 to 5 ms a second with 600 jobs on 9,600 nodes, 6 to 10 ms on 250,000, and 7 to 11 ms with 50,000 jobs (`BenchmarkASecondOfRunningJobs`).
 Those jobs have neighbouring nodes. One of 3,000 scattered ranges held the loop for half a second, which that benchmark hid.

@@ -288,7 +288,7 @@ func (c *change) oldestDay() Day {
 func (c *change) prune() {
 	days := c.days()
 	for i, day := range days {
-		if later := len(days) - 1 - i; later >= JobDays || later > 0 && c.Bytes > c.maxBytes {
+		if later := len(days) - 1 - i; day > c.Sealed && (later >= JobDays || later > 0 && c.Bytes > c.maxBytes) {
 			c.seal(day)
 		}
 	}
@@ -297,9 +297,6 @@ func (c *change) prune() {
 
 // seal drops the records up to a day. From then on others copy those days' totals in their place.
 func (c *change) seal(last Day) {
-	if last <= c.Sealed {
-		return
-	}
 	for _, day := range c.days() {
 		if day <= c.Sealed || day > last {
 			continue
@@ -313,7 +310,7 @@ func (c *change) seal(last Day) {
 			c.Dropped = max(c.Dropped, stored.Record.Number)
 		}
 	}
-	c.Sealed = last
+	c.Sealed = max(c.Sealed, last)
 }
 
 // save returns how many records there was no room for.

@@ -80,13 +80,17 @@ func (f *follower) follow(s *state.State, now func() int64) {
 			f.records = append(f.records, r)
 		}
 	}
-	for _, p := range book.Draw.Closed {
+	f.followPages(&book.Draw)
+	f.followRunning(book, jumped && !newEpoch)
+	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now)}, f.newEpoch || newEpoch
+}
+
+func (f *follower) followPages(log *drawlog.Log) {
+	for _, p := range log.Closed {
 		if p.Number > f.Last {
 			f.pages = append(f.pages, p)
 		}
 	}
-	f.followRunning(book, jumped && !newEpoch)
-	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now)}, f.newEpoch || newEpoch
 }
 
 // followRunning keeps the copies of the running jobs up to date. skipped says that entries of this epoch have gone unseen.
