@@ -40,6 +40,21 @@ any lease, and the one test that we ran so failed in 6 runs of 80.
 That test, `TestHeldDevicesAreRememberedThroughSilenceAndAnElection`, once waited in vain for its cap to be enforced. The machine's disk was found full minutes later, which
 would explain it, and it did not recur in 116 runs. It now prints the status if it does.
 
+## A lock that outlived its file
+
+CI failed once when a test on virtual time stopped a root and started it again: "another root is using it". We guessed at three causes: a `Close` that returns before the files are closed, a lock's timeout that
+virtual time runs out at once, and a child process. `Close` waits for all its goroutines, and that lock has no timeout. But other tests in that process run `promtool`. Between its fork and its exec a child has a copy of every
+descriptor, and a `flock` lasts until the last copy is closed. The test failed 0 of 200 runs alone, and 14 of 200 beside a loop that starts `true`.
+
+| Option | Verdict |
+|---|---|
+| Try again in the tests' harness, as it does for ports | No. The fault is in `Close`, which promised to unlock |
+| POSIX record locks, which children do not inherit | No. They do not keep two roots of one process apart, and closing any descriptor of the file drops them |
+| Unlock, and then close (`base/filelock`) | Chosen: 0 of 200 beside the same loop. The data directory, the mark, the ticket, the guard's files and the simulated devices all had the pattern |
+
+A hunt followed, with shuffled tests on 2 to 32 threads, with and without the race detector and stalls of up to 400 ms, at load averages of 70 to 180. Its one failure is the last row of the table below.
+The two rows before that were found by reading, and have never been seen to fail. Slurm's hook gives up after 500 ms, so a test that expects it to have announced a job can still fail on a machine that stalls for that long.
+
 ## Verdicts that depended on chance
 
 | Test | Cause | Change |
@@ -48,6 +63,9 @@ would explain it, and it did not recur in 116 runs. It now prints the status if 
 | Three of the demo | Their commands raced its own events and its end | The day begins once the commands are through |
 | `TestARecoverySaysWhatItWaitsFor` | On two cores, the first restore met an old root that was yet to be killed | All are killed first |
 | Two of jobs' records | A root that stalls just as a job starts rightly leaves that moment as a gap, in 1 run of 96 under heavy stalls | A gap may be as long as the stalls that the test has measured, and no longer |
+| Those with a real Slurm | Its ports were the kernel's choice, and free for anyone until its daemons had started. One `sinfo` that came too early ended the test | Ports from the block that the site holds. The wait goes on |
+| The script `past` | It asked for usage since a day that is still to come on an earlier clock | A day in 2020 |
+| `TestDevicesHeldFromOutsideAreShownAndNamed` | `why` said that the manager was not heard, and a list just before it was empty. The first capture waits only 1.5 s for readings, and serves for 1 s | All tests with real processes now ask again on that answer, as the scripts did. The list comes after `why` |
 
 ## A root's memory levels off
 

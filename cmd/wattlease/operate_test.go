@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"testing"
 
@@ -55,15 +54,11 @@ func TestOperating(t *testing.T) {
 	}
 }
 
-var lacksReadings = regexp.MustCompile("no manager answers for the enclave|some managers have sent no readings")
-
-// succeed asks a question again if the answer itself says that the running manager was not
-// heard, which a busy machine can cause. The script judges the first answer that does not.
+// succeed lets the script judge the first answer for which the running manager was heard.
 func succeed(ts *testscript.TestScript, nodesRun bool, args []string) {
-	question := slices.Contains(args, "why") || slices.Contains(args, "--dry-run")
 	poll.Until(func() bool {
 		exits(ts, 0, args)
-		return !question || !nodesRun || !lacksReadings.MatchString(ts.ReadFile("stdout")+ts.ReadFile("stderr"))
+		return !nodesRun || !wentUnanswered(args, ts.ReadFile("stdout")+ts.ReadFile("stderr"))
 	})
 }
 

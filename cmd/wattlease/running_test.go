@@ -11,6 +11,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/poll"
 )
 
 // The nodes of a runningSite. They all want 3.1 kW, and their floors take 115.2 kW.
@@ -49,15 +50,26 @@ func (s *site) startAgents(nodes, devices string, flags ...string) *program {
 }
 
 // run runs a command that must end with that exit code, and print what matches each pattern.
-func (s *site) run(code int, args []string, patterns ...string) string {
+func (s *site) run(code int, args []string, patterns ...string) (out string) {
 	s.t.Helper()
-	out := s.start(args...).finish(code)
-	for _, pattern := range patterns {
-		if !regexp.MustCompile(pattern).MatchString(out) {
-			s.t.Errorf("%v printed nothing like %q:\n%s", args, pattern, out)
-		}
+	var missing []string
+	poll.Until(func() bool {
+		out = s.start(args...).finish(code)
+		missing = slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool { return regexp.MustCompile(pattern).MatchString(out) })
+		return len(missing) == 0 || !wentUnanswered(args, out)
+	})
+	if len(missing) > 0 {
+		s.t.Errorf("%v printed nothing like %q:\n%s", args, missing, out)
 	}
 	return out
+}
+
+var lacksReadings = regexp.MustCompile("no manager answers for the enclave|some managers have sent no readings")
+
+// wentUnanswered reports whether a command was only a question, and its answer itself says that
+// the manager was not heard. A busy machine can cause that, so a test asks again.
+func wentUnanswered(args []string, answer string) bool {
+	return (slices.Contains(args, "why") || slices.Contains(args, "--dry-run")) && lacksReadings.MatchString(answer)
 }
 
 // ask runs a command with --json, and returns the last line that it prints.

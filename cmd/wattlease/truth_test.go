@@ -182,8 +182,8 @@ func TestDevicesHeldFromOutsideAreShownAndNamed(t *testing.T) {
 		return max(status.DrawW-devices, devices-status.DrawW) < devices/200 && status.EnforcedW >= devices
 	})
 	s.run(0, words("status"), "NOT in force")
+	s.run(0, words("why", "n81"), "does not follow its grants") // so the readings that the list needs have come
 	s.run(0, words("node", "list", "--state", "departing"), `n81 +e001 +departing +1.2kW +\S+ +3.1kW`)
-	s.run(0, words("why", "n81"), "does not follow its grants")
 	s.expectToWaitFor(fewNodes, "cap", "set", "180kW")
 	s.run(0, words("cap"), "180kW saved, but NOT in force")
 	s.expectToWaitFor(fewNodes, "circuit", "add", "rack", fewNodes, "30kW")
