@@ -155,3 +155,19 @@ func mostLive(grants []wire.Grant, taken uint64, now clock.Time) (most power.Wat
 	}
 	return most
 }
+
+func TestUnderAHoldALeaseThatHasRunOutStaysHeldUntilItIsReplaced(t *testing.T) {
+	b := newServingBench(1, 1000)
+	n, g := b.leases[0], wire.Grant{}
+	n.terms.Hold = datasheet.NeverReclaim
+	n.Raise(500)
+	n.Grant(b.now, &g)
+	n.Lower(0)
+	n.Grant(b.now, &g)
+	if b.report(0, wire.Report{Acked: g.Seq, Unreplaced: 500}); n.Held() != 500 {
+		t.Fatalf("it holds %v", n.Held())
+	}
+	if b.report(0, wire.Report{Acked: g.Seq}); n.Held() != 0 {
+		t.Errorf("after a write it holds %v", n.Held())
+	}
+}

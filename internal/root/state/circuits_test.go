@@ -291,3 +291,12 @@ func TestARecoveryLeasesNothingUntilTheCircuitsAreConfirmed(t *testing.T) {
 		t.Fatalf("once confirmed, headroom %v, and %v in the row", a.Headroom(), a.CircuitHeadroom(row))
 	}
 }
+
+func TestANamedLimitOnACircuitCutsItsPartsInItsOwnEntry(t *testing.T) {
+	a, rack := newWired(t)
+	a.lease(rack, 600, 400)
+	a.ask(Request{Kind: AddLimit, Name: "heat", Circuit: "rack", Watts: 2500, Now: someTime}, "")
+	if first, second := rack.Parts[0], rack.Parts[1]; first.Offer != 300 || second.Offer != 200 {
+		t.Errorf("offers %d and %d", first.Offer, second.Offer)
+	}
+}

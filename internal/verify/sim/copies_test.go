@@ -3,6 +3,9 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
 // twinScript is a script in which n1 is cut off from the roots, and has or gets a copy.
@@ -156,4 +159,15 @@ func TestACopyThatRanOnlyWhileItsOriginalWasPausedKeepsItsFloor(t *testing.T) {
 	s.untilServed(s.original)
 	s.enforce(floorOf("n1", lowest))
 	s.finish()
+}
+
+func TestAMachineThatOnlyAnswersManagersIsNotTakenForOff(t *testing.T) {
+	s := newTwinScript(t)
+	s.lose(traffic(s.original.self(), nil, wire.KindReport))
+	s.lose(traffic(nil, s.original.self(), wire.KindPing))
+	s.wait(longWait)
+	q := s.ask(state.Request{Kind: state.NodesOff, Nodes: "n1"})
+	if s.until("the request is answered", func() bool { return q.answered }); q.result.Refusal == nil {
+		t.Error("`node off` was saved")
+	}
 }
