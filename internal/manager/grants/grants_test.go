@@ -171,3 +171,43 @@ func TestUnderAHoldALeaseThatHasRunOutStaysHeldUntilItIsReplaced(t *testing.T) {
 		t.Errorf("after a write it holds %v", n.Held())
 	}
 }
+
+func TestAChangeToKeepIsAcknowledgedOnlyByAnAgentThatKeeps(t *testing.T) {
+	b := newServingBench(1, 1000)
+	n, g := b.leases[0], wire.Grant{}
+	n.terms.Keep, n.terms.FloorPending, n.terms.FloorVersion = true, true, 3
+	n.Grant(b.now, &g)
+	for _, keeps := range []bool{false, true} {
+		if b.report(0, wire.Report{Acked: g.Seq, FloorVersion: 3, Keeps: keeps}); n.OwesFloor() == keeps {
+			t.Errorf("the agent keeps: %v, and the change is owed: %v", keeps, n.OwesFloor())
+		}
+	}
+}
+
+func TestAHoldEndsOnlyOnceTheRebootedMachineHasSettled(t *testing.T) {
+	b := newServingBench(1, 1000)
+	n, granted := b.leases[0], b.now
+	n.terms.Hold, n.terms.Successor, n.terms.Timing.Settle = datasheet.NeverReclaim, 9, time.Second
+	b.now = b.now.Add(time.Minute)
+	n.HearSuccessor(b.now, &wire.Report{Hardware: 9, Fence: n.fence})
+	if b.confirm(1000); n.endedBy() >= granted {
+		t.Fatal("the hold has ended at once")
+	}
+	b.now = b.now.Add(2 * time.Second)
+	if b.confirm(1000); n.endedBy() < granted {
+		t.Error("the hold has not ended")
+	}
+}
+
+// Until then the predecessor may not be deposed, and may grant the node more.
+func TestAClaimEndsAHoldsReserveOnlyOnceTheRootHasConfirmedIt(t *testing.T) {
+	b := newBench(1, 1000, 1900)
+	n := b.leases[0]
+	n.terms.Hold = datasheet.NeverReclaim
+	if b.report(0, wire.Report{}); !n.overstays() {
+		t.Fatal("the claim alone has ended it")
+	}
+	if b.confirm(1000); n.overstays() {
+		t.Error("the confirmation has not")
+	}
+}

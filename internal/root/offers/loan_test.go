@@ -179,3 +179,19 @@ func TestASlowerDeviceIsUndeclaredOnlyWhileTheHallBorrows(t *testing.T) {
 	h.expect("undeclared", h.enclaves[0].Undeclared(), true)
 	h.expect("its neighbour", h.enclaves[1].Undeclared(), false)
 }
+
+func TestAHallIgnoresADeposedLeadersOffer(t *testing.T) {
+	h := newHall(t)
+	q := h.ask()
+	h.loan.Accept(h.now, &wire.Offer{Leader: lease.Fence{Revision: 2}, Seq: 1, Confirmed: q}, true)
+	h.answer(q, 900)
+	h.expect("the offers", h.offered(), 100)
+}
+
+func TestAHallDoesNotBorrowOnAnAnswerThatItHasGivenUpOn(t *testing.T) {
+	h := newHall(t)
+	q := h.ask()
+	h.now = h.now.Add(GiveUpAfter)
+	h.answer(q, 900)
+	h.expect("the offers", h.offered(), 100)
+}

@@ -152,6 +152,24 @@ func TestWithNoManagerOnlyNodesWithHoldsStayReserved(t *testing.T) {
 	s.finish()
 }
 
+func TestWithNoManagerAHungNodeStaysReservedThroughAChange(t *testing.T) {
+	for name, change := range map[string]state.Request{
+		"a new circuit":    {Kind: state.AddCircuit, Name: "c", Nodes: "n1,n3", Watts: 2 * highest},
+		"a narrower range": {Kind: state.SetHardware, Nodes: "n1", Max: lowest + 200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newHoldScript(t, "n1", datasheet.NeverReclaim)
+			s.lasting(forGood, s.node(1).hang(forGood, datasheet.NeverReclaim))
+			s.save(change)
+			s.wait(time.Second)
+			s.lose(s.between(processesOf(s.managers), processesOf(s.roots), false))
+			s.wait(longWait)
+			s.demandNear("the hung node's setting", s.node(1).limit(), lowest+1000)
+			s.finish()
+		})
+	}
+}
+
 func TestNodesThatKeepLoseNothingWithoutControl(t *testing.T) {
 	for _, lost := range []string{"roots", "managers"} {
 		for _, ramp := range []power.Rate{0, 600} {

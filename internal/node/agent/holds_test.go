@@ -1,0 +1,74 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+func (b *bench) grantToKeep(seq uint64, headroom power.Watts) {
+	b.Receive(somewhere, &wire.Grant{
+		Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: seq, Floor: 1200, Headroom: headroom,
+		Anchor: b.now, Until: b.now.Add(lease.NodeTerm), Keep: true,
+	})
+	b.Step()
+}
+
+// A guard may have raised its parts, and hung before it said so.
+func TestAWriteThatRanOutUnseenIsUnreplacedUntilALaterOneLands(t *testing.T) {
+	b := newBench()
+	b.slow = true
+	b.grant(7, 5, 1, 800)
+	b.wait(2 * lease.NodeTerm)
+	b.grant(7, 5, 2, 0)
+	if b.wait(time.Second); b.last().Unreplaced != 800 {
+		t.Fatalf("%v is unreplaced", b.last().Unreplaced)
+	}
+	b.land()
+	if b.wait(time.Second); b.last().Unreplaced != 0 {
+		t.Errorf("after a later write, %v is unreplaced", b.last().Unreplaced)
+	}
+}
+
+func TestASettingThatRanOutIsUnreplacedUntilTheNextHasSettled(t *testing.T) {
+	b := benchOf(settling)
+	b.grant(7, 5, 1, 800)
+	b.wait(2 * lease.NodeTerm)
+	b.grant(7, 5, 2, 0)
+	if b.wait(settling.Settle * 3 / 4); b.last().Unreplaced != 800 {
+		t.Fatalf("%v is unreplaced", b.last().Unreplaced)
+	}
+	if b.wait(settling.Settle); b.last().Unreplaced != 0 {
+		t.Errorf("once it has settled, %v is unreplaced", b.last().Unreplaced)
+	}
+}
+
+func TestOnlyAWriteEndsADeadline(t *testing.T) {
+	b := newBench()
+	b.grant(7, 5, 1, 800)
+	b.slow = true
+	b.grantToKeep(2, 800)
+	if b.tick(); len(b.writes) != 3 || b.writes[1].Kept() || !b.writes[2].Kept() {
+		t.Errorf("writes: %v", b.writes[1:])
+	}
+}
+
+func TestNoKeptWriteIsForgottenHoweverManyWait(t *testing.T) {
+	for high := uint64(maxWrites - 3); high <= maxWrites; high++ {
+		b := newBench()
+		b.slow = true
+		for seq := uint64(1); seq < 2*maxWrites; seq++ {
+			if seq == high {
+				b.grantToKeep(seq, 1500)
+			} else {
+				b.grantToKeep(seq, power.Watts(seq))
+			}
+		}
+		if b.wait(time.Second); b.last().Holding != 1500 {
+			t.Errorf("with write %d the highest, the node holds %v", high, b.last().Holding)
+		}
+	}
+}
