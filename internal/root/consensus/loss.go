@@ -73,13 +73,14 @@ func (r *Replica) acceptLoss(c comparison, members []*peer) {
 		return
 	}
 	r.leaveOffice()
-	from := r.lineage
+	from, m := r.lineage, r.membership()
+	makesItself := !m.votersFor(r.config.ID).has(r.config.ID) || r.madeItselfVoter() // it has to lead, as no other has its log
 	position := Position{c.term + 1, r.last().Index + 1}
 	r.appendToLog([]*raftpb.Entry{{
 		Term: new(position.Term), Index: new(position.Index),
 		Data: append(binary.BigEndian.AppendUint64([]byte{entryLoss}, from), r.config.LossEntry(acceptance.Terms)...),
 	}})
-	if m := r.membership(); !m.votersFor(r.config.ID).has(r.config.ID) { // it has to lead, as no other has its log
+	if makesItself {
 		m.Index, m.Roles[r.config.ID-1] = position.Index+1, Voter
 		r.appendToLog([]*raftpb.Entry{{Term: new(position.Term), Index: new(m.Index), Data: append([]byte{entryMembership}, m.encode()...)}})
 		r.updateView()
@@ -102,11 +103,16 @@ func (r *Replica) mayMissLongerLog() bool {
 // awaitsSuccessors reports whether a replica that made itself a voter at a loss must still wait to lead. Nobody waits
 // for one that is Invited, so two may have done that, each with half of the old voters. Only one can be joined by all.
 func (r *Replica) awaitsSuccessors() bool {
-	end := r.last().Index
-	madeItself := r.membership().Index == end && slices.ContainsFunc(r.forebears, func(f forebear) bool { return f.Last.Index+2 == end })
+	madeItself := r.madeItselfVoter()
 	return madeItself && slices.ContainsFunc(r.awaited(), func(p *peer) bool {
 		return r.view.Role(p.id).Votes() && (p.foreign || p.lineage != r.lineage)
 	})
+}
+
+// madeItselfVoter reports whether the log ends in a loss and a Membership, which no leader has followed.
+func (r *Replica) madeItselfVoter() bool {
+	end := r.last().Index
+	return r.membership().Index == end && slices.ContainsFunc(r.forebears, func(f forebear) bool { return f.Last.Index+2 == end })
 }
 
 // mayBeCommitting reports whether the lineage that this run has joined may be committing. Just after a succession the reports

@@ -419,6 +419,11 @@ func TestALossIsAcceptedOnAReplicaThatDoesNotVoteYet(t *testing.T) {
 
 // Two of four voters and a new replica are a majority of five, and so are the other two with another new one.
 func TestTwoNewReplicasThatBothAcceptALossDoNotBothLead(t *testing.T) {
+	t.Run("once", func(t *testing.T) { acceptOnTwoNewReplicas(t, false) })
+	t.Run("again, after a voter's restart", func(t *testing.T) { acceptOnTwoNewReplicas(t, true) })
+}
+
+func acceptOnTwoNewReplicas(t *testing.T, again bool) {
 	eachOfThree(t, func(w *world, _, _, _ *host) {
 		w.growTo(4)
 		leader, _ := w.roles()
@@ -442,6 +447,12 @@ func TestTwoNewReplicasThatBothAcceptALossDoNotBothLead(t *testing.T) {
 		w.forgetWhatIsLost()
 		first.acceptLoss()
 		second.acceptLoss()
+		if again {
+			w.route = only(func(m consensus.Message) bool { return !m.Invites() })
+			w.run(2 * time.Second)
+			voters[0].restartWith(consensus.Stored{})
+			w.run(2 * time.Second)
+		}
 		w.route = only(func(m consensus.Message) bool {
 			return !m.Invites() || among(m, first, voters[0], voters[1]) && m.From == first.config.ID || among(m, second, voters[2], voters[3])
 		})

@@ -18,6 +18,9 @@ A refusal would have sent the operator to an older backup, although a good disk 
 **Fix.** Safety no longer rests on choosing one root, which cannot be done among roots that nobody waits for. A root that has made itself a voter leads only once all the voters that it waits for have joined its lineage.
 It sees that from the end of its log, so a restart does not lift the rule. The longest log of any member can then win.
 
+**A second review found two leaders again.** If the invitations were lost and a voter restarted, the root accepted the loss once more. It was a voter by then, so its log ended in a plain loss, and the rule no longer held.
+Two roots applied different changes at one index. Such a root now repeats its entry after every loss. The test of the two leaders has that case too.
+
 **Options that lost.**
 - Waiting for every root that anybody has heard of: the runs of removed roots are passed on for ever.
 - Dropping one of an even number of old voters, so that majorities meet: they do not if the two logs have different voters.
