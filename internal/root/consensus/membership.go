@@ -149,14 +149,15 @@ func (r *Replica) updateView() {
 }
 
 // wasRemoved reports whether most voters have told this run that a committed Membership lacks it.
-// One alone may lag, and not know that the replica has been added.
+// One alone may lag, and not know that the replica has been added. So may any number that have yet to catch up.
 func (r *Replica) wasRemoved() bool {
 	if r.view.Role(r.config.ID) != Outside {
 		return false
 	}
 	agreeing := 0
 	for _, p := range r.voters {
-		if p.membership == r.view && p.report.Committed.Index >= r.view.Index && p.report.Runs[r.config.ID-1] == r.run {
+		current := p.report.Phase == Trusted && p.report.Runs[r.config.ID-1] == r.run
+		if current && p.membership == r.view && p.report.Committed.Index >= r.view.Index {
 			agreeing++
 		}
 	}

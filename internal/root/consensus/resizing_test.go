@@ -282,3 +282,25 @@ func TestARemovedReplicaLearnsOfItThoughItsDiskIsEmpty(t *testing.T) {
 		w.await("news of its removal", 2*time.Second, func() bool { return b.run.Status().Removed })
 	})
 }
+
+// A root that exits is not started again, and the others would wait for this one.
+func TestAVoterTakesNoOldDisksWordThatItWasRemoved(t *testing.T) {
+	eachOfThree(t, func(w *world, a, b, c *host) {
+		w.growTo(4)
+		if err := w.retire(w.hosts[3]); err != nil {
+			w.failf("%v", err)
+		}
+		w.settleMembers()
+		w.run(time.Second)
+		oldB, oldC := b.stored, c.stored
+		added := w.invite()
+		w.settleMembers()
+		w.powerCut()
+		b.restartWith(oldB)
+		c.restartWith(oldC)
+		added.restartWith(consensus.Stored{})
+		if w.run(2 * time.Second); added.run.Status().Removed {
+			w.failf("it takes itself to be removed, though replica %d has it as a voter", a.config.ID)
+		}
+	})
+}
