@@ -22,6 +22,7 @@ import (
 )
 
 // Priorities gives a job the priority and the range of its QOS, or else of its partition, or else normal and none.
+// It is in lockstep if either says so, since that describes the job and is no privilege.
 type Priorities struct{ partitions, qos classes }
 
 // classes maps the names of partitions, or of QOSs, to what their jobs get.
@@ -74,10 +75,13 @@ func LoadPriorities(dir string) (Priorities, error) {
 }
 
 func (p Priorities) of(owner api.JobOwner) class {
-	if c, named := p.qos[owner.QOS]; named {
-		return c
+	ofPartition := p.partitions[owner.Partition]
+	c, named := p.qos[owner.QOS]
+	if !named {
+		return ofPartition
 	}
-	return p.partitions[owner.Partition]
+	c.Lockstep = c.Lockstep || ofPartition.Lockstep
+	return c
 }
 
 func loadClasses(path, noun string) (classes, error) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
 )
 
 // The hook and the reconciliation meet a real slurmctld in the tests of packaging/.
@@ -60,5 +61,12 @@ func TestAMisspeltFileOfPrioritiesIsNamed(t *testing.T) {
 		if _, err := LoadPriorities(dir); err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestANamedQOSLeavesAJobInItsPartitionsLockstep(t *testing.T) {
+	p := Priorities{classes{"mpi": {power.Low, power.JobRange{Max: 2000, Lockstep: true}}}, classes{"premium": {priority: power.High}}}
+	if got := p.of(api.JobOwner{Partition: "mpi", QOS: "premium"}); got != (class{power.High, power.JobRange{Lockstep: true}}) {
+		t.Errorf("got %v", got)
 	}
 }
