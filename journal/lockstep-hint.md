@@ -13,5 +13,6 @@ sends each job's lowest pace to all its managers, and they offer its nodes 1.6% 
 | **Managers find paces, and the root relays them** | A pace only lowers targets, so a lost or stale one can waste watts but not break a limit |
 
 The lead keeps the rack the limit that binds. Without it the pace would hold itself in place after the rack's limit was raised.
-A summary has room for two paces: four overflowed the longest datagram by 5 bytes, and three a hall's by 3. In `lockstep_test.go` the job's other nodes
+Paces first rode in summaries and offers, which had room for two: four overflowed the longest datagram by 5 bytes, and three a hall's by 3. So a third job went
+unpaced, while previews and `why` said that it was paced. They now have messages of their own, for 128 jobs an enclave, which are sent only while there are any. In `lockstep_test.go` the job's other nodes
 get 1.6 to 1.7 kW with the hint, and 2.35 to 2.55 kW without.

@@ -25,7 +25,7 @@ type enclave struct {
 	roster  roster
 	members []*member
 	wants   estimate.Enclave
-	paces   wire.Paces // by the newest offer
+	paces   paces
 	passes
 	upkeep
 	outbox
@@ -75,7 +75,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	e.setRampRate(now, o.Ramp)
 	e.level, e.proving, e.tight = o.Level, o.Proving, o.Tight
 	e.followOffer(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce})
-	e.followPaces(o.Paces)
+	e.forgetStalePaces(now)
 	for _, p := range o.Parts {
 		e.followOffer(p)
 	}

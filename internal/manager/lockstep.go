@@ -2,7 +2,9 @@ package manager
 
 import (
 	"math"
+	"slices"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
@@ -10,6 +12,22 @@ import (
 
 // A job in lockstep runs at the pace of its most throttled nodes. If a circuit holds those back, more watts would only make its other
 // nodes wait longer. So each manager tells the root of such paces, and the root tells every manager that has nodes of those jobs.
+
+// paces is an enclave's part in that.
+type paces struct {
+	kept  wire.Paces // as the root last told them
+	heard clock.Time
+	found bool // the last report to the root listed some
+}
+
+// reportPaces tells the root of the paces here while there are any, and once more when none is left.
+func (e *enclave) reportPaces() {
+	found := e.findPaces()
+	if len(found) > 0 || e.paces.found {
+		e.manager.out.Send(e.manager.root, &wire.PacesFound{Tenure: e.tenure, Paces: found.Lowest().Fitting()})
+	}
+	e.paces.found = len(found) > 0
+}
 
 // findPaces returns the paces to which the enclave's circuits hold jobs in lockstep.
 func (e *enclave) findPaces() (paces wire.Paces) {
@@ -29,7 +47,7 @@ func (e *enclave) findPaces() (paces wire.Paces) {
 			span := float64(max(n.Range.Span(), 1))
 			depth := max(level.Within(int(water.TierOf(n.Priority))), float64(least)/span)
 			if depth*span < float64(n.want()-n.Floor) {
-				paces.Add(wire.Pace{Job: n.jobTag(), Depth: uint8(math.Ceil(min(depth, 1) * wire.FullDepth))})
+				paces = append(paces, wire.Pace{Job: n.jobTag(), Depth: uint8(math.Ceil(min(depth, 1) * wire.FullDepth))})
 			}
 		}
 	}
@@ -37,11 +55,12 @@ func (e *enclave) findPaces() (paces wire.Paces) {
 }
 
 // followPaces takes in the paces that the root knows of.
-func (e *enclave) followPaces(paces wire.Paces) {
-	if paces == e.paces {
+func (e *enclave) followPaces(now clock.Time, paces wire.Paces) {
+	e.paces.heard = now
+	if slices.Equal(paces, e.paces.kept) {
 		return
 	}
-	e.paces = paces
+	e.paces.kept, e.dirty = slices.Clone(paces), true
 	for _, n := range e.members {
 		if n.JobRange.Lockstep {
 			n.list()
@@ -49,9 +68,16 @@ func (e *enclave) followPaces(paces wire.Paces) {
 	}
 }
 
+// forgetStalePaces is called as an offer comes. A leader that still knew of the paces would have repeated them.
+func (e *enclave) forgetStalePaces(now clock.Time) {
+	if now.Sub(e.paces.heard) > wire.PaceLife {
+		e.followPaces(now, nil)
+	}
+}
+
 // usableAtPace returns how much of some headroom the node can use at its job's pace.
 func (n *member) usableAtPace(headroom power.Watts) power.Watts {
-	depth := n.enclave.paces.Of(n.jobTag())
+	depth := n.enclave.paces.kept.Of(n.jobTag())
 	if depth >= wire.FullDepth {
 		return headroom
 	}

@@ -14,7 +14,7 @@ func TestAPaceCountsAsACircuitUnlessTheCapLeavesLess(t *testing.T) {
 		d.draws(3100, false)
 		n := d.members["n1"]
 		n.Job, n.JobRange, n.enclave.level = 7, power.JobRange{Lockstep: true}, level
-		n.enclave.paces.Add(wire.Pace{Job: n.jobTag(), Depth: wire.FullDepth / 2})
+		n.enclave.paces.kept = wire.Paces{{Job: n.jobTag(), Depth: wire.FullDepth / 2}}
 		grant := wire.Grant{Cause: n.cause()}
 		if n.askInGrant(d.now, &grant); grant.Cause != want {
 			t.Errorf("at level %v the cause is %v, and not %v", level, grant.Cause, want)

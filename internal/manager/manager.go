@@ -98,6 +98,10 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 		if e := m.serving(msg.Tenure); e != nil {
 			e.receiveJobs(now, msg)
 		}
+	case *wire.PacesToKeep:
+		if e := m.serving(msg.Tenure); e != nil {
+			e.followPaces(now, msg.Paces)
+		}
 	case *wire.Revoke:
 		if e := m.serving(msg.Tenure); e != nil {
 			m.drop(e)

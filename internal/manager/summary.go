@@ -35,9 +35,9 @@ func (e *enclave) summarize(now clock.Time) {
 	}
 	// A full summary has every part, which repairs those that were lost, and totals, which take a walk over all members.
 	full, totals := due || now.Sub(e.lastFull) >= lease.RootRenewal, last.Totals
-	paces := last.Paces
 	if full {
-		totals, paces, e.lastFull = e.totals(now), e.findPaces(), now
+		totals, e.lastFull = e.totals(now), now
+		e.reportPaces()
 		e.gatherEvidence(now)
 	}
 	uses := last.Uses[:0]
@@ -51,7 +51,7 @@ func (e *enclave) summarize(now clock.Time) {
 	}
 	*last = e.grants.Renew(now)
 	last.Urgent, last.Lossy, last.Totals, last.Unproven = e.urgent, e.lossShare > lossyShare, totals, e.unproven
-	last.Deaf, last.Paces = e.congestion.deaf, paces
+	last.Deaf = e.congestion.deaf
 	e.reportRamp(now, last)
 	for _, last.Uses = range wire.Pages(uses) {
 		m.out.Send(m.root, last)

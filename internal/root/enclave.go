@@ -57,6 +57,8 @@ type tenure struct {
 	lapses    lapses
 	evidence  evidence
 
+	pacesFound, pacesSent paces
+
 	// Only a hall has these.
 	terms      wire.HallTerms // as last heard
 	unanswered bool           // as last heard
@@ -158,8 +160,9 @@ func (e *enclave) sendOffer(now clock.Time, why offers.Reason) {
 	l, t := e.leader, &e.tenure
 	t.offer = e.lease.Send(now, t.addr, why, wire.Offer{
 		Inspect: e.inspect(now), Proving: t.evidence.waits(), Tight: l.cap.tight, FloorsCounted: e.countedNow().Roster,
-		Ramp: l.rampPerNode(), Band: l.ramp.band.perNode, Ramping: l.ramp.binds, Allowance: l.allowanceToKeep(), Paces: l.pacesFor(now, e),
+		Ramp: l.rampPerNode(), Band: l.ramp.band.perNode, Ramping: l.ramp.binds, Allowance: l.allowanceToKeep(),
 	})
+	e.sendPaces(now)
 	t.offered = cmp.Or(t.offered, now)
 	if t.since == 0 && t.offer.Confirmed.Number != 0 {
 		t.since = now

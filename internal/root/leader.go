@@ -175,6 +175,10 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		if e := l.served(m.Tenure); e != nil {
 			e.tenure.lapses.hear(now, m)
 		}
+	case *wire.PacesFound:
+		if e := l.served(m.Tenure); e != nil {
+			e.tenure.pacesFound.hear(now, m)
+		}
 	case *wire.Readings:
 		if e := l.served(m.Tenure); e != nil {
 			e.receiveReadings(now, m)

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -10,39 +11,47 @@ import (
 // paceGap spaces the leader's looks at the paces of jobs in lockstep. Less follows a circuit sooner, and costs more CPU and writes.
 const paceGap = 200 * time.Millisecond
 
-// paces is the lowest pace that any manager has told of, for each job in lockstep that a circuit holds back.
+// paces is a list of paces, and when it was heard, gathered or sent.
 type paces struct {
-	byJob    map[uint32]uint8
-	gathered clock.Time
+	list wire.Paces
+	at   clock.Time
 }
 
-// pacesFor returns the paces of an enclave's jobs.
-func (l *leader) pacesFor(now clock.Time, e *enclave) (own wire.Paces) {
-	if now.Sub(l.paces.gathered) >= paceGap {
-		l.gatherPaces(now)
+func (p *paces) hear(now clock.Time, m *wire.PacesFound) { *p = paces{slices.Clone(m.Paces), now} }
+
+// lowestPaces returns the lowest pace that any manager has told of, for each job in lockstep that a circuit holds back.
+func (l *leader) lowestPaces(now clock.Time) wire.Paces {
+	if now.Sub(l.paces.at) >= paceGap {
+		var all wire.Paces
+		for _, e := range l.enclaves {
+			if found := e.tenure.pacesFound; now.Sub(found.at) < wire.PaceLife {
+				all = append(all, found.list...)
+			}
+		}
+		l.paces = paces{all.Lowest(), now}
 	}
-	if len(l.paces.byJob) == 0 {
-		return own
+	return l.paces.list
+}
+
+// sendPaces tells the manager the paces of the enclave's jobs while there are any, and once more when none is left.
+func (e *enclave) sendPaces(now clock.Time) {
+	l, t := e.leader, &e.tenure
+	all := l.lowestPaces(now)
+	if len(all)+len(t.pacesSent.list) == 0 || t.pacesSent.at == l.paces.at {
+		return
 	}
+	var own wire.Paces
 	for i, n := range e.Members {
 		if n.Job == nil || !n.Job.Range.Lockstep || i > 0 && n.Job == e.Members[i-1].Job {
 			continue
 		}
 		job := wire.JobTag(n.Job.Key())
-		if depth, held := l.paces.byJob[job]; held {
-			own.Add(wire.Pace{Job: job, Depth: depth})
+		if depth := all.Of(job); depth < wire.FullDepth {
+			own = append(own, wire.Pace{Job: job, Depth: depth})
 		}
 	}
-	return own
-}
-
-func (l *leader) gatherPaces(now clock.Time) {
-	l.paces = paces{map[uint32]uint8{}, now}
-	for _, e := range l.enclaves {
-		for _, p := range e.tenure.summary.Paces {
-			if lowest, known := l.paces.byJob[p.Job]; p.Job != 0 && e.heardLately(now) && (!known || p.Depth < lowest) {
-				l.paces.byJob[p.Job] = p.Depth
-			}
-		}
+	if own = own.Lowest().Fitting(); len(own)+len(t.pacesSent.list) > 0 {
+		l.root.out.Send(t.addr, &wire.PacesToKeep{PacesFound: wire.PacesFound{Tenure: t.Tenure, Paces: own}})
 	}
+	t.pacesSent = paces{own, l.paces.at}
 }

@@ -41,6 +41,8 @@ const (
 	KindRootsForHall
 	KindDrawn
 	KindHallDrawn
+	KindPacesFound
+	KindPacesToKeep
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -54,7 +56,7 @@ func blanks() []Message {
 		KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindQuestions: &Questions{}, KindAnswers: &Answers{},
 		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{}, KindLapses: &Lapses{},
 		KindHallSummary: &HallSummary{}, KindHallOffer: &HallOffer{}, KindRootsForHall: &RootsForHall{},
-		KindDrawn: &Drawn{}, KindHallDrawn: &HallDrawn{},
+		KindDrawn: &Drawn{}, KindHallDrawn: &HallDrawn{}, KindPacesFound: &PacesFound{}, KindPacesToKeep: &PacesToKeep{},
 	}
 }
 

@@ -34,8 +34,6 @@ type Offer struct {
 
 	Allowance     Allowance // zero for no ramp
 	FloorsCounted uint64    // the ramp has counted the changes of floors up to this version of the roster; 0 if that is unknown
-
-	Paces Paces // of the enclave's jobs, wherever they are held back
 }
 
 // Route implements Message.
@@ -60,7 +58,6 @@ func (m *Offer) fields(c *codec) {
 	m.Allowance.fields(c)
 	number(c, &m.FloorsCounted)
 	c.watts(&m.Band)
-	m.Paces.fields(c)
 }
 
 // PartOffer is a part's lease from its circuit. Its watts mean what an Offer's do.

@@ -1,7 +1,44 @@
 package wire
 
-// Paces are the jobs in lockstep that a circuit holds back, the slowest first. The rest are zero.
-type Paces [2]Pace
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// FullDepth is a node's whole range.
+	FullDepth = 250
+	// PaceLead is how far above the pace the job's other nodes may rise. It keeps the circuit the one that binds.
+	PaceLead = 4
+	// MaxPaces is how many paces one message lists. An enclave can have more only if its jobs have under four nodes each.
+	MaxPaces = 128
+	// PaceLife is how long a message with paces is believed. Its sender repeats it for as long as there are any.
+	PaceLife = time.Second
+)
+
+// PacesFound tells the leader to which paces an enclave's circuits hold jobs. Each replaces the one before.
+type PacesFound struct {
+	Tenure
+	Paces Paces
+}
+
+// Route implements Message.
+func (m *PacesFound) Route() Route { return m.up(KindPacesFound) }
+
+func (m *PacesFound) fields(c *codec) {
+	m.Tenure.fields(c)
+	list(c, (*[]Pace)(&m.Paces))
+}
+
+// PacesToKeep tells a manager the paces of an enclave's jobs, wherever those are held back. Each replaces the one before.
+type PacesToKeep struct{ PacesFound }
+
+// Route implements Message.
+func (m *PacesToKeep) Route() Route { return m.down(KindPacesToKeep) }
+
+// Paces are the jobs in lockstep that a circuit holds back, in the order of their tags.
+type Paces []Pace
 
 // Pace says how far up their ranges a job's most throttled nodes get.
 type Pace struct {
@@ -9,39 +46,25 @@ type Pace struct {
 	Depth uint8  // in parts of FullDepth
 }
 
-// FullDepth is a node's whole range.
-const FullDepth = 250
-
-// PaceLead is how far above the pace the job's other nodes may rise. It keeps the circuit the one that binds.
-const PaceLead = 4
-
-// Add keeps the lower of a job's paces. If there is no room, the quickest job is left out.
-func (all *Paces) Add(p Pace) {
-	job := p.Job
-	for i, other := range all {
-		if other.Job == 0 || p.Depth < other.Depth || p.Job != job {
-			all[i], p = p, other
-		}
-		if other.Job == 0 || other.Job == job {
-			return
-		}
-	}
+func (p *Pace) fields(c *codec) {
+	packed := uint64(p.Job)<<8 | uint64(p.Depth) // a byte shorter than two numbers
+	number(c, &packed)
+	*p = Pace{uint32(packed >> 8), uint8(packed)}
 }
+
+// Lowest reduces the paces, in place, to each job's lowest.
+func (all Paces) Lowest() Paces {
+	slices.SortFunc(all, func(a, b Pace) int { return cmp.Or(cmp.Compare(a.Job, b.Job), cmp.Compare(a.Depth, b.Depth)) })
+	return slices.CompactFunc(all, func(a, b Pace) bool { return a.Job == b.Job })
+}
+
+// Fitting returns as many of the paces as one message lists.
+func (all Paces) Fitting() Paces { return all[:min(len(all), MaxPaces)] }
 
 // Of returns a job's depth, or FullDepth if nothing holds it back.
-func (all *Paces) Of(job uint32) uint8 {
-	for _, p := range all {
-		if p.Job == job && job != 0 {
-			return p.Depth
-		}
+func (all Paces) Of(job uint32) uint8 {
+	if i, held := slices.BinarySearchFunc(all, job, func(p Pace, job uint32) int { return cmp.Compare(p.Job, job) }); held {
+		return all[i].Depth
 	}
 	return FullDepth
-}
-
-func (all *Paces) fields(c *codec) {
-	for i, p := range all {
-		packed := uint64(p.Job)<<8 | uint64(p.Depth) // so that an empty one takes a byte
-		number(c, &packed)
-		all[i] = Pace{uint32(packed >> 8), uint8(packed)}
-	}
 }

@@ -1,23 +1,20 @@
 package wire
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
-func TestPacesKeepTheSlowestJobsOnceEach(t *testing.T) {
-	for _, c := range []struct {
-		added []Pace
-		want  Paces
-	}{
-		{[]Pace{{1, 50}, {1, 90}}, Paces{{1, 50}}},
-		{[]Pace{{1, 90}, {1, 50}}, Paces{{1, 50}}},
-		{[]Pace{{1, 50}, {2, 70}, {2, 10}}, Paces{{2, 10}, {1, 50}}},
-		{[]Pace{{1, 50}, {2, 70}, {3, 60}, {4, 80}}, Paces{{1, 50}, {3, 60}}},
-	} {
-		var got Paces
-		for _, p := range c.added {
-			got.Add(p)
-		}
-		if got != c.want || got.Of(1) != 50 || got.Of(0) != FullDepth || got.Of(4) != FullDepth {
-			t.Errorf("%v give %v, want %v", c.added, got, c.want)
-		}
+func TestPacesKeepEachJobsLowest(t *testing.T) {
+	got := Paces{{3, 60}, {1, 90}, {2, 70}, {1, 50}, {2, 10}}.Lowest()
+	if !slices.Equal(got, Paces{{1, 50}, {2, 10}, {3, 60}}) || got.Of(1) != 50 || got.Of(3) != 60 || got.Of(4) != FullDepth {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestTheMostPacesFitAMessage(t *testing.T) {
+	paces := Paces(slices.Repeat([]Pace{*filled[Pace](filler{})}, 2*MaxPaces))
+	if n := len(encode(&PacesFound{*filled[Tenure](filler{}), paces.Fitting()})); n > MaxMessage {
+		t.Errorf("they take %d bytes", n)
 	}
 }

@@ -58,8 +58,6 @@ type Summary struct {
 
 	Drawn  power.Watts // under a ramp: what its nodes draw above their floors
 	Dipped uint32      // under a ramp: the nodes that have yet to regain a dip at the ramp's rate
-
-	Paces Paces // to which the enclave's circuits hold jobs
 }
 
 // Route implements Message.
@@ -68,8 +66,7 @@ func (m *Summary) Route() Route { return m.up(KindSummary) }
 func (m *Summary) fields(c *codec) {
 	m.Tenure.fields(c)
 	m.Renewal.fields(c)
-	paced := m.Paces != Paces{} // few summaries have any
-	c.flags(&m.Urgent, &m.Lossy, &m.Deaf, &paced)
+	c.flags(&m.Urgent, &m.Lossy, &m.Deaf)
 	c.fence(&m.Leader)
 	number(c, &m.Seen)
 	number(c, &m.Roster)
@@ -93,11 +90,6 @@ func (m *Summary) fields(c *codec) {
 	m.Allowance.fields(c)
 	c.watts(&m.Drawn)
 	number(c, &m.Dipped)
-	if paced {
-		m.Paces.fields(c)
-	} else if c.decoding {
-		m.Paces = Paces{}
-	}
 }
 
 // Unheard has the parts of a Summary's sums that no leader is known to have followed.

@@ -63,6 +63,25 @@ func TestAHighJobInLockstepFollowsItsRackAsClosely(t *testing.T) {
 	}
 }
 
+// Each job has four nodes in the rack, and twelve in the next enclave.
+func TestEveryJobInLockstepThatARackHoldsIsPaced(t *testing.T) {
+	t.Parallel()
+	text := `
+duration: 6s
+machine: {nodes: 128, cap: 300kW, enclave_size: 64, roots: 3, managers: 2, device: inband, circuits: [{name: rack, nodes: "n[0001-0020]", limit: 32kW}]}
+jobs:
+`
+	for j := range 5 {
+		text += fmt.Sprintf("  - {id: j%d, nodes: 'n[%04d-%04d,%04d-%04d]', power: 3kW, lockstep: true}\n", j, 4*j+1, 4*j+4, 12*j+65, 12*j+76)
+	}
+	settings, _ := lastSettings(t, text)
+	for j := range 5 {
+		if got := settings[12*j+64]; got < 1600 || got > 1700 {
+			t.Errorf("a node of j%d outside the rack is set to %d W", j, got)
+		}
+	}
+}
+
 const unevenJob = `
 duration: 40s
 machine: {nodes: 64, cap: 150kW, roots: 3, managers: 1, device: inband}
