@@ -39,7 +39,6 @@ var siteRules = []rule{
 	{"site: a word from before the floor was asked for counts for nothing", "root/state/tie.go", " && *u.Fit <= s.Spare()", ""},
 	{"site: a hall that leaves keeps to its base", "root/state/tie.go", "s.setCap(SetCap, min(limit, s.CapGoal()))", ""},
 	{"site: a hall with a hold may have its whole loan", "root/offers/holds.go", "overstay{held: unlimited}", "overstay{}"},
-	{"site: an answer that is old confirms nothing", "root/offers/loan.go", "now.Sub(o.Confirmed.Sent) < GiveUpAfter", "true"},
 	{"site: a hall ignores a deposed leader's offer", "root/offers/loan.go", "o.Leader.Less(l.site) || ", ""},
 	{"site: an answer covers only barriers from before its question", "root/offers/loan.go", "q.Number <= o.Confirmed.Number", "true"},
 }

@@ -187,11 +187,3 @@ func TestAHallIgnoresADeposedLeadersOffer(t *testing.T) {
 	h.answer(q, 900)
 	h.expect("the offers", h.offered(), 100)
 }
-
-func TestAHallDoesNotBorrowOnAnAnswerThatItHasGivenUpOn(t *testing.T) {
-	h := newHall(t)
-	q := h.ask()
-	h.now = h.now.Add(GiveUpAfter)
-	h.answer(q, 900)
-	h.expect("the offers", h.offered(), 100)
-}

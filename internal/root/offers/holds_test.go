@@ -1,0 +1,35 @@
+package offers
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/root/state"
+)
+
+// A new leader finds an enclave with no manager, of whose two nodes one has a hold.
+func TestALineShrinksToItsHoldsOnlyOnceTheOtherLeasesHaveSettled(t *testing.T) {
+	slow, _ := datasheet.Named("bmc")
+	held := datasheet.Sheet{Range: datasheet.Range{Min: 1000, Max: 3000}, Device: slow, Hold: datasheet.NeverReclaim}
+	s := state.New()
+	s.Apply(1, state.Command{Format: state.Format4, Genesis: &state.Genesis{
+		Cap: 10_000, Nodes: "n[1-2]", Limits: state.Limits{Min: 1000, Max: 3000, MinEnclave: 1, MaxEnclave: 2, EnclaveSize: 2},
+		Types: []state.NodeType{{Nodes: "n1", Sheet: held}},
+	}})
+	s.Node("n1").Hardware = new(held.Described(1))
+	s.Apply(2, state.Command{Update: &state.Update{Leases: []state.Lease{{Enclave: "e001", Offer: 4000, Held: 4000}}}})
+	began := clock.Time(time.Hour)
+	b := Open(began, s, s.FenceAt(3), nil)
+	b.FollowCircuits(began)
+	b.Reclaim(began)
+	abandoned := began.Add(lease.Stretch(lease.RootTerm) + time.Millisecond)
+	if b.Reclaim(abandoned); b.Cap().Held() != 4000 {
+		t.Fatalf("the line holds %v before the leases have settled", b.Cap().Held())
+	}
+	if b.Reclaim(abandoned.Add(time.Minute)); b.Cap().Held() != 2000 {
+		t.Errorf("in the end it holds %v", b.Cap().Held())
+	}
+}
