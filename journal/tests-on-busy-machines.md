@@ -52,7 +52,7 @@ descriptor, and a `flock` lasts until the last copy is closed. The test failed 0
 | POSIX record locks, which children do not inherit | No. They do not keep two roots of one process apart, and closing any descriptor of the file drops them |
 | Unlock, and then close (`base/filelock`) | Chosen: 0 of 200 beside the same loop. The data directory, the mark, the ticket, the guard's files and the simulated devices all had the pattern |
 
-A hunt followed, with shuffled tests on 2 to 32 threads, with and without the race detector and stalls of up to 400 ms, at load averages of 70 to 180. Its one failure is the last row of the table below.
+A hunt followed, with shuffled tests on 2 to 32 threads, with and without the race detector and stalls of up to 400 ms, at load averages of 70 to 180. It found two failures: [one on virtual time](virtual-time.md), and the last row of the table below.
 The two rows before that were found by reading, and have never been seen to fail. Slurm's hook gives up after 500 ms, so a test that expects it to have announced a job can still fail on a machine that stalls for that long.
 
 ## Verdicts that depended on chance

@@ -22,6 +22,12 @@ The API's shared captures slept with a mutex held, and now wait on a channel. A 
 **What stays on real time.** The CLI's scripts start processes, which need real sockets. Their three roots share a clock that waits for whichever has not run for 80 ms. A root's clock
 is allowed to stop, so that needs nothing in the product. Those tests, the lab and `faults/` are now what covers the raw system calls of `peers`.
 
+## Virtual time is not a seed
+
+Elections and the order of goroutines within one instant still differ from run to run. A test of the draw's past added a limit at exactly a whole second, and compared its peak with the devices' highest draw.
+Such a limit starts at the last whole second that the majority's clocks have surely reached. That was mostly the second before, but in 1 run of 14 the same one. The old draw then lasted for an instant of the limit,
+and the peak, which is a mean over one second, was rightly 101 kW against the devices' 198 kW. The test now asks a millisecond before the second, and its checks are the same.
+
 ## A crash in the race detector
 
 One run of `apiserver` under the race detector died of a segmentation fault inside Go 1.26's timers. On virtual time, a timer that is already due runs at once in the goroutine that sets it,

@@ -68,7 +68,8 @@ func TestTheDrawsPastAgreesWithTheDevicesThroughAnElectionAndAnOutage(t *testing
 		r.StopRoot(leader)
 		r.Roots[leader].DataDir = t.TempDir()
 		r.StartRoot(leader)
-		time.Sleep(time.Until(minute.Add(45 * time.Second)))
+		// The limit begins with this second, all of which has the old draw. So the devices' highest draw is also the highest mean of a second.
+		time.Sleep(time.Until(minute.Add(45*time.Second - time.Millisecond)))
 		must(r.Admin.AddLimit(ctx, api.AddLimit{Name: "cdu", Circuit: "rack1", LimitTerms: api.LimitTerms{LimitW: 100_000, ForS: 10}}))
 		time.Sleep(time.Until(minute.Add(61 * time.Second)))
 
