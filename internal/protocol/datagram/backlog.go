@@ -3,7 +3,6 @@ package datagram
 import (
 	"errors"
 	"hash/maphash"
-	"slices"
 	"time"
 
 	"wattlease/internal/protocol/seal"
@@ -11,73 +10,99 @@ import (
 )
 
 const (
-	// announcementsPerTurn take about 5 ms to check. A loop whose turns are long takes more, for up to longestCatchUp.
-	announcementsPerTurn, longestCatchUp = 1024, 20 * time.Millisecond
+	// nodesPerTurn of their messages take about 5 ms. A loop whose turns are long takes more, for up to longestCatchUp.
+	nodesPerTurn, longestCatchUp = 1024, 20 * time.Millisecond
+	// longestLine is how long a loop may leave its socket unemptied before it sets reports aside. Less copies those of a mere burst.
+	longestLine = 100 * time.Millisecond
 	// maxBacklog holds one announcement of each node of the largest cluster, in bytes. Agents repeat what does not fit.
 	maxBacklog = 48 << 20
 )
 
-var errBacklogFull = errors.New("too many announcements at once; agents send them again")
+var errBacklogFull = errors.New("too many nodes at once; agents send their messages again")
 
-// backlog holds the announcements that a turn had no time for. When a whole machine starts,
-// they would fill the socket for seconds, and the managers' renewals would be lost behind them.
+// backlog holds the nodes' messages that a turn had no time for: a root's announcements when a whole machine starts,
+// and a manager's reports when it is short of CPU. They would fill the socket for seconds, and the messages
+// between roots and managers would wait behind them, or be lost.
+//
+// A newer message takes the place of the one that it repeats or outdates. So nodes that ask again add no work, each gets
+// its turn, and a grant counts from a fresh report however long that turn was in coming.
 type backlog struct {
-	waiting []Packet
-	said    map[saying]bool // by those that wait
-	bytes   int
-	opened  int // in this turn
+	waiting      []subject          // oldest first
+	newest       map[subject]Packet // on each of those
+	bytes        int
+	opened       int  // in this turn
+	takesReports bool // the socket has not been emptied for longestLine
+	reported     bool // a report has joined since it was last empty
 }
 
-// saying is what one address has announced. Agents repeat themselves every second or so,
-// and a root that checked each repeat would have little time for the nodes that it has not yet heard.
-type saying uint64
+func (b *backlog) hasReports() bool { return b.reported && len(b.waiting) > 0 }
 
-var sayingSeed = maphash.MakeSeed()
+// subject stands for all of one node's reports, or for all copies of one announcement, from one address.
+type subject uint64
 
-func sayingOf(p Packet) saying {
-	return saying(maphash.Comparable(sayingSeed, p.Peer) ^ maphash.Bytes(sayingSeed, seal.Body(p.Sealed)))
+var subjectSeed = maphash.MakeSeed()
+
+// subjectOf reports false for a message that never waits.
+func (b *backlog) subjectOf(p Packet) (subject, bool) {
+	var text []byte
+	switch kind := seal.Kind(p.Sealed); {
+	case kind == wire.KindAnnounce:
+		text = seal.Body(p.Sealed)
+	case kind == wire.KindReport && b.takesReports:
+		text = seal.Node(p.Sealed)
+	default:
+		return 0, false
+	}
+	return subject(maphash.Comparable(subjectSeed, p.Peer) ^ maphash.Bytes(subjectSeed, text)), true
 }
 
 // postpone reports whether a message must wait for a later turn.
 func (l *Loop) postpone(p Packet) bool {
 	b := &l.backlog
-	switch {
-	case seal.Kind(p.Sealed) != wire.KindAnnounce:
+	s, mayWait := b.subjectOf(p)
+	if !mayWait {
 		return false
-	case b.opened < announcementsPerTurn:
+	}
+	if b.opened < nodesPerTurn {
 		b.opened++
 		return false
-	case b.said[sayingOf(p)]:
-	case b.bytes < maxBacklog:
-		if b.said == nil {
-			b.said = map[saying]bool{}
-		}
-		b.said[sayingOf(p)] = true
-		p.Sealed = slices.Clone(p.Sealed)
-		b.waiting, b.bytes = append(b.waiting, p), b.bytes+len(p.Sealed)
-	case !p.Joined: // it is datagrams that are counted
-		l.refuse(p.Peer, errBacklogFull)
 	}
+	older, waits := b.newest[s]
+	if b.bytes-len(older.Sealed)+len(p.Sealed) > maxBacklog {
+		if !p.Joined { // it is datagrams that are counted
+			l.refuse(p.Peer, errBacklogFull)
+		}
+		return true
+	}
+	if b.newest == nil {
+		b.newest = map[subject]Packet{}
+	}
+	if !waits {
+		b.waiting = append(b.waiting, s)
+	}
+	b.bytes += len(p.Sealed) - len(older.Sealed)
+	p.Sealed = append(older.Sealed[:0], p.Sealed...)
+	b.newest[s], b.reported = p, b.reported || seal.Kind(p.Sealed) == wire.KindReport
 	return true
 }
 
-// catchUp begins a turn with the oldest announcements.
+// catchUp begins a turn with the messages that have waited longest.
 func (l *Loop) catchUp() {
 	b := &l.backlog
 	b.opened = 0
 	for began := time.Now(); len(b.waiting) > 0 && (b.opened == 0 || time.Since(began) < min(l.readFor, longestCatchUp)); {
-		some, now := b.waiting[:min(len(b.waiting), announcementsPerTurn)], l.config.Clock.Now()
-		for _, p := range some {
+		some, now := b.waiting[:min(len(b.waiting), nodesPerTurn)], l.config.Clock.Now()
+		for _, s := range some {
+			p := b.newest[s]
+			delete(b.newest, s)
 			b.bytes -= len(p.Sealed)
-			delete(b.said, sayingOf(p))
 			if l.deliver(p, now) && !p.Joined {
 				l.counters.received.Add(1)
 			}
 		}
-		clear(some)
 		b.waiting, b.opened = b.waiting[len(some):], b.opened+len(some)
 	}
 	if len(b.waiting) == 0 {
-		b.waiting, b.said = nil, nil // which frees what a whole machine's start took
+		b.waiting, b.newest, b.reported = nil, nil, false // which frees what a whole machine's start took
 	}
 }

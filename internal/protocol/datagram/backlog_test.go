@@ -1,8 +1,10 @@
 package datagram
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/seal"
@@ -25,7 +27,7 @@ func TestAHeartbeatPassesAFloodOfAnnouncementsAndOnlyRepeatsAreLost(t *testing.T
 	defer l.Close()
 	var got arrivals
 	l.handler = &got
-	const flood = 3 * announcementsPerTurn
+	const flood = 3 * nodesPerTurn
 	agent := seal.ForNodes(map[string]seal.Key{"a": secret.Node("a")})
 	for run := range uint64(2 * flood) {
 		sealed, _ := agent.Seal(nil, &wire.Announce{Node: "a", Run: min(run+1, flood)})
@@ -33,12 +35,64 @@ func TestAHeartbeatPassesAFloodOfAnnouncementsAndOnlyRepeatsAreLost(t *testing.T
 	}
 	sealed, _ := seal.ForManager(secret, 1).Seal(nil, &wire.Hello{Session: wire.Session{Manager: 1}})
 	l.unpack(loopback, sealed, 0)
-	if len(got) != announcementsPerTurn+1 || got[announcementsPerTurn] != wire.KindHello {
+	if len(got) != nodesPerTurn+1 || got[nodesPerTurn] != wire.KindHello {
 		t.Fatalf("the first turn took %d messages, the last of kind %d", len(got), got[len(got)-1])
 	}
 	for l.turn(false) {
 	}
 	if len(got) != flood+1 {
 		t.Fatalf("%d of %d messages arrived", len(got), flood+1)
+	}
+}
+
+// overloaded is a manager that notes each node's reports, and when a root was heard among them.
+type overloaded struct {
+	reports      map[string][]uint64
+	heard, ahead int // reports in all, and before the root's message
+}
+
+func (o *overloaded) Step(clock.Time) clock.Time { return clock.Never }
+
+func (o *overloaded) Receive(_ clock.Time, _ netip.AddrPort, m wire.Message) {
+	if r, ok := m.(*wire.Report); ok {
+		o.reports[r.Node], o.heard = append(o.reports[r.Node], r.Acked), o.heard+1
+	} else {
+		o.ahead = o.heard
+	}
+}
+
+func TestAManagerThatStaysBehindHearsItsRootFirstAndThenEachNodesNewestReport(t *testing.T) {
+	l, err := Listen(Config{Addr: loopback, Sealer: seal.ForManager(secret, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	got := &overloaded{reports: map[string][]uint64{}}
+	l.handler = got
+	const nodes, tries = 3 * nodesPerTurn, 5
+	keys := map[string]seal.Key{}
+	for n := range nodes {
+		keys[fmt.Sprint(n)] = secret.Node(fmt.Sprint(n))
+	}
+	agent := seal.ForNodes(keys)
+	l.noteUnread(true, time.Now().Add(-2*longestLine))
+	for i := range nodes * tries {
+		sealed, _ := agent.Seal(nil, &wire.Report{Node: fmt.Sprint(i % nodes), Acked: uint64(1 + i/nodes)})
+		l.unpack(loopback, sealed, 0)
+	}
+	sealed, _ := seal.ForRoot(secret).Seal(nil, &wire.Welcome{Session: wire.Session{Manager: 1}})
+	l.unpack(loopback, sealed, 0)
+	if l.noteUnread(false, time.Now()); got.ahead != nodesPerTurn || !l.Behind() {
+		t.Fatalf("the root's message came after %d reports; the loop is behind: %t", got.ahead, l.Behind())
+	}
+	for l.turn(false) {
+	}
+	if got.heard != nodes+nodesPerTurn || l.Behind() {
+		t.Errorf("%d reports of %d nodes were acted on; the loop is behind: %t", got.heard, nodes, l.Behind())
+	}
+	for node := range keys {
+		if heard := got.reports[node]; len(heard) == 0 || heard[len(heard)-1] != tries {
+			t.Fatalf("node %s was heard in its reports %v", node, heard)
+		}
 	}
 }

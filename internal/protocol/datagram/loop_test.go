@@ -436,3 +436,16 @@ func TestTurnsKeepTheirGapWhileDatagramsKeepComing(t *testing.T) {
 		t.Errorf("%d turns took only %v", exchanges, took)
 	}
 }
+
+func TestAHandlerCanSpaceItsTurns(t *testing.T) {
+	const spacing, posts = 5 * time.Millisecond, 10
+	e, done := start(t, Config{}, nil), make(chan bool)
+	began := time.Now()
+	for range posts + 2 { // the first turn may have begun already
+		_ = e.Post(t.Context(), func() { e.Space(spacing); done <- true })
+		await(t, done)
+	}
+	if took := time.Since(began); took < posts*spacing {
+		t.Errorf("%d turns took only %v", posts, took)
+	}
+}
