@@ -2,8 +2,10 @@ package manager
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
@@ -83,4 +85,27 @@ func TestNoEnclaveWaitsForGood(t *testing.T) {
 		}
 	}
 	t.Error("larger changes kept a small one waiting")
+}
+
+// sends counts a manager's messages to nodes.
+type sends int
+
+func (s *sends) Send(_ netip.AddrPort, m wire.Message) {
+	if m.Route().To == wire.RoleNode {
+		*s++
+	}
+}
+
+func TestALateManagerCallsItsSilentNodesInTurns(t *testing.T) {
+	c, sent := newCrowd(3), sends(0)
+	c.out, c.now = &sent, c.now.Add(2*time.Second)
+	for turn := 1; turn <= 3; turn++ {
+		if c.lateness.beat(latest); int(sent) != (turn-1)*turnGrants {
+			t.Fatalf("%d calls before turn %d", sent, turn)
+		}
+		c.step()
+	}
+	if sent != 3*turnGrants {
+		t.Errorf("%d of %d nodes were called", sent, 3*turnGrants)
+	}
 }

@@ -47,6 +47,9 @@ func (l *lateness) beat(late time.Duration) {
 	l.turn = max(l.turn-l.turn/turnMemory, min(late, latest))
 }
 
+// overloaded reports whether turns, or the wait of unread messages, have grown well beyond those of a burst.
+func (l *lateness) overloaded() bool { return l.inSocket() > longestQueue }
+
 // inSocket returns how long a message may have waited to be read.
 func (l *lateness) inSocket() time.Duration { return max(l.turn, l.unread) }
 

@@ -161,8 +161,14 @@ func (n *member) grant(now clock.Time) {
 	e.manager.out.Send(n.Addr, g)
 }
 
+// nextCall allows for an answer to the last that has not been read yet.
+func (n *member) nextCall() clock.Time {
+	return n.called.Add(n.callGap + n.enclave.pace() + n.enclave.manager.lateness.unread/4)
+}
+
 func (n *member) call(now clock.Time) {
-	if n.Addr.IsValid() && (n.callGap == 0 || now.Sub(n.called) >= n.callGap+n.enclave.pace()) {
+	if n.Addr.IsValid() && (n.callGap == 0 || now >= n.nextCall()) {
+		n.enclave.manager.backlog.grants++
 		n.called, n.callGap = now, min(max(n.callGap*9/8, minCallGap), maxCallGap)
 		call := &wire.Call{Node: n.Node, Serial: n.Serial, Fence: n.lease.Fence(), Timing: n.Timing, Wall: n.enclave.manager.welcome.Wall, Root: n.enclave.manager.listedLeader()}
 		n.enclave.manager.out.Send(n.Addr, call)

@@ -113,7 +113,12 @@ func (e *enclave) ringAlarms(now clock.Time) {
 
 func (n *member) ring(now clock.Time) {
 	e := n.enclave
-	n.serve(now)
+	if e.manager.lateness.overloaded() { // thousands may ring at once, and the backlog bounds what a turn sends
+		e.alarms[n.rosterPlace] = clock.Never
+		n.queue(now)
+	} else {
+		n.serve(now)
+	}
 	n.list()
 	if n.sharing && !n.answering(now) {
 		e.dirty, e.lastFull = true, 0 // the root learns of silent nodes from the totals
@@ -146,7 +151,7 @@ func (n *member) nextChange(now clock.Time) clock.Time {
 		consider((now - now%clock.Time(recheck)).Add(recheck + n.enclave.pace())) // all such nodes share a turn
 	}
 	if !n.heardLately(now) {
-		consider(n.called.Add(n.callGap + n.enclave.pace()))
+		consider(n.nextCall())
 		consider(n.lastServed().Add(lease.Stretch(lease.NodeTerm) + 1))
 		return next
 	}
