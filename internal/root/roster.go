@@ -101,7 +101,7 @@ func (e *enclave) rosterDue(now clock.Time) clock.Time {
 	case t.roster.version != version:
 		return t.roster.at.Add(rosterGap)
 	case e.heardLately(now):
-		return t.roster.at.Add(offers.Resend + min(e.placed.Lag(), offers.Silence)) // sooner, and copies could fill a narrow link
+		return t.roster.at.Add(offers.Resend + min(e.placed.Lag(), offers.Silence) + e.placed.Pace()) // sooner, and copies could fill a narrow link or a manager's time
 	}
 	return clock.Never
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"testing"
+	"time"
 
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -93,5 +94,21 @@ func TestTurnsThatHavePassedAreNotAllTakenAtOnce(t *testing.T) {
 	before := d.members
 	if d.step(); d.members-before != membersPerStep {
 		t.Fatalf("one late step sent %d members", d.members-before)
+	}
+}
+
+func TestAManagerThatHasSetAPaceGetsThatLongToTakeInItsRoster(t *testing.T) {
+	const pace = 400 * time.Millisecond
+	d, from := newRosterDesk(), netip.MustParseAddrPort("127.0.0.1:1")
+	for number := range uint64(pace / (10 * time.Millisecond)) {
+		d.Receive(d.now, from, &wire.Hello{Session: wire.Session{Manager: 1, Run: 1}, Leader: d.leader.fence, Stamp: d.now, Pace: pace})
+		for _, e := range d.leader.enclaves {
+			d.Receive(d.now, from, &wire.Summary{Tenure: e.tenure.Tenure, Renewal: wire.Renewal{Number: number + 1}})
+		}
+		d.now = d.now.Add(10 * time.Millisecond)
+		d.Step(d.now)
+	}
+	if d.members != rosterDeskNodes {
+		t.Errorf("sent %d members of %d", d.members, rosterDeskNodes)
 	}
 }

@@ -81,6 +81,14 @@ func (e *Enclave) BeginTenure() {
 // Lag returns that of the enclave's manager, as in wire.Hello.
 func (e *Enclave) Lag() time.Duration { return e.tenure.lag }
 
+// Pace returns that of the enclave's manager, as in wire.Hello.
+func (e *Enclave) Pace() time.Duration {
+	if e.manager == nil {
+		return 0
+	}
+	return e.manager.hello.Pace
+}
+
 // HearOrphan takes in a member's word that its grants have stopped.
 func (e *Enclave) HearOrphan(now clock.Time, node string) {
 	if e.tenure.orphans == nil {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -15,6 +16,8 @@ const voteLasts = 200 * time.Millisecond
 type Favour struct {
 	votes   map[uint32]vote // by manager, so that a dead run's late heartbeats do not count it twice
 	total   int
+	pace    time.Duration
+	paces   []time.Duration // scratch space
 	counted clock.Time
 }
 
@@ -23,6 +26,7 @@ type vote struct {
 	run, beat uint64
 	favoured  bool
 	at        clock.Time
+	pace      time.Duration
 }
 
 // Hear takes in a heartbeat.
@@ -31,7 +35,7 @@ func (f *Favour) Hear(now clock.Time, h *wire.Hello) {
 		f.votes = map[uint32]vote{}
 	}
 	if last := f.votes[h.Manager]; last.run != h.Run || last.beat < h.Number {
-		f.votes[h.Manager] = vote{h.Run, h.Number, h.Favoured, now}
+		f.votes[h.Manager] = vote{h.Run, h.Number, h.Favoured, now, h.Pace}
 	}
 }
 
@@ -40,8 +44,11 @@ func (f *Favour) Count(now clock.Time) int {
 	if now.Sub(f.counted) < reviewGap {
 		return f.total
 	}
-	f.counted, f.total = now, 0
+	f.counted, f.total, f.paces = now, 0, f.paces[:0]
 	for id, v := range f.votes {
+		if now.Sub(v.at) <= maxSuspicion {
+			f.paces = append(f.paces, v.pace)
+		}
 		switch age := now.Sub(v.at); {
 		case age > unlistedAfter:
 			delete(f.votes, id)
@@ -49,5 +56,12 @@ func (f *Favour) Count(now clock.Time) int {
 			f.total++
 		}
 	}
+	if f.pace = 0; len(f.paces) > 0 {
+		slices.Sort(f.paces)
+		f.pace = f.paces[len(f.paces)/2]
+	}
 	return f.total
 }
+
+// UsualPace returns the median pace of the managers that this root has lately heard, as of the last Count.
+func (f *Favour) UsualPace() time.Duration { return f.pace }

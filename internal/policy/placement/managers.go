@@ -16,6 +16,9 @@ const (
 	// Less would move enclaves at each hiccup, and more would leave a dead manager's watts where they are.
 	// A wrong suspicion is safe, but doubles that wait for backoffMemory, up to maxSuspicion.
 	minSuspicion, maxSuspicion = 300 * time.Millisecond, 1200 * time.Millisecond
+	// While all are short of CPU the wait goes on doubling, up to strainedSuspicion, although leases do not outlast that. A successor
+	// would be as late, and later for the takeover, so that it would lose its own enclaves next, and all leases would run out.
+	strainedSuspicion = 4 * maxSuspicion
 	// A silence must also be gapsToSuspect times the gaps that are usual. A gap is forgotten in gapMemory times its length.
 	gapsToSuspect, gapMemory = 3, 5
 	// backoffMemory is how long a wrong suspicion, or a manager's relapse, lengthens the next wait.
@@ -76,7 +79,7 @@ func (ms *Managers) Hear(now clock.Time, from netip.AddrPort, h *wire.Hello, lea
 	ms.Advance(now)
 	// A manager that is back after much longer was really gone, and no wait would have kept it.
 	if m.suspected && ms.Since(m.heard) < ms.suspicion()+maxSuspicion {
-		ms.longSuspicion, ms.lastMistake = min(2*ms.suspicion(), maxSuspicion), ms.Time
+		ms.longSuspicion, ms.lastMistake = min(2*ms.suspicion(), ms.longestSuspicion()), ms.Time
 	}
 	if gap := now.Sub(m.arrived); m.arrived != 0 {
 		m.gap = max(min(gap, maxSuspicion), m.gap-gap/gapMemory)
@@ -106,6 +109,19 @@ func (ms *Managers) suspicion() time.Duration {
 		return max(ms.longSuspicion, least)
 	}
 	return least
+}
+
+func (ms *Managers) longestSuspicion() time.Duration {
+	if ms.allStrained {
+		return strainedSuspicion
+	}
+	return maxSuspicion
+}
+
+// hasFallenSilent gives a manager that is short of CPU a few of its own long turns, if those are longer than the usual wait.
+func (ms *Managers) hasFallenSilent(m *manager) bool {
+	withinItsTurns := ms.Time < m.strainedUntil && ms.Since(m.heard) <= min(gapsToSuspect*m.gap, ms.longestSuspicion())
+	return ms.silent(m.heard) && !withinItsTurns
 }
 
 func (ms *Managers) silent(heard clock.Time) bool { return ms.Since(heard) > ms.suspicion() }
@@ -156,7 +172,7 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 	}
 	for _, m := range ms.list {
 		m.load, m.unserved, m.overdue = 0, 0, 0
-		if m.up && ms.silent(m.heard) {
+		if m.up && ms.hasFallenSilent(m) {
 			m.up, m.suspected = false, true
 		}
 	}
@@ -192,7 +208,7 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 // lacksManager reports whether an enclave needs another manager than m, which is nil if the leader has not heard it.
 func (ms *Managers) lacksManager(e *Enclave, m *manager) bool {
 	if m != nil {
-		return ms.silent(m.heard) || !m.mayServe(e)
+		return ms.hasFallenSilent(m) || !m.mayServe(e)
 	}
 	// A new leader gives a manager that it has not heard the usual wait, from its own start. An enclave that never
 	// had one waits only for a few heartbeats, so that the first manager to be heard does not get them all.

@@ -42,6 +42,7 @@ func (h handler) Step(now clock.Time) (next clock.Time) {
 		}
 		next = min(next, h.root.Step(now))
 	}
+	h.loop.Space(h.root.Spacing())
 	h.checkWall()
 	h.publish()
 	return next

@@ -1,0 +1,63 @@
+package placement
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+// suspicions plays 40 s of four managers that have all set a pace, and counts how often the last is suspected.
+// Its heartbeats have these gaps in turn, and the others' have none.
+func suspicions(pace time.Duration, gaps ...time.Duration) (count int) {
+	const beat = 40 * time.Millisecond
+	var ms Managers
+	var next clock.Time
+	for now := clock.Time(beat); now < clock.Time(40*time.Second); now = now.Add(beat) {
+		hear := func(id uint32) {
+			ms.Hear(now, netip.AddrPort{}, &wire.Hello{Session: wire.Session{Manager: id}, Stamp: now, Pace: pace}, lease.Fence{})
+		}
+		for id := range uint32(3) {
+			hear(id)
+		}
+		if now >= next {
+			hear(3)
+			next, gaps = now.Add(gaps[0]), append(gaps[1:], gaps[0])
+		}
+		wasUp := ms.list[3].up
+		if ms.refresh(now, nil); wasUp && !ms.list[3].up {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAManagerThatIsShortOfCPUIsNotTakenForDeadAgainAndAgain(t *testing.T) {
+	const pace, ms = 500 * time.Millisecond, time.Millisecond
+	if count := suspicions(pace, 200*ms, 480*ms); count != 0 {
+		t.Errorf("suspected %d times for turns like its last", count)
+	}
+	if count := suspicions(0, 200*ms, 480*ms); count == 0 {
+		t.Error("never suspected, although it gave no reason for its silence")
+	}
+	// Each wait is forgotten after backoffMemory, and learned again.
+	if count := suspicions(pace, 40*ms, 1400*ms); count > 10 {
+		t.Errorf("suspected %d times in 27 long turns", count)
+	}
+}
+
+func TestTheUsualPaceIsThatOfMostManagersThatAreHeard(t *testing.T) {
+	var f Favour
+	for id, pace := range []time.Duration{0, 300, 500} {
+		f.Hear(1e9, &wire.Hello{Session: wire.Session{Manager: uint32(id), Run: 1}, Pace: pace})
+	}
+	if f.Count(1e9); f.UsualPace() != 300 {
+		t.Errorf("it is %v", f.UsualPace())
+	}
+	if f.Count(3e9); f.UsualPace() != 0 {
+		t.Errorf("it is %v when none is heard", f.UsualPace())
+	}
+}
