@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 
+	"wattlease/internal/base/priority"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/manager/managerd"
 )
@@ -38,5 +39,6 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if m.Secret, err = config.ManagerSecret(); err != nil {
 		return err
 	}
+	priority.Raise(priority.Manager)
 	return adviseOnPort(managerd.Run(ctx, m))
 }

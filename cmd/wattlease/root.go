@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/base/limit"
 	"wattlease/internal/base/power"
+	"wattlease/internal/base/priority"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/apiserver"
 	"wattlease/internal/operator/cli"
@@ -45,7 +46,7 @@ func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Co
 	if exit && config.Backup == nil && !config.AcceptLoss && config.Cluster.Created() {
 		return fmt.Errorf("%s says that the cluster was created before, so nothing was done; start the root without --create", config.Cluster.CreatedFile())
 	}
-	rootd.RaisePriority()
+	priority.Raise(priority.Root)
 	server, err := rootd.Start(config)
 	if err != nil {
 		return err

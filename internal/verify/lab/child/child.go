@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"wattlease/internal/base/priority"
 	"wattlease/internal/manager/managerd"
 	"wattlease/internal/protocol/seal"
 	"wattlease/internal/verify/lab/fault"
@@ -83,6 +84,7 @@ func (c *child) run(ctx context.Context) error {
 }
 
 func (c *child) manager(ctx context.Context) error {
+	priority.Raise(priority.Manager)
 	return managerd.Run(ctx, managerd.Config{
 		ID: uint32(c.id), Addr: c.Layout.Addr(c.First), Secret: c.Keys[0], Roots: c.Layout.RootAddrs(c.cluster), Log: c.log,
 		Clock: c.board.Clock(c.First), Filter: c.board.Filter(c.Layout, c.First),

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"wattlease/internal/base/limit"
+	"wattlease/internal/base/priority"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/root/rootd"
@@ -34,7 +35,7 @@ func (c *child) root(ctx context.Context) error {
 	defer visitors.Close()
 	var encoder ledgerEncoder
 	traffic := c.board.Traffic(c.n)
-	rootd.RaisePriority()
+	priority.Raise(priority.Root)
 	server, err := rootd.Start(rootd.Config{
 		Cluster: config, ID: c.id, DataDir: c.Disk, Log: c.log, Handler: c.handler,
 		Mark:       c.Disk + ".mark",                  // on a real disk, which the cluster directory is not, so that its syncs count
