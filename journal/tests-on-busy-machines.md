@@ -52,8 +52,8 @@ descriptor, and a `flock` lasts until the last copy is closed. The test failed 0
 | POSIX record locks, which children do not inherit | No. They do not keep two roots of one process apart, and closing any descriptor of the file drops them |
 | Unlock, and then close (`base/filelock`) | Chosen: 0 of 200 beside the same loop. The data directory, the mark, the ticket, the guard's files and the simulated devices all had the pattern |
 
-A hunt followed, with shuffled tests on 2 to 32 threads, with and without the race detector and stalls of up to 400 ms, at load averages of 70 to 180. It found two failures: [one on virtual time](virtual-time.md), and the last row of the table below.
-The two rows before that were found by reading, and have never been seen to fail. Slurm's hook gives up after 500 ms, so a test that expects it to have announced a job can still fail on a machine that stalls for that long.
+A hunt followed, with shuffled tests on 2 to 32 threads, with and without the race detector and stalls of up to 400 ms, at load averages of 70 to 180. It found four failures: [one on virtual time](virtual-time.md), and those in the last two rows of the table below.
+The two rows before them were found by reading, and have never been seen to fail. Slurm's hook gives up after 500 ms, so a test that expects it to have announced a job can still fail on a machine that stalls for that long.
 
 ## Verdicts that depended on chance
 
@@ -66,6 +66,7 @@ The two rows before that were found by reading, and have never been seen to fail
 | Those with a real Slurm | Its ports were the kernel's choice, and free for anyone until its daemons had started. One `sinfo` that came too early ended the test | Ports from the block that the site holds. The wait goes on |
 | The script `past` | It asked for usage since a day that is still to come on an earlier clock | A day in 2020 |
 | `TestDevicesHeldFromOutsideAreShownAndNamed` | `why` said that the manager was not heard, and a list just before it was empty. The first capture waits only 1.5 s for readings, and serves for 1 s | All tests with real processes now ask again on that answer, as the scripts did. The list comes after `why` |
+| `TestStatusShowsVersionsAndManagers`, `TestAJobGetsWhatItsCheckSaid` | Under stalls, the first leader handed over within 2 s. The next did not know the versions yet, or had not heard the nodes | The first judges the status that it waited for. `job check` is asked again if it says that the nodes do not answer. That a new leader gives such a verdict at all is not mended |
 
 ## A root's memory levels off
 

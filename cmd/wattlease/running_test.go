@@ -52,24 +52,29 @@ func (s *site) startAgents(nodes, devices string, flags ...string) *program {
 // run runs a command that must end with that exit code, and print what matches each pattern.
 func (s *site) run(code int, args []string, patterns ...string) (out string) {
 	s.t.Helper()
+	var command *program
 	var missing []string
 	poll.Until(func() bool {
-		out = s.start(args...).finish(code)
+		command = s.start(args...)
+		exited := command.exitCode()
+		out = command.String()
 		missing = slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool { return regexp.MustCompile(pattern).MatchString(out) })
-		return len(missing) == 0 || !wentUnanswered(args, out)
+		return exited == code && len(missing) == 0 || !wentUnanswered(args, out)
 	})
+	command.finish(code)
 	if len(missing) > 0 {
 		s.t.Errorf("%v printed nothing like %q:\n%s", args, missing, out)
 	}
 	return out
 }
 
-var lacksReadings = regexp.MustCompile("no manager answers for the enclave|some managers have sent no readings")
+var lacksReadings = regexp.MustCompile("no manager answers for the enclave|some managers have sent no readings|which do not answer")
 
 // wentUnanswered reports whether a command was only a question, and its answer itself says that
-// the manager was not heard. A busy machine can cause that, so a test asks again.
+// the manager or the nodes were not heard. A busy machine can cause that, so a test asks again.
 func wentUnanswered(args []string, answer string) bool {
-	return (slices.Contains(args, "why") || slices.Contains(args, "--dry-run")) && lacksReadings.MatchString(answer)
+	question := slices.ContainsFunc(args, func(arg string) bool { return arg == "why" || arg == "check" || arg == "--dry-run" })
+	return question && lacksReadings.MatchString(answer)
 }
 
 // ask runs a command with --json, and returns the last line that it prints.

@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"regexp"
 	"strings"
 	"testing"
-
-	"wattlease/internal/operator/api"
 )
 
 func finishAll(programs []*program) {
@@ -53,10 +51,8 @@ func TestStatusShowsVersionsAndManagers(t *testing.T) {
 	s := newSite(t, "n[01-96]", "200kW")
 	s.createRoots()
 	s.start("manager", "--id", "7", "--listen", "127.0.0.1:0")
-	s.awaitStatus("every root's version is known", func(status api.Status) bool {
-		return len(status.Managers) == 1 && !slices.ContainsFunc(status.Roots, func(r api.Root) bool { return r.Version == "" })
-	})
-	s.run(0, []string{"status"}, `managers +1: 7 at 127\.\S+ with`, `version +development\S* on manager7,root\[1-3\]`)
+	shown := regexp.MustCompile(`(?s)managers +1: 7 at 127\.\S+ with.*version +development\S* on manager7,root\[1-3\]`)
+	eventually(t, "one status shows the manager and every version", func() bool { return shown.MatchString(s.run(0, words("status"))) })
 }
 
 func TestTokensExpire(t *testing.T) {
