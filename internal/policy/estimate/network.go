@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"gonum.org/v1/gonum/blas/gonum"
-
 	"wattlease/internal/base/datasheet"
 )
 
@@ -40,8 +38,7 @@ func (n *Network) Layers() [3][]float32 {
 	return [...][]float32{n[:second], n[second:third], n[third:]}
 }
 
-// Activations are the values in a network during one forecast. The sums come first: in an allocation
-// of its own they then start at multiples of 16 bytes, where the library adds to them a third faster.
+// Activations are the values in a network during one forecast.
 type Activations struct {
 	Hidden [2][Width]float32
 	Out    [Outputs]float32
@@ -88,9 +85,7 @@ func (n *Network) Run(features *[Features]float32, m *Memory, a *Activations) {
 			live[count] = uint8(row)
 			count += int(min(math.Float32bits(abs(v)), 1))
 		}
-		for _, row := range live[:count] {
-			gonum.Implementation{}.Saxpy(len(out), in[row], layers[i][int(row)*len(out):], 1, out, 1)
-		}
+		addRows(out, layers[i], in, live[:count])
 		if in = out; i < len(a.Hidden) {
 			for k, v := range out {
 				out[k] = (v + abs(v)) / 2 // max(v, 0), with no branch
