@@ -1,6 +1,6 @@
 #!/bin/bash
 # Demand rises with no notice, on slow devices whose sensors have no flag. Right: `reuse` holds.
-# In the first case the node's level takes each small raise for the sensor's error. In the second, probes are 8 s apart.
+# In the first case each small raise is within the sensor's error. In the second, a window holds several settings.
 . "$(dirname "$0")/../lib/simlib.sh"
 rise() {
 	score <(printf '%s\n' 'duration: 60s' "machine: {nodes: 64, cap: $1, enclave_size: 64, nodes_per_process: 8, device: {flag: false, $2}}" \

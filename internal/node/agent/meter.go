@@ -77,7 +77,7 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts,
 	// Watts that an idle part ties up must be granted too, so the gauge takes them for drawn.
 	needed := max(m.draw, min(m.draw+r.Tied, landed.At(now)))
 	sample := estimate.Sample{At: r.At, Draw: needed, Counted: m.counted, Throttled: r.Throttled}
-	sample.Bound, sample.Unsteady = m.settings.meanBound(r.At, m.sheet.Window, m.sheet.Settle)
+	sample.Bound, sample.Unsteady = m.settings.meanBound(r.At, m.sheet.Window, m.sheet.Settle, &sample.Bounds)
 	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
 	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.

@@ -34,7 +34,7 @@ type Enclave struct {
 func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) {
 	known := make(map[uint64]*job, len(e.jobs))
 	for _, j := range e.jobs {
-		known[j.key], j.members = j, j.members[:0]
+		known[j.key], j.members, j.lifts.unused = j, j.members[:0], 0
 	}
 	e.jobs, e.due, e.cycle.longestWrite = e.jobs[:0], now, 0
 	for _, n := range e.heard { // some may have left
@@ -53,7 +53,7 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 			e.jobs, j.due, j.balance.hinted = append(e.jobs, j), now, m.JobRange.Lockstep
 		}
 		j.join(n)
-		n.place, n.span, n.timing = place, m.Range, m.Timing
+		n.place, n.span, n.timing, n.unusedLift = place, m.Range, m.Timing, 0
 		n.timing.Sample = max(n.timing.Sample, time.Millisecond)
 		if before == nil {
 			n.history.hasJob = m.Job != 0

@@ -2,6 +2,7 @@ package estimate
 
 import (
 	"math"
+	"slices"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -9,16 +10,20 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
+// Instants is how finely a bound is followed through a window.
+const Instants = 16
+
 // Sample is what the sensor showed, with the bounds that it was taken under.
 type Sample struct {
 	At        clock.Time
 	Draw      power.Watts
-	Counted   power.Watts // the mean since the sample before, by an energy counter; 0 if there is none
-	Throttled bool        // as the sensor says, if it has a flag
-	Bound     power.Watts // the mean over its window
-	Unsteady  power.Watts // as in wire.Sensed
-	Departing bool        // the device has lately drawn more than it was let
-	Highest   power.Watts // the most that the node may have been let draw in its window
+	Counted   power.Watts           // the mean since the sample before, by an energy counter; 0 if there is none
+	Throttled bool                  // as the sensor says, if it has a flag
+	Bound     power.Watts           // the mean over its window
+	Unsteady  power.Watts           // as in wire.Sensed
+	Bounds    [Instants]power.Watts // at instants spread over its window, if it was unsteady
+	Departing bool                  // the device has lately drawn more than it was let
+	Highest   power.Watts           // the most that the node may have been let draw in its window
 }
 
 // Gauge is the agent's part. It corrects the sensor's readings for its bias, sums them up
@@ -52,6 +57,9 @@ func (g *Gauge) Observe(s Sample, short bool) {
 	g.calibrate(s)
 	g.lookBetween(&s)
 	s.Draw = min(power.Watts(math.Round(float64(s.Draw)/g.gain)), 2*g.sheet.Max) // whatever a broken sensor says
+	if s.Unsteady > 0 && !g.atBound(s) && !isSlow(g.sheet.Timing) {
+		s.unmix()
+	}
 	g.newest, g.since.Count, g.since.Pinned = s, g.since.Count+1, g.since.Pinned+uint32(is(g.atBound(s)))
 	g.since.MeanDraw, g.since.MeanBound = g.since.MeanDraw+s.Draw, g.since.MeanBound+s.Bound
 	if g.inRow++; !g.atBound(s) {
@@ -67,6 +75,24 @@ func (g *Gauge) Observe(s Sample, short bool) {
 	default:
 		g.alike++
 		g.told += (draw - g.told) / g.alike
+	}
+}
+
+// unmix takes out the part of the window in which the bound held the node back, and leaves the steady demand that explains the
+// reading. Otherwise the first readings after a raise would pass for a demand between the old setting and the true one.
+// A slow device's window holds too many turns of the demand itself for that.
+func (s *Sample) unmix() {
+	slices.Sort(s.Bounds[:])
+	free, drawn := s.Bounds[:], s.Draw*Instants
+	for len(free) >= Instants/4 && free[0] > 0 && drawn > free[0]*power.Watts(len(free)) {
+		free, drawn = free[1:], drawn-free[0]
+	}
+	if count := power.Watts(len(free)); count >= Instants/4 && count < Instants { // fewer would magnify the sensor's error too much
+		s.Bound = 0
+		for _, bound := range free {
+			s.Bound += bound
+		}
+		s.Draw, s.Bound = drawn/count, s.Bound/count
 	}
 }
 

@@ -97,3 +97,15 @@ func TestANodeThatNeverRestsTellsOnlyItsAllowance(t *testing.T) {
 		t.Errorf("%d reports in 100 s", told)
 	}
 }
+
+func TestAReadingAcrossARaiseShowsTheDemand(t *testing.T) {
+	g := NewGauge(datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}, Device: datasheet.Device{Timing: datasheet.Timing{Sample: time.Second, Window: time.Second}}})
+	s := Sample{At: 1, Draw: (1500 + 2400) / 2, Bound: (1500 + 3100) / 2, Unsteady: 1600, Highest: 3100}
+	for i := range s.Bounds {
+		s.Bounds[i] = []power.Watts{1500, 3100}[2*i/Instants]
+	}
+	g.Observe(s, false)
+	if told := g.Tell(1); told.Draw != 2400 || told.AtBound {
+		t.Errorf("a node that was held at 1.5 kW for half the window, and then drew 2.4 kW: %+v", told)
+	}
+}

@@ -29,6 +29,7 @@ type job struct {
 	above, below int     // how many of those are well above and below it
 	balance      balance
 	peaks        peaks
+	lifts        lifts
 }
 
 // sums are over reports, and fade with time.

@@ -19,6 +19,10 @@ type level struct {
 	outgrown clock.Time // when that ceased to be so
 	least    float32    // the highest such reading, or the mean while it is measured
 
+	// These two are of the readings that have been pinned since the last free one.
+	crept     float32 // how far they have moved the mean
+	runChance float32 // how likely so many are, if the demand is as it was
+
 	// The gauge takes the sensor to read as low as it can, so the mean may be too high. Readings under a bound
 	// that surely held the node back rule some of that out. These two are fractions of the draw.
 	gaugeDoubt, ruledOut float32
@@ -29,7 +33,7 @@ type level struct {
 // guess starts a level that no reading has shown.
 func (l *level) guess(now clock.Time, mean float32) {
 	l.mean, l.readings, l.since, l.unrest = mean, 0, now, 0
-	l.measured, l.outgrown, l.least = false, now, mean
+	l.measured, l.outgrown, l.least, l.crept, l.runChance = false, now, mean, 0, 1
 }
 
 // add takes in a reading, which followed another.
@@ -40,11 +44,12 @@ func (l *level) add(r, before *reading, t datasheet.Timing) {
 	if r.pinned && r.flag { // no correction of the reading can be as sure as that
 		off = max(off, r.lowestBound()-l.mean)
 	}
+	l.followRun(r)
 	switch {
-	case r.pinned && r.bound <= l.mean+rounding: // it shows nothing new
+	case r.pinned && r.bound <= l.mean+rounding && (l.runChance > unlikely || !l.measured): // it shows nothing new
 	case !l.measured && (r.pinned || r.bound-r.draw < r.unsteady/3): // it may have been held back for part of the window
 		l.least = max(l.least, r.least())
-	case r.pinned && off > max(blur, r.error*5/4)+2*l.unrest && r.bound > l.mean+r.error/3:
+	case r.pinned && off > max(blur, r.error*5/4)+2*l.unrest && r.bound > l.mean+r.error/3, l.runChance <= unlikely:
 		l.measured, l.outgrown, l.least = false, r.at, r.least()
 	case l.readings == 0 || abs(off) > blur+step:
 		l.mean, l.least, l.readings, l.measured, l.since = r.draw, r.draw, 1, true, r.at
@@ -59,8 +64,25 @@ func (l *level) add(r, before *reading, t datasheet.Timing) {
 		}
 		enough := max(float32(memory/2)/float32(t.Sample), r.error*r.error/(precision*precision))
 		l.readings = max(min(l.readings+count, enough), count)
-		l.mean += (draw - l.mean) * count / l.readings
+		moved := (draw - l.mean) * count / l.readings
+		l.mean, l.crept = l.mean+moved, l.crept+is(r.pinned)*moved
 		l.measured, l.least = true, l.mean
+	}
+}
+
+// A run of pinned readings proves a rise once it is as unlikely as this. More takes more noise for rises, and less finds them later.
+// Readings that were more than likely to be pinned do not count, or any mistake in the mean would add up to a proof.
+const unlikely, likely = 0.01, 0.7
+
+// followRun takes in how likely it is that the newest readings were all pinned by chance. No one of them need be far from the mean to prove a rise.
+func (l *level) followRun(r *reading) {
+	if !r.pinned || r.atBound < 1 {
+		l.crept, l.runChance = 0, 1
+		return
+	}
+	above := min(r.bound, r.meanBound) - (l.mean - l.crept) - l.chance(r.error) - is(l.readings == 0)*r.doubt - rounding
+	if each := 1 - above/(2*r.error+4*l.unrest+rounding); each < likely {
+		l.runChance *= float32(math.Pow(float64(max(each, 0.1)), float64(r.count)))
 	}
 }
 

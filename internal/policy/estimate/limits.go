@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 )
 
 // A network is right on average, but the promise of reuse is about every case. Two limits hold whatever a network says.
@@ -63,7 +64,7 @@ func (n *Node) margin() float32 {
 // limit returns the want that is nearest to a network's, and within the limits.
 func (n *Node) limit(now clock.Time, want float32) float32 {
 	p, l := &n.limits, &n.limits.level
-	if !l.measured && !n.seemsIdle() {
+	if !l.measured && (!n.seemsIdle() || l.runChance <= unlikely) {
 		p.probing, p.searched = 0, n.search(now, want)
 		return p.searched
 	}
@@ -114,14 +115,21 @@ func (n *Node) seemsIdle() bool {
 // underCeiling holds a node a little above its recent draws, once it has asked for more for too long.
 func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 	h, l, t := &n.history, &n.limits.level, n.timing
-	delays := float32((t.Write + t.Settle + t.Sample + t.Window).Seconds())
-	ceiling := max(l.mean+2*l.unrest, n.limits.lately.highest()-h.last.error) + min(h.last.error/2, precision) - l.doubt/2 + h.last.whole*(looseCeiling+looseCeilingPerSecond*delays)
+	ceiling := max(l.mean+2*l.unrest, n.limits.lately.highest()-h.last.error) + min(h.last.error/2, precision) - l.doubt/2 + n.looseness()
 	unused := n.limits.spend(now, want > ceiling) && !isSlow(t) && n.job.isSeldomPinned()
 	if unused || h.rhythm.dip.count == 0 && now.Sub(max(l.since, n.job.stepped, n.job.outgrown)) > longestExcess {
 		return min(want, ceiling)
 	}
 	return want
 }
+
+// looseness returns about half of what the promise lets the node leave unused.
+func (n *Node) looseness() float32 {
+	return n.history.last.whole * (looseCeiling + looseCeilingPerSecond*float32(delays(n.timing).Seconds()))
+}
+
+// delays is the promise's measure of how slow a device is.
+func delays(t datasheet.Timing) time.Duration { return t.Write + t.Settle + t.Sample + t.Window }
 
 func (j *job) isSeldomPinned() bool {
 	return j.recent[2][sumPinned] < j.recent[2][sumReports]*seldomPinned
@@ -133,7 +141,7 @@ func (n *Node) rest(now clock.Time, want float32) float32 {
 	if h.rhythm.dip.count == 0 && h.last.pinned && h.last.bound < l.mean-step { // nothing says that it wants less than it did
 		want = max(want, l.mean-l.doubt)
 	}
-	rests, staysLow := n.rests(now), n.supply.Scarce && now.Sub(n.job.stepped) > steadyAfter || isSluggish(t) || l.doubt > mostDoubt && !isSlow(t)
+	rests, staysLow := n.rests(now), n.supply.Scarce && now.Sub(n.job.stepped) > steadyAfter || n.probesAreDear() || l.doubt > mostDoubt && !isSlow(t)
 	chance := l.chance(h.last.error)
 	switch {
 	case !rests && chance > mostDoubt && h.last.error > step/2 && isSluggish(t): // a level that a poor sensor has put too low would learn nothing more
@@ -148,6 +156,11 @@ func (n *Node) rest(now clock.Time, want float32) float32 {
 		return want
 	}
 	return n.sureOf(want, rests)
+}
+
+// probesAreDear reports whether the node's readings come slowly, and are so restless that a margin above them would take more than the promise allows.
+func (n *Node) probesAreDear() bool {
+	return isSluggish(n.timing) && n.history.jitter*3/2 > n.looseness()
 }
 
 // sureOf returns the want of a steady node at rest.
@@ -221,10 +234,10 @@ func (n *Node) probeIsDue(now clock.Time) bool {
 		case n.supply.Scarce:
 			return blind >= 3*probeGap
 		}
-		return false // its climb comes soon enough
+		return blind >= 2*probeGap // its climb may be held under the ceiling
 	}
 	number, _ := n.job.enclave.cycle.position(now)
-	if isSluggish(t) {
+	if n.probesAreDear() {
 		number /= 2
 	}
 	begun := number != n.limits.probed

@@ -45,6 +45,8 @@ type Node struct {
 	limits  limits
 	waits   waits
 	usually usually
+
+	unusedLift float32 // its part in its job's lifts
 }
 
 // Supply is what the sharing can tell of the watts that a node competes for.
@@ -166,7 +168,7 @@ func (n *Node) publish(now clock.Time) bool {
 	if !n.sensed || n.forecast == 0 {
 		return false
 	}
-	want := n.watts(n.limit(now, max(n.want.sum(), n.leastInJob(now))))
+	want := n.watts(n.limit(now, n.lifted(now)))
 	if reach := n.job.peaks.reach; reach > 0 && !n.history.last.pinned && n.history.last.draw > n.job.peaks.draw-dipDepth {
 		want = n.watts(reach)
 	}

@@ -127,3 +127,19 @@ func TestAProbeWithSlowWritesOutlastsTheEndOfACycle(t *testing.T) {
 		})
 	}
 }
+
+// In the first, each small raise is within the sensor's error. In the second, a window holds several settings.
+func TestARiseWithNoNoticeIsServedInTimeWithNoFlag(t *testing.T) {
+	for name, c := range map[string]struct{ limit, device, job string }{
+		"noisy":       {"120kW", "write: 150ms, settle: 2s, sample: 1s, error: 0.02, bias: 0.01", "nodes: n0064, power: 3.1kW, start: 13s, announce: false"},
+		"long window": {"140kW", "write: 500ms, window: 1s, error: 0.005", `nodes: "n[0033-0064]", spread: 0.2, power: [[0s, 1500], [5.3s, 2200], [5.8s, 2300]]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, parse(t, fmt.Sprintf(`
+duration: 32s
+machine: {nodes: 64, cap: %s, enclave_size: 64, nodes_per_process: 8, device: {flag: false, %s}}
+jobs: [{id: a, nodes: "n[0001-0032]", power: 3.1kW, priority: low}, {id: b, %s}]`, c.limit, c.device, c.job)))
+		})
+	}
+}

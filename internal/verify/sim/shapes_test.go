@@ -178,3 +178,16 @@ func TestSmallMachinesWithSlowDevicesFollowAChangeOfDemand(t *testing.T) {
 		}
 	}
 }
+
+// Nodes that are lifted to their job's median would keep what they lack of it.
+func TestNodesThatNeverWaitAreNotLiftedToTheirJobsMedian(t *testing.T) {
+	for name, job := range map[string]string{
+		"noisy":  "power: 2.5kW, noise: 0.1",
+		"uneven": "power: 2.7kW, spread: 0.3, noise: 0.05",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, besideAHungryJob(t, "ideal", 160_000, 25*time.Second, `{id: job, nodes: "n[0001-0048]", `+job+"}"))
+		})
+	}
+}
