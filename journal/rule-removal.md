@@ -26,6 +26,21 @@ has already fitted them. It hid the removal of two real rules, and is gone. With
 root's recovery were hidden by the newer reminders of commits, and the scripts of traps 2 and 6 no longer ran their races. Each rule now has a test that plays
 the other roles to one manager, leader or replica, which a change of policy cannot blunt.
 
+## Making the whole run cheap
+
+With 474 rules the command had never run whole. It took one rule at a time, and `-failfast` lets parallel tests go on. It now takes one rule on each core, kills the tests at their
+first failure, and begins with the test that caught the rule last time. Only those catchers are run with every rule in place. The gains were not timed apart.
+
+The first whole run had 495 rules, about 430 of them with catchers, and took 7 minutes on 32 cores, or 151 core-minutes. Finding a catcher for a rule of the replica can take two minutes.
+
+| Gap | Rules | What was done |
+|---|---|---|
+| Listed, but no test failed | 3: probes through managers, a named limit's own entry, and the acknowledgement under a hold | A test each |
+| Not listed, found by reading the code of holds, loans and changes of the roots | 20 | A line each. 17 got new tests |
+| Not listed, and no rule of safety | A hall's check that an answer is fresh | It gives the loan up in the same step anyway, so it has no line |
+
+Two rules of the replica are caught first by its own seeds, and may have no script: that raft counts by the log's latest roots, and that messages from another run are dropped.
+
 ## Rules that no promise depends on
 
 These have tests of their effect, since no seed can fail for them.

@@ -29,4 +29,7 @@ read back, answers late, or loses its sensor. The checker adds the parts' true l
 
 Three early failures looked like a guard that admits a new agent too soon. They were the checker's: it charged a pending floor to the enclave's line, or named the wrong enclave.
 
+About 1 in 50 of these seeds misses `reuse`. In the one that was traced, 480000010197 at 97813199, the guard was right. While it moved watts between parts, the node read 20 to 40 W under its
+setting though throttled. The manager then kept its want there for 10 s, although nearly every reading was pinned.
+
 A part whose limit is changed from outside, a guard that is killed, and a meter are left to the guard's own tests.

@@ -304,3 +304,15 @@ func TestAVoterTakesNoOldDisksWordThatItWasRemoved(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplicaThatDiesWhileItJoinsGetsNoVote(t *testing.T) {
+	eachOfThree(t, func(w *world, leader, b, _ *host) {
+		added, everything := w.invite(), w.route
+		w.appendOnlyAmong(leader, b, added)
+		w.expectRoleAfterAWhile(added, consensus.Joining)
+		added.crash()
+		w.run(2 * time.Second)
+		w.route = everything
+		w.expectRoleAfterAWhile(added, consensus.Joining)
+	})
+}
