@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"time"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/version"
 	"wattlease/internal/manager"
@@ -47,6 +48,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
+	cache.UseHugePages()
 	loop, err := datagram.Listen(datagram.Config{
 		Addr: config.Addr, Sealer: seal.ForManager(config.Secret, config.ID),
 		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter, Network: config.Network,
