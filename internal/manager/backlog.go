@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 )
@@ -56,8 +57,9 @@ func (e *enclave) queue(now clock.Time) {
 
 func (e *enclave) serve(now clock.Time) {
 	e.queued = 0
-	for n := range e.among(e.unsent) {
-		n.warm()
+	m := e.manager
+	m.inTurn = slices.AppendSeq(m.inTurn[:0], e.among(e.unsent))
+	for n := range cache.Ahead(m.inTurn, m.expect) {
 		n.serve(now)
 	}
 }

@@ -22,6 +22,7 @@ const TurnGap = 2 * time.Millisecond
 type Config struct {
 	Session wire.Session
 	Roots   []netip.AddrPort
+	WarmKey func(wire.Handle) // if set, it is told of a grant shortly before that may be sent
 }
 
 // Stats describes a manager for monitoring.
@@ -42,6 +43,7 @@ type Manager struct {
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence
 	byHandle []*member          // those of members that have reported since it last changed
+	expected *member            // the last that was fetched from memory
 	paged    grants.PagedOffers
 	pacer    pacer
 	lateness lateness
@@ -54,6 +56,7 @@ type Manager struct {
 
 	// These are scratch space.
 	passing []*enclave
+	inTurn  []*member
 	grant   wire.Grant
 
 	introductions introductions
@@ -237,9 +240,5 @@ func (m *Manager) memberOf(r *wire.Report) *member {
 	if m.byHandle[r.Handle] == nil || r.Handle == 0 {
 		m.byHandle[r.Handle] = m.members[r.Node]
 	}
-	n := m.byHandle[r.Handle]
-	if n != nil {
-		n.warm()
-	}
-	return n
+	return m.byHandle[r.Handle]
 }

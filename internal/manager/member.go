@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"time"
 
-	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/manager/grants"
 	"wattlease/internal/protocol/lease"
@@ -36,13 +35,6 @@ type member struct {
 	resident  resident
 
 	tallies nodeTallies
-}
-
-// warm fetches the node's state from memory.
-func (n *member) warm() {
-	cache.Warm(n)
-	cache.WarmAll(n.limits)
-	n.lease.Warm()
 }
 
 // receive takes in a report of the node's agent.

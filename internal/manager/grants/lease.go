@@ -59,6 +59,7 @@ func (t *Tenure) Admit(m wire.Member) Lease {
 // Warm fetches the lease's lists from memory.
 func (n *Lease) Warm() {
 	n.account.Warm()
+	n.anchors.Warm()
 	cache.WarmAll(n.limits)
 	cache.WarmAll(n.reprieves.given)
 }

@@ -49,8 +49,9 @@ func Run(ctx context.Context, config Config) error {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
 	cache.UseHugePages()
+	h, sealer := &handler{log: config.Log}, seal.ForManager(config.Secret, config.ID)
 	loop, err := datagram.Listen(datagram.Config{
-		Addr: config.Addr, Sealer: seal.ForManager(config.Secret, config.ID),
+		Addr: config.Addr, Sealer: sealer, Expect: func(node wire.Handle) { h.manager.Expect(node) },
 		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter, Network: config.Network,
 		Roots: config.Roots, Directory: config.Directory, Lookup: config.Lookup, WatchNeighbours: true, TurnGap: manager.TurnGap,
 	})
@@ -59,7 +60,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer loop.Close()
 	session := wire.Session{Manager: config.ID, Run: rand.Uint64() | 1}
-	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: loop.Roots()}, outbox{loop}), loop: loop, log: config.Log}
+	h.manager, h.loop = manager.New(manager.Config{Session: session, Roots: loop.Roots(), WarmKey: sealer.Warm}, outbox{loop}), loop
 	if config.Monitor != "" {
 		stop, err := serveMonitor(config, loop, h)
 		if err != nil {

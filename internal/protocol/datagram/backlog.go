@@ -96,10 +96,9 @@ func (l *Loop) catchUp() {
 			p := b.newest[s]
 			delete(b.newest, s)
 			b.bytes -= len(p.Sealed)
-			if l.deliver(p, now) && !p.Joined {
-				l.counters.received.Add(1)
-			}
+			l.arriveLate(p)
 		}
+		l.deliverArrivals(now)
 		b.waiting, b.opened = b.waiting[len(some):], b.opened+len(some)
 	}
 	if len(b.waiting) == 0 {

@@ -31,10 +31,11 @@ func TestAHeartbeatPassesAFloodOfAnnouncementsAndOnlyRepeatsAreLost(t *testing.T
 	agent := seal.ForNodes(map[string]seal.Key{"a": secret.Node("a")})
 	for run := range uint64(2 * flood) {
 		sealed, _ := agent.Seal(nil, &wire.Announce{Node: "a", Run: min(run+1, flood)})
-		l.unpack(loopback, sealed, 0)
+		l.unpack(loopback, sealed)
 	}
 	sealed, _ := seal.ForManager(secret, 1).Seal(nil, &wire.Hello{Session: wire.Session{Manager: 1}})
-	l.unpack(loopback, sealed, 0)
+	l.unpack(loopback, sealed)
+	l.deliverArrivals(0)
 	if len(got) != nodesPerTurn+1 || got[nodesPerTurn] != wire.KindHello {
 		t.Fatalf("the first turn took %d messages, the last of kind %d", len(got), got[len(got)-1])
 	}
@@ -78,10 +79,11 @@ func TestAManagerThatStaysBehindHearsItsRootFirstAndThenEachNodesNewestReport(t 
 	l.noteUnread(true, time.Now().Add(-2*longestLine))
 	for i := range nodes * tries {
 		sealed, _ := agent.Seal(nil, &wire.Report{Node: fmt.Sprint(i % nodes), Acked: uint64(1 + i/nodes)})
-		l.unpack(loopback, sealed, 0)
+		l.unpack(loopback, sealed)
 	}
 	sealed, _ := seal.ForRoot(secret).Seal(nil, &wire.Welcome{Session: wire.Session{Manager: 1}})
-	l.unpack(loopback, sealed, 0)
+	l.unpack(loopback, sealed)
+	l.deliverArrivals(0)
 	if l.noteUnread(false, time.Now()); got.ahead != nodesPerTurn || !l.Behind() {
 		t.Fatalf("the root's message came after %d reports; the loop is behind: %t", got.ahead, l.Behind())
 	}

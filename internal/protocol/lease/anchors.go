@@ -1,6 +1,10 @@
 package lease
 
-import "slices"
+import (
+	"slices"
+
+	"wattlease/internal/base/cache"
+)
 
 // maxWaiting bounds the readings that wait for an answer. It covers a renewal every 100 ms on the longest round trip to the roots.
 const maxWaiting = 8
@@ -33,6 +37,9 @@ func (a *Anchors[T]) Hear(value T, next, answered uint64) {
 	}
 	a.newest = anchor[T]{value, next}
 }
+
+// Warm fetches the waiting readings from memory.
+func (a *Anchors[T]) Warm() { cache.WarmAll(a.waiting) }
 
 // Newest returns the last value heard.
 func (a *Anchors[T]) Newest() T { return a.newest.value }

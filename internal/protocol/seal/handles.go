@@ -22,6 +22,21 @@ func handleIn(m wire.Message) *wire.Handle {
 	return nil
 }
 
+// HandleOf returns the handle that a sealed message is likely to have once it is opened, or 0.
+func (s *Sealer) HandleOf(sealed []byte) wire.Handle {
+	if c := s.nodes[string(Node(sealed))]; c != nil {
+		return c.handle
+	}
+	return 0
+}
+
+// Warm starts to fetch from memory what it takes to seal or open a message with that handle.
+func (s *Sealer) Warm(h wire.Handle) {
+	if h != 0 {
+		cache.Warm(s.byHandle[h-1])
+	}
+}
+
 // channelFor is channelOf for a message that is to be sent.
 func (s *Sealer) channelFor(route wire.Route, m wire.Message) (c *channel, known bool) {
 	if handle := handleIn(m); handle != nil && *handle != 0 {

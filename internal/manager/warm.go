@@ -1,0 +1,32 @@
+package manager
+
+import (
+	"wattlease/internal/base/cache"
+	"wattlease/internal/protocol/wire"
+)
+
+// A large manager's nodes do not fit the processor's cache, and fetching one takes longer than acting on its report.
+// So each is fetched while the two before it are served: first the member, and then the lists that it points to.
+
+// Expect says that a report with this handle is likely to come after the next. It changes no result.
+func (m *Manager) Expect(h wire.Handle) {
+	if int(h) < len(m.byHandle) && m.byHandle[h] != nil {
+		m.expect(m.byHandle[h])
+	}
+}
+
+func (m *Manager) expect(next *member) {
+	if n := m.expected; n != nil {
+		n.lease.Warm()
+		cache.WarmText(n.Node)
+		cache.WarmAll(n.limits)
+		cache.WarmAll(n.evidence.cuts)
+		cache.WarmAll(n.tallies.questions)
+		cache.WarmAll(n.tallies.agents)
+		if m.config.WarmKey != nil {
+			m.config.WarmKey(n.handle)
+		}
+	}
+	cache.Warm(next)
+	m.expected = next
+}
