@@ -18,7 +18,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"wattlease/internal/base/cache"
 	"wattlease/internal/base/text"
@@ -105,11 +107,11 @@ type Sealer struct {
 	signer   signer
 }
 
-// ForNodes returns the Sealer of an agent that holds the keys of these nodes.
+// ForNodes returns the Sealer of an agent that holds the keys of these nodes. Their handles are in the order of their names.
 func ForNodes(keys map[string]Key) *Sealer {
 	s := newSealer(wire.RoleNode, nil)
-	for name, key := range keys {
-		s.keepNode(&channel{node: name, key: key})
+	for _, name := range slices.Sorted(maps.Keys(keys)) {
+		s.keepNode(&channel{node: name, key: keys[name]})
 	}
 	return s
 }
