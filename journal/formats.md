@@ -57,16 +57,31 @@ cuts the other 32 to their floors until the leader divides again. At 310 kW they
 
 ## Where the old formats' rules live
 
-Thirteen live rules had a branch for format 1, and about 85 have one for format 2.
+Thirteen live rules had a branch for format 1, and about 85 had one for format 2.
 
 | Option | Cost | Outcome |
 |---|---|---|
 | Replay old entries by today's rules | Nothing | A stricter rule would refuse a saved change, and roots with snapshots at different places would differ |
 | A frozen copy of the old state machine, which ends in a snapshot | 5,923 lines at 541ef50, before trimming | Not built. The records of jobs follow the state entry by entry, which it could not feed |
 | A frozen copy of only the functions that can reach a branch | By the call graph, 181 of 675 functions and tables, or 2,969 of 7,129 lines | Not built. The branches lie deep, as in `reserve` and `addStray`, so most of the copy would repeat live code, and each later change of `Node` would be made twice |
-| **Format 1 in one file, with a planner and an update that call the live rules** | About 110 lines more | Chosen. Its branches were shallow |
+| Format 1 in one file, and format 2 behind a flag, `State.legacy` | About 110 lines more | Built first. Every change of a live rule had to get past 85 branches |
+| A table of rules that the live code calls | Nothing | Not built. It would rename the branches and leave them where they are |
+| **A type for each old format, whose methods hide the live ones** | 890 lines for format 2; the live files lose 43 | Chosen |
 
-So format 2 stays behind one flag, `State.legacy`. For the move of format 1, f1db4f7 wrote 1,000 random logs of 200 entries that begin in that format, and all replay to its states.
+Go has no virtual calls, so I had expected to copy all that lies between an entry and a branch. Three things kept it to under a third of that:
+
+- Many branches only kept a newer field at zero. The old type lets the live rule set it, and clears it before anything reads it. That does for turns, keys, strays' known floors and a limit's rising ramp.
+- Five branches ignored overdraws. The old type takes those out of the state for the length of the entry.
+- Seven live functions were cut in two where the formats part, as `describe` and `followDevice`. Three branches turned out to decide nothing.
+
+The price is a tree that is 850 lines larger, for logs that are replayed once. And the old types still call live functions, so only the fixtures keep a later change from reaching the past.
+
+**The check.** The package from before the change and the one after it replayed the same random logs, which rise from any format to any later one, with restores, recoveries and reloaded snapshots.
+After each entry I compared the result, the jobs' changes, the totals and the snapshot's bytes. To see whether the logs were good enough, I turned each old branch off in turn.
+My first logs missed 22 of them, mostly at the bounds on waiting changes. The last ones miss the three idle branches, and one about a recovery with no floor at all, which I compared by reading.
+They found one difference, in 750,000 entries: a limit's proof saw the overdraws, and `status` said unconfirmed for enforced. With that mended, no log differs.
+
+For the move of format 1, f1db4f7 wrote 1,000 random logs of 200 entries that begin in that format, and all replay to its states.
 I expected `Update.Gone` to move too, since no leader of format 2 wrote it. But that release did obey it, and its fixture shows that.
 
 A node's stage is derived, not stored. Being released is no stage of its own: a node that is entering, on or going off can each be in the middle of a move.

@@ -137,17 +137,24 @@ func (s *State) isNewsOfMachine(a *Announcement) bool {
 }
 
 func (s *State) hear(a *Announcement) {
+	if n := s.hearMachine(a); n != nil {
+		s.followDevice(n, a, s.describe(n, a))
+	}
+}
+
+// hearMachine returns the node if the announcement is news from its own machine. It takes in any other.
+func (s *State) hearMachine(a *Announcement) *Node {
 	if !s.IsNews(a) {
-		return
+		return nil
 	}
 	s.hearKey(a)
 	if !s.isNewsOfMachine(a) { // it was also in an earlier entry
-		return
+		return nil
 	}
 	speaker := s.Speaker(a)
 	if speaker == StrayMachine {
 		s.hearStray(a)
-		return
+		return nil
 	}
 	n := s.nodes[a.Node]
 	if (n.Down || n.WasDown) && n.hasHoldOnRecord() { // its manager may have freed a setting that it keeps
@@ -158,19 +165,19 @@ func (s *State) hear(a *Announcement) {
 		n.FoundIn = s.noteFound(n.FoundIn)
 	}
 	if speaker == OwnMachine {
-		s.describe(n, a)
-		return
+		return n
 	}
 	// The node has been rebooted or replaced.
 	successor := s.strayFrom(a)
 	successor.FoundIn = n.FoundIn
 	s.handOver(n, successor)
 	s.reserveFoundFloor(n, a.leastDraw())
+	return nil
 }
 
-// describe takes in the word of the node's own machine.
-func (s *State) describe(n *Node, a *Announcement) {
-	floor := a.leastDraw()
+// describe takes in the word of the node's own machine, and returns the floor that its device may have.
+func (s *State) describe(n *Node, a *Announcement) (floor power.Watts) {
+	floor = a.leastDraw()
 	if i := s.findStray(a.Node, a.Hardware.ID, a.Addr); i >= 0 && n.Hardware == nil {
 		floor = s.dropStray(a.Node, i).floorWith(floor)
 	}
@@ -181,8 +188,13 @@ func (s *State) describe(n *Node, a *Announcement) {
 	n.Addr, n.Dormant = a.Addr, 0
 	s.setHardware(n, &hardware)
 	s.setVersion(n, a.Version)
+	return floor
+}
+
+// followDevice brings the node's floors in line with a device that has just been described.
+func (s *State) followDevice(n *Node, a *Announcement, floor power.Watts) {
 	s.reserveFoundFloor(n, floor)
-	if n.Published < hardware.Min || n.Published > n.Reserved {
+	if n.Published < a.Hardware.Min || n.Published > n.Reserved {
 		// Until its own floor has room, it keeps the one that it has. That raises nothing.
 		s.publishFloor(n, min(n.TargetFloor(), a.leastDraw()))
 	}

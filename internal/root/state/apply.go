@@ -48,29 +48,21 @@ func DecodeCommand(data []byte) (Command, error) {
 //
 // Roots replay their logs, so an entry must always do what it did when it was written: a stricter
 // rule would otherwise undo a saved change. Each entry is therefore applied by the rules of its own Format.
+// Those of formats 1 and 2 are in format1.go and format2*.go, and no other file knows of them.
 func (s *State) Apply(index uint64, c Command) Result {
 	format := cmp.Or(c.Format, Newest)
-	s.legacy = format < Format3
-	defer func() { s.legacy = false }()
-	if c.Genesis != nil {
-		c.Genesis.format = format
-	}
-	if format == Format1 {
-		return s.applyAsFormat1(index, c)
+	if format < Format3 {
+		return s.applyOld(index, c)
 	}
 	if s.Created() {
 		s.raiseFormat(format)
 	}
 	if c.Genesis != nil {
+		c.Genesis.format = format
 		s.begin(index, c.Genesis)
 	}
-	return s.enact(index, c, s.request, s.update)
-}
-
-// enact gives the entry to one of the two functions, and then brings all that follows from it up to date.
-func (s *State) enact(index uint64, c Command, request func(*Request) Result, update func(*Update)) Result {
 	if !s.Created() {
-		return Result{Refusal: refuse(Invalid, "the cluster has not been created yet")}
+		return uncreated()
 	}
 	s.Revision = s.Base + index
 	s.Saved, s.jobChanges = max(s.Saved, c.Saved), JobChanges{Began: c.Genesis != nil && !c.Genesis.Again}
@@ -80,10 +72,10 @@ func (s *State) enact(index uint64, c Command, request func(*Request) Result, up
 	case c.Request != nil:
 		s.advanceTime(c.Request.Now)
 		s.jobChanges.At = c.Request.At
-		result = request(c.Request)
+		result = s.request(c.Request)
 	case c.Update != nil:
 		s.advanceTime(c.Update.Now)
-		update(c.Update)
+		s.update(c.Update)
 	}
 	// The entry that takes headroom away lowers the offers too. If the leader did so afterwards, and died
 	// first, its successor would renew the old offers under a cap that was reported saved.
@@ -100,4 +92,8 @@ func (s *State) enact(index uint64, c Command, request func(*Request) Result, up
 	s.keepBook(&c)
 	s.touched, s.leasesFit = nil, false
 	return result
+}
+
+func uncreated() Result {
+	return Result{Refusal: refuse(Invalid, "the cluster has not been created yet")}
 }

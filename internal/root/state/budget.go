@@ -73,20 +73,17 @@ func (s *State) headroom(limit power.Watts, floors floorSums) power.Watts {
 		return 0
 	}
 	kept := floors.needed
-	if kept > limit && !s.legacy { // the floors that wait cannot be reserved, so no watt is kept for those that no device can have yet
+	if kept > limit { // the floors that wait cannot be reserved, so no watt is kept for those that no device can have yet
 		kept -= floors.unmade
 	}
-	return max(limit-kept-s.aside(floors), 0)
+	return max(limit-kept-floors.aside, 0)
 }
 
 // lowestLimit returns the lowest limit that a request may set: one that fits all floors,
 // reserved or asked for. Checked against the reserved ones alone, a cap could be saved while a raised floor
 // still waited for room, and the two would never fit. Just after a restore the reserves are guesses, and are left out.
 func (s *State) lowestLimit(floors floorSums) power.Watts {
-	switch {
-	case s.Recovering && s.legacy:
-		return floors.asked
-	case s.Recovering:
+	if s.Recovering {
 		return floors.lasting()
 	}
 	return floors.needed

@@ -11,10 +11,10 @@ func (s *State) planCap(r *Request) (func(), *Refusal) {
 	if limit < lowest {
 		return nil, s.underFloors("", limit, lowest-s.Schedule.Loaded, s.Schedule.Loaded)
 	}
-	if r.Ramp != 0 && s.CapUnnamed() && s.frozen() && !s.legacy { // the ramp would run out meanwhile
+	if r.Ramp != 0 && s.CapUnnamed() && s.frozen() { // the ramp would run out meanwhile
 		return nil, refuse(Conflict, "a ramp cannot begin while a recovery holds the nodes at their floors; `wattlease status` says what that waits for")
 	}
-	if r.Ramp != 0 && (!s.CapUnnamed() || !s.legacy) {
+	if r.Ramp != 0 {
 		return func() { s.rampCap(r) }, checkRamp(r.Ramp)
 	}
 	return func() { s.setCap(SetCap, limit) }, nil
@@ -58,7 +58,7 @@ func (s *State) AwaitsCuts(p Pending) bool {
 		return !p.Ramped
 	}
 	ceiling := s.ceilingOf(p)
-	return s.capBudget().committed()+s.raisesAbove(ceiling)+s.aside(s.floors) > ceiling
+	return s.capBudget().committed()+s.raisesAbove(ceiling)+s.floors.aside > ceiling
 }
 
 // ceilingOf returns what the cap or the named limit that p set leaves for the machine.
@@ -70,7 +70,7 @@ func (m *Machine) OnItsRamp(p Pending) bool { return p.Limit == CapRamp && m.Cap
 // changesWaiting leaves out caps and ramps. A script may repeat one for as long as it waits, and pendingIsFull bounds those.
 func (s *State) changesWaiting() (count int) {
 	for _, p := range s.Pending {
-		if s.countsTowardsBounds(p) && (s.legacy || !p.Kind.setsCap() && !isRamp(p)) {
+		if p.countsTowardsBounds() && !p.Kind.setsCap() && !isRamp(p) {
 			count++
 		}
 	}

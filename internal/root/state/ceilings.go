@@ -38,10 +38,10 @@ func (s *State) followCeiling(before budget) {
 	now := s.capBudget()
 	// Nobody has been cut for floors or overdraws that are only just found, nor for raises that do not fit.
 	found := now.reserved+now.aside > before.reserved+before.aside
-	unfit := !s.floorsFit(before) || !s.floorsFit(now)
+	unfit := !before.floorsFit() || !now.floorsFit()
 	waiting := len(s.turns) + len(s.Pending) + len(s.Schedule.Outcomes.Unmet)
 	switch {
-	case found || unfit || waiting == 0 || s.frozen() || s.legacy:
+	case found || unfit || waiting == 0 || s.frozen():
 		s.PastCeilings = nil
 	case now.limit < before.limit:
 		kept := s.PastCeilings[max(len(s.PastCeilings)+1-maxPastCeilings, 0):]

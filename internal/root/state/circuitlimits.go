@@ -35,16 +35,20 @@ func (s *State) checkLimit(c *Circuit, limit power.Watts) *Refusal {
 	return nil
 }
 
-// setLimits replaces the lower limits that are still pending, as awaitCap does the lower caps.
-func (s *State) setLimits(kind Kind, limits []AwaitedLimit) {
+// undoneBy returns which earlier limits some new ones replace: the lower ones, as awaitCap does the lower caps.
+func (s *State) undoneBy(limits []AwaitedLimit) func(AwaitedLimit) bool {
 	next := make(map[string]power.Watts, len(limits))
 	for _, l := range limits {
 		next[l.Circuit] = l.Limit
 	}
-	s.replaceLimits(func(earlier AwaitedLimit) bool {
+	return func(earlier AwaitedLimit) bool {
 		limit, set := next[earlier.Circuit]
 		return set && (earlier.Limit < limit || s.pendingIsFull())
-	})
+	}
+}
+
+func (s *State) setLimits(kind Kind, limits []AwaitedLimit) {
+	s.replaceLimits(s.undoneBy(limits))
 	for _, l := range limits {
 		c := s.Circuit(l.Circuit)
 		c.Limit, c.LimitSet = l.Limit, s.Revision
@@ -54,13 +58,8 @@ func (s *State) setLimits(kind Kind, limits []AwaitedLimit) {
 }
 
 // replaceLimits marks the pending changes that set a limit which this entry undoes, even if that circuit fits it:
-// there is then no moment at which all their limits held. In the older formats they forgot such a limit instead.
+// there is then no moment at which all their limits held.
 func (s *State) replaceLimits(undone func(AwaitedLimit) bool) {
-	for i, p := range s.Pending {
-		if s.legacy && slices.ContainsFunc(p.Limits, undone) {
-			s.Pending[i].Limits = s.WaitingLimits(p)
-		}
-	}
 	s.markReplaced(func(p Pending) bool { return p.Kind != AddLimit && slices.ContainsFunc(p.Limits, undone) }) // a named limit stays
 }
 

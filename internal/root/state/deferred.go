@@ -27,7 +27,7 @@ type deferredJob struct {
 
 // deferJobs adds to the deferred jobs, as far as there is room.
 func (s *State) deferJobs(more ...deferredJob) {
-	if s.legacy || len(more) == 0 {
+	if len(more) == 0 {
 		return
 	}
 	deferred, room := slices.Clone(s.Runs.Deferred), deferredPerNode*(len(s.nodes)+len(s.off))
@@ -110,7 +110,7 @@ func (s *State) noteEnd(name string) {
 
 func (s *State) startDeferred(d deferredJob, places []int) {
 	if len(places) > 0 && s.checkJobCount(len(s.jobs)+1) == nil {
-		s.startJob(s.jobOf(d.Line, d.Range, places, s.jobChanges.At, d.Ran, true), s.Revision, MaxJobsPerNode)
+		s.startJob(s.jobOf(d.Line, d.Range, places, s.jobChanges.At, d.Ran, true), s.Revision)
 	}
 }
 

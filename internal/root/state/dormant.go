@@ -14,7 +14,7 @@ import (
 // dropDormantIfRefitted comes before a node that is off gets another sheet. A range wholly under the last one
 // says that the device was replaced. Any other may be meant for the same device, which then still has its floor.
 func (s *State) dropDormantIfRefitted(n *Node, sheet *datasheet.Sheet) {
-	if !n.member() && sheet.Max < n.Sheet.Min && (n.DormantMin == 0 || sheet.Max < n.DormantMin) && !s.legacy {
+	if !n.member() && sheet.Max < n.Sheet.Min && (n.DormantMin == 0 || sheet.Max < n.DormantMin) {
 		n.Dormant, n.DormantMin = 0, 0
 	}
 }
@@ -27,7 +27,7 @@ func (s *State) explainDormant(refusal *Refusal, nodes []*Node) *Refusal {
 			names = append(names, n.Name)
 		}
 	}
-	if refusal != nil && len(names) > 0 && !s.legacy {
+	if refusal != nil && len(names) > 0 {
 		refusal.Message += fmt.Sprintf(". Until they are heard, %s count at the floors that their devices may have kept, or at a recovery's guess of those; "+
 			"switch on fewer at a time, or `wattlease node remove` and `wattlease node add` any whose devices have been reset", hostlist.Brief(names))
 	}

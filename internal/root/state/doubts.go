@@ -55,15 +55,6 @@ func (m *storedMachine) restore() Machine {
 // doubtWhatWasKept holds every node at its floor until operators have checked what a recovery has kept.
 // A state with no circuit, limit or revocation is doubted like any other, since the first of each may have been lost.
 func (s *State) doubtWhatWasKept() {
-	if s.legacy {
-		if len(s.Circuits) > 0 {
-			s.Doubts |= DoubtCircuits
-		}
-		if s.Schedule.Used() {
-			s.Doubts |= DoubtLimits
-		}
-		return
-	}
 	s.Doubts |= DoubtsThatFreeze
 	if s.IsSite { // it can have had no circuit
 		s.Doubts &^= DoubtCircuits

@@ -25,7 +25,7 @@ func (s *State) ledgerStanding(limit power.Watts, b budget) Standing {
 	switch {
 	case b.committed() > limit:
 		return Over
-	case !s.obeyed(b):
+	case !b.obeyed():
 		return Disobeyed
 	case s.Recovering:
 		return Recovering
@@ -34,7 +34,7 @@ func (s *State) ledgerStanding(limit power.Watts, b budget) Standing {
 }
 
 // obeyed reports whether the ledger bounds what is drawn under a limit. It does not while a device ignores its grants.
-func (s *State) obeyed(b budget) bool { return b.overdrawn == 0 || s.legacy }
+func (b budget) obeyed() bool { return b.overdrawn == 0 }
 
 // holds reports whether a limit waits for nothing but the sensors.
 func (s *State) holds(limit power.Watts, b budget) bool { return s.ledgerStanding(limit, b) == InForce }

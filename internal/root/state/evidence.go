@@ -48,12 +48,7 @@ func (p *Pending) needsRoom() bool { return p.Kind == AddNodes || p.Kind == Node
 // their sensors may yet object. They go to its end, so that the next entry need look only at the first.
 func (s *State) skipLimitsInForce(p *Pending) (all bool) {
 	i := slices.IndexFunc(p.Limits, s.awaitsLimit)
-	switch {
-	case s.legacy && i < 0:
-		p.Limits = nil
-	case s.legacy:
-		p.Limits = p.Limits[i:]
-	case i > 0:
+	if i > 0 {
 		p.Limits = slices.Concat(p.Limits[i:], p.Limits[:i])
 	}
 	return i < 0

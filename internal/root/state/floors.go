@@ -73,13 +73,14 @@ func (s *State) unreserve(n *Node) {
 	n.counted = floorSums{}
 }
 
-func (s *State) planFloor(nodes []*Node, floor power.Watts) (func(), *Refusal) {
+func (s *State) planFloor(nodes []*Node, r *Request) (func(), *Refusal) {
+	floor := r.Watts
 	var growth growth
 	for _, n := range nodes {
-		if r := n.Range(); floor < r.Min || floor > r.Max {
-			return nil, refuse(Invalid, "a floor must be from %v to %v for %s, not %v", r.Min, r.Max, n.Name, floor)
+		if refusal := n.refuseFloor(floor); refusal != nil {
+			return nil, refusal
 		}
-		if n.Stage() == BeingRemoved && !s.legacy {
+		if n.Stage() == BeingRemoved {
 			return nil, refuseRemoved(n)
 		}
 		if n.member() {
@@ -88,16 +89,22 @@ func (s *State) planFloor(nodes []*Node, floor power.Watts) (func(), *Refusal) {
 			growth.countAmended(n, &amended)
 		}
 	}
-	return s.pursue(Pending{Kind: SetFloor, RaisesFloor: growth.shift.raises() && !s.legacy}, namesOf(nodes), func() {
-		s.replaceAsFormat2(SetFloor, nodes, func(n *Node) bool { return n.Floor != floor })
+	return s.pursue(Pending{Kind: SetFloor, RaisesFloor: growth.shift.raises()}, namesOf(nodes), func() {
 		for _, n := range nodes {
 			n.Floor, n.HiddenFloor = floor, 0
-			if floor == n.Sheet.Min && !s.legacy {
+			if floor == n.Sheet.Min {
 				n.HiddenFloor = floor
 			}
 			s.floorAsked(n)
 		}
 	}), s.checkGrowth(growth)
+}
+
+func (n *Node) refuseFloor(floor power.Watts) *Refusal {
+	if r := n.Range(); floor < r.Min || floor > r.Max {
+		return refuse(Invalid, "a floor must be from %v to %v for %s, not %v", r.Min, r.Max, n.Name, floor)
+	}
+	return nil
 }
 
 // floorAsked follows an operator's change of a node's floor or range.
@@ -135,8 +142,7 @@ func (s *State) roomIsKnown(n *Node) bool {
 // mayBePowered reports whether the floor that a node draws as soon as it has power is reserved, and has room.
 // A reserve alone shows nothing: that of a stray, or a recovery's guess, is made whether or not it fits.
 func (s *State) mayBePowered(n *Node) bool {
-	hasRoom := !n.Entering && s.roomIsKnown(n)
-	return n.Reserved >= n.reserveGoal() && (hasRoom || s.legacy)
+	return n.Reserved >= n.reserveGoal() && !n.Entering && s.roomIsKnown(n)
 }
 
 // reserveRaise takes a waiting node whose floor now has room.

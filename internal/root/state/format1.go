@@ -36,7 +36,12 @@ func (j *ListedJob) UnmarshalCBOR(data []byte) error {
 	return decoder.Unmarshal(data, (*plain)(j))
 }
 
-func (s *State) applyAsFormat1(index uint64, c Command) Result {
+// format1 is a State under the rules of format 1. Its methods hide those of format 2.
+type format1 struct{ format2 }
+
+func asFormat1(s *State) format1 { return format1{format2{State: s, jobsPerNode: 1}} }
+
+func (s format1) apply(index uint64, c Command) Result {
 	switch g := c.Genesis; {
 	case g == nil || s.Created():
 	case g.Backup == nil:
@@ -44,16 +49,15 @@ func (s *State) applyAsFormat1(index uint64, c Command) Result {
 		s.Feed = 0 // the first leader of a later format takes it from its cluster file
 	default:
 		if backup, err := Restore(g.Backup); err == nil && backup.Created() {
-			*s = *backup
-			s.legacy = true
-			s.restoreAsFormat1(g.Epoch, index)
+			*s.State = *backup
+			s.restore(g.Epoch, index)
 		}
 	}
-	return s.enact(index, c, s.requestAsFormat1, s.updateAsFormat1)
+	return s.enact(index, c, s.request, s.update)
 }
 
-// restoreAsFormat1 trusts the backup's cap, and sends every node to the lowest setting first.
-func (s *State) restoreAsFormat1(epoch, index uint64) {
+// restore trusts the backup's cap, and sends every node to the lowest setting first.
+func (s format1) restore(epoch, index uint64) {
 	s.Epoch, s.Base = max(epoch, s.Epoch+1), s.Revision
 	s.Revision += index
 	var nodes []*Node
@@ -68,15 +72,15 @@ func (s *State) restoreAsFormat1(epoch, index uint64) {
 		s.reserve(n, s.Max)
 		s.awaitConfirmation(n)
 	}
-	s.await(SetFloor, nodes)
+	s.await(SetFloor, namesOf(nodes))
 }
 
-// requestAsFormat1 records no Change.Was, and lets a change of tokens refuse an earlier IfRevision.
-func (s *State) requestAsFormat1(r *Request) Result {
+// request records no Change.Was, and lets a change of tokens refuse an earlier IfRevision.
+func (s format1) request(r *Request) Result {
 	if result, seen := s.results[r.ID]; seen {
 		return result
 	}
-	change, refusal := s.planAsFormat1(r)
+	change, refusal := s.plan(r)
 	if refusal == nil {
 		change()
 	}
@@ -88,12 +92,11 @@ func (s *State) requestAsFormat1(r *Request) Result {
 	return result
 }
 
-// planAsFormat1 knows no feed, no shared nodes, and no bound on tokens, jobs or pending changes.
-func (s *State) planAsFormat1(r *Request) (func(), *Refusal) {
+// plan knows no feed, no shared nodes, and no bound on tokens, jobs or pending changes.
+func (s format1) plan(r *Request) (func(), *Refusal) {
 	if refusal := s.checkConditions(r); refusal != nil {
 		return nil, refusal
 	}
-	r.exclusive = true
 	change, refusal := s.planKind(r)
 	switch {
 	case r.Kind == SetCap:
@@ -105,13 +108,13 @@ func (s *State) planAsFormat1(r *Request) (func(), *Refusal) {
 	case r.Kind.IsNotice():
 		return change, nil // the only refusal that comes with a change is for too many jobs
 	case r.Kind == SetFloor:
-		return s.planFloorAsFormat1(r)
+		return s.planFloor(r)
 	case refusal != nil && refusal.Code != EnclaveSize:
 		return nil, refusal
 	case r.Kind == AddNodes && s.floors.needed > s.Cap: // even if strays have reserved all that it asks for
 		return nil, refuseUnlessFit(s.floors.needed, s.Cap)
 	}
-	return change, cmp.Or(s.checkSizesAsFormat1([]string{r.To}, func(trial *State) {
+	return change, cmp.Or(s.checkSizesByTrial([]string{r.To}, func(trial format1) {
 		change, _ := trial.planKind(r)
 		change()
 	}), refusal)
@@ -124,9 +127,9 @@ func refuseUnlessFit(floors, limit power.Watts) *Refusal {
 	return nil
 }
 
-// planFloorAsFormat1 takes a valid request. It refuses even a lowering if the floors
+// planFloor takes a valid request. It refuses even a lowering if the floors
 // will not fit after it, and it waits for no device that has the floor already.
-func (s *State) planFloorAsFormat1(r *Request) (func(), *Refusal) {
+func (s format1) planFloor(r *Request) (func(), *Refusal) {
 	names, _ := expand(r.Nodes)
 	nodes, needed := make([]*Node, len(names)), s.floors.needed
 	for i, name := range names {
@@ -134,23 +137,22 @@ func (s *State) planFloorAsFormat1(r *Request) (func(), *Refusal) {
 		needed += max(nodes[i].Reserved, r.Watts) - nodes[i].counted.needed
 	}
 	return func() {
-		s.replaceAsFormat2(SetFloor, nodes, func(n *Node) bool { return n.Floor != r.Watts })
+		s.replacePending(SetFloor, nodes, func(n *Node) bool { return n.Floor != r.Watts })
 		for _, n := range nodes {
 			n.Floor, n.FloorSince = r.Watts, cmp.Or(n.FloorSince, s.Revision)
 			s.publishIfReserved(n)
 		}
-		s.await(SetFloor, nodes)
+		s.await(SetFloor, namesOf(nodes))
 	}, refuseUnlessFit(needed, s.Cap)
 }
 
-// checkSizesAsFormat1 makes no exception for an enclave that is too small already. Only a cluster
+// checkSizesByTrial makes no exception for an enclave that is too small already. Only a cluster
 // that began with few nodes has such an enclave, so the change is simply tried on a copy.
-func (s *State) checkSizesAsFormat1(named []string, change func(trial *State)) *Refusal {
+func (s format1) checkSizesByTrial(named []string, change func(trial format1)) *Refusal {
 	if !slices.ContainsFunc(s.Enclaves, func(e *Enclave) bool { return 0 < e.Size && e.Size < s.MinEnclave }) {
 		return nil
 	}
-	trial, total := must(Restore(s.Snapshot())), 0
-	trial.legacy = true
+	trial, total := asFormat1(must(Restore(s.Snapshot()))), 0
 	change(trial)
 	for _, e := range trial.Enclaves {
 		total += e.Size
@@ -165,10 +167,10 @@ func (s *State) checkSizesAsFormat1(named []string, change func(trial *State)) *
 	return nil
 }
 
-func (s *State) updateAsFormat1(u *Update) {
-	s.update(&Update{Leases: u.Leases, Gone: u.Gone})
+func (s format1) update(u *Update) {
+	s.format2.update(&Update{Leases: u.Leases, Gone: u.Gone})
 	for _, n := range s.progress(u.Progress) {
-		s.transferAsFormat1(n)
+		s.transfer(n)
 	}
 	s.assign(u.Assignments)
 	for _, a := range u.Addresses {
@@ -183,19 +185,19 @@ func (s *State) updateAsFormat1(u *Update) {
 			named = append(named, n.Target, m.To)
 		}
 	}
-	if len(named) > 0 && s.checkSizesAsFormat1(named, func(trial *State) { trial.regroup(u.Moves) }) == nil {
+	if len(named) > 0 && s.checkSizesByTrial(named, func(trial format1) { trial.regroup(u.Moves) }) == nil {
 		s.regroup(u.Moves)
 	}
 }
 
-// transferAsFormat1 keeps nothing of a removed node but its reserve. While the floors
+// transfer keeps nothing of a removed node but its reserve. While the floors
 // pass the cap, as they do after a restore, it keeps no more than the node's own floor.
-func (s *State) transferAsFormat1(n *Node) {
+func (s format1) transfer(n *Node) {
 	kept := Stray{Node: n.Name, Floor: n.Reserved}
 	if s.floors.needed > s.Cap {
 		kept.Floor = min(n.Reserved, n.Floor)
 	}
-	s.transfer([]*Node{n})
+	s.format2.transfer([]*Node{n})
 	if !n.member() && kept.Floor > 0 {
 		s.dropStrays(n.Name)
 		s.addStray(kept)

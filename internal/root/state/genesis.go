@@ -117,7 +117,6 @@ func (g *Genesis) build(index uint64) (*State, error) {
 	}
 	s := New()
 	s.format = cmp.Or(g.format, Newest)
-	s.legacy = s.format < Format3
 	s.Machine = Machine{Limits: g.Limits, Epoch: max(g.Epoch, 1), Revision: index, Changed: index, Cap: g.Cap}
 	s.MinEnclave, s.MaxEnclave = cmp.Or(s.MinEnclave, lease.MinEnclave), cmp.Or(s.MaxEnclave, lease.MaxEnclave)
 	s.EnclaveSize = cmp.Or(s.EnclaveSize, s.MaxEnclave/2)

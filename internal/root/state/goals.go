@@ -81,15 +81,13 @@ func goalsOf(kind Kind) Goals {
 // changes whose goals that undoes, and makes p pending until the nodes have obeyed.
 func (s *State) pursue(p Pending, names []string, change func()) func() {
 	return func() {
-		if s.legacy || len(s.Pending) == 0 {
+		if len(s.Pending) == 0 {
 			change()
 		} else {
 			undone := s.goalsUndoneBy(change, names)
 			s.markReplaced(func(earlier Pending) bool { return earlier.hasGoalIn(undone) })
 		}
-		if !s.legacy {
-			p.Named, p.NamedCount = hostlist.Compress(names), len(names)
-		}
+		p.Named, p.NamedCount = hostlist.Compress(names), len(names)
 		s.awaitNames(p, names)
 	}
 }
@@ -134,21 +132,4 @@ func namesOf(nodes []*Node) []string {
 // refuseRemoved refuses to give a goal to a node that is being removed, since it would never reach it.
 func refuseRemoved(n *Node) *Refusal {
 	return refuse(Conflict, "node %s is being removed; add it again once it has left", n.Name)
-}
-
-// replaceAsFormat2 is the narrower rule of the older formats, and is called before the nodes change. An earlier
-// change is replaced only if it has that kind and still waits for a node on which this request undoes it.
-func (s *State) replaceAsFormat2(kind Kind, nodes []*Node, undoes func(*Node) bool) {
-	if !s.legacy {
-		return
-	}
-	undone, latest := map[string]bool{}, Pending{Kind: kind, Revision: s.Revision}
-	for _, n := range nodes {
-		if s.waitsFor(latest, n.Name) && undoes(n) {
-			undone[n.Name] = true
-		}
-	}
-	s.markReplaced(func(p Pending) bool {
-		return p.Kind == kind && slices.ContainsFunc(p.Nodes, func(name string) bool { return undone[name] && s.waitsFor(p, name) })
-	})
 }

@@ -40,7 +40,7 @@ func (g *growth) add(innermost *Circuit, r rise) {
 // checkGrowth refuses a request that makes the floors need more than the ceiling of the machine or of a circuit, now or to come.
 func (s *State) checkGrowth(g growth) *Refusal {
 	name, limit, loads := s.Tightest()
-	if s.CapUnnamed() && !s.legacy { // no cap that is named later can be above the feed
+	if s.CapUnnamed() { // no cap that is named later can be above the feed
 		highest := s.Machine
 		highest.Cap = s.Feed
 		name, limit, loads = highest.Tightest()
@@ -83,7 +83,7 @@ func (s *State) unmetNeed(b budget, r rise) power.Watts {
 	after.add(r.more)
 	guessed := s.Recovering || s.CapUnnamed()
 	reservesMustFit := r.more.needed > 0 && !guessed
-	lastingMustFit := (r.more.asked > 0 || r.asksFloor) && !s.legacy
+	lastingMustFit := r.more.asked > 0 || r.asksFloor
 	switch {
 	case reservesMustFit && after.needed > b.limit:
 		return after.needed

@@ -26,10 +26,18 @@ func (s *State) handOver(n *Node, successor Stray) {
 	s.touchHold(n)
 }
 
-// finishHandover gives a node that has been released to its successor. The former machine becomes
-// a stray, unless the two are one machine before and after a reboot.
+// finishHandover gives a node that has been released to its successor. Through a
+// reboot the node's floor has stayed reserved, so its first grants can carry it.
 func (s *State) finishHandover(n *Node) {
-	former, next, published := n.asStray(), *n.Successor, n.Published
+	carried := min(n.Published, n.Reserved)
+	if rebooted := s.changeMachine(n); rebooted && !n.Unheard() {
+		n.Published = max(n.Published, min(carried, n.TargetFloor()))
+	}
+}
+
+// changeMachine makes the former machine a stray, unless it and its successor are one machine before and after a reboot.
+func (s *State) changeMachine(n *Node) (rebooted bool) {
+	former, next := n.asStray(), *n.Successor
 	n.Successor = nil
 	// A successor that is no stray was heard at the node's own address. Ports are not compared: a late
 	// announcement may have put an older one back since, and the one machine's floor would be reserved twice.
@@ -37,7 +45,7 @@ func (s *State) finishHandover(n *Node) {
 	// If it is a stray, that record is the newer, and has followed it through any reboot.
 	if i := s.findStray(n.Name, next.Hardware.ID, next.Addr); i >= 0 && s.strays[n.Name][i].Hardware != nil {
 		if s.strays[n.Name][i].Cause == StrayRefused {
-			return
+			return false
 		}
 		next = s.dropStray(n.Name, i)
 		sameMachine = former.Addr == next.Addr
@@ -46,16 +54,13 @@ func (s *State) finishHandover(n *Node) {
 	s.awaitConfirmation(n)
 	if !sameMachine {
 		s.addStray(former)
-		return
+		return false
 	}
 	// Only one machine is at that address. But the announcement may have been a late one
 	// from before a reboot, so the other's floor is kept until whichever it is has answered.
 	n.Guessed = n.Guessed || former.Assumed
 	s.reserve(n, max(n.Reserved, former.Floor))
-	// The node's floor has stayed reserved through the reboot, so its first grants can carry it.
-	if !n.Unheard() && !s.legacy {
-		n.Published = max(n.Published, min(published, former.Floor, n.TargetFloor()))
-	}
+	return true
 }
 
 // cancelHandover keeps the node's lease from going to a stray that is said to be off.

@@ -77,7 +77,7 @@ func (s *State) setHardware(n *Node, h *datasheet.Hardware) {
 	if h != nil {
 		n.Key = h.Key()
 	}
-	n.Clamped = n.Floor > n.TargetFloor() && !s.legacy
+	n.Clamped = n.Floor > n.TargetFloor()
 }
 
 // noteMismatch follows every change that can make a node mismatched.
@@ -136,7 +136,7 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 		if refusal := n.refuseRange(amended[n.Sheet].Range); refusal != nil && (r.Min != 0 || r.Max != 0) {
 			return nil, refusal
 		}
-		if refusal := n.refuseSheet(amended[n.Sheet]); refusal != nil && !s.legacy {
+		if refusal := n.refuseSheet(amended[n.Sheet]); refusal != nil {
 			return nil, refusal
 		}
 		if n.member() {
@@ -145,14 +145,9 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 			growth.countAmended(n, &after)
 		}
 	}
-	awaited := Pending{Kind: SetHardware}
-	if !s.legacy {
-		awaited.Spared = minGoal.when(r.Min == 0) | maxGoal.when(r.Max == 0) | deviceGoal.when(r.sparesDevice())
-		awaited.RaisesFloor = r.Min != 0 && growth.shift.raises()
-	}
+	spared := minGoal.when(r.Min == 0) | maxGoal.when(r.Max == 0) | deviceGoal.when(r.sparesDevice())
+	awaited := Pending{Kind: SetHardware, Spared: spared, RaisesFloor: r.Min != 0 && growth.shift.raises()}
 	return s.pursue(awaited, namesOf(nodes), func() {
-		s.replaceAsFormat2(SetHardware, nodes, func(n *Node) bool { return n.Sheet.Range != amended[n.Sheet].Range })
-		s.replaceAsFormat2(SetFloor, nodes, func(n *Node) bool { return n.Floor != n.floorUnder(amended[n.Sheet]) })
 		for _, n := range nodes {
 			s.setSheet(n, amended[n.Sheet])
 		}
@@ -206,14 +201,14 @@ func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
 	hold := n.givenHold()
 	s.dropDormantIfRefitted(n, sheet)
 	n.Floor, n.Sheet, n.HiddenFloor = n.floorUnder(sheet), sheet, 0
-	if own <= sheet.Min && !s.legacy {
+	if own <= sheet.Min {
 		n.HiddenFloor = own
 	}
 	if !n.member() {
 		return
 	}
 	// The change is not enforced while an older grant may be above the range, or carry a quicker timing.
-	slower := timing.Slower(n.Timing()) != timing && !s.legacy
+	slower := timing.Slower(n.Timing()) != timing
 	if n.Range().Max < highest || slower {
 		s.awaitConfirmation(n)
 	}

@@ -3,13 +3,11 @@ package state
 // A node that is off still counts towards its Home, the enclave that it returns to. Otherwise moves could leave that
 // enclave with one node for good, or the node could found an enclave of its own when it is switched on.
 
-// offByHome counts the nodes that are off. The older formats counted none.
+// offByHome counts the nodes that are off.
 func (s *State) offByHome() map[string]int {
 	counts := map[string]int{}
-	if !s.legacy {
-		for _, n := range s.off {
-			counts[n.Home]++
-		}
+	for _, n := range s.off {
+		counts[n.Home]++
 	}
 	return counts
 }
@@ -22,7 +20,7 @@ func (s *State) followEndedHomes(went map[string]string) {
 			delete(went, from)
 		}
 	}
-	if len(went) == 0 || s.legacy {
+	if len(went) == 0 {
 		return
 	}
 	for _, n := range s.off {
@@ -42,7 +40,7 @@ func (s *State) placeAtHome(nodes []*Node) []Move {
 	var homeless []int
 	for i, n := range nodes {
 		moves[i] = Move{Node: n.Name, To: n.Home}
-		ended := s.Enclave(n.Home) == nil && off[n.Home] < s.MinEnclave && len(s.Enclaves) > 0 && !s.legacy
+		ended := s.Enclave(n.Home) == nil && off[n.Home] < s.MinEnclave && len(s.Enclaves) > 0
 		if sizes[n.Home] < s.MaxEnclave && !ended {
 			sizes[n.Home]++
 		} else {
@@ -67,7 +65,7 @@ func (s *State) placeAtHome(nodes []*Node) []Move {
 func (s *State) smallestWithRoom(sizes map[string]int) (smallest string) {
 	least := s.MaxEnclave
 	for _, e := range s.Enclaves {
-		if size := sizes[e.Name]; 0 < size && size < least && !s.legacy {
+		if size := sizes[e.Name]; 0 < size && size < least {
 			smallest, least = e.Name, size
 		}
 	}

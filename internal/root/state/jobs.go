@@ -150,8 +150,8 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	if len(places) == 0 && (find.off == 0 || s.legacy) {
-		return nil, refuse(NotFound, "none of the nodes %.60s is registered", r.Nodes)
+	if len(places) == 0 && find.off == 0 {
+		return nil, noneRegistered(r.Nodes)
 	}
 	line := ListedJob{Name: r.Name, Title: r.Title, Nodes: r.Nodes, Priority: r.Priority, Owner: r.Owner}
 	j, old := s.jobOf(line, r.Ranges[r.Name], places, r.At, 0, false), s.jobs[r.Name]
@@ -169,22 +169,19 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 		switch {
 		case len(places) == 0:
 			s.endJob(j.Name)
-		case !s.legacy && j.continues(old, false):
+		case j.continues(old):
 			s.amendJob(old, j)
 			j.Started = s.Revision // so that it wins over an older list
 		default:
-			s.startJob(j, s.Revision, r.jobsPerNode())
+			s.startJob(j, s.Revision)
 		}
 	}, refusal
 }
 
-// jobsCalled is JobsCalled for the running jobs. Formats 1 and 2 know no parts, and format 3 knows no tasks.
+// jobsCalled is JobsCalled for the running jobs. Format 3 knows no tasks.
 func (s *State) jobsCalled(name string) []*Job {
 	if j := s.jobs[name]; j != nil {
 		return []*Job{j}
-	}
-	if s.legacy {
-		return nil
 	}
 	members := JobsCalled(maps.Values(s.jobs), name)
 	if s.Format() < Format4 {
@@ -201,7 +198,15 @@ func (s *State) jobsToChange(name string) ([]*Job, *Refusal) {
 	case s.Format() >= Format4 && slices.ContainsFunc(slices.Collect(s.Jobs()), func(j *Job) bool { return j.Title == name }):
 		return nil, refuse(NotFound, "%q is a job's name; give its id, which `wattlease job list` shows", name)
 	}
-	return nil, refuse(NotFound, "no job %q is running; see `wattlease job list`", name)
+	return nil, noSuchJob(name)
+}
+
+func noSuchJob(name string) *Refusal {
+	return refuse(NotFound, "no job %q is running; see `wattlease job list`", name)
+}
+
+func noneRegistered(nodes string) *Refusal {
+	return refuse(NotFound, "none of the nodes %.60s is registered", nodes)
 }
 
 func (s *State) planJobPriority(name string, priority power.Priority) (func(), *Refusal) {
@@ -225,14 +230,19 @@ func (s *State) amendJob(old, j *Job) {
 	})
 }
 
-// startJob replaces any job of j's name. If that is the same run, j has its place on the nodes that it keeps. On other
-// nodes, j counts as older than the jobs that started after the revision asOf, and the oldest beyond perNode lose it.
-func (s *State) startJob(j *Job, asOf uint64, perNode int) {
-	old := s.jobs[j.Name]
+// startJob replaces any job of j's name. It begins a run, unless j has the tag of one.
+func (s *State) startJob(j *Job, asOf uint64) {
 	if j.Tag == 0 {
 		j.Tag = s.nextTag()
 		s.endJob(j.Name)
 	}
+	s.placeJob(j, asOf, MaxJobsPerNode)
+}
+
+// placeJob gives j the place of the running job of its name, on the nodes that it keeps. On other nodes, j counts
+// as older than the jobs that started after the revision asOf, and the oldest beyond perNode lose it.
+func (s *State) placeJob(j *Job, asOf uint64, perNode int) {
+	old := s.jobs[j.Name]
 	j.Started = s.Revision
 	s.putJob(j)
 	s.editJobs(slices.Values(j.named), func(jobs []*Job) []*Job {

@@ -49,8 +49,8 @@ func (s *State) planEndKeys(names []string, r *Request) (func(), *Refusal) {
 	for _, name := range names {
 		_, hadKey := s.keys[name]
 		mayHaveKey := hadKey || r.WereRemoved || s.Doubts.Has(DoubtKeys) && kind == RevokeKeys
-		if (!mayHaveKey || s.legacy) && s.registered(name) == nil && !s.HasFloor(name) {
-			return nil, refuse(NotFound, "node %s is not registered, and no floor is reserved for it", name)
+		if !mayHaveKey && s.registered(name) == nil && !s.HasFloor(name) {
+			return nil, unknownName(name)
 		}
 		if n := s.nodes[name]; n != nil {
 			members = append(members, n)
@@ -58,11 +58,7 @@ func (s *State) planEndKeys(names []string, r *Request) (func(), *Refusal) {
 	}
 	return func() {
 		for _, name := range names {
-			key := NodeKey{Node: name, Serial: s.Revision, Revoked: kind == RevokeKeys}
-			if !s.legacy {
-				key.Serial, key.Latest = max(key.Serial, s.KeySerial(name)+1), true
-			}
-			s.setKey(key)
+			s.setKey(NodeKey{Node: name, Serial: max(s.Revision, s.KeySerial(name)+1), Latest: true, Revoked: kind == RevokeKeys})
 			s.unusedKeys[name] = true
 		}
 		s.await(kind, members)
@@ -72,7 +68,7 @@ func (s *State) planEndKeys(names []string, r *Request) (func(), *Refusal) {
 // rememberKey is called when a node is removed. Its key stays valid, so that its floor is reserved
 // if it is powered again. An admin must be able to end that key before it is used.
 func (s *State) rememberKey(name string) {
-	if _, known := s.keys[name]; !known && !s.legacy {
+	if _, known := s.keys[name]; !known {
 		s.keys[name] = NodeKey{Node: name}
 	}
 }

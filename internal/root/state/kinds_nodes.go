@@ -21,37 +21,57 @@ const (
 )
 
 var nodeKinds = kindTable{
-	SetFloor:      {plan: (*State).planForNodes},
-	SetHardware:   {plan: (*State).planForNodes},
-	MoveNodes:     {plan: (*State).planForNodes},
-	AddNodes:      {plan: (*State).planForNodes},
-	RemoveNodes:   {plan: (*State).planForNodes},
-	NodesOff:      {plan: (*State).planForNodes},
-	NodesOn:       {plan: (*State).planForNodes},
-	RevokeKeys:    {plan: (*State).planForNodes},
-	RotateKey:     {plan: (*State).planForNodes},
-	CreateEnclave: {plan: (*State).planForNodes},
-	SplitEnclave:  {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planSplit(r.Name, r.To) }},
-	MergeEnclaves: {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planMerge(r.Names, r.To) }},
-	EndEnclave:    {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planEnd(r.Name) }},
+	SetFloor:      {plan: forNodes((*State).planFloor)},
+	SetHardware:   {plan: forNodes((*State).planHardware)},
+	RemoveNodes:   {plan: forNodes((*State).planRemove)},
+	NodesOn:       {plan: forNodes((*State).planOn)},
+	AddNodes:      {plan: forNames((*State).planAdd)},
+	NodesOff:      {plan: forNames((*State).planOff)},
+	RevokeKeys:    {plan: forNames((*State).planEndKeys)},
+	RotateKey:     {plan: forNames((*State).planEndKeys)},
+	MoveNodes:     {plan: (*State).planMoves},
+	CreateEnclave: {plan: (*State).planMoves},
+	SplitEnclave:  {plan: (*State).planMoves},
+	MergeEnclaves: {plan: (*State).planMoves},
+	EndEnclave:    {plan: (*State).planMoves},
 }
 
-func (s *State) planForNodes(r *Request) (func(), *Refusal) {
+// forNames returns the planner of a request whose nodes need not be registered.
+func forNames(plan func(*State, []string, *Request) (func(), *Refusal)) planner {
+	return func(s *State, r *Request) (func(), *Refusal) {
+		names, refusal := r.nodeNames()
+		if refusal != nil {
+			return nil, refusal
+		}
+		return plan(s, names, r)
+	}
+}
+
+// forNodes returns the planner of a request about registered nodes.
+func forNodes(plan func(*State, []*Node, *Request) (func(), *Refusal)) planner {
+	return func(s *State, r *Request) (func(), *Refusal) {
+		nodes, refusal := s.nodesOf(r)
+		if refusal != nil {
+			return nil, refusal
+		}
+		return plan(s, nodes, r)
+	}
+}
+
+// nodeNames also checks the name of any enclave that the nodes are to go to.
+func (r *Request) nodeNames() ([]string, *Refusal) {
 	names, refusal := expand(r.Nodes)
 	namesEnclave := r.Kind == MoveNodes || r.Kind == CreateEnclave || r.To != ""
 	if refusal == nil && namesEnclave {
 		refusal = checkEnclaveName(r.To)
 	}
+	return names, refusal
+}
+
+func (s *State) nodesOf(r *Request) ([]*Node, *Refusal) {
+	names, refusal := r.nodeNames()
 	if refusal != nil {
 		return nil, refusal
-	}
-	switch r.Kind {
-	case AddNodes:
-		return s.planAdd(names, r)
-	case NodesOff:
-		return s.planOff(names, r)
-	case RevokeKeys, RotateKey:
-		return s.planEndKeys(names, r)
 	}
 	nodes, find := make([]*Node, len(names)), finder{state: s}
 	for i, name := range names {
@@ -60,18 +80,5 @@ func (s *State) planForNodes(r *Request) (func(), *Refusal) {
 			return nil, refuse(NotFound, "node %s is not registered", name)
 		}
 	}
-	switch r.Kind {
-	case SetFloor:
-		return s.planFloor(nodes, r.Watts)
-	case SetHardware:
-		return s.planHardware(nodes, r)
-	case MoveNodes:
-		return s.planMove(nodes, r.To)
-	case RemoveNodes:
-		return s.planRemove(nodes)
-	case NodesOn:
-		return s.planOn(nodes, r)
-	default:
-		return s.planCreate(nodes, r.To)
-	}
+	return nodes, nil
 }

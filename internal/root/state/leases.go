@@ -32,9 +32,12 @@ func (c ledgerChange) overruns(held, headroom power.Watts) bool {
 	return c.raises && held+c.moreHeld > headroom
 }
 
+// headroomRule returns what may be leased under a limit.
+type headroomRule func(limit power.Watts, floors floorSums) power.Watts
+
 // setLeases applies all of the lines or none. Raises are checked again: the leader may propose one
 // while a lowering of the cap is ahead of it in the log, and it would then be sent under the new cap.
-func (s *State) setLeases(leases []Lease, partLeases []PartLease) {
+func (s *State) setLeases(leases []Lease, partLeases []PartLease, headroom headroomRule) {
 	var machine ledgerChange
 	for _, l := range leases {
 		if e := s.Enclave(l.Enclave); e != nil {
@@ -42,7 +45,7 @@ func (s *State) setLeases(leases []Lease, partLeases []PartLease) {
 		}
 	}
 	parts := s.partsOf(partLeases)
-	if machine.overruns(s.Held(), s.Headroom()) || s.overrunsCircuit(parts, partLeases) {
+	if machine.overruns(s.Held(), headroom(s.Ceiling(), s.floors)) || overrunsCircuit(parts, partLeases, headroom) {
 		return
 	}
 	for _, l := range leases {
@@ -68,7 +71,7 @@ func (s *State) partsOf(leases []PartLease) []*Part {
 	return parts
 }
 
-func (s *State) overrunsCircuit(parts []*Part, leases []PartLease) bool {
+func overrunsCircuit(parts []*Part, leases []PartLease, headroom headroomRule) bool {
 	circuits := map[*Circuit]ledgerChange{}
 	for i, p := range parts {
 		if p != nil {
@@ -76,7 +79,7 @@ func (s *State) overrunsCircuit(parts []*Part, leases []PartLease) bool {
 		}
 	}
 	for c, r := range circuits {
-		if r.overruns(c.held, s.CircuitHeadroom(c)) {
+		if r.overruns(c.held, headroom(c.Ceiling(), c.floors)) {
 			return true
 		}
 	}

@@ -128,7 +128,7 @@ func (s *State) loadAfter(r *Request) Load {
 		l.LastTerms.follow(r)
 	}
 	if l.TTL != before.TTL || l.Fallback == 0 || before.Fallback == 0 {
-		l.Punctual = l.Fallback != 0 && !s.legacy
+		l.Punctual = l.Fallback != 0
 	}
 	// Even an outdated reading shows that the meter is not silent. Its clock may only have been set back.
 	l.Name, l.Due = r.Name, s.due(l, r.Now.From)
@@ -150,9 +150,9 @@ func (s *State) due(l Load, read int64) int64 {
 // is applied ahead of its time, as a limit is, and under this TTL a reading counts for just one second.
 func (s *State) ShortestTTL() int64 { return 1 + clockError + rounding + s.leadTime() }
 
-// planLoad takes a reading whether or not the floors fit under what it leaves: the load draws it either way.
-func (s *State) planLoad(r *Request) (func(), *Refusal) {
-	sc, l := &s.Schedule, s.loadAfter(r)
+// planLoad takes a request, and the load as that leaves it. The floors need not fit: the load draws its watts either way.
+func (s *State) planLoad(r *Request, l Load) (func(), *Refusal) {
+	sc := &s.Schedule
 	before, exists := sc.Load(l.Name)
 	newTTL := l.TTL != before.TTL || !before.Punctual // a meter is never refused because slower devices have come
 	switch {

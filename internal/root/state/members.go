@@ -36,9 +36,8 @@ func (s *State) planAdd(names []string, r *Request) (func(), *Refusal) {
 	return s.pursue(Pending{Kind: AddNodes}, names, func() {
 		for _, m := range moves {
 			sheet := sheetOf(m.Node)
-			n := &Node{Name: m.Node, Sheet: sheet, Floor: sheet.Min, Circuit: s.vacant[m.Node]}
+			n := &Node{Name: m.Node, Sheet: sheet, Floor: sheet.Min, Circuit: s.vacant[m.Node], OnAt: r.At}
 			delete(s.vacant, m.Node)
-			s.dateOn(n, r)
 			s.enter(n, m.To)
 		}
 	}), cmp.Or(s.checkGrowth(growth), s.checkSizes(moves))
@@ -63,17 +62,18 @@ func (s *State) countEntry(g *growth, n *Node) {
 // enter makes a node a member of an enclave. Its floor is reserved once there is room.
 func (s *State) enter(n *Node, enclave string) {
 	s.addMember(n)
-	n.Published, n.Entering = n.Sheet.Min, !s.legacy
+	n.Published, n.Entering = n.Sheet.Min, true
 	s.setTarget(n, enclave)
 	s.join(n)
 	if i := s.adoptable(n.Name); i >= 0 { // its device may still have the floor that it had
 		s.adopt(n, s.dropStray(n.Name, i))
+		s.touch(n) // that device may settle more slowly than any that the enclave has had
 	}
 	s.reserve(n, n.Reserved)
 }
 
 // planRemove forgets nodes. The floor of one that is not off stays reserved.
-func (s *State) planRemove(nodes []*Node) (func(), *Refusal) {
+func (s *State) planRemove(nodes []*Node, _ *Request) (func(), *Refusal) {
 	members := slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !n.member() })
 	moves := movesTo("", members)
 	return s.pursue(Pending{Kind: RemoveNodes}, namesOf(nodes), func() {
@@ -84,7 +84,7 @@ func (s *State) planRemove(nodes []*Node) (func(), *Refusal) {
 				s.vacate(n)
 			}
 		}
-		s.redirect(moves)
+		s.move(moves)
 	}), s.checkSizes(movesTo("", nodes))
 }
 

@@ -36,7 +36,7 @@ func (s *State) checkSizes(moves []Move) *Refusal {
 		from := ""
 		if n := s.nodes[m.Node]; n != nil {
 			from = n.Target
-		} else if n := s.off[m.Node]; n != nil && m.To == "" && !s.legacy {
+		} else if n := s.off[m.Node]; n != nil && m.To == "" {
 			forgotten[n.Home]++
 			growth[n.Home] += 0 // so that its home is checked
 		}
@@ -55,8 +55,8 @@ func (s *State) checkSizes(moves []Move) *Refusal {
 		}
 		size := before + growth[name]
 		whole := size + off[name] - forgotten[name]
-		// One that is too small already may grow by less than it lacks. Format 2 let it shrink too.
-		if before != 0 && before < least && (whole >= before+off[name] || s.legacy) {
+		// One that is too small already may grow by less than it lacks.
+		if before != 0 && before < least && whole >= before+off[name] {
 			least = 1
 		}
 		if size != 0 && (whole < least || size > s.MaxEnclave) {
@@ -70,10 +70,6 @@ func (s *State) refuseSize(enclave string, size int) *Refusal {
 	return refuse(EnclaveSize, "enclave %s would have %d nodes; an enclave has %d to %d", enclave, size, s.MinEnclave, s.MaxEnclave)
 }
 
-func (s *State) planMove(nodes []*Node, to string) (func(), *Refusal) {
-	return s.planMoves(nodes, movesTo(to, nodes))
-}
-
 func movesTo(enclave string, nodes []*Node) []Move {
 	moves := make([]Move, len(nodes))
 	for i, n := range nodes {
@@ -82,27 +78,21 @@ func movesTo(enclave string, nodes []*Node) []Move {
 	return moves
 }
 
-// planMoves takes a move for each of the nodes, in the same order.
-func (s *State) planMoves(nodes []*Node, moves []Move) (func(), *Refusal) {
-	for _, n := range nodes {
-		if n.Stage().IsSaidOff() || n.Down {
-			return nil, refuse(Conflict, "node %s is off; `wattlease node on` brings it back", n.Name)
-		}
+// planMoves is for all requests that come down to moves.
+func (s *State) planMoves(r *Request) (func(), *Refusal) {
+	moves, refusal := s.movesOf(r)
+	if refusal != nil {
+		return nil, refusal
 	}
-	return s.pursue(Pending{Kind: MoveNodes}, namesOf(nodes), func() { s.redirect(moves) }), s.checkSizes(moves)
+	return s.pursue(Pending{Kind: MoveNodes}, namesMoved(moves), func() { s.move(moves) }), s.checkSizes(moves)
 }
 
-// redirect makes an operator's moves. A removal is a move to no enclave.
-func (s *State) redirect(moves []Move) {
-	var redirected []*Node
-	for _, m := range moves {
-		if n := s.nodes[m.Node]; n.Target != m.To {
-			redirected = append(redirected, n)
-		}
+func namesMoved(moves []Move) []string {
+	names := make([]string, len(moves))
+	for i, m := range moves {
+		names[i] = m.Node
 	}
-	s.replaceAsFormat2(MoveNodes, redirected, func(*Node) bool { return true })
-	s.replaceAsFormat2(RemoveNodes, redirected, func(*Node) bool { return true })
-	s.move(moves)
+	return names
 }
 
 // regroup makes all of the leader's moves, or none if an operator's move or removal has come first.
@@ -116,7 +106,7 @@ func (s *State) regroup(moves []Move) {
 		}
 		moved[m.Node] = enclaveGoal
 	}
-	undoesMove := !s.legacy && slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.hasGoalIn(moved) })
+	undoesMove := slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.hasGoalIn(moved) })
 	if !undoesMove && s.checkSizes(moves) == nil {
 		s.move(moves)
 	}
@@ -170,16 +160,7 @@ func (s *State) transfer(released []*Node) {
 	if len(released) == 0 {
 		return
 	}
-	left := map[string]bool{}
-	for _, n := range released {
-		s.touch(n)
-		s.Enclave(n.Enclave).leaveParts(n)
-		left[n.Enclave], n.Enclave = true, ""
-	}
-	for name := range left {
-		e := s.Enclave(name)
-		e.Members = slices.DeleteFunc(e.Members, func(n *Node) bool { return n.Enclave == "" })
-	}
+	s.takeOut(released)
 	for _, n := range released {
 		if n.Target == "" {
 			s.depart(n)
@@ -194,6 +175,20 @@ func (s *State) transfer(released []*Node) {
 		}
 	}
 	s.endEmptyEnclaves()
+}
+
+// takeOut leaves nodes in no enclave.
+func (s *State) takeOut(nodes []*Node) {
+	left := map[string]bool{}
+	for _, n := range nodes {
+		s.touch(n)
+		s.Enclave(n.Enclave).leaveParts(n)
+		left[n.Enclave], n.Enclave = true, ""
+	}
+	for name := range left {
+		e := s.Enclave(name)
+		e.Members = slices.DeleteFunc(e.Members, func(n *Node) bool { return n.Enclave == "" })
+	}
 }
 
 func (s *State) join(n *Node) {

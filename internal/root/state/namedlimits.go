@@ -112,7 +112,7 @@ func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 		return nil, refusal
 	}
 	return func() {
-		if t := r.Times; t != nil && t.For != 0 && t.From == 0 && disagree(r.Now) && !s.legacy {
+		if t := r.Times; t != nil && t.For != 0 && t.From == 0 && disagree(r.Now) {
 			l.Left = t.For + waver
 		}
 		s.saveLimit(l)

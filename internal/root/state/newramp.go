@@ -16,7 +16,7 @@ func (s *State) setRamp(rate power.Rate, band power.Watts) {
 	if rate == 0 {
 		s.forgetRampCounts()
 	}
-	if s.Schedule.Ramp, s.Schedule.Band = rate, band; rate != 0 && !s.legacy {
+	if s.Schedule.Ramp, s.Schedule.Band = rate, band; rate != 0 {
 		s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: SetRamp})
 	}
 }
@@ -57,5 +57,5 @@ func (s *State) fitRamps(revision uint64) {
 
 // awaitsRamp reports whether p set a ramp that does not yet bound the draw. machine is the cap's budget.
 func (s *State) awaitsRamp(p Pending, machine budget) bool {
-	return isRamp(p) && (!p.Ramped || !s.obeyed(machine))
+	return isRamp(p) && (!p.Ramped || !machine.obeyed())
 }

@@ -35,12 +35,12 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 		case r.Spare && !hasStrays:
 			return nil, refuse(NotFound, "no second machine is known under the name %s", name)
 		case s.registered(name) == nil && !hasStrays:
-			return nil, refuse(NotFound, "node %s is not registered, and no floor is reserved for it", name)
+			return nil, unknownName(name)
 		case s.nodes[name] != nil:
 			members = append(members, s.nodes[name])
 		}
 	}
-	if later := switchedOnSince(members, r); len(later) > 0 && !s.legacy {
+	if later := switchedOnSince(members, r); len(later) > 0 {
 		refusal := refuseOvertaken(hostlist.Brief(later))
 		refusal.SwitchedOn = hostlist.Compress(later)
 		return nil, refusal
@@ -50,9 +50,7 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 	}
 	if r.Heard != "" {
 		refusal := refuse(StillHeard, "agents were heard in the last few seconds on %s; power those down first, or try again shortly", r.Heard)
-		if !s.legacy {
-			refusal.Heard = strings.TrimSuffix(r.Heard, ",...")
-		}
+		refusal.Heard = strings.TrimSuffix(r.Heard, ",...")
 		return nil, refusal
 	}
 	if r.Spare { // the nodes themselves stay as they are
@@ -60,14 +58,16 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 	}
 	return s.pursue(Pending{Kind: NodesOff}, names, func() {
 		s.forgetStrays(names)
-		s.replaceAsFormat2(MoveNodes, members, func(n *Node) bool { return n.Target != "" })
-		s.replaceAsFormat2(NodesOn, members, func(*Node) bool { return true })
 		for _, n := range members {
 			n.Down, n.Home = true, cmp.Or(n.Target, n.Home)
 			s.touchHold(n)
 		}
 		s.move(movesTo("", members))
 	}), nil
+}
+
+func unknownName(name string) *Refusal {
+	return refuse(NotFound, "node %s is not registered, and no floor is reserved for it", name)
 }
 
 func refuseOvertaken(nodes string) *Refusal {
@@ -86,13 +86,6 @@ func switchedOnSince(nodes []*Node, r *Request) (names []string) {
 		}
 	}
 	return names
-}
-
-// dateOn notes that r lets the node be powered.
-func (s *State) dateOn(n *Node, r *Request) {
-	if !s.legacy {
-		n.OnAt = r.At
-	}
 }
 
 // forgetStrays frees the floors of the machines under those names that get no lease.
@@ -116,7 +109,7 @@ func (s *State) depart(n *Node) {
 	if n.Home != "" {
 		// Its device may keep its floor while it is off, and draw it as soon as it is powered: see Node.Dormant.
 		s.off[n.Name] = &Node{Name: n.Name, Number: n.Number, Sheet: n.Sheet, Floor: n.Floor, HiddenFloor: n.HiddenFloor, Home: n.Home, Dormant: s.dormantFloor(n, stray), Circuit: n.Circuit}
-		if n.Hardware != nil && n.Hardware.Min < n.Sheet.Min && !s.legacy {
+		if n.Hardware != nil && n.Hardware.Min < n.Sheet.Min {
 			s.off[n.Name].DormantMin = n.Hardware.Min
 		}
 	} else {
@@ -144,17 +137,13 @@ func (s *State) planOn(nodes []*Node, r *Request) (func(), *Refusal) {
 		}
 		returning = append(returning, n)
 	}
-	if s.legacy {
-		nodes = returning
-	}
 	return s.pursue(Pending{Kind: NodesOn}, namesOf(nodes), func() {
 		for _, n := range nodes {
-			s.dateOn(n, r)
+			n.OnAt = r.At
 		}
-		s.replaceAsFormat2(NodesOff, returning, func(*Node) bool { return true })
 		for i, m := range s.placeAtHome(returning) {
 			n := returning[i]
-			n.WasDown = n.Down && !s.legacy
+			n.WasDown = n.Down
 			n.Home, n.Down = "", false
 			if n.member() { // it had not left yet
 				s.setTarget(n, m.To)

@@ -55,19 +55,8 @@ func (f floorSums) withOverdraw(draw power.Watts, h *datasheet.Hardware) floorSu
 	return f
 }
 
-// aside returns what a limit must leave for its overdrawn machines, beyond their floors.
-func (s *State) aside(floors floorSums) power.Watts {
-	if s.legacy {
-		return 0
-	}
-	return floors.aside
-}
-
 // crowdedOut reports whether overdrawn machines leave no room for the floors that are reserved.
-func (s *State) crowdedOut(b budget) bool {
-	aside := s.aside(b.floorSums)
-	return aside > 0 && b.committed()+aside > b.limit
-}
+func (b budget) crowdedOut() bool { return b.aside > 0 && b.committed()+b.aside > b.limit }
 
 // roomIsTaken reports whether overdrawn machines leave no room under one of the limits of a node that was switched
 // on at that revision. The cuts that made room for its floor may be the ones that found them out.
@@ -75,8 +64,8 @@ func (s *State) roomIsTaken(n *Node, revision uint64) bool {
 	if s.Overdraws().Machines == 0 {
 		return false
 	}
-	isClear := func(b budget) bool { return !s.crowdedOut(b) }
-	return s.crowdedOut(budget{s.ceilingFor(revision), s.floors, s.Held()}) || !allCircuits(n.Circuit, isClear)
+	isClear := func(b budget) bool { return !b.crowdedOut() }
+	return budget{s.ceilingFor(revision), s.floors, s.Held()}.crowdedOut() || !allCircuits(n.Circuit, isClear)
 }
 
 func (s *State) recordOverdraws(overdraws []Overdraw) {
@@ -84,7 +73,7 @@ func (s *State) recordOverdraws(overdraws []Overdraw) {
 		if n := s.nodes[o.Node]; n != nil {
 			changed := (n.Overdraw == 0) != (o.Draw == 0)
 			s.setOverdraw(n, o.Draw)
-			if changed && !s.legacy {
+			if changed {
 				s.touch(n)
 			}
 		}

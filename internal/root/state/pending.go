@@ -65,16 +65,16 @@ var waitingKinds = []Kind{SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNode
 
 // checkPending refuses a change that might wait while too many do, as each entry looks at them all.
 func (s *State) checkPending(r *Request) *Refusal {
-	mayWait := slices.Contains(waitingKinds, r.Kind) || r.setsPriority() && !s.legacy
+	mayWait := slices.Contains(waitingKinds, r.Kind) || r.setsPriority()
 	if !mayWait {
 		return nil
 	}
-	maxChanges, maxNames := s.allowance(r.Kind, MaxPending), s.allowance(r.Kind, s.maxPendingNames())
+	maxChanges, maxNames := allowance(r.Kind, MaxPending), allowance(r.Kind, s.maxPendingNames())
 	awaited := s.pendingNames()
 	if awaited >= maxNames {
 		awaited = 0
 		for _, p := range s.Pending {
-			if s.countsTowardsBounds(p) {
+			if p.countsTowardsBounds() {
 				awaited += len(s.Waiting(p)) + len(s.WaitingLimits(p))
 			}
 		}
@@ -83,21 +83,23 @@ func (s *State) checkPending(r *Request) *Refusal {
 	if s.changesWaiting() < maxChanges && awaited < maxNames {
 		return nil
 	}
-	return refuse(Conflict, "%d changes are still waiting for nodes; `wattlease status` names those, and `wattlease node off` ends the wait for any that are down", s.changesWaiting())
+	return tooManyWait(s.changesWaiting())
+}
+
+func tooManyWait(changes int) *Refusal {
+	return refuse(Conflict, "%d changes are still waiting for nodes; `wattlease status` names those, and `wattlease node off` ends the wait for any that are down", changes)
 }
 
 // countsTowardsBounds leaves out the changes of nodes that an older format saved. Upgraded roots may differ in those, since
 // a replayed log replaces some that a snapshot of format 1 has kept, and all roots must refuse the same requests.
-func (s *State) countsTowardsBounds(p Pending) bool {
-	return s.legacy || p.Named != "" || goalsOf(p.Kind) == 0
-}
+func (p *Pending) countsTowardsBounds() bool { return p.Named != "" || goalsOf(p.Kind) == 0 }
 
 // allowance returns a bound on waiting changes as it applies to a request of that kind.
-func (s *State) allowance(kind Kind, bound int) int {
-	switch {
-	case kind == NodesOff: // it is what ends a wait for dead nodes
+func allowance(kind Kind, bound int) int {
+	switch kind {
+	case NodesOff: // it is what ends a wait for dead nodes
 		return 2 * bound
-	case kind == NodesOn && !s.legacy: // a scheduler must be able to boot nodes while other changes wait for a dead one
+	case NodesOn: // a scheduler must be able to boot nodes while other changes wait for a dead one
 		return bound * 3 / 2
 	}
 	return bound
@@ -131,7 +133,7 @@ func (s *State) dropDoneNames() {
 	crowded := s.pendingNames() >= s.maxPendingNames()
 	for i, p := range s.Pending {
 		s.Pending[i].Nodes = s.Waiting(p)
-		if s.legacy || crowded { // see skipLimitsInForce
+		if crowded { // see skipLimitsInForce
 			s.Pending[i].Limits = s.WaitingLimits(p)
 		}
 	}
@@ -160,7 +162,7 @@ func (s *State) waitsFor(p Pending, name string) bool {
 	case AddNodes, NodesOn: // they are powered only afterwards, so no device can answer
 		return !s.mayBePowered(n) || s.roomIsTaken(n, p.Revision)
 	case SetFloor, SetHardware, SetJobPriority:
-		disobeys := n.Overdraw != 0 && !s.legacy
+		disobeys := n.Overdraw != 0
 		if p.Kind == SetJobPriority || p.Spared&minGoal != 0 { // it changes no floor, so it needs no room
 			return disobeys || n.Unconfirmed
 		}

@@ -21,7 +21,7 @@ func (s *State) awaitPriority(r *Request) {
 	} else if r.SetsRange() {
 		p.Range = &RangeChange{&asked.Min, &asked.Max}
 	}
-	if s.legacy || !r.setsPriority() || s.priorityIsUndone(p) { // a start leaves a pinned priority as it is
+	if !r.setsPriority() || s.priorityIsUndone(p) { // a start leaves a pinned priority as it is
 		return
 	}
 	var nodes []*Node

@@ -48,10 +48,7 @@ func (o *ReadingOutcomes) of(revision uint64, inHistory bool) (_ Outcome, known 
 // awaitReading replaces the earlier requests for that load which l undoes. They would look enforced as soon as this one was.
 func (s *State) awaitReading(l Load) {
 	o := &s.Schedule.Outcomes
-	s.replaceReadings(func(r UnmetReading) bool {
-		crowdedOut := s.legacy && len(o.Unmet) >= maxOutcomes && r == o.Unmet[0]
-		return r.Load == l.Name && s.undoesReading(l, r) || crowdedOut
-	})
+	s.replaceReadings(func(r UnmetReading) bool { return r.Load == l.Name && s.undoesReading(l, r) })
 	if len(o.Unmet) >= maxOutcomes {
 		s.forgetOldestReading()
 	}

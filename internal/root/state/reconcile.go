@@ -65,7 +65,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	}
 	start := func() {
 		for _, j := range plan.starts { // the last line first, so each goes behind those before it
-			s.startJob(j, min(asOf, s.Revision-1), r.jobsPerNode())
+			s.startJob(j, min(asOf, s.Revision-1))
 		}
 	}
 	if r.Notes.Abridged.Part {
@@ -73,7 +73,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	}
 	over := func(j *Job) bool { return !plan.kept[j] && !plan.resized[j] && j.Started <= asOf }
 	unexplained := func(j *Job) bool { return over(j) && r.Notes.Ended[j.Name] == 0 }
-	if len(r.Jobs) > 0 && !plan.matched && !s.legacy && slices.ContainsFunc(slices.Collect(s.Jobs()), unexplained) {
+	if len(r.Jobs) > 0 && !plan.matched && slices.ContainsFunc(slices.Collect(s.Jobs()), unexplained) {
 		return nil, refuse(Conflict, "the list names no registered node, but such as %.60s, so it may be another cluster's, and it ends no job", r.Jobs[0].Nodes)
 	}
 	return func() {
@@ -82,7 +82,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		}
 		s.jobChanges.Listed, s.jobChanges.Ends = true, r.Notes.Ended
 		ended := s.endAll(over)
-		if len(ended) > 0 && !s.legacy {
+		if len(ended) > 0 {
 			s.Runs.Relisted = s.Revision
 		}
 		for _, j := range plan.amended {
@@ -102,7 +102,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
 	ahead := make([]uint8, len(s.nodes)) // how many later lines name each node
-	full := func(place int) bool { return int(ahead[place])+s.ordered[place].countJobs(newer) >= r.jobsPerNode() }
+	full := func(place int) bool { return int(ahead[place])+s.ordered[place].countJobs(newer) >= MaxJobsPerNode }
 	settled := s.settledSince(asOf)     // jobs whose line is not to be followed
 	overtaken := s.Runs.Relisted > asOf // by another list, which may have ended a job that this one would start again
 	find := finder{state: s}
@@ -151,7 +151,7 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 		if old != nil && s.Format() < Format4 && old.wasPaused(r) {
 			j.At, j.Tag, j.RanBefore = r.At, 0, deferred.Ran // it begins another run
 		}
-		if !j.continues(old, s.legacy) {
+		if !j.continues(old) {
 			plan.starts, plan.resized[old] = append(plan.starts, j), j.Tag != 0
 			continue
 		}

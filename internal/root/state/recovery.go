@@ -33,9 +33,7 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 	if !s.Created() {
 		return nil, errors.New("the backup holds no cluster")
 	}
-	format := cmp.Or(g.format, Newest)
-	s.raiseFormat(format)
-	s.legacy = format < Format3
+	s.raiseFormat(cmp.Or(g.format, Newest))
 	return s, s.recover(g, index)
 }
 
@@ -53,7 +51,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	if g.Cap > feed {
 		return errors.New(aboveFeed(g.Cap, feed).Message)
 	}
-	if floors, loads := s.floors.lasting(), s.Schedule.Loaded; g.Cap != 0 && g.Cap < floors+loads && !s.legacy {
+	if floors, loads := s.floors.lasting(), s.Schedule.Loaded; g.Cap != 0 && g.Cap < floors+loads {
 		return errors.New(s.underFloors("", g.Cap, floors, loads).Message)
 	}
 	s.Feed, s.Doubts = feed, s.Doubts|DoubtFeed
@@ -65,19 +63,22 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	s.touchAllCircuits()
 	s.setCap(Restored, g.Cap)
 	request := Request{Kind: Restored, Watts: g.Cap, At: int64(g.Epoch) * 1000}
-	if !s.legacy {
-		s.Runs.RecoveredAt = request.At
-	}
+	s.Runs.RecoveredAt = request.At
 	if g.NewTokens {
 		s.Accounts, request.Reason = g.Accounts, "every earlier token was dropped"
 	}
 	s.remember(&request, Result{Revision: s.Revision})
+	s.distrustMachines(s.widestSetting())
+	return nil
+}
+
+// distrustMachines ends all leases, and counts each machine at its highest setting, or at widest if that is more.
+func (s *State) distrustMachines(widest power.Watts) {
 	for name, key := range s.keys {
 		if key.Serial != 0 { // the roots may have a new secret
 			s.unusedKeys[name] = true
 		}
 	}
-	widest := s.widestSetting()
 	s.distrustStrays(widest)
 	for _, e := range s.Enclaves {
 		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Parts: e.Parts, LastPart: e.LastPart, LongestSettle: e.LongestSettle, Hall: e.Hall}
@@ -94,7 +95,6 @@ func (s *State) recover(g *Genesis, index uint64) error {
 			s.awaitConfirmation(n)
 		}
 	}
-	return nil
 }
 
 // noteFound takes and returns the FoundIn of a machine that is heard. Only its first announcement in a
@@ -114,7 +114,7 @@ func (s *State) QuietSince() uint64 {
 	if s.IsSite && slices.ContainsFunc(s.Enclaves, func(e *Enclave) bool { return e.Hall.Doubted }) {
 		return 0
 	}
-	if s.Recovering && s.LastFound == 0 && s.Floors() == 0 && !s.legacy {
+	if s.Recovering && s.LastFound == 0 && s.Floors() == 0 {
 		return s.Gaps[len(s.Gaps)-1].Recovery
 	}
 	return s.LastFound
@@ -135,7 +135,7 @@ func (m *Machine) CapGoal() power.Watts {
 // dropFallingRamp comes before the recovery's cap ends a lowering that was still on its ramp. The
 // operator must be told of the cap that the machine was going to, and not of the one that it was leaving.
 func (s *State) dropFallingRamp(named power.Watts) {
-	if goal := s.CapGoal(); goal < s.Cap && !s.legacy {
+	if goal := s.CapGoal(); goal < s.Cap {
 		s.FormerCap = goal
 		s.markReplaced(func(p Pending) bool { return p.Limit == CapRamp && (named == 0 || named > p.Cap) })
 	}
@@ -159,13 +159,8 @@ func (s *State) lastKnownSaved(g *Genesis) uint64 {
 // The first revision follows from the epoch alone. Counted from the state's last, it could be one that
 // the restore of a newer backup has used a moment before.
 func (s *State) beginEpoch(clock, index, kept uint64) {
-	epoch := max(clock, s.Epoch+1)
-	if s.legacy {
-		s.Base = s.Revision + (epoch-s.Epoch)*revisionsPerSecond
-	} else {
-		epoch = epochAfter(max(s.Epoch, s.Revision/revisionsPerSecond), clock)
-		s.Base, s.RecoveredIn, s.Saved = epoch*revisionsPerSecond, epoch, kept
-	}
+	epoch := epochAfter(max(s.Epoch, s.Revision/revisionsPerSecond), clock)
+	s.Base, s.RecoveredIn, s.Saved = epoch*revisionsPerSecond, epoch, kept
 	s.Gaps = append(slices.Clip(s.Gaps), Gap{After: kept, Recovery: s.Base + index})
 	s.Epoch, s.Revision = epoch, s.Base+index
 }
@@ -202,9 +197,6 @@ func (s *State) distrustStrays(widest power.Watts) {
 
 // widestSetting returns the highest setting that any node is registered with. A lost change may have refitted any other with such hardware.
 func (s *State) widestSetting() (widest power.Watts) {
-	if s.legacy {
-		return 0
-	}
 	for _, nodes := range []map[string]*Node{s.nodes, s.off} {
 		for _, n := range nodes {
 			widest = max(widest, n.Sheet.Max)
@@ -227,7 +219,7 @@ func (s *State) highestSetting(machine Stray) power.Watts {
 // dormantFloor returns the Dormant of a node that goes off. A recovery's guess counts only as far as the node's own
 // range: an operator who switches a node on vouches for that, and a guess beyond it might never fit the node's circuit.
 func (s *State) dormantFloor(n *Node, machine Stray) power.Watts {
-	if machine.Assumed && !s.legacy {
+	if machine.Assumed {
 		highest := n.Sheet.Max
 		if n.Hardware != nil {
 			highest = max(highest, n.Hardware.Max)

@@ -68,10 +68,8 @@ type Request struct {
 	Ticket *Ticket `cbor:",omitempty" format:"4"`
 	Force  bool    `cbor:",omitempty" format:"4"` // a hall and its site part without the other's word
 
-	exclusive bool   // its jobs share no node; see jobsPerNode
-	was       string // for its Change; set while it is applied
-
-	newTerms bool // for its Change too
+	was      string // for its Change; set while it is applied
+	newTerms bool   // for its Change too
 
 	sheets         map[string]*datasheet.Sheet // by node, from a Genesis
 	enclavesBefore int                         // from a Genesis
@@ -105,7 +103,7 @@ func (s *State) request(r *Request) Result {
 	}
 	change, refusal := s.plan(r)
 	if refusal == nil {
-		r.newTerms = r.Kind == SetLoad && s.changesTerms(r) && !s.legacy
+		r.newTerms = r.Kind == SetLoad && s.changesTerms(r)
 		r.was = s.former(r)
 		change()
 		s.awaitPriority(r)

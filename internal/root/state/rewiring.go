@@ -18,7 +18,8 @@ import (
 // rewiring is a planned change of which circuits there are. A circuit's nodes are fixed, so
 // one that is listed with other nodes than it has is removed and added.
 type rewiring struct {
-	listed         []*Circuit // for each line of the list, the state's circuit or a new one
+	listed         []*Circuit     // for each line of the list, the state's circuit or a new one
+	limits         []AwaitedLimit // and its limit
 	added, removed map[*Circuit]bool
 	regions        []*region
 	parents        map[*Circuit]*Circuit
@@ -32,6 +33,14 @@ type partShare struct {
 }
 
 func (s *State) planCircuits(r *Request) (func(), *Refusal) {
+	w, refusal := s.planRewiring(r, s.checkLimit)
+	return func() {
+		s.rewire(w)
+		s.setLimits(r.Kind, w.limits)
+	}, refusal
+}
+
+func (s *State) planRewiring(r *Request, checkLimit func(*Circuit, power.Watts) *Refusal) (*rewiring, *Refusal) {
 	if r.Kind == AddCircuit && s.Circuit(r.Name) != nil {
 		return nil, refuse(Conflict, "circuit %s exists; `wattlease circuit set` changes its limit, and `wattlease circuit import` its nodes", r.Name)
 	}
@@ -46,22 +55,23 @@ func (s *State) planCircuits(r *Request) (func(), *Refusal) {
 	if refusal := cmp.Or(s.checkRewiring(w), s.checkLimitsStay(w)); refusal != nil {
 		return nil, refusal
 	}
-	limits := make([]AwaitedLimit, len(lines))
+	w.limits = make([]AwaitedLimit, len(lines))
 	for i, line := range lines {
 		// A limit that stays as it is passes even if floors were found above it since.
 		stays := !w.added[w.listed[i]] && w.listed[i].Limit == line.Limit
-		if refusal := s.checkLimit(w.listed[i], line.Limit); refusal != nil && !stays {
+		if refusal := checkLimit(w.listed[i], line.Limit); refusal != nil && !stays {
 			return nil, refusal
 		}
-		limits[i] = AwaitedLimit{Circuit: line.Name, Limit: line.Limit}
+		w.limits[i] = AwaitedLimit{Circuit: line.Name, Limit: line.Limit}
 	}
-	return func() {
-		s.removeCircuits(w.removed)
-		s.addCircuits(w)
-		s.limitCircuits()
-		s.offerShares(w)
-		s.setLimits(r.Kind, limits)
-	}, nil
+	return w, nil
+}
+
+func (s *State) rewire(w *rewiring) {
+	s.removeCircuits(w.removed)
+	s.addCircuits(w)
+	s.limitCircuits()
+	s.offerShares(w)
 }
 
 func (s *State) planRemoveCircuit(name string) (func(), *Refusal) {

@@ -34,9 +34,6 @@ type runs struct {
 
 // nextTag returns one that no running job has, and that none has had for four billion starts.
 func (s *State) nextTag() uint64 {
-	if s.legacy {
-		return 0
-	}
 	r := &s.Runs
 	if r.TagEpoch != s.Epoch {
 		r.LastTag = crc32.ChecksumIEEE(binary.BigEndian.AppendUint64(nil, s.Epoch)) / 2
@@ -59,13 +56,6 @@ func (s *State) jobOf(line ListedJob, asked power.JobRange, places []int, at, ra
 	j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, Range: asked, At: at, RanBefore: ran, named: s.nodesAt(places)}
 	old := s.jobs[j.Name]
 	if old == nil {
-		return j
-	}
-	if s.legacy { // a list always went on with a run, and a start never did
-		j.keepPin(old)
-		if listed {
-			j.Title, j.Owner, j.At = cmp.Or(j.Title, old.Title), cmp.Or(j.Owner, old.Owner), old.At
-		}
 		return j
 	}
 	if j.At == old.At { // records tell runs apart by their dates
@@ -112,12 +102,7 @@ func (j *Job) keepPin(old *Job) {
 }
 
 // continues reports whether j can take old's place on its nodes, so that managers see no new start.
-func (j *Job) continues(old *Job, legacy bool) bool {
-	if old == nil || j.At != old.At || legacy && (old.Priority != j.Priority || old.Title != j.Title) {
-		return false
-	}
-	return j.hasNodesOf(old)
-}
+func (j *Job) continues(old *Job) bool { return old != nil && j.At == old.At && j.hasNodesOf(old) }
 
 func (j *Job) hasNodesOf(old *Job) bool {
 	if old.has != len(j.named) {

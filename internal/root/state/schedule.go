@@ -71,10 +71,13 @@ func (s *State) updateCeiling() {
 		s.touchCircuit(c)
 	}
 	s.followRisingRamps()
-	s.markReplaced(func(p Pending) bool {
-		l, found := sc.Limit(p.Limit)
-		return p.Kind == AddLimit && (!found || l.Lowest(sc.Window) > p.Cap)
-	})
+	s.markReplaced(sc.hasLifted)
+}
+
+// hasLifted reports whether p added a limit that has since ended, or risen above what p waits for.
+func (sc *Schedule) hasLifted(p Pending) bool {
+	l, found := sc.Limit(p.Limit)
+	return p.Kind == AddLimit && (!found || l.Lowest(sc.Window) > p.Cap)
 }
 
 // followRisingRamps is for a limit that was added while its ramp was rising, as a daily one may be after its
@@ -82,7 +85,7 @@ func (s *State) updateCeiling() {
 // A limit that still waits when it starts has to be met in full, and the rise after its end does replace it.
 func (s *State) followRisingRamps() {
 	for i, p := range s.Pending {
-		if l, found := s.Schedule.Limit(p.Limit); found && p.Kind == AddLimit && p.Cap > l.Watts && !s.legacy {
+		if l, found := s.Schedule.Limit(p.Limit); found && p.Kind == AddLimit && p.Cap > l.Watts {
 			lowest := l.Lowest(s.Schedule.Window)
 			if s.Pending[i].Cap = max(p.Cap, lowest); lowest == l.Watts {
 				s.Pending[i].Cap = l.Watts
@@ -151,7 +154,7 @@ func (s *State) planSchedule(r *Request) (func(), *Refusal) {
 	case ConfirmLimits:
 		return s.confirmLimits, nil
 	case SetLoad:
-		return s.planLoad(r)
+		return s.planLoad(r, s.loadAfter(r))
 	case RemoveLoad:
 		return s.planRemoveLoad(r.Name)
 	default:

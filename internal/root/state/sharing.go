@@ -12,14 +12,6 @@ import (
 // oldest, whose end notice was most likely lost.
 const MaxJobsPerNode = 32
 
-// jobsPerNode returns how many jobs the request may leave on a node.
-func (r *Request) jobsPerNode() int {
-	if r.exclusive {
-		return 1
-	}
-	return MaxJobsPerNode
-}
-
 // JobsPerNode returns how many jobs a node has on average, rounded down.
 func (s *State) JobsPerNode() int { return s.jobSizes / max(len(s.nodes), 1) }
 

@@ -65,7 +65,6 @@ type State struct {
 	format      Format              // see State.Format
 	proofs      proofs
 	leasesFit   bool // the entry being applied says that a hall's leases fit its base and its loan
-	legacy      bool // the entry being applied has format 1 or 2; see Apply
 }
 
 // Machine holds the state's single values.

@@ -146,9 +146,7 @@ func (stray Stray) floorWith(announced power.Watts) power.Watts {
 
 // assumeHighest returns the stray as a recovery counts it, which is at its highest setting.
 func (s *State) assumeHighest(stray Stray) Stray {
-	if !s.legacy {
-		stray.Known = stray.knownFloor()
-	}
+	stray.Known = stray.knownFloor()
 	stray.Floor, stray.Assumed = max(stray.Floor, s.highestSetting(stray)), true
 	return stray
 }
@@ -166,9 +164,6 @@ func (stray Stray) sums() floorSums {
 }
 
 func (s *State) addStray(stray Stray) {
-	if s.legacy { // a node's overdraw ended with its lease
-		stray.Overdraw = 0
-	}
 	s.strays[stray.Node] = append(s.strays[stray.Node], stray)
 	s.countFloors(s.CircuitOf(stray.Node), stray.sums())
 }
@@ -231,7 +226,4 @@ func (s *State) adopt(n *Node, stray Stray) {
 		s.awaitConfirmation(n)
 	}
 	s.noteMismatch(n)
-	if !s.legacy { // its device may settle more slowly than any that the enclave has had
-		s.touch(n)
-	}
 }

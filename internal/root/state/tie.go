@@ -142,7 +142,7 @@ func (s *State) AwaitsFit() bool {
 
 // floorsFitBase reports whether all floors, reserved or asked for, need no loan. A floor has no expiry, so it cannot be borrowed.
 func (s *State) floorsFitBase() bool {
-	return !s.Bound() || s.floorsFit(budget{limit: s.Tie.Base.Watts, floorSums: s.floors})
+	return !s.Bound() || budget{limit: s.Tie.Base.Watts, floorSums: s.floors}.floorsFit()
 }
 
 // baseHasRoom reports whether the entry being applied may reserve floors, as far as the site goes.

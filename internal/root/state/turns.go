@@ -29,7 +29,7 @@ func (s *State) findTurn(since uint64) (int, bool) {
 // turnAfter returns a node's RaiseSince once its needs have changed. One that needs more than before goes to the back.
 func (s *State) turnAfter(n *Node, neededBefore power.Watts) uint64 {
 	switch {
-	case !n.waitsForRoom() || s.legacy:
+	case !n.waitsForRoom():
 		return 0
 	case n.RaiseSince == 0 || n.sums().needed > neededBefore:
 		return s.Revision
@@ -114,11 +114,8 @@ func (s *State) circuitsHaveRoom(n *Node, later map[*Circuit]power.Watts) bool {
 // hasRoom reports whether the floors that were asked for, less the later ones, can be reserved now under
 // a limit, which is b's or an earlier one. All of them must fit b's once the cuts are made.
 func (s *State) hasRoom(b budget, limit, later power.Watts) bool {
-	if s.legacy {
-		later = 0
-	}
-	return s.floorsFit(b) && b.needed-later+b.held+s.aside(b.floorSums) <= limit
+	return b.floorsFit() && b.needed-later+b.held+b.aside <= limit
 }
 
 // floorsFit reports whether cuts alone can make room for all floors. None makes an overdrawn machine draw less.
-func (s *State) floorsFit(b budget) bool { return b.needed+s.aside(b.floorSums) <= b.limit }
+func (b budget) floorsFit() bool { return b.needed+b.aside <= b.limit }

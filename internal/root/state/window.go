@@ -72,10 +72,8 @@ func (s *State) advanceTime(now calendar.Period) {
 	sc := &s.Schedule
 	sc.Now = sc.After(now)
 	if window := s.windowAt(sc.Now); window != sc.Window {
-		if !s.legacy {
-			sc.carryRamps(window)
-			s.countDown(window)
-		}
+		sc.carryRamps(window)
+		s.countDown(window)
 		sc.Window = window
 		s.updateCeiling()
 	}
