@@ -3,16 +3,18 @@ package manager
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 )
 
-// While wants keep changing, some cuts are always settling, and there is never room for every raise. Room goes in this order:
-//
-//  1. To the nodes that have waited twice as long as a cut may take. By size alone, a middling raise could wait for good.
-//  2. To those that a small raise gives all they want. Until its margin comes, a node cannot show that it wants more.
-//  3. To the largest raises.
+// While wants keep changing, some cuts are always settling, and there is never room for every raise. A parallel job gains nothing
+// until its last node is raised. So room goes to the nodes that lack most, and only until they lack as little as the others.
+// A small raise that gives a node all it wants goes first, if the node has no job or has waited long. Until its margin comes, it cannot show that it wants more.
+
+// writeWorth is how long a node's whole range may go to waste for the price of one write. Less splits raises into more pieces.
+const writeWorth = 20 * time.Millisecond
 
 // raises are the nodes that are below their shares. Each pass ranks them, so what that takes is kept apart from the members.
 type raises struct {
@@ -24,15 +26,16 @@ type raises struct {
 
 type raise struct {
 	lacks   power.Watts
-	starves clock.Time // from when it goes first; 0 if it does not wait
+	starves clock.Time // when it will have waited twice as long as a cut may take; 0 if it does not wait
 	nearly  bool       // it is nearly satisfied
+	lone    bool       // it is in no announced job
 }
 
 // rank is lower for a node that gets room sooner. It is one number, since those sort quickly, and its low bits are the node's place.
 type rank int64
 
-// The ranks of the first two groups begin under these. Those of the third are minus what they lack.
-const starving, nearlySatisfied rank = -2 << 58, -1 << 58
+// The ranks of the nodes that go first begin at this. The others' are minus what they lack.
+const first rank = -1 << 58
 
 func (r rank) place() int { return int(r & (maxRoster - 1)) }
 
@@ -46,27 +49,40 @@ func (n *member) awaitRoom(now clock.Time) {
 		all.fresh.remove(n.rosterPlace)
 		return
 	}
-	*r = raise{lacks, cmp.Or(r.starves, now.Add(2*(n.settling()+overdue))), lacks < n.Range.Span()/8 && n.Floor+share == n.want()}
+	*r = raise{lacks, cmp.Or(r.starves, now.Add(2*(n.settling()+overdue))), lacks < n.Range.Span()/8 && n.Floor+share == n.want(), n.Job == 0}
 	all.waiting.add(n.rosterPlace)
 	all.fresh.add(n.rosterPlace)
 }
 
-// ranked leaves out all but the starving if the enclave is full.
-func (all *raises) ranked(now clock.Time, full bool) []rank {
+// ranked returns the waiting nodes in their order.
+func (all *raises) ranked(now clock.Time) []rank {
 	all.order = all.order[:0]
 	for place := range all.waiting.all {
-		switch r := &all.byPlace[place]; {
-		case now > r.starves:
-			all.order = append(all.order, starving-rank(1+now.Sub(r.starves).Milliseconds())*maxRoster+rank(place))
-		case full:
-		case r.nearly:
-			all.order = append(all.order, nearlySatisfied+rank(place))
-		default:
+		if r := &all.byPlace[place]; r.nearly && (r.lone || now > r.starves) {
+			all.order = append(all.order, first+rank(place))
+		} else {
 			all.order = append(all.order, -rank(r.lacks)*maxRoster+rank(place))
 		}
 	}
 	slices.Sort(all.order)
 	return all.order
+}
+
+// evenLack returns what each of the ranked nodes will still lack, once they have shared some room.
+func (all *raises) evenLack(ranked []rank, room power.Watts) (left power.Watts) {
+	var sharing power.Watts
+	for _, next := range ranked {
+		lacks := all.byPlace[next.place()].lacks
+		if next >= first+maxRoster {
+			if lacks <= left {
+				break
+			}
+			sharing++
+		}
+		room -= lacks
+		left = max(-room, 0) / max(sharing, 1)
+	}
+	return left
 }
 
 // raise hands out the room that there is.
@@ -77,26 +93,42 @@ func (e *enclave) raise(now clock.Time) {
 	if e.awaitsRamp() {
 		return
 	}
-	for _, l := range e.limits {
-		l.starves = false
-	}
-	for _, next := range e.raises.ranked(now, e.whole().isFull()) {
-		n := e.members[next.place()]
-		if next < starving {
-			n.raiseStarving(now)
-		} else if !n.mustSettle() {
-			n.raiseTo(now, n.share())
-		}
-		if e.whole().isFull() {
-			break
+	e.noteStarving(now)
+	if whole := e.whole(); !whole.isFull() {
+		ranked := e.raises.ranked(now)
+		left := e.raises.evenLack(ranked, whole.room())
+		if e.raiseInTurn(now, ranked, left); left > 0 { // a circuit may have kept some nodes from their parts
+			e.raiseInTurn(now, ranked, 0)
 		}
 	}
 	for n := range e.among(e.raises.fresh) {
-		if n.lease.OwesCut() && !n.mustSettle() { // a raise back into watts that it still holds needs no room
+		if n.lease.OwesCut() && !n.mustSettle(now) { // a raise back into watts that it still holds needs no room
 			n.raiseTo(now, min(n.share(), n.lease.Held()))
 		}
 	}
 	clear(e.raises.fresh)
+}
+
+// raiseInTurn raises nodes until each lacks no more than left, for as long as there is room.
+func (e *enclave) raiseInTurn(now clock.Time, ranked []rank, left power.Watts) {
+	for _, next := range ranked {
+		if e.whole().isFull() {
+			return
+		}
+		n := e.members[next.place()]
+		target := n.share()
+		if next >= first+maxRoster {
+			target = min(max(target-left, n.lease.Offer()+n.leastRaise()), target)
+		}
+		if !n.mustSettle(now) {
+			n.raiseTo(now, target)
+		}
+	}
+}
+
+// leastRaise returns the smallest piece of a raise that is worth a write. The rest comes within about as long as a cut takes.
+func (n *member) leastRaise() power.Watts {
+	return n.Range.Span() * power.Watts(writeWorth) / power.Watts(n.settling()+writeWorth)
 }
 
 func (n *member) raiseTo(now clock.Time, target power.Watts) {
@@ -107,17 +139,26 @@ func (n *member) raiseTo(now clock.Time, target power.Watts) {
 	}
 }
 
-func (n *member) raiseStarving(now clock.Time) {
-	n.raiseTo(now, n.share())
-	for _, l := range n.limits {
-		l.starves = l.starves || n.belowShare() && l.isFull()
+// noteStarving marks the limits that have too little room for a node that has waited long.
+func (e *enclave) noteStarving(now clock.Time) {
+	for _, l := range e.limits {
+		l.starves = false
+	}
+	for place := range e.raises.waiting.all {
+		if r := &e.raises.byPlace[place]; now > r.starves {
+			for _, l := range e.members[place].limits {
+				l.starves = l.starves || l.room() < r.lacks
+			}
+		}
 	}
 }
 
 // mustSettle reports whether a starving node waits for this node's last cut. Otherwise nodes
 // that dip and rise faster than their cuts settle could keep their peaks for good.
-func (n *member) mustSettle() bool {
-	return n.lease.OwesCut() && slices.ContainsFunc(n.limits, func(l *limit) bool { return l.starves })
+func (n *member) mustSettle(now clock.Time) bool {
+	return n.lease.OwesCut() && now <= n.enclave.raises.byPlace[n.rosterPlace].starves && slices.ContainsFunc(n.limits, func(l *limit) bool { return l.starves })
 }
 
-func (l *limit) isFull() bool { return l.Held() >= l.Offer() }
+func (l *limit) room() power.Watts { return l.Offer() - l.Held() }
+
+func (l *limit) isFull() bool { return l.room() <= 0 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 )
 
@@ -103,5 +104,20 @@ func TestUnrelatedNodesOfAJobKeepEqualShares(t *testing.T) {
 		if max(setting-settings[0], settings[0]-setting) > 3 {
 			t.Fatalf("n0001 is set to %d W, and n%04d to %d W", settings[0], i+1, setting)
 		}
+	}
+}
+
+// When the run ends, the quick half of the low job has given up its watts, and the slow half has not.
+func TestTheNodesOfAJobRiseTogether(t *testing.T) {
+	t.Parallel()
+	settings, _ := lastSettings(t, `
+duration: 11.4s
+machine: {nodes: 64, cap: 137kW, roots: 3, managers: 1, device: bmc, types: [{name: quick, nodes: "n[0001-0016]", device: inband}]}
+jobs:
+  - {id: low, nodes: "n[0001-0032]", power: 3.1kW, priority: low}
+  - {id: late, nodes: "n[0033-0064]", power: 3.1kW, start: 10s}
+`)
+	if lowest, highest := slices.Min(settings[32:]), slices.Max(settings[32:]); lowest < 1500 || highest-lowest > 200 {
+		t.Errorf("its nodes are set from %d to %d W", lowest, highest)
 	}
 }
