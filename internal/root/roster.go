@@ -92,13 +92,15 @@ func (e *enclave) rosterDue(now clock.Time) clock.Time {
 	t, version := &e.tenure, e.rosterVersion()
 	// A manager that an earlier leader chose most likely has the roster, and will say so.
 	mayHaveIt := e.inheritedUnheard()
+	// New jobs wait for the manager's word on a whole roster, or each would cost another just when a takeover has least time.
+	membersOnTheirWay := t.summary.Roster < e.Roster && e.Roster <= t.roster.version
 	switch {
 	case t.summary.Roster >= version || mayHaveIt:
 		return clock.Never
 	case t.roster.version == 0:
 		// A manager drops a roster that overtakes its first offer, which costs a round trip. So the offer gets a hundredth of one as a head start.
 		return t.offered.Add(e.leader.placer.Managers.UsualLag() / 100)
-	case t.roster.version != version:
+	case t.roster.version != version && !membersOnTheirWay:
 		return t.roster.at.Add(rosterGap)
 	case e.heardLately(now):
 		return t.roster.at.Add(offers.Resend + min(e.placed.Lag(), offers.Silence) + e.placed.Pace()) // sooner, and copies could fill a narrow link or a manager's time

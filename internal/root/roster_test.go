@@ -112,3 +112,21 @@ func TestAManagerThatHasSetAPaceGetsThatLongToTakeInItsRoster(t *testing.T) {
 		t.Errorf("sent %d members of %d", d.members, rosterDeskNodes)
 	}
 }
+
+func TestJobsThatStartWhileARosterIsOnItsWayDoNotSendItAgain(t *testing.T) {
+	d := newRosterDesk()
+	d.summarizeAll(0)
+	turn := func() {
+		d.now = d.now.Add(rosterGap)
+		d.Step(d.now)
+	}
+	for d.members < rosterDeskNodes {
+		turn()
+	}
+	d.Submit(state.Request{Kind: state.StartJob, Name: "late", Nodes: "n20000"}, func(state.Result, error) {})
+	d.commit()
+	turn()
+	if turn(); d.members != rosterDeskNodes {
+		t.Errorf("sent %d members of %d", d.members, rosterDeskNodes)
+	}
+}
