@@ -34,10 +34,13 @@ type Managers struct {
 	// This is advanced by any manager's heartbeat, so a leader that is itself cut off suspects nobody.
 	// All times here and in manager are on it, unless they say otherwise.
 	clock.Listening
+	// That clock starts a round trip late, and crawls while managers' turns are long. This one follows the leader's own steps from the first heartbeat on.
+	sinceFirst clock.Listening
 
 	list          []*manager // in order of first hearing
 	bySession     map[wire.Session]*manager
 	usualLag      time.Duration // see usual
+	usualPace     time.Duration
 	usualGap      time.Duration // the usual one of the managers' longest gaps
 	allStrained   bool          // see judgeStrain
 	leastUnserved float64       // the lowest share of its nodes that any manager leaves unserved
@@ -167,6 +170,9 @@ func (ms *Managers) successors(e *Enclave, from *manager) []*manager {
 // refresh notes who is up, how many nodes each manager serves, and how well.
 func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 	ms.list = slices.DeleteFunc(ms.list, func(m *manager) bool { return ms.Since(m.heard) > unlistedAfter })
+	if len(ms.list) > 0 {
+		ms.sinceFirst.Advance(now)
+	}
 	if len(ms.list) != len(ms.bySession) {
 		ms.index()
 	}
@@ -195,6 +201,7 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 	}
 	ms.usualLag = ms.usual(func(m *manager) time.Duration { return m.lag })
 	ms.usualGap = ms.usual(func(m *manager) time.Duration { return m.gap })
+	ms.usualPace = ms.usual(func(m *manager) time.Duration { return m.hello.Pace })
 	ms.judgeStrain()
 	usualDelay := ms.usual((*manager).delay)
 	ms.leastUnserved = 1
@@ -210,9 +217,10 @@ func (ms *Managers) lacksManager(e *Enclave, m *manager) bool {
 	if m != nil {
 		return ms.hasFallenSilent(m) || !m.mayServe(e)
 	}
-	// A new leader gives a manager that it has not heard the usual wait, from its own start. An enclave that never
+	// A new leader gives a manager that it has not heard the usual wait, or a slow turn's more. An enclave that never
 	// had one waits only for a few heartbeats, so that the first manager to be heard does not get them all.
-	return ms.silent(0) || !e.status.Assigned && ms.Since(0) > 2*clock.MaxListeningStep
+	waited := ms.sinceFirst.Since(0)-clock.MaxListeningStep > max(ms.suspicion(), minSuspicion+ms.usualPace/2)
+	return waited || ms.silent(0) || !e.status.Assigned && ms.Since(0) > 2*clock.MaxListeningStep
 }
 
 // UsualLag returns the lag that a third of the managers match or beat, as in wire.Hello.

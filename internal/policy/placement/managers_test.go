@@ -61,3 +61,20 @@ func TestTheUsualPaceIsThatOfMostManagersThatAreHeard(t *testing.T) {
 		t.Errorf("it is %v when none is heard", f.UsualPace())
 	}
 }
+
+func TestANewLeaderFindsADeadManagerInTimeThoughTheOthersAreSlow(t *testing.T) {
+	const step, turn = 20 * time.Millisecond, 200 * time.Millisecond
+	var ms Managers
+	orphan := &Enclave{status: Status{Assigned: true}}
+	var waited time.Duration
+	for ; !ms.lacksManager(orphan, nil); waited += step {
+		now := clock.Time(time.Second + waited)
+		if waited%turn == 0 {
+			ms.Hear(now, netip.AddrPort{}, &wire.Hello{Stamp: now, Pace: lease.NodeRenewal}, lease.Fence{})
+		}
+		ms.refresh(now, nil)
+	}
+	if waited < 2*turn || waited > 4*turn {
+		t.Errorf("it waited for %v", waited)
+	}
+}
