@@ -40,7 +40,7 @@ type Managers struct {
 	list          []*manager // in order of first hearing
 	bySession     map[wire.Session]*manager
 	usualLag      time.Duration // see usual
-	usualPace     time.Duration
+	slowestPace   time.Duration
 	usualGap      time.Duration // the usual one of the managers' longest gaps
 	allStrained   bool          // see judgeStrain
 	leastUnserved float64       // the lowest share of its nodes that any manager leaves unserved
@@ -123,9 +123,12 @@ func (ms *Managers) longestSuspicion() time.Duration {
 
 // hasFallenSilent gives a manager that is short of CPU a few of its own long turns, if those are longer than the usual wait.
 func (ms *Managers) hasFallenSilent(m *manager) bool {
-	withinItsTurns := ms.Time < m.strainedUntil && ms.Since(m.heard) <= min(gapsToSuspect*m.gap, ms.longestSuspicion())
+	withinItsTurns := ms.Time < m.strainedUntil && ms.Since(m.heard) <= max(min(gapsToSuspect*m.gap, ms.longestSuspicion()), suspicionUnder(m.hello.Pace))
 	return ms.silent(m.heard) && !withinItsTurns
 }
+
+// suspicionUnder returns the least wait for a manager that has set a pace. Its machine may keep it from running for longer than it has yet.
+func suspicionUnder(pace time.Duration) time.Duration { return minSuspicion + pace*3/4 }
 
 func (ms *Managers) silent(heard clock.Time) bool { return ms.Since(heard) > ms.suspicion() }
 
@@ -176,8 +179,9 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 	if len(ms.list) != len(ms.bySession) {
 		ms.index()
 	}
+	ms.slowestPace = 0
 	for _, m := range ms.list {
-		m.load, m.unserved, m.overdue = 0, 0, 0
+		m.load, m.unserved, m.overdue, ms.slowestPace = 0, 0, 0, max(ms.slowestPace, m.hello.Pace)
 		if m.up && ms.hasFallenSilent(m) {
 			m.up, m.suspected = false, true
 		}
@@ -201,7 +205,6 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 	}
 	ms.usualLag = ms.usual(func(m *manager) time.Duration { return m.lag })
 	ms.usualGap = ms.usual(func(m *manager) time.Duration { return m.gap })
-	ms.usualPace = ms.usual(func(m *manager) time.Duration { return m.hello.Pace })
 	ms.judgeStrain()
 	usualDelay := ms.usual((*manager).delay)
 	ms.leastUnserved = 1
@@ -219,7 +222,7 @@ func (ms *Managers) lacksManager(e *Enclave, m *manager) bool {
 	}
 	// A new leader gives a manager that it has not heard the usual wait, or a slow turn's more. An enclave that never
 	// had one waits only for a few heartbeats, so that the first manager to be heard does not get them all.
-	waited := ms.sinceFirst.Since(0)-clock.MaxListeningStep > max(ms.suspicion(), minSuspicion+ms.usualPace/2)
+	waited := ms.sinceFirst.Since(0)-clock.MaxListeningStep > max(ms.suspicion(), suspicionUnder(ms.slowestPace))
 	return waited || ms.silent(0) || !e.status.Assigned && ms.Since(0) > 2*clock.MaxListeningStep
 }
 

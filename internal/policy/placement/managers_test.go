@@ -2,6 +2,7 @@ package placement
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,6 +40,9 @@ func TestAManagerThatIsShortOfCPUIsNotTakenForDeadAgainAndAgain(t *testing.T) {
 	const pace, ms = 500 * time.Millisecond, time.Millisecond
 	if count := suspicions(pace, 200*ms, 480*ms); count != 0 {
 		t.Errorf("suspected %d times for turns like its last", count)
+	}
+	if count := suspicions(pace, append(slices.Repeat([]time.Duration{40 * ms}, 300), 600*ms)...); count != 0 {
+		t.Errorf("suspected %d times for a sudden long turn", count)
 	}
 	if count := suspicions(0, 200*ms, 480*ms); count == 0 {
 		t.Error("never suspected, although it gave no reason for its silence")
