@@ -28,6 +28,7 @@ A kernel could count a child at what it holds once a cut has been owed for a lea
 read back, answers late, or loses its sensor. The checker adds the parts' true limits and bounds to each node's potential, with no excuse for a faulty part.
 
 Three early failures looked like a guard that admits a new agent too soon. They were the checker's: it charged a pending floor to the enclave's line, or named the wrong enclave.
+Three later ones were its too, in 2,300 seeds. A write in a call that hangs did not make its node silent, and the excuse for a wrong `node off` ended before the parts had fallen. The ledger now has to cover such a write from its start.
 
 About 1 in 50 of these seeds misses `reuse`. In the one that was traced, 480000010197 at 97813199, the guard was right. While it moved watts between parts, the node read 20 to 40 W under its
 setting though throttled. The manager then kept its want there for 10 s, although nearly every reading was pinned.

@@ -123,12 +123,12 @@ func (c *checker) check() {
 		}
 		set := n.potential()
 		most := n.withSettling(set)
-		c.endExcuse(n, most)
 		reserved, own := n.reserve(c.state)
 		if n.guard != nil {
 			set.addParts(n, n.guard.most((*model.Device).Setting), reserved)
 			most.addParts(n, n.guard.most((*model.Device).Bound), reserved)
 		}
+		c.endExcuse(n, most)
 		c.checkReserve(n, most, reserved, own)
 		c.checkEnforced(n, most, own)
 		c.checkEnclave(n, most, reserved, own)
@@ -136,7 +136,7 @@ func (c *checker) check() {
 			own = nil // its grants may be in no ledger
 		}
 		var stuck power.Watts
-		if c.holding && n.silent() {
+		if c.holding && n.silent(set.setting) {
 			stuck = max(set.setting-reserved, 0)
 		}
 		c.theCap().count(n, stuck, set, most, own)

@@ -7,7 +7,6 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
-	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -22,15 +21,12 @@ func (c *checker) checkKeep(n *watchedNode, g *wire.Grant) {
 // mayOverstay reports whether the node may keep a setting past its deadline.
 func (n *watchedNode) mayOverstay() bool { return n.toldToKeep || n.hasHung }
 
-// silent reports whether the node has a hold, and either hangs or keeps a setting that would otherwise have run out.
-func (n *watchedNode) silent() bool {
-	now, setting := n.now(), n.limit()
+// silent reports whether the node has a hold, and either hangs or may have a setting that would otherwise have run out.
+func (n *watchedNode) silent(setting power.Watts) bool {
+	now := n.now()
 	n.backing = slices.DeleteFunc(n.backing, func(g sentGrant) bool { return g.Until <= now })
 	backed := slices.ContainsFunc(n.backing, func(g sentGrant) bool { return g.Cap >= setting })
-	if n.guard != nil {
-		setting = max(setting, n.guard.most((*model.Device).Setting))
-	}
-	return n.hasHung && (len(n.hangs) > 0 || setting > n.setting.At(now)) || n.setting.Kept() && !backed
+	return n.hasHung && len(n.hangs) > 0 || n.mayOverstay() && !backed
 }
 
 // waitForRoom starts the time of a lowering anew for as long as silent nodes' settings and the others' floors do not fit it.

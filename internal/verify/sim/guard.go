@@ -32,6 +32,7 @@ type guarded struct {
 type part struct {
 	parts.Rating
 	hardware model.Device
+	writing  power.Watts // the limit of a write that is under way, which may land however late
 	joules   float64
 	fault    partFault
 }
@@ -126,7 +127,9 @@ func (g *guarded) write(w model.Write) {
 
 // SetLimit implements guard.Hardware.
 func (g *guarded) SetLimit(index int, limit power.Watts) {
+	g.parts[index].writing = limit
 	g.call(index, func(p *part) (failed bool) {
+		p.writing = 0
 		if p.fault != refusesWrites && p.fault != ignoresWrites {
 			p.hardware.Put(g.n.w.now, partLimit(limit))
 		}
@@ -195,7 +198,7 @@ func (g *guarded) most(of func(*model.Device, clock.Time) power.Watts) power.Wat
 	}
 	sum := g.rest
 	for _, p := range g.parts {
-		sum += of(&p.hardware, g.n.w.now)
+		sum += max(of(&p.hardware, g.n.w.now), p.writing)
 	}
 	return sum
 }
