@@ -40,7 +40,7 @@ func (n *member) followDelivery(now clock.Time, r *wire.Report) {
 	}
 	d.awaits = r.Awaits
 	n.enclave.lapses.hear(now, n, r)
-	if r.Awaits == 0 || r.Awaits > d.owed {
+	if r.Awaits > d.owed {
 		d.owed = 0
 	}
 	d.cutOff = d.owed != 0 && now.Sub(d.owedFrom) > longestDelivery+n.leeway()

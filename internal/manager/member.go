@@ -79,7 +79,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	news := n.observe(now, r)
 	n.watchDraw(now, r)
 	// A request that has waited in the socket may have been answered since it was sent.
-	answeredSince := r.Awaits != 0 && r.Awaits <= n.sent.seq && heard.Kind == grants.Routine && now.Sub(n.sent.at) < n.enclave.manager.lateness.unread/4
+	answeredSince := r.Awaits <= n.sent.seq && heard.Kind == grants.Routine && now.Sub(n.sent.at) < n.enclave.manager.lateness.unread/4
 	n.asked = n.asked || r.Renew && !answeredSince
 	if news && !n.enclave.manager.lateness.overloaded() { // the next pass may change its grant
 		n.ringBy(now.Add(passWait))

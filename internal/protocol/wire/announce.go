@@ -81,7 +81,7 @@ type Call struct {
 	Fence  lease.Fence
 	Timing datasheet.Timing // as in Grant
 	Wall   uint64           // as in the manager's newest Welcome
-	Root   netip.AddrPort   // the manager's leader, as its cluster file lists it; invalid from an older manager
+	Root   netip.AddrPort   // the manager's leader, as its cluster file lists it; invalid if it knows none
 
 	QuickTags bool // the caller knows them; package seal sets it
 }

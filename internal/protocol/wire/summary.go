@@ -148,7 +148,7 @@ type Totals struct {
 	Departing  uint32
 	Unmeasured power.Watts // the settings of the nodes that do not answer
 	Excess     power.Watts // what overdrawn nodes draw above their settings
-	Floors     power.Watts // of the nodes that are counted; 0 from an older manager
+	Floors     power.Watts // of the nodes that are counted
 }
 
 // Add counts one more node.
