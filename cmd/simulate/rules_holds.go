@@ -5,7 +5,7 @@ var holdRules = []rule{
 	{"a hold allows for drift", "protocol/lease/lease.go", "Aftermath(time.Duration(hold))", "time.Duration(hold)"},
 	{"under a hold, only a write acknowledges a fall", "manager/grants/reports.go", "max(r.Holding, n.unreplaced(r))", "r.Holding"},
 	{"under a hold, a claim covers a setting that no write has replaced", "manager/grants/takeover.go", "max(holding, min(n.unreplaced(r), n.terms.Widest))", "holding"},
-	{"a hold keeps a takeover's reserve", "manager/grants/takeover.go", "k.keepFor(t.overstaying(l))", "k.end()"},
+	{"a hold keeps a takeover's reserve", "manager/grants/takeover.go", "t.keepForOverstays(l)", "k.end()"},
 	{"a hold keeps an unclaimed node from being released", "manager/grants/lease.go", " && !n.overstays()", ""},
 	{"a takeover waits for the roster that has the holds", "manager/grants/takeover.go", "(t.roster != 0 || !t.holds)", "true"},
 	{"any node with a hold may be in a new part", "manager/grants/holds.go", "if !t.Wired() {", "if false {"},

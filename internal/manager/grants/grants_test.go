@@ -43,7 +43,7 @@ func (b *bench) confirm(offer power.Watts) {
 
 func (b *bench) report(node int, r wire.Report) {
 	r.Run, r.Fence, r.Clock = 7, b.name.Fence, b.now
-	b.leases[node].Hear(b.now, &r)
+	b.whole().leases[node].Hear(b.now, &r)
 }
 
 // newServingBench has nodes that have claimed nothing, and may be granted their floors.
@@ -62,7 +62,7 @@ func TestALateClaimGetsNoOfferUnderALimitThatIsExceeded(t *testing.T) {
 	b := newBench(1, 1000, 1900)
 	b.whole().takeover.fitted = true
 	b.report(0, wire.Report{Landed: 500, Holding: 1900, Until: b.now.Add(time.Second), Obeying: true})
-	if n := b.leases[0]; n.Offer() != 0 || n.Held() != 1900 {
+	if n := b.whole().leases[0]; n.Offer() != 0 || n.Held() != 1900 {
 		t.Errorf("it is offered %v and holds %v", n.Offer(), n.Held())
 	}
 }
@@ -71,7 +71,7 @@ func TestNoTargetRaisesANodeUntilTheRosterHasANewCircuit(t *testing.T) {
 	b := newServingBench(1, 1000)
 	b.offer.Wired = 2
 	b.confirm(1000)
-	n := b.leases[0]
+	n := b.whole().leases[0]
 	if n.Raise(500); n.Offer() != 0 {
 		t.Fatalf("it is offered %v", n.Offer())
 	}
@@ -83,7 +83,7 @@ func TestNoTargetRaisesANodeUntilTheRosterHasANewCircuit(t *testing.T) {
 
 func TestAReleasedNodeCanBeNeitherRaisedNorGranted(t *testing.T) {
 	b := newServingBench(1, 1000)
-	n := b.leases[0]
+	n := b.whole().leases[0]
 	terms := n.terms
 	terms.Leaving = 9
 	n.SetTerms(terms)
@@ -107,7 +107,7 @@ func TestNoTargetsTakeTheNodesPastWhatTheRootIsToldToCount(t *testing.T) {
 		counted := b.whole().Holding()
 		for range 200 {
 			node, watts := rapid.IntRange(0, nodes-1).Draw(t, "node"), power.Watts(500*rapid.IntRange(-2, 8).Draw(t, "watts"))
-			n := b.leases[node]
+			n := b.whole().leases[node]
 			switch rapid.SampledFrom([]string{"lower", "raise", "fit", "offer", "grant", "deliver", "wait"}).Draw(t, "step") {
 			case "lower":
 				n.Lower(watts)
@@ -158,7 +158,7 @@ func mostLive(grants []wire.Grant, taken uint64, now clock.Time) (most power.Wat
 
 func TestUnderAHoldALeaseThatHasRunOutStaysHeldUntilItIsReplaced(t *testing.T) {
 	b := newServingBench(1, 1000)
-	n, g := b.leases[0], wire.Grant{}
+	n, g := b.whole().leases[0], wire.Grant{}
 	n.terms.Hold = datasheet.NeverReclaim
 	n.Raise(500)
 	n.Grant(b.now, &g)
@@ -174,7 +174,7 @@ func TestUnderAHoldALeaseThatHasRunOutStaysHeldUntilItIsReplaced(t *testing.T) {
 
 func TestAChangeToKeepIsAcknowledgedOnlyByAnAgentThatKeeps(t *testing.T) {
 	b := newServingBench(1, 1000)
-	n, g := b.leases[0], wire.Grant{}
+	n, g := b.whole().leases[0], wire.Grant{}
 	n.terms.Keep, n.terms.FloorPending, n.terms.FloorVersion = true, true, 3
 	n.Grant(b.now, &g)
 	for _, keeps := range []bool{false, true} {
@@ -186,7 +186,7 @@ func TestAChangeToKeepIsAcknowledgedOnlyByAnAgentThatKeeps(t *testing.T) {
 
 func TestAHoldEndsOnlyOnceTheRebootedMachineHasSettled(t *testing.T) {
 	b := newServingBench(1, 1000)
-	n, granted := b.leases[0], b.now
+	n, granted := b.whole().leases[0], b.now
 	n.terms.Hold, n.terms.Successor, n.terms.Timing.Settle = datasheet.NeverReclaim, 9, time.Second
 	b.now = b.now.Add(time.Minute)
 	n.HearSuccessor(b.now, &wire.Report{Hardware: 9, Fence: n.fence})
@@ -202,7 +202,7 @@ func TestAHoldEndsOnlyOnceTheRebootedMachineHasSettled(t *testing.T) {
 // Until then the predecessor may not be deposed, and may grant the node more.
 func TestAClaimEndsAHoldsReserveOnlyOnceTheRootHasConfirmedIt(t *testing.T) {
 	b := newBench(1, 1000, 1900)
-	n := b.leases[0]
+	n := b.whole().leases[0]
 	n.terms.Hold = datasheet.NeverReclaim
 	if b.report(0, wire.Report{}); !n.overstays() {
 		t.Fatal("the claim alone has ended it")

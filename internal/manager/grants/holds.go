@@ -56,16 +56,19 @@ func (n *Lease) overstays() bool {
 	return n.Inherited() && n.stage != released && !proven && n.endedBy() <= n.tenure.predecessorsEnd()
 }
 
-// overstaying returns the most that such nodes can have under a limit, and whether there are any.
-func (t *Tenure) overstaying(l *Limit) (most power.Watts, found bool) {
+// keepForOverstays cuts a limit's reserve to the most that such nodes can have, and ends its takeover if there are none.
+func (t *Tenure) keepForOverstays(l *Limit) {
 	leases := l.leases
 	if !t.Wired() { // any node may be in a new part
-		leases = t.leases
+		leases = t.whole().leases
 	}
+	most, found := power.Watts(0), false
 	for _, n := range leases {
 		if n.overstays() {
 			most, found = most+n.terms.Widest, true
 		}
 	}
-	return most, found
+	if l.takeover.shrink(most); !found {
+		l.takeover.end()
+	}
 }

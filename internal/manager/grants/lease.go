@@ -40,10 +40,11 @@ type Lease struct {
 	succeeded  clock.Time                // when the next machine first answered at its address; 0 for never
 	foreign    bool                      // it keeps another enclave's headroom, and is granted only its floor until that is gone
 
-	fence     lease.Fence
-	terms     wire.Member // as the roster lists the node
-	claim     claim
-	reprieves reprieves
+	fence   lease.Fence
+	terms   wire.Member // as the roster lists the node
+	claim   claim
+	landed  power.Watts // above its floor, as last reported
+	allowed []allowance // for reprieves; headroom falls along it, and the deadlines rise
 }
 
 // Admit returns the lease of a node that is new in the roster. Pass it to SetRoster, and copy it no more.
@@ -61,7 +62,7 @@ func (n *Lease) Warm() {
 	n.account.Warm()
 	n.anchors.Warm()
 	cache.WarmAll(n.limits)
-	cache.WarmAll(n.reprieves.given)
+	cache.WarmAll(n.allowed)
 }
 
 // SetTerms takes in a newer roster's line for the node.

@@ -12,7 +12,7 @@ import (
 // a circuit. A node's account is in the ledgers of all the limits that it is under.
 type Limit struct {
 	part     uint32
-	leases   []*Lease
+	leases   []*Lease // in the roster's order
 	ledger   ledger.Ledger
 	takeover takeover
 	offered  uint64 // Tenure.offers at the newest offer that had it; 0 if there has been none

@@ -28,17 +28,14 @@ func (p PagedOffers) Complete(page *wire.Offer) *wire.Offer {
 	if int(page.Total) == len(page.Parts) {
 		return page
 	}
-	paged := p[page.Enclave]
-	if paged == nil || paged.leader.Less(page.Leader) {
-		paged = &pagedOffer{leader: page.Leader}
-		p[page.Enclave] = paged
-	}
-	end := int(page.First) + len(page.Parts)
-	if paged.leader != page.Leader || page.Seq < paged.seq || page.Total > maxParts || end > int(page.Total) {
+	paged, end := p[page.Enclave], int(page.First)+len(page.Parts)
+	stale := paged != nil && (page.Leader.Less(paged.leader) || page.Leader == paged.leader && page.Seq < paged.seq)
+	if stale || page.Total > maxParts || end > int(page.Total) {
 		return nil
 	}
-	if len(paged.parts) != int(page.Total) {
-		paged.parts, paged.from = make([]wire.PartOffer, page.Total), make([]uint64, page.Total)
+	if paged == nil || paged.leader != page.Leader || len(paged.parts) != int(page.Total) {
+		paged = &pagedOffer{leader: page.Leader, parts: make([]wire.PartOffer, page.Total), from: make([]uint64, page.Total)}
+		p[page.Enclave] = paged
 	}
 	paged.seq = page.Seq
 	for i, part := range page.Parts {

@@ -52,7 +52,7 @@ func (n *Lease) Hear(now clock.Time, r *wire.Report) Hearing {
 	}
 	n.heard = now
 	n.endForeignSetting(r)
-	n.reprieves.hear(r)
+	n.hearLanded(r)
 	n.anchors.Hear(r.Clock, n.tenure.renewals.Next(), n.tenure.confirmed.Number)
 	// A report that acknowledges no grant frees nothing: it may come from an agent
 	// that restarted and forgot that this manager has a successor.

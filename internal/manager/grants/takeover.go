@@ -175,15 +175,8 @@ func (t *Tenure) confirmTakeovers() {
 		if k := &l.takeover; k.stage == awaitingRoot && t.confirmed.Number >= k.awaited {
 			k.end()
 		} else if t.waitedOut {
-			k.keepFor(t.overstaying(l))
+			t.keepForOverstays(l)
 		}
-	}
-}
-
-// keepFor keeps only what overstaying nodes can have, and ends the takeover if there are none.
-func (k *takeover) keepFor(most power.Watts, found bool) {
-	if k.shrink(most); !found {
-		k.end()
 	}
 }
 
@@ -192,7 +185,7 @@ func (t *Tenure) slowestSettle() (slowest time.Duration) {
 	if t.roster == 0 {
 		return datasheet.MaxSettle
 	}
-	for _, n := range t.leases {
+	for _, n := range t.whole().leases {
 		slowest = max(slowest, n.terms.Timing.Settle)
 	}
 	return slowest

@@ -55,9 +55,8 @@ type Tenure struct {
 	holds     bool         // as in that offer
 	waitedOut bool         // the root has confirmed this manager since all of a predecessor's deadlines passed
 
-	roster uint64   // the version of the list that leases follows; 0 until one has come
-	leases []*Lease // in that list's order
-	limits []*Limit // the enclave's own is the first
+	roster uint64   // the version of the list of members; 0 until one has come
+	limits []*Limit // the enclave's own is the first, and has all leases
 	byPart map[uint32]*Limit
 }
 
@@ -107,7 +106,7 @@ func (t *Tenure) reclaim() {
 		return
 	}
 	t.reclaimed = t.confirmed.Sent
-	for _, n := range t.leases {
+	for _, n := range t.whole().leases {
 		n.account.Lapse(n.endedBy())
 	}
 }
@@ -127,7 +126,6 @@ func (t *Tenure) Roster() uint64 { return t.roster }
 // SetRoster takes the leases of a newer roster's members, and puts each under the limits of the parts that its terms name.
 func (t *Tenure) SetRoster(version uint64, leases []*Lease) {
 	t.KeepRoster(version)
-	t.leases = leases
 	for _, l := range t.limits {
 		l.leases = l.leases[:0]
 	}

@@ -80,6 +80,19 @@ func (l *Ledger) Fit() {
 	}
 }
 
+// ScaleAll lowers the watts of some items in proportion, if they exceed a limit together.
+func ScaleAll[T any](items []T, watts func(T) *power.Watts, limit power.Watts) {
+	var total power.Watts
+	for _, item := range items {
+		total += *watts(item)
+	}
+	if total > limit {
+		for _, item := range items {
+			*watts(item) = Scale(*watts(item), limit, total)
+		}
+	}
+}
+
 // Scale returns part's share of limit, rounded down, where limit < total and
 // part is one of the amounts that sum to total.
 func Scale(part, limit, total power.Watts) power.Watts {

@@ -44,12 +44,12 @@ type Books struct {
 	parts    map[*state.Part]*Line
 	wiring   uint64 // the state's Wiring, when its circuits were last followed
 
-	seq      uint64 // of the newest offer to any enclave
-	answered uint64 // the newest read barrier that may confirm renewals
-	entry    entryStage
-	raises   ledger.Raises
-	proposed state.Line // the sums of the cap's lines in the entry under way
-	loan     *Loan      // nil unless the cluster is a hall
+	seq       uint64 // of the newest offer to any enclave
+	answered  uint64 // the newest read barrier that may confirm renewals
+	raises    ledger.Raises
+	proposing bool
+	proposed  state.Line // the sums of the cap's lines in the entry under way
+	loan      *Loan      // nil unless the cluster is a hall
 
 	coveredUntil int64 // while they are detached, the last second in which a renewal may be confirmed
 }

@@ -8,19 +8,9 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// entryStage says whether the books have an entry on its way into the log. They have one at a time,
+// Proposing reports whether an entry is on its way into the log. The books have one at a time,
 // so that each line has just two offers that the log may come to hold: the saved one and the proposed one.
-//
-//	noEntry ── Propose ──▶ underWay ── Applied ──▶ noEntry
-type entryStage uint8
-
-const (
-	noEntry entryStage = iota
-	underWay
-)
-
-// Proposing reports whether an entry is under way.
-func (b *Books) Proposing() bool { return b.entry == underWay }
+func (b *Books) Proposing() bool { return b.proposing }
 
 // Uncommitted reports whether any line differs from the log, and about how many watts wait for it. Those
 // that an enclave and its parts both wait for are the same watts, and count once.
@@ -44,9 +34,9 @@ func (b *Books) Lowering() bool {
 
 // Propose puts every line that differs from the log into an entry, which the caller must propose.
 func (b *Books) Propose(u *state.Update) {
-	assert(b.entry == noEntry, "only one entry is under way")
+	assert(!b.proposing, "only one entry is under way")
 	assert(b.followsCircuits(), "entries are made under the committed circuits")
-	b.entry, b.proposed = underWay, state.Line{Offer: b.Cap().ledger.Offered(), Held: b.Cap().Held()}
+	b.proposing, b.proposed = true, state.Line{Offer: b.Cap().ledger.Offered(), Held: b.Cap().Held()}
 	for _, e := range b.enclaves {
 		for _, n := range e.lines {
 			n.proposed = n.Offer()
@@ -63,7 +53,7 @@ func (b *Books) Propose(u *state.Update) {
 
 // Applied takes in that the entry is in the state, which may have refused its lines.
 func (b *Books) Applied() {
-	b.entry, b.proposed = noEntry, state.Line{}
+	b.proposing, b.proposed = false, state.Line{}
 	for _, e := range b.enclaves {
 		for _, n := range e.lines {
 			n.proposed = unlimited

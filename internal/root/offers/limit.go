@@ -83,15 +83,7 @@ func (l *Limit) setHeadroom(headroom power.Watts) {
 // FitTargets scales the targets down if they exceed the headroom together. Old targets then keep their proportions until
 // the policy gives new ones, and the watts that a lowering leaves do not all go to the line that asks for most.
 func (l *Limit) FitTargets() {
-	var total power.Watts
-	for _, n := range l.lines {
-		total += n.target
-	}
-	for _, n := range l.lines {
-		if room := max(l.headroom, 0); total > room {
-			n.target = ledger.Scale(n.target, room, total)
-		}
-	}
+	ledger.ScaleAll(l.lines, func(n *Line) *power.Watts { return &n.target }, max(l.headroom, 0))
 }
 
 // measure ends the measuring once the log has what each part holds, or once it is clear that not all of that fits.

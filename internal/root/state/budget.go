@@ -100,17 +100,7 @@ type leased interface{ offer() *power.Watts }
 func (l *Line) offer() *power.Watts { return &l.Offer }
 
 // fitOffers lowers all offers in proportion if they exceed the headroom.
-func fitOffers[L leased](lines []L, headroom power.Watts) {
-	var offered power.Watts
-	for _, line := range lines {
-		offered += *line.offer()
-	}
-	if offered > headroom {
-		for _, line := range lines {
-			*line.offer() = ledger.Scale(*line.offer(), headroom, offered)
-		}
-	}
-}
+func fitOffers[L leased](lines []L, headroom power.Watts) { ledger.ScaleAll(lines, L.offer, headroom) }
 
 // underFloors refuses a named limit, or the cap if name is empty.
 func (s *State) underFloors(name string, limit, floors, loads power.Watts) *Refusal {
