@@ -5,7 +5,6 @@ import (
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/clock"
-	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -51,6 +50,7 @@ func (l *leader) propose(now clock.Time) {
 	for _, a := range l.placer.Assign(now) {
 		u.Assignments = append(u.Assignments, state.Assignment(a))
 	}
+	l.stakes.pressing = l.books.Lowering() || l.borrower != nil && l.borrower.loan.Stalled()
 	if l.books.Proposing() {
 		l.proposeAssignments()
 		return
@@ -66,8 +66,8 @@ func (l *leader) propose(now clock.Time) {
 	if l.borrower != nil {
 		u.Tie, raises = l.borrower.update(), raises+l.borrower.loan.Returnable()
 	}
-	due := b.proposed.Add(min(allocate.Worth(raises, l.cap.claims), lazy))
-	if l.books.Lowering() || l.borrower != nil && l.borrower.loan.Stalled() {
+	due := b.proposed.Add(min(l.stakes.price.Worth(raises), lazy))
+	if l.stakes.pressing {
 		due = now
 	}
 	idle := u.Empty() && !l.timeIsNews() && !l.root.leadership.switchIsDue()

@@ -76,17 +76,20 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 		return
 	}
 	l, t := e.leader, &e.tenure
-	wasInTouch := e.heardLately(now)
+	wasInTouch, shape := e.heardLately(now), e.shape
 	heard := e.lease.Hear(now, s, l.root.barriers+1)
 	if !heard.Current {
 		return
 	}
 	for i := range s.Uses {
 		if n := e.line(s.Uses[i].Part); n != nil {
-			n.hear(now, &s.Uses[i])
+			l.stakes.moved += n.hear(now, &s.Uses[i])
 		}
 	}
-	l.dirty, l.news = true, l.news || heard.Freed
+	l.stakes.freed += heard.Freed
+	// The stakes leave out some news, and under a ramp the passing of time makes room as well.
+	l.dirty = l.dirty || !wasInTouch || e.shape != shape || heard.Urgent || l.state.Schedule.Ramp != 0 ||
+		s.Totals.Answering != t.summary.Totals.Answering || t.evidence.waits() && s.Unproven != t.summary.Unproven
 	if !heard.First {
 		return
 	}

@@ -56,6 +56,7 @@ type leader struct {
 	unproven bool // some sensor has yet to show a cut
 
 	relays relays
+	stakes stakes
 
 	elected   clock.Time
 	passed    clock.Time
@@ -210,6 +211,7 @@ func (l *leader) step(now clock.Time) clock.Time {
 	l.agents.ProbeMoves(now)
 	l.probeStrays(now)
 	l.agents.TestHearing(l.root.log.NewcomerElsewhere)
+	l.weighStakes(now)
 	if now < l.rested {
 		next := l.rested
 		if !l.news && !l.dirty {
@@ -230,6 +232,7 @@ func (l *leader) step(now clock.Time) clock.Time {
 		l.news, l.rested = false, now.Add(time.Duration(len(l.enclaves))*pausePerEnclave+time.Duration(l.circuits.sharedParts)*pausePerPart)
 		l.watchTime()
 		l.books.Raise()
+		l.stakes.freed = 0
 		l.propose(now)
 		for _, e := range l.inSendingOrder() {
 			l.due = min(l.due, e.serve(now))

@@ -56,6 +56,7 @@ func (l *leader) rebalance(now clock.Time) {
 	l.restrainRaises()
 	l.cap.divide(allowed, l.highestLevel(now))
 	l.cap.aimAtShares()
+	l.stakes.rebalanced(&l.cap)
 	l.followTightness(now)
 	for _, c := range l.circuits.list {
 		if !c.Shared {
@@ -118,7 +119,10 @@ func (n *line) fixed(now clock.Time) (watts power.Watts, movable bool) {
 	return n.use.Stuck, true
 }
 
-func (n *line) hear(now clock.Time, use *wire.Use) {
+// hear returns about how many watts the next rebalance would move for the news.
+func (n *line) hear(now clock.Time, use *wire.Use) (moved power.Watts) {
+	level := min(n.budget.Level, n.enclave.leader.cap.Level)
+	moved = taken(use, level) - taken(&n.use, level)
 	if (use.Wants == nil) != (n.use.Wants == nil) {
 		n.enclave.shape++
 	}
@@ -138,6 +142,14 @@ func (n *line) hear(now clock.Time, use *wire.Use) {
 		*n.wants, n.use.Wants = *use.Wants, n.wants
 		n.keepRecentWants(now)
 	}
+	return max(moved, -moved)
+}
+
+func taken(use *wire.Use, level water.Level) power.Watts {
+	if use.Wants == nil {
+		return 0
+	}
+	return use.Stuck + use.Wants.At(level)
 }
 
 // lendWants returns the line's wants for a division, or nil if they take nothing. They do not change until the next call.

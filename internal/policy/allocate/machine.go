@@ -78,10 +78,18 @@ func roundingIsDear(claims []Claim, budget power.Watts, level, top water.Level) 
 	return budget > 0
 }
 
-// Worth returns how long after the last log entry another is worth its cost, if it
-// would move that many watts in a machine with these claims, which have been divided.
-func Worth(watts power.Watts, claims []Claim) time.Duration {
-	return time.Duration(float64(entryCost) * float64(movable(claims)) / max(float64(watts), 1))
+// Price is what a rebalance or a log entry is taken to cost the machine, in watts that are misplaced for a second.
+type Price float64
+
+// Price returns the part of that which falls to one of so many claims, once they have been divided, if its devices take that long to settle.
+func (c *Claim) Price(claims int, settle time.Duration) Price {
+	slowness := min(settle, slowSettle).Seconds() / slowSettle.Seconds()
+	return Price(float64(c.most) * (leastPrice.Seconds() + slowness*min(time.Duration(claims)*pricePerClaim, mostPrice).Seconds()))
+}
+
+// Worth returns how long that many watts may wait before they have cost as much.
+func (p Price) Worth(watts power.Watts) time.Duration {
+	return time.Duration(float64(p) * float64(time.Second) / max(float64(watts), 1))
 }
 
 // Wanted returns what meets all the claim's wants and peaks, as far as the limits that have been divided let it.

@@ -29,8 +29,9 @@ const (
 	inertiaRound = 3 * time.Second
 	// inertiaPerSecond is the largest change that a node skips, for each second of an overloaded manager's pace.
 	inertiaPerSecond = 0.075
-	// A log entry is taken to cost as much as leaving every node at its floor for entryCost.
-	entryCost = 2600 * time.Nanosecond
+	// A rebalance or a log entry is taken to cost as much as leaving every node at its floor for leastPrice. Where devices take
+	// slowSettle, watts are slow to move anyway, and pricePerClaim is added for each enclave that it visits, up to mostPrice.
+	leastPrice, pricePerClaim, mostPrice, slowSettle = 2600 * time.Nanosecond, 300 * time.Nanosecond, 30 * time.Microsecond, 100 * time.Millisecond
 )
 
 func part(w power.Watts, fraction float64) power.Watts { return power.Watts(float64(w) * fraction) }

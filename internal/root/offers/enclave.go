@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -87,7 +88,8 @@ type Heard struct {
 	Current bool // it belongs to the newest renewal
 	First   bool // it is the first of that renewal, and not another page or a copy
 	Urgent  bool // something waits for it to be confirmed, so the next read barrier should hurry
-	Freed   bool // it has acknowledged a cut
+
+	Freed power.Watts // the most that it has freed under any one limit, by acknowledging cuts
 }
 
 // Hear takes in a summary of the manager in office. nextBarrier is the number that the leader's next read barrier will have.
@@ -98,7 +100,7 @@ func (e *Enclave) Hear(now clock.Time, s *wire.Summary, nextBarrier uint64) Hear
 	}
 	heard := Heard{Current: true, First: s.Renewal.Number != t.summarized}
 	for i := range s.Uses {
-		heard.Freed = e.hearUse(s, &s.Uses[i]) || heard.Freed
+		heard.Freed = max(heard.Freed, e.hearUse(s, &s.Uses[i]))
 	}
 	if !heard.First {
 		return heard
@@ -125,10 +127,10 @@ func (e *Enclave) HearRenewal(now clock.Time, s *wire.Summary, nextBarrier uint6
 	return true
 }
 
-func (e *Enclave) hearUse(s *wire.Summary, use *wire.Use) (freed bool) {
+func (e *Enclave) hearUse(s *wire.Summary, use *wire.Use) (freed power.Watts) {
 	i, found := slices.BinarySearchFunc(e.lines, use.Part, func(n *Line, part uint32) int { return cmp.Compare(n.part, part) })
 	if !found {
-		return false
+		return 0
 	}
 	n := e.lines[i]
 	n.reported = true
@@ -139,7 +141,7 @@ func (e *Enclave) hearUse(s *wire.Summary, use *wire.Use) (freed bool) {
 	if s.Leader == e.books.fence { // each leader numbers its offers from 1
 		n.account.Ack(s.Seen, use.Holding)
 	}
-	return n.Held() < held
+	return held - n.Held()
 }
 
 func (e *Enclave) reclaim(now clock.Time) {
