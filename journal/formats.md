@@ -72,13 +72,13 @@ Go has no virtual calls, so I had expected to copy all that lies between an entr
 
 - Many branches only kept a newer field at zero. The old type lets the live rule set it, and clears it before anything reads it. That does for turns, keys, strays' known floors and a limit's rising ramp.
 - Five branches ignored overdraws. The old type takes those out of the state for the length of the entry.
-- Seven live functions were cut in two where the formats part, as `describe` and `followDevice`. Three branches turned out to decide nothing.
+- Some live functions were cut in two where the formats part, as `describe` and `followDevice`. Three branches turned out to decide nothing.
 
 The price is a tree that is 850 lines larger, for logs that are replayed once. And the old types still call live functions, so only the fixtures keep a later change from reaching the past.
 
 **The check.** The package from before the change and the one after it replayed the same random logs, which rise from any format to any later one, with restores, recoveries and reloaded snapshots.
 After each entry I compared the result, the jobs' changes, the totals and the snapshot's bytes. To see whether the logs were good enough, I turned each old branch off in turn.
-My first logs missed 22 of them, mostly at the bounds on waiting changes. The last ones miss the three idle branches, and one about a recovery with no floor at all, which I compared by reading.
+The first 97 logs missed 22 of the 81, and 600 still missed 11, five of them at the bounds on waiting changes. The last ones miss the three idle branches, and one about a recovery with no floor at all, which I compared by reading.
 They found one difference, in 750,000 entries: a limit's proof saw the overdraws, and `status` said unconfirmed for enforced. With that mended, no log differs.
 
 For the move of format 1, f1db4f7 wrote 1,000 random logs of 200 entries that begin in that format, and all replay to its states.

@@ -27,3 +27,15 @@ the ledger, which a test checks. Policy has three ways in, and none can raise a 
 Placement followed into `policy/placement`, checked in the same way on 200 seeds, once both sides drew a probe's second relay alike. It sees an enclave only through a `Source`, and returns assignments.
 
 `root/presence` followed too, with the same traces on 60 seeds. [The leader's loop](root-loop.md) says how other work was then kept from delaying the kernel.
+
+## Keeping the two kernels under 2,000 lines
+
+Holds and loans took them to 2,063. Each of these leaves the traces of 300 seeds as they were, messages included.
+
+| Change | Lines |
+|---|---|
+| A tenure's leases were kept twice, and reprieves, overstays and pages each had a type or a function too many; the entry's two stages are a flag | -33 |
+| Targets are scaled by the loop that the state has for offers | -8 |
+| One `Assert` for both; a circuit's measuring is its deadline alone; the longest hold needs no type | -29 |
+
+That leaves 1,993, which is no margin. Moving the pages of offers to package `wire` would give 55 more, but their rule about cuts is one of safety, so they stay.

@@ -157,18 +157,18 @@ func (n *Lease) latestDeadline() clock.Time {
 // Grant counts the node's offer as granted, and sets g to the grant. Deadline must have allowed one.
 func (n *Lease) Grant(now clock.Time, g *wire.Grant) {
 	until, ok := n.Deadline(now)
-	assert(ok, "a grant is made only when its deadline allows one")
+	lease.Assert(ok, "a grant is made only when its deadline allows one")
 	owed, expiry := n.OwesCut() || n.OwesFloor(), n.heard.Add(lease.Stretch(lease.NodeTerm))
 	n.seq++
 	headroom := n.account.Send(n.seq, n.Most(), expiry)
-	assert(headroom <= n.account.Sent(), "granted watts are held")
+	lease.Assert(headroom <= n.account.Sent(), "granted watts are held")
 	m := &n.terms
 	*g = wire.Grant{
 		Node: m.Node, Serial: m.Serial, Run: n.run, Fence: n.fence, Seq: n.seq, Enclave: n.tenure.name.Enclave, Manager: n.tenure.name.Manager,
 		Floor: m.Floor, FloorVersion: m.FloorVersion, Headroom: headroom, Timing: m.Timing,
 		Until: until, Anchor: n.anchors.Newest(), Ack: owed, Reprieve: n.reprieve(headroom, until, expiry), Held: m.Hold != 0, Keep: m.Keep,
 	}
-	assert(g.Reprieve.Headroom <= n.account.Sent(), "reprieved watts are held")
+	lease.Assert(g.Reprieve.Headroom <= n.account.Sent(), "reprieved watts are held")
 }
 
 // Release lets a leaving node go, if it is known to hold nothing.

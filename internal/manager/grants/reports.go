@@ -38,7 +38,7 @@ func (n *Lease) Accepts(r *wire.Report) bool {
 
 // Hear takes in a report that the lease Accepts.
 func (n *Lease) Hear(now clock.Time, r *wire.Report) Hearing {
-	assert(n.Accepts(r), "only the listed machine is heard")
+	lease.Assert(n.Accepts(r), "only the listed machine is heard")
 	h := Hearing{Kind: n.kindOf(r)}
 	switch h.Kind {
 	case Ignored, Unsure:

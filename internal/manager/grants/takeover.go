@@ -101,7 +101,7 @@ func (t *Tenure) Advance(now clock.Time) (fitted, awaitsRoot bool) {
 		if k.stage == collecting && t.Wired() && !slices.ContainsFunc(l.leases, (*Lease).Unclaimed) {
 			k.stage, k.awaited, awaitsRoot = awaitingRoot, t.renewals.Next(), true
 		}
-		assert(k.stage != over || l.Reserve() == 0, "a takeover that is over has no reserve")
+		lease.Assert(k.stage != over || l.Reserve() == 0, "a takeover that is over has no reserve")
 	}
 	return fitted, awaitsRoot
 }

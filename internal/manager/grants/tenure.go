@@ -26,13 +26,6 @@ import (
 // reclaimGap spaces the walks over all leases that free the lapsed ones. More saves CPU, and frees their watts later.
 const reclaimGap = 100 * time.Millisecond
 
-// assert stops the manager if an invariant is broken. That is safe, since another then takes its enclaves over.
-func assert(holds bool, invariant string) {
-	if !holds {
-		panic("grants: it must be true that " + invariant)
-	}
-}
-
 // Renewals numbers the renewals of all of a manager's tenures. It never starts again, so an
 // old confirmation cannot pass for one of an enclave that was dropped and taken up again.
 type Renewals struct{ last uint64 }
@@ -146,7 +139,7 @@ func (t *Tenure) SetRoster(version uint64, leases []*Lease) {
 
 // KeepRoster takes the version of a newer roster that differs only in its jobs.
 func (t *Tenure) KeepRoster(version uint64) {
-	assert(version > t.roster, "rosters are taken in order")
+	lease.Assert(version > t.roster, "rosters are taken in order")
 	t.roster = version
 }
 
@@ -160,6 +153,6 @@ func (t *Tenure) Fit() (lowered bool) {
 		lowered = lowered || l.OverOffered()
 		l.ledger.Fit()
 	}
-	assert(!lowered || !slices.ContainsFunc(t.limits, (*Limit).OverOffered), "offers fit once they have been fitted")
+	lease.Assert(!lowered || !slices.ContainsFunc(t.limits, (*Limit).OverOffered), "offers fit once they have been fitted")
 	return lowered
 }

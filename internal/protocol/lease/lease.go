@@ -93,3 +93,10 @@ const (
 
 // MaxCircuitDepth is the most circuits that one node lies in.
 const MaxCircuitDepth = 6
+
+// Assert stops a root or a manager that is about to break a rule. That is safe: another takes over, as after any crash.
+func Assert(holds bool, invariant string) {
+	if !holds {
+		panic("the lease kernel has broken its rule that " + invariant)
+	}
+}

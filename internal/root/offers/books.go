@@ -123,7 +123,7 @@ func (b *Books) FollowCircuits(now clock.Time) (changed bool) {
 		if c == nil {
 			c = &Limit{circuit: saved}
 			if circuits != nil && len(saved.Parts) > 1 { // it is new, and not just to this leader
-				c.stage, c.measureUntil = measuring, now.Add(Silence)
+				c.measureUntil = now.Add(Silence)
 			}
 		}
 		b.limits, b.circuits[saved], c.lines = append(b.limits, c), c, c.lines[:0]
@@ -184,7 +184,7 @@ func (b *Books) Restrain(watts power.Watts) {
 
 // Raise lifts offers towards their targets, as far as there is room.
 func (b *Books) Raise() {
-	assert(b.followsCircuits(), "raises are made under the committed circuits")
+	lease.Assert(b.followsCircuits(), "raises are made under the committed circuits")
 	if b.loan != nil {
 		b.loan.fit()
 	}
@@ -201,12 +201,5 @@ func (b *Books) Raise() {
 	}
 	b.raises.Make()
 	overrun := func(l *Limit) bool { return l.Held() > max(l.heldBefore, l.headroom) }
-	assert(!slices.ContainsFunc(b.limits, overrun), "an offer rises only into watts that nobody holds")
-}
-
-// assert stops a root that is about to break a rule. That is safe: another is elected, as after any crash.
-func assert(holds bool, invariant string) {
-	if !holds {
-		panic("the lease kernel has broken its rule that " + invariant)
-	}
+	lease.Assert(!slices.ContainsFunc(b.limits, overrun), "an offer rises only into watts that nobody holds")
 }

@@ -2,6 +2,7 @@ package offers
 
 import (
 	"wattlease/internal/base/calendar"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/root/state"
 )
 
@@ -11,7 +12,7 @@ const longestDetached = 10
 // Detach lets the books go on from a copy of what they need, while another goroutine changes the state. Until reattach is
 // called they can only renew: by InOffice, HearRenewal, Confirm, Due and Send. wall is the time by the roots' clocks.
 func (b *Books) Detach(wall calendar.Period) (reattach func()) {
-	assert(b.followsCircuits(), "the books are detached under the committed circuits")
+	lease.Assert(b.followsCircuits(), "the books are detached under the committed circuits")
 	b.coveredUntil = b.coveredAhead(wall)
 	attached, enclaves, lines := b.state, []*state.Enclave{}, []*state.Line{}
 	b.state = nil

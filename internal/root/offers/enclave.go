@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
@@ -23,7 +24,8 @@ type Enclave struct {
 	lines   []*Line    // its own, and then its parts' by ID
 	renewed clock.Time // when the newest confirmed renewal arrived, under any fence
 	tenure  tenure
-	holds   holds
+	hold    datasheet.Hold // the longest of its members
+	holdAt  uint64         // in that version of its roster
 }
 
 // tenure is what has passed between the leader and the enclave's manager under its present fence.
@@ -115,7 +117,7 @@ func (e *Enclave) Hear(now clock.Time, s *wire.Summary, nextBarrier uint64) Hear
 // HearRenewal takes in only a summary's wish to be renewed, and reports whether that is the newest. Hear may be given the same summary later.
 func (e *Enclave) HearRenewal(now clock.Time, s *wire.Summary, nextBarrier uint64) (current bool) {
 	t := &e.tenure
-	assert(s.Tenure == t.Tenure, "only the manager in office is heard")
+	lease.Assert(s.Tenure == t.Tenure, "only the manager in office is heard")
 	newest := t.anchors.Newest().Number
 	if s.Renewal.Number < newest {
 		return false

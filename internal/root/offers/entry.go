@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -34,8 +35,8 @@ func (b *Books) Lowering() bool {
 
 // Propose puts every line that differs from the log into an entry, which the caller must propose.
 func (b *Books) Propose(u *state.Update) {
-	assert(!b.proposing, "only one entry is under way")
-	assert(b.followsCircuits(), "entries are made under the committed circuits")
+	lease.Assert(!b.proposing, "only one entry is under way")
+	lease.Assert(b.followsCircuits(), "entries are made under the committed circuits")
 	b.proposing, b.proposed = true, state.Line{Offer: b.Cap().ledger.Offered(), Held: b.Cap().Held()}
 	for _, e := range b.enclaves {
 		for _, n := range e.lines {

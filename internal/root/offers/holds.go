@@ -17,12 +17,6 @@ import (
 // With no manager, a line can still shrink to what the nodes with holds can have. But first the log must say that the enclave
 // has none. Its last manager could otherwise return, and renew the other nodes on watts that the line no longer holds.
 
-// holds is what an enclave's members had in one version of its roster.
-type holds struct {
-	roster  uint64
-	longest datasheet.Hold
-}
-
 // overstay is the most that a line's nodes can have once their deadlines have passed.
 type overstay struct {
 	held power.Watts // those with any hold
@@ -31,10 +25,10 @@ type overstay struct {
 
 // Hold returns the longest hold of the enclave's members.
 func (e *Enclave) Hold() datasheet.Hold {
-	if e.holds.roster != e.saved.Roster {
-		e.holds = holds{e.saved.Roster, e.saved.LongestHold()}
+	if e.holdAt != e.saved.Roster {
+		e.hold, e.holdAt = e.saved.LongestHold(), e.saved.Roster
 	}
-	return e.holds.longest
+	return e.hold
 }
 
 // overstays returns one for each part. Those that are zero are left out.

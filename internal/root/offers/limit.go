@@ -20,8 +20,9 @@ type Limit struct {
 	lines      []*Line
 	heldBefore power.Watts // what the lines held before the last raises
 
-	stage        limitStage
-	measureUntil clock.Time
+	// The first offers of a new circuit that spans enclaves are a guess by its parts' ranges. They would cut a busy part, even if
+	// the circuit binds nobody. So they are kept back, with the rest of those enclaves' offers, and follow what each part says that it holds.
+	measureUntil clock.Time // zero once they go out
 }
 
 // Advice is what the sharing policy tells the managers, as in wire.PartOffer. It passes through with the offers, and allows nothing.
@@ -39,19 +40,6 @@ func (a Advice) sendableLevel() water.Level {
 	}
 	return 0
 }
-
-// limitStage says whether a limit's offers go out.
-//
-// The first offers of a new circuit that spans enclaves are a guess by its parts' ranges. They would cut a busy part, even if
-// the circuit binds nobody. So they are kept back, with the rest of those enclaves' offers, and follow what each part says that it holds.
-//
-//	measuring ── every part has reported, or Silence has passed ──▶ leasing
-type limitStage uint8
-
-const (
-	leasing limitStage = iota
-	measuring
-)
 
 // Headroom returns the watts that the committed state leaves above the floors.
 func (l *Limit) Headroom() power.Watts { return l.headroom }
@@ -88,13 +76,13 @@ func (l *Limit) FitTargets() {
 
 // measure ends the measuring once the log has what each part holds, or once it is clear that not all of that fits.
 func (l *Limit) measure(now clock.Time) {
-	if l.stage != measuring {
+	if l.measureUntil == 0 {
 		return
 	}
 	reported := !slices.ContainsFunc(l.lines, func(n *Line) bool { return !n.reported })
 	cutsNobody := !slices.ContainsFunc(l.lines, func(n *Line) bool { return n.sendable() < n.Held() })
 	if now >= l.measureUntil || reported && (cutsNobody || !l.ledger.Fits()) {
-		l.stage = leasing
+		l.measureUntil = 0
 		return
 	}
 	for _, n := range l.lines {

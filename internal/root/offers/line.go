@@ -45,7 +45,7 @@ func (n *Line) Aim(target power.Watts) {
 	}
 }
 
-func (n *Line) beingMeasured() bool { return n.limit.stage == measuring }
+func (n *Line) beingMeasured() bool { return n.limit.measureUntil != 0 }
 
 // inherit counts what the state says is held as just renewed. For a new leader, an earlier one may have
 // confirmed a renewal a moment ago. For a new circuit, this one may have.
@@ -86,8 +86,8 @@ func (n *Line) send(seq uint64, expiry clock.Time) wire.PartOffer {
 	n.account.Send(seq, n.sent.Headroom, expiry)
 	n.sent.Held = n.account.Sent()
 	n.sent.Level, n.sent.Scarce = n.limit.sendableLevel(), n.limit.Scarce
-	assert(n.sent.Headroom <= n.saved.Held, "the log holds all the watts that are offered")
-	assert(n.sent.Headroom <= n.sent.Held, "offered watts are held")
+	lease.Assert(n.sent.Headroom <= n.saved.Held, "the log holds all the watts that are offered")
+	lease.Assert(n.sent.Headroom <= n.sent.Held, "offered watts are held")
 	return n.sent
 }
 

@@ -66,11 +66,11 @@ func (e *Enclave) confirmed() heardRenewal {
 	return renewal
 }
 
-// Send records the enclave's next offer, sends it to its manager, and returns it without its parts. The caller's draft has
+// Send records the enclave's next offer, sends it to its manager, and returns it without its parts. The caller's draft, o, has
 // the fields that only advise the manager or ask it something. All those that make up the lease are set here.
-func (e *Enclave) Send(now clock.Time, to netip.AddrPort, why Reason, draft wire.Offer) wire.Offer {
+func (e *Enclave) Send(now clock.Time, to netip.AddrPort, why Reason, o wire.Offer) wire.Offer {
 	b, t, confirmed := e.books, &e.tenure, e.confirmed()
-	assert(b.detached() || b.followsCircuits(), "offers are made under the committed circuits")
+	lease.Assert(b.detached() || b.followsCircuits(), "offers are made under the committed circuits")
 	b.seq++
 	if why == News {
 		t.changed = b.seq
@@ -85,7 +85,6 @@ func (e *Enclave) Send(now clock.Time, to netip.AddrPort, why Reason, draft wire
 	for _, n := range e.lines[1:] {
 		parts = append(parts, n.send(b.seq, expiry))
 	}
-	o := draft
 	o.Tenure, o.Leader, o.Seq, o.Confirmed = t.Tenure, b.fence, b.seq, confirmed.Renewal
 	o.Headroom, o.Share, o.Held, o.Level, o.Scarce = whole.Headroom, whole.Share, whole.Held, whole.Level, whole.Scarce
 	o.Wired, o.Total, o.Since = e.saved.Wired, uint32(len(parts)), since
