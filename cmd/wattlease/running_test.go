@@ -68,12 +68,12 @@ func (s *site) run(code int, args []string, patterns ...string) (out string) {
 	return out
 }
 
-var lacksReadings = regexp.MustCompile("no manager answers for the enclave|some managers have sent no readings|which do not answer")
+var lacksReadings = regexp.MustCompile("no manager answers for the enclave|some managers have sent no readings")
 
 // wentUnanswered reports whether a command was only a question, and its answer itself says that
-// the manager or the nodes were not heard. A busy machine can cause that, so a test asks again.
+// the manager was not heard. A busy machine can cause that, so a test asks again.
 func wentUnanswered(args []string, answer string) bool {
-	question := slices.ContainsFunc(args, func(arg string) bool { return arg == "why" || arg == "check" || arg == "--dry-run" })
+	question := slices.ContainsFunc(args, func(arg string) bool { return arg == "why" || arg == "--dry-run" })
 	return question && lacksReadings.MatchString(answer)
 }
 

@@ -15,7 +15,8 @@ import (
 
 // View is what the leader knows beyond the replicated state.
 type View struct {
-	Upgrading bool // the log is still in an older format
+	Upgrading bool          // the log is still in an older format
+	Settled   time.Duration // since this root was elected, or last handed an enclave to a manager
 	Level     water.Level
 	Lag       time.Duration  // between it and a third of the managers, as in wire.Hello
 	Ramping   bool           // the ramp holds nodes under their wants
@@ -65,7 +66,9 @@ func (r *Root) View(now clock.Time) (v View) {
 		h := &m.Hello
 		v.Managers = append(v.Managers, ManagerView{h.Session, m.Addr.String(), m.Up, m.Slow, m.Unreached, h.NeighbourLimit, h.Version, h.Rules < wire.NewestRules})
 	}
+	v.Settled = now.Sub(l.elected)
 	for _, e := range l.enclaves {
+		v.Settled = min(v.Settled, now.Sub(max(e.tenure.offered, l.elected)))
 		reported := e.heardLately(now) && e.tenure.summary.Roster != 0 // without a roster, its totals have no node
 		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck(), e.silentKeepers(reported), e.tenure.lapses.view(now), e.tenure.hall})
 	}

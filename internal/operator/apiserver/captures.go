@@ -54,7 +54,7 @@ type summary struct {
 
 type detail struct {
 	*overview.Detail
-	interrupted bool // it lacks readings, and a recent capture did not
+	interrupted bool // it lacks readings that a recent capture had, or just after an election or a takeover
 	enclaves    func() *answer[[]api.Enclave]
 	floors      func() *answer[[]api.Floor]
 	readings    func() *answer[api.Readings]
@@ -223,7 +223,7 @@ func (s *server) captureDetail() (*detail, error) {
 	if d.Complete() {
 		run.complete = d.Time
 	}
-	interrupted := !d.Complete() && d.Time.Sub(run.complete) < 2*lease.NodeTerm
+	interrupted := !d.Complete() && min(d.Time.Sub(run.complete), d.Settled()) < 2*lease.NodeTerm
 	return &detail{d, interrupted, encodeOnce(d.Enclaves), encodeOnce(d.Floors), encodeOnce(d.Readings), encodeOnce(d.AllCircuits), encodeOnce(d.Jobs)}, nil
 }
 

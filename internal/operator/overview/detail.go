@@ -113,6 +113,9 @@ func (d *Detail) Complete() bool {
 	return true
 }
 
+// Settled returns the time since the last election or takeover.
+func (d *Detail) Settled() time.Duration { return d.view.Settled }
+
 func (m *member) state() string {
 	switch {
 	case m.outsider != nil:
