@@ -22,6 +22,9 @@ type Config struct {
 	Run     uint64 // random, and not 0
 	Unmoved bool   // as in wire.Announce
 	Roots   []netip.AddrPort
+
+	// Failed, if set, is told of the device's errors. An agent can do nothing else about them, since a write may land despite one.
+	Failed func(error)
 }
 
 // Agent is one run of one node's agent.
@@ -35,7 +38,7 @@ type Agent struct {
 	fence   lease.Fence
 	doubt   doubt
 	called  clock.Time // when a call was last answered
-	grant   wire.Grant // the newest; its Seq is 0 if it came under an earlier fence
+	grant   grant      // the newest; its Seq is 0 if it came under an earlier fence
 	pace    time.Duration
 	ackOwed bool
 	missed  bool // the grant before the newest
@@ -50,7 +53,7 @@ type Agent struct {
 	lapses    lapses
 	tallies   tallies
 
-	report     wire.Report // the last one sent
+	report     said        // by the last one sent
 	reported   clock.Time  // when a report last asked for a grant
 	renewedAt  power.Watts // the Landed of that report
 	fell       clock.Time  // when a report last told of a new fall under a ramp
@@ -59,10 +62,20 @@ type Agent struct {
 	lossy      clock.Time  // until then, news is repeated until a grant echoes it
 }
 
+// grant is what an agent goes on using of a wire.Grant.
+type grant struct {
+	Seq, FloorVersion      uint64
+	Floor, Headroom, Want  power.Watts
+	Until, Anchor          clock.Time
+	Handle                 wire.Handle
+	Cause                  wire.Cause
+	Witness, Ramped, AtMax bool
+}
+
 // New returns an agent that has no manager yet. It leaves the device as it is, so
 // a quick restart costs the node nothing.
 func New(config Config, dev device.Device, out wire.Outbox) *Agent {
-	hardware, writes := dev.Describe(), newWrites(dev)
+	hardware, writes := dev.Describe(), newWrites(dev, config.Failed)
 	now := dev.Now()
 	return &Agent{
 		config: config, out: out, hardware: hardware, hardwareKey: hardware.Key(),
@@ -164,7 +177,11 @@ func (a *Agent) take(g *wire.Grant) {
 	if g.FloorVersion != a.grant.FloorVersion {
 		a.formerFloor = a.grant.Floor
 	}
-	a.grant, a.ackOwed = *g, g.Ack
+	a.ackOwed = g.Ack
+	a.grant = grant{
+		Seq: g.Seq, FloorVersion: g.FloorVersion, Floor: g.Floor, Headroom: g.Headroom, Want: g.Want, Until: g.Until, Anchor: g.Anchor,
+		Handle: g.Handle, Cause: g.Cause, Witness: g.Witness, Ramped: g.Ramped, AtMax: g.AtMax,
+	}
 	a.pace = min(g.Pace, lease.NodeTerm/2)
 	if a.unanswered > 0 || a.reported > g.Anchor {
 		// An answer that is slow has been in a queue, which news would only lengthen.

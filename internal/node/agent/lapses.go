@@ -20,7 +20,6 @@ type lapses struct {
 	serial   uint64     // of the write in force, when the device was last read
 	deadline clock.Time // of that write; 0 if the device has never had a lease
 	ended    []lapse
-	reported []wire.OwnLapse
 }
 
 type lapse struct{ from, until clock.Time }
@@ -34,15 +33,13 @@ func (l *lapses) follow(now clock.Time, serial uint64, deadline clock.Time) {
 	l.serial, l.deadline = serial, deadline
 }
 
-// report returns a list that is valid until the next call.
-func (l *lapses) report(now clock.Time) []wire.OwnLapse {
+// report appends those that are still to be told of.
+func (l *lapses) report(now clock.Time, list []wire.OwnLapse) []wire.OwnLapse {
 	if len(l.ended) == 0 || min(now, l.deadline).Sub(l.ended[len(l.ended)-1].until) > lapseMemory {
 		l.ended = nil
-		return nil
 	}
-	l.reported = l.reported[:0]
 	for _, ended := range l.ended {
-		l.reported = append(l.reported, wire.NewOwnLapse(ended.until.Sub(ended.from), now.Sub(ended.until)))
+		list = append(list, wire.NewOwnLapse(ended.until.Sub(ended.from), now.Sub(ended.until)))
 	}
-	return l.reported
+	return list
 }

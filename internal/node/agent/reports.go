@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"sync"
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
@@ -34,6 +36,17 @@ const (
 	// leeway is how early or late a report may go, to share a wake-up with a sample.
 	leeway = 25 * time.Millisecond
 )
+
+// said is what an agent goes on using of a wire.Report.
+type said struct {
+	Clock                       clock.Time
+	Acked                       uint64
+	Landed, Draw, Above         power.Watts
+	Obeying, Departing, Excused bool
+}
+
+// drafts are storage for a report while it is sent. A process's agents share one, which so stays in the processor's cache.
+var drafts = sync.Pool{New: func() any { return new(wire.Report) }}
 
 // reportIfDue returns when it must be called next.
 func (a *Agent) reportIfDue(now clock.Time) clock.Time {
@@ -148,25 +161,29 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	}
 	a.sensorAwaited = a.sensorAwaited && a.report.Above > 0
 	fallUnheard := a.fell == now || a.grant.Anchor < a.fell // a grant names the newest report that has arrived
-	a.report = wire.Report{
+	holding := w.holding(now)
+	r := drafts.Get().(*wire.Report)
+	defer drafts.Put(r)
+	*r = wire.Report{
 		Node: a.config.Node, Serial: a.config.Serial, Handle: a.grant.Handle, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
-		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
+		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: holding, Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
 		Draw: a.meter.draw, Want: a.hardware.Max, Sensed: a.meter.gauge.Tell(now), Renew: renew,
 		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: fallUnheard,
 		Departing: departing, Excused: departing && !a.meter.conduct.overdrawn(), Within: a.meter.conduct.within,
-		Awaits: a.grant.Seq + 1, Missed: a.missed, Above: a.meter.above(now, w.highestFloor()+w.holding(now)),
+		Awaits: a.grant.Seq + 1, Missed: a.missed, Above: a.meter.above(now, w.highestFloor()+holding),
+		Tallies: r.Tallies[:0], Counters: r.Counters[:0], Lapses: a.lapses.report(now, r.Lapses[:0]), Withheld: a.meter.withheld,
 	}
-	a.report.Unreplaced, a.report.Keeps, a.report.KeptFrom = w.unreplaced(a.report.Holding), w.kept() > 0, w.keptFrom()
-	a.report.Lapses, a.report.Withheld = a.lapses.report(now), a.meter.withheld
-	if !a.report.Obeying {
-		a.report.Floor, a.report.FormerFloor = a.grant.Floor, a.formerFloor
+	r.Unreplaced, r.Keeps, r.KeptFrom = w.unreplaced(r.Holding), w.kept() > 0, w.keptFrom()
+	if !r.Obeying {
+		r.Floor, r.FormerFloor = a.grant.Floor, a.formerFloor
 	}
-	a.tallies.fill(&a.report)
-	a.ackOwed = a.ackOwed && a.report.Acked != a.grant.Seq
+	a.tallies.fill(r)
+	a.ackOwed = a.ackOwed && r.Acked != a.grant.Seq
 	if renew {
-		a.reported, a.renewedAt = now, a.report.Landed
-		a.report.Seconds = a.tallies.lastSeconds(a.meter.rest)
+		a.reported, a.renewedAt = now, r.Landed
+		r.Seconds = a.tallies.lastSeconds(a.meter.rest)
 		a.unanswered++
 	}
-	a.out.Send(a.manager, &a.report)
+	a.report = said{Clock: now, Acked: r.Acked, Landed: r.Landed, Draw: r.Draw, Above: r.Above, Obeying: r.Obeying, Departing: r.Departing, Excused: r.Excused}
+	a.out.Send(a.manager, r)
 }

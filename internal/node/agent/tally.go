@@ -41,10 +41,6 @@ type tallies struct {
 	asked     []wire.Span // by the last grant
 	stopping  bool        // the next report is the last
 	startSent bool        // a report has had the counter of the agent's start
-
-	// These are storage for a report's.
-	answers  []wire.Tally
-	counters []wire.Counter
 }
 
 // stint is a time in which the node's grants, with no break, named one job or none.
@@ -90,7 +86,7 @@ func (t *tallies) hear(now clock.Time, g *wire.Grant, lag time.Duration) {
 	t.level, t.reached = 0, 0
 }
 
-// fill gives a report the answers that are ready, and perhaps the node's counter. They are valid until the next call.
+// fill gives a report the answers that are ready, and perhaps the node's counter.
 func (t *tallies) fill(r *wire.Report) {
 	if r.Renew {
 		t.dating.noteReport(r.Clock)
@@ -98,23 +94,21 @@ func (t *tallies) fill(r *wire.Report) {
 	if !t.dating.found {
 		return
 	}
-	t.answers, t.counters = t.answers[:0], t.counters[:0]
 	if !t.startSent {
-		t.counters, t.startSent = append(t.counters, t.counterAt(int64(t.past.start))), true
+		r.Counters, t.startSent = append(r.Counters, t.counterAt(int64(t.past.start))), true
 	}
 	for _, span := range t.asked {
 		if float64(span.Until) <= t.past.end() {
-			t.answers = append(t.answers, t.tally(span))
+			r.Tallies = append(r.Tallies, t.tally(span))
 		}
 	}
-	if len(t.answers) > 0 { // the next question will begin where the last of these ends
-		latest := slices.MaxFunc(t.answers, func(a, b wire.Tally) int { return cmp.Compare(a.Until, b.Until) })
-		t.counters = append(t.counters, t.counterAt(latest.Until))
+	if len(r.Tallies) > 0 { // the next question will begin where the last of these ends
+		latest := slices.MaxFunc(r.Tallies, func(a, b wire.Tally) int { return cmp.Compare(a.Until, b.Until) })
+		r.Counters = append(r.Counters, t.counterAt(latest.Until))
 	}
 	if (r.Renew || t.stopping) && t.latelyHadJob() {
-		t.counters = append(t.counters, t.counterAt(int64(t.past.end())/counterStep*counterStep))
+		r.Counters = append(r.Counters, t.counterAt(int64(t.past.end())/counterStep*counterStep))
 	}
-	r.Tallies, r.Counters = t.answers, t.counters
 }
 
 // lastSeconds divides the past at the leader's whole seconds. rest is what the node draws beyond its sensors.

@@ -2,13 +2,16 @@ package agent
 
 import "wattlease/internal/base/cache"
 
-// Warm fetches the agent's state from memory. In a process of many nodes, that makes the next call much quicker.
-func (a *Agent) Warm() {
-	cache.Warm(a)
+// Warm starts to fetch the agent from memory. In a process of many nodes, that makes a later call much quicker.
+func (a *Agent) Warm() { cache.Warm(a) }
+
+// WarmLists starts to fetch what the agent points to. It should come a little after Warm.
+func (a *Agent) WarmLists() {
 	m, t := &a.meter, &a.tallies
 	cache.WarmAll(a.writes.recent)
 	cache.WarmAll(m.settings)
 	cache.WarmAll(m.ceilings)
 	cache.WarmAll(m.dips.levels)
 	cache.WarmAll(t.past.stretches[max(len(t.past.stretches)-2, 0):])
+	cache.WarmAll(t.stints[max(len(t.stints)-1, 0):])
 }

@@ -24,6 +24,7 @@ const (
 // may still be drawing after they were replaced.
 type writes struct {
 	device device.Device
+	failed func(error) // as in Config
 	timing datasheet.Timing
 	began  clock.Time
 
@@ -52,8 +53,8 @@ type write struct {
 	replaced clock.Time // when a later write was seen to have landed; Never until then
 }
 
-func newWrites(dev device.Device) writes {
-	w := writes{device: dev, timing: dev.Describe().Timing, behind: clock.Never}
+func newWrites(dev device.Device, failed func(error)) writes {
+	w := writes{device: dev, failed: failed, timing: dev.Describe().Timing, behind: clock.Never}
 	w.landed, w.serial = dev.Read()
 	w.began = dev.Now()
 	w.recent = []write{{Setting: w.landed, serial: w.serial, replaced: clock.Never}}
@@ -74,8 +75,15 @@ func (w *writes) take(s device.Setting, r receipt, anchor clock.Time) {
 		w.recent[last].receipt = r
 	} else if len(w.recent) < maxWrites && !w.comesTooLate(now, anchor) {
 		// An error changes nothing here: the write may land all the same.
-		serial, _ := w.device.Write(s)
+		serial, err := w.device.Write(s)
+		w.tell(err)
 		w.recent = append(w.recent, write{s, r, serial, now, now, clock.Never})
+	}
+}
+
+func (w *writes) tell(err error) {
+	if err != nil && w.failed != nil {
+		w.failed(err)
 	}
 }
 
@@ -189,7 +197,7 @@ func (w *writes) extend(now clock.Time) bool {
 		return false
 	}
 	w.recent[i].Until = extended.Until
-	_ = w.device.Extend(w.serial, extended) // the next renewal tries again
+	w.tell(w.device.Extend(w.serial, extended)) // the next renewal tries again
 	return true
 }
 
