@@ -2,7 +2,6 @@ package agentd
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/netip"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
-	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/datagram"
@@ -92,55 +90,77 @@ func TestAGrantHasLandedWhenItIsAcknowledged(t *testing.T) {
 
 // grantAndInspect runs agents a and b, and reads their devices as they acknowledge a grant.
 func (h host) grantAndInspect(t *testing.T, dir string, config Config) {
-	ctx, done := context.WithTimeout(t.Context(), 20*time.Second)
-	defer done()
+	headroom, settings := map[string]power.Watts{"a": 300, "b": 700}, map[string]power.Watts{}
+	h.manage(t, config, []string{"a", "b"}, func(r *wire.Report) (answer *wire.Grant, done bool) {
+		if r.Acked == 0 {
+			return grantFor(r, 1, headroom[r.Node]), false
+		}
+		if _, seen := settings[r.Node]; !seen {
+			state, _ := hardware.Inspect(dir, r.Node)
+			settings[r.Node] = state.Cap
+		}
+		return nil, len(settings) == len(headroom)
+	})
+	if settings["a"] != 1500 || settings["b"] != 1900 {
+		t.Errorf("at their acknowledgements the devices held %v", settings)
+	}
+}
+
+func grantFor(r *wire.Report, seq uint64, headroom power.Watts) *wire.Grant {
+	return &wire.Grant{Node: r.Node, Run: r.Run, Fence: fence, Seq: seq, Floor: 1200, Headroom: headroom, Until: r.Clock.Add(lease.NodeTerm), Anchor: r.Clock, Ack: true}
+}
+
+// manage runs the agents of some nodes, under a manager that calls each and passes its reports to hear.
+func (h host) manage(t *testing.T, config Config, names []string, hear func(*wire.Report) (answer *wire.Grant, done bool)) {
+	ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
+	defer stop()
 	root, manager := h.listen(t, seal.ForRoot(secret)), h.listen(t, seal.ForManager(secret, 1))
 	root.receive = func(from netip.AddrPort, m wire.Message) {
 		call := &wire.Call{Node: m.Route().Node, Fence: fence, Root: root.Addr()}
 		_ = manager.Post(ctx, func() { manager.Send(from, call) })
 	}
-	headroom, settings := map[string]power.Watts{"a": 300, "b": 700}, map[string]power.Watts{}
 	manager.receive = func(from netip.AddrPort, m wire.Message) {
-		r := m.(*wire.Report)
-		if r.Acked == 0 {
-			manager.Send(from, &wire.Grant{
-				Node: r.Node, Run: r.Run, Fence: fence, Seq: 1, Floor: 1200, Headroom: headroom[r.Node],
-				Until: r.Clock.Add(lease.NodeTerm), Anchor: r.Clock, Ack: true,
-			})
-		} else if _, seen := settings[r.Node]; !seen {
-			state, _ := hardware.Inspect(dir, r.Node)
-			if settings[r.Node] = state.Cap; len(settings) == len(headroom) {
-				done()
-			}
+		if answer, done := hear(m.(*wire.Report)); done {
+			stop()
+		} else if answer != nil {
+			manager.Send(from, answer)
 		}
 	}
 	for _, p := range []*party{root, manager} {
 		go func() { _ = p.Run(ctx, p) }()
 	}
-	config.Nodes = []Node{{Name: "a", Key: secret.Node("a")}, {Name: "b", Key: secret.Node("b")}}
+	for _, name := range names {
+		config.Nodes = append(config.Nodes, Node{Name: name, Key: secret.Node(name)})
+	}
 	config.Addr, config.Network = loopback, h.network
 	config.Roots = []string{root.Addr().String()}
 	err := Run(ctx, config)
+	stop()
 	<-root.Stopped()
 	<-manager.Stopped()
-	if err != nil || settings["a"] != 1500 || settings["b"] != 1900 {
-		t.Errorf("at their acknowledgements the devices held %v; %v", settings, err)
+	if err != nil {
+		t.Error(err)
 	}
 }
 
-type rejecting struct{ device.Device }
-
-func (rejecting) Write(device.Setting) (uint64, error) { return 1, errors.New("out of range") }
+func inbandNode(name string) hardware.Node {
+	sheet := datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}}
+	sheet.Device, _ = datasheet.Named("inband")
+	return hardware.Node{Name: name, Sheet: sheet, Demand: model.Steady(3000)}
+}
 
 func TestAFailedWriteIsLoggedButNotEveryTime(t *testing.T) {
-	var log strings.Builder
-	d := logged{rejecting{}, 0, &failures{log: slog.New(slog.NewTextHandler(&log, nil)), nodes: []Node{{Name: "n7"}}}}
-	for range 3 {
-		_, _ = d.Write(device.Setting{})
-	}
-	if text := log.String(); strings.Count(text, "\n") != 1 || !strings.Contains(text, `node=n7 error="out of range"`) {
-		t.Errorf("logged %q", text)
-	}
+	onVirtualTime(t, func(t *testing.T, h host) {
+		var log strings.Builder
+		config, seq := Config{Rack: h.rack(t, t.TempDir(), inbandNode("n7")), Log: slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelWarn}))}, uint64(0)
+		h.manage(t, config, []string{"n7"}, func(r *wire.Report) (*wire.Grant, bool) {
+			seq++
+			return grantFor(r, seq, 5000+power.Watts(seq)), seq > 4
+		})
+		if text := log.String(); strings.Count(text, "\n") != 1 || !strings.Contains(text, `node=n7 error="a cap of`) {
+			t.Errorf("logged %q", text)
+		}
+	})
 }
 
 // Root 2 is not among the agent's roots, so only its probe can bring it an announcement.

@@ -4,8 +4,6 @@ import (
 	"log/slog"
 	"sync"
 	"time"
-
-	"wattlease/internal/node/device"
 )
 
 // failureGap spaces the log's lines about failing devices. A device that is broken
@@ -33,28 +31,4 @@ func (f *failures) Failed(index int, err error) {
 	f.log.Warn("a device failed; its node falls to its floor unless writes get through",
 		"node", f.nodes[index].Name, "error", err, "failures_not_logged", f.unlogged)
 	f.logged, f.unlogged = time.Now(), 0
-}
-
-// logged is a device whose errors are logged. An agent can do nothing else about them,
-// since a write may land despite one.
-type logged struct {
-	device.Device
-	index    int
-	failures *failures
-}
-
-func (d logged) Write(s device.Setting) (uint64, error) {
-	serial, err := d.Device.Write(s)
-	return serial, d.report(err)
-}
-
-func (d logged) Extend(serial uint64, s device.Setting) error {
-	return d.report(d.Device.Extend(serial, s))
-}
-
-func (d logged) report(err error) error {
-	if err != nil {
-		d.failures.Failed(d.index, err)
-	}
-	return err
 }

@@ -59,7 +59,7 @@ func (r *drivenRack) Devices() []Device {
 	return devices
 }
 
-func (*drivenRack) Warm(int) {}
+func (*drivenRack) Expect(int) {}
 
 func (r *drivenRack) Advance(changed func(int)) (clock.Time, error) {
 	news := false

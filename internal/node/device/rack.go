@@ -10,8 +10,8 @@ type Rack interface {
 
 	Devices() []Device
 
-	// Warm fetches a device's state from memory, since it is about to be used.
-	Warm(index int)
+	// Expect starts to fetch a device's state from memory, since it is about to be used.
+	Expect(index int)
 
 	// Advance lets the devices act on what was asked of them. It calls changed with the
 	// index of each that has a new sample or on which a write has landed, and returns when

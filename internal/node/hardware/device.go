@@ -40,6 +40,7 @@ type Device struct {
 	write, extension request
 
 	landed  model.Write // as the file has it
+	flips   uint64      // of the registers, as of the last write in this run
 	latest  clock.Time  // the highest reading of the device's clock
 	sampled clock.Time  // when sample was taken, in true time
 	sample  device.Reading
@@ -117,7 +118,7 @@ func (d *Device) ask(r *request, serial uint64, s device.Setting) error {
 }
 
 // wake has the next Rack.Advance look at the device.
-func (d *Device) wake() { d.rack.dues[d.index], d.rack.due = 0, 0 }
+func (d *Device) wake() { d.rack.dues.Ring(d.index) }
 
 // request is a write or an extension that waits for Rack.Advance.
 type request struct {

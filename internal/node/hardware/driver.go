@@ -98,10 +98,10 @@ func (d *driver) Write(ctx context.Context, serial uint64, s device.Setting) err
 		return err
 	}
 	return d.await(ctx, func(dev *Device) time.Duration {
-		if dev.rack.due == clock.Never {
-			return 0
+		if due := dev.model.Due(); due != clock.Never {
+			return due.Sub(dev.rack.now)
 		}
-		return dev.rack.due.Sub(dev.rack.now)
+		return 0
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
@@ -56,6 +57,12 @@ func openHistory(path string, timing datasheet.Timing, used, rebooted bool) (*hi
 func (h *history) add(flips uint64, at, expires clock.Time, s device.Setting) {
 	if h != nil {
 		h.landings[flips%historyLength] = landing{at, expires, s.Cap, s.Floor}
+	}
+}
+
+func (h *history) warm(flips uint64) {
+	if h != nil {
+		cache.Warm(&h.landings[flips%historyLength])
 	}
 }
 

@@ -36,15 +36,16 @@ type Config struct {
 type Rack struct {
 	config  Config
 	devices []*Device
+	all     []int        // their indexes
 	log     *settingsLog // nil outside the lab
 	failure error        // of the log; nothing lands after it
 
 	now      clock.Time
-	dues     []clock.Time // by device: when a write next lands or sets out
-	due      clock.Time   // the first of those
-	sampling clock.Time   // when a sample is next taken
-	landed   clock.Time   // when writes last landed
-	landing  []int        // scratch space
+	dues     *clock.Alarms // by device: when a write next lands or sets out
+	sampling clock.Time    // when a sample is next taken
+	landed   clock.Time    // when writes last landed
+	expected int           // the last device that began to be fetched
+	landing  []*Device     // scratch space
 }
 
 var _ device.Rack = (*Rack)(nil)
@@ -63,7 +64,7 @@ func openInStepWith(name string, config Config) (*Rack, error) {
 	if config.Clock == nil {
 		config.Clock = clock.Uptime{}
 	}
-	r := &Rack{config: config, due: clock.Never}
+	r := &Rack{config: config}
 	if err := r.open(); err != nil {
 		r.Close()
 		return nil, err
@@ -93,6 +94,7 @@ func (r *Rack) open() (err error) {
 		logged = r.log.size
 	}
 	r.Now()
+	r.dues = clock.NewAlarms(len(r.devices))
 	for _, d := range r.devices {
 		if err := d.resume(logged); err != nil {
 			return fmt.Errorf("open %s: %w", Path(r.config.Dir, d.node.Name), err)
@@ -112,7 +114,7 @@ func (r *Rack) add(node Node) (err error) {
 	if d.lock, err = lock(path); err != nil {
 		return err
 	}
-	r.devices, r.dues = append(r.devices, d), append(r.dues, clock.Never)
+	r.devices, r.all = append(r.devices, d), append(r.all, d.index)
 	d.registers, err = mapFile[registers](path)
 	return err
 }
@@ -145,26 +147,37 @@ func (r *Rack) Now() clock.Time {
 	return r.now
 }
 
-// Warm implements device.Rack.
-func (r *Rack) Warm(index int) {
-	d := r.devices[index]
-	cache.Warm(d)
-	cache.Warm(d.registers.hold())
-	d.model.Warm()
+// Expect implements device.Rack.
+func (r *Rack) Expect(index int) { cache.Warm(r.devices[index]) }
+
+// expect starts to fetch a device. It returns the one that it was told of before, which has come by now, and says what else to fetch.
+func (r *Rack) expect(index int) (before *Device) {
+	r.Expect(index)
+	before, r.expected = r.devices[r.expected], index
+	before.model.Warm()
+	return before
+}
+
+func (r *Rack) expectSample(index int) { cache.Warm(r.expect(index).registers.hold()) }
+
+func (r *Rack) expectWrite(index int) {
+	d := r.expect(index)
+	cache.Warm(d.registers)
+	d.history.warm(d.flips + 1)
 }
 
 // Advance implements device.Rack.
 func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
-	for r.now >= r.due && r.failure == nil {
+	for r.now >= r.dues.First() && r.failure == nil {
 		r.failure = r.land(changed)
 	}
 	if r.now >= r.sampling {
 		r.sampling = clock.Never
-		for i, d := range r.devices {
+		for i := range cache.Ahead(r.all, r.expectSample) {
+			d := r.devices[i]
 			if d.hangIsNews() {
 				d.wake()
 			}
-			r.Warm(i)
 			fresh, next := d.refresh()
 			r.sampling = min(r.sampling, next)
 			if fresh {
@@ -172,7 +185,7 @@ func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
 			}
 		}
 	}
-	return min(r.due, r.sampling), r.failure
+	return min(r.dues.First(), r.sampling), r.failure
 }
 
 // land lands at most one write on each device. It records them with one system call, and
@@ -183,17 +196,13 @@ func (r *Rack) land(changed func(index int)) error {
 	for r.log != nil && r.now.Sub(r.landed) < time.Microsecond { // the record's resolution
 		r.Now()
 	}
-	r.landed, r.due, r.landing = r.now, clock.Never, r.landing[:0]
-	for i, due := range r.dues {
-		if due <= r.now {
-			d := r.devices[i]
-			if d.prepare(r.now) {
-				r.landing = append(r.landing, i)
-			}
-			due = d.model.Due()
-			r.dues[i] = due
+	r.landed, r.landing = r.now, r.landing[:0]
+	for i := range cache.Ahead(r.dues.Take(r.now), r.expectWrite) {
+		d := r.devices[i]
+		if d.prepare(r.now) {
+			r.landing = append(r.landing, d)
 		}
-		r.due = min(r.due, due)
+		r.dues.Set(i, d.model.Due())
 	}
 	if len(r.landing) == 0 {
 		return nil
@@ -201,11 +210,10 @@ func (r *Rack) land(changed func(index int)) error {
 	if err := r.record(); err != nil {
 		return err
 	}
-	for _, i := range r.landing {
-		d := r.devices[i]
-		d.registers.flips.Add(1)
+	for _, d := range r.landing {
+		d.flips = d.registers.flips.Add(1)
 		d.landed = d.model.Landed()
-		changed(i)
+		changed(d.index)
 	}
 	// An agent counts a cut's settling from the time at which it first sees the cut. After
 	// a pause in here, the last reading would be from before the cut was in force.
@@ -217,8 +225,7 @@ func (r *Rack) record() error {
 	if r.log == nil {
 		return nil
 	}
-	for _, i := range r.landing {
-		d := r.devices[i]
+	for _, d := range r.landing {
 		row := Row{At: r.now, Node: d.node.Name, Setting: d.model.Landed().Setting, Expires: d.model.Expires()}
 		d.registers.spare().rowEnd.Store(r.log.add(row))
 	}
