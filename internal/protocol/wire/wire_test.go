@@ -374,19 +374,29 @@ func TestAPaddedPingIsAsLongAsAMessageCanBe(t *testing.T) {
 	}
 }
 
-// Most of a cluster's messages are these two, with numbers of about these sizes.
+// Most of a cluster's messages are these two, with numbers of about these sizes. They vary, or the processor would foresee every length.
 func BenchmarkReportAndGrant(b *testing.B) {
 	const run, now = 1<<63 + 1, 1 << 50
-	fence := lease.Fence{Epoch: 1 << 60, Revision: 5000}
-	messages := []Message{
-		&Report{Node: "n012345", Run: run, Hardware: 1 << 31, Fence: fence, Clock: now, Acked: 900, Holding: 1500, Landed: 1500, Until: now, Draw: 2600, Awaits: 901},
-		&Grant{Node: "n012345", Run: run, Fence: fence, Seq: 901, Enclave: "e025", Floor: 1200, Headroom: 1500, Job: 1 << 30, Until: now, Anchor: now},
+	r, fence := rand.New(rand.NewPCG(1, 1)), lease.Fence{Epoch: 1 << 60, Revision: 5000}
+	watts := func() power.Watts { return power.Watts(r.IntN(3) * r.IntN(1500)) }
+	var pairs [4096][2]Message
+	for i := range pairs {
+		report := &Report{
+			Node: "n012345", Run: run, Hardware: 1 << 31, Fence: fence, Clock: now, Acked: r.Uint64N(256), Holding: watts(), Landed: watts(), Until: now, Draw: watts(),
+			Awaits: 901, Above: watts(), Renew: r.IntN(2) == 0, Obeying: true, Sensed: Sensed{Count: 2, Age: time.Duration(r.IntN(1 << 22)), Draw: watts(), Bound: 2600, MeanDraw: 2600, MeanBound: 2600, Error: watts()},
+		}
+		if report.Renew {
+			report.Seconds, report.Counters = Seconds{1 << 30, [3]power.Watts{2600, 2600, 2600}}, []Counter{{1 << 40, Counts{Millis: 1 << 20, Joules: 1 << 22}}}
+		}
+		pairs[i] = [...]Message{report, &Grant{
+			Node: "n012345", Run: run, Fence: fence, Seq: 901, Enclave: "e025", Floor: 1200, Headroom: watts(), Want: 2600, Job: 1 << 30, Until: now, Anchor: now, Ack: r.IntN(3) == 0,
+		}}
 	}
 	var encoder Encoder
 	var decoder Decoder
 	buf := make([]byte, 0, MaxMessage)
-	for b.Loop() {
-		for _, m := range messages {
+	for i := 0; b.Loop(); i++ {
+		for _, m := range pairs[i%len(pairs)] {
 			if _, err := decoder.Decode(encoder.Append(buf, m)); err != nil {
 				b.Fatal(err)
 			}
