@@ -20,10 +20,7 @@ func (s *Seconds) In(second int64) power.Watts {
 }
 
 func (s *Seconds) fields(c *codec) {
-	number(c, &s.End)
-	for i := range s.Draws {
-		c.watts(&s.Draws[i])
-	}
+	c.numbers(integer(&s.End), watts(&s.Draws[0]), watts(&s.Draws[1]), watts(&s.Draws[2]))
 }
 
 // Sum is the mean draw of some nodes in one second.

@@ -161,12 +161,11 @@ func (s *Span) fields(c *codec) {
 }
 
 func (c *codec) counts(n *Counts) {
-	number(c, &n.Millis)
-	number(c, &n.Joules)
-	number(c, &n.Withheld)
+	run := [3 + Causes]slot{integer(&n.Millis), integer(&n.Joules), integer(&n.Withheld)}
 	for i := range n.Throttled {
-		number(c, &n.Throttled[i])
+		run[3+i] = integer(&n.Throttled[i])
 	}
+	c.numbers(run[:]...)
 }
 
 func (t *Tally) fields(c *codec) {
