@@ -135,7 +135,6 @@ type codec struct {
 	buf      []byte
 	decoding bool
 	bad      bool
-	ignored  uint64 // 0 while encoding
 	known    string // Decoder.Known
 	previous common // of the last Member in this message
 	curves   curves

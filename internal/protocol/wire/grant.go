@@ -50,17 +50,25 @@ func (m *Grant) Route() Route { return Route{KindGrant, RoleManager, RoleNode, m
 
 func (m *Grant) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	c.numbers(integer(&m.Run), integer(&m.Fence.Epoch), integer(&m.Fence.Revision), integer(&m.Seq))
+	number(c, &m.Run)
+	c.fence(&m.Fence)
+	number(c, &m.Seq)
 	c.name(&m.Enclave)
 	number(c, &m.Manager)
-	c.numbers(watts(&m.Floor), integer(&m.FloorVersion), watts(&m.Headroom), watts(&m.Want))
+	c.watts(&m.Floor)
+	number(c, &m.FloorVersion)
+	c.watts(&m.Headroom)
+	c.watts(&m.Want)
 	number(c, &m.Job)
-	c.numbers(integer(&m.Until), integer(&m.Anchor), integer(&m.Pace))
+	number(c, &m.Until)
+	number(c, &m.Anchor)
+	number(c, &m.Pace)
 	reprieved := m.Reprieve != Reprieve{} // few grants have one
 	metered := m.Dating != Dating{} || len(m.Asks) > 0
 	c.flags(&m.Witness, &m.Ack, &m.Ramped, new(bool), &m.Moved, &reprieved, new(bool), &m.AtMax, &m.Held, &m.Keep, &metered)
 	number(c, &m.Cause)
-	c.numbers(c.unused(), integer(&m.Timing.Write), integer(&m.Timing.Settle), integer(&m.Timing.Sample), integer(&m.Timing.Window))
+	c.skipNumbers(1)
+	c.timing(&m.Timing)
 	if reprieved {
 		c.watts(&m.Reprieve.Headroom)
 		number(c, &m.Reprieve.Until)
@@ -79,4 +87,12 @@ func (m *Grant) fields(c *codec) {
 type Reprieve struct {
 	Headroom power.Watts // it is for a setting that is at most this far above its own floor
 	Until    clock.Time
+}
+
+// skipNumbers stands in the place of numbers that the last release sends and this one does not use.
+func (c *codec) skipNumbers(count int) {
+	for range count {
+		var unused uint64
+		number(c, &unused)
+	}
 }

@@ -20,7 +20,10 @@ func (s *Seconds) In(second int64) power.Watts {
 }
 
 func (s *Seconds) fields(c *codec) {
-	c.numbers(integer(&s.End), watts(&s.Draws[0]), watts(&s.Draws[1]), watts(&s.Draws[2]))
+	number(c, &s.End)
+	for i := range s.Draws {
+		c.watts(&s.Draws[i])
+	}
 }
 
 // Sum is the mean draw of some nodes in one second.

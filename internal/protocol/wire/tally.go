@@ -161,11 +161,12 @@ func (s *Span) fields(c *codec) {
 }
 
 func (c *codec) counts(n *Counts) {
-	run := [3 + Causes]slot{integer(&n.Millis), integer(&n.Joules), integer(&n.Withheld)}
+	number(c, &n.Millis)
+	number(c, &n.Joules)
+	number(c, &n.Withheld)
 	for i := range n.Throttled {
-		run[3+i] = integer(&n.Throttled[i])
+		number(c, &n.Throttled[i])
 	}
-	c.numbers(run[:]...)
 }
 
 func (t *Tally) fields(c *codec) {
