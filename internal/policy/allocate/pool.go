@@ -2,6 +2,7 @@ package allocate
 
 import (
 	"math"
+	"sort"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
@@ -35,7 +36,7 @@ func Share(needs []Need, budget power.Watts) []power.Watts {
 // the outer level until its own budget is used up.
 //
 // A pool keeps its sums up to date, so a change of one node's need costs the same in a pool
-// of any size. Only a change of level walks the nodes. The zero value is empty.
+// of any size. A small change of level looks only at the nodes whose turn it is to take a step. The zero value is empty.
 type Pool struct {
 	outer  *Pool
 	inner  []*Pool
@@ -52,7 +53,9 @@ type Pool struct {
 	moved    clock.Time  // when the level last did
 	aligned  water.Level // where it last stood still; 0 if that is far off
 	stepless bool        // only while it is being aligned
-	needs    []need
+	needs    []need      // in the order of their places, and so of their dithers
+	turns    [2]uint16   // the first and the last of those
+	offLine  bool        // some of their shares may not be those of line
 	trials   []trial     // since it last began to choose a level
 	nodes    int         // with those of the inner pools
 	taken    power.Watts // by needs, at level
@@ -85,11 +88,12 @@ func (p *Pool) Reset(outer *Pool) {
 	p.touch(0, 0)
 }
 
-// Add seats a node that has some watts and no need yet. It is at place among the enclave's nodes.
+// Add seats a node that has some watts and no need yet. It is at place among the enclave's nodes, after those added before.
 // Neighbours take their turns at a step together, since their grants may share a datagram.
 func (p *Pool) Add(place, nodes int, has power.Watts) Seat {
 	p.needs = append(p.needs, need{place: int32(place), dither: uint16((2*place + 1) * whole / (2 * nodes)), share: int32(has)})
-	p.taken += has
+	p.turns = [...]uint16{p.needs[0].dither, p.needs[len(p.needs)-1].dither}
+	p.taken, p.offLine = p.taken+has, true
 	for around := p; around != nil; around = around.outer {
 		around.nodes++
 	}
@@ -105,7 +109,7 @@ func (p *Pool) SetSteps(nodesPerAgent float64) {
 
 func (p *Pool) setStep(step float64) {
 	p.step = step
-	p.line = p.lineAt(p.level)
+	p.line, p.offLine = p.lineAt(p.level), true
 	for _, inner := range p.inner {
 		inner.setStep(min(step, max(float64(inner.nodes)*nodeSlack, finestStep)))
 	}
@@ -160,7 +164,7 @@ func (p *Pool) SetInertia(inertia Inertia) {
 	if inertia == p.line.inertia {
 		return
 	}
-	p.line.inertia = inertia
+	p.line.inertia, p.offLine = inertia, true
 	// While nodes skipped changes, no level may have used the whole budget.
 	p.levelStale = p.levelStale || inertia == Inertia{}
 	for _, inner := range p.inner {
@@ -204,11 +208,12 @@ func (p *Pool) Slack() power.Watts { return part(p.spans, nodeSlack) }
 func (p *Pool) Taken(l water.Level) power.Watts {
 	total := p.taken
 	if l != p.level {
-		w, sum := p.lineAt(l), int64(0)
-		for i := range p.needs {
-			sum += int64(w.share(&p.needs[i]))
+		line := p.lineAt(l)
+		for _, some := range p.movedBy(&line) {
+			for i := range some {
+				total += power.Watts(line.share(&some[i]) - some[i].share)
+			}
 		}
-		total = power.Watts(sum)
 	}
 	for _, inner := range p.inner {
 		total += min(inner.Taken(l), inner.budget)
@@ -222,12 +227,36 @@ func (p *Pool) moveTo(l water.Level, changed func(place int)) {
 	if l == p.level && line == p.line {
 		return
 	}
-	p.level, p.line = l, line
-	for i := range p.needs {
-		n := &p.needs[i]
-		if share := p.line.share(n); share != n.share {
-			p.taken, n.share = p.taken+power.Watts(share-n.share), share
-			changed(int(n.place))
+	moved := p.movedBy(&line)
+	p.level, p.line, p.offLine = l, line, line.inertia != Inertia{}
+	for _, some := range moved {
+		for i := range some {
+			n := &some[i]
+			if share := line.share(n); share != n.share {
+				p.taken, n.share = p.taken+power.Watts(share-n.share), share
+				changed(int(n.place))
+			}
 		}
 	}
+}
+
+// movedBy returns the needs whose shares may be others at a line, in up to two runs.
+func (p *Pool) movedBy(line *waterline) [2][]need {
+	from, until, known := p.line.turnsTo(line)
+	if !known || p.offLine {
+		return [2][]need{p.needs}
+	}
+	before := func(dither uint16) int {
+		switch { // a circuit's nodes are neighbours, so most circuits have none that moves
+		case dither <= p.turns[0]:
+			return 0
+		case dither > p.turns[1]:
+			return len(p.needs)
+		}
+		return sort.Search(len(p.needs), func(i int) bool { return p.needs[i].dither >= dither })
+	}
+	if from > until { // the turns wrap around
+		return [2][]need{p.needs[:before(until)], p.needs[before(from):]}
+	}
+	return [2][]need{p.needs[before(from):before(until)]}
 }

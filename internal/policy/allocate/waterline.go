@@ -89,3 +89,15 @@ func (w *waterline) depth(n *need) int32 {
 	}
 	return int32(depth * int64(n.span) >> 16)
 }
+
+// turnsTo returns the dithers of the nodes that take a step on the way to another line. That is known
+// if the two differ only in their levels, by less than a step, and neither is within a step of its tier's ends.
+func (w *waterline) turnsTo(to *waterline) (from, until uint16, known bool) {
+	low, high, moved := min(w.steps, to.steps), max(w.steps, to.steps), *w
+	moved.steps = to.steps
+	known = moved == *to && high-low < whole && low >= whole && (high+whole)*w.step>>16 < whole
+	if w.aligned != 0 {
+		return uint16(w.aligned - high), uint16(w.aligned - low), known
+	}
+	return uint16(low + whole/2), uint16(high + whole/2), known
+}
