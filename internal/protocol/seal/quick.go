@@ -10,6 +10,7 @@ import (
 
 // Nearly all messages are reports and grants, and HMAC would take a tenth of a manager's time. So those two carry
 // a quick tag where both ends know it: SipHash-2-4 of 128 bits, under a key that is derived from the node's.
+// A peer that knows that tag also knows their packed layout.
 //
 // Either tag is always accepted. A manager offers the quick one in its calls, and after that each end answers
 // as it was last spoken to. So a peer that knows only HMAC gets nothing else once it has called or reported.

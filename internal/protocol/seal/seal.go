@@ -152,7 +152,11 @@ func (s *Sealer) Seal(buf []byte, m wire.Message) ([]byte, error) {
 		s.keep(route, c)
 	}
 	start, quick := len(buf), c.quick.suit(m)
-	buf = s.encoder.Append(append(buf, make([]byte, headerSize)...), m)
+	if buf = append(buf, make([]byte, headerSize)...); quick {
+		buf = s.encoder.AppendPacked(buf, m)
+	} else {
+		buf = s.encoder.Append(buf, m)
+	}
 	signed := buf[start:]
 	if len(signed) > headerSize+wire.MaxMessage {
 		return buf[:start], ErrOversized
@@ -193,7 +197,7 @@ func Kind(sealed []byte) wire.Kind {
 	if len(sealed) <= headerSize {
 		return 0
 	}
-	return wire.Kind(sealed[headerSize])
+	return wire.KindOf(sealed[headerSize])
 }
 
 // Open returns a sealed message if it is authentic, fresh and meant for this process.

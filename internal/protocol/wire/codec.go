@@ -64,15 +64,20 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	if len(data) == 0 || len(data) > MaxMessage {
 		return nil, ErrMalformed
 	}
-	if !Kind(data[0]).known() {
+	kind := KindOf(data[0])
+	if !kind.known() {
 		return nil, ErrUnknownKind
 	}
 	if d.messages == nil {
 		d.messages = blanks()
 	}
-	m := d.messages[data[0]]
+	m := d.messages[kind]
 	d.c = codec{buf: data[1:], decoding: true, known: d.Known, curves: curves{all: d.c.curves.all}}
-	m.fields(&d.c)
+	if kind == Kind(data[0]) {
+		m.fields(&d.c)
+	} else {
+		m.(packable).packed(&d.c)
+	}
 	if d.c.bad {
 		return nil, ErrMalformed
 	}
@@ -85,10 +90,11 @@ func Peek(data []byte) (route Route, node []byte, err error) {
 	if len(data) == 0 {
 		return Route{}, nil, ErrMalformed
 	}
-	if !Kind(data[0]).known() {
+	kind := KindOf(data[0])
+	if !kind.known() {
 		return Route{}, nil, ErrUnknownKind
 	}
-	route, c := blank[data[0]].Route(), codec{buf: data[1:], decoding: true}
+	route, c := blank[kind].Route(), codec{buf: data[1:], decoding: true}
 	if route.HasNode() {
 		node = c.take(c.length(0, MaxName))
 		number(&c, &route.Serial)
@@ -138,6 +144,7 @@ type codec struct {
 	known    string // Decoder.Known
 	previous common // of the last Member in this message
 	curves   curves
+	block    [128]byte
 }
 
 func number[T ~uint8 | ~uint32 | ~uint64 | ~int64 | ~int](c *codec, v *T) {
@@ -209,14 +216,16 @@ func (c *codec) text(s *string, limit int) {
 func (c *codec) flags(flags ...*bool) {
 	var bits uint64
 	for i, f := range flags {
+		var bit uint64 // set so, it takes no branch
 		if *f {
-			bits |= 1 << i
+			bit = 1
 		}
+		bits |= bit << (i % 64)
 	}
 	number(c, &bits)
 	if c.decoding {
 		for i, f := range flags {
-			*f = bits&(1<<i) != 0
+			*f = bits>>(i%64)&1 != 0
 		}
 	}
 }

@@ -63,12 +63,34 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Until)
 	number(c, &m.Anchor)
 	number(c, &m.Pace)
-	reprieved := m.Reprieve != Reprieve{} // few grants have one
-	metered := m.Dating != Dating{} || len(m.Asks) > 0
+	reprieved, metered := m.hasExtras()
 	c.flags(&m.Witness, &m.Ack, &m.Ramped, new(bool), &m.Moved, &reprieved, new(bool), &m.AtMax, &m.Held, &m.Keep, &metered)
 	number(c, &m.Cause)
 	c.skipNumbers(1)
 	c.timing(&m.Timing)
+	m.extras(c, reprieved, metered)
+}
+
+func (m *Grant) packed(c *codec) {
+	c.node(&m.Node, &m.Serial)
+	c.name(&m.Enclave)
+	reprieved, metered := m.hasExtras()
+	const size = 69
+	b, t := c.beginBlock(size), &m.Timing
+	c.endBlock(size, fixed(b, 0, 8, &m.Run)|fixed(b, 8, 8, &m.Fence.Epoch)|fixed(b, 16, 5, &m.Fence.Revision)|fixed(b, 21, 4, &m.Seq)|
+		fixed(b, 25, 2, &m.Manager)|fixed(b, 27, 2, &m.Floor)|fixed(b, 29, 5, &m.FloorVersion)|fixed(b, 34, 2, &m.Headroom)|fixed(b, 36, 2, &m.Want)|
+		fixed(b, 38, 4, &m.Job)|fixed(b, 42, 7, &m.Until)|fixed(b, 49, 7, &m.Anchor)|fixed(b, 56, 4, &m.Pace)|fixed(b, 60, 1, &m.Cause)|
+		millis(b, 61, &t.Write)|millis(b, 63, &t.Settle)|millis(b, 65, &t.Sample)|millis(b, 67, &t.Window))
+	c.flags(&reprieved, &metered, &m.Witness, &m.Ack, &m.Ramped, &m.AtMax, &m.Moved, &m.Held, &m.Keep)
+	m.extras(c, reprieved, metered)
+}
+
+func (m *Grant) hasExtras() (reprieved, metered bool) {
+	return m.Reprieve != Reprieve{}, m.Dating != Dating{} || len(m.Asks) > 0
+}
+
+// extras codes the parts that most grants lack.
+func (m *Grant) extras(c *codec, reprieved, metered bool) {
 	if reprieved {
 		c.watts(&m.Reprieve.Headroom)
 		number(c, &m.Reprieve.Until)

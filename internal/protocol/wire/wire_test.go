@@ -353,6 +353,9 @@ func FuzzDecoder(f *testing.F) {
 	for _, m := range (filler{rand.New(rand.NewPCG(1, 2))}).messages() {
 		f.Add(encode(m))
 	}
+	for _, m := range []Message{&Report{Node: "n1", Floor: 1, Counters: []Counter{{}}}, &Grant{Node: "n1", Asks: []Span{{}}}} {
+		f.Add(pack(m))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m, err := new(Decoder).Decode(data)
 		if err != nil {
@@ -397,7 +400,7 @@ func BenchmarkReportAndGrant(b *testing.B) {
 	buf := make([]byte, 0, MaxMessage)
 	for i := 0; b.Loop(); i++ {
 		for _, m := range pairs[i%len(pairs)] {
-			if _, err := decoder.Decode(encoder.Append(buf, m)); err != nil {
+			if _, err := decoder.Decode(encoder.AppendPacked(buf, m)); err != nil {
 				b.Fatal(err)
 			}
 		}
