@@ -99,7 +99,8 @@ type Sealer struct {
 	secret   *Key   // nil on a node
 	run      uint64
 	nodes    map[string]*channel
-	byHandle []*channel // the nodes'
+	byHandle []*channel    // the nodes'
+	hints    []wire.Handle // see hintFor. Its length is a power of two
 	managers map[uint32]*channel
 	site     *channel // nil unless this is a root of a hall
 	encoder  wire.Encoder
@@ -136,7 +137,7 @@ func (s *Sealer) UseSiteKey(key Key) {
 func newSealer(role wire.Role, secret *Key) *Sealer {
 	return &Sealer{
 		role: role, secret: secret,
-		run:   rand.Uint64(),
+		run: rand.Uint64(), hints: make([]wire.Handle, 1),
 		nodes: map[string]*channel{}, managers: map[uint32]*channel{},
 	}
 }
@@ -262,7 +263,7 @@ func (s *Sealer) verify(sealed []byte) (wire.Route, *channel, error) {
 	if sealed[0] == 1 { // that version had no serials
 		route.Serial = 0
 	}
-	c, known := channelOf(s, route, route.To, node)
+	c, known := s.channelFrom(route, node)
 	if c == nil {
 		return route, nil, ErrMisaddressed
 	}
