@@ -28,7 +28,16 @@ of 800 kW, and by 103 kW with one of 640 kW. Each cell has `misplaced_pct`, and 
 With no holds, a job that swings beyond the band lowers the level of every job until its own dips fit. The first trigger was a wrong guess: wants often
 fall before a sensor reports, so the allowance had followed them down already, and the report changed nothing.
 
-The 0.15 that is left within the band is unexplained. A likely cause is that a ramp cuts no node for a dip until its own sensor shows it.
+With the forecaster, the 0.15 that was left within the band grew to 0.6. It was put down to a ramp cutting no node ahead of its dip, which was a wrong guess.
+A window shows a fall in two pieces, and the second overwrote the level that the node might return to in one step. So it climbed the rest by trials.
+
+| 640 kW, band 200 | Regular dips | Irregular |
+|---|---|---|
+| No ramp | 0.59 | 0.67 |
+| Before | 1.17 | 1.17 |
+| Cutting ahead of a dip while the band is not used up | 1.30 | 1.25 |
+| No trials while the band is not used up | 0.60 | 0.68 |
+| **The level is the highest before any fall** | 0.62 | 0.69 |
 
 ## What is left
 

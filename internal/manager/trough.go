@@ -21,7 +21,7 @@ type trough struct {
 	drawn  power.Watts // what the node was last known to draw, or less if it has been cut since
 	low    power.Watts // the lowest that it has fallen to in its job; 0 if it has not
 	at     clock.Time  // when it was there
-	before power.Watts // under a band, what it drew before that
+	before power.Watts // under a band, the most that it drew before a fall, which a window shows in pieces. It may return there in one step
 	run    uint64      // of the agent that told of drawn
 
 	jobBegan  clock.Time  // when its job last changed
@@ -105,8 +105,8 @@ func (n *member) noteFall(now clock.Time, level power.Watts) {
 	t, level := &n.trough, max(level, n.Floor)
 	if wire.Fell(n.lastDrawn()-level, n.Range.Span()) {
 		n.enclave.ramp.shed += t.drawn - level
-		if t.before = 0; n.enclave.ramp.band > 0 { // it may return from the dip in one step
-			t.before = t.drawn
+		if t.before = max(t.before, t.drawn); n.enclave.ramp.band == 0 {
+			t.before = 0
 		}
 		t.drawn, t.shown, t.low, t.at = level, 0, min(level, n.regained(now)), now
 		n.wake()

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"flag"
 	"fmt"
 	"math"
 	"slices"
@@ -25,13 +24,7 @@ func dayOfDeepDips(t *testing.T, limit power.Watts) *scenario.Scenario {
 	return day
 }
 
-var openBand = flag.Bool("band.open", false, "also run the case in which a band is known to cost too much")
-
-// With no ramp a manager cuts ahead of a regular dip, and under any ramp it waits for the sensor.
 func TestSwingsWithinABandCostNothing(t *testing.T) {
-	if !*openBand {
-		t.Skip("a known issue; faults/run band-on-regular-dips runs it")
-	}
 	t.Parallel()
 	for _, limit := range []power.Watts{640_000, 800_000} {
 		free := playUnderBand(t, dayOfDeepDips(t, limit), 0, 0).Scores.MisplacedPct
