@@ -67,3 +67,15 @@ taking turns at one address and port, are one machine to the roots. `node off` o
 ## Details beyond the manual
 
 `node off` takes a running machine for off only if it is paused or cut off: its manager must not hear it, and 12 probes and its announcements must all go unanswered or be lost (at least 3 announcements, if the roots have never had its address).
+
+An agent announces its device's ID, range, timings and floor until it has a grant. The root commits that before any manager serves it. It
+reserves the highest of the registered floor, the device's minimum and the floor in the device, grants within both ranges, and waits for
+the slower timings.
+
+The roots count one machine for each ID, and a manager serves only the agent that answers at the node's address on record. If a known ID turns up elsewhere, the leader
+probes the recorded address, directly and through managers. The newcomer may be a copy, so it must take a new ID if its run overlapped another's or began at another IP address, or if the name already has twins.
+A new ID at the same address is a reboot or a replacement. At another address it is a stray, which gets the
+lease only if the first machine has been silent for 3 s. Either way the node first leaves its enclave, so the old lease is waited out.
+
+Only `node off` frees a floor, and only if neither a manager nor the leader's 12 probes reach the agent. A root believes silence only after it
+has run for 7 s. A device that draws above its grant is recorded in the log, and its whole range is set aside from the headroom, until 5 s of readings clear it or its node is switched off.

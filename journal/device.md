@@ -49,3 +49,9 @@ alike and 6 are refused.
 ## Details beyond the manual
 
 A device that has drawn above its grant gets only its floor until it has obeyed for 5 s. Each relapse within 5 minutes doubles that, or makes it outlast the idle spell that hid the device.
+
+An `error` must be
+averaged away: `n` readings leave a doubt of `error / √(3n)`, once in the gain and once in the demand, and a node is on average 0.4 of that doubt under its demand.
+
+In the lab, the hardware appends a row to the record's `settings/` before a write takes effect. If the process is killed in between,
+the next agent to open the device finishes the writes whose rows are in the file.

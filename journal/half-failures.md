@@ -132,3 +132,13 @@ In a survey, managers ping the same nodes. The pings fill a datagram, unless gra
 
 - A survey begins when nodes are silent, report that their grants do not arrive or announce that those have stopped, when a quarter of an enclave's grants are lost, when a manager's lag has been twice the best third's plus 15 ms for 300 ms,
   or when the load is uneven.
+
+The root gives an enclave to another manager, under a new fence, when its manager's heartbeats have not made the round trip for 300 ms while another's
+have (up to 1.2 s after wrong suspicions), or when a survey shows a better one. With the roots over 120 ms away, a manager that reaches none of its nodes is replaced without a survey.
+
+- In a **survey** the enclave's manager and up to three rivals ping about 12 of its nodes. The enclave goes to a rival that reaches clearly more of them, or that
+  reaches as many and is quicker or idler. So nodes that nobody reaches move nothing.
+- A survey begins when nodes are silent or miss grants, when a manager lags far behind the others, or when the load is uneven.
+- A manager that was silent, slow or missed nodes gets others' enclaves only once it has been well for 1 s, doubled at each relapse up to 32 s.
+- Managers also measure their lag to the leader, and to every root while that is poor. The leader steps down when 1.5 times as many managers rate a follower as fast,
+  unless its own timers ran late. Elections and roster resends allow for the measured round trip.

@@ -54,3 +54,12 @@ Reading found one more: a hall whose disks had stalled lost all its leases at an
 
 An unused base is stranded. One node that may not fall holds its hall's whole loan.
 A site takes no ramp, and cannot itself be a hall.
+
+## Details beyond the manual
+
+A [site](../docs/halls.md) is a group of roots whose enclaves are halls. A hall's base is that enclave's floor, its loan is the enclave's lease, and its leader plays the manager: it sends
+the sum of its enclaves' wants. So the same rules hold at a third level. A hall's leader confirms a manager's renewal only once the site has confirmed a later summary,
+and the hall's committed offers fit the site's answer. The terms therefore overlap instead of adding up, and a lowering at the site also takes at most 5 s.
+
+After 1.8 s without an answer the hall commits offers that fit its base, and from then on confirms by itself. To borrow again it first stops confirming, until the site has answered a newer summary.
+A base rises at the site first, and falls in the hall first. A roster that names a longer `settle` or `reclaim_after` than the site has committed waits for that commit.

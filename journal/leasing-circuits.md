@@ -58,3 +58,12 @@ A raise was counted once for its enclave and again for each part when the leader
 - A new circuit counts each enclave's whole held total until the manager has reported the part. That manager grants nothing between the first offer
   that names the part and the roster that says which nodes are in it.
 - While a circuit's parts may hold more than it has room for, their offers say so, and no manager raises a node in it.
+
+Each [circuit](../docs/circuits.md) is leased as the cap is, in a ledger of its own, whose children are its *parts*: its nodes in each enclave. An enclave's offer carries those of all its
+parts, so one confirmation covers them all. The pages of successive offers add up while no part is cut. In the manager a node's account is entered under the enclave's offer and under each of its parts', and
+a raise takes the least room among them. Takeovers keep a reserve for each.
+
+- A circuit that lies within one enclave, or that cannot bind, gives its parts constant offers. The manager fills such a part up to its offer, and
+  tells the root only of wants that fit it.
+- Any other is *shared*: managers report its parts' wants as they change, and the root gives it a water level of its own, from the innermost circuit outwards.
+- A new circuit counts each enclave's whole held total until the manager has reported the part. While the parts may hold more than the circuit has room for, no manager raises a node in it.

@@ -35,3 +35,29 @@ fitted between taking the claim out of the reserve and putting it in the node's 
 
 A claim that is too high is unsafe too, which we did not expect: it shrinks the reserve below what silent nodes may hold. So a restarted
 agent may not claim "anything, to be safe", and the device must settle an old agent's writes before the next opens it.
+
+## Details beyond the manual
+
+- **Granting.** Each report from a node carries its device's clock and its agent's run id. A grant ends one node term after the
+  newest reading heard, or one root term after the newest reading heard before a confirmed renewal, whichever is first. It names
+  the run, and a run with no confirmed reading gets no grant at all.
+- **Lapsing.** A parent counts a lease as run out one term after it heard the reading, stretched by 1.05/0.95, and waits out the
+  device's `settle`. A manager reuses such watts only once the root has confirmed it since; the root only once that is committed.
+- **Holding.** A node's [hold](../docs/promises.md#nodes-that-may-not-fall) lengthens that wait at both levels, perhaps for good, and only a write then shows that it has fallen.
+  Its reboot ends the hold once the new machine answers a call.
+- **Cutting.** A cut frees watts when the child acknowledges it: a node once it has read the setting back from its device and
+  `settle` has passed, a manager as its own held total falls. Each child frees its own, so a slow one delays nobody else.
+  On a device that obeys at once, a node that has exactly its want cuts itself when that falls.
+- **Evidence.** A report says when the last reading is above what the node may now draw. A lowering that the ledger fits stays pending until each such node has
+  read lower, or is on record as overdrawn. Only the word "enforced" waits for that; freed watts do not.
+- **Renewing** only moves the deadline in the device, so it does not queue behind a slow write. While a cut is landing, the old setting gets
+  only a *reprieve*: a deadline no later than the root allowed when those watts were last granted. A restarted agent renews at once, but claims and acknowledges nothing for one `settle`.
+- **Raising** needs room under the parent's own offer. A parent that is over its offer fits its children's offers at once, and
+  only lowers until its held total fits too. The largest raises get room first, unless another has waited twice as long as a cut takes. A grant waits up to 8 ms for the rest of its raise.
+- **Loss.** A cut is sent again until it is acknowledged, and a raise of 300 W or more is sent twice. A node reports a new want once, or until it is
+  answered if it has lately missed a grant. Renewals repair the rest.
+- **The log.** The root sends cuts at once and raises after they are committed; one entry carries a whole rebalance. The entry
+  that lowers the cap also lowers the offers. A new leader counts everything held as just renewed.
+
+Wall time enters through the log, by a majority of the roots' clocks. A named limit is applied a lease's length ahead, and the leader confirms no renewal
+while one is near that the log lacks.

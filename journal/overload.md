@@ -71,3 +71,18 @@ starved a job for 12 s; the rotating one lost 1.61% and starved none, but left o
 | An operator lowers the cap or a limit | Other calls of the API pause until it is enforced, for at most 0.2 s and half of the time. |
 | Many jobs run or end | The leader works on bills in turns of about 2 ms, and asks about running jobs less often. |
 | A suspected manager turns out to be up, or all managers are late or miss nodes | The root waits longer before it suspects the next, and surveys less often. While many managers set a pace, none loses an enclave for being slow. |
+
+Too much work makes targets stale, and leases go on. In every turn a manager sends the heartbeats, renewals and calls that are due, and its passes get only a bounded
+part of the turn. If no pass has followed a lower offer within 60 ms (185 under the slowest pace), the kernel scales the last targets down.
+
+| Sign | Response |
+|---|---|
+| A manager has over 1,000 grants to send | It tells the root first, and then serves the enclaves with the largest changes, reading in between. None waits over 150 ms for larger ones. |
+| A manager's work keeps waiting, or round trips to an enclave's nodes have grown by over 20 ms | It sets a pace of up to 500 ms between each node's reports (a quarter of that for a large change), and spaces its passes, forecasts, resends and calls to match. |
+| A manager or an agent has unread messages | It reads those first, and does not count their wait as anybody's silence. |
+| A node's answers come late, or not at all | It reports less often, but tries harder just before its lease ends. |
+| Thousands of nodes announce themselves at once | They wait behind managers' messages, and their repeats are dropped. |
+| An entry, a snapshot, a dry run or the division of circuits would take over 3 ms | Another goroutine does it, while the leader goes on renewing leases. A long list of jobs is logged as its differences, in parts. |
+| Roots stall, or a suspected manager turns out to be up | The roots wait longer before an election or a takeover. |
+| Circuits have thousands of parts, or many jobs run or end | That work is done less often, or in short turns. The [journal](overload.md#details-beyond-the-manual) has the figures. |
+| A root shares a busy machine | It has lowered its own niceness by 10, if it is allowed to. Its unit allows that. |

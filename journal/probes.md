@@ -112,3 +112,9 @@ their demand. Holding them lower by 0.07 of the error broke on none of 120, by 0
 | Making a probe last until the level's doubt was small | `reuse` broke on 2 more devices near `max`, and on none fewer. |
 | A memory of 1 s for exact sensors | No better on any load. |
 | Pausing every margin at the end of a cycle | `mixed-day` 3.03 against 2.96. Only margins older than 2 s pause. |
+
+## Details beyond the manual
+
+**Watts are scarce** under a limit when some nodes are far short, but under a tenth of the nodes would get more. Those few pay for every cushion, so steady
+nodes then rest between all probes. If the machine's whole headroom is also under 0.8% of the floors for each second of their devices' delays, the machine is
+*tight*. Idle nodes on slow devices then probe in turns, and a job that nobody announced can wait up to 70 s.

@@ -30,3 +30,12 @@ We kept the fine steps, because `misplaced_pct` is the main measure. That is why
   more, and stayed hundreds of watts short for good (855d0e5).
 - **Constants in plain watts.** They suited Halcyon's 1,900 W range. On `small-day` with every power divided by ten, the loss was 1.26 against 0.32. Scaled by the
   hardware's range, it is 0.34.
+
+## Details beyond the manual
+
+While datagrams keep coming, a manager takes them in turns 2 ms apart. It keeps its sums up to date, so a pass looks only at the nodes that something has happened to.
+To save writes, shares follow the level in steps that neighbours take in turn: 1/36 of a node's range if it has an agent to itself, and down to 1/100 where
+nodes share an agent's datagrams and their manager has few of them. At a level that has stood for a second, every node has exactly its share, and so at once in a small circuit whose steps would leave part of its limit unused. Each level leaves a small slack unused, but the root leaves none if that would cost the nodes at the level 2% of their ranges. A manager
+waits up to 20 ms for the root before it spreads a surplus or a shortage over its own nodes. When all nodes start from their floors, none gets
+more than an even share until the rest have answered, for at most two `settle`s. When managers wait 150 ms or more for the leader, an enclave keeps its share through dips
+of three to six round trips. The constants are in `internal/policy/allocate/tuning.go`.
