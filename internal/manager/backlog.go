@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 )
@@ -57,9 +56,7 @@ func (e *enclave) queue(now clock.Time) {
 
 func (e *enclave) serve(now clock.Time) {
 	e.queued = 0
-	m := e.manager
-	m.inTurn = slices.AppendSeq(m.inTurn[:0], e.among(e.unsent))
-	for n := range cache.Ahead(m.inTurn, m.expect) {
+	for n := range e.fetched(e.unsent) {
 		n.serve(now)
 	}
 }

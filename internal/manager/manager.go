@@ -75,6 +75,7 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 	switch msg := msg.(type) {
 	case *wire.Report:
 		if n := m.senderOf(now, from, msg); n != nil {
+			n.expectTallies(msg)
 			n.receive(now, from, msg)
 			n.receiveTallies(now, msg)
 		}

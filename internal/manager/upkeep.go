@@ -26,6 +26,7 @@ const (
 type upkeep struct {
 	alarms    []clock.Time // by place: when time alone may next change what a node is due
 	nextAlarm clock.Time   // no later than the first of those, but for alarmGap
+	ringing   places       // scratch space
 	unshared  clock.Time   // when the oldest offer came that no pass has followed; 0 if there is none
 
 	keptUp, upkeepDue clock.Time
@@ -34,7 +35,7 @@ type upkeep struct {
 // renumber gives the members their places, after a new roster. Each is then looked at afresh.
 func (e *enclave) renumber(now clock.Time) {
 	count, waits := len(e.members), e.raises.byPlace
-	for _, set := range []*places{&e.unreviewed, &e.reshared, &e.raises.waiting, &e.raises.fresh, &e.unsent, &e.moving, &e.doubtful} {
+	for _, set := range []*places{&e.unreviewed, &e.reshared, &e.raises.waiting, &e.raises.fresh, &e.unsent, &e.moving, &e.doubtful, &e.ringing} {
 		*set = newPlaces(count)
 	}
 	e.raises.byPlace, e.readings, e.alarms = make([]raise, count), make([]wire.Reading, count), slices.Repeat([]clock.Time{clock.Never}, count)
@@ -104,10 +105,16 @@ func (e *enclave) ringAlarms(now clock.Time) {
 	next := clock.Never
 	for place, at := range e.alarms {
 		if at <= now {
-			e.members[place].ring(now)
+			e.ringing.add(place)
+		} else {
+			next = min(next, at)
 		}
-		next = min(next, e.alarms[place])
 	}
+	for n := range e.fetched(e.ringing) {
+		n.ring(now)
+		next = min(next, e.alarms[n.rosterPlace])
+	}
+	clear(e.ringing)
 	e.nextAlarm = max(next, now.Add(alarmGap))
 }
 

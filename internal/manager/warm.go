@@ -1,6 +1,9 @@
 package manager
 
 import (
+	"iter"
+	"slices"
+
 	"wattlease/internal/base/cache"
 	"wattlease/internal/protocol/wire"
 )
@@ -12,6 +15,20 @@ import (
 func (m *Manager) Expect(h wire.Handle) {
 	if int(h) < len(m.byHandle) && m.byHandle[h] != nil {
 		m.expect(m.byHandle[h])
+	}
+}
+
+// fetched is among for nodes that have not been looked at lately. The members are those that the set has at first.
+func (e *enclave) fetched(p places) iter.Seq[*member] {
+	m := e.manager
+	m.inTurn = slices.AppendSeq(m.inTurn[:0], e.among(p))
+	return cache.Ahead(m.inTurn, m.expect)
+}
+
+// expectTallies fetches the node's counters while the rest of its report is taken in.
+func (n *member) expectTallies(r *wire.Report) {
+	if agents := n.tallies.agents; len(r.Counters) > 0 && len(agents) > 0 {
+		cache.WarmAll(agents[len(agents)-1].counters)
 	}
 }
 
