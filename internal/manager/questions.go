@@ -28,7 +28,9 @@ const (
 // only adds up what agents say, so its successor can be asked the same and gives the same answers.
 type questions struct {
 	list  []*question // the oldest first
+	owed  []*question // those of them that await an answer
 	byKey map[questionKey]*question
+	swept clock.Time // when those that are no longer asked were last forgotten
 
 	byNumber map[uint32]*member // nil after a change of the members
 }
@@ -66,6 +68,9 @@ func (m *Manager) receiveQuestions(now clock.Time, msg *wire.Questions) {
 
 func (e *enclave) ask(now clock.Time, asked wire.Question) {
 	q := e.questions.find(now, asked)
+	if !q.owed {
+		e.questions.owed = append(e.questions.owed, q)
+	}
 	q.asked, q.owed = now, true
 	if len(q.answered) > 0 {
 		return
@@ -155,23 +160,35 @@ func (e *enclave) answerForSilent(now clock.Time, q *question) {
 	q.closed = len(q.answered) > 0
 }
 
-// answerQuestions sends the answers that are ready, and forgets the questions that are no longer asked.
+// forgetOld drops the questions that are no longer asked.
+func (all *questions) forgetOld(now clock.Time) {
+	if now.Sub(all.swept) < questionLife/10 {
+		return
+	}
+	all.swept = now
+	all.list = slices.DeleteFunc(all.list, func(q *question) bool {
+		if now.Sub(q.asked) < questionLife {
+			return false
+		}
+		if q.closed, q.owed = true, false; all.byKey[keyOf(&q.Question)] == q {
+			delete(all.byKey, keyOf(&q.Question))
+		}
+		return true
+	})
+}
+
+// answerQuestions sends the answers that are ready.
 func (e *enclave) answerQuestions(now clock.Time) {
 	all, m := &e.questions, e.manager
 	var answers []wire.Answer
-	all.list = slices.DeleteFunc(all.list, func(q *question) bool {
+	all.forgetOld(now)
+	all.owed = slices.DeleteFunc(all.owed, func(q *question) bool {
 		ready := len(q.answered) > 0 && (q.closed || len(q.answered) == q.Nodes.Size() || now.Sub(q.heard) >= stragglerWait)
 		if q.owed && ready {
 			q.closed, q.owed, q.answer.Nodes = true, false, ranges.Of(q.answered...)
 			answers = append(answers, q.answer)
 		}
-		if now.Sub(q.asked) < questionLife {
-			return false
-		}
-		if q.closed = true; all.byKey[keyOf(&q.Question)] == q {
-			delete(all.byKey, keyOf(&q.Question))
-		}
-		return true
+		return !q.owed
 	})
 	if len(answers) == 0 {
 		return
