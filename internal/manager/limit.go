@@ -27,6 +27,7 @@ type limit struct {
 	counted  power.Watts // what the root counts as held, as far as this manager knows
 	reported wire.Use    // in the last summary that had it
 	version  uint64      // of its pool then
+	compared comparison
 	wants    water.Curve // storage for reported.Wants
 }
 

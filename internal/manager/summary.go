@@ -2,12 +2,15 @@ package manager
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -108,9 +111,31 @@ func (l *limit) hasNews(slack power.Watts) bool {
 	if l.version == l.pool.Version() && l.outOfReach() == l.reported.Stuck {
 		return false
 	}
+	if !l.mayHaveMoved(slack) {
+		return false
+	}
 	wants, last, level := l.pool.Curve(), l.reported.Wants, l.pool.Level()
-	moved := l.outOfReach() + wants.At(level) - l.reported.Stuck - last.At(level)
-	return max(moved, -moved) > slack/2 || wants.Distance(last) > 16*slack
+	l.compared = comparison{level, wants.At(level) - last.At(level), wants.Distance(last), l.pool.Drift()}
+	return isNews(l.outOfReach()-l.reported.Stuck+l.compared.moved, l.compared.distance, slack)
+}
+
+// isNews takes how far a limit's wants have moved at its level, and at any.
+func isNews(moved, distance, slack power.Watts) bool {
+	return max(moved, -moved) > slack/2 || distance > 16*slack
+}
+
+// comparison is how a limit's wants differed from the reported ones, when they were last worked out.
+type comparison struct {
+	level           water.Level
+	moved, distance power.Watts
+	drift           allocate.Drift // of its pool then
+}
+
+// mayHaveMoved reports whether the limit's wants are worth working out again. The next full summary mends a wrong guess.
+func (l *limit) mayHaveMoved(slack power.Watts) bool {
+	c, drift := &l.compared, l.pool.Drift()
+	moved := l.outOfReach() - l.reported.Stuck + c.moved + drift.AtLevel - c.drift.AtLevel
+	return math.Abs(float64(l.pool.Level()-c.level)) > 0.5/water.KnotsPerTier || isNews(moved, c.distance+drift.Anywhere-c.drift.Anywhere, slack)
 }
 
 func (l *limit) report() wire.Use {
@@ -118,6 +143,7 @@ func (l *limit) report() wire.Use {
 	l.reported = wire.Use{Part: l.Part(), Holding: l.counted, Stuck: l.outOfReach(), Level: l.pool.Binds()}
 	if l.pool.Shared() {
 		l.wants, l.reported.Wants = *l.pool.Curve(), &l.wants
+		l.compared = comparison{level: l.pool.Level(), drift: l.pool.Drift()}
 	}
 	return l.reported
 }

@@ -67,6 +67,7 @@ type Pool struct {
 	// These say that something in the pool has changed since its level, or its curve, was found.
 	levelStale, curveStale bool
 	version                uint64 // counts such changes
+	drift                  Drift
 }
 
 // Seat is a node's place in a Pool.
@@ -78,9 +79,9 @@ type Seat struct {
 // Reset takes out all nodes and inner pools, and puts the pool within outer, which may be nil.
 // outer must have been reset first.
 func (p *Pool) Reset(outer *Pool) {
-	version, moved, aligned := p.version, p.moved, p.aligned
+	version, moved, aligned, drift := p.version, p.moved, p.aligned, Drift{Anywhere: p.drift.Anywhere + p.spans}
 	*p = Pool{outer: outer, inner: p.inner[:0], budget: p.budget, shared: p.shared, root: p.root, level: p.level, line: p.line, needs: p.needs[:0]}
-	p.version, p.moved, p.aligned = version, moved, aligned
+	p.version, p.moved, p.aligned, p.drift = version, moved, aligned, drift
 	p.line.inertia = Inertia{}
 	if outer != nil {
 		outer.inner = append(outer.inner, p)
@@ -132,6 +133,7 @@ func (s Seat) Set(to Need) {
 	p.histogram.count(n, 1)
 	p.taken += power.Watts(n.share - old.share)
 	p.touch(power.Watts(n.span-old.span), to.Span)
+	p.noteDrift(n.driftFrom(&old))
 }
 
 // Share returns what the node should have.
@@ -140,6 +142,9 @@ func (s Seat) Share() power.Watts { return power.Watts(s.pool.needs[s.index].sha
 // SetBudget sets the most that the pool's nodes should have together.
 func (p *Pool) SetBudget(budget power.Watts) {
 	if budget != p.budget {
+		if change := budget - p.budget; !p.shared { // the outer curve has this one up to its budget
+			p.outer.noteDrift(Drift{AtLevel: change, Anywhere: max(change, -change)})
+		}
 		p.budget, p.waitUntil = budget, 0
 		p.touch(0, 0)
 	}
@@ -151,6 +156,7 @@ func (p *Pool) SetRoot(shared bool, root water.Level) {
 	if shared != p.shared {
 		p.shared, p.waitUntil = shared, 0
 		p.touch(0, 0)
+		p.outer.noteDrift(Drift{Anywhere: p.budget})
 	}
 	p.root, p.levelStale = root, p.levelStale || root != p.root
 }

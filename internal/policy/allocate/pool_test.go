@@ -45,3 +45,30 @@ func TestASmallChangeOfLevelLooksAtFewNodesAndMissesNone(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPointOfACurveMovesFurtherThanItsDrift(t *testing.T) {
+	const nodes = 8
+	r := rand.New(rand.NewPCG(1, 1))
+	var enclave, rack Pool
+	rack.Reset(&enclave)
+	var seats []Seat
+	for place := range nodes {
+		seats = append(seats, []*Pool{&enclave, &rack}[2*place/nodes].Add(place, nodes, 0))
+	}
+	watts := func(most int) power.Watts { return power.Watts(r.IntN(most)) }
+	for range 20_000 {
+		curve, drift := *enclave.Curve(), enclave.Drift()
+		switch r.IntN(10) {
+		case 0:
+			rack.SetBudget(watts(8000))
+		case 1:
+			rack.SetRoot(r.IntN(2) == 0, 0)
+		default:
+			need := Need{Priority: power.Priority(r.IntN(3)), Span: 2000, Want: watts(2000), Peak: watts(2000), Most: 2000 - 500*watts(2), Least: 300 * watts(2), Extra: float32(r.IntN(3)-1) / 8}
+			seats[r.IntN(nodes)].Set(need)
+		}
+		if moved, bound := enclave.Curve().Distance(&curve), enclave.Drift().Anywhere-drift.Anywhere; moved > bound+1 { // knots are rounded
+			t.Fatalf("the curve has moved by %v, and drifted by %v", moved, bound)
+		}
+	}
+}
