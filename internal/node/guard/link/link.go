@@ -82,14 +82,14 @@ type Conn struct {
 func (c *Conn) Send(message any) error {
 	packet, err := json.Marshal(message)
 	if err == nil {
-		_, err = c.Write(packet)
+		err = write(c.Conn, packet)
 	}
 	return err
 }
 
 // Receive waits for a message.
 func (c *Conn) Receive(message any) error {
-	n, err := c.Read(c.buffer[:])
+	n, err := read(c.Conn, c.buffer[:])
 	if err != nil {
 		return err
 	}
