@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/node/guard/link"
 )
 
@@ -109,7 +110,7 @@ func (d *daemon) tell(s *session, failure error) {
 
 func (d *daemon) send(s *session, gone <-chan struct{}) {
 	defer s.conn.Close()
-	for {
+	for described := false; ; {
 		select {
 		case status := <-s.statuses:
 			// Once the agent knows of a lower floor, the old one is freed. The next guard must not bring it back.
@@ -117,7 +118,10 @@ func (d *daemon) send(s *session, gone <-chan struct{}) {
 				d.warnSeldom("dropped the agent's connection, since its floor cannot be saved", "error", err)
 				return
 			}
-			if s.conn.Send(status) != nil {
+			if described {
+				status.Hardware = datasheet.Hardware{}
+			}
+			if described = true; s.conn.Send(status) != nil {
 				return
 			}
 		case <-gone:

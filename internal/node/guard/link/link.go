@@ -55,9 +55,9 @@ func (r Request) Check() error {
 
 // Status is a message from the guard. If the first has no hardware, the agent is refused and Failure says why.
 type Status struct {
-	Hardware datasheet.Hardware
-	Setting  device.Setting // the last that has landed
-	Serial   uint64         // of Setting
+	Hardware datasheet.Hardware `json:",omitzero"` // only in the first
+	Setting  device.Setting     // the last that has landed
+	Serial   uint64             // of Setting
 	Reading  device.Reading
 	Handled  uint64 // how many of this connection's requests all the rest takes into account
 	Failure  string // why the newest write has not landed, if it is known
