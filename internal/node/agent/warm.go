@@ -12,7 +12,6 @@ func (a *Agent) WarmLists() {
 	cache.WarmAll(m.settings)
 	cache.WarmAll(m.ceilings)
 	cache.WarmAll(m.dips.levels)
-	past := t.past.stretches
-	cache.WarmAll(past[max(len(past)-2, 0):min(len(past)+1, cap(past))]) // with the place of the next
+	cache.WarmAll(t.past.stretches[max(len(t.past.stretches)-2, 0):])
 	cache.WarmAll(t.stints[max(len(t.stints)-1, 0):])
 }

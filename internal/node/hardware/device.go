@@ -40,7 +40,6 @@ type Device struct {
 	write, extension request
 
 	landed  model.Write // as the file has it
-	issued  uint64      // as the file has it, which is slow to fetch
 	flips   uint64      // of the registers, as of the last write in this run
 	latest  clock.Time  // the highest reading of the device's clock
 	sampled clock.Time  // when sample was taken, in true time
@@ -67,7 +66,7 @@ func (d *Device) resume(logged int64) (err error) {
 	if d.history, err = openHistory(historyPath(d.rack.config.Dir, d.node.Name), d.node.Sheet.Timing, used, rebooted); err != nil {
 		return err
 	}
-	d.landed, d.issued = d.registers.inForce().write(), d.registers.issued
+	d.landed = d.registers.inForce().write()
 	config := model.Config{Device: d.node.Sheet.Device, Dial: d.node.Dial, Demand: d.node.Demand, Seed: digest(d.node.Name)}
 	d.model = d.history.replay(config, d.registers.flips.Load(), d.landed, d.rack.now)
 	return nil
@@ -93,13 +92,12 @@ func (d *Device) Read() (device.Setting, uint64) { return d.landed.Setting, d.la
 
 // Write implements device.Device. The write sets out at the next Rack.Advance.
 func (d *Device) Write(s device.Setting) (serial uint64, err error) {
-	serial = d.issued + 1
+	serial = d.registers.issued + 1
 	return serial, d.writeAs(serial, s)
 }
 
 func (d *Device) writeAs(serial uint64, s device.Setting) error {
-	d.issued = max(d.issued, serial)
-	d.registers.issued = d.issued
+	d.registers.issued = max(d.registers.issued, serial)
 	if r := d.node.Sheet.Range; s.Floor < r.Min || s.Cap < s.Floor || s.Cap > r.Max {
 		return fmt.Errorf("a cap of %v over a floor of %v is outside the hardware's range, %v to %v", s.Cap, s.Floor, r.Min, r.Max)
 	}

@@ -26,15 +26,6 @@ type Sample struct {
 	Highest   power.Watts           // the most that the node may have been let draw in its window
 }
 
-// brief is what a gauge keeps of a Sample.
-type brief struct {
-	At                    clock.Time
-	Draw, Bound, Unsteady power.Watts
-	Throttled             bool
-}
-
-func (s *Sample) brief() brief { return brief{s.At, s.Draw, s.Bound, s.Unsteady, s.Throttled} }
-
 // Gauge is the agent's part. It corrects the sensor's readings for its bias, sums them up
 // between two reports, and says when one should not wait for the next renewal.
 type Gauge struct {
@@ -45,13 +36,13 @@ type Gauge struct {
 	forgotten float64     // the part of it that each reading forgets
 	overshot  clock.Time  // when a reading was last above what any gain explains
 	instant   power.Watts // the last reading, as the sensor gave it
-	newest    brief
+	newest    Sample
 	inRow     int         // the latest readings that were at their bounds
 	since     wire.Sensed // the readings since the last report, with sums in place of means
 
 	// The manager takes the node to draw told, under toldOf's bound, until it hears otherwise.
 	told, alike float64 // the second is how many readings the first is the mean of
-	toldOf      brief
+	toldOf      Sample
 	news        bool
 	spent       clock.Time // until when the news so far has used up the node's allowance
 }
@@ -62,8 +53,13 @@ func NewGauge(sheet datasheet.Sheet) Gauge {
 }
 
 // Observe takes in a sample. short says that the node has less than its manager thinks it wants.
-func (g *Gauge) Observe(sample Sample, short bool) {
-	s := g.correct(&sample)
+func (g *Gauge) Observe(s Sample, short bool) {
+	g.calibrate(s)
+	g.lookBetween(&s)
+	s.Draw = min(power.Watts(math.Round(float64(s.Draw)/g.gain)), 2*g.sheet.Max) // whatever a broken sensor says
+	if s.Unsteady > 0 && !g.atBound(s) && !isSlow(g.sheet.Timing) {
+		s.unmix()
+	}
 	g.newest, g.since.Count, g.since.Pinned = s, g.since.Count+1, g.since.Pinned+uint32(is(g.atBound(s)))
 	g.since.MeanDraw, g.since.MeanBound = g.since.MeanDraw+s.Draw, g.since.MeanBound+s.Bound
 	if g.inRow++; !g.atBound(s) {
@@ -80,16 +76,6 @@ func (g *Gauge) Observe(sample Sample, short bool) {
 		g.alike++
 		g.told += (draw - g.told) / g.alike
 	}
-}
-
-func (g *Gauge) correct(s *Sample) brief {
-	g.calibrate(s)
-	g.lookBetween(s)
-	s.Draw = min(power.Watts(math.Round(float64(s.Draw)/g.gain)), 2*g.sheet.Max) // whatever a broken sensor says
-	if s.Unsteady > 0 && !g.atBound(s.brief()) && !isSlow(g.sheet.Timing) {
-		s.unmix()
-	}
-	return s.brief()
 }
 
 // unmix takes out the part of the window in which the bound held the node back, and leaves the steady demand that explains the
@@ -120,7 +106,7 @@ func (g *Gauge) lookBetween(s *Sample) {
 	}
 }
 
-func (g *Gauge) calibrate(s *Sample) {
+func (g *Gauge) calibrate(s Sample) {
 	shown := (float64(s.Draw)-0.5)/float64(s.Highest) - g.sheet.Error // readings are rounded
 	if shown > 1+g.sheet.Bias || s.Departing {
 		// Real nodes pass their settings for a while when demand jumps. The readings on either side hold part of that.
@@ -161,7 +147,7 @@ func (g *Gauge) Tell(now clock.Time) wire.Sensed {
 
 // atBound allows for the agent not knowing just when in the window a write landed. A flag
 // alone is believed only under a steady bound, since the lowest in the window may have raised it.
-func (g *Gauge) atBound(s brief) bool {
+func (g *Gauge) atBound(s Sample) bool {
 	near := float64(s.Draw)+1 >= float64(s.Bound-s.Unsteady/12)*(1-g.sheet.Error)
 	if g.sheet.Flag {
 		return s.Throttled && (near || s.Unsteady == 0)
