@@ -59,3 +59,29 @@ Three brief falls are not ramped back up:
 - **A lease that runs out unknown to its manager comes back at once.** That is a dip of at most half a second, if the node's last renewal was lost.
 - **Watts in transit come back at once.** Those are the wants of nodes that move or do not answer, and the size of a change of floors, for 2 s and two `settle`s. They can hide another fall of that size for as long.
 - **A lease counts as run out once its manager must assume so,** which on a fast clock is a moment early.
+
+A `cap set` without one also ends a ramp of the cap, except that a lower cap leaves a rising ramp in place.
+
+During a ramp of the cap, `cap lower` counts from the end of a fall, or from where a rise has got to, and never slows a fall. `cap raise` moves the ramp's end, and keeps its rate
+unless you give another. It is refused if that would make a fall steeper.
+
+A node may draw its whole setting at any moment, so `ramp set` bounds the sum of the settings. That sum follows the draw down, and rises from there at the rate.
+
+| when | under a ramp, beyond its band |
+|---|---|
+| the machine is idle | It gets no spare watts |
+| a job ends or dips | Once its nodes' own sensors show that, its watts come off the sum, so others get them only at the rate. Up to 5 s worth of the ramp may pass to others each second, which keeps small jobs from wearing the sum down |
+| a node has dipped | It is held where it dipped to, whatever its priority, and rises by its even part of the rate. It gets more only once all others have their wants. So a job that swings stays near the level of its dips |
+| limits, floors, circuits or enclaves change | The sum follows a limit down at once, unless other nodes want those watts. [Other changes](band.md#details-beyond-the-manual) leave the draw as it is, unless a floor rises above it |
+| a lease runs out | Its watts come off the sum, once no hold reserves them. An outage that costs no lease costs nothing |
+| a job starts, rises or gets a higher priority | It gets its share from other jobs, as the sum allows, in steps. Half the range takes about 3 s. On `bmc` it takes about 15 s, and the whole range 20 s |
+| the rate changes | Nodes keep what they have regained |
+
+- **A job's first dip comes back at once if it ends before a cut can land:** within about 0.3 s on `inband` devices, or 3 s on `bmc`. So may the first after a takeover. A `bmc`
+  sensor blurs a dip of under a second, and needs several to find its depth. Under a band, such a dip counts only as deep as the sensor shows it.
+- **Watts that pass from one node to another are drawn by neither for one `write`.** That shows when many jobs start together. A rising job's last step may be too large, and is unused until its sensor reports.
+- **[Some brief falls](band.md#details-beyond-the-manual) come back at once:** a lost last renewal, or watts in transit during a move, a silence or a change of floors.
+- **Floors are not ramped.** A node may always draw its floor.
+- **The draw may run ahead of the ramp** by about 6 s worth, plus what a job has regained since its last dip, plus the nodes' cushions.
+
+Once the band is used up, the nodes that dip share it for a minute. During a falling ramp of the cap, the cap itself changes on arrival.

@@ -79,3 +79,5 @@ lease only if the first machine has been silent for 3 s. Either way the node fir
 
 Only `node off` frees a floor, and only if neither a manager nor the leader's 12 probes reach the agent. A root believes silence only after it
 has run for 7 s. A device that draws above its grant is recorded in the log, and its whole range is set aside from the headroom, until 5 s of readings clear it or its node is switched off.
+
+Until its agent is heard, a node counts at the floor that its device last had, unless `node set` has since given it a range wholly under that device's.

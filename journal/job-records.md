@@ -112,3 +112,30 @@ The price of the pace is a gap in the records of jobs that last under a second o
 Jobs are dated by the roots' clocks. A job that they date on a day that has only totals left is counted on the newest day.
 
 Roots fetch missing records from each other. They call each other under `/roots/`, with a key that derives from their certificate's.
+
+| energy | `energy_j`, `measured_s` | what its nodes' sensors measured between its two notices, floors included. `null` if nothing was. While it runs this is about 3 s behind, or 2 s more for each 1,000 jobs beyond 2,000 |
+| gap | `gap_s` | time that nobody measured, and that the energy leaves out |
+| draw | `mean_draw_w`, `peak_draw_w` | of the whole job. The peak is the highest of sums taken twice a second, or less often with over 2,000 jobs running |
+| throttled | `throttled_s`, `throttled_by` | time in which the readings showed a node held back, over 2% of its range under its estimated demand, or drawing all of its floor or of a ramp's setting. Sensors can miss short peaks, so where none was seen the answer is `cannot tell` |
+| withheld | `withheld_j` | an upper bound: the highest setting less the actual one, over the time measured. The truth is anywhere from 0 to that, since a node reads the same whether it lacks 20 W or 1 kW. Only a sensor with a `flag`, and a `window` as long as its `sample`, can take free time out of it |
+
+| throttled by | meaning |
+|---|---|
+| `cap` | the cap, less any other loads |
+| `limit` | a [named limit](../docs/limits.md), which `limit` names if it is among the job's first eight |
+| `circuit` | the limit of a [circuit](../docs/circuits.md), which `circuit` names in the same way |
+| `ramp` | the [ramp](../docs/limits.md#ramps) of `ramp set` |
+| `under_minimum` | a limit left too little for the jobs' [minimums](../docs/operating.md#a-job-needs-its-power), and this one's gave way |
+| `catching_up` | nothing bound, and the watts were on their way |
+| `no_lease` | the node had fallen to its floor |
+| `departing` | the node was kept at its floor, since its device had not followed its grants |
+
+Each agent keeps its node's readings, and splits them at a job's start and end. So late messages, takeovers, moves and elections lose nothing. For a job of 100 samples or more with no gap, the energy is within 1% plus the sensor's `bias`. That assumes that the delays to and from a node have at some time been about equal. After an election, one start or end may be off by the difference between the two leaders' clocks.
+
+A job that is suspended or requeued has one run for each start, and `job show` lists up to 19 `earlier` ones, with their total. A run goes on through a repeated start on the same nodes, a new name or a resize.
+Its `nodes` are the most that it had. A job with another user or account under the same id is a new run, and inherits nothing; `job show` lists the old one as `another job`.
+Starts and ends are dated by [a majority of the roots' clocks](../docs/limits.md#clocks). If those are stepped while the roots run, a job's dates show the step, and its length and energy do not.
+
+After a restore, a job that ran during the backup is billed further only if its nodes, the scheduler's list or an end notice show that it ran on. If a kept `jobs.db` shows
+that the run had ended, the time after the restore is a new run. A `jobs.db` that is deleted under a running root is written again within 30 s, or as the root stops.
+Records are never copied from a `foreign` root. A root that was down itself cannot say how long none led, and records only its election.

@@ -87,3 +87,9 @@ which is filled after all wants. That needed no new kind of share.
 | A new job could start from a trough at its floor, which would end the dips of handing watts over | New jobs then take from each other. The rises on `small-day` were about the same, and a job of high priority would wait minutes |
 
 A first dip on `bmc` still comes back whole: 1.3 s is over before the sensor and a cut have taken their 3 s. Only holding every job at its floor would prevent that.
+
+## Details beyond the manual
+
+- The history and `--if-revision` ignore plain readings. They count a new load, a new TTL or fallback, and an operator's reading with a `--reason`.
+- A reading is `enforced` once the machine has made room for it and the sensors agree, and `replaced` if a lower one, or the load's removal, comes first. A change of the TTL or fallback is replaced only by another such change, or the removal.
+- Readings may arrive out of order. For a minute after a reading is saved, an older one, by the senders' clocks, cannot lower the load, lengthen the TTL or lower the fallback. So a late 2 MW does not replace a newer 3 MW.

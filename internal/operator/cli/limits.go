@@ -99,7 +99,7 @@ func (*limitAddCmd) Help() string {
 
   wattlease limit add dr --less 20% --from +10m --for 2h
   wattlease limit add peak 20MW --days mon-fri --daily 08:00-18:00
-  wattlease limit add cdu3 900kW --circuit hallA --for 4h`
+  wattlease limit add cdu3 100kW --circuit rack001 --for 4h`
 }
 
 func (cmd *limitAddCmd) Run(ctx context.Context) error {

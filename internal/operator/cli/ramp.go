@@ -11,7 +11,7 @@ import (
 
 type rampCmd struct {
 	Get rampGetCmd `cmd:"" default:"withargs" help:"Show how fast the machine's draw may rise."`
-	Set rampSetCmd `cmd:"" help:"Bound that, as in: ramp set 20MW/min --band 10MW"`
+	Set rampSetCmd `cmd:"" help:"Bound how fast the machine's draw may rise, as in: ramp set 20MW/min --band 10MW"`
 	Off rampOffCmd `cmd:"" help:"Let the draw rise at once again."`
 }
 
