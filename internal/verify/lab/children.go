@@ -110,7 +110,7 @@ func (r *run) newProcess(first layout.Endpoint, drifting layout.Set) (*process.P
 	}
 	switch role {
 	case layout.Root:
-		spec.Env = nil
+		spec.Env, spec.Cores = nil, rootsCores(r.layout.Roots/len(r.layout.Machines), runtime.NumCPU())
 		plan.Cluster, plan.Disk, plan.Visitors = g.config.Dir, r.disk(n), r.visitorsFile(n)
 		plan.Unrecorded, plan.EnclavesBefore, plan.SiteRoundTrip = r.unrecordedFile(), g.own.Machine.EnclavesBefore(), m.SiteRoundTrip
 		plan.Record = filepath.Join(r.record, record.LedgerDirOf(m, number), fmt.Sprintf("root-%d.jsonl", own))
@@ -140,6 +140,16 @@ func (r *run) newProcess(first layout.Endpoint, drifting layout.Set) (*process.P
 		return nil, err
 	}
 	return process.New(spec, r.fail), os.WriteFile(path, data, 0o600)
+}
+
+// rootsCores returns how many of a machine's cores its roots are kept to, or 0 for all. Real roots have machines of their own.
+// Dozens on one wake so often, and weigh so much, that Linux leaves a sixth of its cores idle while managers and agents starve.
+func rootsCores(roots, cores int) int {
+	const fewestToDivide, rootsPart = 16, 4
+	if roots <= cores || cores < fewestToDivide {
+		return 0
+	}
+	return cores / rootsPart
 }
 
 // each acts on the local processes of a set, several at once.

@@ -16,10 +16,11 @@ import (
 
 // Spec says how to start a process, the first time and after every kill.
 type Spec struct {
-	Name string
-	Args []string // the program first
-	Env  []string // on top of the lab's own
-	Log  string   // both outputs are appended to this file
+	Name  string
+	Args  []string // the program first
+	Env   []string // on top of the lab's own
+	Cores int      // if above 0, it runs on only that many of the lab's cores, the last ones
+	Log   string   // both outputs are appended to this file
 }
 
 // Process is one child through all its restarts. Kills and pauses may overlap:

@@ -1,11 +1,15 @@
 package process
 
 import (
+	"cmp"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 func start(t *testing.T, died func(error), args ...string) *Process {
@@ -56,5 +60,19 @@ func TestUnaskedEndIsReportedWithTheLog(t *testing.T) {
 	start(t, func(err error) { died <- err }, "sh", "-c", "echo last words >&2; exit 3")
 	if err := <-died; !strings.Contains(err.Error(), "last words") || !strings.Contains(err.Error(), "status 3") {
 		t.Error(err)
+	}
+}
+
+func TestOnlyAChildThatAsksIsKeptToFewCores(t *testing.T) {
+	for _, cores := range slices.Repeat([]int{1, 0}, runtime.NumCPU()) { // every spawning thread gets its turn
+		p := New(Spec{Args: []string{"sleep", "60"}, Cores: cores, Log: filepath.Join(t.TempDir(), "log")}, func(err error) { t.Error(err) })
+		if err := p.Revive(); err != nil {
+			t.Fatal(err)
+		}
+		var set unix.CPUSet
+		err := unix.SchedGetaffinity(p.run.cmd.Process.Pid, &set)
+		if p.Kill(); err != nil || set.Count() != cmp.Or(cores, runtime.NumCPU()) {
+			t.Fatalf("with Cores at %d it had %d: %v", cores, set.Count(), err)
+		}
 	}
 }

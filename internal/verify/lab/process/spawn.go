@@ -1,11 +1,14 @@
 package process
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"runtime"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // spawners run their work on threads that never exit. The kernel sends a child
@@ -31,8 +34,27 @@ func spawn(spec Spec) (*exec.Cmd, error) {
 	cmd.Env = append(os.Environ(), spec.Env...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	started := make(chan error)
-	spawners() <- func() { started <- startLogged(cmd, spec.Log) }
+	spawners() <- func() { started <- onCores(spec.Cores, func() error { return startLogged(cmd, spec.Log) }) }
 	return cmd, <-started
+}
+
+// onCores keeps the calling thread to that many of its cores during start, and so the child for good.
+func onCores(count int, start func() error) error {
+	if count == 0 {
+		return start()
+	}
+	var all unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &all); err != nil {
+		return err
+	}
+	few := all
+	for core := 0; few.Count() > count; core++ {
+		few.Clear(core)
+	}
+	if err := unix.SchedSetaffinity(0, &few); err != nil {
+		return err
+	}
+	return errors.Join(start(), unix.SchedSetaffinity(0, &all))
 }
 
 func startLogged(cmd *exec.Cmd, path string) error {
