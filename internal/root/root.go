@@ -282,6 +282,7 @@ func (r *Root) step(now clock.Time) clock.Time {
 	}
 	if r.leader == nil {
 		r.leader = newLeader(r, now)
+		r.leader.placer.Managers.Before = r.favour.Silences(now)
 		r.agents.Lead(listeningLeader{r.leader})
 	}
 	return min(r.leader.step(now), s.step(now))

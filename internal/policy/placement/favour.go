@@ -27,6 +27,9 @@ type vote struct {
 	favoured  bool
 	at        clock.Time
 	pace      time.Duration
+
+	stamp clock.Time // of the last answer that it has had from a leader
+	unled clock.Time // when it first named that one
 }
 
 // Hear takes in a heartbeat.
@@ -35,7 +38,10 @@ func (f *Favour) Hear(now clock.Time, h *wire.Hello) {
 		f.votes = map[uint32]vote{}
 	}
 	if last := f.votes[h.Manager]; last.run != h.Run || last.beat < h.Number {
-		f.votes[h.Manager] = vote{h.Run, h.Number, h.Favoured, now, h.Pace}
+		if last.run != h.Run || last.stamp != h.Stamp {
+			last.unled = now
+		}
+		f.votes[h.Manager] = vote{h.Run, h.Number, h.Favoured, now, h.Pace, h.Stamp, last.unled}
 	}
 }
 
@@ -65,3 +71,31 @@ func (f *Favour) Count(now clock.Time) int {
 
 // UsualPace returns the median pace of the managers that this root has lately heard, as of the last Count.
 func (f *Favour) UsualPace() time.Duration { return f.pace }
+
+// Silences says for how long each manager had been silent when a root took office.
+type Silences struct {
+	unheard time.Duration // one that the root has not heard lately
+	heard   map[uint32]time.Duration
+}
+
+func (s Silences) of(manager uint32) time.Duration {
+	if silence, heard := s.heard[manager]; heard {
+		return min(silence, s.unheard)
+	}
+	return s.unheard
+}
+
+// Silences counts from when most managers had lost their leader, since a live one then calls on every root.
+func (f *Favour) Silences(now clock.Time) Silences {
+	s := Silences{heard: map[uint32]time.Duration{}}
+	var unled []time.Duration
+	for id, v := range f.votes {
+		if age := now.Sub(v.at); age <= maxSuspicion {
+			s.heard[id], unled = age, append(unled, v.at.Sub(v.unled))
+		}
+	}
+	if slices.Sort(unled); len(unled) > 0 {
+		s.unheard = unled[len(unled)/2]
+	}
+	return s
+}

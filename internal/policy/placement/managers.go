@@ -36,14 +36,17 @@ type Managers struct {
 	clock.Listening
 	// That clock starts a round trip late, and crawls while managers' turns are long. This one follows the leader's own steps from the first heartbeat on.
 	sinceFirst clock.Listening
+	// Before has what the leader found of the managers' silence while it followed.
+	Before Silences
 
 	list          []*manager // in order of first hearing
 	bySession     map[wire.Session]*manager
 	usualLag      time.Duration // see usual
 	slowestPace   time.Duration
 	usualGap      time.Duration // the usual one of the managers' longest gaps
-	allStrained   bool          // see judgeStrain
-	leastUnserved float64       // the lowest share of its nodes that any manager leaves unserved
+	mostAreUp     bool
+	allStrained   bool    // see judgeStrain
+	leastUnserved float64 // the lowest share of its nodes that any manager leaves unserved
 
 	lastMistake   clock.Time    // when a suspected manager last turned out to be up
 	longSuspicion time.Duration // the wait for backoffMemory after that
@@ -208,11 +211,14 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 	ms.judgeStrain()
 	usualDelay := ms.usual((*manager).delay)
 	ms.leastUnserved = 1
+	up := 0
 	for _, m := range ms.list {
 		if ms.judge(m, usualDelay); m.up {
+			up++
 			ms.leastUnserved = min(ms.leastUnserved, float64(m.unserved)/float64(max(m.load, 1)))
 		}
 	}
+	ms.mostAreUp = 3*up >= 2*max(len(ms.list), len(ms.Before.heard))
 }
 
 // lacksManager reports whether an enclave needs another manager than m, which is nil if the leader has not heard it.
@@ -222,8 +228,11 @@ func (ms *Managers) lacksManager(e *Enclave, m *manager) bool {
 	}
 	// A new leader gives a manager that it has not heard the usual wait, or a slow turn's more. An enclave that never
 	// had one waits only for a few heartbeats, so that the first manager to be heard does not get them all.
-	waited := ms.sinceFirst.Since(0)-clock.MaxListeningStep > max(ms.suspicion(), suspicionUnder(ms.slowestPace))
-	return waited || ms.silent(0) || !e.status.Assigned && ms.Since(0) > 2*clock.MaxListeningStep
+	silence, settled := ms.sinceFirst.Since(0)-clock.MaxListeningStep, ms.Since(0) > 2*clock.MaxListeningStep
+	if settled && ms.mostAreUp {
+		silence += ms.Before.of(e.status.Manager.Manager)
+	}
+	return silence > max(ms.suspicion(), suspicionUnder(ms.slowestPace)) || ms.silent(0) || !e.status.Assigned && settled
 }
 
 // UsualLag returns the lag that a third of the managers match or beat, as in wire.Hello.

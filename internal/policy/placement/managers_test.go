@@ -82,3 +82,40 @@ func TestANewLeaderFindsADeadManagerInTimeThoughTheOthersAreSlow(t *testing.T) {
 		t.Errorf("it waited for %v", waited)
 	}
 }
+
+func TestANewLeaderCountsTheSilenceThatItHeardAsAFollower(t *testing.T) {
+	const beat, election = 40 * time.Millisecond, 400 * time.Millisecond
+	// wait has managers 1 to 4 heard before an election and 1 to 3 after it, and returns how long the leader waits for one.
+	wait := func(manager uint32, answered bool) (waited time.Duration) {
+		var f Favour
+		now := clock.Time(time.Second)
+		hello := func(id uint32, stamp clock.Time) *wire.Hello {
+			return &wire.Hello{Session: wire.Session{Manager: id + 1, Run: 1}, Beat: wire.Beat{Number: uint64(now)}, Stamp: stamp}
+		}
+		for stamp := now; now < clock.Time(time.Second+election); now = now.Add(beat) {
+			if answered {
+				stamp = now
+			}
+			for id := range uint32(4) {
+				f.Hear(now, hello(id, stamp))
+			}
+		}
+		ms := Managers{Before: f.Silences(now)}
+		for e := (&Enclave{status: Status{Assigned: true, Manager: wire.Session{Manager: manager}}}); !ms.lacksManager(e, nil); waited += beat {
+			for id := range uint32(3) {
+				ms.Hear(now.Add(waited), netip.AddrPort{}, hello(id, now.Add(waited)), lease.Fence{})
+			}
+			ms.refresh(now.Add(waited), nil)
+		}
+		return waited
+	}
+	if waited := wait(5, false); waited > 3*beat {
+		t.Errorf("it waited %v more for a manager that was silent throughout the election", waited)
+	}
+	if waited := wait(4, false); waited < minSuspicion-beat {
+		t.Errorf("it waited only %v for one that it had just heard", waited)
+	}
+	if waited := wait(5, true); waited < minSuspicion {
+		t.Errorf("it waited only %v for one that may have been content with the last leader", waited)
+	}
+}

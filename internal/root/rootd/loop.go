@@ -42,7 +42,9 @@ func (h handler) Step(now clock.Time) (next clock.Time) {
 		}
 		next = min(next, h.root.Step(now))
 	}
-	h.loop.Space(h.root.Spacing())
+	if h.loop.Space(h.root.Spacing()); !h.root.Leading() { // a late tick counts once, so late ones would slow an election
+		h.loop.Space(min(h.root.Spacing(), next.Sub(now)))
+	}
 	h.checkWall()
 	h.publish()
 	return next
