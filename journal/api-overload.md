@@ -150,3 +150,36 @@ Applying a list in parts would lift the limit, but it would no longer be accepte
 - The longest list on 250,000 nodes stalls the loop for about as long as an election timeout, so its margin is thin. Over half of that time is looking up names.
 - No load ran for longer than 20 s. On a root with 4 cores, the first second of every load together can delay a lowering by more than 200 ms.
 - The live page and `curl` send no pass, so their new connections still queue.
+
+## Details beyond the manual
+
+No call reaches the loop that renews leases until it has passed these bounds, in this order. [The API](../docs/api.md#limits) lists the sizes and rates for each token.
+
+| What | Bound on each root | Past it |
+|---|---|---|
+| Open connections | 1,024 that have shown no token, and 2,048 that have. Other roots' are not counted | The oldest is closed, of the address or token that has most |
+| TLS handshakes | For each core up to 8, 100 a second from one address and 300 from all. An operator's or admin's token has 20 a second of its own, which wait for no others | It waits up to 0.1 s, or is closed after 0.2 s |
+| Bytes on a connection with no token | 24 KiB, then 256 KiB a second for each address | It waits up to 1 s, or is closed |
+| Calls in progress | 128 MiB of requests and answers, each call counting 20 KiB more. One token or address gets half, and any has 128 KiB even then | 429 |
+| Calls with no known token | 500 a second from one address, and 1,500 from all | 429 |
+| Calls with a token | 4,000 a second for one, and 6,000 for all. Every 2 KiB of a request's first 64 counts as a call | 429 |
+| Role, rate and body size | Checked before the body is read | 403, 429, 413 |
+| JSON values and hostlists | Counted, and charged, before they are parsed or expanded | 400, 429 |
+| Answers built for one caller: nodes, jobs, `why`, history, previews, backups | One at a time for each token, and one core in all. The history is sent 100 entries at a time | It waits |
+| Changes on their way to the log | For each kind, 20,000 units of work or one larger change | It waits up to 5 s, then 429 |
+| Changes that wait for nodes | 1,000, naming 4 times the cluster's nodes and 10,000 more | 409; a cap always passes. `node on` has half as much room again, and `node off` twice as much |
+| The history | 20,000 changes or 16 MiB of their text | The oldest is dropped |
+
+A root sees a token only after the TLS handshake, so a flood of handshakes could shut an operator out. A client may therefore list `wattlease-pass/HEX` among its TLS protocols (ALPN), as `wattlease` does.
+`HEX` is the first 8 bytes of the token's SHA-256, and is sent in the clear. An eavesdropper can only recognise that token's connections and use up its 20 handshakes a second.
+
+**A lowering goes first.** An operator's calls to `/v1/cap`, `/v1/revisions/N`, `/healthz` and `/v1/tokens/revoke` are counted apart from
+all others, at 1,000 a second for each token, so no other call can use up their room. Each call's [own rate](../docs/api.md#limits) holds too. A lowering also has its own queue to the log.
+All other calls and changes pause until it is enforced, for at most 0.2 s and at most half of the time.
+
+A denied change is in the history if its body is valid and under 4 KiB, and otherwise in the root's log. Both take 100 at once, then one a second.
+
+A change's *work* is 40, plus 1 for every 4 bytes of its body, 2 for each JSON value, and 1 for each node that it names or takes from a job.
+A notice's node counts 1 more for every 8 jobs that share the average node. One that an operator's change names counts 10, up to 150,000 in all. So a token may start 50 jobs of 4,000 nodes every second, or
+change all 9,600 floors every 2 s. One change may overdraw a token's allowance. The token's next calls are then refused until the allowance has recovered.
+For notices and for operators' other changes, all tokens together get 1.25 times one token's work.

@@ -97,3 +97,11 @@ The midpoint is nearer the true integral. The auditor keeps offset 0: it is the 
 | A fault on nodes | It excuses the machine's sums and those nodes' jobs from `reuse` |
 | A cut | It is a fault of its target. It is one of the other side too if it parts a root or a manager from some of the others but not all |
 | Clock error | An excess that vanishes when every rise is put off by `clock_error_us` passes, and is listed under `within_clock_error` |
+
+| Term | In the second rule |
+|---|---|
+| Owed | As above, but with the delays of the machine's slowest device, rounded up to 100 ms. The ideal is sampled every 10 ms, and is 0 before time zero. So a job that dips often is owed only its dips |
+| Allowance | For a node 0.5%, plus its `error` and `bias`, plus 1% for each second of its delays: 0.55% on `ideal`, 2.02% on `inband`, 5.5% on `bmc`. The cap's or a circuit's is the mean over its nodes, weighted by `max`, as a share of that limit |
+| A job's ideal | It is worked out with every limit lowered by its allowance, so a job that lives on the last crumbs is not promised them |
+| A synchronous job | It counts as one node, with the sums of its nodes' ideals, bounds and ranges |
+| Healthy | Each unbroken stretch is judged alone. A move is unhealthy for its nodes' jobs until it is done |

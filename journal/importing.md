@@ -67,3 +67,6 @@ That `sacct` may print 2,048 nodes as `2K` is from memory, and was not seen here
 | a suspended or preempted job | a job that runs from its start for as long as it ran, by `Elapsed`, `Suspended` or its bursts. It pauses while others need its nodes, and goes on as `ID-2` |
 | a change of the clocks, in dates without a zone | each job's length by `Elapsed`. Later jobs start an hour off |
 | a separator in a job's name, constraint or comment | the job, unless its times or size could be read in two ways |
+
+- A note names the first line of the readings that are left out: negative ones, those over 20 kW and ten times the median, lone spikes of
+  over four times the rest, and those of a sensor that is stuck high or reads about 0 while others work. If over 5% are impossibly high, the file is refused.
