@@ -15,10 +15,23 @@ checker needs no model of the network. While silent nodes leave no room, the low
 | All that are reserved | 1 of 700 | A higher floor had been saved before the lowering, and was reserved during it |
 | **All that are reserved or saved** | 0 of 3,000 | |
 
-**What it uncovered.** Only the sharing cuts other nodes for a silent node's sake. The kernels fit *offers* to a limit, and rely on leases to run out. So in seed 400000001049, with the sharing
-told nonsense, a node that refused its cut kept the settings above a lower cap after 5 s. The lowering was not called enforced. The checker still excuses that case, for as long as the sharing is stopped or misled and some silent node holds watts.
+**What it uncovered.** Only the sharing cut other nodes for a silent node's sake. The kernels fitted *offers* to a limit, and relied on leases to run out. So in seed 400000001049, with the sharing
+told nonsense, a node that refused its cut kept the settings above a lower cap after 5 s. The lowering was not called enforced.
 
-A kernel could count a child at what it holds once a cut has been owed for a lease's term. That would do for a manager. At the root that term leaves none of the 5 s, so the root must believe a summary. It was not built.
+**Fix.** Each kernel now fits the other offers around the watts that it knows it cannot cut, and the checker has no excuse for that case.
+
+| Kernel | Takes as stuck | Why |
+|---|---|---|
+| A manager's | What a node still holds of a lease that has run out, while the limit does not fit | One rule covers a silent node and one that refuses its cut, and needs no new state |
+| The root's | In an enclave with holds: what its summary calls stuck, or all that it holds if it is silent | Waiting a term of its own would leave none of the 5 s. A wrong word can only bring cuts |
+
+A summary's stuck watts used to be the sharing's alone, and with no passes they stayed at zero: the other enclave kept 548 W where 100 W were left. They are now at least the kernel's.
+Seeds that garble summaries therefore add nonsense to that field, and no longer replace it. A second field would have kept the two apart, at the price of a change of the messages.
+
+Later changes had moved seed 400000001049, and 3,000 seeds of holds passed without the excuse *before* the fix. So `TestTheKernelsAloneCutTheOthersForASilentNode` is the evidence. After the fix
+the same seeds break no promise of safety, and 400000000809 misses `reuse`, 14 s after its faults have ended. That was not traced.
+
+**What is left.** With no sharing, a node is found stuck only when its lease ends, up to 2.8 s after its cut. If the cuts for its sake meet a second node that refuses, those take as long again.
 
 ## Parts
 

@@ -103,8 +103,8 @@ func (e *enclave) nodesPerAgent() float64 {
 	return float64(max(len(e.members), 1)) / float64(max(len(agents), 1))
 }
 
-// outOfReach returns the watts under the limit that cannot be moved now.
-func (l *limit) outOfReach() power.Watts { return l.stuck + l.Reserve() }
+// outOfReach returns the watts under the limit that cannot be moved now. The kernel knows of some even while no pass is made.
+func (l *limit) outOfReach() power.Watts { return max(l.stuck+l.Reserve(), l.Stuck.Sum()) }
 
 // awaited reports whether the root is waiting for watts that the limit's nodes hold.
 func (l *limit) awaited() bool { return l.counted > l.Offer() }

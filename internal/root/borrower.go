@@ -240,7 +240,7 @@ func (b *borrower) use(now clock.Time) wire.Use {
 	if stalled || b.loan.Stage() == offers.Alone && (!b.hearsSite(now) || l.state.Tie.Leaving) {
 		return wire.Use{Holding: b.holding, Stuck: b.holding, Wants: noWants, Level: water.Top}
 	}
-	return wire.Use{Holding: b.holding, Stuck: b.told.Fixed, Wants: &b.told.Wants, Level: water.Top}
+	return wire.Use{Holding: b.holding, Stuck: max(b.told.Fixed, l.books.Cap().Stuck.Sum()), Wants: &b.told.Wants, Level: water.Top}
 }
 
 func (b *borrower) send(now clock.Time) {

@@ -11,6 +11,7 @@ import (
 // Limit is one of the leases that a manager splits: the enclave's own, or that of its part of
 // a circuit. A node's account is in the ledgers of all the limits that it is under.
 type Limit struct {
+	Stuck    ledger.Stuck // while it does not fit, what holds keep past the deadlines
 	part     uint32
 	leases   []*Lease // in the roster's order
 	ledger   ledger.Ledger

@@ -83,10 +83,14 @@ func allFitted(limits []*Limit) bool {
 	return !slices.ContainsFunc(limits, func(l *Limit) bool { return !l.takeover.fitted })
 }
 
-// Advance moves the takeovers on. It reports whether one has fitted, so that
-// the offers need another Fit, and whether one has begun to wait for the next renewal.
+// Advance moves the takeovers on, and cuts other nodes for those that overstay. It reports whether
+// the offers need another look, and whether a takeover has begun to wait for the next renewal.
 func (t *Tenure) Advance(now clock.Time) (fitted, awaitsRoot bool) {
 	for _, l := range t.limits {
+		if l.Stuck = nil; t.holds {
+			l.Stuck = l.ledger.Overdue(now)
+			fitted = l.ledger.FitAround(l.Stuck, l.Offer()) || fitted
+		}
 		k := &l.takeover
 		k.shrink(t.whole().Reserve()) // a part's nodes are among the enclave's
 		if !k.fitted && !l.ledger.Fits() {

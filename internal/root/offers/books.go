@@ -56,7 +56,7 @@ type Books struct {
 
 // Open begins a leadership. All that the state says is held counts as just renewed.
 func Open(now clock.Time, s *state.State, fence lease.Fence, out wire.Outbox) *Books {
-	b := &Books{state: s, fence: fence, out: out, byName: map[string]*Enclave{}, limits: []*Limit{{Advice: Advice{Shared: true}}}}
+	b := &Books{state: s, fence: fence, out: out, byName: map[string]*Enclave{}, limits: []*Limit{{Advice: Advice{Shared: true}, Stuck: ledger.Stuck{}}}}
 	b.Follow()
 	for _, n := range b.Cap().lines {
 		n.inherit(now)
@@ -121,7 +121,7 @@ func (b *Books) FollowCircuits(now clock.Time) (changed bool) {
 	for _, saved := range b.state.Circuits {
 		c := circuits[saved]
 		if c == nil {
-			c = &Limit{circuit: saved}
+			c = &Limit{circuit: saved, Stuck: ledger.Stuck{}}
 			if circuits != nil && len(saved.Parts) > 1 { // it is new, and not just to this leader
 				c.measureUntil = now.Add(Silence)
 			}
@@ -165,13 +165,17 @@ func (b *Books) Confirm(barrier uint64, wall calendar.Period) {
 	}
 }
 
-// Reclaim does what only time brings. It takes back what silent enclaves can no longer be using, and ends
-// the measuring of new circuits. Nobody else gets reclaimed watts until a quorum has committed that.
+// Reclaim does what only time brings. It takes back what silent enclaves can no longer be using, cuts the others for watts that
+// are stuck over a limit, and ends the measuring of new circuits. Nobody else gets reclaimed watts until a quorum has committed that.
 func (b *Books) Reclaim(now clock.Time) {
+	for _, c := range b.limits {
+		clear(c.Stuck)
+	}
 	for _, e := range b.enclaves {
 		e.reclaim(now)
 	}
 	for _, c := range b.limits {
+		c.ledger.FitAround(c.Stuck, c.headroom)
 		c.measure(now)
 	}
 }

@@ -135,7 +135,7 @@ func (e *Enclave) hearUse(s *wire.Summary, use *wire.Use) (freed power.Watts) {
 		return 0
 	}
 	n := e.lines[i]
-	n.reported = true
+	n.reported, n.stuck = true, use.Stuck
 	if n.beingMeasured() {
 		n.account.Lower(use.Holding)
 	}
@@ -147,14 +147,17 @@ func (e *Enclave) hearUse(s *wire.Summary, use *wire.Use) (freed power.Watts) {
 }
 
 func (e *Enclave) reclaim(now clock.Time) {
-	e.renewed = cmp.Or(e.renewed, now)
-	e.tenure.began = cmp.Or(e.tenure.began, now)
+	e.renewed, e.tenure.began = cmp.Or(e.renewed, now), cmp.Or(e.tenure.began, now)
 	if e.Contact(now) == Abandoned {
 		e.abandon(now)
 	}
 	// Its nodes go on drawing leases that have run out, until their holds have ended and they have settled.
 	settled := lease.EndedBy(now, e.saved.Settle(), e.Hold())
 	for _, n := range e.lines {
-		n.account.Lapse(settled)
+		if n.account.Lapse(settled); e.Hold() != 0 && e.Contact(now) != InTouch {
+			n.limit.Stuck[n.account] = n.Held()
+		} else if e.Hold() != 0 {
+			n.limit.Stuck[n.account] = min(n.stuck, n.Held())
+		}
 	}
 }

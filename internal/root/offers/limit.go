@@ -13,6 +13,7 @@ import (
 // Limit is what the leader leases out under the cap, or under one circuit's limit.
 type Limit struct {
 	Advice
+	Stuck ledger.Stuck // in the lines that have holds, whose watts no deadline frees; it can only bring cuts
 
 	circuit    *state.Circuit // nil for the cap
 	headroom   power.Watts    // the ledger's limit, unless Restrain holds that lower
@@ -30,15 +31,6 @@ type Advice struct {
 	Shared bool // the lines' targets follow what they want
 	Level  water.Level
 	Scarce bool
-}
-
-// sendableLevel returns the level as an offer can carry it. A manager would
-// refuse one that is negative or no number, and lose its renewal with it.
-func (a Advice) sendableLevel() water.Level {
-	if a.Level >= 0 {
-		return min(a.Level, water.Top)
-	}
-	return 0
 }
 
 // Headroom returns the watts that the committed state leaves above the floors.

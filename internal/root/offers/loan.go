@@ -166,6 +166,7 @@ func (l *Loan) fit() {
 	limit := machine.Limit()
 	machine.SetLimit(l.Room())
 	machine.Fit()
+	machine.FitAround(l.books.Cap().Stuck, l.Room())
 	machine.SetLimit(min(limit, l.allowed()))
 }
 

@@ -87,8 +87,7 @@ func (e *Enclave) Send(now clock.Time, to netip.AddrPort, why Reason, o wire.Off
 	}
 	o.Tenure, o.Leader, o.Seq, o.Confirmed = t.Tenure, b.fence, b.seq, confirmed.Renewal
 	o.Headroom, o.Share, o.Held, o.Level, o.Scarce = whole.Headroom, whole.Share, whole.Held, whole.Level, whole.Scarce
-	o.Wired, o.Total, o.Since = e.saved.Wired, uint32(len(parts)), since
-	o.Holds = e.Hold() != 0
+	o.Wired, o.Total, o.Since, o.Holds = e.saved.Wired, uint32(len(parts)), since, e.Hold() != 0
 	t.offer, t.offered = o, now
 	for t.offer.First, t.offer.Parts = range wire.Pages(parts) {
 		b.out.Send(to, &t.offer)

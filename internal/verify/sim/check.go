@@ -146,7 +146,7 @@ func (c *checker) check() {
 	}
 	for _, l := range c.limits {
 		if c.holding {
-			l.waitForRoom(c.world, c.settle, c.starving.sharing(), func() { c.changed = true })
+			l.waitForRoom(c.world, c.settle, func() { c.changed = true })
 		}
 		if excess := c.excess(l); excess != "" {
 			c.fail("cap", "under %s, %s: %s", l, excess, c.potentials())

@@ -30,12 +30,11 @@ func (n *watchedNode) silent(setting power.Watts) bool {
 }
 
 // waitForRoom starts the time of a lowering anew for as long as silent nodes' settings and the others' floors do not fit it.
-// Only the sharing cuts other nodes for their sake, so that also holds while a seed has stopped it or tells it nonsense.
 // A lowering whose time is over gets no more. check has the sums looked at again.
-func (l *watchedLimit) waitForRoom(w *world, settle time.Duration, sharing bool, check func()) {
+func (l *watchedLimit) waitForRoom(w *world, settle time.Duration, check func()) {
 	for i := range l.saved {
 		saved := &l.saved[i]
-		noRoom := l.stuck > 0 && (!sharing || l.needed+l.stuck > saved.limit+saved.excused)
+		noRoom := l.stuck > 0 && l.needed+l.stuck > saved.limit+saved.excused
 		blocked := noRoom && (saved.blocked || w.now <= saved.at.Add(loweringLimit+settle))
 		if blocked || saved.blocked {
 			saved.at = w.now
@@ -47,9 +46,6 @@ func (l *watchedLimit) waitForRoom(w *world, settle time.Duration, sharing bool,
 		saved.blocked = blocked
 	}
 }
-
-// sharing reports whether managers make passes, and are told the truth.
-func (s *starving) sharing() bool { return s.noPasses == 0 && s.garbling == nil }
 
 // keptLately reports whether the node keeps its setting, or did so within the time of a lowering.
 func (n *watchedNode) keptLately() bool {

@@ -148,8 +148,7 @@ func (c *siteChecker) check() {
 	if c.cap.saved[0] == noLimit {
 		within = forGood
 	}
-	sharing := !slices.ContainsFunc(c.halls, func(h *watchedHall) bool { return !h.starving.sharing() })
-	c.cap.waitForRoom(c.world, settle, sharing, func() { c.changed = true })
+	c.cap.waitForRoom(c.world, settle, func() { c.changed = true })
 	switch held := c.state.Floors() + c.state.Held(); {
 	case settings > c.cap.inForce(c.now, within):
 		c.fail("cap", "the site's settings may sum to %d W with %d W in force", settings, c.cap.inForce(c.now, within))

@@ -50,7 +50,7 @@ func TestALoweringWaitsOnlyWhileSilentNodesLeaveItNoRoom(t *testing.T) {
 			if l.stuck = 0; c.from <= w.now.Sub(0) && w.now.Sub(0) < c.until {
 				l.stuck = c.stuck
 			}
-			l.waitForRoom(w, 0, true, func() {})
+			l.waitForRoom(w, 0, func() {})
 			if inForce := l.inForce(w.now, loweringLimit) == lowered; inForce != (w.now.Sub(0) >= c.want) {
 				t.Errorf("%s: after %v, the lowering is in force: %v", name, w.now.Sub(0), inForce)
 			}

@@ -208,6 +208,36 @@ func TestALoweringCutsTheOthersForANodeThatKeeps(t *testing.T) {
 	s.untilEnforced(tooLow)
 }
 
+func TestTheKernelsAloneCutTheOthersForASilentNode(t *testing.T) {
+	for name, spoil := range map[string]func(s *script){
+		"no passes": func(s *script) { s.stopPasses(forGood) },
+		"nonsense":  func(s *script) { s.garbleTargets(forGood, s.rng) },
+	} {
+		for _, silent := range []string{"one of four", "one of two", "both of two"} {
+			for _, hold := range []datasheet.Hold{datasheet.NeverReclaim, datasheet.KeepSetting} {
+				t.Run(fmt.Sprint(name, " ", silent, " ", hold), func(t *testing.T) {
+					s := newHoldScript(t, "n[1-4]", hold)
+					if silent != "one of four" {
+						s.enforce(moveOf("n[3-4]", "e002"))
+						s.wait(longWait)
+					}
+					s.lasting(forGood, s.node(1).hang(forGood, hold))
+					stuck := s.node(1).limit() - lowest
+					if silent == "both of two" {
+						s.lasting(forGood, s.node(2).hang(forGood, hold))
+						stuck += s.node(2).limit() - lowest
+					}
+					spoil(s)
+					lowering := s.save(capOf(stuck + 100))
+					if s.wait(loweringLimit); !s.log.state.Enforced(lowering) {
+						t.Fatalf("the settings are %v above the floors, of which %v are stuck", s.settings()-4*lowest, stuck)
+					}
+				})
+			}
+		}
+	}
+}
+
 func TestChangesThatWaitALeaseOutWaitForAHold(t *testing.T) {
 	for _, r := range []state.Request{
 		moveOf("n1", "e002"), {Kind: state.RemoveNodes, Nodes: "n1"}, {Kind: state.RevokeKeys, Nodes: "n1"}, holdOf("n1", 0),

@@ -75,10 +75,11 @@ func (s *starving) garble(m wire.Message) {
 	}
 }
 
+// garbleWants only adds to the stuck watts, since the kernel needs them for a lowering.
 func (s *starving) garbleWants(summary *wire.Summary) {
 	for i := range summary.Uses {
 		if use := &summary.Uses[i]; use.Wants != nil {
-			use.Stuck, use.Wants = power.Watts(s.garbling.IntN(2)*s.garbling.IntN(100_000)), new(water.Curve)
+			use.Stuck, use.Wants = use.Stuck+power.Watts(s.garbling.IntN(2)*s.garbling.IntN(100_000)), new(water.Curve)
 			var wanted int64
 			for knot := range use.Wants {
 				wanted += s.garbling.Int64N(2) * s.garbling.Int64N(5000)

@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+)
+
+// Stuck has the watts that some children hold, and that no cut is likely to free.
+type Stuck map[*Account]power.Watts
+
+// Sum returns them all.
+func (s Stuck) Sum() (sum power.Watts) {
+	for _, w := range s {
+		sum += w
+	}
+	return sum
+}
+
+// Overdue returns what children still hold of leases that had run out by t. It is nil while the ledger fits.
+func (l *Ledger) Overdue(t clock.Time) Stuck {
+	if l.Fits() {
+		return nil
+	}
+	stuck := Stuck{}
+	for _, a := range l.accounts {
+		if len(a.steps) > 0 && a.steps[0].expiry < t {
+			stuck[a] = a.Sent()
+		}
+	}
+	return stuck
+}
+
+// FitAround lowers in proportion what is offered beyond the stuck watts, so that it fits a limit together
+// with them. It reports whether it has lowered any offer.
+func (l *Ledger) FitAround(stuck Stuck, limit power.Watts) (lowered bool) {
+	fixed, movable := stuck.Sum(), power.Watts(0)
+	if fixed == 0 {
+		return false
+	}
+	for _, a := range l.accounts {
+		movable += max(a.offer-stuck[a], 0)
+	}
+	room := max(limit-fixed, 0)
+	if movable <= room {
+		return false
+	}
+	for _, a := range l.accounts {
+		a.Lower(stuck[a] + Scale(max(a.offer-stuck[a], 0), room, movable))
+	}
+	return true
+}
