@@ -49,3 +49,18 @@ seemed to have the longest log accepted the loss again, and two entries that the
 | No further acceptance until this run has caught up | A succession whose holder crashes half-way could never be made again, and the storm test stopped committing. |
 | None while any run has heard a leader in the last second | It also delays a first acceptance, which a scripted race needs at once. |
 | **None while a run that has joined a succession leads, or has heard a leader in the last second** | Chosen. Both tests pass, and so does the seed. |
+
+## Histories drawn at random
+
+Two reviews by hand had each found two leaders after a loss among new roots. `TestSeedsThatLoseMostDisksWhileRootsComeAndGo` resizes a cluster, empties disks or puts old copies in their place, edits the files,
+and then gives the word to any root, again and again, while links are cut one way and invitations are lost. All changes after the loss must form one history, which must hold what is left on the disks of voters that every log knows.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| All members were empty with `--create` on, and a removed founder had its disk. Its log left it out of the members, so the others created a cluster without its consent, took its lineage, and panicked in raft | 3 of the first 2,000 or so seeds | A root creates a cluster only if it has heard of no log |
+| **Two leaders.** An old disk knew three voters and the newest five. Both accepted, and each won a majority of its own | Reading; the seeds had missed it. It needs the old root's file to list all five | Once the members have ever changed, whoever accepts leads only when all its voters have joined |
+| **Two leaders.** After such a succession, a voter with an old log restarted, could not hear the holder, accepted again and took two voters with it. Saved changes were lost | Seed 10925, of 2,400 | Nobody joins a root whose log lacks a member that the joiner has heard. Counting only those heard lately, and in the old lineage, let seed 13782 through |
+
+Waiting for all voters after *every* loss lost: a root that restarts just then makes the holder accept twice, which `TestALossIsAcceptedOnceThoughARootStartsLateWithTheSameWord` forbids. With the founders unchanged, majorities meet anyway.
+
+**What is left.** Old disks that are wholly cut off from every root that was added later are a whole cluster as far as they can know. The operator's word lets them go on, beside the others.

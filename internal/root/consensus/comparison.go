@@ -20,7 +20,8 @@ type comparison struct {
 
 func (r *Replica) compare(peers []*peer) comparison {
 	own := r.report()
-	c := comparison{hasLineage: r.lineage != 0, create: own.Create != 0 && len(peers) == len(r.peers)}
+	allFounders := len(peers) == len(r.peers) && r.view == r.membership() // a removed root's log would leave that root out
+	c := comparison{hasLineage: r.lineage != 0, create: own.Create != 0 && allFounders}
 	var newcomer int // of those that cannot lead, the one with the longest log
 	var newcomersLast Position
 	count := func(id int, report hello, m Membership) {

@@ -14,6 +14,9 @@ func (m Message) LeadersTerm() (term uint64, ok bool) {
 // Stalled is Status().Stalled, without the cost of the rest.
 func (r *Replica) Stalled() bool { return r.stalled() }
 
+// OwnPhase is Status().Phase(), which late messages of an earlier lineage can also make Foreign for a moment.
+func (r *Replica) OwnPhase() Phase { return r.phase() }
+
 // DeadHello returns a hello of a run that is later than any live one. Empty disks
 // count their runs from the start, so one from before a loss can be.
 func DeadHello(from, to, replicas int) Message {

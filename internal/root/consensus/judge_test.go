@@ -21,6 +21,7 @@ type judge struct {
 
 	mustAcceptLoss bool // nobody may lead before a loss is applied
 	losses         int
+	aftermath      *aftermath // if set, it judges what is applied
 }
 
 func newJudge() judge {
@@ -91,7 +92,11 @@ func (r *run) Apply(index uint64, data []byte) {
 	if index <= r.index {
 		w.failf("replica %d applied %d after %d", r.host.config.ID, index, r.index)
 	}
-	r.index, r.state = index, mix(r.state+index, data)
+	from := r.state
+	if r.index, r.state = index, mix(from+index, data); w.aftermath != nil {
+		w.aftermath.apply(r, from, order.Uint64(data))
+		return
+	}
 	if known, ok := w.states[index]; ok || index <= w.newest {
 		if known != r.state {
 			w.failf("replica %d applied another change at %d than others did", r.host.config.ID, index)
@@ -129,7 +134,12 @@ func (r *run) Restore(data []byte) error {
 
 func (r *run) Lead(index uint64) {
 	w := r.host.world
-	if _, twice := w.leaderships[index]; twice || r.leadership != 0 || r.host.phase().String() != "trusted" {
+	_, twice := w.leaderships[index]
+	phase := r.host.phase()
+	if w.aftermath != nil { // the log may have gone back, and the lineage may be new
+		twice, phase = false, r.OwnPhase()
+	}
+	if twice || r.leadership != 0 || phase != consensus.Trusted {
 		w.failf("replica %d may not lead at %d", r.host.config.ID, index)
 	}
 	if w.mustAcceptLoss && w.losses == 0 {

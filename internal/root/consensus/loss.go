@@ -100,19 +100,23 @@ func (r *Replica) mayMissLongerLog() bool {
 	})
 }
 
-// awaitsSuccessors reports whether a replica that made itself a voter at a loss must still wait to lead. Nobody waits
-// for one that is Invited, so two may have done that, each with half of the old voters. Only one can be joined by all.
+// awaitsSuccessors reports whether a replica that has accepted a loss must still wait to lead. Another may have done so too,
+// if that one's log is from before a change of the members. Majorities of their voters need not meet, but only one can be joined by all.
 func (r *Replica) awaitsSuccessors() bool {
-	madeItself := r.madeItselfVoter()
-	return madeItself && slices.ContainsFunc(r.awaited(), func(p *peer) bool {
+	mayHaveRival := r.membership().Index != 0 && r.lossIsLast(1) || r.madeItselfVoter()
+	return mayHaveRival && slices.ContainsFunc(r.awaited(), func(p *peer) bool {
 		return r.view.Role(p.id).Votes() && (p.foreign || p.lineage != r.lineage)
 	})
 }
 
 // madeItselfVoter reports whether the log ends in a loss and a Membership, which no leader has followed.
 func (r *Replica) madeItselfVoter() bool {
-	end := r.last().Index
-	return r.membership().Index == end && slices.ContainsFunc(r.forebears, func(f forebear) bool { return f.Last.Index+2 == end })
+	return r.membership().Index == r.last().Index && r.lossIsLast(2)
+}
+
+// lossIsLast reports whether a loss is the log's nth entry from the end.
+func (r *Replica) lossIsLast(nth uint64) bool {
+	return slices.ContainsFunc(r.forebears, func(f forebear) bool { return f.Last.Index+nth == r.last().Index })
 }
 
 // mayBeCommitting reports whether the lineage that this run has joined may be committing. Just after a succession the reports
@@ -134,12 +138,24 @@ func (r *Replica) joinSuccession(m Message) {
 	// The holder may have gone by old reports, and the old cluster may have gone on since.
 	// What this replica has applied beyond the holder's log cannot be taken back.
 	fits := r.applied.Index < s.Entry.Index
-	if invited && related && fits {
+	if invited && related && fits && !r.heardUnknownMember(m) {
 		r.drain()
 		r.leaveOffice()
 		r.founders = m.founders
 		r.enterLineage(m.lineage, s.Entry)
 	}
+}
+
+// heardUnknownMember reports whether this process has heard a member that was added after the log of an invitation's sender ends.
+// That one has the longer log, and the sender has not waited for it.
+func (r *Replica) heardUnknownMember(m Message) bool {
+	known := founding(m.founders)
+	if m.membership != nil {
+		known = *m.membership
+	}
+	return slices.ContainsFunc(r.everyone, func(p *peer) bool {
+		return known.Role(p.id) == Outside && p.membership.Role(p.id) != Outside && p.membership.Index > known.Index
+	})
 }
 
 // enterLineage starts this run afresh in a new lineage. As at a creation, empty disks vote,

@@ -506,3 +506,57 @@ func TestALossIsAcceptedThoughASecondNewReplicaIsDown(t *testing.T) {
 		w.progress(2 * time.Second)
 	})
 }
+
+// A's old disk knows three voters, and the newest knows five. A and one empty disk are most of the three, and the others are most of the five.
+// Neither may lead: the newest lacks A, and A's log lacks saved changes.
+func TestAnOldLogAndANewOneThatBothAcceptALossDoNotBothLead(t *testing.T) {
+	eachOfThree(t, func(w *world, a, b, c *host) {
+		old := a.stored
+		w.growTo(5)
+		newest, fifth := w.hosts[3], w.hosts[4]
+		w.powerCut()
+		a.stored, b.stored, c.stored, fifth.stored = old, consensus.Stored{}, consensus.Stored{}, consensus.Stored{}
+		a.config.Replicas = 5 // so it greets them all
+		w.run(2 * time.Second)
+		w.linked = func(from, to *host) bool { return from != newest || to != a }
+		w.route = func(m consensus.Message) []time.Duration {
+			if m.Invites() && !among(m, a, b) && !among(m, newest, c, fifth) {
+				return nil
+			}
+			return []time.Duration{30 * ms} // so that both act on the word before either hears of the other's lineage
+		}
+		w.beginAftermath()
+		w.startAll()
+		w.expectNoCommit(3 * time.Second)
+		c.acceptLoss()
+		w.run(5 * time.Second)
+		if a.run.Status().Leading || newest.run.Status().Leading {
+			w.failf("one leads, though not all its voters have joined it")
+		}
+		w.linked, w.route = nil, healthy
+		a.restartWith(consensus.Stored{})
+		w.progress(5 * time.Second)
+	})
+}
+
+// Its log says that the others are all the members, and they are all empty and ready to create a cluster.
+func TestARemovedFounderWithItsDiskKeepsTheOthersFromCreatingACluster(t *testing.T) {
+	w := newCluster(t, 1, 5)
+	_, others := w.roles()
+	removed := others[0]
+	if err := w.retire(removed); err != nil {
+		w.failf("%v", err)
+	}
+	w.await("its removal", 2*time.Second, func() bool { return w.roleOf(removed) == consensus.Outside })
+	w.run(time.Second)
+	disk := removed.stored
+	w.powerCut()
+	for _, h := range w.hosts {
+		h.stored = consensus.Stored{}
+	}
+	removed.stored = disk
+	w.run(2 * time.Second)
+	w.beginAftermath()
+	w.startAll()
+	w.expectNoCommit(3 * time.Second)
+}

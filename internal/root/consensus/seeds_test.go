@@ -25,7 +25,8 @@ type storm struct {
 	cut      [consensus.MaxReplicas + 1][consensus.MaxReplicas + 1]bool
 	copies   map[*host][]image
 	lost     map[*host]bool
-	mayLose  int // how many disks at once
+	snubs    uint64 // a bit for each link that loses invitations to a succession
+	mayLose  int    // how many disks at once
 	loss     float64
 	late     float64 // the share of messages that take seconds
 	betrayal float64 // the share of votes and acknowledgements whose sender then loses its disk
@@ -78,6 +79,9 @@ func (s *storm) route(m consensus.Message) (delays []time.Duration) {
 	if s.sent = append(s.sent, m); s.chance(s.replay) {
 		old := s.sent[max(0, len(s.sent)-1-s.rand.IntN(1<<s.rand.IntN(14)))]
 		s.after(s.upTo(5*ms), func() { s.deliver(old) })
+	}
+	if m.Invites() && s.snubs>>(8*m.From+m.To)&1 != 0 {
+		return nil
 	}
 	if s.passHellos && is(m, "hello") {
 		return healthy(m)
