@@ -33,6 +33,9 @@ the same seeds break no promise of safety, and 400000000809 misses `reuse`, 14 s
 
 **What is left.** With no sharing, a node is found stuck only when its lease ends, up to 2.8 s after its cut. If the cuts for its sake meet a second node that refuses, those take as long again.
 
+Seed 450000000313 passes the cap by 4 W at the 5 s, with or without this fix, and the excuse had covered it by chance. A cut to nodes that keep their settings is lost, and most roots die 1.4 s after the lowering, so nobody can
+cut the others. The checker takes those as reachable until their last grants' deadlines. It is not mended: the promise needs a word on roots that die within the 5 s.
+
 ## Parts
 
 **Problem.** Seeds modelled what a guard shows its agent, and the guard's tests had no cluster. Nothing checked that the ledger covers a part that took a raise which never read back.
