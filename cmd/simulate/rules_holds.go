@@ -36,4 +36,6 @@ var holdRules = []rule{
 	{"a line shrinks to its holds only once its leases have run out", "root/offers/holds.go", "e.vacant() && e.ranOut(now)", "e.vacant()"},
 	{"a circuit's line keeps what its nodes with holds can have", "root/offers/holds.go", "add(e.saved.Part(c).ID)", "_ = c"},
 	{"a hold covers the floor and range from before a change", "root/state/holds.go", "case n.Unconfirmed:", "case false:"},
+	{"a manager cuts the others for a node that overstays", "manager/grants/takeover.go", "l.Stuck = l.ledger.Overdue(now)", "l.Stuck = nil"},
+	{"the root cuts the others for watts that are stuck", "root/offers/books.go", "c.ledger.FitAround(c.Stuck, c.headroom)", ""},
 }

@@ -11,7 +11,7 @@ var rootRules = []rule{
 	{"an acknowledgement counts only under its offer's leader", "root/offers/enclave.go", "if s.Leader == e.books.fence {", "if true {"},
 	{"the root ignores a deposed manager", "root/offers/books.go", "e.tenure.Tenure == t", "true"},
 	{"the root ignores an older summary", "root/offers/enclave.go", "s.Renewal.Number < newest", "false"},
-	{"a successor inherits the enclave's held", "root/offers/line.go", "n.sent.Held = n.account.Sent()", "n.sent.Held = n.sent.Headroom"},
+	{"a successor inherits the enclave's held", "root/offers/line.go", "n.sent.Scarce = n.account.Sent(),", "n.sent.Scarce = n.sent.Headroom,"},
 	{"a lowering takes the room of raises not yet committed", "root/offers/limit.go", "n.account.Lower(n.sendable())", "_ = n"},
 	{"no lease is renewed while a limit is near that the log lacks", "root/offers/detach.go", "b.state.Covers(wall)", "true"},
 	{"no lease is renewed while a lowering waits behind a long entry", "root/renewer.go", "ls.untilLowered == 0", "ls != nil"},
