@@ -16,9 +16,6 @@ import (
 	"wattlease/internal/node/hardware/model"
 )
 
-// manyNodes, with their agents, fill about one huge page of memory.
-const manyNodes = 200
-
 // Config describes the hardware of one process's nodes.
 type Config struct {
 	Dir   string // for the devices' files
@@ -57,9 +54,6 @@ var _ device.Rack = (*Rack)(nil)
 func Open(config Config) (*Rack, error) {
 	if len(config.Nodes) == 0 {
 		return nil, errors.New("a rack needs a node")
-	}
-	if len(config.Nodes) >= manyNodes {
-		cache.UseHugePages()
 	}
 	return openInStepWith(config.Nodes[0].Name, config)
 }
