@@ -47,7 +47,7 @@ type Lease struct {
 	allowed []allowance // for reprieves; headroom falls along it, and the deadlines rise
 }
 
-// Admit returns the lease of a node that is new in the roster. Pass it to SetRoster, and copy it no more.
+// Admit returns the lease of a node that is new in the roster. Pass it to SetRoster, and do not copy it afterwards.
 func (t *Tenure) Admit(m wire.Member) Lease {
 	n := Lease{tenure: t, terms: m, fence: t.name.Fence, stage: unheard}
 	n.fence.Revision = max(n.fence.Revision, m.Joined)
@@ -86,7 +86,7 @@ func (n *Lease) Limits() []*Limit { return n.limits }
 // Inherited reports whether the node was in the enclave before this tenure began.
 func (n *Lease) Inherited() bool { return n.terms.Joined <= n.tenure.name.Fence.Revision }
 
-// Unclaimed reports whether the node may have watts from a predecessor that it has not told of.
+// Unclaimed reports whether the node may have watts from a predecessor that it has not yet reported.
 func (n *Lease) Unclaimed() bool { return n.stage == unclaimed }
 
 // Released reports whether the node may join another enclave.
@@ -104,7 +104,7 @@ func (n *Lease) Offer() power.Watts { return n.account.Offer() }
 // Granted returns the most that the node may have from the grants so far.
 func (n *Lease) Granted() power.Watts { return n.account.Sent() }
 
-// Held returns the more of Offer and Granted.
+// Held returns the larger of Offer and Granted.
 func (n *Lease) Held() power.Watts { return n.account.Held() }
 
 // Most returns the headroom that takes the node to its highest setting.
@@ -126,15 +126,15 @@ func (n *Lease) Raise(target power.Watts) {
 	}
 }
 
-// mayRise waits for the roster that has a new circuit's nodes. The root counts 1.5 kW for the new part,
-// all that the enclave held then. A raise into an offer of 3 kW that came since would be granted
-// once the roster arrived, before the cuts that make room for it in that part have landed.
+// mayRise holds raises back until the roster says which nodes a new circuit has, since a raise could pass that circuit's limit.
+// Say that the root counts 1.5 kW for the new part, which is all that the enclave held then, and the enclave's offer
+// has since risen to 3 kW. A raise made now would be granted when the roster arrived, before the part had room for it.
 func (n *Lease) mayRise() bool { return !n.foreign && n.stage == served && n.tenure.Wired() }
 
 // Deadline returns how far a grant made now would run, on the device's clock, and whether one may be made.
 func (n *Lease) Deadline(now clock.Time) (until clock.Time, ok bool) {
-	// An offer that has come since the last Fit may be lower than the nodes' offers together.
-	// Renewing those would let a lowering's old watts outlast its 5 s.
+	// The root's newest offer may be lower than the sum of the nodes' offers, until Fit has run.
+	// Renewing the nodes meanwhile would let the old watts outlast a lowering's 5 s.
 	if n.stage != served || now.Sub(n.heard) >= lease.NodeTerm || !n.account.Sendable() {
 		return 0, false
 	}
@@ -144,7 +144,7 @@ func (n *Lease) Deadline(now clock.Time) (until clock.Time, ok bool) {
 	return until, confirmed && n.tenure.Wired() && floorFits && until > n.anchors.Newest()
 }
 
-// latestDeadline returns how far the root's word lets the node's lease run, however lately the node was heard.
+// latestDeadline returns the latest deadline that the root's last confirmation allows for this node.
 func (n *Lease) latestDeadline() clock.Time {
 	confirmed, _ := n.anchors.Confirmed(n.tenure.confirmed.Number)
 	until := confirmed.Add(lease.RootTerm)

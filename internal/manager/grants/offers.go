@@ -41,7 +41,7 @@ func (p PagedOffers) Complete(page *wire.Offer) *wire.Offer {
 	for i, part := range page.Parts {
 		paged.parts[int(page.First)+i], paged.from[int(page.First)+i] = part, page.Seq
 	}
-	// Older pages stand in only at the last page. Any sooner, and every raise in the pages after this one would come one offer late.
+	// Missing pages are filled from older offers only when the last page arrives. Filling them sooner would delay the raises in the later pages by one offer.
 	oldest := page.Seq
 	if end == int(page.Total) {
 		oldest = cmp.Or(page.Since, page.Seq)

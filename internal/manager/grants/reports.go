@@ -30,7 +30,7 @@ type Hearing struct {
 
 // Accepts reports whether a report comes from the node as this manager serves it. A second
 // machine under the same name must not be heard: its word that it holds nothing would free
-// the watts that the first is still drawing. Whoever has stolen a key that has since ended could say the same.
+// the watts that the first is still drawing. A report under a revoked key is refused for the same reason.
 func (n *Lease) Accepts(r *wire.Report) bool {
 	listed := r.Hardware == n.terms.Hardware && r.Serial == n.terms.Serial
 	return listed && r.Fence == n.fence && r.Run != 0
@@ -76,7 +76,7 @@ func (n *Lease) kindOf(r *wire.Report) Kind {
 	case n.stage == released:
 		return Ignored
 	case n.stage != served && r.Unsure:
-		// An agent that restarted just after a cut from 3 kW to 2 kW would claim 2 kW,
+		// The claim must wait: an agent that restarted just after a cut from 3 kW to 2 kW would claim 2 kW,
 		// and the difference would be given away while its node still draws it.
 		return Unsure
 	case n.stage != served:

@@ -9,12 +9,15 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// An agent extends no setting that is above its newest grant, or a cut that never landed would never take effect. But a slow
-// device's lease could then run out while the cut is on its way: after 2 s of silence, or in a stream of cuts and a restart.
+// A reprieve keeps a slow device's lease from running out while a cut is landing.
 //
-// So such a grant carries a reprieve: a later deadline for the setting that is in the device. It is no later than a grant of
-// those watts could have been given when they were last sent. So it needs no room under the present offer, and no new word from
-// the root, and a lowering is enforced within the same 5 s.
+// An agent never extends a setting that is above its newest grant, or a cut that failed to land would never take effect.
+// So a grant that cuts also carries a reprieve: a later deadline for the old setting. That deadline is no later than the
+// root allowed when the old watts were last granted. It therefore needs no room under the present offer and no new
+// confirmation, and a lowering is still enforced within 5 s.
+//
+// Say that a node is silent for 2 s, and is then cut from 3 kW to 2 kW. Its lease has less time left than the write may take.
+// With no reprieve it would fall to its floor before the 2 kW landed.
 
 // allowance is the latest deadline that the root's word allowed for a headroom that was granted.
 type allowance struct {
@@ -22,13 +25,15 @@ type allowance struct {
 	over clock.Time // when that deadline is sure to have passed, on the manager's clock
 }
 
-// hearLanded takes in a report. Without a lease there is none to save, and the device may have been rebooted, with another clock.
+// hearLanded notes the setting in the node's device, and drops the allowances that have run out. It drops all of them if the
+// node's lease has ended: there is then nothing to prolong, and the device may have rebooted with another clock.
 func (n *Lease) hearLanded(r *wire.Report) {
 	n.landed = r.Landed
 	n.allowed = slices.DeleteFunc(n.allowed, func(g allowance) bool { return min(g.Until, r.Until) <= r.Clock })
 }
 
-// reprieve is called as a grant is made, with its headroom, its deadline, and when that is sure to have passed.
+// reprieve returns the reprieve for a new grant, or zero if it needs none. until is the grant's deadline on the
+// device's clock, and expiry is when that deadline is sure to have passed on the manager's.
 func (n *Lease) reprieve(headroom power.Watts, until, expiry clock.Time) (r wire.Reprieve) {
 	if n.terms.Timing.Write == 0 {
 		return r
@@ -45,7 +50,7 @@ func (n *Lease) reprieve(headroom power.Watts, until, expiry clock.Time) (r wire
 			r, over = wire.Reprieve{Headroom: n.landed, Until: min(g.Until, until)}, g.over
 		}
 	}
-	// A raise may land before the next report, with the old deadline that it set out with. It is covered too if that shortens nothing.
+	// A raise that is still landing has its old deadline too. The reprieve covers it, unless that would bring the deadline forward.
 	for _, g := range slices.Backward(n.allowed) {
 		if r.Until != 0 && g.Until >= r.Until && r.Headroom < g.Headroom && g.Headroom <= n.account.Sent() {
 			r.Headroom = g.Headroom

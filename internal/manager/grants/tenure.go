@@ -92,8 +92,8 @@ func (t *Tenure) Accept(o *wire.Offer) Acceptance {
 	return Acceptance{Newest: true, Confirms: true, Unclaimed: reserve - t.whole().Reserve()}
 }
 
-// reclaim frees what had lapsed when the root last confirmed this manager. Any
-// later, and a deposed manager could hand out watts that its successor is renewing.
+// reclaim frees the leases that had run out when the root last confirmed this manager. It must not free those
+// that ran out later: this manager may have been deposed since, and its successor may be renewing them.
 func (t *Tenure) reclaim() {
 	if t.confirmed.Sent.Sub(t.reclaimed) < reclaimGap {
 		return

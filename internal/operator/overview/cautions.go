@@ -100,9 +100,9 @@ func cautionOfSchedule(s *state.State, r *state.Request) string {
 	case r.Kind == state.SetRamp && r.Ramp != 0 && r.Band == 0 && (s.Schedule.Ramp == 0 || s.Schedule.Band != 0):
 		return "under a ramp with no --band, a job whose draw swings stays near the level of its dips, and a new job gets its power only at that rate"
 	case r.Kind == state.SetLoad && load.KeepsTerms(r):
-		return fmt.Sprintf("load %s gets no longer TTL and no lower fallback, since terms that were sent later have come first; if none were, check the senders' clocks", r.Name)
+		return fmt.Sprintf("load %s gets no longer TTL and no lower fallback, since a newer TTL or fallback has already arrived; if none was sent, check the senders' clocks", r.Name)
 	case r.Kind == state.SetLoad && load.Outdates(r) && r.Watts < load.Watts:
-		return fmt.Sprintf("load %s stays at %v, since a reading that was taken later has come first; if none was, check the senders' clocks", r.Name, load.Watts)
+		return fmt.Sprintf("load %s stays at %v, since a newer reading has already arrived; if none was sent, check the senders' clocks", r.Name, load.Watts)
 	case r.Kind == state.SetLoad && s.Floors() > s.CeilingAfter(r):
 		return fmt.Sprintf("a load of %v leaves too little for the floors of %v, so all nodes go to their floors", r.Watts, s.Floors())
 	case r.Kind == state.SetCap && hasLowerLimit(&s.Schedule, r.Watts):

@@ -181,5 +181,5 @@ func (s *Summary) warnOfDepartures(w *warning.List, status api.Status) {
 		w.Add(warning.DevicesDeparting, "%s not follow what was granted, and %s", text.Count(unnamed, "device does", "devices do"), effect)
 	}
 	w.About(s.departing, warning.DevicesDeparting, "the devices do not follow what was granted, and %s", effect)
-	w.About(slices.Sorted(maps.Keys(s.mended)), warning.DevicesDeparting, "the devices are within their grants again, and stay at their floors until their probation ends")
+	w.About(slices.Sorted(maps.Keys(s.mended)), warning.DevicesDeparting, "the devices are within their grants again, and stay at their floors until they have obeyed for long enough")
 }

@@ -103,7 +103,7 @@ func (s *Summary) warnOfHalls(w *warning.List) {
 			w.Add(warning.HallCutOff, "hall %s does not hear the site in time, so it gets only its base of %v: check the link", e.Name, e.hall.Base)
 		}
 		if floors := e.hall.Terms.Floors; floors > e.hall.Base {
-			w.Add(warning.FloorsOverBase, "the floors of hall %s, %v, pass its base of %v: raise that with `wattlease hall base`", e.Name, floors, e.hall.Base)
+			w.Add(warning.FloorsOverBase, "the floors of hall %s, %v, pass its base of %v: raise the base with `wattlease hall base`", e.Name, floors, e.hall.Base)
 		}
 	}
 	if len(doubted) > 0 && s.Recovering {

@@ -10,7 +10,7 @@ import (
 	"wattlease/internal/root/state"
 )
 
-const howToFreeHolds = "To free that, bring the agents back, or power the machines down and say `wattlease node off`"
+const howToFreeHolds = "To free those watts, bring the agents back, or power the machines down and say `wattlease node off`"
 
 // silentHolds is a copy of root.SilentHolds.
 type silentHolds struct {

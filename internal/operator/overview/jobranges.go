@@ -54,7 +54,7 @@ func captureShortage(now clock.Time, r *root.Root, machine water.Level) *state.S
 
 func (s *Summary) warnOfMinimums(w *warning.List) {
 	if short := s.shortage; short != nil && !s.heldByRecovery() {
-		w.Add(warning.MinimumsUnmet, "the jobs' minimums need %v above the floors, and %s leaves %v, so they have given way: `wattlease job list` shows them", short.Need, short.Limit(), short.Room)
+		w.Add(warning.MinimumsUnmet, "the jobs' minimums need %v above the floors, and %s leaves %v, so those jobs get less than their minimums: `wattlease job list` shows them", short.Need, short.Limit(), short.Room)
 	}
 }
 

@@ -153,7 +153,7 @@ func (s *Summary) warnOfSchedule(w *warning.List) {
 		return
 	}
 	if s.stalled {
-		w.Add(warning.LeasesStopped, "a limit or a load's fallback is due, and the roots have not been able to save that, so they renew no lease and all nodes fall to their floors: check the roots' disks")
+		w.Add(warning.LeasesStopped, "a limit or a load's fallback is due, and the roots cannot write it to their log, so they renew no lease and all nodes fall to their floors: check the roots' disks")
 	}
 	name, limit, loads := s.Tightest()
 	fitsNow := s.Floors <= s.Ceiling()
@@ -167,7 +167,7 @@ func (s *Summary) warnOfSchedule(w *warning.List) {
 		}
 	}
 	for _, id := range clocks.Outvoted {
-		w.Add(warning.RootClockWrong, "the clock of root %d is wrong, so limits go by the others: set it, and check its time service", id)
+		w.Add(warning.RootClockWrong, "the clock of root %d is wrong, so limits follow the other roots' clocks: set it, and check its time service", id)
 	}
 	const wide = 5 * time.Second
 	if apart := clocks.Latest.Sub(clocks.Earliest); apart > wide {

@@ -89,7 +89,7 @@ func warnOfRoots(w *warning.List, around Surroundings) {
 			w.Add(warning.RootRecovering, "root %d is catching up, and does not count yet", r.ID)
 		}
 		if r.Slow {
-			w.Add(warning.RootSlow, "root %d at %s answers slowly, or managers lately reached it badly, so another leads: check its network", r.ID, r.Address)
+			w.Add(warning.RootSlow, "root %d at %s answers slowly, or managers have lately had trouble reaching it, so another root leads: check its network", r.ID, r.Address)
 		}
 		if r.DiskStalled {
 			w.Add(warning.RootDiskStalled, "the disk of root %d at %s is full or has stalled: make room in its data directory, and it goes on by itself", r.ID, r.Address)
@@ -136,7 +136,7 @@ func (s *Summary) warnOfManagers(w *warning.List) {
 		if m.Up && m.Slow {
 			w.Add(warning.ManagerSlow, "manager %d at %s answers late or loses messages, so others take its enclaves: check its network and its CPU", m.Manager, m.Addr)
 		} else if m.Up {
-			w.About(m.Unreached, warning.ManagerMissesNodes, "manager %d at %s does not reach nodes such as these, which another does: check its network", m.Manager, m.Addr)
+			w.About(m.Unreached, warning.ManagerMissesNodes, "manager %d at %s cannot reach these nodes, though another manager can: check its network", m.Manager, m.Addr)
 		}
 	}
 	if s.view.Lag >= distant {

@@ -193,7 +193,7 @@ func (d *Detail) explain(l limit) string {
 		return map[string]string{
 			"none":          "not limited by power: nothing is being throttled",
 			"no_manager":    "at the floor, or about to be, because no manager answers for the enclave, unless it keeps its setting; see `wattlease status`",
-			"stalled":       "at the floor, or about to be, because a limit is due and the roots cannot save that, unless it keeps its setting; see `wattlease status`",
+			"stalled":       "at the floor, or about to be, because a limit is due and the roots cannot write their log, unless it keeps its setting; see `wattlease status`",
 			"held":          "the agent does not answer and the node may not have fallen, so its last grant stays reserved. " + howToFreeHolds,
 			"moving":        "at the floor while moving to another enclave",
 			"silent":        "at the floor because the agent does not answer; check `wattlease node` there, and the network",
@@ -201,7 +201,7 @@ func (d *Detail) explain(l limit) string {
 			"hardware":      fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", l.limits.Max),
 			"job_max":       fmt.Sprintf("at its job's own maximum, %v; `wattlease job set --max` changes that", l.own.Max),
 			"minimums":      "at the floor because other jobs' minimums take all that the floors leave" + d.minimumsAmong(d.all),
-			"under_minimum": fmt.Sprintf("under its job's minimum of %v, which has given way to a limit; see `wattlease status`", l.own.Min),
+			"under_minimum": fmt.Sprintf("under its job's minimum of %v, for which a limit leaves too little; see `wattlease status`", l.own.Min),
 			"departing":     "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
 			"probation":     "at the floor for now: the device drew more than it was granted, and has yet to obey for long enough",
 			"floors":        fmt.Sprintf("at the floor because the floors, %v, leave nothing of %s. For more, raise %s or lower other nodes' floors", d.neededFloors(), d.describeCeiling(), d.grossNoun()),

@@ -73,7 +73,7 @@ func checkRemoval(id int, left, working, ready replicaSet) error {
 	unready := left &^ ready
 	switch {
 	case working.has(id) && left.size() < fewestVoters, left.size() < fewestVoters-1:
-		return fmt.Errorf("that would leave %d roots, which could not lose one: add another first", left.size())
+		return fmt.Errorf("that would leave %d roots, too few to survive the loss of one: add another root first", left.size())
 	case working.has(id) && unready != 0, unready.size() >= left.size()/2:
 		return fmt.Errorf("roots %v do not work now, so the rest need root %d: start them, or remove them first", unready.ids(), id)
 	}

@@ -69,7 +69,7 @@ func (r *Replica) awaitedDisks(members []Member) string {
 
 	switch {
 	case rolledBack && len(missing) > 0:
-		return fmt.Sprintf("waiting for roots %v, since entry %d was saved and is on none of the other disks, so one of those was rolled back: "+
+		return fmt.Sprintf("waiting for roots %v, since entry %d was saved and is on none of the other disks, so one of those disks was rolled back: "+
 			"start them, with empty disks if theirs are lost", missing, live.committed.Index)
 	case rolledBack:
 		return fmt.Sprintf("entry %d was saved and is on no disk, so a root's machine was rolled back: "+
