@@ -31,6 +31,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [log-on-the-path](log-on-the-path.md) | How much of a rebalance waits for a commit? |
 | | [finding-managers](finding-managers.md) | How do nodes and managers find each other? |
 | | [overload](overload.md) | What gives way when CPU or network runs out? |
+| | [campus-overload](campus-overload.md) | Why did twelve halls lose their leases on too few cores? |
 | | [upkeep](upkeep.md) | How do leases outlast a shortage of CPU? |
 | | [settling](settling.md) | When may a slow device's watts be reused, and who gets them first? |
 | | [slow-takeovers](slow-takeovers.md) | How does a slow device keep its lease when its manager fails and the offer keeps falling? |
@@ -119,7 +120,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 
 ## Bugs
 
-One entry for each bug: who found it, how it showed, its cause, the fix, its test and its cost.
+One entry for each bug: who found it, how it showed, its cause, the fix, its test and its cost. Each folder's README lists its entries.
 
 | Folder | Area |
 |---|---|

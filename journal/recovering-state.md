@@ -41,3 +41,10 @@ from every snapshot; eight are the fixture of `format1_test.go`.
 A snapshot of format 1 does not say which changes were replaced before they took effect, and they answered "enforced". Calling all old changes forgotten
 would be true, but would also disown the cap in force. So only those that a later change may have undone are: a cap with a higher one after it, and a floor or move that
 shares a node with a later one. The test compares each snapshot's answers with a replay of its log. It also found that format 1 did not wait for a move made just after a restore.
+
+## Details beyond the manual
+
+The wait for new agents shrinks from 12 s to 5 s once only registered nodes have been turning up for 24 s. No floor rises during it. With no cap named, `status` shows the last
+cap that is known, or the lower one that it was ramping to. After an accepted loss, the log's last entries count as lost too if it does not show that they were saved.
+An agent takes up an epoch only if a call names one of the roots in its own cluster file as its leader, or one of them confirms the epoch. Restored roots and their managers
+call only the agents that have announced themselves to those roots.

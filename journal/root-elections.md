@@ -40,3 +40,11 @@ two of three disks full, saving stopped, and the cluster went on when they were 
 - A leader with a stalled disk first resigned whenever the commit index was past its own disk. Once its writes were batched that was
   always so, and a stall of most disks cost the read barriers too. It now resigns only on seeing a commit while it is stalled.
 - A root with a new address first needed the others restarted, which pauses a cluster of three. It now tells them its address.
+
+## Details beyond the manual
+
+| killed, paused, hung or cut off, or its clock stops | after 160 to 280 ms of silence, or up to 0.8 s more if it still runs and CPU has lately been short. Each new term within about 2 s of the last stretches this, up to four times |
+| it can send but not receive | it resigns after 400 ms, and the above follows |
+| it is slow, loses messages or is cut from managers, and 1.5 times as many managers rate a follower as fast | in about 1 s, handing over to that follower. One that is only short of CPU stays |
+| it hears no agent, and a follower hears one with news | in about 1 s, handing over to that follower |
+| its disk is full or stalled | after 1 s, if the others are committing without it |

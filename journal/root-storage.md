@@ -54,3 +54,9 @@ This is the layout of `root.db`. Numbers are 8 bytes, big-endian, and every valu
 
 In format 4, writes are appended after the database, as records of [Pebble's log](https://pkg.go.dev/github.com/cockroachdb/pebble/v2/record). A slot of 128 KiB between the two
 has a copy of the last write, so that damage cannot pass for a write that a power cut tore. The mark holds a stamp, its own inode number and time of birth, and a CRC-32C of the stamp.
+
+A snapshot replaces the log once the log has grown by 1 to 1.5 times the last snapshot's size, or at least 4 MiB.
+The file stays at about three times that size. Each start and each snapshot writes a new file, so leave room for both files.
+While a root encodes a snapshot or a backup, it renews leases, and changes wait: up to 0.25 s at 250,000 nodes.
+
+A root whose `root.db` is deleted under it, or fails a sync, writes a new one before it acknowledges anything more.

@@ -7,10 +7,12 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// A node with a hold may not have fallen at its deadline. It is granted like any other, and only the waits differ:
-// whatever would take a deadline for proof asks endedBy. An operator's word that the node is off comes as a roster without its hold.
+// A node with a hold may keep its setting past its deadline, for example while it hangs. It gets grants like any other node,
+// but its deadline does not prove that it has fallen. So code that frees watts at a deadline must ask endedBy instead.
+// After `node off`, the roster lists the node with no hold.
 
-// endedBy returns the latest expiry of a lease that the node can no longer have been using when the root last confirmed this manager.
+// endedBy returns a time such that the node can no longer be using a lease that expired by then.
+// It counts back from the root's last confirmation of this manager, by the node's settle and its hold.
 func (n *Lease) endedBy() clock.Time {
 	confirmed, settle := n.tenure.confirmed.Sent, n.terms.Timing.Settle
 	if settled := lease.EndedBy(confirmed, settle, 0); n.succeeded != 0 && n.succeeded < settled {
@@ -28,9 +30,9 @@ func (n *Lease) unreplaced(r *wire.Report) power.Watts {
 	return r.Unreplaced
 }
 
-// HearSuccessor takes a report from the node's address that the lease does not accept. If the machine that waits for the lease
-// answers there, the listed one has been rebooted and will never acknowledge, so its hold ends. The roots cannot tell that from an
-// announcement, which may be a late one from before a reboot. A report cannot be, as the node gets a new fence with each machine.
+// HearSuccessor ends a node's hold when its machine has rebooted, since the old machine will never acknowledge a cut. It takes
+// the reports that the lease does not accept, and the proof is one from the new machine at the old address. An announcement is no
+// proof, because it may arrive late from before a reboot. A report cannot be that old, since the node gets a new fence with each machine.
 //
 // A copy's agent has a new ID after a mere restart, with the old lease still in its device. It must first have seen that
 // lease end, since it could hang again. A setting that it keeps is reserved as its floor.

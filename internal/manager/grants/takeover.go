@@ -33,13 +33,13 @@ type takeover struct {
 	// reserve holds what no node has claimed yet. Once the takeover has fitted it has an offer
 	// too, which is cut with all others, and keeps room for the nodes that claim late.
 	reserve *ledger.Account
-	// fitted is set, in any stage, once all that nodes may be set to has been within highest. Before
-	// that, renewing one node could prolong watts that another still holds. It does not wait
-	// for cuts to settle, as on a slow device every lease would run out first.
+	// fitted says that deadlines may be extended. Until then, renewing one node could prolong watts that another still holds.
+	// It is set, in any stage, once the nodes' possible settings have fitted within highest. It does not wait
+	// for cuts to settle, since on a slow device every lease would run out first.
 	fitted bool
-	// highest is the highest offer of this tenure. It obeys every lowering from before the
-	// takeover, and no grant of a predecessor outlasts the 5 s of a later one. The newest
-	// offer would not do: one that keeps falling stays ahead of a slow device's cuts.
+	// highest is the highest offer of this tenure. The newest offer would not do: if offers keep falling, a slow device's
+	// cuts never catch up. The highest is safe, since it obeys every lowering from before the takeover,
+	// and a predecessor's grants end within the 5 s of any later lowering.
 	highest power.Watts
 }
 

@@ -13,8 +13,8 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// Silence is how long an enclave may be unheard before its watts count as stuck. Less cuts others
-// for a mere hiccup, and more waits longer for watts that will not come.
+// Silence is how long an enclave may be unheard before its watts count as stuck. With a shorter time,
+// a mere hiccup would cut other enclaves. With a longer one, they would wait longer for watts that will not come.
 const Silence = 250 * time.Millisecond
 
 // Enclave is one enclave's lease: its lines, which each offer renews together.

@@ -46,8 +46,8 @@ func (l *Limit) open(part uint32, saved *state.Line) *Line {
 	return &Line{limit: l, part: part, saved: saved, account: l.ledger.Open(), proposed: unlimited}
 }
 
-// setHeadroom takes the room of raises that were not committed, if it is a change. The entry that
-// lowered the headroom has fitted the saved offers to it.
+// setHeadroom sets the limit's headroom. A change cancels the raises that are not yet committed.
+// The committed offers need no cut here, since the entry that lowered the headroom also fitted them to it.
 func (l *Limit) setHeadroom(headroom power.Watts) {
 	if headroom == l.headroom {
 		return

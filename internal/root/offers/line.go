@@ -48,8 +48,8 @@ func (n *Line) Aim(target power.Watts) {
 
 func (n *Line) beingMeasured() bool { return n.limit.measureUntil != 0 }
 
-// inherit counts what the state says is held as just renewed. For a new leader, an earlier one may have
-// confirmed a renewal a moment ago. For a new circuit, this one may have.
+// inherit treats the watts that the state lists as held as if they had just been renewed, which they may have been:
+// by the last leader just before an election, or by this leader just before a circuit was added.
 func (n *Line) inherit(now clock.Time) {
 	n.account.Inherit(n.saved.Offer, n.saved.Held, now.Add(lease.Stretch(lease.RootTerm)))
 }
@@ -58,7 +58,8 @@ func (n *Line) inherit(now clock.Time) {
 // that is committed or may yet be.
 func (n *Line) sendable() power.Watts { return min(n.saved.Offer, n.proposed) }
 
-// next returns what an offer would say now, but for what is held, the level and its scarcity, which are no news.
+// next returns what an offer would say now. It leaves out the held watts, the level and the scarcity,
+// since a change in those alone is not worth sending.
 func (n *Line) next() wire.PartOffer {
 	o := n.sent
 	o.Part, o.Headroom, o.Share, o.Shared = n.part, min(n.Offer(), n.sendable()), n.target, n.limit.Shared

@@ -10,16 +10,16 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// A hall's leader has a parent beyond its quorum: the site. The one rule of every level holds here too. Borrowed watts are
-// extended only as far as the site has confirmed: for the managers' renewals that arrived before a question which it has answered.
-// So a grant of borrowed watts counts from a reading that is older than the site's read barrier. The terms overlap and do not
-// add, and a lowering at the site has the same 5 s as any other.
+// A hall borrows watts from its site, so a lowering at the site must reach the hall's nodes within the usual 5 s.
+// The hall's leader therefore confirms a manager's renewal only after the site has answered a summary (a "question")
+// that was sent after that renewal arrived. Each grant of borrowed watts then counts from a reading that is older
+// than the site's confirmation, so the leases of the three levels overlap and do not add up.
 
 const (
 	// GiveUpAfter is the age of the newest answered question at which a hall goes down to its base. Its nodes' leases
 	// then have 1.5 s left, which a commit and two slow writes need. Less would cost the loan at a slow election of the site.
 	GiveUpAfter = 1800 * time.Millisecond
-	// firstPatience is that wait for a new leader, whose predecessor may have used up most of it.
+	// firstPatience replaces GiveUpAfter for a new leader, whose predecessor may have used up most of it.
 	firstPatience = 700 * time.Millisecond
 )
 
@@ -52,7 +52,7 @@ type Loan struct {
 	site      lease.Fence // the sender of the newest offer
 	seen      uint64      // that offer's number
 
-	// Under a loan that keeps falling, the log never fits the newest answer. So an older one waits its turn.
+	// Under a loan that keeps falling, the log never fits the newest answer. So an older answer is kept until the log fits it.
 	newest, waiting answer
 	covered         uint64 // renewals from before this read barrier may be confirmed
 	withinBase      bool   // it is Alone, and its offers have fitted the base

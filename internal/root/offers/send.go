@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// Resend spaces offers and rosters that have not been acknowledged. More makes a lost one dearer, and
-	// less sends copies of those that are only slow.
+	// Resend is the time between copies of an offer or a roster that has not been acknowledged.
+	// A longer time delays the repair of a loss, and a shorter one repeats messages that are only slow.
 	Resend = 30 * time.Millisecond
 	// confirmGap spaces offers that only confirm a renewal. More saves messages, and shortens what is left of a lease when the roots fail.
 	confirmGap = lease.RootRenewal * 3 / 2
@@ -42,7 +42,7 @@ func (e *Enclave) Due(now clock.Time) Reason {
 	return NotDue
 }
 
-// offerMaybeLost reports whether the manager should by now have told of this leader's first offer, or of its last cut.
+// offerMaybeLost reports whether the manager is overdue in acknowledging this leader's first offer, or its last cut.
 func (e *Enclave) offerMaybeLost(now clock.Time) bool {
 	t := &e.tenure
 	if now.Sub(t.offered) <= Resend {
@@ -52,7 +52,7 @@ func (e *Enclave) offerMaybeLost(now clock.Time) bool {
 	return cutUnseen || t.seenLeader != e.books.fence
 }
 
-// confirmationDue reports whether a renewal is worth an offer of its own. Most ride on one that has news.
+// confirmationDue reports whether a renewal is worth an offer of its own. Most confirmations go out with an offer that changes something.
 func (e *Enclave) confirmationDue(now clock.Time) bool {
 	t := &e.tenure
 	told := t.offer.Confirmed.Number

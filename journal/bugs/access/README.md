@@ -7,3 +7,16 @@
 - **Check permission where the change is applied.** A check at the API, or just before the proposal, leaves a round trip in which a revoked token still saves ([entry](denied-calls.md)).
 - **A denied call must be cheap.** It has passed none of the limits on real calls, so one of them deposed a leader (the same entry).
 - **Two histories with the same bytes get the same answer.** That is why [one bug](safe-copy-revives-admin.md) has no fix.
+
+## All entries
+
+- [After an accepted loss, no token worked](accept-loss-locks-out.md)
+- [One slow clock revived an expired token](clock-revives-token.md)
+- [Narrow and revoked tokens did more than their roles allow](denied-calls.md)
+- [Nothing named an ended key that was back in use, and a removed node's key could not be ended](ended-key-unnoticed.md)
+- [A lowering with a new token waited like any other call](new-token-held-back.md)
+- [The key of a node that 0.2.0 had removed could not be revoked](old-removal-keeps-key.md)
+- [A recovery brought revoked tokens and keys back](recovery-revives-access.md)
+- [A lost revocation could not be repeated](revocation-cannot-be-repeated.md)
+- [Roots built again from the safe copy admit a revoked admin token (open)](safe-copy-revives-admin.md)
+- [A second loss, or a file that was corrected late, locked the admin out](second-loss-locks-out.md)

@@ -9,3 +9,51 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - **Read a counter.** Samples of a job with a rhythm were [10% off](rhythm-misbilled.md), and no choice of moments brings 100 samples within 1%.
 - **Copying spreads damage.** With no checksums, [one flipped bit](flipped-bit-in-records.md) deleted the records on every root.
 - **Acknowledge only what is on disk** ([entry](tallies-acknowledged-too-soon.md)), and store what is known to be missing, so that an answer can say so ([entry](backup-lacks-records.md)).
+
+## All entries
+
+- [A killed agent lost up to 5 s of its job's energy](agent-killed-bill.md)
+- [A step of all roots' clocks changed bills, or dropped a job](all-clocks-step.md)
+- [A backup without its records replaced a good one](backup-lacks-records.md)
+- [A job was billed for time after its end](billed-after-the-end.md)
+- [Wrong bills after a restore or a step of the clocks](bills-in-twisted-seeds.md)
+- [Three bills were wrong at their edges, with no gap](edges-guessed.md)
+- [The roots' energy counters did not add up](energy-counters.md)
+- [Energy counters came back lower from a recent copy](energy-from-recent-copy.md)
+- [Jobs' records took a recovery's epoch for its date](epoch-dates-runs.md)
+- [One distant root blocked usage and backups after a restore](far-root-blocks-records.md)
+- [One flipped bit deleted every job's record](flipped-bit-in-records.md)
+- [A foreign root's records were copied, and waited for](foreign-roots-records.md)
+- [A root that lagged billed a guest's time to its host too](guest-billed-twice.md)
+- [A job paid for another that shared its cut-off node](host-pays-for-guest.md)
+- [One flipped bit left a root unable to write its records](inline-page-number.md)
+- [A job was dated an hour ahead, and lasted 3 ms](job-dated-by-fast-clock.md)
+- [A job was missing from `usage`, with no note](job-missing-with-no-note.md)
+- [Time under a named limit was still blamed on the cap](limits-blamed-on-cap.md)
+- [Upgraded clusters misjudged which records were lost](lost-periods-after-upgrade.md)
+- [A job at a registered maximum was recorded as waiting for watts](max-recorded-as-catching-up.md)
+- [Nodes and time were in no record and no gap](nodes-in-no-record.md)
+- [After a restore, a job that had ended was taken to have run on](outage-revives-ended-job.md)
+- [A paused root billed a job the draw before it](paused-root-misdates-tallies.md)
+- [Records that were deleted on every root were gone after a restart](records-deleted-before-restart.md)
+- [New disks, one after another, lost most records of jobs](refresh-loses-records.md)
+- [New disks lost what a running job had drawn](refresh-loses-running-bill.md)
+- [A backup dropped records that were removed but still open](removed-records-dropped.md)
+- [`root replace` let another cluster's jobs into the bill](replace-keeps-records.md)
+- [Roots disagreed on a job's nodes after an upgrade](replicas-differ-after-upgrade.md)
+- [After a restore, a host paid again for its guest's time](restored-host-pays-for-guest.md)
+- [A restored job was billed on if its agents had restarted](restored-job-billed-after-reboot.md)
+- [Two records were wrong after a recovery](restored-run-had-ended.md)
+- [A job's total had another owner's energy](reused-id-total.md)
+- [A job that ran on through a restore lost its bill](revived-end-unbilled.md)
+- [A job with a rhythm was billed 10% wrong](rhythm-misbilled.md)
+- [The root that saw least wrote the bill](root-that-saw-least.md)
+- [One account paid for another's nodes](run-without-identity.md)
+- [The manual's restore dropped what running jobs had drawn](running-bill-lost-by-manual.md)
+- [One slow clock at a restore hid the time that was lost](slow-clock-hides-lost-jobs.md)
+- [A root that was short of CPU dated changes in the past](starved-root-misdates.md)
+- [Tallies were acknowledged before they were on disk](tallies-acknowledged-too-soon.md)
+- [Energy was dropped for good](tallies-unacknowledged.md)
+- [Time throttled was wrong where a node heard late of a start or an end](throttled-at-edges.md)
+- [A throttled job was called free, and its withheld energy was a guess](throttled-job-called-free.md)
+- [`usage` fails while the leader reads a long feed](usage-waits-for-copy.md)

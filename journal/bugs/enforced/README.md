@@ -10,3 +10,35 @@
 - **Delay the word and not the watts.** Making every handover wait for a sensor would have slowed the main job for the sake of a message.
 - **One word needs one rule.** Outcomes learned to wait for sensors while `status`, the page and the metrics [each went by the ledger](shown-before-sensors.md).
 - **Count in readings, and not in seconds.** A memory of 250 ms [holds nothing](short-dip-on-slow-sensor.md) on a sensor that reads once a second.
+
+## All entries
+
+- [A device was named for a grant that it was never given](blamed-for-unwritten-grant.md)
+- [Changes were enforced on cuts that no sensor had confirmed](cuts-that-no-sensor-confirmed.md)
+- [Nobody was cut for devices that ignored their grants](disobedient-devices-cut-nobody.md)
+- [The draw shown passed what the nodes can take](draw-past-the-hardware.md)
+- [The status gave an enforced figure above every cap](enforced-above-every-cap.md)
+- [Four more ways past a device that ignores its grants](enforced-before-sensors-again.md)
+- [A lowering was "enforced" before any sensor could object](enforced-before-sensors.md)
+- [A ramp, and a priority given at a start, were enforced once saved](enforced-once-saved.md)
+- [Healthy slow devices were named as departing](false-departing.md)
+- [A mended device stayed at its floor](gain-learned-from-disobedience.md)
+- [An import of circuits that was partly undone was "enforced"](import-partly-undone.md)
+- [A doubt outlasted the dip that had caused it](later-dips-prolong-doubt.md)
+- [Another meter's readings replaced a load that stood](load-replaced-by-crowd.md)
+- [A lowering that a recovery had lost was called enforced](lost-revision-enforced.md)
+- [The lack of a reading passed for a good one](no-reading-is-no-proof.md)
+- [A job's range was called enforced under a manager that ignores it](old-manager-ignores-range.md)
+- [Changes were "enforced" by default, and an outcome could be taken back](outcome-without-evidence.md)
+- [A long pause of its job cleared a device that ignores its grants](pause-clears-overdraw.md)
+- [A start that a pin overruled was previewed and reported as a gain](pinned-start-said-enforced.md)
+- [A short dip confirmed a cut on a sensor that averages](short-dip-on-slow-sensor.md)
+- [`status` said "enforced" over devices that ignored the cut](shown-before-sensors.md)
+- [A rack's draw left out silent devices that ignore their grants](silent-overdraw-not-in-draw.md)
+- [A slight overdraw was never named](slight-overdraw.md)
+- [A device with a slow sensor was named late](slow-sensor-names-late.md)
+- [A fallback or a daily limit that stood was called replaced](standing-change-said-replaced.md)
+- [A job's dips hid a device that ignored its grants](swinging-overdraw.md)
+- ["Enforced" and "replaced" were swapped](undone-change-enforced.md)
+- [A cut that a raise had undone waited for its sensor for good](undone-cut-awaits-sensor.md)
+- [Five changes over watched nodes were called enforced](watched-hall-said-enforced.md)

@@ -5,3 +5,17 @@
 - **"Throughout 10 s" is easy to dodge by accident.** A job that was fed for 0.3 s in every 8 [starved for 48 s and passed](audit-passes-starving.md).
 - **Remove each safety rule, and see a test fail.** [Ten rules](rules-without-tests.md) had no such proof.
 - **A wrong import is worse than a refusal.** Columns that the importer did not read changed the meaning of those that it did ([1](import-misreads.md), [2](import-guesses-units.md)).
+
+## All entries
+
+- [The audit passed a job that starved](audit-passes-starving.md)
+- [The auditor failed runs that broke no promise](auditor-fails-sound-runs.md)
+- [The auditor passed runs that broke a promise](auditor-passes-broken-runs.md)
+- [`lab import` dropped an unfinished job's preemptor, and played a step as a job](import-drops-preemptor.md)
+- [`lab import` judged readings before it knew their unit](import-guesses-units.md)
+- [`lab import` misread files that sites export](import-misreads.md)
+- [The lab failed two kinds of run that broke nothing](lab-fails-right-runs.md)
+- [The ideal counted a minimum that no node could take](minimum-above-the-range.md)
+- [Ten safety rules could be removed unnoticed](rules-without-tests.md)
+- [Three tests of real processes failed under stalls](tests-that-raced.md)
+- [`audit --watch` missed an excess while the cap kept changing, and counted removed nodes](watch-grace.md)

@@ -6,3 +6,21 @@
 - **Count the round trips in a recovery against the lease.** Replacing a deaf manager took [ten trips to the roots](survey-waits-out-the-distance.md), which set the limit on their distance.
 - **A check that was shortened to pass hid a real bug** ([entry](leases-lost-needlessly.md)).
 - **A fix that frees watts can break the cap.** [One did](watts-kept-for-no-floor.md), by dropping a reserve that looked idle. Have such fixes tried by someone else.
+
+## All entries
+
+- [A change of range, or a reboot, took a node under its floor](floor-lost.md)
+- [No floor was reserved while the ceiling kept falling](floors-under-falling-ceilings.md)
+- [A half-failed manager kept its nodes at their floors, and looked well](half-failed-managers.md)
+- [Late reports kept a reprieve's watts held](late-reports-prolong-reprieve.md)
+- [Leases were lost in failures that are promised to cost none](leases-lost-needlessly.md)
+- [An agent on IPv6 called the roots' IPv4 addresses](listen-ipv6-dual-name.md)
+- [`keep` was enforced on agents that cannot keep](old-agent-said-to-keep.md)
+- [An older reading replaced a newer one](old-reading-lands-last.md)
+- [An outdated reading set a load's TTL and fallback](old-reading-sets-terms.md)
+- [Restarts forgot a wrong clock, and a limit took its length from one](outvoted-forgotten.md)
+- [Loss cost an enclave with many circuits all its leases](paged-offers-lose-leases.md)
+- [One replayed heartbeat could keep an enclave unserved for good](replayed-heartbeat.md)
+- [A short TTL got its fallback late](short-ttl-fallback-late.md)
+- [Under distant roots, a survey outlasted the leases that it was to save](survey-waits-out-the-distance.md)
+- [Watts were kept for floors that could not be reserved](watts-kept-for-no-floor.md)

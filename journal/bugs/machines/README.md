@@ -7,3 +7,31 @@
 - **A repeated request must wait as the first did.** A second `node on` changed nothing, so it awaited nothing and [was enforced at once](node-on-twice.md).
 - **A request that waits outside the log can be overtaken.** An abandoned `node off` landed [after a later `node on`](off-after-giving-up.md), and so did [its retry](boot-failure-undoes-on.md).
 - **A late duplicate looks like a sign of life.** Proof that a process runs must echo something fresh ([entry](copy-on-same-host.md)).
+
+## All entries
+
+- [A node that was added lost its type, and so did all when keys were changed](added-node-ignores-type.md)
+- [A slow device's watts were reused before it had settled](adopted-slow-device.md)
+- [An old `slurm off` freed the floor of a node that was booting again](boot-failure-undoes-on.md)
+- [The checker did not look again after a boot](checker-misses-a-boot.md)
+- [A machine and its copy answered for each other](copies-answer-for-each-other.md)
+- [A machine that was cut from the roots and its copy counted as one](copy-of-machine-cut-from-roots.md)
+- [A copied machine at its original's IP address counted as one machine](copy-on-same-host.md)
+- [The copy of a silent machine passed for a move](copy-passes-for-a-move.md)
+- [Floors stayed reserved for machines that were off](floors-of-nodes-that-are-off.md)
+- [A kept setting crossed into another enclave](kept-setting-crosses-enclaves.md)
+- [A late announcement of an old agent counted as a second machine](late-old-announcement-twin.md)
+- [A seed's `node off` was refused for 10 s](node-off-refused-in-a-seed.md)
+- [A right `node on` was refused, or with no warning and no reason](node-on-refused.md)
+- [A second `node on` was enforced with no floor reserved](node-on-twice.md)
+- [An abandoned `node off` was saved after a later `node on`](off-after-giving-up.md)
+- [A recovery's end cut short the wait of a `node off`](off-just-after-recovery.md)
+- [Nodes that were off did not count as registered](off-nodes-shrink-limits.md)
+- [`node off` freed the floors of agents that the roots could not read](off-while-unreadable.md)
+- [A node with a hold never gets a lease after a reboot during a move](reboot-during-move.md)
+- [A refitted machine's floor was covered by chance](refit-covered-by-chance.md)
+- [A registered settle was not waited for](registered-settle-ignored.md)
+- [Removing nodes that were off left an enclave of one](remove-off-leaves-tiny.md)
+- [Repeats of a floor kept nodes from being booted](repeated-floor-blocks-boot.md)
+- [One node that was off allowed enclaves of one node](tiny-enclaves.md)
+- [Two machines with one ID counted as one, and one machine on two networks as two](two-machines-one-id.md)

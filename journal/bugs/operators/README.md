@@ -6,3 +6,37 @@
 - **An error must remember what came before it.** Commands said "nothing changed" [after they had saved](saved-but-said-unchanged.md).
 - **Parsers are lenient by default.** Repeated flags, `null` and a malformed query each [made a real change](input-misread.md) that nobody had asked for.
 - **State each fact once.** The manual had [29 contradictions](documents-contradict.md), because changes had updated one copy of a fact.
+
+## All entries
+
+- [Alerts were missing, false, or silenced by an election](alerts-missing-and-false.md)
+- [Previews and `why` knew nothing of lockstep, and circuits' previews nothing of holds](answers-forget-lockstep-and-holds.md)
+- [A circuit was said to bind while no manager ran](binds-with-no-manager.md)
+- [The manual and the help contradicted each other](documents-contradict.md)
+- [An election restarted tickets and pending alerts](election-restarts-tickets.md)
+- [`why` and `job show` missed parts of a job](ended-job-half-answered.md)
+- [A manager's outage was blamed on the roots](fall-blamed-on-election.md)
+- [Two ditto marks swallowed a circuit](import-ditto-marks.md)
+- [`circuit import` dropped rows and nodes in silence](import-drops-rows.md)
+- [An import passed both a circuit's old and its new limit](import-passes-both-limits.md)
+- [Repeated, empty and null input was misread with exit 0](input-misread.md)
+- [A large body under a new token stalled for 10 s](large-body-stalls.md)
+- [`limit show` said that a limit which held had been broken](moving-watts-read-twice.md)
+- [After a takeover, a silent node was listed at a maximum that had not reached it](narrowed-node-listed-low.md)
+- [The page showed five states that were not so](page-false-states.md)
+- [The page showed trouble as health, and health as trouble](page-hides-trouble.md)
+- [A change that left the history was no longer overdue](pending-outlives-history.md)
+- [Previews and `why` missed a saved reading](preview-misses-reading.md)
+- [Previews said that nobody loses, or promised watts that were set aside](previews-mislead.md)
+- [The preview of `ramp set` said that no job would lose power](ramp-preview-hides-loss.md)
+- [`/readyz` said 200 when a restart would take the machine to its floors](ready-but-needed.md)
+- [The preview of a repeated start showed losses](repeated-start-preview.md)
+- [A start's preview left the job on its old nodes](replaced-start-preview.md)
+- [A stray's reserve, or a recovery's guess, counted as room](reserve-taken-for-room.md)
+- [A saved change exited "nothing changed", or was in no log](saved-but-said-unchanged.md)
+- [A revoked token's page could stay up](signed-out-page-stays.md)
+- [`status` hid pending changes, and called a limit in effect "coming"](status-hides-what-waits.md)
+- [An "at most" draw was far under the truth](totals-miss-nodes.md)
+- [A cap was said to wait for nodes that had long made room](waits-for-healthy-nodes.md)
+- [`why` answered for a running job that was named after an ended one's id](why-answers-for-namesake.md)
+- [`why`, `status` and `circuit list` named the wrong cause](wrong-cause-named.md)

@@ -6,3 +6,21 @@
 - **A command must count from where a ramp has got to.** Otherwise [`cap lower` raises the machine](step-during-ramp.md).
 - **A cap is only an upper bound.** No controller can smooth [a dip that is over before a cut can land](first-dip.md).
 - **A difference that two managers may each report needs a version.** A successor [cannot guess](floors-counted-once.md) what its predecessor has told the root.
+
+## All entries
+
+- [After an outage, a quarter of the headroom came back at once](fall-counted-after-its-cut.md)
+- [The first cap after a recovery ignored its ramp](first-cap-ignores-ramp.md)
+- [A job's first dip comes back at once](first-dip.md)
+- [A change of floors moved the draw under a ramp](floors-counted-once.md)
+- [Under a ramp, hung nodes with a hold sent the healthy ones to their floors](hold-under-ramp-floors-others.md)
+- [Under a ramp, a moved job had to earn its watts again](moved-high-job-climbs-slowly.md)
+- [The ramp was jumped, and drained](ramp-followed-shares.md)
+- [Harmless changes moved the draw under a ramp](ramp-in-seeds.md)
+- [The ramp took bookkeeping for demand](ramp-mistakes-bookkeeping.md)
+- [A healthy ramp paged an operator](ramp-pages.md)
+- [A ramp was called enforced over devices that ignore their grants](ramp-skips-sensors.md)
+- [The ramp took guesses for facts](ramp-took-guesses-for-facts.md)
+- [One wrong clock undid a ramp, or finished it at once](ramps-under-wrong-clocks.md)
+- [A silent node's draw passed for a dip under a band](silence-passes-for-a-dip.md)
+- [During a ramp, `cap lower` raised the machine and `cap raise` dropped it](step-during-ramp.md)

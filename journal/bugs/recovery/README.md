@@ -7,3 +7,30 @@
 - **A wait that starts again with each leader may [never end](recovery-never-ends.md).** Nor does one that needs an agent, at [a site that is dark](dark-recovery-never-ends.md).
 - **Run the manual as written, on a bare machine.** Several bugs were only in its steps ([1](restore-on-new-machine.md), [2](going-back-raises-cap.md)).
 - **Exit 0 must mean that the job was done,** and not that its result seems to exist ([restore](restore-joins-old-cluster.md), [backup](backup-not-delivered.md)).
+
+## All entries
+
+- [A crash loop just after an accepted loss splits the lineage](accepted-loss-turns-foreign.md)
+- [`floors_assumed` was shown with no recovery](assumed-without-recovery.md)
+- [A backup that did not arrive looked as if it had](backup-not-delivered.md)
+- [A recovery never ended while all nodes were dark](dark-recovery-never-ends.md)
+- [Late hellos of dead runs kept a recovery from beginning](dead-runs-block-recovery.md)
+- [A recovery just before the last epoch was dated up to a day ahead](epoch-a-second-ahead.md)
+- [In a recovery, floors and caps that did not fit were saved](floors-unchecked-in-recovery.md)
+- [Going back to 0.1.0 by the manual undid a lowering](going-back-raises-cap.md)
+- [An accepted loss does nothing if the last disk is that of a new root](last-disk-does-not-vote.md)
+- [A cluster that a restore had replaced took the nodes back](old-cluster-returns.md)
+- [Roots built again from the safe copy brought back the first day's cap](rebuild-from-safe-copy.md)
+- [A recovery dropped limits without asking](recovery-drops-limits.md)
+- [A recovery did not end while leaders kept changing](recovery-never-ends.md)
+- [A cluster that was created again had an epoch up to a day ahead](recreate-dates-epoch-ahead.md)
+- [A rehearsed restore took over the machine, and a real one could lose to it](rehearsal-takes-over.md)
+- [A restarted agent asked about its epoch too late](restart-waits-for-epoch.md)
+- [A restarted agent followed the cluster that a restore had replaced](restarted-agent-old-cluster.md)
+- [A restore counted refitted nodes by their old hardware](restore-forgets-refit.md)
+- [A restore joined the old cluster and said that it had worked](restore-joins-old-cluster.md)
+- [The steps of a restore failed on a new machine](restore-on-new-machine.md)
+- [A restore waited for ever, left records behind, or could not be confirmed](restore-that-fails.md)
+- [A mended rule would have undone saved changes](rules-rewrite-the-past.md)
+- [Roots that were upgraded from 0.1.0 could refuse different requests](upgraded-roots-refuse-differently.md)
+- [`why` blamed a manager during a recovery](why-blames-manager-in-recovery.md)

@@ -7,3 +7,34 @@
 - **An answer shows only that a process runs, and silence shows nothing.** `root replace` believed both ([1](replace-last-copy.md), [2](replace-running-root.md)).
 - **Faults above TCP miss TCP's own timeouts.** Roots 150 ms apart [could not connect](roots-far-apart.md), though the lab and the simulator passed.
 - **Hiding a stall has a price.** Heartbeats from a second goroutine stopped needless elections, and made a hung leader last [1.8 s in place of 0.2](work-delays-heartbeats.md).
+
+## All entries
+
+- [A damaged page killed its root at every start](branch-page-loop.md)
+- [A root panics when a voter leaves while clocks are wrong](clock-verdict-outlives-voters.md)
+- [Roots saved changes to files that had no name](data-unlinked.md)
+- [A leader that heard no agent stayed](deaf-leader-stays.md)
+- [With distant roots, one death dropped most leases](distant-roots-and-a-kill.md)
+- [A dead name server kept restarted roots out](dns-first-down.md)
+- [A retry after a failed sync could damage `root.db`](failed-sync.md)
+- [The history missed a fall during an election](fall-during-election.md)
+- [`root list` called a distant root missing](far-root-listed-missing.md)
+- [A root with another cluster's data was called missing](foreign-root-misnamed.md)
+- [The cap could not be lowered from a machine that reached only the followers](leader-out-of-reach.md)
+- [`root list` counts the roots of an edited file](list-counts-the-file.md)
+- [A log that nobody read stopped the leader's answers](log-stalls.md)
+- [One machine that was rolled back lost a saved lowering](machine-rolled-back.md)
+- [A flipped bit took a disk back one write](meta-page-rollback.md)
+- [A lagging root was sent ten times what it lacked](narrow-catch-up.md)
+- [A removed root goes on waiting](removed-root-waits.md)
+- [`root replace` set aside the last copy of a change](replace-last-copy.md)
+- [`root replace` renamed the file of a running root](replace-running-root.md)
+- [A root that had been replaced came back and made a second majority](replaced-root-returns.md)
+- [A retry removed another root, and a saved change could stay undone](root-change-retried.md)
+- [Roots that disagreed about their number](root-count-differs.md)
+- [After a root moved, the others could not pass calls to it](root-moved.md)
+- [Roots over 125 ms apart could not connect](roots-far-apart.md)
+- [Roots shared one mark, or had one that they could not write](shared-mark.md)
+- [One slow disk kept elections from ending](slow-voter-no-leader.md)
+- [`--without` did nothing for a root that ran with another cluster's disk](without-foreign-root.md)
+- [The leader's other work cost it the lead, and nodes their leases](work-delays-heartbeats.md)

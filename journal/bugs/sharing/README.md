@@ -6,3 +6,20 @@
 - **An estimator can learn its own error.** Lag behind a fall [was learned as noise](falls-taken-for-noise.md), which slowed it further.
 - **A case for each shape does not converge.** Round after round of them took the files that break `reuse` from 41 of 330 to 10, and each round broke some that had held. Judge on fresh seeds.
 - **A mistake here never passed the cap,** because the ledger checks every raise ([example](pool-past-its-budget.md)).
+
+## All entries
+
+- [A falling demand was taken for noise, or for hidden peaks](falls-taken-for-noise.md)
+- [Shares stayed a step off on a flat load](flat-shares.md)
+- [A small job among full enclaves was never gathered](full-enclaves-gather-nothing.md)
+- [Guesses that overshot kept watts from waiting jobs](guesses-overshoot.md)
+- [The busy half of a job was cut whenever the other half dipped](halves-take-turns.md)
+- [A node that woke from a hang stayed at its floor](hang-misleads-gauge.md)
+- [A job with quick dips was cut down to them](hidden-peaks.md)
+- [On a poor sensor, a large rise was climbed margin by margin](level-climbs-its-margin.md)
+- [A job's light nodes were lifted to its median](light-nodes-lifted.md)
+- [A small job starved for other nodes' margins](lone-job.md)
+- [Margins on poor sensors outlasted the promise](margins-outlast-the-promise.md)
+- [An enclave's shares could pass its budget by a few watts](pool-past-its-budget.md)
+- [A slow sensor's flag was believed too little, and too much](slow-flags.md)
+- [Rises of different jobs added up to a broken promise](staggered-steps-owed.md)

@@ -6,3 +6,26 @@
 - **A tool can fail and exit 0.** When the name service was down, `squeue` [gave every job the user `nobody`](name-lookup-splits-job.md).
 - **Test against the real scheduler.** Boots, epilogs, gangs and stacked preemption each behaved in ways that our stand-in did not.
 - **Sites wrap commands in scripts,** so a deadline must [end the whole process group](wrapped-squeue.md).
+
+## All entries
+
+- [A suspended job lost up to 30 s of its bill](booted-job-loses-time.md)
+- [A job's start and end between two lists were both missed](both-notices-lost.md)
+- [A job that a list found lost its first time, and paid for suspensions](found-late-misbilled.md)
+- [A job in a gang was billed another's energy](gang-bills-others-energy.md)
+- [A late hook undid the priority of a QOS](late-hook-undoes-qos.md)
+- [A job whose end came in a late list was billed at the wrong mean](late-list-billed-at-mean.md)
+- [A reconciliation ended running jobs](list-ends-running-jobs.md)
+- [A cancelled array with a long list of tasks failed every reconciliation](long-array-blocks-lists.md)
+- [One failed lookup of a user split every job's run](name-lookup-splits-job.md)
+- [One slow Slurm command held up the others](one-command-holds-up-another.md)
+- [The prolog ran `squeue`](prolog-runs-squeue.md)
+- [The preview of a list of jobs showed no effect](reconcile-preview.md)
+- [A requeue hides a suspension or a resume](requeue-hides-suspension.md)
+- [A job whose requeue was missed paid for the next job](requeued-in-outage-billed.md)
+- [A job that Slurm resumed was in no record until the next list](resumed-unseen.md)
+- [`slurm off` exited "bad input" for nodes that still ran](slurm-off-called-bad-input.md)
+- [A job that stayed suspended paid for the one that resumed](stacked-preemption-bill.md)
+- [A job was billed for time in which it was suspended](suspension-billed.md)
+- [Frequent lists billed a job half of its suspension](watch-bills-suspension.md)
+- [A wrapped `squeue` outlasted its deadline](wrapped-squeue.md)

@@ -1,0 +1,7 @@
+# Bugs in sites and their halls
+
+## All entries
+
+- [A forced leaving was enforced while the hall held 145 kW over a base of 80](forced-leave-said-enforced.md)
+- [A joining cluster dipped to its base, and its dry run said that no job would lose power](join-dips-to-base.md)
+- [A site showed a draw above its enforced cap](site-draw-counted-twice.md)
