@@ -34,3 +34,8 @@ for every call that finds no free stream, and a server allows 250. 3,700 notices
 
 Applying a notice is on every root's loop. A start and an end of 40,000 nodes took 10 to 13 ms, half of it a map that removed repeated names and a
 search for each node's enclave. Skipping the map for sorted lists, and searching once for each run of nodes, left 4 ms.
+
+## Details beyond the manual
+
+A limit that starts later is `enforced` as soon as no lease that is out can break it. A job's new priority is enforced once each of its nodes has taken a grant
+made with it, and replaced if the job ends first. So is a priority other than `normal` in a start that has a `reason`. A new ramp is enforced once idle nodes have given up their spare watts. A revision at which no change was saved, such as that of a refusal, gets 404.

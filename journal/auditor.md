@@ -105,3 +105,11 @@ The midpoint is nearer the true integral. The auditor keeps offset 0: it is the 
 | A job's ideal | It is worked out with every limit lowered by its allowance, so a job that lives on the last crumbs is not promised them |
 | A synchronous job | It counts as one node, with the sums of its nodes' ideals, bounds and ranges |
 | Healthy | Each unbroken stretch is judged alone. A move is unhealthy for its nodes' jobs until it is done |
+
+The watch can miss an excess between two looks, but reports none that did not happen. It leaves out a device at its floor if the node is off, not listed, or still being switched on or added. Bounds get 7 s to
+follow each lowering. A look during which a change is saved is compared with no limit. Unless a promise broke, the watch exits 2 if at any look the roots
+did not answer or had no cap, or the nodes were over a limit that may have been lowered unseen. So watch for more than 7 s to be sure of a standing excess.
+
+A hang adds up to `reclaim_after`, and nodes that keep are left out. A lowering's 5 s begin once it has room for the grants of such nodes that a fault silences.
+
+A raised floor counts against later requests once it is saved, but enters `floors_w` only when its watts are back from the enclaves.

@@ -81,3 +81,9 @@ Only `node off` frees a floor, and only if neither a manager nor the leader's 12
 has run for 7 s. A device that draws above its grant is recorded in the log, and its whole range is set aside from the headroom, until 5 s of readings clear it or its node is switched off.
 
 Until its agent is heard, a node counts at the floor that its device last had, unless `node set` has since given it a range wholly under that device's.
+
+A higher floor is published only after its headroom has been reclaimed and reserved. After a lowering, the old floor stays reserved
+until the node acknowledges the new one. Requests are checked against the higher of each node's reserved and requested floors.
+
+Floors are reserved in the order of their requests. A floor, a cap or a reading waits for its own cuts and for earlier ones, but not for those of later requests,
+so a ceiling that keeps falling holds none of them up. A lowering is called enforced only once it has room for the floors that were asked for before it.

@@ -59,3 +59,5 @@ The tests read the real files for their format, and a made-up `/proc` for the wa
 When a socket's buffer is full the process sends through another on the same port, and opens up to 1,024. With stock buffers, 2,500
 dead nodes on one manager take about 90. Any datagram that the kernel still refuses is logged, and counted in the
 [metrics](../docs/monitoring.md#managers) as `unsent`.
+
+**Powered-off nodes** need no setting. A process opens up to 1,024 sockets to send past them, and logs any datagram that the kernel still refuses as `unsent`.

@@ -41,3 +41,9 @@ At first a removal freed the node's floor at once, and the help said to power it
 to remove a node that answers, or leaving the removal unfinished until it is off, would both be safe, but block a script that drains first and powers off later. Instead
 the removal finishes, and the floor stays reserved for as long as the node's announcements keep coming, plus 15 s. After a restore this could reserve the highest floor
 for good and leave no headroom (seed 523), so there the backup's floor is used if the highest does not fit.
+
+## Details beyond the manual
+
+Managers and nodes know only the roots' addresses. A manager sends the leader a heartbeat every 40 ms. A node that has just
+started, or has had no grant for 6 s, announces its address to the roots, backing off to once in 4 s (1.5 s until its first grant). It does so too when its manager finds that its address has changed. The root stores it, and sends each manager a
+roster of its enclave's nodes, or only their jobs if nothing else has changed. The manager calls the nodes that it does not hear.

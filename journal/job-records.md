@@ -113,6 +113,8 @@ Jobs are dated by the roots' clocks. A job that they date on a day that has only
 
 Roots fetch missing records from each other. They call each other under `/roots/`, with a key that derives from their certificate's.
 
+| | | |
+|---|---|---|
 | energy | `energy_j`, `measured_s` | what its nodes' sensors measured between its two notices, floors included. `null` if nothing was. While it runs this is about 3 s behind, or 2 s more for each 1,000 jobs beyond 2,000 |
 | gap | `gap_s` | time that nobody measured, and that the energy leaves out |
 | draw | `mean_draw_w`, `peak_draw_w` | of the whole job. The peak is the highest of sums taken twice a second, or less often with over 2,000 jobs running |

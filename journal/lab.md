@@ -81,3 +81,5 @@ How the lab plays a scenario's events:
 | `root:leader`, `manager:ENCLAVE` | the API's last answer; the lab asks every 20 ms in the 200 ms before the event. An enclave that was never seen is skipped, with a message |
 | `root:follower` | the lowest-numbered follower under the fewest faults; named twice, it is two followers |
 | the end | waits for each open request's outcome, and then for up to 1 s and the slowest `write` and `settle` to see it enforced. `end_us` is then later than `duration` |
+
+The cluster gets the scenario's feed, circuits, device and types, which it names `type1`, `type2` and so on. Time zero comes 300 ms and the slowest `write` after every root, manager and node has joined, and up to 3 s later if a node's clock is to drift early on. Nodes are idle until then. Jobs that start at 0s are announced at time zero in one list, and every other start and end by itself as it happens.

@@ -93,3 +93,6 @@ A first dip on `bmc` still comes back whole: 1.3 s is over before the sensor and
 - The history and `--if-revision` ignore plain readings. They count a new load, a new TTL or fallback, and an operator's reading with a `--reason`.
 - A reading is `enforced` once the machine has made room for it and the sensors agree, and `replaced` if a lower one, or the load's removal, comes first. A change of the TTL or fallback is replaced only by another such change, or the removal.
 - Readings may arrive out of order. For a minute after a reading is saved, an older one, by the senders' clocks, cannot lower the load, lengthen the TTL or lower the fallback. So a late 2 MW does not replace a newer 3 MW.
+
+A token made with `--expires` stops working within about 2 s of that time, by the clocks of a majority of roots. While a root is down and the
+others' clocks disagree, the later one counts. A leader that has not yet heard them answers such a token with 429.

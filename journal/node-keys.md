@@ -34,3 +34,8 @@ To a manager such a node is a dead one: each takeover of its enclave waits out t
 An announcement carries the version, and the log keeps it, so a new leader knows it at once. Reports were passed over: they go twice a second, and the
 manager would have had to pass the versions on. An agent stops announcing at its first grant, which can come before any root has heard it, so it
 announces again every 5 to 10 minutes: about 64 datagrams a second for 9,600 nodes and three roots.
+
+## Details beyond the manual
+
+A node's key has a serial, which every message names and the roster carries. Revoking or rotating the key raises the serial, and takes the node out
+of its enclave and back, so the old key's lease is waited out.

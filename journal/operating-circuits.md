@@ -46,3 +46,8 @@ due at once. With at most 8,000 members in a step, ten imports in a row took 0.5
 
 **What is left.** A backup from before the first circuit cannot tell that there were any. A circuit that gets other nodes has no promise between
 the entry and its enforcement.
+
+## Details beyond the manual
+
+A file is refused if it has a circuit above its header, quotes that join whole rows, or other
+registered nodes in a cell next to a circuit's own.

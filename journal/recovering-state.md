@@ -48,3 +48,6 @@ The wait for new agents shrinks from 12 s to 5 s once only registered nodes have
 cap that is known, or the lower one that it was ramping to. After an accepted loss, the log's last entries count as lost too if it does not show that they were saved.
 An agent takes up an epoch only if a call names one of the roots in its own cluster file as its leader, or one of them confirms the epoch. Restored roots and their managers
 call only the agents that have announced themselves to those roots.
+
+A root reads the entry at a recovery, and then each second until the confirmation. One that has seen the token revoked leaves a file `roots/revoked-*` in its cluster directory, and
+admits that token in no recovery.

@@ -54,3 +54,8 @@ it gains nothing, while each moved node spends a moment at its floor.
   choosing homes by share is also how a large job resumes in the next batch, and without it the job started over each time.
 - The span is not always met. A job of 3,581 nodes on a machine of 4,097 stayed in 9 enclaves, not 8: the last one needed
   the strays to keep 64 nodes. The property allows that one enclave.
+
+## Details beyond the manual
+
+Each step names the revision that it answers. With `follow_jobs`, the root moves a new job's
+nodes together in batches, and leaves alone any enclave where a move could get stuck.

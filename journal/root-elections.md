@@ -43,6 +43,8 @@ two of three disks full, saving stopped, and the cluster went on when they were 
 
 ## Details beyond the manual
 
+| | |
+|---|---|
 | killed, paused, hung or cut off, or its clock stops | after 160 to 280 ms of silence, or up to 0.8 s more if it still runs and CPU has lately been short. Each new term within about 2 s of the last stretches this, up to four times |
 | it can send but not receive | it resigns after 400 ms, and the above follows |
 | it is slow, loses messages or is cut from managers, and 1.5 times as many managers rate a follower as fast | in about 1 s, handing over to that follower. One that is only short of CPU stays |

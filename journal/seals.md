@@ -46,3 +46,7 @@ of message travels one way, so none can be reflected to its sender.
 
 A receiver accepts each counter once. Under a node's key it remembers 4 runs and lets a message be overtaken by 448 others; under
 a manager's, 16 runs and 32,704 others.
+
+A message is checked before it is decoded. A refused one gets no answer, and does not spoil the others in its datagram. It is counted as `oversized`, `unknown version`, `malformed`, `misaddressed`, `bad signature` or
+`replayed`, and each reason is logged at most every 10 s with the sender's address. Steady `bad signature` lines usually mean a key
+from another `init`, or one that was replaced. The counts are among the [metrics](../docs/monitoring.md#metrics).

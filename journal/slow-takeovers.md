@@ -32,3 +32,11 @@ None of this acts while grants are fresh and run for a full term.
 The last three need a clock that is 5% fast, four writes in a row that each take the full 500 ms, and a lowering every 180 ms. The lease
 then ends a few milliseconds before the cut lands, which is safe. Holding back a successor's further cuts until its first have landed should
 cure it, but would delay lowerings, and was not tried.
+
+## Details beyond the manual
+
+The successor inherits the enclave's held total as a reserve and calls the nodes. It waits up to 200 ms for their answers before it shares anything out. Each adopts the fence, refuses lower ones from
+then on, and reports what it holds, writes that may still land included. That claim moves from the reserve to the node. The rest
+of the reserve is freed when all have answered or a stretched root term has passed, and the root has confirmed the successor
+since. If a cut was lost, two nodes may hold the same watts, and renewing either would prolong that.
+So the successor extends no deadline until the settings and the reserve have once fitted the highest offer that it has had.

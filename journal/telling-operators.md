@@ -66,3 +66,7 @@ These are 20 lowerings each, on 32 cores with other work, with the CLI's start i
 - Once wants were clipped to a node's range, no node at its maximum was "throttled", and `why` never named the hardware.
 - Enclaves' totals were summed as if they were of one instant. Watts that had just moved were counted twice, and the plot's settings passed a cap that was kept.
   Every sum of settings is now bounded by the floors and what the ledger holds. Draw is not, or a real excess would be hidden.
+
+## Details beyond the manual
+
+A silent node is counted at its floor, or at what its hold reserves. The preview of `ramp set` goes by each job's dips in the last 5 minutes.
