@@ -61,6 +61,8 @@ and then gives the word to any root, again and again, while links are cut one wa
 | **Two leaders.** An old disk knew three voters and the newest five. Both accepted, and each won a majority of its own | Reading; the seeds had missed it. It needs the old root's file to list all five | Once the members have ever changed, whoever accepts leads only when all its voters have joined |
 | **Two leaders.** After such a succession, a voter with an old log restarted, could not hear the holder, accepted again and took two voters with it. Saved changes were lost | Seed 10925, of 2,400 | Nobody joins a root whose log lacks a member that the joiner has heard. Counting only those heard lately, and in the old lineage, let seed 13782 through |
 
+With all three fixes, 4,000 fresh seeds pass. In 1,823 of them the roots go on, and the others are judged only for safety.
+
 Waiting for all voters after *every* loss lost: a root that restarts just then makes the holder accept twice, which `TestALossIsAcceptedOnceThoughARootStartsLateWithTheSameWord` forbids. With the founders unchanged, majorities meet anyway.
 
 **What is left.** Old disks that are wholly cut off from every root that was added later are a whole cluster as far as they can know. The operator's word lets them go on, beside the others.

@@ -33,3 +33,23 @@ func TestALineShrinksToItsHoldsOnlyOnceTheOtherLeasesHaveSettled(t *testing.T) {
 		t.Errorf("in the end it holds %v", b.Cap().Held())
 	}
 }
+
+// No target is ever given. Each enclave has 2 kW when the headroom falls to 3 kW, and the one with a hold is silent.
+func TestALoweringCutsTheOtherEnclaveForASilentOneWithAHold(t *testing.T) {
+	held := datasheet.Sheet{Range: datasheet.Range{Min: 1000, Max: 3000}, Hold: datasheet.NeverReclaim}
+	held.Device, _ = datasheet.Named("inband")
+	s := state.New()
+	s.Apply(1, state.Command{Format: state.Format4, Genesis: &state.Genesis{
+		Cap: 6000, Nodes: "n[1-2]", Limits: state.Limits{Min: 1000, Max: 3000, MinEnclave: 1, MaxEnclave: 1, EnclaveSize: 1},
+		Types: []state.NodeType{{Nodes: "n1", Sheet: held}},
+	}})
+	s.Node("n1").Hardware = new(held.Described(1))
+	s.Apply(2, state.Command{Update: &state.Update{Leases: []state.Lease{{Enclave: "e001", Offer: 2000, Held: 2000}, {Enclave: "e002", Offer: 2000, Held: 2000}}}})
+	s.Apply(3, state.Command{Request: &state.Request{Kind: state.SetCap, Watts: 5000}})
+	now := clock.Time(time.Hour)
+	b := Open(now, s, s.FenceAt(4), nil)
+	b.FollowCircuits(now)
+	if b.Reclaim(now); b.Enclave("e002").Whole().Offer() != 1000 {
+		t.Errorf("the other is offered %v, beside %v that are stuck", b.Enclave("e002").Whole().Offer(), b.Cap().Stuck.Sum())
+	}
+}
