@@ -8,11 +8,9 @@ import (
 )
 
 // A node with a hold may keep its setting past its deadline, for example while it hangs. It gets grants like any other node,
-// but its deadline does not prove that it has fallen. So code that frees watts at a deadline must ask endedBy instead.
-// After `node off`, the roster lists the node with no hold.
+// but its deadline does not prove that it has fallen. So code that frees watts at a deadline asks endedBy. `node off` ends the hold.
 
-// endedBy returns a time such that the node can no longer be using a lease that expired by then.
-// It counts back from the root's last confirmation of this manager, by the node's settle and its hold.
+// endedBy returns a time such that the node can no longer be using a lease that expired by then, as of the root's last confirmation.
 func (n *Lease) endedBy() clock.Time {
 	confirmed, settle := n.tenure.confirmed.Sent, n.terms.Timing.Settle
 	if settled := lease.EndedBy(confirmed, settle, 0); n.succeeded != 0 && n.succeeded < settled {

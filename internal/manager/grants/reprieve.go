@@ -9,15 +9,11 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// A reprieve keeps a slow device's lease from running out while a cut is landing.
+// A reprieve keeps a slow device's lease from running out while a cut is landing, as it could after 2 s of silence.
 //
 // An agent never extends a setting that is above its newest grant, or a cut that failed to land would never take effect.
-// So a grant that cuts also carries a reprieve: a later deadline for the old setting. That deadline is no later than the
-// root allowed when the old watts were last granted. It therefore needs no room under the present offer and no new
-// confirmation, and a lowering is still enforced within 5 s.
-//
-// Say that a node is silent for 2 s, and is then cut from 3 kW to 2 kW. Its lease has less time left than the write may take.
-// With no reprieve it would fall to its floor before the 2 kW landed.
+// So a grant that cuts also carries a reprieve: a later deadline for the old setting. That deadline is no later than the root allowed
+// when the old watts were last granted. So it needs no room under the present offer, and a lowering is still enforced within 5 s.
 
 // allowance is the latest deadline that the root's word allowed for a headroom that was granted.
 type allowance struct {
@@ -25,15 +21,13 @@ type allowance struct {
 	over clock.Time // when that deadline is sure to have passed, on the manager's clock
 }
 
-// hearLanded notes the setting in the node's device, and drops the allowances that have run out. It drops all of them if the
-// node's lease has ended: there is then nothing to prolong, and the device may have rebooted with another clock.
+// hearLanded notes the device's setting and drops the allowances that have run out. An ended lease drops all, as the device may have rebooted.
 func (n *Lease) hearLanded(r *wire.Report) {
 	n.landed = r.Landed
 	n.allowed = slices.DeleteFunc(n.allowed, func(g allowance) bool { return min(g.Until, r.Until) <= r.Clock })
 }
 
-// reprieve returns the reprieve for a new grant, or zero if it needs none. until is the grant's deadline on the
-// device's clock, and expiry is when that deadline is sure to have passed on the manager's.
+// reprieve returns a new grant's reprieve, or zero. until is its deadline on the device's clock, and expiry its sure end on the manager's.
 func (n *Lease) reprieve(headroom power.Watts, until, expiry clock.Time) (r wire.Reprieve) {
 	if n.terms.Timing.Write == 0 {
 		return r

@@ -58,8 +58,7 @@ func (n *Line) inherit(now clock.Time) {
 // that is committed or may yet be.
 func (n *Line) sendable() power.Watts { return min(n.saved.Offer, n.proposed) }
 
-// next returns what an offer would say now. It leaves out the held watts, the level and the scarcity,
-// since a change in those alone is not worth sending.
+// next returns what an offer would say now, without the fields that are not worth an offer by themselves: held, level and scarcity.
 func (n *Line) next() wire.PartOffer {
 	o := n.sent
 	o.Part, o.Headroom, o.Share, o.Shared = n.part, min(n.Offer(), n.sendable()), n.target, n.limit.Shared
