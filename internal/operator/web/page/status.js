@@ -22,7 +22,7 @@ function standingNote(s) {
     enforced: s.ceiling_w < s.cap_w ? ceilingSource(s) : "on every node",
     over: over || "the cuts are under way",
     disobeyed: over || "not on devices that ignore their grants",
-    probation: "mended devices are on probation",
+    probation: "mended devices have yet to obey for long enough",
     recovering: "on the nodes that are known so far",
     unconfirmed: "the sensors have yet to show the cuts",
     watched: watchingNote(s.watching),
