@@ -91,6 +91,7 @@ func (l *leader) applied(c state.Command, result state.Result) {
 	if r != nil && r.Kind == state.StartJob && result.Refusal == nil {
 		l.regroup.started(l.state, r.Name)
 	}
+	l.bills.listing = l.bills.listing || r != nil && r.Notes.Abridged.Part
 	if r == nil || !r.Kind.IsNotice() { // notices come by the thousand, and change only rosters
 		l.sync()
 	}

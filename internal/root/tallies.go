@@ -13,7 +13,7 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// billsYield is for how long entries for bills stay out of the log while a lowering is under way.
+// billsYield is for how long entries for bills stay out of the log while a lowering or a long list is under way.
 const billsYield = time.Second
 
 // bills connects a leader's billing.Collector to the managers and to the log.
@@ -24,6 +24,8 @@ type bills struct {
 	asked     []*listing // those that have questions to send
 
 	turn     clock.Time // the last
+	listing  bool       // a part of a long list has been applied since the last step
+	listed   clock.Time // when that last was so
 	proposed bool       // an entry is on its way
 }
 
@@ -41,7 +43,12 @@ func (b *bills) step(now clock.Time, l *leader) clock.Time {
 	if next := b.collector.NextTurn(); now < next {
 		return next
 	}
+	if b.listing {
+		b.listing, b.listed = false, now
+	}
 	if next := b.turn.Add(billsYield); now < next && l.books.Lowering() {
+		return next
+	} else if next = min(next, b.listed.Add(billing.Tick)); now < next {
 		return next
 	}
 	b.turn = now

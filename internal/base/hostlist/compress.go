@@ -36,16 +36,20 @@ func (n numbered) sharesBracket(later numbered) bool {
 	return n.digits != "" && later.prefix == n.prefix && later.suffix == n.suffix
 }
 
+func compareNumbered(a, b numbered) int {
+	if a.prefix != b.prefix || a.suffix != b.suffix {
+		return cmp.Or(strings.Compare(a.prefix, b.prefix), strings.Compare(a.suffix, b.suffix))
+	}
+	return cmp.Or(cmp.Compare(len(a.digits), len(b.digits)), cmp.Compare(a.number, b.number))
+}
+
 // Compress writes names as one expression, sorted and without repeats.
 func Compress(names []string) string {
 	all := make([]numbered, len(names))
 	for i, name := range names {
 		all[i] = split(name)
 	}
-	slices.SortFunc(all, func(a, b numbered) int {
-		return cmp.Or(strings.Compare(a.prefix, b.prefix), strings.Compare(a.suffix, b.suffix),
-			cmp.Compare(len(a.digits), len(b.digits)), cmp.Compare(a.number, b.number))
-	})
+	slices.SortFunc(all, compareNumbered)
 	all = slices.Compact(all)
 	var out []byte
 	for len(all) > 0 {

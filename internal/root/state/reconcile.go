@@ -48,7 +48,6 @@ type listPlan struct {
 	amended []*Job          // to replace those of them that have news, such as a name, or the QOS that Slurm's hook is not told
 	starts  []*Job          // the last line first
 	resized map[*Job]bool   // running jobs whose runs go on in one of those
-	newer   map[string]bool // jobs that have been started since the list was made
 
 	asleep, suspended, held []deferredJob
 	matched                 bool // a line names a registered node
@@ -81,6 +80,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 			s.Reconciled = Reconciliation{r.Actor, r.At}
 		}
 		s.jobChanges.Listed, s.jobChanges.Ends = true, r.Notes.Ended
+		newer := s.startedSince(asOf)
 		ended := s.endAll(over)
 		if len(ended) > 0 {
 			s.Runs.Relisted = s.Revision
@@ -91,7 +91,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		start()
 		replaced := s.takeDeferred(func(d deferredJob) bool { return d.Since <= asOf })
 		if s.Format() >= Format4 {
-			s.dateListedJobs(r, ended, replaced, plan.newer)
+			s.dateListedJobs(r, ended, replaced, newer)
 		}
 		s.deferJobs(plan.asleep...)
 		s.suspendJobs(plan.suspended, func(d deferredJob, _ []int) { plan.held = append(plan.held, d) }) // no end here will resume it
@@ -106,13 +106,7 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 	settled := s.settledSince(asOf)     // jobs whose line is not to be followed
 	overtaken := s.Runs.Relisted > asOf // by another list, which may have ended a job that this one would start again
 	find := finder{state: s}
-	plan.kept, plan.resized = make(map[*Job]bool, len(s.jobs)), map[*Job]bool{}
-	plan.newer = map[string]bool{}
-	for j := range s.Jobs() {
-		if newer(j) {
-			plan.newer[j.Name] = true
-		}
-	}
+	plan.kept, plan.resized = make(map[*Job]bool, len(r.Jobs)+len(r.Notes.Abridged.Kept)), map[*Job]bool{}
 	for _, name := range r.Notes.Abridged.Kept {
 		if j := s.jobs[name]; j != nil {
 			plan.kept[j] = true
@@ -191,6 +185,17 @@ func (n *Node) countJobs(wanted func(*Job) bool) (count int) {
 // hasNewsOf reports whether a listed job differs from the running one that it continues.
 func (j *Job) hasNewsOf(old *Job) bool {
 	return j.Owner != old.Owner || j.Title != old.Title || j.Priority != old.Priority || j.Range != old.Range
+}
+
+// startedSince returns the names of the jobs that have been started after a revision.
+func (s *State) startedSince(revision uint64) map[string]bool {
+	started := map[string]bool{}
+	for j := range s.Jobs() {
+		if j.Started > revision {
+			started[j.Name] = true
+		}
+	}
+	return started
 }
 
 // settledSince returns the jobs that have been ended or deferred after a revision.
