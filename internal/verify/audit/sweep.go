@@ -42,33 +42,44 @@ func (s *signal) hold(during interval, watts power.Watts) {
 }
 
 // merge puts the deltas of all parts in time order. It deals them into
-// stretches of the run, which are sorted in parallel.
+// stretches of the run, and sorts each, on all cores.
 func (a *auditor) merge(parts ...signal) signal {
 	total := 0
 	for _, part := range parts {
 		total += len(part)
 	}
-	const deltasPerStretch = 1 << 14
+	const deltasPerStretch, mostDealers = 1 << 14, 32
 	stretches := int64(1 + total/deltasPerStretch)
 	length := (a.end-a.zero)/stretches + 1
 	stretch := func(d delta) int64 { return min(max(d.at-a.zero, 0)/length, stretches-1) }
-	next := make([]int, stretches+1) // first each stretch's count, then where its next delta goes
-	for _, part := range parts {
-		for _, d := range part {
-			next[stretch(d)+1]++
+	// Each dealer takes some of the parts. It first counts its deltas in each stretch, and is then told where those go.
+	dealers := slices.Collect(slices.Chunk(parts, 1+len(parts)/min(mostDealers, int(stretches))))
+	next := make([][]int, len(dealers))
+	parallel(len(dealers), func(dealer int) {
+		next[dealer] = make([]int, stretches)
+		for _, part := range dealers[dealer] {
+			for _, d := range part {
+				next[dealer][stretch(d)]++
+			}
 		}
-	}
+	})
+	starts, all := make([]int, stretches+1), make(signal, total)
 	for i := range stretches {
-		next[i+1] += next[i]
-	}
-	starts, all := slices.Clone(next), make(signal, total)
-	for _, part := range parts {
-		for _, d := range part {
-			i := stretch(d)
-			all[next[i]] = d
-			next[i]++
+		place := starts[i]
+		for _, own := range next {
+			own[i], place = place, place+own[i]
 		}
+		starts[i+1] = place
 	}
+	parallel(len(dealers), func(dealer int) {
+		for _, part := range dealers[dealer] {
+			for _, d := range part {
+				place := &next[dealer][stretch(d)]
+				all[*place] = d
+				*place++
+			}
+		}
+	})
 	parallel(int(stretches), func(i int) { all[starts[i]:starts[i+1]].sort() })
 	return all
 }
