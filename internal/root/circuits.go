@@ -35,15 +35,15 @@ func (l *leader) syncCircuits(now clock.Time) {
 	for _, saved := range l.state.Circuits {
 		c := cmp.Or(old.known[saved], &circuit{budget: budget{Limit: l.books.Circuit(saved)}})
 		cs.list, cs.known[saved], c.lines, c.depth = append(cs.list, c), c, c.lines[:0], saved.Depth()
-		for _, p := range saved.Parts {
-			n := old.lines[p]
+	}
+	for _, e := range l.enclaves { // as in the books
+		for _, p := range e.Parts {
+			n, c := old.lines[p], cs.known[p.Circuit]
 			if n == nil {
-				n = &line{Line: l.books.Part(p), budget: &c.budget, enclave: l.byName[p.Enclave.Name]}
+				n = &line{Line: l.books.Part(p), budget: &c.budget, enclave: e}
 			}
 			c.lines, cs.lines[p] = append(c.lines, n), n
 		}
-	}
-	for _, e := range l.enclaves {
 		e.syncParts(cs.lines)
 	}
 	for _, c := range cs.list {

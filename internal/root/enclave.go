@@ -115,6 +115,9 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 
 // line returns the line of a part or of the whole enclave, or nil.
 func (e *enclave) line(part uint32) *line {
+	if int(part) < len(e.lines) && e.lines[part].Part() == part { // as it is until a part has ended
+		return e.lines[part]
+	}
 	if i, found := slices.BinarySearchFunc(e.lines, part, func(n *line, part uint32) int { return cmp.Compare(n.Part(), part) }); found {
 		return e.lines[i]
 	}

@@ -230,7 +230,7 @@ func (l *leader) step(now clock.Time) clock.Time {
 		l.rebalance(now)
 	}
 	if l.news {
-		l.news, l.rested = false, now.Add(time.Duration(len(l.enclaves))*pausePerEnclave+time.Duration(l.circuits.sharedParts)*pausePerPart)
+		l.news, l.rested = false, now.Add(l.pause())
 		l.watchTime()
 		l.books.Raise()
 		l.stakes.freed = 0
@@ -243,6 +243,11 @@ func (l *leader) step(now clock.Time) clock.Time {
 		}
 	}
 	return min(l.due, l.bills.step(now, l))
+}
+
+// pause returns the least time between two visits to every line.
+func (l *leader) pause() time.Duration {
+	return time.Duration(len(l.enclaves))*pausePerEnclave + time.Duration(l.circuits.sharedParts)*pausePerPart
 }
 
 // inSendingOrder returns the enclaves manager by manager, so that each manager's offers share a datagram.

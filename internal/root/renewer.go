@@ -15,11 +15,12 @@ type renewer struct {
 	leader   *leader
 	enclaves []*enclave // those that may be sent offers
 	reattach func()     // must be called as soon as the state is back
+	rested   clock.Time // before which it does not visit them again
 }
 
 func newRenewer(l *leader, now clock.Time) *renewer {
 	l.syncCircuits(now)
-	w := &renewer{leader: l}
+	w := &renewer{leader: l, rested: l.rested}
 	for _, e := range l.enclaves {
 		if e.tenure.offer.Seq != 0 && !e.outrunsManager() && !e.lease.Withheld() {
 			w.enclaves = append(w.enclaves, e)
@@ -67,6 +68,14 @@ func (w *renewer) step(now clock.Time) clock.Time {
 	if !w.leads() {
 		return clock.Never
 	}
+	if now >= w.rested {
+		w.renew(now)
+	}
+	return min(w.rested, w.leader.root.leadership.step(now))
+}
+
+func (w *renewer) renew(now clock.Time) {
+	w.rested = now.Add(max(w.leader.pause(), coalesce))
 	for _, e := range w.enclaves {
 		if why := e.lease.Due(now); why != offers.NotDue {
 			t := &e.tenure
@@ -74,5 +83,4 @@ func (w *renewer) step(now clock.Time) clock.Time {
 			t.offer = e.lease.Send(now, t.addr, why, t.offer)
 		}
 	}
-	return w.leader.root.leadership.step(now)
 }
