@@ -13,7 +13,8 @@ import (
 // each has a constant offer, which its manager splits with no word from the root.
 type circuit struct {
 	budget
-	depth int
+	depth     int
+	outermost string // the circuit around it that lies in no other, or itself
 }
 
 // circuits follows the state's circuits and their parts.
@@ -35,6 +36,9 @@ func (l *leader) syncCircuits(now clock.Time) {
 	for _, saved := range l.state.Circuits {
 		c := cmp.Or(old.known[saved], &circuit{budget: budget{Limit: l.books.Circuit(saved)}})
 		cs.list, cs.known[saved], c.lines, c.depth = append(cs.list, c), c, c.lines[:0], saved.Depth()
+		for around := range saved.Outward() {
+			c.outermost = around.Name
+		}
 	}
 	for _, e := range l.enclaves { // as in the books
 		for _, p := range e.Parts {
@@ -52,7 +56,8 @@ func (l *leader) syncCircuits(now clock.Time) {
 			cs.sharedParts += len(c.lines)
 		}
 	}
-	slices.SortStableFunc(cs.list, func(a, b *circuit) int { return b.depth - a.depth })
+	// Circuits that share nodes follow each other, so that a division fetches the wants of those from memory only once.
+	slices.SortStableFunc(cs.list, func(a, b *circuit) int { return cmp.Or(cmp.Compare(a.outermost, b.outermost), b.depth-a.depth) })
 	l.rebalanceSoon()
 }
 

@@ -100,7 +100,7 @@ func (d *dividing) briefEnclave(now clock.Time, e *enclave) {
 	}
 	for _, n := range e.lines[1:] {
 		p := extend(&v.parts)
-		p.outer, p.wants, p.target = n.outer.place, n.lendWants(), n.Target()
+		p.outer, p.wants, p.target, p.divided = n.outer.place, n.lendWants(), n.Target(), n.budget.Shared
 		p.fixed, p.movable = n.fixed(now)
 	}
 	d.enclaves = append(d.enclaves, shapedEnclave{e, e.shape})
@@ -113,24 +113,20 @@ func (d *dividing) takeAnswers() {
 	for i, e := range d.enclaves {
 		e.partsWants.curve, e.partsWants.shape = d.division.enclaves[i].wants, e.shapeThen
 	}
-	for i, c := range d.circuits {
-		if c.Shared {
-			d.aim(c, &d.division.circuits[i])
-		}
-	}
-}
-
-// aim gives a circuit's parts their shares. One whose wants are unknown keeps its offer.
-func (d *dividing) aim(c *circuit, answer *dividedCircuit) {
-	c.Level, c.Scarce = answer.level, answer.scarce
-	for _, place := range answer.parts {
-		if p, n := &d.division.parts[place], d.lines[place]; p.movable {
+	for place, n := range d.lines {
+		switch p := &d.division.parts[place]; {
+		case !p.divided || !n.budget.Shared:
+		case p.movable:
 			n.Aim(p.target)
-		} else {
+		default: // its wants are unknown
 			n.Aim(n.Offer())
 		}
 	}
-	if c.Headroom() < answer.headroom {
-		c.FitTargets()
+	for i, c := range d.circuits {
+		if answer := &d.division.circuits[i]; c.Shared {
+			if c.Level, c.Scarce = answer.level, answer.scarce; c.Headroom() < answer.headroom {
+				c.FitTargets()
+			}
+		}
 	}
 }

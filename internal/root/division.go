@@ -22,6 +22,7 @@ type dividedPart struct {
 	outer   int          // the place of the part around it, or -1
 	wants   *water.Curve // of its nodes that lie in no shared part further in; nil if they take nothing
 	fixed   power.Watts  // as in allocate.Claim
+	divided bool         // its circuit is shared
 	movable bool         // its wants are known, so its share may change
 	target  power.Watts  // run changes it to the new share
 
