@@ -21,6 +21,9 @@ const (
 	summaryLife = 250 * time.Millisecond
 	detailLife  = time.Second
 
+	// A detailed capture takes half as much memory as the state. It is kept this long, since it makes the next one cheaper.
+	detailKept = 5 * time.Second
+
 	// Summaries are this far apart, or this many times what the last took of the loop.
 	summaryGap  = 50 * time.Millisecond
 	summaryRest = 50
@@ -74,7 +77,6 @@ type inspection struct {
 	hurried     time.Time // when managers were last asked for readings out of turn
 	complete    time.Time // of the last capture that had every enclave's readings
 	nodes       int
-	earlier     *overview.Detail
 }
 
 func (s *server) shareCaptures() {
@@ -92,8 +94,8 @@ func (s *server) shareCaptures() {
 		return stamp, err
 	}
 	s.summaries.gap, s.summaries.fetch = summaryGap, s.captureSummary
-	s.details.gap, s.details.fetch = detailGap, s.captureDetail
-	s.rejobbed.fetch = s.captureJobs
+	s.details.gap, s.details.kept, s.details.fetch = detailGap, detailKept, s.captureDetail
+	s.rejobbed.kept, s.rejobbed.fetch = detailKept, s.captureJobs
 	s.registered.gap, s.registered.fetch = 10*time.Millisecond, s.captureRegistry
 }
 
@@ -217,8 +219,11 @@ func (s *server) captureDetail() (*detail, error) {
 	if err := s.whileLeading(ctx, d.Capture); err != nil {
 		return nil, err
 	}
-	d.Finish(run.earlier)
-	run.earlier = d
+	var earlier *overview.Detail
+	if last, ok := s.details.latest(); ok {
+		earlier = last.Detail
+	}
+	d.Finish(earlier)
 	s.details.gap = gapOf(d)
 	if d.Complete() {
 		run.complete = d.Time
@@ -246,9 +251,16 @@ func gapOf(d *overview.Detail) time.Duration {
 	return max(detailGap, time.Duration(d.Usage().Nodes)*gapPerNode)
 }
 
-// captureJobs is called only once there is a detailed capture.
+// newestDetail makes a capture only if the last has been forgotten.
+func (s *server) newestDetail(ctx context.Context) (*detail, error) {
+	return s.details.get(ctx, func(*detail) bool { return true })
+}
+
 func (s *server) captureJobs() (*detail, error) {
-	base, _ := s.details.latest()
+	base, err := s.newestDetail(s.root.Context())
+	if err != nil {
+		return nil, err
+	}
 	var changes overview.JobChanges
 	if err := s.whileLeading(s.root.Context(), func(_ clock.Time, r *root.Root) { changes = base.CaptureJobChanges(r.State()) }); err != nil {
 		return nil, err

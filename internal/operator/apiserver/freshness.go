@@ -68,8 +68,10 @@ func (s *server) withDetail(ctx context.Context, build func(*detail) error) erro
 		return err
 	}
 	return s.inTurn(ctx, func() error {
-		newest, _ := s.details.latest()
-		d, err := s.withJobs(ctx, newest)
+		d, err := s.newestDetail(ctx)
+		if err == nil {
+			d, err = s.withJobs(ctx, d)
+		}
 		if err != nil {
 			return err
 		}

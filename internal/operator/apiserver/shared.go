@@ -10,6 +10,7 @@ import (
 type shared[T any] struct {
 	fetch func() (T, error) // must end by itself
 	gap   time.Duration     // least time from one fetch's end to the next one's start; fetch may change it
+	kept  time.Duration     // how long after its gap a value is forgotten; 0 for never
 
 	mu         sync.Mutex
 	last, next *round[T]     // the last to succeed; one that has not started
@@ -75,4 +76,17 @@ func (s *shared[T]) run(r *round[T], earlier <-chan struct{}, rested chan<- stru
 	}
 	close(r.done)
 	time.Sleep(s.gap)
+	if r.err == nil && s.kept > 0 {
+		done := r.done // and not r, which the timer would keep in memory after the next round
+		time.AfterFunc(s.kept, func() { s.forget(done) })
+	}
+}
+
+// forget drops the last value if it is that of the round with this channel.
+func (s *shared[T]) forget(done chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.last != nil && s.last.done == done {
+		s.last = nil
+	}
 }
