@@ -127,25 +127,24 @@ func (b *Books) FollowCircuits(now clock.Time) (changed bool) {
 			}
 		}
 		b.limits, b.circuits[saved], c.lines = append(b.limits, c), c, c.lines[:0]
-		for _, p := range saved.Parts {
-			n := parts[p]
+	}
+	for _, e := range b.enclaves { // lines are made in the order in which they are visited, so that they lie together in memory
+		e.lines = e.lines[:1]
+		for _, p := range e.saved.Parts {
+			n, c := parts[p], b.circuits[p.Circuit]
 			if n == nil {
 				n = c.open(p.ID, &p.Line)
 				n.inherit(now)
 			}
-			c.lines, b.parts[p] = append(c.lines, n), n
+			e.lines, c.lines, b.parts[p] = append(e.lines, n), append(c.lines, n), n
 		}
-		c.setHeadroom(b.state.CircuitHeadroom(saved))
+	}
+	for _, c := range b.limits[1:] {
+		c.setHeadroom(b.state.CircuitHeadroom(c.circuit))
 	}
 	for p, n := range parts { // in any order
 		if b.parts[p] == nil {
 			n.account.Close()
-		}
-	}
-	for _, e := range b.enclaves {
-		e.lines = e.lines[:1]
-		for _, p := range e.saved.Parts {
-			e.lines = append(e.lines, b.parts[p])
 		}
 	}
 	return true
