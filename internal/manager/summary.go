@@ -18,6 +18,8 @@ const (
 	// An enclave with more than freeParts in shared circuits tells of its parts only once in restPerPart for each further one.
 	// Ten times a second, the wants of 30,000 parts are more than the leader can read, and renewals would be lost among them.
 	freeParts, restPerPart = 64, 500 * time.Microsecond
+	// A part is told of even then if its wants have moved by pressingSlacks times its slack, which is 8% of its nodes' ranges.
+	pressingSlacks = 100
 )
 
 // summarize renews the enclave's lease, at once if there is news for the root.
@@ -85,12 +87,13 @@ func (e *enclave) partsRest(now clock.Time) bool {
 }
 
 // pressingLimits returns the enclave's own limit, and the parts whose news cannot wait for the end of a rest:
-// those that have made a cut, and those that hold their nodes back.
+// those that have made a cut, those that hold their nodes back, and those whose wants have moved far.
 func (e *enclave) pressingLimits() []*limit {
 	limits := e.limits[:1:1]
 	for _, l := range e.limits[1:] {
 		madeCut := l.counted > l.Offer() && l.Holding() < l.counted
-		if madeCut || l.pool.Shared() && l.version != l.pool.Version() && l.pool.Binds() < e.level {
+		changed := l.pool.Shared() && l.version != l.pool.Version()
+		if madeCut || changed && (l.pool.Binds() < e.level || l.guessMove() > pressingSlacks*l.pool.Slack()) {
 			limits = append(limits, l)
 		}
 	}
@@ -134,8 +137,13 @@ type comparison struct {
 // mayHaveMoved reports whether the limit's wants are worth working out again. The next full summary mends a wrong guess.
 func (l *limit) mayHaveMoved(slack power.Watts) bool {
 	c, drift := &l.compared, l.pool.Drift()
-	moved := l.outOfReach() - l.reported.Stuck + c.moved + drift.AtLevel - c.drift.AtLevel
-	return math.Abs(float64(l.pool.Level()-c.level)) > 0.5/water.KnotsPerTier || isNews(moved, c.distance+drift.Anywhere-c.drift.Anywhere, slack)
+	return math.Abs(float64(l.pool.Level()-c.level)) > 0.5/water.KnotsPerTier || isNews(l.guessMove(), c.distance+drift.Anywhere-c.drift.Anywhere, slack)
+}
+
+// guessMove returns about how far the limit's wants at its level are from the reported ones.
+func (l *limit) guessMove() power.Watts {
+	moved := l.outOfReach() - l.reported.Stuck + l.compared.moved + l.pool.Drift().AtLevel - l.compared.drift.AtLevel
+	return max(moved, -moved)
 }
 
 func (l *limit) report() wire.Use {
