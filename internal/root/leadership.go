@@ -32,6 +32,10 @@ type leadership struct {
 	reads     []read                      // oldest first
 	offChecks []*offCheck
 
+	held      [][]byte   // the last proposals, if they wait to share a commit
+	heldUntil clock.Time // at the latest
+	released  bool       // some have gone to the log since the last step
+
 	untilLowered int // how many proposals there are up to the last one that may lower a limit
 	untilLeases  int // and up to the one that has the books' lines
 
@@ -65,7 +69,23 @@ func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 	if c.Format >= state.Format4 {
 		c.Clock = ls.root.BillClock()
 	}
-	ls.root.log.Propose(c.Encode())
+	ls.held = append(ls.held, c.Encode())
+	if ls.root.patience() == 0 || !canWait(c) {
+		ls.release()
+	}
+}
+
+// canWait reports whether an entry is of a kind that comes by the hundred each second, and that no lease waits for.
+func canWait(c state.Command) bool {
+	return c.Bills != nil || c.Request != nil && (c.Request.Kind == state.StartJob || c.Request.Kind == state.EndJob)
+}
+
+// release hands the log all that has been held, as one commit.
+func (ls *leadership) release() {
+	for _, entry := range ls.held {
+		ls.root.log.Propose(entry)
+	}
+	ls.held, ls.released = nil, true
 }
 
 func (ls *leadership) applied(result state.Result) {
@@ -77,6 +97,24 @@ func (ls *leadership) applied(result state.Result) {
 }
 
 func (ls *leadership) step(now clock.Time) clock.Time {
+	return min(ls.releaseIfDue(now), ls.startBarrier(now))
+}
+
+// releaseIfDue lets entries wait for company only if the last commit has just begun.
+func (ls *leadership) releaseIfDue(now clock.Time) clock.Time {
+	if len(ls.held) > 0 && now >= ls.heldUntil {
+		ls.release()
+	}
+	if ls.released {
+		ls.released, ls.heldUntil = false, now.Add(ls.root.patience())
+	}
+	if len(ls.held) == 0 {
+		return clock.Never
+	}
+	return ls.heldUntil
+}
+
+func (ls *leadership) startBarrier(now clock.Time) clock.Time {
 	if next := ls.nextBarrier(); ls.started != 0 && now < next {
 		return next
 	}

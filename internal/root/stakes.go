@@ -1,6 +1,8 @@
 package root
 
 import (
+	"time"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
@@ -12,14 +14,16 @@ type stakes struct {
 	moved    power.Watts // by which wants have changed since the last rebalance
 	freed    power.Watts // since the last raises
 	price    allocate.Price
-	pressing bool // a lowering waits for cuts to be logged, however small
+	patience time.Duration // for how long a notice may wait to share a commit
+	pressing bool          // a lowering waits for cuts to be logged, however small
 }
 
 // rebalanced follows a division of the cap.
 func (s *stakes) rebalanced(b *budget) {
-	s.moved, s.price = 0, 0
+	s.moved, s.price, s.patience = 0, 0, 0
 	for i, n := range b.lines {
 		s.price += b.claims[i].Price(len(b.claims), n.enclave.Settle())
+		s.patience += allocate.Patience(len(b.claims), n.enclave.Settle()) / time.Duration(len(b.claims))
 	}
 }
 

@@ -83,8 +83,12 @@ type Price float64
 
 // Price returns the part of that which falls to one of so many claims, once they have been divided, if its devices take that long to settle.
 func (c *Claim) Price(claims int, settle time.Duration) Price {
-	slowness := min(settle, slowSettle).Seconds() / slowSettle.Seconds()
-	return Price(float64(c.most) * (leastPrice.Seconds() + slowness*min(time.Duration(claims)*pricePerClaim, mostPrice).Seconds()))
+	return Price(float64(c.most) * (leastPrice + Patience(claims, settle)/patiencePerPrice).Seconds())
+}
+
+// Patience returns a delay that is worth the work that it saves the roots, on a machine with so many claims whose devices take that long to settle.
+func Patience(claims int, settle time.Duration) time.Duration {
+	return time.Duration(float64(min(time.Duration(claims)*patiencePerClaim, mostPatience)) * min(float64(settle)/float64(slowSettle), 1))
 }
 
 // Worth returns how long that many watts may wait before they have cost as much.

@@ -29,9 +29,10 @@ const (
 	inertiaRound = 3 * time.Second
 	// inertiaPerSecond is the largest change that a node skips, for each second of an overloaded manager's pace.
 	inertiaPerSecond = 0.075
-	// A rebalance or a log entry is taken to cost as much as leaving every node at its floor for leastPrice. Where devices take
-	// slowSettle, watts are slow to move anyway, and pricePerClaim is added for each enclave that it visits, up to mostPrice.
-	leastPrice, pricePerClaim, mostPrice, slowSettle = 2600 * time.Nanosecond, 300 * time.Nanosecond, 30 * time.Microsecond, 100 * time.Millisecond
+	// Where devices take slowSettle, watts are slow to move anyway. The root then has patiencePerClaim for each enclave, up to mostPatience.
+	patiencePerClaim, mostPatience, slowSettle = 120 * time.Microsecond, 12 * time.Millisecond, 100 * time.Millisecond
+	// A rebalance or a log entry is taken to cost as much as leaving every node at its floor for leastPrice, and for a part of that patience.
+	leastPrice, patiencePerPrice = 2600 * time.Nanosecond, 400
 )
 
 func part(w power.Watts, fraction float64) power.Watts { return power.Watts(float64(w) * fraction) }
