@@ -92,6 +92,7 @@ func BenchmarkLargestScheduler(b *testing.B) {
 // BenchmarkNodeList times the list of 100,000 nodes, from the request until the client has decoded it.
 func BenchmarkNodeList(b *testing.B) {
 	c := clustertest.StartSized(b, 100_000)
+	must(c.Admin.Nodes(b.Context(), "", "")) // the first call after an election waits for readings, and this cluster has no manager
 	for b.Loop() {
 		b.StopTimer()
 		time.Sleep(1500 * time.Millisecond) // so that each needs a new capture
