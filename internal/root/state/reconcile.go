@@ -44,10 +44,10 @@ func (r *Request) Running() []ListedJob {
 
 // listPlan is what a list would change.
 type listPlan struct {
-	kept    map[*Job]bool   // running jobs that have the nodes of their lines
-	amended []*Job          // to replace those of them that have news, such as a name, or the QOS that Slurm's hook is not told
-	starts  []*Job          // the last line first
-	resized map[*Job]bool   // running jobs whose runs go on in one of those
+	kept    map[*Job]bool // running jobs that have the nodes of their lines
+	amended []*Job        // to replace those of them that have news, such as a name, or the QOS that Slurm's hook is not told
+	starts  []*Job        // the last line first
+	resized map[*Job]bool // running jobs whose runs go on in one of those
 
 	asleep, suspended, held []deferredJob
 	matched                 bool // a line names a registered node
