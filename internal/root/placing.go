@@ -41,6 +41,10 @@ func (e placementSource) Target(node string) (t wire.Target, member bool) {
 	return wire.Target{Node: node, Addr: n.Addr, Serial: e.leader.state.KeySerial(node)}, n.Enclave == e.Name
 }
 
+func (e placementSource) HasAddresses() bool {
+	return slices.ContainsFunc(e.Members, func(n *state.Node) bool { return n.Addr.IsValid() })
+}
+
 func (e placementSource) AwaitsNodes() bool {
 	return e.hasLeavers() || e.leader.agents.IsProbingIn(e.Name)
 }

@@ -50,7 +50,7 @@ type Assignment struct {
 }
 
 // Assign decides who serves what. An enclave whose manager has fallen silent goes to the most
-// promising of the others. Any other enclave moves only when a survey has shown a better manager.
+// promising of the others. Any other whose nodes are known moves only when a survey has shown a better manager.
 func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
 	if now.Sub(p.reviewed) < reviewGap {
 		return nil
@@ -89,6 +89,9 @@ func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 	if from == nil {
 		return nil
 	}
+	if to := ms.idlerForUnheard(e, from); to != nil {
+		return to
+	}
 	if t.survey == nil && t.successor == nil && p.surveysInReview < surveysPerReview && !ms.strainedLikeAll(from) {
 		p.surveyUnserved(now, e, from)
 	}
@@ -99,6 +102,26 @@ func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 	t.rescued = t.rescued || to != nil
 	return to
 }
+
+// idlerForUnheard returns a manager that should have an enclave none of whose nodes has yet been heard, or nil. Such a move needs no survey and costs
+// nothing. The first managers of a new cluster get all the enclaves, and could not keep up once the nodes came.
+func (ms *Managers) idlerForUnheard(e *Enclave, from *manager) (idlest *manager) {
+	if e.status.Answering > 0 {
+		return nil
+	}
+	for _, m := range ms.list {
+		if m.up && !m.unwell && m.mayServe(e) && e.evens(from, m) && (idlest == nil || m.load < idlest.load) {
+			idlest = m
+		}
+	}
+	if idlest == nil || e.source.HasAddresses() || e.source.AwaitsNodes() {
+		return nil
+	}
+	return idlest
+}
+
+// evens reports whether moving the enclave would even the load. The loads must differ by clearly more than the enclave, or it would soon be moved back.
+func (e *Enclave) evens(from, to *manager) bool { return from.load-to.load > e.weight()*5/4 }
 
 // followSurvey returns the survey's winner once it is over, unless the enclave has moved meanwhile.
 func (p *Placer) followSurvey(now clock.Time, e *Enclave, from *manager) *manager {
@@ -152,14 +175,12 @@ func (p *Placer) winner(now clock.Time, e *Enclave, s *survey) (best *manager) {
 	return best
 }
 
-// relieves reports whether a move would take an enclave from a slow manager, or even the load. The loads
-// must differ by clearly more than the enclave, or it would soon be moved back.
+// relieves reports whether a move would take an enclave from a slow manager, or even the load.
 func (p *Placer) relieves(now clock.Time, e *Enclave, from, to *manager) bool {
 	if !p.Managers.pastProbation(to) || p.Managers.allStrained && to.load*2 > from.load { // only an idle one can help then
 		return false
 	}
-	uneven := from.load-to.load > e.weight()*5/4
-	return from.slow || uneven && e.Movable(now)
+	return from.slow || e.evens(from, to) && e.Movable(now)
 }
 
 // surveyForRelief surveys one enclave that the idlest sound manager could relieve another of.

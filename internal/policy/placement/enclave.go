@@ -16,6 +16,8 @@ type Source interface {
 	SilentNames() []string
 	// Target says how to ping any node, and whether that is a member. The address is invalid if there is no way.
 	Target(node string) (t wire.Target, member bool)
+	// HasAddresses reports whether any member has ever been heard.
+	HasAddresses() bool
 	// AwaitsNodes reports whether a member is leaving, or is said to be off.
 	AwaitsNodes() bool
 	// WantReadings has its manager send readings that are newer than now.
