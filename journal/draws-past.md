@@ -75,3 +75,12 @@ Whole commands over 700,000 jobs, in seconds, three runs each (`BenchmarkLooking
 Writing all 700,000 to a CSV file takes 21 to 28 s. That was left: it passes through JSON.
 
 A record had 400 bytes of its hostlist, so a search by node would have missed scattered jobs with no word. It now has 4,000, and a job with more is listed as unsure.
+
+## Busy nodes went unmeasured
+
+The demo, with no fault, showed a fifth of each minute as unmeasured, while its jobs' bills were whole. The first guess was a crowded host, and the second that one late
+reading spoilt a whole second. Counting both showed neither: most missing nodes had told of no second for up to 13 s. Seconds ride on renewals, and a node with steady
+news never asks for one, since the grants that answer its news prolong the lease. The dating of its clock and its last counter went stale in the same way.
+
+Sending the seconds with every report would have mended only the first. So any report is a renewal once there has been none for 750 ms. In 45 s of the demo,
+the unmeasured time fell from 9.8 s to 1 s, one run each. The earlier tests had steady demand, and so no news.

@@ -25,6 +25,9 @@ const (
 	// News is sent once and needs no answer, since the next renewal repeats it. If the grant
 	// is older than renewWithNewsAfter, it asks for that renewal too.
 	renewWithNewsAfter = lease.NodeRenewal * 7 / 10
+	// The grants that answer news prolong the lease too, so a busy node need never ask for one. But only a renewal
+	// carries the node's energy and has its clock dated, so any report is one if there has been none for longestUnrenewed.
+	longestUnrenewed = lease.NodeRenewal * 3 / 2
 	// For lossMemory after a grant has gone missing, news is repeated until it is answered.
 	lossMemory = 10 * time.Second
 	// Under a pace, a draw that has moved by one in largeNewsPart of the range waits only one in largeNewsHaste of it.
@@ -54,11 +57,12 @@ func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 	mayTell := a.unanswered == 0 && now.Sub(a.report.Clock) >= a.newsGap() // or news would undo the back-off
 	tell := mayTell && (a.hasNews() || a.fellUnderRamp() || a.overdrawIsNews())
 	canAck := a.ackOwed && a.writes.acked.seq != a.report.Acked
+	overdue := a.unanswered == 0 && now.Sub(a.reported) > max(longestUnrenewed, a.pace)
 	switch {
 	case renew || tell:
-		a.send(now, renew || now.Sub(a.grant.Anchor) > renewWithNewsAfter)
+		a.send(now, renew || overdue || now.Sub(a.grant.Anchor) > renewWithNewsAfter)
 	case canAck, (mayTell || a.ackOwed) && a.landingAwaited(now), mayTell && a.cutShows(now):
-		a.send(now, false)
+		a.send(now, overdue)
 	}
 	next := a.nextRenewal(now).Add(leeway)
 	if a.ackOwed {

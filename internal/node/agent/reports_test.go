@@ -121,3 +121,19 @@ func TestALargeChangeOfDrawWaitsForOnlyPartOfAPace(t *testing.T) {
 		}
 	}
 }
+
+// Only a renewal carries the node's energy, which the roots can sum for two seconds.
+func TestANodeWhoseNewsKeepsItsLeaseFreshStillRenews(t *testing.T) {
+	b := newBench()
+	last := b.now
+	for seq := range uint64(60) {
+		b.grant(7, 5, seq+1, 800)
+		b.reading.Draw = 1300 + power.Watts(seq%2)*700
+		if b.tick(); b.last().Renew {
+			last = b.last().Clock
+		}
+		if gap := b.now.Sub(last); gap > time.Second {
+			t.Fatalf("no renewal for %v", gap)
+		}
+	}
+}
