@@ -126,6 +126,19 @@ On real processes, with `tc` in a network namespace (`htb` at 5 Mbit/s each way 
 
 Sharing datagrams, which came in between, has a part in that: with it and no pace the first two rows were 4.12 with 2 drops, and 9.55 with 18 and `reuse` broken.
 
+**The test passed by its three seeds.** An unrelated change made one fail, and on 120 others (240 nodes behind 2 Mbit/s, with a queue of 1 s) 10 failed with or without it.
+A trace of the pace showed two causes. A round trip of over 1.28 s counted as no answer, and no answer as no queue, so the pace ended in the worst congestion. And it ended within a second of calm, before the next burst.
+
+| Change, by itself unless it says "and" | Seeds of 120 that fail | Of those, with floor drops |
+|---|---|---|
+| none | 10 | 3 |
+| ping always, and not only after a late cut | 17 | |
+| three times the gain | 7 | |
+| a usual round trip over 6 to 12 s | 4 | |
+| large news waits half a pace, not a quarter | 24 | |
+| the pace stands while no ping comes back | 6 | 0 |
+| and it eases half as fast; **a quarter**; an eighth | 0; **0**; 0 | 0 |
+
 ## Details beyond the manual
 
 In a survey, managers ping the same nodes. The pings fill a datagram, unless grants are being lost: then 30 short ones to each node compare the managers' losses.

@@ -17,6 +17,8 @@ const (
 	slightQueue = 20 * time.Millisecond
 	// Such a wait counts queueGain times. The pace has to pass through that queue, and a slow onset lets it fill.
 	queueGain = 8
+	// Only one in calmBeats heartbeats with no queue eases the pace. A pace that ends between two bursts lets the second fill the queue.
+	calmBeats = 4
 	// stride takes successive pings to members that are far apart. It is a prime above any enclave's size.
 	stride = 7919
 )
@@ -37,12 +39,19 @@ type congestion struct {
 
 func (c *congestion) suspect(now clock.Time) { c.watchUntil = now.Add(watching) }
 
-// queued returns how long messages wait on their way. It is called at each heartbeat.
-func (c *congestion) queued(now clock.Time) time.Duration {
+// followPings is called at each heartbeat.
+func (c *congestion) followPings(now clock.Time, beat uint64) {
 	trip, _ := c.link.trip(now)
-	if trip == unanswered {
-		return 0
+	if trip == unanswered { // the pings may be in the longest queue of all, so the pace stands
+		return
 	}
+	if wait := c.queued(now, trip); wait > 0 || beat%calmBeats == 0 {
+		c.beat(queueGain * wait)
+	}
+}
+
+// queued returns how much of a round trip was spent waiting on the way.
+func (c *congestion) queued(now clock.Time, trip time.Duration) time.Duration {
 	if now >= c.periodEnd {
 		c.usual, c.shortest, c.periodEnd = c.shortest, trip, now.Add(period)
 	}
@@ -70,7 +79,7 @@ func (e *enclave) watchCongestion(now clock.Time, beat uint64) {
 	if now >= c.watchUntil && c.strain == 0 || len(e.members) == 0 {
 		return
 	}
-	c.beat(queueGain * c.queued(now))
+	c.followPings(now, beat)
 	if n := e.members[beat*stride%uint64(len(e.members))]; n.heardLately(now) {
 		c.link.send(now, beat)
 		e.manager.out.Send(n.Addr, &wire.Ping{Node: n.Node, Serial: n.Serial, Beat: beat})
