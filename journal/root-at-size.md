@@ -75,7 +75,7 @@ but **`giant-day` has not been run since**, so it is not known whether they caus
 
 ## Every run
 
-`giant-day` on the 37 machines, other than the final runs at 81d6946, which are in [performance](../docs/performance.md). Each row had new machines.
+`giant-day` on the 37 machines, other than the final runs at 81d6946, which are [below](#the-final-runs). Each row had new machines.
 
 | Commit | Seed | `misplaced_pct` | Elections | `start_ms` p99 | Notices' p99: all, single | All roots' cores | A root's MiB |
 |---|---|---|---|---|---|---|---|
@@ -90,3 +90,30 @@ what each job got (d2a1c49), which every root keeps. In a follower's profile at 
 cause of the larger heap, of the collector's pause that cost an election, and of the later notices, but no run was made without it.
 
 A million nodes did not come up at 901a5f4 or 70b13d7: in 45 and 60 s, 561,000 and 815,000 had joined, through 10 and 11 elections.
+
+## The final runs
+
+`giant-day` [across](../docs/lab.md#across-machines) 37 virtual machines at an MTU of 1,500: five of 4 cores with a root each, and 32 of 8 cores with 64
+managers and 500 agents. Traffic went through tunnels that use the machines' own cores, with round trips of 3 ms, and processors may differ
+twofold. Each cell lists the runs on three fresh seeds. Version 0.1.0 played the same files, alternately.
+
+| | Must | 81d6946 | With the leader and a manager killed as the big job ends | 0.1.0 |
+|---|---|---|---|---|
+| `misplaced_pct` | 0.55; 0.65 with kills | 0.33, 0.31, 0.34 | 0.32, 0.35, 0.34 | 6.65, 9.23, 8.26 |
+| Promises | | held | held | `reuse` broke |
+| `floor_drops` | 0 | 0, 0, 0 | 0, 0, 0 | 304,000 to 383,000 |
+| Elections with no fault, start-up included | 0 | 0, 0, **1** | 0, 0, 0 | 10, 3, 5 |
+| `reuse_ms` max | 150 | 110, 62, 98 | 76, 74, 76 | 1,737 to 2,167 |
+| `start_ms` p99 | 200 | **630**, 160, **300** | **730**, **210**, **250** | 14,630 to 19,140 |
+| `spread_w` | 200 | 185, 137, 149 | 191, 160, 156 | 1,340 to 1,386 |
+| Job notices, p99 in ms | 100 | **266**, **287**, **339** | **431**, **263**, **386** | 1,031 to 1,863 |
+| Cores of the leader; all managers; all agents | | 1.1; 12; 20 | 1.1; 11; 19 | 0.9; 37; 42 |
+| A root's peak memory | | 1.8 GiB | 1.7 GiB | 0.9 GiB |
+
+- **Notices miss their must.** Their p50 is 15 to 32 ms. The slow ones are the scheduler's first list, of 8,200 jobs, and the 1,000 or so jobs that end in
+  one instant.
+- **`start_ms` misses it** in five runs of six. Its p50 is 40 to 50 ms.
+- **The election** followed a pause of 176 ms in the leader's garbage collector.
+- With the kills, 0.1.0 misplaced 7.65% and 6.67%. In a third run its nodes had not all joined in 25 s. They now join in 11 to 17 s.
+- On `inband` the same days misplace 0.90, 0.94 and 0.96%, with no drop or election. One with the rough loads of `inband-day` misplaced 0.91%.
+- In one more run, a lowering by 125 MW was enforced in 71 ms, and a new floor for every node in 1.9 s, with no drop or election.
