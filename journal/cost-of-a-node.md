@@ -54,7 +54,7 @@ A second manager shares all the stages and needs no code, so a manager stays one
 
 ## One node to an agent
 
-Such an agent wakes 40 times a second and takes 0.18% of a core, as before. Half of the wake-ups are the Go runtime's monitor, which every timer rouses. Nothing was tried against that.
+Such an agent wakes 40 times a second and takes 0.18% of a core, as before. Half of the wake-ups are the Go runtime's monitor, which every timer rouses. [Later](agents-turns.md#a-real-node) that proved to be the wrong cause.
 
 ## The auditor
 
