@@ -33,8 +33,20 @@ the same seeds break no promise of safety, and 400000000809 misses `reuse`, 14 s
 
 **What is left.** With no sharing, a node is found stuck only when its lease ends, up to 2.8 s after its cut. If the cuts for its sake meet a second node that refuses, those take as long again.
 
-Seed 450000000313 passes the cap by 4 W at the 5 s, with or without this fix, and the excuse had covered it by chance. A cut to nodes that keep their settings is lost, and most roots die 1.4 s after the lowering, so nobody can
-cut the others. The checker takes those as reachable until their last grants' deadlines. It is not mended: the promise needs a word on roots that die within the 5 s.
+### A manager that speaks and does not hear
+
+Seed 450000000313 then passed the cap by 4 W at the 5 s; the excuse had covered it by chance. Most roots die 1.4 s after the lowering, and the first guess was that the promise needed a word on that. It did not.
+One manager's summaries arrived while every offer to it was lost, so it was not silent, and it called stuck only its hung node's 355 W of 708. The root waited for its answer for all of those 1.4 s, and left the other enclave 109 W where 105 W were free.
+
+An enclave with holds now counts with all that it holds once its summaries have shown no newer offer for 250 ms, while one has news. That includes silence, so it is still one rule.
+Counting from the cut itself would have taken every far manager for deaf. With 400 ms between the lowering and the roots' death, the directed test is 948 W over without the fix.
+
+Roots that die before they can know of stuck watts still leave a lowering unmet for nodes that keep their settings. It is then not called enforced.
+
+### The hall's cut
+
+A test of the hall's own cut found a fault in it. A new leader that has yet to hear its site takes the sum of its offers as its room. If an enclave with a hold owed a cut, each step took those watts from the others anew:
+50 W owed cost another enclave 250 W in five steps. The hall now cuts for stuck watts only against a room that does not follow its offers.
 
 ## Parts
 

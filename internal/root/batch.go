@@ -50,7 +50,7 @@ func (l *leader) propose(now clock.Time) {
 	for _, a := range l.placer.Assign(now) {
 		u.Assignments = append(u.Assignments, state.Assignment(a))
 	}
-	l.stakes.pressing = l.books.Lowering() || l.borrower != nil && l.borrower.loan.Stalled()
+	l.stakes.pressing = l.state.Lowering() || l.borrower != nil && l.borrower.loan.Stalled()
 	if l.books.Proposing() {
 		l.proposeAssignments()
 		return

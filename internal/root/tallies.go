@@ -46,7 +46,7 @@ func (b *bills) step(now clock.Time, l *leader) clock.Time {
 	if b.listing {
 		b.listing, b.listed = false, now
 	}
-	if next := b.turn.Add(billsYield); now < next && l.books.Lowering() {
+	if next := b.turn.Add(billsYield); now < next && l.state.Lowering() {
 		return next
 	} else if next = min(next, b.listed.Add(billing.Tick)); now < next {
 		return next

@@ -40,6 +40,7 @@ type tenure struct {
 	// The newest summary names the newest offer that the manager has, by its leader and its number.
 	seenLeader lease.Fence
 	seen       uint64
+	deafAt     clock.Time // from then on no cut is likely to reach the manager, even if its summaries arrive
 
 	offer   wire.Offer // the last one sent
 	offered clock.Time
@@ -123,6 +124,9 @@ func (e *Enclave) HearRenewal(now clock.Time, s *wire.Summary, nextBarrier uint6
 		return false
 	}
 	if s.Renewal.Number != newest {
+		if newest == 0 || s.Leader == e.books.fence && (s.Seen != t.seen || s.Seen >= t.changed) {
+			t.deafAt = now.Add(Silence)
+		}
 		t.seenLeader, t.seen = s.Leader, s.Seen
 		t.anchors.Hear(heardRenewal{s.Renewal, now}, nextBarrier, e.books.answered)
 	}
@@ -154,7 +158,7 @@ func (e *Enclave) reclaim(now clock.Time) {
 	// Its nodes go on drawing leases that have run out, until their holds have ended and they have settled.
 	settled := lease.EndedBy(now, e.saved.Settle(), e.Hold())
 	for _, n := range e.lines {
-		if n.account.Lapse(settled); e.Hold() != 0 && e.Contact(now) != InTouch {
+		if n.account.Lapse(settled); e.Hold() != 0 && now >= e.tenure.deafAt {
 			n.limit.Stuck[n.account] = n.Held()
 		} else if e.Hold() != 0 {
 			n.limit.Stuck[n.account] = min(n.stuck, n.Held())

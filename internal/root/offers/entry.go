@@ -1,8 +1,6 @@
 package offers
 
 import (
-	"slices"
-
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
@@ -25,12 +23,6 @@ func (b *Books) Uncommitted() (differs bool, raises power.Watts) {
 		raises += largest
 	}
 	return differs, raises
-}
-
-// Lowering reports whether the log holds more than the cap or a circuit has room for.
-func (b *Books) Lowering() bool {
-	over := func(l *Limit) bool { return l.circuit.Held() > l.headroom }
-	return b.state.Held() > b.Cap().headroom || slices.ContainsFunc(b.limits[1:], over)
 }
 
 // Propose puts every line that differs from the log into an entry, which the caller must propose.

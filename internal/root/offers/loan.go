@@ -166,7 +166,9 @@ func (l *Loan) fit() {
 	limit := machine.Limit()
 	machine.SetLimit(l.Room())
 	machine.Fit()
-	machine.FitAround(l.books.Cap().Stuck, l.Room())
+	if l.stage != Asking { // its room is then the sum of its offers, so each cut would bring another
+		machine.FitAround(l.books.Cap().Stuck, l.Room())
+	}
 	machine.SetLimit(min(limit, l.allowed()))
 }
 

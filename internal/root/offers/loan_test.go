@@ -21,11 +21,14 @@ type hall struct {
 	offers   uint64
 }
 
-func newHall(t *testing.T) *hall {
+func newHall(t *testing.T, types ...state.NodeType) *hall {
 	s := state.New()
-	s.Apply(1, state.Command{Genesis: &state.Genesis{
-		Cap: 10_000, Nodes: "n[1-2]", Limits: state.Limits{Min: 1000, Max: 3000, MinEnclave: 1, MaxEnclave: 2, EnclaveSize: 1},
+	s.Apply(1, state.Command{Format: state.Format4, Genesis: &state.Genesis{
+		Cap: 10_000, Nodes: "n[1-2]", Limits: state.Limits{Min: 1000, Max: 3000, MinEnclave: 1, MaxEnclave: 2, EnclaveSize: 1}, Types: types,
 	}})
+	for _, kind := range types {
+		s.Node(kind.Nodes).Hardware = new(kind.Sheet.Described(1))
+	}
 	s.Apply(2, state.Command{Request: &state.Request{Kind: state.JoinSite, Ticket: &state.Ticket{HallID: wire.HallID{Hall: "h", Serial: 1}, Roots: []string{"s"}}}})
 	s.Apply(3, state.Command{Update: &state.Update{Tie: &state.TieUpdate{Joined: 2, Base: wire.Base{Watts: 2100, Version: lease.Fence{Epoch: 1}}}}})
 	h := &hall{t: t, now: clock.Time(time.Hour)}
@@ -186,4 +189,31 @@ func TestAHallIgnoresADeposedLeadersOffer(t *testing.T) {
 	h.loan.Accept(h.now, &wire.Offer{Leader: lease.Fence{Revision: 2}, Seq: 1, Confirmed: q}, true)
 	h.answer(q, 900)
 	h.expect("the offers", h.offered(), 100)
+}
+
+// newHallWithAHold has 500 W in each enclave. The first is silent, and its node has a hold.
+func newHallWithAHold(t *testing.T) *hall {
+	held := datasheet.Sheet{Range: datasheet.Range{Min: 1000, Max: 3000}, Hold: datasheet.NeverReclaim}
+	held.Device, _ = datasheet.Named("inband")
+	h := newHall(t, state.NodeType{Nodes: "n1", Sheet: held})
+	h.state.Apply(4, state.Command{Update: &state.Update{Leases: []state.Lease{{Enclave: "e001", Offer: 500, Held: 500}, {Enclave: "e002", Offer: 500, Held: 500}}}})
+	h.elect(h.state)
+	return h
+}
+
+func TestALowerLoanCutsTheOtherEnclaveForASilentOneWithAHold(t *testing.T) {
+	h := newHallWithAHold(t)
+	h.Reclaim(h.now)
+	h.answer(h.ask(), 500)
+	h.expect("the other's offer", h.Enclave("e002").Whole().Offer(), power.Watts(100))
+}
+
+func TestANewLeaderKeepsItsOffersThoughAnEnclaveWithAHoldOwesACut(t *testing.T) {
+	h := newHallWithAHold(t)
+	h.Enclave("e001").Whole().Aim(450)
+	h.Reclaim(h.now)
+	for range 5 {
+		h.ask()
+	}
+	h.expect("the other's offer", h.Enclave("e002").Whole().Offer(), power.Watts(500))
 }

@@ -1,6 +1,10 @@
 package state
 
-import "wattlease/internal/base/power"
+import (
+	"slices"
+
+	"wattlease/internal/base/power"
+)
 
 // Lease sets an enclave's line of the ledger.
 type Lease struct {
@@ -84,4 +88,10 @@ func overrunsCircuit(parts []*Part, leases []PartLease, headroom headroomRule) b
 		}
 	}
 	return false
+}
+
+// Lowering reports whether the ledgers hold more than the cap or a circuit has room for.
+func (s *State) Lowering() bool {
+	over := func(c *Circuit) bool { return c.Held() > s.CircuitHeadroom(c) }
+	return s.Held() > s.Headroom() || slices.ContainsFunc(s.Circuits, over)
 }

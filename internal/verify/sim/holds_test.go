@@ -463,3 +463,27 @@ func TestTheCheckerCountsARemovedMachineThatIsPoweredUpAgain(t *testing.T) {
 		t.Errorf("its floor is not counted, though %v is reserved", reservedUnder(s.log.state, "n1"))
 	}
 }
+
+// The first manager's summaries arrive, so its enclave is not silent. Once the roots are dead, nobody can cut the other for its sake.
+func TestALoweringCutsTheOthersForAManagerThatHearsNoOffer(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+	s.enforce(moveOf("n[3-4]", "e002"))
+	s.wait(longWait)
+	s.lose(func(_, _ *process, m wire.Message) bool {
+		o, isOffer := m.(*wire.Offer)
+		return isOffer && o.Enclave == "e001"
+	})
+	headroom := s.node(1).limit() + s.node(2).limit() - 2*lowest + 100
+	s.save(capOf(headroom))
+	s.wait(400 * time.Millisecond)
+	s.killAll(processesOf(s.roots))
+	if s.wait(loweringLimit); s.settings() > 4*lowest+headroom {
+		t.Fatalf("the settings are %v above the floors, where %v is allowed", s.settings()-4*lowest, headroom)
+	}
+}
+
+func TestTheSeedWhoseRootsDieWhileAManagerHearsNoOffer(t *testing.T) {
+	if failure := Run(450000000313, Trace{}); failure != nil {
+		t.Errorf("go run ./cmd/simulate replay 450000000313: %v", failure)
+	}
+}
