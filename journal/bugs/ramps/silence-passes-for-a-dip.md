@@ -14,3 +14,5 @@
 6 of 858 fail because watts are cut from one node 6 to 12 ms before another gets them, which the cap requires. The test now counts every low at once, except what a grant has cut from a live lease since the last look.
 
 One of those 858 fails in every form of the test. After the roots are down for 4.114 s, one node is cut at once and another gets its 500 W only 140 ms later. That is not mended.
+Later changes moved it to 4.093 s, 1 of 429 outages of the roots. One lease ends as the new leader starts, which takes 1,000 W off the ramp. The leader shares the rest evenly, so it cuts the other enclave by 500 W
+for one that does not pass them on. A summary later they go back. The sum never passes what the ramp allows from the lease's end, so it is listed among the [brief falls](../../band.md#details-beyond-the-manual).
