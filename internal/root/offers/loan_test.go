@@ -27,7 +27,7 @@ func newHall(t *testing.T, types ...state.NodeType) *hall {
 		Cap: 10_000, Nodes: "n[1-2]", Limits: state.Limits{Min: 1000, Max: 3000, MinEnclave: 1, MaxEnclave: 2, EnclaveSize: 1}, Types: types,
 	}})
 	for _, kind := range types {
-		s.Node(kind.Nodes).Hardware = new(kind.Sheet.Described(1))
+		s.Node(kind.Nodes).Hardware = new(kind.Described(1))
 	}
 	s.Apply(2, state.Command{Request: &state.Request{Kind: state.JoinSite, Ticket: &state.Ticket{HallID: wire.HallID{Hall: "h", Serial: 1}, Roots: []string{"s"}}}})
 	s.Apply(3, state.Command{Update: &state.Update{Tie: &state.TieUpdate{Joined: 2, Base: wire.Base{Watts: 2100, Version: lease.Fence{Epoch: 1}}}}})
