@@ -67,7 +67,7 @@ starved a job for 12 s; the rotating one lost 1.61% and starved none, but left o
 | Sign at a root | Response |
 |---|---|
 | A root or its leader has stalled for over 10 ms | That root waits up to 0.8 s longer before an election, for the next 8 s. |
-| Circuits that span enclaves have thousands of parts | A manager reports at once only the parts that bind or were cut. Its full reports are spaced by 0.5 ms for each part beyond 64, and the leader's divisions by 2 µs for each part. |
+| Circuits that span enclaves have thousands of parts | A manager reports at once only the parts that bind, were cut, or whose wants have moved by 8% of their ranges. Its full reports are spaced by 0.5 ms for each part beyond 64, and the leader's divisions by 2 µs for each part. |
 | An operator lowers the cap or a limit | Other calls of the API pause until it is enforced, for at most 0.2 s and half of the time. |
 | Many jobs run or end | The leader works on bills in turns of about 2 ms, and asks about running jobs less often. |
 | A suspected manager turns out to be up, or all managers are late or miss nodes | The root waits longer before it suspects the next, and surveys less often. While many managers set a pace, none loses an enclave for being slow. |

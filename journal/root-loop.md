@@ -77,8 +77,7 @@ The pass for handshakes had one run without it, with a median of 206 ms, and was
 
 So the late wants cost most, and not the late division, as I had assumed. On 16 idle cores, the row before the last misplaced 4.20 to 4.40%, and f1db4f7 5.02 to 5.53. With a core for each root they
 misplaced 4.69 to 5.59, and 5.52 to 6.06. The last row gave 3.7 and 3.8 on a loaded host, beside 4.0 without it. The leader's loop is full there, so the aim of 2.5% is missed.
-Every offer still carries all of an enclave's 750 parts.
-Offers that carry only the changed ones are the next step, and need a new message.
+Offers as differences looked like the next step, but [summaries were](root-cadence.md#stripes).
 
 ## The list of nodes
 

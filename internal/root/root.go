@@ -10,6 +10,7 @@
 //   - who serves which enclave: placing.go, which informs package placement;
 //   - which machines run: announce.go, relays.go, overheard.go, poweroff.go and earlier.go, which inform package presence;
 //   - what each enclave should have: shares.go, circuits.go, dividing.go, division.go and ramp.go;
+//   - how often all that is worth doing: stakes.go and spacing.go;
 //   - a site and its halls: halls.go at the site, and borrower.go in a hall;
 //   - policy that only saves watts: coldstart.go, distant.go and regroup.go;
 //   - what operators see: view.go, readings.go and overdraws.go.
