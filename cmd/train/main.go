@@ -18,7 +18,7 @@ import (
 )
 
 // examined is how many exercises each line of progress is measured on.
-const examined = 1000
+const examined = 200
 
 type options struct {
 	train.Plan

@@ -50,7 +50,7 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 			known[m.Job] = j
 		}
 		if len(j.members) == 0 {
-			e.jobs, j.due, j.balance.hinted = append(e.jobs, j), now, m.JobRange.Lockstep
+			e.jobs, j.due, j.together.hinted = append(e.jobs, j), now, m.JobRange.Lockstep
 		}
 		j.join(n)
 		n.place, n.span, n.timing, n.unusedLift = place, m.Range, m.Timing, 0
@@ -120,8 +120,8 @@ func (e *Enclave) renew(now clock.Time, j *job, turned bool, changed func(place 
 		}
 		j.due = min(j.due, n.due)
 	}
-	all := turned || j.medianMoved() || j.balance.moved
-	if j.balance.moved = false; j.medianMoved() {
+	all := turned || j.medianMoved() || j.moved
+	if j.moved = false; j.medianMoved() {
 		e.wants = j.findMedian(e.wants[:0])
 	}
 	for _, n := range j.members {

@@ -34,7 +34,7 @@ func (n *Node) gather(now clock.Time, e *Evidence) {
 	peers := (lately[sumDraw] + prior*r.draw) / (lately[sumReports] + prior)
 	movers := (quick[sumMovedTo] + prior*peers) / (quick[sumMoved] + prior)
 	e.Covered, e.Age = time.Duration(n.unused)*t.Sample, now.Sub(r.at)
-	e.Anchors = [Anchors]float32{r.draw, h.level, r.bound, h.high, h.low, h.top, h.usual, movers, 1}
+	e.Anchors = [Anchors]float32{r.draw, h.level, r.bound, h.high, h.low, h.top, h.usual, h.shown, movers, 1}
 
 	f := e.Features[:0]
 	for _, anchor := range e.Anchors[1:] {
@@ -57,6 +57,11 @@ func (n *Node) gather(now clock.Time, e *Evidence) {
 	f = append(f, 1/Hypot(min(nodes, 48)/4), squash(peers-r.draw, step), lately[sumPinned]/(lately[sumReports]+prior), lately[sumGap]/(lately[sumReports]+prior),
 		squash(long[sumFollowed]/(long[sumPushed]+prior), 1), squash(long[sumPushed], step*step), long[sumFollowed]/(float32(math.Sqrt(float64(long[sumPushed]*long[sumFreeMoved])))+prior))
 
+	c, bound := &j.census, r.bound/(1+n.waits.extra)
+	f = append(f, c.pinned, squash(c.pinned*nodes, 1), squash(c.stuck*nodes, 1), squash(c.draw-r.draw, step), squash(c.scatter, step), squash(c.gap, step), squash(c.leastGap, fine),
+		squash(c.bound-bound, step), squash(bound-c.lowest, step), squash(c.top-h.top, step), c.foretold, c.dip, ratio(now.Sub(max(c.cleared, h.began)), memory), ratio(now.Sub(max(c.held, h.began)), memory),
+		squash(c.heldAt-r.draw, step), is(h.shown == 1), squash(j.balance.uneven, 2*fine), j.balance.lasting, j.balance.fitting, is(j.together.hinted), squash(n.waits.usual, 2*fine), squash(n.size, fine))
+
 	y, effect, trip := &h.rhythm, now.Add(Horizon(t)), roundTrip(t)
 	dipping, since, until := y.foretell(effect)
 	side := is(until > 0) * (1 - 2*is(dipping))
@@ -68,10 +73,10 @@ func (n *Node) gather(now clock.Time, e *Evidence) {
 	e.Features = [Features]float32(append(f, ratio(t.Write, t.Sample), ratio(t.Settle, t.Sample), ratio(t.Window, t.Sample), ratio(t.Sample, time.Second/4), squash(r.error, fine), squash(r.doubt, fine), is(r.flag), n.supply.even(), habits.lasting))
 }
 
-// pushed returns the bound's last change, if neither reading was pinned. A draw that follows it is the mark of a swing
+// pushed returns the bound's last change, if both readings were free and of this job. A draw that follows it is the mark of a swing
 // whose peaks are clipped: the slope of the mean draw against the bound is the part of the time that the node is throttled.
 func (h *history) pushed() float32 {
-	return is(!h.last.pinned && !h.before.pinned) * (h.last.bound - h.before.bound)
+	return is(!h.last.pinned && !h.before.pinned && h.ofJob > h.last.count) * (h.last.bound - h.before.bound)
 }
 
 // squash maps all numbers to between -1 and 1, and half to 0.5.

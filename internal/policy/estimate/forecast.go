@@ -6,8 +6,9 @@ import "slices"
 // Like all powers in this package, it is in parts of the node's range, from its lowest setting.
 type Forecast struct {
 	Modes [Anchors]Mode
-	// Of the newest readings' time: the part in which the node was throttled, and how much it lacked on average.
-	Throttled, Lack float32
+	// Throttled is the part of the newest readings' time in which the node lacked watts.
+	// Synchronous is the chance that its job's nodes wait for each other.
+	Throttled, Synchronous float32
 }
 
 // Mode is one guess at the demand: Student's t distribution with two degrees of freedom.
@@ -25,7 +26,7 @@ func Read(out *[Outputs]float32, anchors *[Anchors]float32) (f Forecast) {
 	for k := range f.Modes {
 		f.Modes[k].Weight /= sum
 	}
-	f.Throttled, f.Lack = Sigmoid(out[ForLack]), exp(min(out[ForLack+1], 0))
+	f.Throttled, f.Synchronous = Sigmoid(out[ForThrottled]), Sigmoid(out[ForSynchronous])
 	return f
 }
 

@@ -22,6 +22,7 @@ type history struct {
 	high     float32 // the level outside dips, or the most that is known of it
 	low      float32 // the level of the latest dip
 	top      float32 // the highest level of the last minute or so
+	shown    float32 // the highest recent draw while no node of its job was pinned; 1 until there is one
 	usual    float32 // the job's mean of the last seconds; until it has a reading, that of the job before
 	idle     float32 // the level with no job
 	prior    float32 // the usual level of the job before
@@ -56,7 +57,7 @@ func (h *history) add(now clock.Time, r reading, j *job, t datasheet.Timing) {
 		return
 	}
 	if h.ofJob == 0 {
-		h.high, h.top = r.draw, r.draw
+		h.high, h.top, h.shown = r.draw, r.draw, 1
 	}
 	h.ofJob += r.count
 	j.learnHabits(now, h)
@@ -89,6 +90,9 @@ func (h *history) add(now clock.Time, r reading, j *job, t datasheet.Timing) {
 		h.low = h.level
 	} else {
 		h.high = max(h.level, h.high+is(!r.pinned)*weight(2*roundTrip(t))*(h.level-h.high))
+	}
+	if j.census.clear() && !r.pinned {
+		h.shown = max(r.draw, h.shown+max(weight(2*memory), is(h.shown == 1))*(r.draw-h.shown))
 	}
 	h.top = max(h.level, h.top+weight(time.Minute)*(h.level-h.top))
 	if !h.hasJob && (h.readings == h.ofJob || h.level < h.idle) && !r.pinned {

@@ -25,8 +25,12 @@ type job struct {
 	alarmed           clock.Time // until then, a job may have started unannounced
 	stepped, outgrown clock.Time // when a member's level last changed by a step, and was last outgrown. They stay 0 for the nodes with no job
 
-	median       float32 // of its members' own wants
+	median       float32 // of its members' own wants, less their offsets
 	above, below int     // how many of those are well above and below it
+	moved        bool    // their wants have yet to be published again
+	census       census
+	together     together
+	sizes        sizes
 	balance      balance
 	peaks        peaks
 	lifts        lifts

@@ -22,14 +22,14 @@ type lifts struct {
 
 // lifted returns the node's own want, or what its job lifts that to.
 func (n *Node) lifted(now clock.Time) float32 {
-	j, r, own, least := n.job, &n.history.last, n.want.sum(), n.leastInJob(now)
+	j, r, own, least := n.job, &n.history.last, n.want.sum(), n.leastInJob()
 	unused := is(!r.pinned || n.limits.level.measured) * max(min(least, max(j.balance.bound, r.bound))-max(own, r.draw), 0)
 	l := &j.lifts
 	l.unused, n.unusedLift = l.unused+unused-n.unusedLift, unused
 	if l.unused <= n.looseness()*j.nodes || l.used == 0 {
 		l.used = now
 	}
-	if withdrawn := now.Sub(l.used) > reaction+delays(n.timing) && !j.balance.hinted; withdrawn != l.withdrawn {
+	if withdrawn := now.Sub(l.used) > reaction+delays(n.timing) && !j.together.hinted; withdrawn != l.withdrawn {
 		l.withdrawn = withdrawn
 		j.republish(now)
 	}
@@ -40,4 +40,4 @@ func (n *Node) lifted(now clock.Time) float32 {
 }
 
 // republish has the next Update bring the wants of all the job's nodes up to date.
-func (j *job) republish(now clock.Time) { j.balance.moved, j.due, j.enclave.due = true, now, now }
+func (j *job) republish(now clock.Time) { j.moved, j.due, j.enclave.due = true, now, now }

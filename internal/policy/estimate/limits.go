@@ -40,7 +40,7 @@ func (n *Node) followLevel() {
 	if l.add(&n.history.last, &n.history.before, n.timing); j.key != 0 {
 		j.stepped, j.outgrown = max(j.stepped, l.since), max(j.outgrown, l.outgrown)
 	} else if l.outgrown == n.history.last.at && l.mean < n.history.idle+step && l.outgrown > j.alarmed {
-		j.alarmed, j.balance.moved, j.due, j.enclave.due = l.outgrown.Add(3*roundTrip(n.timing)), true, 0, 0
+		j.alarmed, j.moved, j.due, j.enclave.due = l.outgrown.Add(3*roundTrip(n.timing)), true, 0, 0
 	}
 }
 
@@ -146,7 +146,7 @@ func (n *Node) rest(now clock.Time, want float32) float32 {
 	switch {
 	case !rests && chance > mostDoubt && h.last.error > step/2 && isSluggish(t): // a level that a poor sensor has put too low would learn nothing more
 		return clamp(want, l.mean+2*chance, l.mean+3*chance)
-	case !rests && !staysLow, n.job.balance.lockstep() && (!rests || !n.job.isSeldomPinned()):
+	case !rests && !staysLow, n.job.inLockstep() && (!rests || !n.job.isSeldomPinned()):
 		return want
 	case n.seemsIdle():
 		return 0

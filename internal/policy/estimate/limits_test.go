@@ -45,3 +45,22 @@ func TestNoNetworkHoldsAPinnedNodeDownForGood(t *testing.T) {
 		t.Errorf("a node that would draw 2.8 kW never wants more than %v", highest)
 	}
 }
+
+// The node's bound rises just as its job begins, so its draw seems to follow the bound.
+func TestAJobsStartDoesNotPassForHiddenPeaks(t *testing.T) {
+	member := wire.Member{Range: datasheet.Range{Min: 1200, Max: 3100}, Timing: datasheet.Timing{Settle: time.Second, Sample: time.Second, Window: time.Second}}
+	e, n, now := Enclave{Network: stubborn(0)}, Node{}, clock.Time(time.Hour)
+	sensed := wire.Sensed{Draw: 1200, Bound: 1300}
+	for second := range 20 {
+		if second == 2 {
+			member.Job, sensed = 1, wire.Sensed{Draw: 1900, Bound: 2200}
+		}
+		e.Regroup(now, func(yield func(*Node, *wire.Member) bool) { yield(&n, &member) })
+		now = now.Add(time.Second)
+		n.Hear(now, &wire.Report{Clock: now, Sensed: sensed}, Supply{})
+		e.Update(now, func(int) {})
+	}
+	if n.Want > 2000 {
+		t.Errorf("a node that draws 1.9 kW wants %v", n.Want)
+	}
+}

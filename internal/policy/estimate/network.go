@@ -12,18 +12,19 @@ import (
 
 // The sizes of a Network and of its Evidence.
 const (
-	Anchors    = 9
-	Features   = 89
-	Remembered = 16 // values in a Memory
+	Anchors    = 10
+	Features   = 113
+	Remembered = 8 // values in a Memory
 	Inputs     = Features + Remembered
-	Width      = 48 // units in a layer
-	// Outputs are a weight, an offset and a scale for each anchor, the two measures of throttling,
+	Width      = 32 // units in a layer
+	// Outputs are a weight, an offset and a scale for each anchor, the two chances of a Forecast,
 	// and for each remembered value a gate and its replacement.
-	Outputs    = ForMemory + 2*Remembered
-	ForLack    = 3 * Anchors
-	ForMemory  = ForLack + 2
-	OffsetUnit = 0.02 // turns an output into a part of the range
-	LeastScale = 0.001
+	Outputs        = ForMemory + 2*Remembered
+	ForThrottled   = 3 * Anchors
+	ForSynchronous = ForThrottled + 1
+	ForMemory      = ForSynchronous + 1
+	OffsetUnit     = 0.02 // turns an output into a part of the range
+	LeastScale     = 0.001
 )
 
 // Memory is what a network keeps of one node from one forecast to the next.

@@ -3,8 +3,8 @@
 // A reading is a mean of the lower of demand and bound. One at its bound says only that the demand was at least that. One under
 // it may be the demand, or the mean of a swing whose peaks are cut off, or a wait for the job's other nodes. So no rule turns a
 // reading into a want. Each agent's Gauge tells its manager of readings, which go into the node's history and its job's. A small
-// Network, which package train teaches, turns that Evidence into a Forecast, and a want is chosen from the forecast. lockstep.go then
-// treats a job's nodes together, and limits.go keeps any mistake of a network from lasting.
+// Network, which package train teaches, turns that Evidence into a Forecast, and a want is chosen from the forecast. lockstep.go and
+// balance.go then treat a job's nodes together, and limits.go keeps any mistake of a network from lasting.
 package estimate
 
 import (
@@ -42,9 +42,9 @@ type Node struct {
 	mean, peak    float32 // of the last forecast
 	side          int     // of its job's median that its own want is on
 
-	limits  limits
-	waits   waits
-	usually usually
+	limits limits
+	waits  waits
+	size   float32 // the fraction by which it draws more than its job's nodes do on average
 
 	unusedLift float32 // its part in its job's lifts
 }
@@ -107,6 +107,7 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 	}
 	h.add(now, next, n.job, t)
 	n.job.add(now, h, t)
+	n.job.takeCensus(now, t)
 	if n.limits.lately.add(next.at, next.draw); h.ofJob > 0 {
 		n.followLevel()
 		n.countWaits(now)
@@ -144,11 +145,12 @@ func (n *Node) beginJob(now clock.Time) {
 	h.hasJob = j.key != 0
 	h.restart(now)
 	n.limits.restart(now, h.idle)
-	n.due, n.want.climb, n.waits, n.usually = now, 0, waits{}, usually{}
+	n.due, n.want.climb, n.waits, n.size = now, 0, waits{}, 0
 }
 
 // follow takes in a forecast.
 func (n *Node) follow(now clock.Time, f *Forecast) {
+	n.job.hearChance(f.Synchronous)
 	n.want.choose(f, n)
 	if peak := f.quantile(0.95, 4) - 1.0/32; abs(peak-n.peak) > dipDepth || peak == 0 { // each change of it may cost a write
 		n.peak = peak

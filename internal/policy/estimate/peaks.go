@@ -46,7 +46,7 @@ func (n *Node) followPeaks(now clock.Time) {
 	before := p.reach
 	p.endRound(j)
 	if p.began, p.reports, p.draws, p.bounds, p.plain = now, 0, 0, 0, 0; p.reach != before {
-		j.balance.moved, j.due, j.enclave.due = true, now, now
+		j.moved, j.due, j.enclave.due = true, now, now
 	}
 }
 
@@ -54,7 +54,7 @@ func (p *peaks) endRound(j *job) {
 	draw, bound, long := p.draws/p.reports, p.bounds/p.reports, &j.recent[2]
 	pushed, followed := bound-p.bound, draw-p.draw
 	switch p.draw, p.bound = draw, bound; {
-	case p.plain > p.reports/8, j.balance.caution() > 0, p.descents >= mostDescents, abs(followed) > abs(pushed)+peakStride:
+	case p.plain > p.reports/8, j.inLockstep(), p.descents >= mostDescents, abs(followed) > abs(pushed)+peakStride:
 		p.reach, p.descents = 0, 0
 	case p.reach == 0:
 		p.reach = is(long[sumFollowed] > worthwhileDuty*long[sumPushed] && long[sumPushed] > step*step) * (bound + peakStride)

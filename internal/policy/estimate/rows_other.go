@@ -2,4 +2,6 @@
 
 package estimate
 
-func addRows(sums, matrix, inputs []float32, rows []uint8) { addRowsPlainly(sums, matrix, inputs, rows) }
+func addRows(sums, matrix, inputs []float32, rows []uint8) {
+	addRowsPlainly(sums, matrix, inputs, rows)
+}

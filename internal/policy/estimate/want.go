@@ -15,7 +15,7 @@ type want struct {
 	level, cushion float32
 	climb          float32    // the least that it wants in all; 0 unless it is pinned
 	guess          float32    // the level when it became pinned, or after the level last leapt or fell
-	guessed, wary  clock.Time // when that was, and until when noise is taken to have pinned it
+	guessed        clock.Time // when that was
 }
 
 func (w *want) sum() float32 { return max(w.level+w.cushion, w.climb) }
@@ -27,7 +27,7 @@ func (w *want) choose(f *Forecast, n *Node) {
 	afforded := min(n.supply.even()/(cushionsAfforded*whole+leastCushion), 1) // or all nodes' cushions would take most of the headroom
 	afforded *= afforded
 	// Too high a guess shows the truth at once, and too low a one only that it was too low.
-	chance := 0.5 + n.job.balance.caution() + afforded*hope/(1+is(isSlow(n.timing)))*max(ratio(blind, memory), f.Throttled)
+	chance := 0.5 + n.caution() + afforded*hope/(1+is(isSlow(n.timing)))*max(ratio(blind, memory), f.Throttled)
 	level := f.quantile(chance, 11)
 
 	risk, patience := afforded*max(f.above(level+whole+fine)-f.above(1), 0), longestBlind-roundTrip(n.timing)
@@ -45,7 +45,6 @@ func (w *want) choose(f *Forecast, n *Node) {
 	if loss(w.level)-loss(level) > writeCost || abs(cushion-w.cushion) > whole/2 || level < 0 {
 		w.level, w.cushion = level, cushion
 	}
-	w.limitIfCalm(n, before.level, blind)
 
 	fresh, turned := n.unused > 0, w.level < max(before.level, w.guess)-dipDepth || w.level > before.sum()+dipDepth
 	if !r.pinned || fresh && !h.before.pinned || turned {
@@ -54,18 +53,6 @@ func (w *want) choose(f *Forecast, n *Node) {
 	fallForetold := w.level < r.draw-dipDepth && w.climb == 0 && r.at.Sub(w.guessed) < roundTrip(n.timing) // or it would have shown
 	if r.pinned && fresh && !fallForetold {
 		w.climbOn(n, before.sum(), afforded*float32(blind)-float32(patience))
-	}
-}
-
-// limitIfCalm believes a forecast that a free draw hides more the less, the longer that stays as it is and ignores its bound.
-func (w *want) limitIfCalm(n *Node, before float32, blind time.Duration) {
-	h, r, long := &n.history, &n.history.last, &n.job.recent[2]
-	calm := h.readings * float32(n.timing.Sample) / float32(longestBlind)
-	if calm > 1 && h.before.pinned && !r.pinned && before > r.draw+step { // a leap was for nothing, and the next would be
-		w.wary = r.at.Add(2 * longestBlind)
-	}
-	if calm > 1 && (!r.pinned || r.at < w.wary && blind < roundTrip(n.timing)) && long[sumFollowed] <= long[sumPushed]/4 {
-		w.level = min(w.level, max(h.level, r.draw)+dipDepth/(calm*calm))
 	}
 }
 

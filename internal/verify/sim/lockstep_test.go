@@ -121,3 +121,28 @@ jobs:
 		t.Errorf("its nodes are set from %d to %d W", lowest, highest)
 	}
 }
+
+// A job that dips is throttled between its dips. Its nodes differ, and some are always first to show a dip.
+const unevenSwingingJob = `
+duration: 38s
+machine: {nodes: 128, cap: 300kW, enclave_size: 128, roots: 3, managers: 1, nodes_per_process: 8}
+jobs:
+  - {id: a, nodes: "n[0001-0064]", power: [[0s, 2.85kW], [2.3s, 1.9kW]], period: 2.8s, spread: 0.08, noise: 0.01%s}
+  - {id: b, nodes: "n[0065-0128]", power: 3.1kW}
+`
+
+func TestDipsAreNotTakenForWaits(t *testing.T) {
+	t.Parallel()
+	settings, _ := lastSettings(t, fmt.Sprintf(unevenSwingingJob, ""))
+	if lowest, highest := slices.Min(settings[:64]), slices.Max(settings[:64]); highest-lowest > 25 {
+		t.Errorf("its nodes are set from %d to %d W", lowest, highest)
+	}
+}
+
+// The nodes spin while they wait, so only their dips show which need more.
+func TestDipsShowWhichNodesOfAJobInLockstepNeedMore(t *testing.T) {
+	t.Parallel()
+	if _, lost := lastSettings(t, fmt.Sprintf(unevenSwingingJob, ", sync: 60ms, lockstep: true")); lost > 4 {
+		t.Errorf("it loses %.1f%% of its work", lost)
+	}
+}

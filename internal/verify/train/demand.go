@@ -39,7 +39,7 @@ func (d dice) job(m *scenario.Machine, length time.Duration, style style) scenar
 		d.synchronize(&job, m)
 	}
 	if style.parallel {
-		job.Noise, job.Spread, job.Skew = d.sometimes(0.85, 0.002, 0.04), d.sometimes(0.75, 0.015, 0.12), seconds(d.sometimes(0.1, 0.02, 0.4))
+		job.Noise, job.Spread, job.Skew = d.sometimes(0.85, 0.002, 0.04), max(d.sometimes(0.75, 0.015, 0.12), d.sometimes(0.1, 0.1, 0.3)), seconds(d.sometimes(0.2, 0.02, 0.5))
 		level, restless = min(max(level, d.between(0.15, 0.6)), d.between(0.7, 1.1)), 0.4
 	}
 	var movements []movement
@@ -47,7 +47,7 @@ func (d dice) job(m *scenario.Machine, length time.Duration, style style) scenar
 	for _, kind := range []struct {
 		chance float64
 		draw   func(level float64) movement
-	}{{0.45, d.cycle}, {0.02, d.cycle}, {0.05, func(level float64) movement { return d.blur(level, m.Device.Window) }}, {0.14 * restless, d.walk}, {0.1 * restless, d.trend}, {0.16 * restless, d.jumps}} {
+	}{{0.45, d.cycle}, {0.02, d.cycle}, {0.07, func(level float64) movement { return d.blur(level, m.Device.Window) }}, {0.14 * restless, d.walk}, {0.15, d.trend}, {0.16 * restless, d.jumps}} {
 		if kinds.chance(kind.chance) {
 			movements = append(movements, kind.draw(level))
 		}
@@ -69,7 +69,7 @@ func (d dice) job(m *scenario.Machine, length time.Duration, style style) scenar
 func (d dice) synchronize(job *scenario.Job, m *scenario.Machine) {
 	job.Sync, job.Curve = seconds(d.anyScale(0.05, 8)), min(d.between(0.4, 1.2), 1)
 	if d.chance(0.8) { // the others spin while they wait
-		job.Wait = m.Idle + power.Watts(d.between(0.03, 0.65)*float64(m.Max-m.Idle))
+		job.Wait = m.Idle + power.Watts(d.between(0.03, 0.75)*float64(m.Max-m.Idle))
 	}
 }
 

@@ -13,18 +13,19 @@ import (
 type exercise struct {
 	*scenario.Scenario
 	market
-	seed   uint64
-	sheet  datasheet.Sheet
-	groups [][]int // the nodes that run one job after another, by their numbers from 1
-	hinted bool    // the synchronous jobs are announced as such
-	start  float32 // every node's setting before time zero
+	seed     uint64
+	sheet    datasheet.Sheet
+	groups   [][]int // the nodes that run one job after another, by their numbers from 1
+	hinted   bool    // the synchronous jobs are announced as such
+	enclaves int     // that a large job spans
+	start    float32 // every node's setting before time zero
 
 	dueWork, dueEnergy []float64 // by synchronous job: what it does, and draws above its floors, with all demand known
 }
 
 func newExercise(class int, seed uint64) *exercise {
 	d := dice{rand.New(rand.NewPCG(seed, uint64(class)))}
-	x := &exercise{seed: seed, hinted: d.chance(0.15), start: float32(d.between(0.3, 0.8))}
+	x := &exercise{seed: seed, hinted: d.chance(0.1), enclaves: [...]int{1, 1, 2, 3}[d.IntN(4)], start: float32(d.between(0.3, 0.8))}
 	x.Scenario, x.groups = d.machine(class)
 	x.sheet = x.Machine.Sheet(1)
 	x.market = d.market(x.Duration, x.sheet.Timing)

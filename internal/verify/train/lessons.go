@@ -17,8 +17,8 @@ type lesson struct {
 	demands [4]float32 // at instants for which the forecast decided the node's setting. A node that waits counts as if it worked
 	weight  float32    // follows how long that was
 
-	throttled, lack float32 // as in estimate.Forecast
-	measured        float32 // the weight of those two
+	synchronous, throttled float32 // as in estimate.Forecast
+	measured               float32 // the weight of the second
 }
 
 // course is all the forecasts for one node, in order.
@@ -32,11 +32,13 @@ type watched struct {
 }
 
 // practise lets a network play, so that it learns from the readings that its own settings
-// lead to. It returns the course of one node in each group, since the others show much the same.
+// lead to. It returns the course of a few nodes in each group, since the others show much the same.
 func (x *exercise) practise(network *estimate.Network) (courses []course) {
 	d, p := dice{rand.New(rand.NewPCG(x.seed, 2))}, x.newPlay(network)
 	for _, group := range x.groups {
-		p.watched = append(p.watched, &watched{node: group[d.IntN(len(group))] - 1})
+		for _, i := range d.Perm(len(group))[:1+len(group)/12] {
+			p.watched = append(p.watched, &watched{node: group[i] - 1})
+		}
 	}
 	p.enclave.Watch = func(node int, e *estimate.Evidence) {
 		for _, w := range p.watched {
@@ -60,7 +62,7 @@ func (x *exercise) practise(network *estimate.Network) (courses []course) {
 // mark fills in the truth of a lesson, given the time of the next.
 func (p *play) mark(l *lesson, next time.Duration, w *watched, trace *scenario.Trace, d dice) {
 	// A setting that would be replaced sooner than this is hardly worth writing.
-	from, lasts := l.at+estimate.Horizon(p.sheet.Timing), max(next-l.at, p.sheet.Write+p.sheet.Sample/4, 70*time.Millisecond)
+	from, lasts := l.at+estimate.Horizon(p.sheet.Timing), max(next-l.at, (p.sheet.Write+p.sheet.Settle)*6/5+p.sheet.Sample/4, 70*time.Millisecond)
 	if l.at < 0 || from+lasts > p.Duration {
 		return
 	}
@@ -68,12 +70,15 @@ func (p *play) mark(l *lesson, next time.Duration, w *watched, trace *scenario.T
 	for k := range l.demands {
 		l.demands[k] = p.working(trace, from+time.Duration(float64(lasts)*(float64(k)+d.Float64())/float64(len(l.demands))))
 	}
+	if job := trace.Span(l.at).Job; job >= 0 && p.Jobs[job].Synchronous() {
+		l.synchronous = 1
+	}
 	const instants = 8
 	l.measured = float32(min(l.Covered, time.Second).Seconds()) / 0.3
 	for k := 0.0; k < instants && l.Covered > 0; k++ {
 		at := max(l.at-l.Age-time.Duration(float64(l.Covered)*(k+d.Float64())/instants), 0)
 		lacks := float32(max(p.run.Span(w.node, at).Demand-w.bounds[at/tick], 0)) / float32(p.sheet.Span())
-		if l.lack += lacks / instants; lacks > 0.02 {
+		if lacks > 0.02 {
 			l.throttled += 1.0 / instants
 		}
 	}

@@ -8,9 +8,9 @@ import (
 
 // The weights of the parts of the loss, beside the likelihood's 1.
 const (
-	rankedWeight   = 20
-	throttleWeight = 0.5
-	lackWeight     = 3
+	rankedWeight      = 30
+	throttleWeight    = 0.5
+	synchronousWeight = 3
 )
 
 // thresholds is at how many points of the range a forecast's distribution is compared with the truth.
@@ -39,11 +39,15 @@ func judge(l *lesson, out *[estimate.Outputs]float32, shift float32, slope *[est
 		slope[estimate.Anchors+k] = by[k].Centre * estimate.OffsetUnit * (1 + 2*offset*offset) / estimate.Hypot(offset)
 		slope[2*estimate.Anchors+k] = by[k].Scale * (m.Scale - estimate.LeastScale)
 	}
-	// Both of these are least at the mean, so that sums over a job are right.
-	miss := f.Throttled - l.throttled
-	slope[estimate.ForLack] = l.measured * throttleWeight * 2 * miss * sigmoidSlope(out[estimate.ForLack])
-	slope[estimate.ForLack+1] = l.measured * lackWeight * (f.Lack - l.lack)
-	return loss + l.measured*(throttleWeight*miss*miss+lackWeight*(f.Lack-l.lack*out[estimate.ForLack+1]))
+	loss += squared(out[estimate.ForThrottled], l.throttled, l.measured*throttleWeight, &slope[estimate.ForThrottled])
+	return loss + squared(out[estimate.ForSynchronous], l.synchronous, l.weight*synchronousWeight, &slope[estimate.ForSynchronous])
+}
+
+// squared is the loss of an output that stands for a chance.
+func squared(out, truth, weight float32, slope *float32) float32 {
+	miss := estimate.Sigmoid(out) - truth
+	*slope = weight * 2 * miss * sigmoidSlope(out)
+	return weight * miss * miss
 }
 
 func likelihood(f *estimate.Forecast, demand, weight float32, by *[estimate.Anchors]estimate.Mode) float32 {

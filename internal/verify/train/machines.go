@@ -60,6 +60,9 @@ func (d dice) machine(class int) (s *scenario.Scenario, groups [][]int) {
 	m := &s.Machine
 	m.Device, m.NodesPerProcess = d.device(class), [...]int{1, 1, 8, 8}[d.IntN(4)]
 	s.Duration = seconds(d.between(25, 45) * (1 + 0.5*float64(class*class)/2)).Truncate(tick)
+	if d.chance(0.15) { // or a network's memory could drift in a long job
+		s.Duration *= 3
+	}
 	if d.chance(0.15) {
 		m.Min = power.Watts(d.between(0.15, 0.6) * float64(m.Max))
 	}
@@ -95,8 +98,8 @@ func (d dice) style() style {
 	}
 	s.unannounced = [...]float64{0, 0, 0, 0, 0, 0, 0.1, 0.1, 0.25, 1}[d.IntN(10)]
 	if s.parallel = d.chance(0.55); s.parallel {
-		s.synchronous = d.chance(0.58)
-		s.nodes, s.length, s.unannounced = d.anyScale(5, 20), d.anyScale(15, 600), s.unannounced/4
+		s.synchronous = d.chance(0.3)
+		s.nodes, s.length, s.unannounced = d.anyScale(6, 56), d.anyScale(12, 600), s.unannounced/4
 	}
 	if d.chance(0.6) {
 		s.movements = d.Uint64()

@@ -22,19 +22,23 @@ const (
 	forEver = zero + clock.Time(time.Hour)
 )
 
+// stepsLast is for how long after a move of the level the shares are off it by their steps.
+const stepsLast = 2 * time.Second
+
 // play is one network's run through an exercise. It has the real devices, gauges and estimator, but
 // no leases, messages or roots, so it is about fifty times as fast for each node as the simulator.
 type play struct {
 	*exercise
-	now      clock.Time
-	level    float32
-	run      *lockstep.Run
-	enclave  estimate.Enclave
-	nodes    []node
-	notice   time.Duration     // when a job next starts or ends
-	ahead    time.Duration     // as in estimate.Supply
-	progress [][]time.Duration // by job and tick; nil unless lessons are taken
-	watched  []*watched
+	now        clock.Time
+	level      float32
+	levelMoved clock.Time
+	run        *lockstep.Run
+	enclave    estimate.Enclave
+	nodes      []node
+	notice     time.Duration     // when a job next starts or ends
+	ahead      time.Duration     // as in estimate.Supply
+	progress   [][]time.Duration // by job and tick; nil unless lessons are taken
+	watched    []*watched
 	tally
 }
 
@@ -46,6 +50,7 @@ type node struct {
 	estimate estimate.Node
 
 	share, offer, bound power.Watts
+	turn                float32       // from -0.5 to 0.5: how it fares with the steps of the sharing, and in the queue for room
 	short               clock.Time    // since when its offer has been under its share; 0 if it is not
 	changing            clock.Time    // until when its bound may change
 	bounds              []power.Watts // by tick, around a ring that is one window long
@@ -67,6 +72,7 @@ func (x *exercise) newPlay(network *estimate.Network) *play {
 		config := model.Config{Device: x.sheet.Device, Dial: model.Exact{}, Demand: p.run.Demand(i, zero), Seed: rng.Uint64()}
 		n.device, n.gauge = model.New(config, p.setting(setting)), estimate.NewGauge(x.sheet)
 		n.Range, n.Timing, n.share, n.offer, n.bound, n.nextSample = x.sheet.Range, x.sheet.Timing, setting, setting, setting, sample
+		n.turn = rng.Float32() - 0.5
 		for range max(x.sheet.Window/tick, 1) {
 			n.bounds = append(n.bounds, setting)
 		}
@@ -122,8 +128,10 @@ func (p *play) announce() {
 			p.notice = min(p.notice, job.Start)
 		default:
 			p.notice = min(p.notice, job.End)
-			for _, number := range job.Nodes {
-				p.nodes[number-1].Job, p.nodes[number-1].JobRange.Lockstep = uint64(j+1), p.hinted && job.Synchronous()
+			for place, number := range job.Nodes {
+				// To the estimator, the part of a job that is in another enclave is another job.
+				elsewhere := uint64(min(p.enclaves, max(len(job.Nodes)/14, 1)) * place / len(job.Nodes))
+				p.nodes[number-1].Job, p.nodes[number-1].JobRange.Lockstep = uint64(j+1)<<8|elsewhere, p.hinted && job.Synchronous()
 			}
 		}
 	}
@@ -146,6 +154,9 @@ func (p *play) sense(n *node) {
 			sum, lowest, s.Highest = sum+bound, min(lowest, bound), max(s.Highest, bound)
 		}
 		s.Bound, s.Unsteady, s.Highest = sum/power.Watts(len(n.bounds)), s.Highest-lowest, max(s.Highest, n.offer)
+		for k := range s.Bounds {
+			s.Bounds[k] = n.bounds[k*len(n.bounds)/len(s.Bounds)]
+		}
 	}
 	n.gauge.Observe(s, n.estimate.Want > n.offer)
 	if _, news := n.gauge.News(); news || n.nextReport <= p.now {
@@ -168,7 +179,11 @@ func (p *play) share(n *node) {
 	want, peak := max(e.Want, lowest), max(e.Peak, e.Want, lowest)
 	switch {
 	case p.level < 1:
-		n.share = min(want, lowest+power.Watts(p.level*span*(1+e.Extra)))
+		level := p.level
+		if p.now.Sub(p.levelMoved) < stepsLast {
+			level = max(level+p.step*n.turn, 0)
+		}
+		n.share = min(want, lowest+power.Watts(level*span*(1+e.Extra)))
 	case p.level < 2:
 		n.share = min(want, lowest+power.Watts(span*(1+e.Extra))) + power.Watts((p.level-1)*span)
 		n.share = min(n.share, peak)
@@ -179,8 +194,10 @@ func (p *play) share(n *node) {
 
 // moveWatts takes each node's setting towards its share.
 func (p *play) moveWatts(at time.Duration) {
-	moved := p.level != p.levels[at/tick] || at == 0
-	p.level = p.levels[at/tick]
+	if p.level != p.levels[at/tick] || at == 0 {
+		p.level, p.levelMoved = p.levels[at/tick], p.now
+	}
+	moved := p.levelMoved == p.now || p.levelMoved.Add(stepsLast) == p.now
 	slot := int(at/tick) % len(p.nodes[0].bounds)
 	for i := range p.nodes {
 		n := &p.nodes[i]
@@ -206,7 +223,7 @@ func (p *play) moveWatts(at time.Duration) {
 func (p *play) write(n *node) {
 	n.short = cmp.Or(n.short, p.now)
 	offer := min(n.share, max(n.offer, n.bound))
-	if offer == n.share || p.now.Sub(n.short) >= p.room {
+	if offer == n.share || p.now.Sub(n.short) >= p.room+time.Duration(n.turn*p.queue*float32(p.room)) {
 		offer, n.short = n.share, 0
 	}
 	if offer != n.offer {

@@ -13,12 +13,14 @@ type market struct {
 	levels []float32
 	scarce bool          // the others are so few that they miss each watt badly
 	room   time.Duration // how long a raise waits for their cuts to settle
+	queue  float32       // how much that differs between nodes, as a part of it
+	step   float32       // of the shares, as a part of a range
 }
 
 func (d dice) market(length time.Duration, t datasheet.Timing) market {
 	m := market{levels: make([]float32, length/tick+1), room: time.Duration(float64(t.Write+t.Settle) * min(d.between(0.4, 1.8), 1.1))}
-	m.scarce = d.chance(0.05)
-	throttled, lasting := d.chance(0.45) && !m.scarce, d.anyScale(15, 1000)
+	m.scarce, m.queue, m.step = d.chance(0.05), float32(d.sometimes(0.6, 0.2, 1.5)), float32(d.anyScale(0.008, 0.035))
+	throttled, lasting := d.chance(0.45) && !m.scarce, d.anyScale(5, 600)
 	level, sway, swayEvery := d.between(0.3, 0.92), d.sometimes(0.75, 0.005, 0.12), d.anyScale(0.4, 8)
 	var offset, spareUntil float64
 	for i := range m.levels {

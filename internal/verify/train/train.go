@@ -20,9 +20,9 @@ import (
 // Plan says how to train one network.
 type Plan struct {
 	Seed      uint64  `default:"1" help:"Decides everything that is drawn."`
-	Rounds    int     `default:"6" help:"Of practice and fitting."`
-	Exercises int     `default:"2500" help:"Drawn in each round."`
-	Updates   int     `default:"1500" help:"Of the weights, in each round."`
+	Rounds    int     `default:"10" help:"Of practice and fitting."`
+	Exercises int     `default:"1000" help:"Drawn in each round."`
+	Updates   int     `default:"2500" help:"Of the weights, in each round."`
 	Rate      float64 `default:"0.001" help:"The largest step of a weight."`
 }
 
@@ -68,7 +68,6 @@ func newNetwork(rng *rand.Rand) *estimate.Network {
 		}
 	}
 	biases := layers[2][estimate.Width*estimate.Outputs:]
-	biases[estimate.ForLack+1] = -3
 	for k := range estimate.Remembered { // some values start out being kept for long, and some not
 		biases[estimate.ForMemory+k] = -float32(k) / 5
 	}

@@ -1,0 +1,18 @@
+package estimate
+
+import "testing"
+
+func TestAJobStaysInLockstepOnlyWhileItsForecastsSaySo(t *testing.T) {
+	j := job{key: 1, nodes: 8}
+	for _, c := range []struct {
+		chance float32
+		want   bool
+	}{{0.5, false}, {0.9, true}, {0.5, true}, {0.1, false}} {
+		for range 40 {
+			j.hearChance(c.chance)
+		}
+		if j.inLockstep() != c.want {
+			t.Errorf("at a chance of %v, in lockstep: %v", c.chance, j.inLockstep())
+		}
+	}
+}
