@@ -14,9 +14,9 @@ import (
 const (
 	Anchors    = 10
 	Features   = 113
-	Remembered = 8 // values in a Memory
+	Remembered = 16 // values in a Memory
 	Inputs     = Features + Remembered
-	Width      = 32 // units in a layer
+	Width      = 48 // units in a layer
 	// Outputs are a weight, an offset and a scale for each anchor, the two chances of a Forecast,
 	// and for each remembered value a gate and its replacement.
 	Outputs        = ForMemory + 2*Remembered

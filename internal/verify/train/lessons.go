@@ -62,7 +62,7 @@ func (x *exercise) practise(network *estimate.Network) (courses []course) {
 // mark fills in the truth of a lesson, given the time of the next.
 func (p *play) mark(l *lesson, next time.Duration, w *watched, trace *scenario.Trace, d dice) {
 	// A setting that would be replaced sooner than this is hardly worth writing.
-	from, lasts := l.at+estimate.Horizon(p.sheet.Timing), max(next-l.at, (p.sheet.Write+p.sheet.Settle)*6/5+p.sheet.Sample/4, 70*time.Millisecond)
+	from, lasts := l.at+estimate.Horizon(p.sheet.Timing), max(next-l.at, 3*p.sheet.Write+p.sheet.Sample/4, 70*time.Millisecond)
 	if l.at < 0 || from+lasts > p.Duration {
 		return
 	}
