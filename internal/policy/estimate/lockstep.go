@@ -9,15 +9,13 @@ import (
 )
 
 // A parallel job advances at its slowest node's pace. A node that waits for the others reads low, and if it were cut for that it would
-// hold them all up. So no node wants less than its job's median, allowing for its size: how much more than the others it draws for the same work.
+// hold them all up. So no node of such a job wants less than their median, allowing for its size: how much more than the others it draws for the same work.
 
 const (
 	// A job's median is found again once it is wrong by medianSlack. Less costs more CPU and writes.
 	medianSlack = 0.003
-	// A node's noise is taken to reach noiseReach times its level's unrest.
-	noiseReach = 3
 	// A job is taken to be in lockstep once the chance of that passes sure, and until it falls under unsure. Lower ones cost unrelated nodes more.
-	sure, unsure = 0.7, 0.3
+	sure, unsure = 0.45, 0.2
 	// Its wants are then set at a quantile that is lockstepCaution higher. On slow devices that wastes more than it saves.
 	lockstepCaution = 0.05
 	// Sizes are the mean of up to mostComparisons of the nodes' draws, at least comparisonGap apart.
@@ -46,10 +44,10 @@ func (n *Node) caution() float32 {
 	return lockstepCaution * is(n.job.inLockstep() && !isSlow(n.timing))
 }
 
-// leastInJob returns the least that a node wants for its job's sake. Outside lockstep it may follow its own noise.
+// leastInJob returns the least that a node wants for its job's sake. A slow sensor blurs waits too much to wait for proof of them.
 func (n *Node) leastInJob() float32 {
 	j := n.job
-	return is(j.key != 0) * (j.median + n.offset() - is(!j.inLockstep())*noiseReach*n.limits.level.unrest)
+	return is(j.inLockstep() || j.key != 0 && isSlow(n.timing)) * (j.median + n.offset())
 }
 
 // offset returns how much more than its job's median the node needs. Until its size is known, its waits stand in for that.
