@@ -117,7 +117,11 @@ func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 	h, l, t := &n.history, &n.limits.level, n.timing
 	ceiling := max(l.mean+2*l.unrest, n.limits.lately.highest()-h.last.error) + min(h.last.error/2, precision) - l.doubt/2 + n.looseness()
 	unused := n.limits.spend(now, want > ceiling) && !isSlow(t) && n.job.isSeldomPinned()
-	if unused || h.rhythm.dip.count == 0 && now.Sub(max(l.since, n.job.stepped, n.job.outgrown)) > longestExcess {
+	changed := max(l.since, n.job.stepped)
+	if n.job.inLockstep() || n.job.census.pinned > mostlyPinned { // in a noisy job some node has always just outgrown its level
+		changed = max(changed, n.job.outgrown)
+	}
+	if unused || h.rhythm.dip.count == 0 && now.Sub(changed) > longestExcess {
 		return min(want, ceiling)
 	}
 	return want

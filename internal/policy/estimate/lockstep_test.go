@@ -7,7 +7,7 @@ func TestAJobStaysInLockstepOnlyWhileItsForecastsSaySo(t *testing.T) {
 	for _, c := range []struct {
 		chance float32
 		want   bool
-	}{{0.5, false}, {0.9, true}, {0.5, true}, {0.1, false}} {
+	}{{(sure + unsure) / 2, false}, {1, true}, {(sure + unsure) / 2, true}, {0, false}} {
 		for range 40 {
 			j.hearChance(c.chance)
 		}

@@ -64,6 +64,8 @@ const (
 	mostDoubt = 0.008
 	// A job that is pinned in under seldomPinned of its reports has no use for more than it draws.
 	seldomPinned = 0.15
+	// One whose nodes are pinned by more than mostlyPinned may have risen as a whole.
+	mostlyPinned = 0.9
 	// slowSettle is the promise's own mark of a slow device.
 	slowSettle = 500 * time.Millisecond
 	// After longestExcess a node is held to a ceiling, whose height above its level is about half of what the promise

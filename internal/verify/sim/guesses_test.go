@@ -70,6 +70,7 @@ func TestUnderARampOthersAreNotCutForWattsThatNobodyDraws(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			onNamedDevices(t, func(t *testing.T, device string) {
 				s := underSlowRamp(t, device, 8000, 0, 0, 1800, 1800)
+				s.wait(time.Second) // the ramp's own cuts may have taken two slow writes, and must have settled
 				s.demandSteady(350, func() {
 					change(s, s.node(1))
 					change(s, s.node(2))

@@ -29,6 +29,9 @@ func newExercise(class int, seed uint64) *exercise {
 	x.Scenario, x.groups = d.machine(class)
 	x.sheet = x.Machine.Sheet(1)
 	x.market = d.market(x.Duration, x.sheet.Timing)
+	if len(x.Jobs) > 0 && d.chance(0.3) { // some of a job's nodes are pinned and the rest nearly, which looks much like waits
+		x.holdNear(float32(x.Jobs[0].Power[0].Power-x.sheet.Min)/float32(x.sheet.Span()) + float32(d.between(-0.01, 0.04)))
+	}
 	x.playDue()
 	return x
 }

@@ -42,3 +42,10 @@ func (d dice) market(length time.Duration, t datasheet.Timing) market {
 	}
 	return m
 }
+
+// holdNear keeps the market at one level throughout.
+func (m *market) holdNear(level float32) {
+	for i := range m.levels {
+		m.levels[i] = min(max(level, 0), 1)
+	}
+}
