@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"slices"
 	"testing"
 
 	"wattlease/internal/policy/estimate"
@@ -39,13 +40,40 @@ func TestTrainingRepeatsOnAnyNumberOfCores(t *testing.T) {
 	}
 }
 
-// A change to the evidence that the weights were not trained for shows here.
+// On slow devices most of the loss is their delays, whatever the network.
 func TestTheShippedNetworksLoseLessThanUntrainedOnes(t *testing.T) {
-	for class, name := range estimate.Classes {
+	for class, name := range estimate.Classes[:2] {
 		trained, _ := Examine(shipped(t, class), class, 40)
 		untrained, _ := Examine(newNetwork(rand.New(rand.NewPCG(1, 1))), class, 40)
 		if trained > 0.8*untrained {
 			t.Errorf("%s loses %.2f%%, and an untrained network %.2f%%", name, trained, untrained)
+		}
+	}
+}
+
+// fit returns a network's mean loss on some courses, once their features from the first on have moved up by one place.
+func fit(network *estimate.Network, courses []course, first int) float64 {
+	p := &pupil{rng: rand.New(rand.NewPCG(1, 1))}
+	for _, c := range courses {
+		var memory estimate.Memory
+		for lessons := range slices.Chunk(slices.Clone(c), stretch) {
+			for i := range lessons {
+				copy(lessons[i].Features[first+1:], lessons[i].Features[first:])
+			}
+			p.work(network, lessons, &memory)
+		}
+	}
+	return p.loss / p.count
+}
+
+// A change to the evidence that the weights were not trained for shows here.
+func TestTheShippedNetworksFitTheEvidenceAsItIs(t *testing.T) {
+	for class, name := range estimate.Classes {
+		network := shipped(t, class)
+		courses := slices.Concat(inParallel(30, func(i int) []course { return newExercise(class, uint64(i)).practise(network) })...)
+		asItIs, moved := fit(network, courses, estimate.Features-1), fit(network, courses, estimate.Features/2)
+		if asItIs > moved-1 {
+			t.Errorf("%s has a loss of %.2f, and of %.2f with half its features out of place", name, asItIs, moved)
 		}
 	}
 }
