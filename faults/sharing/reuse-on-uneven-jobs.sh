@@ -1,6 +1,6 @@
 #!/bin/bash
 # The nodes of a steady job differ by up to 30%, with no fault: on slow devices, and on quick ones just after a deep cut.
-# Right: `reuse` holds. The light nodes are taken to wait for the others, and keep watts that they do not use.
+# Right: `reuse` holds. The light nodes must not be taken to wait for the others.
 . "$(dirname "$0")/../lib/simlib.sh"
 uneven() {
 	score <(printf '%s\n' 'duration: 32s' "machine: {nodes: 64, cap: 140kW, enclave_size: 64, nodes_per_process: 8, device: $1}" "events: [$3]" \

@@ -37,6 +37,9 @@ type balance struct {
 	uneven, lasting, fitting float32
 }
 
+// surelyWaits reports whether more than a network says that the job is in lockstep. Only that may loosen a limit.
+func (j *job) surelyWaits() bool { return j.together.hinted || j.balance.gain > 0 }
+
 // waits is one node's part in that.
 type waits struct {
 	readings, throttled, waited float32 // in this period: all its readings, those under a steady bound that it wanted more than, and about how many of those showed it waiting

@@ -118,7 +118,7 @@ func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 	ceiling := max(l.mean+2*l.unrest, n.limits.lately.highest()-h.last.error) + min(h.last.error/2, precision) - l.doubt/2 + n.looseness()
 	unused := n.limits.spend(now, want > ceiling) && !isSlow(t) && n.job.isSeldomPinned()
 	changed := max(l.since, n.job.stepped)
-	if n.job.inLockstep() || n.job.census.pinned > mostlyPinned { // in a noisy job some node has always just outgrown its level
+	if n.job.surelyWaits() || n.job.census.pinned > mostlyPinned { // in a noisy job some node has always just outgrown its level
 		changed = max(changed, n.job.outgrown)
 	}
 	if unused || h.rhythm.dip.count == 0 && now.Sub(changed) > longestExcess {
@@ -150,7 +150,7 @@ func (n *Node) rest(now clock.Time, want float32) float32 {
 	switch {
 	case !rests && chance > mostDoubt && h.last.error > step/2 && isSluggish(t): // a level that a poor sensor has put too low would learn nothing more
 		return clamp(want, l.mean+2*chance, l.mean+3*chance)
-	case !rests && !staysLow, n.job.inLockstep() && (!rests || !n.job.isSeldomPinned()):
+	case !rests && !staysLow, n.job.surelyWaits() && (!rests || !n.job.isSeldomPinned()):
 		return want
 	case n.seemsIdle():
 		return 0
