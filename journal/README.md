@@ -74,6 +74,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [managers-cores](managers-cores.md) | What do managers spend their cores on, and where does the loss on ideal devices go? |
 | | [cost-of-a-node](cost-of-a-node.md) | What does a node cost its manager and its agent? |
 | | [agents-turns](agents-turns.md) | What wakes an agent, and which turns can it share? |
+| | [managers-cpu](managers-cpu.md) | What made a large manager cheaper, and what did not? |
 | | [backlog](backlog.md) | In what order does a manager that is behind send? |
 | | [seals](seals.md) | How are datagrams signed and replays refused? |
 | | [node-keys](node-keys.md) | How is one node's key ended with no stop? |

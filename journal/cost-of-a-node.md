@@ -37,7 +37,7 @@ An agent's time is 16 to 27% fetching memory, 12 to 22% system calls, and 17 to 
 **Wrong guesses.** I expected wake-ups to be a third of an agent, and they were a tenth. I expected the level's search to be slow for its number of guesses, but
 most searches could not reach their budget at all. And coarse steps seemed to misplace a fifth less, until I saw that the two files were different days.
 
-**A fixed layout** for reports and grants was not built. Coding is 9 to 12% of a manager, which bounds the gain. It would need a second codec for as long as older peers run, and longer messages.
+**A fixed layout** for reports and grants was not built [until later](managers-cpu.md). Coding is 9 to 12% of a manager, which bounds the gain. It would need a second codec for as long as older peers run, and longer messages.
 The quicker tag needed no second layout, so each end simply answers as it was spoken to.
 
 ## Several sockets for a burst

@@ -39,7 +39,7 @@ share datagrams and no key:
 | 2 | The length of this sealed message |
 | 6 | A counter, one for each key that the sender uses |
 | up to 1,150 | The message |
-| 16 | HMAC-SHA256 of all the above, truncated. Reports and grants have SipHash-2-4 under a derived key instead, if both ends know it; 128 is then added to the version |
+| 16 | HMAC-SHA256 of all the above, truncated. Reports and grants have SipHash-2-4 under a derived key instead, if both ends know it; 128 is then added to the version, and the message may be [packed](managers-cpu.md) |
 
 A message to or from a node is signed with that node's key and names its serial, and one between a manager and the roots with that manager's. Each kind
 of message travels one way, so none can be reflected to its sender.
