@@ -50,10 +50,10 @@ These trade score for CPU. Scores are simulated, and repeat to about 0.05 on `in
 | An enclave's passes 10 ms apart | −3% | +0.09; +0.03 | no |
 | Steps of 1/24, not 1/36 | 3%; 3% fewer messages | +0.01; +0.07 | no |
 | A want does not fall by under 1% of the range | 4%; 4% fewer messages | +0.01; +0.02 | no |
-| The same under 0.5% | −4%; agents −5% | +0.01; +0.01 | HYST |
+| The same under 0.5% | −4%, and −3% in a second run; agents −5% and −3% | +0.01; +0.01 | where devices must settle |
 
 The last row looked free on both days. But of 80 runs of swinging loads on `ideal` devices, 14 broke `reuse` with it and 11 without, and one file went from
-none of eight seeds to three. A limit of 0.2% broke 15. On `inband`, 16 of 438 runs broke it, and 19 without.
+none of eight seeds to three. A limit of 0.2% broke 15. On `inband`, 16 of 438 runs broke it, and 19 without; on `bmc`, 3 and 4 of 219.
 
 What is left on the peak day, for each node and second, is 1.6 renewals, 1.3 grants that follow the level, 1.1 acknowledgements and 1.1 reports of news.
 

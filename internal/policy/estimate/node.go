@@ -174,6 +174,9 @@ func (n *Node) publish(now clock.Time) bool {
 	if reach := n.job.peaks.reach; reach > 0 && !n.history.last.pinned && n.history.last.draw > n.job.peaks.draw-dipDepth {
 		want = n.watts(reach)
 	}
+	if n.overlooksFall(now, want) {
+		want = n.Want
+	}
 	peak := n.watts(max(n.peak, n.want.sum()))
 	changed := want != n.Want || peak != n.Peak || n.waits.extra != n.Extra
 	n.Want, n.Peak, n.Extra = want, peak, n.waits.extra
