@@ -22,7 +22,7 @@ func TestEveryRootIsExchangedWhileTheClusterRuns(t *testing.T) {
 		r.want(1, r.AdminToken, "/v1/jobs/start", `{"id":"early","nodes":"n001"}`, http.StatusOK, "")
 		time.Sleep(3 * time.Second)
 		r.want(1, r.AdminToken, "/v1/jobs/end", `{"id":"early"}`, http.StatusOK, "")
-		r.want(1, r.AdminToken, "/v1/roots/remove", `{"id":2}`, http.StatusConflict, "add another first")
+		r.want(1, r.AdminToken, "/v1/roots/remove", `{"id":2}`, http.StatusConflict, "add another root first")
 		r.want(1, r.AdminToken, "/v1/roots/add", `{"address":"`+r.Config.Roots[1]+`"}`, http.StatusConflict, "root 2 is at")
 		r.want(1, r.AdminToken, "/v1/roots/add", `{"address":"127.0.0.9","dry_run":true}`, http.StatusOK, "add root 4 at 127.0.0.9:7400")
 		awaitRoots := func(count int) {

@@ -94,7 +94,7 @@ func TestADeadReplicaOfThreeIsExchanged(t *testing.T) {
 				w.failf("got %v, not %q", err, text)
 			}
 		}
-		expect(w.retire(b), "add another first")
+		expect(w.retire(b), "add another root first")
 		dead.crash()
 		w.run(2 * time.Second)
 		_, _, err := leader.run.WithAdded("new")
