@@ -75,12 +75,12 @@ func (m *Grant) packed(c *codec) {
 	c.node(&m.Node, &m.Serial)
 	c.name(&m.Enclave)
 	reprieved, metered := m.hasExtras()
-	const size = 69
+	const size = 73
 	b, t := c.beginBlock(size), &m.Timing
-	c.endBlock(size, fixed(b, 0, 8, &m.Run)|fixed(b, 8, 8, &m.Fence.Epoch)|fixed(b, 16, 5, &m.Fence.Revision)|fixed(b, 21, 4, &m.Seq)|
-		fixed(b, 25, 2, &m.Manager)|fixed(b, 27, 2, &m.Floor)|fixed(b, 29, 5, &m.FloorVersion)|fixed(b, 34, 2, &m.Headroom)|fixed(b, 36, 2, &m.Want)|
-		fixed(b, 38, 4, &m.Job)|fixed(b, 42, 7, &m.Until)|fixed(b, 49, 7, &m.Anchor)|fixed(b, 56, 4, &m.Pace)|fixed(b, 60, 1, &m.Cause)|
-		millis(b, 61, &t.Write)|millis(b, 63, &t.Settle)|millis(b, 65, &t.Sample)|millis(b, 67, &t.Window))
+	c.endBlock(size, fixed(b, 0, 8, &m.Run)|fixed(b, 8, 8, &m.Fence.Epoch)|fixed(b, 16, 7, &m.Fence.Revision)|fixed(b, 23, 4, &m.Seq)|
+		fixed(b, 27, 2, &m.Manager)|fixed(b, 29, 2, &m.Floor)|fixed(b, 31, 7, &m.FloorVersion)|fixed(b, 38, 2, &m.Headroom)|fixed(b, 40, 2, &m.Want)|
+		fixed(b, 42, 4, &m.Job)|fixed(b, 46, 7, &m.Until)|fixed(b, 53, 7, &m.Anchor)|fixed(b, 60, 4, &m.Pace)|fixed(b, 64, 1, &m.Cause)|
+		millis(b, 65, &t.Write)|millis(b, 67, &t.Settle)|millis(b, 69, &t.Sample)|millis(b, 71, &t.Window))
 	c.flags(&reprieved, &metered, &m.Witness, &m.Ack, &m.Ramped, &m.AtMax, &m.Moved, &m.Held, &m.Keep)
 	m.extras(c, reprieved, metered)
 }

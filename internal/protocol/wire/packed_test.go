@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/protocol/lease"
 )
 
 func pack(m Message) []byte { return new(Encoder).AppendPacked(nil, m) }
@@ -73,5 +74,16 @@ func TestAPackedMessageIsPeekedAtLikeAnyAndNeedsItsWholeBlock(t *testing.T) {
 	}
 	if _, err := new(Decoder).Decode([]byte{byte(KindCall) + packedMark, 0}); !errors.Is(err, ErrUnknownKind) {
 		t.Errorf("a packed call: %v", err)
+	}
+}
+
+// A recovery takes its revision from the date, at 100,000 a second, and so do all fences and floors after it.
+func TestMessagesAreStillPackedAfterARecovery(t *testing.T) {
+	epoch := uint64(time.Date(2100, time.January, 1, 0, 0, 0, 0, time.UTC).Unix())
+	fence := lease.Fence{Epoch: epoch, Revision: epoch * 100_000}
+	for _, m := range []Message{&Report{Fence: fence, FloorVersion: fence.Revision}, &Grant{Fence: fence, FloorVersion: fence.Revision}} {
+		if pack(m)[0] < packedMark {
+			t.Errorf("%+v was not packed", m)
+		}
 	}
 }

@@ -93,13 +93,13 @@ func (m *Report) packed(c *codec) {
 	c.node(&m.Node, &m.Serial)
 	metered := m.Seconds != Seconds{} || len(m.Tallies) > 0 || len(m.Counters) > 0
 	unusual := m.Floor|m.FormerFloor|m.Unreplaced|m.Withheld != 0 || m.KeptFrom != "" || len(m.Lapses) > 0
-	const size = 82
+	const size = 86
 	b, s := c.beginBlock(size), &m.Sensed
-	c.endBlock(size, fixed(b, 0, 8, &m.Run)|fixed(b, 8, 4, &m.Hardware)|fixed(b, 12, 8, &m.Fence.Epoch)|fixed(b, 20, 5, &m.Fence.Revision)|
-		fixed(b, 25, 7, &m.Clock)|fixed(b, 32, 7, &m.Until)|fixed(b, 39, 4, &m.Acked)|fixed(b, 43, 4, &m.Awaits)|fixed(b, 47, 5, &m.FloorVersion)|
-		fixed(b, 52, 2, &m.Holding)|fixed(b, 54, 2, &m.Landed)|fixed(b, 56, 2, &m.Draw)|fixed(b, 58, 2, &m.Want)|fixed(b, 60, 2, &m.Above)|
-		fixed(b, 62, 1, &s.Count)|fixed(b, 63, 1, &s.Pinned)|fixed(b, 64, 4, &s.Age)|fixed(b, 68, 2, &s.Draw)|fixed(b, 70, 2, &s.Bound)|
-		fixed(b, 72, 2, &s.MeanDraw)|fixed(b, 74, 2, &s.MeanBound)|fixed(b, 76, 2, &s.Unsteady)|fixed(b, 78, 2, &s.Error)|fixed(b, 80, 2, &s.Doubt))
+	c.endBlock(size, fixed(b, 0, 8, &m.Run)|fixed(b, 8, 4, &m.Hardware)|fixed(b, 12, 8, &m.Fence.Epoch)|fixed(b, 20, 7, &m.Fence.Revision)|
+		fixed(b, 27, 7, &m.Clock)|fixed(b, 34, 7, &m.Until)|fixed(b, 41, 4, &m.Acked)|fixed(b, 45, 4, &m.Awaits)|fixed(b, 49, 7, &m.FloorVersion)|
+		fixed(b, 56, 2, &m.Holding)|fixed(b, 58, 2, &m.Landed)|fixed(b, 60, 2, &m.Draw)|fixed(b, 62, 2, &m.Want)|fixed(b, 64, 2, &m.Above)|
+		fixed(b, 66, 1, &s.Count)|fixed(b, 67, 1, &s.Pinned)|fixed(b, 68, 4, &s.Age)|fixed(b, 72, 2, &s.Draw)|fixed(b, 74, 2, &s.Bound)|
+		fixed(b, 76, 2, &s.MeanDraw)|fixed(b, 78, 2, &s.MeanBound)|fixed(b, 80, 2, &s.Unsteady)|fixed(b, 82, 2, &s.Error)|fixed(b, 84, 2, &s.Doubt))
 	c.flags(&metered, &m.Renew, &m.Obeying, &m.Within, &s.Flag, &s.AtBound, &unusual, &m.Departing, &m.Unsure, &m.Fell, &m.Excused, &m.Missed, &m.Keeps)
 	if metered {
 		m.Seconds.fields(c)
