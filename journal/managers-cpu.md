@@ -35,6 +35,7 @@ network's to the same sums. Go offers neither a prefetch nor vectors without an 
 
 **The fixed layout** needed no negotiation, since a peer that knows the quick tag knows it too. A number that is too wide sends that one message
 the old way, so the widths limit nothing.
+Revisions first had five bytes. A recovery's revision is the date times 100,000, so a restored cluster packed nothing ever after, and nothing showed it. They now have seven.
 
 **The level.** A node's turn at a step follows its place, so a move by a part of a step concerns one run of neighbours. That removed 70% of the
 shares that were worked out, but only a quarter of the search. The rest is each rack's own setting up, at every trial.
