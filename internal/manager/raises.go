@@ -27,6 +27,7 @@ type raises struct {
 type raise struct {
 	lacks   power.Watts
 	starves clock.Time // when it will have waited twice as long as a cut may take; 0 if it does not wait
+	limits  []*limit   // the node's
 	nearly  bool       // it is nearly satisfied
 	lone    bool       // it is in no announced job
 }
@@ -49,7 +50,7 @@ func (n *member) awaitRoom(now clock.Time) {
 		all.fresh.remove(n.rosterPlace)
 		return
 	}
-	*r = raise{lacks, cmp.Or(r.starves, now.Add(2*(n.settling()+overdue))), lacks < n.Range.Span()/8 && n.Floor+share == n.want(), n.Job == 0}
+	*r = raise{lacks, cmp.Or(r.starves, now.Add(2*(n.settling()+overdue))), n.limits, lacks < n.Range.Span()/8 && n.Floor+share == n.want(), n.Job == 0}
 	all.waiting.add(n.rosterPlace)
 	all.fresh.add(n.rosterPlace)
 }
@@ -146,7 +147,7 @@ func (e *enclave) noteStarving(now clock.Time) {
 	}
 	for place := range e.raises.waiting.all {
 		if r := &e.raises.byPlace[place]; now > r.starves {
-			for _, l := range e.members[place].limits {
+			for _, l := range r.limits {
 				l.starves = l.starves || l.room() < r.lacks
 			}
 		}
