@@ -26,6 +26,9 @@ performance counters.
 | A table of hints before the map of names (ea016ba3) | −2% | yes |
 | Fetch ahead for alarms and counters (889db4c7), and a list of the open questions (444d54f7) | −4% together; they were not run apart | yes |
 | A curve is worked out only once its drift may be news (d18b4123) | −2.5% in the profile, and nothing in the total | yes |
+| A waiting raise keeps its node's limits | −0.5% in the profile | yes |
+| A forecast's quantiles with one division for two | −0.7% in the profile | no: it changes the last bits |
+| Fetch ahead in a job's census | none | no |
 | Profile-guided compilation | +3% | no |
 
 No kept row changed the simulated score. The first and the one for the level give the same results to the bit.
