@@ -40,12 +40,6 @@ type shapedEnclave struct {
 	shapeThen uint64
 }
 
-// dividedLines are those of an enclave's parts that divisions take, while it has that shape.
-type dividedLines struct {
-	lines []*line
-	shape uint64
-}
-
 // partsWants is what an enclave's shared parts want of the cap, by the last division.
 type partsWants struct {
 	curve water.Curve
@@ -99,43 +93,19 @@ func (l *leader) briefDivision(now clock.Time) {
 
 func (d *dividing) briefEnclave(now clock.Time, e *enclave) {
 	v, first := &d.division, len(d.lines)
-	lines := e.dividedLines()
-	for _, n := range lines {
+	e.whole().place = -1
+	for _, n := range e.lines[1:] {
 		n.place, d.lines = len(d.lines), append(d.lines, n)
 		e.partUnheard = e.partUnheard || n.use.Wants == nil && n.budget.Shared
 	}
-	for _, n := range lines {
+	for _, n := range e.lines[1:] {
 		p := extend(&v.parts)
-		p.outer, p.wants, p.target, p.divided = n.outerPlace(), n.lendWants(), n.Target(), n.budget.Shared
+		p.outer, p.wants, p.target, p.divided = n.outer.place, n.lendWants(), n.Target(), n.budget.Shared
 		p.fixed, p.movable = n.fixed(now)
 	}
 	d.enclaves = append(d.enclaves, shapedEnclave{e, e.shape})
 	brief := extend(&v.enclaves)
 	brief.first, brief.end = first, len(d.lines)
-}
-
-// dividedLines returns the parts that a division must know of. Most racks lie within one enclave, and their wants are among its own.
-func (e *enclave) dividedLines() []*line {
-	if e.divided.shape != e.shape {
-		e.divided.shape, e.divided.lines = e.shape, e.divided.lines[:0]
-		for _, n := range e.lines {
-			if n.place = -1; n != e.whole() && (n.budget.Shared || n.use.Wants != nil) {
-				e.divided.lines = append(e.divided.lines, n)
-			}
-		}
-	}
-	return e.divided.lines
-}
-
-// outerPlace returns the place of the nearest part around the line that is in the division, or -1.
-func (n *line) outerPlace() int {
-	for n = n.outer; n != nil && n.place < 0; {
-		n = n.outer
-	}
-	if n == nil {
-		return -1
-	}
-	return n.place
 }
 
 func (d *dividing) takeAnswers() {

@@ -50,9 +50,6 @@ type dividedEnclave struct {
 func (d *division) run() {
 	d.gatherZones()
 	for i := range d.circuits {
-		if i+1 < len(d.circuits) {
-			d.warm(&d.circuits[i+1])
-		}
 		d.divide(&d.circuits[i])
 	}
 	for i := range d.enclaves {
@@ -79,16 +76,6 @@ func (d *division) gatherZones() {
 		p.zone = allocate.Zone{Wants: p.wants, Top: water.Top}
 		for outer := i; outer >= 0 && p.wants != nil; outer = d.parts[outer].outer {
 			d.parts[outer].zones = append(d.parts[outer].zones, &p.zone)
-		}
-	}
-}
-
-// warm fetches the wants that dividing a circuit will read. Those of 10,000 parts take 13 MB, and are seldom in the cache.
-func (d *division) warm(c *dividedCircuit) {
-	for _, place := range c.parts {
-		if wants := d.parts[place].wants; wants != nil {
-			wants.Warm(c.level)
-			wants.Warm(water.Top)
 		}
 	}
 }

@@ -31,7 +31,6 @@ type enclave struct {
 
 	shape      uint64 // counts the changes to which of its lines tell of their wants
 	partsWants partsWants
-	divided    dividedLines
 	zones      [2]allocate.Zone // storage for its claim: its own wants, and its parts'
 	zoneList   [2]*allocate.Zone
 

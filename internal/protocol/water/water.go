@@ -5,7 +5,6 @@ package water
 import (
 	"slices"
 
-	"wattlease/internal/base/cache"
 	"wattlease/internal/base/power"
 )
 
@@ -84,9 +83,6 @@ func (c *Curve) At(l Level) power.Watts {
 	}
 	return power.Watts(below + int64(float64(c[knot]-below)*(x-float64(knot))))
 }
-
-// Warm starts to fetch from memory what At will read near a level.
-func (c *Curve) Warm(l Level) { cache.Warm(&c[min(int(l*KnotsPerTier), len(c)-1)]) }
 
 // Passes returns the level above which more than a budget is taken, or the Top.
 func (c *Curve) Passes(budget power.Watts) Level {
