@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
@@ -120,21 +121,26 @@ func Pages[T any, P item[T]](items []T) iter.Seq2[uint32, []T] {
 			yield(0, items)
 			return
 		}
-		c := codec{buf: make([]byte, 0, 2*pageBytes)}
+		c := measurers.Get().(*codec)
+		defer measurers.Put(c)
+		*c = codec{buf: c.buf[:0]}
 		first := 0
 		for i := range items {
-			framed(&c, P(&items[i]))
+			framed(c, P(&items[i]))
 			if len(c.buf) > pageBytes {
 				if !yield(uint32(first), items[first:i]) {
 					return
 				}
-				first, c = i, codec{buf: c.buf[:0]}
-				framed(&c, P(&items[i])) // again, since it may be longer with no item before it
+				first, *c = i, codec{buf: c.buf[:0]}
+				framed(c, P(&items[i])) // again, since it may be longer with no item before it
 			}
 		}
 		yield(uint32(first), items[first:])
 	}
 }
+
+// measurers spares Pages 2 kB of garbage for each offer and summary that has parts.
+var measurers = sync.Pool{New: func() any { return new(codec) }}
 
 // codec appends fields to buf or, when decoding, takes them off its front.
 type codec struct {
