@@ -68,6 +68,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [commit-cost](commit-cost.md) | What does a commit cost the leader? |
 | | [root-log](root-log.md) | How does a commit get by with one sync of the log? |
 | | [root-loop](root-loop.md) | How does long work stay off the loop that renews leases? |
+| | [root-cadence](root-cadence.md) | How often must the root rebalance, commit and hear of parts? |
 | Plumbing | [event-loop](event-loop.md) | How do 1,000 processes stay cheap? |
 | | [shared-datagrams](shared-datagrams.md) | What does a message cost, and how do an agent's nodes share that? |
 | | [fewer-datagrams](fewer-datagrams.md) | Which messages does a lone node not need? |

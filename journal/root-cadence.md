@@ -41,6 +41,8 @@ A flat price cost a machine of 4 enclaves 0.04, and saved it nothing that matter
 | Notices and bills wait up to 12 ms to share a commit, on such a machine, and its leader's turns are 2 ms apart | With 130 notices a second, about 85 commits. The stand-in's score: 1.38 to 1.41. Cores were within the noise on the loaded host |
 | The runtime is told that a sync blocks, through its `entersyscallblock` | **Lost.** The monitor's naps fell from 7,700 to 5,200 a second, and the followers' CPU by about 3%. That is too little for a private function. It was not committed |
 | Timer slack for the whole process, to lengthen those naps | Not tried. The scheduler also naps for 3 µs before it steals work, and would then hold up every hand-over |
+| Divisions leave out the racks that lie within one enclave | **Lost,** and reverted as "Take out the divisions' list of parts and their prefetch". Dividing fell from 1.39 to 0.97 s of the leader's 14.6, for 30 lines |
+| Pages are measured in a reused buffer | Paging offers fell from 3.6 to 2.0% of the leader |
 | A detailed capture is forgotten after 5 s without a caller | The leader's peak on `giant-day`: 0.86 GB before, and 0.74 after, on two seeds |
 
 **Wrong guess.** I expected the price alone to meet the target, as it did on the stand-in. On `huge-peak` itself the roots then took 2.68 cores beside f1db4f7's 3.35, in one run, since notices made most of the commits.
@@ -71,7 +73,9 @@ So it was the summaries that needed to be differences, and only the large ones m
 | Lines are made enclave by enclave, and so lie together in memory. While the state is lent, the renewer rests between visits | On a loaded host, `Line.next` fell from 3.7 to 1.1 s of 18, and the score from 4.91 to 3.84. The two were not timed apart |
 | Circuits that share nodes are divided one after another | Not timed by itself |
 | Those, and large moves told at once | 3.23 before and 2.69 after, on 32 idle cores, one run each |
-| That, with divisions and offers twice as often | **Lost.** 2.61, for a fifth more of the leader's CPU |
+| The same, with each root held to one core | 3.58 on a loaded host, with no drop or election |
+| A division prefetches the next circuit's wants | **Lost,** in the same revert. It took 5.29 s of 18, and 5.36 without |
+| The third row, with divisions and offers twice as often | **Lost.** 2.61, for a fifth more of the leader's CPU |
 
 ## A first list
 
