@@ -39,4 +39,4 @@ Holds and loans took them to 2,063. Each of these leaves the traces of 300 seeds
 | One `Assert` for both; a circuit's measuring is its deadline alone; the longest hold needs no type | -29 |
 
 That leaves 1,993, which is no margin. Moving the pages of offers to package `wire` would give 55 more, but their rule about cuts is one of safety, so they stay.
-The cuts around stuck watts used that up. `Lowering`, which only paces entries and reads only the state, went to package `state`.
+The cuts around stuck watts used that up. `Lowering`, which only paces entries and reads only the state, went to package `state`. `Returnable` went to the borrower, and the counter of renewals to package `lease`. These are moves, and save no code.

@@ -43,6 +43,13 @@ Counting from the cut itself would have taken every far manager for deaf. With 4
 
 Roots that die before they can know of stuck watts still leave a lowering unmet for nodes that keep their settings. It is then not called enforced.
 
+1,500 fresh seeds of holds then broke the cap twice, for two other reasons.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 400020100885, by 18 W | The stuck watts alone passed the cap, so no offer had anything movable, and none was cut. One enclave's then came free, and its manager granted them again before the root knew | While stuck watts alone pass a limit, what a summary calls stuck is taken out of the offer. Doing so for all that a deaf enclave holds would send a machine to its floors at an election during a lowering |
+| 400020100679, by 167 W; later changes have moved it | The leader was behind its log for most of the 5 s, and only renewed | It makes these cuts then too. It hears no summary's stuck watts meanwhile, and makes no cut for a hall's loan |
+
 ### The hall's cut
 
 A test of the hall's own cut found a fault in it. A new leader that has yet to hear its site takes the sum of its offers as its room. If an enclave with a hold owed a cut, each step took those watts from the others anew:

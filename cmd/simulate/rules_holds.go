@@ -38,6 +38,8 @@ var holdRules = []rule{
 	{"a hold covers the floor and range from before a change", "root/state/holds.go", "case n.Unconfirmed:", "case false:"},
 	{"a manager cuts the others for a node that overstays", "manager/grants/takeover.go", "l.Stuck = l.ledger.Overdue(now)", "l.Stuck = nil"},
 	{"the root cuts the others for watts that are stuck", "root/offers/books.go", "c.ledger.FitAround(c.Stuck, c.headroom)", ""},
-	{"all watts of a manager that hears no offer are stuck", "root/offers/enclave.go", "now >= e.tenure.deafAt {", "e.Contact(now) != InTouch {"},
+	{"all watts of a manager that hears no offer are stuck", "root/offers/books.go", "now >= e.tenure.deafAt {", "e.Contact(now) != InTouch {"},
+	{"watts that come unstuck are not granted again over a limit", "root/offers/books.go", "c.Stuck.Sum() > max(c.headroom, 0) {", "false {"},
+	{"a leader that is behind its log cuts for stuck watts", "root/renewer.go", "w.leader.books.CutAroundStuck(now)", ""},
 	{"a hall cuts the others for watts that are stuck", "root/offers/loan.go", "machine.FitAround(l.books.Cap().Stuck, l.Room())", ""},
 }

@@ -38,7 +38,7 @@ type Manager struct {
 	out    wire.Outbox
 
 	contact
-	renewals grants.Renewals
+	renewals lease.Renewals
 
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence

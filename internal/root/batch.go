@@ -64,7 +64,7 @@ func (l *leader) propose(now clock.Time) {
 	}
 	differs, raises := l.books.Uncommitted()
 	if l.borrower != nil {
-		u.Tie, raises = l.borrower.update(), raises+l.borrower.loan.Returnable()
+		u.Tie, raises = l.borrower.update(), raises+l.borrower.returnable()
 	}
 	due := b.proposed.Add(min(l.stakes.price.Worth(raises), lazy))
 	if l.stakes.pressing {

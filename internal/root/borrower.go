@@ -105,6 +105,12 @@ func (b *borrower) budget() power.Watts {
 	return b.loan.Room() + max(b.offer.Offer.Share-b.loan.Watts(), 0)
 }
 
+// returnable returns the watts that the next entry would let the hall give back to the site.
+func (b *borrower) returnable() power.Watts {
+	l := b.leader
+	return max(l.state.Held()-max(l.cap.Held(), l.state.Spare()+b.loan.Watts()), 0)
+}
+
 // headroom returns what the leader has to share out, under its own ceiling and any site.
 func (l *leader) headroom() power.Watts {
 	if l.borrower == nil {

@@ -10,7 +10,7 @@ import (
 )
 
 // renewer is all of a leader that runs while its state is lent out. It renews the leases as they were before the
-// entry, just as a leader would that had yet to learn of the commit. It raises nothing, frees nothing and judges no manager.
+// entry, just as a leader would that had yet to learn of the commit, and cuts them for stuck watts. It raises nothing, frees nothing and judges no manager.
 type renewer struct {
 	leader   *leader
 	enclaves []*enclave // those that may be sent offers
@@ -76,6 +76,7 @@ func (w *renewer) step(now clock.Time) clock.Time {
 
 func (w *renewer) renew(now clock.Time) {
 	w.rested = now.Add(max(w.leader.pause(), coalesce))
+	w.leader.books.CutAroundStuck(now)
 	for _, e := range w.enclaves {
 		if why := e.lease.Due(now); why != offers.NotDue {
 			t := &e.tenure

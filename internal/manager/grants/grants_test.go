@@ -25,7 +25,7 @@ type bench struct {
 // newBench begins a tenure of some nodes, for which the root counts inherited watts as held.
 func newBench(nodes int, offer, inherited power.Watts) *bench {
 	b := &bench{now: 1e9, offer: wire.Offer{Tenure: wire.Tenure{Fence: lease.Fence{Revision: 5}}, Held: inherited}}
-	b.Tenure = Begin(b.now, &b.offer, new(Renewals))
+	b.Tenure = Begin(b.now, &b.offer, new(lease.Renewals))
 	b.confirm(offer)
 	var leases []*Lease
 	for i := range nodes {

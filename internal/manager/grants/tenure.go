@@ -26,18 +26,11 @@ import (
 // reclaimGap spaces the walks over all leases that free the lapsed ones. More saves CPU, and frees their watts later.
 const reclaimGap = 100 * time.Millisecond
 
-// Renewals numbers the renewals of all of a manager's tenures. It never starts again, so an
-// old confirmation cannot pass for one of an enclave that was dropped and taken up again.
-type Renewals struct{ last uint64 }
-
-// Next returns the number that the next renewal will have.
-func (r *Renewals) Next() uint64 { return r.last + 1 }
-
 // Tenure is one manager's charge of one enclave, under one fence.
 type Tenure struct {
 	name     wire.Tenure
 	began    clock.Time
-	renewals *Renewals
+	renewals *lease.Renewals
 
 	offers    uint64       // how many offers have been taken in
 	leader    lease.Fence  // the sender of the newest offer
@@ -54,7 +47,7 @@ type Tenure struct {
 }
 
 // Begin starts a tenure, with all that its first offer says a predecessor may have granted. Accept that offer next.
-func Begin(now clock.Time, first *wire.Offer, renewals *Renewals) *Tenure {
+func Begin(now clock.Time, first *wire.Offer, renewals *lease.Renewals) *Tenure {
 	t := &Tenure{name: first.Tenure, began: now, renewals: renewals, byPart: map[uint32]*Limit{}}
 	t.addLimit(wire.Whole, first.Held)
 	for _, p := range first.Parts {
@@ -106,8 +99,7 @@ func (t *Tenure) reclaim() {
 
 // Renew returns the start of the next summary, which asks the root to confirm this manager.
 func (t *Tenure) Renew(now clock.Time) wire.Summary {
-	t.renewals.last++
-	return wire.Summary{Tenure: t.name, Renewal: wire.Renewal{Number: t.renewals.last, Sent: now}, Leader: t.leader, Seen: t.seen, Roster: t.roster}
+	return wire.Summary{Tenure: t.name, Renewal: wire.Renewal{Number: t.renewals.Take(), Sent: now}, Leader: t.leader, Seen: t.seen, Roster: t.roster}
 }
 
 // Confirmed returns the newest renewal that the root has confirmed.

@@ -56,3 +56,16 @@ func (a *Anchors[T]) Confirmed(answered uint64) (T, bool) {
 	}
 	return a.confirmed.value, a.confirmed.question != 0
 }
+
+// Renewals numbers the renewals of all of a manager's tenures. It never starts again, so an
+// old confirmation cannot pass for one of an enclave that was dropped and taken up again.
+type Renewals struct{ last uint64 }
+
+// Next returns the number that the next renewal will have.
+func (r *Renewals) Next() uint64 { return r.last + 1 }
+
+// Take returns that number, and uses it up.
+func (r *Renewals) Take() uint64 {
+	r.last++
+	return r.last
+}

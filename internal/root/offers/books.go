@@ -164,18 +164,38 @@ func (b *Books) Confirm(barrier uint64, wall calendar.Period) {
 	}
 }
 
-// Reclaim does what only time brings. It takes back what silent enclaves can no longer be using, cuts the others for watts that
-// are stuck over a limit, and ends the measuring of new circuits. Nobody else gets reclaimed watts until a quorum has committed that.
+// Reclaim does what only time brings. Nobody else gets the watts that it takes back from silent enclaves until a quorum has committed that.
 func (b *Books) Reclaim(now clock.Time) {
+	for _, e := range b.enclaves {
+		e.reclaim(now)
+	}
+	b.CutAroundStuck(now)
+	for _, c := range b.limits {
+		c.measure(now)
+	}
+}
+
+// CutAroundStuck lowers the offers so that they fit each limit beside the watts that holds keep.
+func (b *Books) CutAroundStuck(now clock.Time) {
 	for _, c := range b.limits {
 		clear(c.Stuck)
 	}
 	for _, e := range b.enclaves {
-		e.reclaim(now)
+		for _, n := range e.lines {
+			if e.hold != 0 && now >= e.tenure.deafAt {
+				n.limit.Stuck[n.account] = n.Held()
+			} else if e.hold != 0 {
+				n.limit.Stuck[n.account] = min(n.stuck, n.Held())
+			}
+		}
 	}
 	for _, c := range b.limits {
 		c.ledger.FitAround(c.Stuck, c.headroom)
-		c.measure(now)
+		if c.Stuck.Sum() > max(c.headroom, 0) { // a manager whose stuck watts came free would grant them again
+			for _, n := range c.lines {
+				n.account.Lower(max(c.Stuck[n.account]-n.stuck, 0))
+			}
+		}
 	}
 }
 

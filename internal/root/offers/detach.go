@@ -10,7 +10,7 @@ import (
 const longestDetached = 10
 
 // Detach lets the books go on from a copy of what they need, while another goroutine changes the state. Until reattach is
-// called they can only renew: by InOffice, HearRenewal, Confirm, Due and Send. wall is the time by the roots' clocks.
+// called they can only renew and cut: by InOffice, HearRenewal, Confirm, CutAroundStuck, Due and Send. wall is the time by the roots' clocks.
 func (b *Books) Detach(wall calendar.Period) (reattach func()) {
 	lease.Assert(b.followsCircuits(), "the books are detached under the committed circuits")
 	b.coveredUntil = b.coveredAhead(wall)

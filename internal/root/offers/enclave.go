@@ -158,10 +158,6 @@ func (e *Enclave) reclaim(now clock.Time) {
 	// Its nodes go on drawing leases that have run out, until their holds have ended and they have settled.
 	settled := lease.EndedBy(now, e.saved.Settle(), e.Hold())
 	for _, n := range e.lines {
-		if n.account.Lapse(settled); e.Hold() != 0 && now >= e.tenure.deafAt {
-			n.limit.Stuck[n.account] = n.Held()
-		} else if e.Hold() != 0 {
-			n.limit.Stuck[n.account] = min(n.stuck, n.Held())
-		}
+		n.account.Lapse(settled)
 	}
 }

@@ -198,11 +198,6 @@ func (l *Loan) review() {
 	}
 }
 
-// Returnable returns the watts that the next entry would let the hall give back to the site.
-func (l *Loan) Returnable() power.Watts {
-	return max(l.books.state.Held()-max(l.books.Cap().Held(), l.allowed()), 0)
-}
-
 // Stalled reports whether confirmations wait for the next entry.
 func (l *Loan) Stalled() bool {
 	return l.stage == Alone && !l.withinBase || l.waiting.barrier > l.covered

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -464,17 +466,23 @@ func TestTheCheckerCountsARemovedMachineThatIsPoweredUpAgain(t *testing.T) {
 	}
 }
 
-// The first manager's summaries arrive, so its enclave is not silent. Once the roots are dead, nobody can cut the other for its sake.
-func TestALoweringCutsTheOthersForAManagerThatHearsNoOffer(t *testing.T) {
-	s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+// lowerBesideADeafManager leaves 100 W beside what e001 has. Its summaries arrive, so it is not silent.
+func lowerBesideADeafManager(t *testing.T) (s *script, headroom power.Watts) {
+	s = newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
 	s.enforce(moveOf("n[3-4]", "e002"))
 	s.wait(longWait)
 	s.lose(func(_, _ *process, m wire.Message) bool {
 		o, isOffer := m.(*wire.Offer)
 		return isOffer && o.Enclave == "e001"
 	})
-	headroom := s.node(1).limit() + s.node(2).limit() - 2*lowest + 100
+	headroom = s.node(1).limit() + s.node(2).limit() - 2*lowest + 100
 	s.save(capOf(headroom))
+	return s, headroom
+}
+
+// Once the roots are dead, nobody can cut them.
+func TestALoweringCutsTheOthersForAManagerThatHearsNoOffer(t *testing.T) {
+	s, headroom := lowerBesideADeafManager(t)
 	s.wait(400 * time.Millisecond)
 	s.killAll(processesOf(s.roots))
 	if s.wait(loweringLimit); s.settings() > 4*lowest+headroom {
@@ -482,8 +490,27 @@ func TestALoweringCutsTheOthersForAManagerThatHearsNoOffer(t *testing.T) {
 	}
 }
 
-func TestTheSeedWhoseRootsDieWhileAManagerHearsNoOffer(t *testing.T) {
-	if failure := Run(450000000313, Trace{}); failure != nil {
-		t.Errorf("go run ./cmd/simulate replay 450000000313: %v", failure)
+// highestDraws makes every entry take a slow helper 3 s.
+type highestDraws struct{}
+
+func (highestDraws) Uint64() uint64 { return math.MaxUint64 }
+
+func TestALeaderThatIsBehindItsLogCutsTheOthersForAManagerThatHearsNoOffer(t *testing.T) {
+	s, headroom := lowerBesideADeafManager(t)
+	s.starving.rng, s.starving.share = rand.New(highestDraws{}), 1
+	if s.wait(time.Second); s.settings() > 4*lowest+headroom {
+		t.Fatalf("the settings are %v above the floors, where %v is allowed", s.settings()-4*lowest, headroom)
+	}
+}
+
+func TestSeedsOfHoldsThatWereMended(t *testing.T) {
+	t.Parallel()
+	for seed, bug := range map[uint64]string{
+		450000000313: "the roots died while a manager heard no offer",
+		400020100885: "a manager granted watts again that had come unstuck",
+	} {
+		if failure := Run(seed, Trace{}); failure != nil {
+			t.Errorf("go run ./cmd/simulate replay %d (%s): %v", seed, bug, failure)
+		}
 	}
 }
