@@ -263,6 +263,7 @@ type RunTime struct {
 type EndedJob struct {
 	ID    string `json:"id" minLength:"1" maxLength:"128"`
 	AgoMS int64  `json:"ago_ms" minimum:"0" maximum:"86400000"`
+	Held  bool   `json:"held,omitempty" doc:"It was requeued, and may have been suspended by hand at that time"`
 }
 
 // CreateToken makes an account.

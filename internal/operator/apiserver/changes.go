@@ -125,7 +125,9 @@ func listNotes(in *api.ReconcileJobs, at int64) state.ListNotes {
 		notes.Ended = make(map[string]int64, len(in.Ended))
 	}
 	for _, j := range in.Ended {
-		notes.Ended[j.ID] = at - j.AgoMS
+		if notes.Ended[j.ID] = at - j.AgoMS; j.Held {
+			notes.EndedHeld = append(notes.EndedHeld, j.ID)
+		}
 	}
 	if count := len(in.Ran) + len(in.Started); count > 0 {
 		notes.Ran, notes.Began, notes.Switched = make(map[string]int64, len(in.Ran)), make(map[string]int64, count), map[string]int64{}

@@ -25,6 +25,9 @@ var (
 	waitingStates = strings.Fields("PENDING EXPEDITING REQUEUED REQUEUE_FED REQUEUE_HOLD RESV_DEL_HOLD SPECIAL_EXIT REVOKED")
 )
 
+// requeueMemory outlasts some missed reconciliations. Jobs that are submitted on hold look the same, and are in each list for that long.
+const requeueMemory = 5 * time.Minute
+
 // phase is what matters here of a job's state.
 type phase int
 
@@ -39,7 +42,7 @@ const (
 type queuedJob struct {
 	job
 	phase                  phase
-	held                   bool // it was suspended by hand
+	held                   bool // it was suspended by hand, or if it waits, is held
 	completing             bool // its nodes are in their epilogs, and squeue names only those that still are
 	submitted, start, stop time.Time
 	switched               time.Time     // when it was last suspended or resumed; see readSwitches
@@ -50,12 +53,12 @@ type queuedJob struct {
 // could forge a line. It is therefore drawn anew each time, and kept off the command line, which other users can read.
 func newSecret() string { return rand.Text()[:12] }
 
-// readQueue returns the jobs that squeue lists. Of those that wait, it keeps only the ones that the roots take to be running.
+// readQueue returns the jobs that squeue lists. Of those that wait, it keeps only the ones that the roots take to be running, or that may just have run.
 func readQueue(ctx context.Context, known map[string]*api.Job) ([]queuedJob, error) {
 	var jobs []queuedJob
 	unlisted, folded := maps.Clone(known), map[string]bool{}
 	keep := func(j queuedJob) {
-		if j.phase != waiting || known[j.id()] != nil {
+		if j.phase != waiting || known[j.id()] != nil || j.mayBeRequeuedSuspended(time.Now()) {
 			jobs = append(jobs, j)
 		}
 		if delete(unlisted, j.id()); strings.ContainsAny(j.task, ",-%") {
@@ -104,7 +107,7 @@ func parseQueued(f []string, now time.Time) queuedJob {
 	j := queuedJob{
 		job:       job{number: f[0], array: f[1], task: f[2], part: f[3], partition: f[7], nodes: f[8], user: f[9], account: f[10], qos: f[11], name: f[12]},
 		submitted: parseTime(f[15]), start: parseTime(f[13]), stop: parseTime(f[6]), used: parseDuration(f[14]),
-		held: f[5] == "0", // a job's rank is 0 from `scontrol suspend` until `scontrol resume`
+		held: f[5] == "0", // a job's rank is 0 from `scontrol suspend` until `scontrol resume` or `release`
 	}
 	state := f[4]
 	j.completing = state == "COMPLETING"
@@ -121,6 +124,11 @@ func parseQueued(f []string, now time.Time) queuedJob {
 		j.phase = running
 	}
 	return j
+}
+
+// mayBeRequeuedSuspended reports whether the job has the only trace which that leaves: it is held, and Slurm has lately dated its submission.
+func (j queuedJob) mayBeRequeuedSuspended(now time.Time) bool {
+	return j.phase == waiting && j.held && now.Sub(j.submitted) < requeueMemory
 }
 
 // wasSuspended reports whether the job is suspended or ever was, if squeue has given its times. It takes a time before they were printed.

@@ -91,15 +91,16 @@ func listOf(queue []queuedJob, priorities Priorities, known map[string]*api.Job,
 func addTimes(list *api.ReconcileJobs, j queuedJob, announced *api.Job, asked, now time.Time) {
 	// Slurm clears the times of a job that it requeues, but dates its submission anew.
 	requeued := announced != nil && j.submitted.After(announced.Started)
+	held := j.mayBeRequeuedSuspended(now) && (requeued || announced == nil)
 	var end time.Time
 	switch {
-	case requeued:
+	case requeued || held:
 		end = j.submitted
 	case j.phase == ended:
 		end = j.stop
 	}
 	if !end.IsZero() {
-		list.Ended = append(list.Ended, api.EndedJob{ID: j.id(), AgoMS: millisecondsSince(middleOf(end), now, 24*time.Hour)})
+		list.Ended = append(list.Ended, api.EndedJob{ID: j.id(), AgoMS: millisecondsSince(middleOf(end), now, 24*time.Hour), Held: held})
 	}
 	age := millisecondsSince(middleOf(j.start), now, longestRun)
 	switch {

@@ -161,3 +161,9 @@ func TestScontrolDatesASuspensionUnlessItGivesSeveralDates(t *testing.T) {
 	expect(t, readSwitch(t.Context(), "3"), time.Unix(950, 0))
 	expect(t, readSwitch(t.Context(), "4"), time.Time{})
 }
+
+func TestAListNamesTheHeldJobsThatMayJustHaveBeenRequeued(t *testing.T) {
+	now := time.Now().Unix()
+	got := listAt(t, now, nil, fmt.Sprint("A=1 T=PENDING Q=0 V=", now-10), fmt.Sprint("A=2 T=PENDING V=", now-10), fmt.Sprint("A=3 T=PENDING Q=0 V=", now-1000))
+	expect(t, got.Ended, []api.EndedJob{{ID: "1", AgoMS: 9500, Held: true}})
+}

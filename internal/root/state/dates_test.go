@@ -12,6 +12,7 @@ type dated struct {
 	quick bool // it does not restore a snapshot after each entry
 
 	switched float64 // the next list says that the job was suspended or resumed then
+	requeued bool    // the next list says that it was held when it ended
 }
 
 var seven = ListedJob{Name: "7", Nodes: "n[001-004]", Owner: ana}
@@ -62,6 +63,9 @@ func (d *dated) list(second float64, as string, began, ran, ended float64) {
 	}
 	if d.switched != 0 {
 		r.Notes.Switched, d.switched = map[string]int64{"7": atSecond(d.switched)}, 0
+	}
+	if d.requeued {
+		r.Notes.EndedHeld, d.requeued = []string{"7"}, false
 	}
 	d.do(second, r)
 }
@@ -182,11 +186,42 @@ func TestAJobThatIsRequeuedWhileSuspendedGetsNoMoreTime(t *testing.T) {
 	d.account(1, 30, []float64{10, 0, 15, 30})
 	d.list(60, "held", 10, 5, 0)
 	d.end(70)
-	d.list(90, "", 0, 0, 0)
+	d.requeued = true
+	d.list(90, "", 0, 0, 70.5)
 	d.want("10-15")
 	d.start(91)
 	d.account(45, 92, []float64{10, 15})
 	d.want("10-15 91-")
+}
+
+func TestAJobThatIsHeldAfterARequeueHasAGapSinceTheLastList(t *testing.T) {
+	for runs, end := range map[string]float64{"10-35": 35, "10-45": 45} { // it was suspended, or only requeued and held
+		d := newDated(t)
+		d.start(10)
+		d.list(30, "running", 0, 0, 0)
+		d.end(45)
+		for _, second := range []float64{60, 90} {
+			d.requeued = true
+			d.list(second, "", 0, 0, 45.5)
+			d.want("10-45[30-45]")
+		}
+		d.account(15, 90, []float64{10, end})
+		d.requeued = true
+		d.list(120, "", 0, 0, 45.5)
+		d.want(runs)
+	}
+}
+
+func TestASuspendedJobThatIsNotHeldAfterARequeueHasAGapSinceTheLastList(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.switched = 15
+	d.list(30, "held", 10, 5, 0)
+	d.end(50)
+	d.list(60, "", 0, 0, 0)
+	d.want("10-15 30-50[30-50]")
+	d.account(1, 60, []float64{10, 15}) // it was released after the requeue, and never resumed
+	d.want("10-15")
 }
 
 func TestARequeueAndARestartWithNoNoticeMakeTwoRuns(t *testing.T) {

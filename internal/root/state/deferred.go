@@ -9,6 +9,9 @@ import (
 // So many jobs may be deferred, and together they may name each node that often. Any other is found by the next list, and its time until then is not billed.
 const maxDeferred, deferredPerNode = 1000, 8
 
+// endedBehind stands for no date: the job was still behind another when its end notice came.
+const endedBehind = 1
+
 // deferredJob gets nodes at a moment for which Slurm runs no hook: when some that were off come on, or when the job
 // that it was suspended for ends. Until the next list they would be served at the wrong priority, and billed to nobody.
 type deferredJob struct {
@@ -21,7 +24,7 @@ type deferredJob struct {
 	Epoch  uint64         `cbor:",omitempty"` // that list's
 
 	// A job that was suspended by hand, or is behind no other, gets no nodes until a list has it run.
-	Held  int64 `cbor:",omitempty"` // the date of the last list that had it so
+	Held  int64 `cbor:",omitempty"` // the date of the last list that had it so, or endedBehind
 	Ended int64 `cbor:",omitempty"` // the date of an end notice since then
 }
 
@@ -126,7 +129,7 @@ func (s *State) holdJobs(held []deferredJob) {
 func (s *State) endDeferred(name string) {
 	for _, d := range s.takeDeferred(func(d deferredJob) bool { return d.Line.Name == name }) {
 		if d.Held != 0 || d.Behind != "" && d.Ran != 0 {
-			d.Behind, d.Held, d.Ended = "", max(d.Held, 1), s.jobChanges.At
+			d.Behind, d.Held, d.Ended = "", max(d.Held, endedBehind), s.jobChanges.At
 			s.deferJobs(d)
 		}
 	}

@@ -25,11 +25,15 @@ type listDater struct {
 	ended        map[string]*Job        // the jobs that this list has ended
 	wasSuspended map[string]deferredJob // at the last list, and not resumed by a notice since
 	suspended    map[string]ListedJob
+	endedHeld    map[string]bool
 }
 
 // dateListedJobs takes the jobs that the list has ended, and the deferred ones that it replaces.
 func (s *State) dateListedJobs(r *Request, ended []*Job, replaced []deferredJob, newer map[string]bool) {
-	d := listDater{State: s, list: r, ended: map[string]*Job{}, wasSuspended: map[string]deferredJob{}, suspended: map[string]ListedJob{}}
+	d := listDater{State: s, list: r, ended: map[string]*Job{}, wasSuspended: map[string]deferredJob{}, suspended: map[string]ListedJob{}, endedHeld: map[string]bool{}}
+	for _, id := range r.Notes.EndedHeld {
+		d.endedHeld[id] = true
+	}
 	if s.Runs.LastList.Epoch == s.Epoch {
 		d.last = s.Runs.LastList
 	}
@@ -70,6 +74,8 @@ func (d *listDater) dateJob(id string) {
 		d.applyUndatedEnd(t, run, began)
 	}
 	waited, wasSuspended := d.wasSuspended[id]
+	// A scheduler that gives totals has none for a job that it has requeued. One that was still suspended by hand is then held.
+	mayHaveResumed := waited.Ran == 0 || waited.Held > endedBehind && !d.endedHeld[id]
 	switch {
 	case notes.Ran[id] != 0:
 		d.applyTotal(t, began, until)
@@ -79,8 +85,10 @@ func (d *listDater) dateJob(id string) {
 		}
 	case wasSuspended && t.runsNow(): // it has been resumed at some time since
 		t.fillUndated(between(d.last.At, until), true)
-	case wasSuspended && waited.Ran == 0 && (end != 0 || waited.Ended != 0): // its scheduler gives no totals, so it may have run until its end
+	case wasSuspended && mayHaveResumed && (end != 0 || waited.Ended != 0): // it may have run until its end
 		t.fillUndated(between(d.last.At, min(until, cmp.Or(waited.Ended, until))), true)
+	case !wasSuspended && d.endedHeld[id]: // it may have been suspended at any time since the last list
+		t.undate(between(max(d.last.At, d.RunsKnownSince()), until))
 	}
 	t.save()
 }

@@ -32,9 +32,10 @@ type ListNotes struct {
 	Began     map[string]int64 `cbor:",omitempty"` // when the scheduler began to count those, and jobs that the roots lacked, in Unix milliseconds
 	Turn      int64            `cbor:",omitempty"` // for how many milliseconds a job runs at a time, if jobs take turns in gangs; only format 3 uses it
 
-	Switched map[string]int64 `cbor:",omitzero" format:"4"` // when some of those in Ran were last suspended or resumed, in Unix milliseconds
-	Dates    *Dates           `cbor:",omitzero" format:"4"` // of DateRuns, which has no other notes
-	Abridged Abridgement      `cbor:",omitzero" format:"4"`
+	Switched  map[string]int64 `cbor:",omitzero" format:"4"` // when some of those in Ran were last suspended or resumed, in Unix milliseconds
+	EndedHeld []string         `cbor:",omitzero" format:"4"` // those in Ended that were requeued, perhaps while suspended by hand
+	Dates     *Dates           `cbor:",omitzero" format:"4"` // of DateRuns, which has no other notes
+	Abridged  Abridgement      `cbor:",omitzero" format:"4"`
 }
 
 // Running returns the lines of a list whose jobs run.

@@ -14,3 +14,14 @@ So the sequences "suspend, requeue, release" and "resume, requeue" look the same
 to each job that is requeued while suspended. `sacct` should have the times, but needs a database that wattlease does not otherwise use; that was not tried.
 
 **Fixed later** by [slurm-accounting](../../slurm-accounting.md), at sites with `slurmdbd`.
+
+**With no database,** the one trace is now used, since time that cannot be dated must be a gap. A list names the waiting jobs that have priority 0 and were submitted or requeued in the last 5 minutes.
+
+| At the last list the job | After its requeue it is | Since that list it gets |
+|---|---|---|
+| ran, or had not started | held | its node time, as a gap. That also costs a plain `requeuehold` up to 30 s of energy |
+| was suspended by hand | held | nothing, as before |
+| was suspended by hand | not held | a gap until its end notice. That is too much node time if it was only released |
+
+A job that runs at one list, and is suspended, requeued and released before the next, has no trace left, and still pays. So does a preempted one, whose priority stays.
+A gap for every requeue would cover both, but `squeue`'s fields do not tell a requeued job from a new one, and its end notice has already taken it off the roots' list.
