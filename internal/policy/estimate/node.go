@@ -170,10 +170,7 @@ func (n *Node) publish(now clock.Time) bool {
 	if !n.sensed || n.forecast == 0 {
 		return false
 	}
-	want := n.watts(n.limit(now, n.lifted(now)))
-	if reach := n.job.peaks.reach; reach > 0 && !n.history.last.pinned && n.history.last.draw > n.job.peaks.draw-dipDepth {
-		want = n.watts(reach)
-	}
+	want := n.watts(n.atPeaks(n.limit(now, n.lifted(now))))
 	if n.overlooksFall(now, want) {
 		want = n.Want
 	}

@@ -6,63 +6,117 @@ import (
 	"wattlease/internal/base/clock"
 )
 
-// A swing that fits the sensor's window reads as a steady draw, well under the bound, though its peaks are cut off. No reading says how high
-// they are, so a forecast of them drifts. The slope of the draw against the bound does say when they are reached. So such a job's setting
-// moves by a stride in each round: up if the draw followed the last move, and otherwise down. It ends by stepping to and fro across the peaks.
+// A swing that fits the sensor's window reads as a steady draw, under the bound, though its peaks are cut off. No reading says how high they
+// are, so a forecast of them drifts. But a job's mean draw follows its bound up to the peaks, by the part of the time that they take, and no
+// further. So such a job's setting is raised in rounds until the draw stops following, and is then put where that line has its knee.
 
 const (
-	// A round lasts peakRound and two round trips. Less, or a shorter peakStride, is lost in the noise of a small job.
-	peakRound, peakStride = time.Second, 0.022
-	// Peaks are worth their watts if they take more than about worthwhileDuty of the time.
-	worthwhileDuty = 0.45
+	// A round is measured for peakRound, after its setting has landed. Less, or a shorter peakStride, is lost in the noise of a small job.
+	peakRound, peakStride = time.Second, 0.03
+	// Peaks are worth their watts if they take more than about worthwhileDuty of the time. They are first taken to last usualDuty.
+	worthwhileDuty, usualDuty, mostDuty = 0.45, 0.7, 0.9
+	// Draws surely follow their bounds if their changes have a correlation of sureCorrelation.
+	sureCorrelation = 0.97
+	// A knee is looked for again once in roundsPerSearch, at the same time in all enclaves.
+	roundsPerSearch = 6
 	// After mostDescents strides down in a row, the swing is taken to have ended.
-	mostDescents = 4
+	mostDescents = 3
 )
 
 // peaks is that search, for one job.
 type peaks struct {
 	reach    float32 // the setting that it has got to; 0 while there is no search
+	found    bool    // that is the knee
+	duty     float32 // the slope of the line
+	offset   float32 // on the line, a bound is this much above its draw over the duty; 0 unless the last raise was all on it
 	descents int
-	began    clock.Time // the present round
+	round    int
+	moved    clock.Time // when reach last did
 
-	reports, draws, bounds, plain float32 // sums over its later part. plain counts the reports that looked like no such swing
-	draw, bound                   float32 // the means of the round before
+	readings, draws, bounds, tops, plain float32 // sums over the round's later part. plain counts the readings that looked like no such swing
+	draw, bound                          float32 // the means of the round before
 }
 
-// followPeaks takes in the node's newest reading. Slow devices are left to the forecast, since their search would take minutes.
+// followPeaks takes in the node's newest reading.
 func (n *Node) followPeaks(now clock.Time) {
-	r, j, p := &n.history.last, n.job, &n.job.peaks
-	if j.key == 0 || n.timing.Window == 0 || roundTrip(n.timing) > peakRound {
+	h, j, p, trip := &n.history, n.job, &n.job.peaks, roundTrip(n.timing)
+	if j.key == 0 || n.timing.Window == 0 {
 		return
 	}
-	into := now.Sub(p.began) - 2*roundTrip(n.timing)
-	if into < 0 {
-		return
+	landing, at := trip+min(trip, peakRound/4), now.Sub(0)+j.enclave.cycle.ahead
+	length := landing + peakRound
+	if p.reach == 0 && trip > peakRound { // a slow search has no time to wait for its first round
+		length = peakRound
 	}
-	p.reports, p.draws, p.bounds = p.reports+1, p.draws+r.draw, p.bounds+r.bound
-	if p.plain += is(r.bound-n.limits.lately.highest() < step/2+r.error || n.history.jitter > step); into < peakRound {
-		return
+	if round := int(at / length); round != p.round {
+		before := p.reach
+		if p.round = round; p.readings > j.nodes/2 {
+			p.endRound(j, trip > peakRound)
+		}
+		if p.readings, p.draws, p.bounds, p.tops, p.plain = 0, 0, 0, 0, 0; p.reach != before {
+			p.moved = now
+			j.republish(now)
+		}
 	}
-	before := p.reach
-	p.endRound(j)
-	if p.began, p.reports, p.draws, p.bounds, p.plain = now, 0, 0, 0, 0; p.reach != before {
-		j.moved, j.due, j.enclave.due = true, now, now
+	if r := &h.last; at%length >= length-peakRound && now.Sub(max(h.began, p.moved)) > trip {
+		p.readings, p.draws, p.bounds, p.tops = p.readings+r.count, p.draws+r.count*r.meanDraw, p.bounds+r.count*r.meanBound, p.tops+r.count*h.top
+		p.plain += r.count * is(n.showsItsPeaks())
 	}
 }
 
-func (p *peaks) endRound(j *job) {
-	draw, bound, long := p.draws/p.reports, p.bounds/p.reports, &j.recent[2]
-	pushed, followed := bound-p.bound, draw-p.draw
-	switch p.draw, p.bound = draw, bound; {
-	case p.plain > p.reports/8, j.inLockstep(), p.descents >= mostDescents, abs(followed) > abs(pushed)+peakStride:
+// showsItsPeaks reports whether the node's readings reach its bound, or swing slowly enough for a forecast to follow them.
+func (n *Node) showsItsPeaks() bool {
+	h, trip := &n.history, roundTrip(n.timing)
+	switch {
+	case h.jitter > step && (h.rhythm.period.mean > trip*3/2 || trip > peakRound):
+		return true
+	case n.job.peaks.reach == 0:
+		return h.last.bound-n.limits.lately.highest() < h.last.error+leastNews
+	}
+	return h.last.pinned && h.before.pinned
+}
+
+// endRound moves the reach. A wrong guess lasts so long on a slow device that a search begins there only if draws have moved with nothing but their bounds.
+func (p *peaks) endRound(j *job, slow bool) {
+	draw, bound, long := p.draws/p.readings, p.bounds/p.readings, &j.recent[2]
+	pushed, followed, offset := bound-p.bound, draw-p.draw, p.offset
+	slope, sure := followed/pushed, long[sumFollowed] > sureCorrelation*sqrt(long[sumPushed]*long[sumFreeMoved])
+	switch p.draw, p.bound, p.offset = draw, bound, 0; {
+	case p.plain > p.readings/8+is(sure)*p.readings/4, slow && !sure && p.reach == 0, p.descents >= mostDescents, abs(followed) > abs(pushed)+peakStride:
 		p.reach, p.descents = 0, 0
 	case p.reach == 0:
-		p.reach = is(long[sumFollowed] > worthwhileDuty*long[sumPushed] && long[sumPushed] > step*step) * (bound + peakStride)
-	case abs(pushed) < peakStride/2: // the sharing, or the highest setting, holds it under its reach
-		p.reach = min(p.reach, bound+dipDepth, 1-peakStride)
-	case followed/pushed > worthwhileDuty:
-		p.reach, p.descents = max(p.reach, bound+peakStride), 0
+		if long[sumFollowed] > worthwhileDuty*long[sumPushed] && long[sumPushed] > step*step { // it has drawn more, or has that much room under its peaks
+			lost := max((p.tops/p.readings-draw)/usualDuty, (bound-draw)*(1+is(slow)/2))
+			p.reach, p.duty, p.found = bound+clamp(lost, 2*peakStride, 2*dipDepth), usualDuty, false
+		}
+	case bound < min(p.reach, 1)-peakStride && abs(pushed) < peakStride: // the sharing holds it under its reach
+		p.reach, p.found = min(p.reach, bound+dipDepth), false
+	case p.found || abs(pushed) < peakStride/2:
+		if p.found = p.round%roundsPerSearch != 0; !p.found {
+			p.reach = bound - peakStride
+		}
+	case pushed < 0 && slope < worthwhileDuty/2: // it is still above the knee
+		p.reach, p.descents = bound+2*pushed, p.descents+1
+	case pushed < 0:
+		p.reach, p.descents, p.duty = bound-pushed+peakStride, 0, clamp(slope, min(p.duty, usualDuty), mostDuty)
+	case slope > max(worthwhileDuty, p.duty*0.7) && bound < 1-peakStride/2: // it is still under the knee
+		p.reach, p.duty = bound+min(2*pushed, 2*dipDepth), clamp(slope, p.duty*0.9, mostDuty)
+		p.offset = bound - pushed - (draw-followed)/p.duty
+	case slope < worthwhileDuty/2 && offset != 0: // the raise before had passed it
+		p.reach, p.found = min(offset+draw/p.duty, bound), true
 	default:
-		p.reach, p.descents = min(p.reach, bound)-peakStride, p.descents+1
+		p.reach, p.found = min(bound-pushed+max(followed, 0)/p.duty, bound), true
+	}
+}
+
+// atPeaks returns the want of a node whose job's peaks are being looked for, unless the node has fallen far under them.
+func (n *Node) atPeaks(want float32) float32 {
+	switch p := &n.job.peaks; {
+	case p.reach <= 0 || n.limits.lately.highest() < p.draw-dipDepth:
+		return want
+	case n.history.last.pinned && n.history.jitter < step:
+		return max(want, p.reach)
+	default:
+		return p.reach
 	}
 }

@@ -191,3 +191,16 @@ func TestNodesThatNeverWaitAreNotLiftedToTheirJobsMedian(t *testing.T) {
 		})
 	}
 }
+
+// These periods keep the dips between the instants at which the promise is judged, so the job is owed its peaks.
+func TestHiddenPeaksAreFoundInTimeAndNotOvershot(t *testing.T) {
+	for device, rhythm := range map[string]string{
+		"inband": "power: [[0s, 3000W], [30ms, 1700W]], period: 50ms",
+		"bmc":    "power: [[0s, 3000W], [60ms, 1700W]], period: 100ms",
+	} {
+		t.Run(device, func(t *testing.T) {
+			t.Parallel()
+			play(t, besideAHungryJob(t, device, 170_000, 40*time.Second, `{id: swing, nodes: "n[0001-0048]", noise: 0.01, `+rhythm+"}"))
+		})
+	}
+}
