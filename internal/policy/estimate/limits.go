@@ -90,7 +90,7 @@ func (n *Node) search(now clock.Time, want float32) float32 {
 		return want
 	case h.last.at.Sub(l.outgrown) >= 2*(roundTrip(n.timing)+time.Second): // it is held under its want, so it cannot climb
 		return 1
-	case surelyRose && (isSluggish(n.timing) || !h.hasJob && l.mean < h.idle+step): // it has no time to climb, or a job has begun unannounced
+	case surelyRose && (isSluggish(n.timing) || !h.hasJob && l.mean < h.idle+2*dipDepth): // it has no time to climb, or a job has begun unannounced
 		return 1
 	case l.least < l.mean+step && l.unrest > rounding && n.rests(now): // it is most likely noise
 		return min(want, l.least)
@@ -192,7 +192,7 @@ func (n *Node) watch(now clock.Time) float32 {
 	if !n.seemsIdle() || n.rank%every != 0 && now >= j.alarmed || n.supply.Scarce || roundTrip(n.timing) > cyclePeriod/4 || n.rests(now) {
 		return 0
 	}
-	return n.margin() * is(!n.history.last.flag) // a flag shows a rise with no cushion
+	return (n.margin() + n.history.last.error*is(every == 1)) * is(!n.history.last.flag) // a few can afford enough for one reading to be news; a flag needs none
 }
 
 // probe returns the least that the node wants. A node that is held at its level reads the same whether or not its demand has
