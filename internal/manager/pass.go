@@ -17,9 +17,8 @@ const (
 	coalesce = time.Millisecond
 	// sweep is the longest. Under a ramp, where time alone changes what nodes may have, a pass that often looks at them all.
 	sweep = 100 * time.Millisecond
-	// turnLooks is about how many nodes and limits the passes of one turn look at, which takes about as long as the turn's grants. Less tells
-	// the root of a swing in pieces, so cuts go out that are then undone. A manager that is short of CPU keeps to strainedLooks, for its leases' sake.
-	turnLooks, strainedLooks = 48_000, 4000
+	// turnLooks is about how many nodes and limits the passes of one turn look at. More delays the leases' upkeep, and less tells the root of a swing in pieces.
+	turnLooks = 4000
 	// claimWait is how long a successor waits for claims before it shares its offer out. Less cuts prompt
 	// nodes for the sake of late ones, and more leaves less of their leases for the cuts to land in.
 	claimWait = 200 * time.Millisecond
@@ -81,12 +80,8 @@ func (m *Manager) share(now clock.Time) (sharedAll bool) {
 	}
 	slices.SortStableFunc(m.passing, func(x, y *enclave) int { return cmp.Compare(x.passed, y.passed) })
 	m.shared, m.looks = now, 0
-	most := turnLooks
-	if m.pacer.pace() > 0 || m.lateness.overloaded() {
-		most = strainedLooks
-	}
 	for _, e := range m.passing {
-		if m.looks >= most {
+		if m.looks >= turnLooks {
 			return false
 		}
 		e.pass(now)
