@@ -82,7 +82,7 @@ func (p *peaks) endRound(j *job, slow bool) {
 	pushed, followed, offset := bound-p.bound, draw-p.draw, p.offset
 	slope, sure := followed/pushed, long[sumFollowed] > sureCorrelation*sqrt(long[sumPushed]*long[sumFreeMoved])
 	switch p.draw, p.bound, p.offset = draw, bound, 0; {
-	case p.plain > p.readings/8+is(sure)*p.readings/4, slow && !sure && p.reach == 0, p.descents >= mostDescents, abs(followed) > abs(pushed)+peakStride:
+	case p.plain > p.readings/8+is(sure)*p.readings/4, slow && p.reach == 0 && (!sure || abs(followed) > mostDuty*abs(pushed)+leastNews), p.descents >= mostDescents, abs(followed) > abs(pushed)+peakStride:
 		p.reach, p.descents = 0, 0
 	case p.reach == 0:
 		if long[sumFollowed] > worthwhileDuty*long[sumPushed] && long[sumPushed] > step*step { // it has drawn more, or has that much room under its peaks
