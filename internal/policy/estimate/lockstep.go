@@ -16,8 +16,6 @@ const (
 	medianSlack = 0.003
 	// A job is taken to be in lockstep once the chance of that passes sure, and until it falls under unsure. Lower ones cost unrelated nodes more.
 	sure, unsure = 0.45, 0.2
-	// A slow sensor blurs waits, and a mistake costs little beside its other losses. So there a chance counts slowDoubt times.
-	slowDoubt = 1.5
 	// Its wants are then set at a quantile that is lockstepCaution higher. On slow devices that wastes more than it saves.
 	lockstepCaution = 0.05
 	// Sizes are the mean of up to mostComparisons of the nodes' draws, at least comparisonGap apart.
@@ -35,11 +33,8 @@ type together struct {
 func (j *job) inLockstep() bool { return j.together.hinted || j.together.shown }
 
 // hearChance takes in one node's forecast that its job is synchronous.
-func (j *job) hearChance(chance float32, slow bool) {
+func (j *job) hearChance(chance float32) {
 	t := &j.together
-	if slow {
-		chance *= slowDoubt
-	}
 	t.chance += (chance - t.chance) / j.nodes
 	t.shown = j.key != 0 && j.nodes > 1 && (t.chance > sure || t.shown && t.chance > unsure)
 }

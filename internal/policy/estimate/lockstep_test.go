@@ -9,7 +9,7 @@ func TestAJobStaysInLockstepOnlyWhileItsForecastsSaySo(t *testing.T) {
 		want   bool
 	}{{(sure + unsure) / 2, false}, {1, true}, {(sure + unsure) / 2, true}, {0, false}} {
 		for range 40 {
-			j.hearChance(c.chance, false)
+			j.hearChance(c.chance)
 		}
 		if j.inLockstep() != c.want {
 			t.Errorf("at a chance of %v, in lockstep: %v", c.chance, j.inLockstep())

@@ -150,7 +150,7 @@ func (n *Node) beginJob(now clock.Time) {
 
 // follow takes in a forecast.
 func (n *Node) follow(now clock.Time, f *Forecast) {
-	n.job.hearChance(f.Synchronous, isSlow(n.timing))
+	n.job.hearChance(f.Synchronous)
 	n.want.choose(f, n)
 	if peak := f.quantile(0.95, 4) - 1.0/32; abs(peak-n.peak) > dipDepth || peak == 0 { // each change of it may cost a write
 		n.peak = peak
