@@ -37,7 +37,7 @@ type balance struct {
 	uneven, lasting, fitting float32
 }
 
-// surelyWaits reports whether more than a network says that the job is in lockstep. Only that may loosen a limit.
+// surelyWaits reports whether more than a network says that the job is in lockstep. Only that may loosen a limit, or make shares unequal.
 func (j *job) surelyWaits() bool { return j.together.hinted || j.balance.gain > 0 }
 
 // waits is one node's part in that.
@@ -85,7 +85,7 @@ func (j *job) rebalance(now clock.Time) {
 	case telling: // the step before was too short if the pattern is still there, and too long if it has turned over
 		b.gain = clamp(b.gain*gainKept*exp(again), leastGain, mostGain)
 	}
-	pull, level := is(j.sizes.comparisons > 0)*max(sizePull, is(first)), max(j.median, j.census.top, waitDepth)
+	pull, level := is(j.sizes.comparisons > 0 && j.surelyWaits())*max(sizePull, is(first)), max(j.median, j.census.top, waitDepth)
 	for _, n := range j.members {
 		w := &n.waits
 		excess := w.excess

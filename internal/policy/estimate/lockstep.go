@@ -16,8 +16,6 @@ const (
 	medianSlack = 0.003
 	// A job is taken to be in lockstep once the chance of that passes sure, and until it falls under unsure. Lower ones cost unrelated nodes more.
 	sure, unsure = 0.45, 0.2
-	// Its wants are then set at a quantile that is lockstepCaution higher. On slow devices that wastes more than it saves.
-	lockstepCaution = 0.05
 	// Sizes are the mean of up to mostComparisons of the nodes' draws, at least comparisonGap apart.
 	mostComparisons, comparisonGap = 16, 250 * time.Millisecond
 	// A comparison takes a mean draw that has moved by less than leastNews, and no draw further from that than widestSize of it.
@@ -37,11 +35,6 @@ func (j *job) hearChance(chance float32) {
 	t := &j.together
 	t.chance += (chance - t.chance) / j.nodes
 	t.shown = j.key != 0 && j.nodes > 1 && (t.chance > sure || t.shown && t.chance > unsure)
-}
-
-// caution returns how much likelier the node should be to have too many watts than too few, since one that lacks them holds up all.
-func (n *Node) caution() float32 {
-	return lockstepCaution * is(n.job.inLockstep() && !isSlow(n.timing))
 }
 
 // leastInJob returns the least that a node wants for its job's sake. A slow sensor blurs waits too much to wait for proof of them.

@@ -27,7 +27,7 @@ func (w *want) choose(f *Forecast, n *Node) {
 	afforded := min(n.supply.even()/(cushionsAfforded*whole+leastCushion), 1) // or all nodes' cushions would take most of the headroom
 	afforded *= afforded
 	// Too high a guess shows the truth at once, and too low a one only that it was too low.
-	chance := 0.5 + n.caution() + afforded*hope/(1+is(isSlow(n.timing)))*max(ratio(blind, memory), f.Throttled)
+	chance := 0.5 + afforded*hope/(1+is(isSlow(n.timing)))*max(ratio(blind, memory), f.Throttled)
 	level := f.quantile(chance, 11)
 
 	risk, patience := afforded*max(f.above(level+whole+fine)-f.above(1), 0), longestBlind-roundTrip(n.timing)
