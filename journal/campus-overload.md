@@ -14,7 +14,7 @@ The run was watched from outside: each thread's running and waiting time, the ke
 - **So it was taken for dead, at 80 takeovers a second.** Its enclaves went to managers that were as late. They called thousands of nodes in one turn, fell silent in their turn, and handed all on.
 - **Each job's start sent a successor another whole roster,** until it had acknowledged one: a dozen for each takeover.
 
-`giant-day`'s few drops were one false suspicion. About every 15 s the scheduler kept some manager from running for 300 to 460 ms.
+`giant-day`'s few drops were all under one manager, in one second, and presumably followed a false suspicion. A traced run had one every 15 s, and managers' turns of up to 460 ms.
 
 ## Each step
 
@@ -44,6 +44,22 @@ My reading is that a core with a root on it looks loaded to Linux, at nine times
 
 Real roots have machines of their own, so this is the lab's to mend. It keeps roots that outnumber the cores to a quarter of them. With six, the site's roots held elections while nodes joined.
 The drops that were left all followed the manager that dies with its leader.
+
+### Where it stands
+
+Whole days on fresh seeds, at 9f6459c0, with no trace. Every promise held in the campus, `reuse` too.
+
+| | `misplaced_pct` | `floor_drops` | Single notices: p50; p99, ms | Elections without a fault |
+|---|---|---|---|---|
+| `campus-peak`, seed 7 | 4.96 | 1,380 | 177; 4,000 | none |
+| Seed 8 | 4.22 | 0 | 98; 2,010 | four, all before time zero |
+| Seed 7, with roots that ignore the managers' pace | 4.41 | 8,816 | 119; 1,790 | two, before time zero |
+| `giant-day`, seed 7, with such roots | 2.60, and `reuse` broke | 0 | 68; 1,150 | none |
+
+- **The aim of no drop and 2.5% is missed on 32 cores.** The 1,380 were nodes of the manager that dies with its leader: that election took a second, and the takeover came too late for a third of them.
+- **Spacing the roots' turns is a trade.** Without it the campus shared better and answered notices sooner, but dropped leases with no fault. That is one run against two. Leases come first, so it stays.
+- **`giant-day` still breaks `reuse`.** Its managers set a pace, and the shortfall never dips under 0.5% of the cap. I found no cure but more CPU.
+  On seed 1 it misplaced 2.78% with 126 drops at first, 2.33% with none when managers had the roots' priority, and 2.77% with none at half of it.
 
 ### In small
 

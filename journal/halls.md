@@ -37,7 +37,7 @@ If only the two leaders cannot reach each other, the hall tells all the site's r
 | The same with fixed caps: bases that sum to the cap | 1.67% | | |
 
 A site costs 0.03 against one cluster. On this day it gains only 0.16 against fixed caps. The runs are from before 82a21563 changed the estimates of demand.
-`campus-peak` [collapsed on 32 cores](campus-overload.md) at first. On separate machines it misplaces 1.35%, and keeps every promise and every lease.
+`campus-peak` [collapsed on 32 cores](campus-overload.md) at first, and now misplaces 4 to 5% there, with few drops or none. On separate machines it misplaces 1.35%, and keeps every promise and every lease.
 
 ## What the seeds found
 
