@@ -39,7 +39,7 @@ func (d dice) job(m *scenario.Machine, length time.Duration, style style) scenar
 		d.synchronize(&job, m)
 	}
 	if style.parallel {
-		job.Noise, job.Spread, job.Skew = d.sometimes(0.85, 0.002, 0.04), max(d.sometimes(0.75, 0.015, 0.12), d.sometimes(0.1, 0.1, 0.3)), seconds(d.sometimes(0.2, 0.02, 0.5))
+		job.Noise, job.Spread, job.Skew = max(d.sometimes(0.85, 0.002, 0.04), d.sometimes(0.3, 0.04, 0.12)), max(d.sometimes(0.75, 0.015, 0.12), d.sometimes(0.1, 0.1, 0.3)), seconds(d.sometimes(0.2, 0.02, 0.5))
 		level, restless = min(max(level, d.between(0.15, 0.6)), d.between(0.7, 1.1)), 0.4
 	}
 	var movements []movement
