@@ -22,6 +22,8 @@ const (
 	mostGain, leastGain, gainKept = 0.8, 0.1, 0.8
 	// In each period an extra also goes sizePull of the way to what its node's size suggests, or else loses extraLeak of itself.
 	sizePull, extraLeak = 0.5, 0.004
+	// Each period keeps proofKept of the proof of a pattern.
+	proofKept = 0.95
 	// An extra stays within mostExtra.
 	mostExtra = 0.25
 )
@@ -35,6 +37,7 @@ type balance struct {
 
 	// In the last periods: how far the nodes' waits differed, how alike their pattern stayed, and how well it fitted their sizes.
 	uneven, lasting, fitting float32
+	proof                    float32 // the most that it has lasted. That fades slowly, since shares that are right hide the pattern
 }
 
 // surelyWaits reports whether more than a network says that the job is in lockstep. Only that may loosen a limit, or make shares unequal.
@@ -57,7 +60,8 @@ func (n *Node) countWaits(now clock.Time) {
 	}
 	w.readings += r.count
 	// A bound that follows the node's want says more of the forecasts than of waits.
-	short := j.median > bound+shallowestWait || n.Want > n.watts(r.meanBound+shallowestWait)
+	lack := shallowestWait*is(!isSlow(n.timing)) + rounding
+	short := j.median > bound+lack || n.Want > n.watts(r.meanBound+lack)
 	if short && r.unsteady < step && abs(r.bound-r.meanBound) < step {
 		// A node with more watts than the others may read under its bound for that alone.
 		gap, free := max(min(bound, b.bound)*(1+w.extra)-r.meanDraw, 0), 1-r.atBound
@@ -126,6 +130,7 @@ func (j *job) compareWaits() (telling bool, again float32) {
 	if telling {
 		b.uneven, b.lasting, b.fitting = (b.uneven+sqrt(last.ones/j.nodes))/2, (b.lasting+lasting.cosine())/2, fitting.cosine()
 	}
+	b.proof = max(b.proof*proofKept, b.lasting)
 	return telling, last.cosine()
 }
 

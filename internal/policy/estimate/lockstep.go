@@ -16,6 +16,8 @@ const (
 	medianSlack = 0.003
 	// A job is taken to be in lockstep once the chance of that passes sure, and until it falls under unsure. Lower ones cost unrelated nodes more.
 	sure, unsure = 0.45, 0.2
+	// On slow devices it takes a pattern of waits that has lasted by slowProof. Less takes noise for one.
+	slowProof = 0.4
 	// Sizes are the mean of up to mostComparisons of the nodes' draws, at least comparisonGap apart.
 	mostComparisons, comparisonGap = 16, 250 * time.Millisecond
 	// A comparison takes a mean draw that has moved by less than leastNews, and no draw further from that than widestSize of it.
@@ -33,6 +35,9 @@ func (j *job) inLockstep() bool { return j.together.hinted || j.together.shown }
 // hearChance takes in one node's forecast that its job is synchronous.
 func (j *job) hearChance(chance float32) {
 	t := &j.together
+	if isSlow(j.members[0].timing) { // a network that learns the blurred waits of a slow sensor takes noise for them too
+		chance = sure + j.balance.proof - slowProof
+	}
 	t.chance += (chance - t.chance) / j.nodes
 	t.shown = j.key != 0 && j.nodes > 1 && (t.chance > sure || t.shown && t.chance > unsure)
 }

@@ -3,7 +3,7 @@ package estimate
 import "testing"
 
 func TestAJobStaysInLockstepOnlyWhileItsForecastsSaySo(t *testing.T) {
-	j := job{key: 1, nodes: 8}
+	j := job{key: 1, nodes: 8, members: []*Node{{}}}
 	for _, c := range []struct {
 		chance float32
 		want   bool

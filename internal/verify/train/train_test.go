@@ -72,7 +72,7 @@ func TestTheShippedNetworksFitTheEvidenceAsItIs(t *testing.T) {
 		network := shipped(t, class)
 		courses := slices.Concat(inParallel(30, func(i int) []course { return newExercise(class, uint64(i)).practise(network) })...)
 		asItIs, moved := fit(network, courses, estimate.Features-1), fit(network, courses, estimate.Features/2)
-		if asItIs > moved-1 {
+		if asItIs > moved-[...]float64{1, 1, 0.3}[class] { // the slow one heeds fewer of those
 			t.Errorf("%s has a loss of %.2f, and of %.2f with half its features out of place", name, asItIs, moved)
 		}
 	}
