@@ -46,6 +46,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [synchronous-jobs](synchronous-jobs.md) | How is a job that waits for its slowest node played and scored? |
 | | [forecasting](forecasting.md) | Which controller loses the least work? This overturns the estimators' rules |
 | | [lockstep-hint](lockstep-hint.md) | What should a job get when a rack holds part of it back? |
+| | [keeping-reuse](keeping-reuse.md) | What keeps a forecast's mistakes from breaking the promise of reuse? |
 | | [probes](probes.md) | How long can an estimate be wrong? |
 | | [turns](turns.md) | How are a job's turns followed and foretold? |
 | | [patience](patience.md) | Should a slow device keep its watts through a fall? |
