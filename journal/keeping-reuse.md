@@ -18,6 +18,9 @@ for the first starves the others. Four mechanisms each removed a class of failur
 
 The two `shimmer` files that are left swing every 150 ms. One of the audit's rules samples every 100 ms, never sees those dips, and so owes the job its peaks to within 0.5% of the cap.
 
+On seeds that nothing was tuned on, at 1dc46a2f, `reuse` broke in 6 of 330 shapes (93101 to 93110): four of `shimmer` and two of `noisy`. Of 600 new odd files it broke in 21,
+against 72 at 0d94bbdc and 23 at f1db4f7. One of 2,000 seeds of the simulator missed it: 93000925, which was not traced.
+
 ## A network's blind spot
 
 Networks that had learned to tell lockstep took a large job with 4 to 10% noise for it, and held it at its peaks. No large job in training had had over 4% noise.
