@@ -37,6 +37,7 @@ var holdRules = []rule{
 	{"a circuit's line keeps what its nodes with holds can have", "root/offers/holds.go", "add(e.saved.Part(c).ID)", "_ = c"},
 	{"a hold covers the floor and range from before a change", "root/state/holds.go", "case n.Unconfirmed:", "case false:"},
 	{"a manager cuts the others for a node that overstays", "manager/grants/takeover.go", "l.Stuck = l.ledger.Overdue(now)", "l.Stuck = nil"},
+	{"no grant raises a device while a limit with holds is passed", "manager/grants/lease.go", "n.withholdRaise(now)", ""},
 	{"the root cuts the others for watts that are stuck", "root/offers/books.go", "c.ledger.FitAround(c.Stuck, c.headroom)", ""},
 	{"all watts of a manager that hears no offer are stuck", "root/offers/books.go", "now >= e.tenure.deafAt {", "e.Contact(now) != InTouch {"},
 	{"watts that come unstuck are not granted again over a limit", "root/offers/books.go", "c.Stuck.Sum() > max(c.headroom, 0) {", "false {"},

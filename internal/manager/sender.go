@@ -139,7 +139,10 @@ func (n *member) changed() bool {
 
 func (n *member) grant(now clock.Time) {
 	e, g := n.enclave, &n.enclave.manager.grant
-	n.lease.Grant(now, g)
+	offer := n.lease.Offer()
+	if n.lease.Grant(now, g); n.lease.Offer() < offer {
+		n.wake() // the raise that was withheld waits for room
+	}
 	pace := e.pace()
 	large := min(g.Headroom, n.want()-n.Floor) >= n.sent.headroom+largeRaise
 	busy := pace > 0 || e.manager.backlog.behind

@@ -211,3 +211,34 @@ func TestAClaimEndsAHoldsReserveOnlyOnceTheRootHasConfirmedIt(t *testing.T) {
 		t.Error("the confirmation has not")
 	}
 }
+
+// Node 0 keeps 1,000 W until its cut lands, so 200 W of the new offer are all that node 1 may be raised to.
+func TestBesideAHoldACutOfferRaisesNoDeviceWhileTheLimitIsPassed(t *testing.T) {
+	for name, c := range map[string]struct {
+		landed, want power.Watts
+		left, age    time.Duration // of its lease in its last report, and of that report
+	}{
+		"it has fallen":                  {landed: 0, left: -time.Second, want: 0},
+		"it has fallen since its report": {landed: 1000, left: time.Second, age: time.Second, want: 0},
+		"it missed a raise":              {landed: 100, left: time.Second, want: 100},
+		"it has all that it was granted": {landed: 1000, left: time.Second, want: 600},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newServingBench(2, 2000)
+			b.offer.Holds, b.whole().leases[0].terms.Hold = true, datasheet.NeverReclaim
+			var g wire.Grant
+			for _, n := range b.whole().leases {
+				n.Raise(1000)
+				n.Grant(b.now, &g)
+			}
+			b.now = b.now.Add(time.Second)
+			b.report(1, wire.Report{Landed: c.landed, Holding: c.landed, Until: b.now.Add(c.left)})
+			b.now = b.now.Add(c.age)
+			b.confirm(1200)
+			b.Fit()
+			if b.whole().leases[1].Grant(b.now, &g); g.Headroom != c.want {
+				t.Errorf("it is granted %v, want %v", g.Headroom, c.want)
+			}
+		})
+	}
+}

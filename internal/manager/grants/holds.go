@@ -50,6 +50,16 @@ func (n *Lease) endForeignSetting(r *wire.Report) {
 	}
 }
 
+// withholdRaise lowers an offer to what the device has, while a limit is passed. The offer counts on the other nodes' cuts, and under
+// a hold no deadline stands in for those. So what looks like a cut would raise a node that has fallen, or missed a raise, past the limit.
+func (n *Lease) withholdRaise(now clock.Time) {
+	if n.tenure.holds && n.account.MayOnlyFall() {
+		if n.Lower(n.landed); now.Sub(n.heard) >= n.lasts {
+			n.Lower(0)
+		}
+	}
+}
+
 // overstays reports whether a predecessor's grant may outlast its deadline on this node, and its claim does not yet prove otherwise.
 func (n *Lease) overstays() bool {
 	proven := n.stage == served && n.claim.renewal <= n.tenure.confirmed.Number

@@ -1,6 +1,8 @@
 package grants
 
 import (
+	"time"
+
 	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
@@ -43,8 +45,9 @@ type Lease struct {
 	fence   lease.Fence
 	terms   wire.Member // as the roster lists the node
 	claim   claim
-	landed  power.Watts // above its floor, as last reported
-	allowed []allowance // for reprieves; headroom falls along it, and the deadlines rise
+	landed  power.Watts   // above its floor, as last reported
+	lasts   time.Duration // how long that had left then
+	allowed []allowance   // for reprieves; headroom falls along it, and the deadlines rise
 }
 
 // Admit returns the lease of a node that is new in the roster. Pass it to SetRoster, and do not copy it afterwards.
@@ -154,10 +157,11 @@ func (n *Lease) latestDeadline() clock.Time {
 	return until
 }
 
-// Grant counts the node's offer as granted, and sets g to the grant. Deadline must have allowed one.
+// Grant counts the node's offer as granted, and sets g to the grant. It may lower the offer first. Deadline must have allowed one.
 func (n *Lease) Grant(now clock.Time, g *wire.Grant) {
 	until, ok := n.Deadline(now)
 	lease.Assert(ok, "a grant is made only when its deadline allows one")
+	n.withholdRaise(now)
 	owed, expiry := n.OwesCut() || n.OwesFloor(), n.heard.Add(lease.Stretch(lease.NodeTerm))
 	n.seq++
 	headroom := n.account.Send(n.seq, n.Most(), expiry)

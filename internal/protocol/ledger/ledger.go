@@ -189,6 +189,11 @@ func (a *Account) reach(w power.Watts) power.Watts {
 	return w
 }
 
+// MayOnlyFall reports whether one of the child's limits is passed, or bars raises.
+func (a *Account) MayOnlyFall() bool {
+	return slices.ContainsFunc(a.ledgers, func(l *Ledger) bool { return l.barred || !l.Fits() })
+}
+
 // Sendable reports whether the offers fit in every ledger that the child is in.
 func (a *Account) Sendable() bool { return !slices.ContainsFunc(a.ledgers, (*Ledger).OverOffered) }
 

@@ -16,6 +16,7 @@
 - [Leases were lost in failures that are promised to cost none](leases-lost-needlessly.md)
 - [An agent on IPv6 called the roots' IPv4 addresses](listen-ipv6-dual-name.md)
 - [`keep` was enforced on agents that cannot keep](old-agent-said-to-keep.md)
+- [A cut raised a fallen node past the cap](cut-raises-fallen-node.md)
 - [An older reading replaced a newer one](old-reading-lands-last.md)
 - [An outdated reading set a load's TTL and fallback](old-reading-sets-terms.md)
 - [Restarts forgot a wrong clock, and a limit took its length from one](outvoted-forgotten.md)
