@@ -25,7 +25,8 @@ func TestEveryFieldOfEachFormatIsRead(t *testing.T) {
 		fill(reflect.ValueOf(&filled).Elem())
 		must(0, os.WriteFile(fmt.Sprintf("testdata/format-%d-fields.cbor", Newest), encode(filled), 0o600))
 	}
-	for _, path := range []string{"testdata/format-2-fields.cbor", "testdata/format-3-fields.cbor"} {
+	for format := Format2; format <= Newest; format++ {
+		path := fmt.Sprintf("testdata/format-%d-fields.cbor", format)
 		stored := must(os.ReadFile(path))
 		var read everyField
 		must(0, decoder.Unmarshal(stored, &read))
