@@ -80,3 +80,14 @@ It keeps a thread for each call that may block, and they probably wake each othe
 - The first huge pages seemed to gain 5%. `AnonHugePages` then showed that most processes had none, since a small heap never reaches the marked stretch.
 
 **What is left** is flat. On `ideal` devices parking and sending are a fifth, taking in grants a quarter, steps a quarter and the simulated devices a sixth.
+
+## Against the release
+
+Alternately with f1db4f7 on `huge-peak`, alone on 32 cores, on three more seeds. The build, d0c72f84, has the [managers' changes](managers-cpu.md) too.
+
+| | Cores of agents | `misplaced_pct` |
+|---|---|---|
+| f1db4f7 | 11.85, 11.13, 11.49 | 2.37, 1.91, 2.06 |
+| d0c72f84 | 7.22, 6.94, 7.18 | 1.79, 1.76, 1.88 |
+
+That is 0.62, and **the must of 0.6 is missed.** One run of `giant-day` still filled its cores, 16.2 of them with agents. It misplaced 2.57% and broke `reuse`, so it is no better. Its devices are `ideal`, and get no doze.
