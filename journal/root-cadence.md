@@ -49,6 +49,15 @@ A flat price cost a machine of 4 enclaves 0.04, and saved it nothing that matter
 The leader's profile is flat: offers 11%, reading 11%, Raft 12%, rebalances 8%, the API 11%, garbage 9%, the scheduler 9% and bills 5%.
 A patience of 25 ms should save another tenth. It was not taken, because roots mostly have machines of their own, and every notice would wait for it.
 
+**The result.** With notices sharing commits, `huge-peak` was played alternately on three fresh seeds and 32 idle cores. The build also had cheaper managers and agents.
+
+| | Roots' cores | The leader's | Messages between roots a second | Single notices: p50; p99, ms | `misplaced_pct` |
+|---|---|---|---|---|---|
+| f1db4f7 | 3.53, 3.26, 3.12 | 1.18 to 1.22 | 2,840 to 3,570 | 13 to 32; 231 to 320 | 2.37, 1.91, 2.06 |
+| Now | 1.99, 1.97, 2.00 | 1.01 to 1.05 | 2,520 | 15 to 16; 178 to 275 | 1.79, 1.76, 1.88 |
+
+That is 0.56, 0.60 and 0.64 of f1db4f7, whose first run waited 176 s for its host. So the target is reached only on average, and the followers gave most of the gain.
+
 ## Stripes
 
 Offers as differences were to be next. The simulator, in which the root's work takes no time, showed first what a quicker root could gain. These are 12 s of `hard/striped`, and each row changes the first.
@@ -83,7 +92,7 @@ Its 500 ms are 75 to parse, 12 parts of 6 to read and 21 to commit and apply, an
 Bills now wait between the parts, and a part no longer walks over all jobs. The list then took 432 ms on idle cores, where it had taken 447 to 560 on another day, which is within the noise.
 f1db4f7's 180 ms had no parts, and kept no bills in the state.
 
-On `giant-day`, which fills its cores, the median notice took 36 ms in one run. It took 112 once roots slept between turns while managers set a pace, since a commit needs three or four turns. A root no longer sleeps while it is behind a long entry.
+On `giant-day`, which fills its cores, the median notice took 36 ms in one run. It took 112 once roots slept between turns while managers set a pace, since a commit needs three or four turns. A root no longer sleeps while it is behind a long entry, and the median was then 63 ms, with a p99 of 2,154.
 
 ## The auditor
 
