@@ -73,6 +73,23 @@ What is left on the peak day, for each node and second, is 1.6 renewals, 1.3 gra
 With an address for each node, the kernel is 56% of a manager. Sending is 46%, and half of that is the receiver's side, which on loopback runs in
 the sender's time. None of the changes above touches that part, and only fewer messages can.
 
+## The result
+
+d0c72f84 and f1db4f7 ran alternately on 32 idle cores, on seeds 81741 to 81743. The first run of f1db4f7 waited 176 s for its host. **The aim of 0.6 was missed.**
+
+| | f1db4f7 | d0c72f84 | Ratio |
+|---|---|---|---|
+| `huge-peak`, cores of the managers | 7.75, 7.71, 8.08 | 6.06, 5.73, 6.14 | 0.76 |
+| its `misplaced_pct` | 2.37, 1.91, 2.06 | 1.79, 1.76, 1.88 | |
+| 4,000 `ideal` nodes with own addresses, µs a second for each, one run | 70 | 70 | 1.0 |
+| their datagrams a second | 8.2 | 9.5 | |
+
+With own addresses nothing was gained, since the new controller sends more. On the overloaded machine that was 86 to 88 µs against 77 to 81, in four runs each.
+f1db4f7 had a patch that gives each node a socket.
+
+One `giant-day` misplaced 2.57% and broke `reuse`, which is no better than before. Managers took 11.1 cores and agents 16.2, so the machine was still full. A manager that
+is short of CPU sets a pace, and presumably the saving went into a shorter pace. That was not traced. At the 51 µs a node that a small day of this kind takes, its managers would need 13 cores.
+
 ## Not done
 
 - A walk over all leases, ten times a second, takes 1%. Knowing the first expiry would spare it, for a dozen more lines in the lease kernel.
