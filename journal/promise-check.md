@@ -186,3 +186,12 @@ The simulator of 1ca1975 was run on seeds 800000 to 849999, with each check as i
 | One seed in 1,000 may take twice the reuse limit | 2 seeds did, by under 1.8 s. In one, reported wants were unserved at the limit, but counted as served for having once been | too wide |
 | 35 s to find all machines | the longest took 30 s. The slow ones that were read were restores, but any change of machines earned it | right for restores only |
 | A cut is ridden through for 2 s less `write` | 3 seeds fail the full 2 s. On real `bmc` nodes under a falling cap, 8 of 12 cuts of 2 s dropped nodes, and none of 1.5 s | a real limit, now in the promises |
+
+## After the speed work on reports, agents and roots
+
+The independent check ran on fresh seeds, on a shared host. Of 24 runs at 59605cc3 all held, and of 16 at 556d3574 two broke:
+
+| case | finding | what it was |
+|---|---|---|
+| 9,600 nodes under every fault, at a load of about 100 on 32 cores | In the calm end, nodes kept falling, 132 kW stayed owed, and 41 sound devices were named as departing. No limit was passed | Most likely starved agents. Starving one shows the false names, at 0d94bbdc too (`starved-agent-blames-device`). At a load of 40 to 80 the same seed had none of this. Its one finding was the check's own: it read a brief fall of 320 nodes as one of all 9,600 |
+| A ramp on `bmc`, with all roots down for 3.5 s | The settings ran 6.4 s ahead of the ramp, where 6 is allowed | Not traced. The same seed then gave 5.1 s, and 11.0 s at 0d94bbdc, and 3.8 s on 0.3.0. It is a known issue |
