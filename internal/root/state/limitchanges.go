@@ -89,6 +89,8 @@ func (s *State) planChangeLimit(r *Request) (func(), *Refusal) {
 	}
 	return func() {
 		if before := old.Lowest(sc.Window); l.Ramp != 0 && l.Lowest(sc.Window) > before {
+			// A change that still waits for less would otherwise follow this rise, and be called enforced at its top.
+			s.markReplaced(func(p Pending) bool { return p.Limit == l.Name && p.Cap < l.Lowest(sc.Window) })
 			l.Rise = Rise{before, sc.Window.From}
 		}
 		s.splitSpell(old, &l)

@@ -175,3 +175,13 @@ func TestTheNewKindsOfLimitWaitForEveryRoot(t *testing.T) {
 		}
 	}
 }
+
+func TestARaiseAlongARampReplacesTheChangeThatStillWaits(t *testing.T) {
+	a := newAsked(t)
+	a.leaseAll()
+	ramped := limitFor("gentle", 500_000, 100, 1000) // it waits for a point on its way down
+	ramped.Ramp = 60_000
+	added := a.ask(ramped, "")
+	raised := a.ask(changeOf("gentle", 0, 800_000, nil), "")
+	a.wantOutcome(added, Outcome{ReplacedBy: raised})
+}
