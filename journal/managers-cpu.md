@@ -12,9 +12,9 @@ performance counters.
 
 | Change | Managers | Kept |
 |---|---|---|
-| A network's sums stay in vector registers (3c67786f) | −3%; the network takes 0.5 µs for 1.1 | yes |
+| A network's sums stay in vector registers (3c67786f) | −3%; the network takes 0.5 µs for 1.1 | no: it is assembly |
 | Huge pages for the heap (53797ece) | −1% | yes |
-| The prefetch instruction in place of loads (44dd3f45) | −6% with the row above; agents −3% | yes |
+| The prefetch instruction in place of loads (44dd3f45) | −6% with the row above; agents −3% | no: it is assembly |
 | Each node is fetched while the two before it are served (be736536) | −1% | yes |
 | The same without fetching its lists | +4% | no |
 | Also fetch its places in the enclave's arrays | +1% | no |
@@ -33,8 +33,8 @@ performance counters.
 
 No kept row changed the simulated score. The first and the one for the level give the same results to the bit.
 
-**Assembly** was refused the first time. It is now two routines of about 50 lines together, each with a plain twin for other processors, and a test holds the
-network's to the same sums. Go offers neither a prefetch nor vectors without an experiment's flag, and the library loads and stores the sums for every row.
+**Assembly** was refused the first time. It came back as two routines of about 50 lines together, and went again: the system is to be written in Go, even where another language would be faster.
+The other rows, and the runs below at d0c72f84, were measured with both routines in place. The network now adds four rows at a time in plain Go, with the same sums to the bit. Go offers neither a prefetch nor vectors without an experiment's flag, and the library loads and stores the sums for every row.
 
 **The fixed layout** needed no negotiation, since a peer that knows the quick tag knows it too. A number that is too wide sends that one message
 the old way, so the widths limit nothing.

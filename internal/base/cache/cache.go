@@ -6,8 +6,20 @@ package cache
 
 import (
 	"iter"
+	"runtime"
 	"unsafe"
 )
+
+const lineSize = 64
+
+// fetch reads a byte of each line. The reads overlap each other, and some of the work after them.
+func fetch(start unsafe.Pointer, size uintptr) {
+	sum := *(*byte)(unsafe.Add(start, size-1))
+	for offset := uintptr(0); offset < size; offset += lineSize {
+		sum += *(*byte)(unsafe.Add(start, offset))
+	}
+	runtime.KeepAlive(sum) // or the compiler would leave the loads out
+}
 
 // Warm starts to fetch a value.
 func Warm[T any](p *T) { fetch(unsafe.Pointer(p), unsafe.Sizeof(*p)) }

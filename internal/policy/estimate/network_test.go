@@ -30,7 +30,11 @@ func TestEveryProcessorGivesTheSameSums(t *testing.T) {
 			rows = append(rows, uint8(row))
 		}
 		want := slices.Clone(got)
-		addRowsPlainly(want, matrix, inputs, rows)
+		for _, row := range rows {
+			for k := range want {
+				want[k] += float32(inputs[row] * matrix[int(row)*width+k])
+			}
+		}
 		if addRows(got, matrix, inputs, rows); !slices.Equal(got, want) {
 			t.Fatalf("%d of %d rows of width %d: %v, want %v", len(rows), len(inputs), width, got, want)
 		}
