@@ -45,6 +45,8 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | Policy | [estimators](estimators.md) | What does a node want, when its sensor is slow and noisy and has no flag? |
 | | [synchronous-jobs](synchronous-jobs.md) | How is a job that waits for its slowest node played and scored? |
 | | [forecasting](forecasting.md) | Which controller loses the least work? This overturns the estimators' rules |
+| | [even-raises](even-raises.md) | Where does the work go on slow devices? |
+| | [telling-lockstep](telling-lockstep.md) | Which jobs wait for their slowest node, and which of their nodes need more? |
 | | [lockstep-hint](lockstep-hint.md) | What should a job get when a rack holds part of it back? |
 | | [keeping-reuse](keeping-reuse.md) | What keeps a forecast's mistakes from breaking the promise of reuse? |
 | | [probes](probes.md) | How long can an estimate be wrong? |

@@ -3,6 +3,8 @@
 **Problem.** The estimator of f1db4f7 was 2,200 lines of cases in the agent. On [synchronous jobs](synchronous-jobs.md) it lost 1.2 times the work of the best
 poller on `inband`, and 2.2 times on `bmc`, where an equal split clearly beat it on 15 of 24 files.
 
+[Even raises](even-raises.md) and [telling lockstep](telling-lockstep.md) came later, and overturn parts of this entry.
+
 All figures are from the simulator unless they say otherwise, one run a file. Cells are `ideal` / `inband` / `bmc`, and a ratio is the mean loss over the best baseline's.
 *Mixes* are six kinds of 256-node machine with synchronous jobs, scored by work lost. *Shapes* are eleven kinds of demand that follow the clock, scored by energy misplaced.
 
