@@ -65,7 +65,7 @@ The chosen one is best on the days, and the only one that keeps `reuse` on all o
 
 ## On real processes
 
-0570cac and the release, run in turn on one idle machine. [Performance](../docs/performance.md) has the medians.
+0570cac and the release, run in turn on one idle machine. [Earlier figures](earlier-figures.md#targets) has the medians.
 
 | `misplaced_pct`, seeds 101 to 105 | | | | | |
 |---|---|---|---|---|---|

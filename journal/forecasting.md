@@ -91,7 +91,7 @@ changes, so differences under 1 in that column may be chance.
 
 ## The result
 
-Ten seeds of the mixes, 45972 to 45981, were drawn after 1f675e7c was fixed. [Performance](../docs/performance.md#parallel-jobs) has their means.
+Ten seeds of the mixes, 45972 to 45981, were drawn after 1f675e7c was fixed. [Earlier figures](earlier-figures.md#parallel-jobs) has their means.
 The ratios are 0.53 / 0.61 / 1.24, against musts of 0.7 / 0.8 / 1.15. None broke `reuse`. An equal split was clearly better on 16 of the 180 files, against a must of 9.
 
 On `bmc` the excess is in `turnover` and `giant`. A job gets its first watts 2 s after it starts, and a light one keeps too many for 4 s more. A dip of 5 s
