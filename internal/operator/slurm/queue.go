@@ -61,7 +61,7 @@ func readQueue(ctx context.Context, known map[string]*api.Job) ([]queuedJob, err
 		if j.phase != waiting || known[j.id()] != nil || j.mayBeRequeuedSuspended(time.Now()) {
 			jobs = append(jobs, j)
 		}
-		if delete(unlisted, j.id()); strings.ContainsAny(j.task, ",-%") {
+		if delete(unlisted, j.id()); j.isFolded() {
 			folded[j.array] = true
 		}
 	}
@@ -126,9 +126,12 @@ func parseQueued(f []string, now time.Time) queuedJob {
 	return j
 }
 
+// isFolded reports whether the row stands for several waiting tasks of an array.
+func (j queuedJob) isFolded() bool { return strings.ContainsAny(j.task, ",-%") }
+
 // mayBeRequeuedSuspended reports whether the job has the only trace which that leaves: it is held, and Slurm has lately dated its submission.
 func (j queuedJob) mayBeRequeuedSuspended(now time.Time) bool {
-	return j.phase == waiting && j.held && now.Sub(j.submitted) < requeueMemory
+	return j.phase == waiting && j.held && !j.isFolded() && now.Sub(j.submitted) < requeueMemory
 }
 
 // wasSuspended reports whether the job is suspended or ever was, if squeue has given its times. It takes a time before they were printed.

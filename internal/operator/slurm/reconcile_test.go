@@ -164,6 +164,7 @@ func TestScontrolDatesASuspensionUnlessItGivesSeveralDates(t *testing.T) {
 
 func TestAListNamesTheHeldJobsThatMayJustHaveBeenRequeued(t *testing.T) {
 	now := time.Now().Unix()
-	got := listAt(t, now, nil, fmt.Sprint("A=1 T=PENDING Q=0 V=", now-10), fmt.Sprint("A=2 T=PENDING V=", now-10), fmt.Sprint("A=3 T=PENDING Q=0 V=", now-1000))
+	got := listAt(t, now, nil, fmt.Sprint("A=1 T=PENDING Q=0 V=", now-10), fmt.Sprint("A=2 T=PENDING V=", now-10), fmt.Sprint("A=3 T=PENDING Q=0 V=", now-1000),
+		fmt.Sprint("A=4 F=4 K=1,5-9 T=PENDING Q=0 V=", now-10))
 	expect(t, got.Ended, []api.EndedJob{{ID: "1", AgoMS: 9500, Held: true}})
 }
