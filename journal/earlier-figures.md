@@ -230,8 +230,9 @@ With fewer cores it is slower, and can cause an election.
 |---|---|---|
 | Small machines, and simulated days | e5552a27 | [Those of telling-lockstep](telling-lockstep.md#the-result) |
 | 9,600 nodes on real processes | 2ee07c1b | 9101 to 9103. The baselines did not finish on these in the 55 s that they were given |
-| `huge-peak` and `giant-day` | d0c72f84 | [Those of managers-cpu](managers-cpu.md#the-result) |
+| `huge-peak` | c404dbf3 | 93151 to 93153 |
+| `giant-day` | d0c72f84 | [Those of managers-cpu](managers-cpu.md#the-result) |
 | `campus-peak` on one machine; separate machines | 9f6459c0; d6123d9c | 7 and 8; 7 |
 
-The networks were trained further after the last two rows. The real runs still had [two routines in assembly](managers-cpu.md#each-change-by-itself), which had saved managers up to 9% of their CPU and agents 3%.
+The networks were trained further after the last two rows. The real runs, but for `huge-peak`, still had [two routines in assembly](managers-cpu.md#each-change-by-itself), which had saved managers up to 9% of their CPU and agents 3%.
 Circuits at 9,600 nodes, half failures, measured workloads, other devices and the flooded API have not been measured again.

@@ -94,3 +94,18 @@ is short of CPU sets a pace, and presumably the saving went into a shorter pace.
 
 - A walk over all leases, ten times a second, takes 1%. Knowing the first expiry would spare it, for a dozen more lines in the lease kernel.
 - Segmentation offload might save 3% where hundreds of nodes share an address, and nothing on a real machine.
+
+## Without assembly
+
+c404dbf3 and f1db4f7 played `huge-peak` alternately, on seeds 93151 to 93153 and 32 cores. The host made the first run of f1db4f7 wait for 130 s.
+
+| | f1db4f7 | In Go alone | Ratio | Ratio at d0c72f84, on other seeds |
+|---|---|---|---|---|
+| Managers' cores | 7.94, 8.77, 8.26 | 7.36, 8.06, 7.00 | 0.90 | 0.76 |
+| Agents' | 11.91, 12.63, 11.97 | 8.25, 8.79, 7.77 | 0.68 | 0.62 |
+| Roots' | 3.43, 3.15, 3.26 | 2.14, 2.22, 2.05 | 0.65 | 0.60 |
+| `misplaced_pct` | 2.47, 2.51, 2.10 | 2.08, 2.23, 2.03 | 0.90 | 0.86 |
+| `start_ms` p99 | 2,540, 2,250, 2,830 | 1,600, 2,570, 2,690 | | |
+
+That is a larger loss than the two routines' own rows suggest. The roots, which never had them, lost too, so part of it is the seeds or the host. Fetching ahead was tuned for a prefetch that
+does not wait, and has not been tried again with plain loads.
