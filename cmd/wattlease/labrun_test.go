@@ -112,6 +112,7 @@ func TestStoppedNodeFallsToItsFloor(t *testing.T) {
 	lab, _ := startLab(t, "1h")
 	devices := lab.await(`WATTLEASE_DEVICES=(\S+)\n`)[1]
 	read := func() hardware.State { return showDevice(t, devices, "n0001") }
+	lab.await(`nodes throttled`) // until its job draws, a node's first grant may be taken back
 	eventually(t, "the node is above its floor", func() bool { return read().Setting > 2000 })
 	agent := children(lab)["n0001"]
 	if err := must(os.FindProcess(agent)).Signal(syscall.SIGSTOP); agent == 0 || err != nil {
