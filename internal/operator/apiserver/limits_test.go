@@ -7,16 +7,12 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/limit"
@@ -176,36 +172,6 @@ func TestTheLargestClusterCanBeReconciled(t *testing.T) {
 		must(c.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "next", Nodes: "n001"}}))
 		c.Await("every job", func(s api.Status) bool { return s.Jobs == len(list.Jobs)+1 })
 	})
-}
-
-// Work takes no virtual time, so this bounds the loop's work itself. The
-// first entry takes about a second, and a leader that is silent for a quarter of that is replaced.
-func TestTheLongestListCostsTheLoopAFractionOfTheFirstEntry(t *testing.T) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	s, list := state.New(), state.Request{Kind: state.ReconcileJobs}
-	cpuOf := func(index uint64, c state.Command) time.Duration {
-		runtime.GC()
-		defer debug.SetGCPercent(debug.SetGCPercent(-1))
-		var before, after unix.Timespec
-		must(0, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &before))
-		if refusal := s.Apply(index, c).Refusal; refusal != nil {
-			t.Fatal(refusal.Message)
-		}
-		must(0, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &after))
-		return time.Duration(after.Nano() - before.Nano())
-	}
-	for first := 1; first < state.MaxNodes; first += 25 {
-		list.Jobs = append(list.Jobs, state.ListedJob{Name: fmt.Sprint(first), Nodes: fmt.Sprintf("n[%03d-%03d]", first, first+24)})
-	}
-	genesis := state.Genesis{Epoch: 1, Limits: state.Limits{Min: 100, Max: 300}, Cap: 1e9, Nodes: fmt.Sprintf("n[001-%d]", state.MaxNodes)}
-	creating := cpuOf(1, state.Command{Genesis: &genesis})
-	list.AsOf = s.Revision
-	reconciling := cpuOf(2, state.Command{Request: &list})
-	t.Logf("the list took %v, and the first entry %v", reconciling, creating)
-	if s.JobCount() != len(list.Jobs) || reconciling > creating/4 {
-		t.Errorf("that is too long, or left only %d jobs", s.JobCount())
-	}
 }
 
 func TestAListThatWouldStallTheLargestClusterIsRefused(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/testutil/allocated"
 )
 
 // restored goes on from a snapshot of a.
@@ -108,17 +109,47 @@ func TestAJobKeepsNoListOfNodesThatItHasLost(t *testing.T) {
 	}
 }
 
-// BenchmarkReconcile is what a scheduler's list for the largest cluster costs every root's loop.
-func BenchmarkReconcile(b *testing.B) {
-	s := New()
-	s.Apply(1, Command{Genesis: &Genesis{Epoch: 1, Limits: Limits{Min: 100, Max: 300}, Cap: power.Gigawatt, Nodes: "n[000001-250000]"}})
-	list := Request{Kind: ReconcileJobs}
+// largestWithList returns the first entry of the largest cluster, and the longest list that names all its nodes.
+func largestWithList() (genesis, list Command) {
+	genesis.Genesis = &Genesis{Epoch: 1, Limits: Limits{Min: 100, Max: 300}, Cap: power.Gigawatt, Nodes: "n[000001-250000]"}
+	list.Request = &Request{Kind: ReconcileJobs, AsOf: 1}
 	for first := 1; first < MaxNodes; first += 25 {
-		list.Jobs = append(list.Jobs, ListedJob{Name: fmt.Sprint(first), Nodes: fmt.Sprintf("n[%06d-%06d]", first, first+24)})
+		list.Request.Jobs = append(list.Request.Jobs, ListedJob{Name: fmt.Sprint(first), Nodes: fmt.Sprintf("n[%06d-%06d]", first, first+24)})
 	}
-	for b.Loop() {
-		s.Apply(s.Revision+1, Command{Request: &list})
+	return genesis, list
+}
+
+// Bytes stand for work here, since they do not depend on how busy the machine is. BenchmarkReconcile has the time.
+func TestTheLongestListAllocatesAFractionOfTheFirstEntry(t *testing.T) {
+	s := New()
+	genesis, list := largestWithList()
+	creating := allocated.By(func() { s.Apply(1, genesis) })
+	reconciling := allocated.By(func() { s.Apply(2, list) })
+	if s.JobCount() != len(list.Request.Jobs) || reconciling > creating/4 {
+		t.Errorf("the list left %d jobs and took %d bytes, and the first entry %d", s.JobCount(), reconciling, creating)
 	}
+}
+
+// BenchmarkReconcile is what a scheduler's list for the largest cluster costs every root's loop.
+// A leader that is silent for a quarter of a second is replaced.
+func BenchmarkReconcile(b *testing.B) {
+	genesis, list := largestWithList()
+	b.Run("new jobs", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			s := New()
+			s.Apply(1, genesis)
+			b.StartTimer()
+			s.Apply(2, list)
+		}
+	})
+	b.Run("same jobs", func(b *testing.B) {
+		s := New()
+		s.Apply(1, genesis)
+		for b.Loop() {
+			s.Apply(s.Revision+1, list)
+		}
+	})
 }
 
 // BenchmarkLongestList is the most that one change costs the loops of Halcyon's roots.
