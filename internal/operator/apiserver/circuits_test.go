@@ -42,70 +42,74 @@ func (r rig) awaitCircuit(name string, wanted func(api.Circuit) bool) (c api.Cir
 }
 
 func TestCircuitsAreListedAsATreeAndUnknownIsNotZero(t *testing.T) {
-	r := wired(t)
-	for name, want := range map[string]string{"": "0row 1rack1 1rack2 1rack3 0spare", "row": "0row 1rack1 1rack2 1rack3", "rack2": "1rack2"} {
-		var got []string
-		for _, c := range must(r.Admin.Circuits(t.Context(), name)).Circuits {
-			got = append(got, fmt.Sprint(c.Depth)+c.Name)
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := wired(t)
+		for name, want := range map[string]string{"": "0row 1rack1 1rack2 1rack3 0spare", "row": "0row 1rack1 1rack2 1rack3", "rack2": "1rack2"} {
+			var got []string
+			for _, c := range must(r.Admin.Circuits(t.Context(), name)).Circuits {
+				got = append(got, fmt.Sprint(c.Depth)+c.Name)
+			}
+			if strings.Join(got, " ") != want {
+				t.Errorf("%q lists %v, want %s", name, got, want)
+			}
 		}
-		if strings.Join(got, " ") != want {
-			t.Errorf("%q lists %v, want %s", name, got, want)
-		}
-	}
-	r.want(1, r.AdminToken, "/v1/circuits?name=rack9", "", http.StatusNotFound, "no circuit is named")
-	r.want(1, r.AdminToken, "/v1/nodes?nodes=n065", "", http.StatusOK, `"circuit":"rack2"`)
+		r.want(1, r.AdminToken, "/v1/circuits?name=rack9", "", http.StatusNotFound, "no circuit is named")
+		r.want(1, r.AdminToken, "/v1/nodes?nodes=n065", "", http.StatusOK, `"circuit":"rack2"`)
 
-	r.StopRack(1)
-	const floors = 64 * clustertest.Min
-	rack := r.awaitCircuit("rack1", func(c api.Circuit) bool { return c.Answering == 0 && c.SettingW == floors })
-	if rack.DrawW != floors || rack.UnmeasuredW != floors || rack.FloorsW != floors || rack.MarginW != 200_000-floors {
-		t.Errorf("a silent rack is %+v", rack)
-	}
-	must(r.Admin.RemoveNodes(t.Context(), api.RemoveNodes{Nodes: "n[193-194]"}))
-	r.awaitCircuit("spare", func(c api.Circuit) bool { return c.Nodes == 6 && c.UnmeasuredW == 2*clustertest.Min })
+		r.StopRack(1)
+		const floors = 64 * clustertest.Min
+		rack := r.awaitCircuit("rack1", func(c api.Circuit) bool { return c.Answering == 0 && c.SettingW == floors })
+		if rack.DrawW != floors || rack.UnmeasuredW != floors || rack.FloorsW != floors || rack.MarginW != 200_000-floors {
+			t.Errorf("a silent rack is %+v", rack)
+		}
+		must(r.Admin.RemoveNodes(t.Context(), api.RemoveNodes{Nodes: "n[193-194]"}))
+		r.awaitCircuit("spare", func(c api.Circuit) bool { return c.Nodes == 6 && c.UnmeasuredW == 2*clustertest.Min })
+	})
 }
 
 func TestALimitDoesWhatItsPreviewSaysAndWhyNamesIt(t *testing.T) {
-	r := wired(t)
-	ctx, dry := t.Context(), api.Change{DryRun: true}
-	lower := preview(r, r.Admin.SetLimit, api.SetLimit{Change: dry, Name: "rack1", LimitW: 140_000})
-	if len(lower.Circuits) != 1 || !lower.Circuits[0].Binds || !near(lower.Circuits[0].AfterW, 140_000) || lower.Effects[0].Job != "7" {
-		t.Errorf("the preview is %+v", lower)
-	}
-	must(r.Admin.SetLimit(ctx, api.SetLimit{Name: "rack1", LimitW: 140_000}))
-	r.awaitCircuit("rack1", func(c api.Circuit) bool { return c.Binds && c.EnforcedW == 140_000 && near(c.DrawW, 140_000) })
-	r.Await("the draw that was previewed", func(s api.Status) bool { return s.Binding == 1 && near(s.DrawW, lower.DrawAfterW) })
-	byCircuit := func(subject, circuits, nodes string) {
-		t.Helper()
-		var why api.Why
-		if !poll.Until(func() bool {
-			why = must(r.Admin.Why(ctx, subject))
-			return slices.ContainsFunc(why.Limits, func(l api.Limit) bool { return l.Circuits == circuits && l.Nodes == nodes })
-		}) {
-			t.Errorf("why %s: got %+v, want %s on %s", subject, why, circuits, nodes)
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := wired(t)
+		ctx, dry := t.Context(), api.Change{DryRun: true}
+		lower := preview(r, r.Admin.SetLimit, api.SetLimit{Change: dry, Name: "rack1", LimitW: 140_000})
+		if len(lower.Circuits) != 1 || !lower.Circuits[0].Binds || !near(lower.Circuits[0].AfterW, 140_000) || lower.Effects[0].Job != "7" {
+			t.Errorf("the preview is %+v", lower)
 		}
-	}
-	byCircuit("n001", "rack1", "n001")
-	byCircuit("weather", "rack1", "n[001-064]")
-	byCircuit("row", "rack1", "n[001-064]")
+		must(r.Admin.SetLimit(ctx, api.SetLimit{Name: "rack1", LimitW: 140_000}))
+		r.awaitCircuit("rack1", func(c api.Circuit) bool { return c.Binds && c.EnforcedW == 140_000 && near(c.DrawW, 140_000) })
+		r.Await("the draw that was previewed", func(s api.Status) bool { return s.Binding == 1 && near(s.DrawW, lower.DrawAfterW) })
+		byCircuit := func(subject, circuits, nodes string) {
+			t.Helper()
+			var why api.Why
+			if !poll.Until(func() bool {
+				why = must(r.Admin.Why(ctx, subject))
+				return slices.ContainsFunc(why.Limits, func(l api.Limit) bool { return l.Circuits == circuits && l.Nodes == nodes })
+			}) {
+				t.Errorf("why %s: got %+v, want %s on %s", subject, why, circuits, nodes)
+			}
+		}
+		byCircuit("n001", "rack1", "n001")
+		byCircuit("weather", "rack1", "n[001-064]")
+		byCircuit("row", "rack1", "n[001-064]")
 
-	// Nothing but its limit can give the rack more, and a tighter row takes over from it.
-	if p := preview(r, r.Admin.SetJobPriority, api.SetJobPriority{Change: dry, ID: "7", Priority: "high"}); len(p.Effects) > 0 {
-		t.Errorf("a higher priority would pass the limit: %+v", p)
-	}
-	if p := preview(r, r.Admin.RemoveCircuit, api.RemoveCircuit{Change: dry, Name: "rack1"}); !near(p.DrawAfterW-p.DrawBeforeW, 58_400) {
-		t.Errorf("without the circuit: %+v", p)
-	}
-	if p := preview(r, r.Admin.AddCircuit, api.AddCircuit{Change: dry, ListedCircuit: api.ListedCircuit{Name: "shelf", Nodes: "n[065-074]", LimitW: 12_000}}); p.Circuits[0].AfterW != 12_000 {
-		t.Errorf("with a new circuit: %+v", p)
-	}
-	effects := preview(r, r.Admin.SetLimit, api.SetLimit{Change: dry, Name: "row", LimitW: 300_000}).Circuits
-	if len(effects) != 2 || effects[0].Name != "row" || !effects[0].Binds || effects[1].Name != "rack1" || effects[1].Binds {
-		t.Errorf("with a tighter row: %+v", effects)
-	}
-	must(r.Admin.SetLimit(ctx, api.SetLimit{Name: "row", LimitW: 300_000}))
-	byCircuit("7", "row", "n[001-128]")
-	r.want(r.leader(), r.AdminToken, "/metrics", "", http.StatusOK, `wattlease_circuit_binds{circuit="row"} 1`)
+		// Nothing but its limit can give the rack more, and a tighter row takes over from it.
+		if p := preview(r, r.Admin.SetJobPriority, api.SetJobPriority{Change: dry, ID: "7", Priority: "high"}); len(p.Effects) > 0 {
+			t.Errorf("a higher priority would pass the limit: %+v", p)
+		}
+		if p := preview(r, r.Admin.RemoveCircuit, api.RemoveCircuit{Change: dry, Name: "rack1"}); !near(p.DrawAfterW-p.DrawBeforeW, 58_400) {
+			t.Errorf("without the circuit: %+v", p)
+		}
+		if p := preview(r, r.Admin.AddCircuit, api.AddCircuit{Change: dry, ListedCircuit: api.ListedCircuit{Name: "shelf", Nodes: "n[065-074]", LimitW: 12_000}}); p.Circuits[0].AfterW != 12_000 {
+			t.Errorf("with a new circuit: %+v", p)
+		}
+		effects := preview(r, r.Admin.SetLimit, api.SetLimit{Change: dry, Name: "row", LimitW: 300_000}).Circuits
+		if len(effects) != 2 || effects[0].Name != "row" || !effects[0].Binds || effects[1].Name != "rack1" || effects[1].Binds {
+			t.Errorf("with a tighter row: %+v", effects)
+		}
+		must(r.Admin.SetLimit(ctx, api.SetLimit{Name: "row", LimitW: 300_000}))
+		byCircuit("7", "row", "n[001-128]")
+		r.want(r.leader(), r.AdminToken, "/metrics", "", http.StatusOK, `wattlease_circuit_binds{circuit="row"} 1`)
+	})
 }
 
 func TestOnlyTheOutermostCircuitsGetSeries(t *testing.T) {

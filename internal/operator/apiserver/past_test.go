@@ -213,14 +213,16 @@ func (r rig) awaitMetric(line string) {
 }
 
 func TestAJobsRecordAndTheMetricsNameItsCircuit(t *testing.T) {
-	r := wired(t)
-	ctx := t.Context()
-	must(r.Admin.SetLimit(ctx, api.SetLimit{Name: "rack2", LimitW: 100_000}))
-	isRack := func(h api.Hold) bool { return h.Code == "circuit" && h.Circuit == "rack2" }
-	r.awaitJob("7", "a hold by its circuit", func(j api.JobReport) bool { return slices.ContainsFunc(j.ThrottledBy, isRack) })
-	must(r.Admin.EndJob(ctx, api.EndJob{ID: "7"}))
-	r.want(1, r.AdminToken, "/v1/why?subject=7", "", http.StatusOK, `"circuits":"rack2"`)
-	r.awaitMetric(`circuit_energy_joules_total\{circuit="rack2"\} [1-9].*`)
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := wired(t)
+		ctx := t.Context()
+		must(r.Admin.SetLimit(ctx, api.SetLimit{Name: "rack2", LimitW: 100_000}))
+		isRack := func(h api.Hold) bool { return h.Code == "circuit" && h.Circuit == "rack2" }
+		r.awaitJob("7", "a hold by its circuit", func(j api.JobReport) bool { return slices.ContainsFunc(j.ThrottledBy, isRack) })
+		must(r.Admin.EndJob(ctx, api.EndJob{ID: "7"}))
+		r.want(1, r.AdminToken, "/v1/why?subject=7", "", http.StatusOK, `"circuits":"rack2"`)
+		r.awaitMetric(`circuit_energy_joules_total\{circuit="rack2"\} [1-9].*`)
+	})
 }
 
 func TestAJobsRecordNamesTheRamp(t *testing.T) {

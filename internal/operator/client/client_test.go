@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
+	"wattlease/internal/testutil/clustertest"
 	"wattlease/internal/testutil/poll"
 )
 
@@ -78,12 +80,17 @@ func problem(status int, code string, revision uint64) http.HandlerFunc {
 	}
 }
 
+// serve is for a test that runs under clustertest.Virtual.
 func serve(t *testing.T, roots ...*scripted) client.Config {
 	t.Helper()
-	config := client.Config{CA: x509.NewCertPool(), Timeout: poll.Patience}
+	host := clustertest.HostOf(t)
+	config := client.Config{CA: x509.NewCertPool(), Timeout: poll.Patience, Dial: host.Dial}
 	for _, root := range roots {
-		server := httptest.NewUnstartedServer(root)
-		server.EnableHTTP2 = true
+		listener, err := host.Network.Listen(netip.MustParseAddrPort(clustertest.FreeAddress(t)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: root}, EnableHTTP2: true}
 		server.StartTLS()
 		t.Cleanup(server.Close)
 		config.CA.AddCert(server.Certificate())
@@ -123,7 +130,7 @@ func TestOutcomes(t *testing.T) {
 		"denied after a lost leadership":         {leader(lost, revoked), client.Unknown},
 		"refused in the log after a lost answer": {leader(hangUp, logged), client.Refused},
 	} {
-		t.Run(name, func(t *testing.T) {
+		clustertest.VirtualSubtest(t, name, func(t *testing.T) {
 			err := setCap(t.Context(), t, serve(t, &scripted{}, test.root))
 			if got := client.OutcomeOf(err); got != test.want {
 				t.Errorf("outcome is %s (%v), want %s", got, err, test.want)
@@ -137,78 +144,92 @@ func TestOutcomes(t *testing.T) {
 }
 
 func TestPassesPausedRoot(t *testing.T) {
-	if err := setCap(t.Context(), t, serve(t, &scripted{paused: true}, &scripted{}, leader(saved))); err != nil {
-		t.Fatal(err)
-	}
+	clustertest.Virtual(t, func(t *testing.T) {
+		if err := setCap(t.Context(), t, serve(t, &scripted{paused: true}, &scripted{}, leader(saved))); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestWaitsOutElection(t *testing.T) {
-	winner := &scripted{script: []http.HandlerFunc{saved}}
-	time.AfterFunc(200*time.Millisecond, func() { winner.leads.Store(true) })
-	if err := setCap(t.Context(), t, serve(t, &scripted{}, &scripted{}, winner)); err != nil {
-		t.Fatal(err)
-	}
+	clustertest.Virtual(t, func(t *testing.T) {
+		winner := &scripted{script: []http.HandlerFunc{saved}}
+		time.AfterFunc(200*time.Millisecond, func() { winner.leads.Store(true) })
+		if err := setCap(t.Context(), t, serve(t, &scripted{}, &scripted{}, winner)); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestSaysWhetherAnUnansweredChangeMayBeSaved(t *testing.T) {
-	for _, paused := range []bool{false, true} {
-		ctx, giveUp := context.WithCancel(t.Context())
-		config := serve(t, &scripted{paused: paused, called: func(r *http.Request) {
-			if paused || r.URL.Path == "/healthz" { // which is asked once the change has been refused
-				giveUp()
+	clustertest.Virtual(t, func(t *testing.T) {
+		for _, paused := range []bool{false, true} {
+			ctx, giveUp := context.WithCancel(t.Context())
+			config := serve(t, &scripted{paused: paused, called: func(r *http.Request) {
+				if paused || r.URL.Path == "/healthz" { // which is asked once the change has been refused
+					giveUp()
+				}
+			}})
+			silence, ok := errors.AsType[*client.NoAnswerError](setCap(ctx, t, config))
+			if !ok || silence.MaybeSaved != paused {
+				t.Errorf("paused=%t: got %+v", paused, silence)
 			}
-		}})
-		silence, ok := errors.AsType[*client.NoAnswerError](setCap(ctx, t, config))
-		if !ok || silence.MaybeSaved != paused {
-			t.Errorf("paused=%t: got %+v", paused, silence)
 		}
-	}
+	})
 }
 
 func TestGivesUpAfterItsTimeout(t *testing.T) {
-	config := serve(t, &scripted{paused: true})
-	config.Timeout = 10 * time.Millisecond
-	if err := setCap(t.Context(), t, config); client.OutcomeOf(err) != client.Unknown {
-		t.Fatalf("got %v", err)
-	}
+	clustertest.Virtual(t, func(t *testing.T) {
+		config := serve(t, &scripted{paused: true})
+		config.Timeout = 10 * time.Millisecond
+		if err := setCap(t.Context(), t, config); client.OutcomeOf(err) != client.Unknown {
+			t.Fatalf("got %v", err)
+		}
+	})
 }
 
 func TestGivesUpOnAnotherClustersRoots(t *testing.T) {
-	config := serve(t, leader(saved), &scripted{})
-	config.CA, config.Timeout = x509.NewCertPool(), time.Hour
-	if err := setCap(t.Context(), t, config); err == nil || !strings.Contains(err.Error(), "certificate") {
-		t.Fatalf("got %v, want an error that names the certificate", err)
-	}
+	clustertest.Virtual(t, func(t *testing.T) {
+		config := serve(t, leader(saved), &scripted{})
+		config.CA, config.Timeout = x509.NewCertPool(), time.Hour
+		if err := setCap(t.Context(), t, config); err == nil || !strings.Contains(err.Error(), "certificate") {
+			t.Fatalf("got %v, want an error that names the certificate", err)
+		}
+	})
 }
 
 func TestWaitDoneEndsWithItsContext(t *testing.T) {
-	c, err := client.New(serve(t, &scripted{}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	if _, err := c.WaitDone(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
-		t.Fatalf("got %v", err)
-	}
+	clustertest.Virtual(t, func(t *testing.T) {
+		c, err := client.New(serve(t, &scripted{}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		if _, err := c.WaitDone(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("got %v", err)
+		}
+	})
 }
 
 func TestWhatAnOlderLeaderDoesNotKnowIsAnUnfinishedUpgrade(t *testing.T) {
-	for message, older := range map[string]bool{
-		"band_w: unexpected property": true,
-		"body: expected required property limit_w to be present; less_pct: unexpected property": true,
-		"query.since: unknown query parameter":                                                  true,
-		"there is no POST /v1/roots/add; /openapi.json lists the calls":                         true,
-		"there is no root 4":                         false,
-		`no token is named "a: unexpected property"`: false,
-	} {
-		err := setCap(t.Context(), t, serve(t, leader(func(w http.ResponseWriter, _ *http.Request) {
-			w.WriteHeader(http.StatusBadRequest)
-			_ = json.NewEncoder(w).Encode(api.Problem{Code: api.CodeInvalid, Message: message})
-		})))
-		if p, ok := errors.AsType[*api.Problem](err); !ok || (p.Code == api.CodeRefused && p.Cause == "upgrade_unfinished") != older {
-			t.Errorf("%q became %v", message, err)
+	clustertest.Virtual(t, func(t *testing.T) {
+		for message, older := range map[string]bool{
+			"band_w: unexpected property": true,
+			"body: expected required property limit_w to be present; less_pct: unexpected property": true,
+			"query.since: unknown query parameter":                                                  true,
+			"there is no POST /v1/roots/add; /openapi.json lists the calls":                         true,
+			"there is no root 4":                         false,
+			`no token is named "a: unexpected property"`: false,
+		} {
+			err := setCap(t.Context(), t, serve(t, leader(func(w http.ResponseWriter, _ *http.Request) {
+				w.WriteHeader(http.StatusBadRequest)
+				_ = json.NewEncoder(w).Encode(api.Problem{Code: api.CodeInvalid, Message: message})
+			})))
+			if p, ok := errors.AsType[*api.Problem](err); !ok || (p.Code == api.CodeRefused && p.Cause == "upgrade_unfinished") != older {
+				t.Errorf("%q became %v", message, err)
+			}
 		}
-	}
+	})
 }

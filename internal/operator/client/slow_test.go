@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"wattlease/internal/operator/client"
+	"wattlease/internal/testutil/clustertest"
 )
 
 func TestASlowReadIsToldApartFromAnOutage(t *testing.T) {
 	working := leader(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 	for want, second := range map[string]*scripted{"root 2 leads, but": working, "no leading root answered": {paused: true}} {
-		t.Run(want, func(t *testing.T) {
-			t.Parallel()
+		clustertest.VirtualSubtest(t, want, func(t *testing.T) {
 			config := serve(t, &scripted{}, second)
 			config.Timeout = 3 * time.Second
 			c, err := client.New(config)
