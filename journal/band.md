@@ -39,6 +39,8 @@ A window shows a fall in two pieces, and the second overwrote the level that the
 | No trials while the band is not used up | 0.60 | 0.68 |
 | **The level is the highest before any fall** | 0.62 | 0.69 |
 
+The tests allowed a band to cost 0.5, so on irregular dips that bug passed by the luck of one seed. On 16 seeds a band now costs 0.01 to 0.06 there, and the tests allow 0.2.
+
 ## What is left
 
 A `bmc` sensor gives means over a second. It sees a dip of 120 kW for 0.46 s as about 55 kW, so a band of 60 kW let that job swing by all 120. With dips of 1 s, the draw rose by up to 103 kW.

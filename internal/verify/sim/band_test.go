@@ -28,7 +28,7 @@ func TestSwingsWithinABandCostNothing(t *testing.T) {
 	t.Parallel()
 	for _, limit := range []power.Watts{640_000, 800_000} {
 		free := playUnderBand(t, dayOfDeepDips(t, limit), 0, 0).Scores.MisplacedPct
-		if banded := playUnderBand(t, dayOfDeepDips(t, limit), 60_000, 200_000).Scores.MisplacedPct; banded > free+0.5 {
+		if banded := playUnderBand(t, dayOfDeepDips(t, limit), 60_000, 200_000).Scores.MisplacedPct; banded > free+0.2 {
 			t.Errorf("under a cap of %v, %.2f%% is misplaced within a band, and %.2f%% with no ramp", limit, banded, free)
 		}
 	}
@@ -47,7 +47,7 @@ func TestIrregularSwingsWithinABandCostNothing(t *testing.T) {
 	}
 	for _, limit := range []power.Watts{640_000, 800_000} {
 		free := playUnderBand(t, irregular(limit), 0, 0).Scores.MisplacedPct
-		if banded := playUnderBand(t, irregular(limit), 60_000, 200_000).Scores.MisplacedPct; banded > free+0.5 {
+		if banded := playUnderBand(t, irregular(limit), 60_000, 200_000).Scores.MisplacedPct; banded > free+0.2 {
 			t.Errorf("under a cap of %v, %.2f%% is misplaced within a band, and %.2f%% with no ramp", limit, banded, free)
 		}
 	}
