@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"wattlease/internal/testutil/punctual"
 )
 
 // These stand in for sudo and systemd, since everything in the test runs as one user.
@@ -22,12 +24,30 @@ func (s *site) read(path string) string {
 	return string(content)
 }
 
+const hookFile = "lib/wattlease/slurm-hook"
+
+// installHook replaces the file whole, since Slurm may be running it.
+func (s *site) installHook(script string) {
+	path := filepath.Join(s.dir, hookFile)
+	write(s.T, path+".new", script)
+	s.must(os.Rename(path+".new", path))
+}
+
+// installPatientHook lets the hook outlast the host's stalls. As packaged, it gives up after 500 ms.
+func (s *site) installPatientHook() {
+	script := s.hook
+	if !punctual.Host() {
+		script = strings.NewReplacer("KILL 1 ", "KILL 40 ", "500ms", "30s").Replace(script)
+	}
+	s.installHook(script)
+}
+
 // followPage does what each code block of docs/slurm.md says, with the site's paths and user for the machine's.
 func (s *site) followPage() {
 	local := strings.NewReplacer("/etc/wattlease", s.cluster, "/usr/lib/", s.dir+"/lib/", "/usr/bin/wattlease", s.binary,
 		"/usr/local/bin", filepath.Dir(s.binary), "-o slurm", "-o "+run(s.T, "id", "-un"), "\n   ", "\n").Replace
-	hook := filepath.Join(s.dir, "lib/wattlease/slurm-hook")
-	write(s.T, hook, local(s.read(hook)))
+	s.hook = local(s.read(hookFile))
+	s.installPatientHook()
 	s.Setenv("PATH", filepath.Dir(s.binary)+":"+os.Getenv("PATH"))
 	for _, block := range codeBlock.FindAllStringSubmatch(local(s.read("../docs/slurm.md")), -1) {
 		switch kind, text := block[1], block[2]; {

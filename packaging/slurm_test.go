@@ -22,6 +22,7 @@ import (
 type site struct {
 	*testing.T
 	dir, binary, cluster string
+	hook                 string // the packaged script, with the site's paths
 	ports                layout.Layout
 	roots                []*process.Process
 	slurmctld            *process.Process
@@ -40,7 +41,6 @@ SlurmdSpoolDir={dir}/spool-%n
 SlurmdPidFile={dir}/%n.pid
 ProctrackType=proctrack/pgid
 MailProg=/bin/true
-MessageTimeout=3
 SchedulerParameters=batch_sched_delay=0
 SuspendProgram={dir}/suspend
 ResumeProgram={dir}/resume
@@ -89,10 +89,11 @@ func (s *site) startRoots() {
 	}
 	run(s.T, args...)
 	s.Setenv("WATTLEASE_CLUSTER", s.cluster)
+	s.Setenv("WATTLEASE_TIMEOUT", poll.Patience.String())
 	for _, id := range []string{"1", "2", "3"} {
 		s.roots = append(s.roots, s.start("root"+id, s.binary, "root", "--id", id, "--create", "--data", filepath.Join(s.dir, "root"+id)))
 	}
-	run(s.T, s.binary, "token", "whoami", "--timeout", "1m")
+	run(s.T, s.binary, "token", "whoami")
 }
 
 func (s *site) startSlurm() {
@@ -201,11 +202,13 @@ func TestRealSlurm(t *testing.T) {
 	s.await("", s.jobs)
 
 	lost := s.submit("--nodelist=n0001", "--job-name=lost")
+	s.installHook(s.hook)
 	for _, root := range s.roots {
 		root.Kill()
 	}
 	missed := s.submit("--nodelist=n0002", "--job-name=missed") // it runs although no root does
 	s.cancel(lost)
+	s.installPatientHook()
 	for _, root := range s.roots {
 		s.must(root.Revive())
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"wattlease/internal/node/hardware"
+	"wattlease/internal/testutil/punctual"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
@@ -64,13 +65,29 @@ func stateOf(pid int) string {
 	return strings.Trim(stat.State, "ZX")
 }
 
-func TestACutHitsOnlyItsNodesWhenEachHasItsOwnAddress(t *testing.T) {
-	t.Parallel()
-	out := filepath.Join(t.TempDir(), "out")
-	lab := start(t, "lab", "run", "--out", out, saveScenario(t, `
-duration: 4s
+const ownAddresses = `
 machine: {nodes: 128, cap: 320kW, enclave_size: 64, roots: 3, managers: 2, nodes_per_process: 32, own_addresses: true}
 jobs: [{id: busy, nodes: "n[0001-0128]", power: 3kW}]
+`
+
+func TestACutHitsOnlyItsNodes(t *testing.T) {
+	t.Parallel()
+	for name, machine := range map[string]string{"own addresses": ownAddresses, "shared addresses": smallMachine} {
+		t.Run(name, func(t *testing.T) {
+			day := saveScenario(t, machine+"duration: 1h\nevents: [{at: 0s, do: cut, target: 'n[0040-0042]'}]")
+			devices := start(t, "lab", "run", "--out", filepath.Join(t.TempDir(), "out"), day).await(`WATTLEASE_DEVICES=(\S+)\n`)[1]
+			eventually(t, "those nodes alone have no lease", func() bool {
+				lapsed := slices.DeleteFunc(readDevices(devices), func(d hardware.State) bool { return d.LeftUS > 0 })
+				return len(lapsed) == 3 && lapsed[0].Node == "n0040" && lapsed[2].Node == "n0042"
+			})
+		})
+	}
+}
+
+func TestTheLeasesThatACutEndsAreCounted(t *testing.T) {
+	t.Parallel()
+	out := filepath.Join(t.TempDir(), "out")
+	lab := start(t, "lab", "run", "--out", out, saveScenario(t, ownAddresses+`duration: 4s
 events: [{at: 0.5s, do: cut, target: "n[0040-0042]", for: 3.4s}]`))
 	lab.finish(0)
 	_, report, err := auditDir(out)
@@ -78,7 +95,7 @@ events: [{at: 0.5s, do: cut, target: "n[0040-0042]", for: 3.4s}]`))
 		t.Fatal(err)
 	}
 	if report.Scores.FloorDrops != 3 {
-		t.Errorf("%d leases ran out, and 3 nodes were cut off", report.Scores.FloorDrops)
+		punctual.Errorf(t, "%d leases ran out, and 3 nodes were cut off", report.Scores.FloorDrops)
 	}
 }
 
@@ -215,11 +232,14 @@ func checkFaults(t *testing.T, r *record.Record) {
 	}
 	const inFlight = 500_000
 	if cut := find(scenario.Cut, "n[0011-0012]"); writes(11, cut.FromUS+inFlight, cut.ToUS) > 0 || writes(13, cut.FromUS+inFlight, cut.ToUS) == 0 {
-		t.Error("the cut must stop the writes of n0011, and not those of its neighbour")
+		punctual.Errorf(t, "the cut must stop the writes of n0011, and not those of its neighbour")
 	}
 	pause, kill := find(scenario.Pause, "n[0033-0064]"), find(scenario.Kill, "n[0033-0064]")
+	if writes(33, pause.FromUS, pause.ToUS)+writes(33, kill.FromUS, kill.ToUS) > 0 {
+		t.Error("n0033 must write nothing while it is paused or dead")
+	}
 	if back := max(pause.ToUS, kill.ToUS); writes(33, pause.FromUS, back) > 0 || writes(33, back, r.Run.EndUS) == 0 {
-		t.Error("n0033 must write nothing until both its pause and its kill are over, and then go on")
+		punctual.Errorf(t, "n0033 must write nothing until both its pause and its kill are over, and then go on")
 	}
 	drift := find(scenario.Drift, "n[0001-0010]")
 	if !slices.ContainsFunc(r.Settings.Rows[0], func(row record.Row) bool { return row.UntilUS-row.TimeUS > 2_800_000 }) || drift.FromUS != r.Run.ZeroUS {
@@ -258,7 +278,8 @@ events:
 	}
 	for i, rows := range r.Settings.Rows {
 		if len(rows) == 0 || rows[0].TimeUS > r.Run.ZeroUS {
-			t.Fatalf("node %d has no grant at time zero", i+1)
+			punctual.Errorf(t, "node %d has no grant at time zero", i+1)
+			break
 		}
 	}
 }

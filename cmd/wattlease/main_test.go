@@ -29,8 +29,9 @@ func TestMain(m *testing.M) {
 		takeClockError()
 		main()
 	}
-	// These tests mostly wait for leases and ramps, so even two cores can run four at once. A -parallel flag still counts.
-	must(0, flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), 4))))
+	// A cluster gets two cores if there are many. It mostly waits for leases and ramps, so even two cores can run four.
+	// A -parallel flag still counts.
+	must(0, flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0)/2, 4))))
 	tickets := must(os.MkdirTemp("/dev/shm", "wattlease-test"))
 	defer os.RemoveAll(tickets)
 	must(0, os.Setenv("RUNTIME_DIRECTORY", tickets))

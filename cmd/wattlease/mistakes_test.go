@@ -25,7 +25,7 @@ func TestNoCapPassesTheFeed(t *testing.T) {
 	operator := filepath.Join(t.TempDir(), "token")
 	token := s.start("token", "create", "ana", "--role", "operator").await(`(?m)^(wl_\S+)\n`)[1]
 	must(0, os.WriteFile(operator, []byte(token), 0o600))
-	s.expectDenial("admin", "feed", "set", "2MW", "--token-file", operator)
+	s.run(6, words("feed", "set", "2MW", "--token-file", operator), "admin")
 	s.run(0, words("feed", "set", "250kW", "--dry-run"), "would set the feed to 250kW")
 	s.run(0, words("feed", "set", "250kW", "--reason", "new transformer"))
 	s.run(0, words("status"), `cap +200kW, enforced\nfeed +250kW`)
@@ -34,20 +34,6 @@ func TestNoCapPassesTheFeed(t *testing.T) {
 
 	s.run(0, words("cap", "set", "250kW"))
 	s.awaitTaken(250*power.Kilowatt, s.mostDevices, s.fewDevices)
-}
-
-// expectDenial runs a command that its token may not, and whose answer names a role. If a root stalls after it
-// was asked, the command rightly cannot know the outcome, and exits 4. It is then given again, as its message says.
-func (s *site) expectDenial(role string, args ...string) {
-	s.t.Helper()
-	var p *program
-	eventually(s.t, "the outcome is known", func() bool {
-		p = s.start(args...)
-		return p.exitCode() != 4
-	})
-	if out := p.finish(6); !strings.Contains(out, role) {
-		s.t.Errorf("%v does not name the role %s:\n%s", args, role, out)
-	}
 }
 
 func TestSilenceFreesNoFloor(t *testing.T) {
@@ -100,9 +86,8 @@ func TestNodesGoOffForMaintenance(t *testing.T) {
 	s.few = s.startAgents(fewNodes, s.fewDevices)
 	s.awaitWarning("node_heard_off", fewNodes)
 	s.awaitTaken(128*power.Kilowatt, s.mostDevices, s.fewDevices)
-	if warning := s.awaitWarning("floors_over_cap", ""); !strings.Contains(warning.Text, "28kW") {
-		t.Errorf("the warning does not say by how much: %s", warning.Text)
-	}
+	s.awaitWarning("floors_over_cap", "")
+	s.run(0, words("status"), `28kW.*\[floors_over_cap\]`)
 	s.awaitStatus("the sensors have confirmed the cuts", func(status api.Status) bool { return status.EnforcedW == 128_000 })
 	s.run(0, words("status"), `100kW saved, but NOT in force: the nodes may take 128kW, which is 28kW over`)
 

@@ -118,28 +118,34 @@ func TestARootWorksOnWithItsManagersPoweredOff(t *testing.T) {
 			netns.PowerOn(t, netns.Machine(machine))
 			return s.start("manager", "--id", fmt.Sprint(machine+1), "--listen", netip.AddrPortFrom(netns.Machine(machine), 7410).String())
 		}
-		var doomed []*program
-		for machine := range managers {
-			doomed = append(doomed, manager(machine))
-		}
-		eventually(t, "every manager has work", func() bool {
-			status := s.status()
-			busy := slices.DeleteFunc(status.Managers, func(m api.Manager) bool { return m.Enclaves == 0 })
-			return len(busy) == managers && status.DrawW > 700_000
-		})
-		for _, p := range doomed { // all at once, or the root would move their enclaves
-			p.signal(syscall.SIGKILL)
-		}
-		for machine := range managers {
-			netns.PowerOff(t, netns.Machine(machine))
-		}
-		lowering := s.start("cap", "set", "500kW")
-		netns.Accumulate(t, func() {
-			eventually(t, "more waits for ARP than one socket holds", func() bool {
-				return slices.ContainsFunc([]uint16{0, 1, 2}, func(i uint16) bool { return overfull(t, firstPort+i, buffer) })
+		// A leader that is new, or has given the managers up, sends them nothing. After such a stall, more machines must fail.
+		var lowering *program
+		used := 0
+		failMachines := func() (filled bool) {
+			s.start("cap", "set", "750kW", "--no-wait").finish(0)
+			doomed := map[int]*program{}
+			for ; len(doomed) < managers; used++ {
+				doomed[used] = manager(used)
+			}
+			s.awaitStatus("every manager has work", func(status api.Status) bool {
+				busy := slices.DeleteFunc(status.Managers, func(m api.Manager) bool { return m.Enclaves == 0 || doomed[m.ID-1] == nil })
+				return len(busy) == managers && status.DrawW > 700_000
 			})
-		})
-		manager(managers)
+			for _, p := range doomed { // all at once, or the root would move their enclaves
+				p.signal(syscall.SIGKILL)
+			}
+			for machine := range doomed {
+				netns.PowerOff(t, netns.Machine(machine))
+			}
+			lowering = s.start("cap", "set", "500kW")
+			eventually(t, "the root has done with its offers", func() bool {
+				filled = slices.ContainsFunc([]uint16{0, 1, 2}, func(i uint16) bool { return overfull(t, firstPort+i, buffer) })
+				return filled || strings.Contains(lowering.String(), "enforced after")
+			})
+			return filled
+		}
+		netns.Accumulate(t, func() { eventually(t, "more waits for ARP than one socket holds", failMachines) })
+		manager(used)
 		lowering.finish(0)
 		eventually(t, "the new manager serves every node", func() bool { return s.status().Answering == nodes })
 		wantNothingRefused(t, roots...)

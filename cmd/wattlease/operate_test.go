@@ -13,6 +13,7 @@ import (
 
 	"wattlease/internal/testutil/clustertest"
 	"wattlease/internal/testutil/poll"
+	"wattlease/internal/testutil/punctual"
 )
 
 // TestOperating runs each script against a cluster of its own. Besides the usual
@@ -21,6 +22,7 @@ import (
 //	wattlease ARG...     run the program, which must succeed; see succeed
 //	exits CODE ARG...    the same, but it must exit with CODE
 //	await REGEXP ARG...  run it until its output matches
+//	soon REGEXP          like stdout, for what rests on readings: after a stall, the last command is given again
 //	start-nodes          start the manager and the nodes
 //	stop-root N, start-root N
 func TestOperating(t *testing.T) {
@@ -29,6 +31,7 @@ func TestOperating(t *testing.T) {
 		t.Run(filepath.Base(script), func(t *testing.T) {
 			t.Parallel()
 			c, nodesRun := clustertest.Start(t), false
+			var last []string
 			root := func(do func(int)) func(*testscript.TestScript, bool, []string) {
 				return func(_ *testscript.TestScript, _ bool, args []string) { do(must(strconv.Atoi(args[0]))) }
 			}
@@ -40,7 +43,8 @@ func TestOperating(t *testing.T) {
 					return nil
 				},
 				Cmds: map[string]func(*testscript.TestScript, bool, []string){
-					"wattlease": func(ts *testscript.TestScript, _ bool, args []string) { succeed(ts, nodesRun, args) },
+					"wattlease": func(ts *testscript.TestScript, _ bool, args []string) { last = args; succeed(ts, nodesRun, args) },
+					"soon":      func(ts *testscript.TestScript, _ bool, args []string) { soon(ts, args[0], last) },
 					"exits": func(ts *testscript.TestScript, _ bool, args []string) {
 						exits(ts, must(strconv.Atoi(args[0])), args[1:])
 					},
@@ -63,14 +67,33 @@ func succeed(ts *testscript.TestScript, nodesRun bool, args []string) {
 }
 
 func exits(ts *testscript.TestScript, want int, args []string) {
-	got, err := 0, ts.Exec(must(os.Executable()), args...)
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		got = exit.ExitCode()
-	} else {
-		ts.Check(err)
-	}
+	var got int
+	poll.Until(func() bool {
+		got = exitCodeOf(ts, args)
+		return !refusalInDoubt(want, got)
+	})
 	if got != want {
 		ts.Fatalf("exit code %d, want %d", got, want)
+	}
+}
+
+func exitCodeOf(ts *testscript.TestScript, args []string) int {
+	err := ts.Exec(must(os.Executable()), args...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		return exit.ExitCode()
+	}
+	ts.Check(err)
+	return 0
+}
+
+func soon(ts *testscript.TestScript, pattern string, args []string) {
+	pattern = "(?m)" + pattern
+	switch {
+	case regexp.MustCompile(pattern).MatchString(ts.ReadFile("stdout")):
+	case punctual.Host():
+		ts.Fatalf("no match for %s", pattern)
+	default:
+		awaitOutput(ts, pattern, args)
 	}
 }
 

@@ -191,10 +191,11 @@ func TestThePageShowsWhatAJobGot(t *testing.T) {
 	tab.See("#detail-name", "Job 7 ocean, which has ended")
 	tab.See("#limits", "throttled for")
 	tab.Do(chromedp.Focus(chromedp.CSS("#usage-by")))
-	tab.Press("by user")
+	tab.Press(kb.ArrowDown) // to "by user"
 	tab.See("#usage", "ana")
 	tab.Fill("#history-who", "the cluster")
-	tab.See("#history tr", "was elected")
+	tab.Await(`[...document.querySelectorAll("#history tr")].every(row => row.cells[1].innerText === "the cluster")`)
+	tab.See("#history", "was elected")
 	tab.Do(chromedp.EmulateViewport(360, 640))
 	tab.Await(`document.documentElement.scrollWidth <= 360`)
 }

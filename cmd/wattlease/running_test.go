@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/testutil/poll"
+	"wattlease/internal/testutil/punctual"
 )
 
 // The nodes of a runningSite. They all want 3.1 kW, and their floors take 115.2 kW.
@@ -50,6 +52,7 @@ func (s *site) startAgents(nodes, devices string, flags ...string) *program {
 }
 
 // run runs a command that must end with that exit code, and print what matches each pattern.
+// It is given again if a stall would explain its answer.
 func (s *site) run(code int, args []string, patterns ...string) (out string) {
 	s.t.Helper()
 	var command *program
@@ -59,7 +62,7 @@ func (s *site) run(code int, args []string, patterns ...string) (out string) {
 		exited := command.exitCode()
 		out = command.String()
 		missing = slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool { return regexp.MustCompile(pattern).MatchString(out) })
-		return exited == code && len(missing) == 0 || !wentUnanswered(args, out)
+		return exited == code && len(missing) == 0 || !worthRepeating(args, code, exited, out)
 	})
 	command.finish(code)
 	if len(missing) > 0 {
@@ -68,7 +71,27 @@ func (s *site) run(code int, args []string, patterns ...string) (out string) {
 	return out
 }
 
-var lacksReadings = regexp.MustCompile("no manager answers for the enclave|some managers have sent no readings")
+const exitRefused, exitUnknown = 1, 4
+
+var (
+	showsReadings = regexp.MustCompile(`^(status|why|job check|(node|job|circuit|root) list)\b|--dry-run`)
+	lacksReadings = regexp.MustCompile("no manager answers for the enclave|some managers have sent no readings")
+)
+
+// worthRepeating reports whether a command that was not answered as wanted has changed nothing, and may yet be.
+func worthRepeating(args []string, wanted, exited int, answer string) bool {
+	if refusalInDoubt(wanted, exited) || wentUnanswered(args, answer) {
+		return true
+	}
+	refused := wanted == exitRefused && exited == exitRefused // its reason may speak of readings
+	return !punctual.Host() && (refused || showsReadings.MatchString(strings.Join(args, " ")))
+}
+
+// refusalInDoubt reports whether a change that is to be turned down has an unknown outcome. If a root stalls after it
+// was asked, the command rightly cannot know. It is then given again, as its message says.
+func refusalInDoubt(wanted, exited int) bool {
+	return exited == exitUnknown && wanted != 0 && wanted != exitUnknown
+}
 
 // wentUnanswered reports whether a command was only a question, and its answer itself says that
 // the manager was not heard. A busy machine can cause that, so a test asks again.

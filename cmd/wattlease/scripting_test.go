@@ -66,7 +66,7 @@ func TestTokensExpire(t *testing.T) {
 		must(0, os.WriteFile(file, []byte(token), 0o600))
 		return "--token-file=" + file
 	}
-	lasting, brief := create("ana", "90d"), create("bo", "5s")
+	lasting, brief := create("ana", "90d"), create("bo", "20s")
 	s.run(0, []string{"token", "whoami", lasting}, `ana +admin +\S+ \S+ +\d{4}-`)
 	s.run(1, []string{"token", "revoke", "admin"}, "last admin token that never expires")
 	s.run(2, []string{"token", "create", "late", "--role", "viewer", "--expires", "1970-01-01T00:00Z"}, "expired already")

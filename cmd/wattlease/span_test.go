@@ -11,23 +11,36 @@ import (
 	"time"
 
 	"wattlease/internal/config/cluster"
+	"wattlease/internal/verify/lab/fault"
+	"wattlease/internal/verify/lab/part"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
 
+// awaitBeat waits until a lab that writes a part under dir has noted that it still lives.
+func awaitBeat(t *testing.T, dir string) {
+	now := fault.True.Now()
+	eventually(t, "the lab beats", func() bool {
+		return slices.ContainsFunc(must(filepath.Glob(filepath.Join(dir, "*", part.PulseFile))), func(file string) bool {
+			pulses, _ := record.ReadLog[part.Pulse](file) // a line may be half written
+			return len(pulses) > 0 && pulses[len(pulses)-1].At > now
+		})
+	})
+}
+
 // TestRunAcrossMachines has three loopback addresses stand for machines. The first
 // loses power, and comes back as a new one.
 func TestRunAcrossMachines(t *testing.T) {
-	// Not parallel: the cluster must be up by a time that is fixed in advance.
+	t.Parallel()
 	network := fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))
-	path := writeScenario(t, "6s",
+	path := writeScenario(t, "14s",
 		`{at: 0.1s, do: cut, target: "n[0060-0070]", for: 0.2s}`,
 		`{at: 0.4s, do: set_cap, cap: 300kW, expect: ok}`)
 	parts := t.TempDir()
 	prepared := filepath.Join(t.TempDir(), "cluster")
 	shared := []string{path, "--machines", network + "1," + network + "2," + network + "3", "--cluster", prepared}
 	start(t, append([]string{"lab", "prepare"}, shared...)...).finish(0)
-	zero := time.Now().Add(5 * time.Second).Format(time.RFC3339Nano)
+	zero := time.Now().Add(30 * time.Second).Format(time.RFC3339Nano) // by when the cluster must be up
 	startMachine := func(place string) *program {
 		return start(t, slices.Concat([]string{"lab", "run"}, shared,
 			[]string{"--place", place, "--start", zero, "--data", t.TempDir(), "--out", filepath.Join(parts, place)})...)
@@ -38,7 +51,8 @@ func TestRunAcrossMachines(t *testing.T) {
 	first.finish(-1)
 	again := startMachine("1")
 	last.finish(0)
-	time.Sleep(time.Second / 2) // for a beat past the end; they would go on for as long as a request can take
+	awaitBeat(t, filepath.Join(parts, "1")) // past the end; they would go on for as long as a request can take
+	awaitBeat(t, filepath.Join(parts, "2"))
 	for _, lab := range []*program{again, second} {
 		lab.signal(os.Interrupt)
 		lab.finish(2)

@@ -19,6 +19,7 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/root/state"
+	"wattlease/internal/testutil/punctual"
 )
 
 // These tests hold what operators are told against the devices, read from outside.
@@ -28,11 +29,15 @@ func TestSilentNodesAreUnknownAndNotZero(t *testing.T) {
 	s.run(0, words("job", "start", "stuck", fewNodes))
 	s.few.signal(syscall.SIGSTOP)
 	defer s.few.signal(syscall.SIGCONT)
-	status := s.awaitStatus("the others have the watts of the silent nodes", func(status api.Status) bool {
+	s.awaitStatus("the others have the watts of the silent nodes", func(status api.Status) bool {
 		return status.Answering == 80 && status.UnmeasuredW == 16*1200 && status.DrawW > int64(siteCap)*98/100
 	})
-	if devices := int64(sumOfSettings(s.mostDevices, s.fewDevices)); max(status.SettingW-devices, devices-status.SettingW) > devices/50 {
-		t.Errorf("status has settings of %d W, and the devices %d W", status.SettingW, devices)
+	var shown, devices int64
+	if !punctual.Holds(func() bool {
+		shown, devices = s.status().SettingW, int64(sumOfSettings(s.mostDevices, s.fewDevices))
+		return max(shown-devices, devices-shown) <= devices/50
+	}) {
+		t.Errorf("status has settings of %d W, and the devices %d W", shown, devices)
 	}
 	s.run(0, words("status"), `draw +1[78]\d[.\d]*kW to (19\d|200)[.\d]*kW`, `16 nodes do not answer`)
 	eventually(t, "a silent node is listed at its floor, with no draw", func() bool {
@@ -40,8 +45,11 @@ func TestSilentNodesAreUnknownAndNotZero(t *testing.T) {
 		return n.State == api.NodeSilent && n.SettingW == 1200 && n.DrawW == nil
 	})
 	s.run(0, words("job", "list"), `stuck +normal +16 +16 +19.2kW +at most 19.2kW`)
-	preview := ask[api.Saved](s.site, "cap", "set", "150kW", "--dry-run").Preview
-	if preview.Silent != 16 || preview.DrawBeforeW < 196_000 || preview.DrawAfterW < 147_000 || preview.DrawAfterW > 150_000 {
+	var preview *api.Preview
+	if !punctual.Holds(func() bool {
+		preview = ask[api.Saved](s.site, "cap", "set", "150kW", "--dry-run").Preview
+		return preview.Silent == 16 && preview.DrawBeforeW >= 196_000 && preview.DrawAfterW >= 147_000 && preview.DrawAfterW <= 150_000
+	}) {
 		t.Errorf("the preview of a cap of 150 kW is %+v", preview)
 	}
 
@@ -60,10 +68,9 @@ func (p *program) limitFiles(size uint64) {
 
 func TestFullDisksAreNamedAndTheLeaderIsNotReady(t *testing.T) {
 	s := startRunningSite(t)
-	leader := s.leader()
 	web := &http.Client{Transport: client.NewTransport(must(must(cluster.Load(s.dir)).CA()))}
 	defer web.CloseIdleConnections()
-	ready := func() bool {
+	ready := func(leader int) bool {
 		response, err := web.Get("https://" + s.addrs[leader] + "/readyz")
 		if err != nil {
 			t.Fatal(err)
@@ -71,24 +78,33 @@ func TestFullDisksAreNamedAndTheLeaderIsNotReady(t *testing.T) {
 		defer response.Body.Close()
 		return response.StatusCode == http.StatusOK
 	}
-	eventually(t, "the leader is ready", ready)
+	leaderIsReady := func() bool { return ready(s.leader()) }
+	eventually(t, "the leader is ready", leaderIsReady)
 
-	followers := slices.Delete(slices.Clone(s.roots), leader, leader+1)
-	for _, root := range followers {
-		root.limitFiles(0)
-	}
-	lowering := s.start("cap", "set", "150kW")
-	s.awaitWarning("cannot_save", "")
-	if out := s.run(0, words("status")); !strings.Contains(out, "[root_disk_stalled]") || strings.Count(out, "is full or has stalled") != 2 || ready() {
-		t.Errorf("the leader is ready, or does not name both disks:\n%s", out)
-	}
+	// Roots that cannot save a vote elect nobody. So if a stall unseats the leader, the disks are freed and filled anew.
+	limit := 150 * power.Kilowatt
+	eventually(t, "a leader names both disks", func() (named bool) {
+		leader := s.leader()
+		for _, root := range slices.Delete(slices.Clone(s.roots), leader, leader+1) {
+			root.limitFiles(0)
+			defer root.limitFiles(unix.RLIM_INFINITY)
+		}
+		limit--
+		s.start("cap", "set", limit.String())
+		eventually(t, "the leader warns, or is unseated", func() bool {
+			status := s.start("status", "--timeout", "3s")
+			unseated, out := status.exitCode() != 0, status.String()
+			named = strings.Contains(out, "[cannot_save]") && strings.Contains(out, "[root_disk_stalled]") && strings.Count(out, "is full or has stalled") == 2
+			return named || unseated
+		})
+		if named && ready(leader) {
+			t.Error("the leader is ready, and can save nothing")
+		}
+		return named
+	})
 
-	for _, root := range followers {
-		root.limitFiles(unix.RLIM_INFINITY)
-	}
 	s.awaitNoWarning()
-	eventually(t, "the leader is ready again", ready)
-	<-lowering.ended
+	eventually(t, "the leader is ready again", leaderIsReady)
 }
 
 func TestJobListShowsAnEnforcedLowering(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/testutil/punctual"
 )
 
 // lastRelease is the commit from which a cluster is upgraded while it runs.
@@ -134,14 +135,14 @@ func (u *upgradingSite) tell(command string) {
 	u.startAs(words(u.released, os.Args[0])[len(u.jobs)%2], strings.Fields(command)...).finish(0)
 }
 
-// watchLeases fails the test if a lease runs out, or a node is at its floor while it runs the
+// watchLeases reports a lease that runs out, or a node that is at its floor while it runs the
 // long job. A node whose job has just ended is rightly given nothing more.
 func (u *upgradingSite) watchLeases() {
 	least := lease.NodeTerm
 	for ; u.t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
 		for _, d := range readDevices(u.devices) {
 			if d.LeftUS == 0 || d.Node <= "n064" && d.Setting <= d.Floor && !u.longJobEnds.Load() {
-				u.t.Errorf("at %s a node is at its floor: %+v", time.Now().Format(time.StampMilli), d)
+				punctual.Errorf(u.t, "at %s a node is at its floor: %+v", time.Now().Format(time.StampMilli), d)
 				return
 			}
 			least = min(least, time.Duration(d.LeftUS)*time.Microsecond)

@@ -317,7 +317,7 @@ func TestTheHistoryOfAPeriodIsReadableOnAPhone(t *testing.T) {
 		return []api.Entry{{Time: time.Now(), Actor: "the cluster", Summary: fmt.Sprintf("asked for the last %.0f hours", time.Since(since).Hours())}}
 	})
 	tab.Do(chromedp.EmulateViewport(360, 640), chromedp.Focus(chromedp.CSS("#history-hours")))
-	tab.Press("24")
+	tab.Press("2") // for "24 hours"; the browser would forget it if a second key came late
 	tab.See("#history", "the last 24 hours")
 	tab.Await(`document.querySelector("#history .text").clientWidth > 300`)
 }

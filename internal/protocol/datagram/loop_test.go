@@ -16,10 +16,11 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/seal"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/testutil/poll"
 )
 
 // patience only keeps a broken loop from hanging a test.
-const patience = 20 * time.Second
+const patience = poll.Patience
 
 var (
 	secret   = seal.Key{1}
@@ -84,7 +85,6 @@ func newPeer(t *testing.T, addr netip.AddrPort) *peer {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
-	_ = conn.SetDeadline(time.Now().Add(patience))
 	return &peer{t: t, conn: conn, sealer: seal.ForNodes(map[string]seal.Key{"a": secret.Node("a")})}
 }
 
@@ -108,6 +108,7 @@ func (p *peer) grant() (seq uint64, from netip.AddrPort) {
 	for {
 		if len(p.unread) == 0 {
 			buf := make([]byte, slotSize)
+			_ = p.conn.SetReadDeadline(time.Now().Add(patience))
 			n, from, err := p.conn.ReadFromUDPAddrPort(buf)
 			if err != nil {
 				p.t.Fatal(err)

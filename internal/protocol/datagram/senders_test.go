@@ -34,15 +34,17 @@ func socketsOf(t *testing.T, e *echo) int {
 func TestPoweredOffPeersDoNotBlockTheLiving(t *testing.T) {
 	netns.Run(t, func() {
 		e, living := start(t, Config{Addr: onSubnet, Buffer: netns.StockBuffer}, nil), newPeer(t, loopback)
-		for seq := range uint64(40) {
-			callTheDead(t, e, 4, living, seq)
-			if got, from := living.grant(); got != seq || from != e.Addr() {
-				t.Fatalf("grant %d came as %d from %v", seq, got, from)
+		netns.Accumulate(t, func() {
+			for seq := range uint64(40) {
+				callTheDead(t, e, 4, living, seq)
+				if got, from := living.grant(); got != seq || from != e.Addr() {
+					t.Fatalf("grant %d came as %d from %v", seq, got, from)
+				}
 			}
-		}
-		if waiting := netns.Waiting(t, e.Addr().Port()); waiting <= 2*netns.StockBuffer {
-			t.Fatalf("only %d bytes wait for ARP, which proves nothing", waiting)
-		}
+			if waiting := netns.Waiting(t, e.Addr().Port()); waiting <= 2*netns.StockBuffer {
+				t.Fatalf("only %d bytes wait for ARP, which proves nothing", waiting)
+			}
+		})
 		for seq := range uint64(100) { // the kernel deals these peers out among all the sockets
 			p := newPeer(t, loopback)
 			p.send(e.Addr(), p.report(seq))
@@ -68,10 +70,12 @@ func TestPoweredOffPeersDoNotBlockTheLiving(t *testing.T) {
 func TestSocketsForSendingAreBounded(t *testing.T) {
 	netns.Run(t, func() {
 		e, living := start(t, Config{Addr: onSubnet, Buffer: 1}, nil), newPeer(t, loopback) // the kernel's least holds a few datagrams
-		callTheDead(t, e, 100, living, 0)
-		if n, lost := socketsOf(t, e), e.Stats().Dropped[unsent]; n != maxSenders || lost == 0 {
-			t.Errorf("%d sockets, and %d datagrams counted as unsent", n, lost)
-		}
+		netns.Accumulate(t, func() {
+			callTheDead(t, e, 100, living, 0)
+			if n, lost := socketsOf(t, e), e.Stats().Dropped[unsent]; n != maxSenders || lost == 0 {
+				t.Errorf("%d sockets, and %d datagrams counted as unsent", n, lost)
+			}
+		})
 		poll.Until(func() bool { return netns.Waiting(t, e.Addr().Port()) == 0 })
 		callTheDead(t, e, 0, living, 1)
 		for seq := uint64(0); seq != 1; {

@@ -25,7 +25,7 @@ func Open(t *testing.T, address string, options ...chromedp.ExecAllocatorOption)
 	t.Helper()
 	options = append(append(chromedp.DefaultExecAllocatorOptions[:], options...),
 		chromedp.ExecPath(installed.Program(t, "chromium")), chromedp.WindowSize(1400, 1400), chromedp.DisableGPU,
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.WSURLReadTimeout(poll.Patience))
 	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	messages, read := chromedp.Console(ctx), make(chan struct{})
@@ -94,11 +94,18 @@ func (tab *Tab) Shown(selector string) bool {
 	return Eval[bool](tab, fmt.Sprintf("document.querySelector(%q)?.checkVisibility() ?? false", selector))
 }
 
-// Click clicks an element, once it is shown.
+// Click clicks an element, once a pointer could: it is shown and enabled, and nothing covers its middle.
+// That is one step in the page, since an answer that came between aiming and pressing could move the element.
 func (tab *Tab) Click(selector string) {
 	tab.t.Helper()
-	tab.See(selector, "")
-	tab.Do(chromedp.Click(chromedp.CSS(selector)))
+	tab.Await(fmt.Sprintf(`(e => {
+		e.scrollIntoViewIfNeeded();
+		const box = e.getClientRects()[0];
+		if (e.matches(":disabled") || !e.contains(document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2))) return false;
+		e.focus();
+		e.click();
+		return true;
+	})(document.querySelector(%q))`, selector))
 }
 
 // Press types keys into whatever has the focus.

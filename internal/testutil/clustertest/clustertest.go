@@ -135,10 +135,13 @@ func HoldLoop(server *rootd.Server) (release func()) {
 	return func() { close(released) }
 }
 
-// StopRoot stops a root, and keeps its disk.
+// StopRoot stops a root, and keeps its disk. Another process can then take its address.
 func (c *Cluster) StopRoot(id int) {
 	c.check(c.servers[id].Close())
 	c.convoy.leave(id)
+	if c.Host.Network == nil { // a child that another test is starting has the sockets until its exec
+		poll.Until(func() bool { return free(c.Roots[id].Cluster.Roots[id-1]) })
+	}
 }
 
 // Client returns a client that has a token.

@@ -30,10 +30,14 @@ func claim(tb testing.TB, port int) bool {
 		return false
 	}
 	tb.Cleanup(release)
+	return free(fmt.Sprint("127.0.0.2:", port))
+}
+
+func free(addr string) bool {
 	// A child that another test forked just now would keep these sockets open until its exec.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	release, err = bind(fmt.Sprint("127.0.0.2:", port))
+	release, err := bind(addr)
 	if err == nil {
 		release()
 	}
