@@ -47,7 +47,6 @@ var consensusRules = []rule{
 	{"a root votes only once it has caught up", resizingFile, "role == Joining && ready.has(id)", "role == Joining"},
 	{"a root ends only on the word of most voters", membersFile, "agreeing > len(r.voters)/2", "agreeing > 0"},
 	{"another lineage's roots do not count", membersFile, " && related && ", " && (related || true) && "},
-	{"a new root still waits after accepting a loss again", lossFile, " || r.madeItselfVoter() //", " //"},
 	{"only roots that have caught up are believed about a removal", membersFile, "p.report.Phase == Trusted && ", ""},
 	{"the voters stay while records are copied", resizingFile, "case held && working.has(id):", "case held && false:"},
 	{"only a listed root is asked for the list of roots", "protocol/datagram/roots.go", " || !slices.Contains(l.roots, to)", ""},

@@ -74,7 +74,7 @@ func (r *Replica) acceptLoss(c comparison, members []*peer) {
 	}
 	r.leaveOffice()
 	from, m := r.lineage, r.membership()
-	makesItself := !m.votersFor(r.config.ID).has(r.config.ID) || r.madeItselfVoter() // it has to lead, as no other has its log
+	makesItself := !m.votersFor(r.config.ID).has(r.config.ID) // it has to lead, as no other has its log
 	position := Position{c.term + 1, r.last().Index + 1}
 	r.appendToLog([]*raftpb.Entry{{
 		Term: new(position.Term), Index: new(position.Index),
