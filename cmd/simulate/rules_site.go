@@ -9,7 +9,7 @@ var siteRules = []rule{
 	{"site: a hall that is alone confirms only once it fits its base", "root/offers/loan.go", "l.stage == Alone && borrowed <= 0", "l.stage == Alone"},
 	{"site: a hall gives back only what its log has", "root/offers/loan.go", "b.state.Held(), b.proposed.Held)", "b.proposed.Held)"},
 	{"site: nor what the entry under way has", "root/offers/loan.go", ", b.proposed.Held)", ")"},
-	{"site: nor a loan that it may yet use", "root/offers/loan.go", "Spare(), l.newest.watts)", "Spare(), 0)"},
+	{"site: nor a loan that it may yet use", "root/offers/loan.go", "spare, l.newest.watts)", "spare, 0)"},
 	{"site: a hall's offers are cut to its loan", "root/offers/loan.go", "machine.Fit()", ""},
 	{"site: a hall's offers rise only within its loan", "root/offers/loan.go", "min(limit, l.allowed())", "limit"},
 	{"site: a hall ignores an older offer", "root/offers/loan.go", "o.Seq <= l.seen", "false"},
@@ -38,7 +38,7 @@ var siteRules = []rule{
 	{"site: and until it fits the base", "root/state/tie.go", "s.leasesFit && s.floorsFitBase()", "s.leasesFit"},
 	{"site: a word from before the floor was asked for counts for nothing", "root/state/tie.go", " && *u.Fit <= s.Spare()", ""},
 	{"site: a hall that leaves keeps to its base", "root/state/tie.go", "s.setCap(SetCap, min(limit, s.CapGoal()))", ""},
-	{"site: a hall with a hold may have its whole loan", "root/offers/holds.go", "overstay{held: unlimited}", "overstay{}"},
+	{"site: a hall with a hold may have its whole loan", "root/state/holds.go", "Overstay{Held: power.Max}", "Overstay{}"},
 	{"site: a hall ignores a deposed leader's offer", "root/offers/loan.go", "o.Leader.Less(l.site) || ", ""},
 	{"site: an answer covers only barriers from before its question", "root/offers/loan.go", "q.Number <= o.Confirmed.Number", "true"},
 }

@@ -61,7 +61,7 @@ func newEnclave(m *Manager, now clock.Time, o *wire.Offer) *enclave {
 }
 
 func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
-	accepted := e.grants.Accept(o)
+	accepted := e.grants.Accept(now, o)
 	if !accepted.Newest {
 		return
 	}

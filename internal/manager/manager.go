@@ -9,7 +9,6 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/manager/grants"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
@@ -44,7 +43,7 @@ type Manager struct {
 	members  map[string]*member // under its highest fence
 	byHandle []*member          // those of members that have reported since it last changed
 	expected *member            // the last that was fetched from memory
-	paged    grants.PagedOffers
+	paged    wire.PagedOffers
 	pacer    pacer
 	lateness lateness
 	backlog  backlog
@@ -65,7 +64,7 @@ type Manager struct {
 // New returns a manager that serves no enclave yet.
 func New(config Config, out wire.Outbox) *Manager {
 	return &Manager{
-		config: config, out: out, members: map[string]*member{}, paged: grants.PagedOffers{},
+		config: config, out: out, members: map[string]*member{}, paged: wire.PagedOffers{},
 		contact: contact{nextHello: -clock.Never, links: make([]link, len(config.Roots))},
 	}
 }

@@ -115,6 +115,9 @@ func (e *enclave) pass(now clock.Time) {
 // lower finds the level and makes its cuts. Afterwards the offers fit under every limit.
 func (e *enclave) lower(now clock.Time) {
 	for _, l := range e.limits {
+		if l.Forfeit {
+			l.promised = l.Offer()
+		}
 		l.pool.SetBudget(max(l.promised-l.outOfReach(), 0))
 	}
 	e.cut(now)

@@ -38,7 +38,7 @@ func newBench(nodes int, offer, inherited power.Watts) *bench {
 // confirm renews the tenure, and answers with an offer.
 func (b *bench) confirm(offer power.Watts) {
 	b.offer.Seq, b.offer.Headroom, b.offer.Confirmed = b.offer.Seq+1, offer, b.Renew(b.now).Renewal
-	b.Accept(&b.offer)
+	b.Accept(b.now, &b.offer)
 }
 
 func (b *bench) report(node int, r wire.Report) {

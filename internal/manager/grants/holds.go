@@ -1,6 +1,8 @@
 package grants
 
 import (
+	"slices"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
@@ -50,10 +52,24 @@ func (n *Lease) endForeignSetting(r *wire.Report) {
 	}
 }
 
+// followDoubt acts on a lowering that the root has not met in time, and reports whether that has lowered the limit's offer.
+func (l *Limit) followDoubt(now clock.Time) (lowered bool) {
+	if l.doubt.Overdue(now) {
+		l.ledger.BarRaises(true)
+	}
+	usable := l.doubt.Usable(now, l.Offer())
+	if lowered = usable < l.Offer(); lowered {
+		l.Forfeit = true
+		l.ledger.SetLimit(usable)
+	}
+	return lowered
+}
+
 // withholdRaise lowers an offer to what the device has, while a limit is passed. The offer counts on the other nodes' cuts, and under
 // a hold no deadline stands in for those. So what looks like a cut would raise a node that has fallen, or missed a raise, past the limit.
 func (n *Lease) withholdRaise(now clock.Time) {
-	if n.tenure.holds && n.account.MayOnlyFall() {
+	inDoubt := slices.ContainsFunc(n.limits, func(l *Limit) bool { return l.doubt.Overdue(now) })
+	if inDoubt || n.tenure.holds && n.account.MayOnlyFall() {
 		if n.Lower(n.landed); now.Sub(n.heard) >= n.lasts {
 			n.Lower(0)
 		}

@@ -3,7 +3,9 @@ package grants
 import (
 	"slices"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/wire"
 )
@@ -12,6 +14,8 @@ import (
 // a circuit. A node's account is in the ledgers of all the limits that it is under.
 type Limit struct {
 	Stuck    ledger.Stuck // while it does not fit, what holds keep past the deadlines
+	Forfeit  bool         // the root was lost during a lowering, so Offer is less than the root offered
+	doubt    lease.Doubt
 	part     uint32
 	leases   []*Lease // in the roster's order
 	ledger   ledger.Ledger
@@ -67,11 +71,13 @@ func (t *Tenure) addLimit(part uint32, inherited power.Watts) *Limit {
 	return l
 }
 
-func (t *Tenure) acceptPart(o wire.PartOffer) {
+func (t *Tenure) acceptPart(now clock.Time, o wire.PartOffer, confirmed wire.Renewal) {
 	l := t.limit(o.Part)
-	l.offered = t.offers
+	l.offered, l.Forfeit = t.offers, false
 	l.ledger.SetLimit(o.Headroom)
 	l.ledger.BarRaises(o.OverLimit)
+	l.doubt.Hear(now, o.Held, o.Excess, confirmed.Sent)
+	l.followDoubt(now)
 	l.takeover.highest = max(l.takeover.highest, o.Headroom)
 }
 

@@ -87,6 +87,7 @@ func allFitted(limits []*Limit) bool {
 // the offers need another look, and whether a takeover has begun to wait for the next renewal.
 func (t *Tenure) Advance(now clock.Time) (fitted, awaitsRoot bool) {
 	for _, l := range t.limits {
+		fitted = l.followDoubt(now) || fitted
 		if l.Stuck = nil; t.holds {
 			l.Stuck = l.ledger.Overdue(now)
 			fitted = l.ledger.FitAround(l.Stuck, l.Offer()) || fitted

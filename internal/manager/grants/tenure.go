@@ -64,15 +64,15 @@ type Acceptance struct {
 }
 
 // Accept takes in a whole offer. If that lowers a limit, the limit's nodes get no grant until their offers fit again.
-func (t *Tenure) Accept(o *wire.Offer) Acceptance {
+func (t *Tenure) Accept(now clock.Time, o *wire.Offer) Acceptance {
 	if o.Leader.Less(t.leader) || o.Leader == t.leader && o.Seq <= t.seen {
 		return Acceptance{}
 	}
 	t.offers, t.leader, t.seen, t.wiredAt = t.offers+1, o.Leader, o.Seq, o.Wired
 	t.holds = o.Holds
-	t.acceptPart(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom})
+	t.acceptPart(now, wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Held: o.Held, Excess: o.Excess}, o.Confirmed)
 	for _, p := range o.Parts {
-		t.acceptPart(p)
+		t.acceptPart(now, p, o.Confirmed)
 	}
 	t.dropEndedLimits()
 	if o.Confirmed.Number <= t.confirmed.Number {

@@ -15,6 +15,7 @@ type Offer struct {
 	Headroom  power.Watts
 	Share     power.Watts // what Headroom will rise to, once other enclaves have made room
 	Held      power.Watts // what a successor inherits
+	Excess    power.Watts // by how much all that the root holds passes the limit, if nodes under that have holds
 	Confirmed Renewal     // the newest that a quorum has confirmed
 	Level     water.Level
 	Inspect   bool // answer with Readings
@@ -58,12 +59,14 @@ func (m *Offer) fields(c *codec) {
 	m.Allowance.fields(c)
 	number(c, &m.FloorsCounted)
 	c.watts(&m.Band)
+	c.watts(&m.Excess)
 }
 
 // PartOffer is a part's lease from its circuit. Its watts mean what an Offer's do.
 type PartOffer struct {
 	Part                  uint32
 	Headroom, Share, Held power.Watts
+	Excess                power.Watts
 	Shared                bool        // the root divides the circuit by what its parts want
 	Level                 water.Level // of a shared circuit
 	// OverLimit says that the circuit's parts together may hold more than it has room for. No node
@@ -79,6 +82,7 @@ func (p *PartOffer) fields(c *codec) {
 	c.watts(&p.Held)
 	c.flags(&p.Shared, &p.OverLimit, &p.Scarce)
 	c.level(&p.Level)
+	c.watts(&p.Excess)
 }
 
 // Revoke tells a manager that its tenure has ended.

@@ -42,7 +42,8 @@ type Books struct {
 	limits   []*Limit // the cap, and then the circuits in the state's order
 	circuits map[*state.Circuit]*Limit
 	parts    map[*state.Part]*Line
-	wiring   uint64 // the state's Wiring, when its circuits were last followed
+	wiring   uint64      // the state's Wiring, when its circuits were last followed
+	spare    power.Watts // the state's Spare
 
 	seq       uint64 // of the newest offer to any enclave
 	answered  uint64 // the newest read barrier that may confirm renewals
@@ -108,6 +109,7 @@ func (b *Books) Follow() {
 		b.enclaves, machine.lines = append(b.enclaves, e), append(machine.lines, e.Whole())
 	}
 	machine.setHeadroom(b.state.Headroom())
+	b.spare = b.state.Spare()
 }
 
 // FollowCircuits takes in the state's circuits and their parts, and reports whether those may have
@@ -190,12 +192,7 @@ func (b *Books) CutAroundStuck(now clock.Time) {
 		}
 	}
 	for _, c := range b.limits {
-		c.ledger.FitAround(c.Stuck, c.headroom)
-		if c.Stuck.Sum() > max(c.headroom, 0) { // a manager whose stuck watts came free would grant them again
-			for _, n := range c.lines {
-				n.account.Lower(max(c.Stuck[n.account]-n.stuck, 0))
-			}
-		}
+		c.fitAroundStuck()
 	}
 }
 

@@ -13,7 +13,7 @@ const longestDetached = 10
 // called they can only renew and cut: by InOffice, HearRenewal, Confirm, CutAroundStuck, Due and Send. wall is the time by the roots' clocks.
 func (b *Books) Detach(wall calendar.Period) (reattach func()) {
 	lease.Assert(b.followsCircuits(), "the books are detached under the committed circuits")
-	b.coveredUntil = b.coveredAhead(wall)
+	b.coveredUntil = b.state.CoveredUntil(wall, longestDetached)
 	attached, enclaves, lines := b.state, []*state.Enclave{}, []*state.Line{}
 	b.state = nil
 	for _, e := range b.enclaves {
@@ -41,15 +41,4 @@ func (b *Books) covers(wall calendar.Period) bool {
 		return wall.Until <= b.coveredUntil
 	}
 	return !b.state.Schedule.Active() || b.state.Covers(wall)
-}
-
-// coveredAhead returns the last second until which covers will hold, or 0.
-func (b *Books) coveredAhead(wall calendar.Period) (until int64) {
-	if !b.state.Schedule.Active() {
-		return calendar.Forever
-	}
-	for ahead := wall; wall.Until != calendar.Forever && ahead.Until <= wall.Until+longestDetached && b.covers(ahead); ahead.Until++ {
-		until = ahead.Until
-	}
-	return until
 }

@@ -2,6 +2,7 @@ package offers
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -102,8 +103,8 @@ func (e *Enclave) Hear(now clock.Time, s *wire.Summary, nextBarrier uint64) Hear
 		return Heard{}
 	}
 	heard := Heard{Current: true, First: s.Renewal.Number != t.summarized}
-	for i := range s.Uses {
-		heard.Freed = max(heard.Freed, e.hearUse(s, &s.Uses[i]))
+	for n, use := range e.uses(s) {
+		heard.Freed = max(heard.Freed, e.hearUse(s, n, use))
 	}
 	if !heard.First {
 		return heard
@@ -115,7 +116,7 @@ func (e *Enclave) Hear(now clock.Time, s *wire.Summary, nextBarrier uint64) Hear
 	return heard
 }
 
-// HearRenewal takes in only a summary's wish to be renewed, and reports whether that is the newest. Hear may be given the same summary later.
+// HearRenewal takes in only a summary's wish to be renewed and its stuck watts, and reports whether it is the newest. Hear may be given the same summary later.
 func (e *Enclave) HearRenewal(now clock.Time, s *wire.Summary, nextBarrier uint64) (current bool) {
 	t := &e.tenure
 	lease.Assert(s.Tenure == t.Tenure, "only the manager in office is heard")
@@ -130,16 +131,28 @@ func (e *Enclave) HearRenewal(now clock.Time, s *wire.Summary, nextBarrier uint6
 		t.seenLeader, t.seen = s.Leader, s.Seen
 		t.anchors.Hear(heardRenewal{s.Renewal, now}, nextBarrier, e.books.answered)
 	}
+	if e.hold != 0 {
+		for n, use := range e.uses(s) {
+			n.stuck = use.Stuck
+		}
+	}
 	return true
 }
 
-func (e *Enclave) hearUse(s *wire.Summary, use *wire.Use) (freed power.Watts) {
-	i, found := slices.BinarySearchFunc(e.lines, use.Part, func(n *Line, part uint32) int { return cmp.Compare(n.part, part) })
-	if !found {
-		return 0
+// uses yields the lines that a summary tells of.
+func (e *Enclave) uses(s *wire.Summary) iter.Seq2[*Line, *wire.Use] {
+	return func(yield func(*Line, *wire.Use) bool) {
+		for i := range s.Uses {
+			at, found := slices.BinarySearchFunc(e.lines, s.Uses[i].Part, func(n *Line, part uint32) int { return cmp.Compare(n.part, part) })
+			if found && !yield(e.lines[at], &s.Uses[i]) {
+				return
+			}
+		}
 	}
-	n := e.lines[i]
-	n.reported, n.stuck = true, use.Stuck
+}
+
+func (e *Enclave) hearUse(s *wire.Summary, n *Line, use *wire.Use) (freed power.Watts) {
+	n.reported = true
 	if n.beingMeasured() {
 		n.account.Lower(use.Holding)
 	}

@@ -9,6 +9,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
 // An enclave's lines lapse only after the longest hold of its members, which may be never. While a manager
@@ -16,12 +17,6 @@ import (
 //
 // With no manager, a line can still shrink to what the nodes with holds can have. But first the log must say that the enclave
 // has none. Its last manager could otherwise return, and renew the other nodes on watts that the line no longer holds.
-
-// overstay is the most that a line's nodes can have once their deadlines have passed.
-type overstay struct {
-	held power.Watts // those with any hold
-	kept power.Watts // those that keep their settings
-}
 
 // Hold returns the longest hold of the enclave's members.
 func (e *Enclave) Hold() datasheet.Hold {
@@ -31,35 +26,15 @@ func (e *Enclave) Hold() datasheet.Hold {
 	return e.hold
 }
 
-// overstays returns one for each part. Those that are zero are left out.
-func (e *Enclave) overstays() map[uint32]overstay {
+func (e *Enclave) overstays() map[uint32]state.Overstay {
 	if e.Hold() == 0 {
 		return nil
 	}
-	if e.saved.Hall != nil { // a site knows nothing of a hall's nodes, so they may have the whole loan
-		whole := overstay{held: unlimited}
-		if e.Hold() == datasheet.KeepSetting {
-			whole.kept = unlimited
-		}
-		return map[uint32]overstay{wire.Whole: whole}
-	}
-	sums := map[uint32]overstay{}
-	for _, n := range e.saved.Members {
-		own := overstay{held: n.Widest()}
-		if n.Keeps() {
-			own.kept = own.held
-		}
-		add := func(part uint32) { sums[part] = overstay{sums[part].held + own.held, sums[part].kept + own.kept} }
-		add(wire.Whole)
-		for c := range n.Circuit.Outward() {
-			add(e.saved.Part(c).ID)
-		}
-	}
-	return sums
+	return e.saved.Overstays()
 }
 
 // Kept returns the part of the enclave's offer that outlasts its being Abandoned.
-func (e *Enclave) Kept() power.Watts { return min(e.Whole().Offer(), e.overstays()[wire.Whole].kept) }
+func (e *Enclave) Kept() power.Watts { return min(e.Whole().Offer(), e.overstays()[wire.Whole].Kept) }
 
 // ranOut reports whether every lease under the enclave's offers has run out and settled, but for holds.
 func (e *Enclave) ranOut(now clock.Time) bool {
@@ -74,7 +49,7 @@ func (e *Enclave) ShouldBeVacated(now clock.Time) bool {
 		return false
 	}
 	most := e.overstays()
-	return slices.ContainsFunc(e.lines, func(n *Line) bool { return n.account.Sent() > most[n.part].held })
+	return slices.ContainsFunc(e.lines, func(n *Line) bool { return n.account.Sent() > most[n.part].Held })
 }
 
 func (e *Enclave) vacant() bool { return e.tenure.Session == wire.Session{} }
@@ -83,9 +58,9 @@ func (e *Enclave) vacant() bool { return e.tenure.Session == wire.Session{} }
 func (e *Enclave) abandon(now clock.Time) {
 	most, shrinks := e.overstays(), e.Hold() != 0 && e.vacant() && e.ranOut(now)
 	for _, n := range e.lines {
-		n.account.Lower(most[n.part].kept)
+		n.account.Lower(most[n.part].Kept)
 		if shrinks {
-			n.account.Ack(math.MaxUint64, most[n.part].held)
+			n.account.Ack(math.MaxUint64, most[n.part].Held)
 		}
 	}
 }

@@ -16,6 +16,7 @@ type Limit struct {
 	Stuck ledger.Stuck // in the lines that have holds, whose watts no deadline frees; it can only bring cuts
 
 	circuit    *state.Circuit // nil for the cap
+	loan       *Loan          // nil unless it is the cap of a hall
 	headroom   power.Watts    // the ledger's limit, unless Restrain holds that lower
 	ledger     ledger.Ledger
 	lines      []*Line
@@ -64,6 +65,34 @@ func (l *Limit) setHeadroom(headroom power.Watts) {
 // the policy gives new ones, and the watts that a lowering leaves do not all go to the line that asks for most.
 func (l *Limit) FitTargets() {
 	ledger.ScaleAll(l.lines, func(n *Line) *power.Watts { return &n.target }, max(l.headroom, 0))
+}
+
+// fitAroundStuck lowers the offers so that they fit the headroom, and a hall's base and loan, beside the stuck watts.
+func (l *Limit) fitAroundStuck() {
+	room := max(l.headroom, 0)
+	if l.loan != nil && l.loan.stage != Asking { // it does not know its loan then
+		room = min(room, l.loan.allowed())
+	}
+	l.ledger.FitAround(l.Stuck, room)
+	if l.Stuck.Sum() > room { // a manager whose stuck watts came free would grant them again
+		for _, n := range l.lines {
+			n.account.Lower(max(l.Stuck[n.account]-n.stuck, 0))
+		}
+	}
+}
+
+// excess returns the value for wire.Offer. A hall passes on its site's doubt, and one that is Alone must get down to its base.
+func (l *Limit) excess() power.Watts {
+	room, holds := l.headroom, len(l.Stuck) > 0
+	if l.loan != nil {
+		if sure, open := l.loan.doubt.Sure(); open || l.loan.stage == Alone {
+			room, holds = min(room, l.loan.books.spare+sure), holds || open
+		}
+	}
+	if !holds {
+		return 0
+	}
+	return max(l.Held()-max(room, 0), 0)
 }
 
 // measure ends the measuring once the log has what each part holds, or once it is clear that not all of that fits.

@@ -58,13 +58,13 @@ func (n *Line) inherit(now clock.Time) {
 // that is committed or may yet be.
 func (n *Line) sendable() power.Watts { return min(n.saved.Offer, n.proposed) }
 
-// next returns what an offer would say now, without the fields that are not worth an offer by themselves: held, level and scarcity.
+// next returns what an offer would say now, without the fields that are not worth an offer by themselves: held, excess, level and scarcity.
 func (n *Line) next() wire.PartOffer {
 	o := n.sent
 	o.Part, o.Headroom, o.Share, o.Shared = n.part, min(n.Offer(), n.sendable()), n.target, n.limit.Shared
 	// A new circuit's offers are a guess, and may be above what their parts hold. One part
 	// would then rise while another had yet to fall, and pass a limit that the circuit was under.
-	o.OverLimit = n.part != wire.Whole && !n.limit.ledger.Fits()
+	o.OverLimit = n.part != wire.Whole && !n.limit.ledger.Fits() || n.limit.excess() > 0
 	if n.Offer() >= n.target {
 		o.Share = max(o.Headroom, min(n.sent.Share, n.target)) // the log is quick, so that wait is no news
 	}
@@ -85,7 +85,7 @@ func (n *Line) owesAck() bool { return n.account.OwesAck() }
 func (n *Line) send(seq uint64, expiry clock.Time) wire.PartOffer {
 	n.sent = n.next()
 	n.account.Send(seq, n.sent.Headroom, expiry)
-	n.sent.Held, n.sent.Level, n.sent.Scarce = n.account.Sent(), n.limit.Level.Sendable(), n.limit.Scarce
+	n.sent.Held, n.sent.Excess, n.sent.Level, n.sent.Scarce = n.account.Sent(), n.limit.excess(), n.limit.Level.Sendable(), n.limit.Scarce
 	lease.Assert(n.sent.Headroom <= n.saved.Held, "the log holds all the watts that are offered")
 	lease.Assert(n.sent.Headroom <= n.sent.Held, "offered watts are held")
 	return n.sent

@@ -46,6 +46,7 @@ type Loan struct {
 	books  *Books
 	stage  Stage
 	giveUp clock.Time
+	doubt  lease.Doubt
 
 	asked     uint64      // the number of the newest question
 	questions []question  // the first after each read barrier, oldest first, for as long as an answer is of use
@@ -73,14 +74,15 @@ type answer struct {
 // Borrow makes these the books of a hall, until EndLoan.
 func (b *Books) Borrow(now clock.Time) *Loan {
 	b.loan = &Loan{books: b, covered: b.answered}
-	if b.mostOffered() > b.state.Spare() && b.answered == 0 { // an earlier leader had a loan
+	b.Cap().loan = b.loan
+	if b.mostOffered() > b.spare && b.answered == 0 { // an earlier leader had a loan
 		b.loan.stage, b.loan.giveUp = Asking, now.Add(firstPatience)
 	}
 	return b.loan
 }
 
 // EndLoan is for a cluster that has left its site.
-func (b *Books) EndLoan() { b.loan = nil }
+func (b *Books) EndLoan() { b.loan, b.Cap().loan = nil, nil }
 
 // Stage returns how the hall stands with its site.
 func (l *Loan) Stage() Stage { return l.stage }
@@ -96,11 +98,11 @@ func (l *Loan) Room() power.Watts {
 	return l.allowed()
 }
 
-func (l *Loan) allowed() power.Watts { return l.books.state.Spare() + l.newest.watts }
+func (l *Loan) allowed() power.Watts { return l.books.spare + l.newest.watts }
 
 // Holding returns the most that the hall may have above its base without a newer offer.
 func (l *Loan) Holding() power.Watts {
-	return max(l.books.mostHeld()-l.books.state.Spare(), l.newest.watts)
+	return max(l.books.mostHeld()-l.books.spare, l.newest.watts)
 }
 
 // Fits reports whether all that the hall's nodes may have is within its base and its loan.
@@ -137,6 +139,7 @@ func (l *Loan) Accept(now clock.Time, o *wire.Offer, usable bool) bool {
 	if fresh && barrier >= l.newest.barrier {
 		l.newest.barrier, l.giveUp = barrier, o.Confirmed.Sent.Add(GiveUpAfter)
 	}
+	l.doubt.Hear(now, o.Held, o.Excess, o.Confirmed.Sent)
 	l.newest.watts = o.Headroom
 	return true
 }
@@ -151,12 +154,14 @@ func (l *Loan) answeredBy(now clock.Time, o *wire.Offer) (barrier uint64, fresh 
 	return 0, false
 }
 
-// Watch gives the loan up if the site has been silent for too long, or if the hall is leaving. It reports whether it has.
+// Watch gives the loan up if the site has been silent for too long, or if the hall is leaving. It reports whether it has given up any of it.
 func (l *Loan) Watch(now clock.Time) (gaveUp bool) {
 	if l.stage == Alone || now < l.giveUp && !l.books.state.Tie.Leaving {
-		return false
+		lent := l.newest.watts
+		l.newest.watts = l.doubt.Usable(now, lent)
+		return l.newest.watts < lent
 	}
-	l.stage, l.newest, l.waiting = Alone, answer{}, answer{}
+	l.stage, l.newest, l.waiting, l.doubt = Alone, answer{}, answer{}, lease.Doubt{}
 	return true
 }
 
@@ -166,9 +171,7 @@ func (l *Loan) fit() {
 	limit := machine.Limit()
 	machine.SetLimit(l.Room())
 	machine.Fit()
-	if l.stage != Asking { // its room is then the sum of its offers, so each cut would bring another
-		machine.FitAround(l.books.Cap().Stuck, l.Room())
-	}
+	l.books.Cap().fitAroundStuck()
 	machine.SetLimit(min(limit, l.allowed()))
 }
 
@@ -186,7 +189,7 @@ func (l *Loan) confirms(barrier uint64) uint64 {
 // review takes up the answers that the offers fit. Those in the log must fit too: a successor inherits them,
 // and would otherwise renew one enclave on watts that this leader had just renewed for another.
 func (l *Loan) review() {
-	borrowed := l.books.mostOffered() - l.books.state.Spare()
+	borrowed := l.books.mostOffered() - l.books.spare
 	l.withinBase = l.stage == Alone && borrowed <= 0
 	for _, a := range [...]answer{l.waiting, l.newest} {
 		if borrowed <= a.watts {

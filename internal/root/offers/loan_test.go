@@ -217,3 +217,59 @@ func TestANewLeaderKeepsItsOffersThoughAnEnclaveWithAHoldOwesACut(t *testing.T) 
 	}
 	h.expect("the other's offer", h.Enclave("e002").Whole().Offer(), power.Watts(500))
 }
+
+// tellStuck has the first enclave's manager say that it cannot cut some watts.
+func (h *hall) tellStuck(watts power.Watts) {
+	e := h.Enclave("e001")
+	h.barriers++
+	e.HearRenewal(h.now, &wire.Summary{Tenure: e.Tenure(), Renewal: wire.Renewal{Number: h.barriers}, Uses: []wire.Use{{Holding: 500, Stuck: watts}}}, h.barriers)
+	h.CutAroundStuck(h.now)
+}
+
+// If the hung node woke and fell, its manager would grant its watts to a node that keeps them.
+func TestStuckWattsThatAlonePassALimitAreNotOffered(t *testing.T) {
+	for name, lower := range map[string]func(*hall){
+		"the loan": func(h *hall) { h.answer(h.ask(), 300) },
+		"the cap": func(h *hall) {
+			h.state.Apply(5, state.Command{Request: &state.Request{Kind: state.SetCap, Watts: 2400}})
+			h.Follow()
+		},
+	} {
+		h := newHallWithAHold(t)
+		h.Reclaim(h.now)
+		lower(h)
+		h.tellStuck(500)
+		h.expect("the offers under "+name, h.offered(), 0)
+	}
+}
+
+func TestALeaderThatIsBehindItsLogFitsItsLoanAroundNewlyStuckWatts(t *testing.T) {
+	h := newHallWithAHold(t)
+	h.Reclaim(h.now)
+	h.tellStuck(0)
+	h.answer(h.ask(), 500)
+	h.expect("the other's offer at first", h.Enclave("e002").Whole().Offer(), power.Watts(300))
+	h.Detach(h.state.Schedule.Now)
+	h.tellStuck(500)
+	h.expect("the other's offer", h.Enclave("e002").Whole().Offer(), power.Watts(100))
+}
+
+// Loans fall all the time, and the site holds their watts until the hall gives them back.
+func TestAHallIsInDoubtOnlyIfItsSiteIs(t *testing.T) {
+	h := newHallWithAHold(t)
+	h.Reclaim(h.now)
+	h.answer(h.ask(), 700)
+	h.expect("the excess under a lower loan", h.Cap().excess(), power.Watts(0))
+	for range 20 {
+		h.offers++
+		h.loan.Accept(h.now, &wire.Offer{Seq: h.offers, Confirmed: h.ask(), Headroom: 700, Held: 900, Excess: 400}, true)
+	}
+	h.expect("the excess under the site's", h.Cap().excess(), power.Watts(400))
+	h.expect("the loan while the site answers", h.loan.Watts(), power.Watts(700))
+	h.now = h.now.Add(time.Second)
+	h.ask()
+	h.expect("the loan once it does not", h.loan.Watts(), power.Watts(500))
+	h.now = h.now.Add(GiveUpAfter)
+	h.ask()
+	h.expect("the excess over the base", h.Cap().excess(), power.Watts(900))
+}

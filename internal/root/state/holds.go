@@ -5,6 +5,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
 )
 
 // The state only records holds. The two lease kernels obey them, and so does every change that waits for a manager to release a node.
@@ -93,3 +94,33 @@ func anyHold(types []NodeType) bool {
 
 // HasHolds reports whether the cluster needs format 4 from its first entry.
 func (g *Genesis) HasHolds() bool { return g.Hold != 0 || anyHold(g.Types) }
+
+// Overstay is the most that some nodes can have above their floors once their deadlines have passed.
+type Overstay struct {
+	Held power.Watts // those with any hold
+	Kept power.Watts // those that keep their settings
+}
+
+// Overstays returns one for each of the enclave's parts, and one for wire.Whole.
+func (e *Enclave) Overstays() map[uint32]Overstay {
+	if e.Hall != nil { // a site knows nothing of a hall's nodes, so they may have the whole loan
+		whole := Overstay{Held: power.Max}
+		if e.LongestHold() == datasheet.KeepSetting {
+			whole.Kept = power.Max
+		}
+		return map[uint32]Overstay{wire.Whole: whole}
+	}
+	sums := map[uint32]Overstay{}
+	for _, n := range e.Members {
+		own := Overstay{Held: n.Widest()}
+		if n.Keeps() {
+			own.Kept = own.Held
+		}
+		add := func(part uint32) { sums[part] = Overstay{sums[part].Held + own.Held, sums[part].Kept + own.Kept} }
+		add(wire.Whole)
+		for c := range n.Circuit.Outward() {
+			add(e.Part(c).ID)
+		}
+	}
+	return sums
+}

@@ -39,6 +39,17 @@ func (s *State) windowAt(now calendar.Period) calendar.Period {
 	return calendar.Period{From: now.From - clockError, Until: now.Until + s.leadTime()}
 }
 
+// CoveredUntil returns the last second until which Covers will hold, or 0. Under a schedule it looks only some seconds ahead.
+func (s *State) CoveredUntil(now calendar.Period, seconds int64) (until int64) {
+	if !s.Schedule.Active() {
+		return calendar.Forever
+	}
+	for ahead := now; now.Until != calendar.Forever && ahead.Until <= now.Until+seconds && s.Covers(ahead); ahead.Until++ {
+		until = ahead.Until
+	}
+	return until
+}
+
 // Covers reports whether a lease that is renewed now, under the present ceiling, breaks no coming limit or fallback.
 func (s *State) Covers(now calendar.Period) bool {
 	sc := &s.Schedule

@@ -1,11 +1,10 @@
-package grants
+package wire
 
 import (
 	"cmp"
 	"slices"
 
 	"wattlease/internal/protocol/lease"
-	"wattlease/internal/protocol/wire"
 )
 
 // maxParts is well above what an enclave can have.
@@ -19,12 +18,12 @@ type PagedOffers map[string]*pagedOffer
 type pagedOffer struct {
 	leader lease.Fence
 	seq    uint64 // of the newest page
-	parts  []wire.PartOffer
+	parts  []PartOffer
 	from   []uint64 // the Seq that each part came in
 }
 
 // Complete returns the whole offer once this page completes it, and otherwise nil.
-func (p PagedOffers) Complete(page *wire.Offer) *wire.Offer {
+func (p PagedOffers) Complete(page *Offer) *Offer {
 	if int(page.Total) == len(page.Parts) {
 		return page
 	}
@@ -34,7 +33,7 @@ func (p PagedOffers) Complete(page *wire.Offer) *wire.Offer {
 		return nil
 	}
 	if paged == nil || paged.leader != page.Leader || len(paged.parts) != int(page.Total) {
-		paged = &pagedOffer{leader: page.Leader, parts: make([]wire.PartOffer, page.Total), from: make([]uint64, page.Total)}
+		paged = &pagedOffer{leader: page.Leader, parts: make([]PartOffer, page.Total), from: make([]uint64, page.Total)}
 		p[page.Enclave] = paged
 	}
 	paged.seq = page.Seq
