@@ -28,6 +28,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [manager-kernel](manager-kernel.md) | Which part of a manager can break the cap? |
 | | [root-kernel](root-kernel.md) | Which part of a root can? |
 | | [holds](holds.md) | What is reserved for a node that may not fall to its floor? |
+| | [lowering-in-doubt](lowering-in-doubt.md) | Who meets a lowering if the roots die before they know of a hang? |
 | | [halls](halls.md) | How do several clusters share one cap? |
 | | [log-on-the-path](log-on-the-path.md) | How much of a rebalance waits for a commit? |
 | | [finding-managers](finding-managers.md) | How do nodes and managers find each other? |

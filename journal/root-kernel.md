@@ -40,3 +40,6 @@ Holds and loans took them to 2,063. Each of these leaves the traces of 300 seeds
 
 That leaves 1,993, which is no margin. Moving the pages of offers to package `wire` would give 55 more, but their rule about cuts is one of safety, so they stay.
 The cuts around stuck watts used that up. `Lowering`, which only paces entries and reads only the state, went to package `state`. `Returnable` went to the borrower, and the counter of renewals to package `lease`. These are moves, and save no code.
+
+[A lowering in doubt](lowering-in-doubt.md) took them to 2,088, beside 51 lines in package `lease` that both use. Joining an offer's pages then went to `wire` after all, next to the code that splits them (55 lines).
+Two sums that read only the state went to `state`, as `Overstays` and `CoveredUntil`. That leaves 1,986, and again saves almost no code.

@@ -80,3 +80,6 @@ doing: they need a ledger that is full at the wrong moment.
 **A lone failure needs reading.** In the first run, one seed in 5,000 failed without "the root ignores an older summary", which was
 taken for that rule's doing. The trace showed [the late claim's bug](simulator.md) instead: the edit had only shifted the schedule.
 The lone failure without "an agent refuses a grant that has run out" is that rule's own: the stale grant put back an old floor.
+
+**A later rule can make an earlier one idle.** "A new root still waits after accepting a loss again" lost its catcher once every root waited for all voters after a change of the members. It was deleted, and its test stays.
+"Watts that come unstuck are not granted again over a limit" had only a seed, which shifted. It has a test of the kernel now.

@@ -41,14 +41,14 @@ One manager's summaries arrived while every offer to it was lost, so it was not 
 An enclave with holds now counts with all that it holds once its summaries have shown no newer offer for 250 ms, while one has news. That includes silence, so it is still one rule.
 Counting from the cut itself would have taken every far manager for deaf. With 400 ms between the lowering and the roots' death, the directed test is 948 W over without the fix.
 
-Roots that die before they can know of stuck watts still leave a lowering unmet for nodes that keep their settings. It is then not called enforced.
+Roots that die before they can know of stuck watts still left a lowering unmet, [until offers told of it](lowering-in-doubt.md).
 
 1,500 fresh seeds of holds then broke the cap twice, for two other reasons.
 
 | Seed | Cause | Fix |
 |---|---|---|
 | 400020100885, by 18 W | The stuck watts alone passed the cap, so no offer had anything movable, and none was cut. One enclave's then came free, and its manager granted them again before the root knew | While stuck watts alone pass a limit, what a summary calls stuck is taken out of the offer. Doing so for all that a deaf enclave holds would send a machine to its floors at an election during a lowering |
-| 400020100679, by 167 W; later changes have moved it | The leader was behind its log for most of the 5 s, and only renewed | It makes these cuts then too. It hears no summary's stuck watts meanwhile, and makes no cut for a hall's loan |
+| 400020100679, by 167 W; later changes have moved it | The leader was behind its log for most of the 5 s, and only renewed | It makes these cuts then too. Hearing of stuck watts meanwhile, and the cut for a hall's loan, came later |
 
 ### The hall's cut
 

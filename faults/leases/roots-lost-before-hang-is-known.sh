@@ -1,5 +1,6 @@
 #!/bin/bash
-# Nodes keep their settings. One hangs, the cap is lowered, and 2 s later the roots lose their quorum, before they know that its watts are stuck.
-# Right: another enclave is cut for them within the 5 s. Its manager renews it instead, and the settings sum to 95 W over the cap.
+# A node with a hold hangs, the cap is lowered, and the roots are lost before they know that its watts are stuck.
+# Right: the other nodes are cut for them within the 5 s.
 . "$(dirname "$0")/../lib/simlib.sh"
-seeds 400771001607
+seeds 400771001607 || exit
+go test -count=1 ./internal/verify/sim -run 'RootsAreLostBeforeAHangIsKnown'

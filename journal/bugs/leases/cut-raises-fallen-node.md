@@ -15,6 +15,6 @@ nothing if that has run out since. The rest waits for room, like any raise. Lowe
 
 **Cost.** Under holds, a raise that is still landing when the enclave's offer falls may be taken back and made again.
 
-**Left.** A manager knows only its own limits. One that fits its offer may still raise a fallen node while another enclave's kept settings await their cuts. No seed has shown that.
+**Left.** A manager knows only its own limits. One that fits its offer may still raise a fallen node while another enclave's kept settings await their cuts. No seed showed that, nor is it [left any longer](../../lowering-in-doubt.md).
 
 Of 3,000 fresh seeds with holds, one broke the cap, as it does without this fix (`faults/leases/roots-lost-before-hang-is-known.sh`). A hung node counts as stuck only once its lease has run out, and the roots were lost before then.
