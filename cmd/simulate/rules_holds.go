@@ -46,6 +46,7 @@ var holdRules = []rule{
 	{"an offer tells of a lowering that is not met", "root/offers/limit.go", "if !holds {", "if true {"},
 	{"a child that loses its parent in a lowering keeps only what is sure", "protocol/lease/doubt.go", "min(offer, d.sure)", "offer"},
 	{"no device rises while a lowering is overdue", "manager/grants/holds.go", "inDoubt ||", "inDoubt && false ||"},
+	{"no offer rises while a lowering is overdue", "manager/grants/holds.go", "l.ledger.BarRaises(true)", ""},
 	{"a hall passes on its site's doubt", "root/offers/limit.go", "open || l.loan.stage == Alone", "l.loan.stage == Alone"},
 	{"a hall that is alone is in doubt until it fits its base", "root/offers/limit.go", "open || l.loan.stage == Alone", "open"},
 	{"a hall that loses its site in a lowering keeps only what is sure", "root/offers/loan.go", "l.doubt.Usable(now, lent)", "lent"},

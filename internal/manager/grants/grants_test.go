@@ -242,3 +242,23 @@ func TestBesideAHoldACutOfferRaisesNoDeviceWhileTheLimitIsPassed(t *testing.T) {
 		})
 	}
 }
+
+// The holds are in another enclave, and this one is well within its offer. Both nodes are at their floors, but one still has its offer.
+func TestNoDeviceRisesWhileALoweringIsOverdue(t *testing.T) {
+	b := newServingBench(2, 2000)
+	fallen, idle := b.whole().leases[0], b.whole().leases[1]
+	fallen.Raise(500)
+	b.offer.Excess, b.now = 100, b.now.Add(2*time.Second)
+	b.report(0, wire.Report{})
+	b.confirm(2000)
+	var g wire.Grant
+	fallen.Grant(b.now, &g)
+	if idle.Raise(500); g.Headroom != 0 || idle.Offer() != 0 {
+		t.Fatalf("one is granted %v, and the other is offered %v", g.Headroom, idle.Offer())
+	}
+	b.offer.Excess = 0
+	b.confirm(2000)
+	if idle.Raise(500); idle.Offer() != 500 {
+		t.Errorf("once the lowering is met, it is offered %v", idle.Offer())
+	}
+}

@@ -98,7 +98,7 @@ func TestSiteLoweringIsMetThoughRootsAreLostBeforeAHangIsKnown(t *testing.T) {
 			t.Run(fmt.Sprint(lost, " ", lostAfter), func(t *testing.T) {
 				s := newSiteScript(t, "inband", datasheet.KeepSetting)
 				s.east.stopPasses(forGood)
-				lowered := power.Watts(hallBase + 2*lowest + 100)
+				lowered := hallBase + 2*lowest + 100
 				for _, n := range s.east.world.nodes[:2] {
 					n.hang(forGood, datasheet.KeepSetting)
 					lowered += n.limit()
