@@ -128,7 +128,6 @@ func TestPageShowsWhichLimitBindsAndWhatIsComing(t *testing.T) {
 	c.run(0, words("limit", "add", "dr-4711", "140kW", "--for", "4h", "--reason", "<b>the utility</b>"))
 	c.run(0, words("limit", "add", "night", "120kW", "--daily", "22:00-06:00", "--from", "2090-01-01 12:00", "--zone", "Europe/Berlin", "--ramp", "10kW/min"))
 	c.run(0, words("load", "set", "cooling", "10kW", "--ttl", "13s", "--fallback", "15kW"))
-	c.run(0, words("ramp", "set", "6kW/min"))
 	tab.See(`#schedule [data-key="limit dr-4711"]`, "in effect, binds")
 	tab.See(`#schedule [data-key="limit dr-4711"]`, "<b>the utility</b>")
 	tab.See(`#schedule [data-key="limit night"]`, "2090-01-01 22:00 CET")
@@ -139,6 +138,7 @@ func TestPageShowsWhichLimitBindsAndWhatIsComing(t *testing.T) {
 	tab.See("#limits", "limited by limit dr-4711 of 140kW less other loads of 15kW")
 	tab.See("#history", "add limit night of 120kW daily 22:00-06:00 Europe/Berlin")
 
+	c.run(0, words("ramp", "set", "6kW/min")) // no sooner: if a stall ended the leases, it would bind and not the limit
 	c.run(0, words("load", "set", "cooling", "100kW"))
 	tab.See("#warnings", "by 36.8kW")
 	tab.See("#enforced-note", "36.80 kW over the ceiling")

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -22,7 +23,7 @@ import (
 const asProgram = "WATTLEASE_TEST_AS_PROGRAM"
 
 // programEnv also lets a command outlast the elections that a busy machine causes.
-var programEnv = []string{asProgram + "=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0", "WATTLEASE_TIMEOUT=" + poll.Patience.String()}
+var programEnv = []string{asProgram + "=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0 " + os.Getenv("GORACE"), "WATTLEASE_TIMEOUT=" + poll.Patience.String()}
 
 func TestMain(m *testing.M) {
 	if os.Getenv(asProgram) != "" {
@@ -89,7 +90,11 @@ func (p *program) logState() {
 	default:
 	}
 	output := p.String()
-	p.t.Logf("%v: %s\n%s", p.cmd.Args[1:], state, output[max(len(output)-shown, 0):])
+	from := strings.Index(output, "WARNING: DATA RACE")
+	if from < 0 {
+		from = max(len(output)-shown, 0)
+	}
+	p.t.Logf("%v: %s\n%s", p.cmd.Args[1:], state, output[from:])
 }
 
 func (p *program) Write(data []byte) (int, error) {

@@ -45,10 +45,12 @@ func (s *site) startRoot(i int, flags ...string) *program {
 	return s.start(append([]string{"root", "--id", id, "--data", filepath.Join(s.disks, id)}, flags...)...)
 }
 
+// createRoots returns once all have joined. If one stalls as the cluster is created, it has an older format until then.
 func (s *site) createRoots() (roots []*program) {
 	for i := range s.addrs {
 		roots = append(roots, s.startRoot(i, "--create"))
 	}
+	s.leader()
 	return roots
 }
 
