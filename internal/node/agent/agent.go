@@ -47,6 +47,7 @@ type Agent struct {
 	formerFloor   power.Watts // as in wire.Report
 
 	looked    clock.Time // when the device was last read
+	stepped   clock.Time // when Step last read it. Only then is it sure to have had its turn
 	writes    writes
 	meter     meter
 	announcer announcer
@@ -79,7 +80,7 @@ func New(config Config, dev device.Device, out wire.Outbox) *Agent {
 	now := dev.Now()
 	return &Agent{
 		config: config, out: out, hardware: hardware, hardwareKey: hardware.Key(),
-		looked: now, writes: writes, meter: newMeter(now, dev), tallies: newTallies(now),
+		looked: now, stepped: now, writes: writes, meter: newMeter(now, dev), tallies: newTallies(now),
 	}
 }
 
@@ -87,20 +88,23 @@ func New(config Config, dev device.Device, out wire.Outbox) *Agent {
 // lands and each batch of messages, and when the device's clock reads the time returned.
 func (a *Agent) Step() clock.Time {
 	now := a.look()
+	a.stepped = now
 	next := a.announce(now)
 	if !a.manager.IsValid() {
 		return next
 	}
-	return min(next, a.reportIfDue(now))
+	return min(next, a.reportIfDue(now), a.writes.nextLook(now))
 }
 
 // look reads the device, and returns its clock.
 func (a *Agent) look() clock.Time {
 	now := a.writes.follow()
-	// An agent that has a manager looks at each renewal. After a longer gap it was paused, and its device's writes and samples with it.
-	if pause := now.Sub(a.looked) - lease.NodeRenewal; pause > 0 {
-		a.writes.excuse(now, pause)
-		a.meter.awaited = a.meter.awaited.Add(pause)
+	// What holds up an agent holds up its device's writes and samples too, so the time by which a step is late counts against neither.
+	if due := max(a.looked, a.writes.nextLook(a.stepped)); due < now {
+		a.writes.excuse(now, now.Sub(due))
+	}
+	if due := max(a.looked, a.stepped.Add(lease.NodeRenewal)); due < now {
+		a.meter.awaited = a.meter.awaited.Add(now.Sub(due))
 	}
 	a.looked = now
 	a.lapses.follow(now, a.writes.serial, a.writes.landed.Until)

@@ -18,6 +18,8 @@ const (
 	// stalledAfter is how overdue a write may be before operators are told. Less would
 	// report a device that only hiccups.
 	stalledAfter = time.Second
+	// watchGap spaces the looks at a device whose write is overdue. With more, a few turns of a starved agent would add up to stalledAfter.
+	watchGap = 50 * time.Millisecond
 )
 
 // writes tracks grants on their way into the device, and the settings that the node
@@ -254,6 +256,14 @@ func (w *writes) nextSettled(now clock.Time) clock.Time {
 // failing reports whether the device has long owed a grant.
 func (w *writes) failing(now clock.Time) bool {
 	return w.behind < now.Add(-lease.Landing(w.timing)-stalledAfter)
+}
+
+// nextLook returns when the next step must come, if the time until then is to count against the device.
+func (w *writes) nextLook(stepped clock.Time) clock.Time {
+	if w.behind == clock.Never {
+		return clock.Never
+	}
+	return max(w.behind.Add(lease.Landing(w.timing)), stepped).Add(watchGap)
 }
 
 // excuse takes a pause of the agent off the time for which the device has owed a grant.

@@ -205,3 +205,39 @@ func TestADeviceIsNotBlamedForGrantsThatItWasNeverGiven(t *testing.T) {
 		t.Fatalf("it is reported as departing, and took all its writes: %+v", b.writes[1:])
 	}
 }
+
+// The agent reads a message every 300 ms, and gets to a step only after five of them. Its device acts only before a step, as a rack's does.
+func TestAStarvedAgentBlamesOnlyADeviceThatLetsItsTurnsPass(t *testing.T) {
+	for _, sound := range []bool{true, false} {
+		b := newBench()
+		b.reading.Draw, b.slow = 1200, true
+		for seq := uint64(1); seq < 150; seq++ {
+			b.now = b.now.Add(300 * time.Millisecond)
+			b.Receive(somewhere, &wire.Grant{
+				Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: seq, Floor: 1200, Headroom: power.Watts(seq), Anchor: b.now, Until: b.now.Add(lease.NodeTerm),
+			})
+			if b.call(5); seq%5 != 0 {
+				continue
+			}
+			if sound {
+				b.land()
+			}
+			b.tick()
+		}
+		if named := slices.ContainsFunc(b.reports, func(r wire.Report) bool { return r.Departing }); named == sound {
+			t.Errorf("the device is sound: %v, and reported as departing: %v", sound, named)
+		}
+	}
+}
+
+func TestADeviceThatNeitherWritesNorSamplesIsNamedInTime(t *testing.T) {
+	b := newBench()
+	b.slow = true
+	b.grant(7, 5, 1, 400)
+	for end := b.now.Add(stalledAfter + watchGap); b.now < end; {
+		b.now = b.Step()
+	}
+	if b.call(5); !b.last().Departing {
+		t.Errorf("%+v", b.last())
+	}
+}
