@@ -77,6 +77,9 @@ func (r *Replica) awaitedDisks(members []Member) string {
 	case len(missing) > 0 && mostAreWhole && len(restarted) > 0:
 		return fmt.Sprintf("waiting for roots %v, since roots %v have restarted and cannot tell whether they lack a saved change: "+
 			"start the missing ones or, if no root's machine was rolled back, restart another root with --without", missing, restarted)
+	case len(missing) > 0 && len(missing) == len(members)-1: // only another root could tell it of its removal
+		return fmt.Sprintf("waiting for roots %v: start them, with empty disks if theirs are lost; "+
+			"but if `wattlease root list` has no root at this address, this one was removed: disable its unit", missing)
 	case len(missing) > 0 && !mostAreWhole:
 		return fmt.Sprintf("waiting for roots %v: start them, with empty disks if theirs are lost", missing)
 	case all.create || r.enough(all):
