@@ -18,12 +18,14 @@ type demand struct {
 	stuck     power.Watts // what its limits count for it outside the sharing
 	kept      power.Watts // the part of stuck that it may be granted; see underFormerFloor
 	lapsed    power.Watts // what it had when its lease ran out, as far as a ramp still counts that
+	offRamp   power.Watts // its part of wire.Summary.OffRamp
 	uncovered power.Watts // what its last change of floor added to a ramp
 }
 
 // review decides whether the node shares in the offer, or its watts are stuck.
 func (n *member) review(now clock.Time) {
 	n.giveUpIfFallen(now)
+	n.followReturn(now)
 	least, most := n.JobRange.Above(n.Floor, n.lease.Most())
 	if n.Leaving != 0 || n.lost(now) && !n.Keep { // one that keeps must not be cut just as it returns
 		most = 0
@@ -40,6 +42,7 @@ func (n *member) review(now clock.Time) {
 		stuck = n.lease.Held()
 	}
 	n.giveUpUnheld(now, stuck)
+	n.keepOffRamp(now, stuck)
 	n.corrected = n.sharing && n.Floor+need.Want != n.want()
 	if n.kept = min(n.underFormerFloor(), max(need.Want, 0), need.Most); n.kept > 0 {
 		need.Want, need.Peak, need.Most, stuck = need.Want-n.kept, need.Peak-n.kept, need.Most-n.kept, n.kept

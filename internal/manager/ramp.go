@@ -18,6 +18,7 @@ type ramp struct {
 	allowance               wire.Allowance
 	unheard                 wire.Unheard
 
+	returning     int // members, as of the last summary; see followReturn
 	inherited     inheritance
 	floorsCounted uint64     // as in the tenure's first offer
 	changed       clock.Time // when unheard last rose
@@ -50,7 +51,11 @@ func (e *enclave) reportRamp(now clock.Time, s *wire.Summary) {
 	if !e.ramped() {
 		return
 	}
+	r.returning = 0
 	for _, n := range e.members {
+		if now < n.trough.returnsUntil {
+			r.returning++
+		}
 		if n.Leaving != 0 && !n.hasFallen(now) {
 			s.Leaving += min(max(n.want()-n.Floor, 0), n.lease.Most())
 		}
@@ -59,6 +64,7 @@ func (e *enclave) reportRamp(now clock.Time, s *wire.Summary) {
 		} else if !n.hasFallen(now) { // a silence that costs no lease must not pass for a dip
 			s.Drawn += min(max(n.draw-n.Floor, 0), n.sent.headroom)
 		}
+		s.OffRamp += n.offRamp
 		if n.regained(now) < n.Range.Max {
 			s.Dipped++
 		}
@@ -102,6 +108,7 @@ func (n *member) hasFallen(now clock.Time) bool {
 func (n *member) giveUpIfFallen(now clock.Time) {
 	if n.sent.headroom > 0 && n.hasFallen(now) {
 		n.lease.Lower(0)
+		n.followReturn(now)
 		if n.lapsed += n.sent.headroom; n.Hold == 0 {
 			n.giveUpUnheld(now, 0)
 		}
@@ -115,6 +122,15 @@ func (n *member) giveUpUnheld(now clock.Time, held power.Watts) {
 	if n.lapsed > held {
 		n.enclave.giveUp(now, n.lapsed-held)
 		n.lapsed = held
+	}
+}
+
+// keepOffRamp is for a node that falls silent while watts that it does not draw are being cut. Those have left the ramp already.
+// If they counted again for being stuck, other nodes would be cut for them, and would jump back when it answered.
+func (n *member) keepOffRamp(now clock.Time, stuck power.Watts) {
+	before := n.offRamp
+	if n.offRamp = max(stuck-max(n.lease.Offer(), n.sent.headroom, n.lapsed, n.draw-n.Floor), 0); n.offRamp < before {
+		n.enclave.giveUp(now, 0)
 	}
 }
 

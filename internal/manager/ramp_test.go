@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
@@ -95,5 +96,24 @@ func TestANodeThatCannotBeRaisedUntilTheRootsAreBackTakesNothingFromOthers(t *te
 		if need := n.underRamp(d.now.Add(silence), allocate.Need{Want: 295}); need.Want != want || need.Peak != 295 {
 			t.Errorf("with 200 W, and %v after the root's last word, it needs %+v", silence, need)
 		}
+	}
+}
+
+func TestUnderARampANodeThatHasMovedKeepsItsWantUntilAReadingTestsIt(t *testing.T) {
+	d := newInheritingDesk(0)
+	d.offer.Ramp = someRamp
+	d.confirm()
+	bmc, _ := datasheet.Named("bmc")
+	d.list(2, wire.Member{Floor: 1200, Timing: bmc.Timing})
+	wantAfter := func(bound power.Watts) power.Watts {
+		d.reportThat(wire.Report{Floor: 1200, Until: d.now.Add(lease.NodeTerm), Sensed: wire.Sensed{Draw: 1200, Bound: bound, Error: 6, AtBound: bound == 1200}})
+		d.wait(4 * lease.RootRenewal)
+		return d.summary.Totals.Want
+	}
+	if want := wantAfter(1200); want != 3100 {
+		t.Errorf("held at its floor, it wants %v", want)
+	}
+	if want := wantAfter(2000); want > 1400 {
+		t.Errorf("shown to be idle, it wants %v", want)
 	}
 }

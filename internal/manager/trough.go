@@ -27,6 +27,7 @@ type trough struct {
 	jobBegan  clock.Time  // when its job last changed
 	base      power.Watts // the least that it has drawn since its want became a guess; 0 before its first report
 	shown     power.Watts // the most that it has drawn since then, which a later cut does not disprove
+	brought   power.Watts // what its last manager took it to want, until a reading has tested that
 	reported  bool        // this manager has had a report
 	keptFloor power.Watts // the higher floor that it has kept while out of reach; 0 for none
 
@@ -38,6 +39,8 @@ type trough struct {
 	trying, outgrown power.Watts // the lowest setting of this measurement, and of the last
 	tryingFrom       clock.Time
 
+	returnsUntil clock.Time // see followReturn
+
 	swing swing
 }
 
@@ -46,6 +49,7 @@ func (t *trough) beginJob(now clock.Time) { t.low, t.before, t.shown, t.jobBegan
 // watchDraw takes in a report's draw.
 func (n *member) watchDraw(now clock.Time, r *wire.Report) {
 	t := &n.trough
+	n.followBrought(r)
 	n.followShown(r)
 	if r.Draw == 0 { // its agent has just started, and has no reading yet
 		return
@@ -60,6 +64,18 @@ func (n *member) watchDraw(now clock.Time, r *wire.Report) {
 	}
 	n.followTrial(now, n.Floor+r.Landed)
 	n.followKeptFloor(now, r.Draw)
+}
+
+// followBrought keeps the want of a node that comes from another manager. A move takes it to its floor, where it reads like
+// an idle node, and a slow device would not show its demand again before its watts had left the ramp.
+func (n *member) followBrought(r *wire.Report) {
+	t, s := &n.trough, &r.Sensed
+	if !t.reported && r.Floor != 0 && n.enclave.ramped() {
+		t.brought = r.Want
+	}
+	if heldBack := s.AtBound || wire.Fell(s.Unsteady, n.Range.Span()); !heldBack || s.Bound-s.Unsteady >= t.brought {
+		t.brought = 0
+	}
 }
 
 // followShown believes the want of a node that has had grants elsewhere, as before a move. One that has just been powered up has had none.
@@ -132,7 +148,10 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 	}
 	need.Want, need.Peak = min(need.Want, n.regained(now)+n.enclave.ramp.band-n.Floor), need.Want
 	if n.wantIsGuessed(now) {
-		need.Want = min(need.Want, max(n.trial()-n.Floor, n.trough.shown-n.Floor, n.trough.before-n.Floor, n.lease.Offer()))
+		need.Want = min(need.Want, max(n.trial()-n.Floor, n.trough.shown-n.Floor, n.trough.before-n.Floor, n.trough.brought-n.Floor, n.lease.Offer()))
+	}
+	if now < n.trough.returnsUntil {
+		need.Want = min(need.Want, n.lease.Offer()+n.enclave.returnStep())
 	}
 	if now < n.trough.pinnedUntil {
 		need.Want = min(need.Want, max(n.lease.Offer(), n.draw-n.Floor))
@@ -143,6 +162,20 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 		need.Want = min(need.Want, n.lease.Offer())
 	}
 	return need
+}
+
+// followReturn counts a node as returning from when its lease runs out until it has stopped taking watts from others.
+func (n *member) followReturn(now clock.Time) {
+	if t := &n.trough; n.hasFallen(now) || now < t.returnsUntil && n.belowShare() {
+		t.returnsUntil = now.Add(n.measuring())
+	}
+}
+
+// returnStep returns the most that a returning node may take from others at a time. Passing watts are drawn by neither node,
+// so the draw would fall and jump back if half the machine took its share from the other half at once.
+func (e *enclave) returnStep() power.Watts {
+	const passing = 3 * time.Second // of the enclave's part of the ramp
+	return power.Watts(float64(e.ramp.rate)*passing.Minutes()*float64(len(e.members))/float64(max(e.ramp.returning, 1))) + 1
 }
 
 // trial returns the setting under which a node may show that it would draw more. That is a twentieth

@@ -61,7 +61,7 @@ func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	return news
 }
 
-func (n *member) want() power.Watts { return n.estimate.Want }
+func (n *member) want() power.Watts { return max(n.estimate.Want, n.trough.brought) }
 
 // jobTag returns the short form of the job's key that grants carry.
 func (n *member) jobTag() uint32 { return wire.JobTag(n.Job) }

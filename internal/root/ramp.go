@@ -229,31 +229,32 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 		rise = 0
 	}
 
-	wanted, unheard, lapsed := l.sumClaims(now)
+	wanted, unheard, offRamp := l.sumClaims(now)
 	inHand := float64(allocate.Rounding(l.cap.claims)) + perSecond*rampLead.Seconds()
 	goal := min(float64(wanted)+inHand, float64(headroom)) + float64(r.band.watts)
 	kept := min(r.allowed, min(float64(wanted+unheard)+inHand, float64(headroom))+float64(r.inTransit+r.band.watts))
 	r.allowed, r.raised = max(min(r.allowed+rise, goal), kept), now
 	r.binds = power.Watts(r.allowed) < min(wanted, headroom)
-	r.shared, r.fellFar = min(power.Watts(r.allowed)+lapsed, headroom), float64(r.falls.sumSince(l.handoverBegan(now))) > passing
-	r.reach = min(power.Watts(r.allowed+inHand)+lapsed, l.cap.Headroom())
+	r.shared, r.fellFar = min(power.Watts(r.allowed)+offRamp, headroom), float64(r.falls.sumSince(l.handoverBegan(now))) > passing
+	r.reach = min(power.Watts(r.allowed+inHand)+offRamp, l.cap.Headroom())
 	return r.shared
 }
 
-// sumClaims returns what the enclaves want, and apart from that what is still held for leases that have run out.
+// sumClaims returns what the enclaves want, and apart from that what is still held but has left the ramp, such as leases that have run out.
 // Nodes that do not answer count only for what they hold, and unheard is how much more they wanted a moment ago.
-func (l *leader) sumClaims(now clock.Time) (wanted, unheard, lapsed power.Watts) {
+func (l *leader) sumClaims(now clock.Time) (wanted, unheard, offRamp power.Watts) {
 	for i, n := range l.cap.lines {
 		claim, e := &l.cap.claims[i], n.enclave
 		e.lapsed = min(e.lapsed, claim.Fixed)
-		wanted, lapsed = wanted+claim.Wanted()-e.lapsed, lapsed+e.lapsed
+		off := min(e.lapsed+e.tenure.summary.OffRamp, claim.Fixed)
+		wanted, offRamp = wanted+claim.Wanted()-off, offRamp+off
 		if claim.Fixed == 0 && len(claim.Zones) > 0 && e.knowsItsOffers() {
 			e.wanted = timedWatts{claim.Wanted(), now}
 		} else if e.wanted.at >= l.handoverBegan(now) {
 			unheard += max(e.wanted.watts-claim.Wanted(), 0)
 		}
 	}
-	return wanted, unheard, lapsed
+	return wanted, unheard, offRamp
 }
 
 // restrainRaises sets the limit under which offers are raised. What is held above a ramp stops only the total from rising, since

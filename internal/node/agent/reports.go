@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -179,7 +180,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	}
 	r.Unreplaced, r.Keeps, r.KeptFrom = w.unreplaced(r.Holding), w.kept() > 0, w.keptFrom()
 	if !r.Obeying {
-		r.Floor, r.FormerFloor = a.grant.Floor, a.formerFloor
+		r.Floor, r.FormerFloor, r.Want = a.grant.Floor, a.formerFloor, cmp.Or(a.grant.Want, r.Want)
 	}
 	a.tallies.fill(r)
 	a.ackOwed = a.ackOwed && r.Acked != a.grant.Seq

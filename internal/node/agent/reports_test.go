@@ -137,3 +137,11 @@ func TestANodeWhoseNewsKeepsItsLeaseFreshStillRenews(t *testing.T) {
 		}
 	}
 }
+
+func TestANewManagerIsToldWhatTheLastTookTheNodeToWant(t *testing.T) {
+	b := newBench()
+	b.Receive(somewhere, &wire.Grant{Node: "n1", Run: 7, Fence: b.fence, Seq: 1, Floor: 1200, Want: 2500, Until: b.now.Add(time.Second)})
+	if b.call(6); b.last().Want != 2500 {
+		t.Errorf("%+v", b.last())
+	}
+}

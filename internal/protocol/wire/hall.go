@@ -84,7 +84,7 @@ func (m *HallSummary) Route() Route {
 func (m *HallSummary) fields(c *codec) {
 	c.node(&m.Hall, &m.Serial)
 	framed(c, &m.Terms)
-	framed(c, &m.Summary)
+	framed(c, (*summaryHead)(&m.Summary))
 	number(c, &m.Nodes)
 	number(c, &m.Jobs)
 	c.watts(&m.Ceiling)

@@ -24,7 +24,7 @@ type Report struct {
 	FloorVersion uint64      // carried by the grant Acked
 	Draw         power.Watts // the sensor's latest
 	Sensed       Sensed
-	Want         power.Watts // with its floor. It counts only while Sensed is zero
+	Want         power.Watts // with its floor: that of its last grant if Floor is set, and otherwise its highest setting
 	Departing    bool        // as in Reading
 	Excused      bool        // as in Reading
 	Within       bool        // as in Reading

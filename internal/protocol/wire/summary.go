@@ -58,12 +58,17 @@ type Summary struct {
 
 	Drawn  power.Watts // under a ramp: what its nodes draw above their floors
 	Dipped uint32      // under a ramp: the nodes that have yet to regain a dip at the ramp's rate
+
+	OffRamp power.Watts // under a ramp: the stuck watts that were being cut, and that their nodes did not draw
 }
 
 // Route implements Message.
 func (m *Summary) Route() Route { return m.up(KindSummary) }
 
-func (m *Summary) fields(c *codec) {
+// summaryHead codes a Summary's first fields. A hall sends only those, since the rest are all of ramps.
+type summaryHead Summary
+
+func (m *summaryHead) fields(c *codec) {
 	m.Tenure.fields(c)
 	m.Renewal.fields(c)
 	c.flags(&m.Urgent, &m.Lossy, &m.Deaf)
@@ -85,11 +90,16 @@ func (m *Summary) fields(c *codec) {
 	c.watts(&m.Unheard.Fallen)
 	c.watts(&m.Uncovered)
 	number(c, &m.Unproven)
+}
+
+func (m *Summary) fields(c *codec) {
+	(*summaryHead)(m).fields(c)
 	c.watts(&m.Leaving)
 	c.watts(&m.Unheard.Uncovered)
 	m.Allowance.fields(c)
 	c.watts(&m.Drawn)
 	number(c, &m.Dipped)
+	c.watts(&m.OffRamp)
 }
 
 // Unheard has the parts of a Summary's sums that no leader is known to have followed.

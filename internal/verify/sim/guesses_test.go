@@ -70,12 +70,44 @@ func TestUnderARampOthersAreNotCutForWattsThatNobodyDraws(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			onNamedDevices(t, func(t *testing.T, device string) {
 				s := underSlowRamp(t, device, 8000, 0, 0, 1800, 1800)
-				s.wait(time.Second) // the ramp's own cuts may have taken two slow writes, and must have settled
 				s.demandSteady(350, func() {
 					change(s, s.node(1))
 					change(s, s.node(2))
 				}, 3, 4)
 			})
+		})
+	}
+}
+
+// A new ramp takes the idle nodes' spare watts, and their agents stop before they have acknowledged that.
+func TestUnderARampOthersAreNotCutForACutThatIsUnacknowledged(t *testing.T) {
+	for name, stop := range map[string]func(s *script, p *process){
+		"the agents restart": func(s *script, p *process) { s.restart(p) },
+		"the agents die":     func(_ *script, p *process) { p.down() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onNamedDevices(t, func(t *testing.T, device string) {
+				sheet, _ := datasheet.Named(device)
+				s := newScriptOn(t, sheet, 3, 8000)
+				s.demand(0, 0, 1800, 1800)
+				s.wait(12 * time.Second)
+				s.save(slowRamp)
+				s.demandSteady(350, func() {
+					stop(s, s.node(1).self())
+					stop(s, s.node(2).self())
+				}, 3, 4)
+			})
+		})
+	}
+}
+
+// The new manager's first reading of the node is then one at its floor.
+func TestUnderARampABusyNodeThatHasMovedIsNotTakenForIdle(t *testing.T) {
+	for delay := time.Duration(0); delay < time.Second; delay += 200 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := underSlowRamp(t, "bmc", 8000, 1300, 1300, 1300, 1300)
+			s.wait(delay)
+			s.demandDrawBack(func() { s.save(moveOf("n1", "e002")) })
 		})
 	}
 }
