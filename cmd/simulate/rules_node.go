@@ -22,7 +22,7 @@ var nodeRules = []rule{
 	{"an agent waits for a registered settle that is longer than its device's own", "node/agent/agent.go", "a.hardware.Slower(registered)", "a.hardware.Timing"},
 	{"an agent that the roots may not know announces itself often", "node/agent/announce.go", "min(gap, unservedGap)", "gap + 0"},
 	{"a pause is no part of a probation", "node/agent/conduct.go", "at.Sub(c.judged) > span+stalledAfter", "false"},
-	{"an agent's pause is no word from its sensor", "node/agent/agent.go", "a.meter.awaited = a.meter.awaited.Add(pause)", ""},
+	{"an agent's pause is no word from its sensor", "node/agent/agent.go", "a.meter.awaited = a.meter.awaited.Add(now.Sub(due))", ""},
 	{"an agent with no reading confirms no cut", "node/agent/meter.go", "if m.sampled == 0 {", "if false {"},
 	{"a raise in a short dip confirms no cut", "node/agent/meter.go", "return u.raisedTo + 1", "return 0"},
 	{"a reading in a short dip confirms no cut", "node/agent/meter.go", "max(drawn, m.dips.drawnBefore())", "max(drawn, 0)"},
