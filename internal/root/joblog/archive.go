@@ -81,7 +81,7 @@ type contents struct {
 	totals table // totalsKey to storedTotals
 	feed   table // a place to 'j' and a jobKey, 't' and a totalsKey, or 'p' and a pageKey
 	book   table // a sequence number to one of formerBook.pieces
-	meta   table // headKey to the head, runningKey to the running jobs, and a pageKey to a drawlog.Page
+	meta   table // headKey to the head, runningKey to the running jobs, and openPageKey or a pageKey to a drawlog.Page
 }
 
 func (c *contents) tables() map[string]*table {
@@ -327,6 +327,7 @@ func (a *archive) save(n news, now int64) (refused int, _ error) {
 		if refused, c.position = c.refused, n.position; c.Last != 0 {
 			c.Format = format
 		}
+		c.copyOpenPage(n.openPage, n.newEpoch)
 		if n.copies != nil {
 			c.meta.put(runningKey, encode(n.copies))
 		}

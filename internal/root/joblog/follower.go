@@ -24,6 +24,7 @@ type follower struct {
 	news
 	state *state.State
 	fence lease.Fence // of the last entry
+	drawn int64       // where the copy of the open page ends
 
 	running    runningCopies // that this root keeps in its file
 	heard      runningCopies // from other roots, and from a book of format 3
@@ -41,6 +42,7 @@ type news struct {
 	position
 	records  []billing.Record
 	pages    []drawlog.Page
+	openPage drawlog.Page
 	missed   lack
 	newEpoch bool
 	converts bool                  // the log had format 3
@@ -90,6 +92,9 @@ func (f *follower) followPages(log *drawlog.Log) {
 		if p.Number > f.Last {
 			f.pages = append(f.pages, p)
 		}
+	}
+	if log.Until != f.drawn || log.Open.From != f.openPage.From {
+		f.drawn, f.openPage = log.Until, drawlog.Page{From: log.Open.From, Minutes: slices.Clone(log.Open.Minutes)}
 	}
 }
 

@@ -38,6 +38,22 @@ func (c *change) putPage(p drawlog.Page) {
 	c.meta.put(key, encode(p))
 }
 
+var openPageKey = []byte("open") // before every pageKey
+
+// copyOpenPage keeps the page of the present hour, which a restore would lose with the log's end. The copy joins the others in the next epoch.
+func (c *change) copyOpenPage(open drawlog.Page, newEpoch bool) {
+	var kept drawlog.Page
+	if c.meta.get(openPageKey, &kept) > 0 && newEpoch && epochOf(kept.Number) != epochOf(c.Last) {
+		c.putPage(kept)
+	}
+	replayed := open.From == kept.From && open.Sum().Millis < kept.Sum().Millis
+	if len(open.Minutes) > 0 && !replayed {
+		// Its log may never number it. All roots agree on this number, and it is above any that the epoch gives out.
+		open.Number = epochOf(c.Last)<<32 | 1<<31 | uint64(uint32(open.From))
+		c.meta.put(openPageKey, encode(open))
+	}
+}
+
 // SumDraw adds the archive's pages and the log's to some steps, and returns the date of the oldest sample, or 0. Call AwaitWhole first.
 func (k *Keeper) SumDraw(steps *drawlog.Steps, ofLog []drawlog.Page) (oldest int64, _ error) {
 	err := k.view(func(c *contents) {

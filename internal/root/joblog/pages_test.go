@@ -40,6 +40,41 @@ func TestARootThatWasDownForHoursFetchesTheirDraw(t *testing.T) {
 	})
 }
 
+func TestARestoreKeepsTheOpenHourIfOneRootKeptItsFile(t *testing.T) {
+	for _, later := range []int64{5, 70} { // minutes after the backup: within its hour, and into the next
+		withTrio(t, func(r *trio) {
+			date := int64(epoch * 1000)
+			draw := func(minutes int64) {
+				for range minutes {
+					minute := drawlog.Dated{From: date, Span: drawlog.Span{Millis: drawlog.Minute}}
+					date += drawlog.Minute
+					r.apply(state.Command{Bills: &billing.Entry{Draw: &drawlog.Entry{Minutes: []drawlog.Dated{minute}, Until: date}}})
+				}
+			}
+			draw(2)
+			must(0, r.keepers[0].Load().AwaitWhole(r.t.Context()))
+			backup, _, err := r.keepers[0].Load().Export(new(Cursor))
+			snapshot := must(r.state.Snapshot(), err)
+			draw(later)
+			time.Sleep(2 * time.Second)
+			r.restore(snapshot)
+			r.dirs[1], r.dirs[2] = r.t.TempDir(), r.t.TempDir()
+			for i := range r.dirs {
+				r.start(i, false, backup()...)
+			}
+			draw(3)
+			for i := range r.dirs {
+				k := r.keepers[i].Load()
+				must(0, k.AwaitWhole(r.t.Context()))
+				must(0, k.file.check())
+				if got, want := minutesIn(k, r.state.Bills.Draw.Pages()...), 2+later+3; got != want {
+					r.t.Errorf("root %d has %d minutes, want %d", i+1, got, want)
+				}
+			}
+		})
+	}
+}
+
 func TestABackupHasThirteenMonthsOfTheDrawAndARestoreCountsNoMinuteTwice(t *testing.T) {
 	old, a := newKeeper(t)
 	var pages []drawlog.Page
