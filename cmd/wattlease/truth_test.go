@@ -19,6 +19,7 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/root/state"
+	"wattlease/internal/testutil/poll"
 	"wattlease/internal/testutil/punctual"
 )
 
@@ -160,7 +161,12 @@ func TestAChangeThatWasReplacedAfterItLeftTheHistoryIsNotCalledEnforced(t *testi
 	for range senders {
 		sent.Go(func() {
 			for range state.MaxHistory / senders {
-				must(c.EndJob(t.Context(), api.EndJob{Change: api.Change{Reason: "filler"}, ID: "none"}))
+				var err error
+				poll.Until(func() bool { // a root turns down a request whose body stalls
+					_, err = c.EndJob(t.Context(), api.EndJob{Change: api.Change{Reason: "filler"}, ID: "none"})
+					return err == nil
+				})
+				must(0, err)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -287,7 +288,8 @@ func (u *upgradingSite) checkRecords() {
 	if len(usage.Rows) != 1 || usage.Rows[0].Jobs != int64(len(u.jobs)) || len(usage.Lost) > 0 {
 		u.t.Fatalf("after %d jobs, the usage is %+v", len(u.jobs), usage)
 	}
-	if billed := *usage.Rows[0].EnergyJ; billed < joules*99/100 || billed > joules*101/100 {
+	billed := *cmp.Or(usage.Rows[0].EnergyJ, new(int64)) // unknown if a stall has made gaps of all the short jobs
+	if billed < joules*99/100 || billed > joules*101/100 {
 		u.t.Errorf("the jobs have %d J, and their account %d J", joules, billed)
 	}
 }
