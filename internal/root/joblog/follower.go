@@ -22,15 +22,16 @@ type position struct {
 // follower takes the new records out of each state that a root applies, and notices when it has missed some.
 type follower struct {
 	news
-	state *state.State
-	fence lease.Fence // of the last entry
-	drawn int64       // where the copy of the open page ends
+	state *state.State // the loop changes it under no lock
+	fence lease.Fence  // of the last entry
+	drawn int64        // where the copy of the open page ends
 
 	running    runningCopies // that this root keeps in its file
 	heard      runningCopies // from other roots, and from a book of format 3
 	inheriting bool          // as the book last said
 
-	former formerBook // it has served its purpose a day after the switch to format 4
+	former      formerBook
+	formerSpent bool // the switch to format 4 was over a day ago
 }
 
 func newFollower() follower {
@@ -56,6 +57,7 @@ func (f *follower) follow(s *state.State, now func() int64) {
 	jumped := s != f.state || s.Epoch != f.fence.Epoch // from a snapshot, or to a recovery
 	f.state, f.fence = s, s.FenceAt(s.Revision)
 	book := &s.Bills
+	f.formerSpent = book.Converted != 0 && book.Now-book.Converted > dayMillis
 	if f.Last == 0 && (book.LastRecord == 0 || !jumped) {
 		f.followFormer(s, jumped, now)
 		f.converts = true
@@ -119,7 +121,7 @@ func (f *follower) take(withBook bool) news {
 	if f.Last == 0 && f.state != nil && (withBook || f.missed.Sought) { // or a restart would miss the same entries again
 		taken.book = f.former.pieces()
 	}
-	if withBook && len(f.former.runs) > 0 && f.state != nil && f.state.Bills.Converted != 0 && f.state.Bills.Now-f.state.Bills.Converted > dayMillis {
+	if withBook && len(f.former.runs) > 0 && f.formerSpent {
 		f.former, taken.book = newFormerBook(), [][]byte{}
 	}
 	f.missed, f.newEpoch = lack{}, false
