@@ -194,4 +194,4 @@ The independent check ran on fresh seeds, on a shared host. Of 24 runs at 59605c
 | case | finding | what it was |
 |---|---|---|
 | 9,600 nodes under every fault, at a load of about 100 on 32 cores | In the calm end, nodes kept falling, 132 kW stayed owed, and 41 sound devices were named as departing. No limit was passed | Most likely starved agents. Starving one shows the false names, at 0d94bbdc too (`starved-agent-blames-device`). At a load of 40 to 80 the same seed had none of this. Its one finding was the check's own: it read a brief fall of 320 nodes as one of all 9,600 |
-| A ramp on `bmc`, with all roots down for 3.5 s | The settings ran 6.4 s ahead of the ramp, where 6 is allowed | Not traced. The same seed then gave 5.1 s, and 11.0 s at 0d94bbdc, and 3.8 s on 0.3.0. It is a known issue |
+| A ramp on `bmc`, with all roots down for 3.5 s | The settings ran 6.4 s ahead of the ramp, where 6 is allowed | Not traced. The same seed then gave 5.1 s, and 11.0 s at 0d94bbdc, and 3.8 s on 0.3.0. It was [fixed later](bugs/ramps/returning-nodes-swing-ramp.md) |

@@ -38,6 +38,7 @@
 - [A slight overdraw was never named](slight-overdraw.md)
 - [A device with a slow sensor was named late](slow-sensor-names-late.md)
 - [A fallback or a daily limit that stood was called replaced](standing-change-said-replaced.md)
+- [A starved agent blamed its devices](starved-agent-blames-device.md)
 - [A job's dips hid a device that ignored its grants](swinging-overdraw.md)
 - ["Enforced" and "replaced" were swapped](undone-change-enforced.md)
 - [A cut that a raise had undone waited for its sensor for good](undone-cut-awaits-sensor.md)

@@ -22,5 +22,6 @@
 - [A ramp was called enforced over devices that ignore their grants](ramp-skips-sensors.md)
 - [The ramp took guesses for facts](ramp-took-guesses-for-facts.md)
 - [One wrong clock undid a ramp, or finished it at once](ramps-under-wrong-clocks.md)
+- [Silent, moved and fallen nodes swung a ramp](returning-nodes-swing-ramp.md)
 - [A silent node's draw passed for a dip under a band](silence-passes-for-a-dip.md)
 - [During a ramp, `cap lower` raised the machine and `cap raise` dropped it](step-during-ramp.md)
