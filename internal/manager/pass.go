@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/lease"
 )
 
 // A pass shares an enclave's offer out again. It only sets its nodes' targets, and sends nothing.
@@ -130,6 +131,7 @@ func (e *enclave) lower(now clock.Time) {
 	}
 	if hurried { // the policy's cuts are better than the kernel's
 		e.cut(now)
+		e.cutFewest(now)
 	}
 	e.fit(now)
 }
@@ -138,15 +140,35 @@ func (e *enclave) cut(now clock.Time) {
 	e.due = min(e.due, e.whole().pool.Pour(now, e.reshared.add))
 	collecting := e.collecting(now)
 	for n := range e.among(e.reshared) {
-		if !collecting {
+		waits := collecting || n.cutWouldLapse(now)
+		if !waits {
 			e.reshared.remove(n.rosterPlace)
 		}
-		if n.sharing && !collecting {
+		if n.sharing && !waits {
 			n.lease.Lower(n.share())
 		}
 		n.awaitRoom(now)
 		n.queue(now)
 		e.manager.looks++
+	}
+}
+
+// cutWouldLapse reports whether, under a ramp, the node's lease may end before a cut could land, as at the end of an outage.
+// A setting that is being cut is not renewed, so the node would fall to its floor and jump back. It is renewed first.
+func (n *member) cutWouldLapse(now clock.Time) bool {
+	e := n.enclave
+	return e.ramped() && e.grants.Fitted() && !n.Keep && n.sent.ends.Sub(now) < lease.Landing(n.Timing)
+}
+
+// cutFewest makes the cuts that cannot wait for those renewals. Any cut costs such a node all its watts, so a few nodes give all.
+func (e *enclave) cutFewest(now clock.Time) {
+	for n := range e.among(e.reshared) {
+		if n.cutWouldLapse(now) && n.lease.Offer() > n.share() && slices.ContainsFunc(n.limits, (*limit).OverOffered) {
+			n.lease.Lower(0)
+			n.trough.returnsUntil = now.Add(n.measuring())
+			n.wake()
+			n.queue(now)
+		}
 	}
 }
 

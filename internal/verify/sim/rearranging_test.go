@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -147,6 +148,35 @@ func TestARampBoundsTheRiseAfterAnOutageOfAnyLength(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The roots return as the leases end, so about half of the nodes fall.
+func TestNodesThatHaveFallenTakeTheirSharesWithoutSwingingARamp(t *testing.T) {
+	const nodes, perSecond, look = 96, 1000, 20 * time.Millisecond
+	sheet, _ := datasheet.Named("bmc")
+	l := tinyLayout("n", 3, 3, 6, nodes/6, nodes*1875)
+	l.genesis.Device, l.sheets = sheet, slices.Repeat([]datasheet.Sheet{{Range: usualRange, Device: sheet}}, len(l.nodes))
+	s := newScriptIn(t, l)
+	s.wait(10 * time.Second)
+	s.save(state.Request{Kind: state.SetRamp, Ramp: 60 * perSecond})
+	s.wait(3 * time.Second)
+	s.after(4*time.Second, s.killAll(processesOf(s.roots)))
+	low, mostFallen := nodes*highest, 0
+	for range 12 * time.Second / look {
+		s.wait(look)
+		ahead, fallen := power.Watts(-perSecond*s.seconds()), 0 // the settings, less what the ramp has given
+		for _, n := range s.world.nodes[:nodes] {
+			if ahead += n.limit(); n.lapsed() {
+				fallen++
+			}
+		}
+		if low, mostFallen = min(low, ahead), max(mostFallen, fallen); ahead > low+6*perSecond {
+			t.Fatalf("the settings are %v ahead of the ramp", ahead-low)
+		}
+	}
+	if mostFallen == 0 || mostFallen == nodes {
+		t.Errorf("%d nodes fell, so none had to take from another", mostFallen)
 	}
 }
 
