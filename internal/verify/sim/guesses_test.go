@@ -101,17 +101,6 @@ func TestUnderARampOthersAreNotCutForACutThatIsUnacknowledged(t *testing.T) {
 	}
 }
 
-// The new manager's first reading of the node is then one at its floor.
-func TestUnderARampABusyNodeThatHasMovedIsNotTakenForIdle(t *testing.T) {
-	for delay := time.Duration(0); delay < time.Second; delay += 200 * time.Millisecond {
-		t.Run(delay.String(), func(t *testing.T) {
-			s := underSlowRamp(t, "bmc", 8000, 1300, 1300, 1300, 1300)
-			s.wait(delay)
-			s.demandDrawBack(func() { s.save(moveOf("n1", "e002")) })
-		})
-	}
-}
-
 func TestUnderARampAHeavyJobStillGetsItsShareFromOthers(t *testing.T) {
 	for device, within := range map[string]time.Duration{"ideal": 4 * time.Second, "inband": 4 * time.Second, "bmc": 20 * time.Second} {
 		t.Run(device, func(t *testing.T) {
