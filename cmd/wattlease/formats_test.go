@@ -121,7 +121,7 @@ func (s *site) expectFixture() {
 	s.run(0, words("floor", "list"), `1\.5kW +4 +n\[001-004\]`, `600W +1 +spare2`)
 	s.run(0, words("enclave", "list"), `e001 .* n\[001-128\]`)
 	s.run(0, words("circuit", "list"), `(?m)^row +300kW .* n\[001-128\]\n  rack +70kW .* n\[001-032\]`)
-	s.run(0, words("limit", "list"), `repairs +370kW +in effect`, `night +300kW +coming +10kW/min +admin .*daily 22:00-06:00 Europe/Berlin +tariff`)
+	s.run(0, words("limit", "list"), `repairs +370kW +in effect`, `night +300kW +coming +10kW/min +admin .*daily 22:00-06:00 Europe/Berlin, with no end +tariff`)
 	s.run(0, words("load", "list"), `pumps +8kW +meter silent +6kW +13?s +8kW`)
 	s.run(0, words("ramp"), "2MW/min")
 	s.run(0, words("node", "list"), `n003 .* 1.2kW-3.1kW inband`, `n161 .* 1.2kW-3kW inband`, `n177 .* 300W-900W bmc`, `n188 +- +removed`,

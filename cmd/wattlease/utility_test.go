@@ -21,7 +21,8 @@ func TestAGridTokenAnswersTheUtilityAndTouchesNothingElse(t *testing.T) {
 
 	s.run(0, words("limit", "add", "weekdays", "190kW", "--days", "mon-fri", "--from", "2090-01-01 12:00", "--zone", "Europe/Berlin"),
 		"from Mon 2090-01-02 00:00 CET .* until Sat 2090-01-07 00:00 CET .*; mon-fri Europe/Berlin")
-	s.run(0, words("limit", "set", "weekdays", "--daily", "08:00-18:00"), "from Mon 2090-01-02 08:00 CET .*; mon-fri 08:00-18:00 Europe/Berlin")
+	s.run(0, words("limit", "set", "weekdays", "--daily", "08:00-18:00"), "from Mon 2090-01-02 08:00 CET .*; mon-fri 08:00-18:00 Europe/Berlin, with no end")
+	s.run(0, words("limit", "set", "weekdays", "--until", "2090-03-01 12:00"), "until Mon 2090-01-02 18:00 CET .*, ending Wed 2090-03-01 12:00 CET")
 	s.run(0, grid("limit", "add", "dr", "--less", "20%", "--from", "+10m", "--for", "2h"), `dr of 160kW, 20% under the cap of 200kW \(coming\)`)
 	s.run(0, grid("limit", "set", "dr", "--from", "now"), "in effect, binds", "enforced after")
 	s.awaitTaken(160*power.Kilowatt, s.mostDevices, s.fewDevices)

@@ -85,7 +85,7 @@ func (s *Summary) describeLimit(l state.NamedLimit) api.NamedLimit {
 	}
 	if l.Daily != nil {
 		d.Days, d.Daily = daysAndHours(l.Daily)
-		d.When += "; " + describeHours(&l.Times)
+		d.When += "; " + describeHours(&l.Times) + describeEnd(&l.Times)
 	}
 	now := l.Lowest(sc.Window)
 	ahead := state.NamedLimit{Watts: l.Watts, Ramp: l.Ramp, Times: state.Times{From: next.From, Until: next.Until}}
@@ -118,6 +118,14 @@ func daysAndHours(h *calendar.Hours) (days, hours string) {
 func describeHours(t *state.Times) string {
 	days, hours := daysAndHours(t.Daily)
 	return strings.TrimSpace(cmp.Or(days, "daily")+" "+hours) + " " + t.Zone
+}
+
+// describeEnd says when a limit stops repeating, which its next period does not show.
+func describeEnd(t *state.Times) string {
+	if t.Until == calendar.Forever {
+		return ", with no end"
+	}
+	return ", ending " + calendar.Format(inZone(t.Until, t.Zone))
 }
 
 // locations saves reading a zone's file for each status. Only names of zones that exist get into it.
