@@ -55,6 +55,24 @@ func TestWhatOneRootHadMeasuredInFormat3ReachesAll(t *testing.T) {
 	})
 }
 
+func TestAJobThatEndsAsTheRootsStopIsOfferedOnlyAfterARestore(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		withTrio(t, func(r *trio) {
+			snapshot := r.state.Snapshot()
+			r.notice(state.StartJob, "1")
+			time.Sleep(2 * time.Second)
+			r.notice(state.EndJob, "1")
+			if r.stop(0); restored {
+				r.restore(snapshot)
+			}
+			got := r.start(0, false).Inheritances()
+			if restored != (len(got) == 1) || restored && got[0].Lasted != 2000 {
+				r.t.Errorf("restored is %v, and the file offers %+v", restored, got)
+			}
+		})
+	}
+}
+
 func TestOnlyARollbackMakesOthersReadAFileOfFormat3Again(t *testing.T) {
 	k, _ := newKeeper(t)
 	give := func(id string) {

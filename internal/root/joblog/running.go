@@ -20,13 +20,24 @@ var runningKey = []byte("running")
 type runningCopies map[billing.Key]billing.Inheritance
 
 // follow takes the runs that may have changed.
-func (copies runningCopies) follow(book *billing.Book, changed []*billing.Run, age int64) {
-	for _, r := range changed {
+func (copies runningCopies) follow(book *billing.Book) {
+	for _, r := range book.Changed() {
 		switch old := copies[r.Key]; {
 		case r.Ended != 0 && old.Epoch == epochOf(book.LastRecord):
 			delete(copies, r.Key)
-		case r.Ended == 0 && book.Now-r.From-old.Lasted >= age:
+		case r.Ended == 0 && book.Now-r.From-old.Lasted >= copyAge:
 			copies[r.Key] = book.Bequest(r)
+		}
+	}
+}
+
+// takeUnrecorded is for a root that stops. A run that has just ended is copied as it was at its last moment, since its record may never come.
+func (copies runningCopies) takeUnrecorded(book *billing.Book) {
+	for _, r := range book.Image().Runs {
+		if r.Ended == 0 || r.Saved == nil {
+			last := book.Bequest(r)
+			last.Ended, last.EndGuessed = 0, false
+			copies[r.Key] = last
 		}
 	}
 }

@@ -15,3 +15,11 @@ Its number comes from its epoch and its date, so roots agree on it with no log. 
 
 **The manual.** Its steps moved the data directory to `root-1.lost`, and copied `jobs.db` back from there. At a second restore, `mv` put the directory inside the first one's, so the copy took the first restore's file.
 At a third, `mv` failed, and the copy overwrote the live file. The name now has the time in it.
+
+## A job that ended as the roots stopped
+
+The steps for changing all keys lost a job that had started after the backup and ended under a second before the stop. `jobs.db` dropped its copy of a running job at the job's end,
+and the record follows 1 to 3 s later. A root that stops now also copies the runs that have ended and have no record. The restored roots take each for a job whose end is not known, as they do any other copy.
+`restore-drops-last-job` had no record of a 40 s job before, and has one with a gap of 2 s now.
+
+Keeping every copy until its record is saved would cover a crash too, but it needs a rule for runs that never get one. After a crash the file usually still has the job, since copies are written only every 30 s.
