@@ -64,6 +64,8 @@ type Guard struct {
 	sensors  []sensor // the parts', and then the meter's
 	reading  device.Reading
 	unbilled float64 // joules that the readings' rounding has left over
+
+	awaitedNewer bool // the next reading has waited for newer samples already
 }
 
 type write struct {

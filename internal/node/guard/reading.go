@@ -53,9 +53,24 @@ func (g *Guard) Sampled(now clock.Time, index int, r parts.Reading, err error) {
 		g.pretendObedience(index)
 	}
 	s.failure, s.fresh, s.overdue = err, true, now.Add(s.Sample+sampleGrace)
-	if !slices.ContainsFunc(g.sensors, func(s sensor) bool { return !s.fresh }) && now > g.reading.At {
+	if !slices.ContainsFunc(g.sensors, func(s sensor) bool { return !s.fresh }) && now > g.reading.At && !g.awaitNewer(now) {
 		g.takeReading(now)
 	}
+}
+
+// awaitNewer has a reading wait, once, for the sensors that are about to be sampled again, and reports whether there are any. After one
+// late sample, every reading would otherwise add samples of two rounds. Cuts would show late, and a sound node would pass for overdrawn.
+func (g *Guard) awaitNewer(now clock.Time) bool {
+	if g.awaitedNewer {
+		return false
+	}
+	for i := range g.sensors {
+		s := &g.sensors[i]
+		if next := s.overdue.Add(-sampleGrace); s.works(now) && next.Sub(now) < s.Sample/4 {
+			s.fresh, g.awaitedNewer = false, true
+		}
+	}
+	return g.awaitedNewer
 }
 
 // failSilentSensors keeps the node's readings coming while a sensor's call hangs. It returns when to call it next.
@@ -80,7 +95,7 @@ func (g *Guard) takeReading(now clock.Time) {
 	}
 	needs, throttled := g.estimateDemand(now)
 	r.Tied, r.Throttled = max(needs-r.Draw, 0), throttled
-	g.reading = r
+	g.reading, g.awaitedNewer = r, false
 	for i := range g.parts {
 		if s := &g.sensors[i]; s.works(now) {
 			g.parts[i].checkDraw(now, s.Draw, g.reach())

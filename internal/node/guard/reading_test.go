@@ -101,3 +101,17 @@ func TestASampleFromBeforeAPauseIsNotPassedOffAsFresh(t *testing.T) {
 		t.Errorf("the node reads %+v", n.Sense())
 	}
 }
+
+func TestOneLostSampleLeavesNoSensorARoundBehind(t *testing.T) {
+	n := guarded(t, Config{Parts: []parts.Rating{cpu, cpu}})
+	for round := range power.Watts(4) {
+		n.now = n.now.Add(cpu.Sample)
+		if round > 0 {
+			n.Sampled(n.now, 0, parts.Reading{Draw: 10 * round}, nil)
+		}
+		n.Sampled(n.now, 1, parts.Reading{Draw: 10 * round}, nil)
+		if r := n.Sense(); round > 0 && r.Draw != 20*round {
+			t.Errorf("two parts that draw %v each read %v", 10*round, r.Draw)
+		}
+	}
+}
