@@ -99,6 +99,13 @@ func (n *member) settling() time.Duration {
 	return lease.Landing(n.Timing) + lease.Settling(n.Timing.Settle)
 }
 
+// ackWait returns how long the node may owe an acknowledgement before its watts count as stuck. Over a long settle, the
+// two clocks can drift apart by more than overdue. Every cut would then end by seeming stuck, and bring on another.
+func (n *member) ackWait() time.Duration {
+	drift := lease.Stretch(n.Timing.Settle) - n.Timing.Settle
+	return n.settling() + max(overdue, drift+resendGap) + n.leeway()
+}
+
 func (n *member) heardLately(now clock.Time) bool {
 	return n.lease.Run() != 0 && n.lease.Run() == n.resident.run && now.Sub(n.lease.Heard()) < silence+n.leeway()
 }
@@ -112,5 +119,5 @@ func (n *member) lost(now clock.Time) bool {
 
 // answering reports whether the node's watts can be moved now.
 func (n *member) answering(now clock.Time) bool {
-	return n.served(now) && (n.awaited == 0 || now.Sub(n.awaited) < n.settling()+overdue+n.leeway())
+	return n.served(now) && (n.awaited == 0 || now.Sub(n.awaited) < n.ackWait())
 }

@@ -2,8 +2,10 @@ package manager
 
 import (
 	"testing"
+	"time"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -34,5 +36,20 @@ func TestASilentNodeIsListedAboveTheFloorThatItsLeaseHas(t *testing.T) {
 	d.offer.Inspect = true
 	if d.wait(sweep); d.reading.Answering || d.reading.Setting != 3100 {
 		t.Errorf("it was granted %+v, and is listed as %+v", d.granted(), d.reading)
+	}
+}
+
+// The manager's clock runs 5% fast, and the node's 5% slow.
+func TestACutThatSettlesOnASlowClockIsNotStuck(t *testing.T) {
+	const settle = 2 * time.Second
+	d := newServingDesk(settle)
+	d.lower(1000)
+	for cut := d.members["n1"].awaited; d.now.Sub(cut) < lease.Aftermath(settle); d.wait(tick) {
+		if d.reportThat(wire.Report{Awaits: d.granted().Seq + 1}); d.summary.Uses[0].Stuck != 0 {
+			t.Fatalf("%v is stuck %v after the cut", d.summary.Uses[0].Stuck, d.now.Sub(cut))
+		}
+	}
+	if d.wait(overdue); d.summary.Uses[0].Stuck == 0 {
+		t.Error("a cut that is overdue on any clock is not stuck")
 	}
 }

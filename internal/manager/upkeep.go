@@ -165,7 +165,7 @@ func (n *member) nextChange(now clock.Time) clock.Time {
 	consider(n.lease.Heard().Add(silence + n.sent.pace))
 	if n.owesAck() {
 		consider(n.sent.at.Add(n.leeway() + n.settling() + resendGap))
-		consider(n.awaited.Add(n.leeway() + n.settling() + overdue))
+		consider(n.awaited.Add(n.ackWait()))
 	}
 	if n.sent.resend {
 		consider(n.sent.at.Add(n.leeway() + resendGap))
