@@ -143,6 +143,9 @@ func (j *job) renewAll(now clock.Time, rising bool) {
 
 // forecast asks the network about a node that has been heard.
 func (e *Enclave) forecast(now clock.Time, n *Node) {
+	if n.putOff(now) {
+		return
+	}
 	e.Forecasts++
 	n.gather(now, &e.evidence)
 	if e.Watch != nil {

@@ -34,6 +34,8 @@ type job struct {
 	balance      balance
 	peaks        peaks
 	lifts        lifts
+
+	turn, nextTurn turn // the last that its nodes agreed on, and the signs of another
 }
 
 // sums are over reports, and fade with time.

@@ -37,6 +37,7 @@ type Node struct {
 	listed  bool       // it is in Enclave.heard
 
 	forecast, due clock.Time // the last forecast, and the next
+	turning       bool       // the next has been put off for its job's turn
 	memory        Memory
 	want          want
 	mean, peak    float32 // of the last forecast
@@ -105,7 +106,9 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 		h.last, h.freed, h.usual, n.want, n.Want = next, now, 1, want{level: next.bound, guess: next.bound}, report.Want
 		n.limits.level.guess(now, 0)
 	}
+	dipping := h.rhythm.dipping
 	h.add(now, next, n.job, t)
+	n.followTurn(now, dipping)
 	n.job.add(now, h, t)
 	n.job.takeCensus(now, t)
 	if n.limits.lately.add(next.at, next.draw); h.ofJob > 0 {
@@ -170,11 +173,11 @@ func (n *Node) publish(now clock.Time) bool {
 	if !n.sensed || n.forecast == 0 {
 		return false
 	}
-	want := n.watts(n.atPeaks(n.limit(now, n.lifted(now))))
+	want := n.watts(n.inTurn(now, n.atPeaks(n.limit(now, n.lifted(now)))))
 	if n.overlooksFall(now, want) {
 		want = n.Want
 	}
-	peak := n.watts(max(n.peak, n.want.sum()))
+	peak := n.watts(max(n.peak, n.want.sum(), n.returnsTo(now)))
 	changed := want != n.Want || peak != n.Peak || n.waits.extra != n.Extra
 	n.Want, n.Peak, n.Extra = want, peak, n.waits.extra
 	return changed
