@@ -26,6 +26,8 @@ type backlog struct {
 	queue  []*enclave
 	grants int  // sent in this turn
 	behind bool // the last turn left some in the queue
+
+	worths []power.Watts // scratch space
 }
 
 // outbox is an enclave's part in the backlog.
@@ -39,6 +41,9 @@ type outbox struct {
 func (n *member) queue(now clock.Time) {
 	e, change := n.enclave, n.lease.Offer()-n.sent.headroom
 	e.unsent.add(n.rosterPlace)
+	if change > 0 { // spare watts can wait
+		change = max(min(change, n.want()-n.Floor-n.sent.headroom), 0)
+	}
 	n.setWorth(max(2*change, -change)) // a raise counts double: it ends a loss, where a cut only makes room for one
 	e.queue(now)
 }
@@ -67,10 +72,41 @@ func (b *backlog) serve(now clock.Time) {
 	slices.SortStableFunc(b.queue, func(x, y *enclave) int {
 		return cmp.Or(cmp.Compare(overdue(y), overdue(x)), cmp.Compare(y.worth, x.worth))
 	})
+	b.grants = 0
+	if len(b.queue) > 0 && overdue(b.queue[0]) == longestQueue {
+		b.serveLargest(now)
+	}
 	served := 0
-	for b.grants = 0; served < len(b.queue) && b.grants < turnGrants; served++ {
+	for ; served < len(b.queue) && b.grants < turnGrants; served++ {
 		b.queue[served].serve(now)
 	}
 	b.queue = slices.Delete(b.queue, 0, served)
 	b.behind = len(b.queue) > 0
+}
+
+// serveLargest fills the turn with the largest changes, if there are more than it has room for. The others in
+// their enclaves go on waiting. Those that are nearly as large count too, so that neighbours still share datagrams.
+func (b *backlog) serveLargest(now clock.Time) {
+	waiting := 0
+	for _, e := range b.queue {
+		waiting += e.unsent.count()
+	}
+	if waiting <= turnGrants {
+		return
+	}
+	b.worths = b.worths[:0]
+	for _, e := range b.queue {
+		for n := range e.among(e.unsent) {
+			b.worths = append(b.worths, n.worth)
+		}
+	}
+	slices.Sort(b.worths)
+	least := b.worths[waiting-turnGrants] * 4 / 5
+	for i := 0; i < len(b.queue) && b.grants < turnGrants && least > 0; i++ {
+		for n := range b.queue[i].among(b.queue[i].unsent) {
+			if n.worth >= least {
+				n.serve(now)
+			}
+		}
+	}
 }

@@ -109,3 +109,22 @@ func TestALateManagerCallsItsSilentNodesInTurns(t *testing.T) {
 		t.Errorf("%d of %d nodes were called", sent, 3*turnGrants)
 	}
 }
+
+func TestLargeChangesDoNotWaitForSmallOnesInOtherEnclaves(t *testing.T) {
+	c := newCrowd(3)
+	for _, e := range c.enclaves {
+		for place, n := range e.members {
+			target := n.lease.Offer() - 1
+			if place < turnGrants/2 {
+				target = 0
+			}
+			n.lease.Lower(target)
+			n.queue(c.now)
+		}
+	}
+	c.grants = nil
+	c.backlog.serve(c.now)
+	if len(c.grants) < turnGrants || slices.ContainsFunc(c.grants, func(g wire.Grant) bool { return g.Headroom > 0 }) {
+		t.Errorf("a turn of %d grants was not filled with the large cuts", len(c.grants))
+	}
+}

@@ -90,7 +90,11 @@ func (e *enclave) reseat() {
 const fullLoad = 5000
 
 // cheapness returns how many of the enclave's grants cost as much as one to a lone node. Its steps are that much finer, by the square root.
+// Where devices settle at once, wider steps would add a third to all that is misplaced, so there the load does not count.
 func (e *enclave) cheapness() float64 {
+	if !slices.ContainsFunc(e.members, func(n *member) bool { return n.Timing.Settle > 0 }) {
+		return e.nodesPerAgent()
+	}
 	idleness := max(fullLoad/float64(max(len(e.manager.members), 1)), 1)
 	return min(e.nodesPerAgent(), idleness*idleness)
 }

@@ -20,6 +20,13 @@ func (p places) empty() bool {
 	return !slices.ContainsFunc(p, func(word uint64) bool { return word != 0 })
 }
 
+func (p places) count() (members int) {
+	for _, word := range p {
+		members += bits.OnesCount64(word)
+	}
+	return members
+}
+
 // all yields the places in order. The set may be changed meanwhile.
 func (p places) all(yield func(int) bool) {
 	for i, word := range p {

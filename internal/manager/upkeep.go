@@ -120,7 +120,7 @@ func (e *enclave) ringAlarms(now clock.Time) {
 
 func (n *member) ring(now clock.Time) {
 	e := n.enclave
-	if e.manager.lateness.overloaded() { // thousands may ring at once, and the backlog bounds what a turn sends
+	if m := e.manager; m.lateness.overloaded() || m.backlog.behind { // thousands may ring at once, and the backlog bounds what a turn sends
 		e.alarms[n.rosterPlace] = clock.Never
 		n.queue(now)
 	} else {

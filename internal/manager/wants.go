@@ -54,6 +54,9 @@ func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	m := n.enclave.manager
 	supply := estimate.Supply{Scarce: slices.ContainsFunc(n.limits, (*limit).isScarce), Tight: n.enclave.tight, Pace: n.enclave.pace(), Ahead: m.welcome.Stamp.Sub(m.welcomed)}
 	supply.Rest = restsPerPace * n.enclave.pace()
+	if m.backlog.behind { // a swing is over before it sets a pace
+		supply.Rest = restsPerPace * slowest
+	}
 	news := n.estimate.Hear(now, r, supply)
 	if news {
 		n.wake()
