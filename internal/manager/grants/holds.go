@@ -2,6 +2,7 @@ package grants
 
 import (
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
@@ -50,6 +51,15 @@ func (n *Lease) endForeignSetting(r *wire.Report) {
 	if n.foreign = r.KeptFrom != "" && r.KeptFrom != n.tenure.name.Enclave; n.foreign {
 		n.account.Lower(0)
 	}
+}
+
+// foresight returns that of the limit's slowest device.
+func (l *Limit) foresight() time.Duration {
+	least := lease.NodeTerm
+	for _, n := range l.leases {
+		least = min(least, lease.Foresight(n.terms.Timing))
+	}
+	return least
 }
 
 // followDoubt acts on a lowering that the root has not met in time, and reports whether that has lowered the limit's offer.

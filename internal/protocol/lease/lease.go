@@ -47,6 +47,12 @@ func Settling(settle time.Duration) time.Duration { return (settle*105 + 99) / 1
 // here: it may have to finish another first.
 func Landing(t datasheet.Timing) time.Duration { return Settling(2 * t.Write) }
 
+// Foresight returns how long before a lease's end its watts count as stuck, under a hold. A node that answers has renewed
+// it by then, or acknowledged a cut. Less leaves too little of a lowering's 5 s for a second fault.
+func Foresight(t datasheet.Timing) time.Duration {
+	return max(NodeTerm-2*NodeRenewal-Landing(t)-Settling(t.Settle), 0)
+}
+
 // Aftermath returns how long a parent must wait after a lease has run out, to be sure
 // that the node has settled and that its agent no longer counts those watts. It is the agent's
 // own wait on the parent's clock, less the rounding that the lease's stretched term has already.

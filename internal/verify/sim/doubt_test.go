@@ -54,6 +54,19 @@ func TestALoweringIsMetThoughTheRootsAreLostBeforeAHangIsKnown(t *testing.T) {
 	}
 }
 
+func TestALoweringIsMetWithNoSharingThoughTheRootsAndThenAManagerAreLost(t *testing.T) {
+	s := newTwoEnclaveScript(t, "n[1-4]", datasheet.NeverReclaim)
+	s.stopPasses(forGood)
+	s.node(1).hang(forGood, datasheet.NeverReclaim)
+	s.save(capOf(1400))
+	s.wait(2300 * time.Millisecond)
+	s.killAll(processesOf(s.roots))
+	s.wait(500 * time.Millisecond)
+	s.managerFor(s.node(3)).down()
+	s.wait(2200 * time.Millisecond)
+	s.demandAtMost(s.settings(), 4*lowest+1400)
+}
+
 func TestRootsThatAreLostOnceALoweringIsMetCostNoWatts(t *testing.T) {
 	s := newTwoEnclaveScript(t, "n[1-4]", datasheet.KeepSetting)
 	s.enforce(capOf(2000))
