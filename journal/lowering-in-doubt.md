@@ -44,6 +44,12 @@ The first had been found by reading, and three scripts failed to show it: the sh
 
 The cuts around stuck watts had been written twice, and the copy for a hall's loan lacked two later fixes. There is one now. A leader that is behind its log also hears of newly stuck watts.
 
+## A second fault
+
+Seeds seldom draw a hang, a lowering and a loss together. So 1,200 scripts did just that, on all three devices and with either hold. Within 4.5 s each also lost, with even chances, the roots, a manager and a second node.
+Four passed the cap, all with no sharing. The manager's kernel took watts for stuck only when their lease ended, after 2.8 s, which left no time for the second fault.
+It now does so 1 s and the device's delays after the lease's last renewal, and none of the 1,200 fails. On `bmc` those delays leave the wait as it was.
+
 ## What it costs
 
 Clusters with no holds send one byte more in each offer and part. With holds, on 256 nodes with three jobs, one run each:
@@ -61,4 +67,5 @@ After a large lowering that means their floors, also under `keep`, until the roo
 ## What is left
 
 - A manager that never hears of the lowering cannot act on it. Its nodes that keep are then silent ones.
+- A node that hangs just as it is cut for another, late in the 5 s, is known too late. No seed has shown that.
 - An election during a lowering can send one enclave with holds to its floors for a moment: the new leader takes all that unheard enclaves hold for stuck. It did so before, too.

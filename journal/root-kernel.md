@@ -42,4 +42,4 @@ That leaves 1,993, which is no margin. Moving the pages of offers to package `wi
 The cuts around stuck watts used that up. `Lowering`, which only paces entries and reads only the state, went to package `state`. `Returnable` went to the borrower, and the counter of renewals to package `lease`. These are moves, and save no code.
 
 [A lowering in doubt](lowering-in-doubt.md) took them to 2,088, beside 51 lines in package `lease` that both use. Joining an offer's pages then went to `wire` after all, next to the code that splits them (55 lines).
-Two sums that read only the state went to `state`, as `Overstays` and `CoveredUntil`. That leaves 1,986, and again saves almost no code.
+Two sums that read only the state went to `state`, as `Overstays` and `CoveredUntil`. That again saved almost no code. Finding stuck watts sooner leaves 1,996.

@@ -31,7 +31,7 @@ Seeds that garble summaries therefore add nonsense to that field, and no longer 
 Later changes had moved seed 400000001049, and 3,000 seeds of holds passed without the excuse *before* the fix. So `TestTheKernelsAloneCutTheOthersForASilentNode` is the evidence. After the fix
 the same seeds break no promise of safety, and 400000000809 misses `reuse`, 14 s after its faults have ended. That was not traced.
 
-**What is left.** With no sharing, a node is found stuck only when its lease ends, up to 2.8 s after its cut. If the cuts for its sake meet a second node that refuses, those take as long again.
+**What is left.** With no sharing, a node is found stuck only when its lease ends, up to 2.8 s after its cut. If the cuts for its sake meet a second node that refuses, those take as long again. [That wait is shorter now](lowering-in-doubt.md#a-second-fault).
 
 ### A manager that speaks and does not hear
 

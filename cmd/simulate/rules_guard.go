@@ -14,6 +14,7 @@ var guardRules = []rule{
 	{"a setting lands only once every part obeys", "node/guard/guard.go", "g.landed.serial && g.obeyed(now)", "g.landed.serial"},
 	{"a part is raised only once others have settled", "node/guard/guard.go", "p.Settle + p.Sample", "p.Sample"},
 	{"watts that move show in one reading at a time", "node/guard/guard.go", " + p.Sample + p.Window - shortestWindow", ""},
+	{"a new agent reads what stuck parts hold", "node/guard/guard.go", "max(g.landed.Cap, min(g.held(now), g.sheet.Max))", "g.landed.Cap"},
 	{"sound parts make room for a stuck one", "node/guard/share.go", "p.fault(now) != nil && p.held(now) > p.share", "false"},
 	{"a part with no reading counts at its peak", "node/guard/reading.go", "draw += g.parts[i].Peak()", "draw += s.Draw"},
 	{"readings go on while a sensor hangs", "node/guard/guard.go", "min(next, g.failSilentSensors(now))", "next"},

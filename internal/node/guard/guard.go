@@ -113,13 +113,22 @@ func (g *Guard) Read() (device.Setting, uint64) { return g.landed.Setting, g.lan
 // That agent will count only what Read shows, so it must wait while a part may hold more. It also waits if
 // the floor's write is due and has not landed: the write that is dropped may have put that off until too late.
 // It does not wait for a part that is stuck, once the reading shows that, since only an agent can tell the cluster.
+// Read then shows what the parts may hold as a setting that has run out, which the node's parent counts until a write replaces it.
 func (g *Guard) Admit(now clock.Time) bool {
 	if !g.serving() {
 		return false
 	}
 	g.replaced = device.Setting{}
 	g.newest = g.landed
-	return g.fits(now, now.Add(g.lead)) || g.onlyStuckPartsExceed(now) && g.reading.Draw >= g.held(now)
+	if g.fits(now, now.Add(g.lead)) {
+		return true
+	}
+	if !g.onlyStuckPartsExceed(now) || g.reading.Draw < g.held(now) {
+		return false
+	}
+	g.landed.Cap, g.landed.Until = max(g.landed.Cap, min(g.held(now), g.sheet.Max)), min(g.landed.Until, now)
+	g.newest = g.landed
+	return true
 }
 
 // onlyStuckPartsExceed reports whether the guard is failing though each part that obeys is within its share of the floor.

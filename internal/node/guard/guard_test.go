@@ -167,6 +167,24 @@ func TestLimitsThatAreStuckAboveTheFloorShowInTheReadingOfAnIdleNode(t *testing.
 	}
 }
 
+// The last write that landed was the floor, so by that alone the agent would tell its manager that the node holds nothing.
+func TestANewAgentReadsWhatStuckPartsHoldOfAWriteThatNeverLanded(t *testing.T) {
+	n := guarded(t, mixed)
+	n.grant(900, 900, lease.NodeTerm)
+	n.run(time.Second)
+	n.fakes[0].fault = ignores
+	n.grant(1800, 900, lease.NodeTerm)
+	n.run(time.Second)
+	n.fakes[1].fault, n.fakes[2].fault = ignores, ignores
+	n.run(2 * lease.NodeTerm)
+	if n.expect(Failing); n.hasLanded() || !n.Admit(n.now) {
+		t.Fatal("the write has landed, or no new agent is let in")
+	}
+	if read, _ := n.Read(); read.Cap < n.setting() || read.At(n.now) != 900 {
+		t.Errorf("the parts add up to %v, and the agent reads %+v", n.setting(), read)
+	}
+}
+
 // A GPU refuses every call while it is being reset, and for good once it has fallen off the bus.
 func TestTheOtherPartsMakeRoomForOneThatIsLostUntilItIsBack(t *testing.T) {
 	n := guarded(t, mixed)
