@@ -199,7 +199,7 @@ func (r *Replica) Step(now clock.Time) (next clock.Time) {
 	if r.err != nil {
 		return clock.Never
 	}
-	r.now = now
+	r.readClocks(now)
 	r.drain()
 	r.updateView()
 	r.advanceRecovery()

@@ -42,6 +42,7 @@ type vote struct {
 type verdict struct {
 	outvoted   []int     // the replicas whose clocks are wrong
 	steadyZero time.Time // when the steady clock read zero, by the wall clock; it moves if that is set
+	stepsZero  time.Time // the same, as the last step read it
 }
 
 func (r *Replica) wall() time.Time {
@@ -49,6 +50,11 @@ func (r *Replica) wall() time.Time {
 		return time.Unix(0, 0)
 	}
 	return r.config.Wall().Round(0) // or comparisons would use Go's monotonic reading
+}
+
+// readClocks begins a step. Only now do both clocks show one moment: later in the step or after it, a pause would look like a setting.
+func (r *Replica) readClocks(now clock.Time) {
+	r.now, r.stepsZero = now, r.wall().Add(-now.Sub(0))
 }
 
 // hearWall takes only a hello that echoes this run's clock, as that bounds how long it was under way.
@@ -64,10 +70,9 @@ func (r *Replica) hearWall(p *peer, m Message) {
 
 // wallWasSet reports whether this replica's wall clock has moved against its steady one since the last vote, by a jump or little by little.
 func (r *Replica) wallWasSet(voting bool) bool {
-	zero := r.wall().Add(-r.now.Sub(0))
-	wasSet := !r.steadyZero.IsZero() && zero.Sub(r.steadyZero).Abs() > ClockError
+	wasSet := !r.steadyZero.IsZero() && r.stepsZero.Sub(r.steadyZero).Abs() > ClockError
 	if voting || wasSet || r.steadyZero.IsZero() {
-		r.steadyZero = zero
+		r.steadyZero = r.stepsZero
 	}
 	return wasSet
 }

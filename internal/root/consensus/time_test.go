@@ -45,7 +45,7 @@ func TestAClockStaysOutvotedThroughRestartsUnlessTheOneThatRunsOnIsSet(t *testin
 			for range 50 {
 				now = now.Add(100 * time.Millisecond)
 				for _, r := range running {
-					r.now = now
+					r.readClocks(now)
 					r.Time()
 				}
 				for _, from := range running {
@@ -75,6 +75,30 @@ func TestAClockStaysOutvotedThroughRestartsUnlessTheOneThatRunsOnIsSet(t *testin
 			if got, known := r.Time(); !known || slices.Equal(got.Outvoted, []int{1}) == isSet {
 				t.Errorf("with the clock set in %d steps, root %d has %+v", steps, r.config.ID, got)
 			}
+		}
+	}
+}
+
+// A leader that wakes reads its socket, and asks for the time, before its replica's next step.
+func TestAPauseIsNotTakenForASettingOfTheOwnClock(t *testing.T) {
+	for pause := time.Second / 2; pause < 6*time.Second; pause += time.Second / 2 {
+		now, fast := clock.Time(1e9), &peer{id: 2}
+		wall := func() time.Time { return time.Unix(2e9, 0).Add(now.Sub(0)) }
+		r := &Replica{config: Config{ID: 1, Replicas: 3, Wall: wall}, members: members{view: founding(firstIDs(3)), voters: []*peer{fast, {id: 3}}}}
+		hear := func() {
+			r.hearWall(fast, Message{clock: now, hello: &hello{Wall: wall().Add(time.Hour).UnixMilli(), Echo: now}})
+		}
+		r.outvoted = []int{2}
+		r.readClocks(now)
+		hear()
+		r.Time()
+		now = now.Add(pause)
+		r.Time()
+		r.readClocks(now)
+		r.Time()
+		hear()
+		if got, known := r.Time(); !known || !got.Latest.Equal(wall()) {
+			t.Errorf("after a pause of %v, the time is %+v", pause, got)
 		}
 	}
 }

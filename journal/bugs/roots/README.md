@@ -38,3 +38,4 @@
 - [One slow disk kept elections from ending](slow-voter-no-leader.md)
 - [`--without` did nothing for a root that ran with another cluster's disk](without-foreign-root.md)
 - [The leader's other work cost it the lead, and nodes their leases](work-delays-heartbeats.md)
+- [A paused leader forgot which clock was wrong](pause-taken-for-set-clock.md)
