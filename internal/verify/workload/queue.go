@@ -65,7 +65,7 @@ func QueueOf(file File, o QueueOptions) (*Queue, error) {
 		first = min(first, job.start-job.waited)
 	}
 	if !slices.ContainsFunc(jobs, func(job logJob) bool { return job.waited > 0 }) {
-		q.note("the log has no times of submission, so each job joins the queue when it really started")
+		q.note("the log shows no waits, so each job joins the queue when it really started")
 	}
 	q.Nodes, q.Jobs = int(log.nodes), make([]Submission, len(jobs))
 	if q.Nodes == 0 {
