@@ -42,7 +42,6 @@ type Manager struct {
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence
 	byHandle []*member          // those of members that have reported since it last changed
-	expected *member            // the last that was fetched from memory
 	paged    wire.PagedOffers
 	pacer    pacer
 	lateness lateness

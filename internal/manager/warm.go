@@ -9,12 +9,12 @@ import (
 )
 
 // A large manager's nodes do not fit the processor's cache, and fetching one takes longer than acting on its report.
-// So each is fetched while the two before it are served: first the member, and then the lists that it points to.
+// So they are fetched in batches: first the members, and then the lists that those point to.
 
-// Expect says that a report with this handle is likely to come after the next. It changes no result.
-func (m *Manager) Expect(h wire.Handle) {
+// Expect says that a report with this handle is likely to come soon. It changes no result.
+func (m *Manager) Expect(h wire.Handle, part cache.Part) {
 	if int(h) < len(m.byHandle) && m.byHandle[h] != nil {
-		m.expect(m.byHandle[h])
+		m.expect(m.byHandle[h], part)
 	}
 }
 
@@ -32,18 +32,18 @@ func (n *member) expectTallies(r *wire.Report) {
 	}
 }
 
-func (m *Manager) expect(next *member) {
-	if n := m.expected; n != nil {
-		n.lease.Warm()
-		cache.WarmText(n.Node)
-		cache.WarmAll(n.limits)
-		cache.WarmAll(n.evidence.cuts)
-		cache.WarmAll(n.tallies.questions)
-		cache.WarmAll(n.tallies.agents)
-		if m.config.WarmKey != nil {
-			m.config.WarmKey(n.handle)
-		}
+func (m *Manager) expect(n *member, part cache.Part) {
+	if part == cache.Value {
+		cache.Warm(n)
+		return
 	}
-	cache.Warm(next)
-	m.expected = next
+	n.lease.Warm()
+	cache.WarmText(n.Node)
+	cache.WarmAll(n.limits)
+	cache.WarmAll(n.evidence.cuts)
+	cache.WarmAll(n.tallies.questions)
+	cache.WarmAll(n.tallies.agents)
+	if m.config.WarmKey != nil {
+		m.config.WarmKey(n.handle)
+	}
 }

@@ -6,14 +6,30 @@ import (
 	"testing"
 )
 
-func TestEachItemIsExpectedTwoTurnsAhead(t *testing.T) {
-	for _, c := range []struct{ items, want []int }{{nil, nil}, {[]int{1}, []int{-1, 1}}, {[]int{1, 2, 3, 4}, []int{-1, -2, -3, 1, -4, 2, 3, 4}}} {
-		var got []int
-		for item := range Ahead(c.items, func(item int) { got = append(got, -item) }) {
-			got = append(got, item)
+func TestABatchIsFetchedPartByPartBeforeItIsYielded(t *testing.T) {
+	type event struct {
+		item int
+		what Part
+	}
+	const yielded = Lists + 1
+	for _, batches := range [][]int{nil, {1}, {batchSize}, {batchSize, batchSize, 3}} {
+		var items []int
+		var got, want []event
+		for _, size := range batches {
+			for what := range yielded + 1 {
+				for i := range size {
+					want = append(want, event{len(items) + i, what})
+				}
+			}
+			for range size {
+				items = append(items, len(items))
+			}
 		}
-		if !slices.Equal(got, c.want) {
-			t.Errorf("expected and yielded in the order %v, want %v", got, c.want)
+		for item := range Ahead(items, func(item int, part Part) { got = append(got, event{item, part}) }) {
+			got = append(got, event{item, yielded})
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("fetched and yielded in the order %v, want %v", got, want)
 		}
 	}
 }

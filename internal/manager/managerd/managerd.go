@@ -51,7 +51,7 @@ func Run(ctx context.Context, config Config) error {
 	cache.UseHugePages()
 	h, sealer := &handler{log: config.Log}, seal.ForManager(config.Secret, config.ID)
 	loop, err := datagram.Listen(datagram.Config{
-		Addr: config.Addr, Sealer: sealer, Expect: func(node wire.Handle) { h.manager.Expect(node) },
+		Addr: config.Addr, Sealer: sealer, Expect: func(node wire.Handle, part cache.Part) { h.manager.Expect(node, part) },
 		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter, Network: config.Network,
 		Roots: config.Roots, Directory: config.Directory, Lookup: config.Lookup, WatchNeighbours: true, TurnGap: manager.TurnGap,
 	})

@@ -2,11 +2,12 @@ package agent
 
 import "wattlease/internal/base/cache"
 
-// Warm starts to fetch the agent from memory. In a process of many nodes, that makes a later call much quicker.
-func (a *Agent) Warm() { cache.Warm(a) }
-
-// WarmLists starts to fetch what the agent points to. It should come a little after Warm.
-func (a *Agent) WarmLists() {
+// Warm fetches a part of the agent from memory. In a process of many nodes, that makes a later call much quicker.
+func (a *Agent) Warm(part cache.Part) {
+	if part == cache.Value {
+		cache.Warm(a)
+		return
+	}
 	m, t := &a.meter, &a.tallies
 	cache.WarmAll(a.writes.recent)
 	cache.WarmAll(m.settings)

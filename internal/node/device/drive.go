@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 )
@@ -59,7 +60,7 @@ func (r *drivenRack) Devices() []Device {
 	return devices
 }
 
-func (*drivenRack) Expect(int) {}
+func (*drivenRack) Expect(int, cache.Part) {}
 
 func (r *drivenRack) Advance(changed func(int)) (clock.Time, error) {
 	news := false

@@ -1,6 +1,9 @@
 package device
 
-import "wattlease/internal/base/clock"
+import (
+	"wattlease/internal/base/cache"
+	"wattlease/internal/base/clock"
+)
 
 // Rack is the devices of one process. Only the goroutine of its lease loop uses it.
 type Rack interface {
@@ -10,8 +13,8 @@ type Rack interface {
 
 	Devices() []Device
 
-	// Expect starts to fetch a device's state from memory, since it is about to be used.
-	Expect(index int)
+	// Expect fetches a part of a device's state from memory, since it is about to be used.
+	Expect(index int, part cache.Part)
 
 	// Advance lets the devices act on what was asked of them. It calls changed with the
 	// index of each that has a new sample or on which a write has landed, and returns when

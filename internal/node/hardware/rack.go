@@ -44,7 +44,6 @@ type Rack struct {
 	dues     *clock.Alarms // by device: when a write next lands or sets out
 	sampling clock.Time    // when a sample is next taken
 	landed   clock.Time    // when writes last landed
-	expected int           // the last device that began to be fetched
 	landing  []*Device     // scratch space
 }
 
@@ -148,22 +147,26 @@ func (r *Rack) Now() clock.Time {
 }
 
 // Expect implements device.Rack.
-func (r *Rack) Expect(index int) { cache.Warm(r.devices[index]) }
-
-// expect starts to fetch a device. It returns the one that it was told of before, which has come by now, and says what else to fetch.
-func (r *Rack) expect(index int) (before *Device) {
-	r.Expect(index)
-	before, r.expected = r.devices[r.expected], index
-	before.model.Warm()
-	return before
+func (r *Rack) Expect(index int, part cache.Part) {
+	if d := r.devices[index]; part == cache.Value {
+		cache.Warm(d)
+	} else {
+		d.model.Warm()
+	}
 }
 
-func (r *Rack) expectSample(index int) { cache.Warm(r.expect(index).registers.hold()) }
+func (r *Rack) expectSample(index int, part cache.Part) {
+	if r.Expect(index, part); part == cache.Lists {
+		cache.Warm(r.devices[index].registers.hold())
+	}
+}
 
-func (r *Rack) expectWrite(index int) {
-	d := r.expect(index)
-	cache.Warm(d.registers)
-	d.history.warm(d.flips + 1)
+func (r *Rack) expectWrite(index int, part cache.Part) {
+	if r.Expect(index, part); part == cache.Lists {
+		d := r.devices[index]
+		cache.Warm(d.registers)
+		d.history.warm(d.flips + 1)
+	}
 }
 
 // Advance implements device.Rack.

@@ -63,11 +63,14 @@ func (l *Loop) deliverArrivals(now clock.Time) {
 	l.arrivals = l.arrivals[:0]
 }
 
-func (l *Loop) expect(a arrival) {
-	if a.handle != 0 {
-		l.config.Sealer.Warm(a.handle)
-		l.config.Expect(a.handle)
+func (l *Loop) expect(a arrival, part cache.Part) {
+	if a.handle == 0 {
+		return
 	}
+	if part == cache.Value {
+		l.config.Sealer.Warm(a.handle)
+	}
+	l.config.Expect(a.handle, part)
 }
 
 func (l *Loop) deliver(p Packet, now clock.Time) (accepted bool) {
