@@ -26,6 +26,13 @@ type Sample struct {
 	Highest   power.Watts           // the most that the node may have been let draw in its window
 }
 
+// judged is what a gauge keeps of a sample.
+type judged struct {
+	at                    clock.Time
+	draw, bound, unsteady power.Watts
+	throttled, atBound    bool
+}
+
 // Gauge is the agent's part. It corrects the sensor's readings for its bias, sums them up
 // between two reports, and says when one should not wait for the next renewal.
 type Gauge struct {
@@ -36,13 +43,13 @@ type Gauge struct {
 	forgotten float64     // the part of it that each reading forgets
 	overshot  clock.Time  // when a reading was last above what any gain explains
 	instant   power.Watts // the last reading, as the sensor gave it
-	newest    Sample
+	newest    judged
 	inRow     int         // the latest readings that were at their bounds
 	since     wire.Sensed // the readings since the last report, with sums in place of means
 
 	// The manager takes the node to draw told, under toldOf's bound, until it hears otherwise.
 	told, alike float64 // the second is how many readings the first is the mean of
-	toldOf      Sample
+	toldOf      judged
 	news        bool
 	spent       clock.Time // until when the news so far has used up the node's allowance
 }
@@ -54,23 +61,25 @@ func NewGauge(sheet datasheet.Sheet) Gauge {
 
 // Observe takes in a sample. short says that the node has less than its manager thinks it wants.
 func (g *Gauge) Observe(s Sample, short bool) {
-	g.calibrate(s)
+	g.calibrate(&s)
 	g.lookBetween(&s)
 	s.Draw = min(power.Watts(math.Round(float64(s.Draw)/g.gain)), 2*g.sheet.Max) // whatever a broken sensor says
-	if s.Unsteady > 0 && !g.atBound(s) && !isSlow(g.sheet.Timing) {
+	if s.Unsteady > 0 && !g.atBound(&s) && !isSlow(g.sheet.Timing) {
 		s.unmix()
 	}
-	g.newest, g.since.Count, g.since.Pinned = s, g.since.Count+1, g.since.Pinned+uint32(is(g.atBound(s)))
+	atBound := g.atBound(&s)
+	g.newest = judged{s.At, s.Draw, s.Bound, s.Unsteady, s.Throttled, atBound}
+	g.since.Count, g.since.Pinned = g.since.Count+1, g.since.Pinned+uint32(is(atBound))
 	g.since.MeanDraw, g.since.MeanBound = g.since.MeanDraw+s.Draw, g.since.MeanBound+s.Bound
-	if g.inRow++; !g.atBound(s) {
+	if g.inRow++; !atBound {
 		g.inRow = 0
 	}
 	draw, was := float64(s.Draw), g.toldOf
 	tolerance := draw*g.sheet.Error*(1+1/max(g.alike, 1)) + leastNews*float64(g.sheet.Span())
 	switch {
-	case short && g.atBound(s) && g.atBound(was): // it draws what it is given, as expected
-		g.told, g.toldOf, g.alike = draw, s, 1
-	case math.Abs(draw-g.told) > tolerance, float64(s.Bound-was.Bound) > tolerance/3 && g.atBound(was) && !g.atBound(s), s.Throttled && !was.Throttled:
+	case short && atBound && was.atBound: // it draws what it is given, as expected
+		g.told, g.toldOf, g.alike = draw, g.newest, 1
+	case math.Abs(draw-g.told) > tolerance, float64(s.Bound-was.bound) > tolerance/3 && was.atBound && !atBound, s.Throttled && !was.throttled:
 		g.news = true
 	default:
 		g.alike++
@@ -106,7 +115,7 @@ func (g *Gauge) lookBetween(s *Sample) {
 	}
 }
 
-func (g *Gauge) calibrate(s Sample) {
+func (g *Gauge) calibrate(s *Sample) {
 	shown := (float64(s.Draw)-0.5)/float64(s.Highest) - g.sheet.Error // readings are rounded
 	if shown > 1+g.sheet.Bias || s.Departing {
 		// Real nodes pass their settings for a while when demand jumps. The readings on either side hold part of that.
@@ -124,19 +133,19 @@ func (g *Gauge) Pinned() bool { return g.inRow > 1 || g.inRow == 1 && g.sheet.Fl
 
 // News returns by how much the newest reading differs from what the manager knows, if it should be told.
 func (g *Gauge) News() (by power.Watts, due bool) {
-	return power.Watts(math.Abs(float64(g.newest.Draw) - g.told)), g.news && g.spent.Sub(g.newest.At) < newsBurst
+	return power.Watts(math.Abs(float64(g.newest.draw) - g.told)), g.news && g.spent.Sub(g.newest.at) < newsBurst
 }
 
 // Tell returns the readings since it was last called, or else the newest again.
 func (g *Gauge) Tell(now clock.Time) wire.Sensed {
 	s, sensed := g.newest, g.since
-	if s.At == 0 {
+	if s.at == 0 {
 		return wire.Sensed{}
 	}
-	count, draw := power.Watts(max(sensed.Count, 1)), float64(s.Draw)
-	sensed.Age, sensed.Draw, sensed.Bound, sensed.MeanDraw, sensed.MeanBound = now.Sub(s.At), s.Draw, s.Bound, sensed.MeanDraw/count, sensed.MeanBound/count
-	sensed.Error, sensed.Flag, sensed.AtBound = power.Watts(math.Ceil(draw*g.sheet.Error)), g.sheet.Flag, g.atBound(s)
-	sensed.Unsteady = s.Unsteady
+	count, draw := power.Watts(max(sensed.Count, 1)), float64(s.draw)
+	sensed.Age, sensed.Draw, sensed.Bound, sensed.MeanDraw, sensed.MeanBound = now.Sub(s.at), s.draw, s.bound, sensed.MeanDraw/count, sensed.MeanBound/count
+	sensed.Error, sensed.Flag, sensed.AtBound = power.Watts(math.Ceil(draw*g.sheet.Error)), g.sheet.Flag, s.atBound
+	sensed.Unsteady = s.unsteady
 	sensed.Doubt = power.Watts(math.Round(draw * (1 - g.gain/(1+g.sheet.Bias))))
 	if g.news {
 		g.told, g.alike, g.spent = draw, 1, max(g.spent, now).Add(newsGap)
@@ -147,7 +156,7 @@ func (g *Gauge) Tell(now clock.Time) wire.Sensed {
 
 // atBound allows for the agent not knowing just when in the window a write landed. A flag
 // alone is believed only under a steady bound, since the lowest in the window may have raised it.
-func (g *Gauge) atBound(s Sample) bool {
+func (g *Gauge) atBound(s *Sample) bool {
 	near := float64(s.Draw)+1 >= float64(s.Bound-s.Unsteady/12)*(1-g.sheet.Error)
 	if g.sheet.Flag {
 		return s.Throttled && (near || s.Unsteady == 0)
