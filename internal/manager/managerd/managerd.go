@@ -60,7 +60,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer loop.Close()
 	session := wire.Session{Manager: config.ID, Run: rand.Uint64() | 1}
-	h.manager, h.loop = manager.New(manager.Config{Session: session, Roots: loop.Roots(), WarmKey: sealer.Warm}, outbox{loop}), loop
+	h.manager, h.loop = manager.New(manager.Config{Session: session, Roots: loop.Roots(), WarmKey: func(node wire.Handle) { sealer.Warm(node, cache.Value) }}, outbox{loop}), loop
 	if config.Monitor != "" {
 		stop, err := serveMonitor(config, loop, h)
 		if err != nil {

@@ -3,7 +3,6 @@ package agent
 import (
 	"math"
 	"slices"
-	"sort"
 
 	"wattlease/internal/protocol/wire"
 )
@@ -79,9 +78,13 @@ func (p *past) beginning(i int) float64 {
 
 func (p *past) end() float64 { return p.beginning(len(p.stretches)) }
 
-// find returns the first stretch that ends after a time.
+// find returns the first stretch that ends after a time. It searches from the end, since nearly all times are recent.
 func (p *past) find(at float64) int {
-	return sort.Search(len(p.stretches), func(i int) bool { return p.stretches[i].until > at })
+	i := len(p.stretches)
+	for i > 0 && p.stretches[i-1].until > at {
+		i--
+	}
+	return i
 }
 
 // add lengthens the past.

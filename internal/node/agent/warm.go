@@ -9,10 +9,12 @@ func (a *Agent) Warm(part cache.Part) {
 		return
 	}
 	m, t := &a.meter, &a.tallies
+	cache.WarmText(a.config.Node)
 	cache.WarmAll(a.writes.recent)
 	cache.WarmAll(m.settings)
 	cache.WarmAll(m.ceilings)
 	cache.WarmAll(m.dips.levels)
-	cache.WarmAll(t.past.stretches[max(len(t.past.stretches)-2, 0):])
+	stretches := t.past.stretches
+	cache.WarmAll(stretches[max(len(stretches)-2, 0):min(len(stretches)+1, cap(stretches))]) // with the place of the next
 	cache.WarmAll(t.stints[max(len(t.stints)-1, 0):])
 }

@@ -152,12 +152,8 @@ func (r *Rack) Expect(index int, part cache.Part) {
 		cache.Warm(d)
 	} else {
 		d.model.Warm()
-	}
-}
-
-func (r *Rack) expectSample(index int, part cache.Part) {
-	if r.Expect(index, part); part == cache.Lists {
-		cache.Warm(r.devices[index].registers.hold())
+		cache.Warm(&d.registers.issued)
+		cache.Warm(d.registers.hold())
 	}
 }
 
@@ -176,7 +172,7 @@ func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
 	}
 	if r.now >= r.sampling {
 		r.sampling = clock.Never
-		for i := range cache.Ahead(r.all, r.expectSample) {
+		for i := range cache.Ahead(r.all, r.Expect) {
 			d := r.devices[i]
 			if d.hangIsNews() {
 				d.wake()

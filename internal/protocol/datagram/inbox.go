@@ -64,13 +64,10 @@ func (l *Loop) deliverArrivals(now clock.Time) {
 }
 
 func (l *Loop) expect(a arrival, part cache.Part) {
-	if a.handle == 0 {
-		return
+	if a.handle != 0 {
+		l.config.Sealer.Warm(a.handle, part)
+		l.config.Expect(a.handle, part)
 	}
-	if part == cache.Value {
-		l.config.Sealer.Warm(a.handle)
-	}
-	l.config.Expect(a.handle, part)
 }
 
 func (l *Loop) deliver(p Packet, now clock.Time) (accepted bool) {

@@ -70,10 +70,14 @@ func (s *Sealer) channelFrom(route wire.Route, node []byte) (c *channel, known b
 	return c, known
 }
 
-// Warm starts to fetch from memory what it takes to seal or open a message with that handle.
-func (s *Sealer) Warm(h wire.Handle) {
-	if h != 0 {
+// Warm fetches from memory a part of what it takes to seal or open a message with that handle.
+func (s *Sealer) Warm(h wire.Handle, part cache.Part) {
+	switch {
+	case h == 0:
+	case part == cache.Value:
 		cache.Warm(s.byHandle[h-1])
+	default:
+		cache.WarmText(s.byHandle[h-1].node)
 	}
 }
 
