@@ -55,6 +55,11 @@ Roots that die before they can know of stuck watts still left a lowering unmet, 
 A test of the hall's own cut found a fault in it. A new leader that has yet to hear its site takes the sum of its offers as its room. If an enclave with a hold owed a cut, each step took those watts from the others anew:
 50 W owed cost another enclave 250 W in five steps. The hall now cuts for stuck watts only against a room that does not follow its offers.
 
+## A kept setting in a recovery
+
+The checker lets no grant raise anything while a recovery waits, and took any floor above the announced one for a raise. In seed 400883001767 a node kept 1,500 W through a restore, which the roots
+reserved as its floor. An operator then asked for a higher floor still, and the node was granted a floor of 1,500 W: its setting did not move. A floor may now reach the setting that the device keeps at that moment, and no further.
+
 ## Parts
 
 **Problem.** Seeds modelled what a guard shows its agent, and the guard's tests had no cluster. Nothing checked that the ledger covers a part that took a raise which never read back.

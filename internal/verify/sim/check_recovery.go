@@ -55,6 +55,9 @@ func (c *checker) checkNoRaise(n *watchedNode, g *wire.Grant) {
 	}
 	unconfirmed := c.circuitsInDoubt || c.schedule.inDoubt || c.keysInDoubt
 	waits := s.Recovering || s.CapUnnamed() || unconfirmed
+	if n.setting.Kept() && g.Floor <= n.setting.Cap { // it announces that setting too, and has it for good, like a floor
+		n.announced = max(n.announced, g.Floor)
+	}
 	if waits && (g.Headroom > 0 || g.Floor > n.announced) {
 		c.fail("cap", "before a recovery was over, %s was granted %d W above a floor of %d W; it had a floor of %d W", n, g.Headroom, g.Floor, n.announced)
 	}

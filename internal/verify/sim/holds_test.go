@@ -365,6 +365,28 @@ func TestASettingThatIsKeptThroughARestoreStaysReserved(t *testing.T) {
 	s.finish()
 }
 
+// The kept setting is reserved as the node's floor, so that much of a higher floor can be granted at once.
+func TestAFloorThatIsRaisedDuringARecoveryLiftsNoKeptSetting(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+	n := s.node(1)
+	s.powerDown(n)
+	s.wait(longWait)
+	s.enforce(state.Request{Kind: state.NodesOff, Nodes: "n1"})
+	s.enforce(state.Request{Kind: state.NodesOn, Nodes: "n1"})
+	backup := s.log.state.Snapshot() // which lacks the machine
+	n.id += 100
+	s.powerUp(n)
+	s.wait(longWait)
+	kept, reconnect := n.limit(), s.isolate(n.self())
+	s.demandNear("its setting", kept, lowest+1000)
+	s.restore(backup, s.log.state.Cap)
+	s.save(state.Request{Kind: state.SetFloor, Nodes: "n1", Watts: kept + 500})
+	reconnect()
+	if s.wait(longWait); n.limit() != kept || n.setting.Floor != kept {
+		t.Errorf("it kept %v, and now has %+v", kept, n.setting)
+	}
+}
+
 func TestScenariosWithHangsPassTheirAudit(t *testing.T) {
 	t.Parallel()
 	report, _ := play(t, parse(t, `
