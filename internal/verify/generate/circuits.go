@@ -13,8 +13,10 @@ import (
 const rowLimit, rackLimit power.Watts = 2583, 2781
 
 // addCircuit limits some nodes to so many watts each.
-func (g *generator) addCircuit(name string, nodes []int, each power.Watts) {
-	g.Machine.Circuits = append(g.Machine.Circuits, scenario.Circuit{Name: name, Nodes: nodes, Limit: g.eachOf(nodes, each).Round()})
+func (g *generator) addCircuit(name string, nodes []int, each power.Watts) scenario.Circuit {
+	circuit := scenario.Circuit{Name: name, Nodes: nodes, Limit: g.eachOf(nodes, each).Round()}
+	g.Machine.Circuits = append(g.Machine.Circuits, circuit)
+	return circuit
 }
 
 // eachOf scales one node's power to some nodes.
@@ -27,17 +29,15 @@ func (g *generator) eachOf(nodes []int, w power.Watts) (sum power.Watts) {
 
 // wire divides the machine into rows, and each row into racks. The last of each takes the rest.
 func (g *generator) wire(rowSize, rackSize int) (rows, racks []scenario.Circuit) {
-	m := &g.Machine
-	for nodes := range slices.Chunk(numbers(1, m.Nodes), rowSize) {
-		g.addCircuit(fmt.Sprintf("row%03d", len(m.Circuits)+1), nodes, rowLimit)
+	for nodes := range slices.Chunk(numbers(1, g.Machine.Nodes), rowSize) {
+		rows = append(rows, g.addCircuit(fmt.Sprintf("row%03d", len(rows)+1), nodes, rowLimit))
 	}
-	rows = slices.Clone(m.Circuits)
 	for _, row := range rows {
 		for nodes := range slices.Chunk(row.Nodes, rackSize) {
-			g.addCircuit(fmt.Sprintf("rack%03d", len(m.Circuits)-len(rows)+1), nodes, rackLimit)
+			racks = append(racks, g.addCircuit(fmt.Sprintf("rack%03d", len(racks)+1), nodes, rackLimit))
 		}
 	}
-	return rows, m.Circuits[len(rows):]
+	return rows, racks
 }
 
 func setLimit(at time.Duration, c scenario.Circuit, limit power.Watts, expect scenario.Outcome) scenario.Event {
