@@ -4,17 +4,21 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/protocol/lease"
 )
 
 // A job turns when all its nodes fall into a dip, or rise out of one. Their sensors are read at different instants, so those that
 // have been read since are a fair sample of the rest. Once they agree, all the job's wants go straight to their new levels. Forecasts
-// would get there in several steps, each of which writes the whole machine again. A sensor with a window blurs a turn, and is left to them.
+// would get there in several steps, each of which writes the whole machine again.
 
 const (
 	// A turn takes turnQuorum nodes, which are at least turnAgreement of those that have been read since the first. Less takes noise for one.
 	turnQuorum, turnAgreement = 6, 0.75
 	// A job has no turns for longMemory once the part mostRefuted of its nodes have stayed out of one.
 	mostRefuted = 0.15
+	// A device whose round trip takes slowestTrip has no turns, since a false one would last too long.
+	slowestTrip = 600 * time.Millisecond
 	// sameInstant is how far apart the times of readings may seem that were taken together.
 	sameInstant = time.Millisecond
 	// turnCushion is how far above its expected level a node is set. Less throttles it until its next reading, and more costs a second cut.
@@ -36,35 +40,83 @@ type turn struct {
 
 // followTurn takes in the node's newest reading, and whether it was in a dip before that.
 func (n *Node) followTurn(now clock.Time, wasDipping bool) {
-	h, j := &n.history, n.job
-	r, u, falling := &h.last, &j.nextTurn, !wasDipping
-	if now < j.turn.until && n.supply.Rest > 0 {
-		j.turn.until = max(j.turn.until, min(now.Add(n.timing.Sample), j.turn.first.Add(longestTurn)))
+	j, falling := n.job, !wasDipping
+	if now < j.turn.until {
+		if n.duringTurn(now); j.turn.falling == falling {
+			return
+		}
 	}
-	if now < j.turn.until && j.turn.falling && r.at > j.turn.last && r.pinned && !h.rhythm.dipping && r.draw > j.turn.drawn/j.turn.shown {
-		j.turn.refuted++
+	agreed := n.agreesAtOnce
+	if !n.isSharp() {
+		agreed = n.agreesInARow
 	}
-	caught := wasDipping && r.pinned && !h.before.pinned && r.draw > h.before.draw+r.error
-	if h.rhythm.dipping == wasDipping && !caught || now < j.turn.until && j.turn.falling == falling || !n.mayTurn(now) {
-		return
-	}
-	if u.falling != falling || r.at.Sub(u.first) > n.timing.Sample/2 {
-		*u = turn{falling: falling, first: r.at}
-	}
-	u.first, u.last, u.shown, u.drawn = min(u.first, r.at), max(u.last, r.at), u.shown+1, u.drawn+r.draw
-	if u.shown >= turnQuorum && u.shown >= turnAgreement*j.witnesses() {
-		u.until = now.Add(roundTrip(n.timing) * 3 / 2)
-		j.turn, j.nextTurn = *u, turn{}
+	if n.mayTurn(now) && agreed(falling) {
+		j.turn, j.nextTurn = j.nextTurn, turn{}
+		j.turn.until = now.Add(turnLength(n.timing))
 		j.republish(now)
 	}
 }
+
+func turnLength(t datasheet.Timing) time.Duration { return roundTrip(t) * 3 / 2 }
+
+// isSharp reports whether the node's next reading shows the whole of a turn, and soon.
+func (n *Node) isSharp() bool { return n.timing.Window == 0 && ClassOf(n.timing) == 0 }
 
 // mayTurn leaves out a job in lockstep, whose first nodes to fall are waiting for the rest.
 func (n *Node) mayTurn(now clock.Time) bool {
 	j := n.job
 	misled := j.turn.refuted > mostRefuted*j.nodes && now.Sub(j.turn.until) < longMemory
-	return j.key != 0 && n.timing.Window == 0 && ClassOf(n.timing) == 0 && !j.inLockstep() && !misled
+	return j.key != 0 && roundTrip(n.timing) < slowestTrip && !j.inLockstep() && !misled
 }
+
+// duringTurn counts the node's newest reading if it has stayed out of the turn.
+func (n *Node) duringTurn(now clock.Time) {
+	h, r, u := &n.history, &n.history.last, &n.job.turn
+	stayedOut := r.pinned && !h.rhythm.dipping && r.draw > u.drawn/u.shown
+	if !u.falling {
+		stayedOut = r.draw < min(h.high, r.bound)-dipDepth
+	}
+	u.refuted += is(stayedOut && r.at.Add(-n.timing.Window) > u.last)
+	if n.supply.Rest > 0 {
+		u.until = max(u.until, min(now.Add(n.timing.Sample), u.first.Add(longestTurn)))
+	}
+}
+
+// show adds a reading to the signs of a turn. Those that began longer ago than within are forgotten.
+func (u *turn) show(r *reading, falling bool, within time.Duration) {
+	if u.falling != falling || r.at.Sub(u.first) > within {
+		*u = turn{falling: falling, first: r.at}
+	}
+	u.first, u.last, u.shown, u.drawn = min(u.first, r.at), max(u.last, r.at), u.shown+1, u.drawn+r.draw
+}
+
+// agreesAtOnce takes in a sharp reading, and reports whether most of those that were taken with it show a turn.
+func (n *Node) agreesAtOnce(falling bool) bool {
+	h, u := &n.history, &n.job.nextTurn
+	caught := !falling && h.last.pinned && !h.before.pinned && h.rose()
+	if h.rhythm.dipping != falling && !caught {
+		return false
+	}
+	u.show(&h.last, falling, n.timing.Sample/2)
+	return u.shown >= turnQuorum && u.shown >= turnAgreement*n.job.witnesses()
+}
+
+// agreesInARow takes in any other reading, and reports whether a run of them shows a rise. A node that has only outgrown its
+// cushion tells of that with its next renewal, so silence says nothing. Falls and brief phases are left to the forecasts.
+func (n *Node) agreesInARow(falling bool) bool {
+	h, r, y, u := &n.history, &n.history.last, &n.history.rhythm, &n.job.nextTurn
+	brief := r.at.Sub(y.fell) < turnLength(n.timing) || y.period.count > 0 && y.period.mean-y.dip.mean < 2*turnLength(n.timing)
+	switch {
+	case falling || brief:
+	case !r.pinned && !h.rose():
+		*u = turn{}
+	case h.rose() && !h.before.pinned && (r.pinned || !y.dipping):
+		u.show(r, false, lease.NodeRenewal)
+	}
+	return u.shown >= turnQuorum
+}
+
+func (h *history) rose() bool { return h.last.draw > h.before.draw+h.last.error }
 
 // witnesses counts the nodes that could have shown the job's turn by now. Those with no news have been read all the same.
 func (j *job) witnesses() (count float32) {
@@ -81,7 +133,7 @@ func (j *job) witnesses() (count float32) {
 // putOff reports whether a turn stands in for the node's forecast, and if so sets when that is due.
 func (n *Node) putOff(now clock.Time) bool {
 	j := n.job
-	if n.turning = now < j.turn.until && n.supply.Rest > 0 && n.forecast != 0 && n.history.ofJob > 0; n.turning {
+	if n.turning = now < j.turn.until && n.isSharp() && n.supply.Rest > 0 && n.forecast != 0 && n.history.ofJob > 0; n.turning {
 		n.due = j.turn.until.Add((catchUp * time.Duration(n.place) / time.Duration(j.enclave.size)).Truncate(catchUp / 8))
 	}
 	return n.turning
@@ -109,5 +161,5 @@ func (n *Node) inTurn(now clock.Time, want float32) float32 {
 
 // returnsTo returns the level that the node will need after a dip, or 0. Spare watts that wait there need not be taken from others then.
 func (n *Node) returnsTo(now clock.Time) float32 {
-	return is(n.mayTurn(now) && (n.history.rhythm.dipping || now < n.job.turn.until)) * n.history.high
+	return is((n.history.rhythm.dipping || now < n.job.turn.until) && n.isSharp() && n.mayTurn(now)) * n.history.high
 }

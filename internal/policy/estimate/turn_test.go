@@ -19,11 +19,11 @@ type turningJob struct {
 	supply Supply
 }
 
-func newTurningJob(lockstep bool) *turningJob {
+func newTurningJob(timing datasheet.Timing, lockstep bool) *turningJob {
 	j := &turningJob{Enclave: Enclave{Network: new(Network)}, now: clock.Time(time.Hour)}
 	biases := j.Network.Layers()[2][Width*Outputs:]
 	biases[0], biases[2*Anchors], biases[ForSynchronous] = 30, -4, -30
-	member := wire.Member{Job: 1, Range: datasheet.Range{Min: 1200, Max: 3100}, Timing: datasheet.Ideal.Timing}
+	member := wire.Member{Job: 1, Range: datasheet.Range{Min: 1200, Max: 3100}, Timing: timing}
 	member.JobRange.Lockstep = lockstep
 	j.Regroup(j.now, func(yield func(*Node, *wire.Member) bool) {
 		for i := 0; i < len(j.nodes) && yield(&j.nodes[i], &member); i++ {
@@ -50,7 +50,7 @@ func (j *turningJob) read(groups int, demand, bound power.Watts) {
 func (j *turningJob) lastWant() power.Watts { return j.nodes[len(j.nodes)-1].Want }
 
 func TestTheFirstNodesToTurnSpeakForTheirJob(t *testing.T) {
-	j := newTurningJob(false)
+	j := newTurningJob(datasheet.Ideal.Timing, false)
 	if j.read(1, 1600, 3100); j.lastWant() < 1600 || j.lastWant() > 1700 {
 		t.Errorf("after a fall to 1.6 kW, a node that has not been read wants %v", j.lastWant())
 	}
@@ -63,14 +63,14 @@ func TestTheFirstNodesToTurnSpeakForTheirJob(t *testing.T) {
 }
 
 func TestNodesThatWaitDoNotHaveTheOthersCut(t *testing.T) {
-	j := newTurningJob(true)
+	j := newTurningJob(datasheet.Ideal.Timing, true)
 	if j.read(1, 1600, 3100); j.lastWant() < 2790 {
 		t.Errorf("a node that may still be working wants %v", j.lastWant())
 	}
 }
 
 func TestAJobThatHasStayedOutOfATurnIsNotCutAgain(t *testing.T) {
-	j := newTurningJob(false)
+	j := newTurningJob(datasheet.Ideal.Timing, false)
 	j.read(1, 1600, 3100)
 	j.read(4, 2800, 1680)
 	j.read(25, 2800, 3100)
@@ -80,7 +80,7 @@ func TestAJobThatHasStayedOutOfATurnIsNotCutAgain(t *testing.T) {
 }
 
 func TestABusyManagerForecastsOnlyAfterATurn(t *testing.T) {
-	j := newTurningJob(false)
+	j := newTurningJob(datasheet.Ideal.Timing, false)
 	j.supply.Rest = time.Second
 	j.read(5, 2800, 3100)
 	before := j.Forecasts
@@ -89,5 +89,15 @@ func TestABusyManagerForecastsOnlyAfterATurn(t *testing.T) {
 	}
 	if j.read(40, 1600, 1700); j.Forecasts < before+len(j.nodes) {
 		t.Errorf("only %d forecasts were made up for", j.Forecasts-before)
+	}
+}
+
+func TestARunOfPinnedMeansEndsADip(t *testing.T) {
+	for groups, ends := range map[int]bool{100: true, 20: false} {
+		j := newTurningJob(datasheet.Timing{Settle: 100 * time.Millisecond, Sample: 50 * time.Millisecond, Window: 50 * time.Millisecond}, false)
+		j.read(groups, 1600, 1650)
+		if j.read(1, 2800, 1650); (j.lastWant() >= 2800) != ends {
+			t.Errorf("after a dip of %d0 ms, a node that has not been read wants %v", groups, j.lastWant())
+		}
 	}
 }
