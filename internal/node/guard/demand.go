@@ -42,7 +42,7 @@ func (g *Guard) estimateDemand(now clock.Time) (needs power.Watts, throttled boo
 	for i := range g.parts {
 		p, s := &g.parts[i], &g.sensors[i]
 		if s.works(now) {
-			starved = p.estimate(now, s) && !p.drawsAsWhenFree(s) || starved
+			starved = p.estimate(now, s) || starved
 			throttled = throttled || g.sheet.Flag && s.Throttled && p.limit < p.Max
 			bare += p.within(float64(s.Draw) * (1 + p.Bias))
 		} else {
@@ -63,7 +63,7 @@ func (g *Guard) estimateDemand(now clock.Time) (needs power.Watts, throttled boo
 // estimate works out a part's wants, and reports whether a higher limit might let it draw more.
 func (p *part) estimate(now clock.Time, s *sensor) (starved bool) {
 	most, span := (float64(s.Draw)+0.5)/(1-p.Error-p.Bias), float64(p.Span()) // readings are rounded
-	p.need = p.within(most + p.cushion())
+	p.need = p.within(most + cushion*span)
 	// A reading that was taken under a lower limit, in whole or in part, does not show the demand under this one.
 	lowest, _ := p.past.since(now.Add(-sensorLag(p.Timing)))
 	starved = lowest < p.Max && (s.Throttled || !p.Flag && most >= float64(lowest))
@@ -79,21 +79,6 @@ func (p *part) estimate(now clock.Time, s *sensor) (starved bool) {
 		p.want = p.Max
 	}
 	return starved
-}
-
-// cushion is 0 for a part whose flag shows a rise.
-func (p *part) cushion() float64 {
-	if p.Flag {
-		return 0
-	}
-	return cushion * float64(p.Span())
-}
-
-// drawsAsWhenFree reports whether a part that seems held back may only be set at its demand. If the others' cushions
-// counted then, the node would seem to rise with each small raise, and its manager would take that for a new job.
-func (p *part) drawsAsWhenFree(s *sensor) bool {
-	free := float64(p.free) - p.cushion()
-	return math.Abs(float64(s.Draw)/(1-p.Error-p.Bias)-free) <= 2*p.Error*free+2 // both are rounded
 }
 
 func (p *part) within(watts float64) power.Watts {

@@ -155,17 +155,6 @@ func TestOnlyANodeWithAFlagAsksForItsPartsCushions(t *testing.T) {
 	}
 }
 
-func TestAnIdleNodeDoesNotSeemToRiseWithItsSetting(t *testing.T) {
-	n := guarded(t, Config{Parts: []parts.Rating{cpu, cpu}})
-	n.fakes[0].demand, n.fakes[1].demand = cpu.Min, cpu.Min
-	for _, setting := range []power.Watts{300, 200, 202} {
-		n.grant(setting, 200, lease.NodeTerm)
-		if n.run(time.Second); n.Sense().Tied > 0 {
-			t.Errorf("under %v the node reads %+v", setting, n.Sense())
-		}
-	}
-}
-
 func TestWattsThatHaveMovedAreNotReadTwice(t *testing.T) {
 	lagging, prompt := gpu, gpu
 	lagging.Settle, lagging.Window, prompt.Settle, prompt.Window = 0, time.Second, 0, 0
