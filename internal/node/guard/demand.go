@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// cushion is the fraction of its range that a part is left above its draw, so that it can show a rise.
+	// cushion is the fraction of its range that a part with no flag is left above its draw, so that it can show a rise.
 	// More is kept from other nodes, and less has a steady part taken for a starved one.
 	cushion = 0.005
 	// A part that is held back is guessed to want firstStep of its range more, and then growth times as much more as it has
@@ -63,7 +63,9 @@ func (g *Guard) estimateDemand(now clock.Time) (needs power.Watts, throttled boo
 // estimate works out a part's wants, and reports whether a higher limit might let it draw more.
 func (p *part) estimate(now clock.Time, s *sensor) (starved bool) {
 	most, span := (float64(s.Draw)+0.5)/(1-p.Error-p.Bias), float64(p.Span()) // readings are rounded
-	p.need = p.within(most + cushion*span)
+	if p.need = p.within(most); !p.Flag {
+		p.need = p.within(most + cushion*span)
+	}
 	// A reading that was taken under a lower limit, in whole or in part, does not show the demand under this one.
 	lowest, _ := p.past.since(now.Add(-sensorLag(p.Timing)))
 	starved = lowest < p.Max && (s.Throttled || !p.Flag && most >= float64(lowest))

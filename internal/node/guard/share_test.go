@@ -155,6 +155,15 @@ func TestOnlyANodeWithAFlagAsksForItsPartsCushions(t *testing.T) {
 	}
 }
 
+func TestPartsWithFlagsTieUpOnlyTheirSensorsError(t *testing.T) {
+	n := guarded(t, Config{Parts: []parts.Rating{gpu, gpu}})
+	n.fakes[0].demand, n.fakes[1].demand = 300, 300
+	n.grant(1000, 400, lease.NodeTerm)
+	if n.run(2 * time.Second); n.Sense().Tied > 2*(3+1) {
+		t.Errorf("the node reads %+v", n.Sense())
+	}
+}
+
 func TestWattsThatHaveMovedAreNotReadTwice(t *testing.T) {
 	lagging, prompt := gpu, gpu
 	lagging.Settle, lagging.Window, prompt.Settle, prompt.Window = 0, time.Second, 0, 0
