@@ -53,7 +53,8 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 			e.jobs, j.due, j.together.hinted = append(e.jobs, j), now, m.JobRange.Lockstep
 		}
 		j.join(n)
-		n.place, n.span, n.timing, n.unusedLift = place, m.Range, m.Timing, 0
+		n.place, n.span, n.timing, n.unusedLift = place, m.Range, m.Timing, is(before == j)*n.unusedLift
+		j.lifts.unused += n.unusedLift
 		n.timing.Sample = max(n.timing.Sample, time.Millisecond)
 		if before == nil {
 			n.history.hasJob = m.Job != 0
