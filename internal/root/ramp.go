@@ -142,6 +142,9 @@ func (l *leader) beginRamp(now clock.Time) {
 		e.lapsed = e.Counted.Lapsed
 		offers += max(e.Offer-e.lapsed, 0)
 	}
+	for _, e := range l.enclaves { // any of them may be the one that wants the watts which no offer has yet
+		e.wanted = timedWatts{e.Offer + l.state.Allowance.Headroom - offers, now}
+	}
 	// Watts that were cut for waiting floors stay in the allowance until managers grant those.
 	waiting := max(l.neededFloors()-l.state.Floors(), 0)
 	inTransit := l.loggedTransits()

@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -182,4 +183,20 @@ func TestACircuitThatIsAddedAsAJobStartsCostsNothingUnderARamp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The other enclave has been cut for the job, whose own has yet to be raised. The circuit then hides their wants from the new leader.
+func TestANewLeaderKeepsWattsThatAreInNoOfferUntilItKnowsTheWants(t *testing.T) {
+	s := underSlowRamp(t, "bmc", 3800, 1900, 1900, 1900, 1900)
+	s.save(state.Request{Kind: state.StartJob, Name: "j", Nodes: "n[1-2]", Priority: power.High})
+	s.demandDrawBack(func() {
+		s.wait(100 * time.Millisecond)
+		repair := s.lose(func(_, _ *process, m wire.Message) bool {
+			_, isSummary := m.(*wire.Summary)
+			return isSummary
+		})
+		s.leader().down()
+		s.save(rack("n[1-4]", 4, 7500))
+		repair()
+	})
 }
