@@ -53,7 +53,7 @@ descriptor, and a `flock` lasts until the last copy is closed. The test failed 0
 | Unlock, and then close (`base/filelock`) | Chosen: 0 of 200 beside the same loop. The data directory, the mark, the ticket, the guard's files and the simulated devices all had the pattern |
 
 A hunt followed, with shuffled tests on 2 to 32 threads, with and without the race detector and stalls of up to 400 ms, at load averages of 70 to 180. It found four failures: [one on virtual time](virtual-time.md), and those in the last two rows of the table below.
-The two rows before them were found by reading, and have never been seen to fail. Slurm's hook gives up after 500 ms, so a test that expects it to have announced a job can still fail on a machine that stalls for that long.
+The two rows before them were found by reading, and have never been seen to fail.
 
 ## Verdicts that depended on chance
 
@@ -80,3 +80,29 @@ Three tests of `cmd/wattlease` on real disks failed in one run at a load average
 That run had the real-time I/O class and a niceness of -15, which we had thought would shield it. But the disk's scheduler lets such a class hold back all other requests,
 the kernel's own write-back among them, for 10 s, and a sync waits for those. The niceness did nothing, since the kernel shared the cores by login session.
 In one try each, the worst of some thousand syncs took 1.2 s with those settings, and 0.25 s in the ordinary class with sharing by session turned off. We did not repeat the 10 s.
+
+## Stalls of seconds
+
+We read every test that runs on the real clock, and then ran them while processes were stopped at random: for 0.3 to 1.5 s, for 1 to 4 s, and all at once for up to 12 s. Load averages were 110 to 260.
+The first two runs of `cmd/wattlease` failed 2 and 4 of its 92 tests. Two of the causes found were the product's.
+
+| Test | Cause | Change |
+|---|---|---|
+| The upgrade, under the race detector | **A data race.** For a day after an upgrade, the saving of jobs' records read the book's clock while the loop wrote it. That save first comes after 22 to 30 s, so roots died just as the test ended, and it failed only if it was slow. In one run that passed, three had died | The loop notes the fact. A failed test now prints the whole report, and `GORACE=log_path=…` reaches the daemons |
+| Limits across summer time | **[A pause was taken for a setting of the clock](bugs/roots/pause-taken-for-set-clock.md)** | Both clocks are read together |
+| Halls | A root stalled as its cluster was created, which therefore had format 3 for a moment | A new cluster is told nothing until all roots follow |
+| Full disks; managers powered off | An election undid the case. Roots with full disks elect nobody, and a new leader sends dead managers nothing | The case is set up again until it stands, and is judged once |
+| A run across machines | 5 s to assemble, 2.5 s to rejoin, and a sleep for a beat | 30 s, 10 s, and a wait |
+| A click on a page (by reading) | An answer between aiming and pressing could move the element | One step in the page, which also checks that nothing covers it |
+| Three restores (by reading) | A child between fork and exec could still hold the stopped root's port | `StopRoot` waits until it is free |
+| The upgrade's leases, the lab's counts of drops and writes, Slurm's hook, first answers that rest on readings | No product can meet these while it is stalled | See below |
+
+| For claims about real time | Verdict |
+|---|---|
+| One clock for all processes, which waits for the slowest | Not built. Go's timers, the wall clock, Slurm, Chromium and the last release would not follow it |
+| Excuse a miss if a stall was measured | Not built. A host stalls one core, and the thread that measures may be on another |
+| A flag, `-punctual`, that `faults/lab/on-time.sh` passes | Chosen. With it those claims are as strict as before. Without it a reading is waited for, and a missed deadline is logged. So CI no longer notices an upgrade that ends leases for a moment |
+
+Whole clusters and browsers used to run twice, beside each other and beside the API's tests. They now run once, with the race detector, a package at a time, on half as many threads, and with their files in memory.
+
+One failure is unexplained: a paused agent died of `SIGHUP`, at about the time that the shell which had started the run ended. A stall of 10 s still fails the test of summer time, whose limits last about that long.

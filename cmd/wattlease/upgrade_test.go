@@ -262,9 +262,19 @@ func (u *upgradingSite) finish() {
 }
 
 // checkRecords demands one record of each job, whose time is either measured or shown as a gap, and a bill that is their sum.
+// A stalled agent's tallies may mend a gap between the two questions.
 func (u *upgradingSite) checkRecords() {
+	var joules, billed int64
+	if !punctual.Holds(func() bool {
+		joules, billed = u.sumOfRecords(), u.billed()
+		return billed >= joules*99/100 && billed <= joules*101/100
+	}) {
+		u.t.Errorf("the jobs have %d J, and their account %d J", joules, billed)
+	}
+}
+
+func (u *upgradingSite) sumOfRecords() (joules int64) {
 	const nodes, floor, highest = 64, 1200, 3100
-	var joules int64
 	for _, id := range u.jobs {
 		job := ask[api.JobReport](u.site, "job", "show", id)
 		length := job.Ended.Sub(job.Started).Seconds()
@@ -284,12 +294,13 @@ func (u *upgradingSite) checkRecords() {
 			u.t.Errorf("job %s drew %d W a node", id, draw)
 		}
 	}
+	return joules
+}
+
+func (u *upgradingSite) billed() int64 {
 	usage := ask[api.UsageReport](u.site, "usage", "--since", "2020-01-01")
 	if len(usage.Rows) != 1 || usage.Rows[0].Jobs != int64(len(u.jobs)) || len(usage.Lost) > 0 {
 		u.t.Fatalf("after %d jobs, the usage is %+v", len(u.jobs), usage)
 	}
-	billed := *cmp.Or(usage.Rows[0].EnergyJ, new(int64)) // unknown if a stall has made gaps of all the short jobs
-	if billed < joules*99/100 || billed > joules*101/100 {
-		u.t.Errorf("the jobs have %d J, and their account %d J", joules, billed)
-	}
+	return *cmp.Or(usage.Rows[0].EnergyJ, new(int64)) // unknown if a stall has made gaps of all the short jobs
 }
