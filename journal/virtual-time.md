@@ -33,3 +33,21 @@ and the peak, which is a mean over one second, was rightly 101 kW against the de
 One run of `apiserver` under the race detector died of a segmentation fault inside Go 1.26's timers. On virtual time, a timer that is already due runs at once in the goroutine that sets it,
 and all timers of a test share one context of the detector. Two goroutines that set such timers together corrupt that context, as a test of three lines showed. Work takes no virtual time, so each rest after a reader's
 turn was a timer of zero. Those rests now sleep, which makes no timer for zero.
+
+A counter in a patched copy of the runtime then showed two timers firing at once 55 times in 611 runs of the guard's two packages. None of those crashed.
+Under the race detector these tests now have one processor (`testutil/serialtimers`), and 320 runs had no overlap. `apiserver` still sets about 9 such timers a run, in the standard library's proxy.
+
+## Looking for other chance
+
+One test compared the CPU times of two log entries, on the guess that a busy host cannot change their ratio. It can: 0.26 was seen once, against a limit of 0.25.
+The test now compares the bytes that they allocate, and `BenchmarkReconcile` has the time. So a slower list that allocates no more would pass.
+
+Searching the source misses a test that reaches the clock through the product. These looked for the rest, the first three with `go test -overlay` on the runtime:
+
+| Method | What it found |
+|---|---|
+| Log each use of the real clock outside a bubble | Three clusters in `apiserver` and nine tests of `client` were still on real time. They are now virtual |
+| Hold a goroutine back at random locks and channels until the rest of its bubble waits | Nothing, in 74,000 runs of single tests and 6,800 of whole packages |
+| Shift the process's date, to eight points up to 2035 | Nothing |
+| Stop the process for up to 4 s at random moments | Nothing, in 2,500 runs of the short packages |
+| Compare the coverage counts of two runs, one without fused multiply-add | The simulator and consensus repeat. Training depends on the CPU, and passes both ways. The job archive has random ids, so a test of 300 flipped bits picks others in each run; all 65,264 flips of one file passed |

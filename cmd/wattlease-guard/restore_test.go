@@ -17,6 +17,7 @@ import (
 	"wattlease/internal/node/parts"
 	"wattlease/internal/testutil/drivertest"
 	"wattlease/internal/testutil/fakesys"
+	_ "wattlease/internal/testutil/serialtimers"
 )
 
 const gpuDir, packageDir = "devices/0000:c1:00.0/hwmon/hwmon0", "class/powercap/intel-rapl:0"

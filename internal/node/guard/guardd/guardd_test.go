@@ -22,6 +22,7 @@ import (
 	"wattlease/internal/node/parts"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/testutil/drivertest"
+	_ "wattlease/internal/testutil/serialtimers"
 )
 
 // fakePart takes 100 W to 400 W, and always wants more.
