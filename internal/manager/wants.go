@@ -2,6 +2,7 @@ package manager
 
 import (
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
@@ -17,6 +18,8 @@ const (
 	looksPerForecast = 10
 	// Under a pace, a forecast stands through small changes for restsPerPace times as long.
 	restsPerPace = 4
+	// While grants wait, it stands for at least swingRest. More leaves watts unused once they have gone.
+	swingRest = 100 * time.Millisecond
 )
 
 // outlook is what a manager knows of one node's want.
@@ -55,7 +58,7 @@ func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	supply := estimate.Supply{Scarce: slices.ContainsFunc(n.limits, (*limit).isScarce), Tight: n.enclave.tight, Pace: n.enclave.pace(), Ahead: m.welcome.Stamp.Sub(m.welcomed)}
 	supply.Rest = restsPerPace * n.enclave.pace()
 	if m.backlog.behind { // a swing is over before it sets a pace
-		supply.Rest = restsPerPace * slowest
+		supply.Rest = max(supply.Rest, swingRest)
 	}
 	news := n.estimate.Hear(now, r, supply)
 	if news {
