@@ -53,6 +53,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [keeping-reuse](keeping-reuse.md) | What keeps a forecast's mistakes from breaking the promise of reuse? |
 | | [probes](probes.md) | How long can an estimate be wrong? |
 | | [turns](turns.md) | How are a job's turns followed and foretold? |
+| | [swings](swings.md) | What does a large job's swing cost under a forecaster, and with one manager? |
 | | [patience](patience.md) | Should a slow device keep its watts through a fall? |
 | | [wandering-demand](wandering-demand.md) | Why did a poller win on measured power, and when is a job worth following? |
 | | [estimating-wants](estimating-wants.md) | What did the first estimator, for exact sensors, teach? |

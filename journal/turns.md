@@ -1,6 +1,6 @@
 # Following and foretelling a job's turns
 
-[Forecasting](forecasting.md) has replaced the estimator that this entry describes.
+[Forecasting](forecasting.md) has replaced the estimator that this entry describes. A smaller rule for turns [came back later](swings.md).
 
 **Problem.** `hard/fast-swing` misplaced 4.48% on real processes against a must of 2.9, nearly all of it in the time from a turn until its watts
 have moved. An agent could not foretell a turn better than its one sensor times it, which is to 50 ms.

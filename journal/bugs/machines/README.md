@@ -36,3 +36,4 @@
 - [One node that was off allowed enclaves of one node](tiny-enclaves.md)
 - [Two machines with one ID counted as one, and one machine on two networks as two](two-machines-one-id.md)
 - [A new agent forgot what a stuck part held](new-agent-forgets-stuck-part.md)
+- [A sound node of several parts was called overdrawn](sensors-a-round-apart.md)

@@ -21,5 +21,6 @@
 - [A small job starved for other nodes' margins](lone-job.md)
 - [Margins on poor sensors outlasted the promise](margins-outlast-the-promise.md)
 - [An enclave's shares could pass its budget by a few watts](pool-past-its-budget.md)
+- [Every cut of a slow device ended by seeming stuck](slow-cuts-seem-stuck.md)
 - [A slow sensor's flag was believed too little, and too much](slow-flags.md)
 - [Rises of different jobs added up to a broken promise](staggered-steps-owed.md)

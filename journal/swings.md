@@ -1,0 +1,86 @@
+# What a large job's swing costs under a forecaster
+
+**Problem.** With the [forecaster](forecasting.md), the simulated `lone-manager` misplaced 0.84% where f1db4f7 had 0.41, and `halcyon-day` 0.31 against 0.28. Real processes were worse too.
+`hard/striped` misplaced 2.69% against a target of 2.5.
+
+Simulated figures are one run each, on the files that were used for tuning. *The stretch* is 14 s of a day in which a job of 4,000 nodes starts, and then dips four times.
+
+## Where it went
+
+| 12 s of `lone-manager`, in points of `misplaced_pct` | f1db4f7 | cfb79bc4 | Cause |
+|---|---|---|---|
+| The first second | 0.04 | 0.47 | Passes got 4,000 looks a turn, which is 400 forecasts, so nodes were first granted their floors |
+| Swings | 0.09 | 0.26 | The same. Forecasts also followed a job's first nodes 20 ms late, undid their own early cuts, and climbed for 100 ms after a dip |
+| Unfair shares between swings | 0.04 | 0.12 | The wide steps of a manager with over 5,000 nodes |
+| Unused watts between swings | 0.11 | 0.13 | |
+
+**Part of the regression was the simulator's.** Since a70237e3 it charges a manager 3 µs for a message, and f1db4f7's charges 1.5. One build lost 0.94 on the stretch at the new costs, and 0.60 at the old.
+
+It still charges nothing for a pass. A throwaway model also charged 3.3 µs for a forecast, and 17 for sending a datagram. It gave cfb79bc4 2.15 on the stretch, where real processes gave 1.96 to 2.30.
+
+## Each change
+
+Each row adds to those above it. Results move by about 0.03 by chance.
+
+| The stretch | One manager | One, in that model | Twenty |
+|---|---|---|---|
+| f1db4f7, at its own costs | 0.61 | | 0.37 |
+| cfb79bc4 | 1.55 | 2.15 | 0.41 |
+| 48,000 looks a turn unless there is a pace, and fine steps where devices settle at once. The steps alone are 0.08 | 0.99 | | |
+| When a job's first nodes agree on a turn, all its wants go to their new levels | 0.94 | | 0.36 |
+| A node that becomes pinned in a dip counts for a rise | 0.92 | | |
+| Spare watts wait on the nodes that are in a dip | 0.90 | | 0.33 |
+| A turn sends the largest changes of all enclaves, and not whole enclaves | 0.69 | 1.31 | |
+| While grants wait, quiet nodes get no forecast, and a job that turns gets none until it is over. Each alone gives 1.17 in the model | 0.70 | 1.10 | |
+| While grants wait, alarms join the backlog | 0.64 | 0.95 | |
+
+The turn rule alone did little for one manager, though it was the change that we expected most of. That manager was busy sending small cuts and spare watts, because they shared an enclave with large ones.
+
+**The first rule hurt other loads.** With three nodes as a quorum, a job whose nodes turn up to 2 s apart went from 0.28 to 1.36, and some parallel jobs lost a half more work.
+So a turn now takes six nodes, a job in lockstep has none, and a job that stays out of one has none for 30 s. Two files of such skewed jobs are then at 0.29 and 0.50, from 0.28 and 0.42.
+24 other machines of parallel jobs lose 2.2% of their work, against 2.3. Quickly dipping jobs went from 2.04 and 2.25 to 1.80 and 1.16, and a sawtooth from 0.19 to 0.21.
+
+## Rises under a sensor with a window
+
+The rule gained nothing on `inband` at first. It takes a silent node for one that has not turned, but a node that has only outgrown its cushion says nothing until its renewal.
+A job's first rise out of a dip took 0.6 to 1.2 s. Now six such reports, with no free reading between them, end the dip.
+
+| | Without | With |
+|---|---|---|
+| 20 of `hard/striped`'s jobs, with no circuits | 2.07 | 1.54; 1.61 with four reports |
+| 20 s of `inband-day`, before the exception below | 1.38 | 1.32 |
+| Its stretch, whose dips are short | 2.00 | 1.99 |
+| A job that dips every 560 ms | 4.34 | 5.53, and 4.34 once brief phases were left out |
+| A sawtooth | 0.39 | 0.59, and 0.44 once a rise could be refuted |
+
+## What lost
+
+None of these was committed.
+
+| Idea | Result |
+|---|---|
+| Rebalances at no price, which was the suspect for the real `halcyon-day` | 0.58, 0.57, 0.59 against 0.55, 0.59, 0.58 on real processes |
+| 12,000 looks; 200,000 | 1.03 against 0.76; 0.75 against 0.69 |
+| The mean change as the least that is sent, with no sort | 0.74 against 0.69 |
+| 400 or 500 grants a turn | 0.03 less, but 0.10 more in the model |
+| No spare watts while grants wait; raises counted six times; no reports that only show a cut | Nothing beyond chance |
+| Forecasts of quiet nodes stand for 2 s, not 100 ms | The whole day 0.467 against 0.454 |
+| Spare watts on dipping `inband` nodes | `hard/striped` 2.34 against 2.19 |
+
+Agents that [give watts back](fewer-datagrams.md) by themselves would save two of a fall's three messages. They went with the old estimator, and were not built again.
+
+## Real processes
+
+Builds ran alternately on an idle machine, on seeds that nothing was tuned on. These are 15 s stretches, on 16 cores each.
+
+| | One manager | Twenty |
+|---|---|---|
+| Seeds 611 to 613: f1db4f7 | 1.11, 1.13, 1.03 | 0.56, 0.54, 0.54 |
+| with the changes switched off | 2.30, 2.17, 1.96 | 0.65, 0.68, 0.66 |
+| up to the largest changes first | 1.59, 1.80, 1.68 | 0.55, 0.59, 0.58 |
+| the same with wide steps | 1.89, 1.79, 1.88 | |
+| Seeds 721 to 723: f1db4f7 | 1.29, 1.10, 1.31 | 0.57, 0.51, 0.55 |
+| all changes | 1.89, 1.44, 1.32 | 0.65, 0.58, 0.59 |
+
+The first pair of the last two rows waited 11 and 17 s for its host. With twenty managers, all of the remaining gap is in the first second, which was not traced.
+`hard/striped` misplaced 2.42, 2.50 and 2.43 on 32 cores. It was not run again with one core for each root.
