@@ -20,5 +20,5 @@ var guardRules = []rule{
 	{"readings go on while a sensor hangs", "node/guard/guard.go", "min(next, g.failSilentSensors(now))", "next"},
 	{"a sample from before a pause is not used", "node/guard/reading.go", "s.overdue != 0 && now >= s.overdue", "false"},
 	{"limits above the lease show in the reading", "node/guard/reading.go", "g.state == Failing", "false"},
-	{"a new agent waits while a part may hold more than it would count", "node/guard/guard.go", "return g.fits(now, now.Add(g.lead)) ||", "return true ||"},
+	{"a new agent waits while a part may hold more than it would count", "node/guard/guard.go", "if g.fits(now, now.Add(g.lead)) {", "if true {"},
 }
