@@ -128,3 +128,18 @@ func TestLargeChangesDoNotWaitForSmallOnesInOtherEnclaves(t *testing.T) {
 		t.Errorf("a turn of %d grants was not filled with the large cuts", len(c.grants))
 	}
 }
+
+func TestOnlyLongTurnsLeaveSomeOfASwingsPassesForLater(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		c := newCrowd(lateLooks/turnGrants + 2)
+		if c.pacer.strain = burst + slowest/2; late {
+			c.lateness.beat(2 * longestQueue)
+		}
+		for _, e := range c.enclaves {
+			e.wakeAll()
+		}
+		if sharedAll := c.share(c.now.Add(sweep)); sharedAll == late {
+			t.Errorf("under a pace, with long turns %v, a turn made all its passes: %v", late, sharedAll)
+		}
+	}
+}

@@ -19,8 +19,8 @@ const (
 	// sweep is the longest. Under a ramp, where time alone changes what nodes may have, a pass that often looks at them all.
 	sweep = 100 * time.Millisecond
 	// turnLooks is about how many nodes and limits the passes of one turn look at. More delays the leases' upkeep, and less tells the root of a swing in pieces.
-	// Under a pace they look at pacedLooks, since a manager that is short of CPU takes far longer over each.
-	turnLooks, pacedLooks = 48_000, 4000
+	// Once turns have grown long they look at lateLooks, since a manager that is starved of CPU takes far longer over each.
+	turnLooks, lateLooks = 48_000, 4000
 	// claimWait is how long a successor waits for claims before it shares its offer out. Less cuts prompt
 	// nodes for the sake of late ones, and more leaves less of their leases for the cuts to land in.
 	claimWait = 200 * time.Millisecond
@@ -83,7 +83,7 @@ func (m *Manager) share(now clock.Time) (sharedAll bool) {
 	slices.SortStableFunc(m.passing, func(x, y *enclave) int { return cmp.Compare(x.passed, y.passed) })
 	m.shared, m.looks = now, 0
 	for _, e := range m.passing {
-		if m.looks >= turnLooks || m.looks >= pacedLooks && m.pacer.pace() > 0 {
+		if m.looks >= turnLooks || m.looks >= lateLooks && m.lateness.overloaded() {
 			return false
 		}
 		e.pass(now)
