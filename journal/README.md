@@ -82,6 +82,8 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [cost-of-a-node](cost-of-a-node.md) | What does a node cost its manager and its agent? |
 | | [agents-turns](agents-turns.md) | What wakes an agent, and which turns can it share? |
 | | [managers-cpu](managers-cpu.md) | What made a large manager cheaper, and what did not? |
+| | [fetching](fetching.md) | How is a node's state fetched from memory without a prefetch? |
+| | [giant-day](giant-day.md) | Why do 250,000 nodes on 32 cores break `reuse`? |
 | | [backlog](backlog.md) | In what order does a manager that is behind send? |
 | | [seals](seals.md) | How are datagrams signed and replays refused? |
 | | [node-keys](node-keys.md) | How is one node's key ended with no stop? |

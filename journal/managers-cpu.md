@@ -108,4 +108,4 @@ c404dbf3 and f1db4f7 played `huge-peak` alternately, on seeds 93151 to 93153 and
 | `start_ms` p99 | 2,540, 2,250, 2,830 | 1,600, 2,570, 2,690 | | |
 
 That is a larger loss than the two routines' own rows suggest. The roots, which never had them, lost too, so part of it is the seeds or the host. Fetching ahead was tuned for a prefetch that
-does not wait, and has not been tried again with plain loads.
+does not wait, and was [tuned again](fetching.md) later.
