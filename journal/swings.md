@@ -84,3 +84,21 @@ Builds ran alternately on an idle machine, on seeds that nothing was tuned on. T
 
 The first pair of the last two rows waited 11 and 17 s for its host. With twenty managers, all of the remaining gap is in the first second, which was not traced.
 `hard/striped` misplaced 2.42, 2.50 and 2.43 on 32 cores. It was not run again with one core for each root.
+
+## Whole days
+
+**`lone-manager` and `inband-day` miss their targets.** The real days ran three at a time, on 8 to 14 cores each, alternately with f1db4f7, on seeds 831 to 833. Each round waited 3 to 29 s for its host.
+
+| | f1db4f7 | Now |
+|---|---|---|
+| `halcyon-day`, simulated | 0.28 | 0.272 |
+| real | 0.41 | 0.42 |
+| `lone-manager`, simulated | 0.41 | 0.454; 0.359 at f1db4f7's costs |
+| real | 0.73, 0.92 | 1.24, 1.42 |
+| `inband-day`, real | 1.83, 1.81, 1.99 | 1.92, 1.89, 2.05 |
+| its `start_ms` p99 | 2,000, 1,750, 1,650 | 1,240, 1,080, 2,480 |
+
+No lease ran out. **The run that misplaced 1.24 broke a promise,** and its report was not kept. It was presumably `reuse`.
+The lone manager takes 0.83 of its core, and three quarters of the gap is in swings. `inband-day` leaves less unused than before, but loses more in swings and in transit.
+
+With 600 grants a turn the simulated `lone-manager` gives 0.435. That was not taken, since shorter turns lost once passes had a price.
