@@ -25,6 +25,9 @@ func (s *site) playANight() {
 		lasted := time.Since(dr.From) > 4*time.Second // a removal is dated up to 2 s early, and a limit that had no time leaves no period
 		return lasted && !dr.Met.IsZero() && ask[api.JobReport](s, "job", "show", "7").MeasuredS > 1
 	})
+	eventually(s.t, "the ceiling is on record", func() bool { // an election loses that of the last few seconds
+		return strings.Contains(s.run(0, words("power", "--csv")), ",130000,")
+	})
 	s.run(0, words("limit", "remove", "dr"))
 	s.run(0, words("job", "end", "7"))
 }

@@ -74,7 +74,7 @@ func (s *site) run(code int, args []string, patterns ...string) (out string) {
 const exitRefused, exitUnknown = 1, 4
 
 var (
-	showsReadings = regexp.MustCompile(`^(status|why|job check|(node|job|circuit|root) list)\b|--dry-run`)
+	showsReadings = regexp.MustCompile(`^(status|why|power|job check|(node|job|circuit|root) list)\b|--dry-run`)
 	lacksReadings = regexp.MustCompile("no manager answers for the enclave|some managers have sent no readings")
 )
 
