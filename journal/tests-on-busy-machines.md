@@ -92,10 +92,11 @@ The first two runs of `cmd/wattlease` failed 2 and 4 of its 92 tests. Two of the
 | Limits across summer time | **[A pause was taken for a setting of the clock](bugs/roots/pause-taken-for-set-clock.md)** | Both clocks are read together |
 | Halls | A root stalled as its cluster was created, which therefore had format 3 for a moment | A new cluster is told nothing until all roots follow |
 | Full disks; managers powered off | An election undid the case. Roots with full disks elect nobody, and a new leader sends dead managers nothing | The case is set up again until it stands, and is judged once |
-| A run across machines | 5 s to assemble, 2.5 s to rejoin, and a sleep for a beat | 30 s, 10 s, and a wait |
+| A run across machines | 5 s to assemble, 2.5 s to rejoin, and a sleep for a beat. A lab that stalled before its kill dated that too early, while its processes ran on | 30 s, 10 s, and a wait. The processes are stopped first |
+| Looking back | An election loses the ceiling of the last few seconds, and the limit lasted no longer. `power` then gives the lowest ceiling that a leader saw, and does not say that it missed one | The limit stays until it is on record. The product is unchanged |
 | A click on a page (by reading) | An answer between aiming and pressing could move the element | One step in the page, which also checks that nothing covers it |
 | Three restores (by reading) | A child between fork and exec could still hold the stopped root's port | `StopRoot` waits until it is free |
-| The upgrade's leases, the lab's counts of drops and writes, Slurm's hook, first answers that rest on readings | No product can meet these while it is stalled | See below |
+| The upgrade's leases, the lab's counts of drops and writes, the cause of a fall, Slurm's hook, first answers that rest on readings | No product can meet these while it is stalled | See below |
 
 | For claims about real time | Verdict |
 |---|---|
@@ -105,4 +106,4 @@ The first two runs of `cmd/wattlease` failed 2 and 4 of its 92 tests. Two of the
 
 Whole clusters and browsers used to run twice, beside each other and beside the API's tests. They now run once, with the race detector, a package at a time, on half as many threads, and with their files in memory.
 
-One failure is unexplained: a paused agent died of `SIGHUP`, at about the time that the shell which had started the run ended. A stall of 10 s still fails the test of summer time, whose limits last about that long.
+One failure is unexplained: a paused agent died of `SIGHUP`, at about the time that the shell which had started the run ended. A stall of 10 s still fails the test of summer time, whose limits last about that long, and the lab's test of every event, which lasts 6 s.

@@ -118,9 +118,11 @@ events:
 	if err != nil {
 		t.Fatal(err)
 	}
-	lowered := slices.ContainsFunc(r.Ledger, func(line record.Ledger) bool { return line.Limits["rack"] == 50_000 })
-	if !lowered || report.Scores.LimitMS.N != 1 {
-		t.Errorf("the ledger shows the lowering: %t; limit_ms is %v", lowered, report.Scores.LimitMS)
+	if !slices.ContainsFunc(r.Ledger, func(line record.Ledger) bool { return line.Limits["rack"] == 50_000 }) {
+		t.Error("the ledger lacks the lowering")
+	}
+	if report.Scores.LimitMS.N != 1 {
+		punctual.Errorf(t, "limit_ms is %v", report.Scores.LimitMS)
 	}
 }
 

@@ -22,7 +22,7 @@ import (
 //	wattlease ARG...     run the program, which must succeed; see succeed
 //	exits CODE ARG...    the same, but it must exit with CODE
 //	await REGEXP ARG...  run it until its output matches
-//	soon REGEXP          like stdout, for what rests on readings: after a stall, the last command is given again
+//	soon OUTPUT REGEXP   like stdout or stderr, but the command is given again, as a stall may have spoilt its answer
 //	start-nodes          start the manager and the nodes
 //	stop-root N, start-root N
 func TestOperating(t *testing.T) {
@@ -31,7 +31,7 @@ func TestOperating(t *testing.T) {
 		t.Run(filepath.Base(script), func(t *testing.T) {
 			t.Parallel()
 			c, nodesRun := clustertest.Start(t), false
-			var last []string
+			var again func() // gives the last command
 			root := func(do func(int)) func(*testscript.TestScript, bool, []string) {
 				return func(_ *testscript.TestScript, _ bool, args []string) { do(must(strconv.Atoi(args[0]))) }
 			}
@@ -43,10 +43,14 @@ func TestOperating(t *testing.T) {
 					return nil
 				},
 				Cmds: map[string]func(*testscript.TestScript, bool, []string){
-					"wattlease": func(ts *testscript.TestScript, _ bool, args []string) { last = args; succeed(ts, nodesRun, args) },
-					"soon":      func(ts *testscript.TestScript, _ bool, args []string) { soon(ts, args[0], last) },
+					"wattlease": func(ts *testscript.TestScript, _ bool, args []string) {
+						again = func() { succeed(ts, nodesRun, args) }
+						again()
+					},
+					"soon": func(ts *testscript.TestScript, _ bool, args []string) { soon(ts, args[0], args[1], again) },
 					"exits": func(ts *testscript.TestScript, _ bool, args []string) {
-						exits(ts, must(strconv.Atoi(args[0])), args[1:])
+						again = func() { exits(ts, must(strconv.Atoi(args[0])), args[1:]) }
+						again()
 					},
 					"await":       func(ts *testscript.TestScript, _ bool, args []string) { awaitOutput(ts, args[0], args[1:]) },
 					"start-nodes": func(*testscript.TestScript, bool, []string) { c.StartNodes(); nodesRun = true },
@@ -86,14 +90,10 @@ func exitCodeOf(ts *testscript.TestScript, args []string) int {
 	return 0
 }
 
-func soon(ts *testscript.TestScript, pattern string, args []string) {
-	pattern = "(?m)" + pattern
-	switch {
-	case regexp.MustCompile(pattern).MatchString(ts.ReadFile("stdout")):
-	case punctual.Host():
+func soon(ts *testscript.TestScript, output, pattern string, again func()) {
+	matches := func() bool { return regexp.MustCompile("(?m)" + pattern).MatchString(ts.ReadFile(output)) }
+	if !matches() && (punctual.Host() || !poll.Until(func() bool { again(); return matches() })) {
 		ts.Fatalf("no match for %s", pattern)
-	default:
-		awaitOutput(ts, pattern, args)
 	}
 }
 

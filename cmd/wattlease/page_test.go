@@ -12,6 +12,7 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/testutil/browsertest"
 	"wattlease/internal/testutil/installed"
+	"wattlease/internal/testutil/punctual"
 )
 
 // busyCluster is 3 roots, a manager and 64 nodes that all want more than the cap of 160 kW gives them.
@@ -94,7 +95,11 @@ func TestOperatorLowersTheCapOnThePage(t *testing.T) {
 	const newestRequest = `[...document.querySelectorAll("#history tr")].find(row => row.cells[1].innerText !== "` + api.TheCluster + `")`
 	tab.Await(newestRequest + `.cells[1].innerText === "night-shift"`)
 	tab.Await(newestRequest + `.innerText.includes("(was 150kW): “heat”")`)
-	tab.See(`#history tr[data-key*="fell"]`, "64 of 64 nodes fell to their floors, as no manager answered for e001")
+	const newestFall = `#history tr[data-key*="fell"]`
+	tab.See(newestFall, "of 64 nodes fell to their floors, as ")
+	if punctual.Host() { // or some may have fallen before their manager was killed
+		tab.See(newestFall, "64 of 64 nodes fell to their floors, as no manager answered for e001")
+	}
 	tab.See("#answering-note", "64 silent")
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -47,6 +48,10 @@ func TestRunAcrossMachines(t *testing.T) {
 	}
 	first, second, last := startMachine("1"), startMachine("2"), startMachine("3")
 	last.await("set the cap")
+	for _, pid := range children(first) { // the loss is dated by the lab's last beat, so none may run on while it stalls
+		must(0, syscall.Kill(pid, syscall.SIGSTOP))
+	}
+	awaitBeat(t, filepath.Join(parts, "1"))
 	first.signal(os.Kill)
 	first.finish(-1)
 	again := startMachine("1")
