@@ -40,9 +40,9 @@ type Gauge struct {
 	// gain is the least that the sensor can read for each watt. A node draws no more than it is let, so
 	// each reading over its bound, less the error, is such a gain. The highest comes close once it is throttled.
 	gain      float64
-	forgotten float64     // the part of it that each reading forgets
-	overshot  clock.Time  // when a reading was last above what any gain explains
-	instant   power.Watts // the last reading, as the sensor gave it
+	forgotten float64        // the part of it that each reading forgets
+	overshot  clock.Time     // when a reading was last above what any gain explains
+	instants  [2]power.Watts // the last reading and the one before, as the sensor gave them
 	newest    judged
 	inRow     int         // the latest readings that were at their bounds
 	since     wire.Sensed // the readings since the last report, with sums in place of means
@@ -105,11 +105,20 @@ func (s *Sample) unmix() {
 	}
 }
 
-// lookBetween puts a guess at the peak in the place of a reading, if the node has drawn far more between two readings than at either.
-// A swing that is in step with a sensor of instants may show nothing but its dips.
+// lookBetween puts the peak in the place of a reading that fell in a brief dip. A swing that is in step with a sensor of instants
+// may show a dip in every other reading, or nothing but dips. The energy counter then shows that the node drew more between them.
 func (g *Gauge) lookBetween(s *Sample) {
-	missed := s.Counted - max(s.Draw, g.instant)
-	if g.instant = s.Draw; float64(missed) > step*float64(g.sheet.Span())+2*g.sheet.Error*float64(s.Draw) {
+	span, last := float64(g.sheet.Span()), g.instants[0]
+	alternates := g.sheet.Window == 0 && 2*g.sheet.Sample < shortestPeriod && float64(last-max(s.Draw, g.instants[1])) > dipDepth*span
+	missed := s.Counted - max(s.Draw, last)
+	telling := step * span
+	if s.Unsteady == 0 { // a node that has been cut to its dips has little room to draw more
+		telling = min(telling, float64(s.Bound-s.Draw)/3+rounding*span)
+	}
+	switch g.instants = [...]power.Watts{s.Draw, last}; {
+	case alternates:
+		s.Draw, s.Throttled = min(last, s.Bound), last > s.Bound || g.newest.throttled && g.newest.bound >= s.Bound
+	case s.Draw <= s.Bound && float64(missed) > telling+2*g.sheet.Error*float64(s.Draw):
 		peak := s.Draw + power.Watts(float64(s.Counted-s.Draw)/leastDuty)
 		s.Draw, s.Throttled = min(peak, s.Bound), peak > s.Bound
 	}

@@ -109,3 +109,13 @@ func TestAReadingAcrossARaiseShowsTheDemand(t *testing.T) {
 		t.Errorf("a node that was held at 1.5 kW for half the window, and then drew 2.4 kW: %+v", told)
 	}
 }
+
+func TestTheCounterShowsPeaksEvenUnderABoundAtTheDips(t *testing.T) {
+	for counted, want := range map[power.Watts]bool{2100: false, 2112: true} {
+		g := NewGauge(datasheet.Sheet{Range: gpu, Device: datasheet.Ideal})
+		g.Observe(Sample{At: 1, Draw: 2100, Counted: counted, Bound: 2120, Highest: 2120}, false)
+		if g.Pinned() != want {
+			t.Errorf("with a mean of %v between readings of 2.1 kW, pinned is %v", counted, g.Pinned())
+		}
+	}
+}

@@ -173,7 +173,7 @@ func (n *Node) publish(now clock.Time) bool {
 	if !n.sensed || n.forecast == 0 {
 		return false
 	}
-	want := n.watts(n.inTurn(now, n.atPeaks(n.limit(now, n.lifted(now)))))
+	want := n.watts(n.inTurn(now, n.atPeaks(now, n.limit(now, n.lifted(now)))))
 	if n.overlooksFall(now, want) {
 		want = n.Want
 	}

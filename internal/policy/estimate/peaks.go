@@ -15,10 +15,16 @@ const (
 	peakRound, peakStride = time.Second, 0.03
 	// Peaks are worth their watts if they take more than about worthwhileDuty of the time. They are first taken to last usualDuty.
 	worthwhileDuty, usualDuty, mostDuty = 0.45, 0.7, 0.9
+	// A search begins once draws have followed their bounds by leastFollowed, and are leastGap under them. Less begins more of them for nothing.
+	leastFollowed, leastGap = 0.3, 0.025
+	// A forecast can follow a job whose draw moves by slowSwing in a round trip. Less gives up searches for the ripple of a fast swing.
+	slowSwing = 0.04
+	// A fast swing's peak may fill a window now and then, so a pinned reading counts only as pinnedWeight of one that rules such a swing out.
+	pinnedWeight = 0.3
 	// Draws surely follow their bounds if their changes have a correlation of sureCorrelation.
 	sureCorrelation = 0.97
 	// A knee is looked for again once in roundsPerSearch, at the same time in all enclaves.
-	roundsPerSearch = 6
+	roundsPerSearch = 4
 	// After mostDescents strides down in a row, the swing is taken to have ended.
 	mostDescents = 3
 )
@@ -32,6 +38,8 @@ type peaks struct {
 	descents int
 	round    int
 	moved    clock.Time // when reach last did
+
+	smooth, lagging float32 // the job's draw over about a round trip, and that over another
 
 	readings, draws, bounds, tops, plain float32 // sums over the round's later part. plain counts the readings that looked like no such swing
 	draw, bound                          float32 // the means of the round before
@@ -58,22 +66,30 @@ func (n *Node) followPeaks(now clock.Time) {
 			j.republish(now)
 		}
 	}
+	weight := min(h.last.count*float32(n.timing.Sample)/float32(trip)/j.nodes, 1)
+	p.smooth += weight * (h.last.meanDraw - p.smooth)
+	if p.lagging += weight * (p.smooth - p.lagging); now.Sub(h.began) < 2*trip { // a job's start is no swing
+		p.smooth, p.lagging = j.census.draw, j.census.draw
+	}
 	if r := &h.last; at%length >= length-peakRound && now.Sub(max(h.began, p.moved)) > trip {
 		p.readings, p.draws, p.bounds, p.tops = p.readings+r.count, p.draws+r.count*r.meanDraw, p.bounds+r.count*r.meanBound, p.tops+r.count*h.top
-		p.plain += r.count * is(n.showsItsPeaks())
+		p.plain += r.count * n.plainness()
 	}
 }
 
-// showsItsPeaks reports whether the node's readings reach its bound, or swing slowly enough for a forecast to follow them.
-func (n *Node) showsItsPeaks() bool {
-	h, trip := &n.history, roundTrip(n.timing)
+// plainness returns how far, from 0 to 1, the node's newest readings reach its bound, or swing slowly enough for a forecast to follow them.
+// One node's readings of a fast swing beat against its sensor, and look like a slow one. The job's mean does not, where a round holds enough readings to tell.
+func (n *Node) plainness() float32 {
+	h, p := &n.history, &n.job.peaks
 	switch {
-	case h.jitter > step && (h.rhythm.period.mean > trip*3/2 || trip > peakRound):
-		return true
-	case n.job.peaks.reach == 0:
-		return h.last.bound-n.limits.lately.highest() < h.last.error+leastNews
+	case roundTrip(n.timing) <= peakRound:
+		return max(h.last.atBound*pinnedWeight, is(abs(p.smooth-p.lagging) > slowSwing))
+	case h.jitter > step:
+		return 1
+	case p.reach == 0:
+		return is(h.last.bound-n.limits.lately.highest() < h.last.error+leastNews)
 	}
-	return h.last.pinned && h.before.pinned
+	return is(h.last.pinned && h.before.pinned)
 }
 
 // endRound moves the reach. A wrong guess lasts so long on a slow device that a search begins there only if draws have moved with nothing but their bounds.
@@ -81,18 +97,19 @@ func (p *peaks) endRound(j *job, slow bool) {
 	draw, bound, long := p.draws/p.readings, p.bounds/p.readings, &j.recent[2]
 	pushed, followed, offset := bound-p.bound, draw-p.draw, p.offset
 	slope, sure := followed/pushed, long[sumFollowed] > sureCorrelation*sqrt(long[sumPushed]*long[sumFreeMoved])
+	again := p.round%roundsPerSearch == 0
 	switch p.draw, p.bound, p.offset = draw, bound, 0; {
 	case p.plain > p.readings/8+is(sure)*p.readings/4, slow && p.reach == 0 && (!sure || abs(followed) > mostDuty*abs(pushed)+leastNews), p.descents >= mostDescents, abs(followed) > abs(pushed)+peakStride:
 		p.reach, p.descents = 0, 0
 	case p.reach == 0:
-		if long[sumFollowed] > worthwhileDuty*long[sumPushed] && long[sumPushed] > step*step { // it has drawn more, or has that much room under its peaks
+		if long[sumFollowed] > leastFollowed*long[sumPushed] && bound-draw > leastGap && long[sumPushed] > step*step { // it has drawn more, or has that much room under its peaks
 			lost := max((p.tops/p.readings-draw)/usualDuty, (bound-draw)*(1+is(slow)/2))
 			p.reach, p.duty, p.found = bound+clamp(lost, 2*peakStride, 2*dipDepth), usualDuty, false
 		}
-	case bound < min(p.reach, 1)-peakStride && abs(pushed) < peakStride: // the sharing holds it under its reach
+	case bound < min(p.reach, 1)-peakStride && abs(pushed) < peakStride && !again: // the sharing holds it under its reach, which may still be above the knee
 		p.reach, p.found = min(p.reach, bound+dipDepth), false
 	case p.found || abs(pushed) < peakStride/2:
-		if p.found = p.round%roundsPerSearch != 0; !p.found {
+		if p.found = !again; again {
 			p.reach = bound - peakStride
 		}
 	case pushed < 0 && slope < worthwhileDuty/2: // it is still above the knee
@@ -110,13 +127,14 @@ func (p *peaks) endRound(j *job, slow bool) {
 }
 
 // atPeaks returns the want of a node whose job's peaks are being looked for, unless the node has fallen far under them.
-func (n *Node) atPeaks(want float32) float32 {
+// It rests a stride lower, in case the knee was put too high.
+func (n *Node) atPeaks(now clock.Time, want float32) float32 {
 	switch p := &n.job.peaks; {
 	case p.reach <= 0 || n.limits.lately.highest() < p.draw-dipDepth:
 		return want
 	case n.history.last.pinned && n.history.jitter < step:
 		return max(want, p.reach)
 	default:
-		return p.reach
+		return p.reach - is(n.rests(now))*peakStride
 	}
 }

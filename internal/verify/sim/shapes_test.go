@@ -204,3 +204,17 @@ func TestHiddenPeaksAreFoundInTimeAndNotOvershot(t *testing.T) {
 		})
 	}
 }
+
+// Each of these beats against its sensor, or is in step with it.
+func TestSwingsNearASensorsPeriodKeepTheirPeaks(t *testing.T) {
+	for _, swing := range []struct{ device, rhythm string }{
+		{"inband", "power: [[0s, 3095W], [120ms, 2163W]], period: 150ms"},
+		{"inband", "power: [[0s, 2900W], [160ms, 1600W]], period: 200ms"},
+		{"ideal", "power: [[0s, 2980W], [60ms, 1470W]], period: 100ms"},
+	} {
+		t.Run(swing.device, func(t *testing.T) {
+			t.Parallel()
+			play(t, besideAHungryJob(t, swing.device, 170_000, 40*time.Second, `{id: swing, nodes: "n[0001-0048]", noise: 0.01, `+swing.rhythm+"}"))
+		})
+	}
+}
