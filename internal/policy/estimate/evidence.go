@@ -21,6 +21,11 @@ type Evidence struct {
 // lands and settles, and then the raise that it pays for lands.
 func Horizon(t datasheet.Timing) time.Duration { return t.Write*3/2 + t.Settle + controlDelay }
 
+// lead returns how far ahead a rhythm is foretold. On a slow device a write often waits for the one before it.
+func lead(t datasheet.Timing) time.Duration {
+	return Horizon(t) + t.Write*3/5*time.Duration(is(isSlow(t)))
+}
+
 // roundTrip returns how long it takes from a forecast until a reading shows what became of it.
 func roundTrip(t datasheet.Timing) time.Duration { return Horizon(t) + t.Window + t.Sample }
 
@@ -62,7 +67,7 @@ func (n *Node) gather(now clock.Time, e *Evidence) {
 		squash(c.bound-bound, step), squash(bound-c.lowest, step), squash(c.top-h.top, step), c.foretold, c.dip, ratio(now.Sub(max(c.cleared, h.began)), memory), ratio(now.Sub(max(c.held, h.began)), memory),
 		squash(c.heldAt-r.draw, step), is(h.shown == 1), squash(j.balance.uneven, 2*fine), j.balance.lasting, j.balance.fitting, is(j.together.hinted), squash(n.waits.usual, 2*fine), squash(n.size, fine))
 
-	y, effect, trip := &h.rhythm, now.Add(Horizon(t)), roundTrip(t)
+	y, effect, trip := &h.rhythm, now.Add(lead(t)), roundTrip(t)
 	dipping, since, until := y.foretell(effect)
 	side := is(until > 0) * (1 - 2*is(dipping))
 	f = append(f, is(y.dipping), squash(float32(y.dip.count), 2), side, side*ratio(since, y.period.scatter+t.Sample), side*ratio(until, y.period.scatter+t.Sample),

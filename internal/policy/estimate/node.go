@@ -163,7 +163,7 @@ func (n *Node) follow(now clock.Time, f *Forecast) {
 	n.job.noteSide(n)
 	n.mean, n.unused, n.forecast, n.due = mean, 0, now, clock.Never
 	y := &n.history.rhythm
-	if _, _, until := y.foretell(now.Add(Horizon(n.timing))); until > 0 && y.period.mean > max(2*n.timing.Sample, shortestPeriod) {
+	if _, _, until := y.foretell(now.Add(lead(n.timing))); until > 0 && y.period.mean > max(2*n.timing.Sample, shortestPeriod) {
 		n.due = now.Add(until + time.Microsecond)
 	}
 }

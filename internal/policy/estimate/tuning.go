@@ -31,7 +31,6 @@ const (
 // These trade watts left unused against how soon a rise is seen.
 const (
 	// A node that has long been pinned is set at a quantile up to hope above the median.
-	// It is half of that on a slow device, where too high a guess stays for seconds.
 	hope = 0.2
 	// One node in lookoutEvery of a job watches for all. The others count only othersRisk of their risk.
 	lookoutEvery, othersRisk = 4, 0.3
@@ -73,6 +72,9 @@ const (
 	longestExcess, looseCeiling, looseCeilingPerSecond = 4 * time.Second, 0.003, 0.005
 	// Where watts are scarce, a slow device probes after a few times probeGap with no free reading. On a tight machine, an idle one waits tightTurns times as long or more.
 	probeGap, tightTurns = 2 * time.Second, 12
+	// On a slow device a new job wants firstGuess, and then searchStride more than it has drawn, until a reading shows its demand.
+	// More cuts other jobs for seconds if it is light, and less holds it back if it is hungry.
+	firstGuess, searchStride = 0.85, 0.18
 	// A job may be like the one before it, if that lasted less than shortJob.
 	shortJob = time.Minute
 )

@@ -22,22 +22,22 @@ func (w *want) sum() float32 { return max(w.level+w.cushion, w.climb) }
 
 // choose takes in a forecast for the node.
 func (w *want) choose(f *Forecast, n *Node) {
-	h, r, before := &n.history, &n.history.last, *w
+	h, r, before, s := &n.history, &n.history.last, *w, n.stance()
 	blind, whole := time.Duration(is(r.pinned))*r.at.Sub(h.freed), r.wholeCushion(n.timing)
 	afforded := min(n.supply.even()/(cushionsAfforded*whole+leastCushion), 1) // or all nodes' cushions would take most of the headroom
 	afforded *= afforded
 	// Too high a guess shows the truth at once, and too low a one only that it was too low.
-	chance := 0.5 + afforded*hope/(1+is(isSlow(n.timing)))*max(ratio(blind, memory), f.Throttled)
+	chance := s.quantile + afforded*s.hope*max(ratio(blind, memory), f.Throttled)
 	level := f.quantile(chance, 11)
 
-	risk, patience := afforded*max(f.above(level+whole+fine)-f.above(1), 0), longestBlind-roundTrip(n.timing)
+	risk, patience := s.risk*afforded*max(f.above(level+whole+fine)-f.above(1), 0), longestBlind-roundTrip(n.timing)
 	if !h.hasJob && n.rank < idleLookouts && isSlow(n.timing) {
 		risk = max(risk, afforded*whole)
-	} else if n.rank%lookoutEvery != 0 {
-		risk, patience = risk*othersRisk, longestBlind
+	} else if !n.isLookout() {
+		patience = longestBlind
 	}
 	worth := min(risk/(whole+leastCushion), 1)
-	cushion := whole*worth*worth + leastCushion // half a cushion shows far less than half as much
+	cushion := s.cushion*whole*worth*worth + leastCushion // half a cushion shows far less than half as much
 	if !h.hasJob && h.level <= r.error+r.doubt && (level < fine || afforded < 1) {
 		level = -leastCushion // nothing says that it needs more than its floor
 	}
@@ -51,7 +51,7 @@ func (w *want) choose(f *Forecast, n *Node) {
 		w.climb, w.guess, w.guessed = 0, w.level, r.at
 	}
 	fallForetold := w.level < r.draw-dipDepth && w.climb == 0 && r.at.Sub(w.guessed) < roundTrip(n.timing) // or it would have shown
-	if r.pinned && fresh && !fallForetold {
+	if s.climbs && r.pinned && fresh && !fallForetold {
 		w.climbOn(n, before.sum(), afforded*float32(blind)-float32(patience))
 	}
 }

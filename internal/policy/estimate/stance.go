@@ -1,0 +1,36 @@
+package estimate
+
+// stance is how a node's want is chosen from its forecast.
+type stance struct {
+	quantile, hope float32 // of the forecast, and how much higher that goes while the node stays pinned
+	risk, cushion  float32 // the parts of a rise's risk that it heeds, and of a whole cushion that it then takes
+	climbs         bool    // whatever the forecast says, while it stays pinned
+}
+
+// On a slow device, watts that are given for nothing stay for seconds, and the watts of a brief dip cannot be used at all. So its stance is more frugal.
+const (
+	slowQuantile, slowHope, slowCushion = 0.53, 0.1, 0.7
+	// Watts that wait on an idle node for its next job mostly wait in vain.
+	slowIdleQuantile = 0.31
+	// A job that dips leaves more unused than its forecasts say. One with no node pinned reads true demands, and a cut to their median would hide them.
+	slowDipping, slowClear = -0.07, 0.07
+	// Where a job has lookouts, they heed slowLookoutsRisk, and its other nodes slowOthersRisk.
+	slowLookoutsRisk, slowOthersRisk = 0.5, 0.04
+)
+
+func (n *Node) stance() stance {
+	h, j := &n.history, n.job
+	if !isSlow(n.timing) {
+		return stance{quantile: 0.5, hope: hope, risk: max(is(n.isLookout()), othersRisk), cushion: 1, climbs: true}
+	}
+	s := stance{quantile: slowQuantile, hope: slowHope, risk: max(is(n.isLookout()), slowOthersRisk), cushion: slowCushion, climbs: true}
+	if !h.hasJob {
+		s.quantile = slowIdleQuantile
+	} else if j.nodes >= lookoutEvery { // its peers' readings show a rise sooner than a climb would
+		s.risk, s.climbs = min(s.risk, slowLookoutsRisk), false
+	}
+	s.quantile += slowDipping*is(h.rhythm.dip.count > 1) + slowClear*is(j.census.clear())
+	return s
+}
+
+func (n *Node) isLookout() bool { return n.rank%lookoutEvery == 0 }
