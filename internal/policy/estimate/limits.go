@@ -82,7 +82,7 @@ func (n *Node) search(now clock.Time, want float32) float32 {
 	h, p, l := &n.history, &n.limits, &n.limits.level
 	foreseen := p.inStream() && (isSlow(n.timing) || n.job.habits.alike > 0)
 	if h.hasJob && l.readings == 0 && !foreseen { // nothing is known of its job
-		return n.guessAtJob(want)
+		return 1
 	}
 	surelyRose := l.least > l.mean+n.margin()*3/4+step/2*is(now < p.wary)
 	switch {
@@ -99,17 +99,6 @@ func (n *Node) search(now clock.Time, want float32) float32 {
 		return min(want, l.least)
 	}
 	return want
-}
-
-// guessAtJob returns the want of a node whose job has had no free reading.
-func (n *Node) guessAtJob(want float32) float32 {
-	switch h := &n.history; {
-	case !isSlow(n.timing) || h.last.bound < dipDepth: // it has far to go
-		return 1
-	case h.ofJob == 0:
-		return max(firstGuess, h.last.bound)
-	}
-	return max(want, n.limits.level.least+searchStride)
 }
 
 // hidesPeaks reports whether the node reads well under its bound, in a job whose draws have followed their bounds. Its

@@ -72,9 +72,6 @@ const (
 	longestExcess, looseCeiling, looseCeilingPerSecond = 4 * time.Second, 0.003, 0.005
 	// Where watts are scarce, a slow device probes after a few times probeGap with no free reading. On a tight machine, an idle one waits tightTurns times as long or more.
 	probeGap, tightTurns = 2 * time.Second, 12
-	// On a slow device a new job wants firstGuess, and then searchStride more than it has drawn, until a reading shows its demand.
-	// More cuts other jobs for seconds if it is light, and less holds it back if it is hungry.
-	firstGuess, searchStride = 0.85, 0.18
 	// A job may be like the one before it, if that lasted less than shortJob.
 	shortJob = time.Minute
 )
