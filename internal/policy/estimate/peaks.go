@@ -97,12 +97,14 @@ func (p *peaks) endRound(j *job, slow bool) {
 	draw, bound, long := p.draws/p.readings, p.bounds/p.readings, &j.recent[2]
 	pushed, followed, offset := bound-p.bound, draw-p.draw, p.offset
 	slope, sure := followed/pushed, long[sumFollowed] > sureCorrelation*sqrt(long[sumPushed]*long[sumFreeMoved])
+	fell := followed < -peakStride/2
+	faded := followed < min(pushed, 0)-peakStride/2 // the peaks themselves have fallen, and a search cannot keep up with that
 	again := p.round%roundsPerSearch == 0
 	switch p.draw, p.bound, p.offset = draw, bound, 0; {
-	case p.plain > p.readings/8+is(sure)*p.readings/4, slow && p.reach == 0 && (!sure || abs(followed) > mostDuty*abs(pushed)+leastNews), p.descents >= mostDescents, abs(followed) > abs(pushed)+peakStride:
+	case p.plain > p.readings/8+is(sure)*p.readings/4, slow && p.reach == 0 && (!sure || abs(followed) > mostDuty*abs(pushed)+leastNews), p.descents >= mostDescents, abs(followed) > abs(pushed)+peakStride, faded:
 		p.reach, p.descents = 0, 0
 	case p.reach == 0:
-		if long[sumFollowed] > leastFollowed*long[sumPushed] && bound-draw > leastGap && long[sumPushed] > step*step { // it has drawn more, or has that much room under its peaks
+		if long[sumFollowed] > leastFollowed*long[sumPushed] && (slow || !fell) && bound-draw > leastGap && long[sumPushed] > step*step { // it has drawn more, or has that much room under its peaks
 			lost := max((p.tops/p.readings-draw)/usualDuty, (bound-draw)*(1+is(slow)/2))
 			p.reach, p.duty, p.found = bound+clamp(lost, 2*peakStride, 2*dipDepth), usualDuty, false
 		}
