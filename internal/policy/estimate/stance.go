@@ -25,7 +25,7 @@ func (n *Node) stance() stance {
 	}
 	s := stance{quantile: slowQuantile, hope: slowHope, risk: max(is(n.isLookout()), slowOthersRisk), cushion: slowCushion, climbs: true}
 	if !h.hasJob {
-		s.quantile = slowIdleQuantile
+		s.quantile, s.cushion = slowIdleQuantile, 1 // less would hide a job that starts unannounced
 	} else if j.nodes >= lookoutEvery { // its peers' readings show a rise sooner than a climb would
 		s.risk, s.climbs = min(s.risk, slowLookoutsRisk), false
 	}
