@@ -9,11 +9,11 @@ type stance struct {
 
 // On a slow device, watts that are given for nothing stay for seconds, and the watts of a brief dip cannot be used at all. So its stance is more frugal.
 const (
-	slowQuantile, slowHope, slowCushion = 0.53, 0.1, 0.7
+	slowHope, slowCushion = 0.1, 0.7
 	// Watts that wait on an idle node for its next job mostly wait in vain.
 	slowIdleQuantile = 0.31
-	// A job that dips leaves more unused than its forecasts say. One with no node pinned reads true demands, and a cut to their median would hide them.
-	slowDipping, slowClear = -0.07, 0.07
+	// A job that dips leaves more unused than its forecasts say.
+	slowDipping = -0.07
 	// Where a job has lookouts, they heed slowLookoutsRisk, and its other nodes slowOthersRisk.
 	slowLookoutsRisk, slowOthersRisk = 0.5, 0.04
 )
@@ -23,13 +23,13 @@ func (n *Node) stance() stance {
 	if !isSlow(n.timing) {
 		return stance{quantile: 0.5, hope: hope, risk: max(is(n.isLookout()), othersRisk), cushion: 1, climbs: true}
 	}
-	s := stance{quantile: slowQuantile, hope: slowHope, risk: max(is(n.isLookout()), slowOthersRisk), cushion: slowCushion, climbs: true}
+	s := stance{quantile: 0.5, hope: slowHope, risk: max(is(n.isLookout()), slowOthersRisk), cushion: slowCushion, climbs: true}
 	if !h.hasJob {
 		s.quantile, s.cushion = slowIdleQuantile, 1 // less would hide a job that starts unannounced
 	} else if j.nodes >= lookoutEvery { // its peers' readings show a rise sooner than a climb would
 		s.risk, s.climbs = min(s.risk, slowLookoutsRisk), false
 	}
-	s.quantile += slowDipping*is(h.rhythm.dip.count > 1) + slowClear*is(j.census.clear())
+	s.quantile += slowDipping*is(h.rhythm.dip.count > 1)
 	return s
 }
 
