@@ -29,7 +29,7 @@ func (n *Node) stance() stance {
 	} else if j.nodes >= lookoutEvery { // its peers' readings show a rise sooner than a climb would
 		s.risk, s.climbs = min(s.risk, slowLookoutsRisk), false
 	}
-	s.quantile += slowDipping*is(h.rhythm.dip.count > 1)
+	s.quantile += slowDipping * is(h.rhythm.dip.count > 1)
 	return s
 }
 
