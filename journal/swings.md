@@ -98,7 +98,8 @@ The first pair of the last two rows waited 11 and 17 s for its host. With twenty
 | `inband-day`, real | 1.83, 1.81, 1.99 | 1.92, 1.89, 2.05 |
 | its `start_ms` p99 | 2,000, 1,750, 1,650 | 1,240, 1,080, 2,480 |
 
-No lease ran out. **The run that misplaced 1.24 broke a promise,** and its report was not kept. It was presumably `reuse`.
+No lease ran out. **The run that misplaced 1.24 broke a promise,** and its report was not kept. It was presumably `reuse`: on an overloaded host, the same day broke only that, while small jobs turned over.
+There cfb79bc4 broke it too, and so did wide steps. Run at the same time on 24 s of that day, they misplaced 3.74 and 3.25, against 3.04.
 The lone manager takes 0.83 of its core, and three quarters of the gap is in swings. `inband-day` leaves less unused than before, but loses more in swings and in transit.
 
 With 600 grants a turn the simulated `lone-manager` gives 0.435. That was not taken, since shorter turns lost once passes had a price.
