@@ -32,6 +32,7 @@
 - [Changes were "enforced" by default, and an outcome could be taken back](outcome-without-evidence.md)
 - [A long pause of its job cleared a device that ignores its grants](pause-clears-overdraw.md)
 - [A start that a pin overruled was previewed and reported as a gain](pinned-start-said-enforced.md)
+- [A limit that had been raised was called enforced at its first value](raised-limit-said-enforced.md)
 - [A short dip confirmed a cut on a sensor that averages](short-dip-on-slow-sensor.md)
 - [`status` said "enforced" over devices that ignored the cut](shown-before-sensors.md)
 - [A rack's draw left out silent devices that ignore their grants](silent-overdraw-not-in-draw.md)

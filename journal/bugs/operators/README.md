@@ -23,6 +23,7 @@
 - [A large body under a new token stalled for 10 s](large-body-stalls.md)
 - [`limit show` said that a limit which held had been broken](moving-watts-read-twice.md)
 - [After a takeover, a silent node was listed at a maximum that had not reached it](narrowed-node-listed-low.md)
+- [A new leader called healthy nodes silent](new-leader-calls-nodes-silent.md)
 - [The page showed five states that were not so](page-false-states.md)
 - [The page showed trouble as health, and health as trouble](page-hides-trouble.md)
 - [A change that left the history was no longer overdue](pending-outlives-history.md)

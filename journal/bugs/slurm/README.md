@@ -13,6 +13,7 @@
 - [A job's start and end between two lists were both missed](both-notices-lost.md)
 - [A job that a list found lost its first time, and paid for suspensions](found-late-misbilled.md)
 - [A job in a gang was billed another's energy](gang-bills-others-energy.md)
+- [A held array failed every reconciliation](held-array-taken-for-requeued.md)
 - [A late hook undid the priority of a QOS](late-hook-undoes-qos.md)
 - [A job whose end came in a late list was billed at the wrong mean](late-list-billed-at-mean.md)
 - [A reconciliation ended running jobs](list-ends-running-jobs.md)
