@@ -47,7 +47,7 @@ Searching the source misses a test that reaches the clock through the product. T
 | Method | What it found |
 |---|---|
 | Log each use of the real clock outside a bubble | Three clusters in `apiserver` and nine tests of `client` were still on real time. They are now virtual |
-| Hold a goroutine back at random locks and channels until the rest of its bubble waits | Nothing, in 74,000 runs of single tests and 6,800 of whole packages |
+| Hold a goroutine back at random locks and channels until the rest of its bubble waits | Nothing, in about 100,000 runs of single tests and 6,900 of whole packages |
 | Shift the process's date, to eight points up to 2035 | Nothing |
 | Stop the process for up to 4 s at random moments | Nothing, in 2,500 runs of the short packages |
-| Compare the coverage counts of two runs, one without fused multiply-add | The simulator and consensus repeat. Training depends on the CPU, and passes both ways. The job archive has random ids, so a test of 300 flipped bits picks others in each run; all 65,264 flips of one file passed |
+| Compare the coverage counts of two runs, one without fused multiply-add | The simulator, consensus and training repeat, but for loops over maps. The job archive has random ids, so a test of 300 flipped bits picks others in each run; all 65,264 flips of one file passed |
