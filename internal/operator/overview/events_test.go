@@ -83,23 +83,32 @@ func TestAFallOrAReturnDuringAnElectionIsToldOnce(t *testing.T) {
 	}
 }
 
-func TestAManagerThatIsLateIsNotBlamedForItsAgentsFall(t *testing.T) {
-	var w Watcher
-	var got []string
-	for step := range 17 {
-		view := root.EnclaveView{Name: "e001", Answering: true, Totals: wire.Totals{Answering: 200}}
-		switch {
-		case step >= 13:
-			view = root.EnclaveView{Name: "e001"}
-		case step >= 10:
-			view.Totals.Answering = 100
+func TestASilentManagerIsBlamedForAFallUnlessItsAgentsFellFirst(t *testing.T) {
+	for _, c := range []struct {
+		lastHeard uint32
+		steps     int
+		want      string
+	}{
+		{100, 17, "100 of 200 nodes fell to their floors, as agents did not answer in e001"},
+		{200, 24, "200 of 200 nodes fell to their floors, as no manager answered for e001"},
+	} {
+		var w Watcher
+		var got []string
+		for step := range c.steps {
+			view := root.EnclaveView{Name: "e001", Answering: true, Totals: wire.Totals{Answering: 200}}
+			switch {
+			case step >= 13:
+				view = root.EnclaveView{Name: "e001"}
+			case step >= 10:
+				view.Totals.Answering = c.lastHeard
+			}
+			summary := &Summary{Time: time.Unix(1e9, 0).Add(time.Duration(step) * 500 * time.Millisecond), enclaves: []enclave{{EnclaveView: view, nodes: 200}}}
+			for _, event := range w.Lead(1, 1, summary, nil) {
+				got = append(got, event.Title)
+			}
 		}
-		summary := &Summary{Time: time.Unix(1e9, 0).Add(time.Duration(step) * 500 * time.Millisecond), enclaves: []enclave{{EnclaveView: view, nodes: 200}}}
-		for _, event := range w.Lead(1, 1, summary, nil) {
-			got = append(got, event.Title)
+		if !slices.Equal(got[1:], []string{c.want}) {
+			t.Errorf("got %q, want %q", got[1:], c.want)
 		}
-	}
-	if want := "100 of 200 nodes fell to their floors, as agents did not answer in e001"; !slices.Equal(got[1:], []string{want}) {
-		t.Errorf("got %q, want %q", got[1:], want)
 	}
 }

@@ -12,7 +12,7 @@ Counting every node that was ever heard was simpler, but would call booting node
 
 A fall's cause was also read at the last moment, so a manager that was late just then was blamed for its agents. It is now read at the moment when most nodes answered.
 
-**Tests.** `TestAFallOrAReturnDuringAnElectionIsToldOnce`, `TestAManagerThatIsLateIsNotBlamedForItsAgentsFall`.
+**Tests.** `TestAFallOrAReturnDuringAnElectionIsToldOnce`, `TestASilentManagerIsBlamedForAFallUnlessItsAgentsFellFirst`.
 
 **Cost.** Two more fields in `/v1/series`. A fall just after an election is told up to 3 s later.
 
