@@ -23,11 +23,11 @@ func (n *Node) stance() stance {
 	if !isSlow(n.timing) {
 		return stance{quantile: 0.5, hope: hope, risk: max(is(n.isLookout()), othersRisk), cushion: 1, climbs: true}
 	}
-	s := stance{quantile: 0.5, hope: slowHope, risk: max(is(n.isLookout()), slowOthersRisk), cushion: slowCushion, climbs: true}
+	s := stance{quantile: 0.5, hope: slowHope, risk: max(is(n.isLookout()), slowOthersRisk), cushion: 1, climbs: true}
 	if !h.hasJob {
-		s.quantile, s.cushion = slowIdleQuantile, 1 // less would hide a job that starts unannounced
+		s.quantile = slowIdleQuantile
 	} else if j.nodes >= lookoutEvery { // its peers' readings show a rise sooner than a climb would
-		s.risk, s.climbs = min(s.risk, slowLookoutsRisk), false
+		s.risk, s.cushion, s.climbs = min(s.risk, slowLookoutsRisk), slowCushion, false
 	}
 	s.quantile += slowDipping * is(h.rhythm.dip.count > 1)
 	return s
