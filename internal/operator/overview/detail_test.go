@@ -94,6 +94,18 @@ func TestTotalsOutlastAManagerByOneLease(t *testing.T) {
 	}
 }
 
+func TestOldTotalsDoNotStandForAnEnclaveThatHasGrown(t *testing.T) {
+	now := time.Unix(0, 0)
+	of := func(nodes int, answering bool, totals wire.Totals) *Summary {
+		view := root.EnclaveView{Name: "e001", Answering: answering, Totals: totals}
+		return &Summary{Time: now, enclaves: []enclave{{EnclaveView: view, nodes: nodes, heard: now}}}
+	}
+	s := of(4, false, wire.Totals{Setting: 900})
+	if s.Follow(of(2, true, wire.Totals{Setting: 500, Draw: 500})); s.Usage().SettingW != 900 {
+		t.Errorf("four nodes may hold 900 W, but show %d", s.Usage().SettingW)
+	}
+}
+
 func TestAPreviewListsTheLargestLossesThenTheLargestGains(t *testing.T) {
 	want := []api.Effect{{BeforeW: 9}, {BeforeW: 1}, {AfterW: 20}, {AfterW: 2}}
 	if got := slices.SortedFunc(slices.Values([]api.Effect{want[3], want[1], want[2], want[0]}), byImportance); !slices.Equal(got, want) {

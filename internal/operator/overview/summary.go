@@ -202,7 +202,7 @@ func (s *Summary) Reported() bool {
 }
 
 // Follow gives an enclave that is between managers the powers of an earlier
-// summary, for as long as its nodes' leases keep them roughly true.
+// summary, for as long as its nodes' leases keep them roughly true and no node has joined it.
 func (s *Summary) Follow(earlier *Summary) {
 	for i := range s.enclaves {
 		e := &s.enclaves[i]
@@ -210,7 +210,7 @@ func (s *Summary) Follow(earlier *Summary) {
 			continue
 		}
 		k, found := slices.BinarySearchFunc(earlier.enclaves, e.Name, func(e enclave, name string) int { return strings.Compare(e.Name, name) })
-		if found && earlier.enclaves[k].measured() && s.Time.Sub(earlier.enclaves[k].heard) < lease.NodeTerm {
+		if found && e.nodes <= earlier.enclaves[k].nodes && earlier.enclaves[k].measured() && s.Time.Sub(earlier.enclaves[k].heard) < lease.NodeTerm {
 			old := earlier.enclaves[k]
 			excess := max(e.Totals.Excess, old.Totals.Excess)
 			s.Excess += excess - e.Totals.Excess
