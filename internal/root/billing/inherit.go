@@ -1,14 +1,15 @@
 package billing
 
-// A root's file may know of running jobs what the log does not. The leader takes that into the log, in two cases:
+// A root's file may know of jobs what the log does not. The leader takes that into the log, in three cases:
 //
 //   - After the switch to format 4, a run that goes on inherits what a root of format 3 had measured for it.
 //   - After a recovery, a run whose start was lost gets a record, which ends where the file last had it.
+//   - After a recovery, a record that the log has lost is corrected if its gap has since been measured.
 
-// Inheritance describes a running job as one root's file has it.
+// Inheritance describes a run as one root's file has it.
 type Inheritance struct {
 	Record
-	Epoch uint64 `cbor:"50,keyasint,omitempty"` // of its log; 0 for format 3
+	Epoch uint64 `cbor:"50,keyasint,omitempty"` // of its log; 0 for format 3, and where the record's Number has it
 }
 
 func (i *Inheritance) measurement() Measurement {
@@ -29,6 +30,8 @@ func (b *Book) Bequest(r *Run) Inheritance {
 // gainsBy reports whether an inheritance is news. Each root has its own, and the one with the most time measured is kept.
 func (b *Book) gainsBy(i *Inheritance) bool {
 	switch r := b.Find(i.Key); {
+	case i.Number != 0:
+		return r != nil && b.fillsGap(r, &i.Record)
 	case i.Epoch == 0:
 		return r != nil && r.From < b.Converted && r.Inherited.Millis < i.Measured
 	case i.Epoch == b.LastRecord>>32 || b.LastLost.Until == 0 || i.Sums.Had == 0:
@@ -38,8 +41,25 @@ func (b *Book) gainsBy(i *Inheritance) bool {
 	}
 }
 
+// fillsGap reports whether a run has been recorded again, as a kept record has it but with more time measured. If it ran
+// into the lost time, the gap may be right for a reason that only the lost changes had.
+func (b *Book) fillsGap(r *Run, kept *Record) bool {
+	again := r.Saved
+	if again == nil || r.Stale != 0 || r.Until > b.LastLost.From || kept.Afterwards != nil || again.Afterwards != nil {
+		return false
+	}
+	same := again.Ended == kept.Ended && again.EndGuessed == kept.EndGuessed && again.Sums.Had == kept.Sums.Had
+	return same && again.First() > kept.First() && again.Measured > kept.Measured
+}
+
 func (b *Book) inherit(i *Inheritance) {
 	r := b.Find(i.Key)
+	if i.Number != 0 {
+		r.Saved = new(i.Record)
+		b.note(r)
+		b.save(r)
+		return
+	}
 	if r == nil {
 		b.LastRun++
 		r = &Run{Label: i.Label, Serial: b.LastRun, Ended: 1, EndGuessed: true, Closed: b.Now, Stays: make([]Stay, 1)}

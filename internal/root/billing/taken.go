@@ -21,8 +21,12 @@ func (b *Book) LostSince() int64 {
 }
 
 // Yield has the revived runs give way to a record from before the last recovery, wherever its run outranked them.
+// It also has that record corrected, if the book has measured more of its run.
 func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 	b := c.book
+	if i := (Inheritance{Record: *kept}); kept.Number != 0 && b.gainsBy(&i) {
+		c.inherited = append(c.inherited, i)
+	}
 	if kept.Measured == 0 || kept.Ended != 0 && kept.Number <= b.Forgotten { // the log that was kept had that one
 		return
 	}

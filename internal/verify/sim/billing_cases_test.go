@@ -81,3 +81,14 @@ func TestBillsThatSeedsOnceFoundWrong(t *testing.T) {
 		})
 	}
 }
+
+// The host's end at 41 s is told after the backup. Its record is saved with a gap, and the restore comes before its nodes answer.
+func TestARecordThatARestoreTookFromTheLogIsStillCorrected(t *testing.T) {
+	t.Parallel()
+	b := newBilling(t, parse(t, dayOfOneHost+`  [{at: 38s, do: cut, target: "n[0001-0008]", for: 19s}]`), 1)
+	b.jobs = []scenario.Job{b.jobOf("host")}
+	b.playAndCheck(func() {
+		b.playScheduler(1)
+		b.planRestore(46*time.Second, 10*time.Second, true)
+	})
+}
