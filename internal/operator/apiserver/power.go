@@ -141,6 +141,7 @@ func (s *server) power(ctx context.Context, in *api.PowerQuery) (a *answer[api.P
 		if err != nil {
 			return unreadable(err)
 		}
+		callerOf(ctx).seen.LowerCeilings(steps, record.end)
 		a = encode(overview.DescribePower(*in, steps, oldest, record.end)).ready()
 		return nil
 	})

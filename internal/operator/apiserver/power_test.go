@@ -120,6 +120,32 @@ func TestTheDrawsPastAgreesWithTheDevicesThroughAnElectionAndAnOutage(t *testing
 	})
 }
 
+func TestTheLowestCeilingHasALimitThatNoLeaderSaw(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r, ctx := start(t), t.Context()
+		must(r.Admin.AddCircuit(ctx, api.AddCircuit{ListedCircuit: api.ListedCircuit{Name: "rack1", Nodes: "n[001-064]", LimitW: 200_000}}))
+		minute := time.Now().Truncate(time.Minute).Add(time.Minute)
+		from := minute.Add(30 * time.Second)
+		must(r.Admin.AddLimit(ctx, api.AddLimit{Name: "dr", LimitTerms: api.LimitTerms{LimitW: 450_000, From: from, ForS: 5}}))
+		must(r.Admin.AddLimit(ctx, api.AddLimit{Name: "cdu", Circuit: "rack1", LimitTerms: api.LimitTerms{LimitW: 100_000, From: from, ForS: 5}}))
+		time.Sleep(time.Until(minute.Add(15 * time.Second)))
+		for id := range r.Roots {
+			r.StopRoot(id)
+		}
+		time.Sleep(30 * time.Second)
+		for id := range r.Roots {
+			r.StartRoot(id)
+		}
+		time.Sleep(30 * time.Second)
+		report := must(r.Admin.Power(ctx, api.PowerQuery{Since: minute}))
+		for i, step := range append(report.Steps, *report.Total) {
+			if want := []int64{450_000, 600_000, 450_000}[i]; *step.LowestCeilingW != want || *step.HighestCeilingW != 600_000 {
+				t.Errorf("in row %d the ceiling went from %d to %d W", i, *step.LowestCeilingW, *step.HighestCeilingW)
+			}
+		}
+	})
+}
+
 func TestAPeakCountsMovingWattsOnceThroughAnElection(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		const limit, seconds, look = 450_000, 12, 10 * time.Millisecond
