@@ -93,7 +93,7 @@ The first two runs of `cmd/wattlease` failed 2 and 4 of its 92 tests. Two of the
 | Halls | A root stalled as its cluster was created, which therefore had format 3 for a moment | A new cluster is told nothing until all roots follow |
 | Full disks; managers powered off | An election undid the case. Roots with full disks elect nobody, and a new leader sends dead managers nothing | The case is set up again until it stands, and is judged once |
 | A run across machines | 5 s to assemble, 2.5 s to rejoin, and a sleep for a beat. A lab that stalled before its kill dated that too early, while its processes ran on | 30 s, 10 s, and a wait. The processes are stopped first |
-| Looking back | An election loses the ceiling of the last few seconds, and the limit lasted no longer. `power` then gives the lowest ceiling that a leader saw, and does not say that it missed one | The limit stays until it is on record. The product is unchanged |
+| Looking back | An election loses the ceiling of the last few seconds, and the limit lasted no longer. `power` then gave the lowest ceiling that a leader saw | The limit stays until it is on record, and [`power` now counts it anyway](bugs/operators/ceiling-misses-limit.md) |
 | A click on a page (by reading) | An answer between aiming and pressing could move the element | One step in the page, which also checks that nothing covers it |
 | Three restores (by reading) | A child between fork and exec could still hold the stopped root's port | `StopRoot` waits until it is free |
 | The upgrade's leases, the lab's counts of drops and writes, the cause of a fall, Slurm's hook, first answers that rest on readings | No product can meet these while it is stalled | See below |

@@ -42,6 +42,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [`root replace` let another cluster's jobs into the bill](replace-keeps-records.md)
 - [Roots disagreed on a job's nodes after an upgrade](replicas-differ-after-upgrade.md)
 - [A restore lost the present hour's draw, and its steps could put back an old `jobs.db`](restore-drops-open-hour.md)
+- [A restore made a passing gap final](restore-freezes-gap.md)
 - [After a restore, a host paid again for its guest's time](restored-host-pays-for-guest.md)
 - [A restored job was billed on if its agents had restarted](restored-job-billed-after-reboot.md)
 - [Two records were wrong after a recovery](restored-run-had-ended.md)

@@ -12,6 +12,7 @@
 - [Alerts were missing, false, or silenced by an election](alerts-missing-and-false.md)
 - [Previews and `why` knew nothing of lockstep, and circuits' previews nothing of holds](answers-forget-lockstep-and-holds.md)
 - [A circuit was said to bind while no manager ran](binds-with-no-manager.md)
+- [`power` left a short limit out of the lowest ceiling](ceiling-misses-limit.md)
 - [The manual and the help contradicted each other](documents-contradict.md)
 - [An election restarted tickets and pending alerts](election-restarts-tickets.md)
 - [`why` and `job show` missed parts of a job](ended-job-half-answered.md)
