@@ -96,9 +96,9 @@ class Record:
     def members(self, row):
         return [h for h in HALLS if all(self.in_force("member " + h, row))]
 
-    def ceiling(self, row, within):
+    def ceiling(self, row, within, bases_within=inf):
         cap, limit, load = (self.in_force(name, row, within) for name in ("cap", "limit", "load"))
-        bases = sum(max(self.in_force(h, row)) for h in HALLS)  # A meter's reading is taken even if the bases do not fit it.
+        bases = sum(max(self.in_force(h, row, bases_within)) for h in HALLS)  # A meter's reading is taken even if the bases do not fit it.
         return min(max(cap), max(limit), max(min(max(cap), max(limit)) - min(load), bases))
 
     def check_sample(self, s):
@@ -146,7 +146,7 @@ class Record:
             self.demand("the site recovers", False, row, row)
         for row in self.rows["calm"]:
             last = self.rows["sample"][-100:]
-            most, ceiling = max(sum(s["watts"].values()) for s in last), self.ceiling(last[-1], LOWERING_S)
+            most, ceiling = max(sum(s["watts"].values()) for s in last), self.ceiling(last[-1], LOWERING_S, LOWERING_S)
             self.demand("the site recovers", most >= 0.995 * ceiling, row, f"{most} of {ceiling}")
 
 
