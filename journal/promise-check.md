@@ -195,3 +195,23 @@ The independent check ran on fresh seeds, on a shared host. Of 24 runs at 59605c
 |---|---|---|
 | 9,600 nodes under every fault, at a load of about 100 on 32 cores | In the calm end, nodes kept falling, 132 kW stayed owed, and 41 sound devices were named as departing. No limit was passed | Most likely starved agents. Starving one shows the false names, at 0d94bbdc too (`starved-agent-blames-device`). At a load of 40 to 80 the same seed had none of this. Its one finding was the check's own: it read a brief fall of 320 nodes as one of all 9,600 |
 | A ramp on `bmc`, with all roots down for 3.5 s | The settings ran 6.4 s ahead of the ramp, where 6 is allowed | Not traced. The same seed then gave 5.1 s, and 11.0 s at 0d94bbdc, and 3.8 s on 0.3.0. It was [fixed later](bugs/ramps/returning-nodes-swing-ramp.md) |
+
+## The last check, with holds, halls and changing roots
+
+A model that wrote none of the product ran it, on fresh seeds, at load averages of 80 to 410 on 32 cores. Its causes are model-labelled.
+At 62e133a3 every case of the independent check ran, with four storms of a site, upgrades from formats 1 to 3, and a cluster mixed with 0.3.0 in all six orders.
+At 9,600 nodes no node fell as the roots changed or restarted, and under `keep` a minute without roots or managers moved 0.2% of the cap. Nine runs followed at 1c225d89.
+No limit was passed, and no saved change was lost.
+
+| finding | what it was |
+|---|---|
+| `status` gave settings 5% too low | A bug, in 0.3.0 too: an enclave between managers kept its old totals though nodes had joined. Fixed; `takeover-drops-joined-nodes` |
+| A site showed 448 kW under an enforced 416 kW, in 1 of 2,614 reads | Open. A hall had been raised while outside, and joined 0.1 s before. A site says "enforced" while a joining hall is still coming down |
+| Gaps of 0.4 s in bills, with no fault | Most likely a stall of the host: over 100 jobs that ran at one moment had a gap, and the check's own sampler stalled for 0.34 s |
+| 320 nodes fell as their agent restarted | One agent of that size took 2.4 s to start, and the median was 0.5 s |
+| Nine nodes went straight to another enclave | Most likely the sampler missed a renewal, which renames a floor's enclave and keeps its serial. With every write recorded, 1,500 of 1,500 moves stopped at the floor |
+| A job on shared nodes had no gap | The check ranked equal priorities by arrival, and bills go by dates. The other job had the matching gap |
+| A restarted root did not wait; a site left watts unused | The checks' errors. The first now reboots the root, and the second takes the saved bases |
+
+Two restores still bill wrongly. After a crash of all roots, a job that is not in the backup can end up to 30 s early, with no gap for that.
+And a job that a restore revived, and `job end` then ended, is billed until that command if the same backup is restored again.
