@@ -208,7 +208,8 @@ No limit was passed, and no saved change was lost.
 | `status` gave settings 5% too low | A bug, in 0.3.0 too: an enclave between managers kept its old totals though nodes had joined. Fixed; `takeover-drops-joined-nodes` |
 | A site showed 448 kW under an enforced 416 kW, in 1 of 2,614 reads | Open. A hall had been raised while outside, and joined 0.1 s before. A site says "enforced" while a joining hall is still coming down |
 | Gaps of 0.4 s in bills, with no fault | Most likely a stall of the host: over 100 jobs that ran at one moment had a gap, and the check's own sampler stalled for 0.34 s |
-| 320 nodes fell as their agent restarted | One agent of that size took 2.4 s to start, and the median was 0.5 s |
+| Gaps of about 1 s in 317 of 10,052 bills, over 8 minutes | Not proven. Among short jobs, 33 of 35 gaps lay in two minutes, in each of which a lab of 960 processes was starting on the same host |
+| 320 nodes fell as their agents restarted | Most likely slow starts, at a load near 400: the slowest agent took 2.4 s, and the median 0.5 s |
 | Nine nodes went straight to another enclave | Most likely the sampler missed a renewal, which renames a floor's enclave and keeps its serial. With every write recorded, 1,500 of 1,500 moves stopped at the floor |
 | A job on shared nodes had no gap | The check ranked equal priorities by arrival, and bills go by dates. The other job had the matching gap |
 | A restarted root did not wait; a site left watts unused | The checks' errors. The first now reboots the root, and the second takes the saved bases |
