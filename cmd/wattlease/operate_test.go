@@ -30,14 +30,16 @@ func TestOperating(t *testing.T) {
 	for _, script := range must(filepath.Glob("testdata/operate/*.txtar")) {
 		t.Run(filepath.Base(script), func(t *testing.T) {
 			t.Parallel()
-			c, nodesRun := clustertest.Start(t), false
+			var c *clustertest.Cluster
+			nodesRun := false
 			var again func() // gives the last command
-			root := func(do func(int)) func(*testscript.TestScript, bool, []string) {
-				return func(_ *testscript.TestScript, _ bool, args []string) { do(must(strconv.Atoi(args[0]))) }
+			root := func(do func(*clustertest.Cluster, int)) func(*testscript.TestScript, bool, []string) {
+				return func(_ *testscript.TestScript, _ bool, args []string) { do(c, must(strconv.Atoi(args[0]))) }
 			}
 			testscript.Run(t, testscript.Params{
 				Files: []string{script},
 				Setup: func(env *testscript.Env) error {
+					c = clustertest.Start(env.T().(testing.TB)) // no sooner, or all would run while their scripts wait for a turn
 					env.Vars = append(env.Vars, programEnv...)
 					env.Vars = append(env.Vars, "WATTLEASE_CLUSTER="+c.Config.Dir, "DATA3="+c.Roots[3].DataDir, "NASTY=<b>\x1b[2J\u009b\nforged\u202e")
 					return nil
@@ -54,8 +56,8 @@ func TestOperating(t *testing.T) {
 					},
 					"await":       func(ts *testscript.TestScript, _ bool, args []string) { awaitOutput(ts, args[0], args[1:]) },
 					"start-nodes": func(*testscript.TestScript, bool, []string) { c.StartNodes(); nodesRun = true },
-					"stop-root":   root(c.StopRoot),
-					"start-root":  root(c.StartRoot),
+					"stop-root":   root((*clustertest.Cluster).StopRoot),
+					"start-root":  root((*clustertest.Cluster).StartRoot),
 				},
 			})
 		})
