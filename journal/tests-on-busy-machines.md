@@ -106,4 +106,7 @@ The first two runs of `cmd/wattlease` failed 2 and 4 of its 92 tests. Two of the
 
 Whole clusters and browsers used to run twice, beside each other and beside the API's tests. They now run once, with the race detector, a package at a time, on half as many threads, and with their files in memory.
 
+All clusters of `TestOperating` ran at once, while their scripts took turns. Each now starts with its script. Under the race detector at load averages of 300 and more, clusters inside the test's process still lost their leases for minutes, and three runs failed.
+Three pages stayed blank, which we reproduced as `ERR_NETWORK_CHANGED`: our network namespace was only seconds old. With 5 s to settle, none of 396 did.
+
 One failure is unexplained: a paused agent died of `SIGHUP`, at about the time that the shell which had started the run ended. A stall of 10 s still fails the test of summer time, whose limits last about that long, and the lab's test of every event, which lasts 6 s.
