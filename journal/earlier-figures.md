@@ -226,6 +226,8 @@ With fewer cores it is slower, and can cause an election.
 
 ## What took their place
 
+Most of the real runs below have since been [repeated](real-figures.md).
+
 | Figures on the page | Build | Seeds |
 |---|---|---|
 | Small machines, and simulated days | e5552a27 | [Those of telling-lockstep](telling-lockstep.md#the-result) |

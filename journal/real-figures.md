@@ -1,0 +1,77 @@
+# The figures from real processes, beside 0.3.0
+
+**Problem.** The manual's real runs came from [five builds](earlier-figures.md#what-took-their-place). All were older than the work on [swings](swings.md) and [fetching](fetching.md), and `giant-day` had one run.
+
+**Method.** 62e133a3, on a virtual machine with 32 cores of AMD EPYC. Its `lab generate` drew each day from seeds 64201 to 64203, which nothing was tuned on. f1db4f7 played the same files, alternately, and each build audited its own runs.
+Every run is listed. The cap and the other safety promises held in all of them. Four fixes came later. One, 25416f73, gives a larger cushion to the slow nodes of small jobs, so it may move `bmc-day`.
+
+**The host was a worse problem than we expected.** The cores waited for it up to two thirds of their time, and the wait changed from one minute to the next. So it stands beside each run, summed over the cores.
+It mostly fell as a benchmark went on, which favours the new build, since that ran second.
+
+## 250,000 nodes on one machine
+
+The target was no floor drop and no election without a fault, in three runs of each day. **`giant-day` meets it, and `giant-peak` does not.**
+
+| | `giant-day` | `giant-peak` |
+|---|---|---|
+| Wait for the host, s | 53, 25, 8 | 54, 41, 0.4 |
+| `floor_drops` | 0, 0, 0 | **401, 1,791**, 0 |
+| Elections without a fault | none | none |
+| `reuse` | **broke** in each, for 10.1, 10.6 and 18.6 s | held |
+| `misplaced_pct` | 2.94, 2.39, 2.69 | 4.07, 4.15, 2.99 |
+| `start_ms` p50 | 580, 420, 440 | 1,010, 970, 590 |
+| `start_ms` p99 | 3,470, 3,230, 3,670 | 4,200, 3,970, 2,410 |
+| Single notices, p50 in ms | 81, 65, 60 | 225, 205, 125 |
+| Single notices, p99 in ms | 1,050, 951, 1,136 | 4,126, 2,699, 1,395 |
+| The leader's peak, MiB | 746, 703, 717 | 757, 762, 736 |
+
+Roots, managers and agents took 29 to 30 of the 32 cores. The drops were not traced. They came in the two runs that also waited for the host, and never on the day without faults.
+The one earlier run of `giant-day` misplaced 2.57%, with a p99 of 2,010 ms for starts, so these show no gain over it. The script `full-machine` plays either day.
+
+## Beside f1db4f7
+
+A turn played `huge-peak` alone, and then the three days of 9,600 nodes at once. It took about 180 s, and the wait is known only for a whole turn. The third pair is the fairest.
+
+| | f1db4f7 | 62e133a3 |
+|---|---|---|
+| Wait for the host, s | 1,389, 1,139, 230 | 1,484, 463, 143 |
+| `huge-peak`: `misplaced_pct` | 4.11, 3.15 (`reuse` broke), 2.20 | 4.62, 2.42, 1.99 |
+| `floor_drops` | 0, 0, 0 | **577**, 0, 0 |
+| `start_ms` p99 | 3,010, 2,860, 2,350 | 3,300, 2,290, 1,700 |
+| The lowering, ms | 479, 473, 194 | 398, 101, 76 |
+| Single notices, p99 in ms | 1,051, 1,205, 329 | 1,280, 400, 262 |
+| Cores of roots | 3.01, 2.97, 3.11 | 1.78, 2.18, 2.01 |
+| Cores of managers | 5.60, 6.62, 8.31 | 6.00, 7.35, 6.60 |
+| Cores of agents | 9.76, 10.81, 12.37 | 7.45, 8.62, 7.31 |
+| The leader's peak, MiB | 1,054, 953, 969 | 433, 439, 427 |
+| `halcyon-day`: `misplaced_pct` | 1.08 (an election), 1.16 (26 drops), 0.47 | 0.64, 0.54, 0.46 |
+| Cores of managers | 1.77, 1.82, 1.77 | **2.23, 2.12, 2.12** |
+| `inband-day`: `misplaced_pct` | 2.43, 2.33, 1.58 | 1.82, 1.79, 1.54 |
+| `start_ms` p99 | 2,540, 1,980, 1,950 | 1,390, 1,180, 750 |
+| `bmc-day`: `misplaced_pct` | 5.04, 5.50, 5.67 | **5.48, 5.90, 5.69** |
+| `start_ms` p50 | 2,840, 1,800, 1,660 | **3,280, 2,710, 3,070** |
+| `start_ms` p99 | 27,290, 15,160, 10,350 | 12,490, 10,310, 11,140 |
+| `start_ms` max | 32,390, 19,350, 26,560 | 14,820, 12,340, 13,840 |
+
+The clear gains are the CPU of roots and agents at 100,000 nodes, the leader's memory, and the slowest starts on slow devices. In the third pair, the days of 9,600 nodes misplace the same as before.
+`bmc-day` is worse in every pair, and its median start is also slower than the 2,070 to 2,130 ms of 2ee07c1b, on other seeds. The cause was not traced. [`lone-manager`](swings.md) is worse too.
+
+## Half failures and the roots
+
+These ran at 77a9f929, the two days at once, on the busiest host of all. The target was to be no worse than f1db4f7. The scores follow the waits, so they show neither that nor the opposite.
+The new build's turns, and so its waits, also include the benchmarks.
+
+| | f1db4f7 | 77a9f929 |
+|---|---|---|
+| Wait for the host, s | 812, 547, 73 | 736, 146, 233 |
+| `hard/slow-leader`: `misplaced_pct` | 10.15 (`reuse` broke), 5.89, 1.63 | 9.44 (`reuse` broke), 1.89, 2.44 |
+| `hard/distant-roots`: `misplaced_pct` | 9.22 (1 drop, an election), 6.65, 4.94 | 7.62, 5.18, 4.57 |
+| `Commit`, ms | | 4.81, 4.49, 1.30 |
+| `LargestScheduler`: the list; the burst, ms | | 1,033, 821, 453; 204, 334, 146 |
+| `NodeList`, s. **The target was 0.6**, which earlier runs had met | | 1.76, 1.85, 1.42 |
+
+## Not measured again
+
+- `campus-peak` on one machine left the manual. At 9f6459c0 it misplaced [4.96 and 4.22%, with 1,380 drops and none](campus-overload.md).
+- The runs on separate machines are of d6123d9c. The cost of nodes with their own addresses, and of a lone agent and guard, is older than 62e133a3 too.
+- There was no time for `huge-peak` on 12 cores, `crowd overload`, `hard/deaf-managers`, or the other days of 9,600 nodes.
