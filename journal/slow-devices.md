@@ -29,7 +29,7 @@ It had 8,000 pairs, and then 7,700 on 25 constants with a higher price on breaki
 | 27 of them, with no climbs | 6.38 / 3.98 / 5.54 | Five broke. The next rows each undo one part of this |
 | Climbs as they were | 6.46 / 4.05 / 5.61 | None broke. So only nodes with peers do without |
 | Cushions as they were | 6.46 / 4.07 / 5.52 | Kept, for nodes with peers |
-| No lower quantile for idle nodes; for jobs that dip | 6.52 / 3.99 / 5.60; 6.55 / 3.97 / 5.53 | Both kept |
+| No lower quantile for idle nodes; for jobs that dip | 6.52 / 3.99 / 5.60; 6.55 / 3.97 / 5.53 | Only the second stayed: see the end |
 | Rhythms not foretold 0.3 s further ahead | 6.49 / 4.00 / 5.56 | Kept |
 | No pull of high wants down to the median | 6.38 / 3.98 / 5.49 | Dropped, as were the next three. None was committed |
 | No quicker balancing | 6.38 / 3.98 / 5.54 | |
@@ -83,7 +83,7 @@ These are small files at 62e133a3, and few: 6 mixes on `inband`, 12 on `bmc`, an
 | Idle nodes' watch | 2.80 / 1.50 | | Unannounced starts |
 | Overlooking slight falls | 2.92 / 1.51 | 6.85 / 4.10 | 3 to 6% fewer writes |
 | Slow: the lower quantile for dips | | 7.22 / 3.99 | A trade of energy for work |
-| Slow: that for idle nodes | | 6.93 / 4.10 | 0.14 on the larger set |
+| Slow: that for idle nodes | | 6.93 / 4.10 | Since removed |
 | Slow: foretelling further | | 7.01 / 4.06 | |
 | Slow: no leap after a long rise | | 6.71 / 4.15 | A trade of work for energy |
 | Slow: no climbs beside peers | | 6.70 / 4.27 | The same |
@@ -97,7 +97,7 @@ so `bmc` was played again with its fix, and its means did not move. The code bef
 
 | | Before, on other seeds | Now | Must |
 |---|---|---|---|
-| Mixes, ratio | 0.51 / 0.71 / 1.18 | 0.52 / 0.67 / **1.17** | 0.7 / 0.8 / 1.15 |
+| Mixes, ratio | 0.51 / 0.71 / 1.18 | 0.52 / 0.67 / **1.19** | 0.7 / 0.8 / 1.15 |
 | Those clearly worse than an equal split, of 180 | 7 | 8 | 9 |
 | Shapes, ratio | 0.42 / 0.61 / 1.13 | 0.44 / 0.59 / 1.05 | 0.45 / 0.6 / 1.1 |
 | Those that broke `reuse`, of 330 | 1, and 6 | **2**, both `shimmer` on `ideal`, and broken before too | none |
@@ -105,5 +105,6 @@ so `bmc` was played again with its fix, and its means did not move. The code bef
 The draw of seeds explains the changes on `ideal` and `inband`, and part of those on `bmc`. On the same full-sized tuning files, ce8294a3 took `bmc` from 1.12 to 1.07 on mixes and from 1.13 to 1.10 on
 shapes, before the three gains were given back.
 
-**Small days misled about idle nodes.** Their lower quantile took the whole `bmc-day` from 5.03 to 5.42, and its median start from 2.1 s to 3.0. With that rule alone undone they were 5.00 and 2.1.
+**Small days misled about idle nodes.** Their lower quantile took the whole `bmc-day` from 5.03 to 5.42, and its median start from 2.1 s to 3.0. With that rule alone undone they were 5.01 and 2.2.
+So it was removed, which took the mixes on `bmc` from 1.17 to the 1.19 above.
 The whole `inband-day` misplaces 1.55, with a `start_ms` p99 of 1,350.

@@ -10,8 +10,6 @@ type stance struct {
 // On a slow device, watts that are given for nothing stay for seconds, and the watts of a brief dip cannot be used at all. So its stance is more frugal.
 const (
 	slowHope, slowCushion = 0.1, 0.7
-	// Watts that wait on an idle node for its next job mostly wait in vain.
-	slowIdleQuantile = 0.31
 	// A job that dips leaves more unused than its forecasts say.
 	slowDipping = -0.07
 	// Where a job has lookouts, they heed slowLookoutsRisk, and its other nodes slowOthersRisk.
@@ -24,9 +22,7 @@ func (n *Node) stance() stance {
 		return stance{quantile: 0.5, hope: hope, risk: max(is(n.isLookout()), othersRisk), cushion: 1, climbs: true}
 	}
 	s := stance{quantile: 0.5, hope: slowHope, risk: max(is(n.isLookout()), slowOthersRisk), cushion: 1, climbs: true}
-	if !h.hasJob {
-		s.quantile = slowIdleQuantile
-	} else if j.nodes >= lookoutEvery { // its peers' readings show a rise sooner than a climb would
+	if h.hasJob && j.nodes >= lookoutEvery { // its peers' readings show a rise sooner than a climb would
 		s.risk, s.cushion, s.climbs = min(s.risk, slowLookoutsRisk), slowCushion, false
 	}
 	s.quantile += slowDipping * is(h.rhythm.dip.count > 1)
