@@ -35,6 +35,9 @@ func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 	known := b.Find(kept.Key)
 	if known != nil && known.CopiedAt == 0 && known.From <= from {
 		rival, region.From = known, max(from, min(known.Until, b.LastLost.From))
+		if kept.Ended == 0 && !known.EndGuessed { // the file had yet to learn of the end, and nobody is billed by its copy
+			region.Until = min(region.Until, known.Until)
+		}
 	}
 	neighbours, _ := c.neighbours(known, region)
 	for _, r := range neighbours {
