@@ -40,7 +40,15 @@ func (e enclave) hallState() string {
 }
 
 // unfit reports whether a hall has yet to come down to what the site holds for it.
-func (e enclave) unfit() bool { return e.Answering && e.Totals.Setting > e.hall.Floors()+e.held }
+func (e enclave) unfit() bool { return e.aboveShare() > 0 }
+
+// aboveShare returns by how much a hall's settings pass what the site holds for it.
+func (e enclave) aboveShare() power.Watts {
+	if e.hall == nil || !e.Answering {
+		return 0
+	}
+	return max(e.Totals.Setting-e.hall.Floors()-e.held, 0)
+}
 
 // describeSite returns nil unless the cluster is a hall.
 func (s *Summary) describeSite() *api.Site {

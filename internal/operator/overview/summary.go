@@ -119,6 +119,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.Excess += view.Totals.Excess
 		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager, e.Hall, e.Offer, e.Held, len(e.Members), summary.Time})
 		summary.jobs += view.Hall.Jobs
+		summary.Joining += summary.enclaves[i].aboveShare()
 	}
 	summary.circuitCounts, summary.breaches = countCircuits(now, r, summary.view.Level, summary.sightings), summary.captureBreaches(s)
 	summary.shortage = captureShortage(now, r, summary.view.Level)

@@ -93,16 +93,20 @@ func (e Enforcement) Watched() int { return e.budget.watched }
 type Sighting struct {
 	Excess power.Watts // what devices that ignore their grants draw above them
 	Mended int         // how many of the devices on record are within their grants now
+
+	Joining power.Watts // what halls that are still joining hold above their bases and loans
 }
 
 // With returns the verdict in the light of newer readings. They can make no limit enforced.
 func (e Enforcement) With(seen Sighting) Enforcement {
-	e.allow(e.budget.committed() + seen.Excess)
+	e.allow(e.budget.committed() + seen.Excess + seen.Joining)
 	switch {
 	case e.Standing == Disobeyed && seen.Mended >= e.budget.overdrawn && seen.Excess == 0:
 		e.Standing = Probation
 	case e.Standing != Over && seen.Excess > 0:
 		e.Standing = Disobeyed
+	case e.Standing == InForce && seen.Joining > 0 && e.Watts > e.budget.limit:
+		e.Standing = Over
 	}
 	return e
 }

@@ -132,3 +132,23 @@ func TestAShortDipConfirmsNoCutOnASensorThatAverages(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteIsNotEnforcedWhileAJoiningHallTakesItOverItsCap(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	if !s.east.carryOut(state.Request{Kind: state.LeaveSite}) || !s.east.carryOut(state.Request{Kind: state.SetCap, Watts: 4 * highest}) {
+		t.Fatal("the hall has not left")
+	}
+	s.reach(4*highest, siteCap-hallBase)
+	s.wait(5 * time.Second)
+	s.east.ask(state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.east.name)})
+	wasOver := false
+	s.until("the site has been over its cap, and is enforced again", func() bool {
+		got := s.shownStatus()
+		over := max(got.DrawW, got.SettingW) > got.CeilingW
+		if over && (got.Standing != api.Over || got.EnforcedW < got.SettingW) {
+			t.Fatalf("the site is %s at %d W, with settings of %d W and a draw of %d W", got.Standing, got.EnforcedW, got.SettingW, got.DrawW)
+		}
+		wasOver = wasOver || over
+		return wasOver && got.Standing == api.Enforced && got.EnforcedW == got.CeilingW && s.east.has(siteCap/2)
+	})
+}
