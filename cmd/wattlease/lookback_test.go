@@ -25,16 +25,22 @@ func (s *site) playANight() {
 		lasted := time.Since(dr.From) > 4*time.Second // a removal is dated up to 2 s early, and a limit that had no time leaves no period
 		return lasted && !dr.Met.IsZero() && ask[api.JobReport](s, "job", "show", "7").MeasuredS > 1
 	})
-	eventually(s.t, "the ceiling is on record", func() bool { // an election loses that of the last few seconds
-		return strings.Contains(s.run(0, words("power", "--csv")), ",130000,")
-	})
+	s.awaitCeilingOnRecord("130000")
 	s.run(0, words("limit", "remove", "dr"))
 	s.run(0, words("job", "end", "7"))
+}
+
+// awaitCeilingOnRecord allows for the record's lag, and for an election, which loses the ceiling of the last few seconds.
+func (s *site) awaitCeilingOnRecord(watts string) {
+	eventually(s.t, "the ceiling is on record", func() bool {
+		return strings.Contains(s.run(0, words("power", "--csv")), ","+watts+",")
+	})
 }
 
 func TestAnOperatorLooksBack(t *testing.T) {
 	s := startRunningSite(t)
 	s.playANight()
+	s.awaitCeilingOnRecord("200000") // the limit may have come in the record's first second
 	s.run(0, words("limit", "show", "dr"), "dr of 130kW", `admin, because "the utility called"`, `met +(after|at its start)`)
 	s.run(0, words("limit", "show"), `dr +130kW +\(machine\)`)
 	s.run(0, words("power", "--since", "yesterday", "--step", "1d"), `(?m)^all .* 130kW to 200kW`, "the record begins at")
