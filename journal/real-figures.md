@@ -3,7 +3,8 @@
 **Problem.** The manual's real runs came from [five builds](earlier-figures.md#what-took-their-place). All were older than the work on [swings](swings.md) and [fetching](fetching.md), and `giant-day` had one run.
 
 **Method.** 62e133a3, on a virtual machine with 32 cores of AMD EPYC. Its `lab generate` drew each day from seeds 64201 to 64203, which nothing was tuned on. f1db4f7 played the same files, alternately, and each build audited its own runs.
-Every run is listed. The cap and the other safety promises held in all of them. Four fixes came later. One, 25416f73, gives a larger cushion to the slow nodes of small jobs, so it may move `bmc-day`.
+Every run is listed. The cap and the other safety promises held in all of them. Five fixes came later. Two of them, 25416f73 and e334453a, change the controller on slow devices.
+The simulated tables against rivals have [their own entry](slow-devices.md#the-result).
 
 **The host was a worse problem than we expected.** The cores waited for it up to two thirds of their time, and the wait changed from one minute to the next. So it stands beside each run, summed over the cores.
 It mostly fell as a benchmark went on, which favours the new build, since that ran second.
@@ -54,7 +55,8 @@ A turn played `huge-peak` alone, and then the three days of 9,600 nodes at once.
 | `start_ms` max | 32,390, 19,350, 26,560 | 14,820, 12,340, 13,840 |
 
 The clear gains are the CPU of roots and agents at 100,000 nodes, the leader's memory, and the slowest starts on slow devices. In the third pair, the days of 9,600 nodes misplace the same as before.
-`bmc-day` is worse in every pair, and its median start is also slower than the 2,070 to 2,130 ms of 2ee07c1b, on other seeds. The cause was not traced. [`lone-manager`](swings.md) is worse too.
+`bmc-day` is worse in every pair, and its median start is also slower than the 2,070 to 2,130 ms of 2ee07c1b, on other seeds.
+The simulator [traced that](slow-devices.md#the-result) to a rule for idle nodes, which e334453a removed. Real processes have not played the day since. [`lone-manager`](swings.md) is worse than on f1db4f7 too.
 
 ## Half failures and the roots
 
@@ -69,6 +71,8 @@ The new build's turns, and so its waits, also include the benchmarks.
 | `Commit`, ms | | 4.81, 4.49, 1.30 |
 | `LargestScheduler`: the list; the burst, ms | | 1,033, 821, 453; 204, 334, 146 |
 | `NodeList`, s. **The target was 0.6**, which earlier runs had met | | 1.76, 1.85, 1.42 |
+
+`NodeList` ran with `-benchtime 1x`. On another machine, at a load of about 105, one iteration took 1.40 s, and the means of eight were 0.58, 1.37 and 1.05. So whether it has become slower is not known.
 
 ## Not measured again
 
