@@ -153,14 +153,16 @@ func (t *tallies) tally(span wire.Span) wire.Tally {
 	if span.Job == 0 {
 		t.past.sum(&s, from, until, slack, 1)
 	}
+	over := false // the job has left the node idle, so grants that name it again come from a restore
 	for _, stint := range t.stints {
 		began, ended := stint.from+t.dating.offset(), stint.until+t.dating.offset()
 		switch {
-		case span.Job == 0 || began >= until:
+		case span.Job == 0 || began >= until || over:
 		case stint.job == span.Job:
 			t.past.sum(&s, max(from, began), min(until, ended), slack, 1)
 			tally.Kept, tally.Left = 1, 0
 		case ended > from || tally.Kept == 1: // the span may lie wholly in an outage, long after the job has left
+			over = tally.Kept == 1 && stint.job == 0
 			tally.Kept, tally.Left = 0, 1
 		}
 	}

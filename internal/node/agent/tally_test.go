@@ -183,3 +183,21 @@ func TestANodeThatIsKeptAtItsFloorIsThrottled(t *testing.T) {
 		t.Errorf("it was throttled for %v ms", b.tallies.past.total.throttled)
 	}
 }
+
+func TestAJobThatARestoreBringsBackToAnIdleNodeHasStillLeftIt(t *testing.T) {
+	for between, want := range map[uint32]struct {
+		millis int64
+		left   uint32
+	}{0: {3000, 1}, 8: {7000, 0}} { // a guest only interrupts it
+		m := newMetered()
+		for _, m.job = range []uint32{7, between, 7} {
+			m.draw(1000, 5000)
+		}
+		if got := m.ask(3000, 15_000, 7); got.Left != want.left || got.Millis > want.millis || got.Millis < want.millis-500 {
+			t.Errorf("with job %d in between, the tally is %+v", between, got)
+		}
+		if last := m.ask(13_000, 15_000, 7); last.Left != want.left {
+			t.Errorf("with job %d in between, the last part's tally is %+v", between, last)
+		}
+	}
+}
