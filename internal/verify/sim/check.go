@@ -101,7 +101,8 @@ func (c *checker) committed(command state.Command, result state.Result) {
 	}
 	c.checkOutcomes(request)
 	c.checkMetCeilings(request)
-	for _, n := range c.world.nodes {
+	for i, n := range c.world.nodes {
+		c.nodes[i].followAbsence(s, command.Update)
 		c.reserved[n.name] = reservedUnder(s, n.name)
 	}
 }

@@ -24,8 +24,8 @@ func (n *node) reserve(s *state.State) (power.Watts, *state.Node) {
 	if saved != nil && saved.Addr.Addr() == n.addr.Addr() { // under its ID from before a reboot
 		reserved = saved.Reserved
 	}
-	if saved != nil && saved.Hardware == nil && !saved.Addr.IsValid() && len(s.StraysOf(n.name)) == 0 {
-		reserved = saved.Reserved // for whichever machine is heard next, as after it was switched off and on
+	if n.forgotten || len(s.StraysOf(n.name)) == 0 {
+		reserved = max(reserved, unclaimed(s, n.name))
 	}
 	for _, stray := range s.StraysOf(n.name) {
 		if stray.Addr.Addr() == n.addr.Addr() {

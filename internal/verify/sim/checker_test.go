@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
 // These tests hold the checker itself to the edges of what it excuses.
@@ -56,4 +57,48 @@ func TestALoweringWaitsOnlyWhileSilentNodesLeaveItNoRoom(t *testing.T) {
 			}
 		}
 	}
+}
+
+// bootUnheardBesideTwin switches n1 off and on, and powers it up out of reach. It returns once the roots have forgotten that machine.
+// A twin was heard meanwhile, and has been silent since.
+func (s *script) bootUnheardBesideTwin() (n *watchedNode, reconnect, reconnectTwin func()) {
+	n, twin := s.watched(s.node(1).self()), s.spare()
+	s.powerDown(n.node)
+	s.wait(10 * time.Second)
+	release := s.lose(traffic(nil, nil, wire.KindProgress))
+	s.save(state.Request{Kind: state.NodesOff, Nodes: "n1"})
+	twin.name = "n1"
+	s.powerUp(twin)
+	s.until("the twin is counted", func() bool { return s.watched(twin.self()).counted })
+	reconnect, reconnectTwin = s.isolate(n.self()), s.isolate(twin.self())
+	s.save(state.Request{Kind: state.NodesOn, Nodes: "n1"})
+	n.unpowered, s.changed = false, true
+	n.start()
+	s.until("the first machine is counted", func() bool { return n.counted })
+	release()
+	s.until("it is forgotten", func() bool { return s.log.state.Node("n1").Hardware == nil })
+	return n, reconnect, reconnectTwin
+}
+
+func TestAForgottenMachineIsOwedItsFloorUntilAnotherIsHeardFirst(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	n, reconnect, reconnectTwin := s.bootUnheardBesideTwin()
+	if s.wait(time.Second); !n.counted || reservedUnder(s.log.state, "n1") != 2*lowest {
+		t.Errorf("it is counted: %v, and %v is reserved for the two", n.counted, reservedUnder(s.log.state, "n1"))
+	}
+	reconnectTwin()
+	s.until("the twin has the node's floor", func() bool { return !n.counted })
+	reconnect()
+	s.until("both are counted", func() bool { return s.bothCounted(n.node, s.spare()) })
+}
+
+func TestTheCheckerSeesAForgottenMachinesFloorFreed(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.bootUnheardBesideTwin()
+	s.log.state.Node("n1").Reserved--
+	s.changed = true
+	if s.check(); s.failure == nil || s.failure.Check != "cap" {
+		t.Errorf("the failure is %v", s.failure)
+	}
+	s.failure = nil
 }

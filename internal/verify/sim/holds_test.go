@@ -530,6 +530,7 @@ func TestSeedsOfHoldsThatWereMended(t *testing.T) {
 	for seed, bug := range map[uint64]string{
 		450000000313: "the roots died while a manager heard no offer",
 		400020100885: "a manager granted watts again that had come unstuck",
+		400900150689: "the checker overlooked a forgotten machine's floor beside a twin",
 	} {
 		if failure := Run(seed, Trace{}); failure != nil {
 			t.Errorf("go run ./cmd/simulate replay %d (%s): %v", seed, bug, failure)

@@ -47,6 +47,7 @@ type node struct {
 	hasHung bool           // with a hold, at any time
 
 	likeness
+	absence
 }
 
 // install gives the node its hardware, at that floor.

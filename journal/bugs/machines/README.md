@@ -37,3 +37,4 @@
 - [Two machines with one ID counted as one, and one machine on two networks as two](two-machines-one-id.md)
 - [A new agent forgot what a stuck part held](new-agent-forgets-stuck-part.md)
 - [A sound node of several parts was called overdrawn](sensors-a-round-apart.md)
+- [The checker overlooked a forgotten machine's floor beside a twin](forgotten-machine-beside-twin.md)
