@@ -87,7 +87,7 @@ var stateRules = []rule{
 	{"an overdrawn node's range comes off the headroom", "root/state/budget.go", "-floors.aside", ""},
 	{"no floor rises into what an overdrawn node may draw", "root/state/turns.go", "+b.aside <= limit", " <= limit"},
 	{"no earlier ceiling counts while overdrawn nodes leave the floors no room", "root/state/turns.go", "b.needed+b.aside <= b.limit", "b.needed <= b.limit"},
-	{"no node is called on into what an overdrawn node may draw", "root/state/overdraws.go", "b.aside > 0 &&", "false &&"},
+	{"no node is called on into what an overdrawn node may draw", "root/state/overdraws.go", "b.aside+b.joining > 0 &&", "false &&"},
 	{"an overdraw outlives its node's removal", "root/state/strays.go", " Overdraw: n.Overdraw,", ""},
 	{"an overdraw outlives a root's restart", "root/state/snapshot_nodes.go", "s.setOverdraw(n, n.Overdraw)", ""},
 	{"a recovery raises the epoch", "root/state/recovery.go", "s.Epoch, s.Revision = epoch, s.Base+index", "s.Revision = s.Base + index"},

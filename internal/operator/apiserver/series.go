@@ -66,7 +66,7 @@ func (s *server) sampleAsLeader(ctx context.Context, id int) {
 func (s *server) withDepartures(ctx context.Context, stamp overview.Stamp) (overview.Stamp, error) {
 	term := s.root.Replicas().Term
 	recent, err := s.summaries.get(ctx, func(c *summary) bool {
-		if stamp.Overdrawn || c.Excess > 0 || c.Joining > 0 {
+		if stamp.Overdrawn || c.Excess > 0 {
 			return c.Revision >= stamp.Revision && time.Since(c.Time) < summaryLife
 		}
 		return c.term == term && time.Since(c.Time) < 4*samplePeriod

@@ -31,7 +31,7 @@ func (e enclave) hallState() string {
 		return api.HallOutside
 	case !e.Answering:
 		return api.HallSilent
-	case e.hall.Terms.Base.Watts == 0, e.unfit() && !e.hall.Doubted:
+	case e.hall.Terms.Base.Watts == 0, e.hall.Terms.Joining != 0:
 		return api.HallJoining
 	case e.Hall.Alone:
 		return api.HallAlone
@@ -40,15 +40,7 @@ func (e enclave) hallState() string {
 }
 
 // unfit reports whether a hall has yet to come down to what the site holds for it.
-func (e enclave) unfit() bool { return e.aboveShare() > 0 }
-
-// aboveShare returns by how much a hall's settings pass what the site holds for it.
-func (e enclave) aboveShare() power.Watts {
-	if e.hall == nil || !e.Answering {
-		return 0
-	}
-	return max(e.Totals.Setting-e.hall.Floors()-e.held, 0)
-}
+func (e enclave) unfit() bool { return e.Answering && e.Totals.Setting > e.hall.Floors()+e.held }
 
 // describeSite returns nil unless the cluster is a hall.
 func (s *Summary) describeSite() *api.Site {
@@ -101,6 +93,8 @@ func (s *Summary) warnOfHalls(w *warning.List) {
 			doubted = append(doubted, e.Name)
 		}
 		switch state, hold := e.hallState(), e.hall.Terms.Linger.Hold; {
+		case state == api.HallSilent && e.hall.Terms.Joining != 0:
+			w.Add(warning.HallCutOff, "hall %s fell silent while it was joining, so it may still draw %v: check its roots and the link, or run `wattlease hall remove --force` if it has no power", e.Name, e.hall.Terms.Joining)
 		case state == api.HallSilent && hold != 0 && e.held > 0:
 			w.Add(warning.HallCutOff, "hall %s is not heard, and its loan of %v stays held beside its base, since it has nodes with %v: check its roots and the link", e.Name, e.held.Round(), hold)
 		case state == api.HallAlone && hold != 0 && e.held > 0:

@@ -14,7 +14,6 @@ type Stamp struct {
 	state.Machine
 	Floors, Lowest, Held power.Watts
 	Excess               power.Watts // what devices draw above their grants; see WithDepartures
-	Joining              power.Watts // as in state.Sighting
 	Noticed, Metered     uint64
 	NodeCount            int // the registered ones, on or off
 	JobsPerNode          int
@@ -59,9 +58,9 @@ func (s Stamp) lastRequest() uint64 {
 	return max(s.Changed, s.history[len(s.history)-1].Result.Revision)
 }
 
-// WithDepartures adds what a recent summary knows of devices that do not follow their grants, and of joining halls.
+// WithDepartures adds what a recent summary knows of devices that do not follow their grants.
 func (s Stamp) WithDepartures(recent *Summary) Stamp {
-	s.Excess, s.mended, s.Joining = recent.Excess, recent.mended, recent.Joining
+	s.Excess, s.mended = recent.Excess, recent.mended
 	return s
 }
 
@@ -82,7 +81,7 @@ func (s Stamp) Saved(revision uint64) bool {
 
 // DescribeCap describes the cap and the ceiling, and says whether they are enforced.
 func (s Stamp) DescribeCap() api.Cap {
-	verdict := s.enforcement.With(state.Sighting{Excess: s.Excess, Mended: len(s.mended), Joining: s.Joining})
+	verdict := s.enforcement.With(state.Sighting{Excess: s.Excess, Mended: len(s.mended)})
 	c := api.Cap{
 		CapW: int64(s.Cap), EnforcedW: int64(verdict.Watts), Standing: api.Standing(verdict.Standing), FeedW: int64(s.Feed), LowestW: int64(s.Lowest),
 		Revision: s.Changed, Recovering: s.Recovering, Overdrawn: s.overdraws.Machines,

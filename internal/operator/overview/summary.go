@@ -119,7 +119,6 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.Excess += view.Totals.Excess
 		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager, e.Hall, e.Offer, e.Held, len(e.Members), summary.Time})
 		summary.jobs += view.Hall.Jobs
-		summary.Joining += summary.enclaves[i].aboveShare()
 	}
 	summary.circuitCounts, summary.breaches = countCircuits(now, r, summary.view.Level, summary.sightings), summary.captureBreaches(s)
 	summary.shortage = captureShortage(now, r, summary.view.Level)
@@ -175,7 +174,12 @@ func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 		return overdrawnUnder(s, nil)
 	}
 	if hall := s.Pending[i].Hall; hall != "" {
-		return []string{hall}
+		for _, e := range s.Enclaves {
+			if e.Name == hall || e.Joining() > 0 {
+				nodes = append(nodes, e.Name)
+			}
+		}
+		return nodes
 	}
 	if limits := s.WaitingLimits(s.Pending[i]); len(limits) > 0 {
 		return append(waitingForLimits(s, limits), overdrawnUnder(s, limits)...)
@@ -185,7 +189,7 @@ func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 	}
 	cutting := s.AwaitsCuts(s.Pending[i]) // later rebalances make cuts too
 	for _, e := range s.Enclaves {
-		if cutting && e.Held > e.Offer {
+		if cutting && (e.Held > e.Offer || e.Joining() > 0) {
 			if e.Hall != nil {
 				nodes = append(nodes, e.Name)
 			}

@@ -48,6 +48,8 @@ type HallTerms struct {
 	Capacity  power.Watts // the most that its devices can be set to
 	Overdrawn uint32      // machines that draw more than they were granted
 	Watched   uint32      // machines that are only watched
+
+	Joining power.Watts `cbor:",omitempty"` // the most that its nodes may have, until it has first settled; then 0
 }
 
 func (t *HallTerms) fields(c *codec) {
@@ -60,6 +62,7 @@ func (t *HallTerms) fields(c *codec) {
 	c.watts(&t.Capacity)
 	number(c, &t.Overdrawn)
 	number(c, &t.Watched)
+	c.watts(&t.Joining)
 	c.bad = c.bad || t.Linger.Hold < 0 || t.Linger.Settle < 0 || t.Linger.Settle > time.Hour
 }
 

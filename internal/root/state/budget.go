@@ -43,15 +43,16 @@ func (f floorSums) negated() floorSums {
 type budget struct {
 	limit power.Watts
 	floorSums
-	held power.Watts
+	held    power.Watts
+	joining power.Watts // what a site's joining halls may have beyond that
 }
 
-func (s *State) capBudget() budget { return budget{s.Ceiling(), s.floors, s.Held()} }
+func (s *State) capBudget() budget { return budget{s.Ceiling(), s.floors, s.Held(), s.joining()} }
 
-func (c *Circuit) budget() budget { return budget{c.Ceiling(), c.floors, c.held} }
+func (c *Circuit) budget() budget { return budget{c.Ceiling(), c.floors, c.held, 0} }
 
 // committed returns the most that the nodes may be set to.
-func (b budget) committed() power.Watts { return b.reserved + b.held }
+func (b budget) committed() power.Watts { return b.reserved + b.held + b.joining }
 
 // countFloors adds to the floors of the machine, of a circuit, and of those around that.
 func (s *State) countFloors(innermost *Circuit, change floorSums) {

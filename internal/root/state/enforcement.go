@@ -11,7 +11,7 @@ type Standing string
 
 // The standings of a limit.
 const (
-	Over        Standing = "over"        // the floors and leases under it add up to more
+	Over        Standing = "over"        // the floors and leases under it, and what joining halls may have, add up to more
 	Disobeyed   Standing = "disobeyed"   // some device under it draws more than it was granted, or has fallen silent since it did
 	Probation   Standing = "probation"   // all such devices are within their grants again, but have not been for long enough
 	Recovering  Standing = "recovering"  // the roots are listening for machines that they may have lost
@@ -93,20 +93,16 @@ func (e Enforcement) Watched() int { return e.budget.watched }
 type Sighting struct {
 	Excess power.Watts // what devices that ignore their grants draw above them
 	Mended int         // how many of the devices on record are within their grants now
-
-	Joining power.Watts // what halls that are still joining hold above their bases and loans
 }
 
 // With returns the verdict in the light of newer readings. They can make no limit enforced.
 func (e Enforcement) With(seen Sighting) Enforcement {
-	e.allow(e.budget.committed() + seen.Excess + seen.Joining)
+	e.allow(e.budget.committed() + seen.Excess)
 	switch {
 	case e.Standing == Disobeyed && seen.Mended >= e.budget.overdrawn && seen.Excess == 0:
 		e.Standing = Probation
 	case e.Standing != Over && seen.Excess > 0:
 		e.Standing = Disobeyed
-	case e.Standing == InForce && seen.Joining > 0 && e.Watts > e.budget.limit:
-		e.Standing = Over
 	}
 	return e
 }

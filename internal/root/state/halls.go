@@ -44,6 +44,24 @@ func (h *Hall) Outside() bool { return !h.Heard || h.Terms.Left }
 // Floors returns what is reserved for the hall. Its nodes' floors can pass its base, if it finds machines that nobody had registered.
 func (h *Hall) Floors() power.Watts { return max(h.Reserved, h.Terms.Floors) }
 
+// Joining returns what a hall that is still joining may have above its base and its loan. That keeps a limit from
+// being enforced, but takes nothing from the headroom: the hall needs its loan to get there without a dip.
+func (e *Enclave) Joining() power.Watts {
+	if e.Hall == nil || e.Hall.Outside() {
+		return 0
+	}
+	return max(e.Hall.Terms.Joining-e.Hall.Floors()-e.Held, 0)
+}
+
+func (s *State) joining() (sum power.Watts) {
+	if s.IsSite {
+		for _, e := range s.Enclaves {
+			sum += e.Joining()
+		}
+	}
+	return sum
+}
+
 func (h *Hall) sums() floorSums {
 	if h == nil {
 		return floorSums{}
@@ -148,13 +166,13 @@ func (s *State) reserveBases() {
 	}
 }
 
-// awaitsHall reports whether p asked for a base that its hall does not yet keep to.
-func (s *State) awaitsHall(p Pending) bool {
+// awaitsHall reports whether p asked for a base that its hall does not yet keep to, or whose room a joining hall may be using.
+func (s *State) awaitsHall(p Pending, machine budget) bool {
 	if p.Hall == "" {
 		return false
 	}
 	h := s.Enclave(p.Hall).Hall
-	return h.Published.Watts != h.Base || !h.Settled() && !h.Outside()
+	return h.Published.Watts != h.Base || !h.Settled() && !h.Outside() || machine.crowdedOut()
 }
 
 // planRemoveHall frees a hall's base and loan. A hall that is cut off goes on using its base, so silence is no reason.

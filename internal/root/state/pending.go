@@ -192,7 +192,7 @@ func (s *State) prunePending() {
 			p.Nodes = s.Waiting(p)
 		}
 		done := s.skipLimitsInForce(&p)
-		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || s.awaitsRamp(p, machine) || s.awaitsHall(p) || s.awaitsSite(p) {
+		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || s.awaitsRamp(p, machine) || s.awaitsHall(p, machine) || s.awaitsSite(p) {
 			p.Fitted = 0
 			kept = append(kept, p)
 		} else if s.awaitsSensors(&p) {

@@ -36,6 +36,7 @@ type Tie struct {
 
 	Base    wire.Base
 	Settled bool // as in wire.HallTerms
+	New     bool `cbor:",omitempty"` // it has never been Settled, so its nodes may have what its own cap gave them
 
 	// The site frees a silent hall's loan after Known. No node that lingers for longer may get a borrowed watt.
 	Linger   wire.Linger // what the site is being told
@@ -65,7 +66,7 @@ func (s *State) planJoin(r *Request) (func(), *Refusal) {
 		return nil, refuse(Conflict, "this cluster is hall %s of a site already; run `wattlease site leave` first", old.Hall)
 	}
 	return func() {
-		tie := Tie{Joined: s.Revision, Holder: crc32.ChecksumIEEE(t.Key[:]), Joining: true}
+		tie := Tie{Joined: s.Revision, Holder: crc32.ChecksumIEEE(t.Key[:]), Joining: true, New: true}
 		if old != nil && old.HallID == t.HallID { // the site has new addresses, or one of the two a new secret
 			tie = *old
 		}
@@ -129,10 +130,14 @@ func (s *State) SpareOf(base power.Watts) power.Watts { return s.headroom(base, 
 // Terms returns what the site must know of a hall, but for whether it has left.
 func (s *State) Terms() wire.HallTerms {
 	t, f := s.Tie, s.floors
-	return wire.HallTerms{
+	terms := wire.HallTerms{
 		Base: t.Base, Settled: t.Settled, Linger: t.Linger, Declared: t.Declared,
 		Floors: f.needed + f.aside, Capacity: f.capacity, Overdrawn: uint32(f.overdrawn), Watched: uint32(f.watched),
 	}
+	if t.New {
+		terms.Joining = min(max(s.Cap, s.capBudget().committed()), f.capacity)
+	}
+	return terms
 }
 
 // AwaitsFit reports whether something waits for the leader's word that the leases fit the base and the loan.
@@ -186,6 +191,7 @@ func (s *State) updateTie(u *TieUpdate) {
 	s.Tie = &tie
 	s.leasesFit = u.Fit != nil && *u.Fit <= s.Spare()
 	tie.Settled = tie.Settled || s.leasesFit
+	tie.New = tie.New && !tie.Settled
 	if u.Left && tie.Leaving {
 		s.Tie = nil
 	}
@@ -196,5 +202,5 @@ func (t *Tie) doubted() *Tie {
 	if t == nil {
 		return nil
 	}
-	return &Tie{Ticket: t.Ticket, Joined: t.Joined, Holder: t.Holder, Leaving: t.Leaving}
+	return &Tie{Ticket: t.Ticket, Joined: t.Joined, Holder: t.Holder, Leaving: t.Leaving, New: t.New}
 }

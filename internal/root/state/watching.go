@@ -150,9 +150,9 @@ func (t *WatchTotal) add(d WatchedDraw, span time.Duration, limit power.Watts) {
 	}
 }
 
-// uncapped returns the most that a hall's watched machines can draw beyond its lease, as far as its site knows.
+// uncapped returns the most that a hall can draw beyond its lease, if it has watched machines or a recovery has lost its loan.
 func (h *Hall) uncapped() power.Watts {
-	if h.Terms.Watched == 0 {
+	if h.Terms.Watched == 0 && !h.Doubted {
 		return 0
 	}
 	return h.Terms.Capacity

@@ -152,3 +152,33 @@ func TestASiteIsNotEnforcedWhileAJoiningHallTakesItOverItsCap(t *testing.T) {
 		return wasOver && got.Standing == api.Enforced && got.EnforcedW == got.CeilingW && s.east.has(siteCap/2)
 	})
 }
+
+func TestNoChangeAtASiteIsEnforcedWhileAJoiningHallMayPassIt(t *testing.T) {
+	for name, change := range map[string]state.Request{
+		"a cap":   {Kind: state.SetCap, Watts: siteCap - 100},
+		"a limit": {Kind: state.AddLimit, Name: "grid", Watts: siteCap - 100},
+		"a load":  {Kind: state.SetLoad, Name: "pumps", Watts: 100},
+		"a base":  {Kind: state.AddHall, Name: "north", Watts: 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiteScript(t, "ideal", 0)
+			if !s.east.carryOut(state.Request{Kind: state.LeaveSite}) || !s.east.carryOut(state.Request{Kind: state.SetCap, Watts: 4 * highest}) {
+				t.Fatal("the hall has not left")
+			}
+			s.reach(4*highest, siteCap-hallBase)
+			heal := s.lose(s.between(processesOf(s.roots), processesOf(s.east.roots), true))
+			s.east.ask(state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.east.name)})
+			s.wait(time.Second)
+			revision := s.save(change)
+			s.await(10*time.Second, func() bool {
+				if saved := s.log.state; saved.Enforced(revision) || saved.CeilingEnforcement().Standing != state.Over {
+					t.Fatalf("with settings of %v, the change is %+v and the site %s", s.allSettings(), saved.Outcome(revision), saved.CeilingEnforcement().Standing)
+				}
+				return false
+			})
+			heal()
+			s.until("the change is enforced", func() bool { return s.log.state.Enforced(revision) })
+			s.demandAtMost(s.allSettings(), siteCap-100)
+		})
+	}
+}

@@ -18,5 +18,17 @@ A hall that has left now counts at its base. One that is still joining is shown 
 **That left the word wrong.** A later record had 448 kW beside an "enforced" 416 kW, in 1 of 2,614 reads. The figure was true, since a hall was joining from 190 kW. But the
 standing came from the ledger alone, which has only that hall's base and loan. In the simulator, the site showed settings of 23,992 W under an enforced 17,200 W.
 
-Bounding this hall's draw too would hide real watts. So what it holds above its base and loan now counts in `enforced_w`, and the standing is `over` while that passes the ceiling. No loan changes.
-The site still knows nothing of a cluster that it does not hear, and the outcome of a change, such as `cap set`, still goes by the ledger alone.
+Bounding this hall's draw too would hide real watts. The first fix added the hall's reported settings to the standing as it was shown. A change's outcome comes from the log,
+so `cap set` still answered "enforced", and the standing forgot the hall as soon as it fell silent.
+
+**So it is in the ledger now.** Until it first settles, a hall's terms carry the most that its nodes may have: its own cap, or its leases if those are more. The site commits that, and
+`budget.committed` counts what passes the base and the loan. The standing and every outcome already went by that sum, so the first fix is deleted.
+
+| Option | Why not |
+|---|---|
+| Hold the outcome back in the API | The log has already dropped the change from the pending ones, so another leader would say "enforced" |
+| Commit the hall's settings | They change all the time, and may rise a moment after the answer |
+| Take the excess from the headroom | The other halls would dip at each join, and the joining one would get no loan |
+
+The price: a site is `over` for the second or so of a join if that hall's cap could pass the ceiling, even if the hall is idle. A hall that dies while joining keeps it so until it returns or is removed, and `status` says that.
+A site still knows nothing of a cluster that it has never heard. Tests: `TestNoChangeAtASiteIsEnforcedWhileAJoiningHallMayPassIt`, and `joining-hall-said-enforced`.
