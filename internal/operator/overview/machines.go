@@ -108,7 +108,7 @@ func (s *Summary) warnOfStrays(w *warning.List) {
 		w.About(names[advice.kind], advice.kind, advice.format, floors[advice.kind])
 	}
 	w.About(slices.Concat(s.unheard, names[warning.FloorsAssumed]), warning.FloorsAssumed,
-		"not heard since the recovery, so each counts at the highest setting of any node. Start the agents, or say `wattlease node off` for any that are down")
+		"not heard since the recovery, so each counts at the highest setting of any node. Start the agents, or say `wattlease node off` for any that are down, with --spare if another machine has the name")
 }
 
 func (s *Summary) warnOfHardware(w *warning.List) {

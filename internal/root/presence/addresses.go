@@ -94,8 +94,11 @@ func (h *Listener) checkAddress(a *state.Announcement, m *wire.Announce, came Wa
 	if !relayed {
 		seen.addr = a.Addr
 	}
-	h.askForEcho(a, seen, came)
 	answersMove := m.Echo != 0 && m.Echo == m.Run
+	if m.Echo != 0 && !answersMove && h.state.IsFromBeforeRecovery(a) {
+		return false // it only answers a probe, as it would one from a rehearsal
+	}
+	h.askForEcho(a, seen, came)
 	if answersMove && h.isChecking(seen) {
 		all.settle(a.Node, seen, h.moves.byNewcomer[seen].former)
 	}

@@ -215,16 +215,24 @@ func (s *State) reserveFoundFloor(n *Node, floor power.Watts) {
 	}
 }
 
-// AddressOf returns the address on record for the machine with an announcement's ID, if the roots may send to it.
-func (s *State) AddressOf(a *Announcement) netip.AddrPort {
-	n, speaker, i := s.nodes[a.Node], s.Speaker(a), s.strayWithID(a.Node, a.Hardware.ID)
-	switch {
-	case speaker == OwnMachine && n.Hardware != nil && s.MayCall(n.FoundIn):
-		return n.Addr
-	case speaker == StrayMachine && i >= 0 && s.MayCall(s.strays[a.Node][i].FoundIn):
-		return s.strays[a.Node][i].Addr
+// AddressOf returns the address on record for the machine with an announcement's ID, if there is one.
+func (s *State) AddressOf(a *Announcement) netip.AddrPort { return s.recordOf(a).Addr }
+
+// IsFromBeforeRecovery reports whether that address is one that MayCall rules out.
+func (s *State) IsFromBeforeRecovery(a *Announcement) bool {
+	machine := s.recordOf(a)
+	return machine.Addr.IsValid() && !s.MayCall(machine.FoundIn)
+}
+
+// recordOf returns the record that an announcement would move to its own address, or an empty one.
+func (s *State) recordOf(a *Announcement) Stray {
+	if n := s.nodes[a.Node]; s.Speaker(a) == OwnMachine && n.Hardware != nil {
+		return n.asStray()
 	}
-	return netip.AddrPort{}
+	if i := s.strayWithID(a.Node, a.Hardware.ID); i >= 0 {
+		return s.strays[a.Node][i]
+	}
+	return Stray{}
 }
 
 // MayBeAnotherTwin reports whether a known ID at a new address may come from another of the name's machines. A copy has

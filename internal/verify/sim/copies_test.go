@@ -171,3 +171,49 @@ func TestAMachineThatOnlyAnswersManagersIsNotTakenForOff(t *testing.T) {
 		t.Error("`node off` was saved")
 	}
 }
+
+func TestTheCopyOfASilentMachineIsCountedBesideItAfterARestore(t *testing.T) {
+	s := newScript(t, 3, 7000)
+	original := s.node(1)
+	s.lasting(forGood, original.pause())
+	s.restore(s.log.state.Snapshot(), s.log.state.Cap)
+	twin := s.copyMachine(original)
+	s.confirm(confirmations...)
+	if s.wait(30 * time.Second); !s.bothCounted(original, twin) {
+		t.Errorf("%v is reserved for the two", reservedUnder(s.log.state, "n1"))
+	}
+	s.finish()
+}
+
+// The original stands for a machine in production, which answers probes but tells the roots of a rehearsal nothing by itself.
+func TestACopyDoesNotLeadARehearsalToItsOriginal(t *testing.T) {
+	s := newScript(t, 3, 7000)
+	original, epoch := s.node(1), s.log.state.Epoch
+	s.lose(func(from, to *process, m wire.Message) bool {
+		if call, isCall := m.(*wire.Call); isCall && to == original.self() && call.Fence.Epoch > epoch {
+			t.Errorf("the original got %+v", m)
+		}
+		announcement, announces := m.(*wire.Announce)
+		return announces && from == original.self() && announcement.Echo == 0
+	})
+	s.restore(s.log.state.Snapshot(), s.log.state.Cap)
+	twin := s.copyMachine(original)
+	s.confirm(confirmations...)
+	if s.wait(30 * time.Second); !twin.hasLeaseOf(s.log.state.Node("n1")) || original.knownAs() != original.id {
+		t.Errorf("the lease is at %v, and the original's ID has gone from %d to %d", s.log.state.Node("n1").Addr, original.id, original.knownAs())
+	}
+}
+
+func TestTheCopyOfASilentStrayIsCountedWhileItsNodeHasNoMachine(t *testing.T) {
+	s := newScript(t, 3, 7000)
+	n, reconnect, _ := s.bootUnheardBesideTwin()
+	s.powerDown(n.node)
+	for _, r := range s.roots { // they forget where they have heard each run
+		s.restart(r.self())
+	}
+	n.id, n.copied, s.spare().copied = s.spare().id, true, true
+	n.unpowered = false
+	n.start()
+	reconnect()
+	s.until("both are counted", func() bool { return s.log.state.Node("n1").Hardware != nil && s.bothCounted(n.node, s.spare()) })
+}

@@ -278,7 +278,7 @@ func TestARebootEndsAHold(t *testing.T) {
 	s.until("the node has a lease again", func() bool { return n.limit() > lowest+900 })
 }
 
-// The old machine's word of its new port comes late and in a recovery, so its replacement is first taken for a second machine.
+// The old machine's word of its new port comes late, and is believed while its replacement is on its way to the log as a second machine.
 func TestARebootDuringAMoveEndsAHold(t *testing.T) {
 	s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
 	n := s.node(1)
@@ -291,13 +291,18 @@ func TestARebootDuringAMoveEndsAHold(t *testing.T) {
 	restart()
 	s.wait(time.Second)
 	s.powerDown(n)
-	s.restore(s.log.state.Snapshot(), s.log.state.Cap)
 	s.wait(2 * time.Second)
 	s.save(state.Request{Kind: state.MoveNodes, Nodes: "n1", To: "e002"})
 	n.id += 100
-	s.powerUp(n)
-	s.until("it is a stray", func() bool { return len(s.log.state.StraysOf("n1")) > 0 })
 	announce()
+	s.wait(250 * time.Millisecond) // most of the old port's probes
+	commit := s.hold(s.between(processesOf(s.roots), processesOf(s.roots), false))
+	s.powerUp(n)
+	s.wait(150 * time.Millisecond)
+	commit()
+	s.until("it is a stray at the node's address", func() bool {
+		return len(s.log.state.StraysOf("n1")) > 0 && s.log.state.Node("n1").Addr == n.addr
+	})
 	s.wait(3 * longWait)
 	if saved := s.log.state.Node("n1"); saved.Enclave != "e002" || saved.Hardware.ID != n.id {
 		t.Fatalf("the node is in %s, and its lease is for %+v", saved.Enclave, saved.Hardware)

@@ -38,3 +38,4 @@
 - [A new agent forgot what a stuck part held](new-agent-forgets-stuck-part.md)
 - [A sound node of several parts was called overdrawn](sensors-a-round-apart.md)
 - [The checker overlooked a forgotten machine's floor beside a twin](forgotten-machine-beside-twin.md)
+- [After a restore, a copy took its silent original's floor](copy-in-a-recovery.md)

@@ -9,4 +9,4 @@ So the new one was on record as a second machine at the node's own address, and 
 
 **Fix.** A hand-over waits only for a leave that ends by itself.
 
-**Test.** `TestARebootDuringAMoveEndsAHold`, and the seed.
+**Test.** `TestARebootDuringAMoveEndsAHold`, and the seed. [A recovery now checks addresses too](copy-in-a-recovery.md), so the test reaches that record by a slow commit.

@@ -1,0 +1,26 @@
+# After a restore, a copy took its silent original's floor
+
+**Found by** a search for siblings of [a false alarm](forgotten-machine-beside-twin.md). A drawer of seeds, which was not kept, aimed copies, twins, reboots, `node off` and `node on`, removals,
+floors and takeovers at one name. It showed this bug in 4 of 8,500 seeds. The usual seeds cannot: those that draw a copy draw no restore.
+
+**How it showed.** The roots were restored while eight agents were paused, and copies of those machines started at another IP address. On real processes the settings came to 149.5 kW under
+an "enforced" 140 kW, for as long as the originals were silent (`faults/machines/copy-of-paused-machine-in-restore.sh`). They now come to 124.7 kW, as the originals count at their highest settings.
+
+**Cause.** One function answered two questions: where is the machine with this ID on record, and may the roots send there? [After a recovery they may not](../recovery/rehearsal-takes-over.md), so it said "nowhere".
+The leader took that for "no such machine", skipped [its check of a known ID at a new address](copy-passes-for-a-move.md), and the state moved the record.
+
+Reading the function showed a second such case. While a node had forgotten its machine, it said "nowhere" of that name's strays, though the next announcement with a stray's ID takes that stray's record.
+
+**Fix.** `AddressOf` names the record that the announcement would move, always. So no record changes its address unchecked. No log entry changed.
+
+The check probes the old address, which in a rehearsal is a machine in production. So after a recovery an answer to a probe does not count as an announcement: it only shows that two runs overlap.
+
+| Option that lost | Why; none was built |
+|---|---|
+| Check, but send no probe to an address from before the recovery | A restarted agent on two networks could not answer at its other address. It would become its own twin, and with a hold stay at its floor until it was switched off |
+| Take every new address in a recovery for a second machine | The same, and also for each running agent that has moved since the backup |
+
+**Tests.** `TestTheCopyOfASilentMachineIsCountedBesideItAfterARestore`, `TestTheCopyOfASilentStrayIsCountedWhileItsNodeHasNoMachine` and `TestACopyDoesNotLeadARehearsalToItsOriginal`.
+`TestARebootDuringAMoveEndsAHold` had used the unchecked move to set its scene, and failed. It now gets there by a slow commit, and still fails without the rule that it is for.
+
+**Cost.** An agent that has a new IP address since the backup, and restarts before the restored cluster serves it, counts as a second machine until `node off --spare`. So does one that restarts at a new address at any other time.
