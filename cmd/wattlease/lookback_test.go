@@ -30,7 +30,7 @@ func (s *site) playANight() {
 	s.run(0, words("job", "end", "7"))
 }
 
-// awaitCeilingOnRecord allows for the record's lag, and for an election, which loses the ceiling of the last few seconds.
+// awaitCeilingOnRecord allows for the record's lag.
 func (s *site) awaitCeilingOnRecord(watts string) {
 	eventually(s.t, "the ceiling is on record", func() bool {
 		return strings.Contains(s.run(0, words("power", "--csv")), ","+watts+",")

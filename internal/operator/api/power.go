@@ -33,7 +33,7 @@ type Drawn struct {
 type PowerStep struct {
 	Period
 	Drawn
-	LowestCeilingW  *int64 `json:"lowest_ceiling_w" doc:"The lowest of the cap and the limits, less other loads; null if no root led"`
+	LowestCeilingW  *int64 `json:"lowest_ceiling_w" doc:"The lowest of the cap and the limits, less other loads; null if unknown, as in time that a restore lost"`
 	HighestCeilingW *int64 `json:"highest_ceiling_w"`
 }
 

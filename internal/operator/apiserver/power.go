@@ -92,6 +92,7 @@ func (s *server) saveDraw(ctx context.Context, hurried bool) <-chan struct{} {
 // drawRecord is a copy of the state's part of the draw's past.
 type drawRecord struct {
 	pages      []drawlog.Page
+	ceilings   []drawlog.Stretch
 	tallies    []drawlog.Tally
 	knownSince int64
 	end        int64 // the date up to which it is complete
@@ -109,7 +110,7 @@ func (s *server) readDraw(ctx context.Context) (drawRecord, error) {
 	return afterBarrier(ctx, s, func(r *root.Root) drawRecord {
 		book, now := &r.State().Bills, s.root.Now().UnixMilli()
 		return drawRecord{
-			pages: book.Draw.Pages(), tallies: slices.Clone(book.Draw.Tallies), knownSince: book.Draw.KnownSince,
+			pages: book.Draw.Pages(), ceilings: slices.Clone(book.Draw.Ceilings), tallies: slices.Clone(book.Draw.Tallies), knownSince: book.Draw.KnownSince,
 			end:      min(max(book.Draw.Until, now-drawLag(r.State())-2*samplePeriod.Milliseconds()), now),
 			upgraded: predatesRecord(r.State()),
 		}
@@ -141,7 +142,7 @@ func (s *server) power(ctx context.Context, in *api.PowerQuery) (a *answer[api.P
 		if err != nil {
 			return unreadable(err)
 		}
-		callerOf(ctx).seen.LowerCeilings(steps, record.end)
+		steps.AddCeilings(record.ceilings)
 		a = encode(overview.DescribePower(*in, steps, oldest, record.end)).ready()
 		return nil
 	})

@@ -146,6 +146,32 @@ func TestTheLowestCeilingHasALimitThatNoLeaderSaw(t *testing.T) {
 	})
 }
 
+func TestARowHasEveryCeilingAroundAnOutage(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r, ctx := start(t), t.Context()
+		must(r.Admin.SetCap(ctx, api.SetCap{CapW: 500_000}))
+		minute := time.Now().Truncate(time.Minute).Add(time.Minute)
+		time.Sleep(time.Until(minute.Add(15 * time.Second)))
+		for _, watts := range []int64{450_000, 550_000, 500_000} {
+			must(r.Admin.SetCap(ctx, api.SetCap{CapW: watts}))
+		}
+		for id := range r.Roots {
+			r.StopRoot(id)
+		}
+		time.Sleep(2 * time.Minute)
+		for id := range r.Roots {
+			r.StartRoot(id)
+		}
+		time.Sleep(15 * time.Second)
+		steps := must(r.Admin.Power(ctx, api.PowerQuery{Since: minute})).Steps
+		for i, want := range [][2]int64{{450_000, 550_000}, {500_000, 500_000}, {500_000, 500_000}} {
+			if got := [2]int64{*steps[i].LowestCeilingW, *steps[i].HighestCeilingW}; got != want {
+				t.Fatalf("row %d has the ceilings %v, want %v", i, got, want)
+			}
+		}
+	})
+}
+
 func TestAPeakCountsMovingWattsOnceThroughAnElection(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		const limit, seconds, look = 450_000, 12, 10 * time.Millisecond

@@ -3,7 +3,6 @@ package overview
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"wattlease/internal/base/calendar"
@@ -19,7 +18,7 @@ const day = 24 * time.Hour
 // DrawTerms returns what the draw is held against now.
 func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
 	u, watched := s.Usage(), s.enforcement.Watched() > 0
-	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Ceiling: s.Ceiling(), Loads: s.Schedule.Loaded, Doubt: s.capacity.doubt}
+	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Loads: s.Schedule.Loaded, Doubt: s.capacity.doubt}
 	if t.Rough = s.Recovering && u.UnmeasuredW > 0; t.Rough {
 		return t
 	}
@@ -90,23 +89,6 @@ func edgesOf(since, until time.Time, step time.Duration) (edges []int64) {
 		edges = append(edges, edge.UnixMilli())
 	}
 	return append(edges, until.Add(time.Minute-1).Truncate(time.Minute).UnixMilli())
-}
-
-// LowerCeilings holds each step's lowest ceiling to the machine's limits of that time, since an election or an outage may have hidden one
-// from the record. A step that no leader saw stays unknown.
-func (s Stamp) LowerCeilings(steps *drawlog.Steps, end int64) {
-	since, until := steps.Edges[0]/1000, min(steps.Edges[len(steps.Spans)], end)/1000
-	for _, l := range spellsSince(&s.Schedule, since) {
-		for p, found := l.Next(since); found && l.Circuit == "" && p.From < until; p, found = l.Next(p.Until) {
-			i, _ := slices.BinarySearch(steps.Edges[1:], p.From*1000+1)
-			for ; i < len(steps.Spans) && steps.Edges[i]/1000 < p.Until; i++ {
-				steps.Spans[i].LowestCeiling = min(steps.Spans[i].LowestCeiling, l.Watts)
-			}
-			if p.Until >= until {
-				break
-			}
-		}
-	}
 }
 
 // DescribePower leaves out the time before the oldest sample, and ends the last step where the record does. Both are dates.

@@ -55,6 +55,8 @@ type Log struct {
 	Until  int64  `cbor:",omitempty"` // of the last entry
 	Next   int64  `cbor:",omitempty"` // of the last entry
 
+	Ceilings []Stretch `cbor:",omitempty"` // those that no page has: of the last seconds, and of minutes with no leader
+
 	Tallies    []Tally `cbor:",omitempty"` // the one that changed last is last
 	KnownSince int64   `cbor:",omitempty"` // a period that ended before this has no tally
 }
@@ -72,6 +74,7 @@ func (l *Log) Apply(e *Entry, turn func()) {
 		place := int((m.From - l.Open.Start()) / Minute)
 		l.Open.Minutes = append(l.Open.Minutes, make([]Span, max(place+1-len(l.Open.Minutes), 0))...)
 		l.Open.Minutes[place].Add(m.Span)
+		l.moveCeilings(m.From/Minute*Minute, &l.Open.Minutes[place])
 		l.KnownSince = cmp.Or(l.KnownSince, m.From)
 	}
 	for _, t := range e.Tallies {

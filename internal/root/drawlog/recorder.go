@@ -32,10 +32,9 @@ type Second struct {
 
 // Terms are what the draw was held against at one moment.
 type Terms struct {
-	At      int64
-	Ceiling power.Watts
-	Loads   power.Watts // the other loads on the feed, which count against a limit on the machine
-	Doubt   float64     // the fraction by which sensors may read too high
+	At    int64
+	Loads power.Watts // the other loads on the feed, which count against a limit on the machine
+	Doubt float64     // the fraction by which sensors may read too high
 
 	// Rough says that silent nodes are taken to be at their highest settings, so that a second which has any is unmeasured.
 	Rough bool
@@ -93,7 +92,7 @@ func (r *Recorder) Note(t Terms) {
 	r.terms = append(slices.DeleteFunc(r.terms, func(old Terms) bool { return old.At > t.At || old.At < t.At-termsLife }), t)
 }
 
-// termsAt has no ceiling and no bounds for a time before this leader's.
+// termsAt has no bounds for a time before this leader's.
 func (r *Recorder) termsAt(date int64) Terms {
 	for _, t := range slices.Backward(r.terms) {
 		if t.At <= date {
@@ -101,7 +100,7 @@ func (r *Recorder) termsAt(date int64) Terms {
 		}
 	}
 	t := r.terms[0]
-	t.Ceiling, t.Bounds = 0, nil
+	t.Bounds = nil
 	return t
 }
 
@@ -148,7 +147,6 @@ func (r *Recorder) addTally(l Limit) {
 
 func (r *Recorder) addMinute(s *sample, from, until int64) {
 	span := spanOf(s.Sums[""], until-from)
-	span.LowestCeiling, span.HighestCeiling = s.Ceiling, s.Ceiling
 	if last := len(r.entry.Minutes) - 1; last >= 0 && r.entry.Minutes[last].From/Minute == from/Minute {
 		r.entry.Minutes[last].Span.Add(span)
 	} else {

@@ -14,7 +14,8 @@ func record(loads power.Watts, draws ...Draw) (log Log) {
 	var r Recorder
 	for i, d := range draws {
 		second := 59 + int64(i)
-		r.Note(Terms{At: 1000 * second, Ceiling: 200 - power.Watts(i), Loads: loads, Doubt: 0.02, Bounds: map[string]power.Watts{"": d.Bound + loads}})
+		log.NoteCeiling(1000*second, 1000*second+999, 200-power.Watts(i))
+		r.Note(Terms{At: 1000 * second, Loads: loads, Doubt: 0.02, Bounds: map[string]power.Watts{"": d.Bound + loads}})
 		r.Add(Second{second, 1000 * second, map[string]wire.Sum{"": {Measured: d.Measured, Unmeasured: d.Unmeasured}}}, func(int64) []Limit {
 			return []Limit{{Name: "dr", Watts: 100, From: 61_000, Until: 65_000}}
 		})
@@ -58,5 +59,21 @@ func TestOneSecondAboveTheSettingsIsOverAndAPeak(t *testing.T) {
 	held, excess := Draw{Measured: 99, Bound: 100}, Draw{Measured: 110, Bound: 100}
 	if tally := record(0, held, held, held, excess, held, held).Tallies[0]; tally.Over != 1000 || tally.Span.Peak != 110 {
 		t.Errorf("the tally is %+v", tally)
+	}
+}
+
+func TestClocksThatWereFastLeaveNoCeilingInTheFuture(t *testing.T) {
+	var log Log
+	log.NoteCeiling(0, 100*Minute, 200)
+	log.NoteCeiling(Minute, 10*Minute, 150)
+	steps := NewSteps(5*Minute, 200*Minute)
+	if steps.AddCeilings(log.Ceilings); steps.Spans[0] != (Span{LowestCeiling: 150, HighestCeiling: 150}) {
+		t.Errorf("the step is %+v", steps.Spans[0])
+	}
+}
+
+func TestTheStateKeepsNoCeilingThatAPageHas(t *testing.T) {
+	if log := record(0, Draw{}, Draw{}, Draw{}); len(log.Ceilings) != 0 {
+		t.Errorf("it keeps %+v", log.Ceilings)
 	}
 }

@@ -1,7 +1,7 @@
 // Package drawlog keeps what the machine has drawn in each minute, and how the draw stood to each named limit. It does no I/O.
 //
 // The leader's Recorder sums the seconds that agents have measured into an Entry of the log. The Log, which is part of the replicated state, adds
-// entries up. Each hour it closes a Page, which is numbered and kept like a job's record; see package joblog.
+// entries up, and the state tells it the ceiling. Each hour it closes a Page, which is numbered and kept like a job's record; see package joblog.
 //
 // Times are dates in Unix milliseconds.
 package drawlog
@@ -24,7 +24,7 @@ type Span struct {
 	Joules int64
 	Peak   power.Watts // the highest mean of one second
 
-	LowestCeiling, HighestCeiling power.Watts // 0 if no leader saw it
+	LowestCeiling, HighestCeiling power.Watts // 0 if unknown
 }
 
 // Add takes in another span.

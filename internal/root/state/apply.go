@@ -67,7 +67,7 @@ func (s *State) Apply(index uint64, c Command) Result {
 	s.Revision = s.Base + index
 	s.Saved, s.jobChanges = max(s.Saved, c.Saved), JobChanges{Began: c.Genesis != nil && !c.Genesis.Again}
 	var result Result
-	before, loaded := s.capBudget(), s.Schedule.Loaded
+	before, was := s.capBudget(), s.Machine
 	switch {
 	case c.Request != nil:
 		s.advanceTime(c.Request.Now)
@@ -82,13 +82,14 @@ func (s *State) Apply(index uint64, c Command) Result {
 	fitOffers(s.Enclaves, s.Headroom())
 	s.fitCircuitOffers()
 	s.followCeiling(before)
-	s.followLoads(s.Schedule.Loaded - loaded)
+	s.followLoads(s.Schedule.Loaded - was.Schedule.Loaded)
 	if !s.frozen() {
 		s.reserveFloors()
 		s.reserveBases()
 	}
 	s.prunePending()
 	s.followBounds(s.touched)
+	s.logCeilings(&was, c.Clock)
 	s.keepBook(&c)
 	s.touched, s.leasesFit = nil, false
 	return result
