@@ -69,6 +69,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	n.draw, n.withheld = r.Draw+r.Withheld, r.Withheld
 	n.departing, n.excused, n.within = r.Departing, r.Excused, r.Within
 	n.followDelivery(now, r)
+	n.followLapse(now, r)
 	n.hearEvidence(now, r)
 	if r.Acked != 0 {
 		n.followAck(now, r, heard)

@@ -103,6 +103,15 @@ func (n *member) hasFallen(now clock.Time) bool {
 	return now >= n.sent.ends || n.delivery.cutOff && now.Sub(n.lastServed()) > lease.NodeTerm
 }
 
+// followLapse takes the node's word that its lease has run out since the last grant was made. The manager's own
+// reckoning is late if that grant was lost, or if the node's clock is the faster.
+func (n *member) followLapse(now clock.Time, r *wire.Report) {
+	if n.sent.anchor < r.Until && r.Until <= r.Clock {
+		n.sent.ends = min(n.sent.ends, now)
+		n.giveUpIfFallen(now)
+	}
+}
+
 // giveUpIfFallen has the root take a fallen node's watts off the ramp. They stay held for a while yet, and would
 // otherwise be drawn again in one jump: by the node if it came back, or else by others. It must come before any grant.
 func (n *member) giveUpIfFallen(now clock.Time) {

@@ -44,6 +44,7 @@ type sentGrant struct {
 	headroom     power.Watts
 	job          uint32
 	floorVersion uint64
+	anchor       clock.Time
 	until        clock.Time
 	ends         clock.Time // about when until is, on the manager's clock
 	pace         time.Duration
@@ -148,7 +149,7 @@ func (n *member) grant(now clock.Time) {
 	busy := pace > 0 || e.manager.backlog.behind
 	n.sent = sentGrant{
 		seq: g.Seq, at: now, headroom: g.Headroom, job: n.jobTag(), floorVersion: n.FloorVersion,
-		until: g.Until, ends: n.lease.Heard().Add(g.Until.Sub(g.Anchor)), pace: pace, resend: large && !busy,
+		anchor: g.Anchor, until: g.Until, ends: n.lease.Heard().Add(g.Until.Sub(g.Anchor)), pace: pace, resend: large && !busy,
 		brief: g.Until.Sub(g.Anchor) < lease.NodeTerm,
 	}
 	n.asked, n.heldBack = false, 0

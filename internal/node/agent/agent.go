@@ -168,10 +168,24 @@ func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
 	a.send(now, true)
 }
 
+// overlooksLapse reports whether, under a ramp, the lease has run out since the report that the grant answers. Such a grant would
+// take the node from its floor to its old setting in one jump. It is dropped, and the next report tells the manager of the fall.
+func (a *Agent) overlooksLapse(g *wire.Grant) bool {
+	if !g.Ramped {
+		return false
+	}
+	now := a.writes.readBack()
+	return g.Anchor < a.writes.landed.Until && a.writes.landed.Until <= now
+}
+
 func (a *Agent) take(g *wire.Grant) {
 	a.setTiming(g.Timing)
 	now := a.writes.device.Now()
 	if g.Until <= now {
+		return
+	}
+	if a.overlooksLapse(g) {
+		a.unanswered = 0 // the manager is there, so the next report need not back off
 		return
 	}
 	a.missed = a.grant.Seq > 0 && g.Seq > a.grant.Seq+1
