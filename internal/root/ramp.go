@@ -140,7 +140,8 @@ func (l *leader) beginRamp(now clock.Time) {
 	var offers power.Watts
 	for _, e := range l.enclaves {
 		e.lapsed = e.Counted.Lapsed
-		offers += max(e.Offer-e.lapsed, 0)
+		e.drawn, e.unsure = max(e.Offer-e.lapsed, 0), true
+		offers += e.drawn
 	}
 	for _, e := range l.enclaves { // any of them may be the one that wants the watts which no offer has yet
 		e.wanted = timedWatts{e.Offer + l.state.Allowance.Headroom - offers, now}
@@ -171,7 +172,9 @@ func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	r, last := &e.leader.ramp, &e.tenure.summary
 	e.count(s)
 	if s.Totals.Answering > 0 { // a successor has yet to hear its nodes
-		e.drawn = s.Drawn
+		e.drawn, e.unsure = s.Drawn, false
+	} else {
+		e.drawn = min(e.drawn, e.whole().Held())
 	}
 	if !e.inheritedUnheard() {
 		r.extend(now, s.Uncovered-last.Uncovered)
@@ -233,7 +236,7 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	}
 
 	wanted, unheard, offRamp := l.sumClaims(now)
-	inHand := float64(allocate.Rounding(l.cap.claims)) + perSecond*rampLead.Seconds()
+	inHand := float64(l.rampMargin(wanted)) + perSecond*rampLead.Seconds()
 	goal := min(float64(wanted)+inHand, float64(headroom)) + float64(r.band.watts)
 	kept := min(r.allowed, min(float64(wanted+unheard)+inHand, float64(headroom))+float64(r.inTransit+r.band.watts))
 	r.allowed, r.raised = max(min(r.allowed+rise, goal), kept), now
@@ -241,6 +244,17 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	r.shared, r.fellFar = min(power.Watts(r.allowed)+offRamp, headroom), float64(r.falls.sumSince(l.handoverBegan(now))) > passing
 	r.reach = min(power.Watts(r.allowed+inHand)+offRamp, l.cap.Headroom())
 	return r.shared
+}
+
+// rampMargin returns how far the allowance may stay above the wants, besides its lead. With none, the jitter of the wants would wear it
+// down to the draw. But the margin can be drawn in one jump, as can the cushions that the wants have already, so those count towards it.
+func (l *leader) rampMargin(wanted power.Watts) power.Watts {
+	cushions := wanted
+	for _, e := range l.enclaves {
+		cushions -= e.drawn
+	}
+	fine, coarse := allocate.RoundingParts(l.cap.claims)
+	return fine + coarse - min(max(cushions, 0), coarse)
 }
 
 // sumClaims returns what the enclaves want, and apart from that what is still held but has left the ramp, such as leases that have run out.

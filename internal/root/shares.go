@@ -69,7 +69,9 @@ func (l *leader) rebalance(now clock.Time) {
 func (b *budget) gather(now clock.Time) {
 	b.claims = b.claims[:0]
 	for _, n := range b.lines {
-		b.claims = append(b.claims, n.enclave.claim(now))
+		claim := n.enclave.claim(now)
+		claim.Fine = n.enclave.leader.state.Schedule.Ramp != 0 // its margin may have no room for a coarse step
+		b.claims = append(b.claims, claim)
 	}
 }
 

@@ -22,6 +22,7 @@ type Zone struct {
 type Claim struct {
 	Fixed power.Watts // out of reach for now, whatever the level
 	Zones []*Zone     // none if it cannot be changed at all
+	Fine  bool        // its share moves in fine steps beyond its wants too
 	Share power.Watts // set by Divide
 	most  power.Watts // that its zones take at any level
 }
@@ -101,13 +102,19 @@ func (c *Claim) Wanted() power.Watts { return c.wanted(water.TierSpare) }
 
 // Rounding returns the most of a budget that Divide leaves unused while wants or peaks are unmet.
 func Rounding(claims []Claim) power.Watts {
+	fine, coarse := RoundingParts(claims)
+	return fine + coarse
+}
+
+// RoundingParts returns the part of Rounding that Fine claims need too, and the rest.
+func RoundingParts(claims []Claim) (fine, coarse power.Watts) {
 	var most, largest power.Watts
 	for _, c := range claims {
 		for _, z := range c.Zones {
 			most, largest = most+z.Wants.Most(), max(largest, z.Wants.Most())
 		}
 	}
-	return part(most, rootSlack+enclaveStep) + part(largest, enclaveStep*spareStep/finestStep)
+	return part(most, rootSlack+enclaveStep), part(largest, enclaveStep*spareStep/finestStep)
 }
 
 // movable returns the most that the shares can differ by.
@@ -139,7 +146,7 @@ func (c *Claim) wanted(l water.Level) power.Watts {
 
 func (c *Claim) at(l water.Level, dither, rounding float64) power.Watts {
 	step := float64(c.most) * enclaveStep * rounding
-	if l > water.TierPeak+spareStep {
+	if l > water.TierPeak+spareStep && !c.Fine {
 		step *= spareStep / finestStep
 	}
 	step = max(step, 1)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -199,4 +200,57 @@ func TestANewLeaderKeepsWattsThatAreInNoOfferUntilItKnowsTheWants(t *testing.T) 
 		s.save(rack("n[1-4]", 4, 7500))
 		repair()
 	})
+}
+
+// The managers wake to reports from before the leases ran out, and by their slow clocks those leases still hold.
+func TestALeaseThatRanOutUnknownToItsManagerComesBackOnlyAtTheRamp(t *testing.T) {
+	s := underSlowRamp(t, "inband", 8000, 1900, 1900, 1900, 1900)
+	for _, p := range s.processes {
+		p.setDrift(-worstDrift(p))
+	}
+	s.wait(3 * time.Second)
+	var resumes []func()
+	for _, m := range s.managers {
+		resumes = append(resumes, m.pause())
+	}
+	s.wait(2 * time.Second)
+	repair := s.lose(s.between(processesOf(s.world.nodes), nil, true))
+	s.until("all are at their floors", func() bool { return s.settings() == 4*lowest })
+	repair()
+	for _, resume := range resumes {
+		resume()
+	}
+	s.watchUntil(s.seconds()+5, func() {
+		if s.settings() > 4*lowest+300 {
+			t.Fatalf("the settings rose from the floors to %v", s.settings())
+		}
+	})
+}
+
+// The idle half of the machine takes all that the allowance has beyond the draw.
+func TestTheCushionsCountTowardsARampsMargin(t *testing.T) {
+	const half = 16
+	l := tinyLayout("n", 3, 3, 1, 2*half, 2*half*highest)
+	l.genesis.Device, _ = datasheet.Named("bmc")
+	l.sheets = slices.Repeat([]datasheet.Sheet{{Range: usualRange, Device: l.genesis.Device}}, len(l.nodes))
+	s := newScriptIn(t, l)
+	nodes := s.world.nodes[:2*half]
+	for i, n := range nodes {
+		s.setDemand(n, lowest+1300*power.Watts(i/half))
+	}
+	s.wait(12 * time.Second)
+	s.save(slowRamp)
+	s.wait(12 * time.Second)
+	var rise power.Watts
+	for _, n := range nodes {
+		rise -= n.draw()
+		s.setDemand(n, highest)
+	}
+	s.wait(15 * time.Second)
+	for _, n := range nodes {
+		rise += n.draw()
+	}
+	if most := slowRamp.Ramp.Over(15+6) + 2*half*(highest-lowest)/50; rise > most {
+		t.Errorf("the draw rose by %v; the ramp, its lead and 2%% of the enclave's range give %v", rise, most)
+	}
 }

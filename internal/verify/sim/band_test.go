@@ -89,3 +89,34 @@ func TestSwingsBeyondABandAreCutDownToIt(t *testing.T) {
 		}
 	}
 }
+
+// The new leader cannot hear e002 as n1 and n2 dip, so it must neither take that enclave to draw nothing, nor let a deeper dip pass.
+func TestANewLeaderSetsADipAgainstTheBandThoughAnEnclaveIsUnheard(t *testing.T) {
+	const band = 2000
+	for _, dip := range []power.Watts{1400, 3800} {
+		t.Run(dip.String(), func(t *testing.T) {
+			s := newScript(t, 3, ample)
+			s.save(state.Request{Kind: state.SetRamp, Ramp: 600, Band: band})
+			s.wait(3 * time.Second)
+			s.demand(1200, 1200) // a first dip takes the allowance down to a band above it
+			s.wait(time.Second)
+			s.demandEverywhere(highest)
+			s.wait(time.Second)
+			repair := s.lose(func(_, _ *process, m wire.Message) bool {
+				summary, ok := m.(*wire.Summary)
+				return ok && summary.Enclave == "e002"
+			})
+			s.leader().down()
+			s.wait(600 * time.Millisecond)
+			s.demand(1900-dip/2, 1900-dip/2)
+			s.wait(200 * time.Millisecond)
+			repair()
+			s.wait(time.Second)
+			s.demandEverywhere(highest)
+			s.wait(5 * time.Second)
+			if want := 4*highest - max(dip-band, 0); s.settings() < want-100 || s.settings() > want+300 {
+				t.Errorf("the settings came back to %v, and not %v", s.settings(), want)
+			}
+		})
+	}
+}
