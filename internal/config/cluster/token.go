@@ -19,6 +19,9 @@ func ReadToken(path string) (string, error) {
 	return strings.TrimSpace(string(data)), err
 }
 
+// WriteToken makes a new file that ReadToken accepts.
+func WriteToken(path, token string) error { return writeNew(path, []byte(token+"\n"), 0o600) }
+
 // PassPrefix begins every Pass.
 const PassPrefix = "wattlease-pass/"
 

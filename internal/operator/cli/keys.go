@@ -34,6 +34,7 @@ func (cmd *rotateKeyCmd) Run(ctx context.Context) error {
 			return err
 		}
 		notef("saved at revision %d; put the key on the node as nodes/%s.key with mode 600, and restart its agent", saved.Revision, cmd.Node)
+		keepOutputPrivate()
 		return show(&cmd.common, saved, func(p printer, saved api.Saved) { p.row(saved.Key) })
 	})
 }

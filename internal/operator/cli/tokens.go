@@ -15,7 +15,7 @@ import (
 
 type tokenCmd struct {
 	List    tokenListCmd    `cmd:"" default:"withargs" help:"Show the tokens' names and roles."`
-	Create  tokenCreateCmd  `cmd:"" help:"Make a token and print it, this once."`
+	Create  tokenCreateCmd  `cmd:"" aliases:"add" help:"Make a token, as in: token create utility --role grid --out utility.token"`
 	Revoke  tokenRevokeCmd  `cmd:"" help:"End a token at once, on every root."`
 	Confirm tokenConfirmCmd `cmd:"" hidden:"" help:"Confirm only the tokens after a recovery. 'wattlease confirm' does it all."`
 	Whoami  whoamiCmd       `cmd:"" help:"Show the name and role of your own token."`
@@ -49,11 +49,20 @@ type tokenCreateCmd struct {
 	Role string `required:"" enum:"viewer,scheduler,power,meter,grid,operator,admin" help:"What it may do: viewer reads, scheduler announces jobs, power switches nodes off and on, meter reports other loads, grid keeps limits of its own, operator changes all but the feed, tokens, keys and roots, and admin does everything."`
 
 	Expires *string `placeholder:"TIME" help:"When it stops working: 12h, 90d, 'tomorrow 14:00' or 2027-06-30 (as that day begins). Never by default."`
+	Out     string  `short:"o" placeholder:"FILE" help:"Write it to this new file, which only you can read, and do not print it."`
+}
+
+// Help is kong's longer description.
+func (*tokenCreateCmd) Help() string {
+	return `A token cannot be shown again, so keep it in a file, and name that file to use it.
+
+  wattlease token create utility --role grid --out utility.token
+  wattlease limit add dr --less 20% --for 2h --token-file utility.token`
 }
 
 type createdToken struct {
 	api.Account
-	Token    string `json:"token"`
+	Token    string `json:"token,omitempty"`
 	Revision uint64 `json:"revision"`
 }
 
@@ -72,15 +81,40 @@ func (cmd *tokenCreateCmd) Run(ctx context.Context) error {
 		return apply(ctx, &cmd.changing, (*client.Client).CreateToken, request)
 	}
 	return cmd.run(func(c *client.Client) error {
+		created := createdToken{Account: api.Account{Name: cmd.Name, Role: cmd.Role, Expires: request.Expires}}
+		if cmd.Out == "" {
+			created.Token = token
+			keepOutputPrivate()
+		} else if err := cluster.WriteToken(cmd.Out, token); err != nil { // first, so that no token is saved that nobody has
+			return fmt.Errorf("no token was made, as --out needs a new file: %w", err)
+		}
 		saved, err := c.CreateToken(ctx, request)
+		if made, doubted := c.Changed(); err != nil && cmd.Out != "" && !made && !doubted {
+			_ = os.Remove(cmd.Out) // what it holds opens nothing
+		}
 		if err != nil {
 			return err
 		}
-		return show(&cmd.common, createdToken{api.Account{Name: cmd.Name, Role: cmd.Role, Expires: request.Expires}, token, saved.Revision}, func(p printer, t createdToken) {
-			fmt.Fprintf(os.Stderr, "saved at revision %d; keep the token in a file of mode 600, since it cannot be shown again\n", t.Revision)
-			p.row(t.Token)
-		})
+		created.Revision = saved.Revision
+		return show(&cmd.common, created, cmd.print)
 	})
+}
+
+func (cmd *tokenCreateCmd) print(p printer, t createdToken) {
+	if cmd.Out != "" {
+		p.linef("saved at revision %d; use it with --token-file %s", t.Revision, cmd.Out)
+		return
+	}
+	notef("saved at revision %d; the token cannot be shown again, and --token-file takes a file with it that only you can read", t.Revision)
+	p.row(t.Token)
+}
+
+// keepOutputPrivate comes before a secret is printed. A file that the shell has just made for `> FILE`
+// can usually be read by everyone, so this shuts others out while the file is still empty.
+func keepOutputPrivate() {
+	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		_ = os.Stdout.Chmod(info.Mode().Perm() &^ 0o077) // if that fails, the file is refused when it is read
+	}
 }
 
 type tokenRevokeCmd struct {
