@@ -42,6 +42,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [recovering-state](recovering-state.md) | What may a recovery believe? |
 | | [leasing-circuits](leasing-circuits.md) | How are racks and rows held, when enclaves cut across them? |
 | | [limits-and-time](limits-and-time.md) | How can a limit start by itself, when leases must not depend on wall clocks? |
+| | [first-try](first-try.md) | What should the words that a newcomer types first mean? |
 | | [named-limits](named-limits.md) | How does an operator answer a utility without undoing somebody else's limit? |
 | | [band](band.md) | How can a ramp leave training jobs their swings? |
 | | [half-failures](half-failures.md) | How is a manager or leader that half works found out? |

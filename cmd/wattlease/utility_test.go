@@ -38,7 +38,7 @@ func TestAGridTokenAnswersTheUtilityAndTouchesNothingElse(t *testing.T) {
 	revision := s.status().Revision
 	for cause, args := range map[string][]string{
 		"say what to change": {}, "not both": {"140kW", "--less", "5%"}, "above 0% and under 100%": {"--less", "20"}, "write --less 20%": {"20%"},
-		"like mon-fri": {"--days", "weekdays"}, `like \+10m`: {"--from", "10m"}, "--of takes": {"--less", "5%", "--of", "feed"}, "how much less": {"--of", "draw"},
+		"like mon-fri": {"--days", "1-5"}, `like \+10m`: {"--from", "10m"}, "--of takes": {"--less", "5%", "--of", "feed"}, "how much less": {"--of", "draw"},
 		"no later than it starts": {"--until", "2024-06-01 12:00"},
 	} {
 		s.run(2, append(words("limit", "set", "dr"), args...), cause)
@@ -95,12 +95,26 @@ func TestPageAddsChangesAndRemovesLimitsOnAPhone(t *testing.T) {
 		tab.Click("#progress-close")
 	}
 	tab.Click("#add-limit")
+	tab.See(`label[for="change-reason"]`, "required")
+	tab.Fill("#limit-name", "peak")
+	tab.Fill("#change-amount", "150kW")
+	tab.Await(`document.querySelector("#limit-from").value = "2090-01-01T23:00"`)
+	tab.Fill("#limit-hours", "2")
+	tab.Fill("#limit-days", "weekdays")
+	confirm("add limit peak of 150kW mon-fri 23:00-01:00", "It is to hold from Mon 2090-01-02 23:00")
+	tab.Click(`#schedule [data-key="limit peak"] .change button`)
+	tab.Fill("#limit-hours", "3")
+	confirm("in the hours 23:00-02:00", "until Tue 2090-01-03 02:00")
+
+	tab.Click("#add-limit")
 	tab.Fill("#limit-name", "dr")
 	tab.Fill("#change-amount", "60")
 	tab.Fill("#change-reason", "too much"+kb.Enter)
 	tab.See("#change-problem", "switch off 11 nodes")
-	tab.Fill("#change-amount", "20")
-	tab.Fill("#limit-hours", "2")
+	tab.Fill("#change-amount", "900"+kb.Enter)
+	tab.See("#change-problem", "choose MW or kW")
+	tab.Fill("#change-amount", "20%")
+	tab.Fill("#limit-hours", "2h")
 	confirm("add limit dr of 128kW, 20% under the cap of 160kW", "was enforced")
 	tab.See("#enforced", "128 kW")
 

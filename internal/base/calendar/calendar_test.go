@@ -59,7 +59,9 @@ func TestTimesAsTyped(t *testing.T) {
 		{"22:00", "02:00", "does not exist in Europe/Berlin"},
 		{"2027-10-31 02:30", "", "occurs twice"},
 		{"2027-02-30 10:00", "", "not understood"},
-		{"tomorrow", "", "not understood"},
+		{"tomorrow", "tomorrow", "Sun 2027-03-28 00:00 CET (+01:00) to Mon 2027-03-29 00:00 CEST (+02:00)"},
+		{"4pm", "7:30PM", "Sat 2027-03-27 16:00 CET (+01:00) to Sat 2027-03-27 19:30 CET (+01:00)"},
+		{"soon", "18:00", "not understood"},
 		{"03/04/2027 10:00", "", "not understood"},
 	} {
 		from, err := ParseStart(c.from, now)

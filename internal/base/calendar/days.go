@@ -14,9 +14,10 @@ const EveryDay Days = 1<<7 - 1
 
 func (d Days) has(weekday time.Weekday) bool { return d == 0 || d&(1<<(weekday%7)) != 0 }
 
-// ParseDays reads mon-fri, sat,sun or fri-mon. A day may be spelt out.
+// ParseDays reads mon-fri, sat,sun, fri-mon, weekdays or weekends. A day may be spelt out.
 func ParseDays(s string) (days Days, _ error) {
-	for item := range strings.SplitSeq(s, ",") {
+	words := strings.NewReplacer("weekdays", "mon-fri", "weekends", "sat-sun", "weekend", "sat-sun")
+	for item := range strings.SplitSeq(words.Replace(strings.ToLower(s)), ",") {
 		from, until, isRange := strings.Cut(item, "-")
 		if !isRange {
 			until = from

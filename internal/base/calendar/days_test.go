@@ -8,7 +8,7 @@ import (
 
 func TestDaysAsTyped(t *testing.T) {
 	for typed, want := range map[string]string{
-		"mon-fri": "mon-fri", "Saturday, SUN": "sat-sun", "fri-mon": "mon,fri-sun", "tues,thurs": "tue,thu", "sun-sat": "mon-sun",
+		"mon-fri": "mon-fri", "Saturday, SUN": "sat-sun", "fri-mon": "mon,fri-sun", "tues,thurs": "tue,thu", "sun-sat": "mon-sun", "Weekdays": "mon-fri", "fri,weekends": "fri-sun",
 		"": "", "mo-fr": "", "mon-": "", "mon,,tue": "", "1-5": "", "mon-wed-fri": "",
 	} {
 		if days, err := ParseDays(typed); (err != nil) != (want == "") || err == nil && days.String() != want {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -42,25 +41,51 @@ func ParseHours(s string) (Hours, error) {
 }
 
 func timeOfDay(s string) (seconds int64, ok bool) {
-	s = strings.TrimSpace(s)
+	s = strings.ToLower(strings.TrimSpace(s))
 	if s == "24:00" {
 		return day, true
 	}
-	for _, layout := range []string{"15:04", time.TimeOnly} {
+	for _, layout := range []string{"15:04", time.TimeOnly, "3pm", "3:04pm"} {
 		if t, err := time.Parse(layout, s); err == nil {
-			return int64(t.Hour()*3600 + t.Minute()*60 + t.Second()), true
+			return SecondOfDay(t), true
 		}
 	}
 	return 0, false
 }
 
-// ParseStart reads a time in now's zone: now, +10m (from now), 14:00 (which is today's), 'tomorrow 14:00',
-// '2027-01-06 14:00', or one with an offset, such as 2027-01-06T14:00+01:00.
-func ParseStart(s string, now time.Time) (time.Time, error) { return parse(s, now, now, false) }
+// IsTimeOfDay reports whether a time is one such as 14:00, with no day.
+func IsTimeOfDay(s string) bool {
+	_, ok := timeOfDay(s)
+	return ok
+}
 
-// ParseEnd is ParseStart, except that a bare time of day is the next after start.
+// SecondOfDay returns what the clocks of a time's zone show, in seconds from midnight.
+func SecondOfDay(t time.Time) int64 { return int64(t.Hour()*3600 + t.Minute()*60 + t.Second()) }
+
+// ParseStart reads a time in now's zone: now, +10m (from now), 14:00 (which is today's), 'tomorrow 14:00',
+// '2027-01-06 14:00', a day such as tomorrow or 2027-01-06, or a time with an offset, such as 2027-01-06T14:00+01:00.
+func ParseStart(s string, now time.Time) (time.Time, error) {
+	if from, _, isDay := wholeDay(s, now); isDay {
+		return from, nil
+	}
+	return parse(s, now, now, false)
+}
+
+// ParseEnd is ParseStart, except that a bare time of day is the next after start, and that a day is included.
 func ParseEnd(s string, now, start time.Time) (time.Time, error) {
+	if _, until, isDay := wholeDay(s, now); isDay {
+		return until, nil
+	}
 	return parse(s, now, start.In(now.Location()), true)
+}
+
+func wholeDay(s string, now time.Time) (from, until time.Time, ok bool) {
+	s = strings.TrimSpace(s)
+	reading, ok := midnightOf(s, now, now)
+	zone := OffsetsOf(now.Location())
+	start, _ := zone.resolve(reading)
+	_, end := zone.resolve(reading + day)
+	return time.Unix(start, 0).In(now.Location()), time.Unix(end, 0).In(now.Location()), ok && s != ""
 }
 
 // ParseWithOffset reads a time that has its own offset from UTC, and keeps that offset.
@@ -135,25 +160,40 @@ func midnightOf(date string, now, base time.Time) (reading int64, ok bool) {
 	return t.Unix(), err == nil
 }
 
-// ParsePast reads what ParseStart does, and also a day, such as yesterday or 2026-12-01, or how long ago, such as 12h or 7d.
-func ParsePast(s string, now time.Time) (time.Time, error) { return parseRelative(s, now, -1) }
+// ParsePast reads what ParseStart does, and also how long ago, such as 12h, 7d or '2 hours ago'.
+func ParsePast(s string, now time.Time) (time.Time, error) {
+	return parseRelative(strings.TrimSuffix(s, " ago"), now, -1)
+}
+
+// ParsePeriod reads the two ends of a past period, of which either may be empty. A day as the end is included.
+// A bare time of day as the start is the last that has passed, so that 22:00 to 06:00 is last night.
+func ParsePeriod(sinceText, untilText string, now time.Time) (since, until time.Time, err error) {
+	bare := IsTimeOfDay(sinceText)
+	if sinceText != "" {
+		since, err = ParsePast(sinceText, now)
+	}
+	if bare && since.After(now) {
+		since, err = ParseStart("yesterday "+sinceText, now)
+	}
+	switch _, _, isDay := wholeDay(untilText, now); {
+	case untilText == "" || err != nil:
+	case isDay || bare && IsTimeOfDay(untilText):
+		until, err = ParseEnd(untilText, now, since)
+	default:
+		until, err = ParsePast(untilText, now)
+	}
+	return since, until, err
+}
 
 // ParseFuture is ParsePast, except that 12h or 7d counts forward.
 func ParseFuture(s string, now time.Time) (time.Time, error) { return parseRelative(s, now, 1) }
 
 func parseRelative(s string, now time.Time, direction int) (time.Time, error) {
-	s = strings.TrimSpace(s)
-	if ago, err := time.ParseDuration(s); err == nil && ago >= 0 {
-		return now.Add(time.Duration(direction) * ago), nil
-	}
-	if number, isDays := strings.CutSuffix(s, "d"); isDays {
-		if days, err := strconv.ParseUint(number, 10, 16); err == nil {
-			return now.AddDate(0, 0, direction*int(days)), nil
+	if length, err := ParseLength(s); err == nil {
+		if strings.ContainsAny(s, "dw") { // days keep the time of day when summer time changes
+			now, length = now.AddDate(0, 0, direction*int(length/Day)), length%Day
 		}
-	}
-	if reading, isDay := midnightOf(s, now, now); isDay && s != "" {
-		early, _ := OffsetsOf(now.Location()).resolve(reading)
-		return time.Unix(early, 0).In(now.Location()), nil
+		return now.Add(time.Duration(direction) * length), nil
 	}
 	if t, err := ParseStart(s, now); err == nil {
 		return t, nil

@@ -21,3 +21,26 @@ func TestParsePast(t *testing.T) {
 		}
 	}
 }
+
+func TestParsePeriod(t *testing.T) {
+	now := time.Date(2027, 1, 5, 10, 0, 0, 0, time.UTC)
+	for typed, want := range map[[2]string]string{
+		{"22:00", "06:00"}: "4 22:00 5 06:00", {"22:00", "23:00"}: "4 22:00 4 23:00", {"9:00", "11:00"}: "5 09:00 5 11:00",
+		{"3d", "06:00"}: "2 10:00 5 06:00", {"yesterday", "yesterday"}: "4 00:00 5 00:00", {"12 hours ago", "10h"}: "4 22:00 5 00:00",
+	} {
+		if since, until, err := ParsePeriod(typed[0], typed[1], now); err != nil || since.Format("2 15:04 ")+until.Format("2 15:04") != want {
+			t.Errorf("%q: got %v to %v, %v", typed, since, until, err)
+		}
+	}
+}
+
+func TestParseLength(t *testing.T) {
+	for typed, want := range map[string]time.Duration{
+		"2d": 2 * Day, "+1w": 7 * Day, "1d12h": 36 * time.Hour, "90min": 90 * time.Minute, "1 hour 30 mins": 90 * time.Minute, "500ms": time.Second / 2,
+		"": 0, "2": 0, "-1h": 0, "1.5d": 0, "1 month": 0, "1d12": 0, "99999d": 0,
+	} {
+		if got, err := ParseLength(typed); got != want || (err != nil) != (want == 0) {
+			t.Errorf("%q: got %v, %v", typed, got, err)
+		}
+	}
+}

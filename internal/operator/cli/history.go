@@ -22,7 +22,7 @@ func (cmd *historyCmd) query() (q api.HistoryQuery, err error) {
 	q = api.HistoryQuery{Limit: 30, Before: cmd.Before, Who: cmd.Who}
 	if cmd.Since != "" {
 		q.Limit = api.MaxEntries
-		q.Since, err = calendar.ParsePast(cmd.Since, time.Now())
+		q.Since, _, err = calendar.ParsePeriod(cmd.Since, "", time.Now())
 	}
 	if cmd.Limit != nil {
 		q.Limit = *cmd.Limit

@@ -11,7 +11,9 @@ import (
 	"os"
 	"regexp"
 	"sync"
+	"time"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
@@ -19,8 +21,8 @@ import (
 
 type jobListCmd struct {
 	tabular
-	Since   string `placeholder:"TIME" help:"Find the jobs that ran after this: 12h, 7d, 'yesterday 22:00' or 2026-12-01."`
-	Until   string `placeholder:"TIME" help:"Find those that started before this, or by the end of this day."`
+	Since   string `aliases:"from" placeholder:"TIME" help:"Find the jobs that ran after this: 12h, 7d, 'yesterday 22:00' or 2026-12-01."`
+	Until   string `aliases:"to" placeholder:"TIME" help:"Find those that started before this, or by the end of this day."`
 	Name    string `placeholder:"TEXT" help:"Find those whose names have this text. A job with no name goes by its id."`
 	User    string `placeholder:"NAME" help:"Find this user's."`
 	Account string `placeholder:"NAME" help:"Find this account's."`
@@ -70,7 +72,7 @@ func (cmd *jobListCmd) query() (q api.RunQuery, err error) {
 	if q.Limit < 1 {
 		return q, errors.New("--limit must be 1 or more")
 	}
-	q.Since, q.Until, err = parsePeriod(cmd.Since, cmd.Until)
+	q.Since, q.Until, err = calendar.ParsePeriod(cmd.Since, cmd.Until, time.Now())
 	return q, err
 }
 

@@ -16,23 +16,34 @@ import (
 
 // limitFlags say how low a named limit is, and when.
 type limitFlags struct {
-	Power []string       `arg:"" optional:"" name:"limit" help:"The most that the machine and the other loads may draw together, with its unit. Leave it out with --less."`
-	Less  string         `placeholder:"20%" help:"How far under the cap it is, such as 20% or 5MW. On a circuit, that is the circuit's own limit."`
-	Of    string         `placeholder:"cap" help:"What --less is taken off: cap, draw (as it is now), or a baseline such as 22MW."`
-	From  string         `placeholder:"TIME" help:"When it must be in force: +10m, 14:00 (today), 'tomorrow 14:00', '2027-01-06 14:00' or 2027-01-06T14:00+01:00."`
-	Until string         `placeholder:"TIME" xor:"end" help:"When it ends, or never. A bare time of day is the next after its start."`
-	For   *time.Duration `placeholder:"4h" xor:"end" help:"How long it lasts."`
-	Daily string         `placeholder:"22:00-06:00" help:"It is in effect only in these hours of each day."`
-	Days  string         `placeholder:"mon-fri" help:"It is in effect only on these days, or in the --daily hours that begin on them."`
-	Zone  string         `placeholder:"Europe/Berlin" help:"The zone of its times. For a new limit, this machine's by default."`
-	Ramp  power.Rate     `placeholder:"RATE" help:"Approach and leave it at this rate, such as 1MW/min. It is still reached by its start."`
+	Power []string   `arg:"" optional:"" name:"limit" help:"The most that the machine and the other loads may draw together, with its unit. Leave it out with --less."`
+	Less  string     `placeholder:"20%" help:"How far under the cap it is, such as 20% or 5MW. On a circuit, that is the circuit's own limit."`
+	Of    string     `placeholder:"cap" help:"What --less is taken off: cap, draw (as it is now), or a baseline such as 22MW."`
+	From  string     `placeholder:"TIME" help:"When it must be in force: +10m, 14:00 (today), 'tomorrow 14:00', '2027-01-06 14:00' or 2027-01-06T14:00+01:00."`
+	Until string     `placeholder:"TIME" xor:"end" aliases:"to" help:"When it ends, its last day, or never. A bare time of day is the next after its start."`
+	For   string     `placeholder:"4h" xor:"end" help:"How long it lasts: 90m, 4h or 2d."`
+	Daily string     `placeholder:"22:00-06:00" help:"It is in effect only in these hours of each day."`
+	Days  string     `placeholder:"mon-fri" help:"It repeats on these days: all day, or in the hours that --daily gives, or --from with --for or --until."`
+	Zone  string     `placeholder:"Europe/Berlin" help:"The zone of its times. For a new limit, this machine's by default."`
+	Ramp  power.Rate `placeholder:"RATE" help:"Approach and leave it at this rate, such as 1MW/min. It is still reached by its start."`
 }
 
-// terms reads the flags. start is that of the limit which they change, if any.
-func (f *limitFlags) terms(start time.Time) (api.LimitTerms, error) {
-	r := api.LimitTerms{Daily: f.Daily, Days: f.Days, Zone: f.Zone, RampWPerMin: int64(f.Ramp)}
-	err := cmp.Or(f.readPower(&r), f.readLess(&r), f.readOf(&r), f.readLength(&r), f.readZone(&r), f.readTimes(&r, start))
-	return r, err
+// terms reads the flags, as a change of the limit old. For a new limit, old is zero.
+func (f *limitFlags) terms(old api.NamedLimit, now time.Time) (api.ChangeLimit, error) {
+	change := api.ChangeLimit{Forever: f.Until == "never", LimitTerms: api.LimitTerms{Daily: f.Daily, Days: f.Days, Zone: f.Zone, RampWPerMin: int64(f.Ramp)}}
+	r := &change.LimitTerms
+	if err := cmp.Or(f.readPower(r), f.readLess(r), f.readOf(r), f.readLength(r, old), f.readZone(r)); err != nil {
+		return change, err
+	}
+	location, err := calendar.Location(r.Zone)
+	if err != nil {
+		return change, err
+	}
+	now = now.In(location)
+	if err = cmp.Or(f.checkZones(location), f.readTimes(r, old.From, now)); err == nil {
+		f.readHours(&change, old, now)
+	}
+	return change, err
 }
 
 func (f *limitFlags) readPower(r *api.LimitTerms) (err error) {
@@ -68,18 +79,30 @@ func (f *limitFlags) readOf(r *api.LimitTerms) (err error) {
 	return nil
 }
 
-func (f *limitFlags) readLength(r *api.LimitTerms) (err error) {
-	if f.For == nil {
-		return nil
-	}
-	if *f.For == 0 {
-		return errors.New("--for must be above zero")
-	}
-	r.ForS, err = wholeSeconds("--for", *f.For)
-	return err
+// lengthens reports whether --for says how much longer a limit is to last.
+func (f *limitFlags) lengthens(old api.NamedLimit) bool {
+	return old.Name != "" && strings.HasPrefix(f.For, "+")
 }
 
-func (f *limitFlags) namesTime() bool { return cmp.Or(f.From, f.Until, f.Daily, f.Days) != "" }
+func (f *limitFlags) readLength(r *api.LimitTerms, old api.NamedLimit) error {
+	if f.For == "" {
+		return nil
+	}
+	length, err := calendar.ParseLength(f.For)
+	movesHours := old.Daily != "" && f.Daily == "" && length < calendar.Day
+	switch {
+	case err != nil:
+	case length == 0:
+		err = errors.New("--for must be above zero")
+	case !f.lengthens(old):
+		r.ForS, err = wholeSeconds("--for", length)
+	case old.Until.IsZero() || old.Daily+old.Days != "" && !movesHours:
+		err = fmt.Errorf("limit %s has no one end for --for %s to move; give its end with --until", old.Name, f.For)
+	default:
+		r.Until = old.Until.Add(length)
+	}
+	return err
+}
 
 // needsZone reports whether the text of a flag means something else in each zone.
 func needsZone(text string) bool {
@@ -100,15 +123,7 @@ func (f *limitFlags) readZone(r *api.LimitTerms) (err error) {
 	return err
 }
 
-func (f *limitFlags) readTimes(r *api.LimitTerms, start time.Time) error {
-	location, err := calendar.Location(r.Zone)
-	if err != nil {
-		return err
-	}
-	if err := f.checkZones(location); err != nil {
-		return err
-	}
-	now := time.Now().In(location)
+func (f *limitFlags) readTimes(r *api.LimitTerms, start, now time.Time) (err error) {
 	if start.Before(now) {
 		start = now
 	}

@@ -19,8 +19,8 @@ type limitCmd struct {
 	List    limitListCmd    `cmd:"" default:"withargs" help:"Show the limits that are in effect or still to come."`
 	Show    limitShowCmd    `cmd:"" help:"Show whether the draw kept to a limit, also after its end."`
 	Add     limitAddCmd     `cmd:"" help:"Add a limit, as in: limit add dr --less 20% --from +10m --for 2h"`
-	Set     limitSetCmd     `cmd:"" help:"Change a limit with no gap, as in: limit set dr --until 19:30"`
-	Remove  limitRemoveCmd  `cmd:"" help:"End a limit. One with a ramp is left at that rate, unless you remove it again."`
+	Set     limitSetCmd     `cmd:"" help:"Extend or change a limit with no gap, as in: limit set dr --until 19:30"`
+	Remove  limitRemoveCmd  `cmd:"" aliases:"delete" help:"End a limit. One with a ramp is left at that rate, unless you remove it again."`
 	Confirm limitConfirmCmd `cmd:"" hidden:"" help:"Confirm only the limits after a recovery. 'wattlease confirm' does it all."`
 }
 
@@ -30,7 +30,7 @@ func (cmd *limitListCmd) Run(ctx context.Context) error {
 	return query(ctx, &cmd.common, (*client.Client).Limits, func(p printer, list api.Limits) {
 		printCap(p, list.Cap)
 		if len(list.Limits) == 0 {
-			p.linef("there are no limits; `wattlease limit add` makes one")
+			p.linef("there are no limits; `wattlease limit add` makes one, and `wattlease limit show` lists those that have ended")
 			return
 		}
 		p.linef("")
@@ -98,13 +98,14 @@ func (*limitAddCmd) Help() string {
 	return `A limit starts now and never ends, unless you say otherwise. The lowest of all limits wins.
 
   wattlease limit add dr --less 20% --from +10m --for 2h
-  wattlease limit add peak 20MW --days mon-fri --daily 08:00-18:00
+  wattlease limit add peak 20MW --days mon-fri --from 08:00 --until 18:00
+  wattlease limit add winter 22MW --daily 16:00-19:00 --for 90d
   wattlease limit add cdu3 100kW --circuit rack001 --for 4h`
 }
 
 func (cmd *limitAddCmd) Run(ctx context.Context) error {
-	terms, err := cmd.terms(time.Time{})
-	request := api.AddLimit{Change: cmd.change(), Name: cmd.Name, Circuit: cmd.Circuit, LimitTerms: terms}
+	terms, err := cmd.terms(api.NamedLimit{}, time.Now())
+	request := api.AddLimit{Change: cmd.change(), Name: cmd.Name, Circuit: cmd.Circuit, LimitTerms: terms.LimitTerms}
 	if cmd.From == "now" { // which is left to the roots' clocks
 		request.From = time.Time{}
 	}
@@ -125,15 +126,16 @@ type limitSetCmd struct {
 
 // Help is kong's longer description.
 func (*limitSetCmd) Help() string {
-	return `What you leave out stays as it is. Times are in the limit's zone, and --for counts from its start.
+	return `What you leave out stays as it is. Times are in the limit's zone, and --for counts from its start. If the limit repeats, a bare time of day or a --for under a day changes the hours of every day, and an --until with a date ends the repeating.
 
   wattlease limit set dr --until 19:30
+  wattlease limit set dr --for +1h          # an hour longer
   wattlease limit set dr --less 30%
   wattlease limit set heat --until never`
 }
 
 func (cmd *limitSetCmd) Run(ctx context.Context) error {
-	request := api.ChangeLimit{Change: cmd.change(), Name: cmd.Name, Forever: cmd.Until == "never"}
+	request := api.ChangeLimit{Change: cmd.change(), Name: cmd.Name}
 	return applyLimit(ctx, &cmd.changing, cmd.Name, cmd.send, request)
 }
 
@@ -145,8 +147,9 @@ func (cmd *limitSetCmd) send(c *client.Client, ctx context.Context, r api.Change
 	}
 	namedZone := cmd.Zone != ""
 	cmd.Zone = cmp.Or(cmd.Zone, old.Zone)
-	r.LimitTerms, err = cmd.terms(old.From)
-	if !namedZone && !cmd.namesTime() {
+	terms, err := cmd.terms(old, time.Now())
+	r.Forever, r.LimitTerms = terms.Forever, terms.LimitTerms
+	if !namedZone && cmp.Or(cmd.From, cmd.Until, r.Daily, r.Days) == "" {
 		r.Zone = ""
 	}
 	if err = cmp.Or(err, r.Check()); err != nil {

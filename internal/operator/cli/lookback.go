@@ -3,10 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
-	"wattlease/internal/base/calendar"
 	"wattlease/internal/operator/api"
 )
 
@@ -22,22 +20,6 @@ func (f *tabular) Validate() error {
 		return errors.New("give --csv or --json, not both")
 	}
 	return nil
-}
-
-// parsePeriod reads --since and --until in this machine's zone. Either may be empty. A day as the end includes that day.
-func parsePeriod(sinceText, untilText string) (since, until time.Time, err error) {
-	now := time.Now()
-	if sinceText != "" {
-		since, err = calendar.ParsePast(sinceText, now)
-	}
-	if untilText == "" || err != nil {
-		return since, until, err
-	}
-	until, err = calendar.ParsePast(untilText, now)
-	if hour, minute, second := until.Clock(); hour+minute+second+until.Nanosecond() == 0 && !strings.Contains(untilText, ":") {
-		until = until.AddDate(0, 0, 1)
-	}
-	return since, until, err
 }
 
 func noteLost(periods []api.Period) {

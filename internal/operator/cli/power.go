@@ -6,8 +6,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"strconv"
-	"strings"
 	"time"
 
 	"wattlease/internal/base/calendar"
@@ -17,16 +15,13 @@ import (
 
 type powerCmd struct {
 	tabular
-	Since string `placeholder:"TIME" help:"The start: 12h, 7d, 'yesterday 22:00' or 2026-12-01. By default an hour before the end."`
-	Until string `placeholder:"TIME" help:"The end, or the last day. By default now."`
+	Since string `aliases:"from" placeholder:"TIME" help:"The start: 12h, 7d, 'yesterday 22:00' or 2026-12-01. By default an hour before the end."`
+	Until string `aliases:"to" placeholder:"TIME" help:"The end, or the last day. By default now."`
 	Step  string `placeholder:"LENGTH" help:"One row for each: 1m, 15m, 1h or 1d. By default it fits the time."`
 }
 
 func parseStep(text string) (seconds int64, _ error) {
-	step, err := time.ParseDuration(cmp.Or(text, "0"))
-	if days, dayErr := strconv.ParseUint(strings.TrimSuffix(text, "d"), 10, 16); dayErr == nil && strings.HasSuffix(text, "d") {
-		step, err = time.Duration(days)*24*time.Hour, nil
-	}
+	step, err := calendar.ParseLength(cmp.Or(text, "0"))
 	if err != nil || text != "" && step <= 0 || step%time.Minute != 0 {
 		return 0, fmt.Errorf("the draw is kept by the minute, so give a step of whole minutes, such as 1m, 15m, 1h or 1d, and not %.40q", text)
 	}
@@ -34,7 +29,7 @@ func parseStep(text string) (seconds int64, _ error) {
 }
 
 func (cmd *powerCmd) Run(ctx context.Context) error {
-	since, until, periodErr := parsePeriod(cmd.Since, cmd.Until)
+	since, until, periodErr := calendar.ParsePeriod(cmd.Since, cmd.Until, time.Now())
 	step, stepErr := parseStep(cmd.Step)
 	if err := cmp.Or(periodErr, stepErr); err != nil {
 		return Report(err, cmd.JSON)

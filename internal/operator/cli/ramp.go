@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	"wattlease/internal/base/power"
@@ -10,7 +11,7 @@ import (
 )
 
 type rampCmd struct {
-	Get rampGetCmd `cmd:"" default:"withargs" help:"Show how fast the machine's draw may rise."`
+	Get rampGetCmd `cmd:"" default:"withargs" aliases:"show" help:"Show how fast the machine's draw may rise."`
 	Set rampSetCmd `cmd:"" help:"Bound how fast the machine's draw may rise, as in: ramp set 20MW/min --band 10MW"`
 	Off rampOffCmd `cmd:"" help:"Let the draw rise at once again."`
 }
@@ -42,6 +43,12 @@ func (cmd *rampSetCmd) Run(ctx context.Context) error {
 	rate, err := power.ParseRate(strings.Join(cmd.Rate, " "))
 	if err != nil {
 		return Report(err, cmd.JSON)
+	}
+	cmd.afterSaving = func(*client.Client) (later bool) {
+		if !cmd.JSON {
+			fmt.Println(describeRamp(api.Schedule{RampWPerMin: int64(rate), BandW: int64(cmd.Band)}))
+		}
+		return false
 	}
 	return apply(ctx, &cmd.changing, (*client.Client).SetRamp, api.SetRamp{Change: cmd.change(), RampWPerMin: int64(rate), BandW: int64(cmd.Band)})
 }

@@ -18,8 +18,8 @@ import (
 type usageCmd struct {
 	tabular
 	Month string `placeholder:"MONTH" help:"A month's bill, in UTC: 2026-12, this or last. With --csv it has the rows for the machine's total too."`
-	Since string `placeholder:"DAY" help:"The first day, in UTC: 2026-12-01, yesterday or 7d. By default the first of the month."`
-	Until string `placeholder:"DAY" help:"The last day. By default today."`
+	Since string `aliases:"from" placeholder:"DAY" help:"The first day, in UTC: 2026-12-01, yesterday or 7d. By default the first of the month."`
+	Until string `aliases:"to" placeholder:"DAY" help:"The last day. By default today."`
 	By    string `enum:"account,user,partition" default:"account" help:"One row for each: ${enum}."`
 	Unit  string `placeholder:"UNIT" help:"Give every energy in J, Wh, kWh or MWh."`
 }

@@ -212,7 +212,7 @@ func describeNewTerms(r *state.Request) string {
 		{t.Until != 0 && t.Until != calendar.Forever, "until " + calendar.Format(inZone(t.Until, t.Zone))},
 		{t.Until == calendar.Forever, "with no end"},
 		{t.For != 0, fmt.Sprintf("for %v in all", time.Duration(t.For)*time.Second)},
-		{t.Daily != nil, describeHours(t)},
+		{t.Daily != nil, strings.Replace(describeHours(t), "daily", "in the hours", 1)}, // its days stay as they were
 		{r.Ramp != 0, fmt.Sprintf("with a ramp of %v", r.Ramp)},
 	} {
 		if term.given {

@@ -1,6 +1,6 @@
 // What the dialog asks for when it adds, changes or removes a named limit, or sets the ramp or a job's range.
 import { exactWatts, watts } from "../plot/format.js";
-import { chosen, readDigits, readWatts, typed } from "./amount.js";
+import { exponentOf, readDigits, readWatts, typed } from "./amount.js";
 import { describeRamp, presentCap } from "./schedule.js";
 
 /** @typedef {import("./change.js").Target} Target */
@@ -8,15 +8,38 @@ import { describeRamp, presentCap } from "./schedule.js";
 /** The unit of the amount may also be a percentage of the cap or of the draw. */
 function readPower() {
   if (!typed("change-amount")) return {};
-  const unit = chosen("change-unit");
-  return ["cap", "draw"].includes(unit) ? { less_pct: Number(readDigits("change-amount")), of: unit } : { limit_w: readWatts("change-amount", "change-unit") };
+  const unit = exponentOf("change-amount", "change-unit");
+  if (!["cap", "draw"].includes(unit)) return { limit_w: readWatts("change-amount", "change-unit") };
+  const percent = Number(readDigits("change-amount", /%$/));
+  if (percent <= 0 || percent >= 100) throw new Error("A share must be above 0% and under 100%. For an amount of power, choose MW or kW.");
+  return { less_pct: percent, of: unit };
 }
 
-/** Empty fields are left out of the request. @param {string} zone Of the hours and days. */
-function readTimes(zone) {
+const DAY_S = 86400;
+
+/** In seconds, or 0 for a limit that is longer or repeats. @param {import("./types").NamedLimit} [l] */
+function lengthUnderADay(l) {
+  const seconds = l?.from && l.until && !l.daily && !l.days ? (Date.parse(l.until) - Date.parse(l.from)) / 1000 : 0;
+  return seconds < DAY_S ? seconds : 0;
+}
+
+/**
+ * Empty fields are left out of the request. On a limit that repeats, a length under a day is that of each day's hours.
+ * @param {string} zone Of the hours and days.
+ * @param {import("./types").NamedLimit} [old] The limit that is changed.
+ */
+function readTimes(zone, old) {
   const time = (/** @type {string} */ id) => typed(id) && new Date(typed(id)).toISOString();
-  const seconds = typed("limit-hours") && Math.round(3600 * Number(readDigits("limit-hours")));
+  const seconds = typed("limit-hours") && Math.round(3600 * Number(readDigits("limit-hours", /h(ours?)?$/)));
+  if (seconds === 0) throw new Error("A limit must last more than 0 hours. For one with no end, leave that field empty.");
   const fields = { from: time("limit-from"), until: time("limit-until"), for_s: seconds, daily: typed("limit-daily"), days: typed("limit-days") };
+  const once = lengthUnderADay(old);
+  const length = seconds || (fields.from ? 0 : once);
+  if (length && length < DAY_S && !fields.daily && (fields.days || old?.daily)) {
+    const start = (!fields.from && old?.daily?.split("-")[0]) || new Date(fields.from || old?.from || Date.now()).toLocaleTimeString("en-GB", { timeZone: zone });
+    const end = new Date(Date.parse(`1970-01-01T${start}Z`) + 1000 * length).toLocaleTimeString("en-GB", { timeZone: "UTC" });
+    Object.assign(fields, { daily: `${start}-${end}`, for_s: "" }, once && !fields.until && { forever: true });
+  }
   const given = Object.entries(fields).filter(([, value]) => value !== "");
   return given.length ? { ...Object.fromEntries(given), zone } : {};
 }
@@ -41,8 +64,8 @@ export function newLimit(status, circuit) {
 export function changedLimit(l) {
   return {
     title: `Change limit ${l.name}`, label: "Hold the draw to", path: "/v1/limits/set", unit: l.limit_w, button: "add-limit", parts: ["share", "times"], optional: true,
-    now: `It is ${exactWatts(l.limit_w)}, ${l.when}. What you leave empty stays as it is. Hours and days are in the zone ${l.zone}.`,
-    read: () => ({ body: { name: l.name, ...readPower(), ...readTimes(l.zone) }, confirm: `Change limit ${l.name}`, subject: `The change of limit ${l.name}`, limit: l.name }),
+    now: `It is ${exactWatts(l.limit_w)}, ${l.when}. What you leave empty stays as it is. Hours and days are in the zone ${l.zone}.${l.daily ? " Until ends the repeating; to extend each day, change the hours." : ""}`,
+    read: () => ({ body: { name: l.name, ...readPower(), ...readTimes(l.zone, l) }, confirm: `Change limit ${l.name}`, subject: `The change of limit ${l.name}`, limit: l.name }),
   };
 }
 

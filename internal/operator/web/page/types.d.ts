@@ -9,7 +9,7 @@ export interface Entry { revision: number; time: string; actor: string; summary:
 export interface Pending extends Entry { waiting_for: string }
 export interface NamedLimit {
   name: string; limit_w: number; state: string; now_w?: number; binds: boolean; when: string; daily?: string; ramp_w_per_min?: number; actor: string; reason?: string;
-  zone: string; circuit?: string; share?: string;
+  zone: string; circuit?: string; share?: string; from?: string; until?: string; days?: string;
 }
 export interface Load { name: string; load_w: number; reading_w: number; read: string; ttl_s?: number; fallback_w?: number; silent: boolean }
 export interface Warning { code: string; text: string; severity: string; part_of?: string }

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"time"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/operator/api"
+)
+
+// readHours comes after readTimes. On a limit that repeats, a bare time of day or a length under a day speaks of
+// each day's hours, as in --days mon-fri --from 14:00 --for 2h. Any other time says when the repeating begins or ends.
+func (f *limitFlags) readHours(r *api.ChangeLimit, old api.NamedLimit, now time.Time) {
+	if r.Daily != "" || !f.repeats(old) {
+		return
+	}
+	bareFrom := calendar.IsTimeOfDay(f.From)
+	hours, wasOnce := hoursOf(old, now)
+	hadHours := wasOnce || old.Daily != ""
+	if bareFrom || f.From != "" && old.Daily == "" {
+		hours.Start = calendar.SecondOfDay(r.From)
+	}
+	length, _ := calendar.ParseLength(f.For)
+	switch withinADay := length > 0 && length < calendar.Day; {
+	case calendar.IsTimeOfDay(f.Until):
+		hours.End, r.Until = calendar.SecondOfDay(r.Until), time.Time{}
+	case withinADay && f.lengthens(old) && hadHours:
+		hours.End, r.Until = hours.End+int64(length.Seconds()), time.Time{}
+	case withinADay && r.ForS != 0:
+		hours.End, r.ForS = hours.Start+r.ForS, 0
+	case wasOnce && f.From == "", bareFrom && hadHours: // the hours end as they did
+	default:
+		return
+	}
+	r.Daily = hours.String()
+	r.Forever = r.Forever || wasOnce && r.Until.IsZero() && r.ForS == 0
+	if bareFrom && old.Daily+old.Days != "" && r.From.Format(time.DateOnly) != old.From.In(now.Location()).Format(time.DateOnly) {
+		r.From = time.Time{} // new hours do not move the first day
+	}
+}
+
+// repeats leaves out a limit of whole days that is given only an end, as that is the end of the whole limit.
+func (f *limitFlags) repeats(old api.NamedLimit) bool {
+	return f.Days != "" || old.Daily != "" || old.Days != "" && calendar.IsTimeOfDay(f.From)
+}
+
+// hoursOf returns the hours that a limit has, or only their start. A limit of one period under a day has hours once.
+func hoursOf(l api.NamedLimit, now time.Time) (hours calendar.Hours, once bool) {
+	if hours, err := calendar.ParseHours(l.Daily); err == nil {
+		return hours, false
+	}
+	if l.From.IsZero() {
+		return calendar.Hours{Start: calendar.SecondOfDay(now)}, false
+	}
+	hours = calendar.Hours{Start: calendar.SecondOfDay(l.From.In(now.Location())), End: calendar.SecondOfDay(l.Until.In(now.Location()))}
+	return hours, l.Days == "" && !l.Until.IsZero() && l.Until.Sub(l.From) < calendar.Day
+}
