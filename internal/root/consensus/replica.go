@@ -96,6 +96,9 @@ type Config struct {
 	// Wall reads this machine's wall clock, which only Time depends on. It may be nil if nothing calls that.
 	Wall func() time.Time
 
+	// Steady reads the clock that Step is given. It may be nil if no time passes during a step.
+	Steady func() clock.Time
+
 	// SnapshotAfter is the least growth of the log, in bytes, between two
 	// snapshots. Zero gives 4 MiB.
 	SnapshotAfter int

@@ -52,9 +52,15 @@ func (r *Replica) wall() time.Time {
 	return r.config.Wall().Round(0) // or comparisons would use Go's monotonic reading
 }
 
-// readClocks begins a step. Only now do both clocks show one moment: later in the step or after it, a pause would look like a setting.
+// readClocks begins a step. It reads the wall clock between two readings of the steady one, and moves
+// stepsZero only as far as those prove, or a pause would look like a setting.
 func (r *Replica) readClocks(now clock.Time) {
-	r.now, r.stepsZero = now, r.wall().Add(-now.Sub(0))
+	wall, after := r.wall(), now
+	if r.config.Steady != nil {
+		after = r.config.Steady()
+	}
+	steady := min(max(wall.Sub(r.stepsZero), now.Sub(0)), after.Sub(0))
+	r.now, r.stepsZero = now, wall.Add(-steady)
 }
 
 // hearWall takes only a hello that echoes this run's clock, as that bounds how long it was under way.

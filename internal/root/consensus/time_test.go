@@ -103,6 +103,21 @@ func TestAPauseIsNotTakenForASettingOfTheOwnClock(t *testing.T) {
 	}
 }
 
+func TestAPauseAsAStepBeginsIsNotTakenForASettingOfTheOwnClock(t *testing.T) {
+	now := clock.Time(1e9)
+	config := Config{ID: 1, Replicas: 3, Wall: func() time.Time { return time.Unix(2e9, 0).Add(now.Sub(0)) }, Steady: func() clock.Time { return now }}
+	r := &Replica{config: config, members: members{view: founding(firstIDs(3)), voters: []*peer{{id: 2}, {id: 3}}}}
+	r.outvoted = []int{2}
+	for _, pause := range []time.Duration{0, 4 * time.Second, 0} {
+		began := now
+		now = now.Add(pause)
+		r.readClocks(began)
+		if r.Time(); len(r.outvoted) == 0 {
+			t.Fatalf("after a pause of %v, the verdict is forgotten", pause)
+		}
+	}
+}
+
 // Root 1 has heard all of five. Each case gives the clocks that are an hour fast, and the roots that then no longer vote.
 func TestAVerdictOnClocksFollowsTheVoters(t *testing.T) {
 	for _, c := range []struct{ fast, gone, outvoted []int }{

@@ -119,7 +119,7 @@ func (s *Server) load() (err error) {
 	s.replica, err = consensus.New(consensus.Config{
 		ID: c.ID, Replicas: len(c.Cluster.Roots), Vacant: c.Cluster.Vacant(), Create: create, Mark: mark, Without: c.Without,
 		Ticket: s.openTicket(), KeepTicket: s.keepTicket,
-		Acceptance: consensus.Acceptance{Given: c.AcceptLoss, Terms: uint64(c.Cap)}, LossEntry: s.lossEntry, Wall: s.ownWall,
+		Acceptance: consensus.Acceptance{Given: c.AcceptLoss, Terms: uint64(c.Cap)}, LossEntry: s.lossEntry, Wall: s.ownWall, Steady: c.Clock.Now,
 		Format: uint8(state.Newest), FormatOf: state.FormatOf, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, stored, network{s}, disk{s})
 	if err != nil {
