@@ -105,10 +105,10 @@ func (r *Root) receiveCounts(now clock.Time, m wire.Message) {
 	}
 }
 
-// Inherit offers a leader what roots of format 3 had measured for the jobs that ran through the upgrade.
+// Inherit offers a leader what the roots' files have of jobs that ran at the upgrade, or before a recovery.
 func (r *Root) Inherit(all []billing.Inheritance) {
 	if r.leader != nil {
-		r.leader.bills.collector.Inherit(all)
+		r.leader.bills.collector.Inherit(all, r.state.NumbersOf)
 	}
 }
 

@@ -43,9 +43,9 @@ type tallies struct {
 	startSent bool        // a report has had the counter of the agent's start
 }
 
-// stint is a time in which the node's grants, with no break, named one job or none.
+// stint is a time in which the node's grants, with no break and in one epoch, named one job or none.
 type stint struct {
-	job         uint32
+	job, epoch  uint32
 	from, until float64 // as dating.elapsed
 }
 
@@ -77,13 +77,15 @@ func (t *tallies) hear(now clock.Time, g *wire.Grant, lag time.Duration) {
 	}
 	t.asked = append(t.asked[:0], g.Asks...)
 	t.past.keepFrom, t.past.keepUntil = t.past.end()-keptBefore, t.past.end()+keptAfter
-	at := t.dating.elapsed
+	at, epoch := t.dating.elapsed, uint32(g.Fence.Epoch)
 	if i := len(t.stints) - 1; i >= 0 && t.stints[i].job == g.Job && at-t.stints[i].until < millis(lease.NodeTerm) {
-		t.stints[i].until = at
-		return
+		if t.stints[i].until = at; t.stints[i].epoch == epoch {
+			return
+		}
+	} else {
+		t.level, t.reached = 0, 0
 	}
-	t.stints = append(slices.Delete(t.stints, 0, max(len(t.stints)+1-maxStints, 0)), stint{g.Job, at, at})
-	t.level, t.reached = 0, 0
+	t.stints = append(slices.Delete(t.stints, 0, max(len(t.stints)+1-maxStints, 0)), stint{g.Job, epoch, at, at})
 }
 
 // fill gives a report the answers that are ready, and perhaps the node's counter.
@@ -153,16 +155,18 @@ func (t *tallies) tally(span wire.Span) wire.Tally {
 	if span.Job == 0 {
 		t.past.sum(&s, from, until, slack, 1)
 	}
-	over := false // the job has left the node idle, so grants that name it again come from a restore
-	for _, stint := range t.stints {
+	vouches := false
+	for i, stint := range t.stints {
+		if i == 0 || stint.epoch != t.stints[i-1].epoch {
+			vouches = stint.epoch == span.Epoch || tally.Kept == 1
+		}
 		began, ended := stint.from+t.dating.offset(), stint.until+t.dating.offset()
 		switch {
-		case span.Job == 0 || began >= until || over:
+		case span.Job == 0 || began >= until || stint.job == span.Job && !vouches:
 		case stint.job == span.Job:
 			t.past.sum(&s, max(from, began), min(until, ended), slack, 1)
-			tally.Kept, tally.Left = 1, 0
+			tally.Kept, tally.Left, tally.Vouched = 1, 0, int64(min(until, ended))
 		case ended > from || tally.Kept == 1: // the span may lie wholly in an outage, long after the job has left
-			over = tally.Kept == 1 && stint.job == 0
 			tally.Kept, tally.Left = 0, 1
 		}
 	}

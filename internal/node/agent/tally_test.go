@@ -20,7 +20,7 @@ type metered struct {
 	drift            float64
 	out, back        int64 // the delays to the leader and from it
 	cut              bool
-	job              uint32
+	job, epoch       uint32
 	paused           bool
 }
 
@@ -40,7 +40,7 @@ func (m *metered) draw(watts float32, millis int64) {
 		m.count(m.dating.read, m.clock, period, usage{draw: watts, measured: 1})
 		if leader := leadersZero + m.leaderAhead + m.now; m.now%500 == 0 && !m.cut {
 			m.fill(&wire.Report{Clock: m.clock, Renew: true})
-			m.hear(m.clock, &wire.Grant{Job: m.job, Dating: wire.Dating{Earliest: leader - m.back, Report: m.clock, Latest: leader + m.out}}, 0)
+			m.hear(m.clock, &wire.Grant{Job: m.job, Fence: lease.Fence{Epoch: uint64(m.epoch)}, Dating: wire.Dating{Earliest: leader - m.back, Report: m.clock, Latest: leader + m.out}}, 0)
 		}
 	}
 }
@@ -184,20 +184,31 @@ func TestANodeThatIsKeptAtItsFloorIsThrottled(t *testing.T) {
 	}
 }
 
-func TestAJobThatARestoreBringsBackToAnIdleNodeHasStillLeftIt(t *testing.T) {
-	for between, want := range map[uint32]struct {
-		millis int64
-		left   uint32
-	}{0: {3000, 1}, 8: {7000, 0}} { // a guest only interrupts it
+// Job 7 is asked about, from a backup of epoch 0. Each stint takes 5 s.
+func TestARestoredClustersGrantsVouchOnlyForAJobThatTheNodeHadKept(t *testing.T) {
+	for name, c := range map[string]struct {
+		jobs, epochs    [3]uint32
+		millis, vouched int64
+		kept, left      uint32
+	}{
+		"it left the node idle":      {[3]uint32{7, 0, 7}, [3]uint32{0, 0, 1}, 3000, leadersZero + 6000, 0, 1},
+		"another job followed it":    {[3]uint32{7, 8, 7}, [3]uint32{0, 0, 1}, 3000, leadersZero + 6000, 0, 1},
+		"a guest interrupted it":     {[3]uint32{7, 8, 7}, [3]uint32{0, 0, 0}, 6500, leadersZero + 15_000, 1, 0},
+		"it ran through restores":    {[3]uint32{7, 7, 7}, [3]uint32{0, 1, 2}, 12_000, leadersZero + 15_000, 1, 0},
+		"it ended between restores":  {[3]uint32{7, 8, 7}, [3]uint32{0, 1, 2}, 3000, leadersZero + 6000, 0, 1},
+		"the agent began afterwards": {[3]uint32{7, 7, 7}, [3]uint32{1, 1, 2}, 0, 0, 0, 0},
+	} {
 		m := newMetered()
-		for _, m.job = range []uint32{7, between, 7} {
+		m.stints = nil
+		for i := range c.jobs {
+			m.job, m.epoch = c.jobs[i], c.epochs[i]
 			m.draw(1000, 5000)
 		}
-		if got := m.ask(3000, 15_000, 7); got.Left != want.left || got.Millis > want.millis || got.Millis < want.millis-500 {
-			t.Errorf("with job %d in between, the tally is %+v", between, got)
-		}
-		if last := m.ask(13_000, 15_000, 7); last.Left != want.left {
-			t.Errorf("with job %d in between, the last part's tally is %+v", between, last)
+		whole, last := m.ask(3000, 15_000, 7), m.ask(13_000, 15_000, 7)
+		for _, got := range []wire.Tally{whole, last} {
+			if whole.Millis != c.millis || got.Vouched != c.vouched || got.Kept != c.kept || got.Left != c.left {
+				t.Errorf("if %s, a tally is %+v", name, got)
+			}
 		}
 	}
 }

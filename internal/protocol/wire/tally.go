@@ -53,7 +53,9 @@ type Span struct {
 	// the agent no longer remembers its draw there so finely, it leaves that time unmeasured.
 	Slack uint32
 
-	Job uint32 // if it is not 0, only the time counts in which the node's grants named this job
+	// If Job is not 0, only the time counts in which the node's grants vouched for that job. Those of Epoch do so by naming it.
+	// Another epoch may have the job only from a backup, so its grants do so only if the node had kept the job until that epoch.
+	Job, Epoch uint32
 }
 
 // Counts is what nodes' sensors have shown over some time.
@@ -81,14 +83,15 @@ type Tally struct {
 	Counts
 	Draws [4]power.Watts // at evenly spaced instants of the span
 
-	// If the span names a job, these count the nodes whose last grant before its end named that job, and those whose last named another or none.
+	// If the span names a job, these count the nodes whose last grant before its end vouched for it, and those whose last named another or none.
 	Kept, Left uint32
+	Vouched    int64 // the last time up to its end at which any node's grant vouched for the job, or 0
 }
 
 // Join adds other nodes' tally for the same span.
 func (t *Tally) Join(other *Tally) {
 	t.Add(other.Counts, 1)
-	t.Kept, t.Left = t.Kept+other.Kept, t.Left+other.Left
+	t.Kept, t.Left, t.Vouched = t.Kept+other.Kept, t.Left+other.Left, max(t.Vouched, other.Vouched)
 	for i, draw := range other.Draws {
 		t.Draws[i] += draw
 	}
@@ -158,6 +161,7 @@ func (s *Span) fields(c *codec) {
 	number(c, &s.Until)
 	number(c, &s.Slack)
 	number(c, &s.Job)
+	number(c, &s.Epoch)
 }
 
 func (c *codec) counts(n *Counts) {
@@ -177,6 +181,7 @@ func (t *Tally) fields(c *codec) {
 	}
 	number(c, &t.Kept)
 	number(c, &t.Left)
+	number(c, &t.Vouched)
 }
 
 func (n *Counter) fields(c *codec) {

@@ -206,7 +206,7 @@ func (b *Book) Place(p Placement, date int64) *Run {
 		r.Ended, r.EndGuessed, r.Closed, r.Stale = 0, false, 0, 0
 	}
 	p.Members, p.Repeat = r.Members, p.Repeat || r.Repeat
-	if p.Nodes.Size() >= r.MostNodes && (r.Stays == nil || !slices.Equal(p.Nodes, r.Stays[len(r.Stays)-1].Nodes)) {
+	if p.Nodes.Size() >= r.MostNodes && (r.Stays == nil || !slices.Equal(p.Nodes, r.lastNodes())) {
 		p.Members = Shorten(p.Hostlist())
 	}
 	r.Label = p.Label
@@ -269,9 +269,9 @@ const (
 
 // End ends a run at a date, or moves the end that it has.
 func (b *Book) End(r *Run, date int64, by Evidence) {
-	at, guessed := b.timeOf(date), r.inDoubt() && by != Dated && (by == Missing || r.Revival.Fate == Over)
+	at, guessed := b.timeOf(date), r.InDoubt() && by != Dated && (by == Missing || r.Revival.Fate == Over)
 	if guessed {
-		at = min(at, r.lastKnown())
+		at = min(at, max(r.Revival.Lost.From, r.Revival.Vouched))
 	} else {
 		r.Confirm()
 	}
@@ -281,8 +281,14 @@ func (b *Book) End(r *Run, date int64, by Evidence) {
 	if date == 0 || at != b.timeOf(date) {
 		date = b.DateOf(at)
 	}
+	b.moveEnd(r, at, date, guessed)
+}
+
+func (b *Book) moveEnd(r *Run, at, date int64, guessed bool) {
 	b.unlist(r)
-	r.endAt(at)
+	if r.endAt(at); guessed {
+		r.seekWitnesses()
+	}
 	r.Ended, r.EndGuessed, r.Closed = date, guessed, b.Now
 	b.list(r)
 	b.note(r)

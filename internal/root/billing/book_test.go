@@ -250,7 +250,7 @@ func TestARevivedRunIsBilledOnlyAsFarAsSomethingShowsThatItRan(t *testing.T) {
 		w.elect()
 		w.edit = func(a *wire.Answer) {
 			if a.Job != 0 {
-				a.Millis, a.Kept, a.Left = 4000, c.kept, c.left
+				a.Millis, a.Vouched, a.Kept, a.Left = 4000, noon+14_000, c.kept, c.left
 			}
 		}
 		if w.pass(10_000); c.listed {
@@ -270,7 +270,7 @@ func TestARunThatOutlastsTheUpgradeKeepsTheLongestCountFromBefore(t *testing.T) 
 	job := w.place(Key{"7", noon - 60_000}, power.Normal, ranges.Of(1))
 	w.entry(func() { w.book.Open(1, true) })
 	for _, millis := range []int64{40_000, 50_000, 30_000} {
-		w.collector.Inherit([]Inheritance{{Record: Record{Label: Label{Key: job}, Measured: millis, Sums: Sums{Joules: millis}}}})
+		w.collector.Inherit([]Inheritance{{Record: Record{Label: Label{Key: job}, Measured: millis, Sums: Sums{Joules: millis}}}}, nil)
 		w.pass(2000)
 	}
 	w.end(job, 0, Noticed)
@@ -333,7 +333,7 @@ func TestARunWhoseStartARecoveryLostGetsItsRecordFromARootsFile(t *testing.T) {
 	w.elect()
 	w.entry(func() { w.book.Recover(2, noon) })
 	for _, file := range []int{0, 1, 0} {
-		w.collector.Inherit(files[file : file+1])
+		w.collector.Inherit(files[file:file+1], func(string) ranges.Set { return nil })
 		w.pass(1000)
 	}
 	if r := w.wantBill(job, 27_000, 20_000, 2000); !r.EndGuessed || len(w.records) != 2 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/ranges"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -119,9 +120,14 @@ func (c *Collector) drop(a *account) {
 	delete(c.accounts, a.run.Serial)
 }
 
-// Inherit has the next entries carry those of these that the book still lacks.
-func (c *Collector) Inherit(all []Inheritance) {
+// Inherit has the next entries carry those of these that the book still lacks. numbersOf reads a hostlist.
+func (c *Collector) Inherit(all []Inheritance, numbersOf func(string) ranges.Set) {
 	c.inherited = slices.DeleteFunc(slices.Clone(all), func(i Inheritance) bool { return !c.book.gainsBy(&i) })
+	for at, i := range c.inherited {
+		if len(i.On) > 0 { // the lost log may have given some numbers to other nodes
+			c.inherited[at].On = i.On.Common(numbersOf(WholePart(i.Members)))
+		}
+	}
 	slices.SortFunc(c.inherited, func(a, b Inheritance) int {
 		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Started, b.Started), cmp.Compare(a.Measured, b.Measured))
 	})
@@ -250,7 +256,7 @@ func (c *Collector) count(r *Run, q *question, owed regions) regions {
 		if limit := c.book.limitAt(a.From); limit != "" {
 			named = append(named, Hold{Code: ByLimit, Name: limit, NodeMillis: t.Throttled[wire.ByCap]})
 		}
-		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), HoldsOf(t.Throttled, named)}}
+		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Vouched: t.Vouched, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), HoldsOf(t.Throttled, named)}}
 		switch {
 		case r.Revival == nil || a.Until != r.Revival.Lost.Until:
 		case t.Kept > t.Left:
@@ -269,7 +275,7 @@ func (c *Collector) pursue(r *Run, q *question) clock.Time {
 	if c.now >= q.repeat {
 		for _, m := range q.missing {
 			c.work += visitWork * (1 + m.Nodes.Size()/wire.MaxAsked)
-			c.ask(wire.Question{Run: r.Serial, Nodes: m.Nodes, Span: wire.Span{From: m.From, Until: m.Until, Slack: q.Slack, Job: q.Job}})
+			c.ask(wire.Question{Run: r.Serial, Nodes: m.Nodes, Span: wire.Span{From: m.From, Until: m.Until, Slack: q.Slack, Job: q.Job, Epoch: q.Epoch}})
 		}
 		q.repeat = c.now.Add(min(max(c.now.Sub(q.began)/8, leastRepeat), mostRepeat))
 	}

@@ -40,6 +40,8 @@ type Count struct {
 	Lent  bool   `cbor:"4,keyasint,omitempty"` // the nodes counted for another run
 	Region
 	Measurement
+
+	Vouched int64 `cbor:"5,keyasint,omitempty"` // as in wire.Tally
 }
 
 // Apply carries out an entry. It skips whatever names a run that has been forgotten.
@@ -66,6 +68,9 @@ func (b *Book) Apply(e *Entry) {
 		if r := b.bySerial[c.Run]; r != nil && r.count(b.Now, &c) {
 			if r.Outranked = r.Outranked || c.Lent; r.Revival != nil && r.Revival.Fate == Unknown {
 				r.Revival.Fate = c.Fate
+			}
+			if r.Revival != nil {
+				b.vouch(r, c.Vouched)
 			}
 			b.note(r)
 		}

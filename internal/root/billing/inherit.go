@@ -1,15 +1,21 @@
 package billing
 
+import "wattlease/internal/base/ranges"
+
 // A root's file may know of jobs what the log does not. The leader takes that into the log, in three cases:
 //
 //   - After the switch to format 4, a run that goes on inherits what a root of format 3 had measured for it.
-//   - After a recovery, a run whose start was lost gets a record, which ends where the file last had it.
+//   - After a recovery, a copy vouches for its run. If the start was lost, the run is revived with a guessed end.
 //   - After a recovery, a record that the log has lost is corrected if its gap has since been measured.
 
 // Inheritance describes a run as one root's file has it.
 type Inheritance struct {
 	Record
 	Epoch uint64 `cbor:"50,keyasint,omitempty"` // of its log; 0 for format 3, and where the record's Number has it
+
+	// These say whom to ask how the run went on. One that had ended has neither.
+	Tag uint32     `cbor:"51,keyasint,omitempty"`
+	On  ranges.Set `cbor:"52,keyasint,omitempty"`
 }
 
 func (i *Inheritance) measurement() Measurement {
@@ -24,7 +30,11 @@ func (b *Book) Inheriting() bool {
 
 // Bequest describes a running run for a root's file.
 func (b *Book) Bequest(r *Run) Inheritance {
-	return Inheritance{r.record(Period{r.From, b.Now}), b.LastRecord >> 32}
+	i := Inheritance{Record: r.record(Period{r.From, b.Now}), Epoch: b.LastRecord >> 32}
+	if r.Ended == 0 {
+		i.Tag, i.On = r.Tag, r.lastNodes()
+	}
+	return i
 }
 
 // gainsBy reports whether an inheritance is news. Each root has its own, and the one with the most time measured is kept.
@@ -36,8 +46,12 @@ func (b *Book) gainsBy(i *Inheritance) bool {
 		return r != nil && r.From < b.Converted && r.Inherited.Millis < i.Measured
 	case i.Epoch == b.LastRecord>>32 || b.LastLost.Until == 0 || i.Sums.Had == 0:
 		return false
+	case r == nil:
+		return true
+	case r.CopiedAt != 0:
+		return r.EndGuessed && r.Inherited.Millis < i.Measured
 	default:
-		return r == nil || len(r.Stays[0].Nodes) == 0 && r.Inherited.Millis < i.Measured
+		return r.InDoubt() && r.Revival.Epoch == i.Epoch && r.Revival.Vouched < min(r.From+i.Lasted, r.Revival.Lost.Until)
 	}
 }
 
@@ -53,23 +67,41 @@ func (b *Book) fillsGap(r *Run, kept *Record) bool {
 }
 
 func (b *Book) inherit(i *Inheritance) {
-	r := b.Find(i.Key)
-	if i.Number != 0 {
+	switch r := b.Find(i.Key); {
+	case i.Number != 0:
 		r.Saved = new(i.Record)
 		b.note(r)
 		b.save(r)
-		return
-	}
-	if r == nil {
+	case i.Epoch == 0:
+		r.Inherited = i.measurement()
+		b.note(r)
+	case r == nil:
 		b.LastRun++
-		r = &Run{Label: i.Label, Serial: b.LastRun, Ended: 1, EndGuessed: true, Closed: b.Now, Stays: make([]Stay, 1)}
+		r = &Run{Label: i.Label, Serial: b.LastRun}
 		b.insert(r)
+		b.revive(r, i)
+	case r.CopiedAt != 0:
+		b.revive(r, i)
+	default:
+		b.vouch(r, r.From+i.Lasted)
 	}
-	if i.Epoch != 0 { // it is given no nodes, since the lost log may have numbered them otherwise
-		r.From = b.timeOf(i.Started)
-		r.Until, r.CopiedAt, r.MostNodes = r.From+i.Lasted, r.From+i.Lasted, i.Nodes
-		r.Ended, r.Stays[0] = b.DateOf(r.Until), Stay{Region: Region{Period: r.Period}, Folded: i.Sums.Had}
+}
+
+// revive makes a run what a copy says. The copy's own time is given no nodes, since it is never asked for again.
+func (b *Book) revive(r *Run, i *Inheritance) {
+	b.unlist(r)
+	r.disturb(r.stayed(r.Period)...)
+	r.From = b.timeOf(i.Started)
+	r.Until = r.From + i.Lasted
+	r.Tag, r.MostNodes, r.Highest = i.Tag, i.Nodes, i.Priority
+	r.Ended, r.EndGuessed, r.Closed = b.DateOf(r.Until), true, b.Now
+	r.Inherited, r.CopiedAt, r.Slices, r.Owed = i.measurement(), r.Until, nil, nil
+	r.Revival = &Revival{Lost: Period{r.Until, b.LastLost.Until}, Date: b.DateOf(b.LastLost.Until), Epoch: i.Epoch, Taken: r.taken()}
+	r.Stays = []Stay{{Region: Region{Period: r.Period}, Folded: i.Sums.Had}}
+	if len(i.On) > 0 {
+		r.Stays = append(r.Stays, Stay{Region: Region{i.On, Period{r.Until, r.Until}}, Priority: i.Priority})
+		r.seekWitnesses()
 	}
-	r.Inherited = i.measurement()
+	b.list(r)
 	b.note(r)
 }

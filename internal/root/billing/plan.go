@@ -118,7 +118,7 @@ func (c *Collector) plan(a *account, owed regions) regions {
 		for _, part := range c.divide(r, own) {
 			span := wire.Span{From: part.From, Until: part.Until, Slack: uint32(max((min(r.Until, c.time)-r.From)/slackPart, leastSlack))}
 			if r.Revival != nil && part.Overlaps(r.Revival.Lost) {
-				span.Job = r.Tag
+				span.Job, span.Epoch = r.Tag, uint32(r.Revival.Epoch)
 			}
 			a.questions = append(a.questions, &question{Span: span, missing: regions{part}, began: c.now, repeat: c.now})
 		}
@@ -145,7 +145,7 @@ func (c *Collector) unasked(a *account, owed regions) (ready regions) {
 		}
 	}
 	ready = ready.with(lasting.during(Period{0, c.lastCheckpoint(a.run)})...)
-	if a.run.inDoubt() {
+	if a.run.InDoubt() {
 		return ready.during(Period{0, a.run.Revival.Lost.Until})
 	}
 	return ready

@@ -1,12 +1,15 @@
 package billing
 
-// Revival describes a run that a recovery has brought back. It may have ended in the changes that were lost, and
-// other jobs may have had its nodes. So in the lost time a node counts for it only while its grants named the
-// run, and the time afterwards is not counted until a list, a notice or its nodes show that it ran on.
+// Revival describes a run that a recovery has brought back, from a backup or from a root's file. It may have ended in the
+// changes that were lost, and other jobs may have had its nodes. So it has only as much of the lost time as a witness vouches for:
+// a file that has it as running, or a node's grants (see wire.Span). It pays only where grants do, and the rest is a gap.
+// The time afterwards is not counted until a list, a notice or its nodes show that it ran on.
 type Revival struct {
-	Lost Period // from the last entry that was kept, until the recovery
-	Date int64  // of the recovery
-	Fate Fate
+	Lost    Period // from the last entry that was kept, until the recovery
+	Date    int64  // of the recovery
+	Fate    Fate
+	Epoch   uint64 `cbor:",omitempty"` // the last that knew it to run
+	Vouched int64  `cbor:",omitempty"` // the last time for which a witness has done so
 
 	// Taken is where other runs have paid for its nodes, by the records in files that were kept. Grants may have named it there all the same.
 	Taken regions `cbor:",omitempty"`
@@ -24,19 +27,21 @@ const (
 
 // Recover begins a new epoch, at the book's present time. kept is the time of the last entry from before.
 func (b *Book) Recover(epoch uint64, kept int64) {
+	before := b.LastRecord >> 32
 	b.LastRecord, b.KnownSince, b.InDoubt = epoch<<32, b.Now, true
 	b.LastLost = Period{kept, b.Now}
 	b.closePage() // a file that was kept may have the rest of its hour
 	for r := range b.running {
-		lost := Period{min(max(kept, r.From), b.Now), b.Now}
-		if r.inDoubt() {
-			lost.From = r.Revival.Lost.From
+		v := &Revival{Lost: Period{min(max(kept, r.From), b.Now), b.Now}, Date: b.DateOf(b.Now), Epoch: before, Taken: r.taken()}
+		if old := r.Revival; r.InDoubt() {
+			v.Lost.From, v.Epoch, v.Vouched = old.Lost.From, old.Epoch, old.Vouched
 		}
-		r.Revival = &Revival{Lost: lost, Date: b.DateOf(b.Now), Taken: r.taken()}
+		r.Revival = v
 	}
 }
 
-func (r *Run) inDoubt() bool { return r.Revival != nil && r.Revival.Fate != RanOn }
+// InDoubt reports whether a recovery has brought the run back, and nothing has shown that it ran on.
+func (r *Run) InDoubt() bool { return r.Revival != nil && r.Revival.Fate != RanOn }
 
 // Confirm takes a scheduler's word that the run goes on.
 func (r *Run) Confirm() {
@@ -56,12 +61,23 @@ func (b *Book) ConfirmAll() {
 	}
 }
 
-// lastKnown returns until when a run in doubt is known to have run.
-func (r *Run) lastKnown() int64 {
-	lost := r.Revival.Lost
-	counted := r.record(Period{r.From, lost.Until})
-	// A slice may begin before the lost time, so go by the whole run's time measured. An earlier gap makes the guess early.
-	return min(max(lost.From, r.From+counted.Measured/int64(counted.Nodes)), lost.Until)
+// vouch takes a witness's word that a revived run still ran at some time. An end that was guessed moves there, but not into the job's next run.
+func (b *Book) vouch(r *Run, at int64) {
+	at = min(at, r.Revival.Lost.Until)
+	r.Revival.Vouched = max(r.Revival.Vouched, at)
+	for _, next := range b.byID[r.ID] {
+		if next.From > r.From {
+			at = min(at, next.From)
+		}
+	}
+	if r.EndGuessed && at > r.Until {
+		b.moveEnd(r, at, b.DateOf(at), true)
+	}
+}
+
+// seekWitnesses has a run's nodes asked about the lost time after its guessed end. Their answers can only move that end.
+func (r *Run) seekWitnesses() {
+	r.Owed = r.Owed.with(Region{r.lastNodes(), Period{r.Until, r.Revival.Lost.Until}})
 }
 
 // afterwards returns Record.Afterwards.

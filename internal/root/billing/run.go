@@ -97,6 +97,8 @@ func (r *Run) outranks(own power.Priority, other *Run, theirs power.Priority) bo
 	) > 0
 }
 
+func (r *Run) lastNodes() ranges.Set { return r.Stays[len(r.Stays)-1].Nodes }
+
 func (r *Run) stayed(p Period) (list regions) {
 	for _, s := range r.Stays {
 		if s.Overlaps(p) && s.Folded == 0 {
@@ -134,8 +136,8 @@ func (r *Run) stay(at int64, nodes ranges.Set, priority power.Priority) {
 func (r *Run) endAt(at int64) {
 	at = max(at, r.From)
 	if at > r.Until {
-		gained := Region{r.Stays[len(r.Stays)-1].Nodes, Period{r.Until, at}}
-		r.Owed = r.Owed.with(gained)
+		gained := Region{r.lastNodes(), Period{r.Until, at}}
+		r.Owed = r.Owed.during(r.Period).with(gained)
 		r.disturb(gained)
 	}
 	lost := Period{at, r.Until}
@@ -183,6 +185,10 @@ func (r *Run) count(now int64, c *Count) (taken bool) {
 	if len(r.Owed) > maxOwed {
 		slices.SortStableFunc(r.Owed, func(a, b Region) int { return cmp.Compare(b.Until, a.Until) })
 		r.Owed = r.Owed[:maxOwed]
+	}
+	if c.Until > r.Until { // see seekWitnesses
+		r.Owed = r.Owed.with(Region{c.Nodes, Period{c.From, r.Until}})
+		return true
 	}
 	sum := Slice{c.Period, c.Measurement}
 	r.Slices = slices.DeleteFunc(r.Slices, func(s Slice) bool {

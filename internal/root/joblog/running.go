@@ -19,13 +19,13 @@ var runningKey = []byte("running")
 // runningCopies has the fullest copy of each run.
 type runningCopies map[billing.Key]billing.Inheritance
 
-// follow takes the runs that may have changed.
+// follow takes the runs that may have changed. A copy vouches for its run, so none is made of one in doubt.
 func (copies runningCopies) follow(book *billing.Book) {
 	for _, r := range book.Changed() {
 		switch old := copies[r.Key]; {
 		case r.Ended != 0 && old.Epoch == epochOf(book.LastRecord):
 			delete(copies, r.Key)
-		case r.Ended == 0 && book.Now-r.From-old.Lasted >= copyAge:
+		case r.Ended == 0 && !r.InDoubt() && book.Now-r.From-old.Lasted >= copyAge:
 			copies[r.Key] = book.Bequest(r)
 		}
 	}
@@ -34,7 +34,7 @@ func (copies runningCopies) follow(book *billing.Book) {
 // takeUnrecorded is for a root that stops. A run that has just ended is copied as it was at its last moment, since its record may never come.
 func (copies runningCopies) takeUnrecorded(book *billing.Book) {
 	for _, r := range book.Image().Runs {
-		if r.Ended == 0 || r.Saved == nil {
+		if (r.Ended == 0 || r.Saved == nil) && !r.InDoubt() {
 			last := book.Bequest(r)
 			last.Ended, last.EndGuessed = 0, false
 			copies[r.Key] = last

@@ -42,8 +42,8 @@ func (s *State) numberAllNodes() {
 
 // keepBook comes at the end of each entry.
 func (s *State) keepBook(c *Command) {
-	corrections := s.corrections
-	if s.corrections = nil; s.Format() < Format4 {
+	corrections, epoch := s.corrections, cmp.Or(s.formerEpoch, s.Epoch)
+	if s.corrections, s.formerEpoch = nil, 0; s.Format() < Format4 {
 		return
 	}
 	book, kept := &s.Bills, s.Bills.Now
@@ -52,7 +52,7 @@ func (s *State) keepBook(c *Command) {
 		book.Advance(c.Clock, int64(c.Genesis.Epoch)*1000)
 	}
 	if book.LastRecord == 0 {
-		s.openBook(c.Genesis == nil || s.JobCount() > 0 || slices.ContainsFunc(s.ordered, func(n *Node) bool { return n.Number == 0 }))
+		s.openBook(epoch, c.Genesis == nil || s.JobCount() > 0 || slices.ContainsFunc(s.ordered, func(n *Node) bool { return n.Number == 0 }))
 		kept = s.Reconciled.At
 	}
 	if len(s.Gaps) > 0 && s.Gaps[len(s.Gaps)-1].Recovery == s.Revision {
@@ -74,14 +74,14 @@ func (s *State) keepBook(c *Command) {
 	book.Finish(s.BindingLimit())
 }
 
-func (s *State) openBook(converted bool) {
+func (s *State) openBook(epoch uint64, converted bool) {
 	if converted {
 		s.numberAllNodes()
 	}
 	for _, j := range slices.SortedFunc(s.Jobs(), func(a, b *Job) int { return cmp.Compare(a.Name, b.Name) }) {
 		s.placeRun(j)
 	}
-	s.Bills.Open(s.Epoch, converted)
+	s.Bills.Open(epoch, converted)
 }
 
 // followJobs takes in the entry's JobChanges. A job that changes is replaced by another with the same name and date.

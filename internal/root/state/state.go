@@ -38,6 +38,7 @@ type State struct {
 
 	Bills       billing.Book
 	corrections []func() // that the entry being applied makes to Bills
+	formerEpoch uint64   // the one before, while a recovery is being applied
 
 	nodes       map[string]*Node // the members of enclaves
 	ordered     []*Node          // the same; see order.go

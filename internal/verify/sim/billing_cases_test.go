@@ -22,13 +22,7 @@ events:
 // Each of these once gave a wrong bill in a drawn seed, while every root made its own.
 func TestBillsThatSeedsOnceFoundWrong(t *testing.T) {
 	const second = time.Second
-	cutPower := func(b *billingRun, at time.Duration) {
-		b.after(at, func() {
-			for _, r := range b.roots {
-				b.after(3*second, r.down())
-			}
-		})
-	}
+	cutPower := func(b *billingRun, at time.Duration) { b.after(at, func() { b.crashRoots(3 * second) }) }
 	for name, c := range map[string]struct {
 		events string
 		plan   func(*billingRun)
@@ -91,4 +85,43 @@ func TestARecordThatARestoreTookFromTheLogIsStillCorrected(t *testing.T) {
 		b.playScheduler(1)
 		b.planRestore(46*time.Second, 10*time.Second, true)
 	})
+}
+
+// The host runs from 8 s to 41 s, and "short" then takes its nodes for good. No list ever dates the host's end.
+// A file's copy has a gap since its last checkpoint.
+func TestARestoredRunLastsForAsLongAsAWitnessVouchesForIt(t *testing.T) {
+	const second = time.Second
+	for name, c := range map[string]struct {
+		events           string
+		backup           time.Duration
+		restores         []restoring
+		lasted, measured time.Duration
+	}{
+		"it has ended, and is restored twice":       {`[]`, 30 * second, []restoring{{later: 13 * second}, {later: 11 * second}}, 33 * second, 33 * second},
+		"the backup lacks it, and its copy is old":  {`[]`, 2 * second, []restoring{{later: 37 * second, kept: true}}, 31 * second, 30 * second},
+		"it ends just before a crash":               {`[]`, 2 * second, []restoring{{39100 * time.Millisecond, 15 * second, true}}, 33 * second, 32 * second},
+		"it is cleared away before its nodes speak": {`[{at: 42s, do: cut, target: "n[0001-0008]", for: 30s}]`, 12 * second, []restoring{{later: 31 * second}}, 33 * second, 33 * second},
+		"only a file remembers it":                  {`[{at: 38s, do: kill, target: "n[0001-0008]", for: 10s}]`, 11 * second, []restoring{{28 * second, 5 * second, true}}, 20 * second, 2 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newBilling(t, parse(t, dayOfOneHost+"  "+c.events), 1)
+			b.jobs, b.noLists = b.jobs[1:], true
+			b.jobs[1].End = billingDay
+			b.playAndCheck(func() {
+				b.playScheduler(0)
+				b.planRestores(c.backup, c.restores...)
+				b.after(65*second, func() { b.ask(state.Request{Kind: state.ReconcileJobs, AsOf: b.log.state.Revision}) })
+			})
+			var lasted, measured time.Duration
+			for key, r := range b.read {
+				if key.ID == "host" {
+					lasted, measured = lasted+time.Duration(r.Sums.Had/8)*time.Millisecond, measured+time.Duration(r.Measured/8)*time.Millisecond
+				}
+			}
+			if (lasted-c.lasted).Abs() > second || (measured-c.measured).Abs() > second {
+				t.Errorf("it has %v, of which %v are measured; want %v and %v", lasted, measured, c.lasted, c.measured)
+			}
+		})
+	}
 }

@@ -41,7 +41,8 @@ type billingRun struct {
 	t       *testing.T
 	jobs    []scenario.Job // the day's, and their guests
 	step    time.Duration  // that the roots' clocks have made
-	lost    billing.Period // from a backup until the first entry after its restore
+	lost    billing.Period // from a backup until the first entry after its last restore
+	noLists bool           // the scheduler sends only notices
 	clerks  []*clerk
 	drawn   [][]float64                    // by node, the joules up to each meterGap
 	stopped []bool                         // by node, whether its agent has been killed or paused
@@ -75,7 +76,7 @@ func TestBillingSeeds(t *testing.T) {
 					b.drawStep()
 				}
 				if twists.restore {
-					b.drawRestore()
+					b.drawRestore(seed)
 				}
 			})
 			b.checkTwistsHappened(seed)
@@ -266,7 +267,9 @@ func (b *billingRun) playScheduler(loss float64) {
 				list.Jobs = append(list.Jobs, b.lineOf(job))
 			}
 		}
-		send(list)
+		if !b.noLists {
+			send(list)
+		}
 	})
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -75,12 +76,36 @@ func (b *billingRun) trueDate(date int64) int64 {
 	return date
 }
 
-func (b *billingRun) drawRestore() {
-	b.planRestore(b.span(0, billingDay/2), b.span(0, billingDay/2), b.chance(0.5))
+// The seeds before this one restore once and at once, so those that have found bugs still play the same.
+const firstSeedOfManyRestores = 2000
+
+// restoring begins with a crash of all roots, some time after the backup or the restore before. Their files of records are kept, or lost.
+type restoring struct {
+	later, outage time.Duration
+	kept          bool
 }
 
-// planRestore takes a backup, and some time later restores it on all roots. Their files of records are kept, or lost.
+func (b *billingRun) drawRestore(seed uint64) {
+	if seed < firstSeedOfManyRestores {
+		b.planRestore(b.span(0, billingDay/2), b.span(0, billingDay/2), b.chance(0.5))
+		return
+	}
+	at, all := b.span(0, billingDay/2), make([]restoring, 1+b.rng.IntN(3))
+	for i := range all {
+		all[i] = restoring{b.span(0, billingDay/time.Duration(2+2*i)), pick(b.world, 0, b.span(0, 6*time.Second)), b.chance(0.7)}
+	}
+	if b.planRestores(at, all...); b.chance(0.5) { // so that no date replaces a guessed end before it is read
+		b.after(at, func() { b.noLists = true })
+		b.after(billingDay, func() { b.noLists = false })
+	}
+}
+
 func (b *billingRun) planRestore(at, later time.Duration, kept bool) {
+	b.planRestores(at, restoring{later: later, kept: kept})
+}
+
+// planRestores takes one backup, and restores it on all roots each time.
+func (b *billingRun) planRestores(at time.Duration, all ...restoring) {
 	var snapshot, records []byte
 	backUp := func() bool {
 		_, answered := b.readBills()
@@ -93,14 +118,28 @@ func (b *billingRun) planRestore(at, later time.Duration, kept bool) {
 		}
 		return answered
 	}
-	b.after(at, func() {
-		b.once(backUp, func() { b.after(later, func() { b.restoreFrom(snapshot, records, kept) }) })
-	})
+	restoreAll := func() {
+		var wait time.Duration
+		for _, r := range all {
+			if r.outage > 0 {
+				b.after(wait+r.later, func() { b.crashRoots(r.outage) })
+			}
+			wait += r.later + r.outage
+			b.after(wait, func() { b.restoreFrom(snapshot, records, r.kept) })
+		}
+	}
+	b.after(at, func() { b.once(backUp, restoreAll) })
+}
+
+func (b *billingRun) crashRoots(outage time.Duration) {
+	for _, r := range b.roots {
+		b.after(outage, r.down())
+	}
 }
 
 func (b *billingRun) restoreFrom(snapshot, records []byte, kept bool) {
 	b.note("a backup is restored, and the files are kept is %v", kept)
-	b.genesis.Backup, b.genesis.Cap, b.genesis.Epoch = snapshot, b.log.state.Cap, uint64(b.wallTime().Unix())
+	b.genesis.Backup, b.genesis.Cap, b.genesis.Epoch = snapshot, cmp.Or(b.log.state.Cap, b.genesis.Cap), max(uint64(b.wallTime().Unix()), b.genesis.Epoch+1)
 	b.after(0, func() { b.once(func() bool { return b.log.state.Epoch == b.genesis.Epoch }, b.endLostTime) })
 	if clear(b.started); !kept {
 		clear(b.read)
