@@ -135,9 +135,10 @@ func (s *server) followArchives(followed map[int]context.CancelCauseFunc) <-chan
 		}
 		var ctx context.Context
 		ctx, followed[m.ID] = context.WithCancelCause(s.root.Context())
-		s.root.Jobs().Copy(ctx, map[int]joblog.Fetch{m.ID: func(after joblog.Cursor) ([]byte, error) {
+		s.root.Jobs().Meet(m.ID)
+		go s.root.Jobs().Copy(ctx, m.ID, func(after joblog.Cursor) ([]byte, error) {
 			return s.fetchFromRoot(m.ID, fmt.Sprintf("%s?archive=%d&place=%d", recordsPath, after.Archive, after.Place))
-		}})
+		})
 	}
 	for id, end := range followed {
 		if status.Member(id).Role == consensus.Outside {

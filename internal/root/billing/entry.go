@@ -121,7 +121,7 @@ func (b *Book) save(r *Run) {
 	}
 	b.LastRecord++
 	record.Number = b.LastRecord
-	r.Saved, b.saved = &record, append(b.saved, record)
+	r.Saved, b.saved, b.changed = &record, append(b.saved, record), append(b.changed, r)
 }
 
 // Changed returns the runs that the last entry changed.

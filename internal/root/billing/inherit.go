@@ -28,10 +28,10 @@ func (b *Book) Inheriting() bool {
 	return since != 0 && b.Now-since < Memory.Milliseconds()
 }
 
-// Bequest describes a running run for a root's file.
+// Bequest describes a run for a root's file. One that has ended is described as it was at its last moment.
 func (b *Book) Bequest(r *Run) Inheritance {
 	i := Inheritance{Record: r.record(Period{r.From, b.Now}), Epoch: b.LastRecord >> 32}
-	if r.Ended == 0 {
+	if i.Ended, i.EndGuessed = 0, false; r.Ended == 0 {
 		i.Tag, i.On = r.Tag, r.lastNodes()
 	}
 	return i

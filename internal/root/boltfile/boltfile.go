@@ -8,11 +8,11 @@ package boltfile
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/fnv"
 	"io"
 	"math"
 	"os"
+	"runtime/debug"
 	"syscall"
 )
 
@@ -70,7 +70,7 @@ func Check(path string) error {
 		return err
 	}
 	if m.PageSize == 0 || m.Pages > uint64(info.Size())/uint64(m.PageSize) {
-		return damaged("the file is cut short")
+		return Damaged("the file is cut short")
 	}
 	w := walk{file: file, pageSize: int64(m.PageSize), used: make([]bool, m.Pages), due: []uint64{m.Root.Root}}
 	if m.FreeList != noFreeList {
@@ -82,18 +82,25 @@ func Check(path string) error {
 	return err
 }
 
-func damaged(format string, args ...any) error {
-	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+// Guard returns damage as an error. Bbolt panics on a damaged page, and faults on a sector that cannot be read or a file that was cut short.
+func Guard(do func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = Damaged("%v", cause)
+		}
+	}()
+	return do()
 }
 
 // read decodes the data at an offset.
 func read(from io.ReaderAt, offset int64, into any) error {
 	err := binary.Read(io.NewSectionReader(from, offset, math.MaxInt64-offset), binary.NativeEndian, into)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return damaged("a page ends before its content")
+		return Damaged("a page ends before its content")
 	}
 	if errors.Is(err, syscall.EIO) {
-		return damaged("%v", err)
+		return Damaged("%v", err)
 	}
 	return err
 }
@@ -114,7 +121,7 @@ func newestMeta(file io.ReaderAt) (newest meta, err error) {
 			return newest, err
 		}
 		if page.Header.ID != id || page.Checksum != sum.Sum64() {
-			return newest, damaged("meta page %d fails its checksum", id)
+			return newest, Damaged("meta page %d fails its checksum", id)
 		}
 		if page.Meta.Transaction >= newest.Transaction {
 			newest = page.Meta
@@ -134,7 +141,7 @@ type walk struct {
 // use notes that a page has an owner. No page has two, so there is no loop.
 func (w *walk) use(id uint64) error {
 	if id < 2 || id >= uint64(len(w.used)) || w.used[id] {
-		return damaged("page %d is out of range, or is used twice", id)
+		return Damaged("page %d is out of range, or is used twice", id)
 	}
 	w.used[id] = true
 	return nil
@@ -147,7 +154,7 @@ func (w *walk) open(id uint64) (page *io.SectionReader, h pageHeader, err error)
 	}
 	start := int64(id) * w.pageSize
 	if err = read(w.file, start, &h); err == nil && h.ID != id {
-		err = damaged("page %d calls itself %d", id, h.ID)
+		err = Damaged("page %d calls itself %d", id, h.ID)
 	}
 	for more := uint64(1); err == nil && more <= uint64(h.Overflow); more++ {
 		err = w.use(id + more)
@@ -168,7 +175,7 @@ func (w *walk) freeList(id uint64) error {
 		start += idSize
 	}
 	if h.Kind != freeListPage || count > uint64(len(w.used)) {
-		return damaged("page %d is no free list", id)
+		return Damaged("page %d is no free list", id)
 	}
 	free := make([]uint64, count)
 	err = read(page, start, free)
@@ -199,7 +206,7 @@ func (w *walk) branch(page *io.SectionReader, h pageHeader) error {
 	}
 	for i, e := range elements {
 		if keyStart(i, e.Offset)+int64(e.KeySize) > page.Size() {
-			return damaged("a key lies outside page %d", h.ID)
+			return Damaged("a key lies outside page %d", h.ID)
 		}
 		w.due = append(w.due, e.Child)
 	}
@@ -208,7 +215,7 @@ func (w *walk) branch(page *io.SectionReader, h pageHeader) error {
 
 func (w *walk) leaf(page *io.SectionReader, h pageHeader) error {
 	if h.Kind != leafPage {
-		return damaged("page %d is of the wrong kind", h.ID)
+		return Damaged("page %d is of the wrong kind", h.ID)
 	}
 	elements := make([]leafElement, h.Count)
 	err := read(page, headerSize, elements)
@@ -217,7 +224,7 @@ func (w *walk) leaf(page *io.SectionReader, h pageHeader) error {
 		valueStart := keyStart(i, e.Offset) + int64(e.KeySize)
 		switch {
 		case e.KeySize == 0 || valueStart+int64(e.ValueSize) > page.Size():
-			err = damaged("a record has no key, or lies outside page %d", h.ID)
+			err = Damaged("a record has no key, or lies outside page %d", h.ID)
 		case e.Flags&holdsBucket != 0:
 			err = w.bucket(io.NewSectionReader(page, valueStart, int64(e.ValueSize)))
 		}
@@ -245,7 +252,7 @@ func (w *walk) bucket(value *io.SectionReader) error {
 		return err
 	}
 	if h.ID != 0 { // reading ignores this, but a write would free that page
-		return damaged("a page within a bucket's record calls itself %d", h.ID)
+		return Damaged("a page within a bucket's record calls itself %d", h.ID)
 	}
 	return w.leaf(page, h)
 }

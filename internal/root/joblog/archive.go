@@ -163,7 +163,7 @@ func (c *contents) verify() {
 	var checks errgroup.Group
 	for _, t := range c.tables() {
 		if t.Bucket != nil {
-			checks.Go(func() error { return guard(t.Verify) })
+			checks.Go(func() error { return boltfile.Guard(t.Verify) })
 		}
 	}
 	c.fail(checks.Wait())

@@ -2,14 +2,12 @@ package joblog
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"sync"
 	"syscall"
 
@@ -97,7 +95,7 @@ func (f *file) attempt(do func(*archive) error) error {
 	if err := f.open(); err != nil {
 		return err
 	}
-	err := guard(func() error { return do(f.archive) })
+	err := boltfile.Guard(func() error { return do(f.archive) })
 	if errors.Is(err, boltfile.ErrDamaged) {
 		f.abandon()
 		_ = f.open() // which checks it; the next use reports an error
@@ -140,17 +138,6 @@ func (f *file) putBack(a *archive) error {
 	return f.open()
 }
 
-// guard is needed since bbolt panics on a damaged page, and faults on a file that was cut short.
-func guard(do func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", boltfile.ErrDamaged, cause)
-		}
-	}()
-	return do()
-}
-
 func (f *file) open() error {
 	if f.closed {
 		return errClosed
@@ -177,7 +164,7 @@ func (f *file) openChecked() error {
 	if err := boltfile.Check(f.path); err != nil {
 		return err
 	}
-	err := guard(func() error {
+	err := boltfile.Guard(func() error {
 		a, err := openBolt(f.path, 0)
 		if err != nil {
 			return err

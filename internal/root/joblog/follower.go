@@ -106,7 +106,7 @@ func (f *follower) followRunning(book *billing.Book, skipped bool) {
 		f.running.prune(book)
 	}
 	f.inheriting = book.Inheriting()
-	f.running.follow(book)
+	f.running.follow(book, book.Changed(), copyAge)
 }
 
 // miss notes that the archive may lack the records since the last entry that was followed. The present may seem earlier, by a clock that is behind.

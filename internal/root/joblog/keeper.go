@@ -95,7 +95,7 @@ func repeat(ctx context.Context, gap time.Duration, f func()) {
 func (k *Keeper) Close() error {
 	k.withFollower(func(f *follower) {
 		if s := f.state; s != nil {
-			f.running.takeUnrecorded(&s.Bills)
+			f.running.follow(&s.Bills, s.Bills.Image().Runs, 0)
 		}
 	})
 	_ = k.Save(true)               // it logs its error

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"wattlease/internal/protocol/lease"
@@ -54,12 +53,8 @@ func (k *Keeper) remember(id int, o other) {
 	k.others[id] = o
 }
 
-// Meet names the other roots. It comes before any other use of the keeper that needs them.
-func (k *Keeper) Meet(ids ...int) {
-	for _, id := range ids {
-		k.remember(id, other{})
-	}
-}
+// Meet names another root. It comes before any other use of the keeper that needs that root.
+func (k *Keeper) Meet(id int) { k.remember(id, other{}) }
 
 // Feed returns this root's records that follow a cursor, and how it stands.
 func (k *Keeper) Feed(after Cursor) []byte {
@@ -106,32 +101,25 @@ func (k *Keeper) Copying() (copying bool) {
 	return copying || !k.whole.Load()
 }
 
-// ErrRemoved is the cause that ends a Copy whose roots have left the cluster and are to be waited for no more.
+// ErrRemoved is the cause that ends a Copy whose root has left the cluster and is to be waited for no more.
 var ErrRemoved = errors.New("the root has been removed")
 
-// Copy watches the other roots, and fetches from them what this one lacks, until ctx ends. It returns at once.
-func (k *Keeper) Copy(ctx context.Context, roots map[int]Fetch) {
-	k.Meet(slices.Collect(maps.Keys(roots))...)
-	for id, fetch := range roots {
-		var polled time.Time
-		go func() {
-			repeat(ctx, seekGap, func() {
-				if time.Since(polled) >= pollGap || k.wantsFrom(id) {
-					polled, _ = time.Now(), k.CopyFrom(id, fetch) // the next round tries again
-				}
-			})
-			if errors.Is(context.Cause(ctx), ErrRemoved) {
-				k.mu.Lock()
-				defer k.mu.Unlock()
-				delete(k.others, id)
+// Copy watches another root, and fetches from it what this one lacks, until ctx ends. Call Meet first.
+func (k *Keeper) Copy(ctx context.Context, id int, fetch Fetch) {
+	var polled time.Time
+	repeat(ctx, seekGap, func() {
+		if time.Since(polled) >= pollGap || k.wantsFrom(id) {
+			polled, _ = time.Now(), k.CopyFrom(id, fetch) // the next round tries again
+			if k.Copying() {
+				_ = k.Whole() // now, since a root may be down by the time that somebody asks
 			}
-		}()
-	}
-	go repeat(ctx, 3*seekGap, func() {
-		if k.Copying() {
-			_ = k.Whole() // now, since a root may be down by the time that somebody asks
 		}
 	})
+	if errors.Is(context.Cause(ctx), ErrRemoved) {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		delete(k.others, id)
+	}
 }
 
 func (k *Keeper) wantsFrom(id int) bool {
@@ -279,7 +267,7 @@ func (k *Keeper) AwaitWhole(ctx context.Context) error {
 	}
 }
 
-// Problems says why roots cannot write their records, with this one's under 0.
+// Problems says why each root cannot write its records, or "", with this one's under 0.
 func (k *Keeper) Problems() map[int]string {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -287,6 +275,5 @@ func (k *Keeper) Problems() map[int]string {
 	for id, o := range k.others {
 		problems[id] = o.Problem
 	}
-	maps.DeleteFunc(problems, func(_ int, problem string) bool { return problem == "" })
 	return problems
 }

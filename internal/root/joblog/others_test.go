@@ -107,7 +107,10 @@ func (r *trio) start(i int, creating bool, backup ...byte) *Keeper {
 	}
 	ctx, cancel := context.WithCancel(r.t.Context())
 	r.keepers[i].Store(k)
-	k.Copy(ctx, others)
+	for id, fetch := range others {
+		k.Meet(id)
+		go k.Copy(ctx, id, fetch)
+	}
 	r.stops[i] = cancel
 	return k
 }

@@ -73,6 +73,19 @@ func TestAJobThatEndsAsTheRootsStopIsOfferedOnlyAfterARestore(t *testing.T) {
 	}
 }
 
+func TestACrashBetweenAJobsEndAndItsRecordLeavesItsCopy(t *testing.T) {
+	withTrio(t, func(r *trio) {
+		r.notice(state.StartJob, "1")
+		time.Sleep(12 * time.Second)
+		r.notice(state.EndJob, "1")
+		k := r.keepers[0].Load()
+		must(0, k.Save(true))
+		if got := keeperOf(r.t, must(os.ReadFile(k.file.path))).Inheritances(); len(got) != 1 || got[0].Lasted != 12_000 {
+			r.t.Errorf("the file offers %+v", got)
+		}
+	})
+}
+
 func TestOnlyARollbackMakesOthersReadAFileOfFormat3Again(t *testing.T) {
 	k, _ := newKeeper(t)
 	give := func(id string) {

@@ -19,25 +19,15 @@ var runningKey = []byte("running")
 // runningCopies has the fullest copy of each run.
 type runningCopies map[billing.Key]billing.Inheritance
 
-// follow takes the runs that may have changed. A copy vouches for its run, so none is made of one in doubt.
-func (copies runningCopies) follow(book *billing.Book) {
-	for _, r := range book.Changed() {
-		switch old := copies[r.Key]; {
-		case r.Ended != 0 && old.Epoch == epochOf(book.LastRecord):
+// follow renews those of some runs' copies that have reached an age. A run has one until its record is saved, since that may never happen.
+func (copies runningCopies) follow(book *billing.Book, runs []*billing.Run, age int64) {
+	for _, r := range runs {
+		switch old, found := copies[r.Key]; {
+		case r.InDoubt(), r.Ended != 0 && found && old.Epoch != epochOf(book.LastRecord): // the copy from before the recovery is the witness
+		case r.Ended != 0 && r.Saved != nil:
 			delete(copies, r.Key)
-		case r.Ended == 0 && !r.InDoubt() && book.Now-r.From-old.Lasted >= copyAge:
+		case book.Now-r.From-old.Lasted >= age:
 			copies[r.Key] = book.Bequest(r)
-		}
-	}
-}
-
-// takeUnrecorded is for a root that stops. A run that has just ended is copied as it was at its last moment, since its record may never come.
-func (copies runningCopies) takeUnrecorded(book *billing.Book) {
-	for _, r := range book.Image().Runs {
-		if (r.Ended == 0 || r.Saved == nil) && !r.InDoubt() {
-			last := book.Bequest(r)
-			last.Ended, last.EndGuessed = 0, false
-			copies[r.Key] = last
 		}
 	}
 }

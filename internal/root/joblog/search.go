@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/boltfile"
 )
 
 // sievesAtOnce is how many cores one search may use.
@@ -49,7 +50,7 @@ func (k *Keeper) Sift(day Day, mayKeep func(started int64, encoded []byte) bool,
 				}
 				return jobs.err
 			}
-			sieves.Go(func() error { return guard(sift) })
+			sieves.Go(func() error { return boltfile.Guard(sift) })
 		}
 		c.fail(sieves.Wait())
 		c.fail(c.Lacks.check())

@@ -25,7 +25,7 @@ func (a *archive) hasFormat1() bool {
 // upgrade replaces a file of format 1 with a copy that has checksums. Until the copy is whole, the old file stays as it is.
 func (f *file) upgrade() error {
 	old := f.archive
-	err := guard(func() error { return createArchive(f.path, head{}, 4*maxBytes, old.copyTo) })
+	err := boltfile.Guard(func() error { return createArchive(f.path, head{}, 4*maxBytes, old.copyTo) })
 	switch {
 	case errors.Is(err, boltfile.ErrDamaged):
 		_ = f.setAside(err) // if it stays, the next use tries again
@@ -43,7 +43,7 @@ func (f *file) upgrade() error {
 func (a *archive) copyTo(fresh *archive) error {
 	var passes errgroup.Group
 	pass := func(look func(*contents)) {
-		passes.Go(func() error { return guard(func() error { return a.view(look) }) })
+		passes.Go(func() error { return boltfile.Guard(func() error { return a.view(look) }) })
 	}
 	var sums recount
 	pass((*contents).checkFeed)

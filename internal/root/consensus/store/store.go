@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"syscall"
 
@@ -148,14 +147,15 @@ func load(path string) (stored consensus.Stored, err error) {
 		return stored, err
 	}
 	defer file.Close()
-	// A sector that cannot be read is a fault in bbolt's mapping, and a bucket whose name is damaged is nil.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", errDamaged, cause)
-		}
-	}()
-	db, err := bbolt.Open(path, 0, &bbolt.Options{
+	err = boltfile.Guard(func() (err error) {
+		stored, err = loadChecked(file)
+		return err
+	})
+	return stored, err
+}
+
+func loadChecked(file *os.File) (stored consensus.Stored, _ error) {
+	db, err := bbolt.Open(file.Name(), 0, &bbolt.Options{
 		ReadOnly: true,
 		OpenFile: func(string, int, fs.FileMode) (*os.File, error) { return file, nil },
 	})
