@@ -162,7 +162,8 @@ func (s *State) beginEpoch(clock, index, kept uint64) {
 	epoch := epochAfter(max(s.Epoch, s.Revision/revisionsPerSecond), clock)
 	s.Base, s.RecoveredIn, s.Saved = epoch*revisionsPerSecond, epoch, kept
 	s.Gaps = append(slices.Clip(s.Gaps), Gap{After: kept, Recovery: s.Base + index})
-	s.formerEpoch, s.Epoch, s.Revision = s.Epoch, epoch, s.Base+index
+	s.formerEpoch = s.Epoch
+	s.Epoch, s.Revision = epoch, s.Base+index
 }
 
 // epochAfter returns the time, unless that is before the last epoch. It then still rises with the time, for a day at once:

@@ -22,4 +22,4 @@ The steps for changing all keys lost a job that had started after the backup and
 and the record follows 1 to 3 s later. A root that stops now also copies the runs that have ended and have no record. The restored roots take each for a job whose end is not known, as they do any other copy.
 `restore-drops-last-job` had no record of a 40 s job before, and has one with a gap of 2 s now.
 
-Keeping every copy until its record is saved would cover a crash too, but it needs a rule for runs that never get one. After a crash the file usually still has the job, since copies are written only every 30 s.
+Keeping every copy until its record is saved would cover a crash too, but it needs a rule for runs that never get one. After a crash the file usually still has the job, since copies are written only every 30 s. It was [done later](witnesses-of-lost-time.md).

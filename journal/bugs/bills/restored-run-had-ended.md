@@ -18,4 +18,4 @@
 
 **A second restore doubled a bill** (60 Wh for 29, in `second-restore-doubles-bill`). `job end` between the restores was suspected, but is not needed. The first restore put the ended job back into grants, and the second took those grants as proof that it had run on. Now an agent counts nothing more for a job that has once left it idle. A first try looked for the idle time only within the span asked, and still billed 62 Wh; probably the lost time was asked for in parts. The price: a node that left a run, idled and rejoined it is a gap in the time that a restore loses. Not covered: a node that went straight to another job, which looks like a guest.
 
-**After a crash of all roots, a job newer than the backup loses its tail** (20 and 22 s recorded of 38, in `crash-and-restore-hide-a-gap`). Its record ends where the copy in `jobs.db` does. Nothing says whether it ran on, and a later end would add node-hours to jobs that had ended. This is open.
+**After a crash of all roots, a job newer than the backup loses its tail** (20 and 22 s recorded of 38, in `crash-and-restore-hide-a-gap`). Its record ends where the copy in `jobs.db` does. Nothing says whether it ran on, and a later end would add node-hours to jobs that had ended. [One rule](witnesses-of-lost-time.md) has since fixed both, and replaced that for idle nodes.
