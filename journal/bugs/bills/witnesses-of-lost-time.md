@@ -25,6 +25,7 @@ The rule for idle nodes, the guess from time measured and the separate copying a
 | is in the backup and a file, and its agents restart | 33 s | 2.5 s | 20 s |
 
 Billing seeds from 2000 on restore one backup up to three times, after outages of up to 6 s. Half of them hold back the lists, whose dates would hide a wrong guess.
+The 2,000 seeds from 960000000 pass; a third of them have restores.
 
 **Rejected,** each by reasoning and not by a trial:
 
