@@ -70,10 +70,10 @@ func (e *enclave) serve(now clock.Time) {
 func (b *backlog) serve(now clock.Time) {
 	overdue := func(e *enclave) time.Duration { return max(now.Sub(e.queued), longestQueue) }
 	slices.SortStableFunc(b.queue, func(x, y *enclave) int {
-		return cmp.Or(cmp.Compare(overdue(y), overdue(x)), cmp.Compare(y.worth, x.worth))
+		return cmp.Or(rescuesFirst(x, y), cmp.Compare(overdue(y), overdue(x)), cmp.Compare(y.worth, x.worth))
 	})
 	b.grants = 0
-	if len(b.queue) > 0 && overdue(b.queue[0]) == longestQueue {
+	if len(b.queue) > 0 && !b.queue[0].rescuing && overdue(b.queue[0]) == longestQueue {
 		b.serveLargest(now)
 	}
 	served := 0

@@ -41,6 +41,7 @@ func newCrowd(enclaves int) *crowd {
 			c.offerEach(e, 100)
 		}
 	}
+	c.hear(&wire.Welcome{Session: c.tenure.Session})
 	return c
 }
 

@@ -17,6 +17,8 @@ type enclave struct {
 	tenure  wire.Tenure
 	began   clock.Time
 
+	rescuing bool // see rescue.go
+
 	grants *grants.Tenure
 	level  water.Level // the machine's, by the newest offer
 

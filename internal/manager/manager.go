@@ -120,9 +120,6 @@ func (m *Manager) Step(now clock.Time) clock.Time {
 // StepBehind is Step for a turn that has left messages unread. Those come before the sharing, and the time for which they wait is not their senders' silence.
 func (m *Manager) StepBehind(now clock.Time) clock.Time {
 	m.lateness.unread = min(now.Sub(m.lateness.readAll), lease.NodeTerm)
-	if now.Sub(m.shared) < max(passWait, m.pacer.pace(), m.lateness.unread/4) {
-		return m.KeepUp(now)
-	}
 	return m.turn(now)
 }
 
@@ -133,9 +130,12 @@ func (m *Manager) turn(now clock.Time) clock.Time {
 	if sharedAll := m.share(now); sharedAll && !m.backlog.behind && m.lateness.unread == 0 {
 		m.caughtUp = now
 	}
-	next := m.KeepUp(now)
+	next, soonest := m.KeepUp(now), now
+	if m.allowedLooks(now) == 0 {
+		soonest = now.Add(passWait)
+	}
 	for _, e := range m.enclaves {
-		next = min(next, e.nextPass())
+		next = min(next, max(e.nextPass(), soonest))
 	}
 	return max(next, now)
 }

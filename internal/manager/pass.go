@@ -80,15 +80,47 @@ func (m *Manager) share(now clock.Time) (sharedAll bool) {
 			m.passing = append(m.passing, e)
 		}
 	}
-	slices.SortStableFunc(m.passing, func(x, y *enclave) int { return cmp.Compare(x.passed, y.passed) })
-	m.shared, m.looks = now, 0
-	for _, e := range m.passing {
-		if m.looks >= turnLooks || m.looks >= lateLooks && m.lateness.overloaded() {
-			return false
-		}
-		e.pass(now)
+	slices.SortStableFunc(m.passing, func(x, y *enclave) int { return cmp.Or(rescuesFirst(x, y), cmp.Compare(x.passed, y.passed)) })
+	allowed := m.allowedLooks(now)
+	if allowed > 0 {
+		m.shared = now
 	}
-	return true
+	m.looks, sharedAll = 0, true
+	for _, e := range m.passing {
+		if m.looks < allowed || m.looks < lateLooks && e.rescuing && !e.grants.Fitted() {
+			e.pass(now)
+		} else {
+			sharedAll = false
+		}
+	}
+	if m.lateness.overloaded() || m.givesWay(now) {
+		m.makeRoom(now)
+	}
+	return sharedAll
+}
+
+// makeRoom follows the lower offers that no pass had time for, since their nodes get no renewal until then.
+// The kernel's own fit comes later, and rewrites every node.
+func (m *Manager) makeRoom(now clock.Time) {
+	for _, e := range m.enclaves {
+		if slices.ContainsFunc(e.limits, (*limit).OverOffered) {
+			e.lower(now)
+		}
+	}
+}
+
+// allowedLooks returns how much of this turn the passes may have.
+func (m *Manager) allowedLooks(now clock.Time) int {
+	unread := m.lateness.unread
+	switch {
+	case unread > 0 && now.Sub(m.shared) < max(passWait, m.pacer.pace(), unread/4):
+		return 0
+	case m.givesWay(now):
+		return 0
+	case m.lateness.overloaded():
+		return lateLooks
+	}
+	return turnLooks
 }
 
 func (e *enclave) pass(now clock.Time) {

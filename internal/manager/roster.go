@@ -114,6 +114,9 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 	e.grants.SetRoster(page.Version, leases)
 	e.reseat()
 	e.renumber(now)
+	if e.followRescue(now); e.rescuing {
+		e.revisitAll(now)
+	}
 	e.groupByJob(now)
 }
 

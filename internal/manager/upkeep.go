@@ -69,6 +69,7 @@ func (e *enclave) fitBy() clock.Time { return e.unshared.Add(loweringWait + e.pa
 
 func (e *enclave) keepUp(now clock.Time) {
 	e.keptUp, e.upkeepDue = now, clock.Never
+	e.followRescue(now)
 	if e.unshared != 0 && now >= e.fitBy() {
 		e.unshared = 0
 		e.fit(now)

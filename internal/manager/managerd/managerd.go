@@ -54,6 +54,7 @@ func Run(ctx context.Context, config Config) error {
 		Addr: config.Addr, Sealer: sealer, Expect: func(node wire.Handle, part cache.Part) { h.manager.Expect(node, part) },
 		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter, Network: config.Network,
 		Roots: config.Roots, Directory: config.Directory, Lookup: config.Lookup, WatchNeighbours: true, TurnGap: manager.TurnGap,
+		Awaited: func(node []byte) bool { return h.manager.Awaits(node) },
 	})
 	if err != nil {
 		return err

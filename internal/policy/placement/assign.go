@@ -21,6 +21,9 @@ const (
 	// reliefGap spaces the surveys that seek to relieve a slow or a busy manager. A shorter one would even
 	// the load sooner, with more takeovers at once.
 	reliefGap = 100 * time.Millisecond
+	// strainedTakeover is how long a takeover may keep a manager busy while all are short of CPU. Its call ends
+	// a node's renewals, so several moves at once can cost the leases that one after another would keep.
+	strainedTakeover = 1500 * time.Millisecond
 	// recheckGap spaces a manager's tries of the nodes that it has missed. It gets no enclave until one succeeds.
 	recheckGap = time.Second
 	// maxRivals is how many managers one survey compares with an enclave's own. Each adds pings, and a chance to find a better one.
@@ -40,6 +43,8 @@ type Placer struct {
 	surveysInReview int        // of unserved nodes, begun in that review
 	surveyedLikeAll clock.Time // see commonGap
 	relieved        clock.Time // when relief was last sought, on the managers' clock
+	missing         bool       // some enclave missesManager
+	alertUntil      clock.Time // on the managers' clock
 	surveys         uint64     // counts them all
 }
 
@@ -57,6 +62,7 @@ func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
 	}
 	p.reviewed, p.surveysInReview = now, 0
 	p.Managers.refresh(now, p.Enclaves)
+	p.missing = slices.ContainsFunc(p.Enclaves, p.Managers.missesManager)
 	for _, e := range p.Enclaves {
 		from := e.manager
 		to := p.review(now, e, from)
@@ -66,7 +72,7 @@ func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
 		if from != nil {
 			from.load -= e.weight()
 		}
-		to.load += e.weight()
+		to.load, to.busyUntil = to.load+e.weight(), p.Managers.Time.Add(strainedTakeover)
 		e.tenure.successor = to
 		assignments = append(assignments, Assignment{Enclave: e.status.Name, Manager: to.Session})
 	}
@@ -82,6 +88,7 @@ func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 	ms, t := &p.Managers, &e.tenure
 	if ms.lacksManager(e, from) {
 		if others := ms.successors(e, from); len(others) > 0 {
+			p.alertUntil = ms.Time.Add(alertFor)
 			return others[0]
 		}
 		return nil
@@ -177,7 +184,8 @@ func (p *Placer) winner(now clock.Time, e *Enclave, s *survey) (best *manager) {
 
 // relieves reports whether a move would take an enclave from a slow manager, or even the load.
 func (p *Placer) relieves(now clock.Time, e *Enclave, from, to *manager) bool {
-	if !p.Managers.pastProbation(to) || p.Managers.allStrained && to.load*2 > from.load { // only an idle one can help then
+	idle := to.load*2 <= from.load && p.Managers.Time >= to.busyUntil
+	if !p.Managers.pastProbation(to) || p.Managers.allStrained && !idle { // no other can help then
 		return false
 	}
 	return from.slow || e.evens(from, to) && e.Movable(now)

@@ -65,6 +65,7 @@ type manager struct {
 	unserved  int           // of those nodes
 	gap       time.Duration // the longest lately between two of its echoes, on the leader's own clock
 	arrived   clock.Time    // when the last came, on that clock
+	busyUntil clock.Time    // with its last takeover, if all are short of CPU
 	health
 
 	hello wire.Hello // its last heartbeat

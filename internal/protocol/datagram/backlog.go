@@ -67,6 +67,9 @@ func (l *Loop) postpone(p Packet) bool {
 		b.opened++
 		return false
 	}
+	if l.config.Awaited != nil && seal.Kind(p.Sealed) == wire.KindReport && l.config.Awaited(seal.Node(p.Sealed)) {
+		return false
+	}
 	older, waits := b.newest[s]
 	if b.bytes-len(older.Sealed)+len(p.Sealed) > maxBacklog {
 		if !p.Joined { // it is datagrams that are counted

@@ -62,6 +62,18 @@ func (o *overloaded) Receive(_ clock.Time, _ netip.AddrPort, m wire.Message) {
 	}
 }
 
+func TestAnAwaitedReportIsNotSetAside(t *testing.T) {
+	l := &Loop{config: Config{Awaited: func(node []byte) bool { return string(node) == "a" }}}
+	l.backlog.takesReports, l.backlog.opened = true, nodesPerTurn
+	agent := seal.ForNodes(map[string]seal.Key{"a": secret.Node("a"), "b": secret.Node("b")})
+	for _, node := range []string{"a", "b"} {
+		sealed, _ := agent.Seal(nil, &wire.Report{Node: node})
+		if waits := l.postpone(Packet{Sealed: sealed}); waits != (node == "b") {
+			t.Errorf("the report of %s waits: %t", node, waits)
+		}
+	}
+}
+
 func TestAManagerThatStaysBehindHearsItsRootFirstAndThenEachNodesNewestReport(t *testing.T) {
 	l, err := Listen(Config{Addr: loopback, Sealer: seal.ForManager(secret, 1)})
 	if err != nil {

@@ -92,6 +92,7 @@ type Welcome struct {
 
 	Beat          // the Hello's
 	Follower bool // it does not lead, and answers only so that the way to it can be measured
+	Alert    bool // leases are running out for lack of a manager, so one that is short of CPU should put off its sharing
 
 	Saved Commit // the latest, from a leader
 	Wall  uint64 // the time by a leader's roots, in the seconds that epochs count; 0 if it is unknown
@@ -107,7 +108,7 @@ func (m *Welcome) fields(c *codec) {
 	c.fence(&m.Leader)
 	number(c, &m.Stamp)
 	m.Beat.fields(c)
-	c.flags(&m.Follower)
+	c.flags(&m.Follower, &m.Alert)
 	m.Saved.fields(c)
 	number(c, &m.Wall)
 	number(c, &m.Millis)
