@@ -43,15 +43,16 @@ func (w *writes) keptFrom() string {
 	return ""
 }
 
-// makeRoom merges the last two writes upwards if the list is full. Writes with no deadline never
-// leave it by themselves, so a device that had long refused them would get no more.
-func (w *writes) makeRoom() {
+// makeRoom merges the last two writes upwards if the list is full, and reports whether another fits. Writes with no deadline never leave it by
+// themselves, so a device that had long refused them would get no more. Another write must follow, or the merged one would count for good.
+func (w *writes) makeRoom() bool {
 	if len(w.recent) < maxWrites || w.kept() == 0 {
-		return
+		return len(w.recent) < maxWrites
 	}
 	merged, last := &w.recent[maxWrites-2], w.recent[maxWrites-1]
 	headroom := max(merged.Cap-merged.Floor, last.Cap-last.Floor)
 	merged.Floor, merged.Until = max(merged.Floor, last.Floor), max(merged.Until, last.Until)
 	merged.Cap, merged.serial, merged.replaced, merged.receipt = merged.Floor+headroom, last.serial, last.replaced, receipt{}
 	w.recent = w.recent[:maxWrites-1]
+	return true
 }

@@ -72,3 +72,16 @@ func TestNoKeptWriteIsForgottenHoweverManyWait(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeHoldsOnlyItsLastGrantOnceAFloodOfKeptWritesHasSettled(t *testing.T) {
+	b := benchOf(settling)
+	const flood = 2 * maxWrites
+	for seq := uint64(1); seq < flood; seq++ {
+		b.grantToKeep(seq, power.Watts(seq))
+	}
+	b.grantToKeep(flood, 0)
+	b.grantToKeep(flood+1, 0) // a renewal, which needs no write
+	if b.wait(3 * settling.Settle); b.last().Holding != 0 || b.last().Acked != flood+1 {
+		t.Errorf("it holds %v, and has acknowledged grant %d", b.last().Holding, b.last().Acked)
+	}
+}

@@ -71,11 +71,10 @@ func (w *writes) sure() clock.Time { return w.began.Add(lease.Settling(w.timing.
 func (w *writes) take(s device.Setting, r receipt, anchor clock.Time) {
 	now := w.readBack()
 	w.granted = s
-	w.makeRoom()
 	if last := len(w.recent) - 1; last >= 0 && w.serves(now, &w.recent[last]) {
 		// A renewal must not queue behind the slow write that it repeats.
 		w.recent[last].receipt = r
-	} else if len(w.recent) < maxWrites && !w.comesTooLate(now, anchor) {
+	} else if !w.comesTooLate(now, anchor) && w.makeRoom() {
 		// An error changes nothing here: the write may land all the same.
 		serial, err := w.device.Write(s)
 		w.tell(err)
