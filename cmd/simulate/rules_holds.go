@@ -36,7 +36,7 @@ var holdRules = []rule{
 	{"a line shrinks to its holds only once its leases have run out", "root/offers/holds.go", "e.vacant() && e.ranOut(now)", "e.vacant()"},
 	{"a circuit's line keeps what its nodes with holds can have", "root/state/holds.go", "add(e.Part(c).ID)", "_ = c"},
 	{"a hold covers the floor and range from before a change", "root/state/holds.go", "case n.Unconfirmed:", "case false:"},
-	{"a manager cuts the others for a node that overstays", "manager/grants/takeover.go", "l.Stuck = l.ledger.Overdue(now.Add(l.foresight()))", "l.Stuck = nil"},
+	{"a manager cuts the others for a node that overstays", "manager/grants/takeover.go", "l.Stuck = l.ledger.Overdue(now.Add(l.foresight()), l.Stuck)", "l.Stuck = nil"},
 	{"watts count as stuck before their lease ends", "manager/grants/takeover.go", "now.Add(l.foresight())", "now"},
 	{"no grant raises a device while a limit with holds is passed", "manager/grants/lease.go", "n.withholdRaise(now)", ""},
 	{"the root cuts the others for watts that are stuck", "root/offers/limit.go", "l.ledger.FitAround(l.Stuck, room)", ""},

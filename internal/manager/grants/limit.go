@@ -13,7 +13,7 @@ import (
 // Limit is one of the leases that a manager splits: the enclave's own, or that of its part of
 // a circuit. A node's account is in the ledgers of all the limits that it is under.
 type Limit struct {
-	Stuck    ledger.Stuck // while it does not fit, what holds are likely to keep past the deadlines
+	Stuck    ledger.Stuck // from when it does not fit, what holds are likely to keep past the deadlines
 	Forfeit  bool         // the root was lost during a lowering, so Offer is less than the root offered
 	doubt    lease.Doubt
 	part     uint32

@@ -88,8 +88,8 @@ func allFitted(limits []*Limit) bool {
 func (t *Tenure) Advance(now clock.Time) (fitted, awaitsRoot bool) {
 	for _, l := range t.limits {
 		fitted = l.followDoubt(now) || fitted
-		if l.Stuck = nil; t.holds && !l.ledger.Fits() {
-			l.Stuck = l.ledger.Overdue(now.Add(l.foresight()))
+		if t.holds && !l.ledger.Fits() || len(l.Stuck) > 0 {
+			l.Stuck = l.ledger.Overdue(now.Add(l.foresight()), l.Stuck)
 			fitted = l.ledger.FitAround(l.Stuck, l.Offer()) || fitted
 		}
 		k := &l.takeover

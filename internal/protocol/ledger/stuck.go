@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"maps"
+	"slices"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 )
@@ -16,14 +19,15 @@ func (s Stuck) Sum() (sum power.Watts) {
 	return sum
 }
 
-// Overdue returns what children still hold of leases that had run out by t. It is nil while the ledger fits.
-func (l *Ledger) Overdue(t clock.Time) Stuck {
+// Overdue returns what children still hold of leases that had run out by t. While the ledger fits, it looks only at those
+// that were stuck before. If they were dropped, the parent would take back the room that it had made for them, and they would be stuck again.
+func (l *Ledger) Overdue(t clock.Time, before Stuck) Stuck {
+	accounts, stuck := slices.Values(l.accounts), Stuck{}
 	if l.Fits() {
-		return nil
+		accounts = maps.Keys(before)
 	}
-	stuck := Stuck{}
-	for _, a := range l.accounts {
-		if len(a.steps) > 0 && a.steps[0].expiry < t {
+	for a := range accounts {
+		if len(a.steps) > 0 && a.steps[0].expiry < t && slices.Contains(a.ledgers, l) {
 			stuck[a] = a.Sent()
 		}
 	}

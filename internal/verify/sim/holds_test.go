@@ -542,3 +542,20 @@ func TestSeedsOfHoldsThatWereMended(t *testing.T) {
 		}
 	}
 }
+
+// Its old setting is stuck until a later one has settled, while it wants watts again.
+func TestOffersRestWhileANodeThatHasWokenSettles(t *testing.T) {
+	bmc, _ := datasheet.Named("bmc")
+	s := newScriptOn(t, bmc, 3, 4000)
+	s.enforce(holdOf("n[1-4]", datasheet.NeverReclaim))
+	wake := s.node(1).hang(longWait, datasheet.NeverReclaim)
+	s.wait(longWait / 2)
+	s.save(capOf(1600))
+	s.wait(longWait / 2)
+	before := s.log.state.Revision
+	wake()
+	if s.wait(3 * time.Second); s.log.state.Revision-before > 30 {
+		t.Errorf("the log gained %d entries", s.log.state.Revision-before)
+	}
+	s.settle()
+}

@@ -25,3 +25,4 @@
 - [A short TTL got its fallback late](short-ttl-fallback-late.md)
 - [Under distant roots, a survey outlasted the leases that it was to save](survey-waits-out-the-distance.md)
 - [Watts were kept for floors that could not be reserved](watts-kept-for-no-floor.md)
+- [A node that woke made offers swing, and its neighbour then held watts for good](woken-node-shakes-offers.md)
