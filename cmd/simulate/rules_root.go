@@ -50,6 +50,8 @@ var rootRules = []rule{
 	{"a new run at a port that it did not pick is a second machine", "root/presence/addresses.go", "heard.Unmoved || ", ""},
 	{"a new run at a new IP address is a second machine", "root/presence/addresses.go", "mayBeAnother := m.stranger", "mayBeAnother := false"},
 	{"a stray's ID is checked as a node's is", "root/state/announcements.go", "return s.strays[a.Node][i]", "return Stray{}"},
+	{"a successor's ID is checked as a node's is", "root/state/announcements.go", "return *n.Successor", "return Stray{}"},
+	{"an ID that is not yet committed is checked too", "root/presence/addresses.go", "if s.home.IsValid() {", "if false {"},
 	{"an ID from before a recovery is checked too", "root/presence/addresses.go", "h.state.AddressOf(a); addr.IsValid()", "h.state.AddressOf(a); addr.IsValid() && !h.state.IsFromBeforeRecovery(a)"},
 	{"an answer to a probe does not let a recovery call the agent", "root/presence/addresses.go", "m.Echo != 0 && !answersMove &&", "false &&"},
 	{"a copy that only a manager of the last release hears has a floor", "root/leader.go", "l.receiveCopied(m)", ""},

@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/presence"
+	"wattlease/internal/root/state"
 )
 
 var otherAddr, otherPort = netip.MustParseAddrPort("127.0.0.2:2"), netip.MustParseAddrPort("127.0.0.1:3")
@@ -229,5 +230,43 @@ func TestASecondMachineThatOnlyAManagerOfTheLastReleaseHearsHasAFloor(t *testing
 		if n := d.state.Node("n1"); d.state.Floors() != c.floors || n.Addr != agentAddr || n.Successor != nil {
 			t.Errorf("%s: floors of %v, and the node is %+v", name, d.state.Floors(), n)
 		}
+	}
+}
+
+// Its next record would be applied after the original's, and so would move that.
+func TestTheCopyOfASilentMachineThatIsOnItsWayToTheLeaseIsASecondMachine(t *testing.T) {
+	for name, setUp := range map[string]func(*desk){
+		"its announcement is not committed": func(d *desk) { d.announceFrom(agentAddr, 7, 1) },
+		"it has rebooted, and only an earlier leader has heard that": func(d *desk) {
+			d.announceFrom(agentAddr, 6, 1)
+			d.wait(time.Second)
+			rebooted := state.Announcement{Node: "n1", Addr: agentAddr, Floor: 1200, Hardware: datasheet.Hardware{ID: 7, Sheet: *d.state.Node("n1").Sheet}}
+			d.leadership.propose(state.Command{Update: &state.Update{Heard: state.Group([]state.Announcement{rebooted})}}, nil)
+			d.commit()
+		},
+	} {
+		d := newDesk(datasheet.Ideal)
+		setUp(d)
+		d.announceFrom(otherAddr, 7, 2)
+		for range time.Second / sweep { // in which nothing is committed
+			d.step()
+		}
+		if d.waitWithManager(3 * time.Second); !slices.Contains(d.copies, otherAddr) {
+			t.Errorf("%s: the copy was not told to take another ID, and the lease is for %v", name, d.state.Node("n1").Addr)
+		}
+	}
+}
+
+func TestAMachineThatWasSaidToBeOffKeepsItsIDAtAnyAddress(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announceFrom(agentAddr, 7, 1)
+	d.announceFrom(otherPort, 8, 2)
+	d.wait(time.Second)
+	d.leadership.propose(state.Command{Request: &state.Request{ID: "off", Kind: state.NodesOff, Nodes: "n1", Spare: true}}, nil)
+	d.commit()
+	d.announceFrom(otherAddr, 8, 3)
+	d.waitWithManager(3 * time.Second)
+	if strays := d.state.StraysOf("n1"); len(d.copies) > 0 || len(strays) != 1 || strays[0].Addr != otherAddr {
+		t.Errorf("told to take another ID: %v; strays: %+v", d.copies, strays)
 	}
 }

@@ -163,7 +163,7 @@ func (h *Listener) beginMove(m *move, heard *wire.Announce) {
 		return
 	}
 	m.stranger = !heard.Served && (heard.Unmoved || a.Addr.Addr() != m.former.Addr())
-	if m.stranger && h.state.AddressOf(a).IsValid() {
+	if m.stranger {
 		m.probeUntil = h.leader.ManagersTime().Add(strangerWait)
 	}
 	if ms.byNewcomer == nil {
@@ -202,7 +202,7 @@ func (h *Listener) ProbeMoves(now clock.Time) {
 // decideMove follows the table at the top of this file, and reports whether the move is over.
 func (h *Listener) decideMove(now clock.Time, m *move) (over bool) {
 	a, silent := &m.announcement, m.probes >= moveProbes && h.leader.ManagersTime() >= m.probeUntil
-	mayBeAnother := m.stranger && h.state.AddressOf(a).IsValid() || h.state.MayBeAnotherTwin(a)
+	mayBeAnother := m.stranger || h.state.MayBeAnotherTwin(a)
 	sameMachine := m.newcomer.home == m.former || m.newcomer.hasOwnID()
 	switch {
 	case h.recordedAddress(a) != m.former, !slices.Contains(h.sightings[a.Node], m.newcomer):

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -170,8 +171,12 @@ func (h *Listener) recently(who speaker) (id uint64, heard bool) {
 
 // NoteRequest takes a request that has been applied.
 func (h *Listener) NoteRequest(r *state.Request, result state.Result) {
-	if (r.Kind == state.RevokeKeys || r.Kind == state.RotateKey) && result.Refusal == nil {
+	switch {
+	case result.Refusal != nil:
+	case r.Kind == state.RevokeKeys, r.Kind == state.RotateKey:
 		h.overheard.keyEnded = h.Time
+	case r.Kind == state.NodesOff: // its machines may come back at any address
+		_ = hostlist.Each(r.Nodes, func(name []byte) { h.sightings.unsettle(string(name)) }) // the state has accepted the list
 	}
 }
 

@@ -80,6 +80,13 @@ func (all sightings) settle(node string, resident *sighting, home netip.AddrPort
 	resident.home = home
 }
 
+// unsettle forgets where the runs under a name are known to answer.
+func (all sightings) unsettle(node string) {
+	for _, s := range all[node] {
+		s.home = netip.AddrPort{}
+	}
+}
+
 // unechoed returns a run with the same ID that was heard somewhere else, and that no other has echoed yet, or 0.
 func (all sightings) unechoed(node string, seen *sighting) uint64 {
 	for _, s := range all.withID(node, seen.id) {

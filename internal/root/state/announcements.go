@@ -226,11 +226,13 @@ func (s *State) IsFromBeforeRecovery(a *Announcement) bool {
 
 // recordOf returns the record that an announcement would move to its own address, or an empty one.
 func (s *State) recordOf(a *Announcement) Stray {
-	if n := s.nodes[a.Node]; s.Speaker(a) == OwnMachine && n.Hardware != nil {
+	switch n, i := s.nodes[a.Node], s.strayWithID(a.Node, a.Hardware.ID); {
+	case s.Speaker(a) == OwnMachine && n.Hardware != nil:
 		return n.asStray()
-	}
-	if i := s.strayWithID(a.Node, a.Hardware.ID); i >= 0 {
+	case i >= 0:
 		return s.strays[a.Node][i]
+	case n != nil && n.Successor != nil && n.Successor.Hardware.ID == a.Hardware.ID:
+		return *n.Successor
 	}
 	return Stray{}
 }

@@ -24,3 +24,20 @@ The check probes the old address, which in a rehearsal is a machine in productio
 `TestARebootDuringAMoveEndsAHold` had used the unchecked move to set its scene, and failed. It now gets there by a slow commit, and still fails without the rule that it is for.
 
 **Cost.** An agent that has a new IP address since the backup, and restarts before the restored cluster serves it, counts as a second machine until `node off --spare`. So does one that restarts at a new address at any other time.
+
+## Records that are on their way
+
+With copies drawn at any time, and not only at the start, 1 of 7,500 more seeds lost a floor. A machine rebooted, was heard, paused, and was copied while its lease was being handed over to it.
+The leader judges by the state that it has applied, where that ID was only a successor. The announcement was applied after the handover, and so moved the node's record.
+A first announcement that waits 0.3 s for its commit had the same gap.
+
+`AddressOf` now covers successors. And a newcomer that may be a copy takes its own ID also if only the leader's memory has the first address. `node off` clears that memory, so a machine may still come back anywhere.
+
+| Option that lost | Why; it was not built |
+|---|---|
+| Put the decision off while an announcement of that name is on its way to the log | It needs a list of those, and misses an original that only a follower had heard before it took office |
+
+**Tests.** `TestTheCopyOfASilentMachineThatIsOnItsWayToTheLeaseIsASecondMachine` and `TestAMachineThatWasSaidToBeOffKeepsItsIDAtAnyAddress`.
+
+**False alarms.** The checker tells a copy by its IP address, and a stray by its ID. It raised 13 alarms where the dense drawer refitted a copied machine at a new port, or copied one that nobody had heard.
+The usual seeds do neither, so we changed that only in the search's own checker.
