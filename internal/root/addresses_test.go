@@ -261,12 +261,23 @@ func TestAMachineThatWasSaidToBeOffKeepsItsIDAtAnyAddress(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.announceFrom(agentAddr, 7, 1)
 	d.announceFrom(otherPort, 8, 2)
-	d.wait(time.Second)
+	d.wait(presence.HeardFor)
 	d.leadership.propose(state.Command{Request: &state.Request{ID: "off", Kind: state.NodesOff, Nodes: "n1", Spare: true}}, nil)
 	d.commit()
 	d.announceFrom(otherAddr, 8, 3)
 	d.waitWithManager(3 * time.Second)
 	if strays := d.state.StraysOf("n1"); len(d.copies) > 0 || len(strays) != 1 || strays[0].Addr != otherAddr {
 		t.Errorf("told to take another ID: %v; strays: %+v", d.copies, strays)
+	}
+}
+
+func TestAMachineThatBootsAsItIsSaidToBeOffIsStillToldFromItsCopy(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.leadership.propose(state.Command{Request: &state.Request{ID: "off", Kind: state.NodesOff, Nodes: "n1"}}, nil)
+	d.announceFrom(agentAddr, 7, 1)
+	d.commit()
+	d.announceFrom(otherAddr, 7, 2)
+	if d.waitWithManager(3 * time.Second); !slices.Contains(d.copies, otherAddr) {
+		t.Errorf("the copy was not told to take another ID, and the lease is for %v", d.state.Node("n1").Addr)
 	}
 }

@@ -91,7 +91,7 @@ func (h *Listener) RenameCopy(from netip.AddrPort, m *wire.Announce) {
 func (h *Listener) checkAddress(a *state.Announcement, m *wire.Announce, came Way) bool {
 	all, leads, relayed := h.sightings, h.office != nil, came == ThroughManager
 	seen := all.see(m, h.isChecking)
-	if !relayed {
+	if seen.heard = h.Time; !relayed {
 		seen.addr = a.Addr
 	}
 	answersMove := m.Echo != 0 && m.Echo == m.Run

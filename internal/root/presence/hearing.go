@@ -176,7 +176,7 @@ func (h *Listener) NoteRequest(r *state.Request, result state.Result) {
 	case r.Kind == state.RevokeKeys, r.Kind == state.RotateKey:
 		h.overheard.keyEnded = h.Time
 	case r.Kind == state.NodesOff: // its machines may come back at any address
-		_ = hostlist.Each(r.Nodes, func(name []byte) { h.sightings.unsettle(string(name)) }) // the state has accepted the list
+		_ = hostlist.Each(r.Nodes, h.unsettle) // the state has accepted the list
 	}
 }
 

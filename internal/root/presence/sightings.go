@@ -27,6 +27,7 @@ type sighting struct {
 	home     netip.AddrPort
 	echoedBy uint64     // another run with the same ID that has echoed this one's number, or 0
 	told     clock.Time // when it was first told to take its own ID, on the hearing's clock; 0 for never
+	heard    clock.Time // when it last was, on that clock
 }
 
 // see notes an announcement, and returns the sighting of its run. It forgets none that is being
@@ -80,10 +81,12 @@ func (all sightings) settle(node string, resident *sighting, home netip.AddrPort
 	resident.home = home
 }
 
-// unsettle forgets where the runs under a name are known to answer.
-func (all sightings) unsettle(node string) {
-	for _, s := range all[node] {
-		s.home = netip.AddrPort{}
+// unsettle forgets where a name's silent runs used to answer. Any other may have an announcement on its way to the log.
+func (h *Listener) unsettle(node []byte) {
+	for _, s := range h.sightings[string(node)] {
+		if h.Since(s.heard) >= HeardFor {
+			s.home = netip.AddrPort{}
+		}
 	}
 }
 

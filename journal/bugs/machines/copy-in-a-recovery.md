@@ -33,6 +33,9 @@ A first announcement that waits 0.3 s for its commit had the same gap.
 
 `AddressOf` now covers successors. And a newcomer that may be a copy takes its own ID also if only the leader's memory has the first address. `node off` clears that memory, so a machine may still come back anywhere.
 
+**A fix that failed.** `node off` first cleared it for every run. In 1 of 6,000 seeds a machine and its copy booted together, a repeat of the request was applied between their announcements, and the two counted as one.
+Only runs that have been silent for 5 s are now forgotten (`TestAMachineThatBootsAsItIsSaidToBeOffIsStillToldFromItsCopy`).
+
 | Option that lost | Why; it was not built |
 |---|---|
 | Put the decision off while an announcement of that name is on its way to the log | It needs a list of those, and misses an original that only a follower had heard before it took office |
