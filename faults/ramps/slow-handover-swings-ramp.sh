@@ -1,5 +1,5 @@
 #!/bin/bash
-# 64 `bmc` nodes fill their cap under `ramp set 20kW/min`. Half of them get a low priority, and their 41kW pass to the others in one step. A node draws its old setting
+# 64 `bmc` nodes fill their cap under `ramp set 20kW/min`. Half of them get a low priority, and 19kW of theirs pass to the others in one step. A node draws its old setting
 # for `settle` (1 s) after a cut, so the draw is the highest setting of the last second, and the settings alone are short for 1.5 s.
 # Right (limits.md: passing watts are drawn by neither "for one `write`", here 0.5 s): the draw is 10kW short for at most 0.75 s.
 . "$(dirname "$0")/../lib/lib.sh"

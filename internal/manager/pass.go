@@ -173,7 +173,7 @@ func (e *enclave) cut(now clock.Time) {
 	e.due = min(e.due, e.whole().pool.Pour(now, e.reshared.add))
 	collecting := e.collecting(now)
 	for n := range e.among(e.reshared) {
-		waits := collecting || n.cutWouldLapse(now)
+		waits := collecting || n.cutWouldLapse(now) || n.cutMayOvershoot()
 		if !waits {
 			e.reshared.remove(n.rosterPlace)
 		}

@@ -128,7 +128,11 @@ func (e *enclave) raiseInTurn(now clock.Time, ranked []rank, left power.Watts) {
 }
 
 // leastRaise returns the smallest piece of a raise that is worth a write. The rest comes within about as long as a cut takes.
+// Under a ramp a slow node is raised whole, since the rest would queue behind the first piece, and be drawn by nobody for two writes.
 func (n *member) leastRaise() power.Watts {
+	if n.writesShowInRamp() {
+		return n.Range.Span()
+	}
 	return n.Range.Span() * power.Watts(writeWorth) / power.Watts(n.settling()+writeWorth)
 }
 

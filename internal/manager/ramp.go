@@ -95,6 +95,15 @@ func (e *enclave) setRampRate(now clock.Time, rate power.Rate) {
 
 func (e *enclave) ramped() bool { return e.ramp.rate != 0 }
 
+// writesShowInRamp reports whether there is a ramp, and the node's device is so slow that a second write would swing the draw.
+func (n *member) writesShowInRamp() bool { return n.enclave.ramped() && n.Timing.Write > overdue }
+
+// cutMayOvershoot reports whether such a node's share comes from a level that is about to change.
+// A cut to that could take it to its floor for a whole write.
+func (n *member) cutMayOvershoot() bool {
+	return n.writesShowInRamp() && n.enclave.whole().pool.AwaitsRoot()
+}
+
 // hasFallen reports whether, under a ramp, the node's lease has run out.
 func (n *member) hasFallen(now clock.Time) bool {
 	if !n.enclave.ramped() || n.lease.Run() == 0 || n.Keep {

@@ -38,6 +38,9 @@ func (p *Pool) pourUnder(now clock.Time, ceiling water.Level, changed func(place
 	return due
 }
 
+// AwaitsRoot reports whether the level does not suit the budget, and is kept only until the root has answered.
+func (p *Pool) AwaitsRoot() bool { return p.waitUntil != 0 }
+
 // Hurry has the next Pour fit the budget without waiting for the root.
 func (p *Pool) Hurry(now clock.Time) {
 	if p.waitUntil != 0 {

@@ -227,13 +227,18 @@ func TestALeaseThatRanOutUnknownToItsManagerComesBackOnlyAtTheRamp(t *testing.T)
 	})
 }
 
+// onSlowDevices returns a settled cluster of one enclave.
+func onSlowDevices(t *testing.T, nodes int, limit power.Watts) *script {
+	l := tinyLayout("n", 3, 3, 1, nodes, limit)
+	l.genesis.Device, _ = datasheet.Named("bmc")
+	l.sheets = slices.Repeat([]datasheet.Sheet{{Range: usualRange, Device: l.genesis.Device}}, len(l.nodes))
+	return newScriptIn(t, l)
+}
+
 // The idle half of the machine takes all that the allowance has beyond the draw.
 func TestTheCushionsCountTowardsARampsMargin(t *testing.T) {
 	const half = 16
-	l := tinyLayout("n", 3, 3, 1, 2*half, 2*half*highest)
-	l.genesis.Device, _ = datasheet.Named("bmc")
-	l.sheets = slices.Repeat([]datasheet.Sheet{{Range: usualRange, Device: l.genesis.Device}}, len(l.nodes))
-	s := newScriptIn(t, l)
+	s := onSlowDevices(t, 2*half, 2*half*highest)
 	nodes := s.world.nodes[:2*half]
 	for i, n := range nodes {
 		s.setDemand(n, lowest+1300*power.Watts(i/half))
@@ -252,5 +257,35 @@ func TestTheCushionsCountTowardsARampsMargin(t *testing.T) {
 	}
 	if most := slowRamp.Ramp.Over(15+6) + 2*half*(highest-lowest)/50; rise > most {
 		t.Errorf("the draw rose by %v; the ramp, its lead and 2%% of the enclave's range give %v", rise, most)
+	}
+}
+
+// Half of the nodes get a low priority, and half of those acknowledge their cuts a little late.
+func TestUnderARampASlowHandoverLeavesOnlyThePassingWattsUndrawnForOneWrite(t *testing.T) {
+	const half, passing, late = 16, 16 * (highest - 2500), 30 * time.Millisecond
+	s := onSlowDevices(t, 2*half, 2*half*2500)
+	nodes := s.world.nodes[:2*half]
+	s.save(jobOn("j", namesOf(nodes[:half])))
+	s.wait(12 * time.Second)
+	s.save(slowRamp)
+	s.rule(&rule{match: s.between(processesOf(nodes[:half/2]), nil, true), delay: late})
+	s.wait(5 * time.Second)
+	s.save(state.Request{Kind: state.SetJobPriority, Name: "j", Priority: power.Low})
+	var short time.Duration
+	for range 400 {
+		s.wait(10 * time.Millisecond)
+		undrawn, unset := s.genesis.Cap, s.genesis.Cap
+		for _, n := range nodes {
+			undrawn, unset = undrawn-n.draw(), unset-n.setting.At(n.now())
+		}
+		if unset > passing+200 {
+			t.Fatalf("%v were cut to pass %v on", unset, passing)
+		}
+		if undrawn > passing/4 {
+			short += 10 * time.Millisecond
+		}
+	}
+	if short > s.genesis.Device.Write*3/2 {
+		t.Errorf("the draw was short for %v", short)
 	}
 }
