@@ -13,7 +13,7 @@ test_cluster() ( IFS=. read -r a b c <<<"$NET"; NET=$a.$((b + 1)).$c; . "$(dirna
 stop root1; rm -r "$D/data-1"; mv "$spare" "$D/data-1"
 wl root replace --id 1 --data "$D/data-1" || rm -r "$D/data-1"
 root 1; sleep 7; wl usage --csv | tee "$D/usage"
-for _ in $(seq 10); do n=$(leader); [ "$n" = 1 ] && break; stop "root$n"; sleep 1; root "$n"; sleep 2; done
+for _ in $(seq 30); do n=$(leader); [ "$n" = 1 ] && break; stop "root$n"; sleep 1; root "$n"; sleep 2; done
 [ "$(leader)" = 1 ] || { echo "root 1 did not come to lead; run it again"; exit 2; }
 wl job start next 'n[01-08]' >/dev/null; sleep 4; try job list
 wl job show next && grep -q '^physics,1,' "$D/usage"

@@ -13,6 +13,7 @@ restore() { wipe; for n in 1 2 3; do skewed $n $((n == 1 ? $1 : 0)) restore "$D/
 restore 0; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"; confirm
 for _ in {1..40}; do (($(sum) > 150000)) && break; sleep 1; done; (($(sum) > 150000)) || exit 2
 stop manager # so that it sees only the restore that counts
-for _ in {1..12}; do restore "$([ -n "${CONTROL:-}" ] && echo 0 || echo -3600)"; [ "$(leader)" = 1 ] && break; done; [ "$(leader)" = 1 ] || exit 2
+# Root 1 wins one election in three.
+for _ in {1..60}; do restore "$([ -n "${CONTROL:-}" ] && echo 0 || echo -3600)"; [ "$(leader)" = 1 ] && break; done; [ "$(leader)" = 1 ] || exit 2
 bg manager "$WL" manager --id 1 --listen "$NET.10:0"; confirm; sleep 40
 wl history | grep recover; wl status; s=$(sum); echo "settings of $s W; the floors are 76800 W"; ((s > 150000))
