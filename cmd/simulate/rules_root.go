@@ -52,6 +52,7 @@ var rootRules = []rule{
 	{"a stray's ID is checked as a node's is", "root/state/announcements.go", "return s.strays[a.Node][i]", "return Stray{}"},
 	{"a successor's ID is checked as a node's is", "root/state/announcements.go", "return *n.Successor", "return Stray{}"},
 	{"an ID that is not yet committed is checked too", "root/presence/addresses.go", "if s.home.IsValid() {", "if false {"},
+	{"a run that may be on a copy corrects no address", "root/presence/addresses.go", "return s.served || s.home.IsValid()", "return true"},
 	{"an ID from before a recovery is checked too", "root/presence/addresses.go", "h.state.AddressOf(a); addr.IsValid()", "h.state.AddressOf(a); addr.IsValid() && !h.state.IsFromBeforeRecovery(a)"},
 	{"an answer to a probe does not let a recovery call the agent", "root/presence/addresses.go", "m.Echo != 0 && !answersMove &&", "false &&"},
 	{"a copy that only a manager of the last release hears has a floor", "root/leader.go", "l.receiveCopied(m)", ""},

@@ -281,3 +281,19 @@ func TestAMachineThatBootsAsItIsSaidToBeOffIsStillToldFromItsCopy(t *testing.T) 
 		t.Errorf("the copy was not told to take another ID, and the lease is for %v", d.state.Node("n1").Addr)
 	}
 }
+
+// This root has never heard the machine on record. Only a run that has had a grant is known to be on that one.
+func TestACopyThatRebootsBeforeItIsCountedDoesNotTakeItsOriginalsRecord(t *testing.T) {
+	for _, served := range []bool{false, true} {
+		d := newDesk(datasheet.Ideal)
+		original := state.Announcement{Node: "n1", Addr: agentAddr, Floor: 1200, Hardware: datasheet.Hardware{ID: 7, Sheet: *d.state.Node("n1").Sheet}}
+		d.leadership.propose(state.Command{Update: &state.Update{Heard: state.Group([]state.Announcement{original})}}, nil)
+		d.commit()
+		d.Receive(d.now, otherAddr, &wire.Announce{Node: "n1", Run: 2, Served: served, Floor: 1200, Hardware: original.Hardware})
+		d.announceFrom(otherAddr, 8, 3)
+		d.wait(2 * sweep)
+		if moved := d.state.Node("n1").Addr == otherAddr; moved != served {
+			t.Errorf("served: %v; the record has moved: %v", served, moved)
+		}
+	}
+}

@@ -91,7 +91,8 @@ func (h *Listener) RenameCopy(from netip.AddrPort, m *wire.Announce) {
 func (h *Listener) checkAddress(a *state.Announcement, m *wire.Announce, came Way) bool {
 	all, leads, relayed := h.sightings, h.office != nil, came == ThroughManager
 	seen := all.see(m, h.isChecking)
-	if seen.heard = h.Time; !relayed {
+	seen.heard, seen.served = h.Time, seen.served || m.Served
+	if !relayed {
 		seen.addr = a.Addr
 	}
 	answersMove := m.Echo != 0 && m.Echo == m.Run
@@ -143,7 +144,8 @@ func (h *Listener) correctsAddress(a *state.Announcement) bool {
 	}
 	before := h.sightings.withID(n.Name, n.Hardware.ID)
 	elsewhere := func(s *sighting) bool { return s.addr != a.Addr }
-	if len(before) == 0 || slices.ContainsFunc(before, elsewhere) || len(h.state.StraysOf(n.Name)) > 0 {
+	noCopy := func(s *sighting) bool { return s.served || s.home.IsValid() }
+	if !slices.ContainsFunc(before, noCopy) || slices.ContainsFunc(before, elsewhere) || len(h.state.StraysOf(n.Name)) > 0 {
 		return false
 	}
 	h.leader.Record(state.Announcement{Node: n.Name, Addr: a.Addr, Hardware: *n.Hardware, Floor: n.Published, Serial: a.Serial, Version: n.Version})

@@ -28,6 +28,7 @@ type sighting struct {
 	echoedBy uint64     // another run with the same ID that has echoed this one's number, or 0
 	told     clock.Time // when it was first told to take its own ID, on the hearing's clock; 0 for never
 	heard    clock.Time // when it last was, on that clock
+	served   bool       // it has said that it has had a grant, which only the machine on record gets
 }
 
 // see notes an announcement, and returns the sighting of its run. It forgets none that is being

@@ -42,5 +42,17 @@ Only runs that have been silent for 5 s are now forgotten (`TestAMachineThatBoot
 
 **Tests.** `TestTheCopyOfASilentMachineThatIsOnItsWayToTheLeaseIsASecondMachine` and `TestAMachineThatWasSaidToBeOffKeepsItsIDAtAnyAddress`.
 
-**False alarms.** The checker tells a copy by its IP address, and a stray by its ID. It raised 13 alarms where the dense drawer refitted a copied machine at a new port, or copied one that nobody had heard.
+## A copy that reboots
+
+One of the next 6,000 seeds found a way around the check. A copy was heard, lost its power before it had taken its own ID, and booted with a new one. The leader had not heard the original since its own start.
+It took the two for [one machine on two networks](two-machines-one-id.md), and corrected the record's address. It now does so only for a run that has had a grant, or that was the first with that ID or answered at its address.
+
+**Cost.** A machine on two networks can become its own twin at a reboot, under a new leader that has heard its agent only while that was restarting. A served agent announces itself again within 10 minutes.
+**Test.** `TestACopyThatRebootsBeforeItIsCountedDoesNotTakeItsOriginalsRecord`.
+
+## False alarms
+
+The checker tells a copy by its IP address, and a stray by its ID. It raised 13 alarms where the dense drawer refitted a copied machine at a new port, or copied one that nobody had heard.
 The usual seeds do neither, so we changed that only in the search's own checker.
+
+The search played 42,000 seeds in all. The last 9,000, with every fix, broke no safety promise. Of all of them, eleven others missed `reuse`, and were not traced.
