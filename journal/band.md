@@ -56,9 +56,8 @@ Under `ramp set`, beyond its band:
 
 A job that rises under a ramp does so in steps. A node takes a twentieth of its range, and then as much again as its sensor shows that it has risen.
 
-Four brief falls are not ramped back up:
+Three brief falls are not ramped back up. A fourth, a lease that ran out unknown to its manager, [now is](bugs/ramps/unseen-lapses-and-margins.md).
 
-- **A lease that runs out unknown to its manager comes back at once.** That is a dip of at most half a second, if the node's last renewal was lost.
 - **Watts in transit come back at once.** Those are the wants of nodes that move or do not answer, and the size of a change of floors, for 2 s and two `settle`s. They can hide another fall of that size for as long.
 - **A lease counts as run out once its manager must assume so,** which on a fast clock is a moment early.
 - **When the roots return just as one node's lease ends,** the others may be cut for its enclave's sake, and get those watts back a summary or two later.

@@ -25,3 +25,4 @@
 - [Silent, moved and fallen nodes swung a ramp](returning-nodes-swing-ramp.md)
 - [A silent node's draw passed for a dip under a band](silence-passes-for-a-dip.md)
 - [During a ramp, `cap lower` raised the machine and `cap raise` dropped it](step-during-ramp.md)
+- [Unseen lapses, unheard enclaves and margins broke a ramp](unseen-lapses-and-margins.md)

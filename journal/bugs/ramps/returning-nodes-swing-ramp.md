@@ -57,5 +57,5 @@ All but the first fail without the changes above too. Later changes have shifted
 |---|---|---|
 | 2000752000795 | Each new roster zeroed a job's sum of unused lifts, which passed for a moment of use. Under a change a second, an idle node kept 800 W. That needs no ramp | The sum is kept: `TestNewRostersProlongNoUnusedLift` |
 | 2000753007623 | A leader died while 2 kW passed between enclaves, and a new circuit hid their wants from the next. Its allowance fell to the offers | Until it is heard, any enclave may want those watts: `TestANewLeaderKeepsWattsThatAreInNoOfferUntilItKnowsTheWants` |
-| 2000750004298 | After a takeover a rising node took the others' cushions. The settings kept to the ramp, and the draw rose 562 W beyond it, where the check allows 500 | None. The manual allows the cushions |
-| 2000753001063 | A paused manager renewed a lease just after it had run out unseen | None. It is one of the [brief falls](../../band.md#details-beyond-the-manual) |
+| 2000750004298 | After a takeover a rising node took the others' cushions. The settings kept to the ramp, and the draw rose 562 W beyond it, where the check allows 500 | [Later](unseen-lapses-and-margins.md). The cushions were not the whole cause |
+| 2000753001063 | A paused manager renewed a lease just after it had run out unseen | [Later](unseen-lapses-and-margins.md) |
