@@ -76,7 +76,7 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts,
 	m.withheld, m.rest, m.incomplete = min(max(r.Withheld, 0), power.Max), min(max(r.Rest, 0), power.Max), r.Incomplete
 	// Watts that an idle part ties up must be granted too, so the gauge takes them for drawn.
 	needed := max(m.draw, min(m.draw+r.Tied, landed.At(now)))
-	sample := estimate.Sample{At: r.At, Draw: needed, Counted: m.counted, Throttled: r.Throttled}
+	sample := estimate.Sample{At: r.At, Draw: needed, Counted: m.counted, Throttled: r.Throttled, Setting: landed.At(now)}
 	sample.Bound, sample.Unsteady = m.settings.meanBound(r.At, m.sheet.Window, m.sheet.Settle, &sample.Bounds)
 	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
 	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown

@@ -15,6 +15,12 @@ type cycle struct {
 	nextTurn     clock.Time    // when a rest next begins or ends
 }
 
+// follow takes in the leader's clock and the pace. Either can bring the next turn forward: a drifting clock by more than a whole rest.
+func (c *cycle) follow(now clock.Time, s Supply, t datasheet.Timing) {
+	c.ahead, c.pace = s.Ahead, min(s.Pace, cyclePeriod/4)
+	c.nextTurn = min(c.nextTurn, c.turnAfter(now, t))
+}
+
 // position returns the number of the present cycle, and how much of it has passed.
 func (c *cycle) position(now clock.Time) (number int, into time.Duration) {
 	at := uint64(now.Sub(0) + c.ahead)

@@ -13,6 +13,9 @@ import (
 // Instants is how finely a bound is followed through a window.
 const Instants = 16
 
+// A node has long been pinned after longPinned readings. Fewer hide the waits of parallel jobs behind their cuts.
+const longPinned = 4
+
 // Sample is what the sensor showed, with the bounds that it was taken under.
 type Sample struct {
 	At        clock.Time
@@ -23,6 +26,7 @@ type Sample struct {
 	Unsteady  power.Watts           // as in wire.Sensed
 	Bounds    [Instants]power.Watts // at instants spread over its window, if it was unsteady
 	Departing bool                  // the device has lately drawn more than it was let
+	Setting   power.Watts           // the newest that has landed. A device may obey it well before its settle has passed
 	Highest   power.Watts           // the most that the node may have been let draw in its window
 }
 
@@ -43,6 +47,8 @@ type Gauge struct {
 	forgotten float64        // the part of it that each reading forgets
 	overshot  clock.Time     // when a reading was last above what any gain explains
 	instants  [2]power.Watts // the last reading and the one before, as the sensor gave them
+	dipped    clock.Time     // the last reading that a rise followed
+	unseen    unseenPeaks
 	newest    judged
 	inRow     int         // the latest readings that were at their bounds
 	since     wire.Sensed // the readings since the last report, with sums in place of means
@@ -64,6 +70,9 @@ func (g *Gauge) Observe(s Sample, short bool) {
 	g.calibrate(&s)
 	g.lookBetween(&s)
 	s.Draw = min(power.Watts(math.Round(float64(s.Draw)/g.gain)), 2*g.sheet.Max) // whatever a broken sensor says
+	if short && g.inRow >= longPinned && !g.atBound(&s) && g.mayHaveObeyed(&s) {
+		s.Bound = s.Draw
+	}
 	if s.Unsteady > 0 && !g.atBound(&s) && !isSlow(g.sheet.Timing) {
 		s.unmix()
 	}
@@ -87,6 +96,11 @@ func (g *Gauge) Observe(s Sample, short bool) {
 	}
 }
 
+// mayHaveObeyed reports whether a cut that has yet to settle explains the sample. Its fall would otherwise pass for the demand's.
+func (g *Gauge) mayHaveObeyed(s *Sample) bool {
+	return s.Setting > 0 && s.Draw < s.Bound && float64(s.Draw)+1 >= float64(s.Setting)*(1-g.sheet.Error) && (s.Throttled || !g.sheet.Flag)
+}
+
 // unmix takes out the part of the window in which the bound held the node back, and leaves the steady demand that explains the
 // reading. Otherwise the first readings after a raise would pass for a demand between the old setting and the true one.
 // A slow device's window holds too many turns of the demand itself for that.
@@ -106,22 +120,27 @@ func (s *Sample) unmix() {
 }
 
 // lookBetween puts the peak in the place of a reading that fell in a brief dip. A swing that is in step with a sensor of instants
-// may show a dip in every other reading, or nothing but dips. The energy counter then shows that the node drew more between them.
+// may show a dip in every second or third reading, or nothing but dips. The energy counter then shows that the node drew more between them.
 func (g *Gauge) lookBetween(s *Sample) {
 	span, last := float64(g.sheet.Span()), g.instants[0]
-	alternates := g.sheet.Window == 0 && 2*g.sheet.Sample < shortestPeriod && float64(last-max(s.Draw, g.instants[1])) > dipDepth*span
+	if float64(last-g.instants[1]) > dipDepth*span {
+		g.dipped = s.At.Add(-2 * g.sheet.Sample)
+	}
+	alternates := g.sheet.Window == 0 && g.dipped != 0 && s.At.Sub(g.dipped) < min(shortestPeriod, g.sheet.Sample*7/2) && float64(last-s.Draw) > dipDepth*span
 	missed := s.Counted - max(s.Draw, last)
 	telling := step * span
 	if s.Unsteady == 0 { // a node that has been cut to its dips has little room to draw more
-		telling = min(telling, float64(s.Bound-s.Draw)/3+rounding*span)
+		telling = min(telling, float64(s.Bound-s.Draw)*briefestDuty+rounding*span)
 	}
 	switch g.instants = [...]power.Watts{s.Draw, last}; {
 	case alternates:
 		s.Draw, s.Throttled = min(last, s.Bound), last > s.Bound || g.newest.throttled && g.newest.bound >= s.Bound
 	case s.Draw <= s.Bound && float64(missed) > telling+2*g.sheet.Error*float64(s.Draw):
-		peak := s.Draw + power.Watts(float64(s.Counted-s.Draw)/leastDuty)
+		peak := g.unseen.height(s, g.sheet.Error*float64(s.Draw))
 		s.Draw, s.Throttled = min(peak, s.Bound), peak > s.Bound
+		return
 	}
+	g.unseen = unseenPeaks{}
 }
 
 func (g *Gauge) calibrate(s *Sample) {

@@ -119,3 +119,42 @@ func TestTheCounterShowsPeaksEvenUnderABoundAtTheDips(t *testing.T) {
 		}
 	}
 }
+
+func TestPeaksThatNoReadingShowsAreMeasuredByTheCounter(t *testing.T) {
+	const dip, peak = 2000, 2800
+	for _, duty := range []float64{0.5, 0.6, 0.8} {
+		g, bound := NewGauge(datasheet.Sheet{Range: gpu, Device: datasheet.Ideal}), gpu.Max
+		for i := range clock.Time(200) {
+			counted := dip + power.Watts(duty*float64(min(bound, peak)-dip))
+			g.Observe(Sample{At: i + 1, Draw: dip, Counted: counted, Bound: bound, Highest: bound}, false)
+			if told := g.Tell(i + 1); i%2 == 1 {
+				bound = told.Draw + power.Watts(20*is(told.AtBound))
+			}
+		}
+		if bound < peak-20 || bound > peak+20 {
+			t.Errorf("peaks of 2.8 kW that take %v of the time end under a bound of %v", duty, bound)
+		}
+	}
+}
+
+func TestADipInEveryThirdReadingIsPassedOver(t *testing.T) {
+	d := &dial{Gauge: NewGauge(datasheet.Sheet{Range: gpu, Device: datasheet.Ideal})}
+	for i := range 30 {
+		if news := d.read([]power.Watts{2900, 2900, 2500}[i%3], gpu.Max, false); news && i > 4 {
+			t.Fatalf("reading %d was news", i)
+		}
+	}
+}
+
+func TestACutThatIsObeyedBeforeItHasSettledIsNoFallOfTheDemand(t *testing.T) {
+	for draw, want := range map[power.Watts]bool{2000: true, 1500: false} {
+		d := newDial(datasheet.Sensor{})
+		for range longPinned {
+			d.read(2500, 2500, true)
+		}
+		d.Observe(Sample{At: d.now + 1, Draw: draw, Bound: 2500, Setting: 2000, Highest: 2500}, true)
+		if d.Pinned() != want {
+			t.Errorf("a node that was cut from 2.5 to 2 kW draws %v, and pinned is %v", draw, d.Pinned())
+		}
+	}
+}

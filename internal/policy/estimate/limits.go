@@ -71,7 +71,7 @@ func (n *Node) limit(now clock.Time, want float32) float32 {
 	if p.searched > l.mean+2*dipDepth && l.since < l.outgrown { // it leapt for nothing
 		p.wary = now.Add(longMemory)
 	}
-	if p.searched = 0; n.hidesPeaks() {
+	if p.searched = 0; n.hidesPeaks() && !n.rests(now) { // a rest also tests that
 		return want
 	}
 	return max(n.rest(now, n.underCeiling(now, want)), n.probe(now), n.watch(now))
@@ -119,7 +119,8 @@ func (n *Node) seemsIdle() bool {
 func (n *Node) underCeiling(now clock.Time, want float32) float32 {
 	h, l, t := &n.history, &n.limits.level, n.timing
 	ceiling := max(l.mean+2*l.unrest, n.limits.lately.highest()-h.last.error) + min(h.last.error/2, precision) - l.doubt/2 + n.looseness()
-	unused := n.limits.spend(now, want > ceiling) && !isSlow(t) && n.job.isSeldomPinned()
+	needless := n.job.isSeldomPinned() || n.job.key == 0 && now.Sub(l.since) > longestExcess // nodes with no job say nothing of each other
+	unused := n.limits.spend(now, want > ceiling) && !isSlow(t) && needless
 	changed := max(l.since, n.job.stepped)
 	if n.job.surelyWaits() || n.job.census.pinned > mostlyPinned { // in a noisy job some node has always just outgrown its level
 		changed = max(changed, n.job.outgrown)
@@ -167,7 +168,8 @@ func (n *Node) rest(now clock.Time, want float32) float32 {
 
 // probesAreDear reports whether the node's readings come slowly, and are so restless that a margin above them would take more than the promise allows.
 func (n *Node) probesAreDear() bool {
-	return isSluggish(n.timing) && n.history.jitter*3/2 > n.looseness()
+	h := &n.history
+	return isSluggish(n.timing) && (h.jitter-is(h.last.flag)*h.last.error)*3/2 > n.looseness() // a flag needs no margin for the error
 }
 
 // sureOf returns the want of a steady node at rest.
@@ -244,10 +246,8 @@ func (n *Node) probeIsDue(now clock.Time) bool {
 		return blind >= 2*probeGap // its climb may be held under the ceiling
 	}
 	number, _ := n.job.enclave.cycle.position(now)
-	if n.probesAreDear() {
-		number /= 2
-	}
-	begun := number != n.limits.probed
+	begun, y := number != n.limits.probed, &n.history.rhythm
 	n.limits.probed = number
-	return begun && (blind >= time.Second || isSluggish(t))
+	skipped := number%2 == 1 && n.probesAreDear() && (!y.dipping || now.Sub(y.fell) > cyclePeriod) // many a dip is over by the time that it shows
+	return begun && !skipped && (blind >= time.Second || isSluggish(t))
 }

@@ -83,7 +83,9 @@ func (n *Node) Hear(now clock.Time, report *wire.Report, supply Supply) bool {
 	}
 	// Watts also seem scarce for a moment whenever the level passes from one priority to the next.
 	supply.Scarce = supply.Tight || now.Sub(n.plenty) >= steadyAfter
-	n.supply, e.cycle.ahead, e.cycle.pace = supply, supply.Ahead, min(supply.Pace, cyclePeriod/4)
+	n.supply = supply
+	e.cycle.follow(now, supply, n.timing)
+	e.due = min(e.due, e.cycle.nextTurn)
 	if n.read(now, report) {
 		if !n.listed {
 			n.listed, e.heard = true, append(e.heard, n)

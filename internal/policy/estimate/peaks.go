@@ -32,6 +32,7 @@ const (
 // peaks is that search, for one job.
 type peaks struct {
 	reach    float32 // the setting that it has got to; 0 while there is no search
+	borneOut bool    // the draw has followed the bound in some round of it; on a sluggish device, in the last that moved it
 	found    bool    // that is the knee
 	duty     float32 // the slope of the line
 	offset   float32 // on the line, a bound is this much above its draw over the duty; 0 unless the last raise was all on it
@@ -99,6 +100,9 @@ func (p *peaks) endRound(j *job, slow bool) {
 	slope, sure := followed/pushed, long[sumFollowed] > sureCorrelation*sqrt(long[sumPushed]*long[sumFreeMoved])
 	fell := followed < -peakStride/2
 	faded := followed < min(pushed, 0)-peakStride/2 // the peaks themselves have fallen, and a search cannot keep up with that
+	if p.reach == 0 || abs(pushed) >= peakStride/2 && (!p.borneOut || isSluggish(j.members[0].timing)) {
+		p.borneOut = p.reach > 0 && slope > 0 && abs(followed) > leastNews
+	}
 	again := p.round%roundsPerSearch == 0
 	switch p.draw, p.bound, p.offset = draw, bound, 0; {
 	case p.plain > p.readings/8+is(sure)*p.readings/4, slow && p.reach == 0 && (!sure || abs(followed) > mostDuty*abs(pushed)+leastNews), p.descents >= mostDescents, abs(followed) > abs(pushed)+peakStride, faded:
@@ -108,6 +112,8 @@ func (p *peaks) endRound(j *job, slow bool) {
 			lost := max((p.tops/p.readings-draw)/usualDuty, (bound-draw)*(1+is(slow)/2))
 			p.reach, p.duty, p.found = bound+clamp(lost, 2*peakStride, 2*dipDepth), usualDuty, false
 		}
+	case !p.borneOut: // the demand had only happened to move with the bound
+		p.reach, long[sumFollowed] = 0, 0
 	case bound < min(p.reach, 1)-peakStride && abs(pushed) < peakStride && !again: // the sharing holds it under its reach, which may still be above the knee
 		p.reach, p.found = min(p.reach, bound+dipDepth), false
 	case p.found || abs(pushed) < peakStride/2:
