@@ -11,10 +11,13 @@ import (
 
 // While wants keep changing, some cuts are always settling, and there is never room for every raise. A parallel job gains nothing
 // until its last node is raised. So room goes to the nodes that lack most, and only until they lack as little as the others.
-// A small raise that gives a node all it wants goes first, if the node has no job or has waited long. Until its margin comes, it cannot show that it wants more.
+// A small raise that gives a node all it wants goes first, if the node has no peers or has waited long. Until its margin comes, it cannot show that it wants more.
 
 // writeWorth is how long a node's whole range may go to waste for the price of one write. Less splits raises into more pieces.
 const writeWorth = 20 * time.Millisecond
+
+// evenRounds is how often a pass shares its room out evenly, before the first nodes take the rest. More costs CPU under circuits.
+const evenRounds = 2
 
 // raises are the nodes that are below their shares. Each pass ranks them, so what that takes is kept apart from the members.
 type raises struct {
@@ -29,7 +32,7 @@ type raise struct {
 	starves clock.Time // when it will have waited twice as long as a cut may take; 0 if it does not wait
 	limits  []*limit   // the node's
 	nearly  bool       // it is nearly satisfied
-	lone    bool       // it is in no announced job
+	lone    bool       // no other node of the enclave is in an announced job with it
 }
 
 // rank is lower for a node that gets room sooner. It is one number, since those sort quickly, and its low bits are the node's place.
@@ -50,7 +53,7 @@ func (n *member) awaitRoom(now clock.Time) {
 		all.fresh.remove(n.rosterPlace)
 		return
 	}
-	*r = raise{lacks, cmp.Or(r.starves, now.Add(2*(n.settling()+overdue))), n.limits, lacks < n.Range.Span()/8 && n.Floor+share == n.want(), n.Job == 0}
+	*r = raise{lacks, cmp.Or(r.starves, now.Add(2*(n.settling()+overdue))), n.limits, lacks < n.Range.Span()/8 && n.Floor+share == n.want(), n.estimate.Alone()}
 	all.waiting.add(n.rosterPlace)
 	all.fresh.add(n.rosterPlace)
 }
@@ -95,12 +98,13 @@ func (e *enclave) raise(now clock.Time) {
 		return
 	}
 	e.noteStarving(now)
-	if whole := e.whole(); !whole.isFull() {
+	// Room is left over if nodes rise into watts that they still hold, or if a circuit keeps them from their parts.
+	for round, left := 0, power.Max; left > 0 && !e.whole().isFull(); round++ {
 		ranked := e.raises.ranked(now)
-		left := e.raises.evenLack(ranked, whole.room())
-		if e.raiseInTurn(now, ranked, left); left > 0 { // a circuit may have kept some nodes from their parts
-			e.raiseInTurn(now, ranked, 0)
+		if left = 0; round < evenRounds {
+			left = e.raises.evenLack(ranked, e.whole().room())
 		}
+		e.raiseInTurn(now, ranked, left)
 	}
 	for n := range e.among(e.raises.fresh) {
 		if n.lease.OwesCut() && !n.mustSettle(now) { // a raise back into watts that it still holds needs no room

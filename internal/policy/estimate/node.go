@@ -199,6 +199,9 @@ func (n *Node) Shown() power.Watts {
 	return n.Want
 }
 
+// Alone reports whether no other node of the enclave is in a job with this one.
+func (n *Node) Alone() bool { return n.job.key == 0 || len(n.job.members) == 1 }
+
 // Idle returns what the node draws with no job.
 func (n *Node) Idle() power.Watts { return n.watts(n.history.idle) }
 

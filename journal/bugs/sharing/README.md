@@ -16,6 +16,7 @@
 - [The busy half of a job was cut whenever the other half dipped](halves-take-turns.md)
 - [A node that woke from a hang stayed at its floor](hang-misleads-gauge.md)
 - [A job with quick dips was cut down to them](hidden-peaks.md)
+- [Why seeds missed reuse, cause by cause](late-watts.md)
 - [On a poor sensor, a large rise was climbed margin by margin](level-climbs-its-margin.md)
 - [A job's light nodes were lifted to its median](light-nodes-lifted.md)
 - [A small job starved for other nodes' margins](lone-job.md)
