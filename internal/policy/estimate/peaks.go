@@ -100,17 +100,14 @@ func (p *peaks) endRound(j *job, slow bool) {
 	slope, sure := followed/pushed, long[sumFollowed] > sureCorrelation*sqrt(long[sumPushed]*long[sumFreeMoved])
 	fell := followed < -peakStride/2
 	faded := followed < min(pushed, 0)-peakStride/2 // the peaks themselves have fallen, and a search cannot keep up with that
-	if p.reach == 0 || abs(pushed) >= peakStride/2 && (!p.borneOut || isSluggish(j.members[0].timing)) {
-		p.borneOut = p.reach > 0 && slope > 0 && abs(followed) > leastNews
-	}
+	p.test(pushed, followed, isSluggish(j.members[0].timing))
 	again := p.round%roundsPerSearch == 0
 	switch p.draw, p.bound, p.offset = draw, bound, 0; {
 	case p.plain > p.readings/8+is(sure)*p.readings/4, slow && p.reach == 0 && (!sure || abs(followed) > mostDuty*abs(pushed)+leastNews), p.descents >= mostDescents, abs(followed) > abs(pushed)+peakStride, faded:
 		p.reach, p.descents = 0, 0
 	case p.reach == 0:
-		if long[sumFollowed] > leastFollowed*long[sumPushed] && (slow || !fell) && bound-draw > leastGap && long[sumPushed] > step*step { // it has drawn more, or has that much room under its peaks
-			lost := max((p.tops/p.readings-draw)/usualDuty, (bound-draw)*(1+is(slow)/2))
-			p.reach, p.duty, p.found = bound+clamp(lost, 2*peakStride, 2*dipDepth), usualDuty, false
+		if slow || !fell {
+			p.begin(long, slow)
 		}
 	case !p.borneOut: // the demand had only happened to move with the bound
 		p.reach, long[sumFollowed] = 0, 0
@@ -131,6 +128,21 @@ func (p *peaks) endRound(j *job, slow bool) {
 		p.reach, p.found = min(offset+draw/p.duty, bound), true
 	default:
 		p.reach, p.found = min(bound-pushed+max(followed, 0)/p.duty, bound), true
+	}
+}
+
+// begin starts a search if the job has drawn more than it does, or has that much room under its peaks.
+func (p *peaks) begin(long *sums, slow bool) {
+	if gap := p.bound - p.draw; long[sumFollowed] > leastFollowed*long[sumPushed] && gap > leastGap && long[sumPushed] > step*step {
+		lost := max((p.tops/p.readings-p.draw)/usualDuty, gap*(1+is(slow)/2))
+		p.reach, p.duty, p.found, p.borneOut = p.bound+clamp(lost, 2*peakStride, 2*dipDepth), usualDuty, false, false
+	}
+}
+
+// test takes in how far a round has moved the bound and the draw.
+func (p *peaks) test(pushed, followed float32, everyMove bool) {
+	if abs(pushed) >= peakStride/2 && (!p.borneOut || everyMove) {
+		p.borneOut = followed*pushed > 0 && abs(followed) > leastNews
 	}
 }
 
