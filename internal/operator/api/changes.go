@@ -312,6 +312,8 @@ type Preview struct {
 	UpToSite    bool     `json:"up_to_site,omitempty" doc:"The site that the cluster would join decides its share, so draw_after_w and effects leave that out"`
 	Hidden      bool     `json:"hidden,omitempty" doc:"The token may not read jobs, so effects and circuits are left empty"`
 
+	At time.Time `json:"at,omitzero" required:"false" doc:"Set if a change of a named limit is first felt later. Both sides then have that time's limits, and the present jobs"`
+
 	Circuits []CircuitEffect `json:"circuits,omitempty" doc:"Those whose limits the change sets, and those that would start or stop binding; at most 100"`
 }
 

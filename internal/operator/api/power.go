@@ -47,6 +47,9 @@ type LimitQuery struct {
 type LimitReport struct {
 	Periods []LimitPeriod `json:"periods" doc:"The newest first. A limit has one for each day of its hours, and for each change of its watts"`
 	More    bool          `json:"more,omitempty" doc:"There are earlier ones"`
+	OwnOnly bool          `json:"own_only,omitempty" doc:"The token sees only the limits that it added; there may be others"`
+
+	TolerancePct float64 `json:"tolerance_pct" doc:"The error of the present sensors. While the settings fit a limit, over_s leaves out readings that pass it by no more"`
 }
 
 // LimitEnded is the state of a period that is over.
@@ -69,6 +72,6 @@ type LimitPeriod struct {
 	Drawn
 	BeforeW       *int64    `json:"before_w" doc:"The mean over 30 to 60 s before the limit or its ramp began to bear; null if that is not known"`
 	Met           time.Time `json:"met,omitzero" required:"false" doc:"When the draw was first seen within the limit"`
-	PeakSinceMetW *int64    `json:"peak_since_met_w"`
+	PeakSinceMetW *int64    `json:"peak_since_met_w" doc:"Null if it was never met"`
 	OverS         float64   `json:"over_s" doc:"Time in which the draw was above the limit. Readings that pass it only by the sensors' error do not count"`
 }

@@ -180,6 +180,7 @@ type Schedule struct {
 type Limits struct {
 	Cap
 	Schedule
+	OwnOnly bool `json:"own_only,omitempty" doc:"The token sees only the limits that it added; there may be others"`
 }
 
 // The states of a named limit.

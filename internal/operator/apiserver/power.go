@@ -160,6 +160,10 @@ func (s *server) addMachine(report *api.UsageReport, record drawRecord, from, un
 }
 
 func (s *server) limitPeriods(ctx context.Context, in *api.LimitQuery) (a *answer[api.LimitReport], _ error) {
+	summary, err := s.summary(ctx)
+	if err != nil {
+		return nil, err
+	}
 	record, err := s.readDraw(ctx)
 	if err != nil {
 		return nil, err
@@ -170,7 +174,11 @@ func (s *server) limitPeriods(ctx context.Context, in *api.LimitQuery) (a *answe
 	}
 	err = s.inTurn(ctx, func() error {
 		report := caller.seen.DescribeLimitPeriods(*in, actor, record.tallies, record.knownSince, record.end, s.root.Now().UnixMilli())
+		report.OwnOnly, report.TolerancePct = actor != "", summary.TolerancePct()
 		if in.Name != "" && len(report.Periods) == 0 {
+			if report.OwnOnly {
+				return problemf(api.CodeNotFound, "this token sees only its own limits, and none of those is named %q", in.Name)
+			}
 			return problemf(api.CodeNotFound, "no limit named %q has been in effect or is to come; `wattlease limit show` lists those that have", in.Name)
 		}
 		a = encode(report).ready()

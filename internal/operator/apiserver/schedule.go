@@ -57,6 +57,15 @@ func fillLimit(in *api.LimitTerms, r *state.Request) {
 	}
 }
 
+// costOfRamp returns "" if the readings cannot be had, since the ramp may be saved already.
+func (s *server) costOfRamp(ctx context.Context, r *state.Request) (note string) {
+	_ = s.withDetail(ctx, func(d *detail) error {
+		note = d.CostOfRamp(r.Ramp, r.Band)
+		return nil
+	})
+	return note
+}
+
 func (s *server) limits(ctx context.Context, _ *none) (*answer[api.Limits], error) {
 	summary, err := s.summary(ctx)
 	if err != nil {
@@ -67,6 +76,7 @@ func (s *server) limits(ctx context.Context, _ *none) (*answer[api.Limits], erro
 	if c := callerOf(ctx); c.Role == api.RoleGrid {
 		others := func(l api.NamedLimit) bool { return l.Actor != c.Name }
 		list.Schedule = api.Schedule{Limits: slices.DeleteFunc(slices.Clone(list.Limits), others), Loads: []api.Load{}}
+		list.OwnOnly = true
 	}
 	return encode(list), nil
 }

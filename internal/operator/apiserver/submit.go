@@ -105,6 +105,9 @@ func (s *server) changeAs(ctx context.Context, body interface{ Common() *api.Cha
 	if err = cmp.Or(err, s.replaceCircuitNames(ctx, &request)); err == nil {
 		saved, err = s.change(ctx, request, body.Common().DryRun)
 	}
+	if err == nil && request.Kind == state.SetRamp && request.Ramp != 0 {
+		note = s.costOfRamp(ctx, &request)
+	}
 	saved.Note = overview.JoinNotes(saved.Note, note)
 	return saved, err
 }

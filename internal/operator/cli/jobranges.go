@@ -73,7 +73,7 @@ func printJobCheck(p printer, check api.JobCheck) {
 		if len(o.Effects) == 0 {
 			p.linef("no other job would lose power")
 		}
-		printEffects(p, o.Effects)
+		printEffects(p, o.Effects, "NOW", "AFTER")
 	}
 	describe("now", &check.Now)
 	if check.Coming != nil {

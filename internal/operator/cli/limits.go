@@ -29,8 +29,11 @@ type limitListCmd struct{ common }
 func (cmd *limitListCmd) Run(ctx context.Context) error {
 	return query(ctx, &cmd.common, (*client.Client).Limits, func(p printer, list api.Limits) {
 		printCap(p, list.Cap)
+		if list.OwnOnly {
+			p.linef(seesOwnLimits)
+		}
 		if len(list.Limits) == 0 {
-			p.linef("there are no limits; `wattlease limit add` makes one, and `wattlease limit show` lists those that have ended")
+			p.linef("%s; `wattlease limit add` makes one, and `wattlease limit show` lists those that have ended", noLimits(list.OwnOnly, "there are no limits"))
 			return
 		}
 		p.linef("")
@@ -39,6 +42,16 @@ func (cmd *limitListCmd) Run(ctx context.Context) error {
 			p.row(l.Name, api.DescribeLimit(l.LimitW, l.Share, l.Circuit), limitState(l), orDash(rateOf(l.RampWPerMin)), l.Actor, l.When, orDash(l.Reason))
 		}
 	})
+}
+
+const seesOwnLimits = "this token sees only its own limits"
+
+// noLimits returns the words for an empty list, which may speak of all limits only if the token sees all.
+func noLimits(ownOnly bool, ofAll string) string {
+	if ownOnly {
+		return "it has none"
+	}
+	return ofAll
 }
 
 func limitState(l api.NamedLimit) string {

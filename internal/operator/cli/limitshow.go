@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
@@ -19,20 +20,30 @@ func (cmd *limitShowCmd) Run(ctx context.Context) error {
 	fetch := func(c *client.Client, ctx context.Context) (api.LimitReport, error) {
 		return c.LimitPeriods(ctx, api.LimitQuery{Name: cmd.Name, Limit: cmd.Last})
 	}
-	return query(ctx, &cmd.common, fetch, func(p printer, report api.LimitReport) {
-		switch {
-		case len(report.Periods) == 0:
-			p.linef("no limit has been in effect; `wattlease limit add` makes one")
-		case len(report.Periods) == 1 && cmd.Name != "":
-			printLimitPeriod(p, report.Periods[0])
-		default:
-			printLimitPeriods(p, report.Periods)
-		}
-		if report.More {
-			p.linef("there are earlier periods; raise --last to see them")
-		}
-	})
+	return query(ctx, &cmd.common, fetch, cmd.print)
 }
+
+func (cmd *limitShowCmd) print(p printer, report api.LimitReport) {
+	if report.OwnOnly {
+		p.linef(seesOwnLimits)
+	}
+	switch {
+	case len(report.Periods) == 0:
+		p.linef("%s; `wattlease limit add` makes one", noLimits(report.OwnOnly, "no limit has been in effect"))
+	case len(report.Periods) == 1 && cmd.Name != "":
+		printLimitPeriod(p, report.Periods[0])
+	default:
+		printLimitPeriods(p, report.Periods)
+	}
+	if slices.ContainsFunc(report.Periods, peaksAbove) {
+		p.linef("while the nodes' settings fit a limit, readings up to %v%% above it are the sensors' error, and do not count as over", report.TolerancePct)
+	}
+	if report.More {
+		p.linef("there are earlier periods; raise --last to see them")
+	}
+}
+
+func peaksAbove(l api.LimitPeriod) bool { return l.PeakW != nil && *l.PeakW > l.LimitW }
 
 func printLimitPeriod(p printer, l api.LimitPeriod) {
 	p.row("limit", l.Name+" of "+api.DescribeLimit(l.LimitW, l.Share, l.Circuit))
@@ -55,16 +66,22 @@ func printLimitPeriod(p printer, l api.LimitPeriod) {
 func printLimitPeriods(p printer, periods []api.LimitPeriod) {
 	p.row("NAME", "LIMIT", "ON", "FROM", "UNTIL", "BEFORE", "MET", "MEAN", "PEAK-SINCE-MET", "OVER", "UNMEASURED", "WHO")
 	for _, l := range periods {
+		peak := aboutOrUnknown(l.PeakSinceMetW)
+		if neverMet(l) {
+			peak = "-"
+		}
 		p.row(l.Name, exact(l.LimitW), cmp.Or(l.Circuit, "(machine)"), stamp(l.From), stamp(l.Until), aboutOrUnknown(l.BeforeW), describeMet(l),
-			aboutOrUnknown(l.MeanW), aboutOrUnknown(l.PeakSinceMetW), secondsOrDash(l.OverS), secondsOrDash(l.UnmeasuredS), l.Actor)
+			aboutOrUnknown(l.MeanW), peak, secondsOrDash(l.OverS), secondsOrDash(l.UnmeasuredS), l.Actor)
 	}
 }
+
+func neverMet(l api.LimitPeriod) bool { return l.Met.IsZero() && l.OverS > 0 }
 
 func describeMet(l api.LimitPeriod) string {
 	switch {
 	case l.State == api.LimitComing:
 		return "to come"
-	case l.Met.IsZero() && l.OverS > 0:
+	case neverMet(l):
 		return "no"
 	case l.Met.IsZero():
 		return "not known"
@@ -77,7 +94,7 @@ func describeMet(l api.LimitPeriod) string {
 func describePeak(l api.LimitPeriod) string {
 	peak := aboutOrUnknown(l.PeakW)
 	switch {
-	case l.PeakW == nil || *l.PeakW <= l.LimitW:
+	case !peaksAbove(l):
 	case l.OverS == 0:
 		peak += ", which passes the limit only by the sensors' error"
 	case l.PeakSinceMetW != nil && *l.PeakSinceMetW < *l.PeakW:

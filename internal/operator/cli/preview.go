@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 )
@@ -14,13 +15,18 @@ const effectsShown = 15
 func printPreview(p printer, saved api.Saved) {
 	preview := saved.Preview
 	p.linef("would %s", preview.Summary)
+	before, after := "NOW", "AFTER"
+	if !preview.At.IsZero() {
+		before, after = "WITHOUT", "WITH"
+		p.linef("this looks ahead to %s, with that time's limits and the present jobs", calendar.Format(preview.At.Local()))
+	}
 	if preview.CeilingW != preview.CapW {
 		p.linef("the machine would then be held under %s", exact(preview.CeilingW))
 	}
 	if about(preview.DrawAfterW) != about(preview.DrawBeforeW) {
 		p.linef("the draw would go from about %s to %s", about(preview.DrawBeforeW), about(preview.DrawAfterW))
 	}
-	printCircuitEffects(p, preview.Circuits)
+	printCircuitEffects(p, preview.Circuits, before, after)
 	switch {
 	case preview.OfSite: // which knows no jobs
 	case preview.UpToSite:
@@ -30,16 +36,16 @@ func printPreview(p printer, saved api.Saved) {
 	case len(preview.Effects) == 0:
 		p.linef("no job would lose or gain power")
 	}
-	printEffects(p, preview.Effects)
+	printEffects(p, preview.Effects, before, after)
 	if preview.Silent > 0 {
 		p.linef("%s not answer; each is counted at its floor, or at what is held for it", text.Count(preview.Silent, "node does", "nodes do"))
 	}
 	p.linef("nothing was changed; to go ahead, replace --dry-run with --if-revision %d", saved.Revision)
 }
 
-func printEffects(p printer, effects []api.Effect) {
+func printEffects(p printer, effects []api.Effect, before, after string) {
 	if len(effects) > 0 {
-		p.row("JOB", "PRIORITY", "NODES", "NOW", "AFTER", "CHANGE", "NAME")
+		p.row("JOB", "PRIORITY", "NODES", before, after, "CHANGE", "NAME")
 	}
 	for _, e := range effects[:min(effectsShown, len(effects))] {
 		change := fmt.Sprintf("%s (%+.0f%%)", about(e.AfterW-e.BeforeW), 100*float64(e.AfterW-e.BeforeW)/float64(max(e.BeforeW, 1)))
@@ -50,11 +56,11 @@ func printEffects(p printer, effects []api.Effect) {
 	}
 }
 
-func printCircuitEffects(p printer, effects []api.CircuitEffect) {
+func printCircuitEffects(p printer, effects []api.CircuitEffect, before, after string) {
 	if len(effects) == 0 {
 		return
 	}
-	p.row("CIRCUIT", "LIMIT", "FLOORS", "NOW", "AFTER", "WOULD BIND")
+	p.row("CIRCUIT", "LIMIT", "FLOORS", before, after, "WOULD BIND")
 	for _, e := range effects[:min(effectsShown, len(effects))] {
 		binds := "no"
 		if e.Binds {

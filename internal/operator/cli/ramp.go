@@ -36,7 +36,7 @@ func describeRamp(s api.Schedule) string {
 type rampSetCmd struct {
 	changing
 	Rate []string    `arg:"" help:"Such as 2MW/min or 30kW/s."`
-	Band power.Watts `placeholder:"POWER" help:"In any period the draw may rise by this much, plus the rate's worth, so that jobs can swing within it. None by default."`
+	Band power.Watts `placeholder:"POWER" help:"In any period the draw may rise by this much, plus the rate's worth, so that jobs can swing within it. Jobs that swing by more lose power: the reply and --dry-run say how much, and which band fits. None by default."`
 }
 
 func (cmd *rampSetCmd) Run(ctx context.Context) error {

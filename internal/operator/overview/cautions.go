@@ -19,7 +19,7 @@ func Caution(s *state.State, r *state.Request) string {
 	if r.Denied != "" { // it is only recorded, and nothing has bounded what it names
 		return ""
 	}
-	notes := []string{cautionOfMachine(s, r), cautionOfJob(s.Job(r.Name), r), cautionOfSchedule(s, r), cautionOfNamedLimit(s, r), cautionOfOffNodes(s, r)}
+	notes := []string{cautionOfMachine(s, r), cautionOfJob(s.Job(r.Name), r), cautionOfSharing(s, r), cautionOfSchedule(s, r), cautionOfNamedLimit(s, r), cautionOfOffNodes(s, r)}
 	if s.Doubts.Has(state.DoubtsThatFreeze) && slices.Contains([]state.Kind{state.SetCap, state.SetLimit, state.AddCircuit, state.ImportCircuits, state.AddLimit, state.ChangeLimit}, r.Kind) {
 		notes = slices.Insert(notes, 0, "since the recovery, nodes stay at their floors until `wattlease confirm`")
 	}
@@ -71,6 +71,50 @@ func cautionOfJob(j *state.Job, r *state.Request) string {
 		return fmt.Sprintf("the job keeps the priority %v that an operator gave it; only `wattlease job priority` changes that", j.Priority)
 	}
 	return ""
+}
+
+// cautionOfSharing is for a job that is started by hand. A scheduler gives no reason, and means to share.
+func cautionOfSharing(s *state.State, r *state.Request) string {
+	if r.Kind != state.StartJob || r.Reason == "" {
+		return ""
+	}
+	others := jobIDs{}
+	_ = hostlist.Each(r.Nodes, func(name []byte) { // the state refuses a bad list
+		if n := s.Node(string(name)); n != nil {
+			others.add(nodeJobs{job: n.Job, sharing: n.Sharing()})
+		}
+	})
+	if delete(others, r.Name); len(others) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("it shares nodes with %v, and a shared node gets the highest priority of its jobs; `wattlease job end` ends a job that is over", others)
+}
+
+// jobIDs collects the jobs of some nodes for a sentence.
+type jobIDs map[string]bool
+
+func (ids jobIDs) add(n nodeJobs) {
+	for _, j := range n.all() {
+		ids[j.Name] = true
+	}
+}
+
+// String names the first few. It does not sort them all, since it may run on the loop.
+func (ids jobIDs) String() string {
+	const named = 5
+	var first []string
+	for id := range ids {
+		place, _ := slices.BinarySearch(first, id)
+		first = slices.Insert(first, place, id)[:min(len(first)+1, named)]
+	}
+	list := strings.Join(first, ", ")
+	switch {
+	case len(ids) == 1:
+		return "job " + list
+	case len(ids) > named:
+		return fmt.Sprintf("jobs %s and %d more", list, len(ids)-named)
+	}
+	return "jobs " + list
 }
 
 // cautionOfLimit lets a breaker be somewhat larger than its nodes, as many are. Twice their most is a slip of a digit or a unit.

@@ -41,6 +41,11 @@ func (s *Summary) LimitsSince(date int64) (limits []drawlog.Limit) {
 	return limits
 }
 
+// TolerancePct returns by how much the present sensors' readings may pass a limit and not count as over it.
+func (s *Summary) TolerancePct() float64 {
+	return math.Round(10_000*drawlog.Tolerance(s.capacity.doubt)) / 100
+}
+
 type limitPeriod struct {
 	limit *state.NamedLimit
 	calendar.Period

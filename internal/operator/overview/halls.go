@@ -166,8 +166,8 @@ func (w *Watcher) contacts(s *Summary) string {
 }
 
 // previewSite estimates a change at a site, which knows its halls' totals and no job.
-func (s *Summary) previewSite(r *state.Request) *api.Preview {
-	ceiling, floors, usage := s.CeilingAfter(r), s.neededFloors(), s.Usage()
+func (s *Summary) previewSite(r *state.Request, then *state.Machine, at time.Time) *api.Preview {
+	ceiling, floors, usage := then.CeilingAfter(r), s.neededFloors(), s.Usage()
 	var unusable, wanted power.Watts
 	if r.Kind == state.AddHall {
 		floors, unusable = floors+r.Watts, r.Watts
@@ -185,6 +185,9 @@ func (s *Summary) previewSite(r *state.Request) *api.Preview {
 	preview := &api.Preview{
 		Summary: Describe(r), CapW: int64(s.Cap), CeilingW: int64(ceiling), FloorsW: int64(floors), Effects: []api.Effect{}, OfSite: true,
 		DrawBeforeW: usage.DrawW, DrawAfterW: int64(min(wanted, max(ceiling, floors)-unusable)),
+	}
+	if !at.IsZero() {
+		preview.At, preview.DrawBeforeW = at, int64(min(wanted, max(then.Ceiling(), floors)-unusable))
 	}
 	if r.Kind == state.SetCap {
 		preview.CapW = int64(r.Watts)

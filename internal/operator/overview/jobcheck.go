@@ -85,9 +85,7 @@ func (d *Detail) outlook(c candidate, then Stamp) api.Outlook {
 
 // modelFor returns a model in which the job has its nodes and wants nothing yet, and those nodes' places in it.
 func (d *Detail) modelFor(c candidate, then Stamp) (m *model, places []int32) {
-	m = d.model()
-	m.ceiling = then.Ceiling()
-	m.limitCircuits(&then.Schedule)
+	m = d.model(&then.Machine)
 	for _, n := range c.nodes {
 		place, isOn := d.places[n.name]
 		if !isOn {

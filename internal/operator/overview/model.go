@@ -39,27 +39,30 @@ type modelCircuit struct {
 	binds  bool
 }
 
-func (d *Detail) model() *model {
-	m := &model{cap: d.Cap, ceiling: d.Ceiling(), site: d.siteCeiling(), floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
+// model returns the present nodes under the limits of some time.
+func (d *Detail) model(then *state.Machine) *model {
+	m := &model{cap: d.Cap, ceiling: then.Ceiling(), site: d.siteCeiling(), floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
 	m.aside, m.asides = d.overdraws.SetAside, d.asides
 	for member, jobs := range d.newJobs {
 		m.members[d.places[member.name]].nodeJobs = jobs
 	}
 	for _, b := range d.tree().ordered {
-		c := &modelCircuit{name: b.original.Name, limit: b.limit, own: b.own, outside: b.lowest, places: make([]int32, len(b.members))}
+		c := &modelCircuit{name: b.original.Name, own: b.own, outside: b.lowest, places: make([]int32, len(b.members))}
 		for i, member := range b.members {
 			c.places[i] = d.places[member.name]
 			c.outside -= member.floor
 		}
 		m.circuits[c.name] = c
 	}
+	m.limitCircuits(&then.Schedule)
+	d.holdAtDips(m)
 	return m
 }
 
 // after returns a model with the request's cap, circuits, floors, ranges and priorities.
-func (d *Detail) after(r *state.Request, names []string) *model {
-	after := d.model()
-	after.ceiling = d.CeilingAfter(r)
+func (d *Detail) after(then *state.Machine, r *state.Request, names []string) *model {
+	after := d.model(then)
+	after.ceiling = then.CeilingAfter(r)
 	var job *state.Job
 	switch r.Kind {
 	case state.SetCap:
@@ -105,7 +108,7 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 			after.circuits[c.Name] = d.newCircuit(c.Name, c.Nodes, c.Limit)
 		}
 	}
-	after.limitCircuits(&d.After(r).Schedule)
+	after.limitCircuits(&then.After(r).Schedule)
 	if asked, _ := d.Schedule.LimitAfter(r); after.circuits[asked.Circuit] != nil {
 		after.circuits[asked.Circuit].set = true
 	}

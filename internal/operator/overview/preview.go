@@ -3,7 +3,9 @@ package overview
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/state"
@@ -21,14 +23,68 @@ const (
 // the change. Both sides come from the model, since measured draws would also show
 // whichever jobs were in the middle of a swing.
 func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
+	then, at := d.whenFelt(r)
 	if d.IsSite {
-		return d.previewSite(r)
+		return d.previewSite(r, then, at)
 	}
-	before, after := d.model(), d.after(r, names)
+	before, after := d.model(then), d.after(then, r, names)
 	d.compareRamps(before, after, r)
 	preview := compare(before, after, before.draws(), after.draws())
 	preview.Summary, preview.UpToSite = Describe(r), r.Kind == state.JoinSite && !d.Bound()
+	preview.At = at
 	return preview
+}
+
+// whenFelt returns the limits that a request is previewed among, and their time unless that is now. For a named
+// limit it is the first moment of its period at which the request makes a difference, or else that period's start.
+func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
+	l, found := s.Schedule.LimitAfter(r)
+	if r.Kind == state.RemoveLimit && r.Name != state.CapRamp {
+		l, found = s.Schedule.Limit(r.Name)
+	}
+	now := r.Now.Until
+	period, coming := l.Next(now)
+	if !found || !coming {
+		return &s.Machine, at
+	}
+	machineAt := func(moment int64) *state.Machine {
+		m := s.Machine
+		if moment > now { // a second in, since a limit still counts at the instant of its end
+			m.Schedule = m.Schedule.During(calendar.Period{From: moment + 1, Until: moment + 1})
+		}
+		return &m
+	}
+	period.From = max(period.From, now)
+	moments := append([]int64{period.From}, s.liftsWithin(period)...)
+	first := moments[max(0, slices.IndexFunc(moments, func(moment int64) bool {
+		m := machineAt(moment)
+		_, without := m.Schedule.LowestOn(l.Circuit)
+		_, with := m.After(r).Schedule.LowestOn(l.Circuit)
+		return with != without
+	}))]
+	if first > now {
+		at = inZone(first, l.Zone)
+	}
+	return machineAt(first), at
+}
+
+// liftsWithin returns, in order, when each limit has first ended in a period, and its ramp has risen as far as it will in that period.
+func (s Stamp) liftsWithin(period calendar.Period) (moments []int64) {
+	for _, l := range s.Schedule.Limits {
+		end := l.Until
+		if next, found := l.Next(period.From); found {
+			end = next.Until
+		}
+		if end >= period.Until {
+			continue
+		}
+		if l.Ramp != 0 {
+			end = min(end+60*int64(max(s.Cap-l.Watts, 0))/int64(l.Ramp), period.Until-1, calendar.Last)
+		}
+		moments = append(moments, max(end, period.From))
+	}
+	slices.Sort(moments)
+	return moments
 }
 
 // compare takes two models of the same nodes, and what those draw in each.

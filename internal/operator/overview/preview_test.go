@@ -1,8 +1,10 @@
 package overview
 
 import (
+	"strings"
 	"testing"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
@@ -89,5 +91,64 @@ func TestWhyNamesTheCircuitThatPacesAJobInLockstep(t *testing.T) {
 	why, err := d.Why("n000001", "")
 	if err != nil || why.Limits[0].Code != "circuit" || why.Limits[0].Circuits != "rack" {
 		t.Errorf("got %+v, %v", why.Limits, err)
+	}
+}
+
+func TestALimitIsPreviewedAmongTheLimitsOfItsTime(t *testing.T) {
+	const now = 1_800_000_000
+	between := func(from, until int64) *state.Times { return &state.Times{From: now + from, Until: now + until} }
+	add := func(from, until int64) state.Request {
+		return state.Request{Kind: state.AddLimit, Name: "new", Watts: 48_000, Times: between(from, until)}
+	}
+	for name, c := range map[string]struct {
+		request           state.Request
+		at, without, with int64
+	}{
+		"after another has ended":  {add(200, 300), 200, 60_000, 48_000},
+		"just as another ends":     {add(100, 300), 100, 60_000, 48_000},
+		"outlasting a lower one":   {add(0, 300), 100, 60_000, 48_000},
+		"wholly under a lower one": {add(0, 50), 0, 45_000, 45_000},
+		"during one still to come": {add(1100, 1200), 1100, 54_000, 48_000},
+		"extended":                 {state.Request{Kind: state.ChangeLimit, Name: "early", Times: &state.Times{Until: now + 300}}, 100, 60_000, 45_000},
+		"removed before its start": {state.Request{Kind: state.RemoveLimit, Name: "late"}, 1000, 54_000, 60_000},
+		"removed while in effect":  {state.Request{Kind: state.RemoveLimit, Name: "early"}, 0, 45_000, 60_000},
+	} {
+		d := crowded("1", "2", "3")
+		c.request.Now = calendar.Period{From: now, Until: now}
+		d.Schedule.Limits = []state.NamedLimit{{Name: "early", Watts: 45_000, Times: *between(-100, 100)}, {Name: "late", Watts: 54_000, Times: *between(1000, 2000)}}
+		d.Schedule = d.Schedule.During(c.request.Now)
+		p := d.Preview(&c.request, nil)
+		near := func(got, want int64) bool { return max(got-want, want-got) <= 100 }
+		if max(p.At.Unix()-now, 0) != c.at || !near(p.DrawBeforeW, c.without) || !near(p.DrawAfterW, c.with) || (len(p.Effects) == 0) != (c.with == c.without) {
+			t.Errorf("%s: got %+v", name, p)
+		}
+	}
+}
+
+// swinging is crowded with room for all, and a job that dips by 16 kW.
+func swinging() *Detail {
+	d := crowded("1", "2", "swings")
+	d.Cap = 90_000
+	for i := 20; i < 30; i++ {
+		d.members[i].Swing = wire.Swing{From: 3000, To: 1400, SecondsAgo: 5}
+	}
+	return d
+}
+
+func TestAPreviewStartsFromWhereTheRampHoldsJobsThatSwing(t *testing.T) {
+	d := swinging()
+	d.Schedule.Ramp, d.view.Ramping = 12_000, true
+	if p := d.Preview(&state.Request{Kind: state.SetCap, Watts: 85_000}, nil); p.DrawBeforeW != 80_000 || len(p.Effects) != 0 {
+		t.Errorf("got %+v", p)
+	}
+}
+
+func TestARampsCostComesWithABandThatFits(t *testing.T) {
+	d := swinging()
+	if note := d.CostOfRamp(12_000, 2000); !strings.Contains(note, "near 77.2kW, where it would reach 90kW; a band of 17kW") {
+		t.Errorf("got %q", note)
+	}
+	if note := d.CostOfRamp(12_000, 17_000) + d.CostOfRamp(12_000_000, 0); note != "" {
+		t.Errorf("a ramp that costs nothing got %q", note)
 	}
 }

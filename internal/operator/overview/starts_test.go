@@ -56,7 +56,7 @@ func TestARepeatedStartsPreviewAssumesNoNewDemand(t *testing.T) {
 func TestAStartsPreviewTakesTheJobFromItsOldNodes(t *testing.T) {
 	d := twoHungryJobs(false)
 	d.members[10].job.Priority = power.High // of job 0
-	start := d.after(&state.Request{Kind: state.StartJob, Name: "0", Priority: power.High}, []string{"n000000"})
+	start := d.after(&d.Machine, &state.Request{Kind: state.StartJob, Name: "0", Priority: power.High}, []string{"n000000"})
 	var has []string
 	for _, m := range start.members {
 		if m.job != nil && m.job.Name == "0" {

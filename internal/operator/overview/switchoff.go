@@ -44,8 +44,15 @@ func (d *Detail) AdviseSwitchingOff(problem *api.Problem, excess power.Watts, na
 	problem.SwitchOffCount = len(chosen)
 	problem.Message += fmt.Sprintf(". To make room, switch off %s, %d of them idle", text.Count(len(chosen), "node", "nodes"), idle)
 	if named {
+		lost := jobIDs{}
+		for _, m := range chosen {
+			lost.add(d.jobsOf(m))
+		}
 		problem.SwitchOff = chosen.hostlist()
 		problem.Message += fmt.Sprintf(": power them down, and say `wattlease node off '%s'`", problem.SwitchOff)
+		if len(lost) > 0 {
+			problem.Message += fmt.Sprintf(". That takes nodes from %v", lost)
+		}
 	}
 }
 

@@ -27,10 +27,10 @@ func TestIdleNodesAreSwitchedOffFirstAndUnannouncedWorkLast(t *testing.T) {
 	d.AdviseSwitchingOff(&named, 3001, true)
 	d.AdviseSwitchingOff(&unnamed, 3001, false)
 	d.AdviseSwitchingOff(&hopeless, 29_999, true)
-	if named.SwitchOff != hostlist.Compress(want) || !strings.Contains(named.Message, "4 nodes, 2 of them idle") {
+	if named.SwitchOff != hostlist.Compress(want) || !strings.Contains(named.Message, "4 nodes, 2 of them idle") || !strings.HasSuffix(named.Message, "from job low") {
 		t.Errorf("got %q, want %v", named.Message, want)
 	}
-	if unnamed.SwitchOffCount != 4 || unnamed.SwitchOff != "" || hopeless.Message != "" {
+	if unnamed.SwitchOffCount != 4 || unnamed.SwitchOff != "" || strings.Contains(unnamed.Message, "job") || hopeless.Message != "" {
 		t.Errorf("got %+v and %+v", unnamed, hopeless)
 	}
 }

@@ -154,6 +154,9 @@ func (r *Recorder) addMinute(s *sample, from, until int64) {
 	}
 }
 
+// Tolerance returns the fraction by which readings may pass a limit that the settings fit, given the sensors' doubt.
+func Tolerance(doubt float64) float64 { return max(doubt, leastDoubt) }
+
 // tally excuses a draw above the limit only if the sensors' error can explain it, and the settings were not seen above the limit.
 func (s *sample) tally(l *Limit) Tally {
 	from, until := max(s.From, l.From), min(s.From+1000, l.Until)
@@ -163,7 +166,7 @@ func (s *sample) tally(l *Limit) Tally {
 		return t
 	}
 	switch t.Span = spanOf(sum, until-from); {
-	case min(sum.Measured, bound) > l.Watts || float64(sum.Measured) > float64(l.Watts)*(1+max(s.Doubt, leastDoubt)):
+	case min(sum.Measured, bound) > l.Watts || float64(sum.Measured) > float64(l.Watts)*(1+Tolerance(s.Doubt)):
 		t.Over = until - from
 	case sum.Measured+sum.Unmeasured <= l.Watts || 0 < bound && bound <= l.Watts:
 		t.Met, t.PeakSinceMet = from, sum.Measured

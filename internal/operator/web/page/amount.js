@@ -26,6 +26,29 @@ export function exponentOf(id, list) {
   return prefix === undefined ? chosen(list) : { M: "6", k: "3", K: "3" }[prefix] ?? "0";
 }
 
+/** Keeps an amount and its list of units from saying different things: the one that was just edited wins. @param {HTMLInputElement} amount @param {HTMLSelectElement} list @param {EventTarget | null} edited */
+export function agreeOnUnit(amount, list, edited) {
+  if (edited === list) amount.value = typed(amount.id).replace(POWER_UNIT, "").replace(/%$/, "");
+  if (edited !== amount) return;
+  const share = list.querySelector("[data-part=share]:enabled");
+  if (!typed(amount.id).endsWith("%")) list.value = exponentOf(amount.id, list.id);
+  else if (share && !isShare(list.value)) list.value = "cap";
+}
+
+/** @param {string} unit */
+export const isShare = (unit) => ["cap", "draw"].includes(unit);
+
+/** @type {Record<string, number>} */
+const SECONDS = { w: 604800, d: 86400, h: 3600, m: 60, s: 1 };
+const LENGTH_PART = /(\d+\.?\d*|\.\d+) *(w(?:eeks?)?|d(?:ays?)?|h(?:ours?)?|m(?:in(?:ute)?s?)?|s(?:ec(?:ond)?s?)?) */g;
+
+/** Reads a length such as 3min or 1h30m. A bare number is hours. @param {string} id */
+export function readSeconds(id) {
+  const length = typed(id).replace(/^[\d.]+$/, "$&h");
+  if (length.replace(LENGTH_PART, "")) throw new Error(`“${typed(id)}” is not understood. Type a length such as 2h, 30min or 1h30m.`);
+  return Math.round([...length.matchAll(LENGTH_PART)].reduce((sum, [, digits, unit]) => sum + Number(digits) * SECONDS[unit[0]], 0));
+}
+
 /** @param {string} id @param {string} list */
 export function readWatts(id, list) {
   const w = Number(`${readDigits(id, POWER_UNIT)}e${exponentOf(id, list)}`);

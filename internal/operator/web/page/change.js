@@ -1,6 +1,6 @@
 // Changing the cap, a limit or the ramp: preview, then confirm.
-import { count, counted, exactWatts, unitOf, watts } from "../plot/format.js";
-import { readWatts, typed } from "./amount.js";
+import { count, counted, exactWatts, unitOf, watts, when } from "../plot/format.js";
+import { agreeOnUnit, isShare, readWatts, typed } from "./amount.js";
 import { messageOf, Problem } from "./api.js";
 import { byId, element, number, setItems, setRows, setText, userText } from "./dom.js";
 import { shortJobLabel } from "./jobs.js";
@@ -17,7 +17,7 @@ const CIRCUIT_ROWS = 3;
  * @property {string} now How things stand, in words.
  * @property {string} [label] Of the amount, if it asks for one.
  * @property {boolean} [optional] The amount may be left empty.
- * @property {number | "cap"} unit The amount starts in the unit of so many watts, or as a share of the cap.
+ * @property {number} unit The amount starts in the unit of so many watts.
  * @property {string[]} [parts] The other fields to show, by their data-part.
  * @property {string} [circuit] What that field starts with.
  * @property {string} path
@@ -47,6 +47,12 @@ function describeCircuits(circuits) {
   return circuits.length > CIRCUIT_ROWS ? [...lines, "More circuits would start or stop binding."] : lines;
 }
 
+/** Both figures are estimates, so neither is given as the present draw. @param {import("./types").Preview} preview */
+function describeDraws({ at, draw_before_w: before, draw_after_w: after }) {
+  const time = at ? `At ${when(at)}, with that time's limits and the present jobs` : "Once it has settled";
+  return `${time}, the machine would draw about ${watts(after)} with this change, and ${watts(before)} without it.`;
+}
+
 /** @param {import("./types").Status} status */
 function describeCap(status) {
   if (status.former_w) return `None has been named since the recovery; it was ${exactWatts(status.former_w)}.`;
@@ -74,7 +80,10 @@ export class ChangeDialog {
     this.#onChange = onChange;
     byId("change-cancel").onclick = () => this.#dialog.close();
     byId("change-confirm").onclick = () => this.#busy("Saving. If the roots must elect a leader, that takes up to 10\u00a0s…", () => this.#confirm());
-    byId("change-form").oninput = () => this.#forget();
+    byId("change-form").oninput = (event) => {
+      agreeOnUnit(this.#amount, this.#unit, event.target);
+      this.#forget();
+    };
     byId("change-form").onsubmit = (event) => {
       event.preventDefault();
       this.#busy("Working out the preview…", () => this.#preview());
@@ -125,11 +134,10 @@ export class ChangeDialog {
       for (const attribute of ["hidden", "disabled"]) part.toggleAttribute(attribute, !parts.includes(part.getAttribute("data-part") ?? ""));
     }
     setText(byId("change-title"), target.title);
-    setText(byId("change-label"), target.label ?? "");
     setText(byId("change-now"), target.now);
     element("limit-on", HTMLInputElement).value = target.circuit ?? "";
     this.#amount.required = !target.optional;
-    this.#unit.value = target.unit === "cap" ? target.unit : String(Math.log10(unitOf(target.unit).size));
+    this.#unit.value = String(Math.log10(unitOf(target.unit).size));
     this.#forget();
     this.#dialog.showModal();
   }
@@ -137,7 +145,8 @@ export class ChangeDialog {
   #forget() {
     this.#request = undefined;
     byId("preview").hidden = byId("change-confirm").hidden = true;
-    setText(byId("share-of-cap"), typed("limit-on") ? "% under its own limit" : "% under the cap");
+    setText(byId("share-of-cap"), typed("limit-on") ? "% of its own limit" : "% of the cap");
+    setText(byId("change-label"), isShare(this.#unit.value) ? "Cut by" : this.#target?.label ?? "");
     setText(byId("change-problem"), "");
   }
 
@@ -181,7 +190,7 @@ export class ChangeDialog {
     const { revision, preview, note } = await this.#client.call(target.path, { body: { ...change, dry_run: true } });
     const body = { ...change, if_revision: revision, request_id: crypto.randomUUID() };
     this.#request = { ...request, path: target.path, body };
-    setText(byId("preview-summary"), `${preview.summary}. The machine's draw would go from ${watts(preview.draw_before_w)} to about ${watts(preview.draw_after_w)}.`);
+    setText(byId("preview-summary"), `${preview.summary}. ${describeDraws(preview)}`);
     setItems(byId("preview-circuits"), describeCircuits(preview.circuits ?? []).map((text) => ({ text })));
     setText(byId("preview-doubt"), note ? `Note: ${note}.` : "");
     byId("preview-doubt").hidden = !note;

@@ -1,6 +1,6 @@
 // What the dialog asks for when it adds, changes or removes a named limit, or sets the ramp or a job's range.
 import { exactWatts, watts } from "../plot/format.js";
-import { exponentOf, readDigits, readWatts, typed } from "./amount.js";
+import { exponentOf, isShare, readDigits, readSeconds, readWatts, typed } from "./amount.js";
 import { describeRamp, presentCap } from "./schedule.js";
 
 /** @typedef {import("./change.js").Target} Target */
@@ -9,7 +9,7 @@ import { describeRamp, presentCap } from "./schedule.js";
 function readPower() {
   if (!typed("change-amount")) return {};
   const unit = exponentOf("change-amount", "change-unit");
-  if (!["cap", "draw"].includes(unit)) return { limit_w: readWatts("change-amount", "change-unit") };
+  if (!isShare(unit)) return { limit_w: readWatts("change-amount", "change-unit") };
   const percent = Number(readDigits("change-amount", /%$/));
   if (percent <= 0 || percent >= 100) throw new Error("A share must be above 0% and under 100%. For an amount of power, choose MW or kW.");
   return { less_pct: percent, of: unit };
@@ -30,7 +30,7 @@ function lengthUnderADay(l) {
  */
 function readTimes(zone, old) {
   const time = (/** @type {string} */ id) => typed(id) && new Date(typed(id)).toISOString();
-  const seconds = typed("limit-hours") && Math.round(3600 * Number(readDigits("limit-hours", /h(ours?)?$/)));
+  const seconds = typed("limit-hours") && readSeconds("limit-hours");
   if (seconds === 0) throw new Error("A limit must last more than 0 hours. For one with no end, leave that field empty.");
   const fields = { from: time("limit-from"), until: time("limit-until"), for_s: seconds, daily: typed("limit-daily"), days: typed("limit-days") };
   const once = lengthUnderADay(old);
@@ -47,7 +47,7 @@ function readTimes(zone, old) {
 /** @param {import("./types").Status} status @param {import("./types").Circuit} [circuit] The one that the dialog opens with. @returns {Target} */
 export function newLimit(status, circuit) {
   return {
-    title: "Add a limit", label: "Hold the draw to", path: "/v1/limits/add", unit: "cap", button: circuit ? "limit-circuit" : "add-limit",
+    title: "Add a limit", label: "Hold the draw to", path: "/v1/limits/add", unit: circuit?.limit_w ?? status.former_w ?? status.cap_w, button: circuit ? "limit-circuit" : "add-limit",
     parts: ["name", "share", "times", ...(status.circuits ? ["circuit"] : [])], circuit: circuit?.name,
     now: circuit
       ? `The circuit's own limit is ${exactWatts(circuit.limit_w)}, and it draws ${watts(circuit.draw_w)}. The lowest limit wins.`

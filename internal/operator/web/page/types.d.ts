@@ -40,7 +40,7 @@ export type Kind = "node" | "job" | "enclave" | "circuit" | "nodes";
 export interface Why extends Usage { subject: string; kind: Kind; members: string; circuit?: Circuit; ended?: JobReport; limits: { count: number; nodes: string; text: string }[] }
 export interface CircuitEffect { name: string; limit_w: number; before_w: number; after_w: number; binds: boolean }
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
-export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[]; circuits?: CircuitEffect[] }
+export interface Preview { summary: string; at?: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[]; circuits?: CircuitEffect[] }
 export interface Saved { revision: number; preview?: Preview; note?: string }
 export interface Progress { enforced: boolean; watched?: boolean; forgotten?: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }
 export interface JobReport {
@@ -56,7 +56,7 @@ export interface Period { from: string; until: string }
 export interface Drawn { mean_w: number | null; peak_w: number | null; energy_j: number | null; unmeasured_s: number }
 export interface UsageReport { since: string; until: string; lost?: Period[]; rows: UsageRow[]; machine_j: number | null; machine_unmeasured_s: number; outside_jobs_j: number | null }
 export interface FoundRuns { runs: JobReport[]; next?: string; unsure?: number; kept_since?: string; lost?: Period[] }
-export interface PowerStep extends Period, Drawn { lowest_ceiling_w: number | null }
+export interface PowerStep extends Period, Drawn { lowest_ceiling_w: number | null; highest_ceiling_w: number | null }
 export interface LimitPeriod extends Drawn {
   name: string; circuit?: string; limit_w: number; state: string; from: string; when: string; before_w: number | null; met?: string; peak_since_met_w: number | null; over_s: number;
 }

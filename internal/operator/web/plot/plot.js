@@ -14,7 +14,8 @@ const DASHES = { dotted: [2, 2], dashed: [7, 3] };
 /** Lines differ in dash and width too, so that colour is never the only cue. @type {Record<string, Line>} */
 const LINES = {
   cap: { label: "Cap", colour: "--ink", width: 2, steps: true },
-  ceiling: { label: "Lowest ceiling", colour: "--ink", width: 2, steps: true },
+  highest: { label: "Highest ceiling", colour: "--ink", width: 2, steps: true },
+  lowest: { label: "Lowest ceiling", colour: "--ink", width: 1, style: "dotted", steps: true },
   mean: { label: "Mean draw", colour: "--blue", width: 1.5, area: true, steps: true },
   peak: { label: "Peak", colour: "--orange", width: 1.5, style: "dashed", steps: true },
   enforced: { label: "Enforced", colour: "--red", width: 2, style: "dotted", steps: true },
