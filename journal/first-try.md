@@ -42,3 +42,35 @@ These are still refused:
 - `limit extend dr --for 1h` could be one hour more or one in all.
 - `80%` and `--less 20` could be read in two ways.
 - `--from 10m`, `--daily 8-18`, `--month december` and `'last night'` get a message with the form to use.
+
+## A second newcomer
+
+### A preview of a limit for later
+
+It said that nobody would lose, because it compared the new limit with the present ones, of which a lower one would have ended. The manual even said so.
+
+| Option | Outcome |
+|---|---|
+| Use the limits at its start | Not enough: a limit that outlasts a lower one, or an extension, would still show no losers |
+| Use the moment of the deepest cut | Not built: a limit for now could then hide what happens on confirming |
+| Use the first moment of its period at which the lowest limit differs, and name it | Chosen. It also covers removing a limit that has not begun |
+
+Only a daily limit's next period is looked at, and only limits on the same subject choose the moment.
+
+The same dialog gave 9.52 MW as the draw and 10.24 MW as "from". The model showed where nodes settle, but under a narrow band a job that swings never settles.
+It now keeps such nodes where the ramp holds them. On the demo it then said 10.49 MW, with settings of 10.2 MW, a draw of 9.8 to 10.1 MW and a cap of 12.8 MW.
+It is still an estimate, so the page says "with" and "without", and no longer "from".
+
+### A band that is too narrow
+
+The reply of `ramp set` compares the ramp with none, which can be done after saving. It waits for readings, and the command took about 0.6 s.
+In one run on the demo, 1MW/min with a band of 500 kW was said to hold the draw near 10.54 MW, and over 40 s it was 9.8 to 10.4 MW. So the cost is somewhat understated.
+With the suggested 5.1 MW, the settings were back at 12.5 to 12.8 MW. The suggestion adds up all nodes' last dips, so it is more than is needed if jobs dip at different times.
+
+### Answers that left something out
+
+- A grid token's lists were filtered in silence. The API now says `own_only`.
+- The page put the whole peak under "Peak since" for a limit that was never met. Both it and the CLI now have a dash.
+- A peak just above a limit now comes with the tolerance that excused it.
+- The past plot set a minute's peak against that minute's lowest ceiling. It now draws the highest too.
+- "Hold the draw to 90" meant 90% less. The unit now starts as power, and a share changes the label to "Cut by".
