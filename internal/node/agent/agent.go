@@ -29,6 +29,9 @@ type Config struct {
 
 // Agent is one run of one node's agent.
 type Agent struct {
+	sensing
+	writes writes
+
 	config      Config
 	out         wire.Outbox
 	hardware    datasheet.Hardware
@@ -38,29 +41,33 @@ type Agent struct {
 	fence   lease.Fence
 	doubt   doubt
 	called  clock.Time // when a call was last answered
-	grant   grant      // the newest; its Seq is 0 if it came under an earlier fence
-	pace    time.Duration
 	ackOwed bool
 	missed  bool // the grant before the newest
 
 	sensorAwaited bool        // the manager waits to hear that the sensor has shown a cut
 	formerFloor   power.Watts // as in wire.Report
 
-	looked    clock.Time // when the device was last read
-	stepped   clock.Time // when Step last read it. Only then is it sure to have had its turn
-	writes    writes
-	meter     meter
 	announcer announcer
 	lapses    lapses
-	tallies   tallies
 
-	report     said        // by the last one sent
-	reported   clock.Time  // when a report last asked for a grant
-	renewedAt  power.Watts // the Landed of that report
-	fell       clock.Time  // when a report last told of a new fall under a ramp
-	told       clock.Time  // when a report last had news
-	unanswered int         // such reports since the newest grant
-	lossy      clock.Time  // until then, news is repeated until a grant echoes it
+	reported  clock.Time  // when a report last asked for a grant
+	renewedAt power.Watts // the Landed of that report
+	fell      clock.Time  // when a report last told of a new fall under a ramp
+	told      clock.Time  // when a report last had news
+}
+
+// sensing is the part of an agent that every sample needs, besides the setting in force.
+type sensing struct {
+	lull       lull
+	looked     clock.Time // when the device was last read
+	stepped    clock.Time // when Step last read it. Only then is it sure to have had its turn
+	grant      grant      // the newest; its Seq is 0 if it came under an earlier fence
+	pace       time.Duration
+	report     said       // by the last one sent
+	unanswered int        // reports that have asked for a grant since the newest
+	lossy      clock.Time // until then, news is repeated until a grant echoes it
+	meter      meter
+	tallies    tallies
 }
 
 // grant is what an agent goes on using of a wire.Grant.
@@ -80,20 +87,27 @@ func New(config Config, dev device.Device, out wire.Outbox) *Agent {
 	now := dev.Now()
 	return &Agent{
 		config: config, out: out, hardware: hardware, hardwareKey: hardware.Key(),
-		looked: now, stepped: now, writes: writes, meter: newMeter(now, dev), tallies: newTallies(now),
+		writes: writes, sensing: sensing{looked: now, stepped: now, meter: newMeter(now, dev), tallies: newTallies(now)},
 	}
 }
 
 // Step does what is due. It must be called after each new sample, each write that
 // lands and each batch of messages, and when the device's clock reads the time returned.
 func (a *Agent) Step() clock.Time {
+	if a.lull.until != 0 {
+		if next, enough := a.Glance(); enough {
+			return next
+		}
+	}
 	now := a.look()
 	a.stepped = now
 	next := a.announce(now)
 	if !a.manager.IsValid() {
 		return next
 	}
-	return min(next, a.reportIfDue(now), a.writes.nextLook(now))
+	a.lull.next = min(next, a.reportIfDue(now), a.writes.nextLook(now))
+	a.lull.until = a.lullEnds(now)
+	return a.lull.next
 }
 
 // look reads the device, and returns its clock.
@@ -108,9 +122,15 @@ func (a *Agent) look() clock.Time {
 	}
 	a.looked = now
 	a.lapses.follow(now, a.writes.serial, a.writes.landed.Until)
-	a.meter.read(now, a.writes.landed, a.writes.highestFloor()+a.writes.holding(now), a.grant.Want > a.grant.Floor+a.grant.Headroom)
-	a.countReading(now)
+	a.lull = lull{ceiling: a.writes.highestFloor() + a.writes.holding(now)}
+	a.sense(now)
 	return now
+}
+
+// sense takes in the sensor's sample, if it is new.
+func (a *Agent) sense(now clock.Time) {
+	a.meter.read(now, a.writes.landed, a.lull.ceiling, a.grant.Want > a.grant.Floor+a.grant.Headroom)
+	a.countReading(now)
 }
 
 // Receive takes in an authenticated message. Call Step after a batch of them.
@@ -118,6 +138,7 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 	if m.Route().Node != a.config.Node {
 		return
 	}
+	a.lull.until = 0
 	switch m := m.(type) {
 	case *wire.Probe:
 		if m.TellRoots {

@@ -55,7 +55,7 @@ var drafts = sync.Pool{New: func() any { return new(wire.Report) }}
 // reportIfDue returns when it must be called next.
 func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 	renew := now >= a.nextRenewal(now).Add(-leeway)
-	mayTell := a.unanswered == 0 && now.Sub(a.report.Clock) >= a.newsGap() // or news would undo the back-off
+	mayTell := a.mayTell(now)
 	tell := mayTell && (a.hasNews() || a.fellUnderRamp() || a.overdrawIsNews())
 	canAck := a.ackOwed && a.writes.acked.seq != a.report.Acked
 	overdue := a.unanswered == 0 && now.Sub(a.reported) > max(longestUnrenewed, a.pace)
@@ -75,9 +75,14 @@ func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 	return next
 }
 
+// mayTell reports whether news need not wait. While a renewal is unanswered, it would undo the back-off.
+func (a *Agent) mayTell(now clock.Time) bool {
+	return a.unanswered == 0 && now.Sub(a.report.Clock) >= a.newsGap()
+}
+
 // newsGap returns how long after the last report news may be told.
 func (a *Agent) newsGap() time.Duration {
-	if change, _ := a.meter.gauge.News(); change >= a.hardware.Span()/largeNewsPart {
+	if change, _ := a.meter.gauge.News(); change >= a.meter.sheet.Span()/largeNewsPart {
 		return a.pace / largeNewsHaste
 	}
 	return a.pace
@@ -102,8 +107,9 @@ func (a *Agent) cutShows(now clock.Time) bool {
 		return true
 	}
 	// If watts move faster than the sensor reads, the old reading is summed with those of the nodes that got them.
-	outrun := w.timing.Write+w.timing.Settle < w.timing.Sample
-	return outrun && a.report.Draw-max(a.meter.draw, w.landed.Cap) >= a.hardware.Span()/shownCutPart
+	sheet := &a.meter.sheet
+	outrun := sheet.Write+sheet.Settle < sheet.Sample
+	return outrun && a.report.Draw-max(a.meter.draw, w.landed.Cap) >= sheet.Span()/shownCutPart
 }
 
 // hasNews reports whether the manager should be told of the newest reading.

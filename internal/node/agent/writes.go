@@ -25,13 +25,14 @@ const (
 // writes tracks grants on their way into the device, and the settings that the node
 // may still be drawing after they were replaced.
 type writes struct {
+	landed device.Setting // as last read back
+	serial uint64         // of landed
+
 	device device.Device
 	failed func(error) // as in Config
 	timing datasheet.Timing
 	began  clock.Time
 
-	landed device.Setting // as last read back
-	serial uint64         // of landed
 	// recent are the writes that may yet land, the one in force, and those that have
 	// not settled, oldest first.
 	recent []write
@@ -250,6 +251,19 @@ func (w *writes) nextSettled(now clock.Time) clock.Time {
 		return clock.Never
 	}
 	return w.recent[0].replaced.Add(lease.Settling(w.timing.Settle))
+}
+
+// steadyUntil returns until when the account stays as it is, unless a grant comes or the device changes.
+func (w *writes) steadyUntil(now clock.Time) clock.Time {
+	if w.behind != clock.Never {
+		return now
+	}
+	for i := range w.recent {
+		if o := &w.recent[i]; o.serial > w.serial || o.serial < w.serial && o.Until < o.replaced {
+			return now // it has yet to land, or had run out and so settles out of turn
+		}
+	}
+	return min(w.landed.Until, w.nextSettled(now))
 }
 
 // failing reports whether the device has long owed a grant.

@@ -1,0 +1,48 @@
+package agent
+
+import (
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+)
+
+// lull is a time in which only a sample can give an agent something to do. Most samples come in one, and bring no news.
+type lull struct {
+	until   clock.Time  // 0 for none
+	next    clock.Time  // what Step returns meanwhile
+	ceiling power.Watts // as in meter.read
+}
+
+// Glance is a Step that only takes in the sensor's sample. If that is not enough, Step must follow.
+// A process of many nodes calls it first, since it needs far less of the agent from memory.
+func (a *Agent) Glance() (next clock.Time, enough bool) {
+	landed, serial := a.meter.device.Read()
+	now := a.meter.device.Now()
+	if now < a.lull.until && serial == a.writes.serial && landed == a.writes.landed {
+		a.looked, a.stepped = now, now
+		if a.sense(now); !a.readingCallsForStep(now) {
+			return a.lull.next, true
+		}
+	}
+	a.lull.until = 0
+	return 0, false
+}
+
+// readingCallsForStep reports whether the newest reading may have changed what is due.
+func (a *Agent) readingCallsForStep(now clock.Time) bool {
+	news := a.hasNews()
+	return a.meter.conduct.overdrawn() || news && now < a.lossy || (news || a.fellUnderRamp() || a.cutShows(now)) && a.mayTell(now)
+}
+
+// lullEnds returns when time alone may next change what a step does, given that one has just been taken. Too early a time costs only CPU.
+func (a *Agent) lullEnds(now clock.Time) clock.Time {
+	watched := a.sensorAwaited && a.report.Above > 0 || a.meter.conduct.overdrawn() || now < a.lossy && a.hasNews()
+	if watched || a.landingAwaited(now) {
+		return 0
+	}
+	end := min(a.writes.steadyUntil(now), a.nextRenewal(now).Add(-leeway), a.lastTriesBegin(), now.Add(lease.NodeRenewal))
+	if now < a.lossy {
+		end = min(end, a.lossy)
+	}
+	return min(end, a.lull.next, a.announcer.announced.Add(a.nextRefreshGap()))
+}
