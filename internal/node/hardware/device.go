@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -22,25 +23,30 @@ type Node struct {
 	// Dial is nil for a clock that does not drift. It must know the drift in advance,
 	// because a deadline is converted when it is written.
 	Dial model.Dial
-
-	// HungUntil returns the end of the node's latest hang, or 0. It is nil outside the lab.
-	HungUntil func() clock.Time
 }
 
 // Device is one node's simulated hardware: the model, and the files that keep its state.
 type Device struct {
-	node      Node
-	rack      *Rack
-	index     int // in the rack
-	lock      *os.File
-	registers *registers
-	history   *history // nil if the node forgets a setting as soon as it falls
-	model     model.Device
+	front
+	model model.Device
 
 	write, extension request
 
+	node    Node
+	lock    *os.File
+	history *history // nil if the node forgets a setting as soon as it falls
+	flips   uint64   // of the registers, as of the last write in this run
+}
+
+// front is the part of a device that every sample needs, besides the model's.
+type front struct {
+	rack      *Rack
+	index     int // in the rack
+	registers *registers
+	dial      model.Dial
+	period    time.Duration // of the samples
+
 	landed  model.Write // as the file has it
-	flips   uint64      // of the registers, as of the last write in this run
 	latest  clock.Time  // the highest reading of the device's clock
 	sampled clock.Time  // when sample was taken, in true time
 	sample  device.Reading
@@ -75,7 +81,7 @@ func (d *Device) resume(logged int64) (err error) {
 // Now returns the device's clock as of the last Rack.Now. A late reading can only
 // shorten a lease, like a pause just after a fresh one.
 func (d *Device) Now() clock.Time {
-	d.latest = max(d.latest, d.node.Dial.Reading(d.rack.now))
+	d.latest = max(d.latest, d.dial.Reading(d.rack.now))
 	return d.latest
 }
 
@@ -137,7 +143,7 @@ func (d *Device) prepare(now clock.Time) (landed bool) {
 		landed = d.model.Extend(now, d.extension.Serial, d.extension.Setting)
 	}
 	if d.hangIsNews() {
-		d.hungUntil = d.node.HungUntil()
+		d.hungUntil = d.rack.config.HungUntil(d.index)
 		landed = d.model.Hang(now, d.hungUntil, d.node.Sheet.Hold) || landed
 	}
 	if !landed && !d.model.Land(now) {
@@ -149,16 +155,15 @@ func (d *Device) prepare(now clock.Time) (landed bool) {
 }
 
 func (d *Device) hangIsNews() bool {
-	return d.node.HungUntil != nil && d.node.HungUntil() != d.hungUntil
+	return d.rack.config.HungUntil != nil && d.rack.config.HungUntil(d.index) != d.hungUntil
 }
 
 // refresh takes the newest sample that is due, and returns when the next is.
 func (d *Device) refresh() (fresh bool, next clock.Time) {
-	period := d.node.Sheet.Sample
-	if now := d.rack.now; now >= d.sampled.Add(period) {
-		d.sampled, fresh = now-(now-d.sampled)%clock.Time(period), true
+	if now := d.rack.now; now >= d.sampled.Add(d.period) {
+		d.sampled, fresh = now-(now-d.sampled)%clock.Time(d.period), true
 		d.model.Hold(d.registers.heldAt())
 		d.sample = d.model.Sample(d.sampled)
 	}
-	return fresh, d.sampled.Add(period)
+	return fresh, d.sampled.Add(d.period)
 }

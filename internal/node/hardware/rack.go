@@ -25,6 +25,9 @@ type Config struct {
 	// the same file.
 	Settings *SettingsFile
 
+	// HungUntil returns the end of a node's latest hang, or 0. It is nil outside the lab.
+	HungUntil func(index int) clock.Time
+
 	// Clock stands in for clock.Uptime in tests.
 	Clock clock.Clock
 }
@@ -109,7 +112,8 @@ func (r *Rack) add(node Node) (err error) {
 	if node.Dial == nil {
 		node.Dial = model.Exact{}
 	}
-	d, path := &Device{node: node, rack: r, index: len(r.devices)}, Path(r.config.Dir, node.Name)
+	d := &Device{node: node, front: front{rack: r, index: len(r.devices), dial: node.Dial, period: node.Sheet.Sample}}
+	path := Path(r.config.Dir, node.Name)
 	if d.lock, err = lock(path); err != nil {
 		return err
 	}
@@ -153,6 +157,15 @@ func (r *Rack) Expect(index int, part cache.Part) {
 	} else {
 		d.model.Warm()
 		cache.Warm(&d.registers.issued)
+	}
+}
+
+func (r *Rack) expectSample(index int, part cache.Part) {
+	if d := r.devices[index]; part == cache.Value {
+		cache.Warm(&d.front)
+		d.model.WarmSensor()
+	} else {
+		d.model.Warm()
 		cache.Warm(d.registers.hold())
 	}
 }
@@ -172,7 +185,7 @@ func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
 	}
 	if r.now >= r.sampling {
 		r.sampling = clock.Never
-		for i := range cache.Ahead(r.all, r.Expect) {
+		for i := range cache.Ahead(r.all, r.expectSample) {
 			d := r.devices[i]
 			if d.hangIsNews() {
 				d.wake()

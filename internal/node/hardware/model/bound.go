@@ -18,6 +18,9 @@ type Step struct {
 	Setting power.Watts
 }
 
+// WarmSensor fetches from memory what a sample needs, besides the recent settings.
+func (d *Device) WarmSensor() { cache.Warm(&d.sensor) }
+
 // Warm fetches the recent settings from memory.
 func (d *Device) Warm() { cache.WarmAll(d.steps) }
 

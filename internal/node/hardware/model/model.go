@@ -47,26 +47,30 @@ type Write struct {
 
 // Device is one node's hardware.
 type Device struct {
-	config Config
+	sensor
 
 	landed   Write
 	deadline clock.Time // landed.Until, in true time
-	expires  clock.Time // the deadline, or later in a hang
 	hang     hang
-	steps    []Step // the recent settings, oldest first; the last is landed.Cap
 
 	queue  [2]Write // the write under way, and the one that waits
 	queued int
 	due    clock.Time // when queue[0] lands
+}
 
-	hold   power.Watts
-	bias   float64
-	demand demandSpan // the last that was looked up
+// sensor is the part of a device that a sample needs.
+type sensor struct {
+	config  Config
+	expires clock.Time // the deadline, or later in a hang
+	steps   []Step     // the recent settings, oldest first; the last is landed.Cap
+	hold    power.Watts
+	bias    float64
+	demand  demandSpan // the last that was looked up
 }
 
 // New returns a device that has held a setting for longer than it remembers.
 func New(config Config, inForce Write) Device {
-	d := Device{config: config, landed: inForce, expires: config.Dial.When(inForce.Until), due: clock.Never}
+	d := Device{sensor: sensor{config: config, expires: config.Dial.When(inForce.Until)}, landed: inForce, due: clock.Never}
 	d.deadline, d.steps = d.expires, []Step{{From: longAgo, Setting: inForce.Cap}}
 	d.bias = config.Bias * uniform(config.Seed, longAgo)
 	return d

@@ -44,7 +44,6 @@ func (c *child) nodes(ctx context.Context) error {
 		if c.Drifting[i] {
 			node.Dial = c.board.Clock(e)
 		}
-		node.HungUntil = func() clock.Time { return c.board.HungUntil(e) }
 		if agents.NodeAddrs != nil {
 			agents.NodeAddrs[node.Name] = c.Layout.Addr(e)
 		}
@@ -58,14 +57,15 @@ func (c *child) nodes(ctx context.Context) error {
 			return appendRow(rows, r)
 		}
 	}
-	rack, err := hardware.Open(hardware.Config{Dir: c.Devices, Nodes: nodes, Settings: settings})
+	hungUntil := func(i int) clock.Time { return c.board.HungUntil(c.First + layout.Endpoint(i)) }
+	rack, err := hardware.Open(hardware.Config{Dir: c.Devices, Nodes: nodes, Settings: settings, HungUntil: hungUntil})
 	if err != nil {
 		return err
 	}
 	defer rack.Close()
 	agents.Rack = rack
 	agents.Hung = func(i int) bool {
-		until := c.board.HungUntil(c.First + layout.Endpoint(i))
+		until := hungUntil(i)
 		return until != 0 && fault.True.Now() < until
 	}
 	return agentd.Run(ctx, agents)
