@@ -106,6 +106,9 @@ type Sensor struct {
 // hides the peaks that a setting has clipped, and a sensor that is not always looking misses those between its readings.
 func (d Device) SeesEveryPeak() bool { return d.Flag && d.Window >= d.Sample }
 
+// ReadsExactly reports whether a reading is the very draw at its instant.
+func (d Device) ReadsExactly() bool { return d.Window == 0 && d.Error == 0 && d.Bias == 0 }
+
 // Ideal obeys at once and measures exactly. It is the default.
 var Ideal = Device{Timing{Sample: 50 * time.Millisecond}, Sensor{Flag: true}}
 

@@ -129,9 +129,12 @@ func (a *Agent) look() clock.Time {
 
 // sense takes in the sensor's sample, if it is new.
 func (a *Agent) sense(now clock.Time) {
-	a.meter.read(now, a.writes.landed, a.lull.ceiling, a.grant.Want > a.grant.Floor+a.grant.Headroom)
+	a.meter.read(now, &a.writes.landed, a.lull.ceiling, a.short())
 	a.countReading(now)
 }
+
+// short is as in Gauge.Observe.
+func (a *Agent) short() bool { return a.grant.Want > a.grant.Floor+a.grant.Headroom }
 
 // Receive takes in an authenticated message. Call Step after a batch of them.
 func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {

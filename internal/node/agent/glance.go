@@ -46,3 +46,24 @@ func (a *Agent) lullEnds(now clock.Time) clock.Time {
 	}
 	return min(end, a.lull.next, a.announcer.announced.Add(a.nextRefreshGap()))
 }
+
+// IgnoresRepeatsUntil returns until when a sample that repeats the last needs no step, given that one has just been taken.
+// TakeRepeats must then come before any other call. Only an exact sensor repeats itself, so for others it returns 0.
+func (a *Agent) IgnoresRepeatsUntil() clock.Time {
+	if a.lull.until <= a.stepped || !a.meter.steady() {
+		return 0
+	}
+	if a.hasNews() || a.fellUnderRamp() || a.cutShows(a.stepped) {
+		return min(a.lull.until, a.report.Clock.Add(a.newsGap()))
+	}
+	return a.lull.until
+}
+
+// TakeRepeats takes in samples that each repeated the last, as if the agent had been stepped for each.
+func (a *Agent) TakeRepeats(count int) {
+	for range count {
+		at := a.meter.repeat(&a.writes.landed, a.short())
+		a.countReading(at)
+		a.looked, a.stepped = max(a.looked, at), max(a.stepped, at)
+	}
+}

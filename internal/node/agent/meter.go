@@ -17,6 +17,7 @@ import (
 type meter struct {
 	device   device.Device
 	sheet    datasheet.Sheet
+	period   time.Duration // between samples, whatever is registered
 	gauge    estimate.Gauge
 	settings history // as they were seen to land
 	// ceilings are the most that the node may have been let draw. They cover a write that landed
@@ -30,6 +31,8 @@ type meter struct {
 	counted    power.Watts // as in device.Reading
 	withheld   power.Watts // as in device.Reading
 	rest       power.Watts // as in device.Reading
+	tied       power.Watts // as in device.Reading
+	throttled  bool        // as in device.Reading
 	incomplete bool        // as in device.Reading
 	mayLack    power.Watts // the most that the node can have lacked since the reading before
 	conduct    conduct
@@ -43,7 +46,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 	sheet := dev.Describe().Sheet
 	landed, _ := dev.Read()
 	return meter{
-		device: dev, sheet: sheet, gauge: estimate.NewGauge(sheet),
+		device: dev, sheet: sheet, period: sheet.Sample, gauge: estimate.NewGauge(sheet),
 		// What came before is unknown, and may not have settled.
 		settings: history{{now, sheet.Max}, {now, landed.At(now)}}, ceilings: history{{now, sheet.Max}},
 		began: now, awaited: now, conduct: conduct{obedient: clock.Never},
@@ -52,7 +55,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 
 // read notes the setting in force, and takes in the sensor's sample if it is new. ceiling is the most that
 // the node may draw from now on, which takes in a higher floor that is still settling. short is as in Gauge.Observe.
-func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts, short bool) {
+func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts, short bool) {
 	window := lease.Settling(m.sheet.Window) // the device's clock may run fast
 	reach := window + lease.Settling(m.sheet.Settle)
 	m.settings.note(now, landed.At(now), reach+2*m.sheet.Sample)
@@ -71,22 +74,48 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts,
 	if r.At == m.sampled {
 		return
 	}
-	m.awaited, m.mayLack = now, m.mostLacked(r)
-	m.sampled, m.draw, m.counted = r.At, min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
+	m.tied, m.throttled = r.Tied, r.Throttled
+	m.draw, m.counted = min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	m.withheld, m.rest, m.incomplete = min(max(r.Withheld, 0), power.Max), min(max(r.Rest, 0), power.Max), r.Incomplete
+	m.weigh(now, r.At, landed, short)
+}
+
+// steady reports whether the last reading could repeat itself without showing anything new.
+func (m *meter) steady() bool {
+	setting := m.settings[len(m.settings)-1]
+	obeyed := m.sheet.Settle == 0 && setting.at < m.sampled && m.draw <= setting.watts
+	return m.sheet.ReadsExactly() && obeyed && m.gauge.Steady(m.sampled, m.draw, setting.watts, m.throttled)
+}
+
+// repeat takes in the reading that device.Reading.Repeat makes of the last, and returns its time.
+func (m *meter) repeat(landed *device.Setting, short bool) clock.Time {
+	at := m.sampled.Add(m.period)
+	if m.counted > 0 {
+		m.counted = m.draw
+	}
+	m.weigh(at, at, landed, short)
+	return at
+}
+
+// weigh sets a new reading, which was taken at a time, beside the settings.
+func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
+	window := lease.Settling(m.sheet.Window)
+	reach := window + lease.Settling(m.sheet.Settle)
+	m.mayLack = m.mostLacked(at)
+	m.awaited, m.sampled = now, at
 	// Watts that an idle part ties up must be granted too, so the gauge takes them for drawn.
-	needed := max(m.draw, min(m.draw+r.Tied, landed.At(now)))
-	sample := estimate.Sample{At: r.At, Draw: needed, Counted: m.counted, Throttled: r.Throttled, Setting: landed.At(now)}
-	sample.Bound, sample.Unsteady = m.settings.meanBound(r.At, m.sheet.Window, m.sheet.Settle, &sample.Bounds)
-	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
-	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown
+	needed := max(m.draw, min(m.draw+m.tied, landed.At(now)))
+	sample := estimate.Sample{At: at, Draw: needed, Counted: m.counted, Throttled: m.throttled, Setting: landed.At(now)}
+	sample.Bound, sample.Unsteady = m.settings.meanBound(at, m.sheet.Window, m.sheet.Settle, &sample.Bounds)
+	_, sample.Highest = m.ceilings.between(at.Add(-window), now+1)
+	if m.began < at.Add(-reach) { // or the settings behind the reading are unknown
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.
-		mean := (m.mostDrawn(r.At, window, now) + m.mostDrawn(r.At, window/2, now) + 1) / 2
-		m.conduct.judge(r.At, m.sheet.Sample, m.leastDrawn(), mean, m.possible())
+		mean := (m.mostDrawn(at, window, now) + m.mostDrawn(at, window/2, now) + 1) / 2
+		m.conduct.judge(at, m.sheet.Sample, m.leastDrawn(), mean, m.possible())
 		sample.Departing = m.conduct.departs()
 		m.gauge.Observe(sample, short)
 	}
-	m.dips.note(r.At, m.draw, r.Throttled, m.sheet.Device)
+	m.dips.note(at, m.draw, m.throttled, m.sheet.Device)
 }
 
 // mostDrawn returns the most that a node which obeys can have drawn in the last part of a reading's window.
@@ -98,14 +127,14 @@ func (m *meter) mostDrawn(read clock.Time, part time.Duration, now clock.Time) p
 
 // mostLacked returns how far the demand can have been above the setting, between the last reading and a new one.
 // No sensor shows how much more a node would have drawn, and most cannot even show that it would have drawn no more.
-func (m *meter) mostLacked(r device.Reading) power.Watts {
+func (m *meter) mostLacked(at clock.Time) power.Watts {
 	if m.sheet.Mode == datasheet.Watch { // It lacks nothing, so its bill says what it would have lacked.
-		return r.Withheld
+		return m.withheld
 	}
-	if m.sheet.SeesEveryPeak() && !r.Throttled {
+	if m.sheet.SeesEveryPeak() && !m.throttled {
 		return 0
 	}
-	lowest, _ := m.settings.between(m.sampled, r.At)
+	lowest, _ := m.settings.between(m.sampled, at)
 	return max(m.sheet.Max-lowest, 0)
 }
 

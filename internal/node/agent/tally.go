@@ -211,7 +211,7 @@ func (a *Agent) countReading(now clock.Time) {
 	if m.incomplete {
 		u = usage{}
 	}
-	a.tallies.count(m.readingBegan(a.tallies.dating.read), m.sampled, a.hardware.Sample, u)
+	a.tallies.count(m.readingBegan(a.tallies.dating.read), m.sampled, m.period, u)
 }
 
 // isThrottled reports whether the last reading shows the node held under its demand. The gauge learns that demand by being given more, and a node
@@ -236,7 +236,7 @@ func (a *Agent) isThrottled(now clock.Time, cause wire.Cause) bool {
 // drawsAllOfSetting reports whether the last reading is that of a node which is held back. With no flag, it may be some fraction short of the setting.
 func (m *meter) drawsAllOfSetting(short float64) bool {
 	if m.sheet.Flag {
-		return m.device.Sense().Throttled
+		return m.throttled
 	}
 	lowest, _ := m.settings.between(m.sampled.Add(-lease.Settling(m.sheet.Window)), m.sampled)
 	return float64(m.draw+1) >= float64(lowest)*(1-short) && m.leastDrawn() <= lowest

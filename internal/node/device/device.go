@@ -2,6 +2,8 @@
 package device
 
 import (
+	"time"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
@@ -43,6 +45,13 @@ type Reading struct {
 	Rest       power.Watts // what is taken to be drawn by all that has no sensor. Counted leaves it out
 	Tied       power.Watts // what the node needs beyond Draw, since an idle part ties up its lowest limit
 	Withheld   power.Watts // what a watched node draws beyond Draw, which is what it would draw if it obeyed
+}
+
+// Repeat makes it the next reading of an exact sensor, if the draw stays the same.
+func (r *Reading) Repeat(period time.Duration) {
+	if r.At = r.At.Add(period); r.Counted > 0 {
+		r.Counted = r.Draw
+	}
 }
 
 // Device is one node's power hardware, as the lease loop sees it: no call blocks.

@@ -19,5 +19,6 @@ type Rack interface {
 	// Advance lets the devices act on what was asked of them. It calls changed with the
 	// index of each that has a new sample or on which a write has landed, and returns when
 	// to call it next. After an error the process must send nothing and end.
-	Advance(changed func(index int)) (next clock.Time, err error)
+	// repeated may be set for a sample that Reading.Repeat would have given.
+	Advance(changed func(index int, repeated bool)) (next clock.Time, err error)
 }

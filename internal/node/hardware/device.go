@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
-	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -32,26 +31,24 @@ type Device struct {
 
 	write, extension request
 
-	node    Node
-	lock    *os.File
-	history *history // nil if the node forgets a setting as soon as it falls
-	flips   uint64   // of the registers, as of the last write in this run
+	node      Node
+	lock      *os.File
+	registers *registers
+	hungUntil clock.Time // as the model has it
+	history   *history   // nil if the node forgets a setting as soon as it falls
+	flips     uint64     // of the registers, as of the last write in this run
 }
 
 // front is the part of a device that every sample needs, besides the model's.
 type front struct {
-	rack      *Rack
-	index     int // in the rack
-	registers *registers
-	dial      model.Dial
-	period    time.Duration // of the samples
+	rack  *Rack
+	index int // in the rack
+	dial  model.Dial
 
-	landed  model.Write // as the file has it
-	latest  clock.Time  // the highest reading of the device's clock
-	sampled clock.Time  // when sample was taken, in true time
-	sample  device.Reading
-
-	hungUntil clock.Time // as the model has it
+	landed  model.Write    // as the file has it
+	latest  clock.Time     // the highest reading of the device's clock
+	sampled clock.Time     // when sample was taken, in true time
+	sample  device.Reading // the sampler's later ones have repeated it
 }
 
 var _ device.Device = (*Device)(nil)
@@ -91,7 +88,10 @@ func (d *Device) Describe() datasheet.Hardware {
 }
 
 // Sense implements device.Device.
-func (d *Device) Sense() device.Reading { return d.sample }
+func (d *Device) Sense() device.Reading {
+	d.catchUp()
+	return d.sample
+}
 
 // Read implements device.Device.
 func (d *Device) Read() (device.Setting, uint64) { return d.landed.Setting, d.landed.Serial }
@@ -142,8 +142,8 @@ func (d *Device) prepare(now clock.Time) (landed bool) {
 		d.extension.waiting = false
 		landed = d.model.Extend(now, d.extension.Serial, d.extension.Setting)
 	}
-	if d.hangIsNews() {
-		d.hungUntil = d.rack.config.HungUntil(d.index)
+	if until := d.rack.config.HungUntil(d.index); until != d.hungUntil {
+		d.hungUntil = until
 		landed = d.model.Hang(now, d.hungUntil, d.node.Sheet.Hold) || landed
 	}
 	if !landed && !d.model.Land(now) {
@@ -152,18 +152,4 @@ func (d *Device) prepare(now clock.Time) (landed bool) {
 	d.registers.spare().fill(d.model.Landed(), d.model.Expires())
 	d.history.add(d.registers.flips.Load()+1, now, d.model.Expires(), d.model.Landed().Setting)
 	return true
-}
-
-func (d *Device) hangIsNews() bool {
-	return d.rack.config.HungUntil != nil && d.rack.config.HungUntil(d.index) != d.hungUntil
-}
-
-// refresh takes the newest sample that is due, and returns when the next is.
-func (d *Device) refresh() (fresh bool, next clock.Time) {
-	if now := d.rack.now; now >= d.sampled.Add(d.period) {
-		d.sampled, fresh = now-(now-d.sampled)%clock.Time(d.period), true
-		d.model.Hold(d.registers.heldAt())
-		d.sample = d.model.Sample(d.sampled)
-	}
-	return fresh, d.sampled.Add(d.period)
 }

@@ -59,9 +59,9 @@ func (d *driver) use(f func(*Device) error) error {
 	}
 	rack := d.device.rack
 	rack.Now()
-	_, _ = rack.Advance(func(int) {}) // only a settings file makes it fail
+	_, _ = rack.Advance(func(int, bool) {}) // only a settings file makes it fail
 	err := f(d.device)
-	_, _ = rack.Advance(func(int) {})
+	_, _ = rack.Advance(func(int, bool) {})
 	return err
 }
 
@@ -84,10 +84,10 @@ func (d *driver) Describe() datasheet.Hardware { return d.hardware }
 
 func (d *driver) Sample(ctx context.Context) (reading device.Reading, err error) {
 	err = d.await(ctx, func(dev *Device) time.Duration {
-		if dev.sampled == d.sampled {
+		if reading = dev.Sense(); dev.sampled == d.sampled {
 			return max(dev.rack.sampling.Sub(dev.rack.now), 1)
 		}
-		d.sampled, reading = dev.sampled, dev.Sense()
+		d.sampled = dev.sampled
 		return 0
 	})
 	return reading, err

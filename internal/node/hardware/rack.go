@@ -37,17 +37,18 @@ type Config struct {
 //
 // Writes land only while the process runs. A pause makes them late, and a kill loses them.
 type Rack struct {
-	config  Config
-	devices []*Device
-	all     []int        // their indexes
-	log     *settingsLog // nil outside the lab
-	failure error        // of the log; nothing lands after it
+	config   Config
+	devices  []*Device
+	samplers []sampler    // by device
+	log      *settingsLog // nil outside the lab
+	failure  error        // of the log; nothing lands after it
 
 	now      clock.Time
 	dues     *clock.Alarms // by device: when a write next lands or sets out
 	sampling clock.Time    // when a sample is next taken
 	landed   clock.Time    // when writes last landed
 	landing  []*Device     // scratch space
+	unsteady []int         // the same
 }
 
 var _ device.Rack = (*Rack)(nil)
@@ -66,6 +67,9 @@ func openInStepWith(name string, config Config) (*Rack, error) {
 	if config.Clock == nil {
 		config.Clock = clock.Uptime{}
 	}
+	if config.HungUntil == nil {
+		config.HungUntil = func(int) clock.Time { return 0 }
+	}
 	r := &Rack{config: config}
 	if err := r.open(); err != nil {
 		r.Close()
@@ -74,6 +78,7 @@ func openInStepWith(name string, config Config) (*Rack, error) {
 	for _, d := range r.devices {
 		period := d.node.Sheet.Sample
 		d.sampled = clock.Time(digest(name) % uint64(period)).Add(-2 * period)
+		r.samplers = append(r.samplers, sampler{period: period, sampled: d.sampled, hold: d.registers.hold()})
 		d.refresh()
 	}
 	return r, nil
@@ -112,12 +117,12 @@ func (r *Rack) add(node Node) (err error) {
 	if node.Dial == nil {
 		node.Dial = model.Exact{}
 	}
-	d := &Device{node: node, front: front{rack: r, index: len(r.devices), dial: node.Dial, period: node.Sheet.Sample}}
+	d := &Device{node: node, front: front{rack: r, index: len(r.devices), dial: node.Dial}}
 	path := Path(r.config.Dir, node.Name)
 	if d.lock, err = lock(path); err != nil {
 		return err
 	}
-	r.devices, r.all = append(r.devices, d), append(r.all, d.index)
+	r.devices = append(r.devices, d)
 	d.registers, err = mapFile[registers](path)
 	return err
 }
@@ -160,16 +165,6 @@ func (r *Rack) Expect(index int, part cache.Part) {
 	}
 }
 
-func (r *Rack) expectSample(index int, part cache.Part) {
-	if d := r.devices[index]; part == cache.Value {
-		cache.Warm(&d.front)
-		d.model.WarmSensor()
-	} else {
-		d.model.Warm()
-		cache.Warm(d.registers.hold())
-	}
-}
-
 func (r *Rack) expectWrite(index int, part cache.Part) {
 	if r.Expect(index, part); part == cache.Lists {
 		d := r.devices[index]
@@ -179,23 +174,12 @@ func (r *Rack) expectWrite(index int, part cache.Part) {
 }
 
 // Advance implements device.Rack.
-func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
+func (r *Rack) Advance(changed func(index int, repeated bool)) (next clock.Time, err error) {
 	for r.now >= r.dues.First() && r.failure == nil {
 		r.failure = r.land(changed)
 	}
 	if r.now >= r.sampling {
-		r.sampling = clock.Never
-		for i := range cache.Ahead(r.all, r.expectSample) {
-			d := r.devices[i]
-			if d.hangIsNews() {
-				d.wake()
-			}
-			fresh, next := d.refresh()
-			r.sampling = min(r.sampling, next)
-			if fresh {
-				changed(i)
-			}
-		}
+		r.sample(changed)
 	}
 	return min(r.dues.First(), r.sampling), r.failure
 }
@@ -203,7 +187,7 @@ func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
 // land lands at most one write on each device. It records them with one system call, and
 // only then puts them in force. If the process dies in between, the next one to open the
 // devices puts in force exactly those whose rows are in the file.
-func (r *Rack) land(changed func(index int)) error {
+func (r *Rack) land(changed func(index int, repeated bool)) error {
 	r.Now()
 	for r.log != nil && r.now.Sub(r.landed) < time.Microsecond { // the record's resolution
 		r.Now()
@@ -224,8 +208,8 @@ func (r *Rack) land(changed func(index int)) error {
 	}
 	for _, d := range r.landing {
 		d.flips = d.registers.flips.Add(1)
-		d.landed = d.model.Landed()
-		changed(d.index)
+		d.landed, r.samplers[d.index].steady = d.model.Landed(), 0
+		changed(d.index, false)
 	}
 	// An agent counts a cut's settling from the time at which it first sees the cut. After
 	// a pause in here, the last reading would be from before the cut was in force.

@@ -64,6 +64,16 @@ func (d *Device) Sample(at clock.Time) device.Reading {
 	}
 }
 
+// SteadyUntil returns a time before which, with no other write, hang or hold, an exact sensor of instants reads the same as at an instant.
+func (d *Device) SteadyUntil(at clock.Time) clock.Time {
+	if _, exact := d.config.Dial.(Exact); !exact || !d.config.ReadsExactly() {
+		return at
+	}
+	d.Demand(at)
+	_, until := d.bound(at)
+	return min(until, d.demand.until)
+}
+
 // meanDraw also reports whether demand was above the bound at any time in the window.
 func (d *Device) meanDraw(end clock.Time, window time.Duration) (mean float64, throttled bool) {
 	if window == 0 {
