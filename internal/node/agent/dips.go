@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -20,6 +19,7 @@ const shortDip = 250 * time.Millisecond
 // So it takes a third low reading, or a deeper fall, to show that the level is gone.
 type dips struct {
 	levels []level     // oldest and highest first
+	room   [4]level    // for them while they fit, which saves a fetch from memory
 	last   power.Watts // the reading before
 }
 
@@ -30,21 +30,25 @@ type level struct {
 }
 
 // note takes in a reading.
-func (d *dips) note(at clock.Time, reading power.Watts, throttled bool, sensor datasheet.Device) {
+func (d *dips) note(at clock.Time, reading power.Watts, throttled bool, sensor *datasheet.Device) {
 	least, most := sensor.LeastDrawn(reading), sensor.MostDrawn(reading)
-	for i := range d.levels {
-		l := &d.levels[i]
+	// A mean can be at the setting by chance. Only a flag that is read at an instant proves that the job is in no dip.
+	noDip := throttled && sensor.Flag && sensor.Window == 0
+	kept := d.room[:0]
+	if len(d.levels) >= len(d.room) {
+		kept = d.levels[:0]
+	}
+	for _, l := range d.levels {
 		l.firstLow = min(l.firstLow, at)
 		if most < l.watts {
 			l.lacking += time.Duration(float64(min(sensor.Window, sensor.Sample)) * (1 - float64(most)/float64(l.watts)))
 		}
-	}
-	// A mean can be at the setting by chance. Only a flag that is read at an instant proves that the job is in no dip.
-	noDip := throttled && sensor.Flag && sensor.Window == 0
-	d.levels = slices.DeleteFunc(d.levels, func(l level) bool {
 		shortest := max(at.Sub(l.firstLow)-sensor.Window, l.lacking) // of the dips that would explain the readings
-		return l.watts <= least || shortest >= shortDip || noDip
-	})
+		if l.watts > least && shortest < shortDip && !noDip {
+			kept = append(kept, l)
+		}
+	}
+	d.levels = kept
 	// A mean that is clearly under the one before has part of each of two levels, and is no level itself.
 	falling := sensor.Window > 0 && float64(reading) < float64(d.last)*(1-2*sensor.Error)
 	if d.last = reading; !falling {

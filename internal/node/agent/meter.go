@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -48,7 +47,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 	return meter{
 		device: dev, sheet: sheet, period: sheet.Sample, gauge: estimate.NewGauge(sheet),
 		// What came before is unknown, and may not have settled.
-		settings: history{{now, sheet.Max}, {now, landed.At(now)}}, ceilings: history{{now, sheet.Max}},
+		settings: history{[]change{{now, sheet.Max}}, change{now, landed.At(now)}}, ceilings: history{latest: change{now, sheet.Max}},
 		began: now, awaited: now, conduct: conduct{obedient: clock.Never},
 	}
 }
@@ -82,7 +81,7 @@ func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts
 
 // steady reports whether the last reading could repeat itself without showing anything new.
 func (m *meter) steady() bool {
-	setting := m.settings[len(m.settings)-1]
+	setting := m.settings.latest
 	obeyed := m.sheet.Settle == 0 && setting.at < m.sampled && m.draw <= setting.watts
 	return m.sheet.ReadsExactly() && obeyed && m.gauge.Steady(m.sampled, m.draw, setting.watts, m.throttled)
 }
@@ -115,7 +114,7 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 		sample.Departing = m.conduct.departs()
 		m.gauge.Observe(sample, short)
 	}
-	m.dips.note(at, m.draw, m.throttled, m.sheet.Device)
+	m.dips.note(at, m.draw, m.throttled, &m.sheet.Device)
 }
 
 // mostDrawn returns the most that a node which obeys can have drawn in the last part of a reading's window.
@@ -199,10 +198,8 @@ func (m *meter) readingBegan(previous clock.Time) clock.Time {
 	if m.sheet.Window > 0 || m.counted > 0 {
 		return previous
 	}
-	for _, c := range slices.Backward(m.settings) {
-		if previous <= c.at && c.at < m.sampled {
-			return c.at
-		}
+	if changed := m.settings.lastChange(m.sampled); previous <= changed {
+		return changed
 	}
 	return previous + (m.sampled-previous)/2
 }

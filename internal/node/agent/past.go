@@ -52,7 +52,7 @@ type sums struct {
 	throttled                [wire.Causes]float64
 }
 
-func (s *sums) add(millis float64, u usage) {
+func (s *sums) add(millis float64, u *usage) {
 	s.millis += millis * float64(u.measured)
 	s.energy += millis * float64(u.draw)
 	s.withheld += millis * float64(u.mayLack)
@@ -88,31 +88,52 @@ func (p *past) find(at float64) int {
 }
 
 // add lengthens the past.
-func (p *past) add(millis float64, u usage) {
+func (p *past) add(millis float64, u *usage) {
 	end := p.end()
 	if end+millis <= end {
 		return
 	}
-	p.stretches = append(p.stretches, stretch{until: end + millis, usage: u})
-	p.total.add(p.end()-end, u)
-	if last := len(p.stretches) - 2; last >= 0 && p.misplaced(last) <= evenEnough*float64(u.draw) {
-		p.join(last)
-	} else if len(p.stretches) == maxStretches {
+	until := end + millis
+	p.total.add(until-end, u)
+	if last := len(p.stretches) - 1; last >= 0 {
+		s, from := &p.stretches[last], p.beginning(last)
+		if uneven := s.misplaced(from, until, u, 0); uneven <= evenEnough*float64(u.draw) {
+			s.prolong(from, until, u, uneven)
+			return
+		}
+	}
+	if p.stretches = append(p.stretches, stretch{until: until, usage: *u}); len(p.stretches) == maxStretches {
 		p.join(p.mostAlike())
 	}
 }
 
-// misplaced returns how uneven a stretch and the next would be as one. It adds the errors as independent ones, since most are a sensor's noise.
+// misplaced returns how uneven a stretch and the next would be as one.
 func (p *past) misplaced(i int) float64 {
-	a, b := &p.stretches[i], &p.stretches[i+1]
-	first, second := a.until-p.beginning(i), b.until-a.until
-	mistimed := math.Abs(float64(a.throttled-b.throttled)) + math.Abs(float64(a.measured-b.measured))
-	if a.cause != b.cause {
-		mistimed += float64(min(a.throttled, b.throttled))
+	next := &p.stretches[i+1]
+	return p.stretches[i].misplaced(p.beginning(i), next.until, &next.usage, next.uneven)
+}
+
+// misplaced returns how uneven a stretch that began at from would be, if it went on with another usage. It adds the errors as independent ones, since most are a sensor's noise.
+func (s *stretch) misplaced(from, until float64, u *usage, uneven float32) float64 {
+	first, second := s.until-from, until-s.until
+	mistimed := math.Abs(float64(s.throttled-u.throttled)) + math.Abs(float64(s.measured-u.measured))
+	if s.cause != u.cause {
+		mistimed += float64(min(s.throttled, u.throttled))
 	}
-	moved := (math.Abs(float64(a.draw-b.draw)) + mistimedWatts*mistimed + math.Abs(float64(a.mayLack-b.mayLack))/4) * first * second / (first + second)
-	before := float64(max(a.uneven, b.uneven))
+	moved := (math.Abs(float64(s.draw-u.draw)) + mistimedWatts*mistimed + math.Abs(float64(s.mayLack-u.mayLack))/4) * first * second / (first + second)
+	before := float64(max(s.uneven, uneven))
 	return math.Sqrt(moved*moved + before*before)
+}
+
+// prolong has it go on so.
+func (s *stretch) prolong(from, until float64, u *usage, uneven float64) {
+	share := (s.until - from) / (until - from)
+	mean := func(x, y float32) float32 { return float32(float64(y) + share*float64(x-y)) }
+	if share*float64(s.throttled) <= (1-share)*float64(u.throttled) {
+		s.cause = u.cause
+	}
+	s.draw, s.mayLack, s.measured, s.throttled = mean(s.draw, u.draw), mean(s.mayLack, u.mayLack), mean(s.measured, u.measured), mean(s.throttled, u.throttled)
+	s.until, s.uneven = until, float32(uneven)
 }
 
 // mostAlike returns the first of the two neighbours whose joining misplaces the least. The older they are, the less that matters.
@@ -132,15 +153,9 @@ func (p *past) mostAlike() (best int) {
 
 // join makes one stretch of two.
 func (p *past) join(i int) {
-	a, b, from := p.stretches[i], p.stretches[i+1], p.beginning(i)
-	share := (a.until - from) / (b.until - from)
-	mean := func(x, y float32) float32 { return float32(float64(y) + share*float64(x-y)) }
-	if share*float64(a.throttled) > (1-share)*float64(b.throttled) {
-		b.cause = a.cause
-	}
-	b.usage = usage{mean(a.draw, b.draw), mean(a.mayLack, b.mayLack), mean(a.measured, b.measured), mean(a.throttled, b.throttled), b.cause}
-	b.uneven = float32(p.misplaced(i))
-	p.stretches = slices.Replace(p.stretches, i, i+2, b)
+	next := &p.stretches[i+1]
+	p.stretches[i].prolong(p.beginning(i), next.until, &next.usage, p.misplaced(i))
+	p.stretches = slices.Delete(p.stretches, i+1, i+2)
 }
 
 // sum adds what lies between two times, with a sign of 1 or -1. It leaves out the part of a
@@ -149,7 +164,7 @@ func (p *past) sum(s *sums, from, until, slack, sign float64) {
 	for i := p.find(from); i < len(p.stretches) && p.beginning(i) < until; i++ {
 		st, began := &p.stretches[i], p.beginning(i)
 		if whole := from <= began && st.until <= until; whole || float64(st.uneven) <= slack*float64(st.draw) {
-			s.add(sign*max(min(st.until, until)-max(began, from), 0), st.usage)
+			s.add(sign*max(min(st.until, until)-max(began, from), 0), &st.usage)
 		}
 	}
 }
@@ -176,7 +191,7 @@ func (p *past) spread(since, by float64) {
 	for i, end := p.find(since), p.end(); i < len(p.stretches); i++ {
 		st := &p.stretches[i]
 		until := st.until + by*(st.until-since)/(end-since)
-		p.total.add(until-st.until-moved, st.usage)
+		p.total.add(until-st.until-moved, &st.usage)
 		st.until, moved = until, until-st.until
 	}
 }

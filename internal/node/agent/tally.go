@@ -55,16 +55,19 @@ func newTallies(now clock.Time) tallies { return tallies{dating: dating{read: no
 func (t *tallies) count(from, at clock.Time, period time.Duration, u usage) {
 	earlier := float64(max(from.Sub(t.dating.read), 0)) / float64(at.Sub(t.dating.read))
 	span := t.dating.advance(at, period)
-	before, missed := cmp.Or(t.last, u), span-millis(period)
+	before, missed := &t.last, span-millis(period)
+	if before.measured == 0 {
+		before = &u
+	}
 	if earlier *= span; missed > millis(period)/2 {
 		// A guess may cost half the energy of one reading, which is 0.5% of a job of 100.
 		doubt := missed * math.Abs(float64(before.draw-u.draw))
 		if earlier = missed / 2; missed > longestGuess || doubt > millis(period)*float64(min(before.draw, u.draw)) {
-			earlier, before = missed, usage{}
+			earlier, before = missed, &usage{}
 		}
 	}
 	t.past.add(earlier, before)
-	t.past.add(span-earlier, u)
+	t.past.add(span-earlier, &u)
 	t.last, t.level = u, t.level+(u.draw-t.level)/8
 	t.reached = max(t.reached, t.level)
 }
@@ -217,7 +220,7 @@ func (a *Agent) countReading(now clock.Time) {
 // isThrottled reports whether the last reading shows the node held under its demand. The gauge learns that demand by being given more, and a node
 // at its floor or under a ramp is not. So there it is enough that the node draws all of its setting, and under a ramp with no flag that its job has drawn more.
 func (a *Agent) isThrottled(now clock.Time, cause wire.Cause) bool {
-	landed, span := a.writes.landed, a.hardware.Span()
+	landed, span := &a.writes.landed, a.meter.sheet.Span()
 	setting := landed.At(now)
 	atFloor := !wire.Throttled(setting-landed.Floor, span)
 	if !atFloor && a.grant.AtMax && landed.Cap >= a.grant.Floor+a.grant.Headroom { // as at the hardware's own highest setting
@@ -227,7 +230,7 @@ func (a *Agent) isThrottled(now clock.Time, cause wire.Cause) bool {
 	case m.gauge.Pinned() && wire.Throttled(a.grant.Want-setting, span):
 		return true
 	case atFloor:
-		return wire.Throttled(a.hardware.Max-setting, span) && m.drawsAllOfSetting(m.sheet.Error+m.sheet.Bias)
+		return wire.Throttled(m.sheet.Max-setting, span) && m.drawsAllOfSetting(m.sheet.Error+m.sheet.Bias)
 	default:
 		return cause == wire.ByRamp && !m.sheet.Flag && wire.Throttled(power.Watts(a.tallies.reached)-setting, span) && m.drawsAllOfSetting(m.sheet.Error)
 	}

@@ -10,9 +10,8 @@ func (a *Agent) WarmForGlance(part cache.Part) {
 		return
 	}
 	m, stretches := &a.meter, a.tallies.past.stretches
-	cache.WarmAll(m.settings)
-	cache.WarmAll(m.ceilings)
-	cache.WarmAll(m.dips.levels)
+	cache.WarmAll(m.settings.earlier)
+	cache.WarmAll(m.ceilings.earlier)
 	cache.WarmAll(stretches[max(len(stretches)-2, 0):min(len(stretches)+1, cap(stretches))]) // with the place of the next
 }
 

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -110,7 +109,7 @@ func (w *writes) serves(now clock.Time, o *write) bool {
 		return false
 	}
 	if o.serial == w.serial {
-		return sameWatts(w.landed, w.granted) && now < w.landed.Until
+		return sameWatts(&w.landed, &w.granted) && now < w.landed.Until
 	}
 	// A write cannot be extended before it lands, nor afterwards if a cut has come. So one whose own
 	// deadline may not last until that cut has landed too is made again, with the later deadline.
@@ -118,10 +117,20 @@ func (w *writes) serves(now clock.Time, o *write) bool {
 	if brief && w.granted.Until > o.Until {
 		return false
 	}
-	return sameWatts(o.Setting, w.granted) && now.Sub(o.asked) < lease.Landing(w.timing)
+	return sameWatts(&o.Setting, &w.granted) && now.Sub(o.asked) < lease.Landing(w.timing)
 }
 
-func sameWatts(a, b device.Setting) bool { return a.Cap == b.Cap && a.Floor == b.Floor }
+func sameWatts(a, b *device.Setting) bool { return a.Cap == b.Cap && a.Floor == b.Floor }
+
+// inForce returns the place in recent of the write that has landed last, or -1.
+func (w *writes) inForce() int {
+	for i := range w.recent {
+		if w.recent[i].serial == w.serial {
+			return i
+		}
+	}
+	return -1
+}
 
 // follow brings the account up to date with the device, and the device's deadline
 // with the newest grant. It reads the clock last, so that no landing is dated too early.
@@ -142,11 +151,9 @@ func (w *writes) readBack() (now clock.Time) {
 		}
 	}
 	settle := lease.Settling(w.timing.Settle)
-	var newest write
-	if len(w.recent) > 0 {
-		newest = w.recent[len(w.recent)-1]
-	}
-	w.recent = slices.DeleteFunc(w.recent, func(o write) bool {
+	kept := 0
+	for i := range w.recent {
+		o, newest := &w.recent[i], &w.recent[len(w.recent)-1]
 		// A write that lands after its deadline still sets its floor. If it were forgotten, the next
 		// lowering of the floor would be acknowledged at once, with the old one still settling.
 		covered := o.serial < newest.serial && o.Floor <= newest.Floor
@@ -154,8 +161,14 @@ func (w *writes) readBack() (now clock.Time) {
 		if tooLate && covered {
 			w.overdue = overdue{max(w.overdue.headroom, o.Cap-o.Floor), max(w.overdue.serial, o.serial)}
 		}
-		return tooLate && covered || o.replaced <= now.Add(-settle)
-	})
+		if tooLate && covered || o.replaced <= now.Add(-settle) {
+			continue
+		}
+		if kept++; kept <= i {
+			w.recent[kept-1] = *o
+		}
+	}
+	w.recent = w.recent[:kept]
 	// A grant is acknowledged only when it or a later one has landed, and all before it have settled.
 	// Any sooner, and a lowered floor would be freed while the node still draws the old one.
 	if now >= w.sure() && len(w.recent) > 0 && w.recent[0].serial <= w.serial {
@@ -172,13 +185,13 @@ func (w *writes) readBack() (now clock.Time) {
 // never has the newest, so each write that lands leaves it owing only those that were asked later.
 // It owes no grant that came too late to be written.
 func (w *writes) noteLag(now clock.Time) {
-	if w.granted.Until <= now || sameWatts(w.landed, w.granted) {
+	if w.granted.Until <= now || sameWatts(&w.landed, &w.granted) {
 		w.behind = clock.Never
 		return
 	}
 	w.behind = min(w.behind, now)
-	switch i := slices.IndexFunc(w.recent, func(o write) bool { return o.serial == w.serial && sameWatts(o.Setting, w.landed) }); {
-	case i < 0:
+	switch i := w.inForce(); {
+	case i < 0 || !sameWatts(&w.recent[i].Setting, &w.landed):
 	case i == len(w.recent)-1:
 		w.behind = clock.Never
 	case w.behind <= w.recent[i].owed:
@@ -194,7 +207,7 @@ func (w *writes) extend(now clock.Time) bool {
 	if extended.Kept() { // only a write ends a deadline, since an extension is never acknowledged
 		return false
 	}
-	i := slices.IndexFunc(w.recent, func(o write) bool { return o.serial == w.serial })
+	i := w.inForce()
 	if i < 0 || w.landed.Until <= now || extended.Until <= w.recent[i].Until {
 		return false
 	}
@@ -218,7 +231,8 @@ func (w *writes) mayLastUntil() clock.Time {
 // holding returns the most above its floor that the node may draw from now on.
 func (w *writes) holding(now clock.Time) power.Watts {
 	most := w.landed.At(now) - w.landed.Floor
-	for _, o := range w.recent {
+	for i := range w.recent {
+		o := &w.recent[i]
 		if now.Sub(min(o.Until, o.replaced)) < lease.Settling(w.timing.Settle) {
 			most = max(most, o.Cap-o.Floor)
 		}
@@ -229,14 +243,15 @@ func (w *writes) holding(now clock.Time) power.Watts {
 // obeying reports whether the setting in force is that of a grant under the agent's fence.
 // No write from before that grant can land any more.
 func (w *writes) obeying(now clock.Time) bool {
-	granted := func(o write) bool { return o.serial == w.serial && o.seq != 0 }
-	return now < w.landed.Until && slices.ContainsFunc(w.recent, granted)
+	i := w.inForce()
+	return now < w.landed.Until && i >= 0 && w.recent[i].seq != 0
 }
 
 // highestFloor returns the highest floor that the node may draw from now on.
 func (w *writes) highestFloor() power.Watts {
 	highest := w.landed.Floor
-	for _, o := range w.recent {
+	for i := range w.recent {
+		o := &w.recent[i]
 		highest = max(highest, o.Floor)
 	}
 	return highest

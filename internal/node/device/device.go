@@ -19,10 +19,10 @@ type Setting struct {
 }
 
 // Kept reports whether the setting has no deadline.
-func (s Setting) Kept() bool { return s.Until == clock.Never }
+func (s *Setting) Kept() bool { return s.Until == clock.Never }
 
 // At returns the limit in force when the device's clock reads t.
-func (s Setting) At(t clock.Time) power.Watts {
+func (s *Setting) At(t clock.Time) power.Watts {
 	if t < s.Until {
 		return s.Cap
 	}

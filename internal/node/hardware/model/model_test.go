@@ -44,7 +44,8 @@ func TestBoundsAndReadingsMatchAPlainVersion(t *testing.T) {
 				d.Write(ms(now), write(uint64(now), power.Watts(floor+rng.IntN(4)*300), now+rng.IntN(40)))
 				d.Land(ms(now))
 			}
-			settings = append(settings, d.Landed().At(ms(now)))
+			landed := d.Landed()
+			settings = append(settings, landed.At(ms(now)))
 			var bound power.Watts
 			for _, setting := range settings[max(now-settle, 0):] {
 				bound = max(bound, setting)
