@@ -19,7 +19,7 @@ const shortDip = 250 * time.Millisecond
 // So it takes a third low reading, or a deeper fall, to show that the level is gone.
 type dips struct {
 	levels []level     // oldest and highest first
-	room   [4]level    // for them while they fit, which saves a fetch from memory
+	room   [5]level    // for them while they fit, which saves a fetch from memory
 	last   power.Watts // the reading before
 }
 

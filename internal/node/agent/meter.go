@@ -47,7 +47,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 	return meter{
 		device: dev, sheet: sheet, period: sheet.Sample, gauge: estimate.NewGauge(sheet),
 		// What came before is unknown, and may not have settled.
-		settings: history{[]change{{now, sheet.Max}}, change{now, landed.At(now)}}, ceilings: history{latest: change{now, sheet.Max}},
+		settings: history{earlier: []change{{now, sheet.Max}}, latest: change{now, landed.At(now)}}, ceilings: history{latest: change{now, sheet.Max}},
 		began: now, awaited: now, conduct: conduct{obedient: clock.Never},
 	}
 }

@@ -9,9 +9,7 @@ func (a *Agent) WarmForGlance(part cache.Part) {
 		cache.Warm(&a.writes.serial)
 		return
 	}
-	m, stretches := &a.meter, a.tallies.past.stretches
-	cache.WarmAll(m.settings.earlier)
-	cache.WarmAll(m.ceilings.earlier)
+	stretches := a.tallies.past.stretches
 	cache.WarmAll(stretches[max(len(stretches)-2, 0):min(len(stretches)+1, cap(stretches))]) // with the place of the next
 }
 
@@ -23,6 +21,5 @@ func (a *Agent) Warm(part cache.Part) {
 	}
 	a.WarmForGlance(part)
 	cache.WarmText(a.config.Node)
-	cache.WarmAll(a.writes.recent)
 	cache.WarmAll(a.tallies.stints[max(len(a.tallies.stints)-1, 0):])
 }
