@@ -2,6 +2,7 @@ package agent
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -48,7 +49,9 @@ func (b *bench) Extend(serial uint64, s device.Setting) error {
 func (b *bench) Send(_ netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Report:
-		b.reports = append(b.reports, *m)
+		r := *m // its lists are lent
+		r.Tallies, r.Counters, r.Lapses = slices.Concat(m.Tallies), slices.Concat(m.Counters), slices.Concat(m.Lapses)
+		b.reports = append(b.reports, r)
 	case *wire.Announce:
 		b.announces, b.announced = b.announces+1, *m
 	}

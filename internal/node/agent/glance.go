@@ -47,16 +47,16 @@ func (a *Agent) lullEnds(now clock.Time) clock.Time {
 	return min(end, a.lull.next, a.announcer.announced.Add(a.nextRefreshGap()))
 }
 
-// IgnoresRepeatsUntil returns until when a sample that repeats the last needs no step, given that one has just been taken.
-// TakeRepeats must then come before any other call. Only an exact sensor repeats itself, so for others it returns 0.
-func (a *Agent) IgnoresRepeatsUntil() clock.Time {
+// Lull is asked after a step, and returns until when Glance is worth trying. Before asleepUntil, a sample that repeats the last
+// needs no call at all, if TakeRepeats comes before any other. That is 0 unless the sensor is exact.
+func (a *Agent) Lull() (until, asleepUntil clock.Time) {
 	if a.lull.until <= a.stepped || !a.meter.steady() {
-		return 0
+		return a.lull.until, 0
 	}
 	if a.hasNews() || a.fellUnderRamp() || a.cutShows(a.stepped) {
-		return min(a.lull.until, a.report.Clock.Add(a.newsGap()))
+		return a.lull.until, min(a.lull.until, a.report.Clock.Add(a.newsGap()))
 	}
-	return a.lull.until
+	return a.lull.until, a.lull.until
 }
 
 // TakeRepeats takes in samples that each repeated the last, as if the agent had been stepped for each.

@@ -61,14 +61,15 @@ func (r *drivenRack) Devices() []Device {
 }
 
 func (*drivenRack) Expect(int, cache.Part) {}
+func (*drivenRack) ExpectReads(int)        {}
 
-func (r *drivenRack) Advance(changed func(int, bool)) (clock.Time, error) {
+func (r *drivenRack) Advance(changed func(int, Change)) (clock.Time, error) {
 	news := false
 	for i, d := range r.devices {
 		inForce, reading := d.lastRead.Load(), d.lastSample.Load()
 		if inForce != d.inForce || reading != d.reading {
 			d.inForce, d.reading, news = inForce, reading, true
-			changed(i, false)
+			changed(i, Changed)
 		}
 	}
 	// An agent counts a cut's settling from the time at which it first sees the cut. With

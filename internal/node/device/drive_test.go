@@ -92,7 +92,7 @@ func onBalky(t *testing.T, test func(t *testing.T, b *balky, d Device, look func
 		d := rack.Devices()[0]
 		test(t, b, d, func() Setting {
 			synctest.Wait()
-			_, _ = rack.Advance(func(int, bool) {})
+			_, _ = rack.Advance(func(int, Change) {})
 			s, _ := d.Read()
 			return s
 		})

@@ -35,7 +35,7 @@ func writeUntilKilled(dir string) {
 		for _, d := range r.devices {
 			_, _ = d.Write(telltale(d.registers.issued + 1))
 		}
-		_, err = r.Advance(func(int, bool) {})
+		_, err = r.Advance(func(int, device.Change) {})
 	}
 	panic(err)
 }

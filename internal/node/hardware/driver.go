@@ -59,9 +59,9 @@ func (d *driver) use(f func(*Device) error) error {
 	}
 	rack := d.device.rack
 	rack.Now()
-	_, _ = rack.Advance(func(int, bool) {}) // only a settings file makes it fail
+	_, _ = rack.Advance(func(int, device.Change) {}) // only a settings file makes it fail
 	err := f(d.device)
-	_, _ = rack.Advance(func(int, bool) {})
+	_, _ = rack.Advance(func(int, device.Change) {})
 	return err
 }
 

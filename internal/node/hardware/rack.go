@@ -159,10 +159,17 @@ func (r *Rack) Now() clock.Time {
 func (r *Rack) Expect(index int, part cache.Part) {
 	if d := r.devices[index]; part == cache.Value {
 		cache.Warm(d)
+		cache.Warm(&r.samplers[index])
 	} else {
 		d.model.Warm()
 		cache.Warm(&d.registers.issued)
 	}
+}
+
+// ExpectReads implements device.Rack.
+func (r *Rack) ExpectReads(index int) {
+	cache.Warm(&r.devices[index].front)
+	cache.Warm(&r.samplers[index].sampled)
 }
 
 func (r *Rack) expectWrite(index int, part cache.Part) {
@@ -174,7 +181,7 @@ func (r *Rack) expectWrite(index int, part cache.Part) {
 }
 
 // Advance implements device.Rack.
-func (r *Rack) Advance(changed func(index int, repeated bool)) (next clock.Time, err error) {
+func (r *Rack) Advance(changed func(index int, what device.Change)) (next clock.Time, err error) {
 	for r.now >= r.dues.First() && r.failure == nil {
 		r.failure = r.land(changed)
 	}
@@ -187,7 +194,7 @@ func (r *Rack) Advance(changed func(index int, repeated bool)) (next clock.Time,
 // land lands at most one write on each device. It records them with one system call, and
 // only then puts them in force. If the process dies in between, the next one to open the
 // devices puts in force exactly those whose rows are in the file.
-func (r *Rack) land(changed func(index int, repeated bool)) error {
+func (r *Rack) land(changed func(index int, what device.Change)) error {
 	r.Now()
 	for r.log != nil && r.now.Sub(r.landed) < time.Microsecond { // the record's resolution
 		r.Now()
@@ -209,7 +216,7 @@ func (r *Rack) land(changed func(index int, repeated bool)) error {
 	for _, d := range r.landing {
 		d.flips = d.registers.flips.Add(1)
 		d.landed, r.samplers[d.index].steady = d.model.Landed(), 0
-		changed(d.index, false)
+		changed(d.index, device.Changed)
 	}
 	// An agent counts a cut's settling from the time at which it first sees the cut. After
 	// a pause in here, the last reading would be from before the cut was in force.

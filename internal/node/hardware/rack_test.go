@@ -49,7 +49,7 @@ func testConfig(dir string, names ...string) Config {
 func advance(t testing.TB, r *Rack) clock.Time {
 	t.Helper()
 	r.Now()
-	next, err := r.Advance(func(int, bool) {})
+	next, err := r.Advance(func(int, device.Change) {})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -371,7 +371,7 @@ func TestAWriteThatCannotBeRecordedDoesNotLand(t *testing.T) {
 	r, d := open(t, config)
 	r.log.fd = ^uintptr(0)
 	_, _ = d.Write(lease(d, 2000, time.Hour))
-	if _, err := r.Advance(func(int, bool) {}); err == nil || inspect(t, config.Dir, "a").Setting != lowest {
+	if _, err := r.Advance(func(int, device.Change) {}); err == nil || inspect(t, config.Dir, "a").Setting != lowest {
 		t.Errorf("Advance returned %v", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
 )
 
 // sampler times a device's samples. A rack has them side by side, so one that repeats the last needs nothing else from memory.
@@ -21,7 +22,7 @@ type sampler struct {
 }
 
 // sample takes the newest sample that is due of each device.
-func (r *Rack) sample(changed func(index int, repeated bool)) {
+func (r *Rack) sample(changed func(index int, what device.Change)) {
 	for i := range r.samplers { // in a loop of their own, these reads wait for memory together
 		cache.Warm(r.samplers[i].hold)
 	}
@@ -31,13 +32,13 @@ func (r *Rack) sample(changed func(index int, repeated bool)) {
 		if until := r.config.HungUntil(i); until != s.hungUntil {
 			s.hungUntil = until
 			r.devices[i].wake()
-			changed(i, false)
+			changed(i, device.Changed)
 		}
 		switch next := s.sampled.Add(s.period); {
 		case r.now < next:
 		case next < s.steady && r.now < next.Add(s.period) && power.Watts(s.hold.Load()) == s.held:
 			s.sampled = next
-			changed(i, true)
+			changed(i, device.Repeated)
 		default:
 			r.unsteady = append(r.unsteady, i)
 			continue
@@ -60,7 +61,7 @@ func (r *Rack) expectSample(index int, part cache.Part) {
 }
 
 // refresh has the model work out the newest sample that is due.
-func (d *Device) refresh() (repeated bool) {
+func (d *Device) refresh() device.Change {
 	s, now := &d.rack.samplers[d.index], d.rack.now
 	d.catchUp()
 	expected := d.sample
@@ -68,7 +69,10 @@ func (d *Device) refresh() (repeated bool) {
 	s.sampled, s.held = now-(now-s.sampled)%clock.Time(s.period), power.Watts(s.hold.Load())
 	d.model.Hold(s.held)
 	d.sampled, d.sample, s.steady = s.sampled, d.model.Sample(s.sampled), d.model.SteadyUntil(s.sampled)
-	return d.sample == expected
+	if d.sample == expected {
+		return device.Repeated
+	}
+	return device.Sampled
 }
 
 // catchUp brings the device's sample up to the sampler's last.
