@@ -26,7 +26,7 @@ type Enclave struct {
 	habits habits
 
 	evidence Evidence
-	scratch  *Activations
+	scratch  Activations
 	wants    []float32
 }
 
@@ -152,14 +152,11 @@ func (e *Enclave) forecast(now clock.Time, n *Node) {
 	if e.Watch != nil {
 		e.Watch(n.place, &e.evidence)
 	}
-	if e.scratch == nil {
-		e.scratch = new(Activations)
+	if e.Network != nil {
+		e.Network.Run(&e.evidence.Features, &n.memory, &e.scratch)
+	} else {
+		n.job.lastRun.repeat(ClassOf(n.timing), &e.evidence.Features, &n.memory, &e.scratch)
 	}
-	network := e.Network
-	if network == nil {
-		network = &trained()[ClassOf(n.timing)]
-	}
-	network.Run(&e.evidence.Features, &n.memory, e.scratch)
 	f := Read(&e.scratch.Out, &e.evidence.Anchors)
 	n.follow(now, &f)
 }

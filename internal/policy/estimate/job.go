@@ -36,6 +36,7 @@ type job struct {
 	lifts        lifts
 
 	turn, nextTurn turn // the last that its nodes agreed on, and the signs of another
+	lastRun        lastRun
 }
 
 // sums are over reports, and fade with time.

@@ -75,23 +75,45 @@ var trained = sync.OnceValue(func() *Networks {
 
 // Run works out a.Out, and updates the memory.
 func (n *Network) Run(features *[Features]float32, m *Memory, a *Activations) {
+	first := n.atZero()
+	n.rerun(&first, &[Inputs]float32{}, features, m, a)
+	for i := range a.Hidden { // the trainer needs them rectified
+		for k, v := range &a.Hidden[i] {
+			a.Hidden[i][k] = (v + abs(v)) / 2 // max(v, 0), with no branch
+		}
+	}
+}
+
+// firstLayer is some inputs, and the sums of the first layer's units for them.
+type firstLayer struct {
+	in   [Inputs]float32
+	sums [Width]float32
+}
+
+func (n *Network) atZero() firstLayer {
+	return firstLayer{sums: [Width]float32(n.Layers()[0][Inputs*Width:])}
+}
+
+// rerun is Run from an earlier run's first layer. It adds only the rows of the inputs whose squared changes pass their slacks.
+func (n *Network) rerun(first *firstLayer, slacks *[Inputs]float32, features *[Features]float32, m *Memory, a *Activations) {
 	copy(a.In[:], features[:])
 	copy(a.In[Features:], m[:])
-	in, layers := a.In[:], n.Layers()
-	for i, out := range [...][]float32{a.Hidden[0][:], a.Hidden[1][:], a.Out[:]} {
-		copy(out, layers[i][len(in)*len(out):])
-		// Half the inputs are zero, in no pattern. Listing the others takes no branch, where skipping them would.
-		live, count := [Inputs]uint8{}, 0
-		for row, v := range in {
-			live[count] = uint8(row)
-			count += int(min(math.Float32bits(abs(v)), 1))
-		}
-		addRows(out, layers[i], in, live[:count])
-		if in = out; i < len(a.Hidden) {
-			for k, v := range out {
-				out[k] = (v + abs(v)) / 2 // max(v, 0), with no branch
-			}
-		}
+	var changes, excess [Inputs]float32
+	for row := range changes {
+		change := a.In[row] - first.in[row]
+		changes[row], excess[row] = change, float32(change*change)-slacks[row]
+	}
+	layers, room := n.Layers(), make([]uint8, 0, Inputs)
+	moved := appendPositive(room, excess[:])
+	for _, row := range moved {
+		first.in[row] = a.In[row]
+	}
+	addRows(first.sums[:], layers[0], changes[:], moved)
+	a.Hidden[0] = first.sums
+	for i, out := range [...][]float32{a.Hidden[1][:], a.Out[:]} {
+		in := &a.Hidden[i]
+		copy(out, layers[i+1][Width*len(out):])
+		addRows(out, layers[i+1], in[:], appendPositive(room, in[:]))
 	}
 	for k := range m {
 		gate, value := Sigmoid(a.Out[ForMemory+k]), 2*Sigmoid(a.Out[ForMemory+Remembered+k])-1

@@ -1,5 +1,25 @@
 package estimate
 
+import (
+	"math"
+	"math/bits"
+)
+
+// appendPositive appends the places of the values that have no minus sign. Those have no pattern, so a branch on each would be
+// guessed wrong. A store to a place that depends on each is as slow, since the next load waits for it. So the signs go into a word first.
+func appendPositive(places []uint8, values []float32) []uint8 {
+	for first := 0; first < len(values); first += 32 {
+		signs := ^uint32(0)
+		for i := min(first+32, len(values)) - 1; i >= first; i-- {
+			signs = 2*signs + math.Float32bits(values[i])>>31
+		}
+		for set := ^signs; set != 0; set &= set - 1 {
+			places = append(places, uint8(first+bits.TrailingZeros32(set)))
+		}
+	}
+	return places
+}
+
 // addRows adds some rows of a matrix to sums, each times its own input, in the order given. The matrix is as wide as sums.
 // Each product is rounded by itself, so that every processor gives the same sums.
 func addRows(sums, matrix, inputs []float32, rows []uint8) {
