@@ -88,7 +88,6 @@ func (h *history) pushed() float32 {
 func squash(x, half float32) float32 { return x / (abs(x) + half) }
 
 func abs(x float32) float32               { return math.Float32frombits(math.Float32bits(x) &^ (1 << 31)) }
-func exp(x float32) float32               { return float32(math.Exp(float64(x))) }
 func ratio(d, half time.Duration) float32 { return squash(float32(d), float32(max(half, 1))) }
 
 func is(b bool) float32 {

@@ -1,6 +1,9 @@
 package estimate
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // Forecast is the distribution of a node's demand at the time when a change of its setting would take effect.
 // Like all powers in this package, it is in parts of the node's range, from its lowest setting.
@@ -31,11 +34,20 @@ func Read(out *[Outputs]float32, anchors *[Anchors]float32) (f Forecast) {
 }
 
 // Under returns the chance that the demand is under x.
-func (f *Forecast) Under(x float32) (chance float32) {
-	for _, m := range &f.Modes {
-		chance += m.Weight * Sigmoid((x-m.Centre)/m.Scale)
-	}
+func (f *Forecast) Under(x float32) float32 {
+	chance, _ := f.at(x)
 	return chance
+}
+
+// at also returns how fast that chance rises with x.
+func (f *Forecast) at(x float32) (chance, density float32) {
+	for k := range f.Modes {
+		m := &f.Modes[k]
+		off := x - m.Centre
+		near := 1 / sqrt(m.Scale*m.Scale+off*off)
+		chance, density = chance+m.Weight*near*off, density+m.Weight*near*(m.Scale*near)*(m.Scale*near)
+	}
+	return (1 + chance) / 2, density / 2
 }
 
 // quantile returns the point of the range that the demand is under with that chance, after so many halvings.
@@ -52,11 +64,44 @@ func (f *Forecast) quantile(chance float32, halvings int) float32 {
 	return x
 }
 
+// level is quantile to about a watt. Newton's method
+// takes about two steps from the likeliest mode. It may get lost between two modes.
+func (f *Forecast) level(chance float32) float32 {
+	const mostSteps, nearChance = 5, 0.02
+	likeliest := &f.Modes[0]
+	for k := range f.Modes {
+		if f.Modes[k].Weight > likeliest.Weight {
+			likeliest = &f.Modes[k]
+		}
+	}
+	x := likeliest.Centre
+	for range mostSteps {
+		under, density := f.at(x)
+		stride := (chance - under) / density
+		if x += stride; abs(chance-under) < nearChance && abs(stride) < rounding/2 {
+			return clamp(x, 0, 1)
+		}
+	}
+	return f.quantile(chance, 11)
+}
+
 // above returns how far the demand is expected to pass x.
 func (f *Forecast) above(x float32) (excess float32) {
-	for _, m := range &f.Modes {
-		z := (x - m.Centre) / m.Scale
-		excess += m.Weight * m.Scale * (Hypot(z) - z) / 2
+	for k := range f.Modes {
+		m := &f.Modes[k]
+		off := x - m.Centre
+		excess += m.Weight * (sqrt(m.Scale*m.Scale+off*off) - off)
 	}
-	return excess
+	return excess / 2
+}
+
+// exp is within 0.01% of math.Exp from -40 to 80, and quicker.
+func exp(x float32) float32 {
+	const whole = 3 << 22 // a sum near this is rounded to a whole number, which is in its last bits
+	if x < -40 {          // products of less would be denormal, and slow
+		return 0
+	}
+	twos := float32(x*math.Log2E) + whole
+	r := x - (twos-whole)*math.Ln2
+	return (1 + r*(1+r*(1.0/2+r*(1.0/6+r*(1.0/24))))) * math.Float32frombits((math.Float32bits(twos)+127)<<23)
 }

@@ -28,7 +28,7 @@ func (w *want) choose(f *Forecast, n *Node) {
 	afforded *= afforded
 	// Too high a guess shows the truth at once, and too low a one only that it was too low.
 	chance := s.quantile + afforded*s.hope*max(ratio(blind, memory), f.Throttled)
-	level := f.quantile(chance, 11)
+	level := f.level(chance)
 
 	risk, patience := s.risk*afforded*max(f.above(level+whole+fine)-f.above(1), 0), longestBlind-roundTrip(n.timing)
 	if !h.hasJob && n.rank < idleLookouts && isSlow(n.timing) {
