@@ -42,7 +42,8 @@ type Agent struct {
 	doubt   doubt
 	called  clock.Time // when a call was last answered
 	ackOwed bool
-	missed  bool // the grant before the newest
+	counted power.Watts // about what its manager takes the node to hold
+	missed  bool        // the grant before the newest
 
 	sensorAwaited bool        // the manager waits to hear that the sensor has shown a cut
 	formerFloor   power.Watts // as in wire.Report
@@ -219,7 +220,7 @@ func (a *Agent) take(g *wire.Grant) {
 	if g.FloorVersion != a.grant.FloorVersion {
 		a.formerFloor = a.grant.Floor
 	}
-	a.ackOwed = g.Ack
+	a.ackOwed, a.counted = g.Ack, max(a.counted, g.Headroom)
 	a.grant = grant{
 		Seq: g.Seq, FloorVersion: g.FloorVersion, Floor: g.Floor, Headroom: g.Headroom, Want: g.Want, Until: g.Until, Anchor: g.Anchor,
 		Handle: g.Handle, Cause: g.Cause, Witness: g.Witness, Ramped: g.Ramped, AtMax: g.AtMax,

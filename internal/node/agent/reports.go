@@ -57,12 +57,11 @@ func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 	renew := now >= a.nextRenewal(now).Add(-leeway)
 	mayTell := a.mayTell(now)
 	tell := mayTell && (a.hasNews() || a.fellUnderRamp() || a.overdrawIsNews())
-	canAck := a.ackOwed && a.writes.acked.seq != a.report.Acked
 	overdue := a.unanswered == 0 && now.Sub(a.reported) > max(longestUnrenewed, a.pace)
 	switch {
 	case renew || tell:
 		a.send(now, renew || overdue || now.Sub(a.grant.Anchor) > renewWithNewsAfter)
-	case canAck, (mayTell || a.ackOwed) && a.landingAwaited(now), mayTell && a.cutShows(now):
+	case a.ackFrees(now), (mayTell || a.ackOwed) && a.landingAwaited(now), mayTell && a.cutShows(now):
 		a.send(now, overdue)
 	}
 	next := a.nextRenewal(now).Add(leeway)
@@ -78,6 +77,13 @@ func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 // mayTell reports whether news need not wait. While a renewal is unanswered, it would undo the back-off.
 func (a *Agent) mayTell(now clock.Time) bool {
 	return a.unanswered == 0 && now.Sub(a.report.Clock) >= a.newsGap()
+}
+
+// ackFrees reports whether an acknowledgement is owed, and one sent now would let the manager count less for the node.
+// While a cut settles, one would only name the grant before it.
+func (a *Agent) ackFrees(now clock.Time) bool {
+	acked := a.writes.acked.seq
+	return a.ackOwed && acked != a.report.Acked && (acked == a.grant.Seq || a.writes.holding(now) < a.counted)
 }
 
 // newsGap returns how long after the last report news may be told.
@@ -189,7 +195,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		r.Floor, r.FormerFloor, r.Want = a.grant.Floor, a.formerFloor, cmp.Or(a.grant.Want, r.Want)
 	}
 	a.tallies.fill(r)
-	a.ackOwed = a.ackOwed && r.Acked != a.grant.Seq
+	a.ackOwed, a.counted = a.ackOwed && r.Acked != a.grant.Seq, holding
 	if renew {
 		a.reported, a.renewedAt = now, r.Landed
 		r.Seconds = a.tallies.lastSeconds(a.meter.rest)
