@@ -3,6 +3,7 @@ package manager
 import (
 	"slices"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
@@ -27,6 +28,7 @@ type evidence struct {
 	cuts  []cut       // that it has yet to show, oldest and highest first
 	asked bool        // its agent has been called, and so reports as soon as the sensor has shown them
 	heard clock.Time  // when this manager last had a report; 0 for never
+	room  [3]cut      // for cuts
 }
 
 type cut struct {
@@ -66,7 +68,7 @@ func (ev *evidence) hear(now clock.Time, r *wire.Report, newest cut) {
 	case len(ev.cuts) == maxCuts:
 		ev.cuts[last].bound = newest.bound
 	default:
-		ev.cuts = append(ev.cuts, newest)
+		ev.cuts = cache.Append(ev.room[:], ev.cuts, newest)
 	}
 }
 

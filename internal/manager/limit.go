@@ -72,7 +72,7 @@ func (e *enclave) reseat() {
 		}
 	}
 	for place, n := range e.members {
-		n.limits = n.limits[:0]
+		n.limits = n.limitsRoom[:0]
 		for depth, g := range n.lease.Limits() {
 			l := e.byPart[g.Part()]
 			if len(l.members) == 0 && depth > 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/ranges"
 	"wattlease/internal/protocol/wire"
@@ -79,7 +80,7 @@ func (e *enclave) ask(now clock.Time, asked wire.Question) {
 		t := &n.tallies
 		t.questions = slices.DeleteFunc(t.questions, (*question).isClosed)
 		if len(t.questions) < questionsPerNode && !slices.Contains(t.questions, q) {
-			t.questions = append(t.questions, q)
+			t.questions = cache.Append(t.questionsRoom[:], t.questions, q)
 		}
 	}
 	if now.Sub(q.began) >= stragglerWait {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
@@ -27,6 +28,9 @@ type nodeTallies struct {
 
 	agents   []heardAgent // the newest last; the others can no longer answer for their time
 	answered int64        // where the latest span that it has answered for ends
+
+	questionsRoom [2]*question
+	agentsRoom    [1]heardAgent
 }
 
 type heardAgent struct {
@@ -103,7 +107,7 @@ func (t *nodeTallies) agent(run uint64) *heardAgent {
 	if i := slices.IndexFunc(t.agents, func(a heardAgent) bool { return a.run == run }); i >= 0 {
 		return &t.agents[i]
 	}
-	t.agents = append(t.agents[max(len(t.agents)+1-maxAgents, 0):], heardAgent{run: run})
+	t.agents = cache.Append(t.agentsRoom[:], t.agents[max(len(t.agents)+1-maxAgents, 0):], heardAgent{run: run})
 	return &t.agents[len(t.agents)-1]
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // A large manager's nodes do not fit the processor's cache, and fetching one takes longer than acting on its report.
-// So they are fetched in batches: first the members, and then the lists that those point to.
+// So they are fetched in batches: first the members, which hold their short lists, and then their names and keys.
 
 // Expect says that a report with this handle is likely to come soon. It changes no result.
 func (m *Manager) Expect(h wire.Handle, part cache.Part) {
@@ -37,12 +37,7 @@ func (m *Manager) expect(n *member, part cache.Part) {
 		cache.Warm(n)
 		return
 	}
-	n.lease.Warm()
 	cache.WarmText(n.Node)
-	cache.WarmAll(n.limits)
-	cache.WarmAll(n.evidence.cuts)
-	cache.WarmAll(n.tallies.questions)
-	cache.WarmAll(n.tallies.agents)
 	if m.config.WarmKey != nil {
 		m.config.WarmKey(n.handle)
 	}

@@ -3,7 +3,6 @@ package grants
 import (
 	"time"
 
-	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
@@ -48,6 +47,9 @@ type Lease struct {
 	landed  power.Watts   // above its floor, as last reported
 	lasts   time.Duration // how long that had left then
 	allowed []allowance   // for reprieves; headroom falls along it, and the deadlines rise
+
+	limitsRoom  [3]*Limit
+	allowedRoom [3]allowance
 }
 
 // Admit returns the lease of a node that is new in the roster. Pass it to SetRoster, and do not copy it afterwards.
@@ -58,14 +60,6 @@ func (t *Tenure) Admit(m wire.Member) Lease {
 		n.stage = unclaimed
 	}
 	return n
-}
-
-// Warm fetches the lease's lists from memory.
-func (n *Lease) Warm() {
-	n.account.Warm()
-	n.anchors.Warm()
-	cache.WarmAll(n.limits)
-	cache.WarmAll(n.allowed)
 }
 
 // SetTerms takes in a newer roster's line for the node.

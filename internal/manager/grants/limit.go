@@ -98,7 +98,7 @@ func (n *Lease) enterLimits() {
 		return
 	}
 	n.account.Close()
-	n.parts, n.limits = n.terms.Parts, append(n.limits[:0], n.tenure.whole())
+	n.parts, n.limits = n.terms.Parts, append(n.limitsRoom[:0], n.tenure.whole())
 	for _, part := range n.parts {
 		if part != wire.Whole {
 			n.limits = append(n.limits, n.tenure.limit(part))

@@ -3,6 +3,7 @@ package grants
 import (
 	"slices"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
@@ -33,7 +34,7 @@ func (n *Lease) reprieve(headroom power.Watts, until, expiry clock.Time) (r wire
 		return r
 	}
 	n.allowed = slices.DeleteFunc(n.allowed, func(g allowance) bool { return g.Headroom <= headroom })
-	n.allowed = append(n.allowed, allowance{wire.Reprieve{Headroom: headroom, Until: n.latestDeadline()}, n.heard.Add(lease.Stretch(lease.RootTerm))})
+	n.allowed = cache.Append(n.allowedRoom[:], n.allowed, allowance{wire.Reprieve{Headroom: headroom, Until: n.latestDeadline()}, n.heard.Add(lease.Stretch(lease.RootTerm))})
 	replaced := headroom < n.landed || n.terms.FloorPending
 	if !replaced || n.account.Sent() < n.landed {
 		return r

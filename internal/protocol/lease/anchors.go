@@ -21,6 +21,7 @@ type Anchors[T any] struct {
 	// ones cannot outrun the confirmations, and where answers take long, each answer still confirms the latest reading that it can.
 	waiting   []anchor[T]
 	confirmed anchor[T]
+	room      [1]anchor[T] // for waiting
 }
 
 type anchor[T any] struct {
@@ -33,13 +34,10 @@ type anchor[T any] struct {
 func (a *Anchors[T]) Hear(value T, next, answered uint64) {
 	a.Confirmed(answered)
 	if last := a.newest; last.question > answered && last.question != next && len(a.waiting) < maxWaiting {
-		a.waiting = append(a.waiting, last)
+		a.waiting = cache.Append(a.room[:], a.waiting, last)
 	}
 	a.newest = anchor[T]{value, next}
 }
-
-// Warm fetches the waiting readings from memory.
-func (a *Anchors[T]) Warm() { cache.WarmAll(a.waiting) }
 
 // Newest returns the last value heard.
 func (a *Anchors[T]) Newest() T { return a.newest.value }

@@ -40,6 +40,9 @@ type Account struct {
 	// Watts fall along it, while sequence numbers and expiries rise.
 	steps  []step
 	expiry clock.Time // the latest of any lease sent
+
+	ledgersRoom [3]*Ledger
+	stepsRoom   [3]step
 }
 
 type step struct {
@@ -111,7 +114,7 @@ func (l *Ledger) Open() *Account {
 // Enter puts the child under one more limit, with all that it holds. Call that ledger's
 // Fit before the next Send.
 func (a *Account) Enter(l *Ledger) {
-	a.ledgers, l.accounts = append(a.ledgers, l), append(l.accounts, a)
+	a.ledgers, l.accounts = cache.Append(a.ledgersRoom[:], a.ledgers, l), append(l.accounts, a)
 	l.offered, l.held = l.offered+a.offer, l.held+a.held
 }
 
@@ -127,12 +130,6 @@ func (a *Account) Close() {
 	for len(a.ledgers) > 0 {
 		a.Leave(a.ledgers[0])
 	}
-}
-
-// Warm fetches the account's lists from memory.
-func (a *Account) Warm() {
-	cache.WarmAll(a.ledgers)
-	cache.WarmAll(a.steps)
 }
 
 // Inherit records what a predecessor left: the child may hold held until expiry,
@@ -254,7 +251,7 @@ func (a *Account) record(seq uint64, w power.Watts, expiry clock.Time) {
 	for n > 0 && a.steps[n-1].watts <= w {
 		n--
 	}
-	a.steps = append(a.steps[:n], step{seq, w, a.expiry})
+	a.steps = cache.Append(a.stepsRoom[:], a.steps[:n], step{seq, w, a.expiry})
 	if len(a.steps) > maxSteps {
 		// The oldest and the two newest stay exact: the first decides what lapses
 		// next, and the others what the next acknowledgement frees.
