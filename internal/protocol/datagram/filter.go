@@ -89,7 +89,8 @@ func (l *Loop) release() {
 		d := l.delayed[0]
 		heap.Pop(&l.delayed)
 		if d.Outbound {
-			l.enqueue(d.Packet, l.out.room(d.Peer, len(d.Sealed)))
+			slot, _ := l.out.room(d.Peer, d.Sealed)
+			l.enqueue(d.Packet, slot)
 		} else if l.deliver(d.Packet, l.config.Clock.Now()) && !d.Joined {
 			l.counters.received.Add(1)
 		}

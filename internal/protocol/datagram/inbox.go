@@ -31,7 +31,7 @@ func (l *Loop) unpackBatch(datagrams int) {
 // unpack adds those of a datagram's messages that need not wait.
 func (l *Loop) unpack(peer netip.AddrPort, datagram []byte) {
 	number := len(l.arrivals) + 1
-	for p := (Packet{Peer: peer}); !p.Joined || len(datagram) > 0; p.Joined = true {
+	for p := (Packet{Peer: peer}); !p.Joined || len(datagram) > 0 && datagram[0] != 0; p.Joined = true { // zeros pad a train
 		if p.Sealed, datagram = seal.Split(datagram); l.passes(p) && !l.postpone(p) {
 			l.arrivals = append(l.arrivals, arrival{Packet: p, datagram: number})
 		}

@@ -46,11 +46,12 @@ func (q *quickTags) suit(m wire.Message) bool {
 	return false
 }
 
-func isQuick(sealed []byte) bool { return sealed[0] == version+quickMark }
+// IsQuick reports whether a sealed message has a quick tag.
+func IsQuick(sealed []byte) bool { return sealed[0] == version+quickMark }
 
 // tag returns the tag that a message's first byte calls for. It is valid until the next call.
 func (s *Sealer) tag(c *channel, signed []byte) []byte {
-	if !isQuick(signed) {
+	if !IsQuick(signed) {
 		return s.signer.tag(&c.key, signed)
 	}
 	q := &c.quick

@@ -12,7 +12,7 @@ func TestQuickTagsAreUsedOnlyWhileThePeerKnowsThem(t *testing.T) {
 	pass := func(from, to *Sealer, m wire.Message, quick bool) {
 		t.Helper()
 		data := sealed(t, from, m)
-		if expect(t, to, data, nil); isQuick(data) != quick {
+		if expect(t, to, data, nil); IsQuick(data) != quick {
 			t.Fatalf("%T has a quick tag: %t", m, !quick)
 		}
 	}

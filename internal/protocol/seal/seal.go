@@ -211,7 +211,7 @@ func (s *Sealer) Open(sealed []byte) (wire.Message, error) {
 		return nil, ErrMalformed
 	}
 	route, c, err := s.verify(sealed)
-	switch known := sealed[0] == version || isQuick(sealed); {
+	switch known := sealed[0] == version || IsQuick(sealed); {
 	case !known && err == nil:
 		return nil, versionError(route, sealed[0])
 	case !known:
@@ -237,7 +237,7 @@ func (s *Sealer) Open(sealed []byte) (wire.Message, error) {
 	if handle := handleIn(m); handle != nil {
 		*handle = c.handle
 	}
-	c.quick.follow(m, isQuick(sealed))
+	c.quick.follow(m, IsQuick(sealed))
 	return m, nil
 }
 
