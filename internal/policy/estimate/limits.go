@@ -84,7 +84,7 @@ func (n *Node) search(now clock.Time, want float32) float32 {
 	if h.hasJob && l.readings == 0 && !foreseen { // nothing is known of its job
 		return 1
 	}
-	surelyRose := l.least > l.mean+n.margin()*3/4+step/2*is(now < p.wary)
+	surelyRose := l.least > l.mean-l.crept+n.margin()*3/4+step/2*is(now < p.wary)
 	switch {
 	case !h.last.pinned || h.ofJob == 0:
 		return want
