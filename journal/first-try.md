@@ -31,6 +31,16 @@ regular file on standard output is also made private before the secret is writte
 The reason and the name are marked as required. Making the reason optional, as in the CLI, would have emptied the history of what it is read for.
 `20%`, `900kW` and `2h` were refused in number fields, and 120% gave "Less_pct: expected number < 100". A typed unit is now read, and the messages use the dialog's words.
 
+## Three slips in the new hours
+
+A review on a running cluster found them, and `TestALimitsTimesMeanWhatTheySay` has each.
+
+| Typed | It did | Now |
+|---|---|---|
+| `--from 23:00` on the hours 00:00-06:00, at 03:00 | Lifted the limit until 23:00, since it also moved the start of the whole series | New hours move that start only to earlier in its day |
+| `--for +2h` on the hours 22:00-21:00 | Left one hour a day | It is refused |
+| `--days sat --until 20:00` on whole days | Began each day at the time at which the limit had been added | It begins at midnight |
+
 ## Other guesses
 
 Three parsers of lengths became one, so `2d`, `1w` and `15min` work in `--for`, `--since` and `--step`. `--since 22:00 --until 06:00` is last night.

@@ -81,7 +81,7 @@ func (f *limitFlags) readOf(r *api.LimitTerms) (err error) {
 
 // lengthens reports whether --for says how much longer a limit is to last.
 func (f *limitFlags) lengthens(old api.NamedLimit) bool {
-	return old.Name != "" && strings.HasPrefix(f.For, "+")
+	return old.Name != "" && strings.HasPrefix(strings.TrimSpace(f.For), "+")
 }
 
 func (f *limitFlags) readLength(r *api.LimitTerms, old api.NamedLimit) error {
@@ -98,6 +98,8 @@ func (f *limitFlags) readLength(r *api.LimitTerms, old api.NamedLimit) error {
 		r.ForS, err = wholeSeconds("--for", length)
 	case old.Until.IsZero() || old.Daily+old.Days != "" && !movesHours:
 		err = fmt.Errorf("limit %s has no one end for --for %s to move; give its end with --until", old.Name, f.For)
+	case movesHours && fillsTheDay(old.Daily, length):
+		err = fmt.Errorf("the hours %s of limit %s would last a day or more; a limit that always holds needs none", old.Daily, old.Name)
 	default:
 		r.Until = old.Until.Add(length)
 	}

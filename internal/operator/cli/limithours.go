@@ -33,9 +33,19 @@ func (f *limitFlags) readHours(r *api.ChangeLimit, old api.NamedLimit, now time.
 	}
 	r.Daily = hours.String()
 	r.Forever = r.Forever || wasOnce && r.Until.IsZero() && r.ForS == 0
-	if bareFrom && old.Daily+old.Days != "" && r.From.Format(time.DateOnly) != old.From.In(now.Location()).Format(time.DateOnly) {
-		r.From = time.Time{} // new hours do not move the first day
+	if bareFrom && old.Daily+old.Days != "" && !earlierThatDay(r.From, old.From) {
+		r.From = time.Time{} // new hours neither move the first day, nor lift the period that began last night
 	}
+}
+
+func earlierThatDay(t, than time.Time) bool {
+	return t.Before(than) && t.Format(time.DateOnly) == than.In(t.Location()).Format(time.DateOnly)
+}
+
+// fillsTheDay reports whether daily hours would reach their own start if they were that much longer.
+func fillsTheDay(daily string, more time.Duration) bool {
+	hours, _ := calendar.ParseHours(daily)
+	return (time.Duration(hours.End-hours.Start)*time.Second+calendar.Day)%calendar.Day+more >= calendar.Day
 }
 
 // repeats leaves out a limit of whole days that is given only an end, as that is the end of the whole limit.
@@ -45,12 +55,12 @@ func (f *limitFlags) repeats(old api.NamedLimit) bool {
 
 // hoursOf returns the hours that a limit has, or only their start. A limit of one period under a day has hours once.
 func hoursOf(l api.NamedLimit, now time.Time) (hours calendar.Hours, once bool) {
-	if hours, err := calendar.ParseHours(l.Daily); err == nil {
+	if hours, err := calendar.ParseHours(l.Daily); err == nil || l.Days != "" { // whole days start at midnight
 		return hours, false
 	}
 	if l.From.IsZero() {
 		return calendar.Hours{Start: calendar.SecondOfDay(now)}, false
 	}
 	hours = calendar.Hours{Start: calendar.SecondOfDay(l.From.In(now.Location())), End: calendar.SecondOfDay(l.Until.In(now.Location()))}
-	return hours, l.Days == "" && !l.Until.IsZero() && l.Until.Sub(l.From) < calendar.Day
+	return hours, !l.Until.IsZero() && l.Until.Sub(l.From) < calendar.Day
 }

@@ -15,6 +15,7 @@ func TestALimitsTimesMeanWhatTheySay(t *testing.T) {
 	once := api.NamedLimit{Name: "dr", From: at(8, 14), Until: at(8, 16)}
 	long := api.NamedLimit{Name: "dr", From: at(8, 9), Until: at(30, 9)}
 	daily := api.NamedLimit{Name: "dr", From: at(11, 14), Until: at(11, 16), Daily: "14:00-16:00", Days: "mon-thu"}
+	night := api.NamedLimit{Name: "dr", From: at(8, 0), Until: at(8, 13), Daily: "00:00-13:00"}
 	allDay := api.NamedLimit{Name: "dr", From: at(4, 0), Until: at(9, 0), Days: "mon-fri"}
 	for _, c := range []struct {
 		old   api.NamedLimit
@@ -43,6 +44,11 @@ func TestALimitsTimesMeanWhatTheySay(t *testing.T) {
 		{daily, limitFlags{Until: "2027-01-20 12:00"}, "until:20T12:00"},
 		{daily, limitFlags{Days: "fri"}, "days:fri"},
 		{allDay, limitFlags{Until: "19:30"}, "until:08T19:30"},
+		{allDay, limitFlags{Days: "sat", Until: "19:30"}, "daily:00:00-19:30,days:sat"},
+		{api.NamedLimit{Name: "dr", From: at(8, 11), Until: at(9, 0), Days: "fri"}, limitFlags{Days: "sat", Until: "19:30"}, "daily:00:00-19:30,days:sat"},
+		{night, limitFlags{From: "23:00"}, "daily:23:00-13:00"},
+		{night, limitFlags{For: " +10h"}, "daily:00:00-23:00"},
+		{night, limitFlags{For: "+12h"}, "the hours 00:00-13:00 of limit dr would last a day or more; a limit that always holds needs none"},
 		{daily, limitFlags{For: "+2d"}, "limit dr has no one end for --for +2d to move; give its end with --until"},
 		{allDay, limitFlags{For: "+1h"}, "limit dr has no one end for --for +1h to move; give its end with --until"},
 	} {
