@@ -158,19 +158,22 @@ func (t *tallies) tally(span wire.Span) wire.Tally {
 	if span.Job == 0 {
 		t.past.sum(&s, from, until, slack, 1)
 	}
-	vouches := false
+	vouches, named := false, false // whether this epoch may vouch for the job, and has
 	for i, stint := range t.stints {
 		if i == 0 || stint.epoch != t.stints[i-1].epoch {
-			vouches = stint.epoch == span.Epoch || tally.Kept == 1
+			vouches, named = stint.epoch == span.Epoch || tally.Kept == 1, false
 		}
 		began, ended := stint.from+t.dating.offset(), stint.until+t.dating.offset()
 		switch {
 		case span.Job == 0 || began >= until || stint.job == span.Job && !vouches:
 		case stint.job == span.Job:
 			t.past.sum(&s, max(from, began), min(until, ended), slack, 1)
-			tally.Kept, tally.Left, tally.Vouched = 1, 0, int64(min(until, ended))
-		case ended > from || tally.Kept == 1: // the span may lie wholly in an outage, long after the job has left
-			tally.Kept, tally.Left = 0, 1
+			tally.Witness, named = wire.Witness{Kept: 1, Vouched: int64(min(until, ended))}, true
+		case ended > from || tally.Vouched != 0: // the span may lie wholly in an outage, long after the job has left
+			tally.Kept, tally.Turned = 0, cmp.Or(tally.Turned, int64(began))
+			if named && stint.job == 0 {
+				tally.Left, tally.Freed = 1, cmp.Or(tally.Freed, int64(began))
+			}
 		}
 	}
 	if tally.Counts = s.onWire(); tally.Millis == span.Until-span.From { // or a draw might be a mean that reaches beyond the span

@@ -136,11 +136,11 @@ func TestASpanThatNamesAJobCountsOnlyWhileGrantsDid(t *testing.T) {
 		m.draw(1000, 5000)
 	}
 	left, kept := m.ask(3000, 11_000, 7), m.ask(8000, 11_000, 8)
-	if wantTally(t, left, 3000, 3000); left.Left != 1 || kept.Kept != 1 {
+	if wantTally(t, left, 3000, 3000); left.Turned != leadersZero+6500 || left.Kept != 0 || kept.Kept != 1 {
 		t.Errorf("the tallies are %+v and %+v", left, kept)
 	}
 	outage := wire.Span{From: leadersZero + 20_000, Until: leadersZero + 21_000, Job: 7}
-	if late := m.tally(outage); late.Left != 1 || late.Kept != 0 {
+	if late := m.tally(outage); late.Witness != left.Witness {
 		t.Errorf("for a span with no grant in it, the tally is %+v", late)
 	}
 }
@@ -186,17 +186,21 @@ func TestANodeThatIsKeptAtItsFloorIsThrottled(t *testing.T) {
 
 // Job 7 is asked about, from a backup of epoch 0. Each stint takes 5 s.
 func TestARestoredClustersGrantsVouchOnlyForAJobThatTheNodeHadKept(t *testing.T) {
+	kept, turned := wire.Witness{Kept: 1, Vouched: leadersZero + 15_000}, wire.Witness{Vouched: leadersZero + 6000, Turned: leadersZero + 6500}
 	for name, c := range map[string]struct {
-		jobs, epochs    [3]uint32
-		millis, vouched int64
-		kept, left      uint32
+		jobs, epochs [3]uint32
+		millis       int64
+		want         wire.Witness
 	}{
-		"it left the node idle":      {[3]uint32{7, 0, 7}, [3]uint32{0, 0, 1}, 3000, leadersZero + 6000, 0, 1},
-		"another job followed it":    {[3]uint32{7, 8, 7}, [3]uint32{0, 0, 1}, 3000, leadersZero + 6000, 0, 1},
-		"a guest interrupted it":     {[3]uint32{7, 8, 7}, [3]uint32{0, 0, 0}, 6500, leadersZero + 15_000, 1, 0},
-		"it ran through restores":    {[3]uint32{7, 7, 7}, [3]uint32{0, 1, 2}, 12_000, leadersZero + 15_000, 1, 0},
-		"it ended between restores":  {[3]uint32{7, 8, 7}, [3]uint32{0, 1, 2}, 3000, leadersZero + 6000, 0, 1},
-		"the agent began afterwards": {[3]uint32{7, 7, 7}, [3]uint32{1, 1, 2}, 0, 0, 0, 0},
+		"it left the node idle":      {[3]uint32{7, 0, 7}, [3]uint32{0, 0, 1}, 3000, wire.Witness{Left: 1, Vouched: turned.Vouched, Turned: turned.Turned, Freed: turned.Turned}},
+		"it left under a guest":      {[3]uint32{7, 8, 0}, [3]uint32{0, 0, 0}, 3000, wire.Witness{Left: 1, Vouched: turned.Vouched, Turned: turned.Turned, Freed: turned.Turned + 5000}},
+		"it took the node again":     {[3]uint32{7, 0, 7}, [3]uint32{0, 0, 0}, 6500, kept},
+		"a restore forgot it":        {[3]uint32{7, 0, 0}, [3]uint32{0, 1, 1}, 3000, turned},
+		"another job followed it":    {[3]uint32{7, 8, 7}, [3]uint32{0, 0, 1}, 3000, turned},
+		"a guest interrupted it":     {[3]uint32{7, 8, 7}, [3]uint32{0, 0, 0}, 6500, kept},
+		"it ran through restores":    {[3]uint32{7, 7, 7}, [3]uint32{0, 1, 2}, 12_000, kept},
+		"it ended between restores":  {[3]uint32{7, 8, 7}, [3]uint32{0, 1, 2}, 3000, turned},
+		"the agent began afterwards": {[3]uint32{7, 7, 7}, [3]uint32{1, 1, 2}, 0, wire.Witness{}},
 	} {
 		m := newMetered()
 		m.stints = nil
@@ -206,7 +210,7 @@ func TestARestoredClustersGrantsVouchOnlyForAJobThatTheNodeHadKept(t *testing.T)
 		}
 		whole, last := m.ask(3000, 15_000, 7), m.ask(13_000, 15_000, 7)
 		for _, got := range []wire.Tally{whole, last} {
-			if whole.Millis != c.millis || got.Vouched != c.vouched || got.Kept != c.kept || got.Left != c.left {
+			if whole.Millis != c.millis || got.Witness != c.want {
 				t.Errorf("if %s, a tally is %+v", name, got)
 			}
 		}

@@ -31,7 +31,7 @@ type JobRun struct {
 	MeanDrawW *int64  `json:"mean_draw_w" doc:"Of the whole job, while it was measured"`
 	PeakDrawW *int64  `json:"peak_draw_w" doc:"The highest of its draws, taken twice a second"`
 	MeasuredS float64 `json:"measured_s" doc:"The time that energy_j covers. While the job runs it is up to 6 s behind"`
-	GapS      float64 `json:"gap_s" doc:"The time in which it had its nodes and nothing was measured"`
+	GapS      float64 `json:"gap_s" doc:"The time in which it had its nodes, or may have had them after a guessed end, and nothing was measured"`
 
 	ThrottledS  float64 `json:"throttled_s" doc:"The time for which the readings showed it. They can miss short peaks, so 0 proves nothing unless withheld_j is 0"`
 	ThrottledBy []Hold  `json:"throttled_by" doc:"The longest first"`
@@ -103,7 +103,7 @@ type UsageRow struct {
 
 	NodeS          float64 `json:"node_s" doc:"Seconds times nodes"`
 	ThrottledNodeS float64 `json:"throttled_node_s" doc:"The part of node_s in which the readings showed throttling"`
-	GapNodeS       float64 `json:"gap_node_s" doc:"The part of node_s in which nothing was measured"`
+	GapNodeS       float64 `json:"gap_node_s" doc:"The part of node_s in which nothing was measured, and the time for which jobs may have outlasted guessed ends"`
 }
 
 // Seconds puts a time into words: 350ms, 12.5s or 2h3m4s.

@@ -141,5 +141,5 @@ func share(part, whole float64) string {
 	case part < whole/1000:
 		return "<0.1%"
 	}
-	return fmt.Sprintf("%.1f%%", 100*part/whole)
+	return fmt.Sprintf("%.1f%%", 100*min(part/whole, 1))
 }

@@ -151,7 +151,7 @@ func describeLost(p joblog.Period) api.Period {
 
 func usageRow(name string, s billing.Sums, repeats int64) api.UsageRow {
 	row := api.UsageRow{Name: name, Jobs: s.Runs - repeats, Runs: s.Runs, NodeS: seconds(s.Had), ThrottledNodeS: seconds(s.Throttled), GapNodeS: seconds(s.Gap)}
-	if s.Gap < s.Had {
+	if s.Gap < s.Had || s.Joules > 0 {
 		row.EnergyJ, row.WithheldJ = &s.Joules, &s.Withheld
 	}
 	return row

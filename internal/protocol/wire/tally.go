@@ -82,16 +82,29 @@ type Tally struct {
 	Span
 	Counts
 	Draws [4]power.Watts // at evenly spaced instants of the span
+	Witness
+}
 
-	// If the span names a job, these count the nodes whose last grant before its end vouched for it, and those whose last named another or none.
-	Kept, Left uint32
-	Vouched    int64 // the last time up to its end at which any node's grant vouched for the job, or 0
+// Witness is what nodes' grants had shown of a Span's job by the span's end. Each time is the latest of any node, or 0.
+type Witness struct {
+	Kept uint32 // nodes whose last grant vouched for the job
+	Left uint32 // nodes that an epoch has since left idle, after it had vouched for the job
+
+	Vouched int64 // the last grant that vouched for it
+	Turned  int64 // the next, which named another job or none; the other may be a guest
+	Freed   int64 // the first that showed a node to have left
+}
+
+// Raise takes in what some nodes say that may have spoken before.
+func (w *Witness) Raise(other Witness) {
+	*w = Witness{max(w.Kept, other.Kept), max(w.Left, other.Left), max(w.Vouched, other.Vouched), max(w.Turned, other.Turned), max(w.Freed, other.Freed)}
 }
 
 // Join adds other nodes' tally for the same span.
 func (t *Tally) Join(other *Tally) {
 	t.Add(other.Counts, 1)
-	t.Kept, t.Left, t.Vouched = t.Kept+other.Kept, t.Left+other.Left, max(t.Vouched, other.Vouched)
+	t.Kept, t.Left = t.Kept+other.Kept, t.Left+other.Left
+	t.Raise(other.Witness)
 	for i, draw := range other.Draws {
 		t.Draws[i] += draw
 	}
@@ -182,6 +195,8 @@ func (t *Tally) fields(c *codec) {
 	number(c, &t.Kept)
 	number(c, &t.Left)
 	number(c, &t.Vouched)
+	number(c, &t.Turned)
+	number(c, &t.Freed)
 }
 
 func (n *Counter) fields(c *codec) {

@@ -271,6 +271,7 @@ const (
 func (b *Book) End(r *Run, date int64, by Evidence) {
 	at, guessed := b.timeOf(date), r.InDoubt() && by != Dated && (by == Missing || r.Revival.Fate == Over)
 	if guessed {
+		r.Revival.Cleared, r.Revival.Noticed = at, by == Noticed
 		at = min(at, max(r.Revival.Lost.From, r.Revival.Vouched))
 	} else {
 		r.Confirm()

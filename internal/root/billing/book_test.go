@@ -229,18 +229,20 @@ func TestAStepOfTheClocksShowsInTheDatesAndChangesNoBill(t *testing.T) {
 
 // The backup is 10 s into the run, and the recovery 20 s after that. The run ends 10 s later still.
 func TestARevivedRunIsBilledOnlyAsFarAsSomethingShowsThatItRan(t *testing.T) {
+	left := wire.Witness{Left: 1, Turned: noon + 14_500, Freed: noon + 14_500}
 	for _, c := range []struct {
-		name        string
-		kept, left  uint32
-		listed      bool
-		by          Evidence
-		had, wanted int64
+		name             string
+		said             wire.Witness
+		listed           bool
+		by               Evidence
+		had, wanted, gap int64
 	}{
-		{name: "its nodes have left it", left: 1, by: Noticed, had: 14_000, wanted: 14_000},
-		{name: "its agents are new, and a list lacks it", by: Missing, had: 14_000, wanted: 14_000},
-		{name: "its agents are new, and its notice comes", by: Noticed, had: 40_000, wanted: 24_000},
-		{name: "its nodes have kept it", kept: 1, by: Missing, had: 40_000, wanted: 24_000},
-		{name: "a list has it", left: 1, listed: true, by: Missing, had: 40_000, wanted: 24_000},
+		{name: "its nodes have left it", said: left, by: Noticed, had: 14_000, wanted: 13_000, gap: 1500},
+		{name: "its nodes have another job", said: wire.Witness{Turned: left.Turned}, by: Noticed, had: 14_000, wanted: 13_000, gap: 27_000},
+		{name: "its agents are new, and a list lacks it", by: Missing, had: 14_000, wanted: 13_000, gap: 27_000},
+		{name: "its agents are new, and its notice comes", by: Noticed, had: 40_000, wanted: 23_000, gap: 17_000},
+		{name: "its nodes have kept it", said: wire.Witness{Kept: 1}, by: Missing, had: 40_000, wanted: 23_000, gap: 17_000},
+		{name: "a list has it", said: left, listed: true, by: Missing, had: 40_000, wanted: 23_000, gap: 17_000},
 	} {
 		w := newWorld(t)
 		job := w.start("7", 1, 1)
@@ -250,7 +252,8 @@ func TestARevivedRunIsBilledOnlyAsFarAsSomethingShowsThatItRan(t *testing.T) {
 		w.elect()
 		w.edit = func(a *wire.Answer) {
 			if a.Job != 0 {
-				a.Millis, a.Vouched, a.Kept, a.Left = 4000, noon+14_000, c.kept, c.left
+				a.Witness = c.said
+				a.Millis, a.Vouched = 3000, noon+14_000 // the sensor has missed a second
 			}
 		}
 		if w.pass(10_000); c.listed {
@@ -259,7 +262,7 @@ func TestARevivedRunIsBilledOnlyAsFarAsSomethingShowsThatItRan(t *testing.T) {
 		w.end(job, 0, c.by)
 		w.pass(1000)
 		r, ranOn := w.last(job), c.had == 40_000
-		if r.Sums.Had != c.had || r.Measured != c.wanted || r.EndGuessed == ranOn || ranOn && r.Afterwards.Measured != 10_000 {
+		if r.Sums.Had != c.had || r.Measured != c.wanted || r.Sums.Gap != c.gap || r.EndGuessed == ranOn || ranOn && r.Afterwards.Measured != 10_000 {
 			t.Errorf("if %s, the record is %+v", c.name, r)
 		}
 	}

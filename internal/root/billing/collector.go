@@ -256,14 +256,7 @@ func (c *Collector) count(r *Run, q *question, owed regions) regions {
 		if limit := c.book.limitAt(a.From); limit != "" {
 			named = append(named, Hold{Code: ByLimit, Name: limit, NodeMillis: t.Throttled[wire.ByCap]})
 		}
-		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Vouched: t.Vouched, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), HoldsOf(t.Throttled, named)}}
-		switch {
-		case r.Revival == nil || a.Until != r.Revival.Lost.Until:
-		case t.Kept > t.Left:
-			count.Fate = RanOn
-		case t.Left > 0:
-			count.Fate = Over
-		}
+		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Witness: t.Witness, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), HoldsOf(t.Throttled, named)}}
 		c.entry.Counts, owed = append(c.entry.Counts, count), owed.without(a.Region)
 	}
 	q.answers, q.began, q.repeat = nil, c.now, c.now

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"wattlease/internal/base/ranges"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/drawlog"
 )
 
@@ -36,12 +37,11 @@ type Settlement struct {
 type Count struct {
 	Run   uint64 `cbor:"1,keyasint"`
 	Edits uint64 `cbor:"3,keyasint"`           // the run's, when the leader decided this. A change that overtakes the entry voids the count
-	Fate  Fate   `cbor:"2,keyasint,omitempty"` // what these nodes show, if the run was revived
 	Lent  bool   `cbor:"4,keyasint,omitempty"` // the nodes counted for another run
 	Region
 	Measurement
 
-	Vouched int64 `cbor:"5,keyasint,omitempty"` // as in wire.Tally
+	Witness wire.Witness `cbor:"6,keyasint,omitzero"` // if the run was revived
 }
 
 // Apply carries out an entry. It skips whatever names a run that has been forgotten.
@@ -66,11 +66,8 @@ func (b *Book) Apply(e *Entry) {
 	}
 	for _, c := range e.Counts {
 		if r := b.bySerial[c.Run]; r != nil && r.count(b.Now, &c) {
-			if r.Outranked = r.Outranked || c.Lent; r.Revival != nil && r.Revival.Fate == Unknown {
-				r.Revival.Fate = c.Fate
-			}
-			if r.Revival != nil {
-				b.vouch(r, c.Vouched)
+			if r.Outranked = r.Outranked || c.Lent; r.Revival != nil {
+				b.hear(r, c.Witness, c.Until)
 			}
 			b.note(r)
 		}

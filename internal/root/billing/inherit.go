@@ -6,7 +6,7 @@ import "wattlease/internal/base/ranges"
 //
 //   - After the switch to format 4, a run that goes on inherits what a root of format 3 had measured for it.
 //   - After a recovery, a copy vouches for its run. If the start was lost, the run is revived with a guessed end.
-//   - After a recovery, a record that the log has lost is corrected if its gap has since been measured.
+//   - After a recovery, a record that the log has lost is corrected if its gap has since been measured, or if its end was guessed from a copy.
 
 // Inheritance describes a run as one root's file has it.
 type Inheritance struct {
@@ -40,6 +40,8 @@ func (b *Book) Bequest(r *Run) Inheritance {
 // gainsBy reports whether an inheritance is news. Each root has its own, and the one with the most time measured is kept.
 func (b *Book) gainsBy(i *Inheritance) bool {
 	switch r := b.Find(i.Key); {
+	case r.wasGuessedIn(i):
+		return r.Saved == nil || r.Saved.First() > i.First()
 	case i.Number != 0:
 		return r != nil && b.fillsGap(r, &i.Record)
 	case i.Epoch == 0:
@@ -68,6 +70,8 @@ func (b *Book) fillsGap(r *Run, kept *Record) bool {
 
 func (b *Book) inherit(i *Inheritance) {
 	switch r := b.Find(i.Key); {
+	case r.wasGuessedIn(i):
+		b.adopt(r, *i)
 	case i.Number != 0:
 		r.Saved = new(i.Record)
 		b.note(r)
@@ -77,7 +81,7 @@ func (b *Book) inherit(i *Inheritance) {
 		b.note(r)
 	case r == nil:
 		b.LastRun++
-		r = &Run{Label: i.Label, Serial: b.LastRun}
+		r = &Run{Label: i.Label, Serial: b.LastRun, Revival: &Revival{}}
 		b.insert(r)
 		b.revive(r, i)
 	case r.CopiedAt != 0:
@@ -85,6 +89,23 @@ func (b *Book) inherit(i *Inheritance) {
 	default:
 		b.vouch(r, r.From+i.Lasted)
 	}
+}
+
+// wasGuessedIn reports whether a record is an earlier recovery's guess at a run that only a file had. The run may be nil.
+func (r *Run) wasGuessedIn(kept *Inheritance) bool {
+	return r != nil && r.CopiedAt != 0 && r.Ended != 0 && kept.Number != 0 && kept.EndGuessed
+}
+
+// adopt has a run correct such a record from now on. The record serves as its copy, if it has more time measured.
+func (b *Book) adopt(r *Run, kept Inheritance) {
+	if own := r.record(r.Period); own.Measured < kept.Measured {
+		kept.Epoch, kept.Tag, kept.On = r.Revival.Epoch, r.Tag, r.lastNodes()
+		if b.revive(r, &kept); !own.EndGuessed {
+			b.End(r, own.Ended, Dated)
+		}
+	}
+	r.Saved = &kept.Record
+	b.note(r)
 }
 
 // revive makes a run what a copy says. The copy's own time is given no nodes, since it is never asked for again.
@@ -96,12 +117,14 @@ func (b *Book) revive(r *Run, i *Inheritance) {
 	r.Tag, r.MostNodes, r.Highest = i.Tag, i.Nodes, i.Priority
 	r.Ended, r.EndGuessed, r.Closed = b.DateOf(r.Until), true, b.Now
 	r.Inherited, r.CopiedAt, r.Slices, r.Owed = i.measurement(), r.Until, nil, nil
-	r.Revival = &Revival{Lost: Period{r.Until, b.LastLost.Until}, Date: b.DateOf(b.LastLost.Until), Epoch: i.Epoch, Taken: r.taken()}
+	r.Revival = &Revival{Lost: Period{r.Until, b.LastLost.Until}, Date: b.DateOf(b.LastLost.Until), Epoch: i.Epoch, Cleared: r.Revival.Cleared, Taken: r.taken()}
 	r.Stays = []Stay{{Region: Region{Period: r.Period}, Folded: i.Sums.Had}}
 	if len(i.On) > 0 {
 		r.Stays = append(r.Stays, Stay{Region: Region{i.On, Period{r.Until, r.Until}}, Priority: i.Priority})
 		r.seekWitnesses()
 	}
-	b.list(r)
+	if b.list(r); !b.InDoubt { // a list has come before the copy
+		b.Clear([]*Run{r})
+	}
 	b.note(r)
 }

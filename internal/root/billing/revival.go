@@ -1,15 +1,25 @@
 package billing
 
+import (
+	"cmp"
+
+	"wattlease/internal/protocol/wire"
+)
+
 // Revival describes a run that a recovery has brought back, from a backup or from a root's file. It may have ended in the
 // changes that were lost, and other jobs may have had its nodes. So it has only as much of the lost time as a witness vouches for:
 // a file that has it as running, or a node's grants (see wire.Span). It pays only where grants do, and the rest is a gap.
 // The time afterwards is not counted until a list, a notice or its nodes show that it ran on.
+// If its end has to be guessed, the time for which it may have gone on is a gap too, though not node time.
 type Revival struct {
 	Lost    Period // from the last entry that was kept, until the recovery
 	Date    int64  // of the recovery
 	Fate    Fate
 	Epoch   uint64 `cbor:",omitempty"` // the last that knew it to run
-	Vouched int64  `cbor:",omitempty"` // the last time for which a witness has done so
+	Cleared int64  `cbor:",omitempty"` // by when it had ended, as its scheduler has since shown, or 0
+	Noticed bool   `cbor:",omitempty"` // Cleared is the time of an end notice, which dates the end if the run turns out to have run on
+
+	wire.Witness // all that has been heard; a file's copy counts in Vouched
 
 	// Taken is where other runs have paid for its nodes, by the records in files that were kept. Grants may have named it there all the same.
 	Taken regions `cbor:",omitempty"`
@@ -22,7 +32,7 @@ type Fate uint8
 const (
 	Unknown Fate = iota
 	RanOn
-	Over // a node had left it, so an end notice only clears it away
+	Over // it may be, since its nodes had turned from it; so an end notice only clears it away
 )
 
 // Recover begins a new epoch, at the book's present time. kept is the time of the last entry from before.
@@ -59,18 +69,59 @@ func (b *Book) ConfirmAll() {
 	for r := range b.running {
 		r.Confirm()
 	}
+	b.Clear(b.ended)
+}
+
+// Clear takes a scheduler's word that some ended runs are over by now. That is news for one that only a file had.
+func (b *Book) Clear(runs []*Run) {
+	for _, r := range runs {
+		if r.EndGuessed && r.Revival.Cleared == 0 {
+			r.Revival.Cleared = b.beforeNextRun(r, b.Now)
+			b.note(r)
+		}
+	}
+}
+
+// hear takes in what some nodes' grants had shown by some time. A node that has turned to another
+// job says nothing against the run, if the run was vouched for afterwards: that job was its guest.
+func (b *Book) hear(r *Run, w wire.Witness, by int64) {
+	v := r.Revival
+	if by != v.Lost.Until {
+		w.Kept = 0
+	}
+	switch v.Raise(w); {
+	case v.Kept > v.Left && v.Vouched > v.Turned:
+		v.Fate = RanOn
+	case v.Turned != 0 && v.Fate == Unknown:
+		v.Fate = Over
+	}
+	if b.vouch(r, w.Vouched); r.EndGuessed && v.Noticed && v.Fate == RanOn {
+		b.End(r, b.DateOf(v.Cleared), Noticed)
+	}
+}
+
+// unwitnessed returns the node-milliseconds for which a run may have outlasted its guessed end.
+func (r *Run) unwitnessed() int64 {
+	v, nodes := r.Revival, int64(cmp.Or(r.lastNodes().Size(), r.MostNodes))
+	over, left := cmp.Or(v.Cleared, v.Lost.Until), min(int64(v.Left), nodes)
+	return left*Period{r.Until, min(v.Freed, over)}.Length() + (nodes-left)*Period{r.Until, over}.Length()
+}
+
+// beforeNextRun returns a time, or the start of the job's next run if that is earlier.
+func (b *Book) beforeNextRun(r *Run, at int64) int64 {
+	for _, next := range b.byID[r.ID] {
+		if next.From > r.From {
+			at = min(at, next.From)
+		}
+	}
+	return at
 }
 
 // vouch takes a witness's word that a revived run still ran at some time. An end that was guessed moves there, but not into the job's next run.
 func (b *Book) vouch(r *Run, at int64) {
 	at = min(at, r.Revival.Lost.Until)
 	r.Revival.Vouched = max(r.Revival.Vouched, at)
-	for _, next := range b.byID[r.ID] {
-		if next.From > r.From {
-			at = min(at, next.From)
-		}
-	}
-	if r.EndGuessed && at > r.Until {
+	if at = b.beforeNextRun(r, at); r.EndGuessed && at > r.Until {
 		b.moveEnd(r, at, b.DateOf(at), true)
 	}
 }

@@ -240,6 +240,8 @@ func (r *Run) record(p Period) Record {
 	if p.From <= r.From && !endedBeforeCopy {
 		sum.add(r.Inherited.AtMost(record.Sums.Had - sum.Millis))
 	}
-	record.Charge(sum)
+	if record.Charge(sum); r.EndGuessed && p.From <= r.From {
+		record.Sums.Gap += r.unwitnessed()
+	}
 	return record
 }

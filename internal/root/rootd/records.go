@@ -90,7 +90,7 @@ func (s *Server) UnsavedRuns(r *root.Root) (runs []billing.Record) {
 func newestRuns(runs []billing.Record) []billing.Record {
 	slices.SortStableFunc(runs, func(a, b billing.Record) int { return cmp.Compare(b.Started, a.Started) })
 	runs = slices.CompactFunc(runs, func(a, b billing.Record) bool { return a.Key == b.Key })
-	if timed := slices.DeleteFunc(slices.Clone(runs), func(r billing.Record) bool { return r.Ended != 0 && r.Sums.Had == 0 }); len(timed) > 0 {
+	if timed := slices.DeleteFunc(slices.Clone(runs), func(r billing.Record) bool { return r.Ended != 0 && r.Sums.Had+r.Sums.Gap == 0 }); len(timed) > 0 {
 		runs = timed
 	}
 	return runs[:min(len(runs), joblog.MaxRuns)]

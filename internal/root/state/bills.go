@@ -64,6 +64,8 @@ func (s *State) keepBook(c *Command) {
 	}
 	if r := c.Request; r != nil && r.Kind == StartJob {
 		s.confirmRun(s.jobs[r.Name])
+	} else if r != nil && r.Kind == EndJob && book.InDoubt {
+		book.Clear(book.RunsOf(r.Name))
 	}
 	if s.jobChanges.Listed {
 		book.ConfirmAll()

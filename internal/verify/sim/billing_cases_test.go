@@ -99,9 +99,9 @@ func TestARestoredRunLastsForAsLongAsAWitnessVouchesForIt(t *testing.T) {
 	}{
 		"it has ended, and is restored twice":       {`[]`, 30 * second, []restoring{{later: 13 * second}, {later: 11 * second}}, 33 * second, 33 * second},
 		"the backup lacks it, and its copy is old":  {`[]`, 2 * second, []restoring{{later: 37 * second, kept: true}}, 31 * second, 30 * second},
-		"it ends just before a crash":               {`[]`, 2 * second, []restoring{{39100 * time.Millisecond, 15 * second, true}}, 33 * second, 32 * second},
+		"it ends just before a crash":               {`[]`, 2 * second, []restoring{{39100 * time.Millisecond, 15 * second, true, 0}}, 33 * second, 32 * second},
 		"it is cleared away before its nodes speak": {`[{at: 42s, do: cut, target: "n[0001-0008]", for: 30s}]`, 12 * second, []restoring{{later: 31 * second}}, 33 * second, 33 * second},
-		"only a file remembers it":                  {`[{at: 38s, do: kill, target: "n[0001-0008]", for: 10s}]`, 11 * second, []restoring{{28 * second, 5 * second, true}}, 20 * second, 2 * second},
+		"only a file remembers it":                  {`[{at: 38s, do: kill, target: "n[0001-0008]", for: 10s}]`, 11 * second, []restoring{{28 * second, 5 * second, true, 0}}, 20600 * time.Millisecond, 2 * second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -119,9 +119,66 @@ func TestARestoredRunLastsForAsLongAsAWitnessVouchesForIt(t *testing.T) {
 					lasted, measured = lasted+time.Duration(r.Sums.Had/8)*time.Millisecond, measured+time.Duration(r.Measured/8)*time.Millisecond
 				}
 			}
-			if (lasted-c.lasted).Abs() > second || (measured-c.measured).Abs() > second {
+			if (lasted-c.lasted).Abs() > c.lasted/100 || (measured-c.measured).Abs() > second {
 				t.Errorf("it has %v, of which %v are measured; want %v and %v", lasted, measured, c.lasted, c.measured)
 			}
 		})
+	}
+}
+
+// The host runs from 8 s to 41 s, and the roots crash at 36 s. Its guest comes at 30 s. No list ever names the host or dates its end.
+func TestARestoredRunHasAGapForAsLongAsItMayHaveGoneOn(t *testing.T) {
+	const second = time.Second
+	for name, c := range map[string]struct {
+		backup, outage time.Duration
+		agents, lent   int
+		lasted, shown  time.Duration // as node time, and as measured or a gap
+	}{
+		"its agents crash, and it ends in the outage":          {12 * second, 10 * second, 8, 0, 20 * second, 57 * second},
+		"its agents crash, and only a file has it":             {2 * second, 10 * second, 8, 0, 20 * second, 57 * second},
+		"only a file has it, and it outlasts the restore":      {2 * second, 0, 0, 0, 28 * second, 33 * second},
+		"a guest has half of its nodes":                        {12 * second, 0, 0, 4, 33 * second, 33 * second},
+		"a guest has all of its nodes but one":                 {12 * second, 0, 0, 7, 33 * second, 33 * second},
+		"a guest has all of its nodes, as its successor would": {12 * second, 0, 0, 8, 22 * second, 33 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newBilling(t, parse(t, dayOfOneHost+"  []"), 1)
+			host := b.jobOf("host")
+			if b.jobs, b.noLists = []scenario.Job{host}, true; c.lent > 0 {
+				b.jobs = append(b.jobs, scenario.Job{ID: guestOf("host"), Nodes: host.Nodes[:c.lent], Start: 30 * second, End: 38 * second, Priority: power.High})
+			}
+			b.playAndCheck(func() {
+				b.playScheduler(0)
+				b.planRestores(c.backup, restoring{36*second - c.backup, c.outage, true, c.agents})
+				b.after(65*second, func() { b.ask(state.Request{Kind: state.ReconcileJobs, AsOf: b.log.state.Revision}) })
+			})
+			var lasted, shown time.Duration
+			for key, r := range b.read {
+				if key.ID == "host" {
+					lasted, shown = lasted+time.Duration(r.Sums.Had/8)*time.Millisecond, shown+time.Duration((r.Measured+r.Sums.Gap)/8)*time.Millisecond
+				}
+			}
+			if (lasted-c.lasted).Abs() > second || (shown-c.shown).Abs() > c.shown/100 {
+				t.Errorf("it has %v, and %v are measured or a gap; want %v and %v", lasted, shown, c.lasted, c.shown)
+			}
+		})
+	}
+}
+
+// Only a file has the host, which runs on through restores at 30 s and 39 s. The agents crash at the second.
+func TestARecordWithAGuessedEndIsStillCorrectedAfterAnotherRestore(t *testing.T) {
+	t.Parallel()
+	b := newBilling(t, parse(t, dayOfOneHost+"  []"), 1)
+	b.jobs, b.noLists = []scenario.Job{b.jobOf("host")}, true
+	b.playAndCheck(func() {
+		b.playScheduler(0)
+		b.planRestores(2*time.Second, restoring{later: 28 * time.Second, kept: true}, restoring{later: 9 * time.Second, kept: true, agents: 8})
+		b.after(65*time.Second, func() { b.ask(state.Request{Kind: state.ReconcileJobs, AsOf: b.log.state.Revision}) })
+	})
+	for _, r := range b.read {
+		if r.Lasted < 21_500 {
+			t.Errorf("what the first agents vouched for is lost: %+v", r)
+		}
 	}
 }

@@ -32,6 +32,21 @@ func (b *billingRun) checkSharing() {
 	}
 }
 
+// checkGuessedEnds demands a gap for all the time that a job ran between a guessed end and its next record.
+func (b *billingRun) checkGuessedEnds() {
+	for _, r := range b.read {
+		until := b.dateOf(endOf(b.jobOf(r.ID)))
+		for next := range b.read {
+			if next.ID == r.ID && next.Started > r.Started {
+				until = min(until, next.Started)
+			}
+		}
+		if had := (until - r.Started) * int64(r.Nodes); r.EndGuessed && r.Measured+r.Sums.Gap < had*99/100 {
+			b.t.Errorf("a run had %d node-ms, and the gap does not cover what its record lacks: %+v", had, r)
+		}
+	}
+}
+
 func (b *billingRun) jobOf(id string) scenario.Job {
 	return b.jobs[slices.IndexFunc(b.jobs, func(j scenario.Job) bool { return j.ID == id })]
 }

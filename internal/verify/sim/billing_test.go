@@ -43,6 +43,7 @@ type billingRun struct {
 	step    time.Duration  // that the roots' clocks have made
 	lost    billing.Period // from a backup until the first entry after its last restore
 	noLists bool           // the scheduler sends only notices
+	noDates bool           // its lists never date an end that has been guessed
 	clerks  []*clerk
 	drawn   [][]float64                    // by node, the joules up to each meterGap
 	stopped []bool                         // by node, whether its agent has been killed or paused
@@ -100,6 +101,7 @@ func (b *billingRun) playAndCheck(plan func()) {
 	}
 	b.checkUsage()
 	b.checkSharing()
+	b.checkGuessedEnds()
 	b.checkRootsAgree()
 }
 
@@ -265,6 +267,11 @@ func (b *billingRun) playScheduler(loss float64) {
 				list.Notes.Ended[job.ID] = b.dateOf(endOf(job)) + b.step.Milliseconds()
 			} else if job.Start <= now {
 				list.Jobs = append(list.Jobs, b.lineOf(job))
+			}
+		}
+		for id := range list.Notes.Ended {
+			if runs := b.log.state.Bills.RunsOf(id); b.noDates && len(runs) > 0 && runs[len(runs)-1].EndGuessed {
+				delete(list.Notes.Ended, id)
 			}
 		}
 		if !b.noLists {

@@ -76,13 +76,14 @@ func (b *billingRun) trueDate(date int64) int64 {
 	return date
 }
 
-// The seeds before this one restore once and at once, so those that have found bugs still play the same.
-const firstSeedOfManyRestores = 2000
+// Earlier seeds draw none of this, so those that have found bugs still play the same.
+const firstSeedOfManyRestores, firstSeedOfLostWitnesses = 960_000_000, 970_000_000
 
 // restoring begins with a crash of all roots, some time after the backup or the restore before. Their files of records are kept, or lost.
 type restoring struct {
 	later, outage time.Duration
 	kept          bool
+	agents        int // so many crash too, from the first node on
 }
 
 func (b *billingRun) drawRestore(seed uint64) {
@@ -92,7 +93,10 @@ func (b *billingRun) drawRestore(seed uint64) {
 	}
 	at, all := b.span(0, billingDay/2), make([]restoring, 1+b.rng.IntN(3))
 	for i := range all {
-		all[i] = restoring{b.span(0, billingDay/time.Duration(2+2*i)), pick(b.world, 0, b.span(0, 6*time.Second)), b.chance(0.7)}
+		all[i] = restoring{b.span(0, billingDay/time.Duration(2+2*i)), pick(b.world, 0, b.span(0, 6*time.Second)), b.chance(0.7), 0}
+		if seed >= firstSeedOfLostWitnesses {
+			all[i].agents, b.noDates = pick(b.world, 0, b.rng.IntN(len(b.nodes)), len(b.nodes)), true
+		}
 	}
 	if b.planRestores(at, all...); b.chance(0.5) { // so that no date replaces a guessed end before it is read
 		b.after(at, func() { b.noLists = true })
@@ -123,6 +127,9 @@ func (b *billingRun) planRestores(at time.Duration, all ...restoring) {
 		for _, r := range all {
 			if r.outage > 0 {
 				b.after(wait+r.later, func() { b.crashRoots(r.outage) })
+			}
+			for _, n := range b.nodes[:r.agents] {
+				b.after(wait+r.later, func() { b.after(r.outage+time.Second, n.down()) })
 			}
 			wait += r.later + r.outage
 			b.after(wait, func() { b.restoreFrom(snapshot, records, r.kept) })

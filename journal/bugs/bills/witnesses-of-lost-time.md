@@ -24,7 +24,7 @@ The rule for idle nodes, the guess from time measured and the separate copying a
 | is cleared away by a list before its nodes answer | 33 s | 2.5 s | 33 s |
 | is in the backup and a file, and its agents restart | 33 s | 2.5 s | 20 s |
 
-Billing seeds from 2000 on restore one backup up to three times, after outages of up to 6 s. Half of them hold back the lists, whose dates would hide a wrong guess.
+Billing seeds from 960000000 on restore one backup up to three times, after outages of up to 6 s. Half of them hold back the lists, whose dates would hide a wrong guess.
 The 2,000 seeds from 960000000 pass; a third of them have restores.
 
 **Rejected,** each by reasoning and not by a trial:
@@ -33,7 +33,6 @@ The 2,000 seeds from 960000000 pass; a third of them have restores.
 - A new tag for each job at a restore. A second restore would then take a job that really ran on for one that had left.
 - Believing only the backup's epoch. A job that runs through two restores would lose the energy between them.
 
-**Left.** If the roots and the agents all crash, nothing vouches for the time after the file's copy, which is up to 40 s old. The record then says that its end is guessed, and `usage` names the period as lost.
-A host whose guest has half its nodes or more at a restore looks as if it had left them, until a list names it.
+**Left, and [since fixed](gap-after-guessed-end.md).** A crash of roots and agents lost up to 40 s with no gap, and a host whose guest had half its nodes looked ended.
 
 **Cost.** Format 4 has five more optional fields: `Revival.Epoch` and `Vouched`, `Count.Vouched`, and `Inheritance.Tag` and `On`. A span and a tally each have one more number, of one byte outside restores.
