@@ -61,9 +61,7 @@ func (e *enclave) queue(now clock.Time) {
 
 func (e *enclave) serve(now clock.Time) {
 	e.queued = 0
-	for n := range e.fetched(e.unsent) {
-		n.serve(now)
-	}
+	e.visit(e.unsent, func(n *member) { n.serve(now) })
 }
 
 // serve does one turn's part.

@@ -111,10 +111,10 @@ func (e *enclave) ringAlarms(now clock.Time) {
 			next = min(next, at)
 		}
 	}
-	for n := range e.fetched(e.ringing) {
+	e.visit(e.ringing, func(n *member) {
 		n.ring(now)
 		next = min(next, e.alarms[n.rosterPlace])
-	}
+	})
 	clear(e.ringing)
 	e.nextAlarm = max(next, now.Add(alarmGap))
 }

@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"iter"
 	"slices"
 
 	"wattlease/internal/base/cache"
@@ -18,11 +17,13 @@ func (m *Manager) Expect(h wire.Handle, part cache.Part) {
 	}
 }
 
-// fetched is among for nodes that have not been looked at lately. The members are those that the set has at first.
-func (e *enclave) fetched(p places) iter.Seq[*member] {
+// visit is a loop over among, for nodes that have not been looked at lately. The members are those that the set has at first.
+func (e *enclave) visit(p places, do func(*member)) {
 	m := e.manager
 	m.inTurn = slices.AppendSeq(m.inTurn[:0], e.among(p))
-	return cache.Ahead(m.inTurn, m.expect)
+	for n := range cache.Ahead(m.inTurn, m.expect) {
+		do(n)
+	}
 }
 
 // expectTallies fetches the node's counters while the rest of its report is taken in.

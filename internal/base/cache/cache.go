@@ -7,7 +7,6 @@ package cache
 import (
 	"iter"
 	"runtime"
-	"slices"
 	"unsafe"
 )
 
@@ -51,17 +50,21 @@ const batchSize = 16
 // the work after it until its line has come. So reads overlap only with each other, and not if they are spread among the work.
 func Ahead[T any](items []T, expect func(T, Part)) iter.Seq[T] {
 	return func(yield func(T) bool) {
-		for batch := range slices.Chunk(items, batchSize) {
-			for part := range Lists + 1 {
-				for _, item := range batch {
-					expect(item, part)
-				}
+		for i, item := range items {
+			if i%batchSize == 0 {
+				expectAll(items[i:min(i+batchSize, len(items))], expect)
 			}
-			for _, item := range batch {
-				if !yield(item) {
-					return
-				}
+			if !yield(item) {
+				return
 			}
+		}
+	}
+}
+
+func expectAll[T any](batch []T, expect func(T, Part)) {
+	for part := range Lists + 1 {
+		for _, item := range batch {
+			expect(item, part)
 		}
 	}
 }

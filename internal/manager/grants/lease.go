@@ -49,7 +49,7 @@ type Lease struct {
 	allowed []allowance   // for reprieves; headroom falls along it, and the deadlines rise
 
 	limitsRoom  [3]*Limit
-	allowedRoom [3]allowance
+	allowedRoom [6]allowance
 }
 
 // Admit returns the lease of a node that is new in the roster. Pass it to SetRoster, and do not copy it afterwards.
