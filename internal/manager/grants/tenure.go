@@ -91,7 +91,9 @@ func (t *Tenure) reclaim() {
 	if t.confirmed.Sent.Sub(t.reclaimed) < reclaimGap {
 		return
 	}
-	t.reclaimed = t.confirmed.Sent
+	if t.reclaimed = t.confirmed.Sent; !t.whole().ledger.HasLapsed(t.reclaimed) {
+		return
+	}
 	for _, n := range t.whole().leases {
 		n.account.Lapse(n.endedBy())
 	}
