@@ -9,9 +9,10 @@ import (
 // demand is a node's part in the sharing, which ends in a target for its lease.
 type demand struct {
 	outlook
-	trough trough
-	limits []*limit // the enclave's own first, and the innermost last
-	seat   allocate.Seat
+	trough     trough
+	limits     []*limit // the enclave's own first, and the innermost last
+	limitsRoom [3]*limit
+	seat       allocate.Seat
 
 	sharing   bool        // its watts can be moved, as of the last pass that looked at it
 	corrected bool        // its need is not its want, as under a ramp

@@ -72,16 +72,13 @@ func (e *enclave) reseat() {
 		}
 	}
 	for place, n := range e.members {
-		n.limits = nil
+		n.limits = n.limitsRoom[:0]
 		for depth, g := range n.lease.Limits() {
 			l := e.byPart[g.Part()]
 			if len(l.members) == 0 && depth > 0 {
 				l.pool.Reset(&n.limits[depth-1].pool)
 			}
 			n.limits, l.members = append(n.limits, l), append(l.members, n)
-		}
-		if place > 0 && slices.Equal(n.limits, e.members[place-1].limits) { // one list for a whole circuit stays in the processor's cache
-			n.limits = e.members[place-1].limits
 		}
 		n.seat, n.stuck = n.limits[len(n.limits)-1].pool.Add(place, len(e.members), n.lease.Offer()), 0
 		n.setStuck(n.lease.Held()) // until a pass has given its seat a need

@@ -91,9 +91,7 @@ func (t *Tenure) reclaim() {
 	if t.confirmed.Sent.Sub(t.reclaimed) < reclaimGap {
 		return
 	}
-	if t.reclaimed = t.confirmed.Sent; !t.whole().ledger.HasLapsed(t.reclaimed) {
-		return
-	}
+	t.reclaimed = t.confirmed.Sent
 	for _, n := range t.whole().leases {
 		n.account.Lapse(n.endedBy())
 	}

@@ -29,7 +29,6 @@ type Ledger struct {
 	held     power.Watts
 	accounts []*Account
 	barred   bool
-	lasting  clock.Time // no lease of any watts runs out before this
 }
 
 // Account is one child's entry in one or more ledgers.
@@ -72,19 +71,6 @@ func (l *Ledger) Fits() bool { return l.held <= l.limit }
 
 // OverOffered reports whether the offers together exceed the limit. No lease may be sent then.
 func (l *Ledger) OverOffered() bool { return l.offered > l.limit }
-
-// HasLapsed reports whether any child's watts had run out by t. It seldom needs to look at them all, since leases are renewed long before they end.
-func (l *Ledger) HasLapsed(t clock.Time) bool {
-	if l.lasting < t {
-		l.lasting = clock.Never
-		for _, a := range l.accounts {
-			if a.Sent() > 0 {
-				l.lasting = min(l.lasting, a.steps[0].expiry)
-			}
-		}
-	}
-	return l.lasting < t
-}
 
 // Fit lowers all offers in proportion if they exceed the limit.
 func (l *Ledger) Fit() {
@@ -129,7 +115,7 @@ func (l *Ledger) Open() *Account {
 // Fit before the next Send.
 func (a *Account) Enter(l *Ledger) {
 	a.ledgers, l.accounts = cache.Append(a.ledgersRoom[:], a.ledgers, l), append(l.accounts, a)
-	l.offered, l.held, l.lasting = l.offered+a.offer, l.held+a.held, -clock.Never
+	l.offered, l.held = l.offered+a.offer, l.held+a.held
 }
 
 // Leave takes the child out from under a limit.
@@ -261,9 +247,6 @@ func (a *Account) Expiry() clock.Time { return a.expiry }
 
 func (a *Account) record(seq uint64, w power.Watts, expiry clock.Time) {
 	a.expiry = max(a.expiry, expiry)
-	for _, l := range a.ledgers {
-		l.lasting = min(l.lasting, a.expiry)
-	}
 	n := len(a.steps)
 	for n > 0 && a.steps[n-1].watts <= w {
 		n--
