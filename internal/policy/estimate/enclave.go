@@ -155,7 +155,7 @@ func (e *Enclave) forecast(now clock.Time, n *Node) {
 	if e.Network != nil {
 		e.Network.Run(&e.evidence.Features, &n.memory, &e.scratch)
 	} else {
-		packedNetworks()[ClassOf(n.timing)].run(&e.evidence.Features, &n.memory, &e.scratch)
+		n.job.lastRun.repeat(ClassOf(n.timing), &e.evidence.Features, &n.memory, &e.scratch)
 	}
 	f := Read(&e.scratch.Out, &e.evidence.Anchors)
 	n.follow(now, &f)

@@ -115,13 +115,8 @@ func (n *Network) rerun(first *firstLayer, slacks *[Inputs]float32, features *[F
 		copy(out, layers[i+1][Width*len(out):])
 		addRows(out, layers[i+1], in[:], appendPositive(room, in[:]))
 	}
-	m.follow(&a.Out)
-}
-
-// follow takes in a network's outputs.
-func (m *Memory) follow(out *[Outputs]float32) {
 	for k := range m {
-		gate, value := Sigmoid(out[ForMemory+k]), 2*Sigmoid(out[ForMemory+Remembered+k])-1
+		gate, value := Sigmoid(a.Out[ForMemory+k]), 2*Sigmoid(a.Out[ForMemory+Remembered+k])-1
 		m[k] += gate * (value - m[k])
 	}
 }
