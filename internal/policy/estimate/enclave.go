@@ -144,7 +144,7 @@ func (j *job) renewAll(now clock.Time, rising bool) {
 
 // forecast asks the network about a node that has been heard.
 func (e *Enclave) forecast(now clock.Time, n *Node) {
-	if n.putOff(now) {
+	if n.leap(now) || n.putOff(now) {
 		return
 	}
 	e.Forecasts++

@@ -77,11 +77,16 @@ func (n *Node) limit(now clock.Time, want float32) float32 {
 	return max(n.rest(now, n.underCeiling(now, want)), n.probe(now), n.watch(now))
 }
 
+// jobIsUnknown reports whether neither a reading nor the jobs before it say what the node's job draws.
+func (n *Node) jobIsUnknown() bool {
+	foreseen := n.limits.inStream() && (isSlow(n.timing) || n.job.habits.alike > 0)
+	return n.history.hasJob && n.limits.level.readings == 0 && !foreseen
+}
+
 // search limits the want of a node whose demand no reading shows.
 func (n *Node) search(now clock.Time, want float32) float32 {
 	h, p, l := &n.history, &n.limits, &n.limits.level
-	foreseen := p.inStream() && (isSlow(n.timing) || n.job.habits.alike > 0)
-	if h.hasJob && l.readings == 0 && !foreseen { // nothing is known of its job
+	if n.jobIsUnknown() {
 		return 1
 	}
 	surelyRose := l.least > l.mean-l.crept+n.margin()*3/4+step/2*is(now < p.wary)

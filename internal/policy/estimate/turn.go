@@ -130,6 +130,18 @@ func (j *job) witnesses() (count float32) {
 	return count
 }
 
+// leap gives a node the highest want without a forecast, if its job is new and unknown, and reports whether it did.
+// The limits would do so whatever the forecast, and thousands of those would only delay a large job's start.
+func (n *Node) leap(now clock.Time) bool {
+	h := &n.history
+	if !n.isSharp() || !n.jobIsUnknown() || h.ofJob > 0 && !h.last.pinned || now.Sub(max(h.began, h.freed)) >= longestTurn {
+		return false
+	}
+	n.want, n.forecast, n.due = want{level: 1, guess: 1}, now, clock.Never
+	n.job.noteSide(n)
+	return true
+}
+
 // putOff reports whether a turn stands in for the node's forecast, and if so sets when that is due.
 func (n *Node) putOff(now clock.Time) bool {
 	j := n.job

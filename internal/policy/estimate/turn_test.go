@@ -101,3 +101,20 @@ func TestARunOfPinnedMeansEndsADip(t *testing.T) {
 		}
 	}
 }
+
+func TestANewJobGetsNoForecastsUntilItShowsItsDemand(t *testing.T) {
+	j := newTurningJob(datasheet.Ideal.Timing, false)
+	j.now = j.now.Add(time.Millisecond)
+	before, next := j.Forecasts, wire.Member{Job: 2, Range: gpu, Timing: datasheet.Ideal.Timing}
+	j.Regroup(j.now, func(yield func(*Node, *wire.Member) bool) {
+		for i := range j.nodes {
+			yield(&j.nodes[i], &next)
+		}
+	})
+	if j.read(5, 2000, 1500); j.Forecasts != before || j.lastWant() != gpu.Max {
+		t.Errorf("while it is held back, it has %d forecasts and wants %v", j.Forecasts-before, j.lastWant())
+	}
+	if j.read(5, 2000, gpu.Max); j.lastWant() > 2100 {
+		t.Errorf("once it has drawn 2 kW freely, it wants %v", j.lastWant())
+	}
+}
