@@ -2,6 +2,7 @@ package manager
 
 import (
 	"slices"
+	"time"
 
 	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
@@ -26,7 +27,7 @@ type sensor struct {
 type evidence struct {
 	above power.Watts // as in wire.Report
 	cuts  []cut       // that it has yet to show, oldest and highest first
-	asked bool        // its agent has been called, and so reports as soon as the sensor has shown them
+	asked clock.Time  // when its agent was called, so that it reports as soon as the sensor has shown them; 0 for not yet
 	heard clock.Time  // when this manager last had a report; 0 for never
 	room  [3]cut      // for cuts
 }
@@ -47,6 +48,11 @@ func (ev *evidence) since() uint64 {
 	return ev.cuts[0].renewal
 }
 
+// askAgain spaces the calls for one doubt. An agent answers each once, and that report may be lost or overtaken.
+const askAgain = 2 * time.Second
+
+func (ev *evidence) mayAsk(now clock.Time) bool { return ev.asked == 0 || now.Sub(ev.asked) > askAgain }
+
 // raiseTo follows a node that has been raised since some of its cuts. Its sensor will never show those, and under
 // a ceiling that keeps falling it is never within its newest bound either.
 func (ev *evidence) raiseTo(bound power.Watts) {
@@ -59,7 +65,7 @@ func (ev *evidence) raiseTo(bound power.Watts) {
 func (ev *evidence) hear(now clock.Time, r *wire.Report, newest cut) {
 	ev.above, ev.heard = r.Above, now
 	if r.Above == 0 {
-		ev.cuts, ev.asked = ev.cuts[:0], false
+		ev.cuts, ev.asked = ev.cuts[:0], 0
 		return
 	}
 	ev.cuts = slices.DeleteFunc(ev.cuts, func(c cut) bool { return r.Above <= c.bound && !r.Departing })
@@ -134,8 +140,8 @@ func (e *enclave) gatherEvidence(now clock.Time) {
 			continue
 		case !n.unproven(now):
 			continue
-		case (e.proving || n.Leaving != 0) && !n.evidence.asked && e.pace() == 0:
-			n.evidence.asked = true
+		case (e.proving || n.Leaving != 0) && n.evidence.mayAsk(now) && e.pace() == 0:
+			n.evidence.asked = now
 			n.call(now)
 		}
 		e.doubted++

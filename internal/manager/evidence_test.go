@@ -2,6 +2,7 @@ package manager
 
 import (
 	"testing"
+	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
@@ -16,5 +17,22 @@ func TestACutThatARaiseHasUndoneDoesNotWaitForTheSensor(t *testing.T) {
 	}
 	if since := ev.since(); since != 3 {
 		t.Errorf("the sensor has yet to show the cuts since renewal %d, want 3", since)
+	}
+}
+
+// An agent answers each call once. If that report is lost, only another call brings the next.
+func TestADoubtThatLastsIsAskedAboutAgain(t *testing.T) {
+	d := newServingDesk(0)
+	d.offer.Proving = true
+	calls := 0
+	for range 25 {
+		d.call = wire.Call{}
+		d.reportThat(wire.Report{Above: 3000})
+		if d.wait(200 * time.Millisecond); d.call.Node != "" {
+			calls++
+		}
+	}
+	if calls != 3 {
+		t.Errorf("the node was called %d times in 5 s, want once every 2 s", calls)
 	}
 }

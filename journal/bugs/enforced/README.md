@@ -44,3 +44,4 @@
 - ["Enforced" and "replaced" were swapped](undone-change-enforced.md)
 - [A cut that a raise had undone waited for its sensor for good](undone-cut-awaits-sensor.md)
 - [Five changes over watched nodes were called enforced](watched-hall-said-enforced.md)
+- [A change waited for a sensor that was asked only once](one-call-for-a-doubt.md)
