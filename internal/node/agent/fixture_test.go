@@ -27,8 +27,8 @@ type bench struct {
 	announced wire.Announce // the last
 }
 
-func (b *bench) Now() clock.Time       { return b.now }
-func (b *bench) Sense() device.Reading { return b.reading }
+func (b *bench) Now() clock.Time        { return b.now }
+func (b *bench) Sense() *device.Reading { return &b.reading }
 
 func (b *bench) Write(s device.Setting) (uint64, error) {
 	if b.writes = append(b.writes, s); !b.slow {

@@ -112,7 +112,7 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 		mean := (m.mostDrawn(at, window, now) + m.mostDrawn(at, window/2, now) + 1) / 2
 		m.conduct.judge(at, m.sheet.Sample, m.leastDrawn(), mean, m.possible())
 		sample.Departing = m.conduct.departs()
-		m.gauge.Observe(sample, short)
+		m.gauge.Observe(&sample, short)
 	}
 	m.dips.note(at, m.draw, m.throttled, &m.sheet.Device)
 }

@@ -63,8 +63,8 @@ type Device interface {
 	// Describe returns the same for as long as the device is open.
 	Describe() datasheet.Hardware
 
-	// Sense returns the latest sample. While the sensor fails, that stays the same.
-	Sense() Reading
+	// Sense returns the latest sample. While the sensor fails, that stays the same. It is only lent, until the next call or turn.
+	Sense() *Reading
 
 	// Write asks for a setting and returns its serial number, which is higher
 	// than that of every earlier write, an earlier agent's too. A write may

@@ -176,7 +176,7 @@ func (d *driven) sample(ctx context.Context) error {
 
 func (d *driven) Now() clock.Time              { return d.rack.now }
 func (d *driven) Describe() datasheet.Hardware { return d.hardware }
-func (d *driven) Sense() Reading               { return *d.reading }
+func (d *driven) Sense() *Reading              { return d.reading }
 func (d *driven) Read() (Setting, uint64)      { return d.inForce.Setting, d.inForce.serial }
 
 func (d *driven) Write(s Setting) (uint64, error) {

@@ -109,7 +109,7 @@ func TestABlockedWriteHoldsUpNothingElse(t *testing.T) {
 		_ = d.Extend(7, Setting{Until: 5})
 		time.Sleep(time.Second)
 		if s := look(); s.Cap != 200 || s.Until != 5 || d.Sense().Draw != 500 {
-			t.Errorf("while blocked: %+v, %+v", s, d.Sense())
+			t.Errorf("while blocked: %+v, %+v", s, *d.Sense())
 		}
 		for _, want := range []power.Watts{300, 900} { // the newest has replaced all that waited
 			b.outcomes <- outcome{lands: true}

@@ -88,9 +88,9 @@ func (d *Device) Describe() datasheet.Hardware {
 }
 
 // Sense implements device.Device.
-func (d *Device) Sense() device.Reading {
+func (d *Device) Sense() *device.Reading {
 	d.catchUp()
-	return d.sample
+	return &d.sample
 }
 
 // Read implements device.Device.

@@ -84,7 +84,7 @@ func (d *driver) Describe() datasheet.Hardware { return d.hardware }
 
 func (d *driver) Sample(ctx context.Context) (reading device.Reading, err error) {
 	err = d.await(ctx, func(dev *Device) time.Duration {
-		if reading = dev.Sense(); dev.sampled == d.sampled {
+		if reading = *dev.Sense(); dev.sampled == d.sampled {
 			return max(dev.rack.sampling.Sub(dev.rack.now), 1)
 		}
 		d.sampled = dev.sampled

@@ -188,7 +188,7 @@ func TestTheSensorShowsTheSettingOfItsInstant(t *testing.T) {
 	r, d := open(t, config)
 	check := func(draw power.Watts, throttled bool) {
 		t.Helper()
-		if got := d.Sense(); got != (device.Reading{Draw: draw, Throttled: throttled, At: d.sampled, Counted: got.Counted}) {
+		if got := *d.Sense(); got != (device.Reading{Draw: draw, Throttled: throttled, At: d.sampled, Counted: got.Counted}) {
 			t.Errorf("got %+v, want %v, %v", got, draw, throttled)
 		}
 	}
@@ -297,7 +297,7 @@ func TestAHoldShowsInTheSensorAndNotInTheReadBack(t *testing.T) {
 		c.Time = c.Add(time.Second)
 		advance(t, r)
 		if s, _ := d.Read(); s.Cap != 1500 || d.Sense().Draw != step.draw || inspect(t, config.Dir, "a").Setting != step.setting {
-			t.Errorf("held at %v: %+v, %+v, %+v", step.hold, s, d.Sense(), inspect(t, config.Dir, "a"))
+			t.Errorf("held at %v: %+v, %+v, %+v", step.hold, s, *d.Sense(), inspect(t, config.Dir, "a"))
 		}
 	}
 	if Hold(config.Dir, "a", lowest-1) == nil || !errors.Is(Hold(config.Dir, "b", highest), os.ErrNotExist) {

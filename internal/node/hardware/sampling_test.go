@@ -15,14 +15,14 @@ func TestASampleThatIsSaidToRepeatIsTheModels(t *testing.T) {
 	config := testConfig(t.TempDir(), "a")
 	config.Clock, config.Nodes[0].Demand = hand, Trace{{0, 3000}, {730 * time.Millisecond, 1500}, {740 * time.Millisecond, 3000}, {time.Second, 2000}}.From(0)
 	r, d := open(t, config)
-	expected, repeats := d.Sense(), 0
+	expected, repeats := *d.Sense(), 0
 	changed := func(_ int, what device.Change) {
 		switch what {
 		case device.Repeated:
 			expected.Repeat(config.Nodes[0].Sheet.Sample)
 			repeats++
 		case device.Sampled:
-			expected = d.Sense()
+			expected = *d.Sense()
 		default:
 			return
 		}
@@ -44,8 +44,8 @@ func TestASampleThatIsSaidToRepeatIsTheModels(t *testing.T) {
 		}
 		hand.Time = hand.Add(time.Duration(rng.IntN(40e6)))
 		r.Now()
-		if _, err := r.Advance(changed); err != nil || rng.IntN(10) == 0 && d.Sense() != expected {
-			t.Fatalf("it senses %+v, not %+v; %v", d.Sense(), expected, err)
+		if _, err := r.Advance(changed); err != nil || rng.IntN(10) == 0 && *d.Sense() != expected {
+			t.Fatalf("it senses %+v, not %+v; %v", *d.Sense(), expected, err)
 		}
 	}
 	if repeats < 1000 {

@@ -65,18 +65,18 @@ func NewGauge(sheet datasheet.Sheet) Gauge {
 	return Gauge{sheet: sheet, gain: 1 - sheet.Bias, forgotten: sheet.Sample.Seconds() / gainMemory.Seconds()}
 }
 
-// Observe takes in a sample. short says that the node has less than its manager thinks it wants.
-func (g *Gauge) Observe(s Sample, short bool) {
-	g.calibrate(&s)
-	g.lookBetween(&s)
+// Observe takes in a sample, and may change it. short says that the node has less than its manager thinks it wants.
+func (g *Gauge) Observe(s *Sample, short bool) {
+	g.calibrate(s)
+	g.lookBetween(s)
 	s.Draw = min(power.Watts(math.Round(float64(s.Draw)/g.gain)), 2*g.sheet.Max) // whatever a broken sensor says
-	if short && g.inRow >= longPinned && !g.atBound(&s) && g.mayHaveObeyed(&s) {
+	if short && g.inRow >= longPinned && !g.atBound(s) && g.mayHaveObeyed(s) {
 		s.Bound = s.Draw
 	}
-	if s.Unsteady > 0 && !g.atBound(&s) && !isSlow(g.sheet.Timing) {
+	if s.Unsteady > 0 && !g.atBound(s) && !isSlow(g.sheet.Timing) {
 		s.unmix()
 	}
-	atBound := g.atBound(&s)
+	atBound := g.atBound(s)
 	g.newest = judged{s.At, s.Draw, s.Bound, s.Unsteady, s.Throttled, atBound}
 	g.since.Count, g.since.Pinned = g.since.Count+1, g.since.Pinned+uint32(is(atBound))
 	g.since.MeanDraw, g.since.MeanBound = g.since.MeanDraw+s.Draw, g.since.MeanBound+s.Bound

@@ -25,7 +25,7 @@ func newDial(sensor datasheet.Sensor) *dial {
 // read reports whether the reading was news, and tells it if so.
 func (d *dial) read(draw, bound power.Watts, short bool) bool {
 	d.now = d.now.Add(d.sheet.Sample)
-	d.Observe(Sample{At: d.now, Draw: draw, Bound: bound, Highest: bound}, short)
+	d.Observe(&Sample{At: d.now, Draw: draw, Bound: bound, Highest: bound}, short)
 	_, news := d.News()
 	if news {
 		d.Tell(d.now)
@@ -104,7 +104,7 @@ func TestAReadingAcrossARaiseShowsTheDemand(t *testing.T) {
 	for i := range s.Bounds {
 		s.Bounds[i] = []power.Watts{1500, 3100}[2*i/Instants]
 	}
-	g.Observe(s, false)
+	g.Observe(&s, false)
 	if told := g.Tell(1); told.Draw != 2400 || told.AtBound {
 		t.Errorf("a node that was held at 1.5 kW for half the window, and then drew 2.4 kW: %+v", told)
 	}
@@ -113,7 +113,7 @@ func TestAReadingAcrossARaiseShowsTheDemand(t *testing.T) {
 func TestTheCounterShowsPeaksEvenUnderABoundAtTheDips(t *testing.T) {
 	for counted, want := range map[power.Watts]bool{2100: false, 2112: true} {
 		g := NewGauge(datasheet.Sheet{Range: gpu, Device: datasheet.Ideal})
-		g.Observe(Sample{At: 1, Draw: 2100, Counted: counted, Bound: 2120, Highest: 2120}, false)
+		g.Observe(&Sample{At: 1, Draw: 2100, Counted: counted, Bound: 2120, Highest: 2120}, false)
 		if g.Pinned() != want {
 			t.Errorf("with a mean of %v between readings of 2.1 kW, pinned is %v", counted, g.Pinned())
 		}
@@ -126,7 +126,7 @@ func TestPeaksThatNoReadingShowsAreMeasuredByTheCounter(t *testing.T) {
 		g, bound := NewGauge(datasheet.Sheet{Range: gpu, Device: datasheet.Ideal}), gpu.Max
 		for i := range clock.Time(200) {
 			counted := dip + power.Watts(duty*float64(min(bound, peak)-dip))
-			g.Observe(Sample{At: i + 1, Draw: dip, Counted: counted, Bound: bound, Highest: bound}, false)
+			g.Observe(&Sample{At: i + 1, Draw: dip, Counted: counted, Bound: bound, Highest: bound}, false)
 			if told := g.Tell(i + 1); i%2 == 1 {
 				bound = told.Draw + power.Watts(20*is(told.AtBound))
 			}
@@ -152,7 +152,7 @@ func TestACutThatIsObeyedBeforeItHasSettledIsNoFallOfTheDemand(t *testing.T) {
 		for range longPinned {
 			d.read(2500, 2500, true)
 		}
-		d.Observe(Sample{At: d.now + 1, Draw: draw, Bound: 2500, Setting: 2000, Highest: 2500}, true)
+		d.Observe(&Sample{At: d.now + 1, Draw: draw, Bound: 2500, Setting: 2000, Highest: 2500}, true)
 		if d.Pinned() != want {
 			t.Errorf("a node that was cut from 2.5 to 2 kW draws %v, and pinned is %v", draw, d.Pinned())
 		}

@@ -32,7 +32,7 @@ func (n *node) Now() clock.Time {
 }
 
 // Sense implements device.Device.
-func (n *node) Sense() device.Reading { return n.reading }
+func (n *node) Sense() *device.Reading { return &n.reading }
 
 // Describe implements device.Device.
 func (n *node) Describe() datasheet.Hardware {

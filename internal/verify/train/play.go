@@ -158,7 +158,7 @@ func (p *play) sense(n *node) {
 			s.Bounds[k] = n.bounds[k*len(n.bounds)/len(s.Bounds)]
 		}
 	}
-	n.gauge.Observe(s, n.estimate.Want > n.offer)
+	n.gauge.Observe(&s, n.estimate.Want > n.offer)
 	if _, news := n.gauge.News(); news || n.nextReport <= p.now {
 		p.tell(n)
 	}
