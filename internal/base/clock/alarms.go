@@ -12,7 +12,7 @@ const blockSize = 16
 // again and never ring, so setting one costs only a write or two, where a heap would sort it in.
 type Alarms struct {
 	times  []Time
-	firsts []Time // the earliest in each block, or rung if that has to be found again
+	firsts []Time // the earliest in each block that has not rung, or rung if that has to be found again
 	rung   []int
 	taken  []int // storage
 }
@@ -24,8 +24,14 @@ func NewAlarms(count int) *Alarms {
 
 // Set replaces an alarm's time, unless it has rung and has not been taken.
 func (a *Alarms) Set(index int, at Time) {
-	if a.times[index] != rung {
-		a.times[index], a.firsts[index/blockSize] = at, rung
+	was, first := a.times[index], &a.firsts[index/blockSize]
+	if was == rung {
+		return
+	}
+	if a.times[index] = at; was == *first && was != Never {
+		*first = rung
+	} else if at != rung {
+		*first = min(*first, at)
 	}
 }
 
@@ -59,7 +65,7 @@ func (a *Alarms) block(b int) []Time {
 // Take returns the alarms that have rung or are due, and sets them for Never. The list is valid until the next call.
 func (a *Alarms) Take(now Time) []int {
 	for b, first := range a.firsts {
-		if first > now {
+		if first > now || now == rung {
 			continue
 		}
 		for i, at := range a.block(b) {

@@ -173,9 +173,9 @@ func (r *Rack) ExpectReads(index int) {
 }
 
 func (r *Rack) expectWrite(index int, part cache.Part) {
-	if r.Expect(index, part); part == cache.Lists {
-		d := r.devices[index]
-		cache.Warm(d.registers)
+	r.Expect(index, part)
+	if d := r.devices[index]; part == cache.Lists && (!d.write.waiting || d.node.Sheet.Write == 0) { // or it will only set out
+		cache.Warm(&d.registers.slots[(d.flips+1)%2])
 		d.history.warm(d.flips + 1)
 	}
 }
