@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/estimate"
@@ -14,7 +13,6 @@ import (
 type history struct {
 	earlier []change // oldest first; mostly there are none
 	latest  change
-	room    [3]change
 }
 
 type change struct {
@@ -25,7 +23,7 @@ type change struct {
 // note adds the present watts, and forgets what ended longer ago than keep.
 func (h *history) note(now clock.Time, watts power.Watts, keep time.Duration) {
 	if watts != h.latest.watts {
-		h.earlier, h.latest = cache.Append(h.room[:], h.earlier, h.latest), change{now, watts}
+		h.earlier, h.latest = append(h.earlier, h.latest), change{now, watts}
 	}
 	if h.latest.at < now.Add(-keep) {
 		h.earlier = h.earlier[:0]

@@ -9,7 +9,9 @@ func (a *Agent) WarmForGlance(part cache.Part) {
 		cache.Warm(&a.writes.serial)
 		return
 	}
-	stretches := a.tallies.past.stretches
+	m, stretches := &a.meter, a.tallies.past.stretches
+	cache.WarmAll(m.settings.earlier)
+	cache.WarmAll(m.ceilings.earlier)
 	cache.WarmAll(stretches[max(len(stretches)-2, 0):min(len(stretches)+1, cap(stretches))]) // with the place of the next
 }
 
@@ -21,5 +23,6 @@ func (a *Agent) Warm(part cache.Part) {
 	}
 	a.WarmForGlance(part)
 	cache.WarmText(a.config.Node)
+	cache.WarmAll(a.writes.recent)
 	cache.WarmAll(a.tallies.stints[max(len(a.tallies.stints)-1, 0):])
 }

@@ -3,7 +3,6 @@ package agent
 import (
 	"time"
 
-	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
@@ -36,7 +35,6 @@ type writes struct {
 	// recent are the writes that may yet land, the one in force, and those that have
 	// not settled, oldest first.
 	recent []write
-	room   [3]write
 	// granted is the newest grant under the agent's fence. Its Until is 0 if there is none.
 	granted  device.Setting
 	reprieve wire.Reprieve // that came with granted
@@ -80,7 +78,7 @@ func (w *writes) take(s device.Setting, r receipt, anchor clock.Time) {
 		// An error changes nothing here: the write may land all the same.
 		serial, err := w.device.Write(s)
 		w.tell(err)
-		w.recent = cache.Append(w.room[:], w.recent, write{s, r, serial, now, now, clock.Never})
+		w.recent = append(w.recent, write{s, r, serial, now, now, clock.Never})
 	}
 }
 
