@@ -17,6 +17,7 @@ type limit struct {
 	members []*member
 	pool    allocate.Pool
 	stuck   power.Watts // held by the members that do not answer
+	wide    power.Watts // as Pool.Scarce takes it; 0 unless some of its nodes are quicker
 	scarce  bool        // as in wire.Offer. The root says so of a shared limit, and each sweep of any other
 	starves bool        // it had no room for a member that has waited long, in the last pass
 
@@ -84,6 +85,24 @@ func (e *enclave) reseat() {
 		n.setStuck(n.lease.Held()) // until a pass has given its seat a need
 	}
 	e.whole().pool.SetSteps(e.cheapness())
+	for _, l := range e.limits {
+		l.sumWideMargins()
+	}
+}
+
+func (l *limit) sumWideMargins() {
+	var wide power.Watts
+	someQuick := false
+	for _, n := range l.members {
+		if allocate.WideMargins(n.Timing.Settle) {
+			wide += n.Range.Span()
+		} else {
+			someQuick = true
+		}
+	}
+	if l.wide = 0; someQuick {
+		l.wide = wide
+	}
 }
 
 // fullLoad is how many nodes keep a manager so busy that a grant is dear even if it shares a datagram.
@@ -119,7 +138,7 @@ func (l *limit) isScarce() bool { return l.scarce }
 func (e *enclave) followScarcity() {
 	for _, l := range e.limits {
 		if !l.pool.Shared() {
-			l.scarce = l.pool.Scarce(l.scarce)
+			l.scarce = l.pool.Scarce(l.scarce, l.wide)
 		}
 	}
 }

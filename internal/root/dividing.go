@@ -102,6 +102,7 @@ func (d *dividing) briefEnclave(now clock.Time, e *enclave) {
 		p := extend(&v.parts)
 		p.outer, p.wants, p.target, p.divided = n.outer.place, n.lendWants(), n.Target(), n.budget.Shared
 		p.fixed, p.movable = n.fixed(now)
+		p.wide = e.hasWideMargins()
 	}
 	d.enclaves = append(d.enclaves, shapedEnclave{e, e.shape})
 	brief := extend(&v.enclaves)

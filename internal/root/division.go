@@ -23,6 +23,7 @@ type dividedPart struct {
 	wants   *water.Curve // of its nodes that lie in no shared part further in; nil if they take nothing
 	fixed   power.Watts  // as in allocate.Claim
 	divided bool         // its circuit is shared
+	wide    bool         // as in allocate.Claim
 	movable bool         // its wants are known, so its share may change
 	target  power.Watts  // run changes it to the new share
 
@@ -84,7 +85,7 @@ func (d *division) divide(c *dividedCircuit) {
 	c.claims = c.claims[:0]
 	for _, place := range c.parts {
 		p := &d.parts[place]
-		claim := allocate.Claim{Fixed: p.fixed}
+		claim := allocate.Claim{Fixed: p.fixed, Wide: p.wide}
 		if p.movable {
 			claim.Zones = p.zones
 		}

@@ -71,6 +71,7 @@ func (b *budget) gather(now clock.Time) {
 	for _, n := range b.lines {
 		claim := n.enclave.claim(now)
 		claim.Fine = n.enclave.leader.state.Schedule.Ramp != 0 // its margin may have no room for a coarse step
+		claim.Wide = n.enclave.hasWideMargins()
 		b.claims = append(b.claims, claim)
 	}
 }

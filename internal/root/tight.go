@@ -13,18 +13,24 @@ const tightnessAge = 5 * time.Second
 
 // tightness says whether the machine is tight, as in wire.Grant.
 type tightness struct {
-	tight    bool
-	under    power.Watts // the headroom under which it is
-	nextLook clock.Time
+	tight     bool
+	under     power.Watts // the headroom under which it is
+	someQuick bool        // some node has no wide margins
+	nextLook  clock.Time
+}
+
+func (e *enclave) hasWideMargins() bool {
+	return e.leader.cap.someQuick && allocate.WideMargins(e.Settle())
 }
 
 func (l *leader) followTightness(now clock.Time) {
 	t := &l.cap.tightness
-	if l.cap.Scarce && now >= t.nextLook {
-		t.under, t.nextLook = 0, now.Add(tightnessAge)
+	if now >= t.nextLook && (l.cap.Scarce || allocate.WideMargins(l.state.LongestSettle())) {
+		t.under, t.someQuick, t.nextLook = 0, false, now.Add(tightnessAge)
 		for _, e := range l.enclaves {
 			for _, n := range e.Members {
 				t.under += allocate.TightHeadroom(n.Published, n.Timing())
+				t.someQuick = t.someQuick || !allocate.WideMargins(n.Timing().Settle)
 			}
 		}
 	}

@@ -23,6 +23,7 @@ type Claim struct {
 	Fixed power.Watts // out of reach for now, whatever the level
 	Zones []*Zone     // none if it cannot be changed at all
 	Fine  bool        // its share moves in fine steps beyond its wants too
+	Wide  bool        // it may have nodes with WideMargins, and some node of the machine has none
 	Share power.Watts // set by Divide
 	most  power.Watts // that its zones take at any level
 }

@@ -1,6 +1,8 @@
 package allocate
 
 import (
+	"time"
+
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
@@ -10,9 +12,19 @@ import (
 // freed. Those few pay for all that the others leave unused: 15 W on each of a thousand idle nodes is all that a job
 // of eight could have. The others are told so, and then ask for margins only while they probe.
 
+// WideMargins reports whether devices that take so long to settle keep about twice the margins of others, and never rest.
+// Their ranges count double beside quicker devices, to whose jobs the promise of reuse allows no more delay for that.
+func WideMargins(settle time.Duration) bool { return settle >= 500*time.Millisecond }
+
 // Scarce reports whether watts are scarce among claims that have been divided at a level. was is the last answer.
 func Scarce(claims []Claim, level water.Level, was bool) bool {
-	return scarce(level, was, movable(claims), func(l water.Level) (total power.Watts) {
+	spans := movable(claims)
+	for i := range claims {
+		if claims[i].Wide {
+			spans += claims[i].most
+		}
+	}
+	return scarce(level, was, spans, func(l water.Level) (total power.Watts) {
 		for i := range claims {
 			for _, z := range claims[i].Zones {
 				total += z.Wants.At(l)
@@ -23,8 +35,9 @@ func Scarce(claims []Claim, level water.Level, was bool) bool {
 }
 
 // Scarce reports whether watts are scarce under an inner pool's own budget. was is the last answer.
-func (p *Pool) Scarce(was bool) bool {
-	return scarce(p.Binds(), was, p.spans, func(l water.Level) power.Watts { return p.Curve().At(l) })
+// wide is the ranges of its nodes that have WideMargins.
+func (p *Pool) Scarce(was bool, wide power.Watts) bool {
+	return scarce(p.Binds(), was, p.spans+wide, func(l water.Level) power.Watts { return p.Curve().At(l) })
 }
 
 // scarce takes the ranges of all the nodes, and what they take at each level.

@@ -83,3 +83,23 @@ jobs:
 		}
 	}
 }
+
+// A ninth of the nodes pay for the margins of all the others, which never rest.
+func TestSlowNodesMarginsDoNotStarveAJobOnQuickOnes(t *testing.T) {
+	t.Parallel()
+	const rack = `cap: 390kW, circuits: [{name: rack, nodes: "n[0001-0128]", limit: 256kW}]`
+	for name, machine := range map[string]string{
+		"under the cap":               "cap: 256kW",
+		"in a circuit of an enclave":  "enclave_size: 128, " + rack,
+		"in a circuit that is shared": "enclave_size: 64, " + rack,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, parse(t, fmt.Sprintf(`
+duration: 30s
+machine: {nodes: 128, roots: 3, managers: 1, nodes_per_process: 16, device: bmc, types: [{name: quick, nodes: "n[0001-0014]", device: inband}], %s}
+jobs: [{id: low, nodes: "n[0001-0014]", power: 3.1kW, priority: low}, {id: steady, nodes: "n[0015-0128]", power: 2kW}]
+`, machine)))
+		})
+	}
+}

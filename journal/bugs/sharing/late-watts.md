@@ -10,7 +10,7 @@ All figures are simulated.
 | A rest was timed 4 s ahead on the manager's clock, but judged on the leader's. A drift of 5% hid all of it | 900171426, 400900131318 | Each report brings the timer forward |
 | A device obeyed a cut sooner than the agent expected, so the reading passed for a fall of the demand | 400900140581, 480900170089 | After four pinned readings, one that the new setting explains is pinned too |
 | A node with no job had once dipped, and unrelated pinned nodes kept it from its ceiling | 150900161854 | It is judged by its own readings |
-| Slow devices keep their margins, and a few nodes with narrow ranges pay for all. The seeds' check forbids that, though the audit does not judge single nodes | 900120783, 900151001, 160900120001, 400900130699, 450900190166, 500900120176 | **None** |
+| Slow devices keep wide margins and never rest, and a few quicker nodes pay for all. Watts counted as scarce only if those were under a tenth | 900120783, 900151001, 160900120001, 400900130699, 450900190166, 500900120176 | Beside quicker devices, slow ones count double |
 | An error of 2% on a sensor of 1 s | 900150969, 900160523, 400900200989 | **None** |
 | A gain over 1% too high, learned around a hang, so that no reading was pinned | 400900170791 | **None** |
 | A queue of floor changes on devices that settle in 2 s | 400900141237 | **None** |
@@ -29,6 +29,16 @@ A dip in every third reading is also passed over, as one in every second was.
 | 36 swings made to be in step with an `ideal` sensor | 13 | 5 |
 
 The five have peaks of 10 or 20 ms in 50, and `reuse-on-brief-peaks` shows one. Keeping the promise can cost energy: one job with peaks of 20 ms now misplaces 9.4%, and did 6.7.
+
+## Quick jobs beside slow nodes
+
+On 18 machines of 64 steady `bmc` and `inband` nodes, a low job had the 7 to 20 quick ones. Seven broke `reuse`. The other 55 machines are drawn shapes on `bmc`, whose hungry job was moved to `inband`.
+
+| Watts are scarce if the nodes at the level are under | Of the 18 | Of the 55 | Work lost on `bmc` alone |
+|---|---|---|---|
+| A tenth | 7 broke | none | 8.11% |
+| **A fifth** | none | none | 8.27, so there a tenth stays |
+| Three tenths | none | 3, all `loners`, which need their cushions | 8.34 |
 
 ## Two faults that old tests then met
 
