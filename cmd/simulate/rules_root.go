@@ -35,7 +35,7 @@ var rootRules = []rule{
 	{"an agent that answers no probe is waited for", "root/poweroff.go", "!c.request.Spare && slices.ContainsFunc(c.names, l.agents.MayYetBeOverheard)", "false"},
 	{"probes count for one decision only", "root/poweroff.go", "c.probing.Decide()", ""},
 	{"silence just after a recovery is not believed", "root/presence/hearing.go", "if h.state.Recovering || h.recovery.begun() {", "if false {"},
-	{"a paused leader has not listened", "base/clock/listening.go", "min(now.Sub(c.Advanced), MaxListeningStep)", "now.Sub(c.Advanced)"},
+	{"a paused leader has not listened", "base/clock/listening.go", "min(now.Sub(c.Advanced), step)", "now.Sub(c.Advanced)"},
 	{"a node that has just left its enclave counts as heard", "root/root.go", "r.agents.NoteReleases(command.Update.Progress)", ""},
 	{"a manager that has just begun is not believed that nodes are silent", "root/poweroff.go", "max(asked, t.inTouch.Add(callsAnswered))", "asked"},
 	{"a silent manager is no sign that its nodes are", "root/poweroff.go", "now.Sub(e.lease.Renewed()) > lease", "true || now.Sub(e.lease.Renewed()) > lease"},

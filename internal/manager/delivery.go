@@ -39,6 +39,7 @@ func (n *member) followDelivery(now clock.Time, r *wire.Report) {
 		n.enclave.noteLosses(r.Missed)
 	}
 	d.awaits = r.Awaits
+	n.enclave.manager.lateness.renewals.note(now, n.sent.ends.Sub(now))
 	n.enclave.lapses.hear(now, n, r)
 	if r.Awaits > d.owed {
 		d.owed = 0

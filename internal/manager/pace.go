@@ -38,9 +38,10 @@ func (e *enclave) pace() time.Duration { return max(e.manager.pacer.pace(), e.co
 
 // lateness is what a manager knows of its own delays, so that it blames no node and no root for them.
 type lateness struct {
-	turn    time.Duration // the latest that a heartbeat has lately been: about the longest turn of the loop
-	readAll clock.Time    // when a turn last left no message unread
-	unread  time.Duration // how long ago that was, in the last turn
+	turn     time.Duration // the latest that a heartbeat has lately been: about the longest turn of the loop
+	readAll  clock.Time    // when a turn last left no message unread
+	unread   time.Duration // how long ago that was, in the last turn
+	renewals lateRenewals
 }
 
 func (l *lateness) beat(late time.Duration) {

@@ -12,10 +12,30 @@ import (
 // predecessor failed, and need five or more turns of its successor. So their calls, claims, passes and grants wait in no line.
 //
 // Managers that are short of CPU also give way: they only renew and cut, from the first sign of a failure until its rescue
-// is over. That shortens the turns of the roots, the successors and the agents. See journal/giving-way.md.
+// is over, and while many of their own renewals are late. That shortens the turns of the roots, the successors and the agents. See journal/giving-way.md.
 
-// unled is how long the leader's answers may be missing before a manager takes that for an election. Less stops the sharing for a hiccup.
-const unled = 100 * time.Millisecond
+const (
+	// unled is how long the leader's answers may be missing before a manager takes that for an election. Less stops the sharing for a hiccup.
+	unled = 100 * time.Millisecond
+	// A renewal is late if its lease has less than ampleLease left, which is about what a takeover needs when CPU is short. More stops the sharing in each large swing.
+	ampleLease = 1500 * time.Millisecond
+	// A late one outweighs lateWeight timely ones, and many are late once they lead by manyLate. So a few nodes on a bad link stop nothing.
+	lateWeight, manyLate = 4, 100
+)
+
+type lateRenewals struct {
+	lead  int
+	until clock.Time // a round of renewals after many were last late
+}
+
+// note takes in how long a reporting node's lease has left.
+func (l *lateRenewals) note(now clock.Time, left time.Duration) {
+	if left <= 0 || left >= ampleLease {
+		l.lead = max(l.lead-1, 0)
+	} else if l.lead = min(l.lead+lateWeight, manyLate); l.lead == manyLate {
+		l.until = now.Add(lease.NodeRenewal)
+	}
+}
 
 // followRescue begins or ends the enclave's rescue. After a node term there is no lease left to save.
 func (e *enclave) followRescue(now clock.Time) {
@@ -52,5 +72,5 @@ func (m *Manager) givesWay(now clock.Time) bool {
 	strained := m.pacer.pace() > 0 || m.lateness.overloaded()
 	unanswered := now.Sub(m.welcomed)
 	electing := unanswered > unled+m.lateness.turn
-	return strained && (m.rescuing() || (electing || m.welcome.Alert) && unanswered < lease.NodeTerm)
+	return strained && (m.rescuing() || now < m.lateness.renewals.until || (electing || m.welcome.Alert) && unanswered < lease.NodeTerm)
 }

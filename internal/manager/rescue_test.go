@@ -57,6 +57,20 @@ func TestOnlyAManagerThatIsShortOfCPUGivesWayToAFailure(t *testing.T) {
 	}
 }
 
+func TestAManagerGivesWayWhileManyOfItsRenewalsAreLate(t *testing.T) {
+	for late, givesWay := range map[int]bool{5: false, 50: true} {
+		c := newCrowd(1)
+		c.pacer.strain = burst + slowest/8
+		for _, n := range c.enclaves[1].members[:late] {
+			n.sent.ends = c.now.Add(ampleLease / 2)
+			c.hear(&wire.Report{Node: n.Node, Run: 1, Fence: c.tenure.Fence, Clock: c.now, Want: 3100})
+		}
+		if c.offerEach(0, 900); (len(c.served()) == 0) != givesWay {
+			t.Errorf("with %d late, it gave way: %t", late, !givesWay)
+		}
+	}
+}
+
 func TestAManagerSharesAgainOnceNoTakeoverCouldSaveALease(t *testing.T) {
 	c := newCrowd(1)
 	c.pacer.strain, c.welcomed = burst+slowest/8, c.now.Add(-lease.NodeTerm)

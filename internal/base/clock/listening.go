@@ -15,8 +15,11 @@ type Listening struct {
 }
 
 // Advance is called at each sign that the process is listening.
-func (c *Listening) Advance(now Time) {
-	c.Time, c.Advanced = c.Time.Add(min(now.Sub(c.Advanced), MaxListeningStep)), now
+func (c *Listening) Advance(now Time) { c.AdvanceUpTo(now, MaxListeningStep) }
+
+// AdvanceUpTo is Advance for a process whose turns may be that long.
+func (c *Listening) AdvanceUpTo(now Time, step time.Duration) {
+	c.Time, c.Advanced = c.Time.Add(min(now.Sub(c.Advanced), step)), now
 }
 
 // Since returns how long the process has listened since Time read t.

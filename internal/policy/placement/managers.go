@@ -21,6 +21,10 @@ const (
 	strainedSuspicion = 4 * maxSuspicion
 	// A silence must also be gapsToSuspect times the gaps that are usual. A gap is forgotten in gapMemory times its length.
 	gapsToSuspect, gapMemory = 3, 5
+	// But gaps alone make the wait no longer than gappySuspicion. A manager with long turns renews late, so more leaves its successor no lease to save.
+	gappySuspicion = 900 * time.Millisecond
+	// While all are short of CPU, up to strainedStep of each of the leader's own turns counts as silence. Less would stretch the wait a second time.
+	strainedStep = 200 * time.Millisecond
 	// backoffMemory is how long a wrong suspicion, or a manager's relapse, lengthens the next wait.
 	backoffMemory = 10 * time.Second
 	// unlistedAfter is how long a dead manager stays listed, so that operators can see it.
@@ -83,7 +87,7 @@ func (ms *Managers) Hear(now clock.Time, from netip.AddrPort, h *wire.Hello, lea
 	if h.Leader != leader || h.Stamp <= m.echoed {
 		return
 	}
-	ms.Advance(now)
+	ms.AdvanceUpTo(now, ms.listeningStep())
 	// A manager that is back after much longer was really gone, and no wait would have kept it.
 	if m.suspected && ms.Since(m.heard) < ms.suspicion()+maxSuspicion {
 		ms.longSuspicion, ms.lastMistake = min(2*ms.suspicion(), ms.longestSuspicion()), ms.Time
@@ -111,11 +115,21 @@ func (ms *Managers) index() {
 // suspicion returns the silence after which a manager is suspected. It is a little longer if all lag, and
 // much longer while all are heard in fits and starts: the leader itself is then short of time, or everyone is.
 func (ms *Managers) suspicion() time.Duration {
-	least := max(minSuspicion+min(ms.usualLag, minSuspicion/3), min(gapsToSuspect*ms.usualGap, maxSuspicion))
+	least := max(minSuspicion+min(ms.usualLag, minSuspicion/3), min(gapsToSuspect*ms.usualGap, gappySuspicion))
+	if ms.allStrained {
+		least = max(least, suspicionUnder(lease.NodeRenewal))
+	}
 	if ms.Since(ms.lastMistake) < backoffMemory {
 		return max(ms.longSuspicion, least)
 	}
 	return least
+}
+
+func (ms *Managers) listeningStep() time.Duration {
+	if ms.allStrained {
+		return strainedStep
+	}
+	return clock.MaxListeningStep
 }
 
 func (ms *Managers) longestSuspicion() time.Duration {
@@ -127,7 +141,7 @@ func (ms *Managers) longestSuspicion() time.Duration {
 
 // hasFallenSilent gives a manager that is short of CPU a few of its own long turns, if those are longer than the usual wait.
 func (ms *Managers) hasFallenSilent(m *manager) bool {
-	withinItsTurns := ms.Time < m.strainedUntil && ms.Since(m.heard) <= max(min(gapsToSuspect*m.gap, ms.longestSuspicion()), suspicionUnder(m.hello.Pace))
+	withinItsTurns := ms.Time < m.strainedUntil && ms.Since(m.heard) <= max(min(gapsToSuspect*m.gap, gappySuspicion), suspicionUnder(m.hello.Pace))
 	return ms.silent(m.heard) && !withinItsTurns
 }
 
@@ -178,7 +192,7 @@ func (ms *Managers) successors(e *Enclave, from *manager) []*manager {
 func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 	ms.list = slices.DeleteFunc(ms.list, func(m *manager) bool { return ms.Since(m.heard) > unlistedAfter })
 	if len(ms.list) > 0 {
-		ms.sinceFirst.Advance(now)
+		ms.sinceFirst.AdvanceUpTo(now, ms.listeningStep())
 	}
 	if len(ms.list) != len(ms.bySession) {
 		ms.index()

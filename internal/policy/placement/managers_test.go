@@ -53,6 +53,24 @@ func TestAManagerThatIsShortOfCPUIsNotTakenForDeadAgainAndAgain(t *testing.T) {
 	}
 }
 
+func TestALeaderWithLongTurnsFindsADeadManagerWithinASecond(t *testing.T) {
+	const turn, death = 150 * time.Millisecond, clock.Time(9 * time.Second)
+	var ms Managers
+	now := clock.Time(0)
+	for turns := uint32(0); now <= death || ms.list[0].up; turns++ {
+		now = now.Add(turn)
+		for id := turns % 3; id < 6; id += 3 { // each is heard in every third turn
+			if id > 0 || now <= death {
+				ms.Hear(now, netip.AddrPort{}, &wire.Hello{Session: wire.Session{Manager: id}, Stamp: now, Pace: lease.NodeRenewal}, lease.Fence{})
+			}
+		}
+		ms.refresh(now, nil)
+	}
+	if silence := now.Sub(ms.list[0].arrived); silence > time.Second+turn || ms.lastMistake != 0 {
+		t.Errorf("it waited for %v; it suspected a live one: %t", silence, ms.lastMistake != 0)
+	}
+}
+
 func TestTheUsualPaceIsThatOfMostManagersThatAreHeard(t *testing.T) {
 	var f Favour
 	for id, pace := range []time.Duration{0, 300, 500} {
