@@ -47,6 +47,7 @@ type tallies struct {
 type stint struct {
 	job, epoch  uint32
 	from, until float64 // as dating.elapsed
+	led         float64 // up to when a root surely led. Grants go on for a while without one, and then cannot show a job's end
 }
 
 func newTallies(now clock.Time) tallies { return tallies{dating: dating{read: now, pace: 1}} }
@@ -81,14 +82,16 @@ func (t *tallies) hear(now clock.Time, g *wire.Grant, lag time.Duration) {
 	t.asked = append(t.asked[:0], g.Asks...)
 	t.past.keepFrom, t.past.keepUntil = t.past.end()-keptBefore, t.past.end()+keptAfter
 	at, epoch := t.dating.elapsed, uint32(g.Fence.Epoch)
-	if i := len(t.stints) - 1; i >= 0 && t.stints[i].job == g.Job && at-t.stints[i].until < millis(lease.NodeTerm) {
+	i := len(t.stints) - 1
+	if unbroken := i >= 0 && at-t.stints[i].until < millis(lease.NodeTerm); unbroken && t.stints[i].job == g.Job {
 		if t.stints[i].until = at; t.stints[i].epoch == epoch {
+			t.stints[i].led = max(t.stints[i].led, at+millis(g.Until.Sub(now)-lease.RootTerm))
 			return
 		}
-	} else {
-		t.level, t.reached = 0, 0
+	} else if t.level, t.reached = 0, 0; unbroken && t.stints[i].epoch == epoch {
+		t.stints[i].led = t.stints[i].until // only a leader can have changed the job
 	}
-	t.stints = append(slices.Delete(t.stints, 0, max(len(t.stints)+1-maxStints, 0)), stint{g.Job, epoch, at, at})
+	t.stints = append(slices.Delete(t.stints, 0, max(len(t.stints)+1-maxStints, 0)), stint{g.Job, epoch, at, at, at})
 }
 
 // fill gives a report the answers that are ready, and perhaps the node's counter.
@@ -168,7 +171,7 @@ func (t *tallies) tally(span wire.Span) wire.Tally {
 		case span.Job == 0 || began >= until || stint.job == span.Job && !vouches:
 		case stint.job == span.Job:
 			t.past.sum(&s, max(from, began), min(until, ended), slack, 1)
-			tally.Witness, named = wire.Witness{Kept: 1, Vouched: int64(min(until, ended))}, true
+			tally.Witness, named = wire.Witness{Kept: 1, Vouched: int64(min(until, stint.led+t.dating.offset()))}, true
 		case ended > from || tally.Vouched != 0: // the span may lie wholly in an outage, long after the job has left
 			tally.Kept, tally.Turned = 0, cmp.Or(tally.Turned, int64(began))
 			if named && stint.job == 0 {

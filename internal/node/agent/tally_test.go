@@ -40,7 +40,8 @@ func (m *metered) draw(watts float32, millis int64) {
 		m.count(m.dating.read, m.clock, period, usage{draw: watts, measured: 1})
 		if leader := leadersZero + m.leaderAhead + m.now; m.now%500 == 0 && !m.cut {
 			m.fill(&wire.Report{Clock: m.clock, Renew: true})
-			m.hear(m.clock, &wire.Grant{Job: m.job, Fence: lease.Fence{Epoch: uint64(m.epoch)}, Dating: wire.Dating{Earliest: leader - m.back, Report: m.clock, Latest: leader + m.out}}, 0)
+			dating := wire.Dating{Earliest: leader - m.back, Report: m.clock, Latest: leader + m.out}
+			m.hear(m.clock, &wire.Grant{Job: m.job, Fence: lease.Fence{Epoch: uint64(m.epoch)}, Until: m.clock.Add(lease.RootTerm), Dating: dating}, 0)
 		}
 	}
 }

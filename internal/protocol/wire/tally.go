@@ -90,7 +90,7 @@ type Witness struct {
 	Kept uint32 // nodes whose last grant vouched for the job
 	Left uint32 // nodes that an epoch has since left idle, after it had vouched for the job
 
-	Vouched int64 // the last grant that vouched for it
+	Vouched int64 // the last grant that vouched for it while a root surely led
 	Turned  int64 // the next, which named another job or none; the other may be a guest
 	Freed   int64 // the first that showed a node to have left
 }

@@ -262,14 +262,15 @@ type Evidence uint8
 
 // The kinds of evidence.
 const (
-	Missing Evidence = iota // a list lacks it, or it has lost its nodes
-	Noticed                 // its end notice has come
-	Dated                   // its scheduler says when it ended
+	Missing  Evidence = iota // it has lost its nodes, or its id
+	Unlisted                 // a list lacks it, and gives no date
+	Noticed                  // its end notice has come
+	Dated                    // its scheduler says when it ended
 )
 
 // End ends a run at a date, or moves the end that it has.
 func (b *Book) End(r *Run, date int64, by Evidence) {
-	at, guessed := b.timeOf(date), r.InDoubt() && by != Dated && (by == Missing || r.Revival.Fate == Over)
+	at, guessed := b.timeOf(date), b.mustGuessEnd(r, by)
 	if guessed {
 		r.Revival.Cleared, r.Revival.Noticed = at, by == Noticed
 		at = min(at, max(r.Revival.Lost.From, r.Revival.Vouched))

@@ -53,6 +53,18 @@ func (b *Book) Recover(epoch uint64, kept int64) {
 // InDoubt reports whether a recovery has brought the run back, and nothing has shown that it ran on.
 func (r *Run) InDoubt() bool { return r.Revival != nil && r.Revival.Fate != RanOn }
 
+// mustGuessEnd reports whether a run may have ended in the time that a recovery lost, and not when the evidence came.
+func (b *Book) mustGuessEnd(r *Run, by Evidence) bool {
+	switch by {
+	case Unlisted: // whatever its nodes say, since they keep a job that ends while no root leads
+		return r.Revival != nil && b.InDoubt || r.InDoubt()
+	case Noticed:
+		return r.InDoubt() && r.Revival.Fate == Over
+	default:
+		return r.InDoubt() && by != Dated
+	}
+}
+
 // Confirm takes a scheduler's word that the run goes on.
 func (r *Run) Confirm() {
 	if r.Revival != nil {

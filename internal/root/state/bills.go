@@ -98,6 +98,8 @@ func (s *State) followJobs() {
 		case present == j:
 			s.placeRun(j)
 		case present != nil && present.At == j.At || run == nil || run.Ended != 0:
+		case changes.Listed && changes.Ends[j.Name] == 0:
+			s.Bills.End(run, changes.At, billing.Unlisted)
 		default:
 			s.Bills.End(run, changes.At, evidence)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/root/state"
 	"wattlease/internal/verify/scenario"
 )
@@ -18,6 +19,9 @@ jobs:
   - {id: short, start: 41s, end: 44.2s, power: 3100W, nodes: "n[0001-0008]"}
 events:
 `
+
+// A grant shows only that a root has led within this time. So a restore with no outage, which ends the grants at once, leaves that much unwitnessed.
+const unsure = lease.RootTerm - lease.NodeTerm
 
 // Each of these once gave a wrong bill in a drawn seed, while every root made its own.
 func TestBillsThatSeedsOnceFoundWrong(t *testing.T) {
@@ -98,7 +102,7 @@ func TestARestoredRunLastsForAsLongAsAWitnessVouchesForIt(t *testing.T) {
 		lasted, measured time.Duration
 	}{
 		"it has ended, and is restored twice":       {`[]`, 30 * second, []restoring{{later: 13 * second}, {later: 11 * second}}, 33 * second, 33 * second},
-		"the backup lacks it, and its copy is old":  {`[]`, 2 * second, []restoring{{later: 37 * second, kept: true}}, 31 * second, 30 * second},
+		"the backup lacks it, and its copy is old":  {`[]`, 2 * second, []restoring{{later: 37 * second, kept: true}}, 31*second - unsure, 30*second - unsure},
 		"it ends just before a crash":               {`[]`, 2 * second, []restoring{{39100 * time.Millisecond, 15 * second, true, 0}}, 33 * second, 32 * second},
 		"it is cleared away before its nodes speak": {`[{at: 42s, do: cut, target: "n[0001-0008]", for: 30s}]`, 12 * second, []restoring{{later: 31 * second}}, 33 * second, 33 * second},
 		"only a file remembers it":                  {`[{at: 38s, do: kill, target: "n[0001-0008]", for: 10s}]`, 11 * second, []restoring{{28 * second, 5 * second, true, 0}}, 20600 * time.Millisecond, 2 * second},
@@ -136,7 +140,7 @@ func TestARestoredRunHasAGapForAsLongAsItMayHaveGoneOn(t *testing.T) {
 	}{
 		"its agents crash, and it ends in the outage":          {12 * second, 10 * second, 8, 0, 20 * second, 57 * second},
 		"its agents crash, and only a file has it":             {2 * second, 10 * second, 8, 0, 20 * second, 57 * second},
-		"only a file has it, and it outlasts the restore":      {2 * second, 0, 0, 0, 28 * second, 33 * second},
+		"only a file has it, and it outlasts the restore":      {2 * second, 0, 0, 0, 28*second - unsure, 33 * second},
 		"a guest has half of its nodes":                        {12 * second, 0, 0, 4, 33 * second, 33 * second},
 		"a guest has all of its nodes but one":                 {12 * second, 0, 0, 7, 33 * second, 33 * second},
 		"a guest has all of its nodes, as its successor would": {12 * second, 0, 0, 8, 22 * second, 33 * second},
@@ -166,19 +170,41 @@ func TestARestoredRunHasAGapForAsLongAsItMayHaveGoneOn(t *testing.T) {
 	}
 }
 
-// Only a file has the host, which runs on through restores at 30 s and 39 s. The agents crash at the second.
+// Only a file has the host, which runs on through restores at 31.5 s and 40.5 s. The agents crash at the second.
 func TestARecordWithAGuessedEndIsStillCorrectedAfterAnotherRestore(t *testing.T) {
 	t.Parallel()
 	b := newBilling(t, parse(t, dayOfOneHost+"  []"), 1)
 	b.jobs, b.noLists = []scenario.Job{b.jobOf("host")}, true
 	b.playAndCheck(func() {
 		b.playScheduler(0)
-		b.planRestores(2*time.Second, restoring{later: 28 * time.Second, kept: true}, restoring{later: 9 * time.Second, kept: true, agents: 8})
+		b.planRestores(2*time.Second, restoring{later: 28*time.Second + unsure, kept: true}, restoring{later: 9 * time.Second, kept: true, agents: 8})
 		b.after(65*time.Second, func() { b.ask(state.Request{Kind: state.ReconcileJobs, AsOf: b.log.state.Revision}) })
 	})
 	for _, r := range b.read {
 		if r.Lasted < 21_500 {
 			t.Errorf("what the first agents vouched for is lost: %+v", r)
 		}
+	}
+}
+
+// The host ends at 41 s, while the roots are down and its manager still grants. They are restored at 55 s, and no list dates that end.
+func TestAJobThatEndsWhileTheRootsAreDownPaysOnlyUntilTheirCrash(t *testing.T) {
+	const second = time.Second
+	for name, listed := range map[string]time.Duration{"a list comes first": 56 * second, "its nodes answer first": 80 * second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newBilling(t, parse(t, dayOfOneHost+"  []"), 1)
+			b.jobs, b.noLists = []scenario.Job{b.jobOf("host")}, true
+			b.playAndCheck(func() {
+				b.playScheduler(0)
+				b.planRestores(12*second, restoring{later: 28 * second, outage: 15 * second})
+				b.after(listed, func() { b.ask(state.Request{Kind: state.ReconcileJobs, AsOf: b.log.state.Revision}) })
+			})
+			for _, r := range b.read {
+				if !r.EndGuessed || r.Ended > b.dateOf(40*second) || r.Measured/8 < 31_000 {
+					t.Errorf("it ends at %d ms, and has the record %+v", r.Ended-b.dateOf(0), r)
+				}
+			}
+		})
 	}
 }

@@ -61,3 +61,4 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [`usage` fails while the leader reads a long feed](usage-waits-for-copy.md)
 - [A restored run had too much of the lost time, or too little](witnesses-of-lost-time.md)
 - [A guessed end hid the time after it](gap-after-guessed-end.md)
+- [A job that ended while no root led paid for the outage](end-in-an-outage.md)
