@@ -35,7 +35,7 @@ type enclave struct {
 	zoneList   [2]*allocate.Zone
 
 	drawn   power.Watts     // as in wire.Summary, kept through a takeover
-	unsure  bool            // drawn is only an upper bound, as this leader has yet to hear of it
+	unsure  bool            // drawn is only an upper bound, as this leader or a new manager has yet to hear all of it
 	lapsed  power.Watts     // is still held for leases that have run out, so a ramp does not count it
 	counted state.RampCount // by this leader; zero until it has heard a summary
 	wanted  timedWatts      // under a ramp, when all its nodes last answered

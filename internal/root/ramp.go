@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -171,11 +172,8 @@ func (l *leader) loggedTransits() power.Watts {
 func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	r, last := &e.leader.ramp, &e.tenure.summary
 	e.count(s)
-	if s.Totals.Answering > 0 { // a successor has yet to hear its nodes
-		e.drawn, e.unsure = s.Drawn, false
-	} else {
-		e.drawn = min(e.drawn, e.whole().Held())
-	}
+	e.drawn = max(s.Drawn, min(e.drawn, s.Drawn+e.unsurveyed(now, s)))
+	e.unsure = e.drawn > s.Drawn
 	if !e.inheritedUnheard() {
 		r.extend(now, s.Uncovered-last.Uncovered)
 		e.fall(now, s.Fallen-last.Fallen)
@@ -190,6 +188,14 @@ func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	uncounted := e.uncounted(s)
 	r.extend(now, uncounted.Uncovered)
 	e.fall(now, uncounted.Fallen)
+}
+
+// unsurveyed returns the most that a summary's Drawn leaves out, because a successor has yet to hear some of its nodes.
+func (e *enclave) unsurveyed(now clock.Time, s *wire.Summary) power.Watts {
+	if s.Totals.Answering > 0 && now.Sub(e.tenure.offered) > lease.NodeTerm {
+		return 0
+	}
+	return e.stuck()
 }
 
 // inherit takes in an allowance that a manager has had lately. The log's may be newer, if the managers that had that one have died too.

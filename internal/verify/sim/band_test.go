@@ -95,28 +95,55 @@ func TestANewLeaderSetsADipAgainstTheBandThoughAnEnclaveIsUnheard(t *testing.T) 
 	const band = 2000
 	for _, dip := range []power.Watts{1400, 3800} {
 		t.Run(dip.String(), func(t *testing.T) {
-			s := newScript(t, 3, ample)
-			s.save(state.Request{Kind: state.SetRamp, Ramp: 600, Band: band})
-			s.wait(3 * time.Second)
-			s.demand(1200, 1200) // a first dip takes the allowance down to a band above it
-			s.wait(time.Second)
-			s.demandEverywhere(highest)
-			s.wait(time.Second)
+			s := newScriptABandAboveADip(t, band)
 			repair := s.lose(func(_, _ *process, m wire.Message) bool {
 				summary, ok := m.(*wire.Summary)
 				return ok && summary.Enclave == "e002"
 			})
 			s.leader().down()
 			s.wait(600 * time.Millisecond)
-			s.demand(1900-dip/2, 1900-dip/2)
-			s.wait(200 * time.Millisecond)
-			repair()
-			s.wait(time.Second)
-			s.demandEverywhere(highest)
-			s.wait(5 * time.Second)
-			if want := 4*highest - max(dip-band, 0); s.settings() < want-100 || s.settings() > want+300 {
-				t.Errorf("the settings came back to %v, and not %v", s.settings(), want)
-			}
+			checkDipWhileUnheard(t, s, dip, band, repair)
 		})
+	}
+}
+
+// The manager of n3 and n4 is replaced, and its successor has heard only n3 when n1 and n2 dip.
+func TestADipIsSetAgainstTheBandThoughASuccessorHasHeardOnlySomeNodes(t *testing.T) {
+	const band = 2000
+	for _, dip := range []power.Watts{1400, 3800} {
+		t.Run(dip.String(), func(t *testing.T) {
+			s := newScriptABandAboveADip(t, band)
+			repair := s.lose(func(_, _ *process, m wire.Message) bool {
+				report, ok := m.(*wire.Report)
+				return ok && report.Node == "n4"
+			})
+			s.managerFor(s.world.nodes[3]).down()
+			s.wait(600 * time.Millisecond)
+			checkDipWhileUnheard(t, s, dip, band, repair)
+		})
+	}
+}
+
+func newScriptABandAboveADip(t *testing.T, band power.Watts) *script {
+	s := newScript(t, 3, ample)
+	s.save(state.Request{Kind: state.SetRamp, Ramp: 600, Band: band})
+	s.wait(3 * time.Second)
+	s.demand(1200, 1200) // a first dip takes the allowance down to a band above it
+	s.wait(time.Second)
+	s.demandEverywhere(highest)
+	s.wait(time.Second)
+	return s
+}
+
+// checkDipWhileUnheard dips n1 and n2, and wants only what passes the band to be held back afterwards.
+func checkDipWhileUnheard(t *testing.T, s *script, dip, band power.Watts, repair func()) {
+	s.demand(1900-dip/2, 1900-dip/2)
+	s.wait(200 * time.Millisecond)
+	repair()
+	s.wait(time.Second)
+	s.demandEverywhere(highest)
+	s.wait(5 * time.Second)
+	if want := 4*highest - max(dip-band, 0); s.settings() < want-100 || s.settings() > want+300 {
+		t.Errorf("the settings came back to %v, and not %v", s.settings(), want)
 	}
 }

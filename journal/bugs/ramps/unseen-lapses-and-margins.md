@@ -22,6 +22,9 @@ The leader and a manager died just before a dip. The dip was set against a draw 
 
 **Fix.** An enclave's offer stands for its draw until it is heard. That is too high, so the rest of the dip is kept, and judged then.
 
+That fix trusted a successor as soon as it had heard one node. In seed 2500900250382 it had heard one of four, and a dip within the band cost 2.4 kW.
+So the earlier figure now stands as far as the nodes that a successor has yet to hear may hold it.
+
 ## Cushions and rounding added up (2000900130226, 2000750004298)
 
 The allowance stood 550 W above the draw: 405 W of cushions, 132 W for the root's rounding, and the lead. Blaming the cushions alone was a wrong guess.
