@@ -68,8 +68,8 @@ func (d *Detail) after(then *state.Machine, r *state.Request, names []string) *m
 	case state.SetCap:
 		after.cap = r.Watts
 	case state.LeaveSite:
-		if tie := d.Tie; tie != nil && tie.Base.Watts != 0 {
-			after.cap, after.ceiling = min(after.cap, tie.Base.Watts), min(after.ceiling, tie.Base.Watts)
+		if tie := d.Tie; tie != nil && tie.LastBase() != 0 {
+			after.cap, after.ceiling = min(after.cap, tie.LastBase()), min(after.ceiling, tie.LastBase())
 		}
 	case state.StartJob:
 		job = d.startedJob(r)

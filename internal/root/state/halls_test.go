@@ -205,3 +205,11 @@ func TestALeavingHallKeepsToItsBaseAndARestoredOneAsksForIt(t *testing.T) {
 	l.tell(TieUpdate{Left: true})
 	l.is("it has left", l.Tie == nil && l.Enforced(leaving))
 }
+
+func TestARestoredHallDoesNotLeaveWithItsOwnCap(t *testing.T) {
+	l := &level{State: New(), t: t}
+	l.apply(Command{Genesis: &Genesis{Epoch: 2, Backup: newMember(t).Snapshot(), Cap: 6000}})
+	l.ask(Request{Kind: LeaveSite}, Conflict)
+	l.ask(Request{Kind: LeaveSite, Force: true}, "")
+	l.is("the cap is the backup's base", l.Cap == 3000)
+}

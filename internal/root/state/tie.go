@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 
@@ -35,8 +36,9 @@ type Tie struct {
 	Leaving bool              // it borrows nothing more
 
 	Base    wire.Base
-	Settled bool // as in wire.HallTerms
-	New     bool `cbor:",omitempty"` // it has never been Settled, so its nodes may have what its own cap gave them
+	Former  power.Watts `cbor:",omitempty"` // the base before a recovery
+	Settled bool        // as in wire.HallTerms
+	New     bool        `cbor:",omitempty"` // it has never been Settled, so its nodes may have what its own cap gave them
 
 	// The site frees a silent hall's loan after Known. No node that lingers for longer may get a borrowed watt.
 	Linger   wire.Linger // what the site is being told
@@ -80,6 +82,9 @@ func (s *State) planLeave(r *Request) (func(), *Refusal) {
 	if s.Tie == nil {
 		return nil, refuse(Conflict, "this cluster is in no site")
 	}
+	if s.Bound() && s.Tie.Base.Watts == 0 && !s.Tie.Leaving && !r.Force {
+		return nil, refuse(Conflict, "the site has not named this hall's base since the recovery; wait for that, or give --force to go by the last that is known")
+	}
 	return func() {
 		s.leaveSite(r.Force)
 		s.awaitTie(LeaveSite)
@@ -92,13 +97,16 @@ func (s *State) planLeave(r *Request) (func(), *Refusal) {
 // leaveSite makes the lower cap pending. A forced leaving waits for nothing else, so it does that even if an earlier change has set the cap.
 func (s *State) leaveSite(forced bool) {
 	tie := *s.Tie
-	limit := max(tie.Base.Watts, s.LowestCap())
+	limit := max(tie.LastBase(), s.LowestCap())
 	lowers, unfit := limit < s.Cap && !tie.Leaving, forced && !s.CapUnnamed() && s.Floors()+s.Held() > limit
-	if tie.Base.Watts != 0 && (lowers || unfit) {
+	if tie.LastBase() != 0 && (lowers || unfit) {
 		s.setCap(SetCap, min(limit, s.CapGoal()))
 	}
 	tie.Leaving, s.Tie = true, &tie
 }
+
+// LastBase returns the last base that the hall knows of, which a recovery may have outdated, or 0.
+func (t *Tie) LastBase() power.Watts { return cmp.Or(t.Base.Watts, t.Former) }
 
 func (s *State) awaitTie(kind Kind) {
 	s.markReplaced(func(p Pending) bool { return p.Kind == JoinSite || p.Kind == LeaveSite })
@@ -202,5 +210,5 @@ func (t *Tie) doubted() *Tie {
 	if t == nil {
 		return nil
 	}
-	return &Tie{Ticket: t.Ticket, Joined: t.Joined, Holder: t.Holder, Leaving: t.Leaving, New: t.New}
+	return &Tie{Ticket: t.Ticket, Joined: t.Joined, Holder: t.Holder, Leaving: t.Leaving, New: t.New, Former: t.LastBase()}
 }
