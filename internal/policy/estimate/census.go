@@ -65,4 +65,5 @@ func (j *job) takeCensus(now clock.Time, t datasheet.Timing) {
 	} else {
 		j.compareDraws(now, t, whole)
 	}
+	j.followPlateau(now, t)
 }

@@ -45,6 +45,7 @@ type Node struct {
 
 	limits limits
 	waits  waits
+	height height
 	size   float32 // the fraction by which it draws more than its job's nodes do on average
 
 	unusedLift float32 // its part in its job's lifts
@@ -115,6 +116,7 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 	n.job.takeCensus(now, t)
 	if n.limits.lately.add(next.at, next.draw); h.ofJob > 0 {
 		n.followLevel()
+		n.followHeight()
 		n.countWaits(now)
 		n.followPeaks(now)
 	}
@@ -150,7 +152,7 @@ func (n *Node) beginJob(now clock.Time) {
 	h.hasJob = j.key != 0
 	h.restart(now)
 	n.limits.restart(now, h.idle)
-	n.due, n.want.climb, n.waits, n.size = now, 0, waits{}, 0
+	n.due, n.want.climb, n.waits, n.size, n.height = now, 0, waits{}, 0, height{used: now}
 }
 
 // follow takes in a forecast.
@@ -175,11 +177,21 @@ func (n *Node) publish(now clock.Time) bool {
 	if !n.sensed || n.forecast == 0 {
 		return false
 	}
-	want := n.watts(n.inTurn(now, n.atPeaks(now, n.limit(now, n.lifted(now)))))
+	asked, soon := n.limit(now, n.lifted(now)), max(n.peak, n.want.sum(), n.returnsTo(now))
+	switch {
+	case n.history.ofJob == 0 && n.mayHavePlateau():
+		asked = firstHeight
+	case n.job.plateau.rules:
+		asked = n.onPlateau(asked)
+		soon = max(asked, n.height.asked)
+	case n.awaitsNoJob():
+		asked = min(asked, idleReserve)
+	}
+	want := n.watts(n.inTurn(now, n.atPeaks(now, asked)))
 	if n.overlooksFall(now, want) {
 		want = n.Want
 	}
-	peak := n.watts(max(n.peak, n.want.sum(), n.returnsTo(now)))
+	peak := n.watts(soon)
 	changed := want != n.Want || peak != n.Peak || n.waits.extra != n.Extra
 	n.Want, n.Peak, n.Extra = want, peak, n.waits.extra
 	return changed

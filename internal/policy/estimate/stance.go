@@ -30,3 +30,12 @@ func (n *Node) stance() stance {
 }
 
 func (n *Node) isLookout() bool { return n.rank%lookoutEvery == 0 }
+
+// idleReserve is the most that waits on a slow idle node for its next job, unless gaps between jobs are brief.
+const idleReserve = 0.07
+
+// awaitsNoJob reports whether the node is slow and idle, and likely to stay so for longer than its watts take to move.
+func (n *Node) awaitsNoJob() bool {
+	h := &n.history
+	return !h.hasJob && isSlow(n.timing) && n.job.habits.brief < 0 && (h.ofJob == 0 || n.seemsIdle())
+}

@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+// besideALowJob returns a slow machine with room for all that a job of 16 nodes wants, and a low job that takes the rest.
+func besideALowJob(job string) string {
+	return fmt.Sprintf(`duration: 90s
+machine: {nodes: 64, cap: 146kW, device: bmc, roots: 3, managers: 1}
+jobs: [{id: job, nodes: "n[0001-0016]", noise: 0.005, %s}, {id: low, nodes: "n[0017-0064]", power: 3.1kW, priority: low}]`, job)
+}
+
+func TestASlowJobReturnsToItsPlateau(t *testing.T) {
+	t.Parallel()
+	for name, dips := range map[string]string{
+		"after brief dips": "power: [[0s, 2.7kW], [2s, 1.8kW]], period: 2.5s",
+		"after long dips":  "power: [[0s, 2.7kW], [12s, 1.6kW]], period: 17s",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report, _ := play(t, parse(t, besideALowJob("sync: 290ms, wait: 1.5kW, spread: 0.03, "+dips)))
+			if lost := report.Scores.WorkLostPct; lost > 4 {
+				t.Errorf("it lost %.1f%% of its work", lost)
+			}
+		})
+	}
+}
+
+func TestASlowJobThatLeavesItsPlateauIsFollowed(t *testing.T) {
+	t.Parallel()
+	for name, job := range map[string]string{
+		"up":                 "power: [[0s, 1.7kW], [30s, 2.9kW]]",
+		"down":               "power: [[0s, 2.9kW], [30s, 1.5kW]]",
+		"up, node by node":   "power: [[0s, 1.7kW], [20s, 2.9kW]], skew: 60s",
+		"down, node by node": "power: [[0s, 2.9kW], [20s, 1.5kW]], skew: 60s",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report, _ := play(t, parse(t, besideALowJob(job)))
+			if misplaced := report.Scores.MisplacedPct; misplaced > 3 {
+				t.Errorf("%.1f%% was misplaced", misplaced)
+			}
+		})
+	}
+}
