@@ -190,3 +190,26 @@ func answerAProbe(t *testing.T, h host) {
 		t.Errorf("answered is %v; %v", answered, err)
 	}
 }
+
+func TestEverySampleIsReportedThoughMostAreSleptThrough(t *testing.T) {
+	onVirtualTime(t, func(t *testing.T, h host) {
+		node := inbandNode("a")
+		node.Sheet.Device = datasheet.Ideal
+		node.Demand = hardware.Trace{{Demand: 3000}, {At: 1330 * time.Millisecond, Demand: 1500}}.From(0)
+		var seq uint64
+		var sampled clock.Time
+		h.manage(t, Config{Rack: h.rack(t, t.TempDir(), node)}, []string{"a"}, func(r *wire.Report) (*wire.Grant, bool) {
+			newest := r.Clock.Add(-r.Sensed.Age)
+			if seq++; seq > 5 && newest.Sub(sampled) != time.Duration(r.Sensed.Count)*node.Sheet.Sample {
+				t.Errorf("report %d has %d samples for %v", seq, r.Sensed.Count, newest.Sub(sampled))
+			}
+			if sampled = newest; !r.Renew {
+				return nil, false
+			}
+			return grantFor(r, seq, 1000), seq > 50
+		})
+		if seq <= 50 {
+			t.Errorf("only %d reports came", seq)
+		}
+	})
+}
