@@ -93,7 +93,7 @@ is short of CPU sets a pace, and presumably the saving went into a shorter pace.
 ## Not done
 
 - A walk over all leases, ten times a second, takes 1%. Knowing the first expiry would spare it, for a dozen more lines in the lease kernel.
-- Segmentation offload might save 3% where hundreds of nodes share an address, and nothing on a real machine.
+- Segmentation offload might save 3% where hundreds of nodes share an address, and nothing on a real machine. It [came later](least-work.md).
 
 ## Without assembly
 

@@ -44,7 +44,7 @@ it gave 1.1 datagrams a node a second.
 | Idea | Why not |
 |---|---|
 | Integer ids in place of names | The three look-ups by name are 5% of a manager, and an id would need its own agreement between root, manager and agent |
-| UDP segmentation offload | It joins datagrams for one address. Ten nodes never fill two, and with 500 the system calls are 14% of a manager |
+| UDP segmentation offload | It joins datagrams for one address. Ten nodes never fill two, and with 500 the system calls are 14% of a manager. It [came later](least-work.md) |
 | Renewing an agent's nodes at the same instants | Only 14% of the datagrams to agents hold nothing but renewals |
 
 ## The simulator
