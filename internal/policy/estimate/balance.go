@@ -41,7 +41,7 @@ type balance struct {
 }
 
 // surelyWaits reports whether more than a network says that the job is in lockstep. Only that may loosen a limit, or make shares unequal.
-func (j *job) surelyWaits() bool { return j.together.hinted || j.balance.gain > 0 }
+func (j *job) surelyWaits() bool { return j.together.hinted || j.arrivals.bySize || j.balance.gain > 0 }
 
 // waits is one node's part in that.
 type waits struct {

@@ -34,6 +34,7 @@ type job struct {
 	balance      balance
 	peaks        peaks
 	lifts        lifts
+	arrivals     arrivals
 	plateau      plateau
 
 	turn, nextTurn turn // the last that its nodes agreed on, and the signs of another

@@ -30,7 +30,7 @@ type together struct {
 	chance        float32 // by its nodes' latest forecasts
 }
 
-func (j *job) inLockstep() bool { return j.together.hinted || j.together.shown }
+func (j *job) inLockstep() bool { return j.together.hinted || j.together.shown || j.arrivals.bySize }
 
 // hearChance takes in one node's forecast that its job is synchronous.
 func (j *job) hearChance(chance float32) {
@@ -45,7 +45,7 @@ func (j *job) hearChance(chance float32) {
 // leastInJob returns the least that a node wants for its job's sake. A slow sensor blurs waits too much to wait for proof of them.
 func (n *Node) leastInJob() float32 {
 	j := n.job
-	return is(j.inLockstep() || j.key != 0 && isSlow(n.timing)) * (j.median + n.offset())
+	return is(j.inLockstep() || j.arrivals.abreast || j.key != 0 && isSlow(n.timing)) * (j.median + n.offset())
 }
 
 // offset returns how much more than its job's median the node needs. Until its size is known, its waits stand in for that.

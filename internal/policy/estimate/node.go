@@ -48,6 +48,7 @@ type Node struct {
 	height height
 	size   float32 // the fraction by which it draws more than its job's nodes do on average
 
+	late       float32 // by how many samples it reaches a dip after them
 	unusedLift float32 // its part in its job's lifts
 }
 
@@ -112,6 +113,9 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 	dipping := h.rhythm.dipping
 	h.add(now, next, n.job, t)
 	n.followTurn(now, dipping)
+	if h.rhythm.dipping && !dipping {
+		n.job.compareArrivals(now, t)
+	}
 	n.job.add(now, h, t)
 	n.job.takeCensus(now, t)
 	if n.limits.lately.add(next.at, next.draw); h.ofJob > 0 {
