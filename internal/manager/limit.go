@@ -3,6 +3,7 @@ package manager
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/manager/grants"
@@ -108,6 +109,9 @@ func (l *limit) sumWideMargins() {
 // fullLoad is how many nodes keep a manager so busy that a grant is dear even if it shares a datagram.
 const fullLoad = 5000
 
+// seldomRead is a time between samples from which on steps are fine, even for lone nodes.
+const seldomRead = 500 * time.Millisecond
+
 // cheapness returns how many of the enclave's grants cost as much as one to a lone node. Its steps are that much finer, by the square root.
 // Where devices settle at once, wider steps would add a third to all that is misplaced, so there the load does not count.
 func (e *enclave) cheapness() float64 {
@@ -115,6 +119,9 @@ func (e *enclave) cheapness() float64 {
 		return e.nodesPerAgent()
 	}
 	idleness := max(fullLoad/float64(max(len(e.manager.members), 1)), 1)
+	if !slices.ContainsFunc(e.members, func(n *member) bool { return n.Timing.Sample < seldomRead }) {
+		return idleness * idleness // their levels move so seldom that fine steps add few writes
+	}
 	return min(e.nodesPerAgent(), idleness*idleness)
 }
 
