@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -25,6 +26,30 @@ func TestEnclavesWhoseNodesHaveYetToComeAreSharedWithALaterManagerAtOnce(t *test
 	}
 	if served[1] != served[2] {
 		t.Errorf("the managers have these many enclaves: %v", served)
+	}
+}
+
+func TestASuccessorThatIsShortOfCPUInheritsOnlyTheCutsThatALoweringNeeds(t *testing.T) {
+	// firstOffer has manager 1 fall silent as its 2 kW are being cut.
+	firstOffer := func(pace time.Duration, headroom power.Watts) power.Watts {
+		d := newDesk(datasheet.Ideal)
+		beat := func(managers ...uint32) {
+			for _, id := range managers {
+				d.Receive(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &wire.Hello{Session: wire.Session{Manager: id, Run: 1}, Leader: d.leader.fence, Stamp: d.now, Pace: pace})
+			}
+			d.wait(sweep)
+		}
+		d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 1}, Roster: d.leader.enclaves[0].Roster, Uses: stuck(500)})
+		beat(1, 2, 3)
+		d.setHeadroom(headroom)
+		for end := d.now.Add(time.Minute); d.offer.Manager == 1 && d.now < end; {
+			beat(2, 3)
+		}
+		return d.offer.Headroom
+	}
+	const pace = 100 * time.Millisecond
+	if short, ample, lowered := firstOffer(pace, 2000), firstOffer(0, 2000), firstOffer(pace, 1900); short != 2000 || ample != 500 || lowered != 500 {
+		t.Errorf("it was offered %v; with ample CPU %v; under a lowering %v", short, ample, lowered)
 	}
 }
 

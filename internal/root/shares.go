@@ -63,6 +63,19 @@ func (l *leader) rebalance(now clock.Time) {
 			c.aim(now)
 		}
 	}
+	l.withdrawUnheardCuts(now)
+}
+
+// withdrawUnheardCuts offers an enclave that awaits a slow takeover all that it holds, unless a lowering needs those watts.
+// Its successor would otherwise renew no lease until it had made the cuts, and heard that they had landed.
+func (l *leader) withdrawUnheardCuts(now clock.Time) {
+	for _, e := range l.enclaves {
+		if l.placer.AwaitsSlowTakeover(e.placed) && !e.heardLately(now) {
+			for _, n := range e.lines {
+				n.Aim(n.Held())
+			}
+		}
+	}
 }
 
 // gather lists what each line wants.

@@ -16,6 +16,12 @@ const (
 // Alert reports whether leases are running out for lack of a manager, as in wire.Welcome.
 func (p *Placer) Alert() bool { return p.missing || p.Managers.Time < p.alertUntil }
 
+// AwaitsSlowTakeover reports whether the enclave is about to get a successor while all managers are short of CPU.
+func (p *Placer) AwaitsSlowTakeover(e *Enclave) bool {
+	known := e.manager != nil || e.tenure.successor != nil // a new leader misses every manager at first
+	return p.Managers.allStrained && known && p.Managers.missesManager(e)
+}
+
 // missesManager reports whether the enclave's manager has been silent for long, but not for so long that its leases have ended.
 func (ms *Managers) missesManager(e *Enclave) bool {
 	if e.manager == nil {
