@@ -1,13 +1,14 @@
 package billing
 
 import (
+	"iter"
 	"slices"
 	"sort"
 
 	"wattlease/internal/base/ranges"
 )
 
-// blockSize is how many neighbouring nodes share one list of runs.
+// blockSize is how many neighbouring nodes share one list of runs. Each has a bit of a uint32.
 const blockSize = 32
 
 // floodPerNode is how many jobs a node may have ended since some time, before that time is given up.
@@ -17,21 +18,37 @@ const floodPerNode = 128
 type index map[uint32]*block
 
 type block struct {
-	running []*Run
-	ended   []*Run // in the order of Run.Closed
+	running []tenant
+	ended   []tenant // in the order of Run.Closed
 }
 
-func blocksOf(nodes ranges.Set) ranges.Set {
-	var blocks []uint32
-	for first, end := range nodes.Runs {
-		for n := first / blockSize; n <= (end-1)/blockSize; n++ {
-			blocks = append(blocks, n)
+// tenant is a run in one block. It repeats what a search asks first, since each run lies elsewhere in memory.
+type tenant struct {
+	run    *Run
+	nodes  uint32 // a bit for each of the block's that it has ever had
+	closed int64
+}
+
+// eachBlock yields the number of each block that has any of the nodes, and a bit for each of those.
+func eachBlock(nodes ranges.Set) iter.Seq2[uint32, uint32] {
+	return func(yield func(number, bits uint32) bool) {
+		var number, bits uint32
+		for n := range nodes.All {
+			if n/blockSize != number {
+				if bits != 0 && !yield(number, bits) {
+					return
+				}
+				number, bits = n/blockSize, 0
+			}
+			bits |= 1 << (n % blockSize)
+		}
+		if bits != 0 {
+			yield(number, bits)
 		}
 	}
-	return ranges.Of(blocks...)
 }
 
-func (b *block) listFor(r *Run) *[]*Run {
+func (b *block) listFor(r *Run) *[]tenant {
 	if r.Ended == 0 {
 		return &b.running
 	}
@@ -43,20 +60,21 @@ func (x index) add(r *Run) {
 	for _, s := range r.Stays {
 		nodes = nodes.Union(s.Nodes)
 	}
-	r.blocks = blocksOf(nodes)
-	for n := range r.blocks.All {
+	var blocks []uint32
+	for n, bits := range eachBlock(nodes) {
 		if x[n] == nil {
 			x[n] = new(block)
 		}
 		list := x[n].listFor(r)
-		*list = append(*list, r)
+		*list, blocks = append(*list, tenant{r, bits, r.Closed}), append(blocks, n)
 	}
+	r.blocks = ranges.Of(blocks...)
 }
 
 func (x index) remove(r *Run) {
 	for n := range r.blocks.All {
 		list := x[n].listFor(r)
-		*list = withoutRun(*list, r)
+		*list = withoutItem(*list, slices.IndexFunc(*list, func(t tenant) bool { return t.run == r }))
 	}
 }
 
@@ -69,28 +87,36 @@ func (r *Run) weight() int {
 	return weight
 }
 
-// near returns lists with every run that has any of a region, and some others. A run may be in several.
+// near returns the runs that have ever had any of a region's nodes, but for those that ended before it, and how many it has looked at.
 // It gives up on nodes that have had a flood of jobs since, as looking through those for each would take hours.
-func (x index) near(region Region) (lists [][]*Run, ok bool) {
-	for n := range blocksOf(region.Nodes).All {
+func (x index) near(region Region) (runs []*Run, looks int, ok bool) {
+	for n, bits := range eachBlock(region.Nodes) {
 		b := x[n]
 		if b == nil {
 			continue
 		}
-		recent := b.ended[sort.Search(len(b.ended), func(i int) bool { return b.ended[i].Closed > region.From }):]
+		recent := b.ended[sort.Search(len(b.ended), func(i int) bool { return b.ended[i].closed > region.From }):]
 		if len(recent) > blockSize*floodPerNode {
-			return nil, false
+			return nil, 0, false
 		}
-		lists = append(lists, b.running, recent)
+		for _, list := range [...][]tenant{b.running, recent} {
+			looks += len(list)
+			for _, t := range list {
+				if t.nodes&bits != 0 {
+					runs = append(runs, t.run)
+				}
+			}
+		}
 	}
-	return lists, true
+	return sortedOnce(runs), looks, true
 }
 
-// withoutRun is quick for the first of a list, which is the usual case.
-func withoutRun(list []*Run, r *Run) []*Run {
-	i := slices.Index(list, r)
+func withoutRun(list []*Run, r *Run) []*Run { return withoutItem(list, slices.Index(list, r)) }
+
+// withoutItem is quick for the first of a list, which is the usual case.
+func withoutItem[T any](list []T, i int) []T {
 	if i == 0 {
-		list[0] = nil
+		clear(list[:1])
 		return list[1:]
 	}
 	return slices.Delete(list, i, i+1)

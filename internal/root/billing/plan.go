@@ -19,6 +19,9 @@ const (
 	// A node's energy may be wrong at each end of a span by one in slackPart of the run's, or by leastSlack milliseconds of its draw.
 	slackPart, leastSlack = 400, 12
 
+	// looksPerWork is how many runs the index passes over in the time that one takes to compare.
+	looksPerWork = 16
+
 	// lateCount is the age at which a count must fit into one slice, or it would join all that it spans.
 	lateCount = 60_000
 )
@@ -51,24 +54,12 @@ func (c *Collector) nextCheckpoint(r *Run) int64 {
 
 // neighbours returns the other runs that had any of a region, or false if that is not known.
 func (c *Collector) neighbours(r *Run, region Region) (found []*Run, known bool) {
-	lists, known := c.book.index.near(region)
+	found, looks, known := c.book.index.near(region)
+	c.work += len(found) + looks/looksPerWork
 	shares := func(s Stay) bool { return !s.common(region).empty() }
-	large := map[*Run]bool{} // those that are in several lists
-	for _, list := range lists {
-		c.work += len(list)
-		for _, other := range list {
-			if other == r || !other.Overlaps(region.Period) || large[other] {
-				continue
-			}
-			if other.blocks.Size() > 1 {
-				large[other] = true
-			}
-			if slices.ContainsFunc(other.Stays, shares) {
-				found = append(found, other)
-			}
-		}
-	}
-	return sortedOnce(found), known
+	return slices.DeleteFunc(found, func(other *Run) bool {
+		return other == r || !other.Overlaps(region.Period) || !slices.ContainsFunc(other.Stays, shares)
+	}), known
 }
 
 func sortedOnce(runs []*Run) []*Run {
