@@ -119,10 +119,10 @@ func beforeParsing(op *huma.Operation, check func(*http.Request) *api.Problem) {
 // caller is who made a request.
 type caller struct {
 	state.Account
-	seen   overview.Stamp // for a read, taken after a barrier that began after it arrived
-	bill   bill           // for a change
-	waited int64          // for a change, as in api.HeaderWaited
-	began  int64          // for a reading, as in api.HeaderBegan
+	seen   *overview.Stamp // for a read, taken after a barrier that began after it arrived
+	bill   bill            // for a change
+	waited int64           // for a change, as in api.HeaderWaited
+	began  int64           // for a reading, as in api.HeaderBegan
 
 	allRegistered bool // for a list, that it is known to name no unregistered node
 }
@@ -187,7 +187,7 @@ func (s *server) authenticate(r *http.Request) (*caller, error) {
 	if !given {
 		return nil, problemf(api.CodeUnauthorized, "this needs a token, in the header Authorization: Bearer TOKEN")
 	}
-	seen, err := s.confirmed.get(r.Context(), func(last overview.Stamp) bool {
+	seen, err := s.confirmed.get(r.Context(), func(last *overview.Stamp) bool {
 		_, err := validAccount(last.Accounts, hash, last.TokenTime)
 		return err == nil && r.Method == http.MethodPost
 	})

@@ -153,9 +153,12 @@ func (s *server) holderOfPass(protocols []string) (account string, found bool) {
 }
 
 // latestStamp has this root's latest copy of the accounts.
-func (s *server) latestStamp() overview.Stamp {
-	stamp, _ := s.applied.latest()
-	if confirmed, _ := s.confirmed.latest(); confirmed.Revision > stamp.Revision {
+func (s *server) latestStamp() *overview.Stamp {
+	stamp, found := s.applied.latest()
+	if !found {
+		stamp = new(overview.Stamp)
+	}
+	if confirmed, found := s.confirmed.latest(); found && confirmed.Revision > stamp.Revision {
 		stamp = confirmed
 	}
 	return stamp
@@ -190,7 +193,8 @@ func unreadSize(r *http.Request) int {
 func (s *server) followAccounts() {
 	ctx := s.root.Context()
 	for tick := time.Tick(accountsLife); ctx.Err() == nil; <-tick {
-		stamp, _ := s.applied.fresh(ctx) // a stuck loop leaves the last copy
-		s.changes.follow(stamp.Requests())
+		if stamp, err := s.applied.fresh(ctx); err == nil { // a stuck loop leaves the last copy
+			s.changes.follow(stamp.Requests())
+		}
 	}
 }

@@ -82,8 +82,11 @@ func (s *server) checkValues(ctx context.Context, kind state.Kind, objects, valu
 
 // nodeCount returns the number of registered nodes: a recent one if that is enough, and otherwise the present one.
 func (s *server) nodeCount(ctx context.Context, enough func(nodes int) bool) (int, error) {
-	stamp, err := s.applied.get(ctx, func(last overview.Stamp) bool { return enough(last.NodeCount) })
-	return stamp.NodeCount, err
+	stamp, err := s.applied.get(ctx, func(last *overview.Stamp) bool { return enough(last.NodeCount) })
+	if err != nil {
+		return 0, err
+	}
+	return stamp.NodeCount, nil
 }
 
 // readBody calls reserve before it reads more than a small body. One of unknown

@@ -80,14 +80,14 @@ type inspection struct {
 }
 
 func (s *server) shareCaptures() {
-	s.confirmed.gap, s.confirmed.fetch = 10*time.Millisecond, func() (stamp overview.Stamp, err error) {
+	s.confirmed.gap, s.confirmed.fetch = 10*time.Millisecond, func() (stamp *overview.Stamp, err error) {
 		stamp, err = afterBarrier(s.root.Context(), s, captureWithTime)
-		if last, _ := s.confirmed.latest(); err == nil && !last.Covers(stamp) {
+		if last, _ := s.confirmed.latest(); err == nil && !cmp.Or(last, new(overview.Stamp)).Covers(*stamp) {
 			s.changed.Store(new(time.Now()))
 		}
 		return stamp, err
 	}
-	s.applied.gap, s.applied.fetch = 4*time.Millisecond, func() (stamp overview.Stamp, err error) {
+	s.applied.gap, s.applied.fetch = 4*time.Millisecond, func() (stamp *overview.Stamp, err error) {
 		ctx, cancel := context.WithTimeout(s.root.Context(), loopWait)
 		defer cancel()
 		err = s.root.Do(ctx, func(_ clock.Time, r *root.Root) { stamp = captureWithTime(r) })
@@ -99,10 +99,10 @@ func (s *server) shareCaptures() {
 	s.registered.gap, s.registered.fetch = 10*time.Millisecond, s.captureRegistry
 }
 
-func captureWithTime(r *root.Root) overview.Stamp {
+func captureWithTime(r *root.Root) *overview.Stamp {
 	stamp := overview.CaptureStamp(r.State())
 	stamp.Accounts, stamp.TokenTime = r.Accounts(), r.TokenTime()
-	return stamp
+	return &stamp
 }
 
 // whileLeading runs f on the loop if this root leads.

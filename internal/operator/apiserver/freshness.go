@@ -13,7 +13,7 @@ func (s *server) summary(ctx context.Context) (*summary, error) {
 	seen := callerOf(ctx).seen
 	return s.summaries.get(ctx, func(c *summary) bool {
 		hasNotices := c.Noticed >= seen.Noticed
-		return time.Since(c.Time) < summaryLife && c.Covers(seen) && hasNotices
+		return time.Since(c.Time) < summaryLife && c.Covers(*seen) && hasNotices
 	})
 }
 
@@ -23,8 +23,8 @@ func (s *server) detail(ctx context.Context) (*detail, error) {
 }
 
 // detailSince returns a recent capture that has every operator's change that seen has.
-func (s *server) detailSince(ctx context.Context, seen overview.Stamp) (*detail, error) {
-	return s.details.get(ctx, func(c *detail) bool { return time.Since(c.Time) < detailLife && c.Covers(seen) })
+func (s *server) detailSince(ctx context.Context, seen *overview.Stamp) (*detail, error) {
+	return s.details.get(ctx, func(c *detail) bool { return time.Since(c.Time) < detailLife && c.Covers(*seen) })
 }
 
 // withJobs returns d or a later capture, with every notice that the caller's barrier saw.

@@ -124,7 +124,7 @@ func (s *server) captureScrape(ctx context.Context) (c scrape, err error) {
 	c.server = s
 	c.summary, err = s.summaries.fresh(ctx)
 	if err == nil && c.summary.described().Circuits > 0 {
-		c.detail, err = s.detailSince(ctx, c.summary.Stamp)
+		c.detail, err = s.detailSince(ctx, &c.summary.Stamp)
 	}
 	return c, err
 }

@@ -57,7 +57,7 @@ func (s *server) preview(ctx context.Context, q *queued) (api.Saved, error) {
 	case now.refusal != nil:
 		return api.Saved{}, s.refused(ctx, &q.Request, now.refusal, 0)
 	}
-	c.seen = now.Stamp
+	c.seen = &now.Stamp
 	saved := api.Saved{Revision: now.Changed, Note: now.note}
 	err = s.withDetail(ctx, func(d *detail) error {
 		if !d.Complete() {

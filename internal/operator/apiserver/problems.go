@@ -65,7 +65,10 @@ func (s *server) refused(ctx context.Context, r *state.Request, refusal *state.R
 		return problem
 	}
 	now, err := s.applied.fresh(ctx)
-	if last, found := now.LastChange(r.IfRevision, revision); err == nil && found {
+	if err != nil {
+		return problem
+	}
+	if last, found := now.LastChange(r.IfRevision, revision); found {
 		problem.Message = fmt.Sprintf("revision %d changed the cluster after revision %d: %s asked to %s", last.Revision, r.IfRevision, last.Actor, last.Summary)
 		if last.Reason != "" {
 			problem.Message += fmt.Sprintf(", because %q", last.Reason)

@@ -56,9 +56,9 @@ func (s *server) enqueue(ctx context.Context, request state.Request, named int) 
 // retry does. A recent copy of the cap will do for a yes, which saves a lowering one wait for the loop.
 func (s *server) lowers(ctx context.Context, request *state.Request) (lowers bool, err error) {
 	if request.Kind == state.SetCap {
-		lowersCap := func(now overview.Stamp) bool { return now.Lowest <= request.Watts && request.Watts <= now.Cap }
+		lowersCap := func(now *overview.Stamp) bool { return now.Lowest <= request.Watts && request.Watts <= now.Cap }
 		now, err := s.applied.get(ctx, lowersCap)
-		return lowersCap(now), err
+		return err == nil && lowersCap(now), err
 	}
 	err = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
 		c := r.State().Circuit(request.Name)

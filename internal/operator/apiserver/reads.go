@@ -81,7 +81,7 @@ func (s *server) registerReads() {
 	get(s, "power", "The machine's draw and ceiling, by the minute or in longer steps, for the last 13 months", readers, s.power)
 	get(s, "limit", "How the draw stood to named limits, also after their ends; for a grid token, only its own", limitReaders, s.limitPeriods)
 	get(s, "cap", "The cap", readers, func(ctx context.Context, _ *none) (*answer[api.Cap], error) {
-		seen, err := s.withDepartures(ctx, callerOf(ctx).seen)
+		seen, err := s.withDepartures(ctx, *callerOf(ctx).seen)
 		return encode(seen.DescribeCap()), err
 	})
 	get(s, "limits", "Named limits, other loads and the ramp; for a grid token, only its own limits", limitReaders, s.limits)

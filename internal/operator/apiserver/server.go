@@ -41,9 +41,9 @@ type server struct {
 	peers, capPeers *http.Transport
 
 	// These copy the root's state. captures.go says how, and freshness.go which copy a caller gets.
-	confirmed  shared[overview.Stamp]    // each taken after a read barrier
+	confirmed  shared[*overview.Stamp]   // each taken after a read barrier
 	changed    atomic.Pointer[time.Time] // when one first showed the last change saved or enforced
-	applied    shared[overview.Stamp]
+	applied    shared[*overview.Stamp]
 	summaries  shared[*summary]
 	details    shared[*detail]
 	rejobbed   shared[*detail] // the latest of details, under newer jobs
