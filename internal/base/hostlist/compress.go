@@ -45,23 +45,26 @@ func compareNumbered(a, b numbered) int {
 
 // Compress writes names as one expression, sorted and without repeats.
 func Compress(names []string) string {
-	all := make([]numbered, len(names))
-	for i, name := range names {
-		all[i] = split(name)
+	all, sorted := seriesOf(len(names), func(i int) numbered { return split(names[i]) })
+	if !sorted {
+		each := make([]numbered, len(names))
+		for i, name := range names {
+			each[i] = split(name)
+		}
+		slices.SortFunc(each, compareNumbered)
+		all, _ = seriesOf(len(each), func(i int) numbered { return each[i] })
 	}
-	slices.SortFunc(all, compareNumbered)
-	all = slices.Compact(all)
 	var out []byte
 	for len(all) > 0 {
-		first, size := all[0], 1
-		for size < len(all) && first.sharesBracket(all[size]) {
+		first, size := all[0].first, 1
+		for size < len(all) && first.sharesBracket(all[size].first) {
 			size++
 		}
 		if len(out) > 0 {
 			out = append(out, ',')
 		}
 		out = append(out, first.prefix...)
-		if size == 1 {
+		if size == 1 && all[0].last == first.digits {
 			out = append(out, first.digits...)
 		} else {
 			out = appendBracket(out, all[:size])
@@ -71,19 +74,43 @@ func Compress(names []string) string {
 	return string(out)
 }
 
-func appendBracket(out []byte, group []numbered) []byte {
-	var scratch [20]byte
+// series is some names whose numbers follow each other, with the same padding.
+type series struct {
+	first numbered
+	last  string // its digits
+}
+
+// seriesOf gives up at the first name that is out of order. Most lists have none, and need no copy to be sorted.
+func seriesOf(count int, name func(int) numbered) (all []series, sorted bool) {
+	var last numbered
+	for i := range count {
+		n := name(i)
+		switch order := compareNumbered(last, n); {
+		case order > 0:
+			return nil, false
+		case i > 0 && (order == 0 || n.follows(last)):
+			all[len(all)-1].last = n.digits
+		default:
+			all = append(all, series{n, n.digits})
+		}
+		last = n
+	}
+	return all, true
+}
+
+// follows takes a name that sorts before n. A range gains a digit only where its numbers need one.
+func (n numbered) follows(last numbered) bool {
+	return last.sharesBracket(n) && n.number == last.number+1 && (len(n.digits) == len(last.digits) || n.digits[0] != '0')
+}
+
+func appendBracket(out []byte, group []series) []byte {
 	separator := byte('[')
-	for len(group) > 0 {
-		first, size := group[0], 1
-		for size < len(group) && group[size].digits == string(appendPadded(scratch[:0], first.number+uint64(size), len(first.digits))) {
-			size++
+	for _, s := range group {
+		out = append(append(out, separator), s.first.digits...)
+		if s.last != s.first.digits {
+			out = append(append(out, '-'), s.last...)
 		}
-		out = append(append(out, separator), first.digits...)
-		if size > 1 {
-			out = append(append(out, '-'), group[size-1].digits...)
-		}
-		separator, group = ',', group[size:]
+		separator = ','
 	}
 	return append(out, ']')
 }
