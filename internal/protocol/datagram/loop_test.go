@@ -439,14 +439,18 @@ func TestTurnsKeepTheirGapWhileDatagramsKeepComing(t *testing.T) {
 }
 
 func TestAHandlerCanSpaceItsTurns(t *testing.T) {
-	const spacing, posts = 5 * time.Millisecond, 10
-	e, done := start(t, Config{}, nil), make(chan bool)
-	began := time.Now()
-	for range posts + 2 { // the first turn may have begun already
-		_ = e.Post(t.Context(), func() { e.Space(spacing); done <- true })
+	const spacing, exchanges = 5 * time.Millisecond, 10
+	e, p, done := start(t, Config{}, nil), newPeer(t, loopback), make(chan bool)
+	for _, gap := range []time.Duration{time.Hour, time.Hour, time.Hour, spacing} { // posted functions do not wait
+		_ = e.Post(t.Context(), func() { e.Space(gap); done <- true })
 		await(t, done)
 	}
-	if took := time.Since(began); took < posts*spacing {
-		t.Errorf("%d turns took only %v", posts, took)
+	began := time.Now()
+	for n := range uint64(exchanges + 2) { // the first turn may have begun already
+		p.send(e.Addr(), p.report(n))
+		p.grant()
+	}
+	if took := time.Since(began); took < exchanges*spacing {
+		t.Errorf("%d turns took only %v", exchanges, took)
 	}
 }
