@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
@@ -31,6 +32,7 @@ type rosters struct {
 	// Scratch space.
 	members []wire.Member
 	runs    []wire.JobRun
+	jobs    []*state.Job
 }
 
 // book returns when a whole roster of that many members may be sent.
@@ -135,15 +137,23 @@ func (e *enclave) sendMembers() {
 }
 
 func (e *enclave) sendJobs() {
-	t, runs := &e.tenure, e.leader.rosters.runs[:0]
-	for i, n := range e.Members {
-		if i == 0 || n.Job != e.Members[i-1].Job {
-			key, priority, asked := describeJob(n.Job)
+	t, runs, jobs := &e.tenure, e.leader.rosters.runs[:0], e.leader.rosters.jobs[:0]
+	for _, n := range e.Members { // in a loop of their own, these reads wait for memory together
+		jobs = append(jobs, n.Job)
+	}
+	for _, j := range jobs {
+		if j != nil {
+			cache.Warm(&j.Tag)
+		}
+	}
+	for i, j := range jobs {
+		if i == 0 || j != jobs[i-1] {
+			key, priority, asked := describeJob(j)
 			runs = append(runs, wire.JobRun{Job: key, Priority: priority, Range: asked})
 		}
 		runs[len(runs)-1].Members++
 	}
-	e.leader.rosters.runs = runs
+	e.leader.rosters.runs, e.leader.rosters.jobs = runs, jobs
 	for first, page := range wire.Pages(runs) {
 		e.leader.root.out.Send(t.addr, &wire.Jobs{Tenure: t.Tenure, Page: e.page(first, len(runs)), Since: e.Roster, Runs: page})
 	}
