@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -48,7 +49,8 @@ func (c *Client) Nodes(ctx context.Context, nodes, state string) ([]api.Node, er
 		var list []api.Node
 		body, err := c.do(ctx, &call{method: http.MethodGet, path: "/v1/nodes?nodes=" + query + "&state=" + url.QueryEscape(state)}, c.config.Timeout)
 		if err == nil {
-			err = jsonv2.Unmarshal(body, &list) // encoding/json takes three times as long, and this answer can have 60 MB
+			list = make([]api.Node, 0, bytes.Count(body, []byte(`"floor_w"`))) // or it would be copied many times as it grows
+			err = jsonv2.Unmarshal(body, &list)                                // encoding/json takes three times as long, and this answer can have 60 MB
 		}
 		return list, err
 	}
