@@ -79,3 +79,18 @@ func BenchmarkLargest(b *testing.B) {
 		}
 	})
 }
+
+func TestASnapshotIsThePlainEncodingOfItsImage(t *testing.T) {
+	s := New()
+	s.Apply(1, Command{Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 64}, Cap: 250_000, Nodes: "n[1-100]"}})
+	for jobs := range 8 {
+		img := image{Format: s.Format()}
+		for _, section := range sections {
+			section.store(s, &img)
+		}
+		if len(img.Bills.Runs) != jobs || string(s.Snapshot()) != string(encode(img)) {
+			t.Errorf("they differ with %d jobs and %d runs", jobs, len(img.Bills.Runs))
+		}
+		s.Apply(s.Revision+1, Command{Request: &Request{Kind: StartJob, Name: fmt.Sprint(jobs), Nodes: fmt.Sprint("n", jobs+1)}})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -73,13 +74,44 @@ func must[T any](v T, err error) T {
 // Snapshot encodes the state. That takes too long for a root's loop.
 func (s *State) Snapshot() []byte {
 	img := image{Format: s.Format()}
+	bills := encodeBeside(s.Bills.Image())
 	for _, section := range sections {
 		section.store(s, &img)
 	}
 	// Growing a buffer this large would hold up the whole process, for as long
 	// as the other roots wait before they elect a new leader.
 	buffer := bytes.NewBuffer(make([]byte, 0, img.roomNeeded()))
-	return must(buffer, cbor.MarshalToBuffer(img, buffer)).Bytes()
+	return must(buffer, cbor.MarshalToBuffer(partlyEncoded{img, bills()}, buffer)).Bytes()
+}
+
+// partlyEncoded is stored just as an image is.
+type partlyEncoded struct {
+	image
+	Bills encodedBills `cbor:",omitzero"`
+}
+
+type encodedBills struct {
+	billing.Image
+	Runs []cbor.RawMessage
+}
+
+// encodeBeside encodes the runs on other goroutines, and returns a function that waits for them.
+// They are over half of the work on a busy machine, and no entry is applied until a snapshot is done.
+func encodeBeside(img billing.Image) func() encodedBills {
+	const workers = 3
+	bills := encodedBills{img, slices.Grow([]cbor.RawMessage(nil), len(img.Runs))[:len(img.Runs)]}
+	var work sync.WaitGroup
+	for w := range workers {
+		work.Go(func() {
+			for i := w * len(img.Runs) / workers; i < (w+1)*len(img.Runs)/workers; i++ {
+				bills.Runs[i] = encode(img.Runs[i])
+			}
+		})
+	}
+	return func() encodedBills {
+		work.Wait()
+		return bills
+	}
 }
 
 // roomNeeded returns a little more than the image's encoded size.
