@@ -24,9 +24,6 @@ const coalesce, sweep = 2 * time.Millisecond, 20 * time.Millisecond
 // offer take, so that the loop is mostly free for whatever arrives, however many there are. A new limit does not wait for them.
 const pausePerEnclave, pausePerPart = 8 * time.Microsecond, time.Microsecond
 
-// visitsPerPace is how many of those visits a leader makes within the pace that its managers have set.
-const visitsPerPace = 8
-
 // leader is what a replica knows only while it leads. Its books hold the cap, and all the rest only advises them.
 type leader struct {
 	root  *Root
@@ -248,14 +245,9 @@ func (l *leader) step(now clock.Time) clock.Time {
 	return min(l.due, l.bills.step(now, l))
 }
 
-// pause returns the least time between two visits to every line. Managers that have set a pace could not follow
-// quicker ones, and a leader that shares their machine would then have no time left for job notices.
+// pause returns the least time between two visits to every line.
 func (l *leader) pause() time.Duration {
-	least := time.Duration(len(l.enclaves))*pausePerEnclave + time.Duration(l.circuits.sharedParts)*pausePerPart
-	if l.stakes.pressing {
-		return least
-	}
-	return max(least, min(l.root.favour.UsualPace()/visitsPerPace, sweep))
+	return time.Duration(len(l.enclaves))*pausePerEnclave + time.Duration(l.circuits.sharedParts)*pausePerPart
 }
 
 // inSendingOrder returns the enclaves manager by manager, so that each manager's offers share a datagram.

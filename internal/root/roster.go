@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"time"
 
-	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
@@ -32,7 +31,6 @@ type rosters struct {
 	// Scratch space.
 	members []wire.Member
 	runs    []wire.JobRun
-	jobs    []*state.Job
 }
 
 // book returns when a whole roster of that many members may be sent.
@@ -137,23 +135,15 @@ func (e *enclave) sendMembers() {
 }
 
 func (e *enclave) sendJobs() {
-	t, runs, jobs := &e.tenure, e.leader.rosters.runs[:0], e.leader.rosters.jobs[:0]
-	for _, n := range e.Members { // in a loop of their own, these reads wait for memory together
-		jobs = append(jobs, n.Job)
-	}
-	for _, j := range jobs {
-		if j != nil {
-			cache.Warm(&j.Tag)
-		}
-	}
-	for i, j := range jobs {
-		if i == 0 || j != jobs[i-1] {
-			key, priority, asked := describeJob(j)
+	t, runs := &e.tenure, e.leader.rosters.runs[:0]
+	for i, n := range e.Members {
+		if i == 0 || n.Job != e.Members[i-1].Job {
+			key, priority, asked := describeJob(n.Job)
 			runs = append(runs, wire.JobRun{Job: key, Priority: priority, Range: asked})
 		}
 		runs[len(runs)-1].Members++
 	}
-	e.leader.rosters.runs, e.leader.rosters.jobs = runs, jobs
+	e.leader.rosters.runs = runs
 	for first, page := range wire.Pages(runs) {
 		e.leader.root.out.Send(t.addr, &wire.Jobs{Tenure: t.Tenure, Page: e.page(first, len(runs)), Since: e.Roster, Runs: page})
 	}

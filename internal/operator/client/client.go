@@ -73,7 +73,7 @@ func New(config Config) (*Client, error) {
 // pings, since TCP's own back-off outlasts a network cut by seconds.
 func NewTransport(ca *x509.CertPool) *http.Transport {
 	return &http.Transport{
-		DialContext:         gathering(dial.New(time.Second).DialContext),
+		DialContext:         dial.New(time.Second).DialContext,
 		TLSClientConfig:     &tls.Config{RootCAs: ca, MinVersion: tls.VersionTLS13, Time: cluster.CertificateTime},
 		TLSHandshakeTimeout: 5 * time.Second,
 		ForceAttemptHTTP2:   true,

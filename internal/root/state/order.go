@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 
-	"wattlease/internal/base/cache"
 	"wattlease/internal/base/hostlist"
 )
 
@@ -90,10 +89,6 @@ func (f *finder) places(list string) ([]int, *Refusal) {
 		}
 	})
 	f.found, f.unregistered = places, named-len(places)-f.off
-	const fitInCache = 1024
-	for _, place := range places[:min(len(places), fitInCache)] { // every caller goes on to visit these nodes, and would wait for each in turn
-		cache.Warm(&f.state.ordered[place].sharing)
-	}
 	return withoutRepeats(places, cmp.Compare[int]), checkHostlist(named, err)
 }
 
