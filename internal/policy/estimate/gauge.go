@@ -144,7 +144,8 @@ func (g *Gauge) lookBetween(s *Sample) {
 }
 
 func (g *Gauge) calibrate(s *Sample) {
-	shown := (float64(s.Draw)-0.5)/float64(s.Highest) - g.sheet.Error // readings are rounded
+	let := max(s.Highest, s.Bound)                              // a node that hung past its deadline is still settling from its last setting
+	shown := (float64(s.Draw)-0.5)/float64(let) - g.sheet.Error // readings are rounded
 	if shown > 1+g.sheet.Bias || s.Departing {
 		// Real nodes pass their settings for a while when demand jumps. The readings on either side hold part of that.
 		g.gain, g.overshot = 1-g.sheet.Bias, s.At

@@ -158,3 +158,12 @@ func TestACutThatIsObeyedBeforeItHasSettledIsNoFallOfTheDemand(t *testing.T) {
 		}
 	}
 }
+
+func TestASettingThatOutlastedItsLeaseDoesNotPassForGain(t *testing.T) {
+	d := newDial(datasheet.Sensor{Bias: 0.01})
+	d.Observe(&Sample{At: 1, Draw: 1210, Bound: 1220, Highest: 1200}, false)
+	d.read(1210, 1220, false)
+	if d.read(1210, 1220, false); !d.Pinned() {
+		t.Errorf("a throttled node seems free, by a gain of %v", d.gain)
+	}
+}

@@ -37,7 +37,12 @@ func (l *limits) inStream() bool { return l.lastJob > 0 && l.lastJob <= shortJob
 // followLevel takes in the node's newest reading.
 func (n *Node) followLevel() {
 	l, j := &n.limits.level, n.job
-	if l.add(&n.history.last, &n.history.before, n.timing); j.key != 0 {
+	r := &n.history.last
+	// A flag proves that an idle node has risen. A probe would too, but an overloaded manager skips so small a raise.
+	if l.add(r, &n.history.before, n.timing); l.measured && r.flag && r.pinned && n.seemsIdle() && !n.flagsLate() {
+		l.measured, l.outgrown, l.runChance = false, r.at, 0
+	}
+	if j.key != 0 {
 		j.stepped, j.outgrown = max(j.stepped, l.since), max(j.outgrown, l.outgrown)
 	} else if l.outgrown == n.history.last.at && l.mean < n.history.idle+step && l.outgrown > j.alarmed {
 		j.alarmed, j.moved, j.due, j.enclave.due = l.outgrown.Add(3*roundTrip(n.timing)), true, 0, 0

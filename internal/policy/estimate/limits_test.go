@@ -157,3 +157,12 @@ func TestARestlessSluggishNodeSkipsProbesUnlessItHasAFlagOrHasJustDipped(t *test
 		t.Errorf("in four cycles it probed %d times, %d with a flag, and %d just after dips", plain, flagged, dipped)
 	}
 }
+
+func TestAnIdleNodeWhoseFlagIsRaisedNeedsNoProbe(t *testing.T) {
+	n := newLone(0, datasheet.Ideal.Timing)
+	n.run(3*cyclePeriod+time.Second, gpu.Min)
+	n.Hear(n.now, &wire.Report{Clock: n.now, Sensed: wire.Sensed{Draw: gpu.Min, Bound: gpu.Min, Flag: true, AtBound: true}}, Supply{})
+	if n.enclave.Update(n.now, func(int) {}); n.Want < 3000 {
+		t.Errorf("it wants %v", n.Want)
+	}
+}
