@@ -245,9 +245,9 @@ func (l *leader) step(now clock.Time) clock.Time {
 	return min(l.due, l.bills.step(now, l))
 }
 
-// pause returns the least time between two visits to every line.
+// pause returns the least time between two visits to every line. A raise takes two, which together may use up the leader's patience.
 func (l *leader) pause() time.Duration {
-	return time.Duration(len(l.enclaves))*pausePerEnclave + time.Duration(l.circuits.sharedParts)*pausePerPart
+	return max(time.Duration(len(l.enclaves))*pausePerEnclave+time.Duration(l.circuits.sharedParts)*pausePerPart, l.root.patience()/2)
 }
 
 // inSendingOrder returns the enclaves manager by manager, so that each manager's offers share a datagram.
