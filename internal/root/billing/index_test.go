@@ -1,0 +1,38 @@
+package billing
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"wattlease/internal/base/ranges"
+)
+
+func TestTheIndexFindsJustTheRunsThatShareANode(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	scattered := func() ranges.Set {
+		first := rng.Uint32N(4 * blockSize)
+		return ranges.Set{first, first + 1 + rng.Uint32N(2*blockSize)>>rng.IntN(7)}.Union(ranges.Of(rng.Uint32N(6 * blockSize)))
+	}
+	x := index{}
+	var listed []*Run
+	for now := range int64(300) {
+		r := &Run{Serial: uint64(now), Stays: []Stay{{Region: Region{Nodes: scattered()}}, {Region: Region{Nodes: scattered()}}}}
+		if now%2 == 1 {
+			r.Ended, r.Closed = now, now
+		}
+		x.add(r)
+		if listed = append(listed, r); now%3 == 0 {
+			gone := listed[rng.IntN(len(listed))]
+			x.remove(gone)
+			listed = withoutRun(listed, gone)
+		}
+		region := Region{scattered(), Period{rng.Int64N(now + 1), Forever}}
+		want := slices.DeleteFunc(slices.Clone(listed), func(r *Run) bool {
+			return r.Ended != 0 && r.Closed <= region.From || len(r.Stays[0].Nodes.Union(r.Stays[1].Nodes).Common(region.Nodes)) == 0
+		})
+		if got, _, _ := x.near(region); !slices.Equal(got, want) {
+			t.Fatalf("%v has %d runs, want %d", region, len(got), len(want))
+		}
+	}
+}
