@@ -3,8 +3,9 @@ package estimate
 import "wattlease/internal/base/clock"
 
 const (
-	// A job's nodes start at firstHeight. The highest setting would starve the jobs below it for a round trip, and most often for nothing.
-	firstHeight = 0.75
+	// A job's nodes start at warmHeight, or at coldHeight where watts leave between jobs. More starves
+	// the jobs below it for a round trip, and often for nothing. Less takes more round trips to reach a hungry job's demand.
+	warmHeight, coldHeight = 0.78, 0.58
 	// A search takes a node up to searchStride of the way to its highest setting, and at least pinnedUrge of that if it is pinned itself.
 	searchStride, pinnedUrge = 0.3, 0.4
 	// A height is the mean of about heightReadings. Fewer follow a drift sooner, and waits too.
@@ -61,7 +62,7 @@ func (n *Node) followHeight() {
 	switch off := r.draw - h.level; {
 	case !p.shown:
 		h.level = max(h.level, r.draw)
-	case h.isAbove(r, 0):
+	case h.isAbove(r, 0), p.tries:
 	case r.pinned: // its demand was most likely higher
 		h.level, h.readings = h.level+max(off, 0)*rising+weight*0.8*noise, h.readings+1
 	case off > 0:
@@ -77,6 +78,13 @@ func (n *Node) unusedWant() float32 {
 	return min(r.bound, float32(n.Want-n.span.Min)/float32(max(n.span.Span(), 1))) - r.draw
 }
 
+func (n *Node) firstHeight() float32 {
+	if n.history.jobs > 1 && n.job.habits.brief <= 0 {
+		return coldHeight
+	}
+	return warmHeight
+}
+
 func (n *Node) watchesPlateau() bool { return n.rank%plateauLookouts == 0 }
 
 // onPlateau returns what the node wants in place of its forecast's want. One that has outgrown its height by itself follows that.
@@ -85,19 +93,19 @@ func (n *Node) onPlateau(forecast float32) float32 {
 	if abs(h.level-h.asked) > leastNews {
 		h.asked = h.level
 	}
-	watches := n.watchesPlateau() || r.at.Sub(n.history.freed) > 4*probeGap
+	cushion := max(is(n.watchesPlateau())*(r.error+leastNews), is(p.tries)*(r.error+fine))
 	switch {
 	case p.lends:
 		return min(r.draw+nearHeight+r.error, h.asked)
 	case p.shown && r.pinned && !n.limits.level.measured && r.draw > h.level+r.error+p.noise.size:
 		return max(forecast, r.draw+r.error+leastNews)
 	case p.shown && !p.throttled && n.supply.Scarce && n.history.rhythm.fell == 0: // the limits know how little it can do with
-		return min(forecast, h.asked+is(watches))
+		return min(forecast, h.asked+cushion)
 	case p.shown:
-		return h.asked + leastNews/2 + is(watches)*(r.error+leastNews)
+		return h.asked + leastNews/2 + cushion
 	}
 	stride := fine + r.error + searchStride*(1-h.asked)*max(p.urge(), is(r.pinned)*pinnedUrge)
-	unknown := p.left == 0 && (!n.history.seenFree || p.urge() > 0 && h.level > firstHeight-shallowFall)
+	unknown := p.left == 0 && (!n.history.seenFree || p.urge() > 0 && h.level > n.firstHeight()-shallowFall)
 	mayWait := !p.flat || p.urge() > 0 // or its readings may all have fallen in dips
-	return max(h.asked+stride, is(unknown)*firstHeight, is(mayWait)*p.height*(1+n.waits.extra)+stride*2/3)
+	return max(h.asked+stride, is(unknown)*n.firstHeight(), is(mayWait)*p.height*(1+n.waits.extra)+stride*2/3)
 }

@@ -184,12 +184,12 @@ func (n *Node) publish(now clock.Time) bool {
 	asked, soon := n.limit(now, n.lifted(now)), max(n.peak, n.want.sum(), n.returnsTo(now))
 	switch {
 	case n.history.ofJob == 0 && n.mayHavePlateau():
-		asked = firstHeight
+		asked = n.firstHeight()
 	case n.job.plateau.rules:
 		asked = n.onPlateau(asked)
 		soon = max(asked, n.height.asked)
-	case n.awaitsNoJob():
-		asked = min(asked, idleReserve)
+	case n.betweenJobs(now):
+		asked = idleReserve
 	}
 	want := n.watts(n.inTurn(now, n.atPeaks(now, asked)))
 	if n.overlooksFall(now, want) {

@@ -21,7 +21,9 @@ const (
 	nearHeight, workingNear, flatNear = 0.03, 0.3, 0.88
 	// A job has risen once its lookouts have been pinned for mostCaught of the last caughtMemory.
 	mostCaught, caughtMemory = 0.8, 1500 * time.Millisecond
-	// It has drifted once its heights have moved by mostDrift on average.
+	// Lookouts that wait for the others show no rise. So all nodes try a cushion in one cycle of cyclesPerTry, in all enclaves at once.
+	cyclesPerTry = 6
+	// A job has drifted once its heights have moved by mostDrift on average.
 	mostDrift = 0.03
 	// A fall of under shallowFall is a new level, and no dip. So is any that lasts for longestDip.
 	shallowFall, longestDip = 0.16, 9 * time.Second
@@ -39,6 +41,7 @@ type plateau struct {
 
 	surveyed        clock.Time
 	flat, throttled bool
+	tries           bool    // all its nodes have cushions
 	height, first   float32 // the mean of its nodes', and that when the job was last held or was shown
 	pinned, caught  float32 // the parts of its nodes and of its lookouts that have lately been pinned
 	noise           noise
@@ -52,9 +55,10 @@ type plateau struct {
 
 // survey is the state of a job's nodes.
 type survey struct {
-	near, short    float32 // the parts of them that are at their heights, and held under those
-	stuck, turning float32 // that are pinned twice in a row, and that have lately been both pinned and free
-	waste          float32 // for each node
+	near, short     float32 // the parts of them that are at their heights, and held under those
+	stuck, turning  float32 // that are pinned twice in a row, and that have lately been both pinned and free
+	tried, followed float32 // the part that work with room above their heights, and how much of that they draw
+	waste           float32 // for each node
 }
 
 // mayHavePlateau leaves out a stream of jobs that are alike, which the forecasts know before their first readings.
@@ -75,11 +79,16 @@ func (j *job) followPlateau(now clock.Time, t datasheet.Timing) {
 		if !p.shown && j.isFree(now, t, s) {
 			j.showPlateau()
 		}
+		if p.shown && s.tried > 0.5 && s.followed/s.tried > 2*leastNews+3*p.noise.size/sqrt(j.nodes) {
+			p.shown, p.pinned, p.held = false, 1, now
+		}
+		number, _ := j.enclave.cycle.position(now)
+		p.tries = p.shown && number%cyclesPerTry == 0
 		if s.waste > mostWaste || j.leftPlateau(now, t) {
 			*p = plateau{resumes: now.Add(longMemory << min(p.left, mostDoublings)), left: p.left + 1}
 		}
 	}
-	if p.rules != before.rules || p.shown != before.shown || p.lends != before.lends || !p.shown && p.urge() != before.urge() {
+	if p.rules != before.rules || p.shown != before.shown || p.lends != before.lends || p.tries != before.tries || !p.shown && p.urge() != before.urge() {
 		j.republish(now)
 	}
 }
@@ -116,15 +125,18 @@ func (j *job) survey(now clock.Time, t datasheet.Timing) (s survey) {
 		s.short += each * is(n.height.isAbove(r, p.noise.size))
 		s.waste += each * is(r.at.Sub(n.height.used) >= longestWaste) * n.unusedWant()
 		s.turning += each * is(now.Sub(min(h.freed, n.height.pinned)) < roundTrip(t)*3/2)
+		if tried := each * is(r.bound > level+fine && r.draw > level-nearHeight-3*p.noise.size); tried > 0 {
+			s.tried, s.followed = s.tried+tried, s.followed+tried*(r.draw-level)
+		}
 		height += each * level
-		if n.watchesPlateau() {
+		if n.watchesPlateau() && r.draw > level-fine {
 			lookouts, caught = lookouts+1, caught+is(pinned && r.bound > level+r.error/2)
 		}
 	}
 	passed := now.Sub(p.surveyed)
 	p.surveyed, p.height, p.flat, p.throttled = now, height, s.near > flatNear, s.short > 0
 	p.pinned = max(j.census.pinned, p.pinned*fading(passed, time.Duration(float32(roundTrip(t))*(1.4-s.near)))) // a dip frees nodes too
-	p.caught += (caught/lookouts - p.caught) * (1 - fading(passed, caughtMemory))
+	p.caught += (caught - p.caught*lookouts) / max(lookouts, 1) * (1 - fading(passed, caughtMemory))
 	return s
 }
 

@@ -1,5 +1,7 @@
 package estimate
 
+import "wattlease/internal/base/clock"
+
 // stance is how a node's want is chosen from its forecast.
 type stance struct {
 	quantile, hope float32 // of the forecast, and how much higher that goes while the node stays pinned
@@ -31,11 +33,12 @@ func (n *Node) stance() stance {
 
 func (n *Node) isLookout() bool { return n.rank%lookoutEvery == 0 }
 
-// idleReserve is the most that waits on a slow idle node for its next job, unless gaps between jobs are brief.
-const idleReserve = 0.07
+// idleReserve waits on each node of a slow job that has ended, for longestDip. The next job then crawls until its watts come, and does not stand.
+const idleReserve = 0.15
 
-// awaitsNoJob reports whether the node is slow and idle, and likely to stay so for longer than its watts take to move.
-func (n *Node) awaitsNoJob() bool {
+// betweenJobs reports whether the node is slow, has just become idle, and is likely to stay so for longer than its watts take to move.
+func (n *Node) betweenJobs(now clock.Time) bool {
 	h := &n.history
-	return !h.hasJob && isSlow(n.timing) && n.job.habits.brief < 0 && (h.ofJob == 0 || n.seemsIdle())
+	ended := !h.hasJob && h.jobs > 0 && now.Sub(h.began) < longestDip
+	return ended && isSlow(n.timing) && n.job.habits.brief <= 0 && !n.supply.Tight && (h.ofJob == 0 || n.seemsIdle())
 }

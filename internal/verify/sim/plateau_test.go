@@ -45,3 +45,12 @@ func TestASlowJobThatLeavesItsPlateauIsFollowed(t *testing.T) {
 		})
 	}
 }
+
+// A node with a cushion only waits for the others, so nothing but a cushion for all shows this rise.
+func TestASlowJobThatWaitsCanRise(t *testing.T) {
+	t.Parallel()
+	report, _ := play(t, parse(t, besideALowJob("sync: 290ms, wait: 1.5kW, spread: 0.03, power: [[0s, 2.1kW], [15s, 2.8kW]]")))
+	if lost := report.Scores.WorkLostPct; lost > 20 {
+		t.Errorf("it lost %.1f%% of its work", lost)
+	}
+}
