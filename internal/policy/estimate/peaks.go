@@ -21,8 +21,8 @@ const (
 	slowSwing = 0.04
 	// A fast swing's peak may fill a window now and then, so a pinned reading counts only as pinnedWeight of one that rules such a swing out.
 	pinnedWeight = 0.3
-	// Draws surely follow their bounds if their changes have a correlation of sureCorrelation.
-	sureCorrelation = 0.97
+	// Draws surely follow their bounds if their changes have a correlation of sureCorrelation, or of cutCorrelation in a job that was steady.
+	sureCorrelation, cutCorrelation = 0.97, 0.88
 	// A knee is looked for again once in roundsPerSearch, at the same time in all enclaves.
 	roundsPerSearch = 4
 	// After mostDescents strides down in a row, the swing is taken to have ended.
@@ -106,7 +106,7 @@ func (p *peaks) endRound(j *job, slow bool) {
 	case p.plain > p.readings/8+is(sure)*p.readings/4, slow && p.reach == 0 && (!sure || abs(followed) > mostDuty*abs(pushed)+leastNews), p.descents >= mostDescents, abs(followed) > abs(pushed)+peakStride, faded:
 		p.reach, p.descents = 0, 0
 	case p.reach == 0:
-		if slow || !fell {
+		if drewMore := p.tops/p.readings-draw > leastGap; slow && drewMore || !slow && !fell {
 			p.begin(long, slow)
 		}
 	case !p.borneOut: // the demand had only happened to move with the bound
@@ -137,6 +137,21 @@ func (p *peaks) begin(long *sums, slow bool) {
 		lost := max((p.tops/p.readings-p.draw)/usualDuty, gap*(1+is(slow)/2))
 		p.reach, p.duty, p.found, p.borneOut = p.bound+clamp(lost, 2*peakStride, 2*dipDepth), usualDuty, false, false
 	}
+}
+
+// cutOffPeaks begins a search if a job's draws have fallen with its bounds, as it was cut to its plateau. It reports whether it has.
+func (j *job) cutOffPeaks(now clock.Time) bool {
+	c, long, lost := &j.census, &j.recent[2], j.plateau.height-j.census.draw
+	follows := long[sumFollowed] > max(leastFollowed*long[sumPushed], cutCorrelation*sqrt(long[sumPushed]*long[sumFreeMoved]))
+	if !follows || long[sumFollowed] > mostDuty*long[sumPushed] || c.pinned > 0 || lost < leastGap || lost > 2*dipDepth {
+		return false
+	}
+	reach := c.bound + lost/usualDuty
+	if long[sumFollowed] > worthwhileDuty*long[sumPushed] { // they may have been cut off before that, too
+		reach += shallowFall
+	}
+	j.peaks = peaks{reach: reach, duty: usualDuty, round: j.peaks.round, moved: now, draw: c.draw, bound: c.bound}
+	return true
 }
 
 // test takes in how far a round has moved the bound and the draw.

@@ -79,12 +79,12 @@ func (j *job) followPlateau(now clock.Time, t datasheet.Timing) {
 		if !p.shown && j.isFree(now, t, s) {
 			j.showPlateau()
 		}
-		if p.shown && s.tried > 0.5 && s.followed/s.tried > 2*leastNews+3*p.noise.size/sqrt(j.nodes) {
-			p.shown, p.pinned, p.held = false, 1, now
+		if p.shown && j.roseFromPlateau(now, s) {
+			p.shown, p.pinned, p.caught, p.held = false, 1, 0, now
 		}
 		number, _ := j.enclave.cycle.position(now)
 		p.tries = p.shown && number%cyclesPerTry == 0
-		if s.waste > mostWaste || j.leftPlateau(now, t) {
+		if j.cutOffPeaks(now) || s.waste > mostWaste || j.leftPlateau(now, t) {
 			*p = plateau{resumes: now.Add(longMemory << min(p.left, mostDoublings)), left: p.left + 1}
 		}
 	}
@@ -178,6 +178,13 @@ func (p *plateau) timeDips(now clock.Time, t datasheet.Timing, works bool) {
 	}
 	p.lends = !works && p.dip > trip*3/2 && now.Sub(p.worked) < p.dip-trip
 	p.lent = p.lent || p.lends
+}
+
+// roseFromPlateau reports whether a new search should begin. A job that outgrows its lookouts soon after the last one is merely restless.
+func (j *job) roseFromPlateau(now clock.Time, s survey) bool {
+	p := &j.plateau
+	followed := s.tried > 0.5 && s.followed/s.tried > 2*leastNews+3*p.noise.size/sqrt(j.nodes)
+	return followed || p.caught > mostCaught && now.Sub(p.held) > 2*longestDip
 }
 
 // leftPlateau reports whether the job has done what none on a plateau would.
