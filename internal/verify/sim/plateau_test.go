@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -47,10 +48,13 @@ func TestASlowJobThatLeavesItsPlateauIsFollowed(t *testing.T) {
 }
 
 // A node with a cushion only waits for the others, so nothing but a cushion for all shows this rise.
-func TestASlowJobThatWaitsCanRise(t *testing.T) {
+func TestAJobThatWaitsCanRise(t *testing.T) {
 	t.Parallel()
-	report, _ := play(t, parse(t, besideALowJob("sync: 290ms, wait: 1.5kW, spread: 0.03, power: [[0s, 2.1kW], [15s, 2.8kW]]")))
-	if lost := report.Scores.WorkLostPct; lost > 20 {
-		t.Errorf("it lost %.1f%% of its work", lost)
+	file := besideALowJob("sync: 90ms, wait: 1.5kW, spread: 0.03, power: [[0s, 2.1kW], [15s, 2.8kW]]")
+	for device, most := range map[string]float64{"bmc": 20, "inband": 10} {
+		report, _ := play(t, parse(t, strings.Replace(file, "bmc", device, 1)))
+		if lost := report.Scores.WorkLostPct; lost > most {
+			t.Errorf("on %s it lost %.1f%% of its work", device, lost)
+		}
 	}
 }
