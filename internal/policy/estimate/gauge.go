@@ -3,6 +3,7 @@ package estimate
 import (
 	"math"
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -126,7 +127,9 @@ func (g *Gauge) lookBetween(s *Sample) {
 	if float64(last-g.instants[1]) > dipDepth*span {
 		g.dipped = s.At.Add(-2 * g.sheet.Sample)
 	}
-	alternates := g.sheet.Window == 0 && g.dipped != 0 && s.At.Sub(g.dipped) < min(shortestPeriod, g.sheet.Sample*7/2) && float64(last-s.Draw) > dipDepth*span
+	// A throttled node's rarer dips may be waits for its job, which the manager must see.
+	within := g.sheet.Sample * time.Duration(7-2*is(g.newest.throttled)) / 2
+	alternates := g.sheet.Window == 0 && g.dipped != 0 && s.At.Sub(g.dipped) < min(shortestPeriod, within) && float64(last-s.Draw) > dipDepth*span
 	missed := s.Counted - max(s.Draw, last)
 	telling := step * span
 	if s.Unsteady == 0 { // a node that has been cut to its dips has little room to draw more
@@ -144,7 +147,8 @@ func (g *Gauge) lookBetween(s *Sample) {
 }
 
 func (g *Gauge) calibrate(s *Sample) {
-	let := max(s.Highest, s.Bound)                              // a node that hung past its deadline is still settling from its last setting
+	// A node that hung past its deadline is still settling from its last setting.
+	let := max(s.Highest, s.Bound)
 	shown := (float64(s.Draw)-0.5)/float64(let) - g.sheet.Error // readings are rounded
 	if shown > 1+g.sheet.Bias || s.Departing {
 		// Real nodes pass their settings for a while when demand jumps. The readings on either side hold part of that.

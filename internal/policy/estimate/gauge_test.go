@@ -167,3 +167,14 @@ func TestASettingThatOutlastedItsLeaseDoesNotPassForGain(t *testing.T) {
 		t.Errorf("a throttled node seems free, by a gain of %v", d.gain)
 	}
 }
+
+func TestAThrottledNodesWaitInEveryThirdReadingIsTold(t *testing.T) {
+	g := NewGauge(datasheet.Sheet{Range: gpu, Device: datasheet.Ideal})
+	for i := range 30 {
+		at, draw := clock.Time(1).Add(time.Duration(i)*g.sheet.Sample), []power.Watts{2500, 2500, 1800}[i%3]
+		g.Observe(&Sample{At: at, Draw: draw, Throttled: draw == 2500, Bound: 2500, Highest: 2500}, true)
+		if told := g.Tell(at).Draw; told != draw {
+			t.Fatalf("reading %d was %v, and is told as %v", i, draw, told)
+		}
+	}
+}
