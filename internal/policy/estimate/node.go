@@ -135,7 +135,8 @@ func (n *Node) isQuiet(now clock.Time) bool {
 	r, before := &h.last, &h.before
 	held := before.pinned && r.pinned && max(before.bound, r.bound) < n.want.level-step
 	steady := l.measured && r.pinned == before.pinned && abs(r.draw-before.draw) < 2*r.error+leastNews && n.forecast.Sub(l.since) > memory && n.want.climb == 0
-	if alike := r.pinned == before.pinned && abs(r.draw-before.draw) < step; alike && n.want.climb == 0 && now.Sub(n.forecast) < n.supply.Rest {
+	alike, wasteful := r.pinned == before.pinned && abs(r.draw-before.draw) < step, !r.pinned && n.want.sum()-r.draw > fine
+	if alike && !wasteful && n.want.climb == 0 && now.Sub(n.forecast) < n.supply.Rest {
 		return true
 	}
 	return held && now.Sub(n.forecast) < quietGap || steady && now.Sub(n.forecast) < quietGap*2/3

@@ -118,3 +118,11 @@ func TestANewJobGetsNoForecastsUntilItShowsItsDemand(t *testing.T) {
 		t.Errorf("once it has drawn 2 kW freely, it wants %v", j.lastWant())
 	}
 }
+
+func TestABusyManagerLetsNoWantStandWellAboveItsDraw(t *testing.T) {
+	j := newTurningJob(datasheet.Ideal.Timing, false)
+	j.supply.Rest = time.Second
+	if j.read(5, 2730, gpu.Max); j.lastWant() > 2750 {
+		t.Errorf("a node that has fallen to 2.73 kW wants %v", j.lastWant())
+	}
+}
