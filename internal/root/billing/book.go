@@ -48,6 +48,7 @@ type Head struct {
 
 	LastLost Period `cbor:",omitzero"`  // the time whose entries the last recovery may have lost
 	InDoubt  bool   `cbor:",omitempty"` // there has been a recovery, and no list since
+	LastList int64  `cbor:",omitempty"` // the time of the last list that the last recovery kept, or 0
 
 	Bindings []binding `cbor:",omitempty"` // the oldest first
 
@@ -272,7 +273,7 @@ const (
 func (b *Book) End(r *Run, date int64, by Evidence) {
 	at, guessed := b.timeOf(date), b.mustGuessEnd(r, by)
 	if guessed {
-		r.Revival.Cleared, r.Revival.Noticed = at, by == Noticed
+		r.Revival.Cleared, r.Revival.Noticed, r.Revival.Unlisted = at, by == Noticed, by == Unlisted
 		at = min(at, max(r.Revival.Lost.From, r.Revival.Vouched))
 	} else {
 		r.Confirm()

@@ -248,7 +248,7 @@ func TestARevivedRunIsBilledOnlyAsFarAsSomethingShowsThatItRan(t *testing.T) {
 		job := w.start("7", 1, 1)
 		w.pass(10_000)
 		w.clock.Now += 20_000
-		w.entry(func() { w.book.Recover(2, noon+10_000) })
+		w.entry(func() { w.book.Recover(2, noon+10_000, 0) })
 		w.elect()
 		w.edit = func(a *wire.Answer) {
 			if a.Job != 0 {
@@ -334,7 +334,7 @@ func TestARunWhoseStartARecoveryLostGetsItsRecordFromARootsFile(t *testing.T) {
 	w.book = new(Book)
 	w.book.Load(backup)
 	w.elect()
-	w.entry(func() { w.book.Recover(2, noon) })
+	w.entry(func() { w.book.Recover(2, noon, 0) })
 	for _, file := range []int{0, 1, 0} {
 		w.collector.Inherit(files[file:file+1], func(string) ranges.Set { return nil })
 		w.pass(1000)

@@ -117,14 +117,17 @@ func (b *Book) revive(r *Run, i *Inheritance) {
 	r.Tag, r.MostNodes, r.Highest = i.Tag, i.Nodes, i.Priority
 	r.Ended, r.EndGuessed, r.Closed = b.DateOf(r.Until), true, b.Now
 	r.Inherited, r.CopiedAt, r.Slices, r.Owed = i.measurement(), r.Until, nil, nil
-	r.Revival = &Revival{Lost: Period{r.Until, b.LastLost.Until}, Date: b.DateOf(b.LastLost.Until), Epoch: i.Epoch, Cleared: r.Revival.Cleared, Taken: r.taken()}
+	r.Revival = &Revival{
+		Lost: Period{r.Until, b.LastLost.Until}, Date: b.DateOf(b.LastLost.Until), Epoch: i.Epoch, LastList: b.LastList,
+		Cleared: r.Revival.Cleared, Unlisted: r.Revival.Unlisted, Taken: r.taken(),
+	}
 	r.Stays = []Stay{{Region: Region{Period: r.Period}, Folded: i.Sums.Had}}
 	if len(i.On) > 0 {
 		r.Stays = append(r.Stays, Stay{Region: Region{i.On, Period{r.Until, r.Until}}, Priority: i.Priority})
 		r.seekWitnesses()
 	}
 	if b.list(r); !b.InDoubt { // a list has come before the copy
-		b.Clear([]*Run{r})
+		b.Clear([]*Run{r}, Unlisted)
 	}
 	b.note(r)
 }

@@ -19,6 +19,11 @@ type Revival struct {
 	Cleared int64  `cbor:",omitempty"` // by when it had ended, as its scheduler has since shown, or 0
 	Noticed bool   `cbor:",omitempty"` // Cleared is the time of an end notice, which dates the end if the run turns out to have run on
 
+	// Unlisted says that a list has lacked the job. Its end notice may have been lost, and then its witnesses
+	// had it for too long. So while its end is guessed, it pays for no time after LastList, if there was one.
+	Unlisted bool  `cbor:",omitempty"`
+	LastList int64 `cbor:",omitempty"` // as in Head
+
 	wire.Witness // all that has been heard; a file's copy counts in Vouched
 
 	// Taken is where other runs have paid for its nodes, by the records in files that were kept. Grants may have named it there all the same.
@@ -35,14 +40,17 @@ const (
 	Over // it may be, since its nodes had turned from it; so an end notice only clears it away
 )
 
-// Recover begins a new epoch, at the book's present time. kept is the time of the last entry from before.
-func (b *Book) Recover(epoch uint64, kept int64) {
+// Recover begins a new epoch, at the book's present time. kept is the time of the last entry from before, and listed the date of the last list, or 0.
+func (b *Book) Recover(epoch uint64, kept, listed int64) {
+	if listed != 0 {
+		b.LastList = min(b.timeOf(listed), kept)
+	}
 	before := b.LastRecord >> 32
 	b.LastRecord, b.KnownSince, b.InDoubt = epoch<<32, b.Now, true
 	b.LastLost = Period{kept, b.Now}
 	b.closePage() // a file that was kept may have the rest of its hour
 	for r := range b.running {
-		v := &Revival{Lost: Period{min(max(kept, r.From), b.Now), b.Now}, Date: b.DateOf(b.Now), Epoch: before, Taken: r.taken()}
+		v := &Revival{Lost: Period{min(max(kept, r.From), b.Now), b.Now}, Date: b.DateOf(b.Now), Epoch: before, LastList: b.LastList, Taken: r.taken()}
 		if old := r.Revival; r.InDoubt() {
 			v.Lost.From, v.Epoch, v.Vouched = old.Lost.From, old.Epoch, old.Vouched
 		}
@@ -81,14 +89,15 @@ func (b *Book) ConfirmAll() {
 	for r := range b.running {
 		r.Confirm()
 	}
-	b.Clear(b.ended)
+	b.Clear(b.ended, Unlisted)
 }
 
 // Clear takes a scheduler's word that some ended runs are over by now. That is news for one that only a file had.
-func (b *Book) Clear(runs []*Run) {
+func (b *Book) Clear(runs []*Run, by Evidence) {
 	for _, r := range runs {
 		if r.EndGuessed && r.Revival.Cleared == 0 {
-			r.Revival.Cleared = b.beforeNextRun(r, b.Now)
+			next := b.beforeNextRun(r, Forever)
+			r.Revival.Cleared, r.Revival.Unlisted = min(next, b.Now), by == Unlisted && next == Forever
 			b.note(r)
 		}
 	}

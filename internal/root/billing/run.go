@@ -215,7 +215,8 @@ func (r *Run) thin(now int64) {
 	best, least := 0, math.Inf(1)
 	for i, second := range r.Slices[1:] {
 		both := r.Slices[i].covering(second.Period)
-		spansRecovery := r.Revival != nil && both.From < r.Revival.Lost.Until && r.Revival.Lost.Until < both.Until
+		spans := func(at int64) bool { return both.From < at && at < both.Until }
+		spansRecovery := r.Revival != nil && (spans(r.Revival.LastList) || spans(r.Revival.Lost.Until))
 		if cost := float64(both.Length()) / float64(max(now-both.Until, 1)); cost < least && !spansRecovery {
 			best, least = i, cost
 		}
@@ -231,13 +232,17 @@ func (r *Run) record(p Period) Record {
 		record.Sums.Had += s.nodeMillis(p)
 	}
 	var sum Measurement
+	paidUntil := int64(Forever) // the sums after it are kept, since a date may yet come
+	if r.EndGuessed && r.Revival.Unlisted {
+		paidUntil = cmp.Or(r.Revival.LastList, Forever)
+	}
 	for _, s := range r.Slices {
-		if s.Overlaps(p) {
+		if s.Overlaps(p) && s.Until <= paidUntil {
 			sum.add(s.Measurement)
 		}
 	}
 	endedBeforeCopy := r.Until < r.CopiedAt-r.Length()/slackPart // nobody can divide that sum, so the run is a gap
-	if p.From <= r.From && !endedBeforeCopy {
+	if p.From <= r.From && !endedBeforeCopy && r.CopiedAt <= paidUntil {
 		sum.add(r.Inherited.AtMost(record.Sums.Had - sum.Millis))
 	}
 	if record.Charge(sum); r.EndGuessed && p.From <= r.From {

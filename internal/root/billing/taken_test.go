@@ -17,7 +17,7 @@ func TestACopyOfARunningGuestTakesNothingAfterItsKnownEnd(t *testing.T) {
 		w.silent = ranges.Of(1) // so that a guess at the guest's end is early
 		w.pass(2000)
 		kept := w.book.Bequest(w.book.Find(guest))
-		w.entry(func() { w.book.Recover(2, noon+6000) })
+		w.entry(func() { w.book.Recover(2, noon+6000, 0) })
 		w.end(guest, 4000, by)
 		w.entry(w.book.ConfirmAll)
 		w.silent = nil

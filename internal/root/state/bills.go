@@ -56,7 +56,7 @@ func (s *State) keepBook(c *Command) {
 		kept = s.Reconciled.At
 	}
 	if len(s.Gaps) > 0 && s.Gaps[len(s.Gaps)-1].Recovery == s.Revision {
-		book.Recover(s.Epoch, kept)
+		book.Recover(s.Epoch, kept, max(s.Runs.LastList.At, s.Reconciled.At))
 	}
 	s.followJobs()
 	for _, correct := range corrections {
@@ -65,7 +65,7 @@ func (s *State) keepBook(c *Command) {
 	if r := c.Request; r != nil && r.Kind == StartJob {
 		s.confirmRun(s.jobs[r.Name])
 	} else if r != nil && r.Kind == EndJob && book.InDoubt {
-		book.Clear(book.RunsOf(r.Name))
+		book.Clear(book.RunsOf(r.Name), billing.Noticed)
 	}
 	if s.jobChanges.Listed {
 		book.ConfirmAll()

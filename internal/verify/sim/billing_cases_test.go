@@ -208,3 +208,47 @@ func TestAJobThatEndsWhileTheRootsAreDownPaysOnlyUntilTheirCrash(t *testing.T) {
 		})
 	}
 }
+
+// The host runs from 8 s to 41 s, and its end notice is lost. The roots crash at 49 s, before the next list, and are restored at 52 s.
+func TestARestoreBillsNoTimeAfterALostEndNotice(t *testing.T) {
+	const second = time.Second
+	for name, c := range map[string]struct {
+		backup      time.Duration
+		dated       bool // by a second list
+		least, most int64
+	}{
+		"the backup has it, and a list of 30 s": {35 * second, false, 18_000, 22_000},
+		"only a file has it":                    {5 * second, false, 0, 0},
+		"a date comes later":                    {35 * second, true, 32_670, 33_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newBilling(t, parse(t, dayOfOneHost+"  []"), 1)
+			b.jobs = b.jobs[:2]
+			host := b.lineOf(b.jobOf("host"))
+			list := func(at time.Duration, ended map[string]int64, jobs ...state.ListedJob) {
+				b.after(at, func() {
+					b.ask(state.Request{Kind: state.ReconcileJobs, AsOf: b.log.state.Revision, Jobs: jobs, Notes: state.ListNotes{Ended: ended}})
+				})
+			}
+			b.playAndCheck(func() {
+				list(second, nil, b.lineOf(b.jobOf("before")))
+				list(8*second, map[string]int64{"before": b.dateOf(8 * second)}, host)
+				list(30*second, nil, host)
+				b.planRestores(c.backup, restoring{later: 49*second - c.backup, outage: 3 * second, kept: true})
+				if list(80*second, nil); c.dated {
+					list(90*second, map[string]int64{"host": b.dateOf(41 * second)})
+				}
+			})
+			var measured, gap int64
+			for key, r := range b.read {
+				if key.ID == "host" {
+					measured, gap = measured+r.Measured/8, gap+r.Sums.Gap/8
+				}
+			}
+			if measured < c.least || measured > c.most || measured+gap < 33_000 {
+				t.Errorf("%d ms are measured and %d a gap, want %d to %d of 33 s measured", measured, gap, c.least, c.most)
+			}
+		})
+	}
+}

@@ -26,9 +26,26 @@ The simulator's restores with no outage do that, so two of their cases now expec
 - Taking a fixed `RootTerm` off each witness. It would lose 4.3 s where this loses under 1.5 s.
 - Counting no energy under those last grants. Every job that really ran on would lose it too.
 
-**Left open** (`restore-bills-lost-notice`). A job whose end notice is lost stays in the log, and in the grants, until the next list. If the roots crash first, and no later list or accounting
-dates the end, the job pays until the crash: up to 30 s with the packaged timer. The restore has lost the date of the last list, so the gap cannot begin there.
-Beginning it at the backup's last list would take up to a day's energy from every job that ends in the outage. An exact fix needs that date in every grant and every file's copy.
-
 **A review of the two seeds** that [failed on the way to the last fix](gap-after-guessed-end.md), played again with dates withheld by job. In 971000487 the run has no energy at all, and in 971000994
 none after its last list, 3 s before its real end. They have 2 s and 7 s of gap after that end, which count as node time. That is the rule for an undated end, so neither shows a wrong bill.
+
+## A notice that was lost before the crash
+
+A job whose end notice is lost stays in the log, and in the grants, until the next list. If the roots crashed first, and nothing dated the end after the restore, it paid until the crash
+(`restore-bills-lost-notice`). With no restore its gap would begin at the last list, but the restore has lost that date.
+
+**Fix.** If the first list after a restore lacks a job, it pays for no time after the last list that the backup knew. The later sums are kept, so a date brings them back.
+A job that the list still has, or whose end notice comes, pays as before. So does any job if the backup knows of no list, since such a site has only notices to go by.
+
+| `TestARestoreBillsNoTimeAfterALostEndNotice`: it ran for 33 s | Measured, before | Now |
+|---|---|---|
+| the backup has it, and a list 22 s after its start | 40.5 s | at most 22 s |
+| only a file has it | 39.4 s | none |
+| a later list dates its end | 33 s | 33 s |
+
+**Cost.** At a site with no `slurmdbd`, such a job has a gap as long as the backup is old, to avoid a charge of at most 30 s. That includes a job whose notice did arrive, if the restore lost its record too.
+
+**What failed.** At first the job lost its time before the backup too, since old sums had been joined across the list. They are now kept apart there.
+The script first took its backup before the cluster's only list. That case is still billed, by the last rule above, so the script now lists first.
+
+**Rejected,** by reasoning: the date of the last list in every grant and every file's copy, which is exact but adds to the commonest message; and a fixed 2 minutes before the guessed end, which is wrong while reconciliation fails.
