@@ -57,6 +57,19 @@ a lower quantile (0.03), or more reports (0).
 median from 630 ms to 430, and their p99 from 1,320 to 940. The rest are low jobs that start while the level is in their tier. They get what the others leave, and the 1.3% that is unused
 is over 5% of that. Letting new jobs go ahead of their peers would mend the score and gain nothing, so it was not built.
 
+**A second look found no way either.** A real day of seed 71301 had 21 starts over a second: 19 of low jobs, and 2 of unannounced ones. In the simulator most such low jobs are level with their tier after about 300 ms,
+but the whole tier has only 70 to 90% of its ideal while jobs turn over. Of that day's 1.80%, 0.63 lies unused on older jobs' nodes that are over 150 W under their settings, as after a fall. Cuts that settle take 0.42,
+transit 0.23, unfair shares 0.17, and new jobs' leaps only 0.02. A cut lands 90 to 150 ms after a fall, which is about what the sensor and the write need. A dip of 410 ms is over before its watts could go and come back.
+
+| Simulated, one run each; none was committed | 20 s of turnover | 22 s with short dips |
+|---|---|---|
+| As it is | 1.83, with 8 starts over a second | 2.31; 9 |
+| A reading that outgrows its cushion is news | 1.86; 10 | 2.33; 8 |
+| A new job that is pinned near its want leaps | 1.83; 9 | 2.32; 8 |
+| No watts wait on an idle node. Most of the gain is in the first second, and unannounced starts get slower | 1.76; 5 | 2.29; 11 |
+| The root has no patience | 1.82; 13 | 2.31; 8 |
+| The first sign of a fall cuts a node to its last dip | 1.83; 10 | 2.32; 8 |
+
 | Real processes, seed 83617, 16 cores, in turns | f1db4f7 | Before the networks learned lockstep |
 |---|---|---|
 | `inband-day`, `misplaced_pct` | 1.63, 1.59, 1.58 | 1.57, 1.58, 1.59 |

@@ -103,3 +103,41 @@ There cfb79bc4 broke it too, and so did wide steps. Run at the same time on 24 s
 The lone manager takes 0.83 of its core, and three quarters of the gap is in swings. `inband-day` leaves less unused than before, but loses more in swings and in transit.
 
 With 600 grants a turn the simulated `lone-manager` gives 0.435. That was not taken, since shorter turns lost once passes had a price.
+
+## The lone manager again
+
+The throwaway model was built again: 1.8 µs for a message, 19 for sending a datagram, 15 for a pass and 3.3 for a forecast. Each row is by itself, on 15 s of seed 71301, one run.
+
+| | `misplaced_pct` |
+|---|---|
+| As it was | 0.88 |
+| Forecasts cost nothing | **0.62** |
+| **No forecasts for a new job that leaps anyway** (kept) | 0.77; on another seed 0.69, from 0.79 |
+| Small changes wait up to 30 ms to share a datagram; those of wants up to 100 ms | 0.91; 0.92 |
+| Wider steps | 0.89, and far worse on real processes |
+| Falls under 3% are overlooked | 1.00 |
+| 300 grants a turn; 2,000 | 1.04; 0.99 |
+| No forecast for a node that has just been cut | 0.89 |
+
+**So the regression is the forecasts' time at a swing's start,** though they are only a seventh of the manager's CPU. We had guessed the datagrams, which are two fifths.
+On real processes, with four builds side by side on 8 cores each, seeds 71301 to 71303 gave:
+
+| | `misplaced_pct` | Slowest start, ms |
+|---|---|---|
+| f1db4f7 | 0.93, 0.96, 0.88 | 760, 900, 680 |
+| bb137ff7, which has that change and cheaper forecasts | 1.03, 1.10, 1.03 | 980, 3,840, 3,060 |
+| Turns always put forecasts off | 0.97, 1.08, 0.95, and the last **broke `reuse`** | 1,960, 2,680, 2,780 |
+| That with wider steps | 1.24, 1.19, 1.25, and the last **broke `reuse`** | 1,470, 3,520, 1,580 |
+
+Only those two verdicts were kept, and not the reports. But with 32 µs a datagram, the model broke `reuse` on 40 s of the same seed, and had the slow starts too. Both came from the pace.
+
+| In that model | `misplaced_pct` | Longest shortfall over 0.5%, s | Slowest start, ms |
+|---|---|---|---|
+| Before | 0.92 | 12.3 | 2,770 |
+| **An idle node's flag proves a rise.** Under a pace, its probe of 4 W was skipped for up to 3 s. The other rows have this too | 0.91 | 11.9 | 940 |
+| **No want stands over 1.5% above a free reading,** however busy the manager is. It costs 5% more forecasts | 0.88 | 5.8 | 940 |
+| No forecast stands at all under a pace, for 17% more | 0.87 | 5.2 | 910 |
+| Nodes skip no small changes | 0.96 | 12.6 | 1,820 |
+| A pace begins at waits of 25 ms, not 10 | 0.84 | 4.0 | 690 |
+
+The two in bold were kept. With 40 µs a datagram `reuse` still breaks, unless the last row is added. That is the next thing to try: it was left out only because it has not been run on a full machine.

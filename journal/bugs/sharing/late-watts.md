@@ -12,7 +12,7 @@ All figures are simulated.
 | A node with no job had once dipped, and unrelated pinned nodes kept it from its ceiling | 150900161854 | It is judged by its own readings |
 | Slow devices keep wide margins and never rest, and a few quicker nodes pay for all. Watts counted as scarce only if those were under a tenth | 900120783, 900151001, 160900120001, 400900130699, 450900190166, 500900120176 | Beside quicker devices, slow ones count double |
 | An error of 2% on a sensor of 1 s | 900150969, 900160523, 400900200989 | **None** |
-| A gain over 1% too high, learned around a hang, so that no reading was pinned | 400900170791 | **None** |
+| A gain over 1% too high, learned around a hang, so that no reading was pinned | 400900170791 | A gain is learned only from draws above the bound too |
 | A queue of floor changes on devices that settle in 2 s | 400900141237 | **None** |
 
 Any change gives a seed other events, so that most of these now pass proves little. Each fix in the table has a test that fails without it.
@@ -20,7 +20,8 @@ Any change gives a seed other events, so that most of these now pass proves litt
 ## Peaks that no reading shows
 
 A node whose sensor saw only dips took its peaks to last 55% of the time. At 80% it asked for 45% too much, for good. Now its guess falls until two bounds both clip the peaks, which measures their duty.
-A dip in every third reading is also passed over, as one in every second was.
+A dip in every third reading is also passed over, as one in every second was, unless the node is throttled. At first it was then too, and that hid the waits of a parallel job with steps of 120 ms.
+It lost 9.6% of its work, against 5.7 before and 4.0 now. The first twelve mixes had not shown that.
 
 | `reuse` broke on | Before | After |
 |---|---|---|
@@ -44,6 +45,11 @@ On 18 machines of 64 steady `bmc` and `inband` nodes, a low job had the 7 to 20 
 
 - **A one-node job's probe waited 4 s for room,** behind larger raises. Only nodes with no job went first, though it has no peers to rise with either.
 - **One node of a new job got 400 W more than its peers.** Nodes that rose into watts which they still held left room over, and the first in line took all of it. It is now shared out a second time.
+
+## What is left
+
+Rises are still found late on sluggish or slow devices with an error of 2%, where a probe takes three readings to prove one. Seeds 150900230020 and 150900230403 show that at 9d6865a1.
+Slow nodes' margins can still starve a quick node whose range is a third of theirs.
 
 ## Fixes that failed
 
