@@ -86,6 +86,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [agents-turns](agents-turns.md) | What wakes an agent, and which turns can it share? |
 | | [managers-cpu](managers-cpu.md) | What made a large manager cheaper, and what did not? |
 | | [fetching](fetching.md) | How is a node's state fetched from memory without a prefetch? |
+| | [quiet-samples](quiet-samples.md) | What is the least work for a sample that brings no news? |
 | | [least-work](least-work.md) | Which of a manager's work for a node changes nothing? |
 | | [giant-day](giant-day.md) | Why do 250,000 nodes on 32 cores break `reuse`? |
 | | [backlog](backlog.md) | In what order does a manager that is behind send? |

@@ -72,7 +72,7 @@ An agent and a guard watched a tree of plain files with a sample every 100 ms. T
 | The hardware only in the first status (5fd7fda6) | 22–25 | −3% | 156–183 | −8% |
 
 It was not timers that roused the runtime's monitor, as we had thought, but each ordinary read and write. **The guard now disturbs a job far more than the agent does.**
-It keeps a thread for each call that may block, and they probably wake each other. Nothing was tried there, since those threads are what keeps the floor on time.
+It keeps a thread for each call that may block, and they probably wake each other. Nothing was tried there, since those threads are what keeps the floor on time. [Later](quiet-samples.md#a-real-nodes-guard), a timer slack saved two fifths of its wake-ups.
 
 ## Wrong guesses
 
