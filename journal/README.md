@@ -78,6 +78,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [root-log](root-log.md) | How does a commit get by with one sync of the log? |
 | | [root-loop](root-loop.md) | How does long work stay off the loop that renews leases? |
 | | [root-cadence](root-cadence.md) | How often must the root rebalance, commit and hear of parts? |
+| | [a-notices-wait](a-notices-wait.md) | Where does a job notice spend its time on the largest machine? |
 | Plumbing | [event-loop](event-loop.md) | How do 1,000 processes stay cheap? |
 | | [shared-datagrams](shared-datagrams.md) | What does a message cost, and how do an agent's nodes share that? |
 | | [fewer-datagrams](fewer-datagrams.md) | Which messages does a lone node not need? |
