@@ -1,7 +1,7 @@
 # The least work for a node
 
 **Problem.** Managers took 71 µs a second for each node on `huge-peak`, against a floor of 8, and 12 of the 32 cores on `giant-day`. [Small changes](managers-cpu.md) had stopped paying,
-so the aim was to halve that by dropping work that changes nothing. **It was missed: there was little such work, and the changes below come to about a seventh.**
+so the aim was to halve that by dropping work that changes nothing. **It was missed: there was little such work, and the changes below come to about an eighth.**
 
 ## What a node costs
 
@@ -69,9 +69,21 @@ These are the same sixteen simulated days. None was kept, and their CPU was not 
 
 The second and fifth rows look free on these days. By the profile each is worth 1 to 2%, too little to test `reuse` again on all shapes and devices.
 
+## The result
+
+fe618eee and a7de5f04 ran side by side in the same way, on three fresh seeds. The later build also has other changes, to agents, roots and the policy. These are not runs on an idle machine.
+
+| A manager's µs a second for each node | fe618eee | a7de5f04 | Ratio | `misplaced_pct` before | after |
+|---|---|---|---|---|---|
+| 5,000 `inband` | 49, 52, 46 | 44, 45, 41 | 0.88 | 2.08, 1.99, 2.78 | 1.98, 1.85, 2.63 |
+| 4,000 `ideal` | 57, 58, 50 | 50, 51, 45 | 0.88 | 0.76, 0.72, 0.97 | 0.66, 0.70, 0.70 |
+| The same with own addresses | 75, 76, 62 | 72, 74, 61 | 0.97 | 1.44, 1.32, 2.94 | 1.04, 1.20, 1.66 |
+
+**With own addresses, two runs of three missed the bound of 70,** and all missed the aim of 45. Half of that time is in the kernel, for 9 to 10 datagrams a second.
+
 ## Wrong guesses
 
-- **A message costs its share of the total.** A fifth fewer reports saved 3%, which is 2 µs each where the mean is 7. The rest goes with what a message changes, and with cold caches after each sleep.
+- **A message costs its share of the total.** A fifth fewer reports saved 3%, which is 2 µs each where the mean is 7. The rest presumably goes with what a message changes, and with cold caches after each sleep.
 - **Three products in one multiplication would triple the network's speed.** Go spills eight sums from its registers, and scaling and unpacking take what four sums save.
 - **Skipping half the rows would halve the network.** Finding them took most of that back.
 - **A change that leaves the scores alone leaves the tests alone.** One case of `TestARiseWithNoNoticeIsServedInTimeWithNoFlag` failed. It broke `reuse` on 6 of 300 of the simulator's seeds before these changes, and on 8 after.
