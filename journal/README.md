@@ -36,6 +36,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [overload](overload.md) | What gives way when CPU or network runs out? |
 | | [campus-overload](campus-overload.md) | Why did twelve halls lose their leases on too few cores? |
 | | [upkeep](upkeep.md) | How do leases outlast a shortage of CPU? |
+| | [giving-way](giving-way.md) | How does a takeover finish in time when every core is busy? |
 | | [settling](settling.md) | When may a slow device's watts be reused, and who gets them first? |
 | | [slow-takeovers](slow-takeovers.md) | How does a slow device keep its lease when its manager fails and the offer keeps falling? |
 | | [counting-machines](counting-machines.md) | Whose floor is reserved, and what frees it? |

@@ -87,3 +87,15 @@ A node may draw its whole setting at any moment, so `ramp set` bounds the sum of
 - **The draw may run ahead of the ramp** by about 6 s worth, plus what a job has regained since its last dip, plus the nodes' cushions.
 
 Once the band is used up, the nodes that dip share it for a minute. During a falling ramp of the cap, the cap itself changes on arrival.
+
+## Steepest rises
+
+`ramp set 2MW/min` should allow a rise of 0.33 MW in 10 s. These are the steepest such rises, in MW, in the simulator's first minute of `halcyon-day`, seed 1:
+
+| devices | no ramp, means over 1 s | the ramp, means over 1 s | the ramp, every 10 ms | mean draw without, and with |
+|---|---|---|---|---|
+| `ideal` | 3.8 | 0.26 | 1.2 | 23.6, 18.8 |
+| `inband` | 3.8 | 0.38 | 1.7 | 23.4, 18.9 |
+| `bmc` | 4.9 | 4.2 at the first dip, then 0.8 | 5.1, then 1.3 | 22.4, 19.2 |
+
+These were measured before [the margin was narrowed](bugs/ramps/unseen-lapses-and-margins.md).

@@ -12,7 +12,7 @@ and hid a hung leader for 1.8 s. At 250,000 nodes the leader also took 1.4 GB.
 | **Lend the state to another goroutine** | Chosen. The kernel goes on renewing from a copy of its lines. Entries, snapshots and dry runs all use this |
 
 A lowering that arrives meanwhile waits to be saved: up to 0.25 s behind a snapshot of 250,000 nodes, and 0.5 s behind new floors for all. One that is already in the log stops the renewals, so its 5 s hold.
-At first only requests did that. A seed that starved the helper for 6 s then renewed watts which a newly found machine's floor had taken, so such findings count too.
+At first only requests did that. A seed that starved that goroutine for 6 s then renewed watts which a newly found machine's floor had taken, so such findings count too.
 Circuits are divided from a copy of the wants, and a lowering scales the last targets.
 
 **Removing the heartbeats' goroutine exposed a stall at once.** On `giant-day` there was an election every second. The bills' collector counted a look at a neighbouring job as 10 ns, but

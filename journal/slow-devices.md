@@ -61,7 +61,7 @@ to the forecasts. They drifted 400 W under its peaks. These are 20 swings of 50 
 | **That, leaving peaks that fade to the forecasts** (29f6ffec) | 6.17 † | 0 †, with a third fewer writes |
 
 On `ideal`, 2 of the 20 broke. A node that had been cut to its dips could not draw enough more for its energy counter to tell, so the threshold now follows its room. And
-a dip in every other reading is now passed over. Each mended one. `reuse-on-unseen-peaks` shows what is left. The drawn `shimmer` files gained next to nothing: 7.36 to 7.32.
+a dip in every other reading is now passed over. Each mended one. `reuse-on-unseen-peaks` showed what was left, and [now passes](bugs/sharing/late-watts.md#peaks-that-no-reading-shows). The drawn `shimmer` files gained next to nothing: 7.36 to 7.32.
 
 ## Each mechanism, removed by itself
 

@@ -12,6 +12,8 @@ although its agent cannot tell a guest from a successor.
 - Answers add up in any order. An end notice that was set aside dates the end once a late answer shows that the run ran on.
 - An earlier restore's guess at a run that only a file had is corrected by the next restore.
 
+[A later fix](end-in-an-outage.md) narrowed what a witness vouches for, so the figures below are of their day.
+
 **Test.** `TestARestoredRunHasAGapForAsLongAsItMayHaveGoneOn`, and for the last row `TestARecordWithAGuessedEndIsStillCorrectedAfterAnotherRestore`.
 The job ran for 33 s, and the first list came 57 s after its start.
 

@@ -34,5 +34,6 @@ The 2,000 seeds from 960000000 pass; a third of them have restores.
 - Believing only the backup's epoch. A job that runs through two restores would lose the energy between them.
 
 **Left, and [since fixed](gap-after-guessed-end.md).** A crash of roots and agents lost up to 40 s with no gap, and a host whose guest had half its nodes looked ended.
+Grants now [vouch for less](end-in-an-outage.md): not for an outage, nor for the time after the last list if the job is then found gone.
 
 **Cost.** Format 4 has five more optional fields: `Revival.Epoch` and `Vouched`, `Count.Vouched`, and `Inheritance.Tag` and `On`. A span and a tally each have one more number, of one byte outside restores.

@@ -8,7 +8,7 @@ an hour ahead, no later restore ever got a node back.
 **Cause.** The backup has the agents' addresses, so the rehearsal's manager called them, under a higher epoch. Agents and managers then refused
 every lower epoch for as long as they ran, and an epoch is one root's wall clock.
 
-**Fix.** After a recovery, rosters and probes leave out a machine's address until it has announced itself to these roots (`State.MayCall`).
+**Fix.** After a recovery, rosters and probes leave out a machine's address until it has announced itself to these roots (`State.MayCall`). [A later fix](../machines/copy-in-a-recovery.md) does probe that address, when the machine's ID is heard at another.
 An agent announces itself only to the roots in its own cluster file.
 
 A fence matters only while a lease that it keeps out can be live. So an agent that has had no call or grant for 6 s answers a lower epoch,
