@@ -2,6 +2,7 @@ package estimate
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -26,7 +27,7 @@ const (
 	// A job has drifted once its heights have moved by mostDrift on average.
 	mostDrift = 0.03
 	// A fall of under shallowFall is a new level, and no dip. So is any that lasts for longestDip.
-	shallowFall, longestDip = 0.16, 9 * time.Second
+	shallowFall, longestDip = 0.16, 7 * time.Second
 	// A node wastes watts once it has drawn widestGap under its want for longestWaste. A job may waste mostWaste a node.
 	widestGap, longestWaste, mostWaste = 0.08, 5 * time.Second, 0.04
 	// A job that leaves its plateau is forecast for longMemory. That doubles each time, up to mostDoublings times.
@@ -50,6 +51,7 @@ type plateau struct {
 	dip                  time.Duration // the length of its last
 	bottom               float32       // of its present dip
 	rested               clock.Time    // when it was last there
+	returned             clock.Time    // when its last dip ended
 	lends, lent          bool          // its dip's watts are with other jobs, and have been in this dip
 }
 
@@ -69,8 +71,8 @@ func (n *Node) mayHavePlateau() bool {
 
 // followPlateau takes in a new census.
 func (j *job) followPlateau(now clock.Time, t datasheet.Timing) {
-	p, before := &j.plateau, j.plateau
-	if p.rules = j.members[0].mayHavePlateau() && (p.rules || p.left == 0 || now >= p.resumes && j.hasSettled(now, t)); p.rules {
+	p, before, unfit := &j.plateau, j.plateau, func(n *Node) bool { return !n.mayHavePlateau() }
+	if p.rules = !slices.ContainsFunc(j.members, unfit) && (p.rules || p.left == 0 || now >= p.resumes && j.hasSettled(now, t)); p.rules {
 		if !before.rules {
 			j.beginPlateau(now)
 		}
@@ -85,7 +87,7 @@ func (j *job) followPlateau(now clock.Time, t datasheet.Timing) {
 		number, _ := j.enclave.cycle.position(now)
 		p.tries = p.shown && number%cyclesPerTry == 0
 		if j.cutOffPeaks(now) || s.waste > mostWaste || j.leftPlateau(now, t) {
-			*p = plateau{resumes: now.Add(longMemory << min(p.left, mostDoublings)), left: p.left + 1}
+			*p = plateau{surveyed: now, resumes: now.Add(longMemory << min(p.left, mostDoublings)), left: p.left + 1}
 		}
 	}
 	if p.rules != before.rules || p.shown != before.shown || p.lends != before.lends || p.tries != before.tries || !p.shown && p.urge() != before.urge() {
@@ -174,6 +176,9 @@ func (p *plateau) timeDips(now clock.Time, t datasheet.Timing, works bool) {
 		if length := now.Sub(p.worked); length > trip/2 && (!p.lent || length < p.dip || length > p.dip+trip/2) {
 			p.dip = length
 		}
+		if now.Sub(p.worked) > trip/2 {
+			p.returned = now
+		}
 		p.worked, p.lent = now, false
 	}
 	p.lends = !works && p.dip > trip*3/2 && now.Sub(p.worked) < p.dip-trip
@@ -184,7 +189,7 @@ func (p *plateau) timeDips(now clock.Time, t datasheet.Timing, works bool) {
 func (j *job) roseFromPlateau(now clock.Time, s survey) bool {
 	p := &j.plateau
 	followed := s.tried > 0.5 && s.followed/s.tried > 2*leastNews+3*p.noise.size/sqrt(j.nodes)
-	return followed || p.caught > mostCaught && now.Sub(p.held) > 2*longestDip
+	return followed || p.caught > mostCaught && now.Sub(p.held) > 3*longestDip
 }
 
 // leftPlateau reports whether the job has done what none on a plateau would.
@@ -197,7 +202,13 @@ func (j *job) leftPlateau(now clock.Time, t datasheet.Timing) bool {
 		p.bottom, p.rested = min(p.bottom, c.draw), now
 	}
 	between := now.Sub(max(p.worked, p.rested)) > roundTrip(t)/2
-	return moved || between || now.Sub(p.worked) > longestDip
+	longest := longestDip
+	if !p.shown && c.bound > p.height+step { // a search that has overshot has no height to wait at
+		longest = roundTrip(t) / 2
+	} else if p.returned != 0 { // a job that dips for longer than it works has only bursts
+		longest = min(max(p.worked.Sub(p.returned), roundTrip(t)/2), longest)
+	}
+	return moved || between || now.Sub(p.worked) > longest
 }
 
 // urge returns how boldly the search goes on, from 0 to 1. It moves in tenths, since each change writes the whole job.

@@ -58,3 +58,20 @@ func TestAJobThatWaitsCanRise(t *testing.T) {
 		}
 	}
 }
+
+// Quick nodes make the promise of reuse stricter, for the slow ones too.
+func TestAPlateauKeepsReuseBesideQuickNodes(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ limit, job string }{
+		"a share among its demands": {"136kW", "spread: 0.05, power: 2336W"},
+		"a fall for good":           {"142kW", "spread: 0.05, power: [[0s, 2668W], [20s, 1742W]]"},
+		"bursts":                    {"155kW", "noise: 0.02, power: [[0s, 1781W], [6s, 2298W]], period: 9s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, parse(t, fmt.Sprintf(`duration: 60s
+machine: {nodes: 64, cap: %s, managers: 1, nodes_per_process: 8, device: inband, types: [{nodes: "n[0001-0048]", device: bmc}]}
+jobs: [{id: job, nodes: "n[0001-0048]", %s}, {id: low, nodes: "n[0049-0064]", power: 3.1kW, priority: low}]`, c.limit, c.job)))
+		})
+	}
+}
