@@ -46,6 +46,6 @@ A job that the list still has, or whose end notice comes, pays as before. So doe
 **Cost.** At a site with no `slurmdbd`, such a job has a gap as long as the backup is old, to avoid a charge of at most 30 s. That includes a job whose notice did arrive, if the restore lost its record too.
 
 **What failed.** At first the job lost its time before the backup too, since old sums had been joined across the list. They are now kept apart there.
-The script first took its backup before the cluster's only list. That case is still billed, by the last rule above, so the script now lists first.
+The script first took its backup before the cluster's only list. That case is still billed, by the last rule above, and stays open as `restore-loses-every-list`. The script of the fix lists first.
 
 **Rejected,** by reasoning: the date of the last list in every grant and every file's copy, which is exact but adds to the commonest message; and a fixed 2 minutes before the guessed end, which is wrong while reconciliation fails.
