@@ -103,17 +103,11 @@ func (n *Node) onPlateau(forecast float32) float32 {
 		return min(forecast, h.asked+cushion)
 	case p.shown:
 		return h.asked + leastNews/2 + cushion
-	case !r.pinned && p.pinned < turnsPinned && p.surveyed.Sub(p.uneven) > roundTrip(n.timing): // its share lies among its job's demands
+	case !r.pinned && p.pinned < turnsPinned && p.surveyed.Sub(p.uneven) > roundTrip(n.timing)/2: // its share lies among its job's demands
 		return h.asked + fine
 	}
 	stride := fine + r.error + searchStride*min(1-h.asked, 1-coldHeight)*max(p.urge(), is(r.pinned)*pinnedUrge)
 	unknown := p.left == 0 && (!n.history.seenFree || p.urge() > 0 && h.level > n.firstHeight()-shallowFall)
 	mayWait := !p.flat || p.urge() > 0 // or its readings may all have fallen in dips
 	return max(h.asked+stride, is(unknown)*n.firstHeight(), is(mayWait)*p.height*(1+n.waits.extra)+stride*2/3)
-}
-
-// justLeftPlateau reports whether the node is free and steady, and its forecasts have only just taken over. They went unheeded, and may have climbed far.
-func (n *Node) justLeftPlateau(now clock.Time) bool {
-	p, h := &n.job.plateau, &n.history
-	return p.left > 0 && now.Sub(p.surveyed) < 3*roundTrip(n.timing) && !h.last.pinned && h.rhythm.fell == 0 && h.jitter < fine
 }

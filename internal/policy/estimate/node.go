@@ -189,8 +189,6 @@ func (n *Node) publish(now clock.Time) bool {
 	case n.job.plateau.rules:
 		asked = n.onPlateau(asked)
 		soon = max(asked, n.height.asked)
-	case n.justLeftPlateau(now):
-		asked = min(asked, n.limits.lately.highest()+n.looseness())
 	case n.betweenJobs(now):
 		asked = idleReserve
 	}

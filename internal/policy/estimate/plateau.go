@@ -43,15 +43,17 @@ type plateau struct {
 	surveyed        clock.Time
 	flat, throttled bool
 	tries           bool    // all its nodes have cushions
-	height, first   float32 // the mean of its nodes', and that when the job was last held or was shown
+	height, first   float32 // the mean of its nodes', and that when it last rose in the search, or was shown
 	pinned, caught  float32 // the parts of its nodes and of its lookouts that have lately been pinned
 	noise           noise
 
-	held, uneven, worked clock.Time    // when the job was last not free, not flat, and at work
+	held, uneven, worked clock.Time    // when the job was last not free, not flat or being raised, and at work
 	dip                  time.Duration // the length of its last
 	bottom               float32       // of its present dip
 	rested               clock.Time    // when it was last there
 	returned             clock.Time    // when its last dip ended
+	rose                 clock.Time    // when its heights last did, in the search
+	bound                float32       // the mean that later ones are compared with
 	lends, lent          bool          // its dip's watts are with other jobs, and have been in this dip
 }
 
@@ -82,12 +84,12 @@ func (j *job) followPlateau(now clock.Time, t datasheet.Timing) {
 			j.showPlateau()
 		}
 		if p.shown && j.roseFromPlateau(now, s) {
-			p.shown, p.pinned, p.caught, p.held = false, 1, 0, now
+			p.shown, p.pinned, p.caught, p.held, p.uneven = false, 1, 0, now, now.Add(Horizon(t)+t.Write) // its first stride has yet to land
 		}
 		number, _ := j.enclave.cycle.position(now)
 		p.tries = p.shown && number%cyclesPerTry == 0
 		if j.cutOffPeaks(now) || s.waste > mostWaste || j.leftPlateau(now, t) {
-			*p = plateau{surveyed: now, resumes: now.Add(longMemory << min(p.left, mostDoublings)), left: p.left + 1}
+			*p = plateau{resumes: now.Add(longMemory << min(p.left, mostDoublings)), left: p.left + 1}
 		}
 	}
 	if p.rules != before.rules || p.shown != before.shown || p.lends != before.lends || p.tries != before.tries || !p.shown && p.urge() != before.urge() {
@@ -145,15 +147,22 @@ func (j *job) survey(now clock.Time, t datasheet.Timing) (s survey) {
 // isFree reports whether the job's nodes have all had time to show their demands.
 func (j *job) isFree(now clock.Time, t datasheet.Timing, s survey) bool {
 	p, trip := &j.plateau, roundTrip(t)
-	if j.census.pinned > freePinned || s.stuck > 0 || p.height > p.first+2*leastNews+p.noise.size {
-		p.held, p.first = now, p.height
+	if j.census.pinned > freePinned || s.stuck > 0 {
+		p.held = now
 	}
+	if p.height > p.first+2*leastNews+p.noise.size {
+		p.held, p.rose, p.first = now, now, p.height
+	}
+	if j.census.bound > p.bound+nearHeight { // the search is still getting watts
+		p.uneven, p.bound = max(p.uneven, now), j.census.bound
+	}
+	p.bound = min(p.bound, j.census.bound)
 	if !p.flat { // each node needs a few readings to have had one outside a dip
 		p.uneven = now
 		return s.near > workingNear && now.Sub(p.held) > trip*3/4
 	}
 	// A share that lies within the job's noise pins its nodes by turns. The slowest node of a job that waits is always pinned.
-	byTurns := s.turning > flatNear && p.pinned < turnsPinned && now.Sub(p.uneven) > trip*3/2
+	byTurns := s.turning > flatNear && p.pinned < turnsPinned && now.Sub(max(p.uneven, p.rose)) > trip*3/2
 	return byTurns || now.Sub(max(p.held, p.uneven)) > trip/3
 }
 
@@ -188,8 +197,8 @@ func (p *plateau) timeDips(now clock.Time, t datasheet.Timing, works bool) {
 // roseFromPlateau reports whether a new search should begin. A job that outgrows its lookouts soon after the last one is merely restless.
 func (j *job) roseFromPlateau(now clock.Time, s survey) bool {
 	p := &j.plateau
-	followed := s.tried > 0.5 && s.followed/s.tried > 2*leastNews+3*p.noise.size/sqrt(j.nodes)
-	return followed || p.caught > mostCaught && now.Sub(p.held) > 3*longestDip
+	followed := p.tries && s.tried > 0.5 && s.followed/s.tried > 2*leastNews+3*p.noise.size/sqrt(j.nodes)
+	return followed || p.caught > mostCaught && now.Sub(p.held) > 2*longestDip
 }
 
 // leftPlateau reports whether the job has done what none on a plateau would.
@@ -208,7 +217,9 @@ func (j *job) leftPlateau(now clock.Time, t datasheet.Timing) bool {
 	} else if p.returned != 0 { // a job that dips for longer than it works has only bursts
 		longest = min(max(p.worked.Sub(p.returned), roundTrip(t)/2), longest)
 	}
-	return moved || between || now.Sub(p.worked) > longest
+	// Nodes that are out of step each dip for longer than their job does.
+	outOfStep := p.worked == now && c.dip > ratio(max(p.dip+t.Sample, roundTrip(t)), roundTrip(t))
+	return moved || outOfStep || between || now.Sub(p.worked) > longest
 }
 
 // urge returns how boldly the search goes on, from 0 to 1. It moves in tenths, since each change writes the whole job.
