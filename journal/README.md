@@ -35,6 +35,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [finding-managers](finding-managers.md) | How do nodes and managers find each other? |
 | | [overload](overload.md) | What gives way when CPU or network runs out? |
 | | [campus-overload](campus-overload.md) | Why did twelve halls lose their leases on too few cores? |
+| | [giving-way](giving-way.md) | Why did a takeover outlast the leases when CPU was short? |
 | | [upkeep](upkeep.md) | How do leases outlast a shortage of CPU? |
 | | [giving-way](giving-way.md) | How does a takeover finish in time when every core is busy? |
 | | [settling](settling.md) | When may a slow device's watts be reused, and who gets them first? |
