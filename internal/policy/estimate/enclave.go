@@ -25,6 +25,8 @@ type Enclave struct {
 	cycle  cycle
 	habits habits
 
+	allSlow bool // its nodes' devices are
+
 	evidence Evidence
 	scratch  Activations
 	wants    []float32
@@ -43,6 +45,7 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 	e.heard = e.heard[:0]
 	var moved []*Node
 	place := 0
+	e.allSlow = true
 	for n, m := range nodes {
 		j, before := known[m.Job], n.job
 		if j == nil {
@@ -62,6 +65,7 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 			moved = append(moved, n)
 		}
 		e.cycle.longestWrite = max(e.cycle.longestWrite, m.Timing.Write)
+		e.allSlow = e.allSlow && isSlow(m.Timing)
 		place++
 	}
 	e.size = place

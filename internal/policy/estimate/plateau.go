@@ -2,7 +2,6 @@ package estimate
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -66,15 +65,16 @@ type survey struct {
 }
 
 // mayHavePlateau leaves out a stream of jobs that are alike, which the forecasts know before their first readings.
+// It also leaves out an enclave with quicker nodes, which can use the watts of a dip and are promised them sooner.
 func (n *Node) mayHavePlateau() bool {
 	j := n.job
-	return isSlow(n.timing) && j.key != 0 && j.nodes >= fewestOnPlateau && (!n.limits.inStream() || j.habits.alike <= 0.1)
+	return j.enclave.allSlow && j.key != 0 && j.nodes >= fewestOnPlateau && (!n.limits.inStream() || j.habits.alike <= 0.1)
 }
 
 // followPlateau takes in a new census.
 func (j *job) followPlateau(now clock.Time, t datasheet.Timing) {
-	p, before, unfit := &j.plateau, j.plateau, func(n *Node) bool { return !n.mayHavePlateau() }
-	if p.rules = !slices.ContainsFunc(j.members, unfit) && (p.rules || p.left == 0 || now >= p.resumes && j.hasSettled(now, t)); p.rules {
+	p, before := &j.plateau, j.plateau
+	if p.rules = j.members[0].mayHavePlateau() && (p.rules || p.left == 0 || now >= p.resumes && j.hasSettled(now, t)); p.rules {
 		if !before.rules {
 			j.beginPlateau(now)
 		}
