@@ -158,8 +158,10 @@ func (b *borrower) applied(u *state.TieUpdate) {
 	if b == nil || u == nil {
 		return
 	}
-	if b.leader.due = b.leader.passed; u.Fit != nil { // a new base must be divided before the kernel fits the offers to it
-		b.fitted = b.leader.state.Revision
+	b.leader.due = b.leader.passed // a new base must be divided before the kernel fits the offers to it
+
+	if s := b.leader.state; u.Fit != nil && *u.Fit <= s.Spare() { // or the same entry has left less room, and the word must be given again
+		b.fitted = s.Revision
 	}
 }
 

@@ -225,6 +225,8 @@ func (s *State) hearHalls(reports []HallReport) {
 		}
 		if lost := h.Serial != r.Serial || h.unheard(); lost {
 			s.findHall(&h, &r)
+		} else if !h.Heard {
+			s.noteFound(0)
 		}
 		if h.Terms, h.Heard = r.Terms, true; h.Settled() {
 			h.Reserved = h.Published.Watts

@@ -213,3 +213,13 @@ func TestARestoredHallDoesNotLeaveWithItsOwnCap(t *testing.T) {
 	l.ask(Request{Kind: LeaveSite, Force: true}, "")
 	l.is("the cap is the backup's base", l.Cap == 3000)
 }
+
+func TestASiteThatIsBuiltAnewEndsItsRecoveryThoughHallsJoinMeanwhile(t *testing.T) {
+	l := &level{State: New(), t: t}
+	l.apply(Command{Genesis: &Genesis{IsSite: true, Again: true, Epoch: 2, Cap: 10_000, NamedCap: 10_000}})
+	l.ask(Request{Kind: AddHall, Name: "a", Watts: 3000}, "")
+	l.hear(l.obeying("a"))
+	l.is("it still listens", l.Recovering)
+	l.apply(Command{Update: &Update{Quiet: l.QuietSince()}})
+	l.is("it has recovered", !l.Recovering)
+}

@@ -288,3 +288,16 @@ func TestAJoiningHallGoesStraightToItsShare(t *testing.T) {
 		})
 	}
 }
+
+// The entry that takes the second base says that the leases fit the first. Nothing else happens in the hall afterwards.
+func TestAHallSettlesUnderABaseThatComesRightAfterAnother(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.east.ask(state.Request{Kind: state.SetCap, Watts: hallBase + 2000})
+	s.save(state.Request{Kind: state.SetCap, Watts: 8 * highest})
+	s.reach(hallBase+2000, 4*highest)
+	s.wait(2 * time.Second)
+	s.stall(s.east.roots, 300*time.Millisecond)
+	s.save(state.Request{Kind: state.SetBase, Name: s.east.name, Watts: hallBase + 1000})
+	s.wait(150 * time.Millisecond)
+	s.enforce(state.Request{Kind: state.SetBase, Name: s.east.name, Watts: hallBase})
+}
