@@ -1,6 +1,6 @@
 # Where a job notice waits
 
-**Problem.** On `giant-day` a single notice took 60 to 81 ms at the median and about 1 s at p99, where the targets were 5 and 100 ms. **Both are still missed,** and the changes below gain a fifth at most.
+**Problem.** On `giant-day` a single notice took 60 to 81 ms at the median and about 1 s at p99, where the targets were 5 and 100 ms. **Both are still missed,** and the changes below gain a quarter at most.
 
 ## The trace
 
@@ -45,6 +45,20 @@ Their medians and cores then agree within a few per cent, and their p99 only wit
 | `O_DIRECT` for a write and its sync; with `O_DSYNC` | **Lost.** 615 µs became 617; 699 |
 
 With the first five rows, `giant-day` gave 46 and 878 ms, and `huge-peak` 14 and 123. The agents had also become cheaper meanwhile.
+
+## Beside the release
+
+Three alternate runs on 32 idle cores. The first pair waited 108 and 12 s for the host, and the others under 3.
+
+| | Target | f1db4f7 | 13da25ce |
+|---|---|---|---|
+| `Commit`, ms | 1.2 | 2.18, 1.69, 1.69 | **2.29, 1.27, 1.38** |
+| A first list, ms | | 214, 171, 215 | 532, 408, 531 |
+| 1,100 ends, ms | | 210, 212, 185 | 240, 143, 117 |
+| `NodeList`, the mean of two calls, s | 0.6 | 0.61, 0.57, 0.59 | **1.00, 0.92, 0.95** |
+| `audit` of `BenchmarkDir`'s record of 100,000 nodes, s | 15 | 26.5, 16.4, 15.9 | 13.0, 13.6, 14.0 |
+
+Both lists are slower than in the release. `NodeList`'s first timed call seems to be the slow one: [alone](real-figures.md#half-failures-and-the-roots) it has taken 1.4 s, and six calls before these changes averaged 0.64. That was not traced.
 
 ## Wrong guesses
 
