@@ -50,3 +50,8 @@ On real processes, 12 runs of 12 went to the floors before, and none of 12 after
 A stall of over 250 ms can still fail the script. Both rules apply only under a ramp; nobody has measured them without one.
 
 With all these changes, `halcyon-day` under 2 MW/min misplaces the same on `ideal` and `inband`, and 23.05% for 23.14% on `bmc`.
+
+## A node fell silent as it moved (2000900360234, open)
+
+The allowance keeps watts in transit for 2 s. This node was cut off for 2 s just after its move began, so its new manager first heard it a moment too late. The allowance had lost 1.2 kW by then,
+and those came back only at the rate. That is read from the trace. Keeping a mover's watts until it is heard, or its lease has ended, should mend it, and was not tried. The script is `silent-mover-is-ramped-back`.
