@@ -6,8 +6,8 @@ const (
 	// A job's nodes start at warmHeight, or at coldHeight where watts leave between jobs. More starves
 	// the jobs below it for a round trip, and often for nothing. Less takes more round trips to reach a hungry job's demand.
 	warmHeight, coldHeight = 0.78, 0.58
-	// A search takes a node up to searchStride of the way to its highest setting, and at least pinnedUrge of that if it is pinned itself.
-	searchStride, pinnedUrge = 0.3, 0.4
+	// A search raises a node by up to searchStride, and by at least pinnedUrge of that if it is pinned itself.
+	searchStride, pinnedUrge = 0.126, 0.4
 	// A height is the mean of about heightReadings. Fewer follow a drift sooner, and waits too.
 	heightReadings = 20
 	// One node in plateauLookouts has a cushion, to show a rise.
@@ -106,7 +106,7 @@ func (n *Node) onPlateau(forecast float32) float32 {
 	case !r.pinned && p.pinned < turnsPinned && p.surveyed.Sub(p.uneven) > roundTrip(n.timing)/2: // its share lies among its job's demands
 		return h.asked + fine
 	}
-	stride := fine + r.error + searchStride*min(1-h.asked, 1-coldHeight)*max(p.urge(), is(r.pinned)*pinnedUrge)
+	stride := fine + r.error + searchStride*max(p.urge(), is(r.pinned)*pinnedUrge)
 	unknown := p.left == 0 && (!n.history.seenFree || p.urge() > 0 && h.level > n.firstHeight()-shallowFall)
 	mayWait := !p.flat || p.urge() > 0 // or its readings may all have fallen in dips
 	return max(h.asked+stride, is(unknown)*n.firstHeight(), is(mayWait)*p.height*(1+n.waits.extra)+stride*2/3)
