@@ -55,6 +55,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [telling-lockstep](telling-lockstep.md) | Which jobs wait for their slowest node, and which of their nodes need more? |
 | | [lockstep-hint](lockstep-hint.md) | What should a job get when a rack holds part of it back? |
 | | [slow-devices](slow-devices.md) | Why does a poller win on slow devices, and how are fast swings told from slow ones? |
+| | [plateaus](plateaus.md) | Where does the work go on each device, and when should a slow job stand still? |
 | | [keeping-reuse](keeping-reuse.md) | What keeps a forecast's mistakes from breaking the promise of reuse? |
 | | [probes](probes.md) | How long can an estimate be wrong? |
 | | [turns](turns.md) | How are a job's turns followed and foretold? |
