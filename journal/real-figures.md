@@ -79,3 +79,39 @@ The new build's turns, and so its waits, also include the benchmarks.
 - `campus-peak` on one machine left the manual. At 9f6459c0 it misplaced [4.96 and 4.22%, with 1,380 drops and none](campus-overload.md).
 - The runs on separate machines are of d6123d9c. The cost of nodes with their own addresses, and of a lone agent and guard, is older than 62e133a3 too.
 - There was no time for `huge-peak` on 12 cores, `crowd overload`, `hard/deaf-managers`, or the other days of 9,600 nodes.
+
+## The days of 9,600 nodes again
+
+Each build ran alternately with f1db4f7, with three or four days at a time on cores of their own. Every run on that machine is listed, and no lease ran out.
+The cores waited at most 16 s for their host, except for 154 s in f1db4f7's very first turn. The manual now has the last column.
+
+| `misplaced_pct` | f1db4f7, seeds 71301 to 71303 | 9d6865a1 | f1db4f7, seeds 71901 to 71903 | e3975e53 |
+|---|---|---|---|---|
+| `inband-day` | 1.87, 1.79, 1.87 | 1.89, 1.94, 1.82 | 1.82, 1.71, 1.72 | **1.83, 1.82, 1.78** |
+| its `start_ms` p99 | 1,560, 1,880, 1,760 | 1,080, 1,150, 1,080 | 2,630, 2,270, 1,770 | **1,710, 2,160, 1,520** |
+| `lone-manager` | 1.08, 0.74, 0.83 | 1.16, 1.06, 0.95 | 1.21, 1.00, 1.01 | **1.23, 1.38, 1.25** |
+| `halcyon-day` | 0.60 | 0.57 | 0.56, 0.54, 0.56 | 0.61, 0.57, 0.58 |
+| `bmc-day` | 5.09 | 5.20 | 5.06, 5.87, 5.67 | 5.21, 5.62, 5.40 |
+| its `start_ms` p50 | 2,030 | 2,200 | 2,200, 1,420, 1,490 | **3,730, 2,730, 2,810** |
+| `mixed-day`; the second pair ran side by side | 2.91 | 2.81 | 3.10 | 2.90 |
+
+**Three targets are missed.** `inband-day` misplaces 1.03 times what f1db4f7 does, against a target of 0.97, and [its slow starts](keeping-reuse.md#where-inband-day-loses) take over a second.
+`lone-manager` misplaces 1.20 times as much, as it did before: [the model's gains](swings.md#the-lone-manager-again) do not show.
+
+**Four runs of e3975e53 broke `reuse`,** and none of the other builds' did. f1db4f7's `lone-manager` was worse in the second set too, so whether 9d6865a1 would have held there is not known.
+
+| Run | The audit's words |
+|---|---|
+| `lone-manager`, all three | The machine's shortfall stays above 0.5% of the cap: from 40.75 s for 19.51 s, from 32.3 for 28.47, and from 32.15 for 28.59 |
+| `bmc-day`, 71901 | Job j0387 is owed more than 16% of its nodes' ranges for 10 s of 20: from 44.4 s for 10.3 s |
+
+Parallel jobs, on seed 71901 and one run each, kept every promise. Three of the seven lost 15 to 25% more work than in the simulator.
+
+| `work_lost_pct` at e3975e53 | Real | Simulated |
+|---|---|---|
+| `lockstep-day` | 7.43 | 6.07 |
+| `peers`; `turnover`, on `ideal` | 1.40; 4.14 | 1.33; 3.30 |
+| `alone`; `ranked`, on `inband` | 2.49; 2.10 | 2.70; 1.92 |
+| `giant`; `half-empty`, on `bmc` | 8.04; 7.72 | 6.99; 7.73 |
+
+On another machine, at a load of about 165, `lockstep-day` lost 8.03 at 9d6865a1. At 9e254196 it lost 16.3 and broke `reuse`. Side by side on 14 s of that day, at a load of 200, both builds lost 10.5.

@@ -48,6 +48,9 @@ On 18 machines of 64 steady `bmc` and `inband` nodes, a low job had the 7 to 20 
 
 ## What is left
 
+Fresh seeds of all kinds but sites missed `reuse` 15 times in 40,000 before these fixes. They did 12 times in 118,100 on the builds from then to e3975e53, which have other changes too.
+At e3975e53, `loners-bmc-32421` and `wander-bmc-32423` break it. Both held at 9d6865a1 and at bb137ff7, before the new rules for slow jobs, and neither was traced.
+
 Rises are still found late on sluggish or slow devices with an error of 2%, where a probe takes three readings to prove one. Seeds 150900230020 and 150900230403 show that at 9d6865a1.
 Slow nodes' margins can still starve a quick node whose range is a third of theirs.
 
