@@ -60,7 +60,7 @@ func TestAJobThatWaitsCanRise(t *testing.T) {
 }
 
 // Quick nodes make the promise of reuse stricter, for the slow ones too.
-func TestAPlateauKeepsReuseBesideQuickNodes(t *testing.T) {
+func TestSlowJobsKeepReuseInAnEnclaveWithQuickNodes(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ limit, job string }{
 		"a share among its demands": {"136kW", "spread: 0.05, power: 2336W"},

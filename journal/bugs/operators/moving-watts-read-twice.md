@@ -18,3 +18,6 @@ Two smaller ones had the same effect, and their time is now unmeasured:
 **Fix.** Agents [divide their energy at common seconds](../../draws-past.md#sums-of-one-second), and the filter is gone.
 
 **Test.** `TestAPeakCountsMovingWattsOnceThroughAnElection` and `TestOneSecondAboveTheSettingsIsOverAndAPeak`; on real processes `moving-watts-read-twice`, `site-past-loses-a-second`, `restore-invents-peak` and `old-manager-misreported`.
+
+**The script itself was wrong,** and failed once with a peak of 325 kW. It wanted over 350 after an overdraw of 3 s. But that has only two whole seconds, and each can hold half a dip, which gives 324.
+It now bounds that peak on both sides, and wants the 350 after a longer overdraw.
