@@ -49,3 +49,8 @@ A job that the list still has, or whose end notice comes, pays as before. So doe
 The script first took its backup before the cluster's only list. That case is still billed, by the last rule above, and stays open as `restore-loses-every-list`. The script of the fix lists first.
 
 **Rejected,** by reasoning: the date of the last list in every grant and every file's copy, which is exact but adds to the commonest message; and a fixed 2 minutes before the guessed end, which is wrong while reconciliation fails.
+
+## Left open: two restores
+
+`second-restore-adds-node-time` came from a record of 25 random jobs through two restores on real processes. A job that ran for 26.4 s had 31.7 s of node time, and no energy that was not its own.
+It had ended in the first outage, so its nodes had kept it, and the first restore's grants vouched for it until a list came. The second restore lost that list, and every `jobs.db`.
