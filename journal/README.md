@@ -37,7 +37,6 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [campus-overload](campus-overload.md) | Why did twelve halls lose their leases on too few cores? |
 | | [giving-way](giving-way.md) | Why did a takeover outlast the leases when CPU was short? |
 | | [upkeep](upkeep.md) | How do leases outlast a shortage of CPU? |
-| | [giving-way](giving-way.md) | How does a takeover finish in time when every core is busy? |
 | | [settling](settling.md) | When may a slow device's watts be reused, and who gets them first? |
 | | [slow-takeovers](slow-takeovers.md) | How does a slow device keep its lease when its manager fails and the offer keeps falling? |
 | | [counting-machines](counting-machines.md) | Whose floor is reserved, and what frees it? |
