@@ -4,7 +4,7 @@
 [[ ${LARGE:-} ]] || { echo "this would starve every other script: run it alone, with LARGE=1"; exit 2; }
 . "$(dirname "$0")/../lib/lib.sh"
 unset WATTLEASE_CLUSTER WATTLEASE_DEVICES
-"$WL" lab generate --day "${DAY:-giant-day}" --seed 64202 >"$D/day.yaml" || exit 2
+"$WL" lab generate --day "${DAY:-giant-day}" --seed "${SEED:-64202}" >"$D/day.yaml" || exit 2
 "$WL" lab run "$D/day.yaml" --out "$D/out" | tee "$D/audit"
 grep -q '^floor_drops' "$D/audit" || exit 2
 grep -Eq '^floor_drops +0$' "$D/audit" && ! grep -q BROKEN "$D/audit"
