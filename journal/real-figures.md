@@ -115,3 +115,29 @@ Parallel jobs, on seed 71901 and one run each, kept every promise. Three of the 
 | `giant`; `half-empty`, on `bmc` | 8.04; 7.72 | 6.99; 7.73 |
 
 On another machine, at a load of about 165, `lockstep-day` lost 8.03 at 9d6865a1. At 9e254196 it lost 16.3 and broke `reuse`. Side by side on 14 s of that day, at a load of 200, both builds lost 10.5.
+
+## The large days again
+
+e3975e53 drew each day from seeds 77351 to 77353, which nothing was tuned on, and took turns with f1db4f7 on 32 cores of AMD EPYC. Each run had the machine to itself, and every run is listed.
+A turn of e3975e53 played `huge-peak` and then `giant-peak`, in about 165 s. For lack of time, f1db4f7's played only `huge-peak`, in about 67 s. The wait is that of a whole turn.
+All nine runs kept all five promises, with no floor drop and no election without a fault.
+
+| | `huge-peak`, f1db4f7 | `huge-peak`, e3975e53 | `giant-peak`, e3975e53 |
+|---|---|---|---|
+| Wait for the host, s | 227, 109, 0.4 | 401, 41, 3 | the same turns |
+| `misplaced_pct` | 2.38, 2.31, 1.96 | 2.05, 1.92, 1.89 | 4.01, 3.45, 3.36 |
+| `start_ms` p50 | 420, 340, 300 | 270, 230, 230 | 820, 570, 590 |
+| `start_ms` p99 | 2,620, 2,120, 2,850 | 2,350, 1,550, 2,400 | 3,680, 2,580, 3,180 |
+| `start_ms` max | 5,680, 4,370, 6,300 | 6,120, 4,970, 4,590 | 5,910, 5,270, 5,300 |
+| The lowering (`lower_ms`) | 148, 203, 126 | 64, 60, 58 | 586, 454, 220 |
+| Until it is reported as enforced, ms | 1,127, 1,010, 981 | **1,430, 1,664, 1,740** | 3,268, 4,217, 2,688 |
+| The same for the raise, ms | 691, 715, 558 | **1,538, 851, 792** | 2,872, 2,114, 1,939 |
+| Single notices, p50 in ms | 35, 22, 12 | 21, 15, 14 | 191, 121, 148 |
+| Single notices, p99 in ms | 265, 445, 204 | 202, 116, 148 | 4,711, 1,258, 2,424 |
+| Cores of managers | 7.66, 7.96, 8.16 | 6.80, 6.15, 5.68 | 12.07, 12.65, 12.89 |
+| Cores of agents | 11.68, 11.66, 11.26 | 7.75, 6.85, 6.35 | 14.26, 14.42, 14.68 |
+| Cores of roots | 3.00, 3.09, 3.01 | 2.21, 2.01, 1.88 | 2.24, 2.23, 2.29 |
+| The leader's peak, MiB | 908, 995, 1,003 | 450, 462, 433 | 755, 759, 738 |
+
+The settings are under a lowered cap sooner than on f1db4f7, but **the operator is told so later, in every pair.** That was not traced.
+`giant-peak` misplaces about what it did at 62e133a3, on other seeds. Its drops there were never traced either, so three runs without one do not show that their cause is gone.
