@@ -99,6 +99,7 @@ The cores waited at most 16 s for their host, except for 154 s in f1db4f7's very
 `lone-manager` misplaces 1.20 times as much, as it did before: [the model's gains](swings.md#the-lone-manager-again) do not show.
 
 **Four runs of e3975e53 broke `reuse`,** and none of the other builds' did. f1db4f7's `lone-manager` was worse in the second set too, so whether 9d6865a1 would have held there is not known.
+On a busy machine, side by side on seed 71902, both broke it alike: 9d6865a1 misplaced 2.13, and 8fdb5e86 2.15. A pace that begins at waits of 25 ms broke it too, at 2.23.
 
 | Run | The audit's words |
 |---|---|

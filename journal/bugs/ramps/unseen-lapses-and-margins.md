@@ -55,3 +55,4 @@ With all these changes, `halcyon-day` under 2 MW/min misplaces the same on `idea
 
 The allowance keeps watts in transit for 2 s. This node was cut off for 2 s just after its move began, so its new manager first heard it a moment too late. The allowance had lost 1.2 kW by then,
 and those came back only at the rate. That is read from the trace. Keeping a mover's watts until it is heard, or its lease has ended, should mend it, and was not tried. The script is `silent-mover-is-ramped-back`.
+Seed 2000900400316 loses 0.5 kW when `bmc` nodes are merged and at once moved again. It was not traced.
