@@ -7,11 +7,12 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
-// A new leader finds an enclave with no manager, of whose two nodes one has a hold.
-func TestALineShrinksToItsHoldsOnlyOnceTheOtherLeasesHaveSettled(t *testing.T) {
+// openWithAHold has a new leader find an enclave that holds 4 kW, of whose two nodes one has a hold.
+func openWithAHold(began clock.Time, managers ...state.Assignment) *Books {
 	slow, _ := datasheet.Named("bmc")
 	held := datasheet.Sheet{Range: datasheet.Range{Min: 1000, Max: 3000}, Device: slow, Hold: datasheet.NeverReclaim}
 	s := state.New()
@@ -20,11 +21,26 @@ func TestALineShrinksToItsHoldsOnlyOnceTheOtherLeasesHaveSettled(t *testing.T) {
 		Types: []state.NodeType{{Nodes: "n1", Sheet: held}},
 	}})
 	s.Node("n1").Hardware = new(held.Described(1))
-	s.Apply(2, state.Command{Update: &state.Update{Leases: []state.Lease{{Enclave: "e001", Offer: 4000, Held: 4000}}}})
-	began := clock.Time(time.Hour)
+	s.Apply(2, state.Command{Update: &state.Update{Assignments: managers, Leases: []state.Lease{{Enclave: "e001", Offer: 4000, Held: 4000}}}})
 	b := Open(began, s, s.FenceAt(3), nil)
 	b.FollowCircuits(began)
 	b.Reclaim(began)
+	return b
+}
+
+// The manager could return, and renew what the line had freed.
+func TestALineDoesNotShrinkWhileTheLogGivesItAManager(t *testing.T) {
+	began := clock.Time(time.Hour)
+	b := openWithAHold(began, state.Assignment{Enclave: "e001", Manager: wire.Session{Manager: 1, Run: 1}})
+	b.Reclaim(began.Add(time.Minute))
+	if b.Reclaim(began.Add(2 * time.Minute)); b.Cap().Held() != 4000 {
+		t.Errorf("it holds %v", b.Cap().Held())
+	}
+}
+
+func TestALineShrinksToItsHoldsOnlyOnceTheOtherLeasesHaveSettled(t *testing.T) {
+	began := clock.Time(time.Hour)
+	b := openWithAHold(began)
 	abandoned := began.Add(lease.Stretch(lease.RootTerm) + time.Millisecond)
 	if b.Reclaim(abandoned); b.Cap().Held() != 4000 {
 		t.Fatalf("the line holds %v before the leases have settled", b.Cap().Held())
