@@ -38,8 +38,8 @@ func DecodeCommand(data []byte) (Command, error) {
 		return c, fmt.Errorf("the log entry has format %d, and this version reads formats 1 to %d", c.Format, Newest)
 	}
 	c.Format = cmp.Or(c.Format, Format1)
-	if c.Format < Format4 {
-		dropFormat4(reflect.ValueOf(&c))
+	for later := c.Format + 1; later <= Newest; later++ {
+		dropFieldsOf(later, reflect.ValueOf(&c))
 	}
 	return c, nil
 }

@@ -36,19 +36,21 @@ func TestEveryFieldOfEachFormatIsRead(t *testing.T) {
 	}
 }
 
-// A root of format 3 skips the fields that it does not know. If a newer root acted on one, their states would differ.
-func TestAnEntryOfFormat3HasOnlyTheFieldsOfThatFormat(t *testing.T) {
-	var filled Command
-	fill(reflect.ValueOf(&filled).Elem())
-	filled.Format = Format3
-	read := fieldsOf(must(DecodeCommand(filled.Encode())).Encode())
-	released := fieldsOf(must(os.ReadFile("testdata/format-3-fields.cbor")))["Entry"].(map[any]any)
-	delete(released, "Format")
-	for _, field := range lostFields("", read, released) {
-		t.Errorf("%s is new, so it needs the tags `cbor:\",omitzero\" format:\"4\"`", field)
-	}
-	for _, field := range lostFields("", released, read) {
-		t.Errorf("%s is dropped, although format 3 has it", field)
+// An older root skips the fields that it does not know. If a newer root acted on one, their states would differ.
+func TestAnEntryOfAnOlderFormatHasOnlyTheFieldsOfThatFormat(t *testing.T) {
+	for format := Format3; format < Newest; format++ {
+		var filled Command
+		fill(reflect.ValueOf(&filled).Elem())
+		filled.Format = format
+		read := fieldsOf(must(DecodeCommand(filled.Encode())).Encode())
+		released := fieldsOf(must(os.ReadFile(fmt.Sprintf("testdata/format-%d-fields.cbor", format))))["Entry"].(map[any]any)
+		delete(released, "Format")
+		for _, field := range lostFields("", read, released) {
+			t.Errorf("%s is not in format %d, so it needs the tags `cbor:\",omitzero\" format:\"%d\"`", field, format, Newest)
+		}
+		for _, field := range lostFields("", released, read) {
+			t.Errorf("%s is dropped, although format %d has it", field, format)
+		}
 	}
 }
 

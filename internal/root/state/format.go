@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"reflect"
+	"strconv"
 	"sync"
 
 	"wattlease/internal/base/datasheet"
@@ -14,24 +15,25 @@ import (
 // writes entries of the newest format that every root knows. The first entry of a newer format switches
 // every replica to that format's rules at the same index, and the state never goes back.
 //
-// A feature that is new in format 4 passes this gate in up to four ways:
+// A feature that is new in format 5 passes this gate in up to four ways:
 //
-//   - A kind of request has `format: Format4` in its table; see kinds.go. It is refused until the switch.
-//   - A field anywhere in an entry has the tag `format:"4"`. It is dropped from entries of an older format,
+//   - A kind of request has `format: Format5` in its table; see kinds.go. It is refused until the switch.
+//   - A field anywhere in an entry has the tag `format:"5"`. It is dropped from entries of an older format,
 //     as an older root drops it. A struct that is stored as an array can never gain a field.
-//   - A rule that changes what an older entry would do asks `s.Format() >= Format4`.
+//   - A rule that changes what an older entry would do asks `s.Format() >= Format5`.
 //   - What it stores stays zero until the switch, and is left out of snapshots while it is zero. If it has a
-//     first value, enterFormat4 sets that.
+//     first value, enterFormat5 sets that.
 type Format uint8
 
-// The formats that this version reads. It writes the last two.
+// The formats that this version reads. It writes format 3 and later.
 const (
 	Format1 Format = iota + 1
 	Format2
 	Format3
 	Format4
+	Format5
 
-	Newest = Format4
+	Newest = Format5
 )
 
 // Format returns the format whose rules are in force, and in which the state's snapshots are written.
@@ -50,12 +52,14 @@ func (s *State) raiseFormat(to Format) {
 		return
 	}
 	s.format = to
-	s.enterFormat4()
+	if to >= Format5 {
+		s.enterFormat5()
+	}
 }
 
-// enterFormat4 converts a state of format 3, at the switch or when its backup is restored. A cluster that is
-// created in format 4 never comes here.
-func (s *State) enterFormat4() {}
+// enterFormat5 converts a state of an older format, at the switch or when its backup is restored. A cluster that is
+// created in format 5 never comes here.
+func (s *State) enterFormat5() {}
 
 // CheckFormat refuses a request that some root would not understand. The leader asks before it writes
 // a request to the log, and nothing of a refused one is saved.
@@ -79,47 +83,53 @@ func (r *Request) neededFormat() Format {
 	return cmp.Or(kinds[r.Kind].format, Format1)
 }
 
-// dropFormat4 clears every field with the tag `format:"4"`, at any depth.
-func dropFormat4(v reflect.Value) {
-	if !typesWithFormat4()[v.Type()] {
+// dropFieldsOf clears every field that is tagged with the format, at any depth.
+func dropFieldsOf(format Format, v reflect.Value) {
+	if !typesWithFieldsOf()[format][v.Type()] {
 		return
 	}
 	switch v.Kind() {
 	case reflect.Pointer:
 		if !v.IsNil() {
-			dropFormat4(v.Elem())
+			dropFieldsOf(format, v.Elem())
 		}
 	case reflect.Struct:
 		for field, value := range v.Fields() {
-			if isOfFormat4(field) {
+			if format.tags(field) {
 				value.SetZero()
 			} else if field.IsExported() || field.Anonymous {
-				dropFormat4(value)
+				dropFieldsOf(format, value)
 			}
 		}
 	default:
 		for _, item := range v.Seq2() {
-			dropFormat4(item)
+			dropFieldsOf(format, item)
 		}
 	}
 }
 
-func isOfFormat4(field reflect.StructField) bool { return field.Tag.Get("format") == "4" }
+func (f Format) tags(field reflect.StructField) bool {
+	return field.Tag.Get("format") == strconv.Itoa(int(f))
+}
 
-// typesWithFormat4 returns the types in an entry that lead to such a field, so that long lists of other types are skipped.
-var typesWithFormat4 = sync.OnceValue(func() map[reflect.Type]bool {
-	found := map[reflect.Type]bool{}
-	findFormat4(reflect.TypeFor[*Command](), found)
+// typesWithFieldsOf returns, for each format, the types in an entry that lead to a field with its tag.
+// Long lists of other types are skipped.
+var typesWithFieldsOf = sync.OnceValue(func() map[Format]map[reflect.Type]bool {
+	found := map[Format]map[reflect.Type]bool{}
+	for format := Format4; format <= Newest; format++ {
+		found[format] = map[reflect.Type]bool{}
+		findFieldsOf(format, reflect.TypeFor[*Command](), found[format])
+	}
 	return found
 })
 
-func findFormat4(t reflect.Type, found map[reflect.Type]bool) bool {
+func findFieldsOf(format Format, t reflect.Type, found map[reflect.Type]bool) bool {
 	switch t.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Array:
-		found[t] = findFormat4(t.Elem(), found)
+		found[t] = findFieldsOf(format, t.Elem(), found)
 	case reflect.Struct:
 		for field := range t.Fields() {
-			if isOfFormat4(field) || (field.IsExported() || field.Anonymous) && findFormat4(field.Type, found) {
+			if format.tags(field) || (field.IsExported() || field.Anonymous) && findFieldsOf(format, field.Type, found) {
 				found[t] = true
 			}
 		}
