@@ -124,16 +124,22 @@ var typesWithFieldsOf = sync.OnceValue(func() map[Format]map[reflect.Type]bool {
 })
 
 func findFieldsOf(format Format, t reflect.Type, found map[reflect.Type]bool) bool {
+	if leads, seen := found[t]; seen {
+		return leads
+	}
+	found[t] = true // meanwhile, for a type that contains itself
+	leads := false
 	switch t.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Array:
-		found[t] = findFieldsOf(format, t.Elem(), found)
+		leads = findFieldsOf(format, t.Elem(), found)
 	case reflect.Struct:
 		for field := range t.Fields() {
 			if format.tags(field) || (field.IsExported() || field.Anonymous) && findFieldsOf(format, field.Type, found) {
-				found[t] = true
+				leads = true
 			}
 		}
 	default:
 	}
-	return found[t]
+	found[t] = leads
+	return leads
 }
