@@ -112,10 +112,18 @@ type restoreCommand struct {
 
 func (c *restoreCommand) Run(ctx context.Context) error {
 	backup, err := c.Open()
-	if err != nil || c.DryRun {
+	if err != nil {
 		return cli.Report(err, c.JSON)
 	}
-	return c.serve(ctx, c.Cluster, rootd.Config{Create: true, Backup: backup.State.Snapshot(), Records: backup.Records(), Cap: c.Cap, NewTokens: c.NewTokens}, c.Exit)
+	config := rootd.Config{Create: true, Backup: backup.Snapshot, Records: backup.Records(), Cap: c.Cap, NewTokens: c.NewTokens}
+	if !c.DryRun {
+		return c.serve(ctx, c.Cluster, config, c.Exit)
+	}
+	// A machine that is no root's can check only the file.
+	if config.Cluster, err = cluster.Load(c.Cluster); err == nil && config.Cluster.HasRootKeys() {
+		return cli.Report(config.CheckCreation(), c.JSON)
+	}
+	return nil
 }
 
 type replaceCommand struct {

@@ -38,6 +38,10 @@ func (cmd *Restore) Open() (*backup.Backup, error) {
 	if err := checkNamedCap(cmd.Cap, b.State); err != nil {
 		return nil, err
 	}
+	// A backup of format 1 takes the cluster file's feed, which is not known here.
+	if err := (&state.Genesis{Backup: b.Snapshot, Cap: cmd.Cap, Feed: cmd.Cap}).Check(); err != nil {
+		return nil, &exitError{exitRefused, fmt.Sprintf("%s cannot be restored: %v", cmd.File, err)}
+	}
 	if !cmd.JSON {
 		cmd.noteWhatFollows(b.State)
 	}

@@ -14,8 +14,8 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// maxBytes is many times the snapshot of the largest cluster, and more than the fullest archive of jobs.
-const maxBytes = 512 << 20
+// maxBytes is over three times the snapshot of a cluster at its limits, or the fullest archive of jobs. It is half of what one root can send another.
+const maxBytes = 1 << 30
 
 // recordsFollow is the first member's comment. Without it, a file that was cut off just after that member would seem whole.
 const recordsFollow = "the records of jobs follow"
@@ -25,6 +25,8 @@ type Backup struct {
 	Taken time.Time
 	State *state.State
 	Jobs  int // runs that it has records of
+
+	Snapshot []byte // State, as the file has it
 
 	records []byte // compressed
 }
@@ -76,6 +78,7 @@ func Unpack(file []byte) (Backup, error) {
 	if err != nil {
 		return Backup{}, fmt.Errorf("the backup is damaged or cut off, so use another copy: %w", err)
 	}
+	b.Snapshot = snapshot
 	b.State, err = state.Restore(snapshot)
 	if err == nil && !b.State.Created() {
 		err = errors.New("the backup holds no cluster")

@@ -86,14 +86,11 @@ func (s *Server) creation(stored consensus.Stored, mark uint64) (uint64, error) 
 	}
 	// A mark that has outlived its data directory shows an earlier cluster, even if the note of that was deleted.
 	s.config.servedBefore = mark != 0 && stored.Stamps.Latest == 0 && !s.config.Disposable
-	g := s.config.genesis(time.Now()) // only to be checked
+	g := s.config.genesis(time.Now()) // only for the digest
 	if g.Again {
 		s.config.Log.Warn("a cluster was here before, so a new one begins as after a restore; if the roots wait, give --accept-loss and the same --cap to all")
 	}
-	first, err := g.First()
-	if err == nil {
-		err = s.config.checkAdmin(first)
-	}
+	err := s.config.CheckCreation()
 	if err == nil && s.config.notesCreation() {
 		err = s.config.Cluster.CanNoteCreated()
 	}
@@ -104,6 +101,16 @@ func (s *Server) creation(stored consensus.Stored, mark uint64) (uint64, error) 
 	digest := sha256.New()
 	err = json.NewEncoder(digest).Encode(g)
 	return binary.BigEndian.Uint64(digest.Sum(nil)) | 1, err
+}
+
+// CheckCreation returns why a root would refuse the first state, or nil. It writes nothing.
+func (c Config) CheckCreation() error {
+	g := c.genesis(time.Now())
+	first, err := g.First()
+	if err != nil {
+		return err
+	}
+	return c.checkAdmin(first)
 }
 
 func (c Config) mustCreate() bool { return c.Backup != nil || c.MustCreate }

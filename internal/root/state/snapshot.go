@@ -59,9 +59,12 @@ var sections = []section{
 }
 
 // Names and reasons are stored as given, so the decoder takes any bytes as text.
-var decoder = must(cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode())
+var decoder = must(cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode())
 
-func encode(v any) []byte { return must(cbor.Marshal(v)) }
+// The encoder sorts the keys of maps, so that equal states give equal bytes.
+var encoder = must(cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.UserBufferEncMode())
+
+func encode(v any) []byte { return must(encoder.Marshal(v)) }
 
 // must is for calls that fail only if this package's types or options are wrong.
 func must[T any](v T, err error) T {
@@ -81,7 +84,7 @@ func (s *State) Snapshot() []byte {
 	// Growing a buffer this large would hold up the whole process, for as long
 	// as the other roots wait before they elect a new leader.
 	buffer := bytes.NewBuffer(make([]byte, 0, img.roomNeeded()))
-	return must(buffer, cbor.MarshalToBuffer(partlyEncoded{img, bills()}, buffer)).Bytes()
+	return must(buffer, encoder.MarshalToBuffer(partlyEncoded{img, bills()}, buffer)).Bytes()
 }
 
 // partlyEncoded is stored just as an image is.

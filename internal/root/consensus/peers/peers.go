@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -31,8 +32,8 @@ const (
 	// come frames: a message's length in four bytes, and the message.
 	prefaceFormat = "%d %s\n"
 	lengthSize    = 4
-	maxFrame      = 256 << 20
-	keptBuffer    = 2 << 20 // larger buffers are used once
+	maxFrame      = math.MaxInt32 // a snapshot or a backup goes in one frame
+	keptBuffer    = 2 << 20       // larger buffers are used once
 
 	bypassFor = 30 * time.Second
 )
