@@ -2,6 +2,8 @@ package apiserver_test
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +12,8 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root"
+	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"
 	"wattlease/internal/testutil/clustertest"
 )
@@ -82,5 +86,40 @@ func TestASavedChangeOfTheRootsNeedsNoRetry(t *testing.T) {
 		}
 		r.StopRoot(leader)
 		r.Await("the next leader to invite root 4", func(s api.Status) bool { return len(s.Roots) == 4 })
+	})
+}
+
+func TestANewRootVotesOnlyOnceItHasTheRecords(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		r.AddRoot()
+		r.StopRoot(4)
+		r.Roots[4].DataDir = t.TempDir()
+		obstacle := filepath.Join(r.Roots[4].DataDir, joblog.FileName)
+		if err := os.Mkdir(obstacle, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		r.StartRoot(4)
+		time.Sleep(5 * time.Second)
+		if m := r.Server(1).Replicas().Member(4); m.Phase != consensus.Trusted || m.Role.Votes() {
+			t.Fatalf("a root that has the log and no records is %+v", m)
+		}
+		if err := os.Remove(obstacle); err != nil {
+			t.Fatal(err)
+		}
+		r.Await("root 4 to vote", func(s api.Status) bool { return s.Roots[3].Change == "" })
+	})
+}
+
+func TestAVoterRestartsThoughTheClusterFileHasDroppedIt(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		for id, roots := range map[int][]string{2: {r.Config.Roots[0], "", r.Config.Roots[2]}, 3: r.Config.Roots[:2]} {
+			r.StopRoot(id)
+			file := *r.Config
+			file.Roots, r.Roots[id].Cluster = roots, &file
+			r.StartRoot(id)
+			r.Await("the root to take part", func(api.Status) bool { return r.Server(id).Replicas().Phase() == consensus.Trusted })
+		}
 	})
 }

@@ -54,6 +54,7 @@ func (s *Server) stepReplica(now clock.Time) clock.Time {
 	if s.root.Stuck(now) {
 		s.replica.Resign()
 	}
+	s.holdChanges()
 	next := s.replica.Step(now)
 	s.links.Flush()
 	s.breathed = now

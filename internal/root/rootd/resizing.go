@@ -39,6 +39,8 @@ const (
 type directory struct {
 	epoch atomic.Uint64 // the state's
 	list  atomic.Pointer[wire.RootList]
+
+	telling atomic.Bool // the agents are being asked to fetch it
 }
 
 type removedError struct{ error }
@@ -98,11 +100,14 @@ func (s *Server) answerRootsQuery(from netip.AddrPort, m wire.Message) {
 	}
 }
 
-// holdChanges keeps the voters as they are while this root copies records of jobs,
-// and while it leads and has yet to tell the agents of a new root. It runs until the root stops.
-func (s *Server) holdChanges() {
+// holdChanges keeps the voters as they are while this root lacks records of jobs, or tells the agents of a new root.
+// It runs on the loop before each step of the replica and after each entry, so no hello leaves with an old answer.
+func (s *Server) holdChanges() { s.replica.Hold(s.directory.telling.Load() || s.jobs.Copying()) }
+
+// tellOfNewRoots has a leader tell the agents of each new root. It runs until the root stops.
+func (s *Server) tellOfNewRoots() {
 	var told [wire.MaxRoots]string // the list that the agents are taken to have
-	for held := true; s.pause(holdGap); {
+	for s.pause(holdGap) {
 		status, addresses := s.Replicas(), s.Roots().Addresses
 		newcomer := slices.ContainsFunc(status.Replicas, func(m consensus.Member) bool { return m.Role < consensus.Voter })
 		switch {
@@ -110,13 +115,10 @@ func (s *Server) holdChanges() {
 		case !newcomer && (!status.Leading || told == [wire.MaxRoots]string{}):
 			told = addresses
 		case status.Leading && told != addresses:
-			s.post(func() { s.replica.Hold(true) })
+			s.directory.telling.Store(true)
 			s.askAgentsToLook()
-			told, held = addresses, true
-		}
-		if copying := s.jobs.Copying(); copying != held {
-			s.post(func() { s.replica.Hold(copying) })
-			held = copying
+			s.directory.telling.Store(false)
+			told = addresses
 		}
 	}
 }

@@ -149,6 +149,7 @@ var errClosed = errors.New("the root was closed")
 // Start returns once the root listens. It has not joined the cluster by then;
 // see Replicas.
 func Start(config Config) (*Server, error) {
+	config.Cluster = config.withOwnAddress()
 	if n := len(config.Cluster.Roots); config.ID < 1 || config.ID > n {
 		return nil, fmt.Errorf("there is no root %d: %s lists roots 1 to %d", config.ID, config.Cluster.File(), n)
 	}
@@ -187,6 +188,7 @@ func (s *Server) start() error {
 	if err != nil {
 		return err
 	}
+	s.keepAddress()
 	s.watch.started = time.Now()
 	s.publish()
 	s.http = &http.Server{
@@ -203,7 +205,7 @@ func (s *Server) start() error {
 	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
 	s.work.Go(s.followAdmin)
-	s.work.Go(s.holdChanges)
+	s.work.Go(s.tellOfNewRoots)
 	s.work.Go(s.resumeChanges)
 	if s.config.notesCreation() {
 		s.work.Go(s.noteCreation)
