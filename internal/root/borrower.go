@@ -35,6 +35,7 @@ type borrower struct {
 	roots wire.RootList // the site's, as last told
 
 	demand, told allocate.Demand // as of the last rebalance, and in the last summary
+	spare        power.Watts     // what the base left above the floors, at the last rebalance
 	last         wire.HallSummary
 	holding      power.Watts // in the last summary
 	urgent       uint64      // the read barrier that a manager's urgent renewal waits for; 0 for none
@@ -54,10 +55,10 @@ func (l *leader) followTie() {
 	}
 }
 
-// session names this leader to the site. Its Run is a revision, so it rises across recoveries too.
+// session names this leader to the site. Its Run is the rank that state/joining.go describes.
 func (b *borrower) session() wire.Session {
 	s := b.leader.state
-	return wire.Session{Manager: s.Tie.Holder, Run: max(s.Base+b.leader.root.leadership.index, b.joined)}
+	return wire.Session{Manager: s.Tie.Holder, Run: s.RankLead + max(s.Base+b.leader.root.leadership.index, b.joined)}
 }
 
 func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffer) {
@@ -133,7 +134,7 @@ func (b *borrower) awaitsFirstLoan() bool {
 // update returns what the next entry should say of the site, or nil.
 func (b *borrower) update() *state.TieUpdate {
 	s := b.leader.state
-	u := state.TieUpdate{Joined: b.joined, Base: b.offer.Base, Heard: b.offer.Declared, Left: b.offer.Left && s.Tie.Leaving}
+	u := state.TieUpdate{Joined: b.joined, Base: b.offer.Base, Heard: b.offer.Declared, Left: b.offer.Left && b.last.Terms.Left && s.Tie.Settled}
 	if b.awaitsFirstLoan() {
 		u.Base = wire.Base{}
 	}
@@ -168,11 +169,11 @@ func (b *borrower) applied(u *state.TieUpdate) {
 // followDemand takes the claims of a rebalance, and the most that the hall's own ceiling and ramp would let them have.
 func (b *borrower) followDemand(claims []allocate.Claim, most power.Watts) {
 	s := b.leader.state
-	spare := s.Spare()
+	b.spare = s.Spare()
 	if s.Tie.Joining && b.offer.Base.Watts != 0 {
-		spare = s.SpareOf(b.offer.Base.Watts)
+		b.spare = s.SpareOf(b.offer.Base.Watts)
 	}
-	b.demand.Sum(claims, spare, most)
+	b.demand.Sum(claims, b.spare, most)
 }
 
 // followProofs takes the revision up to which the hall's sensors have shown its cuts. The site asks for that as a root asks a manager.
@@ -196,13 +197,13 @@ func (b *borrower) unproven() uint64 {
 // summarize renews the loan, at once if there is news for the site. It returns when the next summary is due.
 func (b *borrower) summarize(now clock.Time) clock.Time {
 	l, s := b.leader, b.leader.state
-	// A restore that is only rehearsed never gets further, and must not depose the hall's true leader. And a
+	// A restore that is only rehearsed is seldom confirmed, and must not depose the hall's true leader. And a
 	// recovery's terms must cover the holds, before they take the place of those that the site has.
-	if s.Recovering || s.Tie.Declared == 0 && b.linger() != s.Tie.Linger {
+	if s.Recovering || s.Doubts.Has(state.DoubtsThatFreeze) || s.Tie.Declared == 0 && b.linger() != s.Tie.Linger {
 		return clock.Never
 	}
 	terms, holding := s.Terms(), b.loan.Holding()
-	terms.Left = s.Tie.Leaving && holding == 0
+	terms.Left = b.last.Terms.Left || s.MayPart() && holding == 0
 	urgent := b.urgent != 0 && b.urgent <= l.root.barriers
 	hasNews := urgent || terms != b.last.Terms || holding < b.holding || b.demand.Differs(&b.told, b.offer.Offer.Level) ||
 		b.offer.Offer.Proving && b.unproven() != b.last.Summary.Unproven
@@ -248,7 +249,8 @@ func (b *borrower) use(now clock.Time) wire.Use {
 	if stalled || b.loan.Stage() == offers.Alone && (!b.hearsSite(now) || l.state.Tie.Leaving) {
 		return wire.Use{Holding: b.holding, Stuck: b.holding, Wants: noWants, Level: water.Top}
 	}
-	return wire.Use{Holding: b.holding, Stuck: max(b.told.Fixed, l.books.Cap().Stuck.Sum()), Wants: &b.told.Wants, Level: water.Top}
+	stuck := l.books.Cap().Stuck.Sum() - b.spare // the books count from the floors, and the site from the base
+	return wire.Use{Holding: b.holding, Stuck: max(b.told.Fixed, stuck), Wants: &b.told.Wants, Level: water.Top}
 }
 
 func (b *borrower) send(now clock.Time) {

@@ -36,7 +36,7 @@ func (e *enclave) hallTotals() wire.Totals {
 	return t
 }
 
-// stranger is a hall that goes on asking, although the site has removed it.
+// stranger is a hall that goes on asking, although the site has removed it or follows another cluster.
 type stranger struct {
 	name  string
 	heard clock.Time
@@ -51,10 +51,19 @@ func (s stranger) view(now clock.Time) string {
 
 func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire.HallSummary) {
 	report := state.HallReport{HallID: m.HallID, Leader: m.Summary.Session, Terms: m.Terms}
+	if l.state.Format() < state.Format5 { // the log would drop it, and the terms would be news for ever
+		report.Terms.Aside = 0
+	}
 	e := l.byName[m.Hall]
 	known := e != nil && e.Hall.Serial == m.Serial
 	inOffice := known && e.Fence != 0 && e.Manager == report.Leader
 	if inOffice && m.Summary.Renewal.Number <= e.tenure.summary.Renewal.Number {
+		return
+	}
+	if known && e.hasRival(now, &report) {
+		if e.heardLately(now) || e.Hall.Outside() {
+			l.stranger = stranger{m.Hall, now}
+		}
 		return
 	}
 	// An entry under way may hold the terms of the last summary, so a change counts even if it is back to what the state has.
@@ -71,6 +80,25 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	summary.Tenure = e.tenure.Tenure // so a hall can speak for no other
 	e.receiveSummary(now, from, &summary)
 	e.tenure.terms, e.tenure.unanswered, e.tenure.hall = m.Terms, m.Unanswered, HallView{int(m.Nodes), int(m.Jobs), m.Ceiling, m.Alone}
+}
+
+// hasRival reports whether a report is from a copy of the hall's cluster that may not take its place. A restored or rebuilt
+// cluster has no base, unlike a successor that was elected. It may be a rehearsal, so it waits until the hall has fallen silent.
+func (e *enclave) hasRival(now clock.Time, r *state.HallReport) bool {
+	isCopy := e.Fence != 0 && r.Leader != e.Manager && r.Terms.Base.Watts == 0 && e.Hall.Terms.Base.Watts != 0
+	return isCopy && (r.Leader.Run < e.Manager.Run || !e.Hall.Outside() && !e.abandoned(now))
+}
+
+// lapseHalls stops counting what silent halls had beyond their bases and loans, once that has run out. A cluster
+// that has no base yet is held by nothing but its own cap, so its silence shows nothing.
+func (l *leader) lapseHalls(now clock.Time) {
+	for _, e := range l.enclaves {
+		if h := e.Hall; h != nil && h.Terms.Joining != 0 && h.Terms.Base.Watts != 0 && e.lease.Lapsed(now) && len(l.next.update.Halls) == 0 {
+			report := state.HallReport{HallID: wire.HallID{Hall: e.Name, Serial: h.Serial}, Leader: e.Manager, Terms: h.Terms}
+			report.Terms.Joining = 0
+			l.next.addReport(report)
+		}
+	}
 }
 
 // hearComplaint notes, on any of a site's roots, that a hall gets no answer from the leader.

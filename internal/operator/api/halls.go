@@ -42,6 +42,7 @@ type Ticket struct {
 	Serial uint64   `json:"serial" minimum:"1"`
 	Roots  []string `json:"roots" minItems:"1" maxItems:"16" doc:"The site's addresses"`
 	Key    string   `json:"key" pattern:"^[0-9a-f]{64}$"`
+	UsedBy uint32   `json:"used_by,omitempty" doc:"Stands for the cluster that has joined as this hall, if any has"`
 }
 
 // SetBase adds a hall to a site, or changes its base.

@@ -26,7 +26,7 @@ func (s *server) registerHalls() {
 		var key seal.Key
 		_, _ = hex.Decode(key[:], []byte(in.Ticket.Key[:min(len(in.Ticket.Key), 2*len(key))])) // the schema has checked it, unless the call is denied
 		id := wire.HallID{Hall: in.Ticket.Hall, Serial: in.Ticket.Serial}
-		r.Ticket = &state.Ticket{HallID: id, Roots: in.Ticket.Roots, Key: s.root.WrapSiteKey(id, key)}
+		r.Ticket = &state.Ticket{HallID: id, Roots: in.Ticket.Roots, Key: s.root.WrapSiteKey(id, key), UsedBy: in.Ticket.UsedBy}
 	})
 	post(s, "/v1/site/leave", state.LeaveSite, "Leave the site, with the base as the cap", admins, func(in *api.LeaveSite, r *state.Request) {
 		r.Force = in.Force
@@ -45,7 +45,7 @@ func (s *server) ticket(ctx context.Context, in *struct {
 	}
 	err := s.root.Do(ctx, func(_ clock.Time, r *root.Root) {
 		if e := r.State().Enclave(in.Hall); e != nil && e.Hall != nil {
-			ticket.Serial = e.Hall.Serial
+			ticket.Serial, ticket.UsedBy = e.Hall.Serial, e.Manager.Manager
 		}
 	})
 	if err == nil && ticket.Serial == 0 {

@@ -18,7 +18,7 @@ func (s *Summary) describeHalls() (halls []api.Hall) {
 		if h := e.hall; h != nil {
 			halls = append(halls, api.Hall{
 				Name: e.Name, State: e.hallState(), Usage: e.usage(), Jobs: e.Hall.Jobs, BaseW: int64(h.Base), ReservedW: int64(h.Floors()),
-				LoanW: int64(e.offer), HeldW: int64(e.held), FloorsW: int64(h.Terms.Floors), CeilingW: int64(e.Hall.Ceiling), Reclaim: h.Terms.Linger.Hold.Spec().ReclaimAfter,
+				LoanW: int64(e.offer), HeldW: int64(e.held), FloorsW: int64(h.Terms.Needed()), CeilingW: int64(e.Hall.Ceiling), Reclaim: h.Terms.Linger.Hold.Spec().ReclaimAfter,
 			})
 		}
 	}
@@ -94,7 +94,7 @@ func (s *Summary) warnOfHalls(w *warning.List) {
 		}
 		switch state, hold := e.hallState(), e.hall.Terms.Linger.Hold; {
 		case state == api.HallSilent && e.hall.Terms.Joining != 0:
-			w.Add(warning.HallCutOff, "hall %s fell silent while it was joining, so it may still draw %v: check its roots and the link, or run `wattlease hall remove --force` if it has no power", e.Name, e.hall.Terms.Joining)
+			w.Add(warning.HallCutOff, "hall %s fell silent before it fitted its base and its loan, so it may still draw %v: check its roots and the link, or run `wattlease hall remove --force` if it has no power", e.Name, e.hall.Terms.Joining)
 		case state == api.HallSilent && hold != 0 && e.held > 0:
 			w.Add(warning.HallCutOff, "hall %s is not heard, and its loan of %v stays held beside its base, since it has nodes with %v: check its roots and the link", e.Name, e.held.Round(), hold)
 		case state == api.HallAlone && hold != 0 && e.held > 0:
@@ -104,7 +104,7 @@ func (s *Summary) warnOfHalls(w *warning.List) {
 		case state == api.HallAlone:
 			w.Add(warning.HallCutOff, "hall %s does not hear the site in time, so it gets only its base of %v: check the link", e.Name, e.hall.Base)
 		}
-		if floors := e.hall.Terms.Floors; floors > e.hall.Base {
+		if floors := e.hall.Terms.Needed(); floors > e.hall.Base {
 			w.Add(warning.FloorsOverBase, "the floors of hall %s, %v, pass its base of %v: raise the base with `wattlease hall base`", e.Name, floors, e.hall.Base)
 		}
 	}
@@ -114,7 +114,7 @@ func (s *Summary) warnOfHalls(w *warning.List) {
 		w.Add(warning.HoldOff, "the site was recovered, so it lends nothing until no further hall has been heard for about 12 s")
 	}
 	if name := s.view.Stranger; name != "" {
-		w.Add(warning.HallUncounted, "a cluster asks for watts as hall %s, which was removed or is another cluster by now, so its draw is not counted: run `wattlease site leave --force` there", name)
+		w.Add(warning.HallUncounted, "a cluster asks for watts as hall %s, which is not on record or belongs to another cluster, so its draw is not counted: run `wattlease site leave --force` there, and add a hall for it", name)
 	}
 }
 
@@ -127,7 +127,7 @@ func (s *Summary) warnOfSite(w *warning.List, site *api.Site) {
 	switch {
 	case site.State == api.HallJoining && s.Tie.Joining && silent:
 		w.Add(warning.SiteUnheard, "the site has not answered, so only this cluster's own cap holds: %s", advice)
-	case site.State == api.HallJoining && !s.Tie.Joining && !s.Recovering:
+	case site.State == api.HallJoining && !s.Tie.Joining && !s.Recovering && !s.Doubts.Has(state.DoubtsThatFreeze):
 		w.Add(warning.HoldOff, "the roots were recovered, so all nodes stay at their floors until the site has named the base: %s", advice)
 	case site.State == api.HallLeaving && silent:
 		w.Add(warning.SiteUnheard, "the site has not heard that this hall is leaving; if the site is gone for good, run `wattlease site leave --force`")

@@ -44,13 +44,17 @@ type HallTerms struct {
 	Left      bool // it has left the site, and has no borrowed watt
 	Linger    Linger
 	Declared  uint64      // the hall's revision that set Linger
-	Floors    power.Watts // what it needs with no lease at all
+	Floors    power.Watts // what it may draw with no lease at all, Aside included
 	Capacity  power.Watts // the most that its devices can be set to
 	Overdrawn uint32      // machines that draw more than they were granted
 	Watched   uint32      // machines that are only watched
 
-	Joining power.Watts `cbor:",omitempty"` // the most that its nodes may have, until it has first settled; then 0
+	Joining power.Watts `cbor:",omitempty"`            // the most that its nodes may have, from its joining or its finding of floors until it has settled; then 0
+	Aside   power.Watts `cbor:",omitempty" format:"5"` // what the Overdrawn machines can draw above their floors
 }
+
+// Needed returns the floors alone, which the base must fit.
+func (t HallTerms) Needed() power.Watts { return max(t.Floors-t.Aside, 0) }
 
 func (t *HallTerms) fields(c *codec) {
 	t.Base.fields(c)
@@ -63,6 +67,7 @@ func (t *HallTerms) fields(c *codec) {
 	number(c, &t.Overdrawn)
 	number(c, &t.Watched)
 	c.watts(&t.Joining)
+	c.watts(&t.Aside)
 	c.bad = c.bad || t.Linger.Hold < 0 || t.Linger.Settle < 0 || t.Linger.Settle > time.Hour
 }
 

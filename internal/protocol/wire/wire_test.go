@@ -58,9 +58,10 @@ func (f filler) fill(v reflect.Value) {
 		*p = []Question{*filled[Question](f)}
 	case *Linger:
 		*p = Linger{time.Duration(f.upTo(1<<40 - 1)), datasheet.Hold(f.upTo(1<<63 - 1))}
-	case *HallSummary: // a hall's summary names no enclave, and tells nothing of ramps
+	case *HallSummary: // a hall's summary names no enclave or part, and tells nothing of ramps
 		f.fillKind(v)
 		s := &p.Summary
+		s.Uses[0].Part = Whole
 		*s = Summary{Tenure: Tenure{Session: s.Session}, Renewal: s.Renewal, Leader: s.Leader, Seen: s.Seen, Roster: s.Roster, Totals: s.Totals, Uses: s.Uses, Unproven: s.Unproven}
 	case *[]Answer:
 		*p = []Answer{*filled[Answer](f)}

@@ -221,6 +221,11 @@ func (b *Books) mostHeld() power.Watts { return max(b.Cap().Held(), b.state.Held
 // Linger returns for how long the enclave's nodes may go on drawing a lease that has run out.
 func (e *Enclave) Linger() wire.Linger { return wire.Linger{Settle: e.saved.Settle(), Hold: e.Hold()} }
 
+// Lapsed reports whether the enclave has been silent until its leases have run out, and its nodes have stopped lingering.
+func (e *Enclave) Lapsed(now clock.Time) bool {
+	return e.renewed != 0 && e.renewed.Add(lease.Stretch(lease.RootTerm)) < lease.EndedBy(now, e.saved.Settle(), e.Hold())
+}
+
 // Undeclared reports whether the enclave's roster must be kept back, since it would let a node
 // have borrowed watts for longer than the site waits before it lends them again.
 func (e *Enclave) Undeclared() bool {

@@ -7,6 +7,9 @@ func (s *State) planCap(r *Request) (func(), *Refusal) {
 	if limit > s.Feed {
 		return nil, aboveFeed(limit, s.Feed)
 	}
+	if highest := s.highestCap(); limit > highest {
+		return nil, refuse(Conflict, "this cluster is leaving its site, which reserves only %v for it; wait until it has left", highest)
+	}
 	lowest := max(s.LowestCap(), 1) // 0 stands for a cap that nobody has named
 	if limit < lowest {
 		return nil, s.underFloors("", limit, lowest-s.Schedule.Loaded, s.Schedule.Loaded)

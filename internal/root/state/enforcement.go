@@ -47,12 +47,15 @@ type Enforcement struct {
 	Standing Standing
 	Watts    power.Watts // the lowest limit that is known to hold, if that is above the limit itself
 
-	budget budget
+	budget  budget
+	inBases power.Watts // of the overdraws under a site, what its budget covers already
 }
 
 // CeilingEnforcement judges the machine's ceiling, and with it the cap and the named limits.
 func (s *State) CeilingEnforcement() Enforcement {
-	return s.enforcement(s.promisedBudget(), &s.proofs.ceiling)
+	e := s.enforcement(s.promisedBudget(), &s.proofs.ceiling)
+	e.inBases = s.asideInBases()
+	return e
 }
 
 // CircuitEnforcement judges a circuit's limit.
@@ -97,7 +100,7 @@ type Sighting struct {
 
 // With returns the verdict in the light of newer readings. They can make no limit enforced.
 func (e Enforcement) With(seen Sighting) Enforcement {
-	e.allow(e.budget.committed() + seen.Excess)
+	e.allow(e.budget.committed() + seen.Excess - e.inBases)
 	switch {
 	case e.Standing == Disobeyed && seen.Mended >= e.budget.overdrawn && seen.Excess == 0:
 		e.Standing = Probation

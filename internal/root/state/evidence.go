@@ -38,7 +38,8 @@ func (s *State) AwaitingProof() (oldest, newest uint64) {
 func (s *State) awaitsSensors(p *Pending) bool {
 	p.Fitted = cmp.Or(p.Fitted, s.Revision)
 	setsLimit := p.Kind.setsCap() || p.Kind == AddLimit || isRamp(*p) || len(p.Limits) > 0
-	return (setsLimit || p.needsRoom()) && s.unconfirmed(p.Fitted)
+	movesHall := (p.Hall != "" || p.Kind == JoinSite || p.Kind == LeaveSite) && s.Format() >= Format5
+	return (setsLimit || movesHall || p.needsRoom()) && s.unconfirmed(p.Fitted)
 }
 
 // needsRoom reports whether the change lets some nodes draw more than before, with no lease.

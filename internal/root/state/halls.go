@@ -17,7 +17,7 @@ import (
 //	a lowering is saved                8 MW  9 MW      8 MW     the hall may still use 9 MW
 //	the hall says that it has settled  8 MW  8 MW      8 MW     the headroom grows by 1 MW
 //
-// tie.go has the hall's side.
+// hallreports.go takes in what the halls say, and tie.go has the hall's side.
 
 // MaxHalls is the most halls that a site takes.
 const MaxHalls = 256
@@ -27,7 +27,7 @@ type Hall struct {
 	Serial    uint64         // as in wire.HallID
 	Base      power.Watts    // as last asked
 	Reserved  power.Watts    // the highest base that the hall may have
-	Published wire.Base      // what offers carry; zero until there is room, and from a recovery until the hall is heard
+	Published wire.Base      // what offers carry; no watts until there is room, and from a recovery until the hall is heard
 	Terms     wire.HallTerms // as the hall last said
 	Heard     bool           // it may have been sent a base
 	Doubted   bool           // a recovery has yet to learn what it may draw
@@ -42,10 +42,23 @@ func (h *Hall) Settled() bool {
 func (h *Hall) Outside() bool { return !h.Heard || h.Terms.Left }
 
 // Floors returns what is reserved for the hall. Its nodes' floors can pass its base, if it finds machines that nobody had registered.
-func (h *Hall) Floors() power.Watts { return max(h.Reserved, h.Terms.Floors) }
+func (h *Hall) Floors() power.Watts { return max(h.Reserved, h.Terms.Needed()) }
 
-// Joining returns what a hall that is still joining may have above its base and its loan. That keeps a limit from
-// being enforced, but takes nothing from the headroom: the hall needs its loan to get there without a dip.
+// SetAside returns what the hall's overdrawn machines can draw beyond its base.
+func (h *Hall) SetAside() power.Watts { return max(h.Terms.Floors-max(h.Floors(), h.Base), 0) }
+
+// asideInBases returns what overdrawn machines can draw above their floors, and yet within their halls' bases.
+func (s *State) asideInBases() (sum power.Watts) {
+	if s.IsSite {
+		for _, e := range s.Enclaves {
+			sum += min(e.Hall.Terms.Aside, e.Hall.Floors()-e.Hall.Terms.Needed())
+		}
+	}
+	return sum
+}
+
+// Joining returns what a hall that is still joining, or has found floors, may have above its base and its loan. That keeps a limit
+// from being enforced, but takes nothing from the headroom: the hall needs its loan to get there without a dip.
 func (e *Enclave) Joining() power.Watts {
 	if e.Hall == nil || e.Hall.Outside() {
 		return 0
@@ -70,7 +83,7 @@ func (h *Hall) sums() floorSums {
 	needed := max(reserved, h.Base)
 	return floorSums{
 		reserved: reserved, needed: needed, asked: h.Base, capacity: max(h.Terms.Capacity, needed),
-		overdrawn: int(h.Terms.Overdrawn), watched: int(h.Terms.Watched), uncapped: h.uncapped(),
+		overdrawn: int(h.Terms.Overdrawn), aside: h.SetAside(), watched: int(h.Terms.Watched), uncapped: h.uncapped(),
 	}
 }
 
@@ -126,8 +139,10 @@ func (s *State) checkBase(r *Request, h Hall) *Refusal {
 	switch {
 	case r.Watts <= 0 || r.Watts > s.Feed:
 		return refuse(Invalid, "a base must be above 0 W and at most the feed of %v, not %v", s.Feed, r.Watts)
-	case r.Watts < h.Terms.Floors && r.Watts < h.Base:
-		return refuse(UnderFloors, "a base of %v does not fit the floors of hall %s, which are %v", r.Watts, r.Name, h.Terms.Floors)
+	case r.Watts < h.Terms.Needed() && r.Watts < h.Base:
+		return refuse(UnderFloors, "a base of %v does not fit the floors of hall %s, which are %v", r.Watts, r.Name, h.Terms.Needed())
+	case r.Watts < h.Reserved && h.Terms.Left && s.Format() >= Format5:
+		return refuse(Conflict, "hall %s has left, so it would not hear of a lower base, and may go on drawing %v; join it again first, or run `wattlease hall remove` once it is off the feed", r.Name, h.Reserved)
 	}
 	more := h.sums().negated()
 	h.Base = r.Watts
@@ -137,19 +152,24 @@ func (s *State) checkBase(r *Request, h Hall) *Refusal {
 
 func (s *State) askBase(r *Request, h Hall) {
 	s.markReplaced(func(p Pending) bool { return p.Hall == r.Name && (h.Base != r.Watts || s.pendingIsFull()) })
-	s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: r.Kind, Hall: r.Name})
+	s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: r.Kind, Hall: r.Name, RaisesFloor: r.Watts > h.Reserved && s.Format() >= Format5})
 	h.Base = r.Watts
 	if h.Published.Watts != 0 && h.Base < h.Published.Watts {
-		s.publishBase(&h)
+		s.publishBase(&h, h.Base)
 	}
 	s.setHall(r.Name, &h)
 }
 
-func (s *State) publishBase(h *Hall) {
-	h.Published, h.Reserved = wire.Base{Watts: h.Base, Version: s.FenceAt(s.Revision)}, max(h.Reserved, h.Base)
+func (s *State) publishBase(h *Hall, base power.Watts) {
+	h.Published, h.Reserved = wire.Base{Watts: base, Version: s.FenceAt(s.Revision)}, max(h.Reserved, base)
 	if !h.Heard {
-		h.Reserved = h.Base
+		h.Reserved = base
 	}
+}
+
+// replaceBase ends the wait of the changes of a hall's base.
+func (s *State) replaceBase(hall string) {
+	s.markReplaced(func(p Pending) bool { return p.Hall == hall })
 }
 
 // reserveBases finishes raises once the loans have made room for them.
@@ -160,7 +180,7 @@ func (s *State) reserveBases() {
 	for _, e := range s.Enclaves {
 		if e.Hall.Base > e.Hall.Published.Watts {
 			h := *e.Hall
-			s.publishBase(&h)
+			s.publishBase(&h, h.Base)
 			s.setHall(e.Name, &h)
 		}
 	}
@@ -172,7 +192,8 @@ func (s *State) awaitsHall(p Pending, machine budget) bool {
 		return false
 	}
 	h := s.Enclave(p.Hall).Hall
-	return h.Published.Watts != h.Base || !h.Settled() && !h.Outside() || machine.crowdedOut()
+	passes := !p.RaisesFloor && s.Format() >= Format5 && (h.Terms.Overdrawn > 0 || h.Terms.Needed() > h.Base)
+	return h.Published.Watts != h.Base || (!h.Settled() || passes) && !h.Outside() || machine.crowdedOut()
 }
 
 // planRemoveHall frees a hall's base and loan. A hall that is cut off goes on using its base, so silence is no reason.
@@ -185,77 +206,8 @@ func (s *State) planRemoveHall(r *Request) (func(), *Refusal) {
 		return nil, refuse(Conflict, "hall %s has not left, and may be using its base; run `wattlease site leave` in that hall, or give --force if it has no power", r.Name)
 	}
 	return func() {
-		s.markReplaced(func(p Pending) bool { return p.Hall == r.Name })
+		s.replaceBase(r.Name)
+		s.endTicket(wire.HallID{Hall: r.Name, Serial: e.Hall.Serial})
 		s.setHall(r.Name, nil)
 	}, nil
-}
-
-// HallReport is a hall's word on itself.
-type HallReport struct {
-	wire.HallID
-	Leader wire.Session // as in wire.HallSummary
-	Terms  wire.HallTerms
-}
-
-// TakesReport reports whether the state would take in a report. The word of a deposed leader counts for nothing. A
-// hall that is not on record counts only if a recovery may have lost the entry that added it.
-func (s *State) TakesReport(r *HallReport) bool {
-	e := s.Enclave(r.Hall)
-	if e == nil || e.Hall.Serial < r.Serial {
-		return !r.Terms.Left && s.Outcome(r.Serial).Lost && len(s.Enclaves) < 2*MaxHalls
-	}
-	switch h := e.Hall; {
-	case h.Serial != r.Serial:
-		return false
-	case r.Leader.Manager != e.Manager.Manager: // two clusters with one ticket would each take the base
-		return h.unheard() || h.Outside()
-	}
-	return r.Leader.Run > e.Manager.Run || r.Leader == e.Manager && r.Terms != e.Hall.Terms
-}
-
-// hearHalls comes before an entry's leases, so that none is raised into floors that the same entry finds.
-func (s *State) hearHalls(reports []HallReport) {
-	for _, r := range reports {
-		if !s.TakesReport(&r) {
-			continue
-		}
-		var h Hall
-		if e := s.Enclave(r.Hall); e != nil {
-			h = *e.Hall
-		}
-		if lost := h.Serial != r.Serial || h.unheard(); lost {
-			s.findHall(&h, &r)
-		} else if !h.Heard {
-			s.noteFound(0)
-		}
-		if h.Terms, h.Heard = r.Terms, true; h.Settled() {
-			h.Reserved = h.Published.Watts
-		}
-		h.Doubted = h.Doubted && !h.Settled() && !h.Outside()
-		s.setHall(r.Hall, &h)
-		if s.Enclave(r.Hall).Manager != r.Leader {
-			s.assign([]Assignment{{r.Hall, r.Leader}})
-		}
-	}
-}
-
-// unheard reports whether the hall has said nothing since a recovery.
-func (h *Hall) unheard() bool { return h.Doubted && h.Published.Watts == 0 }
-
-// findHall takes a hall's first word since a recovery. The base that it has counts, whether or not there is room.
-func (s *State) findHall(h *Hall, r *HallReport) {
-	if base := cmp.Or(r.Terms.Base.Watts, h.Base, r.Terms.Floors, 1); base != h.Base {
-		s.markReplaced(func(p Pending) bool { return p.Hall == r.Hall })
-		h.Base = base
-	}
-	h.Serial, h.Heard, h.Doubted = r.Serial, true, true
-	s.publishBase(h)
-	s.noteFound(0)
-}
-
-// doubted returns a hall's record after a recovery, which may have lost its joining or a change of its base.
-func (h *Hall) doubted() *Hall {
-	after := *h
-	after.Published, after.Heard, after.Doubted, after.Terms.Left = wire.Base{}, true, true, false
-	return &after
 }

@@ -152,9 +152,8 @@ func TestARestoredSiteLendsNothingUntilItHasHeardEveryBase(t *testing.T) {
 
 // newMember returns a hall of two nodes with floors of 1 kW, whose base is 3 kW.
 func newMember(t *testing.T) *level {
-	l := &level{State: New(), t: t}
-	l.apply(Command{Genesis: &Genesis{Cap: 6000, Nodes: "n[1-2]", Limits: Limits{Min: 1000, Max: 3000, MinEnclave: 1}}})
-	joined := l.ask(Request{Kind: JoinSite, Ticket: &Ticket{wire.HallID{Hall: "a", Serial: 2}, []string{"s"}, [32]byte{1}}}, "")
+	l := newJoiner(t, 0)
+	joined := l.Tie.Joined
 	l.tell(TieUpdate{Base: wire.Base{Watts: 3000, Version: lease.Fence{Epoch: 1, Revision: 9}}})
 	l.is("the joining waits for the leases", !l.Enforced(joined))
 	l.tell(TieUpdate{Fit: new(l.Spare())})

@@ -59,6 +59,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	s.Recovering, s.LastFound, s.FormerCap = true, 0, cmp.Or(s.Cap, s.FormerCap)
 	s.doubtWhatWasKept()
 	s.Tie = s.Tie.doubted()
+	s.rankAfterRecovery()
 	s.dropFallingRamp(g.Cap)
 	s.touchAllCircuits()
 	s.setCap(Restored, g.Cap)
@@ -81,9 +82,10 @@ func (s *State) distrustMachines(widest power.Watts) {
 	}
 	s.distrustStrays(widest)
 	for _, e := range s.Enclaves {
+		holder := e.Manager.Manager
 		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Parts: e.Parts, LastPart: e.LastPart, LongestSettle: e.LongestSettle, Hall: e.Hall}
 		if e.Hall != nil {
-			s.setHall(e.Name, e.Hall.doubted())
+			s.doubtHall(e, holder)
 		}
 		for _, p := range e.Parts {
 			p.set(0, 0)

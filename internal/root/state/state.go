@@ -97,6 +97,10 @@ type Machine struct {
 	IsSite bool `cbor:",omitempty"` // its enclaves are halls; see halls.go
 	Tie    *Tie `cbor:",omitempty"` // nil unless it is a hall of some site
 
+	FormerTie    *Tie          `cbor:",omitempty"` // which hall it last was, if it has left
+	RankLead     uint64        `cbor:",omitempty"` // see joining.go
+	EndedTickets []wire.HallID `cbor:",omitempty"` // of halls that a recovery found, and that were then removed; never changed in place
+
 	// What a recovery leaves; see State.recover.
 	Recovering bool        // nothing is leased, as machines may be running that nobody has heard
 	LastFound  uint64      // revision that last recorded a machine not heard since; 0 for none

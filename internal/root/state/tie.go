@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"hash/crc32"
 	"slices"
 
 	"wattlease/internal/base/power"
@@ -14,17 +13,7 @@ import (
 //
 //	no Tie ── join ──▶ joining ── the site names a base ──▶ member ── leave ──▶ Leaving ── the site has heard that ──▶ no Tie
 //
-// halls.go has the site's side.
-
-// maxSiteRoots bounds a ticket's addresses.
-const maxSiteRoots = 16
-
-// Ticket is what a cluster needs to speak for one of a site's halls.
-type Ticket struct {
-	wire.HallID
-	Roots []string // the site's addresses
-	Key   [32]byte // wrapped in the cluster's secret, so that no log or backup shows it
-}
+// joining.go and leaving.go have the two requests, and halls.go has the site's side.
 
 // Tie is a hall's tie to its site. It is replaced whole, so a reader may keep it.
 type Tie struct {
@@ -39,6 +28,7 @@ type Tie struct {
 	Former  power.Watts `cbor:",omitempty"` // the base before a recovery
 	Settled bool        // as in wire.HallTerms
 	New     bool        `cbor:",omitempty"` // it has never been Settled, so its nodes may have what its own cap gave them
+	Found   bool        `cbor:",omitempty"` // it has found floors since it was last Settled, for which the site may hold nothing
 
 	// The site frees a silent hall's loan after Known. No node that lingers for longer may get a borrowed watt.
 	Linger   wire.Linger // what the site is being told
@@ -57,54 +47,6 @@ type TieUpdate struct {
 	Roots  *wire.RootList `cbor:",omitempty"` // the site's, if they have changed
 }
 
-func (s *State) planJoin(r *Request) (func(), *Refusal) {
-	t, old := r.Ticket, s.Tie
-	switch {
-	case t == nil || t.Serial == 0 || len(t.Roots) == 0 || len(t.Roots) > maxSiteRoots:
-		return nil, refuse(Invalid, "that is not a ticket; `wattlease hall ticket` at the site writes one")
-	case old != nil && old.Leaving:
-		return nil, refuse(Conflict, "this cluster is still leaving its site; wait for that, or run `wattlease site leave --force`")
-	case old != nil && old.HallID != t.HallID && !old.Joining:
-		return nil, refuse(Conflict, "this cluster is hall %s of a site already; run `wattlease site leave` first", old.Hall)
-	}
-	return func() {
-		tie := Tie{Joined: s.Revision, Holder: crc32.ChecksumIEEE(t.Key[:]), Joining: true, New: true}
-		if old != nil && old.HallID == t.HallID { // the site has new addresses, or one of the two a new secret
-			tie = *old
-		}
-		tie.Ticket, tie.Listed, s.Tie = *t, wire.RootsVersion{}, &tie
-		s.awaitTie(JoinSite)
-	}, checkName("a hall", t.Hall)
-}
-
-// planLeave lowers the cap to the base, which the site keeps reserved until its operator removes the hall.
-func (s *State) planLeave(r *Request) (func(), *Refusal) {
-	if s.Tie == nil {
-		return nil, refuse(Conflict, "this cluster is in no site")
-	}
-	if s.Bound() && s.Tie.Base.Watts == 0 && !s.Tie.Leaving && !r.Force {
-		return nil, refuse(Conflict, "the site has not named this hall's base since the recovery; wait for that, or give --force to go by the last that is known")
-	}
-	return func() {
-		s.leaveSite(r.Force)
-		s.awaitTie(LeaveSite)
-		if r.Force {
-			s.Tie = nil
-		}
-	}, nil
-}
-
-// leaveSite makes the lower cap pending. A forced leaving waits for nothing else, so it does that even if an earlier change has set the cap.
-func (s *State) leaveSite(forced bool) {
-	tie := *s.Tie
-	limit := max(tie.LastBase(), s.LowestCap())
-	lowers, unfit := limit < s.Cap && !tie.Leaving, forced && !s.CapUnnamed() && s.Floors()+s.Held() > limit
-	if tie.LastBase() != 0 && (lowers || unfit) {
-		s.setCap(SetCap, min(limit, s.CapGoal()))
-	}
-	tie.Leaving, s.Tie = true, &tie
-}
-
 // LastBase returns the last base that the hall knows of, which a recovery may have outdated, or 0.
 func (t *Tie) LastBase() power.Watts { return cmp.Or(t.Base.Watts, t.Former) }
 
@@ -116,7 +58,7 @@ func (s *State) awaitTie(kind Kind) {
 // awaitsSite reports whether p is a joining or a leaving that is not over.
 func (s *State) awaitsSite(p Pending) bool {
 	if p.Kind == JoinSite {
-		return !s.Tie.Settled
+		return !s.Tie.Settled || s.Format() >= Format5 && (!s.floorsFitBase() || s.floors.overdrawn > 0)
 	}
 	return p.Kind == LeaveSite && s.Tie != nil
 }
@@ -140,10 +82,12 @@ func (s *State) Terms() wire.HallTerms {
 	t, f := s.Tie, s.floors
 	terms := wire.HallTerms{
 		Base: t.Base, Settled: t.Settled, Linger: t.Linger, Declared: t.Declared,
-		Floors: f.needed + f.aside, Capacity: f.capacity, Overdrawn: uint32(f.overdrawn), Watched: uint32(f.watched),
+		Floors: f.needed + f.aside, Aside: f.aside, Capacity: f.capacity, Overdrawn: uint32(f.overdrawn), Watched: uint32(f.watched),
 	}
 	if t.New {
 		terms.Joining = min(max(s.Cap, s.capBudget().committed()), f.capacity)
+	} else if t.Found {
+		terms.Joining = min(s.capBudget().committed(), f.capacity)
 	}
 	return terms
 }
@@ -199,9 +143,19 @@ func (s *State) updateTie(u *TieUpdate) {
 	s.Tie = &tie
 	s.leasesFit = u.Fit != nil && *u.Fit <= s.Spare()
 	tie.Settled = tie.Settled || s.leasesFit
-	tie.New = tie.New && !tie.Settled
-	if u.Left && tie.Leaving {
-		s.Tie = nil
+	tie.New, tie.Found = tie.New && !tie.Settled, tie.Found && !tie.Settled
+	if u.Left && tie.Leaving && (tie.Settled || s.Format() < Format5) {
+		s.endTie()
+	}
+}
+
+// followTie takes the floors from before this entry, and comes before any is reserved that has waited for room. So a
+// rise is of floors that were found. Nobody has been cut for those, and nodes with holds may never be.
+func (s *State) followTie(reservedBefore power.Watts) {
+	s.keepCapWithinBase()
+	if s.Bound() && s.Tie.Base.Watts != 0 && s.Floors() > reservedBefore && !s.leasesFit && s.Format() >= Format5 {
+		tie := *s.Tie
+		tie.Settled, tie.Found, s.Tie = false, true, &tie
 	}
 }
 

@@ -88,6 +88,7 @@ func (c *checker) committed(command state.Command, result state.Result) {
 			c.excuseFound(l, command.Update)
 		}
 	}
+	c.followLeaving(command.Update)
 	c.checkCircuitsKept()
 	c.checkLost()
 	c.checkWatched()

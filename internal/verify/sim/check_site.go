@@ -67,6 +67,23 @@ func (h *watchedHall) followEntry(command state.Command, _ state.Result) {
 	h.floors = s.Floors()
 }
 
+// followLeaving demands that a leaving hall's cap follows its base down, and takes such a fall for a lowering like any other.
+func (c *checker) followLeaving(u *state.Update) {
+	s, saved := c.state, c.theCap()
+	if hasLeft := s.Tie == nil && u != nil && u.Tie != nil && u.Tie.Left; hasLeft && s.Cap < saved.limit {
+		c.save(saved, s.Cap, 0)
+	}
+	if s.Tie == nil || !s.Tie.Leaving || s.Tie.LastBase() == 0 || s.Format() < state.Format5 {
+		return
+	}
+	switch needed, _ := saved.need(s); {
+	case s.Cap > max(s.Tie.LastBase(), needed):
+		c.fail("cap", "the hall is leaving with a cap of %d W over a base of %d W", s.Cap, s.Tie.LastBase())
+	case s.Cap < saved.limit && s.Cap >= s.Tie.LastBase():
+		c.save(saved, s.Cap, 0)
+	}
+}
+
 func (c *siteChecker) committed(command state.Command, result state.Result) {
 	s := c.log.state
 	if !s.Created() {

@@ -206,6 +206,88 @@ func TestSiteHearsNoRestoreOfAHallThatIsOnlyRehearsed(t *testing.T) {
 	}
 }
 
+func TestSiteHearsNoRestoreOfAHallUntilThatIsConfirmed(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	before := s.log.state.Enclave(s.east.name).Manager
+	s.east.restore(s.east.log.state.Snapshot(), 4*highest)
+	if s.wait(30 * time.Second); s.east.log.state.Recovering || s.log.state.Enclave(s.east.name).Manager != before {
+		t.Fatal("the restore has not found its nodes, or has deposed the hall's leader")
+	}
+}
+
+// copyOfEast starts other roots and managers that have all of east's files, and none of its nodes.
+func (s *siteScript) copyOfEast() *world {
+	w := s.newCluster("copy/", func(*world) layout { return s.east.layout })
+	for _, p := range append(processesOf(w.roots), processesOf(w.managers)...) {
+		p.start()
+	}
+	s.wait(time.Second)
+	return w
+}
+
+func TestSiteFollowsACopyOfAHallOnlyWhileAnOperatorSaysSo(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	follows := func() wire.Session { return s.log.state.Enclave(s.east.name).Manager }
+	before, other := follows(), s.copyOfEast()
+	other.ask(state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.east.name)})
+	if s.wait(20 * time.Second); follows() != before {
+		t.Fatal("the copy has deposed a leader that is heard")
+	}
+	heal := s.lose(s.site.link(s.east))
+	s.until("the copy speaks for the silent hall", func() bool { return follows() != before })
+	heal()
+	for _, r := range other.roots {
+		r.down()
+	}
+	s.east.ask(state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.east.name)})
+	s.wait(3 * time.Second)
+	s.reach(siteCap/2, siteCap/2)
+}
+
+// giveWestAllLoans leaves east with its base alone, all of which its nodes then keep in silence.
+func (s *siteScript) giveWestAllLoans() {
+	s.west.ask(state.Request{Kind: state.StartJob, Name: "urgent", Nodes: "n[1-4]", Priority: power.High})
+	s.reach(hallBase, siteCap-hallBase)
+	s.wait(time.Second)
+	for _, n := range s.east.world.nodes[:4] {
+		n.hang(forGood, datasheet.KeepSetting)
+	}
+	s.wait(8 * time.Second)
+}
+
+func TestSiteLendsNothingForWattsThatAreHeldWithinABase(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
+	s.giveWestAllLoans()
+	s.reach(hallBase, siteCap-hallBase)
+}
+
+func TestSiteCountsFloorsThatAreFoundBesideHeldWatts(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
+	s.giveWestAllLoans()
+	s.enforce(state.Request{Kind: state.SetCap, Watts: 2 * hallBase})
+	stands := func(want state.Standing) {
+		t.Helper()
+		s.until("the cap is "+string(want), func() bool { return s.log.state.CeilingEnforcement().Standing == want })
+	}
+	s.east.powerUp(s.east.world.nodes[4])
+	stands(state.Over)
+	s.save(state.Request{Kind: state.SetCap, Watts: siteCap})
+	stands(state.InForce)
+}
+
+func TestSiteCallsNoBaseEnforcedThatADeviceIgnores(t *testing.T) {
+	for _, r := range []state.Request{{Kind: state.AddHall, Name: "h3", Watts: 6000}, {Kind: state.SetBase, Name: "h2", Watts: hallBase + 6000}} {
+		t.Run(string(r.Kind), func(t *testing.T) {
+			s := newSiteScript(t, "inband", 0)
+			s.east.disobey(s.east.world.nodes[0])
+			change := s.save(r)
+			if s.await(15*time.Second, func() bool { return s.log.state.Enforced(change) }) {
+				t.Fatal("the base is called enforced")
+			}
+		})
+	}
+}
+
 const siteScenario = `
 duration: 14s
 machine:

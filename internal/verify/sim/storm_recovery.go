@@ -40,11 +40,18 @@ func (s *storm) confirmSoon() {
 func (s *storm) restore(backup []byte, limit power.Watts) {
 	s.note("the backup is restored with a cap of %d W", limit)
 	s.genesis.Backup, s.genesis.Cap = backup, limit
-	s.genesis.Epoch++
+	s.nextEpoch()
 	if s.genesis.Check() != nil { // the backup's feed is lower
 		s.genesis.Cap = 0
 	}
 	s.wipeRoots()
+}
+
+// nextEpoch dates a recovery. Under a site it takes the time, as real roots do, since a hall's joining is ranked by that too.
+func (w *world) nextEpoch() {
+	if w.genesis.Epoch++; slices.ContainsFunc(w.everyone, func(p *process) bool { return p.w != w }) {
+		w.genesis.Epoch = max(w.genesis.Epoch, uint64(w.wallTime().Unix()))
+	}
 }
 
 // wipeRoots restarts every root on an empty disk. Clients give up what they have asked.
@@ -111,7 +118,7 @@ func (w *world) acceptance() consensus.Acceptance {
 }
 
 func (w *world) lossEntry(namedCap uint64) []byte {
-	w.genesis.Epoch++
+	w.nextEpoch()
 	return state.Command{Format: w.knownFormat(), Genesis: &state.Genesis{Epoch: w.genesis.Epoch, Recover: true, Cap: power.Watts(namedCap)}}.Encode()
 }
 

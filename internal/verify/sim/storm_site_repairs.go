@@ -65,7 +65,8 @@ func (s *siteStorm) keepRepairingSite() {
 	}
 	lowest := site.LowestCap()
 	for _, h := range s.halls {
-		if !h.log.state.Created() || h.unanswered() {
+		leaving := h.log.state.Tie != nil && h.log.state.Tie.Leaving // its own operators may go on asking in vain for a higher cap
+		if !h.log.state.Created() || h.unanswered() && !leaving {
 			continue
 		}
 		switch tie, ticket := h.log.state.Tie, s.ticket(h.name); {

@@ -1,0 +1,115 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"wattlease/internal/protocol/wire"
+)
+
+// This file decides whose word a site takes about a hall, and what it makes of that word.
+
+// HallReport is a hall's word on itself.
+type HallReport struct {
+	wire.HallID
+	Leader wire.Session // as in wire.HallSummary
+	Terms  wire.HallTerms
+}
+
+// TakesReport reports whether the state would take in a report. The word of a deposed leader counts for nothing.
+func (s *State) TakesReport(r *HallReport) bool {
+	e := s.Enclave(r.Hall)
+	if e == nil || e.Hall.Serial < r.Serial {
+		return s.mayHaveLost(r) && len(s.Enclaves) < 2*MaxHalls
+	}
+	switch h := e.Hall; {
+	case h.Serial != r.Serial:
+		return false
+	case r.Leader.Manager != e.Manager.Manager: // two clusters with one ticket would each take the base
+		return s.isVacant(e)
+	}
+	return r.Leader.Run > e.Manager.Run || r.Leader == e.Manager && r.Terms != e.Hall.Terms
+}
+
+// isVacant reports whether no cluster is known to have used a hall's ticket. One that has left still draws the base.
+func (s *State) isVacant(e *Enclave) bool {
+	if s.Format() < Format5 {
+		return e.Hall.unheard() || e.Hall.Outside()
+	}
+	return e.Manager.Manager == 0
+}
+
+// mayHaveLost reports whether a hall that is not on record may have a base, by entries that a recovery has lost.
+func (s *State) mayHaveLost(r *HallReport) bool {
+	newcomer := r.Terms.Base.Watts == 0 && r.Terms.Joining != 0 && s.Format() >= Format5
+	return s.Outcome(r.Serial).Lost && !r.Terms.Left && !newcomer && !slices.Contains(s.EndedTickets, r.HallID)
+}
+
+// endTicket keeps a hall that was found after a recovery from being found again.
+func (s *State) endTicket(id wire.HallID) {
+	if s.Outcome(id.Serial).Lost && s.Format() >= Format5 {
+		s.EndedTickets = append(slices.Clip(s.EndedTickets), id)
+	}
+}
+
+// hearHalls comes before an entry's leases, so that none is raised into floors that the same entry finds.
+func (s *State) hearHalls(reports []HallReport) {
+	for _, r := range reports {
+		if !s.TakesReport(&r) {
+			continue
+		}
+		var h Hall
+		if e := s.Enclave(r.Hall); e != nil {
+			h = *e.Hall
+		}
+		if lost := h.Serial != r.Serial || h.unheard(); lost {
+			s.findHall(&h, &r)
+		} else if !h.Heard {
+			s.noteFound(0)
+		}
+		if h.Terms, h.Heard = r.Terms, true; h.Settled() {
+			h.Reserved = h.Published.Watts
+		}
+		if h.Terms.Left && h.Base < h.Reserved && s.Format() >= Format5 { // it has left before it could obey a lowering
+			s.replaceBase(r.Hall)
+			h.Base = h.Reserved
+			s.publishBase(&h, h.Base)
+		}
+		h.Doubted = h.Doubted && !h.Settled() && !h.Outside()
+		s.setHall(r.Hall, &h)
+		if s.Enclave(r.Hall).Manager != r.Leader {
+			s.assign([]Assignment{{r.Hall, r.Leader}})
+		}
+	}
+}
+
+// unheard reports whether the hall has said nothing since a recovery.
+func (h *Hall) unheard() bool { return h.Doubted && h.Published.Watts == 0 }
+
+// findHall takes a hall's first word since a recovery. The base that it has is reserved, whether or not
+// there is room. It takes the place of the saved one only if it is newer.
+func (s *State) findHall(h *Hall, r *HallReport) {
+	has := r.Terms.Base
+	if h.Serial == r.Serial && !h.Published.Version.Less(has.Version) && s.Format() >= Format5 {
+		h.Reserved = cmp.Or(max(h.Reserved, has.Watts), h.Base)
+	} else {
+		if base := cmp.Or(has.Watts, h.Base, r.Terms.Needed(), 1); base != h.Base {
+			s.replaceBase(r.Hall)
+			h.Base = base
+		}
+		h.Reserved = max(h.Reserved, h.Base)
+	}
+	h.Serial, h.Heard, h.Doubted = r.Serial, true, true
+	s.publishBase(h, min(h.Base, h.Reserved)) // a saved raise still waits for room
+	s.noteFound(0)
+}
+
+// doubtHall follows a recovery, which may have lost the hall's joining or a change of its base. holder is the cluster that was on record.
+func (s *State) doubtHall(e *Enclave, holder uint32) {
+	h := *e.Hall
+	h.Published, h.Heard, h.Doubted, h.Terms.Left = wire.Base{}, true, true, false
+	if s.Format() >= Format5 {
+		h.Published.Version, e.Manager.Manager = e.Hall.Published.Version, holder
+	}
+	s.setHall(e.Name, &h)
+}

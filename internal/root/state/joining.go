@@ -1,0 +1,76 @@
+package state
+
+import (
+	"cmp"
+	"hash/crc32"
+
+	"wattlease/internal/protocol/wire"
+)
+
+// A site follows one cluster for each hall, which it knows by its Holder, and of that cluster's leaders the one with the highest
+// rank. A rank is a revision plus Machine.RankLead. A recovery's revisions follow from its time, and a joining sets the lead
+// from its own. So whichever an operator did last wins: restoring the hall, or joining it to the site.
+
+const (
+	// maxSiteRoots bounds a ticket's addresses.
+	maxSiteRoots = 16
+
+	// rankSlack is how many milliseconds a joining is dated back. A recovery just after it must outrank it, and counts whole seconds.
+	rankSlack = 2000
+)
+
+// Ticket is what a cluster needs to speak for one of a site's halls.
+type Ticket struct {
+	wire.HallID
+	Roots  []string // the site's addresses
+	Key    [32]byte // wrapped in the cluster's secret, so that no log or backup shows it
+	UsedBy uint32   `cbor:",omitzero" format:"5"` // the Holder that the site had on record when it wrote the ticket
+}
+
+func (s *State) planJoin(r *Request) (func(), *Refusal) {
+	t, old := r.Ticket, s.Tie
+	switch {
+	case t == nil || t.Serial == 0 || len(t.Roots) == 0 || len(t.Roots) > maxSiteRoots:
+		return nil, refuse(Invalid, "that is not a ticket; `wattlease hall ticket` at the site writes one")
+	case old != nil && old.Leaving:
+		return nil, refuse(Conflict, "this cluster is still leaving its site; wait for that, or run `wattlease site leave --force`")
+	case s.Bound() && old.HallID != t.HallID:
+		return nil, refuse(Conflict, "this cluster is hall %s of a site already; run `wattlease site leave` first", old.Hall)
+	case s.Bound() && !s.renewsTie(t):
+		return nil, refuse(Conflict, "this cluster is hall %s of a site already, and the ticket does not show that it is from that site; "+
+			"print a new one there with `wattlease hall ticket`, or run `wattlease site leave` first", old.Hall)
+	}
+	return func() { s.joinSite(t, r.At) }, checkName("a hall", t.Hall)
+}
+
+// renewsTie reports whether a ticket is for the place that the cluster has, though the site may have new addresses, or either side a new
+// secret. A name and a serial do not show that, since two sites may give the same.
+func (s *State) renewsTie(t *Ticket) bool {
+	old := s.Tie
+	return old != nil && old.HallID == t.HallID && (old.Key == t.Key || old.Holder == t.UsedBy || s.Format() < Format5)
+}
+
+// joinSite takes the request's time, in Unix milliseconds.
+func (s *State) joinSite(t *Ticket, at int64) {
+	tie := Tie{Joined: s.Revision, Holder: crc32.ChecksumIEEE(t.Key[:]), Joining: true, New: true}
+	if last := cmp.Or(s.Tie, s.FormerTie); s.renewsTie(t) {
+		tie = *last
+	} else if last != nil && last.HallID == t.HallID && last.Holder == t.UsedBy { // a secret may have changed since it left
+		tie.Holder = last.Holder
+	}
+	tie.Ticket, tie.Listed, s.Tie = *t, wire.RootsVersion{}, &tie
+	if rank := uint64(max(at-rankSlack, 0)) * (revisionsPerSecond / 1000); rank > s.Revision+s.RankLead && s.Format() >= Format5 {
+		s.RankLead = rank - s.Revision
+	}
+	s.awaitTie(JoinSite)
+}
+
+// rankAfterRecovery drops the lead, since the new revisions follow from the time. But if the clocks have been set
+// back since the joining, the rank goes on from the last that is known, with room for lost entries.
+func (s *State) rankAfterRecovery() {
+	const lostEntries = 3600 * revisionsPerSecond
+	known := s.Gaps[len(s.Gaps)-1].After + s.RankLead
+	if s.RankLead = 0; known > s.Revision {
+		s.RankLead = known + lostEntries - s.Revision
+	}
+}

@@ -1,0 +1,51 @@
+package state
+
+import (
+	"testing"
+
+	"wattlease/internal/protocol/wire"
+)
+
+func joinWith(key byte, usedBy uint32) Request {
+	return Request{Kind: JoinSite, Ticket: &Ticket{HallID: wire.HallID{Hall: "a", Serial: 2}, Roots: []string{"s"}, Key: [32]byte{key}, UsedBy: usedBy}}
+}
+
+// newJoiner returns a cluster of two nodes with floors of 1 kW, which asked at that Unix millisecond to join a site.
+func newJoiner(t *testing.T, at int64) *level {
+	l, r := &level{State: New(), t: t}, joinWith(1, 0)
+	l.apply(Command{Genesis: &Genesis{Cap: 6000, Nodes: "n[1-2]", Limits: Limits{Min: 1000, Max: 3000, MinEnclave: 1}}})
+	r.At = at
+	l.ask(r, "")
+	return l
+}
+
+func TestAHallRefusesAnotherSitesTicketOfTheSameNameAndSerial(t *testing.T) {
+	l := newMember(t)
+	holder := l.Tie.Holder
+	l.ask(joinWith(2, 0), Conflict)
+	l.ask(joinWith(2, holder+1), Conflict)
+	l.ask(joinWith(1, 0), "")
+	l.ask(joinWith(2, holder), "")
+	l.is("new keys keep its place", l.Tie.Holder == holder && l.Tie.Settled)
+	l.ask(Request{Kind: LeaveSite, Force: true}, "")
+	l.ask(joinWith(3, holder), "")
+	l.is("they do so after a leaving too", l.Tie.Holder == holder && l.Tie.Joining)
+}
+
+func TestALaterJoiningOrRestoreOutranksAHallsEarlierLeaders(t *testing.T) {
+	const noon = 1_800_000_000_000
+	rank := func(l *level) uint64 { return l.Revision + l.RankLead }
+	old := newJoiner(t, noon)
+	old.index += 1000
+	old.tell(TieUpdate{})
+	old.is("a cluster that is built anew is later", rank(newJoiner(t, noon+1000)) > rank(old))
+	old.is("so is a restore under clocks that were set back", rank(restoredLevel(t, old.Snapshot(), 6000)) > rank(old))
+}
+
+func TestAJoiningWaitsUntilTheFloorsFitTheBase(t *testing.T) {
+	l := newJoiner(t, 0)
+	l.tell(TieUpdate{Base: baseAt(1999, 9), Fit: new(l.SpareOf(1999))})
+	l.is("it waits", l.Tie.Settled && !l.Enforced(l.Tie.Joined))
+	l.tell(TieUpdate{Base: baseAt(2000, 10), Fit: new(l.SpareOf(2000))})
+	l.is("it has joined", l.Enforced(l.Tie.Joined))
+}

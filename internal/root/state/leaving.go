@@ -1,0 +1,91 @@
+package state
+
+import "wattlease/internal/base/power"
+
+// A site keeps the base of a hall that has left reserved, until its operator removes the hall. Only the
+// cluster's own cap holds it to that base. So the cap follows the base for as long as the hall is leaving.
+
+func (s *State) planLeave(r *Request) (func(), *Refusal) {
+	if s.Tie == nil {
+		return nil, refuse(Conflict, "this cluster is in no site")
+	}
+	return func() {
+		s.leaveSite(r.Force)
+		s.awaitTie(LeaveSite)
+		if r.Force {
+			s.endTie()
+		}
+	}, s.checkLeaving(r)
+}
+
+func (s *State) checkLeaving(r *Request) *Refusal {
+	switch {
+	case s.Tie.Leaving || r.Force:
+	case s.Bound() && s.Tie.Base.Watts == 0:
+		return refuse(Conflict, "the site has not named this hall's base since the recovery; wait for that, or give --force to go by the last that is known")
+	case s.Format() < Format5:
+	case s.CapUnnamed():
+		return refuse(Conflict, "the recovery has named no cap that leaving could lower; run `wattlease confirm` or `wattlease cap set` first")
+	case s.partingCap() < min(s.LowestCap(), s.Cap):
+		return refuse(UnderFloors, "leaving lowers the cap to %v, and the floors and loads need %v; remove a load, or raise the base with `wattlease hall base` at the site", s.partingCap(), s.LowestCap())
+	}
+	return nil
+}
+
+// partingCap returns what the site reserves for the hall. The loads are no part of that: if one fell, the nodes would take its watts.
+func (s *State) partingCap() power.Watts {
+	switch base := s.Tie.LastBase(); {
+	case base == 0:
+		return power.Max
+	case s.Format() < Format5:
+		return max(base, s.LowestCap())
+	case s.Tie.Base.Watts == 0 || s.CapUnnamed(): // the reserves may be a recovery's guesses
+		return max(base, s.floors.lasting())
+	default:
+		return max(base, s.floors.needed)
+	}
+}
+
+// leaveSite makes the lower cap pending. A forced leaving waits for nothing else, so it does that even if an earlier change has set the cap.
+func (s *State) leaveSite(forced bool) {
+	tie, limit := *s.Tie, s.partingCap()
+	lowers, unfit := limit < s.Cap && !tie.Leaving, forced && !s.CapUnnamed() && s.Floors()+s.Held() > limit
+	if lowers || unfit {
+		s.setCap(SetCap, min(limit, s.CapGoal()))
+	}
+	tie.Leaving, s.Tie = true, &tie
+}
+
+// highestCap returns the highest cap that a leaving allows, if there is one.
+func (s *State) highestCap() power.Watts {
+	if s.Tie == nil || !s.Tie.Leaving || s.Format() < Format5 {
+		return power.Max
+	}
+	return s.partingCap()
+}
+
+// keepCapWithinBase follows a base that was named or lowered since the leaving was asked for.
+func (s *State) keepCapWithinBase() {
+	limit := s.highestCap()
+	if s.CapUnnamed() {
+		s.FormerCap = min(s.FormerCap, limit)
+	} else if limit < s.Cap {
+		limit = min(limit, s.CapGoal())
+		s.endCapRamp(limit)
+		s.Cap = limit
+	}
+}
+
+func (s *State) endTie() {
+	s.keepCapWithinBase()
+	if s.Format() >= Format5 {
+		s.FormerTie = &Tie{Ticket: Ticket{HallID: s.Tie.HallID}, Holder: s.Tie.Holder}
+	}
+	s.Tie = nil
+}
+
+// MayPart reports whether a hall may tell the site that it has left, once it has no loan. The site keeps
+// that last word for good, so it must be of a base that the hall keeps to.
+func (s *State) MayPart() bool {
+	return s.Tie.Leaving && s.Tie.Settled && s.floors.overdrawn == 0
+}
