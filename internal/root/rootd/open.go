@@ -137,7 +137,6 @@ func (s *Server) load() (err error) {
 		s.watchAdmin(current)
 		s.directory.epoch.Store(current.Epoch)
 		s.jobs.Applied(current)
-		s.holdChanges()
 		s.draws.Applied(current)
 		if c.Applied != nil {
 			c.Applied(current)

@@ -101,7 +101,7 @@ func (s *Server) answerRootsQuery(from netip.AddrPort, m wire.Message) {
 }
 
 // holdChanges keeps the voters as they are while this root lacks records of jobs, or tells the agents of a new root.
-// It runs on the loop before each step of the replica and after each entry, so no hello leaves with an old answer.
+// It runs on the loop before each step of the replica, so even the first hello says so.
 func (s *Server) holdChanges() { s.replica.Hold(s.directory.telling.Load() || s.jobs.Copying()) }
 
 // tellOfNewRoots has a leader tell the agents of each new root. It runs until the root stops.
