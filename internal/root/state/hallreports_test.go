@@ -61,6 +61,8 @@ func TestALowerBaseWaitsForTheHallsDevices(t *testing.T) {
 	r.Terms.Overdrawn = 1
 	l.hear(r)
 	l.is("it waits while one disobeys", !l.Enforced(lowering))
+	l.apply(Command{Update: &Update{Halls: []HallReport{l.obeying("a")}, Unproven: lowering}})
+	l.is("it waits for the sensors", !l.Enforced(lowering))
 	l.hear(l.obeying("a"))
 	l.is("it is enforced", l.Enforced(lowering))
 }

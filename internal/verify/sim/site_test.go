@@ -245,9 +245,10 @@ func TestSiteFollowsACopyOfAHallOnlyWhileAnOperatorSaysSo(t *testing.T) {
 }
 
 // giveWestAllLoans leaves east with its base alone, all of which its nodes then keep in silence.
-func (s *siteScript) giveWestAllLoans() {
+func (s *siteScript) giveWestAllLoans(base power.Watts) {
+	s.enforce(state.Request{Kind: state.SetBase, Name: s.east.name, Watts: base})
 	s.west.ask(state.Request{Kind: state.StartJob, Name: "urgent", Nodes: "n[1-4]", Priority: power.High})
-	s.reach(hallBase, siteCap-hallBase)
+	s.reach(base, siteCap-base)
 	s.wait(time.Second)
 	for _, n := range s.east.world.nodes[:4] {
 		n.hang(forGood, datasheet.KeepSetting)
@@ -257,14 +258,14 @@ func (s *siteScript) giveWestAllLoans() {
 
 func TestSiteLendsNothingForWattsThatAreHeldWithinABase(t *testing.T) {
 	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
-	s.giveWestAllLoans()
+	s.giveWestAllLoans(hallBase)
 	s.reach(hallBase, siteCap-hallBase)
 }
 
 func TestSiteCountsFloorsThatAreFoundBesideHeldWatts(t *testing.T) {
 	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
-	s.giveWestAllLoans()
-	s.enforce(state.Request{Kind: state.SetCap, Watts: 2 * hallBase})
+	s.giveWestAllLoans(hallBase + lowest) // one more floor fits that
+	s.enforce(state.Request{Kind: state.SetCap, Watts: 2*hallBase + lowest})
 	stands := func(want state.Standing) {
 		t.Helper()
 		s.until("the cap is "+string(want), func() bool { return s.log.state.CeilingEnforcement().Standing == want })
@@ -273,6 +274,17 @@ func TestSiteCountsFloorsThatAreFoundBesideHeldWatts(t *testing.T) {
 	stands(state.Over)
 	s.save(state.Request{Kind: state.SetCap, Watts: siteCap})
 	stands(state.InForce)
+}
+
+func TestSiteStopsCountingADeadHallThatHadYetToFitItsBase(t *testing.T) {
+	s := newSiteScript(t, "bmc", 0)
+	s.east.powerUp(s.east.world.nodes[4])
+	s.until("the site hears of more than it holds", func() bool { return s.log.state.Enclave(s.east.name).Joining() > 0 })
+	for _, r := range s.east.roots {
+		r.down()
+	}
+	s.wait(10 * time.Second)
+	s.enforce(state.Request{Kind: state.SetCap, Watts: siteCap - 1000})
 }
 
 func TestSiteCallsNoBaseEnforcedThatADeviceIgnores(t *testing.T) {

@@ -6,3 +6,22 @@
 - [A joining cluster dipped to its base, and its dry run said that no job would lose power](join-dips-to-base.md)
 - [A site showed a draw above its enforced cap](site-draw-counted-twice.md)
 - [Three ways for a site to wait for good](three-stalls.md)
+- [A leaving hall kept its old base as its cap](leaving-hall-misses-lower-base.md)
+- [A cluster that left while it was joining kept its own cap](leave-while-joining-keeps-cap.md)
+- [A load let a hall that had left pass its base](load-lets-left-hall-pass-base.md)
+- [`confirm` gave a hall that had left its old cap back](leave-before-cap-is-named.md)
+- [A hall took another site's ticket for its own](join-to-another-site-keeps-old-base.md)
+- [A hall that was built anew was never heard](rebuilt-hall-is-never-heard.md)
+- [A rehearsed restore took the live hall's place](rehearsal-deposes-live-hall.md)
+- [The ticket of a hall that had left admitted a second cluster](left-halls-ticket-admits-another.md)
+- [A site's restore gave a hall to the first cluster that spoke](site-restore-passes-ticket-on.md)
+- [A hall that a recovery had found could never lose its ticket](found-hall-keeps-ended-ticket.md)
+- [A site missed floors that were found beside held watts](site-misses-floors-beside-held-watts.md)
+- [A site lent a hall the watts that silent nodes held within its base](silent-nodes-borrow-twice.md)
+- [A hall's overdraw refused a lowering at the site](overdraw-blocks-site-lowering.md)
+- [A site's status counted an overdraw twice](site-counts-overdraw-twice.md)
+- [A lower base was enforced while the hall ignored it](base-enforced-over-disobeying-hall.md)
+- [A new hall's room was enforced before the sensors had shown it](hall-add-skips-sensors.md)
+- [A joining was enforced with floors above the base](join-with-floors-over-base.md)
+- [A lower base was enforced for a hall that had left](left-hall-base-said-enforced.md)
+- [A site's restore undid a base that its backup had](restore-drops-saved-base.md)
