@@ -50,6 +50,8 @@ const (
 	noFreeList  = math.MaxUint64 // in place of its page
 	countIsLong = math.MaxUint16 // the free list's true count comes before its items
 
+	metaPages = 2 // they begin the file, and are written in turn
+
 	headerSize, elementSize, bucketSize, idSize = 16, 16, 16, 8
 )
 
@@ -73,9 +75,7 @@ func Check(path string) error {
 		return Damaged("the file is cut short")
 	}
 	w := walk{file: file, pageSize: int64(m.PageSize), used: make([]bool, m.Pages), due: []uint64{m.Root.Root}}
-	if m.FreeList != noFreeList {
-		err = w.freeList(m.FreeList)
-	}
+	_, err = w.freeList(m.FreeList)
 	for err == nil && len(w.due) > 0 {
 		err = w.nextPage()
 	}
@@ -107,7 +107,7 @@ func read(from io.ReaderAt, offset int64, into any) error {
 
 // newestMeta wants both meta pages sound. Bbolt would use the other one, and so silently undo the last write.
 func newestMeta(file io.ReaderAt) (newest meta, err error) {
-	for id := range uint64(2) {
+	for id := range uint64(metaPages) {
 		var page struct {
 			Header   pageHeader
 			Meta     meta
@@ -140,7 +140,7 @@ type walk struct {
 
 // use notes that a page has an owner. No page has two, so there is no loop.
 func (w *walk) use(id uint64) error {
-	if id < 2 || id >= uint64(len(w.used)) || w.used[id] {
+	if id < metaPages || id >= uint64(len(w.used)) || w.used[id] {
 		return Damaged("page %d is out of range, or is used twice", id)
 	}
 	w.used[id] = true
@@ -162,27 +162,31 @@ func (w *walk) open(id uint64) (page *io.SectionReader, h pageHeader, err error)
 	return io.NewSectionReader(w.file, start, (1+int64(h.Overflow))*w.pageSize), h, err
 }
 
-func (w *walk) freeList(id uint64) error {
+// freeList uses the pages that are free, and returns them.
+func (w *walk) freeList(id uint64) ([]uint64, error) {
+	if id == noFreeList {
+		return nil, nil
+	}
 	page, h, err := w.open(id)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	count, start := uint64(h.Count), int64(headerSize)
 	if count == countIsLong {
 		if err := read(page, start, &count); err != nil {
-			return err
+			return nil, err
 		}
 		start += idSize
 	}
 	if h.Kind != freeListPage || count > uint64(len(w.used)) {
-		return Damaged("page %d is no free list", id)
+		return nil, Damaged("page %d is no free list", id)
 	}
 	free := make([]uint64, count)
 	err = read(page, start, free)
 	for i := 0; err == nil && i < len(free); i++ {
 		err = w.use(free[i])
 	}
-	return err
+	return free, err
 }
 
 func (w *walk) nextPage() error {

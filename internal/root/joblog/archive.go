@@ -70,6 +70,7 @@ type archive struct {
 	plain    bool     // it has format 1
 	branched bool     // it has been written since it was opened
 	maxBytes int
+	watch
 }
 
 // contents is an archive as one transaction sees it. Numbers in keys are big-endian.
@@ -178,7 +179,7 @@ type change struct {
 }
 
 func (a *archive) update(edit func(*change)) error {
-	return a.db.Update(func(tx *bbolt.Tx) error {
+	err := a.db.Update(func(tx *bbolt.Tx) error {
 		c := &change{maxBytes: a.maxBytes, edited: map[totalsKey]*storedTotals{}}
 		if err := c.open(tx, false); err != nil {
 			return err
@@ -194,6 +195,7 @@ func (a *archive) update(edit func(*change)) error {
 		c.writeTotals()
 		return cmp.Or(c.err, c.meta.Put(headKey, encode(c.head)))
 	})
+	return cmp.Or(a.followWrite(), err)
 }
 
 func idPrefix(id string) []byte { return append(binary.AppendUvarint(nil, uint64(len(id))), id...) }

@@ -40,7 +40,7 @@ func ended(id string, day Day, user string, joules int64) billing.Record {
 
 // copyAll fetches the records after a number.
 func copyAll(to, from *Keeper, after uint64) {
-	must(0, to.fetchRange(feedOf(from), must(to.head()), Cursor{Place: after}, func(*change, Cursor) bool { return true }))
+	must(0, to.fetchRange(feedOf(from), must(to.head()), must(from.head()).Lacks, Cursor{Place: after}, func(*change, Cursor) bool { return true }))
 }
 
 func numbered(r billing.Record, number, corrects uint64) billing.Record {

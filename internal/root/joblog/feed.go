@@ -91,12 +91,13 @@ func (h *head) has(c Cursor) bool {
 	return covers(Cursor{h.ID, h.Place}) || slices.ContainsFunc(h.Earlier, covers)
 }
 
+func (h *head) emptyBatch(after Cursor) rawBatch {
+	return rawBatch{Next: Cursor{h.ID, after.Place}, standing: standing{Lacks: h.Lacks, Last: h.Last, Dropped: h.Dropped}}
+}
+
 // batchAfter returns what follows a cursor. One from another file, or from this one before it was rolled back, is the start.
 func (c *contents) batchAfter(after Cursor) (b rawBatch) {
-	b.Next, b.standing = Cursor{c.ID, after.Place}, standing{Lacks: c.Lacks, Last: c.Last, Dropped: c.Dropped}
-	if after == standingOnly || after == runningOnly {
-		return b
-	}
+	b = c.emptyBatch(after)
 	// If records of the range have been dropped, the reader needs the totals that stand for them.
 	if isRange := after.Archive == 0 && after.Place >= max(firstNumber, c.Dropped); !isRange && !c.has(after) {
 		b.Next.Place, b.anew = 0, true

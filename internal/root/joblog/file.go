@@ -35,6 +35,7 @@ type file struct {
 
 	mu      sync.Mutex // is held throughout a use, since a panic in bbolt can leave its own locks held
 	archive *archive
+	reached uint64 // the archive's last record when it came under suspicion, until it has been opened again
 	closed  bool
 }
 
@@ -82,13 +83,21 @@ func (f *file) use(do func(*archive) error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.attempt(func(a *archive) error {
-		if a.plain {
-			if err := f.upgrade(); err != nil {
-				return err
-			}
+		if err := a.verifyPages(); err != nil {
+			return err
+		}
+		if err := f.upgradeIfPlain(a); err != nil {
+			return err
 		}
 		return do(f.archive)
 	})
+}
+
+func (f *file) upgradeIfPlain(a *archive) error {
+	if a.plain {
+		return f.upgrade()
+	}
+	return nil
 }
 
 func (f *file) attempt(do func(*archive) error) error {
@@ -97,6 +106,9 @@ func (f *file) attempt(do func(*archive) error) error {
 	}
 	err := boltfile.Guard(func() error { return do(f.archive) })
 	if errors.Is(err, boltfile.ErrDamaged) {
+		if f.archive != nil {
+			f.reached = f.archive.latest.Last
+		}
 		f.abandon()
 		_ = f.open() // which checks it; the next use reports an error
 	}
@@ -149,6 +161,9 @@ func (f *file) open() error {
 	if errors.Is(err, boltfile.ErrDamaged) {
 		err = f.setAside(err)
 	}
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		f.reached = 0
+	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -170,7 +185,10 @@ func (f *file) openChecked() error {
 			return err
 		}
 		f.archive, a.plain = a, a.hasFormat1()
-		return a.view((*contents).verify)
+		if err = a.beginWatch(); err == nil && a.latest.Last < f.reached {
+			return boltfile.Damaged("it has lost its last writes")
+		}
+		return err
 	})
 	if err != nil {
 		f.abandon()

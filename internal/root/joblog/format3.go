@@ -251,7 +251,7 @@ func (k *Keeper) mergeFormer(id int, fetch Fetch, h head, theirs standing) (reac
 	if reached = h.Cursors[id]; h.hasMerged(id) {
 		return reached, nil
 	}
-	err := k.fetchRange(fetch, h, reached, func(c *change, next Cursor) bool {
+	err := k.fetchRange(fetch, h, theirs.Lacks, reached, func(c *change, next Cursor) bool {
 		if next.Place < firstNumber {
 			c.Cursors[id], reached = next, next
 		}

@@ -151,6 +151,7 @@ func (k *Keeper) Runs(id string) (records []billing.Record, _ error) {
 			c.jobs.read(key, value, &stored)
 			records = append(records, stored.Record)
 		}
+		c.fail(c.Lacks.check())
 	})
 	return records, err
 }

@@ -74,10 +74,14 @@ func (k *Keeper) Feed(after Cursor) []byte {
 	return encode(b)
 }
 
-// read checks the whole file before anyone begins to copy it.
+// read checks the whole file at the start of its feed and at the end, so no copy is finished from a damaged one.
 func (k *Keeper) read(after Cursor) (b rawBatch, err error) {
 	at := k.date()
-	if err = k.view(func(c *contents) { b = c.batchAfter(after) }); err == nil && b.anew {
+	if after == standingOnly || after == runningOnly {
+		var h head
+		h, err = k.head()
+		b = h.emptyBatch(after)
+	} else if err = k.view(func(c *contents) { b = c.batchAfter(after) }); err == nil && (b.anew || !b.More) {
 		err = k.file.check()
 	}
 	b.At = at
@@ -89,8 +93,8 @@ func (k *Keeper) fence() (fence lease.Fence) {
 	return fence
 }
 
-func (k *Keeper) head() (h head, _ error) {
-	err := k.view(func(c *contents) { h = c.head })
+func (k *Keeper) head() (head, error) {
+	h, err := k.file.head()
 	k.whole.Store(err == nil && !h.Lacks.Sought)
 	return h, err
 }
@@ -168,7 +172,7 @@ func (k *Keeper) CopyFrom(id int, fetch Fetch) error {
 	if h.Lacks.After == 0 {
 		start = merged
 	}
-	if err := k.fetchRange(fetch, h, start, func(*change, Cursor) bool { return true }); err != nil {
+	if err := k.fetchRange(fetch, h, status.Lacks, start, func(*change, Cursor) bool { return true }); err != nil {
 		return err
 	}
 	o.tried = true
@@ -188,10 +192,11 @@ func (fetch Fetch) batch(after Cursor) (b batch, _ error) {
 }
 
 // fetchRange copies another root's records from a cursor on, for as long as goOn says. That is called within each batch's transaction.
-func (k *Keeper) fetchRange(fetch Fetch, h head, after Cursor, goOn func(c *change, next Cursor) bool) error {
+// It fails if that root comes to lack more than theirs, which it said before the copy: its file has then been replaced.
+func (k *Keeper) fetchRange(fetch Fetch, h head, theirs lack, after Cursor, goOn func(c *change, next Cursor) bool) error {
 	for more := true; more; {
 		b, err := fetch.batch(after)
-		if err != nil || b.Problem != "" {
+		if err != nil || b.Problem != "" || !theirs.covers(b.Lacks) || !theirs.includes(b.Lacks.Periods) {
 			return errors.Join(err, errCopying)
 		}
 		began := time.Now()
@@ -227,6 +232,7 @@ func (k *Keeper) Whole() error {
 	if err := k.Save(false); err != nil {
 		return fmt.Errorf("the newest cannot be written, and would be missing: %w", err)
 	}
+	_ = k.view(func(*contents) {}) // which sets a damaged file aside; the head then says what is lacking
 	h, err := k.head()
 	roots, damaged := k.known(), k.file.wasDamaged()
 	switch {
