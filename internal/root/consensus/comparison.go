@@ -115,7 +115,7 @@ func (r *Replica) haveReported(peers []*peer) bool {
 }
 
 // awaited returns the peers whose reports compareLogs needs: all, except for those that are only Invited and a minority
-// that an operator has given up, if they are silent or foreign. A foreign replica runs, but never reports.
+// that an operator has given up, if they are silent, deaf or foreign. A foreign replica runs, but never reports.
 func (r *Replica) awaited() []*peer {
 	without := setOf(r.config.Without)
 	for _, p := range r.peers {
@@ -127,7 +127,7 @@ func (r *Replica) awaited() []*peer {
 	without |= r.view.with(Invited)
 	var awaited []*peer
 	for _, p := range r.peers {
-		if !without.has(p.id) || p.quiet < missingTicks && !p.foreign {
+		if !without.has(p.id) || !p.outOfTouch() && !p.foreign {
 			awaited = append(awaited, p)
 		}
 	}

@@ -122,7 +122,7 @@ func (r *Replica) awaitsVotersDisks() bool {
 	ready, saving := 1, 0
 	for _, p := range r.voters {
 		switch {
-		case p.quiet >= missingTicks || p.absent || p.foreign || !p.report.Votes:
+		case p.outOfTouch() || p.absent || p.foreign || !p.report.Votes:
 		case p.report.SavingTerm:
 			saving++
 		default:
@@ -139,7 +139,7 @@ func (r *Replica) awaitsVotersDisks() bool {
 // Its next run learns the term from them, and cannot win it again.
 func (r *Replica) isLastResort() bool {
 	couldLead := func(p *peer) bool {
-		return p.quiet < missingTicks && !p.report.Stalled && !p.report.Last.before(r.saved.last)
+		return !p.outOfTouch() && !p.report.Stalled && !p.report.Last.before(r.saved.last)
 	}
 	return r.stalled() && r.saved.soundness == Whole && r.silence >= missingTicks && !slices.ContainsFunc(r.voters, couldLead)
 }

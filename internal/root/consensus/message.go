@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -66,6 +67,8 @@ type hello struct {
 	Holds  bool  // see Replica.Hold
 
 	MembershipSize uint16 // of the encoding that ends the message
+
+	Unheard replicaSet // the members that the sender has not heard for a second
 }
 
 // Position is a place in a log.
@@ -175,13 +178,18 @@ func (m Message) appendHello(b []byte) ([]byte, error) {
 
 func (m *Message) decodeHello(b []byte) error {
 	m.hello = new(hello)
-	laterFields := []byte{unnamedFormat, 0, 0, 0} // as an older program means them
-	n, err := binary.Decode(slices.Concat(b, laterFields), binary.BigEndian, m.hello)
-	if size := int(m.hello.MembershipSize); err == nil && size > 0 {
-		m.membership = new(Membership)
-		return json.Unmarshal(b[min(max(n, len(b)-size), len(b)):], m.membership)
+	laterFields := []byte{unnamedFormat, 0, 0, 0, 0} // as an older program means them
+	decode := func(fields []byte) error {
+		_, err := binary.Decode(slices.Concat(fields, laterFields), binary.BigEndian, m.hello)
+		return err
 	}
-	return err
+	if err := decode(b); err != nil || m.hello.MembershipSize == 0 {
+		return err
+	}
+	// An older program's Membership begins where later fields would be, so they are read again without it.
+	end := max(len(b)-int(m.hello.MembershipSize), 0)
+	m.membership = new(Membership)
+	return errors.Join(decode(b[:end]), json.Unmarshal(b[end:], m.membership))
 }
 
 // UnmarshalBinary reads what AppendBinary wrote, and keeps no part of b.

@@ -38,6 +38,7 @@ type peer struct {
 	// has sent nothing since. Otherwise a dead root would be shown as a sound follower
 	// for a second, and whoever trusted that could stop a second root.
 	absent bool
+	deaf   bool // by its last hello, it does not hear this replica
 
 	// The rest matters only while this replica leads.
 	unanswered    int    // ticks since it answered
@@ -55,6 +56,14 @@ func (r *Replica) heard(p *peer, reading clock.Time) {
 	if reading > p.clock {
 		p.clock, p.heardAt, p.quiet, p.absent = reading, r.now, 0, false
 	}
+}
+
+// outOfTouch reports whether messages have stopped in either direction. A replica that can only send takes no more part than a dead one.
+func (p *peer) outOfTouch() bool { return p.quiet >= missingTicks || p.deaf && !p.foreign }
+
+// ignoresLeader shows a leader the same of an older program, whose hellos do not say whom it hears.
+func (p *peer) ignoresLeader() bool {
+	return p.report.Phase == Trusted && p.unanswered >= 2*missingTicks
 }
 
 // follows reports whether a leader may count on the peer. When its link turns slow, answers

@@ -83,6 +83,7 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	r.heard(p, m.clock)
 	r.hearWall(p, m)
 	p.report, p.lineage, p.membership = *m.hello, m.lineage, founding(m.founders)
+	p.deaf = m.hello.Unheard.has(r.config.ID) && r.ticks >= missingTicks // or it has had no time to hear this run
 	if m.membership != nil {
 		p.membership = *m.membership
 	}
@@ -159,6 +160,11 @@ func (r *Replica) report() hello {
 		Runs: r.runs(), Term: r.term, Soundness: r.reportedSoundness(), Committed: r.Committed(),
 		Phase: r.phase(), Stalled: r.stalled(), Yielded: r.ticks < r.yieldedUntil,
 		Votes: r.suffrage != noVote, SavingTerm: r.saved.term < r.term, Format: r.config.Format, Holds: r.holds,
+	}
+	for _, p := range r.peers {
+		if p.quiet >= missingTicks {
+			report.Unheard |= 1 << p.id
+		}
 	}
 	if r.mayLead() {
 		report.Favour, report.Newcomer = uint32(r.standing.Favour), r.standing.Newcomer

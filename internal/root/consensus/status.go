@@ -7,7 +7,7 @@ type Phase uint8
 
 // The phases of a replica, as another sees it.
 const (
-	Missing      Phase = iota // not heard from for a second, or its clock has stopped
+	Missing      Phase = iota // it has not been heard, or has not heard this replica, for a second; or its clock has stopped
 	OtherVersion              // it does not know the format of this replica's log, so it is ignored
 	Foreign                   // its disk belongs to another cluster, or it counts another number of replicas, so it is ignored
 	Recovering                // not yet admitted: it takes no part
@@ -161,10 +161,12 @@ func (p *peer) phase(ticks int) Phase {
 	switch {
 	case ticks < p.otherVersionUntil:
 		return OtherVersion
-	case p.quiet >= missingTicks || p.absent:
+	case p.outOfTouch() || p.absent:
 		return Missing
 	case p.foreign:
 		return Foreign
+	case p.ignoresLeader():
+		return Missing
 	default:
 		return p.report.Phase
 	}
