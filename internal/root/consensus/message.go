@@ -180,7 +180,8 @@ func (m *Message) decodeHello(b []byte) error {
 	m.hello = new(hello)
 	laterFields := []byte{unnamedFormat, 0, 0, 0, 0} // as an older program means them
 	decode := func(fields []byte) error {
-		_, err := binary.Decode(slices.Concat(fields, laterFields), binary.BigEndian, m.hello)
+		lacking := min(max(binary.Size(m.hello)-len(fields), 0), len(laterFields))
+		_, err := binary.Decode(slices.Concat(fields, laterFields[len(laterFields)-lacking:]), binary.BigEndian, m.hello)
 		return err
 	}
 	if err := decode(b); err != nil || m.hello.MembershipSize == 0 {
