@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"strings"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
@@ -15,20 +16,52 @@ import (
 type baseline struct {
 	watts power.Watts
 	words string
+
+	unmeasured power.Watts // what silent nodes and meters count for beside a draw
+}
+
+// These are the words of the baselines that a later share takes anew. Any other is kept.
+const (
+	capWords          = "the cap"
+	circuitLimitWords = "the circuit's limit"
+)
+
+// keptBaseline reads the baseline of a limit's Share, or returns none. A draw is kept too, since the limit has cut the present one.
+func keptBaseline(share string) baseline {
+	_, of, _ := strings.Cut(share, " under ")
+	words, figure, _ := strings.Cut(of, " of ")
+	watts, err := power.Parse(figure)
+	if err != nil || words == capWords || words == circuitLimitWords {
+		return baseline{}
+	}
+	return baseline{watts: watts, words: words}
 }
 
 // takeShare turns a limit that is asked for as less than something into watts, which then stay fixed.
 // It returns a note if a share of the cap cuts the draw by much less than the caller may think.
-func (s *server) takeShare(ctx context.Context, in *api.LimitTerms, r *state.Request) (note string, _ error) {
-	of, draw := baseline{power.Watts(in.OfW), "a baseline"}, baseline{}
-	if in.OfW == 0 {
-		var err error
+func (s *server) takeShare(ctx context.Context, in *api.LimitTerms, r *state.Request) (note string, err error) {
+	c := callerOf(ctx)
+	if c.seen, err = s.confirmed.fresh(ctx); err != nil {
+		return "", err
+	}
+	of, draw := baseline{watts: power.Watts(in.OfW), words: "a baseline"}, baseline{}
+	if r.Kind == state.ChangeLimit && in.Of == "" && in.OfW == 0 {
+		old, _ := c.seen.Schedule.Limit(r.Name)
+		of = keptBaseline(old.Share)
+	}
+	if of.watts == 0 {
 		if of, draw, err = s.baselines(ctx, r); err != nil {
 			return "", err
 		}
 	}
 	if in.Of == api.OfDraw {
 		of = draw
+	}
+	if of.unmeasured > 0 {
+		note = fmt.Sprintf("%s of %v is only what is measured; silent nodes or meters count for %v more", of.words, of.watts, of.unmeasured)
+	}
+	if of.unmeasured > of.watts {
+		return "", problemf(api.CodeRefused, "%s, so try again, or give a figure with --of", note)
 	}
 	less, amount := power.Watts(in.LessW), power.Watts(in.LessW).String()
 	if in.LessPct != 0 {
@@ -38,7 +71,7 @@ func (s *server) takeShare(ctx context.Context, in *api.LimitTerms, r *state.Req
 	if r.Watts <= 0 {
 		return "", problemf(api.CodeRefused, "%s leaves nothing", r.Share)
 	}
-	if in.Of == "" && in.OfW == 0 && of.watts-draw.watts > less/4 {
+	if in.Of == "" && draw.words != "" && of.watts-draw.watts-draw.unmeasured > less/4 {
 		note = fmt.Sprintf("that is %s, and %s is only %v; to take it off the draw, say --of draw", r.Share, draw.words, draw.watts.Round())
 	}
 	return note, nil
@@ -47,17 +80,14 @@ func (s *server) takeShare(ctx context.Context, in *api.LimitTerms, r *state.Req
 // baselines returns the cap and the draw of the machine, or else the own limit and the draw of the circuit that the request's limit is on.
 func (s *server) baselines(ctx context.Context, r *state.Request) (limit, draw baseline, err error) {
 	c := callerOf(ctx)
-	if c.seen, err = s.confirmed.fresh(ctx); err != nil {
-		return limit, draw, err
-	}
 	if l, _ := c.seen.Schedule.LimitAfter(r); l.Circuit != "" {
 		err = s.withDetail(ctx, func(d *detail) error {
 			list, found := d.Circuits(l.Circuit)
 			if !found {
 				return noSuchCircuit(l.Circuit)
 			}
-			limit = baseline{power.Watts(list.Circuits[0].LimitW), "the circuit's limit"}
-			draw = baseline{power.Watts(list.Circuits[0].DrawW), "the circuit's draw"}
+			limit = baseline{watts: power.Watts(list.Circuits[0].LimitW), words: circuitLimitWords}
+			draw = measured("the circuit's draw", list.Circuits[0].DrawW, list.Circuits[0].UnmeasuredW)
 			return nil
 		})
 		return limit, draw, err
@@ -66,11 +96,22 @@ func (s *server) baselines(ctx context.Context, r *state.Request) (limit, draw b
 	if err != nil {
 		return limit, draw, err
 	}
-	draw = baseline{power.Watts(summary.described().DrawW), "the draw"}
-	if loads := c.seen.Schedule.Loaded; loads != 0 {
-		draw = baseline{draw.watts + loads, "the draw with other loads"}
+	status, sc := summary.described(), &c.seen.Schedule
+	draw = measured("the draw", status.DrawW, status.UnmeasuredW)
+	if sc.Loaded != 0 {
+		draw.words = "the draw with other loads"
 	}
-	return baseline{cmp.Or(c.seen.CapNow(), c.seen.FormerCap), "the cap"}, draw, nil
+	for _, l := range sc.Loads {
+		counted := l.Most(sc.Window)
+		read := min(l.Watts, counted)
+		draw.watts, draw.unmeasured = draw.watts+read, draw.unmeasured+counted-read
+	}
+	return baseline{watts: cmp.Or(c.seen.CapNow(), c.seen.FormerCap), words: capWords}, draw, nil
+}
+
+// measured leaves silent nodes out of a draw. They may be dead, and a share of their settings would then cut nothing.
+func measured(words string, drawW, unmeasuredW int64) baseline {
+	return baseline{watts: power.Watts(drawW - unmeasuredW), words: words, unmeasured: power.Watts(unmeasuredW)}
 }
 
 func noSuchCircuit(name string) *api.Problem {

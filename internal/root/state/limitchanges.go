@@ -11,10 +11,14 @@ import (
 // limit which cannot be met would otherwise fill the list of pending changes.
 const maxWaitsPerLimit = 4
 
-// Rise is where the ramp of a limit stood when a change eased the limit. The ceiling climbs from there at the ramp's rate.
+// Rise is where the ramp of a limit stood when the limit was last changed. The ceiling climbs from there at the ramp's rate.
 type Rise struct {
 	Watts power.Watts
 	Since int64
+
+	// Whole is set if it stands for all that came before Since, as it does from format 5 on. The rise after
+	// an earlier period is then not worked out again from the limit's new watts, hours and rate.
+	Whole bool `cbor:",omitempty"`
 }
 
 func (r Rise) at(t int64, ramp power.Rate) power.Watts {
@@ -23,6 +27,9 @@ func (r Rise) at(t int64, ramp power.Rate) power.Watts {
 	}
 	return min(r.Watts+ramp.Over(max(t-r.Since, 0)), power.Max)
 }
+
+// covers reports whether r stands for the rise after a period.
+func (r Rise) covers(p calendar.Period) bool { return r.Whole && p.Until <= r.Since }
 
 // LimitAfter returns the limit that a request adds or changes, as the request would leave it.
 func (sc *Schedule) LimitAfter(r *Request) (l NamedLimit, found bool) {
@@ -88,10 +95,14 @@ func (s *State) planChangeLimit(r *Request) (func(), *Refusal) {
 		refusal = l.check(r.Now)
 	}
 	return func() {
-		if before := old.Lowest(sc.Window); l.Ramp != 0 && l.Lowest(sc.Window) > before {
+		rise := Rise{Watts: old.Lowest(sc.Window), Since: sc.Window.From, Whole: s.Format() >= Format5}
+		eased := l.Ramp != 0 && l.Lowest(sc.Window) > rise.Watts
+		if eased {
 			// A change that still waits for less would otherwise follow this rise, and be called enforced at its top.
 			s.markReplaced(func(p Pending) bool { return p.Limit == l.Name && p.Cap < l.Lowest(sc.Window) })
-			l.Rise = Rise{before, sc.Window.From}
+		}
+		if eased || l.Ramp != 0 && rise.Whole {
+			l.Rise = rise
 		}
 		s.splitSpell(old, &l)
 		s.boundWaitsFor(l.Name)

@@ -34,6 +34,9 @@ type NamedLimit struct {
 	Share   string `cbor:",omitempty"` // how Watts was asked for, such as "20% under the cap of 24MW"
 	Changed int64  `cbor:",omitempty"` // when a change last began a new spell; see spells.go
 	Rise    Rise   `cbor:",omitzero"`
+
+	Top     power.Watts `cbor:",omitempty"` // the highest cap since it got a ramp; its last rise ends there
+	Removed bool        `cbor:",omitempty"` // a removal has left only its rise
 }
 
 // Times say when a limit is in effect. In a request, a From of 0 is now, and an Until of 0 is For later, or never.
@@ -86,7 +89,7 @@ func (l *NamedLimit) Lowest(window calendar.Period) power.Watts {
 	for _, p := range l.Periods(window.From) {
 		if gap := p.Gap(window); gap == 0 {
 			return min(lowest, l.Watts)
-		} else if l.Ramp != 0 {
+		} else if l.Ramp != 0 && !l.Rise.covers(p) {
 			lowest = min(lowest, l.Watts+l.Ramp.Over(gap))
 		}
 	}
@@ -123,7 +126,7 @@ func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 func (s *State) saveLimit(l NamedLimit) {
 	s.Schedule.Limits = with(s.Schedule.Limits, l)
 	s.updateCeiling()
-	l.Rise = Rise{} // nobody waits for that
+	l.Rise.Watts = 0 // nobody waits for that
 	p := Pending{Revision: s.Revision, Kind: AddLimit, Cap: l.Lowest(s.Schedule.Window), Limit: l.Name, Circuit: l.Circuit}
 	if l.Circuit != "" {
 		p.Limits = []AwaitedLimit{{Circuit: l.Circuit, Limit: p.Cap}}
@@ -199,7 +202,11 @@ func (s *State) planRemoveLimit(r *Request) (func(), *Refusal) {
 		s.markReplaced(func(p Pending) bool { return p.Limit == l.Name })
 		s.endSpell(l)
 		sc.Limits = without(sc.Limits, l.Name)
-		if l.Ramp != 0 && !l.Ended(sc.Window) {
+		again := l.Ended(sc.Window)
+		if s.Format() >= Format5 {
+			again, l.Removed = l.Removed, true
+		}
+		if l.Ramp != 0 && !again {
 			l.Watts, l.Left, l.Rise, l.Times = l.Lowest(sc.Window), 0, Rise{}, Times{Until: sc.Window.From, Zone: l.Zone}
 			sc.Limits = with(sc.Limits, l)
 		}

@@ -57,7 +57,10 @@ func (s *State) updateCeiling() {
 	if arrived {
 		s.Cap, sc.Limits = ramp.Watts, without(sc.Limits, CapRamp)
 	}
-	over := func(l NamedLimit) bool { return l.Ended(sc.Window) && l.Lowest(sc.Window) >= cmp.Or(s.Cap, s.Feed) }
+	s.raiseTops()
+	over := func(l NamedLimit) bool {
+		return l.Ended(sc.Window) && l.Lowest(sc.Window) >= max(l.Top, cmp.Or(s.Cap, s.Feed))
+	}
 	if slices.ContainsFunc(sc.Limits, over) {
 		for _, l := range sc.Limits {
 			if over(l) {
@@ -72,6 +75,16 @@ func (s *State) updateCeiling() {
 	}
 	s.followRisingRamps()
 	s.markReplaced(sc.hasLifted)
+}
+
+// raiseTops keeps a rise going under a cap that is lowered, as that cap may be put back at any time.
+func (s *State) raiseTops() {
+	for _, l := range s.Schedule.Limits {
+		if s.Format() >= Format5 && l.Ramp != 0 && l.Name != CapRamp && l.Top < s.Cap {
+			l.Top = s.Cap
+			s.Schedule.Limits = with(s.Schedule.Limits, l)
+		}
+	}
 }
 
 // hasLifted reports whether p added a limit that has since ended, or risen above what p waits for.
