@@ -25,6 +25,9 @@ const (
 	// maxWatts keeps sums of decoded powers far from overflow.
 	maxWatts = 1 << 40
 
+	// maxRunningSum is reached after 36 years by a sum that gains a gigawatt each second.
+	maxRunningSum = 1 << 60
+
 	// pageBytes is what a list's items may take beside the rest of the longest message.
 	pageBytes = MaxMessage - 317
 )
@@ -200,6 +203,12 @@ func (c *codec) watts(w *power.Watts) {
 	if *w < 0 || *w > maxWatts {
 		c.bad = true
 	}
+}
+
+// runningSum codes watts that are added up over time. A receiver uses only their differences.
+func (c *codec) runningSum(w *power.Watts) {
+	number(c, w)
+	c.bad = c.bad || *w < 0 || *w > maxRunningSum
 }
 
 func (c *codec) name(s *string) { c.text(s, MaxName) }

@@ -84,18 +84,18 @@ func (m *summaryHead) fields(c *codec) {
 	c.watts(&m.Totals.Unmeasured)
 	c.watts(&m.Totals.Excess)
 	list(c, &m.Uses)
-	c.watts(&m.Fallen)
-	c.watts(&m.Shed)
+	c.runningSum(&m.Fallen)
+	c.runningSum(&m.Shed)
 	c.watts(&m.Totals.Floors)
-	c.watts(&m.Unheard.Fallen)
-	c.watts(&m.Uncovered)
+	c.runningSum(&m.Unheard.Fallen)
+	c.runningSum(&m.Uncovered)
 	number(c, &m.Unproven)
 }
 
 func (m *Summary) fields(c *codec) {
 	(*summaryHead)(m).fields(c)
 	c.watts(&m.Leaving)
-	c.watts(&m.Unheard.Uncovered)
+	c.runningSum(&m.Unheard.Uncovered)
 	m.Allowance.fields(c)
 	c.watts(&m.Drawn)
 	number(c, &m.Dipped)

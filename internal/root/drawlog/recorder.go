@@ -175,7 +175,7 @@ func (s *sample) tally(l *Limit) Tally {
 }
 
 func (r *Recorder) remember(s *sample) {
-	if age := s.From - r.turned; age < 0 || age >= beforeWindow {
+	if age := s.From - r.turned; r.newer == nil || age < 0 || age >= beforeWindow {
 		r.older, r.newer, r.turned = r.newer, make(map[string]Span, len(s.Sums)), s.From
 	}
 	for circuit := range s.Sums {

@@ -1,0 +1,17 @@
+package wire
+
+import (
+	"testing"
+
+	"wattlease/internal/base/power"
+)
+
+func TestASummaryCarriesTenYearsOfDips(t *testing.T) {
+	const seconds, nodes = 10 * 366 * 24 * 3600, 250_000
+	const sum = 3 * power.Kilowatt * nodes * seconds
+	sent := Summary{Fallen: sum, Shed: sum, Uncovered: sum, Unheard: Unheard{Fallen: sum, Uncovered: sum}}
+	got, err := new(Decoder).Decode(new(Encoder).Append(nil, &sent))
+	if read, ok := got.(*Summary); err != nil || !ok || read.Shed != sum || read.Unheard != sent.Unheard {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
