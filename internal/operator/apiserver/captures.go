@@ -95,6 +95,7 @@ func (s *server) shareCaptures() {
 	}
 	s.summaries.gap, s.summaries.fetch = summaryGap, s.captureSummary
 	s.details.gap, s.details.kept, s.details.fetch = detailGap, detailKept, s.captureDetail
+	s.unsaved.gap, s.unsaved.kept, s.unsaved.fetch = unsavedGap, detailKept, s.captureUnsaved
 	s.rejobbed.kept, s.rejobbed.fetch = detailKept, s.captureJobs
 	s.registered.gap, s.registered.fetch = 10*time.Millisecond, s.captureRegistry
 }

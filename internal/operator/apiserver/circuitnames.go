@@ -15,13 +15,14 @@ import (
 // A circuit's name stands for its nodes in any hostlist, unless a node has that name too. The names are replaced
 // before a request is saved, so the history says which nodes were meant, whatever becomes of the circuit.
 
-// nodesOf replaces the names of circuits in a hostlist.
+// nodesOf replaces the names of circuits in a hostlist. It refuses one that then names more nodes than a cluster can have.
 func (s *server) nodesOf(ctx context.Context, list string) (string, error) {
 	lists, err := s.resolve(ctx, s.latestStamp().CircuitNodes, list)
 	if err != nil {
 		return "", err
 	}
-	return lists[0], nil
+	_, err = countNodes(lists[0])
+	return lists[0], err
 }
 
 // replaceCircuitNames lets a row of an import name the file's other circuits too. A scheduler names only nodes, and may have some that are not ours.
@@ -49,7 +50,7 @@ func (s *server) resolve(ctx context.Context, circuits hostlist.Groups, lists ..
 	if len(circuits) == 0 {
 		return lists, nil
 	}
-	resolved, err := circuits.Resolve(lists...)
+	resolved, err := s.resolveCounted(ctx, circuits, lists)
 	if err == nil && !slices.Equal(resolved, lists) {
 		circuits = maps.Clone(circuits)
 		if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
@@ -57,10 +58,33 @@ func (s *server) resolve(ctx context.Context, circuits hostlist.Groups, lists ..
 		}); err != nil {
 			return nil, err
 		}
-		resolved, err = circuits.Resolve(lists...)
+		resolved, err = s.resolveCounted(ctx, circuits, lists)
 	}
-	if err != nil {
-		return nil, problemf(api.CodeInvalid, "%v", err)
+	return resolved, err
+}
+
+// resolveCounted counts the lists before it expands any. Short ones wait for no turn, so heavy reads hold up no usual change.
+func (s *server) resolveCounted(ctx context.Context, circuits hostlist.Groups, lists []string) (resolved []string, _ error) {
+	const mostOutOfTurn = 256 << 10 // bytes of names
+	size := 0
+	for _, list := range lists {
+		count, _ := hostlist.Count(list) // Resolve leaves a malformed list as it is
+		if count > state.MaxNodes {
+			return lists, nil // every caller refuses such a list, in its own words
+		}
+		size += count * min(len(list), hostlist.MaxNameLength)
 	}
-	return resolved, nil
+	work := func() (err error) {
+		if resolved, err = circuits.Resolve(lists...); err != nil {
+			return problemf(api.CodeInvalid, "%v", err)
+		}
+		return nil
+	}
+	var err error
+	if size <= mostOutOfTurn {
+		err = work()
+	} else {
+		err = s.inTurn(ctx, work)
+	}
+	return resolved, err
 }

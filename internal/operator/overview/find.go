@@ -73,7 +73,10 @@ func (d *Detail) membersOf(kind, name string) (_ group, found bool) {
 			return b.members, true
 		}
 	case "nodes":
-		names, _ := hostlist.Expand(name) // what is no hostlist names nothing
+		if count, err := hostlist.Count(name); err != nil || count > state.MaxNodes {
+			return nil, false
+		}
+		names, _ := hostlist.Expand(name) // it has been counted
 		names = d.withNodesOfCircuits(names)
 		slices.Sort(names)
 		members, unknown := d.named(slices.Compact(names))

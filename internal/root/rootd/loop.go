@@ -87,7 +87,10 @@ func (o outbox) Send(to netip.AddrPort, m wire.Message) {
 // helper implements root.Helper.
 type helper struct{ *Server }
 
-func (helper) Takes(cost time.Duration) bool { return cost > longestPiece }
+// Takes also takes work that is said to be short once heartbeats are overdue, so they survive a run of entries whose costs were guessed too low.
+func (h helper) Takes(cost time.Duration) bool {
+	return cost > longestPiece || h.config.Clock.Now().Sub(h.breathed) > 2*breathGap
+}
 
 func (h helper) Run(work, done func()) {
 	h.work.Go(func() {

@@ -43,7 +43,8 @@ func (sc *Schedule) tightestOn(circuit string, own power.Watts) (name string, lo
 func (s *State) limitCircuits() (changed []*Circuit) {
 	lowest := map[*Circuit]power.Watts{}
 	for _, l := range s.Schedule.Limits {
-		if c := s.Circuit(l.Circuit); c != nil {
+		c := s.Circuit(l.Circuit)
+		if _, done := lowest[c]; c != nil && !done {
 			_, lowest[c] = s.Schedule.LowestOn(c.Name)
 		}
 	}

@@ -11,6 +11,8 @@ const (
 	effortPerByte = 40 * time.Nanosecond
 	effortPerNode = 250 * time.Nanosecond // for a visit; a change takes up to ten times as long
 
+	effortPerLimit = 30 * time.Microsecond // for an entry that works the ceilings out again
+
 	// largestDecoded is the longest entry that is decoded just to see what it is.
 	largestDecoded = 256 << 10
 )
@@ -33,7 +35,11 @@ func (s *State) Effort(bytes int, decode func() Command) time.Duration {
 	if bytes > largestDecoded {
 		return effort + MaxNodes*effortPerNode
 	}
-	switch c := decode(); {
+	c := decode()
+	if c.Request != nil && (c.Request.Now.Until != 0 || c.Request.Kind == RemoveLimit) || c.Update != nil && c.Update.Now.Until > s.Schedule.Now.Until {
+		effort += time.Duration(len(s.Schedule.Limits)) * effortPerLimit
+	}
+	switch {
 	case c.Genesis != nil, c.Request != nil && c.Request.Kind == AddNodes:
 		return effort + MaxNodes*effortPerNode
 	case c.Request != nil && c.Request.Kind != StartJob && c.Request.Kind != EndJob:
