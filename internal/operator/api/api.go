@@ -27,6 +27,16 @@ const (
 // a meter's readings in order, however long each was under way.
 const HeaderBegan = "Wattlease-Began-Ms"
 
+// These keep a change that the network has held up from being saved after its client has given up. Both are in Unix
+// milliseconds. A try gets CodeLate if it is not in the log by HeaderDeadline, or does not arrive within MaxTransit of
+// HeaderSent. The second also shows a client that its clock is wrong. It then counts its deadline from the Problem's NowMS, and
+// leaves HeaderSent out.
+const (
+	HeaderDeadline = "Wattlease-Deadline-Ms"
+	HeaderSent     = "Wattlease-Sent-Ms"
+	MaxTransit     = 500
+)
+
 // The roles of tokens.
 const (
 	RoleViewer    = "viewer"    // reads
@@ -46,6 +56,7 @@ const (
 	CodeNotFound     = "not_found"
 	CodeRefused      = "refused"      // it does not fit the cluster's state
 	CodeRateLimited  = "rate_limited" // nothing was done; try again
+	CodeLate         = "late"         // nothing was done; see HeaderDeadline
 	CodeNotLeader    = "not_leader"   // nothing was done; try the leader
 	CodeUnknown      = "unknown"      // a change may or may not be saved; repeat it with the same request_id
 )
@@ -53,7 +64,7 @@ const (
 // Problem is the body of every answer that is not a success.
 type Problem struct { //nolint:errname // the published schema's name for it
 	Status     int    `json:"status" doc:"The HTTP status"`
-	Code       string `json:"code" enum:"invalid,unauthorized,forbidden,not_found,refused,rate_limited,not_leader,unknown"`
+	Code       string `json:"code" enum:"invalid,unauthorized,forbidden,not_found,refused,rate_limited,late,not_leader,unknown"`
 	Message    string `json:"message" doc:"What went wrong and what to do next"`
 	Cause      string `json:"cause,omitempty" enum:"invalid,not_found,under_floors,overlap,enclave_size,above_feed,still_heard,conflict,not_owner,upgrade_unfinished" doc:"Set when the cluster's state refused a change"`
 	LowestCapW int64  `json:"lowest_cap_w,omitempty" doc:"With under_floors: the lowest cap that would fit"`
@@ -69,6 +80,7 @@ type Problem struct { //nolint:errname // the published schema's name for it
 
 	Revision uint64 `json:"revision,omitempty" doc:"Set when the refusal is saved, so that no other try with this request_id can succeed"`
 	Roots    []Root `json:"roots,omitempty" doc:"With not_leader: the replicas, as this one sees them"`
+	NowMS    int64  `json:"now_ms,omitempty" doc:"With late: the time by the roots' clocks, in Unix milliseconds"`
 }
 
 func (p *Problem) Error() string { return p.Message }

@@ -119,10 +119,11 @@ func beforeParsing(op *huma.Operation, check func(*http.Request) *api.Problem) {
 // caller is who made a request.
 type caller struct {
 	state.Account
-	seen   *overview.Stamp // for a read, taken after a barrier that began after it arrived
-	bill   bill            // for a change
-	waited int64           // for a change, as in api.HeaderWaited
-	began  int64           // for a reading, as in api.HeaderBegan
+	seen     *overview.Stamp // for a read, taken after a barrier that began after it arrived
+	bill     bill            // for a change
+	waited   int64           // for a change, as in api.HeaderWaited
+	began    int64           // for a reading, as in api.HeaderBegan
+	deadline int64           // for a change, as in api.HeaderDeadline; 0 for none
 
 	allRegistered bool // for a list, that it is known to name no unregistered node
 }

@@ -24,6 +24,7 @@ var statusOf = map[string]int{
 	api.CodeNotFound:     http.StatusNotFound,
 	api.CodeRefused:      http.StatusConflict,
 	api.CodeRateLimited:  http.StatusTooManyRequests,
+	api.CodeLate:         http.StatusPreconditionFailed,
 	api.CodeNotLeader:    http.StatusServiceUnavailable,
 	api.CodeUnknown:      http.StatusGatewayTimeout,
 }

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -150,7 +151,7 @@ func (s *server) submit(ctx context.Context, q *queued) (_ state.Result, note st
 			result, history = applied, r.State().History
 			outcome <- err
 		}
-		if err := callerOf(ctx).recheck(r); err != nil {
+		if err := cmp.Or(callerOf(ctx).recheck(r), callerOf(ctx).checkDeadline(s.root.Now())); err != nil {
 			finish(state.Result{}, err)
 			return
 		}

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -34,10 +33,9 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 	toRequest := func(ctx context.Context, body P) state.Request {
 		common, actor := body.Common(), callerOf(ctx).Name
 		request := state.Request{Kind: kind, Actor: actor, Token: callerOf(ctx).Fingerprint(), Reason: strings.TrimSpace(common.Reason), IfRevision: common.IfRevision, At: s.root.Now().UnixMilli()}
+		request.Arrived, request.Waited = request.At, callerOf(ctx).waited
 		if kind.IsNotice() {
-			request.At -= min(callerOf(ctx).waited, api.MaxWaited)
-		} else if kind == state.NodesOff {
-			request.Waited = callerOf(ctx).waited
+			request.At -= min(request.Waited, api.MaxWaited)
 		}
 		request.Taken = callerOf(ctx).began
 		fill(body, &request)
@@ -46,15 +44,10 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 	beforeParsing(&op, func(r *http.Request) *api.Problem {
 		ctx, c := r.Context(), callerOf(r.Context())
 		c.bill = bill{lane: s.laneOf(who), account: c.Name}
-		if waited, err := strconv.ParseInt(r.Header.Get(api.HeaderWaited), 10, 64); err == nil {
-			c.waited = max(waited, 0)
-		}
-		if began, err := strconv.ParseInt(r.Header.Get(api.HeaderBegan), 10, 64); err == nil && kind == state.SetLoad {
-			c.began = began
-		}
+		late := c.readTimes(r.Header, kind, s.root.Now())
 		problem := s.permit(ctx, who, c.describe())
 		if problem == nil {
-			return s.screenBody(r, who, kind)
+			return cmp.Or(s.screenBody(r, who, kind), late)
 		}
 		if problem.Code != api.CodeForbidden || !s.denials.Allow() {
 			return problem

@@ -38,6 +38,9 @@ type call struct {
 	began        time.Time    // of a change: when its caller began to try
 	open         atomic.Int32 // tries that were sent and not answered with a clear no
 	slowLeader   atomic.Int32 // the id of a root that said that it leads, shortly before the call's time was up
+
+	deadline      time.Time
+	rootsDeadline atomic.Int64 // the same in Unix milliseconds by the roots' clocks, once one has told its time
 }
 
 // try is the result of sending a call to one root.
@@ -53,8 +56,8 @@ type try struct {
 func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	deadline, _ := ctx.Deadline()
-	lastLook := time.AfterFunc(max(time.Until(deadline)-probeWait, time.Until(deadline)/2), func() { c.findSlowLeader(ctx, r) })
+	r.deadline, _ = ctx.Deadline()
+	lastLook := time.AfterFunc(max(time.Until(r.deadline)-probeWait, time.Until(r.deadline)/2), func() { c.findSlowLeader(ctx, r) })
 	defer lastLook.Stop()
 	tries := make(chan try)
 	presumed := int(c.leader.Load())
@@ -98,7 +101,7 @@ func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte
 // final reports whether another try could not get a better answer.
 func (t try) final() bool {
 	if problem, answered := errors.AsType[*api.Problem](t.err); answered {
-		return !slices.Contains([]string{api.CodeNotLeader, api.CodeUnknown, api.CodeRateLimited}, problem.Code)
+		return !slices.Contains([]string{api.CodeNotLeader, api.CodeUnknown, api.CodeRateLimited, api.CodeLate}, problem.Code)
 	}
 	return t.err == nil
 }
@@ -228,8 +231,7 @@ func (c *Client) send(ctx context.Context, r *call, root int, how route) ([]byte
 		request.Header.Set(api.HeaderDirect, "1")
 	}
 	if r.change {
-		request.Header.Set(api.HeaderWaited, fmt.Sprint(time.Since(r.began).Milliseconds()))
-		request.Header.Set(api.HeaderBegan, fmt.Sprint(r.began.UnixMilli()))
+		r.date(request.Header)
 	}
 	if c.config.UserAgent != "" {
 		request.Header.Set("User-Agent", c.config.UserAgent)
@@ -252,6 +254,9 @@ func (c *Client) send(ctx context.Context, r *call, root int, how route) ([]byte
 	}
 	if problem.Code != api.CodeUnknown && connections.Load() > 0 {
 		r.open.Add(-1)
+	}
+	if problem.Code == api.CodeLate {
+		r.rootsDeadline.Store(r.deadlineFrom(problem.NowMS))
 	}
 	return nil, fromOlderRoot(problem)
 }

@@ -83,7 +83,7 @@ func allowOrigins(origins []string, next http.Handler) http.Handler {
 		if origin := r.Header.Get("Origin"); slices.Contains(origins, origin) {
 			w.Header().Set("Access-Control-Allow-Origin", origin)
 			if r.Method == http.MethodOptions {
-				w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+				w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Wattlease-Deadline-Ms, Wattlease-Sent-Ms")
 				w.Header().Set("Access-Control-Max-Age", "3600")
 				w.WriteHeader(http.StatusNoContent)
 				return

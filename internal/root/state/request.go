@@ -16,10 +16,11 @@ type Request struct {
 	Kind       Kind
 	Actor      string `cbor:",omitempty"`
 	Reason     string `cbor:",omitempty"`
-	At         int64  `cbor:",omitempty"` // Unix milliseconds, by the roots' clocks
-	IfRevision uint64 `cbor:",omitempty"` // refuse if an operator has changed anything since
-	Denied     string `cbor:",omitempty"` // why Actor may not ask for this; the request is only recorded
-	Token      uint64 `cbor:",omitempty"` // the Fingerprint of Actor's token, if the request came with one
+	At         int64  `cbor:",omitempty"`            // Unix milliseconds, by the roots' clocks
+	Arrived    int64  `cbor:",omitempty" format:"5"` // the same, but a notice's At may be earlier
+	IfRevision uint64 `cbor:",omitempty"`            // refuse if an operator has changed anything since
+	Denied     string `cbor:",omitempty"`            // why Actor may not ask for this; the request is only recorded
+	Token      uint64 `cbor:",omitempty"`            // the Fingerprint of Actor's token, if the request came with one
 
 	Watts    power.Watts    `cbor:",omitempty"`
 	Nodes    string         `cbor:",omitempty"` // a hostlist
@@ -60,7 +61,7 @@ type Request struct {
 	Types  []NodeType         `cbor:",omitempty"`            // set by the leader: of the nodes to add
 	Spare  bool               `cbor:",omitempty"`            // only the strays under these names are off
 	Heard  string             `cbor:",omitempty"`            // set by the leader: some of Nodes that are not off
-	Waited int64              `cbor:",omitempty"`            // for how many milliseconds before At the caller had been trying to switch Nodes off
+	Waited int64              `cbor:",omitempty"`            // for how many milliseconds before it arrived the caller had been trying
 
 	Overtaken   string `cbor:",omitempty"` // set by the leader: some of Nodes that a later request switches on
 	WereRemoved bool   `cbor:",omitempty"` // set by the leader: its history has the removal of all of Nodes that the state does not know
@@ -93,6 +94,9 @@ func (s *State) request(r *Request) Result {
 	if result, seen := s.results[r.ID]; seen {
 		return result
 	}
+	if s.mayHaveForgotten(r) {
+		return forgottenRetry()
+	}
 	s.denyIfRevoked(r)
 	if i := s.findDenial(r); i >= 0 {
 		return s.Denials[i].Result
@@ -108,7 +112,7 @@ func (s *State) request(r *Request) Result {
 		change()
 		s.awaitPriority(r)
 	}
-	result := Result{Revision: s.Revision, Refusal: refusal}
+	result := Result{Revision: s.Revision, Refusal: refusal, Arrived: r.Arrived}
 	result.Serial = s.rotatedSerial(r, result)
 	remember(r, result)
 	return result

@@ -11,6 +11,7 @@ type Result struct {
 	Revision uint64
 	Refusal  *Refusal `cbor:",omitempty"` // nil if the change is saved
 	Serial   uint64   `cbor:",omitempty"` // of the key that RotateKey has made, if that is not Revision
+	Arrived  int64    `cbor:",omitempty"` // as in its Request
 }
 
 // Refusal says why a request changed nothing.

@@ -11,15 +11,16 @@ const TIMED_OUT = "timed out";
 const CHANGE_MS = 10000;
 
 /** The codes after which another try may do better. */
-const PASSING = ["not_leader", "unknown", "rate_limited"];
+const PASSING = ["not_leader", "unknown", "rate_limited", "late"];
 
 /** A root's final answer that is not a success. */
 export class Problem extends Error {
-  /** @param {{code: string, message: string, revision?: number}} body */
+  /** @param {{code: string, message: string, revision?: number, now_ms?: number}} body */
   constructor(body) {
     super(body.message);
     this.code = body.code;
     this.revision = body.revision;
+    this.nowMs = body.now_ms;
   }
 }
 
@@ -31,6 +32,28 @@ export function messageOf(error) {
 /** @param {number} ms */
 export function sleep(ms) {
   return new Promise((resolve) => setTimeout(resolve, ms));
+}
+
+/** Tells the roots when a change is given up, so that they do not save it later. */
+class Deadline {
+  #at = performance.now() + CHANGE_MS;
+  /** The same in Unix milliseconds by the roots' clocks, once one has told its time. */
+  #theirs = 0;
+
+  leftMs() {
+    return Math.floor(this.#at - performance.now());
+  }
+
+  /** @param {number} nowMs */
+  hear(nowMs) {
+    this.#theirs = nowMs + this.leftMs();
+  }
+
+  /** @returns {Record<string, string>} */
+  headers() {
+    if (this.#theirs) return { "Wattlease-Deadline-Ms": String(this.#theirs) };
+    return { "Wattlease-Sent-Ms": String(Date.now()), "Wattlease-Deadline-Ms": String(Date.now() + this.leftMs()) };
+  }
 }
 
 export class Client {
@@ -50,11 +73,11 @@ export class Client {
    * Tries each root once.
    * @template T
    * @param {string} path
-   * @param {{body?: object, waitMs?: number, onDoubt?: () => void}} [options] waitMs is how long the root
+   * @param {{body?: object, waitMs?: number, deadline?: Deadline, onDoubt?: () => void}} [options] waitMs is how long the root
    *   was asked to hold its answer. onDoubt hears of each try that may have been acted on unseen.
    * @returns {Promise<T>}
    */
-  async call(path, { body, waitMs = 0, onDoubt } = {}) {
+  async call(path, { body, waitMs = 0, deadline, onDoubt } = {}) {
     const first = this.#current;
     let cause = "";
     let slow = false;
@@ -62,11 +85,12 @@ export class Client {
     for (let tried = 0; tried < this.#bases.length; tried++) {
       const root = (first + tried) % this.#bases.length;
       try {
-        const answer = await this.#send(this.#bases[root] + path, body, waitMs);
+        const answer = await this.#send(this.#bases[root] + path, body, waitMs, deadline);
         this.#current = root;
         return answer;
       } catch (error) {
         if (error instanceof Problem && !PASSING.includes(error.code)) throw error;
+        if (error instanceof Problem && error.nowMs) deadline?.hear(error.nowMs);
         if (!(error instanceof Problem) || error.code === "unknown") onDoubt?.();
         if (error instanceof Problem || !cause) cause = messageOf(error); // a root's own words say most
         slow ||= error instanceof Problem ? error.code === "rate_limited" : messageOf(error) === TIMED_OUT;
@@ -83,14 +107,14 @@ export class Client {
    * @returns {Promise<import("./types").Saved>}
    */
   async change(path, body) {
-    const deadline = performance.now() + CHANGE_MS;
+    const deadline = new Deadline();
     for (;;) {
       try {
-        return await this.call(path, { body, onDoubt: () => this.#doubted.add(body.request_id) });
+        return await this.call(path, { body, deadline, onDoubt: () => this.#doubted.add(body.request_id) });
       } catch (error) {
         const doubt = this.#doubted.has(body.request_id);
         if (error instanceof Problem && (error.revision || !doubt)) throw error;
-        if (error instanceof Problem || performance.now() > deadline) {
+        if (error instanceof Problem || deadline.leftMs() < 0) {
           const outcome = doubt ? "The change may or may not be saved; the history will show." : "Nothing was changed.";
           throw new Error(`${outcome} ${messageOf(error)}`, { cause: error });
         }
@@ -99,15 +123,15 @@ export class Client {
     }
   }
 
-  /** @param {string} url @param {object | undefined} body @param {number} waitMs */
-  async #send(url, body, waitMs) {
+  /** @param {string} url @param {object | undefined} body @param {number} waitMs @param {Deadline} [deadline] */
+  async #send(url, body, waitMs, deadline) {
     const abort = new AbortController();
     const giveUp = () => abort.abort(new Error(TIMED_OUT));
     let timer = setTimeout(giveUp, ANSWER_MS + waitMs);
     try {
       const response = await fetch(url, {
         method: body ? "POST" : "GET",
-        headers: { Authorization: `Bearer ${this.#token}`, ...(body && { "Content-Type": "application/json" }) },
+        headers: { Authorization: `Bearer ${this.#token}`, ...(body && { "Content-Type": "application/json" }), ...deadline?.headers() },
         body: JSON.stringify(body),
         cache: "no-store",
         signal: abort.signal,

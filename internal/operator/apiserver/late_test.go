@@ -1,0 +1,38 @@
+package apiserver_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/clustertest"
+)
+
+func TestAChangeThatWasHeldUpIsNotSaved(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		leader := r.leader()
+		for _, c := range []struct {
+			header  string
+			fromNow time.Duration
+			status  int
+		}{
+			{api.HeaderDeadline, -time.Millisecond, http.StatusPreconditionFailed},
+			{api.HeaderSent, -time.Second, http.StatusPreconditionFailed},
+			{api.HeaderSent, time.Hour, http.StatusPreconditionFailed},
+			{api.HeaderDeadline, time.Second, http.StatusOK},
+		} {
+			r.want(leader, r.AdminToken, "/v1/cap", "", http.StatusOK, `"cap_w":600000`)
+			request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+r.Config.Roots[leader-1]+"/v1/cap", strings.NewReader(`{"cap_w":500000}`)))
+			request.Header.Set("Authorization", "Bearer "+r.AdminToken)
+			request.Header.Set(c.header, fmt.Sprint(time.Now().Add(c.fromNow).UnixMilli()))
+			response := must(r.http.Do(request)) //nolint:bodyclose // it is closed below
+			if must(0, response.Body.Close()); response.StatusCode != c.status {
+				t.Errorf("%+v got %d", c, response.StatusCode)
+			}
+		}
+	})
+}
