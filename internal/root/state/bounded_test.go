@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/power"
 	"wattlease/internal/testutil/allocated"
 )
 
@@ -22,5 +23,24 @@ func TestAChangeOfALimitVisitsEachOtherLimitOnlyAFewTimes(t *testing.T) {
 	}
 	if few, many := cost(10), cost(80); many > 16*few {
 		t.Errorf("a change takes %d bytes beside 10 limits, and %d beside 80", few, many)
+	}
+}
+
+func TestAnEntryDoesNotCollectAnArrayWhosePriorityWaits(t *testing.T) {
+	a := newAsked(t)
+	const tasks = 2000
+	for i := range tasks {
+		a.ask(Request{Kind: StartJob, Name: fmt.Sprint("7_", i), Nodes: fmt.Sprintf("n%03d", 1+i%500)}, "")
+	}
+	raised := a.ask(Request{Kind: SetJobPriority, Name: "7", Priority: power.High}, "")
+	a = a.restored()
+	if bytes := allocated.By(func() { a.tell(Update{}) }); bytes > 8*tasks || a.Outcome(raised) != (Outcome{}) {
+		t.Errorf("an empty entry took %d bytes, and left the outcome %+v", bytes, a.Outcome(raised))
+	}
+	for i := range tasks {
+		a.ask(Request{Kind: EndJob, Name: fmt.Sprint("7_", i)}, "")
+	}
+	if a.Outcome(raised).ReplacedBy != a.Revision || len(a.wholes) != 0 {
+		t.Errorf("after the last task's end, the outcome is %+v, and %d arrays are known", a.Outcome(raised), len(a.wholes))
 	}
 }

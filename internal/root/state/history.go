@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// MaxHistory is how many changes the history keeps.
+	// MaxHistory is how many changes the history keeps. From format 5 on, it keeps as many refusals beside them.
 	MaxHistory = 20_000
 
 	// maxHistoryText bounds the history's bytes too. 20,000 of the longest changes would
@@ -107,13 +107,45 @@ func (s *State) recordChange(r *Request, result Result) *Change {
 // Conflicts reports whether a change of this kind refuses later requests with an earlier IfRevision.
 func (k Kind) Conflicts() bool { return !k.IsNotice() && k != AddToken && k != RevokeToken }
 
+// share is the room that some entries take in the history.
+type share struct{ entries, bytes int }
+
+func (sh share) tooLarge() bool { return sh.entries > MaxHistory || sh.bytes > maxHistoryText }
+
+func (sh share) plus(times int, other share) share {
+	return share{sh.entries + times*other.entries, sh.bytes + times*other.bytes}
+}
+
+// countInHistory takes 1 for an entry that comes, and -1 for one that goes.
+func (s *State) countInHistory(c *Change, times int) {
+	room := share{1, c.textSize()}
+	if s.recorded = s.recorded.plus(times, room); c.isRefusal() {
+		s.refused = s.refused.plus(times, room)
+	}
+}
+
+func (c *Change) isRefusal() bool { return c.Result.Refusal != nil }
+
+// addToHistory lets a refusal push out only older refusals, so calls that change nothing cannot erase those that did.
 func (s *State) addToHistory(c *Change) {
-	s.History, s.historyText = append(s.History, c), s.historyText+c.textSize()
-	for len(s.History) > MaxHistory || s.historyText > maxHistoryText {
-		oldest := s.History[0]
-		delete(s.results, oldest.Request.ID)
-		s.Dropped = oldest.Result.Revision
-		s.History, s.historyText = s.History[1:], s.historyText-oldest.textSize()
+	s.History = append(s.History, c)
+	s.countInHistory(c, 1)
+	for s.recorded.plus(-1, s.refused).tooLarge() || s.Format() < Format5 && s.recorded.tooLarge() {
+		s.dropFromHistory(0)
+	}
+	for s.refused.tooLarge() {
+		s.dropFromHistory(slices.IndexFunc(s.History, (*Change).isRefusal))
+	}
+}
+
+func (s *State) dropFromHistory(i int) {
+	c := s.History[i]
+	delete(s.results, c.Request.ID)
+	s.countInHistory(c, -1)
+	if i == 0 {
+		s.History, s.Dropped = s.History[1:], c.Result.Revision
+	} else {
+		s.History = slices.Concat(s.History[:i], s.History[i+1:]) // readers share the list
 	}
 }
 

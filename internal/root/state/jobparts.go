@@ -31,3 +31,48 @@ func isTaskOf(j *Job, name string) bool {
 	array, task, _ := strings.Cut(j.Name, "_")
 	return array == name && strings.Trim(task, "0123456789") == ""
 }
+
+// wholesOf returns the other ids that a job is called by.
+func wholesOf(j *Job) (ids []string) {
+	if whole, _, found := strings.Cut(j.Name, "+"); found {
+		ids = append(ids, whole)
+	}
+	if array, _, found := strings.Cut(j.Name, "_"); found && isTaskOf(j, array) {
+		ids = append(ids, array)
+	}
+	return ids
+}
+
+func (s *State) joinWhole(j *Job) {
+	for _, id := range wholesOf(j) {
+		if s.wholes[id] == nil {
+			s.wholes[id] = map[string]*Job{}
+		}
+		s.wholes[id][j.Name] = j
+	}
+}
+
+func (s *State) leaveWhole(j *Job) {
+	for _, id := range wholesOf(j) {
+		if delete(s.wholes[id], j.Name); len(s.wholes[id]) == 0 {
+			delete(s.wholes, id)
+		}
+	}
+}
+
+// eachJobCalled yields what JobsCalled returns, in no fixed order, and looks at no other job.
+func (s *State) eachJobCalled(name string) iter.Seq[*Job] {
+	return func(yield func(*Job) bool) {
+		if j := s.jobs[name]; j != nil {
+			yield(j)
+			return
+		}
+		for _, j := range s.wholes[name] {
+			if (s.Format() >= Format4 || isPartOf(j, name)) && !yield(j) {
+				return
+			}
+		}
+	}
+}
+
+func (s *State) jobsCalled(name string) []*Job { return JobsCalled(s.eachJobCalled(name), name) }

@@ -115,6 +115,7 @@ func (j *Job) Key() uint64 { return cmp.Or(j.Tag, j.Started+uint64(j.nameSum)) }
 // putJob lists a job that has no node yet.
 func (s *State) putJob(j *Job) {
 	j.nameSum, s.jobs[j.Name] = crc32.ChecksumIEEE([]byte(j.Name)), j
+	s.joinWhole(j)
 }
 
 // Job returns the running job with that name, or nil.
@@ -176,18 +177,6 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 			s.startJob(j, s.Revision)
 		}
 	}, refusal
-}
-
-// jobsCalled is JobsCalled for the running jobs. Format 3 knows no tasks.
-func (s *State) jobsCalled(name string) []*Job {
-	if j := s.jobs[name]; j != nil {
-		return []*Job{j}
-	}
-	members := JobsCalled(maps.Values(s.jobs), name)
-	if s.Format() < Format4 {
-		return slices.DeleteFunc(members, func(j *Job) bool { return !isPartOf(j, name) })
-	}
-	return members
 }
 
 // jobsToChange is jobsCalled for a request, which is refused if there are none.

@@ -40,10 +40,10 @@ func (s *State) priorityIsUndone(p Pending) bool {
 	if p.Kind != SetJobPriority {
 		return false
 	}
-	return !slices.ContainsFunc(s.jobsCalled(p.Job), func(j *Job) bool {
-		if p.Range != nil {
-			return p.Range.Of(j.Range) == j.Range
+	for j := range s.eachJobCalled(p.Job) { // every entry asks this, so it stops at the first
+		if p.Range == nil && j.Priority == p.Priority || p.Range != nil && p.Range.Of(j.Range) == j.Range {
+			return false
 		}
-		return j.Priority == p.Priority
-	})
+	}
+	return true
 }

@@ -33,3 +33,18 @@ func TestARetryThatIsOlderThanAllResultsIsNotAppliedAgain(t *testing.T) {
 		a.ask(c.first, "")
 	}
 }
+
+func TestRefusalsPushNoChangeOutOfTheHistory(t *testing.T) {
+	a := newAsked(t)
+	raise := Request{ID: "raise", Kind: SetCap, Watts: 900_000}
+	first := a.ask(raise, "")
+	a.ask(Request{Kind: SetCap, Watts: 500_000}, "")
+	for i := range MaxHistory + 100 {
+		if a.ask(Request{ID: fmt.Sprint(i), Kind: RemoveLimit, Name: "none"}, NotFound); i == MaxHistory {
+			a = a.restored()
+		}
+	}
+	if again := a.ask(raise, ""); again != first || a.Cap != 500_000 || len(a.History) != MaxHistory+2 || a.Answered("0") {
+		t.Errorf("the retry got revision %d for %d, the cap is %v, and the history has %d entries", again, first, a.Cap, len(a.History))
+	}
+}

@@ -130,6 +130,7 @@ func (s *State) shrink(jobs []*Job, nodes int) {
 		s.resize(j, -nodes)
 		if j.has == 0 && s.jobs[j.Name] == j {
 			delete(s.jobs, j.Name)
+			s.leaveWhole(j)
 		}
 		if j.has > 0 && j.has < len(j.named)/2 { // or thousands of jobs with one node left could each keep a list of all
 			j.named = slices.Collect(j.AllNodes())

@@ -18,7 +18,7 @@ func (s *State) restoreHistory(img *image) error {
 	s.History, s.Denials, s.Events, s.notices, s.readings = img.History, img.Denials, img.Events, img.Notices, img.Readings
 	for _, c := range s.History {
 		s.index(c.Request.ID, c.Result)
-		s.historyText += c.textSize()
+		s.countInHistory(c, 1)
 	}
 	for _, n := range slices.Concat(s.notices, s.readings) {
 		s.index(n.ID, n.Result)

@@ -40,32 +40,34 @@ type State struct {
 	corrections []func() // that the entry being applied makes to Bills
 	formerEpoch uint64   // the one before, while a recovery is being applied
 
-	nodes       map[string]*Node // the members of enclaves
-	ordered     []*Node          // the same; see order.go
-	names       []string         // theirs, in that order
-	off         map[string]*Node
-	strays      map[string][]Stray
-	keys        map[string]NodeKey
-	unusedKeys  map[string]bool // those of keys under which no agent has been heard
-	versions    map[string]int  // members, by Version
-	jobs        map[string]*Job
-	jobSizes    int // their sum
-	served      Served
-	notices     []notice // the latest job notices, oldest first
-	readings    []notice // and the latest of meters
-	historyText int      // bytes
-	results     map[string]Result
-	floors      floorSums           // of all members and strays
-	vacant      map[string]*Circuit // the innermost circuit of each name that no registered node has
-	wiredNames  hostlist.Groups     // see CircuitNodes
-	touched     []*Circuit          // by the entry being applied
-	jobChanges  JobChanges          // by the last entry
-	turns       []*turn             // the nodes that wait for a floor to be reserved, oldest first
-	mismatches  map[string]*Node    // every mismatched node, and some that no longer are
-	overdrawn   map[string]*Node    // those that have an Overdraw
-	format      Format              // see State.Format
-	proofs      proofs
-	leasesFit   bool // the entry being applied says that a hall's leases fit its base and its loan
+	nodes      map[string]*Node // the members of enclaves
+	ordered    []*Node          // the same; see order.go
+	names      []string         // theirs, in that order
+	off        map[string]*Node
+	strays     map[string][]Stray
+	keys       map[string]NodeKey
+	unusedKeys map[string]bool // those of keys under which no agent has been heard
+	versions   map[string]int  // members, by Version
+	jobs       map[string]*Job
+	jobSizes   int                        // their sum
+	wholes     map[string]map[string]*Job // the parts and tasks among them, by the id of the whole
+	served     Served
+	notices    []notice // the latest job notices, oldest first
+	readings   []notice // and the latest of meters
+	recorded   share    // all of the history
+	refused    share    // its refusals
+	results    map[string]Result
+	floors     floorSums           // of all members and strays
+	vacant     map[string]*Circuit // the innermost circuit of each name that no registered node has
+	wiredNames hostlist.Groups     // see CircuitNodes
+	touched    []*Circuit          // by the entry being applied
+	jobChanges JobChanges          // by the last entry
+	turns      []*turn             // the nodes that wait for a floor to be reserved, oldest first
+	mismatches map[string]*Node    // every mismatched node, and some that no longer are
+	overdrawn  map[string]*Node    // those that have an Overdraw
+	format     Format              // see State.Format
+	proofs     proofs
+	leasesFit  bool // the entry being applied says that a hall's leases fit its base and its loan
 }
 
 // Machine holds the state's single values.
@@ -208,7 +210,7 @@ type Node struct {
 // New returns the state before the first entry.
 func New() *State {
 	return &State{
-		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{},
+		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{}, wholes: map[string]map[string]*Job{},
 		results: map[string]Result{}, mismatches: map[string]*Node{}, overdrawn: map[string]*Node{},
 		vacant: map[string]*Circuit{}, keys: map[string]NodeKey{}, unusedKeys: map[string]bool{}, versions: map[string]int{},
 	}
