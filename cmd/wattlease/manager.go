@@ -39,6 +39,7 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if m.Secret, err = config.ManagerSecret(); err != nil {
 		return err
 	}
+	m.Memory = config.Memory(m.Secret, m.Log)
 	priority.Raise(priority.Manager)
 	return adviseOnPort(managerd.Run(ctx, m))
 }

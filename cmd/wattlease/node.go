@@ -55,6 +55,7 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	if agents.Nodes, err = c.nodes(config, names); err != nil {
 		return err
 	}
+	agents.Memory = config.Memory(agents.Nodes[0].Key, agents.Log)
 	isReal := func(name string) bool { return config.Sheet(name).Mode != datasheet.Simulate }
 	if c.Guard != "" || slices.ContainsFunc(names, isReal) {
 		return c.serveGuarded(ctx, cmp.Or(c.Guard, link.Socket), agents)

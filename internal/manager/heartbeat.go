@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -50,6 +51,7 @@ func (m *Manager) hello(now clock.Time) {
 	for i := range m.links {
 		lags[i] = m.links[i].lag(now, m.leaderOnly)
 	}
+	followed := cmp.Or(m.welcome.Leader, lease.Fence{Epoch: m.config.Memory.Epoch})
 	for i, root := range m.config.Roots {
 		if leaderSuffices && i != leader {
 			m.links[i].skip(m.beats)
@@ -57,7 +59,7 @@ func (m *Manager) hello(now clock.Time) {
 		}
 		m.links[i].send(now, m.beats)
 		m.out.Send(root, &wire.Hello{
-			Session: m.config.Session, Leader: m.welcome.Leader, Stamp: m.welcome.Stamp, Saved: m.welcome.Saved,
+			Session: m.config.Session, Leader: followed, Stamp: m.welcome.Stamp, Saved: m.welcome.Saved,
 			Beat: wire.Beat{Root: uint8(i), Number: m.beats}, Lag: m.links[i].lag(now, 0), Pace: m.pacer.pace(),
 			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)+leadersWork), Rules: wire.NewestRules,
 		})
@@ -75,10 +77,11 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 		m.startAgain()
 		return
 	}
-	if w.Follower || w.Leader.Less(m.welcome.Leader) {
+	if w.Follower || w.Leader.Less(m.welcome.Leader) || m.config.Memory.Replaced(w.Leader, w.Wall) {
 		return
 	}
 	if w.Leader != m.welcome.Leader {
+		m.config.Memory.Follow(w.Leader)
 		m.nextHello = now
 		for _, e := range m.enclaves {
 			e.urgent = true

@@ -23,3 +23,15 @@ func TestALeaderOfALowerEpochIsFollowedOnlyIfTheHigherOneLiesAhead(t *testing.T)
 		}
 	}
 }
+
+func TestARestartedManagerDoesNotGoBackToReplacedRoots(t *testing.T) {
+	var kept uint64
+	first, second := newDesk(), newDesk()
+	first.config.Memory.Keep = func(epoch uint64) { kept = epoch }
+	first.hear(&wire.Welcome{Session: first.config.Session, Leader: lease.Fence{Epoch: 2000}})
+	second.config.Memory.Epoch = kept
+	second.hear(&wire.Welcome{Session: second.config.Session, Leader: lease.Fence{Epoch: 1000}, Wall: 3000})
+	if second.welcome.Leader.Epoch == 1000 {
+		t.Error("it follows them")
+	}
+}

@@ -21,6 +21,7 @@ const TurnGap = 2 * time.Millisecond
 type Config struct {
 	Session wire.Session
 	Roots   []netip.AddrPort
+	Memory  lease.Memory
 	WarmKey func(wire.Handle) // if set, it is told of a grant shortly before that may be sent
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // Roots that are built again from a copy of the cluster directory have nothing to tell them of the cluster that they
-// replace, and create one with the first day's cap. But that cluster's managers and agents remember it. A leader that hears
+// replace, and create one with the first day's cap. But that cluster's managers and agents remember it, across restarts too. A leader that hears
 // one of them begins a recovery, as if all had been lost, so that nothing is leased until an operator has named the cap.
 
 // holdsBack reports whether a message shows an earlier cluster. It is not taken in then, so that its sender
@@ -32,7 +32,8 @@ func (r *Root) showsEarlierCluster(m wire.Message) bool {
 	case *wire.Announce:
 		// It has had grants. This cluster gives none before it has recorded an address, and forgets one only with a node that leaves.
 		n := r.state.Node(m.Node)
-		return m.Orphaned && n != nil && !n.Addr.IsValid() && r.state.NeverSaved(state.NodesOff, state.RemoveNodes)
+		hasPast := m.Orphaned || m.Followed != 0 && m.Followed != r.state.Epoch
+		return hasPast && n != nil && !n.Addr.IsValid() && r.state.NeverSaved(state.NodesOff, state.RemoveNodes)
 	}
 	return false
 }

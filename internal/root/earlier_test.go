@@ -16,6 +16,7 @@ func TestANewClusterThatHearsOfAnEarlierOneDoesNotTrustItsFile(t *testing.T) {
 		return &wire.Hello{Session: wire.Session{Manager: 1, Run: 1}, Leader: lease.Fence{Epoch: epoch}}
 	}
 	orphan := &wire.Announce{Node: "n1", Orphaned: true, Floor: 1200, Hardware: datasheet.Hardware{ID: 7}}
+	restarted := &wire.Announce{Node: "n1", Followed: epoch - 1000, Floor: 1200, Hardware: datasheet.Hardware{ID: 7}}
 	circuit := state.Request{Kind: state.AddCircuit, Name: "rack", Nodes: "n1", Watts: 3000}
 	saving := func(r state.Request) func(*desk) {
 		return func(d *desk) {
@@ -33,6 +34,7 @@ func TestANewClusterThatHearsOfAnEarlierOneDoesNotTrustItsFile(t *testing.T) {
 	}{
 		"an earlier cluster's manager":   {func(*desk) {}, hello(epoch - 1000), true},
 		"an earlier cluster's agent":     {func(*desk) {}, orphan, true},
+		"such an agent, restarted":       {func(*desk) {}, restarted, true},
 		"a new manager":                  {func(*desk) {}, hello(0), false},
 		"its own manager":                {func(*desk) {}, hello(epoch), false},
 		"its own agent":                  {func(d *desk) { d.announce("n1") }, orphan, false},

@@ -1,18 +1,8 @@
 package cluster
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
-
-	"github.com/google/renameio/v2"
 
 	"wattlease/internal/protocol/wire"
 )
@@ -21,51 +11,33 @@ import (
 // says, until the roots tell of a change. It is safe for concurrent use.
 type Directory struct {
 	listed []string
-	file   string // keeps what was learned for the next process; empty for none
+	file   cacheFile
 
 	mu      sync.Mutex
 	learned wire.RootList
-	saving  sync.Mutex
 }
 
 // NewDirectory returns a directory that keeps nothing on disk.
 func NewDirectory(listed []string) *Directory { return &Directory{listed: listed} }
 
-// Directory returns the one for this cluster file. What it learns is kept in the unit's cache directory or
-// else in the user's, since a cluster file is seldom writable. It is forgotten when the file's roots are edited.
+// Directory returns the one for this cluster file. What it learns is cached.
 func (c *Config) Directory() *Directory {
 	d := NewDirectory(c.Roots)
-	cache, _, _ := strings.Cut(os.Getenv("CACHE_DIRECTORY"), ":")
-	if own, err := os.UserCacheDir(); err == nil {
-		cache = cmp.Or(cache, filepath.Join(own, "wattlease"))
-	}
-	if cache == "" {
-		return d
-	}
-	dir, _ := filepath.Abs(c.Dir) // it fails only without a working directory
-	name := sha256.Sum256(fmt.Appendf(nil, "%q %q", dir, c.Roots))
-	d.file = filepath.Join(cache, fmt.Sprintf("roots-%x.json", name[:8]))
-	if data, err := os.ReadFile(d.file); err != nil || json.Unmarshal(data, &d.learned) != nil {
+	if d.file.path = c.cachePath("roots", nil); !d.file.load(&d.learned) {
 		d.learned = wire.RootList{} // the roots will tell it again
 	}
 	return d
 }
 
-// Addresses returns each root's host:port at its number less one, with "" where there is none. Those that only the cluster
-// file still lists follow from wire.MaxRoots on, in the same way, since a restore from that file would put roots there again.
+// Addresses returns each root's host:port at its number less one, with "" where there is none.
+// A root that was removed is left out although the file lists it: its machine may now serve a rehearsal, or an old copy of the cluster.
 func (d *Directory) Addresses() []string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.learned.RootsVersion == (wire.RootsVersion{}) {
 		return d.listed
 	}
-	addresses := slices.Concat(d.learned.Addresses[:], d.listed)
-	for i, address := range d.listed {
-		if slices.Contains(d.learned.Addresses[:], address) {
-			addresses[wire.MaxRoots+i] = ""
-		}
-	}
-	return addresses
+	return slices.Clone(d.learned.Addresses[:])
 }
 
 // Version returns that of the list which was learned.
@@ -80,24 +52,26 @@ func (d *Directory) Learn(list wire.RootList) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	isNews := list.Replaces(d.learned.RootsVersion)
+	// A recovery keeps at least one root, or else needs a new cluster file. So of two clusters with no root in
+	// common the later is a copy, on a machine that this process had not yet known to be removed.
+	if d.learned.Epoch != 0 && list.Epoch != d.learned.Epoch && !shareARoot(list, d.learned) {
+		isNews = list.Index != 0 && list.Epoch < d.learned.Epoch
+	}
 	if isNews {
 		d.learned = list
 	}
 	return isNews
 }
 
+func shareARoot(a, b wire.RootList) bool {
+	return slices.ContainsFunc(a.Addresses[:], func(address string) bool { return address != "" && HasAddress(b.Addresses[:], address) })
+}
+
 // Save keeps what was learned.
 func (d *Directory) Save() error {
-	if d.file == "" {
-		return errors.New("neither CACHE_DIRECTORY nor HOME is set")
-	}
-	d.saving.Lock()
-	defer d.saving.Unlock()
-	d.mu.Lock()
-	data, err := json.Marshal(d.learned)
-	d.mu.Unlock()
-	if err = errors.Join(err, os.MkdirAll(filepath.Dir(d.file), 0o700)); err != nil {
-		return err
-	}
-	return renameio.WriteFile(d.file, data, ownerOnly, renameio.WithTempDir(filepath.Dir(d.file)))
+	return d.file.save(func() any {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.learned
+	})
 }

@@ -23,7 +23,7 @@ func TestALearnedListLastsUntilTheFilesRootsAreEdited(t *testing.T) {
 	if !d.Learn(list) || d.Learn(earlier) || d.Save() != nil {
 		t.Fatal("the latest list is not the one that is kept")
 	}
-	if got := c.Directory().Addresses(); !slices.Equal(got, append(list.Addresses[:], c.Roots[0], "", "")) {
+	if got := c.Directory().Addresses(); !slices.Equal(got, list.Addresses[:]) {
 		t.Errorf("the next process has %q", got)
 	}
 	if c.Roots[0] = "elsewhere:1"; !slices.Equal(c.Directory().Addresses(), c.Roots) {

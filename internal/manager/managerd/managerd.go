@@ -14,6 +14,7 @@ import (
 	"wattlease/internal/base/version"
 	"wattlease/internal/manager"
 	"wattlease/internal/protocol/datagram"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/seal"
 	"wattlease/internal/protocol/wire"
 )
@@ -34,6 +35,7 @@ type Config struct {
 	Log     *slog.Logger // nil for none
 
 	Directory datagram.Directory // if set, it takes the place of Roots, and follows their changes
+	Memory    lease.Memory
 
 	// Only the lab and tests set these.
 	Lookup  datagram.Lookup
@@ -61,7 +63,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer loop.Close()
 	session := wire.Session{Manager: config.ID, Run: rand.Uint64() | 1}
-	h.manager, h.loop = manager.New(manager.Config{Session: session, Roots: loop.Roots(), WarmKey: func(node wire.Handle) { sealer.Warm(node, cache.Value) }}, outbox{loop}), loop
+	h.manager, h.loop = manager.New(manager.Config{Session: session, Roots: loop.Roots(), Memory: config.Memory, WarmKey: func(node wire.Handle) { sealer.Warm(node, cache.Value) }}, outbox{loop}), loop
 	if config.Monitor != "" {
 		stop, err := serveMonitor(config, loop, h)
 		if err != nil {

@@ -22,6 +22,7 @@ type Config struct {
 	Run     uint64 // random, and not 0
 	Unmoved bool   // as in wire.Announce
 	Roots   []netip.AddrPort
+	Memory  lease.Memory
 
 	// Failed, if set, is told of the device's errors. An agent can do nothing else about them, since a write may land despite one.
 	Failed func(error)
@@ -184,6 +185,7 @@ func (a *Agent) setTiming(registered datasheet.Timing) {
 func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
 	now := a.look()
 	if fence != a.fence {
+		a.config.Memory.Follow(fence)
 		a.fence, a.grant.Seq, a.ackOwed, a.unanswered = fence, 0, false, 0
 		a.writes.disown()
 		a.tallies.seconds.Draws = wire.Seconds{}.Draws // or two enclaves might count them

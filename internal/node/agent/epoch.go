@@ -11,6 +11,7 @@ import (
 //
 // So an agent takes up an epoch only from the roots in its own cluster file. A call usually shows that, by naming one of them
 // as its leader. A manager may know the roots by other addresses, though. Then the agent asks them, in its announcements.
+// The old cluster may be at one of those addresses too, so the last epoch is also kept on disk.
 
 // doubt is an agent's question to its roots. Each field is an epoch, or 0.
 type doubt struct {
@@ -30,6 +31,8 @@ func (a *Agent) checkEpoch(call *wire.Call) bool {
 	switch {
 	case epoch == a.fence.Epoch:
 		return true
+	case a.config.Memory.Replaced(call.Fence, call.Wall):
+		return false
 	case epoch == a.doubt.confirmed, call.Root.IsValid() && slices.Contains(a.config.Roots, call.Root):
 		a.doubt = doubt{} // or a confirmation would still count once its epoch had been replaced
 		return true

@@ -36,7 +36,7 @@ func systemLookup(ctx context.Context, host string) ([]netip.Addr, error) {
 
 // Directory keeps the list of roots.
 type Directory interface {
-	Addresses() []string // at most twice wire.MaxRoots, of which any may be empty
+	Addresses() []string // at most wire.MaxRoots, of which any may be empty
 	Version() wire.RootsVersion
 	Learn(list wire.RootList) (isNews bool)
 	Save() error
@@ -65,7 +65,7 @@ func (l *Loop) Roots() []netip.AddrPort { return l.roots }
 func (l *Loop) parseRoots() error {
 	listed, places := l.config.Roots, len(l.config.Roots)
 	if l.config.Directory != nil {
-		listed, places = l.config.Directory.Addresses(), 2*wire.MaxRoots
+		listed, places = l.config.Directory.Addresses(), wire.MaxRoots
 	}
 	l.listed, l.roots = make([]string, places), make([]netip.AddrPort, places)
 	return l.listRoots(listed)
@@ -166,7 +166,7 @@ func (l *Loop) findRoots(ctx context.Context) {
 // follow keeps one root's address up to date. While lookups fail, the last
 // address stays in use.
 func (l *Loop) follow(ctx context.Context, name rootName, tried func()) {
-	log := l.config.Log.With(slog.Int("root", name.index%wire.MaxRoots+1), slog.String("name", name.host))
+	log := l.config.Log.With(slog.Int("root", name.index+1), slog.String("name", name.host))
 	var known netip.AddrPort
 	var failing bool
 	for gap := firstLookupGap; ; gap = min(2*gap, lastLookupGap) {

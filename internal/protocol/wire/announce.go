@@ -30,6 +30,8 @@ type Announce struct {
 	Kept power.Watts // as Floor, of the settings that have no deadline; 0 for none
 
 	Roots RootsQuery
+
+	Followed uint64 // the epoch in its lease.Memory, or 0
 }
 
 // Route implements Message.
@@ -51,6 +53,7 @@ func (m *Announce) fields(c *codec) {
 	c.watts(&m.Kept)
 	number(c, &m.Hardware.Mode)
 	m.Roots.fields(c)
+	number(c, &m.Followed)
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.

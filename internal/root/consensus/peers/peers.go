@@ -183,16 +183,9 @@ func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
 		defer receiver.HungUp(id)
 	}
 	var frame []byte
-	for length := make([]byte, lengthSize); ; {
-		if _, err := io.ReadFull(from, length); err != nil {
-			return err
-		}
-		size := int(binary.BigEndian.Uint32(length))
-		if size > maxFrame {
-			return fmt.Errorf("a message of %d bytes is over the limit of %d", size, maxFrame)
-		}
-		frame = slices.Grow(reuse(frame), size)[:size]
-		if _, err := io.ReadFull(from, frame); err != nil {
+	for {
+		var err error
+		if frame, err = readFrame(from, reuse(frame)); err != nil {
 			return err
 		}
 		if caller != nil && caller.isSuperseded(claimed) { // or it would displace that one, as a twin
@@ -213,6 +206,22 @@ func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
 		}
 		receiver.Receive(m)
 	}
+}
+
+// readFrame returns the next message's bytes, in the buffer if they fit.
+func readFrame(from io.Reader, buffer []byte) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(from, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if size > maxFrame {
+		return nil, fmt.Errorf("a message of %d bytes is over the limit of %d", size, maxFrame)
+	}
+	if int(size) > cap(buffer) {
+		buffer = make([]byte, size)
+	}
+	_, err := io.ReadFull(from, buffer[:size])
+	return buffer[:size], err
 }
 
 func appendFrame(b []byte, m consensus.Message) ([]byte, error) {

@@ -1,0 +1,81 @@
+package cluster
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/google/renameio/v2"
+
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/seal"
+)
+
+// cacheFile keeps a value for the next process. It is in the unit's cache directory or else in the user's,
+// since a cluster file is seldom writable. It is forgotten when the cluster file's roots are edited.
+type cacheFile struct {
+	path   string // empty for none
+	saving sync.Mutex
+}
+
+// cachePath returns the place for one kind of value. Each owner has its own, and only a hash of the owner shows.
+func (c *Config) cachePath(kind string, owner []byte) string {
+	cache, _, _ := strings.Cut(os.Getenv("CACHE_DIRECTORY"), ":")
+	if own, err := os.UserCacheDir(); err == nil {
+		cache = cmp.Or(cache, filepath.Join(own, "wattlease"))
+	}
+	if cache == "" {
+		return ""
+	}
+	dir, _ := filepath.Abs(c.Dir) // it fails only without a working directory
+	name := sha256.Sum256(fmt.Appendf(nil, "%q %q%x", dir, c.Roots, owner))
+	return filepath.Join(cache, fmt.Sprintf("%s-%x.json", kind, name[:8]))
+}
+
+// load reports whether the file had a value.
+func (f *cacheFile) load(into any) bool {
+	data, err := os.ReadFile(f.path)
+	return err == nil && json.Unmarshal(data, into) == nil
+}
+
+// save takes the value only once it is its turn, so that the last write has the latest.
+func (f *cacheFile) save(latest func() any) error {
+	if f.path == "" {
+		return errors.New("neither CACHE_DIRECTORY nor HOME is set")
+	}
+	f.saving.Lock()
+	defer f.saving.Unlock()
+	data, err := json.Marshal(latest())
+	if err = errors.Join(err, os.MkdirAll(filepath.Dir(f.path), 0o700)); err != nil {
+		return err
+	}
+	return renameio.WriteFile(f.path, data, ownerOnly, renameio.WithTempDir(filepath.Dir(f.path)))
+}
+
+// Memory returns that of the agent or the manager with a key. A cluster with new keys has no past to remember.
+func (c *Config) Memory(key seal.Key, log *slog.Logger) lease.Memory {
+	file := &cacheFile{path: c.cachePath("epoch", key[:])}
+	var latest atomic.Uint64
+	memory := lease.Memory{Keep: func(epoch uint64) {
+		if latest.Swap(epoch) == epoch { // another node of this process has been here
+			return
+		}
+		go func() {
+			if err := file.save(func() any { return latest.Load() }); err != nil {
+				log.Warn("the cluster's epoch cannot be kept, so after a restart this process could follow roots that were replaced", "cause", err)
+			}
+		}()
+	}}
+	if file.load(&memory.Epoch) {
+		log.Info("roots of an earlier epoch will not be followed", "epoch", memory.Epoch, "file", file.path)
+	}
+	return memory
+}
