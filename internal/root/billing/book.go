@@ -35,6 +35,9 @@ type Head struct {
 	Clock
 	LastStep step `cbor:",omitzero"`
 
+	// Format5 says that the log has reached that format. Older entries are replayed by the rules that they were written for.
+	Format5 bool `cbor:",omitempty"`
+
 	LastNode   uint32 // the highest number that a node has been given
 	LastRun    uint64 // the highest Run.Serial
 	LastRecord uint64 // the last Record.Number, or the epoch alone; 0 until the book is opened

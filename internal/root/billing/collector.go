@@ -26,9 +26,6 @@ const (
 
 	// gathering is for how long answers wait for the others to the same question, so that they share one count and one peak.
 	gathering = 800 * time.Millisecond
-
-	// maxQuestions is how many may be open for one run.
-	maxQuestions = 64
 )
 
 // Collector is the leader's side of the book: it asks for what is owed, and makes entries of the answers. It

@@ -65,7 +65,7 @@ func (b *Book) Apply(e *Entry) {
 		}
 	}
 	for _, c := range e.Counts {
-		if r := b.bySerial[c.Run]; r != nil && r.count(b.Now, &c) {
+		if r := b.bySerial[c.Run]; r != nil && b.count(r, &c) {
 			if r.Outranked = r.Outranked || c.Lent; r.Revival != nil {
 				b.hear(r, c.Witness, c.Until)
 			}

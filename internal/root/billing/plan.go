@@ -92,10 +92,10 @@ func (c *Collector) withdraw(r *Run, p Period) {
 // plan opens questions for the time that is owed and past. Time that the run does not pay for is counted
 // as unmeasured at once. It takes and returns what will be owed after this entry.
 func (c *Collector) plan(a *account, owed regions) regions {
-	r := a.run
-	for _, region := range c.unasked(a, owed) {
-		if len(a.questions) >= maxQuestions {
-			break
+	r, waiting := a.run, backlogOf(a.questions)
+	for _, region := range c.unasked(a, owed, &waiting) {
+		if region.Nodes = region.Nodes.Without(waiting.full()); region.empty() {
+			continue
 		}
 		own := regions{region}
 		for _, free := range c.notCharged(r, region) {
@@ -107,6 +107,10 @@ func (c *Collector) plan(a *account, owed regions) regions {
 			own, c.work = own.without(free.Region), c.work+len(own)*visitWork/10
 		}
 		for _, part := range c.divide(r, own) {
+			if part.Nodes = part.Nodes.Without(waiting.full()); part.empty() {
+				continue
+			}
+			waiting.add(part.Nodes)
 			span := wire.Span{From: part.From, Until: part.Until, Slack: uint32(max((min(r.Until, c.time)-r.From)/slackPart, leastSlack))}
 			if r.Revival != nil && part.Overlaps(r.Revival.Lost) {
 				span.Job, span.Epoch = r.Tag, uint32(r.Revival.Epoch)
@@ -118,18 +122,18 @@ func (c *Collector) plan(a *account, owed regions) regions {
 }
 
 // unasked returns what is owed, is ready to be counted, and is in no question yet.
-func (c *Collector) unasked(a *account, owed regions) (ready regions) {
+func (c *Collector) unasked(a *account, owed regions, waiting *backlog) (ready regions) {
 	var lasting regions
 	for _, region := range owed {
-		if region.Until == Forever {
-			lasting = append(lasting, region)
-		} else {
+		if region.Until == Forever { // a node that has yet to answer is not asked about the next checkpoint
+			lasting = lasting.with(Region{region.Nodes.Without(waiting.awaited()), region.Period})
+		} else if region.Nodes = region.Nodes.Without(waiting.full()); !region.empty() {
 			ready = append(ready, region)
 		}
 	}
 	for _, q := range a.questions {
-		for _, m := range q.missing { // a node that has yet to answer is not asked about the next checkpoint
-			ready, lasting = ready.without(m), lasting.without(Region{m.Nodes, Period{0, Forever}})
+		for _, m := range q.missing {
+			ready = ready.without(m)
 		}
 		for _, heard := range q.answers {
 			ready, lasting = ready.without(heard.Region), lasting.without(heard.Region)

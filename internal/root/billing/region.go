@@ -103,7 +103,9 @@ func (list regions) cutAt(at int64) regions {
 func (list regions) covers(r Region) bool {
 	rest := regions{r}
 	for _, have := range list {
-		rest = rest.without(have)
+		if !have.common(r).empty() {
+			rest = rest.without(have)
+		}
 	}
 	return len(rest) == 0
 }

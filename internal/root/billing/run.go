@@ -14,9 +14,6 @@ const (
 	// maxSlices is how many sums a run keeps apart. With more, less is asked for again when a date changes.
 	maxSlices = 10
 
-	// maxOwed bounds a run's list of owed regions. Past it the oldest is given up, and stays a gap.
-	maxOwed = 256
-
 	// maxStays bounds the stays of a run that keeps changing. Past it the oldest are folded into one.
 	maxStays = 64
 )
@@ -177,15 +174,12 @@ func (r *Run) recount(p Period) {
 }
 
 // count takes a measurement only if all of its region is owed. So no node's time is counted twice, whoever repeats an answer.
-func (r *Run) count(now int64, c *Count) (taken bool) {
+func (b *Book) count(r *Run, c *Count) (taken bool) {
 	if c.Edits != r.Edits || !r.Owed.covers(c.Region) {
 		return false
 	}
 	r.Owed = r.Owed.without(c.Region)
-	if len(r.Owed) > maxOwed {
-		slices.SortStableFunc(r.Owed, func(a, b Region) int { return cmp.Compare(b.Until, a.Until) })
-		r.Owed = r.Owed[:maxOwed]
-	}
+	b.boundOwed(r)
 	if c.Until > r.Until { // see seekWitnesses
 		r.Owed = r.Owed.with(Region{c.Nodes, Period{c.From, r.Until}})
 		return true
@@ -200,7 +194,7 @@ func (r *Run) count(now int64, c *Count) (taken bool) {
 	place, _ := slices.BinarySearchFunc(r.Slices, sum.From, func(s Slice, from int64) int { return cmp.Compare(s.From, from) })
 	r.Slices = slices.Insert(r.Slices, place, sum)
 	if len(r.Slices) > maxSlices {
-		r.thin(now)
+		r.thin(b.Now)
 	}
 	return true
 }
