@@ -1,6 +1,9 @@
 package root
 
-import "wattlease/internal/root/billing"
+import (
+	"wattlease/internal/root/billing"
+	"wattlease/internal/root/state"
+)
 
 // billClock lets a root go on with the book's time when it comes to lead, whatever steps the wall clocks have made since the last entry.
 type billClock struct {
@@ -26,6 +29,14 @@ func (r *Root) ownBillClock() billing.Clock {
 	date, seen := r.config.Date()
 	stepped := r.billClock.base + seen.Milliseconds()
 	return billing.Clock{Now: date.UnixMilli() - stepped, Stepped: stepped}
+}
+
+// resumeBillClock comes before a cluster's first entry. If that restores a backup, the book goes on with the steps that the backup has.
+func (r *Root) resumeBillClock(backup []byte) {
+	if r.config.Date != nil && backup != nil {
+		_, seen := r.config.Date()
+		r.billClock.base = state.SteppedIn(backup) - seen.Milliseconds()
+	}
 }
 
 // followBillClock comes after each change to the state. A leader's own clock is the one that counts. A follower takes

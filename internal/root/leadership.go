@@ -56,6 +56,7 @@ func (ls *leadership) create() {
 			return
 		}
 		ls.creating = true
+		ls.root.resumeBillClock(genesis.Backup)
 		ls.propose(state.Command{Genesis: &genesis}, nil)
 	}
 }

@@ -52,6 +52,7 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconci
 	if err := commands.Wait(); err != nil {
 		return Reconciled{}, err
 	}
+	allowForFastClock(ctx, roots, queue, known)
 	readSwitches(ctx, queue, known)
 	list := listOf(queue, priorities, known, asked, time.Now())
 	list.AsOf = before.Revision
@@ -63,6 +64,27 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconci
 		done.listed[j.ID] = j
 	}
 	return done, err
+}
+
+// requeuedSince takes the job as the roots have it, or nil. Slurm clears the times of a job that it requeues, but dates its submission anew.
+func (j queuedJob) requeuedSince(announced *api.Job) bool {
+	return announced != nil && j.submitted.After(announced.Started)
+}
+
+// allowForFastClock gives the known jobs their starts by this machine's clock, if that is ahead of the roots' and so makes a job seem requeued.
+func allowForFastClock(ctx context.Context, roots Roots, queue []queuedJob, known map[string]*api.Job) {
+	if !slices.ContainsFunc(queue, func(j queuedJob) bool { return j.requeuedSince(known[j.id()]) }) {
+		return
+	}
+	asked := time.Now()
+	theirs, err := roots.Accounting(ctx)
+	if err != nil { // roots of 0.3.0 do not tell their time, and still need the list
+		return
+	}
+	ahead := max(-clockOffset(asked, theirs.Now, time.Now()), 0)
+	for _, j := range known {
+		j.Started = j.Started.Add(ahead)
+	}
 }
 
 // listOf translates what squeue printed between asked and now. known has the jobs that the roots took to be running before that.
@@ -89,8 +111,7 @@ func listOf(queue []queuedJob, priorities Priorities, known map[string]*api.Job,
 
 // addTimes adds those of a job's times that its notices may not have told. announced is the job as the roots have it, or nil.
 func addTimes(list *api.ReconcileJobs, j queuedJob, announced *api.Job, asked, now time.Time) {
-	// Slurm clears the times of a job that it requeues, but dates its submission anew.
-	requeued := announced != nil && j.submitted.After(announced.Started)
+	requeued := j.requeuedSince(announced)
 	held := j.mayBeRequeuedSuspended(now) && (requeued || announced == nil)
 	var end time.Time
 	switch {

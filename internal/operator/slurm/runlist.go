@@ -2,6 +2,7 @@ package slurm
 
 import (
 	"context"
+	"time"
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
@@ -13,15 +14,41 @@ const nodesPerRequest = 5000
 // runList is dated runs on their way to the roots. Those of one id stand together, the oldest first.
 type runList []api.DatedRun
 
-// add joins the run to the one before if that has no end, as after a resize.
+// add ends the run before where this one begins, if the job was resized then. Otherwise it joins the two, if that one has no end.
 func (l *runList) add(run api.DatedRun) {
 	if last := len(*l) - 1; last >= 0 && (*l)[last].ID == run.ID {
-		if before := (*l)[last]; before.Ended.IsZero() || run.Started.Before(before.Ended) {
+		before := &(*l)[last]
+		resized := before.Ended.IsZero() && before.Nodes != run.Nodes && !run.Started.Before(lastDateOf(before))
+		switch {
+		case resized && l.hasRoomFor(run):
+			before.Ended = run.Started
+		case before.Ended.IsZero() || run.Started.Before(before.Ended):
+			if last > 0 && (*l)[last-1].ID == run.ID && (*l)[last-1].Ended.Equal(before.Started) {
+				run.Nodes = before.Nodes // or this resize would get the date of the one before
+			}
 			run.Started, run.Suspended = before.Started, append(before.Suspended, run.Suspended...)
 			*l = (*l)[:last]
 		}
 	}
 	*l = append(*l, run)
+}
+
+func lastDateOf(run *api.DatedRun) time.Time {
+	if count := len(run.Suspended); count > 0 {
+		return run.Suspended[count-1].Until
+	}
+	return run.Started
+}
+
+// hasRoomFor reports whether one request can name the nodes of a run and of the others of its id.
+func (l *runList) hasRoomFor(run api.DatedRun) bool {
+	own, _ := hostlist.Count(run.Nodes) // the roots refuse a malformed list
+	nodes, most := own, own
+	for i := len(*l) - 1; i >= 0 && (*l)[i].ID == run.ID; i-- {
+		named, _ := hostlist.Count((*l)[i].Nodes)
+		nodes, most = nodes+named, max(most, named)
+	}
+	return nodes <= nodesPerRequest+2*min(most, 2*nodesPerRequest) // a larger cluster takes two more for each of its nodes
 }
 
 // send makes as many requests as it takes, and at least one. Only the last has the bookmark, so nothing is skipped if one fails.

@@ -27,6 +27,7 @@ func (b *Book) Advance(c Clock, date int64) {
 	if c.Stepped != b.Stepped {
 		b.LastStep = step{Period{b.Now, c.Now}, b.Stepped}
 	}
+	b.notePause(c.Now - b.Now)
 	b.Clock = Clock{max(b.Now, c.Now, 1), c.Stepped}
 }
 

@@ -241,7 +241,8 @@ func (c *Collector) visit(a *account) clock.Time {
 
 // isOwed reports whether the question is still about time that the run has yet to be charged for.
 func (q *question) isOwed(r *Run) bool {
-	return !r.Undated.Overlaps(Period{q.From, q.Until}) &&
+	spansCopy := q.From < r.Copy.Until && r.Copy.Until < q.Until // it is asked again in two parts
+	return !spansCopy && !r.Undated.Overlaps(Period{q.From, q.Until}) &&
 		!slices.ContainsFunc(q.missing, func(m Region) bool { return !r.owes(m) }) &&
 		!slices.ContainsFunc(q.answers, func(a answer) bool { return !r.owes(a.Region) })
 }

@@ -109,13 +109,7 @@ func (b *Book) save(r *Run) {
 		}
 		record.Corrects = old.First()
 	}
-	if part := record.Afterwards; part != nil {
-		b.LastRecord++
-		part.Number = b.LastRecord
-		if r.Saved != nil && r.Saved.Afterwards != nil {
-			part.Corrects = r.Saved.Afterwards.First()
-		}
-	}
+	b.numberParts(record.Afterwards, r.Saved.next())
 	b.LastRecord++
 	record.Number = b.LastRecord
 	r.Saved, b.saved, b.changed = &record, append(b.saved, record), append(b.changed, r)

@@ -27,20 +27,25 @@ type tenant struct {
 	run    *Run
 	nodes  uint32 // a bit for each of the block's that it has ever had
 	closed int64
+	Period
 }
 
 // eachBlock yields the number of each block that has any of the nodes, and a bit for each of those.
 func eachBlock(nodes ranges.Set) iter.Seq2[uint32, uint32] {
 	return func(yield func(number, bits uint32) bool) {
 		var number, bits uint32
-		for n := range nodes.All {
-			if n/blockSize != number {
-				if bits != 0 && !yield(number, bits) {
-					return
+		for n, end := range nodes.Runs {
+			for n < end {
+				if n/blockSize != number {
+					if bits != 0 && !yield(number, bits) {
+						return
+					}
+					number, bits = n/blockSize, 0
 				}
-				number, bits = n/blockSize, 0
+				count := min(end-n, blockSize-n%blockSize)
+				bits |= (1<<count - 1) << (n % blockSize)
+				n += count
 			}
-			bits |= 1 << (n % blockSize)
 		}
 		if bits != 0 {
 			yield(number, bits)
@@ -66,7 +71,7 @@ func (x index) add(r *Run) {
 			x[n] = new(block)
 		}
 		list := x[n].listFor(r)
-		*list, blocks = append(*list, tenant{r, bits, r.Closed}), append(blocks, n)
+		*list, blocks = append(*list, tenant{r, bits, r.Closed, r.Period}), append(blocks, n)
 	}
 	r.blocks = ranges.Of(blocks...)
 }
@@ -87,7 +92,7 @@ func (r *Run) weight() int {
 	return weight
 }
 
-// near returns the runs that have ever had any of a region's nodes, but for those that ended before it, and how many it has looked at.
+// near returns the runs that have ever had any of a region's nodes, and ran in its time, and how many it has looked at.
 // It gives up on nodes that have had a flood of jobs since, as looking through those for each would take hours.
 func (x index) near(region Region) (runs []*Run, looks int, ok bool) {
 	for n, bits := range eachBlock(region.Nodes) {
@@ -102,7 +107,7 @@ func (x index) near(region Region) (runs []*Run, looks int, ok bool) {
 		for _, list := range [...][]tenant{b.running, recent} {
 			looks += len(list)
 			for _, t := range list {
-				if t.nodes&bits != 0 {
+				if t.nodes&bits != 0 && t.Overlaps(region.Period) {
 					runs = append(runs, t.run)
 				}
 			}

@@ -17,7 +17,7 @@ func TestTheIndexFindsJustTheRunsThatShareANode(t *testing.T) {
 	x := index{}
 	var listed []*Run
 	for now := range int64(300) {
-		r := &Run{Serial: uint64(now), Stays: []Stay{{Region: Region{Nodes: scattered()}}, {Region: Region{Nodes: scattered()}}}}
+		r := &Run{Period: Period{0, Forever}, Serial: uint64(now), Stays: []Stay{{Region: Region{Nodes: scattered()}}, {Region: Region{Nodes: scattered()}}}}
 		if now%2 == 1 {
 			r.Ended, r.Closed = now, now
 		}

@@ -5,8 +5,8 @@ import "wattlease/internal/base/ranges"
 // A root's file may know of jobs what the log does not. The leader takes that into the log, in three cases:
 //
 //   - After the switch to format 4, a run that goes on inherits what a root of format 3 had measured for it.
-//   - After a recovery, a copy vouches for its run. If the start was lost, the run is revived with a guessed end.
-//   - After a recovery, a record that the log has lost is corrected if its gap has since been measured, or if its end was guessed from a copy.
+//   - After a recovery, a copy vouches for its run, and brings what it had measured. If the start was lost, the run is revived with a guessed end.
+//   - After a recovery, a record that the log has lost is corrected if its gap has since been measured, its end was guessed from a copy, or a scheduler dates an earlier one.
 
 // Inheritance describes a run as one root's file has it.
 type Inheritance struct {
@@ -25,7 +25,15 @@ func (i *Inheritance) measurement() Measurement {
 // Inheriting reports whether the book takes any inheritance at present.
 func (b *Book) Inheriting() bool {
 	since := max(b.Converted, b.LastLost.Until)
-	return since != 0 && b.Now-since < Memory.Milliseconds()
+	return since != 0 && b.Now-since-b.Paused < Memory.Milliseconds()
+}
+
+// notePause takes the time between two entries. Only a leader offers inheritances, so an outage does not use up the time for them.
+func (b *Book) notePause(millis int64) {
+	const outage = 300_000
+	if b.Format5 && millis > outage && b.Inheriting() {
+		b.Paused += millis
+	}
 }
 
 // Bequest describes a run for a root's file. One that has ended is described as it was at its last moment.
@@ -43,7 +51,7 @@ func (b *Book) gainsBy(i *Inheritance) bool {
 	case r.wasGuessedIn(i):
 		return r.Saved == nil || r.Saved.First() > i.First()
 	case i.Number != 0:
-		return r != nil && b.fillsGap(r, &i.Record)
+		return r != nil && (b.fillsGap(r, &i.Record) || b.shortens(r, &i.Record))
 	case i.Epoch == 0:
 		return r != nil && r.From < b.Converted && r.Inherited.Millis < i.Measured
 	case i.Epoch == b.LastRecord>>32 || b.LastLost.Until == 0 || i.Sums.Had == 0:
@@ -53,8 +61,24 @@ func (b *Book) gainsBy(i *Inheritance) bool {
 	case r.CopiedAt != 0:
 		return r.EndGuessed && r.Inherited.Millis < i.Measured
 	default:
-		return r.InDoubt() && r.Revival.Epoch == i.Epoch && r.Revival.Vouched < min(r.From+i.Lasted, r.Revival.Lost.Until)
+		return r.isVouchedForBy(i) || b.gainsCopy(r, i)
 	}
+}
+
+func (r *Run) isVouchedForBy(i *Inheritance) bool {
+	return r.InDoubt() && r.Revival.Epoch == i.Epoch && r.Revival.Vouched < min(r.From+i.Lasted, r.Revival.Lost.Until)
+}
+
+// shortens reports whether a scheduler has dated a run's end before that of its kept record. If the agents no
+// longer know the rest, and more measured time would be lost than was wrongly charged, the kept record stands.
+func (b *Book) shortens(r *Run, kept *Record) bool {
+	again := r.Saved
+	if !b.Format5 || again == nil || r.Stale != 0 || again.EndGuessed || again.First() <= kept.First() || kept.Afterwards != nil {
+		return false
+	}
+	wrong := kept.Sums.Had - again.Sums.Had
+	lost := kept.Measured - wrong - again.Measured
+	return again.Ended < kept.Ended-DateSlack && lost <= wrong
 }
 
 // fillsGap reports whether a run has been recorded again, as a kept record has it but with more time measured. If it ran
@@ -87,7 +111,12 @@ func (b *Book) inherit(i *Inheritance) {
 	case r.CopiedAt != 0:
 		b.revive(r, i)
 	default:
-		b.vouch(r, r.From+i.Lasted)
+		if b.gainsCopy(r, i) {
+			b.takeCopy(r, i)
+		}
+		if r.isVouchedForBy(i) {
+			b.vouch(r, r.From+i.Lasted)
+		}
 	}
 }
 
@@ -117,6 +146,9 @@ func (b *Book) revive(r *Run, i *Inheritance) {
 	r.Tag, r.MostNodes, r.Highest = i.Tag, i.Nodes, i.Priority
 	r.Ended, r.EndGuessed, r.Closed = b.DateOf(r.Until), true, b.Now
 	r.Inherited, r.CopiedAt, r.Slices, r.Owed = i.measurement(), r.Until, nil, nil
+	if b.Format5 {
+		r.Copy = Slice{r.Period, r.Inherited}
+	}
 	r.Revival = &Revival{
 		Lost: Period{r.Until, b.LastLost.Until}, Date: b.DateOf(b.LastLost.Until), Epoch: i.Epoch, LastList: b.LastList,
 		Cleared: r.Revival.Cleared, Unlisted: r.Revival.Unlisted, Taken: r.taken(),

@@ -177,7 +177,10 @@ func (c *Collector) divide(r *Run, list regions) regions {
 		list = list.cutAt(b.From)
 	}
 	if r.Revival != nil {
-		list = list.cutAt(r.Revival.Lost.From).cutAt(r.Revival.Lost.Until)
+		list = list.cutAt(r.Revival.Lost.From).cutAt(r.Revival.Lost.Until).cutAt(r.Copy.Until)
+	}
+	for _, earlier := range r.Outlasted {
+		list = list.cutAt(earlier.At)
 	}
 	for _, s := range r.Slices {
 		if s.Until < c.time-lateCount {

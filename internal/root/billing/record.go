@@ -73,6 +73,7 @@ type Record struct {
 
 	// Afterwards is the part that follows a recovery. The run may have ended in the changes that were lost, and its job may
 	// have started again. An archive that was kept then has the run's true record, and takes only this part, as another run.
+	// After several recoveries, it follows the first, and has the part that follows the next.
 	Afterwards *Record `cbor:"17,keyasint,omitempty"`
 }
 

@@ -47,12 +47,14 @@ func (b *Book) Recover(epoch uint64, kept, listed int64) {
 	}
 	before := b.LastRecord >> 32
 	b.LastRecord, b.KnownSince, b.InDoubt = epoch<<32, b.Now, true
-	b.LastLost = Period{kept, b.Now}
+	b.LastLost, b.Paused = Period{kept, b.Now}, 0
 	b.closePage() // a file that was kept may have the rest of its hour
 	for r := range b.running {
 		v := &Revival{Lost: Period{min(max(kept, r.From), b.Now), b.Now}, Date: b.DateOf(b.Now), Epoch: before, LastList: b.LastList, Taken: r.taken()}
 		if old := r.Revival; r.InDoubt() {
 			v.Lost.From, v.Epoch, v.Vouched = old.Lost.From, old.Epoch, old.Vouched
+		} else if old != nil && b.Format5 {
+			r.outlast()
 		}
 		r.Revival = v
 	}
@@ -150,21 +152,4 @@ func (b *Book) vouch(r *Run, at int64) {
 // seekWitnesses has a run's nodes asked about the lost time after its guessed end. Their answers can only move that end.
 func (r *Run) seekWitnesses() {
 	r.Owed = r.Owed.with(Region{r.lastNodes(), Period{r.Until, r.Revival.Lost.Until}})
-}
-
-// afterwards returns Record.Afterwards.
-func (r *Run) afterwards() *Record {
-	if r.Revival == nil {
-		return nil
-	}
-	hadOne := r.Saved != nil && r.Saved.Afterwards != nil // which must be corrected too
-	if r.Until <= r.Revival.Lost.Until && !hadOne {
-		return nil
-	}
-	part := r.record(Period{r.Revival.Lost.Until, r.Until})
-	part.Started, part.Repeat = r.Revival.Date, true
-	if part.Lasted == 0 {
-		part.Ended = part.Started
-	}
-	return &part
 }

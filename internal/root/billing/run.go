@@ -51,6 +51,11 @@ type Run struct {
 	Inherited Measurement `cbor:",omitzero"`  // of its time before Head.Converted, or of all of it if a recovery lost its start
 	CopiedAt  int64       `cbor:",omitempty"` // in the second case, the time up to which Inherited reaches
 
+	// Copy is what a root's file had measured from the run's start on, if a recovery lost only its later counts. It stands for the slices of that time if it has more.
+	Copy Slice `cbor:",omitzero"`
+
+	Outlasted []recovery `cbor:",omitempty"` // those before that of Revival, the oldest first
+
 	Saved *Record `cbor:",omitempty"` // its last record
 	Stale int64   `cbor:",omitempty"` // since when it has had an end or a count that no record shows, or 0
 
@@ -206,12 +211,11 @@ func (s *Slice) join(other Slice) {
 
 // thin joins the two neighbours that are shortest for their age, since recent dates are the likeliest to change.
 func (r *Run) thin(now int64) {
-	best, least := 0, math.Inf(1)
+	best, least, seams := 0, math.Inf(1), r.seams()
 	for i, second := range r.Slices[1:] {
 		both := r.Slices[i].covering(second.Period)
 		spans := func(at int64) bool { return both.From < at && at < both.Until }
-		spansRecovery := r.Revival != nil && (spans(r.Revival.LastList) || spans(r.Revival.Lost.Until))
-		if cost := float64(both.Length()) / float64(max(now-both.Until, 1)); cost < least && !spansRecovery {
+		if cost := float64(both.Length()) / float64(max(now-both.Until, 1)); cost < least && !slices.ContainsFunc(seams, spans) {
 			best, least = i, cost
 		}
 	}
@@ -238,6 +242,9 @@ func (r *Run) record(p Period) Record {
 	endedBeforeCopy := r.Until < r.CopiedAt-r.Length()/slackPart // nobody can divide that sum, so the run is a gap
 	if p.From <= r.From && !endedBeforeCopy && r.CopiedAt <= paidUntil {
 		sum.add(r.Inherited.AtMost(record.Sums.Had - sum.Millis))
+	}
+	if p.From <= r.From {
+		sum = r.withCopy(sum, paidUntil, record.Sums.Had)
 	}
 	if record.Charge(sum); r.EndGuessed && p.From <= r.From {
 		record.Sums.Gap += r.unwitnessed()

@@ -245,8 +245,8 @@ func replaces(r, old *billing.Record) bool {
 // putAfterwards keeps the part of a dropped record that follows a recovery, if the run had ended before that.
 func (c *change) putAfterwards(dropped, kept *billing.Record) {
 	again := dropped.First() != kept.First() || dropped.Number == 0 && kept.Afterwards == nil
-	if dropped.Afterwards != nil && again && kept.Ended <= dropped.Afterwards.Started {
-		c.put(*dropped.Afterwards)
+	if part := dropped.PartSince(kept.Ended); part != nil && again {
+		c.put(*part)
 	}
 }
 

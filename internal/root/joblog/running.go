@@ -24,6 +24,7 @@ func (copies runningCopies) follow(book *billing.Book, runs []*billing.Run, age 
 	for _, r := range runs {
 		switch old, found := copies[r.Key]; {
 		case r.InDoubt(), r.Ended != 0 && found && old.Epoch != epochOf(book.LastRecord): // the copy from before the recovery is the witness
+		case found && book.AwaitsCopy(r, &old):
 		case r.Ended != 0 && r.Saved != nil:
 			delete(copies, r.Key)
 		case book.Now-r.From-old.Lasted >= age:

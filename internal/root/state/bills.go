@@ -59,7 +59,7 @@ func (s *State) keepBook(c *Command) {
 	if len(s.Gaps) > 0 && s.Gaps[len(s.Gaps)-1].Recovery == s.Revision {
 		book.Recover(s.Epoch, kept, max(s.Runs.LastList.At, s.Reconciled.At))
 	}
-	s.followJobs()
+	s.followJobs(c.Request)
 	for _, correct := range corrections {
 		correct()
 	}
@@ -88,10 +88,13 @@ func (s *State) openBook(epoch uint64, converted bool) {
 }
 
 // followJobs takes in the entry's JobChanges. A job that changes is replaced by another with the same name and date.
-func (s *State) followJobs() {
+func (s *State) followJobs(r *Request) {
 	changes, evidence := &s.jobChanges, billing.Missing
 	if changes.Noticed {
 		evidence = billing.Noticed
+		if s.Format() >= Format5 && r.Reason != "" && !s.isScheduler(r.Actor) { // a hook gives no reason, whichever token it has
+			evidence = billing.ByHand
+		}
 	}
 	// Their order may differ between a replica that started from a snapshot and one that did not.
 	for _, j := range slices.SortedFunc(slices.Values(changes.Jobs), func(a, b *Job) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.At, b.At)) }) {
@@ -152,13 +155,14 @@ type KnownRun struct {
 	Stepped                   int64 // by how much the clocks have been stepped since Started was read; the other dates are by the present clocks
 	Owner                     Owner
 	Resumed                   bool // it was said to go on from a suspension
+	EndGuessed                bool
 }
 
 // RunsOf returns a job's runs as they were before the entry that is being applied, the oldest first.
 func (s *State) RunsOf(id string) (runs []KnownRun) {
 	for _, r := range s.Bills.RunsOf(id) {
 		owner := Owner{User: r.Owner.User, Account: r.Owner.Account, QOS: r.Owner.QOS, Partition: r.Owner.Partition}
-		known := KnownRun{Started: r.Started, Stepped: s.Bills.DateOf(r.From) - r.Started, Owner: owner, Resumed: r.Resumed}
+		known := KnownRun{Started: r.Started, Stepped: s.Bills.DateOf(r.From) - r.Started, Owner: owner, Resumed: r.Resumed, EndGuessed: r.EndGuessed}
 		if r.Ended != 0 {
 			known.Ended = s.Bills.DateOf(r.Until)
 		}
@@ -196,32 +200,11 @@ func (s *State) setUndated(id string, started, from, until int64) {
 	s.correctRun(id, started, func(run *billing.Run) { s.Bills.SetUndated(run, from, until) })
 }
 
-// addRun adds an ended run that no notice announced. A line that names no nodes stands for the job's newest run.
-func (s *State) addRun(line ListedJob, from, until int64, resumed bool) {
-	s.corrections = append(s.corrections, func() {
-		p := s.placementOf(line)
-		p.Started, p.Repeat = from, resumed
-		if len(p.Nodes) > 0 && s.Bills.Find(p.Key) == nil {
-			s.Bills.End(s.Bills.Place(p, from), until, billing.Dated)
-		}
-	})
-}
-
-func (s *State) placementOf(line ListedJob) billing.Placement {
-	if runs := s.Bills.RunsOf(line.Name); line.Nodes == "" && len(runs) > 0 {
-		last := runs[len(runs)-1]
-		return billing.Placement{Label: last.Label, Nodes: last.Stays[len(last.Stays)-1].Nodes, Hostlist: func() string { return last.Members }}
-	}
-	names, _ := expand(line.Nodes) // a list that cannot be read names no node
-	var numbers []uint32
-	for _, name := range names {
-		if n := s.registered(name); n != nil {
-			s.numberNode(n) // it may have been off since before the book was opened
-			numbers = append(numbers, n.Number)
-		}
-	}
-	job := Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority}
-	return billing.Placement{Label: job.Label(), Nodes: ranges.Of(numbers...), Hostlist: func() string { return line.Nodes }}
+// SteppedIn returns the steps of the clocks that a snapshot's book has, in milliseconds.
+func SteppedIn(snapshot []byte) int64 {
+	var stored struct{ Bills struct{ Head billing.Clock } }
+	_ = decoder.Unmarshal(snapshot, &stored) // whoever restores it reports any error
+	return stored.Bills.Head.Stepped
 }
 
 // NumbersOf returns those of a hostlist's registered nodes.

@@ -17,9 +17,9 @@ func TestCorrectionsReachTheBookAndOutlastASnapshot(t *testing.T) {
 	ana := Owner{User: "ana"}
 	ask(Request{Kind: StartJob, Name: "7", Nodes: "n[1-4]", Owner: ana}, 0)
 	s.redateEnd("7", noon, noon+10_000)
-	s.addRun(ListedJob{Name: "7"}, noon+20_000, noon+30_000, true)
+	s.addListed(ListedJob{Name: "7"}, noon+20_000, noon+30_000, true)
 	s.setUndated("7", noon+20_000, noon+25_000, noon+30_000)
-	s.addRun(ListedJob{Name: "8", Nodes: "elsewhere"}, noon, noon+1000, false)
+	s.addListed(ListedJob{Name: "8", Nodes: "elsewhere"}, noon, noon+1000, false)
 	ask(Request{Kind: EndJob, Name: "7"}, 30)
 
 	want := []KnownRun{
@@ -34,4 +34,8 @@ func TestCorrectionsReachTheBookAndOutlastASnapshot(t *testing.T) {
 	if s.RunsOf("7") != nil || s.RunsKnownSince() != noon+30_000 {
 		t.Errorf("an hour later the book has %+v, and all runs since %d", s.RunsOf("7"), s.RunsKnownSince())
 	}
+}
+
+func (s *State) addListed(line ListedJob, from, until int64, resumed bool) {
+	s.timelineOf(line).addRun(stretch{Interval: between(from, until), resumed: resumed, line: &line})
 }

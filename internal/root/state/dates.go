@@ -38,12 +38,23 @@ func (s *State) planDateRuns(r *Request) (func(), *Refusal) {
 			if t == nil {
 				t = s.timelineOf(line)
 			}
-			t.line = s.withKnownOwner(line, dates.Runs[i])
+			t.line = t.withKnownOwner(line, dates.Runs[i])
+			run, period := dates.Runs[i], period
+			if s.Format() >= Format5 {
+				if run, period = t.byPresentClocks(run, period); resizedAt(r, i) || resizedAt(r, i+1) {
+					had := between(t.asStart(max(run.Started, period.From)), t.asEnd(min(cmp.Or(run.Ended, stillRuns), period.Until)))
+					t.allocations = append(t.allocations, allocation{had, line.Nodes})
+				}
+			}
 			if i+1 < len(r.Jobs) && r.Jobs[i+1].Name == line.Name {
-				t.follow(dates.Runs[i], period, t.asStart(dates.Runs[i+1].Started))
+				next := DatedRun{Started: dates.Runs[i+1].Started}
+				if s.Format() >= Format5 {
+					next, _ = t.byPresentClocks(next, period)
+				}
+				t.follow(run, period, t.asStart(next.Started))
 				continue
 			}
-			t.follow(dates.Runs[i], period, stillRuns)
+			t.follow(run, period, stillRuns)
 			t.save()
 			t = nil
 		}
@@ -52,8 +63,8 @@ func (s *State) planDateRuns(r *Request) (func(), *Refusal) {
 }
 
 // withKnownOwner prefers the owner that a notice gave, since accounting may have names in lower case. One job's bill would otherwise be split.
-func (s *State) withKnownOwner(line ListedJob, run DatedRun) ListedJob {
-	for _, known := range s.RunsOf(line.Name) {
+func (t *timeline) withKnownOwner(line ListedJob, run DatedRun) ListedJob {
+	for _, known := range t.known {
 		if known.Started >= run.Started-dateSlack && known.Started < cmp.Or(run.Ended, stillRuns) {
 			line.Owner = known.Owner.or(line.Owner)
 		}
@@ -66,6 +77,7 @@ func (s *State) withKnownOwner(line ListedJob, run DatedRun) ListedJob {
 func (t *timeline) follow(run DatedRun, period Interval, restart int64) {
 	until := min(cmp.Or(run.Ended, stillRuns), period.Until)
 	if run.Ended != 0 {
+		t.replaceGuess(run.Started, t.asEnd(until))
 		t.end(t.asEnd(until), restart)
 	}
 	from, resumed := t.asStart(max(run.Started, period.From)), run.Started < period.From

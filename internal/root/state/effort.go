@@ -42,6 +42,8 @@ func (s *State) Effort(bytes int, decode func() Command) time.Duration {
 	switch {
 	case c.Genesis != nil, c.Request != nil && c.Request.Kind == AddNodes:
 		return effort + MaxNodes*effortPerNode
+	case c.Request != nil && c.Request.Notes.Dates != nil:
+		return effort + EffortToVisit(s.NodeCount()) + s.effortToDate(c.Request)
 	case c.Request != nil && c.Request.Kind != StartJob && c.Request.Kind != EndJob:
 		return effort + time.Duration(s.NodeCount())*effortPerNode
 	case c.Request != nil:
@@ -49,6 +51,19 @@ func (s *State) Effort(bytes int, decode func() Command) time.Duration {
 		return effort + EffortToVisit(named+s.Unnamed(c.Request))
 	}
 	return effort
+}
+
+// effortToDate counts each part of a run between its suspensions, and each run that the book has of those jobs.
+func (s *State) effortToDate(r *Request) time.Duration {
+	const effortPerRun = 100 * time.Microsecond
+	runs := 0
+	for _, run := range r.Notes.Dates.Runs {
+		runs += 1 + len(run.Suspended)
+	}
+	for _, line := range r.Jobs {
+		runs += s.Bills.CountRuns(line.Name)
+	}
+	return time.Duration(runs) * effortPerRun
 }
 
 // MayLower reports whether the command may lower a limit or take watts from under one, which must then hold within 5 s of its being saved.

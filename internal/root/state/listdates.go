@@ -103,6 +103,9 @@ func (d *listDater) applyEnd(t *timeline, end, began int64) (until int64) {
 	if run := d.ended[t.line.Name]; run != nil && run.RanBefore == 0 {
 		end = max(end, t.startOf(run))
 	}
+	if d.list.Notes.Ran[t.line.Name] == 0 && !d.endedHeld[t.line.Name] { // or it may have been suspended before its end
+		t.replaceGuess(began, end)
+	}
 	t.end(end, stillRuns)
 	return end
 }

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"wattlease/internal/base/ranges"
+	"wattlease/internal/root/billing"
 )
 
 const (
-	// dateSlack is by how many milliseconds two dates of one event may differ. A scheduler counts whole seconds, and a notice takes a moment.
-	dateSlack = 1500
+	dateSlack = billing.DateSlack
 
 	// youngRun is for how many milliseconds the start of a run may still be moved. That prices its time anew, from
 	// what its agents remember. An older run stays as it is, and the earlier time becomes another.
@@ -44,22 +46,27 @@ type timeline struct {
 	line   ListedJob // describes the runs that are added; with no nodes, they are like the job's newest
 	booked []stretch // as the book had them before this entry
 	runs   []stretch // as they should be, the oldest first
+
+	known       []KnownRun // those of booked
+	allocations []allocation
+	numbers     map[string]ranges.Set // by hostlist
 }
 
 // stretch is one run in a timeline. Its start tells it from the others.
 type stretch struct {
 	Interval
-	key     int64     // of a booked run: its KnownRun.Started
-	undated Interval  // the part that has the right length, but may have been at another time
-	resumed bool      // it follows a suspension, and not a start or a requeue
-	line    ListedJob // is set if fill has added it
+	key     int64      // of a booked run, or of the one that it was cut from: its KnownRun.Started
+	undated Interval   // the part that has the right length, but may have been at another time
+	resumed bool       // it follows a suspension, and not a start or a requeue
+	guessed bool       // a recovery has lost its end, and nothing has dated that
+	line    *ListedJob // is set if fill has added it
 }
 
 // timelineOf is called once the entry has started or ended the job.
 func (s *State) timelineOf(line ListedJob) *timeline {
-	t, j := &timeline{state: s, line: line}, s.jobs[line.Name]
-	for _, known := range s.RunsOf(line.Name) {
-		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed}
+	t, j := &timeline{state: s, line: line, known: s.RunsOf(line.Name)}, s.jobs[line.Name]
+	for _, known := range t.known {
+		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed}
 		run.Interval = between(known.Started+known.Stepped, cmp.Or(known.Ended, stillRuns))
 		t.booked = append(t.booked, run)
 		if run.isOpen() && (j == nil || j.At != run.key) {
@@ -126,12 +133,11 @@ func (t *timeline) nearest(date int64, edgeOf func(stretch) int64) int64 {
 
 // cut says that the job did not run in a period. What a run had after that becomes a resumed run.
 func (t *timeline) cut(p Interval) {
-	var kept []stretch
-	for _, run := range t.runs {
+	for i, run := range slices.Backward(t.runs) {
 		if run.within(p).length() == 0 {
-			kept = append(kept, run)
 			continue
 		}
+		var kept []stretch
 		before, after := run, run
 		before.Until, after.From, after.resumed = p.From, p.Until, true
 		for _, part := range []stretch{before, after} {
@@ -139,8 +145,21 @@ func (t *timeline) cut(p Interval) {
 				kept = append(kept, part)
 			}
 		}
+		t.runs = slices.Replace(t.runs, i, i+1, kept...)
 	}
-	t.runs = kept
+}
+
+// replaceGuess takes a scheduler's start, or 0, and end of a run. If a recovery has left that run with a guessed end, it gets this one.
+func (t *timeline) replaceGuess(started, ended int64) {
+	for i, run := range slices.Backward(t.runs) {
+		if run.From >= ended {
+			continue
+		}
+		if run.guessed && started < run.Until && run.Until <= ended && t.state.Format() >= Format5 {
+			t.runs[i].Until, t.runs[i].guessed, t.runs[i].undated = ended, false, run.undated.within(between(run.From, ended))
+		}
+		return
+	}
 }
 
 // end says that the job ended or was requeued, and did not start again before restart, which may be stillRuns.
@@ -203,12 +222,16 @@ func (t *timeline) add(whole stretch) {
 	if from > whole.From && whole.Until <= from+dateSlack {
 		return
 	}
-	for _, next := range append(slices.Clone(t.runs), stretch{Interval: between(stillRuns, stillRuns)}) {
-		if p := between(from, min(next.From, whole.Until)); p.length() > 0 {
-			t.runs = append(t.runs, stretch{Interval: p, undated: whole.undated.within(p), resumed: whole.resumed || from > whole.From, line: t.line})
+	addUntil := func(until int64) {
+		if p := between(from, until); p.length() > 0 {
+			t.runs = append(t.runs, stretch{Interval: p, undated: whole.undated.within(p), resumed: whole.resumed || from > whole.From, line: new(t.line)})
 		}
+	}
+	for _, next := range t.runs {
+		addUntil(min(next.From, whole.Until))
 		from = max(from, next.Until)
 	}
+	addUntil(whole.Until)
 	slices.SortStableFunc(t.runs, func(a, b stretch) int { return cmp.Compare(a.From, b.From) })
 	for i := len(t.runs) - 1; i > 0; i-- {
 		seam := t.runs[i].From
@@ -245,6 +268,7 @@ func (t *timeline) save() {
 	for _, run := range t.runs {
 		t.saveRun(run)
 	}
+	t.saveAllocations()
 }
 
 func (t *timeline) saveRun(run stretch) {
@@ -256,10 +280,9 @@ func (t *timeline) saveRun(run stretch) {
 	case run.isOpen():
 		t.moveStart(s.jobs[id], old.key, run.resumed)
 	case !t.isBooked(run):
-		run.line.Name = id
-		s.addRun(run.line, run.From, run.Until, run.resumed)
+		t.addRun(run)
 	case old.isOpen() && run.Until == s.jobChanges.At: // the book ends it there by itself, and knows that no scheduler has dated that
-	case run.Until != old.Until:
+	case run.Until != old.Until || run.guessed != old.guessed:
 		s.redateEnd(id, old.key, run.Until)
 	}
 	if run.undated != old.undated {

@@ -105,7 +105,7 @@ func TestARestoredRunLastsForAsLongAsAWitnessVouchesForIt(t *testing.T) {
 		"the backup lacks it, and its copy is old":  {`[]`, 2 * second, []restoring{{later: 37 * second, kept: true}}, 31*second - unsure, 30*second - unsure},
 		"it ends just before a crash":               {`[]`, 2 * second, []restoring{{39100 * time.Millisecond, 15 * second, true, 0}}, 33 * second, 32 * second},
 		"it is cleared away before its nodes speak": {`[{at: 42s, do: cut, target: "n[0001-0008]", for: 30s}]`, 12 * second, []restoring{{later: 31 * second}}, 33 * second, 33 * second},
-		"only a file remembers it":                  {`[{at: 38s, do: kill, target: "n[0001-0008]", for: 10s}]`, 11 * second, []restoring{{28 * second, 5 * second, true, 0}}, 20600 * time.Millisecond, 2 * second},
+		"only a file remembers it":                  {`[{at: 38s, do: kill, target: "n[0001-0008]", for: 10s}]`, 11 * second, []restoring{{28 * second, 5 * second, true, 0}}, 20600 * time.Millisecond, 19500 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

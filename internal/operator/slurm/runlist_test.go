@@ -1,0 +1,54 @@
+package slurm
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"wattlease/internal/operator/api"
+)
+
+func TestAResizeIsSentWithItsDateAndBothHostlists(t *testing.T) {
+	before := api.DatedRun{JobNotice: api.JobNotice{ID: "7", Nodes: "n[1-4]"}, Started: time.Unix(100, 0)}
+	after := api.DatedRun{JobNotice: api.JobNotice{ID: "7", Nodes: "n1"}, Started: time.Unix(103, 0)}
+	var runs runList
+	runs.add(before)
+	runs.add(after)
+	before.Ended = after.Started
+	expect(t, runs, runList{before, after})
+}
+
+// slowRoots have had job 1 for a minute, and their clocks are 3 s behind.
+type slowRoots struct {
+	Roots
+	list api.ReconcileJobs
+}
+
+func (*slowRoots) Accounting(context.Context) (api.Accounting, error) {
+	return api.Accounting{Now: time.Now().Add(-3 * time.Second)}, nil
+}
+
+func (*slowRoots) Jobs(context.Context) (api.Jobs, error) {
+	return api.Jobs{Jobs: []api.Job{{ID: "1", Started: time.Now().Add(-63 * time.Second)}}}, nil
+}
+
+func (r *slowRoots) ReconcileJobs(_ context.Context, list api.ReconcileJobs) (api.Saved, error) {
+	r.list = list
+	return api.Saved{}, nil
+}
+
+func TestAFastClockMakesNoJobSeemRequeued(t *testing.T) {
+	const now = siteBegin + siteNow
+	for submitted, ends := range map[int]int{now - 60: 0, now - 58: 1} {
+		standInQueue(t, fmt.Sprintf("A=1 V=%d S=%d", submitted, submitted))
+		synctest.Test(t, func(t *testing.T) {
+			var roots slowRoots
+			if _, err := Reconcile(t.Context(), &roots, testPriorities); err != nil {
+				t.Fatal(err)
+			}
+			expect(t, len(roots.list.Ended), ends)
+		})
+	}
+}

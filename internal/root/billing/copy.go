@@ -1,0 +1,50 @@
+package billing
+
+// A recovery loses the counts since its backup, and agents remember only minutes, or nothing if they have restarted.
+// The roots' files still have each running job's sum. This file puts that in the place of the lost counts.
+
+// DateSlack is by how many milliseconds two dates of one event may differ. A scheduler counts whole seconds, and a notice takes a moment.
+const DateSlack = 1500
+
+// gainsCopy reports whether a file's copy reaches into the time that a recovery lost, and has more than any before.
+func (b *Book) gainsCopy(r *Run, i *Inheritance) bool {
+	return b.Format5 && r.Revival != nil && r.From+i.Lasted > r.Revival.Lost.From && i.Measured > r.Copy.Millis
+}
+
+// AwaitsCopy reports whether a file's copy from before the last recovery has counts that the book has yet to take.
+func (b *Book) AwaitsCopy(r *Run, i *Inheritance) bool {
+	return i.Epoch != b.LastRecord>>32 && b.Inheriting() && b.gainsCopy(r, i)
+}
+
+func (b *Book) takeCopy(r *Run, i *Inheritance) {
+	r.Copy = Slice{Period{r.From, r.From + i.Lasted}, i.measurement()}
+	for _, s := range r.Slices {
+		if s.From < r.Copy.Until && r.Copy.Until < s.Until {
+			r.recount(s.Period) // in two parts
+			break
+		}
+	}
+	r.Edits++
+	b.note(r)
+}
+
+// withCopy takes the sum of a run's counts up to paidUntil. It returns the copy and the counts after it instead, if
+// those have more. had is the run's node time. Nobody can divide a copy, so the run must pay for all of its time.
+func (r *Run) withCopy(counted Measurement, paidUntil, had int64) Measurement {
+	if r.Copy.Millis == 0 || r.Copy.Until-DateSlack > r.Until || r.Copy.Until > paidUntil {
+		return counted
+	}
+	if undated := r.stayed(r.Undated).nodeMillis(r.Copy.Period); undated > 0 && r.Copy.Millis > r.stayed(r.Copy.Period).nodeMillis(r.Copy.Period)-undated {
+		return counted // it has time that has since been put in doubt
+	}
+	sum := r.Copy.Measurement
+	for _, s := range r.Slices {
+		if s.From >= r.Copy.Until && s.Until <= paidUntil {
+			sum.add(s.Measurement)
+		}
+	}
+	if sum = sum.AtMost(had); sum.Millis > counted.Millis {
+		return sum
+	}
+	return counted
+}

@@ -1,0 +1,71 @@
+package billing
+
+import (
+	"slices"
+
+	"wattlease/internal/base/ranges"
+)
+
+// StaysBetween returns those of a run's stays that have nodes, and any time between two dates by the present clocks.
+func (b *Book) StaysBetween(r *Run, from, until int64) []Stay {
+	p := Period{from - b.Stepped, until - b.Stepped}
+	return slices.DeleteFunc(slices.Clone(r.Stays), func(s Stay) bool { return len(s.Nodes) == 0 || !s.Overlaps(p) })
+}
+
+// Resize says which nodes some runs had between two dates that have passed.
+func (b *Book) Resize(runs []*Run, from, until int64, nodes ranges.Set, hostlist string) {
+	region := Region{nodes, Period{b.timeOf(from), b.timeOf(until)}}
+	for _, r := range runs {
+		if region.empty() || !r.Overlaps(region.Period) || !slices.ContainsFunc(r.Stays, region.contradicts) || len(r.Stays)+2 > maxStays {
+			continue
+		}
+		b.unlist(r)
+		if r.resize(region); nodes.Size() > r.MostNodes {
+			r.MostNodes, r.Members = nodes.Size(), Shorten(hostlist)
+		}
+		if r.Ended != 0 {
+			r.Closed = b.Now
+		}
+		b.list(r)
+		b.note(r)
+	}
+}
+
+func (r Region) contradicts(s Stay) bool {
+	return s.Folded == 0 && s.Overlaps(r.Period) && !slices.Equal(s.Nodes, r.Nodes)
+}
+
+func (r *Run) resize(to Region) {
+	var stays []Stay
+	var changed []Region
+	add := func(nodes ranges.Set, p Period, like Stay) {
+		if last := len(stays) - 1; p.Length() == 0 {
+			return
+		} else if last >= 0 && stays[last].Folded == 0 && stays[last].Priority == like.Priority && slices.Equal(stays[last].Nodes, nodes) {
+			stays[last].Until = p.Until
+			return
+		}
+		stays = append(stays, Stay{Region: Region{nodes, p}, Priority: like.Priority})
+	}
+	for _, s := range r.Stays {
+		if s.Folded != 0 || s.Length() == 0 {
+			stays = append(stays, s)
+			continue
+		}
+		if !to.contradicts(s) {
+			add(s.Nodes, s.Period, s)
+			continue
+		}
+		p := s.Period.common(to.Period)
+		add(s.Nodes, Period{s.From, p.From}, s)
+		add(to.Nodes, p, s)
+		add(s.Nodes, Period{p.Until, s.Until}, s)
+		changed = append(changed, Region{s.Nodes.Union(to.Nodes), p})
+	}
+	r.Stays = stays
+	for _, c := range changed {
+		r.Owed = r.Owed.without(c).with(Region{to.Nodes, c.Period})
+		r.recount(c.Period)
+	}
+	r.disturb(changed...)
+}

@@ -1,0 +1,102 @@
+package billing
+
+import (
+	"testing"
+
+	"wattlease/internal/base/ranges"
+	"wattlease/internal/protocol/wire"
+)
+
+func (w *world) backUp() Image {
+	w.entry(func() {})
+	return copied(w.book.Image())
+}
+
+func (w *world) restore(backup Image, epoch uint64) {
+	w.book, w.asked = new(Book), nil
+	w.book.Load(copied(backup))
+	w.elect()
+	w.entry(func() { w.book.Recover(epoch, backup.Head.Now, 0) })
+}
+
+// restartAgents has them forget all that they have measured.
+func (w *world) restartAgents() {
+	restarted := w.clock.Now
+	w.edit = func(a *wire.Answer) {
+		if a.From < restarted {
+			a.Counts = wire.Counts{}
+		}
+	}
+}
+
+func TestARunThatTheBackupHasKeepsWhatAFileHadMeasured(t *testing.T) {
+	for restarted, gap := range map[bool]int64{false: 0, true: 6000} {
+		w := newWorld(t)
+		job := w.start("7", 1, 1)
+		w.pass(10_000)
+		backup := w.backUp()
+		w.pass(50_000)
+		w.entry(func() {})
+		file := w.book.Bequest(w.book.Find(job))
+		if w.clock.Now += 4000; restarted {
+			w.restartAgents()
+		}
+		w.restore(backup, 2)
+		w.entry(w.book.ConfirmAll)
+		for range 2 {
+			w.pass(30_000)
+			w.collector.Inherit([]Inheritance{file}, func(string) ranges.Set { return nil })
+		}
+		w.end(job, 0, Noticed)
+		w.pass(1000)
+		w.wantBill(job, (124_000-gap)*3/2, 124_000, gap)
+	}
+}
+
+func TestARecordHasItsPartAfterEachRecovery(t *testing.T) {
+	w := newWorld(t)
+	job := w.start("7", 1, 1)
+	for epoch := range uint64(2) {
+		w.pass(40_000)
+		w.restore(w.backUp(), 2+epoch)
+		w.entry(w.book.ConfirmAll)
+	}
+	w.pass(60_000)
+	w.end(job, 0, Noticed)
+	w.pass(1000)
+	first := w.last(job).Afterwards
+	if second := first.Afterwards; first.Measured != 100_000 || second == nil || second.Measured != 60_000 || second.Number == first.Number {
+		t.Errorf("the parts are %+v and %+v", first, second)
+	}
+}
+
+func TestAnOutageDoesNotUseUpTheTimeForInheritances(t *testing.T) {
+	w := newWorld(t)
+	w.start("7", 1, 1)
+	w.restore(w.backUp(), 2)
+	w.clock.Now += 2 * Memory.Milliseconds()
+	w.entry(w.book.ConfirmAll)
+	atFirst := w.book.Inheriting()
+	if w.pass(Memory.Milliseconds() + 4000); !atFirst || w.book.Inheriting() {
+		t.Errorf("it takes them is %v at first, and %v after an hour", atFirst, w.book.Inheriting())
+	}
+}
+
+func TestAnEarlierDateCorrectsAKeptRecord(t *testing.T) {
+	w := newWorld(t)
+	job := w.start("7", 1, 1)
+	w.pass(4000)
+	backup := w.backUp()
+	w.pass(20_000)
+	w.end(job, 0, Noticed)
+	w.pass(1000)
+	kept := w.last(job)
+	w.restore(backup, 2)
+	w.end(job, 17_000, Dated)
+	w.pass(2000)
+	w.collector.Yield(&kept, ranges.Of(1))
+	w.pass(1000)
+	if r := w.wantBill(job, 12_000, 8000, 0); r.Corrects != kept.Number {
+		t.Errorf("%+v does not correct %+v", r, kept)
+	}
+}

@@ -1,0 +1,98 @@
+package state
+
+import (
+	"cmp"
+
+	"wattlease/internal/base/ranges"
+	"wattlease/internal/root/billing"
+)
+
+// This file decides on which nodes the runs of a timeline are booked.
+
+// addRun adds an ended run that no notice announced.
+func (t *timeline) addRun(run stretch) {
+	book := &t.state.Bills
+	var p billing.Placement
+	var stays []billing.Stay // of the run that it was cut from, before this entry shortens that
+	if whole := book.Find(billing.Key{ID: t.line.Name, Started: run.key}); whole != nil && t.state.Format() >= Format5 {
+		p = billing.Placement{Label: whole.Label, Hostlist: func() string { return whole.Members }}
+		stays = book.StaysBetween(whole, run.From, run.Until)
+	}
+	t.state.corrections = append(t.state.corrections, func() {
+		if len(stays) == 0 {
+			p = t.placementOf(run.line)
+		} else {
+			p.Nodes, p.Priority, stays = stays[0].Nodes, stays[0].Priority, stays[1:]
+		}
+		p.Started, p.Repeat = run.From, run.resumed
+		if len(p.Nodes) == 0 || book.Find(p.Key) != nil {
+			return
+		}
+		added := book.Place(p, run.From)
+		for _, stay := range stays {
+			p.Nodes, p.Priority = stay.Nodes, stay.Priority
+			book.Place(p, book.DateOf(stay.From))
+		}
+		book.End(added, run.Until, billing.Dated)
+	})
+}
+
+// placementOf takes no line, or one that names no nodes, for the job's newest run.
+func (t *timeline) placementOf(line *ListedJob) billing.Placement {
+	if line = cmp.Or(line, &ListedJob{}); line.Nodes == "" {
+		if runs := t.state.Bills.RunsOf(t.line.Name); len(runs) > 0 {
+			last := runs[len(runs)-1]
+			return billing.Placement{Label: last.Label, Nodes: last.Stays[len(last.Stays)-1].Nodes, Hostlist: func() string { return last.Members }}
+		}
+	}
+	job := Job{Name: t.line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority}
+	return billing.Placement{Label: job.Label(), Nodes: t.numbersOf(line.Nodes), Hostlist: func() string { return line.Nodes }}
+}
+
+// numbersOf reads each hostlist once, however many runs have it.
+func (t *timeline) numbersOf(list string) ranges.Set {
+	if known, found := t.numbers[list]; found {
+		return known
+	}
+	names, _ := expand(list) // a list that cannot be read names no node
+	var numbers []uint32
+	for _, name := range names {
+		if n := t.state.registered(name); n != nil {
+			t.state.numberNode(n) // it may have been off since before the book was opened
+			numbers = append(numbers, n.Number)
+		}
+	}
+	if t.numbers == nil {
+		t.numbers = map[string]ranges.Set{}
+	}
+	t.numbers[list] = ranges.Of(numbers...)
+	return t.numbers[list]
+}
+
+// resizedAt reports whether the run at i goes on from the one before, with other nodes.
+func resizedAt(r *Request, i int) bool {
+	if i == 0 || i == len(r.Jobs) {
+		return false
+	}
+	before, after, runs := r.Jobs[i-1], r.Jobs[i], r.Notes.Dates.Runs
+	return before.Name == after.Name && before.Nodes != after.Nodes && runs[i-1].Ended == runs[i].Started
+}
+
+// allocation is the nodes that a job had before or after a resize.
+type allocation struct {
+	Interval
+	nodes string
+}
+
+// saveAllocations comes after the timeline's other corrections.
+func (t *timeline) saveAllocations() {
+	if len(t.allocations) == 0 {
+		return
+	}
+	t.state.corrections = append(t.state.corrections, func() {
+		runs := t.state.Bills.RunsOf(t.line.Name)
+		for _, a := range t.allocations {
+			t.state.Bills.Resize(runs, a.From, a.Until, t.numbersOf(a.nodes), a.nodes)
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# A job that shrank paid for the nodes that it had freed
+
+**Found by** an independent test, by a model. It paid 250 kJ for 85.
+
+**Cause.** Reconciliation joined the rows before and after a resize, and kept only the last hostlist. The book could change a run's nodes only from the present on.
+
+**Fix.** Both rows are sent, and the first ends just as the second starts. From format 5 on, the roots take that for a resize. They rewrite the stays, and have that time counted again.
+
+**Rejected,** by reasoning: a new field in the call, which older roots would refuse.
+
+**Left open.** One call can name only so many nodes. A job of 4,000 nodes has two resizes dated in each reading, and any more get the date of a list.
+
+**Test.** `TestAccountingDatesAResize` and `TestAResizeIsSentWithItsDateAndBothHostlists`, and on real processes `shrunk-job-pays-for-freed-nodes`.

@@ -1,0 +1,13 @@
+# One call of dates stalled every root
+
+**Found by** an independent test, by a model. A job of 9,600 nodes with 4,000 suspensions took each root over 10 s, and every node fell.
+
+**Cause.** The hostlist was expanded for each part of the run, the timeline was copied at each suspension, and the index visited every node. The entry passed for a short one, so it ran beside the heartbeats.
+
+**Fix.** Each hostlist is read once, the timeline is edited in place, and the index takes 32 nodes at a step. The index also skips runs of other times, or the collector would sort all 4,001 for each. The entry's effort now counts its runs, so it is set aside.
+
+**Rejected,** by reasoning: a lower limit on suspensions. A refused call would stop all dating.
+
+**Cost.** None, but the timeline still scans its runs for each suspension.
+
+**Test.** `TestTheMostSuspensionsOfALargeJobTakeLittleWorkAndAreSetAside`, and on real processes `dated-runs-stall-roots`.
