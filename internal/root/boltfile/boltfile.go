@@ -13,6 +13,7 @@ import (
 	"math"
 	"os"
 	"runtime/debug"
+	"slices"
 	"syscall"
 )
 
@@ -57,7 +58,8 @@ const (
 
 // Check returns nil if bbolt can safely open the file at path, and would find its newest
 // transaction. Nothing may write the file meanwhile. It takes one byte of memory for each page.
-func Check(path string) error {
+// If buckets are named, only those are checked, and no other may be read.
+func Check(path string, buckets ...string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -74,7 +76,7 @@ func Check(path string) error {
 	if m.PageSize == 0 || m.Pages > uint64(info.Size())/uint64(m.PageSize) {
 		return Damaged("the file is cut short")
 	}
-	w := walk{file: file, pageSize: int64(m.PageSize), used: make([]bool, m.Pages), due: []uint64{m.Root.Root}}
+	w := walk{file: file, pageSize: int64(m.PageSize), used: make([]bool, m.Pages), due: []uint64{m.Root.Root}, buckets: buckets}
 	_, err = w.freeList(m.FreeList)
 	for err == nil && len(w.due) > 0 {
 		err = w.nextPage()
@@ -136,6 +138,7 @@ type walk struct {
 	pageSize int64
 	used     []bool   // by page
 	due      []uint64 // pages of buckets that are still to visit
+	buckets  []string // the only ones to visit; nil for all
 }
 
 // use notes that a page has an owner. No page has two, so there is no loop.
@@ -229,11 +232,16 @@ func (w *walk) leaf(page *io.SectionReader, h pageHeader) error {
 		switch {
 		case e.KeySize == 0 || valueStart+int64(e.ValueSize) > page.Size():
 			err = Damaged("a record has no key, or lies outside page %d", h.ID)
-		case e.Flags&holdsBucket != 0:
+		case e.Flags&holdsBucket != 0 && w.visits(io.NewSectionReader(page, keyStart(i, e.Offset), int64(e.KeySize))):
 			err = w.bucket(io.NewSectionReader(page, valueStart, int64(e.ValueSize)))
 		}
 	}
 	return err
+}
+
+func (w *walk) visits(bucketName io.Reader) bool {
+	name, err := io.ReadAll(bucketName)
+	return err != nil || w.buckets == nil || slices.Contains(w.buckets, string(name))
 }
 
 // keyStart returns where an element's key lies in its page. The offset counts from the element.

@@ -114,17 +114,22 @@ func (r *Replica) haveReported(peers []*peer) bool {
 	return true
 }
 
-// awaited returns the peers whose reports compareLogs needs: all, except for those that are only Invited and a minority
-// that an operator has given up, if they are silent, deaf or foreign. A foreign replica runs, but never reports.
-func (r *Replica) awaited() []*peer {
+// givenUp returns the replicas that an operator has said not to wait for, unless they are half the voters.
+func (r *Replica) givenUp() replicaSet {
 	without := setOf(r.config.Without)
 	for _, p := range r.peers {
 		without |= p.report.Without
 	}
 	if voters := r.view.voters(); 2*(without&voters).size() >= voters.size() {
-		without = 0
+		return 0
 	}
-	without |= r.view.with(Invited)
+	return without
+}
+
+// awaited returns the peers whose reports compareLogs needs: all, except for those that are only Invited and a minority
+// that an operator has given up, if they are silent, deaf or foreign. A foreign replica runs, but never reports.
+func (r *Replica) awaited() []*peer {
+	without := r.givenUp() | r.view.with(Invited)
 	var awaited []*peer
 	for _, p := range r.peers {
 		if !without.has(p.id) || !p.outOfTouch() && !p.foreign {

@@ -69,7 +69,7 @@ func (r *Replica) renewAcceptance() {
 func (r *Replica) acceptLoss(c comparison, members []*peer) {
 	acceptance := r.pendingAcceptance()
 	holdsLongest := c.holder == r.config.ID && r.lineage != 0
-	if acceptance == nil || !holdsLongest || r.mayMissLongerLog() || r.mayBeCommitting() {
+	if acceptance == nil || !holdsLongest || r.mayMissLongerLog() || len(r.absentNewcomers()) > 0 || r.mayBeCommitting() {
 		return
 	}
 	r.leaveOffice()
@@ -98,6 +98,17 @@ func (r *Replica) mayMissLongerLog() bool {
 	return r.ticks < quorumTicks || slices.ContainsFunc(r.everyone, func(p *peer) bool {
 		return p.foreign && p.quiet < missingTicks && p.lineage == r.lineage && r.last().before(p.report.Last)
 	})
+}
+
+// absentNewcomers returns the Invited replicas that cannot be heard, and that no operator has given up. Nothing else
+// waits for them, but once most voters' disks are lost, one of them may have the longest log.
+func (r *Replica) absentNewcomers() (ids []int) {
+	for _, id := range (r.view.with(Invited) &^ r.givenUp()).ids() {
+		if p := r.peer(id); p != nil && (p.outOfTouch() || p.report.Phase == Missing && !p.foreign) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // awaitsSuccessors reports whether a replica that has accepted a loss must still wait to lead. Another may have done so too,

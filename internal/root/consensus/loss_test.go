@@ -503,6 +503,10 @@ func TestALossIsAcceptedThoughASecondNewReplicaIsDown(t *testing.T) {
 		w.expectNoCommit(3 * time.Second)
 		w.forgetWhatIsLost()
 		kept.acceptLoss()
+		w.expectNoCommit(3 * time.Second) // nobody can know that its disk is empty
+		w.expectWaiting(kept, "give --without as well")
+		kept.config.Without = []int{dead.config.ID}
+		kept.acceptLoss()
 		w.progress(2 * time.Second)
 	})
 }

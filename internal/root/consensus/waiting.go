@@ -68,6 +68,10 @@ func (r *Replica) awaitedDisks(members []Member) string {
 	rolledBack := mostAreWhole && live.last.before(live.committed)
 
 	switch {
+	case rolledBack && len(missing) > 0 && len(restarted) == 0:
+		return fmt.Sprintf("entry %d was saved by roots that root %d is cut off from: check that it and roots %v can reach each other", live.committed.Index, r.config.ID, missing)
+	case rolledBack && !r.rolledBack(live): // entries are still being saved, so the reports are only old
+		return "waiting for a leader: check that the roots can reach each other"
 	case rolledBack && len(missing) > 0:
 		return fmt.Sprintf("waiting for roots %v, since entry %d was saved and is on none of the other disks, so one of those disks was rolled back: "+
 			"start them, with empty disks if theirs are lost", missing, live.committed.Index)
@@ -88,6 +92,8 @@ func (r *Replica) awaitedDisks(members []Member) string {
 		return "the roots would not create the same cluster: give every one --create and the same cluster file, or the same backup and options"
 	case !all.hasLineage:
 		return "every root is empty: restore a backup or, to make a new cluster, start them all with --create and the same cluster file"
+	case r.pendingAcceptance() != nil && len(r.absentNewcomers()) > 0:
+		return fmt.Sprintf("waiting for roots %v, which were being added and may have the longest log: start them, or give --without as well as --accept-loss", r.absentNewcomers())
 	default:
 		return fmt.Sprintf("the disks of roots %v are empty, old or incomplete, so saved changes may be lost: "+
 			"restore a backup, or restart one root with --accept-loss", lost)

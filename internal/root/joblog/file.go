@@ -61,11 +61,15 @@ func touch(path string) {
 	}
 }
 
-// start returns a follower that goes on from where the file has got to. It leaves an upgrade, which may take long, to the first use.
+// start returns a follower that goes on from where the file has got to. It leaves an upgrade and the check of
+// the records, which may take long, to the first use. The root takes part meanwhile.
 func (f *file) start(creating bool) (found follower) {
 	defer touch(filepath.Join(filepath.Dir(f.path), witnessName))
 	if creating && !exists(f.path) {
 		_ = createArchive(f.path, head{Native: true}, 0, leaveEmpty) // the next use tries again, and reports
+	}
+	if found, err := f.peek(); err == nil {
+		return found
 	}
 	err := f.attempt(func(a *archive) (err error) {
 		found, err = a.follower()
@@ -75,6 +79,27 @@ func (f *file) start(creating bool) (found follower) {
 		return newFollower()
 	}
 	return found
+}
+
+// peek checks and reads only the buckets that a follower needs, and closes the file again.
+func (f *file) peek() (found follower, _ error) {
+	if err := boltfile.Check(f.path, "meta", "book"); err != nil {
+		return found, err
+	}
+	defer f.abandon()
+	err := boltfile.Guard(func() error {
+		a, err := openBolt(f.path, 0)
+		if err != nil {
+			return err
+		}
+		f.archive = a
+		if err := a.view(func(c *contents) { a.latest = c.head }); err != nil || a.latest.Last == 0 {
+			return errors.New("a file from before format 4 is checked first, since its records are needed too")
+		}
+		found, err = a.follower()
+		return err
+	})
+	return found, err
 }
 
 func leaveEmpty(*archive) error { return nil }

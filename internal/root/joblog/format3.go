@@ -234,6 +234,16 @@ func (k *Keeper) FormerRun(key billing.Key) (records []billing.Record) {
 	return records
 }
 
+// formerRuns encodes the running jobs as a root of format 3 expects them when it sends standingOnly. It returns nil once the log has a later format.
+func (k *Keeper) formerRuns() (encoded []byte) {
+	k.withFollower(func(f *follower) {
+		if f.Last == 0 && f.state != nil {
+			encoded = encode(slices.Collect(maps.Values(f.former.runs)))
+		}
+	})
+	return encoded
+}
+
 func (h *head) hasMerged(root int) bool { return h.Native || slices.Contains(h.Merged, root) }
 
 // hasMergedEnough reports whether the records of a majority have been copied, and those of every root that answers.

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/root/billing"
 )
 
 const (
@@ -32,12 +34,16 @@ type Fetch func(Cursor) ([]byte, error)
 type other struct {
 	standing
 	foreign, unreachable bool
-	inherited            bool // it has been asked for its running jobs
+
+	former    bool   // its log has yet to reach format 4, so it may run a program that reads the special cursors otherwise
+	epoch     uint64 // of its last record
+	inherited bool   // it has been asked for its running jobs in that epoch
 
 	// This archive has had that lack since it followed this entry, so a root that has come as far knows what it lacks of that time itself.
 	lack  lack
 	since lease.Fence
 	tried bool // all that the other root has of that lack has been fetched
+	left  lack // what the other root lacked itself at that time
 }
 
 // known returns what this root knows of the others.
@@ -58,6 +64,11 @@ func (k *Keeper) Meet(id int) { k.remember(id, other{}) }
 
 // Feed returns this root's records that follow a cursor, and how it stands.
 func (k *Keeper) Feed(after Cursor) []byte {
+	if after == standingOnly {
+		if runs := k.formerRuns(); runs != nil {
+			return runs
+		}
+	}
 	fence := k.fence()
 	unwritten := k.Save(false)
 	b, err := k.read(after)
@@ -69,7 +80,8 @@ func (k *Keeper) Feed(after Cursor) []byte {
 		b.Fence = fence
 	}
 	if after == runningOnly {
-		b.Running = k.Inheritances()
+		// The log has all that the copies of this epoch have.
+		b.Running = slices.DeleteFunc(k.Inheritances(), func(i billing.Inheritance) bool { return i.Epoch != 0 && i.Epoch == epochOf(b.Last) })
 	}
 	return encode(b)
 }
@@ -146,7 +158,9 @@ func (k *Keeper) CopyFrom(id int, fetch Fetch) error {
 		o.since, o.tried = fence, false
 	}
 	ask := standingOnly
-	if !o.inherited {
+	if o.former {
+		ask = h.Cursors[id]
+	} else if !o.inherited {
 		ask = runningOnly
 	}
 	status, err := fetch.batch(ask)
@@ -157,7 +171,7 @@ func (k *Keeper) CopyFrom(id int, fetch Fetch) error {
 	if o.unreachable {
 		return err
 	}
-	o.inherited = true
+	o.noteProgress(ask == runningOnly)
 	merged, err := k.mergeFormer(id, fetch, h, status.standing)
 	if err != nil {
 		return err
@@ -175,12 +189,22 @@ func (k *Keeper) CopyFrom(id int, fetch Fetch) error {
 	if err := k.fetchRange(fetch, h, status.Lacks, start, func(*change, Cursor) bool { return true }); err != nil {
 		return err
 	}
-	o.tried = true
+	o.tried, o.left = true, status.Lacks
 	return k.amend(h, func(c *change) {
 		if h.Lacks.covers(c.Lacks) {
 			c.Lacks.fill(status.Lacks)
 		}
 	})
+}
+
+// noteProgress decides from a root's new standing what must be asked of it again.
+func (o *other) noteProgress(sentRunning bool) {
+	o.former = o.Last == 0
+	o.inherited = !o.former && (sentRunning || o.inherited && o.epoch == epochOf(o.Last))
+	o.epoch = epochOf(o.Last)
+	if !o.Lacks.covers(o.left) || !o.Lacks.includes(o.left.Periods) { // it has since got records from a third
+		o.tried = false
+	}
 }
 
 func (fetch Fetch) batch(after Cursor) (b batch, _ error) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"reflect"
+	"strconv"
 	"testing"
 )
 
@@ -51,6 +52,11 @@ func TestDamageToThePagesOfAnOpenFileChangesNoAnswer(t *testing.T) {
 	for page := 0; page < len(whole); page += os.Getpagesize() {
 		k := keeperOf(t, whole)
 		overwrite(k, func(data []byte) { data[page+countAt] = byte(random.IntN(max(int(data[page+countAt]), 1))) })
+		for id := 4702; id < 4702+JobDays; id++ {
+			if runs, err := k.Runs(strconv.Itoa(id)); err == nil && len(runs) != 1 {
+				t.Fatalf("with fewer entries in the page at %d, job %d has %d runs", page, id, len(runs))
+			}
+		}
 		if got, err := k.Usage(ByUser, 0, 50_000); err == nil && !reflect.DeepEqual(got, want) {
 			t.Errorf("with fewer entries in the page at %d, the usage is %+v", page, got)
 		}
