@@ -68,16 +68,8 @@ func (r *Replica) awaitedDisks(members []Member) string {
 	rolledBack := mostAreWhole && live.last.before(live.committed)
 
 	switch {
-	case rolledBack && len(missing) > 0 && len(restarted) == 0:
-		return fmt.Sprintf("entry %d was saved by roots that root %d is cut off from: check that it and roots %v can reach each other", live.committed.Index, r.config.ID, missing)
-	case rolledBack && !r.rolledBack(live): // entries are still being saved, so the reports are only old
-		return "waiting for a leader: check that the roots can reach each other"
-	case rolledBack && len(missing) > 0:
-		return fmt.Sprintf("waiting for roots %v, since entry %d was saved and is on none of the other disks, so one of those disks was rolled back: "+
-			"start them, with empty disks if theirs are lost", missing, live.committed.Index)
 	case rolledBack:
-		return fmt.Sprintf("entry %d was saved and is on no disk, so a root's machine was rolled back: "+
-			"restore a backup, or restart one root with --accept-loss", live.committed.Index)
+		return r.lackedEntry(live, missing, restarted)
 	case len(missing) > 0 && mostAreWhole && len(restarted) > 0:
 		return fmt.Sprintf("waiting for roots %v, since roots %v have restarted and cannot tell whether they lack a saved change: "+
 			"start the missing ones or, if no root's machine was rolled back, restart another root with --without", missing, restarted)
@@ -97,5 +89,21 @@ func (r *Replica) awaitedDisks(members []Member) string {
 	default:
 		return fmt.Sprintf("the disks of roots %v are empty, old or incomplete, so saved changes may be lost: "+
 			"restore a backup, or restart one root with --accept-loss", lost)
+	}
+}
+
+// lackedEntry explains why a saved entry is in none of the logs that were compared.
+func (r *Replica) lackedEntry(live comparison, missing, restarted []int) string {
+	switch {
+	case len(missing) > 0 && len(restarted) == 0:
+		return fmt.Sprintf("entry %d was saved by roots that root %d is cut off from: check that it and roots %v can reach each other", live.committed.Index, r.config.ID, missing)
+	case !r.rolledBack(live): // entries are still being saved, so the reports are only old
+		return "waiting for a leader: check that the roots can reach each other"
+	case len(missing) > 0:
+		return fmt.Sprintf("waiting for roots %v, since entry %d was saved and is on none of the other disks, so one of those disks was rolled back: "+
+			"start them, with empty disks if theirs are lost", missing, live.committed.Index)
+	default:
+		return fmt.Sprintf("entry %d was saved and is on no disk, so a root's machine was rolled back: "+
+			"restore a backup, or restart one root with --accept-loss", live.committed.Index)
 	}
 }
