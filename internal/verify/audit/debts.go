@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"wattlease/internal/verify/reuse"
-	"wattlease/internal/verify/scenario"
 )
 
 // checkDebts checks that nobody is owed too much for 10 s of any healthy 20, in one piece or in many.
@@ -39,23 +38,6 @@ func (a *auditor) faultsOn(job int) (times []interval) {
 	for _, f := range a.faults {
 		if slices.ContainsFunc(nodes, func(node int) bool { return f.hit.nodes[node] }) {
 			times = append(times, f.interval)
-		}
-	}
-	return times
-}
-
-// movesOf returns the times in which some of a job's nodes were being moved. No move excuses the machine's sum.
-func (a *auditor) movesOf(job int) (times []interval) {
-	if job == reuse.Machine {
-		return nil
-	}
-	isOwn := func(node int) bool {
-		_, own := slices.BinarySearch(a.Scenario.Jobs[job].Nodes, node)
-		return own
-	}
-	for _, c := range slices.Concat(a.saved, a.adopted) {
-		if c.do == scenario.Move && slices.ContainsFunc(c.nodes, isOwn) {
-			times = append(times, interval{c.sent, c.done})
 		}
 	}
 	return times

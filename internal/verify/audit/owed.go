@@ -54,12 +54,13 @@ func (w *sampler) sampleOwedPart(first, end int, backs []int, out *owedSamples) 
 		ideals[i] = make([]float32, len(r.nodes))
 	}
 	for k := first - longest; k < end; k++ {
-		r.advance(w.sampleTime(k, owedPeriod))
+		r.read(w.sampleTime(k, owedPeriod))
+		r.gauge.SolveDue(r.asSaved)
 		oldest := ideals[longest]
 		copy(ideals[1:], ideals)
 		ideals[0] = oldest
 		for i := range r.nodes {
-			ideals[0][i] = float32(r.nodes[i].Ideal)
+			ideals[0][i] = float32(r.nodes[i].Due)
 		}
 		if k < first {
 			continue

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"wattlease/internal/base/cache"
 	"wattlease/internal/base/power"
@@ -27,11 +28,16 @@ type sampler struct {
 	*auditor
 	rule    *reuse.Rule
 	demand  *lockstep.Run
-	changes []*change // of the cap, limits and floors, by the time applied
+	changes []*change     // of the cap, limits and floors, by the time applied
+	idle    []power.Watts // by node
+	hangs   [][]interval  // by node
 }
 
 func (a *auditor) sampler() *sampler {
 	w := &sampler{auditor: a, rule: reuse.NewRule(a.wiring, a.sheets), demand: a.replayWork()}
+	for i, trace := range a.Scenario.Traces(1, a.machine.Nodes) {
+		w.idle, w.hangs = append(w.idle, trace.Idle()), append(w.hangs, a.hangsOf(i+1))
+	}
 	for _, c := range slices.Concat(a.saved, a.shownFloors(), a.adopted) {
 		if c.do != scenario.Move {
 			w.changes = append(w.changes, c)
@@ -39,6 +45,15 @@ func (a *auditor) sampler() *sampler {
 	}
 	slices.SortStableFunc(w.changes, func(x, y *change) int { return cmp.Compare(x.applied, y.applied) })
 	return w
+}
+
+func (a *auditor) hangsOf(node int) (times []interval) {
+	for i := range a.faults {
+		if f := &a.faults[i]; f.do == scenario.Hang && f.target.nodes[node] {
+			times = append(times, f.interval)
+		}
+	}
+	return times
 }
 
 // shownFloors returns the doubtful floors, each applied when a node first shows it.
@@ -88,7 +103,7 @@ func (w *sampler) replay() *replay {
 	for i := range r.nodes {
 		sheet := &w.sheets[i]
 		r.nodes[i] = nodeNow{until: longAgo, demandUntil: longAgo}
-		r.nodes[i].Floor, r.nodes[i].Span = int32(sheet.Min), int32(sheet.Span())
+		r.nodes[i].Floor, r.nodes[i].Span, r.nodes[i].Idle = int32(sheet.Min), int32(sheet.Span()), int32(w.idle[i])
 		nodes[i] = &r.nodes[i].Node
 	}
 	r.gauge = w.rule.NewGauge(nodes)
@@ -127,14 +142,16 @@ func (r *replay) read(at int64) {
 		for _, i := range some {
 			n := &r.nodes[i]
 			if at >= n.demandUntil {
-				r.readDemand(n, r.sheets[i].Max, r.demand.Span(i, duration(at-r.zero)))
+				r.readDemand(i, duration(at-r.zero))
 			}
 			n.readLevel(r.levels[i], at)
+			n.readHangs(r.hangs[i], at)
 		}
 	}
 }
 
-func (r *replay) readDemand(n *nodeNow, highest power.Watts, span scenario.Span) {
+func (r *replay) readDemand(node int, at time.Duration) {
+	n, highest, span := &r.nodes[node], r.sheets[node].Max, r.demand.Span(node, at)
 	n.Demand, n.demandUntil = int32(span.Demand), r.instant(span.Until)
 	n.Job, n.Class, n.Synchronous = int32(span.Job), power.Normal, false
 	n.Min, n.Max = 0, 0
@@ -142,6 +159,22 @@ func (r *replay) readDemand(n *nodeNow, highest power.Watts, span scenario.Span)
 		job := &r.Scenario.Jobs[span.Job]
 		n.Class, n.Synchronous = job.Class(), job.Synchronous()
 		n.Min, n.Max = int32(min(job.Range.Min, highest)), int32(min(job.Range.Max, math.MaxInt32))
+	}
+	if n.Synchronous {
+		unhindered := r.demand.Unhindered(node, at)
+		n.Unhindered, n.demandUntil = int32(unhindered.Demand), min(n.demandUntil, r.instant(unhindered.Until))
+	}
+}
+
+// readHangs follows readLevel.
+func (n *nodeNow) readHangs(hangs []interval, at int64) {
+	n.Hung = 0
+	for _, hang := range hangs {
+		if hang.holds(at) {
+			n.Hung, n.until = n.setting, min(n.until, hang.to)
+		} else if at < hang.from {
+			n.until = min(n.until, hang.from)
+		}
 	}
 }
 

@@ -55,12 +55,8 @@ func marks[T any](samples []T, isBad func(T) bool) []bool {
 	return bad
 }
 
-// checkOwed checks that a healthy cluster leaves nobody waiting for watts, on any device. It looks
-// at each node alone, which says nothing about a job whose nodes wait for each other.
+// checkOwed checks that a healthy cluster leaves nobody waiting for watts, on any device.
 func (w *sampler) checkOwed() {
-	if w.Scenario.Synchronous() {
-		return
-	}
 	owed, allowed := w.sampleOwed(), AllowedOwed(w.machine.Slowest().Settle)
 	w.checkDoesNotLast(condition{
 		job: reuse.Machine, what: fmt.Sprintf("its nodes stay owed more than %.1f%% of the cap", 100*allowed),
@@ -88,7 +84,7 @@ func (w *sampler) checkOwed() {
 func (a *auditor) checkShortfall(scored *Analysis) {
 	hasRealDevice := slices.ContainsFunc(a.sheets, func(s datasheet.Sheet) bool { return s.Device != datasheet.Ideal })
 	isNoisy := slices.ContainsFunc(a.Scenario.Jobs, func(j scenario.Job) bool { return j.Noise > calmNoise })
-	if hasRealDevice || isNoisy || a.Scenario.Synchronous() {
+	if hasRealDevice || isNoisy {
 		return
 	}
 	a.checkDoesNotLast(condition{
@@ -108,7 +104,7 @@ func (a *auditor) checkDoesNotLast(c condition) {
 	if len(a.longRuns(c)) == 0 {
 		return
 	}
-	excuses := slices.Concat(a.unhealthyTimes(), a.faultsOn(c.job))
+	excuses := slices.Concat(a.unhealthyTimes(), a.faultsOn(c.job), a.synchronousTimes(c.job))
 	sampled := interval{a.sampleTime(c.first, c.period), a.sampleTime(c.first+len(c.bad), c.period)}
 	for _, excuse := range excuses {
 		if e := excuse.within(sampled); !e.empty() {
@@ -119,6 +115,17 @@ func (a *auditor) checkDoesNotLast(c condition) {
 	for _, during := range a.longRuns(c) {
 		a.violatedDuring(Reuse, excess{interval: during, certain: true}, a.nameOf(c.job), "%s", c.what)
 	}
+}
+
+// synchronousTimes returns when a job is synchronous, or for reuse.Machine when any is. A condition
+// looks at each node alone, which says nothing about nodes that wait for each other.
+func (a *auditor) synchronousTimes(job int) (times []interval) {
+	for i := range a.Scenario.Jobs {
+		if j := &a.Scenario.Jobs[i]; j.Synchronous() && (job == i || job == reuse.Machine) {
+			times = append(times, interval{a.instant(j.Start), a.instant(j.End)})
+		}
+	}
+	return times
 }
 
 // longRuns finds the runs of bad samples that outlast the promise.

@@ -11,6 +11,7 @@ import (
 // totals adds up a group of nodes at one instant.
 type totals struct {
 	draw, ideal, misplaced float64
+	due                    float64 // as in reuse.Node
 	drawAbove, idealAbove  float64 // the floor
 	highest, lowest        int32   // settings; lowest is among the throttled
 }
@@ -21,10 +22,9 @@ func (w *sampler) sampleSecond(number int, out *Analysis, ticks []reuse.Tick) ma
 	r, scores := w.replay(), map[int]*JobScore{}
 	groups := make([]totals, 1+len(out.Jobs)) // the idle nodes, then each job
 	for k := number * samplesPerSecond; k < min((number+1)*samplesPerSecond, len(out.Series)); k++ {
-		if at := w.sampleTime(k, SamplePeriod); ticks == nil {
-			r.advance(at)
+		if r.read(w.sampleTime(k, SamplePeriod)); ticks == nil {
+			r.gauge.SolveDue(r.asSaved)
 		} else {
-			r.read(at)
 			r.gauge.Sample(r.asSaved, &ticks[k%samplesPerSecond/reuse.SamplesPerTick])
 		}
 		settings, bounds, demand := r.addUp(groups)
@@ -63,6 +63,7 @@ func (r *replay) addUp(groups []totals) (settings, bounds, demand power.Watts) {
 		demand += power.Watts(n.Demand)
 		t.draw += draw
 		t.ideal += ideal
+		t.due += n.Due
 		t.misplaced += positive(ideal - draw)
 		t.drawAbove += positive(draw - floor)
 		t.idealAbove += positive(ideal - floor)
@@ -102,5 +103,5 @@ func (j *jobSamples) note(k int, t *totals, nodes int) {
 		j.lifted = t.idealAbove > 0
 	}
 	j.started[k-j.first] = t.drawAbove >= startedShare*t.idealAbove
-	j.short[k-j.first] = t.ideal-t.draw > jobShortfall*float64(nodes)
+	j.short[k-j.first] = t.due-t.draw > jobShortfall*float64(nodes)
 }

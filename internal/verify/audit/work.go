@@ -27,18 +27,14 @@ func (w *sampler) dueWork() *lockstep.Run {
 	ideally := *w
 	ideally.demand = lockstep.New(w.Scenario)
 	run, r := ideally.demand, ideally.replay()
-	idle := make([]float64, len(r.nodes))
-	for i, trace := range w.Scenario.Traces(1, len(idle)) {
-		idle[i] = float64(trace.Idle())
-	}
 	aboveIdle := make([]struct{ ideal, demand float64 }, 1+len(w.Scenario.Jobs)) // the idle nodes, then each job
 	for at := w.zero; at < w.end && !run.Over(); at = w.instant(run.Now()) {
 		r.advance(at)
 		clear(aboveIdle)
 		for i := range r.nodes {
 			n := &r.nodes[i]
-			aboveIdle[1+n.Job].ideal += n.Ideal - idle[i]
-			aboveIdle[1+n.Job].demand += float64(n.Demand) - idle[i]
+			aboveIdle[1+n.Job].ideal += n.Ideal - float64(n.Idle)
+			aboveIdle[1+n.Job].demand += float64(n.Demand) - float64(n.Idle)
 		}
 		run.Step(func(i int) float64 {
 			n := &r.nodes[i]
@@ -46,7 +42,7 @@ func (w *sampler) dueWork() *lockstep.Run {
 			if job.ideal >= job.demand || job.demand <= 0 {
 				return math.Inf(1)
 			}
-			return idle[i] + (float64(n.Demand)-idle[i])*job.ideal/job.demand
+			return float64(n.Idle) + (float64(n.Demand)-float64(n.Idle))*job.ideal/job.demand
 		})
 	}
 	return run

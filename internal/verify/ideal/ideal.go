@@ -29,6 +29,7 @@ type Node struct {
 	Span          int32 // its highest setting less its lowest
 	Min, Max      int32 // of its job; 0 for none
 	Class         power.Priority
+	ByCircuit     bool    // set by Solve: a circuit holds the node under its demand, where the cap would not
 	Ideal         float64 // set by Solve
 }
 
@@ -124,10 +125,12 @@ func (s *Solver) SolveAgain(limits []power.Watts) {
 		c := &circuits[i]
 		for _, n := range s.nodes[c.first:s.circuits[i+1].first] {
 			want, least := n.wants()
+			last := n.Class // in which it gets anything
 			share := max(float64(c.classes[n.Class].fraction*float64(n.Span)), float64(least))
 			if met := c.classes[minimums].fraction; met < 1 {
-				share = met * float64(max(n.Min-n.Floor, 0))
+				share, last = met*float64(max(n.Min-n.Floor, 0)), minimums
 			}
+			n.ByCircuit = share < float64(want) && c.classes[last].fraction < s.circuits[0].classes[last].fraction
 			n.Ideal = float64(n.Floor) + min(float64(want), share)
 		}
 	}

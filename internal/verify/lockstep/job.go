@@ -28,6 +28,8 @@ type worker struct {
 	demand power.Watts
 	phase  scenario.Phase // the last that was looked up
 
+	unhindered scenario.Phase // at the job's lowest work clock
+
 	// gain is the work of one tick under this demand and bound, which seldom change.
 	gain       time.Duration
 	gainDemand power.Watts
@@ -38,7 +40,7 @@ func (j *job) start(traces []scenario.Trace) {
 	j.barrier, j.workers = j.Sync, make([]worker, len(j.Nodes))
 	for i, number := range j.Nodes {
 		trace := &traces[number-1]
-		j.workers[i] = worker{node: number - 1, trace: trace, idle: trace.Idle(), demand: -1}
+		j.workers[i] = worker{node: number - 1, trace: trace, idle: trace.Idle(), demand: -1, unhindered: scenario.Phase{Demand: -1}}
 	}
 }
 
@@ -54,6 +56,15 @@ func (w *worker) updateDemand(j *job, now time.Duration) bool {
 		w.demand = min(w.demand, j.Wait)
 	}
 	return w.demand != before
+}
+
+// updateUnhindered works out what the node would demand if it were abreast of the slowest, and reports whether that has changed.
+func (w *worker) updateUnhindered(j *job, now time.Duration) bool {
+	before := w.unhindered.Demand
+	if !w.unhindered.Holds(j.lowest, now) {
+		w.unhindered = w.trace.Phase(j.Job, j.lowest, now)
+	}
+	return w.unhindered.Demand != before
 }
 
 // work advances the clocks by one tick, and passes the barrier once all have reached it.

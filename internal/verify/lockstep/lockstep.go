@@ -20,12 +20,13 @@ type Bounds func(node int) float64
 
 // Run is every node's demand in one play of a scenario. While nobody steps it, it is safe for concurrent use.
 type Run struct {
-	traces  []scenario.Trace
-	changes [][]change    // by node: its demand in synchronous jobs, up to the tick that begins at now
-	jobs    []*job        // in the scenario's order; nil for one that is not synchronous
-	coming  []*job        // by start
-	running []*job        // their demand in the tick that begins at now is known
-	now     time.Duration // the start of the next tick to play
+	traces     []scenario.Trace
+	changes    [][]change    // by node: its demand in synchronous jobs, up to the tick that begins at now
+	unhindered [][]change    // likewise, if no node waited
+	jobs       []*job        // in the scenario's order; nil for one that is not synchronous
+	coming     []*job        // by start
+	running    []*job        // their demand in the tick that begins at now is known
+	now        time.Duration // the start of the next tick to play
 }
 
 // change is a node's demand from the start of a tick on.
@@ -34,6 +35,7 @@ type change struct{ tick, demand int32 }
 // New returns a run at time zero.
 func New(s *scenario.Scenario) *Run {
 	r := &Run{traces: s.Traces(1, s.Machine.Nodes), changes: make([][]change, s.Machine.Nodes), jobs: make([]*job, len(s.Jobs))}
+	r.unhindered = make([][]change, s.Machine.Nodes)
 	for i := range s.Jobs {
 		if planned := &s.Jobs[i]; planned.Synchronous() {
 			r.jobs[i] = &job{Job: planned}
@@ -74,7 +76,11 @@ func (r *Run) beginTick() {
 		}
 		running = append(running, j)
 		for i := range j.workers {
-			if w := &j.workers[i]; w.updateDemand(j, r.now) {
+			w := &j.workers[i]
+			if w.updateUnhindered(j, r.now) {
+				r.unhindered[w.node] = append(r.unhindered[w.node], change{int32(r.now / Tick), int32(w.unhindered.Demand)})
+			}
+			if w.updateDemand(j, r.now) {
 				r.changes[w.node] = append(r.changes[w.node], change{int32(r.now / Tick), int32(w.demand)})
 			}
 		}
@@ -92,6 +98,15 @@ func (r *Run) Work(job int) float64 {
 
 // Span returns the stretch of a node's demand that holds a time. Nodes count from 0.
 func (r *Run) Span(node int, at time.Duration) scenario.Span {
+	return r.span(r.changes[node], node, at)
+}
+
+// Unhindered is Span if no node waited: each demands what it would at its job's lowest work clock.
+func (r *Run) Unhindered(node int, at time.Duration) scenario.Span {
+	return r.span(r.unhindered[node], node, at)
+}
+
+func (r *Run) span(changes []change, node int, at time.Duration) scenario.Span {
 	span := r.traces[node].Span(at)
 	if span.Job < 0 || r.jobs[span.Job] == nil {
 		return span
@@ -101,7 +116,7 @@ func (r *Run) Span(node int, at time.Duration) scenario.Span {
 	if began < j.Start || began > r.now { // no work clock has been read for this tick
 		return span
 	}
-	changes, tick := r.changes[node], int32(at/Tick)
+	tick := int32(at / Tick)
 	next := len(changes)
 	if changes[next-1].tick > tick {
 		next = sort.Search(next, func(i int) bool { return changes[i].tick > tick })

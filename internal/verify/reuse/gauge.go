@@ -1,6 +1,9 @@
 package reuse
 
 import (
+	"math"
+	"slices"
+
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/ideal"
 )
@@ -16,6 +19,13 @@ type Node struct {
 
 	// Synchronous says that its job advances at its slowest node's pace, and so is judged as one node.
 	Synchronous bool
+	// Unhindered is what such a node would demand if it did not wait for the others. At Idle it does no work.
+	Unhindered, Idle int32
+
+	// Hung is the node's setting while it hangs, and otherwise 0. Those watts have not been freed.
+	Hung int32
+	// Due is the ideal by which reuse is judged: a hung node has its setting, and the others share the rest.
+	Due float64
 }
 
 // Draw is the node's demand, up to its bound.
@@ -29,8 +39,16 @@ type Tick struct {
 	samples int
 }
 
-// ideals are a node's ideal, and what that would be with every limit lowered by its allowance.
-type ideals struct{ whole, lowered float32 }
+// ideals are what a node is due, what that would be with every limit lowered by its allowance,
+// and what that in turn would be if no node waited. The last is 0 unless its job is synchronous.
+type ideals struct{ whole, lowered, unhindered float32 }
+
+func (x ideals) min(y ideals) ideals {
+	return ideals{min(x.whole, y.whole), min(x.lowered, y.lowered), min(x.unhindered, y.unhindered)}
+}
+
+// ofJob returns the ideal by which the node's job is judged.
+func (x ideals) ofJob() float32 { return max(x.lowered, x.unhindered) }
 
 type standing struct {
 	bound     float32
@@ -43,7 +61,15 @@ type Gauge struct {
 	nodes   []*Node
 	solver  *ideal.Solver
 	lowered []power.Watts
-	jobs    []jobSums // by job, as of the last solution; only synchronous jobs are summed
+	jobs    []jobSums         // by job, as of the last solution; only synchronous jobs are summed
+	paces   map[int32]float64 // by job: the share of its full speed to which circuits hold it
+	actual  []actual
+}
+
+// actual is what a node's fields were before a solution assumed others.
+type actual struct {
+	node          *Node
+	floor, demand int32
 }
 
 type jobSums struct{ ideal, bound, nodes float64 }
@@ -54,25 +80,65 @@ func (r *Rule) NewGauge(nodes []*Node) *Gauge {
 	for i, n := range nodes {
 		inner[i] = &n.Node
 	}
-	return &Gauge{rule: r, nodes: nodes, solver: ideal.New(r.wiring, inner), lowered: make([]power.Watts, len(r.shares))}
+	return &Gauge{rule: r, nodes: nodes, solver: ideal.New(r.wiring, inner), lowered: make([]power.Watts, len(r.shares)), paces: map[int32]float64{}}
 }
 
 // Solve sets every node's Ideal. limits holds the cap, and then each circuit's limit.
 func (g *Gauge) Solve(limits []power.Watts) { g.solver.Solve(limits) }
 
-// Sample does what Solve does, and adds the instant to a tick.
+// SolveDue sets every node's Ideal and Due.
+func (g *Gauge) SolveDue(limits []power.Watts) {
+	g.assumeHangs()
+	g.solver.Solve(limits)
+	g.keepDue(limits)
+}
+
+// keepDue takes the last solution for what is due, and then solves as if no node hung.
+func (g *Gauge) keepDue(limits []power.Watts) {
+	for _, n := range g.nodes {
+		n.Due = n.Ideal
+	}
+	if len(g.actual) > 0 {
+		g.restore()
+		g.solver.Solve(limits)
+	}
+}
+
+// assume gives a node another floor and demand until restore is called.
+func (g *Gauge) assume(n *Node, floor, demand int32) {
+	g.actual = append(g.actual, actual{n, n.Floor, n.Demand})
+	n.Floor, n.Demand = floor, demand
+}
+
+func (g *Gauge) assumeHangs() {
+	for _, n := range g.nodes {
+		if n.Hung > 0 {
+			g.assume(n, n.Hung, n.Hung)
+		}
+	}
+}
+
+func (g *Gauge) restore() {
+	for _, a := range g.actual {
+		a.node.Floor, a.node.Demand = a.floor, a.demand
+	}
+	g.actual = g.actual[:0]
+}
+
+// Sample does what SolveDue does, and adds the instant to a tick.
 func (g *Gauge) Sample(limits []power.Watts, t *Tick) {
-	first := t.samples == 0
-	if first {
-		t.lowest = make([]ideals, len(g.nodes))
+	if t.samples == 0 {
+		t.lowest = slices.Repeat([]ideals{{math.MaxFloat32, math.MaxFloat32, math.MaxFloat32}}, len(g.nodes))
 	}
 	for c, limit := range limits {
 		g.lowered[c] = g.rule.lower(c, limit)
 	}
+	g.sampleUnhindered(t)
+	g.assumeHangs()
 	g.solver.Solve(g.lowered)
 	g.sumJobs()
 	for i, n := range g.nodes {
-		if ideal, _ := g.judged(n); first || ideal < t.lowest[i].lowered {
+		if ideal, _ := g.judged(n); ideal < t.lowest[i].lowered {
 			t.lowest[i].lowered = ideal
 		}
 	}
@@ -81,10 +147,11 @@ func (g *Gauge) Sample(limits []power.Watts, t *Tick) {
 		g.sumJobs()
 	}
 	for i, n := range g.nodes {
-		if ideal, _ := g.judged(n); first || ideal < t.lowest[i].whole {
+		if ideal, _ := g.judged(n); ideal < t.lowest[i].whole {
 			t.lowest[i].whole = ideal
 		}
 	}
+	g.keepDue(limits)
 	t.cap = limits[0]
 	if t.samples++; t.Full() {
 		t.last = make([]standing, len(g.nodes))

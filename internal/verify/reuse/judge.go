@@ -85,20 +85,20 @@ func (j *Judge) addUp(t *Tick) {
 		machine.watts += max(float64(lowest.whole)-float64(n.bound), 0)
 		if n.job >= 0 {
 			job := &j.accounts[1+n.job]
-			job.watts += max(float64(lowest.lowered)-float64(n.bound), 0)
+			job.watts += max(float64(lowest.ofJob())-float64(n.bound), 0)
 			job.base += float64(n.span)
 		}
 	}
 }
 
-// lowestAbove returns a node's lowest ideals in memory. It stops looking once neither is above its bound.
+// lowestAbove returns a node's lowest ideals in memory. It stops looking once none is above its bound.
 func (j *Judge) lowestAbove(node int, bound float32) ideals {
 	lowest := j.memory[0][node]
 	for _, earlier := range j.memory[1:] {
-		if lowest.whole <= bound && lowest.lowered <= bound {
+		if lowest.whole <= bound && lowest.ofJob() <= bound {
 			break
 		}
-		lowest = ideals{min(lowest.whole, earlier[node].whole), min(lowest.lowered, earlier[node].lowered)}
+		lowest = lowest.min(earlier[node])
 	}
 	return lowest
 }

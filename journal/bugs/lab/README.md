@@ -19,3 +19,6 @@
 - [Ten safety rules could be removed unnoticed](rules-without-tests.md)
 - [Three tests of real processes failed under stalls](tests-that-raced.md)
 - [`audit --watch` missed an excess while the cap kept changing, and counted removed nodes](watch-grace.md)
+- [The audit passed a parallel job that had stalled](audit-passes-stalled-job.md)
+- [A replaced move excused its nodes' jobs for good](replaced-move-excuses-job.md)
+- [The audit owed a job the watts that hung nodes kept](audit-owes-held-watts.md)
