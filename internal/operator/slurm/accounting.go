@@ -143,7 +143,11 @@ func (d *dater) runsOf(records []record, found *suspensions, from, until int64) 
 		for _, seconds := range found.of(r, last) {
 			run.Suspended = append(run.Suspended, d.period(seconds[0], seconds[1]))
 		}
-		runs.add(run)
+		if r.start <= r.key.submitted && r.key.submitted <= last { // after a resize, a row keeps the job's start and is submitted anew
+			runs.addResized(run, d.date(r.key.submitted))
+		} else {
+			runs.add(run)
+		}
 	}
 	return runs
 }

@@ -14,23 +14,30 @@ const nodesPerRequest = 5000
 // runList is dated runs on their way to the roots. Those of one id stand together, the oldest first.
 type runList []api.DatedRun
 
-// add ends the run before where this one begins, if the job was resized then. Otherwise it joins the two, if that one has no end.
+// add joins the run to the one before if that has no end.
 func (l *runList) add(run api.DatedRun) {
 	if last := len(*l) - 1; last >= 0 && (*l)[last].ID == run.ID {
-		before := &(*l)[last]
-		resized := before.Ended.IsZero() && before.Nodes != run.Nodes && !run.Started.Before(lastDateOf(before))
-		switch {
-		case resized && l.hasRoomFor(run):
-			before.Ended = run.Started
-		case before.Ended.IsZero() || run.Started.Before(before.Ended):
+		if before := (*l)[last]; before.Ended.IsZero() || run.Started.Before(before.Ended) {
 			if last > 0 && (*l)[last-1].ID == run.ID && (*l)[last-1].Ended.Equal(before.Started) {
-				run.Nodes = before.Nodes // or this resize would get the date of the one before
+				run.Nodes = before.Nodes // or a second resize would get the date of the first
 			}
 			run.Started, run.Suspended = before.Started, append(before.Suspended, run.Suspended...)
 			*l = (*l)[:last]
 		}
 	}
 	*l = append(*l, run)
+}
+
+// addResized adds a run that has had its nodes only since a date. The roots know a resize by a run that ends just as the next starts.
+func (l *runList) addResized(run api.DatedRun, at time.Time) {
+	if last := len(*l) - 1; last >= 0 && (*l)[last].ID == run.ID && l.hasRoomFor(run) {
+		before := &(*l)[last]
+		inOrder := !at.Before(lastDateOf(before)) && (len(run.Suspended) == 0 || !run.Suspended[0].From.Before(at))
+		if inOrder && before.Ended.IsZero() && before.Nodes != run.Nodes {
+			before.Ended, run.Started = at, at
+		}
+	}
+	l.add(run)
 }
 
 func lastDateOf(run *api.DatedRun) time.Time {

@@ -11,13 +11,15 @@ import (
 )
 
 func TestAResizeIsSentWithItsDateAndBothHostlists(t *testing.T) {
-	before := api.DatedRun{JobNotice: api.JobNotice{ID: "7", Nodes: "n[1-4]"}, Started: time.Unix(100, 0)}
-	after := api.DatedRun{JobNotice: api.JobNotice{ID: "7", Nodes: "n1"}, Started: time.Unix(103, 0)}
-	var runs runList
-	runs.add(before)
-	runs.add(after)
-	before.Ended = after.Started
-	expect(t, runs, runList{before, after})
+	records := []record{
+		{job: job{number: "7", part: "7", nodes: "n[1-4]"}, key: recordKey{"7", 99}, start: 100, end: 103, resized: true},
+		{job: job{number: "7", part: "7", nodes: "n1"}, key: recordKey{"7", 103}, start: 100, end: 125},
+	}
+	var got []string
+	for _, run := range new(dater).runsOf(records, new(suspensions), 90, 130) {
+		got = append(got, fmt.Sprintf("%s %d-%d", run.Nodes, run.Started.Unix(), run.Ended.Unix()))
+	}
+	expect(t, got, []string{"n[1-4] 100-103", "n1 103-125"})
 }
 
 // slowRoots have had job 1 for a minute, and their clocks are 3 s behind.
