@@ -99,6 +99,9 @@ func (c *Collector) plan(a *account, owed regions) regions {
 		}
 		own := regions{region}
 		for _, free := range c.notCharged(r, region) {
+			if len(own) == 0 {
+				break
+			}
 			for _, part := range own {
 				if part = part.common(free.Region); !part.empty() {
 					c.entry.Counts, owed = append(c.entry.Counts, Count{Run: r.Serial, Edits: r.Edits, Lent: free.Lent, Region: part}), owed.without(part)

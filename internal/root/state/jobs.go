@@ -225,7 +225,7 @@ func (s *State) startJob(j *Job, asOf uint64) {
 		j.Tag = s.nextTag()
 		s.endJob(j.Name)
 	}
-	s.placeJob(j, asOf, MaxJobsPerNode)
+	s.placeJob(j, asOf, s.mostJobsPerNode())
 }
 
 // placeJob gives j the place of the running job of its name, on the nodes that it keeps. On other nodes, j counts
@@ -244,7 +244,7 @@ func (s *State) placeJob(j *Job, asOf uint64, perNode int) {
 			place--
 		}
 		jobs = slices.Insert(jobs, place, j)
-		return jobs[max(0, len(jobs)-perNode):]
+		return withoutOldest(jobs, j, perNode)
 	})
 	if old != nil && old.has > 0 {
 		s.endJobs(old.AllNodes(), func(other *Job) bool { return other == old })

@@ -42,10 +42,10 @@ func TestReconcilingKeepsJobsThatShareANode(t *testing.T) {
 
 func TestJobsThatNeverEndAreBounded(t *testing.T) {
 	a := newAsked(t)
-	for i := range MaxJobsPerNode + 1 {
+	for i := range MaxSmallJobsPerNode + 1 {
 		a.ask(Request{Kind: StartJob, Name: fmt.Sprint("job", i), Nodes: "n001"}, "")
 	}
-	if a.JobCount() != MaxJobsPerNode || a.Job("job0") != nil {
+	if a.JobCount() != MaxSmallJobsPerNode || a.Job("job0") != nil {
 		t.Errorf("one node has %d jobs", a.JobCount())
 	}
 	for i := 0; a.JobCount() < a.NodeCount()+spareJobs; i++ {

@@ -102,8 +102,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 
 func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
-	ahead := make([]uint8, len(s.nodes)) // how many later lines name each node
-	full := func(place int) bool { return int(ahead[place])+s.ordered[place].countJobs(newer) >= MaxJobsPerNode }
+	room := listRoom{state: s, newer: newer, ahead: make([]crowd, len(s.nodes))}
 	settled := s.settledSince(asOf)     // jobs whose line is not to be followed
 	overtaken := s.Runs.Relisted > asOf // by another list, which may have ended a job that this one would start again
 	find := finder{state: s}
@@ -135,11 +134,8 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 		if find.off > 0 {
 			plan.asleep = append(plan.asleep, deferred)
 		}
-		if places = slices.DeleteFunc(places, full); len(places) == 0 {
+		if places = room.take(places); len(places) == 0 {
 			continue
-		}
-		for _, place := range places {
-			ahead[place]++
 		}
 		settled[line.Name] = true
 		j := s.jobOf(line, deferred.Range, places, r.At, deferred.Ran, true)
