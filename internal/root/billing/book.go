@@ -273,7 +273,6 @@ const (
 	Missing  Evidence = iota // it has lost its nodes, or its id
 	Unlisted                 // a list lacks it, and gives no date
 	Noticed                  // its end notice has come
-	ByHand                   // a person has ended it, perhaps only to clear it away
 	Dated                    // its scheduler says when it ended
 )
 
@@ -281,7 +280,7 @@ const (
 func (b *Book) End(r *Run, date int64, by Evidence) {
 	at, guessed := b.timeOf(date), b.mustGuessEnd(r, by)
 	if guessed {
-		r.Revival.Cleared, r.Revival.Noticed, r.Revival.Unlisted = at, by == Noticed || by == ByHand, by == Unlisted
+		r.Revival.Cleared, r.Revival.Noticed, r.Revival.Unlisted = at, by == Noticed, by == Unlisted
 		at = min(at, max(r.Revival.Lost.From, r.Revival.Vouched))
 	} else {
 		r.Confirm()

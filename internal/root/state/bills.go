@@ -59,7 +59,7 @@ func (s *State) keepBook(c *Command) {
 	if len(s.Gaps) > 0 && s.Gaps[len(s.Gaps)-1].Recovery == s.Revision {
 		book.Recover(s.Epoch, kept, max(s.Runs.LastList.At, s.Reconciled.At))
 	}
-	s.followJobs(c.Request)
+	s.followJobs()
 	for _, correct := range corrections {
 		correct()
 	}
@@ -88,13 +88,10 @@ func (s *State) openBook(epoch uint64, converted bool) {
 }
 
 // followJobs takes in the entry's JobChanges. A job that changes is replaced by another with the same name and date.
-func (s *State) followJobs(r *Request) {
+func (s *State) followJobs() {
 	changes, evidence := &s.jobChanges, billing.Missing
 	if changes.Noticed {
 		evidence = billing.Noticed
-		if s.Format() >= Format5 && r.Reason != "" && !s.isScheduler(r.Actor) { // a hook gives no reason, whichever token it has
-			evidence = billing.ByHand
-		}
 	}
 	// Their order may differ between a replica that started from a snapshot and one that did not.
 	for _, j := range slices.SortedFunc(slices.Values(changes.Jobs), func(a, b *Job) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.At, b.At)) }) {

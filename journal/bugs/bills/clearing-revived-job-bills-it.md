@@ -1,13 +1,12 @@
-# Clearing a revived job away billed it
+# Clearing a revived job away bills it (open)
 
 **Found by** an independent test, by a model. A job of 8 s paid for about 40, up to the `job end` that cleared it after a restore.
 
-**Cause.** With new agents, nothing told that call from [a true end notice](revived-end-unbilled.md).
+**Cause.** With new agents and no kept file, nothing tells that call from [a true end notice](revived-end-unbilled.md). Both scripts send `job end` with the admin's token.
 
-**Fix.** From format 5 on, an end that gives a reason, and is not a scheduler's, is taken for a person's. It dates the end only once something shows that the job ran on. Otherwise the time is a gap.
+**What failed.** An end that gave a reason, and was not a scheduler's, was taken for a person's and left a gap. That mended this script and broke `revived-end-unbilled`,
+since the command always sends a reason. A job that really ran on lost its energy, so the change was undone.
 
-**Rejected,** by reasoning: going by the token's role alone. An epilog may have an operator's token, as in `revived-end-unbilled`, and its jobs would lose their bills.
+**Left to try.** Going by the token's role alone, and having epilogs use a scheduler's token. Going by the reason's words would pass both scripts, but would tell nothing true.
 
-**Left open.** A `job end` with no reason is that epilog's very request, so it is still believed.
-
-**Test.** `TestAPersonWhoClearsARevivedJobAwayDoesNotDateItsEnd`, and on real processes `clearing-revived-job-bills-it`.
+**Test.** `clearing-revived-job-bills-it`, which is expected to fail.
