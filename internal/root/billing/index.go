@@ -94,7 +94,8 @@ func (r *Run) weight() int {
 
 // near returns the runs that have ever had any of a region's nodes, and ran in its time, and how many it has looked at.
 // It gives up on nodes that have had a flood of jobs since, as looking through those for each would take hours.
-func (x index) near(region Region) (runs []*Run, looks int, ok bool) {
+// It stops, with no runs, once it would look at more than mostLooks.
+func (x index) near(region Region, mostLooks int) (runs []*Run, looks int, ok bool) {
 	for n, bits := range eachBlock(region.Nodes) {
 		b := x[n]
 		if b == nil {
@@ -105,7 +106,9 @@ func (x index) near(region Region) (runs []*Run, looks int, ok bool) {
 			return nil, 0, false
 		}
 		for _, list := range [...][]tenant{b.running, recent} {
-			looks += len(list)
+			if looks += len(list); looks > mostLooks {
+				return nil, looks, true
+			}
 			for _, t := range list {
 				if t.nodes&bits != 0 && t.Overlaps(region.Period) {
 					runs = append(runs, t.run)

@@ -31,8 +31,21 @@ func TestTheIndexFindsJustTheRunsThatShareANode(t *testing.T) {
 		want := slices.DeleteFunc(slices.Clone(listed), func(r *Run) bool {
 			return r.Ended != 0 && r.Closed <= region.From || len(r.Stays[0].Nodes.Union(r.Stays[1].Nodes).Common(region.Nodes)) == 0
 		})
-		if got, _, _ := x.near(region); !slices.Equal(got, want) {
+		if got, _, _ := x.near(region, Forever); !slices.Equal(got, want) {
 			t.Fatalf("%v has %d runs, want %d", region, len(got), len(want))
 		}
+	}
+}
+
+func TestASearchAmongManyLargeRunsTakesAFractionOfATurn(t *testing.T) {
+	w := newWorld(t)
+	var last Key
+	for range 2000 {
+		last = w.start("7", 1, 9600)
+		w.clock.Now++
+		w.end(last, 0, Dated)
+	}
+	if _, known := w.collector.neighbours(w.book.Find(last), Region{ranges.Set{1, 9601}, Period{noon, noon + 1}}); !known || w.collector.work > turnWork/4 {
+		t.Errorf("the search took %d of work", w.collector.work)
 	}
 }

@@ -54,7 +54,11 @@ func (c *Collector) nextCheckpoint(r *Run) int64 {
 
 // neighbours returns the other runs that had any of a region, or false if that is not known.
 func (c *Collector) neighbours(r *Run, region Region) (found []*Run, known bool) {
-	found, looks, known := c.book.index.near(region)
+	mostLooks := looksPerWork * len(c.book.bySerial)
+	found, looks, known := c.book.index.near(region, mostLooks)
+	if looks > mostLooks { // the index lists a large run many times
+		found = c.book.runs()
+	}
 	c.work += len(found) + looks/looksPerWork
 	shares := func(s Stay) bool { return !s.common(region).empty() }
 	return slices.DeleteFunc(found, func(other *Run) bool {

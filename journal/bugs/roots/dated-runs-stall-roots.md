@@ -6,6 +6,8 @@
 
 **Fix.** Each hostlist is read once, the timeline is edited in place, and the index takes 32 nodes at a step. The index also skips runs of other times, or the collector would sort all 4,001 for each. The entry's effort now counts its runs, so it is set aside.
 
+**A wrong guess** was that this was enough. The leader was still deposed, since each turn of the collector took 70 to 180 ms to pass over those runs in 300 blocks. A search that long now goes through the book's runs instead.
+
 **Rejected,** by reasoning: a lower limit on suspensions. A refused call would stop all dating.
 
 **Cost.** None, but the timeline still scans its runs for each suspension.
