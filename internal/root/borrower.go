@@ -32,7 +32,7 @@ type borrower struct {
 	from  netip.AddrPort
 	heard clock.Time    // 0 for never
 	named clock.Time    // when an offer first had a base
-	roots wire.RootList // the site's, as last told
+	roots wire.RootList // the site's, as last told, until the log has them
 
 	demand, told allocate.Demand // as of the last rebalance, and in the last summary
 	spare        power.Watts     // what the base left above the floors, at the last rebalance
@@ -148,7 +148,7 @@ func (b *borrower) update() *state.TieUpdate {
 		u.Roots = new(b.roots)
 	}
 	next := s.Tie.After(&u, s.Revision)
-	if u.Linger == nil && u.Fit == nil && u.Roots == nil && !u.Left && next.Base == s.Tie.Base && next.Known == s.Tie.Known {
+	if u.Linger == nil && u.Fit == nil && u.Roots == nil && !u.Left && next.Base == s.Tie.Base && next.Known == s.Tie.Known && next.Unanswered == s.Tie.Unanswered {
 		return nil
 	}
 	return new(u)
@@ -158,6 +158,9 @@ func (b *borrower) update() *state.TieUpdate {
 func (b *borrower) applied(u *state.TieUpdate) {
 	if b == nil || u == nil {
 		return
+	}
+	if u.Roots != nil && *u.Roots == b.roots { // or it would be written again, over the addresses of a later ticket
+		b.roots = wire.RootList{}
 	}
 	b.leader.due = b.leader.passed // a new base must be divided before the kernel fits the offers to it
 
@@ -181,7 +184,8 @@ func (b *borrower) followProofs(proven uint64) {
 	if b.proving != (question{}) && b.proving.revision <= proven {
 		b.proven, b.proving = b.proving.renewal, question{}
 	}
-	if b.proving == (question{}) && b.offer.Offer.Proving {
+	mayBeAsked := b.offer.Offer.Proving || b.loan.Stage() == offers.Alone // the site may hear a hall that does not hear it
+	if b.proving == (question{}) && mayBeAsked {
 		b.proving = question{b.leader.state.Revision, b.last.Summary.Renewal.Number}
 	}
 }

@@ -130,9 +130,9 @@ func (r *Root) RecordDraw(e *drawlog.Entry, done func()) {
 	r.leadership.propose(state.Command{Bills: &billing.Entry{Draw: e}}, func(state.Result, error) { done() })
 }
 
-// TellSite has a hall pass on what it drew in the second from a date.
+// TellSite has a hall pass on what it drew in the second from a date. A cluster that the site has never answered may not be the hall.
 func (r *Root) TellSite(from int64, sum wire.Sum) {
-	if r.leader != nil && r.leader.borrower != nil && r.state.Tie != nil {
+	if r.leader != nil && r.leader.borrower != nil && r.leader.borrower.heard != 0 && r.state.Tie != nil {
 		for _, to := range r.config.Site(&r.state.Tie.Ticket) {
 			r.out.Send(to, &wire.HallDrawn{HallID: r.state.Tie.HallID, From: from, Sum: sum})
 		}

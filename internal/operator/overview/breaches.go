@@ -42,7 +42,7 @@ func (s *Summary) warnOfBreaches(w *warning.List) {
 	if worst.circuit == "" {
 		said = fmt.Sprintf("the machine may draw %v, which is %.0f%% of %s", worst.most, worst.percent(), s.describeCeiling())
 	}
-	said += fmt.Sprintf(", since the devices of %s ignore their grants and the other nodes can be cut no further: mend them, or power them down", briefList(s.departing))
+	said += fmt.Sprintf(", since the devices of %s ignore their grants and the other nodes can be cut no further: mend them, or power them down", briefList(s.disobeying()))
 	var others []string
 	for _, b := range s.breaches[1:] {
 		if b.circuit == "" {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/warning"
 	"wattlease/internal/root/offers"
@@ -108,6 +109,7 @@ func (s *Summary) warnOfHalls(w *warning.List) {
 			w.Add(warning.FloorsOverBase, "the floors of hall %s, %v, pass its base of %v: raise the base with `wattlease hall base`", e.Name, floors, e.hall.Base)
 		}
 	}
+	s.warnOfSilenceInHalls(w)
 	if len(doubted) > 0 && s.Recovering {
 		w.Add(warning.HoldOff, "the site was recovered, so it lends nothing until it has heard the base of %s. If a hall is gone for good, run `wattlease hall remove --force`", briefList(doubted))
 	} else if s.Recovering {
@@ -116,6 +118,31 @@ func (s *Summary) warnOfHalls(w *warning.List) {
 	if name := s.view.Stranger; name != "" {
 		w.Add(warning.HallUncounted, "a cluster asks for watts as hall %s, which is not on record or belongs to another cluster, so its draw is not counted: run `wattlease site leave --force` there, and add a hall for it", name)
 	}
+}
+
+func (s *Summary) warnOfSilenceInHalls(w *warning.List) {
+	var halls []string
+	silent := 0
+	for _, e := range s.enclaves {
+		if u := e.usage(); e.Answering && u.Answering < u.Nodes {
+			halls, silent = append(halls, e.Name), silent+u.Nodes-u.Answering
+		}
+	}
+	w.AboutUnnamed(silent, warning.NodesSilent, "%s not answer in %s: `wattlease status` there says why", text.Count(silent, "node does", "nodes do"), briefList(halls))
+}
+
+// disobeying names the nodes whose devices ignore their grants. A site knows only their halls.
+func (s *Summary) disobeying() []string {
+	if !s.IsSite {
+		return s.departing
+	}
+	var halls []string
+	for _, e := range s.enclaves {
+		if e.hall.Terms.Overdrawn > 0 {
+			halls = append(halls, e.Name)
+		}
+	}
+	return halls
 }
 
 func (s *Summary) warnOfSite(w *warning.List, site *api.Site) {

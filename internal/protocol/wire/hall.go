@@ -35,7 +35,9 @@ type Linger struct {
 }
 
 // Within reports whether waiting for other covers l.
-func (l Linger) Within(other Linger) bool { return l.Settle <= other.Settle && l.Hold <= other.Hold }
+func (l Linger) Within(other Linger) bool {
+	return l.Settle <= other.Settle && (l.Hold <= other.Hold || other.Hold.Endless())
+}
 
 // HallTerms is what a hall has committed, and what its site must therefore commit too. It changes seldom.
 type HallTerms struct {

@@ -53,6 +53,9 @@ func (d *Draws) Second(s *state.State, second int64) drawlog.Second {
 		if untold -= sum.Floors; !told {
 			untold += e.Held
 		}
+		if e.Hall != nil && !e.Hall.Heard && !told { // no cluster has ever had its base
+			untold -= e.Hall.Floors()
+		}
 	}
 	machine.Unmeasured += max(untold, 0)
 	all.Sums[""] = machine

@@ -54,7 +54,9 @@ func (s *State) renewsTie(t *Ticket) bool {
 func (s *State) joinSite(t *Ticket, at int64) {
 	tie := Tie{Joined: s.Revision, Holder: crc32.ChecksumIEEE(t.Key[:]), Joining: true, New: true}
 	if last := cmp.Or(s.Tie, s.FormerTie); s.renewsTie(t) {
-		tie = *last
+		if tie = *last; s.Format() >= Format5 {
+			tie.Declared, tie.Unanswered = s.Revision, true
+		}
 	} else if last != nil && last.HallID == t.HallID && last.Holder == t.UsedBy { // a secret may have changed since it left
 		tie.Holder = last.Holder
 	}

@@ -32,6 +32,16 @@ func TestAHallRefusesAnotherSitesTicketOfTheSameNameAndSerial(t *testing.T) {
 	l.is("they do so after a leaving too", l.Tie.Holder == holder && l.Tie.Joining)
 }
 
+func TestJoiningAgainWaitsForTheSite(t *testing.T) {
+	l := newMember(t)
+	earlier := l.Tie.Declared
+	again := l.ask(joinWith(1, 0), "")
+	l.tell(TieUpdate{Heard: earlier})
+	l.is("an earlier answer counts for nothing", !l.Enforced(again))
+	l.tell(TieUpdate{Heard: l.Terms().Declared})
+	l.is("the site has answered", l.Enforced(again))
+}
+
 func TestALaterJoiningOrRestoreOutranksAHallsEarlierLeaders(t *testing.T) {
 	const noon = 1_800_000_000_000
 	rank := func(l *level) uint64 { return l.Revision + l.RankLead }

@@ -32,8 +32,10 @@ type Tie struct {
 
 	// The site frees a silent hall's loan after Known. No node that lingers for longer may get a borrowed watt.
 	Linger   wire.Linger // what the site is being told
-	Declared uint64      // revision that set Linger
+	Declared uint64      // revision that set Linger, or that joined again
 	Known    wire.Linger // the least that the site may have on record
+
+	Unanswered bool `cbor:",omitempty"` // it has joined again, and the site has yet to echo Declared
 }
 
 // TieUpdate is what a hall's leader has to commit about its site.
@@ -58,7 +60,7 @@ func (s *State) awaitTie(kind Kind) {
 // awaitsSite reports whether p is a joining or a leaving that is not over.
 func (s *State) awaitsSite(p Pending) bool {
 	if p.Kind == JoinSite {
-		return !s.Tie.Settled || s.Format() >= Format5 && (!s.floorsFitBase() || s.floors.overdrawn > 0)
+		return !s.Tie.Settled || s.Format() >= Format5 && (s.Tie.Unanswered || !s.floorsFitBase() || s.floors.overdrawn > 0)
 	}
 	return p.Kind == LeaveSite && s.Tie != nil
 }
@@ -125,7 +127,7 @@ func (t Tie) After(u *TieUpdate, revision uint64) Tie {
 		t.Listed, t.Roots = u.Roots.RootsVersion, slices.DeleteFunc(slices.Clone(u.Roots.Addresses[:]), func(a string) bool { return a == "" })
 	}
 	if u.Heard == t.Declared {
-		t.Known = t.Linger
+		t.Known, t.Unanswered = t.Linger, false
 	}
 	if u.Linger != nil {
 		t.Linger, t.Declared = *u.Linger, revision

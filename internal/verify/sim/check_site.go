@@ -31,6 +31,7 @@ type watchedHall struct {
 	floors  power.Watts // reserved after its last entry
 	found   power.Watts // floors that it has found, and may not have made room for yet
 	foundAt clock.Time
+	left    wire.HallID // that it has left in good order, until an operator sets its cap or joins it again
 }
 
 // onCommit is an observer of entries alone.
@@ -54,6 +55,11 @@ func newSiteChecker(site *world, halls []*watchedHall) *siteChecker {
 
 func (h *watchedHall) followEntry(command state.Command, _ state.Result) {
 	s := h.log.state
+	if r := command.Request; s.Tie != nil || command.Genesis != nil || r != nil && r.Kind == state.SetCap {
+		h.left = wire.HallID{}
+	} else if command.Update != nil && h.settled.Serial != 0 {
+		h.left = h.settled
+	}
 	switch tie := s.Tie; {
 	case tie != nil && tie.Settled:
 		h.settled = tie.HallID
@@ -154,6 +160,7 @@ func (c *siteChecker) check() {
 	within, settle := loweringLimit, c.halls[0].settle
 	c.cap.needed, c.cap.stuck = c.state.Floors(), 0
 	for _, h := range c.halls {
+		c.checkLeft(h)
 		e := c.record(h)
 		if e == nil {
 			continue
@@ -173,6 +180,14 @@ func (c *siteChecker) check() {
 		c.fail("cap", "the site's bounds may sum to %d W with %d W in force", bounds, c.cap.inForce(c.now, within+settle))
 	case held > c.cap.forLedger():
 		c.fail("cap", "the site's ledger holds %d W with %d W in force", held, c.cap.forLedger())
+	}
+}
+
+// checkLeft holds the cap of a hall that has left to what the site reserves for it.
+func (c *siteChecker) checkLeft(h *watchedHall) {
+	e := c.state.Enclave(h.name)
+	if e != nil && e.Hall.Serial == h.left.Serial && !e.Hall.Doubted && h.log.state.Cap > e.Hall.Floors() {
+		c.fail("cap", "%s has left with a cap of %d W, but the site reserves %d W", h.name, h.log.state.Cap, e.Hall.Floors())
 	}
 }
 

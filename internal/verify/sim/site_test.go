@@ -300,6 +300,69 @@ func TestSiteCallsNoBaseEnforcedThatADeviceIgnores(t *testing.T) {
 	}
 }
 
+func TestAHallKeepsTheAddressesOfANewTicket(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	ticket := s.ticket(s.east.name)
+	news := &wire.RootsForHall{HallID: ticket.HallID, List: wire.RootList{RootsVersion: wire.RootsVersion{Epoch: 1, Index: 9}}}
+	news.List.Addresses[0] = s.leader().addr.String()
+	leader := s.east.leader()
+	leader.root.Receive(leader.now(), s.leader().addr, news)
+	s.until("the hall has the site's list", func() bool { return len(s.east.log.state.Tie.Roots) == 1 })
+	s.east.ask(state.Request{Kind: state.JoinSite, Ticket: ticket})
+	if s.wait(2 * time.Second); !slices.Equal(s.east.log.state.Tie.Roots, ticket.Roots) {
+		t.Fatal("the older list has replaced the ticket's")
+	}
+}
+
+func TestALoneHallServesNodesWhoseEndlessHoldHasChanged(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.NeverReclaim)
+	s.lose(s.site.link(s.east))
+	var restarts []func()
+	for _, m := range s.east.managers {
+		restarts = append(restarts, m.down())
+	}
+	s.wait(6 * time.Second)
+	s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Hold: datasheet.KeepSetting.Spec()})
+	s.wait(time.Second)
+	for _, restart := range restarts {
+		restart()
+	}
+	s.until("the hall uses its base", func() bool { return s.east.has(hallBase) })
+}
+
+func TestSiteIsToldNoDrawByAClusterThatItTurnsAway(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	other, told := s.copyOfEast(), map[*world]bool{}
+	other.ask(state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.east.name)})
+	s.wait(time.Second)
+	s.lose(func(from, _ *process, m wire.Message) bool {
+		_, isDraw := m.(*wire.HallDrawn)
+		told[from.w] = told[from.w] || isDraw
+		return false
+	})
+	for _, w := range []*world{other, s.east.world} {
+		w.leader().root.TellSite(1000, wire.Sum{})
+	}
+	if s.wait(time.Second); told[other] || !told[s.east.world] {
+		t.Fatal("the true hall is not the only one to tell its draw")
+	}
+}
+
+func TestSiteEnforcesACapBesideAHallThatCannotHearIt(t *testing.T) {
+	s := newSiteScript(t, "inband", 0)
+	s.enforce(state.Request{Kind: state.SetBase, Name: s.east.name, Watts: hallBase + 2000})
+	s.lose(s.between(processesOf(s.roots), processesOf(s.east.roots), true))
+	for turn := range 600 { // so that some node has always just been cut
+		s.after(time.Duration(turn)*110*time.Millisecond, func() {
+			s.setDemand(s.east.world.nodes[turn%4], []power.Watts{highest, 2400, lowest}[turn%3])
+		})
+	}
+	s.wait(10 * time.Second)
+	for step := range power.Watts(5) {
+		s.enforce(state.Request{Kind: state.SetCap, Watts: siteCap - 500*(step+1)})
+	}
+}
+
 const siteScenario = `
 duration: 14s
 machine:

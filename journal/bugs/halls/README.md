@@ -25,3 +25,11 @@
 - [A joining was enforced with floors above the base](join-with-floors-over-base.md)
 - [A lower base was enforced for a hall that had left](left-hall-base-said-enforced.md)
 - [A site's restore undid a base that its backup had](restore-drops-saved-base.md)
+- [A device that disobeyed while its hall left blocked the site for ever](left-hall-disobeys-for-ever.md)
+- [A hall that died while joining kept the site over its cap](dead-joining-hall-keeps-site-over.md)
+- [A hall wrote its site's dead addresses over a new ticket's](new-ticket-loses-its-addresses.md)
+- [A hall that could not hear the site kept its caps from being enforced](deaf-hall-blocks-enforced.md)
+- [A hall without its site gave a new manager no roster](lone-hall-starves-new-manager.md)
+- [A cluster that was turned away rewrote the site's past](second-cluster-rewrites-site-past.md)
+- [A base that nobody had used inflated the site's past](unjoined-hall-inflates-site-past.md)
+- [A site had no warning when a hall's nodes fell](site-silent-on-dead-hall.md)
