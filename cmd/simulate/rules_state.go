@@ -3,7 +3,7 @@ package main
 // stateRules are those of the replicated state.
 var stateRules = []rule{
 	{"status calls a limit enforced only once the sensors agree", "root/state/enforcement.go", "len(falls) > 0 {", "false {"},
-	{"a node is called on only once the sensors confirm its room", "root/state/evidence.go", "(setsLimit || p.needsRoom())", "(setsLimit || p.RaisesFloor)"},
+	{"a node is called on only once the sensors confirm its room", "root/state/evidence.go", "|| p.needsRoom())", "|| p.RaisesFloor)"},
 	{"a higher floor is enforced only once the sensors confirm its room", "root/state/evidence.go", " || p.RaisesFloor", ""},
 	{"a reading is enforced only once the sensors agree", "root/state/readings.go", " || s.unconfirmed(r.Fitted)", ""},
 	{"the entry that lowers the cap lowers the offers", "root/state/apply.go", "fitOffers(s.Enclaves, s.Headroom())\n", "\n"},

@@ -23,4 +23,4 @@ A hall keeps its rosters back while it holds more than its base and the site has
 and `node off`, which would have freed the held watts, waits for readings.
 
 By reading, `site leave --force` ends the wait. A fix would let a hall that has given its loan back for good send its rosters. That changes a safety rule of the root's kernel, and was not tried.
-The script is `removed-hall-stalls-node-off`.
+The script is `removed-hall-stalls-node-off`. Its seed stopped playing this story, so it now does so with real processes.
