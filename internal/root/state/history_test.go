@@ -45,7 +45,7 @@ func TestAChangeThatHasLeftTheHistoryIsNotCalledEnforced(t *testing.T) {
 	waiting := a.ask(Request{Kind: MoveNodes, Nodes: "n001", To: "e002"}, "")
 	kept := a.ask(Request{Kind: SetCap, Watts: power.Megawatt}, "")
 	for range MaxHistory - 1 {
-		a.ask(Request{Kind: SetCap, Watts: 1}, UnderFloors)
+		a.ask(Request{Kind: ConfirmLimits}, "")
 	}
 	a = a.restored()
 	for revision, want := range map[uint64]Outcome{replaced: {Forgotten: true}, waiting: {}, kept: {Enforced: true}} {
