@@ -20,3 +20,5 @@
 - [A lost revocation could not be repeated](revocation-cannot-be-repeated.md)
 - [Roots built again from the safe copy admit a revoked admin token (open)](safe-copy-revives-admin.md)
 - [A second loss, or a file that was corrected late, locked the admin out](second-loss-locks-out.md)
+- [Calls within their limits deposed the leader](calls-stall-roots.md)
+- [Sixteen small calls took the leader past 4 GB](hostlists-expanded-uncounted.md)

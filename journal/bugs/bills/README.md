@@ -63,3 +63,16 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A restored run had too much of the lost time, or too little](witnesses-of-lost-time.md)
 - [A guessed end hid the time after it](gap-after-guessed-end.md)
 - [A job that ended while no root led paid for the outage](end-in-an-outage.md)
+- [Clearing a revived job away bills it (open)](clearing-revived-job-bills-it.md)
+- [A crowded node ended its oldest job](crowded-node-ends-oldest-job.md)
+- [A job that ended in an outage lost its whole bill](dated-end-in-outage-wipes-bill.md)
+- [A fast clock on Slurm's controller wiped a bill](fast-controller-wipes-bill.md)
+- [A job that the backup had lost the energy that every file had](kept-file-lacks-older-jobs-energy.md)
+- [A kept record ignored the scheduler's dates](kept-record-ignores-dates.md)
+- [Roots that started late after a restore dropped jobs](late-start-after-restore-drops-jobs.md)
+- [A restore undid an old step of the clocks](restore-undoes-old-clock-step.md)
+- [A resumed run was billed on the nodes of the job's next run](resumed-run-billed-on-later-nodes.md)
+- [A second restore dropped the run between the two](second-restore-drops-resumed-run.md)
+- [A job that shrank paid for the nodes that it had freed](shrunk-job-pays-for-freed-nodes.md)
+- [One silent node stopped the bill of all its job's nodes](silent-node-stops-the-bill.md)
+- [A step of all a site's clocks doubled a run](site-clock-step-doubles-run.md)

@@ -26,3 +26,5 @@
 - [Under distant roots, a survey outlasted the leases that it was to save](survey-waits-out-the-distance.md)
 - [Watts were kept for floors that could not be reserved](watts-kept-for-no-floor.md)
 - [A node that woke made offers swing, and its neighbour then held watts for good](woken-node-shakes-offers.md)
+- [Clocks at the start of 1970 crashed each leader](clocks-reset-crash-roots.md)
+- [After weeks under a ramp, the roots dropped a manager's summaries](ramp-counter-outgrows-wire.md)

@@ -42,3 +42,5 @@
 - [A cap was said to wait for nodes that had long made room](waits-for-healthy-nodes.md)
 - [`why` answered for a running job that was named after an ended one's id](why-answers-for-namesake.md)
 - [`why`, `status` and `circuit list` named the wrong cause](wrong-cause-named.md)
+- [A late retry was applied again, and refusals erased the history](forgotten-retry.md)
+- [An abandoned request undid a later change](late-request-undoes-change.md)

@@ -26,3 +26,5 @@
 - [A silent node's draw passed for a dip under a band](silence-passes-for-a-dip.md)
 - [During a ramp, `cap lower` raised the machine and `cap raise` dropped it](step-during-ramp.md)
 - [Unseen lapses, unheard enclaves and margins broke a ramp](unseen-lapses-and-margins.md)
+- [Changes of a limit or the cap made a rising ceiling jump](changes-rewrite-a-rise.md)
+- [A cut was taken off the wrong figure](share-of-the-wrong-baseline.md)

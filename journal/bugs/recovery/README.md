@@ -34,3 +34,21 @@
 - [A mended rule would have undone saved changes](rules-rewrite-the-past.md)
 - [Roots that were upgraded from 0.1.0 could refuse different requests](upgraded-roots-refuse-differently.md)
 - [`why` blamed a manager during a recovery](why-blames-manager-in-recovery.md)
+- [A root that could only send counted as working](can-stop-counts-deaf-root.md)
+- [A range of records was copied from an unchecked file](catch-up-copies-unchecked-file.md)
+- [A copy from a file that was set aside passed for whole](copy-from-set-aside-file-passes-for-whole.md)
+- [A follower that was cut off blamed a rollback](cut-root-blames-a-rollback.md)
+- [A flipped bit made a running root take all memory](flipped-bit-eats-running-root.md)
+- [The backup of the largest state could not be restored](full-state-cannot-be-restored.md)
+- [Old and new roots misread each other, and an upgrade stuck](last-old-root-blocks-going-back.md)
+- [A root that was leaving could not restart, though it still voted](leaving-voter-cannot-restart.md)
+- [An accepted loss skipped a new root that had the longest log](loss-skips-stopped-new-root.md)
+- [Moving the roots lost most records of jobs](new-roots-vote-without-records.md)
+- [Rebuilt roots leased the first day's cap after a power cut](rebuild-after-power-cut-raises-cap.md)
+- [Removed roots took the nodes](rehearsal-on-retired-root.md)
+- [Replaced roots took restarted agents back](replaced-roots-take-nodes-back.md)
+- [A restart waited for the check of all records](restart-waits-for-records-check.md)
+- [After many restarts, an empty root never got the records](restarts-block-copying.md)
+- [A running root forgot its last records](running-root-forgets-last-records.md)
+- [A backup with suspended jobs could not be restored](suspended-jobs-spoil-backup.md)
+- [A root that had become whole was not asked again](whole-root-is-not-asked-again.md)

@@ -39,3 +39,4 @@
 - [`--without` did nothing for a root that ran with another cluster's disk](without-foreign-root.md)
 - [The leader's other work cost it the lead, and nodes their leases](work-delays-heartbeats.md)
 - [A paused leader forgot which clock was wrong](pause-taken-for-set-clock.md)
+- [One call of dates stalled every root](dated-runs-stall-roots.md)
