@@ -19,7 +19,7 @@ func (s *server) abridge(ctx context.Context, request *state.Request, named int)
 		return 0, err
 	}
 	defer s.longLists.Release(1)
-	for begun := false; !a.Done(); {
+	for !a.Done() {
 		var part *state.Request
 		err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { part = a.Step(r.State()) })
 		if err == nil && part != nil {
@@ -28,11 +28,9 @@ func (s *server) abridge(ctx context.Context, request *state.Request, named int)
 			if result.Refusal != nil {
 				return 0, s.refused(ctx, request, result.Refusal, result.Revision)
 			}
-			begun = begun || err == nil
+			callerOf(ctx).partlySaved = callerOf(ctx).partlySaved || err == nil
 		}
-		if err != nil && begun {
-			return 0, unknownOutcome()
-		} else if err != nil {
+		if err != nil {
 			return 0, err
 		}
 	}

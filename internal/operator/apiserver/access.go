@@ -126,6 +126,7 @@ type caller struct {
 	deadline int64           // for a change, as in api.HeaderDeadline; 0 for none
 
 	allRegistered bool // for a list, that it is known to name no unregistered node
+	partlySaved   bool // for a list, that some of its jobs have been started
 }
 
 type callerKey struct{}

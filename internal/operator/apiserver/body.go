@@ -30,6 +30,9 @@ const (
 	// Any body may have this many objects or lists, and as many values as that many jobs have.
 	spareObjects = 32
 	jobFields    = 8
+
+	// objectsPerJob is for a reconciliation: a job's line, its start or its time run, and the end of one before it.
+	objectsPerJob = 3
 )
 
 // screenBody reads a change's body, and keeps from the parser one that would cost
@@ -69,13 +72,15 @@ func (s *server) checkValues(ctx context.Context, kind state.Kind, objects, valu
 		return problemf(api.CodeInvalid, "the body lists about %d circuits, and a cluster takes at most %d", needed, state.MaxCircuits)
 	case kind != state.ReconcileJobs && kind != state.DateRuns:
 		return problemf(api.CodeInvalid, "the body has about %d values, far more than this call takes", values)
+	case kind == state.ReconcileJobs:
+		needed /= objectsPerJob
 	}
 	nodes, err := s.nodeCount(ctx, func(nodes int) bool { return needed <= state.MostJobs(nodes) })
 	if err != nil {
 		return s.undone(err)
 	}
 	if most := state.MostJobs(nodes); needed > most {
-		return problemf(api.CodeInvalid, "the body lists about %d jobs, and this cluster takes at most %d", needed, most)
+		return problemf(api.CodeInvalid, "the body lists about %d jobs or more, and this cluster takes at most %d", needed, most)
 	}
 	return nil
 }

@@ -26,6 +26,9 @@ const (
 	// A longer one would stall the leader's loop until the other roots elect a new leader.
 	nodesPerLine = 5
 	longestList  = 300_000
+
+	// suspendedPerNode is how many suspended jobs a reconciliation may have on the average node, beside those that run.
+	suspendedPerNode = 8
 )
 
 // hostlistsOf returns the places where a request names nodes.
@@ -112,7 +115,11 @@ func (s *server) checkSizeNow(ctx context.Context, r *state.Request, named int) 
 
 // checkSize bounds one change on a cluster of that many nodes, since every root's loop applies it in one go.
 func checkSize(r *state.Request, named, nodes int) error {
-	if most := nodes + state.MostJobs(nodes); named > most {
+	if most := state.MostJobs(nodes); len(r.Jobs) > most {
+		return problemf(api.CodeInvalid, "the list has %d jobs, and this cluster takes at most %d", len(r.Jobs), most)
+	}
+	suspended, _, _ := countNamed(hostlistsOf(r)[1+len(r.Running()):]) // they were valid before
+	if most := nodes + state.MostJobs(nodes) + min(suspended, nodes*suspendedPerNode); named > most {
 		return problemf(api.CodeInvalid, "the request names %d nodes, and on this cluster one change may name %d", named, most)
 	}
 	if size := named + nodesPerLine*len(r.Jobs); size > longestList {

@@ -109,7 +109,11 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 	if request.Kind == state.AddRoot || request.Kind == state.RemoveRoot {
 		return s.changeRoots(ctx, request, dryRun)
 	}
-	return s.changeState(ctx, request, dryRun)
+	saved, err := s.changeState(ctx, request, dryRun)
+	if err != nil && callerOf(ctx).partlySaved { // any other answer would say that nothing was changed
+		err = unknownOutcome()
+	}
+	return saved, err
 }
 
 func (s *server) changeState(ctx context.Context, request state.Request, dryRun bool) (api.Saved, error) {

@@ -18,9 +18,6 @@ const (
 	// longestPeriod is how many seconds one call of sacct covers, so that it answers in time after an outage too.
 	longestPeriod = 3600
 
-	// sdiagDeadline is short, since runs can be dated without its answer.
-	sdiagDeadline = time.Second
-
 	// shortestMemory is the least MinJobAge, in seconds, with which a job's end outlasts one missed reconciliation.
 	shortestMemory = 60
 )
@@ -29,7 +26,8 @@ const (
 type dater struct {
 	roots      Roots
 	priorities Priorities
-	onNodes    map[string]queuedJob // by id: the jobs that squeue has just listed as running or suspended
+	queue      map[string]queuedJob // by id: the jobs that squeue has just listed
+	listed     time.Time            // when squeue was asked
 	offset     time.Duration        // by how much the roots' clocks are ahead of this machine's
 }
 
@@ -41,11 +39,9 @@ func DateRuns(ctx context.Context, roots Roots, priorities Priorities, last Reco
 	if err != nil {
 		return fmt.Errorf("no run was dated: %w", err)
 	}
-	d := dater{roots: roots, priorities: priorities, onNodes: map[string]queuedJob{}, offset: clockOffset(asked, saved.Now, time.Now())}
+	d := dater{roots: roots, priorities: priorities, queue: map[string]queuedJob{}, listed: last.asked, offset: clockOffset(asked, saved.Now, time.Now())}
 	for _, j := range last.queue {
-		if j.phase == running || j.phase == suspended {
-			d.onNodes[j.id()] = j
-		}
+		d.queue[j.id()] = j
 	}
 	if err = d.catchUp(ctx, parseBookmark(saved.Bookmark, asked.Unix())); err == nil {
 		return nil
@@ -67,62 +63,39 @@ func clockOffset(asked, theirs, answered time.Time) time.Duration {
 // catchUp dates the runs from a bookmark to now, one period at a time, or as far as it gets within commandDeadline.
 func (d *dater) catchUp(ctx context.Context, saved bookmark) error {
 	now := time.Now().Unix()
-	current := databaseIsCurrent(ctx)
+	waiting := readBacklog(ctx)
 	reading, cancel := context.WithTimeoutCause(ctx, commandDeadline, errTooSlow)
 	defer cancel()
-	for mark := saved; ; {
-		end := min(mark.from+longestPeriod, now)
+	whole, err := wholeUntil(reading, waiting, saved.from, now)
+	if err != nil {
+		return err
+	}
+	for mark := saved; mark.from < whole; {
+		end := min(mark.from+longestPeriod, whole)
 		records, err := readRecords(reading, mark, end)
 		if err != nil {
 			return err
 		}
-		until := end
-		if !current {
-			until = min(end, newestDate(records))
-		}
-		if until <= mark.from {
-			return nil
-		}
-		records = slices.DeleteFunc(records, d.isRunaway)
-		found, searchErr := searchSuspensions(reading, records, mark.from, until, time.Now().Unix())
-		if until = found.datedUntil(); until == mark.from {
+		records, disputed := d.credible(records, time.Now().Unix())
+		found, searchErr := searchSuspensions(reading, records, mark.from, end, time.Now().Unix())
+		until := found.datedUntil()
+		if until == mark.from {
 			return searchErr
 		}
 		next := saved.after(now, until, records)
+		if disputed && waiting > 0 { // the database may yet come to agree
+			next.from = saved.from
+		}
 		runs := d.runsOf(records, found, mark.from, until)
-		if err := runs.send(ctx, d.roots, d.period(mark.from, until), next.String()); err != nil || until < end || end == now {
+		if err := runs.send(ctx, d.roots, d.period(mark.from, until), next.String()); err != nil || until < end {
 			return cmp.Or(err, searchErr)
 		}
 		mark = bookmark{from: until, suspended: next.suspended}
 	}
-}
-
-// databaseIsCurrent reports whether slurmctld has passed on all that it has to tell slurmdbd. After an outage it
-// works through that in order, so until then the database is known to be whole only up to the newest date in it.
-func databaseIsCurrent(ctx context.Context) (current bool) {
-	ctx, cancel := context.WithTimeout(ctx, sdiagDeadline)
-	defer cancel()
-	err := command{args: []string{"sdiag"}}.read(ctx, func(line string) error {
-		if waiting, found := strings.CutPrefix(line, "DBD Agent queue size:"); found {
-			current = strings.TrimSpace(waiting) == "0"
-			return errEnough
-		}
-		return nil
-	})
-	return current && err == nil
-}
-
-func newestDate(records []record) (newest int64) {
-	for _, r := range records {
-		newest = max(newest, r.end) // starts reach the database by another way, and may overtake the rest
+	if now-whole > longestLag && len(d.queue) > 0 {
+		return fmt.Errorf("sdiag does not show that slurmdbd is up to date, and sacct has no end from the last %d s", now-whole)
 	}
-	return newest
-}
-
-// isRunaway reports whether the database lacks the end of a run that slurmctld no longer has.
-func (d *dater) isRunaway(r record) bool {
-	j, listed := d.onNodes[r.id()]
-	return r.end == 0 && (!listed || j.submitted.Unix() > r.key.submitted)
+	return nil
 }
 
 // runsOf returns what the records say of the time between two seconds.

@@ -27,7 +27,8 @@ type Reconciled struct {
 
 	listed       map[string]api.JobNotice // those that run, by id
 	queue        []queuedJob
-	unregistered string // a hostlist
+	asked        time.Time // for the queue
+	unregistered string    // a hostlist
 }
 
 // Reconcile makes the roots' list of jobs that of squeue. If squeue fails or may hide jobs, nothing is changed.
@@ -58,7 +59,7 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconci
 	list.AsOf = before.Revision
 	omitKnown(&list, known)
 	saved, err := roots.ReconcileJobs(ctx, list)
-	done := Reconciled{Jobs: len(list.Jobs) - saved.Ignored, Ignored: saved.Ignored, Warning: saved.Note, listed: map[string]api.JobNotice{}, queue: queue}
+	done := Reconciled{Jobs: len(list.Jobs) - saved.Ignored, Ignored: saved.Ignored, Warning: saved.Note, listed: map[string]api.JobNotice{}, queue: queue, asked: asked}
 	done.unregistered = saved.Unregistered
 	for _, j := range list.Jobs {
 		done.listed[j.ID] = j

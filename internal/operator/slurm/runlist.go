@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -18,7 +19,7 @@ type runList []api.DatedRun
 func (l *runList) add(run api.DatedRun) {
 	if last := len(*l) - 1; last >= 0 && (*l)[last].ID == run.ID {
 		if before := (*l)[last]; before.Ended.IsZero() || run.Started.Before(before.Ended) {
-			if last > 0 && (*l)[last-1].ID == run.ID && (*l)[last-1].Ended.Equal(before.Started) {
+			if isResize(*l, last) {
 				run.Nodes = before.Nodes // or a second resize would get the date of the first
 			}
 			run.Started, run.Suspended = before.Started, append(before.Suspended, run.Suspended...)
@@ -47,13 +48,15 @@ func lastDateOf(run *api.DatedRun) time.Time {
 	return run.Started
 }
 
-// hasRoomFor reports whether one request can name the nodes of a run and of the others of its id.
+// hasRoomFor reports whether one request can name the nodes of a resized run, and those that it had before.
 func (l *runList) hasRoomFor(run api.DatedRun) bool {
 	own, _ := hostlist.Count(run.Nodes) // the roots refuse a malformed list
 	nodes, most := own, own
 	for i := len(*l) - 1; i >= 0 && (*l)[i].ID == run.ID; i-- {
 		named, _ := hostlist.Count((*l)[i].Nodes)
-		nodes, most = nodes+named, max(most, named)
+		if nodes, most = nodes+named, max(most, named); !isResize(*l, i) {
+			break
+		}
 	}
 	return nodes <= nodesPerRequest+2*min(most, 2*nodesPerRequest) // a larger cluster takes two more for each of its nodes
 }
@@ -65,6 +68,8 @@ func (l *runList) send(ctx context.Context, roots Roots, period api.Period, book
 		request := api.DateRuns{Period: period, Runs: append([]api.DatedRun{}, rest[:count]...)}
 		if rest = rest[count:]; len(rest) == 0 {
 			request.Bookmark = bookmark
+		} else if rest[0].ID == request.Runs[0].ID {
+			endAtStartOf(&request, rest[0])
 		}
 		if _, err := roots.DateRuns(ctx, request); err != nil || len(rest) == 0 {
 			return err
@@ -72,15 +77,35 @@ func (l *runList) send(ctx context.Context, roots Roots, period api.Period, book
 	}
 }
 
-// countFitting returns how many runs go into the next request. It stops at half of each limit, which leaves room for one id's runs to stay together.
+// endAtStartOf makes a request that has only some of a job's runs stop where the next one starts. The roots would otherwise take the job to be over.
+func endAtStartOf(request *api.DateRuns, next api.DatedRun) {
+	if request.Until = next.Started; request.From.After(next.Started) {
+		request.From = next.Started
+	}
+	if names, _ := hostlist.Expand(next.Nodes); len(names) > 0 {
+		next.Nodes = names[0] // it has no time in this period, so its nodes do not matter
+	}
+	request.Runs = append(request.Runs, api.DatedRun{JobNotice: next.JobNotice, Started: next.Started})
+}
+
+// isResize reports whether the run at i goes on from the one before.
+func isResize(runs []api.DatedRun, i int) bool {
+	return i > 0 && runs[i-1].ID == runs[i].ID && runs[i-1].Ended.Equal(runs[i].Started) && runs[i-1].Nodes != runs[i].Nodes
+}
+
+// countFitting returns how many runs go into the next request. It stops at half of each limit, which leaves room for the parts of a resized run
+// to stay together. A job's runs are divided only if they fill a request by themselves.
 func countFitting(runs []api.DatedRun) int {
-	nodes, suspensions := 0, 0
+	nodes, suspensions, firstOfJob := 0, 0, 0
 	for i, run := range runs {
+		if run.ID != runs[firstOfJob].ID {
+			firstOfJob = i
+		}
 		named, _ := hostlist.Count(run.Nodes) // the roots refuse a malformed list
 		nodes, suspensions = nodes+named, suspensions+len(run.Suspended)
 		full := i >= api.MaxDatedRuns/2 || suspensions > api.MaxSuspensions/2 || nodes > nodesPerRequest
-		if full && i > 0 && run.ID != runs[i-1].ID {
-			return i
+		if full && i > 0 && !isResize(runs, i) {
+			return cmp.Or(firstOfJob, i)
 		}
 	}
 	return len(runs)

@@ -3,6 +3,7 @@ package slurm
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,6 +35,7 @@ type record struct {
 	key        recordKey
 	start, end int64 // end is 0 while the job has its nodes
 	used       int64 // seconds since start, less those suspended
+	paused     int64 // seconds suspended, or -1 if sacct gives no such time
 
 	resized       bool // the run goes on in the job's next record
 	suspended     bool // now
@@ -115,7 +117,8 @@ func parseRecord(key recordKey, f []string) (_ record, started bool) {
 	r.start, _ = strconv.ParseInt(f[2], 10, 64)
 	r.end, _ = strconv.ParseInt(f[3], 10, 64)
 	r.used, _ = strconv.ParseInt(f[4], 10, 64)
-	r.everSuspended = r.suspended || parseDuration(f[5]) > 0
+	r.paused = int64(math.Floor(parseDuration(f[5]).Seconds()))
+	r.everSuspended = r.suspended || r.paused > 0
 	count, err := hostlist.Count(r.nodes)
 	hasNodes := err == nil && count > 0 && !strings.ContainsAny(r.nodes, " (") // unlike "None assigned" and "(unknown)"
 	return r, hasNodes && r.start > 0 && (r.end == 0 || r.end >= r.start) && onlyDigits(r.task)

@@ -29,6 +29,7 @@ type Run struct {
 	Period           // in the book's time
 	Ended      int64 `cbor:",omitempty"` // the date of its end, or 0
 	EndGuessed bool  `cbor:",omitempty"`
+	Final      bool  `cbor:",omitempty"` // its scheduler has said that the job ended or was requeued then
 	Closed     int64 `cbor:",omitempty"` // when the book learned of that end
 
 	Stays     []Stay // they follow each other, and fill the Period
@@ -136,7 +137,7 @@ func (r *Run) stay(at int64, nodes ranges.Set, priority power.Priority) {
 
 // endAt moves the run's end, in either direction.
 func (r *Run) endAt(at int64) {
-	at = max(at, r.From)
+	at, r.Final = max(at, r.From), false
 	if at > r.Until {
 		gained := Region{r.lastNodes(), Period{r.Until, at}}
 		r.Owed = r.Owed.during(r.Period).with(gained)

@@ -3,6 +3,8 @@ package state
 import (
 	"cmp"
 	"slices"
+
+	"wattlease/internal/base/hostlist"
 )
 
 // A list of 9,000 jobs would take a tenth of a second to apply, and a job that started meanwhile would wait for its watts. So
@@ -34,12 +36,16 @@ type Abridger struct {
 	step    int             // stepNodes, except in tests
 }
 
-// NewAbridger takes a request that names that many nodes. It returns nil unless that is a long list.
+// NewAbridger takes a request that names that many nodes. It returns nil unless that is a long list, and each of its lines is valid.
 func NewAbridger(r Request, nodes int) *Abridger {
-	if r.Kind != ReconcileJobs || r.IfRevision != 0 || nodes+lineNodes*len(r.Jobs) <= stepNodes {
+	if r.Kind != ReconcileJobs || r.IfRevision != 0 || nodes+lineNodes*len(r.Jobs) <= stepNodes || slices.ContainsFunc(r.Jobs, ListedJob.isInvalid) {
 		return nil
 	}
 	return &Abridger{list: r, unread: len(r.Jobs), named: make(map[string]bool, len(r.Jobs)), blocked: map[int]bool{}, step: stepNodes}
+}
+
+func (line ListedJob) isInvalid() bool {
+	return line.Name == "" || checkHostlist(hostlist.Count(line.Nodes)) != nil
 }
 
 // Done reports whether all lines have been read.

@@ -104,3 +104,14 @@ func TestNoticesBetweenThePartsOfAListWin(t *testing.T) {
 		t.Errorf("%v run, and n001 counts for %s", got, s.Node("n001").Job.Name)
 	}
 }
+
+func TestNoPartOfAListWithABadLineIsSaved(t *testing.T) {
+	s, list := newAsked(t), listOf(ListedJob{Name: "bad"}, ListedJob{Name: "good", Nodes: "n001"})
+	if a := NewAbridger(list, MaxNodes); a != nil {
+		s.ask(*a.Step(s.State), "")
+		list = a.Rest()
+	}
+	if s.ask(list, Invalid); s.JobCount() != 0 {
+		t.Errorf("%d jobs run", s.JobCount())
+	}
+}

@@ -59,7 +59,7 @@ func (s *State) keepBook(c *Command) {
 	if len(s.Gaps) > 0 && s.Gaps[len(s.Gaps)-1].Recovery == s.Revision {
 		book.Recover(s.Epoch, kept, max(s.Runs.LastList.At, s.Reconciled.At))
 	}
-	s.followJobs()
+	s.followJobs(c.Request)
 	for _, correct := range corrections {
 		correct()
 	}
@@ -88,7 +88,7 @@ func (s *State) openBook(epoch uint64, converted bool) {
 }
 
 // followJobs takes in the entry's JobChanges. A job that changes is replaced by another with the same name and date.
-func (s *State) followJobs() {
+func (s *State) followJobs(r *Request) {
 	changes, evidence := &s.jobChanges, billing.Missing
 	if changes.Noticed {
 		evidence = billing.Noticed
@@ -103,6 +103,7 @@ func (s *State) followJobs() {
 			s.Bills.End(run, changes.At, billing.Unlisted)
 		default:
 			s.Bills.End(run, changes.At, evidence)
+			run.Final = s.Bills.Format5 && changes.Noticed && !run.EndGuessed && j.Name == r.Name && s.isScheduler(r.Actor)
 		}
 	}
 }
@@ -152,14 +153,14 @@ type KnownRun struct {
 	Stepped                   int64 // by how much the clocks have been stepped since Started was read; the other dates are by the present clocks
 	Owner                     Owner
 	Resumed                   bool // it was said to go on from a suspension
-	EndGuessed                bool
+	EndGuessed, Final         bool
 }
 
 // RunsOf returns a job's runs as they were before the entry that is being applied, the oldest first.
 func (s *State) RunsOf(id string) (runs []KnownRun) {
 	for _, r := range s.Bills.RunsOf(id) {
 		owner := Owner{User: r.Owner.User, Account: r.Owner.Account, QOS: r.Owner.QOS, Partition: r.Owner.Partition}
-		known := KnownRun{Started: r.Started, Stepped: s.Bills.DateOf(r.From) - r.Started, Owner: owner, Resumed: r.Resumed, EndGuessed: r.EndGuessed}
+		known := KnownRun{Started: r.Started, Stepped: s.Bills.DateOf(r.From) - r.Started, Owner: owner, Resumed: r.Resumed, EndGuessed: r.EndGuessed, Final: r.Final}
 		if r.Ended != 0 {
 			known.Ended = s.Bills.DateOf(r.Until)
 		}

@@ -41,7 +41,10 @@ func (s *State) planDateRuns(r *Request) (func(), *Refusal) {
 			t.line = t.withKnownOwner(line, dates.Runs[i])
 			run, period := dates.Runs[i], period
 			if s.Format() >= Format5 {
-				if run, period = t.byPresentClocks(run, period); resizedAt(r, i) || resizedAt(r, i+1) {
+				run, period = t.byPresentClocks(run, period)
+				if end := t.endWithin(between(run.Started, cmp.Or(run.Ended, period.Until))); end != 0 {
+					run.Ended = end // Slurm 22.05 writes a later end and other nodes into some rows when it runs their jobs again
+				} else if resizedAt(r, i) || resizedAt(r, i+1) {
 					had := between(t.asStart(max(run.Started, period.From)), t.asEnd(min(cmp.Or(run.Ended, stillRuns), period.Until)))
 					t.allocations = append(t.allocations, allocation{had, line.Nodes})
 				}

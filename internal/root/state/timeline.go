@@ -59,6 +59,7 @@ type stretch struct {
 	undated Interval   // the part that has the right length, but may have been at another time
 	resumed bool       // it follows a suspension, and not a start or a requeue
 	guessed bool       // a recovery has lost its end, and nothing has dated that
+	final   bool       // as in billing.Run
 	line    *ListedJob // is set if fill has added it
 }
 
@@ -66,7 +67,7 @@ type stretch struct {
 func (s *State) timelineOf(line ListedJob) *timeline {
 	t, j := &timeline{state: s, line: line, known: s.RunsOf(line.Name)}, s.jobs[line.Name]
 	for _, known := range t.known {
-		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed}
+		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final}
 		run.Interval = between(known.Started+known.Stepped, cmp.Or(known.Ended, stillRuns))
 		t.booked = append(t.booked, run)
 		if run.isOpen() && (j == nil || j.At != run.key) {
@@ -139,7 +140,7 @@ func (t *timeline) cut(p Interval) {
 		}
 		var kept []stretch
 		before, after := run, run
-		before.Until, after.From, after.resumed = p.From, p.Until, true
+		before.Until, before.final, after.From, after.resumed = p.From, false, p.Until, true
 		for _, part := range []stretch{before, after} {
 			if part.undated = part.undated.within(part.Interval); part.length() > 0 {
 				kept = append(kept, part)
@@ -174,6 +175,22 @@ func (t *timeline) end(date, restart int64) {
 	if i := startingAt(t.runs, restart); i >= 0 {
 		t.runs[i].resumed = false
 	}
+	for i, run := range t.runs {
+		if run.Until == date && !run.guessed && t.state.Format() >= Format5 {
+			t.runs[i].final = true
+		}
+	}
+}
+
+// endWithin returns the first date well inside a period at which the job is known to have ended or been requeued, or 0.
+func (t *timeline) endWithin(p Interval) int64 {
+	for i, run := range t.runs {
+		wentOn := i+1 < len(t.runs) && t.runs[i+1].resumed
+		if run.final && !wentOn && run.Until > p.From+dateSlack && run.Until < p.Until-dateSlack {
+			return run.Until
+		}
+	}
+	return 0
 }
 
 // fill says that the job ran throughout a period.
@@ -250,7 +267,7 @@ func (t *timeline) join(i int) {
 	if first.Until != second.From || t.isBooked(second) && !young || revives || twoUndated {
 		return
 	}
-	first.Until = second.Until
+	first.Until, first.final = second.Until, second.final
 	first.undated = between(cmp.Or(first.undated.From, second.undated.From), cmp.Or(second.undated.Until, first.undated.Until))
 	t.runs = slices.Delete(t.runs, i, i+1)
 }
@@ -287,6 +304,9 @@ func (t *timeline) saveRun(run stretch) {
 	}
 	if run.undated != old.undated {
 		s.setUndated(id, old.key, run.undated.From, run.undated.Until)
+	}
+	if run.final {
+		s.correctRun(id, old.key, func(booked *billing.Run) { booked.Final = booked.Ended != 0 && !booked.EndGuessed })
 	}
 }
 

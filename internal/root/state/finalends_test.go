@@ -1,0 +1,27 @@
+package state
+
+import "testing"
+
+func TestAccountingCannotLengthenARunWhoseEndIsKnown(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.end(15)
+	d.list(30, "", 0, 0, 15.5)
+	d.account(15, 60, []float64{10, 45}) // it was run again by hand
+	d.want("10-15")
+	d.start(70)
+	d.end(75)
+	d.account(45, 90, []float64{10, 75})
+	d.want("10-15 70-75")
+}
+
+func TestASchedulersNoticeAloneFixesAnEnd(t *testing.T) {
+	for actor, want := range map[string]string{"slurm": "10-15", "a person": "10-25"} {
+		d := newDated(t)
+		d.do(1, Request{Kind: AddToken, Account: &Account{Name: "slurm", Role: schedulerRole, Hash: [32]byte{7}}})
+		d.start(10)
+		d.do(15, Request{Kind: EndJob, Name: "7", Actor: actor})
+		d.account(1, 30, []float64{10, 25})
+		d.want(want)
+	}
+}
