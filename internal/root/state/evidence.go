@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// A change that takes room, or sets a limit, is enforced only once the sensors have confirmed all cuts up to the entry at which the ledger
+// A change is enforced only once the sensors have confirmed all cuts up to the entry at which the ledger
 // fitted it, whatever those were made for. A device that ignores its grants acknowledges them all the same, and "enforced" cannot be
 // taken back from a script that has acted on it. Only the leader's entries free watts, and each says which cuts are still unconfirmed.
 
@@ -37,9 +37,18 @@ func (s *State) AwaitingProof() (oldest, newest uint64) {
 // awaitsSensors takes a change that waits for nothing else.
 func (s *State) awaitsSensors(p *Pending) bool {
 	p.Fitted = cmp.Or(p.Fitted, s.Revision)
-	setsLimit := p.Kind.setsCap() || p.Kind == AddLimit || isRamp(*p) || len(p.Limits) > 0
-	movesHall := (p.Hall != "" || p.Kind == JoinSite || p.Kind == LeaveSite) && s.Format() >= Format5
-	return (setsLimit || movesHall || p.needsRoom()) && s.unconfirmed(p.Fitted)
+	return s.needsEvidence(p) && s.unconfirmed(p.Fitted)
+}
+
+// kindsWithoutEvidence neither take room nor bound any node's draw. A manager reads a node's sensor itself before it releases that node.
+var kindsWithoutEvidence = []Kind{MoveNodes, RemoveNodes, NodesOff, RevokeKeys, RotateKey}
+
+// needsEvidence reports whether a change waits for the sensors. A new kind of change does, unless it opts out.
+func (s *State) needsEvidence(p *Pending) bool {
+	if s.Format() >= Format5 {
+		return !slices.Contains(kindsWithoutEvidence, p.Kind)
+	}
+	return p.Kind.setsCap() || p.Kind == AddLimit || isRamp(*p) || len(p.Limits) > 0 || p.needsRoom()
 }
 
 // needsRoom reports whether the change lets some nodes draw more than before, with no lease.
