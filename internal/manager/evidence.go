@@ -123,7 +123,11 @@ func (n *member) mayHaveBeenDoubted(now clock.Time) bool {
 
 // aboveRange reports whether its sensor has yet to show the node under a maximum that was lowered.
 func (n *member) aboveRange(now clock.Time) bool {
-	return n.awaitedSensor(now) && n.evidence.above > n.Range.Max
+	highest := n.Range.Max
+	if n.JobRange.Max != 0 {
+		highest = min(highest, max(n.JobRange.Max, n.Floor))
+	}
+	return n.awaitedSensor(now) && n.evidence.above > highest
 }
 
 // gatherEvidence brings the enclave's unproven up to date. While the root or a move waits for

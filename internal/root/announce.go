@@ -51,6 +51,9 @@ func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, 
 	}
 	if m.Kept != 0 && !r.state.HasLease(&a) {
 		a.Floor = max(a.Floor, m.Kept)
+		if r.leader != nil && m.Kept > m.Floor && r.state.Speaker(&a) == state.StrayMachine { // no manager will ever cut it
+			r.out.Send(from, &wire.Probe{Node: m.Node, Serial: m.Serial, Echo: m.Run, Fall: true})
+		}
 	}
 	if r.agents.Hear(&a, m, came) {
 		r.leader.takeAnnouncement(now, a, m.Orphaned)

@@ -143,7 +143,7 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 	if !t.addr.IsValid() || e.outrunsManager() {
 		return clock.Never
 	}
-	if why := max(e.lease.Due(now), e.adviceDue()); why != offers.NotDue && !e.lease.Withheld() {
+	if why := max(e.lease.Due(now), e.adviceDue()); why != offers.NotDue && !e.lease.Withheld(now) {
 		e.sendOffer(now, why)
 	}
 	if e.Hall != nil || e.lease.Undeclared() {

@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
 var heldNode = wire.Reading{Setting: 1200, Draw: 3100, Answering: true, Departing: true}
@@ -40,5 +41,17 @@ func TestASensorsNoiseStaysOutOfTheLog(t *testing.T) {
 	}
 	if d.manage(time.Second, lower); d.state.Node("n1").Overdraw != 2500 {
 		t.Errorf("recorded %v after a real change", d.state.Node("n1").Overdraw)
+	}
+}
+
+func TestReadingsOfAnOlderRosterShowAnOverdraw(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.manage(time.Second, silentNode)
+	e := d.leader.enclaves[0]
+	page := wire.Page{Version: e.Roster, Total: 2}
+	d.save(state.Request{Kind: state.SetHardware, Nodes: "n2", Max: 2000})
+	e.receiveReadings(d.now, &wire.Readings{Page: page, Nodes: []wire.Reading{heldNode, silentNode}})
+	if d.wait(100 * time.Millisecond); d.state.Node("n1").Overdraw == 0 {
+		t.Error("the overdraw is not on record")
 	}
 }

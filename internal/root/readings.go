@@ -79,7 +79,11 @@ func (e *enclave) inspect(now clock.Time) bool {
 
 func (e *enclave) receiveReadings(now clock.Time, page *wire.Readings) {
 	r := &e.tenure.readings
-	if page.Version < e.Roster || int(page.Total) != len(e.Members) || int(page.First)+len(page.Nodes) > len(e.Members) {
+	if int(page.Total) != len(e.Members) || int(page.First)+len(page.Nodes) > len(e.Members) {
+		return
+	}
+	if page.Version < e.Roster {
+		e.noteOverdrawsOfOlderRoster(page)
 		return
 	}
 	if r.version != page.Version {
@@ -93,6 +97,20 @@ func (e *enclave) receiveReadings(now clock.Time, page *wire.Readings) {
 		r.whole, r.version = r.next, 0
 		e.boundSilent()
 		e.noteOverdraws()
+	}
+}
+
+// noteOverdrawsOfOlderRoster takes a page for as many members as there are now. While changes come quicker than
+// a round trip, no readings are ever of the newest roster. They are of the same nodes, unless one has joined since.
+func (e *enclave) noteOverdrawsOfOlderRoster(page *wire.Readings) {
+	if slices.ContainsFunc(e.Members, func(n *state.Node) bool { return n.Joined > page.Version }) {
+		return
+	}
+	for i, reading := range page.Nodes {
+		// A node whose terms have changed may be another machine by now, so the reading cannot clear it.
+		if n := e.Members[int(page.First)+i]; !reading.Within || n.FloorVersion <= page.Version {
+			e.leader.noteOverdraw(n, reading)
+		}
 	}
 }
 

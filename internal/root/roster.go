@@ -59,6 +59,7 @@ type sentRoster struct {
 	version uint64
 	at      clock.Time
 	turn    clock.Time // booked for the next; 0 if none is
+	copies  int        // sent of this version
 }
 
 // serveRoster tells the manager what it lacks of its members, and returns when it will next do so.
@@ -66,6 +67,9 @@ func (e *enclave) serveRoster(now clock.Time) clock.Time {
 	t, sent := &e.tenure, &e.tenure.roster
 	if due := e.rosterDue(now); now < due {
 		return due
+	}
+	if sent.version != e.rosterVersion() {
+		sent.copies = 0
 	}
 	if t.summary.Roster >= e.Roster {
 		e.sendJobs()
@@ -82,7 +86,7 @@ func (e *enclave) serveRoster(now clock.Time) clock.Time {
 		}
 		e.sendMembers()
 	}
-	*sent = sentRoster{version: e.rosterVersion(), at: now}
+	*sent = sentRoster{version: e.rosterVersion(), at: now, copies: sent.copies + 1}
 	return clock.Never
 }
 
@@ -120,7 +124,7 @@ func (e *enclave) sendMembers() {
 		if !e.leader.state.MayCall(n.FoundIn) {
 			m.Addr = netip.AddrPort{}
 		}
-		m.Job, m.Priority, m.JobRange = describeJob(n.Job)
+		m.Job, m.Priority, m.JobRange = describeJob(n)
 		depth := n.Circuit.Depth()
 		for c := range n.Circuit.Outward() {
 			depth--
@@ -129,7 +133,7 @@ func (e *enclave) sendMembers() {
 		members = append(members, m)
 	}
 	e.leader.rosters.members = members
-	for first, page := range wire.Pages(members) {
+	for first, page := range wire.RotatedPages(members, t.roster.copies) {
 		e.leader.root.out.Send(t.addr, &wire.Roster{Tenure: t.Tenure, Page: e.page(first, len(members)), Members: page})
 	}
 }
@@ -137,14 +141,14 @@ func (e *enclave) sendMembers() {
 func (e *enclave) sendJobs() {
 	t, runs := &e.tenure, e.leader.rosters.runs[:0]
 	for i, n := range e.Members {
-		if i == 0 || n.Job != e.Members[i-1].Job {
-			key, priority, asked := describeJob(n.Job)
+		if i == 0 || n.Job != e.Members[i-1].Job || n.JobRange() != runs[len(runs)-1].Range {
+			key, priority, asked := describeJob(n)
 			runs = append(runs, wire.JobRun{Job: key, Priority: priority, Range: asked})
 		}
 		runs[len(runs)-1].Members++
 	}
 	e.leader.rosters.runs = runs
-	for first, page := range wire.Pages(runs) {
+	for first, page := range wire.RotatedPages(runs, t.roster.copies) {
 		e.leader.root.out.Send(t.addr, &wire.Jobs{Tenure: t.Tenure, Page: e.page(first, len(runs)), Since: e.Roster, Runs: page})
 	}
 }
@@ -153,10 +157,10 @@ func (e *enclave) page(first uint32, total int) wire.Page {
 	return wire.Page{Version: e.rosterVersion(), First: first, Total: uint32(total)}
 }
 
-// describeJob takes nil for no job.
-func describeJob(j *state.Job) (key uint64, priority power.Priority, asked power.JobRange) {
-	if j == nil {
+// describeJob returns what a manager must know of a node's jobs.
+func describeJob(n *state.Node) (key uint64, priority power.Priority, asked power.JobRange) {
+	if n.Job == nil {
 		return 0, power.Normal, asked
 	}
-	return j.Key(), j.Priority, j.Range
+	return n.Job.Key(), n.Job.Priority, n.JobRange()
 }

@@ -150,6 +150,10 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 			a.tellRoots(a.look(), false)
 			return
 		}
+		if m.Fall {
+			a.dropKeptSetting(m.Echo)
+			return
+		}
 		if m.Copy && m.Echo == a.config.Run {
 			a.takeOwnID()
 		}

@@ -1,6 +1,9 @@
 package agent
 
-import "wattlease/internal/base/power"
+import (
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+)
 
 // An agent does not know whether its node has a hold. It reports what the node holds both if the device
 // has kept its deadlines and if it has not, and the manager chooses.
@@ -31,6 +34,19 @@ func (w *writes) kept() (highest power.Watts) {
 		}
 	}
 	return highest
+}
+
+// dropKeptSetting takes a leader's word that no manager serves that run. A node that still has grants
+// ignores it, since the word may be late, or come from a leader that has been deposed.
+func (a *Agent) dropKeptSetting(run uint64) {
+	now := a.look()
+	served := a.announcer.served && now.Sub(a.announcer.granted) < witnessSilence
+	if run != a.config.Run || served || a.writes.kept() == 0 {
+		return
+	}
+	setting := a.writes.landed
+	setting.Cap, setting.Until = setting.Floor, now.Add(lease.NodeTerm)
+	a.writes.take(setting, receipt{}, now)
 }
 
 // keptFrom returns the enclave that granted headroom with no deadline under an earlier fence, if the node may still draw any.

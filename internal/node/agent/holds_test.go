@@ -85,3 +85,19 @@ func TestANodeHoldsOnlyItsLastGrantOnceAFloodOfKeptWritesHasSettled(t *testing.T
 		t.Errorf("it holds %v, and has acknowledged grant %d", b.last().Holding, b.last().Acked)
 	}
 }
+
+func TestOnlyAnUnservedRunDropsItsKeptSetting(t *testing.T) {
+	b := newBench()
+	b.grantToKeep(1, 800)
+	fall := func(when string, run uint64, want power.Watts) {
+		t.Helper()
+		b.Receive(somewhere, &wire.Probe{Node: "n1", Echo: run, Fall: true})
+		if got := b.writes[len(b.writes)-1].Cap; got != want {
+			t.Errorf("%s, the setting is %v", when, got)
+		}
+	}
+	fall("while it has grants", 7, 2000)
+	b.wait(2 * lease.NodeTerm)
+	fall("after a word to another run", 8, 2000)
+	fall("after a word to this run", 7, 1200)
+}

@@ -65,6 +65,7 @@ type Probe struct {
 	Epoch  uint64 // the Announce.Doubted that it answers, which is this root's epoch; otherwise 0
 
 	TellRoots bool // the roots have changed, so it is to announce itself to those that it knows, and not to the sender
+	Fall      bool // no lease covers the setting that the run which Echo names has kept, so it is to go to its floor
 }
 
 // Route implements Message.
@@ -72,7 +73,7 @@ func (m *Probe) Route() Route { return Route{KindProbe, RoleRoot, RoleNode, m.No
 
 func (m *Probe) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	c.flags(&m.Copy, &m.TellRoots)
+	c.flags(&m.Copy, &m.TellRoots, &m.Fall)
 	number(c, &m.Echo)
 	number(c, &m.Epoch)
 }

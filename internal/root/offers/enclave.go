@@ -46,6 +46,8 @@ type tenure struct {
 	offer   wire.Offer // the last one sent
 	offered clock.Time
 	changed uint64 // the first offer that carried its watts
+
+	withheld clock.Time // since when the next offer has waited for circuits to be measured; 0 if it has not
 }
 
 type heardRenewal struct {

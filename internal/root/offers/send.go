@@ -1,6 +1,7 @@
 package offers
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -29,7 +30,16 @@ const (
 )
 
 // Withheld reports whether no offer may be sent for now, since one of the enclave's circuits is being measured.
-func (e *Enclave) Withheld() bool { return slices.ContainsFunc(e.lines, (*Line).beingMeasured) }
+// No offer waits longer than one measuring takes, or a stream of new circuits would hold back every cut and renewal.
+func (e *Enclave) Withheld(now clock.Time) bool {
+	t := &e.tenure
+	if !slices.ContainsFunc(e.lines, (*Line).beingMeasured) {
+		t.withheld = 0
+		return false
+	}
+	t.withheld = cmp.Or(t.withheld, now)
+	return now.Sub(t.withheld) < Silence
+}
 
 // Due returns the lease's own reason for an offer.
 func (e *Enclave) Due(now clock.Time) Reason {
@@ -88,7 +98,7 @@ func (e *Enclave) Send(now clock.Time, to netip.AddrPort, why Reason, o wire.Off
 	o.Tenure, o.Leader, o.Seq, o.Confirmed = t.Tenure, b.fence, b.seq, confirmed.Renewal
 	o.Headroom, o.Share, o.Held, o.Excess, o.Level, o.Scarce = whole.Headroom, whole.Share, whole.Held, whole.Excess, whole.Level, whole.Scarce
 	o.Wired, o.Total, o.Since, o.Holds = e.saved.Wired, uint32(len(parts)), since, e.Hold() != 0
-	t.offer, t.offered = o, now
+	t.offer, t.offered, t.withheld = o, now, 0
 	for t.offer.First, t.offer.Parts = range wire.Pages(parts) {
 		b.out.Send(to, &t.offer)
 	}

@@ -84,6 +84,7 @@ func (s *State) pursue(p Pending, names []string, change func()) func() {
 		if len(s.Pending) == 0 {
 			change()
 		} else {
+			s.keepConfirmations()
 			undone := s.goalsUndoneBy(change, names)
 			s.markReplaced(func(earlier Pending) bool { return earlier.hasGoalIn(undone) })
 		}

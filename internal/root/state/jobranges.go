@@ -18,6 +18,30 @@ func (c RangeChange) Of(old power.JobRange) power.JobRange {
 	return power.JobRange{Min: *cmp.Or(c.Min, &old.Min), Max: *cmp.Or(c.Max, &old.Max), Lockstep: old.Lockstep}
 }
 
+// JobRange returns the range that suits all of the node's jobs: the lowest maximum, and the highest minimum as far as that allows.
+func (n *Node) JobRange() (all power.JobRange) {
+	if n.Job != nil {
+		all = n.Job.Range
+	}
+	for _, j := range n.Sharing() {
+		all.Max = min(cmp.Or(all.Max, j.Range.Max), cmp.Or(j.Range.Max, all.Max))
+		all.Min = min(max(all.Min, j.Range.Min), cmp.Or(all.Max, power.Max))
+	}
+	return all
+}
+
+// checkSharedNodes refuses a minimum that another job's maximum rules out.
+func (j *Job) checkSharedNodes() *Refusal {
+	for _, n := range j.named {
+		for _, other := range n.jobs() {
+			if other.Name != j.Name && other.Range.Max != 0 && other.Range.Max < j.Range.Min {
+				return refuse(Conflict, "a minimum of %v cannot be met on %s, where job %s has a maximum of %v", j.Range.Min, n.Name, other.Name, other.Range.Max)
+			}
+		}
+	}
+	return nil
+}
+
 // AddRange gives one of a notice's jobs its range, which may be none.
 func (r *Request) AddRange(job string, asked power.JobRange) {
 	if asked == (power.JobRange{}) {
@@ -65,7 +89,12 @@ func (s *State) checkRanges(jobs ...*Job) *Refusal {
 			return refusal
 		}
 		old := s.jobs[j.Name]
-		raises = raises || j.Range.Min != 0 && (old == nil || j.Range.Min > old.Range.Min || !j.hasNodesOf(old))
+		if j.Range.Min != 0 && (old == nil || j.Range.Min > old.Range.Min || !j.hasNodesOf(old)) {
+			raises = true
+			if refusal := j.checkSharedNodes(); refusal != nil && s.Format() >= Format5 {
+				return refusal
+			}
+		}
 	}
 	if !raises {
 		return nil

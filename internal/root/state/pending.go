@@ -163,13 +163,33 @@ func (s *State) waitsFor(p Pending, name string) bool {
 		return !s.mayBePowered(n) || s.roomIsTaken(n, p.Revision)
 	case SetFloor, SetHardware, SetJobPriority:
 		disobeys := n.Overdraw != 0
-		if p.Kind == SetJobPriority || p.Spared&minGoal != 0 { // it changes no floor, so it needs no room
+		if p.changesNoFloor() { // so it needs no room
 			return disobeys || n.Unconfirmed
 		}
 		return disobeys || n.FloorSince != 0 && n.FloorSince <= p.Revision || p.RaisesFloor && s.roomIsTaken(n, p.Revision)
 	default:
 		return n.MoveSince != 0 && n.MoveSince <= p.Revision
 	}
+}
+
+// changesNoFloor reports whether p waits only for each of its nodes to acknowledge new terms, and to obey them.
+func (p *Pending) changesNoFloor() bool { return p.Kind == SetJobPriority || p.Spared&minGoal != 0 }
+
+// keepConfirmations comes before a request gives nodes new terms. Earlier changes would otherwise wait again for nodes that have confirmed them.
+func (s *State) keepConfirmations() {
+	for i, p := range s.Pending {
+		if p.changesNoFloor() && s.Format() >= Format5 {
+			s.Pending[i].Nodes = s.Waiting(p)
+		}
+	}
+}
+
+// relapsed is like Waiting, for nodes that have all been done once. What they have yet to confirm is a later change's.
+func (s *State) relapsed(p Pending) []string {
+	if !p.changesNoFloor() || s.Format() < Format5 {
+		return s.Waiting(p)
+	}
+	return slices.DeleteFunc(s.Waiting(p), func(name string) bool { return s.nodes[name].Overdraw == 0 })
 }
 
 // prunePending looks at each change only as far as its first waiting node, so
@@ -189,7 +209,7 @@ func (s *State) prunePending() {
 		onlySensors := p.Fitted != 0 && s.Overdraws().Machines == 0 && s.awaitsSensors(&p)
 		if len(p.Nodes) == 0 && p.Named != "" && !onlySensors { // one that was done may since have lost its room, or stopped obeying
 			p.Nodes, _ = hostlist.Expand(p.Named) // Compress wrote it
-			p.Nodes = s.Waiting(p)
+			p.Nodes = s.relapsed(p)
 		}
 		done := s.skipLimitsInForce(&p)
 		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || s.awaitsRamp(p, machine) || s.awaitsHall(p, machine) || s.awaitsSite(p) {
@@ -197,6 +217,8 @@ func (s *State) prunePending() {
 			kept = append(kept, p)
 		} else if s.awaitsSensors(&p) {
 			kept = append(kept, p)
+		} else {
+			s.noteWatchedSince(p)
 		}
 	}
 	clear(s.Pending[len(kept):])

@@ -65,10 +65,28 @@ func (s *State) limitsWatched(r *Request) (watched bool) {
 		return slices.ContainsFunc(s.jobsCalled(r.Name), (*Job).limitsWatched)
 	case r.Kind == SetFloor, r.Kind == SetHardware:
 		_ = hostlist.Each(r.Nodes, func(name []byte) { // The request has been checked.
-			watched = watched || s.registered(string(name)).watched()
+			n := s.registered(string(name))
+			watched = watched || n != nil && n.watched()
 		})
 	}
 	return watched
+}
+
+// noteWatchedSince takes a change whose wait is over. A machine that has gone back to watching meanwhile has only pretended to obey it.
+func (s *State) noteWatchedSince(p Pending) {
+	i, found := s.findChange(p.Revision)
+	if !found || s.Format() < Format5 || s.Watched() == 0 || s.History[i].Watched {
+		return
+	}
+	change, whole := *s.History[i], s.History[i].Request
+	whole.Nodes, whole.Circuits = p.Named, nil // the history cuts long lists short
+	for _, l := range p.Limits {
+		whole.Circuits = append(whole.Circuits, ListedCircuit{Name: l.Circuit})
+	}
+	if change.Watched = s.limitsWatched(&whole); change.Watched {
+		s.History = slices.Clone(s.History) // readers share it
+		s.History[i] = &change
+	}
 }
 
 func (j *Job) limitsWatched() bool {

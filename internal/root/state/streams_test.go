@@ -1,0 +1,53 @@
+package state
+
+import (
+	"testing"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+)
+
+func TestAMaximumWaitsForTheSensors(t *testing.T) {
+	for _, r := range []Request{
+		{Kind: SetHardware, Nodes: "n001", Max: 2000},
+		{Kind: SetJobRange, Name: "j", NewRange: RangeChange{Max: new(power.Watts(2000))}},
+	} {
+		a := newAsked(t)
+		a.ask(Request{Kind: StartJob, Name: "j", Nodes: "n001"}, "")
+		change := a.ask(r, "")
+		done := wire.Step{Node: "n001", Floor: a.Node("n001").FloorVersion}
+		a.tell(Update{Unproven: change, Progress: []Progress{{Fence: a.Enclave("e001").Fence, Step: done}}})
+		a.wantOutcome(change, underWay)
+		a.tell(Update{})
+		a.wantOutcome(change, enforced)
+	}
+}
+
+func TestAMaximumDoesNotWaitForLaterFloors(t *testing.T) {
+	a := newAsked(t)
+	maximum := a.ask(Request{Kind: SetHardware, Nodes: "n[001-002]", Max: 2000}, "")
+	a.confirm("n002")
+	a.ask(raiseOf("n002", 100), "")
+	a.confirm("n001")
+	a.wantOutcome(maximum, enforced)
+}
+
+func TestASharedNodeKeepsToTheRangesOfAllItsJobs(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: StartJob, Name: "a", Nodes: "n001"}, "")
+	a.ask(Request{Kind: StartJob, Name: "b", Nodes: "n001"}, "")
+	a.ask(Request{Kind: SetJobRange, Name: "a", NewRange: RangeChange{new(power.Watts(1400)), new(power.Watts(1500))}}, "")
+	if got := a.Node("n001").JobRange(); got != (power.JobRange{Min: 1400, Max: 1500}) {
+		t.Errorf("the range is %+v", got)
+	}
+	a.ask(Request{Kind: SetJobRange, Name: "b", NewRange: RangeChange{Min: new(power.Watts(2000))}}, Conflict)
+}
+
+func TestALoweringIsWatchedIfANodeBeginsToWatchMeanwhile(t *testing.T) {
+	a := newAsked(t)
+	a.tell(Update{Leases: []Lease{{Enclave: "e001", Offer: 20_000, Held: 20_000}}})
+	lowering := a.ask(Request{Kind: SetCap, Watts: a.LowestCap()}, "")
+	a.ask(Request{Kind: SetHardware, Nodes: "n001", Mode: "watch"}, "")
+	a.reclaimAll()
+	a.wantOutcome(lowering, Outcome{Enforced: true, Watched: true})
+}
