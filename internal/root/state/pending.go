@@ -212,12 +212,13 @@ func (s *State) prunePending() {
 			p.Nodes = s.relapsed(p)
 		}
 		done := s.skipLimitsInForce(&p)
-		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || s.awaitsRamp(p, machine) || s.awaitsHall(p, machine) || s.awaitsSite(p) {
+		switch {
+		case len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || s.awaitsRamp(p, machine) || s.awaitsHall(p, machine) || s.awaitsSite(p):
 			p.Fitted = 0
 			kept = append(kept, p)
-		} else if s.awaitsSensors(&p) {
+		case s.awaitsSensors(&p):
 			kept = append(kept, p)
-		} else {
+		default:
 			s.noteWatchedSince(p)
 		}
 	}
