@@ -36,11 +36,11 @@ func TestASharedNodeKeepsToTheRangesOfAllItsJobs(t *testing.T) {
 	a := newAsked(t)
 	a.ask(Request{Kind: StartJob, Name: "a", Nodes: "n001"}, "")
 	a.ask(Request{Kind: StartJob, Name: "b", Nodes: "n001"}, "")
-	a.ask(Request{Kind: SetJobRange, Name: "a", NewRange: RangeChange{new(power.Watts(1400)), new(power.Watts(1500))}}, "")
-	if got := a.Node("n001").JobRange(); got != (power.JobRange{Min: 1400, Max: 1500}) {
+	a.ask(Request{Kind: SetJobRange, Name: "a", NewRange: RangeChange{new(power.Watts(140)), new(power.Watts(150))}}, "")
+	if got := a.Node("n001").JobRange(); got != (power.JobRange{Min: 140, Max: 150}) {
 		t.Errorf("the range is %+v", got)
 	}
-	a.ask(Request{Kind: SetJobRange, Name: "b", NewRange: RangeChange{Min: new(power.Watts(2000))}}, Conflict)
+	a.ask(Request{Kind: SetJobRange, Name: "b", NewRange: RangeChange{Min: new(power.Watts(200))}}, Conflict)
 }
 
 func TestALoweringIsWatchedIfANodeBeginsToWatchMeanwhile(t *testing.T) {

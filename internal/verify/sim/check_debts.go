@@ -80,7 +80,8 @@ func (c *checker) survey(faulty *node) *surveyed {
 		}
 		seen := &reuse.Node{Job: int32(slices.Index(m.jobs, job.Name))}
 		seen.Span, seen.Class = int32(max(saved.Range().Span(), 1)), job.Priority
-		seen.Min, seen.Max = int32(min(job.Range.Min, saved.Range().Max)), int32(job.Range.Max)
+		asked := askedOf(saved)
+		seen.Min, seen.Max = int32(min(asked.Min, saved.Range().Max)), int32(asked.Max)
 		if faulty != nil && n.name == faulty.name {
 			m.faultyJob = int(seen.Job)
 		}

@@ -151,10 +151,25 @@ func (c *checker) shares(faulty *node) (shares []share) {
 		if n == faulty {
 			has, wanted = 0, limits.Max-floor
 		}
-		least, most := cmp.Or(saved.Job, &state.Job{}).Range.Above(floor, max(limits.Max-floor, 0))
+		least, most := askedOf(saved).Above(floor, max(limits.Max-floor, 0))
 		shares = append(shares, share{n, ideal.Node{Demand: int32(min(wanted, most)), Min: int32(least), Span: int32(max(limits.Span(), 1)), Class: classOf(saved)}, has})
 	}
 	return shares
+}
+
+// askedOf returns the range that the manual promises a node: its jobs' lowest maximum, and within that their highest minimum.
+func askedOf(n *state.Node) power.JobRange {
+	asked := cmp.Or(n.Job, &state.Job{}).Range
+	for _, j := range n.Sharing() {
+		asked.Min = max(asked.Min, j.Range.Min)
+		if j.Range.Max != 0 && (asked.Max == 0 || j.Range.Max < asked.Max) {
+			asked.Max = j.Range.Max
+		}
+	}
+	if asked.Max != 0 {
+		asked.Min = min(asked.Min, asked.Max)
+	}
+	return asked
 }
 
 // fillIdeals works out the shares' ideals under the headroom of the cap and of each circuit.
