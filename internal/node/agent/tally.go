@@ -171,7 +171,9 @@ func (t *tallies) tally(span wire.Span) wire.Tally {
 		case span.Job == 0 || began >= until || stint.job == span.Job && !vouches:
 		case stint.job == span.Job:
 			t.past.sum(&s, max(from, began), min(until, ended), slack, 1)
-			tally.Witness, named = wire.Witness{Kept: 1, Vouched: int64(min(until, stint.led+t.dating.offset()))}, true
+			if tally.Witness, named = (wire.Witness{Kept: 1, Vouched: tally.Vouched}), true; stint.epoch == span.Epoch { // a later one may only repeat a backup
+				tally.Vouched = int64(min(until, stint.led+t.dating.offset()))
+			}
 		case ended > from || tally.Vouched != 0: // the span may lie wholly in an outage, long after the job has left
 			tally.Kept, tally.Turned = 0, cmp.Or(tally.Turned, int64(began))
 			if named && stint.job == 0 {

@@ -199,7 +199,7 @@ func TestARestoredClustersGrantsVouchOnlyForAJobThatTheNodeHadKept(t *testing.T)
 		"a restore forgot it":        {[3]uint32{7, 0, 0}, [3]uint32{0, 1, 1}, 3000, turned},
 		"another job followed it":    {[3]uint32{7, 8, 7}, [3]uint32{0, 0, 1}, 3000, turned},
 		"a guest interrupted it":     {[3]uint32{7, 8, 7}, [3]uint32{0, 0, 0}, 6500, kept},
-		"it ran through restores":    {[3]uint32{7, 7, 7}, [3]uint32{0, 1, 2}, 12_000, kept},
+		"it ran through restores":    {[3]uint32{7, 7, 7}, [3]uint32{0, 1, 2}, 12_000, wire.Witness{Kept: 1, Vouched: turned.Vouched}},
 		"it ended between restores":  {[3]uint32{7, 8, 7}, [3]uint32{0, 1, 2}, 3000, turned},
 		"the agent began afterwards": {[3]uint32{7, 7, 7}, [3]uint32{1, 1, 2}, 0, wire.Witness{}},
 	} {

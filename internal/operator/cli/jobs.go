@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"golang.org/x/sys/unix"
+
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
@@ -45,7 +47,7 @@ type jobStartCmd struct {
 	Partition string `blank:"" help:"The scheduler's partition that it runs in."`
 }
 
-// byHand gets a notice into the history, which leaves out those that give no reason.
+// byHand gets a notice into the history, which leaves out those that give no reason. The roots know it as state.Scripted.
 const byHand = "announced by hand"
 
 func (cmd *jobStartCmd) Run(ctx context.Context) error {
@@ -62,6 +64,9 @@ type jobEndCmd struct {
 }
 
 func (cmd *jobEndCmd) Run(ctx context.Context) error {
+	if _, err := unix.IoctlGetTermios(unix.Stdin, unix.TCGETS); err == nil { // so it is no epilog, and the job may be long over
+		cmd.Reason = cmp.Or(cmd.Reason, "announced at a terminal")
+	}
 	cmd.Reason = cmp.Or(cmd.Reason, byHand)
 	return apply(ctx, &cmd.changing, (*client.Client).EndJob, api.EndJob{Change: cmd.change(), ID: cmd.ID})
 }

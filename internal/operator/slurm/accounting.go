@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -98,14 +97,12 @@ func (d *dater) catchUp(ctx context.Context, saved bookmark) error {
 	return nil
 }
 
-// runsOf returns what the records say of the time between two seconds.
+// runsOf returns what credible records say of the time between two seconds.
 func (d *dater) runsOf(records []record, found *suspensions, from, until int64) (runs runList) {
-	slices.SortFunc(records, func(a, b record) int {
-		return cmp.Or(strings.Compare(a.part, b.part), cmp.Compare(a.key.submitted, b.key.submitted))
-	})
-	for _, r := range records {
+	for i, r := range records {
 		ranThroughout := r.key.submitted < from && r.start < from && r.end == 0 && !r.everSuspended
-		if r.start > until || ranThroughout {
+		lacksRest := r.resized && r.end < until && !goesOn(records, i) // nothing says how long it ran after its resize
+		if r.start > until || ranThroughout || lacksRest {
 			continue
 		}
 		run := api.DatedRun{JobNotice: r.notice(d.priorities), Started: d.date(r.start)}

@@ -1,6 +1,9 @@
 package slurm
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Slurm's database is a copy of what slurmctld knows. It stays wrong for good if a message is lost, and some versions spoil
 // the rows of a job that is resized. Such rows date nothing, so their runs keep what notices and lists have said, gaps included.
@@ -8,30 +11,29 @@ import "slices"
 // roundingSlack is by how many seconds two of Slurm's figures for the same thing may differ.
 const roundingSlack = 2
 
-// runKey is shared by the rows of one run, which has one more for each resize.
-type runKey struct {
-	number string
-	start  int64
+// credible returns the records that may be true, and whether it has left any out for their suspensions. They were read before now.
+func (d *dater) credible(records []record, now int64) (kept []record, disputed bool) {
+	slices.SortFunc(records, func(a, b record) int {
+		return cmp.Or(cmp.Compare(a.part, b.part), cmp.Compare(a.key.submitted, b.key.submitted))
+	})
+	records = slices.DeleteFunc(records, d.isRunaway)
+	first := 0 // of a run's rows; it has one more for each resize
+	for i := range records {
+		if goesOn(records, i) {
+			continue
+		}
+		if run := records[first : i+1]; d.addsUp(run, now) {
+			kept = append(kept, run...)
+		}
+		first = i + 1
+	}
+	return kept, len(kept) < len(records)
 }
 
-// credible returns the records that may be true, and whether it has left any out for their suspensions. They were read before now.
-func (d *dater) credible(records []record, now int64) (_ []record, disputed bool) {
-	records = slices.DeleteFunc(records, d.isRunaway)
-	paused, hasFirst, hasLast, wrong := map[runKey]int64{}, map[runKey]bool{}, map[runKey]bool{}, map[runKey]bool{}
-	for _, r := range records {
-		run := runKey{r.number, r.start}
-		paused[run] += r.paused
-		hasFirst[run] = hasFirst[run] || r.key.submitted <= r.start
-		hasLast[run] = hasLast[run] || !r.resized
-	}
-	for _, r := range records {
-		run := runKey{r.number, r.start}
-		least, most := d.possiblePause(r, now)
-		if r.paused < 0 || paused[run] > most+roundingSlack || hasFirst[run] && hasLast[run] && paused[run] < least-roundingSlack {
-			wrong[run] = true
-		}
-	}
-	return slices.DeleteFunc(records, func(r record) bool { return wrong[runKey{r.number, r.start}] }), len(wrong) > 0
+// goesOn reports whether the record at i was resized, and the next has what followed.
+func goesOn(records []record, i int) bool {
+	r := records[i]
+	return r.resized && i+1 < len(records) && records[i+1].number == r.number && records[i+1].key.submitted <= r.end+roundingSlack
 }
 
 // isRunaway reports whether the database has a run go on after slurmctld had ended or requeued it.
@@ -44,16 +46,26 @@ func (d *dater) isRunaway(r record) bool {
 	return j.submitted.Unix() > r.start+roundingSlack && (r.end == 0 || r.end > j.submitted.Unix()+roundingSlack)
 }
 
-// possiblePause returns bounds on the seconds for which a record's run has been suspended. They are close if squeue lists that run.
-func (d *dater) possiblePause(r record, now int64) (least, most int64) {
-	j := d.queue[r.id()]
-	used := int64(j.used.Seconds())
-	switch {
-	case j.phase == waiting || j.start.Unix() != r.start || j.used < 0 || j.used > longestRun:
-		return 0, now - r.start
-	case j.phase == ended:
-		return j.stop.Unix() - r.start - used, j.stop.Unix() - r.start - used
-	default:
-		return d.listed.Unix() - r.start - used, now - r.start - used
+// addsUp reports whether the suspensions in one run's rows fit its length, and the time that squeue says it has run.
+func (d *dater) addsUp(run []record, now int64) bool {
+	first, last, j := run[0], run[len(run)-1], d.queue[run[0].id()]
+	var paused int64
+	for _, r := range run {
+		if paused += r.paused; r.paused < 0 {
+			return false
+		}
 	}
+	if j.phase == waiting || j.start.IsZero() || j.start.Unix() > first.start || j.used < 0 || j.used > longestRun {
+		return paused <= now-first.start+roundingSlack
+	}
+	unpausedEnd := j.start.Add(j.used).Unix()
+	least, most := d.listed.Unix()-unpausedEnd, now-unpausedEnd
+	if j.phase == ended {
+		least, most = j.stop.Unix()-unpausedEnd, j.stop.Unix()-unpausedEnd
+	}
+	unseen := max(first.start, first.key.submitted) - j.start.Unix() // the time of rows that this reading lacks
+	if last.resized {
+		unseen += now - last.end
+	}
+	return least-unseen-roundingSlack <= paused && paused <= most+roundingSlack
 }

@@ -20,13 +20,15 @@ func TestRowsThatSlurmctldContradictsDateNothing(t *testing.T) {
 		rows   []record
 		kept   int
 	}{
-		"agreed":                 {listed, []record{row(99, 0, 10, false)}, 1},
-		"resized":                {listed, []record{row(99, 150, 6, true), row(150, 0, 4, false)}, 2},
-		"resized long ago":       {listed, []record{row(150, 0, 4, false)}, 1},
-		"a resumption was lost":  {listed, []record{row(99, 0, 60, false)}, 0},
-		"a suspension was lost":  {listed, []record{row(99, 0, 0, false)}, 0},
-		"suspended for 57 years": {queuedJob{}, []record{row(99, 150, 0, true), row(150, 190, 1.8e9, false)}, 0},
-		"overwritten by a rerun": {rerun, []record{row(120, 170, 0, false)}, 0},
+		"agreed":                     {listed, []record{row(99, 0, 10, false)}, 1},
+		"resized":                    {listed, []record{row(99, 150, 6, true), row(150, 0, 4, false)}, 2},
+		"resized long ago":           {listed, []record{row(150, 0, 4, false)}, 1},
+		"a resumption was lost":      {listed, []record{row(99, 0, 60, false)}, 0},
+		"a suspension was lost":      {listed, []record{row(99, 0, 0, false)}, 0},
+		"suspended for 57 years":     {queuedJob{}, []record{row(99, 150, 0, true), row(150, 190, 1.8e9, false)}, 0},
+		"resized while suspended":    {listed, []record{row(99, 199, 0, true)}, 0},
+		"the same, with a new start": {queuedJob{}, []record{row(99, 150, 0, true), {job: job{number: "7"}, key: recordKey{"7", 150}, start: 150, end: 190, paused: 1.8e9}}, 0},
+		"overwritten by a rerun":     {rerun, []record{row(120, 170, 0, false)}, 0},
 	} {
 		d := dater{queue: map[string]queuedJob{"7": c.listed}, listed: time.Unix(200, 0)}
 		if kept, _ := d.credible(c.rows, 201); len(kept) != c.kept {

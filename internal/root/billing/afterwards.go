@@ -28,7 +28,7 @@ func (r *Run) seams() []int64 {
 	if r.Revival == nil {
 		return nil
 	}
-	seams := []int64{r.Revival.LastList, r.Copy.Until}
+	seams := []int64{r.Revival.LastList, r.Copy.Until, r.Listed.Until}
 	for _, v := range r.recoveries() {
 		seams = append(seams, v.At)
 	}

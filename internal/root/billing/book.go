@@ -52,6 +52,7 @@ type Head struct {
 	LastLost Period `cbor:",omitzero"`  // the time whose entries the last recovery may have lost
 	InDoubt  bool   `cbor:",omitempty"` // there has been a recovery, and no list since
 	LastList int64  `cbor:",omitempty"` // the time of the last list that the last recovery kept, or 0
+	Listed   int64  `cbor:",omitempty"` // the time of the scheduler's last list, from format 5 on
 	Paused   int64  `cbor:",omitempty"` // for how long no root has led while the book took inheritances
 
 	Bindings []binding `cbor:",omitempty"` // the oldest first
@@ -273,6 +274,7 @@ const (
 	Missing  Evidence = iota // it has lost its nodes, or its id
 	Unlisted                 // a list lacks it, and gives no date
 	Noticed                  // its end notice has come
+	ByHand                   // a person has ended it, perhaps only to clear it away
 	Dated                    // its scheduler says when it ended
 )
 
@@ -280,7 +282,7 @@ const (
 func (b *Book) End(r *Run, date int64, by Evidence) {
 	at, guessed := b.timeOf(date), b.mustGuessEnd(r, by)
 	if guessed {
-		r.Revival.Cleared, r.Revival.Noticed, r.Revival.Unlisted = at, by == Noticed, by == Unlisted
+		r.Revival.Cleared, r.Revival.Noticed, r.Revival.Unlisted = at, by == Noticed || by == ByHand, by == Unlisted
 		at = min(at, max(r.Revival.Lost.From, r.Revival.Vouched))
 	} else {
 		r.Confirm()

@@ -119,7 +119,7 @@ func (c *Collector) drop(a *account) {
 
 // Inherit has the next entries carry those of these that the book still lacks. numbersOf reads a hostlist.
 func (c *Collector) Inherit(all []Inheritance, numbersOf func(string) ranges.Set) {
-	c.inherited = slices.DeleteFunc(slices.Clone(all), func(i Inheritance) bool { return !c.book.gainsBy(&i) })
+	c.inherited = slices.DeleteFunc(slices.Clone(all), func(i Inheritance) bool { return !c.book.gainsBy(&i) && !c.book.gainsListBy(&i) })
 	for at, i := range c.inherited {
 		if len(i.On) > 0 { // the lost log may have given some numbers to other nodes
 			c.inherited[at].On = i.On.Common(numbersOf(WholePart(i.Members)))
@@ -241,8 +241,8 @@ func (c *Collector) visit(a *account) clock.Time {
 
 // isOwed reports whether the question is still about time that the run has yet to be charged for.
 func (q *question) isOwed(r *Run) bool {
-	spansCopy := q.From < r.Copy.Until && r.Copy.Until < q.Until // it is asked again in two parts
-	return !spansCopy && !r.Undated.Overlaps(Period{q.From, q.Until}) &&
+	spans := func(kept Slice) bool { return q.From < kept.Until && kept.Until < q.Until } // it is asked again in two parts
+	return !spans(r.Copy) && !spans(r.Listed) && !r.Undated.Overlaps(Period{q.From, q.Until}) &&
 		!slices.ContainsFunc(q.missing, func(m Region) bool { return !r.owes(m) }) &&
 		!slices.ContainsFunc(q.answers, func(a answer) bool { return !r.owes(a.Region) })
 }

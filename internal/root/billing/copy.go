@@ -18,28 +18,32 @@ func (b *Book) AwaitsCopy(r *Run, i *Inheritance) bool {
 
 func (b *Book) takeCopy(r *Run, i *Inheritance) {
 	r.Copy = Slice{Period{r.From, r.From + i.Lasted}, i.measurement()}
+	r.splitSliceAt(r.Copy.Until)
+	b.note(r)
+}
+
+func (r *Run) splitSliceAt(at int64) {
 	for _, s := range r.Slices {
-		if s.From < r.Copy.Until && r.Copy.Until < s.Until {
+		if s.From < at && at < s.Until {
 			r.recount(s.Period) // in two parts
 			break
 		}
 	}
 	r.Edits++
-	b.note(r)
 }
 
 // withCopy takes the sum of a run's counts up to paidUntil. It returns the copy and the counts after it instead, if
 // those have more. had is the run's node time. Nobody can divide a copy, so the run must pay for all of its time.
-func (r *Run) withCopy(counted Measurement, paidUntil, had int64) Measurement {
-	if r.Copy.Millis == 0 || r.Copy.Until-DateSlack > r.Until || r.Copy.Until > paidUntil {
+func (r *Run) withCopy(kept Slice, counted Measurement, paidUntil, had int64) Measurement {
+	if kept.Millis == 0 || kept.Until-DateSlack > r.Until || kept.Until > paidUntil {
 		return counted
 	}
-	if undated := r.stayed(r.Undated).nodeMillis(r.Copy.Period); undated > 0 && r.Copy.Millis > r.stayed(r.Copy.Period).nodeMillis(r.Copy.Period)-undated {
+	if undated := r.stayed(r.Undated).nodeMillis(kept.Period); undated > 0 && kept.Millis > r.stayed(kept.Period).nodeMillis(kept.Period)-undated {
 		return counted // it has time that has since been put in doubt
 	}
-	sum := r.Copy.Measurement
+	sum := kept.Measurement
 	for _, s := range r.Slices {
-		if s.From >= r.Copy.Until && s.Until <= paidUntil {
+		if s.From >= kept.Until && s.Until <= paidUntil {
 			sum.add(s.Measurement)
 		}
 	}

@@ -76,6 +76,9 @@ func (b *Book) Apply(e *Entry) {
 		if b.gainsBy(&i) {
 			b.inherit(&i)
 		}
+		if b.gainsListBy(&i) {
+			b.takeList(&i)
+		}
 	}
 	for _, serial := range e.Save {
 		if r := b.bySerial[serial]; r != nil {

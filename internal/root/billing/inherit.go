@@ -16,6 +16,8 @@ type Inheritance struct {
 	// These say whom to ask how the run went on. One that had ended has neither.
 	Tag uint32     `cbor:"51,keyasint,omitempty"`
 	On  ranges.Set `cbor:"52,keyasint,omitempty"`
+
+	Listed Slice `cbor:"53,keyasint,omitzero" format:"5"` // what it had drawn by the scheduler's last list
 }
 
 func (i *Inheritance) measurement() Measurement {
@@ -38,7 +40,7 @@ func (b *Book) notePause(millis int64) {
 
 // Bequest describes a run for a root's file. One that has ended is described as it was at its last moment.
 func (b *Book) Bequest(r *Run) Inheritance {
-	i := Inheritance{Record: r.record(Period{r.From, b.Now}), Epoch: b.LastRecord >> 32}
+	i := Inheritance{Record: r.record(Period{r.From, b.Now}), Epoch: b.LastRecord >> 32, Listed: b.untilLastList(r)}
 	if i.Ended, i.EndGuessed = 0, false; r.Ended == 0 {
 		i.Tag, i.On = r.Tag, r.lastNodes()
 	}
@@ -52,8 +54,10 @@ func (b *Book) gainsBy(i *Inheritance) bool {
 		return r.Saved == nil || r.Saved.First() > i.First()
 	case i.Number != 0:
 		return r != nil && (b.fillsGap(r, &i.Record) || b.shortens(r, &i.Record))
+	case i.Epoch == 0 && r == nil: // if the book began with a restore, that has lost the job's start
+		return b.Format5 && b.Converted != 0 && b.Converted == b.LastLost.Until && i.Measured > 0
 	case i.Epoch == 0:
-		return r != nil && r.From < b.Converted && r.Inherited.Millis < i.Measured
+		return (r.CopiedAt == 0 || r.EndGuessed || !b.Format5) && r.From < b.Converted && r.Inherited.Millis < i.Measured
 	case i.Epoch == b.LastRecord>>32 || b.LastLost.Until == 0 || i.Sums.Had == 0:
 		return false
 	case r == nil:
@@ -61,12 +65,12 @@ func (b *Book) gainsBy(i *Inheritance) bool {
 	case r.CopiedAt != 0:
 		return r.EndGuessed && r.Inherited.Millis < i.Measured
 	default:
-		return r.isVouchedForBy(i) || b.gainsCopy(r, i)
+		return b.isVouchedFor(r, i) || b.gainsCopy(r, i)
 	}
 }
 
-func (r *Run) isVouchedForBy(i *Inheritance) bool {
-	return r.InDoubt() && r.Revival.Epoch == i.Epoch && r.Revival.Vouched < min(r.From+i.Lasted, r.Revival.Lost.Until)
+func (b *Book) isVouchedFor(r *Run, i *Inheritance) bool {
+	return r.InDoubt() && (i.Epoch == r.Revival.Epoch || b.Format5 && i.Epoch > r.Revival.Epoch) && r.Revival.Vouched < min(r.From+i.Lasted, r.Revival.Lost.Until)
 }
 
 // shortens reports whether a scheduler has dated a run's end before that of its kept record. If the agents no
@@ -92,7 +96,18 @@ func (b *Book) fillsGap(r *Run, kept *Record) bool {
 	return same && again.First() > kept.First() && again.Measured > kept.Measured
 }
 
+// asMeasured gives a copy of format 3 a length. Such a file did not say up to when it had measured.
+func (i *Inheritance) asMeasured() *Inheritance {
+	timed, nodes := *i, int64(max(i.Nodes, 1))
+	timed.Lasted = max(i.Lasted, (i.Measured+nodes-1)/nodes)
+	timed.Sums.Had = timed.Lasted * nodes
+	return &timed
+}
+
 func (b *Book) inherit(i *Inheritance) {
+	if i.Number == 0 && i.Epoch == 0 {
+		i = i.asMeasured()
+	}
 	switch r := b.Find(i.Key); {
 	case r.wasGuessedIn(i):
 		b.adopt(r, *i)
@@ -100,7 +115,7 @@ func (b *Book) inherit(i *Inheritance) {
 		r.Saved = new(i.Record)
 		b.note(r)
 		b.save(r)
-	case i.Epoch == 0:
+	case i.Epoch == 0 && r != nil && (r.CopiedAt == 0 || !b.Format5):
 		r.Inherited = i.measurement()
 		b.note(r)
 	case r == nil:
@@ -114,7 +129,7 @@ func (b *Book) inherit(i *Inheritance) {
 		if b.gainsCopy(r, i) {
 			b.takeCopy(r, i)
 		}
-		if r.isVouchedForBy(i) {
+		if b.isVouchedFor(r, i) {
 			b.vouch(r, r.From+i.Lasted)
 		}
 	}

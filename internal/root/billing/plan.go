@@ -184,7 +184,7 @@ func (c *Collector) divide(r *Run, list regions) regions {
 		list = list.cutAt(b.From)
 	}
 	if r.Revival != nil {
-		list = list.cutAt(r.Revival.Lost.From).cutAt(r.Revival.Lost.Until).cutAt(r.Copy.Until)
+		list = list.cutAt(r.Revival.Lost.From).cutAt(r.Revival.Lost.Until).cutAt(r.Copy.Until).cutAt(r.Listed.Until)
 	}
 	for _, earlier := range r.Outlasted {
 		list = list.cutAt(earlier.At)

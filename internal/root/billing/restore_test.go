@@ -100,3 +100,40 @@ func TestAnEarlierDateCorrectsAKeptRecord(t *testing.T) {
 		t.Errorf("%+v does not correct %+v", r, kept)
 	}
 }
+
+func TestAJobThatAListLacksPaysUntilTheLastListThatAFileKnew(t *testing.T) {
+	for _, inBackup := range []bool{true, false} {
+		w := newWorld(t)
+		backup := w.backUp()
+		job := w.start("7", 1, 1)
+		if inBackup {
+			backup = w.backUp()
+		}
+		w.pass(10_000)
+		w.entry(w.book.ConfirmAll)
+		w.pass(6000)
+		file := w.book.Bequest(w.book.Find(job))
+		w.restore(backup, 2)
+		w.collector.Inherit([]Inheritance{file}, func(string) ranges.Set { return nil })
+		if w.pass(2000); inBackup {
+			w.end(job, 0, Unlisted)
+		}
+		w.entry(w.book.ConfirmAll)
+		if w.pass(4000); w.last(job).Sums.Joules != 15_000 {
+			t.Errorf("it was listed after 15 kJ, and has the record %+v", w.last(job))
+		}
+	}
+}
+
+func TestAFileOfFormat3RevivesAJobThatItsBackupLacks(t *testing.T) {
+	w := newWorld(t)
+	file := Inheritance{Record: Record{Label: Label{Key: Key{"7", noon}}, Nodes: 2, Measured: 50_000, Sums: Sums{Had: Forever, Joules: 90_000}}}
+	w.clock.Now += 30_000
+	w.entry(func() {
+		w.book.Open(1, true)
+		w.book.Recover(2, 0, 0)
+	})
+	w.collector.Inherit([]Inheritance{file}, nil)
+	w.pass(4000)
+	w.wantBill(file.Key, 90_000, 50_000, 10_000)
+}

@@ -84,6 +84,9 @@ func (r *Run) Confirm() {
 
 // ConfirmAll follows a scheduler's list, which has ended every job that it lacks.
 func (b *Book) ConfirmAll() {
+	if b.Format5 {
+		b.Listed = b.Now
+	}
 	if !b.InDoubt {
 		return
 	}

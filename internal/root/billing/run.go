@@ -53,7 +53,8 @@ type Run struct {
 	CopiedAt  int64       `cbor:",omitempty"` // in the second case, the time up to which Inherited reaches
 
 	// Copy is what a root's file had measured from the run's start on, if a recovery lost only its later counts. It stands for the slices of that time if it has more.
-	Copy Slice `cbor:",omitzero"`
+	Copy   Slice `cbor:",omitzero"`
+	Listed Slice `cbor:",omitzero"` // the same, up to the last list that any file knew of
 
 	Outlasted []recovery `cbor:",omitempty"` // those before that of Revival, the oldest first
 
@@ -227,28 +228,34 @@ func (r *Run) thin(now int64) {
 // record describes the part of the run that lies in a period.
 func (r *Run) record(p Period) Record {
 	record := Record{Label: r.Label, Ended: r.Ended, EndGuessed: r.EndGuessed, Nodes: r.MostNodes, Lasted: r.common(p).Length()}
+	record.Sums.Had = r.nodeMillis(p)
+	if record.Charge(r.measured(p, r.paidUntil())); r.EndGuessed && p.From <= r.From {
+		record.Sums.Gap += r.unwitnessed()
+	}
+	return record
+}
+
+func (r *Run) nodeMillis(p Period) (sum int64) {
 	for _, s := range r.Stays {
-		record.Sums.Had += s.nodeMillis(p)
+		sum += s.nodeMillis(p)
 	}
-	var sum Measurement
-	paidUntil := int64(Forever) // the sums after it are kept, since a date may yet come
-	if r.EndGuessed && r.Revival.Unlisted {
-		paidUntil = cmp.Or(r.Revival.LastList, Forever)
-	}
+	return sum
+}
+
+// measured returns the fullest sum that the run has for a period, of those that do not reach past paidUntil.
+func (r *Run) measured(p Period, paidUntil int64) (sum Measurement) {
 	for _, s := range r.Slices {
 		if s.Overlaps(p) && s.Until <= paidUntil {
 			sum.add(s.Measurement)
 		}
 	}
+	if p.From > r.From {
+		return sum
+	}
+	had := r.nodeMillis(p)
 	endedBeforeCopy := r.Until < r.CopiedAt-r.Length()/slackPart // nobody can divide that sum, so the run is a gap
-	if p.From <= r.From && !endedBeforeCopy && r.CopiedAt <= paidUntil {
-		sum.add(r.Inherited.AtMost(record.Sums.Had - sum.Millis))
+	if !endedBeforeCopy && r.CopiedAt <= paidUntil {
+		sum.add(r.Inherited.AtMost(had - sum.Millis))
 	}
-	if p.From <= r.From {
-		sum = r.withCopy(sum, paidUntil, record.Sums.Had)
-	}
-	if record.Charge(sum); r.EndGuessed && p.From <= r.From {
-		record.Sums.Gap += r.unwitnessed()
-	}
-	return record
+	return r.withCopy(r.Listed, r.withCopy(r.Copy, sum, paidUntil, had), paidUntil, had)
 }

@@ -83,6 +83,9 @@ func (r *Replica) compareLogs() {
 	case !r.mostAreWhole(c) || r.rolledBack(c):
 		r.acceptLoss(c, awaited)
 	case r.enough(c) && !mayHaveForgotten:
+		for _, p := range r.peers {
+			p.leftBehind = r.givenUp().has(p.id) && !slices.Contains(awaited, p)
+		}
 		r.startFrom(c)
 	}
 }

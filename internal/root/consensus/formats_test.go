@@ -120,3 +120,17 @@ func TestAHelloThatNamesNoFormatHasFormat3(t *testing.T) {
 	u.run(time.Second)
 	u.expectCommon(3)
 }
+
+func TestAReplicaThatWasGivenUpDoesNotHoldTheFormatBack(t *testing.T) {
+	for seed := range uint64(20) {
+		u := beginUpgrade(t, seed)
+		u.powerCut()
+		u.hosts[0].config.Without = []int{3}
+		for _, h := range u.hosts[:2] {
+			h.config.Format = 4
+			h.restart()
+		}
+		u.run(5 * time.Second)
+		u.expectCommon(4)
+	}
+}

@@ -51,7 +51,7 @@ type Log interface {
 	// NewcomerElsewhere reports whether a follower's Standing has Newcomer set.
 	NewcomerElsewhere() bool
 
-	// CommonFormat returns the lowest Config.Format of all replicas. It is zero unless all of them are running.
+	// CommonFormat returns the lowest Config.Format of all replicas. It is zero unless all of them are running, or were given up.
 	CommonFormat() uint8
 }
 

@@ -29,6 +29,8 @@ type follower struct {
 	running    runningCopies // that this root keeps in its file
 	heard      runningCopies // from other roots, and from a book of format 3
 	inheriting bool          // as the book last said
+	listed     int64         // the same
+	copiesDue  bool          // they know of a list that must reach the file soon
 
 	former      formerBook
 	formerSpent bool // the switch to format 4 was over a day ago
@@ -107,6 +109,11 @@ func (f *follower) followRunning(book *billing.Book, skipped bool) {
 	}
 	f.inheriting = book.Inheriting()
 	f.running.follow(book, book.Changed(), copyAge)
+	if book.Listed-f.listed > listPause {
+		f.running.follow(book, book.Image().Runs, 0)
+		f.copiesDue = true
+	}
+	f.listed = book.Listed
 }
 
 // miss notes that the archive may lack the records since the last entry that was followed. The present may seem earlier, by a clock that is behind.
@@ -115,7 +122,7 @@ func (f *follower) miss(now int64) { f.missed.add(f.Last, Period{f.Seen, max(now
 // take returns what is to be written. Call settle afterwards.
 func (f *follower) take(withBook bool) news {
 	taken := f.news
-	if withBook && f.Last != 0 {
+	if (withBook || f.copiesDue) && f.Last != 0 {
 		taken.copies = slices.AppendSeq([]billing.Inheritance{}, maps.Values(f.running))
 	}
 	if f.Last == 0 && f.state != nil && (withBook || f.missed.Sought) { // or a restart would miss the same entries again
@@ -124,7 +131,7 @@ func (f *follower) take(withBook bool) news {
 	if withBook && len(f.former.runs) > 0 && f.formerSpent {
 		f.former, taken.book = newFormerBook(), [][]byte{}
 	}
-	f.missed, f.newEpoch = lack{}, false
+	f.missed, f.newEpoch, f.copiesDue = lack{}, false, false
 	return taken
 }
 

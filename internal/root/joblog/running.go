@@ -14,6 +14,9 @@ import (
 // copyAge is how many milliseconds the copy of a running job may be behind when the job changes.
 const copyAge = 10_000
 
+// listPause is after how many milliseconds with no list the next one is written down at once. A restore would otherwise go by a far older list, or by none.
+const listPause = 120_000
+
 var runningKey = []byte("running")
 
 // runningCopies has the fullest copy of each run.

@@ -91,7 +91,7 @@ func (s *State) openBook(epoch uint64, converted bool) {
 func (s *State) followJobs(r *Request) {
 	changes, evidence := &s.jobChanges, billing.Missing
 	if changes.Noticed {
-		evidence = billing.Noticed
+		evidence = s.evidenceOf(r)
 	}
 	// Their order may differ between a replica that started from a snapshot and one that did not.
 	for _, j := range slices.SortedFunc(slices.Values(changes.Jobs), func(a, b *Job) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.At, b.At)) }) {
@@ -106,6 +106,17 @@ func (s *State) followJobs(r *Request) {
 			run.Final = s.Bills.Format5 && changes.Noticed && !run.EndGuessed && j.Name == r.Name && s.isScheduler(r.Actor)
 		}
 	}
+}
+
+// Scripted is the reason that the command gives for a notice if it has no terminal and was told no reason, as in an epilog.
+const Scripted = "announced by hand"
+
+// evidenceOf tells an end notice from a person's word that a job is over, which may come long after its end.
+func (s *State) evidenceOf(end *Request) billing.Evidence {
+	if s.Format() < Format5 || end.Reason == "" || end.Reason == Scripted { // a scheduler's token can give no reason
+		return billing.Noticed
+	}
+	return billing.ByHand
 }
 
 // confirmRun follows a start notice, which may have been refused.

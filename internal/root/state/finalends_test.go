@@ -25,3 +25,14 @@ func TestASchedulersNoticeAloneFixesAnEnd(t *testing.T) {
 		d.want(want)
 	}
 }
+
+func TestAPersonWhoClearsARevivedJobAwayDoesNotDateItsEnd(t *testing.T) {
+	for reason, want := range map[string]string{"": "10-90", Scripted: "10-90", "it is long over": "10-30"} {
+		d := newDated(t)
+		d.start(10)
+		d.list(30, "running", 0, 0, 0)
+		d.restoreAt(60)
+		d.do(90, Request{Kind: EndJob, Name: "7", Reason: reason})
+		d.want(want)
+	}
+}
