@@ -23,6 +23,7 @@ type contact struct {
 	root       netip.AddrPort // the leader
 	welcome    wire.Welcome   // its newest
 	welcomed   clock.Time
+	trial      trial
 	nextHello  clock.Time
 	beats      uint64 // counts the heartbeats
 	leaderOnly uint64 // the last that went to no other root
@@ -73,6 +74,11 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 	if int(w.Root) < len(m.links) {
 		m.links[w.Root].answer(now, w.Number, m.lateness.inSocket())
 	}
+	if !w.Follower && w.Leader.Epoch < m.welcome.Leader.Epoch && m.failedTrial() {
+		m.config.Memory.Follow(lease.Fence{Epoch: m.trial.former})
+		m.startAgain()
+		return
+	}
 	if !w.Follower && m.welcome.Leader.Misdated(w.Leader, w.Wall) && now.Sub(m.welcomed) > lease.RootTerm {
 		m.startAgain()
 		return
@@ -81,6 +87,7 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 		return
 	}
 	if w.Leader != m.welcome.Leader {
+		m.trial.begin(now, m.config.Memory.Epoch, w.Leader.Epoch)
 		m.config.Memory.Follow(w.Leader)
 		m.nextHello = now
 		for _, e := range m.enclaves {
@@ -93,7 +100,8 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 }
 
 // startAgain begins a new run, as a restart would. It is for a recovery whose epoch is lower than that of
-// the cluster which it replaces, as when the roots' clocks were ahead then. This run's fences would shut it out.
+// the cluster which it replaces, as when the roots' clocks were ahead then, and for the live cluster after a failed trial.
+// This run's fences would shut those out.
 func (m *Manager) startAgain() {
 	config := m.config
 	config.Session.Run++

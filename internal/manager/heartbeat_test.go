@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -33,5 +34,19 @@ func TestARestartedManagerDoesNotGoBackToReplacedRoots(t *testing.T) {
 	second.hear(&wire.Welcome{Session: second.config.Session, Leader: lease.Fence{Epoch: 1000}, Wall: 3000})
 	if second.welcome.Leader.Epoch == 1000 {
 		t.Error("it follows them")
+	}
+}
+
+func TestOneAnswerFromARemovedRootDoesNotShutOutTheLiveOnes(t *testing.T) {
+	var kept uint64
+	d := newDesk()
+	d.config.Memory.Keep = func(epoch uint64) { kept = epoch }
+	d.config.Roots = []netip.AddrPort{somewhere}
+	d.Receive(d.now, netip.MustParseAddrPort("127.0.0.99:1"), &wire.Welcome{Session: d.config.Session, Leader: lease.Fence{Epoch: 2000}})
+	for range 2 { // the first begins a new run
+		d.hear(&wire.Welcome{Session: d.config.Session, Leader: lease.Fence{Epoch: 1000}, Wall: 3000})
+	}
+	if d.welcome.Leader.Epoch != 1000 || kept != 1000 {
+		t.Errorf("it follows epoch %d, and remembers %d", d.welcome.Leader.Epoch, kept)
 	}
 }

@@ -37,18 +37,19 @@ const (
 type offCheck struct {
 	request       state.Request
 	done          func(state.Result, error)
+	late          func() error // as in SubmitUnless
 	names         []string
 	probing       *presence.Probing // shared with its retries; nil until the first step after its arrival
 	asked, looked clock.Time
 }
 
-func (l *leader) submitOff(request state.Request, done func(state.Result, error)) {
+func (l *leader) submitOff(late func() error, request state.Request, done func(state.Result, error)) {
 	if len(l.root.leadership.offChecks) >= maxOffChecks {
 		done(state.Result{}, ErrBusy)
 		return
 	}
 	names, _ := hostlist.Expand(request.Nodes) // the state refuses a bad list
-	l.root.leadership.offChecks = append(l.root.leadership.offChecks, &offCheck{request: request, done: done, names: names})
+	l.root.leadership.offChecks = append(l.root.leadership.offChecks, &offCheck{request: request, done: done, late: late, names: names})
 }
 
 // checkOff proposes each request, with the nodes that are heard, as soon as that is known.
@@ -72,7 +73,9 @@ func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
 		return false
 	}
 	c.request.Heard, c.looked = l.heardOf(c), now
-	switch {
+	switch late := c.late(); {
+	case late != nil:
+		c.done(state.Result{}, late)
 	case c.request.Heard != "" || l.believesSilence(now, c):
 		c.probing.Decide()
 		l.root.leadership.propose(state.Command{Request: &c.request}, c.done)

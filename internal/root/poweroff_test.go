@@ -316,3 +316,14 @@ func TestRequestsThatWaitTogetherShareTheirProbes(t *testing.T) {
 		t.Fatalf("%d were decided", decided)
 	}
 }
+
+func TestNodeOffIsNotProposedPastItsDeadline(t *testing.T) {
+	d := newDesk(datasheet.Device{})
+	d.manage(20*time.Second, silentNode)
+	var outcome error
+	errLate := errors.New("late")
+	d.SubmitUnless(func() error { return errLate }, state.Request{Kind: state.NodesOff, Nodes: "n1"}, func(_ state.Result, err error) { outcome = err })
+	if d.manage(offTimeout, silentNode); !errors.Is(outcome, errLate) {
+		t.Errorf("it ended with %v", outcome)
+	}
+}

@@ -299,6 +299,11 @@ func (r *Root) standing(now clock.Time) consensus.Standing {
 
 // Submit saves a request. done is called once, and must not call the Root.
 func (r *Root) Submit(request state.Request, done func(state.Result, error)) {
+	r.SubmitUnless(func() error { return nil }, request, done)
+}
+
+// SubmitUnless is Submit with a deadline. A request that has to wait before it enters the log ends once late returns an error.
+func (r *Root) SubmitUnless(late func() error, request state.Request, done func(state.Result, error)) {
 	if err := cmp.Or(r.admit(), r.Date(&request)); err != nil {
 		done(state.Result{}, err)
 		return
@@ -309,13 +314,17 @@ func (r *Root) Submit(request state.Request, done func(state.Result, error)) {
 	}
 	r.state.FindRemovals(&request)
 	isNew := request.Denied == "" && !r.state.Answered(request.ID)
-	switch {
-	case isNew && request.SetsRange() && r.leader.usesManagerWithout(wire.HoldRules):
+	if isNew && request.SetsRange() && r.leader.usesManagerWithout(wire.HoldRules) {
 		const message = "a manager of an older version would ignore the range; `wattlease status` names the ones to upgrade"
-		done(state.Result{Refusal: &state.Refusal{Code: state.UpgradeUnfinished, Message: message}}, nil)
+		request.Refused = &state.Refusal{Code: state.UpgradeUnfinished, Message: message}
+	}
+	isNew = isNew && request.Refused == nil
+	switch {
+	case request.Refused != nil && r.state.Format() < state.Format5: // its entry would lack the refusal
+		done(r.state.FirstResult(request.ID, state.Result{Refusal: request.Refused}), nil)
 		return
 	case isNew && request.Kind == state.NodesOff:
-		r.leader.submitOff(request, done)
+		r.leader.submitOff(late, request, done)
 		return
 	case isNew && (request.Kind == state.NodesOn || request.Kind == state.AddNodes):
 		r.leader.overtakeOff(request.Nodes)

@@ -15,17 +15,22 @@ type Rate struct {
 	Together  float64 // all callers get this many times as much as one; 0 for no bound
 }
 
+// largestShare is the most that one piece of work takes of the shared bucket.
+const largestShare = 0.8
+
 // Budget is a token bucket for each caller, and one for all of them.
 //
 // Unlike rate.Limiter it admits work of any size while no earlier work is owed for.
 // So small requests cannot starve a large one, and none is too large to be admitted.
+// But one piece never empties the shared bucket, or its caller would shut all the others out. Only other pieces of that size wait for its rest.
 type Budget struct {
 	rate Rate
 
 	mu      sync.Mutex
 	full    map[string]time.Time // when each caller's bucket is full again
 	allFull time.Time
-	sweepAt int // the size of full at which callers with full buckets are forgotten
+	allPaid time.Time // like allFull, but it counts each piece of work in full
+	sweepAt int       // the size of full at which callers with full buckets are forgotten
 }
 
 // NewBudget returns a budget whose buckets are full.
@@ -42,14 +47,19 @@ func (b *Budget) Take(caller string, work float64, patience time.Duration) (wait
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
-	own, all := later(now, b.full[caller]), later(now, b.allFull)
+	own, all := later(now, b.full[caller]), b.allFull
+	largest := b.rate.Burst * b.rate.Together * largestShare
+	if work > largest {
+		all = b.allPaid
+	}
 	wait = max(later(own, all).Sub(now)-b.Worth(b.rate.Burst), 0)
 	if wait > patience {
 		return wait, false
 	}
 	b.full[caller] = own.Add(b.Worth(work))
 	if b.rate.Together > 0 {
-		b.allFull = all.Add(b.Worth(work / b.rate.Together))
+		b.allFull = later(now, b.allFull).Add(b.Worth(min(work, largest) / b.rate.Together))
+		b.allPaid = later(now, b.allPaid).Add(b.Worth(work / b.rate.Together))
 	}
 	if len(b.full) > b.sweepAt {
 		maps.DeleteFunc(b.full, func(_ string, full time.Time) bool { return full.Before(now) })

@@ -228,3 +228,18 @@ func TestOrdinaryWorkPausesForUrgentWorkAndKeepsHalfTheTime(t *testing.T) {
 		time.Sleep(resumeGap) // for the goroutine that woke it
 	})
 }
+
+func TestOneCallersOverdraftShutsOutOnlyOtherOverdrafts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(Rate{PerSecond: 10, Burst: 10, Together: 1.25})
+		for _, c := range []struct {
+			caller string
+			work   float64
+			taken  bool
+		}{{"ana", 1000, true}, {"ana", 1, false}, {"ben", 1, true}, {"ben", 1000, false}} {
+			if _, taken := b.Take(c.caller, c.work, 0); taken != c.taken {
+				t.Errorf("want %+v", c)
+			}
+		}
+	})
+}

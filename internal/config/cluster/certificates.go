@@ -136,13 +136,23 @@ func (c *Config) hostCertificateFile(id int) string {
 	return filepath.Join(c.Dir, rootsDir, fmt.Sprintf("host-%d.pem", id))
 }
 
+// ErrOtherCA is for a certificate that is left over, as from before all keys were changed.
+var ErrOtherCA = errors.New("no CA in ca.pem has signed it")
+
 // HostCertificate reads the one that a root which was added shows to curl and browsers. It returns nil if there is none.
 func (c *Config) HostCertificate(id int) (*tls.Certificate, error) {
 	if !mayExist(c.hostCertificateFile(id)) {
 		return nil, nil //nolint:nilnil // most roots have none
 	}
 	certificate, err := readCertificate(c.hostCertificateFile(id))
-	return &certificate, err
+	trusted, caErr := c.CA()
+	if err = errors.Join(err, caErr); err != nil {
+		return nil, err
+	}
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: trusted, CurrentTime: CertificateTime()}); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.hostCertificateFile(id), ErrOtherCA)
+	}
+	return &certificate, nil
 }
 
 // IssueHostCertificate writes that certificate. It cannot pass for a root among wattlease's own programs.

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"crypto/x509"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -78,5 +79,15 @@ func TestAnAddedRootsCertificateNamesItsHostAndPassesForNoRoot(t *testing.T) {
 		if verifies(own, ServerName, x509.ExtKeyUsageServerAuth) || verifies(own, "", x509.ExtKeyUsageClientAuth) {
 			t.Error("it passes for a root")
 		}
+	}
+}
+
+func TestAnAddedRootsCertificateEndsWithItsCA(t *testing.T) {
+	old, _ := create(t)
+	c, _ := create(t)
+	must(old.IssueHostCertificate(4, "r4:7400"))
+	must(0, os.Rename(old.hostCertificateFile(4), c.hostCertificateFile(4)))
+	if certificate, err := c.HostCertificate(4); certificate != nil || !errors.Is(err, ErrOtherCA) {
+		t.Errorf("it is still used: %v", err)
 	}
 }

@@ -108,7 +108,7 @@ func TestEachRoleGetsOnlyItsOwnCalls(t *testing.T) {
 				}
 			}
 		}
-		if !slices.ContainsFunc(must(r.Admin.History(t.Context(), api.HistoryQuery{Limit: 200})), func(e api.Entry) bool {
+		if !slices.ContainsFunc(must(r.Admin.History(t.Context(), api.HistoryQuery{Limit: 1000})), func(e api.Entry) bool {
 			return e.Actor == "a-viewer" && e.Action == "set_cap" && strings.Contains(e.Refusal, "has the role viewer")
 		}) {
 			t.Error("the history lacks the viewer's attempt on the cap")

@@ -24,3 +24,17 @@ func PausedHandler(root *rootd.Server) http.Handler {
 	s.admission.precedence.Claim()
 	return s.handler()
 }
+
+// FloodedHandler is a Handler whose queue of notices is full until the time for saving one is nearly over.
+func FloodedHandler(root *rootd.Server) http.Handler {
+	s := start(root)
+	queue := s.laneOf(notifiers).queue
+	queue.TryAcquire(queueWork)
+	next := s.handler()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			time.AfterFunc(commitWait-100*time.Millisecond, func() { queue.Release(queueWork) })
+		}
+		next.ServeHTTP(w, r)
+	})
+}

@@ -21,6 +21,9 @@ const (
 	// commitWait is how long a change may take to be saved before its outcome is called unknown.
 	commitWait = 5 * time.Second
 
+	// queueWait is the part of that in which it may be proposed. Later it is refused, which leaves the caller in no doubt.
+	queueWait = commitWait / 2
+
 	// longestRest keeps a change that an outage held up from blocking its queue afterwards.
 	longestRest = 200 * time.Millisecond
 )
@@ -145,19 +148,22 @@ func (s *server) submit(ctx context.Context, q *queued) (_ state.Result, note st
 	var result state.Result
 	var history []*state.Change
 	outcome := make(chan error, 1)
-	err := s.visit(ctx, q, func(r *root.Root, done func()) {
+	queueing, stop := context.WithTimeout(ctx, queueWait)
+	defer stop()
+	err := s.visit(queueing, q, func(r *root.Root, done func()) {
 		finish := func(applied state.Result, err error) {
 			done()
 			result, history = applied, r.State().History
 			outcome <- err
 		}
-		if err := cmp.Or(callerOf(ctx).recheck(r), callerOf(ctx).checkDeadline(s.root.Now())); err != nil {
+		late := func() error { return callerOf(ctx).checkDeadline(s.root.Now()) }
+		if err := cmp.Or(callerOf(ctx).recheck(r), late()); err != nil {
 			finish(state.Result{}, err)
 			return
 		}
 		_ = r.Date(&q.Request) // Submit reports a failure
 		note, q.reading = overview.Caution(r.State(), &q.Request), r.State().IsReading(&q.Request)
-		r.Submit(q.Request, finish)
+		r.SubmitUnless(late, q.Request, finish)
 		if q.Kind == state.NodesOff { // it waits for managers' readings, and the root bounds how many do
 			done()
 		}

@@ -21,7 +21,12 @@ type none = struct{}
 func registerRead[In, Out any](s *server, op huma.Operation, who *access, read func(context.Context, *In) (*answer[Out], error)) {
 	op.Method, op.Description = http.MethodGet, "Roles: "+who.String()+"."
 	beforeParsing(&op, func(r *http.Request) *api.Problem {
-		return s.permit(r.Context(), who, callerOf(r.Context()).describe())
+		c := callerOf(r.Context())
+		problem := s.permit(r.Context(), who, c.describe())
+		if problem != nil && problem.Code == api.CodeForbidden && s.deniedReads.admit(c.Name) {
+			s.deniedReads.writeCall(c.Name, op.Path)
+		}
+		return problem
 	})
 	huma.Register(s.api, op, func(ctx context.Context, in *In) (*huma.StreamResponse, error) {
 		if problem := s.refuseAtSite(op.Path); problem != nil {

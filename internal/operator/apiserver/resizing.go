@@ -33,7 +33,7 @@ func (s *server) changeRoots(ctx context.Context, request state.Request, dryRun 
 	s.resizing.Lock() // so that the number which is recorded is the one that the root gets
 	defer s.resizing.Unlock()
 	if err := s.checkRootChange(ctx, &request); err != nil {
-		return api.Saved{}, err
+		return s.saveRefusal(ctx, request, dryRun, err)
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commitWait) // a caller that hangs up must not free the lock
 	defer cancel()

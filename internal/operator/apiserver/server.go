@@ -15,7 +15,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"wattlease/internal/base/limit"
 	"wattlease/internal/config/cluster"
@@ -54,21 +53,22 @@ type server struct {
 	unsaved    shared[[]billing.Record]
 	described  atomic.Pointer[[]api.Root] // by themselves, lately; nil unless this root leads
 
-	admission  admission
-	limiters   sync.Map      // limiterKey to *rate.Limiter
-	lanes      sync.Map      // *access to *lane
-	raises     *limit.Budget // caps that lower nothing
-	turns      *limit.Turns
-	lowerings  *semaphore.Weighted // their own queue
-	longLists  *semaphore.Weighted // held while one is abridged
-	denials    *rate.Limiter
-	energy     energy
-	energyFile energyFile
-	series     series
-	recording  recording
-	watcher    overview.Watcher // belongs to sample
-	metrics    *metrics
-	changes    *changeLog
+	admission   admission
+	limiters    sync.Map      // limiterKey to *rate.Limiter
+	lanes       sync.Map      // *access to *lane
+	raises      *limit.Budget // caps that lower nothing
+	turns       *limit.Turns
+	lowerings   *semaphore.Weighted // their own queue
+	longLists   *semaphore.Weighted // held while one is abridged
+	denials     *denialLog          // of changes
+	deniedReads *denialLog
+	energy      energy
+	energyFile  energyFile
+	series      series
+	recording   recording
+	watcher     overview.Watcher // belongs to sample
+	metrics     *metrics
+	changes     *changeLog
 }
 
 // Handler returns a root's API and live page, for rootd.Config.
@@ -78,7 +78,7 @@ func start(root *rootd.Server) *server {
 	ca, _ := root.Cluster().CA() // the root has just read it
 	s := &server{
 		root: root, log: root.Log(), peers: transportToPeers(root, ca), capPeers: transportToPeers(root, ca),
-		admission: newAdmission(), turns: limit.NewTurns(heavyAtOnce), denials: rate.NewLimiter(rate.Every(time.Second), 100),
+		admission: newAdmission(), turns: limit.NewTurns(heavyAtOnce), denials: newDenialLog(root.Log()), deniedReads: newDenialLog(root.Log()),
 		raises:    limit.NewBudget(limit.Rate{PerSecond: 200, Burst: 1000, Together: 1.5}),
 		lowerings: semaphore.NewWeighted(queueWork), longLists: semaphore.NewWeighted(1),
 	}

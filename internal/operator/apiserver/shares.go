@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -57,6 +56,9 @@ func (s *server) takeShare(ctx context.Context, in *api.LimitTerms, r *state.Req
 	if in.Of == api.OfDraw {
 		of = draw
 	}
+	if of.words == capWords && c.seen.Cap == 0 {
+		return "", problemf(api.CodeRefused, "no cap has been named since the recovery; use `wattlease cap set` first, or give a figure with --of")
+	}
 	if of.unmeasured > 0 {
 		note = fmt.Sprintf("%s of %v is only what is measured; silent nodes or meters count for %v more", of.words, of.watts, of.unmeasured)
 	}
@@ -106,7 +108,7 @@ func (s *server) baselines(ctx context.Context, r *state.Request) (limit, draw b
 		read := min(l.Watts, counted)
 		draw.watts, draw.unmeasured = draw.watts+read, draw.unmeasured+counted-read
 	}
-	return baseline{watts: cmp.Or(c.seen.CapNow(), c.seen.FormerCap), words: capWords}, draw, nil
+	return baseline{watts: c.seen.CapNow(), words: capWords}, draw, nil
 }
 
 // measured leaves silent nodes out of a draw. They may be dead, and a share of their settings would then cut nothing.

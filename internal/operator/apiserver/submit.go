@@ -49,13 +49,13 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 		if problem == nil {
 			return cmp.Or(s.screenBody(r, who, kind), late)
 		}
-		if problem.Code != api.CodeForbidden || !s.denials.Allow() {
+		if problem.Code != api.CodeForbidden || !s.denials.admit(c.Name) {
 			return problem
 		}
 		if body := P(readSmall[T](r)); body != nil && !body.Common().DryRun {
 			return s.deny(ctx, toRequest(ctx, body), problem)
 		}
-		s.log.Warn("a call was denied", "actor", c.Name, "path", path)
+		s.denials.writeCall(c.Name, path)
 		return problem
 	})
 	huma.Register(s.api, op, func(ctx context.Context, in *struct{ Body T }) (*huma.StreamResponse, error) {
@@ -97,12 +97,29 @@ func (s *server) changeAs(ctx context.Context, body interface{ Common() *api.Cha
 	}
 	if err = cmp.Or(err, s.replaceCircuitNames(ctx, &request)); err == nil {
 		saved, err = s.change(ctx, request, body.Common().DryRun)
+	} else {
+		saved, err = s.saveRefusal(ctx, request, body.Common().DryRun, err)
 	}
 	if err == nil && request.Kind == state.SetRamp && request.Ramp != 0 {
 		note = s.costOfRamp(ctx, &request)
 	}
 	saved.Note = overview.JoinNotes(saved.Note, note)
 	return saved, err
+}
+
+// saveRefusal takes an error from before the log. If the cluster's present state caused it, the request goes into
+// the log as refused. So its retry is refused too, and if it is itself a retry it gets the first try's result.
+func (s *server) saveRefusal(ctx context.Context, request state.Request, dryRun bool, err error) (api.Saved, error) {
+	problem, ok := errors.AsType[*api.Problem](err)
+	if !ok || dryRun || request.ID == "" {
+		return api.Saved{}, err
+	}
+	code, byState := map[string]state.Code{api.CodeRefused: state.NotNow, api.CodeNotFound: state.NotFound}[problem.Code]
+	if !byState {
+		return api.Saved{}, err
+	}
+	request.Refused = &state.Refusal{Code: code, Message: problem.Message}
+	return s.changeState(ctx, request, false)
 }
 
 func (s *server) change(ctx context.Context, request state.Request, dryRun bool) (api.Saved, error) {
@@ -182,7 +199,7 @@ func (s *server) deny(ctx context.Context, request state.Request, denial *api.Pr
 // checkWatts keeps out of the log what could be right in no state.
 func checkWatts(r *state.Request) error {
 	hasWatts := slices.Contains([]state.Kind{state.SetCap, state.SetFloor, state.AddCircuit, state.SetLimit, state.AddLimit}, r.Kind)
-	if hasWatts && (r.Watts <= 0 || r.Watts > power.Max) {
+	if hasWatts && r.Refused == nil && (r.Watts <= 0 || r.Watts > power.Max) {
 		return problemf(api.CodeInvalid, "power must be above zero and at most %v, not %d W", power.Max, r.Watts)
 	}
 	return nil

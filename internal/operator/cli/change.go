@@ -25,6 +25,8 @@ type changing struct {
 	afterSaving func(*client.Client) (later bool)
 	// atOnce marks a change that holds as soon as it is saved.
 	atOnce bool
+	// earlier holds the revisions of the changes that a command saved before its last. They are waited for too.
+	earlier []uint64
 }
 
 // Validate is called by kong.
@@ -69,7 +71,7 @@ func apply[R any](ctx context.Context, f *changing, send sender[R], request R) e
 		progress := api.Progress{Revision: saved.Revision, Enforced: f.atOnce}
 		later := f.afterSaving != nil && f.afterSaving(c)
 		if !f.NoWait && !later && !f.atOnce {
-			progress, err = f.follow(ctx, c, saved.Revision)
+			progress, err = f.followAll(ctx, c, append(f.earlier, saved.Revision))
 		}
 		return errors.Join(err, show(&f.common, progress, func(p printer, progress api.Progress) {
 			if progress.Watched {
@@ -79,6 +81,18 @@ func apply[R any](ctx context.Context, f *changing, send sender[R], request R) e
 			}
 		}))
 	})
+}
+
+// followAll returns the progress of the first change that is not enforced, or else that of the last.
+func (f *changing) followAll(ctx context.Context, c *client.Client, revisions []uint64) (progress api.Progress, err error) {
+	ctx, cancel := context.WithTimeout(ctx, f.Wait)
+	defer cancel()
+	for _, revision := range revisions {
+		if progress, err = f.follow(ctx, c, revision); !progress.Enforced {
+			break
+		}
+	}
+	return progress, err
 }
 
 // follow waits for a saved change to be enforced, and says what holds it up.

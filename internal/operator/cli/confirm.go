@@ -18,7 +18,7 @@ import (
 
 type confirmCmd struct {
 	changing
-	Cap  power.Watts `placeholder:"POWER" help:"Today's cap, if it is not the one shown."`
+	Cap  power.Watts `placeholder:"POWER" help:"Today's cap, if it is not the one shown or none has been named."`
 	Feed power.Watts `placeholder:"POWER" help:"What the building delivers today, if it is not the feed shown."`
 	Yes  bool        `short:"y" help:"Do not ask."`
 }
@@ -53,7 +53,7 @@ func (cmd *confirmCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return api.Saved{}, err
 		}
-		return t.save(ctx, c, change)
+		return t.save(ctx, c, change, &cmd.earlier)
 	}, cmd.change())
 }
 
@@ -67,7 +67,7 @@ func (cmd *confirmCmd) read(ctx context.Context, c *client.Client) (trusted, err
 	tokens, tokensErr := c.Tokens(ctx)
 	now := limits.Cap
 	t := trusted{
-		CapW: cmp.Or(int64(cmd.Cap), now.CapW, now.FormerW), FeedW: cmp.Or(int64(cmd.Feed), now.FeedW), Revision: now.Revision,
+		CapW: cmp.Or(int64(cmd.Cap), now.CapW), FeedW: cmp.Or(int64(cmd.Feed), now.FeedW), Revision: now.Revision,
 		Schedule: limits.Schedule, Circuits: circuits.Circuits, Tokens: tokens, now: now, warnings: status.Warnings,
 	}
 	switch err = cmp.Or(statusErr, circuitsErr, tokensErr); {
@@ -94,14 +94,18 @@ func printTrusted(p printer, t trusted) {
 		p.row("token", fmt.Sprintf("%s: %s", a.Name, a.Role))
 	}
 	for _, l := range t.Limits {
-		p.row("limit", fmt.Sprintf("%s: %s %s", l.Name, exact(l.LimitW), l.When))
+		p.row("limit", fmt.Sprintf("%s: %s %s", l.Name, api.DescribeLimit(l.LimitW, l.Share, l.Circuit), l.When))
 	}
-	printSchedule(p, api.Schedule{Loads: t.Loads, RampWPerMin: t.RampWPerMin})
+	printSchedule(p, api.Schedule{Loads: t.Loads, RampWPerMin: t.RampWPerMin, BandW: t.BandW})
 	p.row("in all", strings.Join([]string{
 		text.Count(len(t.Circuits), "circuit", "circuits"), text.Count(len(t.Tokens), "token", "tokens"),
 		text.Count(len(t.Limits), "limit", "limits"), text.Count(len(t.Loads), "load", "loads"),
 	}, ", "))
-	p.row("cap", exact(t.CapW))
+	if t.CapW == 0 {
+		p.row("cap", fmt.Sprintf("none named, so nodes stay at their floors until `wattlease cap set`; the last that was kept is %s", exact(t.now.FormerW)))
+	} else {
+		p.row("cap", exact(t.CapW))
+	}
 	p.row("feed", exact(t.FeedW))
 }
 
@@ -127,13 +131,15 @@ func agrees(question string) bool {
 	return slices.Contains([]string{"y", "yes"}, strings.ToLower(strings.TrimSpace(answer)))
 }
 
-// save confirms each part by a change of its own, and returns the last. Each is refused if anybody has changed
+// save confirms each part by a change of its own, returns the last, and lists the revisions of the others. Each is refused if anybody has changed
 // anything since the one before, so only what was shown is confirmed. No node rises until the last has been saved.
-func (t trusted) save(ctx context.Context, c *client.Client, change api.Change) (last api.Saved, err error) {
-	last.Revision = cmp.Or(change.IfRevision, t.Revision)
+func (t trusted) save(ctx context.Context, c *client.Client, change api.Change, earlier *[]uint64) (last api.Saved, err error) {
 	step := func(needed bool, send func() (api.Saved, error)) {
 		if needed && err == nil {
-			change.IfRevision = last.Revision
+			if last.Revision != 0 {
+				*earlier = append(*earlier, last.Revision)
+			}
+			change.IfRevision = cmp.Or(last.Revision, change.IfRevision, t.Revision)
 			last, err = send()
 		}
 	}

@@ -76,6 +76,7 @@ type hallTicketCmd struct {
 }
 
 func (cmd *hallTicketCmd) Run(ctx context.Context) error {
+	keepOutputPrivate()
 	return cmd.run(func(c *client.Client) error {
 		ticket, err := c.Ticket(ctx, cmd.Name)
 		if err != nil {

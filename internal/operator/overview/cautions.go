@@ -3,11 +3,13 @@ package overview
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
 	"wattlease/internal/root/state"
 )
 
@@ -19,7 +21,7 @@ func Caution(s *state.State, r *state.Request) string {
 	if r.Denied != "" { // it is only recorded, and nothing has bounded what it names
 		return ""
 	}
-	notes := []string{cautionOfMachine(s, r), cautionOfJob(s.Job(r.Name), r), cautionOfSharing(s, r), cautionOfSchedule(s, r), cautionOfNamedLimit(s, r), cautionOfOffNodes(s, r)}
+	notes := []string{cautionOfMachine(s, r), cautionOfJob(s.Job(r.Name), r), cautionOfSharing(s, r), cautionOfSchedule(s, r), cautionOfNamedLimit(s, r), cautionOfOffNodes(s, r), cautionOfKeys(s, r)}
 	if s.Doubts.Has(state.DoubtsThatFreeze) && slices.Contains([]state.Kind{state.SetCap, state.SetLimit, state.AddCircuit, state.ImportCircuits, state.AddLimit, state.ChangeLimit}, r.Kind) {
 		notes = slices.Insert(notes, 0, "since the recovery, nodes stay at their floors until `wattlease confirm`")
 	}
@@ -204,4 +206,17 @@ func lowestWithAllOn(s *state.State, c *state.Circuit) power.Watts {
 
 func hasLowerLimit(sc *state.Schedule, watts power.Watts) bool {
 	return sc.Binding != "" && sc.Binding != state.CapRamp && sc.Lowest < watts
+}
+
+// cautionOfKeys is for a revocation that is repeated after a recovery, which may have lost the circuit that it names.
+func cautionOfKeys(s *state.State, r *state.Request) string {
+	if r.Kind != state.RevokeKeys || !s.Doubts.Has(state.DoubtKeys) {
+		return ""
+	}
+	unknown := slices.Sorted(maps.Keys(s.WithoutKeys(r.Nodes)))
+	if len(unknown) == 0 {
+		return ""
+	}
+	return "the roots know no node or circuit named " + api.Shorten(hostlist.Compress(unknown), 200) +
+		", so only nodes of those names lose their keys; for a circuit that the recovery lost, add it again and repeat this before you confirm"
 }

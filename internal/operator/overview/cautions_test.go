@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"strings"
 	"testing"
 
 	"wattlease/internal/root/state"
@@ -21,5 +22,14 @@ func TestADeniedRequestIsNotLookedInto(t *testing.T) {
 		if note := Caution(s, &r); note != "" {
 			t.Errorf("%s: its nodes were looked at: %s", r.Kind, note)
 		}
+	}
+}
+
+func TestARepeatedRevocationSaysWhichNamesAreUnknown(t *testing.T) {
+	s := state.New()
+	s.Apply(1, state.Command{Genesis: &state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100}, Cap: 200_000, Nodes: "n[1-64]"}})
+	s.Doubts |= state.DoubtKeys
+	if note := Caution(s, &state.Request{Kind: state.RevokeKeys, Nodes: "n1,rack7"}); !strings.Contains(note, "named rack7,") {
+		t.Errorf("the note is %q", note)
 	}
 }

@@ -42,7 +42,7 @@ func Describe(r *state.Request) string {
 	case state.AddToken:
 		return fmt.Sprintf("create the %s token %s%s", r.Account.Role, r.Account.Name, describeExpiry(r.Account))
 	case state.AddRoot:
-		return fmt.Sprintf("add root %s at %s", r.Name, r.To)
+		return strings.TrimSpace("add root "+r.Name) + " at " + r.To // one that was refused has no number
 	case state.RemoveRoot:
 		return "remove root " + r.Name
 	case state.ConfirmTokens:

@@ -58,6 +58,10 @@ func (s *Server) connect(addr netip.AddrPort) error {
 		return err
 	}
 	hostCertificate, err := c.Cluster.HostCertificate(c.ID)
+	if errors.Is(err, cluster.ErrOtherCA) {
+		c.Log.Warn("a certificate is not used; delete it, or else copy today's ca.pem here", "cause", err)
+		err = nil
+	}
 	if err != nil {
 		return err
 	}

@@ -73,19 +73,25 @@ func (s *State) rememberKey(name string) {
 	}
 }
 
+// WithoutKeys returns the names in a hostlist of which no key is known.
+func (s *State) WithoutKeys(nodes string) map[string]bool {
+	unknown := map[string]bool{}
+	_ = hostlist.Each(nodes, func(text []byte) { // Apply refuses a bad list
+		name := string(text)
+		if _, hadKey := s.keys[name]; !hadKey && s.registered(name) == nil && !s.HasFloor(name) {
+			unknown[name] = true
+		}
+	})
+	return unknown
+}
+
 // FindRemovals sets r.WereRemoved on the leader. The older formats kept no record of a removed node's key, so only
 // the history knows such a name. Apply must not look there, as upgraded roots may hold different parts of it.
 func (s *State) FindRemovals(r *Request) {
 	if r.Kind != RevokeKeys {
 		return
 	}
-	unknown := map[string]bool{}
-	_ = hostlist.Each(r.Nodes, func(text []byte) { // Apply refuses a bad list
-		name := string(text)
-		if _, hadKey := s.keys[name]; !hadKey && s.registered(name) == nil && !s.HasFloor(name) {
-			unknown[name] = true
-		}
-	})
+	unknown := s.WithoutKeys(r.Nodes)
 	for _, c := range s.History {
 		whole := len(c.Request.Nodes) <= maxRecordedNodes
 		if len(unknown) > 0 && c.Request.Kind == RemoveNodes && c.Result.Refusal == nil && whole {

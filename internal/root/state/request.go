@@ -66,6 +66,8 @@ type Request struct {
 	Overtaken   string `cbor:",omitempty"` // set by the leader: some of Nodes that a later request switches on
 	WereRemoved bool   `cbor:",omitempty"` // set by the leader: its history has the removal of all of Nodes that the state does not know
 
+	Refused *Refusal `cbor:",omitempty" format:"5"` // set by the leader, for a cause that the state cannot see; the request is only recorded
+
 	Ticket *Ticket `cbor:",omitempty" format:"4"`
 	Force  bool    `cbor:",omitempty" format:"4"` // a hall and its site part without the other's word
 
@@ -86,6 +88,11 @@ func (s *State) Check(r *Request) *Refusal {
 func (s *State) Answered(id string) bool {
 	_, seen := s.results[id]
 	return seen
+}
+
+// FirstResult returns the result that a request with that ID got, or else the one given.
+func (s *State) FirstResult(id string, otherwise Result) Result {
+	return cmp.Or(s.results[id], otherwise)
 }
 
 func (s *State) request(r *Request) Result {
@@ -150,6 +157,9 @@ func (s *State) planKind(r *Request) (func(), *Refusal) {
 func (s *State) checkConditions(r *Request) *Refusal {
 	if r.Denied != "" {
 		return refuse(Denied, "%s", r.Denied)
+	}
+	if r.Refused != nil {
+		return r.Refused
 	}
 	if r.IfRevision > s.Revision { // or a mistyped number would guard against nothing
 		return refuse(Conflict, "there is no revision %d yet; the last change was revision %d", r.IfRevision, s.Changed)

@@ -42,6 +42,7 @@ const (
 	Conflict    Code = "conflict"
 	Denied      Code = "denied"
 	NotOwner    Code = "not_owner"
+	NotNow      Code = "not_now" // it does not fit the present roots, cap or draw
 
 	UpgradeUnfinished Code = "upgrade_unfinished" // see CheckFormat
 )

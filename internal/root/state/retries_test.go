@@ -12,15 +12,17 @@ func TestARetryThatIsOlderThanAllResultsIsNotAppliedAgain(t *testing.T) {
 	}{
 		"notice":  {Request{Kind: StartJob, Name: "A", Nodes: "n001"}, Request{Kind: EndJob, Name: "A"}, maxNotices},
 		"change":  {Request{Kind: SetCap, Watts: 900_000}, Request{Kind: ConfirmLimits}, MaxHistory},
+		"refusal": {Request{Kind: SetCap, Watts: 900_000, IfRevision: 10_000}, Request{Kind: SetCap, Watts: 900_000, IfRevision: 1 << 60}, MaxHistory},
 		"reading": {readingOf("", 1000, 0), readingOf("", 2000, 0), maxReadings},
 	} {
 		a := newAsked(t)
 		a.ask(readingOf("", 500, 0), "")
 		c.first.ID, c.first.Arrived = "first", 1000
-		a.ask(c.first, "")
+		outcome := map[string]Code{"refusal": Conflict}[name]
+		a.ask(c.first, outcome)
 		for i := range c.kept {
 			c.later.ID, c.later.Arrived = fmt.Sprint(i), 2000+int64(i)
-			a.ask(c.later, "")
+			a.ask(c.later, outcome)
 		}
 		a = a.restored()
 		c.first.Arrived, c.first.Waited = 60_000, 59_000
@@ -29,7 +31,7 @@ func TestARetryThatIsOlderThanAllResultsIsNotAppliedAgain(t *testing.T) {
 		}
 		c.first.ID, c.first.Waited = "recent", 10_000
 		a.ask(c.first, "")
-		c.first.ID, c.first.Arrived = "after the clocks were set back", 500
+		c.first.ID, c.first.Arrived, c.first.IfRevision = "after the clocks were set back", 500, 0
 		a.ask(c.first, "")
 	}
 }
