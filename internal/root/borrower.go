@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -127,6 +128,9 @@ func (b *borrower) awaitsFirstLoan() bool {
 	if tie := l.state.Tie; !tie.Joining || tie.Leaving || l.passed.Sub(b.named) > lease.RootTerm {
 		return false
 	}
+	if l.state.Tie.Awaited.Watts != 0 && b.loan.Stage() == offers.Alone { // the site counts on that
+		return false
+	}
 	knowsWants := b.loan.Stage() == offers.Borrowing && offer.Confirmed.Sent.Sub(b.named) > 2*lease.RootRenewal
 	return !knowsWants || offer.Share-b.loan.Watts() > allocate.Rounding(l.cap.claims)
 }
@@ -134,9 +138,11 @@ func (b *borrower) awaitsFirstLoan() bool {
 // update returns what the next entry should say of the site, or nil.
 func (b *borrower) update() *state.TieUpdate {
 	s := b.leader.state
-	u := state.TieUpdate{Joined: b.joined, Base: b.offer.Base, Heard: b.offer.Declared, Left: b.offer.Left && b.last.Terms.Left && s.Tie.Settled}
+	u := state.TieUpdate{Joined: b.joined, Base: cmp.Or(b.offer.Base, s.Tie.Awaited), Heard: b.offer.Declared, Left: b.offer.Left && b.last.Terms.Left && s.Tie.Settled}
 	if b.awaitsFirstLoan() {
-		u.Base = wire.Base{}
+		if u.Base = (wire.Base{}); b.loan.Stage() == offers.Borrowing && s.Format() >= state.Format5 {
+			u.Awaited = b.offer.Base
+		}
 	}
 	if linger := b.linger(); linger != s.Tie.Linger {
 		u.Linger = &linger
@@ -148,7 +154,8 @@ func (b *borrower) update() *state.TieUpdate {
 		u.Roots = new(b.roots)
 	}
 	next := s.Tie.After(&u, s.Revision)
-	if u.Linger == nil && u.Fit == nil && u.Roots == nil && !u.Left && next.Base == s.Tie.Base && next.Known == s.Tie.Known && next.Unanswered == s.Tie.Unanswered {
+	if u.Linger == nil && u.Fit == nil && u.Roots == nil && !u.Left && next.Base == s.Tie.Base && next.Awaited == s.Tie.Awaited &&
+		next.Known == s.Tie.Known && next.Unanswered == s.Tie.Unanswered {
 		return nil
 	}
 	return new(u)

@@ -28,6 +28,7 @@ type enclave struct {
 	placed         *placement.Enclave
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never
 	tenure         tenure
+	savedHall      *state.Hall // as after the last entry, and safe to read while the state is lent out
 
 	shape      uint64 // counts the changes to which of its lines tell of their wants
 	partsWants partsWants
@@ -64,6 +65,7 @@ type tenure struct {
 	terms      wire.HallTerms // as last heard
 	unanswered bool           // as last heard
 	hall       HallView
+	rival      rival
 }
 
 // whole returns the enclave's line under the cap.

@@ -1,8 +1,10 @@
 package root
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
@@ -51,16 +53,14 @@ func (s stranger) view(now clock.Time) string {
 
 func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire.HallSummary) {
 	report := state.HallReport{HallID: m.HallID, Leader: m.Summary.Session, Terms: m.Terms}
-	if l.state.Format() < state.Format5 { // the log would drop it, and the terms would be news for ever
-		report.Terms.Aside = 0
-	}
+	l.state.DropNewerFields(&report) // as the log would, or the terms would be news for ever
 	e := l.byName[m.Hall]
 	known := e != nil && e.Hall.Serial == m.Serial
 	inOffice := known && e.Fence != 0 && e.Manager == report.Leader
 	if inOffice && m.Summary.Renewal.Number <= e.tenure.summary.Renewal.Number {
 		return
 	}
-	if known && e.hasRival(now, &report) {
+	if known && e.isCopy(&report) && !e.yieldsTo(now, report.Leader) {
 		if e.heardLately(now) || e.Hall.Outside() {
 			l.stranger = stranger{m.Hall, now}
 		}
@@ -79,21 +79,34 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	summary := m.Summary
 	summary.Tenure = e.tenure.Tenure // so a hall can speak for no other
 	e.receiveSummary(now, from, &summary)
+	e.tenure.rival = rival{}
 	e.tenure.terms, e.tenure.unanswered, e.tenure.hall = m.Terms, m.Unanswered, HallView{int(m.Nodes), int(m.Jobs), m.Ceiling, m.Alone}
 }
 
-// hasRival reports whether a report is from a copy of the hall's cluster that may not take its place. A restored or rebuilt
-// cluster has no base, unlike a successor that was elected. It may be a rehearsal, so it waits until the hall has fallen silent.
-func (e *enclave) hasRival(now clock.Time, r *state.HallReport) bool {
-	isCopy := e.Fence != 0 && r.Leader != e.Manager && r.Terms.Base.Watts == 0 && e.Hall.Terms.Base.Watts != 0
-	return isCopy && (r.Leader.Run < e.Manager.Run || !e.Hall.Outside() && !e.abandoned(now))
+// isCopy reports whether a report is from a restored or rebuilt copy of the hall's cluster. That has no base, unlike a successor that was elected.
+func (e *enclave) isCopy(r *state.HallReport) bool {
+	return e.Fence != 0 && r.Leader != e.Manager && r.Terms.Base.Watts == 0 && e.Hall.Terms.Base.Watts != 0
+}
+
+// rival is a copy of a hall's cluster that has been heard since the hall last was.
+type rival struct {
+	heard clock.Time
+	alone time.Duration // for how long in all, without its silences
+}
+
+// yieldsTo takes in that a copy was heard, and reports whether it may take the hall's place. It may be a rehearsal, so the hall must
+// have fallen silent. A site that was paused or cut off has heard nobody, so the copy must also have been heard alone for a while.
+func (e *enclave) yieldsTo(now clock.Time, other wire.Session) bool {
+	r := &e.tenure.rival
+	r.heard, r.alone = now, r.alone+min(now.Sub(cmp.Or(r.heard, now)), offers.Silence)
+	return other.Run >= e.Manager.Run && (e.Hall.Outside() || e.abandoned(now) && r.alone > offers.GiveUpAfter)
 }
 
 // lapseHalls stops counting what silent halls had beyond their bases and loans, once that has run out. A cluster
-// that has no base yet is held by nothing but its own cap, so its silence shows nothing.
+// that knows no base yet is held by nothing but its own cap, so its silence shows nothing.
 func (l *leader) lapseHalls(now clock.Time) {
 	for _, e := range l.enclaves {
-		if h := e.Hall; h != nil && h.Terms.Joining != 0 && h.Terms.Base.Watts != 0 && e.lease.Lapsed(now) && len(l.next.update.Halls) == 0 {
+		if h := e.Hall; h != nil && h.Terms.Joining != 0 && (h.Terms.Base.Watts != 0 || h.Terms.KnowsBase) && e.lease.Lapsed(now) && len(l.next.update.Halls) == 0 {
 			report := state.HallReport{HallID: wire.HallID{Hall: e.Name, Serial: h.Serial}, Leader: e.Manager, Terms: h.Terms}
 			report.Terms.Joining = 0
 			l.next.addReport(report)
@@ -126,11 +139,12 @@ func (b *batch) addReport(r state.HallReport) {
 }
 
 // hallsOutbox sends the kernel's offers to halls, each with what the site has committed of its hall.
+// It is also used while the state is lent out.
 type hallsOutbox struct{ root *Root }
 
 func (o hallsOutbox) Send(to netip.AddrPort, m wire.Message) {
 	offer := m.(*wire.Offer)
-	h := o.root.state.Enclave(offer.Enclave).Hall
+	h := o.root.leader.byName[offer.Enclave].savedHall
 	message := wire.HallOffer{HallID: wire.HallID{Hall: offer.Enclave, Serial: h.Serial}, Declared: h.Terms.Declared, Left: h.Terms.Left, Offer: *offer}
 	if !h.Outside() { // an operator may remove such a hall at any moment
 		message.Base = h.Published

@@ -134,14 +134,14 @@ func (r *Root) RecordDraw(e *drawlog.Entry, done func()) {
 func (r *Root) TellSite(from int64, sum wire.Sum) {
 	if r.leader != nil && r.leader.borrower != nil && r.leader.borrower.heard != 0 && r.state.Tie != nil {
 		for _, to := range r.config.Site(&r.state.Tie.Ticket) {
-			r.out.Send(to, &wire.HallDrawn{HallID: r.state.Tie.HallID, From: from, Sum: sum})
+			r.out.Send(to, &wire.HallDrawn{HallID: r.state.Tie.HallID, From: from, Sum: sum, Leader: r.leader.borrower.session()})
 		}
 	}
 }
 
-// receiveHallDrawn takes a hall for one of the site's enclaves.
+// receiveHallDrawn takes a hall for one of the site's enclaves. Only the leader that the site follows may tell of it.
 func (r *Root) receiveHallDrawn(now clock.Time, m *wire.HallDrawn) {
-	if e := r.state.Enclave(m.Hall); e != nil && e.Hall.Serial == m.Serial {
+	if e := r.state.Enclave(m.Hall); e != nil && e.Hall.Serial == m.Serial && cmp.Or(m.Leader, e.Manager) == e.Manager {
 		second := (m.From - r.state.Bills.Stepped + 500) / 1000
 		r.receiveCounts(now, &wire.Drawn{Enclave: m.Hall, Second: second, Parts: []wire.PartSum{{Sum: m.Sum, Floors: e.Hall.Floors()}}})
 	}

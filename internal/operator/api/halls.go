@@ -43,6 +43,7 @@ type Ticket struct {
 	Roots  []string `json:"roots" minItems:"1" maxItems:"16" doc:"The site's addresses"`
 	Key    string   `json:"key" pattern:"^[0-9a-f]{64}$"`
 	UsedBy uint32   `json:"used_by,omitempty" doc:"Stands for the cluster that has joined as this hall, if any has"`
+	BaseW  int64    `json:"base_w,omitempty" minimum:"0" doc:"The hall's base when the ticket was printed. A cluster that is forced to leave before the site has answered goes by it"`
 }
 
 // SetBase adds a hall to a site, or changes its base.

@@ -2,6 +2,8 @@ package apiserver
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"slices"
 
@@ -26,7 +28,11 @@ func (s *server) registerHalls() {
 		var key seal.Key
 		_, _ = hex.Decode(key[:], []byte(in.Ticket.Key[:min(len(in.Ticket.Key), 2*len(key))])) // the schema has checked it, unless the call is denied
 		id := wire.HallID{Hall: in.Ticket.Hall, Serial: in.Ticket.Serial}
-		r.Ticket = &state.Ticket{HallID: id, Roots: in.Ticket.Roots, Key: s.root.WrapSiteKey(id, key), UsedBy: in.Ticket.UsedBy}
+		digest := sha256.Sum256(key[:])
+		r.Ticket = &state.Ticket{
+			HallID: id, Roots: in.Ticket.Roots, Key: s.root.WrapSiteKey(id, key),
+			UsedBy: in.Ticket.UsedBy, Digest: binary.BigEndian.Uint32(digest[:]), Reserved: power.Watts(in.Ticket.BaseW),
+		}
 	})
 	post(s, "/v1/site/leave", state.LeaveSite, "Leave the site, with the base as the cap", admins, func(in *api.LeaveSite, r *state.Request) {
 		r.Force = in.Force
@@ -45,7 +51,7 @@ func (s *server) ticket(ctx context.Context, in *struct {
 	}
 	err := s.root.Do(ctx, func(_ clock.Time, r *root.Root) {
 		if e := r.State().Enclave(in.Hall); e != nil && e.Hall != nil {
-			ticket.Serial, ticket.UsedBy = e.Hall.Serial, e.Manager.Manager
+			ticket.Serial, ticket.UsedBy, ticket.BaseW = e.Hall.Serial, e.Manager.Manager, int64(e.Hall.Base)
 		}
 	})
 	if err == nil && ticket.Serial == 0 {

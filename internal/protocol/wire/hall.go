@@ -53,6 +53,8 @@ type HallTerms struct {
 
 	Joining power.Watts `cbor:",omitempty"`            // the most that its nodes may have, from its joining or its finding of floors until it has settled; then 0
 	Aside   power.Watts `cbor:",omitempty" format:"5"` // what the Overdrawn machines can draw above their floors
+
+	KnowsBase bool `cbor:",omitempty" format:"5"` // it borrows before it has taken its first base, and takes that if it loses the site
 }
 
 // Needed returns the floors alone, which the base must fit.
@@ -60,7 +62,7 @@ func (t HallTerms) Needed() power.Watts { return max(t.Floors-t.Aside, 0) }
 
 func (t *HallTerms) fields(c *codec) {
 	t.Base.fields(c)
-	c.flags(&t.Settled, &t.Left)
+	c.flags(&t.Settled, &t.Left, &t.KnowsBase)
 	number(c, &t.Linger.Settle)
 	number(c, &t.Linger.Hold)
 	number(c, &t.Declared)

@@ -62,6 +62,7 @@ type HallDrawn struct {
 	HallID
 	From int64 // a date in Unix milliseconds, since the site's clock for bills is not the hall's
 	Sum
+	Leader Session // as in its summaries; zero from a hall of 0.4.0
 }
 
 // Route implements Message.
@@ -89,4 +90,5 @@ func (m *HallDrawn) fields(c *codec) {
 	c.node(&m.Hall, &m.Serial)
 	number(c, &m.From)
 	m.Sum.fields(c)
+	m.Leader.fields(c)
 }

@@ -44,6 +44,7 @@ type Books struct {
 	parts    map[*state.Part]*Line
 	wiring   uint64      // the state's Wiring, when its circuits were last followed
 	spare    power.Watts // the state's Spare
+	owesBase bool        // the hall has told its site that it knows its first base, and has yet to take that
 
 	seq       uint64 // of the newest offer to any enclave
 	answered  uint64 // the newest read barrier that may confirm renewals
@@ -109,7 +110,7 @@ func (b *Books) Follow() {
 		b.enclaves, machine.lines = append(b.enclaves, e), append(machine.lines, e.Whole())
 	}
 	machine.setHeadroom(b.state.Headroom())
-	b.spare = b.state.Spare()
+	b.spare, b.owesBase = b.state.Spare(), b.state.Tie != nil && b.state.Tie.Awaited.Watts != 0
 }
 
 // FollowCircuits takes in the state's circuits and their parts, and reports whether those may have

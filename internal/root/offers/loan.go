@@ -190,7 +190,7 @@ func (l *Loan) confirms(barrier uint64) uint64 {
 // and would otherwise renew one enclave on watts that this leader had just renewed for another.
 func (l *Loan) review() {
 	borrowed := l.books.mostOffered() - l.books.spare
-	l.withinBase = l.stage == Alone && borrowed <= 0
+	l.withinBase = l.stage == Alone && borrowed <= 0 && !l.books.owesBase
 	for _, a := range [...]answer{l.waiting, l.newest} {
 		if borrowed <= a.watts {
 			l.covered = max(l.covered, a.barrier)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 
 	"wattlease/internal/protocol/wire"
@@ -14,6 +15,13 @@ type HallReport struct {
 	wire.HallID
 	Leader wire.Session // as in wire.HallSummary
 	Terms  wire.HallTerms
+}
+
+// DropNewerFields clears what the log's present format would leave out of a report.
+func (s *State) DropNewerFields(r *HallReport) {
+	if s.Format() < Format5 {
+		dropFieldsOf(Format5, reflect.ValueOf(r))
+	}
 }
 
 // TakesReport reports whether the state would take in a report. The word of a deposed leader counts for nothing.
@@ -75,6 +83,9 @@ func (s *State) hearHalls(reports []HallReport) {
 			h.Base = h.Reserved
 			s.publishBase(&h, h.Base)
 		}
+		if !h.Terms.Left {
+			h.LeftWith = 0
+		}
 		h.Doubted = h.Doubted && !h.Settled() && !h.Outside()
 		s.setHall(r.Hall, &h)
 		if s.Enclave(r.Hall).Manager != r.Leader {
@@ -107,7 +118,7 @@ func (s *State) findHall(h *Hall, r *HallReport) {
 // doubtHall follows a recovery, which may have lost the hall's joining or a change of its base. holder is the cluster that was on record.
 func (s *State) doubtHall(e *Enclave, holder uint32) {
 	h := *e.Hall
-	h.Published, h.Heard, h.Doubted, h.Terms.Left = wire.Base{}, true, true, false
+	h.Published, h.Heard, h.Doubted, h.Terms.Left, h.LeftWith = wire.Base{}, true, true, false, 0
 	if s.Format() >= Format5 {
 		h.Published.Version, e.Manager.Manager = e.Hall.Published.Version, holder
 	}

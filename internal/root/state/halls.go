@@ -31,7 +31,12 @@ type Hall struct {
 	Terms     wire.HallTerms // as the hall last said
 	Heard     bool           // it may have been sent a base
 	Doubted   bool           // a recovery has yet to learn what it may draw
+
+	LeftWith power.Watts `cbor:",omitempty"` // Reserved as it was when the hall left, once its base has been changed since
 }
+
+// lastHeard returns the highest base that a hall which has left can have heard of.
+func (h *Hall) lastHeard() power.Watts { return cmp.Or(h.LeftWith, h.Reserved) }
 
 // Settled reports whether the hall is known to keep to its published base and its loan.
 func (h *Hall) Settled() bool {
@@ -141,8 +146,8 @@ func (s *State) checkBase(r *Request, h Hall) *Refusal {
 		return refuse(Invalid, "a base must be above 0 W and at most the feed of %v, not %v", s.Feed, r.Watts)
 	case r.Watts < h.Terms.Needed() && r.Watts < h.Base:
 		return refuse(UnderFloors, "a base of %v does not fit the floors of hall %s, which are %v", r.Watts, r.Name, h.Terms.Needed())
-	case r.Watts < h.Reserved && h.Terms.Left && s.Format() >= Format5:
-		return refuse(Conflict, "hall %s has left, so it would not hear of a lower base, and may go on drawing %v; join it again first, or run `wattlease hall remove` once it is off the feed", r.Name, h.Reserved)
+	case r.Watts < h.lastHeard() && h.Terms.Left && s.Format() >= Format5:
+		return refuse(Conflict, "hall %s has left, so it would not hear of a lower base, and may go on drawing %v; join it again first, or run `wattlease hall remove` once it is off the feed", r.Name, h.lastHeard())
 	}
 	more := h.sums().negated()
 	h.Base = r.Watts
@@ -154,6 +159,9 @@ func (s *State) askBase(r *Request, h Hall) {
 	s.markReplaced(func(p Pending) bool { return p.Hall == r.Name && (h.Base != r.Watts || s.pendingIsFull()) })
 	s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: r.Kind, Hall: r.Name, RaisesFloor: r.Watts > h.Reserved && s.Format() >= Format5})
 	h.Base = r.Watts
+	if h.Terms.Left && s.Format() >= Format5 {
+		h.LeftWith, h.Reserved = h.lastHeard(), min(h.Reserved, h.Base)
+	}
 	if h.Published.Watts != 0 && h.Base < h.Published.Watts {
 		s.publishBase(&h, h.Base)
 	}

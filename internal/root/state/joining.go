@@ -1,9 +1,9 @@
 package state
 
 import (
-	"cmp"
 	"hash/crc32"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -22,43 +22,50 @@ const (
 // Ticket is what a cluster needs to speak for one of a site's halls.
 type Ticket struct {
 	wire.HallID
-	Roots  []string // the site's addresses
-	Key    [32]byte // wrapped in the cluster's secret, so that no log or backup shows it
-	UsedBy uint32   `cbor:",omitzero" format:"5"` // the Holder that the site had on record when it wrote the ticket
+	Roots    []string    // the site's addresses
+	Key      [32]byte    // wrapped in the cluster's secret, so that no log or backup shows it
+	UsedBy   uint32      `cbor:",omitzero" format:"5"` // the Holder that the site had on record when it wrote the ticket
+	Digest   uint32      `cbor:",omitzero" format:"5"` // of the key itself, so it stays the same under a new secret of the cluster
+	Reserved power.Watts `cbor:",omitzero" format:"5"` // the hall's base when the site wrote the ticket
 }
 
 func (s *State) planJoin(r *Request) (func(), *Refusal) {
 	t, old := r.Ticket, s.Tie
+	admitted := s.Bound() || old != nil && old.Awaited.Watts != 0
 	switch {
 	case t == nil || t.Serial == 0 || len(t.Roots) == 0 || len(t.Roots) > maxSiteRoots:
 		return nil, refuse(Invalid, "that is not a ticket; `wattlease hall ticket` at the site writes one")
 	case old != nil && old.Leaving:
 		return nil, refuse(Conflict, "this cluster is still leaving its site; wait for that, or run `wattlease site leave --force`")
-	case s.Bound() && old.HallID != t.HallID:
+	case admitted && old.HallID != t.HallID:
 		return nil, refuse(Conflict, "this cluster is hall %s of a site already; run `wattlease site leave` first", old.Hall)
-	case s.Bound() && !s.renewsTie(t):
+	case admitted && !s.renewsTie(t):
 		return nil, refuse(Conflict, "this cluster is hall %s of a site already, and the ticket does not show that it is from that site; "+
 			"print a new one there with `wattlease hall ticket`, or run `wattlease site leave` first", old.Hall)
 	}
 	return func() { s.joinSite(t, r.At) }, checkName("a hall", t.Hall)
 }
 
-// renewsTie reports whether a ticket is for the place that the cluster has, though the site may have new addresses, or either side a new
-// secret. A name and a serial do not show that, since two sites may give the same.
+// renewsTie reports whether a ticket is for the place that the cluster has.
 func (s *State) renewsTie(t *Ticket) bool {
-	old := s.Tie
-	return old != nil && old.HallID == t.HallID && (old.Key == t.Key || old.Holder == t.UsedBy || s.Format() < Format5)
+	return s.Tie.isFor(t) || s.Format() < Format5 && s.Tie != nil && s.Tie.HallID == t.HallID
+}
+
+// isFor reports whether a tie, which may be nil, is for a ticket's place, though the site may have new addresses, or either side a new
+// secret. A name and a serial do not show that, since two sites may give the same.
+func (t *Tie) isFor(ticket *Ticket) bool {
+	return t != nil && t.HallID == ticket.HallID && (t.Key == ticket.Key || t.Holder == ticket.UsedBy || t.Digest != 0 && t.Digest == ticket.Digest)
 }
 
 // joinSite takes the request's time, in Unix milliseconds.
 func (s *State) joinSite(t *Ticket, at int64) {
 	tie := Tie{Joined: s.Revision, Holder: crc32.ChecksumIEEE(t.Key[:]), Joining: true, New: true}
-	if last := cmp.Or(s.Tie, s.FormerTie); s.renewsTie(t) {
-		if tie = *last; s.Format() >= Format5 {
+	if s.renewsTie(t) {
+		if tie = *s.Tie; s.Format() >= Format5 {
 			tie.Declared, tie.Unanswered = s.Revision, true
 		}
-	} else if last != nil && last.HallID == t.HallID && last.Holder == t.UsedBy { // a secret may have changed since it left
-		tie.Holder = last.Holder
+	} else if s.FormerTie.isFor(t) { // a secret may have changed since it left
+		tie.Holder = s.FormerTie.Holder
 	}
 	tie.Ticket, tie.Listed, s.Tie = *t, wire.RootsVersion{}, &tie
 	if rank := uint64(max(at-rankSlack, 0)) * (revisionsPerSecond / 1000); rank > s.Revision+s.RankLead && s.Format() >= Format5 {

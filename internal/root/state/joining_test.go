@@ -59,3 +59,15 @@ func TestAJoiningWaitsUntilTheFloorsFitTheBase(t *testing.T) {
 	l.tell(TieUpdate{Base: baseAt(2000, 10), Fit: new(l.SpareOf(2000))})
 	l.is("it has joined", l.Enforced(l.Tie.Joined))
 }
+
+func TestAHallWithANewSecretKeepsItsPlaceByItsFirstTicket(t *testing.T) {
+	l, first, rewrapped := newMember(t), joinWith(1, 0), joinWith(2, 0)
+	first.Ticket.Digest, rewrapped.Ticket.Digest = 77, 77
+	l.ask(first, "")
+	holder := l.Tie.Holder
+	l.ask(Request{Kind: LeaveSite, Force: true}, "")
+	l.ask(joinWith(3, 0), "")
+	l.ask(Request{Kind: LeaveSite, Force: true}, "")
+	l.ask(rewrapped, "")
+	l.is("it is the same cluster to its site, even after a wrong ticket", l.Tie.Holder == holder)
+}

@@ -39,7 +39,7 @@ func (s *State) partingCap() power.Watts {
 		return power.Max
 	case s.Format() < Format5:
 		return max(base, s.LowestCap())
-	case s.Tie.Base.Watts == 0 || s.CapUnnamed(): // the reserves may be a recovery's guesses
+	case s.Bound() && s.Tie.Base.Watts == 0 || s.Recovering && s.Tie.Joining || s.CapUnnamed(): // the reserves may be a recovery's guesses
 		return max(base, s.floors.lasting())
 	default:
 		return max(base, s.floors.needed)
@@ -48,12 +48,16 @@ func (s *State) partingCap() power.Watts {
 
 // leaveSite makes the lower cap pending. A forced leaving waits for nothing else, so it does that even if an earlier change has set the cap.
 func (s *State) leaveSite(forced bool) {
-	tie, limit := *s.Tie, s.partingCap()
+	tie := *s.Tie
+	if s.Tie = &tie; forced && tie.LastBase() == 0 && (tie.UsedBy == 0 || tie.UsedBy == tie.Holder) {
+		tie.Former = tie.Reserved // the site will never name a base now, so the ticket's is the last that is known
+	}
+	limit := s.partingCap()
 	lowers, unfit := limit < s.Cap && !tie.Leaving, forced && !s.CapUnnamed() && s.Floors()+s.Held() > limit
 	if lowers || unfit {
 		s.setCap(SetCap, min(limit, s.CapGoal()))
 	}
-	tie.Leaving, s.Tie = true, &tie
+	tie.Leaving = true
 }
 
 // highestCap returns the highest cap that a leaving allows, if there is one.
@@ -78,8 +82,8 @@ func (s *State) keepCapWithinBase() {
 
 func (s *State) endTie() {
 	s.keepCapWithinBase()
-	if s.Format() >= Format5 {
-		s.FormerTie = &Tie{Ticket: Ticket{HallID: s.Tie.HallID}, Holder: s.Tie.Holder}
+	if s.Format() >= Format5 && (s.Bound() || s.FormerTie == nil) { // a joining that failed must not hide the cluster's true place
+		s.FormerTie = &Tie{Ticket: Ticket{HallID: s.Tie.HallID, Digest: s.Tie.Digest}, Holder: s.Tie.Holder}
 	}
 	s.Tie = nil
 }

@@ -66,3 +66,29 @@ func TestASiteLowersNoBaseOfAHallThatHasLeft(t *testing.T) {
 	l.ask(Request{Kind: SetBase, Name: "a", Watts: 2000}, Conflict)
 	l.is("a raise needs only room", l.Enforced(l.ask(Request{Kind: SetBase, Name: "a", Watts: 4000}, "")))
 }
+
+func TestASiteTakesBackARaiseThatAHallWhichHasLeftNeverHeard(t *testing.T) {
+	l := newSite(t)
+	left := l.obeying("a")
+	left.Terms.Left = true
+	l.hear(left)
+	l.ask(Request{Kind: SetBase, Name: "a", Watts: 9000}, "")
+	l.ask(Request{Kind: SetBase, Name: "a", Watts: 2999}, Conflict)
+	l.is("the raise is undone", l.Enforced(l.ask(Request{Kind: SetBase, Name: "a", Watts: 3000}, "")) && l.Floors() == 3000)
+	l.ask(Request{Kind: SetBase, Name: "a", Watts: 5000}, "")
+	left = l.obeying("a")
+	l.hear(left)
+	left.Terms.Left = true
+	l.hear(left)
+	l.ask(Request{Kind: SetBase, Name: "a", Watts: 3000}, Conflict)
+}
+
+func TestAForcedLeavingBeforeAnyBaseGoesByTheTicket(t *testing.T) {
+	for usedBy, want := range map[uint32]power.Watts{0: 2500, 99: 6000} {
+		l, join := newJoiner(t, 0), joinWith(1, usedBy)
+		join.Ticket.Reserved = 2500
+		l.ask(join, "")
+		l.ask(Request{Kind: LeaveSite, Force: true}, "")
+		l.is("the cap is the base, unless the ticket is another cluster's", l.Cap == want)
+	}
+}

@@ -26,6 +26,7 @@ type Tie struct {
 
 	Base    wire.Base
 	Former  power.Watts `cbor:",omitempty"` // the base before a recovery
+	Awaited wire.Base   `cbor:",omitzero"`  // the first base, while the hall is Joining and borrows before it takes that
 	Settled bool        // as in wire.HallTerms
 	New     bool        `cbor:",omitempty"` // it has never been Settled, so its nodes may have what its own cap gave them
 	Found   bool        `cbor:",omitempty"` // it has found floors since it was last Settled, for which the site may hold nothing
@@ -40,17 +41,18 @@ type Tie struct {
 
 // TieUpdate is what a hall's leader has to commit about its site.
 type TieUpdate struct {
-	Joined uint64         // the Tie that this is about
-	Base   wire.Base      `cbor:",omitzero"`  // as in the site's offer
-	Heard  uint64         `cbor:",omitempty"` // that offer's Declared
-	Left   bool           `cbor:",omitempty"` // as in that offer
-	Linger *wire.Linger   `cbor:",omitempty"` // that of the hall's nodes, if it has changed
-	Fit    *power.Watts   `cbor:",omitempty"` // all leases fit the loan and a Spare of this much
-	Roots  *wire.RootList `cbor:",omitempty"` // the site's, if they have changed
+	Joined  uint64         // the Tie that this is about
+	Base    wire.Base      `cbor:",omitzero"`            // as in the site's offer
+	Awaited wire.Base      `cbor:",omitzero" format:"5"` // that base, if the hall is not to take it yet
+	Heard   uint64         `cbor:",omitempty"`           // that offer's Declared
+	Left    bool           `cbor:",omitempty"`           // as in that offer
+	Linger  *wire.Linger   `cbor:",omitempty"`           // that of the hall's nodes, if it has changed
+	Fit     *power.Watts   `cbor:",omitempty"`           // all leases fit the loan and a Spare of this much
+	Roots   *wire.RootList `cbor:",omitempty"`           // the site's, if they have changed
 }
 
 // LastBase returns the last base that the hall knows of, which a recovery may have outdated, or 0.
-func (t *Tie) LastBase() power.Watts { return cmp.Or(t.Base.Watts, t.Former) }
+func (t *Tie) LastBase() power.Watts { return cmp.Or(t.Base.Watts, t.Awaited.Watts, t.Former) }
 
 func (s *State) awaitTie(kind Kind) {
 	s.markReplaced(func(p Pending) bool { return p.Kind == JoinSite || p.Kind == LeaveSite })
@@ -83,7 +85,7 @@ func (s *State) SpareOf(base power.Watts) power.Watts { return s.headroom(base, 
 func (s *State) Terms() wire.HallTerms {
 	t, f := s.Tie, s.floors
 	terms := wire.HallTerms{
-		Base: t.Base, Settled: t.Settled, Linger: t.Linger, Declared: t.Declared,
+		Base: t.Base, Settled: t.Settled, Linger: t.Linger, Declared: t.Declared, KnowsBase: t.Awaited.Watts != 0,
 		Floors: f.needed + f.aside, Aside: f.aside, Capacity: f.capacity, Overdrawn: uint32(f.overdrawn), Watched: uint32(f.watched),
 	}
 	if t.New {
@@ -120,8 +122,11 @@ func (s *State) checkBaseGrowth(r rise) *Refusal {
 
 // After returns the tie once an update has been applied at that revision, but for its Fit and its Left.
 func (t Tie) After(u *TieUpdate, revision uint64) Tie {
+	if t.Joining && u.Awaited.Watts != 0 {
+		t.Awaited = u.Awaited
+	}
 	if t.Base.Version.Less(u.Base.Version) {
-		t.Base, t.Joining, t.Settled = u.Base, false, false
+		t.Base, t.Awaited, t.Joining, t.Settled = u.Base, wire.Base{}, false, false
 	}
 	if u.Roots != nil {
 		t.Listed, t.Roots = u.Roots.RootsVersion, slices.DeleteFunc(slices.Clone(u.Roots.Addresses[:]), func(a string) bool { return a == "" })

@@ -28,6 +28,7 @@ const (
 // has fallen counts too, until it has settled.
 type checker struct {
 	*world
+	tie     *state.Tie                 // as after the last entry
 	state   *state.State               // the last that was created; a restore leaves a gap
 	limits  []*watchedLimit            // the cap, then the circuits
 	around  map[string][]*watchedLimit // the circuits of each node's name

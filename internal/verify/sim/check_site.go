@@ -75,17 +75,17 @@ func (h *watchedHall) followEntry(command state.Command, _ state.Result) {
 
 // followLeaving demands that a leaving hall's cap follows its base down, and takes such a fall for a lowering like any other.
 func (c *checker) followLeaving(u *state.Update) {
-	s, saved := c.state, c.theCap()
-	if hasLeft := s.Tie == nil && u != nil && u.Tie != nil && u.Tie.Left; hasLeft && s.Cap < saved.limit {
-		c.save(saved, s.Cap, 0)
+	s, saved, tie := c.state, c.theCap(), c.state.Tie
+	if hasLeft := s.Tie == nil && u != nil && u.Tie != nil && u.Tie.Left; hasLeft && c.tie != nil {
+		tie = new(c.tie.After(u.Tie, s.Revision))
 	}
-	if s.Tie == nil || !s.Tie.Leaving || s.Tie.LastBase() == 0 || s.Format() < state.Format5 {
+	if c.tie = s.Tie; tie == nil || !tie.Leaving || tie.LastBase() == 0 || s.Format() < state.Format5 {
 		return
 	}
 	switch needed, _ := saved.need(s); {
-	case s.Cap > max(s.Tie.LastBase(), needed):
-		c.fail("cap", "the hall is leaving with a cap of %d W over a base of %d W", s.Cap, s.Tie.LastBase())
-	case s.Cap < saved.limit && s.Cap >= s.Tie.LastBase():
+	case s.Cap > max(tie.LastBase(), needed):
+		c.fail("cap", "the hall is leaving with a cap of %d W over a base of %d W", s.Cap, tie.LastBase())
+	case s.Cap < saved.limit && s.Cap >= tie.LastBase():
 		c.save(saved, s.Cap, 0)
 	}
 }

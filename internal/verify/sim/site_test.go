@@ -458,3 +458,65 @@ func TestAHallSettlesUnderABaseThatComesRightAfterAnother(t *testing.T) {
 	s.wait(150 * time.Millisecond)
 	s.enforce(state.Request{Kind: state.SetBase, Name: s.east.name, Watts: hallBase})
 }
+
+func TestSiteDoesNotTakeItsOwnAbsenceForAHallsSilence(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	before, other := s.log.state.Enclave(s.east.name).Manager, s.copyOfEast()
+	other.ask(state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.east.name)})
+	s.wait(3 * time.Second)
+	healAll, healEast := s.lose(s.across), s.lose(s.site.link(s.east))
+	s.wait(7 * time.Second)
+	healAll()
+	s.wait(300 * time.Millisecond)
+	healEast()
+	if s.wait(3 * time.Second); s.log.state.Enclave(s.east.name).Manager != before {
+		t.Fatal("the copy has taken the hall's place")
+	}
+}
+
+func TestSiteHearsNoConfirmedRestoreThatIsStillRecovering(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	before := s.log.state.Enclave(s.east.name).Manager
+	s.lose(s.between(processesOf(s.east.roots), append(processesOf(s.east.world.nodes), processesOf(s.east.managers)...), false))
+	s.east.restore(s.east.log.state.Snapshot(), 4*highest)
+	s.wait(3 * time.Second)
+	for _, kind := range confirmations {
+		s.east.ask(state.Request{Kind: kind})
+	}
+	s.wait(20 * time.Second)
+	if own := s.east.log.state; !own.Recovering || own.Doubts.Has(state.DoubtsThatFreeze) || s.log.state.Enclave(s.east.name).Manager != before {
+		t.Fatal("the restore is not confirmed and still recovering, or has deposed the hall's leader")
+	}
+}
+
+// The other hall's slow devices keep the joining one waiting for its first loan.
+func TestSiteStopsCountingAHallThatIsLostBeforeItsFirstLoan(t *testing.T) {
+	for _, fault := range []string{"dead", "cut", "cut and stalled"} {
+		t.Run(fault, func(t *testing.T) {
+			s := newSiteScript(t, "bmc", 0)
+			if !s.east.carryOut(state.Request{Kind: state.LeaveSite}) || !s.east.carryOut(state.Request{Kind: state.SetCap, Watts: 4 * highest}) {
+				t.Fatal("the hall has not left")
+			}
+			s.reach(4*highest, siteCap-hallBase)
+			s.east.ask(state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.east.name)})
+			s.until("the site hears the hall", func() bool { return s.log.state.Enclave(s.east.name).Joining() > 0 })
+			if s.wait(150 * time.Millisecond); !s.east.log.state.Tie.Joining {
+				t.Fatal("the hall has its base already")
+			}
+			s.lose(s.site.link(s.east))
+			switch fault {
+			case "dead":
+				for _, r := range s.east.roots {
+					r.down()
+				}
+			case "cut and stalled":
+				s.stall(s.east.roots, 30*time.Second)
+			}
+			s.wait(10 * time.Second)
+			s.enforce(state.Request{Kind: state.SetCap, Watts: siteCap - 1000})
+			if has := s.east.theCap().settings; has > hallBase {
+				t.Fatalf("the hall has %v", has)
+			}
+		})
+	}
+}

@@ -102,7 +102,7 @@ func (s *storm) keepRepairing() {
 		switch lowest := saved.LowestCap(); {
 		case lowest > saved.Feed:
 			s.ask(state.Request{Kind: state.SetFeed, Watts: power.Max})
-		case lowest > saved.Cap:
+		case lowest > saved.Cap && (saved.Tie == nil || !saved.Tie.Leaving): // a hall that is leaving refuses that
 			s.ask(state.Request{Kind: state.SetCap, Watts: min(lowest+s.watts(0, 3000), saved.Feed)})
 		}
 	}

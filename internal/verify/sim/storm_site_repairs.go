@@ -65,8 +65,7 @@ func (s *siteStorm) keepRepairingSite() {
 	}
 	lowest := site.LowestCap()
 	for _, h := range s.halls {
-		leaving := h.log.state.Tie != nil && h.log.state.Tie.Leaving // its own operators may go on asking in vain for a higher cap
-		if !h.log.state.Created() || h.unanswered() && !leaving {
+		if !h.log.state.Created() || h.unanswered() {
 			continue
 		}
 		switch tie, ticket := h.log.state.Tie, s.ticket(h.name); {

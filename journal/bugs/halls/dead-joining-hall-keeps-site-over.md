@@ -4,6 +4,10 @@
 
 **Cause.** The site counted the hall at its own cap until it said that it had settled.
 
-**Fix.** If the hall had taken its base, that figure now lapses with its leases and holds. A cluster that dies before it has taken one is still counted at its own cap: the site cannot tell that from a cut, in which it would go on drawing so much.
+**Fix.** If the hall had taken its base, that figure now lapses with its leases and holds.
 
-**Test.** `TestSiteStopsCountingADeadHallThatHadYetToFitItsBase`.
+That left the script wrong in 2 runs of 5, since a joining hall borrows for up to 4 s before it takes its base. So it now saves that base as soon as it borrows, and tells the site. From then on any of its leaders that loses the site takes the base, and renews no lease until it has. The figure lapses in that case too.
+
+**Cost.** An election in the hall during those seconds takes its nodes down to the base for a moment. A cluster that dies within a few round trips of its first word is still counted at its own cap. The site cannot tell that from one that never heard it, which would go on drawing so much.
+
+**Test.** `TestSiteStopsCountingADeadHallThatHadYetToFitItsBase` and `TestSiteStopsCountingAHallThatIsLostBeforeItsFirstLoan`.

@@ -6,6 +6,6 @@
 
 **Fix.** It says so only once it has been given a base and has settled, and [its cap follows that base](leaving-hall-misses-lower-base.md). Putting the base in the ticket was not chosen: a ticket can be old, and a wrong one would cut a cluster that the site never admitted.
 
-**Cost.** A forced leaving before any base was named still lowers nothing. If the site has heard that cluster, it goes on counting it at its own cap.
+**Cost.** A forced leaving before any base was named lowered nothing, until [a later fix](forced-leave-before-any-base.md).
 
 **Test.** `TestALeavingHallsCapFollowsItsBase`.

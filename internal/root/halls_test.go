@@ -1,0 +1,25 @@
+package root
+
+import (
+	"slices"
+	"testing"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+func TestASiteTakesAHallsDrawOnlyFromTheLeaderThatItFollows(t *testing.T) {
+	var taken []power.Watts
+	r := New(Config{Draws: func(m wire.Message) { taken = append(taken, m.(*wire.Drawn).Parts[0].Measured) }}, nil, nil)
+	r.state.Apply(1, state.Command{Genesis: &state.Genesis{IsSite: true, Cap: 10_000}})
+	r.state.Apply(2, state.Command{Request: &state.Request{Kind: state.AddHall, Name: "a", Watts: 3000}})
+	id, leader := wire.HallID{Hall: "a", Serial: r.state.Revision}, wire.Session{Manager: 7, Run: 5}
+	r.state.Apply(3, state.Command{Update: &state.Update{Halls: []state.HallReport{{HallID: id, Leader: leader}}}})
+	for i, sender := range []wire.Session{leader, {}, {Manager: 7, Run: 4}, {Manager: 7, Run: 6}, {Manager: 8, Run: 5}} {
+		r.receiveHallDrawn(1, &wire.HallDrawn{HallID: id, Leader: sender, Sum: wire.Sum{Measured: power.Watts(i)}})
+	}
+	if !slices.Equal(taken, []power.Watts{0, 1}) {
+		t.Errorf("the site took the draws of senders %v", taken)
+	}
+}
