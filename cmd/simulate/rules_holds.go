@@ -9,7 +9,7 @@ var holdRules = []rule{
 	{"a hold keeps an unclaimed node from being released", "manager/grants/lease.go", " && !n.overstays()", ""},
 	{"a takeover waits for the roster that has the holds", "manager/grants/takeover.go", "(t.roster != 0 || !t.holds)", "true"},
 	{"any node with a hold may be in a new part", "manager/grants/holds.go", "if !t.Wired() {", "if false {"},
-	{"a hold that is reserved as a floor takes nothing from a reserve", "manager/grants/takeover.go", " && (!r.Keeps || !n.terms.FloorPending)", ""},
+	{"a hold that is reserved as a floor takes nothing from a reserve", "manager/grants/takeover.go", " && !n.keptAsFloor(r, setting)", ""},
 	{"only a fresh report of another machine ends a hold", "manager/grants/holds.go", " && r.Fence == n.fence", ""},
 	{"a hold outlasts a lease that the next machine still has", "manager/grants/holds.go", "r.Holding == 0 || r.Keeps", "true"},
 	{"a setting that is kept from another enclave ends before any raise", "manager/grants/reports.go", "n.endForeignSetting(r)", ""},

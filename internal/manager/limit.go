@@ -83,7 +83,9 @@ func (e *enclave) reseat() {
 			n.limits, l.members = append(n.limits, l), append(l.members, n)
 		}
 		n.seat, n.stuck = n.limits[len(n.limits)-1].pool.Add(place, len(e.members), n.lease.Offer()), 0
-		n.setStuck(n.lease.Held()) // until a pass has given its seat a need
+		// It has no share, and its watts stay where they are, until a pass has given its seat a need.
+		n.sharing = false
+		n.setStuck(n.lease.Held())
 	}
 	e.whole().pool.SetSteps(e.cheapness())
 	for _, l := range e.limits {

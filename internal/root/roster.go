@@ -121,6 +121,9 @@ func (e *enclave) sendMembers() {
 			Serial: e.leader.state.KeySerial(n.Name), Hardware: n.Key, Range: n.Grantable(), Timing: n.Timing(),
 			Hold: n.Hold(), Keep: n.Keeps(), Widest: n.Widest(), Successor: e.leader.state.SuccessorKey(n),
 		}
+		if m.Hold != 0 && m.FloorPending {
+			m.Reserved = n.Reserved
+		}
 		if !e.leader.state.MayCall(n.FoundIn) {
 			m.Addr = netip.AddrPort{}
 		}

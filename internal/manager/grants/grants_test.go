@@ -262,3 +262,14 @@ func TestNoDeviceRisesWhileALoweringIsOverdue(t *testing.T) {
 		t.Errorf("once the lowering is met, it is offered %v", idle.Offer())
 	}
 }
+
+func TestAKeptSettingComesOutOfTheReserveUnlessItIsReservedAsAFloor(t *testing.T) {
+	for reserved, left := range map[power.Watts]power.Watts{1200: 1000, 2200: 2000, 0: 2000} {
+		b := newBench(2, 2000, 2000)
+		n := b.whole().leases[0]
+		n.terms.Hold, n.terms.FloorPending, n.terms.Reserved = datasheet.KeepSetting, true, reserved
+		if b.report(0, wire.Report{Floor: 1200, Landed: 1000, Holding: 1000, Keeps: true}); b.whole().Reserve() != left {
+			t.Errorf("with %v reserved as its floor, the reserve has %v left", reserved, b.whole().Reserve())
+		}
+	}
+}

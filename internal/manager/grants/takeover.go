@@ -121,8 +121,7 @@ func (n *Lease) takeClaim(now clock.Time, r *wire.Report) (setting power.Watts) 
 	// Unreplaced watts may have been reclaimed long ago, so they do not come out of the reserve.
 	held := max(holding, min(n.unreplaced(r), n.terms.Widest))
 	n.account.Inherit(setting, held, now.Add(lease.Stretch(lease.NodeTerm)))
-	// A setting that was kept through a recovery or a wrong `node off` is reserved as a floor, and is in no ledger.
-	reserved := n.Inherited() && (!r.Keeps || !n.terms.FloorPending)
+	reserved := n.Inherited() && !n.keptAsFloor(r, setting)
 	for _, l := range n.limits {
 		var room power.Watts
 		if reserved {
@@ -134,6 +133,13 @@ func (n *Lease) takeClaim(now clock.Time, r *wire.Report) (setting power.Watts) 
 	}
 	n.claim = claim{at: r.Clock, until: r.Until, setting: holding, renewal: n.tenure.renewals.Next()}
 	return setting
+}
+
+// keptAsFloor reports whether the roots reserve a claimed setting as the node's floor, so that it may be in no ledger.
+// They do so for one that was kept through a recovery or a wrong `node off`.
+func (n *Lease) keptAsFloor(r *wire.Report, setting power.Watts) bool {
+	covered := n.terms.Reserved == 0 || min(r.Floor, n.terms.Floor)+setting <= n.terms.Reserved
+	return r.Keeps && n.terms.FloorPending && covered
 }
 
 // followClaim takes in the writes that have landed since the claim, and reports whether one was a cut.

@@ -14,6 +14,9 @@ const (
 	// Real caps are also passed by about 1% for moments. So a reading that is above its bound by no more
 	// than slightOvershoot counts only once readings have been above theirs for a moment longer than within them.
 	slightOvershoot, moment = 0.02, time.Second
+	// Real caps have been measured to be passed by 19% at most. Readings that pass theirs by grossOvershoot are forgiven
+	// only after maxRelapse, since a device that ignores its grants shows only in its job's peaks.
+	grossOvershoot = 0.25
 	// probation is how long all readings must be within the bound for earlier ones to be forgiven. Less would
 	// clear a device in each dip of its job, and more keeps a mended one at its floor for longer.
 	probation = 5 * time.Second
@@ -25,6 +28,7 @@ const (
 // so that a job which dips now and then cannot hide a device that ignores its grants.
 type conduct struct {
 	overshot time.Duration // how long readings have been so, since the last probation was served
+	gross    clock.Time    // when one of them was last above its bound by grossOvershoot; 0 if none was
 	credible bool          // one of those readings was one that the hardware can draw
 	obedient clock.Time    // when the present run of readings within their bounds began; Never if there is none
 	judged   clock.Time    // the time of the last reading
@@ -69,6 +73,9 @@ func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Wa
 			c.relapse()
 		}
 		c.overshot, c.credible = c.overshot+span, c.credible || possible
+		if float64(drawn) > float64(bound)*(1+grossOvershoot) {
+			c.gross = at
+		}
 		c.obedient, c.within, c.pardon = clock.Never, false, nil
 		return
 	}
@@ -77,7 +84,9 @@ func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Wa
 		if c.overdrawn() {
 			c.pardon = &pardon{bound, clock.Never}
 		}
-		c.within, c.overshot, c.credible = true, 0, false
+		if c.within = true; c.departs() || c.gross == 0 || at.Sub(c.gross) > maxRelapse {
+			c.overshot, c.credible, c.gross = 0, false, 0
+		}
 	}
 	if c.within && at.Sub(c.obedient) > maxRelapse {
 		c.pardon, c.extension = nil, 0

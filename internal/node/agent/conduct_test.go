@@ -171,3 +171,41 @@ func TestEachRelapseDoublesTheProbation(t *testing.T) {
 		}
 	}
 }
+
+func TestBriefPeaksFarAboveTheSettingAddUp(t *testing.T) {
+	for pause, named := range map[time.Duration]bool{probation + time.Second: true, time.Minute: true, maxRelapse + time.Second: false} {
+		b := newBench()
+		for range 2 {
+			b.drawFor(pause, 1200)
+			b.drawFor(200*time.Millisecond, 3100)
+		}
+		if b.call(5); b.last().Departing != named {
+			t.Errorf("with peaks %v apart: %+v", pause, b.last())
+		}
+	}
+}
+
+func TestAFailedSensorProvesNothing(t *testing.T) {
+	b := newBench()
+	b.drawFor(time.Second, 2000)
+	b.reading.Guessed = 3100
+	if b.drawFor(2*probation, 3100); b.last().Departing || b.last().Above != 0 {
+		t.Errorf("a sound device: %+v", b.last())
+	}
+	b.reading.Guessed = 0
+	b.drawFor(time.Second, 3100)
+	b.reading.Guessed = 3100
+	if b.drawFor(2*probation, 3100); !b.last().Departing {
+		t.Errorf("one that ignored its grants: %+v", b.last())
+	}
+}
+
+func TestALimitThatIsStuckFarTooHighIsNoBrokenSensor(t *testing.T) {
+	for _, unlimited := range []bool{false, true} {
+		b := newBench()
+		b.reading.Unlimited = unlimited
+		if b.drawFor(2*time.Second, 7000); !b.last().Departing || b.last().Excused == unlimited {
+			t.Errorf("the limit is stuck: %v; %+v", unlimited, b.last())
+		}
+	}
+}

@@ -33,6 +33,9 @@ type meter struct {
 	tied       power.Watts // as in device.Reading
 	throttled  bool        // as in device.Reading
 	incomplete bool        // as in device.Reading
+	guessed    power.Watts // as in device.Reading
+	unlimited  bool        // as in device.Reading
+	measured   clock.Time  // of the last reading in which nothing was guessed
 	mayLack    power.Watts // the most that the node can have lacked since the reading before
 	conduct    conduct
 	dips       dips
@@ -48,7 +51,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 		device: dev, sheet: sheet, period: sheet.Sample, gauge: estimate.NewGauge(sheet),
 		// What came before is unknown, and may not have settled.
 		settings: history{earlier: []change{{now, sheet.Max}}, latest: change{now, landed.At(now)}}, ceilings: history{latest: change{now, sheet.Max}},
-		began: now, awaited: now, conduct: conduct{obedient: clock.Never},
+		began: now, awaited: now, measured: now, conduct: conduct{obedient: clock.Never},
 	}
 }
 
@@ -76,6 +79,7 @@ func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts
 	m.tied, m.throttled = r.Tied, r.Throttled
 	m.draw, m.counted = min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	m.withheld, m.rest, m.incomplete = min(max(r.Withheld, 0), power.Max), min(max(r.Rest, 0), power.Max), r.Incomplete
+	m.guessed, m.unlimited = min(max(r.Guessed, 0), m.draw), r.Unlimited
 	m.weigh(now, r.At, landed, short)
 }
 
@@ -104,17 +108,25 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 	m.awaited, m.sampled = now, at
 	// Watts that an idle part ties up must be granted too, so the gauge takes them for drawn.
 	needed := max(m.draw, min(m.draw+m.tied, landed.At(now)))
+	if m.guessed == 0 {
+		m.measured = at
+	} else { // or the guess would be learned as the sensor's gain
+		needed = min(needed, landed.At(now))
+	}
 	sample := estimate.Sample{At: at, Draw: needed, Counted: m.counted, Throttled: m.throttled, Setting: landed.At(now)}
 	sample.Bound, sample.Unsteady = m.settings.meanBound(at, m.sheet.Window, m.sheet.Settle, &sample.Bounds)
 	_, sample.Highest = m.ceilings.between(at.Add(-window), now+1)
 	if m.began < at.Add(-reach) { // or the settings behind the reading are unknown
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.
 		mean := (m.mostDrawn(at, window, now) + m.mostDrawn(at, window/2, now) + 1) / 2
-		m.conduct.judge(at, m.sheet.Sample, m.leastDrawn(), mean, m.possible())
+		// A failed sensor is no proof that the device obeys, nor that it does not.
+		if known := m.sheet.LeastDrawn(m.draw - m.guessed); m.guessed == 0 || known > mean {
+			m.conduct.judge(at, m.sheet.Sample, known, mean, m.possible())
+		}
 		sample.Departing = m.conduct.departs()
 		m.gauge.Observe(&sample, short)
 	}
-	m.dips.note(at, m.draw, m.throttled, &m.sheet.Device)
+	m.dips.note(at, m.evident(), m.throttled, &m.sheet.Device)
 }
 
 // mostDrawn returns the most that a node which obeys can have drawn in the last part of a reading's window.
@@ -137,11 +149,23 @@ func (m *meter) mostLacked(at clock.Time) power.Watts {
 	return max(m.sheet.Max-lowest, 0)
 }
 
-// leastDrawn returns the least that the node can have drawn, by the last reading and the sensor's figures.
-func (m *meter) leastDrawn() power.Watts { return m.sheet.LeastDrawn(m.draw) }
+// patience is how long a sensor may give no reading before cuts are confirmed without it.
+func (m *meter) patience() time.Duration { return 2*m.sheet.Sample + stalledAfter }
 
-// possible reports whether the last reading is one that the hardware could draw, with room to spare. Any other is a broken sensor's.
-func (m *meter) possible() bool { return m.draw <= 2*m.sheet.Max }
+// evident returns the draw that cuts are confirmed by. It leaves out the guesses for sensors that have been given up on.
+func (m *meter) evident() power.Watts {
+	if m.sampled.Sub(m.measured) >= m.patience() {
+		return m.draw - m.guessed
+	}
+	return m.draw
+}
+
+// leastDrawn returns the least that the node can have drawn, by the last reading and the sensor's figures.
+func (m *meter) leastDrawn() power.Watts { return m.sheet.LeastDrawn(m.evident()) }
+
+// possible reports whether the last reading is one that the hardware could draw, with room to spare. Any other is a broken sensor's,
+// unless the limits themselves allow it.
+func (m *meter) possible() bool { return m.unlimited || m.draw-m.guessed <= 2*m.sheet.Max }
 
 // above returns the least that the node drew by the last reading if that is more than a bound, and otherwise 0. That confirms
 // the node's cuts, so the highest setting stands in for a first reading. Only a sensor that has stopped or is broken is given up on.
@@ -150,13 +174,13 @@ func (m *meter) above(now clock.Time, bound power.Watts) power.Watts {
 	if m.sampled == 0 {
 		drawn = m.sheet.Max
 	}
-	suspect := m.conduct.passing > 0 // neither a dip between high readings nor a raise after one confirms anything
+	suspect := m.conduct.passing > 0 && m.sampled.Sub(m.conduct.judged) < m.patience() // neither a dip between high readings nor a raise after one confirms anything
 	if suspect {
 		drawn = max(drawn, m.conduct.passed)
 	}
 	drawn = max(drawn, m.dips.drawnBefore())
 	drawn = max(drawn, m.undoneInDip(drawn, bound, suspect))
-	stopped := now.Sub(m.awaited) >= 2*m.sheet.Sample+stalledAfter
+	stopped := now.Sub(m.awaited) >= m.patience()
 	if m.conduct.overdrawn() || !stopped && m.possible() && (drawn > bound || suspect) {
 		return max(drawn, bound)
 	}

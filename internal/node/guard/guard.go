@@ -65,7 +65,8 @@ type Guard struct {
 	reading  device.Reading
 	unbilled float64 // joules that the readings' rounding has left over
 
-	awaitedNewer bool // the next reading has waited for newer samples already
+	awaitedNewer bool    // the next reading has waited for newer samples already
+	pastWithheld history // of its readings
 }
 
 type write struct {

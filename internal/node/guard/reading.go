@@ -88,7 +88,9 @@ func (g *Guard) failSilentSensors(now clock.Time) (next clock.Time) {
 }
 
 func (g *Guard) takeReading(now clock.Time) {
-	r := device.Reading{Draw: g.mostDrawn(now), Withheld: g.withheld(now), At: now}
+	r := device.Reading{Withheld: g.withheld(now), Unlimited: g.state == Failing, At: now}
+	g.pastWithheld.note(now, r.Withheld, g.meterLag())
+	r.Draw, r.Guessed = g.mostDrawn(now)
 	r.Counted, r.Incomplete = g.countEnergy(now)
 	if g.meter(now) == nil {
 		r.Rest = g.config.Rest
@@ -115,25 +117,27 @@ func (g *Guard) meter(now clock.Time) *sensor {
 	return nil
 }
 
-// mostDrawn returns the node's draw, with all that is not measured at its worst. The agent confirms cuts by it.
-func (g *Guard) mostDrawn(now clock.Time) power.Watts {
-	draw := g.config.Rest
+// mostDrawn returns the node's draw, with all that is not measured at its worst, and how much of that stands in for failed sensors.
+// The agent confirms cuts by it.
+func (g *Guard) mostDrawn(now clock.Time) (draw, guessed power.Watts) {
+	known := g.config.Rest
 	for i := range g.parts {
 		if s := &g.sensors[i]; s.works(now) {
-			draw += s.Draw
+			known += s.Draw
 		} else {
-			draw += g.parts[i].Peak()
+			guessed += g.parts[i].Peak()
 		}
 	}
 	if meter := g.meter(now); meter != nil {
-		draw = max(meter.Draw-g.withheld(now), 0)
+		known, guessed = g.lessWithheld(now, meter.Draw, known), 0
 	}
+	draw = known + guessed
 	// The agent takes it that a setting falls at its deadline. While limits are stuck above the
 	// setting the node could draw them at any moment, and only its reading can tell the agent so.
 	if g.state == Failing {
-		draw = max(draw, g.held(now))
+		draw, known = max(draw, g.held(now)), max(known, g.held(now))
 	}
-	return draw
+	return draw, draw - known
 }
 
 // countEnergy returns the mean of what was really measured since the last reading, which jobs

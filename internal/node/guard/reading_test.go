@@ -115,3 +115,9 @@ func TestOneLostSampleLeavesNoSensorARoundBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadingSaysHowMuchOfItStandsInForFailedSensors(t *testing.T) {
+	if r := guarded(t, mixed).read(unread, 700, 200, 50); r.Guessed != cpu.Max || r.Unlimited {
+		t.Errorf("the node reads %+v", r)
+	}
+}

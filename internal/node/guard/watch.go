@@ -1,6 +1,8 @@
 package guard
 
 import (
+	"time"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 )
@@ -26,4 +28,14 @@ func (g *Guard) withheld(now clock.Time) (sum power.Watts) {
 		}
 	}
 	return sum
+}
+
+// meterLag is for how long the meter may still show what the parts drew. Its mean may be renewed only once in each window.
+func (g *Guard) meterLag() time.Duration { return 2 * (g.sheet.Window + g.sheet.Sample) }
+
+// lessWithheld takes off the meter's reading what the parts withheld when it was taken. That is
+// somewhere among their recent figures, so it picks the one that agrees best with the parts' own sum.
+func (g *Guard) lessWithheld(now clock.Time, metered, byParts power.Watts) power.Watts {
+	least, most := g.pastWithheld.since(now.Add(-g.meterLag()))
+	return max(min(byParts, metered-least), metered-most, 0)
 }

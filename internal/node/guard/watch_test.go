@@ -39,3 +39,16 @@ func TestASettingWithNoDeadlineIsKept(t *testing.T) {
 	n.run(10 * time.Second)
 	n.expectSetting(1500)
 }
+
+func TestAMeterThatLagsBehindADipShowsNoOverdraw(t *testing.T) {
+	config := mixed
+	config.Watch, config.Meter = true, &cpu.Device
+	n := guarded(t, config)
+	n.read(400, 700, 700, 50, 2000)
+	if r := n.read(100, 100, 100, 50, 2000); r.Draw > 700 {
+		t.Errorf("at its floor of 700 W, it reads %+v", r)
+	}
+	if r := n.read(100, 100, 100, 50, 500); r.Draw != 500 {
+		t.Errorf("once the meter shows the dip to 500 W, it reads %+v", r)
+	}
+}

@@ -64,6 +64,7 @@ type Member struct {
 	Keep      bool           // as in Grant
 	Widest    power.Watts    // the most headroom that any grant can have left it with
 	Successor uint32         // the Hardware of another machine that has been heard at Addr; 0 for none
+	Reserved  power.Watts    // as its floor, while FloorPending; 0 from a root that does not say
 }
 
 // A member has its range, timing and parts only if they differ from those of the one before it.
@@ -96,10 +97,13 @@ func (m *Member) fields(c *codec) {
 		c.watts(&m.Widest)
 		number(c, &m.Successor)
 	} else if c.decoding {
-		m.Hold, m.Widest, m.Successor = 0, 0, 0
+		m.Hold, m.Widest, m.Successor, m.Reserved = 0, 0, 0, 0
 	}
 	number(c, &m.Number)
 	c.jobRange(&m.JobRange)
+	if held {
+		c.watts(&m.Reserved)
+	}
 }
 
 func (c *codec) jobRange(r *power.JobRange) {

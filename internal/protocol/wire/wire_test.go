@@ -76,7 +76,7 @@ func (f filler) fill(v reflect.Value) {
 		p.Hold = 0
 	case *Member:
 		if f.fillKind(v); p.Hold == 0 {
-			p.Widest, p.Successor = 0, 0
+			p.Widest, p.Successor, p.Reserved = 0, 0, 0
 		}
 	case *float64:
 		*p = float64(f.upTo(1<<20-1)) / 3
