@@ -86,6 +86,9 @@ func (o Offsets) index(t int64) int {
 
 func (o Offsets) at(t int64) int64 { return o[o.index(t)].Seconds }
 
+// midnight returns the reading of the zone's clocks at the start of the day of t, as if it were UTC.
+func (o Offsets) midnight(t int64) int64 { return (t + o.at(t)) / day * day }
+
 // During returns only the offsets that daily hours within a period depend on.
 func (o Offsets) During(p Period) Offsets {
 	if o == nil {
@@ -118,6 +121,22 @@ type Hours struct {
 // AllDay reports whether the hours are from midnight to midnight.
 func (h Hours) AllDay() bool { return h.Start == h.End }
 
+// EndOfNight returns when the hours that run through a midnight end, or that midnight if they do not.
+func (h Hours) EndOfNight(midnight time.Time) time.Time {
+	if h.End == 0 || h.End >= h.Start {
+		return midnight
+	}
+	zone := OffsetsOf(midnight.Location())
+	_, end := zone.resolve(zone.midnight(midnight.Unix()) + h.End)
+	return time.Unix(end, 0).In(midnight.Location())
+}
+
+// StartOn returns when the hours start on the day of t.
+func (h Hours) StartOn(t int64, zone Offsets) int64 {
+	start, _ := zone.resolve(zone.midnight(t) + h.Start)
+	return start
+}
+
 // String leaves out the days.
 func (h Hours) String() string {
 	return time.Unix(h.Start, 0).UTC().Format(layoutFor(h.Start)) + "-" + time.Unix(h.End, 0).UTC().Format(layoutFor(h.End))
@@ -140,7 +159,7 @@ func (h Hours) Around(t int64, zone Offsets) (periods []Period) {
 	if h.Days != 0 {
 		reach = 14 * day
 	}
-	today := (t + zone.at(t)) / day * day
+	today := zone.midnight(t)
 	for midnight := today - reach; midnight <= today+reach; midnight += day {
 		if !h.Days.has(time.Unix(midnight, 0).UTC().Weekday()) {
 			continue

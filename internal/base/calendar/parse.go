@@ -59,6 +59,12 @@ func IsTimeOfDay(s string) bool {
 	return ok
 }
 
+// IsDay reports whether a time is a whole day, such as tomorrow or 2027-01-06.
+func IsDay(s string) bool {
+	_, _, ok := wholeDay(s, time.Unix(First, 0).UTC())
+	return ok
+}
+
 // SecondOfDay returns what the clocks of a time's zone show, in seconds from midnight.
 func SecondOfDay(t time.Time) int64 { return int64(t.Hour()*3600 + t.Minute()*60 + t.Second()) }
 
@@ -162,11 +168,15 @@ func midnightOf(date string, now, base time.Time) (reading int64, ok bool) {
 
 // ParsePast reads what ParseStart does, and also how long ago, such as 12h, 7d or '2 hours ago'.
 func ParsePast(s string, now time.Time) (time.Time, error) {
+	if strings.HasPrefix(strings.TrimSpace(s), "+") {
+		return ParseFuture(s, now)
+	}
 	return parseRelative(strings.TrimSuffix(s, " ago"), now, -1)
 }
 
 // ParsePeriod reads the two ends of a past period, of which either may be empty. A day as the end is included.
 // A bare time of day as the start is the last that has passed, so that 22:00 to 06:00 is last night.
+// As the end, it is the next after the start, unless the start says how long ago: then it is today's.
 func ParsePeriod(sinceText, untilText string, now time.Time) (since, until time.Time, err error) {
 	bare := IsTimeOfDay(sinceText)
 	if sinceText != "" {
@@ -175,9 +185,9 @@ func ParsePeriod(sinceText, untilText string, now time.Time) (since, until time.
 	if bare && since.After(now) {
 		since, err = ParseStart("yesterday "+sinceText, now)
 	}
-	switch _, _, isDay := wholeDay(untilText, now); {
+	switch _, notNamed := ParseStart(sinceText, now); {
 	case untilText == "" || err != nil:
-	case isDay || bare && IsTimeOfDay(untilText):
+	case IsDay(untilText) || notNamed == nil && IsTimeOfDay(untilText):
 		until, err = ParseEnd(untilText, now, since)
 	default:
 		until, err = ParsePast(untilText, now)

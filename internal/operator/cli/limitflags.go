@@ -40,10 +40,22 @@ func (f *limitFlags) terms(old api.NamedLimit, now time.Time) (api.ChangeLimit, 
 		return change, err
 	}
 	now = now.In(location)
-	if err = cmp.Or(f.checkZones(location), f.readTimes(r, old.From, now)); err == nil {
-		f.readHours(&change, old, now)
+	if err = cmp.Or(f.checkZones(location), f.readTimes(r, old.From, now)); err != nil {
+		return change, err
 	}
-	return change, err
+	f.readHours(&change, old, now)
+	if hours, err := calendar.ParseHours(cmp.Or(r.Daily, old.Daily)); err == nil && calendar.IsDay(f.Until) {
+		r.Until = hours.EndOfNight(r.Until)
+	}
+	if f.From == "" && calendar.IsTimeOfDay(f.Until) && !r.Until.IsZero() && !r.Until.After(now) {
+		return change, fmt.Errorf("%s has passed since limit %s began; to end it now, use `wattlease limit remove`, and for the next %[1]s, give its day too", f.Until, old.Name)
+	}
+	return change, nil
+}
+
+// buildsOn reports whether a change was worked out from the old limit's end or hours, and so is wrong once those have changed.
+func (f *limitFlags) buildsOn(old api.NamedLimit, change api.ChangeLimit) bool {
+	return f.lengthens(old) || change.Daily != f.Daily
 }
 
 func (f *limitFlags) readPower(r *api.LimitTerms) (err error) {
@@ -125,9 +137,13 @@ func (f *limitFlags) readZone(r *api.LimitTerms) (err error) {
 	return err
 }
 
+// readTimes looks back for a bare end as far as it may have been meant: through today, and at least an hour.
 func (f *limitFlags) readTimes(r *api.LimitTerms, start, now time.Time) (err error) {
-	if start.Before(now) {
+	lately := now.Add(-max(time.Duration(calendar.SecondOfDay(now))*time.Second, time.Hour))
+	if start.IsZero() {
 		start = now
+	} else if start.Before(lately) {
+		start = lately
 	}
 	if f.From != "" {
 		start, err = calendar.ParseStart(f.From, now)

@@ -10,7 +10,7 @@ import (
 // readHours comes after readTimes. On a limit that repeats, a bare time of day or a length under a day speaks of
 // each day's hours, as in --days mon-fri --from 14:00 --for 2h. Any other time says when the repeating begins or ends.
 func (f *limitFlags) readHours(r *api.ChangeLimit, old api.NamedLimit, now time.Time) {
-	if r.Daily != "" || !f.repeats(old) {
+	if r.Daily != "" || f.Days+old.Daily+old.Days == "" {
 		return
 	}
 	bareFrom := calendar.IsTimeOfDay(f.From)
@@ -22,35 +22,31 @@ func (f *limitFlags) readHours(r *api.ChangeLimit, old api.NamedLimit, now time.
 	length, _ := calendar.ParseLength(f.For)
 	switch withinADay := length > 0 && length < calendar.Day; {
 	case calendar.IsTimeOfDay(f.Until):
+		if f.From == "" && !hadHours {
+			hours.Start = 0
+		}
 		hours.End, r.Until = calendar.SecondOfDay(r.Until), time.Time{}
 	case withinADay && f.lengthens(old) && hadHours:
 		hours.End, r.Until = hours.End+int64(length.Seconds()), time.Time{}
 	case withinADay && r.ForS != 0:
 		hours.End, r.ForS = hours.Start+r.ForS, 0
 	case wasOnce && f.From == "", bareFrom && hadHours: // the hours end as they did
+	case bareFrom && hours.Start != 0:
+		hours.End = 0
 	default:
 		return
 	}
 	r.Daily = hours.String()
 	r.Forever = r.Forever || wasOnce && r.Until.IsZero() && r.ForS == 0
-	if bareFrom && old.Daily+old.Days != "" && !earlierThatDay(r.From, old.From) {
+	if bareFrom && old.Daily+old.Days != "" {
 		r.From = time.Time{} // new hours neither move the first day, nor lift the period that began last night
 	}
-}
-
-func earlierThatDay(t, than time.Time) bool {
-	return t.Before(than) && t.Format(time.DateOnly) == than.In(t.Location()).Format(time.DateOnly)
 }
 
 // fillsTheDay reports whether daily hours would reach their own start if they were that much longer.
 func fillsTheDay(daily string, more time.Duration) bool {
 	hours, _ := calendar.ParseHours(daily)
 	return (time.Duration(hours.End-hours.Start)*time.Second+calendar.Day)%calendar.Day+more >= calendar.Day
-}
-
-// repeats leaves out a limit of whole days that is given only an end, as that is the end of the whole limit.
-func (f *limitFlags) repeats(old api.NamedLimit) bool {
-	return f.Days != "" || old.Daily != "" || old.Days != "" && calendar.IsTimeOfDay(f.From)
 }
 
 // hoursOf returns the hours that a limit has, or only their start. A limit of one period under a day has hours once.

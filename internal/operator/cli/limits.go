@@ -154,7 +154,7 @@ func (cmd *limitSetCmd) Run(ctx context.Context) error {
 
 // send reads the limit first, for the zone and the day of the times that were typed.
 func (cmd *limitSetCmd) send(c *client.Client, ctx context.Context, r api.ChangeLimit) (api.Saved, error) { //nolint:revive // the order of a sender
-	old, err := findLimit(ctx, c, r.Name)
+	old, revision, err := findLimit(ctx, c, r.Name)
 	if err != nil {
 		return api.Saved{}, err
 	}
@@ -162,6 +162,9 @@ func (cmd *limitSetCmd) send(c *client.Client, ctx context.Context, r api.Change
 	cmd.Zone = cmp.Or(cmd.Zone, old.Zone)
 	terms, err := cmd.terms(old, time.Now())
 	r.Forever, r.LimitTerms = terms.Forever, terms.LimitTerms
+	if cmd.buildsOn(old, terms) {
+		r.IfRevision = cmp.Or(r.IfRevision, revision)
+	}
 	if !namedZone && cmp.Or(cmd.From, cmd.Until, r.Daily, r.Days) == "" {
 		r.Zone = ""
 	}
@@ -171,13 +174,13 @@ func (cmd *limitSetCmd) send(c *client.Client, ctx context.Context, r api.Change
 	return c.ChangeLimit(ctx, r)
 }
 
-// findLimit returns zeros if no limit has the name.
-func findLimit(ctx context.Context, c *client.Client, name string) (api.NamedLimit, error) {
+// findLimit returns a zero limit if none has the name.
+func findLimit(ctx context.Context, c *client.Client, name string) (_ api.NamedLimit, revision uint64, _ error) {
 	list, err := c.Limits(ctx)
 	if i := slices.IndexFunc(list.Limits, func(l api.NamedLimit) bool { return l.Name == name }); i >= 0 {
-		return list.Limits[i], nil
+		return list.Limits[i], list.Cap.Revision, nil
 	}
-	return api.NamedLimit{}, err
+	return api.NamedLimit{}, list.Cap.Revision, err
 }
 
 func wholeSeconds(flag string, d time.Duration) (int64, error) {
@@ -198,7 +201,7 @@ func applyLimit[R any](ctx context.Context, f *changing, name string, send sende
 
 // printLimit returns the limit's state, or "" if it is not listed.
 func (f *changing) printLimit(ctx context.Context, c *client.Client, name string) (state string) {
-	l, _ := findLimit(ctx, c, name) // the change is saved either way, and the wait reports an outage
+	l, _, _ := findLimit(ctx, c, name) // the change is saved either way, and the wait reports an outage
 	if l.Name != "" && !f.JSON {
 		fmt.Println(describeLimit(l))
 	}

@@ -1,6 +1,11 @@
 package state
 
-import "wattlease/internal/base/power"
+import (
+	"cmp"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/power"
+)
 
 func (s *State) planCap(r *Request) (func(), *Refusal) {
 	limit := r.Watts
@@ -18,9 +23,17 @@ func (s *State) planCap(r *Request) (func(), *Refusal) {
 		return nil, refuse(Conflict, "a ramp cannot begin while a recovery holds the nodes at their floors; `wattlease status` says what that waits for")
 	}
 	if r.Ramp != 0 {
-		return func() { s.rampCap(r) }, checkRamp(r.Ramp)
+		return func() { s.rampCap(r) }, cmp.Or(checkRamp(r.Ramp), s.checkFallEnds(r))
 	}
 	return func() { s.setCap(SetCap, limit) }, nil
+}
+
+// checkFallEnds refuses a ramp of the cap whose end the calendar cannot name.
+func (s *State) checkFallEnds(r *Request) *Refusal {
+	if s.Format() >= Format5 && r.Now.Until+r.Ramp.Seconds(s.CapNow()-r.Watts) > calendar.Last {
+		return refuse(Invalid, "at %v the cap would not fall from %v to %v before the year 2100; give a faster ramp", r.Ramp, s.CapNow(), r.Watts)
+	}
+	return nil
 }
 
 func (s *State) setCap(kind Kind, limit power.Watts) {

@@ -118,6 +118,10 @@ func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 		if t := r.Times; t != nil && t.For != 0 && t.From == 0 && disagree(r.Now) {
 			l.Left = t.For + waver
 		}
+		if old, found := s.Schedule.Limit(l.Name); found { // a spent one, whose rise this limit takes over
+			s.endSpell(old)
+			l.Rise = Rise{Watts: old.Lowest(s.Schedule.Window), Since: s.Schedule.Window.From}
+		}
 		s.saveLimit(l)
 	}, s.checkFloorsFit(&l)
 }
@@ -154,7 +158,8 @@ func (l *NamedLimit) check(now calendar.Period) *Refusal {
 }
 
 func (s *State) checkRoomForLimit(l *NamedLimit) *Refusal {
-	_, exists := s.Schedule.Limit(l.Name)
+	old, found := s.Schedule.Limit(l.Name)
+	exists := found && (s.Format() < Format5 || !s.spent(old))
 	switch count := len(without(s.Schedule.Limits, CapRamp)); {
 	case exists && s.Format() >= Format4: // replacing it would silently cancel somebody else's
 		return refuse(Conflict, "a limit named %s exists; add this one under another name, or change that one with `wattlease limit set`", l.Name)
@@ -227,6 +232,9 @@ func (s *State) rampCap(r *Request) {
 	ramp := NamedLimit{Name: CapRamp, Watts: min(present, r.Watts), Ramp: r.Ramp, Actor: r.Actor, Reason: r.Reason}
 	if r.Watts < present {
 		ramp.From, ramp.Until = sc.Window.Until+r.Ramp.Seconds(present-r.Watts), calendar.Forever
+		if s.Format() >= Format5 { // whole seconds would start the fall above the present cap
+			ramp.Rise = Rise{Watts: present, Since: ramp.From}
+		}
 		s.awaitCap(Pending{Kind: SetCap, Cap: r.Watts, Limit: CapRamp})
 	} else {
 		ramp.Until = sc.Window.From

@@ -71,3 +71,31 @@ func TestNoChangeOfADailyLimitMovesTheCeilingAfterItsHours(t *testing.T) {
 		}
 	}
 }
+
+func TestARiseAboveTheCapKeepsNoName(t *testing.T) {
+	a := newRising(t)
+	a.ask(Request{Kind: SetCap, Watts: 400_000, Now: secondsIn(150)}, "")
+	a.wantCeiling(160, 400)
+	next := limitFor("dr", 500_000, 5000, 6000)
+	next.Ramp, next.Now = 60_000, secondsIn(160)
+	a.ask(next, "")
+	a.ask(Request{Kind: SetCap, Watts: power.Megawatt}, "")
+	a.wantCeiling(170, 569)
+}
+
+func TestAFallingCapNeverStartsAboveThePresentOne(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: SetCap, Watts: 500_000}, "")
+	a.ask(Request{Kind: SetCap, Watts: power.Megawatt, Ramp: 60, Now: secondsIn(0)}, "")
+	a.ask(Request{Kind: SetCap, Watts: 495_000, Ramp: 6_000_000, Now: secondsIn(0)}, "")
+	a.wantCeiling(0, 500)
+	a.wantCeiling(1, 495)
+}
+
+func TestAFallThatOutlastsTheCalendarIsRefused(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: SetFeed, Watts: power.Max}, "")
+	a.ask(Request{Kind: SetCap, Watts: power.Max}, "")
+	a.ask(Request{Kind: SetCap, Watts: power.Megawatt, Ramp: 1, Now: secondsIn(0)}, Invalid)
+	a.ask(Request{Kind: SetCap, Watts: power.Megawatt, Ramp: 1000, Now: secondsIn(0)}, "")
+}

@@ -58,9 +58,7 @@ func (s *State) updateCeiling() {
 		s.Cap, sc.Limits = ramp.Watts, without(sc.Limits, CapRamp)
 	}
 	s.raiseTops()
-	over := func(l NamedLimit) bool {
-		return l.Ended(sc.Window) && l.Lowest(sc.Window) >= max(l.Top, cmp.Or(s.Cap, s.Feed))
-	}
+	over := func(l NamedLimit) bool { return s.spent(l) && l.Lowest(sc.Window) >= l.Top }
 	if slices.ContainsFunc(sc.Limits, over) {
 		for _, l := range sc.Limits {
 			if over(l) {
@@ -75,6 +73,11 @@ func (s *State) updateCeiling() {
 	}
 	s.followRisingRamps()
 	s.markReplaced(sc.hasLifted)
+}
+
+// spent reports whether a limit has ended, and risen past the present cap.
+func (s *State) spent(l NamedLimit) bool {
+	return l.Ended(s.Schedule.Window) && l.Lowest(s.Schedule.Window) >= cmp.Or(s.Cap, s.Feed)
 }
 
 // raiseTops keeps a rise going under a cap that is lowered, as that cap may be put back at any time.
