@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -15,8 +16,29 @@ import (
 // A circuit's name stands for its nodes in any hostlist, unless a node has that name too. The names are replaced
 // before a request is saved, so the history says which nodes were meant, whatever becomes of the circuit.
 
-// nodesOf replaces the names of circuits in a hostlist. It refuses one that then names more nodes than a cluster can have.
+// nodesOf replaces the names of circuits in a hostlist by those of their registered nodes.
 func (s *server) nodesOf(ctx context.Context, list string) (string, error) {
+	wired, err := s.wiredTo(ctx, list)
+	if err != nil || wired == list {
+		return wired, err
+	}
+	var removed map[string]bool
+	if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { removed = r.State().VacantNames() }); err != nil || len(removed) == 0 {
+		return wired, err
+	}
+	_ = hostlist.Each(list, func(name []byte) { delete(removed, string(name)) }) // one that was typed is still refused
+	var names []string
+	_ = hostlist.Each(wired, func(name []byte) { // both lists have been counted
+		if !removed[string(name)] {
+			names = append(names, string(name))
+		}
+	})
+	return cmp.Or(hostlist.Compress(names), wired), nil // an empty list would stand for all nodes
+}
+
+// wiredTo replaces the names of circuits in a hostlist by all their members, removed nodes too.
+// It refuses one that then names more nodes than a cluster can have.
+func (s *server) wiredTo(ctx context.Context, list string) (string, error) {
 	lists, err := s.resolve(ctx, s.latestStamp().CircuitNodes, list)
 	if err != nil {
 		return "", err
@@ -27,7 +49,11 @@ func (s *server) nodesOf(ctx context.Context, list string) (string, error) {
 
 // replaceCircuitNames lets a row of an import name the file's other circuits too. A scheduler names only nodes, and may have some that are not ours.
 func (s *server) replaceCircuitNames(ctx context.Context, r *state.Request) (err error) {
-	if r.Nodes != "" && r.Kind != state.RotateKey && callerOf(ctx).Role != api.RoleScheduler {
+	switch {
+	case r.Nodes == "" || r.Kind == state.RotateKey || callerOf(ctx).Role == api.RoleScheduler:
+	case r.Kind == state.AddCircuit:
+		r.Nodes, err = s.wiredTo(ctx, r.Nodes)
+	default:
 		r.Nodes, err = s.nodesOf(ctx, r.Nodes)
 	}
 	if r.Kind != state.ImportCircuits {

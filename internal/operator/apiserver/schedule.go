@@ -21,6 +21,7 @@ func (s *server) registerSchedule() {
 		if fillLimit(&in.LimitTerms, r); in.Forever {
 			r.Times.Until = calendar.Forever
 		}
+		s.startFirstDayOnTime(r)
 	})
 	post(s, "/v1/limits/remove", state.RemoveLimit, "End a named limit", limiters, func(in *api.RemoveLimit, r *state.Request) {
 		r.Name = in.Name
@@ -54,6 +55,16 @@ func fillLimit(in *api.LimitTerms, r *state.Request) {
 	t.Zone = in.Zone
 	if t.Daily, _ = in.Hours(); t.Daily != nil || r.Kind == state.ChangeLimit && t.Zone != "" { // the limit may have hours already
 		t.Offsets = calendar.OffsetsOf(location)
+	}
+}
+
+// startFirstDayOnTime gives a limit's new, earlier hours to its first day too, if that is still to come.
+func (s *server) startFirstDayOnTime(r *state.Request) {
+	sc := s.latestStamp().Schedule
+	old, _ := sc.Limit(r.Name)
+	l, _ := sc.LimitAfter(r)
+	if r.Times.From == 0 && old.From > sc.Now.Until && old.Daily != nil && l.Daily != nil && l.Daily.Start < old.Daily.Start {
+		r.Times.From = min(old.From, l.Daily.StartOn(old.From, l.Offsets))
 	}
 }
 

@@ -71,3 +71,12 @@ func TestASpilledListIsNoticedThoughSomeOfItsNamesAreNotRegistered(t *testing.T)
 		}
 	}
 }
+
+func TestASpilledCircuitIsNoticed(t *testing.T) {
+	circuits := map[string]string{"rack1": "n[1-2]", "rack2": "n[3-4]", "hall": "rack[1-2]"}
+	for text, drops := range map[string]bool{"rack2": true, "rack1": false, "hall": false, "east": false} {
+		if got := (spill{nodes: "rack1", text: text}).dropsCircuit(circuits); got != drops {
+			t.Errorf("%s: got %t", text, got)
+		}
+	}
+}

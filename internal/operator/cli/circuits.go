@@ -123,7 +123,7 @@ func (cmd *circuitImportCmd) Run(ctx context.Context) error {
 		return Report(err, cmd.JSON)
 	}
 	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.ImportCircuits) (api.Saved, error) {
-		if err := checkSpills(ctx, c, file.spills); err != nil {
+		if err := checkSpills(ctx, c, file.spills, request); err != nil {
 			return api.Saved{}, err
 		}
 		if cmd.JSON {

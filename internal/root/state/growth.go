@@ -11,12 +11,13 @@ import (
 // rise is what a request would do to the floors under one limit.
 type rise struct {
 	more      floorSums
-	asksFloor bool // it asks for the floor of a node that has none
+	freed     power.Watts // reserves that end once devices have taken the floors that it lowers
+	asksFloor bool        // it asks for the floor of a node that has none
 }
 
 func (r rise) with(other rise) rise {
 	r.more.add(other.more)
-	return rise{r.more, r.asksFloor || other.asksFloor}
+	return rise{r.more, r.freed + other.freed, r.asksFloor || other.asksFloor}
 }
 
 // growth is what a request would do to the floors under all limits.
@@ -79,6 +80,9 @@ func (s *State) checkRiseIn(c *Circuit, r rise) *Refusal {
 // Two sums must fit. One is of the reserves, unless those are a recovery's guesses. The other is of the floors that will
 // last. A stray's reserve or a guess is made whether or not it has room, so a floor that stays within one may still not fit.
 func (s *State) unmetNeed(b budget, r rise) power.Watts {
+	if s.Format() >= Format5 { // its raises wait for that room
+		r.more.needed -= r.freed
+	}
 	after := b.floorSums
 	after.add(r.more)
 	guessed := s.Recovering || s.CapUnnamed()

@@ -92,7 +92,7 @@ func (s *State) planRemove(nodes []*Node, _ *Request) (func(), *Refusal) {
 // there are enough nodes, and otherwise the smallest. New ones are numbered from after number.
 func (s *State) place(names []string, to string, number int) []Move {
 	if to == "" && len(names) < s.MinEnclave && len(s.Enclaves) > 0 {
-		to = slices.MinFunc(s.Enclaves, func(a, b *Enclave) int { return a.Size - b.Size }).Name
+		to = s.smallestEnclave().Name
 	}
 	moves := make([]Move, 0, len(names))
 	for len(names) > 0 {
@@ -107,6 +107,17 @@ func (s *State) place(names []string, to string, number int) []Move {
 		names = names[size:]
 	}
 	return moves
+}
+
+// smallestEnclave passes over those that are ending, or whose nodes are all off, unless there are no others.
+func (s *State) smallestEnclave() *Enclave {
+	size := func(e *Enclave) int {
+		if e.Size == 0 && s.Format() >= Format5 {
+			return MaxNodes
+		}
+		return e.Size
+	}
+	return slices.MinFunc(s.Enclaves, func(a, b *Enclave) int { return size(a) - size(b) })
 }
 
 // nextEnclaveName returns the first name after that number that is not taken, and its number.

@@ -58,6 +58,7 @@ func New(q *workload.Queue, o Options) (*Plan, error) {
 	if err := p.check(); err != nil {
 		return nil, err
 	}
+	p.Queue = q.Scaled(o.ScaleTo)
 	for _, nodes := range o.Nodes {
 		free := &Result{Nodes: nodes, Cap: uncapped}
 		for _, limit := range o.Caps {
@@ -118,8 +119,3 @@ func (p *Plan) Progress() float64 {
 
 // Period returns the seconds over which work, energy and hours are counted.
 func (p *Plan) Period() float64 { return p.Queue.Span / p.Load }
-
-// sizeOf returns the nodes that a job asks for.
-func (p *Plan) sizeOf(job *workload.Submission) int {
-	return max(job.Nodes*p.ScaleTo/p.Queue.Nodes, 1)
-}

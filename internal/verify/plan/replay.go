@@ -186,7 +186,7 @@ func (r *replay) playUntil(until float64) {
 // request lets a job that is larger than the machine do the same work on all of it.
 func (r *replay) request(rank int32) request {
 	submitted := &r.Queue.Jobs[rank]
-	asked := r.sizeOf(submitted)
+	asked := submitted.Nodes
 	nodes := min(asked, r.Nodes)
 	return request{rank: rank, nodes: int32(nodes), length: submitted.Length * float64(asked) / float64(nodes)}
 }
@@ -210,7 +210,7 @@ func (r *replay) giveUp() {
 
 func (r *replay) count(job *workload.Submission, t Tally) {
 	r.All.add(t)
-	r.bySize[sizeClass(r.sizeOf(job))].add(t)
+	r.bySize[sizeClass(job.Nodes)].add(t)
 	r.byPriority[slices.Index(priorities[:], job.Priority)].add(t)
 	r.ended.Add(1)
 }

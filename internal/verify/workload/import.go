@@ -95,7 +95,7 @@ func (im *importer) fromLog(log *Log) error {
 	if err != nil {
 		return err
 	}
-	logNodes := cmp.Or(log.nodes, occupancyOf(jobs).peak())
+	logNodes := log.machineSize(jobs)
 	if im.Nodes == 0 && logNodes > maxNodes {
 		return fmt.Errorf("the log's machine has %.0f nodes, and the limit is %d; scale it with --nodes", logNodes, maxNodes)
 	}
@@ -160,8 +160,9 @@ func (im *importer) windowStart(log *Log) (float64, error) {
 // requests brings jobs to the scenario's pace and size.
 func (im *importer) requests(jobs []logJob, scale float64) (requests []request, err error) {
 	uses, total := map[string]int{}, 0
+	jobs = resize(jobs, func(job logJob) float64 { return job.nodes * scale }, &im.notes)
 	for _, job := range jobs {
-		r := request{size: int(max(1, min(job.nodes*scale+1e-6, float64(im.scenario.Machine.Nodes))))}
+		r := request{size: int(min(job.nodes, float64(im.scenario.Machine.Nodes)))}
 		r.ID, r.Priority = cmp.Or(job.id, "job"), im.Priorities[job.partition]
 		r.Start, r.End = seconds(job.start/im.SpeedUp).Round(grid), seconds(job.end/im.SpeedUp).Round(grid)
 		uses[r.ID]++

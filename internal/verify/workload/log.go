@@ -25,15 +25,16 @@ type Log struct {
 
 // logJob has its times in Unix seconds.
 type logJob struct {
-	id, partition string
-	cluster       string // Ids and the names of nodes are unique only within one.
-	start, end    float64
-	waited        float64 // before its start; 0 if the log does not say
-	nodes         float64
-	watts         float64 // the mean of one node, as measured; 0 if the log does not say
-	nodelist      string  // "" if the log does not say
-	astray        bool    // it is not known when it had those nodes
-	unfinished    bool    // the log has no end for it, and it has been given the window's
+	id, partition   string
+	cluster         string // Ids and the names of nodes are unique only within one.
+	start, end      float64
+	waited          float64 // before its start; 0 if the log does not say
+	nodes           float64
+	watts           float64 // the mean of one node, as measured; 0 if the log does not say
+	nodelist        string  // "" if the log does not say
+	astray          bool    // it is not known when it had those nodes
+	sawClocksChange bool    // so its end is by the clocks at its start
+	unfinished      bool    // the log has no end for it, and it has been given the window's
 	// These count the rows of jobs above it in the file, and the repeats of the header, each of which starts another export.
 	row, export int32
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -17,12 +18,14 @@ const (
 	largestSharer = 8
 	// A measured mean outside these watts is a counter that was reset or not read.
 	leastMeasured, mostMeasured = 10, 200_000
+	// oddShare is the part of all node time whose low readings may be errors, as of jobs that end between two readings.
+	oddShare = 0.01
 )
 
 // Queue is jobs as they were submitted, for a model that schedules them anew. Its times are seconds since the first submission.
 type Queue struct {
 	Jobs  []Submission // in the order in which they really started
-	Span  float64      // until the last of them really ended
+	Span  float64      // until the last of them really ended, but for a few that outlasted the log
 	Nodes int          // of the machine that ran them
 
 	// These are for one node. Busy is the jobs' mean, and no job demands more than Highest.
@@ -35,6 +38,7 @@ type Queue struct {
 // Submission is one job of a Queue.
 type Submission struct {
 	At, Length float64 // Length is at full speed
+	Started    float64 // when it really did
 	Nodes      int
 	Priority   power.Priority
 	Demand     func(done float64) float64 // the watts of each node, once the job has done so many seconds of its work
@@ -67,19 +71,43 @@ func QueueOf(file File, o QueueOptions) (*Queue, error) {
 	if !slices.ContainsFunc(jobs, func(job logJob) bool { return job.waited > 0 }) {
 		q.note("the log shows no waits, so each job joins the queue when it really started")
 	}
-	q.Nodes, q.Jobs = int(log.nodes), make([]Submission, len(jobs))
-	if q.Nodes == 0 {
-		q.Nodes = int(occupancyOf(jobs).peak())
-	}
+	q.Nodes, q.Jobs = int(log.machineSize(jobs)), make([]Submission, len(jobs))
 	for i, job := range jobs {
-		q.Jobs[i] = Submission{At: job.start - job.waited - first, Length: job.end - job.start, Nodes: int(job.nodes), Priority: o.Priorities[job.partition]}
+		q.Jobs[i] = Submission{At: job.start - job.waited - first, Started: job.start - first, Length: job.end - job.start, Nodes: int(job.nodes), Priority: o.Priorities[job.partition]}
 		q.Span = max(q.Span, job.end-first)
 	}
 	if q.Span > 2*maxLogTime.Seconds() {
 		return nil, fmt.Errorf("the log runs from %s to %s, and the limit is 20 years; look for a wrong date", log.date(first), log.date(first+q.Span))
 	}
+	q.cutTail()
 	q.setDemands(jobs, o)
 	return q, nil
+}
+
+// cutTail ends the span once no more jobs start, and nearly all have ended. An export lists a long job with its
+// true end, but not the jobs that came meanwhile, so a queue would drain in that time.
+func (q *Queue) cutTail() {
+	const nearlyEmpty = 0.1 // of the mean use
+	lastStart, used := q.Jobs[len(q.Jobs)-1].Started, 0.0
+	var late []Submission
+	for _, job := range q.Jobs {
+		used += float64(job.Nodes) * min(job.Length, lastStart-job.Started)
+		if job.Started+job.Length > lastStart {
+			late = append(late, job)
+		}
+	}
+	slices.SortFunc(late, func(a, b Submission) int { return cmp.Compare(b.Started+b.Length, a.Started+a.Length) })
+	end, running := lastStart, 0
+	for _, job := range late {
+		if running += job.Nodes; float64(running)*lastStart >= nearlyEmpty*used {
+			end = job.Started + job.Length
+			break
+		}
+	}
+	if q.Span-end > roundingSeconds {
+		q.note("the log's last %v are left out, as no job starts then and few still run", seconds(math.Round(q.Span-end)))
+		q.Span = end
+	}
 }
 
 func (q *Queue) note(format string, args ...any) { (*notes)(&q.Notes).note(format, args...) }
@@ -103,7 +131,7 @@ func (l *Log) unbroken(n *notes) ([]logJob, error) {
 
 // setDemands gives each job its measured mean, or else the usual one, and the shape's swings around that.
 func (q *Queue) setDemands(jobs []logJob, o QueueOptions) {
-	usual, lowest, energy, nodeSeconds := q.usualWatts(jobs, o), math.Inf(1), 0.0, 0.0
+	usual, energy, nodeSeconds, byWatts := q.usualWatts(jobs, o), 0.0, 0.0, map[float64]float64{}
 	swings := o.Shape.swings()
 	for i, job := range jobs {
 		watts, swing := usual, swings[i%len(swings)]
@@ -112,15 +140,26 @@ func (q *Queue) setDemands(jobs []logJob, o QueueOptions) {
 		}
 		_, phase := math.Modf(float64(i) * math.Phi)
 		q.Jobs[i].Demand = func(done float64) float64 { return watts * swing.at(phase, done) }
-		q.Highest, lowest = max(q.Highest, power.Watts(watts*swing.highest)), min(lowest, watts)
+		q.Highest = max(q.Highest, power.Watts(watts*swing.highest))
+		byWatts[watts] += job.nodeSeconds()
 		energy, nodeSeconds = energy+watts*job.nodeSeconds(), nodeSeconds+job.nodeSeconds()
 	}
 	q.Busy, q.Idle = power.Watts(math.Round(energy/nodeSeconds)), o.Idle
 	if q.Idle == 0 {
-		q.Idle = min(q.Busy*usualNode.Idle/usualBusy, power.Watts(lowest))
+		q.Idle = min(q.Busy*usualNode.Idle/usualBusy, power.Watts(lowestBut(byWatts, oddShare*nodeSeconds)))
 		q.note("an idle node is guessed to draw %v (--idle sets that)", q.Idle)
 	}
 	q.Floor = q.Idle
+}
+
+// lowestBut takes node-seconds by their watts, and returns the lowest watts once so many are left out.
+func lowestBut(byWatts map[float64]float64, leftOut float64) (watts float64) {
+	for _, watts = range slices.Sorted(maps.Keys(byWatts)) {
+		if leftOut -= byWatts[watts]; leftOut < 0 {
+			break
+		}
+	}
+	return watts
 }
 
 func (job *logJob) isMeasured() bool { return job.watts >= leastMeasured && job.watts <= mostMeasured }
@@ -220,7 +259,7 @@ func QueueOfScenario(s *scenario.Scenario) (*Queue, error) {
 	q.note("a scenario's events, circuits, halls, barriers and jobs' ranges are left out")
 	for _, job := range slices.SortedStableFunc(slices.Values(s.Jobs), func(a, b scenario.Job) int { return cmp.Compare(a.Start, b.Start) }) {
 		q.Jobs = append(q.Jobs, Submission{
-			At: job.Start.Seconds(), Length: (min(job.End, s.Duration) - job.Start).Seconds(), Nodes: len(job.Nodes), Priority: job.Class(),
+			At: job.Start.Seconds(), Started: job.Start.Seconds(), Length: (min(job.End, s.Duration) - job.Start).Seconds(), Nodes: len(job.Nodes), Priority: job.Class(),
 			Demand: func(done float64) float64 { return job.MeanDemand(seconds(done), m.Idle, m.Max) },
 		})
 	}

@@ -1,6 +1,10 @@
 package workload
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
 
 // reading is one row of a power CSV. A sensor is a node, or one device in it, such as a GPU.
 type reading struct {
@@ -48,6 +52,31 @@ func joinInstants(sensors [][]reading, n *notes) {
 	}
 	if joined > rows/10 {
 		n.note("%d readings share an instant with an earlier one, and their mean is taken", joined)
+	}
+}
+
+// endWithFirstDevice ends a node's readings where those of one of its devices end, since its sum is not known from then on.
+func endWithFirstDevice(sensors [][]reading, n *notes) {
+	const longestGap = 10       // readings
+	ends := map[int32]reading{} // by node
+	for _, readings := range sensors {
+		if len(readings) < 2 { // it is left out anyway
+			continue
+		}
+		last := slices.MaxFunc(readings, func(a, b reading) int { return cmp.Compare(a.at, b.at) })
+		if end, seen := ends[last.node]; !seen || last.at < end.at {
+			ends[last.node] = last
+		}
+	}
+	var line int32
+	for s, readings := range sensors {
+		kept := slices.DeleteFunc(slices.Clone(readings), func(r reading) bool { return r.at > ends[r.node].at })
+		if len(kept) > 1 && len(readings)-len(kept) > longestGap {
+			sensors[s], line = kept, cmp.Or(line, ends[kept[0].node].line)
+		}
+	}
+	if line != 0 {
+		n.note("a node is left out once one of its devices has no more readings; the first such last reading is on line %d", line)
 	}
 }
 

@@ -142,14 +142,27 @@ func readSWF(lines []string, hints Hints, n *notes) (*Log, error) {
 	var origin float64
 	origin, log.zone = header.clock(n)
 	for _, job := range jobs {
-		job.start, job.end, job.nodes = origin+job.start, origin+job.end, math.Ceil(job.nodes/cores-1e-9)
+		job.start, job.end, job.nodes = origin+job.start, origin+job.end, job.nodes/cores
 		log.add(job)
 	}
 	log.nodes = max(0, cmp.Or(math.Ceil(header.number("maxprocs")/cores-1e-9), header.number("maxnodes")))
 	if hints.CoresPerNode == 0 && header.number("maxnodes") > 0 {
 		log.nodes = header.number("maxnodes")
 	}
-	return log, log.finish(n)
+	if err := log.finish(n); err != nil {
+		return nil, err
+	}
+	log.roundUp(n)
+	return log, nil
+}
+
+// roundUp gives each job whole nodes of its own. If the machine had too few for that, jobs shared them.
+func (l *Log) roundUp(n *notes) {
+	exact := l.jobs
+	l.jobs = resize(exact, func(job logJob) float64 { return math.Ceil(job.nodes - 1e-9) }, n)
+	if l.nodes != 0 && occupancyOf(l.jobs).peak() > max(l.nodes, occupancyOf(exact).peak()) {
+		l.jobs = resize(exact, func(job logJob) float64 { return job.nodes }, n)
+	}
 }
 
 func (h swfHeader) coresPerNode(hints Hints, n *notes) float64 {

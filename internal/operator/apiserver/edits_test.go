@@ -1,0 +1,33 @@
+package apiserver_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"wattlease/internal/testutil/clustertest"
+)
+
+func TestEarlierHoursHoldOnTheFirstDayToo(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		leader := r.leader()
+		r.want(leader, r.AdminToken, "/v1/limits/add", `{"name":"peak","limit_w":500000,"from":"2099-01-05T08:00:00Z","daily":"08:00-18:00","zone":"UTC"}`, http.StatusOK, "")
+		r.want(leader, r.AdminToken, "/v1/limits/set", `{"name":"peak","daily":"07:00-18:00","zone":"UTC"}`, http.StatusOK, "")
+		r.want(leader, r.AdminToken, "/v1/limits", "", http.StatusOK, `"from":"2099-01-05T07:00:00Z"`)
+	})
+}
+
+func TestACircuitsNameLeavesOutItsRemovedNodes(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		leader := r.leader()
+		r.want(leader, r.AdminToken, "/v1/circuits/add", `{"name":"rack","nodes":"n[001-004]","limit_w":20000}`, http.StatusOK, "")
+		time.Sleep(time.Minute)
+		r.want(leader, r.AdminToken, "/v1/nodes/off", `{"nodes":"n004"}`, http.StatusOK, "")
+		time.Sleep(time.Minute)
+		r.want(leader, r.AdminToken, "/v1/nodes/remove", `{"nodes":"n004"}`, http.StatusOK, "")
+		r.want(leader, r.AdminToken, "/v1/nodes?nodes=rack", "", http.StatusOK, "n003")
+		r.want(leader, r.AdminToken, "/v1/nodes?nodes=rack,n004", "", http.StatusNotFound, "not registered")
+	})
+}
