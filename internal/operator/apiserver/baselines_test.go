@@ -36,3 +36,16 @@ func TestAShareOfTheDrawLeavesOutSilentNodes(t *testing.T) {
 		}
 	})
 }
+
+func TestADeeperCutFollowsTheCapOnlyDown(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		leader := r.leader()
+		r.want(leader, r.AdminToken, "/v1/limits/add", `{"name":"dr","less_pct":10}`, http.StatusOK, "")
+		for _, step := range [][3]string{{"500000", "20", "400000"}, {"600000", "25", "375000"}} {
+			r.want(leader, r.AdminToken, "/v1/cap", `{"cap_w":`+step[0]+"}", http.StatusOK, "")
+			r.want(leader, r.AdminToken, "/v1/limits/set", `{"name":"dr","less_pct":`+step[1]+"}", http.StatusOK, "")
+			r.want(leader, r.AdminToken, "/v1/limits", "", http.StatusOK, `"limit_w":`+step[2])
+		}
+	})
+}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/slurm"
 	"wattlease/internal/testutil/clustertest"
 )
 
@@ -27,7 +29,26 @@ func TestACircuitsNameLeavesOutItsRemovedNodes(t *testing.T) {
 		r.want(leader, r.AdminToken, "/v1/nodes/off", `{"nodes":"n004"}`, http.StatusOK, "")
 		time.Sleep(time.Minute)
 		r.want(leader, r.AdminToken, "/v1/nodes/remove", `{"nodes":"n004"}`, http.StatusOK, "")
+		time.Sleep(time.Minute)
 		r.want(leader, r.AdminToken, "/v1/nodes?nodes=rack", "", http.StatusOK, "n003")
 		r.want(leader, r.AdminToken, "/v1/nodes?nodes=rack,n004", "", http.StatusNotFound, "not registered")
+	})
+}
+
+func TestPowerSavingTakesACircuitsName(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		leader, roots := r.leader(), r.Client(r.Token("saver", api.RolePower))
+		r.want(leader, r.AdminToken, "/v1/circuits/add", `{"name":"rack","nodes":"n[001-004]","limit_w":20000}`, http.StatusOK, "")
+		time.Sleep(time.Minute)
+		r.want(leader, r.AdminToken, "/v1/nodes/off", `{"nodes":"n[001-005]"}`, http.StatusOK, "")
+		time.Sleep(time.Minute)
+		if err := slurm.SwitchOn(t.Context(), roots, "rack,cloud1"); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		if off := must(roots.Nodes(t.Context(), "", api.NodeOff)); len(off) != 1 {
+			t.Errorf("%d nodes are off, want only n005", len(off))
+		}
 	})
 }

@@ -21,7 +21,6 @@ func (s *server) registerSchedule() {
 		if fillLimit(&in.LimitTerms, r); in.Forever {
 			r.Times.Until = calendar.Forever
 		}
-		s.startFirstDayOnTime(r)
 	})
 	post(s, "/v1/limits/remove", state.RemoveLimit, "End a named limit", limiters, func(in *api.RemoveLimit, r *state.Request) {
 		r.Name = in.Name
@@ -59,13 +58,21 @@ func fillLimit(in *api.LimitTerms, r *state.Request) {
 }
 
 // startFirstDayOnTime gives a limit's new, earlier hours to its first day too, if that is still to come.
-func (s *server) startFirstDayOnTime(r *state.Request) {
-	sc := s.latestStamp().Schedule
+func (s *server) startFirstDayOnTime(ctx context.Context, r *state.Request) error {
+	if r.Kind != state.ChangeLimit || r.Times.Daily == nil || r.Times.From != 0 {
+		return nil
+	}
+	seen, err := s.confirmed.fresh(ctx)
+	if err != nil {
+		return err
+	}
+	sc := &seen.Schedule
 	old, _ := sc.Limit(r.Name)
 	l, _ := sc.LimitAfter(r)
-	if r.Times.From == 0 && old.From > sc.Now.Until && old.Daily != nil && l.Daily != nil && l.Daily.Start < old.Daily.Start {
+	if old.From > sc.Now.Until && old.Daily != nil && l.Daily != nil && l.Daily.Start < old.Daily.Start {
 		r.Times.From = min(old.From, l.Daily.StartOn(old.From, l.Offsets))
 	}
+	return nil
 }
 
 // costOfRamp returns "" if the readings cannot be had, since the ramp may be saved already.

@@ -77,3 +77,21 @@ func TestALimitsTimesMeanWhatTheySay(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeThatBuildsOnTheOldLimitIsKnown(t *testing.T) {
+	now := time.Date(2027, time.January, 8, 12, 0, 0, 0, time.UTC)
+	for _, c := range []struct {
+		daily string
+		flags limitFlags
+		want  bool
+	}{
+		{"", limitFlags{For: "+1h"}, true}, {"", limitFlags{For: "3h"}, false},
+		{"12:00-13:00", limitFlags{Until: "19:00"}, true}, {"12:00-13:00", limitFlags{Daily: "12:00-19:00"}, false},
+	} {
+		old := api.NamedLimit{Name: "dr", From: now, Until: now.Add(time.Hour), Daily: c.daily}
+		c.flags.Zone = "UTC"
+		if change, err := c.flags.terms(old, now); err != nil || c.flags.buildsOn(old, change) != c.want {
+			t.Errorf("%+v: got %t, %v", c.flags, !c.want, err)
+		}
+	}
+}

@@ -143,16 +143,32 @@ func SwitchOn(ctx context.Context, roots *client.Client, list string) error {
 	return fmt.Errorf("the floors are not yet free: revision %d is %w", saved.Revision, &client.UnenforcedError{})
 }
 
-// managed returns the registered nodes of a hostlist. Slurm may have others.
+// managed returns the registered nodes of a hostlist, and those of the circuits that it names. Slurm may have others.
 func managed(ctx context.Context, roots *client.Client, list string) ([]api.Node, error) {
 	names, err := hostlist.Expand(list)
 	if err != nil {
 		return nil, err
 	}
-	slices.Sort(names)
 	all, err := roots.Nodes(ctx, "", "")
-	return slices.DeleteFunc(all, func(n api.Node) bool {
-		_, listed := slices.BinarySearch(names, n.Name)
-		return !listed || n.Enclave == ""
-	}), err
+	if err != nil {
+		return nil, err
+	}
+	listed, hasCircuits := map[string]bool{}, false // by node
+	for _, n := range all {
+		listed[n.Name], hasCircuits = false, hasCircuits || n.Circuit != ""
+	}
+	for _, name := range names {
+		if _, isNode := listed[name]; isNode || !hasCircuits {
+			listed[name] = true
+			continue
+		}
+		members, err := roots.Nodes(ctx, name, "") // a token for power saving may not list the circuits
+		if problem, ok := errors.AsType[*api.Problem](err); err != nil && (!ok || problem.Code != api.CodeNotFound) {
+			return nil, err
+		}
+		for _, n := range members {
+			listed[n.Name] = true
+		}
+	}
+	return slices.DeleteFunc(all, func(n api.Node) bool { return !listed[n.Name] || n.Enclave == "" }), nil
 }

@@ -220,7 +220,7 @@ func (r *jobReader) resize(job *logJob, elapsed, suspended float64) {
 		job.end = job.start
 	case idle < -roundingSeconds || clocksWentForward:
 		r.resized++
-		job.end, job.astray, job.sawClocksChange = job.start+length, true, true // its dates may now overlap those of its nodes' next job
+		job.end, job.astray, job.sawClocksGoBack = job.start+length, true, !clocksWentForward // its dates may now overlap those of its nodes' next job
 	case idle > roundingSeconds:
 		job.suspend(idle)
 	}

@@ -33,7 +33,7 @@ type logJob struct {
 	watts           float64 // the mean of one node, as measured; 0 if the log does not say
 	nodelist        string  // "" if the log does not say
 	astray          bool    // it is not known when it had those nodes
-	sawClocksChange bool    // so its end is by the clocks at its start
+	sawClocksGoBack bool    // so its end is by the clocks at its start
 	unfinished      bool    // the log has no end for it, and it has been given the window's
 	// These count the rows of jobs above it in the file, and the repeats of the header, each of which starts another export.
 	row, export int32

@@ -88,21 +88,21 @@ func (l *Log) machineSize(jobs []logJob) float64 {
 	return min(peak, float64(len(names)))
 }
 
-// awayFromClockChanges returns the jobs without the hours around each change of the clocks, as one of those may have come twice.
+// awayFromClockChanges returns the jobs without the hours around each end of summer time, as one of those came twice.
 func awayFromClockChanges(jobs []logJob) []logJob {
 	const hour = 3600
 	var changes []float64 // for each, the last start of a job that ran through it
 	for _, job := range jobs {
-		if last := len(changes) - 1; job.sawClocksChange && last >= 0 && job.start-changes[last] < 90*day {
+		if last := len(changes) - 1; job.sawClocksGoBack && last >= 0 && job.start-changes[last] < 90*day {
 			changes[last] = job.start
-		} else if job.sawClocksChange {
+		} else if job.sawClocksGoBack {
 			changes = append(changes, job.start)
 		}
 	}
 	for _, from := range changes {
 		until := math.Inf(1) // the first end of such a job
 		for _, job := range jobs {
-			if job.sawClocksChange && job.end > from {
+			if job.sawClocksGoBack && job.end > from {
 				until = min(until, job.end)
 			}
 		}
@@ -110,7 +110,7 @@ func awayFromClockChanges(jobs []logJob) []logJob {
 		for _, job := range jobs {
 			before, after := job, job
 			before.end, after.start = min(job.end, from-hour), max(job.start, until+hour)
-			if job.sawClocksChange {
+			if job.sawClocksGoBack {
 				after.end -= hour // as the clocks may then have shown
 			}
 			parts = append(parts, before, after)

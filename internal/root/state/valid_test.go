@@ -1,0 +1,25 @@
+package state
+
+import "testing"
+
+func TestANewNodeJoinsNoEnclaveThatIsEnding(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: EndEnclave, Name: "e002"}, "")
+	a.ask(Request{Kind: AddNodes, Nodes: "n513"}, "")
+	if to := a.Node("n513").Target; to == "e002" {
+		t.Errorf("it joins %s", to)
+	}
+}
+
+func TestARaiseMayUseTheFloorsThatTheSameRequestLowers(t *testing.T) {
+	a := newAsked(t)
+	a.hear(machine("n001", 1, 1, 100), machine("n002", 2, 2, 100))
+	a.ask(Request{Kind: SetFloor, Nodes: "n001", Watts: 300}, "")
+	a.confirm("n001")
+	a.ask(Request{Kind: SetCap, Watts: a.Floors()}, "")
+	a.ask(Request{Kind: SetFloor, Nodes: "n[001-002]", Watts: 201}, UnderFloors)
+	a.ask(Request{Kind: SetFloor, Nodes: "n[001-002]", Watts: 200}, "")
+	a.wantReserved("n002", 100)
+	a.confirm("n001")
+	a.wantReserved("n002", 200)
+}
