@@ -12,8 +12,13 @@ groups:
         expr: >-
           group by (job, cluster) (wattlease_root_leading or up{job="wattlease"}
           or last_over_time(wattlease:cluster[7d]) and on (job, cluster) up)
+      - record: wattlease:leaders
+        expr: count by (job, cluster) (wattlease_cap_watts)
+      # Other labels may tell clusters apart, or the roots of one. Only in the first case has the number of leaders fallen.
       - record: wattlease:between_leaders
-        expr: group by (job, cluster) (last_over_time(wattlease_cap_watts[2m])) unless on (job, cluster) wattlease_cap_watts
+        expr: >-
+          group without (instance) (last_over_time(wattlease_cap_watts[2m])) unless ignoring (instance) wattlease_cap_watts
+          unless on (job, cluster) wattlease:leaders >= max_over_time(wattlease:leaders[2m])
       - alert: WattleaseNoLeader
         expr: wattlease:cluster unless on (job, cluster) wattlease_root_leading == 1 or absent(wattlease:cluster)
         for: 15s
@@ -25,7 +30,7 @@ groups:
       - record: wattlease:fell
         expr: >-
           min without (instance) (wattlease_last_fall_age_seconds < 600)
-          or wattlease:fell and on (job, cluster) wattlease:between_leaders
+          or wattlease:fell and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseMachineFell
         expr: wattlease:fell{nodes="most"}
         labels: {severity: page}
@@ -41,7 +46,7 @@ groups:
       - record: wattlease:cap_not_enforced
         expr: >-
           max without (instance) (wattlease_cap_enforced_watts - (wattlease_cap_watts > 0) > 0 unless wattlease_ceiling_watched == 1)
-          or wattlease:cap_not_enforced and on (job, cluster) wattlease:between_leaders
+          or wattlease:cap_not_enforced and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseCapNotEnforced
         expr: wattlease:cap_not_enforced
         for: 30s
@@ -50,14 +55,27 @@ groups:
         annotations:
           summary: The nodes may take {{ $value | humanize }}W more than the cap.
           action: Run "wattlease status", which says why and names the nodes.
+      - record: wattlease:floors_over_cap
+        expr: >-
+          max without (instance) (wattlease_warnings{code="floors_over_cap",part_of=""} > 0
+          unless on (job, cluster) (wattlease:cap_not_enforced or wattlease_ceiling_watched == 1))
+          or wattlease:floors_over_cap and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
+      - alert: WattleaseFloorsOverCap
+        expr: wattlease:floors_over_cap
+        for: 30s
+        keep_firing_for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The floors alone pass the ceiling, and no node can be held under its floor.
+          action: Run "wattlease status", which says by how much. Lower some floors or loads, or switch nodes off.
       # A ramp or a meter lowers the ceiling every second, and slow devices are always a step behind. So this goes by the last minute's highest.
       - record: wattlease:ceiling_not_enforced
         expr: >-
           max without (instance) (wattlease_cap_enforced_watts and wattlease_ceiling_watts < wattlease_cap_watts unless wattlease_ceiling_watched == 1)
           - max without (instance) (max_over_time(wattlease_ceiling_watts[70s])) > 0
-          or wattlease:ceiling_not_enforced and on (job, cluster) wattlease:between_leaders
+          or wattlease:ceiling_not_enforced and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseCeilingNotEnforced
-        expr: wattlease:ceiling_not_enforced
+        expr: wattlease:ceiling_not_enforced unless on (job, cluster) ALERTS{alertname=~"WattleaseCapNotEnforced|WattleaseFloorsOverCap",alertstate="firing"}
         for: 1m
         keep_firing_for: 30s
         labels: {severity: page}
@@ -69,7 +87,7 @@ groups:
         expr: >-
           max without (instance) (wattlease_warnings{code="cap_overdue",part_of=""} > 0
           unless on (job, cluster) (wattlease_cap_enforced_watts > wattlease_ceiling_watts unless wattlease_ceiling_watched == 1))
-          or wattlease:lowering_overdue and on (job, cluster) wattlease:between_leaders
+          or wattlease:lowering_overdue and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseLoweringOverdue
         expr: wattlease:lowering_overdue
         for: 30s
@@ -81,7 +99,7 @@ groups:
       - record: wattlease:limit_not_enforced
         expr: >-
           max without (instance) (wattlease_circuit_enforced_watts - wattlease_circuit_limit_watts > 0 unless wattlease_circuit_watched == 1)
-          or wattlease:limit_not_enforced and on (job, cluster) wattlease:between_leaders
+          or wattlease:limit_not_enforced and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseLimitNotEnforced
         expr: wattlease:limit_not_enforced
         for: 30s
@@ -95,7 +113,7 @@ groups:
         expr: >-
           max without (instance) (wattlease_warnings{code=~"overdraws_over_limit|floors_over_limit|limit_overdue",part_of=""} > 0
           unless on (job, cluster) (wattlease:limit_not_enforced or wattlease:cap_not_enforced or wattlease:ceiling_not_enforced))
-          or wattlease:circuits_need_attention and on (job, cluster) wattlease:between_leaders
+          or wattlease:circuits_need_attention and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseCircuitsNeedAttention
         expr: wattlease:circuits_need_attention
         for: 30s
@@ -107,7 +125,7 @@ groups:
       - record: wattlease:held_at_floors
         expr: >-
           max without (instance) (wattlease_warnings{code=~"cap_unnamed|.*_in_doubt|hold_off",part_of=""} > 0)
-          or wattlease:held_at_floors and on (job, cluster) wattlease:between_leaders
+          or wattlease:held_at_floors and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseHeldAtFloors
         expr: wattlease:held_at_floors
         for: 1m
@@ -119,7 +137,7 @@ groups:
       - record: wattlease:cannot_save
         expr: >-
           max without (instance) (wattlease_warnings{code=~"cannot_save|leases_stopped",part_of=""} > 0)
-          or wattlease:cannot_save and on (job, cluster) wattlease:between_leaders
+          or wattlease:cannot_save and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseCannotSave
         expr: wattlease:cannot_save
         for: 15s
@@ -131,7 +149,7 @@ groups:
       - record: wattlease:enclaves_unserved
         expr: >-
           max without (instance) (wattlease_warnings{code=~"no_managers|enclaves_unserved",part_of=""} > 0)
-          or wattlease:enclaves_unserved and on (job, cluster) wattlease:between_leaders
+          or wattlease:enclaves_unserved and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseEnclavesUnserved
         expr: wattlease:enclaves_unserved
         for: 30s
@@ -143,7 +161,7 @@ groups:
       - record: wattlease:root_missing
         expr: >-
           min without (instance) (wattlease_root_trusted) == 0
-          or wattlease:root_missing and on (job, cluster) wattlease:between_leaders
+          or wattlease:root_missing and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseRootMissing
         expr: wattlease:root_missing
         for: 2m
@@ -160,7 +178,7 @@ groups:
       - record: wattlease:nodes_silent
         expr: >-
           max without (instance) (wattlease_nodes - wattlease_nodes_answering > 0)
-          or wattlease:nodes_silent and on (job, cluster) wattlease:between_leaders
+          or wattlease:nodes_silent and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseNodesSilent
         expr: wattlease:nodes_silent
         for: 10m
@@ -172,7 +190,7 @@ groups:
       - record: wattlease:nodes_need_attention
         expr: >-
           max without (instance) (wattlease_warnings{code!~"overdraws_over_limit|hall_uncounted|cap_overdue|floors_over_cap|floors_over_limit|limit_overdue|cap_unnamed|.*_in_doubt|hold_off|cannot_save|leases_stopped|no_managers|enclaves_unserved|root_missing|root_recovering|root_foreign|root_other_version|root_disk_stalled|nodes_silent|node_removed_not_off",part_of=""} > 0)
-          or wattlease:nodes_need_attention and on (job, cluster) wattlease:between_leaders
+          or wattlease:nodes_need_attention and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseNodesNeedAttention
         expr: wattlease:nodes_need_attention
         for: 2m
@@ -183,7 +201,7 @@ groups:
       - record: wattlease:floors_stranded
         expr: >-
           max without (instance) (wattlease_warnings{code="node_removed_not_off",part_of=""} > 0)
-          or wattlease:floors_stranded and on (job, cluster) wattlease:between_leaders
+          or wattlease:floors_stranded and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseFloorsStranded
         expr: wattlease:floors_stranded
         for: 1h
@@ -200,8 +218,8 @@ groups:
           action: Run "wattlease status" at the site.
       - record: wattlease:watts_stranded
         expr: >-
-          max without (instance) (wattlease_want_watts > wattlease_ceiling_watts and wattlease_draw_watts < 0.95 * wattlease_ceiling_watts unless wattlease_circuits_binding > 0 unless wattlease_ramp_binds > 0 unless wattlease_site_binds > 0)
-          or wattlease:watts_stranded and on (job, cluster) wattlease:between_leaders
+          max without (instance) (wattlease_want_watts > wattlease_ceiling_watts and wattlease_draw_watts < 0.95 * wattlease_ceiling_watts unless wattlease_nodes_throttled == 0 unless wattlease_circuits_binding > 0 unless wattlease_ramp_binds > 0 unless wattlease_site_binds > 0)
+          or wattlease:watts_stranded and ignoring (circuit, code, nodes, part_of, root) wattlease:between_leaders
       - alert: WattleaseWattsStranded
         expr: wattlease:watts_stranded
         for: 5m

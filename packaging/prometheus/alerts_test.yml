@@ -184,3 +184,40 @@ tests:
     promql_expr_test:
       - {expr: 'count by (alertname, severity) (ALERTS{alertstate="firing"})', eval_time: 1m, exp_samples: [{labels: '{alertname="WattleaseMachineFell",severity="page"}', value: 1}]}
       - {expr: 'count by (alertname, severity) (ALERTS{alertstate="firing"})', eval_time: 12m, exp_samples: [{labels: '{alertname="WattleaseNodesFell",severity="ticket"}', value: 1}]}
+  - name: floors over the ceiling page soon, and once
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_cap_watts{instance="a"}', values: 190000x20}
+      - {series: 'wattlease_ceiling_watts{instance="a"}', values: 50000x20}
+      - {series: 'wattlease_cap_enforced_watts{instance="a"}', values: 76800x20}
+      - {series: 'wattlease_warnings{instance="a",code="floors_over_cap"}', values: 1x20}
+    promql_expr_test:
+      - {expr: 'count by (alertname) (ALERTS{alertstate="firing",alertname!="WattleaseNoLeader"})', eval_time: 45s, exp_samples: [{labels: '{alertname="WattleaseFloorsOverCap"}', value: 1}]}
+      - {expr: 'count by (alertname) (ALERTS{alertstate="firing",alertname!="WattleaseNoLeader"})', eval_time: 4m, exp_samples: [{labels: '{alertname="WattleaseFloorsOverCap"}', value: 1}]}
+  - name: a stuck lowering beside a load pages once
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_cap_watts{instance="a"}', values: 100000x20}
+      - {series: 'wattlease_ceiling_watts{instance="a"}', values: 95000x20}
+      - {series: 'wattlease_cap_enforced_watts{instance="a"}', values: 170000x20}
+    promql_expr_test:
+      - {expr: 'count by (alertname) (ALERTS{alertstate="firing",alertname!="WattleaseNoLeader"})', eval_time: 4m, exp_samples: [{labels: '{alertname="WattleaseCapNotEnforced"}', value: 1}]}
+  - name: a job at its own maximum strands no watts
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_want_watts{instance="a"}', values: 198000x30}
+      - {series: 'wattlease_ceiling_watts{instance="a"}', values: 190000x30}
+      - {series: 'wattlease_draw_watts{instance="a"}', values: 128000x30}
+      - {series: 'wattlease_nodes_throttled{instance="a"}', values: 0x30}
+    promql_expr_test:
+      - {expr: 'count by (alertname) (ALERTS{alertstate="firing",alertname!="WattleaseNoLeader"})', eval_time: 6m, exp_samples: []}
+  - name: another machine under the same job restarts no alert
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_cap_watts{machine="east",instance="a"}', values: 200000x12 stale}
+      - {series: 'wattlease_cap_watts{machine="east",instance="b"}', values: _x15 200000x10}
+      - {series: 'wattlease_root_trusted{machine="east",instance="a"}', values: 0x12 stale}
+      - {series: 'wattlease_root_trusted{machine="east",instance="b"}', values: _x15 0x10}
+      - {series: 'wattlease_cap_watts{machine="west",instance="c"}', values: 200000x30}
+    promql_expr_test:
+      - {expr: 'count by (alertname) (ALERTS{alertstate="firing",alertname!="WattleaseNoLeader"})', eval_time: 4m30s, exp_samples: [{labels: '{alertname="WattleaseRootMissing"}', value: 1}]}

@@ -24,6 +24,8 @@ func TestACircuitsNameLeavesOutItsRemovedNodes(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		r := start(t)
 		leader := r.leader()
+		r.StartNodes()
+		r.StopRack(1)
 		r.want(leader, r.AdminToken, "/v1/circuits/add", `{"name":"rack","nodes":"n[001-004]","limit_w":20000}`, http.StatusOK, "")
 		time.Sleep(time.Minute)
 		r.want(leader, r.AdminToken, "/v1/nodes/off", `{"nodes":"n004"}`, http.StatusOK, "")
@@ -39,10 +41,13 @@ func TestPowerSavingTakesACircuitsName(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		r := start(t)
 		leader, roots := r.leader(), r.Client(r.Token("saver", api.RolePower))
+		r.StartNodes()
+		r.StopRack(1)
 		r.want(leader, r.AdminToken, "/v1/circuits/add", `{"name":"rack","nodes":"n[001-004]","limit_w":20000}`, http.StatusOK, "")
 		time.Sleep(time.Minute)
 		r.want(leader, r.AdminToken, "/v1/nodes/off", `{"nodes":"n[001-005]"}`, http.StatusOK, "")
 		time.Sleep(time.Minute)
+		r.want(leader, r.AdminToken, "/v1/jobs/check?nodes=n005&want_w=2000", "", http.StatusOK, `"fits":true`)
 		if err := slurm.SwitchOn(t.Context(), roots, "rack,cloud1"); err != nil {
 			t.Fatal(err)
 		}

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -19,7 +20,7 @@ type baseline struct {
 	unmeasured power.Watts // what silent nodes and meters count for beside a draw
 }
 
-// These are the words of the baselines that a later share takes anew. Any other is kept.
+// These are the words of the baselines that a later share follows down. Any other is kept.
 const (
 	capWords          = "the cap"
 	circuitLimitWords = "the circuit's limit"
@@ -30,7 +31,7 @@ func keptBaseline(share string) baseline {
 	_, of, _ := strings.Cut(share, " under ")
 	words, figure, _ := strings.Cut(of, " of ")
 	watts, err := power.Parse(figure)
-	if err != nil || words == capWords || words == circuitLimitWords {
+	if err != nil {
 		return baseline{}
 	}
 	return baseline{watts: watts, words: words}
@@ -48,10 +49,11 @@ func (s *server) takeShare(ctx context.Context, in *api.LimitTerms, r *state.Req
 		old, _ := c.seen.Schedule.Limit(r.Name)
 		of = keptBaseline(old.Share)
 	}
-	if of.watts == 0 {
+	if kept := of; kept.watts == 0 || kept.words == capWords || kept.words == circuitLimitWords {
 		if of, draw, err = s.baselines(ctx, r); err != nil {
 			return "", err
 		}
+		of.watts = min(of.watts, cmp.Or(kept.watts, of.watts))
 	}
 	if in.Of == api.OfDraw {
 		of = draw

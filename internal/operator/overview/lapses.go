@@ -16,6 +16,8 @@ const (
 	fallSpread = 2 * time.Second
 	// stragglerWait lets the rest of a fall's nodes come back and be counted.
 	stragglerWait = 1500 * time.Millisecond
+	// smallFallWait shows that a small fall is not the first part of a large one.
+	smallFallWait = 10 * time.Second
 )
 
 // lapse is a time that some nodes spent at their floors, by the roots' clocks.
@@ -65,8 +67,12 @@ func firstFall(lapses []lapse, enough int) (fall lapse, found bool) {
 // pastFall returns the event for a fall that has ended and is not in the history. It is dated by the fall's end.
 func (w *Watcher) pastFall(s *Summary) (event state.Request) {
 	nodes := s.Usage().Nodes
-	fall, found := firstFall(w.untoldLapses(s), many(nodes))
-	if !found || s.AgreedTime().Sub(fall.until) < stragglerWait {
+	untold := w.untoldLapses(s)
+	fall, found := firstFall(untold, many(nodes))
+	if !found {
+		return w.scatteredFalls(untold, s.AgreedTime(), many(nodes))
+	}
+	if s.AgreedTime().Sub(fall.until) < stragglerWait {
 		return event
 	}
 	cause := "their leases were not renewed in time"
@@ -76,6 +82,20 @@ func (w *Watcher) pastFall(s *Summary) (event state.Request) {
 	lasted := max(fall.until.Sub(fall.from), 100*time.Millisecond).Round(100 * time.Millisecond)
 	event = fallEvent(min(fall.nodes, nodes), nodes, fmt.Sprintf("%s. They were there for about %v", cause, lasted))
 	event.At = fall.until.UnixMilli()
+	return event
+}
+
+// scatteredFalls returns one event for the small falls since the last that was told, once they are of enough nodes together.
+func (w *Watcher) scatteredFalls(untold []lapse, now time.Time, enough int) (event state.Request) {
+	count := 0
+	for _, l := range untold {
+		if ended := l.until.UnixMilli(); now.Sub(l.until) >= smallFallWait && (len(w.told) == 0 || ended > w.told[len(w.told)-1]) {
+			count, event.At = count+l.nodes, max(event.At, ended)
+		}
+	}
+	if count >= enough {
+		event.Kind, event.Title = state.Fell, fmt.Sprintf("nodes fell to their floors a few at a time, %d falls in all, as their leases were not renewed in time", count)
+	}
 	return event
 }
 

@@ -43,6 +43,11 @@ type modelCircuit struct {
 func (d *Detail) model(then *state.Machine) *model {
 	m := &model{cap: d.Cap, ceiling: then.Ceiling(), site: d.siteCeiling(), floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
 	m.aside, m.asides = d.overdraws.SetAside, d.asides
+	for i := range m.members { // a want is never under the lowest setting, though an idle node's draw may be
+		if n := &m.members[i]; n.Answering && n.Want <= n.limits.Min {
+			n.Want = min(n.Want, n.Draw)
+		}
+	}
 	for member, jobs := range d.newJobs {
 		m.members[d.places[member.name]].nodeJobs = jobs
 	}
@@ -218,6 +223,9 @@ func (m *member) change(r *state.Request, job *state.Job) {
 	case r.Kind == state.SetHardware:
 		before := state.Node{Sheet: m.registered, Hardware: m.reported, Floor: m.floor}
 		after := before.Amended(r)
+		if atHighest(m.Want, m.limits) { // its true want is hidden above the old maximum
+			m.Want = after.Range().Max
+		}
 		m.floor, m.limits = after.TargetFloor(), after.Range()
 	case r.Kind == state.RemoveNodes, r.Kind == state.RevokeKeys, r.Kind == state.RotateKey: // it keeps its floor until it is off
 		m.Answering = false

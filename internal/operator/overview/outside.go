@@ -23,7 +23,7 @@ type outsider struct {
 func captureOff(s *state.State) []member {
 	off := make([]member, 0, s.OffCount())
 	for n := range s.OffNodes() {
-		off = append(off, member{name: n.Name, floor: n.Floor, registered: n.Sheet, circuit: n.Circuit, outsider: &outsider{api.NodeOff, n.Home}})
+		off = append(off, member{name: n.Name, floor: n.Floor, limits: n.Sheet.Range, registered: n.Sheet, circuit: n.Circuit, outsider: &outsider{api.NodeOff, n.Home}})
 	}
 	return off
 }

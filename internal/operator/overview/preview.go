@@ -36,7 +36,7 @@ func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
 }
 
 // whenFelt returns the limits that a request is previewed among, and their time unless that is now. For a named
-// limit it is the first moment of its period at which the request makes a difference, or else that period's start.
+// limit it is the first moment of its period, or of its former one, at which the request makes a difference, or else that period's start.
 func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
 	l, found := s.Schedule.LimitAfter(r)
 	if r.Kind == state.RemoveLimit && r.Name != state.CapRamp {
@@ -56,12 +56,23 @@ func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
 	}
 	period.From = max(period.From, now)
 	moments := append([]int64{period.From}, s.liftsWithin(period)...)
-	first := moments[max(0, slices.IndexFunc(moments, func(moment int64) bool {
+	old, _ := s.Schedule.Limit(r.Name)
+	if former, found := old.Next(now); found {
+		moments = append(moments, max(former.From, now))
+		if former.From <= period.Until && period.Until < former.Until {
+			moments = append(moments, period.Until)
+		}
+	}
+	slices.Sort(moments)
+	first := period.From
+	if i := slices.IndexFunc(moments, func(moment int64) bool {
 		m := machineAt(moment)
 		_, without := m.Schedule.LowestOn(l.Circuit)
 		_, with := m.After(r).Schedule.LowestOn(l.Circuit)
 		return with != without
-	}))]
+	}); i >= 0 {
+		first = moments[i]
+	}
 	if first > now {
 		at = inZone(first, l.Zone)
 	}

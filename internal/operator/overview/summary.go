@@ -121,8 +121,8 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.jobs += view.Hall.Jobs
 	}
 	summary.circuitCounts, summary.breaches = countCircuits(now, r, summary.view.Level, summary.sightings), summary.captureBreaches(s)
-	summary.shortage = captureShortage(now, r, summary.view.Level)
 	holds := r.SilentHolds(now)
+	summary.shortage = captureShortage(now, r, summary.view.Level, holds)
 	summary.holds = copySilentHolds(holds)
 	for _, p := range listedPending(s) {
 		captured := pending{Pending: p, waiting: awaited(s, p.Revision, holds.Nodes)}

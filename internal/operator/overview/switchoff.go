@@ -63,7 +63,7 @@ func (d *Detail) isIdle(m *member) bool {
 }
 
 // leastMissed puts idle nodes first, the highest floors ahead so that fewer are needed. Whole jobs follow, from the lowest
-// priority and the smallest up, since a job that loses one node is lost. Last come busy nodes of which no job is known.
+// priority and the smallest up, since a job that loses one node is lost. Busy nodes of which no job is known come after those of normal priority.
 func (d *Detail) leastMissed(nodes group) group {
 	idle := groupBy(nodes, d.isIdle)
 	ordered := slices.SortedStableFunc(slices.Values(idle[true]), func(a, b *member) int { return cmp.Compare(b.reserved, a.reserved) })
@@ -76,6 +76,9 @@ func (d *Detail) leastMissed(nodes group) group {
 	for _, j := range slices.SortedFunc(maps.Keys(inJob), func(a, b *state.Job) int {
 		return cmp.Or(rank(a)-rank(b), len(d.inJob[a])-len(d.inJob[b]), cmp.Compare(a.Name, b.Name))
 	}) {
+		if j.Priority == power.High {
+			ordered, unannounced = append(ordered, unannounced...), nil
+		}
 		ordered = append(ordered, inJob[j]...)
 	}
 	return append(ordered, unannounced...)

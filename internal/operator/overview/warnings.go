@@ -170,6 +170,9 @@ func (s *Summary) warnOfChanges(w *warning.List, status api.Status) {
 		if s.pending[i].Fitted != 0 { // it waits only for the sensors, which may need three more readings to rule out a dip
 			allowed += 3 * datasheet.MaxSample
 		}
+		if arrived := s.pending[i].Arrived; arrived != 0 {
+			allowed += time.Unix(arrived, 0).Sub(p.Time)
+		}
 		isRecovery := p.Time.IsZero() || p.Action == string(state.Restored) // which has warnings of its own
 		if isRecovery || age <= allowed {
 			continue

@@ -59,7 +59,9 @@ func (s *State) raiseFormat(to Format) {
 
 // enterFormat5 converts a state of an older format, at the switch or when its backup is restored. A cluster that is
 // created in format 5 never comes here.
-func (s *State) enterFormat5() {}
+func (s *State) enterFormat5() {
+	s.markRemovedLimits()
+}
 
 // CheckFormat refuses a request that some root would not understand. The leader asks before it writes
 // a request to the log, and nothing of a refused one is saved.

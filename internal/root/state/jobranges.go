@@ -137,7 +137,10 @@ func (s *Shortage) Limit() string {
 
 // UnfitMinimums returns the first limit that the jobs' minimums do not fit, or nil. The given jobs count in
 // the place of the running ones of their names. It costs a step for each job, and for each node of those that have a minimum.
-func (s *State) UnfitMinimums(instead ...*Job) *Shortage {
+func (s *State) UnfitMinimums(instead ...*Job) *Shortage { return s.UnfitBeside(nil, 0, instead...) }
+
+// UnfitBeside is UnfitMinimums while some silent nodes hold so many watts above their floors, each about as many.
+func (s *State) UnfitBeside(silent []*Node, held power.Watts, instead ...*Job) *Shortage {
 	jobs, needs := maps.Clone(s.jobs), map[*Node]power.Watts{}
 	for _, j := range instead {
 		jobs[j.Name] = j
@@ -151,20 +154,31 @@ func (s *State) UnfitMinimums(instead ...*Job) *Shortage {
 			}
 		}
 	}
-	under := map[*Circuit]power.Watts{} // nil stands for the machine
-	for n, need := range needs {
-		under[nil] += need
-		for c := range n.Circuit.Outward() {
-			under[c] += need
-		}
+	holds := map[*Node]power.Watts{}
+	for _, n := range silent {
+		holds[n] = held / power.Watts(len(silent))
+		needs[n] = max(needs[n]-holds[n], 0)
 	}
-	if under[nil] > s.Headroom() {
-		return &Shortage{"", under[nil], s.Headroom()}
+	under, taken := sumUnderLimits(needs), sumUnderLimits(holds)
+	if room := max(s.Headroom()-taken[nil], 0); under[nil] > room {
+		return &Shortage{"", under[nil], room}
 	}
 	for _, c := range s.Circuits {
-		if under[c] > s.CircuitHeadroom(c) {
-			return &Shortage{c.Name, under[c], s.CircuitHeadroom(c)}
+		if room := max(s.CircuitHeadroom(c)-taken[c], 0); under[c] > room {
+			return &Shortage{c.Name, under[c], room}
 		}
 	}
 	return nil
+}
+
+// sumUnderLimits returns the sum for each circuit, and for nil that of the machine.
+func sumUnderLimits(byNode map[*Node]power.Watts) map[*Circuit]power.Watts {
+	under := map[*Circuit]power.Watts{}
+	for n, watts := range byNode {
+		under[nil] += watts
+		for c := range n.Circuit.Outward() {
+			under[c] += watts
+		}
+	}
+	return under
 }

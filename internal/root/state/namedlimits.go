@@ -77,6 +77,11 @@ func (t *Times) Next(after int64) (next calendar.Period, found bool) {
 	return periods[i], true
 }
 
+// touches reports whether it is in effect anywhere in a window.
+func (t *Times) touches(window calendar.Period) bool {
+	return slices.ContainsFunc(t.Periods(window.From), func(p calendar.Period) bool { return p.Gap(window) == 0 })
+}
+
 // Ended reports whether it is never in effect again. Its ramp may still be.
 func (t *Times) Ended(window calendar.Period) bool {
 	_, found := t.Next(window.From)
@@ -217,6 +222,14 @@ func (s *State) planRemoveLimit(r *Request) (func(), *Refusal) {
 		}
 		s.updateCeiling()
 	}, refusal
+}
+
+// markRemovedLimits is for a state from before format 5, in which a removed limit is one with no start.
+func (s *State) markRemovedLimits() {
+	for _, l := range s.Schedule.Limits {
+		l.Removed = l.From == 0 && l.Name != CapRamp
+		s.Schedule.Limits = with(s.Schedule.Limits, l)
+	}
 }
 
 // fallsToCap reports whether the limit CapRamp is on its way down.

@@ -32,6 +32,8 @@ type Pending struct {
 
 	Hall string `cbor:",omitempty"` // whose base it set
 
+	Arrived int64 `cbor:",omitempty"` // when its ramp reached Cap
+
 	Risen power.Watts `cbor:",omitempty"` // by how much the loads are above their lowest since Cap applied; the later readings wait for that
 
 	Fitted      uint64 `cbor:",omitempty"` // revision since which it has waited only for sensors; see evidence.go

@@ -99,3 +99,21 @@ func TestAFallThatOutlastsTheCalendarIsRefused(t *testing.T) {
 	a.ask(Request{Kind: SetCap, Watts: power.Megawatt, Ramp: 1, Now: secondsIn(0)}, Invalid)
 	a.ask(Request{Kind: SetCap, Watts: power.Megawatt, Ramp: 1000, Now: secondsIn(0)}, "")
 }
+
+func TestARemovalAfterAnOutageBeginsItsRiseThen(t *testing.T) {
+	a, removal := newRising(t), Request{Kind: RemoveLimit, Name: "dr"}
+	if removal.NeedsTime() {
+		removal.Now = secondsIn(50)
+	}
+	a.ask(removal, "")
+	a.wantCeiling(60, 510)
+}
+
+func TestARemovalFromBeforeFormat5CountsAsTheFirst(t *testing.T) {
+	a := newRising(t)
+	a.ask(Request{Kind: RemoveLimit, Name: "dr"}, "")
+	a.Schedule.Limits[0].Removed = false
+	a.enterFormat5()
+	a.ask(Request{Kind: RemoveLimit, Name: "dr"}, "")
+	a.wantCeiling(1, 1000)
+}

@@ -56,6 +56,11 @@ func (s *State) updateCeiling() {
 	arrived := found && ramp.fallsToCap() && ramp.From <= sc.Window.Until
 	if arrived {
 		s.Cap, sc.Limits = ramp.Watts, without(sc.Limits, CapRamp)
+		for i, p := range s.Pending {
+			if p.Limit == CapRamp && p.Arrived == 0 && s.Format() >= Format5 {
+				s.Pending[i].Arrived = sc.Now.Until
+			}
+		}
 	}
 	s.raiseTops()
 	over := func(l NamedLimit) bool { return s.spent(l) && l.Lowest(sc.Window) >= l.Top }
@@ -137,7 +142,10 @@ func (m *Machine) After(r *Request) *Machine {
 	case SetCap:
 		m.Cap, sc.Limits = r.Watts, without(sc.Limits, CapRamp)
 	case AddLimit, ChangeLimit:
-		if l, found := sc.LimitAfter(r); found {
+		old, existed := sc.Limit(r.Name)
+		if l, found := sc.LimitAfter(r); existed && old.touches(sc.Window) && !l.touches(sc.Window) {
+			sc.Limits = without(sc.Limits, r.Name)
+		} else if found {
 			sc.Limits = with(sc.Limits, NamedLimit{Name: l.Name, Circuit: l.Circuit, Watts: l.Watts, Times: Times{Until: calendar.Forever}})
 		}
 	case RemoveLimit:
@@ -148,7 +156,10 @@ func (m *Machine) After(r *Request) *Machine {
 		sc.Loads = without(sc.Loads, r.Name)
 	default:
 	}
-	sc.sum()
+	loaded := sc.Loaded
+	if sc.sum(); r.Kind != SetLoad && r.Kind != RemoveLoad { // in a later window, today's readings would have run out
+		sc.Loaded = loaded
+	}
 	return m
 }
 

@@ -1,6 +1,10 @@
 package state
 
-import "testing"
+import (
+	"testing"
+
+	"wattlease/internal/base/power"
+)
 
 func TestANewNodeJoinsNoEnclaveThatIsEnding(t *testing.T) {
 	a := newAsked(t)
@@ -22,4 +26,13 @@ func TestARaiseMayUseTheFloorsThatTheSameRequestLowers(t *testing.T) {
 	a.wantReserved("n002", 100)
 	a.confirm("n001")
 	a.wantReserved("n002", 200)
+}
+
+func TestHeldWattsLeaveLessForMinimums(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: SetCap, Watts: a.Floors() + 300}, "")
+	a.ask(Request{Kind: StartJob, Name: "j", Nodes: "n001", Ranges: map[string]power.JobRange{"j": {Min: 300}}}, "")
+	if short := a.UnfitBeside([]*Node{a.Node("n002")}, 200); a.UnfitMinimums() != nil || short == nil || short.Room != 100 {
+		t.Errorf("got %+v", short)
+	}
 }

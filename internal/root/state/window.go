@@ -24,7 +24,7 @@ const (
 
 // NeedsTime reports whether the request must carry Now.
 func (r *Request) NeedsTime() bool {
-	timed := r.Kind == AddLimit || r.Kind == ChangeLimit || r.Kind == SetLoad || r.Ramp != 0
+	timed := r.Kind == AddLimit || r.Kind == ChangeLimit || r.Kind == RemoveLimit || r.Kind == SetLoad || r.Ramp != 0
 	return timed && r.Denied == ""
 }
 
