@@ -39,7 +39,7 @@ func TestAPreviewGivesMoreToNodesWhoseMaximumIsRaised(t *testing.T) {
 	for i := 20; i < 30; i++ {
 		m := &d.members[i]
 		m.limits.Max, m.Want = 1200, 1200
-		m.registered = &datasheet.Sheet{Range: m.limits}
+		m.registered = &datasheet.Sheet{Range: m.limits, Device: datasheet.Ideal}
 	}
 	if p := d.Preview(&state.Request{Kind: state.SetHardware, Max: 3000}, d.all[20:].names()); len(p.Effects) != 3 {
 		t.Errorf("got %+v", p)

@@ -39,9 +39,12 @@ func TestAFallThatNoLeaderSawIsToldOnce(t *testing.T) {
 		lapses  []wire.Lapse // at the start
 		want    []string
 	}{
-		"no root led":   {nil, []wire.Lapse{{Nodes: 150, Lasted: 11 * s}, {Nodes: 50, Lasted: 10 * s}}, []string{noLeader}},
-		"it was seen":   {seen, []wire.Lapse{{Nodes: 200, Lasted: 11 * s}}, nil},
-		"a few at once": {nil, []wire.Lapse{{Nodes: 40, Lasted: s}, {Nodes: 40, Lasted: s, Ago: 5 * s}}, nil},
+		"no root led": {nil, []wire.Lapse{{Nodes: 150, Lasted: 11 * s}, {Nodes: 50, Lasted: 10 * s}}, []string{noLeader}},
+		"it was seen": {seen, []wire.Lapse{{Nodes: 200, Lasted: 11 * s}}, nil},
+		"a few at once": {nil, []wire.Lapse{{Nodes: 40, Lasted: s}, {Nodes: 40, Lasted: s, Ago: 5 * s}}, []string{
+			"nodes fell to their floors a few at a time, 80 falls in all, as their leases were not renewed in time",
+		}},
+		"too few": {nil, []wire.Lapse{{Nodes: 30, Lasted: s}, {Nodes: 33, Lasted: s, Ago: 5 * s}}, nil},
 		"a manager was missing too": {tookOver, []wire.Lapse{{Nodes: 200, Lasted: s}}, []string{
 			"200 of 200 nodes fell to their floors, as their leases were not renewed in time. They were there for about 1s",
 		}},

@@ -76,3 +76,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A job that shrank paid for the nodes that it had freed](shrunk-job-pays-for-freed-nodes.md)
 - [One silent node stopped the bill of all its job's nodes](silent-node-stops-the-bill.md)
 - [A step of all a site's clocks doubled a run](site-clock-step-doubles-run.md)
+- [A dead root stopped all bills after an upgrade](dead-root-stops-all-bills.md)
+- [A restore that lost every list billed a job past its end](restore-loses-every-list.md)
+- [Restoring a backup of 0.3.0 lost the jobs that had started since](restore-of-last-release-loses-new-jobs.md)
+- [A second restore gave a job node time that it never had](second-restore-adds-node-time.md)

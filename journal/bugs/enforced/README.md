@@ -45,3 +45,4 @@
 - [A cut that a raise had undone waited for its sensor for good](undone-cut-awaits-sensor.md)
 - [Five changes over watched nodes were called enforced](watched-hall-said-enforced.md)
 - [A change waited for a sensor that was asked only once](one-call-for-a-doubt.md)
+- [`confirm` called its cap enforced at once](confirm-says-cap-enforced.md)

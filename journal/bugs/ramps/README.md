@@ -28,3 +28,6 @@
 - [Unseen lapses, unheard enclaves and margins broke a ramp](unseen-lapses-and-margins.md)
 - [Changes of a limit or the cap made a rising ceiling jump](changes-rewrite-a-rise.md)
 - [A cut was taken off the wrong figure](share-of-the-wrong-baseline.md)
+- [A falling cap began too high, or never ended](cap-fall-ends.md)
+- [A removal's rise began too early, or needed a third removal](removal-and-its-rise.md)
+- [Two gaps in the fix that keeps rises and baselines](rise-keeps-a-name.md)

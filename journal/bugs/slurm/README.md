@@ -30,3 +30,9 @@
 - [A job was billed for time in which it was suspended](suspension-billed.md)
 - [Frequent lists billed a job half of its suspension](watch-bills-suspension.md)
 - [A wrapped `squeue` outlasted its deadline](wrapped-squeue.md)
+- [A large job that was often requeued stopped all dating](big-requeued-job-blocks-dating.md)
+- [Lists within the documented limits were refused](full-lists-refused.md)
+- [A refused list started its jobs](refused-list-starts-jobs.md)
+- [A job that was run again paid for its time in the queue](rerun-extends-finished-bill.md)
+- [A slow `sdiag` stopped all dating](slow-sdiag-stops-dating.md)
+- [Rows of `sacct` were believed against `squeue`](wrong-rows-believed.md)
