@@ -50,7 +50,12 @@ func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 	beside.Go(func() { warn(priorities.Check(ctx)...) })
 	var printing sync.Mutex
 	var halls []slurm.Reconciled
-	return errors.Join(c.each(func(hall string, roots *client.Client) error {
+	witness := slurm.NewWitness()
+	return errors.Join(c.each(func(hall string, own *client.Client) error {
+		var roots slurm.Roots = own
+		if hall != "" {
+			roots = witness.Attend(own)
+		}
 		done, err := slurm.Reconcile(ctx, roots, priorities)
 		if err != nil {
 			return err
@@ -66,7 +71,7 @@ func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 }
 
 // followUp does what comes after a cluster has taken a list.
-func followUp(ctx context.Context, roots *client.Client, priorities slurm.Priorities, done slurm.Reconciled, watchUntil time.Time) error {
+func followUp(ctx context.Context, roots slurm.Roots, priorities slurm.Priorities, done slurm.Reconciled, watchUntil time.Time) error {
 	var dating sync.WaitGroup
 	defer dating.Wait()
 	dating.Go(func() {
@@ -107,12 +112,15 @@ type slurmSwitch struct {
 	Wait  time.Duration `default:"25s" help:"When to give up. Keep it under SuspendTimeout, less the time that powering down takes."`
 }
 
-func (c *slurmSwitch) run(ctx context.Context, do func(context.Context, *client.Client, string) error) error {
+func (c *slurmSwitch) run(ctx context.Context, do slurm.Switch) error {
 	if c.Wait <= 0 {
 		return errors.New("--wait must be above zero")
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Wait)
 	defer cancel()
+	if len(c.halls()) > 0 {
+		return c.switchInHalls(ctx, do)
+	}
 	return errors.Join(c.each(func(_ string, roots *client.Client) error {
 		return cli.ReportAfter(roots, do(ctx, roots, c.Nodes), false)
 	})...)

@@ -2,12 +2,14 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
@@ -74,6 +76,32 @@ func unlessElsewhere(errs []error) error {
 		return cmp.Or(errs...)
 	}
 	return errors.Join(others...)
+}
+
+// switchInHalls has each hall switch its own nodes. Once any has saved a change, no error says that nothing was changed.
+func (c *slurmSwitch) switchInHalls(ctx context.Context, do slurm.Switch) error {
+	homes := slurm.NewHomes(c.Nodes)
+	var changed atomic.Pointer[client.Client]
+	errs := c.each(func(hall string, roots *client.Client) error {
+		err := homes.Switch(ctx, hall, roots, do)
+		if saved, doubted := roots.Changed(); saved {
+			changed.Store(roots)
+		} else if doubted {
+			changed.CompareAndSwap(nil, roots)
+		}
+		return err
+	})
+	for i, hall := range c.halls() {
+		switch roots := changed.Load(); {
+		case homes.Excuses(hall):
+			errs[i] = nil
+		case roots != nil && errs[i] != nil:
+			errs[i] = fmt.Errorf("hall %s: %w", hall, cli.ReportAfter(roots, errors.Unwrap(errs[i]), false))
+		case errs[i] != nil:
+			errs[i] = fmt.Errorf("hall %s: %w", hall, cli.Report(errors.Unwrap(errs[i]), false))
+		}
+	}
+	return errors.Join(errs...)
 }
 
 func (c *slurmController) priorities() (slurm.Priorities, error) {

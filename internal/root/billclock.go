@@ -51,3 +51,9 @@ func (r *Root) followBillClock() {
 		r.billClock.base = book.Stepped - seen.Milliseconds()
 	}
 }
+
+// dateMillis returns the date in Unix milliseconds, or 0 if this root has none.
+func (r *Root) dateMillis() int64 {
+	c := r.ownBillClock()
+	return c.Now + c.Stepped
+}

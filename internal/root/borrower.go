@@ -34,9 +34,14 @@ type borrower struct {
 	heard clock.Time    // 0 for never
 	named clock.Time    // when an offer first had a base
 	roots wire.RootList // the site's, as last told, until the log has them
+	ahead int64         // by how many milliseconds the hall's clocks are ahead of the site's
+
+	census   state.Census
+	censusAt uint64 // the state's Changed
 
 	demand, told allocate.Demand // as of the last rebalance, and in the last summary
 	spare        power.Watts     // what the base left above the floors, at the last rebalance
+	usable       power.Watts     // as in wire.HallPing, at the last rebalance
 	last         wire.HallSummary
 	holding      power.Watts // in the last summary
 	urgent       uint64      // the read barrier that a manager's urgent renewal waits for; 0 for none
@@ -79,8 +84,17 @@ func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffe
 		b.named, l.due = now, now
 	}
 	b.offer, b.from, b.heard, l.news = *m, from, now, true
+	b.compareClocks(now, m)
 	if b.loan.Room() < room || b.budget() != budget {
 		l.due = now // or the kernel would cut all enclaves alike
+	}
+}
+
+// compareClocks corrects ahead only as far as an offer shows it to be wrong. The offer was dated at some time since the summary that it confirms.
+func (b *borrower) compareClocks(now clock.Time, m *wire.HallOffer) {
+	if own, asked := b.leader.root.dateMillis(), m.Offer.Confirmed; own != 0 && m.Date != 0 && asked.Number != 0 {
+		most := own - m.Date
+		b.ahead = min(max(b.ahead, most-now.Sub(asked.Sent).Milliseconds()), most)
 	}
 }
 
@@ -184,6 +198,9 @@ func (b *borrower) followDemand(claims []allocate.Claim, most power.Watts) {
 		b.spare = s.SpareOf(b.offer.Base.Watts)
 	}
 	b.demand.Sum(claims, b.spare, most)
+	var all allocate.Demand
+	all.Sum(claims, 0, power.Max)
+	b.usable = s.Floors() + all.Fixed + all.Wants.At(water.TierSpare)
 }
 
 // followProofs takes the revision up to which the hall's sensors have shown its cuts. The site asks for that as a root asks a manager.
@@ -235,6 +252,14 @@ func (b *borrower) summarize(now clock.Time) clock.Time {
 	return b.due()
 }
 
+// describe adds a leader's figures to a ping.
+func (b *borrower) describe(m *wire.HallPing) {
+	if s := b.leader.state; b.censusAt != s.Changed || int(b.census.Nodes) != s.NodeCount() {
+		b.census, b.censusAt = s.Census(), s.Changed
+	}
+	m.Leader, m.Doubt, m.Usable = b.session(), b.census.Doubt, b.usable
+}
+
 func (b *borrower) due() clock.Time {
 	switch sent := b.last.Summary.Renewal; {
 	case sent.Number == 0:
@@ -270,7 +295,8 @@ func (b *borrower) send(now clock.Time) {
 	if b.hearsSite(now) {
 		roots = []netip.AddrPort{b.from}
 	}
-	for _, to := range roots {
+	for place, to := range roots {
+		b.last.Unheard = b.last.Unanswered && !r.uplink.hears(now, place)
 		r.out.Send(to, &b.last)
 	}
 }

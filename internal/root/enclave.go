@@ -65,6 +65,7 @@ type tenure struct {
 	terms      wire.HallTerms // as last heard
 	unanswered bool           // as last heard
 	hall       HallView
+	ping       wire.HallPing // the last from its leader
 	rival      rival
 }
 

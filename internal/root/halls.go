@@ -22,6 +22,15 @@ type HallView struct {
 	Nodes, Jobs int
 	Ceiling     power.Watts // its own
 	Alone       bool        // it borrows nothing
+	Usable      power.Watts // as in wire.HallPing
+}
+
+// hallView counts the nodes of a hall that this leader has not heard as the log has them.
+func (e *enclave) hallView() HallView {
+	if e.Hall == nil || e.Hall.Outside() || e.tenure.hall != (HallView{}) {
+		return e.tenure.hall
+	}
+	return HallView{Nodes: int(e.Hall.Census.Nodes)}
 }
 
 // hallTotals returns those of a hall's last summary. Its sensors lag its cuts, so their sum with another hall's would count the watts that
@@ -52,10 +61,13 @@ func (s stranger) view(now clock.Time) string {
 }
 
 func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire.HallSummary) {
-	report := state.HallReport{HallID: m.HallID, Leader: m.Summary.Session, Terms: m.Terms}
-	l.state.DropNewerFields(&report) // as the log would, or the terms would be news for ever
+	report := state.HallReport{HallID: m.HallID, Leader: m.Summary.Session, Terms: m.Terms, Census: state.Census{Nodes: m.Nodes}}
 	e := l.byName[m.Hall]
 	known := e != nil && e.Hall.Serial == m.Serial
+	if known {
+		report.Census.Doubt = e.sensorDoubt()
+	}
+	l.state.DropNewerFields(&report) // as the log would, or the terms would be news for ever
 	inOffice := known && e.Fence != 0 && e.Manager == report.Leader
 	if inOffice && m.Summary.Renewal.Number <= e.tenure.summary.Renewal.Number {
 		return
@@ -80,7 +92,7 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	summary.Tenure = e.tenure.Tenure // so a hall can speak for no other
 	e.receiveSummary(now, from, &summary)
 	e.tenure.rival = rival{}
-	e.tenure.terms, e.tenure.unanswered, e.tenure.hall = m.Terms, m.Unanswered, HallView{int(m.Nodes), int(m.Jobs), m.Ceiling, m.Alone}
+	e.tenure.terms, e.tenure.unanswered, e.tenure.hall = m.Terms, m.Unanswered, HallView{int(m.Nodes), int(m.Jobs), m.Ceiling, m.Alone, e.tenure.ping.Usable}
 }
 
 // isCopy reports whether a report is from a restored or rebuilt copy of the hall's cluster. That has no base, unlike a successor that was elected.
@@ -107,17 +119,36 @@ func (e *enclave) yieldsTo(now clock.Time, other wire.Session) bool {
 func (l *leader) lapseHalls(now clock.Time) {
 	for _, e := range l.enclaves {
 		if h := e.Hall; h != nil && h.Terms.Joining != 0 && (h.Terms.Base.Watts != 0 || h.Terms.KnowsBase) && e.lease.Lapsed(now) && len(l.next.update.Halls) == 0 {
-			report := state.HallReport{HallID: wire.HallID{Hall: e.Name, Serial: h.Serial}, Leader: e.Manager, Terms: h.Terms}
+			report := state.HallReport{HallID: wire.HallID{Hall: e.Name, Serial: h.Serial}, Leader: e.Manager, Terms: h.Terms, Census: h.Census}
 			report.Terms.Joining = 0
 			l.next.addReport(report)
 		}
 	}
 }
 
+// answerPing is the work of any of a site's roots.
+func (r *Root) answerPing(from netip.AddrPort, m *wire.HallPing) {
+	pong := wire.HallPong{HallID: m.HallID, Place: m.Place}
+	if r.leader != nil {
+		if e := r.leader.byName[m.Hall]; e != nil && e.Hall.Serial == m.Serial && e.Fence != 0 && e.Manager == m.Leader {
+			e.tenure.ping = *m
+		}
+	}
+	r.out.Send(from, &pong)
+}
+
+// sensorDoubt returns the newest that the hall has told.
+func (e *enclave) sensorDoubt() uint32 {
+	if e.tenure.ping.Serial == 0 {
+		return e.Hall.Census.Doubt
+	}
+	return e.tenure.ping.Doubt
+}
+
 // hearComplaint notes, on any of a site's roots, that a hall gets no answer from the leader.
 func (r *Root) hearComplaint(now clock.Time, m *wire.HallSummary) {
 	e := r.state.Enclave(m.Hall)
-	if m.Unanswered && e != nil && e.Hall.Serial == m.Serial && e.Manager.Manager == m.Summary.Manager {
+	if m.Unanswered && !m.Unheard && e != nil && e.Hall.Serial == m.Serial && e.Manager.Manager == m.Summary.Manager {
 		r.complained = now
 	}
 }
@@ -145,7 +176,7 @@ type hallsOutbox struct{ root *Root }
 func (o hallsOutbox) Send(to netip.AddrPort, m wire.Message) {
 	offer := m.(*wire.Offer)
 	h := o.root.leader.byName[offer.Enclave].savedHall
-	message := wire.HallOffer{HallID: wire.HallID{Hall: offer.Enclave, Serial: h.Serial}, Declared: h.Terms.Declared, Left: h.Terms.Left, Offer: *offer}
+	message := wire.HallOffer{HallID: wire.HallID{Hall: offer.Enclave, Serial: h.Serial}, Declared: h.Terms.Declared, Left: h.Terms.Left, Offer: *offer, Date: o.root.dateMillis()}
 	if !h.Outside() { // an operator may remove such a hall at any moment
 		message.Base = h.Published
 	}

@@ -11,7 +11,7 @@
 //   - which machines run: announce.go, relays.go, overheard.go, poweroff.go and earlier.go, which inform package presence;
 //   - what each enclave should have: shares.go, circuits.go, dividing.go, division.go and ramp.go;
 //   - how often all that is worth doing: stakes.go and spacing.go;
-//   - a site and its halls: halls.go at the site, and borrower.go in a hall;
+//   - a site and its halls: halls.go at the site, and borrower.go and uplink.go in a hall;
 //   - policy that only saves watts: coldstart.go, distant.go and regroup.go;
 //   - what operators see: view.go, readings.go and overdraws.go.
 //
@@ -91,6 +91,7 @@ type Root struct {
 
 	agents     *presence.Listener
 	complained clock.Time // when a hall last said that the site does not answer; 0 for never
+	uplink     uplink
 
 	leadership *leadership // nil unless it leads
 	leader     *leader     // nil until its first Step as the leader of a created cluster
@@ -228,6 +229,12 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.HallSummary:
 		r.hearComplaint(now, m)
+	case *wire.HallPing:
+		r.answerPing(from, m)
+		return
+	case *wire.HallPong:
+		r.uplink.hear(now, m)
+		return
 	case *wire.HallDrawn:
 		r.receiveHallDrawn(now, m)
 		return
@@ -266,7 +273,7 @@ func (r *Root) Step(now clock.Time) clock.Time {
 	if r.behind() { // a call needs a long look
 		return now
 	}
-	return min(r.step(now), more)
+	return min(r.pingSite(now), r.step(now), more)
 }
 
 func (r *Root) step(now clock.Time) clock.Time {
@@ -294,7 +301,7 @@ func (r *Root) standing(now clock.Time) consensus.Standing {
 		return r.siteStanding(now)
 	}
 	newcomer, deaf := r.agents.Standing()
-	return consensus.Standing{Favour: r.favour.Count(now), Newcomer: newcomer, Deaf: deaf}
+	return consensus.Standing{Favour: r.favour.Count(now), Newcomer: newcomer, Deaf: deaf, Linked: r.uplink.works(now), Unlinked: r.isUnlinked(now)}
 }
 
 // Submit saves a request. done is called once, and must not call the Root.

@@ -134,7 +134,7 @@ func (r *Root) RecordDraw(e *drawlog.Entry, done func()) {
 func (r *Root) TellSite(from int64, sum wire.Sum) {
 	if r.leader != nil && r.leader.borrower != nil && r.leader.borrower.heard != 0 && r.state.Tie != nil {
 		for _, to := range r.config.Site(&r.state.Tie.Ticket) {
-			r.out.Send(to, &wire.HallDrawn{HallID: r.state.Tie.HallID, From: from, Sum: sum, Leader: r.leader.borrower.session()})
+			r.out.Send(to, &wire.HallDrawn{HallID: r.state.Tie.HallID, From: from - r.leader.borrower.ahead, Sum: sum, Leader: r.leader.borrower.session()})
 		}
 	}
 }

@@ -70,7 +70,7 @@ func (r *Root) View(now clock.Time) (v View) {
 	for _, e := range l.enclaves {
 		v.Settled = min(v.Settled, now.Sub(max(e.tenure.offered, l.elected)))
 		reported := e.heardLately(now) && e.tenure.summary.Roster != 0 // without a roster, its totals have no node
-		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck(), e.silentKeepers(reported), e.tenure.lapses.view(now), e.tenure.hall})
+		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck(), e.silentKeepers(reported), e.tenure.lapses.view(now), e.hallView()})
 	}
 	return v
 }

@@ -241,6 +241,8 @@ type ReconcileJobs struct {
 	TurnMS    int64       `json:"turn_ms,omitempty" minimum:"0" maximum:"86400000" deprecated:"true" doc:"Has no effect once all roots are upgraded"`
 
 	Started []StartedJob `json:"started,omitempty" maxItems:"50000" doc:"Dates the starts of running jobs that the roots lack, and that were never suspended."`
+
+	Elsewhere bool `json:"elsewhere,omitempty" doc:"Another hall of the same scheduler has some of the jobs' nodes, so the list is taken even if it names no node here"`
 }
 
 // StartedJob says when a job started whose notice may have been lost.

@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -158,6 +159,8 @@ func (s *Summary) warnOfSite(w *warning.List, site *api.Site) {
 		w.Add(warning.HoldOff, "the roots were recovered, so all nodes stay at their floors until the site has named the base: %s", advice)
 	case site.State == api.HallLeaving && silent:
 		w.Add(warning.SiteUnheard, "the site has not heard that this hall is leaving; if the site is gone for good, run `wattlease site leave --force`")
+	case site.State == api.HallLeaving && s.enforcement.Watched() > 0:
+		w.Add(warning.SiteUnheard, "this hall tells the site that it has left only once its cap holds every node, and some are only watched: enforce them, or run `wattlease site leave --force`")
 	case site.State == api.HallAlone:
 		w.Add(warning.SiteUnheard, "the site does not answer in time, so this hall shares only its base of %v: %s", base, advice)
 	}
@@ -205,7 +208,7 @@ func (s *Summary) previewSite(r *state.Request, then *state.Machine, at time.Tim
 			floors, base = floors+r.Watts-base, r.Watts
 		}
 		if e.Answering {
-			want = min(want, e.Hall.Ceiling)
+			want = min(want, e.Hall.Ceiling, cmp.Or(e.Hall.Usable, want))
 		}
 		unusable, wanted = unusable+max(base-want, 0), wanted+want
 	}

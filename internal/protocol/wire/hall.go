@@ -81,6 +81,7 @@ type HallSummary struct {
 	Terms      HallTerms
 	Summary    Summary // its Manager names the cluster, and its Run is higher for each later leader of that
 	Unanswered bool    // no offer has come for a while, so another of the site's roots may do better
+	Unheard    bool    // but not the receiver, whose pongs do not come either
 
 	// These are for operators.
 	Nodes, Jobs uint32
@@ -100,7 +101,7 @@ func (m *HallSummary) fields(c *codec) {
 	number(c, &m.Nodes)
 	number(c, &m.Jobs)
 	c.watts(&m.Ceiling)
-	c.flags(&m.Alone, &m.Unanswered)
+	c.flags(&m.Alone, &m.Unanswered, &m.Unheard)
 }
 
 // HallOffer is a hall's base and its loan.
@@ -110,6 +111,7 @@ type HallOffer struct {
 	Declared uint64 // as in the terms that the site has committed
 	Left     bool   // as in those terms
 	Offer    Offer  // its Headroom is the loan
+	Date     int64  // in Unix milliseconds, by the site's clocks; 0 if that is unknown
 }
 
 // Route implements Message.
@@ -123,4 +125,41 @@ func (m *HallOffer) fields(c *codec) {
 	number(c, &m.Declared)
 	c.flags(&m.Left)
 	framed(c, &m.Offer)
+	number(c, &m.Date)
+}
+
+// HallPing asks one of a site's roots for a HallPong. Any of a hall's roots may send it.
+type HallPing struct {
+	HallID
+	Place uint8 // the receiver's, in the sender's list
+
+	// A hall's leader adds these for the site's operators, since a HallSummary has no room for them.
+	Leader Session
+	Doubt  uint32      // the millionths by which its poorest sensor may read too high
+	Usable power.Watts // what its nodes want, as far as their circuits allow; 0 if that is unknown
+}
+
+// Route implements Message.
+func (m *HallPing) Route() Route { return Route{KindHallPing, RoleHall, RoleRoot, m.Hall, m.Serial, 0} }
+
+func (m *HallPing) fields(c *codec) {
+	c.node(&m.Hall, &m.Serial)
+	number(c, &m.Place)
+	m.Leader.fields(c)
+	number(c, &m.Doubt)
+	c.watts(&m.Usable)
+}
+
+// HallPong answers a HallPing.
+type HallPong struct {
+	HallID
+	Place uint8 // as in that
+}
+
+// Route implements Message.
+func (m *HallPong) Route() Route { return Route{KindHallPong, RoleRoot, RoleHall, m.Hall, m.Serial, 0} }
+
+func (m *HallPong) fields(c *codec) {
+	c.node(&m.Hall, &m.Serial)
+	number(c, &m.Place)
 }

@@ -43,6 +43,8 @@ const (
 	KindHallDrawn
 	KindPacesFound
 	KindPacesToKeep
+	KindHallPing
+	KindHallPong
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -57,6 +59,7 @@ func blanks() []Message {
 		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{}, KindLapses: &Lapses{},
 		KindHallSummary: &HallSummary{}, KindHallOffer: &HallOffer{}, KindRootsForHall: &RootsForHall{},
 		KindDrawn: &Drawn{}, KindHallDrawn: &HallDrawn{}, KindPacesFound: &PacesFound{}, KindPacesToKeep: &PacesToKeep{},
+		KindHallPing: &HallPing{}, KindHallPong: &HallPong{},
 	}
 }
 

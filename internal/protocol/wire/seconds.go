@@ -60,7 +60,7 @@ type PartSum struct {
 // HallDrawn tells each of a site's roots what a hall drew in one second.
 type HallDrawn struct {
 	HallID
-	From int64 // a date in Unix milliseconds, since the site's clock for bills is not the hall's
+	From int64 // the site's date in Unix milliseconds, since its clock for bills is not the hall's
 	Sum
 	Leader Session // as in its summaries; zero from a hall of 0.4.0
 }

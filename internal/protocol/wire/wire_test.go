@@ -123,7 +123,7 @@ func (f filler) messages() []Message {
 		filled[Survey](f), filled[Ping](f), filled[Pong](f), filled[Reached](f), filled[RootsForNode](f), filled[RootsForManager](f),
 		filled[Jobs](f), filled[Draws](f), filled[PartDraws](f), filled[Questions](f), filled[Answers](f), filled[Copied](f),
 		filled[RelayedProbe](f), filled[RelayedAnnounce](f), filled[Lapses](f), filled[HallSummary](f), filled[HallOffer](f), filled[RootsForHall](f),
-		filled[Drawn](f), filled[HallDrawn](f), filled[PacesFound](f), filled[PacesToKeep](f),
+		filled[Drawn](f), filled[HallDrawn](f), filled[HallPing](f), filled[HallPong](f), filled[PacesFound](f), filled[PacesToKeep](f),
 	}
 }
 

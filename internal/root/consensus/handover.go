@@ -38,10 +38,10 @@ func (r *Replica) hearsNewcomer(p *peer) bool {
 }
 
 // isFavourite reports whether a follower is favoured by half as many clients again as this
-// replica, or hears a newcomer while this replica is deaf.
+// replica, or hears a newcomer while this replica is deaf, or reaches the level above while this replica does not.
 func (r *Replica) isFavourite(p *peer) bool {
 	theirs := int(p.report.Favour)
-	return theirs > 0 && 2*theirs >= 3*r.standing.Favour || r.standing.Deaf && r.hearsNewcomer(p)
+	return theirs > 0 && 2*theirs >= 3*r.standing.Favour || r.standing.Deaf && r.hearsNewcomer(p) || r.standing.Unlinked && p.report.Linked && !r.slow(p)
 }
 
 // yieldToFavourite hands over to a follower that has been the favourite for long enough, and

@@ -60,4 +60,6 @@ type Standing struct {
 	Favour   int  // how many have found no replica clearly quicker to reach
 	Newcomer bool // it hears one that waits for the leader in vain
 	Deaf     bool // it has tried, and hears no client of that kind
+	Linked   bool // it reaches the level above
+	Unlinked bool // it needs that level, and has long not reached it
 }

@@ -69,6 +69,7 @@ type hello struct {
 	MembershipSize uint16 // of the encoding that ends the message
 
 	Unheard replicaSet // the members that the sender has not heard for a second
+	Linked  bool       // see Standing; false if the sender may not lead
 }
 
 // Position is a place in a log.
@@ -178,7 +179,7 @@ func (m Message) appendHello(b []byte) ([]byte, error) {
 
 func (m *Message) decodeHello(b []byte) error {
 	m.hello = new(hello)
-	laterFields := []byte{unnamedFormat, 0, 0, 0, 0} // as an older program means them
+	laterFields := []byte{unnamedFormat, 0, 0, 0, 0, 0} // as an older program means them
 	decode := func(fields []byte) error {
 		lacking := min(max(binary.Size(m.hello)-len(fields), 0), len(laterFields))
 		_, err := binary.Decode(slices.Concat(fields, laterFields[len(laterFields)-lacking:]), binary.BigEndian, m.hello)

@@ -168,7 +168,7 @@ func (r *Replica) report() hello {
 		}
 	}
 	if r.mayLead() {
-		report.Favour, report.Newcomer = uint32(r.standing.Favour), r.standing.Newcomer
+		report.Favour, report.Newcomer, report.Linked = uint32(r.standing.Favour), r.standing.Newcomer, r.standing.Linked
 	}
 	if r.lineage == 0 {
 		report.Create = r.config.Create

@@ -57,6 +57,7 @@ type Loan struct {
 	newest, waiting answer
 	covered         uint64 // renewals from before this read barrier may be confirmed
 	withinBase      bool   // it is Alone, and its offers have fitted the base
+	lastBorrowed    uint64 // no offer to a manager after this one has had a borrowed watt
 }
 
 // question is a summary that was sent to the site after a read barrier had begun.
@@ -189,6 +190,9 @@ func (l *Loan) confirms(barrier uint64) uint64 {
 // review takes up the answers that the offers fit. Those in the log must fit too: a successor inherits them,
 // and would otherwise renew one enclave on watts that this leader had just renewed for another.
 func (l *Loan) review() {
+	if !l.withinBase {
+		l.lastBorrowed = l.books.seq
+	}
 	borrowed := l.books.mostOffered() - l.books.spare
 	l.withinBase = l.stage == Alone && borrowed <= 0 && !l.books.owesBase
 	for _, a := range [...]answer{l.waiting, l.newest} {
@@ -227,8 +231,13 @@ func (e *Enclave) Lapsed(now clock.Time) bool {
 }
 
 // Undeclared reports whether the enclave's roster must be kept back, since it would let a node
-// have borrowed watts for longer than the site waits before it lends them again.
+// have borrowed watts for longer than the site waits before it lends them again. A manager that has taken
+// an offer from the base alone grants no borrowed watt, whatever its silent nodes may still hold.
 func (e *Enclave) Undeclared() bool {
-	loan := e.books.loan
-	return loan != nil && !e.Linger().Within(e.books.state.Tie.Known) && (loan.stage != Alone || !loan.Fits())
+	loan, t := e.books.loan, &e.tenure
+	if loan == nil || e.Linger().Within(e.books.state.Tie.Known) {
+		return false
+	}
+	grantsFromBase := loan.withinBase && t.seenLeader == e.books.fence && t.seen > loan.lastBorrowed
+	return !grantsFromBase && (loan.stage != Alone || !loan.Fits())
 }

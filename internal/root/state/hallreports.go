@@ -15,6 +15,7 @@ type HallReport struct {
 	wire.HallID
 	Leader wire.Session // as in wire.HallSummary
 	Terms  wire.HallTerms
+	Census Census `cbor:",omitzero" format:"5"`
 }
 
 // DropNewerFields clears what the log's present format would leave out of a report.
@@ -36,7 +37,7 @@ func (s *State) TakesReport(r *HallReport) bool {
 	case r.Leader.Manager != e.Manager.Manager: // two clusters with one ticket would each take the base
 		return s.isVacant(e)
 	}
-	return r.Leader.Run > e.Manager.Run || r.Leader == e.Manager && r.Terms != e.Hall.Terms
+	return r.Leader.Run > e.Manager.Run || r.Leader == e.Manager && (r.Terms != e.Hall.Terms || r.Census != e.Hall.Census)
 }
 
 // isVacant reports whether no cluster is known to have used a hall's ticket. One that has left still draws the base.
@@ -75,7 +76,7 @@ func (s *State) hearHalls(reports []HallReport) {
 		} else if !h.Heard {
 			s.noteFound(0)
 		}
-		if h.Terms, h.Heard = r.Terms, true; h.Settled() {
+		if h.Terms, h.Census, h.Heard = r.Terms, r.Census, true; h.Settled() {
 			h.Reserved = h.Published.Watts
 		}
 		if h.Terms.Left && h.Base < h.Reserved && s.Format() >= Format5 { // it has left before it could obey a lowering

@@ -32,6 +32,7 @@ type Hall struct {
 	Heard     bool           // it may have been sent a base
 	Doubted   bool           // a recovery has yet to learn what it may draw
 
+	Census   Census      `cbor:",omitzero"`  // as the hall last said
 	LeftWith power.Watts `cbor:",omitempty"` // Reserved as it was when the hall left, once its base has been changed since
 }
 

@@ -56,7 +56,7 @@ func newSite(t *testing.T) *level {
 // obeying returns the report of a hall that has settled under its published base.
 func (l *level) obeying(name string) HallReport {
 	h := l.Enclave(name).Hall
-	return HallReport{wire.HallID{Hall: name, Serial: h.Serial}, wire.Session{Manager: 7, Run: 5}, wire.HallTerms{Base: h.Published, Settled: true, Floors: 1000}}
+	return HallReport{HallID: wire.HallID{Hall: name, Serial: h.Serial}, Leader: wire.Session{Manager: 7, Run: 5}, Terms: wire.HallTerms{Base: h.Published, Settled: true, Floors: 1000}}
 }
 
 func (l *level) hear(r HallReport) { l.apply(Command{Update: &Update{Halls: []HallReport{r}}}) }
@@ -221,4 +221,14 @@ func TestASiteThatIsBuiltAnewEndsItsRecoveryThoughHallsJoinMeanwhile(t *testing.
 	l.is("it still listens", l.Recovering)
 	l.apply(Command{Update: &Update{Quiet: l.QuietSince()}})
 	l.is("it has recovered", !l.Recovering)
+}
+
+func TestAHallTakesAListOfOtherHallsJobs(t *testing.T) {
+	l := newMember(t)
+	l.ask(Request{Kind: StartJob, Name: "1", Nodes: "n1"}, "")
+	list := Request{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "2", Nodes: "west1"}}}
+	l.ask(list, Conflict)
+	list.Notes.Elsewhere = true
+	l.ask(list, "")
+	l.is("its own job has ended", l.JobCount() == 0)
 }

@@ -54,7 +54,12 @@ func (s *State) leaveSite(forced bool) {
 	}
 	limit := s.partingCap()
 	lowers, unfit := limit < s.Cap && !tie.Leaving, forced && !s.CapUnnamed() && s.Floors()+s.Held() > limit
-	if lowers || unfit {
+	switch {
+	case !lowers && !unfit:
+	case s.CapGoal() < min(limit, s.Cap) && s.Format() >= Format5: // a ramp goes on to that goal
+		s.Cap = min(limit, s.Cap)
+		s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: SetCap, Cap: s.Cap})
+	default:
 		s.setCap(SetCap, min(limit, s.CapGoal()))
 	}
 	tie.Leaving = true
@@ -74,8 +79,9 @@ func (s *State) keepCapWithinBase() {
 	if s.CapUnnamed() {
 		s.FormerCap = min(s.FormerCap, limit)
 	} else if limit < s.Cap {
-		limit = min(limit, s.CapGoal())
-		s.endCapRamp(limit)
+		if limit <= s.CapGoal() {
+			s.endCapRamp(limit)
+		}
 		s.Cap = limit
 	}
 }
@@ -89,7 +95,7 @@ func (s *State) endTie() {
 }
 
 // MayPart reports whether a hall may tell the site that it has left, once it has no loan. The site keeps
-// that last word for good, so it must be of a base that the hall keeps to.
+// that last word for good, so it must be of a base that all its nodes keep to.
 func (s *State) MayPart() bool {
-	return s.Tie.Leaving && s.Tie.Settled && s.floors.overdrawn == 0
+	return s.Tie.Leaving && s.Tie.Settled && s.floors.overdrawn == 0 && s.floors.watched == 0
 }

@@ -92,3 +92,23 @@ func TestAForcedLeavingBeforeAnyBaseGoesByTheTicket(t *testing.T) {
 		l.is("the cap is the base, unless the ticket is another cluster's", l.Cap == want)
 	}
 }
+
+func TestAHallDoesNotPartWhileANodeIsOnlyWatched(t *testing.T) {
+	l := newMember(t)
+	l.ask(Request{Kind: SetHardware, Nodes: "n1", Mode: "watch"}, "")
+	l.ask(Request{Kind: LeaveSite}, "")
+	l.is("it stays", !l.MayPart())
+	l.ask(Request{Kind: SetHardware, Nodes: "n1", Mode: "simulate"}, "")
+	l.is("it may go", l.MayPart())
+}
+
+func TestACapsRampGoesOnFromTheBaseOfAHallThatLeaves(t *testing.T) {
+	l := newMember(t)
+	ramp := l.ask(Request{Kind: SetCap, Watts: 2100, Ramp: 60, Now: secondsIn(0)}, "")
+	l.ask(Request{Kind: LeaveSite, Now: secondsIn(1)}, "")
+	l.is("only the base is due at once", l.Ceiling() == 3000 && l.CapGoal() == 2100)
+	l.tell(TieUpdate{Base: baseAt(2500, 20)})
+	l.is("so it is with a lower base", l.Ceiling() == 2500 && l.CapGoal() == 2100 && !l.Enforced(ramp))
+	l.apply(Command{Update: &Update{Now: secondsIn(7200)}})
+	l.is("the ramp arrives", l.Cap == 2100 && l.Enforced(ramp))
+}

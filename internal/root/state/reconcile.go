@@ -36,6 +36,8 @@ type ListNotes struct {
 	EndedHeld []string         `cbor:",omitzero" format:"4"` // those in Ended that were requeued, perhaps while suspended by hand
 	Dates     *Dates           `cbor:",omitzero" format:"4"` // of DateRuns, which has no other notes
 	Abridged  Abridgement      `cbor:",omitzero" format:"4"`
+
+	Elsewhere bool `cbor:",omitzero" format:"5"` // another hall of the same scheduler has some of the jobs' nodes
 }
 
 // Running returns the lines of a list whose jobs run.
@@ -73,7 +75,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	}
 	over := func(j *Job) bool { return !plan.kept[j] && !plan.resized[j] && j.Started <= asOf }
 	unexplained := func(j *Job) bool { return over(j) && r.Notes.Ended[j.Name] == 0 }
-	if len(r.Jobs) > 0 && !plan.matched && slices.ContainsFunc(slices.Collect(s.Jobs()), unexplained) {
+	if len(r.Jobs) > 0 && !plan.matched && !r.Notes.Elsewhere && slices.ContainsFunc(slices.Collect(s.Jobs()), unexplained) {
 		return nil, refuse(Conflict, "the list names no registered node, but such as %.60s, so it may be another cluster's, and it ends no job", r.Jobs[0].Nodes)
 	}
 	return func() {

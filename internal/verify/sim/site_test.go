@@ -520,3 +520,85 @@ func TestSiteStopsCountingAHallThatIsLostBeforeItsFirstLoan(t *testing.T) {
 		})
 	}
 }
+
+func TestAHallsLeaderThatIsCutFromTheSiteHandsOver(t *testing.T) {
+	s := newSiteScript(t, "bmc", 0)
+	s.lose(s.between([]*process{s.east.leader().self()}, processesOf(s.roots), false))
+	s.reach(hallBase, siteCap/2)
+	s.reach(siteCap/2, siteCap/2)
+}
+
+func TestNoLeaderHandsOverForACutThatNoRootCanMend(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	site, east := s.leader(), s.east.leader()
+	s.after(20*time.Second, s.lose(s.between(processesOf(s.roots), processesOf(s.east.roots), true)))
+	if s.await(25*time.Second, func() bool { return !site.root.Leading() || !east.root.Leading() }) {
+		t.Fatal("a leader has handed over")
+	}
+}
+
+func TestALoneHallFreesTheWattsOfDeadNodesThatHaveBecomeSlower(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.NeverReclaim)
+	for _, n := range s.east.world.nodes[:4] {
+		s.east.powerDown(n)
+	}
+	s.lose(s.site.link(s.east))
+	s.wait(3 * time.Second)
+	slower, _ := datasheet.Named("bmc")
+	s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Device: &slower})
+	s.wait(time.Second)
+	for _, m := range s.east.managers {
+		m.down()()
+	}
+	if s.wait(8 * time.Second); s.east.log.state.Tie.Linger == s.east.log.state.Tie.Known {
+		t.Fatal("the site knows of the slowest device")
+	}
+	if !s.east.carryOut(state.Request{Kind: state.NodesOff, Nodes: "n[1-4]"}) {
+		t.Fatal("the nodes are not off")
+	}
+	s.until("their watts are free", func() bool { return s.east.log.state.Floors()+s.east.log.state.Held() <= hallBase })
+}
+
+func TestASitesNewLeaderKnowsASilentHallsNodesAndSensors(t *testing.T) {
+	s := newSiteScript(t, "bmc", 0)
+	s.lose(s.site.link(s.east))
+	s.leader().kill()
+	s.wait(2 * time.Second)
+	nodes, doubt := s.leader().root.View(s.leader().now()).Enclaves[0].Hall.Nodes, s.log.state.Enclave(s.east.name).Hall.Census.SensorDoubt()
+	if nodes != 4 || doubt == 0 || doubt < s.east.log.state.SensorDoubt() {
+		t.Fatalf("it knows of %d nodes, whose sensors err by %v", nodes, doubt)
+	}
+}
+
+func TestAHallTellsTheSiteWhatItsCircuitsAllow(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.east.ask(state.Request{Kind: state.AddCircuit, Name: "row", Nodes: "n[1-4]", Watts: 6000})
+	s.reach(6000, siteCap-6000)
+	s.wait(time.Second)
+	if usable := s.leader().root.View(s.leader().now()).Enclaves[0].Hall.Usable; usable < 5900 || usable > 6100 {
+		t.Fatalf("the site thinks that the hall can use %v", usable)
+	}
+}
+
+func TestAHallDatesItsDrawByTheSitesClocks(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	const hour, from = 3_600_000, 10_000_000
+	var told int64
+	s.lose(func(_, _ *process, m wire.Message) bool {
+		switch m := m.(type) {
+		case *wire.HallOffer:
+			behind, leader := *m, s.east.leader()
+			behind.Date -= hour
+			s.after(time.Millisecond, func() { leader.root.Receive(leader.now(), s.leader().addr, &behind) })
+			return true
+		case *wire.HallDrawn:
+			told = m.From
+		}
+		return false
+	})
+	s.wait(time.Second)
+	s.east.leader().root.TellSite(from, wire.Sum{})
+	if s.wait(time.Second); (told+500)/1000 != (from-hour)/1000 {
+		t.Fatalf("the second is dated %d ms earlier", from-told)
+	}
+}

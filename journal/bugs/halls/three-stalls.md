@@ -16,11 +16,10 @@ A recovery waits for 12 s of quiet from the last machine that it found, or from 
 
 **Fix.** A hall's first word counts as a find. **Test.** `TestASiteThatIsBuiltAnewEndsItsRecoveryThoughHallsJoinMeanwhile`.
 
-## `node off` got no answer (300900300745, open)
+## `node off` got no answer (300900300745)
 
 A hall was leaving, and the site removed it before the hall had heard so. A slower machine then appeared beside a dead one whose watts were held, and their floors passed the base.
 A hall keeps its rosters back while it holds more than its base and the site has not heard of its slowest node. This site would never hear. Managers with no roster send no readings,
 and `node off`, which would have freed the held watts, waits for readings.
 
-By reading, `site leave --force` ends the wait. A fix would let a hall that has given its loan back for good send its rosters. That changes a safety rule of the root's kernel, and was not tried.
-The script is `removed-hall-stalls-node-off`. Its seed stopped playing this story, so it now does so with real processes.
+It was [fixed later](removed-hall-stalls-node-off.md).
