@@ -16,15 +16,10 @@ func (f *limitFlags) readHours(r *api.ChangeLimit, old api.NamedLimit, now time.
 	bareFrom := calendar.IsTimeOfDay(f.From)
 	hours, wasOnce := hoursOf(old, now)
 	hadHours := wasOnce || old.Daily != ""
-	if bareFrom || f.From != "" && old.Daily == "" {
-		hours.Start = calendar.SecondOfDay(r.From)
-	}
+	hours.Start = f.startOfHours(r, old, hours.Start, hadHours)
 	length, _ := calendar.ParseLength(f.For)
 	switch withinADay := length > 0 && length < calendar.Day; {
 	case calendar.IsTimeOfDay(f.Until):
-		if f.From == "" && !hadHours {
-			hours.Start = 0
-		}
 		hours.End, r.Until = calendar.SecondOfDay(r.Until), time.Time{}
 	case withinADay && f.lengthens(old) && hadHours:
 		hours.End, r.Until = hours.End+int64(length.Seconds()), time.Time{}
@@ -41,6 +36,17 @@ func (f *limitFlags) readHours(r *api.ChangeLimit, old api.NamedLimit, now time.
 	if bareFrom && old.Daily+old.Days != "" {
 		r.From = time.Time{} // new hours neither move the first day, nor lift the period that began last night
 	}
+}
+
+// startOfHours returns the second of the day at which a limit's hours are to start, which was so far start.
+func (f *limitFlags) startOfHours(r *api.ChangeLimit, old api.NamedLimit, start int64, hadHours bool) int64 {
+	switch {
+	case calendar.IsTimeOfDay(f.From) || f.From != "" && old.Daily == "":
+		return calendar.SecondOfDay(r.From)
+	case f.From == "" && !hadHours && calendar.IsTimeOfDay(f.Until):
+		return 0
+	}
+	return start
 }
 
 // fillsTheDay reports whether daily hours would reach their own start if they were that much longer.

@@ -178,9 +178,9 @@ func (cmd *limitSetCmd) send(c *client.Client, ctx context.Context, r api.Change
 func findLimit(ctx context.Context, c *client.Client, name string) (_ api.NamedLimit, revision uint64, _ error) {
 	list, err := c.Limits(ctx)
 	if i := slices.IndexFunc(list.Limits, func(l api.NamedLimit) bool { return l.Name == name }); i >= 0 {
-		return list.Limits[i], list.Cap.Revision, nil
+		return list.Limits[i], list.Revision, nil
 	}
-	return api.NamedLimit{}, list.Cap.Revision, err
+	return api.NamedLimit{}, list.Revision, err
 }
 
 func wholeSeconds(flag string, d time.Duration) (int64, error) {

@@ -32,9 +32,10 @@ func fullDays(listColumn string, back int) string {
 		return time.Date(2026, 10, 23, 0, 0, at, 0, time.UTC).Format("2006-01-02T15:04:05")
 	}
 	for first := 0; first < 100; first += 10 {
-		for at, length := 0, 0; at < 4*day; at += length {
-			length = min(1800+rng.IntN(12000), 4*day-at)
+		for at := 0; at < 4*day; {
+			length := min(1800+rng.IntN(12000), 4*day-at)
 			log += fmt.Sprintf("%d|%s|%s|%d|10|n[%d-%d]|%d\n", at*100+first+1, date(at), date(at+length), length, first, first+9, 30000*length)
+			at += length
 		}
 	}
 	return log

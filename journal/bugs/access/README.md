@@ -22,3 +22,10 @@
 - [A second loss, or a file that was corrected late, locked the admin out](second-loss-locks-out.md)
 - [Calls within their limits deposed the leader](calls-stall-roots.md)
 - [Sixteen small calls took the leader past 4 GB](hostlists-expanded-uncounted.md)
+- [Added roots kept their certificates through a change of all keys](added-root-keeps-old-certificate.md)
+- [One token's denials hid another's](denials-go-unlogged.md)
+- [Under a flood, saved notices got 504](flood-leaves-notices-in-doubt.md)
+- [One import locked out all operators](one-import-locks-out-operators.md)
+- [A repeated revocation took a lost circuit for a node](repeated-revocation-misses-circuit.md)
+- [Retries got other answers than their first tries](saved-limit-retry-refused.md)
+- [A hall's ticket could be read by all](ticket-file-open-to-all.md)

@@ -33,3 +33,19 @@
 - [A cluster that was turned away rewrote the site's past](second-cluster-rewrites-site-past.md)
 - [A base that nobody had used inflated the site's past](unjoined-hall-inflates-site-past.md)
 - [A site had no warning when a hall's nodes fell](site-silent-on-dead-hall.md)
+- [One dead hall kept every hall's nodes from booting](dead-hall-blocks-others-resume.md)
+- [A deposed copy of a hall could write the site's past](deposed-hall-writes-site-past.md)
+- [A hall with new keys was a stranger under its first ticket](first-ticket-after-new-keys.md)
+- [A forced leaving before any base lowered no cap](forced-leave-before-any-base.md)
+- [A hall's leader that was cut from the site led for good](hall-leader-cut-from-site-stays.md)
+- [A hall with no running job refused every list](idle-hall-never-ends-job.md)
+- [A hall that left jumped to the end of its cap's ramp](leaving-skips-the-caps-ramp.md)
+- [A raise of the base of a hall that had left could not be undone](left-hall-raise-cannot-be-undone.md)
+- [A node that was watched while its hall left stayed so at the site](left-hall-stays-watched.md)
+- [A site held elections for a cut that no root could mend](one-way-cut-blames-site-roots.md)
+- [A site that was paused followed a rehearsal](paused-site-takes-rehearsal.md)
+- [A hall without its site could not free the watts of dead nodes](removed-hall-stalls-node-off.md)
+- [A silent hall's nodes vanished at a site's election](silent-halls-nodes-vanish.md)
+- [A site's preview ignored the halls' circuits](site-preview-ignores-circuits.md)
+- [A site took its sensors' error for a broken limit](site-proof-blames-sensor-bias.md)
+- [A hall's wrong clocks gave the site a false peak](skewed-hall-spoils-site-past.md)

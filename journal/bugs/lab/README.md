@@ -22,3 +22,4 @@
 - [The audit passed a parallel job that had stalled](audit-passes-stalled-job.md)
 - [A replaced move excused its nodes' jobs for good](replaced-move-excuses-job.md)
 - [The audit owed a job the watts that hung nodes kept](audit-owes-held-watts.md)
+- [Plans of ordinary logs were 25 to 50 points off](plan-misreads-logs.md)

@@ -39,3 +39,4 @@
 - [A sound node of several parts was called overdrawn](sensors-a-round-apart.md)
 - [The checker overlooked a forgotten machine's floor beside a twin](forgotten-machine-beside-twin.md)
 - [After a restore, a copy took its silent original's floor](copy-in-a-recovery.md)
+- [`node off` could be saved after its deadline](node-off-passes-its-deadline.md)

@@ -44,3 +44,8 @@
 - [`why`, `status` and `circuit list` named the wrong cause](wrong-cause-named.md)
 - [A late retry was applied again, and refusals erased the history](forgotten-retry.md)
 - [An abandoned request undid a later change](late-request-undoes-change.md)
+- [A broken cap paged nobody, and healthy states did](alerts-miss-and-repeat.md)
+- [A circuit's name did not always stand for its nodes](circuit-names-missed.md)
+- [A limit held at other times than were typed](limit-times-misread.md)
+- [Of several prolongations at once, some were lost](two-prolongations-add-one.md)
+- [Valid changes of nodes were refused](valid-changes-refused.md)

@@ -52,3 +52,8 @@
 - [A running root forgot its last records](running-root-forgets-last-records.md)
 - [A backup with suspended jobs could not be restored](suspended-jobs-spoil-backup.md)
 - [A root that had become whole was not asked again](whole-root-is-not-asked-again.md)
+- [`confirm` left out a ramp's band and a limit's circuit](confirm-hides-the-band.md)
+- [`confirm` named the backup's cap](confirm-names-the-backups-cap.md)
+- [A cut was taken off the backup's cap](cut-taken-off-untrusted-cap.md)
+- [The retry of a forgotten refusal was applied](dropped-refusal-is-retried.md)
+- [One answer from a rehearsal shut a manager out](rehearsal-keeps-a-manager.md)
