@@ -18,6 +18,9 @@ const heartbeat = 40 * time.Millisecond
 // leadersWork allows for a leader having more to do before it answers than a follower has.
 const leadersWork = 5 * time.Millisecond
 
+// lengthTest is how long a test of long heartbeats outlasts the leader's call for it. It bridges the takeovers, in which nothing is overdue.
+const lengthTest = 2 * time.Second
+
 // contact is what a manager knows of the roots.
 type contact struct {
 	root       netip.AddrPort // the leader
@@ -25,9 +28,10 @@ type contact struct {
 	welcomed   clock.Time
 	trial      trial
 	nextHello  clock.Time
-	beats      uint64 // counts the heartbeats
-	leaderOnly uint64 // the last that went to no other root
-	links      []link // as Config.Roots
+	testsUntil clock.Time // every other heartbeat is long until then, so a link that drops long datagrams shows as lossy
+	beats      uint64     // counts the heartbeats
+	leaderOnly uint64     // the last that went to no other root
+	links      []link     // as Config.Roots
 }
 
 // hello sends a heartbeat to the leader. If the leader is silent, or so slow that another root
@@ -61,7 +65,8 @@ func (m *Manager) hello(now clock.Time) {
 		m.links[i].send(now, m.beats)
 		m.out.Send(root, &wire.Hello{
 			Session: m.config.Session, Leader: followed, Stamp: m.welcome.Stamp, Saved: m.welcome.Saved,
-			Beat: wire.Beat{Root: uint8(i), Number: m.beats}, Lag: m.links[i].lag(now, 0), Pace: m.pacer.pace(),
+			Beat: wire.Beat{Root: uint8(i), Number: m.beats, Long: now < m.testsUntil && m.beats%2 == 0},
+			Lag:  m.links[i].lag(now, 0), Pace: m.pacer.pace(),
 			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)+leadersWork), Rules: wire.NewestRules,
 		})
 	}
@@ -95,6 +100,9 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 		}
 	} else if w.Stamp < m.welcome.Stamp {
 		return
+	}
+	if w.TestLength {
+		m.testsUntil = now.Add(lengthTest)
 	}
 	m.root, m.welcome, m.welcomed = from, *w, now
 }

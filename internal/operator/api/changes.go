@@ -335,6 +335,7 @@ type Progress struct {
 	Enforced   bool   `json:"enforced"`
 	Watched    bool   `json:"watched,omitempty" doc:"It has taken effect, but is not enforced, since some of its nodes are only watched"`
 	ReplacedBy uint64 `json:"replaced_by,omitempty" doc:"The revision that replaced it before it took effect. It will never be enforced"`
+	Missed     bool   `json:"missed,omitempty" doc:"Its limit ended before it was met, and replaced_by is the revision at which it did"`
 	Lost       bool   `json:"lost,omitempty" doc:"The roots lost it, and replaced_by is their recovery"`
 	Forgotten  bool   `json:"forgotten,omitempty" doc:"It was either enforced or replaced. It has left the history, or is from version 0.1.0, which kept no record of that"`
 	WaitingFor string `json:"waiting_for,omitempty" doc:"The nodes that it waits for"`
@@ -354,6 +355,7 @@ type Entry struct {
 	Refusal  string    `json:"refusal,omitempty" doc:"Why it was refused; empty if it was saved"`
 
 	ReplacedBy uint64 `json:"replaced_by,omitempty" doc:"The revision that replaced it before it took effect"`
+	Missed     bool   `json:"missed,omitempty" doc:"Its limit ended before it was met"`
 	Was        string `json:"was,omitempty" doc:"What it replaced, in words"`
 	Event      bool   `json:"event,omitempty" doc:"Nobody asked for it. Its action is election, takeover, fall or return"`
 }

@@ -58,6 +58,8 @@ func describeEntry(e api.Entry) (outcome, what string) {
 		return e.Action, what
 	case e.Refusal != "":
 		return "refused", what + ": " + e.Refusal
+	case e.Missed:
+		return "missed", what + ": it ended before it was met"
 	case e.ReplacedBy != 0:
 		return "replaced", fmt.Sprintf("%s: revision %d replaced it before it took effect", what, e.ReplacedBy)
 	}

@@ -66,6 +66,8 @@ func (e *UnenforcedError) Error() string {
 	switch p := e.Progress; {
 	case p.Lost:
 		return fmt.Sprintf("lost: the roots were recovered at revision %d without it; check `wattlease status`, and make the change again", p.ReplacedBy)
+	case p.Missed:
+		return "missed: the limit ended before it was met; `wattlease limit show` says by how much"
 	case p.ReplacedBy != 0:
 		return fmt.Sprintf("replaced by revision %d before it took effect; `wattlease history` shows who changed what", p.ReplacedBy)
 	case p.Forgotten:

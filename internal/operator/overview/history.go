@@ -64,7 +64,10 @@ func actor(r *state.Request) string {
 func entry(c *state.Change) api.Entry {
 	r := &c.Request
 	e := api.Entry{Revision: c.Result.Revision, Time: fromMillis(r.At), Actor: actor(r), Action: string(r.Kind), Summary: Describe(r), Reason: r.Reason}
-	e.Was, e.ReplacedBy, e.Event = c.Was, c.ReplacedBy, r.Kind.IsEvent()
+	e.Was, e.Missed, e.Event = c.Was, c.Missed, r.Kind.IsEvent()
+	if !c.Missed {
+		e.ReplacedBy = c.ReplacedBy
+	}
 	if c.Result.Refusal != nil {
 		e.Refusal = c.Result.Refusal.Message
 	}

@@ -70,7 +70,7 @@ func (s Stamp) Progress(revision uint64) api.Progress {
 	outcome := s.outcomes.Of(revision)
 	return api.Progress{
 		Revision: revision, Enforced: outcome.Enforced && !outcome.Watched, Watched: outcome.Watched,
-		ReplacedBy: outcome.ReplacedBy, Lost: outcome.Lost, Forgotten: outcome.Forgotten,
+		ReplacedBy: outcome.ReplacedBy, Missed: outcome.Missed, Lost: outcome.Lost, Forgotten: outcome.Forgotten,
 	}
 }
 

@@ -135,12 +135,12 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 }
 
 // listedPending bounds each kind by itself, so that a crowd of one kind hides no other's warning.
-// A cap that is still on its ramp is going as asked, and is listed with the limits.
+// A cap that is still on its ramp, or a limit that is still to come, is going as asked, and is listed with the limits.
 func listedPending(s *state.State) (listed []state.Pending) {
 	counts := map[state.Kind]int{}
 	for _, p := range s.Pending {
 		repeated := p.Kind == state.LeaveSite && len(listed) > 0 && listed[len(listed)-1].Revision == p.Revision // its lower cap is pending too
-		if !repeated && !s.OnItsRamp(p) && counts[p.Kind] < maxPending {
+		if !repeated && !p.Coming && !s.OnItsRamp(p) && counts[p.Kind] < maxPending {
 			counts[p.Kind]++
 			listed = append(listed, p)
 		}
@@ -336,6 +336,9 @@ func (s *Summary) describePending() []api.Pending {
 			if p.Revision <= s.Dropped && len(s.history) > 0 { // it is older than all that the history has
 				entry.Time = s.historyBegins()
 			}
+		}
+		if p.Applied != 0 {
+			entry.Time = time.Unix(p.Applied, 0).UTC()
 		}
 		described = append(described, api.Pending{Entry: entry, WaitingFor: hostlist.Compress(p.waiting), Circuits: hostlist.Compress(p.circuits)})
 	}

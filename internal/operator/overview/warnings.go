@@ -178,6 +178,9 @@ func (s *Summary) warnOfChanges(w *warning.List, status api.Status) {
 			continue
 		}
 		said := fmt.Sprintf("revision %d was saved %s ago and is not yet enforced", p.Revision, age.Round(time.Second))
+		if s.pending[i].Applied != 0 {
+			said = fmt.Sprintf("limit %s was applied %s ago and is not yet enforced", s.pending[i].Limit, age.Round(time.Second))
+		}
 		switch {
 		case p.Action == string(state.SetCap) || s.pending[i].Kind == state.AddLimit && s.pending[i].Circuit == "":
 			w.Add(warning.CapOverdue, "%s", said)

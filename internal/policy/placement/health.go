@@ -42,6 +42,9 @@ type health struct {
 // every heartbeat, and no summary or roster.
 func (m *manager) delay() time.Duration { return m.lag + m.overdue }
 
+// AnyOverdue reports whether a manager that is up and has time leaves an enclave overdue. The link at fault may be the leader's own.
+func (ms *Managers) AnyOverdue() bool { return ms.anyOverdue }
+
 // usual returns the figure that a third of the managers match or beat. With the best as the
 // measure, one quick manager could be left with the whole machine.
 func (ms *Managers) usual(figure func(*manager) time.Duration) time.Duration {

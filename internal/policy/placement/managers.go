@@ -49,6 +49,7 @@ type Managers struct {
 	slowestPace   time.Duration
 	usualGap      time.Duration // the usual one of the managers' longest gaps
 	mostAreUp     bool
+	anyOverdue    bool
 	allStrained   bool    // see judgeStrain
 	leastUnserved float64 // the lowest share of its nodes that any manager leaves unserved
 
@@ -233,6 +234,7 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 			ms.leastUnserved = min(ms.leastUnserved, float64(m.unserved)/float64(max(m.load, 1)))
 		}
 	}
+	ms.anyOverdue = slices.ContainsFunc(ms.list, func(m *manager) bool { return m.up && m.overdue > 0 && m.hello.Pace == 0 })
 	ms.mostAreUp = 3*up >= 2*max(len(ms.list), len(ms.Before.heard))
 }
 

@@ -43,7 +43,7 @@ type Encoder struct{ c codec }
 
 // Append appends m's encoding to buf.
 func (e *Encoder) Append(buf []byte, m Message) []byte {
-	e.c = codec{buf: append(buf, byte(m.Route().Kind))}
+	e.c = codec{buf: append(buf, byte(m.Route().Kind)), start: len(buf)}
 	m.fields(&e.c)
 	return e.c.buf
 }
@@ -148,6 +148,7 @@ var measurers = sync.Pool{New: func() any { return new(codec) }}
 // codec appends fields to buf or, when decoding, takes them off its front.
 type codec struct {
 	buf      []byte
+	start    int // of the message in buf, when encoding
 	decoding bool
 	bad      bool
 	known    string // Decoder.Known
@@ -196,6 +197,16 @@ func (c *codec) padding(bytes *Padding) {
 	} else {
 		c.buf = append(c.buf, make([]byte, n)...)
 	}
+}
+
+// fill codes padding that makes the message about as long as any can be, or none.
+func (c *codec) fill(long bool) {
+	const spare = 16 // for the count, and for fields that a later version adds
+	var bytes Padding
+	if long && !c.decoding {
+		bytes = Padding(c.start + MaxMessage - spare - len(c.buf))
+	}
+	c.padding(&bytes)
 }
 
 func (c *codec) watts(w *power.Watts) {

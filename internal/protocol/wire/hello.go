@@ -60,6 +60,8 @@ func (m *Hello) fields(c *codec) {
 	c.name(&m.Version)
 	number(c, &m.Rules)
 	m.Roots.fields(c)
+	c.flags(&m.Long)
+	c.fill(m.Long)
 }
 
 // Commit names an entry of the roots' log that has been saved.
@@ -77,6 +79,7 @@ func (m *Commit) fields(c *codec) {
 type Beat struct {
 	Root   uint8 // its place in the manager's list
 	Number uint64
+	Long   bool // the Hello and its answer are padded to the longest length; each codes this at its end
 }
 
 func (b *Beat) fields(c *codec) {
@@ -98,6 +101,8 @@ type Welcome struct {
 	Wall  uint64 // the time by a leader's roots, in the seconds that epochs count; 0 if it is unknown
 
 	Millis int64 // the time on a leader's clock for bills
+
+	TestLength bool // rosters or summaries are going missing, so some Hellos are to be Long
 }
 
 // Route implements Message.
@@ -112,4 +117,6 @@ func (m *Welcome) fields(c *codec) {
 	m.Saved.fields(c)
 	number(c, &m.Wall)
 	number(c, &m.Millis)
+	c.flags(&m.Long, &m.TestLength)
+	c.fill(m.Long)
 }

@@ -33,10 +33,11 @@ type Change struct {
 	Result  Result
 	Was     string `cbor:",omitempty"` // what it replaced, in words
 
-	ReplacedBy uint64 `cbor:",omitempty"` // as in Outcome
-	Doubted    bool   `cbor:",omitempty"` // it is from format 1, and may have been replaced
-	NewTerms   bool   `cbor:",omitempty"` // it changed a load's TTL or fallback
-	Watched    bool   `cbor:",omitempty"` // as in Outcome
+	ReplacedBy uint64 `cbor:",omitempty"`            // as in Outcome
+	Missed     bool   `cbor:",omitempty" format:"5"` // as in Outcome
+	Doubted    bool   `cbor:",omitempty"`            // it is from format 1, and may have been replaced
+	NewTerms   bool   `cbor:",omitempty"`            // it changed a load's TTL or fallback
+	Watched    bool   `cbor:",omitempty"`            // as in Outcome
 }
 
 func (s *State) findChange(revision uint64) (int, bool) { return FindChange(s.History, revision) }

@@ -42,6 +42,18 @@ func (j *Job) checkSharedNodes() *Refusal {
 	return nil
 }
 
+// checkPinnedRange refuses an operator's start whose minimum or maximum a pinned range would override.
+func (s *State) checkPinnedRange(r *Request) *Refusal {
+	old, asked := s.jobs[r.Name], r.Ranges[r.Name]
+	if s.Format() < Format5 || old == nil || !old.RangePinned || !r.Owner.MayBe(old.Owner) {
+		return nil
+	}
+	if asked.Min != 0 && asked.Min != old.Range.Min || asked.Max != 0 && asked.Max != old.Range.Max {
+		return refuse(Conflict, "job %s is running with a range that an operator gave it; change that with `wattlease job set`", r.Name)
+	}
+	return nil
+}
+
 // AddRange gives one of a notice's jobs its range, which may be none.
 func (r *Request) AddRange(job string, asked power.JobRange) {
 	if asked == (power.JobRange{}) {

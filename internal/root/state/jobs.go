@@ -160,7 +160,7 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 		refusal = s.checkJobCount(len(s.jobs) + 1)
 	}
 	if r.SetsRange() {
-		refusal = cmp.Or(refusal, s.checkRanges(j))
+		refusal = cmp.Or(refusal, s.checkRanges(j), s.checkPinnedRange(r))
 	}
 	return func() {
 		s.forgetDeferred(j.Name)

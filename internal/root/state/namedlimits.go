@@ -133,6 +133,7 @@ func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 
 // saveLimit puts a new or changed limit in the schedule. If the limit applies now, this entry waits until it is met.
 func (s *State) saveLimit(l NamedLimit) {
+	s.markReplaced(func(p Pending) bool { return p.Coming && p.Limit == l.Name })
 	s.Schedule.Limits = with(s.Schedule.Limits, l)
 	s.updateCeiling()
 	l.Rise.Watts = 0 // nobody waits for that
@@ -140,7 +141,8 @@ func (s *State) saveLimit(l NamedLimit) {
 	if l.Circuit != "" {
 		p.Limits = []AwaitedLimit{{Circuit: l.Circuit, Limit: p.Cap}}
 	}
-	if p.Cap < power.Max {
+	p.Coming = p.Cap > l.Watts && !l.Ended(s.Schedule.Window) && s.Format() >= Format5 && s.holdsCanBreak(&l)
+	if p.Cap < power.Max || p.Coming {
 		s.Pending = append(s.Pending, p)
 	}
 }

@@ -10,6 +10,7 @@ type Outcome struct {
 	Enforced   bool   // every node concerned has obeyed it, and has settled
 	Watched    bool   // with Enforced: it sets a limit over watched nodes, which only pretend to obey
 	ReplacedBy uint64 // the revision that undid it, on some nodes at least, before then
+	Missed     bool   // its limit ended by itself, at the entry in ReplacedBy, before it was met
 	Lost       bool   // if it was ever saved, the recovery in ReplacedBy lost it
 	Forgotten  bool   // it was either enforced or replaced, and the history does not say which
 	Unsaved    bool   // no change was saved there: the request was refused, or the entry was no request
@@ -43,7 +44,7 @@ func (s *State) Outcome(revision uint64) Outcome {
 	}
 	i, found := s.findChange(revision)
 	if found && s.History[i].ReplacedBy != 0 {
-		return Outcome{ReplacedBy: s.History[i].ReplacedBy}
+		return Outcome{ReplacedBy: s.History[i].ReplacedBy, Missed: s.History[i].Missed}
 	}
 	waits := slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Revision == revision })
 	if waits || revision > s.Revision {
@@ -102,16 +103,30 @@ func (s *State) Enforced(revision uint64) bool { return s.Outcome(revision).Enfo
 func (s *State) markReplaced(replaced func(Pending) bool) { s.markReplacedBy(s.Revision, replaced) }
 
 func (s *State) markReplacedBy(revision uint64, replaced func(Pending) bool) {
+	s.endWaits(replaced, func(c *Change) *Change { return c.replacedBy(revision) })
+}
+
+// markMissed ends the wait of the changes whose limits have run their course.
+func (s *State) markMissed() {
+	s.endWaits(s.Schedule.hasLifted, func(c *Change) *Change {
+		marked := c.replacedBy(s.Revision)
+		marked.Missed = s.Format() >= Format5
+		return marked
+	})
+}
+
+// endWaits drops some pending changes, and puts marked copies of them in the history.
+func (s *State) endWaits(ends func(Pending) bool, marked func(*Change) *Change) {
 	copied := false
 	s.Pending = slices.DeleteFunc(s.Pending, func(p Pending) bool {
-		if !replaced(p) {
+		if !ends(p) {
 			return false
 		}
 		if i, found := s.findChange(p.Revision); found {
 			if !copied { // readers share the history
 				s.History, copied = slices.Clone(s.History), true
 			}
-			s.History[i] = s.History[i].replacedBy(revision)
+			s.History[i] = marked(s.History[i])
 		}
 		return true
 	})

@@ -30,6 +30,10 @@ type Pending struct {
 	Circuit  string         `cbor:",omitempty"` // that the named limit is on, if any
 	Limits   []AwaitedLimit `cbor:",omitempty"` // of circuits; WaitingLimits leaves out those that are done
 
+	// See cominglimits.go.
+	Coming  bool  `cbor:",omitempty" format:"5"` // the named limit is not applied yet
+	Applied int64 `cbor:",omitempty" format:"5"` // the second at which it stopped being Coming
+
 	Hall string `cbor:",omitempty"` // whose base it set
 
 	Arrived int64 `cbor:",omitempty"` // when its ramp reached Cap
@@ -215,7 +219,7 @@ func (s *State) prunePending() {
 		}
 		done := s.skipLimitsInForce(&p)
 		switch {
-		case len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || s.awaitsRamp(p, machine) || s.awaitsHall(p, machine) || s.awaitsSite(p):
+		case p.Coming || len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || s.awaitsRamp(p, machine) || s.awaitsHall(p, machine) || s.awaitsSite(p):
 			p.Fitted = 0
 			kept = append(kept, p)
 		case s.awaitsSensors(&p):

@@ -51,6 +51,11 @@ func (m *Machine) BindingLimit() string {
 
 // updateCeiling follows every change of the limits, the loads or the window.
 func (s *State) updateCeiling() {
+	s.applySchedule()
+	s.markReplaced(s.Schedule.hasLifted)
+}
+
+func (s *State) applySchedule() {
 	sc := &s.Schedule
 	ramp, found := sc.Limit(CapRamp)
 	arrived := found && ramp.fallsToCap() && ramp.From <= sc.Window.Until
@@ -77,7 +82,7 @@ func (s *State) updateCeiling() {
 		s.touchCircuit(c)
 	}
 	s.followRisingRamps()
-	s.markReplaced(sc.hasLifted)
+	s.startComingWaits()
 }
 
 // spent reports whether a limit has ended, and risen past the present cap.

@@ -51,3 +51,14 @@ func TestALoweringIsWatchedIfANodeBeginsToWatchMeanwhile(t *testing.T) {
 	a.reclaimAll()
 	a.wantOutcome(lowering, Outcome{Enforced: true, Watched: true})
 }
+
+func TestAStartIsRefusedIfAPinnedRangeWouldOverrideItsOwn(t *testing.T) {
+	a := newAsked(t)
+	start := Request{Kind: StartJob, Name: "j", Nodes: "n001", Reason: "by hand"}
+	a.ask(start, "")
+	a.ask(Request{Kind: SetJobRange, Name: "j", NewRange: RangeChange{Min: new(power.Watts(130))}}, "")
+	for asked, want := range map[power.JobRange]Code{{Min: 130}: "", {Min: 140}: Conflict, {Max: 150}: Conflict} {
+		start.Ranges = map[string]power.JobRange{"j": asked}
+		a.ask(start, want)
+	}
+}

@@ -86,7 +86,8 @@ func (s *State) advanceTime(now calendar.Period) {
 		sc.carryRamps(window)
 		s.countDown(window)
 		sc.Window = window
-		s.updateCeiling()
+		s.applySchedule()
+		s.markMissed()
 	}
 }
 

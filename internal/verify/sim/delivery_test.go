@@ -111,3 +111,15 @@ func TestAManagerThatStopsGettingRostersLosesItsEnclave(t *testing.T) {
 	}
 	s.verdict()
 }
+
+func TestALeaderWhoseLinkDropsLongDatagramsHandsOver(t *testing.T) {
+	s := newScriptOfFullEnclaves(t)
+	bad := s.leader().self()
+	s.lose(func(from, to *process, m wire.Message) bool {
+		return m != nil && (from == bad || to == bad) && len(new(wire.Encoder).Append(nil, m)) > 750
+	})
+	revision := s.save(floorOf("n1", lowest+100))
+	if s.keepLeases(5 * time.Second); s.leader().self() == bad || !s.log.state.Enforced(revision) {
+		t.Errorf("%v leads, and the floor is %+v", s.leader(), s.log.state.Outcome(revision))
+	}
+}

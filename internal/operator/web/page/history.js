@@ -44,6 +44,7 @@ function describe({ summary, was, reason, refusal, replaced_by: replacedBy }) {
 function outcome(entry, pending) {
   if (entry.event) return { text: entry.action, className: entry.action === "fall" ? "bad" : "muted" };
   if (entry.refusal) return { text: "refused", className: "bad" };
+  if (entry.missed) return { text: "missed", className: "bad" };
   if (entry.replaced_by) return { text: "replaced", className: "bad" };
   return pending ? { text: "not yet enforced", className: "bad" } : "saved";
 }

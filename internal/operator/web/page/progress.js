@@ -47,6 +47,7 @@ function enforcedNotice(revision, news) {
 function ending(progress) {
   if (progress.lost) return ", but the roots have lost it in a recovery. Make the change again.";
   if (progress.watched) return ", and is only watched: some of its nodes draw what they like.";
+  if (progress.missed) return ", but the limit ended before it was met.";
   if (progress.replaced_by) return `, but revision ${progress.replaced_by} replaced it before it took effect. The history shows who changed what.`;
   return progress.forgotten ? ". Whether it was enforced or replaced is no longer kept." : undefined;
 }

@@ -5,7 +5,7 @@ export interface Watching { nodes: number; seconds: number; over_s: number; ener
 export interface Usage { nodes: number; answering: number; throttled: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Account { name: string; role: string }
 export interface Root { id: number; address: string; state: string; version?: string; disk_stalled?: boolean }
-export interface Entry { revision: number; time: string; actor: string; summary: string; reason?: string; was?: string; event?: boolean; action: string; refusal?: string; replaced_by?: number }
+export interface Entry { revision: number; time: string; actor: string; summary: string; reason?: string; was?: string; event?: boolean; action: string; refusal?: string; missed?: boolean; replaced_by?: number }
 export interface Pending extends Entry { waiting_for: string }
 export interface NamedLimit {
   name: string; limit_w: number; state: string; now_w?: number; binds: boolean; when: string; daily?: string; ramp_w_per_min?: number; actor: string; reason?: string;
@@ -42,7 +42,7 @@ export interface CircuitEffect { name: string; limit_w: number; before_w: number
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
 export interface Preview { summary: string; at?: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[]; circuits?: CircuitEffect[] }
 export interface Saved { revision: number; preview?: Preview; note?: string }
-export interface Progress { enforced: boolean; watched?: boolean; forgotten?: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }
+export interface Progress { enforced: boolean; watched?: boolean; forgotten?: boolean; lost?: boolean; missed?: boolean; replaced_by?: number; waiting_for?: string }
 export interface JobReport {
   min_w?: number; max_w?: number;
   id: string; name?: string; priority: string; user?: string; account?: string; qos?: string; partition?: string; nodes: number; members: string;

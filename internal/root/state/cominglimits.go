@@ -1,0 +1,45 @@
+package state
+
+import (
+	"slices"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+)
+
+// A limit is applied so far ahead that all earlier leases run out before it starts. So a later limit is enforced as soon as it is saved.
+// But a node with a hold may outlast its lease. If such nodes can break the limit, its change waits until it has been applied and met.
+
+// holdsCanBreak reports whether the floors under a limit, and all that its nodes with holds can have, come to more than it allows.
+func (s *State) holdsCanBreak(l *NamedLimit) bool {
+	circuit, lowest := s.Circuit(l.Circuit), s.LowestCap()
+	if circuit != nil {
+		lowest = s.LowestLimit(circuit)
+	}
+	var held power.Watts
+	for _, e := range s.Enclaves {
+		if e.Hall != nil && e.LongestHold() != 0 {
+			held += e.Overstays()[wire.Whole].Held
+		}
+		for _, n := range e.Members {
+			if n.Hold() != 0 && (circuit == nil || slices.Contains(slices.Collect(n.Circuit.Outward()), circuit)) {
+				held += n.Widest()
+			}
+		}
+	}
+	return held > 0 && lowest+held > l.Watts
+}
+
+// startComingWaits gives the ordinary wait to each such change whose limit is now applied in full.
+func (s *State) startComingWaits() {
+	sc := &s.Schedule
+	for i := range s.Pending {
+		p := &s.Pending[i]
+		if l, found := sc.Limit(p.Limit); p.Coming && found && l.Lowest(sc.Window) <= l.Watts {
+			p.Coming, p.Applied, p.Cap = false, sc.Now.From, l.Watts
+			if p.Circuit != "" {
+				p.Limits = []AwaitedLimit{{Circuit: p.Circuit, Limit: l.Watts}}
+			}
+		}
+	}
+}
