@@ -39,7 +39,7 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if m.Secret, err = config.ManagerSecret(); err != nil {
 		return err
 	}
-	m.Memory = config.Memory(m.Secret, m.Log)
+	m.Memory = config.Memory("", m.Secret, 0, m.Log)
 	priority.Raise(priority.Manager)
 	return adviseOnPort(managerd.Run(ctx, m))
 }

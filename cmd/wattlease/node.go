@@ -55,7 +55,8 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	if agents.Nodes, err = c.nodes(config, names); err != nil {
 		return err
 	}
-	agents.Memory = config.Memory(agents.Nodes[0].Key, agents.Log)
+	first := agents.Nodes[0]
+	agents.Memory = config.Memory(first.Name, first.Key, first.Serial, agents.Log)
 	isReal := func(name string) bool { return config.Sheet(name).Mode != datasheet.Simulate }
 	if c.Guard != "" || slices.ContainsFunc(names, isReal) {
 		return c.serveGuarded(ctx, cmp.Or(c.Guard, link.Socket), agents)

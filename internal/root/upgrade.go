@@ -21,3 +21,12 @@ func (ls *leadership) switchIsDue() bool { return ls.entryFormat() > ls.root.sta
 func (l *leader) usesManagerWithout(rules wire.Rules) bool {
 	return slices.ContainsFunc(l.enclaves, func(e *enclave) bool { return e.Hall == nil && l.placer.Managers.Lacks(e.Manager, rules) })
 }
+
+// CheckManagers refuses a request for a hold while an older manager is in use. That one is
+// sent nothing for an enclave with a hold, so all the nodes there would fall to their floors.
+func (r *Root) CheckManagers(request *state.Request) {
+	if r.leader != nil && request.SetsHold() && r.leader.usesManagerWithout(wire.HoldRules) {
+		const message = "a manager of an older version cannot serve nodes with a hold; `wattlease status` names the ones to upgrade"
+		request.Refused = &state.Refusal{Code: state.UpgradeUnfinished, Message: message}
+	}
+}

@@ -6,28 +6,23 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/google/renameio/v2"
-
-	"wattlease/internal/protocol/lease"
-	"wattlease/internal/protocol/seal"
 )
 
 // cacheFile keeps a value for the next process. It is in the unit's cache directory or else in the user's,
-// since a cluster file is seldom writable. It is forgotten when the cluster file's roots are edited.
+// since a cluster file is seldom writable.
 type cacheFile struct {
 	path   string // empty for none
 	saving sync.Mutex
 }
 
 // cachePath returns the place for one kind of value. Each owner has its own, and only a hash of the owner shows.
-func (c *Config) cachePath(kind string, owner []byte) string {
+func (c *Config) cachePath(kind string, owner any) string {
 	cache, _, _ := strings.Cut(os.Getenv("CACHE_DIRECTORY"), ":")
 	if own, err := os.UserCacheDir(); err == nil {
 		cache = cmp.Or(cache, filepath.Join(own, "wattlease"))
@@ -36,7 +31,7 @@ func (c *Config) cachePath(kind string, owner []byte) string {
 		return ""
 	}
 	dir, _ := filepath.Abs(c.Dir) // it fails only without a working directory
-	name := sha256.Sum256(fmt.Appendf(nil, "%q %q%x", dir, c.Roots, owner))
+	name := sha256.Sum256(fmt.Appendf(nil, "%q %q", dir, owner))
 	return filepath.Join(cache, fmt.Sprintf("%s-%x.json", kind, name[:8]))
 }
 
@@ -58,24 +53,4 @@ func (f *cacheFile) save(latest func() any) error {
 		return err
 	}
 	return renameio.WriteFile(f.path, data, ownerOnly, renameio.WithTempDir(filepath.Dir(f.path)))
-}
-
-// Memory returns that of the agent or the manager with a key. A cluster with new keys has no past to remember.
-func (c *Config) Memory(key seal.Key, log *slog.Logger) lease.Memory {
-	file := &cacheFile{path: c.cachePath("epoch", key[:])}
-	var latest atomic.Uint64
-	memory := lease.Memory{Keep: func(epoch uint64) {
-		if latest.Swap(epoch) == epoch { // another node of this process has been here
-			return
-		}
-		go func() {
-			if err := file.save(func() any { return latest.Load() }); err != nil {
-				log.Warn("the cluster's epoch cannot be kept, so after a restart this process could follow roots that were replaced", "cause", err)
-			}
-		}()
-	}}
-	if file.load(&memory.Epoch) {
-		log.Info("roots of an earlier epoch will not be followed", "epoch", memory.Epoch, "file", file.path)
-	}
-	return memory
 }

@@ -16,22 +16,17 @@ func TestAnEpochIsRememberedUnderItsKey(t *testing.T) {
 	c, _ := create(t)
 	log := slog.New(slog.DiscardHandler)
 	synctest.Test(t, func(*testing.T) { // which waits for the write
-		memory := c.Memory(seal.Key{1}, log)
+		memory := c.Memory("n1", seal.Key{1}, 0, log)
 		memory.Follow(lease.Fence{Epoch: 7})
 	})
-	if same, other := c.Memory(seal.Key{1}, log), c.Memory(seal.Key{2}, log); same.Epoch != 7 || other.Epoch != 0 {
+	if same, other := c.Memory("n1", seal.Key{1}, 0, log), c.Memory("n1", seal.Key{2}, 0, log); same.Epoch != 7 || other.Epoch != 0 {
 		t.Errorf("the next process has %d, and one with a new key %d", same.Epoch, other.Epoch)
 	}
 }
 
 func TestARehearsalOnARemovedRootLosesWhicheverListComesFirst(t *testing.T) {
-	list := func(epoch, index uint64, addresses ...string) (l wire.RootList) {
-		l.Epoch, l.Index = epoch, index
-		copy(l.Addresses[:], addresses)
-		return l
-	}
-	stale, live := list(5, 8, "a:1", "b:1", "c:1", "d:1"), list(5, 9, "a:1", "", "c:1", "d:1")
-	rehearsal := list(6, 0, "b:1", "x:1", "y:1")
+	stale, live := listOf(5, 8, "a:1", "b:1", "c:1", "d:1"), listOf(5, 9, "a:1", "", "c:1", "d:1")
+	rehearsal := listOf(6, 0, "b:1", "x:1", "y:1")
 	for _, order := range [][]wire.RootList{{stale, live, rehearsal}, {stale, rehearsal, live}} {
 		d := NewDirectory(nil)
 		for _, l := range order {
@@ -40,8 +35,69 @@ func TestARehearsalOnARemovedRootLosesWhicheverListComesFirst(t *testing.T) {
 		if !slices.Equal(d.Addresses(), live.Addresses[:]) {
 			t.Errorf("the roots are %q", d.Addresses())
 		}
-		if !d.Learn(list(7, 0, "d:1", "x:1", "y:1")) {
+		if !d.Learn(listOf(7, 0, "d:1", "x:1", "y:1")) {
 			t.Error("a restore on a live root's machine is not followed")
 		}
 	}
+}
+
+func TestAnEpochOutlastsARotatedKeyAndANewClusterFile(t *testing.T) {
+	t.Setenv("CACHE_DIRECTORY", t.TempDir())
+	c, _ := create(t)
+	for i, step := range []struct {
+		roots        []string
+		serial, want uint64
+	}{{[]string{"a:1", "b:1"}, 0, 0}, {[]string{"b:1", "c:1"}, 0, 7}, {[]string{"c:1", "d:1"}, 9, 7}, {[]string{"x:1", "y:1"}, 9, 0}} {
+		c.Roots = step.roots
+		synctest.Test(t, func(t *testing.T) {
+			memory := c.Memory("n1", seal.Key{byte(step.serial)}, step.serial, slog.New(slog.DiscardHandler))
+			if memory.Epoch != step.want {
+				t.Errorf("start %d remembers %d", i, memory.Epoch)
+			}
+			memory.Follow(lease.Fence{Epoch: 7})
+		})
+	}
+}
+
+func listOf(epoch, index uint64, addresses ...string) (l wire.RootList) {
+	l.Epoch, l.Index = epoch, index
+	copy(l.Addresses[:], addresses)
+	return l
+}
+
+func wantRoots(t *testing.T, d *Directory, want ...string) {
+	t.Helper()
+	if got := slices.DeleteFunc(d.Addresses(), func(address string) bool { return address == "" }); !slices.Equal(got, want) {
+		t.Errorf("the roots are %q, not %q", got, want)
+	}
+}
+
+func TestAFilesOtherAddressesLastAsLongAsTheirRoots(t *testing.T) {
+	d := NewDirectory([]string{"nat:1", "nat:2"})
+	d.Learn(listOf(5, 8, "a:1", "b:1", "c:1"))
+	wantRoots(t, d, "a:1", "b:1", "c:1", "nat:1", "nat:2")
+	d.Learn(listOf(5, 20, "a:1", "x:1", "c:1"))
+	wantRoots(t, d, "a:1", "x:1", "c:1", "nat:1")
+}
+
+func TestARestoredListAddsToTheFileAndHidesNoLiveOne(t *testing.T) {
+	d := NewDirectory([]string{"a:1", "b:1"})
+	d.Learn(listOf(6, 0, "a:1", "x:1"))
+	wantRoots(t, d, "a:1", "b:1", "x:1")
+	if live := listOf(5, 8, "", "b:1", "c:1"); !live.Replaces(d.Version()) || !d.Learn(live) {
+		t.Error("the live roots are not heard")
+	}
+	wantRoots(t, d, "b:1", "c:1")
+}
+
+func TestAFileThatReturnsToEarlierRootsRevivesNoList(t *testing.T) {
+	t.Setenv("CACHE_DIRECTORY", t.TempDir())
+	first, _ := create(t)
+	moved := *first
+	moved.Roots = []string{"x:1", "y:1"}
+	d := first.Directory()
+	d.Learn(listOf(5, 8, moved.Roots...))
+	must(0, d.Save())
+	moved.Directory()
+	wantRoots(t, first.Directory(), first.Roots...)
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"os"
 	"slices"
 	"sync"
 
@@ -14,30 +15,65 @@ type Directory struct {
 	file   cacheFile
 
 	mu      sync.Mutex
-	learned wire.RootList
+	learned learned
+}
+
+// learned is what the roots have told a Directory.
+type learned struct {
+	wire.RootList
+
+	// Aliases has the cluster file's addresses for the list's roots, if this machine knows them by other addresses than they do themselves.
+	Aliases *[wire.MaxRoots]string
+
+	// Offered is a recovered cluster's first list, while there is no other. It only adds to the file's, since it may be a rehearsal's.
+	Offered wire.RootList
 }
 
 // NewDirectory returns a directory that keeps nothing on disk.
 func NewDirectory(listed []string) *Directory { return &Directory{listed: listed} }
 
-// Directory returns the one for this cluster file. What it learns is cached.
+// Directory returns the one for this cluster file. What it learns is cached, until the file's roots are edited.
 func (c *Config) Directory() *Directory {
 	d := NewDirectory(c.Roots)
-	if d.file.path = c.cachePath("roots", nil); !d.file.load(&d.learned) {
-		d.learned = wire.RootList{} // the roots will tell it again
+	d.file.path = c.cachePath("roots", c.Roots)
+	var before []string
+	last := cacheFile{path: c.cachePath("listed", "")}
+	if last.load(&before) && !slices.Equal(before, c.Roots) {
+		_ = os.Remove(d.file.path) // any is from an earlier time at which the file had these roots
+	}
+	if !slices.Equal(before, c.Roots) {
+		_ = last.save(func() any { return c.Roots }) // then no list can be kept either
+	}
+	if !d.file.load(&d.learned) {
+		d.learned = learned{} // the roots will tell it again
+	} else if d.learned.Epoch != 0 {
+		d.take(d.learned.RootList) // 0.4.0 kept no aliases
 	}
 	return d
 }
 
-// Addresses returns each root's host:port at its number less one, with "" where there is none.
+// Addresses returns each root's host:port at its number less one, with "" where there is none. Other addresses
+// for the same numbers may follow from wire.MaxRoots on.
+//
 // A root that was removed is left out although the file lists it: its machine may now serve a rehearsal, or an old copy of the cluster.
 func (d *Directory) Addresses() []string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.learned.RootsVersion == (wire.RootsVersion{}) {
-		return d.listed
+	if d.learned.Aliases == nil {
+		return withOthers(d.listed, d.learned.Offered.Addresses)
 	}
-	return slices.Clone(d.learned.Addresses[:])
+	return withOthers(d.learned.Addresses[:], *d.learned.Aliases)
+}
+
+func withOthers(first []string, others [wire.MaxRoots]string) []string {
+	all := slices.Clone(first)
+	for i, address := range others {
+		if address != "" && !HasAddress(first, address) {
+			all = append(all, make([]string, wire.MaxRoots+i-len(all))...)
+			all = append(all, address)
+		}
+	}
+	return all
 }
 
 // Version returns that of the list which was learned.
@@ -51,20 +87,52 @@ func (d *Directory) Version() wire.RootsVersion {
 func (d *Directory) Learn(list wire.RootList) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if list.Index == 0 && d.learned.RootsVersion == (wire.RootsVersion{}) {
+		offered := d.learned.Offered
+		isNews := list.Epoch > offered.Epoch
+		if areRivals(list, offered) {
+			isNews = !isNews
+		}
+		if isNews {
+			d.learned.Offered = list
+		}
+		return isNews
+	}
 	isNews := list.Replaces(d.learned.RootsVersion)
-	// A recovery keeps at least one root, or else needs a new cluster file. So of two clusters with no root in
-	// common the later is a copy, on a machine that this process had not yet known to be removed.
-	if d.learned.Epoch != 0 && list.Epoch != d.learned.Epoch && !shareARoot(list, d.learned) {
+	if areRivals(list, d.learned.RootList) {
 		isNews = list.Index != 0 && list.Epoch < d.learned.Epoch
 	}
 	if isNews {
-		d.learned = list
+		d.take(list)
 	}
 	return isNews
 }
 
-func shareARoot(a, b wire.RootList) bool {
-	return slices.ContainsFunc(a.Addresses[:], func(address string) bool { return address != "" && HasAddress(b.Addresses[:], address) })
+// take keeps each alias for as long as its root stays. A file with no address of the first list holds aliases, since one of them has answered.
+func (d *Directory) take(list wire.RootList) {
+	l := &d.learned
+	if l.Aliases == nil {
+		l.RootList, l.Aliases = list, new([wire.MaxRoots]string)
+		if !shareARoot(d.listed, list.Addresses[:]) {
+			copy(l.Aliases[:], d.listed)
+		}
+	}
+	for i, address := range list.Addresses {
+		if address == "" || address != l.Addresses[i] {
+			l.Aliases[i] = ""
+		}
+	}
+	l.RootList = list
+}
+
+// areRivals reports whether two lists are of clusters with no root in common. A recovery keeps at least one, or else needs
+// a new cluster file. So the later is a copy, on a machine that this process had not yet known to be removed.
+func areRivals(list, known wire.RootList) bool {
+	return known.Epoch != 0 && list.Epoch != known.Epoch && !shareARoot(list.Addresses[:], known.Addresses[:])
+}
+
+func shareARoot(a, b []string) bool {
+	return slices.ContainsFunc(a, func(address string) bool { return address != "" && HasAddress(b, address) })
 }
 
 // Save keeps what was learned.

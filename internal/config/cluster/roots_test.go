@@ -91,3 +91,11 @@ func TestAnAddedRootsCertificateEndsWithItsCA(t *testing.T) {
 		t.Errorf("it is still used: %v", err)
 	}
 }
+
+func TestCreateTakesTheRootsOfAGrownCluster(t *testing.T) {
+	c, _ := create(t)
+	c.Dir, c.Roots = t.TempDir(), []string{"r1", "r2", "r3", "r4"}
+	if _, _, err := Create(*c); err != nil {
+		t.Error(err)
+	}
+}

@@ -123,6 +123,7 @@ type caller struct {
 	bill     bill            // for a change
 	waited   int64           // for a change, as in api.HeaderWaited
 	began    int64           // for a reading, as in api.HeaderBegan
+	sent     int64           // for a change, as in api.HeaderSent; 0 if that is not, or no longer, to be checked
 	deadline int64           // for a change, as in api.HeaderDeadline; 0 for none
 
 	allRegistered bool // for a list, that it is known to name no unregistered node

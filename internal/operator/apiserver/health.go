@@ -64,7 +64,7 @@ func (s *server) health(status consensus.Status) api.Health {
 			self.State = api.RootRecovering
 		}
 	}
-	health.MayRestart = health.CanSpare(status.ID)
+	health.MayRestart = health.CanSpare(status.ID) && !status.IsOnlyLink()
 	return health
 }
 

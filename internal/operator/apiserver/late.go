@@ -12,10 +12,13 @@ import (
 // A raise stalls in the network, its command gives up, and the operator lowers the cap instead. The raise must not be saved
 // when it arrives after all. Once a change is in the log it needs no deadline, as every later change comes after it.
 
+// largestTimedBody leaves out the bodies that may take long to send and to parse on a sound link.
+const largestTimedBody = 64 << 10
+
 // readTimes takes what a change's headers say of its age. It returns a Problem if the try was not sent just now.
-func (c *caller) readTimes(header http.Header, kind state.Kind, now time.Time) *api.Problem {
+func (c *caller) readTimes(r *http.Request, kind state.Kind, now time.Time) *api.Problem {
 	millis := func(name string) int64 {
-		value, err := strconv.ParseInt(header.Get(name), 10, 64)
+		value, err := strconv.ParseInt(r.Header.Get(name), 10, 64)
 		if err != nil {
 			return 0
 		}
@@ -25,7 +28,17 @@ func (c *caller) readTimes(header http.Header, kind state.Kind, now time.Time) *
 	if kind == state.SetLoad {
 		c.began = millis(api.HeaderBegan)
 	}
-	if sent := millis(api.HeaderSent); sent != 0 && max(sent-now.UnixMilli(), now.UnixMilli()-sent) > api.MaxTransit {
+	c.sent = millis(api.HeaderSent)
+	problem := c.checkTransit(now)
+	if r.ContentLength > largestTimedBody {
+		c.sent = 0
+	}
+	return problem
+}
+
+// checkTransit comes after the headers, and again after the body, since a link may stall between the two.
+func (c *caller) checkTransit(now time.Time) *api.Problem {
+	if c.sent != 0 && max(c.sent-now.UnixMilli(), now.UnixMilli()-c.sent) > api.MaxTransit {
 		return lateProblem(now)
 	}
 	return nil

@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -33,6 +34,24 @@ func TestAChangeThatWasHeldUpIsNotSaved(t *testing.T) {
 			if must(0, response.Body.Close()); response.StatusCode != c.status {
 				t.Errorf("%+v got %d", c, response.StatusCode)
 			}
+		}
+	})
+}
+
+func TestAChangeWhoseBodyWasHeldUpIsNotSaved(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		body, link := io.Pipe()
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+r.Config.Roots[r.leader()-1]+"/v1/cap", body))
+		request.Header.Set("Authorization", "Bearer "+r.AdminToken)
+		request.Header.Set(api.HeaderSent, fmt.Sprint(time.Now().UnixMilli()))
+		time.AfterFunc(time.Second, func() {
+			_, err := io.WriteString(link, `{"cap_w":500000}`)
+			link.CloseWithError(err)
+		})
+		response := must(r.http.Do(request)) //nolint:bodyclose // it is closed below
+		if must(0, response.Body.Close()); response.StatusCode != http.StatusPreconditionFailed {
+			t.Errorf("it got %d", response.StatusCode)
 		}
 	})
 }

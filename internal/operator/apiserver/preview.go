@@ -28,6 +28,7 @@ func (s *server) check(ctx context.Context, q *queued) (now checked, _ error) {
 	var failure error
 	request, answers := q.Request, make(chan checked, 1)
 	err := s.visit(ctx, q, func(r *root.Root, done func()) {
+		request.Refused = q.Refused
 		failure = cmp.Or(callerOf(ctx).recheck(r), r.Date(&request))
 		r.Look(state.EffortToVisit(q.work+r.State().Unnamed(&request)), func(current *state.State) {
 			defer done()

@@ -82,8 +82,8 @@ func (s *server) tellOfRoots(w http.ResponseWriter, r *http.Request) {
 	if _, err := fmt.Sscan(r.Header.Get(api.HeaderRoots), &has.Epoch, &has.Index); err != nil {
 		return
 	}
-	if list := s.root.Roots(); list.Replaces(has) {
-		encoded, _ := json.Marshal(list) // it has only numbers and strings
+	if s.root.OwesRoots(has) {
+		encoded, _ := json.Marshal(s.root.Roots()) // it has only numbers and strings
 		w.Header().Set(api.HeaderRoots, string(encoded))
 	}
 }

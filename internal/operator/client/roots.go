@@ -34,7 +34,7 @@ func (c *Client) places() iter.Seq2[int, string] {
 }
 
 // numberAt returns the number of the root at a position in the directory.
-func numberAt(place int) int { return place + 1 }
+func numberAt(place int) int { return place%wire.MaxRoots + 1 }
 
 // Learning returns a transport that asks with each call whether the roots have changed, and tells the directory.
 func Learning(next http.RoundTripper, directory *cluster.Directory) http.RoundTripper {

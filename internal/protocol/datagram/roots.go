@@ -36,7 +36,7 @@ func systemLookup(ctx context.Context, host string) ([]netip.Addr, error) {
 
 // Directory keeps the list of roots.
 type Directory interface {
-	Addresses() []string // at most wire.MaxRoots, of which any may be empty
+	Addresses() []string // at most twice wire.MaxRoots, of which any may be empty
 	Version() wire.RootsVersion
 	Learn(list wire.RootList) (isNews bool)
 	Save() error
@@ -65,7 +65,7 @@ func (l *Loop) Roots() []netip.AddrPort { return l.roots }
 func (l *Loop) parseRoots() error {
 	listed, places := l.config.Roots, len(l.config.Roots)
 	if l.config.Directory != nil {
-		listed, places = l.config.Directory.Addresses(), wire.MaxRoots
+		listed, places = l.config.Directory.Addresses(), 2*wire.MaxRoots
 	}
 	l.listed, l.roots = make([]string, places), make([]netip.AddrPort, places)
 	return l.listRoots(listed)

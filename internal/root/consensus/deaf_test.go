@@ -41,3 +41,15 @@ func TestAnOperatorCanGiveUpAReplicaThatCanOnlySend(t *testing.T) {
 	w.startAll()
 	w.progress(3 * time.Second)
 }
+
+func TestTheOnlyLinkBetweenTwoFollowersKnowsIt(t *testing.T) {
+	eachOfThree(t, func(w *world, leader, b, c *host) {
+		if w.run(time.Second); leader.run.Status().IsOnlyLink() {
+			w.failf("it says so of a sound network")
+		}
+		w.route = only(func(m consensus.Message) bool { return !among(m, b, c) })
+		if w.run(1500 * ms); !leader.run.Status().IsOnlyLink() {
+			w.failf("it could be stopped")
+		}
+	})
+}

@@ -155,7 +155,7 @@ func (r *Replica) labelIsStale() bool {
 }
 
 func (r *Replica) startWrite(last uint64) {
-	stamps := Stamps{Latest: r.config.Rand.Uint64() | 1, Previous: r.write.Stamps.Latest}
+	stamps := r.nextStamps()
 	r.write, r.writeLast = Write{Label: Label{r.seat(), r.lineage, r.term, r.soundness, stamps, r.runs(), r.format}, From: r.unsavedFrom}, r.last()
 	if r.unsavedSnapshot {
 		r.write.Snapshot = new(r.snapshot)

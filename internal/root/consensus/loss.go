@@ -101,14 +101,19 @@ func (r *Replica) mayMissLongerLog() bool {
 }
 
 // absentNewcomers returns the Invited replicas that cannot be heard, and that no operator has given up. Nothing else
-// waits for them, but once most voters' disks are lost, one of them may have the longest log.
-func (r *Replica) absentNewcomers() (ids []int) {
-	for _, id := range (r.view.with(Invited) &^ r.givenUp()).ids() {
-		if p := r.peer(id); p != nil && (p.outOfTouch() || p.report.Phase == Missing && !p.foreign) {
-			ids = append(ids, id)
+// waits for them, but once most voters' disks are lost, one of them may have the longest log. So may a member
+// that only a peer knows of. That peer would join no succession without it, and none could lead.
+func (r *Replica) absentNewcomers() []int {
+	var absent replicaSet
+	for _, p := range r.peers {
+		if r.view.Role(p.id) == Invited && (p.outOfTouch() || p.report.Phase == Missing && !p.foreign) {
+			absent |= 1 << p.id
+		}
+		if !p.outOfTouch() && !p.foreign {
+			absent |= p.report.Unheard & r.view.with(Outside)
 		}
 	}
-	return ids
+	return (absent &^ r.givenUp()).ids()
 }
 
 // awaitsSuccessors reports whether a replica that has accepted a loss must still wait to lead. Another may have done so too,
@@ -165,7 +170,7 @@ func (r *Replica) heardUnknownMember(m Message) bool {
 		known = *m.membership
 	}
 	return slices.ContainsFunc(r.everyone, func(p *peer) bool {
-		return known.Role(p.id) == Outside && p.membership.Role(p.id) != Outside && p.membership.Index > known.Index
+		return known.Role(p.id) == Outside && !r.givenUp().has(p.id) && p.membership.Role(p.id) != Outside && p.membership.Index > known.Index
 	})
 }
 

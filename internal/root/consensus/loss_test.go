@@ -564,3 +564,47 @@ func TestARemovedFounderWithItsDiskKeepsTheOthersFromCreatingACluster(t *testing
 	w.startAll()
 	w.expectNoCommit(3 * time.Second)
 }
+
+func TestAnOldLogAcceptsNoLossWhileAPeerMissesALaterMember(t *testing.T) {
+	eachOfThree(t, func(w *world, a, b, c *host) {
+		w.growTo(4)
+		w.run(time.Second)
+		old := a.stored
+		w.growTo(5)
+		fourth, newest := w.hosts[3], w.hosts[4]
+		w.powerCut()
+		a.stored, b.stored, c.stored, fourth.stored = old, consensus.Stored{}, consensus.Stored{}, consensus.Stored{}
+		w.run(2 * time.Second)
+		w.beginAftermath()
+		fourth.start()
+		newest.start()
+		w.run(2 * time.Second)
+		w.linked = func(from, to *host) bool { return from != newest && to != newest }
+		w.run(2 * time.Second)
+		a.config.Acceptance = consensus.Acceptance{Given: true, Terms: lossTerms}
+		for _, h := range []*host{a, b, c} {
+			h.config.Create = 0
+			h.start()
+		}
+		w.run(8 * time.Second)
+		w.linked = nil
+		w.progress(5 * time.Second)
+	})
+}
+
+func TestMarksThatAreCopiedBackLoseNoDisk(t *testing.T) {
+	eachSize(t, func(w *world) {
+		old := map[*host]uint64{}
+		for _, h := range w.hosts {
+			old[h] = h.mark
+		}
+		w.progress(time.Second)
+		w.run(time.Second)
+		w.powerCut()
+		for h, mark := range old {
+			h.mark = mark
+		}
+		w.startAll()
+		w.progress(3 * time.Second)
+	})
+}

@@ -60,6 +60,8 @@ type Member struct {
 	// the lead in the last 30 s because clients found another replica quicker.
 	Slow bool
 
+	unheard replicaSet // by its own report
+
 	Format uint8 // its Config.Format; zero unless its Phase is at least Recovering
 }
 
@@ -67,6 +69,15 @@ type Member struct {
 // their disks. Without one a leader still renews leases, but saves nothing.
 func (s Status) CanCommit() bool {
 	return isMajority(s.Replicas, func(m Member) bool { return m.Phase >= CatchingUp && !m.Stalled })
+}
+
+// IsOnlyLink reports whether some replica that follows the leader, or leads, is cut from too many others to do without this one.
+func (s Status) IsOnlyLink() bool {
+	return slices.ContainsFunc(s.Replicas, func(a Member) bool {
+		linked := func(b Member) bool { return !a.unheard.has(b.ID) && !b.unheard.has(a.ID) }
+		counts := func(b Member) bool { return b.ID != s.ID && b.Phase == Trusted && !b.Stalled && linked(b) }
+		return counts(a) && linked(s.Member(s.Leader)) && !isMajority(s.Replicas, counts)
+	})
 }
 
 // isMajority reports whether most of the members that vote match.
@@ -126,7 +137,7 @@ func (r *Replica) describeMembers() []Member {
 		default:
 			m = Member{Phase: p.phase(r.ticks), Last: p.report.Last.Index, Disk: p.report.Soundness, Format: p.format(r.ticks)}
 			if m.Phase >= Recovering {
-				m.Stalled, m.Slow = p.report.Stalled, r.slow(p)
+				m.Stalled, m.Slow, m.unheard = p.report.Stalled, r.slow(p), p.report.Unheard
 			}
 		}
 		m.ID, m.Role, m.Address = id, r.view.Role(id), r.view.Addresses[id-1]

@@ -140,6 +140,7 @@ func (s *Server) load() (err error) {
 		firstApplied()
 		s.watchAdmin(current)
 		s.directory.epoch.Store(current.Epoch)
+		s.directory.recovered.Store(current.RecoveredIn != 0)
 		s.jobs.Applied(current)
 		s.draws.Applied(current)
 		if c.Applied != nil {

@@ -31,14 +31,18 @@ const (
 	// summariesPerList has a hall told of its site's roots about once a second.
 	summariesPerList = 8
 
+	// hellosPerOffer does the same for a manager, whose hellos never show that it has a recovered cluster's first list.
+	hellosPerOffer = 25
+
 	// ExitRemoved is the exit code of a root that is no longer one of the cluster. Its unit is not restarted then.
 	ExitRemoved = 10
 )
 
 // directory is the list of roots that this one gives to managers, agents and clients.
 type directory struct {
-	epoch atomic.Uint64 // the state's
-	list  atomic.Pointer[wire.RootList]
+	epoch     atomic.Uint64 // the state's
+	recovered atomic.Bool   // that epoch began with a recovery
+	list      atomic.Pointer[wire.RootList]
 
 	telling atomic.Bool // the agents are being asked to fetch it
 }
@@ -50,6 +54,12 @@ func (removedError) ExitCode() int { return ExitRemoved }
 
 // Roots returns the list of roots as far as it is committed. It must not be changed.
 func (s *Server) Roots() *wire.RootList { return s.directory.list.Load() }
+
+// OwesRoots reports whether a process with that version is to be told the list. After a
+// recovery, its cluster file may be from before changes of the roots that the new log lacks.
+func (s *Server) OwesRoots(has wire.RootsVersion) bool {
+	return s.Roots().Replaces(has) || has == wire.RootsVersion{} && s.directory.recovered.Load()
+}
 
 // followMembers runs after each turn of the loop.
 func (s *Server) followMembers(status consensus.Status) {
@@ -86,7 +96,7 @@ func (s *Server) StopUnlessAt(added string) {
 func (s *Server) answerRootsQuery(from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
-		if list := s.Roots(); m.Roots.Asks && list.Replaces(m.Roots.Has) {
+		if list := s.Roots(); m.Roots.Asks && (list.Replaces(m.Roots.Has) || m.Number%hellosPerOffer == 1 && s.OwesRoots(m.Roots.Has)) {
 			s.loop.Send(from, &wire.RootsForManager{Session: m.Session, List: *list})
 		}
 	case *wire.HallSummary:
@@ -94,7 +104,7 @@ func (s *Server) answerRootsQuery(from netip.AddrPort, m wire.Message) {
 			s.loop.Send(from, &wire.RootsForHall{HallID: m.HallID, List: *s.Roots()})
 		}
 	case *wire.Announce:
-		if list := s.Roots(); m.Roots.Asks && list.Replaces(m.Roots.Has) {
+		if list := s.Roots(); m.Roots.Asks && s.OwesRoots(m.Roots.Has) {
 			s.loop.Send(from, &wire.RootsForNode{Node: m.Node, Serial: m.Serial, List: *list})
 		}
 	}
