@@ -50,7 +50,7 @@ var consensusRules = []rule{
 	{"only roots that have caught up are believed about a removal", membersFile, "p.report.Phase == Trusted && ", ""},
 	{"the voters stay while records are copied", resizingFile, "case held && working.has(id):", "case held && false:"},
 	{"only a listed root is asked for the list of roots", "protocol/datagram/roots.go", " || !slices.Contains(l.roots, to)", ""},
-	{"a mark exposes an old copy", "root/consensus/soundness.go", "default:\n\t\treturn Lost", "default:\n\t\treturn s.Soundness"},
+	{"a mark exposes an old copy", "root/consensus/soundness.go", "\treturn Lost", "\treturn s.Soundness"},
 	{"a copy of a mark is no mark", "root/consensus/store/mark.go", "markRecord{stamp, m.identity,", "markRecord{stamp, identity{},"},
 	{"a run moves the mark before it promises anything", durabilityFile, "r.node != nil && !r.saved.stamped", "false"},
 	{"a disk stays lost until it has caught up", recoveryFile, "r.term, r.bar = max(r.term, term), bar", "r.term, r.bar, r.soundness = max(r.term, term), bar, Whole"},

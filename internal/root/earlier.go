@@ -1,13 +1,16 @@
 package root
 
 import (
+	"cmp"
+	"strings"
+
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
 // Roots that are built again from a copy of the cluster directory have nothing to tell them of the cluster that they
 // replace, and create one with the first day's cap. But that cluster's managers and agents remember it, across restarts too. A leader that hears
-// one of them begins a recovery, as if all had been lost, so that nothing is leased until an operator has named the cap.
+// a manager or two agents begins a recovery, as if all had been lost, so that nothing is leased until an operator has named the cap.
 
 // holdsBack reports whether a message shows an earlier cluster. It is not taken in then, so that its sender
 // goes on showing that to the next leader if this one does not get the recovery saved.
@@ -15,7 +18,14 @@ func (r *Root) holdsBack(m wire.Message) bool {
 	if r.leader == nil || !r.showsEarlierCluster(m) || !r.state.HasCapOfFile() {
 		return false
 	}
-	if ls := r.leadership; !ls.recovering {
+	ls := r.leadership
+	// One node may have served in a trial, or its key may be stolen. That must not floor the others.
+	if a, isAgent := m.(*wire.Announce); isAgent && r.state.NodeCount() > 2 {
+		if ls.witness = cmp.Or(ls.witness, strings.Clone(a.Node)); ls.witness == a.Node {
+			return false
+		}
+	}
+	if !ls.recovering {
 		ls.recovering = true
 		now, _ := r.Now() // zero if it is unknown
 		ls.propose(state.Command{Genesis: &state.Genesis{Epoch: max(uint64(now.From), r.state.Epoch+1), Recover: true, Again: true}}, nil)

@@ -65,3 +65,13 @@ func TestACapThatIsSavedAsAnEarlierClusterShowsItselfStands(t *testing.T) {
 		t.Errorf("the cap is %v", d.state.Cap)
 	}
 }
+
+func TestOneAgentAloneShowsNoEarlierCluster(t *testing.T) {
+	d := newDeskFor(state.Genesis{Epoch: 2000, Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 8800, Nodes: "n[1-4]"})
+	for _, node := range []string{"n1", "n1", "n2"} {
+		d.Receive(d.now, agentAddr, &wire.Announce{Node: node, Followed: 1000, Floor: 1200, Hardware: datasheet.Hardware{ID: 7}})
+		if d.wait(time.Second); d.state.CapUnnamed() != (node == "n2") {
+			t.Errorf("once %s is heard, the cap is %v", node, d.state.Cap)
+		}
+	}
+}

@@ -26,7 +26,8 @@ type leadership struct {
 
 	format state.Format // of the last entry proposed
 
-	recovering bool // a recovery has been proposed, since an earlier cluster has shown itself
+	witness    string // the first node whose agent has shown an earlier cluster
+	recovering bool   // a recovery has been proposed, since an earlier cluster has shown itself
 
 	proposals []func(state.Result, error) // applied in this order; nil for the leader's own
 	reads     []read                      // oldest first

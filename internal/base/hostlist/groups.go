@@ -9,6 +9,7 @@ import (
 const (
 	maxVisits  = 4 * MaxNames
 	maxNesting = 8
+	maxText    = 64 << 20 // bytes, since a list of few names may be padded
 )
 
 // Groups gives the hostlists that some names stand for, such as those of racks. A group may name other groups.
@@ -21,7 +22,7 @@ func (g Groups) Resolve(lists ...string) ([]string, error) {
 		resolved[i] = r.resolve(list, map[string]bool{})
 	}
 	if r.tooLarge {
-		return nil, fmt.Errorf("the hostlists name each other over %d deep, or together name over %d nodes", maxNesting, maxVisits)
+		return nil, fmt.Errorf("the hostlists name each other over %d deep, or together name over %d nodes or come to over %d MiB", maxNesting, maxVisits, maxText>>20)
 	}
 	return resolved, nil
 }
@@ -29,14 +30,15 @@ func (g Groups) Resolve(lists ...string) ([]string, error) {
 type resolver struct {
 	groups   Groups
 	visits   int
+	text     int
 	tooLarge bool
 }
 
 // resolve takes the groups that the list lies within. Their names count as those of hosts, which ends any cycle.
 func (r *resolver) resolve(list string, within map[string]bool) string {
 	count, err := Count(list)
-	r.visits += count
-	if r.tooLarge = r.tooLarge || r.visits > maxVisits || len(within) > maxNesting; r.tooLarge || err != nil {
+	r.visits, r.text = r.visits+count, r.text+len(list)
+	if r.tooLarge = r.tooLarge || r.visits > maxVisits || r.text > maxText || len(within) > maxNesting; r.tooLarge || err != nil {
 		return list
 	}
 	isGroup := func(name []byte) bool { return r.groups[string(name)] != "" && !within[string(name)] }

@@ -2,6 +2,7 @@ package hostlist
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -23,5 +24,12 @@ func TestGroupsThatAllNameEachOtherAreRefused(t *testing.T) {
 	}
 	if _, err := groups.Resolve("g0"); err == nil {
 		t.Error("no error")
+	}
+}
+
+func TestAPaddedGroupIsNotRepeatedWithoutBound(t *testing.T) {
+	groups := Groups{"rack": "n1" + strings.Repeat(",", 1<<20)}
+	if _, err := groups.Resolve(strings.Repeat("rack,", 100)); err == nil {
+		t.Error("it came to 100 MiB")
 	}
 }

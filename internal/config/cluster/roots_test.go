@@ -16,7 +16,7 @@ func TestALearnedListLastsUntilTheFilesRootsAreEdited(t *testing.T) {
 	t.Setenv("CACHE_DIRECTORY", t.TempDir())
 	c, _ := create(t)
 	d, list := c.Directory(), wire.RootList{RootsVersion: wire.RootsVersion{Epoch: 5}, Addresses: [wire.MaxRoots]string{"", c.Roots[1], c.Roots[2], "new:1"}}
-	if d.Learn(list) {
+	if d.Learn(list); d.Version() != (wire.RootsVersion{}) || !slices.Equal(d.Addresses()[:len(c.Roots)], c.Roots) {
 		t.Error("a list that has never changed takes the file's place")
 	}
 	earlier := list

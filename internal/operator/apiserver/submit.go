@@ -44,7 +44,7 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 	beforeParsing(&op, func(r *http.Request) *api.Problem {
 		ctx, c := r.Context(), callerOf(r.Context())
 		c.bill = bill{lane: s.laneOf(who), account: c.Name}
-		late := c.readTimes(r.Header, kind, s.root.Now())
+		late := c.readTimes(r, kind, s.root.Now())
 		problem := s.permit(ctx, who, c.describe())
 		if problem == nil {
 			return cmp.Or(s.screenBody(r, who, kind), late)
@@ -59,6 +59,9 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 		return problem
 	})
 	huma.Register(s.api, op, func(ctx context.Context, in *struct{ Body T }) (*huma.StreamResponse, error) {
+		if late := callerOf(ctx).checkTransit(s.root.Now()); late != nil {
+			return nil, late
+		}
 		body := P(&in.Body)
 		if checked, ok := any(body).(interface{ Check() error }); ok && checked.Check() != nil {
 			return nil, problemf(api.CodeInvalid, "%v", checked.Check())

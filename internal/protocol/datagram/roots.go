@@ -166,7 +166,7 @@ func (l *Loop) findRoots(ctx context.Context) {
 // follow keeps one root's address up to date. While lookups fail, the last
 // address stays in use.
 func (l *Loop) follow(ctx context.Context, name rootName, tried func()) {
-	log := l.config.Log.With(slog.Int("root", name.index+1), slog.String("name", name.host))
+	log := l.config.Log.With(slog.Int("root", name.index%wire.MaxRoots+1), slog.String("name", name.host))
 	var known netip.AddrPort
 	var failing bool
 	for gap := firstLookupGap; ; gap = min(2*gap, lastLookupGap) {
