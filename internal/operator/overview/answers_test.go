@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/warning"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -80,5 +81,25 @@ func TestSmallFallsAreToldTogetherAndOnce(t *testing.T) {
 	w.told = append(w.told, event.At)
 	if again := w.scatteredFalls(lapses, at(31), 64); !strings.Contains(event.Title, "96 falls") || again.Title != "" {
 		t.Errorf("got %q, and then %q", event.Title, again.Title)
+	}
+}
+
+func TestALaterStartNamesTheEndThatStays(t *testing.T) {
+	sc := state.Schedule{Limits: []state.NamedLimit{{Name: "dr", Times: state.Times{From: 60, Until: 7200}}}}
+	for length, want := range map[int64]bool{0: true, 7140: false} {
+		note := cautionOfLaterStart(&sc, &state.Request{Kind: state.ChangeLimit, Name: "dr", Times: &state.Times{From: 3600, For: length}})
+		if strings.Contains(note, "02:00 UTC") != want {
+			t.Errorf("for %d s: got %q", length, note)
+		}
+	}
+}
+
+func TestASiteSaysWhereDevicesDisobey(t *testing.T) {
+	s := &Summary{enclaves: []enclave{{nodes: 9}}}
+	s.IsSite, s.enclaves[0].Name, s.enclaves[0].Answering, s.enclaves[0].Totals = true, "east", true, wire.Totals{Answering: 9, Departing: 2}
+	var w warning.List
+	s.warnOfDepartures(&w, api.Status{Usage: s.Usage()})
+	if said := w.Describe(); len(said) != 1 || !strings.Contains(said[0].Text, "east") || !strings.Contains(s.NoteOfDepartures(), "2 devices") {
+		t.Errorf("got %+v and %q", said, s.NoteOfDepartures())
 	}
 }

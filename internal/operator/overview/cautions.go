@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
@@ -21,7 +22,7 @@ func Caution(s *state.State, r *state.Request) string {
 	if r.Denied != "" { // it is only recorded, and nothing has bounded what it names
 		return ""
 	}
-	notes := []string{cautionOfMachine(s, r), cautionOfJob(s.Job(r.Name), r), cautionOfSharing(s, r), cautionOfSchedule(s, r), cautionOfNamedLimit(s, r), cautionOfOffNodes(s, r), cautionOfKeys(s, r)}
+	notes := []string{cautionOfMachine(s, r), cautionOfJob(s.Job(r.Name), r), cautionOfSharing(s, r), cautionOfSchedule(s, r), cautionOfNamedLimit(s, r), cautionOfLaterStart(&s.Schedule, r), cautionOfOffNodes(s, r), cautionOfKeys(s, r)}
 	if s.Doubts.Has(state.DoubtsThatFreeze) && slices.Contains([]state.Kind{state.SetCap, state.SetLimit, state.AddCircuit, state.ImportCircuits, state.AddLimit, state.ChangeLimit}, r.Kind) {
 		notes = slices.Insert(notes, 0, "since the recovery, nodes stay at their floors until `wattlease confirm`")
 	}
@@ -31,6 +32,16 @@ func Caution(s *state.State, r *state.Request) string {
 // JoinNotes makes one note of those that are not empty.
 func JoinNotes(notes ...string) string {
 	return strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; ")
+}
+
+// cautionOfLaterStart names the end of a limit that a change shortens by moving only its start.
+func cautionOfLaterStart(sc *state.Schedule, r *state.Request) string {
+	old, _ := sc.Limit(r.Name)
+	l, _ := sc.LimitAfter(r)
+	if r.Kind != state.ChangeLimit || l.From <= old.From || l.Until != old.Until || l.Until == calendar.Forever {
+		return ""
+	}
+	return "that makes it shorter, as it still ends " + calendar.Format(inZone(l.Until, l.Zone))
 }
 
 func cautionOfMachine(s *state.State, r *state.Request) string {

@@ -177,9 +177,26 @@ func (s *Summary) warnOfDepartures(w *warning.List, status api.Status) {
 	if s.Excess > 0 {
 		effect = fmt.Sprintf("they draw %v more than that; look for another program that sets their limits", s.Excess.Round())
 	}
+	var halls []string
+	for _, e := range s.enclaves {
+		if s.IsSite && e.usage().Departing > 0 {
+			halls = append(halls, e.Name)
+		}
+	}
+	if halls != nil {
+		effect += ". They are in " + briefList(halls)
+	}
 	if unnamed := status.Departing - len(s.mended); unnamed > 0 && len(s.departing) == 0 {
 		w.Add(warning.DevicesDeparting, "%s not follow what was granted, and %s", text.Count(unnamed, "device does", "devices do"), effect)
 	}
 	w.About(s.departing, warning.DevicesDeparting, "the devices do not follow what was granted, and %s", effect)
 	w.About(slices.Sorted(maps.Keys(s.mended)), warning.DevicesDeparting, "the devices are within their grants again, and stay at their floors until they have obeyed for long enough")
+}
+
+// NoteOfDepartures says what a preview assumes of the devices that ignore their grants, or returns "".
+func (s *Summary) NoteOfDepartures() string {
+	if count := s.Usage().Departing; count > 0 {
+		return text.Count(count, "device ignores its grant", "devices ignore their grants") + ", and would go on drawing the same"
+	}
+	return ""
 }

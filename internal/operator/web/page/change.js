@@ -95,7 +95,7 @@ export class ChangeDialog {
     this.#status = status;
     this.#offer({
       ...ownLimit("cap", "", (w) => ({ cap_w: w })), path: "/v1/cap", unit: status.former_w ?? status.cap_w, button: "change-cap",
-      now: `${describeCap(status)} The floors${status.loads_w ? " and other loads" : ""} allow no less than ${exactWatts(status.lowest_w)}, and the feed no more than ${exactWatts(status.feed_w)}.`,
+      now: `${describeCap(status)} The ${status.is_site ? "bases" : "floors"}${status.loads_w ? " and other loads" : ""} allow no less than ${exactWatts(status.lowest_w)}, and the feed no more than ${exactWatts(status.feed_w)}.`,
     });
     this.#offer(newLimit(status));
     this.#offer(newRamp(status));

@@ -34,9 +34,9 @@ export function startDashboard(client, mayChange, onError) {
   /** @type {import("./types").Job[]} */
   let jobs = [];
 
-  /** @param {string} name @param {import("./types").Kind} [kind] */
-  const select = (name, kind) => {
-    detail.choose(name, kind);
+  /** @param {string} name @param {import("./types").Kind} [kind] @param {import("./types").JobReport} [run] */
+  const select = (name, kind, run) => {
+    detail.choose(name, kind, run);
     dialog?.offerLimit(undefined); // until the new subject has loaded
     dialog?.offerRange(undefined);
     detailFeed.refresh();
@@ -47,8 +47,8 @@ export function startDashboard(client, mayChange, onError) {
   const detail = new Detail(client, map, () => ({ jobs, circuits: tree.all }), select);
   const dialog = mayChange ? new ChangeDialog(client, () => feeds.forEach((feed) => feed.refresh())) : undefined;
   /** The lists are under the map, which may be out of sight. @type {typeof select} */
-  const selectBelow = (name, kind) => {
-    select(name, kind);
+  const selectBelow = (name, kind, run) => {
+    select(name, kind, run);
     byId("map-title").scrollIntoView({ block: "nearest" });
   };
   const listJobs = () => showJobs(jobs, (id) => selectBelow(id, "job"));
@@ -94,7 +94,7 @@ export function startDashboard(client, mayChange, onError) {
   const pastChart = new PastChart();
   const pastFeed = new Feed("past draw", 30000, () => pastChart.load(client), onError);
   byId("span").addEventListener("change", () => pastFeed.refresh());
-  offerSearch(client, (id) => selectBelow(id, "job"));
+  offerSearch(client, (run) => selectBelow(run.id, "job", run));
   let feeds = [
     statusFeed,
     mapFeed,

@@ -37,13 +37,18 @@ const hardware = (h) => `${watts(h.min_w)} to ${watts(h.max_w)}, ${h.device}`;
 /** @param {{address?: string, reserved_w: number}} m */
 const machine = (m) => `${m.address ?? "unknown address"}, ${watts(m.reserved_w)} reserved`;
 
+/** @param {import("./types").JobReport} run @param {string[]} notes @returns {View} */
+function endedRun(run, notes) {
+  return { title: `Job ${jobLabel(run.id, run.name)}, which has ended`, notes, facts: { Nodes: count(run.nodes), ...jobFacts(run) } };
+}
+
 export class Detail {
   #field = element("subject", HTMLInputElement);
   #client;
   #map;
   #lists;
   #onSelect;
-  /** @type {{name: string, kind?: Kind}} */
+  /** @type {{name: string, kind?: Kind, run?: import("./types").JobReport}} */
   #subject = { name: "" };
   #marked = "{}";
   /** The circuit that is shown, if one is. @type {import("./types").Circuit | undefined} */
@@ -71,9 +76,12 @@ export class Detail {
     };
   }
 
-  /** The map's ring moves at once, without waiting for load. @param {string} name @param {Kind} [kind] */
-  choose(name, kind) {
-    this.#subject = { name, kind };
+  /**
+   * The map's ring moves at once, without waiting for load.
+   * @param {string} name @param {Kind} [kind] @param {import("./types").JobReport} [run] Which of a job's runs is meant.
+   */
+  choose(name, kind, run) {
+    this.#subject = { name, kind, run };
     this.#field.value = name;
     this.circuit = this.job = undefined;
     if (kind === "node") this.#mark({ node: name });
@@ -82,7 +90,7 @@ export class Detail {
   async load() {
     const subject = this.#subject;
     /** @type {View} */
-    const view = await this.#view(subject.name, subject.kind).catch((error) => {
+    const view = subject.run?.ended ? endedRun(subject.run, []) : await this.#view(subject.name, subject.kind).catch((error) => {
       if (!(error instanceof Problem && ["not_found", "invalid", "refused"].includes(error.code))) throw error;
       return this.#matches(subject.name, error.message);
     });
@@ -107,10 +115,7 @@ export class Detail {
     if (!name) return { title: "", notes: ["Choose a node on the map, an enclave's name above its nodes, or a circuit or job below."] };
     /** @type {import("./types").Why} */
     const why = await this.#client.call(`/v1/why?${new URLSearchParams({ subject: name, ...(kind && { kind }) })}`);
-    if (why.ended) {
-      const title = `Job ${jobLabel(why.subject, why.ended.name)}, which has ended`;
-      return { title, notes: why.limits.map((limit) => limit.text), facts: { Nodes: count(why.nodes), ...jobFacts(why.ended) } };
-    }
+    if (why.ended) return endedRun(why.ended, why.ended.earlier ? [] : why.limits.map((limit) => limit.text)); // those are of all its runs
     const notes = why.limits.map((limit) => (why.nodes > 1 ? `${counted(limit.count, "node")} (${shorten(limit.nodes)}): ${limit.text}` : limit.text));
     const marked = { members: why.members };
     if (why.circuit) return { ...this.#circuit(why.circuit, why.members), notes, marked };

@@ -23,16 +23,27 @@ function lengthUnderADay(l) {
   return seconds < DAY_S ? seconds : 0;
 }
 
+/** Refuses a time that the browser's zone skips or repeats. @param {string} id */
+function readTime(id) {
+  const text = typed(id);
+  if (!text) return "";
+  const reading = Date.parse(`${text}Z`);
+  const offsetAt = (/** @type {number} */ ms) => 60000 * new Date(ms).getTimezoneOffset();
+  const candidates = new Set([-DAY_S, DAY_S].map((apart) => reading + offsetAt(reading + 1000 * apart)));
+  const meanings = [...candidates].filter((ms) => ms - offsetAt(ms) === reading);
+  if (meanings.length === 1) return new Date(meanings[0]).toISOString();
+  throw new Error(`${text.replace("T", " ")} ${meanings.length ? "occurs twice" : "does not exist"}, as summer time changes then. Choose a time before or after that hour.`);
+}
+
 /**
  * Empty fields are left out of the request. On a limit that repeats, a length under a day is that of each day's hours.
  * @param {string} zone Of the hours and days.
  * @param {import("./types").NamedLimit} [old] The limit that is changed.
  */
 function readTimes(zone, old) {
-  const time = (/** @type {string} */ id) => typed(id) && new Date(typed(id)).toISOString();
   const seconds = typed("limit-hours") && readSeconds("limit-hours");
   if (seconds === 0) throw new Error("A limit must last more than 0 hours. For one with no end, leave that field empty.");
-  const fields = { from: time("limit-from"), until: time("limit-until"), for_s: seconds, daily: typed("limit-daily"), days: typed("limit-days") };
+  const fields = { from: readTime("limit-from"), until: readTime("limit-until"), for_s: seconds, daily: typed("limit-daily"), days: typed("limit-days") };
   const once = lengthUnderADay(old);
   const length = seconds || (fields.from ? 0 : once);
   if (length && length < DAY_S && !fields.daily && (fields.days || old?.daily)) {

@@ -36,7 +36,7 @@ export function jobFacts(job) {
     Energy: atLeast + energy(job.energy_j) + (job.measured_s > 0 ? ` in ${duration(job.measured_s)}` : ""),
     ...(job.gap_s > 0 && { Gap: { text: `${duration(job.gap_s)} not measured`, className: "bad" } }),
     ...(mean !== null && peak !== null && { "Mean, peak": `${watts(mean)}, ${watts(peak)}` }),
-    ...(holds && !job.ended && { Throttled: userText(holds) }), // for one that has ended, the answer of why says that
+    ...(holds && { Throttled: userText(holds) }),
     ...(Boolean(job.withheld_j) && { Withheld: `between 0 and ${energy(job.withheld_j)}` }),
     ...(job.earlier && { Earlier: `${counted(job.earlier.length, "run")}, not counted here` }),
     Members: userText(shorten(job.members)),

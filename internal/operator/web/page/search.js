@@ -5,7 +5,7 @@ import { byId, element, number, setRows, setText, userText } from "./dom.js";
 import { shortJobLabel } from "./jobs.js";
 import { energy, share } from "./past.js";
 
-/** @param {import("./api.js").Client} client @param {(id: string) => void} onSelect */
+/** @param {import("./api.js").Client} client @param {(run: import("./types").JobReport) => void} onSelect */
 export function offerSearch(client, onSelect) {
   const form = element("runs-form", HTMLFormElement);
   let newest = 0;
@@ -32,7 +32,7 @@ function queryOf(form) {
 /** On a phone, the zone takes a line of its own. @param {string} time */
 const timeCell = (time) => number(when(time).replace("\u00a0", " "));
 
-/** @param {import("./types").FoundRuns} found @param {(id: string) => void} onSelect */
+/** @param {import("./types").FoundRuns} found @param {(run: import("./types").JobReport) => void} onSelect */
 function showFound({ runs, next, unsure, kept_since: keptSince, lost }, onSelect) {
   setText(byId("runs-note"), [
     next ? `the newest ${count(runs.length)} runs` : counted(runs.length, "run"),
@@ -44,7 +44,7 @@ function showFound({ runs, next, unsure, kept_since: keptSince, lost }, onSelect
   setRows(byId("runs"), runs.map((run) => ({
     key: `${run.id} ${run.started}`,
     cells: [
-      userText([shortJobLabel(run.id, run.name), run.user, run.account].filter(Boolean).join(", "), () => onSelect(run.id)),
+      userText([shortJobLabel(run.id, run.name), run.user, run.account].filter(Boolean).join(", "), () => onSelect(run)),
       number(count(run.nodes)),
       timeCell(run.started),
       run.ended ? timeCell(run.ended) : number("running"),
