@@ -66,6 +66,9 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		}
 	}
 	n.Addr, n.heardFrom, n.handle, n.callGap = from, from, r.Handle, 0
+	if r.IsOlder() {
+		n.enclave.manager.olderAgentsUntil = now.Add(2 * lease.NodeTerm)
+	}
 	n.draw, n.withheld = r.Draw+r.Withheld, r.Withheld
 	n.departing, n.excused, n.within = r.Departing, r.Excused, r.Within
 	n.followDelivery(now, r)

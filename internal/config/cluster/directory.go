@@ -83,6 +83,16 @@ func (d *Directory) Version() wire.RootsVersion {
 	return d.learned.RootsVersion
 }
 
+// IsOfRecovery reports whether a list shows a recovery that was not known.
+func (d *Directory) IsOfRecovery(list wire.RootList) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.learned.Epoch == 0 {
+		return list.Index == 0 && list.Epoch > d.learned.Offered.Epoch
+	}
+	return list.Epoch > d.learned.Epoch
+}
+
 // Learn takes a list from a root, and reports whether it was news. It never waits for the disk.
 func (d *Directory) Learn(list wire.RootList) bool {
 	d.mu.Lock()

@@ -1,6 +1,8 @@
 package apiserver
 
 import (
+	"cmp"
+	"math"
 	"net/http"
 	"strconv"
 	"time"
@@ -17,19 +19,21 @@ const largestTimedBody = 64 << 10
 
 // readTimes takes what a change's headers say of its age. It returns a Problem if the try was not sent just now.
 func (c *caller) readTimes(r *http.Request, kind state.Kind, now time.Time) *api.Problem {
+	var invalid *api.Problem
 	millis := func(name string) int64 {
-		value, err := strconv.ParseInt(r.Header.Get(name), 10, 64)
-		if err != nil {
+		value, err := strconv.ParseFloat(cmp.Or(r.Header.Get(name), "0"), 64)
+		if err != nil || math.IsNaN(value) {
+			invalid = problemf(api.CodeInvalid, "the header %s must be a number of milliseconds", name)
 			return 0
 		}
-		return max(value, 0)
+		return int64(min(max(value, 0), 1<<53))
 	}
 	c.waited, c.deadline = millis(api.HeaderWaited), millis(api.HeaderDeadline)
 	if kind == state.SetLoad {
 		c.began = millis(api.HeaderBegan)
 	}
 	c.sent = millis(api.HeaderSent)
-	problem := c.checkTransit(now)
+	problem := cmp.Or(invalid, c.checkTransit(now))
 	if r.ContentLength > largestTimedBody {
 		c.sent = 0
 	}

@@ -55,3 +55,18 @@ func TestAChangeWhoseBodyWasHeldUpIsNotSaved(t *testing.T) {
 		}
 	})
 }
+
+func TestADeadlineIsNeverIgnored(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		for deadline, status := range map[string]int{"1000.25": http.StatusPreconditionFailed, "1e3": http.StatusPreconditionFailed, "soon": http.StatusBadRequest} {
+			request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+r.Config.Roots[r.leader()-1]+"/v1/cap", strings.NewReader(`{"cap_w":500000}`)))
+			request.Header.Set("Authorization", "Bearer "+r.AdminToken)
+			request.Header.Set(api.HeaderDeadline, deadline)
+			response := must(r.http.Do(request)) //nolint:bodyclose // it is closed below
+			if must(0, response.Body.Close()); response.StatusCode != status {
+				t.Errorf("%s got %d", deadline, response.StatusCode)
+			}
+		}
+	})
+}

@@ -3,9 +3,13 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"net/http"
+	"slices"
+	"sync"
+	"time"
 
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
@@ -47,13 +51,53 @@ type learning struct {
 }
 
 func (l learning) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, list, err := l.ask(request)
+	if err != nil {
+		return nil, err
+	}
+	if l.directory.IsOfRecovery(list) && l.wasRemoved(request) {
+		return nil, errors.Join(errors.New("it was removed, and now serves a copy of the cluster"), response.Body.Close())
+	}
+	l.learn(list)
+	return response, nil
+}
+
+// ask also returns the answer's list of roots, which is zero if there is none.
+func (l learning) ask(request *http.Request) (response *http.Response, list wire.RootList, err error) {
 	has := l.directory.Version()
 	request = request.Clone(request.Context())
 	request.Header.Set(api.HeaderRoots, fmt.Sprint(has.Epoch, has.Index))
-	response, err := l.next.RoundTrip(request)
-	var list wire.RootList
-	if err == nil && json.Unmarshal([]byte(response.Header.Get(api.HeaderRoots)), &list) == nil && l.directory.Learn(list) {
+	if response, err = l.next.RoundTrip(request); err != nil || json.Unmarshal([]byte(response.Header.Get(api.HeaderRoots)), &list) != nil {
+		list = wire.RootList{}
+	}
+	return response, list, err
+}
+
+func (l learning) learn(list wire.RootList) {
+	if list.Epoch != 0 && l.directory.Learn(list) {
 		_ = l.directory.Save() // a user with no home learns the list again with each command
 	}
-	return response, err
+}
+
+// wasRemoved asks the other roots about the one that has answered. A restore may be rehearsed
+// on a removed root's machine, with the same keys and tokens, and what that saves has no effect.
+func (l learning) wasRemoved(answered *http.Request) bool {
+	const wait = 500 * time.Millisecond // for roots that a real recovery has replaced, and that never answer
+	ctx, cancel := context.WithTimeout(context.Background(), wait)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, address := range l.directory.Addresses() {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/healthz", nil)
+		if err != nil || address == "" || address == answered.URL.Host {
+			continue
+		}
+		asking.Go(func() {
+			if response, list, err := l.ask(request); err == nil {
+				_ = response.Body.Close() // only its header counts
+				l.learn(list)
+			}
+		})
+	}
+	asking.Wait()
+	return !slices.Contains(l.directory.Addresses(), answered.URL.Host)
 }

@@ -41,3 +41,14 @@ func (r *Replica) lacksCommit(last Position) bool { return last.before(r.committ
 func (r *Replica) rolledBack(c comparison) bool {
 	return c.last.before(c.committed) && r.ticks-r.remindedAt >= missingTicks
 }
+
+// hasForked reports whether a hello's sender has gone on without a change of the members that this log shows to be committed.
+// Removed and rolled-back replicas can do so together, as all the members that they know. Following them would overwrite saved changes.
+func (r *Replica) hasForked(m Message) bool {
+	if m.lineage != r.lineage || r.reportedSoundness() != Whole || m.hello.Soundness != Whole || m.hello.Last.Term <= r.last().Term {
+		return false
+	}
+	// Each change is proposed only once the one before is committed.
+	committed := r.membershipAt(max(r.applied.Index, max(r.membership().Index, 1)-1)).Index
+	return committed != 0 && (m.membership == nil || m.membership.Index < committed)
+}

@@ -38,3 +38,10 @@ func (m Message) Has(role Role) bool {
 
 // Invites reports whether the message invites its receiver to a succession.
 func (m Message) Invites() bool { return m.hello != nil && m.hello.Succession.From != 0 }
+
+// Forked returns the hello of a log that has the first members, and has gone on in a later term.
+func (m Message) Forked() Message {
+	m.hello, m.membership = new(*m.hello), nil
+	m.hello.Last.Term++
+	return m
+}

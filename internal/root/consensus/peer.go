@@ -23,6 +23,7 @@ type peer struct {
 	founders       replicaSet // as it has them; zero before its first message
 	resized        bool       // its last hello had a Membership
 	foreign        bool       // its disk is another cluster's, or it counts another number of replicas
+	forked         bool       // by its last hello; see hasForked
 	foreignLineage uint64     // that of its last foreign message
 
 	otherVersionUntil int  // the tick until which it is shown as OtherVersion

@@ -238,13 +238,13 @@ func (r *Replica) Receive(m Message) {
 	}
 	p.otherVersionUntil, p.founders = 0, m.founders
 	if m.hello != nil {
-		p.resized = m.membership != nil
+		p.resized, p.forked = m.membership != nil, r.hasForked(m)
 	}
 	if m.hello != nil && !r.countsOtherwise(p) {
 		r.joinSuccession(m)
 		r.followSuccession(m)
 	}
-	p.foreign = r.countsOtherwise(p) || m.lineage != 0 && r.lineage != 0 && m.lineage != r.lineage
+	p.foreign = p.forked || r.countsOtherwise(p) || m.lineage != 0 && r.lineage != 0 && m.lineage != r.lineage
 	if p.foreign {
 		p.quiet, p.absent, p.foreignLineage = 0, false, m.lineage
 		return

@@ -316,3 +316,15 @@ func TestAReplicaThatDiesWhileItJoinsGetsNoVote(t *testing.T) {
 		w.expectRoleAfterAWhile(added, consensus.Joining)
 	})
 }
+
+func TestFoundersThatGoOnAloneOverwriteNoLaterMembersLog(t *testing.T) {
+	eachOfThree(t, func(w *world, _, _, _ *host) {
+		w.growTo(5)
+		founder, added := w.hosts[0], w.hosts[4]
+		hello := w.overhearHello(founder, added)
+		added.run.Receive(hello.Forked())
+		if got := added.run.Status().Member(founder.config.ID).Phase; got != consensus.Foreign {
+			w.failf("it is taken for %v", got)
+		}
+	})
+}

@@ -25,7 +25,9 @@ type handler struct{ *Server }
 func (h handler) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	h.breathe(now)
 	h.answerRootsQuery(from, m)
-	h.root.Receive(now, from, m)
+	if !h.showsLaterRoots(m) {
+		h.root.Receive(now, from, m)
+	}
 }
 
 // Step lets the replica and the root take turns until neither has more for the other.

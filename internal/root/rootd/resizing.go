@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,8 @@ type directory struct {
 	epoch     atomic.Uint64 // the state's
 	recovered atomic.Bool   // that epoch began with a recovery
 	list      atomic.Pointer[wire.RootList]
+
+	outdated sync.Once // warns that a manager knows a later one
 
 	telling atomic.Bool // the agents are being asked to fetch it
 }
@@ -108,6 +111,20 @@ func (s *Server) answerRootsQuery(from netip.AddrPort, m wire.Message) {
 			s.loop.Send(from, &wire.RootsForNode{Node: m.Node, Serial: m.Serial, List: *list})
 		}
 	}
+}
+
+// showsLaterRoots reports whether a manager knows of a saved change of the roots that this leader lacks. The leader then
+// lacks any lowering since, and must give out nothing. Only removed and rolled-back roots together can elect such a one.
+func (s *Server) showsLaterRoots(m wire.Message) bool {
+	hello, isHello := m.(*wire.Hello)
+	if !isHello || hello.Roots.Has.Epoch != s.Roots().Epoch || !s.Replicas().Leading || s.replica.KnowsChange(hello.Roots.Has.Index) {
+		return false
+	}
+	s.directory.outdated.Do(func() {
+		s.config.Log.Error("a manager knows of later roots than this leader does, so it is not served. " +
+			"If these roots were removed or rolled back, stop them, empty their data directories, and start today's")
+	})
+	return true
 }
 
 // holdChanges keeps the voters as they are while this root lacks records of jobs, or tells the agents of a new root.
