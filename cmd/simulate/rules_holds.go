@@ -50,5 +50,5 @@ var holdRules = []rule{
 	{"no offer rises while a lowering is overdue", "manager/grants/holds.go", "l.ledger.BarRaises(true)", ""},
 	{"a hall passes on its site's doubt", "root/offers/limit.go", "open || l.loan.stage == Alone", "l.loan.stage == Alone"},
 	{"a hall that is alone is in doubt until it fits its base", "root/offers/limit.go", "open || l.loan.stage == Alone", "open"},
-	{"a hall that loses its site in a lowering keeps only what is sure", "root/offers/loan.go", "l.doubt.Usable(now, lent)", "lent"},
+	{"a hall that loses its site in a lowering keeps only what is sure", "root/offers/loan.go", "l.doubt.Usable(now, l.newest.offered)", "max(l.newest.offered)"},
 }

@@ -36,6 +36,7 @@ type borrower struct {
 	roots wire.RootList // the site's, as last told, until the log has them
 	ahead int64         // by how many milliseconds the hall's clocks are ahead of the site's
 
+	rivals   *allocate.Rivals // as the site last told, or nil; it is replaced whole
 	census   state.Census
 	censusAt uint64 // the state's Changed
 
@@ -75,9 +76,9 @@ func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffe
 	if m.HallID != tie.HallID || m.Offer.Session != b.session() || m.Offer.Leader.Epoch < tie.Base.Version.Epoch {
 		return
 	}
-	usable := m.Base.Watts != 0 && (tie.Base.Watts != 0 || tie.Joining) && !tie.Leaving && b.linger().Within(tie.Known)
+	usable := m.Base.Watts != 0 && (tie.Base.Watts != 0 || tie.Joining) && !tie.Leaving && b.loan.Linger().Within(tie.Known)
 	room, budget := b.loan.Room(), b.budget()
-	if !b.loan.Accept(now, &m.Offer, usable) {
+	if !b.loan.Accept(now, &m.Offer, m.From, usable) {
 		return
 	}
 	if b.named == 0 && m.Base.Watts != 0 {
@@ -98,19 +99,16 @@ func (b *borrower) compareClocks(now clock.Time, m *wire.HallOffer) {
 	}
 }
 
+func (b *borrower) receivePong(m *wire.HallPong) {
+	if b != nil && m.Others != nil {
+		b.rivals = &allocate.Rivals{Room: m.Room, Wants: *m.Others}
+	}
+}
+
 func (b *borrower) receiveRoots(m *wire.RootsForHall) {
 	if b != nil && m.HallID == b.leader.state.Tie.HallID && m.List.Replaces(b.leader.state.Tie.Listed) {
 		b.roots, b.leader.news = m.List, true
 	}
-}
-
-// linger returns for how long any of the hall's nodes may go on drawing a lease that has run out.
-func (b *borrower) linger() (longest wire.Linger) {
-	for _, e := range b.leader.enclaves {
-		own := e.lease.Linger()
-		longest = wire.Linger{Settle: max(longest.Settle, own.Settle), Hold: max(longest.Hold, own.Hold)}
-	}
-	return longest
 }
 
 // budget returns what the hall will have to share out, once other halls have made room.
@@ -118,7 +116,7 @@ func (b *borrower) budget() power.Watts {
 	if b.loan.Stage() != offers.Borrowing {
 		return b.loan.Room()
 	}
-	return b.loan.Room() + max(b.offer.Offer.Share-b.loan.Watts(), 0)
+	return b.loan.Room() + max(b.offer.Offer.Share-b.loan.Offered(), 0)
 }
 
 // returnable returns the watts that the next entry would let the hall give back to the site.
@@ -146,7 +144,7 @@ func (b *borrower) awaitsFirstLoan() bool {
 		return false
 	}
 	knowsWants := b.loan.Stage() == offers.Borrowing && offer.Confirmed.Sent.Sub(b.named) > 2*lease.RootRenewal
-	return !knowsWants || offer.Share-b.loan.Watts() > allocate.Rounding(l.cap.claims)
+	return !knowsWants || offer.Share-b.loan.Offered() > allocate.Rounding(l.cap.claims)
 }
 
 // update returns what the next entry should say of the site, or nil.
@@ -158,7 +156,7 @@ func (b *borrower) update() *state.TieUpdate {
 			u.Awaited = b.offer.Base
 		}
 	}
-	if linger := b.linger(); linger != s.Tie.Linger {
+	if linger := b.loan.Linger(); linger != s.Tie.Linger {
 		u.Linger = &linger
 	}
 	if s.AwaitsFit() && b.fitted != s.Revision && b.loan.Fits() {
@@ -227,7 +225,7 @@ func (b *borrower) summarize(now clock.Time) clock.Time {
 	l, s := b.leader, b.leader.state
 	// A restore that is only rehearsed is seldom confirmed, and must not depose the hall's true leader. And a
 	// recovery's terms must cover the holds, before they take the place of those that the site has.
-	if s.Recovering || s.Doubts.Has(state.DoubtsThatFreeze) || s.Tie.Declared == 0 && b.linger() != s.Tie.Linger {
+	if s.Recovering || s.Doubts.Has(state.DoubtsThatFreeze) || s.Tie.Declared == 0 && b.loan.Linger() != s.Tie.Linger {
 		return clock.Never
 	}
 	terms, holding := s.Terms(), b.loan.Holding()
@@ -258,6 +256,8 @@ func (b *borrower) describe(m *wire.HallPing) {
 		b.census, b.censusAt = s.Census(), s.Changed
 	}
 	m.Leader, m.Doubt, m.Usable = b.session(), b.census.Doubt, b.usable
+	tie := b.leader.state.Tie
+	m.Declared, m.Few, m.Lesser = tie.Declared, tie.Linger.Few, tie.Linger.Lesser
 }
 
 func (b *borrower) due() clock.Time {
@@ -325,8 +325,9 @@ func (l *leader) totals(now clock.Time) (sum wire.Totals) {
 type LoanView struct {
 	Stage   offers.Stage
 	Watts   power.Watts
-	Silence time.Duration // since the site was last heard, or since this leader took office
-	Binds   bool          // the base and the loan leave less than the hall's own ceiling does
+	Silence time.Duration    // since the site was last heard, or since this leader took office
+	Binds   bool             // the base and the loan leave less than the hall's own ceiling does
+	Rivals  *allocate.Rivals // the other halls; nil unless it borrows, and the site has told of them
 }
 
 func (b *borrower) view(now clock.Time) *LoanView {
@@ -335,5 +336,9 @@ func (b *borrower) view(now clock.Time) *LoanView {
 	}
 	l := b.leader
 	held := l.cap.Headroom()-l.headroom() > allocate.Rounding(l.cap.claims)
-	return &LoanView{b.loan.Stage(), b.loan.Watts(), b.silence(now), held}
+	view := &LoanView{Stage: b.loan.Stage(), Watts: b.loan.Watts(), Silence: b.silence(now), Binds: held}
+	if view.Stage == offers.Borrowing && l.state.Bound() {
+		view.Rivals = b.rivals
+	}
+	return view
 }

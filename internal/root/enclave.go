@@ -29,6 +29,7 @@ type enclave struct {
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never
 	tenure         tenure
 	savedHall      *state.Hall // as after the last entry, and safe to read while the state is lent out
+	lendsFrom      power.Watts // likewise, the state's LendsFrom
 
 	shape      uint64 // counts the changes to which of its lines tell of their wants
 	partsWants partsWants

@@ -8,7 +8,9 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/offers"
@@ -65,7 +67,7 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	e := l.byName[m.Hall]
 	known := e != nil && e.Hall.Serial == m.Serial
 	if known {
-		report.Census.Doubt = e.sensorDoubt()
+		e.complete(&report)
 	}
 	l.state.DropNewerFields(&report) // as the log would, or the terms would be news for ever
 	inOffice := known && e.Fence != 0 && e.Manager == report.Leader
@@ -132,17 +134,43 @@ func (r *Root) answerPing(from netip.AddrPort, m *wire.HallPing) {
 	if r.leader != nil {
 		if e := r.leader.byName[m.Hall]; e != nil && e.Hall.Serial == m.Serial && e.Fence != 0 && e.Manager == m.Leader {
 			e.tenure.ping = *m
+			pong.Room, pong.Others = e.otherHalls()
 		}
 	}
 	r.out.Send(from, &pong)
 }
 
-// sensorDoubt returns the newest that the hall has told.
-func (e *enclave) sensorDoubt() uint32 {
-	if e.tenure.ping.Serial == 0 {
-		return e.Hall.Census.Doubt
+// otherHalls returns the values for a wire.HallPong, as of the last rebalance.
+func (e *enclave) otherHalls() (room power.Watts, wants *water.Curve) {
+	l := e.leader
+	if len(l.cap.claims) != len(l.enclaves) {
+		return 0, nil
 	}
-	return e.tenure.ping.Doubt
+	var others allocate.Demand
+	own := slices.Index(l.enclaves, e)
+	others.Sum(slices.Concat(l.cap.claims[:own], l.cap.claims[own+1:]), 0, power.Max)
+	return max(l.cap.Headroom()-others.Fixed, 0), &others.Wants
+}
+
+// fromReserve returns an enclave's claim as the site counts it. A hall counts from the base that it has, and during a
+// change the site reserves more. A hall of 0.4.0, which sends no pings, does not use the difference.
+func (e *enclave) fromReserve(claim allocate.Claim) allocate.Claim {
+	has := e.tenure.terms.Base.Watts
+	if has == 0 || has >= e.lendsFrom || len(claim.Zones) == 0 || e.tenure.ping.Serial == 0 {
+		return claim
+	}
+	var rest allocate.Demand
+	rest.Sum([]allocate.Claim{claim}, e.lendsFrom-has, power.Max)
+	return allocate.Claim{Fixed: rest.Fixed, Zones: []*allocate.Zone{{Wants: &rest.Wants, Top: water.Top}}}
+}
+
+// complete adds to a report what the hall tells in its pings, or until one has come, what the log has.
+func (e *enclave) complete(r *state.HallReport) {
+	saved := &e.Hall.Terms
+	told := cmp.Or(e.tenure.ping, wire.HallPing{Doubt: e.Hall.Census.Doubt, Declared: saved.Declared, Few: saved.Linger.Few, Lesser: saved.Linger.Lesser})
+	if r.Census.Doubt = told.Doubt; r.Leader == e.Manager && r.Terms.Declared == told.Declared {
+		r.Terms.Linger.Few, r.Terms.Linger.Lesser = told.Few, told.Lesser
+	}
 }
 
 // hearComplaint notes, on any of a site's roots, that a hall gets no answer from the leader.
@@ -175,10 +203,11 @@ type hallsOutbox struct{ root *Root }
 
 func (o hallsOutbox) Send(to netip.AddrPort, m wire.Message) {
 	offer := m.(*wire.Offer)
-	h := o.root.leader.byName[offer.Enclave].savedHall
+	e := o.root.leader.byName[offer.Enclave]
+	h := e.savedHall
 	message := wire.HallOffer{HallID: wire.HallID{Hall: offer.Enclave, Serial: h.Serial}, Declared: h.Terms.Declared, Left: h.Terms.Left, Offer: *offer, Date: o.root.dateMillis()}
 	if !h.Outside() { // an operator may remove such a hall at any moment
-		message.Base = h.Published
+		message.Base, message.From = h.Published, e.lendsFrom
 	}
 	o.root.out.Send(to, &message)
 }

@@ -127,7 +127,7 @@ func (l *leader) sync() {
 			l.rebalanceSoon()
 		}
 		l.enclaves, l.cap.lines = append(l.enclaves, e), append(l.cap.lines, e.whole())
-		if e.savedHall = e.Hall; e.Hall == nil { // a hall chooses its own leader
+		if e.savedHall, e.lendsFrom = e.Hall, l.state.LendsFrom(e.Hall); e.Hall == nil { // a hall chooses its own leader
 			l.placer.Enclaves = append(l.placer.Enclaves, e.placed)
 		}
 	}

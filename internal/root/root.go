@@ -233,7 +233,9 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		r.answerPing(from, m)
 		return
 	case *wire.HallPong:
-		r.uplink.hear(now, m)
+		if r.uplink.hear(now, m); r.leader != nil {
+			r.leader.borrower.receivePong(m)
+		}
 		return
 	case *wire.HallDrawn:
 		r.receiveHallDrawn(now, m)

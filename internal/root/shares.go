@@ -82,7 +82,7 @@ func (l *leader) withdrawUnheardCuts(now clock.Time) {
 func (b *budget) gather(now clock.Time) {
 	b.claims = b.claims[:0]
 	for _, n := range b.lines {
-		claim := n.enclave.claim(now)
+		claim := n.enclave.fromReserve(n.enclave.claim(now))
 		claim.Fine = n.enclave.leader.state.Schedule.Ramp != 0 // its margin may have no room for a coarse step
 		claim.Wide = n.enclave.hasWideMargins()
 		b.claims = append(b.claims, claim)

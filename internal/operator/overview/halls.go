@@ -10,6 +10,8 @@ import (
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/warning"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
 )
@@ -67,11 +69,38 @@ func (s *Summary) describeSite() *api.Site {
 
 func (s *Summary) siteBinds() bool { return s.view.Loan != nil && s.view.Loan.Binds }
 
-func (s *Summary) siteCeiling() power.Watts {
-	if !s.siteBinds() {
-		return power.Max
+// siteModel is what a hall's site would let it have.
+type siteModel struct {
+	sure   power.Watts      // the base, and the present loan too if the rivals are unknown
+	rivals *allocate.Rivals // or nil
+}
+
+func (s *Summary) siteModel() siteModel {
+	switch loan := s.view.Loan; {
+	case loan != nil && loan.Rivals != nil:
+		return siteModel{s.Tie.Base.Watts, loan.Rivals}
+	case s.siteBinds():
+		return siteModel{sure: s.Tie.Base.Watts + loan.Watts}
 	}
-	return s.Tie.Base.Watts + s.view.Loan.Watts
+	return siteModel{sure: power.Max}
+}
+
+// room returns what some nodes would share, under the site and a ceiling, beside the watts that are taken anyway.
+func (m siteModel) room(needs []allocate.Need, ceiling, taken power.Watts) power.Watts {
+	has := m.sure
+	if m.rivals != nil {
+		has += m.rivals.Loan(needs, m.sure-taken, ceiling-taken)
+	}
+	return max(min(has, ceiling)-taken, 0)
+}
+
+// withheldBySite returns by how much the site leaves the jobs' minimums less than the hall's own ceiling does.
+func (s *Summary) withheldBySite() power.Watts {
+	m := s.siteModel()
+	if m.rivals != nil { // the present loan may be lower for other reasons, such as a ramp
+		m.sure += max(s.view.Loan.Watts, m.rivals.Leave(water.Minimums))
+	}
+	return max(s.Ceiling()-m.sure, 0)
 }
 
 func (d *Detail) explainSite(l limit) string {

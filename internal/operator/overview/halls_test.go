@@ -4,7 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/operator/warning"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
 	"wattlease/internal/root/state"
@@ -19,5 +22,23 @@ func TestASiteWarnsOfAHallsSilentNodes(t *testing.T) {
 	(&Summary{enclaves: []enclave{hall("east", 4), hall("west", 64)}}).warnOfHalls(&w)
 	if got := w.Describe(); len(got) != 1 || !strings.HasPrefix(got[0].Text, "60 nodes do not answer in east:") {
 		t.Errorf("the warnings are %+v", got)
+	}
+}
+
+func TestAHallsAnswersFollowWhatTheSiteWouldLend(t *testing.T) {
+	rivals := &allocate.Rivals{Room: 2000}
+	for knot := range rivals.Wants { // a normal job that wants it all
+		rivals.Wants[knot] = 2000 * int64(min(max(knot+1-water.KnotsPerTier, 0), water.KnotsPerTier)) / water.KnotsPerTier
+	}
+	s := &Summary{view: root.View{Loan: &root.LoanView{Watts: 10, Binds: true, Rivals: rivals}}}
+	s.Cap, s.Tie = 4000, &state.Tie{Base: wire.Base{Watts: 1000}}
+	for priority, want := range map[power.Priority]power.Watts{power.High: 2000, power.Normal: 1000, power.Low: 0} {
+		needs := []allocate.Need{{Priority: priority, Span: 2000, Want: 2000, Most: 2000}}
+		if room := s.siteModel().room(needs, s.Cap, 1000); max(room-want, want-room) > 20 {
+			t.Errorf("a %v job would get %v, not %v", priority, room, want)
+		}
+	}
+	if withheld := s.withheldBySite(); withheld != 1000 {
+		t.Errorf("the site is said to keep %v from the minimums", withheld)
 	}
 }

@@ -121,6 +121,9 @@ func (d *Detail) bindersOf(c candidate, m *model, draws []power.Watts, then Stam
 	if taken >= m.ceiling-m.ceiling/200 {
 		binders = append(binders, then.describeCeiling())
 	}
+	if m.siteBinds {
+		binders = append(binders, "what the site leaves this hall")
+	}
 	if len(silent) > 0 {
 		binders = append(binders, "the floors of "+shorten(silent.hostlist())+", which do not answer")
 	}

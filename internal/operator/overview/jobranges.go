@@ -44,12 +44,12 @@ func describeNewRange(c state.RangeChange) string {
 }
 
 // captureShortage looks at the jobs only if the level under some limit is so low that it may not cover their minimums.
-func captureShortage(now clock.Time, r *root.Root, machine water.Level, holds root.SilentHolds) *state.Shortage {
+func captureShortage(now clock.Time, r *root.Root, machine water.Level, holds root.SilentHolds, withheld power.Watts) *state.Shortage {
 	isLow := func(c *state.Circuit) bool { return r.CircuitLevel(now, c) < water.Minimums }
 	if machine >= water.Minimums && !slices.ContainsFunc(r.State().Circuits, isLow) {
 		return nil
 	}
-	return r.State().UnfitBeside(holds.Nodes, holds.Watts)
+	return r.State().UnfitBeside(holds.Nodes, holds.Watts, withheld)
 }
 
 func (s *Summary) warnOfMinimums(w *warning.List) {

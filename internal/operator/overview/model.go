@@ -16,7 +16,8 @@ import (
 // model is a copy of the machine that a preview may change.
 type model struct {
 	cap, ceiling power.Watts
-	site         power.Watts // what a hall's site lets it have now; power.Max if that does not bind
+	site         siteModel
+	siteBinds    bool // as draws last found
 	floors       power.Watts
 	outside      power.Watts            // those of them that are no member's
 	aside        power.Watts            // what is kept for machines that ignore their grants
@@ -41,7 +42,7 @@ type modelCircuit struct {
 
 // model returns the present nodes under the limits of some time.
 func (d *Detail) model(then *state.Machine) *model {
-	m := &model{cap: d.Cap, ceiling: then.Ceiling(), site: d.siteCeiling(), floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
+	m := &model{cap: d.Cap, ceiling: then.Ceiling(), site: d.siteModel(), floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
 	m.aside, m.asides = d.overdraws.SetAside, d.asides
 	for i := range m.members { // a want is never under the lowest setting, though an idle node's draw may be
 		if n := &m.members[i]; n.Answering && n.Want <= n.limits.Min {
@@ -274,7 +275,13 @@ func (m *model) draws() []power.Watts {
 		return cmp.Or(len(a.places)-len(b.places), cmp.Compare(a.limit, b.limit), cmp.Compare(a.name, b.name))
 	})
 	needs = m.underCircuits(innerFirst, needs)
-	draws := allocate.Share(needs, max(min(m.ceiling, m.site)-m.floors-m.aside-held, 0))
+	taken, wanted := m.floors+m.aside+held, power.Watts(0)
+	for _, need := range needs {
+		wanted += need.Want
+	}
+	room := m.site.room(needs, m.ceiling, taken)
+	m.siteBinds = room < min(wanted, m.ceiling-taken)
+	draws := allocate.Share(needs, room)
 	for _, c := range innerFirst {
 		c.binds = c.binds && c.isFull(draws)
 	}

@@ -10,7 +10,6 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/drawlog"
 	"wattlease/internal/root/draws"
-	"wattlease/internal/root/state"
 )
 
 const day = 24 * time.Hour
@@ -37,16 +36,6 @@ func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
 		}
 	}
 	return t
-}
-
-// sensorDoubt returns the fraction by which the poorest sensor may read too high.
-func sensorDoubt(s *state.State) (doubt float64) {
-	for _, e := range s.Enclaves {
-		for _, n := range e.Members {
-			doubt = max(doubt, (1+n.Sheet.Error)*(1+n.Sheet.Bias)-1)
-		}
-	}
-	return doubt
 }
 
 // PlanSteps divides the time that a query asks for, and fills in its step.

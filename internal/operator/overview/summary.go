@@ -50,7 +50,7 @@ type Summary struct {
 // only when they may have changed.
 type capacity struct {
 	most    power.Watts
-	doubt   float64 // see sensorDoubt
+	doubt   float64 // the state's SensorDoubt
 	changed uint64
 	nodes   int
 }
@@ -60,7 +60,7 @@ func (c capacity) update(s *state.State) capacity {
 	if c.changed == s.Changed && c.nodes == nodes {
 		return c
 	}
-	return capacity{sumOfMaxima(s), sensorDoubt(s), s.Changed, nodes}
+	return capacity{sumOfMaxima(s), s.SensorDoubt(), s.Changed, nodes}
 }
 
 func sumOfMaxima(s *state.State) (most power.Watts) {
@@ -122,7 +122,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	}
 	summary.circuitCounts, summary.breaches = countCircuits(now, r, summary.view.Level, summary.sightings), summary.captureBreaches(s)
 	holds := r.SilentHolds(now)
-	summary.shortage = captureShortage(now, r, summary.view.Level, holds)
+	summary.shortage = captureShortage(now, r, summary.view.Level, holds, summary.withheldBySite())
 	summary.holds = copySilentHolds(holds)
 	for _, p := range listedPending(s) {
 		captured := pending{Pending: p, waiting: awaited(s, p.Revision, holds.Nodes)}

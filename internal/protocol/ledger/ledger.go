@@ -213,6 +213,17 @@ func (a *Account) Prolong(w power.Watts, expiry clock.Time) {
 	}
 }
 
+// Shift records that all the child's leases up to seq are worth more by some watts, or less, since what they count from has moved.
+func (a *Account) Shift(seq uint64, by power.Watts) {
+	for i := range a.steps {
+		a.steps[i].watts = max(a.steps[i].watts+by, 0)
+	}
+	if by > 0 {
+		a.record(seq, by, a.expiry)
+	}
+	a.setOffer(max(a.offer+by, 0))
+}
+
 // Ack records the child's word that it will have at most holding until it gets
 // a lease newer than seq. Such a word stays true, so its age does not matter.
 func (a *Account) Ack(seq uint64, holding power.Watts) {

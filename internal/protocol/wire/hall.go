@@ -1,11 +1,13 @@
 package wire
 
 import (
+	"cmp"
 	"time"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/water"
 )
 
 // A hall's leader is to its site what a manager is to its root: it sends summaries and gets offers, whose
@@ -32,11 +34,34 @@ func (b *Base) fields(c *codec) {
 type Linger struct {
 	Settle time.Duration
 	Hold   datasheet.Hold
+
+	// These are zero unless only some of the nodes have that hold. They travel in a HallPing.
+	Few    power.Watts    `cbor:",omitempty" format:"5"` // the most that those can have above their floors
+	Lesser datasheet.Hold `cbor:",omitempty" format:"5"` // the longest hold of the others
+}
+
+// WholeHold returns for how long more than Few watts may be held.
+func (l Linger) WholeHold() datasheet.Hold {
+	if l.Few == 0 {
+		return l.Hold
+	}
+	return l.Lesser
+}
+
+// Least returns the longest that is within both.
+func (l Linger) Least(other Linger) Linger {
+	least := Linger{Settle: min(l.Settle, other.Settle), Hold: min(l.Hold, other.Hold), Few: min(cmp.Or(l.Few, other.Few), cmp.Or(other.Few, l.Few))}
+	if least.Few != 0 {
+		least.Lesser = min(l.WholeHold(), other.WholeHold())
+	}
+	return least
 }
 
 // Within reports whether waiting for other covers l.
 func (l Linger) Within(other Linger) bool {
-	return l.Settle <= other.Settle && (l.Hold <= other.Hold || other.Hold.Endless())
+	within := func(a, b datasheet.Hold) bool { return a <= b || b.Endless() }
+	fewFit := l.Few != 0 && l.Few <= other.Few && l.Lesser <= other.Lesser
+	return l.Settle <= other.Settle && within(l.Hold, other.Hold) && (fewFit || within(l.Hold, other.WholeHold()))
 }
 
 // HallTerms is what a hall has committed, and what its site must therefore commit too. It changes seldom.
@@ -112,6 +137,8 @@ type HallOffer struct {
 	Left     bool   // as in those terms
 	Offer    Offer  // its Headroom is the loan
 	Date     int64  // in Unix milliseconds, by the site's clocks; 0 if that is unknown
+
+	From power.Watts // what the loan counts from, which passes Base during a lowering; 0 for whichever base the hall has
 }
 
 // Route implements Message.
@@ -126,6 +153,7 @@ func (m *HallOffer) fields(c *codec) {
 	c.flags(&m.Left)
 	framed(c, &m.Offer)
 	number(c, &m.Date)
+	c.watts(&m.From)
 }
 
 // HallPing asks one of a site's roots for a HallPong. Any of a hall's roots may send it.
@@ -133,10 +161,15 @@ type HallPing struct {
 	HallID
 	Place uint8 // the receiver's, in the sender's list
 
-	// A hall's leader adds these for the site's operators, since a HallSummary has no room for them.
+	// A hall's leader adds these, since a HallSummary has no room for them.
 	Leader Session
 	Doubt  uint32      // the millionths by which its poorest sensor may read too high
 	Usable power.Watts // what its nodes want, as far as their circuits allow; 0 if that is unknown
+
+	// These complete the Linger of the terms that have this Declared. Without them, the site holds the whole loan.
+	Declared uint64
+	Few      power.Watts
+	Lesser   datasheet.Hold
 }
 
 // Route implements Message.
@@ -148,12 +181,20 @@ func (m *HallPing) fields(c *codec) {
 	m.Leader.fields(c)
 	number(c, &m.Doubt)
 	c.watts(&m.Usable)
+	number(c, &m.Declared)
+	c.watts(&m.Few)
+	number(c, &m.Lesser)
+	c.bad = c.bad || m.Lesser < 0
 }
 
 // HallPong answers a HallPing.
 type HallPong struct {
 	HallID
 	Place uint8 // as in that
+
+	// The site's leader adds these for the hall's leader, so that it can tell what it would be lent.
+	Room   power.Watts  // what the site can share out
+	Others *water.Curve // what the other halls want of that
 }
 
 // Route implements Message.
@@ -162,4 +203,6 @@ func (m *HallPong) Route() Route { return Route{KindHallPong, RoleRoot, RoleHall
 func (m *HallPong) fields(c *codec) {
 	c.node(&m.Hall, &m.Serial)
 	number(c, &m.Place)
+	c.watts(&m.Room)
+	c.curve(&m.Others)
 }

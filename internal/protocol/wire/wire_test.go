@@ -57,7 +57,10 @@ func (f filler) fill(v reflect.Value) {
 	case *[]Question: // one may fill most of a page
 		*p = []Question{*filled[Question](f)}
 	case *Linger:
-		*p = Linger{time.Duration(f.upTo(1<<40 - 1)), datasheet.Hold(f.upTo(1<<63 - 1))}
+		*p = Linger{Settle: time.Duration(f.upTo(1<<40 - 1)), Hold: datasheet.Hold(f.upTo(1<<63 - 1))}
+	case *HallPing:
+		f.fillKind(v)
+		p.Lesser = datasheet.Hold(f.upTo(1<<63 - 1))
 	case *HallSummary: // a hall's summary names no enclave or part, and tells nothing of ramps
 		f.fillKind(v)
 		s := &p.Summary

@@ -101,16 +101,20 @@ func (b *Books) Follow() {
 	for _, saved := range b.state.Enclaves {
 		e := b.byName[saved.Name]
 		if e == nil {
-			e = &Enclave{books: b, saved: saved, lines: []*Line{machine.open(wire.Whole, &saved.Line)}}
+			e = &Enclave{books: b, saved: saved, lines: []*Line{machine.open(wire.Whole, &saved.Line)}, converted: converted(saved)}
 			b.byName[saved.Name] = e
 		}
 		if e.tenure.Fence.Revision != saved.Fence {
 			e.tenure = tenure{Tenure: wire.Tenure{Session: saved.Manager, Enclave: saved.Name, Fence: b.state.FenceAt(saved.Fence)}}
 		}
+		e.followConversions()
 		b.enclaves, machine.lines = append(b.enclaves, e), append(machine.lines, e.Whole())
 	}
 	machine.setHeadroom(b.state.Headroom())
 	b.spare, b.owesBase = b.state.Spare(), b.state.Tie != nil && b.state.Tie.Awaited.Watts != 0
+	if b.loan != nil {
+		b.loan.recount()
+	}
 }
 
 // FollowCircuits takes in the state's circuits and their parts, and reports whether those may have

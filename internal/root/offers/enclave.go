@@ -25,8 +25,12 @@ type Enclave struct {
 	lines   []*Line    // its own, and then its parts' by ID
 	renewed clock.Time // when the newest confirmed renewal arrived, under any fence
 	tenure  tenure
-	hold    datasheet.Hold // the longest of its members
-	holdAt  uint64         // in that version of its roster
+	hold    datasheet.Hold                 // the longest of its members
+	holdAt  uint64                         // in that version of its roster
+	spans   map[datasheet.Hold]power.Watts // see holders
+	spansAt uint64                         // in that version of its roster
+
+	converted power.Watts // as in state.Hall, as far as its line has followed that
 }
 
 // tenure is what has passed between the leader and the enclave's manager under its present fence.
@@ -163,6 +167,21 @@ func (e *Enclave) hearUse(s *wire.Summary, n *Line, use *wire.Use) (freed power.
 		n.account.Ack(s.Seen, use.Holding)
 	}
 	return held - n.Held()
+}
+
+func converted(e *state.Enclave) power.Watts {
+	if e.Hall == nil {
+		return 0
+	}
+	return e.Hall.Converted
+}
+
+// followConversions takes in the watts that have passed between a hall's base and its loan.
+func (e *Enclave) followConversions() {
+	if by, n := converted(e.saved)-e.converted, e.Whole(); by != 0 {
+		n.account.Shift(e.books.seq, by)
+		e.converted, n.target = e.converted+by, max(n.target+by, 0)
+	}
 }
 
 func (e *Enclave) reclaim(now clock.Time) {

@@ -63,4 +63,5 @@ func (e *Enclave) abandon(now clock.Time) {
 			n.account.Ack(math.MaxUint64, most[n.part].Held)
 		}
 	}
+	e.shrinkLoan(now)
 }

@@ -47,6 +47,7 @@ type Loan struct {
 	stage  Stage
 	giveUp clock.Time
 	doubt  lease.Doubt
+	cover  *cover // nil if the site may have shrunk the loan
 
 	asked     uint64      // the number of the newest question
 	questions []question  // the first after each read barrier, oldest first, for as long as an answer is of use
@@ -68,8 +69,20 @@ type question struct {
 
 // answer allows a loan for the renewals that arrived before a read barrier began.
 type answer struct {
-	watts   power.Watts
+	watts   power.Watts // above the base that the hall has now
 	barrier uint64
+
+	offered, from power.Watts // the offer's watts, and what they count from, as in wire.HallOffer
+}
+
+// recount follows a change of either answer, or of the hall's base. The site changes a base before the hall does, and frees one after it.
+func (l *Loan) recount() {
+	s := l.books.state
+	for _, a := range [...]*answer{&l.newest, &l.waiting} {
+		if a.watts = a.offered; a.from != 0 && s.Bound() {
+			a.watts = max(a.offered+s.SpareOf(a.from)-l.books.spare, 0)
+		}
+	}
 }
 
 // Borrow makes these the books of a hall, until EndLoan.
@@ -90,6 +103,9 @@ func (l *Loan) Stage() Stage { return l.stage }
 
 // Watts returns the loan in use.
 func (l *Loan) Watts() power.Watts { return l.newest.watts }
+
+// Offered returns the loan as the site counts it.
+func (l *Loan) Offered() power.Watts { return l.newest.offered }
 
 // Room returns what the hall's offers may sum to. While it is Asking, that is what they do sum to.
 func (l *Loan) Room() power.Watts {
@@ -120,9 +136,9 @@ func (l *Loan) Renew(now clock.Time, barriers uint64) wire.Summary {
 	return wire.Summary{Renewal: q.Renewal, Leader: l.site, Seen: l.seen, Urgent: l.stage == Asking}
 }
 
-// Accept takes in an offer of the site, and reports whether it is the newest. usable is
+// Accept takes in an offer of the site with its From, and reports whether it is the newest. usable is
 // false while the hall may not borrow: the log lacks the offer's base, say, or the site has yet to learn of a hold.
-func (l *Loan) Accept(now clock.Time, o *wire.Offer, usable bool) bool {
+func (l *Loan) Accept(now clock.Time, o *wire.Offer, from power.Watts, usable bool) bool {
 	if o.Leader.Less(l.site) || o.Leader == l.site && o.Seq <= l.seen {
 		return false
 	}
@@ -141,7 +157,8 @@ func (l *Loan) Accept(now clock.Time, o *wire.Offer, usable bool) bool {
 		l.newest.barrier, l.giveUp = barrier, o.Confirmed.Sent.Add(GiveUpAfter)
 	}
 	l.doubt.Hear(now, o.Held, o.Excess, o.Confirmed.Sent)
-	l.newest.watts = o.Headroom
+	l.newest.offered, l.newest.from = max(o.Headroom-l.unusable(o, from), 0), from
+	l.recount()
 	return true
 }
 
@@ -159,10 +176,11 @@ func (l *Loan) answeredBy(now clock.Time, o *wire.Offer) (barrier uint64, fresh 
 func (l *Loan) Watch(now clock.Time) (gaveUp bool) {
 	if l.stage == Alone || now < l.giveUp && !l.books.state.Tie.Leaving {
 		lent := l.newest.watts
-		l.newest.watts = l.doubt.Usable(now, lent)
+		l.newest.offered = l.doubt.Usable(now, l.newest.offered)
+		l.recount()
 		return l.newest.watts < lent
 	}
-	l.stage, l.newest, l.waiting, l.doubt = Alone, answer{}, answer{}, lease.Doubt{}
+	l.stage, l.newest, l.waiting, l.doubt, l.cover = Alone, answer{}, answer{}, lease.Doubt{}, nil
 	return true
 }
 
@@ -235,7 +253,7 @@ func (e *Enclave) Lapsed(now clock.Time) bool {
 // an offer from the base alone grants no borrowed watt, whatever its silent nodes may still hold.
 func (e *Enclave) Undeclared() bool {
 	loan, t := e.books.loan, &e.tenure
-	if loan == nil || e.Linger().Within(e.books.state.Tie.Known) {
+	if loan == nil || e.Linger().Within(e.books.state.Tie.Known) || loan.Linger().Within(e.books.state.Tie.Known) {
 		return false
 	}
 	grantsFromBase := loan.withinBase && t.seenLeader == e.books.fence && t.seen > loan.lastBorrowed

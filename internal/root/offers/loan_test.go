@@ -51,7 +51,7 @@ func (h *hall) ask() wire.Renewal {
 
 func (h *hall) answer(q wire.Renewal, loan power.Watts) {
 	h.offers++
-	h.loan.Accept(h.now, &wire.Offer{Seq: h.offers, Confirmed: q, Headroom: loan}, true)
+	h.loan.Accept(h.now, &wire.Offer{Seq: h.offers, Confirmed: q, Headroom: loan}, 0, true)
 	h.step()
 }
 
@@ -186,7 +186,7 @@ func TestASlowerDeviceIsUndeclaredOnlyWhileTheHallBorrows(t *testing.T) {
 func TestAHallIgnoresADeposedLeadersOffer(t *testing.T) {
 	h := newHall(t)
 	q := h.ask()
-	h.loan.Accept(h.now, &wire.Offer{Leader: lease.Fence{Revision: 2}, Seq: 1, Confirmed: q}, true)
+	h.loan.Accept(h.now, &wire.Offer{Leader: lease.Fence{Revision: 2}, Seq: 1, Confirmed: q}, 0, true)
 	h.answer(q, 900)
 	h.expect("the offers", h.offered(), 100)
 }
@@ -262,7 +262,7 @@ func TestAHallIsInDoubtOnlyIfItsSiteIs(t *testing.T) {
 	h.expect("the excess under a lower loan", h.Cap().excess(), power.Watts(0))
 	for range 20 {
 		h.offers++
-		h.loan.Accept(h.now, &wire.Offer{Seq: h.offers, Confirmed: h.ask(), Headroom: 700, Held: 900, Excess: 400}, true)
+		h.loan.Accept(h.now, &wire.Offer{Seq: h.offers, Confirmed: h.ask(), Headroom: 700, Held: 900, Excess: 400}, 0, true)
 	}
 	h.expect("the excess under the site's", h.Cap().excess(), power.Watts(400))
 	h.expect("the loan while the site answers", h.loan.Watts(), power.Watts(700))
@@ -272,4 +272,19 @@ func TestAHallIsInDoubtOnlyIfItsSiteIs(t *testing.T) {
 	h.now = h.now.Add(GiveUpAfter)
 	h.ask()
 	h.expect("the excess over the base", h.Cap().excess(), power.Watts(900))
+}
+
+func TestAHallThatReturnsLeavesItsHeldNodesWattsUnused(t *testing.T) {
+	h := newHallWithAHold(t)
+	h.state.Tie.Linger.Few = 300
+	lent := h.loan.Holding()
+	offer := func(held power.Watts) power.Watts {
+		h.offers++
+		h.loan.Accept(h.now, &wire.Offer{Seq: h.offers, Confirmed: h.ask(), Headroom: 500, Held: held}, 0, true)
+		return h.loan.Watts()
+	}
+	h.expect("the loan while the site holds all that the hall does", offer(lent), power.Watts(500))
+	h.spare -= 50
+	h.expect("the loan once a floor has risen", offer(lent), power.Watts(500))
+	h.expect("the loan after the site has shrunk it", offer(500), power.Watts(200))
 }

@@ -78,6 +78,7 @@ func (s *State) Apply(index uint64, c Command) Result {
 		s.update(c.Update)
 	}
 	s.followTie(before.reserved)
+	s.raiseBasesFromLoans()
 	// The entry that takes headroom away lowers the offers too. If the leader did so afterwards, and died
 	// first, its successor would renew the old offers under a cap that was reported saved.
 	fitOffers(s.Enclaves, s.Headroom())

@@ -76,7 +76,7 @@ func (s *State) hearHalls(reports []HallReport) {
 		} else if !h.Heard {
 			s.noteFound(0)
 		}
-		if h.Terms, h.Census, h.Heard = r.Terms, r.Census, true; h.Settled() {
+		if h.Terms, h.Census, h.Heard = r.Terms, r.Census, true; h.Settled() && s.LendsFrom(&h) == 0 { // or lendFreedBases does that
 			h.Reserved = h.Published.Watts
 		}
 		if h.Terms.Left && h.Base < h.Reserved && s.Format() >= Format5 { // it has left before it could obey a lowering

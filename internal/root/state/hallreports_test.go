@@ -34,7 +34,8 @@ func TestARestoredSiteKeepsABaseThatItsHallHadYetToHear(t *testing.T) {
 	for _, base := range []power.Watts{2000, 4000} {
 		old := newSite(t)
 		before := old.obeying("a")
-		old.lend("a", 7000)
+		old.ask(Request{Kind: AddHall, Name: "b", Watts: 1000}, "")
+		old.lend("b", 6000)
 		old.ask(Request{Kind: SetBase, Name: "a", Watts: base}, "")
 		l := restoredLevel(t, old.Snapshot(), 10_000)
 		l.hear(before)

@@ -17,6 +17,7 @@ import (
 //	a lowering is saved                8 MW  9 MW      8 MW     the hall may still use 9 MW
 //	the hall says that it has settled  8 MW  8 MW      8 MW     the headroom grows by 1 MW
 //
+// conversions.go lets a hall keep its watts through either change.
 // hallreports.go takes in what the halls say, and tie.go has the hall's side.
 
 // MaxHalls is the most halls that a site takes.
@@ -32,8 +33,9 @@ type Hall struct {
 	Heard     bool           // it may have been sent a base
 	Doubted   bool           // a recovery has yet to learn what it may draw
 
-	Census   Census      `cbor:",omitzero"`  // as the hall last said
-	LeftWith power.Watts `cbor:",omitempty"` // Reserved as it was when the hall left, once its base has been changed since
+	Census    Census      `cbor:",omitzero"`  // as the hall last said
+	Converted power.Watts `cbor:",omitempty"` // all that has passed from its base to its loan, less what has passed back
+	LeftWith  power.Watts `cbor:",omitempty"` // Reserved as it was when the hall left, once its base has been changed since
 }
 
 // lastHeard returns the highest base that a hall which has left can have heard of.

@@ -77,10 +77,11 @@ func TestBasesMustFitTheSitesCap(t *testing.T) {
 
 func TestABaseRisesAtTheSiteFirstAndFallsInTheHallFirst(t *testing.T) {
 	l := newSite(t)
-	l.lend("a", 7000)
+	l.ask(Request{Kind: AddHall, Name: "b", Watts: 1000}, "")
+	l.lend("b", 6000)
 	raise := l.ask(Request{Kind: SetBase, Name: "a", Watts: 4000}, "")
-	l.is("the raise waits for room", l.Enclave("a").Hall.Published.Watts == 3000 && l.Enclave("a").Offer == 6000)
-	l.lend("a", 6000)
+	l.is("the raise waits for room", l.Enclave("a").Hall.Published.Watts == 3000 && l.Enclave("b").Offer == 5000)
+	l.lend("b", 5000)
 	high := l.obeying("a")
 	l.is("the raise waits for the hall", high.Terms.Base.Watts == 4000 && !l.Enforced(raise))
 	lowering := l.ask(Request{Kind: SetBase, Name: "a", Watts: 2000}, "")
@@ -88,9 +89,9 @@ func TestABaseRisesAtTheSiteFirstAndFallsInTheHallFirst(t *testing.T) {
 	unsettled := l.obeying("a")
 	unsettled.Terms.Settled = false
 	l.hear(unsettled)
-	l.is("the higher base stays reserved", l.Floors() == 4000 && !l.Enforced(lowering) && l.Outcome(raise).ReplacedBy == lowering)
+	l.is("the higher base stays reserved", l.Floors() == 1000+4000 && !l.Enforced(lowering) && l.Outcome(raise).ReplacedBy == lowering)
 	l.hear(l.obeying("a"))
-	l.is("the lowering frees it", l.Floors() == 2000 && l.Enforced(lowering))
+	l.is("the lowering frees it", l.Floors() == 1000+2000 && l.Enforced(lowering))
 }
 
 func TestASiteBelievesOnlyAHallsPresentLeader(t *testing.T) {
@@ -231,4 +232,11 @@ func TestAHallTakesAListOfOtherHallsJobs(t *testing.T) {
 	list.Notes.Elsewhere = true
 	l.ask(list, "")
 	l.is("its own job has ended", l.JobCount() == 0)
+}
+
+func TestMinimumsMayFitAHallAndNotItsSite(t *testing.T) {
+	l := newMember(t)
+	l.ask(Request{Kind: StartJob, Name: "1", Nodes: "n1", Ranges: map[string]power.JobRange{"1": {Min: 2900}}}, "")
+	short := l.UnfitBeside(nil, 0, 3000)
+	l.is("the site is named", l.UnfitMinimums() == nil && short != nil && short.Limit() == "the site")
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"wattlease/internal/base/datasheet"
@@ -106,7 +107,7 @@ func (e *Enclave) Overstays() map[uint32]Overstay {
 	if e.Hall != nil { // a site knows nothing of a hall's nodes, so they may have the whole loan
 		whole := Overstay{Held: power.Max}
 		if e.LongestHold() == datasheet.KeepSetting {
-			whole.Kept = power.Max
+			whole.Kept = cmp.Or(e.Hall.Terms.Linger.Few, power.Max)
 		}
 		return map[uint32]Overstay{wire.Whole: whole}
 	}

@@ -137,10 +137,14 @@ func (j *Job) checkRange() *Refusal {
 type Shortage struct {
 	Circuit    string // empty for the machine's ceiling
 	Need, Room power.Watts
+	BySite     bool // a hall's site leaves less than that ceiling
 }
 
 // Limit names the limit.
 func (s *Shortage) Limit() string {
+	if s.BySite {
+		return "the site"
+	}
 	if s.Circuit == "" {
 		return "the machine's ceiling"
 	}
@@ -149,10 +153,11 @@ func (s *Shortage) Limit() string {
 
 // UnfitMinimums returns the first limit that the jobs' minimums do not fit, or nil. The given jobs count in
 // the place of the running ones of their names. It costs a step for each job, and for each node of those that have a minimum.
-func (s *State) UnfitMinimums(instead ...*Job) *Shortage { return s.UnfitBeside(nil, 0, instead...) }
+func (s *State) UnfitMinimums(instead ...*Job) *Shortage { return s.UnfitBeside(nil, 0, 0, instead...) }
 
-// UnfitBeside is UnfitMinimums while some silent nodes hold so many watts above their floors, each about as many.
-func (s *State) UnfitBeside(silent []*Node, held power.Watts, instead ...*Job) *Shortage {
+// UnfitBeside is UnfitMinimums while some silent nodes hold so many watts above their floors, each about as many,
+// and while a site withholds some of the headroom.
+func (s *State) UnfitBeside(silent []*Node, held, withheld power.Watts, instead ...*Job) *Shortage {
 	jobs, needs := maps.Clone(s.jobs), map[*Node]power.Watts{}
 	for _, j := range instead {
 		jobs[j.Name] = j
@@ -172,12 +177,12 @@ func (s *State) UnfitBeside(silent []*Node, held power.Watts, instead ...*Job) *
 		needs[n] = max(needs[n]-holds[n], 0)
 	}
 	under, taken := sumUnderLimits(needs), sumUnderLimits(holds)
-	if room := max(s.Headroom()-taken[nil], 0); under[nil] > room {
-		return &Shortage{"", under[nil], room}
+	if room := max(s.Headroom()-withheld-taken[nil], 0); under[nil] > room {
+		return &Shortage{"", under[nil], room, withheld > 0}
 	}
 	for _, c := range s.Circuits {
 		if room := max(s.CircuitHeadroom(c)-taken[c], 0); under[c] > room {
-			return &Shortage{c.Name, under[c], room}
+			return &Shortage{c.Name, under[c], room, false}
 		}
 	}
 	return nil

@@ -136,7 +136,7 @@ func (t Tie) After(u *TieUpdate, revision uint64) Tie {
 	}
 	if u.Linger != nil {
 		t.Linger, t.Declared = *u.Linger, revision
-		t.Known = wire.Linger{Settle: min(t.Known.Settle, t.Linger.Settle), Hold: min(t.Known.Hold, t.Linger.Hold)}
+		t.Known = t.Known.Least(t.Linger)
 	}
 	return t
 }

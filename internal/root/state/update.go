@@ -65,6 +65,7 @@ func (u *Update) Empty() bool {
 func (s *State) update(u *Update) {
 	s.hearHalls(u.Halls)
 	s.setLeases(u.Leases, u.PartLeases, s.headroom)
+	s.lendFreedBases(u.Halls)
 	s.Unproven, s.Allowance = u.Unproven, u.Allowance
 	s.noteRampCounts(u.Counted)
 	s.fitRamps(u.Ramped)

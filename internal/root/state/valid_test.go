@@ -32,7 +32,7 @@ func TestHeldWattsLeaveLessForMinimums(t *testing.T) {
 	a := newAsked(t)
 	a.ask(Request{Kind: SetCap, Watts: a.Floors() + 300}, "")
 	a.ask(Request{Kind: StartJob, Name: "j", Nodes: "n001", Ranges: map[string]power.JobRange{"j": {Min: 300}}}, "")
-	if short := a.UnfitBeside([]*Node{a.Node("n002")}, 200); a.UnfitMinimums() != nil || short == nil || short.Room != 100 {
+	if short := a.UnfitBeside([]*Node{a.Node("n002")}, 200, 0); a.UnfitMinimums() != nil || short == nil || short.Room != 100 {
 		t.Errorf("got %+v", short)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 	"wattlease/internal/verify/audit"
@@ -600,5 +601,59 @@ func TestAHallDatesItsDrawByTheSitesClocks(t *testing.T) {
 	s.east.leader().root.TellSite(from, wire.Sum{})
 	if s.wait(time.Second); (told+500)/1000 != (from-hour)/1000 {
 		t.Fatalf("the second is dated %d ms earlier", from-told)
+	}
+}
+
+func TestAChangeOfBaseCutsNoNodeWhoseShareStays(t *testing.T) {
+	for _, hold := range []datasheet.Hold{0, datasheet.KeepSetting} {
+		t.Run(fmt.Sprint(hold), func(t *testing.T) {
+			s := newSiteScript(t, "bmc", hold)
+			for _, base := range []power.Watts{hallBase + 2500, hallBase} {
+				change := s.save(state.Request{Kind: state.SetBase, Name: s.east.name, Watts: base})
+				if s.await(8*time.Second, func() bool { return !s.east.has(siteCap/2) || !s.west.has(siteCap/2) }) {
+					t.Fatalf("a base of %v has moved watts", base)
+				}
+				if s.verdict(); !s.log.state.Enforced(change) || s.log.state.Floors() != base+hallBase {
+					t.Fatalf("the base of %v is not enforced", base)
+				}
+			}
+		})
+	}
+}
+
+func TestAHallKnowsWhatTheOthersWouldLeaveIt(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	rivals := s.east.leader().root.View(s.east.leader().now()).Loan.Rivals
+	for priority, want := range map[power.Priority]power.Watts{power.High: siteCap - 2*hallBase, power.Normal: siteCap/2 - hallBase, power.Low: 0} {
+		const span = highest - lowest
+		needs := slices.Repeat([]allocate.Need{{Priority: priority, Span: span, Want: span, Most: span}}, 4)
+		if loan := rivals.Loan(needs, hallBase-4*lowest, power.Max); max(loan-want, want-loan) > 150 {
+			t.Errorf("a %v job would be lent %v, not %v", priority, loan, want)
+		}
+	}
+}
+
+func TestSiteHoldsOnlyWhatASilentHallsHeldNodesCanHave(t *testing.T) {
+	for _, hold := range []datasheet.Hold{datasheet.NeverReclaim, datasheet.KeepSetting} {
+		t.Run(fmt.Sprint(hold), func(t *testing.T) {
+			s := newSiteScript(t, "ideal", 0)
+			s.east.holding = true
+			s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n1", Hold: hold.Spec()})
+			s.east.ask(state.Request{Kind: state.StartJob, Name: "urgent", Nodes: "n[1-4]", Priority: power.High})
+			s.reach(siteCap-hallBase, hallBase)
+			s.wait(time.Second)
+			s.east.world.nodes[0].hang(forGood, datasheet.KeepSetting)
+			var restarts []func()
+			for _, r := range s.east.roots {
+				restarts = append(restarts, r.down())
+			}
+			s.west.ask(state.Request{Kind: state.StartJob, Name: "urgent", Nodes: "n[1-4]", Priority: power.High})
+			s.until("the other hall has the rest", func() bool { return s.west.has(siteCap - hallBase - (highest - lowest)) })
+			for _, restart := range restarts {
+				restart()
+			}
+			s.until("the halls share again", func() bool { return s.log.state.Enclave(s.east.name).Held > 3000 })
+			s.wait(10 * time.Second)
+		})
 	}
 }
