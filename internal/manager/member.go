@@ -35,6 +35,8 @@ type member struct {
 	resident  resident
 
 	tallies nodeTallies
+
+	unsensedSince clock.Time // see noteOlderAgent; 0 if its last report had all or nothing from its sensor
 }
 
 // receive takes in a report of the node's agent.
@@ -66,9 +68,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		}
 	}
 	n.Addr, n.heardFrom, n.handle, n.callGap = from, from, r.Handle, 0
-	if r.IsOlder() {
-		n.enclave.manager.olderAgentsUntil = now.Add(2 * lease.NodeTerm)
-	}
+	n.noteOlderAgent(now, r)
 	n.draw, n.withheld = r.Draw+r.Withheld, r.Withheld
 	n.departing, n.excused, n.within = r.Departing, r.Excused, r.Within
 	n.followDelivery(now, r)

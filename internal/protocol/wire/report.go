@@ -54,11 +54,6 @@ type Report struct {
 	Withheld power.Watts // what a watched node draws beyond Draw
 }
 
-// IsOlder reports whether it is from an agent of 0.3.0, which tells nothing of its sensor but the Draw.
-func (m *Report) IsOlder() bool {
-	return m.Acked != 0 && m.Draw != 0 && m.Sensed == Sensed{}
-}
-
 // Route implements Message.
 func (m *Report) Route() Route { return Route{KindReport, RoleNode, RoleManager, m.Node, m.Serial, 0} }
 

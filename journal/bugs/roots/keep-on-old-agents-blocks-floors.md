@@ -8,6 +8,6 @@
 
 **Fix.** A manager says when it serves such agents, and `keep` is then refused for its enclaves.
 
-**What lost.** A second confirmation would change the log and every roster, for one step of one upgrade. Versions are only text, and builds from a clone all look alike.
+**What lost.** A second confirmation would change the log and every roster, for one step of one upgrade. Versions are only text, and builds from a clone all look alike. One report with a bare draw is no sign either, since a new agent sends those at its start.
 
-**Tests.** `TestKeepIsRefusedBesideOlderAgents`.
+**Tests.** `TestKeepIsRefusedBesideOlderAgents` and `TestAnAgentIsTakenForAnOlderOneOnlyAfterItsStart`.
