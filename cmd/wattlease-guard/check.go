@@ -71,5 +71,11 @@ func (c *checkCommand) flagsFor(found parts.Inventory, boot power.Watts) (flags 
 		d := p.Describe()
 		flags = append(flags, "--part="+d.Name+"="+formatRange(d.Range))
 	}
+	// A meter that is named may have a limit to leave alone, or be one of several.
+	for _, text := range c.Part {
+		if name, r, _ := parsePart(text); found.Meter != nil && name == found.Meter.Describe().Name {
+			flags = append(flags, "--part="+name+"="+formatRange(r))
+		}
+	}
 	return flags
 }

@@ -98,3 +98,33 @@ func TestACheckSaysWhatToGive(t *testing.T) {
 		})
 	}
 }
+
+func TestTheFlagsOfACheckKeepAMeterThatWasNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tree := packageAndGPU(t)
+		tree.Meter(1, "", 500, 1200)
+		r, _ := checkTree(t, tree, "--rest=200W", "--part=meter=1.2kW")
+		if again, err := checkTree(t, tree, r.Flags...); err != nil || *again.Type != *r.Type {
+			t.Errorf("with %v the type is %v, %v", r.Flags, again.Type, err)
+		}
+	})
+}
+
+func TestACheckNamesARangeThatTheHardwareCannotTake(t *testing.T) {
+	for part, want := range map[string]string{
+		"gpu-0000:c1:00.0=20W-560W":  "only from 100W to 560W",
+		"gpu-0000:c1:00.0=100W-900W": "only from 100W to 560W",
+		"gpu-0000:c1:00.0=900W":      "",
+		"package-1=200W-350W":        "cannot cap",
+		"package-1=350W":             "",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			tree := packageAndGPU(t)
+			tree.Zone("intel-rapl:1", "package-1", 0)
+			r, _ := checkTree(t, tree, "--rest=200W", "--part="+part)
+			if got := strings.Join(r.Obstacles, "\n"); !strings.Contains(got, want) || want == "" && got != "" {
+				t.Errorf("with %s the obstacles are %q, want %q", part, got, want)
+			}
+		})
+	}
+}

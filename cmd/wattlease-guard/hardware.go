@@ -26,6 +26,14 @@ type hardwareFlags struct {
 }
 
 func (f *hardwareFlags) open(access parts.Access) (parts.Inventory, error) {
+	options, err := f.options(access)
+	if err != nil {
+		return parts.Inventory{}, err
+	}
+	return discover.Open(options)
+}
+
+func (f *hardwareFlags) options(access parts.Access) (discover.Options, error) {
 	ranges := map[string]datasheet.Range{}
 	for _, text := range f.Part {
 		name, r, err := parsePart(text)
@@ -33,11 +41,11 @@ func (f *hardwareFlags) open(access parts.Access) (parts.Inventory, error) {
 			err = fmt.Errorf("%s is given twice", name)
 		}
 		if err != nil {
-			return parts.Inventory{}, fmt.Errorf("--part %.60q: %w", text, err)
+			return discover.Options{}, fmt.Errorf("--part %.60q: %w", text, err)
 		}
 		ranges[name] = r
 	}
-	return discover.Open(discover.Options{Sysfs: f.Sysfs, Access: access, Ranges: ranges, GPUs: nvml.Find})
+	return discover.Options{Sysfs: f.Sysfs, Access: access, Ranges: ranges, GPUs: nvml.Find}, nil
 }
 
 // parsePart reads a name, an equals sign and what formatRange writes.

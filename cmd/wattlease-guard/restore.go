@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"wattlease/internal/node/parts/discover"
 	"wattlease/internal/node/parts/nvml"
@@ -18,12 +20,18 @@ type restoreCommand struct {
 	originalsFlag
 }
 
-func (c *restoreCommand) Run() error {
+func (c *restoreCommand) Run(ctx context.Context) error {
 	unlock, err := lock(c.Originals)
 	if err != nil {
 		return err
 	}
 	defer unlock()
+	if err := c.giveNotice(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "wattlease-guard: could not watch (%v); if the node is still in a cluster, say `wattlease node set --mode watch`\n", err)
+	}
+	if ctx.Err() != nil {
+		return errors.New("interrupted, so nothing was restored")
+	}
 	found, unreached := discover.Find(c.Sysfs, nvml.Find)
 	restored, err := originals.Restore(c.Originals, found)
 	for _, name := range restored {
@@ -32,6 +40,7 @@ func (c *restoreCommand) Run() error {
 	if err != nil {
 		return errors.Join(err, unreached)
 	}
+	_ = os.Remove(c.lastGuardFile()) // If it stays, the next restore only takes longer.
 	if len(restored) == 0 {
 		fmt.Printf("nothing to restore: no limits are saved in %s\n", c.Originals)
 	}

@@ -9,11 +9,15 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/node/guard/guardd"
+	"wattlease/internal/node/guard/link"
 	"wattlease/internal/node/parts"
 	"wattlease/internal/testutil/drivertest"
 	"wattlease/internal/testutil/fakesys"
@@ -34,23 +38,21 @@ func putAtFloor(t *testing.T, tree fakesys.Tree, args ...string) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		line := parseFor(t, tree, append([]string{"enforce", "--boot=100W", "--socket", tree.Root + ".sock"}, args...)...)
 		var config guardd.Config
-		if config, err = line.Enforce.prepare(parts.Writable, slog.New(slog.DiscardHandler)); err != nil {
-			return
-		}
-		if err = line.Enforce.saveOriginals(config); err != nil {
+		if config, err = line.Enforce.configure(slog.New(slog.DiscardHandler)); err != nil {
 			return
 		}
 		config.Clock, config.Listen = drivertest.Clock{}, func() (net.Listener, error) { return nil, context.Canceled }
 		if ended := guardd.Run(t.Context(), config); !errors.Is(ended, context.Canceled) {
 			t.Fatal(ended)
 		}
+		line.Enforce.releaseUncapped(config)
 	})
 	return err
 }
 
 func restoreTree(t *testing.T, tree fakesys.Tree) error {
 	line := parseFor(t, tree, "restore")
-	return line.Restore.Run()
+	return line.Restore.Run(t.Context())
 }
 
 func contents(tree fakesys.Tree) map[string]string {
@@ -142,5 +144,73 @@ func TestAGuardThatWatchesWritesNothing(t *testing.T) {
 	})
 	if written() {
 		t.Error("it wrote")
+	}
+}
+
+func TestAGuardThatLacksAPartStillLowersTheOthers(t *testing.T) {
+	tree := packageAndGPU(t)
+	flags := []string{"--rest=200W", "--part=gpu-0000:c1:00.0=100W-560W", "--part=package-0=200W-350W"}
+	if err := errors.Join(putAtFloor(t, tree, flags...), os.RemoveAll(filepath.Join(tree.Root, "class/hwmon"))); err != nil {
+		t.Fatal(err)
+	}
+	tree.Put(packageDir, fakesys.Files{"constraint_0_power_limit_uw": 350_000_000})
+	if err := putAtFloor(t, tree, flags...); err == nil || tree.Get(packageDir, "constraint_0_power_limit_uw") != "200000000" {
+		t.Errorf("it left %v: %v", contents(tree), err)
+	}
+}
+
+func TestAPartThatIsNoLongerCappedGetsItsOriginalLimit(t *testing.T) {
+	tree := packageAndGPU(t)
+	err := errors.Join(putAtFloor(t, tree, "--rest=200W"), putAtFloor(t, tree, "--rest=200W", "--part=package-0=350W"))
+	if err != nil || tree.Get(packageDir, "constraint_0_power_limit_uw") != "350000000" || tree.Get(gpuDir, "power1_cap") != "100000000" {
+		t.Errorf("it left %v: %v", contents(tree), err)
+	}
+}
+
+func TestAPackageWhoseDriverLoadsLateIsRestored(t *testing.T) {
+	tree := fakesys.New(t)
+	tree.Zone("intel-rapl:0", "package-0", 0)
+	flags := []string{"--rest=200W", "--part=package-0=200W-400W"}
+	if putAtFloor(t, tree, flags...) == nil {
+		t.Fatal("a guard started with nothing to cap")
+	}
+	dir := tree.Hwmon(0, "amd_hsmp", fakesys.Files{"name": "amd_hsmp_hwmon", "power1_cap": 360_000_000, "power1_cap_max": 400_000_000})
+	if err := errors.Join(putAtFloor(t, tree, flags...), restoreTree(t, tree)); err != nil || tree.Get(dir, "power1_cap") != "360000000" {
+		t.Errorf("it left %v: %v", contents(tree), err)
+	}
+}
+
+func TestBothModesTakeTheSameOptions(t *testing.T) {
+	tree := packageAndGPU(t)
+	if watch, enforce := parseFor(t, tree, "watch"), parseFor(t, tree, "enforce"); !reflect.DeepEqual(watch.Watch.guardFlags, enforce.Enforce.guardFlags) {
+		t.Errorf("one has %+v, and the other %+v", watch.Watch, enforce.Enforce)
+	}
+}
+
+func TestTheAgentHearsThatItsNodeIsUncappedBeforeItIs(t *testing.T) {
+	t.Setenv("NOTIFY_SOCKET", "")
+	tree := packageAndGPU(t)
+	dir, err := os.MkdirTemp("", "") // A test's own directory is too long a path for a socket.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(dir)
+	socket := filepath.Join(dir, "socket")
+	if err := errors.Join(putAtFloor(t, tree, "--rest=200W", "--socket", socket), os.WriteFile(socket+".floor", nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	line, ended := parseFor(t, tree, "restore"), make(chan error, 1)
+	go func() { ended <- line.Restore.Run(ctx) }()
+	guard, err := link.Dial(ctx, socket)
+	for ; err != nil && len(ended) == 0; guard, err = link.Dial(ctx, socket) {
+		time.Sleep(20 * time.Millisecond)
+	}
+	if err != nil || guard.Describe().Mode != datasheet.Watch {
+		t.Fatalf("the agent found no guard that watches: %v", err)
+	}
+	if interrupt(); <-ended == nil || tree.Get(gpuDir, "power1_cap") != "100000000" {
+		t.Errorf("a restore that was interrupted left %v", contents(tree))
 	}
 }

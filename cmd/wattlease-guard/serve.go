@@ -18,46 +18,23 @@ import (
 	"wattlease/internal/node/guard/guardd"
 	"wattlease/internal/node/guard/link"
 	"wattlease/internal/node/parts"
-	"wattlease/internal/node/parts/originals"
 )
 
-// guardFlags are those of the two commands that serve an agent.
+// guardFlags are those of the two commands that serve an agent. The unit gives both the same options.
 type guardFlags struct {
 	nodeFlags
+	originalsFlag
 	Socket string `help:"Where an agent connects. The guard's user and group may. The last floor is kept beside it." default:"${socket}" placeholder:"PATH" type:"path"`
 }
 
 type watchCommand struct{ guardFlags }
 
 func (c *watchCommand) Run(ctx context.Context) error {
-	return c.serve(ctx, parts.ReadOnly, func(guardd.Config) error { return nil })
+	return c.serve(ctx, func(log *slog.Logger) (guardd.Config, error) { return c.prepare(parts.ReadOnly, log) })
 }
 
-type enforceCommand struct {
-	guardFlags
-	originalsFlag
-}
-
-func (c *enforceCommand) Run(ctx context.Context) error {
-	unlock, err := lock(c.Originals)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	return c.serve(ctx, parts.Writable, func(config guardd.Config) error {
-		if err := lockMemory(); err != nil {
-			config.Log.Warn("jobs that fill the node's memory may delay the floor", "error", err)
-		}
-		return c.saveOriginals(config)
-	})
-}
-
-func (c *enforceCommand) saveOriginals(config guardd.Config) error {
-	return originals.Save(c.Originals, config.Parts.Parts)
-}
-
-// serve runs a guard until ctx ends. It calls opened once the parts are open, before it uses any.
-func (c *guardFlags) serve(ctx context.Context, access parts.Access, opened func(guardd.Config) error) error {
+// serve runs the guard that configure describes, until ctx ends.
+func (c *guardFlags) serve(ctx context.Context, configure func(*slog.Logger) (guardd.Config, error)) error {
 	// A closed terminal or a stuck log must neither end the guard nor hold it up.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	lines := logqueue.New(os.Stderr)
@@ -72,10 +49,7 @@ func (c *guardFlags) serve(ctx context.Context, access parts.Access, opened func
 		return err
 	}
 	defer unlock()
-	config, err := c.prepare(access, log)
-	if err == nil {
-		err = opened(config)
-	}
+	config, err := configure(log)
 	if err != nil {
 		return err
 	}
@@ -86,7 +60,7 @@ func (c *guardFlags) serve(ctx context.Context, access parts.Access, opened func
 
 // prepare opens the parts. They are never closed, since a call of one may still hang when the guard ends.
 func (c *guardFlags) prepare(access parts.Access, log *slog.Logger) (config guardd.Config, err error) {
-	config = guardd.Config{FloorFile: c.Socket + ".floor", Listen: c.listen, Clock: clock.Uptime{}, Log: log}
+	config = guardd.Config{FloorFile: c.floorFile(), Listen: c.listen, Clock: clock.Uptime{}, Log: log}
 	if config.Parts, err = c.open(access); err != nil {
 		return config, err
 	}
@@ -100,6 +74,8 @@ func (c *guardFlags) prepare(access parts.Access, log *slog.Logger) (config guar
 	config.ID, err = machineID(c.Socket)
 	return config, err
 }
+
+func (c *guardFlags) floorFile() string { return c.Socket + ".floor" }
 
 // longestSocketPath is Linux's limit, and socketMode lets in the guard's user and group.
 const longestSocketPath, socketMode = 107, 0o660

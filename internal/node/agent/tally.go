@@ -219,7 +219,7 @@ func (a *Agent) countReading(now clock.Time) {
 	if a.isThrottled(now, u.cause) {
 		u.throttled = 1
 	}
-	if m.incomplete {
+	if m.incomplete || !m.possible() {
 		u = usage{}
 	}
 	a.tallies.count(m.readingBegan(a.tallies.dating.read), m.sampled, m.period, u)

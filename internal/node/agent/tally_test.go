@@ -217,3 +217,14 @@ func TestARestoredClustersGrantsVouchOnlyForAJobThatTheNodeHadKept(t *testing.T)
 		}
 	}
 }
+
+func TestAReadingThatTheNodeCannotDrawIsAGap(t *testing.T) {
+	b := newBench()
+	b.wait(time.Second)
+	b.reading.Draw = 4_294_967
+	b.tick() // The last sound reading stands for half the time to this one.
+	before := b.tallies.past.total
+	if b.wait(time.Second); b.tallies.past.total != before {
+		t.Errorf("the sums went from %+v to %+v", before, b.tallies.past.total)
+	}
+}

@@ -67,6 +67,8 @@ type Guard struct {
 
 	awaitedNewer bool    // the next reading has waited for newer samples already
 	pastWithheld history // of its readings
+	pastSensed   history // of the sum of its parts' samples
+	pastMetered  history // of its meter's samples
 }
 
 type write struct {

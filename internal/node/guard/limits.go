@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -42,9 +43,10 @@ type part struct {
 	// must show in this part's readings as soon as the raise does in the other's, or they would add up to too much.
 	handover time.Duration
 
-	limit  power.Watts // as last read back
-	readAt clock.Time
-	past   history // of held
+	limit    power.Watts // as last read back
+	readAt   clock.Time
+	undercut bool    // as parts.ErrUndercut says, so the same limit must be written again
+	past     history // of held
 
 	call    call
 	asked   power.Watts // in the last write
@@ -145,7 +147,7 @@ func (g *Guard) drivePart(now clock.Time, i int) {
 	// After a write has failed, the limit is read before anything else is tried.
 	unread := p.limit == unknown && now >= p.readDue
 	switch {
-	case aim != p.limit && !unread && (aim != p.asked || now >= p.retryAt):
+	case (aim != p.limit || p.undercut) && !unread && (aim != p.asked || now >= p.retryAt):
 		p.call, p.asked = writing, aim
 		g.hardware.SetLimit(i, aim)
 	case now >= p.readDue || p.owed > 0:
@@ -160,6 +162,9 @@ func (g *Guard) Limited(now clock.Time, part int, limit power.Watts, err error) 
 	wrote := p.call == writing
 	p.call, p.limit, p.readAt, p.readDue = idle, min(limit, unknown), now, now.Add(readGap)
 	p.owed = max(p.owed-1, 0)
+	if p.undercut = !wrote && errors.Is(err, parts.ErrUndercut); p.undercut {
+		err = nil
+	}
 	switch {
 	case err != nil:
 		p.limit, p.failure = unknown, err

@@ -41,6 +41,12 @@ func (g *Guard) Sampled(now clock.Time, index int, r parts.Reading, err error) {
 	if s.overdue != 0 && now >= s.overdue { // The guard was paused, perhaps after the sample was taken.
 		err = errSilent
 	}
+	if g.config.Meter != nil {
+		g.pastSensed.note(now, g.sensed(now), g.meterLag())
+	}
+	if err == nil {
+		err = g.doubtSample(now, index, r)
+	}
 	if err == nil {
 		// The readings during a failure said that energy was missing, so it is not made up for afterwards.
 		if s.failure == nil {
@@ -57,6 +63,9 @@ func (g *Guard) Sampled(now clock.Time, index int, r parts.Reading, err error) {
 		g.takeReading(now)
 	}
 }
+
+// SensorFailure returns why a sensor's last sample was not used, or nil.
+func (g *Guard) SensorFailure(index int) error { return g.sensors[index].failure }
 
 // awaitNewer has a reading wait, once, for the sensors that are about to be sampled again, and reports whether there are any. After one
 // late sample, every reading would otherwise add samples of two rounds. Cuts would show late, and a sound node would pass for overdrawn.

@@ -121,3 +121,47 @@ func TestAReadingSaysHowMuchOfItStandsInForFailedSensors(t *testing.T) {
 		t.Errorf("the node reads %+v", r)
 	}
 }
+
+func TestASampleThatCannotBeTrueCountsAsAFailedOne(t *testing.T) {
+	metered := mixed
+	metered.Meter = &gpu.Device
+	for name, c := range map[string]struct {
+		draws []power.Watts
+		want  power.Watts
+		gap   bool
+	}{
+		"a sound meter":           {[]power.Watts{100, 200, 200, 50, 610}, 610, false},
+		"a meter in megawatts":    {[]power.Watts{100, 200, 200, 50, 4_294_967}, 700, true},
+		"a meter under its parts": {[]power.Watts{100, 200, 200, 50, 300}, 700, true},
+		"a counter that restarts": {[]power.Watts{255_000, 200, 200, 50, unread}, 1000, true},
+	} {
+		n := guarded(t, metered)
+		for range 30 {
+			n.now = n.now.Add(cpu.Sample)
+			n.read(c.draws...)
+		}
+		if r := n.Sense(); r.Draw != c.want || r.Incomplete != c.gap {
+			t.Errorf("%s: the node reads %+v", name, r)
+		}
+	}
+}
+
+func TestAJumpOfAnEnergyCounterIsNotBilled(t *testing.T) {
+	n := guarded(t, mixed)
+	n.fakes[1].joules += 255_000
+	n.renewFor(time.Second, func() {
+		if r := n.Sense(); r.Counted != 550 && !r.Incomplete {
+			t.Fatalf("the node reads %+v", r)
+		}
+	})
+}
+
+func TestALimitThatIsUndercutIsWrittenAgainAtNoCostToOthers(t *testing.T) {
+	n := guarded(t, mixed)
+	writes := n.fakes[0].writes
+	n.Limited(n.now, 0, cpu.Min, parts.ErrUndercut)
+	n.renewFor(time.Second, func() { n.expect(Guarding) })
+	if more := n.fakes[0].writes - writes; more != 1 {
+		t.Errorf("it was written %d times", more)
+	}
+}

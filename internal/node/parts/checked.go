@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
@@ -38,6 +39,23 @@ type Found struct {
 
 	// Unfit is empty, or says why the hardware must not be capped as it is now set up.
 	Unfit string
+
+	// NoLimit is empty, or says why the hardware can only be read, whatever range the site gives it.
+	NoLimit string
+
+	// Takes is all the limits that the hardware accepts, or zero if it does not say.
+	Takes datasheet.Range
+}
+
+// Refusal returns why the hardware cannot be capped over a range, or "".
+func (f Found) Refusal(r datasheet.Range) string {
+	switch {
+	case r.Min == r.Max: // It is left uncapped.
+		return ""
+	case f.NoLimit == "" && f.Takes.Max > 0 && (r.Min < f.Takes.Min || r.Max > f.Takes.Max) && f.Takes.Min <= f.Takes.Max:
+		return fmt.Sprintf("it takes limits only from %v to %v; give --part a range within that", f.Takes.Min, f.Takes.Max)
+	}
+	return f.NoLimit
 }
 
 // Checked returns the part that checks each write to h, first by its range and then by reading back.

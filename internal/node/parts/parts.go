@@ -34,6 +34,9 @@ const (
 // ErrReadOnly is what Set returns for a part that was opened ReadOnly.
 var ErrReadOnly = errors.New("it was opened only for reading")
 
+// ErrUndercut comes with a limit that is in force, beside which something else has set a lower one that Set would undo.
+var ErrUndercut = errors.New("one of its limits is lower than the other")
+
 // Uncapped is the limit of a part that has none in force. It is above every range.
 const Uncapped = power.Max
 
@@ -112,7 +115,7 @@ type Inventory struct {
 	// Unused has a sentence for each thing that was found and left out, with the reason.
 	Unused []string
 
-	// Unfit is nil, or says why the node cannot be capped. It is nil if the parts are Writable.
+	// Unfit is nil, or says why the node cannot be capped. Parts are then not opened Writable, unless for a last fall.
 	Unfit error
 }
 

@@ -83,7 +83,7 @@ func (tree Tree) Hwmon(n int, address string, files Files) string {
 func (tree Tree) Meter(n int, label string, lowest, highest int) string {
 	address := fmt.Sprintf("ACPI000D:%02d", n)
 	tree.Hwmon(n, address, nil)
-	files := Files{"name": "power_meter", "path": fmt.Sprint(`\_SB_.PMI`, n), "power1_oem_info": label, "power1_accuracy": "98.0%", "power1_average": 0, "power1_average_interval": 1000}
+	files := Files{"name": "power_meter", "path": fmt.Sprint(`\_SB_.PMI`, n), "power1_oem_info": label, "power1_accuracy": "98.0%", "power1_average": 400_000_000, "power1_average_interval": 1000}
 	if highest > 0 {
 		maps.Copy(files, Files{"power1_cap": highest * 1e6, "power1_cap_min": lowest * 1e6, "power1_cap_max": highest * 1e6})
 	}

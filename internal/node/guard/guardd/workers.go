@@ -83,10 +83,12 @@ func (d *daemon) sample(index int, p parts.Part) {
 	defer ticker.Stop()
 	for {
 		reading, err := p.Sense()
-		if err != nil {
-			d.warnSeldom("a sensor failed, so its part counts at the most that it may draw", "part", p.Describe().Name, "error", err)
-		}
-		d.do(func(now clock.Time) { d.Sampled(now, index, reading, err) })
+		d.do(func(now clock.Time) {
+			d.Sampled(now, index, reading, err)
+			if failure := d.SensorFailure(index); failure != nil {
+				d.warnSeldom("a sensor failed, so its part counts at the most that it may draw", "part", p.Describe().Name, "error", failure)
+			}
+		})
 		select {
 		case <-ticker.C:
 		case <-d.done:

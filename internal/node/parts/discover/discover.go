@@ -2,6 +2,7 @@
 package discover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -24,6 +25,9 @@ type Options struct {
 	// Ranges has the parts that the site names, with their ranges in place of the hardware's. Each
 	// must be in use, so a driver that has not loaded cannot leave a part uncapped and uncounted.
 	Ranges map[string]datasheet.Range
+
+	// Partial asks for the parts that are there, even if others are missing or unfit.
+	Partial bool
 
 	// GPUs is nil, or the driver for NVIDIA's GPUs, which needs cgo.
 	GPUs Driver
@@ -84,7 +88,7 @@ func Open(o Options) (parts.Inventory, error) {
 		}
 		failure = errors.Join(failure, fmt.Errorf("part %.40q cannot be used: %s", name, why))
 	}
-	if failure != nil {
+	if failure != nil && !o.Partial {
 		return parts.Inventory{}, errors.Join(failure, inv.Close())
 	}
 	return inv, nil
@@ -105,6 +109,7 @@ func newCandidate(f parts.Found, ranges map[string]datasheet.Range) *candidate {
 	c := &candidate{Hardware: f.Hardware, Description: f.Describe(), unfit: f.Unfit}
 	if r, ok := ranges[c.Name]; ok {
 		c.Range, c.Boost, c.RangeAssumed, c.named = r, max(c.Peak()-r.Max, 0), "", true
+		c.unfit = cmp.Or(f.Refusal(r), c.unfit)
 	} else if f.LimitDoubt != "" && !c.Fixed() {
 		c.RangeAssumed = fmt.Sprintf("it is only read: %s; to use the limit, give --part=%s=%v-%v", f.LimitDoubt, c.Name, c.Min, c.Max)
 		c.Min = c.Max

@@ -19,6 +19,9 @@ var graceLabel = regexp.MustCompile(`^(.+) Power Socket (\d+)$`)
 // shortestSample bounds how often firmware is asked for a reading.
 const shortestSample = 10 * time.Millisecond
 
+// unknownDraw is what firmware gives when it has no reading. Older kernels print it as it is.
+const unknownDraw attr.Microwatts = 0xFFFFFFFF * 1000
+
 // acpiMeters returns the ACPI meters. They have no throttle signal: power1_alarm only
 // says that the last reading was above the limit.
 func acpiMeters(sysfs string, entries []entry) (found []parts.Found) {
@@ -81,7 +84,7 @@ type meter struct {
 
 func openMeter(sysfs string, e entry, d parts.Description) parts.Found {
 	m := &meter{chip: e.open(d)}
-	f := parts.Found{Hardware: m}
+	f := e.found(m)
 	var drawErr, limitErr error
 	m.drawLog, drawErr = openFirmwareLog(sysfs, e.device.Text("path"), "_PMM")
 	m.limitLog, limitErr = openFirmwareLog(sysfs, e.device.Text("path"), "_GHL")
@@ -95,9 +98,12 @@ func openMeter(sysfs string, e entry, d parts.Description) parts.Found {
 }
 
 func (m *meter) Sense() (parts.Reading, error) {
-	mean, err := m.dir.Power("power1_average")
+	mean, err := m.current().Power("power1_average")
 	if err := cmp.Or(m.drawLog.check(), err); err != nil {
 		return parts.Reading{}, err
+	}
+	if mean == 0 || mean == unknownDraw { // Nothing that runs draws 0 W.
+		return parts.Reading{}, errors.New("its firmware has no reading")
 	}
 	joules, err := m.energy.Add(func(since time.Duration) (float64, error) { return mean.Watts() * since.Seconds(), nil })
 	return parts.Reading{Draw: (mean + attr.Watt/2).Down(), Joules: joules}, err

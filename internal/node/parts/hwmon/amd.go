@@ -23,14 +23,14 @@ func amdPackages(entries []entry) (found []parts.Found) {
 	for i, e := range entries {
 		socket := openAMD(e, fmt.Sprint("package-", i), parts.Package)
 		socket.description.Write = 2 * hsmpMessage // the write, and reading it back
-		found = append(found, parts.Found{Hardware: socket})
+		found = append(found, e.found(socket))
 	}
 	return found
 }
 
 func amdGPUs(entries []entry) (found []parts.Found) {
 	for _, e := range entries {
-		f := parts.Found{Hardware: openAMD(e, "gpu-"+e.address(), parts.GPU)}
+		f := e.found(openAMD(e, "gpu-"+e.address(), parts.GPU))
 		if isSecondDie(e) {
 			f.Covered = "it is the second die of a card, and the first die's limit and sensor cover both"
 		}
@@ -63,7 +63,7 @@ func openAMD(e entry, name string, kind parts.Kind) *amdChip {
 	d.Device = amdDevice
 	sensor := amdSensor(e)
 	return &amdChip{e.open(d), parts.NewMean(d.Window, parts.Spot(func() (float64, error) {
-		draw, err := e.dir.Power(sensor)
+		draw, err := e.current().Power(sensor)
 		return draw.Watts(), err
 	}))}
 }

@@ -145,3 +145,26 @@ func TestASocketsWriteAllowsForTwoSlowMessages(t *testing.T) {
 		t.Errorf("its timing is %+v", d.Timing)
 	}
 }
+
+func TestHardwareThatGetsAnotherNumberIsFollowed(t *testing.T) {
+	tree := fakesys.New(t)
+	old := tree.Hwmon(3, "0000:c1:00.0", gpu(0))
+	part := only(t, tree)
+	if err := os.RemoveAll(filepath.Join(tree.Root, old)); err != nil {
+		t.Fatal(err)
+	}
+	dir := tree.Hwmon(9, "0000:c1:00.0", gpu(0))
+	if err := part.Set(300); err != nil || tree.Get(dir, capFile) != "300000000" {
+		t.Errorf("a write left %s, %v", tree.Get(dir, capFile), err)
+	}
+}
+
+func TestAMeterWithNoReadingFails(t *testing.T) {
+	for _, shown := range []int{0, 4294967295000} {
+		tree := fakesys.New(t)
+		tree.Put(tree.Meter(0, "", 1200, 3100), fakesys.Files{"power1_average": shown})
+		if r, err := only(t, tree).Sense(); err == nil {
+			t.Errorf("%d µW reads as %v", shown, r)
+		}
+	}
+}

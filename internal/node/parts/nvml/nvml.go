@@ -77,6 +77,10 @@ func open(library nvml.Interface, index int) (f parts.Found, err error) {
 	if status != nvml.SUCCESS && status != nvml.ERROR_NOT_SUPPORTED {
 		return f, fmt.Errorf("reading its range: %w", status)
 	}
+	f.Takes = datasheet.Range{Min: roundUp(lowest), Max: power.Watts(highest / 1000)}
+	if status == nvml.ERROR_NOT_SUPPORTED {
+		f.NoLimit = "NVML has no limit for it"
+	}
 	// Some GPUs take limits above the one that they boot with, which the node's supplies and cooling were built for.
 	factory, status := handle.GetPowerManagementDefaultLimit()
 	if status != nvml.SUCCESS && status != nvml.ERROR_NOT_SUPPORTED {

@@ -52,6 +52,10 @@ func Save(path string, found []parts.Part) error {
 	if len(all) == known {
 		return nil
 	}
+	return all.store(path)
+}
+
+func (all saved) store(path string) error {
 	text, _ := json.MarshalIndent(all, "", "  ") // It holds only names and numbers.
 	if err := renameio.WriteFile(path, append(text, '\n'), 0o644); err != nil {
 		return err
@@ -62,6 +66,25 @@ func Save(path string, found []parts.Part) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Names returns the parts that some guard has capped, and that have not been restored.
+func Names(path string) ([]string, error) {
+	all, err := load(path)
+	return slices.Sorted(maps.Keys(all)), err
+}
+
+// Release restores one part, and then takes it out of the file.
+func Release(path string, found []parts.Found, name string) error {
+	all, err := load(path)
+	if err != nil {
+		return err
+	}
+	if err := restore(found, name, all[name]); err != nil {
+		return err
+	}
+	delete(all, name)
+	return all.store(path)
 }
 
 // Restore writes the saved limits, and returns the parts on which they read back. Only if that is all of them does it remove the file.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -53,12 +54,14 @@ func Find(root string) ([]parts.Found, error) {
 		dir := attr.Dir(z.Path)
 		switch name := dir.Text("name"); {
 		case strings.HasPrefix(name, "package-"):
-			found = append(found, parts.Found{Hardware: open(z, name, parts.Package)})
+			found = append(found, open(z, name, parts.Package))
 		case name == "dram":
 			parent := attr.Dir(z.Path[:strings.LastIndex(z.Path, ":")]).Text("name")
-			found = append(found, parts.Found{Hardware: open(z, strings.Replace(parent, "package", "memory", 1), parts.Memory)})
+			found = append(found, open(z, strings.Replace(parent, "package", "memory", 1), parts.Memory))
 		case name == "psys":
-			found = append(found, parts.Found{Hardware: open(z, name, parts.Node), Doubt: "only the board's maker can say whether it covers the whole node"})
+			platform := open(z, name, parts.Node)
+			platform.Doubt = "only the board's maker can say whether it covers the whole node"
+			found = append(found, platform)
 		}
 	}
 	return found, nil
@@ -68,10 +71,13 @@ type zone struct {
 	*parts.Mean
 	description parts.Description
 	dir         attr.Dir
-	limits      []string // the attributes of the long-term and short-term limits; AMD's zones have none
+	limits      []string    // the attributes of the long-term and short-term limits; AMD's zones have none
+	written     atomic.Bool // the two limits have been made equal
 }
 
-func open(z sysfs.RaplZone, name string, kind parts.Kind) *zone {
+const cannotCap = "its RAPL counts energy and cannot cap; on AMD's processors, load amd_hsmp"
+
+func open(z sysfs.RaplZone, name string, kind parts.Kind) parts.Found {
 	p := &zone{dir: attr.Dir(z.Path), description: parts.Description{Name: name, Kind: kind}}
 	d := &p.description
 	d.Device = device
@@ -113,7 +119,10 @@ func open(z sysfs.RaplZone, name string, kind parts.Kind) *zone {
 		}
 	}
 	p.Mean = parts.NewMean(d.Window, counter(z))
-	return p
+	if p.limits == nil {
+		return parts.Found{Hardware: p, NoLimit: cannotCap}
+	}
+	return parts.Found{Hardware: p}
 }
 
 func constraint(i int, name string) string { return fmt.Sprintf("constraint_%d_%s", i, name) }
@@ -147,22 +156,26 @@ func (p *zone) Limit() (power.Watts, error) {
 	if err != nil || enabled == 0 || p.limits == nil {
 		return parts.Uncapped, err
 	}
-	var highest attr.Microwatts
+	var limits []power.Watts
 	for _, name := range p.limits {
 		limit, err := p.dir.Power(name)
 		if err != nil {
 			return 0, err
 		}
-		highest = max(highest, limit)
+		limits = append(limits, limit.Up())
 	}
-	return highest.Up(), nil
+	highest := slices.Max(limits)
+	if p.written.Load() && slices.Min(limits) < highest {
+		return highest, parts.ErrUndercut
+	}
+	return highest, nil
 }
 
 // Write writes enabled every time. It reads 1 if the long-term limit is on, but only
 // a write turns on the short-term one and lets both go under the base frequency.
 func (p *zone) Write(limit power.Watts) error {
 	if p.limits == nil {
-		return errors.New("its RAPL counts energy and cannot cap; on AMD's processors, load amd_hsmp")
+		return errors.New(cannotCap)
 	}
 	for _, name := range p.limits {
 		if err := p.dir.WritePower(name, limit); errors.Is(err, syscall.ENODATA) {
@@ -171,6 +184,7 @@ func (p *zone) Write(limit power.Watts) error {
 			return err
 		}
 	}
+	p.written.Store(true)
 	return p.dir.Write("enabled", 1)
 }
 

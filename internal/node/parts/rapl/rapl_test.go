@@ -1,6 +1,7 @@
 package rapl
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -99,5 +100,16 @@ func TestThePeakCoversTheShortTermLimit(t *testing.T) {
 		if _, _, part := onePackage(t, change); part.Describe().Peak() != want || part.Describe().Max != 350 {
 			t.Errorf("with %v it is rated %+v", change, part.Describe().Rating)
 		}
+	}
+}
+
+func TestALimitThatAnotherProgramLowersShows(t *testing.T) {
+	tree, dir, part := onePackage(t, nil)
+	if err := part.Set(300); err != nil {
+		t.Fatal(err)
+	}
+	tree.Put(dir, fakesys.Files{"constraint_0_power_limit_uw": 100_000_000})
+	if limit, err := part.Limit(); limit != 300 || !errors.Is(err, parts.ErrUndercut) {
+		t.Errorf("the limit is %v, %v", limit, err)
 	}
 }

@@ -1,0 +1,72 @@
+package guard
+
+import (
+	"fmt"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/node/parts"
+)
+
+// Sensors fail without an error too: a counter starts again, or a meter sticks. A sample that cannot be true counts as a failed one.
+
+const (
+	// beyondPeak is how many times its peak a sensor may read. It leaves room for overshoots, and for figures that a site gave too low.
+	beyondPeak = 2
+	// leastMetered is the fraction of the parts' sum that a meter must show. It leaves room for sensors that only model their draw.
+	leastMetered = 0.75
+)
+
+// doubtSample returns why a sample cannot be true, or nil.
+func (g *Guard) doubtSample(now clock.Time, index int, r parts.Reading) error {
+	s, most := &g.sensors[index], beyondPeak*g.peakOf(index)
+	if r.Draw > most {
+		return fmt.Errorf("it reads %v, which the hardware cannot draw", r.Draw)
+	}
+	if step := r.Joules - s.Joules; s.failure == nil && step > float64(most)*(s.Sample+sampleGrace).Seconds() {
+		return fmt.Errorf("its counter moved by %.0fJ in one sample, which the hardware cannot draw", step)
+	}
+	if index == len(g.parts) {
+		return g.doubtMeter(now, r.Draw)
+	}
+	return nil
+}
+
+// peakOf returns the most that a sensor's hardware may draw. That of a part with no limit is only the site's guess, so the node's stands in.
+func (g *Guard) peakOf(index int) power.Watts {
+	if index < len(g.parts) && !g.parts[index].Fixed() {
+		return g.parts[index].Peak()
+	}
+	peak := g.config.Rest
+	for i := range g.parts {
+		peak += g.parts[i].Peak()
+	}
+	return peak
+}
+
+// doubtMeter compares the meter with the parts that it covers. Either may show a change first, so it takes
+// the meter's highest reading in the parts' window, and the parts' lowest sum in the meter's.
+func (g *Guard) doubtMeter(now clock.Time, draw power.Watts) error {
+	var trail time.Duration // by how much further back the parts' readings reach
+	for i := range g.parts {
+		trail = max(trail, sensorLag(g.parts[i].Timing)-g.config.Meter.Window)
+	}
+	g.pastMetered.note(now, draw, trail)
+	_, metered := g.pastMetered.since(now.Add(-trail))
+	sensed, _ := g.pastSensed.since(now.Add(-g.meterLag()))
+	if float64(metered) < leastMetered*float64(sensed) {
+		return fmt.Errorf("it reads %v, while the parts that it covers draw %v", draw, sensed)
+	}
+	return nil
+}
+
+// sensed returns the real draw of the parts whose sensors work.
+func (g *Guard) sensed(now clock.Time) (sum power.Watts) {
+	for i := range g.parts {
+		if s := &g.sensors[i]; s.works(now) {
+			sum += s.Draw + s.withheld
+		}
+	}
+	return sum
+}
