@@ -31,7 +31,7 @@ func (cmd *limitShowCmd) print(p printer, report api.LimitReport) {
 	case len(report.Periods) == 0:
 		p.linef("%s; `wattlease limit add` makes one", noLimits(report.OwnOnly, "no limit has been in effect"))
 	case len(report.Periods) == 1 && cmd.Name != "":
-		printLimitPeriod(p, report.Periods[0])
+		printLimitPeriod(p, report.Periods[0], report.TolerancePct)
 	default:
 		printLimitPeriods(p, report.Periods)
 	}
@@ -45,7 +45,7 @@ func (cmd *limitShowCmd) print(p printer, report api.LimitReport) {
 
 func peaksAbove(l api.LimitPeriod) bool { return l.PeakW != nil && *l.PeakW > l.LimitW }
 
-func printLimitPeriod(p printer, l api.LimitPeriod) {
+func printLimitPeriod(p printer, l api.LimitPeriod, tolerancePct float64) {
 	p.row("limit", l.Name+" of "+api.DescribeLimit(l.LimitW, l.Share, l.Circuit))
 	p.row("time", l.When+map[string]string{api.LimitComing: ", still to come", api.LimitInEffect: ", in effect now"}[l.State])
 	if l.Reason != "" {
@@ -57,7 +57,7 @@ func printLimitPeriod(p printer, l api.LimitPeriod) {
 	p.row("draw before", aboutOrUnknown(l.BeforeW))
 	p.row("met", describeMet(l))
 	p.row("mean", aboutOrUnknown(l.MeanW))
-	p.row("peak", describePeak(l))
+	p.row("peak", describePeak(l, tolerancePct))
 	p.row("energy", energy(l.EnergyJ))
 	p.row("over", api.Seconds(l.OverS))
 	p.row("unmeasured", api.Seconds(l.UnmeasuredS))
@@ -91,10 +91,12 @@ func describeMet(l api.LimitPeriod) string {
 	return "after " + api.Seconds(l.Met.Sub(l.From).Seconds())
 }
 
-func describePeak(l api.LimitPeriod) string {
+func describePeak(l api.LimitPeriod, tolerancePct float64) string {
 	peak := aboutOrUnknown(l.PeakW)
 	switch {
 	case !peaksAbove(l):
+	case l.OverS == 0 && float64(*l.PeakW) > float64(l.LimitW)*(1+tolerancePct/100):
+		peak += " if silent nodes and loads drew all that they may, so the limit may have been passed"
 	case l.OverS == 0:
 		peak += ", which passes the limit only by the sensors' error"
 	case l.PeakSinceMetW != nil && *l.PeakSinceMetW < *l.PeakW:

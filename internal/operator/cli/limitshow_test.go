@@ -26,3 +26,11 @@ func TestLimitShowExplainsItsPeaks(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASmallExcessIsPutDownToTheSensors(t *testing.T) {
+	for peak, want := range map[int64]string{90_400: "sensors' error", 107_000: "may have been passed"} {
+		if got := describePeak(api.LimitPeriod{LimitW: 90_000, Drawn: api.Drawn{PeakW: &peak}}, 0.5); !strings.Contains(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}

@@ -95,7 +95,7 @@ func (p limitPeriod) describe(tallies []drawlog.Tally, end, now int64) api.Limit
 		sum.Span.Millis, sum.Span.Joules, sum.Over = within(sum.Span.Millis), within(sum.Span.Joules), min(sum.Over, until-from)
 	}
 	d := api.LimitPeriod{
-		Name: l.Name, Circuit: l.Circuit, LimitW: int64(l.Watts), Share: l.Share, Actor: l.Actor, Reason: l.Reason,
+		Name: l.Name, Circuit: l.Circuit, LimitW: int64(l.Watts), Share: l.Share, Actor: cmp.Or(l.Editor, l.Actor), Reason: l.Reason,
 		State: api.LimitInEffect, From: inZone(p.From, l.Zone), When: describePeriod(p.Period, l.Zone),
 		Drawn: describeDrawn(sum.Span, min(until, end)-from), BeforeW: unlessZero(sum.Before),
 		Met: fromMillis(sum.Met), PeakSinceMetW: unlessZero(sum.PeakSinceMet), OverS: seconds(sum.Over),

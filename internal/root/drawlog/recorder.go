@@ -32,9 +32,10 @@ type Second struct {
 
 // Terms are what the draw was held against at one moment.
 type Terms struct {
-	At    int64
-	Loads power.Watts // the other loads on the feed, which count against a limit on the machine
-	Doubt float64     // the fraction by which sensors may read too high
+	At          int64
+	Loads       power.Watts // the other loads on the feed, which count against a limit on the machine
+	UnreadLoads power.Watts // those of them whose meters are silent
+	Doubt       float64     // the fraction by which sensors may read too high
 
 	// Rough says that silent nodes are taken to be at their highest settings, so that a second which has any is unmeasured.
 	Rough bool
@@ -50,11 +51,23 @@ type sample struct {
 	Terms
 }
 
+// takeLowestLoads follows the loads down until a date. The machine gets their watts at once, and those must not count twice.
+func (s *sample) takeLowestLoads(terms []Terms, until int64) {
+	for _, t := range terms {
+		if t.At > s.At && t.Loads < s.Loads {
+			s.Loads, s.UnreadLoads = t.Loads, t.UnreadLoads
+		}
+		if t.At >= until {
+			return
+		}
+	}
+}
+
 // subject returns what a limit on a circuit is held against, or with "" one on the machine.
 func (s *sample) subject(circuit string) wire.Sum {
 	sum := s.Sums[circuit]
 	if circuit == "" && sum.Measured > 0 {
-		sum.Measured += s.Loads
+		sum.Add(wire.Sum{Measured: s.Loads - s.UnreadLoads, Unmeasured: s.UnreadLoads})
 	}
 	return sum
 }
@@ -80,7 +93,7 @@ type Recorder struct {
 	terms   []Terms  // the newest last
 	recent  []sample // the newest last
 	entry   Entry
-	bearing map[string]int64 // the limits that bore on the last second, each with the start of that period
+	bearing map[string][]int64 // the limits that bore on the last second, each with the starts of those periods
 
 	// These have the recent draw of each circuit, and under "" the machine's. The newer began at turned.
 	newer, older map[string]Span
@@ -107,6 +120,7 @@ func (r *Recorder) termsAt(date int64) Terms {
 // Add takes in the next second, and returns the machine's sum. limitsSince returns the first period of each limit that had not ended by a date.
 func (r *Recorder) Add(next Second, limitsSince func(date int64) []Limit) wire.Sum {
 	s, until := sample{next, r.termsAt(next.From)}, next.From+1000
+	s.takeLowestLoads(r.terms, until)
 	for name, sum := range s.Sums {
 		if s.Rough && sum.Unmeasured > 0 {
 			s.Sums[name] = wire.Sum{Unmeasured: sum.Measured + sum.Unmeasured}
@@ -116,11 +130,11 @@ func (r *Recorder) Add(next Second, limitsSince func(date int64) []Limit) wire.S
 	for from := s.From; from < until; from = (from/Minute + 1) * Minute {
 		r.addMinute(&s, from, min(until, (from/Minute+1)*Minute))
 	}
-	bearing := map[string]int64{}
+	bearing := map[string][]int64{}
 	for _, l := range limitsSince(s.From) {
 		if l.From < until || l.Approaches {
 			r.addTally(l)
-			bearing[l.Name] = l.From
+			bearing[l.Name] = append(bearing[l.Name], l.From)
 		}
 	}
 	r.bearing, r.entry.Until, r.entry.First, r.entry.Next = bearing, until, cmp.Or(r.entry.First, s.Number), s.Number+1
@@ -131,12 +145,12 @@ func (r *Recorder) Add(next Second, limitsSince func(date int64) []Limit) wire.S
 // addTally counts the last second for a limit, or all the recent ones for a period that is new.
 func (r *Recorder) addTally(l Limit) {
 	tally, first := Tally{Name: l.Name, From: l.From}, 0
-	switch from, bore := r.bearing[l.Name]; {
+	switch starts, bore := r.bearing[l.Name]; {
 	case !bore:
 		before := r.older[l.Circuit]
 		before.Add(r.newer[l.Circuit])
 		tally.Before = before.Mean()
-	case from == l.From:
+	case slices.Contains(starts, l.From):
 		first = len(r.recent) - 1
 	}
 	for _, s := range r.recent[first:] {

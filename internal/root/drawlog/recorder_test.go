@@ -1,6 +1,7 @@
 package drawlog
 
 import (
+	"slices"
 	"testing"
 
 	"wattlease/internal/base/power"
@@ -75,5 +76,41 @@ func TestClocksThatWereFastLeaveNoCeilingInTheFuture(t *testing.T) {
 func TestTheStateKeepsNoCeilingThatAPageHas(t *testing.T) {
 	if log := record(0, Draw{}, Draw{}, Draw{}); len(log.Ceilings) != 0 {
 		t.Errorf("it keeps %+v", log.Ceilings)
+	}
+}
+
+// tallies plays 10 s in which the machine draws what the loads leave of 150 W at the end of each second.
+func tallies(termsAt func(second int64) Terms, limits ...Limit) []Tally {
+	var r Recorder
+	r.Note(termsAt(0))
+	for second := range int64(10) {
+		terms := termsAt(second + 1)
+		terms.At = 1000 * (second + 1)
+		r.Note(terms)
+		r.Add(Second{second, 1000 * second, map[string]wire.Sum{"": {Measured: 150 - terms.Loads}}}, func(date int64) []Limit {
+			return slices.DeleteFunc(slices.Clone(limits), func(l Limit) bool { return l.Until <= date })
+		})
+	}
+	return r.Take(true).Tallies
+}
+
+func TestTwoSpellsOfALimitCountEachSecondOnce(t *testing.T) {
+	got := tallies(func(int64) Terms { return Terms{} }, Limit{Name: "dr", Watts: 190, Until: 6000}, Limit{Name: "dr", Watts: 180, From: 6000, Until: 10_000, Approaches: true})
+	if got[0].Span.Joules != 900 || got[1].Span.Joules != 600 {
+		t.Errorf("the tallies are %+v", got)
+	}
+}
+
+func TestTheWattsOfAFallingLoadCountOnce(t *testing.T) {
+	got := tallies(func(second int64) Terms { return Terms{Loads: 60 - 5*power.Watts(second)} }, Limit{Watts: 150, Until: 10_000})[0]
+	if got.Over != 0 || got.Span.Peak != 150 {
+		t.Errorf("the tally is %+v", got)
+	}
+}
+
+func TestAFallbackIsNotMeasured(t *testing.T) {
+	got := tallies(func(int64) Terms { return Terms{Loads: 60, UnreadLoads: 60} }, Limit{Watts: 150, Until: 10_000})[0]
+	if got.Span.Millis != 6000 || got.Span.Joules != 900 {
+		t.Errorf("the tally is %+v", got)
 	}
 }

@@ -104,6 +104,9 @@ func (s *State) planChangeLimit(r *Request) (func(), *Refusal) {
 		if eased || l.Ramp != 0 && rise.Whole {
 			l.Rise = rise
 		}
+		if s.Format() >= Format5 && (r.Reason != "" || !sameSpell(&old, &l)) {
+			l.Editor = r.Actor
+		}
 		s.splitSpell(old, &l)
 		s.boundWaitsFor(l.Name)
 		s.saveLimit(l)

@@ -32,11 +32,12 @@ type NamedLimit struct {
 
 	Circuit string `cbor:",omitempty"` // empty for the whole machine
 	Share   string `cbor:",omitempty"` // how Watts was asked for, such as "20% under the cap of 24MW"
-	Changed int64  `cbor:",omitempty"` // when a change last began a new spell; see spells.go
+	Changed int64  `cbor:",omitempty"` // when its spell began, if that was after From; see spells.go
 	Rise    Rise   `cbor:",omitzero"`
 
 	Top     power.Watts `cbor:",omitempty"` // the highest cap since it got a ramp; its last rise ends there
 	Removed bool        `cbor:",omitempty"` // a removal has left only its rise
+	Editor  string      `cbor:",omitempty"` // who last gave it other watts, hours or a reason
 }
 
 // Times say when a limit is in effect. In a request, a From of 0 is now, and an Until of 0 is For later, or never.
@@ -123,6 +124,7 @@ func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 		if t := r.Times; t != nil && t.For != 0 && t.From == 0 && disagree(r.Now) {
 			l.Left = t.For + waver
 		}
+		s.beginSpell(&l)
 		if old, found := s.Schedule.Limit(l.Name); found { // a spent one, whose rise this limit takes over
 			s.endSpell(old)
 			l.Rise = Rise{Watts: old.Lowest(s.Schedule.Window), Since: s.Schedule.Window.From}

@@ -54,9 +54,23 @@ func (s *State) endSpell(l NamedLimit) {
 // splitSpell begins a new spell if a change of a limit that has started would otherwise rewrite its past.
 func (s *State) splitSpell(old NamedLimit, changed *NamedLimit) {
 	now := s.Schedule.Now.From
-	same := changed.Watts == old.Watts && changed.From == old.From && reflect.DeepEqual(changed.Daily, old.Daily) && reflect.DeepEqual(changed.Offsets, old.Offsets)
-	if !same && old.From < now {
+	switch {
+	case sameSpell(&old, changed):
+	case old.From < now:
 		s.endSpell(old)
 		changed.Changed = now
+	default:
+		s.beginSpell(changed)
 	}
+}
+
+// beginSpell gives a limit whose start has passed no spell before the present.
+func (s *State) beginSpell(l *NamedLimit) {
+	if now := s.Schedule.Now.From; l.From < now && s.Format() >= Format5 {
+		l.Changed = now
+	}
+}
+
+func sameSpell(a, b *NamedLimit) bool {
+	return a.Watts == b.Watts && a.From == b.From && reflect.DeepEqual(a.Daily, b.Daily) && reflect.DeepEqual(a.Offsets, b.Offsets)
 }
