@@ -1,13 +1,13 @@
-# Previews and checks did not match what then happened
+# Previews said that nobody loses, or promised watts that were set aside
 
-Found by an independent test of previews, by a model.
+**Found by** an independent test of the clients, by a model.
 
-**How it showed.** `job check` refused nodes that were off, and the manual's script asked about drained ones (`job-check-refuses-off-nodes`, `drained-node-closes-partition`). Previews saw no effect in postponing a limit or raising a maximum, counted idle nodes at 1.2 kW for 400 W, and counted a healthy meter's fallback (`postponing-preview-says-nobody`, `raised-maximum-preview-says-nobody`, `preview-invents-idle-draw`, `later-preview-counts-fallback`). Advice gave up a high job first (`advice-switches-off-high-job`).
+| how it showed | cause | fix |
+|---|---|---|
+| A job was promised 100.5 kW and got 77.7 (`preview-ignores-overdraw`) | The model shared the cap as if every device obeyed | It sets aside what the roots do, under the cap and each circuit |
+| `job priority 50 high --dry-run` moved nothing for `50+0` and `50+1`, and `why 50` found no job (`het-priority-preview`) | Only the state knew of parts | Both use `state.JobsCalled` |
+| A meter's dry run said that no job would lose power (`narrow-preview-says-nobody`) | An empty list meant both "none" and "not for you" | The preview has `hidden` |
 
-**Cause.** The model took wants as they are reported, which is clipped to the node's range. It looked only at a limit's new period, and summed the loads again in a later window. Nodes that are off had no range.
+**Tests:** `TestAPreviewLeavesRoomForDevicesThatIgnoreTheirGrants`, `TestAHeterogeneousJobsIDCoversItsParts`, `TestANarrowTokensPreviewSaysThatItHidesJobs`.
 
-**Fix.** A want at either end of the range is not believed. Both periods are searched, and loads stay as they are. Unannounced work counts as normal. The manual's script leaves out drained nodes, and its fault script now reads it from the manual. `job check` was left as it is for silent nodes, since a job there would indeed get only floors.
-
-**Test.** `answers_test.go` and `TestALimitIsPreviewedAmongTheLimitsOfItsTime` in `overview`, and `TestPowerSavingTakesACircuitsName`.
-
-**Cost.** A node at its maximum is taken to want all of a new one, which may be too much.
+**Cost.** None. What a machine with no lease overdraws is counted under the cap, but not under its circuit.
