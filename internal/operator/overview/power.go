@@ -18,6 +18,11 @@ const day = 24 * time.Hour
 func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
 	u, watched := s.Usage(), s.enforcement.Watched() > 0
 	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Loads: s.Schedule.Loaded, Doubt: s.capacity.doubt}
+	for _, l := range s.Schedule.Loads {
+		if l.Silent(s.Schedule.Window) {
+			t.UnreadLoads += l.Most(s.Schedule.Window)
+		}
+	}
 	for _, e := range s.enclaves {
 		if e.hall != nil {
 			t.Doubt = max(t.Doubt, e.hall.Census.SensorDoubt())
