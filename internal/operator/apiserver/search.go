@@ -2,11 +2,11 @@ package apiserver
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
+	"wattlease/internal/root"
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/joblog"
 )
@@ -14,8 +14,14 @@ import (
 // unsavedGap is the least time between two copies of the running jobs, which all searches share.
 const unsavedGap = 50 * time.Millisecond
 
-func (s *server) captureUnsaved() ([]billing.Record, error) {
-	return afterBarrier(s.root.Context(), s, s.root.UnsavedRuns)
+// unsavedRuns are those that the records up to some number do not show as they are.
+type unsavedRuns struct {
+	runs       []billing.Record
+	lastRecord uint64
+}
+
+func (s *server) captureUnsaved() (unsavedRuns, error) {
+	return afterBarrier(s.root.Context(), s, func(r *root.Root) unsavedRuns { return unsavedRuns{s.root.UnsavedRuns(r), r.State().Bills.LastRecord} })
 }
 
 // findRuns reads the book before the archive, so a run whose record is saved in between is in both, and never in neither.
@@ -31,18 +37,11 @@ func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.
 		return nil, unreadable(err)
 	}
 	err = s.inTurn(ctx, func() error {
-		search, err := overview.NewSearch(*in) // it expands the hostlist
+		search, err := overview.NewSearch(*in, unsaved.lastRecord, joblog.DayOf(s.root.Now())) // it expands the hostlist
 		if err != nil {
 			return problemf(api.CodeInvalid, "%v", err)
 		}
-		var fitting []billing.Record
-		for i := range unsaved {
-			if search.Fits(&unsaved[i]) {
-				fitting = append(fitting, unsaved[i])
-			}
-		}
-		search.Add(overview.UnsavedDay, fitting)
-		found, err := searchArchive(search, s.root.Jobs())
+		found, err := searchArchive(search, unsaved.runs, s.root.Jobs())
 		if err != nil {
 			return unreadable(err)
 		}
@@ -52,14 +51,10 @@ func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.
 	return a, err
 }
 
-func searchArchive(search *overview.Search, archive *joblog.Keeper) (api.FoundRuns, error) {
+func searchArchive(search *overview.Search, unsaved []billing.Record, archive *joblog.Keeper) (api.FoundRuns, error) {
 	extent, err := archive.Extent()
-	for _, day := range slices.Backward(extent.Days) {
-		if err == nil && search.Wants(day) {
-			var records []billing.Record
-			records, err = archive.Sift(day, search.MayFit, search.Fits)
-			search.Add(day, records)
-		}
+	if err == nil {
+		err = search.Gather(unsaved, extent.Days, func(day joblog.Day) ([]billing.Record, error) { return archive.Sift(day, search.MayFit, search.Fits) })
 	}
 	return search.Answer(extent), err
 }

@@ -22,7 +22,6 @@ import (
 	"wattlease/internal/operator/client"
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/operator/web"
-	"wattlease/internal/root/billing"
 	"wattlease/internal/root/rootd"
 )
 
@@ -50,7 +49,7 @@ type server struct {
 	termStart  termStart       // belongs to the fetch of summaries
 	inspected  inspection      // and this to that of details
 	registered shared[registry]
-	unsaved    shared[[]billing.Record]
+	unsaved    shared[unsavedRuns]
 	described  atomic.Pointer[[]api.Root] // by themselves, lately; nil unless this root leads
 
 	admission   admission

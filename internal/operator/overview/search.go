@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/hostlist"
@@ -15,8 +17,8 @@ import (
 	"wattlease/internal/root/joblog"
 )
 
-// UnsavedDay stands in a search for the runs that have no record yet. They come first.
-const UnsavedDay joblog.Day = math.MaxUint32
+// unsavedDay stands in a search for the runs that had no record when its first page was read. They come first, by their starts, so one that ends meanwhile keeps its place.
+const unsavedDay joblog.Day = math.MaxUint32
 
 // Search gathers the runs that fit a query, a day at a time and the newest first.
 type Search struct {
@@ -25,8 +27,9 @@ type Search struct {
 	texts        [][]byte // that a fitting record must have in it
 	nodes        hostlist.Matcher
 
-	after  place // of the last run that has been given
-	given  map[billing.Key]bool
+	after  place      // of the last run that has been given
+	saved  uint64     // the number of the last record when the first page was read
+	today  joblog.Day // the day of that reading
 	answer api.FoundRuns
 }
 
@@ -37,17 +40,17 @@ type place struct {
 	id             string
 }
 
-const placeFormat = "%d %d %d %q"
+const placeFormat = "%d %d %d %q %d %d"
 
 func (p place) compare(other place) int {
 	return cmp.Or(cmp.Compare(other.day, p.day), cmp.Compare(other.ended, p.ended), cmp.Compare(other.started, p.started), strings.Compare(other.id, p.id))
 }
 
-// NewSearch returns what is wrong with a query. Its nodes must name no circuit.
-func NewSearch(q api.RunQuery) (_ *Search, err error) {
+// NewSearch returns what is wrong with a query. Its nodes must name no circuit. lastRecord is the number of the newest record.
+func NewSearch(q api.RunQuery, lastRecord uint64, today joblog.Day) (_ *Search, err error) {
 	s := &Search{
 		query: q, since: q.Since.UnixMilli(), until: math.MaxInt64, texts: [][]byte{[]byte(q.Name), []byte(q.User), []byte(q.Account)},
-		after: place{UnsavedDay, math.MaxInt64, math.MaxInt64, ""}, given: map[billing.Key]bool{}, answer: api.FoundRuns{Runs: []api.JobRun{}},
+		after: place{unsavedDay, math.MaxInt64, math.MaxInt64, ""}, saved: lastRecord, today: today, answer: api.FoundRuns{Runs: []api.JobRun{}},
 	}
 	if !q.Until.IsZero() {
 		s.until = q.Until.UnixMilli()
@@ -55,15 +58,15 @@ func NewSearch(q api.RunQuery) (_ *Search, err error) {
 	if s.until <= s.since {
 		return nil, fmt.Errorf("the start, %s, is not before the end, %s", calendar.Format(q.Since), calendar.Format(q.Until))
 	}
-	if _, err := fmt.Sscanf(q.After, placeFormat, &s.after.day, &s.after.ended, &s.after.started, &s.after.id); err != nil && q.After != "" {
+	if _, err := fmt.Sscanf(q.After, placeFormat, &s.after.day, &s.after.ended, &s.after.started, &s.after.id, &s.saved, &s.today); err != nil && q.After != "" {
 		return nil, fmt.Errorf("after must be the next of an earlier answer, not %.60q", q.After)
 	}
 	s.nodes, err = hostlist.NewMatcher(q.Nodes)
 	return s, err
 }
 
-// Wants reports whether a day may add anything.
-func (s *Search) Wants(day joblog.Day) bool {
+// wants reports whether a day may add anything.
+func (s *Search) wants(day joblog.Day) bool {
 	return s.answer.Next == "" && day <= s.after.day && day >= joblog.DayOf(s.query.Since)
 }
 
@@ -85,25 +88,70 @@ func (s *Search) Fits(r *billing.Record) bool {
 		(q.Nodes == "" || s.mayHaveNodes(r.Members))
 }
 
-// Add takes the fitting runs of one day. It leaves out a saved record if the run has changed since, and has been given as it is now.
-func (s *Search) Add(day joblog.Day, records []billing.Record) {
-	placeOf := func(r *billing.Record) place { return place{day, cmp.Or(r.Ended, math.MaxInt64), r.Started, r.ID} }
+// Gather fills the page. unsaved has the runs that no record shows as they are, and sift returns the fitting records of one of the days.
+func (s *Search) Gather(unsaved []billing.Record, days []joblog.Day, sift func(joblog.Day) ([]billing.Record, error)) error {
+	byDay, changed, read := map[joblog.Day][]billing.Record{}, map[billing.Key]bool{}, map[joblog.Day]bool{}
+	file := func(day joblog.Day, r billing.Record) {
+		if r.First() > s.saved {
+			day = unsavedDay
+		}
+		byDay[day] = append(byDay[day], r)
+	}
+	for _, r := range unsaved {
+		switch changed[r.Key] = true; {
+		case !s.Fits(&r):
+		case r.Number == 0 || r.Ended == 0:
+			file(unsavedDay, r)
+		default:
+			file(joblog.DayOf(time.UnixMilli(r.Ended)), r)
+		}
+	}
+	groups := slices.AppendSeq(append(slices.Clone(days), unsavedDay), maps.Keys(byDay))
+	slices.Sort(groups)
+	for _, group := range slices.Backward(slices.Compact(groups)) {
+		if !s.wants(group) {
+			continue
+		}
+		for _, day := range days {
+			mayHaveNew := group == unsavedDay && day+1 >= s.today && s.query.After != ""
+			if read[day] || day != group && !mayHaveNew {
+				continue
+			}
+			records, err := sift(day)
+			if read[day] = true; err != nil {
+				return err
+			}
+			for _, r := range slices.DeleteFunc(records, func(r billing.Record) bool { return changed[r.Key] }) {
+				file(day, r)
+			}
+		}
+		s.add(group, byDay[group])
+		delete(byDay, group)
+	}
+	return nil
+}
+
+// add takes the fitting runs of one day.
+func (s *Search) add(day joblog.Day, records []billing.Record) {
+	placeOf := func(r *billing.Record) place {
+		if day == unsavedDay {
+			return place{day, math.MaxInt64, r.Started, r.ID}
+		}
+		return place{day, r.Ended, r.Started, r.ID}
+	}
 	var fresh []*billing.Record
 	for i := range records {
-		if r := &records[i]; s.after.compare(placeOf(r)) < 0 && !s.given[r.Key] {
+		if r := &records[i]; s.after.compare(placeOf(r)) < 0 {
 			fresh = append(fresh, r)
 		}
 	}
 	slices.SortFunc(fresh, func(a, b *billing.Record) int { return placeOf(a).compare(placeOf(b)) })
 	for _, r := range fresh {
 		if len(s.answer.Runs) == s.query.Limit {
-			s.answer.Next = fmt.Sprintf(placeFormat, s.after.day, s.after.ended, s.after.started, s.after.id)
+			s.answer.Next = fmt.Sprintf(placeFormat, s.after.day, s.after.ended, s.after.started, s.after.id, s.saved, s.today)
 			return
 		}
 		s.answer.Runs, s.after = append(s.answer.Runs, describeRun(r)), placeOf(r)
-		if day == UnsavedDay {
-			s.given[r.Key] = true
-		}
 		if s.query.Nodes != "" && !s.nodes.Meets(billing.WholePart(r.Members)) {
 			s.answer.Unsure++
 		}

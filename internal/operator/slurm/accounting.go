@@ -26,6 +26,7 @@ type dater struct {
 	roots      Roots
 	priorities Priorities
 	queue      map[string]queuedJob // by id: the jobs that squeue has just listed
+	users      map[string]string    // their names, by those that sacct prints
 	listed     time.Time            // when squeue was asked
 	offset     time.Duration        // by how much the roots' clocks are ahead of this machine's
 }
@@ -38,7 +39,7 @@ func DateRuns(ctx context.Context, roots Roots, priorities Priorities, last Reco
 	if err != nil {
 		return fmt.Errorf("no run was dated: %w", err)
 	}
-	d := dater{roots: roots, priorities: priorities, queue: map[string]queuedJob{}, listed: last.asked, offset: clockOffset(asked, saved.Now, time.Now())}
+	d := dater{roots: roots, priorities: priorities, queue: map[string]queuedJob{}, users: map[string]string{}, listed: last.asked, offset: clockOffset(asked, saved.Now, time.Now())}
 	for _, j := range last.queue {
 		d.queue[j.id()] = j
 	}
@@ -76,6 +77,7 @@ func (d *dater) catchUp(ctx context.Context, saved bookmark) error {
 			return err
 		}
 		records, disputed := d.credible(records, time.Now().Unix())
+		d.lookUpUsers(reading, records)
 		found, searchErr := searchSuspensions(reading, records, mark.from, end, time.Now().Unix())
 		until := found.datedUntil()
 		if until == mark.from {
@@ -105,6 +107,7 @@ func (d *dater) runsOf(records []record, found *suspensions, from, until int64) 
 		if r.start > until || ranThroughout || lacksRest {
 			continue
 		}
+		r.user = d.userOf(r)
 		run := api.DatedRun{JobNotice: r.notice(d.priorities), Started: d.date(r.start)}
 		last := min(cmp.Or(r.end, until), until)
 		if r.end == last && !r.resized {

@@ -70,3 +70,9 @@ func TestTheRunsOfALargeJobAreSentInPiecesThatFit(t *testing.T) {
 	}
 	expect(t, ended, len(runs))
 }
+
+func TestAUserKeepsTheCapitalsThatSacctDrops(t *testing.T) {
+	s := newAccountedSite(t, 9900, "0", []any{"1", "1", 9910, 9910, 9920, "COMPLETED"})
+	expect(t, s.date("", queuedJob{job: job{number: "1", user: "Ana"}, phase: ended}), nil)
+	expect(t, s.requests[0].Runs[0].User, "Ana")
+}

@@ -81,6 +81,7 @@ type Book struct {
 	changed   []*Run
 	saved     []Record
 	forgotten []*Run
+	redated   []string // the ids of jobs whose runs have begun, ended or moved
 }
 
 // Image is a Book as it is stored.
@@ -205,10 +206,11 @@ func (b *Book) Place(p Placement, date int64) *Run {
 		r = &Run{Label: Label{Key: p.Key}, Serial: b.LastRun, Tag: p.Tag, Resumed: p.Repeat, Order: p.Order, Period: Period{at, Forever}}
 		r.Repeat = slices.ContainsFunc(b.byID[p.ID], func(other *Run) bool { return other.Owner.MayBe(p.Owner) })
 		if at < b.KnownSince {
-			r.UnknownBefore = b.KnownSince
+			r.UnknownBefore = b.unknownBefore(p, at)
 		}
 		b.insert(r)
 	}
+	b.redated = append(b.redated, r.ID)
 	b.unlist(r)
 	if r.Ended != 0 { // a start with the very date of an ended run, which therefore goes on
 		r.endAt(Forever)
@@ -223,6 +225,17 @@ func (b *Book) Place(p Placement, date int64) *Run {
 	b.list(r)
 	b.note(r)
 	return r
+}
+
+// unknownBefore is for a run that begins before KnownSince. If the book had another run of its job alone on its nodes until then, no forgotten run was charged for them.
+func (b *Book) unknownBefore(p Placement, at int64) int64 {
+	for _, other := range b.byID[p.ID] {
+		lacksNodes := func(s Stay) bool { return s.Folded != 0 || len(p.Nodes.Without(s.Nodes)) > 0 }
+		if other.HeldUntil >= b.KnownSince && other.From <= at && !other.Outranked && other.Revival == nil && !slices.ContainsFunc(other.Stays, lacksNodes) {
+			return max(other.UnknownBefore, b.Converted)
+		}
+	}
+	return b.KnownSince
 }
 
 // MayBe reports whether neither the user nor the account is known to differ.
@@ -297,11 +310,14 @@ func (b *Book) End(r *Run, date int64, by Evidence) {
 }
 
 func (b *Book) moveEnd(r *Run, at, date int64, guessed bool) {
-	b.unlist(r)
+	if b.unlist(r); r.Ended == 0 && b.Format5 && len(r.Slices) > 0 { // unlike a run that is added with its end
+		r.HeldUntil = b.Now
+	}
 	if r.endAt(at); guessed {
 		r.seekWitnesses()
 	}
 	r.Ended, r.EndGuessed, r.Closed = date, guessed, b.Now
+	b.redated = append(b.redated, r.ID)
 	b.list(r)
 	b.note(r)
 }
@@ -337,6 +353,7 @@ func (b *Book) note(r *Run) {
 
 // Finish comes after everything else that an entry does to the book. It takes the named limit that now sets the ceiling, or "".
 func (b *Book) Finish(limit string) {
+	b.markRepeats()
 	if limit != b.limitAt(Forever) {
 		b.Bindings = append(slices.Clip(b.Bindings[max(len(b.Bindings)+1-maxBindings, 0):]), binding{b.Now, limit})
 	}

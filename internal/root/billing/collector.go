@@ -45,6 +45,8 @@ type Collector struct {
 	time  int64 // the book's
 	work  int
 	entry Entry
+
+	visited map[uint64]bool // by Run.Serial
 }
 
 type staleRun struct {
@@ -168,14 +170,14 @@ func (c *Collector) NextTurn() clock.Time {
 // Turn asks the questions that are due, at one of the book's times. If it returns an entry, that must be applied before the next turn.
 func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	const inheritedPerEntry, yieldsPerEntry = 500, 100
-	c.now, c.time, c.work = now, at, 0
+	c.now, c.time, c.work, c.visited = now, at, 0, map[uint64]bool{}
 	first := min(len(c.inherited), inheritedPerEntry)
 	c.entry, c.inherited = Entry{Inherited: c.inherited[:first]}, c.inherited[first:]
 	first = min(len(c.yielding), yieldsPerEntry)
 	c.entry.Recounts, c.yielding = slices.Clip(c.yielding[:first]), c.yielding[first:]
 	for len(c.rota) > 0 && c.rota[0].due <= now && c.work < turnWork {
 		a := c.rota[0]
-		c.work += visitWork
+		c.work, c.visited[a.run.Serial] = c.work+visitWork, true
 		if a.due = max(c.visit(a), now+1); a.due == clock.Never {
 			c.drop(a)
 		} else {

@@ -11,7 +11,7 @@ import (
 // blockSize is how many neighbouring nodes share one list of runs. Each has a bit of a uint32.
 const blockSize = 32
 
-// floodPerNode is how many jobs a node may have ended since some time, before that time is given up.
+// floodPerNode is how many ended jobs a region may overlap, for each node of a block, before it is given up.
 const floodPerNode = 128
 
 // index finds the runs that may have had some nodes at some time.
@@ -102,9 +102,7 @@ func (x index) near(region Region, mostLooks int) (runs []*Run, looks int, ok bo
 			continue
 		}
 		recent := b.ended[sort.Search(len(b.ended), func(i int) bool { return b.ended[i].closed > region.From }):]
-		if len(recent) > blockSize*floodPerNode {
-			return nil, 0, false
-		}
+		before := len(runs)
 		for _, list := range [...][]tenant{b.running, recent} {
 			if looks += len(list); looks > mostLooks {
 				return nil, looks, true
@@ -114,6 +112,9 @@ func (x index) near(region Region, mostLooks int) (runs []*Run, looks int, ok bo
 					runs = append(runs, t.run)
 				}
 			}
+		}
+		if len(runs)-before > len(b.running)+blockSize*floodPerNode {
+			return nil, looks, false
 		}
 	}
 	return sortedOnce(runs), looks, true

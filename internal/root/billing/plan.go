@@ -77,13 +77,23 @@ func (c *Collector) settle(a *account) {
 	c.withdraw(r, r.Disturbed.Period)
 	neighbours, _ := c.neighbours(r, r.Disturbed) // if they are not known, this run is not charged
 	for _, other := range neighbours {
-		if r.everOutranks(other) {
+		sameJob := other.ID == r.ID && !other.Outranked && !other.Overlaps(r.Period) // their time has only been divided anew
+		if !sameJob && r.everOutranks(other) && c.mayHaveCounted(other, r.Disturbed.Period) {
 			c.work += visitWork
 			c.entry.Recounts = append(c.entry.Recounts, Recount{Run: other.Serial, Period: r.Disturbed.Period})
 			c.withdraw(other, r.Disturbed.Period)
 		}
 	}
 	c.entry.Settled = append(c.entry.Settled, Settlement{Run: r.Serial, Edits: r.Edits})
+}
+
+// mayHaveCounted reports whether a Recount could change anything. With hundreds of jobs on a node, most could not.
+func (c *Collector) mayHaveCounted(r *Run, p Period) bool {
+	asks := func(q *question) bool { return p.Overlaps(Period{q.From, q.Until}) }
+	if a := c.accounts[r.Serial]; a != nil && slices.ContainsFunc(a.questions, asks) {
+		return true
+	}
+	return !r.Outranked || c.visited[r.Serial] || slices.ContainsFunc(r.Slices, func(s Slice) bool { return s.Overlaps(p) })
 }
 
 // withdraw drops the questions about some of a run's time, with their answers.
@@ -119,6 +129,9 @@ func (c *Collector) plan(a *account, owed regions) regions {
 			}
 			waiting.add(part.Nodes)
 			span := wire.Span{From: part.From, Until: part.Until, Slack: uint32(max((min(r.Until, c.time)-r.From)/slackPart, leastSlack))}
+			if gap := c.book.checkpointGap(); region.From < part.From && part.Until < region.Until && part.From%gap == 0 && part.Until%gap == 0 {
+				span.Slack = max(span.Slack, leastGap) // what is misplaced goes to the run's next piece
+			}
 			if r.Revival != nil && part.Overlaps(r.Revival.Lost) {
 				span.Job, span.Epoch = r.Tag, uint32(r.Revival.Epoch)
 			}
@@ -179,6 +192,7 @@ func (c *Collector) notCharged(r *Run, region Region) []Count {
 }
 
 // divide cuts regions wherever their time must be told apart: at a change of the binding limit, around a recovery, and between old slices.
+// Recent time is also cut at each checkpoint, since a count of any length has only four draws from which to take the peak.
 func (c *Collector) divide(r *Run, list regions) regions {
 	for _, b := range c.book.Bindings {
 		list = list.cutAt(b.From)
@@ -192,6 +206,12 @@ func (c *Collector) divide(r *Run, list regions) regions {
 	for _, s := range r.Slices {
 		if s.Until < c.time-lateCount {
 			list = list.cutAt(s.Until)
+		}
+	}
+	gap := c.book.checkpointGap()
+	for at := c.time / gap * gap; at > c.time-lateCount && (r.Revival == nil || at > r.Revival.Lost.Until); at -= gap {
+		if slices.ContainsFunc(list, func(part Region) bool { return part.From < at-gap/2 && at+gap/2 < part.Until }) {
+			list = list.cutAt(at)
 		}
 	}
 	return list

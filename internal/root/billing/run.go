@@ -46,6 +46,7 @@ type Run struct {
 
 	// Other runs that the book does not have may have been charged for its nodes: before UnknownBefore, and if it was ever Outranked, before Head.ForgottenUntil.
 	UnknownBefore int64 `cbor:",omitempty"`
+	HeldUntil     int64 `cbor:",omitempty"` // when the book first took it to have ended
 	Outranked     bool  `cbor:",omitempty"`
 
 	Revival   *Revival    `cbor:",omitempty"`

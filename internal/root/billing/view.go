@@ -10,6 +10,7 @@ import (
 const usualLag = 4000
 
 // Unsaved describes a job's runs that no saved record shows as they are at one of the book's times: those that run, and those that have just changed.
+// Number is that of the run's first record, or 0.
 func (b *Book) Unsaved(id string, at int64) []Record {
 	return b.unsavedAmong(slices.Values(b.RunsOf(id)), at)
 }
@@ -26,6 +27,9 @@ func (b *Book) unsavedAmong(runs iter.Seq[*Run], at int64) (records []Record) {
 		if r.Ended == 0 { // what is on its way is no gap
 			coming := r.Owed.nodeMillis(Period{at - b.checkpointGap() - usualLag, max(at, b.Now)})
 			record.Sums.Gap = max(record.Sums.Gap-coming, 0)
+		}
+		if r.Saved != nil {
+			record.Number = r.Saved.First()
 		}
 		records = append(records, record)
 	}

@@ -143,3 +143,13 @@ func TestAFloodOfJobsOrNamesTakesBoundedRoom(t *testing.T) {
 		t.Error("one day took more than all the room")
 	}
 }
+
+func TestAJobThatRunsAgainAfterTheBookHasForgottenItCountsOnce(t *testing.T) {
+	k, a := newKeeper(t)
+	first, second := ended("7", 100, "ana", 5), ended("7", 101, "ana", 5)
+	second.Started = first.Ended + 1
+	must(a.save(news{records: []billing.Record{numbered(first, 1<<32+1, 0), numbered(second, 1<<32+2, 0)}}, 0))
+	if usage := must(k.Usage(ByUser, 100, 101)); usage.Names["ana"].Runs != 2 || usage.Repeats["ana"] != 1 {
+		t.Errorf("the totals are %+v", usage)
+	}
+}

@@ -57,23 +57,31 @@ type formerRun struct {
 }
 
 type formerTally struct {
-	Millis, Withheld int64
-	Joules           float64
-	Throttled        [wire.NoLease + 1]int64
+	Millis, Missed, Withheld int64
+	Joules                   float64
+	Throttled                [wire.NoLease + 1]int64
+}
+
+// pace returns how many of the root's milliseconds were in one of the node's. The tally is stored with two sightings, each a time and its age then.
+func (t *formerTally) pace(fields []cbor.RawMessage) float64 {
+	const maxDrift = 0.055
+	var first, last [2]int64
+	if len(fields) < 4 || decoder.Unmarshal(fields[2], &first) != nil || decoder.Unmarshal(fields[3], &last) != nil {
+		return 1
+	}
+	gained := (last[0] - last[1]) - (first[0] - first[1])
+	return 1 + min(max(float64(gained)/float64(max(t.Millis+t.Missed, 1)), -maxDrift), maxDrift)
 }
 
 // measurement adds up the run's tallies. Each began when its node heard of the job, so the time before is left out.
 func (r *formerRun) measurement() billing.Measurement {
 	var heard map[uint64][]cbor.RawMessage
 	_ = decoder.Unmarshal(r.Tallies, &heard) // what cannot be read is a gap
-	encoded := []cbor.RawMessage{r.Settled}
-	for _, fields := range heard {
-		encoded = append(encoded, fields[:min(len(fields), 1)]...)
-	}
 	var sum wire.Counts
-	for _, data := range encoded {
-		if t := (formerTally{}); decoder.Unmarshal(data, &t) == nil {
-			counts := wire.Counts{Millis: t.Millis, Joules: int64(t.Joules), Withheld: t.Withheld}
+	for _, fields := range slices.AppendSeq([][]cbor.RawMessage{{r.Settled}}, maps.Values(heard)) {
+		if t := (formerTally{}); len(fields) > 0 && decoder.Unmarshal(fields[0], &t) == nil {
+			pace := t.pace(fields)
+			counts := wire.Counts{Millis: int64(math.Round(pace * float64(t.Millis))), Joules: int64(math.Ceil(pace * t.Joules)), Withheld: t.Withheld}
 			copy(counts.Throttled[:], t.Throttled[:])
 			sum.Add(counts, 1)
 		}

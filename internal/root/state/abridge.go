@@ -57,7 +57,7 @@ func (a *Abridger) Step(s *State) *Request {
 	list.AsOf = cmp.Or(list.AsOf, s.Revision)
 	whole := s.Format() < Format4 || s.Answered(list.ID)
 	part := Request{Kind: ReconcileJobs, Actor: list.Actor, Token: list.Token, At: list.At, AsOf: list.AsOf}
-	part.Notes.Abridged.Part = true
+	part.Notes.Abridged.Part, part.Notes.Began = true, map[string]int64{}
 	deferred := map[string]bool{}
 	for _, d := range s.Runs.Deferred {
 		deferred[d.Line.Name] = true
@@ -78,6 +78,9 @@ func (a *Abridger) Step(s *State) *Request {
 		if fate == lineStarts {
 			part.Jobs = append(part.Jobs, line)
 			part.AddRange(line.Name, list.Ranges[line.Name])
+			if began := list.Notes.Began[line.Name]; began != 0 {
+				part.Notes.Began[line.Name] = began
+			}
 		}
 	}
 	if slices.Reverse(part.Jobs); len(part.Jobs) == 0 {

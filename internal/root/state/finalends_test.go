@@ -36,3 +36,9 @@ func TestAPersonWhoClearsARevivedJobAwayDoesNotDateItsEnd(t *testing.T) {
 		d.want(want)
 	}
 }
+
+func TestTheFirstListDatesTheStartsOfItsJobs(t *testing.T) {
+	d := &dated{asked: newAsked(t)}
+	d.list(400, "running", 10, 0, 0)
+	d.want("10-")
+}

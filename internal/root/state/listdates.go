@@ -28,6 +28,15 @@ type listDater struct {
 	endedHeld    map[string]bool
 }
 
+// startOfListed dates a job that a list starts. The first list may start thousands, so it gives each its true date at once. Later ones leave that to dateListedJobs.
+func (s *State) startOfListed(r *Request, id string) int64 {
+	began, last := r.Notes.Began[id], s.Runs.LastList
+	if s.Format() < Format5 || last.Epoch == s.Epoch && last.At != 0 || began == 0 || r.Notes.Ran[id] != 0 || s.Bills.CountRuns(id) > 0 {
+		return r.At
+	}
+	return min(max(began, s.RunsKnownSince()), r.At)
+}
+
 // dateListedJobs takes the jobs that the list has ended, and the deferred ones that it replaces.
 func (s *State) dateListedJobs(r *Request, ended []*Job, replaced []deferredJob, newer map[string]bool) {
 	d := listDater{State: s, list: r, ended: map[string]*Job{}, wasSuspended: map[string]deferredJob{}, suspended: map[string]ListedJob{}, endedHeld: map[string]bool{}}

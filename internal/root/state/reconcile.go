@@ -140,7 +140,7 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 			continue
 		}
 		settled[line.Name] = true
-		j := s.jobOf(line, deferred.Range, places, r.At, deferred.Ran, true)
+		j := s.jobOf(line, deferred.Range, places, s.startOfListed(r, line.Name), deferred.Ran, true)
 		if old != nil && s.Format() < Format4 && old.wasPaused(r) {
 			j.At, j.Tag, j.RanBefore = r.At, 0, deferred.Ran // it begins another run
 		}
