@@ -121,6 +121,13 @@ func (r *Root) Yield(kept []billing.Record) {
 	}
 }
 
+// Unrecorded tells a leader of two dates between which no root has any record.
+func (r *Root) Unrecorded(from, until int64) {
+	if r.leader != nil {
+		r.leader.bills.collector.Unrecorded(from, until)
+	}
+}
+
 // RecordDraw puts what a leader has measured into the log. It calls done once that has been applied, or may never be.
 func (r *Root) RecordDraw(e *drawlog.Entry, done func()) {
 	if r.admit() != nil || r.state.Format() < state.Format4 {

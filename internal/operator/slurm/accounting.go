@@ -104,7 +104,7 @@ func (d *dater) runsOf(records []record, found *suspensions, from, until int64) 
 	for i, r := range records {
 		ranThroughout := r.key.submitted < from && r.start < from && r.end == 0 && !r.everSuspended
 		lacksRest := r.resized && r.end < until && !goesOn(records, i) // nothing says how long it ran after its resize
-		if r.start > until || ranThroughout || lacksRest {
+		if max(r.start, r.key.submitted) > until || ranThroughout || lacksRest {
 			continue
 		}
 		r.user = d.userOf(r)
@@ -116,7 +116,8 @@ func (d *dater) runsOf(records []record, found *suspensions, from, until int64) 
 		for _, seconds := range found.of(r, last) {
 			run.Suspended = append(run.Suspended, d.period(seconds[0], seconds[1]))
 		}
-		if r.start <= r.key.submitted && r.key.submitted <= last { // after a resize, a row keeps the job's start and is submitted anew
+		isNews := r.key.submitted > from || i > 0 && goesOn(records, i-1)
+		if r.start <= r.key.submitted && r.key.submitted <= last && isNews { // after a resize, a row is submitted anew, and may keep the job's start
 			runs.addResized(run, d.date(r.key.submitted))
 		} else {
 			runs.add(run)

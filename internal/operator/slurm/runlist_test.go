@@ -54,3 +54,23 @@ func TestAFastClockMakesNoJobSeemRequeued(t *testing.T) {
 		})
 	}
 }
+
+func TestEachResizeOfALargeJobIsDatedAndNoneBeforeItsRow(t *testing.T) {
+	var records []record // the first row is missing
+	for i := range int64(4) {
+		nodes, at := fmt.Sprintf("n[1-%d]", 4000-i), 110+10*i
+		records = append(records, record{job: job{number: "7", part: "7", nodes: nodes}, key: recordKey{"7", at}, start: 100, end: at + 10, resized: i < 3})
+	}
+	d, s := new(dater), &accountedSite{t: t}
+	runs := d.runsOf(records, new(suspensions), 90, 160)
+	expect(t, runs.send(t.Context(), s, d.period(90, 160), ""), nil)
+	var got []string
+	for _, r := range s.requests {
+		for i, run := range r.Runs {
+			if run.Ended.After(run.Started) && (isResize(r.Runs, i) || i+1 < len(r.Runs) && isResize(r.Runs, i+1)) {
+				got = append(got, fmt.Sprintf("%s %d-%d", run.Nodes, run.Started.Unix(), run.Ended.Unix()))
+			}
+		}
+	}
+	expect(t, got, []string{"n[1-4000] 110-120", "n[1-3999] 120-130", "n[1-3998] 130-140", "n[1-3997] 140-150"})
+}

@@ -313,6 +313,9 @@ func (b *Book) moveEnd(r *Run, at, date int64, guessed bool) {
 	if b.unlist(r); r.Ended == 0 && b.Format5 && len(r.Slices) > 0 { // unlike a run that is added with its end
 		r.HeldUntil = b.Now
 	}
+	if b.Format5 && at < r.CopiedAt && !guessed {
+		r.unfold()
+	}
 	if r.endAt(at); guessed {
 		r.seekWitnesses()
 	}
@@ -353,7 +356,7 @@ func (b *Book) note(r *Run) {
 
 // Finish comes after everything else that an entry does to the book. It takes the named limit that now sets the ceiling, or "".
 func (b *Book) Finish(limit string) {
-	b.markRepeats()
+	b.followDates()
 	if limit != b.limitAt(Forever) {
 		b.Bindings = append(slices.Clip(b.Bindings[max(len(b.Bindings)+1-maxBindings, 0):]), binding{b.Now, limit})
 	}

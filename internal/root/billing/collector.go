@@ -34,11 +34,12 @@ type Collector struct {
 	book *Book
 	ask  func(wire.Question) // may be given any number of nodes
 
-	accounts  map[uint64]*account // by Run.Serial, for the runs that need anything
-	rota      rota
-	inherited []Inheritance
-	yielding  []Recount
-	unsaved   []staleRun // in the order in which they became so
+	accounts   map[uint64]*account // by Run.Serial, for the runs that need anything
+	rota       rota
+	inherited  []Inheritance
+	yielding   []Recount
+	unrecorded int64      // for the entry that has the last inheritance
+	unsaved    []staleRun // in the order in which they became so
 
 	// These belong to the present turn.
 	now   clock.Time
@@ -175,6 +176,9 @@ func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	c.entry, c.inherited = Entry{Inherited: c.inherited[:first]}, c.inherited[first:]
 	first = min(len(c.yielding), yieldsPerEntry)
 	c.entry.Recounts, c.yielding = slices.Clip(c.yielding[:first]), c.yielding[first:]
+	if len(c.inherited) == 0 {
+		c.entry.Unrecorded, c.unrecorded = c.unrecorded, 0
+	}
 	for len(c.rota) > 0 && c.rota[0].due <= now && c.work < turnWork {
 		a := c.rota[0]
 		c.work, c.visited[a.run.Serial] = c.work+visitWork, true
@@ -193,7 +197,7 @@ func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	e.Counts = slices.DeleteFunc(e.Counts, func(count Count) bool { return count.Overlaps(recounts[count.Run]) })
 	e.Save = slices.DeleteFunc(e.Save, func(serial uint64) bool { return recounts[serial].Length() > 0 })
 	c.saveOverdue()
-	if len(e.Recounts)+len(e.Settled)+len(e.Counts)+len(e.Inherited)+len(e.Save) == 0 {
+	if len(e.Recounts)+len(e.Settled)+len(e.Counts)+len(e.Inherited)+len(e.Save) == 0 && e.Unrecorded == 0 {
 		return nil
 	}
 	return e

@@ -18,6 +18,8 @@ type Entry struct {
 	Inherited []Inheritance  `cbor:",omitempty"`
 	Save      []uint64       `cbor:",omitempty"` // the serials of ended runs whose records are to be saved
 	Draw      *drawlog.Entry `cbor:",omitempty"`
+
+	Unrecorded int64 `cbor:",omitzero" format:"5"` // no file has a record from this date until the last recovery
 }
 
 // Recount has some of a run's time counted again, since another run has turned out to share its nodes, or not to.
@@ -85,6 +87,7 @@ func (b *Book) Apply(e *Entry) {
 			b.save(r)
 		}
 	}
+	b.KnownSince = b.knownSince(e.Unrecorded)
 	if e.Draw != nil {
 		b.Draw.Apply(e.Draw, b.closePage)
 	}

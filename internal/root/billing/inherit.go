@@ -52,8 +52,10 @@ func (b *Book) gainsBy(i *Inheritance) bool {
 	switch r := b.Find(i.Key); {
 	case r.wasGuessedIn(i):
 		return r.Saved == nil || r.Saved.First() > i.First()
+	case i.Number != 0 && r == nil:
+		return b.mayReopen(i)
 	case i.Number != 0:
-		return r != nil && (b.fillsGap(r, &i.Record) || b.shortens(r, &i.Record))
+		return b.fillsGap(r, &i.Record) || b.shortens(r, &i.Record)
 	case i.Epoch == 0 && r == nil: // if the book began with a restore, that has lost the job's start
 		return b.Format5 && b.Converted != 0 && b.Converted == b.LastLost.Until && i.Measured > 0
 	case i.Epoch == 0:
@@ -73,7 +75,7 @@ func (b *Book) isVouchedFor(r *Run, i *Inheritance) bool {
 	return r.InDoubt() && (i.Epoch == r.Revival.Epoch || b.Format5 && i.Epoch > r.Revival.Epoch) && r.Revival.Vouched < min(r.From+i.Lasted, r.Revival.Lost.Until)
 }
 
-// shortens reports whether a scheduler has dated a run's end before that of its kept record. If the agents no
+// shortens reports whether a scheduler has dated a run's end before that of its kept record, or has taken nodes from it. If the agents no
 // longer know the rest, and more measured time would be lost than was wrongly charged, the kept record stands.
 func (b *Book) shortens(r *Run, kept *Record) bool {
 	again := r.Saved
@@ -82,7 +84,7 @@ func (b *Book) shortens(r *Run, kept *Record) bool {
 	}
 	wrong := kept.Sums.Had - again.Sums.Had
 	lost := kept.Measured - wrong - again.Measured
-	return again.Ended < kept.Ended-DateSlack && lost <= wrong
+	return (again.Ended < kept.Ended-DateSlack || wrong > int64(kept.Nodes)*DateSlack) && lost <= wrong
 }
 
 // fillsGap reports whether a run has been recorded again, as a kept record has it but with more time measured. If it ran
@@ -111,6 +113,8 @@ func (b *Book) inherit(i *Inheritance) {
 	switch r := b.Find(i.Key); {
 	case r.wasGuessedIn(i):
 		b.adopt(r, *i)
+	case i.Number != 0 && r == nil:
+		b.reopen(b.addLost(i.Label), i)
 	case i.Number != 0:
 		r.Saved = new(i.Record)
 		b.note(r)
@@ -119,10 +123,7 @@ func (b *Book) inherit(i *Inheritance) {
 		r.Inherited = i.measurement()
 		b.note(r)
 	case r == nil:
-		b.LastRun++
-		r = &Run{Label: i.Label, Serial: b.LastRun, Revival: &Revival{}}
-		b.insert(r)
-		b.revive(r, i)
+		b.revive(b.addLost(i.Label), i)
 	case r.CopiedAt != 0:
 		b.revive(r, i)
 	default:
@@ -133,6 +134,14 @@ func (b *Book) inherit(i *Inheritance) {
 			b.vouch(r, r.From+i.Lasted)
 		}
 	}
+}
+
+// addLost adds a run that has yet to be revived.
+func (b *Book) addLost(label Label) *Run {
+	b.LastRun++
+	r := &Run{Label: label, Serial: b.LastRun, Revival: &Revival{}}
+	b.insert(r)
+	return r
 }
 
 // wasGuessedIn reports whether a record is an earlier recovery's guess at a run that only a file had. The run may be nil.

@@ -2,16 +2,16 @@ package billing
 
 import "slices"
 
-// markRepeats leaves one run that counts as the job, for each job whose runs the entry has changed. Dates may
-// put a run before the first, or leave the first with no time. An archive marks the runs whose earlier ones the book has forgotten.
-func (b *Book) markRepeats() {
+// followDates works out again what depends on the order of a job's runs, for each job whose runs the entry has changed.
+func (b *Book) followDates() {
 	ids := b.redated
 	if b.redated = nil; !b.Format5 {
 		return
 	}
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
-		for rest := b.RunsOf(id); len(rest) > 0; {
+		rest := b.RunsOf(id)
+		for b.endGapsAtNextRun(rest); len(rest) > 0; {
 			owner := rest[0].Owner
 			b.markRepeatsOf(slices.DeleteFunc(slices.Clone(rest), func(r *Run) bool { return !r.Owner.MayBe(owner) }))
 			rest = slices.DeleteFunc(rest, func(r *Run) bool { return r.Owner.MayBe(owner) })
@@ -19,6 +19,8 @@ func (b *Book) markRepeats() {
 	}
 }
 
+// markRepeatsOf leaves one run that counts as the job. Dates may put a run before the first, or leave the first with no time.
+// An archive marks the runs whose earlier ones the book has forgotten.
 func (b *Book) markRepeatsOf(runs []*Run) {
 	if runs[0].Saved != nil && !slices.ContainsFunc(runs, func(r *Run) bool { return !r.Repeat }) { // its first has been forgotten
 		return

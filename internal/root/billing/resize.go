@@ -16,6 +16,12 @@ func (b *Book) StaysBetween(r *Run, from, until int64) []Stay {
 func (b *Book) Resize(runs []*Run, from, until int64, nodes ranges.Set, hostlist string) {
 	region := Region{nodes, Period{b.timeOf(from), b.timeOf(until)}}
 	for _, r := range runs {
+		if !region.empty() && region.Overlaps(Period{r.From, r.CopiedAt}) && !slices.Equal(nodes, r.lastNodes()) {
+			b.unlist(r)
+			r.unfold()
+			r.Closed = b.Now
+			b.list(r)
+		}
 		if region.empty() || !r.Overlaps(region.Period) || !slices.ContainsFunc(r.Stays, region.contradicts) || len(r.Stays)+2 > maxStays {
 			continue
 		}

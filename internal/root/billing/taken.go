@@ -24,7 +24,7 @@ func (b *Book) LostSince() int64 {
 // It also has that record corrected, if the book has measured more of its run.
 func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 	b := c.book
-	if i := (Inheritance{Record: *kept}); kept.Number != 0 && b.gainsBy(&i) {
+	if i := (Inheritance{Record: *kept, On: nodes}); kept.Number != 0 && b.gainsBy(&i) {
 		c.inherited = append(c.inherited, i)
 	}
 	if kept.Measured == 0 || kept.Ended != 0 && kept.Number <= b.Forgotten { // the log that was kept had that one

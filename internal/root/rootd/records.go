@@ -125,12 +125,28 @@ func (s *Server) offerInheritances() {
 		if _ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { wanted = r.Leading() && r.State().Bills.Inheriting() }); wanted {
 			all := s.jobs.Inheritances()
 			_ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { r.Inherit(all) })
+			s.offerUnrecordedTime()
 		}
 		if began := time.Now(); wanted && began.After(nextYield) {
 			s.offerKeptRecords()
 			nextYield = time.Now().Add(restPerWork * time.Since(began))
 		}
 	}
+}
+
+// offerUnrecordedTime hands on the periods that no root has, once the others have been asked for them.
+func (s *Server) offerUnrecordedTime() {
+	ctx, cancel := context.WithTimeout(s.ctx, billing.Tick)
+	defer cancel()
+	if s.jobs.AwaitWhole(ctx) != nil {
+		return
+	}
+	extent, _ := s.jobs.Extent() // it is tried again
+	_ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) {
+		for _, lost := range extent.Lost {
+			r.Unrecorded(lost.From, lost.Until)
+		}
+	})
 }
 
 // offerKeptRecords hands on the records that a recovery has lost from the log, a few at a time so that no lease waits.

@@ -6,6 +6,6 @@
 
 **Fix.** From format 5 on, a record with an earlier, dated end is saved as a correction of the kept one.
 
-**Left open.** The kept record stands if the agents have forgotten more of the run than was wrongly charged. It also stands if the job both started and ended after the backup, since the book then has no run to correct.
+**Left open.** The kept record stands if the agents have forgotten more of the run than was wrongly charged. [A later fix](kept-records-ignore-more-dates.md) covers a job that is newer than the backup.
 
 **Test.** `TestAnEarlierDateCorrectsAKeptRecord`, and on real processes `kept-record-ignores-dates`.

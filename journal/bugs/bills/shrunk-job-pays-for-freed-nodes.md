@@ -10,6 +10,6 @@
 
 **A wrong guess.** The second row's start was taken for the date of the resize, which billed 63 kJ. Slurm keeps the job's first start there, and dates the resize as the row's submission.
 
-**Left open.** One call can name only so many nodes. A job of 4,000 nodes has two resizes dated in each reading, and any more get the date of a list.
+**Left open.** One call can name only so many nodes. A job of 4,000 nodes had two resizes dated in each reading, until [a later fix](../slurm/resizes-misdated.md).
 
 **Test.** `TestAccountingDatesAResize` and `TestAResizeIsSentWithItsDateAndBothHostlists`, and on real processes `shrunk-job-pays-for-freed-nodes`.

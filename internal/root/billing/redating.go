@@ -1,0 +1,62 @@
+package billing
+
+import "cmp"
+
+// A scheduler dates runs after a recovery that only the roots' files had. This file lets the book follow those dates.
+
+// unfold comes before a run that only a file had is ended within its copy. Nobody can divide that sum, so the nodes are asked for the time instead.
+func (r *Run) unfold() {
+	if len(r.Stays) != 2 || r.Stays[0].Folded != int64(r.lastNodes().Size())*r.Stays[0].Length() { // or it has had other nodes
+		return
+	}
+	copied := Region{r.lastNodes(), r.Stays[0].Period}
+	r.Stays = r.Stays[1:]
+	r.Stays[0].From, r.Revival.Lost.From = r.From, r.From
+	r.Owed, r.Inherited = r.Owed.with(copied), Measurement{}
+	r.disturb(copied)
+}
+
+// mayReopen reports whether a date could still correct a kept record that the book lacks. One with a gap may have had a guest, and stays as it is.
+func (b *Book) mayReopen(kept *Inheritance) bool {
+	ended := b.timeOf(kept.Started) + kept.Lasted
+	isRecent := ended > max(b.LastLost.From, b.ForgottenUntil, b.LastLost.Until-Memory.Milliseconds()) && ended < b.LastLost.Until
+	isPlain := !kept.EndGuessed && kept.Afterwards == nil && kept.Measured > 0 && kept.Sums.Gap <= int64(kept.Nodes)*DateSlack
+	return b.Format5 && isRecent && isPlain && len(kept.On) > 0 && b.weight < usualWeight
+}
+
+// reopen puts a kept record's run back into the book, as it was saved.
+func (b *Book) reopen(r *Run, kept *Inheritance) {
+	b.revive(r, kept)
+	r.Revival.Fate, r.Ended, r.EndGuessed = RanOn, kept.Ended, false
+	r.Owed, r.Saved, r.Stale = nil, new(kept.Record), 0
+}
+
+// endGapsAtNextRun takes a job's runs in order. One whose end is guessed cannot have gone on into the next.
+func (b *Book) endGapsAtNextRun(runs []*Run) {
+	next := int64(Forever)
+	for i := len(runs) - 1; i >= 0; i-- {
+		r := runs[i]
+		if r.EndGuessed && next < cmp.Or(r.Revival.Cleared, r.Revival.Lost.Until) {
+			r.Revival.Cleared = next
+			b.note(r)
+		}
+		if r.Length() > 0 {
+			next = r.From
+		}
+	}
+}
+
+// knownSince returns what KnownSince becomes if no file has a record from a date until the last recovery. A run that is added there is in no other record.
+func (b *Book) knownSince(unrecorded int64) int64 {
+	if !b.Format5 || unrecorded == 0 || b.KnownSince != b.LastLost.Until {
+		return b.KnownSince
+	}
+	return min(b.KnownSince, max(b.timeOf(unrecorded), b.LastLost.From, b.ForgottenUntil, b.Converted))
+}
+
+// Unrecorded takes two dates between which no root's file has any record.
+func (c *Collector) Unrecorded(from, until int64) {
+	if b := c.book; b.timeOf(until) >= b.LastLost.Until-ClockSlack && b.knownSince(max(from, 1)) != b.KnownSince {
+		c.unrecorded = max(from, 1)
+	}
+}

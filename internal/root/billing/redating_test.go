@@ -1,0 +1,77 @@
+package billing
+
+import (
+	"testing"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/base/ranges"
+)
+
+// reviveFromFile returns a job of 20 s that the backup lacks, 10 s after the crash.
+func (w *world) reviveFromFile() Key {
+	backup := w.backUp()
+	job := w.start("7", 1, 1)
+	w.pass(20_000)
+	file := w.book.Bequest(w.book.Find(job))
+	w.clock.Now += 10_000
+	w.restore(backup, 2)
+	w.collector.Inherit([]Inheritance{file}, func(string) ranges.Set { return ranges.Of(1) })
+	w.pass(10_000)
+	return job
+}
+
+func TestARunThatIsDatedAsEndingWithinItsCopyIsCountedAgain(t *testing.T) {
+	w := newWorld(t)
+	job := w.reviveFromFile()
+	w.end(job, 26_000, Dated)
+	w.pass(2000)
+	w.wantBill(job, 21_000, 14_000, 0)
+}
+
+func TestTheGapAfterAGuessedEndStopsWhereTheNextRunIsDated(t *testing.T) {
+	w := newWorld(t)
+	job := w.reviveFromFile()
+	w.entry(w.book.ConfirmAll)
+	w.place(Key{"7", noon + 30_000}, power.Normal, ranges.Of(1))
+	if w.pass(4000); w.last(job).Measured+w.last(job).Sums.Gap != 30_000 {
+		t.Errorf("the next run begins after 30 s, and this one has %+v", w.last(job))
+	}
+}
+
+func TestARunThatBeganInAnOutageIsCharged(t *testing.T) {
+	w := newWorld(t)
+	w.reviveFromFile()
+	w.collector.Unrecorded(noon+20_000, noon+30_000)
+	w.pass(2000)
+	job := w.place(Key{"8", noon + 22_000}, power.Normal, ranges.Of(2))
+	w.end(job, 0, Noticed)
+	w.pass(2000)
+	w.wantBill(job, 60_000, 20_000, 0)
+}
+
+func TestDatesCorrectAKeptRecord(t *testing.T) {
+	for _, inBackup := range []bool{true, false} {
+		w := newWorld(t)
+		backup := w.backUp()
+		job := w.start("7", 1, 2)
+		if inBackup {
+			backup = w.backUp()
+		}
+		w.pass(20_000)
+		w.end(job, 0, Noticed)
+		w.pass(2000)
+		kept := w.last(job)
+		w.restore(backup, 2)
+		offer := func() {
+			w.pass(1000)
+			w.collector.Yield(&kept, ranges.Of(1, 2))
+			w.pass(1000)
+		}
+		offer()
+		w.end(job, 4000, Dated)
+		w.entry(func() { w.book.Resize(w.book.RunsOf("7"), noon+10_000, noon+20_000, ranges.Of(1), "") })
+		if offer(); w.wantBill(job, 60_000, 30_000, 0).Corrects != kept.Number {
+			t.Errorf("%+v does not correct %+v", w.last(job), kept)
+		}
+	}
+}
