@@ -34,7 +34,8 @@ type borrower struct {
 	heard clock.Time    // 0 for never
 	named clock.Time    // when an offer first had a base
 	roots wire.RootList // the site's, as last told, until the log has them
-	ahead int64         // by how many milliseconds the hall's clocks are ahead of the site's
+	rival rival
+	ahead int64 // by how many milliseconds the hall's clocks are ahead of the site's
 
 	rivals   *allocate.Rivals // as the site last told, or nil; it is replaced whole
 	census   state.Census
@@ -49,6 +50,7 @@ type borrower struct {
 	fitted       uint64      // the revision of the last entry that said that the leases fit
 	proving      question    // what the sensors are being asked for the site; zero for nothing
 	proven       uint64      // the sensors have shown every cut before the summary with this number
+	parting      uint64      // the first summary since a leaving hall has waited only for that; 0 for none
 }
 
 // followTie begins or ends the borrowing, once the cluster has joined a site or left it.
@@ -76,6 +78,10 @@ func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffe
 	if m.HallID != tie.HallID || m.Offer.Session != b.session() || m.Offer.Leader.Epoch < tie.Base.Version.Epoch {
 		return
 	}
+	// A restore of the site may be a rehearsal, so the hall follows it only if it hears nothing else for a while.
+	if known := max(tie.Base.Version.Epoch, b.offer.Offer.Leader.Epoch); known != 0 && m.Offer.Leader.Epoch > known && !b.rival.outlasts(now) {
+		return
+	}
 	usable := m.Base.Watts != 0 && (tie.Base.Watts != 0 || tie.Joining) && !tie.Leaving && b.loan.Linger().Within(tie.Known)
 	room, budget := b.loan.Room(), b.budget()
 	if !b.loan.Accept(now, &m.Offer, m.From, usable) {
@@ -84,7 +90,7 @@ func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffe
 	if b.named == 0 && m.Base.Watts != 0 {
 		b.named, l.due = now, now
 	}
-	b.offer, b.from, b.heard, l.news = *m, from, now, true
+	b.offer, b.from, b.heard, b.rival, l.news = *m, from, now, rival{}, true
 	b.compareClocks(now, m)
 	if b.loan.Room() < room || b.budget() != budget {
 		l.due = now // or the kernel would cut all enclaves alike
@@ -106,7 +112,12 @@ func (b *borrower) receivePong(m *wire.HallPong) {
 }
 
 func (b *borrower) receiveRoots(m *wire.RootsForHall) {
-	if b != nil && m.HallID == b.leader.state.Tie.HallID && m.List.Replaces(b.leader.state.Tie.Listed) {
+	if b == nil {
+		return
+	}
+	tie := b.leader.state.Tie
+	ofRestore := tie.Base.Watts != 0 && m.List.Epoch > tie.Base.Version.Epoch // that the hall does not follow yet
+	if m.HallID == tie.HallID && m.List.Replaces(tie.Listed) && !ofRestore {
 		b.roots, b.leader.news = m.List, true
 	}
 }
@@ -220,6 +231,17 @@ func (b *borrower) unproven() uint64 {
 	return 0
 }
 
+// mayPart reports whether a leaving hall has given its loan back, and its sensors have shown that since.
+func (b *borrower) mayPart(now clock.Time) bool {
+	l := b.leader
+	if !l.state.MayPart() || b.loan.Holding() > 0 || l.totals(now).Excess > 0 {
+		b.parting = 0
+		return false
+	}
+	b.parting = cmp.Or(b.parting, b.last.Summary.Renewal.Number+1)
+	return b.proven >= b.parting
+}
+
 // summarize renews the loan, at once if there is news for the site. It returns when the next summary is due.
 func (b *borrower) summarize(now clock.Time) clock.Time {
 	l, s := b.leader, b.leader.state
@@ -229,7 +251,7 @@ func (b *borrower) summarize(now clock.Time) clock.Time {
 		return clock.Never
 	}
 	terms, holding := s.Terms(), b.loan.Holding()
-	terms.Left = b.last.Terms.Left || s.MayPart() && holding == 0
+	terms.Left = b.last.Terms.Left || b.mayPart(now)
 	urgent := b.urgent != 0 && b.urgent <= l.root.barriers
 	hasNews := urgent || terms != b.last.Terms || holding < b.holding || b.demand.Differs(&b.told, b.offer.Offer.Level) ||
 		b.offer.Offer.Proving && b.unproven() != b.last.Summary.Unproven

@@ -68,6 +68,9 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	known := e != nil && e.Hall.Serial == m.Serial
 	if known {
 		e.complete(&report)
+	} else if m.Terms.Left && m.Serial <= l.state.Revision { // it was removed before it heard that the site knows
+		farewell := wire.Offer{Tenure: wire.Tenure{Session: report.Leader}, Leader: l.fence, Seq: m.Summary.Seen + 1}
+		l.root.out.Send(from, &wire.HallOffer{HallID: m.HallID, Left: true, Offer: farewell})
 	}
 	l.state.DropNewerFields(&report) // as the log would, or the terms would be news for ever
 	inOffice := known && e.Fence != 0 && e.Manager == report.Leader
@@ -102,18 +105,23 @@ func (e *enclave) isCopy(r *state.HallReport) bool {
 	return e.Fence != 0 && r.Leader != e.Manager && r.Terms.Base.Watts == 0 && e.Hall.Terms.Base.Watts != 0
 }
 
-// rival is a copy of a hall's cluster that has been heard since the hall last was.
+// rival is a restored or rebuilt copy of a hall or a site, which has been heard since the original last was.
 type rival struct {
 	heard clock.Time
 	alone time.Duration // for how long in all, without its silences
 }
 
+// outlasts takes in a message of the copy, and reports whether the original would have been heard by now.
+func (r *rival) outlasts(now clock.Time) bool {
+	r.heard, r.alone = now, r.alone+min(now.Sub(cmp.Or(r.heard, now)), offers.Silence)
+	return r.alone > offers.GiveUpAfter
+}
+
 // yieldsTo takes in that a copy was heard, and reports whether it may take the hall's place. It may be a rehearsal, so the hall must
 // have fallen silent. A site that was paused or cut off has heard nobody, so the copy must also have been heard alone for a while.
 func (e *enclave) yieldsTo(now clock.Time, other wire.Session) bool {
-	r := &e.tenure.rival
-	r.heard, r.alone = now, r.alone+min(now.Sub(cmp.Or(r.heard, now)), offers.Silence)
-	return other.Run >= e.Manager.Run && (e.Hall.Outside() || e.abandoned(now) && r.alone > offers.GiveUpAfter)
+	outlasted := e.tenure.rival.outlasts(now)
+	return other.Run >= e.Manager.Run && (e.Hall.Outside() || e.abandoned(now) && outlasted)
 }
 
 // lapseHalls stops counting what silent halls had beyond their bases and loans, once that has run out. A cluster

@@ -60,7 +60,8 @@ func (t *Tie) isFor(ticket *Ticket) bool {
 // joinSite takes the request's time, in Unix milliseconds.
 func (s *State) joinSite(t *Ticket, at int64) {
 	tie := Tie{Joined: s.Revision, Holder: crc32.ChecksumIEEE(t.Key[:]), Joining: true, New: true}
-	if s.renewsTie(t) {
+	renews := s.renewsTie(t)
+	if renews {
 		if tie = *s.Tie; s.Format() >= Format5 {
 			tie.Declared, tie.Unanswered = s.Revision, true
 		}
@@ -71,7 +72,7 @@ func (s *State) joinSite(t *Ticket, at int64) {
 	if rank := uint64(max(at-rankSlack, 0)) * (revisionsPerSecond / 1000); rank > s.Revision+s.RankLead && s.Format() >= Format5 {
 		s.RankLead = rank - s.Revision
 	}
-	s.awaitTie(JoinSite)
+	s.awaitTie(JoinSite, renews)
 }
 
 // rankAfterRecovery drops the lead, since the new revisions follow from the time. But if the clocks have been set

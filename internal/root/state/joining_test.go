@@ -71,3 +71,16 @@ func TestAHallWithANewSecretKeepsItsPlaceByItsFirstTicket(t *testing.T) {
 	l.ask(rewrapped, "")
 	l.is("it is the same cluster to its site, even after a wrong ticket", l.Tie.Holder == holder)
 }
+
+func TestARepeatedJoiningOrLeavingReplacesNothing(t *testing.T) {
+	l := newJoiner(t, 0)
+	wrong := l.Tie.Joined
+	join := l.ask(joinWith(2, 0), "")
+	l.ask(joinWith(2, 0), "")
+	l.tell(TieUpdate{Base: baseAt(3000, 9), Fit: new(l.SpareOf(3000)), Heard: l.Tie.Declared})
+	l.is("only another ticket replaces a joining", l.Enforced(join) && l.Outcome(wrong).ReplacedBy == join)
+	leave := l.ask(Request{Kind: LeaveSite}, "")
+	l.ask(Request{Kind: LeaveSite}, "")
+	l.tell(TieUpdate{Left: true})
+	l.is("the first leaving is enforced", l.Enforced(leave))
+}

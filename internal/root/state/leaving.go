@@ -11,7 +11,7 @@ func (s *State) planLeave(r *Request) (func(), *Refusal) {
 	}
 	return func() {
 		s.leaveSite(r.Force)
-		s.awaitTie(LeaveSite)
+		s.awaitTie(LeaveSite, true)
 		if r.Force {
 			s.endTie()
 		}

@@ -54,8 +54,10 @@ type TieUpdate struct {
 // LastBase returns the last base that the hall knows of, which a recovery may have outdated, or 0.
 func (t *Tie) LastBase() power.Watts { return cmp.Or(t.Base.Watts, t.Awaited.Watts, t.Former) }
 
-func (s *State) awaitTie(kind Kind) {
-	s.markReplaced(func(p Pending) bool { return p.Kind == JoinSite || p.Kind == LeaveSite })
+// awaitTie makes a joining or a leaving pending. One that repeats those of its kind undoes none of them.
+func (s *State) awaitTie(kind Kind, repeats bool) {
+	keeps := repeats && !s.pendingIsFull() && s.Format() >= Format5
+	s.markReplaced(func(p Pending) bool { return (p.Kind == JoinSite || p.Kind == LeaveSite) && (p.Kind != kind || !keeps) })
 	s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: kind})
 }
 

@@ -657,3 +657,45 @@ func TestSiteHoldsOnlyWhatASilentHallsHeldNodesCanHave(t *testing.T) {
 		})
 	}
 }
+
+func TestAHallDoesNotPartBeforeItsSensorsShowTheCut(t *testing.T) {
+	for _, device := range []string{"ideal", "inband", "bmc"} {
+		t.Run(device, func(t *testing.T) {
+			s := newSiteScript(t, device, 0)
+			s.east.disobey(s.east.world.nodes[0])
+			s.east.ask(state.Request{Kind: state.LeaveSite})
+			if s.wait(20 * time.Second); s.log.state.Enclave(s.east.name).Hall.Terms.Overdrawn == 0 || s.east.log.state.Tie == nil {
+				t.Fatal("the hall has parted, or the site has not heard of the device")
+			}
+		})
+	}
+}
+
+func TestAHallThatIsRemovedBeforeItHearsSoEndsItsLeaving(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	heal := s.lose(s.between(processesOf(s.roots), processesOf(s.east.roots), true))
+	s.east.ask(state.Request{Kind: state.LeaveSite})
+	s.until("the site knows", func() bool { return s.log.state.Enclave(s.east.name).Hall.Outside() })
+	s.save(state.Request{Kind: state.RemoveHall, Name: s.east.name})
+	heal()
+	s.until("the hall has left", func() bool { return s.east.log.state.Tie == nil })
+}
+
+func TestAHallFollowsNoRestoreOfASiteThatItStillHears(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	before, leader := s.east.log.state.Tie, s.east.leader()
+	offer := wire.HallOffer{HallID: before.HallID, Base: before.Base}
+	offer.Base.Version.Epoch++
+	offer.Offer.Session, offer.Offer.Leader = s.log.state.Enclave(s.east.name).Manager, offer.Base.Version
+	list := wire.RootsForHall{HallID: before.HallID, List: wire.RootList{RootsVersion: wire.RootsVersion{Epoch: offer.Base.Version.Epoch, Index: 9}}}
+	list.List.Addresses[0] = s.leader().addr.String()
+	for range 50 {
+		offer.Offer.Seq++
+		leader.root.Receive(leader.now(), s.leader().addr, &offer)
+		leader.root.Receive(leader.now(), s.leader().addr, &list)
+		s.wait(100 * time.Millisecond)
+	}
+	if tie := s.east.log.state.Tie; tie.Base != before.Base || tie.Listed != before.Listed || !s.east.has(siteCap/2) {
+		t.Fatal("the hall has followed the rehearsal")
+	}
+}
