@@ -68,8 +68,10 @@ func (m *Manager) senderOf(now clock.Time, from netip.AddrPort, r *wire.Report) 
 	switch n := m.memberOf(r); {
 	case n == nil:
 	case !n.lease.Accepts(r):
-		if from == n.listed {
+		if from == n.listed || r.Run != 0 && r.Run == n.resident.run {
 			n.lease.HearSuccessor(now, r)
+		} else if n.Successor != 0 && r.Hardware == n.Successor { // it may be on a second network
+			n.askWhoResides()
 		}
 	case from == n.listed:
 		n.resident.run = r.Run

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -103,5 +104,23 @@ func TestAnAgentThatRestartsAtAnotherPortKeepsItsLease(t *testing.T) {
 	d.reportFrom(unlisted, 2, until)
 	if d.wait(4 * tick); d.granted().Run != 2 {
 		t.Errorf("the last grant is %+v", d.granted())
+	}
+}
+
+func TestARebootEndsAHoldOnASecondNetworkToo(t *testing.T) {
+	for resident, ends := range map[uint64]bool{2: true, 3: false} {
+		d := newServingDesk(0)
+		m := d.members["n1"].Member
+		m.Hold, m.Successor, m.Leaving = datasheet.NeverReclaim, 77, 9
+		d.hear(&wire.Roster{Tenure: d.tenure, Page: wire.Page{Version: 9, Total: 1}, Members: []wire.Member{m}})
+		d.probes = map[netip.AddrPort]wire.Probe{}
+		for range 10 {
+			d.Receive(d.now, unlisted, &wire.Report{Node: "n1", Run: 2, Hardware: 77, Fence: d.tenure.Fence, Clock: d.now})
+			d.hear(&wire.Announce{Node: "n1", Run: resident, Echo: d.probes[m.Addr].Echo})
+			d.wait(time.Second)
+		}
+		if released := d.members["n1"].lease.Released(); released != ends {
+			t.Errorf("run %d answers at its address, and it is released: %v", resident, released)
+		}
 	}
 }

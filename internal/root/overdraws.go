@@ -53,6 +53,9 @@ func (l *leader) noteAnnouncedOverdraw(m *wire.Announce) {
 	}
 	for _, stray := range l.state.StraysOf(m.Node) {
 		u, draw := &l.next.update, overdrawAfter(stray.Overdraw, reading)
+		if l.state.IsUnguardedTwin(stray) {
+			draw = m.Hardware.Max
+		}
 		if announced(stray.Hardware) && stray.Cause != state.StrayRefused && draw != stray.Overdraw && len(u.Strays) < maxOverdraws {
 			u.Strays, l.news = append(u.Strays, state.StrayOverdraw{Node: m.Node, ID: m.Hardware.ID, Draw: draw}), true
 		}

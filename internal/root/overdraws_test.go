@@ -55,3 +55,17 @@ func TestReadingsOfAnOlderRosterShowAnOverdraw(t *testing.T) {
 		t.Error("the overdraw is not on record")
 	}
 }
+
+func TestASecondMachineThatOnlyWatchesCountsAtItsHighestSetting(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announceFrom(agentAddr, 7, 1)
+	watching := datasheet.Hardware{ID: 8, Sheet: *d.state.Node("n1").Sheet}
+	watching.Mode = datasheet.Watch
+	for range 3 {
+		d.wait(time.Second)
+		d.Receive(d.now, otherAddr, &wire.Announce{Node: "n1", Run: 2, Floor: 1200, Hardware: watching, Within: true})
+	}
+	if d.wait(time.Second); d.state.Overdraws().SetAside != watching.Max-1200 {
+		t.Errorf("the overdraws are %+v", d.state.Overdraws())
+	}
+}

@@ -72,7 +72,7 @@ func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
 	if tooSoon || mayWait && l.lacksReadings(c) {
 		return false
 	}
-	c.request.Heard, c.looked = l.heardOf(c), now
+	c.request.Heard, c.request.Succeeded, c.looked = l.heardOf(c), l.succeededOf(c), now
 	switch late := c.late(); {
 	case late != nil:
 		c.done(state.Result{}, late)
@@ -92,7 +92,7 @@ func (l *leader) beginOff(now clock.Time, c *offCheck) {
 	c.probing, c.asked = l.agents.ProbingOf(&c.request, c.names), now
 	c.probing.Enclaves = map[string]bool{}
 	for _, name := range c.names {
-		if n := l.state.Node(name); n != nil && !c.request.Spare {
+		if n := l.state.Node(name); n != nil && !l.sparesOwn(c, name) {
 			c.probing.Enclaves[n.Enclave] = true
 		}
 	}
@@ -170,7 +170,7 @@ func (l *leader) heardOf(c *offCheck) string {
 	}
 	var heard []string
 	for _, name := range c.names {
-		if answering[name] && !c.request.Spare || l.agents.Runs(name, c.request.Spare) {
+		if answering[name] && !l.sparesOwn(c, name) || l.announces(c, name) {
 			heard = append(heard, name)
 		}
 	}
@@ -178,4 +178,31 @@ func (l *leader) heardOf(c *offCheck) string {
 		return hostlist.Compress(heard[:maxNamedHeard]) + ",..."
 	}
 	return hostlist.Compress(heard)
+}
+
+// sparesOwn reports whether the request leaves out the machine that has a node's lease. `--spare` does, unless that one only holds up its successor.
+func (l *leader) sparesOwn(c *offCheck, name string) bool {
+	return c.request.Spare && !l.state.HoldsUpSuccessor(l.state.Node(name))
+}
+
+// announces reports whether the leader hears a machine that the request says is down.
+func (l *leader) announces(c *offCheck, name string) bool {
+	n := l.state.Node(name)
+	// A successor that answers no probe may be the very machine that was powered down, and the other may only hang.
+	successorRuns := c.request.Spare && l.state.HoldsUpSuccessor(n) && (!c.probing.AllProbed() || l.agents.HeardSuccessorSince(n, c.probing.Began))
+	if successorRuns {
+		return l.agents.HearsOwn(name)
+	}
+	return l.agents.Runs(name, c.request.Spare)
+}
+
+// succeededOf returns the request's Succeeded.
+func (l *leader) succeededOf(c *offCheck) string {
+	var names []string
+	for _, name := range c.names {
+		if n := l.state.Node(name); c.request.Spare && l.state.HoldsUpSuccessor(n) && l.agents.HeardSuccessorSince(n, c.probing.Began) {
+			names = append(names, name)
+		}
+	}
+	return hostlist.Compress(names)
 }

@@ -72,12 +72,14 @@ type twin struct {
 	node          string
 	served, other netip.AddrPort
 	runs          bool // otherwise it may be the served machine itself, before a reboot
+	waits         bool // for the hold of the served machine, which is silent
 }
 
 func captureTwins(r *root.Root, strays []state.Stray) (twins []twin) {
 	for _, stray := range strays {
 		if stray.Cause == state.StrayTwin && (stray.Heard || !stray.Assumed) {
-			twins = append(twins, twin{stray.Node, r.State().Node(stray.Node).Addr, stray.Addr, r.HearsStray(stray.Node)})
+			n := r.State().Node(stray.Node)
+			twins = append(twins, twin{stray.Node, n.Addr, stray.Addr, r.HearsStray(stray.Node), r.State().HoldsUpSuccessor(n)})
 		}
 	}
 	return twins
@@ -97,6 +99,10 @@ func describeTwins(twins []twin, reserved power.Watts) string {
 	}
 	first := slices.MinFunc(twins, func(a, b twin) int { return cmp.Or(cmp.Compare(a.node, b.node), a.other.Compare(b.other)) })
 	served, other := cmp.Or(addressOf(first.served), "no address yet"), cmp.Or(addressOf(first.other), "an unknown address")
+	if first.runs && first.waits {
+		return fmt.Sprintf("%s runs at %s, and stays at its floor because its earlier machine at %s is silent and may only hang%s. "+
+			"If the earlier ones have rebooted at new addresses or are down, say `wattlease node off --spare`", first.node, other, served, more)
+	}
 	if first.runs {
 		return fmt.Sprintf("two machines have one name: %s is served at %s and also runs at %s%s. Only one gets a lease, and %v is reserved for the others. "+
 			"Power those down, then say `wattlease node off --spare`", first.node, served, other, more, reserved)

@@ -32,7 +32,7 @@ func TestWarningsNameTheirCauseAndAreDocumented(t *testing.T) {
 			{Node: "n7", Floor: 1200, Cause: state.StrayRefused, Heard: true},
 			{Node: "n8", Floor: 3100, Cause: state.StrayOff, Assumed: true},
 		},
-		twins: []twin{{"n6", first, second, true}}, unheard: []string{"n9"}, foundFloor: []string{"m1"},
+		twins: []twin{{"n6", first, second, true, false}}, unheard: []string{"n9"}, foundFloor: []string{"m1"},
 		mismatches: []mismatch{{"m2", &datasheet.Sheet{Range: datasheet.Range{Min: 300, Max: 900}}, &datasheet.Sheet{Range: datasheet.Range{Min: 400, Max: 900}}}},
 	}
 	s.view = root.View{Lag: 404 * time.Millisecond, Managers: []root.ManagerView{

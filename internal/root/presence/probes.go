@@ -44,6 +44,7 @@ type probingKey struct {
 type Probing struct {
 	machines  []wire.Target
 	Enclaves  map[string]bool // of the request's nodes, at its latest try
+	Began     clock.Time      // when the request was first tried
 	sent      int
 	nextRound clock.Time
 	wanted    clock.Time // when a request last waited for it
@@ -58,6 +59,7 @@ func (h *Listener) ProbingOf(r *state.Request, names []string) *Probing {
 	}
 	if p := ps.byRequest[key]; p == nil || p.decided {
 		ps.byRequest[key] = newProbing(h.state, names, r.Spare)
+		ps.byRequest[key].Began = h.Time
 	}
 	ps.byRequest[key].wanted = h.Time
 	return ps.byRequest[key]
@@ -74,7 +76,7 @@ func newProbing(s *state.State, names []string, spare bool) *Probing {
 		for _, stray := range s.StraysOf(name) {
 			add(name, stray.Addr, stray.FoundIn)
 		}
-		if n := s.Node(name); n != nil && !spare {
+		if n := s.Node(name); n != nil && (!spare || s.HoldsUpSuccessor(n)) {
 			add(name, n.Addr, n.FoundIn)
 		}
 	}

@@ -63,3 +63,13 @@ func (h *Listener) Handovers(now clock.Time) (handovers []state.Handover) {
 	}
 	return handovers
 }
+
+// HeardSuccessorSince reports whether the second machine that was last heard under the node's name is its
+// successor, and was heard after a time on the listening clock.
+func (h *Listener) HeardSuccessorSince(n *state.Node, since clock.Time) bool {
+	last, heard := h.current[speaker{n.Name, true}]
+	if !heard {
+		last, heard = h.previous[speaker{n.Name, true}]
+	}
+	return heard && last.at > since && last.id == n.Successor.Hardware.ID
+}

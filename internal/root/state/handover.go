@@ -35,10 +35,11 @@ func (s *State) finishHandover(n *Node) {
 	}
 }
 
-// changeMachine makes the former machine a stray, unless it and its successor are one machine before and after a reboot.
+// changeMachine makes the former machine a stray, unless it is said to be down, or it and its successor are one machine before and after a reboot.
 func (s *State) changeMachine(n *Node) (rebooted bool) {
 	former, next := n.asStray(), *n.Successor
-	n.Successor = nil
+	saidDown := n.WasDown && s.Format() >= Format5
+	n.Successor, n.WasDown = nil, false
 	// A successor that is no stray was heard at the node's own address. Ports are not compared: a late
 	// announcement may have put an older one back since, and the one machine's floor would be reserved twice.
 	sameMachine := former.Addr.Addr() == next.Addr.Addr()
@@ -53,7 +54,9 @@ func (s *State) changeMachine(n *Node) (rebooted bool) {
 	s.adopt(n, next)
 	s.awaitConfirmation(n)
 	if !sameMachine {
-		s.addStray(former)
+		if !saidDown {
+			s.addStray(former)
+		}
 		return false
 	}
 	// Only one machine is at that address. But the announcement may have been a late one

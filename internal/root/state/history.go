@@ -178,6 +178,7 @@ func record(r *Request, result Result) *Change {
 		times.Offsets, c.Request.Times = nil, &times
 	}
 	c.Request.Omitted = len(r.Circuits) - len(c.Request.Circuits)
+	c.Request.Succeeded = ""
 	if len(r.Nodes) > maxRecordedNodes {
 		c.Request.Nodes = r.Nodes[:maxRecordedNodes] + "..."
 	}

@@ -62,6 +62,23 @@ func (s *State) SuccessorKey(n *Node) uint32 {
 	return 0
 }
 
+// HoldsUpSuccessor reports whether the node's lease waits for its hold, to pass to a machine at another address.
+// Only an operator can say that the first machine is down, and not hung.
+func (s *State) HoldsUpSuccessor(n *Node) bool {
+	return s.Format() >= Format5 && n != nil && n.Hold() != 0 && n.Successor != nil && s.SuccessorKey(n) == 0
+}
+
+// holdsUpRemoval reports whether the node's removal waits for the hold of a machine that can never answer, as its key has ended.
+func (s *State) holdsUpRemoval(n *Node) bool {
+	return s.Format() >= Format5 && n != nil && n.Hold() != 0 && n.Stage() == BeingRemoved && s.KeyIsUnused(n.Name)
+}
+
+// endHold takes an operator's word that the machine which is losing the node's lease is powered down.
+func (s *State) endHold(n *Node) {
+	n.Down, n.WasDown = n.Target == "", n.Target != ""
+	s.touchHold(n)
+}
+
 // LongestHold returns the most cautious hold of the enclave's members. It changes only with Roster.
 func (e *Enclave) LongestHold() (longest datasheet.Hold) {
 	if e.Hall != nil {

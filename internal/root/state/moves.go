@@ -168,7 +168,6 @@ func (s *State) transfer(released []*Node) {
 		}
 		s.join(n)
 		if n.Successor != nil {
-			n.WasDown = false
 			s.finishHandover(n)
 		} else if n.WasDown {
 			s.forgetMachine(n)

@@ -32,7 +32,7 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 	for _, name := range names {
 		hasStrays := len(s.strays[name]) > 0
 		switch {
-		case r.Spare && !hasStrays:
+		case r.Spare && !hasStrays && !s.holdsUpRemoval(s.nodes[name]):
 			return nil, refuse(NotFound, "no second machine is known under the name %s", name)
 		case s.registered(name) == nil && !hasStrays:
 			return nil, unknownName(name)
@@ -54,7 +54,7 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 		return nil, refusal
 	}
 	if r.Spare { // the nodes themselves stay as they are
-		return func() { s.forgetStrays(names) }, nil
+		return func() { s.forgetSpares(names, r.Succeeded) }, nil
 	}
 	return s.pursue(Pending{Kind: NodesOff}, names, func() {
 		s.forgetStrays(names)
@@ -86,6 +86,23 @@ func switchedOnSince(nodes []*Node, r *Request) (names []string) {
 		}
 	}
 	return names
+}
+
+// forgetSpares takes the word that under those names, every machine is down but the one that runs as the node.
+func (s *State) forgetSpares(names []string, succeeded string) {
+	runsAnother := map[string]bool{}
+	_ = hostlist.Each(succeeded, func(name []byte) { runsAnother[string(name)] = true }) // the leader made the list
+	var others []string
+	for _, name := range names {
+		n := s.nodes[name]
+		if runsAnother[name] && s.HoldsUpSuccessor(n) || s.holdsUpRemoval(n) {
+			s.endHold(n)
+		}
+		if !runsAnother[name] {
+			others = append(others, name)
+		}
+	}
+	s.forgetStrays(others)
 }
 
 // forgetStrays frees the floors of the machines under those names that get no lease.

@@ -63,8 +63,9 @@ type Request struct {
 	Heard  string             `cbor:",omitempty"`            // set by the leader: some of Nodes that are not off
 	Waited int64              `cbor:",omitempty"`            // for how many milliseconds before it arrived the caller had been trying
 
-	Overtaken   string `cbor:",omitempty"` // set by the leader: some of Nodes that a later request switches on
-	WereRemoved bool   `cbor:",omitempty"` // set by the leader: its history has the removal of all of Nodes that the state does not know
+	Succeeded   string `cbor:",omitempty" format:"5"` // set by the leader, with Spare: those of Nodes on which only the successor runs
+	Overtaken   string `cbor:",omitempty"`            // set by the leader: some of Nodes that a later request switches on
+	WereRemoved bool   `cbor:",omitempty"`            // set by the leader: its history has the removal of all of Nodes that the state does not know
 
 	Refused *Refusal `cbor:",omitempty" format:"5"` // set by the leader, for a cause that the state cannot see; the request is only recorded
 

@@ -183,7 +183,7 @@ type Node struct {
 	MoveSince uint64 // oldest request that waits for it to move
 	Home      string `cbor:",omitempty"` // where it returns to, if it is off or being switched off
 	Down      bool   `cbor:",omitempty"` // an operator says that it is powered down, and it has not been heard since
-	WasDown   bool   `cbor:",omitempty"` // it was Down when it was switched on, and has since been neither heard nor released
+	WasDown   bool   `cbor:",omitempty"` // its machine was said to be down, though the node is on, and has since been neither heard nor released
 	OnAt      int64  `cbor:",omitempty"` // the At of the last request that added it or switched it on, even if it was on already
 
 	// See floors.go.

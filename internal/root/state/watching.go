@@ -20,6 +20,12 @@ func (n *Node) Unguarded() bool {
 	return n.Hardware != nil && meant != datasheet.Watch && n.Hardware.Mode != meant && n.Hardware.Mode != datasheet.Enforce
 }
 
+// IsUnguardedTwin is like Unguarded, for a second machine under a node's name.
+func (s *State) IsUnguardedTwin(stray Stray) bool {
+	n := s.registered(stray.Node)
+	return n != nil && (&Node{Sheet: n.Sheet, Hardware: stray.Hardware}).Unguarded()
+}
+
 func (n *Node) watched() bool { return n.Sheet.Mode == datasheet.Watch || n.Unguarded() }
 
 // watchedIf completes the sums of one machine, after withOverdraw.

@@ -107,8 +107,9 @@ func (c *checker) saved(r *state.Request) {
 		_, own := n.reserve(c.state)
 		switch {
 		case r.Kind == state.NodesOff:
-			n.counted = n.counted && r.Spare && own != nil
-			if !r.Spare && n.mayOverstay() {
+			ownIsOff := !r.Spare || own != nil && (own.Down || own.WasDown) // --spare also covers one that is losing the lease
+			n.counted = n.counted && !ownIsOff && own != nil
+			if ownIsOff && n.mayOverstay() {
 				c.excuseKept(n)
 			}
 		case own == nil || !n.counted || *own.Hardware != n.Describe(): // the roots have yet to hear of this machine
