@@ -30,7 +30,7 @@ const HeaderBegan = "Wattlease-Began-Ms"
 // These keep a change that the network has held up from being saved after its client has given up. Both are in Unix
 // milliseconds. A try gets CodeLate if it is not in the log by HeaderDeadline, or does not arrive within MaxTransit of
 // HeaderSent. The second also shows a client that its clock is wrong. It then counts its deadline from the Problem's NowMS, and
-// leaves HeaderSent out.
+// leaves HeaderSent out. That deadline should be short, and grow with each such answer.
 const (
 	HeaderDeadline = "Wattlease-Deadline-Ms"
 	HeaderSent     = "Wattlease-Sent-Ms"

@@ -39,8 +39,9 @@ type call struct {
 	open         atomic.Int32 // tries that were sent and not answered with a clear no
 	slowLeader   atomic.Int32 // the id of a root that said that it leads, shortly before the call's time was up
 
-	deadline      time.Time
-	rootsDeadline atomic.Int64 // the same in Unix milliseconds by the roots' clocks, once one has told its time
+	deadline   time.Time
+	lates      atomic.Int32 // tries that came too late
+	rootsAhead atomic.Int64 // of this machine's clock in milliseconds, by the last of their answers
 }
 
 // try is the result of sending a call to one root.
@@ -256,7 +257,7 @@ func (c *Client) send(ctx context.Context, r *call, root int, how route) ([]byte
 		r.open.Add(-1)
 	}
 	if problem.Code == api.CodeLate {
-		r.rootsDeadline.Store(r.deadlineFrom(problem.NowMS))
+		r.noteLate(problem.NowMS)
 	}
 	return nil, fromOlderRoot(problem)
 }

@@ -12,14 +12,17 @@ import (
 func (r *call) date(header http.Header) {
 	header.Set(api.HeaderWaited, fmt.Sprint(time.Since(r.began).Milliseconds()))
 	header.Set(api.HeaderBegan, fmt.Sprint(r.began.UnixMilli()))
-	deadline := r.rootsDeadline.Load()
-	if deadline == 0 {
-		now := time.Now().UnixMilli()
+	now, left := time.Now().UnixMilli(), time.Until(r.deadline).Milliseconds()
+	if lates := r.lates.Load(); lates == 0 {
 		header.Set(api.HeaderSent, fmt.Sprint(now))
-		deadline = r.deadlineFrom(now)
+	} else { // the clock may be wrong, or the link slow, so each try gets twice as long as the one before
+		now, left = now+r.rootsAhead.Load(), min(left, api.MaxTransit<<min(lates, 20))
 	}
-	header.Set(api.HeaderDeadline, fmt.Sprint(deadline))
+	header.Set(api.HeaderDeadline, fmt.Sprint(now+left))
 }
 
-// deadlineFrom returns the call's deadline on a clock that now shows that time.
-func (r *call) deadlineFrom(nowMS int64) int64 { return nowMS + time.Until(r.deadline).Milliseconds() }
+// noteLate takes the roots' time from an answer with api.CodeLate.
+func (r *call) noteLate(nowMS int64) {
+	r.rootsAhead.Store(nowMS - time.Now().UnixMilli())
+	r.lates.Add(1)
+}

@@ -28,7 +28,7 @@ func TestAClientWithAWrongClockCountsItsDeadlineByTheRoots(t *testing.T) {
 		config := serve(t, leader(answer, answer))
 		config.Timeout = time.Minute
 		err := setCap(t.Context(), t, config)
-		if left := deadline - theirs; err != nil || len(sent) != 2 || left <= 0 || left > 60_000 {
+		if left := deadline - theirs; err != nil || len(sent) != 2 || left <= 0 || left > 3*api.MaxTransit {
 			t.Errorf("got %v after %d tries, with %d ms left by the roots' clocks", err, len(sent), left)
 		}
 	})

@@ -14,6 +14,7 @@ A site that never revoked the token has the same bytes, and there the token must
 
 - `--accept-loss` and `restore` could refuse the file's token and make a new one, for the operator to fetch from a root's machine. That refuses the token of every site that never
   revoked it, in the middle of a disaster, and a plain `--create` would still admit the old one.
+- Only a directory with no note of the creation could refuse the token. That would mend this script, but not a copy made a day later, and `revoke-again-locks-out` needs the token of such a copy to work.
 - Managers could remember revoked tokens. They keep nothing on disk, so that helps only while one runs on, and only from its first heartbeat. No promise could rest on it.
 
 **What avoids it.** Name another admin in the copy when the token is revoked, as [security.md](../../../docs/security.md#after-a-recovery) says.

@@ -8,6 +8,4 @@
 
 **Fix.** A body of up to 64 KiB is timed too.
 
-**Left.** After one `late` answer, only the command's timeout bounds its further tries.
-
 **Tests.** `TestAChangeWhoseBodyWasHeldUpIsNotSaved`.

@@ -2,7 +2,7 @@
 
 **Found by** a model, by reading the code.
 
-**How it showed.** It would bring back [the return of replaced roots](replaced-roots-take-nodes-back.md).
+**How it showed.** Rebuilt roots leased the first day's cap (`faults/recovery/new-cluster-file-forgets-epoch.sh`). It would also bring back [the return of replaced roots](replaced-roots-take-nodes-back.md).
 
 **Cause.** The cache's name was a hash of the file's roots and of the key.
 

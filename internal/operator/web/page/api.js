@@ -37,8 +37,10 @@ export function sleep(ms) {
 /** Tells the roots when a change is given up, so that they do not save it later. */
 class Deadline {
   #at = performance.now() + CHANGE_MS;
-  /** The same in Unix milliseconds by the roots' clocks, once one has told its time. */
-  #theirs = 0;
+  /** How far the roots' clocks are ahead of performance.now(), once one has told its time. */
+  #ahead = 0;
+  /** How long a try may then take. It doubles with each that was late. */
+  #tryMs = 500;
 
   leftMs() {
     return Math.floor(this.#at - performance.now());
@@ -46,12 +48,16 @@ class Deadline {
 
   /** @param {number} nowMs */
   hear(nowMs) {
-    this.#theirs = nowMs + this.leftMs();
+    this.#ahead = nowMs - performance.now();
+    this.#tryMs *= 2;
   }
 
   /** @returns {Record<string, string>} */
   headers() {
-    if (this.#theirs) return { "Wattlease-Deadline-Ms": String(this.#theirs) };
+    if (this.#ahead) {
+      const theirs = Math.floor(performance.now() + this.#ahead);
+      return { "Wattlease-Deadline-Ms": String(theirs + Math.min(this.leftMs(), this.#tryMs)) };
+    }
     return { "Wattlease-Sent-Ms": String(Date.now()), "Wattlease-Deadline-Ms": String(Date.now() + this.leftMs()) };
   }
 }
