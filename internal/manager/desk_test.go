@@ -19,8 +19,9 @@ type desk struct {
 	tenure wire.Tenure
 	offer  wire.Offer // the last one made
 
-	// What the manager has sent: all its grants, and the last of each other kind.
+	// What the manager has sent: all its grants and seconds, and the last of each other kind.
 	grants   []wire.Grant
+	drawn    []wire.Drawn
 	summary  wire.Summary
 	call     wire.Call
 	progress wire.Step
@@ -72,6 +73,8 @@ func (d *desk) Send(to netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Grant:
 		d.grants = append(d.grants, *m)
+	case *wire.Drawn:
+		d.drawn = append(d.drawn, *m)
 	case *wire.Summary:
 		d.summary = *m
 	case *wire.RelayedAnnounce:

@@ -1,9 +1,11 @@
 package manager
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -14,6 +16,14 @@ const drawsGap = time.Second
 type summing struct {
 	second int64 // the next
 	told   int   // the members before this place have told of it
+	noted  int64 // the last second whose jobs have been noted
+}
+
+// jobInSecond says whom a node's draw counts for in one second.
+type jobInSecond struct {
+	second   uint32
+	runs     bool
+	priority power.Priority
 }
 
 // tellRoots is called with each heartbeat.
@@ -88,33 +98,74 @@ func (e *enclave) sumSeconds(now clock.Time) {
 	}
 	present := (t.millis + now.Sub(t.answered).Milliseconds()) / 1000
 	if s.second < present-remembered || s.second > present+1 {
-		*s = summing{second: present - remembered}
+		s.second, s.told = present-remembered, 0
+	}
+	if s.noted != present {
+		s.noted = present
+		for _, n := range e.members {
+			n.jobIn(present)
+		}
 	}
 	for s.told < len(e.members) && e.members[s.told].tallies.seconds.End > s.second {
 		s.told++
 	}
 	if s.second == present-remembered || s.told >= len(e.members) && s.second < present {
 		e.tellOfSecond(now, s.second)
-		*s = summing{second: s.second + 1}
+		s.second, s.told = s.second+1, 0
+	}
+}
+
+// jobIn returns the job that the node had when it was first asked about a second. A job may have ended by the time that its last second is summed.
+func (n *member) jobIn(second int64) jobInSecond {
+	j := &n.tallies.jobs[uint64(second)%uint64(len(n.tallies.jobs))]
+	if j.second != uint32(second) {
+		*j = jobInSecond{uint32(second), n.Job != 0, n.Priority}
+	}
+	return *j
+}
+
+// keepLastSeconds holds on to the members that a new roster has dismissed, since a node tells no other enclave of the same seconds.
+func (e *enclave) keepLastSeconds() {
+	e.summing.told = 0
+	for _, l := range e.limits {
+		for _, n := range l.members {
+			if n.tallies.dismissed && n.tallies.seconds.End > e.summing.second {
+				l.left = append(l.left, n)
+			}
+		}
 	}
 }
 
 func (e *enclave) tellOfSecond(now clock.Time, second int64) {
 	m, parts := e.manager, make([]wire.PartSum, len(e.limits))
+	var byPriority [3]power.Watts
 	for i, l := range e.limits {
 		parts[i].Part = l.Part()
-		for _, n := range l.members {
-			parts[i].Floors += n.Floor
-			if draw := n.tallies.seconds.In(second); draw > 0 {
-				parts[i].Measured += draw
-			} else {
-				parts[i].Unmeasured += n.reading(now).Setting
+		l.left = slices.DeleteFunc(l.left, func(n *member) bool { return n.tallies.seconds.End <= second })
+		for _, members := range [...][]*member{l.members, l.left} {
+			for _, n := range members {
+				draw := n.addSecond(now, second, &parts[i])
+				if job := n.jobIn(second); l == e.whole() && job.runs && int(job.priority) < len(byPriority) {
+					byPriority[job.priority] += draw
+				}
 			}
 		}
 	}
 	for _, page := range wire.Pages(parts) {
 		for _, root := range m.config.Roots {
-			m.out.Send(root, &wire.Drawn{Session: m.config.Session, Enclave: e.tenure.Enclave, Second: second, Parts: page})
+			m.out.Send(root, &wire.Drawn{Session: m.config.Session, Enclave: e.tenure.Enclave, Second: second, Parts: page, ByPriority: byPriority, Classed: true})
 		}
 	}
+}
+
+// addSecond counts the node in a sum, and returns what was measured. A node that has left without telling of the second tells its next enclave.
+func (n *member) addSecond(now clock.Time, second int64, sum *wire.PartSum) power.Watts {
+	draw := n.tallies.seconds.In(second)
+	switch {
+	case draw > 0:
+		sum.Measured, sum.Floors = sum.Measured+draw, sum.Floors+n.Floor
+	case !n.tallies.dismissed:
+		sum.Unmeasured, sum.Floors = sum.Unmeasured+n.reading(now).Setting, sum.Floors+n.Floor
+	}
+	return draw
 }

@@ -16,6 +16,7 @@ import (
 type limit struct {
 	*grants.Limit
 	members []*member
+	left    []*member // former members, whose last seconds have yet to be summed
 	pool    allocate.Pool
 	stuck   power.Watts // held by the members that do not answer
 	wide    power.Watts // as Pool.Scarce takes it; 0 unless some of its nodes are quicker

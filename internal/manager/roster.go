@@ -110,6 +110,7 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 	for _, n := range old {
 		e.dismiss(n)
 	}
+	e.keepLastSeconds()
 	e.members = members
 	e.grants.SetRoster(page.Version, leases)
 	e.reseat()
@@ -130,6 +131,7 @@ func (e *enclave) admit(n *member, m wire.Member) {
 // dismiss forgets a node that this manager has released.
 func (e *enclave) dismiss(n *member) {
 	n.lease.Dismiss()
+	n.tallies.dismissed = true
 	n.setWorth(0)
 	e.manager.forget(n)
 }

@@ -24,7 +24,9 @@ type nodeTallies struct {
 	questions []*question // that it has yet to answer, the oldest first
 	binder    uint32      // the part that last held it back, or wire.Whole
 
-	seconds wire.Seconds // the newest that it has told of
+	seconds   wire.Seconds   // the newest that it has told of
+	jobs      [4]jobInSecond // of the last seconds, each at its number's remainder
+	dismissed bool
 
 	agents   []heardAgent // the newest last; the others can no longer answer for their time
 	answered int64        // where the latest span that it has answered for ends

@@ -7,7 +7,7 @@ const MaxSteps = 50_000
 
 // PowerQuery picks some of the draw's past.
 type PowerQuery struct {
-	Since time.Time `query:"since" doc:"By default an hour before until. It is rounded down to a step, counted from midnight"`
+	Since time.Time `query:"since" doc:"By default an hour before until. It is rounded down to a minute. Steps are counted from midnight, so the first may be short"`
 	Until time.Time `query:"until" doc:"By default now. It is rounded up to a minute"`
 	StepS int64     `query:"step_s" minimum:"0" maximum:"35424000" doc:"Whole minutes. By default the shortest round step that gives about 100 rows or fewer"`
 	Zone  string    `query:"zone" maxLength:"64" example:"Europe/Berlin" doc:"Whose midnights the steps follow; UTC by default"`

@@ -176,6 +176,7 @@ func (s *server) captureSummary() (*summary, error) {
 	if earlier != nil {
 		captured.Follow(earlier)
 	}
+	captured.Reconcile(s.recording.lastSecond(s.termStart.term))
 	described := sync.OnceValue(func() api.Status { return captured.Status(s.surroundings()) })
 	return &summary{captured, s.termStart.term, described, encodeOnce(described)}, nil
 }
@@ -225,6 +226,7 @@ func (s *server) captureDetail() (*detail, error) {
 		earlier = last.Detail
 	}
 	d.Finish(earlier)
+	d.Reconcile(s.recording.lastSecond(s.root.Replicas().Term))
 	s.details.gap = gapOf(d)
 	if d.Complete() {
 		run.complete = d.Time

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"maps"
 	"sync"
 	"time"
 
@@ -17,14 +18,21 @@ const (
 
 	// A new leader also counts the time in which none led, up to maxVacancy. That began about usualSilence before it gave the old one up.
 	usualSilence, maxVacancy = 180 * time.Millisecond, 2 * time.Second
+
+	// maxQueued is how many seconds may wait to be counted. They come in bursts, when one has waited for a silent node.
+	maxQueued = 4
 )
 
-// energy sums the leader's samples of what the sensors say. Each moment counts on one root, so the roots' counters add up.
+// energy counts the seconds that the agents have measured, each for one second of the time in which this root leads.
+// So the counters grow evenly, a few seconds behind the draw. Each moment counts on one root, so the roots' counters add up.
 type energy struct {
 	mu sync.Mutex
 	joules
-	watts joules        // the last sample of this term, as joules a second
-	led   time.Duration // has yet to be counted
+	watts  joules        // what is being counted, as joules a second; empty until a term's first sample
+	lasts  time.Duration // for how much longer. It goes on if no second is queued by then
+	queued []joules
+	summed bool          // the last second had measurements. Agents of 0.3.0 give none, so their readings count instead
+	led    time.Duration // has yet to be counted
 
 	term             uint64 // in which this root last led
 	ticked, followed time.Time
@@ -57,6 +65,7 @@ func (e *energy) tick(now time.Time, status consensus.Status) {
 	case status.Term != e.term:
 		e.count()
 		e.term, e.watts, e.stall = status.Term, joules{}, 0
+		e.lasts, e.queued, e.summed = 0, nil, false
 		if !e.followed.IsZero() {
 			e.led += min(now.Sub(e.followed)+usualSilence, maxVacancy)
 		}
@@ -70,7 +79,8 @@ func (e *energy) tick(now time.Time, status consensus.Status) {
 	}
 }
 
-func (e *energy) add(s *overview.Summary, classes map[power.Priority]draws.Class, circuits map[string]draws.Circuit) {
+// readingsOf returns the present draw of everything that has a counter.
+func readingsOf(s *overview.Summary, classes map[power.Priority]draws.Class, circuits map[string]draws.Circuit) joules {
 	all := s.Usage()
 	watts := joules{float64(all.DrawW - all.UnmeasuredW), float64(all.UnmeasuredW), map[string]float64{}, map[string]float64{}, map[power.Priority]float64{}}
 	for _, enclave := range s.EnclaveTotals() {
@@ -82,19 +92,55 @@ func (e *energy) add(s *overview.Summary, classes map[power.Priority]draws.Class
 	for priority, class := range classes {
 		watts.byPriority[priority] = float64(class.Draw)
 	}
+	return watts
+}
+
+// meansOf replaces each of the readings by its mean over a second.
+func meansOf(second draws.Second, readings joules) joules {
+	all := second.Sums[""]
+	watts := joules{float64(all.Measured), float64(all.Unmeasured), map[string]float64{}, map[string]float64{}, maps.Clone(readings.byPriority)}
+	for name := range readings.byEnclave {
+		watts.byEnclave[name] = float64(second.ByEnclave[name].Measured)
+	}
+	for name := range readings.byCircuit {
+		watts.byCircuit[name] = float64(second.Sums[name].Measured)
+	}
+	for priority, draw := range second.ByPriority {
+		watts.byPriority[power.Priority(priority)] = float64(draw)
+	}
+	return watts
+}
+
+// add takes in the seconds that have been recorded since the last sample.
+func (e *energy) add(readings joules, seconds []draws.Second) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.watts = watts
+	for _, second := range seconds {
+		e.queued = append(e.queued[max(len(e.queued)+1-maxQueued, 0):], meansOf(second, readings))
+		e.summed = second.Sums[""].Measured > 0
+	}
+	if !e.summed {
+		e.watts, e.lasts, e.queued = readings, 0, nil
+	}
 	e.count()
 }
 
 // count waits for a term's first sample.
 func (e *energy) count() {
+	for e.led > e.lasts && len(e.queued) > 0 {
+		e.countFor(e.lasts)
+		e.watts, e.lasts, e.queued = e.queued[0], time.Second, e.queued[1:]
+	}
+	e.countFor(e.led)
+}
+
+func (e *energy) countFor(span time.Duration) {
 	if e.watts.byEnclave == nil {
 		return
 	}
-	seconds := e.led.Seconds()
-	e.led, e.joules = 0, joules{
+	seconds := span.Seconds()
+	e.led, e.lasts = e.led-span, max(e.lasts-span, 0)
+	e.joules = joules{
 		e.measured + seconds*e.watts.measured, e.unmeasured + seconds*e.watts.unmeasured,
 		grown(e.byEnclave, e.watts.byEnclave, seconds), grown(e.byCircuit, e.watts.byCircuit, seconds), grown(e.byPriority, e.watts.byPriority, seconds),
 	}

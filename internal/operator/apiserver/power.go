@@ -3,6 +3,7 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -21,36 +22,48 @@ type recording struct {
 	mu       sync.Mutex
 	term     uint64
 	recorder drawlog.Recorder
-	next     int64         // the number of the second that comes next; only the sampling uses it
+	next     int64 // the number of the second that comes next; only the sampling uses it
+	last     draws.Second
 	saved    chan struct{} // is closed once the last entry has been applied
 }
 
-// recordDraw notes the present terms, records the seconds that are ready, and returns the circuits' present draws.
-func (s *server) recordDraw(ctx context.Context, summary *summary) (circuits map[string]draws.Circuit, _ error) {
+// recordDraw notes the present terms, and records and counts the seconds that are ready.
+func (s *server) recordDraw(ctx context.Context, summary *summary) {
+	var circuits map[string]draws.Circuit
 	if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { circuits = s.root.Draws().Circuits(r.State()) }); err != nil {
-		return nil, err
+		return
 	}
 	rec := &s.recording
 	rec.mu.Lock()
 	if rec.term != summary.term { // another root may have led in between
-		rec.term, rec.recorder, rec.next = summary.term, drawlog.Recorder{}, 0
+		rec.term, rec.recorder, rec.next, rec.last = summary.term, drawlog.Recorder{}, 0, draws.Second{}
 	}
 	rec.recorder.Note(summary.DrawTerms(circuits))
 	rec.mu.Unlock()
-	s.addSeconds(ctx, summary)
+	seconds := s.addSeconds(ctx, summary)
 	s.saveDraw(ctx, false)
-	return circuits, nil
+	s.energy.add(readingsOf(summary.Summary, s.root.Draws().Classes(), circuits), seconds)
+}
+
+// lastSecond returns the newest second that this root has recorded in a term, or an empty one.
+func (r *recording) lastSecond(term uint64) draws.Second {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.term != term {
+		return draws.Second{}
+	}
+	return r.last
 }
 
 // addSeconds records each second that all enclaves have told of, or that has waited too long for them.
-func (s *server) addSeconds(ctx context.Context, summary *summary) {
+func (s *server) addSeconds(ctx context.Context, summary *summary) (seconds []draws.Second) {
 	rec, heard := &s.recording, s.root.Draws()
-	var seconds []drawlog.Second
 	_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { // if this root no longer leads, the next one records them
 		now, saved := r.BillClock().Now, r.State()
 		if now == 0 {
 			return
 		}
+		heard.Begin(saved, now/1000)
 		rec.next = max(cmp.Or(rec.next, saved.Bills.Draw.Next, now/1000), now/1000-draws.KeptSeconds)
 		for ; rec.next < now/1000 && (now-1000*rec.next > drawLag(saved) || heard.Told(saved, rec.next)); rec.next++ {
 			seconds = append(seconds, heard.Second(saved, rec.next))
@@ -58,10 +71,13 @@ func (s *server) addSeconds(ctx context.Context, summary *summary) {
 	})
 	for _, second := range seconds {
 		rec.mu.Lock()
-		sum := rec.recorder.Add(second, summary.LimitsSince)
+		rec.last = second
+		second.Sums = maps.Clone(second.Sums) // the recorder changes them
+		sum := rec.recorder.Add(second.Second, summary.LimitsSince)
 		rec.mu.Unlock()
 		_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { r.TellSite(second.From, sum) })
 	}
+	return seconds
 }
 
 // drawLag is for how many milliseconds after its beginning a second waits for its sums. A manager waits 3 s for its nodes, and a site for its halls too.

@@ -51,9 +51,7 @@ func (s *server) sampleAsLeader(ctx context.Context, id int) {
 	}
 	earlier := s.series.after(0)
 	s.series.add(summary.Sample())
-	if circuits, err := s.recordDraw(ctx, summary); err == nil {
-		s.energy.add(summary.Summary, s.root.Draws().Classes(), circuits)
-	}
+	s.recordDraw(ctx, summary)
 	for _, event := range s.watcher.Lead(id, summary.term, summary.Summary, earlier) {
 		s.log.Info(event.Title, "event", event.Kind) // which is all that remains of it, if this root stops leading now
 		_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { r.Submit(event, func(state.Result, error) {}) })

@@ -232,6 +232,10 @@ func (d *Detail) describeCircuit(b *branch) api.Circuit {
 		membersFloors += m.reserved
 	}
 	totals := d.boundedTotals(b.members, membersFloors+b.held)
+	if second := d.lastSecond.Sums[b.original.Name]; d.countsTwice(totals.Draw+totals.Unmeasured+b.floors-membersFloors, b.floors+b.held+totals.Excess, second) {
+		second.Unmeasured = max(second.Unmeasured-(b.floors-membersFloors), 0)
+		totals = withSecond(totals, second)
+	}
 	verdict := b.enforcement.With(d.sightings[b.original])
 	described := api.Circuit{
 		Name: b.original.Name, Depth: b.depth, Members: b.original.Nodes, Binds: b.binds(), Overdrawn: b.overdraws.Machines,

@@ -17,15 +17,10 @@ const day = 24 * time.Hour
 // DrawTerms returns what the draw is held against now.
 func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
 	u, watched := s.Usage(), s.enforcement.Watched() > 0
-	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Loads: s.Schedule.Loaded, Doubt: s.capacity.doubt}
+	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Loads: s.Schedule.Loaded, Doubt: s.doubt()}
 	for _, l := range s.Schedule.Loads {
 		if l.Silent(s.Schedule.Window) {
 			t.UnreadLoads += l.Most(s.Schedule.Window)
-		}
-	}
-	for _, e := range s.enclaves {
-		if e.hall != nil {
-			t.Doubt = max(t.Doubt, e.hall.Census.SensorDoubt())
 		}
 	}
 	if t.Rough = s.Recovering && u.UnmeasuredW > 0; t.Rough {
@@ -65,7 +60,9 @@ func PlanSteps(q *api.PowerQuery, now time.Time) (*drawlog.Steps, error) {
 		return nil, fmt.Errorf("steps of %v since %s are more than %d, or begin before 2000; give a longer step or a shorter time", step, calendar.Format(since.In(zone)), api.MaxSteps)
 	}
 	q.StepS = int64(step / time.Second)
-	return drawlog.NewSteps(edgesOf(since.In(zone), until, step)...), nil
+	edges := edgesOf(since.In(zone), until, step)
+	edges[0] = max(edges[0], since.Truncate(time.Minute).UnixMilli())
+	return drawlog.NewSteps(edges...), nil
 }
 
 func roundStep(whole time.Duration) time.Duration {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestStepsOfADayKeepToMidnightThroughSummerTime(t *testing.T) {
-	q := api.PowerQuery{Since: time.Date(2027, 3, 28, 9, 0, 0, 0, time.UTC), StepS: 86_400, Zone: "Europe/Berlin"}
+	q := api.PowerQuery{Since: time.Date(2027, 3, 27, 23, 0, 0, 0, time.UTC), StepS: 86_400, Zone: "Europe/Berlin"}
 	steps, err := PlanSteps(&q, q.Since.Add(2*day))
 	if err != nil || len(steps.Spans) != 3 || steps.Edges[1]-steps.Edges[0] != (23*time.Hour).Milliseconds() {
 		t.Errorf("the steps are %+v: %v", steps, err)
@@ -44,6 +44,16 @@ func TestADailyLimitHasAPeriodForEachDayAndADayWithNoLeaderIsUnmeasured(t *testi
 	for _, p := range []api.LimitPeriod{periods[1], periods[3]} {
 		if *p.BeforeW != 200 || *p.PeakW != 100 || !p.Met.Equal(p.From) || p.OverS+p.UnmeasuredS != 0 {
 			t.Errorf("a period is %+v, with %d W before", p, *p.BeforeW)
+		}
+	}
+}
+
+func TestTheFirstStepBeginsWhenItWasAskedTo(t *testing.T) {
+	for _, step := range []int64{900, 3600, 86_400} {
+		q := api.PowerQuery{Since: time.Date(2027, 1, 4, 14, 7, 0, 0, time.UTC), StepS: step, Zone: "UTC"}
+		steps, err := PlanSteps(&q, q.Since.Add(2*day))
+		if err != nil || steps.Edges[0] != q.Since.UnixMilli() || steps.Edges[1]%(1000*step) != 0 {
+			t.Errorf("steps of %d s begin at %v: %v", step, steps.Edges[:2], err)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
+	"wattlease/internal/root/draws"
 	"wattlease/internal/root/state"
 )
 
@@ -40,6 +41,7 @@ type Summary struct {
 	asides           map[string]power.Watts // what each overdrawn node can draw above its floor
 	sightings        sightings
 	holds            silentHolds
+	lastSecond       draws.Second // see Reconcile
 	agents
 	surprises
 	circuitCounts

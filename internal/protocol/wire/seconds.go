@@ -48,6 +48,9 @@ type Drawn struct {
 	Enclave string
 	Second  int64
 	Parts   []PartSum
+
+	ByPriority [3]power.Watts // what was measured on the nodes of jobs, in the whole enclave
+	Classed    bool           // false from a manager of 0.4.0, which leaves that out
 }
 
 // PartSum is the Sum of a part, or of the Whole.
@@ -73,6 +76,10 @@ func (m *Drawn) fields(c *codec) {
 	c.name(&m.Enclave)
 	number(c, &m.Second)
 	list(c, &m.Parts)
+	for i := range m.ByPriority {
+		c.watts(&m.ByPriority[i])
+	}
+	c.flags(&m.Classed)
 }
 
 func (p *PartSum) fields(c *codec) {

@@ -25,7 +25,7 @@ type Draws struct {
 	parts  map[partKey]heardPart
 	swept  time.Time // when parts was last cleared of old words
 
-	seconds map[int64]sums
+	seconds map[int64]*sums
 }
 
 type partKey struct {
@@ -40,7 +40,8 @@ type heardPart struct {
 
 type heardDraws struct {
 	wire.Draws
-	at time.Time
+	at     time.Time
+	served state.Served // at that time
 }
 
 // Class describes the running jobs of one priority.
@@ -72,11 +73,9 @@ func (d *Draws) Hear(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Draws:
 		d.heard = slices.DeleteFunc(d.heard, func(h heardDraws) bool { return h.Manager == m.Manager })
-		d.heard = append(d.heard, heardDraws{*m, now})
+		d.heard = append(d.heard, heardDraws{*m, now, d.served})
 	case *wire.Drawn:
-		for _, p := range m.Parts {
-			d.hearSum(m.Second, partKey{m.Enclave, p.Part}, p)
-		}
+		d.hearSecond(m)
 	case *wire.PartDraws:
 		if d.parts == nil {
 			d.parts = map[partKey]heardPart{}
@@ -92,21 +91,33 @@ func (d *Draws) Hear(m wire.Message) {
 }
 
 // Classes sums the running jobs by priority. After a move or a takeover two managers may have counted the same
-// nodes, so it takes their words from the newest on, and stops at the number of nodes that there are.
+// nodes, so it takes their words from the newest on, and stops at the most nodes that jobs had while those were said.
 func (d *Draws) Classes() map[power.Priority]Class {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	classes := map[power.Priority]Class{}
-	for _, priority := range []power.Priority{power.High, power.Normal, power.Low} {
-		class, counted := Class{Jobs: d.jobs[priority], Nodes: d.served[priority]}, 0
-		for _, h := range slices.Backward(d.heard) {
-			if said := h.Classes[priority]; time.Since(h.at) <= drawAge && counted+int(said.Nodes) <= class.Nodes {
-				counted, class.Throttled, class.Draw = counted+int(said.Nodes), class.Throttled+int(said.Throttled), class.Draw+said.Draw
-			}
-		}
-		classes[priority] = class
+	d.heard = slices.DeleteFunc(d.heard, func(h heardDraws) bool { return time.Since(h.at) > drawAge })
+	return map[power.Priority]Class{power.High: d.class(power.High), power.Normal: d.class(power.Normal), power.Low: d.class(power.Low)}
+}
+
+func (d *Draws) class(priority power.Priority) Class {
+	class := Class{Jobs: d.jobs[priority], Nodes: d.served[priority]}
+	if class.Nodes == 0 {
+		return class
 	}
-	return classes
+	room := class.Nodes
+	for _, h := range d.heard {
+		room = max(room, h.served[priority])
+	}
+	for _, h := range slices.Backward(d.heard) {
+		said := h.Classes[priority]
+		if taken := min(int(said.Nodes), room); taken > 0 { // a manager may have yet to learn that a job has ended
+			class.Throttled += int(said.Throttled) * taken / int(said.Nodes)
+			class.Draw += said.Draw * power.Watts(taken) / power.Watts(said.Nodes)
+			room -= taken
+		}
+	}
+	class.Throttled = min(class.Throttled, class.Nodes)
+	return class
 }
 
 // Circuit is what a circuit's managers have lately said of it.

@@ -3,6 +3,7 @@ package draws
 import (
 	"testing"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -17,5 +18,50 @@ func TestABaseCountsAsUnmeasuredOnlyOnceAClusterHasJoined(t *testing.T) {
 	s.Apply(3, state.Command{Update: &state.Update{Halls: []state.HallReport{joining}}})
 	if after := d.Second(s, 2).Sums[""].Unmeasured; before != 0 || after != 3000 {
 		t.Errorf("%v are unmeasured before the joining, and %v after it", before, after)
+	}
+}
+
+// fourNodes have floors of 1 kW, and are one enclave and one circuit.
+func fourNodes(t *testing.T) *state.State {
+	s := state.New()
+	s.Apply(1, state.Command{Genesis: &state.Genesis{Limits: state.Limits{Min: 1000, Max: 3000}, Cap: 10_000, Nodes: "n[1-4]"}})
+	s.Apply(2, state.Command{Request: &state.Request{Kind: state.AddCircuit, Name: "rack", Nodes: "n[1-4]", Watts: 10_000}})
+	if s.Floors() != 4000 || len(s.Circuits) != 1 {
+		t.Fatalf("the floors are %v, in %d circuits", s.Floors(), len(s.Circuits))
+	}
+	return s
+}
+
+func drawn(enclave string, measured, unmeasured, floors power.Watts) *wire.Drawn {
+	return &wire.Drawn{Enclave: enclave, Second: 1, Parts: []wire.PartSum{{Sum: wire.Sum{Measured: measured, Unmeasured: unmeasured}, Floors: floors}}}
+}
+
+func TestANodeThatMovesCountsOnceInASecond(t *testing.T) {
+	for name, c := range map[string]struct {
+		old, other *wire.Drawn
+		want       wire.Sum
+	}{
+		"a split":                {drawn("e001", 8000, 0, 4000), drawn("half", 0, 3000, 2000), wire.Sum{Measured: 8000}},
+		"a split, and a silence": {drawn("e001", 6000, 0, 3000), drawn("half", 0, 3000, 2000), wire.Sum{Measured: 6000, Unmeasured: 1500}},
+		"a merge":                {drawn("e001", 4000, 0, 2000), drawn("gone", 4000, 0, 2000), wire.Sum{Measured: 8000}},
+		"only a silence":         {drawn("e001", 4000, 0, 2000), drawn("half", 0, 3000, 2000), wire.Sum{Measured: 4000, Unmeasured: 3000}},
+	} {
+		var d Draws
+		d.Hear(c.old)
+		d.Hear(c.other)
+		if got := d.Second(fourNodes(t), 1).Sums[""]; got != c.want {
+			t.Errorf("%s gives %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestLaterFloorsLeaveNothingUnmeasured(t *testing.T) {
+	var d Draws
+	s := fourNodes(t)
+	d.Begin(s, 1)
+	d.Hear(drawn("e001", 8000, 0, 4000))
+	s.Apply(3, state.Command{Request: &state.Request{Kind: state.AddNodes, Nodes: "n[5-6]"}})
+	if got := d.Second(s, 1).Sums[""]; s.Floors() != 6000 || got.Unmeasured != 0 {
+		t.Errorf("floors of %v give %+v", s.Floors(), got)
 	}
 }
