@@ -115,3 +115,20 @@ func TestAReplacedMoveExcusesOnlyUntilItsNodesArrive(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobWithTheLockstepHintIsOwedOnlyItsPace(t *testing.T) {
+	for _, c := range []struct {
+		hint  bool
+		other int32
+		owed  bool
+	}{{true, 1600, false}, {true, 1200, true}, {false, 1600, true}} {
+		r := tightRun(t)
+		r.Scenario.Jobs[1].Range.Lockstep = c.hint
+		r.Scenario.Machine.Circuits = []scenario.Circuit{{Name: "rack", Nodes: []int{160}, Limit: 1600}}
+		r.set(160, 160, 0, onward, 1600)
+		r.set(159, 159, 0, onward, c.other)
+		if got := r.owes("job small", ""); got != c.owed {
+			t.Errorf("%+v: owed is %v", c, got)
+		}
+	}
+}

@@ -104,7 +104,12 @@ func (w *sampler) replay() *replay {
 		sheet := &w.sheets[i]
 		r.nodes[i] = nodeNow{until: longAgo, demandUntil: longAgo}
 		r.nodes[i].Floor, r.nodes[i].Span, r.nodes[i].Idle = int32(sheet.Min), int32(sheet.Span()), int32(w.idle[i])
-		nodes[i] = &r.nodes[i].Node
+		r.nodes[i].Lowest, nodes[i] = int32(sheet.Min), &r.nodes[i].Node
+	}
+	for number, hall := range w.machine.Halls {
+		for _, node := range hall.Nodes {
+			r.nodes[node-1].Hall = int32(number)
+		}
 	}
 	r.gauge = w.rule.NewGauge(nodes)
 	return r
@@ -154,10 +159,10 @@ func (r *replay) readDemand(node int, at time.Duration) {
 	n, highest, span := &r.nodes[node], r.sheets[node].Max, r.demand.Span(node, at)
 	n.Demand, n.demandUntil = int32(span.Demand), r.instant(span.Until)
 	n.Job, n.Class, n.Synchronous = int32(span.Job), power.Normal, false
-	n.Min, n.Max = 0, 0
+	n.Min, n.Max, n.Lockstep = 0, 0, false
 	if span.Job >= 0 {
 		job := &r.Scenario.Jobs[span.Job]
-		n.Class, n.Synchronous = job.Class(), job.Synchronous()
+		n.Class, n.Synchronous, n.Lockstep = job.Class(), job.Synchronous(), job.Range.Lockstep
 		n.Min, n.Max = int32(min(job.Range.Min, highest)), int32(min(job.Range.Max, math.MaxInt32))
 	}
 	if n.Synchronous {

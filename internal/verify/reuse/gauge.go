@@ -22,9 +22,13 @@ type Node struct {
 	// Unhindered is what such a node would demand if it did not wait for the others. At Idle it does no work.
 	Unhindered, Idle int32
 
+	// Lockstep says that its job was announced with that hint, which paces the job's nodes in each Hall. Lowest is its lowest setting.
+	Lockstep     bool
+	Hall, Lowest int32
+
 	// Hung is the node's setting while it hangs, and otherwise 0. Those watts have not been freed.
 	Hung int32
-	// Due is the ideal by which reuse is judged: a hung node has its setting, and the others share the rest.
+	// Due is the ideal by which reuse is judged: a hung node has its setting, one in lockstep keeps its job's pace, and the others share the rest.
 	Due float64
 }
 
@@ -46,9 +50,6 @@ type ideals struct{ whole, lowered, unhindered float32 }
 func (x ideals) min(y ideals) ideals {
 	return ideals{min(x.whole, y.whole), min(x.lowered, y.lowered), min(x.unhindered, y.unhindered)}
 }
-
-// ofJob returns the ideal by which the node's job is judged.
-func (x ideals) ofJob() float32 { return max(x.lowered, x.unhindered) }
 
 type standing struct {
 	bound     float32
@@ -89,11 +90,12 @@ func (g *Gauge) Solve(limits []power.Watts) { g.solver.Solve(limits) }
 // SolveDue sets every node's Ideal and Due.
 func (g *Gauge) SolveDue(limits []power.Watts) {
 	g.assumeHangs()
+	g.assumeLockstep(limits)
 	g.solver.Solve(limits)
 	g.keepDue(limits)
 }
 
-// keepDue takes the last solution for what is due, and then solves as if no node hung.
+// keepDue takes the last solution for what is due, and then solves as if no node hung or was paced.
 func (g *Gauge) keepDue(limits []power.Watts) {
 	for _, n := range g.nodes {
 		n.Due = n.Ideal
@@ -119,7 +121,7 @@ func (g *Gauge) assumeHangs() {
 }
 
 func (g *Gauge) restore() {
-	for _, a := range g.actual {
+	for _, a := range slices.Backward(g.actual) {
 		a.node.Floor, a.node.Demand = a.floor, a.demand
 	}
 	g.actual = g.actual[:0]
@@ -135,6 +137,7 @@ func (g *Gauge) Sample(limits []power.Watts, t *Tick) {
 	}
 	g.sampleUnhindered(t)
 	g.assumeHangs()
+	g.assumeLockstep(limits)
 	g.solver.Solve(g.lowered)
 	g.sumJobs()
 	for i, n := range g.nodes {

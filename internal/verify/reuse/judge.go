@@ -38,6 +38,8 @@ type Judge struct {
 	behind   time.Duration // when a healthy account was last over its allowance
 	memory   [][]ideals    // of the ticks of the last Memory, newest first
 	accounts []account     // the machine's, then each job's
+	// unhindered has each job's second account, by the ideal in which none of its nodes waits.
+	unhindered []account
 }
 
 // account follows the machine or one job.
@@ -49,7 +51,7 @@ type account struct {
 
 // NewJudge returns a judge for a run with so many jobs.
 func (r *Rule) NewJudge(jobs int, healthy Healthy) *Judge {
-	return &Judge{rule: r, healthy: healthy, accounts: make([]account, 1+jobs)}
+	return &Judge{rule: r, healthy: healthy, accounts: make([]account, 1+jobs), unhindered: make([]account, jobs)}
 }
 
 // Add takes the next tick. Only the last of a run may lack samples.
@@ -60,7 +62,10 @@ func (j *Judge) Add(t *Tick) {
 	j.addUp(t)
 	j.now += TickPeriod
 	for i := range j.accounts {
-		j.noteOwed(i - 1)
+		j.noteOwed(i-1, &j.accounts[i])
+	}
+	for i := range j.unhindered {
+		j.noteOwed(i, &j.unhindered[i])
 	}
 }
 
@@ -72,9 +77,6 @@ func (j *Judge) Clear() time.Duration { return j.now - j.behind }
 func (j *Judge) addUp(t *Tick) {
 	length := int(j.rule.Memory / TickPeriod)
 	j.memory = slices.Insert(j.memory[:min(len(j.memory), length-1)], 0, t.lowest)
-	for i := range j.accounts {
-		j.accounts[i].watts, j.accounts[i].base = 0, 0
-	}
 	machine := &j.accounts[0]
 	machine.base = float64(t.cap)
 	for i, n := range t.last {
@@ -84,18 +86,23 @@ func (j *Judge) addUp(t *Tick) {
 		}
 		machine.watts += max(float64(lowest.whole)-float64(n.bound), 0)
 		if n.job >= 0 {
-			job := &j.accounts[1+n.job]
-			job.watts += max(float64(lowest.ofJob())-float64(n.bound), 0)
-			job.base += float64(n.span)
+			j.accounts[1+n.job].add(n, lowest.lowered)
+			j.unhindered[n.job].add(n, lowest.unhindered)
 		}
 	}
+}
+
+// add counts one of a job's nodes in the present tick.
+func (a *account) add(n standing, ideal float32) {
+	a.watts += max(float64(ideal)-float64(n.bound), 0)
+	a.base += float64(n.span)
 }
 
 // lowestAbove returns a node's lowest ideals in memory. It stops looking once none is above its bound.
 func (j *Judge) lowestAbove(node int, bound float32) ideals {
 	lowest := j.memory[0][node]
 	for _, earlier := range j.memory[1:] {
-		if lowest.whole <= bound && lowest.ofJob() <= bound {
+		if max(lowest.whole, lowest.lowered, lowest.unhindered) <= bound {
 			break
 		}
 		lowest = lowest.min(earlier[node])
@@ -105,13 +112,14 @@ func (j *Judge) lowestAbove(node int, bound float32) ideals {
 
 // noteOwed adds the tick that has just ended to the account of a job or of the Machine, and judges
 // the window that ends with it.
-func (j *Judge) noteOwed(job int) {
-	a := &j.accounts[1+job]
-	if a.base == 0 || !j.healthy(job, j.now-TickPeriod, j.now) {
+func (j *Judge) noteOwed(job int, a *account) {
+	watts, base := a.watts, a.base
+	a.watts, a.base = 0, 0
+	if base == 0 || !j.healthy(job, j.now-TickPeriod, j.now) {
 		a.owed = nil
 		return
 	}
-	share := a.watts / a.base
+	share := watts / base
 	a.owed = append(a.owed[max(len(a.owed)+1-ticksWindow, 0):], share)
 	most, allowed, what := &j.MostOwedToJob, j.rule.jobShare, "is owed more than %.3g%% of its nodes' ranges for 10 s of 20"
 	if job == Machine {
@@ -127,7 +135,7 @@ func (j *Judge) noteOwed(job int) {
 	j.behind = j.now
 	if a.ticksAbove(limit) >= ticksWithin {
 		since := len(a.owed) - slices.IndexFunc(a.owed, func(share float64) bool { return share > limit })
-		j.report(a, Breach{job, j.now - time.Duration(since)*TickPeriod, j.now, fmt.Sprintf(what, 100*allowed)})
+		j.report(&j.accounts[1+job], Breach{job, j.now - time.Duration(since)*TickPeriod, j.now, fmt.Sprintf(what, 100*allowed)})
 	}
 }
 

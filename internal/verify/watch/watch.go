@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/hardware"
@@ -30,8 +31,10 @@ type Watcher struct {
 	cap      limit
 	circuits []circuit
 	wiredAt  *version        // of the circuits; nil until they have been heard
-	powered  map[string]bool // the nodes that the roots list, and that are not off or waiting to be switched on
-	listedAt *version        // likewise
+	powered  map[string]bool // of each node that the roots have listed: it still is, and is not off or waiting to be switched on
+	keeping  map[string]bool // the nodes whose settings need no deadline
+	isHall   bool
+	listedAt *version // likewise
 }
 
 // Look is what one look showed.
@@ -76,9 +79,7 @@ func (w *Watcher) Look(ctx context.Context) (Look, error) {
 	if err != nil {
 		return Look{}, err
 	}
-	look := Look{Time: start, Nodes: len(second), Circuits: len(w.circuits)}
 	took := w.Now().Sub(start)
-	look.checkDevices(second)
 	after := before
 	if errRoots == nil {
 		after, errRoots = w.hearCap(ctx)
@@ -86,13 +87,18 @@ func (w *Watcher) Look(ctx context.Context) (Look, error) {
 	if errRoots == nil {
 		errRoots = w.hearNodes(ctx, after)
 	}
+	second = slices.DeleteFunc(slices.Clone(second), w.isOfAnotherHall)
+	look := Look{Time: start, Nodes: len(second), Circuits: len(w.circuits)}
+	look.checkDevices(second, w.mayKeep)
 	// A node that is off, and perhaps removed since, leaves its device behind, but its floor has gone to the others.
 	isOff := func(s hardware.State) bool { return w.Nodes != nil && !w.powered[s.Node] && s.Setting <= s.Floor }
-	least, total := leastSums(first, slices.DeleteFunc(slices.Clone(second), isOff), took)
+	least, total := leastSums(first, slices.DeleteFunc(second, isOff), took)
 	look.Cap = w.cap.saved
 	switch {
 	case errRoots != nil:
 		look.cannotJudge("the cap and the circuits are not known: " + errRoots.Error())
+	case look.Nodes == 0 && w.isHall:
+		look.cannotJudge("none of the devices is of this hall")
 	case after.revision != before.revision:
 		look.Unjudged = "a change was saved during the look"
 	case limit.saved == 0:
@@ -102,6 +108,17 @@ func (w *Watcher) Look(ctx context.Context) (Look, error) {
 		look.judgeCircuits(w.circuits, least)
 	}
 	return look, nil
+}
+
+func (w *Watcher) isOfAnotherHall(s hardware.State) bool {
+	_, listed := w.powered[s.Node]
+	return w.isHall && !listed
+}
+
+// mayKeep reports whether a device's setting has no deadline, and the roots are not known to forbid that.
+func (w *Watcher) mayKeep(s hardware.State) bool {
+	_, listed := w.powered[s.Node]
+	return s.LeftUS > datasheet.MaxReclaimAfter.Microseconds() && (!listed || w.keeping[s.Node])
 }
 
 // version changes whenever an operator changes anything, or floors are found.
@@ -128,16 +145,23 @@ func (w *Watcher) hearNodes(ctx context.Context, now version) error {
 	if err := cmp.Or(errNodes, errStatus); err != nil {
 		return err
 	}
-	w.powered, w.listedAt = map[string]bool{}, &now
-	for _, n := range nodes {
-		w.powered[n.Name] = n.State != api.NodeOff
+	before := w.powered
+	w.powered, w.keeping, w.isHall, w.listedAt = map[string]bool{}, map[string]bool{}, status.Site != nil, &now
+	for name := range before {
+		w.powered[name] = false
 	}
-	// A machine is powered up only once that is enforced, so ask again until it is.
+	for _, n := range nodes {
+		w.powered[n.Name], w.keeping[n.Name] = n.State != api.NodeOff, n.WhenCutOff == "keep"
+	}
+	// A machine is powered up, or stops keeping its setting, only once that is enforced, so ask again until it is.
 	for _, change := range status.Pending {
-		if change.Action == "nodes_on" || change.Action == "add_nodes" {
-			waiting, _ := hostlist.Expand(change.WaitingFor) // an empty one names no node
-			for _, name := range waiting {
+		waiting, _ := hostlist.Expand(change.WaitingFor) // an empty one names no node
+		for _, name := range waiting {
+			switch change.Action {
+			case "nodes_on", "add_nodes":
 				w.powered[name], w.listedAt = false, nil
+			case "set_hardware":
+				w.keeping[name], w.listedAt = true, nil
 			}
 		}
 	}
@@ -173,7 +197,7 @@ func leastSums(first, second []hardware.State, took time.Duration) (byNode map[s
 	return byNode, total
 }
 
-func (l *Look) checkDevices(states []hardware.State) {
+func (l *Look) checkDevices(states []hardware.State, mayKeep func(hardware.State) bool) {
 	for _, s := range states {
 		l.Settings, l.Bounds = l.Settings+s.Setting, l.Bounds+s.Bound
 		switch left := time.Duration(s.LeftUS) * time.Microsecond; {
@@ -181,7 +205,7 @@ func (l *Look) checkDevices(states []hardware.State) {
 			l.AtFloor++
 		case s.Setting < s.Floor:
 			l.broke(audit.CapChange, "%s is set to %v, under its floor of %v", s.Node, s.Setting, s.Floor)
-		case left > audit.FloorWithin:
+		case left > audit.FloorWithin && !mayKeep(s):
 			l.broke(audit.FloorOnCutoff, "%s would stay above its floor for %v", s.Node, left)
 		}
 	}

@@ -152,3 +152,28 @@ func TestANodeThatIsSwitchedOnCountsOnceThatIsEnforced(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANodeThatKeepsNeedsNoDeadline(t *testing.T) {
+	kept := device("a", 2000, 1)
+	kept.LeftUS = (100_000 * time.Hour).Microseconds()
+	for whenCutOff, broken := range map[string]bool{"keep": false, "floor": true} {
+		w := watcherOf([2][]hardware.State{{kept}, {kept}}, api.Cap{CapW: 2000}, false)
+		w.Nodes = func(context.Context, string, string) ([]api.Node, error) {
+			return []api.Node{{Name: "a", Hardware: api.Hardware{WhenCutOff: whenCutOff}}}, nil
+		}
+		if look, err := w.Look(t.Context()); err != nil || len(look.Violations) > 0 != broken {
+			t.Errorf("with %s: got %v, %v", whenCutOff, look, err)
+		}
+	}
+}
+
+func TestAHallIsJudgedByItsOwnDevices(t *testing.T) {
+	for own, broken := range map[power.Watts]bool{2000: false, 2001: true} {
+		devices := []hardware.State{device("a", own, 1), device("of-another-hall", 3000, 1)}
+		w := watcherOf([2][]hardware.State{devices, devices}, api.Cap{CapW: 2000}, false)
+		w.Status = func(context.Context) (api.Status, error) { return api.Status{Site: &api.Site{}}, nil }
+		if look, err := w.Look(t.Context()); err != nil || len(look.Violations) > 0 != broken || look.Nodes != 1 {
+			t.Errorf("at %v: got %v, %v", own, look, err)
+		}
+	}
+}
