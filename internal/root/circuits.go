@@ -95,13 +95,17 @@ func (e *enclave) syncParts(lines map[*state.Part]*line) {
 	}
 }
 
-// delegate decides whether the circuit is shared. It is not if it lies within one enclave, or if it cannot bind.
-func (c *circuit) delegate() {
-	var most power.Watts
+// most returns the headroom that takes all the circuit's nodes to their highest settings.
+func (c *circuit) most() (most power.Watts) {
 	for _, n := range c.lines {
 		most += n.most
 	}
-	if shared := len(c.lines) > 1 && most > c.Headroom(); shared != c.Shared {
+	return most
+}
+
+// delegate decides whether the circuit is shared. It is not if it lies within one enclave, or if it cannot bind.
+func (c *circuit) delegate() {
+	if shared := len(c.lines) > 1 && c.most() > c.Headroom(); shared != c.Shared {
 		c.Shared = shared
 		for _, n := range c.lines {
 			n.enclave.shape++
@@ -109,13 +113,20 @@ func (c *circuit) delegate() {
 	}
 }
 
-// aim sets the constant targets of a circuit that is not shared.
+// aim sets the constant targets of a circuit that is not shared. A silent node with a hold
+// may have more than its range now allows, so its part is offered those watts too, as far as the circuit has them to spare.
 func (c *circuit) aim(now clock.Time) {
+	spare := max(c.Headroom()-c.most(), 0)
 	for _, n := range c.lines {
+		most := n.most
+		if n.enclave.lease.Hold() != 0 {
+			stuck := min(n.use.Stuck, spare)
+			most, spare = most+stuck, spare-stuck
+		}
 		if n.enclave.heardLately(now) {
-			n.Aim(min(n.most, c.Headroom()))
+			n.Aim(min(most, c.Headroom()))
 		} else {
-			n.Aim(min(n.most, n.Offer()))
+			n.Aim(min(most, n.Offer()))
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -183,4 +184,16 @@ func TestARestoreLeasesNothingUntilItsCircuitsAreConfirmed(t *testing.T) {
 		t.Fatalf("the recovery is not over, or n2 has %v", s.node(2).limit())
 	}
 	s.finish()
+}
+
+// The silent node keeps more than the rack's new ranges add up to, and the rack's limit has room for that.
+func TestALooseCircuitTakesNothingForAHungNode(t *testing.T) {
+	s := newHoldScript(t, "n1", datasheet.KeepSetting)
+	s.demand(1900, 1900, 0, 0)
+	s.enforce(rack("n[1-2]", 2, ample))
+	s.wait(time.Second)
+	s.node(1).kill()
+	s.save(state.Request{Kind: state.SetHardware, Nodes: "n[1-2]", Max: lowest + 500})
+	s.wait(longWait)
+	s.demandNear("its neighbour's setting", s.node(2).limit(), lowest+500)
 }
