@@ -75,7 +75,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	}
 	e.ramp.band = o.Band
 	e.setRampRate(now, o.Ramp)
-	e.level, e.proving, e.tight = o.Level, o.Proving, o.Tight
+	e.level, e.proving, e.tight, e.quick = o.Level, o.Proving, o.Tight, o.Quick
 	e.followOffer(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce})
 	e.forgetStalePaces(now)
 	for _, p := range o.Parts {

@@ -47,6 +47,7 @@ func (e *enclave) findPaces() (paces wire.Paces) {
 			span := float64(max(n.Range.Span(), 1))
 			depth := max(level.Within(int(water.TierOf(n.Priority))), float64(least)/span)
 			if depth*span < float64(n.want()-n.Floor) {
+				depth += float64(n.raisedFloor()) / span
 				paces = append(paces, wire.Pace{Job: n.jobTag(), Depth: uint8(math.Ceil(min(depth, 1) * wire.FullDepth))})
 			}
 		}
@@ -82,8 +83,11 @@ func (n *member) usableAtPace(headroom power.Watts) power.Watts {
 		return headroom
 	}
 	part := (float32(depth) + wire.PaceLead) / wire.FullDepth * (1 + n.estimate.Extra)
-	return min(headroom, max(power.Watts(part*float32(n.Range.Span())), n.JobRange.Min-n.Floor))
+	return min(headroom, max(power.Watts(part*float32(n.Range.Span()))-n.raisedFloor(), n.JobRange.Min-n.Floor, 0))
 }
+
+// raisedFloor returns how far up its range the node's floor is. A pace counts from the lowest setting, since floors may differ.
+func (n *member) raisedFloor() power.Watts { return max(n.Floor-n.Range.Min, 0) }
 
 // isPaced reports whether its job's pace holds the node under its want and under the machine's level.
 func (n *member) isPaced() bool {

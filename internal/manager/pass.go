@@ -32,6 +32,7 @@ type passes struct {
 	reshared   places // their shares may have changed
 	raises     raises
 	tight      bool // as in wire.Offer
+	quick      bool // likewise
 
 	passed, swept clock.Time
 	due           clock.Time

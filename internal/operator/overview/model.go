@@ -298,6 +298,9 @@ func (m *model) draws() []power.Watts {
 	return draws
 }
 
+// raisedFloor returns how far up its range the node's floor is.
+func (m *member) raisedFloor() power.Watts { return max(m.floor-m.limits.Min, 0) }
+
 // underCircuits returns what the circuits leave of the needs. A job in lockstep keeps to the pace of its slowest nodes in all of them.
 func (m *model) underCircuits(innerFirst []*modelCircuit, needs []allocate.Need) []allocate.Need {
 	hold := func() []allocate.Need {
@@ -310,7 +313,7 @@ func (m *model) underCircuits(innerFirst []*modelCircuit, needs []allocate.Need)
 	held, paces := hold(), map[*state.Job]float64{}
 	for i, need := range held {
 		if j := m.members[i].job; rangeOf(j).Lockstep && need.Want < needs[i].Want {
-			depth := float64(max(need.Want, need.Least)) / float64(need.Span)
+			depth := float64(m.members[i].raisedFloor()+max(need.Want, need.Least)) / float64(need.Span)
 			if slowest, found := paces[j]; !found || depth < slowest {
 				paces[j] = depth
 			}
@@ -322,7 +325,7 @@ func (m *model) underCircuits(innerFirst []*modelCircuit, needs []allocate.Need)
 	for i := range needs {
 		if pace, paced := paces[m.members[i].job]; paced {
 			need := &needs[i]
-			need.Most = min(need.Most, max(power.Watts((pace+wire.PaceLead/float64(wire.FullDepth))*float64(need.Span)), need.Least))
+			need.Most = min(need.Most, max(power.Watts((pace+wire.PaceLead/float64(wire.FullDepth))*float64(need.Span))-m.members[i].raisedFloor(), need.Least))
 			need.Want = min(need.Want, need.Most)
 		}
 	}

@@ -66,4 +66,5 @@ func (j *job) takeCensus(now clock.Time, t datasheet.Timing) {
 		j.compareDraws(now, t, whole)
 	}
 	j.followPlateau(now, t)
+	j.followRoom(now, t)
 }

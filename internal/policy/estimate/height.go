@@ -62,7 +62,7 @@ func (n *Node) followHeight() {
 	switch off := r.draw - h.level; {
 	case !p.shown:
 		h.level = max(h.level, r.draw)
-	case h.isAbove(r, 0), p.tries:
+	case h.isAbove(r, 0):
 	case r.pinned: // its demand was most likely higher
 		h.level, h.readings = h.level+max(off, 0)*rising+weight*0.8*noise, h.readings+1
 	case off > 0:
@@ -93,7 +93,7 @@ func (n *Node) onPlateau(forecast float32) float32 {
 	if abs(h.level-h.asked) > leastNews {
 		h.asked = h.level
 	}
-	cushion := max(is(n.watchesPlateau())*(r.error+leastNews), is(p.tries)*(r.error+fine))
+	cushion := is(n.watchesPlateau()) * (r.error + leastNews)
 	switch {
 	case p.lends:
 		return min(r.draw+nearHeight+r.error, h.asked)

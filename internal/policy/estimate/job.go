@@ -36,6 +36,7 @@ type job struct {
 	lifts        lifts
 	arrivals     arrivals
 	plateau      plateau
+	room         room
 
 	turn, nextTurn turn // the last that its nodes agreed on, and the signs of another
 	lastRun        lastRun

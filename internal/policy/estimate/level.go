@@ -106,14 +106,14 @@ func (l *level) chance(readingError float32) float32 {
 
 func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }
 
-// lately is the highest draws of two stretches of time, which together reach back about a second.
+// lately is the highest draws of two stretches of time.
 type lately struct {
 	began        clock.Time // the newer one
 	newer, older float32
 }
 
-func (l *lately) add(at clock.Time, draw float32) {
-	if at.Sub(l.began) > 700*time.Millisecond {
+func (l *lately) add(at clock.Time, draw float32, stretch time.Duration) {
+	if at.Sub(l.began) > stretch {
 		l.began, l.newer, l.older = at, draw, l.newer
 	}
 	l.newer = max(l.newer, draw)

@@ -29,7 +29,7 @@ func (n *Node) lifted(now clock.Time) float32 {
 	if l.unused <= n.looseness()*j.nodes || l.used == 0 {
 		l.used = now
 	}
-	if withdrawn := now.Sub(l.used) > reaction+delays(n.timing) && !j.together.hinted; withdrawn != l.withdrawn {
+	if withdrawn := now.Sub(l.used) > reaction+delays(n.timing); withdrawn != l.withdrawn {
 		l.withdrawn = withdrawn
 		j.republish(now)
 	}

@@ -45,14 +45,7 @@ func (j *job) hearChance(chance float32) {
 // leastInJob returns the least that a node wants for its job's sake. A slow sensor blurs waits too much to wait for proof of them.
 func (n *Node) leastInJob() float32 {
 	j := n.job
-	return is(j.inLockstep() || j.arrivals.abreast || j.key != 0 && isSlow(n.timing)) * (j.median + n.offset() + step*is(j.mayHaveRisen(n.timing)))
-}
-
-// mayHaveRisen reports whether a job in lockstep has long had some node stuck at its bound. One that is raised by itself only waits, and
-// a sensor's window makes that look like its demand. So all are lifted until none is pinned. A slow job's plateau has a way of its own.
-func (j *job) mayHaveRisen(t datasheet.Timing) bool {
-	c := &j.census
-	return j.inLockstep() && t.Window > 0 && !isSlow(t) && c.stuck > 0 && c.at.Sub(c.cleared) > 3*cyclePeriod
+	return is(j.inLockstep() || j.arrivals.abreast || j.key != 0 && isSlow(n.timing)) * (j.median + n.offset())
 }
 
 // offset returns how much more than its job's median the node needs. Until its size is known, its waits stand in for that.

@@ -4,7 +4,7 @@
 // it may be the demand, or the mean of a swing whose peaks are cut off, or a wait for the job's other nodes. So no rule turns a
 // reading into a want. Each agent's Gauge tells its manager of readings, which go into the node's history and its job's. A small
 // Network, which package train teaches, turns that Evidence into a Forecast, and a want is chosen from the forecast. lockstep.go and
-// balance.go then treat a job's nodes together, and limits.go keeps any mistake of a network from lasting.
+// balance.go then treat a job's nodes together, and limits.go and room.go keep any mistake of a network from lasting.
 package estimate
 
 import (
@@ -43,19 +43,22 @@ type Node struct {
 	mean, peak    float32 // of the last forecast
 	side          int     // of its job's median that its own want is on
 
-	limits limits
-	waits  waits
-	height height
-	size   float32 // the fraction by which it draws more than its job's nodes do on average
+	limits  limits
+	waits   waits
+	height  height
+	footing footing
+	size    float32 // the fraction by which it draws more than its job's nodes do on average
 
 	late       float32 // by how many samples it reaches a dip after them
 	unusedLift float32 // its part in its job's lifts
+	inherited  float32 // its want by the manager before; 0 once that says nothing
 }
 
 // Supply is what the sharing can tell of the watts that a node competes for.
 type Supply struct {
 	Scarce bool          // a few throttled nodes pay for all that the others leave unused
 	Tight  bool          // and the cap is hardly above the floors
+	Quick  bool          // some of the machine's devices are not slow
 	Pace   time.Duration // how late an overloaded manager's grants may be
 	Ahead  time.Duration // the root leader's clock, less the manager's
 	Rest   time.Duration // how long a forecast stands through small changes, since the manager is short of CPU
@@ -109,6 +112,7 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 	if n.taken == 0 {
 		h.last, h.freed, h.usual, n.want, n.Want = next, now, 1, want{level: next.bound, guess: next.bound}, report.Want
 		n.limits.level.guess(now, 0)
+		n.inherit(now, report)
 	}
 	dipping := h.rhythm.dipping
 	h.add(now, next, n.job, t)
@@ -118,7 +122,8 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 	}
 	n.job.add(now, h, t)
 	n.job.takeCensus(now, t)
-	if n.limits.lately.add(next.at, next.draw); h.ofJob > 0 {
+	if n.limits.lately.add(next.at, next.draw, 700*time.Millisecond); h.ofJob > 0 {
+		n.followFooting()
 		n.followLevel()
 		n.followHeight()
 		n.countWaits(now)
@@ -157,6 +162,7 @@ func (n *Node) beginJob(now clock.Time) {
 	h.hasJob = j.key != 0
 	h.restart(now)
 	n.limits.restart(now, h.idle)
+	n.footing.draws, n.inherited = lately{}, 0
 	n.due, n.want.climb, n.waits, n.size, n.height = now, 0, waits{}, 0, height{used: now}
 }
 
@@ -192,7 +198,7 @@ func (n *Node) publish(now clock.Time) bool {
 	case n.betweenJobs(now):
 		asked = idleReserve
 	}
-	want := n.watts(n.inTurn(now, n.atPeaks(now, asked)))
+	want := n.watts(n.inTurn(now, n.withRoom(now, n.asInherited(now, n.atPeaks(now, asked)))))
 	if n.overlooksFall(now, want) {
 		want = n.Want
 	}

@@ -21,8 +21,6 @@ const (
 	nearHeight, workingNear, flatNear = 0.03, 0.3, 0.88
 	// A job has risen once its lookouts have been pinned for mostCaught of the last caughtMemory.
 	mostCaught, caughtMemory = 0.8, 1500 * time.Millisecond
-	// Lookouts that wait for the others show no rise. So all nodes try a cushion in one cycle of cyclesPerTry, in all enclaves at once.
-	cyclesPerTry = 6
 	// A job has drifted once its heights have moved by mostDrift on average.
 	mostDrift = 0.03
 	// A fall of under shallowFall is a new level, and no dip. So is any that lasts for longestDip.
@@ -41,7 +39,6 @@ type plateau struct {
 
 	surveyed        clock.Time
 	flat, throttled bool
-	tries           bool    // all its nodes have cushions
 	height, first   float32 // the mean of its nodes', and that when it last rose in the search, or was shown
 	pinned, caught  float32 // the parts of its nodes and of its lookouts that have lately been pinned
 	noise           noise
@@ -58,18 +55,19 @@ type plateau struct {
 
 // survey is the state of a job's nodes.
 type survey struct {
-	near, short     float32 // the parts of them that are at their heights, and held under those
-	stuck, turning  float32 // that are pinned twice in a row, and that have lately been both pinned and free
-	tried, followed float32 // the part that work with room above their heights, and how much of that they draw
-	waste           float32 // for each node
+	near, short    float32 // the parts of them that are at their heights, and held under those
+	stuck, turning float32 // that are pinned twice in a row, and that have lately been both pinned and free
+	waste          float32 // for each node
 }
 
 // mayHavePlateau leaves out a stream of jobs that are alike, which the forecasts know before their first readings.
-// It also leaves out an enclave with quicker nodes, which can use the watts of a dip and are promised them sooner.
+// It also leaves out a machine with quicker nodes, which can use the watts of a dip and are promised them sooner.
 func (n *Node) mayHavePlateau() bool {
 	j := n.job
-	return j.enclave.allSlow && j.key != 0 && j.nodes >= fewestOnPlateau && (!n.limits.inStream() || j.habits.alike <= 0.1)
+	return n.amongSlowNodes() && j.key != 0 && j.nodes >= fewestOnPlateau && (!n.limits.inStream() || j.habits.alike <= 0.1)
 }
+
+func (n *Node) amongSlowNodes() bool { return n.job.enclave.allSlow && !n.supply.Quick }
 
 // followPlateau takes in a new census.
 func (j *job) followPlateau(now clock.Time, t datasheet.Timing) {
@@ -83,16 +81,14 @@ func (j *job) followPlateau(now clock.Time, t datasheet.Timing) {
 		if !p.shown && j.isFree(now, t, s) {
 			j.showPlateau()
 		}
-		if p.shown && j.roseFromPlateau(now, s) {
+		if p.shown && j.roseFromPlateau(now) {
 			p.shown, p.pinned, p.caught, p.held, p.uneven = false, 1, 0, now, now.Add(Horizon(t)+t.Write) // its first stride has yet to land
 		}
-		number, _ := j.enclave.cycle.position(now)
-		p.tries = p.shown && number%cyclesPerTry == 0
 		if j.cutOffPeaks(now) || s.waste > mostWaste || j.leftPlateau(now, t) {
 			*p = plateau{resumes: now.Add(longMemory << min(p.left, mostDoublings)), left: p.left + 1}
 		}
 	}
-	if p.rules != before.rules || p.shown != before.shown || p.lends != before.lends || p.tries != before.tries || !p.shown && p.urge() != before.urge() {
+	if p.rules != before.rules || p.shown != before.shown || p.lends != before.lends || !p.shown && p.urge() != before.urge() {
 		j.republish(now)
 	}
 }
@@ -129,9 +125,6 @@ func (j *job) survey(now clock.Time, t datasheet.Timing) (s survey) {
 		s.short += each * is(n.height.isAbove(r, p.noise.size))
 		s.waste += each * is(r.at.Sub(n.height.used) >= longestWaste) * n.unusedWant()
 		s.turning += each * is(now.Sub(min(h.freed, n.height.pinned)) < roundTrip(t)*3/2)
-		if tried := each * is(r.bound > level+fine && r.draw > level-nearHeight-3*p.noise.size); tried > 0 {
-			s.tried, s.followed = s.tried+tried, s.followed+tried*(r.draw-level)
-		}
 		height += each * level
 		if n.watchesPlateau() && r.draw > level-fine {
 			lookouts, caught = lookouts+1, caught+is(pinned && r.bound > level+r.error/2)
@@ -195,10 +188,9 @@ func (p *plateau) timeDips(now clock.Time, t datasheet.Timing, works bool) {
 }
 
 // roseFromPlateau reports whether a new search should begin. A job that outgrows its lookouts soon after the last one is merely restless.
-func (j *job) roseFromPlateau(now clock.Time, s survey) bool {
+func (j *job) roseFromPlateau(now clock.Time) bool {
 	p := &j.plateau
-	followed := p.tries && s.tried > 0.5 && s.followed/s.tried > 2*leastNews+3*p.noise.size/sqrt(j.nodes)
-	return followed || p.caught > mostCaught && now.Sub(p.held) > 2*longestDip
+	return p.caught > mostCaught && now.Sub(p.held) > 2*longestDip
 }
 
 // leftPlateau reports whether the job has done what none on a plateau would.

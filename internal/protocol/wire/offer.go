@@ -23,6 +23,7 @@ type Offer struct {
 	Ramping   bool // the ramp holds nodes under their wants
 	Scarce    bool // a few throttled nodes pay for all that the others leave unused under the cap
 	Tight     bool // they do so under a cap that is hardly above the floors
+	Quick     bool // some devices settle quickly; it may be left unset if all do
 	Holds     bool // some member has a Hold
 
 	Wired        uint64 // the oldest roster that says which nodes are in these parts
@@ -49,7 +50,7 @@ func (m *Offer) fields(c *codec) {
 	c.watts(&m.Held)
 	m.Confirmed.fields(c)
 	c.level(&m.Level)
-	c.flags(&m.Inspect, &m.Ramping, &m.Proving, &m.Scarce, &m.Tight, &m.Holds)
+	c.flags(&m.Inspect, &m.Ramping, &m.Proving, &m.Scarce, &m.Tight, &m.Holds, &m.Quick)
 	number(c, &m.Wired)
 	number(c, &m.First)
 	number(c, &m.Total)

@@ -146,3 +146,24 @@ func TestDipsShowWhichNodesOfAJobInLockstepNeedMore(t *testing.T) {
 		t.Errorf("it loses %.1f%% of its work", lost)
 	}
 }
+
+func TestAPaceAllowsForRaisedFloors(t *testing.T) {
+	t.Parallel()
+	for _, raised := range []string{"n[0033-0048]", "n[0001-0016]"} {
+		settings, _ := lastSettings(t, fmt.Sprintf(jobAcrossARack, "n[0033-0048]", true, `{at: 2s, do: set_floor, floor: 1.5kW, nodes: "`+raised+`"}`))
+		if got := settings[0]; got < 1600 || got > 1700 {
+			t.Errorf("with higher floors on %s, n0001 is set to %d W", raised, got)
+		}
+	}
+}
+
+func TestTheHintStrandsNoWattsOnLightNodes(t *testing.T) {
+	t.Parallel()
+	play(t, parse(t, `
+duration: 25s
+machine: {nodes: 128, cap: 307kW, enclave_size: 64, roots: 3, managers: 1, nodes_per_process: 32}
+jobs:
+  - {id: solver, nodes: "n[0001-0064]", priority: high, power: 2.8kW, spread: 0.2, noise: 0.02, sync: 200ms, wait: 1.5kW, lockstep: true}
+  - {id: other, nodes: "n[0065-0128]", power: 3kW}
+`))
+}

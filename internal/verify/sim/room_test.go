@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+// The cap has room for all that the parallel job wants, and a low job takes whatever that does not get.
+func TestAJobWhoseNodesWaitGetsItsWatts(t *testing.T) {
+	t.Parallel()
+	const (
+		rises = "power: [[0s, 1500], [12s, 2800]]"
+		halls = `, halls: [{name: a, nodes: "n[0001-0064]", base: 77kW, limit: 199kW}, {name: b, nodes: "n[0065-0192]", base: 154kW, limit: 397kW}]`
+	)
+	for name, c := range map[string]struct {
+		nodes                int
+		machine, job, events string
+	}{
+		"as it starts on two enclaves": {128, "device: bmc, cap: 450kW", "power: 2800, start: 6s", ""},
+		"after a light phase":          {32, "device: bmc, cap: 330kW", rises, ""},
+		"on quick devices":             {128, "device: inband, cap: 450kW", rises, ""},
+		"across halls":                 {128, "device: bmc, cap: 450kW" + halls, rises, ""},
+		"across halls, on quick ones":  {128, "device: inband, cap: 450kW" + halls, rises, ""},
+		"with one node elsewhere":      {65, "device: bmc, cap: 270kW", "power: 2800", "{at: 15s, do: set_cap, cap: 350kW}"},
+		"unannounced":                  {32, "device: inband, cap: 330kW", "power: 2800, start: 5s, noise: 0.01, spread: 0.02, announce: false", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, parse(t, fmt.Sprintf(`
+duration: 45s
+machine: {nodes: 192, enclave_size: 64, roots: 3, managers: 2, nodes_per_process: 32, %s}
+jobs:
+  - {id: solver, nodes: "n[0001-%04d]", sync: 50ms, wait: 1300, %s}
+  - {id: low, nodes: "n[0129-0192]", power: 3100, priority: low}
+events: [%s]
+`, c.machine, c.nodes, c.job, c.events)))
+		})
+	}
+}
+
+func TestATakeoverTakesNoWattsFromASteadyJob(t *testing.T) {
+	t.Parallel()
+	record, _, err := Play(parse(t, `
+duration: 40s
+machine: {nodes: 64, cap: 146kW, device: bmc, when_cut_off: keep, roots: 3, managers: 2, nodes_per_process: 32}
+jobs: [{id: busy, nodes: "n[0001-0032]", power: 3100}, {id: light, nodes: "n[0033-0064]", power: 1300}]
+events: [{at: 25s, do: kill, target: "manager:e001"}]
+`), 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for node, rows := range record.Settings.Rows[:32] {
+		for _, row := range rows {
+			if at := row.TimeUS - record.Run.ZeroUS; at > 25e6 && row.Cap < 3000 {
+				t.Fatalf("node %d is cut to %d W after %d µs", node+1, row.Cap, at)
+			}
+		}
+	}
+}
+
+func TestASlowJobIsFollowedThroughASteepRise(t *testing.T) {
+	t.Parallel()
+	play(t, parse(t, `
+duration: 45s
+machine: {nodes: 128, cap: 258kW, enclave_size: 64, managers: 1, nodes_per_process: 8, device: bmc}
+jobs: [{id: job, nodes: "n[0001-0064]", power: [[0s, 1589], [20s, 3098]]}, {id: low, nodes: "n[0065-0128]", power: 3.1kW, priority: low}]
+`))
+}
+
+func TestSlowEnclavesLendTheirDipsToQuickOnes(t *testing.T) {
+	t.Parallel()
+	play(t, parse(t, `
+duration: 60s
+machine: {nodes: 256, cap: 632kW, enclave_size: 64, managers: 1, nodes_per_process: 8, device: inband, types: [{nodes: "n[0001-0192]", device: bmc}]}
+jobs:
+  - {id: job, nodes: "n[0001-0192]", noise: 0.02, spread: 0.05, power: [[0s, 2806], [6s, 2445]], period: 9s}
+  - {id: low, nodes: "n[0193-0256]", power: 3.1kW, priority: low}
+`))
+}
