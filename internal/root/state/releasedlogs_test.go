@@ -5,19 +5,25 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
 )
 
-// releasedEntry is what a release made of one entry: commit 541ef50 for format 2, and f1db4f7 for format 3. Each
-// fixture has logs of that release's making: those of some of its simulator's seeds, and random ones.
+// releasedEntry is what a release made of one entry: commit 541ef50 for format 2, f1db4f7 for format 3, and 536f375
+// for format 4. Each fixture has logs of that release's making: those of some of its simulator's seeds, and random ones.
+// That of format 4 also has those of its tests, of which some switch from format 3.
 type releasedEntry struct {
 	Index    uint64
-	Entry    []byte
+	Entry    []byte // nil where a log starts from a snapshot
 	Refusal  Code
 	Digest   uint32 // of the snapshot after it, if that was taken
 	Snapshot []byte // after some entries, and after the last
+}
+
+func releasedLogsPath(format Format) string {
+	return fmt.Sprintf("testdata/format-%d-logs.cbor.gz", format)
 }
 
 func readReleasedLogs(path string) (logs [][]releasedEntry) {
@@ -44,8 +50,8 @@ func digest(s *State) uint32 {
 // Roots that are upgraded replay the old log from snapshots at different places, and beside roots that are
 // not. If an entry did anything else than it did then, they would differ, or undo a saved change.
 func TestReleasedLogsGiveTheStateThatTheyGave(t *testing.T) {
-	for _, format := range []Format{Format2, Format3} {
-		for number, log := range readReleasedLogs(fmt.Sprintf("testdata/format-%d-logs.cbor.gz", format)) {
+	for _, format := range []Format{Format2, Format3, Format4} {
+		for number, log := range readReleasedLogs(releasedLogsPath(format)) {
 			t.Run(fmt.Sprintf("format %d log %d", format, number), func(t *testing.T) {
 				t.Parallel()
 				replayReleased(t, log)
@@ -57,6 +63,9 @@ func TestReleasedLogsGiveTheStateThatTheyGave(t *testing.T) {
 func replayReleased(t *testing.T, log []releasedEntry) {
 	replicas := []*State{New()}
 	for _, old := range log {
+		if old.Entry == nil {
+			replicas = nil
+		}
 		for _, s := range replicas {
 			var got Code
 			if refusal := s.Apply(old.Index, must(DecodeCommand(old.Entry))).Refusal; refusal != nil {
@@ -73,13 +82,13 @@ func replayReleased(t *testing.T, log []releasedEntry) {
 			continue
 		}
 		restored := must(Restore(old.Snapshot))
-		want := fieldsOf(restored.Snapshot())
+		want, format := fieldsOf(restored.Snapshot()), max(Format(FormatOf(old.Snapshot)), Format3)
 		if lost := lostFields("", fieldsOf(old.Snapshot), want); lost != nil {
 			t.Fatalf("entry %d: reading the snapshot changes %v", old.Index, lost)
 		}
 		for _, s := range replicas {
 			got := fieldsOf(s.Snapshot())
-			if differ := append(lostFields("", want, got), lostFields("", got, want)...); differ != nil || s.Format() != Format3 {
+			if differ := append(lostFields("", want, got), lostFields("", got, want)...); differ != nil || s.Format() != format {
 				t.Fatalf("entry %d: the replayed state has format %d, and differs from the snapshot in %v", old.Index, s.Format(), differ)
 			}
 		}
@@ -87,19 +96,22 @@ func replayReleased(t *testing.T, log []releasedEntry) {
 	}
 }
 
-// A kind that format 3 lacks must say so in its table, or it would reach roots that refuse it.
-func TestTheLogsOfFormat3SaveEveryKindThatIsNotNewer(t *testing.T) {
-	saved := map[Kind]bool{}
-	for _, log := range readReleasedLogs("testdata/format-3-logs.cbor.gz") {
-		for _, old := range log {
-			if r := must(DecodeCommand(old.Entry)).Request; r != nil && old.Refusal == "" {
+// A kind that a released format lacks must say so in its table, or it would reach roots that refuse it.
+func TestReleasedLogsSaveEveryKindThatIsNotNewer(t *testing.T) {
+	for _, format := range []Format{Format3, Format4} {
+		saved := map[Kind]bool{}
+		for _, old := range slices.Concat(readReleasedLogs(releasedLogsPath(format))...) {
+			if old.Entry == nil || old.Refusal != "" {
+				continue
+			}
+			if r := must(DecodeCommand(old.Entry)).Request; r != nil {
 				saved[r.Kind] = true
 			}
 		}
-	}
-	for name, kind := range kinds {
-		if saved[name] == (kind.format >= Format4) {
-			t.Errorf("%s is declared with format %d, and its presence in format 3 is %v", name, kind.format, saved[name])
+		for name, kind := range kinds {
+			if saved[name] == (kind.format > format) {
+				t.Errorf("%s is declared with format %d, and its presence in format %d is %v", name, kind.format, format, saved[name])
+			}
 		}
 	}
 }
