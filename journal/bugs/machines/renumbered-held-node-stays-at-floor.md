@@ -1,0 +1,13 @@
+# A node with a hold that reboots at another address stays at its floor
+
+**Found by** an independent test of the real programs, by a model. It is still open.
+
+**How it shows.** Eight nodes reboot at a new address, and stay at their floors under a cap with room to spare.
+
+**Cause.** The lease passes on only once the old machine's hold has ended. Nothing tells a reboot from a hung machine beside a second one.
+
+**Attempts.** The leader reserved what the old machine held as that machine's floor, and ended the hold. Done at once, that counted the watts twice for a moment: the ledger held 9,799 W under an enforced 8,800 W. With a wait for room, the script passed. But a machine that only hangs then keeps the grant of an enclave that it has left, which breaks `one_enclave`. Later moves and revocations would not wait for it either. The change was undone.
+
+**Meanwhile.** `node off --spare` ends the hold while the new machine runs, and `status` says so.
+
+**Test.** Script `renumbered-held-node-stays-at-floor`, which is expected to fail.
