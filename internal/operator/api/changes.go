@@ -242,7 +242,20 @@ type ReconcileJobs struct {
 
 	Started []StartedJob `json:"started,omitempty" maxItems:"50000" doc:"Dates the starts of running jobs that the roots lack, and that were never suspended."`
 
+	Requeued []RequeuedJob `json:"requeued,omitempty" maxItems:"1000" doc:"From a scheduler with no accounting, which forgets a job's times when it requeues it"`
+
 	Elsewhere bool `json:"elsewhere,omitempty" doc:"Another hall of the same scheduler has some of the jobs' nodes, so the list is taken even if it names no node here"`
+}
+
+// RequeuedJob says that nothing will ever date a job's last run.
+type RequeuedJob struct {
+	ID   string `json:"id" minLength:"1" maxLength:"128"`
+	Name string `json:"name,omitempty" maxLength:"256"`
+	JobOwner
+	AgoMS     int64  `json:"ago_ms" minimum:"0" maximum:"86400000"`
+	HeldAnew  bool   `json:"held_anew,omitempty" doc:"The requeue itself has held it, so the hold does not show that it was still suspended"`
+	NodeCount int    `json:"node_count,omitempty" minimum:"0" maximum:"250000"`
+	Among     string `json:"among,omitempty" maxLength:"4000" doc:"A hostlist of the nodes on which it could have run"`
 }
 
 // StartedJob says when a job started whose notice may have been lost.

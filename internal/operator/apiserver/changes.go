@@ -120,7 +120,7 @@ func fillHardware(in api.HardwareChange, r *state.Request) {
 }
 
 func listNotes(in *api.ReconcileJobs, at int64) state.ListNotes {
-	notes := state.ListNotes{Suspended: len(in.Suspended), Held: len(in.Held), Elsewhere: in.Elsewhere, Turn: in.TurnMS}
+	notes := state.ListNotes{Suspended: len(in.Suspended), Held: len(in.Held), Elsewhere: in.Elsewhere, Turn: in.TurnMS, Requeued: requeues(in.Requeued, at)}
 	if len(in.Ended) > 0 {
 		notes.Ended = make(map[string]int64, len(in.Ended))
 	}

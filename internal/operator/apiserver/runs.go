@@ -41,3 +41,11 @@ func span(p api.Period) state.Interval {
 func listedJob(j api.JobNotice) state.ListedJob {
 	return state.ListedJob{Name: j.ID, Title: j.Name, Nodes: j.Nodes, Priority: priority(j.Priority), Owner: owner(j.JobOwner)}
 }
+
+func requeues(jobs []api.RequeuedJob, at int64) (all []state.Requeue) {
+	for _, j := range jobs {
+		line := state.ListedJob{Name: j.ID, Title: j.Name, Nodes: j.Among, Owner: owner(j.JobOwner)}
+		all = append(all, state.Requeue{Line: line, At: at - j.AgoMS, Nodes: j.NodeCount, HeldAnew: j.HeldAnew})
+	}
+	return all
+}

@@ -58,7 +58,7 @@ func readQueue(ctx context.Context, known map[string]*api.Job) ([]queuedJob, err
 	var jobs []queuedJob
 	unlisted, folded := maps.Clone(known), map[string]bool{}
 	keep := func(j queuedJob) {
-		if j.phase != waiting || known[j.id()] != nil || j.mayBeRequeuedSuspended(time.Now()) {
+		if j.phase != waiting || known[j.id()] != nil || j.mayBeRequeued() {
 			jobs = append(jobs, j)
 		}
 		if delete(unlisted, j.id()); j.isFolded() {

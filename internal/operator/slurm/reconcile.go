@@ -55,10 +55,11 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconci
 	}
 	allowForFastClock(ctx, roots, queue, known)
 	readSwitches(ctx, queue, known)
+	requeues := readRequeues(ctx, queue)
 	list := listOf(queue, priorities, known, asked, time.Now())
 	list.AsOf = before.Revision
 	omitKnown(&list, known)
-	saved, err := roots.ReconcileJobs(ctx, list)
+	saved, err := sendList(ctx, roots, list, requeues)
 	done := Reconciled{Jobs: len(list.Jobs) - saved.Ignored, Ignored: saved.Ignored, Warning: saved.Note, listed: map[string]api.JobNotice{}, queue: queue, asked: asked}
 	done.unregistered = saved.Unregistered
 	for _, j := range list.Jobs {

@@ -57,6 +57,9 @@ func (r *Request) TextSize() int {
 	for _, j := range r.Jobs {
 		size += len(j.Name) + len(j.Title) + len(j.Nodes) + j.Owner.textSize()
 	}
+	for _, j := range r.Notes.Requeued {
+		size += len(j.Line.Name) + len(j.Line.Title) + len(j.Line.Nodes) + j.Line.Owner.textSize()
+	}
 	for _, times := range []map[string]int64{r.Notes.Ended, r.Notes.Ran, r.Notes.Began, r.Notes.Switched} {
 		for name := range times {
 			size += len(name)

@@ -26,6 +26,7 @@ type listDater struct {
 	wasSuspended map[string]deferredJob // at the last list, and not resumed by a notice since
 	suspended    map[string]ListedJob
 	endedHeld    map[string]bool
+	heldAnew     map[string]bool
 }
 
 // startOfListed dates a job that a list starts. The first list may start thousands, so it gives each its true date at once. Later ones leave that to dateListedJobs.
@@ -42,6 +43,10 @@ func (s *State) dateListedJobs(r *Request, ended []*Job, replaced []deferredJob,
 	d := listDater{State: s, list: r, ended: map[string]*Job{}, wasSuspended: map[string]deferredJob{}, suspended: map[string]ListedJob{}, endedHeld: map[string]bool{}}
 	for _, id := range r.Notes.EndedHeld {
 		d.endedHeld[id] = true
+	}
+	d.heldAnew = map[string]bool{}
+	for _, j := range r.Notes.Requeued {
+		d.heldAnew[j.Line.Name] = j.HeldAnew
 	}
 	if s.Runs.LastList.Epoch == s.Epoch {
 		d.last = s.Runs.LastList
@@ -67,6 +72,7 @@ func (s *State) dateListedJobs(r *Request, ended []*Job, replaced []deferredJob,
 			d.dateJob(id)
 		}
 	}
+	d.doubtRequeuedRuns(newer)
 	s.Runs.LastList = lastList{At: r.At, Epoch: s.Epoch, Ran: r.Notes.Ran}
 }
 
@@ -84,7 +90,7 @@ func (d *listDater) dateJob(id string) {
 	}
 	waited, wasSuspended := d.wasSuspended[id]
 	// A scheduler that gives totals has none for a job that it has requeued. One that was still suspended by hand is then held.
-	mayHaveResumed := waited.Ran == 0 || waited.Held > endedBehind && !d.endedHeld[id]
+	mayHaveResumed := waited.Ran == 0 || waited.Held > endedBehind && (!d.endedHeld[id] || d.heldAnew[id])
 	switch {
 	case notes.Ran[id] != 0:
 		d.applyTotal(t, began, until)

@@ -36,6 +36,7 @@ type ListNotes struct {
 	EndedHeld []string         `cbor:",omitzero" format:"4"` // those in Ended that were requeued, perhaps while suspended by hand
 	Dates     *Dates           `cbor:",omitzero" format:"4"` // of DateRuns, which has no other notes
 	Abridged  Abridgement      `cbor:",omitzero" format:"4"`
+	Requeued  []Requeue        `cbor:",omitzero" format:"5"`
 
 	Elsewhere bool `cbor:",omitzero" format:"5"` // another hall of the same scheduler has some of the jobs' nodes
 }

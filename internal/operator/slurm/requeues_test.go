@@ -1,0 +1,27 @@
+package slurm
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"wattlease/internal/operator/api"
+)
+
+func TestRequeuesAreReadOnlyWhereThereIsNoAccounting(t *testing.T) {
+	held := api.RequeuedJob{ID: "1", JobOwner: api.JobOwner{Partition: "batch"}, NodeCount: 4, HeldAnew: true, Among: "n[1-9]"}
+	for storage, want := range map[string][]api.RequeuedJob{"none": {held}, "slurmdbd": nil} {
+		standIns(t, map[string]string{
+			"scontrol": "echo AccountingStorageType = accounting_storage/" + storage,
+			"squeue":   "echo 1 1 4 job requeued in held state; echo 2 0 1 Priority",
+			"sinfo":    "echo 'batch n[1-9]'",
+		})
+		synctest.Test(t, func(t *testing.T) {
+			var got []api.RequeuedJob
+			for _, j := range readRequeues(t.Context(), []queuedJob{{job: job{number: "1", partition: "batch"}, submitted: time.Now()}, {job: job{number: "2"}, submitted: time.Now()}}) {
+				got = append(got, j.RequeuedJob)
+			}
+			expect(t, got, want)
+		})
+	}
+}

@@ -1,0 +1,32 @@
+package billing
+
+// UndateShared makes a gap of an ended run from when another first had any of its nodes after a date.
+func (b *Book) UndateShared(r *Run, since int64) {
+	if r.Ended == 0 {
+		return
+	}
+	p, from := Period{max(b.timeOf(since), r.From), r.Until}, r.Until
+	neighbours, _, _ := b.index.near(Region{r.lastNodes(), p}, Forever)
+	for _, other := range neighbours {
+		if other != r {
+			from = min(from, max(other.From, p.From))
+		}
+	}
+	if doubted := r.Undated.covering(Period{from, r.Until}); from < r.Until {
+		b.SetUndated(r, b.DateOf(doubted.From), b.DateOf(doubted.Until))
+	}
+}
+
+// AddUnplaced adds a run that lay somewhere between the date in its key and another, on nodes that nobody knows. All of it is a gap.
+func (b *Book) AddUnplaced(label Label, nodes int, ended int64) {
+	p := Period{b.timeOf(label.Started), b.timeOf(ended)}
+	if b.Find(label.Key) != nil || p.Length() == 0 {
+		return
+	}
+	b.LastRun++
+	r := &Run{Label: label, Serial: b.LastRun, Period: p, Ended: ended, Closed: b.Now, MostNodes: nodes}
+	r.Stays = []Stay{{Region: Region{Period: p}, Folded: int64(nodes) * p.Length()}}
+	b.insert(r)
+	b.note(r)
+	b.redated = append(b.redated, r.ID)
+}

@@ -1,0 +1,54 @@
+package state
+
+import (
+	"slices"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/root/billing"
+)
+
+// Slurm forgets a job's times when it requeues it. With no accounting, nothing then says what the job did since the last list. This file marks that as a gap where it may matter.
+
+// restartDelay is for how many milliseconds Slurm keeps a requeued job from starting again.
+const restartDelay = 120_000
+
+// Requeue is what a list knows of a job's last one.
+type Requeue struct {
+	Line     ListedJob // its Nodes are all that the job could have had
+	At       int64
+	Nodes    int
+	HeldAnew bool `cbor:",omitempty"` // so its hold does not show that it was still suspended
+}
+
+func (d *listDater) doubtRequeuedRuns(newer map[string]bool) {
+	ours, unread := map[string]bool{}, MaxNodes
+	allRegistered := func(list string) bool {
+		if _, known := ours[list]; !known {
+			named, _ := hostlist.Count(list) // a list that cannot be read names no node
+			unread -= named
+			ours[list] = named > 0 && unread >= 0 && d.NumbersOf(list).Size() == named
+		}
+		return ours[list]
+	}
+	for _, j := range d.list.Notes.Requeued {
+		id, since := j.Line.Name, between(max(d.last.At, d.RunsKnownSince()), j.At)
+		_, wasSuspended := d.wasSuspended[id]
+		if d.last.At == 0 || since.length() <= dateSlack || wasSuspended || newer[id] {
+			continue
+		}
+		runs := slices.DeleteFunc(d.RunsOf(id), func(run KnownRun) bool {
+			return run.Started+run.Stepped > j.At || run.Ended != 0 && run.Ended < since.From-restartDelay
+		})
+		if len(runs) > 0 {
+			d.doubtSharedTime(id, runs[len(runs)-1], since)
+		} else if j.Nodes > 0 && allRegistered(j.Line.Nodes) { // or it may have run elsewhere
+			job := Job{Name: id, Title: j.Line.Title, Owner: j.Line.Owner, At: since.From}
+			d.corrections = append(d.corrections, func() { d.Bills.AddUnplaced(job.Label(), j.Nodes, since.Until) })
+		}
+	}
+}
+
+// doubtSharedTime is for a run that may have been suspended for any other on its nodes.
+func (d *listDater) doubtSharedTime(id string, run KnownRun, p Interval) {
+	d.correctRun(id, run.Started, func(booked *billing.Run) { d.Bills.UndateShared(booked, p.From) })
+}

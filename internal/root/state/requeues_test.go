@@ -1,0 +1,44 @@
+package state
+
+import "testing"
+
+func (d *dated) listRequeue(second float64, j Requeue, others ...ListedJob) {
+	r := listOf(others...)
+	if j.Line.Name, j.Nodes = "7", 4; j.HeldAnew {
+		r.Notes.Ended, r.Notes.EndedHeld = map[string]int64{"7": j.At}, []string{"7"}
+	}
+	r.Notes.Requeued = []Requeue{j}
+	d.do(second, r)
+}
+
+func TestARequeuedJobHasAGapFromWhenAnotherHadItsNodes(t *testing.T) {
+	for node, want := range map[string]string{"n004": "10-55[35-55]", "n005": "10-55"} {
+		d := newDated(t)
+		d.start(10)
+		d.list(30, "running", 0, 0, 0)
+		d.do(35, Request{Kind: StartJob, Name: "urgent", Nodes: node})
+		d.end(55)
+		d.listRequeue(60, Requeue{At: atSecond(55)}, ListedJob{Name: "urgent", Nodes: node})
+		d.want(want)
+	}
+}
+
+func TestASuspendedJobThatItsRequeueHasHeldMayHaveRun(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.switched = 15
+	d.list(30, "held", 10, 5, 0)
+	d.end(50)
+	d.listRequeue(60, Requeue{At: atSecond(50), HeldAnew: true})
+	d.want("10-15 30-50[30-50]")
+}
+
+func TestARunThatOnlyItsRequeueShowsIsAGapUnlessItMayHaveRunElsewhere(t *testing.T) {
+	for among, want := range map[string]string{"n[001-064]": "0-20", "n[001-064],other": ""} {
+		d := newDated(t)
+		for _, second := range []float64{30, 60} {
+			d.listRequeue(second, Requeue{Line: ListedJob{Nodes: among}, At: atSecond(20)})
+			d.want(want)
+		}
+	}
+}
