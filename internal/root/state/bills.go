@@ -65,7 +65,7 @@ func (s *State) keepBook(c *Command) {
 	}
 	if r := c.Request; r != nil && r.Kind == StartJob {
 		s.confirmRun(s.jobs[r.Name])
-	} else if r != nil && r.Kind == EndJob && book.InDoubt {
+	} else if r != nil && r.Kind == EndJob && book.InDoubt && (s.jobChanges.Noticed || !book.Format5) {
 		book.Clear(book.RunsOf(r.Name), billing.Noticed)
 	}
 	if s.jobChanges.Listed {

@@ -42,3 +42,15 @@ func TestTheFirstListDatesTheStartsOfItsJobs(t *testing.T) {
 	d.list(400, "running", 10, 0, 0)
 	d.want("10-")
 }
+
+func TestADeniedEndSaysNothingOfARevivedJob(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.restoreAt(60)
+	d.do(70, Request{Kind: EndJob, Name: "7", Reason: "it is long over"})
+	d.Bills.RunsOf("7")[0].Revival.Cleared = 0 // as for a run that only a file had
+	d.Apply(d.Revision-d.Base+1, Command{Request: &Request{Kind: EndJob, Name: "7", At: atSecond(80), Denied: "a viewer may not"}})
+	if cleared := d.Bills.RunsOf("7")[0].Revival.Cleared; cleared != 0 {
+		t.Errorf("it was over by %d", cleared)
+	}
+}
