@@ -1,6 +1,7 @@
 package root
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -21,5 +22,19 @@ func TestASiteTakesAHallsDrawOnlyFromTheLeaderThatItFollows(t *testing.T) {
 	}
 	if !slices.Equal(taken, []power.Watts{0, 1}) {
 		t.Errorf("the site took the draws of senders %v", taken)
+	}
+}
+
+type lastHallOffer struct{ wire.HallOffer }
+
+func (l *lastHallOffer) Send(_ netip.AddrPort, m wire.Message) { l.HallOffer = *m.(*wire.HallOffer) }
+
+func TestASiteRenewsALoanWithoutALookAtItsState(t *testing.T) {
+	var sent lastHallOffer
+	hall := &enclave{savedHall: &state.Hall{Serial: 2, Heard: true, Published: wire.Base{Watts: 3000}}}
+	lentOut := &Root{out: &sent, leader: &leader{byName: map[string]*enclave{"a": hall}}}
+	hallsOutbox{lentOut}.Send(netip.AddrPort{}, &wire.Offer{Tenure: wire.Tenure{Enclave: "a"}})
+	if sent.Serial != 2 || sent.Base.Watts != 3000 {
+		t.Errorf("the offer is %+v", sent)
 	}
 }
