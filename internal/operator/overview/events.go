@@ -29,6 +29,7 @@ type Watcher struct {
 	counts []answering // of the last root term
 	served int         // nodes that had leases, at the last event or the highest since
 	fallen bool        // many were said to have fallen, and not to be back
+	held   bool        // that was said of a recovery which is not over
 }
 
 type answering struct {
@@ -89,6 +90,7 @@ func (w *Watcher) resume(s *Summary, samples []api.Sample) {
 		}
 	}
 	slices.Sort(w.told)
+	w.held = strings.HasSuffix(told.Title, recoveryCause)
 	for _, sample := range samples {
 		if sample.UnixMS-s.Ahead.Milliseconds() >= told.At {
 			w.served = min(max(w.served, sample.Answering), sample.Nodes)
@@ -134,6 +136,10 @@ func (w *Watcher) takeovers(s *Summary) string {
 // falls takes a node to be at its floor if it has said for a whole lease that it has none, or has been silent for that long and does not keep its setting.
 func (w *Watcher) falls(s *Summary) state.Request {
 	u := s.Usage()
+	if s.heldByRecovery() { // its nodes may have leases, but only of their floors
+		return w.recoveryFall(u.Nodes)
+	}
+	w.fallen, w.held = w.fallen || w.held, false
 	leased := u.Answering
 	for _, e := range s.enclaves {
 		leased -= min(e.Lapses.Unleased, e.usage().Answering)
@@ -160,6 +166,16 @@ func (w *Watcher) falls(s *Summary) state.Request {
 	}
 	w.served = min(max(w.served, served), u.Nodes)
 	return state.Request{}
+}
+
+const recoveryCause = "the roots were recovered"
+
+// recoveryFall returns an event only once in each recovery.
+func (w *Watcher) recoveryFall(nodes int) (event state.Request) {
+	if !w.held && nodes > 0 {
+		w.held, w.served, event = true, 0, fallEvent(nodes, nodes, recoveryCause)
+	}
+	return event
 }
 
 // countsOver returns the newest counts that span at least that time, so that a gap between two is not taken for silence.

@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -94,5 +95,24 @@ func TestASilenceThatLeasesCanOutlastIsNoFall(t *testing.T) {
 				t.Errorf("%s: got %q", moments[:i+1], events[0].Title)
 			}
 		}
+	}
+}
+
+func TestARecoveryIsOneFallOfAllNodesUntilItEnds(t *testing.T) {
+	var w Watcher
+	var history []*state.Change
+	var told []string
+	for second := range int64(30) {
+		view := root.EnclaveView{Name: "e001", Answering: true, Totals: wire.Totals{Answering: 200}}
+		s := &Summary{Stamp: Stamp{events: history}, Time: time.Unix(1e9+second, 0), enclaves: []enclave{{EnclaveView: view, nodes: 200}}}
+		s.Recovering = second < 15
+		for _, event := range w.Lead(1, uint64(1+second/10), s, nil) {
+			if history = append(history, &state.Change{Request: event}); event.Kind != state.Elected {
+				told = append(told, fmt.Sprint(second, ": ", event.Title))
+			}
+		}
+	}
+	if want := []string{"0: 200 of 200 nodes fell to their floors, as the roots were recovered", "15: 200 of 200 nodes answer again"}; !slices.Equal(told, want) {
+		t.Errorf("got %q", told)
 	}
 }
