@@ -13,7 +13,8 @@ import (
 
 // releasedEntry is what a release made of one entry: commit 541ef50 for format 2, f1db4f7 for format 3, and 536f375
 // for format 4. Each fixture has logs of that release's making: those of some of its simulator's seeds, and random ones.
-// That of format 4 also has those of its tests, of which some switch from format 3.
+// That of format 4 also has those of its tests, of which some switch from format 3, and the entries of tests of
+// format 5's rules, given to the release as entries of format 4.
 type releasedEntry struct {
 	Index    uint64
 	Entry    []byte // nil where a log starts from a snapshot
