@@ -76,7 +76,7 @@ func (c *enforceCommand) lowerWhatIsLeft() error {
 		}
 	}
 	writers.Wait()
-	return errors.Join(append(failures, err)...)
+	return errors.Join(err, errors.Join(failures...))
 }
 
 // releaseUncapped restores the parts that an earlier guard capped, and that this one does not.

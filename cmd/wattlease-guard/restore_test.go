@@ -190,7 +190,7 @@ func TestBothModesTakeTheSameOptions(t *testing.T) {
 func TestTheAgentHearsThatItsNodeIsUncappedBeforeItIs(t *testing.T) {
 	t.Setenv("NOTIFY_SOCKET", "")
 	tree := packageAndGPU(t)
-	dir, err := os.MkdirTemp("", "") // A test's own directory is too long a path for a socket.
+	dir, err := os.MkdirTemp("", "") //nolint:usetesting // A test's own directory may be too long a path for a socket.
 	if err != nil {
 		t.Fatal(err)
 	}
