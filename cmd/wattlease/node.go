@@ -77,11 +77,10 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 
 // serve runs agents whose devices are open.
 func (c *nodeAgentCommand) serve(ctx context.Context, agents agentd.Config) (err error) {
-	for i, node := range agents.Nodes {
-		if agents.Nodes[i].Unmoved, err = ports.Note(c.Devices, node.Name, agents.Addr.Port()); err != nil {
-			return fmt.Errorf("%w; choose another directory with --devices", err)
-		}
+	if agents.Ports, err = ports.Open(c.Devices); err != nil {
+		return fmt.Errorf("%w; choose another directory with --devices", err)
 	}
+	defer agents.Ports.Close()
 	return adviseOnPort(agentd.Run(ctx, agents))
 }
 

@@ -297,3 +297,19 @@ func TestACopyThatRebootsBeforeItIsCountedDoesNotTakeItsOriginalsRecord(t *testi
 		}
 	}
 }
+
+func TestACopyCountsAsDeafOnlyIfItWentOnAnnouncingByItsOwnClock(t *testing.T) {
+	for lasted, twins := range map[time.Duration]int{time.Second: 0, 12 * time.Second: 1} {
+		d := newDesk(datasheet.Ideal)
+		d.announceFrom(agentAddr, 7, 1)
+		d.waitWithManager(time.Second)
+		m := wire.Announce{Node: "n1", Run: 2, Floor: 1200, Hardware: *d.state.Node("n1").Hardware, Clock: 1}
+		d.Receive(d.now, otherAddr, new(m))
+		d.waitWithManager(12 * time.Second)
+		m.Clock = m.Clock.Add(lasted)
+		d.Receive(d.now, otherAddr, &m)
+		if d.waitWithManager(time.Second); d.state.Floors()-newDesk(datasheet.Ideal).state.Floors() != power.Watts(twins)*1200 {
+			t.Errorf("after %v by its clock, the floors are %v", lasted, d.state.Floors())
+		}
+	}
+}

@@ -102,7 +102,7 @@ func (a *Agent) tellRoots(now clock.Time, orphaned bool) {
 func (a *Agent) announcement(orphaned bool) *wire.Announce {
 	return &wire.Announce{
 		Node: a.config.Node, Serial: a.config.Serial, Version: a.config.Version, Run: a.config.Run, Followed: a.config.Memory.Epoch,
-		Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor(), Kept: a.writes.kept(),
+		Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor(), Kept: a.writes.kept(), Clock: a.looked,
 		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, Served: a.announcer.served, Unmoved: a.config.Unmoved,
 	}
 }

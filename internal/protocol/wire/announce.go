@@ -3,6 +3,7 @@ package wire
 import (
 	"net/netip"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
@@ -32,6 +33,8 @@ type Announce struct {
 	Roots RootsQuery
 
 	Followed uint64 // the epoch in its lease.Memory, or 0
+
+	Clock clock.Time // as in Report; 0 from an agent that does not say
 }
 
 // Route implements Message.
@@ -54,6 +57,7 @@ func (m *Announce) fields(c *codec) {
 	number(c, &m.Hardware.Mode)
 	m.Roots.fields(c)
 	number(c, &m.Followed)
+	number(c, &m.Clock)
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.

@@ -78,7 +78,8 @@ func (h *Listener) recordedAddress(a *state.Announcement) netip.AddrPort {
 // before that, or if the run seems to hear nothing. A machine that can only send draws its floor too.
 func (h *Listener) RenameCopy(from netip.AddrPort, m *wire.Announce) {
 	for _, s := range h.sightings[m.Node] {
-		deaf := s.told != 0 && h.Since(s.told) > deafCopyWait
+		lasted := m.Clock == 0 || m.Clock.Sub(s.first) > deafCopyWait // or this announcement is only late
+		deaf := s.told != 0 && h.Since(s.told) > deafCopyWait && lasted
 		if s.run == m.Run && m.Hardware.ID != m.Run && (s.hasOwnID() || deaf) {
 			m.Hardware.ID = m.Run
 			h.probe(from, wire.Probe{Node: m.Node, Serial: m.Serial, Copy: true, Echo: m.Run})

@@ -28,13 +28,14 @@ type sighting struct {
 	echoedBy uint64     // another run with the same ID that has echoed this one's number, or 0
 	told     clock.Time // when it was first told to take its own ID, on the hearing's clock; 0 for never
 	heard    clock.Time // when it last was, on that clock
+	first    clock.Time // its device's clock, in the first announcement that was heard
 	served   bool       // it has said that it has had a grant, which only the machine on record gets
 }
 
 // see notes an announcement, and returns the sighting of its run. It forgets none that is being
 // checked, or many copies would crowd each other out before any was counted.
 func (all sightings) see(m *wire.Announce, beingChecked func(*sighting) bool) *sighting {
-	runs, seen := all[m.Node], &sighting{run: m.Run, id: m.Hardware.ID}
+	runs, seen := all[m.Node], &sighting{run: m.Run, id: m.Hardware.ID, first: m.Clock}
 	if i := slices.IndexFunc(runs, func(s *sighting) bool { return s.run == m.Run }); i >= 0 {
 		if runs[i].id == seen.id {
 			seen = runs[i]
