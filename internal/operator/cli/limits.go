@@ -205,6 +205,7 @@ func (f *changing) printLimit(ctx context.Context, c *client.Client, name string
 	if l.Name != "" && !f.JSON {
 		fmt.Println(describeLimit(l))
 	}
+	f.boundsMachine = l.Circuit == ""
 	return l.State
 }
 
