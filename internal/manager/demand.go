@@ -4,6 +4,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/lease"
 )
 
 // demand is a node's part in the sharing, which ends in a target for its lease.
@@ -51,6 +52,10 @@ func (n *member) review(now clock.Time) {
 		stuck = max(stuck, n.underFormerFloor())
 	}
 	need.Least = least - n.kept
+	if n.onTrial && n.sharing { // it may yet draw its whole range, so no other node gets those watts
+		need.Want, need.Peak, need.Most, need.Least = 0, 0, 0, 0
+		n.kept, stuck = min(lease.Trial(n.Range.Span()), most), n.lease.Most()
+	}
 	n.seat.Set(need)
 	n.setStuck(stuck)
 }

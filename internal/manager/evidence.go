@@ -19,6 +19,7 @@ type sensor struct {
 	draw                       power.Watts
 	withheld                   power.Watts // as in wire.Reading
 	departing, excused, within bool        // as in wire.Reading
+	onTrial                    bool        // as in wire.Report
 	evidence                   evidence
 }
 

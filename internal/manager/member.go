@@ -71,6 +71,10 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	n.noteOlderAgent(now, r)
 	n.draw, n.withheld = r.Draw+r.Withheld, r.Withheld
 	n.departing, n.excused, n.within = r.Departing, r.Excused, r.Within
+	if n.onTrial != r.OnTrial {
+		n.onTrial = r.OnTrial
+		n.wake()
+	}
 	n.followDelivery(now, r)
 	n.followLapse(now, r)
 	n.hearEvidence(now, r)

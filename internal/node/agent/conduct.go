@@ -37,6 +37,9 @@ type conduct struct {
 	passing time.Duration // how much longer readings have lately been above their bounds, however slightly, than within them
 	passed  power.Watts   // the last of those that was above its bound
 
+	heldBack time.Duration // for how long the present run has shown the device holding the node at its setting
+	untested bool          // it has been overdrawn, and not held back for long enough since
+
 	extension time.Duration // by how much relapses have lengthened the probation
 	pardon    *pardon       // nil unless it was overdrawn before the present run
 }
@@ -77,6 +80,7 @@ func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Wa
 			c.gross = at
 		}
 		c.obedient, c.within, c.pardon = clock.Never, false, nil
+		c.untested = c.untested || c.overdrawn()
 		return
 	}
 	c.obedient = min(c.obedient, at)
@@ -89,8 +93,18 @@ func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Wa
 		}
 	}
 	if c.within && at.Sub(c.obedient) > maxRelapse {
-		c.pardon, c.extension = nil, 0
+		c.pardon, c.extension, c.untested = nil, 0, false
 	}
+}
+
+// test follows judge. A mean may be at the setting once by accident, on its way from idle to far above.
+func (c *conduct) test(span time.Duration, atSetting bool) {
+	if !atSetting || c.obedient == clock.Never {
+		c.heldBack = 0
+		return
+	}
+	c.heldBack += span
+	c.untested = c.untested && c.heldBack <= max(span, briefOvershoot)
 }
 
 // departs reports whether operators should hear of the readings.
@@ -98,3 +112,6 @@ func (c *conduct) departs() bool { return c.overshot > briefOvershoot }
 
 // overdrawn reports whether others must be cut for them. A broken sensor should starve nobody.
 func (c *conduct) overdrawn() bool { return c.departs() && c.credible }
+
+// OnTrial is as in wire.Report.
+func (a *Agent) OnTrial() bool { return a.meter.conduct.untested }

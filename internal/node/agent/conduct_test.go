@@ -209,3 +209,14 @@ func TestALimitThatIsStuckFarTooHighIsNoBrokenSensor(t *testing.T) {
 		}
 	}
 }
+
+func TestADeviceIsOnTrialUntilItHoldsItsNodeBack(t *testing.T) {
+	b := newBench()
+	b.drawFor(time.Second, 3100)
+	if b.drawFor(time.Minute, 1200); b.last().Departing || !b.last().OnTrial {
+		t.Fatalf("after an idle minute: %+v", b.last())
+	}
+	if b.drawFor(2*time.Second, 2000); b.last().OnTrial {
+		t.Errorf("once it is at its setting: %+v", b.last())
+	}
+}

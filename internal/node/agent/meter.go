@@ -122,11 +122,21 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 		// A failed sensor is no proof that the device obeys, nor that it does not.
 		if known := m.sheet.LeastDrawn(m.draw - m.guessed); m.guessed == 0 || known > mean {
 			m.conduct.judge(at, m.sheet.Sample, known, mean, m.possible())
+			m.conduct.test(m.sheet.Sample, m.showsItHeldBack(landed.At(now), landed.Floor))
 		}
 		sample.Departing = m.conduct.departs()
 		m.gauge.Observe(&sample, short)
 	}
 	m.dips.note(at, m.evident(), m.throttled, &m.sheet.Device)
+}
+
+// showsItHeldBack reports whether the last reading has the node at its setting, and not just idle at its floor.
+func (m *meter) showsItHeldBack(setting, floor power.Watts) bool {
+	if m.sheet.Flag && m.throttled {
+		return true
+	}
+	atSetting := m.throttled || float64(m.sheet.MostDrawn(m.draw+m.tied))*(1+slightOvershoot) >= float64(setting)
+	return atSetting && setting-floor >= lease.Trial(m.sheet.Span())/2
 }
 
 // mostDrawn returns the most that a node which obeys can have drawn in the last part of a reading's window.

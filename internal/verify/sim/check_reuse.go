@@ -152,6 +152,10 @@ func (c *checker) shares(faulty *node) (shares []share) {
 			has, wanted = 0, limits.Max-floor
 		}
 		least, most := askedOf(saved).Above(floor, max(limits.Max-floor, 0))
+		if n.cannotProveItself() {
+			most = max(limits.Max-floor, 0)
+			least, wanted, has = most, most, most
+		}
 		shares = append(shares, share{n, ideal.Node{Demand: int32(min(wanted, most)), Min: int32(least), Span: int32(max(limits.Span(), 1)), Class: classOf(saved)}, has})
 	}
 	return shares

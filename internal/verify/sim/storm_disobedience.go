@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/root/state"
 )
 
@@ -26,7 +27,7 @@ func drawsDisobedience(seed uint64) bool { return rand.New(rand.NewPCG(seed, 36)
 // disobey has a device ignore its grants, and its node want all that it can draw, until the result is called.
 func (w *world) disobey(n *node) (obey func()) {
 	w.note("%s ignores its grants", n)
-	n.disobeys, n.exposure = true, exposure{}
+	n.disobeys, n.wasFaulty, n.exposure = true, true, exposure{}
 	n.device.Hold(n.sheet.Max)
 	w.setDemand(n, highest)
 	return func() {
@@ -68,6 +69,12 @@ func (s *storm) runDisobedience() {
 	if !s.await(2*s.delays()+forgivingLimit, func() bool { return !s.log.state.AnyOverdrawn() }) {
 		s.fail("reuse", "a device that obeys again is still on record")
 	}
+}
+
+// cannotProveItself reports whether a device that was faulty is on trial, with a job that wants too little to test it. It reads just
+// like one that is still stuck, so the cap needs its whole range to stay reserved.
+func (n *node) cannotProveItself() bool {
+	return n.wasFaulty && n.agent != nil && n.agent.OnTrial() && n.demand() < n.setting.Floor+lease.Trial(n.sheet.Span())
 }
 
 // delays is the longest that a change of a setting can take to be made and to show in a reading.

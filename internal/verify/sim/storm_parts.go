@@ -54,6 +54,7 @@ func (s *storm) spoilPart(n *node) {
 	index := s.rng.IntN(len(n.guard.parts))
 	p := n.guard.parts[index]
 	p.fault, n.hasHung = pick(s.world, refusesWrites, ignoresWrites, failsReadBack, answersLate, hasNoSensor, hasSilentMeter), true
+	n.wasFaulty = true
 	s.note("part %d of %s %s", index, n, p.fault)
 	s.lasting(s.longDuration(), func() {
 		s.note("part %d of %s is mended", index, n)
