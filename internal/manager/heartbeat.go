@@ -47,7 +47,7 @@ func (m *Manager) hello(now clock.Time) {
 	m.nextHello = now.Add(heartbeat)
 	m.beats++
 	leader := int(m.welcome.Root)
-	answers := m.root.IsValid() && now.Sub(m.welcomed) < heartbeat*3/2 && leader < len(m.links)
+	answers := m.leaderAnswers(now) && leader < len(m.links)
 	leaderSuffices := answers && !lease.ClearlySlower(m.links[leader].lag(now, 0), 0)
 	if leaderSuffices {
 		m.leaderOnly = m.beats
@@ -73,6 +73,11 @@ func (m *Manager) hello(now clock.Time) {
 			OlderAgents: now < m.olderAgentsUntil,
 		})
 	}
+}
+
+// leaderAnswers reports whether the leader has answered the last heartbeat, or may be about to.
+func (m *Manager) leaderAnswers(now clock.Time) bool {
+	return m.root.IsValid() && now.Sub(m.welcomed) < heartbeat*3/2
 }
 
 func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.Welcome) {

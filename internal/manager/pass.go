@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
 )
@@ -153,7 +154,7 @@ func (e *enclave) lower(now clock.Time) {
 		if l.Forfeit {
 			l.promised = l.Offer()
 		}
-		l.pool.SetBudget(max(l.promised-l.outOfReach(), 0))
+		l.pool.SetBudget(max(l.promised-l.outOfReach()+e.leftToLapse(now, l), 0))
 	}
 	e.cut(now)
 	hurried := false
@@ -168,6 +169,20 @@ func (e *enclave) lower(now clock.Time) {
 		e.cutFewest(now)
 	}
 	e.fit(now)
+}
+
+// leftToLapse returns the unacknowledged cuts that no other node is to pay for. A leader spreads their cost over all enclaves.
+// While it is silent, this one's nodes would bear it alone, although those watts end with their deadlines, in time for any lowering.
+func (e *enclave) leftToLapse(now clock.Time, l *limit) (watts power.Watts) {
+	if l.stuck == 0 || l.Held() <= l.Offer() || e.manager.leaderAnswers(now) {
+		return 0
+	}
+	for _, n := range l.members {
+		if !n.sharing && n.Hold == 0 {
+			watts += max(n.stuck-n.lease.Offer(), 0)
+		}
+	}
+	return watts
 }
 
 func (e *enclave) cut(now clock.Time) {

@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
+	"wattlease/internal/root/state"
 )
 
 // newScriptOfFullEnclaves has two managers, and two enclaves of 64 nodes, most of which are no witnesses.
@@ -122,4 +123,18 @@ func TestALeaderWhoseLinkDropsLongDatagramsHandsOver(t *testing.T) {
 	if s.keepLeases(5 * time.Second); s.leader().self() == bad || !s.log.state.Enforced(revision) {
 		t.Errorf("%v leads, and the floor is %+v", s.leader(), s.log.state.Outcome(revision))
 	}
+}
+
+func TestLateNodesFloorNoNeighbourWhileTheLeaderIsSilent(t *testing.T) {
+	s := newScriptOfFullEnclaves(t)
+	for i := range 32 {
+		s.isolate(s.node(i + 1).self())
+	}
+	s.save(state.Request{Kind: state.SetCap, Watts: 128 * (lowest + 400)})
+	s.until("the cuts are sent", func() bool { return s.node(64).limit() < lowest+500 })
+	s.lose(s.between(processesOf(s.roots), processesOf(s.managers), true))
+	if s.await(time.Second, func() bool { return s.node(64).limit() < lowest+200 }) {
+		t.Errorf("n64 is cut to %v", s.node(64).limit())
+	}
+	s.wait(5 * time.Second) // the checker sees the lowering through
 }
