@@ -143,7 +143,7 @@ func addTimes(list *api.ReconcileJobs, j queuedJob, announced *api.Job, asked, n
 func omitKnown(list *api.ReconcileJobs, known map[string]*api.Job) {
 	for i, j := range list.Jobs {
 		old := known[j.ID]
-		if old != nil && old.User != "" && onlyDigits(j.User) { // Slurm could not look the user up, and has printed a number
+		if old != nil && old.User != "" && (onlyDigits(j.User) || onlyDigits(old.User)) { // Slurm prints a number while it cannot look a user up
 			j.User, list.Jobs[i].User = old.User, old.User
 		}
 		if old != nil && old.Name == j.Name && old.JobOwner == j.JobOwner {

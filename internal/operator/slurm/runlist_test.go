@@ -74,3 +74,9 @@ func TestEachResizeOfALargeJobIsDatedAndNoneBeforeItsRow(t *testing.T) {
 	}
 	expect(t, got, []string{"n[1-4000] 110-120", "n[1-3999] 120-130", "n[1-3998] 130-140", "n[1-3997] 140-150"})
 }
+
+func TestAJobWhoseUserWasFirstANumberIsNotStartedAnew(t *testing.T) {
+	list := api.ReconcileJobs{Jobs: []api.JobNotice{{ID: "7", JobOwner: api.JobOwner{User: "ana", QOS: "normal"}}}}
+	omitKnown(&list, map[string]*api.Job{"7": {JobOwner: api.JobOwner{User: "4242"}}})
+	expect(t, list.Jobs[0].User, "4242")
+}

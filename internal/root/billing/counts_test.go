@@ -70,3 +70,18 @@ func TestAStartThatIsLearnedLateKeepsItsPeak(t *testing.T) {
 		t.Errorf("the peak is %v", w.last(job).Peak)
 	}
 }
+
+func TestGuestsOnASilentNodeCostTheirHostOnlyThatNode(t *testing.T) {
+	w := newWorld(t)
+	w.silent = ranges.Of(2)
+	host := w.start("host", 1, 2)
+	for i := range 100 {
+		w.pass(1000)
+		guest := w.start(fmt.Sprint(i), 2, 2)
+		w.pass(1000)
+		w.end(guest, 0, Noticed)
+	}
+	w.end(host, 0, Noticed)
+	w.pass(10_000)
+	w.wantBill(host, 300_000, 400_000, 200_000)
+}

@@ -1,6 +1,9 @@
 package billing
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // A scheduler dates runs after a recovery that only the roots' files had. This file lets the book follow those dates.
 
@@ -34,8 +37,7 @@ func (b *Book) reopen(r *Run, kept *Inheritance) {
 // endGapsAtNextRun takes a job's runs in order. One whose end is guessed cannot have gone on into the next.
 func (b *Book) endGapsAtNextRun(runs []*Run) {
 	next := int64(Forever)
-	for i := len(runs) - 1; i >= 0; i-- {
-		r := runs[i]
+	for _, r := range slices.Backward(runs) {
 		if r.EndGuessed && next < cmp.Or(r.Revival.Cleared, r.Revival.Lost.Until) {
 			r.Revival.Cleared = next
 			b.note(r)

@@ -41,6 +41,9 @@ func TestTheFirstListDatesTheStartsOfItsJobs(t *testing.T) {
 	d := &dated{asked: newAsked(t)}
 	d.list(400, "running", 10, 0, 0)
 	d.want("10-")
+	d = &dated{asked: newAsked(t)}
+	d.list(400, "running", 10, 300, 0)
+	d.want("10-310[10-310] 400-")
 }
 
 func TestADeniedEndSaysNothingOfARevivedJob(t *testing.T) {

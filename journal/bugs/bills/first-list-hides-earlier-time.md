@@ -8,6 +8,4 @@
 
 **What failed.** Moving the starts afterwards, as later lists do, missed the jobs that the parts of a long list had started.
 
-**Left open.** A job that had been suspended before the first list still starts at that list.
-
 **Test.** `TestTheFirstListDatesTheStartsOfItsJobs`; on real processes `first-list-hides-earlier-time`.
