@@ -74,7 +74,7 @@ func Open(o Options) (parts.Inventory, error) {
 		delete(missing, c.Name)
 	}
 	if len(inv.Parts) != 1 || inv.Parts[0].Describe().Kind != parts.Node { // A node's limit covers even what was not found.
-		unfit = append(unfit, unreached)
+		unfit, inv.Unused = append(unfit, unreached), append(inv.Unused, undriven(o.Sysfs, found)...)
 	}
 	inv.Unfit = errors.Join(unfit...)
 	var failure error

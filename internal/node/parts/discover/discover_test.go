@@ -186,3 +186,14 @@ func TestANodeIsNotCappedWhileAPartCannotBeTrusted(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAcceleratorThatNoDriverServesIsNamed(t *testing.T) {
+	tree := fakesys.New(t)
+	mi250(tree)
+	tree.Put("bus/pci/devices/0000:c1:00.0", fakesys.Files{"vendor": "0x1002", "class": "0x038000"})
+	tree.Put("bus/pci/devices/0000:18:00.0", fakesys.Files{"vendor": "0x8086", "class": "0x038000"})
+	inv, err := Open(Options{Sysfs: tree.Root, Access: parts.ReadOnly})
+	if unused := strings.Join(inv.Unused, "\n"); err != nil || !strings.Contains(unused, "gpu-0000:18:00.0") || strings.Contains(unused, "0000:c1") {
+		t.Errorf("%v; unused: %s", err, unused)
+	}
+}

@@ -6,5 +6,5 @@ import "wattlease/internal/node/parts"
 
 // Find finds nothing, since the library cannot be loaded without cgo.
 func Find(sysfs string) ([]parts.Found, error) {
-	return nil, allFound(sysfs, 0, "build wattlease-guard with CGO_ENABLED=1")
+	return nil, allFound(sysfs, nil, "build wattlease-guard with CGO_ENABLED=1")
 }

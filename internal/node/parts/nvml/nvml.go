@@ -25,14 +25,14 @@ var device = datasheet.Device{
 // loaded for any other tree than /sys, and a test on a tree of files caps no GPU.
 func Find(sysfs string) ([]parts.Found, error) {
 	if filepath.Clean(sysfs) != "/sys" {
-		return nil, allFound(sysfs, 0, "NVML is used only with /sys")
+		return nil, allFound(sysfs, nil, "NVML is used only with /sys")
 	}
 	return find(sysfs, nvml.New())
 }
 
 func find(sysfs string, library nvml.Interface) (found []parts.Found, err error) {
 	if status := library.Init(); status != nvml.SUCCESS {
-		return nil, allFound(sysfs, 0, fmt.Sprintf("NVML says %q; install and load NVIDIA's driver before the guard starts", status))
+		return nil, allFound(sysfs, nil, fmt.Sprintf("NVML says %q; install and load NVIDIA's driver before the guard starts", status))
 	}
 	defer func() { _ = library.Shutdown() }()
 	count, status := library.DeviceGetCount()
@@ -49,7 +49,7 @@ func find(sysfs string, library nvml.Interface) (found []parts.Found, err error)
 	if err != nil {
 		return found, err
 	}
-	return found, allFound(sysfs, count, "see what nvidia-smi says of the others")
+	return found, allFound(sysfs, found, "see what nvidia-smi says of the others")
 }
 
 type gpu struct {

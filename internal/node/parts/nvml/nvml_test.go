@@ -228,3 +228,15 @@ func TestARestoredLimitIsExact(t *testing.T) {
 		t.Errorf("the GPU has %d mW: %v", boards[0].asked, err)
 	}
 }
+
+func TestADisplayGPUHidesNoMissingComputeGPU(t *testing.T) {
+	server, _, _ := newServer(t)
+	tree := fakesys.New(t)
+	for i := range 8 {
+		tree.Put(fmt.Sprintf("bus/pci/devices/0000:%x:00.0", 0x1b+i), fakesys.Files{"vendor": "0x10de", "class": "0x030200"})
+	}
+	tree.Put("bus/pci/devices/0000:1a:00.0", fakesys.Files{"vendor": "0x10de", "class": "0x030000"})
+	if _, err := find(tree.Root, server); err == nil {
+		t.Error("the GPU at 0000:22:00.0 is not missed")
+	}
+}
