@@ -129,11 +129,28 @@ func (e *enclave) yieldsTo(now clock.Time, other wire.Session) bool {
 func (l *leader) lapseHalls(now clock.Time) {
 	for _, e := range l.enclaves {
 		if h := e.Hall; h != nil && h.Terms.Joining != 0 && (h.Terms.Base.Watts != 0 || h.Terms.KnowsBase) && e.lease.Lapsed(now) && len(l.next.update.Halls) == 0 {
-			report := state.HallReport{HallID: wire.HallID{Hall: e.Name, Serial: h.Serial}, Leader: e.Manager, Terms: h.Terms, Census: h.Census}
+			report := e.savedReport()
 			report.Terms.Joining = 0
 			l.next.addReport(report)
 		}
 	}
+}
+
+// noteSharing has the log say which halls are down to their shares, after a lowering of their bases.
+func (l *leader) noteSharing() {
+	for _, e := range l.enclaves {
+		h, n := e.Hall, e.whole()
+		if h != nil && h.Unshared && e.sharedHall == h && n.Held() <= n.Offer() && len(l.next.update.Halls) == 0 {
+			report := e.savedReport()
+			report.Shared = true
+			l.next.addReport(report)
+		}
+	}
+}
+
+// savedReport returns a report that would change nothing.
+func (e *enclave) savedReport() state.HallReport {
+	return state.HallReport{HallID: wire.HallID{Hall: e.Name, Serial: e.Hall.Serial}, Leader: e.Manager, Terms: e.Hall.Terms, Census: e.Hall.Census}
 }
 
 // answerPing is the work of any of a site's roots.

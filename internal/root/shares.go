@@ -56,6 +56,11 @@ func (l *leader) rebalance(now clock.Time) {
 	l.restrainRaises()
 	l.cap.divide(allowed, l.highestLevel(now))
 	l.cap.aimAtShares()
+	for i, e := range l.enclaves {
+		if e.Hall != nil && (len(l.cap.claims[i].Zones) > 0 || e.abandoned(now)) {
+			e.sharedHall = e.Hall
+		}
+	}
 	l.stakes.rebalanced(&l.cap)
 	l.followTightness(now)
 	for _, c := range l.circuits.list {

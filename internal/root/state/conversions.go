@@ -9,6 +9,8 @@ import "wattlease/internal/base/power"
 //	a raise is saved                   10 MW     10 MW      1 MW
 //	a lowering is saved                10 MW     8 MW       1 MW    the hall counts 3 MW as borrowed
 //	the hall says that it has settled  8 MW      8 MW       3 MW    like any loan, that is then shared out anew
+//
+// The lowering is enforced once the hall has made the cuts of that sharing, and its sensors have shown them.
 
 // LendsFrom returns the watts that a hall's loan counts from, or 0 if that is whichever base the hall has.
 func (s *State) LendsFrom(h *Hall) power.Watts {
@@ -46,7 +48,7 @@ func (s *State) raiseBasesFromLoans() {
 // convert passes watts from a hall's base to its loan, or back if they are negative.
 func (s *State) convert(e *Enclave, h Hall, watts power.Watts) {
 	h.Reserved, h.Converted = h.Reserved-watts, h.Converted+watts
-	if watts < 0 {
+	if h.Unshared = h.Unshared || watts > 0; watts < 0 {
 		s.publishBase(&h, h.Reserved)
 	}
 	e.Offer, e.Held = max(e.Offer+watts, 0), e.Held+watts

@@ -16,6 +16,9 @@ type HallReport struct {
 	Leader wire.Session // as in wire.HallSummary
 	Terms  wire.HallTerms
 	Census Census `cbor:",omitzero" format:"5"`
+
+	// Shared is the site's own word that the hall is down to its share of a base that was freed.
+	Shared bool `cbor:",omitempty" format:"5"`
 }
 
 // DropNewerFields clears what the log's present format would leave out of a report.
@@ -37,7 +40,7 @@ func (s *State) TakesReport(r *HallReport) bool {
 	case r.Leader.Manager != e.Manager.Manager: // two clusters with one ticket would each take the base
 		return s.isVacant(e)
 	}
-	return r.Leader.Run > e.Manager.Run || r.Leader == e.Manager && (r.Terms != e.Hall.Terms || r.Census != e.Hall.Census)
+	return r.Leader.Run > e.Manager.Run || r.Leader == e.Manager && (r.Terms != e.Hall.Terms || r.Census != e.Hall.Census || r.Shared)
 }
 
 // isVacant reports whether no cluster is known to have used a hall's ticket. One that has left still draws the base.
@@ -84,6 +87,7 @@ func (s *State) hearHalls(reports []HallReport) {
 			h.Base = h.Reserved
 			s.publishBase(&h, h.Base)
 		}
+		h.Unshared = h.Unshared && !r.Shared
 		if !h.Terms.Left {
 			h.LeftWith = 0
 		}
@@ -119,7 +123,7 @@ func (s *State) findHall(h *Hall, r *HallReport) {
 // doubtHall follows a recovery, which may have lost the hall's joining or a change of its base. holder is the cluster that was on record.
 func (s *State) doubtHall(e *Enclave, holder uint32) {
 	h := *e.Hall
-	h.Published, h.Heard, h.Doubted, h.Terms.Left, h.LeftWith = wire.Base{}, true, true, false, 0
+	h.Published, h.Heard, h.Doubted, h.Terms.Left, h.LeftWith, h.Unshared = wire.Base{}, true, true, false, 0, false
 	if s.Format() >= Format5 {
 		h.Published.Version, e.Manager.Manager = e.Hall.Published.Version, holder
 	}

@@ -61,6 +61,7 @@ func TestALowerBaseWaitsForTheHallsDevices(t *testing.T) {
 	r := l.obeying("a")
 	r.Terms.Overdrawn = 1
 	l.hear(r)
+	l.share("a")
 	l.is("it waits while one disobeys", !l.Enforced(lowering))
 	l.apply(Command{Update: &Update{Halls: []HallReport{l.obeying("a")}, Unproven: lowering}})
 	l.is("it waits for the sensors", !l.Enforced(lowering))

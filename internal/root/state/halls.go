@@ -35,6 +35,7 @@ type Hall struct {
 
 	Census    Census      `cbor:",omitzero"`  // as the hall last said
 	Converted power.Watts `cbor:",omitempty"` // all that has passed from its base to its loan, less what has passed back
+	Unshared  bool        `cbor:",omitempty"` // a freed base has gone to its loan, and it has yet to give up what is others' share
 	LeftWith  power.Watts `cbor:",omitempty"` // Reserved as it was when the hall left, once its base has been changed since
 }
 
@@ -203,7 +204,7 @@ func (s *State) awaitsHall(p Pending, machine budget) bool {
 		return false
 	}
 	h := s.Enclave(p.Hall).Hall
-	passes := !p.RaisesFloor && s.Format() >= Format5 && (h.Terms.Overdrawn > 0 || h.Terms.Needed() > h.Base)
+	passes := !p.RaisesFloor && s.Format() >= Format5 && (h.Unshared || h.Terms.Overdrawn > 0 || h.Terms.Needed() > h.Base)
 	return h.Published.Watts != h.Base || (!h.Settled() || passes) && !h.Outside() || machine.crowdedOut()
 }
 

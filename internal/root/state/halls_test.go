@@ -61,6 +61,13 @@ func (l *level) obeying(name string) HallReport {
 
 func (l *level) hear(r HallReport) { l.apply(Command{Update: &Update{Halls: []HallReport{r}}}) }
 
+// share is the leader's word that a hall is down to its share.
+func (l *level) share(name string) {
+	r := l.obeying(name)
+	r.Terms, r.Shared = l.Enclave(name).Hall.Terms, true
+	l.hear(r)
+}
+
 func (l *level) lend(name string, watts power.Watts) {
 	l.apply(Command{Update: &Update{Leases: []Lease{{Enclave: name, Offer: watts, Held: watts}}}})
 }
@@ -91,6 +98,7 @@ func TestABaseRisesAtTheSiteFirstAndFallsInTheHallFirst(t *testing.T) {
 	l.hear(unsettled)
 	l.is("the higher base stays reserved", l.Floors() == 1000+4000 && !l.Enforced(lowering) && l.Outcome(raise).ReplacedBy == lowering)
 	l.hear(l.obeying("a"))
+	l.share("a")
 	l.is("the lowering frees it", l.Floors() == 1000+2000 && l.Enforced(lowering))
 }
 

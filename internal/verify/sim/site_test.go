@@ -699,3 +699,19 @@ func TestAHallFollowsNoRestoreOfASiteThatItStillHears(t *testing.T) {
 		t.Fatal("the hall has followed the rehearsal")
 	}
 }
+
+func TestSiteCallsNoLowerBaseEnforcedWhoseCutADeviceIgnores(t *testing.T) {
+	for _, device := range []string{"ideal", "inband", "bmc"} {
+		t.Run(device, func(t *testing.T) {
+			s := newSiteScript(t, device, 0)
+			s.save(state.Request{Kind: state.SetBase, Name: s.east.name, Watts: siteCap - hallBase})
+			s.reach(siteCap-hallBase, hallBase)
+			s.wait(8 * time.Second)
+			s.east.disobey(s.east.world.nodes[0])
+			lowering := s.save(state.Request{Kind: state.SetBase, Name: s.east.name, Watts: hallBase})
+			if s.await(15*time.Second, func() bool { return s.log.state.Enforced(lowering) }) {
+				t.Fatal("the base is called enforced")
+			}
+		})
+	}
+}

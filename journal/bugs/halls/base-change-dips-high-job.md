@@ -6,6 +6,8 @@
 
 **Fix.** One entry of the site passes them between the two. Each offer says what its loan counts from, so the hall has the same sum whichever base its own log has. No loan becomes base while the site is over its ceiling.
 
+The first version brought `base-enforced-over-disobeying-hall` back: a lowering now needed no cut, so it was enforced before the sharing that followed it. It now waits until the hall has made that sharing's cuts, and then for the sensors.
+
 **Cost.** A hall of 0.4.0 still dips.
 
-**Test.** `TestAChangeOfBaseCutsNoNodeWhoseShareStays`, `TestABaseAndItsHallsLoanChangeTogether` and `TestNoLoanBecomesBaseWhileTheCapIsPassed`.
+**Test.** `TestSiteCallsNoLowerBaseEnforcedWhoseCutADeviceIgnores`, `TestAChangeOfBaseCutsNoNodeWhoseShareStays`, `TestABaseAndItsHallsLoanChangeTogether` and `TestNoLoanBecomesBaseWhileTheCapIsPassed`.
