@@ -18,6 +18,7 @@ import (
 type sensor struct {
 	draw                       power.Watts
 	withheld                   power.Watts // as in wire.Reading
+	sensorFailed               bool        // as in wire.Reading
 	departing, excused, within bool        // as in wire.Reading
 	onTrial                    bool        // as in wire.Report
 	evidence                   evidence

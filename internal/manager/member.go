@@ -70,6 +70,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	n.Addr, n.heardFrom, n.handle, n.callGap = from, from, r.Handle, 0
 	n.noteOlderAgent(now, r)
 	n.draw, n.withheld = r.Draw+r.Withheld, r.Withheld
+	n.sensorFailed = r.SensorFailed
 	n.departing, n.excused, n.within = r.Departing, r.Excused, r.Within
 	if n.onTrial != r.OnTrial {
 		n.onTrial = r.OnTrial

@@ -185,7 +185,7 @@ func (n *member) reading(now clock.Time) wire.Reading {
 	r.OneWay = n.heardLately(now) && !n.served(now)
 	if n.served(now) {
 		r.Setting, r.Draw, r.Answering = n.Floor+n.sent.headroom, n.draw, true
-		r.Withheld = n.withheld
+		r.Withheld, r.SensorFailed = n.withheld, n.sensorFailed
 	}
 	if n.heardLately(now) { // its sensor counts even if its grants do not arrive
 		r.Departing, r.Excused, r.Within = n.departing, n.excused, n.within

@@ -65,7 +65,7 @@ func (e *enclave) wantReadings(now clock.Time) { e.readingsWanted = now }
 func (e *enclave) inspect(now clock.Time) bool {
 	t := &e.tenure
 	whole := &t.readings.whole
-	watched := now < e.leader.inspected || t.summary.Totals.Departing > 0 || e.mayHaveSilentHolds() // only readings name those nodes
+	watched := now < e.leader.inspected || t.summary.Totals.Departing > 0 || t.summary.Totals.FailedSensors > 0 || e.mayHaveSilentHolds() // only readings name those nodes
 	periodic := (watched || e.leader.state.Watched() > 0) && (whole.Nodes == nil || now.Sub(whole.At) >= inspectionGap)
 	forLeader := whole.At < e.readingsWanted && now.Sub(e.readingsWanted) < inspection
 	// A roster that changes under way spoils the answer, so ask until one is whole.

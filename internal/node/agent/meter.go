@@ -36,6 +36,7 @@ type meter struct {
 	guessed    power.Watts // as in device.Reading
 	unlimited  bool        // as in device.Reading
 	measured   clock.Time  // of the last reading in which nothing was guessed
+	complete   clock.Time  // of the last reading that was not incomplete
 	mayLack    power.Watts // the most that the node can have lacked since the reading before
 	conduct    conduct
 	dips       dips
@@ -51,7 +52,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 		device: dev, sheet: sheet, period: sheet.Sample, gauge: estimate.NewGauge(sheet),
 		// What came before is unknown, and may not have settled.
 		settings: history{earlier: []change{{now, sheet.Max}}, latest: change{now, landed.At(now)}}, ceilings: history{latest: change{now, sheet.Max}},
-		began: now, awaited: now, measured: now, conduct: conduct{obedient: clock.Never},
+		began: now, awaited: now, measured: now, complete: now, conduct: conduct{obedient: clock.Never},
 	}
 }
 
@@ -106,6 +107,9 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 	reach := window + lease.Settling(m.sheet.Settle)
 	m.mayLack = m.mostLacked(at)
 	m.awaited, m.sampled = now, at
+	if !m.incomplete {
+		m.complete = at
+	}
 	// Watts that an idle part ties up must be granted too, so the gauge takes them for drawn.
 	needed := max(m.draw, min(m.draw+m.tied, landed.At(now)))
 	if m.guessed == 0 {
@@ -161,6 +165,14 @@ func (m *meter) mostLacked(at clock.Time) power.Watts {
 
 // patience is how long a sensor may give no reading before cuts are confirmed without it.
 func (m *meter) patience() time.Duration { return 2*m.sheet.Sample + stalledAfter }
+
+// guardHangs reports whether a real node's readings have stopped. Its guard gives them even while every sensor fails.
+func (m *meter) guardHangs(now clock.Time) bool {
+	return m.sheet.Mode != datasheet.Simulate && now.Sub(m.awaited) >= m.patience()+lease.NodeTerm
+}
+
+// sensorFailed reports whether some sensor has been failing for longer than a hiccup.
+func (m *meter) sensorFailed() bool { return m.incomplete && m.sampled.Sub(m.complete) >= m.patience() }
 
 // evident returns the draw that cuts are confirmed by. It leaves out the guesses for sensors that have been given up on.
 func (m *meter) evident() power.Watts {

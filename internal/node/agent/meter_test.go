@@ -106,3 +106,31 @@ func TestOnlyTheDipInWhichACutWasUndoneKeepsItInDoubt(t *testing.T) {
 		t.Fatalf("ten dips later, a node that is within its 2 kW reports %v", above)
 	}
 }
+
+func TestARealNodeWhoseReadingsStopIsReported(t *testing.T) {
+	b := newBench()
+	b.hardware.Mode, b.reading.Draw = datasheet.Enforce, 1200
+	b.restart()
+	b.call(5)
+	b.wait(time.Second)
+	for range 2 * lease.NodeTerm / period {
+		b.now = b.now.Add(period)
+		b.Step()
+	}
+	if r := b.last(); !r.Departing || !r.Excused {
+		t.Fatalf("while its guard hangs: %+v", r)
+	}
+	if b.wait(2 * time.Second); b.last().Departing {
+		t.Errorf("once it has woken: %+v", b.last())
+	}
+}
+
+func TestASensorThatKeepsFailingIsReported(t *testing.T) {
+	b := newBench()
+	for _, failing := range []bool{true, false} {
+		b.reading.Incomplete = failing
+		if b.wait(3 * time.Second); b.last().SensorFailed != failing {
+			t.Errorf("failing: %v, and the report is %+v", failing, b.last())
+		}
+	}
+}

@@ -169,7 +169,7 @@ func (a *Agent) leaseBegan(now clock.Time) clock.Time {
 
 func (a *Agent) send(now clock.Time, renew bool) {
 	w := &a.writes
-	departing := w.failing(now) || a.meter.conduct.departs()
+	departing := w.failing(now) || a.meter.conduct.departs() || a.meter.guardHangs(now)
 	if a.fellUnderRamp() {
 		a.fell = now
 	}
@@ -188,7 +188,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: fallUnheard,
 		Departing: departing, Excused: departing && !a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, OnTrial: a.OnTrial(),
 		Awaits: a.grant.Seq + 1, Missed: a.missed, Above: a.meter.above(now, w.highestFloor()+holding),
-		Tallies: r.Tallies[:0], Counters: r.Counters[:0], Lapses: a.lapses.report(now, r.Lapses[:0]), Withheld: a.meter.withheld,
+		Tallies: r.Tallies[:0], Counters: r.Counters[:0], Lapses: a.lapses.report(now, r.Lapses[:0]), Withheld: a.meter.withheld, SensorFailed: a.meter.sensorFailed(),
 	}
 	r.Unreplaced, r.Keeps, r.KeptFrom = w.unreplaced(r.Holding), w.kept() > 0, w.keptFrom()
 	if !r.Obeying {

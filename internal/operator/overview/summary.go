@@ -41,6 +41,7 @@ type Summary struct {
 	asides           map[string]power.Watts // what each overdrawn node can draw above its floor
 	sightings        sightings
 	holds            silentHolds
+	failedSensors    []string     // the nodes that have one
 	lastSecond       draws.Second // see Reconcile
 	agents
 	surprises
@@ -116,6 +117,9 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.addUnconfirmed(e, &view.Totals)
 		if view.Totals.Departing > 0 || overdrawn[e.Name] {
 			summary.addDepartures(e, fresh(now, r.Readings(e.Name)), &view.Totals)
+		}
+		if view.Totals.FailedSensors > 0 {
+			summary.addFailedSensors(fresh(now, r.Readings(e.Name)))
 		}
 		summary.settle = max(summary.settle, e.Settle())
 		summary.Excess += view.Totals.Excess

@@ -43,6 +43,7 @@ var (
 	SiteUnheard           = declare("site_unheard", ticket)
 	FloorsOverBase        = declare("floors_over_base", ticket, HoldOff)
 	DevicesDeparting      = declare("devices_departing", ticket, OverdrawsOverLimit)
+	SensorsFailed         = declare("sensors_failed", ticket)
 	MinimumsUnmet         = declare("minimums_unmet", ticket)
 	FloorsOverComingLimit = declare("floors_over_coming_limit", ticket)
 	LoadSilent            = declare("load_silent", ticket, LeasesStopped, CannotSave)

@@ -31,6 +31,8 @@ type Reading struct {
 	Excused   bool // it departs, but is not known to draw more: it takes no writes, or its sensor reads the impossible
 	Within    bool // for some seconds its sensor has shown no more than its settings allow. A new agent cannot tell yet
 
+	SensorFailed bool // one of its sensors gives no reading, or an impossible one
+
 	Swing Swing
 }
 
@@ -50,7 +52,7 @@ func (r *Reading) fields(c *codec) {
 	c.watts(&r.Setting)
 	c.watts(&r.Draw)
 	c.watts(&r.Want)
-	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Excused, &r.OneWay)
+	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Excused, &r.OneWay, &r.SensorFailed)
 	c.watts(&r.Swing.From)
 	c.watts(&r.Swing.To)
 	number(c, &r.Swing.SecondsAgo)

@@ -52,7 +52,8 @@ type Report struct {
 	Keeps      bool        // Holding covers a setting that has no deadline
 	KeptFrom   string      // the enclave that granted such headroom before Fence, if the node may still draw any
 
-	Withheld power.Watts // what a watched node draws beyond Draw
+	Withheld     power.Watts // what a watched node draws beyond Draw
+	SensorFailed bool        // as in Reading
 }
 
 // Route implements Message.
@@ -73,7 +74,7 @@ func (m *Report) fields(c *codec) {
 	c.skipNumbers(1)
 	c.watts(&m.Want)
 	c.skipNumbers(3)
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, new(bool), new(bool), &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps, &m.OnTrial)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, new(bool), new(bool), &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps, &m.OnTrial, &m.SensorFailed)
 	c.skipList()
 	number(c, &m.Awaits)
 	c.watts(&m.Above)
@@ -101,7 +102,7 @@ func (m *Report) packed(c *codec) {
 		fixed(b, 56, 2, &m.Holding)|fixed(b, 58, 2, &m.Landed)|fixed(b, 60, 2, &m.Draw)|fixed(b, 62, 2, &m.Want)|fixed(b, 64, 2, &m.Above)|
 		fixed(b, 66, 1, &s.Count)|fixed(b, 67, 1, &s.Pinned)|fixed(b, 68, 4, &s.Age)|fixed(b, 72, 2, &s.Draw)|fixed(b, 74, 2, &s.Bound)|
 		fixed(b, 76, 2, &s.MeanDraw)|fixed(b, 78, 2, &s.MeanBound)|fixed(b, 80, 2, &s.Unsteady)|fixed(b, 82, 2, &s.Error)|fixed(b, 84, 2, &s.Doubt))
-	c.flags(&metered, &m.Renew, &m.Obeying, &m.Within, &s.Flag, &s.AtBound, &unusual, &m.Departing, &m.Unsure, &m.Fell, &m.Excused, &m.Missed, &m.Keeps, &m.OnTrial)
+	c.flags(&metered, &m.Renew, &m.Obeying, &m.Within, &s.Flag, &s.AtBound, &unusual, &m.Departing, &m.Unsure, &m.Fell, &m.Excused, &m.Missed, &m.Keeps, &m.OnTrial, &m.SensorFailed)
 	if metered {
 		m.Seconds.fields(c)
 		list(c, &m.Tallies)

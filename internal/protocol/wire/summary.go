@@ -100,6 +100,7 @@ func (m *Summary) fields(c *codec) {
 	c.watts(&m.Drawn)
 	number(c, &m.Dipped)
 	c.watts(&m.OffRamp)
+	number(c, &m.Totals.FailedSensors)
 }
 
 // Unheard has the parts of a Summary's sums that no leader is known to have followed.
@@ -159,6 +160,8 @@ type Totals struct {
 	Unmeasured power.Watts // the settings of the nodes that do not answer
 	Excess     power.Watts // what overdrawn nodes draw above their settings
 	Floors     power.Watts // of the nodes that are counted
+
+	FailedSensors uint32 // nodes that have one; a hall does not send it
 }
 
 // Add counts one more node.
@@ -176,6 +179,9 @@ func (t *Totals) Add(r Reading) {
 	}
 	if r.Departing {
 		t.Departing++
+	}
+	if r.SensorFailed {
+		t.FailedSensors++
 	}
 	if r.Overdrawn() {
 		t.Excess += max(r.Draw-r.Setting, 0)

@@ -66,6 +66,7 @@ func (f filler) fill(v reflect.Value) {
 		s := &p.Summary
 		s.Uses[0].Part = Whole
 		*s = Summary{Tenure: Tenure{Session: s.Session}, Renewal: s.Renewal, Leader: s.Leader, Seen: s.Seen, Roster: s.Roster, Totals: s.Totals, Uses: s.Uses, Unproven: s.Unproven}
+		s.Totals.FailedSensors = 0
 	case *[]Answer:
 		*p = []Answer{*filled[Answer](f)}
 	case *Dating:

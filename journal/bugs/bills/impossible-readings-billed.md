@@ -6,8 +6,8 @@
 
 **Cause.** The guard believed any sample that came without an error. The agent had a test for impossible readings, but used it only for overdraws.
 
-**Fix.** The guard judges every sample in `guard/doubts.go`, whatever its driver. A draw or a counter's step of over twice the hardware's peak counts as a failed sample, and so does a meter under three quarters of its parts' sum. The ACPI driver refuses 0 W and "unknown", since a meter may have no parts to be compared with. The agent bills no reading that it calls impossible. A bound inside the RAPL driver was rejected, as AMD's zones give no figure to bound by.
+**Fix.** The guard judges every sample in `guard/doubts.go`, whatever its driver. A draw or a counter's step of over twice the hardware's peak counts as a failed sample, and so does a meter under three quarters of its parts' sum. The ACPI driver refuses 0 W and "unknown", since a meter may have no parts to be compared with. The agent bills no reading that it calls impossible. While a sensor fails, `status` names its node and the guard's log names the part. A bound inside the RAPL driver was rejected, as AMD's zones give no figure to bound by.
 
 While a meter is dead the whole time is a gap, although the parts are measured. A meter that freezes at a likely value is still believed.
 
-**Tests.** `TestASampleThatCannotBeTrueCountsAsAFailedOne`, `TestAJumpOfAnEnergyCounterIsNotBilled`, `TestAMeterWithNoReadingFails`, `TestAReadingThatTheNodeCannotDrawIsAGap`; scripts `unknown-meter-reading-billed`, `dead-meter-hides-the-parts` and `restarted-counter-billed-as-a-wrap`.
+**Tests.** `TestASampleThatCannotBeTrueCountsAsAFailedOne`, `TestAJumpOfAnEnergyCounterIsNotBilled`, `TestAMeterWithNoReadingFails`, `TestASensorThatKeepsFailingIsReported`, `TestAReadingThatTheNodeCannotDrawIsAGap`; scripts `unknown-meter-reading-billed`, `dead-meter-hides-the-parts` and `restarted-counter-billed-as-a-wrap`.
