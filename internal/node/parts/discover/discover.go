@@ -114,8 +114,8 @@ func newCandidate(f parts.Found, ranges map[string]datasheet.Range) *candidate {
 		c.RangeAssumed = fmt.Sprintf("it is only read: %s; to use the limit, give --part=%s=%v-%v", f.LimitDoubt, c.Name, c.Min, c.Max)
 		c.Min = c.Max
 	}
-	if c.Fixed() { // The one figure is the most that it draws.
-		c.Boost = 0
+	if c.Fixed() { // The one figure is the most that it draws, and no limit has to settle.
+		c.Boost, c.Settle = 0, min(c.Settle, datasheet.MaxSettle)
 	}
 	switch err := c.Device.Check(); {
 	case f.Covered != "":

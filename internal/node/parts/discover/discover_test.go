@@ -197,3 +197,13 @@ func TestAnAcceleratorThatNoDriverServesIsNamed(t *testing.T) {
 		t.Errorf("%v; unused: %s", err, unused)
 	}
 }
+
+func TestAPackageTooSlowToCapIsCountedIfGivenOneFigure(t *testing.T) {
+	tree := fakesys.New(t)
+	tree.Put(tree.Zone("intel-rapl:0", "package-0", 350, "long_term"), fakesys.Files{"constraint_0_time_window_us": 28_000_000})
+	for r, usable := range map[datasheet.Range]bool{{Min: 350, Max: 350}: true, {Min: 200, Max: 350}: false} {
+		if _, err := Open(Options{Sysfs: tree.Root, Access: parts.ReadOnly, Ranges: ranges{"package-0": r}}); (err == nil) != usable {
+			t.Errorf("with %v: %v", r, err)
+		}
+	}
+}
