@@ -103,6 +103,8 @@ func (n *Node) onPlateau(forecast float32) float32 {
 		return min(forecast, h.asked+cushion)
 	case p.shown:
 		return h.asked + leastNews/2 + cushion
+	case n.isLight():
+		return h.asked + fine
 	case !r.pinned && p.pinned < turnsPinned && p.surveyed.Sub(p.uneven) > roundTrip(n.timing)/2: // its share lies among its job's demands
 		return h.asked + fine
 	}

@@ -29,8 +29,12 @@ const (
 	leastRise, roomPerRise = 0.007, 3
 	// A job leaps again once it has used leapUsed of a leap. One that gains under leastGained has leapt in vain.
 	leapUsed, leastGained = 0.85, 0.2
+	// A job that wanders first leaps by shortLeap.
+	shortLeap = 0.12
 	// A job that asks for boldWant above its draws needs no help.
 	boldWant = 0.35
+	// A node is light if it draws under lightShare of what its job's busy nodes do.
+	lightShare = 1.0 / 3
 	// A job's first readings rise because its first watts land, for startLaps.
 	startLaps = 1.3
 	// A node that draws deepestWait under its recent highest has fallen, and does not merely wait. A quick sensor's window may be longestWait of waiting.
@@ -50,10 +54,15 @@ type room struct {
 	leaps  bool       // from where they stood when it began
 	began  clock.Time // the last try or leap
 
+	busy         float32    // the mean of their draws, each weighed by itself
 	level, leapt float32    // the sum of the changes of their mean draw, now and when they last leapt. Nodes that come and go do not move it
 	enough       float32    // the level at which they last left a leap unused
 	depths       lately     // of that level, negated
 	shut, wary   clock.Time // until then there is no try, and no leap
+
+	wanders bool    // the level has not stood still since a leap in vain, so the demand most likely moves by itself
+	stood   float32 // the level when it last moved
+	moved   clock.Time
 }
 
 // footing is one node's part in that.
@@ -91,6 +100,15 @@ func (n *Node) mayWait() bool {
 	return n.timing.Window > 0 && h.ofJob > 0 && (!n.seemsIdle() || n.footing.draws.highest() > h.idle+2*fine)
 }
 
+// isLight reports whether the node has room, and has long drawn far less than its job's busy nodes. One that only waited would keep pace with them.
+func (n *Node) isLight() bool {
+	h := &n.history
+	return h.hasJob && !h.last.pinned && h.top < n.job.room.busy*lightShare && laps(h.last.at.Sub(n.knownSince()), n.timing) > 1
+}
+
+// knownSince returns when this manager began to see the node in its present job.
+func (n *Node) knownSince() clock.Time { return max(n.history.began, n.footing.met) }
+
 // followRoom takes in a new census.
 func (j *job) followRoom(now clock.Time, t datasheet.Timing) {
 	m, before := &j.room, j.room
@@ -107,12 +125,13 @@ func (j *job) followRoom(now clock.Time, t datasheet.Timing) {
 
 // findRise returns how far the job's draws have lately risen, if that is a reason for more room, and whether any of its nodes may wait.
 func (j *job) findRise(now clock.Time, t datasheet.Timing) (rise float32, works bool) {
-	var nodes, moved, asked float32
+	var nodes, moved, asked, tops, squares float32
 	for _, n := range j.members {
 		f := &n.footing
 		top := f.draws.highest()
 		if n.mayWait() {
 			nodes, moved, asked = nodes+1, moved+top-f.counted, asked+f.asked-top
+			tops, squares = tops+abs(top), squares+top*top
 		}
 		f.counted = top
 	}
@@ -120,8 +139,12 @@ func (j *job) findRise(now clock.Time, t datasheet.Timing) (rise float32, works 
 		return 0, false
 	}
 	m, first := &j.room, j.members[0]
-	m.level += moved / nodes
-	starts := laps(now.Sub(max(first.history.began, first.footing.met)), t) < startLaps
+	m.level, m.busy = m.level+moved/nodes, squares/(tops+rounding)
+	if abs(m.level-m.stood) > fine {
+		m.stood, m.moved = m.level, now
+	}
+	m.wanders = m.wanders && now.Sub(m.moved) < lap(t)
+	starts := laps(now.Sub(first.knownSince()), t) < startLaps
 	crowded := j.nodes < fewestOnPlateau && len(j.enclave.jobs)*crowdedBy > j.enclave.size
 	if starts || crowded || asked/nodes > boldWant || m.leaps || now < m.shut {
 		m.depths = lately{now, -m.level, -m.level}
@@ -162,6 +185,9 @@ func (j *job) leap(now clock.Time, s *strides) {
 	if !j.members[0].amongSlowNodes() { // quick nodes are promised the watts back sooner
 		stride = quickStrides.leap
 	}
+	if m.wanders && !m.leaps {
+		stride = shortLeap
+	}
 	if lacks := m.enough - m.level; m.enough != 0 && lacks > -fine {
 		stride = min(stride, max(lacks, 0)+s.tried)
 	}
@@ -179,7 +205,7 @@ func (j *job) endStride(now clock.Time, t datasheet.Timing, inVain bool) {
 	if number, into := j.enclave.cycle.position(now); !isSlow(t) {
 		m.shut = now.Add(cyclePeriod*time.Duration(1+is(inVain && number%2 == 0)) - into)
 	} else if inVain {
-		m.wary = now.Add(2 * cyclePeriod)
+		m.wary, m.wanders = now.Add(2*cyclePeriod), true
 	}
 }
 
@@ -206,6 +232,8 @@ func (n *Node) withRoom(now clock.Time, want float32) float32 {
 	switch {
 	case !n.mayWait(), n.rests(now):
 		return want
+	case n.isLight():
+		return max(want, is(m.open)*(r.draw+least))
 	case m.leaps && n.history.hasJob && r.draw < f.leapt-deepestWait:
 		return want
 	case m.leaps:

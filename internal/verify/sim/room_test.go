@@ -2,7 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 )
 
 // The cap has room for all that the parallel job wants, and a low job takes whatever that does not get.
@@ -76,4 +82,34 @@ jobs:
   - {id: job, nodes: "n[0001-0192]", noise: 0.02, spread: 0.05, power: [[0s, 2806], [6s, 2445]], period: 9s}
   - {id: low, nodes: "n[0193-0256]", power: 3.1kW, priority: low}
 `))
+}
+
+func TestAJobThatKeepsRisingByItselfDoesNotKeepLeaping(t *testing.T) {
+	t.Parallel()
+	var steps []string
+	for second := range 45 {
+		steps = append(steps, fmt.Sprintf("[%ds, %d]", second, 1400+27*second))
+	}
+	play(t, parse(t, `
+duration: 45s
+machine: {nodes: 128, cap: 250kW, enclave_size: 64, roots: 3, managers: 1, nodes_per_process: 8, device: bmc}
+jobs: [{id: drift, nodes: "n[0001-0064]", power: [`+strings.Join(steps, ", ")+`]}, {id: low, nodes: "n[0065-0128]", power: 3.1kW, priority: low}]
+`))
+}
+
+func TestAJobsIdleRanksLeaveItsWattsToTheBusyOnes(t *testing.T) {
+	const nodes, busy, headroom = 16, 5, 7500
+	bmc, _ := datasheet.Named("bmc")
+	l := tinyLayout("n", 3, 1, 1, nodes, nodes*lowest+headroom)
+	l.genesis.Device, l.sheets = bmc, slices.Repeat([]datasheet.Sheet{{Range: usualRange, Device: bmc}}, len(l.nodes))
+	s := newScriptIn(t, l)
+	s.demand(slices.Repeat([]power.Watts{50}, nodes)...)
+	s.demand(slices.Repeat([]power.Watts{1900}, busy)...)
+	s.startJob(strings.Join(l.nodes[:nodes], ","), power.Normal)
+	s.wait(15 * time.Second)
+	for range 40 {
+		if s.wait(time.Second); s.node(1).limit() < 2350 {
+			t.Fatalf("a busy node has %v, where there is room for 2.59kW", s.node(1).limit())
+		}
+	}
 }
