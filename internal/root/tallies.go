@@ -137,6 +137,17 @@ func (r *Root) RecordDraw(e *drawlog.Entry, done func()) {
 	r.leadership.propose(state.Command{Bills: &billing.Entry{Draw: e}}, func(state.Result, error) { done() })
 }
 
+// PutBack has a leader log proofs that a recovery has lost. It calls done if that has been applied.
+func (r *Root) PutBack(proofs []state.LimitProof, done func()) {
+	if r.admit() == nil && r.state.Format() >= state.Format5 {
+		r.leadership.propose(state.Command{Proofs: proofs}, func(_ state.Result, err error) {
+			if err == nil {
+				done()
+			}
+		})
+	}
+}
+
 // TellSite has a hall pass on what it drew in the second from a date. A cluster that the site has never answered may not be the hall.
 func (r *Root) TellSite(from int64, sum wire.Sum) {
 	if r.leader != nil && r.leader.borrower != nil && r.leader.borrower.heard != 0 && r.state.Tie != nil {

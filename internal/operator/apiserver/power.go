@@ -58,22 +58,31 @@ func (r *recording) lastSecond(term uint64) draws.Second {
 // addSeconds records each second that all enclaves have told of, or that has waited too long for them.
 func (s *server) addSeconds(ctx context.Context, summary *summary) (seconds []draws.Second) {
 	rec, heard := &s.recording, s.root.Draws()
+	var resumed int64
 	_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { // if this root no longer leads, the next one records them
 		now, saved := r.BillClock().Now, r.State()
 		if now == 0 {
 			return
 		}
+		resumed = 1000 * saved.Resumed()
 		heard.Begin(saved, now/1000)
 		rec.next = max(cmp.Or(rec.next, saved.Bills.Draw.Next, now/1000), now/1000-draws.KeptSeconds)
 		for ; rec.next < now/1000 && (now-1000*rec.next > drawLag(saved) || heard.Told(saved, rec.next)); rec.next++ {
 			seconds = append(seconds, heard.Second(saved, rec.next))
 		}
 	})
+	limitsSince := func(date int64) []drawlog.Limit {
+		limits := summary.LimitsSince(date)
+		for i := range limits {
+			limits[i].From = max(limits[i].From, resumed)
+		}
+		return slices.DeleteFunc(limits, func(l drawlog.Limit) bool { return l.From >= l.Until })
+	}
 	for _, second := range seconds {
 		rec.mu.Lock()
 		rec.last = second
 		second.Sums = maps.Clone(second.Sums) // the recorder changes them
-		sum := rec.recorder.Add(second.Second, summary.LimitsSince)
+		sum := rec.recorder.Add(second.Second, limitsSince)
 		rec.mu.Unlock()
 		_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { r.TellSite(second.From, sum) })
 	}

@@ -38,6 +38,7 @@ type head struct {
 	Sealed Day    // the days up to this one have only their totals
 	Bytes  int    // of the records
 	Pages  int    `cbor:",omitempty"` // of the draw
+	Proofs int    `cbor:",omitempty"` // of limits
 	Place  uint64 // the last that the feed has given out to anything but a numbered record
 
 	position
@@ -82,7 +83,7 @@ type contents struct {
 	totals table // totalsKey to storedTotals
 	feed   table // a place to 'j' and a jobKey, 't' and a totalsKey, or 'p' and a pageKey
 	book   table // a sequence number to one of formerBook.pieces
-	meta   table // headKey to the head, runningKey to the running jobs, and openPageKey or a pageKey to a drawlog.Page
+	meta   table // headKey to the head, runningKey to the running jobs, the keys of proofs to those, and openPageKey or a pageKey to a drawlog.Page
 }
 
 func (c *contents) tables() map[string]*table {
@@ -345,6 +346,7 @@ func (a *archive) save(n news, now int64) (refused int, _ error) {
 			c.Format = format
 		}
 		c.copyOpenPage(n.openPage, n.newEpoch)
+		c.putProofs(n.proofs)
 		if n.copies != nil {
 			c.meta.put(runningKey, encode(n.copies))
 		}

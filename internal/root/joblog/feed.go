@@ -12,6 +12,7 @@ import (
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/boltfile"
 	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/state"
 )
 
 // An archive's feed lists all that another root or a backup may need. First come the totals of sealed days and the records
@@ -36,6 +37,7 @@ type batchOf[Record, Totals, Page any] struct {
 	Totals  []sealed[Totals]
 	Pages   []Page                `cbor:",omitempty"`
 	Running []billing.Inheritance `cbor:",omitempty"`
+	Proofs  []state.LimitProof    `cbor:",omitempty"` // they come with Running
 	standing
 
 	anew bool // it begins at the start of the feed, whatever the cursor was

@@ -32,6 +32,8 @@ type follower struct {
 	listed     int64         // the same
 	copiesDue  bool          // they know of a list that must reach the file soon
 
+	heardProofs proofs // from other roots
+
 	former      formerBook
 	formerSpent bool // the switch to format 4 was over a day ago
 }
@@ -46,6 +48,7 @@ type news struct {
 	records  []billing.Record
 	pages    []drawlog.Page
 	openPage drawlog.Page
+	proofs   proofs
 	missed   lack
 	newEpoch bool
 	converts bool                  // the log had format 3
@@ -85,6 +88,9 @@ func (f *follower) follow(s *state.State, now func() int64) {
 		if r.Number > f.Last && !full {
 			f.records = append(f.records, r)
 		}
+	}
+	if book.Draw.Until != f.drawn {
+		f.proofs.add(s.RecentProofs()...)
 	}
 	f.followPages(&book.Draw)
 	f.followRunning(book, jumped && !newEpoch)
@@ -132,6 +138,9 @@ func (f *follower) take(withBook bool) news {
 		f.former, taken.book = newFormerBook(), [][]byte{}
 	}
 	f.missed, f.newEpoch, f.copiesDue = lack{}, false, false
+	if taken.proofs = nil; withBook {
+		taken.proofs, f.proofs = f.proofs, nil
+	}
 	return taken
 }
 
@@ -141,5 +150,7 @@ func (f *follower) settle(taken news, written bool) {
 	} else {
 		f.missed.add(taken.missed.After, taken.missed.Periods...)
 		f.newEpoch = f.newEpoch || taken.newEpoch
+		taken.proofs.add(slices.Collect(maps.Values(f.proofs))...)
+		f.proofs = taken.proofs
 	}
 }

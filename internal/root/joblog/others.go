@@ -82,6 +82,9 @@ func (k *Keeper) Feed(after Cursor) []byte {
 	if after == runningOnly {
 		// The log has all that the copies of this epoch have.
 		b.Running = slices.DeleteFunc(k.Inheritances(), func(i billing.Inheritance) bool { return i.Epoch != 0 && i.Epoch == epochOf(b.Last) })
+		if b.Proofs, err = k.Proofs(); err != nil {
+			b.Problem = err.Error()
+		}
 	}
 	return encode(b)
 }
@@ -164,7 +167,10 @@ func (k *Keeper) CopyFrom(id int, fetch Fetch) error {
 		ask = runningOnly
 	}
 	status, err := fetch.batch(ask)
-	k.withFollower(func(f *follower) { f.heard.add(status.Running...) })
+	k.withFollower(func(f *follower) {
+		f.heard.add(status.Running...)
+		f.heardProofs.add(status.Proofs...)
+	})
 	o.lack, o.standing, o.foreign = h.Lacks, status.standing, errors.Is(err, ErrForeign)
 	o.unreachable = err != nil || status.Problem != ""
 	defer func() { k.remember(id, o) }()

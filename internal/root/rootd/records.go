@@ -115,6 +115,7 @@ func (s *Server) JobIDs(ctx context.Context, prefix string, most int) []string {
 func (s *Server) offerInheritances() {
 	const restPerWork = 20 // days of records take seconds to read
 	var nextYield time.Time
+	var taken takenProofs
 	for {
 		select {
 		case <-s.ctx.Done():
@@ -129,6 +130,7 @@ func (s *Server) offerInheritances() {
 		}
 		if began := time.Now(); wanted && began.After(nextYield) {
 			s.offerKeptRecords()
+			s.offerProofs(&taken)
 			nextYield = time.Now().Add(restPerWork * time.Since(began))
 		}
 	}

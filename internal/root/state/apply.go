@@ -15,6 +15,8 @@ type Command struct {
 	Request *Request `cbor:",omitempty"`
 	Update  *Update  `cbor:",omitempty"`
 
+	Proofs []LimitProof `cbor:",omitzero" format:"5"` // in place of a pointer
+
 	Bills *billing.Entry `cbor:",omitempty" format:"4"`
 	Clock billing.Clock  `cbor:",omitzero" format:"4"` // zero if the leader had not heard the time
 
@@ -76,6 +78,8 @@ func (s *State) Apply(index uint64, c Command) Result {
 	case c.Update != nil:
 		s.advanceTime(c.Update.Now)
 		s.update(c.Update)
+	case len(c.Proofs) > 0:
+		s.takeProofs(c.Proofs)
 	}
 	s.followTie(before.reserved)
 	s.raiseBasesFromLoans()

@@ -1,0 +1,70 @@
+package joblog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"wattlease/internal/root/state"
+)
+
+// The file also has a copy of the limits' proofs, in the table meta. The log has them too, so they are in no feed and no backup.
+// After a recovery the leader puts back those that the log has lost.
+
+const proofPrefix = "limit" // before every pageKey
+
+// proofs has the fullest copy of each proof, under its key in the file. The keys are in order of time.
+type proofs map[string]state.LimitProof
+
+func (all *proofs) add(more ...state.LimitProof) {
+	for _, p := range more {
+		if *all == nil {
+			*all = proofs{}
+		}
+		key := string(binary.BigEndian.AppendUint64([]byte(proofPrefix), uint64(p.Tally.From))) + p.Tally.Name
+		if p.Tally.Span.Millis >= (*all)[key].Tally.Span.Millis {
+			(*all)[key] = p
+		}
+	}
+}
+
+// putProofs keeps as many as the log does.
+func (c *change) putProofs(all proofs) {
+	for key, p := range all {
+		var old state.LimitProof
+		if c.meta.get([]byte(key), &old) == 0 {
+			c.Proofs++
+		}
+		if p.Tally.Span.Millis >= old.Tally.Span.Millis {
+			c.meta.put([]byte(key), encode(p))
+		}
+	}
+	for ; c.Proofs > state.MaxSpells; c.Proofs-- {
+		oldest, _ := c.meta.Bucket.Cursor().Seek([]byte(proofPrefix))
+		c.meta.delete(oldest)
+	}
+}
+
+// Proofs returns what this root's file and the others' have of the limits' periods, the oldest first.
+func (k *Keeper) Proofs() (sorted []state.LimitProof, _ error) {
+	var all proofs
+	k.withFollower(func(f *follower) { all = maps.Clone(f.heardProofs) })
+	err := k.view(func(c *contents) {
+		for key, value := range c.meta.from([]byte(proofPrefix)) {
+			if !bytes.HasPrefix(key, []byte(proofPrefix)) {
+				break
+			}
+			var p state.LimitProof
+			c.meta.read(key, value, &p)
+			all.add(p)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range slices.Sorted(maps.Keys(all)) {
+		sorted = append(sorted, all[key])
+	}
+	return sorted, nil
+}

@@ -1,0 +1,33 @@
+package joblog
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/root/billing"
+	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/state"
+)
+
+func TestARestoreKeepsALimitsProofIfOneRootKeptItsFile(t *testing.T) {
+	withTrio(t, func(r *trio) {
+		must(0, r.keepers[0].Load().AwaitWhole(r.t.Context()))
+		backup, _, err := r.keepers[0].Load().Export(new(Cursor))
+		snapshot, now := must(r.state.Snapshot(), err), time.Now().Unix()
+		r.state.Schedule.Ended = []state.NamedLimit{{Name: "dr", Watts: 5000, Times: state.Times{From: now, Until: now + 1}}}
+		tally := drawlog.Tally{Name: "dr", From: 1000 * now, Until: 1000*now + 1000, Span: drawlog.Span{Millis: 1000, Joules: 4000}}
+		r.apply(state.Command{Bills: &billing.Entry{Draw: &drawlog.Entry{Tallies: []drawlog.Tally{tally}, Until: tally.Until}}})
+		time.Sleep(2 * time.Second)
+		r.restore(snapshot)
+		r.dirs[1], r.dirs[2] = r.t.TempDir(), r.t.TempDir()
+		for i := range r.dirs {
+			r.start(i, false, backup()...)
+		}
+		time.Sleep(10 * time.Second)
+		for i := range r.dirs {
+			if got := must(r.keepers[i].Load().Proofs()); len(got) != 1 || got[0].Tally != tally || got[0].Spell.Watts != 5000 {
+				r.t.Errorf("root %d has the proofs %+v", i+1, got)
+			}
+		}
+	})
+}

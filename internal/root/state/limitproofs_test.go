@@ -1,0 +1,39 @@
+package state
+
+import (
+	"testing"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/root/drawlog"
+)
+
+// measure logs a limit's tally from its start until some second.
+func (a asked) measure(name string, from, until int64) []LimitProof {
+	t := drawlog.Tally{Name: name, From: 1000 * (calendar.First + from), Until: 1000 * (calendar.First + until), Span: drawlog.Span{Millis: 1000 * (until - from)}}
+	a.Bills.Draw.Apply(&drawlog.Entry{Tallies: []drawlog.Tally{t}, Until: t.Until}, nil)
+	return a.RecentProofs()
+}
+
+func TestProofsCorrectTheLimitsOfABackup(t *testing.T) {
+	a, restored := newAsked(t), newAsked(t)
+	for _, both := range []asked{a, restored} {
+		both.ask(limitFor("dr", 500_000, 10, 1000), "")
+		both.ask(limitFor("steady", 900_000, 10, 1000), "")
+	}
+	restored.measure("dr", 10, 20)
+	a.ask(changeOf("dr", 100, 600_000, nil), "")
+	proofs := a.measure("dr", 10, 100)
+	a.ask(Request{Kind: RemoveLimit, Name: "dr", Now: secondsIn(200)}, "")
+	a.measure("dr", 100, 200)
+	proofs = append(proofs, a.measure("steady", 10, 200)...)
+
+	restored.Bills.LastLost.Until = 1000 * (calendar.First + 300)
+	for range 2 {
+		restored.Apply(restored.Revision+1, Command{Proofs: proofs})
+		restored.wantSpells("dr", [3]int64{500, 10, 100}, [3]int64{600, 100, 200}, [3]int64{500, 300, 1000})
+		restored.wantSpells("steady", [3]int64{900, 10, 1000})
+		if tallies := restored.Bills.Draw.Tallies; len(tallies) != 3 || tallies[0].Span.Millis != 90_000 {
+			t.Errorf("the tallies are %+v", tallies)
+		}
+	}
+}
