@@ -45,9 +45,13 @@ type ramp struct {
 	// Watts are in transit if their nodes still want them, and are about to get them back. They are missing
 	// from the wants while those nodes change enclave, and from the headroom while a floor changes.
 	transits  recent
-	inTransit power.Watts // the sum of transits and leaving
-	leaving   power.Watts // the sum of the summaries', at the last rebalance
+	moves     recent      // the transits of nodes that have left their enclaves
+	inTransit power.Watts // the sum of transits, moves and leaving
+	leaving   power.Watts // the sum of the summaries', at the last rebalance, and what they have gained since
 	floors    power.Watts // what the floors took from the ceiling then
+
+	answering    uint32     // nodes, before the present moves began
+	moverAwaited clock.Time // when fewer last answered
 
 	inherited wire.Allowance // the last leader's, as far as it is known
 	logged    wire.Allowance // the last leader's, in its last entry
@@ -86,17 +90,29 @@ func (l *leader) handoverBegan(now clock.Time) clock.Time {
 func (l *leader) followTransits(now clock.Time) {
 	r := &l.ramp
 	var leaving power.Watts
+	var answering uint32
 	for _, e := range l.enclaves {
 		leaving += e.tenure.summary.Leaving
+		answering += e.tenure.summary.Totals.Answering
 	}
-	r.transits.add(now, r.leaving-leaving) // those nodes have yet to be heard in their new enclaves
+	if r.leaving == 0 && len(r.moves) == 0 {
+		r.answering = answering
+	} else if answering < r.answering {
+		r.moverAwaited = now
+	}
+	r.moves.add(now, r.leaving-leaving) // those nodes have yet to be heard in their new enclaves
 	// A higher floor leaves the headroom before it is granted, and only then does its manager say how much headroom it replaces.
 	r.transits.add(now, l.neededFloors()-r.floors)
 	r.leaving, r.floors = leaving, l.neededFloors()
 	if l.cap.Headroom() == 0 { // all nodes go to their floors, as in a recovery
-		r.transits = nil
+		r.transits, r.moves = nil, nil
 	}
-	r.inTransit = leaving + r.transits.sumSince(l.handoverBegan(now))
+	began := l.handoverBegan(now)
+	r.inTransit = leaving + r.transits.sumSince(began)
+	if r.moverAwaited >= began { // a silence that costs no lease must cost no watts
+		began = began.Add(-lease.NodeTerm)
+	}
+	r.inTransit += r.moves.sumSince(began)
 }
 
 // neededFloors counts those that wait to be reserved too.
@@ -172,6 +188,7 @@ func (l *leader) loggedTransits() power.Watts {
 func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	r, last := &e.leader.ramp, &e.tenure.summary
 	e.count(s)
+	r.leaving += max(s.Leaving-last.Leaving, 0) // or these would hide as many watts whose nodes have just left
 	e.drawn = max(s.Drawn, min(e.drawn, s.Drawn+e.unsurveyed(now, s)))
 	e.unsure = e.drawn > s.Drawn
 	if !e.inheritedUnheard() {

@@ -51,8 +51,14 @@ A stall of over 250 ms can still fail the script. Both rules apply only under a 
 
 With all these changes, `halcyon-day` under 2 MW/min misplaces the same on `ideal` and `inband`, and 23.05% for 23.14% on `bmc`.
 
-## A node fell silent as it moved (2000900360234, open)
+## Moves lost watts (2000900360234, 2000900400316)
 
-The allowance keeps watts in transit for 2 s. This node was cut off for 2 s just after its move began, so its new manager first heard it a moment too late. The allowance had lost 1.2 kW by then,
-and those came back only at the rate. That is read from the trace. Keeping a mover's watts until it is heard, or its lease has ended, should mend it, and was not tried. The script is `silent-mover-is-ramped-back`.
-Seed 2000900400316 loses 0.5 kW when `bmc` nodes are merged and at once moved again. It was not traced.
+The allowance kept watts in transit for 2 s. In the first seed a node was cut off for 2 s just after its move began, so its new manager heard it a moment too late. The allowance had lost 1.2 kW by then,
+and those came back only at the rate (`silent-mover-is-ramped-back`).
+
+In the second, `bmc` nodes were merged and at once moved again. The leader took the fall of all enclaves' leaving watts for those that had left. So 747 W that began to leave in the same turn hid as many, and 0.5 kW were lost.
+
+**Fix.** While fewer nodes answer than before the moves, their watts stay in transit for a lease's term longer. Watts that begin to leave are counted as each summary comes.
+3,000 fresh seeds pass, half of them with a band.
+
+**Tests.** `TestANodeThatFallsSilentAsItMovesKeepsItsWattsOnARamp` and `TestOneMoveHidesNoOtherFromARamp`.

@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/protocol/wire"
+)
+
+func TestANodeThatFallsSilentAsItMovesKeepsItsWattsOnARamp(t *testing.T) {
+	s := underSlowRamp(t, "ideal", ample, 1300, 1300, 1300, 1300)
+	before := s.draw()
+	lift := s.lose(traffic(nil, s.node(1).self(), wire.KindCall))
+	s.save(moveOf("n1", "e002"))
+	s.wait(2200 * time.Millisecond)
+	lift()
+	if s.wait(5 * time.Second); s.draw() < before-100 {
+		t.Errorf("the draw went from %v to %v", before, s.draw())
+	}
+}
+
+// In one turn the leader hears that e001's watts are no longer leaving, and that some of e002's are.
+func TestOneMoveHidesNoOtherFromARamp(t *testing.T) {
+	if failure := Run(2000900400316, Trace{}); failure != nil {
+		t.Error(failure)
+	}
+}
