@@ -40,6 +40,7 @@ type Agent struct {
 
 	manager netip.AddrPort
 	fence   lease.Fence
+	joined  uint64 // as in the last call
 	doubt   doubt
 	called  clock.Time // when a call was last answered
 	ackOwed bool
@@ -164,6 +165,7 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 	case *wire.Call:
 		if (!m.Fence.Less(a.fence) || a.epochIsOver(m)) && a.checkEpoch(m) {
 			a.setTiming(a.writes.timing.Slower(m.Timing)) // calls come in any order, so none makes it quicker
+			a.followMove(m)
 			a.answerCall(from, m.Fence)
 		}
 	case *wire.Ping:
@@ -184,6 +186,15 @@ func (a *Agent) setTiming(registered datasheet.Timing) {
 	a.writes.timing, a.meter.sheet.Timing = timing, timing
 }
 
+// followMove forgets the seconds that another enclave was told of, or both might count them.
+// After a takeover they are told again, since the last manager may not have passed them on.
+func (a *Agent) followMove(m *wire.Call) {
+	stays := m.Joined != 0 && m.Joined == a.joined && m.Fence.Epoch == a.fence.Epoch
+	if a.joined = m.Joined; m.Fence != a.fence && !stays {
+		a.tallies.seconds.Draws = wire.Seconds{}.Draws
+	}
+}
+
 // answerCall adopts the fence before it reports, so the report covers all that
 // earlier managers can ever have granted.
 func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
@@ -192,7 +203,6 @@ func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
 		a.config.Memory.Follow(fence)
 		a.fence, a.grant.Seq, a.ackOwed, a.unanswered = fence, 0, false, 0
 		a.writes.disown()
-		a.tallies.seconds.Draws = wire.Seconds{}.Draws // or two enclaves might count them
 	}
 	a.manager, a.called = from, now
 	a.sensorAwaited = a.grant.Seq != 0 // a manager that already serves the node calls for its sensor

@@ -92,6 +92,8 @@ type Call struct {
 	Root   netip.AddrPort   // the manager's leader, as its cluster file lists it; invalid if it knows none
 
 	QuickTags bool // the caller knows them; package seal sets it
+
+	Joined uint64 // as in Member, so it changes in a move but not in a takeover; 0 from a manager of 0.4.0
 }
 
 // Route implements Message.
@@ -104,4 +106,5 @@ func (m *Call) fields(c *codec) {
 	number(c, &m.Wall)
 	c.addr(&m.Root)
 	c.flags(&m.QuickTags)
+	number(c, &m.Joined)
 }
