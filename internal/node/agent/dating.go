@@ -101,6 +101,8 @@ func (d *dating) check(now clock.Time, said wire.Dating, p *past) {
 		p.shift(by)
 	case by > leadersApart: // the node may have stood still, clock and all, so the time in between was not measured
 		p.add(by, &usage{})
+	case by > 0 && p.endsInGap():
+		p.add(by, &usage{})
 	case by > 0: // a new leader's clock is ahead of the last one's, and nothing was drawn in the time that it skips
 		p.add(by, &usage{measured: 1})
 	default: // the leader's clock goes through some time again, which must not be charged twice

@@ -78,6 +78,10 @@ func (p *past) beginning(i int) float64 {
 
 func (p *past) end() float64 { return p.beginning(len(p.stretches)) }
 
+func (p *past) endsInGap() bool {
+	return len(p.stretches) > 0 && p.stretches[len(p.stretches)-1].measured == 0
+}
+
 // find returns the first stretch that ends after a time. It searches from the end, since nearly all times are recent.
 func (p *past) find(at float64) int {
 	i := len(p.stretches)

@@ -8,6 +8,8 @@
 
 **Fix.** The guard judges every sample in `guard/doubts.go`, whatever its driver. A draw or a counter's step of over twice the hardware's peak counts as a failed sample, and so does a meter under three quarters of its parts' sum. The ACPI driver refuses 0 W and "unknown", since a meter may have no parts to be compared with. The agent bills no reading that it calls impossible. While a sensor fails, `status` names its node and the guard's log names the part. A bound inside the RAPL driver was rejected, as AMD's zones give no figure to bound by.
 
+Under load, a job on a dead meter then still had 3 ms measured at 0 W. The agent counted a small correction of its dates as measured time, even inside a gap. It now stays part of the gap.
+
 While a meter is dead the whole time is a gap, although the parts are measured. A meter that freezes at a likely value is still believed.
 
-**Tests.** `TestASampleThatCannotBeTrueCountsAsAFailedOne`, `TestAJumpOfAnEnergyCounterIsNotBilled`, `TestAMeterWithNoReadingFails`, `TestASensorThatKeepsFailingIsReported`, `TestAReadingThatTheNodeCannotDrawIsAGap`; scripts `unknown-meter-reading-billed`, `dead-meter-hides-the-parts` and `restarted-counter-billed-as-a-wrap`.
+**Tests.** `TestASampleThatCannotBeTrueCountsAsAFailedOne`, `TestAJumpOfAnEnergyCounterIsNotBilled`, `TestAMeterWithNoReadingFails`, `TestADateThatMovesOnDuringAGapMeasuresNothing`, `TestASensorThatKeepsFailingIsReported`, `TestAReadingThatTheNodeCannotDrawIsAGap`; scripts `unknown-meter-reading-billed`, `dead-meter-hides-the-parts` and `restarted-counter-billed-as-a-wrap`.
