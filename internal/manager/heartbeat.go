@@ -32,8 +32,6 @@ type contact struct {
 	beats      uint64     // counts the heartbeats
 	leaderOnly uint64     // the last that went to no other root
 	links      []link     // as Config.Roots
-
-	olderAgentsUntil clock.Time // until when its hellos tell of any
 }
 
 // hello sends a heartbeat to the leader. If the leader is silent, or so slow that another root
@@ -70,7 +68,6 @@ func (m *Manager) hello(now clock.Time) {
 			Beat: wire.Beat{Root: uint8(i), Number: m.beats, Long: now < m.testsUntil && m.beats%2 == 0},
 			Lag:  m.links[i].lag(now, 0), Pace: m.pacer.pace(),
 			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)+leadersWork), Rules: wire.NewestRules,
-			OlderAgents: now < m.olderAgentsUntil,
 		})
 	}
 }

@@ -35,8 +35,6 @@ type member struct {
 	resident  resident
 
 	tallies nodeTallies
-
-	unsensedSince clock.Time // see noteOlderAgent; 0 if its last report had all or nothing from its sensor
 }
 
 // receive takes in a report of the node's agent.
@@ -68,7 +66,6 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		}
 	}
 	n.Addr, n.heardFrom, n.handle, n.callGap = from, from, r.Handle, 0
-	n.noteOlderAgent(now, r)
 	n.draw, n.withheld = r.Draw+r.Withheld, r.Withheld
 	n.sensorFailed = r.SensorFailed
 	n.departing, n.excused, n.within = r.Departing, r.Excused, r.Within

@@ -43,6 +43,8 @@ func (e *enclave) reportProgress(now clock.Time) {
 		}
 		if n.FloorPending && !n.lease.OwesFloor() && !n.aboveRange(now) {
 			step.Floor = n.FloorVersion
+		} else if n.FloorPending && n.lease.FloorOnly() == n.FloorVersion && !n.aboveRange(now) {
+			step.Floor = n.FloorVersion + wire.FloorOnly
 		}
 		if step.Released != 0 || step.Floor != 0 {
 			all = append(all, n)

@@ -63,6 +63,8 @@ func (n *Lease) Hear(now clock.Time, r *wire.Report) Hearing {
 		if r.Keeps || !n.terms.Keep { // an older agent takes the grant, but would still fall at its deadline
 			h.FloorTaken = n.terms.FloorPending && r.FloorVersion > n.floorAcked
 			n.floorAcked = max(n.floorAcked, r.FloorVersion)
+		} else {
+			n.floorOnly = r.FloorVersion
 		}
 	}
 	if !allFitted(n.limits) {

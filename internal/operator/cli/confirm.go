@@ -30,9 +30,10 @@ func (*confirmCmd) Help() string {
 
 // trusted is what a cluster will go by once its recovery is confirmed.
 type trusted struct {
-	CapW     int64  `json:"cap_w"`
-	FeedW    int64  `json:"feed_w"`
-	Revision uint64 `json:"revision"`
+	CapW       int64  `json:"cap_w"`
+	FormerCapW int64  `json:"former_cap_w,omitempty"` // while no cap is named
+	FeedW      int64  `json:"feed_w"`
+	Revision   uint64 `json:"revision"`
 	api.Schedule
 	Circuits []api.Circuit `json:"circuits"`
 	Tokens   []api.Account `json:"tokens"`
@@ -68,7 +69,7 @@ func (cmd *confirmCmd) read(ctx context.Context, c *client.Client) (trusted, err
 	now := limits.Cap
 	t := trusted{
 		CapW: cmp.Or(int64(cmd.Cap), now.CapW), FeedW: cmp.Or(int64(cmd.Feed), now.FeedW), Revision: now.Revision,
-		Schedule: limits.Schedule, Circuits: circuits.Circuits, Tokens: tokens, now: now, warnings: status.Warnings,
+		FormerCapW: now.FormerW, Schedule: limits.Schedule, Circuits: circuits.Circuits, Tokens: tokens, now: now, warnings: status.Warnings,
 	}
 	switch err = cmp.Or(statusErr, circuitsErr, tokensErr); {
 	case err != nil:
@@ -102,7 +103,7 @@ func printTrusted(p printer, t trusted) {
 		text.Count(len(t.Limits), "limit", "limits"), text.Count(len(t.Loads), "load", "loads"),
 	}, ", "))
 	if t.CapW == 0 {
-		p.row("cap", fmt.Sprintf("none named, so nodes stay at their floors until `wattlease cap set`; the last that was kept is %s", exact(t.now.FormerW)))
+		p.row("cap", exact(t.FormerCapW).String()+" before the recovery, but none now: nodes stay at their floors until --cap or `wattlease cap set` names one")
 	} else {
 		p.row("cap", exact(t.CapW))
 	}

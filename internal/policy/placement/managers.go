@@ -172,12 +172,6 @@ func (ms *Managers) Lacks(s wire.Session, rules wire.Rules) bool {
 	return false
 }
 
-// HasOlderAgents reports whether a manager has said so.
-func (ms *Managers) HasOlderAgents(s wire.Session) bool {
-	m := ms.bySession[s]
-	return m != nil && m.hello.OlderAgents
-}
-
 // Rules returns those of a manager, or the first if it has not been heard.
 func (ms *Managers) Rules(s wire.Session) wire.Rules {
 	if m := ms.bySession[s]; m != nil {

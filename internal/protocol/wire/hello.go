@@ -42,8 +42,6 @@ type Hello struct {
 	Rules   Rules  // the newest that it knows
 
 	Roots RootsQuery
-
-	OlderAgents bool // some of its nodes cannot keep their settings
 }
 
 // Route implements Message.
@@ -57,7 +55,7 @@ func (m *Hello) fields(c *codec) {
 	m.Beat.fields(c)
 	number(c, &m.Lag)
 	number(c, &m.Pace)
-	c.flags(&m.Favoured, &m.OlderAgents)
+	c.flags(&m.Favoured)
 	m.Saved.fields(c)
 	c.name(&m.Version)
 	number(c, &m.Rules)

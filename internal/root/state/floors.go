@@ -184,14 +184,21 @@ func (s *State) awaitConfirmation(n *Node) {
 // confirmFloor frees an older, higher floor: the node has settled under the published one.
 func (s *State) confirmFloor(n *Node) {
 	n.Unconfirmed, n.Guessed, n.FoundFloor, n.Dormant = false, false, 0, 0
-	n.FormerHold = 0
+	n.FormerHold, n.FloorOnly = 0, 0
 	s.reserve(n, min(n.Reserved, n.Published)) // a new node's floor still waits for room
 	n.noteFloorDone()
 	s.touch(n)
 }
 
+// confirmFloorOnly is for an agent of 0.3.0. A change to `keep` goes on waiting for it, and changes of its floor do not.
+func (s *State) confirmFloorOnly(n *Node) {
+	s.confirmFloor(n)
+	n.Unconfirmed, n.FloorOnly = true, n.FloorVersion
+}
+
 func (n *Node) noteFloorDone() {
-	if !n.Unconfirmed && n.Published == n.TargetFloor() && n.Reserved == n.Published {
+	confirmed := !n.Unconfirmed || n.FloorOnly != 0 && n.FloorOnly == n.FloorVersion
+	if confirmed && n.Published == n.TargetFloor() && n.Reserved == n.Published {
 		n.FloorSince = 0
 	}
 }

@@ -172,7 +172,8 @@ func (s *State) waitsFor(p Pending, name string) bool {
 		if p.changesNoFloor() { // so it needs no room
 			return disobeys || n.Unconfirmed
 		}
-		return disobeys || n.FloorSince != 0 && n.FloorSince <= p.Revision || p.RaisesFloor && s.roomIsTaken(n, p.Revision)
+		owesKeep := p.Kind == SetHardware && n.FloorOnly != 0
+		return owesKeep || disobeys || n.FloorSince != 0 && n.FloorSince <= p.Revision || p.RaisesFloor && s.roomIsTaken(n, p.Revision)
 	default:
 		return n.MoveSince != 0 && n.MoveSince <= p.Revision
 	}

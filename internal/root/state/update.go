@@ -121,7 +121,8 @@ func (s *State) Awaits(p Progress) (floor, release bool) {
 	// A machine that is about to lose the lease cannot free the floor that was reserved for the
 	// next. Those watts would be leased out, and then reserved again with no room for them.
 	pending := n.Unconfirmed && n.Successor == nil
-	return pending && p.Step.Floor == n.FloorVersion, n.Leaving != 0 && p.Step.Released == n.Leaving
+	floorOnly := p.Step.Floor == wire.FloorOnly+n.FloorVersion && n.FloorOnly != n.FloorVersion && s.Format() >= Format5
+	return pending && (p.Step.Floor == n.FloorVersion || floorOnly), n.Leaving != 0 && p.Step.Released == n.Leaving
 }
 
 // progress takes the steps that are awaited, and returns the nodes that they release.
@@ -129,7 +130,9 @@ func (s *State) progress(steps []Progress) (released []*Node) {
 	for _, p := range steps {
 		floor, release := s.Awaits(p)
 		n := s.nodes[p.Step.Node]
-		if floor {
+		if floor && p.Step.Floor >= wire.FloorOnly {
+			s.confirmFloorOnly(n)
+		} else if floor {
 			s.confirmFloor(n)
 		}
 		if release {
