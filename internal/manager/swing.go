@@ -24,7 +24,7 @@ func (n *member) watchSwing(now clock.Time, r *wire.Report) {
 	switch {
 	case n.trough.jobBegan != 0 && now.Sub(n.trough.jobBegan) < n.measuring(): // the reading may be of the last job
 		*s = swing{}
-	case r.Fell || !r.Sensed.AtBound && wire.Fell(s.highest-level, n.Range.Span()):
+	case r.Fell && level < s.highest || !r.Sensed.AtBound && wire.Fell(s.highest-level, n.Range.Span()):
 		*s = swing{level, max(s.from, s.highest), level, now}
 	default:
 		s.highest = max(s.highest, level)

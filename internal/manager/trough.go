@@ -49,6 +49,7 @@ func (t *trough) beginJob(now clock.Time) { t.low, t.before, t.shown, t.jobBegan
 // watchDraw takes in a report's draw.
 func (n *member) watchDraw(now clock.Time, r *wire.Report) {
 	t := &n.trough
+	n.inheritTrough(now, r)
 	n.followBrought(r)
 	n.followShown(r)
 	if r.Draw == 0 { // its agent has just started, and has no reading yet
@@ -64,6 +65,13 @@ func (n *member) watchDraw(now clock.Time, r *wire.Report) {
 	}
 	n.followTrial(now, n.Floor+r.Landed)
 	n.followKeptFloor(now, r.Draw)
+}
+
+// inheritTrough holds a node where its last manager had it, if its first report says that its job has dipped.
+func (n *member) inheritTrough(now clock.Time, r *wire.Report) {
+	if t := &n.trough; !t.reported && r.Fell && r.Landed > 0 && n.lease.Inherited() && n.enclave.ramped() {
+		t.low, t.at = max(r.Floor+r.Landed-n.enclave.ramp.band, n.Floor), now
+	}
 }
 
 // followBrought keeps the want of a node that comes from another manager. A move takes it to its floor, where it reads like

@@ -38,14 +38,16 @@ type Agent struct {
 	hardware    datasheet.Hardware
 	hardwareKey uint32 // its short name in reports
 
-	manager netip.AddrPort
-	fence   lease.Fence
-	joined  uint64 // as in the last call
-	doubt   doubt
-	called  clock.Time // when a call was last answered
-	ackOwed bool
-	counted power.Watts // about what its manager takes the node to hold
-	missed  bool        // the grant before the newest
+	manager  netip.AddrPort
+	fence    lease.Fence
+	job      uint32     // as in the last grant
+	jobBegan clock.Time // from when its readings are of that job
+	joined   uint64     // as in the last call
+	doubt    doubt
+	called   clock.Time // when a call was last answered
+	ackOwed  bool
+	counted  power.Watts // about what its manager takes the node to hold
+	missed   bool        // the grant before the newest
 
 	sensorAwaited bool        // the manager waits to hear that the sensor has shown a cut
 	formerFloor   power.Watts // as in wire.Report
@@ -195,6 +197,9 @@ func (a *Agent) followMove(m *wire.Call) {
 	}
 }
 
+// dipMemory is for how long after a fall under a ramp a new manager is told of it.
+const dipMemory = 5 * time.Minute
+
 // answerCall adopts the fence before it reports, so the report covers all that
 // earlier managers can ever have granted.
 func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
@@ -203,6 +208,9 @@ func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
 		a.config.Memory.Follow(fence)
 		a.fence, a.grant.Seq, a.ackOwed, a.unanswered = fence, 0, false, 0
 		a.writes.disown()
+		if a.fell > a.jobBegan && now.Sub(a.fell) < dipMemory {
+			a.fell = now // so the new manager hears of it too
+		}
 	}
 	a.manager, a.called = from, now
 	a.sensorAwaited = a.grant.Seq != 0 // a manager that already serves the node calls for its sensor
@@ -235,6 +243,9 @@ func (a *Agent) take(g *wire.Grant) {
 	}
 	if g.FloorVersion != a.grant.FloorVersion {
 		a.formerFloor = a.grant.Floor
+	}
+	if a.job != g.Job {
+		a.job, a.jobBegan = g.Job, now.Add(a.meter.sheet.Window+2*a.meter.sheet.Sample)
 	}
 	a.ackOwed, a.counted = g.Ack, max(a.counted, g.Headroom)
 	a.grant = grant{

@@ -89,15 +89,13 @@ func (f *follower) follow(s *state.State, now func() int64) {
 			f.records = append(f.records, r)
 		}
 	}
-	if book.Draw.Until != f.drawn {
-		f.proofs.add(s.RecentProofs()...)
-	}
-	f.followPages(&book.Draw)
+	f.followDraw(s)
 	f.followRunning(book, jumped && !newEpoch)
 	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now)}, f.newEpoch || newEpoch
 }
 
-func (f *follower) followPages(log *drawlog.Log) {
+func (f *follower) followDraw(s *state.State) {
+	log := &s.Bills.Draw
 	for _, p := range log.Closed {
 		if p.Number > f.Last {
 			f.pages = append(f.pages, p)
@@ -105,6 +103,7 @@ func (f *follower) followPages(log *drawlog.Log) {
 	}
 	if log.Until != f.drawn || log.Open.From != f.openPage.From {
 		f.drawn, f.openPage = log.Until, drawlog.Page{From: log.Open.From, Minutes: slices.Clone(log.Open.Minutes)}
+		f.proofs.add(s.RecentProofs()...)
 	}
 }
 

@@ -18,10 +18,3 @@ func TestANodeThatFallsSilentAsItMovesKeepsItsWattsOnARamp(t *testing.T) {
 		t.Errorf("the draw went from %v to %v", before, s.draw())
 	}
 }
-
-// In one turn the leader hears that e001's watts are no longer leaving, and that some of e002's are.
-func TestOneMoveHidesNoOtherFromARamp(t *testing.T) {
-	if failure := Run(2000900400316, Trace{}); failure != nil {
-		t.Error(failure)
-	}
-}

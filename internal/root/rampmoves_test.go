@@ -1,0 +1,34 @@
+package root
+
+import (
+	"testing"
+
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/offers"
+	"wattlease/internal/root/state"
+)
+
+// One enclave's 4 kW have just left, as another's 700 W begin to.
+func TestOneMoveHidesNoOtherFromARamp(t *testing.T) {
+	const now = 1e12
+	l := &leader{state: state.New()}
+	l.state.Apply(1, state.Command{Genesis: &state.Genesis{Limits: state.Limits{Min: 100, Max: 300, EnclaveSize: 64}, Cap: 30_000, Nodes: "n[1-128]"}})
+	l.books = offers.Open(now, l.state, l.fence, nil)
+	l.cap.Limit = l.books.Cap()
+	l.ramp.floors = l.neededFloors()
+	for _, e := range l.state.Enclaves {
+		lease := l.books.Enclave(e.Name)
+		l.enclaves = append(l.enclaves, &enclave{Enclave: e, leader: l, lease: lease, lines: []*line{{Line: lease.Whole()}}})
+	}
+	for _, turn := range [][]wire.Summary{{{Leaving: 4000}, {}}, {{}, {Leaving: 700}}} {
+		for i, summary := range turn {
+			summary.Totals.Answering = 64
+			l.enclaves[i].followRamp(now, &summary)
+			l.enclaves[i].tenure.summary = summary
+		}
+		l.followTransits(now)
+	}
+	if l.ramp.inTransit != 4700 {
+		t.Errorf("%v are in transit", l.ramp.inTransit)
+	}
+}
