@@ -29,3 +29,5 @@
 - [A repeated revocation took a lost circuit for a node](repeated-revocation-misses-circuit.md)
 - [Retries got other answers than their first tries](saved-limit-retry-refused.md)
 - [A hall's ticket could be read by all](ticket-file-open-to-all.md)
+- [One agent floored a new cluster](one-agent-floors-new-cluster.md)
+- [An import could repeat a padded row without bound](padded-row-is-joined-without-bound.md)

@@ -80,3 +80,16 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A restore that lost every list billed a job past its end](restore-loses-every-list.md)
 - [Restoring a backup of 0.3.0 lost the jobs that had started since](restore-of-last-release-loses-new-jobs.md)
 - [A second restore gave a job node time that it never had](second-restore-adds-node-time.md)
+- [The end of a large array cost other jobs their energy](array-end-unbills-neighbour.md)
+- [A denied `job end` shortened a revived job's gap](denied-end-clears-job.md)
+- [The first list hid the time that its jobs had already run](first-list-hides-earlier-time.md)
+- [Impossible readings were billed](impossible-readings-billed.md)
+- [`usage` miscounted jobs and runs](jobs-miscounted.md)
+- [Kept records still ignored dates](kept-records-ignore-more-dates.md)
+- [A date just before a crash wiped a job's bill](late-copy-wipes-bill.md)
+- [A job that was found late had too low a peak](late-count-misses-peak.md)
+- [A suspension that was dated late cost its job all energy since](list-outage-drops-measured-energy.md)
+- [A user had two rows in `usage`](lost-notices-split-a-user.md)
+- [A search repeated the runs that ended between its pages](paged-search-repeats-runs.md)
+- [After a restore, measured time was also a gap](restore-counts-billed-time-as-gap.md)
+- [A restore hid the time that jobs had run in the outage](restore-hides-runs-in-outage.md)

@@ -49,3 +49,12 @@
 - [A site's preview ignored the halls' circuits](site-preview-ignores-circuits.md)
 - [A site took its sensors' error for a broken limit](site-proof-blames-sensor-bias.md)
 - [A hall's wrong clocks gave the site a false peak](skewed-hall-spoils-site-past.md)
+- [A change of base halved a job's power](base-change-dips-high-job.md)
+- [A minimum that the site left unmet gave no warning](hall-hides-unmet-minimum.md)
+- [A hall parted before its sensors had shown the cut](hall-parts-before-its-sensors.md)
+- [A hall's previews took its loan as fixed](hall-preview-denies-priority.md)
+- [One node with a hold kept its dead hall's whole loan](one-held-node-pins-whole-loan.md)
+- [A hall that was removed while it left waited for ever](removed-hall-never-ends-leaving.md)
+- [A repeated `site join` or `site leave` replaced the first](repeated-join-said-replaced.md)
+- [A site read its state while that was lent out](site-reads-lent-out-state.md)
+- [A hall followed a rehearsal of its site's restore](site-rehearsal-takes-a-hall.md)

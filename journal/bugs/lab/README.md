@@ -23,3 +23,6 @@
 - [A replaced move excused its nodes' jobs for good](replaced-move-excuses-job.md)
 - [The audit owed a job the watts that hung nodes kept](audit-owes-held-watts.md)
 - [Plans of ordinary logs were 25 to 50 points off](plan-misreads-logs.md)
+- [The audit owed a job in lockstep watts that it had declined](audit-fails-lockstep-rack.md)
+- [The watch of a hall counted other halls' devices](watch-counts-other-halls.md)
+- [The watch called kept settings broken](watch-fails-kept-settings.md)

@@ -40,3 +40,14 @@
 - [The checker overlooked a forgotten machine's floor beside a twin](forgotten-machine-beside-twin.md)
 - [After a restore, a copy took its silent original's floor](copy-in-a-recovery.md)
 - [`node off` could be saved after its deadline](node-off-passes-its-deadline.md)
+- [The guard refused flags that it was meant to get](guard-refused-advised-flags.md)
+- [A reboot on two networks never ended a hold](held-reboot-on-two-networks.md)
+- [No operator could end some holds](holds-that-no-operator-could-end.md)
+- [A lost part kept the others off the floor](lost-part-keeps-the-others-off-the-floor.md)
+- [A lowered long-term limit stayed](lowered-long-term-limit-stays.md)
+- [A range from `--part` went unchecked](named-ranges-went-unchecked.md)
+- [A renumbered GPU was never capped](renumbered-gpu-is-never-capped.md)
+- [A node with a hold that reboots at another address stays at its floor](renumbered-held-node-stays-at-floor.md)
+- [A retired node passed an enforced cap](retired-node-passes-enforced-cap.md)
+- [An uncapped part stayed at its floor](uncapped-part-stays-at-its-floor.md)
+- [A watching second machine counted as a floor](watching-spare-counts-as-a-floor.md)

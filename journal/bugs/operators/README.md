@@ -49,3 +49,8 @@
 - [A limit held at other times than were typed](limit-times-misread.md)
 - [Of several prolongations at once, some were lost](two-prolongations-add-one.md)
 - [Valid changes of nodes were refused](valid-changes-refused.md)
+- [The draw was summed in three ways, and was up to 40% off](draw-summed-three-ways.md)
+- [A deadline with a decimal point was ignored](fractional-deadline-is-ignored.md)
+- [The live page showed another run, and offered what a site lacks](page-misleads.md)
+- [Previews and checks did not match what then happened](previews-miss-effects.md)
+- [`limit show` hid one excess, and invented others](proofs-of-limits.md)

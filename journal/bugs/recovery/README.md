@@ -57,3 +57,11 @@
 - [A cut was taken off the backup's cap](cut-taken-off-untrusted-cap.md)
 - [The retry of a forgotten refusal was applied](dropped-refusal-is-retried.md)
 - [One answer from a rehearsal shut a manager out](rehearsal-keeps-a-manager.md)
+- [Marks that were copied back made whole disks count as lost](copied-back-mark-loses-disks.md)
+- [An early `--accept-loss` left no leader](early-accept-loss-leaves-no-leader.md)
+- [A raise whose body was held up undid a lowering](interrupted-raise-undoes-lowering.md)
+- [A second try that was held up undid a lowering](interrupted-retry-undoes-lowering.md)
+- [A new cluster file or key lost the remembered epoch](new-file-loses-the-epoch.md)
+- [A rehearsal took a client's lowering](rehearsal-takes-a-clients-lowering.md)
+- [A removed root completed a rollback (partly open)](removed-root-completes-a-rollback.md)
+- [The history shrank a restore's fall](restore-shrinks-its-fall.md)

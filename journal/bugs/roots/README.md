@@ -40,3 +40,11 @@
 - [The leader's other work cost it the lead, and nodes their leases](work-delays-heartbeats.md)
 - [A paused leader forgot which clock was wrong](pause-taken-for-set-clock.md)
 - [One call of dates stalled every root](dated-runs-stall-roots.md)
+- [A cluster of four roots could not change its keys](four-roots-cannot-change-keys.md)
+- [Going back to 0.3.0 passed the cap, or could not start](going-back-needs-two-steps.md)
+- [One hold under an old manager floored its enclave](hold-under-old-manager-floors-enclave.md)
+- [`keep` on old agents held up later floors](keep-on-old-agents-blocks-floors.md)
+- [`/restartz` passed the only link between two followers](restartz-misses-cut-followers.md)
+- [Restored roots told nobody their list](restored-roots-stop-telling-their-list.md)
+- [A change of the roots cut off machines that know them by other addresses](root-change-drops-other-addresses.md)
+- [Roots that moved back stranded the agents](roots-moved-back-strand-agents.md)

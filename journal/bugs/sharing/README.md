@@ -25,3 +25,9 @@
 - [Every cut of a slow device ended by seeming stuck](slow-cuts-seem-stuck.md)
 - [A slow sensor's flag was believed too little, and too much](slow-flags.md)
 - [Rises of different jobs added up to a broken promise](staggered-steps-owed.md)
+- [The lockstep hint kept watts on nodes that never drew them](hinted-job-strands-watts.md)
+- [A raised floor cut a job in lockstep nearly to its floors](lockstep-ignores-raised-floors.md)
+- [Hung nodes starved a rack whose limit had room](loose-circuit-cuts-for-hung-nodes.md)
+- [A parallel job ran at half speed while a low job had its watts](parallel-job-held-back.md)
+- [Slow enclaves kept a dip's watts from quick ones](reuse-beside-slow-enclaves.md)
+- [A takeover cut a steady job by a tenth](takeover-cuts-steady-job.md)

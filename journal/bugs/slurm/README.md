@@ -36,3 +36,5 @@
 - [A job that was run again paid for its time in the queue](rerun-extends-finished-bill.md)
 - [A slow `sdiag` stopped all dating](slow-sdiag-stops-dating.md)
 - [Rows of `sacct` were believed against `squeue`](wrong-rows-believed.md)
+- [With no database, a requeue hid wrong bills](requeue-without-database.md)
+- [Some resizes got the wrong date](resizes-misdated.md)
