@@ -46,3 +46,17 @@
 - [Five changes over watched nodes were called enforced](watched-hall-said-enforced.md)
 - [A change waited for a sensor that was asked only once](one-call-for-a-doubt.md)
 - [`confirm` called its cap enforced at once](confirm-says-cap-enforced.md)
+- [Brief peaks hid a device that ignored its grants](brief-peaks-hide-overdraw.md)
+- [A lowering over silent stuck devices was plainly enforced](enforced-while-stuck-nodes-pause.md)
+- [An idle spell pardoned stuck devices](idle-spell-pardons-stuck-devices.md)
+- [A job's maximum was enforced before its sensors agreed](job-max-enforced-before-sensors.md)
+- [A job's range skipped its shared nodes](job-range-skips-shared-nodes.md)
+- [A new maximum waited for later floors](later-floors-starve-node-set.md)
+- [A later limit was called enforced over kept watts](later-limit-enforced-over-kept-watts.md)
+- [A lowering was enforced by a node that had gone back to watching](lowering-enforced-by-a-watched-node.md)
+- [A missed limit was said to be replaced](missed-limit-said-replaced.md)
+- [Changes of nodes hid an overdraw](node-changes-hide-overdraw.md)
+- [One lost sample demoted a sound node](one-lost-sample-demotes-a-node.md)
+- [A start over a pinned range was called enforced](pinned-range-start-said-enforced.md)
+- [An uncapped package passed for a broken sensor](uncapped-package-passes-for-a-broken-sensor.md)
+- [A watched node's dip passed for an overdraw](watched-dip-passes-for-an-overdraw.md)

@@ -28,3 +28,9 @@
 - [A node that woke made offers swing, and its neighbour then held watts for good](woken-node-shakes-offers.md)
 - [Clocks at the start of 1970 crashed each leader](clocks-reset-crash-roots.md)
 - [After weeks under a ramp, the roots dropped a manager's summaries](ramp-counter-outgrows-wire.md)
+- [A stream of new circuits held back cuts and renewals](added-circuits-withhold-offers.md)
+- [A late agent floored its neighbours](late-agent-floors-its-neighbours.md)
+- [A leader that lost long datagrams blamed the managers](leader-small-mtu.md)
+- [A roster floored a late manager's enclave](roster-floors-a-late-enclave.md)
+- [A short queue lost the same pages of every roster](roster-tail-always-lost.md)
+- [A takeover floored nodes that keep their settings](takeover-floors-keeping-nodes.md)

@@ -51,3 +51,9 @@
 - [A retired node passed an enforced cap](retired-node-passes-enforced-cap.md)
 - [An uncapped part stayed at its floor](uncapped-part-stays-at-its-floor.md)
 - [A watching second machine counted as a floor](watching-spare-counts-as-a-floor.md)
+- [A clone on port 0 shared its silent original's floor](clone-shares-silent-originals-floor.md)
+- [Two kinds of uncapped GPU went unmentioned](gpus-that-nobody-missed.md)
+- [A hung guard passed for a sound node](hung-guard-passes-for-a-sound-node.md)
+- [Late announcements invented twins](late-announcements-invent-twins.md)
+- [A package with only a long window could not be counted](slow-package-cannot-be-counted.md)
+- [Nothing told a stray to leave its kept setting](strays-keep-their-settings.md)

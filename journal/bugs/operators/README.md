@@ -54,3 +54,5 @@
 - [The live page showed another run, and offered what a site lacks](page-misleads.md)
 - [Previews and checks did not match what then happened](previews-miss-effects.md)
 - [`limit show` hid one excess, and invented others](proofs-of-limits.md)
+- [A restore lost the proof of a limit](restore-loses-proof-of-limit.md)
+- [A takeover left a second unmeasured](takeover-leaves-power-unmeasured.md)

@@ -31,3 +31,4 @@
 - [A falling cap began too high, or never ended](cap-fall-ends.md)
 - [A removal's rise began too early, or needed a third removal](removal-and-its-rise.md)
 - [Two gaps in the fix that keeps rises and baselines](rise-keeps-a-name.md)
+- [Dips shorter than a sensor's window swing past a band (open)](short-dips-swing-past-band.md)

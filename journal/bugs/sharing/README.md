@@ -31,3 +31,4 @@
 - [A parallel job ran at half speed while a low job had its watts](parallel-job-held-back.md)
 - [Slow enclaves kept a dip's watts from quick ones](reuse-beside-slow-enclaves.md)
 - [A takeover cut a steady job by a tenth](takeover-cuts-steady-job.md)
+- [A job's idle ranks kept taking its busy ranks' watts](idle-ranks-strand-watts.md)

@@ -38,3 +38,4 @@
 - [Rows of `sacct` were believed against `squeue`](wrong-rows-believed.md)
 - [With no database, a requeue hid wrong bills](requeue-without-database.md)
 - [Some resizes got the wrong date](resizes-misdated.md)
+- [A run was split when its user's number became a name](number-then-name-splits-job.md)
