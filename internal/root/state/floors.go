@@ -62,9 +62,9 @@ func (f floorShift) raises() bool { return f.up || !f.down }
 func (g *growth) countAmended(n, amended *Node) {
 	more := amended.sums()
 	more.add(n.counted.negated())
-	r := rise{more: more}
-	if n.Hardware != nil { // or no device would acknowledge it
-		r.freed = max(min(more.needed, 0)-more.asked, 0)
+	r := rise{more: more, freed: min(more.needed, max(more.asked, 0)) - more.asked}
+	if n.Hardware == nil { // no device would acknowledge it
+		r.freed = min(r.freed, 0)
 	}
 	g.add(n.Circuit, r)
 	g.shift = floorShift{g.shift.up || more.asked > 0, g.shift.down || more.asked < 0}

@@ -80,11 +80,11 @@ func (s *State) checkRiseIn(c *Circuit, r rise) *Refusal {
 // Two sums must fit. One is of the reserves, unless those are a recovery's guesses. The other is of the floors that will
 // last. A stray's reserve or a guess is made whether or not it has room, so a floor that stays within one may still not fit.
 func (s *State) unmetNeed(b budget, r rise) power.Watts {
-	if s.Format() >= Format5 { // its raises wait for that room
-		r.more.needed -= r.freed
-	}
 	after := b.floorSums
 	after.add(r.more)
+	if s.Format() >= Format5 { // its raises wait for that room
+		after.needed -= max(r.freed, 0)
+	}
 	guessed := s.Recovering || s.CapUnnamed()
 	reservesMustFit := r.more.needed > 0 && !guessed
 	lastingMustFit := r.more.asked > 0 || r.asksFloor

@@ -165,6 +165,18 @@ func (l *watchedLimit) need(s *state.State) (needed, reserved power.Watts) {
 	return needed, reserved
 }
 
+// lowered returns the reserves that end once devices have taken their lower floors.
+func (l *watchedLimit) lowered(s *state.State) (watts power.Watts) {
+	for _, e := range s.Enclaves {
+		for _, n := range e.Members {
+			if l.has(n.Name) {
+				watts += max(n.Reserved-n.TargetFloor(), 0)
+			}
+		}
+	}
+	return watts
+}
+
 // checkFloorsFit is called after each entry. asked says that it was a request that took effect.
 func (c *checker) checkFloorsFit(l *watchedLimit, asked bool) {
 	s := c.state
@@ -174,8 +186,10 @@ func (c *checker) checkFloorsFit(l *watchedLimit, asked bool) {
 	}
 	tightened := asked && (l.setAnew(s.Revision) || needed > l.needed)
 	floorsKnown := !s.Recovering && !s.CapUnnamed()
-	if tightened && floorsKnown && needed > l.limit {
+	lowered := l.lowered(s)
+	freed := max(lowered-l.beingLowered, 0) // by this entry, whose raises wait for that room
+	if tightened && floorsKnown && needed-freed > l.limit {
 		c.fail("cap_change", "a change was saved after which floors of %d W do not fit %s, %d W", needed, l, l.limit)
 	}
-	l.floors, l.needed = reserved, needed
+	l.floors, l.needed, l.beingLowered = reserved, needed, lowered
 }
