@@ -58,6 +58,6 @@ Those jobs have neighbouring nodes. One of 3,000 scattered ranges held the loop 
 | the client's check fills its buffer; the decoder had gone through each batch 16 times | the client's CPU fell from 4.4 to 1.8 s. The whole now takes 6.5 to 6.9 s at a load of 113, and took 8.7 s once |
 
 Agents of 0.3.0 answer no question, so their time is a gap. The upgrade's steps said that only the roots had to be done in one sitting, and a site that left its agents
-for later would have had no bills until then (`unbilled-until-agents-upgrade`). The steps now say so. Reading the old tallies would bring back the design that this one replaced.
+for later would have had no bills until then (`unbilled-until-agents-upgrade`). The steps now say so. Reading the old tallies at the roots would bring back the design that this one replaced. [Managers now read them](bugs/bills/unbilled-until-agents-upgrade.md).
 
 The profile of the functions explained only half of a backup's time. The rests and the client were not in it.

@@ -46,6 +46,8 @@ type Report struct {
 	Counters []Counter // in the order of their times
 	Seconds  Seconds   // only with Renew
 
+	JobCounts []JobCount // only an agent of 0.3.0 sends any
+
 	Lapses []OwnLapse // its recent ones, the oldest first
 
 	Unreplaced power.Watts // what Holding would be if its device missed every deadline; 0 if that is no more
@@ -75,7 +77,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Want)
 	c.skipNumbers(3)
 	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, new(bool), new(bool), &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps, &m.OnTrial, &m.SensorFailed)
-	c.skipList()
+	m.readJobCounts(c)
 	number(c, &m.Awaits)
 	c.watts(&m.Above)
 	c.watts(&m.Floor)
@@ -93,6 +95,9 @@ func (m *Report) fields(c *codec) {
 
 func (m *Report) packed(c *codec) {
 	c.node(&m.Node, &m.Serial)
+	if c.decoding {
+		m.JobCounts = nil
+	}
 	metered := m.Seconds != Seconds{} || len(m.Tallies) > 0 || len(m.Counters) > 0
 	unusual := m.Floor|m.FormerFloor|m.Unreplaced|m.Withheld != 0 || m.KeptFrom != "" || len(m.Lapses) > 0
 	const size = 86

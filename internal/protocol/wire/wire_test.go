@@ -36,7 +36,7 @@ func (f filler) fill(v reflect.Value) {
 	switch p := v.Addr().Interface().(type) {
 	case *power.Watts:
 		*p = power.Watts(f.upTo(maxWatts - 1))
-	case *Handle: // it is never sent
+	case *Handle, *[]JobCount: // they are never sent
 	case *Padding: // Ping.Pad takes only the room that is left
 		*p = Padding(f.upTo(1<<9 - 1))
 	case *water.Level:
