@@ -79,9 +79,18 @@ func (t *timeline) withKnownOwner(line ListedJob, run DatedRun) ListedJob {
 // Time before the run's start is left as it is: a job holds its nodes while they boot, and Slurm counts only from then.
 func (t *timeline) follow(run DatedRun, period Interval, restart int64) {
 	until := min(cmp.Or(run.Ended, stillRuns), period.Until)
+	start, end := t.asStart(run.Started), t.asEnd(until)
+	if t.state.Format() >= Format5 {
+		if i := startingAt(t.runs, start); i >= 0 && !t.isBooked(t.runs[i]) && !t.runs[i].resumed { // it was cut from the run before, which may have had other nodes
+			t.runs[i].key, t.runs[i].line = 0, new(t.line)
+		}
+		if restart != stillRuns { // in whole seconds, a brief run may seem to end before its notice
+			end = max(end, start)
+		}
+	}
 	if run.Ended != 0 {
-		t.replaceGuess(run.Started, t.asEnd(until))
-		t.end(t.asEnd(until), restart)
+		t.replaceGuess(run.Started, end)
+		t.end(end, restart)
 	}
 	from, resumed := t.asStart(max(run.Started, period.From)), run.Started < period.From
 	for _, p := range run.Suspended {

@@ -57,3 +57,13 @@ func TestADeniedEndSaysNothingOfARevivedJob(t *testing.T) {
 		t.Errorf("it was over by %d", cleared)
 	}
 }
+
+func TestARunOfUnderASecondIsToldFromTheNextThoughTheNoticesBetweenAreLost(t *testing.T) {
+	d := newDated(t)
+	d.do(10.75, Request{Kind: StartJob, Name: "7", Nodes: "n009", Owner: ana})
+	d.list(30, "", 0, 0, 25.5)
+	d.account(1, 30, []float64{10.5, 10.5}, []float64{20.5, 25.5})
+	if d.want("20.5-25.5"); d.Bills.RunsOf("7")[d.Bills.CountRuns("7")-1].Members != seven.Nodes {
+		t.Error("the second run has the first one's nodes")
+	}
+}

@@ -13,4 +13,4 @@ pinned priorities were lost, and the time until the next list was billed to `nob
 
 **Rejected.** Sending no user for every number: some sites' user names are all digits.
 
-**Cost.** Jobs of the real user `nobody` have no user. If a job's first notice has the number and a later list the name, it still has two runs. That was read from the code, as only Slurm 22.05 was tried.
+**Cost.** Jobs of the real user `nobody` have no user. If a job's first notice has the number and a later list the name, it still had two runs, until [a later fix](number-then-name-splits-job.md). That was read from the code, as only Slurm 22.05 was tried.
