@@ -247,7 +247,8 @@ func (n *Node) probeIsDue(now clock.Time) bool {
 	if isSlow(t) {
 		switch {
 		case n.supply.Tight && n.seemsIdle(): // there are not watts enough for all to probe at once
-			return blind >= probeGap*time.Duration(tightTurns+n.place%(2*tightTurns))
+			turn := uint64(now)/uint64(probeGap) + uint64(n.place*turnsApart)
+			return blind >= probeGap && (turn%tightTurns == 0 || now < n.job.alarmed)
 		case n.supply.Scarce && n.seemsIdle():
 			return blind >= probeGap*3/2
 		case n.supply.Scarce:

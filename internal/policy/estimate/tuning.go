@@ -70,8 +70,10 @@ const (
 	// After longestExcess a node is held to a ceiling, whose height above its level is about half of what the promise
 	// allows: a fraction looseCeiling of its draw, and looseCeilingPerSecond more for each second of its device's delays.
 	longestExcess, looseCeiling, looseCeilingPerSecond = 4 * time.Second, 0.003, 0.005
-	// Where watts are scarce, a slow device probes after a few times probeGap with no free reading. On a tight machine, an idle one waits tightTurns times as long or more.
-	probeGap, tightTurns = 2 * time.Second, 12
+	// Where watts are scarce, a slow device probes after a few times probeGap with no free reading.
+	probeGap = 2 * time.Second
+	// On a tight machine, an idle one probes in one probeGap of tightTurns, or once another has risen. Neighbours are turnsApart, so that one of a job's nodes comes soon.
+	tightTurns, turnsApart = 24, 7
 	// A job may be like the one before it, if that lasted less than shortJob.
 	shortJob = time.Minute
 )

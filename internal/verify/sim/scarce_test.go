@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,6 +101,22 @@ duration: 30s
 machine: {nodes: 128, roots: 3, managers: 1, nodes_per_process: 16, device: bmc, types: [{name: quick, nodes: "n[0001-0014]", device: inband}], %s}
 jobs: [{id: low, nodes: "n[0001-0014]", power: 3.1kW, priority: low}, {id: steady, nodes: "n[0015-0128]", power: 2kW}]
 `, machine)))
+		})
+	}
+}
+
+func TestAnUnannouncedJobIsFoundOnATightSlowMachine(t *testing.T) {
+	for start := 10; start < 40; start += 7 {
+		t.Run(fmt.Sprint(start), func(t *testing.T) {
+			t.Parallel()
+			settings, _ := lastSettings(t, fmt.Sprintf(`
+duration: %ds
+machine: {nodes: 128, cap: 156kW, enclave_size: 128, roots: 3, managers: 1, nodes_per_process: 16, device: bmc}
+jobs: [{id: late, nodes: "n[0017-0024]", power: 3.1kW, start: %ds, announce: false}]
+`, start+20, start))
+			if least := slices.Min(settings[16:24]); least < 1300 {
+				t.Errorf("after 20 s, one of its nodes has %d W", least)
+			}
 		})
 	}
 }
