@@ -93,3 +93,5 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A search repeated the runs that ended between its pages](paged-search-repeats-runs.md)
 - [After a restore, measured time was also a gap](restore-counts-billed-time-as-gap.md)
 - [A restore hid the time that jobs had run in the outage](restore-hides-runs-in-outage.md)
+- [A run of under a second swallowed the next](brief-run-swallows-the-next.md)
+- [Nodes went unbilled until their agents were upgraded](unbilled-until-agents-upgrade.md)

@@ -32,3 +32,4 @@
 - [Slow enclaves kept a dip's watts from quick ones](reuse-beside-slow-enclaves.md)
 - [A takeover cut a steady job by a tenth](takeover-cuts-steady-job.md)
 - [A job's idle ranks kept taking its busy ranks' watts](idle-ranks-strand-watts.md)
+- [Nodes of an unannounced job waited a minute for watts that nobody used](unannounced-job-waits-a-minute.md)
