@@ -16,14 +16,14 @@ import (
 // A circuit's name stands for its nodes in any hostlist, unless a node has that name too. The names are replaced
 // before a request is saved, so the history says which nodes were meant, whatever becomes of the circuit.
 
-// nodesOf replaces the names of circuits in a hostlist by those of their registered nodes.
-func (s *server) nodesOf(ctx context.Context, list string) (string, error) {
+// nodesOf replaces the names of circuits in a hostlist by those of their registered nodes, and if asked, of removed ones whose floors are reserved.
+func (s *server) nodesOf(ctx context.Context, list string, withReserved bool) (string, error) {
 	wired, err := s.wiredTo(ctx, list)
 	if err != nil || wired == list {
 		return wired, err
 	}
 	var removed map[string]bool
-	if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { removed = r.State().VacantNames() }); err != nil || len(removed) == 0 {
+	if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { removed = r.State().VacantNames(!withReserved) }); err != nil || len(removed) == 0 {
 		return wired, err
 	}
 	_ = hostlist.Each(list, func(name []byte) { delete(removed, string(name)) }) // one that was typed is still refused
@@ -51,10 +51,10 @@ func (s *server) wiredTo(ctx context.Context, list string) (string, error) {
 func (s *server) replaceCircuitNames(ctx context.Context, r *state.Request) (err error) {
 	switch {
 	case r.Nodes == "" || r.Kind == state.RotateKey || callerOf(ctx).Role == api.RoleScheduler:
-	case r.Kind == state.AddCircuit:
+	case r.Kind == state.AddCircuit || r.Kind == state.RevokeKeys:
 		r.Nodes, err = s.wiredTo(ctx, r.Nodes)
 	default:
-		r.Nodes, err = s.nodesOf(ctx, r.Nodes)
+		r.Nodes, err = s.nodesOf(ctx, r.Nodes, r.Kind == state.NodesOff)
 	}
 	if r.Kind != state.ImportCircuits {
 		return err

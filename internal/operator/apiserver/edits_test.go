@@ -57,3 +57,28 @@ func TestPowerSavingTakesACircuitsName(t *testing.T) {
 		}
 	})
 }
+
+func TestNewHoursKeepAGivenStartAndMoveTheLastNight(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		leader := r.leader()
+		r.want(leader, r.AdminToken, "/v1/limits/add", `{"name":"peak","limit_w":500000,"from":"2099-01-05T20:00:00Z","until":"2099-01-06T00:00:00Z","daily":"18:00-23:00","zone":"UTC"}`, http.StatusOK, "")
+		r.want(leader, r.AdminToken, "/v1/limits/set", `{"name":"peak","daily":"17:00-02:00","zone":"UTC"}`, http.StatusOK, "")
+		r.want(leader, r.AdminToken, "/v1/limits", "", http.StatusOK, `"from":"2099-01-05T20:00:00Z","until":"2099-01-06T02:00:00Z"`)
+	})
+}
+
+func TestACircuitsNameSwitchesOffItsRemovedNodes(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		leader := r.leader()
+		r.StartNodes()
+		r.StopRack(1)
+		for _, call := range [][2]string{{"circuits/add", `{"name":"rack","nodes":"n[001-004]","limit_w":20000}`}, {"nodes/remove", `{"nodes":"n004"}`}} {
+			r.want(leader, r.AdminToken, "/v1/"+call[0], call[1], http.StatusOK, "")
+			time.Sleep(20 * time.Second)
+		}
+		r.want(leader, r.AdminToken, "/v1/nodes?nodes=rack", "", http.StatusOK, "n004")
+		r.want(leader, r.AdminToken, "/v1/nodes/off", `{"nodes":"rack","dry_run":true}`, http.StatusOK, "n[001-004]")
+	})
+}

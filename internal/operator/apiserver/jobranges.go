@@ -20,7 +20,7 @@ func (s *server) registerJobRanges() {
 }
 
 func (s *server) checkJob(ctx context.Context, in *api.CheckJob) (*answer[api.JobCheck], error) {
-	list, err := s.nodesOf(ctx, in.Nodes)
+	list, err := s.nodesOf(ctx, in.Nodes, false)
 	if err != nil {
 		return nil, err
 	}

@@ -118,7 +118,7 @@ func (s *server) nodes(ctx context.Context, in *struct {
 	Nodes string `query:"nodes" doc:"A hostlist of nodes or circuits; all nodes by default"`
 	State string `query:"state" enum:"ok,throttled,departing,silent,off,removed,unknown" doc:"Only nodes in this state"`
 }) (*answer[[]api.Node], error) {
-	list, err := s.nodesOf(ctx, in.Nodes)
+	list, err := s.nodesOf(ctx, in.Nodes, true)
 	if err != nil {
 		return nil, err
 	}

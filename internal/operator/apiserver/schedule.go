@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -57,9 +58,9 @@ func fillLimit(in *api.LimitTerms, r *state.Request) {
 	}
 }
 
-// startFirstDayOnTime gives a limit's new, earlier hours to its first day too, if that is still to come.
-func (s *server) startFirstDayOnTime(ctx context.Context, r *state.Request) error {
-	if r.Kind != state.ChangeLimit || r.Times.Daily == nil || r.Times.From != 0 {
+// moveEndsWithHours gives a limit's new hours to its first day and its last night too, if it had those whole.
+func (s *server) moveEndsWithHours(ctx context.Context, r *state.Request) error {
+	if r.Kind != state.ChangeLimit || r.Times.Daily == nil {
 		return nil
 	}
 	seen, err := s.confirmed.fresh(ctx)
@@ -69,8 +70,19 @@ func (s *server) startFirstDayOnTime(ctx context.Context, r *state.Request) erro
 	sc := &seen.Schedule
 	old, _ := sc.Limit(r.Name)
 	l, _ := sc.LimitAfter(r)
-	if old.From > sc.Now.Until && old.Daily != nil && l.Daily != nil && l.Daily.Start < old.Daily.Start {
+	if old.Daily == nil || l.Daily == nil {
+		return nil
+	}
+	if r.Times.From == 0 && old.From > sc.Now.Until && old.From == old.Daily.StartOn(old.From, old.Offsets) {
 		r.Times.From = min(old.From, l.Daily.StartOn(old.From, l.Offsets))
+	}
+	zone, err := calendar.Location(old.Zone)
+	if err != nil || l.Until != old.Until || old.Until == calendar.Forever {
+		return err
+	}
+	year, month, day := time.Unix(old.Until, 0).In(zone).Date()
+	if midnight := time.Date(year, month, day, 0, 0, 0, 0, zone); old.Daily.EndOfNight(midnight).Unix() == old.Until {
+		r.Times.Until = cmp.Or(r.Times.Until, l.Daily.EndOfNight(midnight).Unix())
 	}
 	return nil
 }

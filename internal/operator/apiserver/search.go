@@ -26,7 +26,7 @@ func (s *server) captureUnsaved() (unsavedRuns, error) {
 
 // findRuns reads the book before the archive, so a run whose record is saved in between is in both, and never in neither.
 func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.FoundRuns], err error) {
-	if in.Nodes, err = s.nodesOf(ctx, in.Nodes); err != nil {
+	if in.Nodes, err = s.wiredTo(ctx, in.Nodes); err != nil {
 		return nil, err
 	}
 	unsaved, err := s.unsaved.fresh(ctx)

@@ -98,7 +98,7 @@ func (s *server) changeAs(ctx context.Context, body interface{ Common() *api.Cha
 	if limit, ok := body.(interface{ Terms() *api.LimitTerms }); ok && limit.Terms().IsShare() {
 		note, err = s.takeShare(ctx, limit.Terms(), &request)
 	}
-	if err = cmp.Or(err, s.startFirstDayOnTime(ctx, &request), s.replaceCircuitNames(ctx, &request)); err == nil {
+	if err = cmp.Or(err, s.moveEndsWithHours(ctx, &request), s.replaceCircuitNames(ctx, &request)); err == nil {
 		saved, err = s.change(ctx, request, body.Common().DryRun)
 	} else {
 		saved, err = s.saveRefusal(ctx, request, body.Common().DryRun, err)

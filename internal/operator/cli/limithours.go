@@ -16,7 +16,7 @@ func (f *limitFlags) readHours(r *api.ChangeLimit, old api.NamedLimit, now time.
 	bareFrom := calendar.IsTimeOfDay(f.From)
 	hours, wasOnce := hoursOf(old, now)
 	hadHours := wasOnce || old.Daily != ""
-	hours.Start = f.startOfHours(r, old, hours.Start, hadHours)
+	hours.Start = f.startOfHours(r, old, hours.Start, hadHours || old.From.After(now))
 	length, _ := calendar.ParseLength(f.For)
 	switch withinADay := length > 0 && length < calendar.Day; {
 	case calendar.IsTimeOfDay(f.Until):
@@ -39,11 +39,11 @@ func (f *limitFlags) readHours(r *api.ChangeLimit, old api.NamedLimit, now time.
 }
 
 // startOfHours returns the second of the day at which a limit's hours are to start, which was so far start.
-func (f *limitFlags) startOfHours(r *api.ChangeLimit, old api.NamedLimit, start int64, hadHours bool) int64 {
+func (f *limitFlags) startOfHours(r *api.ChangeLimit, old api.NamedLimit, start int64, hadStart bool) int64 {
 	switch {
 	case calendar.IsTimeOfDay(f.From) || f.From != "" && old.Daily == "":
 		return calendar.SecondOfDay(r.From)
-	case f.From == "" && !hadHours && calendar.IsTimeOfDay(f.Until):
+	case f.From == "" && !hadStart && calendar.IsTimeOfDay(f.Until):
 		return 0
 	}
 	return start

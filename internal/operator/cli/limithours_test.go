@@ -55,6 +55,7 @@ func TestALimitsTimesMeanWhatTheySay(t *testing.T) {
 		{api.NamedLimit{Name: "dr", From: at(8, 22), Daily: "22:00-06:00"}, limitFlags{Until: "today"}, "until:09T06:00"},
 		{api.NamedLimit{Name: "dr", From: at(2, 9)}, limitFlags{Until: "19:30"}, "until:08T19:30"},
 		{api.NamedLimit{Name: "dr", From: at(2, 9)}, limitFlags{Until: "00:00"}, "until:09T00:00"},
+		{api.NamedLimit{Name: "dr", From: at(9, 14)}, limitFlags{Until: "18:00", Days: "sat"}, "daily:14:00-18:00,days:sat"},
 		{long, limitFlags{Until: "06:00"}, "until:09T06:00"},
 		{long, limitFlags{Until: "11:59"}, "11:59 has passed since limit dr began; to end it now, use `wattlease limit remove`, and for the next 11:59, give its day too"},
 		{allDay, limitFlags{Days: "sat", Until: "19:30"}, "daily:00:00-19:30,days:sat"},

@@ -19,6 +19,7 @@ func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
 	u, watched := s.Usage(), s.enforcement.Watched() > 0
 	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Loads: s.Schedule.Loaded, Doubt: s.doubt()}
 	for _, l := range s.Schedule.Loads {
+		t.LoadsRead = max(t.LoadsRead, l.LastReading.Taken)
 		if l.Silent(s.Schedule.Window) {
 			t.UnreadLoads += l.Most(s.Schedule.Window)
 		}

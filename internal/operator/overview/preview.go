@@ -36,7 +36,7 @@ func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
 }
 
 // whenFelt returns the limits that a request is previewed among, and their time unless that is now. For a named
-// limit it is the first moment of its period, or of its former one, at which the request makes a difference, or else that period's start.
+// limit it is the first moment of its period, or of its former one, at which the request takes power, or else gives some, or else that period's start.
 func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
 	l, found := s.Schedule.LimitAfter(r)
 	if r.Kind == state.RemoveLimit && r.Name != state.CapRamp {
@@ -64,13 +64,16 @@ func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
 		}
 	}
 	slices.Sort(moments)
-	first := period.From
-	if i := slices.IndexFunc(moments, func(moment int64) bool {
+	gainAt := func(moment int64) power.Watts {
 		m := machineAt(moment)
 		_, without := m.Schedule.LowestOn(l.Circuit)
 		_, with := m.After(r).Schedule.LowestOn(l.Circuit)
-		return with != without
-	}); i >= 0 {
+		return cmp.Or(with, power.Max) - cmp.Or(without, power.Max)
+	}
+	first := period.From
+	if i := slices.IndexFunc(moments, func(moment int64) bool { return gainAt(moment) < 0 }); i >= 0 {
+		first = moments[i]
+	} else if i := slices.IndexFunc(moments, func(moment int64) bool { return gainAt(moment) > 0 }); i >= 0 {
 		first = moments[i]
 	}
 	if first > now {

@@ -111,6 +111,7 @@ func TestALimitIsPreviewedAmongTheLimitsOfItsTime(t *testing.T) {
 		"during one still to come": {add(1100, 1200), 1100, 54_000, 48_000},
 		"extended":                 {state.Request{Kind: state.ChangeLimit, Name: "early", Times: &state.Times{Until: now + 300}}, 100, 60_000, 45_000},
 		"postponed":                {state.Request{Kind: state.ChangeLimit, Name: "early", Times: &state.Times{From: now + 50}}, 0, 45_000, 60_000},
+		"later and deeper":         {state.Request{Kind: state.ChangeLimit, Name: "late", Watts: 48_000, Times: &state.Times{From: now + 1100}}, 1100, 54_000, 48_000},
 		"shortened":                {state.Request{Kind: state.ChangeLimit, Name: "early", Times: &state.Times{Until: now + 50}}, 50, 45_000, 60_000},
 		"removed before its start": {state.Request{Kind: state.RemoveLimit, Name: "late"}, 1000, 54_000, 60_000},
 		"removed while in effect":  {state.Request{Kind: state.RemoveLimit, Name: "early"}, 0, 45_000, 60_000},

@@ -35,6 +35,7 @@ type Terms struct {
 	At          int64
 	Loads       power.Watts // the other loads on the feed, which count against a limit on the machine
 	UnreadLoads power.Watts // those of them whose meters are silent
+	LoadsRead   int64       // when the newest of their readings came
 	Doubt       float64     // the fraction by which sensors may read too high
 
 	// Rough says that silent nodes are taken to be at their highest settings, so that a second which has any is unmeasured.
@@ -51,14 +52,14 @@ type sample struct {
 	Terms
 }
 
-// takeLowestLoads follows the loads down until a date. The machine gets their watts at once, and those must not count twice.
-func (s *sample) takeLowestLoads(terms []Terms, until int64) {
-	for _, t := range terms {
-		if t.At > s.At && t.Loads < s.Loads {
-			s.Loads, s.UnreadLoads = t.Loads, t.UnreadLoads
-		}
-		if t.At >= until {
-			return
+// averageLoads turns the loads at the second's start into their mean over it, as the machine's draw is.
+func (s *sample) averageLoads(terms []Terms) {
+	for i := 1; i < len(terms); i++ {
+		if a, b := terms[i-1], terms[i]; b.At > s.At {
+			since := min(max(b.LoadsRead, a.At), b.At)
+			millis := power.Watts(min(max(s.From+1000-since, 0), 1000))
+			s.Loads += (b.Loads - a.Loads) * millis / 1000
+			s.UnreadLoads += (b.UnreadLoads - a.UnreadLoads) * millis / 1000
 		}
 	}
 }
@@ -120,7 +121,7 @@ func (r *Recorder) termsAt(date int64) Terms {
 // Add takes in the next second, and returns the machine's sum. limitsSince returns the first period of each limit that had not ended by a date.
 func (r *Recorder) Add(next Second, limitsSince func(date int64) []Limit) wire.Sum {
 	s, until := sample{next, r.termsAt(next.From)}, next.From+1000
-	s.takeLowestLoads(r.terms, until)
+	s.averageLoads(r.terms)
 	for name, sum := range s.Sums {
 		if s.Rough && sum.Unmeasured > 0 {
 			s.Sums[name] = wire.Sum{Unmeasured: sum.Measured + sum.Unmeasured}

@@ -114,3 +114,10 @@ func TestAFallbackIsNotMeasured(t *testing.T) {
 		t.Errorf("the tally is %+v", got)
 	}
 }
+
+func TestASwingingLoadKeepsItsEnergy(t *testing.T) {
+	got := tallies(func(second int64) Terms { return Terms{Loads: 60 * power.Watts(second%2)} }, Limit{Watts: 150, Until: 10_000})[0]
+	if got.Span.Joules != 1500 {
+		t.Errorf("the tally is %+v", got)
+	}
+}

@@ -92,11 +92,11 @@ func (s *State) Circuit(name string) *Circuit {
 // CircuitNodes returns each circuit's hostlist, by its name. It is replaced whole, so a reader may keep it.
 func (s *State) CircuitNodes() hostlist.Groups { return s.wiredNames }
 
-// VacantNames returns the members of circuits that are not registered.
-func (s *State) VacantNames() map[string]bool {
+// VacantNames returns the members of circuits that are not registered. Those with a floor count only if asked.
+func (s *State) VacantNames(withFloor bool) map[string]bool {
 	names := make(map[string]bool, len(s.vacant))
 	for name := range s.vacant {
-		names[name] = true
+		names[name] = withFloor || !s.HasFloor(name)
 	}
 	return names
 }

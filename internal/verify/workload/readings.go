@@ -55,29 +55,35 @@ func joinInstants(sensors [][]reading, n *notes) {
 	}
 }
 
-// endWithFirstDevice ends a node's readings where those of one of its devices end, since its sum is not known from then on.
-func endWithFirstDevice(sensors [][]reading, n *notes) {
-	const longestGap = 10       // readings
-	ends := map[int32]reading{} // by node
+// dropUnknownSums leaves out the nodes of which one device stops reading while others go on. If all are such, it ends the trace there.
+func dropUnknownSums(sensors [][]reading, n *notes) {
+	longestGap := 10 * usualStep(sensors)
+	byTime := func(a, b reading) int { return cmp.Compare(a.at, b.at) }
+	var lasts []reading
+	nodeEnds := map[int32]float64{}
 	for _, readings := range sensors {
-		if len(readings) < 2 { // it is left out anyway
-			continue
-		}
-		last := slices.MaxFunc(readings, func(a, b reading) int { return cmp.Compare(a.at, b.at) })
-		if end, seen := ends[last.node]; !seen || last.at < end.at {
-			ends[last.node] = last
+		if len(readings) > 1 { // a lone one is left out anyway
+			last := slices.MaxFunc(readings, byTime)
+			lasts, nodeEnds[last.node] = append(lasts, last), max(nodeEnds[last.node], last.at)
 		}
 	}
-	var line int32
-	for s, readings := range sensors {
-		kept := slices.DeleteFunc(slices.Clone(readings), func(r reading) bool { return r.at > ends[r.node].at })
-		if len(kept) > 1 && len(readings)-len(kept) > longestGap {
-			sensors[s], line = kept, cmp.Or(line, ends[kept[0].node].line)
-		}
+	lasts = slices.DeleteFunc(lasts, func(last reading) bool { return nodeEnds[last.node]-last.at <= longestGap })
+	if len(lasts) == 0 {
+		return
 	}
-	if line != 0 {
-		n.note("a node is left out once one of its devices has no more readings; the first such last reading is on line %d", line)
+	end := slices.MinFunc(lasts, byTime)
+	broken := map[int32]bool{}
+	for _, last := range lasts {
+		broken[last.node] = true
 	}
+	leftOut, what := func(r reading) bool { return broken[r.node] }, "each such node"
+	if len(broken) == len(nodeEnds) {
+		leftOut, what = func(r reading) bool { return r.at > end.at }, "the time after that"
+	}
+	for s := range sensors {
+		sensors[s] = slices.DeleteFunc(sensors[s], leftOut)
+	}
+	n.note("a device has its last reading on line %d while others of its node go on, so %s is left out", end.line, what)
 }
 
 // splitRuns starts another run where a sensor's time goes back.

@@ -11,3 +11,5 @@ Found by an independent test of `plan` and `lab import`, by a model.
 **Test.** `sizes_test.go` in `workload`.
 
 **Cost.** Of jobs that share a node only the first is played, which a note counts.
+
+**What the first fix broke.** A node that had ended stayed in the mean of several at its last reading (`left-out-node-stays-in-the-mean`). Such a node is now left out whole if others are sound. An independent test of the fix, by a model, found that.

@@ -11,3 +11,5 @@ Found by an independent test of circuits, by a model.
 **Test.** `edits_test.go` in `apiserver`, and `TestASpilledCircuitIsNoticed`.
 
 **Cost.** In a cluster with circuits, power saving makes one more call for each node that is not registered.
+
+**What the first fix broke.** It also hid removed nodes from searches, `node list` and `node off`, which take them (`circuit-name-hides-removed-node`). They are now left out only where they would be refused. An independent test of the fix, by a model, found that.

@@ -11,3 +11,5 @@ Found by an independent test of limits, by a model.
 **Test.** `TestALimitsTimesMeanWhatTheySay`, of which one row had pinned the wrong meaning; `TestEarlierHoursHoldOnTheFirstDayToo`, `TestParsePast` and `TestParsePeriod`.
 
 **Cost.** At 23:00, `limit set --until 06:00` on a limit that has held since before 06:00 needs the word `tomorrow`.
+
+**What the first fix broke.** It moved a start that had been given apart from the hours, forgot one that was still to come, and left the last night behind when the hours changed (`earlier-hours-add-a-day`, `repeating-forgets-the-typed-start`, `new-hours-miss-the-last-night`). An end of the series now moves only if it lay on the old hours. An independent test of the fix, by a model, found that.

@@ -11,3 +11,5 @@ Found by an independent test of previews, by a model.
 **Test.** `answers_test.go` and `TestALimitIsPreviewedAmongTheLimitsOfItsTime` in `overview`, and `TestPowerSavingTakesACircuitsName`.
 
 **Cost.** A node at its maximum is taken to want all of a new one, which may be too much.
+
+**What the first fix broke.** A limit that became later and deeper was previewed by its brief gain (`later-deeper-limit-previews-a-gain`). A loss now comes first. An independent test of the fix, by a model, found that.

@@ -11,3 +11,5 @@ Found by an independent test of the proofs of limits, by a model.
 **Test.** `recorder_test.go`, `spells_test.go` and `TestOnlyASmallExcessIsPutDownToTheSensors`.
 
 **Cost.** The proof of a limit that was entered late begins when it was entered; `power` has the time before.
+
+**What the first fix broke.** The lowest loads also went into the energy, so a swinging load gave a mean of 169 kW for 200 (`swinging-load-shrinks-proof`). Using them for `over` alone left a mean of 151.3 kW under a limit of 150. A second now takes their mean, by the times of the readings. An independent test of the fix, by a model, found that.
