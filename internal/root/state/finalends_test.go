@@ -67,3 +67,13 @@ func TestARunOfUnderASecondIsToldFromTheNextThoughTheNoticesBetweenAreLost(t *te
 		t.Error("the second run has the first one's nodes")
 	}
 }
+
+func TestADateReplacesAGuessedEndThatIsSlightlyLater(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.list(30, "running", 0, 0, 0)
+	d.restoreAt(60)
+	d.list(70, "", 0, 0, 0)
+	d.list(80, "", 0, 0, 29.5)
+	d.want("10-29.5")
+}

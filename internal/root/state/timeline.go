@@ -116,9 +116,14 @@ func (t *timeline) asStart(date int64) int64 {
 	return t.nearest(date, func(run stretch) int64 { return run.From })
 }
 
-// asEnd is asStart for an end.
+// asEnd is asStart for an end. A guess is no notice, and makes no date later.
 func (t *timeline) asEnd(date int64) int64 {
-	return t.nearest(date, func(run stretch) int64 { return run.Until })
+	return t.nearest(date, func(run stretch) int64 {
+		if run.guessed && t.state.Format() >= Format5 {
+			return min(run.Until, date)
+		}
+		return run.Until
+	})
 }
 
 func (t *timeline) nearest(date int64, edgeOf func(stretch) int64) int64 {
