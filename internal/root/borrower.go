@@ -162,6 +162,9 @@ func (b *borrower) awaitsFirstLoan() bool {
 func (b *borrower) update() *state.TieUpdate {
 	s := b.leader.state
 	u := state.TieUpdate{Joined: b.joined, Base: cmp.Or(b.offer.Base, s.Tie.Awaited), Heard: b.offer.Declared, Left: b.offer.Left && b.last.Terms.Left && s.Tie.Settled}
+	if u.Left && b.offer.Watched && s.Format() >= state.Format5 {
+		u.Left, u.Parted = false, !s.Tie.Parted
+	}
 	if b.awaitsFirstLoan() {
 		if u.Base = (wire.Base{}); b.loan.Stage() == offers.Borrowing && s.Format() >= state.Format5 {
 			u.Awaited = b.offer.Base
@@ -177,7 +180,7 @@ func (b *borrower) update() *state.TieUpdate {
 		u.Roots = new(b.roots)
 	}
 	next := s.Tie.After(&u, s.Revision)
-	if u.Linger == nil && u.Fit == nil && u.Roots == nil && !u.Left && next.Base == s.Tie.Base && next.Awaited == s.Tie.Awaited &&
+	if u.Linger == nil && u.Fit == nil && u.Roots == nil && !u.Left && !u.Parted && next.Base == s.Tie.Base && next.Awaited == s.Tie.Awaited &&
 		next.Known == s.Tie.Known && next.Unanswered == s.Tie.Unanswered {
 		return nil
 	}
@@ -251,7 +254,7 @@ func (b *borrower) summarize(now clock.Time) clock.Time {
 		return clock.Never
 	}
 	terms, holding := s.Terms(), b.loan.Holding()
-	terms.Left = b.last.Terms.Left || b.mayPart(now)
+	terms.Left = s.Tie.Parted || b.last.Terms.Left || b.mayPart(now)
 	urgent := b.urgent != 0 && b.urgent <= l.root.barriers
 	hasNews := urgent || terms != b.last.Terms || holding < b.holding || b.demand.Differs(&b.told, b.offer.Offer.Level) ||
 		b.offer.Offer.Proving && b.unproven() != b.last.Summary.Unproven

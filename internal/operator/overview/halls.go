@@ -49,7 +49,7 @@ func (e enclave) unfit() bool { return e.Answering && e.Totals.Setting > e.hall.
 // describeSite returns nil unless the cluster is a hall.
 func (s *Summary) describeSite() *api.Site {
 	tie, loan := s.Tie, s.view.Loan
-	if tie == nil || loan == nil {
+	if tie == nil || tie.Parted || loan == nil {
 		return nil
 	}
 	site := &api.Site{
@@ -188,8 +188,6 @@ func (s *Summary) warnOfSite(w *warning.List, site *api.Site) {
 		w.Add(warning.HoldOff, "the roots were recovered, so all nodes stay at their floors until the site has named the base: %s", advice)
 	case site.State == api.HallLeaving && silent:
 		w.Add(warning.SiteUnheard, "the site has not heard that this hall is leaving; if the site is gone for good, run `wattlease site leave --force`")
-	case site.State == api.HallLeaving && s.enforcement.Watched() > 0:
-		w.Add(warning.SiteUnheard, "this hall tells the site that it has left only once its cap holds every node, and some are only watched: enforce them, or run `wattlease site leave --force`")
 	case site.State == api.HallAlone:
 		w.Add(warning.SiteUnheard, "the site does not answer in time, so this hall shares only its base of %v: %s", base, advice)
 	}

@@ -138,7 +138,8 @@ type HallOffer struct {
 	Offer    Offer  // its Headroom is the loan
 	Date     int64  // in Unix milliseconds, by the site's clocks; 0 if that is unknown
 
-	From power.Watts // what the loan counts from, which passes Base during a lowering; 0 for whichever base the hall has
+	Watched bool        // those terms have machines that are only watched
+	From    power.Watts // what the loan counts from, which passes Base during a lowering; 0 for whichever base the hall has
 }
 
 // Route implements Message.
@@ -150,7 +151,7 @@ func (m *HallOffer) fields(c *codec) {
 	c.node(&m.Hall, &m.Serial)
 	m.Base.fields(c)
 	number(c, &m.Declared)
-	c.flags(&m.Left)
+	c.flags(&m.Left, &m.Watched)
 	framed(c, &m.Offer)
 	number(c, &m.Date)
 	c.watts(&m.From)

@@ -35,6 +35,7 @@ func (s *State) planJoin(r *Request) (func(), *Refusal) {
 	switch {
 	case t == nil || t.Serial == 0 || len(t.Roots) == 0 || len(t.Roots) > maxSiteRoots:
 		return nil, refuse(Invalid, "that is not a ticket; `wattlease hall ticket` at the site writes one")
+	case s.HasParted():
 	case old != nil && old.Leaving:
 		return nil, refuse(Conflict, "this cluster is still leaving its site; wait for that, or run `wattlease site leave --force`")
 	case admitted && old.HallID != t.HallID:
@@ -59,6 +60,9 @@ func (t *Tie) isFor(ticket *Ticket) bool {
 
 // joinSite takes the request's time, in Unix milliseconds.
 func (s *State) joinSite(t *Ticket, at int64) {
+	if s.HasParted() {
+		s.endTie()
+	}
 	tie := Tie{Joined: s.Revision, Holder: crc32.ChecksumIEEE(t.Key[:]), Joining: true, New: true}
 	renews := s.renewsTie(t)
 	if renews {

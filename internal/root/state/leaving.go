@@ -67,7 +67,7 @@ func (s *State) leaveSite(forced bool) {
 
 // highestCap returns the highest cap that a leaving allows, if there is one.
 func (s *State) highestCap() power.Watts {
-	if s.Tie == nil || !s.Tie.Leaving || s.Format() < Format5 {
+	if s.Tie == nil || !s.Tie.Leaving || s.Tie.Parted || s.Format() < Format5 {
 		return power.Max
 	}
 	return s.partingCap()
@@ -94,8 +94,11 @@ func (s *State) endTie() {
 	s.Tie = nil
 }
 
+// HasParted reports whether the cluster has left its site, and keeps its tie only to tell of watched nodes. A higher cap or a joining ends that too.
+func (m *Machine) HasParted() bool { return m.Tie != nil && m.Tie.Parted }
+
 // MayPart reports whether a hall may tell the site that it has left, once it has no loan. The site keeps
-// that last word for good, so it must be of a base that all its nodes keep to.
+// that last word for good, so it must be of a base that the hall keeps to.
 func (s *State) MayPart() bool {
-	return s.Tie.Leaving && s.Tie.Settled && s.floors.overdrawn == 0 && s.floors.watched == 0
+	return s.Tie.Leaving && s.Tie.Settled && s.floors.overdrawn == 0
 }

@@ -93,13 +93,15 @@ func TestAForcedLeavingBeforeAnyBaseGoesByTheTicket(t *testing.T) {
 	}
 }
 
-func TestAHallDoesNotPartWhileANodeIsOnlyWatched(t *testing.T) {
-	l := newMember(t)
-	l.ask(Request{Kind: SetHardware, Nodes: "n1", Mode: "watch"}, "")
-	l.ask(Request{Kind: LeaveSite}, "")
-	l.is("it stays", !l.MayPart())
-	l.ask(Request{Kind: SetHardware, Nodes: "n1", Mode: "simulate"}, "")
-	l.is("it may go", l.MayPart())
+func TestAClusterThatStillTellsOfWatchedNodesHasLeft(t *testing.T) {
+	for _, next := range []Request{{Kind: SetCap, Watts: 5000}, joinWith(1, 0)} {
+		l := newMember(t)
+		l.ask(Request{Kind: LeaveSite}, "")
+		l.tell(TieUpdate{Parted: true})
+		l.is("the leaving is over", len(l.Pending) == 0 && l.HasParted())
+		l.ask(next, "")
+		l.is("its old base holds it no more", !l.Bound())
+	}
 }
 
 func TestACapsRampGoesOnFromTheBaseOfAHallThatLeaves(t *testing.T) {

@@ -23,6 +23,7 @@ type Tie struct {
 	Holder  uint32            // tells this cluster from any other that is given the same ticket
 	Joining bool              // the site has yet to name a base, and the cluster's own cap is all that holds it
 	Leaving bool              // it borrows nothing more
+	Parted  bool              `cbor:",omitempty"` // it has left, and only tells the site when no node is watched any more
 
 	Base    wire.Base
 	Former  power.Watts `cbor:",omitempty"` // the base before a recovery
@@ -42,13 +43,14 @@ type Tie struct {
 // TieUpdate is what a hall's leader has to commit about its site.
 type TieUpdate struct {
 	Joined  uint64         // the Tie that this is about
-	Base    wire.Base      `cbor:",omitzero"`            // as in the site's offer
-	Awaited wire.Base      `cbor:",omitzero" format:"5"` // that base, if the hall is not to take it yet
-	Heard   uint64         `cbor:",omitempty"`           // that offer's Declared
-	Left    bool           `cbor:",omitempty"`           // as in that offer
-	Linger  *wire.Linger   `cbor:",omitempty"`           // that of the hall's nodes, if it has changed
-	Fit     *power.Watts   `cbor:",omitempty"`           // all leases fit the loan and a Spare of this much
-	Roots   *wire.RootList `cbor:",omitempty"`           // the site's, if they have changed
+	Base    wire.Base      `cbor:",omitzero"`             // as in the site's offer
+	Awaited wire.Base      `cbor:",omitzero" format:"5"`  // that base, if the hall is not to take it yet
+	Heard   uint64         `cbor:",omitempty"`            // that offer's Declared
+	Left    bool           `cbor:",omitempty"`            // as in that offer
+	Parted  bool           `cbor:",omitempty" format:"5"` // in the place of Left, if the site has watched nodes on record
+	Linger  *wire.Linger   `cbor:",omitempty"`            // that of the hall's nodes, if it has changed
+	Fit     *power.Watts   `cbor:",omitempty"`            // all leases fit the loan and a Spare of this much
+	Roots   *wire.RootList `cbor:",omitempty"`            // the site's, if they have changed
 }
 
 // LastBase returns the last base that the hall knows of, which a recovery may have outdated, or 0.
@@ -66,7 +68,7 @@ func (s *State) awaitsSite(p Pending) bool {
 	if p.Kind == JoinSite {
 		return !s.Tie.Settled || s.Format() >= Format5 && (s.Tie.Unanswered || !s.floorsFitBase() || s.floors.overdrawn > 0)
 	}
-	return p.Kind == LeaveSite && s.Tie != nil
+	return p.Kind == LeaveSite && s.Tie != nil && !s.Tie.Parted
 }
 
 // Bound reports whether the cluster keeps to a base and a loan.
@@ -151,7 +153,7 @@ func (s *State) updateTie(u *TieUpdate) {
 	tie := s.Tie.After(u, s.Revision)
 	s.Tie = &tie
 	s.leasesFit = u.Fit != nil && *u.Fit <= s.Spare()
-	tie.Settled = tie.Settled || s.leasesFit
+	tie.Settled, tie.Parted = tie.Settled || s.leasesFit, tie.Parted || u.Parted && tie.Settled
 	tie.New, tie.Found = tie.New && !tie.Settled, tie.Found && !tie.Settled
 	if u.Left && tie.Leaving && (tie.Settled || s.Format() < Format5) {
 		s.endTie()
@@ -162,6 +164,9 @@ func (s *State) updateTie(u *TieUpdate) {
 // rise is of floors that were found. Nobody has been cut for those, and nodes with holds may never be.
 func (s *State) followTie(reservedBefore power.Watts) {
 	s.keepCapWithinBase()
+	if s.HasParted() && s.Cap > s.partingCap() {
+		s.endTie()
+	}
 	if s.Bound() && s.Tie.Base.Watts != 0 && s.Floors() > reservedBefore && !s.leasesFit && s.Format() >= Format5 {
 		tie := *s.Tie
 		tie.Settled, tie.Found, s.Tie = false, true, &tie
@@ -170,7 +175,7 @@ func (s *State) followTie(reservedBefore power.Watts) {
 
 // doubted returns a tie after a recovery, which may have lost a lowering of the base. Nothing is leased until the site has named it again.
 func (t *Tie) doubted() *Tie {
-	if t == nil {
+	if t == nil || t.Parted {
 		return nil
 	}
 	return &Tie{Ticket: t.Ticket, Joined: t.Joined, Holder: t.Holder, Leaving: t.Leaving, New: t.New, Former: t.LastBase()}

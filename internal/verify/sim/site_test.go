@@ -715,3 +715,14 @@ func TestSiteCallsNoLowerBaseEnforcedWhoseCutADeviceIgnores(t *testing.T) {
 		})
 	}
 }
+
+func TestAHallThatHasLeftTellsWhenItsWatchedNodeIsCappedAgain(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	terms := func() wire.HallTerms { return s.log.state.Enclave(s.east.name).Hall.Terms }
+	s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n1", Mode: "watch"})
+	s.until("the site knows of the node", func() bool { return terms().Watched == 1 })
+	s.east.ask(state.Request{Kind: state.LeaveSite})
+	s.until("the hall has left", func() bool { return terms().Left && len(s.east.log.state.Pending) == 0 })
+	s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n1", Mode: "simulate"})
+	s.until("the site knows that it is capped", func() bool { return terms().Watched == 0 && s.east.log.state.Tie == nil })
+}

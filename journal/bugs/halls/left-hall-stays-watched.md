@@ -4,8 +4,6 @@
 
 **Cause.** The site keeps the last terms of a hall that has left.
 
-**Fix.** As with [a device that disobeys](left-hall-disobeys-for-ever.md), the hall does not part while its cap does not hold every node. It has given its loan back by then, and `status` says what it waits for. Forgetting the node at the site was not chosen, since it may go on drawing what it likes.
+**Fix.** The leaving ends as before, but the cluster goes on reporting while the site has watched nodes on record. It stops when it is removed, joins a site, or gets a higher cap. Forgetting the node at the site was not chosen, since it may go on drawing what it likes. A first attempt made the leaving wait, and broke `watched-hall-said-enforced`: a hall that is only watched could not leave.
 
-**Cost.** A hall whose nodes stay watched leaves only with `--force`.
-
-**Test.** `TestAHallDoesNotPartWhileANodeIsOnlyWatched`.
+**Test.** `TestAHallThatHasLeftTellsWhenItsWatchedNodeIsCappedAgain` and `TestAClusterThatStillTellsOfWatchedNodesHasLeft`.
