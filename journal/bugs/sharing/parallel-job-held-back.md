@@ -18,7 +18,31 @@ Each manager then gives more, and if the draws follow that too, a quarter or hal
 | Room at all times on all slow devices | It starved small jobs on quick devices, and jobs that live on the last watts. There it is now given only at times |
 | A leap only to the job's highest recent level | A job that a rack had held back stopped half way |
 | On quick devices, taking any reading 8% low for a fall | One wait removed the room, and the job slid to half its watts in 8 s |
-
-A relay of "this job is rising" by the root was not built, since it would not cross halls.
+| A full leap every 12 s for a job that keeps rising | 3 of 20 drifts on `bmc` broke `reuse`. After a leap in vain, the next is now short until the draw has stood still |
+| A leap only while some node of the job is pinned, as a relay by the root could tell | With that knowledge given free, 5 of 24 drifts and wanders still broke it, against 7. The relay was not built |
+| Leaving out of a leap the unannounced nodes that had not risen themselves | 6 of 8 unannounced jobs on `inband` broke it, against none |
+| Help after 2.8 s of a job and not 4.9, and no room while its draw falls | A wide job's start lost 11% of its work and not 18%, but `parallel-job-stays-slow-after-limit` failed 2 real runs of 3 |
+| Less room for a job that has leapt in vain | 8 of 42 starts broke `reuse`, against 3 |
 
 **Test:** `TestAJobWhoseNodesWaitGetsItsWatts` and `TestASlowJobIsFollowedThroughASteepRise`.
+
+**Cost.** These are simulated, one run a file, on seeds 66101 to 66105. Their drifts and wanders on `bmc` were then used for tuning. *Held jobs* are 120 drawn parallel jobs that start, rise, save checkpoints or get freed watts, a sixth of them unannounced.
+Cells go from ce708732, which has the stricter audit, to this fix. `ideal` devices get no room.
+
+| | `misplaced_pct` | `work_lost_pct` | Files that break `reuse` |
+|---|---|---|---|
+| Held jobs, `inband` | 1.59 to 1.21 | 5.72 to 2.26 | 14 to 1 |
+| Held jobs, `bmc` | 5.37 to 4.17 | 24.07 to 11.49 | 46 to 7 |
+| 30 mixes, `inband` | 1.41 to 1.48 | 4.19 to 4.31 | none |
+| 30 mixes, `bmc` | 3.31 to 3.56 | 7.30 to 7.87 | none |
+| 55 shapes, `inband` | 1.48 to 1.89 | | none |
+| 55 shapes, `bmc` | 3.81 to 4.21 | | 1 to 2 |
+
+Room costs a trained network and an untrained one alike. On slow devices the ratio of their scores went from 0.942 to 0.956, and its test's bound from 0.95 to 0.96.
+
+**Still open.**
+
+- A demand that rises by itself looks like a job that follows its room. So on `bmc`, 4 of 20 wandering loads now break `reuse`, as do `steep-drift` and `wander` (`reuse-on-restless-shapes`), which held before.
+- While a large job on `inband` has its room, a small low one is 5% under what `job check` said. `job-gets-its-range` allows 3% at one instant, and has failed for that.
+- `steady-parallel-job-held-at-half` passed five real runs and failed a sixth. In the simulator 3 of 42 such starts break `reuse`.
+- On `bmc`, a fifth of unannounced parallel jobs still break it, as do some with checkpoints or with one or two nodes in another enclave.
