@@ -144,7 +144,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix, its tes
 | Folder | Area |
 |---|---|
 | [enforced](bugs/enforced) | The word "enforced", sensors and devices that ignore their grants |
-| [cap](bugs/cap) | Waits, readings and rosters on which the cap depends |
 | [machines](bugs/machines) | Machines that are copied, added, booted or switched off |
 | [leases](bugs/leases) | Leases, floors and limits |
 | [ramps](bugs/ramps) | Ramps |
