@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"testing"
 	"time"
@@ -54,4 +55,21 @@ func TestATimeThatSummerTimeSkipsOrRepeatsIsRefused(t *testing.T) {
 		tab.See("#change-problem", want)
 	}
 	tab.Await(`getComputedStyle(document.querySelector("#change-problem"), "::first-letter").textTransform === "none"`)
+}
+
+func TestALengthGivesALimitOfWholeDaysItsHours(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	limited := status(time.Now(), 24e6, 24e6)
+	limited.Limits = []api.NamedLimit{{Name: "weekend", LimitW: 20e6, State: api.LimitComing, Days: "sat-sun", Zone: "UTC"}}
+	s.on("/v1/status", always(limited))
+	s.on("/v1/limits/set", func(r *http.Request) any {
+		var l api.ChangeLimit
+		_ = json.NewDecoder(r.Body).Decode(&l)
+		return api.Saved{Preview: &api.Preview{Summary: l.Daily, Effects: []api.Effect{}}}
+	})
+	tab.Click("#schedule .change button")
+	tab.Fill("#limit-hours", "12")
+	tab.Fill("#change-reason", "asked"+kb.Enter)
+	tab.See("#preview-summary", "00:00-12:00")
 }

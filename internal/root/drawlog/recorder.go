@@ -180,7 +180,11 @@ func (s *sample) tally(l *Limit) Tally {
 	if from >= until || sum.Measured == 0 {
 		return t
 	}
-	switch t.Span = spanOf(sum, until-from); {
+	t.Span = spanOf(sum, until-from)
+	if l.Circuit == "" { // A fallback is not measured, but the limit must leave room for it.
+		sum.Add(wire.Sum{Measured: s.UnreadLoads, Unmeasured: -s.UnreadLoads})
+	}
+	switch t.Span.Peak = sum.Measured; {
 	case min(sum.Measured, bound) > l.Watts || float64(sum.Measured) > float64(l.Watts)*(1+Tolerance(s.Doubt)):
 		t.Over = until - from
 	case sum.Measured+sum.Unmeasured <= l.Watts || 0 < bound && bound <= l.Watts:

@@ -109,8 +109,8 @@ func TestTheWattsOfAFallingLoadCountOnce(t *testing.T) {
 }
 
 func TestAFallbackIsNotMeasured(t *testing.T) {
-	got := tallies(func(int64) Terms { return Terms{Loads: 60, UnreadLoads: 60} }, Limit{Watts: 150, Until: 10_000})[0]
-	if got.Span.Millis != 6000 || got.Span.Joules != 900 {
+	got := tallies(func(int64) Terms { return Terms{Loads: 60, UnreadLoads: 60} }, Limit{Watts: 140, Until: 10_000})[0]
+	if got.Over != 10_000 || got.Span.Millis != 6000 || got.Span.Joules != 900 {
 		t.Errorf("the tally is %+v", got)
 	}
 }

@@ -125,9 +125,11 @@ func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 			l.Left = t.For + waver
 		}
 		s.beginSpell(&l)
-		if old, found := s.Schedule.Limit(l.Name); found { // a spent one, whose rise this limit takes over
+		if old, found := s.Schedule.Limit(l.Name); found { // a spent one, whose rise this limit takes over, unless that would slow it
 			s.endSpell(old)
-			l.Rise = Rise{Watts: old.Lowest(s.Schedule.Window), Since: s.Schedule.Window.From}
+			if l.Ramp >= old.Ramp {
+				l.Rise = Rise{Watts: old.Lowest(s.Schedule.Window), Since: s.Schedule.Window.From}
+			}
 		}
 		s.saveLimit(l)
 	}, s.checkFloorsFit(&l)

@@ -73,14 +73,16 @@ func TestNoChangeOfADailyLimitMovesTheCeilingAfterItsHours(t *testing.T) {
 }
 
 func TestARiseAboveTheCapKeepsNoName(t *testing.T) {
-	a := newRising(t)
-	a.ask(Request{Kind: SetCap, Watts: 400_000, Now: secondsIn(150)}, "")
-	a.wantCeiling(160, 400)
-	next := limitFor("dr", 500_000, 5000, 6000)
-	next.Ramp, next.Now = 60_000, secondsIn(160)
-	a.ask(next, "")
-	a.ask(Request{Kind: SetCap, Watts: power.Megawatt}, "")
-	a.wantCeiling(170, 569)
+	for rate, want := range map[power.Rate]power.Watts{60_000: 569, 6000: 1000} {
+		a := newRising(t)
+		a.ask(Request{Kind: SetCap, Watts: 400_000, Now: secondsIn(150)}, "")
+		a.wantCeiling(160, 400)
+		next := limitFor("dr", 500_000, 9000, 9900)
+		next.Ramp, next.Now = rate, secondsIn(160)
+		a.ask(next, "")
+		a.ask(Request{Kind: SetCap, Watts: power.Megawatt}, "")
+		a.wantCeiling(170, want)
+	}
 }
 
 func TestAFallingCapNeverStartsAboveThePresentOne(t *testing.T) {

@@ -11,3 +11,5 @@ Found by an independent test of the live page in a browser, by a model.
 **Test.** `answers_test.go` in `web` and in `overview`.
 
 **Cost.** On a phone, the table of halls has only the state, the base and the draw.
+
+An independent test of these fixes, by a model, found that a length in hours still ended a limit of whole days for good. It now sets each day's hours, as on the command line.

@@ -13,3 +13,4 @@ Found by an independent test of the proofs of limits, by a model.
 **Cost.** The proof of a limit that was entered late begins when it was entered; `power` has the time before.
 
 **What the first fix broke.** The lowest loads also went into the energy, so a swinging load gave a mean of 169 kW for 200 (`swinging-load-shrinks-proof`). Using them for `over` alone left a mean of 151.3 kW under a limit of 150. A second now takes their mean, by the times of the readings. An independent test of the fix, by a model, found that.
+The same test found that an unmeasured fallback no longer counted towards `over` (`silent-meter-hides-an-excess`). It does again.

@@ -11,3 +11,5 @@ Found by an independent test of changes to ramps, by a model.
 **Test.** `TestARiseAboveTheCapKeepsNoName` and `TestADeeperCutFollowsTheCapOnlyDown`.
 
 **Cost.** Taking a share of a raised cap needs `--of cap`.
+
+**What this fix broke.** A new limit with a slow ramp took over the rise at that rate, and held the machine down for an hour (`reused-name-holds-the-old-limit`, from an independent test of the fix, by a model). Such a limit now ends the old rise.

@@ -46,8 +46,9 @@ function readTimes(zone, old) {
   const fields = { from: readTime("limit-from"), until: readTime("limit-until"), for_s: seconds, daily: typed("limit-daily"), days: typed("limit-days") };
   const once = lengthUnderADay(old);
   const length = seconds || (fields.from ? 0 : once);
-  if (length && length < DAY_S && !fields.daily && (fields.days || old?.daily)) {
-    const start = (!fields.from && old?.daily?.split("-")[0]) || new Date(fields.from || old?.from || Date.now()).toLocaleTimeString("en-GB", { timeZone: zone });
+  if (length && length < DAY_S && !fields.daily && (fields.days || old?.daily || old?.days)) {
+    const oldStart = old?.daily?.split("-")[0] ?? (old?.days && "00:00");
+    const start = (!fields.from && oldStart) || new Date(fields.from || old?.from || Date.now()).toLocaleTimeString("en-GB", { timeZone: zone });
     const end = new Date(Date.parse(`1970-01-01T${start}Z`) + 1000 * length).toLocaleTimeString("en-GB", { timeZone: "UTC" });
     Object.assign(fields, { daily: `${start}-${end}`, for_s: "" }, once && !fields.until && { forever: true });
   }
