@@ -218,10 +218,11 @@ func (c *Client) send(ctx context.Context, r *call, root int, how route) ([]byte
 		r.open.Add(1)
 		c.reached[root].Store(true)
 	}})
-	address := c.config.Directory.Addresses()[root]
-	if address == "" {
+	addresses := c.config.Directory.Addresses()
+	if root >= len(addresses) || addresses[root] == "" {
 		return nil, errors.New("it has been removed")
 	}
+	address := addresses[root]
 	request, err := http.NewRequestWithContext(ctx, r.method, "https://"+address+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err

@@ -250,6 +250,14 @@ func (c *Client) probe(ctx context.Context, addresses []string, wait time.Durati
 		})
 	}
 	asked.Wait()
+	for i := wire.MaxRoots; i < len(probes); i++ { // a root that has two addresses is listed once
+		if first := &probes[i-wire.MaxRoots]; first.Root.ID == probes[i].Root.ID {
+			if first.Root.State == api.RootMissing {
+				*first = probes[i]
+			}
+			probes[i] = Probe{}
+		}
+	}
 	probes = slices.DeleteFunc(probes, func(p Probe) bool { return p.Root.ID == 0 })
 	for i := range probes { // only the others can say that a silent root is joining or leaving
 		for _, other := range probes {

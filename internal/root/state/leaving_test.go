@@ -99,6 +99,9 @@ func TestAClusterThatStillTellsOfWatchedNodesHasLeft(t *testing.T) {
 		l.ask(Request{Kind: LeaveSite}, "")
 		l.tell(TieUpdate{Parted: true})
 		l.is("the leaving is over", len(l.Pending) == 0 && l.HasParted())
+		l.floors.overdrawn++
+		l.is("it tells of no overdraw", l.Terms().Overdrawn == 0)
+		l.floors.overdrawn--
 		l.ask(next, "")
 		l.is("its old base holds it no more", !l.Bound())
 	}

@@ -88,6 +88,9 @@ func (s *State) SpareOf(base power.Watts) power.Watts { return s.headroom(base, 
 // Terms returns what the site must know of a hall, but for whether it has left.
 func (s *State) Terms() wire.HallTerms {
 	t, f := s.Tie, s.floors
+	if t.Parted { // the site keeps the last word for good, so an overdraw would never end there
+		f.aside, f.overdrawn = 0, 0
+	}
 	terms := wire.HallTerms{
 		Base: t.Base, Settled: t.Settled, Linger: t.Linger, Declared: t.Declared, KnowsBase: t.Awaited.Watts != 0,
 		Floors: f.needed + f.aside, Aside: f.aside, Capacity: f.capacity, Overdrawn: uint32(f.overdrawn), Watched: uint32(f.watched),

@@ -81,7 +81,9 @@ func (a *auditor) floorsAfter(c *change, happened int) []reserved {
 		if named {
 			low, high = c.watts, max(high, c.watts)
 		}
-		low = max(low, a.lowestCarried(node, underWay))
+		if !named || c.watts >= last.watts { // what the request itself lowers is room for its raises
+			low = max(low, a.lowestCarried(node, underWay))
+		}
 		for circuit := range a.wiring.Around(node) {
 			sums[circuit].least += low
 			sums[circuit].most += high

@@ -89,7 +89,7 @@ func (a *auditor) checkShortfall(scored *Analysis) {
 	}
 	a.checkDoesNotLast(condition{
 		job: reuse.Machine, what: fmt.Sprintf("the shortfall stays above %.1f%% of the cap", 100*shortfallShare), period: SamplePeriod,
-		bad: marks(scored.Series, func(s Sample) bool { return float64(s.Shortfall()) > shortfallShare*float64(s.Cap) }),
+		bad: marks(scored.Series, func(s Sample) bool { return float64(s.due-s.Draw) > shortfallShare*float64(s.Cap) }),
 	})
 	for i, samples := range scored.jobs {
 		a.checkDoesNotLast(condition{

@@ -33,6 +33,7 @@ func (w *sampler) sampleSecond(number int, out *Analysis, ticks []reuse.Tick) ma
 			t := &groups[g]
 			all.draw += t.draw
 			all.ideal += t.ideal
+			all.due += t.due
 			all.misplaced += t.misplaced
 			if job := g - 1; job >= 0 && out.jobs[job].holds(k) {
 				if scores[job] == nil {
@@ -44,7 +45,7 @@ func (w *sampler) sampleSecond(number int, out *Analysis, ticks []reuse.Tick) ma
 		}
 		out.Series[k] = Sample{
 			At: time.Duration(k) * SamplePeriod, Cap: r.cap(), Settings: settings, Bounds: bounds, Demand: demand,
-			Draw: power.Watts(all.draw), Ideal: power.Watts(math.Round(all.ideal)), Misplaced: power.Watts(math.Round(all.misplaced)),
+			Draw: power.Watts(all.draw), due: power.Watts(math.Round(all.due)), Ideal: power.Watts(math.Round(all.ideal)), Misplaced: power.Watts(math.Round(all.misplaced)),
 		}
 	}
 	return scores

@@ -48,6 +48,8 @@ type Sample struct {
 	At                         time.Duration
 	Cap, Settings, Draw, Ideal power.Watts // Cap is the last one saved
 	Bounds, Misplaced, Demand  power.Watts
+
+	due power.Watts // as in reuse.Node
 }
 
 // Shortfall is how far the machine's draw is under its ideal.

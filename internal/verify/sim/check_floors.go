@@ -107,7 +107,7 @@ func (c *checker) saved(r *state.Request) {
 		_, own := n.reserve(c.state)
 		switch {
 		case r.Kind == state.NodesOff:
-			ownIsOff := !r.Spare || own != nil && (own.Down || own.WasDown) // --spare also covers one that is losing the lease
+			ownIsOff := !r.Spare || own != nil && (own.Down || own.WasDown) && (own.Successor != nil && r.Succeeded != "" || own.Stage() == state.BeingRemoved && c.state.KeyIsUnused(n.name)) // --spare also covers one that is losing the lease
 			n.counted = n.counted && !ownIsOff && own != nil
 			if ownIsOff && n.mayOverstay() {
 				c.excuseKept(n)
@@ -169,7 +169,7 @@ func (l *watchedLimit) need(s *state.State) (needed, reserved power.Watts) {
 func (l *watchedLimit) lowered(s *state.State) (watts power.Watts) {
 	for _, e := range s.Enclaves {
 		for _, n := range e.Members {
-			if l.has(n.Name) {
+			if l.has(n.Name) && n.Hardware != nil {
 				watts += max(n.Reserved-n.TargetFloor(), 0)
 			}
 		}

@@ -167,3 +167,12 @@ jobs:
   - {id: other, nodes: "n[0065-0128]", power: 3kW}
 `))
 }
+
+func TestTheAuditOwesNoWattsThatOnlyAPacedJobCouldTake(t *testing.T) {
+	t.Parallel()
+	play(t, parse(t, `
+duration: 25s
+machine: {nodes: 64, cap: 190kW, enclave_size: 64, circuits: [{name: r, nodes: "n[0001-0008]", limit: 12.8kW}]}
+jobs: [{id: a, nodes: "n[0001-0064]", power: 2.9kW, lockstep: true}]
+`))
+}

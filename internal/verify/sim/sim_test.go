@@ -154,3 +154,13 @@ jobs: [{id: a, nodes: "n[0001-1280]", power: 3kW}]
 		t.Errorf("%.1f%% misplaced", report.Scores.MisplacedPct)
 	}
 }
+
+func TestTheAuditAllowsFloorsToBeLevelled(t *testing.T) {
+	t.Parallel()
+	play(t, parse(t, `
+duration: 12s
+machine: {nodes: 64, cap: 120kW, enclave_size: 64}
+jobs: [{id: a, nodes: "n[0001-0064]", power: 2.9kW}]
+events: [{at: 1s, do: set_floor, nodes: "n[0001-0032]", floor: 2.4kW}, {at: 5s, do: set_floor, nodes: "n[0001-0064]", floor: 1.5kW}]
+`))
+}

@@ -8,7 +8,6 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/protocol/lease"
 	"wattlease/internal/root/state"
 )
 
@@ -74,7 +73,7 @@ func (s *storm) runDisobedience() {
 // cannotProveItself reports whether a device that was faulty is on trial, with a job that wants too little to test it. It reads just
 // like one that is still stuck, so the cap needs its whole range to stay reserved.
 func (n *node) cannotProveItself() bool {
-	return n.wasFaulty && n.agent != nil && n.agent.OnTrial() && n.demand() < n.setting.Floor+lease.Trial(n.sheet.Span())
+	return n.wasFaulty && n.agent != nil && n.agent.OnTrial() && n.demand() < n.setting.Floor+n.sheet.Span()/8
 }
 
 // delays is the longest that a change of a setting can take to be made and to show in a reading.

@@ -90,6 +90,9 @@ func (w *Watcher) Look(ctx context.Context) (Look, error) {
 	second = slices.DeleteFunc(slices.Clone(second), w.isOfAnotherHall)
 	look := Look{Time: start, Nodes: len(second), Circuits: len(w.circuits)}
 	look.checkDevices(second, w.mayKeep)
+	if slices.ContainsFunc(second, func(s hardware.State) bool { return s.Setting > s.Floor && w.mayKeep(s) && !w.keeping[s.Node] }) {
+		look.cannotJudge("a device keeps its setting, and no root has said whether it may")
+	}
 	// A node that is off, and perhaps removed since, leaves its device behind, but its floor has gone to the others.
 	isOff := func(s hardware.State) bool { return w.Nodes != nil && !w.powered[s.Node] && s.Setting <= s.Floor }
 	least, total := leastSums(first, slices.DeleteFunc(second, isOff), took)

@@ -11,3 +11,5 @@ Found by an independent test of operators' commands, by a model.
 **Test.** `valid_test.go` in `state`. The simulator's check of `cap_change` had the same sum as the bug, and failed 3 of 4,476 seeds. It now takes off what that same entry lowers; its checks of the reserves, the lasting floors and the devices are unchanged.
 
 **Cost.** While such raises wait, nothing is leased above the floors. If a lowered node is silent, they wait until it answers or is switched off.
+
+An independent review, by a model, found the old sum in the auditor too (`TestTheAuditAllowsFloorsToBeLevelled`).
