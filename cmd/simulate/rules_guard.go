@@ -16,7 +16,7 @@ var guardRules = []rule{
 	{"watts that move show in one reading at a time", "node/guard/guard.go", " + p.Sample + p.Window - shortestWindow", ""},
 	{"a new agent reads what stuck parts hold", "node/guard/guard.go", "max(g.landed.Cap, min(g.held(now), g.sheet.Max))", "g.landed.Cap"},
 	{"sound parts make room for a stuck one", "node/guard/share.go", "p.fault(now) != nil && p.held(now) > p.share", "false"},
-	{"a part with no reading counts at its peak", "node/guard/reading.go", "guessed += g.parts[i].Peak()", "guessed += s.Draw"},
+	{"a part with no reading counts at its peak", "node/guard/reading.go", "guessed += g.parts[i].Peak() - limit", "guessed += s.Draw - limit"},
 	{"readings go on while a sensor hangs", "node/guard/guard.go", "min(next, g.failSilentSensors(now))", "next"},
 	{"a sample from before a pause is not used", "node/guard/reading.go", "s.overdue != 0 && now >= s.overdue", "false"},
 	{"limits above the lease show in the reading", "node/guard/reading.go", "if g.state == Failing", "if false"},

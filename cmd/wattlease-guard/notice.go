@@ -6,10 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
+	"net"
 	"os"
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"wattlease/internal/node/guard/guardd"
+	"wattlease/internal/node/parts"
 )
 
 // The cluster counts a silent node at its last grant, which a restored node passes. So `restore` first runs the last guard
@@ -20,9 +25,32 @@ const noticeTime = 10 * time.Second
 
 func (f originalsFlag) lastGuardFile() string { return f.Originals + ".guard" }
 
-// remember keeps the guard's flags beside the original limits.
+// lastGuard is what `restore` needs to run a guard again.
+type lastGuard struct {
+	guardFlags
+	Group int // of its socket. The unit runs it in the agent's group, which `sudo` does not
+}
+
+// configure has it watch, on a socket that the same agent may use.
+func (g *lastGuard) configure(log *slog.Logger) (guardd.Config, error) {
+	config, err := g.prepare(parts.ReadOnly, log)
+	config.Listen = func() (net.Listener, error) {
+		listener, err := g.listen()
+		if err != nil {
+			return nil, err
+		}
+		if err := os.Lchown(g.Socket, -1, g.Group); err != nil {
+			listener.Close()
+			return nil, err
+		}
+		return listener, nil
+	}
+	return config, err
+}
+
+// remember keeps the guard's flags and group beside the original limits.
 func (c *guardFlags) remember() error {
-	text, err := json.Marshal(c)
+	text, err := json.Marshal(lastGuard{*c, os.Getegid()})
 	if err != nil {
 		return err
 	}
@@ -35,7 +63,7 @@ func (c *guardFlags) remember() error {
 // giveNotice watches for noticeTime, if an agent has used a guard since the machine booted.
 func (c *restoreCommand) giveNotice(ctx context.Context) error {
 	text, err := os.ReadFile(c.lastGuardFile())
-	var last watchCommand
+	var last lastGuard
 	if err == nil {
 		err = json.Unmarshal(text, &last)
 	}
@@ -50,5 +78,5 @@ func (c *restoreCommand) giveNotice(ctx context.Context) error {
 	fmt.Printf("watching for %v, so that the agent can tell the cluster that this node is no longer capped\n", noticeTime)
 	ctx, cancel := context.WithTimeout(ctx, noticeTime)
 	defer cancel()
-	return last.Run(ctx)
+	return last.serve(ctx, last.configure)
 }

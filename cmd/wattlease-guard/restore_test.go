@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -187,6 +189,23 @@ func TestBothModesTakeTheSameOptions(t *testing.T) {
 	}
 }
 
+// regroupLastGuard has the last guard seem to have run in another group, if this user may give files away. It returns the group.
+func regroupLastGuard(t *testing.T, tree fakesys.Tree) int {
+	var last lastGuard
+	if err := json.Unmarshal([]byte(tree.Get("..", "sys.json.guard")), &last); err != nil || last.Group != os.Getegid() {
+		t.Fatalf("the last guard was %+v: %v", last, err)
+	}
+	if os.Chown(t.TempDir(), -1, last.Group+1) == nil {
+		last.Group++
+	}
+	text, err := json.Marshal(last)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tree.Put("..", fakesys.Files{"sys.json.guard": string(text)})
+	return last.Group
+}
+
 func TestTheAgentHearsThatItsNodeIsUncappedBeforeItIs(t *testing.T) {
 	t.Setenv("NOTIFY_SOCKET", "")
 	tree := packageAndGPU(t)
@@ -199,6 +218,7 @@ func TestTheAgentHearsThatItsNodeIsUncappedBeforeItIs(t *testing.T) {
 	if err := errors.Join(putAtFloor(t, tree, "--rest=200W", "--socket", socket), os.WriteFile(socket+".floor", nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
+	group := regroupLastGuard(t, tree)
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
 	line, ended := parseFor(t, tree, "restore"), make(chan error, 1)
@@ -209,6 +229,10 @@ func TestTheAgentHearsThatItsNodeIsUncappedBeforeItIs(t *testing.T) {
 	}
 	if err != nil || guard.Describe().Mode != datasheet.Watch {
 		t.Fatalf("the agent found no guard that watches: %v", err)
+	}
+	var stat syscall.Stat_t
+	if err := syscall.Stat(socket, &stat); err != nil || int(stat.Gid) != group {
+		t.Errorf("the socket is of group %d, not %d: %v", stat.Gid, group, err)
 	}
 	if interrupt(); <-ended == nil || tree.Get(gpuDir, "power1_cap") != "100000000" {
 		t.Errorf("a restore that was interrupted left %v", contents(tree))

@@ -51,7 +51,8 @@ func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, 
 	}
 	if m.Kept != 0 && !r.state.HasLease(&a) {
 		a.Floor = max(a.Floor, m.Kept)
-		if r.leader != nil && m.Kept > m.Floor && r.state.Speaker(&a) == state.StrayMachine { // no manager will ever cut it
+		toldAlready := m.Echo == m.Run                                                                        // an agent of 0.4.0 does not fall, and answers each probe
+		if r.leader != nil && m.Kept > m.Floor && !toldAlready && r.state.Speaker(&a) == state.StrayMachine { // no manager will ever cut it
 			r.out.Send(from, &wire.Probe{Node: m.Node, Serial: m.Serial, Echo: m.Run, Fall: true})
 		}
 	}

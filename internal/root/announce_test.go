@@ -6,7 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -34,5 +37,22 @@ func TestEveryAnnouncementOfAWholeMachineGetsIntoOneSmallEntry(t *testing.T) {
 	}
 	if len(heard) != enclaves*size || slices.Max(slices.Collect(maps.Values(heard))) != 1 || rosters > 2*enclaves {
 		t.Errorf("%d nodes were heard, for %d rosters", len(heard), rosters)
+	}
+}
+
+func TestAStrayThatAnswersTheWordToFallIsNotToldAgainAtOnce(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announceFrom(agentAddr, 7, 1)
+	stray := wire.Announce{Node: "n1", Run: 2, Floor: 1200, Kept: 3000, Hardware: datasheet.Hardware{ID: 8, Sheet: *d.state.Node("n1").Sheet}}
+	for range 2 {
+		d.waitWithManager(time.Second)
+		d.Receive(d.now, otherAddr, &stray)
+	}
+	if !d.probe.Fall {
+		t.Fatalf("the last probe is %+v", d.probe)
+	}
+	stray.Echo, d.probe = d.probe.Echo, wire.Probe{}
+	if d.Receive(d.now, otherAddr, &stray); d.probe != (wire.Probe{}) {
+		t.Errorf("its answer is answered with %+v", d.probe)
 	}
 }

@@ -39,6 +39,7 @@ type conduct struct {
 
 	heldBack time.Duration // for how long the present run has shown the device holding the node at its setting
 	untested bool          // it has been overdrawn, and not held back for long enough since
+	suspects uint64        // the parts that its high readings covered, as in device.Reading.Covers
 
 	extension time.Duration // by how much relapses have lengthened the probation
 	pardon    *pardon       // nil unless it was overdrawn before the present run
@@ -94,6 +95,15 @@ func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Wa
 	}
 	if c.within && at.Sub(c.obedient) > maxRelapse {
 		c.pardon, c.extension, c.untested = nil, 0, false
+	}
+}
+
+// suspect follows judge, with the parts that the reading covered.
+func (c *conduct) suspect(covered uint64) {
+	if !c.departs() && !c.untested {
+		c.suspects = 0
+	} else if c.obedient == clock.Never {
+		c.suspects |= covered
 	}
 }
 

@@ -220,3 +220,18 @@ func TestADeviceIsOnTrialUntilItHoldsItsNodeBack(t *testing.T) {
 		t.Errorf("once it is at its setting: %+v", b.last())
 	}
 }
+
+func TestOnlyTheSensorsThatShowedAnOverdrawAreNeededToClearIt(t *testing.T) {
+	for covers, cleared := range map[uint64]bool{0b110: true, 0b100: false} {
+		b := newBench()
+		b.reading.Guessed, b.reading.Covers = 300, 0b110
+		if b.drawFor(3*time.Second, 3100); !b.last().Departing {
+			t.Fatalf("while it ignores its grants: %+v", b.last())
+		}
+		b.reading.Covers = covers
+		b.drawFor(2*probation, 2300)
+		if r := b.last(); r.Within != cleared || r.Departing == cleared || r.OnTrial == cleared {
+			t.Errorf("with parts %b measured: %+v", covers, r)
+		}
+	}
+}

@@ -34,6 +34,7 @@ type meter struct {
 	throttled  bool        // as in device.Reading
 	incomplete bool        // as in device.Reading
 	guessed    power.Watts // as in device.Reading
+	covers     uint64      // as in device.Reading
 	unlimited  bool        // as in device.Reading
 	measured   clock.Time  // of the last reading in which nothing was guessed
 	complete   clock.Time  // of the last reading that was not incomplete
@@ -80,7 +81,7 @@ func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts
 	m.tied, m.throttled = r.Tied, r.Throttled
 	m.draw, m.counted = min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	m.withheld, m.rest, m.incomplete = min(max(r.Withheld, 0), power.Max), min(max(r.Rest, 0), power.Max), r.Incomplete
-	m.guessed, m.unlimited = min(max(r.Guessed, 0), m.draw), r.Unlimited
+	m.guessed, m.covers, m.unlimited = min(max(r.Guessed, 0), m.draw), r.Covers, r.Unlimited
 	m.weigh(now, r.At, landed, short)
 }
 
@@ -123,9 +124,9 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 	if m.began < at.Add(-reach) { // or the settings behind the reading are unknown
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.
 		mean := (m.mostDrawn(at, window, now) + m.mostDrawn(at, window/2, now) + 1) / 2
-		// A failed sensor is no proof that the device obeys, nor that it does not.
-		if known := m.sheet.LeastDrawn(m.draw - m.guessed); m.guessed == 0 || known > mean {
+		if known := m.sheet.LeastDrawn(m.draw - m.guessed); known > mean || m.mayClear() {
 			m.conduct.judge(at, m.sheet.Sample, known, mean, m.possible())
+			m.conduct.suspect(m.covers)
 			m.conduct.test(m.sheet.Sample, m.showsItHeldBack(landed.At(now), landed.Floor))
 		}
 		sample.Departing = m.conduct.departs()
@@ -134,12 +135,18 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 	m.dips.note(at, m.evident(), m.throttled, &m.sheet.Device)
 }
 
+// mayClear reports whether the last reading may count in the device's favour. A failed sensor is no proof
+// that its part obeys, but the others speak for the node if that part is not under suspicion.
+func (m *meter) mayClear() bool {
+	return m.guessed == 0 || m.covers != 0 && m.conduct.suspects&^m.covers == 0
+}
+
 // showsItHeldBack reports whether the last reading has the node at its setting, and not just idle at its floor.
 func (m *meter) showsItHeldBack(setting, floor power.Watts) bool {
 	if m.sheet.Flag && m.throttled {
 		return true
 	}
-	atSetting := m.throttled || float64(m.sheet.MostDrawn(m.draw+m.tied))*(1+slightOvershoot) >= float64(setting)
+	atSetting := m.throttled || float64(m.sheet.MostDrawn(m.draw-m.guessed+m.tied))*(1+slightOvershoot) >= float64(setting)
 	return atSetting && setting-floor >= lease.Trial(m.sheet.Span())/2
 }
 

@@ -42,7 +42,8 @@ type Reading struct {
 
 	// Only a node that is made of parts sets these.
 	Incomplete bool        // a sensor has failed, so Counted leaves some energy out
-	Guessed    power.Watts // the part of Draw that only stands in for failed sensors
+	Guessed    power.Watts // what Draw counts for the parts whose sensors have failed, beyond their limits
+	Covers     uint64      // a bit for each part that was measured
 	Unlimited  bool        // a limit is stuck above the setting, so Draw is at least what the limits allow
 	Rest       power.Watts // what is taken to be drawn by all that has no sensor. Counted leaves it out
 	Tied       power.Watts // what the node needs beyond Draw, since an idle part ties up its lowest limit

@@ -55,18 +55,23 @@ func (g *Guard) doubtMeter(now clock.Time, draw power.Watts) error {
 	g.pastMetered.note(now, draw, trail)
 	_, metered := g.pastMetered.since(now.Add(-trail))
 	sensed, _ := g.pastSensed.since(now.Add(-g.meterLag()))
-	if float64(metered) < leastMetered*float64(sensed) {
-		return fmt.Errorf("it reads %v, while the parts that it covers draw %v", draw, sensed)
+	if metered < sensed {
+		return fmt.Errorf("it reads %v, while the parts that it covers draw at least %v", draw, sensed)
 	}
 	return nil
 }
 
-// sensed returns the real draw of the parts whose sensors work.
-func (g *Guard) sensed(now clock.Time) (sum power.Watts) {
+// leastToMeter returns the least that a sound meter shows, by the real draw of the parts whose sensors work.
+// A sensor that has stood still for longer than the meter may be the one that is stuck, so no such sensor outvotes it alone.
+func (g *Guard) leastToMeter(now clock.Time) power.Watts {
+	var sum, suspect power.Watts
 	for i := range g.parts {
 		if s := &g.sensors[i]; s.works(now) {
-			sum += s.Draw + s.withheld
+			draw := s.Draw + s.withheld
+			if sum += draw; s.moved < g.sensors[len(g.parts)].moved {
+				suspect = max(suspect, draw)
+			}
 		}
 	}
-	return sum
+	return min(power.Watts(leastMetered*float64(sum)), sum-suspect)
 }

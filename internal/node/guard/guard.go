@@ -67,7 +67,7 @@ type Guard struct {
 
 	awaitedNewer bool    // the next reading has waited for newer samples already
 	pastWithheld history // of its readings
-	pastSensed   history // of the sum of its parts' samples
+	pastSensed   history // of leastToMeter
 	pastMetered  history // of its meter's samples
 }
 

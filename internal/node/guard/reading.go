@@ -28,6 +28,9 @@ type sensor struct {
 	resumed       bool        // that sample is its first after a failure
 	withheld      power.Watts // what a watched part draws beyond Reading.Draw
 	joules        float64     // measured since the node's last reading
+
+	shows power.Watts // its last sample, believed or not
+	moved clock.Time  // when that last changed
 }
 
 func (s *sensor) works(now clock.Time) bool { return s.failure == nil && now < s.overdue }
@@ -41,8 +44,11 @@ func (g *Guard) Sampled(now clock.Time, index int, r parts.Reading, err error) {
 	if s.overdue != 0 && now >= s.overdue { // The guard was paused, perhaps after the sample was taken.
 		err = errSilent
 	}
+	if err == nil && r.Draw != s.shows {
+		s.shows, s.moved = r.Draw, now
+	}
 	if g.config.Meter != nil {
-		g.pastSensed.note(now, g.sensed(now), g.meterLag())
+		g.pastSensed.note(now, g.leastToMeter(now), g.meterLag())
 	}
 	if err == nil {
 		err = g.doubtSample(now, index, r)
@@ -97,7 +103,7 @@ func (g *Guard) failSilentSensors(now clock.Time) (next clock.Time) {
 }
 
 func (g *Guard) takeReading(now clock.Time) {
-	r := device.Reading{Withheld: g.withheld(now), Unlimited: g.state == Failing, At: now}
+	r := device.Reading{Withheld: g.withheld(now), Covers: g.covered(now), Unlimited: g.state == Failing, At: now}
 	g.pastWithheld.note(now, r.Withheld, g.meterLag())
 	r.Draw, r.Guessed = g.mostDrawn(now)
 	r.Counted, r.Incomplete = g.countEnergy(now)
@@ -126,7 +132,17 @@ func (g *Guard) meter(now clock.Time) *sensor {
 	return nil
 }
 
-// mostDrawn returns the node's draw, with all that is not measured at its worst, and how much of that stands in for failed sensors.
+// covered returns a bit for each part that its own sensor or the meter measures.
+func (g *Guard) covered(now clock.Time) (bits uint64) {
+	for i := range g.parts {
+		if g.sensors[i].works(now) || g.meter(now) != nil {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}
+
+// mostDrawn returns the node's draw, with all that is not measured at its worst, and how much of that is as in device.Reading.Guessed.
 // The agent confirms cuts by it.
 func (g *Guard) mostDrawn(now clock.Time) (draw, guessed power.Watts) {
 	known := g.config.Rest
@@ -134,7 +150,9 @@ func (g *Guard) mostDrawn(now clock.Time) (draw, guessed power.Watts) {
 		if s := &g.sensors[i]; s.works(now) {
 			known += s.Draw
 		} else {
-			guessed += g.parts[i].Peak()
+			limit := g.parts[i].leastHeld(now, g.reach())
+			known += limit // or its share would cover what another part draws too much
+			guessed += g.parts[i].Peak() - limit
 		}
 	}
 	if meter := g.meter(now); meter != nil {
@@ -170,4 +188,10 @@ func (g *Guard) countEnergy(now clock.Time) (mean power.Watts, incomplete bool) 
 	mean = max(power.Watts(math.Round(g.unbilled/seconds)), 1)
 	g.unbilled -= float64(mean) * seconds
 	return mean, incomplete
+}
+
+// leastHeld returns the lowest limit that the part has had within reach.
+func (p *part) leastHeld(now clock.Time, reach time.Duration) power.Watts {
+	lowest, _ := p.past.since(now.Add(-reach))
+	return min(lowest, p.Peak())
 }

@@ -117,7 +117,7 @@ func TestOneLostSampleLeavesNoSensorARoundBehind(t *testing.T) {
 }
 
 func TestAReadingSaysHowMuchOfItStandsInForFailedSensors(t *testing.T) {
-	if r := guarded(t, mixed).read(unread, 700, 200, 50); r.Guessed != cpu.Max || r.Unlimited {
+	if r := guarded(t, mixed).read(unread, 700, 200, 50); r.Guessed != cpu.Max-cpu.Min || r.Unlimited {
 		t.Errorf("the node reads %+v", r)
 	}
 }
@@ -163,5 +163,22 @@ func TestALimitThatIsUndercutIsWrittenAgainAtNoCostToOthers(t *testing.T) {
 	n.renewFor(time.Second, func() { n.expect(Guarding) })
 	if more := n.fakes[0].writes - writes; more != 1 {
 		t.Errorf("it was written %d times", more)
+	}
+}
+
+func TestOneFrozenPartDoesNotDiscreditAMeterThatMoves(t *testing.T) {
+	metered := mixed
+	metered.Meter = &gpu.Device
+	for frozen, before := range map[string][]power.Watts{"part": {300, 700, 700, 50, 1900}, "meter": {100, 60, 60, 50, 420}} {
+		n := guarded(t, metered)
+		for _, draws := range [][]power.Watts{before, {100, 700, 60, 50, 420}} {
+			for range 30 {
+				n.now = n.now.Add(cpu.Sample)
+				n.read(draws...)
+			}
+		}
+		if r := n.Sense(); r.Incomplete != (frozen == "meter") || r.Incomplete == (r.Draw == 420) {
+			t.Errorf("with a frozen %s, the node reads %+v", frozen, r)
+		}
 	}
 }

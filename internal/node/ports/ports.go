@@ -8,13 +8,14 @@
 package ports
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -86,7 +87,7 @@ func (b *Book) Note(node string, told, got uint16) (unmoved bool, err error) {
 	err = b.edit(node, func(n *note, self string) {
 		samePort := n.told == told && (told != anyPort || n.chosen != anyPort && (n.chosen == got || n.chosen == b.taken))
 		switch {
-		case n.file == "": // This is the first run, or the last was of a version that left no note.
+		case n.file == "", n.file == self && n.vague && told == anyPort: // This is the first run, or the last was of a version that did not note its port.
 			if *n = (note{file: self, told: told}); told == anyPort {
 				n.chosen = got
 			}
@@ -104,9 +105,19 @@ type note struct {
 	file   string // the device and inode of the note itself
 	told   uint16
 	chosen uint16 // by the system
+	vague  bool   // 0.4.0 wrote it last, and had a port that it did not note
 }
 
-const noteFormat = "file %s port %5d\nchose %5d\n"
+// 0.4.0 reads and overwrites only the first line. It pads the port with spaces, so zeros show that the second line is as new as the first.
+const noteFormat, vaguePort = "file %s port %05d\nchose %5d\n", " port     0\n"
+
+func parseNote(text string) (n note) {
+	_, _ = fmt.Sscanf(text, noteFormat, &n.file, &n.told, &n.chosen) // what it lacks stays zero
+	if strings.Contains(text, vaguePort) {
+		return note{file: n.file, vague: true}
+	}
+	return n
+}
 
 // edit lets a function change a node's note. self is what a note that was written in this very file has as its file.
 func (b *Book) edit(node string, change func(n *note, self string)) error {
@@ -119,8 +130,11 @@ func (b *Book) edit(node string, change func(n *note, self string)) error {
 	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
 		return err
 	}
-	var old note
-	_, _ = fmt.Fscanf(bufio.NewReader(file), noteFormat, &old.file, &old.told, &old.chosen) // what it lacks stays zero
+	text, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	old := parseNote(string(text))
 	n := old
 	if change(&n, fmt.Sprintf("%x:%x", stat.Dev, stat.Ino)); n != old {
 		_, err = file.WriteAt(fmt.Appendf(nil, noteFormat, n.file, n.told, n.chosen), 0)

@@ -1,8 +1,11 @@
 package ports
 
 import (
+	"bufio"
+	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -89,5 +92,36 @@ func TestOnlyAnotherAgentOnThisMachineAccountsForALostPort(t *testing.T) {
 	start(t, dir, "n2", first)
 	if _, _, unmoved := start(t, dir, "n1", anyPort, first); unmoved {
 		t.Error("it does not account for a port that its neighbour has")
+	}
+}
+
+// runOldVersion leaves the note as a run of 0.4.0 on any port does.
+func runOldVersion(t *testing.T, dir string) {
+	t.Helper()
+	file, err := openFile(filepath.Join(dir, "n1.port"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	var stat syscall.Stat_t
+	if err := syscall.Fstat(int(file.Fd()), &stat); err != nil {
+		t.Fatal(err)
+	}
+	const format = "file %s port %5d\n"
+	if _, err := fmt.Fscanf(bufio.NewReader(file), format, new(string), new(uint16)); err != nil && stat.Size > 0 {
+		t.Fatal("it cannot read the note: ", err)
+	}
+	if _, err := file.WriteAt(fmt.Appendf(nil, format, fmt.Sprintf("%x:%x", stat.Dev, stat.Ino), anyPort), 0); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestOnlyTheFirstRunAfterEachUpgradeAccountsForANewPort(t *testing.T) {
+	dir := t.TempDir()
+	for upgrade := range 2 {
+		runOldVersion(t, dir)
+		if got := notes(t, dir, 0, 0, 0); !slices.Equal(got, []bool{false, true, true}) {
+			t.Errorf("after upgrade %d, the runs are unmoved: %v", upgrade, got)
+		}
 	}
 }
