@@ -12,9 +12,10 @@ import (
 //
 // Its owner calls Regroup after each change of the roster, Node.Hear with each report, and Update in each pass.
 type Enclave struct {
-	// The trainer sets these two. Network takes the place of the trained ones, and Watch sees the evidence for each forecast.
-	Network *Network
-	Watch   func(place int, e *Evidence)
+	// The trainer sets these three.
+	Network *Network                     // takes the place of the trained ones
+	Watch   func(place int, e *Evidence) // sees the evidence for each forecast
+	NoRoom  bool                         // leaves out room.go, which overrides the forecasts that are to be scored
 
 	Forecasts int // how many have been made
 

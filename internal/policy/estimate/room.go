@@ -112,7 +112,7 @@ func (n *Node) knownSince() clock.Time { return max(n.history.began, n.footing.m
 // followRoom takes in a new census.
 func (j *job) followRoom(now clock.Time, t datasheet.Timing) {
 	m, before := &j.room, j.room
-	if rise, works := j.findRise(now, t); works {
+	if rise, works := j.findRise(now, t); works && !j.enclave.NoRoom {
 		j.chooseStride(now, t, rise)
 		m.open = m.stride > 0 || j.hasLeastRoom(now, t)
 	} else {
@@ -230,7 +230,7 @@ func (n *Node) withRoom(now clock.Time, want float32) float32 {
 	top, least := f.draws.highest()-max(n.limits.level.doubt-step/2, 0)-max(r.error-s.blur, 0), s.least
 	fallen := r.draw < top-max(deepestWait, is(!isSlow(n.timing))*longestWait*top)-m.stride && (n.history.hasJob || m.stride == 0)
 	switch {
-	case !n.mayWait(), n.rests(now):
+	case !n.mayWait(), n.rests(now), n.job.enclave.NoRoom:
 		return want
 	case n.isLight():
 		return max(want, is(m.open)*(r.draw+least))

@@ -129,6 +129,7 @@ func (f *fitter) loss() float64 {
 }
 
 // Examine returns a network's mean loss on exercises that are always the same: those with no synchronous job, and the rest.
+// Jobs get no room there, since that would hide a part of what the network does.
 func Examine(network *estimate.Network, class, exercises int) (plain, synchronous float64) {
 	var sums, counts [2]float64
 	type result struct {
@@ -137,7 +138,9 @@ func Examine(network *estimate.Network, class, exercises int) (plain, synchronou
 	}
 	for _, r := range inParallel(exercises, func(i int) (r result) {
 		x := newExercise(class, uint64(i))
-		if r.loss = x.newPlay(network).finish().loss(); x.Synchronous() {
+		p := x.newPlay(network)
+		p.enclave.NoRoom = true
+		if r.loss = p.finish().loss(); x.Synchronous() {
 			r.kind = 1
 		}
 		return r

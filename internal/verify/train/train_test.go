@@ -40,12 +40,12 @@ func TestTrainingRepeatsOnAnyNumberOfCores(t *testing.T) {
 	}
 }
 
-// On slow devices most of the loss is their delays and their room, whatever the network.
+// On slow devices most of the loss is their delays, whatever the network.
 func TestTheShippedNetworksLoseLessThanUntrainedOnes(t *testing.T) {
 	for class, name := range estimate.Classes {
 		trained, _ := Examine(shipped(t, class), class, 40)
 		untrained, _ := Examine(newNetwork(rand.New(rand.NewPCG(1, 1))), class, 40)
-		if trained > [...]float64{0.8, 0.8, 0.96}[class]*untrained {
+		if trained > [...]float64{0.8, 0.8, 0.95}[class]*untrained {
 			t.Errorf("%s loses %.2f%%, and an untrained network %.2f%%", name, trained, untrained)
 		}
 	}

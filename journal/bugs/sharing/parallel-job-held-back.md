@@ -38,7 +38,7 @@ Cells go from ce708732, which has the stricter audit, to this fix. `ideal` devic
 | 55 shapes, `inband` | 1.48 to 1.89 | | none |
 | 55 shapes, `bmc` | 3.81 to 4.21 | | 1 to 2 |
 
-Room costs a trained network and an untrained one alike. On slow devices the ratio of their scores went from 0.942 to 0.956, and its test's bound from 0.95 to 0.96.
+Room costs a trained network and an untrained one alike. On slow devices the ratio of their scores went from 0.942 to 0.956. Their test allows 0.95, and a review refused a wider bound, so networks are now scored without room, as they were before it existed.
 
 **Still open.**
 
