@@ -155,11 +155,10 @@ func readPower(t *table.Table, hints Hints, n *notes) (_ *Shape, err error) {
 		return nil, err
 	}
 	joinInstants(sensors, n)
-	dropUnknownSums(sensors, n)
 	if i := slices.IndexFunc(sensors, isLone); i >= 0 {
 		n.note("a node or device with only one reading is left out; the first is on line %d", sensors[i][0].line)
 	}
-	return newShape(sensors)
+	return newShape(sensors, n)
 }
 
 func (r *powerReader) row(cells []string) (err error) {

@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -55,19 +56,19 @@ func joinInstants(sensors [][]reading, n *notes) {
 	}
 }
 
-// dropUnknownSums leaves out the nodes of which one device stops reading while others go on. If all are such, it ends the trace there.
+// dropUnknownSums takes one run, and leaves out the nodes of which one device stops reading while others go on. If all are such, it ends the run there.
 func dropUnknownSums(sensors [][]reading, n *notes) {
 	longestGap := 10 * usualStep(sensors)
 	byTime := func(a, b reading) int { return cmp.Compare(a.at, b.at) }
 	var lasts []reading
-	nodeEnds := map[int32]float64{}
+	nodes, latest := map[int32]bool{}, math.Inf(-1)
 	for _, readings := range sensors {
 		if len(readings) > 1 { // a lone one is left out anyway
 			last := slices.MaxFunc(readings, byTime)
-			lasts, nodeEnds[last.node] = append(lasts, last), max(nodeEnds[last.node], last.at)
+			lasts, nodes[last.node], latest = append(lasts, last), true, max(latest, last.at)
 		}
 	}
-	lasts = slices.DeleteFunc(lasts, func(last reading) bool { return nodeEnds[last.node]-last.at <= longestGap })
+	lasts = slices.DeleteFunc(lasts, func(last reading) bool { return latest-last.at <= longestGap })
 	if len(lasts) == 0 {
 		return
 	}
@@ -77,13 +78,13 @@ func dropUnknownSums(sensors [][]reading, n *notes) {
 		broken[last.node] = true
 	}
 	leftOut, what := func(r reading) bool { return broken[r.node] }, "each such node"
-	if len(broken) == len(nodeEnds) {
+	if len(broken) == len(nodes) {
 		leftOut, what = func(r reading) bool { return r.at > end.at }, "the time after that"
 	}
 	for s := range sensors {
 		sensors[s] = slices.DeleteFunc(sensors[s], leftOut)
 	}
-	n.note("a device has its last reading on line %d while others of its node go on, so %s is left out", end.line, what)
+	n.note("a device has its last reading on line %d while others go on, so %s is left out", end.line, what)
 }
 
 // splitRuns starts another run where a sensor's time goes back.

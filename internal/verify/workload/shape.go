@@ -36,7 +36,7 @@ type run struct {
 func (r *run) length() time.Duration { return r.step * time.Duration(len(r.mean)) }
 
 // newShape takes each sensor's readings, in the file's order.
-func newShape(sensors [][]reading) (*Shape, error) {
+func newShape(sensors [][]reading, n *notes) (*Shape, error) {
 	var byRun [][][]reading
 	for _, all := range sensors {
 		runs, err := splitRuns(all)
@@ -53,6 +53,7 @@ func newShape(sensors [][]reading) (*Shape, error) {
 	shape, budget := &Shape{}, maxSamples
 	var all []float64
 	for i, readings := range byRun {
+		dropUnknownSums(readings, n)
 		step, samples, err := resample(readings, budget)
 		if err != nil {
 			return nil, fmt.Errorf("run %d: %w", i+1, err)
@@ -74,7 +75,7 @@ func isLone(readings []reading) bool { return len(readings) == 1 }
 // resample puts every sensor on one grid, at the usual distance between readings, and sums those of
 // each node. A gap keeps the last reading.
 func resample(sensors [][]reading, budget int) (step time.Duration, samples [][]float64, err error) {
-	sensors = slices.DeleteFunc(sensors, isLone)
+	sensors = slices.DeleteFunc(sensors, func(readings []reading) bool { return len(readings) < 2 })
 	first, last := math.Inf(1), math.Inf(-1)
 	for _, readings := range sensors {
 		first, last = min(first, readings[0].at), max(last, readings[len(readings)-1].at)

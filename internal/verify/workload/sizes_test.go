@@ -100,3 +100,23 @@ func TestADeviceThatStopsReadingIsNotAddedFromThenOn(t *testing.T) {
 		t.Errorf("got %+v, %q, %v", file.Shape, file.Notes, err)
 	}
 }
+
+func TestOnlyANodeThatStopsWithinARunIsLeftOut(t *testing.T) {
+	trace := "time_s,node,watts\n"
+	for _, lengths := range [][2]int{{20, 20}, {60, 0}, {60, 20}} {
+		for node, length := range lengths {
+			for at := range length {
+				trace += fmt.Sprintf("%d,n%d,%d\n", at, node, 1000+at/30*1000)
+			}
+		}
+	}
+	file, err := Read(strings.NewReader(trace), Hints{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range file.Shape.runs[1:] {
+		if len(r.mean) != 60 || r.mean[59] != 2000 {
+			t.Errorf("a run is %v", r.mean)
+		}
+	}
+}

@@ -13,3 +13,4 @@ Found by an independent test of `plan` and `lab import`, by a model.
 **Cost.** Of jobs that share a node only the first is played, which a note counts.
 
 **What the first fix broke.** A node that had ended stayed in the mean of several at its last reading (`left-out-node-stays-in-the-mean`). Such a node is now left out whole if others are sound. An independent test of the fix, by a model, found that.
+It also found that the rule must hold for each run by itself, and for nodes with one sensor (`import-cuts-a-longer-run`, `import-dead-node-counts`).
