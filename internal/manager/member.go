@@ -35,6 +35,7 @@ type member struct {
 	resident  resident
 
 	tallies nodeTallies
+	tried   triedRun
 }
 
 // receive takes in a report of the node's agent.
@@ -69,10 +70,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	n.draw, n.withheld = r.Draw+r.Withheld, r.Withheld
 	n.sensorFailed = r.SensorFailed
 	n.departing, n.excused, n.within = r.Departing, r.Excused, r.Within
-	if n.onTrial != r.OnTrial {
-		n.onTrial = r.OnTrial
-		n.wake()
-	}
+	n.hearOfTrial(now, r)
 	n.followDelivery(now, r)
 	n.followLapse(now, r)
 	n.hearEvidence(now, r)

@@ -83,6 +83,7 @@ type grant struct {
 	Handle                 wire.Handle
 	Cause                  wire.Cause
 	Witness, Ramped, AtMax bool
+	OnTrial                bool
 }
 
 // New returns an agent that has no manager yet. It leaves the device as it is, so
@@ -250,7 +251,10 @@ func (a *Agent) take(g *wire.Grant) {
 	a.ackOwed, a.counted = g.Ack, max(a.counted, g.Headroom)
 	a.grant = grant{
 		Seq: g.Seq, FloorVersion: g.FloorVersion, Floor: g.Floor, Headroom: g.Headroom, Want: g.Want, Until: g.Until, Anchor: g.Anchor,
-		Handle: g.Handle, Cause: g.Cause, Witness: g.Witness, Ramped: g.Ramped, AtMax: g.AtMax,
+		Handle: g.Handle, Cause: g.Cause, Witness: g.Witness, Ramped: g.Ramped, AtMax: g.AtMax, OnTrial: g.OnTrial,
+	}
+	if g.OnTrial {
+		a.meter.conduct.resumeTrial()
 	}
 	a.pace = min(g.Pace, lease.NodeTerm/2)
 	if a.unanswered > 0 || a.reported > g.Anchor {

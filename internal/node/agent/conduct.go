@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"math"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -117,11 +118,14 @@ func (c *conduct) test(span time.Duration, atSetting bool) {
 	c.untested = c.untested && c.heldBack <= max(span, briefOvershoot)
 }
 
+// resumeTrial takes over an earlier run's trial. Any part may have brought it on.
+func (c *conduct) resumeTrial() { c.untested, c.suspects = true, math.MaxUint64 }
+
 // departs reports whether operators should hear of the readings.
 func (c *conduct) departs() bool { return c.overshot > briefOvershoot }
 
 // overdrawn reports whether others must be cut for them. A broken sensor should starve nobody.
 func (c *conduct) overdrawn() bool { return c.departs() && c.credible }
 
-// OnTrial is as in wire.Report.
-func (a *Agent) OnTrial() bool { return a.meter.conduct.untested }
+// OnTrial is as in wire.Report. A manager that hands a trial on must hear of it, however soon it is passed.
+func (a *Agent) OnTrial() bool { return a.meter.conduct.untested || a.grant.OnTrial }

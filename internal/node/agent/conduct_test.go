@@ -216,6 +216,11 @@ func TestADeviceIsOnTrialUntilItHoldsItsNodeBack(t *testing.T) {
 	if b.drawFor(time.Minute, 1200); b.last().Departing || !b.last().OnTrial {
 		t.Fatalf("after an idle minute: %+v", b.last())
 	}
+	b.reading.Untested = true
+	if b.drawFor(2*time.Second, 2000); !b.last().OnTrial {
+		t.Fatalf("while only its sound parts are busy: %+v", b.last())
+	}
+	b.reading.Untested = false
 	if b.drawFor(2*time.Second, 2000); b.last().OnTrial {
 		t.Errorf("once it is at its setting: %+v", b.last())
 	}

@@ -35,6 +35,7 @@ type meter struct {
 	incomplete bool        // as in device.Reading
 	guessed    power.Watts // as in device.Reading
 	covers     uint64      // as in device.Reading
+	untested   bool        // as in device.Reading
 	unlimited  bool        // as in device.Reading
 	measured   clock.Time  // of the last reading in which nothing was guessed
 	complete   clock.Time  // of the last reading that was not incomplete
@@ -78,7 +79,7 @@ func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts
 	if r.At == m.sampled {
 		return
 	}
-	m.tied, m.throttled = r.Tied, r.Throttled
+	m.tied, m.throttled, m.untested = r.Tied, r.Throttled, r.Untested
 	m.draw, m.counted = min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	m.withheld, m.rest, m.incomplete = min(max(r.Withheld, 0), power.Max), min(max(r.Rest, 0), power.Max), r.Incomplete
 	m.guessed, m.covers, m.unlimited = min(max(r.Guessed, 0), m.draw), r.Covers, r.Unlimited
@@ -127,7 +128,7 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 		if known := m.sheet.LeastDrawn(m.draw - m.guessed); known > mean || m.mayClear() {
 			m.conduct.judge(at, m.sheet.Sample, known, mean, m.possible())
 			m.conduct.suspect(m.covers)
-			m.conduct.test(m.sheet.Sample, m.showsItHeldBack(landed.At(now), landed.Floor))
+			m.conduct.test(m.sheet.Sample, !m.untested && m.showsItHeldBack(landed.At(now), landed.Floor))
 		}
 		sample.Departing = m.conduct.departs()
 		m.gauge.Observe(&sample, short)

@@ -44,6 +44,7 @@ type Reading struct {
 	Incomplete bool        // a sensor has failed, so Counted leaves some energy out
 	Guessed    power.Watts // what Draw counts for the parts whose sensors have failed, beyond their limits
 	Covers     uint64      // a bit for each part that was measured
+	Untested   bool        // a part has passed its limit, and has not been seen held at it since
 	Unlimited  bool        // a limit is stuck above the setting, so Draw is at least what the limits allow
 	Rest       power.Watts // what is taken to be drawn by all that has no sensor. Counted leaves it out
 	Tied       power.Watts // what the node needs beyond Draw, since an idle part ties up its lowest limit

@@ -27,6 +27,7 @@ type demand struct {
 	need         power.Watts // what the last reading shows it to use, with a cushion
 	guesses      history     // at its demand, with a cushion
 	free         power.Watts // the last guess that was made while no limit held it back
+	starved      bool        // by the last reading, a higher limit might let it draw more
 }
 
 // unknownDemand is that of a part which has no reading.
@@ -42,7 +43,8 @@ func (g *Guard) estimateDemand(now clock.Time) (needs power.Watts, throttled boo
 	for i := range g.parts {
 		p, s := &g.parts[i], &g.sensors[i]
 		if s.works(now) {
-			starved = p.estimate(now, s) || starved
+			p.starved = p.estimate(now, s)
+			starved = starved || p.starved
 			throttled = throttled || g.sheet.Flag && s.Throttled && p.limit < p.Max
 			bare += p.within(float64(s.Draw) * (1 + p.Bias))
 		} else {

@@ -36,6 +36,7 @@ const (
 type part struct {
 	parts.Rating
 	demand
+	conduct
 	share  power.Watts // of the budget
 	target power.Watts // its share, or less while another part is stuck
 
@@ -81,11 +82,13 @@ func (p *part) fault(now clock.Time) error {
 	return p.failure
 }
 
-// checkDraw has the limit read at once if the part draws more than it has held within reach.
-func (p *part) checkDraw(now clock.Time, draw power.Watts, reach time.Duration) {
-	if _, highest := p.past.since(now.Add(-reach)); float64(draw) > float64(highest)*(1+p.Error+p.Bias) {
+// checkDraw has the limit read at once if the part draws more than it has held within reach, and reports whether it does.
+func (p *part) checkDraw(now clock.Time, draw power.Watts, reach time.Duration) (passed bool) {
+	_, highest := p.past.since(now.Add(-reach))
+	if passed = float64(draw) > float64(highest)*(1+p.Error+p.Bias); passed {
 		p.readDue = min(p.readDue, now)
 	}
+	return passed
 }
 
 // bound returns the most that the part may draw now, or that its reading may still show.

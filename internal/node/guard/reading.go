@@ -114,9 +114,11 @@ func (g *Guard) takeReading(now clock.Time) {
 	r.Tied, r.Throttled = max(needs-r.Draw, 0), throttled
 	g.reading, g.awaitedNewer = r, false
 	for i := range g.parts {
-		if s := &g.sensors[i]; s.works(now) {
-			g.parts[i].checkDraw(now, s.Draw, g.reach())
+		p, s := &g.parts[i], &g.sensors[i]
+		if s.works(now) {
+			p.followTrial(now, s, p.checkDraw(now, s.Draw, g.reach()))
 		}
+		g.reading.Untested = g.reading.Untested || p.untested
 	}
 	for i := range g.sensors {
 		s := &g.sensors[i]

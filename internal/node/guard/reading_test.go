@@ -182,3 +182,19 @@ func TestOneFrozenPartDoesNotDiscreditAMeterThatMoves(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartThatPassedItsLimitIsUntestedUntilItIsHeldAtIt(t *testing.T) {
+	n, _ := leased(t)
+	for _, step := range []struct {
+		draw     power.Watts
+		untested bool
+	}{{500, true}, {90, true}, {n.parts[0].limit, false}} {
+		for range 4 {
+			n.now = n.now.Add(cpu.Sample)
+			n.read(step.draw, n.parts[1].limit, 200, 50)
+		}
+		if r := n.Sense(); r.Untested != step.untested {
+			t.Errorf("when it draws %v, the node reads %+v", step.draw, r)
+		}
+	}
+}

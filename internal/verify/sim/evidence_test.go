@@ -236,3 +236,28 @@ func TestTheCapHoldsWhenAStuckDevicesJobGoesOnAfterAnIdleSpell(t *testing.T) {
 		})
 	}
 }
+
+func TestATrialOutlastsARestartOfTheAgent(t *testing.T) {
+	for _, device := range datasheet.Names() {
+		t.Run(device, func(t *testing.T) {
+			sheet, _ := datasheet.Named(device)
+			s := newScriptOn(t, sheet, 3, 3000)
+			stuck := s.node(1)
+			obey := s.disobey(stuck)
+			s.wait(15 * time.Second)
+			s.setDemand(stuck, lowest)
+			for range 2 { // in its probation, and in its trial
+				s.restart(stuck.self())
+				s.wait(20 * time.Second)
+			}
+			s.setDemand(stuck, highest)
+			if s.await(10*time.Second, func() bool { return s.overdraw(s.limits[0]) != "" }) {
+				t.Fatal(s.overdraw(s.limits[0]))
+			}
+			obey()
+			if !s.await(time.Minute, func() bool { return stuck.limit() > lowest+700 }) {
+				t.Errorf("once it obeys: %s", s.potentials())
+			}
+		})
+	}
+}

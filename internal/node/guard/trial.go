@@ -1,0 +1,32 @@
+package guard
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
+)
+
+// The agent ends a device's trial once the node is held at its setting, which one sound part can bring about. So the guard tries each part.
+
+// heldLongEnough is longer than a mean stays at a limit by accident, on its way from idle to far above.
+const heldLongEnough = 250 * time.Millisecond
+
+// conduct is what a part's readings say of whether it obeys.
+type conduct struct {
+	untested  bool       // as in device.Reading
+	heldSince clock.Time // the first of the readings in a row that show it held back; 0 if the last does not
+}
+
+// followTrial takes in a reading that estimate has seen, and that may be above the limit.
+func (p *part) followTrial(now clock.Time, s *sensor, passed bool) {
+	notJustIdle := s.Throttled || p.limit-p.Min >= lease.Trial(p.Span())/2
+	switch {
+	case passed || !p.starved || !notJustIdle:
+		p.conduct = conduct{untested: p.untested || passed && !p.Fixed()}
+	case p.heldSince == 0:
+		p.heldSince = now
+	case now.Sub(p.heldSince) >= heldLongEnough:
+		p.untested = false
+	}
+}
