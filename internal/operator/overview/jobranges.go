@@ -55,11 +55,15 @@ func captureShortage(now clock.Time, r *root.Root, machine water.Level, holds ro
 func (s *Summary) warnOfMinimums(w *warning.List) {
 	if short := s.shortage; short != nil && !s.heldByRecovery() {
 		w.Add(warning.MinimumsUnmet, "the jobs' minimums need %v above the floors, and %s leaves %v, so those jobs get less than their minimums: `wattlease job list` shows them", short.Need, short.Limit(), short.Room)
+	} else if s.clash != nil {
+		w.Add(warning.MinimumsUnmet, "%v, where the maximum wins: `wattlease job set` changes either", s.clash)
 	}
 }
 
-func (m *member) atJobsMax(j *state.Job) bool {
-	most := rangeOf(j).Max
+func (jobs nodeJobs) commonRange() power.JobRange { return state.CommonRange(jobs.job, jobs.sharing) }
+
+func (m *member) atJobsMax(jobs nodeJobs) bool {
+	most := jobs.commonRange().Max
 	return most != 0 && most < m.limits.Max && atHighest(min(m.Setting, m.Want), datasheet.Range{Max: most})
 }
 

@@ -46,7 +46,8 @@ type Summary struct {
 	agents
 	surprises
 	circuitCounts
-	shortage *state.Shortage // nil unless jobs' minimums have given way
+	shortage *state.Shortage   // nil unless jobs' minimums have given way
+	clash    *state.RangeClash // nil unless one has given way to a maximum
 }
 
 // capacity is what all registered nodes can be set to together. It is worked out anew
@@ -128,6 +129,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	}
 	summary.circuitCounts, summary.breaches = countCircuits(now, r, summary.view.Level, summary.sightings), summary.captureBreaches(s)
 	holds := r.SilentHolds(now)
+	summary.clash = r.State().OverruledMinimum()
 	summary.shortage = captureShortage(now, r, summary.view.Level, holds, summary.withheldBySite())
 	summary.holds = copySilentHolds(holds)
 	for _, p := range listedPending(s) {

@@ -68,7 +68,7 @@ func (d *Detail) limitOf(m *member) limit {
 	case "cap", "limit", "circuit", "site":
 		l.priority, l.limits, l.paced = priorityOf(d.jobOf(m)), m.limits, d.pacerOf(m) != nil
 	case "job_max", "under_minimum":
-		l.own = rangeOf(d.jobOf(m))
+		l.own = d.jobsOf(m).commonRange()
 	case "hardware":
 		l.limits = m.limits
 		if m.reported != nil && m.reported.Max > m.limits.Max {
@@ -142,7 +142,7 @@ func (d *Detail) limitCode(m *member) string {
 		return "silent"
 	case m.Departing:
 		return m.departureCode()
-	case m.atJobsMax(d.jobOf(m)):
+	case m.atJobsMax(d.jobsOf(m)):
 		return "job_max"
 	case atHighest(min(m.Setting, m.Want), m.limits):
 		return "hardware"

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -18,12 +19,15 @@ func (c RangeChange) Of(old power.JobRange) power.JobRange {
 	return power.JobRange{Min: *cmp.Or(c.Min, &old.Min), Max: *cmp.Or(c.Max, &old.Max), Lockstep: old.Lockstep}
 }
 
-// JobRange returns the range that suits all of the node's jobs: the lowest maximum, and the highest minimum as far as that allows.
-func (n *Node) JobRange() (all power.JobRange) {
-	if n.Job != nil {
-		all = n.Job.Range
+// JobRange returns the range that suits all of the node's jobs.
+func (n *Node) JobRange() power.JobRange { return CommonRange(n.Job, n.Sharing()) }
+
+// CommonRange returns the lowest maximum of a node's jobs, and the highest minimum as far as that allows. foremost may be nil.
+func CommonRange(foremost *Job, sharing []*Job) (all power.JobRange) {
+	if foremost != nil {
+		all = foremost.Range
 	}
-	for _, j := range n.Sharing() {
+	for _, j := range sharing {
 		all.Max = min(cmp.Or(all.Max, j.Range.Max), cmp.Or(j.Range.Max, all.Max))
 		all.Min = min(max(all.Min, j.Range.Min), cmp.Or(all.Max, power.Max))
 	}
@@ -40,6 +44,48 @@ func (j *Job) checkSharedNodes() *Refusal {
 		}
 	}
 	return nil
+}
+
+// RangeClash says that one job's maximum holds a shared node under another's minimum.
+type RangeClash struct {
+	Node, MinJob, MaxJob string
+	Min, Max             power.Watts
+}
+
+func (c *RangeClash) String() string {
+	return fmt.Sprintf("the maximum of job %s, %v, is under the minimum of job %s, %v, and they share %s", c.MaxJob, c.Max, c.MinJob, c.Min, c.Node)
+}
+
+// overruled returns the first minimum that the job's maximum rules out, or nil.
+func (j *Job) overruled() *RangeClash {
+	if j.Range.Max == 0 {
+		return nil
+	}
+	for _, n := range j.named {
+		if j.has != 0 && !slices.Contains(n.Sharing(), j) { // it runs, and does not share this node
+			continue
+		}
+		for _, other := range n.jobs() {
+			if other.Name != j.Name && other.Range.Min > j.Range.Max {
+				return &RangeClash{n.Name, other.Name, j.Name, other.Range.Min, j.Range.Max}
+			}
+		}
+	}
+	return nil
+}
+
+// OverruledMinimum returns a clash of two running jobs, or nil. Schedulers' notices can bring one about, as they are never refused.
+func (s *State) OverruledMinimum() (first *RangeClash) {
+	var highest power.Watts
+	for _, j := range s.jobs {
+		highest = max(highest, j.Range.Min)
+	}
+	for _, j := range s.jobs {
+		if j.Range.Max < highest && (first == nil || j.Name < first.MaxJob) {
+			first = cmp.Or(j.overruled(), first)
+		}
+	}
+	return first
 }
 
 // checkPinnedRange refuses an operator's start whose minimum or maximum a pinned range would override.
@@ -101,6 +147,10 @@ func (s *State) checkRanges(jobs ...*Job) *Refusal {
 			return refusal
 		}
 		old := s.jobs[j.Name]
+		lowers := old == nil || j.Range.Max < cmp.Or(old.Range.Max, power.Max) || !j.hasNodesOf(old)
+		if clash := j.overruled(); clash != nil && lowers && s.Format() >= Format5 {
+			return refuse(Conflict, "%v; lower that minimum first", clash)
+		}
 		if j.Range.Min != 0 && (old == nil || j.Range.Min > old.Range.Min || !j.hasNodesOf(old)) {
 			raises = true
 			if refusal := j.checkSharedNodes(); refusal != nil && s.Format() >= Format5 {

@@ -62,3 +62,18 @@ func TestAStartIsRefusedIfAPinnedRangeWouldOverrideItsOwn(t *testing.T) {
 		a.ask(start, want)
 	}
 }
+
+func TestOnlyANoticesMaximumOverrulesAMinimum(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: StartJob, Name: "a", Nodes: "n001", Ranges: map[string]power.JobRange{"a": {Min: 150}}}, "")
+	start := Request{Kind: StartJob, Name: "b", Nodes: "n001", Reason: "by hand", Ranges: map[string]power.JobRange{"b": {Max: 130}}}
+	if a.ask(start, Conflict); a.OverruledMinimum() != nil {
+		t.Errorf("after a refusal: %v", a.OverruledMinimum())
+	}
+	start.Reason = ""
+	a.ask(start, "")
+	a.ask(Request{Kind: SetJobRange, Name: "b", NewRange: RangeChange{Max: new(power.Watts(140))}}, "")
+	if got := a.OverruledMinimum(); got == nil || *got != (RangeClash{"n001", "a", "b", 150, 140}) {
+		t.Errorf("after a notice: %v", got)
+	}
+}
