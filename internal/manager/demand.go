@@ -55,6 +55,8 @@ func (n *member) review(now clock.Time) {
 	if n.onTrial && n.sharing { // it may yet draw its whole range, so no other node gets those watts
 		need.Want, need.Peak, need.Most, need.Least = 0, 0, 0, 0
 		n.kept, stuck = min(lease.Trial(n.Range.Span()), most), n.lease.Most()
+	} else if n.onTrial && n.Leaving == 0 { // silence tests nothing
+		stuck = max(stuck, n.lease.Most())
 	}
 	n.seat.Set(need)
 	n.setStuck(stuck)

@@ -59,6 +59,7 @@ func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, 
 	if r.agents.Hear(&a, m, came) {
 		r.leader.takeAnnouncement(now, a, m.Orphaned)
 		r.leader.noteAnnouncedOverdraw(m)
+		r.leader.followKeeper(&a, m)
 	}
 }
 

@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -54,5 +56,20 @@ func TestAStrayThatAnswersTheWordToFallIsNotToldAgainAtOnce(t *testing.T) {
 	stray.Echo, d.probe = d.probe.Echo, wire.Probe{}
 	if d.Receive(d.now, otherAddr, &stray); d.probe != (wire.Probe{}) {
 		t.Errorf("its answer is answered with %+v", d.probe)
+	}
+}
+
+func TestAStraysKeptSettingIsFreedOnlyByALaterWordOfTheSameRun(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	hardware := datasheet.Hardware{ID: 8, Sheet: *d.state.Node("n1").Sheet}
+	for _, c := range []struct {
+		run            uint64
+		at             clock.Time
+		kept, reserved power.Watts
+	}{{2, 20, 3000, 3000}, {2, 10, 0, 3000}, {1, 30, 0, 3000}, {2, 30, 0, 1200}} {
+		d.Receive(d.now, otherAddr, &wire.Announce{Node: "gone", Run: c.run, Clock: c.at, Floor: 1200, Kept: c.kept, Hardware: hardware})
+		if d.wait(time.Second); d.state.StraysOf("gone")[0].Floor != c.reserved {
+			t.Errorf("after %+v, the stray is %+v", c, d.state.StraysOf("gone"))
+		}
 	}
 }

@@ -53,7 +53,7 @@ func (l *leader) noteAnnouncedOverdraw(m *wire.Announce) {
 	}
 	for _, stray := range l.state.StraysOf(m.Node) {
 		u, draw := &l.next.update, overdrawAfter(stray.Overdraw, reading)
-		if l.state.IsUnguardedTwin(stray) {
+		if l.state.IsUnguardedStray(stray) {
 			draw = m.Hardware.Max
 		}
 		if announced(stray.Hardware) && stray.Cause != state.StrayRefused && draw != stray.Overdraw && len(u.Strays) < maxOverdraws {

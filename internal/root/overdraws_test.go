@@ -69,3 +69,16 @@ func TestASecondMachineThatOnlyWatchesCountsAtItsHighestSetting(t *testing.T) {
 		t.Errorf("the overdraws are %+v", d.state.Overdraws())
 	}
 }
+
+func TestAMachineWithNoNodeThatOnlyWatchesCountsAtItsHighestSetting(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	watching := datasheet.Hardware{ID: 8, Sheet: *d.state.Node("n1").Sheet}
+	watching.Mode = datasheet.Watch
+	for range 3 {
+		d.wait(time.Second)
+		d.Receive(d.now, otherAddr, &wire.Announce{Node: "gone", Run: 2, Floor: 1200, Hardware: watching, Within: true})
+	}
+	if d.wait(time.Second); d.state.Overdraws().SetAside != watching.Max-1200 {
+		t.Errorf("the overdraws are %+v", d.state.Overdraws())
+	}
+}

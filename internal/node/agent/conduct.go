@@ -82,7 +82,6 @@ func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Wa
 			c.gross = at
 		}
 		c.obedient, c.within, c.pardon = clock.Never, false, nil
-		c.untested = c.untested || c.overdrawn()
 		return
 	}
 	c.obedient = min(c.obedient, at)
@@ -99,11 +98,14 @@ func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Wa
 	}
 }
 
-// suspect follows judge, with the parts that the reading covered.
-func (c *conduct) suspect(covered uint64) {
+// suspect follows judge, with the parts that the reading covered. A trial is for a device that passes
+// a limit which reads back right, and only a sensor can show that.
+func (c *conduct) suspect(covered uint64, sensed bool) {
+	high := c.obedient == clock.Never
+	c.untested = c.untested || high && sensed && c.overdrawn()
 	if !c.departs() && !c.untested {
 		c.suspects = 0
-	} else if c.obedient == clock.Never {
+	} else if high {
 		c.suspects |= covered
 	}
 }

@@ -240,3 +240,11 @@ func TestOnlyTheSensorsThatShowedAnOverdrawAreNeededToClearIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverdrawThatNoSensorSawBringsNoTrial(t *testing.T) {
+	b := newBench()
+	b.reading.Incomplete = true
+	if b.drawFor(time.Second, 3100); !b.last().Departing || b.last().OnTrial {
+		t.Errorf("it reports %+v", b.last())
+	}
+}

@@ -127,7 +127,7 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 		mean := (m.mostDrawn(at, window, now) + m.mostDrawn(at, window/2, now) + 1) / 2
 		if known := m.sheet.LeastDrawn(m.draw - m.guessed); known > mean || m.mayClear() {
 			m.conduct.judge(at, m.sheet.Sample, known, mean, m.possible())
-			m.conduct.suspect(m.covers)
+			m.conduct.suspect(m.covers, !m.incomplete || m.covers != 0)
 			m.conduct.test(m.sheet.Sample, !m.untested && m.showsItHeldBack(landed.At(now), landed.Floor))
 		}
 		sample.Departing = m.conduct.departs()

@@ -144,6 +144,26 @@ func (stray Stray) floorWith(announced power.Watts) power.Watts {
 	return max(stray.Floor, announced)
 }
 
+// FallenStray says that a stray has left the kept setting that is reserved as its floor.
+type FallenStray struct {
+	Node        string
+	ID          uint64
+	Kept, Floor power.Watts
+}
+
+// lowerFallen skips a stray whose floor has since been reserved for another reason.
+func (s *State) lowerFallen(fallen []FallenStray) {
+	for _, f := range fallen {
+		i := s.strayWithID(f.Node, f.ID)
+		if i < 0 || s.strays[f.Node][i].Assumed || s.strays[f.Node][i].Floor != f.Kept {
+			continue
+		}
+		stray := s.dropStray(f.Node, i)
+		stray.Floor = min(stray.Floor, max(f.Floor, stray.Hardware.Min))
+		s.addStray(stray)
+	}
+}
+
 // assumeHighest returns the stray as a recovery counts it, which is at its highest setting.
 func (s *State) assumeHighest(stray Stray) Stray {
 	stray.Known = stray.knownFloor()

@@ -36,6 +36,8 @@ type Update struct {
 	Halls []HallReport `cbor:",omitempty" format:"4"`
 	Tie   *TieUpdate   `cbor:",omitempty" format:"4"`
 
+	Fallen []FallenStray `cbor:",omitempty" format:"5"`
+
 	Watching Watching `cbor:",omitzero" format:"4"`
 
 	// Only format 1 has these.
@@ -59,7 +61,7 @@ type Progress struct {
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
 	items := len(u.Counted) + len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Strays) + len(u.Moves)
-	return items+len(u.Watching.Draws) == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls) == 0 && u.Tie == nil
+	return items+len(u.Fallen)+len(u.Watching.Draws) == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls) == 0 && u.Tie == nil
 }
 
 func (s *State) update(u *Update) {
@@ -72,6 +74,7 @@ func (s *State) update(u *Update) {
 	for _, name := range u.Gone { // before any removal that this entry finishes
 		s.dropStrays(name)
 	}
+	s.lowerFallen(u.Fallen)               // before any announcement that reserves more again
 	for _, a := range u.Announcements() { // before any floor that this entry frees
 		s.hear(&a)
 	}

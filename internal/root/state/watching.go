@@ -20,10 +20,16 @@ func (n *Node) Unguarded() bool {
 	return n.Hardware != nil && meant != datasheet.Watch && n.Hardware.Mode != meant && n.Hardware.Mode != datasheet.Enforce
 }
 
-// IsUnguardedTwin is like Unguarded, for a second machine under a node's name.
-func (s *State) IsUnguardedTwin(stray Stray) bool {
-	n := s.registered(stray.Node)
-	return n != nil && (&Node{Sheet: n.Sheet, Hardware: stray.Hardware}).Unguarded()
+// IsUnguardedStray is like Unguarded. A machine that has no node is meant to obey, unless all nodes are only watched.
+func (s *State) IsUnguardedStray(stray Stray) bool {
+	if n := s.registered(stray.Node); n != nil {
+		return (&Node{Sheet: n.Sheet, Hardware: stray.Hardware}).Unguarded()
+	}
+	return stray.Hardware != nil && stray.Hardware.Mode == datasheet.Watch && slices.ContainsFunc(s.Enclaves, (*Enclave).capsSomeNode)
+}
+
+func (e *Enclave) capsSomeNode() bool {
+	return slices.ContainsFunc(e.Members, func(n *Node) bool { return n.Sheet.Mode != datasheet.Watch })
 }
 
 func (n *Node) watched() bool { return n.Sheet.Mode == datasheet.Watch || n.Unguarded() }

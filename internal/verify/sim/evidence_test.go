@@ -261,3 +261,19 @@ func TestATrialOutlastsARestartOfTheAgent(t *testing.T) {
 		})
 	}
 }
+
+func TestASilentNodeOnTrialKeepsItsRangeReserved(t *testing.T) {
+	sheet, _ := datasheet.Named("bmc")
+	s := newScriptOn(t, sheet, 3, 3000)
+	stuck := s.node(1)
+	s.disobey(stuck)
+	s.wait(15 * time.Second)
+	s.setDemand(stuck, lowest)
+	s.wait(30 * time.Second)
+	s.isolate(stuck.self())
+	s.wait(30 * time.Second)
+	s.setDemand(stuck, highest)
+	if s.await(10*time.Second, func() bool { return s.overdraw(s.limits[0]) != "" }) {
+		t.Fatal(s.overdraw(s.limits[0]))
+	}
+}

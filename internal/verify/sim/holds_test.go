@@ -346,8 +346,13 @@ func TestASettingThatIsKeptThroughAWrongNodeOffIsReservedOnceHeard(t *testing.T)
 	s.wait(longWait)
 	s.enforce(state.Request{Kind: state.NodesOff, Nodes: "n1"})
 	reconnect()
-	s.wait(longWait)
-	s.demandNear("its reserve", reservedUnder(s.log.state, "n1"), lowest+1000)
+	reserve := func() power.Watts { return reservedUnder(s.log.state, "n1") }
+	s.await(longWait, func() bool { return reserve() > lowest })
+	s.demandNear("its reserve", reserve(), lowest+1000)
+	if s.await(longWait, func() bool { return reserve() < s.node(1).limit() }) {
+		t.Fatalf("%v is reserved for a setting of %v", reserve(), s.node(1).limit())
+	}
+	s.demandNear("its reserve once it has fallen", reserve(), lowest)
 	s.enforce(state.Request{Kind: state.NodesOn, Nodes: "n1"})
 	s.finish()
 }
