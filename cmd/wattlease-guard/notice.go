@@ -15,6 +15,7 @@ import (
 
 	"wattlease/internal/node/guard/guardd"
 	"wattlease/internal/node/parts"
+	"wattlease/internal/node/parts/originals"
 )
 
 // The cluster counts a silent node at its last grant, which a restored node passes. So `restore` first runs the last guard
@@ -60,8 +61,23 @@ func (c *guardFlags) remember() error {
 	return renameio.WriteFile(c.lastGuardFile(), text, 0o644)
 }
 
+// checkNotice refuses to lift the limits of a guard that cannot be run again, such as one of 0.4.0.
+func (c *restoreCommand) checkNotice() error {
+	if _, err := os.Stat(c.lastGuardFile()); c.NoNotice || !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if capped, err := originals.Names(c.Originals); len(capped) == 0 {
+		return err
+	}
+	return errors.New("the last guard did not save its options, so the cluster cannot be told; run this version's `enforce` once, " +
+		"or say `wattlease node set --mode watch` and then `restore --no-notice`")
+}
+
 // giveNotice watches for noticeTime, if an agent has used a guard since the machine booted.
 func (c *restoreCommand) giveNotice(ctx context.Context) error {
+	if c.NoNotice {
+		return nil
+	}
 	text, err := os.ReadFile(c.lastGuardFile())
 	var last lastGuard
 	if err == nil {

@@ -18,6 +18,7 @@ type originalsFlag struct {
 type restoreCommand struct {
 	sysfsFlag
 	originalsFlag
+	NoNotice bool `help:"Do not have the agent tell the cluster first. It must already count the node as uncapped."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -26,6 +27,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer unlock()
+	if err := c.checkNotice(); err != nil {
+		return err
+	}
 	if err := c.giveNotice(ctx); err != nil {
 		fmt.Fprintf(os.Stderr, "wattlease-guard: could not watch (%v); if the node is still in a cluster, say `wattlease node set --mode watch`\n", err)
 	}

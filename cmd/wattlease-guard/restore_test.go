@@ -238,3 +238,17 @@ func TestTheAgentHearsThatItsNodeIsUncappedBeforeItIs(t *testing.T) {
 		t.Errorf("a restore that was interrupted left %v", contents(tree))
 	}
 }
+
+func TestNothingIsRestoredUnannouncedAfterAGuardThatLeftNoFlags(t *testing.T) {
+	tree := packageAndGPU(t)
+	if err := errors.Join(putAtFloor(t, tree, "--rest=200W"), os.Remove(tree.Root+".json.guard")); err != nil {
+		t.Fatal(err)
+	}
+	if err := restoreTree(t, tree); err == nil || tree.Get(gpuDir, "power1_cap") != "100000000" {
+		t.Fatalf("it left %v: %v", contents(tree), err)
+	}
+	line := parseFor(t, tree, "restore", "--no-notice")
+	if err := line.Restore.Run(t.Context()); err != nil || tree.Get(gpuDir, "power1_cap") != "500000000" {
+		t.Errorf("with no notice it left %v: %v", contents(tree), err)
+	}
+}
