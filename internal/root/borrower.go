@@ -263,7 +263,7 @@ func (b *borrower) summarize(now clock.Time) clock.Time {
 	}
 	b.told, b.holding = b.demand, holding
 	b.last = wire.HallSummary{
-		HallID: s.Tie.HallID, Terms: terms, Summary: b.loan.Renew(now, l.root.barriers), Unanswered: b.silence(now) > complainAfter,
+		HallID: s.Tie.HallID, Terms: terms, Summary: b.loan.Renew(now, l.root.barriers), Unanswered: b.unanswered(now),
 		Nodes: uint32(s.NodeCount()), Jobs: uint32(s.JobCount()), Ceiling: s.Ceiling(), Alone: b.loan.Stage() == offers.Alone,
 	}
 	m := &b.last.Summary
@@ -297,6 +297,11 @@ func (b *borrower) due() clock.Time {
 }
 
 func (b *borrower) silence(now clock.Time) time.Duration { return now.Sub(max(b.heard, b.began)) }
+
+// unanswered reports whether no offer has come for a while, not even from a restore that the hall does not follow yet.
+func (b *borrower) unanswered(now clock.Time) bool {
+	return now.Sub(max(b.heard, b.began, b.rival.heard)) > complainAfter
+}
 
 func (b *borrower) hearsSite(now clock.Time) bool {
 	return b.heard != 0 && now.Sub(b.heard) < searchAfter

@@ -57,7 +57,8 @@ type Agent struct {
 
 	reported  clock.Time  // when a report last asked for a grant
 	renewedAt power.Watts // the Landed of that report
-	fell      clock.Time  // when a report last told of a new fall under a ramp
+	fell      clock.Time  // when a report last told of a fall that was new to its manager
+	dip       dip         // the last
 	told      clock.Time  // when a report last had news
 }
 
@@ -201,6 +202,18 @@ func (a *Agent) followMove(m *wire.Call) {
 // dipMemory is for how long after a fall under a ramp a new manager is told of it.
 const dipMemory = 5 * time.Minute
 
+// dip is a fall of the draw under a ramp.
+type dip struct {
+	at clock.Time
+	to power.Watts
+}
+
+// heldForDip reports whether a recent dip of the node's job may explain its setting. One under the dip is the work of a cap or a priority.
+func (a *Agent) heldForDip(now clock.Time) bool {
+	cutFurther := wire.Fell(a.dip.to-a.writes.landed.At(now), a.hardware.Span())
+	return a.dip.at > a.jobBegan && now.Sub(a.dip.at) < dipMemory && !cutFurther
+}
+
 // answerCall adopts the fence before it reports, so the report covers all that
 // earlier managers can ever have granted.
 func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
@@ -209,7 +222,7 @@ func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
 		a.config.Memory.Follow(fence)
 		a.fence, a.grant.Seq, a.ackOwed, a.unanswered = fence, 0, false, 0
 		a.writes.disown()
-		if a.fell > a.jobBegan && now.Sub(a.fell) < dipMemory {
+		if a.heldForDip(now) {
 			a.fell = now // so the new manager hears of it too
 		}
 	}

@@ -171,7 +171,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	w := &a.writes
 	departing := w.failing(now) || a.meter.conduct.departs() || a.meter.guardHangs(now)
 	if a.fellUnderRamp() {
-		a.fell = now
+		a.fell, a.dip = now, dip{now, a.meter.draw}
 	}
 	if a.hasNews() {
 		a.told = now

@@ -78,3 +78,9 @@ func (l *Loan) unusable(o *wire.Offer, from power.Watts) power.Watts {
 	l.cover = nil
 	return s.Tie.Linger.Few
 }
+
+// awaitsCover reports whether a new leader should go on Asking, so that the site has time to lend again what it has taken back.
+// An offer with an unusable part would cut the very nodes that have kept their settings. It is taken all the same before the loan would be given up.
+func (l *Loan) awaitsCover(now clock.Time, o *wire.Offer, from power.Watts) bool {
+	return l.giveUp.Sub(now) > Silence && l.books.mostOffered() > l.books.spare && l.unusable(o, from) > 0
+}

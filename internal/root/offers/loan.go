@@ -147,7 +147,7 @@ func (l *Loan) Accept(now clock.Time, o *wire.Offer, from power.Watts, usable bo
 	if l.stage == Alone && fresh && usable && l.withinBase {
 		l.stage, l.giveUp, l.withinBase = Asking, now.Add(GiveUpAfter), false
 	}
-	if l.stage == Asking && fresh && usable && barrier >= l.books.answered {
+	if l.stage == Asking && fresh && usable && barrier >= l.books.answered && !l.awaitsCover(now, o, from) {
 		l.stage = Borrowing
 	}
 	if l.stage != Borrowing {

@@ -726,3 +726,49 @@ func TestAHallThatHasLeftTellsWhenItsWatchedNodeIsCappedAgain(t *testing.T) {
 	s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n1", Mode: "simulate"})
 	s.until("the site knows that it is capped", func() bool { return terms().Watched == 0 && s.east.log.state.Tie == nil })
 }
+
+func TestAHallThatReturnsCutsNoNodeThatKeptItsSetting(t *testing.T) {
+	for _, nodes := range []string{"n1", "n[1-4]"} {
+		t.Run(nodes, func(t *testing.T) {
+			s := newSiteScript(t, "bmc", 0)
+			s.east.holding = true
+			s.east.ask(state.Request{Kind: state.SetHardware, Nodes: nodes, Hold: datasheet.KeepSetting.Spec()})
+			s.west.ask(state.Request{Kind: state.SetCap, Watts: hallBase})
+			s.reach(siteCap-hallBase, hallBase)
+			s.wait(3 * time.Second)
+			keeper := s.east.world.nodes[0]
+			before, restart := keeper.limit(), s.killAll(processesOf(s.east.roots))
+			s.wait(10 * time.Second)
+			restart()
+			if s.await(10*time.Second, func() bool { return keeper.limit() < before-100 }) {
+				t.Fatalf("n1 went from %v to %v", before, keeper.limit())
+			}
+			s.verdict()
+		})
+	}
+}
+
+func TestAHallDoesNotComplainOfARestoredSiteThatAnswers(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	tie, leader := s.east.log.state.Tie, s.east.leader()
+	offer := wire.HallOffer{HallID: tie.HallID, Base: tie.Base}
+	offer.Base.Version.Epoch++
+	offer.Offer.Session, offer.Offer.Leader = s.log.state.Enclave(s.east.name).Manager, offer.Base.Version
+	complained, site := false, s.leader().addr
+	s.lose(func(_, _ *process, m wire.Message) bool {
+		if summary, ok := m.(*wire.HallSummary); ok && summary.HallID == tie.HallID {
+			complained = complained || summary.Unanswered
+		}
+		o, isOffer := m.(*wire.HallOffer)
+		return isOffer && o.HallID == tie.HallID
+	})
+	for range 15 {
+		offer.Offer.Seq++
+		leader.root.Receive(leader.now(), site, &offer)
+		s.wait(100 * time.Millisecond)
+	}
+	if complained {
+		t.Fatal("the hall has asked for another leader of the site")
+	}
+	s.until("it complains once the restore is silent too", func() bool { return complained })
+}
