@@ -20,7 +20,7 @@ type strides struct {
 }
 
 var (
-	quickStrides = strides{least: 0.006, tried: 0.055, leap: 0.25, followed: 0.028, blur: 0.015, tryLaps: 1.8, leapLaps: 1.6}
+	quickStrides = strides{least: 0.006, tried: 0.055, leap: 0.25, followed: 0.028, blur: 0.007, tryLaps: 1.8, leapLaps: 1.6}
 	slowStrides  = strides{least: 0.015, tried: 0.05, leap: 0.5, followed: 0.035, blur: 0.008, tryLaps: 1, leapLaps: 1.1}
 )
 
@@ -35,12 +35,14 @@ const (
 	boldWant = 0.35
 	// A node is light if it draws under lightShare of what its job's busy nodes do.
 	lightShare = 1.0 / 3
+	// Among unannounced nodes, one that draws under strangerShare of that is in another job.
+	strangerShare = 0.5
 	// A job's first readings rise because its first watts land, for startLaps.
 	startLaps = 1.3
 	// A node that draws deepestWait under its recent highest has fallen, and does not merely wait. A quick sensor's window may be longestWait of waiting.
 	deepestWait, longestWait = 0.08, 0.4
 	// Quick devices have their least room for quickRoom of each cycle. Between those times, a job that has risen within lastRise is not cut to its waits.
-	quickRoom, lastRise = 1300 * time.Millisecond, 10 * time.Second
+	quickRoom, lastRise = 2 * time.Second, 10 * time.Second
 	// Where a few nodes pay for all the room, slow devices have it in one cycle of scarceCycles. Beside quicker nodes, in one of mixedCycles.
 	scarceCycles, mixedCycles = 12, 2
 	// An enclave is crowded if its jobs have under crowdedBy nodes on average. The smallest then only get the least room, since their readings often rise by chance.
@@ -104,6 +106,12 @@ func (n *Node) mayWait() bool {
 func (n *Node) isLight() bool {
 	h := &n.history
 	return h.hasJob && !h.last.pinned && h.top < n.job.room.busy*lightShare && laps(h.last.at.Sub(n.knownSince()), n.timing) > 1
+}
+
+// isStranger reports whether the node is unannounced, has room, and does not keep pace with the others.
+// A slow device has no rests, so it would keep the watts of their leap for longer than the promise of reuse allows.
+func (n *Node) isStranger(top float32) bool {
+	return !n.history.hasJob && isSlow(n.timing) && !n.history.last.pinned && top < n.job.room.busy*strangerShare
 }
 
 // knownSince returns when this manager began to see the node in its present job.
@@ -236,6 +244,8 @@ func (n *Node) withRoom(now clock.Time, want float32) float32 {
 		return max(want, is(m.open)*(r.draw+least))
 	case m.leaps && n.history.hasJob && r.draw < f.leapt-deepestWait:
 		return want
+	case m.leaps && n.isStranger(top):
+		return max(want, top+least)
 	case m.leaps:
 		return max(want, f.leapt+m.stride, top+least)
 	case m.open && fallen:

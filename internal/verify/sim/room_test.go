@@ -113,3 +113,42 @@ func TestAJobsIdleRanksLeaveItsWattsToTheBusyOnes(t *testing.T) {
 		}
 	}
 }
+
+// Three nodes have room for each that pays. Probes take more than 3% too, but only for half a second of each cycle.
+func TestALargeJobsRoomTakesLittleFromASmallOne(t *testing.T) {
+	t.Parallel()
+	record, _, err := Play(parse(t, `
+duration: 30s
+machine: {nodes: 64, cap: 150kW, device: inband, roots: 3, managers: 1, nodes_per_process: 64}
+jobs: [{id: large, nodes: "n[0001-0048]", power: 2500, priority: high}, {id: small, nodes: "n[0049-0064]", power: 2500, priority: low}]
+`), 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sums := make([]float64, 200) // of the small job's settings, every 100 ms from 10 s on
+	for i := range sums {
+		for _, rows := range record.Settings.Rows[48:] {
+			var setting float64
+			for _, row := range rows {
+				if float64(row.TimeUS-record.Run.ZeroUS) <= 10e6+float64(i)*1e5 {
+					setting = float64(row.Cap)
+				}
+			}
+			sums[i] += setting
+		}
+	}
+	slices.Sort(sums)
+	if low, usual := sums[len(sums)/5], sums[len(sums)*4/5]; low < 0.97*usual {
+		t.Errorf("for a fifth of the time the small job has %.0f W or less, of its usual %.0f W", low, usual)
+	}
+}
+
+// In each, a steady node with no job once kept room that others lacked, or was found too late.
+func TestSeedsThatRoomOnceBroke(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{295, 4473, 77344, 77363} {
+		if failure := Run(seed, Trace{}); failure != nil {
+			t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
+		}
+	}
+}
