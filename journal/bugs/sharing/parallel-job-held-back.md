@@ -23,6 +23,7 @@ Each manager then gives more, and if the draws follow that too, a quarter or hal
 | Leaving out of a leap the unannounced nodes that had not risen themselves | 6 of 8 unannounced jobs on `inband` broke it, against none |
 | Help after 2.8 s of a job and not 4.9, and no room while its draw falls | A wide job's start lost 11% of its work and not 18%, but `parallel-job-stays-slow-after-limit` failed 2 real runs of 3 |
 | Less room for a job that has leapt in vain | 8 of 42 starts broke `reuse`, against 3 |
+| About 290 mixes of a larger try that ends by itself, no room while draws fall, and none after a try in vain | All nine that were seen to hold both `steep-drift` and `wander` broke `reuse` for at least 4 of 6 parallel jobs that start or get freed watts. With no room at all, `wander` is owed 5.1% of the 5.5% allowed |
 
 **Test:** `TestAJobWhoseNodesWaitGetsItsWatts` and `TestASlowJobIsFollowedThroughASteepRise`.
 
@@ -43,6 +44,5 @@ Room costs a trained network and an untrained one alike. On slow devices the rat
 **Still open.**
 
 - A demand that rises by itself looks like a job that follows its room. So on `bmc`, 4 of 20 wandering loads now break `reuse`, as do `steep-drift` and `wander` (`reuse-on-restless-shapes`), which held before.
-- While a large job on `inband` has its room, a small low one is 5% under what `job check` said. `job-gets-its-range` allows 3% at one instant, and has failed for that.
 - `steady-parallel-job-held-at-half` passed five real runs and failed a sixth. In the simulator 3 of 42 such starts break `reuse`.
 - On `bmc`, a fifth of unannounced parallel jobs still break it, as do some with checkpoints or with one or two nodes in another enclave.
