@@ -242,9 +242,11 @@ func TestOnlyTheSensorsThatShowedAnOverdrawAreNeededToClearIt(t *testing.T) {
 }
 
 func TestAnOverdrawThatNoSensorSawBringsNoTrial(t *testing.T) {
-	b := newBench()
-	b.reading.Incomplete = true
-	if b.drawFor(time.Second, 3100); !b.last().Departing || b.last().OnTrial {
-		t.Errorf("it reports %+v", b.last())
+	for _, c := range []struct{ unread, limitStuck, seen bool }{{unread: true}, {limitStuck: true}, {limitStuck: true, seen: true}} {
+		b := newBench()
+		b.reading.Incomplete, b.reading.Unlimited, b.reading.Untested = c.unread, c.limitStuck, c.seen
+		if b.drawFor(time.Second, 3100); !b.last().Departing || b.last().OnTrial != c.seen {
+			t.Errorf("with %+v it reports %+v", c, b.last())
+		}
 	}
 }

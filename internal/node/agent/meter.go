@@ -127,7 +127,7 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 		mean := (m.mostDrawn(at, window, now) + m.mostDrawn(at, window/2, now) + 1) / 2
 		if known := m.sheet.LeastDrawn(m.draw - m.guessed); known > mean || m.mayClear() {
 			m.conduct.judge(at, m.sheet.Sample, known, mean, m.possible())
-			m.conduct.suspect(m.covers, !m.incomplete || m.covers != 0)
+			m.conduct.suspect(m.covers, m.sensed())
 			m.conduct.test(m.sheet.Sample, !m.untested && m.showsItHeldBack(landed.At(now), landed.Floor))
 		}
 		sample.Departing = m.conduct.departs()
@@ -135,6 +135,9 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 	}
 	m.dips.note(at, m.evident(), m.throttled, &m.sheet.Device)
 }
+
+// sensed reports whether the last reading, if it is high, is so by a sensor's word, and not by a guess or a limit that reads back too high.
+func (m *meter) sensed() bool { return m.untested || !m.unlimited && (!m.incomplete || m.covers != 0) }
 
 // mayClear reports whether the last reading may count in the device's favour. A failed sensor is no proof
 // that its part obeys, but the others speak for the node if that part is not under suspicion.

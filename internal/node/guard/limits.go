@@ -82,13 +82,14 @@ func (p *part) fault(now clock.Time) error {
 	return p.failure
 }
 
-// checkDraw has the limit read at once if the part draws more than it has held within reach, and reports whether it does.
+// checkDraw has the limit read at once if the part draws more than it has held within reach, and reports whether that is more than slightly.
 func (p *part) checkDraw(now clock.Time, draw power.Watts, reach time.Duration) (passed bool) {
 	_, highest := p.past.since(now.Add(-reach))
-	if passed = float64(draw) > float64(highest)*(1+p.Error+p.Bias); passed {
+	most := float64(highest) * (1 + p.Error + p.Bias)
+	if float64(draw) > most {
 		p.readDue = min(p.readDue, now)
 	}
-	return passed
+	return float64(draw) > most*(1+slightExcess)
 }
 
 // bound returns the most that the part may draw now, or that its reading may still show.

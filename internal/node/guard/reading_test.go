@@ -188,7 +188,7 @@ func TestAPartThatPassedItsLimitIsUntestedUntilItIsHeldAtIt(t *testing.T) {
 	for _, step := range []struct {
 		draw     power.Watts
 		untested bool
-	}{{500, true}, {90, true}, {n.parts[0].limit, false}} {
+	}{{n.parts[0].limit * 102 / 100, false}, {500, true}, {90, true}, {n.parts[0].limit, false}} {
 		for range 4 {
 			n.now = n.now.Add(cpu.Sample)
 			n.read(step.draw, n.parts[1].limit, 200, 50)

@@ -12,6 +12,9 @@ import (
 // heldLongEnough is longer than a mean stays at a limit by accident, on its way from idle to far above.
 const heldLongEnough = 250 * time.Millisecond
 
+// slightExcess covers the rounding of readings, and the 1% by which sound parts pass their limits.
+const slightExcess = 0.02
+
 // conduct is what a part's readings say of whether it obeys.
 type conduct struct {
 	untested  bool       // as in device.Reading
