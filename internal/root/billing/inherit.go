@@ -117,6 +117,7 @@ func (b *Book) inherit(i *Inheritance) {
 		b.reopen(b.addLost(i.Label), i)
 	case i.Number != 0:
 		r.Saved = new(i.Record)
+		b.keepSum(r, i)
 		b.note(r)
 		b.save(r)
 	case i.Epoch == 0 && r != nil && (r.CopiedAt == 0 || !b.Format5):

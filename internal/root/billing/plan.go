@@ -169,13 +169,16 @@ func (c *Collector) unasked(a *account, owed regions, waiting *backlog) (ready r
 // notCharged returns the parts of a region that a run does not pay for. They may overlap.
 func (c *Collector) notCharged(r *Run, region Region) []Count {
 	neighbours, known := c.neighbours(r, region)
-	unknown := Period{0, r.UnknownBefore}
+	var unknown Period
 	if !known {
 		unknown.Until = region.Until
 	} else if r.Outranked {
-		unknown.Until = max(unknown.Until, c.book.ForgottenUntil)
+		unknown.Until = c.book.ForgottenUntil
 	}
 	free := []Count{{Region: Region{region.Nodes, r.Undated}}, {Region: Region{region.Nodes, unknown}}}
+	for _, part := range r.unknownOn(region.Nodes) {
+		free = append(free, Count{Region: part})
+	}
 	for _, taken := range r.taken() {
 		free = append(free, Count{Lent: true, Region: taken})
 	}

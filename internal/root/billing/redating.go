@@ -19,12 +19,11 @@ func (r *Run) unfold() {
 	r.disturb(copied)
 }
 
-// mayReopen reports whether a date could still correct a kept record that the book lacks. One with a gap may have had a guest, and stays as it is.
+// mayReopen reports whether a date could still correct a kept record that the book lacks.
 func (b *Book) mayReopen(kept *Inheritance) bool {
 	ended := b.timeOf(kept.Started) + kept.Lasted
 	isRecent := ended > max(b.LastLost.From, b.ForgottenUntil, b.LastLost.Until-Memory.Milliseconds()) && ended < b.LastLost.Until
-	isPlain := !kept.EndGuessed && kept.Afterwards == nil && kept.Measured > 0 && kept.Sums.Gap <= int64(kept.Nodes)*DateSlack
-	return b.Format5 && isRecent && isPlain && len(kept.On) > 0 && b.weight < usualWeight
+	return b.Format5 && isRecent && kept.isPlain() && b.weight < usualWeight
 }
 
 // reopen puts a kept record's run back into the book, as it was saved.
@@ -32,6 +31,7 @@ func (b *Book) reopen(r *Run, kept *Inheritance) {
 	b.revive(r, kept)
 	r.Revival.Fate, r.Ended, r.EndGuessed = RanOn, kept.Ended, false
 	r.Owed, r.Saved, r.Stale = nil, new(kept.Record), 0
+	b.keepSum(r, kept)
 }
 
 // endGapsAtNextRun takes a job's runs in order. One whose end is guessed cannot have gone on into the next.

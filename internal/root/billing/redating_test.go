@@ -75,3 +75,54 @@ func TestDatesCorrectAKeptRecord(t *testing.T) {
 		}
 	}
 }
+
+// keepRecord returns the record of a job of 20 s on node 1, which has been offered to the book after a restore.
+func (w *world) keepRecord(inBackup bool) Record {
+	backup := w.backUp()
+	job := w.start("7", 1, 1)
+	if inBackup {
+		backup = w.backUp()
+	}
+	w.pass(20_000)
+	w.end(job, 0, Noticed)
+	w.pass(2000)
+	kept := w.last(job)
+	w.restore(backup, 2)
+	w.collector.Yield(&kept, ranges.Of(1))
+	w.pass(2000)
+	return kept
+}
+
+func TestADateLeavesAKeptRecordTheEnergyThatItsNodesHaveForgotten(t *testing.T) {
+	w := newWorld(t)
+	job := w.keepRecord(false).Key
+	w.silent = ranges.Of(1)
+	w.end(job, 6000, Dated)
+	w.elect()
+	w.pass(5000)
+	w.wantBill(job, 27_000, 18_000, 0)
+
+	w.end(job, 27_000, Dated) // most of the sum is now of other time
+	w.pass(5000)
+	w.wantBill(job, 0, 2000, 2000)
+}
+
+func TestAKeptRecordPaysForItsTimeAfterADatedSuspension(t *testing.T) {
+	for _, c := range []struct {
+		inBackup      bool
+		silent        ranges.Set
+		before, after int64
+	}{{false, nil, 7000, 17_000}, {true, nil, 7000, 17_000}, {false, ranges.Of(1), 7500, 16_500}, {true, ranges.Of(1), 7500, 16_500}} {
+		w := newWorld(t)
+		kept := w.keepRecord(c.inBackup)
+		w.silent = c.silent
+		w.end(kept.Key, 19_000, Dated)
+		resumed := w.place(Key{"7", noon + 9000}, power.Normal, ranges.Of(1))
+		w.end(resumed, 4000, Dated)
+		w.pass(5000)
+		w.collector.Yield(&kept, ranges.Of(1))
+		w.pass(5000)
+		w.wantBill(kept.Key, c.before, 5000, 0)
+		w.wantBill(resumed, c.after, 11_000, 0)
+	}
+}

@@ -34,6 +34,7 @@ func (b *Book) Resize(runs []*Run, from, until int64, nodes ranges.Set, hostlist
 		}
 		b.list(r)
 		b.note(r)
+		b.redated = append(b.redated, r.ID)
 	}
 }
 

@@ -57,6 +57,9 @@ type Run struct {
 	Copy   Slice `cbor:",omitzero"`
 	Listed Slice `cbor:",omitzero"` // the same, up to the last list that any file knew of
 
+	Kept  *keptSum `cbor:",omitempty" format:"5"` // the record from before a recovery that it corrects
+	Share *share   `cbor:",omitempty" format:"5"` // of that, or of the one that dates have cut it from
+
 	Outlasted []recovery `cbor:",omitempty"` // those before that of Revival, the oldest first
 
 	Saved *Record `cbor:",omitempty"` // its last record
@@ -258,5 +261,6 @@ func (r *Run) measured(p Period, paidUntil int64) (sum Measurement) {
 	if !endedBeforeCopy && r.CopiedAt <= paidUntil {
 		sum.add(r.Inherited.AtMost(had - sum.Millis))
 	}
-	return r.withCopy(r.Listed, r.withCopy(r.Copy, sum, paidUntil, had), paidUntil, had)
+	sum = r.withCopy(r.Listed, r.withCopy(r.Copy, sum, paidUntil, had), paidUntil, had)
+	return r.withShare(sum, paidUntil, had)
 }

@@ -13,11 +13,11 @@ import "go.etcd.io/raft/v3/raftpb"
 const unnamedFormat = 3
 
 // CommonFormat implements Log. A replica that is not running counts as zero, since it may come back with an older program.
-// One that an operator has given up does not count, and is shut out if it does.
+// One that an operator has given up does not count once it is missing, and is shut out if it does come back so.
 func (r *Replica) CommonFormat() uint8 {
 	common := r.config.Format
 	for _, p := range r.peers {
-		if !p.leftBehind {
+		if !p.leftBehind || !p.outOfTouch() && !p.foreign {
 			common = min(common, p.format(r.ticks))
 		}
 	}

@@ -134,3 +134,20 @@ func TestAReplicaThatWasGivenUpDoesNotHoldTheFormatBack(t *testing.T) {
 		u.expectCommon(4)
 	}
 }
+
+func TestResumedReplicasLeaveBehindOnlyOneThatStaysDead(t *testing.T) {
+	for seed := range uint64(20) {
+		u := beginUpgrade(t, seed)
+		u.upgrade(u.hosts[:2]...)
+		u.hosts[2].crash()
+		for _, h := range u.hosts[:2] {
+			h.config.Without = []int{3}
+			h.restartProcess()
+		}
+		u.run(5 * time.Second)
+		u.expectCommon(4)
+		u.hosts[2].start() // before any new entry
+		u.settle()
+		u.expectCommon(3)
+	}
+}

@@ -28,7 +28,7 @@ type peer struct {
 
 	otherVersionUntil int  // the tick until which it is shown as OtherVersion
 	invited           bool // its run may join this run's succession
-	leftBehind        bool // this replica has started without it on an operator's word, and has had no hello since
+	leftBehind        bool // this replica has started without it on an operator's word, and it has not come back
 	acceptanceUsed    bool // any Acceptance that its run has was acted on, or was not needed
 
 	clock   clock.Time       // the highest reading that it has sent

@@ -83,7 +83,9 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	r.heard(p, m.clock)
 	r.hearWall(p, m)
 	p.report, p.lineage, p.membership = *m.hello, m.lineage, founding(m.founders)
-	p.leftBehind = false
+	if r.ticks >= missingTicks { // an earlier hello may be the last of a peer that has died
+		p.leftBehind = false
+	}
 	p.deaf = m.hello.Unheard.has(r.config.ID) && r.ticks >= missingTicks // or it has had no time to hear this run
 	if m.membership != nil {
 		p.membership = *m.membership

@@ -163,6 +163,7 @@ func New(config Config, stored Stored, network Network, disk Disk) (*Replica, er
 	}
 	for _, p := range r.peers {
 		p.quiet = 0 // a member is not missing before it has had time to be heard
+		p.leftBehind = r.givenUp().has(p.id)
 	}
 	r.resume(config.Ticket)
 	return r, nil

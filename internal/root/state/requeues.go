@@ -9,9 +9,6 @@ import (
 
 // Slurm forgets a job's times when it requeues it. With no accounting, nothing then says what the job did since the last list. This file marks that as a gap where it may matter.
 
-// restartDelay is for how many milliseconds Slurm keeps a requeued job from starting again.
-const restartDelay = 120_000
-
 // Requeue is what a list knows of a job's last one.
 type Requeue struct {
 	Line     ListedJob // its Nodes are all that the job could have had
@@ -36,10 +33,8 @@ func (d *listDater) doubtRequeuedRuns(newer map[string]bool) {
 		if d.last.At == 0 || since.length() <= dateSlack || wasSuspended || newer[id] {
 			continue
 		}
-		runs := slices.DeleteFunc(d.RunsOf(id), func(run KnownRun) bool {
-			return run.Started+run.Stepped > j.At || run.Ended != 0 && run.Ended < since.From-restartDelay
-		})
-		if len(runs) > 0 {
+		runs := slices.DeleteFunc(d.RunsOf(id), func(run KnownRun) bool { return run.Started+run.Stepped > j.At })
+		if len(runs) > 0 { // however old, since a job that has finished can be requeued too
 			d.doubtSharedTime(id, runs[len(runs)-1], since)
 		} else if j.Nodes > 0 && allRegistered(j.Line.Nodes) { // or it may have run elsewhere
 			job := Job{Name: id, Title: j.Line.Title, Owner: j.Line.Owner, At: since.From}

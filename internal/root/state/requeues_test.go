@@ -42,3 +42,12 @@ func TestARunThatOnlyItsRequeueShowsIsAGapUnlessItMayHaveRunElsewhere(t *testing
 		}
 	}
 }
+
+func TestTheRequeueOfAJobThatEndedLongBeforeAddsNoRun(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.end(15)
+	d.do(140, listOf())
+	d.listRequeue(170, Requeue{Line: ListedJob{Nodes: "n[001-064]"}, At: atSecond(165)})
+	d.want("10-15")
+}

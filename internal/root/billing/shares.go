@@ -1,0 +1,103 @@
+package billing
+
+import (
+	"reflect"
+
+	"wattlease/internal/base/ranges"
+)
+
+// Dates may shorten a record that a recovery kept, or cut it into several runs. Its nodes are then asked again, but may have forgotten.
+// This file gives each of those runs a share of the record to fall back on.
+
+// keptSum is a kept record with no gap, as it was before any date.
+type keptSum struct {
+	Sum Slice
+	On  ranges.Set
+}
+
+// share is one run's part of a keptSum.
+type share struct {
+	Sum   Slice      // at the record's mean draw
+	Doubt int64      // its part of the node-milliseconds that dates took from the record
+	Alone ranges.Set // the nodes for which no other job paid in that time
+}
+
+// isPlain reports whether a kept record has a known end, known nodes and no gap. One with a gap may have had a guest.
+func (i *Inheritance) isPlain() bool {
+	return !i.EndGuessed && i.Afterwards == nil && i.Measured > 0 && i.Sums.Gap <= int64(i.Nodes)*DateSlack && len(i.On) > 0
+}
+
+// keepSum comes when a run begins to correct a kept record.
+func (b *Book) keepSum(r *Run, kept *Inheritance) {
+	if from := b.timeOf(kept.Started); b.Format5 && r.Kept == nil && kept.isPlain() {
+		r.Kept = &keptSum{Slice{Period{from, from + kept.Lasted}, kept.measurement()}, kept.On}
+		b.redated = append(b.redated, r.ID)
+	}
+}
+
+// shareKeptSums takes all of a job's runs.
+func (b *Book) shareKeptSums(runs []*Run) {
+	for _, whole := range runs {
+		if whole.Kept != nil {
+			b.shareOut(whole.Kept, runs)
+		}
+	}
+}
+
+func (b *Book) shareOut(kept *keptSum, runs []*Run) {
+	var left int64
+	for _, r := range runs {
+		left += kept.nodeMillisOf(r)
+	}
+	if len(runs) == 1 && runs[0].Inherited.Millis == kept.Sum.Millis && runs[0].Period == kept.Sum.Period { // no date has touched it
+		return
+	}
+	doubt := float64(max(kept.Sum.Millis-left, 0)) / float64(max(left, 1))
+	for _, r := range runs {
+		had := kept.nodeMillisOf(r)
+		if had == 0 {
+			continue
+		}
+		s := share{Sum: Slice{r.common(kept.Sum.Period), kept.Sum.AtMost(had)}, Doubt: int64(doubt * float64(had))}
+		if kept.Sum.Millis >= int64(kept.On.Size())*(kept.Sum.Length()-DateSlack) { // or it did not always have them all
+			s.Alone = kept.On
+		}
+		if reflect.DeepEqual(&s, r.Share) {
+			continue
+		}
+		if r.Share == nil && r.UnknownBefore > r.From { // it was counted as a gap
+			r.recount(s.Sum.Period)
+			r.Edits++
+		}
+		r.Share = &s
+		b.note(r)
+	}
+}
+
+// nodeMillisOf returns how much of the record's node time a run has.
+func (k *keptSum) nodeMillisOf(r *Run) (sum int64) {
+	for _, s := range r.Stays {
+		s.Nodes = s.Nodes.Common(k.On)
+		sum += s.nodeMillis(k.Sum.Period)
+	}
+	return sum
+}
+
+// withShare is like withCopy. The share must make up for more time than is in doubt.
+func (r *Run) withShare(counted Measurement, paidUntil, had int64) Measurement {
+	if r.Share != nil {
+		if sum := r.withCopy(r.Share.Sum, counted, paidUntil, had); sum.Millis-counted.Millis > r.Share.Doubt {
+			return sum
+		}
+	}
+	return counted
+}
+
+// unknownOn returns where, by Run.UnknownBefore, a run that the book lacks may have paid for some nodes.
+func (r *Run) unknownOn(nodes ranges.Set) regions {
+	unknown := regions{{nodes, Period{0, r.UnknownBefore}}}
+	if r.Share == nil {
+		return unknown
+	}
+	return unknown.without(Region{r.Share.Alone, r.Share.Sum.Period})
+}
