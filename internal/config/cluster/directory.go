@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -40,6 +41,10 @@ func (c *Config) Directory() *Directory {
 	last := cacheFile{path: c.cachePath("listed", "")}
 	if last.load(&before) && !slices.Equal(before, c.Roots) {
 		_ = os.Remove(d.file.path) // any is from an earlier time at which the file had these roots
+		var known learned
+		if former := (cacheFile{path: c.cachePath("roots", before)}); former.load(&known) && known.has(c.Roots) {
+			_ = os.Rename(former.path, d.file.path) // or the roots will tell it again
+		}
 	}
 	if !slices.Equal(before, c.Roots) {
 		_ = last.save(func() any { return c.Roots }) // then no list can be kept either
@@ -48,8 +53,25 @@ func (c *Config) Directory() *Directory {
 		d.learned = learned{} // the roots will tell it again
 	} else if d.learned.Epoch != 0 {
 		d.take(d.learned.RootList) // 0.4.0 kept no aliases
+		if !shareARoot(c.Roots, d.learned.Addresses[:]) && c.writtenAfter(d.file.path) {
+			copy(d.learned.Aliases[:], c.Roots)
+		}
 	}
 	return d
+}
+
+// has reports whether the list is that of a cluster file.
+func (l *learned) has(roots []string) bool {
+	var listed [wire.MaxRoots]string
+	copy(listed[:], roots)
+	return l.Addresses == listed
+}
+
+// writtenAfter reports whether the cluster file is newer than another file. Its roots may have been edited twice while no process ran.
+func (c *Config) writtenAfter(path string) bool {
+	own, errOwn := os.Stat(filepath.Join(c.Dir, fileName))
+	other, errOther := os.Stat(path)
+	return errOwn == nil && errOther == nil && own.ModTime().After(other.ModTime())
 }
 
 // Addresses returns each root's host:port at its number less one, with "" where there is none. Other addresses

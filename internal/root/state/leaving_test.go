@@ -100,7 +100,7 @@ func TestAClusterThatStillTellsOfWatchedNodesHasLeft(t *testing.T) {
 		l.tell(TieUpdate{Parted: true})
 		l.is("the leaving is over", len(l.Pending) == 0 && l.HasParted())
 		l.floors.overdrawn++
-		l.is("it tells of no overdraw", l.Terms().Overdrawn == 0)
+		l.is("it tells of an overdrawn node as a watched one", l.Terms().Overdrawn == 0 && l.Terms().Watched == 1)
 		l.floors.overdrawn--
 		l.ask(next, "")
 		l.is("its old base holds it no more", !l.Bound())

@@ -89,6 +89,9 @@ func (s *State) SpareOf(base power.Watts) power.Watts { return s.headroom(base, 
 func (s *State) Terms() wire.HallTerms {
 	t, f := s.Tie, s.floors
 	if t.Parted { // the site keeps the last word for good, so an overdraw would never end there
+		if f.overdrawn > 0 || slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Kind == SetHardware }) {
+			f.watched = max(f.watched, 1) // a node counts as capped only once its sensor shows that
+		}
 		f.aside, f.overdrawn = 0, 0
 	}
 	terms := wire.HallTerms{
