@@ -139,6 +139,20 @@ func (e *enclave) nodesPerAgent() float64 {
 // outOfReach returns the watts under the limit that cannot be moved now. The kernel knows of some even while no pass is made.
 func (l *limit) outOfReach() power.Watts { return max(l.stuck+l.Reserve(), l.Stuck.Sum()) }
 
+// unshared is outOfReach without the members that take part in the sharing. After an outage, nodes that kept their settings
+// answer and yet hold overdue leases. If those counted beside their shares, the slightest cut would take them to their floors.
+func (l *limit) unshared() power.Watts {
+	overdue := l.Stuck.Sum()
+	if overdue > 0 {
+		for _, n := range l.members {
+			if n.sharing && n.Keep {
+				overdue -= l.StuckWith(&n.lease)
+			}
+		}
+	}
+	return max(l.stuck+l.Reserve(), overdue)
+}
+
 // awaited reports whether the root is waiting for watts that the limit's nodes hold.
 func (l *limit) awaited() bool { return l.counted > l.Offer() }
 

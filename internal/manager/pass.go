@@ -154,7 +154,7 @@ func (e *enclave) lower(now clock.Time) {
 		if l.Forfeit {
 			l.promised = l.Offer()
 		}
-		l.pool.SetBudget(max(l.promised-l.outOfReach()+e.leftToLapse(now, l), 0))
+		l.pool.SetBudget(max(l.promised-l.unshared()+e.leftToLapse(now, l), 0))
 	}
 	e.cut(now)
 	hurried := false

@@ -53,6 +53,9 @@ func (n *Lease) endForeignSetting(r *wire.Report) {
 	}
 }
 
+// StuckWith returns one node's part of Stuck.
+func (l *Limit) StuckWith(n *Lease) power.Watts { return l.Stuck[&n.account] }
+
 // foresight returns that of the limit's slowest device.
 func (l *Limit) foresight() time.Duration {
 	least := lease.NodeTerm

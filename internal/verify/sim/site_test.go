@@ -772,3 +772,21 @@ func TestAHallDoesNotComplainOfARestoredSiteThatAnswers(t *testing.T) {
 	}
 	s.until("it complains once the restore is silent too", func() bool { return complained })
 }
+
+// During the outage, a node of another enclave comes to want a little more.
+func TestASlightCutAfterAnOutageTakesLittleFromNodesThatKeptTheirSettings(t *testing.T) {
+	s := newSiteScript(t, "bmc", datasheet.KeepSetting)
+	s.west.ask(state.Request{Kind: state.SetCap, Watts: hallBase})
+	s.reach(siteCap-hallBase, hallBase)
+	s.setDemand(s.east.world.nodes[3], 2400)
+	s.wait(30 * time.Second)
+	keeper := s.east.world.nodes[0]
+	before, restart := keeper.limit(), s.killAll(processesOf(s.east.roots))
+	s.setDemand(s.east.world.nodes[3], highest)
+	s.wait(10 * time.Second)
+	restart()
+	if s.await(10*time.Second, func() bool { return keeper.limit() < before-300 }) {
+		t.Fatalf("n1 went from %v to %v", before, keeper.limit())
+	}
+	s.verdict()
+}

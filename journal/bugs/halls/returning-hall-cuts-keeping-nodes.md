@@ -8,4 +8,8 @@
 
 **Cost.** The leader's first confirmations may wait up to 0.45 s. If the site cannot lend the rest by then, as when another hall must first give it back, the nodes are still cut for a while.
 
-**Test.** `TestAHallThatReturnsCutsNoNodeThatKeptItsSetting`.
+**A second, older cause** still failed one run in six, and most runs in which all 64 nodes kept their settings. Rounding cut the manager's offer by 38 W. The nodes' overdue leases then counted as stuck and came off the budget, though the same nodes took part in the sharing. Now they count once.
+Two other attempts did not help: asking for the whole loan until the first rebalance, and keeping all offers until the site had answered.
+If the hall's whole room falls under what its nodes have kept, the leader still cuts them to their floors first.
+
+**Tests.** `TestAHallThatReturnsCutsNoNodeThatKeptItsSetting` and `TestASlightCutAfterAnOutageTakesLittleFromNodesThatKeptTheirSettings`.
