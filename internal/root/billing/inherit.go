@@ -84,7 +84,11 @@ func (b *Book) shortens(r *Run, kept *Record) bool {
 	}
 	wrong := kept.Sums.Had - again.Sums.Had
 	lost := kept.Measured - wrong - again.Measured
-	return (again.Ended < kept.Ended-DateSlack || wrong > int64(kept.Nodes)*DateSlack) && lost <= wrong
+	earlier, nodes := kept.Ended-again.Ended, int64(kept.Nodes)
+	if wrong > nodes*(max(earlier, 0)+DateSlack) && r.Resized < b.LastLost.Until { // the book has only lost the run's growth
+		return false
+	}
+	return (earlier > DateSlack || wrong > nodes*DateSlack) && lost <= wrong
 }
 
 // fillsGap reports whether a run has been recorded again, as a kept record has it but with more time measured. If it ran

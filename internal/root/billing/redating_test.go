@@ -126,3 +126,24 @@ func TestAKeptRecordPaysForItsTimeAfterADatedSuspension(t *testing.T) {
 		w.wantBill(resumed, c.after, 11_000, 0)
 	}
 }
+
+func TestAKeptRecordStandsIfTheBookHasOnlyLostItsGrowth(t *testing.T) {
+	for _, ago := range []int64{2000, 5000} {
+		w := newWorld(t)
+		job := w.start("7", 1, 1)
+		backup := w.backUp()
+		w.pass(2000)
+		w.place(job, power.Normal, ranges.Of(1, 2))
+		w.pass(20_000)
+		w.end(job, 0, Noticed)
+		w.pass(2000)
+		kept := w.last(job)
+		w.restore(backup, 2)
+		w.end(job, ago, Dated)
+		w.pass(4000)
+		w.collector.Yield(&kept, ranges.Of(1, 2))
+		if w.pass(2000); w.last(job).Corrects == kept.Number {
+			t.Errorf("%+v replaces %+v", w.last(job), kept)
+		}
+	}
+}

@@ -29,6 +29,9 @@ func (b *Book) Resize(runs []*Run, from, until int64, nodes ranges.Set, hostlist
 		if r.resize(region); nodes.Size() > r.MostNodes {
 			r.MostNodes, r.Members = nodes.Size(), Shorten(hostlist)
 		}
+		if b.Format5 {
+			r.Resized = b.Now
+		}
 		if r.Ended != 0 {
 			r.Closed = b.Now
 		}

@@ -10,4 +10,4 @@
 
 **Cost.** A share is at the record's mean draw. Together the shares are wrong by as much as the removed time's energy differs from that mean.
 
-**Test.** `TestADateLeavesAKeptRecordTheEnergyThatItsNodesHaveForgotten` and `TestAKeptRecordPaysForItsTimeAfterADatedSuspension`; on real processes `late-date-wipes-kept-record` and `dated-suspension-halves-kept-record`.
+**Test.** `TestADateLeavesAKeptRecordTheEnergyThatItsNodesHaveForgotten` and `TestAKeptRecordPaysForItsTimeAfterADatedSuspension`; on real processes `late-date-wipes-kept-record`, `dated-suspension-halves-kept-record` and `dated-suspension-halves-revived-job`.
