@@ -25,3 +25,7 @@ With 0.5%, seed 115 broke `reuse` too. On `bmc`, 4 of 9 unannounced parallel job
 
 **Still open.** Probes take 5% from the small job for half a second of each cycle, as they do with no room, so the script can still fail.
 Seeds 295 and 4473 pass after any small change of the room, so their causes may remain. In 295 a rest ends a few watts above what is allowed, and in 4473 a sluggish node passes for idle for 6 s.
+
+Of 16 runs of the script, spread over the cycle on a busy machine, 4 passed. Three failed against `job check`, and nine at the last step, where the small job was at its floors.
+The large job's rise most likely earns it a leap there. Ignoring what rises in the first 0.3 s of a try passed that step in 3 runs of 3.
+It was dropped, since 3 of the 45 held jobs then broke `reuse`, and jobs that step from 1.5 to 1.8 kW still did. Seed 1062 passed before the fix and fails now; it has not been traced.
