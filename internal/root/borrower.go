@@ -264,7 +264,7 @@ func (b *borrower) summarize(now clock.Time) clock.Time {
 	b.told, b.holding = b.demand, holding
 	b.last = wire.HallSummary{
 		HallID: s.Tie.HallID, Terms: terms, Summary: b.loan.Renew(now, l.root.barriers), Unanswered: b.unanswered(now),
-		Nodes: uint32(s.NodeCount()), Jobs: uint32(s.JobCount()), Ceiling: s.Ceiling(), Alone: b.loan.Stage() == offers.Alone,
+		Nodes: uint32(s.NodeCount()), Jobs: uint32(s.JobCount()), Ceiling: s.Ceiling(), Alone: b.loan.Stage() == offers.Alone && (!s.Tie.Leaving || b.silence(now) > complainAfter),
 	}
 	m := &b.last.Summary
 	m.Session, m.Roster, m.Totals, m.Unproven, m.Uses = b.session(), s.Revision, l.totals(now), b.unproven(), []wire.Use{b.use(now)}

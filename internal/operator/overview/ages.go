@@ -12,12 +12,19 @@ import (
 // Reconcile takes the enclaves' draws from the last recorded second, if the readings add up to more than the leases allow.
 func (s *Summary) Reconcile(last draws.Second) {
 	s.lastSecond = last
-	if !s.countsTwice(power.Watts(s.Usage().DrawW), s.Floors+s.Held+s.Excess, last.Sums[""]) {
+	draw, whole := power.Watts(s.Usage().DrawW), last.Sums[""]
+	if !s.countsTwice(draw, s.Floors+s.Held+s.Excess, whole) {
 		return
 	}
-	for i := range s.enclaves {
-		e := &s.enclaves[i]
-		e.Totals = withSecond(e.Totals, last.ByEnclave[e.Name].Sum)
+	cuts, sum := make([]power.Watts, len(s.enclaves)), power.Watts(0)
+	for i, e := range s.enclaves {
+		cuts[i] = e.Totals.Draw - withSecond(e.Totals, last.ByEnclave[e.Name].Sum).Draw
+		sum += cuts[i]
+	}
+	// An enclave that has gained nodes since that second would lose their draw, so the machine's own sum bounds the cuts.
+	most := draw - whole.Measured - whole.Unmeasured
+	for i, cut := range cuts {
+		s.enclaves[i].Totals.Draw -= cut * most / max(sum, most)
 	}
 }
 

@@ -30,3 +30,14 @@ func TestReadingsThatPassTheLeasesGiveWayToTheLastSecond(t *testing.T) {
 		}
 	}
 }
+
+func TestAMergeSinceTheLastSecondHalvesNoDraw(t *testing.T) {
+	s := &Summary{Stamp: Stamp{Floors: 1000}, enclaves: []enclave{{nodes: 2}}}
+	e := &s.enclaves[0]
+	e.Name, e.Answering, e.Totals = "e001", true, wire.Totals{Answering: 2, Draw: 1100}
+	last := draws.Second{ByEnclave: map[string]wire.PartSum{"e001": {Sum: wire.Sum{Measured: 500}}}}
+	last.Sums = map[string]wire.Sum{"": {Measured: 1000}}
+	if s.Reconcile(last); s.Usage().DrawW != 1000 {
+		t.Errorf("the draw is %d W", s.Usage().DrawW)
+	}
+}

@@ -790,3 +790,19 @@ func TestASlightCutAfterAnOutageTakesLittleFromNodesThatKeptTheirSettings(t *tes
 	}
 	s.verdict()
 }
+
+func TestAHallThatLeavesTellsOfNoLostLink(t *testing.T) {
+	s := newSiteScript(t, "bmc", 0)
+	s.wait(5 * time.Second)
+	alone := false
+	s.lose(func(_, _ *process, m wire.Message) bool {
+		summary, ok := m.(*wire.HallSummary)
+		alone = alone || ok && summary.Alone
+		return false
+	})
+	s.east.ask(state.Request{Kind: state.LeaveSite})
+	s.until("it has left", func() bool { return s.east.log.state.Tie == nil })
+	if alone {
+		t.Error("it has said that it does not hear the site")
+	}
+}

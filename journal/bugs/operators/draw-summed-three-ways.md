@@ -19,3 +19,5 @@ Counting each second when it is recorded would count up to 5 s twice at an elect
 
 **Tests.** `TestTheCountersTakeEachSecondsMeanOnce`, `TestReadingsThatPassTheLeasesGiveWayToTheLastSecond`, `TestANodeThatMovesCountsOnceInASecond`, `TestLaterFloorsLeaveNothingUnmeasured`,
 `TestASecondCountsForItsOwnEnclaveAndJob`, `TestTheEndOfOneJobLeavesTheDrawOfTheOthers` and `TestTheFirstStepBeginsWhenItWasAskedTo`.
+
+**What the fix broke.** Just after a merge, an enclave's last second lacked its new nodes, so `status` gave half the draw. The older script `move-drops-totals` showed it. The total now falls no lower than the machine's own second (`TestAMergeSinceTheLastSecondHalvesNoDraw`).
