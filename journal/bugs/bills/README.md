@@ -95,3 +95,8 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A restore hid the time that jobs had run in the outage](restore-hides-runs-in-outage.md)
 - [A run of under a second swallowed the next](brief-run-swallows-the-next.md)
 - [Nodes went unbilled until their agents were upgraded](unbilled-until-agents-upgrade.md)
+- [A guessed end outlasted the scheduler's date](date-snaps-to-a-guess.md)
+- [Dates wiped the energy of kept records](dates-wipe-kept-records.md)
+- [A frozen part discredited a sound meter](frozen-part-discredits-the-meter.md)
+- [A restore shrank the record of a job that had grown](restore-shrinks-grown-record.md)
+- [Roots that resumed without a dead one did not switch formats](without-does-not-switch.md)

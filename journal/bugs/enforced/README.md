@@ -60,3 +60,8 @@
 - [A start over a pinned range was called enforced](pinned-range-start-said-enforced.md)
 - [An uncapped package passed for a broken sensor](uncapped-package-passes-for-a-broken-sensor.md)
 - [A watched node's dip passed for an overdraw](watched-dip-passes-for-an-overdraw.md)
+- [A phase on the processor pardoned stuck GPUs](cpu-phase-pardons-stuck-gpus.md)
+- [A failed sensor hid a stuck part](failed-sensor-hides-a-stuck-part.md)
+- [A failed sensor kept a node overdrawn](failed-sensor-keeps-a-node-overdrawn.md)
+- [A restart ended a trial](restart-ends-a-trial.md)
+- [Silence ended a trial](silence-ends-a-trial.md)

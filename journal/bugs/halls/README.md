@@ -58,3 +58,6 @@
 - [A repeated `site join` or `site leave` replaced the first](repeated-join-said-replaced.md)
 - [A site read its state while that was lent out](site-reads-lent-out-state.md)
 - [A hall followed a rehearsal of its site's restore](site-rehearsal-takes-a-hall.md)
+- [A hall that had left put an overdraw on its site's record for good](parted-hall-disobeys-for-ever.md)
+- [A hall's returning roots cut the nodes that had kept their settings](returning-hall-cuts-keeping-nodes.md)
+- [A restored site held needless elections](site-restore-blames-its-roots.md)

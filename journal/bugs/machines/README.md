@@ -57,3 +57,10 @@
 - [Late announcements invented twins](late-announcements-invent-twins.md)
 - [A package with only a long window could not be counted](slow-package-cannot-be-counted.md)
 - [Nothing told a stray to leave its kept setting](strays-keep-their-settings.md)
+- [An agent that was upgraded again got a twin](agent-upgraded-again-gets-a-twin.md)
+- [The clone of an upgraded agent shared its floor](clone-of-upgraded-agent-shares-floor.md)
+- [A fallen stray stayed reserved](fallen-stray-stays-reserved.md)
+- [Old agents that keep their settings flooded the leader](old-kept-agent-floods-leader.md)
+- [A node that was removed and then retired passed the cap](removed-then-retired-node-passes-cap.md)
+- [A restore after an old guard gave no notice](restore-after-old-guard-gives-no-notice.md)
+- [A restore's notice shut out the agent](restore-notice-shuts-out-the-agent.md)

@@ -32,3 +32,4 @@
 - [A removal's rise began too early, or needed a third removal](removal-and-its-rise.md)
 - [Two gaps in the fix that keeps rises and baselines](rise-keeps-a-name.md)
 - [Dips shorter than a sensor's window swing past a band (open)](short-dips-swing-past-band.md)
+- [A new manager took a cap's cut for a dip](takeover-slows-a-steady-job.md)

@@ -48,3 +48,5 @@
 - [Restored roots told nobody their list](restored-roots-stop-telling-their-list.md)
 - [A change of the roots cut off machines that know them by other addresses](root-change-drops-other-addresses.md)
 - [Roots that moved back stranded the agents](roots-moved-back-strand-agents.md)
+- [An edit of the cluster file lost a list, or went unseen](edits-of-the-cluster-file.md)
+- [A root's other address crashed a client, or listed it twice](other-addresses-confuse-clients.md)

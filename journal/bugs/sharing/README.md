@@ -33,3 +33,5 @@
 - [A takeover cut a steady job by a tenth](takeover-cuts-steady-job.md)
 - [A job's idle ranks kept taking its busy ranks' watts](idle-ranks-strand-watts.md)
 - [Nodes of an unannounced job waited a minute for watts that nobody used](unannounced-job-waits-a-minute.md)
+- [A later maximum broke a minimum](later-maximum-breaks-a-minimum.md)
+- [Room for parallel jobs took too much from other nodes](room-takes-too-much.md)

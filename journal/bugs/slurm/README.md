@@ -39,3 +39,4 @@
 - [With no database, a requeue hid wrong bills](requeue-without-database.md)
 - [Some resizes got the wrong date](resizes-misdated.md)
 - [A run was split when its user's number became a name](number-then-name-splits-job.md)
+- [Requeueing a finished job invented a run](rerun-invents-a-run.md)
