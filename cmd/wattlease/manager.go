@@ -35,11 +35,12 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m := managerd.Config{ID: c.ID, Addr: addr, Directory: config.Directory(), Monitor: c.Monitor, Log: newLog()}
+	directory := config.Directory()
+	m := managerd.Config{ID: c.ID, Addr: addr, Directory: directory, Monitor: c.Monitor, Log: newLog()}
 	if m.Secret, err = config.ManagerSecret(); err != nil {
 		return err
 	}
-	m.Memory = config.Memory("", m.Secret, 0, m.Log)
+	m.Memory = directory.Guide(config.Memory("", m.Secret, 0, m.Log))
 	priority.Raise(priority.Manager)
 	return adviseOnPort(managerd.Run(ctx, m))
 }

@@ -48,7 +48,8 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	agents := agentd.Config{Directory: config.Directory(), Log: newLog()}
+	directory := config.Directory()
+	agents := agentd.Config{Directory: directory, Log: newLog()}
 	if agents.Addr, err = listenAddr(c.Listen); err != nil {
 		return err
 	}
@@ -56,7 +57,7 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 		return err
 	}
 	first := agents.Nodes[0]
-	agents.Memory = config.Memory(first.Name, first.Key, first.Serial, agents.Log)
+	agents.Memory = directory.Guide(config.Memory(first.Name, first.Key, first.Serial, agents.Log))
 	isReal := func(name string) bool { return config.Sheet(name).Mode != datasheet.Simulate }
 	if c.Guard != "" || slices.ContainsFunc(names, isReal) {
 		return c.serveGuarded(ctx, cmp.Or(c.Guard, link.Socket), agents)

@@ -26,7 +26,6 @@ type contact struct {
 	root       netip.AddrPort // the leader
 	welcome    wire.Welcome   // its newest
 	welcomed   clock.Time
-	trial      trial
 	nextHello  clock.Time
 	testsUntil clock.Time // every other heartbeat is long until then, so a link that drops long datagrams shows as lossy
 	beats      uint64     // counts the heartbeats
@@ -84,12 +83,11 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 	if int(w.Root) < len(m.links) {
 		m.links[w.Root].answer(now, w.Number, m.lateness.inSocket())
 	}
-	if !w.Follower && w.Leader.Epoch < m.welcome.Leader.Epoch && m.failedTrial() {
-		m.config.Memory.Follow(lease.Fence{Epoch: m.trial.former})
-		m.startAgain()
-		return
+	wall := w.Wall
+	if now.Sub(m.welcomed) <= lease.RootTerm {
+		wall = 0 // a leader that still answers is not left for being misdated
 	}
-	if !w.Follower && m.welcome.Leader.Misdated(w.Leader, w.Wall) && now.Sub(m.welcomed) > lease.RootTerm {
+	if !w.Follower && m.config.Memory.GivesWay(m.welcome.Leader, w.Leader, wall) {
 		m.startAgain()
 		return
 	}
@@ -97,7 +95,6 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 		return
 	}
 	if w.Leader != m.welcome.Leader {
-		m.trial.begin(now, m.config.Memory.Epoch, w.Leader.Epoch)
 		m.config.Memory.Follow(w.Leader)
 		m.nextHello = now
 		for _, e := range m.enclaves {
@@ -113,7 +110,7 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 }
 
 // startAgain begins a new run, as a restart would. It is for a recovery whose epoch is lower than that of
-// the cluster which it replaces, as when the roots' clocks were ahead then, and for the live cluster after a failed trial.
+// the cluster which it replaces, as when the roots' clocks were ahead then, and for the live cluster after a rehearsal.
 // This run's fences would shut those out.
 func (m *Manager) startAgain() {
 	config := m.config

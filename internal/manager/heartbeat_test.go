@@ -43,6 +43,7 @@ func TestOneAnswerFromARemovedRootDoesNotShutOutTheLiveOnes(t *testing.T) {
 	d.config.Memory.Keep = func(epoch uint64) { kept = epoch }
 	d.config.Roots = []netip.AddrPort{somewhere}
 	d.Receive(d.now, netip.MustParseAddrPort("127.0.0.99:1"), &wire.Welcome{Session: d.config.Session, Leader: lease.Fence{Epoch: 2000}})
+	d.config.Memory.IsCopy = func(epoch uint64) bool { return epoch == 2000 }
 	for range 2 { // the first begins a new run
 		d.hear(&wire.Welcome{Session: d.config.Session, Leader: lease.Fence{Epoch: 1000}, Wall: 3000})
 	}

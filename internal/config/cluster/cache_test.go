@@ -30,12 +30,12 @@ func TestARehearsalOnARemovedRootLosesWhicheverListComesFirst(t *testing.T) {
 	for _, order := range [][]wire.RootList{{stale, live, rehearsal}, {stale, rehearsal, live}} {
 		d := NewDirectory(nil)
 		for _, l := range order {
-			d.Learn(l)
+			d.Learn(l, false)
 		}
 		if !slices.Equal(d.Addresses(), live.Addresses[:]) {
 			t.Errorf("the roots are %q", d.Addresses())
 		}
-		if !d.Learn(listOf(7, 0, "d:1", "x:1", "y:1")) {
+		if !d.Learn(listOf(7, 0, "d:1", "x:1", "y:1"), false) {
 			t.Error("a restore on a live root's machine is not followed")
 		}
 	}
@@ -72,22 +72,56 @@ func wantRoots(t *testing.T, d *Directory, want ...string) {
 	}
 }
 
-func TestAFilesOtherAddressesLastAsLongAsTheirRoots(t *testing.T) {
-	d := NewDirectory([]string{"nat:1", "nat:2"})
-	d.Learn(listOf(5, 8, "a:1", "b:1", "c:1"))
-	wantRoots(t, d, "a:1", "b:1", "c:1", "nat:1", "nat:2")
-	d.Learn(listOf(5, 20, "a:1", "x:1", "c:1"))
-	wantRoots(t, d, "a:1", "x:1", "c:1", "nat:1")
+func TestAFilesOtherAddressesAreAskedThroughEveryChange(t *testing.T) {
+	d := NewDirectory([]string{"nat:1", "nat:2", "c:1"})
+	d.Learn(listOf(5, 8, "a:1", "", "c:1"), true)
+	d.Learn(listOf(5, 20, "a:1", "x:1", "c:1"), false)
+	wantRoots(t, d, "a:1", "x:1", "c:1", "nat:1", "nat:2")
+	d.Learn(listOf(6, 0, "a:1", "y:1", "z:1"), false)
+	wantRoots(t, d, "a:1", "y:1", "z:1", "nat:1", "nat:2", "c:1")
 }
 
-func TestARestoredListAddsToTheFileAndHidesNoLiveOne(t *testing.T) {
+func TestARestoredListHidesNoLiveOne(t *testing.T) {
 	d := NewDirectory([]string{"a:1", "b:1"})
-	d.Learn(listOf(6, 0, "a:1", "x:1"))
-	wantRoots(t, d, "a:1", "b:1", "x:1")
-	if live := listOf(5, 8, "", "b:1", "c:1"); !live.Replaces(d.Version()) || !d.Learn(live) {
+	memory := d.Guide(lease.Memory{Epoch: 6})
+	d.Learn(listOf(6, 0, "a:1", "x:1"), true)
+	wantRoots(t, d, "a:1", "x:1", "b:1")
+	if d.Learn(listOf(5, 7, "a:1", "b:1", "c:1"), false) || !memory.Replaced(lease.Fence{Epoch: 5}, 9) {
+		t.Error("the roots that a restore has replaced are heard")
+	}
+	if !d.Learn(listOf(5, 8, "", "b:1", "c:1"), false) || d.Lists("a:1") || memory.Replaced(lease.Fence{Epoch: 5}, 9) {
 		t.Error("the live roots are not heard")
 	}
-	wantRoots(t, d, "b:1", "c:1")
+}
+
+func TestARootThatARestoreRetiredStartsNoEpochAfterARestart(t *testing.T) {
+	t.Setenv("CACHE_DIRECTORY", t.TempDir())
+	c := &Config{Dir: t.TempDir(), Roots: []string{"a:1", "b:1"}}
+	d := c.Directory()
+	d.Learn(listOf(6, 0, "a:1", "c:1"), true)
+	must(0, d.Save())
+	d = c.Directory()
+	if d.Learn(listOf(7, 0, "b:1", "x:1"), d.Lists("b:1")); d.Version().Epoch != 6 {
+		t.Errorf("got %+v", d.Version())
+	}
+}
+
+func TestReplacedRootsDoNotReturnOnceTheirLastMachineHasLeft(t *testing.T) {
+	d := NewDirectory([]string{"a:1", "b:1"})
+	d.Learn(listOf(6, 0, "a:1", "x:1"), true)
+	d.Learn(listOf(6, 9, "y:1", "x:1"), true)
+	if d.Learn(listOf(5, 8, "a:1", "b:1", "c:1"), false) {
+		t.Errorf("got %+v", d.Version())
+	}
+}
+
+func TestAMisdatedListGivesWayOnceALowerEpochIsFollowed(t *testing.T) {
+	d := NewDirectory([]string{"a:1"})
+	d.Learn(listOf(900, 0, "a:1"), true)
+	memory := d.Guide(lease.Memory{Epoch: 900, Keep: func(uint64) {}})
+	memory.Follow(lease.Fence{Epoch: 6})
+	d.Learn(listOf(6, 0, "a:1", "b:1"), true)
+	wantRoots(t, d, "a:1", "b:1")
 }
 
 func TestAFileThatReturnsToEarlierRootsRevivesNoList(t *testing.T) {
@@ -96,8 +130,22 @@ func TestAFileThatReturnsToEarlierRootsRevivesNoList(t *testing.T) {
 	moved := *first
 	moved.Roots = []string{"x:1", "y:1"}
 	d := first.Directory()
-	d.Learn(listOf(5, 8, moved.Roots...))
+	d.Learn(listOf(5, 8, moved.Roots...), true)
 	must(0, d.Save())
 	moved.Directory()
 	wantRoots(t, first.Directory(), first.Roots...)
+}
+
+func TestANewEpochNeedsItsListButAListAloneEndsNone(t *testing.T) {
+	d := NewDirectory([]string{"a:1"})
+	d.Guide(lease.Memory{Epoch: 5})
+	d.Learn(listOf(7, 0, "a:1"), true)
+	for epoch, want := range map[uint64]bool{5: true, 6: false, 7: true, 8: false} {
+		if got := d.Admits(lease.Fence{Epoch: epoch}, 9); got != want {
+			t.Errorf("epoch %d is admitted: %v", epoch, got)
+		}
+	}
+	if !d.Admits(lease.Fence{Epoch: 3}, 4) {
+		t.Error("a misdated list shuts out a later restore")
+	}
 }

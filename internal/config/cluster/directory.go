@@ -2,32 +2,33 @@ package cluster
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
-// Directory tells a manager, an agent or a client where the roots are: where the cluster file
-// says, until the roots tell of a change. It is safe for concurrent use.
+// Directory tells a manager, an agent or a client which cluster is its own, and where the roots are. It is safe for concurrent use.
+//
+// An address proves little. One that only the cluster file has may lead to a root through NAT, or to a retired machine
+// on which a restore is rehearsed, with the same keys. So all are asked, and who answers is judged by its list of roots:
+// that must continue the known list. No epoch is taken up without such a list.
 type Directory struct {
 	listed []string
 	file   cacheFile
 
-	mu      sync.Mutex
-	learned learned
+	mu       sync.Mutex
+	learned  learned
+	followed uint64 // the epoch that this process follows, or 0
 }
 
-// learned is what the roots have told a Directory.
+// learned is what the roots have told a Directory. While it has no version, whoever answers at the file's addresses is believed.
 type learned struct {
 	wire.RootList
 
-	// Aliases has the cluster file's addresses for the list's roots, if this machine knows them by other addresses than they do themselves.
-	Aliases *[wire.MaxRoots]string
-
-	// Offered is a recovered cluster's first list, while there is no other. It only adds to the file's, since it may be a rehearsal's.
-	Offered wire.RootList
+	Previous *wire.RootList // the list that this one continued, if that is known
+	Copy     uint64         // the epoch that last turned out to be a copy of the cluster, or 0
 }
 
 // NewDirectory returns a directory that keeps nothing on disk.
@@ -42,7 +43,7 @@ func (c *Config) Directory() *Directory {
 	if last.load(&before) && !slices.Equal(before, c.Roots) {
 		_ = os.Remove(d.file.path) // any is from an earlier time at which the file had these roots
 		var known learned
-		if former := (cacheFile{path: c.cachePath("roots", before)}); former.load(&known) && known.has(c.Roots) {
+		if former := (cacheFile{path: c.cachePath("roots", before)}); former.load(&known) && isListOf(known.RootList, c.Roots) {
 			_ = os.Rename(former.path, d.file.path) // or the roots will tell it again
 		}
 	}
@@ -51,51 +52,45 @@ func (c *Config) Directory() *Directory {
 	}
 	if !d.file.load(&d.learned) {
 		d.learned = learned{} // the roots will tell it again
-	} else if d.learned.Epoch != 0 {
-		d.take(d.learned.RootList) // 0.4.0 kept no aliases
-		if !shareARoot(c.Roots, d.learned.Addresses[:]) && c.writtenAfter(d.file.path) {
-			copy(d.learned.Aliases[:], c.Roots)
-		}
 	}
 	return d
 }
 
-// has reports whether the list is that of a cluster file.
-func (l *learned) has(roots []string) bool {
+// isListOf reports whether a list is that of a cluster file.
+func isListOf(list wire.RootList, roots []string) bool {
 	var listed [wire.MaxRoots]string
 	copy(listed[:], roots)
-	return l.Addresses == listed
+	return list.Addresses == listed
 }
 
-// writtenAfter reports whether the cluster file is newer than another file. Its roots may have been edited twice while no process ran.
-func (c *Config) writtenAfter(path string) bool {
-	own, errOwn := os.Stat(filepath.Join(c.Dir, fileName))
-	other, errOther := os.Stat(path)
-	return errOwn == nil && errOther == nil && own.ModTime().After(other.ModTime())
-}
-
-// Addresses returns each root's host:port at its number less one, with "" where there is none. Other addresses
-// for the same numbers may follow from wire.MaxRoots on.
-//
-// A root that was removed is left out although the file lists it: its machine may now serve a rehearsal, or an old copy of the cluster.
+// Addresses returns each root's host:port at its number less one, with "" where there is none.
+// The cluster file's other addresses follow in the same way, from wire.MaxRoots on.
 func (d *Directory) Addresses() []string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.learned.Aliases == nil {
-		return withOthers(d.listed, d.learned.Offered.Addresses)
-	}
-	return withOthers(d.learned.Addresses[:], *d.learned.Aliases)
-}
-
-func withOthers(first []string, others [wire.MaxRoots]string) []string {
-	all := slices.Clone(first)
-	for i, address := range others {
-		if address != "" && !HasAddress(first, address) {
+	roots := d.roots()
+	all := slices.Clone(roots)
+	for i, address := range d.listed {
+		if address != "" && !HasAddress(roots, address) {
 			all = append(all, make([]string, wire.MaxRoots+i-len(all))...)
 			all = append(all, address)
 		}
 	}
 	return all
+}
+
+func (d *Directory) roots() []string {
+	if d.learned.RootList == (wire.RootList{}) {
+		return d.listed
+	}
+	return d.learned.Addresses[:]
+}
+
+// Lists reports whether an address is known to be a root's.
+func (d *Directory) Lists(address string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return HasAddress(d.roots(), address)
 }
 
 // Version returns that of the list which was learned.
@@ -105,62 +100,77 @@ func (d *Directory) Version() wire.RootsVersion {
 	return d.learned.RootsVersion
 }
 
-// IsOfRecovery reports whether a list shows a recovery that was not known.
-func (d *Directory) IsOfRecovery(list wire.RootList) bool {
+// Learn takes a list, and reports whether it was news. fromRoot says that it came from an address that the directory lists.
+// It never waits for the disk.
+func (d *Directory) Learn(list wire.RootList, fromRoot bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.learned.Epoch == 0 {
-		return list.Index == 0 && list.Epoch > d.learned.Offered.Epoch
-	}
-	return list.Epoch > d.learned.Epoch
-}
-
-// Learn takes a list from a root, and reports whether it was news. It never waits for the disk.
-func (d *Directory) Learn(list wire.RootList) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if list.Index == 0 && d.learned.RootsVersion == (wire.RootsVersion{}) {
-		offered := d.learned.Offered
-		isNews := list.Epoch > offered.Epoch
-		if areRivals(list, offered) {
-			isNews = !isNews
-		}
-		if isNews {
-			d.learned.Offered = list
-		}
-		return isNews
-	}
-	isNews := list.Replaces(d.learned.RootsVersion)
-	if areRivals(list, d.learned.RootList) {
-		isNews = list.Index != 0 && list.Epoch < d.learned.Epoch
-	}
-	if isNews {
-		d.take(list)
-	}
-	return isNews
-}
-
-// take keeps each alias for as long as its root stays. A file with no address of the first list holds aliases, since one of them has answered.
-func (d *Directory) take(list wire.RootList) {
 	l := &d.learned
-	if l.Aliases == nil {
-		l.RootList, l.Aliases = list, new([wire.MaxRoots]string)
-		if !shareARoot(d.listed, list.Addresses[:]) {
-			copy(l.Aliases[:], d.listed)
-		}
+	switch {
+	case continues(list, l.RootList), fromRoot && list.Epoch > l.Epoch:
+		l.Previous, l.RootList = new(l.RootList), list
+	case d.isExposedBy(list):
+		l.Copy, l.RootList = l.Epoch, list
+	case list.Epoch > max(l.Epoch, l.Copy):
+		l.Copy = list.Epoch
+	default:
+		return false
 	}
-	for i, address := range list.Addresses {
-		if address == "" || address != l.Addresses[i] {
-			l.Aliases[i] = ""
-		}
-	}
-	l.RootList = list
+	return true
 }
 
-// areRivals reports whether two lists are of clusters with no root in common. A recovery keeps at least one, or else needs
-// a new cluster file. So the later is a copy, on a machine that this process had not yet known to be removed.
-func areRivals(list, known wire.RootList) bool {
-	return known.Epoch != 0 && list.Epoch != known.Epoch && !shareARoot(list.Addresses[:], known.Addresses[:])
+// continues reports whether a list is a later one of the same cluster. A recovery keeps at least one root, or else needs a new cluster file.
+func continues(list, known wire.RootList) bool {
+	if list.Epoch == known.Epoch {
+		return list.Epoch != 0 && list.Index > known.Index
+	}
+	return list.Epoch > known.Epoch && (known.Epoch == 0 || shareARoot(list.Addresses[:], known.Addresses[:]))
+}
+
+// isExposedBy reports whether a list shows the known one to be a copy's: the cluster had already given up the roots which that seemed to keep.
+func (d *Directory) isExposedBy(list wire.RootList) bool {
+	l := &d.learned
+	wasMissed := l.Previous != nil && continues(list, *l.Previous) && !isListOf(list, d.listed)
+	return wasMissed && list.Epoch < l.Epoch && !shareARoot(list.Addresses[:], l.Addresses[:])
+}
+
+// Admits reports whether a fence's epoch may lead this process. wall is as in Fence.Misdated.
+// A list alone ends no epoch, since the roots that told it may never come to lead.
+func (d *Directory) Admits(f lease.Fence, wall uint64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	known := lease.Fence{Epoch: d.learned.Epoch}
+	if f.Epoch < known.Epoch {
+		return d.followed == 0 || d.followed == f.Epoch || known.Misdated(f, wall)
+	}
+	return known.Epoch == 0 || known.Epoch == f.Epoch
+}
+
+// Guide returns a memory that may leave a copy of the cluster for the true one, and that tells the directory which epoch is followed.
+func (d *Directory) Guide(memory lease.Memory) lease.Memory {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.followed = memory.Epoch
+	keep := memory.Keep
+	memory.Keep = func(epoch uint64) {
+		d.Follow(epoch)
+		keep(epoch)
+	}
+	memory.IsCopy = func(epoch uint64) bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.learned.Epoch != 0 && d.learned.Epoch < epoch && epoch <= d.learned.Copy
+	}
+	return memory
+}
+
+// Follow notes that an epoch is the true one. A list with a higher epoch was then misdated, and gives way to the next that comes.
+func (d *Directory) Follow(epoch uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.followed = epoch; epoch < d.learned.Epoch {
+		d.learned = learned{RootList: wire.RootList{Addresses: d.learned.Addresses}}
+	}
 }
 
 func shareARoot(a, b []string) bool {

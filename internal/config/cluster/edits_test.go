@@ -1,10 +1,7 @@
 package cluster
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
-	"time"
 
 	"wattlease/internal/protocol/wire"
 )
@@ -14,8 +11,8 @@ func movedAway(t *testing.T) *Config {
 	t.Setenv("CACHE_DIRECTORY", t.TempDir())
 	c := &Config{Dir: t.TempDir(), Roots: []string{"a:1"}}
 	d := c.Directory()
-	d.Learn(wire.RootList{RootsVersion: wire.RootsVersion{Epoch: 5, Index: 8}, Addresses: [wire.MaxRoots]string{"a:1", "b:1"}})
-	d.Learn(wire.RootList{RootsVersion: wire.RootsVersion{Epoch: 5, Index: 9}, Addresses: [wire.MaxRoots]string{"", "b:1"}})
+	d.Learn(wire.RootList{RootsVersion: wire.RootsVersion{Epoch: 5, Index: 8}, Addresses: [wire.MaxRoots]string{"a:1", "b:1"}}, true)
+	d.Learn(wire.RootList{RootsVersion: wire.RootsVersion{Epoch: 5, Index: 9}, Addresses: [wire.MaxRoots]string{"", "b:1"}}, true)
 	if err := d.Save(); err != nil {
 		t.Fatal(err)
 	}
@@ -30,15 +27,12 @@ func TestAFileThatCatchesUpKeepsTheListsVersion(t *testing.T) {
 	}
 }
 
-func TestOnlyANewerFileAddsToAListWithNoneOfItsRoots(t *testing.T) {
-	for age, want := range map[time.Duration]bool{-time.Hour: false, time.Hour: true} {
-		c, written := movedAway(t), time.Now().Add(age)
-		path := filepath.Join(c.Dir, fileName)
-		if os.WriteFile(path, nil, 0o600) != nil || os.Chtimes(path, written, written) != nil {
-			t.Fatal("cannot write the file")
-		}
-		if got := c.Directory().Addresses(); HasAddress(got, "a:1") != want || !HasAddress(got, "b:1") {
-			t.Errorf("a file that is %v newer gives %q", age, got)
+func TestAFilesRetiredRootsAreBelievedOnlyIfTheClusterMovesBack(t *testing.T) {
+	for list, want := range map[wire.RootList]bool{listOf(6, 0, "a:1"): false, listOf(5, 20, "a:1"): true} {
+		d := movedAway(t).Directory()
+		wantRoots(t, d, "b:1", "a:1")
+		if d.Learn(list, d.Lists("a:1")); d.Lists("a:1") != want {
+			t.Errorf("%+v gives %+v", list, d.Version())
 		}
 	}
 }

@@ -16,15 +16,12 @@ func TestALearnedListLastsUntilTheFilesRootsAreEdited(t *testing.T) {
 	t.Setenv("CACHE_DIRECTORY", t.TempDir())
 	c, _ := create(t)
 	d, list := c.Directory(), wire.RootList{RootsVersion: wire.RootsVersion{Epoch: 5}, Addresses: [wire.MaxRoots]string{"", c.Roots[1], c.Roots[2], "new:1"}}
-	if d.Learn(list); d.Version() != (wire.RootsVersion{}) || !slices.Equal(d.Addresses()[:len(c.Roots)], c.Roots) {
-		t.Error("a list that has never changed takes the file's place")
-	}
 	earlier := list
 	earlier.Index, list.Index = 8, 9
-	if !d.Learn(list) || d.Learn(earlier) || d.Save() != nil {
+	if !d.Learn(list, true) || d.Learn(earlier, true) || d.Save() != nil {
 		t.Fatal("the latest list is not the one that is kept")
 	}
-	if got := c.Directory().Addresses(); !slices.Equal(got, list.Addresses[:]) {
+	if got := c.Directory().Addresses(); !slices.Equal(got[:wire.MaxRoots], list.Addresses[:]) {
 		t.Errorf("the next process has %q", got)
 	}
 	if c.Roots[0] = "elsewhere:1"; !slices.Equal(c.Directory().Addresses(), c.Roots) {

@@ -44,8 +44,8 @@ func (a *Agent) checkEpoch(call *wire.Call) bool {
 	return false
 }
 
-// epochIsOver reports whether a call of a lower epoch is to be answered. Forgetting a misdated
+// epochIsOver reports whether a call of a lower epoch is to be answered. Forgetting a
 // fence is safe after usualSilence, since every lease that it kept out has then run out.
 func (a *Agent) epochIsOver(call *wire.Call) bool {
-	return a.fence.Misdated(call.Fence, call.Wall) && a.look().Sub(max(a.called, a.announcer.granted)) >= usualSilence
+	return a.config.Memory.GivesWay(a.fence, call.Fence, call.Wall) && a.look().Sub(max(a.called, a.announcer.granted)) >= usualSilence
 }

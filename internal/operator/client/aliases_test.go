@@ -27,7 +27,7 @@ func TestARootsOtherAddressIsNoOtherRootAndMayGo(t *testing.T) {
 	if _, err := c.health(t.Context(), wire.MaxRoots, 0); err == nil {
 		t.Error("an address that is not known has answered")
 	}
-	directory.Learn(wire.RootList{RootsVersion: wire.RootsVersion{Epoch: 5}, Addresses: [wire.MaxRoots]string{"own:1"}})
+	directory.Learn(wire.RootList{RootsVersion: wire.RootsVersion{Epoch: 5}, Addresses: [wire.MaxRoots]string{"own:1"}}, true)
 	if probes := c.ProbeRoots(t.Context(), time.Minute); len(probes) != 1 || len(directory.Addresses()) <= wire.MaxRoots {
 		t.Errorf("got %+v from %q", probes, directory.Addresses())
 	}

@@ -221,20 +221,30 @@ func (c *Client) ProbeRoots(ctx context.Context, wait time.Duration) []Probe {
 	return probes
 }
 
-// probe leaves out an address that only the cluster file still has, unless something answers there.
+// probe waits for an address that only the cluster file has just as long as the root with that number has not answered at its own.
 func (c *Client) probe(ctx context.Context, addresses []string, wait time.Duration) []Probe {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(wait, answerWait))
 	defer cancel()
 	probes := make([]Probe, len(addresses))
 	var asked sync.WaitGroup
+	var ofRoot [wire.MaxRoots]struct {
+		wanted   context.Context
+		answered context.CancelFunc
+	}
+	for i := range ofRoot {
+		ofRoot[i].wanted, ofRoot[i].answered = context.WithCancel(ctx)
+	}
 	for i, address := range addresses {
-		if address == "" {
+		if address == "" || addresses[i%wire.MaxRoots] == "" {
 			continue
 		}
 		asked.Go(func() {
-			health, err := c.health(ctx, i, 0)
-			if err != nil && i >= wire.MaxRoots {
+			health, err := c.health(ofRoot[i%wire.MaxRoots].wanted, i, 0)
+			if i >= wire.MaxRoots && health.Root != numberAt(i) {
 				return
+			}
+			if i < wire.MaxRoots && err == nil {
+				ofRoot[i].answered()
 			}
 			self := api.Root{ID: numberAt(i), State: api.RootMissing}
 			if err != nil {

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"iter"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -50,21 +50,36 @@ type learning struct {
 	directory *cluster.Directory
 }
 
+// RoundTrip believes an address that is not on the list of roots only if its answer has that very list.
 func (l learning) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, list, err := l.ask(request)
 	if err != nil {
 		return nil, err
 	}
-	if l.directory.IsOfRecovery(list) && l.wasRemoved(request) {
-		return nil, errors.Join(errors.New("it was removed, and now serves a copy of the cluster"), response.Body.Close())
+	host, known := request.URL.Host, l.directory.Version()
+	if showsRecovery := list.Epoch > known.Epoch && (known.Epoch != 0 || list.Index == 0); showsRecovery {
+		l.askOthers(host)
+	} else if isMisdated(known, list, response) {
+		l.directory.Follow(list.Epoch)
 	}
-	l.learn(list)
+	if l.learn(host, list); !l.directory.Lists(host) && list.RootsVersion != l.directory.Version() {
+		return nil, errors.Join(errors.New("it is none of today's roots, but serves a copy of the cluster"), response.Body.Close())
+	}
 	return response, nil
+}
+
+// isMisdated reports whether the known epoch still lies ahead by the clock of a root that has a lower one.
+func isMisdated(known wire.RootsVersion, list wire.RootList, response *http.Response) bool {
+	date, err := http.ParseTime(response.Header.Get("Date"))
+	return err == nil && list.Epoch != 0 && lease.Fence{Epoch: known.Epoch}.Misdated(lease.Fence{Epoch: list.Epoch}, uint64(date.Unix()))
 }
 
 // ask also returns the answer's list of roots, which is zero if there is none.
 func (l learning) ask(request *http.Request) (response *http.Response, list wire.RootList, err error) {
 	has := l.directory.Version()
+	if !l.directory.Lists(request.URL.Host) {
+		has = wire.RootsVersion{Index: 1} // which every list replaces
+	}
 	request = request.Clone(request.Context())
 	request.Header.Set(api.HeaderRoots, fmt.Sprint(has.Epoch, has.Index))
 	if response, err = l.next.RoundTrip(request); err != nil || json.Unmarshal([]byte(response.Header.Get(api.HeaderRoots)), &list) != nil {
@@ -73,31 +88,30 @@ func (l learning) ask(request *http.Request) (response *http.Response, list wire
 	return response, list, err
 }
 
-func (l learning) learn(list wire.RootList) {
-	if list.Epoch != 0 && l.directory.Learn(list) {
+func (l learning) learn(host string, list wire.RootList) {
+	if list.Epoch != 0 && l.directory.Learn(list, l.directory.Lists(host)) {
 		_ = l.directory.Save() // a user with no home learns the list again with each command
 	}
 }
 
-// wasRemoved asks the other roots about the one that has answered. A restore may be rehearsed
+// askOthers lets the other roots say that the one which has answered was removed. A restore may be rehearsed
 // on a removed root's machine, with the same keys and tokens, and what that saves has no effect.
-func (l learning) wasRemoved(answered *http.Request) bool {
+func (l learning) askOthers(answered string) {
 	const wait = 500 * time.Millisecond // for roots that a real recovery has replaced, and that never answer
 	ctx, cancel := context.WithTimeout(context.Background(), wait)
 	defer cancel()
 	var asking sync.WaitGroup
 	for _, address := range l.directory.Addresses() {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/healthz", nil)
-		if err != nil || address == "" || address == answered.URL.Host {
+		if err != nil || address == "" || address == answered {
 			continue
 		}
 		asking.Go(func() {
 			if response, list, err := l.ask(request); err == nil {
 				_ = response.Body.Close() // only its header counts
-				l.learn(list)
+				l.learn(address, list)
 			}
 		})
 	}
 	asking.Wait()
-	return !slices.Contains(l.directory.Addresses(), answered.URL.Host)
 }

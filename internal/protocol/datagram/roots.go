@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/seal"
 	"wattlease/internal/protocol/wire"
 )
@@ -38,7 +39,8 @@ func systemLookup(ctx context.Context, host string) ([]netip.Addr, error) {
 type Directory interface {
 	Addresses() []string // at most twice wire.MaxRoots, of which any may be empty
 	Version() wire.RootsVersion
-	Learn(list wire.RootList) (isNews bool)
+	Learn(list wire.RootList, fromRoot bool) (isNews bool)
+	Admits(f lease.Fence, wall uint64) bool // whether that epoch may lead; wall is as in Fence.Misdated
 	Save() error
 }
 
@@ -91,26 +93,48 @@ func (l *Loop) listRoots(listed []string) error {
 	return nil
 }
 
-// learner takes the lists of roots out of a Handler's messages.
+// learner takes the lists of roots out of a Handler's messages, and keeps other clusters than the directory's from leading it.
 type learner struct {
 	Handler
-	learn func(wire.RootList)
+	directory Directory
+	learn     func(from netip.AddrPort, list wire.RootList)
 }
 
 func (l learner) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.RootsForNode:
-		l.learn(m.List)
+		l.learn(from, m.List)
 	case *wire.RootsForManager:
-		l.learn(m.List)
+		l.learn(from, m.List)
 	default:
-		l.Handler.Receive(now, from, m)
+		if l.admits(m) {
+			l.Handler.Receive(now, from, m)
+		}
 	}
 }
 
-func (l *Loop) learnRoots(ctx context.Context, list wire.RootList) {
+// admits judges the messages by which a manager or an agent takes up an epoch.
+func (l learner) admits(m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Welcome:
+		return m.Follower || l.directory.Admits(m.Leader, m.Wall)
+	case *wire.Offer:
+		return l.directory.Admits(m.Leader, 0)
+	case *wire.Call:
+		return l.directory.Admits(m.Fence, m.Wall)
+	default:
+		return true
+	}
+}
+
+func (l *Loop) learnRoots(ctx context.Context, from netip.AddrPort, list wire.RootList) {
 	directory, log := l.config.Directory, l.config.Log
-	if !directory.Learn(list) {
+	if !directory.Learn(list, l.isListed(from)) {
+		return
+	}
+	if directory.Version() != list.RootsVersion {
+		log.Warn("a cluster that has none of today's roots is taken for a rehearsal, and ignored. If it is the true one, put its roots in the cluster file, "+
+			"empty this process's cache, and restart it", slog.Any("roots", list.Addresses))
 		return
 	}
 	before := slices.Clone(l.listed)
@@ -251,5 +275,10 @@ func (l *Loop) rootsQuery(to netip.AddrPort) wire.RootsQuery {
 	if l.config.Directory == nil || !to.IsValid() || !slices.Contains(l.roots, to) {
 		return wire.RootsQuery{}
 	}
-	return wire.RootsQuery{Asks: true, Has: l.config.Directory.Version()}
+	return wire.RootsQuery{Asks: true, Unlisted: !l.isListed(to), Has: l.config.Directory.Version()}
+}
+
+// isListed reports whether an address is on the directory's list of roots, and not only in the cluster file.
+func (l *Loop) isListed(addr netip.AddrPort) bool {
+	return slices.Contains(l.roots[:wire.MaxRoots], addr)
 }

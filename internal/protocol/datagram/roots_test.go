@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/testutil/poll"
 )
@@ -93,7 +94,9 @@ func (d *trustingDirectory) Addresses() []string        { return d.list.Addresse
 func (d *trustingDirectory) Version() wire.RootsVersion { return d.list.RootsVersion }
 func (d *trustingDirectory) Save() error                { return nil }
 
-func (d *trustingDirectory) Learn(list wire.RootList) bool {
+func (d *trustingDirectory) Admits(f lease.Fence, _ uint64) bool { return f.Epoch == d.list.Epoch }
+
+func (d *trustingDirectory) Learn(list wire.RootList, _ bool) bool {
 	d.list = list
 	return true
 }
@@ -105,7 +108,7 @@ func TestALearnedListIsLookedUpAndOnlyItsRootsAreAskedForTheNext(t *testing.T) {
 		Lookup:    func(context.Context, string) ([]netip.Addr, error) { return []netip.Addr{added.Addr()}, nil },
 	}, nil)
 	list := wire.RootList{RootsVersion: wire.RootsVersion{Index: 7}, Addresses: [wire.MaxRoots]string{2: "new:3"}}
-	_ = e.Post(t.Context(), func() { e.learnRoots(t.Context(), list) })
+	_ = e.Post(t.Context(), func() { e.learnRoots(t.Context(), gone, list) })
 	if !poll.Until(func() bool { return rootsOf(t, e) == [3]netip.AddrPort{2: added} }) {
 		t.Fatalf("got %v", rootsOf(t, e))
 	}
@@ -117,4 +120,16 @@ func TestALearnedListIsLookedUpAndOnlyItsRootsAreAskedForTheNext(t *testing.T) {
 		close(done)
 	})
 	await(t, done)
+}
+
+func TestOnlyTheKnownListsEpochMayLead(t *testing.T) {
+	l := learner{directory: &trustingDirectory{wire.RootList{RootsVersion: wire.RootsVersion{Epoch: 6}}}}
+	for _, epoch := range []uint64{5, 6, 7} {
+		fence := lease.Fence{Epoch: epoch}
+		for _, m := range []wire.Message{&wire.Welcome{Leader: fence, Wall: 9}, &wire.Call{Fence: fence, Wall: 9}, &wire.Offer{Leader: fence}} {
+			if got := l.admits(m); got != (epoch == 6) {
+				t.Errorf("a %T of epoch %d is admitted: %v", m, epoch, got)
+			}
+		}
+	}
 }

@@ -35,15 +35,16 @@ func (l *RootList) fields(c *codec) {
 	}
 }
 
-// RootsQuery asks a root for its list, if that is later. A process asks only the roots that it has listed,
+// RootsQuery asks a root for its list, if that is later. A process asks only the addresses that it knows,
 // or a cluster that has been replaced could put itself back on the list.
 type RootsQuery struct {
-	Asks bool
-	Has  RootsVersion
+	Asks     bool
+	Unlisted bool // the address that is asked is not on the asker's list, but only in its cluster file
+	Has      RootsVersion
 }
 
 func (q *RootsQuery) fields(c *codec) {
-	c.flags(&q.Asks)
+	c.flags(&q.Asks, &q.Unlisted)
 	number(c, &q.Has.Epoch)
 	number(c, &q.Has.Index)
 }

@@ -25,7 +25,7 @@ type handler struct{ *Server }
 func (h handler) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	h.breathe(now)
 	h.answerRootsQuery(from, m)
-	if !h.showsLaterRoots(m) {
+	if !h.isFromStranger(m) && !h.showsLaterRoots(m) {
 		h.root.Receive(now, from, m)
 	}
 }

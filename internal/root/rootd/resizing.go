@@ -32,9 +32,6 @@ const (
 	// summariesPerList has a hall told of its site's roots about once a second.
 	summariesPerList = 8
 
-	// hellosPerOffer does the same for a manager, whose hellos never show that it has a recovered cluster's first list.
-	hellosPerOffer = 25
-
 	// ExitRemoved is the exit code of a root that is no longer one of the cluster. Its unit is not restarted then.
 	ExitRemoved = 10
 )
@@ -60,8 +57,17 @@ func (s *Server) Roots() *wire.RootList { return s.directory.list.Load() }
 
 // OwesRoots reports whether a process with that version is to be told the list. After a
 // recovery, its cluster file may be from before changes of the roots that the new log lacks.
+// One with a later epoch may have taken a rehearsal's list.
 func (s *Server) OwesRoots(has wire.RootsVersion) bool {
-	return s.Roots().Replaces(has) || has == wire.RootsVersion{} && s.directory.recovered.Load()
+	list, phase, recovered := s.Roots(), s.Replicas().Phase(), s.directory.recovered.Load()
+	switch {
+	case phase == consensus.Foreign:
+		return false
+	case has.Epoch == list.Epoch, has.Epoch == 0 && list.Replaces(has):
+		return list.Replaces(has)
+	default: // a disk alone proves no other epoch, since it may be left from a rehearsal
+		return phase == consensus.Trusted && (list.Replaces(has) || list.Index != 0 || recovered)
+	}
 }
 
 // followMembers runs after each turn of the loop.
@@ -99,7 +105,7 @@ func (s *Server) StopUnlessAt(added string) {
 func (s *Server) answerRootsQuery(from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
-		if list := s.Roots(); m.Roots.Asks && (list.Replaces(m.Roots.Has) || m.Number%hellosPerOffer == 1 && s.OwesRoots(m.Roots.Has)) {
+		if list := s.Roots(); m.Roots.Asks && s.OwesRoots(m.Roots.Has) {
 			s.loop.Send(from, &wire.RootsForManager{Session: m.Session, List: *list})
 		}
 	case *wire.HallSummary:
@@ -111,6 +117,19 @@ func (s *Server) answerRootsQuery(from netip.AddrPort, m wire.Message) {
 			s.loop.Send(from, &wire.RootsForNode{Node: m.Node, Serial: m.Serial, List: *list})
 		}
 	}
+}
+
+// isFromStranger reports whether the sender neither lists this root nor has accepted its cluster. A rehearsal
+// on a retired machine hears such managers and agents, and must leave them alone.
+func (s *Server) isFromStranger(m wire.Message) bool {
+	var query wire.RootsQuery
+	switch m := m.(type) {
+	case *wire.Hello:
+		query = m.Roots
+	case *wire.Announce:
+		query = m.Roots
+	}
+	return query.Unlisted && query.Has.Epoch != 0 && query.Has.Epoch < s.Roots().Epoch
 }
 
 // showsLaterRoots reports whether a manager knows of a saved change of the roots that this leader lacks. The leader then

@@ -10,6 +10,6 @@
 
 **What lost.** Keeping an epoch only after 25 answers let a manager go back to replaced roots in that time, which two tests forbid.
 
-**Left.** A manager that reaches only the rehearsal for over a second still keeps its epoch, until its cache is emptied.
+**Later.** A manager that reached only the rehearsal for over a second still kept its epoch. The trial has given way to [a rule with no time limit](../../roots-directory.md).
 
 **Tests.** `TestOneAnswerFromARemovedRootDoesNotShutOutTheLiveOnes`.

@@ -10,6 +10,6 @@
 
 **What lost.** Taking the list in place of the file's would let one answer of a rehearsal hide the live roots.
 
-**Cost.** After a recovery, one more datagram for each announcement, and one a second for each manager.
+That [left retired machines in use](../recovery/rehearsal-after-restore.md). The list is now taken, and [the live roots can undo that](../../roots-directory.md).
 
-**Tests.** `TestARestoredListAddsToTheFileAndHidesNoLiveOne`.
+**Tests.** `TestARestoredListHidesNoLiveOne`.

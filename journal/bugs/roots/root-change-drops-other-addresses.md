@@ -8,6 +8,6 @@
 
 **Fix.** A file with no address of the first list holds aliases. Each is asked for as long as its root keeps its place.
 
-**Left.** In a file that mixes aliases with the roots' own addresses, an alias looks like a removed root, and is dropped.
+That failed for [other files](mixed-addresses-floor-nodes.md), and [one rule](../../roots-directory.md) has replaced it.
 
-**Tests.** `TestAFilesOtherAddressesLastAsLongAsTheirRoots`.
+**Tests.** `TestAFilesOtherAddressesAreAskedThroughEveryChange`.
