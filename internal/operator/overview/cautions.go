@@ -229,5 +229,5 @@ func cautionOfKeys(s *state.State, r *state.Request) string {
 		return ""
 	}
 	return "the roots know no node or circuit named " + api.Shorten(hostlist.Compress(unknown), 200) +
-		", so only nodes of those names lose their keys; for a circuit that the recovery lost, add it again and repeat this before you confirm"
+		", so for now only nodes of those names lose their keys; those of a circuit that the recovery lost do once it is added again, so add it before you confirm"
 }

@@ -16,6 +16,8 @@ type Commit struct {
 type reminder struct {
 	committed  Position
 	remindedAt int // the tick at which that last advanced
+
+	forkTest Position // the entry whose commit shows that this leader is of a fork
 }
 
 // Committed implements Log.

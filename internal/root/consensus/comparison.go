@@ -117,9 +117,9 @@ func (r *Replica) haveReported(peers []*peer) bool {
 	return true
 }
 
-// givenUp returns the replicas that an operator has said not to wait for, unless they are half the voters.
+// givenUp returns the replicas that an operator has said not to wait for, or that have withdrawn, unless they are half the voters.
 func (r *Replica) givenUp() replicaSet {
-	without := setOf(r.config.Without)
+	without := setOf(r.config.Without) | r.inFork()
 	for _, p := range r.peers {
 		without |= p.report.Without
 	}

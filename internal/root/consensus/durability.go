@@ -37,7 +37,8 @@ type durability struct {
 	writePromises []Message
 	writeLast     Position // the end of the log that it leaves
 
-	saved saved
+	saved       saved
+	reachedMark bool // there was a mark when this process started, and it showed no loss
 
 	encoding Position // of the snapshot being encoded, or zero
 	growth   int      // of the log since the last snapshot
@@ -63,7 +64,7 @@ func (r *Replica) load(stored Stored, disk Disk) {
 	r.disk, r.spread = disk, r.config.Rand.Float64()
 	r.soundness, r.unsavedFrom = stored.soundness(r.config.Mark), r.last().Index+1
 	r.saved = saved{lineage: r.lineage, term: r.term, soundness: r.soundness, last: r.last(), stamp: stored.Stamps.Latest}
-	r.write.Stamps.Latest = r.config.Mark
+	r.write.Stamps.Latest, r.reachedMark = r.config.Mark, r.config.Mark != 0 && stored.hasReached(r.config.Mark)
 }
 
 func (r *Replica) resetLog(snapshot Snapshot) {

@@ -53,7 +53,7 @@ func (r *Replica) shutsOut(p *peer, m Message) bool {
 	if m.hello == nil || m.hello.Format >= r.format {
 		return false
 	}
-	if p.quiet >= recentTicks || p.absent { // or it is a late one, from before the upgrade of a peer that is running
+	if p.quiet >= recentTicks || p.absent || m.run == p.run { // or it is a late one, from before the upgrade of a peer that is running
 		p.otherVersionUntil = r.ticks + missingTicks
 	}
 	return true

@@ -116,6 +116,15 @@ func (r *Replica) absentNewcomers() []int {
 	return (absent &^ r.givenUp()).ids()
 }
 
+// unknownTo returns the members that an empty replica has heard of, and a peer's log lacks. It has no Membership to show
+// them by, so it names them as unheard at once. The peer might otherwise accept a loss before they count as missing.
+func (r *Replica) unknownTo(p *peer) replicaSet {
+	if r.lineage != 0 || r.view.Index == 0 {
+		return 0
+	}
+	return p.membership.with(Outside) &^ r.view.with(Outside) &^ (1<<p.id | 1<<r.config.ID)
+}
+
 // awaitsSuccessors reports whether a replica that has accepted a loss must still wait to lead. Another may have done so too,
 // if that one's log is from before a change of the members. Majorities of their voters need not meet, but only one can be joined by all.
 func (r *Replica) awaitsSuccessors() bool {
@@ -165,10 +174,7 @@ func (r *Replica) joinSuccession(m Message) {
 // heardUnknownMember reports whether this process has heard a member that was added after the log of an invitation's sender ends.
 // That one has the longer log, and the sender has not waited for it.
 func (r *Replica) heardUnknownMember(m Message) bool {
-	known := founding(m.founders)
-	if m.membership != nil {
-		known = *m.membership
-	}
+	known := m.knownMembers()
 	return slices.ContainsFunc(r.everyone, func(p *peer) bool {
 		return known.Role(p.id) == Outside && !r.givenUp().has(p.id) && p.membership.Role(p.id) != Outside && p.membership.Index > known.Index
 	})

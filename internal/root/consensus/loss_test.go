@@ -598,13 +598,37 @@ func TestMarksThatAreCopiedBackLoseNoDisk(t *testing.T) {
 		for _, h := range w.hosts {
 			old[h] = h.mark
 		}
-		w.progress(time.Second)
-		w.run(time.Second)
-		w.powerCut()
-		for h, mark := range old {
-			h.mark = mark
+		for range 2 {
+			w.progress(time.Second)
+			w.run(time.Second)
+			w.powerCut()
+			for h, mark := range old {
+				h.mark = mark
+			}
+			w.startAll()
+			w.progress(3 * time.Second)
 		}
-		w.startAll()
-		w.progress(3 * time.Second)
+	})
+}
+
+func TestAnOldLogAcceptsNoLossJustAfterALaterMemberFellSilent(t *testing.T) {
+	eachOfThree(t, func(w *world, a, b, c *host) {
+		w.growTo(4)
+		old := a.stored
+		w.growTo(5)
+		fourth, fifth := w.hosts[3], w.hosts[4]
+		w.powerCut()
+		a.stored, b.stored, c.stored, fourth.stored = old, consensus.Stored{}, consensus.Stored{}, consensus.Stored{}
+		w.run(2 * time.Second)
+		fourth.start()
+		fifth.start()
+		w.run(3 * time.Second)
+		w.forgetWhatIsLost()
+		fifth.pausedUntil = w.now.Add(5 * time.Second)
+		w.run(10 * ms)
+		b.start()
+		c.start()
+		a.acceptLoss()
+		w.progress(10 * time.Second)
 	})
 }

@@ -108,9 +108,6 @@ func (r *Replica) membershipAt(index uint64) Membership {
 // membership returns the log's latest.
 func (r *Replica) membership() Membership { return r.membershipAt(unknownYet.Index) }
 
-// KnowsChange reports whether the log has a Membership from that index or a later one.
-func (r *Replica) KnowsChange(index uint64) bool { return r.membership().Index >= index }
-
 // voterCount is the number of which a majority is needed.
 func (r *Replica) voterCount() int { return r.view.votersFor(r.config.ID).size() }
 

@@ -55,3 +55,25 @@ func TestALongerLogOfAnotherLineageDoesNotSayWhoTheMembersAre(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALaterMembershipOfThisClusterShowsAMove(t *testing.T) {
+	moved := founding(firstIDs(3))
+	moved.Index, moved.Addresses[1] = 9, "new:1"
+	m := Message{From: 2, lineage: 1, membership: &moved}
+	if !m.ShowsMove(Status{Lineage: 1, ViewIndex: 8}, "new:1") {
+		t.Error("a replica from an old image refuses today's member")
+	}
+	if m.ShowsMove(Status{Lineage: 1, ViewIndex: 12}, "new:1") || m.ShowsMove(Status{Lineage: 3}, "new:1") || m.ShowsMove(Status{Lineage: 1}, "old:1") {
+		t.Error("a removed or foreign machine is let in")
+	}
+}
+
+func TestAnOlderProgramsMarkIsOldOnceTheFormatHasSwitched(t *testing.T) {
+	for format, want := range map[uint8]Soundness{4: Lost, 5: Whole} {
+		var disk Stored
+		disk.Label = Label{Soundness: Whole, Stamps: Stamps{Latest: 20, Previous: 10}, Format: format}
+		if got := disk.soundness(1<<60 + 1); got != want || disk.soundness(30) != Lost {
+			t.Errorf("a disk of format %d is %v", format, got)
+		}
+	}
+}

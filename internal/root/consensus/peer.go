@@ -18,7 +18,8 @@ type peer struct {
 	report  hello  // the last hello of that run
 	lineage uint64 // which came with it
 
-	membership Membership // the latest in its log, as of that hello
+	membership Membership  // the latest in its log, as of that hello
+	fork       *Membership // the same, if its last hello showed that it has withdrawn; see forks.go
 
 	founders       replicaSet // as it has them; zero before its first message
 	resized        bool       // its last hello had a Membership

@@ -46,6 +46,9 @@ const (
 
 // advanceRecovery takes whichever steps of a recovery have become possible.
 func (r *Replica) advanceRecovery() {
+	if r.leadsFork() {
+		r.withdraw()
+	}
 	// It may have been elected before the reminder came. A follower that it handed over to would lack the commit too.
 	if r.leadTerm != 0 && r.lacksCommit(r.last()) {
 		r.resignTo(func(*peer) bool { return false })
@@ -82,14 +85,11 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	}
 	r.heard(p, m.clock)
 	r.hearWall(p, m)
-	p.report, p.lineage, p.membership = *m.hello, m.lineage, founding(m.founders)
+	p.report, p.lineage, p.membership = *m.hello, m.lineage, m.knownMembers()
 	if r.ticks >= missingTicks { // an earlier hello may be the last of a peer that has died
 		p.leftBehind = false
 	}
 	p.deaf = m.hello.Unheard.has(r.config.ID) && r.ticks >= missingTicks // or it has had no time to hear this run
-	if m.membership != nil {
-		p.membership = *m.membership
-	}
 	r.noteFounder(p)
 	r.Remind(m.hello.Committed)
 	admitted := m.toRun == r.run && m.hello.Admit.Index > 0
@@ -176,7 +176,7 @@ func (r *Replica) report() hello {
 		report.Create = r.config.Create
 	}
 	if report.Phase != Trusted {
-		report.Without, report.Acceptance = setOf(r.config.Without), r.config.Acceptance
+		report.Without, report.Acceptance = setOf(r.config.Without)|r.inFork(), r.config.Acceptance
 	}
 	return report
 }
@@ -201,6 +201,7 @@ func (r *Replica) sendHellos() {
 		}
 		m := r.address(p)
 		m.hello, m.membership = new(report), membership
+		m.hello.Unheard |= r.unknownTo(p)
 		m.hello.Echo = p.clock.Add(r.now.Sub(p.heardAt))
 		if p.admitAt != 0 && p.admitAt <= r.applied.Index {
 			m.hello.Admit = Position{r.leadTerm, p.admitAt}

@@ -237,13 +237,14 @@ func (r *Replica) Receive(m Message) {
 	if p == nil || m.To != r.config.ID || r.err != nil || r.shutsOut(p, m) {
 		return
 	}
-	p.otherVersionUntil, p.founders = 0, m.founders
+	p.founders = m.founders
 	if m.hello != nil {
-		p.resized, p.forked = m.membership != nil, r.hasForked(m)
+		p.otherVersionUntil, p.resized, p.forked = 0, m.membership != nil, r.hasForked(m)
 	}
 	if m.hello != nil && !r.countsOtherwise(p) {
 		r.joinSuccession(m)
 		r.followSuccession(m)
+		r.hearOfFork(p, m)
 	}
 	p.foreign = p.forked || r.countsOtherwise(p) || m.lineage != 0 && r.lineage != 0 && m.lineage != r.lineage
 	if p.foreign {

@@ -26,7 +26,7 @@ func (s Soundness) String() string {
 // Each write has a new stamp. The disk is synced first, then the mark is set
 // to the stamp and synced, and only then is anything promised. A counter would not
 // do: after a rollback, two different writes would get the same count. But stamps rise by
-// random steps for as long as disk and mark agree, which tells an old mark from an old disk.
+// random steps unless the mark is absent or shows a loss, which tells an old mark from an old disk.
 type Stamps struct {
 	Latest uint64
 
@@ -37,21 +37,32 @@ type Stamps struct {
 
 // soundness judges a disk by its mark, which is zero if there is none.
 func (s Stored) soundness(mark uint64) Soundness {
-	markIsOld := s.Stamps.Previous-mark < stampRange && s.Stamps.Latest-mark < stampRange // so it was copied back
-	if mark == 0 || mark == s.Stamps.Latest || mark == s.Stamps.Previous || markIsOld {
+	if mark == 0 || s.hasReached(mark) {
 		return s.Soundness
 	}
 	return Lost
 }
 
-// stampRange covers 500 million steps. One in a million unrelated stamps falls within it too.
-const stampStep, stampRange = 1 << 16, 1 << 44
+// hasReached reports whether a mark is that of the disk's last write, or of an earlier one, as when it was copied back.
+func (s Stored) hasReached(mark uint64) bool {
+	earlier := s.Stamps.Previous-mark < stampRange && s.Stamps.Latest-mark < stampRange
+	ofOlderProgram := mark%2 == 1 && s.Stamps.Latest%2 == 0 && s.Format >= evenStampsFormat
+	return mark == s.Stamps.Latest || mark == s.Stamps.Previous || earlier || ofOlderProgram
+}
 
-// nextStamps returns those of a new write. They are odd, so never zero.
+const (
+	// stampRange covers 500 million steps. One in a million unrelated stamps falls within it too.
+	stampStep, stampRange = 1 << 16, 1 << 44
+
+	// Programs from before evenStampsFormat drew odd stamps in no order. None of them can have written to a disk since it got that format.
+	evenStampsFormat = 5
+)
+
+// nextStamps returns those of a new write. They are even, and never zero.
 func (r *Replica) nextStamps() Stamps {
-	mark, latest := r.write.Stamps.Latest, r.config.Rand.Uint64()|1
-	if mark != 0 && mark == r.saved.stamp {
-		latest = mark + latest%stampStep + 1
+	latest := r.config.Rand.Uint64()
+	if r.saved.stamped || r.reachedMark {
+		latest = r.saved.stamp + latest%stampStep + 2
 	}
-	return Stamps{Latest: latest, Previous: mark}
+	return Stamps{Latest: max(latest&^1, 2), Previous: r.write.Stamps.Latest}
 }

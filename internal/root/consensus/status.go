@@ -36,6 +36,7 @@ type Status struct {
 	Replicas []Member // in the order of their ids, which may have gaps; this replica is always one
 
 	Committed Membership // the latest that this replica has applied
+	ViewIndex uint64     // that of the Membership which Replicas shows
 	Removed   bool       // this replica is no longer one of the cluster
 
 	// Waiting says why this replica takes no part, or has had no leader for a second,
@@ -114,7 +115,7 @@ func (r *Replica) HungUp(id int) {
 
 // Status describes the cluster.
 func (r *Replica) Status() Status {
-	status := Status{ID: r.config.ID, Leading: r.leading, Lineage: r.lineage, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled()}
+	status := Status{ID: r.config.ID, Leading: r.leading, Lineage: r.lineage, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled(), ViewIndex: r.view.Index}
 	status.Replicas, status.Committed, status.Removed = r.describeMembers(), r.membershipAt(r.applied.Index), r.wasRemoved()
 	switch {
 	case r.node == nil || r.ticks < r.twinUntil && r.stage != Trusted || r.leadTerm == 0 && r.silence >= missingTicks:

@@ -34,6 +34,9 @@ func (r *Replica) unableToTakePart(members []Member) string {
 	switch {
 	case r.ticks < r.twinUntil:
 		return fmt.Sprintf("another process has started as root %d, on this machine or another: stop one of the two", r.config.ID)
+	case r.hasWithdrawn():
+		return fmt.Sprintf("root %d lacks a saved change of the roots, so it was removed or rolled back: if today's roots have their disks, start those, and replace or retire this one; "+
+			"otherwise restore a backup, or start all of these roots and give one --accept-loss", r.config.ID)
 	case r.view.Role(r.config.ID) == Outside:
 		return fmt.Sprintf("the cluster has no root %d: add it with `wattlease root add`", r.config.ID)
 	case len(otherVersion) > 0:

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,8 +40,6 @@ type directory struct {
 	epoch     atomic.Uint64 // the state's
 	recovered atomic.Bool   // that epoch began with a recovery
 	list      atomic.Pointer[wire.RootList]
-
-	outdated sync.Once // warns that a manager knows a later one
 
 	telling atomic.Bool // the agents are being asked to fetch it
 }
@@ -136,14 +133,7 @@ func (s *Server) isFromStranger(m wire.Message) bool {
 // lacks any lowering since, and must give out nothing. Only removed and rolled-back roots together can elect such a one.
 func (s *Server) showsLaterRoots(m wire.Message) bool {
 	hello, isHello := m.(*wire.Hello)
-	if !isHello || hello.Roots.Has.Epoch != s.Roots().Epoch || !s.Replicas().Leading || s.replica.KnowsChange(hello.Roots.Has.Index) {
-		return false
-	}
-	s.directory.outdated.Do(func() {
-		s.config.Log.Error("a manager knows of later roots than this leader does, so it is not served. " +
-			"If these roots were removed or rolled back, stop them, empty their data directories, and start today's")
-	})
-	return true
+	return isHello && hello.Roots.Has.Epoch == s.directory.epoch.Load() && s.Replicas().Leading && !s.replica.RemindOfChange(hello.Roots.Has.Index)
 }
 
 // holdChanges keeps the voters as they are while this root lacks records of jobs, or tells the agents of a new root.

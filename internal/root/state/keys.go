@@ -22,6 +22,9 @@ type NodeKey struct {
 	Latest bool `cbor:",omitempty"`
 
 	Revoked bool `cbor:",omitempty"` // no key with that serial was handed out
+
+	// Unknown says that the name was revoked after a recovery that knew no such node. It may be that of a lost circuit.
+	Unknown bool `cbor:",omitempty" format:"5"`
 }
 
 // KeySerial returns the serial of a node's valid key. That of the key from `init` is 0.
@@ -45,12 +48,15 @@ func (s *State) UnusedKeys() []NodeKey {
 // Any other name is taken for a slip, except while lost revocations are being repeated: the name may have been lost with them.
 func (s *State) planEndKeys(names []string, r *Request) (func(), *Refusal) {
 	var members []*Node
-	kind := r.Kind
+	kind, unknown := r.Kind, map[string]bool{}
 	for _, name := range names {
-		_, hadKey := s.keys[name]
-		mayHaveKey := hadKey || r.WereRemoved || s.Doubts.Has(DoubtKeys) && kind == RevokeKeys
-		if !mayHaveKey && s.registered(name) == nil && !s.HasFloor(name) {
+		key, hadKey := s.keys[name]
+		isNew := !hadKey && !r.WereRemoved && s.registered(name) == nil && !s.HasFloor(name)
+		if isNew && (kind != RevokeKeys || !s.Doubts.Has(DoubtKeys)) {
 			return nil, unknownName(name)
+		}
+		if key.Unknown || isNew && s.Format() >= Format5 {
+			unknown[name] = kind == RevokeKeys
 		}
 		if n := s.nodes[name]; n != nil {
 			members = append(members, n)
@@ -58,11 +64,31 @@ func (s *State) planEndKeys(names []string, r *Request) (func(), *Refusal) {
 	}
 	return func() {
 		for _, name := range names {
-			s.setKey(NodeKey{Node: name, Serial: max(s.Revision, s.KeySerial(name)+1), Latest: true, Revoked: kind == RevokeKeys})
-			s.unusedKeys[name] = true
+			s.endKey(NodeKey{Node: name, Revoked: kind == RevokeKeys, Unknown: unknown[name]})
 		}
 		s.await(kind, members)
 	}, nil
+}
+
+func (s *State) endKey(key NodeKey) {
+	key.Serial, key.Latest = max(s.Revision, s.KeySerial(key.Node)+1), true
+	s.setKey(key)
+	s.unusedKeys[key.Node] = true
+}
+
+// finishRevocation ends the keys of a circuit whose name was revoked before the circuit was added again. Keys that were issued since stay.
+func (s *State) finishRevocation(c *Circuit) {
+	revoked := s.keys[c.Name]
+	if !revoked.Unknown || s.registered(c.Name) != nil || s.HasFloor(c.Name) {
+		return
+	}
+	revoked.Unknown = false
+	s.keys[c.Name] = revoked
+	_ = hostlist.Each(c.Nodes, func(name []byte) { // the circuit was checked
+		if key := s.keys[string(name)]; !key.Latest || key.Serial < revoked.Serial {
+			s.endKey(NodeKey{Node: string(name), Revoked: true})
+		}
+	})
 }
 
 // rememberKey is called when a node is removed. Its key stays valid, so that its floor is reserved

@@ -65,3 +65,16 @@ func TestARevocationCanBeRepeatedForANameThatTheBackupLacks(t *testing.T) {
 		t.Error("its key still works")
 	}
 }
+
+func TestARevocationOfALostCircuitEndsItsKeysOnceItIsAddedAgain(t *testing.T) {
+	a := newAsked(t).recovered(100_000)
+	a.Doubts |= DoubtKeys
+	a.ask(Request{Kind: RevokeKeys, Nodes: "rack7"}, "")
+	a.ask(Request{Kind: RotateKey, Nodes: "n002"}, "")
+	issued := a.KeySerial("n002")
+	a = a.restored()
+	a.ask(Request{Kind: AddCircuit, Name: "rack7", Nodes: "n[001-002]", Watts: 10_000}, "")
+	if a.KeySerial("n001") == 0 || a.KeySerial("n002") != issued || a.KeySerial("n003") != 0 {
+		t.Errorf("the keys are %+v", a.keys)
+	}
+}

@@ -37,6 +37,9 @@ func (s *State) planCircuits(r *Request) (func(), *Refusal) {
 	return func() {
 		s.rewire(w)
 		s.setLimits(r.Kind, w.limits)
+		for _, c := range w.listed {
+			s.finishRevocation(c)
+		}
 	}, refusal
 }
 

@@ -8,6 +8,7 @@
 
 **Fix.** No loss is accepted while a peer says that it misses a member unknown here. `--without` gives that one up.
 
-**Left.** A peer says so only after a second of silence. If the loss is accepted sooner, the old disk must be emptied by hand.
+**What the first fix missed.** A peer said so only after a second of silence, so a loss that was accepted sooner still left no leader. An empty root now names at once the members that the other's log lacks.
+Waiting 1.4 s before any acceptance was built too, and dropped: it slowed every recovery, past the limits of four tests.
 
-**Tests.** `TestAnOldLogAcceptsNoLossWhileAPeerMissesALaterMember`.
+**Tests.** `TestAnOldLogAcceptsNoLossWhileAPeerMissesALaterMember` and `TestAnOldLogAcceptsNoLossJustAfterALaterMemberFellSilent`.

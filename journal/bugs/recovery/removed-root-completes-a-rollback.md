@@ -1,4 +1,4 @@
-# A removed root completed a rollback (partly open)
+# A removed root completed a rollback
 
 **Found by** an independent test of recoveries, by a model.
 
@@ -6,8 +6,17 @@
 
 **Cause.** The three were all the members that their logs knew, so they went on in a later term.
 
-**Fix.** A root takes a peer for foreign if that has gone on without a change of members that its own log shows to be committed. A leader serves no manager that knows a later list than it does. So the cap holds and the lowering survives, once an operator has emptied the old disks (`faults/recovery/rolled-back-founders-overwrite-nothing.sh`).
+**First fix.** A root takes a peer for foreign if that has gone on without a change of members that its own log shows to be committed. A leader serves no manager that knows a later list than it does. So the cap holds and the lowering survives, once an operator has emptied the old disks (`faults/recovery/rolled-back-founders-overwrite-nothing.sh`).
 
-**Left.** The old three still lead and answer until then, so the first script fails. Their disks are byte for byte those of a plain power cut, after which they must go on. To recover unasked they would have to delete their own data, with any changes that they have since confirmed. A manager with no cache is still served.
+The old three still led and answered until then.
 
-**Tests.** `TestFoundersThatGoOnAloneOverwriteNoLaterMembersLog`.
+**Fix.** A leader that is shown a later change of the roots, and can still commit an entry afterwards, is of a fork. It and its followers withdraw into a lineage of their own (`consensus/forks.go`).
+They answer nobody and delete nothing, and today's roots go on as if given `--without` them. The entry is needed because a leader that was only paused lacks such a change too.
+
+**What lost.** Emptying the old disks unasked would delete any change that the fork had confirmed. At first each of today's roots had to hear the fork itself, and the script still failed: the fork calls the removed root 3, and never the new one. They now pass the word on.
+
+**Cost.** Going back on purpose to images from before a change of the roots needs `--accept-loss`, unless the managers' caches are emptied first.
+
+**Left.** A fork that no manager with a cache reaches goes on leading. Its disks are byte for byte those of a plain power cut.
+
+**Tests.** `TestFoundersThatGoOnAloneOverwriteNoLaterMembersLog`, `TestTodaysMembersGoOnWithoutAFork` and `TestADeposedLeaderIsNoFork`.

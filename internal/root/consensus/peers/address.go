@@ -1,6 +1,10 @@
 package peers
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"wattlease/internal/root/consensus"
+)
 
 // Place is where a root was last reached.
 type Place struct {
@@ -38,6 +42,12 @@ func (a *address) candidates() []string {
 func (a *address) isSuperseded(address string) bool {
 	added := a.added.Load()
 	return added != nil && *added != address
+}
+
+// refuses reports whether a caller was removed, and would displace the root that has its number, as a twin.
+// This root's log may be the old one, though, and then the caller's hello shows that.
+func (a *address) refuses(claimed string, m consensus.Message, receiver Receiver) bool {
+	return a.isSuperseded(claimed) && !m.ShowsMove(receiver.Replicas(), claimed)
 }
 
 func (a *address) place() Place {

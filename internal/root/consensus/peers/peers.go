@@ -132,6 +132,7 @@ func (l *Links) Close() {
 type Receiver interface {
 	Receive(m consensus.Message)
 	HungUp(id int)
+	Replicas() consensus.Status
 }
 
 // Serve runs server under TLS until it is closed, for both HTTP clients and other
@@ -188,15 +189,15 @@ func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
 		if frame, err = readFrame(from, reuse(frame)); err != nil {
 			return err
 		}
-		if caller != nil && caller.isSuperseded(claimed) { // or it would displace that one, as a twin
+		var m consensus.Message
+		if err := m.UnmarshalBinary(frame); err != nil {
+			return err
+		}
+		if caller != nil && caller.refuses(claimed, m, receiver) {
 			return errSuperseded
 		}
 		if caller != nil {
 			caller.claimed.Store(&claimed) // at each message, since another machine may have called under that id meanwhile
-		}
-		var m consensus.Message
-		if err := m.UnmarshalBinary(frame); err != nil {
-			return err
 		}
 		if m.To != l.config.ID || l.routes[m.From] == nil {
 			l.misaddressed.Do(func() {
