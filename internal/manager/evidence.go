@@ -131,12 +131,13 @@ func (n *member) hearEvidence(now clock.Time, r *wire.Report) {
 	}
 }
 
-// unproven reports whether the roots should wait for the node's sensor. They
-// do not once they have it on record as overdrawn, which leaves it no range. A sound node may have none either.
+// unproven reports whether the roots should wait for the node's sensor.
 func (n *member) unproven(now clock.Time) bool {
-	onRecord := n.departing && n.lease.Most() == 0
-	return n.evidence.above > 0 && n.awaitedSensor(now) && !onRecord
+	return n.evidence.above > 0 && n.awaitedSensor(now) && !n.isOnRecord()
 }
+
+// isOnRecord reports whether the roots know the node as overdrawn, which leaves it no range. A sound node may have none either.
+func (n *member) isOnRecord() bool { return n.departing && n.lease.Most() == 0 }
 
 // awaitedSensor reports whether the node's doubt still counts. It outlasts any silence that costs no lease.
 func (n *member) awaitedSensor(now clock.Time) bool {

@@ -5,6 +5,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -21,6 +22,29 @@ type progress struct {
 	step        wire.Step
 	stepSent    bool
 	formerFloor power.Watts // the highest that its lease may have been granted above, until it has acknowledged the present one
+	capping     capping
+}
+
+// capping follows a node that was only watched. Nothing cuts it when that ends, and its earlier readings only pretended that it obeys.
+type capping struct {
+	version uint64     // the FloorVersion that this is about
+	began   clock.Time // when the manager learned of that
+	renewal uint64     // the first after a reading that was taken wholly since; 0 until one has come
+}
+
+// mayBeUncapped reports whether the node was only watched, and its sensor has yet to show whether it obeys.
+func (n *member) mayBeUncapped(now clock.Time) bool {
+	if !n.WasWatched {
+		return false
+	}
+	c := &n.capping
+	if c.version != n.FloorVersion {
+		*c = capping{version: n.FloorVersion, began: now}
+	}
+	if c.renewal == 0 && n.evidence.heard.Sub(c.began) > n.ackWait()+lease.Stretch(n.Timing.Window+n.Timing.Sample) {
+		c.renewal = n.enclave.manager.renewals.Next()
+	}
+	return c.renewal == 0 || n.evidence.above > 0 && n.evidence.since() <= c.renewal && !n.isOnRecord()
 }
 
 // release reports whether a leaving node may go. It waits for the node's sensor, as no other manager would know to.
@@ -41,9 +65,10 @@ func (e *enclave) reportProgress(now clock.Time) {
 		if n.release(now) {
 			step.Released, step.Answering = n.Leaving, n.heardLately(now)
 		}
-		if n.FloorPending && !n.lease.OwesFloor() && !n.aboveRange(now) {
+		sensed := n.FloorPending && !n.mayBeUncapped(now) && !n.aboveRange(now)
+		if sensed && !n.lease.OwesFloor() {
 			step.Floor = n.FloorVersion
-		} else if n.FloorPending && n.lease.FloorOnly() == n.FloorVersion && !n.aboveRange(now) {
+		} else if sensed && n.lease.FloorOnly() == n.FloorVersion {
 			step.Floor = n.FloorVersion + wire.FloorOnly
 		}
 		if step.Released != 0 || step.Floor != 0 {

@@ -153,7 +153,18 @@ func (l *limit) report() wire.Use {
 		l.wants, l.reported.Wants = *l.pool.Curve(), &l.wants
 		l.compared = comparison{level: l.pool.Level(), drift: l.pool.Drift()}
 	}
-	return l.reported
+	use := l.reported
+	if kept := use.Stuck - l.unshared(); kept > 0 && use.Wants != nil && use.Part == wire.Whole {
+		use.Wants = wantsBeyond(use.Wants, kept) // the root adds the two up
+	}
+	return use
+}
+
+// wantsBeyond returns what is wanted at each level, beyond some watts.
+func wantsBeyond(wants *water.Curve, watts power.Watts) *water.Curve {
+	var rest allocate.Demand
+	rest.Sum([]allocate.Claim{{Zones: []*allocate.Zone{{Wants: wants, Top: water.Top}}}}, watts, power.Max)
+	return &rest.Wants
 }
 
 func (e *enclave) totals(now clock.Time) (t wire.Totals) {

@@ -87,8 +87,26 @@ func (e *enclave) keepUp(now clock.Time) {
 
 // fit has the kernel scale the last targets down, where they pass a limit.
 func (e *enclave) fit(now clock.Time) {
+	e.spareKeepers(now)
 	if e.grants.Fit() {
 		e.revisitAll(now)
+	}
+}
+
+// spareKeepers first withdraws the offers of nodes that have fallen to their floors, as in an outage. They draw none of
+// those watts, so the scaling would otherwise cut the nodes that have kept their settings for nothing.
+func (e *enclave) spareKeepers(now clock.Time) {
+	for _, l := range e.limits {
+		if !l.OverOffered() || !slices.ContainsFunc(l.members, func(n *member) bool { return n.Keep }) {
+			continue
+		}
+		for _, n := range l.members {
+			if !n.Keep && n.lease.Offer() > 0 && 0 < n.sent.ends && n.sent.ends < now {
+				n.lease.Lower(0)
+				n.wake()
+				n.queue(now)
+			}
+		}
 	}
 }
 

@@ -66,11 +66,14 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	report := state.HallReport{HallID: m.HallID, Leader: m.Summary.Session, Terms: m.Terms, Census: state.Census{Nodes: m.Nodes}}
 	e := l.byName[m.Hall]
 	known := e != nil && e.Hall.Serial == m.Serial
-	if known {
+	switch {
+	case known && l.state.Outdates(e.Hall, &m.Terms):
+		l.sendFarewell(from, m)
+		return
+	case known:
 		e.complete(&report)
-	} else if m.Terms.Left && m.Serial <= l.state.Revision { // it was removed before it heard that the site knows
-		farewell := wire.Offer{Tenure: wire.Tenure{Session: report.Leader}, Leader: l.fence, Seq: m.Summary.Seen + 1}
-		l.root.out.Send(from, &wire.HallOffer{HallID: m.HallID, Left: true, Offer: farewell})
+	case m.Terms.Left && m.Serial <= l.state.Revision: // it was removed before it heard that the site knows
+		l.sendFarewell(from, m)
 	}
 	l.state.DropNewerFields(&report) // as the log would, or the terms would be news for ever
 	inOffice := known && e.Fence != 0 && e.Manager == report.Leader
@@ -98,6 +101,12 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	e.receiveSummary(now, from, &summary)
 	e.tenure.rival = rival{}
 	e.tenure.terms, e.tenure.unanswered, e.tenure.hall = m.Terms, m.Unanswered, HallView{int(m.Nodes), int(m.Jobs), m.Ceiling, m.Alone, e.tenure.ping.Usable}
+}
+
+// sendFarewell tells a cluster that has left to say no more.
+func (l *leader) sendFarewell(to netip.AddrPort, m *wire.HallSummary) {
+	farewell := wire.Offer{Tenure: wire.Tenure{Session: m.Summary.Session}, Leader: l.fence, Seq: m.Summary.Seen + 1}
+	l.root.out.Send(to, &wire.HallOffer{HallID: m.HallID, Left: true, Offer: farewell})
 }
 
 // isCopy reports whether a report is from a restored or rebuilt copy of the hall's cluster. That has no base, unlike a successor that was elected.

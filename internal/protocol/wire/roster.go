@@ -46,6 +46,7 @@ type Member struct {
 	Floor        power.Watts
 	FloorVersion uint64
 	FloorPending bool   // the root waits for the node to acknowledge FloorVersion
+	WasWatched   bool   // it also waits for a reading from after FloorVersion
 	Job          uint64 // the same for the nodes of one announced job; 0 for none
 	Priority     power.Priority
 	Parts        Parts
@@ -77,7 +78,7 @@ func (m *Member) fields(c *codec) {
 	number(c, &m.FloorVersion)
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
 	held := m.Hold != 0
-	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep)
+	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)

@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -83,4 +84,15 @@ func (l *Loan) unusable(o *wire.Offer, from power.Watts) power.Watts {
 // An offer with an unusable part would cut the very nodes that have kept their settings. It is taken all the same before the loan would be given up.
 func (l *Loan) awaitsCover(now clock.Time, o *wire.Offer, from power.Watts) bool {
 	return l.giveUp.Sub(now) > Silence && l.books.mostOffered() > l.books.spare && l.unusable(o, from) > 0
+}
+
+// seekCover lowers a new leader's offers to what the site still holds, and spares the watts that nodes have kept. The other
+// nodes have fallen already, so their managers acknowledge that at once, and all of the loan is then usable.
+func (l *Loan) seekCover(o *wire.Offer) {
+	machine, kept := &l.books.Cap().ledger, ledger.Stuck{}
+	for _, e := range l.books.enclaves {
+		kept[e.Whole().account] = e.Kept()
+	}
+	l.sought = max(l.sought, machine.Offered())
+	machine.FitAround(kept, l.books.spare+o.Held)
 }

@@ -47,7 +47,8 @@ type Loan struct {
 	stage  Stage
 	giveUp clock.Time
 	doubt  lease.Doubt
-	cover  *cover // nil if the site may have shrunk the loan
+	cover  *cover      // nil if the site may have shrunk the loan
+	sought power.Watts // what the offers summed to before seekCover, while it is Asking
 
 	asked     uint64      // the number of the newest question
 	questions []question  // the first after each read barrier, oldest first, for as long as an answer is of use
@@ -107,10 +108,10 @@ func (l *Loan) Watts() power.Watts { return l.newest.watts }
 // Offered returns the loan as the site counts it.
 func (l *Loan) Offered() power.Watts { return l.newest.offered }
 
-// Room returns what the hall's offers may sum to. While it is Asking, that is what they do sum to.
+// Room returns what the hall's offers may sum to. While it is Asking, that is what they have summed to.
 func (l *Loan) Room() power.Watts {
 	if l.stage == Asking {
-		return max(l.allowed(), l.books.Cap().ledger.Offered())
+		return max(l.allowed(), l.books.Cap().ledger.Offered(), l.sought)
 	}
 	return l.allowed()
 }
@@ -146,9 +147,14 @@ func (l *Loan) Accept(now clock.Time, o *wire.Offer, from power.Watts, usable bo
 	barrier, fresh := l.answeredBy(now, o)
 	if l.stage == Alone && fresh && usable && l.withinBase {
 		l.stage, l.giveUp, l.withinBase = Asking, now.Add(GiveUpAfter), false
+		l.sought = 0
 	}
-	if l.stage == Asking && fresh && usable && barrier >= l.books.answered && !l.awaitsCover(now, o, from) {
-		l.stage = Borrowing
+	if l.stage == Asking && fresh && usable && barrier >= l.books.answered {
+		if l.awaitsCover(now, o, from) {
+			l.seekCover(o)
+		} else {
+			l.stage = Borrowing
+		}
 	}
 	if l.stage != Borrowing {
 		return true

@@ -23,6 +23,8 @@ type floorSums struct {
 
 	watched  int         // how many of the machines are only watched
 	uncapped power.Watts // what those can draw beyond reserved and aside; see watching.go
+
+	wasWatched int // how many are as Node.WasWatched says
 }
 
 // lasting returns what the floors will need once every device that has power has answered.
@@ -31,12 +33,12 @@ func (f floorSums) lasting() power.Watts { return f.asked + f.found }
 func (f *floorSums) add(more floorSums) {
 	*f = floorSums{
 		f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.unmade + more.unmade, f.capacity + more.capacity,
-		f.overdrawn + more.overdrawn, f.aside + more.aside, f.watched + more.watched, f.uncapped + more.uncapped,
+		f.overdrawn + more.overdrawn, f.aside + more.aside, f.watched + more.watched, f.uncapped + more.uncapped, f.wasWatched + more.wasWatched,
 	}
 }
 
 func (f floorSums) negated() floorSums {
-	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.capacity, -f.overdrawn, -f.aside, -f.watched, -f.uncapped}
+	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.capacity, -f.overdrawn, -f.aside, -f.watched, -f.uncapped, -f.wasWatched}
 }
 
 // budget is a limit, the floors under it, and the most that is held above those.

@@ -49,6 +49,9 @@ func (n *Node) sums() floorSums {
 	if n.Hardware != nil && !n.Entering && !n.Guessed {
 		sums.unmade = sums.needed - sums.reserved
 	}
+	if n.WasWatched {
+		sums.wasWatched = 1
+	}
 	return sums.withOverdraw(n.Overdraw, n.Hardware).watchedIf(n.watched())
 }
 
@@ -184,7 +187,7 @@ func (s *State) awaitConfirmation(n *Node) {
 // confirmFloor frees an older, higher floor: the node has settled under the published one.
 func (s *State) confirmFloor(n *Node) {
 	n.Unconfirmed, n.Guessed, n.FoundFloor, n.Dormant = false, false, 0, 0
-	n.FormerHold, n.FloorOnly = 0, 0
+	n.FormerHold, n.FloorOnly, n.WasWatched = 0, 0, false
 	s.reserve(n, min(n.Reserved, n.Published)) // a new node's floor still waits for room
 	n.noteFloorDone()
 	s.touch(n)

@@ -37,10 +37,18 @@ func (s *State) TakesReport(r *HallReport) bool {
 	switch h := e.Hall; {
 	case h.Serial != r.Serial:
 		return false
+	case s.Outdates(h, &r.Terms):
+		return false
 	case r.Leader.Manager != e.Manager.Manager: // two clusters with one ticket would each take the base
 		return s.isVacant(e)
 	}
 	return r.Leader.Run > e.Manager.Run || r.Leader == e.Manager && (r.Terms != e.Hall.Terms || r.Census != e.Hall.Census || r.Shared)
+}
+
+// Outdates reports whether terms come from the restored backup of a hall that had left, and are of no use: that hall
+// has since joined again, or told that its nodes are capped. No other hall is settled with no base.
+func (s *State) Outdates(h *Hall, t *wire.HallTerms) bool {
+	return s.Format() >= Format5 && t.Left && t.Settled && t.Base.Watts == 0 && (!h.Terms.Left || h.Terms.Watched == 0)
 }
 
 // isVacant reports whether no cluster is known to have used a hall's ticket. One that has left still draws the base.

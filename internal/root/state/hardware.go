@@ -198,7 +198,7 @@ func (n *Node) floorUnder(sheet *datasheet.Sheet) power.Watts {
 
 func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
 	highest, timing, own := n.Range().Max, n.Timing(), n.ownFloor()
-	hold := n.givenHold()
+	hold, watched := n.givenHold(), n.Sheet.Mode == datasheet.Watch
 	s.dropDormantIfRefitted(n, sheet)
 	n.Floor, n.Sheet, n.HiddenFloor = n.floorUnder(sheet), sheet, 0
 	if own <= sheet.Min {
@@ -214,6 +214,10 @@ func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
 	}
 	if n.givenHold() != hold {
 		n.FormerHold = max(n.FormerHold, hold)
+		s.awaitConfirmation(n)
+	}
+	if watched && sheet.Mode != datasheet.Watch && n.Hardware != nil && s.Format() >= Format5 {
+		n.WasWatched = true
 		s.awaitConfirmation(n)
 	}
 	s.floorAsked(n)

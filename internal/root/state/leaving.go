@@ -88,7 +88,7 @@ func (s *State) keepCapWithinBase() {
 
 func (s *State) endTie() {
 	s.keepCapWithinBase()
-	if s.Format() >= Format5 && (s.Bound() || s.FormerTie == nil) { // a joining that failed must not hide the cluster's true place
+	if s.Format() >= Format5 && (s.Bound() || s.Tie.Parted || s.FormerTie == nil) { // a joining that failed must not hide the cluster's true place
 		s.FormerTie = &Tie{Ticket: Ticket{HallID: s.Tie.HallID, Digest: s.Tie.Digest}, Holder: s.Tie.Holder}
 	}
 	s.Tie = nil

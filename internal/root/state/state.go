@@ -200,6 +200,7 @@ type Node struct {
 	Clamped      bool        `cbor:",omitempty"` // its device cannot go up to Floor, so no room is kept for the rest; format 2 kept it
 	Guessed      bool        `cbor:",omitempty"` // Reserved is a recovery's guess
 	Unconfirmed  bool        // the device may not have Published yet
+	WasWatched   bool        `cbor:",omitempty" format:"5"` // it is capped now, but its sensor has yet to show that
 	FloorOnly    uint64      `cbor:",omitempty" format:"5"` // the last FloorVersion that it has confirmed but for keeping its setting; 0 once it confirms all
 	FoundFloor   power.Watts `cbor:",omitempty"`            // a higher floor that its device was found with, until it is gone
 	Overdraw     power.Watts `cbor:",omitempty"`            // what it drew when last seen above its grant, until it is seen within one

@@ -88,11 +88,11 @@ func (s *State) SpareOf(base power.Watts) power.Watts { return s.headroom(base, 
 // Terms returns what the site must know of a hall, but for whether it has left.
 func (s *State) Terms() wire.HallTerms {
 	t, f := s.Tie, s.floors
-	if t.Parted { // the site keeps the last word for good, so an overdraw would never end there
-		if f.overdrawn > 0 || slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Kind == SetHardware }) {
-			f.watched = max(f.watched, 1) // a node counts as capped only once its sensor shows that
-		}
-		f.aside, f.overdrawn = 0, 0
+	f.watched = max(f.watched, f.wasWatched) // a node counts as capped only once its sensor shows that
+
+	// The site keeps the last word for good, so an overdraw would never end there.
+	if t.Parted {
+		f.watched, f.aside, f.overdrawn = max(f.watched, f.overdrawn), 0, 0
 	}
 	terms := wire.HallTerms{
 		Base: t.Base, Settled: t.Settled, Linger: t.Linger, Declared: t.Declared, KnowsBase: t.Awaited.Watts != 0,
@@ -181,8 +181,12 @@ func (s *State) followTie(reservedBefore power.Watts) {
 
 // doubted returns a tie after a recovery, which may have lost a lowering of the base. Nothing is leased until the site has named it again.
 func (t *Tie) doubted() *Tie {
-	if t == nil || t.Parted {
+	if t == nil {
 		return nil
 	}
-	return &Tie{Ticket: t.Ticket, Joined: t.Joined, Holder: t.Holder, Leaving: t.Leaving, New: t.New, Former: t.LastBase()}
+	tie := &Tie{Ticket: t.Ticket, Joined: t.Joined, Holder: t.Holder, Leaving: t.Leaving, New: t.New, Former: t.LastBase()}
+	if t.Parted { // its own cap holds it, so it waits for no site
+		tie.Parted, tie.Joining, tie.Settled = true, true, true
+	}
+	return tie
 }

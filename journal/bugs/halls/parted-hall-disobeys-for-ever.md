@@ -12,4 +12,4 @@ Found by an independent test of the fixes of halls, by a model.
 
 **Cost.** None.
 
-The same test found that such a hall called its nodes capped before their sensors did, so the site called 295 kW enforced at 323 (`parted-hall-skips-its-sensors`). They now count as watched while their `node set` is pending or they overdraw. The script still fails, because that `node set` was itself called enforced after 38 ms, before the overdraw was seen. A plain leaving was also reported as a lost link (`leaving-hall-blames-its-link`, `TestAHallThatLeavesTellsOfNoLostLink`).
+The same test found that such a hall [called its nodes capped before their sensors did](parted-hall-skips-its-sensors.md). A plain leaving was also reported as a lost link (`leaving-hall-blames-its-link`, `TestAHallThatLeavesTellsOfNoLostLink`).

@@ -6,10 +6,18 @@
 
 **Fix.** While part of the loan is unusable, a new leader keeps its offers and confirms nothing, as it does before the site's first answer. That gives the site time to lend the rest again.
 
-**Cost.** The leader's first confirmations may wait up to 0.45 s. If the site cannot lend the rest by then, as when another hall must first give it back, the nodes are still cut for a while.
+**Cost.** The leader's first confirmations may wait up to 0.45 s.
 
 **A second, older cause** still failed one run in six, and most runs in which all 64 nodes kept their settings. Rounding cut the manager's offer by 38 W. The nodes' overdue leases then counted as stuck and came off the budget, though the same nodes took part in the sharing. Now they count once.
 Two other attempts did not help: asking for the whole loan until the first rebalance, and keeping all offers until the site had answered.
 If the hall's whole room falls under what its nodes have kept, the leader still cuts them to their floors first.
 
-**Tests.** `TestAHallThatReturnsCutsNoNodeThatKeptItsSetting` and `TestASlightCutAfterAnOutageTakesLittleFromNodesThatKeptTheirSettings`.
+**If another hall had to give the loan back first,** the nodes were still cut. In the simulator on `bmc` they fell from 2.75 kW to between 1.2 and 1.97. There were two more causes.
+
+- The hall's ledgers still held the watts of nodes that had long fallen. The new leader now lowers its offers to what the site holds, sparing what nodes may keep, and goes on sharing out the old sum meanwhile.
+  Sparing what the managers report as stuck did not work: that is unknown until they are heard, and can be zero.
+- A manager reported kept watts both as stuck and as wanted, so the root cut another enclave for them, and the site another hall. It now reports only the wants beyond them.
+
+The first of those fixes made the script fail again in 4 runs of 6, at 28 kW. A manager scaled all its nodes' offers down to the lower one, although most had fallen and drew none of theirs. It now withdraws those first.
+
+**Tests.** `TestAHallThatReturnsCutsNoKeepingNodeWhileAnotherGivesTheLoanBack`, `TestAHallThatReturnsCutsNoNodeThatKeptItsSetting` and `TestASlightCutAfterAnOutageTakesLittleFromNodesThatKeptTheirSettings`.

@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+func (s *siteScript) eastsTerms() wire.HallTerms { return s.log.state.Enclave(s.east.name).Hall.Terms }
+
+// partWithWatchedNode lets east leave while n1 is only watched.
+func (s *siteScript) partWithWatchedNode() {
+	s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n1", Mode: "watch"})
+	s.until("the site knows of the node", func() bool { return s.eastsTerms().Watched == 1 })
+	s.east.ask(state.Request{Kind: state.LeaveSite})
+	s.until("the hall has left", func() bool { return s.east.log.state.HasParted() })
+	s.wait(5 * time.Second)
+}
+
+func TestANodeCountsAsCappedOnlyOnceItsSensorShowsThat(t *testing.T) {
+	for _, device := range []string{"ideal", "inband", "bmc"} {
+		t.Run(device, func(t *testing.T) {
+			s := newSiteScript(t, device, 0)
+			s.partWithWatchedNode()
+			s.east.disobey(s.east.world.nodes[0])
+			q := s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n1", Mode: "simulate"})
+			s.await(15*time.Second, func() bool {
+				if q.answered && s.east.log.state.Enforced(q.result.Revision) || s.eastsTerms().Watched == 0 {
+					t.Fatal("the hall or the site takes the node for capped")
+				}
+				return false
+			})
+		})
+	}
+}
+
+func TestAHallThatHasLeftStillTellsOfItsWatchedNodeAfterARestore(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.partWithWatchedNode()
+	s.restoreEast(s.east.log.state.Snapshot())
+	if terms := s.eastsTerms(); !terms.Left || terms.Watched != 1 || !s.east.has(hallBase) {
+		t.Fatalf("the site has %+v, or the cluster does not use its cap", terms)
+	}
+	s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n1", Mode: "simulate"})
+	s.until("the site knows that it is capped", func() bool { return s.eastsTerms().Watched == 0 && s.east.log.state.Tie == nil })
+}
+
+func TestABackupOfAHallThatHadLeftEndsNoLaterJoining(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.partWithWatchedNode()
+	backup := s.east.log.state.Snapshot()
+	s.east.ask(state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.east.name)})
+	s.until("it has joined", func() bool { return !s.eastsTerms().Left && s.eastsTerms().Settled })
+	if s.restoreEast(backup); s.eastsTerms().Left || s.east.log.state.Tie != nil {
+		t.Fatal("the site has taken the old leaving, or the cluster goes on telling of it")
+	}
+}
+
+func (s *siteScript) restoreEast(backup []byte) {
+	s.east.restore(backup, hallBase)
+	s.wait(20 * time.Second)
+	for _, kind := range confirmations {
+		s.east.ask(state.Request{Kind: kind})
+	}
+	s.wait(15 * time.Second)
+}
