@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
@@ -11,7 +13,8 @@ import (
 )
 
 // Each hall has a checker of its own, as any cluster does. The site's checker takes their sums, and
-// holds each hall to its base and its loan, and all together to the site's cap.
+// holds each hall to its base and its loan, and all together to the site's cap. That covers a hall from the site's first word
+// of its joining until it has left and is removed or given another cap. A restore of the site keeps the earlier caps in force.
 
 // siteChecker judges a site after every step.
 type siteChecker struct {
@@ -20,6 +23,9 @@ type siteChecker struct {
 	state   *state.State // the last that was created
 	cap     watchedLimit
 	changed bool // the site's state has, since the last check
+
+	foundFloors power.Watts // what halls have told of floors beyond their bases, since the cap was last in force
+	inDoubt     bool        // the site was recovering at the last check, or had yet to account for a hall
 }
 
 // watchedHall is what the site's checker knows of one hall.
@@ -31,7 +37,14 @@ type watchedHall struct {
 	floors  power.Watts // reserved after its last entry
 	found   power.Watts // floors that it has found, and may not have made room for yet
 	foundAt clock.Time
+	excused power.Watts // as checkHall last returned
 	left    wire.HallID // that it has left in good order, until an operator sets its cap or joins it again
+	removed wire.HallID // the site's operator has said that it is off the feed
+
+	joining   wire.HallID // that it is joining, until it settles or comes to allow more than it did when it asked
+	joinsWith power.Watts // what it then allowed
+	announced bool        // the site has heard of that joining
+	reserved  power.Watts // by the site, after the site's last entry
 }
 
 // onCommit is an observer of entries alone.
@@ -71,6 +84,21 @@ func (h *watchedHall) followEntry(command state.Command, _ state.Result) {
 		h.found, h.foundAt = h.found+s.Floors()-h.floors, h.now
 	}
 	h.floors = s.Floors()
+	h.followJoining(command)
+}
+
+func (h *watchedHall) followJoining(command state.Command) {
+	switch s := h.log.state; {
+	case s.Tie == nil || !s.Tie.New || command.Genesis != nil:
+		h.joining = wire.HallID{}
+	case s.Tie.Joined == s.Revision:
+		h.joining, h.joinsWith, h.announced = s.Tie.HallID, s.Terms().Joining, false
+		h.removed = wire.HallID{}
+	case s.Terms().Joining > h.joinsWith:
+		h.joining = wire.HallID{}
+	default:
+		h.joinsWith = s.Terms().Joining
+	}
 }
 
 // followLeaving demands that a leaving hall's cap follows its base down, and takes such a fall for a lowering like any other.
@@ -101,47 +129,91 @@ func (c *siteChecker) committed(command state.Command, result state.Result) {
 	}
 	switch r := command.Request; {
 	case c.state != s:
-		c.cap.saved = []savedLimit{noLimit}
+		c.cap.saved = []savedLimit{{limit: max(c.cap.forLedger(), s.Floors()+s.Held())}}
+		save(0)
 		for _, h := range c.halls {
 			h.doubted = c.state != nil
+			if e := s.Enclave(h.name); e != nil && h.removed.Serial == e.Hall.Serial { // others may still have its base
+				c.cap.saved[0].excused += e.Hall.Floors()
+			}
 		}
 	case r != nil && r.Kind == state.SetCap && result == (state.Result{Revision: s.Revision}):
 		if save(s.Revision); s.Floors() > s.Cap && !s.Recovering {
 			c.fail("cap_change", "a cap of %d W was saved under bases of %d W", s.Cap, s.Floors())
 		}
-	case command.Update != nil && len(command.Update.Halls) > 0 && s.Floors() > c.cap.floors && c.mayFindFloors():
-		c.cap.saved = []savedLimit{noLimit}
+	case r != nil && r.Kind == state.RemoveHall && result == (state.Result{Revision: s.Revision}):
+		h := c.halls[slices.IndexFunc(c.halls, func(h *watchedHall) bool { return h.name == r.Name })]
+		h.removed = h.place()
+	case r != nil && r.Kind == state.ConfirmLimits && s.Cap != c.cap.limit:
+		save(0)
 	}
-	c.state, c.changed, c.cap.floors = s, true, s.Floors()
+	c.state, c.changed, c.cap.floors, c.cap.limit = s, true, s.Floors(), s.Cap
+	for _, h := range c.halls {
+		c.followRecord(h, command.Update)
+	}
 	for i, saved := range slices.Backward(c.cap.saved) {
 		if saved.revision != 0 && s.Enforced(saved.revision) {
 			c.cap.saved = append([]savedLimit{{limit: saved.limit}}, c.cap.saved[i+1:]...)
 			break
 		}
 	}
-	if s.CeilingEnforcement().Standing == state.InForce {
-		c.cap.saved = []savedLimit{{limit: s.Cap}}
+	if c.callsCapInForce() {
+		c.cap.saved, c.foundFloors = []savedLimit{{limit: s.Cap}}, 0
 	}
 }
 
-// mayFindFloors reports whether a hall may rightly tell the site of watts that it had not reserved.
-func (c *siteChecker) mayFindFloors() bool {
-	passesBase := func(e *state.Enclave) bool { return e.Hall.Terms.Floors > e.Hall.Reserved }
-	return len(c.log.state.Gaps) > 0 || slices.ContainsFunc(c.log.state.Enclaves, passesBase)
+func (c *siteChecker) callsCapInForce() bool {
+	return c.state.CeilingEnforcement().Standing == state.InForce
 }
 
-// record returns the site's record of a hall, if the site's promises cover that hall.
+// followRecord excuses exactly the watts that a hall has rightly told of, and that the site had not reserved:
+// a base that a recovery had lost, or floors that pass the base.
+func (c *siteChecker) followRecord(h *watchedHall, u *state.Update) {
+	e, before := c.state.Enclave(h.name), h.reserved
+	if h.reserved = 0; e == nil {
+		return
+	}
+	h.reserved = e.Hall.Floors()
+	if u == nil || !slices.ContainsFunc(u.Halls, func(r state.HallReport) bool { return r.Hall == h.name }) {
+		return
+	}
+	if own := h.log.state; h.joining.Serial == e.Hall.Serial && e.Manager.Run >= own.RankLead+own.Tie.Joined {
+		h.announced = true
+	}
+	switch found := max(h.reserved-before, 0); {
+	case e.Hall.Doubted && e.Hall.Published.Version == c.state.FenceAt(c.state.Revision) || h.doubted:
+		for i := range c.cap.saved {
+			c.cap.saved[i].excused += found
+		}
+	case e.Hall.Terms.Floors > e.Hall.Reserved:
+		c.foundFloors += found
+	}
+}
+
+// record returns the site's record of a hall, if the site must have accounted for that hall.
 func (c *siteChecker) record(h *watchedHall) *state.Enclave {
 	e := c.state.Enclave(h.name)
-	if e == nil || e.Hall.Serial != h.settled.Serial {
+	if e == nil || e.Hall.Serial != h.place().Serial {
 		return nil
 	}
 	// A hall that the backup lacks may be found at any time. Any other must be accounted for before the recovery ends.
-	h.doubted = h.doubted && !e.Hall.Settled() && (c.state.Recovering || c.state.Outcome(e.Hall.Serial).Lost)
+	h.doubted = h.doubted && !e.Hall.Settled() && (c.state.Recovering || c.state.Outcome(e.Hall.Serial).Lost || h.settled.Serial == 0)
 	if h.doubted {
 		return nil
 	}
 	return e
+}
+
+// place returns the hall that the cluster is, is known to be joining, or has left. It is zero if the site's promises do not cover the cluster.
+func (h *watchedHall) place() wire.HallID {
+	place := cmp.Or(h.settled, h.left)
+	if place == h.removed {
+		place = wire.HallID{}
+	}
+	if h.announced {
+		return cmp.Or(place, h.joining)
+	}
+	return place
 }
 
 func (c *siteChecker) check() {
@@ -156,30 +228,54 @@ func (c *siteChecker) check() {
 	if c.state == nil {
 		return
 	}
-	var settings, bounds power.Watts
-	within, settle := loweringLimit, c.halls[0].settle
-	c.cap.needed, c.cap.stuck = c.state.Floors(), 0
+	settle := c.sumHalls()
+	c.waitOutDoubts(settle)
+	c.cap.waitForRoom(c.world, settle, func() { c.changed = true })
+	forSettings, forBounds := c.cap.inForce(c.now, loweringLimit), c.cap.inForce(c.now, loweringLimit+settle)
+	switch held := c.state.Floors() + c.state.Held(); {
+	case c.cap.settings > forSettings:
+		c.fail("cap", "the site's settings may sum to %d W with %d W in force", c.cap.settings, forSettings)
+	case c.cap.bounds > forBounds:
+		c.fail("cap", "the site's bounds may sum to %d W with %d W in force", c.cap.bounds, forBounds)
+	case held > c.cap.forLedger()+c.foundFloors:
+		c.fail("cap", "the site's ledger holds %d W with %d W in force", held, c.cap.forLedger())
+	}
+}
+
+// sumHalls adds up what the halls may have, and returns how long the slowest takes to settle.
+func (c *siteChecker) sumHalls() time.Duration {
+	sum, settle := &c.cap, c.halls[0].settle
+	sum.settings, sum.bounds, sum.needed, sum.stuck = 0, 0, c.state.Floors(), 0
 	for _, h := range c.halls {
 		c.checkLeft(h)
-		e := c.record(h)
-		if e == nil {
+		var excused, base power.Watts
+		switch e := c.record(h); {
+		case e != nil:
+			excused, base = c.checkHall(h, e), e.Hall.Reserved
+		case h.doubted && h.place().Serial != 0 && h.place() != h.joining && c.state.Recovering:
+			excused = max(h.found, h.excused)
+		default:
 			continue
 		}
-		excused := c.checkHall(h, e)
-		settings, bounds, settle = settings+h.theCap().settings-excused, bounds+h.theCap().bounds-excused, max(settle, h.settle)
-		c.cap.stuck += max(h.theCap().needed+h.theCap().stuck-excused-e.Hall.Reserved, 0) // the site's floors are the bases
+		own := h.theCap()
+		sum.settings, sum.bounds, settle = sum.settings+own.settings-excused, sum.bounds+own.bounds-excused, max(settle, h.settle)
+		sum.stuck += max(own.needed+own.stuck-excused-base, 0) // the site's floors are the bases
 	}
-	if c.cap.saved[0] == noLimit {
-		within = forGood
+	return settle
+}
+
+// waitOutDoubts lets the time for each cap begin once a restored site has heard all its halls.
+func (c *siteChecker) waitOutDoubts(settle time.Duration) {
+	was := c.inDoubt
+	c.inDoubt = c.state.Recovering || slices.ContainsFunc(c.state.Enclaves, func(e *state.Enclave) bool { return e.Hall.Doubted })
+	if was || c.inDoubt {
+		for i := 1; i < len(c.cap.saved); i++ {
+			c.cap.saved[i].at = max(c.cap.saved[i].at, c.now)
+		}
 	}
-	c.cap.waitForRoom(c.world, settle, func() { c.changed = true })
-	switch held := c.state.Floors() + c.state.Held(); {
-	case settings > c.cap.inForce(c.now, within):
-		c.fail("cap", "the site's settings may sum to %d W with %d W in force", settings, c.cap.inForce(c.now, within))
-	case bounds > c.cap.inForce(c.now, within+settle):
-		c.fail("cap", "the site's bounds may sum to %d W with %d W in force", bounds, c.cap.inForce(c.now, within+settle))
-	case held > c.cap.forLedger():
-		c.fail("cap", "the site's ledger holds %d W with %d W in force", held, c.cap.forLedger())
+	if was && !c.inDoubt {
+		c.after(loweringLimit, func() { c.changed = true })
+		c.after(loweringLimit+settle, func() { c.changed = true })
 	}
 }
 
@@ -191,15 +287,22 @@ func (c *siteChecker) checkLeft(h *watchedHall) {
 	}
 }
 
-// checkHall holds a hall to what the site's ledger has for it. It returns the floors that the site may not have made room for yet.
+// checkHall holds a hall to what the site's ledger has for it. It returns the watts that the site may not have made room for yet.
 func (c *siteChecker) checkHall(h *watchedHall, e *state.Enclave) (excused power.Watts) {
-	allowed := e.Hall.Reserved + e.Held
+	var joining power.Watts // a joining hall keeps what it had, and the site must say so
+	if h.place() == h.joining && e.Joining() > 0 {
+		joining = e.Hall.Terms.Joining - e.Hall.Reserved - e.Held
+	}
+	allowed := e.Hall.Reserved + e.Held + joining
 	if s := h.log.state; s.Created() && s.Floors()+s.Held() <= e.Hall.Reserved+e.Offer && c.now.Sub(h.foundAt) > loweringLimit+h.settle {
 		h.found = 0
 	}
 	excused = max(h.found, h.floors-e.Hall.Reserved)
 	if bounds := h.theCap().bounds; bounds > allowed+excused {
 		c.fail("cap", "the nodes of %s may have %d W, but the site holds a base of %d W and a loan of %d W: %s", h.name, bounds, e.Hall.Reserved, e.Held, h.potentials())
+	}
+	if h.excused = excused; !c.callsCapInForce() {
+		excused += joining
 	}
 	return excused
 }

@@ -96,7 +96,45 @@ func runSite(seed uint64, trace Trace) (failure *Failure) {
 		s.runSiteStorm()
 	}
 	s.demandSiteRecovery()
+	if s.failure == nil && s.chance(0.25) {
+		pick(s.world, s.runSiteDisobedience, s.runForcedParting)(pick(s.world, s.halls...))
+		s.healAll()
+		s.demandSiteOrder()
+	}
 	return nil
+}
+
+// runSiteDisobedience has a device ignore its grants, and demands that the site calls no lowering enforced that the devices pass.
+func (s *siteStorm) runSiteDisobedience(h *watchedHall) {
+	n := h.world.nodes[0]
+	if _, saved := n.reserve(h.log.state); saved == nil || n.unpowered || n.guard != nil {
+		return
+	}
+	obey := h.disobey(n)
+	defer obey()
+	if !s.await(loweringLimit, func() bool { return s.log.state.Overdraws().Machines > 0 }) { // it has its highest setting anyway
+		return
+	}
+	s.run(s.span(0, time.Second))
+	pick(s.world, s.changeBase, s.harmLeader, s.cutLink)(h)
+	limit := s.watts(s.log.state.LowestCap(), max(s.log.state.Cap, s.log.state.LowestCap()))
+	q := s.ask(state.Request{Kind: state.SetCap, Watts: limit})
+	s.run(loweringLimit)
+	site := s.log.state
+	if q.answered && q.result.Refusal == nil && site.Enforced(q.result.Revision) && site.Cap == limit {
+		own := h.log.state
+		if least := site.Floors() - site.Enclave(h.name).Hall.Floors() + own.Floors() + own.Overdraws().SetAside; least > limit {
+			s.fail("cap_change", "a cap of %d W is called enforced, though the bases and a device that disobeys take %d W", limit, least)
+		}
+	}
+}
+
+// runForcedParting has a hall leave without the site's word, or behind a cut. Its operator then joins it again.
+func (s *siteStorm) runForcedParting(h *watchedHall) {
+	pick(s.world, s.changeBase, s.harmLeader, s.cutLink, s.lowerSiteCap)(h)
+	s.run(s.span(0, time.Second))
+	h.ask(state.Request{Kind: state.LeaveSite, Force: true})
+	s.run(loweringLimit)
 }
 
 // assemble starts every cluster by itself, and then brings the running halls under the site.

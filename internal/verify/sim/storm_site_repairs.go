@@ -21,11 +21,7 @@ func (l *layout) extremes() (all datasheet.Range) {
 
 // demandSiteRecovery ends the faults, and demands that every hall is soon under the site again and that they use its whole cap.
 func (s *siteStorm) demandSiteRecovery() {
-	s.heal()
-	limit, slowest := reuseLimit, datasheet.Timing{}
-	for _, h := range s.halls {
-		h.heal()
-	}
+	s.healAll()
 	for _, h := range s.halls {
 		if h.holding {
 			h.freeHeldWatts()
@@ -34,20 +30,42 @@ func (s *siteStorm) demandSiteRecovery() {
 		for _, n := range h.world.nodes {
 			h.setDemand(n, highest)
 		}
-		if slowest = slowest.Slower(h.slowest()); h.rearranged || s.recovered {
-			limit = 2 * findingLimit // a site's recovery waits for its halls'
-		}
 	}
 	s.keepRepairingSite()
-	// A hall that has left must go down to its base, be added again, and settle, and each step waits for its devices.
-	if !s.await(limit+3*reuse.Delays(slowest), func() bool { return s.siteDisorder() == "" }) {
-		s.fail("reuse", "after a healthy %v, %s", limit, s.siteDisorder())
-	}
-	if !s.await(reuseLimit+reuse.Delays(slowest)+reuse.ReactionTime, func() bool { return s.strandedAtSite() == "" }) {
+	s.demandSiteOrder()
+	if !s.await(reuseLimit+reuse.Delays(s.slowestHall())+reuse.ReactionTime, func() bool { return s.strandedAtSite() == "" }) {
 		s.fail("reuse", "after a healthy %v, %s", reuseLimit, s.strandedAtSite())
 	}
 	if s.await(reuseLimit, func() bool { return !s.unanswered() }) {
 		s.checkHistory()
+	}
+}
+
+func (s *siteStorm) healAll() {
+	s.heal()
+	for _, h := range s.halls {
+		h.heal()
+	}
+}
+
+func (s *siteStorm) slowestHall() (slowest datasheet.Timing) {
+	for _, h := range s.halls {
+		slowest = slowest.Slower(h.slowest())
+	}
+	return slowest
+}
+
+// demandSiteOrder demands that soon every hall is under the site, and nothing is pending at either level.
+func (s *siteStorm) demandSiteOrder() {
+	limit, slowest := reuseLimit, s.slowestHall()
+	for _, h := range s.halls {
+		if h.rearranged || s.recovered {
+			limit = 2 * findingLimit // a site's recovery waits for its halls'
+		}
+	}
+	// A hall that has left must go down to its base, be added again, and settle, and each step waits for its devices.
+	if !s.await(limit+3*reuse.Delays(slowest), func() bool { return s.siteDisorder() == "" }) {
+		s.fail("reuse", "after a healthy %v, %s", limit, s.siteDisorder())
 	}
 }
 
