@@ -47,6 +47,7 @@ func (c *auditCommand) watch(ctx context.Context) error {
 	watcher := watch.Watcher{
 		Now:      time.Now,
 		Devices:  func() ([]hardware.State, error) { return c.read("") },
+		Label:    func(node string) []string { return hardware.Label(c.Devices, node) },
 		Cap:      func(context.Context) (api.Cap, error) { return api.Cap{CapW: int64(c.Cap)}, nil },
 		Circuits: func(context.Context, string) (api.Circuits, error) { return api.Circuits{}, nil },
 	}

@@ -73,6 +73,12 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer release()
+	for _, name := range names {
+		if err := hardware.SetLabel(c.Devices, name, config.Roots); err != nil {
+			agents.Log.Warn("the devices cannot be labelled, so `wattlease audit --watch` may take them for another hall's", "cause", err)
+			break
+		}
+	}
 	return c.serve(ctx, agents)
 }
 

@@ -21,6 +21,7 @@ import (
 // Watcher takes one look after another at a set of devices.
 type Watcher struct {
 	Devices  func() ([]hardware.State, error)
+	Label    func(node string) []string // as in package hardware; it is asked only in a hall
 	Cap      func(context.Context) (api.Cap, error)
 	Circuits func(ctx context.Context, name string) (api.Circuits, error)
 	// Nodes and Status may be nil, and then every device counts.
@@ -34,6 +35,7 @@ type Watcher struct {
 	powered  map[string]bool // of each node that the roots have listed: it still is, and is not off or waiting to be switched on
 	keeping  map[string]bool // the nodes whose settings need no deadline
 	isHall   bool
+	roots    []api.Root
 	listedAt *version // likewise
 }
 
@@ -113,9 +115,17 @@ func (w *Watcher) Look(ctx context.Context) (Look, error) {
 	return look, nil
 }
 
+// isOfAnotherHall goes by the device's label, unless the hall has its node powered. With no label, it goes by whether the node was ever listed.
 func (w *Watcher) isOfAnotherHall(s hardware.State) bool {
-	_, listed := w.powered[s.Node]
-	return w.isHall && !listed
+	powered, listed := w.powered[s.Node]
+	if !w.isHall || powered {
+		return false
+	}
+	label := w.Label(s.Node)
+	if len(label) == 0 {
+		return !listed
+	}
+	return !slices.ContainsFunc(w.roots, func(r api.Root) bool { return slices.Contains(label, r.Address) })
 }
 
 // mayKeep reports whether a device's setting has no deadline, and the roots are not known to forbid that.
@@ -150,6 +160,7 @@ func (w *Watcher) hearNodes(ctx context.Context, now version) error {
 	}
 	before := w.powered
 	w.powered, w.keeping, w.isHall, w.listedAt = map[string]bool{}, map[string]bool{}, status.Site != nil, &now
+	w.roots = status.Roots
 	for name := range before {
 		w.powered[name] = false
 	}

@@ -172,8 +172,29 @@ func TestAHallIsJudgedByItsOwnDevices(t *testing.T) {
 		devices := []hardware.State{device("a", own, 1), device("of-another-hall", 3000, 1)}
 		w := watcherOf([2][]hardware.State{devices, devices}, api.Cap{CapW: 2000}, false)
 		w.Status = func(context.Context) (api.Status, error) { return api.Status{Site: &api.Site{}}, nil }
+		w.Label = func(string) []string { return nil }
 		if look, err := w.Look(t.Context()); err != nil || len(look.Violations) > 0 != broken || look.Nodes != 1 {
 			t.Errorf("at %v: got %v, %v", own, look, err)
+		}
+	}
+}
+
+func TestAHallCountsAnUnpoweredNodesDeviceByItsLabel(t *testing.T) {
+	for _, node := range []string{"off", "never-listed"} {
+		dir := t.TempDir()
+		for root, broken := range map[string]bool{"own:7400": true, "other:7400": false} {
+			if err := hardware.SetLabel(dir, node, []string{"", root}); err != nil {
+				t.Fatal(err)
+			}
+			devices := []hardware.State{device("a", 2000, 1), device(node, 3000, 1)}
+			w := watcherOf([2][]hardware.State{devices, devices}, api.Cap{CapW: 2000}, false)
+			w.Label = func(node string) []string { return hardware.Label(dir, node) }
+			w.Status = func(context.Context) (api.Status, error) {
+				return api.Status{Site: &api.Site{}, Roots: []api.Root{{Address: "own:7400"}}}, nil
+			}
+			if look, err := w.Look(t.Context()); err != nil || len(look.Violations) > 0 != broken {
+				t.Errorf("%s under %s: got %v, %v", node, root, look, err)
+			}
 		}
 	}
 }

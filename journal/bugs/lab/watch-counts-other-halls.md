@@ -10,4 +10,4 @@
 
 **Test:** `TestAHallIsJudgedByItsOwnDevices`.
 
-**Cost.** In a hall, the watch misses a lease on a node that was dropped before it began.
+**Cost.** In a hall, the watch missed a lease on a node that was dropped before it began, [until devices got labels](watch-counts-node-that-changed-halls.md).
