@@ -51,6 +51,7 @@ func (c *enforceCommand) configure(log *slog.Logger) (guardd.Config, error) {
 	if err := c.remember(); err != nil { // A full disk must not hold up the floor.
 		log.Warn("`restore` may be unable to tell the cluster", "error", err)
 	}
+	config.Answered = c.rememberCluster
 	return config, nil
 }
 

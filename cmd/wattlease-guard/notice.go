@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -21,8 +22,12 @@ import (
 // The cluster counts a silent node at its last grant, which a restored node passes. So `restore` first runs the last guard
 // again, in watch mode. The agent tells the roots, which count the node at its highest setting and cut the others for it.
 
-// noticeTime covers a guard's start, its agent's announcement and a lowering.
-const noticeTime = 10 * time.Second
+// answerTime covers a guard's start, its agent's announcement and an election. roomTime covers a lowering and the devices' settling.
+const answerTime, roomTime = 15 * time.Second, 8 * time.Second
+
+var errNoAnswer = errors.New("the agent is stopped, or has had no answer")
+
+func (f originalsFlag) clusterFile() string { return f.Originals + ".cluster" }
 
 func (f originalsFlag) lastGuardFile() string { return f.Originals + ".guard" }
 
@@ -73,26 +78,55 @@ func (c *restoreCommand) checkNotice() error {
 		"or say `wattlease node set --mode watch` and then `restore --no-notice`")
 }
 
-// giveNotice watches for noticeTime, if an agent has used a guard since the machine booted.
+// rememberCluster notes that the node has been in a cluster, since the floor file ends with a boot.
+func (c *guardFlags) rememberCluster() {
+	_ = os.WriteFile(c.clusterFile(), nil, 0o644) // The log has told of a disk that takes no file.
+}
+
+// mayBeInCluster reports whether a cluster has ever answered, or an agent has used a guard since the machine booted.
+func (g *lastGuard) mayBeInCluster() bool {
+	return slices.ContainsFunc([]string{g.clusterFile(), g.floorFile()}, func(path string) bool {
+		_, err := os.Stat(path)
+		return !errors.Is(err, fs.ErrNotExist)
+	})
+}
+
+// giveNotice returns nil once the cluster has made room for the node, or if it is in none.
 func (c *restoreCommand) giveNotice(ctx context.Context) error {
-	if c.NoNotice {
+	text, err := os.ReadFile(c.lastGuardFile())
+	if c.NoNotice || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	text, err := os.ReadFile(c.lastGuardFile())
 	var last lastGuard
 	if err == nil {
 		err = json.Unmarshal(text, &last)
 	}
-	if err == nil {
-		_, err = os.Stat(last.floorFile())
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	if err != nil || !last.mayBeInCluster() {
 		return err
 	}
-	fmt.Printf("watching for %v, so that the agent can tell the cluster that this node is no longer capped\n", noticeTime)
-	ctx, cancel := context.WithTimeout(ctx, noticeTime)
-	defer cancel()
-	return last.serve(ctx, last.configure)
+	fmt.Println("watching until the agent has told the cluster that this node is no longer capped")
+	return watchUntilCounted(ctx, func(ctx context.Context, answered func()) error {
+		return last.serve(ctx, func(log *slog.Logger) (guardd.Config, error) {
+			config, err := last.configure(log)
+			config.Answered = answered
+			return config, err
+		})
+	})
+}
+
+// watchUntilCounted runs a guard until roomTime after the cluster has answered, and fails if it does not within answerTime.
+func watchUntilCounted(ctx context.Context, watch func(ctx context.Context, answered func()) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	unanswered := time.AfterFunc(answerTime, func() { stop(errNoAnswer) })
+	defer unanswered.Stop()
+	err := watch(ctx, func() {
+		if unanswered.Stop() {
+			time.AfterFunc(roomTime, func() { stop(nil) })
+		}
+	})
+	if errors.Is(context.Cause(ctx), errNoAnswer) {
+		return errNoAnswer
+	}
+	return err
 }

@@ -31,7 +31,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if err := c.giveNotice(ctx); err != nil {
-		fmt.Fprintf(os.Stderr, "wattlease-guard: could not watch (%v); if the node is still in a cluster, say `wattlease node set --mode watch`\n", err)
+		return fmt.Errorf("nothing was restored, since the cluster could not be told: %w. Try again while the agent runs and reaches it. "+
+			"Or give --no-notice, if the node is in no cluster or you have said `wattlease node set --mode watch`", err)
 	}
 	if ctx.Err() != nil {
 		return errors.New("interrupted, so nothing was restored")
@@ -45,6 +46,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return errors.Join(err, unreached)
 	}
 	_ = os.Remove(c.lastGuardFile()) // If it stays, the next restore only takes longer.
+	_ = os.Remove(c.clusterFile())   // Likewise.
 	if len(restored) == 0 {
 		fmt.Printf("nothing to restore: no limits are saved in %s\n", c.Originals)
 	}

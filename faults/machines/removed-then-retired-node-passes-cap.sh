@@ -5,7 +5,7 @@
 source "$(dirname "$0")/../lib/lib.sh"; source "$(dirname "$0")/../lib/partslib.sh"
 for n in r1 r2; do meter $n caps; done
 CAP=4.4kW cluster 2 enforce --boot 1.2kW
-await 30 '(($(limits r1 r2) > 4300 && $(limits r1 r2) <= 4400))' || exit 2; sleep 2
+await 30 '(($(limits r1 r2) > 4300 && $(limits r1 r2) <= 4400 && $(limits r1) > 1200 && $(limits r2) > 1200))' || exit 2; sleep 2
 [ -n "$CONTROL" ] || wl node remove r1 || exit 2
 stop guardr1; "$GUARD" restore --sysfs "$T/r1/sys" --originals "$T/r1/originals.json" || exit 2
 sleep 15; wl status; echo "the limits add up to $(limits r1 r2)W"

@@ -13,7 +13,7 @@ real() {
 }
 for n in r1 r2; do meter $n caps; done
 CAP=4.4kW cluster 2 enforce --boot 1.2kW
-await 30 '(($(limits r1 r2) > 4300 && $(limits r1 r2) <= 4400))' || { tail "$D"/*r1.log; exit 2; }; sleep 2
+await 30 '(($(limits r1 r2) > 4300 && $(limits r1 r2) <= 4400 && $(limits r1) > 1200 && $(limits r2) > 1200))' || { tail "$D"/*r1.log; exit 2; }; sleep 2
 stop guardr1; ${CONTROL:+"${in_group[@]}"} "$GUARD" restore --sysfs "$T/r1/sys" --originals "$T/r1/originals.json"; (($? < 2)) || exit 2
 sleep 15; wl status; tail -3 "$D/agentr1.log"; echo "the limits add up to $(limits r1 r2)W"
 (($(limits r1 r2) <= 4400)) || wl status --json | jq -e '.standing != "enforced"' || exit 1

@@ -73,3 +73,29 @@ func TestAStraysKeptSettingIsFreedOnlyByALaterWordOfTheSameRun(t *testing.T) {
 		}
 	}
 }
+
+func TestAStraysReserveFollowsItsFallHoweverThatIsHeard(t *testing.T) {
+	for name, c := range map[string]struct {
+		kept []power.Watts
+		gap  time.Duration
+	}{
+		"before its reserve is saved": {[]power.Watts{3000, 0}, 0},
+		"in two steps":                {[]power.Watts{3000, 2500, 0}, time.Second},
+		"to a floor that it keeps":    {[]power.Watts{3000, 1200}, time.Second},
+	} {
+		d := newDesk(datasheet.Ideal)
+		m := wire.Announce{Node: "gone", Run: 2, Floor: 1200, Hardware: datasheet.Hardware{ID: 8, Sheet: *d.state.Node("n1").Sheet}}
+		for _, m.Kept = range c.kept {
+			m.Clock++
+			if d.Receive(d.now, otherAddr, &m); c.gap > 0 {
+				d.wait(c.gap)
+			}
+		}
+		d.wait(time.Second)
+		m.Clock++
+		d.Receive(d.now, otherAddr, &m)
+		if d.wait(time.Second); d.state.StraysOf("gone")[0].Floor != 1200 {
+			t.Errorf("after a fall %s, the stray is %+v", name, d.state.StraysOf("gone"))
+		}
+	}
+}

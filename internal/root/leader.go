@@ -44,7 +44,6 @@ type leader struct {
 	placer  placement.Placer
 	next    batch
 	heard   announcements
-	keepers map[source]keeper
 	agents  *presence.Listener // the root's
 	regroup regrouper
 	cold    coldStart

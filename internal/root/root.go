@@ -90,6 +90,7 @@ type Root struct {
 	err    error
 
 	agents     *presence.Listener
+	keepers    keepers
 	complained clock.Time // when a hall last said that the site does not answer; 0 for never
 	uplink     uplink
 
@@ -103,7 +104,7 @@ type Root struct {
 // New returns a replica with an empty state.
 func New(config Config, log consensus.Log, out wire.Outbox) *Root {
 	s := state.New()
-	return &Root{config: config, log: log, out: out, state: s, agents: presence.New(s, out)}
+	return &Root{config: config, log: log, out: out, state: s, agents: presence.New(s, out), keepers: keepers{}}
 }
 
 // State returns the applied state, which may be stale unless a Read has just succeeded.

@@ -155,6 +155,10 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 			a.tellRoots(a.look(), false)
 			return
 		}
+		if m.Counted {
+			a.tellGuardCounted(m.Echo)
+			return
+		}
 		if m.Fall {
 			a.dropKeptSetting(m.Echo)
 			return

@@ -75,11 +75,15 @@ func (w *writes) take(s device.Setting, r receipt, anchor clock.Time) {
 		// A renewal must not queue behind the slow write that it repeats.
 		w.recent[last].receipt = r
 	} else if !w.comesTooLate(now, anchor) && w.makeRoom() {
-		// An error changes nothing here: the write may land all the same.
-		serial, err := w.device.Write(s)
-		w.tell(err)
-		w.recent = append(w.recent, write{s, r, serial, now, now, clock.Never})
+		w.begin(now, s, r)
 	}
+}
+
+func (w *writes) begin(now clock.Time, s device.Setting, r receipt) {
+	// An error changes nothing here: the write may land all the same.
+	serial, err := w.device.Write(s)
+	w.tell(err)
+	w.recent = append(w.recent, write{s, r, serial, now, now, clock.Never})
 }
 
 func (w *writes) tell(err error) {

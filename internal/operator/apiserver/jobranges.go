@@ -5,6 +5,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/state"
@@ -24,15 +25,36 @@ func (s *server) checkJob(ctx context.Context, in *api.CheckJob) (*answer[api.Jo
 	if err != nil {
 		return nil, err
 	}
-	return buildAnswer(ctx, s, func(d *detail) (api.JobCheck, error) {
+	var check api.JobCheck
+	var off []string
+	err = s.withDetail(ctx, func(d *detail) error {
 		names, err := expand(list)
 		if err != nil {
-			return api.JobCheck{}, err
+			return err
 		}
-		check, err := d.CheckJob(names, power.Watts(in.WantW), priority(in.Priority), in.ForS)
+		check, err = d.CheckJob(names, power.Watts(in.WantW), priority(in.Priority), in.ForS)
 		if err != nil { // no cause may pass for the verdict that the job does not fit
-			return check, problemf(api.CodeInvalid, "%v", err)
+			return problemf(api.CodeInvalid, "%v", err)
 		}
-		return check, nil
+		off = d.OffAmong(names)
+		return nil
 	})
+	if err == nil && len(off) > 0 {
+		check.Refused, err = s.whyNotOn(ctx, off)
+		check.Fits = check.Fits && check.Refused == ""
+	}
+	if err != nil {
+		return nil, err
+	}
+	return encode(check), nil
+}
+
+// whyNotOn returns the refusal that switching those nodes on would get, or nothing.
+func (s *server) whyNotOn(ctx context.Context, off []string) (string, error) {
+	on := state.Request{Kind: state.NodesOn, Nodes: hostlist.Compress(off)}
+	now, err := s.check(ctx, &queued{Request: on, work: changeWork + s.weigh(on.Kind, len(off)), queue: s.laneOf(jobReaders).queue})
+	if now.refusal == nil {
+		return "", err
+	}
+	return now.refusal.Message, nil
 }

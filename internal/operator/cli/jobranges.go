@@ -58,6 +58,9 @@ func (cmd *jobCheckCmd) Run(ctx context.Context) error {
 		check, err = c.CheckJob(ctx, api.CheckJob{Nodes: cmd.Nodes, WantW: int64(cmd.Want), Priority: cmd.Priority, ForS: seconds})
 		return check, err
 	}, printJobCheck)
+	if err == nil && check.Refused != "" {
+		return &exitError{exitRefused, "the job's nodes that are off cannot be switched on: " + check.Refused}
+	}
 	if err == nil && !check.Fits {
 		return &exitError{exitRefused, "the job would be throttled"}
 	}

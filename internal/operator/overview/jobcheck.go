@@ -48,6 +48,12 @@ func (d *Detail) CheckJob(names []string, want power.Watts, priority power.Prior
 	return check, nil
 }
 
+// OffAmong returns those of the nodes that are off.
+func (d *Detail) OffAmong(names []string) []string {
+	nodes, _ := d.named(names)
+	return slices.DeleteFunc(nodes, func(m *member) bool { return m.state() != api.NodeOff }).names()
+}
+
 // comingLows returns the state as it will be at each start of a limit within so many seconds, in order.
 func (d *Detail) comingLows(within int64) (lows []Stamp) {
 	now, starts := d.Schedule.Now.Until, map[int64]bool{}

@@ -70,6 +70,7 @@ type Probe struct {
 
 	TellRoots bool // the roots have changed, so it is to announce itself to those that it knows, and not to the sender
 	Fall      bool // no lease covers the setting that the run which Echo names has kept, so it is to go to its floor
+	Counted   bool // the run which Echo names only watches and gets no lease, and the roots count it at its highest setting
 }
 
 // Route implements Message.
@@ -77,7 +78,7 @@ func (m *Probe) Route() Route { return Route{KindProbe, RoleRoot, RoleNode, m.No
 
 func (m *Probe) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	c.flags(&m.Copy, &m.TellRoots, &m.Fall)
+	c.flags(&m.Copy, &m.TellRoots, &m.Fall, &m.Counted)
 	number(c, &m.Echo)
 	number(c, &m.Epoch)
 }

@@ -48,3 +48,37 @@ func TestAnOperatorCanEndTheHoldOfARemovedNodeWhoseKeyIsStolen(t *testing.T) {
 	s.save(spareIsOff)
 	s.untilEnforced(removal)
 }
+
+// newHungScript has the machine of n1 hang, and a second one run under its name for long enough to be its successor.
+func newHungScript(t *testing.T) (s *script, twin *node) {
+	t.Helper()
+	s = newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
+	twin = s.node(4)
+	s.powerDown(twin)
+	s.wait(longWait)
+	s.enforce(state.Request{Kind: state.NodesOff, Nodes: "n4"})
+	s.wait(longWait)
+	s.lasting(forGood, s.node(1).hang(forGood, datasheet.NeverReclaim))
+	twin.name, twin.id = "n1", twin.id+100
+	s.powerUp(twin)
+	s.wait(2 * longWait)
+	return s, twin
+}
+
+func TestSayingThatASpareIsOffLeavesAHungOriginalItsHold(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Second, longWait} {
+		t.Run(pause.String(), func(t *testing.T) {
+			s, twin := newHungScript(t)
+			s.powerDown(twin)
+			s.wait(pause)
+			for range 4 {
+				s.ask(spareIsOff)
+				s.wait(3 * time.Second)
+			}
+			s.wait(longWait)
+			if saved := s.log.state.Node("n1"); saved.Hardware.ID != s.node(1).id || saved.Hold() == 0 || saved.Successor != nil {
+				t.Errorf("the node is %+v", saved)
+			}
+		})
+	}
+}

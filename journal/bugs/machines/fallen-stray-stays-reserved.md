@@ -8,6 +8,9 @@
 
 **Fix.** The leader remembers the run and the clock of the announcement that had the kept setting. A later one of that run with no such setting lowers the floor, in an entry of format 5.
 
-**Cost.** If the leader changes or the agent restarts between the two, the setting stays reserved until `node on` or `node off`.
+**What that missed.** The script then failed once on a busy machine. The leader tried only once, and only for the exact watts of the last announcement. A test showed three ways to miss: the fall is heard before the reserve is saved,
+the setting falls in two steps, or a late grant leaves a floor that has no deadline. Which of them struck that run is not known. Now every later announcement of that run is compared with the record, and every root follows them, so an election loses nothing.
 
-**Tests.** `TestAStraysKeptSettingIsFreedOnlyByALaterWordOfTheSameRun`, `TestASettingThatIsKeptThroughAWrongNodeOffIsReservedOnceHeard`; script `fallen-stray-stays-reserved`.
+**Cost.** If the agent restarts between the two, or a root leads that has restarted since, the setting stays reserved until `node on` or `node off`.
+
+**Tests.** `TestAStraysReserveFollowsItsFallHoweverThatIsHeard`, `TestAStraysKeptSettingIsFreedOnlyByALaterWordOfTheSameRun`, `TestASettingThatIsKeptThroughAWrongNodeOffIsReservedOnceHeard`; script `fallen-stray-stays-reserved`.

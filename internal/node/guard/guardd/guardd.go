@@ -38,6 +38,9 @@ type Config struct {
 	FloorFile string
 	// Listen is called once the floor is in force, and returns where agents connect.
 	Listen func() (net.Listener, error)
+	// Answered, if set, is called on a goroutine of its own when an agent first writes a deadline that lies ahead. It does so only
+	// on the word of a cluster that has this guard's description on record.
+	Answered func()
 	// Clock is the one that the agent's deadlines are on.
 	Clock clock.Clock
 	// Log must never block, or it would hold up the floor.
@@ -52,11 +55,12 @@ type daemon struct {
 	floors   floorFile
 	failures rate.Sometimes
 
-	events  chan func(now clock.Time)
-	done    chan struct{} // closed when the state machine no longer runs
-	session *session      // the agent that has been let in; nil if none has
-	well    clock.Time    // when the guard was last not failing
-	warned  bool          // the log says that it is failing
+	events   chan func(now clock.Time)
+	done     chan struct{} // closed when the state machine no longer runs
+	session  *session      // the agent that has been let in; nil if none has
+	well     clock.Time    // when the guard was last not failing
+	answered bool          // Config.Answered has been called
+	warned   bool          // the log says that it is failing
 }
 
 // Run guards the node. When ctx ends it puts the floor in force, and returns an error if that does not read back.

@@ -84,6 +84,7 @@ func (d *daemon) receive(s *session) error {
 			return err
 		}
 		d.do(func(now clock.Time) {
+			d.noteAnswer(r.Setting.Until > now)
 			if s.handled++; r.Kind == link.Write {
 				s.refusal = d.Write(now, r.Serial, r.Setting)
 			} else {
@@ -91,6 +92,13 @@ func (d *daemon) receive(s *session) error {
 			}
 		})
 		time.Sleep(requestGap)
+	}
+}
+
+func (d *daemon) noteAnswer(ahead bool) {
+	if ahead && !d.answered && d.config.Answered != nil {
+		d.answered = true
+		go d.config.Answered()
 	}
 }
 
