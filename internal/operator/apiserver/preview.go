@@ -14,8 +14,9 @@ import (
 // checked is what the state says of a change that is not made.
 type checked struct {
 	overview.Stamp
-	refusal *state.Refusal
-	note    string
+	refusal   *state.Refusal
+	note      string
+	effective state.Request // the part of the request that would be followed
 }
 
 // check asks the state once it holds every change that was saved before the call.
@@ -33,7 +34,7 @@ func (s *server) check(ctx context.Context, q *queued) (now checked, _ error) {
 		r.Look(state.EffortToVisit(q.work+r.State().Unnamed(&request)), func(current *state.State) {
 			defer done()
 			current.FindRemovals(&request)
-			answers <- checked{overview.CaptureStamp(current), current.Check(&request), overview.Caution(current, &request)}
+			answers <- checked{overview.CaptureStamp(current), current.Check(&request), overview.Caution(current, &request), current.WithoutEndedJobs(request)}
 		})
 	})
 	if err = cmp.Or(err, failure); err != nil {
@@ -68,7 +69,7 @@ func (s *server) preview(ctx context.Context, q *queued) (api.Saved, error) {
 		if q.Kind == state.NodesOff && !q.Spare {
 			saved.Note = cmp.Or(d.StillHeard(names), saved.Note)
 		}
-		saved.Preview = d.Preview(&q.Request, names)
+		saved.Preview = d.Preview(&now.effective, names)
 		saved.Note = overview.JoinNotes(saved.Note, d.NoteOfDepartures())
 		if !jobReaders.allow(c.Role) {
 			saved.Preview.Effects, saved.Preview.Circuits, saved.Preview.Hidden = []api.Effect{}, nil, true

@@ -87,6 +87,8 @@ func describeMet(l api.LimitPeriod) string {
 		return "not known"
 	case !l.Met.After(l.From):
 		return "at its start"
+	case l.OverS == 0 && l.UnmeasuredS > 0: // it may have been met before anything was measured
+		return "after at most " + api.Seconds(l.Met.Sub(l.From).Seconds())
 	}
 	return "after " + api.Seconds(l.Met.Sub(l.From).Seconds())
 }

@@ -49,6 +49,7 @@ func (s *Summary) TolerancePct() float64 {
 type limitPeriod struct {
 	limit *state.NamedLimit
 	calendar.Period
+	heldSince int64 // before From, if a change of the limit began this period
 }
 
 // DescribeLimitPeriods takes the log's tallies, the date since which those are known, that at which the record ends, and the present.
@@ -61,7 +62,7 @@ func (s Stamp) DescribeLimitPeriods(q api.LimitQuery, actor string, tallies []dr
 			continue
 		}
 		for p, found := l.Next(since); found; p, found = l.Next(p.Until) {
-			if periods = append(periods, limitPeriod{&l, p}); p.Until > end/1000 {
+			if periods = append(periods, limitPeriod{limit: &l, Period: p}); p.Until > end/1000 {
 				break
 			}
 		}
@@ -69,6 +70,7 @@ func (s Stamp) DescribeLimitPeriods(q api.LimitQuery, actor string, tallies []dr
 	slices.SortFunc(periods, func(a, b limitPeriod) int {
 		return cmp.Or(cmp.Compare(b.From, a.From), cmp.Compare(a.limit.Name, b.limit.Name))
 	})
+	joinPeriods(periods)
 	byName := map[string][]drawlog.Tally{}
 	for _, t := range tallies {
 		byName[t.Name] = append(byName[t.Name], t)
@@ -80,12 +82,27 @@ func (s Stamp) DescribeLimitPeriods(q api.LimitQuery, actor string, tallies []dr
 	return report
 }
 
+// joinPeriods takes the newest first, and tells each since when its limit has held without a break.
+func joinPeriods(periods []limitPeriod) {
+	last := map[string]*limitPeriod{}
+	for i := range slices.Backward(periods) {
+		p := &periods[i]
+		p.heldSince = p.From
+		if before := last[p.limit.Name]; before != nil && before.Until == p.From && before.limit.Circuit == p.limit.Circuit {
+			p.heldSince = before.heldSince
+		}
+		last[p.limit.Name] = p
+	}
+}
+
 func (p limitPeriod) describe(tallies []drawlog.Tally, end, now int64) api.LimitPeriod {
 	l, from, until := p.limit, p.From*1000, min(p.Until, calendar.Last)*1000
 	var sum drawlog.Tally
 	for _, t := range tallies {
 		if from <= t.From && t.From < until {
 			sum.Add(t)
+		} else if p.heldSince*1000 <= t.From && t.From < from {
+			sum.Before = cmp.Or(sum.Before, t.Before)
 		}
 	}
 	if sum.Until > until {

@@ -31,6 +31,7 @@ type modelCircuit struct {
 	limit   power.Watts // its ceiling
 	own     power.Watts
 	outside power.Watts // the floors that are no member's
+	aside   power.Watts // what those machines can draw above them, if they ignore their floors
 	places  []int32     // in members
 	set     bool        // by the request
 
@@ -53,10 +54,10 @@ func (d *Detail) model(then *state.Machine) *model {
 		m.members[d.places[member.name]].nodeJobs = jobs
 	}
 	for _, b := range d.tree().ordered {
-		c := &modelCircuit{name: b.original.Name, own: b.own, outside: b.lowest, places: make([]int32, len(b.members))}
+		c := &modelCircuit{name: b.original.Name, own: b.own, outside: b.lowest, aside: b.overdraws.SetAside, places: make([]int32, len(b.members))}
 		for i, member := range b.members {
 			c.places[i] = d.places[member.name]
-			c.outside -= member.floor
+			c.outside, c.aside = c.outside-member.floor, max(c.aside-d.asides[member.name], 0)
 		}
 		m.circuits[c.name] = c
 	}
@@ -341,7 +342,7 @@ func (m *model) holdUnder(c *modelCircuit, needs []allocate.Need) {
 		wanted += needs[place].Want
 		aside += m.asides[m.members[place].name] + m.members[place].heldSilently()
 	}
-	headroom := max(c.limit-c.floors-aside, 0)
+	headroom := max(c.limit-c.floors-c.aside-aside, 0)
 	c.binds = wanted > headroom
 	if !c.binds {
 		return

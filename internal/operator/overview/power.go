@@ -17,11 +17,12 @@ const day = 24 * time.Hour
 // DrawTerms returns what the draw is held against now.
 func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
 	u, watched := s.Usage(), s.enforcement.Watched() > 0
-	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Loads: s.Schedule.Loaded, Doubt: s.doubt()}
+	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Doubt: s.doubt()}
 	for _, l := range s.Schedule.Loads {
 		t.LoadsRead = max(t.LoadsRead, l.LastReading.Taken)
-		if l.Silent(s.Schedule.Window) {
-			t.UnreadLoads += l.Most(s.Schedule.Window)
+		watts := l.Most(s.present()) // the ceiling makes room for a fallback before that is due
+		if t.Loads += watts; l.Silent(s.present()) {
+			t.UnreadLoads += watts
 		}
 	}
 	if t.Rough = s.Recovering && u.UnmeasuredW > 0; t.Rough {

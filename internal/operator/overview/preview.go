@@ -36,7 +36,7 @@ func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
 }
 
 // whenFelt returns the limits that a request is previewed among, and their time unless that is now. For a named
-// limit it is the first moment of its period, or of its former one, at which the request takes power, or else gives some, or else that period's start.
+// limit it is the first moment of its periods, or of its former one, at which the request takes power, or else gives some, or else that period's start.
 func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
 	l, found := s.Schedule.LimitAfter(r)
 	if r.Kind == state.RemoveLimit && r.Name != state.CapRamp {
@@ -56,6 +56,7 @@ func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
 	}
 	period.From = max(period.From, now)
 	moments := append([]int64{period.From}, s.liftsWithin(period)...)
+	moments = append(moments, s.laterStarts(&l, now)...)
 	old, _ := s.Schedule.Limit(r.Name)
 	if former, found := old.Next(now); found {
 		moments = append(moments, max(former.From, now))
@@ -63,7 +64,7 @@ func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
 			moments = append(moments, period.Until)
 		}
 	}
-	slices.Sort(moments)
+	moments = slices.Compact(slices.Sorted(slices.Values(moments)))
 	gainAt := func(moment int64) power.Watts {
 		m := machineAt(moment)
 		_, without := m.Schedule.LowestOn(l.Circuit)
@@ -80,6 +81,27 @@ func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
 		at = inZone(first, l.Zone)
 	}
 	return machineAt(first), at
+}
+
+// laterStarts returns a week's starts of a repeating limit, from now and from the end of each limit that may hide it.
+func (s Stamp) laterStarts(l *state.NamedLimit, now int64) (moments []int64) {
+	if l.Daily == nil {
+		return nil
+	}
+	addWeek := func(after int64) {
+		for range 8 {
+			if p, found := l.Next(after); found {
+				moments, after = append(moments, max(p.From, after)), p.Until
+			}
+		}
+	}
+	addWeek(now)
+	for _, other := range s.Schedule.Limits {
+		if other.Circuit == l.Circuit && other.Watts <= l.Watts && now < other.Until && other.Until < l.Until {
+			addWeek(other.Until)
+		}
+	}
+	return moments
 }
 
 // liftsWithin returns, in order, when each limit has first ended in a period, and its ramp has risen as far as it will in that period.

@@ -65,11 +65,16 @@ func (s *Summary) DescribeSchedule() api.Schedule {
 	return described
 }
 
-func (s *Summary) describeLimit(l state.NamedLimit) api.NamedLimit {
-	sc, at := &s.Schedule, s.Schedule.Now
-	if s.now.Until > at.Until { // the log lags, as when the disks stall
-		at = sc.After(s.now)
+// present returns the roots' agreed time.
+func (s *Summary) present() calendar.Period {
+	if s.now.Until > s.Schedule.Now.Until { // the log lags, as when the disks stall
+		return s.Schedule.After(s.now)
 	}
+	return s.Schedule.Now
+}
+
+func (s *Summary) describeLimit(l state.NamedLimit) api.NamedLimit {
+	sc, at := &s.Schedule, s.present()
 	own := cmp.Or(s.ownLimits[l.Circuit], s.Cap)
 	lowest, watts := sc.LowestOn(l.Circuit)
 	d := api.NamedLimit{

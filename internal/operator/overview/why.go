@@ -51,6 +51,7 @@ type limit struct {
 	limits    datasheet.Range // only where one of those or the hardware does
 	allowed   power.Watts     // the hardware's own maximum, only where a lower one is registered and does
 	own       power.JobRange  // only where its job's maximum does, or its minimum has given way
+	floor     power.Watts     // only where that is above its job's maximum
 	uncertain bool            // nothing is seen to, but the readings cannot prove it
 	paced     bool            // a circuit holds other nodes of its job, which is in lockstep
 	watched   bool            // it only would, since the node is watched
@@ -68,7 +69,9 @@ func (d *Detail) limitOf(m *member) limit {
 	case "cap", "limit", "circuit", "site":
 		l.priority, l.limits, l.paced = priorityOf(d.jobOf(m)), m.limits, d.pacerOf(m) != nil
 	case "job_max", "under_minimum":
-		l.own = d.jobsOf(m).commonRange()
+		if l.own = d.jobsOf(m).commonRange(); l.code == "job_max" && m.floor > l.own.Max {
+			l.floor = m.floor
+		}
 	case "hardware":
 		l.limits = m.limits
 		if m.reported != nil && m.reported.Max > m.limits.Max {
@@ -182,6 +185,9 @@ func (d *Detail) shortageCode(m *member) string {
 func (d *Detail) explain(l limit) string {
 	if l.allowed != 0 {
 		return fmt.Sprintf("at about the registered maximum, %v, though the hardware allows %v; see `wattlease node set --max`", l.limits.Max, l.allowed)
+	}
+	if l.floor != 0 {
+		return fmt.Sprintf("at its floor of %v, which outranks its job's own maximum of %v; see `wattlease floor set` and `wattlease job set --max`", l.floor, l.own.Max)
 	}
 	if l.uncertain {
 		return unseenText

@@ -21,7 +21,7 @@ type Draws struct {
 	state  *state.State // the last that was applied; it is only compared
 	served state.Served
 	jobs   [3]int       // by priority
-	heard  []heardDraws // one for each manager, the newest last
+	heard  []heardDraws // one for each run of a manager, the newest last
 	parts  map[partKey]heardPart
 	swept  time.Time // when parts was last cleared of old words
 
@@ -72,7 +72,7 @@ func (d *Draws) Hear(m wire.Message) {
 	now := time.Now()
 	switch m := m.(type) {
 	case *wire.Draws:
-		d.heard = slices.DeleteFunc(d.heard, func(h heardDraws) bool { return h.Manager == m.Manager })
+		d.heard = slices.DeleteFunc(d.heard, func(h heardDraws) bool { return h.Session == m.Session })
 		d.heard = append(d.heard, heardDraws{*m, now, d.served})
 	case *wire.Drawn:
 		d.hearSecond(m)

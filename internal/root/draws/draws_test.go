@@ -31,3 +31,18 @@ func TestTheEndOfOneJobLeavesTheDrawOfTheOthers(t *testing.T) {
 		want("after the last job's end", 0, 0)
 	})
 }
+
+func TestTwoManagersWithOneIDBothCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var d Draws
+		d.served[power.Normal] = 20
+		for run := range uint64(2) {
+			word := wire.Draws{Session: wire.Session{Manager: 1, Run: run}}
+			word.Classes[power.Normal] = wire.ClassDraw{Nodes: 10, Draw: 20_000}
+			d.Hear(&word)
+		}
+		if got := d.Classes()[power.Normal].Draw; got != 40_000 {
+			t.Errorf("the jobs draw %v", got)
+		}
+	})
+}

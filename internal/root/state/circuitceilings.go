@@ -26,8 +26,8 @@ func (sc *Schedule) LowestOn(circuit string) (name string, lowest power.Watts) {
 	return name, lowest
 }
 
-// tightestOn returns the lowest named limit on a circuit, or on the machine, that applies now or will. It returns "" and own if none is under own.
-func (sc *Schedule) tightestOn(circuit string, own power.Watts) (name string, lowest power.Watts) {
+// TightestOn returns the lowest named limit on a circuit, or on the machine, that applies now or will. It returns "" and own if none is under own.
+func (sc *Schedule) TightestOn(circuit string, own power.Watts) (name string, lowest power.Watts) {
 	if name, lowest = sc.LowestOn(circuit); lowest == 0 || lowest >= own {
 		name, lowest = "", own
 	}

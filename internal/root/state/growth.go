@@ -67,7 +67,7 @@ func (s *State) checkGrowth(g growth) *Refusal {
 }
 
 func (s *State) checkRiseIn(c *Circuit, r rise) *Refusal {
-	name, limit := s.Schedule.tightestOn(c.Name, c.Limit)
+	name, limit := s.Schedule.TightestOn(c.Name, c.Limit)
 	if need := s.unmetNeed(budget{limit: limit, floorSums: c.floors}, r); need != 0 {
 		return circuitUnderFloors(c.Name, name, limit, need)
 	}

@@ -212,3 +212,13 @@ func TestOnlyASchedulersReconciliationIsNoted(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAListsPreviewLeavesOutAJobThatHasEndedSince(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: StartJob, Name: "over", Nodes: "n001"}, "")
+	list := Request{Kind: ReconcileJobs, AsOf: a.Revision, Jobs: []ListedJob{{Name: "over", Nodes: "n001"}, {Name: "new", Nodes: "n002"}}}
+	a.ask(Request{Kind: EndJob, Name: "over"}, "")
+	if got := a.WithoutEndedJobs(list).Jobs; len(got) != 1 || got[0].Name != "new" || list.Jobs[0].Name != "over" {
+		t.Errorf("got %+v", got)
+	}
+}

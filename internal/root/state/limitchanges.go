@@ -69,6 +69,11 @@ func (t Times) amended(change *Times) Times {
 	if change.Zone != "" {
 		t.Zone, t.Offsets = change.Zone, change.Offsets
 	}
+	return t.simplified()
+}
+
+// simplified drops hours that leave out no time.
+func (t Times) simplified() Times {
 	if t.Daily == nil || t.Daily.AllDay() && t.Daily.Days == calendar.EveryDay {
 		t.Daily, t.Offsets = nil, nil
 	}

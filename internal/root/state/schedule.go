@@ -170,7 +170,7 @@ func (m *Machine) After(r *Request) *Machine {
 
 // Tightest returns the lowest limit that is or will be in effect, or "" and the cap, and what the loads take if every meter is silent.
 func (m *Machine) Tightest() (name string, limit, loads power.Watts) {
-	name, limit = m.Schedule.tightestOn("", m.Cap)
+	name, limit = m.Schedule.TightestOn("", m.Cap)
 	for _, l := range m.Schedule.Loads {
 		loads += l.WhenSilent()
 	}

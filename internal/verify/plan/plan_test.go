@@ -128,3 +128,13 @@ func TestThePageDrawsItsPlotAndFitsAPhone(t *testing.T) {
 	tab.Do(chromedp.EmulateViewport(360, 640))
 	tab.Await(`document.documentElement.scrollWidth <= 360`)
 }
+
+func TestAShortJobOnAnEmptyMachineIsCappedOnlyWhileItRuns(t *testing.T) {
+	var jobs []workload.Submission
+	for at := range 200 {
+		jobs = append(jobs, steady(10, float64(at), 25.0/hour))
+	}
+	r := run(t, tenNodes(200, jobs...), Options{Caps: []power.Watts{20_000}, Curve: 1}).Results[0]
+	wantAbout(t, "the time capped", r.CappedS, 200*50)
+	wantAbout(t, "the energy withheld", r.WithheldJ, 200*50*10_000)
+}

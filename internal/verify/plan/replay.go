@@ -78,15 +78,15 @@ func (r *replay) run(ctx context.Context) error {
 		} else if r.now < r.Period() {
 			until = min(until, r.Period())
 		}
-		r.shareOut(until)
-		r.playUntil(until)
+		r.playUntil(r.shareOut(until))
 	}
 	r.giveUp()
 	return ctx.Err()
 }
 
 // shareOut divides the cap for the step that ends at until, and counts that step's energy.
-func (r *replay) shareOut(until float64) {
+// It returns the step's end, which comes sooner if all jobs end before it.
+func (r *replay) shareOut(until float64) float64 {
 	for _, j := range r.running {
 		r.advance(j)
 		r.sample(j)
@@ -99,11 +99,15 @@ func (r *replay) shareOut(until float64) {
 		r.expectEnd(j, until)
 		demand, withheld = demand+j.demand*power.Watts(j.nodes), withheld+(j.demand-j.gets)*power.Watts(j.nodes)
 	}
+	if len(r.running) > 0 && len(r.ending) == len(r.running) {
+		until = r.ending[len(r.ending)-1].end()
+	}
 	seconds := max(min(until, r.Period())-r.now, 0)
 	r.DemandJ, r.WithheldJ = r.DemandJ+float64(demand)*seconds, r.WithheldJ+float64(withheld)*seconds
 	if withheld > 0 {
 		r.CappedS += seconds
 	}
+	return until
 }
 
 func (r *replay) pour() {

@@ -44,7 +44,7 @@ func (r *jobReader) findExtra(hints Hints, n *notes) error {
 		return nil
 	}
 	key, name := r.Keys[x.measured], columnNames(r.Header, x.measured)
-	x.energy, x.perNode = x.measured == slurms || otherQuantity(key) == "energy", strings.Contains(key, "node")
+	x.energy, x.perNode = x.measured == slurms || otherQuantity(key) == "energy", isOfOneNode(key)
 	switch x.unit = joulesIn[lastWord(splitPrefix.ReplaceAllString(key, "_$1"))]; {
 	case x.measured == slurms:
 		x.unit = 1
@@ -55,6 +55,12 @@ func (r *jobReader) findExtra(hints Hints, n *notes) error {
 	}
 	n.note("%s is taken as the %s of %s", name, map[bool]string{true: "energy", false: "mean power"}[x.energy], map[bool]string{true: "one node", false: "the whole job"}[x.perNode])
 	return nil
+}
+
+// isOfOneNode takes a column's folded name.
+func isOfOneNode(key string) bool {
+	sums := hasWord(key, strings.Fields("all sum total")) && !hasWord(key, []string{"per"})
+	return strings.Contains(key, "node") && !sums
 }
 
 // findMeasured prefers Slurm's own column, then any of energy, and then one of mean power.

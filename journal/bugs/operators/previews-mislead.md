@@ -10,4 +10,4 @@
 
 **Tests:** `TestAPreviewLeavesRoomForDevicesThatIgnoreTheirGrants`, `TestAHeterogeneousJobsIDCoversItsParts`, `TestANarrowTokensPreviewSaysThatItHidesJobs`.
 
-**Cost.** None. What a machine with no lease overdraws is counted under the cap, but not under its circuit.
+**Cost.** None.

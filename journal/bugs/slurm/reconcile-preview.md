@@ -10,4 +10,4 @@
 
 **Test.** `TestAListsPreviewShowsWhatItsNoticesWould`; on real processes `reconcile-preview`.
 
-**Left.** The preview does not know of ends after `as_of`, so it shows such a job as starting again. **Cost.** None.
+Ends after `as_of` were [mended later](../operators/suspected-wrong-answers.md). **Cost.** None.

@@ -1,0 +1,71 @@
+package overview
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/state"
+)
+
+const aMidnight = 20_000 * 86_400
+
+func TestADailyLimitIsPreviewedWhenItFirstBinds(t *testing.T) {
+	d, now := crowded("1", "2", "3"), calendar.Period{From: aMidnight, Until: aMidnight}
+	d.Schedule.Limits = []state.NamedLimit{{Name: "heat", Watts: 45_000, Times: state.Times{From: aMidnight, Until: aMidnight + 30*86_400}}}
+	d.Schedule = d.Schedule.During(now)
+	nights := &state.Times{Daily: &calendar.Hours{Start: 3600, End: 7200}, Offsets: calendar.OffsetsOf(time.UTC)}
+	p := d.Preview(&state.Request{Kind: state.AddLimit, Name: "nights", Watts: 48_000, Times: nights, Now: now}, nil)
+	if len(p.Effects) != 3 || p.At.Unix() != aMidnight+30*86_400+3600 {
+		t.Errorf("got %+v", p)
+	}
+}
+
+func TestAProofCountsAFallbackOnlyOnceItIsDue(t *testing.T) {
+	for at, want := range map[int64]power.Watts{95: 10_000, 100: 50_000} {
+		var s Summary
+		s.Schedule.Loads = []state.Load{{Name: "cooling", Watts: 10_000, TTL: 45, Fallback: 50_000, Due: 100}}
+		s.Schedule.Now, s.Schedule.Window = calendar.Period{From: at, Until: at + 1}, calendar.Period{From: at - 1, Until: at + 10}
+		s.Schedule.Loaded = 50_000
+		if got := s.DrawTerms(nil).Loads; got != want {
+			t.Errorf("after %d s the loads are %v", at, got)
+		}
+	}
+}
+
+func TestAChangedLimitKeepsItsDrawBefore(t *testing.T) {
+	var s Stamp
+	for i := range int64(3) {
+		s.Schedule.Ended = append(s.Schedule.Ended, state.NamedLimit{Name: "dr", Watts: 100 - power.Watts(i), Times: state.Times{From: 100 * (i + 1), Until: 100 * (i + 2)}})
+	}
+	tallies := []drawlog.Tally{{Name: "dr", From: 100_000, Until: 200_000, Before: 200}}
+	if got := s.DescribeLimitPeriods(api.LimitQuery{Limit: 1}, "", tallies, 1, 500_000, 500_000).Periods[0].BeforeW; got == nil || *got != 200 {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestWhyNamesAFloorAboveAJobsMaximum(t *testing.T) {
+	d := crowded("1", "2", "3")
+	for i := range 10 {
+		d.members[i].floor, d.members[i].job.Range.Max = 2000, 1500
+	}
+	if why, err := d.Why("1", ""); err != nil || !strings.Contains(why.Limits[0].Text, "at its floor") {
+		t.Errorf("got %+v, %v", why, err)
+	}
+}
+
+func TestAPreviewLeavesRoomForAStraysOverdrawInItsCircuit(t *testing.T) {
+	d, rack := crowded("1", "2", "3"), &state.Circuit{ListedCircuit: state.ListedCircuit{Name: "rack"}}
+	d = &Detail{Summary: d.Summary, members: d.members, sent: d.sent}
+	for i := range 10 {
+		d.members[i].circuit = rack
+	}
+	d.Cap, d.overdraws = 100_000, state.Overdraws{Machines: 1, SetAside: 2000}
+	d.circuitCopies = []circuit{{original: rack, own: 40_000, limit: 40_000, lowest: 11_000, overdraws: d.overdraws}}
+	d.Finish(nil)
+	expectAfter(t, d, state.Request{Kind: state.SetLimit, Name: "rack", Watts: 20_000}, map[string]int64{"1": 17_000})
+}
