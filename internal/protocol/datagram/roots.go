@@ -113,7 +113,7 @@ func (l learner) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	}
 }
 
-// admits judges the messages by which a manager or an agent takes up an epoch.
+// admits judges the messages by which a manager or an agent takes up an epoch, or stays in one.
 func (l learner) admits(m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Welcome:
@@ -122,6 +122,8 @@ func (l learner) admits(m wire.Message) bool {
 		return l.directory.Admits(m.Leader, 0)
 	case *wire.Call:
 		return l.directory.Admits(m.Fence, m.Wall)
+	case *wire.Grant:
+		return l.directory.Admits(m.Fence, 0)
 	default:
 		return true
 	}

@@ -126,7 +126,7 @@ func TestOnlyTheKnownListsEpochMayLead(t *testing.T) {
 	l := learner{directory: &trustingDirectory{wire.RootList{RootsVersion: wire.RootsVersion{Epoch: 6}}}}
 	for _, epoch := range []uint64{5, 6, 7} {
 		fence := lease.Fence{Epoch: epoch}
-		for _, m := range []wire.Message{&wire.Welcome{Leader: fence, Wall: 9}, &wire.Call{Fence: fence, Wall: 9}, &wire.Offer{Leader: fence}} {
+		for _, m := range []wire.Message{&wire.Welcome{Leader: fence, Wall: 9}, &wire.Call{Fence: fence, Wall: 9}, &wire.Offer{Leader: fence}, &wire.Grant{Fence: fence}} {
 			if got := l.admits(m); got != (epoch == 6) {
 				t.Errorf("a %T of epoch %d is admitted: %v", m, epoch, got)
 			}

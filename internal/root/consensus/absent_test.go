@@ -38,3 +38,16 @@ func TestAFollowerThatIsCutOffFromItsLeaderBlamesNoDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyIsToBeGivenUpForAReplicaThatHasItsTicket(t *testing.T) {
+	eachOfThree(t, func(w *world, a, b, c *host) {
+		b.crash()
+		c.crash()
+		w.run(3 * time.Second)
+		b.resume()
+		if w.runUntil(2*time.Second, func() bool { return strings.Contains(a.run.Status().Waiting, "--without") }) {
+			w.failf("it says: %s", a.run.Status().Waiting)
+		}
+		w.progress(time.Second)
+	})
+}

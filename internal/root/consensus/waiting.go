@@ -69,10 +69,15 @@ func (r *Replica) awaitedDisks(members []Member) string {
 	all := r.compare(r.peers)
 	live := r.compare(slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return slices.Contains(missing, p.id) }))
 	rolledBack := mostAreWhole && live.last.before(live.committed)
+	canElect := r.stage == Trusted && isMajority(members, func(m Member) bool {
+		return m.ID == r.config.ID || m.Phase >= CatchingUp && r.peer(m.ID).report.Votes
+	})
 
 	switch {
 	case rolledBack:
 		return r.lackedEntry(live, missing, restarted)
+	case canElect && mostAreWhole:
+		return "waiting for a leader: check that the roots can reach each other"
 	case len(missing) > 0 && mostAreWhole && len(restarted) > 0:
 		return fmt.Sprintf("waiting for roots %v, since roots %v have restarted and cannot tell whether they lack a saved change: "+
 			"start the missing ones or, if no root's machine was rolled back, restart another root with --without", missing, restarted)

@@ -151,12 +151,12 @@ func (o other) mayHave(l lack) bool { return l.Sought && (!o.tried || !o.lack.co
 
 // CopyFrom asks one root how it stands, and fetches any records that it may have and this one lacks.
 func (k *Keeper) CopyFrom(id int, fetch Fetch) error {
-	o, fence := k.known()[id], k.fence()
 	_ = k.Save(false) // so that the head has all that was missed; it logs its errors
 	h, err := k.head()
 	if err != nil {
 		return err
 	}
+	o, fence := k.known()[id], k.fence() // after the head, so that it is past any snapshot whose lack is in there
 	if !o.lack.covers(h.Lacks) || o.since == (lease.Fence{}) {
 		o.since, o.tried = fence, false
 	}

@@ -6,8 +6,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"reflect"
+	"runtime"
 	"strconv"
 	"testing"
+	"testing/synctest"
 )
 
 // overwrite changes a keeper's open file in place.
@@ -113,4 +115,34 @@ func hideInFeed(data []byte, id string) {
 			data[at-placeSize] = 0
 		}
 	}
+}
+
+func TestASnapshotThatComesAsACopyBeginsLetsNoLaggingSourcePass(t *testing.T) {
+	withTrio(t, func(r *trio) {
+		r.run("1", 500)
+		r.wantJoules(2, 500)
+		r.stops[1]()
+		r.stops[2]()
+		synctest.Wait()
+		r.run("2", 30)
+		lagging, k := r.keepers[1].Swap(nil), r.keepers[2].Swap(nil)
+		r.run("3", 4)
+		r.forget()
+
+		k.writing.Lock() // as in a slow write
+		copied := make(chan error)
+		go func() { copied <- k.CopyFrom(2, feedOf(lagging)) }()
+		for range 10_000 { // synctest cannot wait for a goroutine that waits for a lock
+			runtime.Gosched()
+		}
+		k.withFollower(func(f *follower) { f.state = nil }) // so the next comes as from a snapshot
+		k.Applied(r.state)
+		k.writing.Unlock()
+		must(0, <-copied)
+		if k.known()[2].tried {
+			t.Error("a root that lacks the same entries counts as copied")
+		}
+		r.keepers[1].Store(lagging)
+		r.keepers[2].Store(k)
+	})
 }

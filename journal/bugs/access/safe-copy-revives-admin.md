@@ -10,6 +10,8 @@ The revoked token works (`faults/access/safe-copy-revives-admin.sh`).
 **Why no fix is possible.** When the script starts the new roots, no process runs, no data directory is left, and `diff -r` finds the cluster directory the same as on the day of `init`.
 A site that never revoked the token has the same bytes, and there the token must work, as it is the only one. With a plain `--create`, even the first day looks the same.
 
+**An attempt.** A build admitted no token from the file after `--create --accept-loss`. The script passed, but that token is the only one that such a cluster has, so nobody could have confirmed it. A new token in its place is the first option below.
+
 **Options that lost.**
 
 - `--accept-loss` and `restore` could refuse the file's token and make a new one, for the operator to fetch from a root's machine. That refuses the token of every site that never

@@ -10,6 +10,6 @@
 
 **What lost.** Keeping an epoch only after 25 answers let a manager go back to replaced roots in that time, which two tests forbid.
 
-**Later.** A manager that reached only the rehearsal for over a second still kept its epoch. The trial has given way to [a rule with no time limit](../../roots-directory.md).
+**Later.** A manager that reached only the rehearsal for over a second still kept its epoch (`faults/recovery/rehearsal-alone-keeps-a-manager.sh`). The trial has given way to [a rule with no time limit](../../roots-directory.md).
 
 **Tests.** `TestOneAnswerFromARemovedRootDoesNotShutOutTheLiveOnes`.
