@@ -69,3 +69,16 @@ func TestAPreviewLeavesRoomForAStraysOverdrawInItsCircuit(t *testing.T) {
 	d.Finish(nil)
 	expectAfter(t, d, state.Request{Kind: state.SetLimit, Name: "rack", Watts: 20_000}, map[string]int64{"1": 17_000})
 }
+
+func TestAJobDoesNotFitNodesThatCouldNotBeSwitchedOn(t *testing.T) {
+	for limit, fits := range map[power.Watts]bool{31_000: true, 30_999: false} {
+		d := crowded("1", "2", "3")
+		d = &Detail{Summary: d.Summary, members: d.members, sent: d.sent}
+		d.off = []member{{name: "off", floor: 1000, limits: d.members[0].limits, outsider: &outsider{state: api.NodeOff}}}
+		d.Cap, d.Schedule.Limits = 100_000, []state.NamedLimit{{Name: "later", Watts: limit, Times: state.Times{From: aMidnight, Until: calendar.Forever}}}
+		d.Finish(nil)
+		if check, err := d.CheckJob([]string{"off"}, 2000, power.Normal, 3600); err != nil || check.Fits != fits {
+			t.Errorf("before a limit of %v: got %+v, %v", limit, check, err)
+		}
+	}
+}

@@ -37,6 +37,10 @@ func (d *Detail) CheckJob(names []string, want power.Watts, priority power.Prior
 	}
 	c := candidate{&state.Job{Priority: priority}, nodes, want}
 	check := api.JobCheck{Nodes: len(nodes), WantW: int64(want), Now: d.outlook(c, d.Stamp)}
+	if bar := d.barsSwitchingOn(nodes); bar != "" {
+		check.Now = api.Outlook{Effects: []api.Effect{}, Binds: bar + ", which leaves no room for the floors of the nodes that are off"}
+		return check, nil
+	}
 	worst := check.Now
 	for _, then := range d.comingLows(within) {
 		if outlook := d.outlook(c, then); outlook.GetsW < worst.GetsW {
@@ -52,6 +56,38 @@ func (d *Detail) CheckJob(names []string, want power.Watts, priority power.Prior
 func (d *Detail) OffAmong(names []string) []string {
 	nodes, _ := d.named(names)
 	return slices.DeleteFunc(nodes, func(m *member) bool { return m.state() != api.NodeOff }).names()
+}
+
+// barsSwitchingOn names what would have `node on` refused for those of the nodes that are off, however late it comes, or returns "".
+func (d *Detail) barsSwitchingOn(nodes group) string {
+	var total power.Watts
+	inCircuit := map[*branch]power.Watts{}
+	for _, n := range nodes {
+		if more := n.floor - floorsOf(n.strays); n.state() == api.NodeOff && more > 0 {
+			total += more
+			for b := d.tree().byState[n.circuit]; b != nil; b = b.outer {
+				inCircuit[b] += more
+			}
+		}
+	}
+	switch name, limit, loads := d.Tightest(); {
+	case total == 0:
+		return ""
+	case d.neededFloors()+total > limit-loads && name == "":
+		return fmt.Sprintf("the cap of %v", limit)
+	case d.neededFloors()+total > limit-loads:
+		return fmt.Sprintf("limit %s of %v", name, limit)
+	case d.Bound() && d.Tie.Base.Watts != 0 && d.neededFloors()+total > d.Tie.Base.Watts:
+		return fmt.Sprintf("the hall's base of %v", d.Tie.Base.Watts)
+	}
+	for _, b := range d.tree().ordered {
+		if more := inCircuit[b]; more > 0 {
+			if _, limit := d.Schedule.TightestOn(b.original.Name, b.own); b.lowest+more > limit {
+				return fmt.Sprintf("a limit of %v on circuit %s", limit, b.original.Name)
+			}
+		}
+	}
+	return ""
 }
 
 // comingLows returns the state as it will be at each start of a limit within so many seconds, in order.
