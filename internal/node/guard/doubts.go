@@ -16,6 +16,9 @@ const (
 	beyondPeak = 2
 	// leastMetered is the fraction of the parts' sum that a meter must show. It leaves room for sensors that only model their draw.
 	leastMetered = 0.75
+
+	// A meter has frozen if it does not move by a watt while the parts hold two sums that differ by frozenStep of its reading, each for frozenHold beyond its lag.
+	frozenStep, frozenHold = 0.1, 3 * time.Second
 )
 
 // doubtSample returns why a sample cannot be true, or nil.
@@ -58,6 +61,9 @@ func (g *Guard) doubtMeter(now clock.Time, draw power.Watts) error {
 	if metered < sensed {
 		return fmt.Errorf("it reads %v, while the parts that it covers draw at least %v", draw, sensed)
 	}
+	if step := g.stillness.highest - g.stillness.lowest; float64(step) > frozenStep*float64(draw) {
+		return fmt.Errorf("it has stood at %v while the parts that it covers moved by %v", draw, step)
+	}
 	return nil
 }
 
@@ -74,4 +80,27 @@ func (g *Guard) leastToMeter(now clock.Time) power.Watts {
 		}
 	}
 	return min(power.Watts(leastMetered*float64(sum)), sum-suspect)
+}
+
+// stillness is what the parts have drawn since the meter last moved, or one of their sensors last failed.
+type stillness struct {
+	since           clock.Time
+	sums            history
+	lowest, highest power.Watts // of the sums that were held for long enough
+}
+
+func (g *Guard) followStillness(now clock.Time) {
+	still, hold := &g.stillness, g.meterLag()+frozenHold
+	var sum power.Watts
+	sound := true
+	for i := range g.parts {
+		sum, sound = sum+g.sensors[i].shows, sound && g.sensors[i].works(now)
+	}
+	if !sound || g.sensors[len(g.parts)].moved == now {
+		still.since, still.lowest, still.highest = now, power.Max, 0
+	}
+	if still.sums.note(now, sum, hold); now.Sub(still.since) >= hold {
+		least, most := still.sums.since(now.Add(-hold))
+		still.lowest, still.highest = min(still.lowest, most), max(still.highest, least)
+	}
 }

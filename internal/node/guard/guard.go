@@ -68,6 +68,7 @@ type Guard struct {
 	awaitedNewer bool    // the next reading has waited for newer samples already
 	pastWithheld history // of its readings
 	pastSensed   history // of leastToMeter
+	stillness    stillness
 	pastMetered  history // of its meter's samples
 }
 

@@ -49,6 +49,7 @@ func (g *Guard) Sampled(now clock.Time, index int, r parts.Reading, err error) {
 	}
 	if g.config.Meter != nil {
 		g.pastSensed.note(now, g.leastToMeter(now), g.meterLag())
+		g.followStillness(now)
 	}
 	if err == nil {
 		err = g.doubtSample(now, index, r)

@@ -216,7 +216,8 @@ func (b *Book) Place(p Placement, date int64) *Run {
 		r.endAt(Forever)
 		r.Ended, r.EndGuessed, r.Closed, r.Stale = 0, false, 0, 0
 	}
-	p.Members, p.Repeat = r.Members, p.Repeat || r.Repeat
+	ranked := b.Format5 && r.Stays != nil // by markRepeatsOf, which knows better than the job
+	p.Members, p.Repeat = r.Members, p.Repeat && !ranked || r.Repeat
 	if p.Nodes.Size() >= r.MostNodes && (r.Stays == nil || !slices.Equal(p.Nodes, r.lastNodes())) {
 		p.Members = Shorten(p.Hostlist())
 	}

@@ -59,6 +59,7 @@ type staleRun struct {
 type account struct {
 	run       *Run
 	questions []*question
+	survey    survey
 	due       clock.Time
 	listed    int64 // the run's Stale when it was last put among the unsaved
 	place     int   // in the rota
@@ -139,11 +140,12 @@ func (c *Collector) Hear(now clock.Time, said *wire.Answer, circuits []Hold) {
 	if a == nil || !wire.IsAskable(said.Nodes) || region.empty() {
 		return
 	}
-	i := slices.IndexFunc(a.questions, func(q *question) bool { return q.Job == said.Job && q.missing.covers(region) })
+	open := append(slices.Clip(a.questions), a.survey.pieces...)
+	i := slices.IndexFunc(open, func(q *question) bool { return q.Job == said.Job && q.missing.covers(region) })
 	if i < 0 {
 		return
 	}
-	q := a.questions[i]
+	q := open[i]
 	if q.missing = q.missing.without(region); len(q.answers) == 0 {
 		q.heard = now
 	}
@@ -197,7 +199,7 @@ func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	e.Counts = slices.DeleteFunc(e.Counts, func(count Count) bool { return count.Overlaps(recounts[count.Run]) })
 	e.Save = slices.DeleteFunc(e.Save, func(serial uint64) bool { return recounts[serial].Length() > 0 })
 	c.saveOverdue()
-	if len(e.Recounts)+len(e.Settled)+len(e.Counts)+len(e.Inherited)+len(e.Save) == 0 && e.Unrecorded == 0 {
+	if len(e.Recounts)+len(e.Settled)+len(e.Counts)+len(e.Peaks)+len(e.Inherited)+len(e.Save) == 0 && e.Unrecorded == 0 {
 		return nil
 	}
 	return e
@@ -219,7 +221,7 @@ func (c *Collector) saveOverdue() {
 
 // visit does what a run needs, and returns when it will next need anything.
 func (c *Collector) visit(a *account) clock.Time {
-	r, due := a.run, clock.Never
+	r, due := a.run, c.pursuePeak(a)
 	owed := r.Owed // as it will be after this entry
 	settled := r.Disturbed.empty()
 	if !settled {
@@ -235,6 +237,9 @@ func (c *Collector) visit(a *account) clock.Time {
 	owed = c.plan(a, owed)
 	for _, q := range a.questions {
 		due = min(due, c.pursue(r, q))
+	}
+	if len(a.questions) == 0 && a.survey.left.Length() > 0 {
+		due = min(due, c.now.Add(Tick))
 	}
 	switch {
 	case r.Ended == 0:
@@ -262,6 +267,7 @@ func (c *Collector) count(r *Run, q *question, owed regions) regions {
 		}
 		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Witness: t.Witness, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), HoldsOf(t.Throttled, named)}}
 		c.entry.Counts, owed = append(c.entry.Counts, count), owed.without(a.Region)
+		c.doubtPeak(r, &count)
 	}
 	q.answers, q.began, q.repeat = nil, c.now, c.now
 	return owed

@@ -42,6 +42,13 @@ func (r *Run) withCopy(kept Slice, counted Measurement, paidUntil, had int64) Me
 		return counted // it has time that has since been put in doubt
 	}
 	sum := kept.Measurement
+	if kept.Until > r.Until {
+		within := had
+		if r.Outranked { // its gap may then be anywhere, and not only in its last moments
+			within = min(had, sum.Millis-(kept.Until-r.Until)*int64(r.MostNodes))
+		}
+		sum = sum.surelyWithin(within, float64(r.MostNodes))
+	}
 	for _, s := range r.Slices {
 		if s.From >= kept.Until && s.Until <= paidUntil {
 			sum.add(s.Measurement)

@@ -85,3 +85,19 @@ func TestGuestsOnASilentNodeCostTheirHostOnlyThatNode(t *testing.T) {
 	w.pass(10_000)
 	w.wantBill(host, 300_000, 400_000, 200_000)
 }
+
+func TestAJobWhoseFirstRunHadNoTimeStillCountsAfterAChange(t *testing.T) {
+	w := newWorld(t)
+	first := w.start("7", 1, 1)
+	w.end(first, 0, Dated)
+	w.pass(4000)
+	resumed := Placement{Label: Label{Key: Key{"7", w.date()}, Repeat: true}, Nodes: ranges.Of(1), Hostlist: func() string { return "n1" }}
+	for range 2 {
+		w.entry(func() { w.book.Place(resumed, w.date()) })
+		w.pass(2000)
+	}
+	w.end(resumed.Key, 0, Noticed)
+	if w.pass(2000); w.last(resumed.Key).Repeat {
+		t.Errorf("neither %+v nor %+v counts as the job", w.last(first), w.last(resumed.Key))
+	}
+}

@@ -30,3 +30,8 @@ func (b *Book) AddUnplaced(label Label, nodes int, ended int64) {
 	b.note(r)
 	b.redated = append(b.redated, r.ID)
 }
+
+// IsUnplaced reports whether AddUnplaced made the record's run.
+func (r *Record) IsUnplaced() bool {
+	return r.Number != 0 && r.Members == "" && r.Measured == 0 && r.Sums.Joules == 0 && r.Sums.Gap > 0
+}

@@ -19,7 +19,8 @@ type Entry struct {
 	Save      []uint64       `cbor:",omitempty"` // the serials of ended runs whose records are to be saved
 	Draw      *drawlog.Entry `cbor:",omitempty"`
 
-	Unrecorded int64 `cbor:",omitzero" format:"5"` // no file has a record from this date until the last recovery
+	Unrecorded int64  `cbor:",omitzero" format:"5"` // no file has a record from this date until the last recovery
+	Peaks      []Peak `cbor:",omitzero" format:"5"`
 }
 
 // Recount has some of a run's time counted again, since another run has turned out to share its nodes, or not to.
@@ -85,6 +86,12 @@ func (b *Book) Apply(e *Entry) {
 	for _, serial := range e.Save {
 		if r := b.bySerial[serial]; r != nil {
 			b.save(r)
+		}
+	}
+	for _, p := range e.Peaks {
+		if r := b.bySerial[p.Run]; r != nil && r.raisedBy(p) != nil {
+			r.raisedBy(p).Peak = p.Draw
+			b.note(r)
 		}
 	}
 	b.KnownSince = b.knownSince(e.Unrecorded)

@@ -2,6 +2,7 @@ package billing
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"wattlease/internal/base/power"
@@ -55,6 +56,22 @@ func (m Measurement) AtMost(millis int64) Measurement {
 		cut.Holds = append(cut.Holds, Hold{Code: h.Code, Name: h.Name, NodeMillis: part(h.NodeMillis)})
 	}
 	return cut
+}
+
+// surelyWithin returns the least that a job of that many nodes can have drawn in any so many of its node-milliseconds. The rest may have had the
+// peak draw. That leaves a gap, which at the peak draw would make up for all that may be missing. So a steady job has none.
+func (m Measurement) surelyWithin(millis int64, nodes float64) Measurement {
+	if millis >= m.Millis || m.Joules <= 0 {
+		return m.AtMost(millis)
+	}
+	peak := max(float64(m.Peak)/nodes/1000, float64(m.Joules)/float64(m.Millis)) // joules in a node-millisecond
+	least, most := max(float64(m.Joules)-peak*float64(m.Millis-millis), 0), min(float64(m.Joules), peak*float64(millis))
+	if least == 0 {
+		return Measurement{}
+	}
+	sure := m.AtMost(millis - int64(math.Round((most-least)/peak)))
+	sure.Joules = int64(math.Round(least))
+	return sure
 }
 
 // HoldsOf takes times throttled by cause, and the parts of them that named limits and circuits are known to have caused.

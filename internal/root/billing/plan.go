@@ -128,17 +128,24 @@ func (c *Collector) plan(a *account, owed regions) regions {
 				continue
 			}
 			waiting.add(part.Nodes)
-			span := wire.Span{From: part.From, Until: part.Until, Slack: uint32(max((min(r.Until, c.time)-r.From)/slackPart, leastSlack))}
-			if gap := c.book.checkpointGap(); region.From < part.From && part.Until < region.Until && part.From%gap == 0 && part.Until%gap == 0 {
-				span.Slack = max(span.Slack, leastGap) // what is misplaced goes to the run's next piece
-			}
-			if r.Revival != nil && part.Overlaps(r.Revival.Lost) {
-				span.Job, span.Epoch = r.Tag, uint32(r.Revival.Epoch)
-			}
-			a.questions = append(a.questions, &question{Span: span, missing: regions{part}, began: c.now, repeat: c.now})
+			gap := c.book.checkpointGap()
+			inner := region.From < part.From && part.Until < region.Until && part.From%gap == 0 && part.Until%gap == 0
+			a.questions = append(a.questions, c.questionFor(r, part, inner))
 		}
 	}
 	return owed
+}
+
+// questionFor opens one about a part of a run. An inner part has more of the run on both sides.
+func (c *Collector) questionFor(r *Run, part Region, inner bool) *question {
+	span := wire.Span{From: part.From, Until: part.Until, Slack: uint32(max((min(r.Until, c.time)-r.From)/slackPart, leastSlack))}
+	if inner {
+		span.Slack = max(span.Slack, leastGap) // what is misplaced goes to the run's next piece
+	}
+	if r.Revival != nil && part.Overlaps(r.Revival.Lost) {
+		span.Job, span.Epoch = r.Tag, uint32(r.Revival.Epoch)
+	}
+	return &question{Span: span, missing: regions{part}, began: c.now, repeat: c.now}
 }
 
 // unasked returns what is owed, is ready to be counted, and is in no question yet.

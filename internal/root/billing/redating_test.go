@@ -5,6 +5,7 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/base/ranges"
+	"wattlease/internal/protocol/wire"
 )
 
 // reviveFromFile returns a job of 20 s that the backup lacks, 10 s after the crash.
@@ -146,4 +147,14 @@ func TestAKeptRecordStandsIfTheBookHasOnlyLostItsGrowth(t *testing.T) {
 			t.Errorf("%+v replaces %+v", w.last(job), kept)
 		}
 	}
+}
+
+func TestAKeptRecordOfAnUnevenDrawShowsAGapWhenItIsCut(t *testing.T) {
+	w := newWorld(t)
+	w.edit = func(a *wire.Answer) { a.Draws[0] = 2000 }
+	job := w.keepRecord(false).Key
+	w.silent = ranges.Of(1)
+	w.end(job, 7000, Dated) // its last 3 s had 5 kJ, which is more than their share
+	w.pass(5000)
+	w.wantBill(job, 24_000, 17_000, 3000)
 }

@@ -137,3 +137,25 @@ func TestAFileOfFormat3RevivesAJobThatItsBackupLacks(t *testing.T) {
 	w.pass(4000)
 	w.wantBill(file.Key, 90_000, 50_000, 10_000)
 }
+
+func TestACopyThatOutlastsItsRunIsChargedOnlyForWhatIsSure(t *testing.T) {
+	for guest, want := range map[int64]Sums{0: {Joules: 28_000, Gap: 1000}, 2000: {Joules: 24_800, Gap: 3200}} {
+		w := newWorld(t)
+		w.edit = func(a *wire.Answer) { a.Draws[0] = 2000 }
+		job := w.start("7", 1, 1)
+		if guest > 0 {
+			other := w.start("8", 1, 1)
+			w.pass(guest)
+			w.end(other, 0, Noticed)
+		}
+		backup := w.backUp()
+		w.pass(20_200 - guest)
+		file := w.book.Bequest(w.book.Find(job))
+		w.restartAgents()
+		w.restore(backup, 2)
+		w.collector.Inherit([]Inheritance{file}, func(string) ranges.Set { return nil })
+		w.end(job, 1200, Dated)
+		w.pass(4000)
+		w.wantBill(job, want.Joules, 19_000, want.Gap)
+	}
+}

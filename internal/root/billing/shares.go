@@ -17,7 +17,7 @@ type keptSum struct {
 
 // share is one run's part of a keptSum.
 type share struct {
-	Sum   Slice      // at the record's mean draw
+	Sum   Slice
 	Doubt int64      // its part of the node-milliseconds that dates took from the record
 	Alone ranges.Set // the nodes for which no other job paid in that time
 }
@@ -53,12 +53,13 @@ func (b *Book) shareOut(kept *keptSum, runs []*Run) {
 		return
 	}
 	doubt := float64(max(kept.Sum.Millis-left, 0)) / float64(max(left, 1))
+	sure := kept.Sum.surelyWithin(left, float64(kept.Sum.Millis)/float64(kept.Sum.Length()))
 	for _, r := range runs {
 		had := kept.nodeMillisOf(r)
 		if had == 0 {
 			continue
 		}
-		s := share{Sum: Slice{r.common(kept.Sum.Period), kept.Sum.AtMost(had)}, Doubt: int64(doubt * float64(had))}
+		s := share{Sum: Slice{r.common(kept.Sum.Period), sure.AtMost(int64(float64(had) * (float64(sure.Millis) / float64(left))))}, Doubt: int64(doubt * float64(had))}
 		if kept.Sum.Millis >= int64(kept.On.Size())*(kept.Sum.Length()-DateSlack) { // or it did not always have them all
 			s.Alone = kept.On
 		}

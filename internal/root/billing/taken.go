@@ -20,7 +20,7 @@ func (b *Book) LostSince() int64 {
 	return max(b.DateOf(b.LastLost.From)-Memory.Milliseconds(), 1)
 }
 
-// Yield has the revived runs give way to a record from before the last recovery, wherever its run outranked them.
+// Yield has the revived runs give way to a record from before the last recovery, wherever its run outranked them or has no gap.
 // It also has that record corrected, if the book has measured more of its run.
 func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 	b := c.book
@@ -40,8 +40,9 @@ func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 		}
 	}
 	neighbours, _ := c.neighbours(known, region)
+	paidForAll := kept.Ended != 0 && kept.Measured >= int64(nodes.Size())*kept.Lasted
 	for _, r := range neighbours {
-		if r.Revival != nil && rival.outranks(kept.Priority, r, r.Priority) && !r.taken().covers(region) {
+		if r.Revival != nil && (rival.outranks(kept.Priority, r, r.Priority) || paidForAll && rival != known && r.ID != kept.ID) && !r.taken().covers(region) {
 			c.yielding = append(c.yielding, Recount{Run: r.Serial, Period: region.Period, Taken: nodes})
 		}
 	}

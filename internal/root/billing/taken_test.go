@@ -3,6 +3,7 @@ package billing
 import (
 	"testing"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/base/ranges"
 )
 
@@ -28,4 +29,22 @@ func TestACopyOfARunningGuestTakesNothingAfterItsKnownEnd(t *testing.T) {
 		own := joules(1, Period{noon, noon + 2000}) + joules(1, Period{noon + hostPaysFrom, noon + 12_000})
 		w.wantBill(host, own, 12_000, hostPaysFrom-2000)
 	}
+}
+
+func TestARevivedRunDoesNotPayWhereADateTakesItIntoAKeptRecord(t *testing.T) {
+	w := newWorld(t)
+	urgent := w.place(Key{"urgent", noon}, power.High, ranges.Of(1))
+	backup := w.backUp()
+	w.pass(4000)
+	w.end(urgent, 0, Noticed)
+	next := w.start("next", 1, 1)
+	w.pass(4000)
+	w.end(next, 0, Noticed)
+	w.pass(2000)
+	kept := w.last(next)
+	w.restore(backup, 2)
+	w.end(urgent, 5700, Dated)
+	w.collector.Yield(&kept, ranges.Of(1))
+	w.pass(4000)
+	w.wantBill(urgent, 6000, 4300, 300)
 }

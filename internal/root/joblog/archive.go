@@ -46,10 +46,11 @@ type head struct {
 	Lacks   lack
 
 	// These are for the records of format 3; see format3.go.
-	Cursors map[int]Cursor // how far each other root's have been copied
-	Merged  []int          `cbor:",omitempty"` // the roots whose records have all been
-	Native  bool           `cbor:",omitempty"` // it began with all of them, if there were any
-	Earlier []Cursor       `cbor:",omitempty"` // its former IDs, each with the last place that was given out under it
+	Cursors  map[int]Cursor // how far each other root's have been copied
+	Merged   []int          `cbor:",omitempty"` // the roots whose records have all been
+	Compared []int          `cbor:",omitempty"` // those whose records have since been read again from the start
+	Native   bool           `cbor:",omitempty"` // it began with all of them, if there were any
+	Earlier  []Cursor       `cbor:",omitempty"` // its former IDs, each with the last place that was given out under it
 }
 
 type storedRecord struct {
@@ -213,6 +214,9 @@ func placeKey(place uint64) []byte { return binary.BigEndian.AppendUint64(nil, p
 
 // put keeps a record, unless it has a later one of the same run. The totals of a sealed day may have it already.
 func (c *change) put(r billing.Record) {
+	if r.IsUnplaced() && c.followsEarlierRun(&r) { // so its requeue may be that of a job which had finished, and which the book has forgotten
+		r.Sums, r.Lasted = billing.Sums{}, 0
+	}
 	var old *storedRecord
 	switch oldSize := c.jobs.get(jobKey(r.Key), &old); {
 	case dayOf(&r) <= c.Sealed:

@@ -153,3 +153,20 @@ func TestAJobThatRunsAgainAfterTheBookHasForgottenItCountsOnce(t *testing.T) {
 		t.Errorf("the totals are %+v", usage)
 	}
 }
+
+func TestARequeueAddsNoTimeToAJobWhoseRunOnlyTheArchiveHas(t *testing.T) {
+	k, a := newKeeper(t)
+	requeued := func(id string, number uint64) billing.Record {
+		r := numbered(ended(id, 101, "ana", 0), number, 0)
+		r.Started, r.Sums.Had, r.Sums.Gap = r.Ended-500, 500, 500
+		return r
+	}
+	must(0, a.update(func(c *change) {
+		c.put(numbered(ended("7", 100, "ana", 9), firstNumber+1, 0))
+		c.put(requeued("7", firstNumber+2))
+		c.put(requeued("8", firstNumber+3))
+	}))
+	if got := must(k.Usage(ByUser, 0, 200)).Names["ana"]; got.Runs != 2 || got.Gap != 500 {
+		t.Errorf("the sums are %+v", got)
+	}
+}

@@ -29,7 +29,7 @@ type follower struct {
 	running    runningCopies // that this root keeps in its file
 	heard      runningCopies // from other roots, and from a book of format 3
 	inheriting bool          // as the book last said
-	listed     int64         // the same
+	listed     int64         // the last list for which they were all renewed
 	copiesDue  bool          // they know of a list that must reach the file soon
 
 	heardProofs proofs // from other roots
@@ -114,11 +114,10 @@ func (f *follower) followRunning(book *billing.Book, skipped bool) {
 	}
 	f.inheriting = book.Inheriting()
 	f.running.follow(book, book.Changed(), copyAge)
-	if book.Listed-f.listed > listPause {
+	if book.Listed-f.listed > copyAge { // after a restore, a job may pay only up to the last list that a file knows
 		f.running.follow(book, book.Image().Runs, 0)
-		f.copiesDue = true
+		f.copiesDue, f.listed = true, book.Listed
 	}
-	f.listed = book.Listed
 }
 
 // miss notes that the archive may lack the records since the last entry that was followed. The present may seem earlier, by a clock that is behind.

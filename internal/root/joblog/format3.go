@@ -267,7 +267,7 @@ func (h *head) hasMergedEnough(roots map[int]other) bool {
 // mergeFormer copies another root's records of format 3, from where the last release had got to. It is done once both roots have seen the switch.
 func (k *Keeper) mergeFormer(id int, fetch Fetch, h head, theirs standing) (reached Cursor, _ error) {
 	if reached = h.Cursors[id]; h.hasMerged(id) {
-		return reached, nil
+		return reached, k.compareFormer(id, fetch, h, theirs)
 	}
 	err := k.fetchRange(fetch, h, theirs.Lacks, reached, func(c *change, next Cursor) bool {
 		if next.Place < firstNumber {
@@ -281,6 +281,17 @@ func (k *Keeper) mergeFormer(id int, fetch Fetch, h head, theirs standing) (reac
 	return reached, k.amend(h, func(c *change) { c.Merged = append(c.Merged, id) })
 }
 
+// compareFormer reads them all once more, when no reader waits for that. The last release kept its own record if another was as full, so the roots' could differ.
+func (k *Keeper) compareFormer(id int, fetch Fetch, h head, theirs standing) error {
+	if h.Native || h.Lacks.Sought || slices.Contains(h.Compared, id) {
+		return nil
+	}
+	if err := k.fetchRange(fetch, h, theirs.Lacks, Cursor{}, func(_ *change, next Cursor) bool { return next.Place < firstNumber }); err != nil {
+		return err
+	}
+	return k.amend(h, func(c *change) { c.Compared = append(c.Compared, id) })
+}
+
 // fuller reports whether one root's record of format 3 should replace another's of the same run.
 func fuller(r, other *billing.Record) bool {
 	if r.EndGuessed != other.EndGuessed {
@@ -289,5 +300,9 @@ func fuller(r, other *billing.Record) bool {
 	return cmp.Or(
 		cmp.Compare(max(r.Measured, r.Shortened), max(other.Measured, other.Shortened)),
 		cmp.Compare(other.Ended, r.Ended), cmp.Compare(other.Sums.Joules, r.Sums.Joules),
+		cmp.Compare(r.Sums.Withheld, other.Sums.Withheld), cmp.Compare(r.Sums.Throttled, other.Sums.Throttled), cmp.Compare(r.Peak, other.Peak),
+		slices.CompareFunc(r.Holds, other.Holds, func(a, b billing.Hold) int {
+			return cmp.Or(cmp.Compare(a.NodeMillis, b.NodeMillis), cmp.Compare(a.Code, b.Code), cmp.Compare(a.Name, b.Name))
+		}),
 	) > 0
 }

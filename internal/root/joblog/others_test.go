@@ -356,3 +356,29 @@ func TestDamageThatWasHealedIsNotBlamedForAPastThatWasGivenUp(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestRootsAgreeOnRecordsOfFormat3ThatWereEquallyFull(t *testing.T) {
+	withTrioOf(t, state.Format3, func(r *trio) {
+		for i := range r.keepers {
+			k, own := r.keepers[i].Load(), ended("7", DayOf(time.Now()), "ana", 9)
+			own.Sums.Withheld = int64(i)
+			must(0, k.amend(must(k.head()), func(c *change) { c.put(own) }))
+		}
+		for i := range r.keepers { // the last release had read the others' records, and kept its own
+			k, cursors := r.keepers[i].Load(), map[int]Cursor{}
+			for j := range r.keepers {
+				h := must(r.keepers[j].Load().head())
+				cursors[j+1] = Cursor{h.ID, h.Place}
+			}
+			must(0, k.amend(must(k.head()), func(c *change) { c.Cursors = cursors }))
+		}
+		r.format = state.Newest
+		r.apply(state.Command{})
+		time.Sleep(time.Minute)
+		for i := range r.keepers {
+			if got := must(r.keepers[i].Load().Runs("7")); got[0].Sums.Withheld != 2 {
+				t.Errorf("root %d has %+v", i+1, got)
+			}
+		}
+	})
+}

@@ -11,11 +11,8 @@ import (
 // The file also has a copy of what the running jobs have drawn. The log has that too, but a restore loses the
 // log's end, and with it the jobs that started after the backup. A file that is put back then offers them to the leader.
 
-// copyAge is how many milliseconds the copy of a running job may be behind when the job changes.
+// copyAge is how many milliseconds the copy of a running job may be behind when the job changes, or is listed.
 const copyAge = 10_000
-
-// listPause is after how many milliseconds with no list the next one is written down at once. A restore would otherwise go by a far older list, or by none.
-const listPause = 120_000
 
 var runningKey = []byte("running")
 

@@ -95,7 +95,7 @@ func (d *listDater) dateJob(id string) {
 	case notes.Ran[id] != 0:
 		d.applyTotal(t, began, until)
 	case began != 0:
-		if d.last.At != 0 && t.runsNow() {
+		if t.runsNow() && (d.last.At != 0 || d.Format() >= Format5 && d.jobs[id].At == d.list.At) { // the second may follow a run that only a file had
 			t.fill(between(began, until), false)
 		}
 	case wasSuspended && t.runsNow(): // it has been resumed at some time since

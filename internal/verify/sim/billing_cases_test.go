@@ -218,7 +218,7 @@ func TestARestoreBillsNoTimeAfterALostEndNotice(t *testing.T) {
 		least, most int64
 	}{
 		"the backup has it, and a list of 30 s": {35 * second, false, 18_000, 22_000},
-		"only a file has it":                    {5 * second, false, 0, 0},
+		"only a file has it":                    {5 * second, false, 18_000, 22_000},
 		"a date comes later":                    {35 * second, true, 32_670, 33_000},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -15,21 +15,32 @@ import (
 func (b *billingRun) checkSharing() {
 	for _, r := range b.read {
 		job := b.jobOf(r.ID)
-		var own int64
+		var own, unknown int64
 		var drawn float64
 		for _, node := range job.Nodes {
 			for _, p := range b.countedFor(r, node) {
 				own, drawn = own+p.Length(), drawn+b.joules([]int{node}, p.From, p.Until)
+				unknown += billing.Period{From: max(p.From, b.undatedEnd(r).From), Until: min(p.Until, b.undatedEnd(r).Until)}.Length()
 			}
 		}
 		unwatched := b.lost.Overlaps(billing.Period{From: r.Started, Until: r.Ended}) || slices.ContainsFunc(job.Nodes, func(node int) bool { return b.stopped[node-1] })
 		switch rounding := int64(r.Nodes) * (2 + r.Lasted/1000); {
 		case r.Measured > own+rounding || float64(r.Sums.Joules) > drawn+b.tolerance(job, r):
 			b.t.Errorf("a run had %d node-ms and %.0f J to itself, and the record %+v", own, drawn, r)
-		case r.Measured < own*98/100-rounding && !unwatched:
+		case r.Measured < (own-unknown)*98/100-rounding && !unwatched:
 			b.t.Errorf("a run had %d node-ms to itself, and nothing explains the gap of %+v", own, r)
 		}
 	}
+}
+
+// undatedEnd returns the time in which nobody knows whether a job ran, if a list has ended its run with no date. All of that must be a gap.
+func (b *billingRun) undatedEnd(r billing.Record) billing.Period {
+	for _, p := range b.undated[r.ID] {
+		if p.Until == r.Ended {
+			return p
+		}
+	}
+	return billing.Period{}
 }
 
 // checkGuessedEnds demands a gap for all the time that a job ran between a guessed end and its next record.

@@ -43,11 +43,12 @@ type billingRun struct {
 	step    time.Duration  // that the roots' clocks have made
 	lost    billing.Period // from a backup until the first entry after its last restore
 	noLists bool           // the scheduler sends only notices
-	noDates bool           // its lists never date an end that has been guessed
+	noDates bool           // its lists never date a job that has a guessed end
 	clerks  []*clerk
 	drawn   [][]float64                    // by node, the joules up to each meterGap
 	stopped []bool                         // by node, whether its agent has been killed or paused
 	started map[string]bool                // the jobs that the log has had
+	undated map[string][]billing.Period    // by job, the time up to each list that has withheld its end, since the list before
 	read    map[billing.Key]billing.Record // the last bill of each ended run
 }
 
@@ -138,7 +139,7 @@ func newBilling(t *testing.T, day *scenario.Scenario, seed uint64) *billingRun {
 	for i := range day.Jobs {
 		day.Jobs[i].Unannounced = true // playScheduler tells of them
 	}
-	b := &billingRun{playback: newPlayback(day, seed, nil), t: t, jobs: slices.Clone(day.Jobs), started: map[string]bool{}, read: map[billing.Key]billing.Record{}}
+	b := &billingRun{playback: newPlayback(day, seed, nil), t: t, jobs: slices.Clone(day.Jobs), started: map[string]bool{}, undated: map[string][]billing.Period{}, read: map[billing.Key]billing.Record{}}
 	if testing.Verbose() && *billingSeeds == 1 {
 		b.trace = os.Stdout
 	}
@@ -273,8 +274,9 @@ func (b *billingRun) playScheduler(loss float64) {
 			}
 		}
 		for id := range list.Notes.Ended {
-			if runs := b.log.state.Bills.RunsOf(id); b.noDates && len(runs) > 0 && runs[len(runs)-1].EndGuessed {
+			if b.noDates && slices.ContainsFunc(b.log.state.Bills.RunsOf(id), func(r *billing.Run) bool { return r.EndGuessed }) {
 				delete(list.Notes.Ended, id)
+				b.undated[id] = append(b.undated[id], billing.Period{From: b.log.state.Runs.LastList.At, Until: b.wallTime().UnixMilli()})
 			}
 		}
 		if !b.noLists {
@@ -384,11 +386,15 @@ func (b *billingRun) checkBill(job scenario.Job, saved billing.Record) {
 	r, sheet, earlier, allowed := saved, b.scenario.Machine.Sheet(job.Nodes[0]), b.read[saved.Key], b.tolerance(job, saved)
 	r.Started, r.Ended = b.trueDate(r.Started), b.trueDate(r.Ended)
 	drawn, billed := b.joules(job.Nodes, r.Started, r.Ended), float64(r.Sums.Joules)
+	ended, owed := r.Ended, drawn
+	if b.undatedEnd(r).Length() > 0 { // only that list dates its end, so it must have a gap from its true end or before
+		ended, owed = r.Ended-r.Sums.Gap/int64(r.Nodes), b.joules(job.Nodes, r.Started, b.dateOf(endOf(job)))
+	}
 	switch b.read[saved.Key] = saved; {
-	case r.Started < b.dateOf(job.Start) || r.Ended > b.dateOf(endOf(job)) && !r.EndGuessed || r.Lasted > r.Ended-r.Started:
+	case r.Started < b.dateOf(job.Start) || ended > b.dateOf(endOf(job)) && !r.EndGuessed || r.Lasted > r.Ended-r.Started:
 		b.fail("bill", "a run from %d to %d has the record %+v", b.dateOf(job.Start), b.dateOf(endOf(job)), r)
-	case billed > drawn+allowed:
-		b.fail("bill", "%.0f J were drawn, and more are billed: %+v", drawn, r)
+	case billed > owed+allowed:
+		b.fail("bill", "%.0f J were drawn, and more are billed: %+v", owed, r)
 	case billed < drawn-allowed-float64(power.Watts(r.Sums.Gap)*sheet.Max)/1000:
 		b.fail("bill", "%.0f J were drawn, and its gap does not explain the bill: %+v", drawn, r)
 	case earlier.Number != 0 && !reflect.DeepEqual(earlier, saved) && !mayReplace(saved, earlier):

@@ -1,0 +1,53 @@
+package billing
+
+import (
+	"testing"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/base/ranges"
+	"wattlease/internal/protocol/wire"
+)
+
+// spike has each node draw 9 kW in the eighth second.
+func (w *world) spike() {
+	w.edit = func(a *wire.Answer) {
+		for i := range a.Draws {
+			if at := a.From + (a.Until-a.From)*int64(2*i+1)/8 - noon; at > 7000 && at < 8000 {
+				a.Draws[i] = 9000 * power.Watts(a.Nodes.Size())
+			}
+		}
+	}
+}
+
+func TestNodesThatAnswerApartShareOnePeak(t *testing.T) {
+	for guest, want := range map[bool]power.Watts{false: 27_000, true: 18_000} {
+		w := newWorld(t)
+		w.spike()
+		job := w.start("7", 1, 3)
+		w.silent = ranges.Of(2)
+		if w.pass(4000); guest {
+			w.start("8", 3, 3)
+		}
+		w.pass(8000)
+		w.silent = nil
+		w.end(job, 0, Noticed)
+		if w.pass(5000); w.last(job).Peak != want {
+			t.Errorf("the peak is %v, want %v", w.last(job).Peak, want)
+		}
+	}
+}
+
+func TestAPeakInTheTimeThatARestoreLostIsFoundAgain(t *testing.T) {
+	w := newWorld(t)
+	w.spike()
+	job := w.start("7", 1, 1)
+	w.pass(3000)
+	backup := w.backUp()
+	w.pass(60_000)
+	w.restore(backup, 2)
+	w.entry(w.book.ConfirmAll)
+	w.end(job, 0, Noticed)
+	if w.pass(8000); w.last(job).Peak != 9000 {
+		t.Errorf("the peak is %v", w.last(job).Peak)
+	}
+}

@@ -1,0 +1,13 @@
+# After a restore, `job end` has two meanings
+
+**Found by** a model that read the code while it fixed other bugs. A script that clears a job away with no reason bills it until then. And a job that ran on, and ends with a reason, has a gap since the crash.
+
+**Cause.** The call says that the job is over, and not since when.
+
+**Why no rule can be right.** Take two histories. In one the job ends while the roots are down, and is cleared away at time T. In the other it ends at T. The backup, the files, the nodes' grants and the call are the same in both, but the right bills differ. Only the draw may differ, and a job that waits draws as little as an idle node.
+
+**What was tried.** [Believing no such call](restored-job-billed-after-reboot.md) dropped the energy of [jobs that ran on](revived-end-unbilled.md), and believing all of them [billed cleared jobs](clearing-revived-job-bills-it.md). The reason now picks the meaning.
+
+**Left open.** A caller who means the other gets the wrong bill. A list settles it beforehand, as does a repeated `job start`, and `/v1/jobs/dates` corrects it for an hour.
+
+**Test.** `script-clears-revived-job-and-bills-it` and `end-with-reason-drops-energy` fail.
