@@ -238,7 +238,7 @@ func (s *Store) WasDamaged() bool {
 
 // Write stores w and syncs it. After an error it may be given the same w again.
 func (s *Store) Write(w consensus.Write) error {
-	if s.spoilt || w.Format >= tailFormat && (s.tail == nil || w.Snapshot != nil) {
+	if s.spoilt || w.Format >= tailFormat && (s.tail == nil || w.Snapshot != nil || w.Format > s.stored.Format) {
 		return s.renew(w)
 	}
 	harmless, err := s.change(w)
