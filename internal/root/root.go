@@ -60,6 +60,9 @@ type Config struct {
 	// that depends on the change is sent. It may be called on the Helper's goroutine.
 	Applied func(*state.State)
 
+	// BookFault, if set, lets the replica outlive a bug in its bookkeeping. It may be called on the Helper's goroutine.
+	BookFault state.BookFault
+
 	// Draws, if set, gets each wire.Draws, wire.PartDraws and wire.Drawn, and must not keep it.
 	Draws func(wire.Message)
 
@@ -128,7 +131,7 @@ func (r *Root) Apply(index uint64, data []byte) {
 		cost: func() time.Duration { return r.state.Effort(len(data), command) },
 		work: func() {
 			epoch = r.state.Epoch
-			result = r.state.Apply(index, command())
+			result = r.state.ApplyOutliving(r.config.BookFault, index, command())
 			r.applied()
 		},
 		then: func() { r.followEntry(command(), result, epoch) },

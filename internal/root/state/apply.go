@@ -51,7 +51,10 @@ func DecodeCommand(data []byte) (Command, error) {
 // Roots replay their logs, so an entry must always do what it did when it was written: a stricter
 // rule would otherwise undo a saved change. Each entry is therefore applied by the rules of its own Format.
 // Those of formats 1 and 2 are in format1.go and format2*.go, and no other file knows of them.
-func (s *State) Apply(index uint64, c Command) Result {
+func (s *State) Apply(index uint64, c Command) Result { return s.ApplyOutliving(nil, index, c) }
+
+// ApplyOutliving is Apply for a root, which goes on after a bug in its bookkeeping; see bookfault.go.
+func (s *State) ApplyOutliving(fault BookFault, index uint64, c Command) Result {
 	format := cmp.Or(c.Format, Newest)
 	if format < Format3 {
 		return s.applyOld(index, c)
@@ -95,8 +98,10 @@ func (s *State) Apply(index uint64, c Command) Result {
 	}
 	s.prunePending()
 	s.followBounds(s.touched)
-	s.logCeilings(&was, c.Clock)
-	s.keepBook(&c)
+	fault.survives(func() { s.logCeilings(&was, c.Clock) }) // if it fails, that time has no ceiling on record
+	if !fault.survives(func() { s.keepBook(&c) }) {
+		s.restartBook(fault)
+	}
 	s.touched, s.leasesFit = nil, false
 	return result
 }

@@ -81,10 +81,14 @@ func (s *State) openBook(epoch uint64, converted bool) {
 	if converted {
 		s.numberAllNodes()
 	}
-	for _, j := range slices.SortedFunc(s.Jobs(), func(a, b *Job) int { return cmp.Compare(a.Name, b.Name) }) {
+	for _, j := range s.jobsByName() {
 		s.placeRun(j)
 	}
 	s.Bills.Open(epoch, converted)
+}
+
+func (s *State) jobsByName() []*Job {
+	return slices.SortedFunc(s.Jobs(), func(a, b *Job) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 // followJobs takes in the entry's JobChanges. A job that changes is replaced by another with the same name and date.
