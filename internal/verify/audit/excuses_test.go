@@ -132,3 +132,17 @@ func TestAJobWithTheLockstepHintIsOwedOnlyItsPace(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLeadOfAJobInLockstepIsOwedToNobody(t *testing.T) {
+	for setting, owed := range map[int32]bool{1600: false, 1550: true} {
+		r := tightRun(t)
+		r.Scenario.Jobs[0].Range.Lockstep = true
+		r.Scenario.Machine.Circuits = []scenario.Circuit{{Name: "rack", Nodes: []int{1}, Limit: 1600}}
+		r.set(1, 1, 0, onward, 1600)
+		r.set(2, 158, 0, onward, setting)
+		r.set(159, 160, 0, onward, 3100)
+		if violations := r.judge().Promises[Reuse].Violations; len(violations) > 0 != owed {
+			t.Errorf("at %d W: %v", setting, violations)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package reuse
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -30,7 +31,12 @@ type Node struct {
 	Hung int32
 	// Due is the ideal by which reuse is judged: a hung node has its setting, one in lockstep keeps its job's pace, and the others share the rest.
 	Due float64
+
+	pace float64 // while it is taken to be in lockstep, the watts that keep up with its job; otherwise 0
 }
+
+// due returns the node's part of the last solution. The watts by which it may lead its job are owed to nobody.
+func (n *Node) due() float64 { return min(n.Ideal, cmp.Or(n.pace, n.Ideal)) }
 
 // Draw is the node's demand, up to its bound.
 func (n *Node) Draw() float64 { return float64(min(n.Demand, n.Bound)) }
@@ -98,7 +104,7 @@ func (g *Gauge) SolveDue(limits []power.Watts) {
 // keepDue takes the last solution for what is due, and then solves as if no node hung or was paced.
 func (g *Gauge) keepDue(limits []power.Watts) {
 	for _, n := range g.nodes {
-		n.Due = n.Ideal
+		n.Due = n.due()
 	}
 	if len(g.actual) > 0 {
 		g.restore()
@@ -122,7 +128,7 @@ func (g *Gauge) assumeHangs() {
 
 func (g *Gauge) restore() {
 	for _, a := range slices.Backward(g.actual) {
-		a.node.Floor, a.node.Demand = a.floor, a.demand
+		a.node.Floor, a.node.Demand, a.node.pace = a.floor, a.demand, 0
 	}
 	g.actual = g.actual[:0]
 }
@@ -176,7 +182,7 @@ func (g *Gauge) sumJobs() {
 			g.jobs = append(g.jobs, jobSums{})
 		}
 		job := &g.jobs[n.Job]
-		job.ideal, job.bound, job.nodes = job.ideal+n.Ideal, job.bound+float64(n.Bound), job.nodes+1
+		job.ideal, job.bound, job.nodes = job.ideal+n.due(), job.bound+float64(n.Bound), job.nodes+1
 	}
 }
 
@@ -187,7 +193,7 @@ func (g *Gauge) judged(n *Node) (ideal, bound float32) {
 		job := &g.jobs[n.Job]
 		return float32(job.ideal / job.nodes), float32(job.bound / job.nodes)
 	}
-	return float32(n.Ideal), float32(n.Bound)
+	return float32(n.due()), float32(n.Bound)
 }
 
 // Full reports whether the tick has all its samples.

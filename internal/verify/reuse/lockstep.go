@@ -28,6 +28,7 @@ func (g *Gauge) assumeLockstep(limits []power.Watts) {
 	for _, n := range g.nodes {
 		if depth, held := depths[part{n.Job, n.Hall}]; held {
 			paced := n.Lowest + int32((depth+paceLead)*float64(n.Span))
+			n.pace = max(float64(n.Lowest)+depth*float64(n.Span), float64(max(n.Floor, n.Min)))
 			g.assume(n, n.Floor, min(n.Demand, max(paced, n.Floor, n.Min)))
 		}
 	}
