@@ -68,11 +68,15 @@ func (e *enclave) serveRoster(now clock.Time) clock.Time {
 	if due := e.rosterDue(now); now < due {
 		return due
 	}
-	if sent.version != e.rosterVersion() {
+	version := e.rosterVersion()
+	if e.membersOnTheirWay() { // pages of different versions never add up. The newer jobs follow once these have
+		version = sent.version
+	}
+	if sent.version != version {
 		sent.copies = 0
 	}
 	if t.summary.Roster >= e.Roster {
-		e.sendJobs()
+		e.sendJobs(version)
 	} else {
 		if sent.turn == 0 {
 			sent.turn = e.leader.rosters.book(now, len(e.Members))
@@ -84,27 +88,30 @@ func (e *enclave) serveRoster(now clock.Time) clock.Time {
 		if !taken {
 			return now.Add(rosterGap)
 		}
-		e.sendMembers()
+		e.sendMembers(version)
 	}
-	*sent = sentRoster{version: e.rosterVersion(), at: now, copies: sent.copies + 1}
+	*sent = sentRoster{version: version, at: now, copies: sent.copies + 1}
 	return clock.Never
 }
 
 func (e *enclave) rosterVersion() uint64 { return max(e.Roster, e.Jobs) }
 
+// membersOnTheirWay reports whether the manager has been sent the present members, and has not said that it has them.
+func (e *enclave) membersOnTheirWay() bool {
+	return e.tenure.summary.Roster < e.Roster && e.Roster <= e.tenure.roster.version
+}
+
 func (e *enclave) rosterDue(now clock.Time) clock.Time {
 	t, version := &e.tenure, e.rosterVersion()
 	// A manager that an earlier leader chose most likely has the roster, and will say so.
 	mayHaveIt := e.inheritedUnheard()
-	// New jobs wait for the manager's word on a whole roster, or each would cost another just when a takeover has least time.
-	membersOnTheirWay := t.summary.Roster < e.Roster && e.Roster <= t.roster.version
 	switch {
 	case t.summary.Roster >= version || mayHaveIt:
 		return clock.Never
 	case t.roster.version == 0:
 		// A manager drops a roster that overtakes its first offer, which costs a round trip. So the offer gets a hundredth of one as a head start.
 		return t.offered.Add(e.leader.placer.Managers.UsualLag() / 100)
-	case t.roster.version != version && !membersOnTheirWay:
+	case t.roster.version != version && !e.membersOnTheirWay(): // or each new job would cost a whole roster, just when a takeover has least time
 		return t.roster.at.Add(rosterGap)
 	case e.heardLately(now):
 		return t.roster.at.Add(offers.Resend + min(e.placed.Lag(), offers.Silence) + e.placed.Pace()) // sooner, and copies could fill a narrow link or a manager's time
@@ -112,7 +119,7 @@ func (e *enclave) rosterDue(now clock.Time) clock.Time {
 	return clock.Never
 }
 
-func (e *enclave) sendMembers() {
+func (e *enclave) sendMembers(version uint64) {
 	t, members := &e.tenure, e.leader.rosters.members[:0]
 	for _, n := range e.Members {
 		m := wire.Member{
@@ -137,11 +144,11 @@ func (e *enclave) sendMembers() {
 	}
 	e.leader.rosters.members = members
 	for first, page := range wire.RotatedPages(members, t.roster.copies) {
-		e.leader.root.out.Send(t.addr, &wire.Roster{Tenure: t.Tenure, Page: e.page(first, len(members)), Members: page})
+		e.leader.root.out.Send(t.addr, &wire.Roster{Tenure: t.Tenure, Page: pageOf(version, first, len(members)), Members: page})
 	}
 }
 
-func (e *enclave) sendJobs() {
+func (e *enclave) sendJobs(version uint64) {
 	t, runs := &e.tenure, e.leader.rosters.runs[:0]
 	for i, n := range e.Members {
 		if i == 0 || n.Job != e.Members[i-1].Job || n.JobRange() != runs[len(runs)-1].Range {
@@ -152,12 +159,12 @@ func (e *enclave) sendJobs() {
 	}
 	e.leader.rosters.runs = runs
 	for first, page := range wire.RotatedPages(runs, t.roster.copies) {
-		e.leader.root.out.Send(t.addr, &wire.Jobs{Tenure: t.Tenure, Page: e.page(first, len(runs)), Since: e.Roster, Runs: page})
+		e.leader.root.out.Send(t.addr, &wire.Jobs{Tenure: t.Tenure, Page: pageOf(version, first, len(runs)), Since: e.Roster, Runs: page})
 	}
 }
 
-func (e *enclave) page(first uint32, total int) wire.Page {
-	return wire.Page{Version: e.rosterVersion(), First: first, Total: uint32(total)}
+func pageOf(version uint64, first uint32, total int) wire.Page {
+	return wire.Page{Version: version, First: first, Total: uint32(total)}
 }
 
 // describeJob returns what a manager must know of a node's jobs.

@@ -130,3 +130,24 @@ func TestJobsThatStartWhileARosterIsOnItsWayDoNotSendItAgain(t *testing.T) {
 		t.Errorf("sent %d members of %d", d.members, rosterDeskNodes)
 	}
 }
+
+// Under loss a manager needs pages of several copies, and it drops those that it has when one of a newer version comes.
+func TestCopiesOfARosterAddUpWhileJobsStart(t *testing.T) {
+	d := newRosterDesk()
+	first := d.leader.enclaves[0]
+	for job := 0; first.tenure.roster.copies < 3; job++ {
+		if job == 100 {
+			t.Fatal("each copy has had a version of its own")
+		}
+		d.Submit(state.Request{Kind: state.StartJob, Name: fmt.Sprint(job), Nodes: "n1"}, func(state.Result, error) {})
+		d.commit()
+		d.Receive(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &wire.Hello{Session: first.Manager})
+		d.summarizeAll(0)
+		d.now = d.now.Add(10 * time.Millisecond)
+		d.Step(d.now)
+	}
+	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 2}, Roster: first.tenure.roster.version})
+	if d.step(); d.runs == 0 {
+		t.Error("the jobs that have started meanwhile are not sent")
+	}
+}

@@ -83,3 +83,15 @@ func BenchmarkTheFirstEntryAfterAYear(b *testing.B) {
 		applyAt(s, someMidnight+365*24*60*60, nil)
 	}
 }
+
+// Followers wait only 0.16 s for a heartbeat, and a week of a daily ramp takes longer than that to work through.
+func TestTheFirstEntryAfterALongOutageIsLongWork(t *testing.T) {
+	const week = 7 * 24 * 60 * 60
+	s := drawnSchedule(t, 1)
+	effortAt := func(second int64) time.Duration {
+		return s.Effort(0, func() Command { return Command{Update: &Update{}, Clock: billing.Clock{Now: 1000 * second}} })
+	}
+	if soon, late := effortAt(someMidnight), effortAt(someMidnight+week); soon > 100*time.Microsecond || late < 160*time.Millisecond {
+		t.Errorf("an entry is rated at %v after a second, and at %v after a week", soon, late)
+	}
+}

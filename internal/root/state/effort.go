@@ -36,6 +36,7 @@ func (s *State) Effort(bytes int, decode func() Command) time.Duration {
 		return effort + MaxNodes*effortPerNode
 	}
 	c := decode()
+	effort += s.effortToLogCeilings(c.Clock.Now)
 	if c.Request != nil && (c.Request.Now.Until != 0 || c.Request.Kind == RemoveLimit) || c.Update != nil && c.Update.Now.Until > s.Schedule.Now.Until {
 		effort += time.Duration(len(s.Schedule.Limits)) * effortPerLimit
 	}
@@ -51,6 +52,13 @@ func (s *State) Effort(bytes int, decode func() Command) time.Duration {
 		return effort + EffortToVisit(named+s.Unnamed(c.Request))
 	}
 	return effort
+}
+
+// effortToLogCeilings is the most that the time since the last entry can take, which is if a ramp ran all through it.
+func (s *State) effortToLogCeilings(now int64) time.Duration {
+	const effortPerLook = 3 * time.Microsecond
+	seconds := max(now-s.Bills.Now, 0) / 1000
+	return time.Duration(min(seconds*int64(len(s.Schedule.Limits)), maxLooks)) * effortPerLook
 }
 
 // effortToDate counts each part of a run between its suspensions, and each run that the book has of those jobs.
