@@ -34,13 +34,16 @@ func (e *enclave) silentKeepers(reported bool) (count int) {
 	if e.lease.Hold() != datasheet.KeepSetting || reported && !e.mayHaveSilentHolds() {
 		return 0
 	}
-	readings := e.tenure.readings.whole.Nodes
+	readings, keepers := e.tenure.readings.whole.Nodes, 0
 	for i, n := range e.Members {
-		if n.Keeps() && (!reported || i >= len(readings) || !readings[i].Answering) {
+		if !n.Keeps() {
+			continue
+		}
+		if keepers++; !reported || i >= len(readings) || !readings[i].Answering {
 			count++
 		}
 	}
-	return count
+	return max(count, keepers-e.answering()) // the summary may be newer than the readings
 }
 
 // SilentHolds describes the nodes that do not answer, and whose watts a hold keeps from being reused.

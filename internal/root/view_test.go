@@ -3,9 +3,11 @@ package root
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
 func TestTheViewShowsNoSettingsThatTheLedgerHasTakenBack(t *testing.T) {
@@ -33,5 +35,20 @@ func TestAManagersEarlierRunIsUpOnlyIfItIsHeardAfterTheLater(t *testing.T) {
 	heartbeat(1)
 	if got := d.View(d.now).Managers; !got[0].Up || !got[1].Up {
 		t.Errorf("with both running: %+v", got)
+	}
+}
+
+// The history would otherwise say that they fell to their floors.
+func TestNodesThatKeepTheirSettingsAreCountedBeforeTheirReadingsCome(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announce("n1")
+	d.announce("n2")
+	d.wait(time.Second)
+	d.save(state.Request{Kind: state.SetHardware, Nodes: "n[1-2]", Hold: datasheet.KeepSetting.Spec()})
+	d.wait(time.Second)
+	d.leader.enclaves[0].tenure.readings.whole.Nodes = []wire.Reading{{Answering: true}, {Answering: true}}
+	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 1}, Roster: d.state.Revision})
+	if got := d.View(d.now).Enclaves[0].Keeping; got != 2 {
+		t.Errorf("%d of 2 silent nodes count as keeping their settings", got)
 	}
 }

@@ -51,7 +51,7 @@ func (s *server) wiredTo(ctx context.Context, list string) (string, error) {
 func (s *server) replaceCircuitNames(ctx context.Context, r *state.Request) (err error) {
 	switch {
 	case r.Nodes == "" || r.Kind == state.RotateKey || callerOf(ctx).Role == api.RoleScheduler:
-	case r.Kind == state.AddCircuit || r.Kind == state.RevokeKeys:
+	case r.Kind == state.AddCircuit || r.Kind == state.AddNodes || r.Kind == state.RevokeKeys:
 		r.Nodes, err = s.wiredTo(ctx, r.Nodes)
 	default:
 		r.Nodes, err = s.nodesOf(ctx, r.Nodes, r.Kind == state.NodesOff)

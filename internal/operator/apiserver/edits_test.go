@@ -34,6 +34,12 @@ func TestACircuitsNameLeavesOutItsRemovedNodes(t *testing.T) {
 		time.Sleep(time.Minute)
 		r.want(leader, r.AdminToken, "/v1/nodes?nodes=rack", "", http.StatusOK, "n003")
 		r.want(leader, r.AdminToken, "/v1/nodes?nodes=rack,n004", "", http.StatusNotFound, "not registered")
+		for _, call := range []string{"off", "remove"} {
+			r.want(leader, r.AdminToken, "/v1/nodes/"+call, `{"nodes":"n[001-003]"}`, http.StatusOK, "")
+			time.Sleep(10 * time.Second)
+		}
+		r.want(leader, r.AdminToken, "/v1/nodes/add", `{"nodes":"rack,n999"}`, http.StatusOK, "")
+		r.want(leader, r.AdminToken, "/v1/nodes?nodes=n004", "", http.StatusOK, "n004")
 	})
 }
 

@@ -34,12 +34,23 @@ func CommonRange(foremost *Job, sharing []*Job) (all power.JobRange) {
 	return all
 }
 
+// comingRanges has the ranges that one request gives to jobs, by their names.
+type comingRanges map[string]power.JobRange
+
+// of returns the range that a job will have afterwards.
+func (c comingRanges) of(j *Job) power.JobRange {
+	if coming, changes := c[j.Name]; changes {
+		return coming
+	}
+	return j.Range
+}
+
 // checkSharedNodes refuses a minimum that another job's maximum rules out.
-func (j *Job) checkSharedNodes() *Refusal {
+func (j *Job) checkSharedNodes(coming comingRanges) *Refusal {
 	for _, n := range j.named {
 		for _, other := range n.jobs() {
-			if other.Name != j.Name && other.Range.Max != 0 && other.Range.Max < j.Range.Min {
-				return refuse(Conflict, "a minimum of %v cannot be met on %s, where job %s has a maximum of %v", j.Range.Min, n.Name, other.Name, other.Range.Max)
+			if most := coming.of(other).Max; other.Name != j.Name && most != 0 && most < j.Range.Min {
+				return refuse(Conflict, "a minimum of %v cannot be met on %s, where job %s has a maximum of %v", j.Range.Min, n.Name, other.Name, most)
 			}
 		}
 	}
@@ -57,7 +68,7 @@ func (c *RangeClash) String() string {
 }
 
 // overruled returns the first minimum that the job's maximum rules out, or nil.
-func (j *Job) overruled() *RangeClash {
+func (j *Job) overruled(coming comingRanges) *RangeClash {
 	if j.Range.Max == 0 {
 		return nil
 	}
@@ -66,8 +77,8 @@ func (j *Job) overruled() *RangeClash {
 			continue
 		}
 		for _, other := range n.jobs() {
-			if other.Name != j.Name && other.Range.Min > j.Range.Max {
-				return &RangeClash{n.Name, other.Name, j.Name, other.Range.Min, j.Range.Max}
+			if least := coming.of(other).Min; other.Name != j.Name && least > j.Range.Max {
+				return &RangeClash{n.Name, other.Name, j.Name, least, j.Range.Max}
 			}
 		}
 	}
@@ -82,7 +93,7 @@ func (s *State) OverruledMinimum() (first *RangeClash) {
 	}
 	for _, j := range s.jobs {
 		if j.Range.Max < highest && (first == nil || j.Name < first.MaxJob) {
-			first = cmp.Or(j.overruled(), first)
+			first = cmp.Or(j.overruled(nil), first)
 		}
 	}
 	return first
@@ -141,19 +152,22 @@ func (s *State) planJobRange(r *Request) (func(), *Refusal) {
 // checkRanges takes jobs that are about to start, or to replace those of their names. A request that raises no minimum
 // passes whether or not the minimums fit, as it may be the operator's way out.
 func (s *State) checkRanges(jobs ...*Job) *Refusal {
-	raises := false
+	raises, coming := false, comingRanges{}
+	for _, j := range jobs {
+		coming[j.Name] = j.Range
+	}
 	for _, j := range jobs {
 		if refusal := j.checkRange(); refusal != nil {
 			return refusal
 		}
 		old := s.jobs[j.Name]
 		lowers := old == nil || j.Range.Max < cmp.Or(old.Range.Max, power.Max) || !j.hasNodesOf(old)
-		if clash := j.overruled(); clash != nil && lowers && s.Format() >= Format5 {
+		if clash := j.overruled(coming); clash != nil && lowers && s.Format() >= Format5 {
 			return refuse(Conflict, "%v; lower that minimum first", clash)
 		}
 		if j.Range.Min != 0 && (old == nil || j.Range.Min > old.Range.Min || !j.hasNodesOf(old)) {
 			raises = true
-			if refusal := j.checkSharedNodes(); refusal != nil && s.Format() >= Format5 {
+			if refusal := j.checkSharedNodes(coming); refusal != nil && s.Format() >= Format5 {
 				return refusal
 			}
 		}

@@ -77,3 +77,12 @@ func TestOnlyANoticesMaximumOverrulesAMinimum(t *testing.T) {
 		t.Errorf("after a notice: %v", got)
 	}
 }
+
+func TestThePartsOfAJobChangeTheirRangesTogether(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: StartJob, Name: "11_1", Nodes: "n001"}, "")
+	a.ask(Request{Kind: StartJob, Name: "11_2", Nodes: "n001"}, "")
+	for _, least := range []power.Watts{140, 160, 120} {
+		a.ask(Request{Kind: SetJobRange, Name: "11", NewRange: RangeChange{new(least), new(least + 10)}}, "")
+	}
+}
