@@ -1,6 +1,6 @@
 #!/bin/bash
 # 64 devices ignore their grants, and the cap is lowered while their job is in a dip of 5 s. The cap is "enforced", and then the job draws 198.4kW under 190kW.
-# Right (S4, C26): it waits and exits 5. Until the dip ends, sound devices would give the same readings. CONTROL=1 leaves the dip out.
+# Right (S4, C26): it waits and exits 5. CONTROL=1 leaves the dip out.
 . "$(dirname "$0")/../lib/lib.sh"
 dip=2000; [ -z "${CONTROL:-}" ] || dip=3100
 printf '0,3100\n10,%s\n15,3100\n60,3100\n' $dip >"$D/trace"

@@ -52,11 +52,12 @@ func (n *member) review(now clock.Time) {
 		stuck = max(stuck, n.underFormerFloor())
 	}
 	need.Least = least - n.kept
-	if n.onTrial && n.sharing { // it may yet draw its whole range, so no other node gets those watts
+	if n.onTrial { // it may yet draw its whole range, so no other node gets those watts
+		stuck, n.enclave.hadTrial = max(stuck, n.lease.Most()), true
+	}
+	if n.onTrial && n.sharing {
 		need.Want, need.Peak, need.Most, need.Least = 0, 0, 0, 0
-		n.kept, stuck = min(lease.Trial(n.Range.Span()), most), n.lease.Most()
-	} else if n.onTrial && n.Leaving == 0 { // silence tests nothing
-		stuck = max(stuck, n.lease.Most())
+		n.kept = min(lease.Trial(n.Range.Span()), most)
 	}
 	n.seat.Set(need)
 	n.setStuck(stuck)
@@ -80,6 +81,11 @@ func (n *member) setStuck(stuck power.Watts) {
 }
 
 // share returns the headroom that the node is to have.
-func (n *member) share() power.Watts { return n.seat.Share() + n.kept }
+func (n *member) share() power.Watts {
+	if n.check.setting != 0 { // no other node gets the difference, since it is soon wanted back
+		return min(n.seat.Share()+n.kept, max(n.check.setting-n.Floor, 0))
+	}
+	return n.seat.Share() + n.kept
+}
 
 func (n *member) belowShare() bool { return n.lease.Offer() < n.share() }

@@ -34,6 +34,7 @@ type passes struct {
 	raises     raises
 	tight      bool // as in wire.Offer
 	quick      bool // likewise
+	hadTrial   bool // some member has been on trial
 
 	passed, swept clock.Time
 	due           clock.Time
@@ -154,7 +155,11 @@ func (e *enclave) lower(now clock.Time) {
 		if l.Forfeit {
 			l.promised = l.Offer()
 		}
-		l.pool.SetBudget(max(l.promised-l.unshared()+e.leftToLapse(now, l), 0))
+		budget := l.promised
+		if e.hadTrial && l.stuck > 0 { // The ledger knows nothing of a trial's reserve, so neither a promise nor rounding may reach into it.
+			budget = min(budget, l.Offer()) - l.pool.Slack()
+		}
+		l.pool.SetBudget(max(budget-l.unshared()+e.leftToLapse(now, l), 0))
 	}
 	e.cut(now)
 	hurried := false
@@ -194,6 +199,7 @@ func (e *enclave) cut(now clock.Time) {
 			e.reshared.remove(n.rosterPlace)
 		}
 		if n.sharing && !waits {
+			n.beginSpotCheck(now)
 			n.lease.Lower(n.share())
 		}
 		n.awaitRoom(now)

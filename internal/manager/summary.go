@@ -44,6 +44,7 @@ func (e *enclave) summarize(now clock.Time) {
 		totals, e.lastFull = e.totals(now), now
 		e.reportPaces()
 		e.gatherEvidence(now)
+		e.awaitSpotChecks(now)
 	}
 	uses := last.Uses[:0]
 	for _, l := range limits {
@@ -201,6 +202,7 @@ func (n *member) reading(now clock.Time) wire.Reading {
 	if n.heardLately(now) { // its sensor counts even if its grants do not arrive
 		r.Departing, r.Excused, r.Within = n.departing, n.excused, n.within
 	}
+	r.OnTrial, r.Trusted = n.onTrial, !n.onTrial && n.heardLately(now)
 	r.Throttled = wire.Throttled(min(r.Want, cmp.Or(n.JobRange.Max, r.Want))-r.Setting, n.Range.Span())
 	return r
 }

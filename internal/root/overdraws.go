@@ -31,6 +31,9 @@ func (l *leader) watchOverdrawn(now clock.Time) {
 	for n := range l.state.Overdrawn() {
 		l.byName[n.Enclave].wantReadings(now)
 	}
+	for n := range l.state.OnTrial() {
+		l.byName[n.Enclave].wantReadings(now)
+	}
 }
 
 // noteOverdraws puts what the enclave's new readings change in the next entry. Whatever
@@ -69,6 +72,10 @@ func (l *leader) noteOverdraw(n *state.Node, r wire.Reading) {
 	}
 	if draw != n.Overdraw && len(u.Overdraws) < maxOverdraws {
 		u.Overdraws, l.news = append(u.Overdraws, state.Overdraw{Node: n.Name, Draw: draw}), true
+	}
+	onTrial := r.OnTrial || n.OnTrial && !r.Trusted
+	if onTrial != n.OnTrial && len(u.Trials) < maxOverdraws && l.state.Format() >= state.Format5 {
+		u.Trials, l.news = append(u.Trials, state.Trial{Node: n.Name, On: onTrial}), true
 	}
 }
 

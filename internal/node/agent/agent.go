@@ -70,6 +70,7 @@ type sensing struct {
 	grant      grant      // the newest; its Seq is 0 if it came under an earlier fence
 	pace       time.Duration
 	report     said       // by the last one sent
+	crossed    bool       // the last grant was sent before a renewal arrived, so its age shows no queue
 	unanswered int        // reports that have asked for a grant since the newest
 	lossy      clock.Time // until then, news is repeated until a grant echoes it
 	meter      meter
@@ -265,13 +266,14 @@ func (a *Agent) take(g *wire.Grant) {
 	if a.job != g.Job {
 		a.job, a.jobBegan = g.Job, now.Add(a.meter.sheet.Window+2*a.meter.sheet.Sample)
 	}
+	a.crossed = g.Anchor == a.grant.Anchor && g.Pace == 0 && now.Sub(a.reported) < unqueuedTrip
 	a.ackOwed, a.counted = g.Ack, max(a.counted, g.Headroom)
 	a.grant = grant{
 		Seq: g.Seq, FloorVersion: g.FloorVersion, Floor: g.Floor, Headroom: g.Headroom, Want: g.Want, Until: g.Until, Anchor: g.Anchor,
 		Handle: g.Handle, Cause: g.Cause, Witness: g.Witness, Ramped: g.Ramped, AtMax: g.AtMax, OnTrial: g.OnTrial,
 	}
 	if g.OnTrial {
-		a.meter.conduct.resumeTrial()
+		a.meter.conduct.resumeTrial(a.meter.covers)
 	}
 	a.pace = min(g.Pace, lease.NodeTerm/2)
 	if a.unanswered > 0 || a.reported > g.Anchor {

@@ -27,3 +27,17 @@ func TestAGrantThatHasRunOutIsNotWritten(t *testing.T) {
 		t.Fatalf("writes: %v", b.writes[1:])
 	}
 }
+
+// The renewal may be overtaken by the grant's acknowledgement, and so get no answer.
+func TestAGrantThatCrossesARenewalDoesNotPutOffTheNext(t *testing.T) {
+	b := newBench()
+	b.grant(7, 5, 1, 800)
+	anchor := b.now
+	for b.unanswered == 0 {
+		b.tick()
+	}
+	b.Receive(somewhere, &wire.Grant{Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: 2, Floor: 1200, Headroom: 700, Anchor: anchor, Until: anchor.Add(lease.NodeTerm)})
+	if b.wait(2 * period); b.unanswered == 0 {
+		t.Error("it has not asked again")
+	}
+}

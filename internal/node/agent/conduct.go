@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"math"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -120,8 +119,9 @@ func (c *conduct) test(span time.Duration, atSetting bool) {
 	c.untested = c.untested && c.heldBack <= max(span, briefOvershoot)
 }
 
-// resumeTrial takes over an earlier run's trial. Any part may have brought it on.
-func (c *conduct) resumeTrial() { c.untested, c.suspects = true, math.MaxUint64 }
+// resumeTrial takes over an earlier run's trial. Any of the measured parts may have brought it on. One
+// whose sensor has failed is left to its guard, or no reading would ever count.
+func (c *conduct) resumeTrial(covered uint64) { c.untested, c.suspects = true, c.suspects|covered }
 
 // departs reports whether operators should hear of the readings.
 func (c *conduct) departs() bool { return c.overshot > briefOvershoot }

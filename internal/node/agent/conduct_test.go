@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
 )
 
 // drawFor has the node draw that much, under a setting of 2 kW that is renewed all the while.
@@ -248,5 +249,18 @@ func TestAnOverdrawThatNoSensorSawBringsNoTrial(t *testing.T) {
 		if b.drawFor(time.Second, 3100); !b.last().Departing || b.last().OnTrial != c.seen {
 			t.Errorf("with %+v it reports %+v", c, b.last())
 		}
+	}
+}
+
+func TestAnInheritedTrialCanBePassedWithADeadSensor(t *testing.T) {
+	b := newBench()
+	b.reading.Guessed, b.reading.Covers = 300, 0b110
+	b.drawFor(time.Second, 1500)
+	b.Receive(somewhere, &wire.Grant{Node: "n1", Run: 7, Fence: b.fence, Seq: b.Agent.grant.Seq + 1, Floor: 1200, Anchor: b.now, Until: b.now.Add(time.Second), OnTrial: true})
+	if b.drawFor(time.Second, 1500); !b.last().OnTrial {
+		t.Fatal("it has not taken the trial over")
+	}
+	if b.drawFor(2*time.Second, 2300); b.last().OnTrial {
+		t.Error("it is still on trial")
 	}
 }

@@ -149,6 +149,9 @@ func (a *Agent) lastTriesBegin() clock.Time {
 // nextRenewal returns when the next report that asks for a grant is due.
 func (a *Agent) nextRenewal(now clock.Time) clock.Time {
 	gap := max(min(firstGap<<min(a.unanswered, 8), lease.NodeRenewal), a.pace)
+	if a.crossed && a.unanswered == 0 { // its acknowledgement may have overtaken the renewal, which is then dropped as old
+		gap = min(gap, 2*firstGap)
+	}
 	if a.lastTriesBegin() <= now && now < a.writes.landed.Until {
 		gap = lastTryGap + a.pace/4
 	}

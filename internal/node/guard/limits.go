@@ -164,6 +164,9 @@ func (g *Guard) drivePart(now clock.Time, i int) {
 func (g *Guard) Limited(now clock.Time, part int, limit power.Watts, err error) {
 	p := &g.parts[part]
 	wrote := p.call == writing
+	if !wrote && err == nil && limit > p.limit {
+		p.excuse(now)
+	}
 	p.call, p.limit, p.readAt, p.readDue = idle, min(limit, unknown), now, now.Add(readGap)
 	p.owed = max(p.owed-1, 0)
 	if p.undercut = !wrote && errors.Is(err, parts.ErrUndercut); p.undercut {

@@ -198,3 +198,17 @@ func TestAPartThatPassedItsLimitIsUntestedUntilItIsHeldAtIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitThatAnotherProgramLiftedBringsNoTrial(t *testing.T) {
+	n, _ := leased(t)
+	for range 2 {
+		n.now = n.now.Add(cpu.Sample)
+		n.read(500, n.parts[1].limit, 200, 50)
+	}
+	if n.Untested() != 1 {
+		t.Fatalf("the parts on trial are %b", n.Untested())
+	}
+	if n.Limited(n.now, 0, 500, nil); n.Untested() != 0 {
+		t.Errorf("once its limit has read back, they are %b", n.Untested())
+	}
+}

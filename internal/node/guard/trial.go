@@ -18,6 +18,7 @@ const slightExcess = 0.02
 // conduct is what a part's readings say of whether it obeys.
 type conduct struct {
 	untested  bool       // as in device.Reading
+	accused   clock.Time // when it last became so; 0 if that was under an earlier guard
 	heldSince clock.Time // the first of the readings in a row that show it held back; 0 if the last does not
 }
 
@@ -26,10 +27,36 @@ func (p *part) followTrial(now clock.Time, s *sensor, passed bool) {
 	notJustIdle := s.Throttled || p.limit-p.Min >= lease.Trial(p.Span())/2
 	switch {
 	case passed || !p.starved || !notJustIdle:
-		p.conduct = conduct{untested: p.untested || passed && !p.Fixed()}
+		if p.heldSince = 0; passed && !p.Fixed() && !p.untested {
+			p.untested, p.accused = true, now
+		}
 	case p.heldSince == 0:
 		p.heldSince = now
 	case now.Sub(p.heldSince) >= heldLongEnough:
 		p.untested = false
+	}
+}
+
+// excuse takes in a limit that has read back higher than the guard left it. Another program has lifted it, which explains a recent high reading.
+func (p *part) excuse(now clock.Time) {
+	if p.accused != 0 && now.Sub(p.accused) <= staleAfter {
+		p.untested = false
+	}
+}
+
+// Untested returns a bit for each part that is on trial.
+func (g *Guard) Untested() (bits uint64) {
+	for i := range g.parts {
+		if g.parts[i].untested {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}
+
+// ResumeTrials takes what Untested returned for the last guard.
+func (g *Guard) ResumeTrials(bits uint64) {
+	for i := range g.parts {
+		g.parts[i].untested = bits>>i&1 != 0 && !g.parts[i].Fixed()
 	}
 }

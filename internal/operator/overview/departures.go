@@ -32,6 +32,14 @@ func captureAsides(s *state.State) map[string]power.Watts {
 	return asides
 }
 
+func captureUntested(s *state.State) map[string]power.Watts {
+	untested := map[string]power.Watts{}
+	for n := range s.OnTrial() {
+		untested[n.Name] = n.Untested()
+	}
+	return untested
+}
+
 // unseenDraw returns what a node may draw beyond its setting with no sensor to show it. One
 // that ignored its grants and then fell silent may be anywhere in its range.
 func (s *Summary) unseenDraw(node string, reading wire.Reading) power.Watts {

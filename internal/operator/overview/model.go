@@ -44,7 +44,11 @@ type modelCircuit struct {
 // model returns the present nodes under the limits of some time.
 func (d *Detail) model(then *state.Machine) *model {
 	m := &model{cap: d.Cap, ceiling: then.Ceiling(), site: d.siteModel(), floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
-	m.aside, m.asides = d.overdraws.SetAside, d.asides
+	m.aside, m.asides = d.overdraws.SetAside, maps.Clone(d.asides)
+	for name, watts := range d.untested {
+		m.aside += watts
+		m.asides[name] += watts
+	}
 	for i := range m.members { // a want is never under the lowest setting, though an idle node's draw may be
 		if n := &m.members[i]; n.Answering && n.Want <= n.limits.Min {
 			n.Want = min(n.Want, n.Draw)

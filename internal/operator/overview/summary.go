@@ -39,6 +39,7 @@ type Summary struct {
 	capacity         capacity
 	pending          []pending
 	asides           map[string]power.Watts // what each overdrawn node can draw above its floor
+	untested         map[string]power.Watts // the same for each on trial
 	sightings        sightings
 	holds            silentHolds
 	failedSensors    []string     // the nodes that have one
@@ -102,7 +103,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	s := r.State()
 	summary := &Summary{
 		Stamp: CaptureStamp(s), Time: time.Now(), view: r.View(now), nodes: s.NodeCount(), off: s.OffCount(), jobs: s.JobCount(),
-		asides: captureAsides(s), agents: captureAgents(s), surprises: captureSurprises(r),
+		asides: captureAsides(s), untested: captureUntested(s), agents: captureAgents(s), surprises: captureSurprises(r),
 	}
 	if earlier != nil {
 		summary.capacity = earlier.capacity

@@ -151,6 +151,8 @@ func (d *Detail) limitCode(m *member) string {
 		return "hardware"
 	case !m.Throttled:
 		return "none"
+	case m.OnTrial:
+		return "probation"
 	}
 	return d.shortageCode(m)
 }
@@ -209,7 +211,7 @@ func (d *Detail) explain(l limit) string {
 			"minimums":      "at the floor because other jobs' minimums take all that the floors leave" + d.minimumsAmong(d.all),
 			"under_minimum": fmt.Sprintf("under its job's minimum of %v, for which a limit leaves too little; see `wattlease status`", l.own.Min),
 			"departing":     "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
-			"probation":     "at the floor for now: the device drew more than it was granted, and has yet to obey for long enough",
+			"probation":     "at or near the floor for now: the device drew more than it was granted, and has yet to obey for long enough",
 			"floors":        fmt.Sprintf("at the floor because the floors, %v, leave nothing of %s. For more, raise %s or lower other nodes' floors", d.neededFloors(), d.describeCeiling(), d.grossNoun()),
 			"ramp":          fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp.Beyond(d.Schedule.Band)),
 			"hold_off":      "at the floor after a recovery of the roots; `wattlease status` says what ends that",

@@ -33,6 +33,9 @@ type Reading struct {
 
 	SensorFailed bool // one of its sensors gives no reading, or an impossible one
 
+	OnTrial bool // as in Report
+	Trusted bool // it is heard, and is on no trial. A manager of 0.4.0 says neither
+
 	Swing Swing
 }
 
@@ -52,7 +55,7 @@ func (r *Reading) fields(c *codec) {
 	c.watts(&r.Setting)
 	c.watts(&r.Draw)
 	c.watts(&r.Want)
-	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Excused, &r.OneWay, &r.SensorFailed)
+	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Excused, &r.OneWay, &r.SensorFailed, &r.OnTrial, &r.Trusted)
 	c.watts(&r.Swing.From)
 	c.watts(&r.Swing.To)
 	number(c, &r.Swing.SecondsAgo)

@@ -20,6 +20,7 @@ type floorSums struct {
 
 	overdrawn int         // how many of the machines were last seen to draw more than they were granted
 	aside     power.Watts // what those can draw beyond needed; see overdraws.go
+	untested  power.Watts // the same for those on trial; see trials.go
 
 	watched  int         // how many of the machines are only watched
 	uncapped power.Watts // what those can draw beyond reserved and aside; see watching.go
@@ -33,12 +34,12 @@ func (f floorSums) lasting() power.Watts { return f.asked + f.found }
 func (f *floorSums) add(more floorSums) {
 	*f = floorSums{
 		f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.unmade + more.unmade, f.capacity + more.capacity,
-		f.overdrawn + more.overdrawn, f.aside + more.aside, f.watched + more.watched, f.uncapped + more.uncapped, f.wasWatched + more.wasWatched,
+		f.overdrawn + more.overdrawn, f.aside + more.aside, f.untested + more.untested, f.watched + more.watched, f.uncapped + more.uncapped, f.wasWatched + more.wasWatched,
 	}
 }
 
 func (f floorSums) negated() floorSums {
-	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.capacity, -f.overdrawn, -f.aside, -f.watched, -f.uncapped, -f.wasWatched}
+	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.capacity, -f.overdrawn, -f.aside, -f.untested, -f.watched, -f.uncapped, -f.wasWatched}
 }
 
 // budget is a limit, the floors under it, and the most that is held above those.
@@ -90,6 +91,16 @@ func (s *State) lowestLimit(floors floorSums) power.Watts {
 		return floors.lasting()
 	}
 	return floors.needed
+}
+
+// lowestBeside is lowestLimit for floors under a ceiling. If that has no room for their
+// raises, those already wait for other floors to fall. A new limit need then only fit the floors before that, and after it.
+func (s *State) lowestBeside(ceiling power.Watts, floors floorSums) power.Watts {
+	lowest, staged := s.lowestLimit(floors), max(floors.needed-floors.unmade, floors.lasting())
+	if s.Format() >= Format5 && lowest > ceiling {
+		return min(lowest, staged)
+	}
+	return lowest
 }
 
 // Line is a line of a ledger: an enclave's under the cap, or a part's under a circuit's limit.

@@ -120,7 +120,9 @@ func (s *State) planFeed(feed power.Watts) (func(), *Refusal) {
 }
 
 // LowestCap returns the lowest cap or named limit that a request may set.
-func (s *State) LowestCap() power.Watts { return s.lowestLimit(s.floors) + s.Schedule.Loaded }
+func (s *State) LowestCap() power.Watts {
+	return s.lowestBeside(s.Ceiling(), s.floors) + s.Schedule.Loaded
+}
 
 // Floors returns the sum of all reserved floors.
 func (s *State) Floors() power.Watts { return s.floors.reserved }

@@ -78,7 +78,7 @@ func (c *Circuit) Excess() power.Watts { return max(c.floors.reserved-c.Ceiling(
 func (s *State) CircuitHeadroom(c *Circuit) power.Watts { return s.headroom(c.Ceiling(), c.floors) }
 
 // LowestLimit returns the lowest limit that a request may give a circuit.
-func (s *State) LowestLimit(c *Circuit) power.Watts { return s.lowestLimit(c.floors) }
+func (s *State) LowestLimit(c *Circuit) power.Watts { return s.lowestBeside(c.Ceiling(), c.floors) }
 
 // Circuit returns the circuit with that name, or nil.
 func (s *State) Circuit(name string) *Circuit {

@@ -39,6 +39,7 @@ func (s *State) explainDormant(refusal *Refusal, nodes []*Node) *Refusal {
 func (s *State) forgetMachine(n *Node) {
 	s.setVersion(n, "")
 	s.setOverdraw(n, 0)
+	s.setTrial(n, false)
 	s.setHardware(n, nil)
 	n.Addr, n.FoundFloor, n.WasDown = netip.AddrPort{}, 0, false
 	s.reserve(n, n.Reserved)

@@ -52,6 +52,7 @@ func (n *Node) sums() floorSums {
 	if n.WasWatched {
 		sums.wasWatched = 1
 	}
+	sums.untested = n.untestedAbove(sums.needed)
 	return sums.withOverdraw(n.Overdraw, n.Hardware).watchedIf(n.watched())
 }
 

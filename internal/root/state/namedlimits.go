@@ -191,7 +191,7 @@ func (s *State) checkFloorsFit(l *NamedLimit) *Refusal {
 	case l.Circuit != "":
 		return noSuchCircuit(l.Circuit)
 	case l.Watts < s.LowestCap():
-		return s.underFloors(l.Name, l.Watts, s.lowestLimit(s.floors), s.Schedule.Loaded)
+		return s.underFloors(l.Name, l.Watts, s.LowestCap()-s.Schedule.Loaded, s.Schedule.Loaded)
 	}
 	return nil
 }

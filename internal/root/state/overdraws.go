@@ -103,7 +103,7 @@ func (s *State) setOverdraw(n *Node, draw power.Watts) {
 	n.Overdraw = draw
 	sums := n.sums()
 	more := floorSums{capacity: sums.capacity - n.counted.capacity, overdrawn: sums.overdrawn - n.counted.overdrawn, aside: sums.aside - n.counted.aside}
-	more.uncapped = sums.uncapped - n.counted.uncapped
+	more.uncapped, more.untested = sums.uncapped-n.counted.uncapped, sums.untested-n.counted.untested
 	n.counted.add(more)
 	s.floors.add(more)
 	for c := range n.Circuit.Outward() {

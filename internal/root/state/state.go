@@ -65,6 +65,7 @@ type State struct {
 	turns      []*turn             // the nodes that wait for a floor to be reserved, oldest first
 	mismatches map[string]*Node    // every mismatched node, and some that no longer are
 	overdrawn  map[string]*Node    // those that have an Overdraw
+	onTrial    map[string]*Node    // those that are OnTrial
 	format     Format              // see State.Format
 	proofs     proofs
 	leasesFit  bool // the entry being applied says that a hall's leases fit its base and its loan
@@ -204,6 +205,7 @@ type Node struct {
 	FloorOnly    uint64      `cbor:",omitempty" format:"5"` // the last FloorVersion that it has confirmed but for keeping its setting; 0 once it confirms all
 	FoundFloor   power.Watts `cbor:",omitempty"`            // a higher floor that its device was found with, until it is gone
 	Overdraw     power.Watts `cbor:",omitempty"`            // what it drew when last seen above its grant, until it is seen within one
+	OnTrial      bool        `cbor:",omitempty" format:"5"` // see trials.go
 	counted      floorSums   // its share of the totals
 
 	Circuit *Circuit `cbor:"-"` // the innermost that it lies in, or nil
@@ -213,7 +215,7 @@ type Node struct {
 func New() *State {
 	return &State{
 		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{}, wholes: map[string]map[string]*Job{},
-		results: map[string]Result{}, mismatches: map[string]*Node{}, overdrawn: map[string]*Node{},
+		results: map[string]Result{}, mismatches: map[string]*Node{}, overdrawn: map[string]*Node{}, onTrial: map[string]*Node{},
 		vacant: map[string]*Circuit{}, keys: map[string]NodeKey{}, unusedKeys: map[string]bool{}, versions: map[string]int{},
 	}
 }

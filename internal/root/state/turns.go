@@ -112,9 +112,9 @@ func (s *State) circuitsHaveRoom(n *Node, later map[*Circuit]power.Watts) bool {
 }
 
 // hasRoom reports whether the floors that were asked for, less the later ones, can be reserved now under
-// a limit, which is b's or an earlier one. All of them must fit b's once the cuts are made.
+// a limit, which is b's or an earlier one. All of them must fit b's once the cuts are made, beside the devices that may ignore theirs.
 func (s *State) hasRoom(b budget, limit, later power.Watts) bool {
-	return b.floorsFit() && b.needed-later+b.held+b.aside <= limit
+	return b.needed+b.aside+b.untested <= b.limit && b.needed-later+b.held+b.aside <= limit
 }
 
 // floorsFit reports whether cuts alone can make room for all floors. None makes an overdrawn machine draw less.

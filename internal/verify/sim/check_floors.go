@@ -187,7 +187,11 @@ func (c *checker) checkFloorsFit(l *watchedLimit, asked bool) {
 	tightened := asked && (l.setAnew(s.Revision) || needed > l.needed)
 	floorsKnown := !s.Recovering && !s.CapUnnamed()
 	lowered := l.lowered(s)
-	freed := max(lowered-l.beingLowered, 0) // by this entry, whose raises wait for that room
+	freed := max(lowered-l.beingLowered, 0)                       // by this entry, whose raises wait for that room
+	if l.levelling && needed <= l.needed && reserved <= l.limit { // its raises waited before, and go on waiting
+		freed = lowered
+	}
+	l.levelling = lowered > 0 && needed > l.limit
 	if tightened && floorsKnown && needed-freed > l.limit {
 		c.fail("cap_change", "a change was saved after which floors of %d W do not fit %s, %d W", needed, l, l.limit)
 	}

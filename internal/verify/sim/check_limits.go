@@ -20,6 +20,7 @@ type watchedLimit struct {
 	saved          []savedLimit // that no later one has replaced, oldest first
 	floors, needed power.Watts  // after the last entry
 	beingLowered   power.Watts  // the part of those that was about to end
+	levelling      bool         // raises had no room until it did
 	asked          power.Watts  // the floors that operators had asked for then
 	found          power.Watts  // floors that nobody had reserved, for the time of a lowering after they were found
 

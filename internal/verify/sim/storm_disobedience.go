@@ -16,6 +16,8 @@ const (
 	namingLimit = 2 * time.Second
 	// forgivingLimit is how long the record may outlast the fault, beyond the device's own delays.
 	forgivingLimit = 8 * time.Second
+	// trialLimit is how long a device that nothing tests may stay on trial once it is mended: 5 minutes on a slow clock.
+	trialLimit = 5 * time.Minute * 100 / 95
 	// exposurePoll is how often the devices that ignore their grants are looked at.
 	exposurePoll = 10 * time.Millisecond
 )
@@ -31,7 +33,7 @@ func (w *world) disobey(n *node) (obey func()) {
 	w.setDemand(n, highest)
 	return func() {
 		w.note("%s obeys its grants again", n)
-		n.disobeys = false
+		n.disobeys, n.mended = false, w.now
 		n.device.Hold(0)
 	}
 }
@@ -71,9 +73,10 @@ func (s *storm) runDisobedience() {
 }
 
 // cannotProveItself reports whether a device that was faulty is on trial, with a job that wants too little to test it. It reads just
-// like one that is still stuck, so the cap needs its whole range to stay reserved.
+// like one that is still stuck, so the cap needs its whole range to stay reserved. That is excused for at most trialLimit.
 func (n *node) cannotProveItself() bool {
-	return n.wasFaulty && n.agent != nil && n.agent.OnTrial() && n.demand() < n.setting.Floor+n.sheet.Span()/8
+	recent := n.disobeys || n.w.now.Sub(n.mended) < trialLimit
+	return n.wasFaulty && recent && n.agent != nil && n.agent.OnTrial() && n.demand() < n.setting.Floor+n.sheet.Span()/8
 }
 
 // delays is the longest that a change of a setting can take to be made and to show in a reading.

@@ -8,6 +8,9 @@
 
 **Fix.** It reserves that of a silent node too, until the node answers or leaves the enclave.
 
-**Cost.** A node that dies on trial strands its range until it returns or is switched off. A new manager does not know of a silent node's trial, and a lower registered maximum still shrinks the reserve. Both need the roots to record trials.
+**Cost.** A node that dies on trial strands its range until it returns or is switched off. The roots ask for its enclave's readings once a second meanwhile.
 
-**Tests.** `TestASilentNodeOnTrialKeepsItsRangeReserved`; script `silence-ends-a-trial`.
+**What that missed.** A new manager knew nothing of a silent node's trial, and a lower registered maximum shrank the reserve (`HOW=max`). Format 5 now records trials. The roster carries each, with the headroom up to the device's own highest setting.
+Having the roots set the range aside, as they do for an overdraw, was rejected on reading: the trial's own eighth would count twice, and a tight circuit would never have room for it.
+
+**Tests.** `TestASilentNodeOnTrialKeepsItsRangeReserved`, `TestATrialKeepsItsReserve`, `TestATrialThatIsPassedLeavesTheRecord`; script `silence-ends-a-trial`.

@@ -54,6 +54,8 @@ type daemon struct {
 	hardware datasheet.Hardware
 	floors   floorFile
 	failures rate.Sometimes
+	untested uint64 // as last sent on trials
+	trials   chan uint64
 
 	events   chan func(now clock.Time)
 	done     chan struct{} // closed when the state machine no longer runs
@@ -75,10 +77,14 @@ func Run(ctx context.Context, config Config) error {
 		events: make(chan func(clock.Time)), done: make(chan struct{}), failures: rate.Sometimes{Interval: failureGap},
 	}
 	defer close(d.done)
+	d.untested, d.trials = config.loadTrials(), make(chan uint64)
+	defer close(d.trials)
+	go d.saveTrials()
 	config.Node.Floor = d.floors.load()
 	if d.Guard, err = guard.New(config.Node, d.startWorkers()); err != nil {
 		return err
 	}
+	d.ResumeTrials(d.untested)
 	if err := d.awaitFloor(guard.Guarding); err != nil {
 		return err
 	}
@@ -130,6 +136,7 @@ func (d *daemon) runUntil(end <-chan struct{}, done func() bool) {
 			event(now)
 		}
 		timer.Reset(d.Step(now).Sub(now))
+		d.noteTrials()
 		d.report(now)
 		if done() {
 			return

@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"testing"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
+)
+
+func TestFloorsThatWaitToBeLevelledRefuseNoCapThatFitsThem(t *testing.T) {
+	s := newScript(t, 3, 1700)
+	s.enforce(state.Request{Kind: state.SetFloor, Nodes: "n[1-2]", Watts: lowest + 800})
+	reconnect := []func(){s.isolate(s.node(1).self()), s.isolate(s.node(2).self())}
+	s.wait(longWait)
+	levelling := s.save(state.Request{Kind: state.SetFloor, Nodes: "n[1-4]", Watts: lowest + 400})
+	for _, headroom := range []power.Watts{2000, 1600} {
+		s.enforce(capOf(headroom))
+	}
+	if tooLow := capOf(1599); s.log.state.Check(&tooLow) == nil {
+		t.Error("a cap under the floors is taken")
+	}
+	for _, lift := range reconnect {
+		lift()
+	}
+	s.untilEnforced(levelling)
+	s.finish()
+}

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
+)
+
+const dipped = lowest + 800
+
+// forEachLoweringInADip has all jobs fall from their highest demand, once prepare has run, and stay down.
+func forEachLoweringInADip(t *testing.T, prepare func(*script), check func(s *script, lowering uint64)) {
+	for _, device := range datasheet.Names() {
+		for name, lowering := range map[string]state.Request{"cap": capOf(7000), "circuit": rack("n[1-2]", 2, 3400)} {
+			for _, dip := range []time.Duration{time.Second, time.Minute} {
+				t.Run(device+" "+name+" after "+dip.String(), func(t *testing.T) {
+					sheet, _ := datasheet.Named(device)
+					s := newScriptOn(t, sheet, 3, ample)
+					s.wait(10 * time.Second)
+					prepare(s)
+					s.demandEverywhere(dipped)
+					s.wait(dip)
+					check(s, s.save(lowering))
+				})
+			}
+		}
+	}
+}
+
+func TestALongDipHidesNoStuckDeviceFromALowering(t *testing.T) {
+	forEachLoweringInADip(t, func(s *script) { s.disobey(s.node(1)) }, (*script).demandNeverEnforced)
+}
+
+func TestASpotCheckCostsASoundNodeLittleAndEnds(t *testing.T) {
+	forEachLoweringInADip(t, func(*script) {}, func(s *script, lowering uint64) {
+		least := power.Max
+		enforced := s.await(8*time.Second, func() bool { least = min(least, s.node(1).draw()); return s.log.state.Enforced(lowering) })
+		if s.wait(2 * time.Second); !enforced || least < dipped*85/100 || s.node(1).draw() != dipped {
+			s.t.Errorf("enforced: %v, after a draw of %v: %s", enforced, least, s.potentials())
+		}
+	})
+}

@@ -1,0 +1,20 @@
+# A long dip hid stuck devices from a lowering
+
+**Found by** an independent test of the core, by a model.
+
+**How it showed.** The cap was lowered to 190 kW while the job on 64 stuck devices dipped for 5 s. It was called enforced, and 198.4 kW was then drawn.
+
+**Cause.** Every new setting was above the dip, so no cut tested a device. We had [concluded](slight-overdraw.md) that no fix was possible, but that holds only for waiting.
+
+**Fix.** The leader tells managers of a lowering. A manager sets a node a little under its present draw if it has drawn more than its setting since it was last seen held back. A sound device shows that cut in one reading. A stuck one is overdrawn, and the lowering waits as for any other.
+
+| Attempt | Result |
+|---|---|
+| Choose the nodes only when the offer comes | On `bmc` the newest reading was still from before the dip, and stuck devices passed. Each report now counts until the cuts can have shown |
+| Take any node under its share for dipped | After a takeover, busy nodes that were about to be raised were cut by 290 W. The reading must now be under the setting that it was taken at |
+
+**Cost.** Such a node loses at least 4% of its draw until its sensor has shown that, which takes about 3 s on `bmc`. Offers gain a flag, which managers of 0.4.0 ignore.
+
+**What is left.** Nothing can test a node that idles at its floor. No check is made under a ramp, and a new manager knows no earlier peak.
+
+**Tests.** `TestALongDipHidesNoStuckDeviceFromALowering`, `TestASpotCheckCostsASoundNodeLittleAndEnds`; script `overdraw-in-a-long-dip`.

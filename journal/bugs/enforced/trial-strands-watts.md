@@ -1,0 +1,19 @@
+# A trial that nothing can end strands watts
+
+**Found by** the simulator, after the fix for [an idle spell](idle-spell-pardons-stuck-devices.md). It is still open.
+
+**How it shows.** A device ignores its grants and is mended. Its range stays reserved for up to 5 minutes, which breaks `reuse`. In seed 420 its job idles as the trial begins. In seed 935 its circuit's limit equals the floors.
+
+**Cause.** In both, the node's setting is its lowest, it draws just that, and its sensor has no throttle flag.
+
+**Why no program passes both scripts.** From the mending on, a stuck device whose job idles at the floor gives exactly the readings of seed 935. No lower setting exists, and a higher one would pass the circuit's limit. So a program must treat the two alike.
+`reuse` wants the range back about 17 s after the readings fall. `silence-ends-a-trial` with `HOW=max` wants it still reserved after 22 s, and a job can idle for any time. The cap comes first.
+
+| Considered, and not built | Why not |
+|---|---|
+| End a trial after 10 s | It passes the two seeds only by passing the cap for any longer idle spell |
+| Give the trial's setting during the probation | It could mend seed 420, whose job is busy then, but not 935. The manual promises only the floor for those 5 s |
+
+**The simulator's excuse.** It counts a faulty device whose job is too idle to test it at its highest setting. That lasted as long as the agent said so. It now ends 5 minutes after the mending (`TestADeviceThatNothingTestsIsNotExcusedForGood`).
+
+**Test.** Script `trial-strands-watts`, which is expected to fail.
