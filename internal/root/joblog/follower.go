@@ -33,6 +33,7 @@ type follower struct {
 	copiesDue  bool          // they know of a list that must reach the file soon
 
 	heardProofs proofs // from other roots
+	jumps       int    // how often it has skipped entries, and so perhaps proofs
 
 	former      formerBook
 	formerSpent bool // the switch to format 4 was over a day ago
@@ -60,6 +61,9 @@ func epochOf(number uint64) uint64 { return number >> 32 }
 
 func (f *follower) follow(s *state.State, now func() int64) {
 	jumped := s != f.state || s.Epoch != f.fence.Epoch // from a snapshot, or to a recovery
+	if jumped {
+		f.jumps++
+	}
 	f.state, f.fence = s, s.FenceAt(s.Revision)
 	book := &s.Bills
 	f.formerSpent = book.Converted != 0 && book.Now-book.Converted > dayMillis

@@ -38,6 +38,7 @@ type other struct {
 	former    bool   // its log has yet to reach format 4, so it may run a program that reads the special cursors otherwise
 	epoch     uint64 // of its last record
 	inherited bool   // it has been asked for its running jobs in that epoch
+	jumps     int    // the follower's by then
 
 	// This archive has had that lack since it followed this entry, so a root that has come as far knows what it lacks of that time itself.
 	lack  lack
@@ -160,6 +161,7 @@ func (k *Keeper) CopyFrom(id int, fetch Fetch) error {
 	if !o.lack.covers(h.Lacks) || o.since == (lease.Fence{}) {
 		o.since, o.tried = fence, false
 	}
+	k.withFollower(func(f *follower) { o.inherited, o.jumps = o.inherited && o.jumps == f.jumps, f.jumps })
 	ask := standingOnly
 	if o.former {
 		ask = h.Cursors[id]
@@ -170,6 +172,7 @@ func (k *Keeper) CopyFrom(id int, fetch Fetch) error {
 	k.withFollower(func(f *follower) {
 		f.heard.add(status.Running...)
 		f.heardProofs.add(status.Proofs...)
+		f.proofs.add(status.Proofs...)
 	})
 	o.lack, o.standing, o.foreign = h.Lacks, status.standing, errors.Is(err, ErrForeign)
 	o.unreachable = err != nil || status.Problem != ""

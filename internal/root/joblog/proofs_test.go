@@ -31,3 +31,28 @@ func TestARestoreKeepsALimitsProofIfOneRootKeptItsFile(t *testing.T) {
 		}
 	})
 }
+
+func TestARootThatCatchesUpFromASnapshotWritesTheProofsThatItMissed(t *testing.T) {
+	withTrio(t, func(r *trio) {
+		r.run("1", 500)
+		time.Sleep(10 * time.Second)
+		away, now := r.keepers[0].Swap(nil), time.Now().Unix()
+		r.state.Schedule.Ended = []state.NamedLimit{{Name: "dr", Watts: 5000, Times: state.Times{From: now, Until: now + 1}}}
+		tally := drawlog.Tally{Name: "dr", From: 1000 * now, Until: 1000*now + 1000, Span: drawlog.Span{Millis: 1000, Joules: 4000}}
+		r.apply(state.Command{Bills: &billing.Entry{Draw: &drawlog.Entry{Tallies: []drawlog.Tally{tally}, Until: tally.Until}}})
+		time.Sleep(time.Minute)
+		r.apply(state.Command{Bills: &billing.Entry{Draw: &drawlog.Entry{Until: tally.Until + 59_000}}})
+		must(0, r.keepers[1].Load().Save(true))
+
+		away.withFollower(func(f *follower) { f.state = nil }) // so the next comes as from a snapshot
+		away.Applied(r.state)
+		r.keepers[0].Store(away)
+		time.Sleep(10 * time.Second)
+		for i := range r.dirs {
+			r.stop(i)
+		}
+		if got := must(r.start(0, false).Proofs()); len(got) != 1 || got[0].Tally != tally {
+			r.t.Errorf("its file has the proofs %+v", got)
+		}
+	})
+}
