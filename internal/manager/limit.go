@@ -137,20 +137,31 @@ func (e *enclave) nodesPerAgent() float64 {
 }
 
 // outOfReach returns the watts under the limit that cannot be moved now. The kernel knows of some even while no pass is made.
-func (l *limit) outOfReach() power.Watts { return max(l.stuck+l.Reserve(), l.Stuck.Sum()) }
+// After an outage, nodes that kept their settings hold overdue leases, and yet obey. The root would count those beside their wants.
+func (l *limit) outOfReach() power.Watts { return l.stuckWithout((*member).isBackInReach) }
 
-// unshared is outOfReach without the members that take part in the sharing. After an outage, nodes that kept their settings
-// answer and yet hold overdue leases. If those counted beside their shares, the slightest cut would take them to their floors.
+// unshared leaves out all keeping members that take part in the sharing. If their overdue leases
+// counted beside their shares, the slightest cut would take them to their floors.
 func (l *limit) unshared() power.Watts {
+	return l.stuckWithout(func(n *member) bool { return n.sharing })
+}
+
+func (l *limit) stuckWithout(movable func(keeper *member) bool) power.Watts {
 	overdue := l.Stuck.Sum()
 	if overdue > 0 {
 		for _, n := range l.members {
-			if n.sharing && n.Keep {
+			if n.Keep && movable(n) {
 				overdue -= l.StuckWith(&n.lease)
 			}
 		}
 	}
 	return max(l.stuck+l.Reserve(), overdue)
+}
+
+// isBackInReach reports whether the node answers, and has had no time to acknowledge a grant since its lease went unrenewed.
+func (n *member) isBackInReach() bool {
+	now := n.enclave.keptUp
+	return n.answering(now) && (n.wentUnrenewed(now) || now.Sub(n.renewedLate) < n.ackWait())
 }
 
 // awaited reports whether the root is waiting for watts that the limit's nodes hold.

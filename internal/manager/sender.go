@@ -26,6 +26,8 @@ const (
 
 // sender decides when a node is sent a grant or a call. Its lease decides what a grant may say.
 type sender struct {
+	renewedLate clock.Time // when a keeping node last got a grant after it had gone unrenewed
+
 	sent     sentGrant
 	handle   wire.Handle // of its last report
 	worth    power.Watts // of the change that waits in the backlog
@@ -73,6 +75,11 @@ func (n *member) followAck(now clock.Time, r *wire.Report, heard grants.Hearing)
 }
 
 func (n *member) owesAck() bool { return n.lease.OwesCut() || n.lease.OwesFloor() }
+
+// wentUnrenewed reports whether the node has been sent no grant for so long that its lease counts as overdue.
+func (n *member) wentUnrenewed(now clock.Time) bool {
+	return n.sent.ends.Sub(now) < lease.Foresight(n.Timing)
+}
 
 // serve sends the node whatever is due.
 func (n *member) serve(now clock.Time) {
@@ -147,6 +154,9 @@ func (n *member) grant(now clock.Time) {
 	pace := e.pace()
 	large := min(g.Headroom, n.want()-n.Floor) >= n.sent.headroom+largeRaise
 	busy := pace > 0 || e.manager.backlog.behind
+	if n.Keep && n.wentUnrenewed(now) {
+		n.renewedLate = now
+	}
 	n.sent = sentGrant{
 		seq: g.Seq, at: now, headroom: g.Headroom, job: n.jobTag(), floorVersion: n.FloorVersion,
 		anchor: g.Anchor, until: g.Until, ends: n.lease.Heard().Add(g.Until.Sub(g.Anchor)), pace: pace, resend: large && !busy,

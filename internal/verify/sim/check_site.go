@@ -143,7 +143,7 @@ func (c *siteChecker) committed(command state.Command, result state.Result) {
 		}
 	case r != nil && r.Kind == state.RemoveHall && result == (state.Result{Revision: s.Revision}):
 		h := c.halls[slices.IndexFunc(c.halls, func(h *watchedHall) bool { return h.name == r.Name })]
-		h.removed = h.place()
+		h.removed = cmp.Or(h.place(), h.removed)
 	case r != nil && r.Kind == state.ConfirmLimits && s.Cap != c.cap.limit:
 		save(0)
 	}
@@ -177,7 +177,7 @@ func (c *siteChecker) followRecord(h *watchedHall, u *state.Update) {
 	if u == nil || !slices.ContainsFunc(u.Halls, func(r state.HallReport) bool { return r.Hall == h.name }) {
 		return
 	}
-	if own := h.log.state; h.joining.Serial == e.Hall.Serial && e.Manager.Run >= own.RankLead+own.Tie.Joined {
+	if own := h.log.state; own.Tie != nil && h.joining.Serial == e.Hall.Serial && e.Manager.Run >= own.RankLead+own.Tie.Joined {
 		h.announced = true
 	}
 	switch found := max(h.reserved-before, 0); {
@@ -293,11 +293,15 @@ func (c *siteChecker) checkHall(h *watchedHall, e *state.Enclave) (excused power
 	if h.place() == h.joining && e.Joining() > 0 {
 		joining = e.Hall.Terms.Joining - e.Hall.Reserved - e.Held
 	}
-	allowed := e.Hall.Reserved + e.Held + joining
+	base := e.Hall.Reserved
+	if e.Hall.Terms.Left { // its cap covers the floors that it last told of, and so does the site
+		base = e.Hall.Floors()
+	}
+	allowed := base + e.Held + joining
 	if s := h.log.state; s.Created() && s.Floors()+s.Held() <= e.Hall.Reserved+e.Offer && c.now.Sub(h.foundAt) > loweringLimit+h.settle {
 		h.found = 0
 	}
-	excused = max(h.found, h.floors-e.Hall.Reserved)
+	excused = max(h.found, h.floors-base)
 	if bounds := h.theCap().bounds; bounds > allowed+excused {
 		c.fail("cap", "the nodes of %s may have %d W, but the site holds a base of %d W and a loan of %d W: %s", h.name, bounds, e.Hall.Reserved, e.Held, h.potentials())
 	}

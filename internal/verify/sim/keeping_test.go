@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/root/state"
+)
+
+func TestASlightCutAsTheRootsReturnTakesLittleFromKeepingNodes(t *testing.T) {
+	for _, kind := range []state.Kind{state.SetCap, state.SetLimit} {
+		t.Run(string(kind), func(t *testing.T) {
+			s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+			slow, _ := datasheet.Named("bmc")
+			s.enforce(state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Device: &slow})
+			s.enforce(state.Request{Kind: state.SetCap, Watts: 9000})
+			s.enforce(state.Request{Kind: state.AddCircuit, Name: "rack", Nodes: "n[2-3]", Watts: 4200})
+			cut := map[state.Kind]state.Request{state.SetCap: {Kind: kind, Watts: 9000}, state.SetLimit: {Kind: kind, Name: "rack", Watts: 4200}}[kind]
+			for outage := range time.Duration(5) {
+				s.wait(10 * time.Second)
+				restart := s.killAll(processesOf(s.roots))
+				s.wait(8*time.Second + outage*110*time.Millisecond)
+				restart()
+				cut.Watts -= 20
+				s.ask(cut)
+				s.await(8*time.Second, func() bool {
+					for _, n := range s.world.nodes[:4] {
+						if n.limit() < 1950 {
+							t.Fatalf("%s has %v", n, n.limit())
+						}
+					}
+					return false
+				})
+				s.verdict()
+			}
+		})
+	}
+}
