@@ -24,7 +24,7 @@ var holdRules = []rule{
 	{"a real node has a hold though none is registered", "root/state/holds.go", "n.Hardware.Mode.Hold(hold)", "hold"},
 	{"no limit over a watched node is enforced", "root/state/enforcement.go", "b.watched > 0 &&", "false &&"},
 	{"no change of a limit over a watched node is enforced", "root/state/history.go", "&& s.limitsWatched(r)", "&& false"},
-	{"a node that is watched by mistake counts at its maximum", "root/overdraws.go", "if n.Unguarded() {", "if false {"},
+	{"a node that is watched by mistake counts at its maximum", "root/overdraws.go", "cmp.Or(n.UnguardedDraw(), draw)", "cmp.Or(0, draw)"},
 	{"a write that ran out unseen may still be held", "node/agent/holds.go", ", w.overdue.headroom)", ")"},
 	{"only a later write ends such a doubt", "node/agent/writes.go", "w.recent[0].serial > w.overdue.serial", "true"},
 	{"a setting that has not settled may have outlasted its deadline", "node/agent/holds.go", "most = max(most, w.recent[i].Cap-w.recent[i].Floor)", "_ = i"},

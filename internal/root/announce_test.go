@@ -99,3 +99,18 @@ func TestAStraysReserveFollowsItsFallHoweverThatIsHeard(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatRebootsIntoWatchingCountsAsUncappedBeforeItsLeasePassesOn(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announceFrom(agentAddr, 7, 1)
+	d.waitWithManager(time.Second)
+	hardware := datasheet.Hardware{ID: 8, Sheet: *d.state.Node("n1").Sheet}
+	hardware.Mode = datasheet.Watch
+	for range 2 {
+		d.Receive(d.now, agentAddr, &wire.Announce{Node: "n1", Run: 2, Floor: 1200, Hardware: hardware})
+		d.waitWithManager(time.Second / 2)
+	}
+	if n := d.state.Node("n1"); n.Successor == nil || n.Overdraw != hardware.Max {
+		t.Errorf("while its lease passes on, the node is %+v", n)
+	}
+}

@@ -29,6 +29,14 @@ func (e *enclave) mayHaveSilentHolds() bool {
 	return e.lease.Hold() != 0 && e.answering() < len(e.Members)
 }
 
+// noteHang records that a node hangs or answers again, so that a floor which is raised meanwhile waits for it.
+func (l *leader) noteHang(n *state.Node, r wire.Reading) {
+	hung := n.Hold() != 0 && !r.Heard() && r.Setting > n.Reserved
+	if u := &l.next.update; hung != n.Hung && len(u.Hangs) < maxOverdraws && l.state.Format() >= state.Format5 {
+		u.Hangs, l.news = append(u.Hangs, state.Hang{Node: n.Name, On: hung}), true
+	}
+}
+
 // silentKeepers counts the members that keep their settings and do not answer. None answers unless the manager has reported.
 func (e *enclave) silentKeepers(reported bool) (count int) {
 	if e.lease.Hold() != datasheet.KeepSetting || reported && !e.mayHaveSilentHolds() {

@@ -1,6 +1,8 @@
 package root
 
 import (
+	"cmp"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
@@ -31,6 +33,9 @@ func (l *leader) watchOverdrawn(now clock.Time) {
 	for n := range l.state.Overdrawn() {
 		l.byName[n.Enclave].wantReadings(now)
 	}
+	for n := range l.state.Hung() {
+		l.byName[n.Enclave].wantReadings(now)
+	}
 	for n := range l.state.OnTrial() {
 		l.byName[n.Enclave].wantReadings(now)
 	}
@@ -42,6 +47,7 @@ func (e *enclave) noteOverdraws() {
 	for i, reading := range e.tenure.readings.whole.Nodes {
 		n := e.Members[i]
 		e.leader.noteOverdraw(n, reading)
+		e.leader.noteHang(n, reading)
 	}
 }
 
@@ -53,6 +59,8 @@ func (l *leader) noteAnnouncedOverdraw(m *wire.Announce) {
 		own := reading
 		own.Within = m.Within && m.Orphaned // or its manager has newer readings
 		l.noteOverdraw(n, own)
+	} else if n != nil && n.UnguardedDraw() != 0 {
+		l.noteOverdraw(n, wire.Reading{})
 	}
 	for _, stray := range l.state.StraysOf(m.Node) {
 		u, draw := &l.next.update, overdrawAfter(stray.Overdraw, reading)
@@ -67,9 +75,7 @@ func (l *leader) noteAnnouncedOverdraw(m *wire.Announce) {
 
 func (l *leader) noteOverdraw(n *state.Node, r wire.Reading) {
 	u, draw := &l.next.update, overdrawAfter(n.Overdraw, r)
-	if n.Unguarded() { // Its readings only pretend that it obeys.
-		draw = n.Hardware.Max
-	}
+	draw = cmp.Or(n.UnguardedDraw(), draw) // Such a machine's readings only pretend that it obeys.
 	if draw != n.Overdraw && len(u.Overdraws) < maxOverdraws {
 		u.Overdraws, l.news = append(u.Overdraws, state.Overdraw{Node: n.Name, Draw: draw}), true
 	}

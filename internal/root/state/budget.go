@@ -16,6 +16,7 @@ type floorSums struct {
 	asked    power.Watts // what operators have asked for; strays have none
 	found    power.Watts // what strays are known to have, without a recovery's guesses, and what Dormant adds to asked
 	unmade   power.Watts // the part of needed that is raises which their devices are known not to have
+	putOff   power.Watts // the part of that for which no room is made yet; see hung.go
 	capacity power.Watts // the most that their devices can be set to
 
 	overdrawn int         // how many of the machines were last seen to draw more than they were granted
@@ -33,13 +34,13 @@ func (f floorSums) lasting() power.Watts { return f.asked + f.found }
 
 func (f *floorSums) add(more floorSums) {
 	*f = floorSums{
-		f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.unmade + more.unmade, f.capacity + more.capacity,
+		f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.unmade + more.unmade, f.putOff + more.putOff, f.capacity + more.capacity,
 		f.overdrawn + more.overdrawn, f.aside + more.aside, f.untested + more.untested, f.watched + more.watched, f.uncapped + more.uncapped, f.wasWatched + more.wasWatched,
 	}
 }
 
 func (f floorSums) negated() floorSums {
-	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.capacity, -f.overdrawn, -f.aside, -f.untested, -f.watched, -f.uncapped, -f.wasWatched}
+	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.putOff, -f.capacity, -f.overdrawn, -f.aside, -f.untested, -f.watched, -f.uncapped, -f.wasWatched}
 }
 
 // budget is a limit, the floors under it, and the most that is held above those.
@@ -79,6 +80,8 @@ func (s *State) headroom(limit power.Watts, floors floorSums) power.Watts {
 	kept := floors.needed
 	if kept > limit { // the floors that wait cannot be reserved, so no watt is kept for those that no device can have yet
 		kept -= floors.unmade
+	} else {
+		kept -= floors.putOff
 	}
 	return max(limit-kept-floors.aside, 0)
 }
@@ -97,7 +100,7 @@ func (s *State) lowestLimit(floors floorSums) power.Watts {
 // raises, those already wait for other floors to fall. A new limit need then only fit the floors before that, and after it.
 func (s *State) lowestBeside(ceiling power.Watts, floors floorSums) power.Watts {
 	lowest, staged := s.lowestLimit(floors), max(floors.needed-floors.unmade, floors.lasting())
-	if s.Format() >= Format5 && lowest > ceiling {
+	if s.Format() >= Format5 && lowest > ceiling && !s.CapUnnamed() {
 		return min(lowest, staged)
 	}
 	return lowest

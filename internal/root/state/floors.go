@@ -52,6 +52,9 @@ func (n *Node) sums() floorSums {
 	if n.WasWatched {
 		sums.wasWatched = 1
 	}
+	if n.raiseIsPutOff() {
+		sums.putOff = sums.unmade
+	}
 	sums.untested = n.untestedAbove(sums.needed)
 	return sums.withOverdraw(n.Overdraw, n.Hardware).watchedIf(n.watched())
 }
@@ -150,7 +153,7 @@ func (s *State) roomIsKnown(n *Node) bool {
 // mayBePowered reports whether the floor that a node draws as soon as it has power is reserved, and has room.
 // A reserve alone shows nothing: that of a stray, or a recovery's guess, is made whether or not it fits.
 func (s *State) mayBePowered(n *Node) bool {
-	return n.Reserved >= n.reserveGoal() && !n.Entering && s.roomIsKnown(n)
+	return (n.Reserved >= n.reserveGoal() || n.raiseIsPutOff()) && !n.Entering && s.roomIsKnown(n)
 }
 
 // reserveRaise takes a waiting node whose floor now has room.

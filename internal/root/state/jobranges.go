@@ -240,6 +240,11 @@ func (s *State) UnfitBeside(silent []*Node, held, withheld power.Watts, instead 
 		holds[n] = held / power.Watts(len(silent))
 		needs[n] = max(needs[n]-holds[n], 0)
 	}
+	for _, n := range s.onTrial { // in any order
+		if untested := n.counted.untested; untested > 0 {
+			holds[n], needs[n] = max(holds[n], untested), 0
+		}
+	}
 	under, taken := sumUnderLimits(needs), sumUnderLimits(holds)
 	if room := max(s.Headroom()-withheld-taken[nil], 0); under[nil] > room {
 		return &Shortage{"", under[nil], room, withheld > 0}

@@ -124,6 +124,7 @@ func (s *State) depart(n *Node) {
 	delete(s.mismatches, n.Name)
 	delete(s.overdrawn, n.Name)
 	delete(s.onTrial, n.Name)
+	delete(s.hung, n.Name)
 	if n.Home != "" {
 		// Its device may keep its floor while it is off, and draw it as soon as it is powered: see Node.Dormant.
 		s.off[n.Name] = &Node{Name: n.Name, Number: n.Number, Sheet: n.Sheet, Floor: n.Floor, HiddenFloor: n.HiddenFloor, Home: n.Home, Dormant: s.dormantFloor(n, stray), Circuit: n.Circuit}

@@ -137,6 +137,9 @@ func (s *State) restoreNodes(img *image) error {
 		s.count(n)
 		s.noteMismatch(n)
 		s.setOverdraw(n, n.Overdraw)
+		if n.Hung {
+			s.hung[n.Name] = n
+		}
 		if n.OnTrial {
 			s.onTrial[n.Name] = n
 		}

@@ -66,6 +66,7 @@ type State struct {
 	mismatches map[string]*Node    // every mismatched node, and some that no longer are
 	overdrawn  map[string]*Node    // those that have an Overdraw
 	onTrial    map[string]*Node    // those that are OnTrial
+	hung       map[string]*Node    // those that are Hung
 	format     Format              // see State.Format
 	proofs     proofs
 	leasesFit  bool // the entry being applied says that a hall's leases fit its base and its loan
@@ -206,6 +207,7 @@ type Node struct {
 	FoundFloor   power.Watts `cbor:",omitempty"`            // a higher floor that its device was found with, until it is gone
 	Overdraw     power.Watts `cbor:",omitempty"`            // what it drew when last seen above its grant, until it is seen within one
 	OnTrial      bool        `cbor:",omitempty" format:"5"` // see trials.go
+	Hung         bool        `cbor:",omitempty" format:"5"` // see hung.go
 	counted      floorSums   // its share of the totals
 
 	Circuit *Circuit `cbor:"-"` // the innermost that it lies in, or nil
@@ -215,7 +217,7 @@ type Node struct {
 func New() *State {
 	return &State{
 		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{}, wholes: map[string]map[string]*Job{},
-		results: map[string]Result{}, mismatches: map[string]*Node{}, overdrawn: map[string]*Node{}, onTrial: map[string]*Node{},
+		results: map[string]Result{}, mismatches: map[string]*Node{}, overdrawn: map[string]*Node{}, onTrial: map[string]*Node{}, hung: map[string]*Node{},
 		vacant: map[string]*Circuit{}, keys: map[string]NodeKey{}, unusedKeys: map[string]bool{}, versions: map[string]int{},
 	}
 }

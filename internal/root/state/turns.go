@@ -17,7 +17,9 @@ type turn struct {
 	watts power.Watts // what they need beyond their reserves
 }
 
-func (n *Node) waitsForRoom() bool { return n.Reserved < n.reserveGoal() || n.Entering }
+func (n *Node) waitsForRoom() bool {
+	return n.Reserved < n.reserveGoal() && !n.raiseIsPutOff() || n.Entering
+}
 
 // raise returns what the node needs beyond its reserve.
 func (n *Node) raise() power.Watts { return n.counted.needed - n.counted.reserved }
@@ -114,7 +116,7 @@ func (s *State) circuitsHaveRoom(n *Node, later map[*Circuit]power.Watts) bool {
 // hasRoom reports whether the floors that were asked for, less the later ones, can be reserved now under
 // a limit, which is b's or an earlier one. All of them must fit b's once the cuts are made, beside the devices that may ignore theirs.
 func (s *State) hasRoom(b budget, limit, later power.Watts) bool {
-	return b.needed+b.aside+b.untested <= b.limit && b.needed-later+b.held+b.aside <= limit
+	return b.needed+b.aside+b.untested <= b.limit && b.needed-b.putOff-later+b.held+b.aside <= limit
 }
 
 // floorsFit reports whether cuts alone can make room for all floors. None makes an overdrawn machine draw less.

@@ -38,6 +38,7 @@ type Update struct {
 
 	Fallen []FallenStray `cbor:",omitempty" format:"5"`
 	Trials []Trial       `cbor:",omitempty" format:"5"`
+	Hangs  []Hang        `cbor:",omitempty" format:"5"`
 
 	Watching Watching `cbor:",omitzero" format:"4"`
 
@@ -62,7 +63,7 @@ type Progress struct {
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
 	items := len(u.Counted) + len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Strays) + len(u.Moves)
-	return items+len(u.Fallen)+len(u.Trials)+len(u.Watching.Draws) == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls) == 0 && u.Tie == nil
+	return items+len(u.Fallen)+len(u.Trials)+len(u.Hangs)+len(u.Watching.Draws) == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls) == 0 && u.Tie == nil
 }
 
 func (s *State) update(u *Update) {
@@ -90,6 +91,7 @@ func (s *State) update(u *Update) {
 	}
 	s.recordOverdraws(u.Overdraws)
 	s.recordTrials(u.Trials)
+	s.recordHangs(u.Hangs)
 	s.recordStrayOverdraws(u.Strays)
 	s.addWatching(u.Watching)
 	if u.Feed != 0 && s.Feed == 0 {

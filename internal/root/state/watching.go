@@ -20,6 +20,17 @@ func (n *Node) Unguarded() bool {
 	return n.Hardware != nil && meant != datasheet.Watch && n.Hardware.Mode != meant && n.Hardware.Mode != datasheet.Enforce
 }
 
+// UnguardedDraw returns the most that the node's machine can draw if it is Unguarded, or has rebooted and is about to be, and otherwise 0.
+func (n *Node) UnguardedDraw() power.Watts {
+	if next := n.Successor; next != nil && next.Addr == n.Addr && (&Node{Sheet: n.Sheet, Hardware: next.Hardware}).Unguarded() {
+		return next.Hardware.Max
+	}
+	if n.Unguarded() {
+		return n.Hardware.Max
+	}
+	return 0
+}
+
 // IsUnguardedStray is like Unguarded. A machine that has no node is meant to obey, unless all nodes are only watched.
 func (s *State) IsUnguardedStray(stray Stray) bool {
 	if n := s.registered(stray.Node); n != nil {

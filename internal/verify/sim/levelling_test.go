@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 )
@@ -23,5 +24,20 @@ func TestFloorsThatWaitToBeLevelledRefuseNoCapThatFitsThem(t *testing.T) {
 		lift()
 	}
 	s.untilEnforced(levelling)
+	s.finish()
+}
+
+func TestAHigherFloorOfAHungNodeCostsOthersNothingUntilItAnswers(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+	reconnect := s.isolate(s.node(1).self())
+	s.wait(longWait)
+	raise := s.save(state.Request{Kind: state.SetFloor, Nodes: "n1", Watts: lowest + 900})
+	s.wait(longWait)
+	s.demandNear("a neighbour's setting", s.node(3).limit(), lowest+1000)
+	if tooLow := capOf(899); s.log.state.Check(&tooLow) == nil {
+		t.Error("a cap under the new floors is taken")
+	}
+	reconnect()
+	s.untilEnforced(raise)
 	s.finish()
 }

@@ -12,6 +12,6 @@
 
 A new test also showed the other nodes 1 W inside a reserve, since the ledger does not hold it. Hurrying the pool, or using the offer in place of the promised share, did not mend that alone. The pool now also leaves its slack unused.
 
-**Cost.** A `floor set` or `node on` that needs a trial's watts waits until the trial ends.
+**Cost.** A `floor set` or `node on` that needs a trial's watts waits until the trial ends. Of 400 seeds with broken parts, three fail `reuse` only with these fixes. In 480000001047 and 480000001178 such a change is still waiting after 10 s. The third, 480000001140, was not traced.
 
 **What is left.** By reading, `node remove` ends a trial, and a cap is called enforced even if it is under the floors and the trials' ranges together.

@@ -1,0 +1,39 @@
+package state
+
+import (
+	"iter"
+	"maps"
+)
+
+// A hung node's setting stays in its enclave's lease, counted from the floor that its device has. A higher floor reserved on top of
+// that would take the same watts from other nodes twice. So the raise is put off until the node answers. It still counts against new limits.
+
+// Hang says that a node with a hold has fallen silent above its floor, or that this has ended.
+type Hang struct {
+	Node string
+	On   bool
+}
+
+// Hung yields such nodes, in no fixed order.
+func (s *State) Hung() iter.Seq[*Node] { return maps.Values(s.hung) }
+
+// raiseIsPutOff is false if the machine may come back with a higher floor than is reserved, as after a refit.
+func (n *Node) raiseIsPutOff() bool {
+	known := n.Hardware != nil && !n.Entering && !n.Guessed && n.Dormant == 0
+	return n.Hung && known && n.Range().Min <= n.Reserved
+}
+
+func (s *State) recordHangs(hangs []Hang) {
+	for _, h := range hangs {
+		n := s.nodes[h.Node]
+		if n == nil {
+			continue
+		}
+		if n.Hung = h.On; h.On {
+			s.hung[n.Name] = n
+		} else {
+			delete(s.hung, n.Name)
+		}
+		s.reserve(n, n.Reserved)
+	}
+}
