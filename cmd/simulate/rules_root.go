@@ -60,7 +60,7 @@ var rootRules = []rule{
 	{"a recovery listens in full after each stray", "root/presence/hearing.go", "noteNews(stray)", "noteNews(false)"},
 	{"a recovery listens anew after each machine that it finds", "root/presence/recovery.go", "w.lastFound, w.sinceFound, w.counted = found, 0, now", "w.lastFound = found"},
 	{"a ramp follows the draw down", "root/ramp.go", "float64(wanted)+inHand", "float64(power.Max)+inHand"},
-	{"a fallen node's watts come off the ramp", "root/ramp.go", "e.fall(now, s.Fallen-last.Fallen)", ""},
+	{"a fallen node's watts come off the ramp", "root/ramp.go", "e.fall(now, e.notYetLapsed(s.Fallen-last.Fallen))", ""},
 	{"a ramp lets only small falls pass to other nodes", "root/ramp.go", "min(float64(watts), r.passable)", "float64(watts)"},
 	{"a new leader takes no old falls off the ramp", "root/ramp.go", "e.inheritedUnheard()", "false"},
 	{"a fall beyond the band comes off the ramp", "root/band.go", "r.lower(min(b.shed,", "r.lower(min(0,"},

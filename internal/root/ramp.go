@@ -193,7 +193,7 @@ func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	e.unsure = e.drawn > s.Drawn
 	if !e.inheritedUnheard() {
 		r.extend(now, s.Uncovered-last.Uncovered)
-		e.fall(now, s.Fallen-last.Fallen)
+		e.fall(now, e.notYetLapsed(s.Fallen-last.Fallen))
 		r.shed(s.Shed - last.Shed)
 		return
 	}
@@ -205,6 +205,17 @@ func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	uncounted := e.uncounted(s)
 	r.extend(now, uncounted.Uncovered)
 	e.fall(now, uncounted.Fallen)
+}
+
+// notYetLapsed returns the part of a reported fall that is still on the ramp. A successor gives up the watts that a hold
+// frees, and cannot know if the root took them off when the enclave had no manager.
+func (e *enclave) notYetLapsed(fallen power.Watts) power.Watts {
+	if e.lease.Hold() == 0 {
+		return fallen
+	}
+	freed := max(min(fallen, e.lapsed-e.stuck()), 0)
+	e.lapsed -= freed
+	return fallen - freed
 }
 
 // unsurveyed returns the most that a summary's Drawn leaves out, because a successor has yet to hear some of its nodes.

@@ -24,3 +24,16 @@ func TestAChangeStaysOverdueAfterItHasLeftTheHistory(t *testing.T) {
 		t.Errorf("the warnings are %+v", w)
 	}
 }
+
+func TestAPendingChangeKeepsItsDateAfterItHasLeftTheHistory(t *testing.T) {
+	s := state.New()
+	s.Apply(1, state.Command{Format: state.Newest, Genesis: &state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100}, Cap: 200_000, Nodes: "n[1-64]"}})
+	s.Apply(2, state.Command{Request: &state.Request{Kind: state.SetFloor, Nodes: "n1", Watts: 2000, At: 100_000}})
+	for i := range uint64(state.MaxHistory) {
+		s.Apply(3+i, state.Command{Request: &state.Request{Kind: state.ConfirmLimits, At: 900_000}})
+	}
+	summary := &Summary{Stamp: CaptureStamp(s), pending: []pending{{Pending: s.Pending[0]}}}
+	if got := summary.describePending()[0].Time.Unix(); got != 100 {
+		t.Errorf("it is dated %d s", got)
+	}
+}

@@ -143,6 +143,11 @@ func (s *State) dropFromHistory(i int) {
 	c := s.History[i]
 	delete(s.results, c.Request.ID)
 	s.countInHistory(c, -1)
+	for k := range s.Pending {
+		if p := &s.Pending[k]; p.Revision == c.Result.Revision && s.Format() >= Format5 {
+			p.SavedAt = c.Request.At
+		}
+	}
 	if i == 0 {
 		s.History, s.Dropped = s.History[1:], c.Result.Revision
 	} else {

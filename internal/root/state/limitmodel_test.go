@@ -57,11 +57,12 @@ func (m *limitModel) edit(now int64) {
 	from := now - 20 + m.random.Int64N(80)
 	r.Times = &Times{From: from, Until: from + 1 + m.random.Int64N(80)}
 	l := m.limits[r.Name]
-	switch r.Kind = []Kind{AddLimit, ChangeLimit, ChangeLimit, RemoveLimit}[m.random.IntN(4)]; {
-	case r.Kind == ChangeLimit:
+	switch r.Kind = []Kind{AddLimit, ChangeLimit, ChangeLimit, RemoveLimit}[m.random.IntN(4)]; r.Kind {
+	case ChangeLimit:
 		r.Watts, r.Times = power.Watts(some(int64(r.Watts))), &Times{From: some(from), Until: some(r.Times.Until)}
-	case r.Kind == RemoveLimit:
+	case RemoveLimit:
 		r = Request{Kind: RemoveLimit, Name: r.Name}
+	default:
 	}
 	refusal := applyAt(m.State, now, &r).Refusal
 	m.edits = append(m.edits, fmt.Sprint(now, " ", r.Kind, " ", r.Name, " ", r.Watts, " ", r.Ramp, " ", r.Times, " ", refusal))

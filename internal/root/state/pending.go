@@ -34,6 +34,8 @@ type Pending struct {
 	Coming  bool  `cbor:",omitempty" format:"5"` // the named limit is not applied yet
 	Applied int64 `cbor:",omitempty" format:"5"` // the second at which it stopped being Coming
 
+	SavedAt int64 `cbor:",omitempty" format:"5"` // its request's At, once the history has dropped that
+
 	Hall string `cbor:",omitempty"` // whose base it set
 
 	Arrived int64 `cbor:",omitempty"` // when its ramp reached Cap

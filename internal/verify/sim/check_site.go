@@ -289,12 +289,10 @@ func (c *siteChecker) checkLeft(h *watchedHall) {
 
 // checkHall holds a hall to what the site's ledger has for it. It returns the watts that the site may not have made room for yet.
 func (c *siteChecker) checkHall(h *watchedHall, e *state.Enclave) (excused power.Watts) {
-	var joining power.Watts // a joining hall keeps what it had, and the site must say so
-	if h.place() == h.joining && e.Joining() > 0 {
-		joining = e.Hall.Terms.Joining - e.Hall.Reserved - e.Held
-	}
-	base := e.Hall.Reserved
-	if e.Hall.Terms.Left { // its cap covers the floors that it last told of, and so does the site
+	base, joining := e.Hall.Reserved, power.Watts(0)
+	if h.place() == h.joining { // it keeps what it had, and the site must say so
+		base, joining = e.Hall.Floors(), e.Joining()
+	} else if e.Hall.Terms.Left { // its cap covers the floors that it last told of, and so does the site
 		base = e.Hall.Floors()
 	}
 	allowed := base + e.Held + joining

@@ -17,10 +17,10 @@ func TestASlightCutAsTheRootsReturnTakesLittleFromKeepingNodes(t *testing.T) {
 			s.enforce(state.Request{Kind: state.SetCap, Watts: 9000})
 			s.enforce(state.Request{Kind: state.AddCircuit, Name: "rack", Nodes: "n[2-3]", Watts: 4200})
 			cut := map[state.Kind]state.Request{state.SetCap: {Kind: kind, Watts: 9000}, state.SetLimit: {Kind: kind, Name: "rack", Watts: 4200}}[kind]
-			for outage := range time.Duration(5) {
+			for outage := range 5 {
 				s.wait(10 * time.Second)
 				restart := s.killAll(processesOf(s.roots))
-				s.wait(8*time.Second + outage*110*time.Millisecond)
+				s.wait(8*time.Second + time.Duration(outage*110)*time.Millisecond)
 				restart()
 				cut.Watts -= 20
 				s.ask(cut)

@@ -47,3 +47,20 @@ func TestUnderARampAHoldThatOutlastedItsManagerSurvivesAnElection(t *testing.T) 
 		t.Errorf("the draw rose from %v to %v", before, s.draw())
 	}
 }
+
+func TestUnderARampAHoldComesOffOnlyOnceThroughTwoTakeovers(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
+	s.wait(longWait)
+	s.enforce(state.Request{Kind: state.SetRamp, Ramp: 3000})
+	reconnect := s.isolate(s.node(1).self())
+	s.after(longWait, s.killAll(processesOf(s.managers)))
+	s.wait(longWait + 25*time.Second)
+	s.killAll(processesOf(s.managers))()
+	s.leader().down()
+	s.wait(8 * time.Second)
+	before := s.draw()
+	reconnect()
+	if s.wait(4 * time.Second); s.draw() < before || s.draw() > before+400 {
+		t.Errorf("the draw went from %v to %v", before, s.draw())
+	}
+}

@@ -18,11 +18,11 @@ func TestAHallThatReturnsCutsNoKeepingNodeWhileAnotherGivesTheLoanBack(t *testin
 				s.east.ask(state.Request{Kind: state.SetHardware, Nodes: nodes, Hold: datasheet.KeepSetting.Spec()})
 				s.save(state.Request{Kind: state.SetCap, Watts: 22_000})
 				s.reach(11_000, 11_000)
-				for outage := range time.Duration(5) {
+				for outage := range 5 {
 					s.wait(3 * time.Second)
 					keeper := s.east.world.nodes[0]
 					before, restart := keeper.limit(), s.killAll(processesOf(s.east.roots))
-					s.wait(12*time.Second + outage*110*time.Millisecond)
+					s.wait(12*time.Second + time.Duration(outage*110)*time.Millisecond)
 					restart()
 					if s.await(4*time.Second, func() bool { return keeper.limit() < before-100 }) {
 						t.Fatalf("n1 went from %v to %v", before, keeper.limit())

@@ -10,4 +10,4 @@
 
 **Test.** `TestAChangeStaysOverdueAfterItHasLeftTheHistory`, seen to fail. The metric has only the script.
 
-**Cost.** The age of such a change is too low. Keeping the date in the state would be exact, but would change what old logs replay to.
+**Cost.** The age of such a change was too low. From format 5 on it takes its date along when the history drops it (`TestAPendingChangeKeepsItsDateAfterItHasLeftTheHistory`).

@@ -9,6 +9,8 @@
 | `why` put a node at 2 kW at its job's maximum of 1.5 | It ignored a floor above that | It names the floor | `TestWhyNamesAFloorAboveAJobsMaximum` |
 | `draw before` was `?` after `limit set` | Only the first period had it | A period takes it from those that it follows without a break | `TestAChangedLimitKeepsItsDrawBefore` |
 | A limit that was never passed was "met after 35s" | Its start was unmeasured | It says "at most" | `TestALimitThatWasNotMeasuredAtFirstIsNotCalledLate` |
+| `job check` said that nodes fit which `node on` would refuse | It saw no limit beyond `--for` | It tests their floors against all coming limits | `TestAJobDoesNotFitNodesThatCouldNotBeSwitchedOn` |
+| A limit with `--days mon-sun` listed an end in 15 days | Periods are worked out for two weeks | From format 5 on it is saved with no days, as after a change | `TestALimitForAllSevenDaysHasNoEnd` |
 | Two managers with one id halved the draw by priority | Their words were kept by id | They are kept by run | `TestTwoManagersWithOneIDBothCount` |
 | `plan` gave 20% too many hours capped | A step went on after the last job had ended | It ends then | `TestAShortJobOnAnEmptyMachineIsCappedOnlyWhileItRuns` |
 | `plan` took `all_nodes_energy_kWh` for one node's | Any name with `node` was | Not with `all`, `sum` or `total`, unless it has `per` | `TestAQueueHasItsJobsWaitsAndMeasuredPower` |

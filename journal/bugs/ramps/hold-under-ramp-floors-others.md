@@ -22,4 +22,8 @@ If no manager runs, the root takes the whole offer off the ramp, and adds what s
 With one it may last for good. After an election the healthy nodes fell from 8.7 kW above their floors to none, and the return brought 17 kW at once.
 The log's count for the enclave now has those watts (`election-forgets-lapsed-hold`).
 
-One error remains, on the safe side. After all that, a second takeover together with an election made the return cost the others what they had regained, which came back at the rate.
+## A second takeover took the same watts off again
+
+After all that, a second takeover with an election made the return cost the others what they had regained: they fell from 59 to 40 kW in 4 runs of 4 (`hold-leaves-ramp-twice`).
+The successor gave up the watts that the hold freed, which the root had taken off already. The root now sets such a fall against those first, as far as the same summary frees them.
+`TestUnderARampAHoldComesOffOnlyOnceThroughTwoTakeovers` shows it.
