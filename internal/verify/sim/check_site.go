@@ -299,8 +299,8 @@ func (c *siteChecker) checkHall(h *watchedHall, e *state.Enclave) (excused power
 	if s := h.log.state; s.Created() && s.Floors()+s.Held() <= e.Hall.Reserved+e.Offer && c.now.Sub(h.foundAt) > loweringLimit+h.settle {
 		h.found = 0
 	}
-	excused = max(h.found, h.floors-base)
-	if bounds := h.theCap().bounds; bounds > allowed+excused {
+	excused = max(h.found, h.floors-e.Hall.Reserved)
+	if bounds := h.theCap().bounds; bounds > allowed+max(h.found, h.floors-base) {
 		c.fail("cap", "the nodes of %s may have %d W, but the site holds a base of %d W and a loan of %d W: %s", h.name, bounds, e.Hall.Reserved, e.Held, h.potentials())
 	}
 	if h.excused = excused; !c.callsCapInForce() {
