@@ -64,7 +64,7 @@ func New(config Config) (*Client, error) {
 	}
 	transport.TLSClientConfig.ServerName = config.ServerName
 	transport.TLSClientConfig.NextProtos = []string{cluster.Pass(sha256.Sum256([]byte(config.Token)))} // the transport adds HTTP's
-	c := &Client{config: config, transport: transport, http: &http.Client{Transport: Learning(transport, config.Directory)}}
+	c := &Client{config: config, transport: transport, http: &http.Client{Transport: learningWithin(config.Timeout, transport, config.Directory)}}
 	c.leader.Store(int32(first))
 	return c, nil
 }

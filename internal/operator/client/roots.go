@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"net/http"
 	"sync"
@@ -42,12 +44,21 @@ func numberAt(place int) int { return place%wire.MaxRoots + 1 }
 
 // Learning returns a transport that asks with each call whether the roots have changed, and tells the directory.
 func Learning(next http.RoundTripper, directory *cluster.Directory) http.RoundTripper {
-	return learning{next, directory}
+	return learning{next, directory, othersWait}
+}
+
+// othersWait is how long a recovery that is news waits for the other roots' word. Those that it has replaced never answer.
+const othersWait = 500 * time.Millisecond
+
+// learningWithin leaves a call with that timeout most of its time. To a caller with no cache, a recovery is news each time.
+func learningWithin(timeout time.Duration, next http.RoundTripper, directory *cluster.Directory) http.RoundTripper {
+	return learning{next, directory, min(othersWait, timeout/4)}
 }
 
 type learning struct {
 	next      http.RoundTripper
 	directory *cluster.Directory
+	wait      time.Duration
 }
 
 // RoundTrip believes an address that is not on the list of roots only if its answer has that very list.
@@ -62,10 +73,21 @@ func (l learning) RoundTrip(request *http.Request) (*http.Response, error) {
 	} else if isMisdated(known, list, response) {
 		l.directory.Follow(list.Epoch)
 	}
-	if l.learn(host, list); !l.directory.Lists(host) && list.RootsVersion != l.directory.Version() {
+	if l.learn(host, list); !l.directory.Lists(host) && list.RootsVersion != l.directory.Version() && !saysItWaits(request, response) {
 		return nil, errors.Join(errors.New("it is none of today's roots, but serves a copy of the cluster"), response.Body.Close())
 	}
 	return response, nil
+}
+
+// saysItWaits reports whether an answer only describes a root that serves nobody. After a reboot, such a root may not know its list yet.
+func saysItWaits(request *http.Request, response *http.Response) bool {
+	if request.URL.Path != "/healthz" {
+		return false
+	}
+	body, err := io.ReadAll(response.Body)
+	health, err := decode[api.Health](body, errors.Join(err, response.Body.Close()))
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return err == nil && !health.Ready && !health.Leading
 }
 
 // isMisdated reports whether the known epoch still lies ahead by the clock of a root that has a lower one.
@@ -97,8 +119,7 @@ func (l learning) learn(host string, list wire.RootList) {
 // askOthers lets the other roots say that the one which has answered was removed. A restore may be rehearsed
 // on a removed root's machine, with the same keys and tokens, and what that saves has no effect.
 func (l learning) askOthers(answered string) {
-	const wait = 500 * time.Millisecond // for roots that a real recovery has replaced, and that never answer
-	ctx, cancel := context.WithTimeout(context.Background(), wait)
+	ctx, cancel := context.WithTimeout(context.Background(), l.wait)
 	defer cancel()
 	var asking sync.WaitGroup
 	for _, address := range l.directory.Addresses() {

@@ -13,8 +13,8 @@ import (
 type LimitProof struct {
 	Epoch uint64 // in which it was measured
 	Tally drawlog.Tally
-	Spell NamedLimit // it ends no later than the tally
-	Open  bool       `cbor:",omitempty"` // the spell went on after that
+	Spell NamedLimit // as it was planned then
+	Open  bool       `cbor:",omitempty"` // the spell went on after the tally
 }
 
 // RecentProofs returns the proofs that the last entries may have changed. It leaves out those from before a recovery, of which a file may have more.
@@ -26,9 +26,8 @@ func (s *State) RecentProofs() (proofs []LimitProof) {
 			break
 		}
 		if spell, found := s.Schedule.spellAt(t.Name, t.From/1000); found && t.Until > t.From && t.From/1000 >= resumed {
-			end := (t.Until + 999) / 1000
-			open := spell.Until > end
-			spell.Until, spell.Left, spell.Rise = min(spell.Until, end), 0, Rise{}
+			open := spell.Until > (t.Until+999)/1000
+			spell.Left, spell.Rise = 0, Rise{}
 			proofs = append(proofs, LimitProof{s.Epoch, t, spell, open})
 		}
 	}
@@ -62,6 +61,7 @@ func (s *State) takeProofs(proofs []LimitProof) {
 	sc.Ended, sc.Limits = slices.Clone(sc.Ended), slices.Clone(sc.Limits)
 	for _, p := range proofs {
 		s.Bills.Draw.PutBack(p.Tally)
+		p.Spell.Until = min(p.Spell.Until, max(s.Resumed(), (p.Tally.Until+999)/1000)) // an outage ends no limit, but the recovery may
 		known, found := sc.spellAt(p.Spell.Name, p.Spell.From)
 		agrees := found && known.From == p.Spell.From && known.Watts == p.Spell.Watts &&
 			(known.Until == p.Spell.Until || p.Open && known.Until > p.Spell.Until)

@@ -37,3 +37,13 @@ func TestProofsCorrectTheLimitsOfABackup(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitThatWasInEffectWhenTheRootsStoppedLastsThroughTheOutage(t *testing.T) {
+	for resumed, until := range map[int64]int64{30: 30, 300: 40} {
+		a, restored := newAsked(t), newAsked(t)
+		a.ask(limitFor("dr", 500_000, 10, 40), "")
+		restored.Bills.LastLost.Until = 1000 * (calendar.First + resumed)
+		restored.Apply(restored.Revision+1, Command{Proofs: a.measure("dr", 10, 20)})
+		restored.wantSpells("dr", [3]int64{500, 10, until})
+	}
+}
