@@ -128,6 +128,13 @@ func (r *Root) Unrecorded(from, until int64) {
 	}
 }
 
+// UnrecordedAfter tells a leader that no root has any other records from before the last recovery.
+func (r *Root) UnrecordedAfter(kept []billing.Record) {
+	if r.leader != nil {
+		r.leader.bills.collector.UnrecordedAfter(kept)
+	}
+}
+
 // RecordDraw puts what a leader has measured into the log. It calls done once that has been applied, or may never be.
 func (r *Root) RecordDraw(e *drawlog.Entry, done func()) {
 	if r.admit() != nil || r.state.Format() < state.Format4 {

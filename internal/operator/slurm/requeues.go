@@ -20,9 +20,9 @@ type requeue struct {
 	at time.Time
 }
 
-// mayBeRequeued reports whether Slurm has lately dated the job's submission, as it does at each requeue.
+// mayBeRequeued reports whether Slurm has lately dated the job's submission, as it does at each requeue. A job that has just ended may have an older one that the roots missed.
 func (j queuedJob) mayBeRequeued() bool {
-	return !j.isFolded() && time.Since(j.submitted) < requeueMemory
+	return !j.isFolded() && (time.Since(j.submitted) < requeueMemory || j.phase == ended && !j.submitted.IsZero() && time.Since(j.stop) < requeueMemory)
 }
 
 // readRequeues returns the recent ones at a site with no accounting. If a command fails, the list goes without them.

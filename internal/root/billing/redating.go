@@ -50,7 +50,7 @@ func (b *Book) endGapsAtNextRun(runs []*Run) {
 
 // knownSince returns what KnownSince becomes if no file has a record from a date until the last recovery. A run that is added there is in no other record.
 func (b *Book) knownSince(unrecorded int64) int64 {
-	if !b.Format5 || unrecorded == 0 || b.KnownSince != b.LastLost.Until {
+	if !b.Format5 || unrecorded == 0 || b.KnownSince > b.LastLost.Until {
 		return b.KnownSince
 	}
 	return min(b.KnownSince, max(b.timeOf(unrecorded), b.LastLost.From, b.ForgottenUntil, b.Converted))
@@ -59,6 +59,18 @@ func (b *Book) knownSince(unrecorded int64) int64 {
 // Unrecorded takes two dates between which no root's file has any record.
 func (c *Collector) Unrecorded(from, until int64) {
 	if b := c.book; b.timeOf(until) >= b.LastLost.Until-ClockSlack && b.knownSince(max(from, 1)) != b.KnownSince {
-		c.unrecorded = max(from, 1)
+		c.unrecorded = min(max(from, 1), cmp.Or(c.unrecorded, Forever))
 	}
+}
+
+// UnrecordedAfter takes all that the roots' files have from before the last recovery. No job has paid for the time
+// since, even if roots ran then: they may have refused its scheduler. The book itself answers for the running jobs that it had.
+func (c *Collector) UnrecordedAfter(kept []Record) {
+	b, newest := c.book, c.book.LastLost.From
+	for i := range kept {
+		if r := b.Find(kept[i].Key); kept[i].Ended != 0 || r == nil || r.CopiedAt != 0 {
+			newest = max(newest, b.timeOf(kept[i].Started)+kept[i].Lasted)
+		}
+	}
+	c.Unrecorded(b.DateOf(newest), b.DateOf(b.LastLost.Until))
 }

@@ -158,3 +158,16 @@ func TestAKeptRecordOfAnUnevenDrawShowsAGapWhenItIsCut(t *testing.T) {
 	w.pass(5000)
 	w.wantBill(job, 24_000, 17_000, 3000)
 }
+
+func TestARunSinceTheNewestKeptRecordIsCharged(t *testing.T) {
+	w := newWorld(t)
+	kept := w.keepRecord(false)
+	w.collector.Unrecorded(noon+21_900, noon+22_000)
+	w.pass(1000)
+	w.collector.UnrecordedAfter([]Record{kept})
+	w.pass(1000)
+	job := w.place(Key{"8", noon + 19_000}, power.Normal, ranges.Of(2))
+	w.end(job, 0, Noticed)
+	w.pass(2000)
+	w.wantBill(job, 18_000, 7000, 1000)
+}

@@ -157,8 +157,12 @@ func (s *Server) offerKeptRecords() {
 	if _ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { since = r.State().Bills.LostSince() }); since == 0 {
 		return
 	}
-	kept, _ := s.jobs.FromEarlierEpochs(since) // it is tried again
+	lacking := s.jobs.Whole()
+	kept, err := s.jobs.FromEarlierEpochs(since) // it is tried again
 	for few := range slices.Chunk(kept, 20) {
 		_ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { r.Yield(few) })
+	}
+	if lacking == nil && err == nil {
+		_ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { r.UnrecordedAfter(kept) })
 	}
 }

@@ -39,7 +39,7 @@ func (s *State) planDateRuns(r *Request) (func(), *Refusal) {
 				t = s.timelineOf(line)
 			}
 			t.line = t.withKnownOwner(line, dates.Runs[i])
-			run, period := dates.Runs[i], period
+			run, period, follow := dates.Runs[i], period, t.follow
 			if s.Format() >= Format5 {
 				run, period = t.byPresentClocks(run, period)
 				if end := t.endWithin(between(run.Started, cmp.Or(run.Ended, period.Until))); end != 0 {
@@ -48,16 +48,19 @@ func (s *State) planDateRuns(r *Request) (func(), *Refusal) {
 					had := between(t.asStart(max(run.Started, period.From)), t.asEnd(min(cmp.Or(run.Ended, stillRuns), period.Until)))
 					t.allocations = append(t.allocations, allocation{had, line.Nodes})
 				}
+				if len(t.booked)+len(t.allocations) > 0 && line.Nodes != "" && len(t.numbersOf(line.Nodes)) == 0 {
+					follow = t.followElsewhere
+				}
 			}
 			if i+1 < len(r.Jobs) && r.Jobs[i+1].Name == line.Name {
 				next := DatedRun{Started: dates.Runs[i+1].Started}
 				if s.Format() >= Format5 {
 					next, _ = t.byPresentClocks(next, period)
 				}
-				t.follow(run, period, t.asStart(next.Started))
+				follow(run, period, t.asStart(next.Started))
 				continue
 			}
-			t.follow(run, period, stillRuns)
+			follow(run, period, stillRuns)
 			t.save()
 			t = nil
 		}

@@ -26,7 +26,7 @@ type listDater struct {
 	wasSuspended map[string]deferredJob // at the last list, and not resumed by a notice since
 	suspended    map[string]ListedJob
 	endedHeld    map[string]bool
-	heldAnew     map[string]bool
+	requeued     map[string]Requeue
 }
 
 // startOfListed dates a job that a list starts. The first list may start thousands, so it gives each its true date at once. Later ones leave that to dateListedJobs.
@@ -44,9 +44,9 @@ func (s *State) dateListedJobs(r *Request, ended []*Job, replaced []deferredJob,
 	for _, id := range r.Notes.EndedHeld {
 		d.endedHeld[id] = true
 	}
-	d.heldAnew = map[string]bool{}
+	d.requeued = map[string]Requeue{}
 	for _, j := range r.Notes.Requeued {
-		d.heldAnew[j.Line.Name] = j.HeldAnew
+		d.requeued[j.Line.Name] = j
 	}
 	if s.Runs.LastList.Epoch == s.Epoch {
 		d.last = s.Runs.LastList
@@ -88,9 +88,10 @@ func (d *listDater) dateJob(id string) {
 	} else if run := d.ended[id]; run != nil && (notes.Ran[id] == 0 || t.runsNow()) {
 		d.applyUndatedEnd(t, run, began)
 	}
+	t.endAtRequeue(d.requeued[id].At, began)
 	waited, wasSuspended := d.wasSuspended[id]
 	// A scheduler that gives totals has none for a job that it has requeued. One that was still suspended by hand is then held.
-	mayHaveResumed := waited.Ran == 0 || waited.Held > endedBehind && (!d.endedHeld[id] || d.heldAnew[id])
+	mayHaveResumed := waited.Ran == 0 || waited.Held > endedBehind && (!d.endedHeld[id] || d.requeued[id].HeldAnew)
 	switch {
 	case notes.Ran[id] != 0:
 		d.applyTotal(t, began, until)

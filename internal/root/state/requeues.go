@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"wattlease/internal/base/hostlist"
@@ -46,4 +47,14 @@ func (d *listDater) doubtRequeuedRuns(newer map[string]bool) {
 // doubtSharedTime is for a run that may have been suspended for any other on its nodes.
 func (d *listDater) doubtSharedTime(id string, run KnownRun, p Interval) {
 	d.correctRun(id, run.Started, func(booked *billing.Run) { d.Bills.UndateShared(booked, p.From) })
+}
+
+// endAtRequeue parts an ended run that spans its job's requeue, as the notices between were lost. began is the job's next start, or 0.
+func (t *timeline) endAtRequeue(date, began int64) {
+	spans := func(run stretch) bool {
+		return !run.isOpen() && run.From+dateSlack < date && date < run.Until-dateSlack
+	}
+	if i := slices.IndexFunc(t.runs, spans); i >= 0 {
+		t.cut(between(date, min(cmp.Or(began, stillRuns), t.runs[i].Until)))
+	}
 }

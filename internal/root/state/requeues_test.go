@@ -51,3 +51,26 @@ func TestTheRequeueOfAJobThatEndedLongBeforeAddsNoRun(t *testing.T) {
 	d.listRequeue(170, Requeue{Line: ListedJob{Nodes: "n[001-064]"}, At: atSecond(165)})
 	d.want("10-15")
 }
+
+func TestARunThatSpansItsRequeueDoesNotPayForTheQueue(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.end(50)
+	for _, second := range []float64{60, 90} {
+		r := listOf()
+		r.Notes.Ended, r.Notes.Requeued = map[string]int64{"7": atSecond(50)}, []Requeue{{Line: seven, At: atSecond(16)}}
+		d.do(second, r)
+		d.account(1, second, []float64{40, 50})
+		d.want("10-16 40-50")
+	}
+}
+
+func TestAJobThatShrinksOutOfTheClusterEndsThere(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.list(30, "", 0, 0, 0)
+	runs := []DatedRun{{Started: atSecond(10), Ended: atSecond(15)}, {Started: atSecond(15), Ended: atSecond(50)}}
+	lines := []ListedJob{{Name: "7", Nodes: seven.Nodes + ",other"}, {Name: "7", Nodes: "other"}}
+	d.do(60, Request{Kind: DateRuns, Jobs: lines, Notes: ListNotes{Dates: &Dates{Period: between(atSecond(1), atSecond(60)), Runs: runs}}})
+	d.want("10-15")
+}

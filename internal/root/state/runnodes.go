@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 
 	"wattlease/internal/base/ranges"
 	"wattlease/internal/root/billing"
@@ -95,4 +96,19 @@ func (t *timeline) saveAllocations() {
 			t.state.Bills.Resize(runs, a.From, a.Until, t.numbersOf(a.nodes), a.nodes)
 		}
 	})
+}
+
+// followElsewhere is follow for a run that has no registered node, as when a job has shrunk out of this hall. One on nodes that have since been removed stands as it is.
+func (t *timeline) followElsewhere(run DatedRun, period Interval, _ int64) {
+	names, _ := expand(t.line.Nodes) // a list that cannot be read names no node
+	slices.Sort(names)
+	for _, booked := range t.state.Bills.RunsOf(t.line.Name) {
+		members, _ := expand(billing.WholePart(booked.Members))
+		for _, name := range members {
+			if _, found := slices.BinarySearch(names, name); found {
+				return
+			}
+		}
+	}
+	t.cut(between(t.asEnd(max(run.Started, period.From)), t.asEnd(min(cmp.Or(run.Ended, stillRuns), period.Until))))
 }
