@@ -31,11 +31,11 @@ func (r *Root) ownBillClock() billing.Clock {
 	return billing.Clock{Now: date.UnixMilli() - stepped, Stepped: stepped}
 }
 
-// resumeBillClock comes before a cluster's first entry. If that restores a backup, the book goes on with the steps that the backup has.
+// resumeBillClock comes before a cluster's first entry. If that restores a backup, the book goes on with the steps that the backup or this root's records have.
 func (r *Root) resumeBillClock(backup []byte) {
 	if r.config.Date != nil && backup != nil {
 		_, seen := r.config.Date()
-		r.billClock.base = state.SteppedIn(backup) - seen.Milliseconds()
+		r.billClock.base = state.SteppedIn(backup, r.config.KeptClock) - seen.Milliseconds()
 	}
 }
 

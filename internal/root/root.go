@@ -29,6 +29,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/billing"
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/presence"
 	"wattlease/internal/root/state"
@@ -68,6 +69,9 @@ type Config struct {
 
 	// Date is what requests are dated by, with the sum of the steps that it has made since the root started. Without it, no job is measured.
 	Date func() (date time.Time, stepped time.Duration)
+
+	// KeptClock is that of the last entry which this root's records had followed when it started, or zero.
+	KeptClock billing.Clock
 
 	// Admin is the hash of the one token that works straight after a recovery.
 	Admin [32]byte

@@ -289,17 +289,18 @@ const (
 	Unlisted                 // a list lacks it, and gives no date
 	Noticed                  // its end notice has come
 	ByHand                   // a person has ended it, perhaps only to clear it away
+	Cleared                  // it has been ended with a reason, which is how the manual says to clear a job away
 	Dated                    // its scheduler says when it ended
 )
 
 // End ends a run at a date, or moves the end that it has.
 func (b *Book) End(r *Run, date int64, by Evidence) {
 	at, guessed := b.timeOf(date), b.mustGuessEnd(r, by)
-	if guessed {
+	if r.Crowded = nil; guessed {
 		r.Revival.Cleared, r.Revival.Noticed, r.Revival.Unlisted = at, by == Noticed || by == ByHand, by == Unlisted
 		at = min(at, max(r.Revival.Lost.From, r.Revival.Vouched))
 	} else {
-		r.Confirm()
+		r.ranOn()
 	}
 	if at = max(at, r.From); at == r.Until && guessed == r.EndGuessed {
 		return

@@ -24,6 +24,8 @@ type Revival struct {
 	Unlisted bool  `cbor:",omitempty"`
 	LastList int64 `cbor:",omitempty"` // as in Head
 
+	Confirmed bool `cbor:",omitempty" format:"5"` // a list or a start notice has named the job since the recovery
+
 	wire.Witness // all that has been heard; a file's copy counts in Vouched
 
 	// Taken is where other runs have paid for its nodes, by the records in files that were kept. Grants may have named it there all the same.
@@ -68,6 +70,8 @@ func (b *Book) mustGuessEnd(r *Run, by Evidence) bool {
 	switch by {
 	case Unlisted: // whatever its nodes say, since they keep a job that ends while no root leads
 		return r.Revival != nil && b.InDoubt || r.InDoubt()
+	case Cleared: // the same
+		return r.Revival != nil && !r.Revival.Confirmed && b.InDoubt || r.InDoubt()
 	case Noticed:
 		return r.InDoubt() && r.Revival.Fate == Over
 	default:
@@ -76,7 +80,13 @@ func (b *Book) mustGuessEnd(r *Run, by Evidence) bool {
 }
 
 // Confirm takes a scheduler's word that the run goes on.
-func (r *Run) Confirm() {
+func (b *Book) Confirm(r *Run) {
+	if r.ranOn(); r.Revival != nil {
+		r.Revival.Confirmed = b.Format5
+	}
+}
+
+func (r *Run) ranOn() {
 	if r.Revival != nil {
 		r.Revival.Fate = RanOn
 	}
@@ -92,7 +102,7 @@ func (b *Book) ConfirmAll() {
 	}
 	b.InDoubt = false
 	for r := range b.running {
-		r.Confirm()
+		b.Confirm(r)
 	}
 	b.Clear(b.ended, Unlisted)
 }

@@ -39,6 +39,8 @@ type Run struct {
 	Owed      regions        `cbor:",omitempty"`
 	Slices    []Slice        `cbor:",omitempty"` // in order, and apart
 
+	Crowded ranges.Set `cbor:",omitempty" format:"5"` // those of its nodes that have too many newer jobs to keep it
+
 	Resized int64 `cbor:",omitempty" format:"5"` // when a scheduler's dates last changed its nodes
 
 	// Disturbed is the time in which its stays have changed, so that other runs on its nodes may have been counted wrongly.

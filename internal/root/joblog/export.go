@@ -35,7 +35,7 @@ func (k *Keeper) Import(batches io.Reader) error {
 		if err := stream.Decode(&b); err != nil {
 			return err
 		}
-		backup, more = cmp.Or(backup, position{b.Last, b.At}), b.More
+		backup, more = cmp.Or(backup, position{Last: b.Last, Seen: b.At}), b.More
 		for _, r := range b.Records {
 			newest = max(newest, r.Ended)
 		}
@@ -52,7 +52,7 @@ func (k *Keeper) Import(batches io.Reader) error {
 	}
 	// The log begins anew, perhaps in a lower epoch than that of a file that was kept.
 	k.withFollower(func(f *follower) {
-		f.position, f.former.Fence = position{backup.Last, max(f.Seen, backup.Seen)}, lease.Fence{}
+		f.position, f.former.Fence = position{backup.Last, max(f.Seen, backup.Seen), f.Clock}, lease.Fence{}
 	})
 	return nil
 }
@@ -65,7 +65,7 @@ func (c *change) takeBackup(backup position, lacks lack) {
 	lacks.add(0, Period{backup.Seen, math.MaxInt64})
 	c.Lacks.fill(lacks)
 	c.Native = c.Native || backup.Last != 0
-	c.position = position{backup.Last, max(c.Seen, backup.Seen)} // or a root that is killed now would take all the past for missed
+	c.position = position{backup.Last, max(c.Seen, backup.Seen), c.Clock} // or a root that is killed now would take all the past for missed
 }
 
 // filling reads as much as it is asked for. The decoder goes through an unfinished batch again after each read, and gzip gives 32 kB at a time.

@@ -17,6 +17,14 @@ const maxUnwritten = 200_000
 type position struct {
 	Last uint64 `cbor:",omitempty"` // the book's LastRecord; 0 until the log has format 4
 	Seen int64  `cbor:",omitempty"` // the date of the last entry that had one
+
+	Clock billing.Clock `cbor:",omitzero"` // the book's at that entry
+}
+
+// LastClock returns the book's clock at the last entry that was followed. A backup lacks the steps that were made after it.
+func (k *Keeper) LastClock() (last billing.Clock) {
+	k.withFollower(func(f *follower) { last = f.Clock })
+	return last
 }
 
 // follower takes the new records out of each state that a root applies, and notices when it has missed some.
@@ -95,7 +103,7 @@ func (f *follower) follow(s *state.State, now func() int64) {
 	}
 	f.followDraw(s)
 	f.followRunning(book, jumped && !newEpoch)
-	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now)}, f.newEpoch || newEpoch
+	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now), book.Clock}, f.newEpoch || newEpoch
 }
 
 func (f *follower) followDraw(s *state.State) {

@@ -151,7 +151,7 @@ func (s *Server) load() (err error) {
 		c.Log.Error("a bug has left a gap in the bills or in the ceiling's past; leases go on. Please report it", "cause", cause, "stack", string(stack))
 	}
 	s.root = root.New(root.Config{
-		Genesis: s.genesis, Applied: applied, BookFault: bookFault, Draws: s.draws.Hear, Date: date, Time: s.replica.Time,
+		Genesis: s.genesis, Applied: applied, BookFault: bookFault, Draws: s.draws.Hear, Date: date, KeptClock: s.jobs.LastClock(), Time: s.replica.Time,
 		Site: s.reachSite, Admin: c.trustedAdmin(), Helper: helper{s},
 	}, s.replica, outbox{s})
 	return s.replica.Start(s.root)

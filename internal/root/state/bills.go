@@ -68,6 +68,7 @@ func (s *State) keepBook(c *Command) {
 	} else if r != nil && r.Kind == EndJob && book.InDoubt && (s.jobChanges.Noticed || !book.Format5) {
 		book.Clear(book.RunsOf(r.Name), billing.Noticed)
 	}
+	s.followCrowdedOut(c.Request)
 	if s.jobChanges.Listed {
 		book.ConfirmAll()
 	}
@@ -103,6 +104,8 @@ func (s *State) followJobs(r *Request) {
 		case present == j:
 			s.placeRun(j)
 		case present != nil && present.At == j.At || run == nil || run.Ended != 0:
+		case present == nil && changes.crowded[j.Name]:
+			s.Bills.CrowdOut(run, changes.At)
 		case changes.Listed && changes.Ends[j.Name] == 0:
 			s.Bills.End(run, changes.At, billing.Unlisted)
 		default:
@@ -115,18 +118,24 @@ func (s *State) followJobs(r *Request) {
 // Scripted is the reason that the command gives for a notice if it has no terminal and was told no reason, as in an epilog.
 const Scripted = "announced by hand"
 
+// Typed is the reason that the command gives for an end if it has a terminal and was told no reason.
+const Typed = "announced at a terminal"
+
 // evidenceOf tells an end notice from a person's word that a job is over, which may come long after its end.
 func (s *State) evidenceOf(end *Request) billing.Evidence {
-	if s.Format() < Format5 || end.Reason == "" || end.Reason == Scripted { // a scheduler's token can give no reason
+	switch {
+	case s.Format() < Format5 || end.Reason == "" || end.Reason == Scripted: // a scheduler's token can give no reason
 		return billing.Noticed
+	case end.Reason == Typed:
+		return billing.ByHand
 	}
-	return billing.ByHand
+	return billing.Cleared
 }
 
 // confirmRun follows a start notice, which may have been refused.
 func (s *State) confirmRun(j *Job) {
 	if j != nil && j.Started == s.Revision {
-		s.Bills.Find(j.Label().Key).Confirm()
+		s.Bills.Confirm(s.Bills.Find(j.Label().Key))
 	}
 }
 
@@ -150,7 +159,11 @@ func (s *State) placeRun(j *Job) {
 		}
 	}
 	p.Nodes = ranges.Of(numbers...)
-	s.Bills.Place(p, s.jobChanges.At)
+	crowded := s.crowdedOff(j, p.Nodes)
+	if len(crowded) > 0 {
+		p.Nodes = p.Nodes.Union(crowded)
+	}
+	s.Bills.Place(p, s.jobChanges.At).Crowded = crowded
 }
 
 // CircuitOfPart names the circuit of one of an enclave's parts, or returns "" if either has ended.
@@ -213,10 +226,13 @@ func (s *State) setUndated(id string, started, from, until int64) {
 	s.correctRun(id, started, func(run *billing.Run) { s.Bills.SetUndated(run, from, until) })
 }
 
-// SteppedIn returns the steps of the clocks that a snapshot's book has, in milliseconds.
-func SteppedIn(snapshot []byte) int64 {
+// SteppedIn returns the steps of the clocks that a snapshot's book has, in milliseconds, or those of kept if that is later.
+func SteppedIn(snapshot []byte, kept billing.Clock) int64 {
 	var stored struct{ Bills struct{ Head billing.Clock } }
 	_ = decoder.Unmarshal(snapshot, &stored) // whoever restores it reports any error
+	if kept.Now > stored.Bills.Head.Now {
+		return kept.Stepped
+	}
 	return stored.Bills.Head.Stepped
 }
 

@@ -101,6 +101,8 @@ type JobChanges struct {
 	Noticed   bool   // the entry is a job's end notice
 
 	Ends map[string]int64 // as in the ListNotes of a list
+
+	crowded map[string]bool // the jobs for which some of their nodes had no room
 }
 
 // JobChanges returns those of the last entry that was applied.
@@ -244,7 +246,7 @@ func (s *State) placeJob(j *Job, asOf uint64, perNode int) {
 			place--
 		}
 		jobs = slices.Insert(jobs, place, j)
-		return withoutOldest(jobs, j, perNode)
+		return s.withoutOldest(jobs, j, perNode)
 	})
 	if old != nil && old.has > 0 {
 		s.endJobs(old.AllNodes(), func(other *Job) bool { return other == old })

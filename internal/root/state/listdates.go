@@ -52,7 +52,9 @@ func (s *State) dateListedJobs(r *Request, ended []*Job, replaced []deferredJob,
 		d.last = s.Runs.LastList
 	}
 	for _, j := range ended {
-		d.ended[j.Name] = j
+		if !s.jobChanges.crowded[j.Name] || s.jobs[j.Name] != nil {
+			d.ended[j.Name] = j
+		}
 	}
 	for _, old := range replaced {
 		if (old.Held != 0 || old.Behind != "") && d.last.At != 0 {

@@ -1,11 +1,41 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"wattlease/internal/base/ranges"
 	"wattlease/internal/root/billing"
 )
+
+func (d *dated) wantNodeSeconds(had, gap int64) {
+	d.t.Helper()
+	var sum billing.Sums
+	for _, r := range d.Bills.Unsaved("7", d.Bills.Now) {
+		sum.Add(r.Sums, 1)
+	}
+	if sum.Had != 1000*had || sum.Gap != 1000*gap {
+		d.t.Errorf("the job has %+v, want %d node-seconds and a gap of %d", sum, had, gap)
+	}
+}
+
+func TestAJobThatItsNodesKeptThroughAnOutageIsStillClearedAway(t *testing.T) {
+	for _, c := range []struct {
+		reason    string
+		confirmed bool
+		want      string
+	}{{"it is long over", false, "10-30"}, {"it is done", true, "10-90"}, {Typed, false, "10-90"}} {
+		d := newDated(t)
+		d.start(10)
+		d.list(30, "running", 0, 0, 0)
+		d.restoreAt(60)
+		if d.Bills.RunsOf("7")[0].Revival.Fate = billing.RanOn; c.confirmed {
+			d.start(80)
+		}
+		d.do(90, Request{Kind: EndJob, Name: "7", Reason: c.reason})
+		d.want(c.want)
+	}
+}
 
 func TestAJobThatOnlyAFileHadGoesOnFromTheRestore(t *testing.T) {
 	d := newDated(t)
@@ -14,4 +44,29 @@ func TestAJobThatOnlyAFileHadGoesOnFromTheRestore(t *testing.T) {
 	d.Apply(d.Revision-d.Base+1, Command{Bills: &billing.Entry{Inherited: []billing.Inheritance{{Record: copied, Epoch: 1, On: ranges.Of(1, 2, 3, 4)}}}})
 	d.list(90, "running", 10, 0, 0)
 	d.want("10-30 60-")
+}
+
+func TestAJobThatIsCrowdedOffItsNodesIsBilledUntilItsEnd(t *testing.T) {
+	for _, nodes := range []string{"n[001-004]", "n[001-002]"} {
+		for _, noticed := range []bool{true, false} {
+			d := newDated(t)
+			d.start(10)
+			lines := []ListedJob{seven}
+			for i := range MaxJobsPerNode {
+				if lines = append(lines, ListedJob{Name: fmt.Sprint("small", i), Nodes: nodes}); noticed {
+					d.do(20, Request{Kind: StartJob, Name: lines[i+1].Name, Nodes: nodes})
+				}
+			}
+			d.do(30, listOf(lines...))
+			d.do(60, listOf(lines...))
+			if noticed {
+				d.end(70)
+			} else {
+				d.list(90, "", 0, 0, 70)
+			}
+			d.end(100)
+			d.want("10-70")
+			d.wantNodeSeconds(4*60, 4*60)
+		}
+	}
 }

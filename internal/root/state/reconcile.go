@@ -52,6 +52,7 @@ type listPlan struct {
 	amended []*Job        // to replace those of them that have news, such as a name, or the QOS that Slurm's hook is not told
 	starts  []*Job        // the last line first
 	resized map[*Job]bool // running jobs whose runs go on in one of those
+	crowded []string      // lines for which some of their nodes have no room
 
 	asleep, suspended, held []deferredJob
 	matched                 bool // a line names a registered node
@@ -67,6 +68,9 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		return nil, refusal
 	}
 	start := func() {
+		for _, name := range plan.crowded {
+			s.noteCrowded(name)
+		}
 		for _, j := range plan.starts { // the last line first, so each goes behind those before it
 			s.startJob(j, min(asOf, s.Revision-1))
 		}
@@ -137,7 +141,11 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 		if find.off > 0 {
 			plan.asleep = append(plan.asleep, deferred)
 		}
-		if places = room.take(places); len(places) == 0 {
+		wanted := len(places)
+		if places = room.take(places); len(places) < wanted {
+			plan.crowded = append(plan.crowded, line.Name)
+		}
+		if len(places) == 0 {
 			continue
 		}
 		settled[line.Name] = true

@@ -200,9 +200,10 @@ func (b *billingRun) open(c *clerk, config *root.Config) {
 	}
 	k.Clock = func() time.Time { return b.wallTime().Add(b.step) }
 	// Nothing can make up for a step that is on no disk, so until the log has it, a root that starts is taken to have seen it.
+	config.KeptClock = k.LastClock()
 	before := time.Duration(b.log.state.Bills.Stepped) * time.Millisecond
 	if !b.log.state.Created() {
-		before = time.Duration(state.SteppedIn(b.genesis.Backup)) * time.Millisecond
+		before = time.Duration(state.SteppedIn(b.genesis.Backup, config.KeptClock)) * time.Millisecond
 	}
 	config.Date = func() (time.Time, time.Duration) { return k.Clock(), b.step - before }
 	if c.records != nil && k.Import(c.records) != nil {
