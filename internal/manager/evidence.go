@@ -165,7 +165,7 @@ func (e *enclave) gatherEvidence(now clock.Time) {
 	for n := range e.among(e.doubtful) {
 		since := n.evidence.since()
 		switch {
-		case n.mayHaveBeenDoubted(now):
+		case n.awaitsFreshReading(now) && n.awaitedSensor(now), n.mayHaveBeenDoubted(now):
 			since = 1
 		case n.evidence.above == 0:
 			e.doubtful.remove(n.rosterPlace)

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -27,24 +28,27 @@ type progress struct {
 
 // capping follows a node that was only watched. Nothing cuts it when that ends, and its earlier readings only pretended that it obeys.
 type capping struct {
-	version uint64     // the FloorVersion that this is about
 	began   clock.Time // when the manager learned of that
 	renewal uint64     // the first after a reading that was taken wholly since; 0 until one has come
 }
 
-// mayBeUncapped reports whether the node was only watched, and its sensor has yet to show whether it obeys.
-func (n *member) mayBeUncapped(now clock.Time) bool {
+// awaitsFreshReading reports whether the node was only watched, and has sent no reading that was taken wholly since.
+func (n *member) awaitsFreshReading(now clock.Time) bool {
+	c := &n.capping
 	if !n.WasWatched {
+		*c = capping{}
 		return false
 	}
-	c := &n.capping
-	if c.version != n.FloorVersion {
-		*c = capping{version: n.FloorVersion, began: now}
-	}
+	c.began = cmp.Or(c.began, now)
 	if c.renewal == 0 && n.evidence.heard.Sub(c.began) > n.ackWait()+lease.Stretch(n.Timing.Window+n.Timing.Sample) {
 		c.renewal = n.enclave.manager.renewals.Next()
 	}
-	return c.renewal == 0 || n.evidence.above > 0 && n.evidence.since() <= c.renewal && !n.isOnRecord()
+	return c.renewal == 0
+}
+
+// mayBeUncapped reports whether the node was only watched, and its sensor has yet to show whether it obeys.
+func (n *member) mayBeUncapped(now clock.Time) bool {
+	return n.awaitsFreshReading(now) || n.WasWatched && n.evidence.above > 0 && n.evidence.since() <= n.capping.renewal && !n.isOnRecord()
 }
 
 // release reports whether a leaving node may go. It waits for the node's sensor, as no other manager would know to.

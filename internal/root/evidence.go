@@ -67,6 +67,10 @@ func (l *leader) gatherEvidence(now clock.Time) {
 func (e *enclave) followEvidence(now clock.Time, awaited uint64) bool {
 	summary, ev, revision := &e.tenure.summary, &e.tenure.evidence, e.leader.state.Revision
 	lapsed := (e.Held == 0 || e.lease.Hold() != 0) && e.abandoned(now) // a hold may never end
+
+	if !lapsed && summary.Roster < e.Roster && e.leader.state.EndsWatching() { // its manager may not know yet that it must wait for a reading
+		return true
+	}
 	if lapsed || summary.Roster != 0 && summary.Unproven == 0 {
 		*ev = evidence{proven: revision}
 		return false

@@ -217,8 +217,10 @@ func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
 		s.awaitConfirmation(n)
 	}
 	if watched && sheet.Mode != datasheet.Watch && n.Hardware != nil && s.Format() >= Format5 {
-		n.WasWatched = true
+		n.WasWatched, s.Unproven = true, cmp.Or(s.Unproven, s.Revision) // it is a cut, from whatever the node drew
 		s.awaitConfirmation(n)
+	} else if sheet.Mode == datasheet.Watch {
+		n.WasWatched = false
 	}
 	s.floorAsked(n)
 	s.noteMismatch(n)

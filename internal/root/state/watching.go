@@ -59,6 +59,9 @@ func (s *State) Watched() int { return s.floors.watched }
 // Watched returns how many of the circuit's machines are only watched.
 func (c *Circuit) Watched() int { return c.floors.watched }
 
+// EndsWatching reports whether some node is as Node.WasWatched says.
+func (s *State) EndsWatching() bool { return s.floors.wasWatched > 0 }
+
 // refuseMode refuses to register a mode that the node's agent does not have yet.
 func (n *Node) refuseMode(sheet *datasheet.Sheet) *Refusal {
 	after := Node{Sheet: sheet, Hardware: n.Hardware}

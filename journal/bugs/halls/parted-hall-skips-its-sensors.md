@@ -10,6 +10,12 @@ as overdrawn. Until then a hall tells its site that the node is watched.
 
 **A failed attempt** counted the nodes as watched while the `node set` was pending. It never was for long enough.
 
+**An independent test of the fix,** by a model, found two more bugs.
+
+- Each job with a priority began the wait for a reading anew, so it never ended (`job-changes-starve-end-of-watching`, `TestJobsDoNotKeepWatchingFromEnding`). The wait now begins once.
+- Another limit over such nodes was called enforced meanwhile (`limit-skips-once-watched-sensors`, `TestNoLimitIsEnforcedOverANodeThatWasWatchedUntilItsSensorSpeaks`).
+  The end of watching now counts as a cut, so later changes wait for that reading too, unless the node is silent.
+
 **Cost.** Such a `node set` waits for a write, a settle, a sensor's window and a renewal. It also waits for a dead node, until `node off`. A manager of 0.4.0 does not wait for the reading.
 
 **Test.** `TestANodeCountsAsCappedOnlyOnceItsSensorShowsThat`.
