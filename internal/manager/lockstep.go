@@ -48,7 +48,7 @@ func (e *enclave) findPaces() (paces wire.Paces) {
 			depth := max(level.Within(int(water.TierOf(n.Priority))), float64(least)/span)
 			if depth*span < float64(n.want()-n.Floor) {
 				depth += float64(n.raisedFloor()) / span
-				paces = append(paces, wire.Pace{Job: n.jobTag(), Depth: uint8(math.Ceil(min(depth, 1) * wire.FullDepth))})
+				paces = append(paces, wire.Pace{Job: n.jobTag(), Depth: uint8(math.Ceil(min(depth, 1) * wire.FullDepth)), FromLowest: true})
 			}
 		}
 	}
@@ -78,12 +78,16 @@ func (e *enclave) forgetStalePaces(now clock.Time) {
 
 // usableAtPace returns how much of some headroom the node can use at its job's pace.
 func (n *member) usableAtPace(headroom power.Watts) power.Watts {
-	depth := n.enclave.paces.kept.Of(n.jobTag())
-	if depth >= wire.FullDepth {
+	pace := n.enclave.paces.kept.Of(n.jobTag())
+	if pace.Depth >= wire.FullDepth {
 		return headroom
 	}
-	part := (float32(depth) + wire.PaceLead) / wire.FullDepth * (1 + n.estimate.Extra)
-	return min(headroom, max(power.Watts(part*float32(n.Range.Span()))-n.raisedFloor(), n.JobRange.Min-n.Floor, 0))
+	part := (float32(pace.Depth) + wire.PaceLead) / wire.FullDepth * (1 + n.estimate.Extra)
+	usable := power.Watts(part * float32(n.Range.Span()))
+	if pace.FromLowest {
+		usable -= n.raisedFloor()
+	}
+	return min(headroom, max(usable, n.JobRange.Min-n.Floor, 0))
 }
 
 // raisedFloor returns how far up its range the node's floor is. A pace counts from the lowest setting, since floors may differ.

@@ -62,9 +62,9 @@ func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 	for _, run := range r.jobs.items {
 		count := min(int(run.Members), len(rest))
 		for _, n := range rest[:count] {
-			if n.Job != run.Job || n.Priority != run.Priority || n.JobRange != run.Range {
+			if n.Job != run.Job || n.Priority != run.Priority || n.JobRange != run.Range || n.JobIsLocal != run.Local {
 				m := n.Member
-				m.Addr, m.Job, m.Priority, m.JobRange = n.listed, run.Job, run.Priority, run.Range
+				m.Addr, m.Job, m.Priority, m.JobRange, m.JobIsLocal = n.listed, run.Job, run.Priority, run.Range, run.Local
 				n.update(now, m)
 				n.wake()
 			}

@@ -45,9 +45,8 @@ func (e *enclave) sendPaces(now clock.Time) {
 		if n.Job == nil || !n.Job.Range.Lockstep || i > 0 && n.Job == e.Members[i-1].Job {
 			continue
 		}
-		job := wire.JobTag(n.Job.Key())
-		if depth := all.Of(job); depth < wire.FullDepth {
-			own = append(own, wire.Pace{Job: job, Depth: depth})
+		if pace := all.Of(wire.JobTag(n.Job.Key())); pace.Depth < wire.FullDepth {
+			own = append(own, pace)
 		}
 	}
 	if own = own.Lowest().Fitting(); len(own)+len(t.pacesSent.list) > 0 {

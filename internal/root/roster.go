@@ -121,6 +121,7 @@ func (e *enclave) rosterDue(now clock.Time) clock.Time {
 
 func (e *enclave) sendMembers(version uint64) {
 	t, members := &e.tenure, e.leader.rosters.members[:0]
+	isLocal := e.localJobs()
 	for _, n := range e.Members {
 		m := wire.Member{
 			Node: n.Name, Number: n.Number, Addr: n.Addr, Joined: n.Joined, Leaving: n.Leaving,
@@ -135,6 +136,7 @@ func (e *enclave) sendMembers(version uint64) {
 			m.Addr = netip.AddrPort{}
 		}
 		m.Job, m.Priority, m.JobRange = describeJob(n)
+		m.JobIsLocal = isLocal(n.Job)
 		depth := n.Circuit.Depth()
 		for c := range n.Circuit.Outward() {
 			depth--
@@ -150,10 +152,11 @@ func (e *enclave) sendMembers(version uint64) {
 
 func (e *enclave) sendJobs(version uint64) {
 	t, runs := &e.tenure, e.leader.rosters.runs[:0]
+	isLocal := e.localJobs()
 	for i, n := range e.Members {
 		if i == 0 || n.Job != e.Members[i-1].Job || n.JobRange() != runs[len(runs)-1].Range {
 			key, priority, asked := describeJob(n)
-			runs = append(runs, wire.JobRun{Job: key, Priority: priority, Range: asked})
+			runs = append(runs, wire.JobRun{Job: key, Priority: priority, Range: asked, Local: isLocal(n.Job)})
 		}
 		runs[len(runs)-1].Members++
 	}
@@ -165,6 +168,15 @@ func (e *enclave) sendJobs(version uint64) {
 
 func pageOf(version uint64, first uint32, total int) wire.Page {
 	return wire.Page{Version: version, First: first, Total: uint32(total)}
+}
+
+// localJobs returns a test of whether all of a job's nodes are in the enclave. A hall cannot know that, since it is told only of its own part.
+func (e *enclave) localJobs() func(*state.Job) bool {
+	here := map[*state.Job]int{}
+	for _, n := range e.Members {
+		here[n.Job]++
+	}
+	return func(j *state.Job) bool { return j != nil && here[j] == j.Size() && e.leader.state.Tie == nil }
 }
 
 // describeJob returns what a manager must know of a node's jobs.

@@ -54,7 +54,7 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 			known[m.Job] = j
 		}
 		if len(j.members) == 0 {
-			e.jobs, j.due, j.together.hinted = append(e.jobs, j), now, m.JobRange.Lockstep
+			e.jobs, j.due, j.together.hinted, j.local = append(e.jobs, j), now, m.JobRange.Lockstep, m.JobIsLocal
 		}
 		j.join(n)
 		n.place, n.span, n.timing, n.unusedLift = place, m.Range, m.Timing, is(before == j)*n.unusedLift

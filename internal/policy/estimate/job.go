@@ -16,6 +16,7 @@ type job struct {
 	due            clock.Time // the earliest of theirs
 	nodes, dipping float32
 	habits         *habits
+	local          bool // it has no nodes elsewhere
 
 	at     clock.Time
 	recent [3]sums // over half a sample, two samples and a few seconds
@@ -36,7 +37,9 @@ type job struct {
 	lifts        lifts
 	arrivals     arrivals
 	plateau      plateau
+	motion       motion
 	room         room
+	stride       stride
 
 	turn, nextTurn turn // the last that its nodes agreed on, and the signs of another
 	lastRun        lastRun
@@ -119,7 +122,8 @@ func (j *job) fade(now clock.Time, t datasheet.Timing) {
 func (j *job) add(now clock.Time, h *history, t datasheet.Timing) {
 	j.fade(now, t)
 	r, before := &h.last, &h.before
-	change, pushed := r.draw-before.draw, h.pushed()
+	lifted := j.room.arriving || j.stride.leaps // draws that follow their bounds then are no sign of hidden peaks
+	change, pushed := r.draw-before.draw, is(!lifted)*h.pushed()
 	one := sums{
 		sumReports: 1, sumFell: is(change < -step && !r.pinned), sumRose: is(change > step), sumCaught: is(h.outgrew(r) && !h.outgrew(before)),
 		sumChange: change, sumPushed: pushed * pushed, sumFollowed: pushed * change, sumFreeMoved: is(pushed != 0) * change * change,

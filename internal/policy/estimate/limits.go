@@ -260,5 +260,6 @@ func (n *Node) probeIsDue(now clock.Time) bool {
 	begun, y := number != n.limits.probed, &n.history.rhythm
 	n.limits.probed = number
 	skipped := number%2 == 1 && n.probesAreDear() && (!y.dipping || now.Sub(y.fell) > cyclePeriod) // many a dip is over by the time that it shows
-	return begun && !skipped && (blind >= time.Second || isSluggish(t))
+	justIdle := n.seemsIdle() && now.Sub(n.limits.level.since) < 2*cyclePeriod                     // its fall to idle still counts as jitter
+	return begun && (!skipped || justIdle) && (blind >= time.Second || isSluggish(t))
 }

@@ -64,8 +64,10 @@ type survey struct {
 // It also leaves out a machine with quicker nodes, which can use the watts of a dip and are promised them sooner.
 func (n *Node) mayHavePlateau() bool {
 	j := n.job
-	return n.amongSlowNodes() && j.key != 0 && j.nodes >= fewestOnPlateau && (!n.limits.inStream() || j.habits.alike <= 0.1)
+	return n.amongSlowNodes() && j.key != 0 && j.nodes >= fewestOnPlateau && !n.inLikeStream()
 }
+
+func (n *Node) inLikeStream() bool { return n.limits.inStream() && n.job.habits.alike > 0.1 }
 
 func (n *Node) amongSlowNodes() bool { return n.job.enclave.allSlow && !n.supply.Quick }
 

@@ -44,12 +44,19 @@ type Paces []Pace
 type Pace struct {
 	Job   uint32 // its JobTag
 	Depth uint8  // in parts of FullDepth
+	// FromLowest says that the depth counts from the lowest setting. Release 0.4.0 counts it from the floor, and its roots drop this mark.
+	FromLowest bool
 }
+
+const fromLowestBit = 1 << 40
 
 func (p *Pace) fields(c *codec) {
 	packed := uint64(p.Job)<<8 | uint64(p.Depth) // a byte shorter than two numbers
+	if p.FromLowest {
+		packed |= fromLowestBit
+	}
 	number(c, &packed)
-	*p = Pace{uint32(packed >> 8), uint8(packed)}
+	*p = Pace{uint32(packed >> 8), uint8(packed), packed&fromLowestBit != 0}
 }
 
 // Lowest reduces the paces, in place, to each job's lowest.
@@ -61,10 +68,10 @@ func (all Paces) Lowest() Paces {
 // Fitting returns as many of the paces as one message lists.
 func (all Paces) Fitting() Paces { return all[:min(len(all), MaxPaces)] }
 
-// Of returns a job's depth, or FullDepth if nothing holds it back.
-func (all Paces) Of(job uint32) uint8 {
+// Of returns a job's pace, which has FullDepth if nothing holds it back.
+func (all Paces) Of(job uint32) Pace {
 	if i, held := slices.BinarySearchFunc(all, job, func(p Pace, job uint32) int { return cmp.Compare(p.Job, job) }); held {
-		return all[i].Depth
+		return all[i]
 	}
-	return FullDepth
+	return Pace{Job: job, Depth: FullDepth}
 }

@@ -53,6 +53,7 @@ type Member struct {
 	Serial       uint64 // of its valid key
 	Number       uint32 // names it in a Question
 	JobRange     power.JobRange
+	JobIsLocal   bool // all of the job's nodes were in this enclave when the roster was sent
 
 	// Only the agent whose Report has this key is served, so one name has one lease.
 	// It is 0 until an agent has announced itself.
@@ -78,7 +79,7 @@ func (m *Member) fields(c *codec) {
 	number(c, &m.FloorVersion)
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
 	held := m.Hold != 0
-	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched)
+	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)
@@ -137,6 +138,7 @@ type JobRun struct {
 	Job      uint64
 	Priority power.Priority
 	Range    power.JobRange
+	Local    bool // as Member.JobIsLocal
 }
 
 func (r *JobRun) fields(c *codec) {
@@ -144,7 +146,7 @@ func (r *JobRun) fields(c *codec) {
 	number(c, &r.Job)
 	number(c, &r.Priority)
 	c.jobRange(&r.Range)
-	c.flags(&r.Range.Lockstep)
+	c.flags(&r.Range.Lockstep, &r.Local)
 }
 
 // Parts are those that a node lies in, the outermost first. The rest are 0.

@@ -9,6 +9,8 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/scenario"
 )
 
 // The cap has room for all that the parallel job wants, and a low job takes whatever that does not get.
@@ -150,5 +152,85 @@ func TestSeedsThatRoomOnceBroke(t *testing.T) {
 		if failure := Run(seed, Trace{}); failure != nil {
 			t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
 		}
+	}
+}
+
+// playSeeds plays 128 nodes under several seeds, since the sensors' phases decide much. The text has the rest of the machine's fields.
+func playSeeds(t *testing.T, machine, jobs, events string) {
+	t.Parallel()
+	s := parse(t, fmt.Sprintf("duration: 55s\nmachine: {nodes: 128, enclave_size: 64, nodes_per_process: 32, %s}\njobs: [%s]\nevents: [%s]", machine, jobs, events))
+	for seed := uint64(1); seed <= 3; seed++ {
+		demandReuse(t, s, seed)
+	}
+}
+
+func demandReuse(t *testing.T, s *scenario.Scenario, seed uint64) {
+	t.Helper()
+	record, _, err := Play(s, seed, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := audit.Judge(record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !report.OK {
+		t.Errorf("seed %d: %v: %v", seed, report.Err(), report.Promises[audit.Reuse].Violations)
+	}
+}
+
+// sideBySide lists so many jobs of one size, on the first 96 nodes in turn.
+func sideBySide(count, size int, fields func(job int) string) (jobs string) {
+	for job := range count {
+		first := job*size%96 + 1
+		jobs += fmt.Sprintf(`{id: j%d, nodes: "n[%04d-%04d]", %s}, `, job, first, first+size-1, fields(job))
+	}
+	return jobs
+}
+
+func TestJobsThatDoNotWaitKeepNoRoomFromOthers(t *testing.T) {
+	t.Parallel()
+	const (
+		quarter = `{id: filler, nodes: "n[0097-0128]", power: 3100, priority: low}`
+		half    = `{id: filler, nodes: "n[0065-0128]", power: 3100, priority: low}`
+	)
+	t.Run("with a light first phase", func(t *testing.T) {
+		playSeeds(t, "device: inband, cap: 227200", sideBySide(19, 16, func(job int) string {
+			return fmt.Sprintf("start: %ds, end: %ds, power: [[0s, 1500], [4s, 1800]]", 2*job, 2*job+12)
+		})+quarter, "")
+	})
+	t.Run("small and noisy", func(t *testing.T) {
+		playSeeds(t, "device: inband, cap: 265600", sideBySide(24, 4, func(int) string { return "power: 2100, noise: 0.1" })+quarter, "")
+	})
+	t.Run("unannounced", func(t *testing.T) {
+		playSeeds(t, "device: bmc, cap: 236800", sideBySide(8, 8, func(job int) string {
+			return fmt.Sprintf("power: 1700, start: %ds, announce: false", max(5*(job-2), 0))
+		})+half, "")
+	})
+	t.Run("with two small rises", func(t *testing.T) {
+		playSeeds(t, "device: bmc, cap: 246400", `{id: a, nodes: "n[0001-0096]", power: [[0s, 1400], [25s, 1550], [37s, 1700]]}, `+quarter, "")
+	})
+	t.Run("taken over in a rise", func(t *testing.T) {
+		playSeeds(t, "device: bmc, cap: 224kW", `{id: a, nodes: "n[0001-0064]", power: [[0s, 1600], [24s, 2000]]}, `+half, `{at: 25s, do: kill, target: "manager:e001"}`)
+	})
+}
+
+func TestSmallHintedJobsGetTheirWattsInACrowdedEnclave(t *testing.T) {
+	playSeeds(t, "device: bmc, cap: 249600", sideBySide(32, 2, func(int) string {
+		return "lockstep: true, power: [[0s, 1300], [14s, 2400]], spread: 0.1, sync: 50ms, wait: 1200"
+	})+`{id: filler, nodes: "n[0065-0128]", power: 3100, priority: low}`, "")
+}
+
+func TestAStartingJobIsNotCutWhileItWaitsForItsOtherEnclave(t *testing.T) {
+	t.Parallel()
+	s := parse(t, `
+duration: 30s
+machine: {nodes: 256, cap: 530kW, enclave_size: 64, nodes_per_process: 32, device: bmc}
+jobs:
+  - {id: solver, nodes: "n[0001-0128]", priority: high, power: 2800, start: 3s, sync: 200ms, wait: 1300}
+  - {id: filler, nodes: "n[0193-0256]", power: 3100, priority: low}
+`)
+	for seed := uint64(1); seed <= 4; seed++ {
+		demandReuse(t, s, seed)
 	}
 }

@@ -1,0 +1,187 @@
+package estimate
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
+)
+
+// A job that rises gets a try, which is room that the promise of reuse can about afford to waste. A leap is far more,
+// so it takes the marks that motion.go lists. It is taken back as soon as it has landed and is not drawn.
+
+// strides says how much room is given. Powers are parts of a node's range, and times are in laps.
+type strides struct {
+	least, tried     float32 // to every job, and more to one that rises
+	firstLeap, leap  float32
+	blur, scatter    float32 // how much of a sensor's error, and of a job's scatter, stays in a node's highest reading as room
+	bold             float32 // a job whose forecasts ask for this much above its draws needs no help
+	followed, tight  float32 // a leap takes this rise in about a lap, and a node with no more than this to spare
+	landing          float32 // by then a try has landed, and so has what the forecasts asked for at its start
+	tryLaps          float32 // a shorter try may end in one enclave before it has begun in another
+	leapLaps, unused float32 // a leap ends after the first, or once it has lain unused for the second
+}
+
+var (
+	quickStrides = strides{
+		least: 0.006, tried: 0.045, firstLeap: 0.135, leap: 0.25, blur: 0.007, scatter: 0.018, bold: 0.1,
+		followed: 0.028, tight: 0.04, landing: 0.5, tryLaps: 1.8, leapLaps: 1.6, unused: 0.7,
+	}
+	slowStrides = strides{
+		least: 0.015, tried: 0.036, firstLeap: 0.5, leap: 0.5, blur: 0.008, scatter: 0.012, bold: 0.35,
+		followed: 0.028, tight: 0.02, landing: 1.2, tryLaps: 1.8, leapLaps: 1.2, unused: 0.3,
+	}
+)
+
+const (
+	// A job rises if its draws gain leastRise in about a lap. On slow devices its try is up to roomPerRise times as much.
+	leastRise, roomPerRise = 0.007, 5
+	// A job has waited if leastLate of its rise came late. A slow one leaps without that if all its nodes are pinned after steepRise, or its try has lasted longTry laps.
+	leastLate, steepRise, longTry = 0.008, 0.12, 1.7
+	// A slow job's try ends once every node has looseTry to spare.
+	looseTry = 0.035
+	// A job's nodes in one enclave may together have fewSpare more to spare, which matters only if they are few. The try of a sliver, or of a hinted job, has that too, since one node may hold back all the rest.
+	fewSpare = 0.15
+	// A job leaps again once it has used leapUsed of a leap, but not within leapGap laps. One that uses under leastUsed has leapt in vain.
+	leapUsed, leapGap, leastUsed = 0.8, 0.6, 0.4
+	// A sliver of a slow job keeps its leap for sliverLaps, since the rest of the job may leap later.
+	sliverLaps = 3
+	// After a leap in vain, a slow job takes no leap for waryFor.
+	waryFor = 8 * time.Second
+	// A job's first readings rise because its first watts land, for startLaps.
+	startLaps = 1.3
+	// An enclave is crowded if its jobs have under crowdedBy nodes on average. The smallest then take no stride unless hinted, since their readings often rise by chance.
+	crowdedBy = 6
+)
+
+func stridesOf(t datasheet.Timing) *strides {
+	if isSlow(t) {
+		return &slowStrides
+	}
+	return &quickStrides
+}
+
+// stride is a job's try or leap.
+type stride struct {
+	size  float32 // 0 between strides
+	leaps bool
+	began clock.Time
+	from  float32    // the job's level then
+	drawn clock.Time // when some node last had under half of it to spare
+
+	leapt      clock.Time // when the last leap began
+	enough     float32    // the level at which it ended
+	shut, wary clock.Time // until then there is no try, and no leap
+}
+
+// followStride takes in the job's newest motion.
+func (j *job) followStride(now clock.Time, t datasheet.Timing) {
+	s, m := &j.stride, &j.motion
+	if !j.mayTry(now, t) {
+		m.draws.forgetRise(now)
+	}
+	if s.size == 0 || laps(now.Sub(s.began), t) < stridesOf(t).landing*2/5 { // no try can have caused that
+		m.late.forgetRise(now)
+	}
+	if s.leaps {
+		j.followLeap(now, t)
+	} else {
+		j.followTry(now, t)
+	}
+}
+
+// mayTry reports whether a rise of the job's draws is now a reason for more room.
+func (j *job) mayTry(now clock.Time, t datasheet.Timing) bool {
+	crowded := j.isCrowded() && !j.together.hinted
+	helped := j.age(now, t) < startLaps || j.motion.asked > stridesOf(t).bold && !j.together.hinted || j.stride.leaps
+	return !crowded && !helped && now >= j.stride.shut && !j.isRestless(now, t)
+}
+
+func (j *job) isCrowded() bool {
+	return j.nodes < fewestOnPlateau && len(j.enclave.jobs)*crowdedBy > j.enclave.size
+}
+
+func (j *job) followTry(now clock.Time, t datasheet.Timing) {
+	s, m, sizes := &j.stride, &j.motion, stridesOf(t)
+	rise, spare, age := m.draws.rise()-max(m.chance-leastRise, 0), m.spare-fewSpare/j.nodes, laps(now.Sub(s.began), t)
+	followed := max(rise, is(j.together.hinted)*(m.draws.level-s.from)) > sizes.followed // a job that is known to wait may take its time
+	switch landed := s.size > 0 && age > sizes.landing; {
+	case landed && followed && spare < sizes.tight && now >= s.wary && j.needsLeap(t, age):
+		j.leap(now, t)
+	case landed && spare > looseTry && isSlow(t):
+		m.draws.forgetRise(now)
+		j.endStride(now, t)
+	case s.size > 0 && (rise <= leastRise || !isSlow(t)):
+		if age > sizes.tryLaps || age > 1 && isSlow(t) && j.members[0].supply.Scarce {
+			j.endStride(now, t)
+		}
+	case rise > leastRise:
+		if s.size == 0 {
+			s.began, s.from = now, m.draws.level
+		}
+		if s.size = sizes.tried; isSlow(t) { // it lasts for as long as the job rises, so a slow drift gets less
+			s.size = min(float32(int(100*roomPerRise*rise))/100, sizes.tried)
+			s.size += is(j.isSliver() || j.together.hinted) * fewSpare / j.nodes
+		}
+	}
+}
+
+// needsLeap reports whether the job's nodes wait, or are slow and have further to go than the forecasts would take them in time. Its try has lasted for some laps.
+func (j *job) needsLeap(t datasheet.Timing, tried float32) bool {
+	steep := j.motion.draws.level-j.stride.from > steepRise && j.census.pinned > mostlyPinned
+	return j.motion.late.rise() > leastLate || j.surelyWaits() || isSlow(t) && (steep || tried > longTry && j.key != 0) // unannounced jobs that start in turn keep a try going too
+}
+
+func (j *job) followLeap(now clock.Time, t datasheet.Timing) {
+	s, m, sizes := &j.stride, &j.motion, stridesOf(t)
+	if m.spare < s.size/2 {
+		s.drawn = now
+	}
+	switch age, used := laps(now.Sub(s.began), t), (m.draws.level-s.from)/s.size; {
+	case age > leapGap && used > leapUsed:
+		m.still = now // it has not moved by itself
+		j.leap(now, t)
+	case j.isSliver() && isSlow(t) && age < sliverLaps:
+	case age > sizes.leapLaps || laps(now.Sub(s.drawn), t) > sizes.unused:
+		if s.enough = m.draws.level; used < leastUsed && isSlow(t) {
+			s.wary = now.Add(waryFor)
+			if !m.fell { // or a dip has spoilt the leap
+				m.still = 0
+			}
+		}
+		j.endStride(now, t)
+	}
+}
+
+// leap takes a job that has dipped only a little above what was enough before.
+func (j *job) leap(now clock.Time, t datasheet.Timing) {
+	s, level, size := &j.stride, j.motion.draws.level, stridesOf(t).firstLeap
+	if s.leapt != 0 && now.Sub(s.leapt) < lastRise {
+		size = stridesOf(t).leap
+	}
+	if !j.members[0].amongSlowNodes() { // quick nodes are promised the watts back sooner
+		size = min(size, quickStrides.leap)
+	}
+	if lacks := s.enough - level; s.enough != 0 && lacks > -fine {
+		size = min(size, max(lacks, 0)+stridesOf(t).tried)
+	}
+	s.size, s.leaps, s.began, s.leapt, s.drawn, s.from = size, true, now, now, now, level
+	for _, n := range j.members {
+		n.footing.leaps, n.footing.leapt = !n.standsApart(stridesOf(t).followed/2), n.footing.top.level
+	}
+}
+
+// standsApart reports whether the node is unannounced, is at work, and has risen by less than some part of its range. It is then
+// in another job than those that rise. A slow device has no rests, so it would keep their room for longer than the promise of reuse allows.
+func (n *Node) standsApart(rise float32) bool {
+	top := &n.footing.top
+	return !n.history.hasJob && isSlow(n.timing) && top.level > step && top.rise() < rise
+}
+
+// endStride has quick devices wait for the start of a cycle, at which all enclaves try together.
+func (j *job) endStride(now clock.Time, t datasheet.Timing) {
+	j.stride.leaps, j.stride.size = false, 0
+	if _, into := j.enclave.cycle.position(now); !isSlow(t) {
+		j.stride.shut = now.Add(cyclePeriod - into)
+	}
+}
