@@ -22,7 +22,7 @@ const (
 
 // spotCheck is a manager's test of whether one device obeys.
 type spotCheck struct {
-	peak   power.Watts // the most that the node is sure to have drawn since it was last seen held back
+	peak   power.Watts // the most that the node is taken to have drawn since it was last seen held back
 	dipped bool        // its newest reading is under the setting that it had then
 	most   power.Watts // that it draws, by that reading
 	under  power.Watts // a setting which that reading is clearly above
@@ -57,6 +57,7 @@ func (e *enclave) hearOfLowering(now clock.Time, told bool) {
 func (n *member) hearForSpotCheck(now clock.Time, r *wire.Report) {
 	c, s := &n.check, &r.Sensed
 	doubt := s.Error + s.Doubt
+	c.peak = cmp.Or(c.peak, n.Range.Max) // It may have drawn that under another manager.
 	c.peak, c.most, c.under = max(c.peak, s.Draw-doubt), s.Draw+doubt, s.Draw-s.Draw/checkPart-4*doubt
 	c.dipped = !s.AtBound
 	heldBack := s.AtBound && s.Unsteady == 0 && s.Draw-doubt <= s.Bound

@@ -17,6 +17,9 @@ func (l *leader) noteLowerings(now clock.Time) {
 		if p.Revision <= l.lowered {
 			break
 		}
+		if p.Kind == state.SetHardware || p.Range != nil { // either may lower a maximum
+			l.noteLoweredNodes(now, p.Nodes)
+		}
 		whole := p.Cap != 0 && p.Circuit == ""
 		if p.Fitted != 0 || p.Coming || l.state.OnItsRamp(p) || !whole && len(p.Limits) == 0 {
 			continue
@@ -26,6 +29,18 @@ func (l *leader) noteLowerings(now clock.Time) {
 		}
 	}
 	l.lowered = l.state.Revision
+}
+
+func (l *leader) noteLoweredNodes(now clock.Time, names []string) {
+	for _, name := range names {
+		if n := l.state.Node(name); n != nil && hasLowerMaximum(n) {
+			l.byName[n.Enclave].loweredUntil = now.Add(loweringNotice)
+		}
+	}
+}
+
+func hasLowerMaximum(n *state.Node) bool {
+	return n.JobRange().Max != 0 || n.Hardware != nil && n.Range().Max < n.Hardware.Max
 }
 
 func (l *leader) enclavesUnder(whole bool, limits []state.AwaitedLimit) (under []*enclave) {

@@ -47,6 +47,7 @@ func (e *enclave) noteOverdraws() {
 	for i, reading := range e.tenure.readings.whole.Nodes {
 		n := e.Members[i]
 		e.leader.noteOverdraw(n, reading)
+		e.leader.noteTrial(n, reading)
 		e.leader.noteHang(n, reading)
 	}
 }
@@ -79,9 +80,14 @@ func (l *leader) noteOverdraw(n *state.Node, r wire.Reading) {
 	if draw != n.Overdraw && len(u.Overdraws) < maxOverdraws {
 		u.Overdraws, l.news = append(u.Overdraws, state.Overdraw{Node: n.Name, Draw: draw}), true
 	}
-	onTrial := r.OnTrial || n.OnTrial && !r.Trusted
-	if onTrial != n.OnTrial && len(u.Trials) < maxOverdraws && l.state.Format() >= state.Format5 {
-		u.Trials, l.news = append(u.Trials, state.Trial{Node: n.Name, On: onTrial}), true
+}
+
+// noteTrial takes in a manager's reading.
+func (l *leader) noteTrial(n *state.Node, r wire.Reading) {
+	u, onTrial := &l.next.update, r.OnTrial || n.OnTrial && !r.Trusted
+	aside := onTrial && !r.OnTrial
+	if (onTrial != n.OnTrial || aside != n.TrialAside) && len(u.Trials) < maxOverdraws && l.state.Format() >= state.Format5 {
+		u.Trials, l.news = append(u.Trials, state.Trial{Node: n.Name, On: onTrial, Aside: aside}), true
 	}
 }
 

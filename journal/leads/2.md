@@ -22,3 +22,4 @@
 | A slight overdraw on `bmc` is named after 2.4 s | Not tried |
 | A package with only a long window cannot be counted | Did not reproduce: `TestAPackageTooSlowToCapIsCountedIfGivenOneFigure` passes |
 | HSMP nodes dip after a cut of 1.8 s | Not tried on HSMP. [One cause](../bugs/leases/crossed-grant-delays-renewal.md) of such dips was fixed |
+| A new leader can halve a part's offer at a slight cut of its circuit | Seen once, and not traced. With a few more offers in its setup, `TestASlightCutAsTheRootsReturnTakesLittleFromKeepingNodes` cut a node from 2,100 W to 1,639 W |

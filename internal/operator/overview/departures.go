@@ -35,7 +35,7 @@ func captureAsides(s *state.State) map[string]power.Watts {
 func captureUntested(s *state.State) map[string]power.Watts {
 	untested := map[string]power.Watts{}
 	for n := range s.OnTrial() {
-		untested[n.Name] = n.Untested()
+		untested[n.Name] = max(n.Untested()-n.SetAside(), 0)
 	}
 	return untested
 }

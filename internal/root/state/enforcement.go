@@ -27,6 +27,8 @@ func (s *State) ledgerStanding(limit power.Watts, b budget) Standing {
 		return Over
 	case !b.obeyed():
 		return Disobeyed
+	case b.untested+b.aside > 0 && !s.IsSite && b.reserved+b.aside+b.untested > limit: // no cut makes room for the devices on trial
+		return Over
 	case s.Recovering:
 		return Recovering
 	}

@@ -55,8 +55,7 @@ func (n *Node) sums() floorSums {
 	if n.raiseIsPutOff() {
 		sums.putOff = sums.unmade
 	}
-	sums.untested = n.untestedAbove(sums.needed)
-	return sums.withOverdraw(n.Overdraw, n.Hardware).watchedIf(n.watched())
+	return sums.withOverdraw(n.Overdraw, n.Hardware).withTrial(n).watchedIf(n.watched())
 }
 
 // floorShift says which ways a request moves the floors of members.

@@ -13,15 +13,16 @@ import (
 
 // Trial says that a node's trial has begun or ended.
 type Trial struct {
-	Node string
-	On   bool
+	Node  string
+	On    bool
+	Aside bool // its manager does not know of it, so the roots set its range aside
 }
 
 // OnTrial yields the nodes that are on trial, in no fixed order.
 func (s *State) OnTrial() iter.Seq[*Node] { return maps.Values(s.onTrial) }
 
-// Untested returns the headroom that the node's manager must keep from others for its trial. It reaches to the
-// device's highest setting, since a lower registered one does not hold it. The roots set that of an overdrawn node aside themselves.
+// Untested returns the headroom that is kept from others for the node's trial. It reaches to the
+// device's highest setting, since a lower registered one does not hold it. An overdrawn node has its range set aside instead.
 func (n *Node) Untested() power.Watts { return n.untestedAbove(n.Published) }
 
 func (n *Node) untestedAbove(floor power.Watts) power.Watts {
@@ -31,9 +32,20 @@ func (n *Node) untestedAbove(floor power.Watts) power.Watts {
 	return max(n.Hardware.Max-floor, 0)
 }
 
+// withTrial completes a node's sums, after withOverdraw. Its manager keeps only the registered range, so the roots set the rest aside.
+func (f floorSums) withTrial(n *Node) floorSums {
+	all := n.untestedAbove(f.needed)
+	if all > 0 && !n.TrialAside {
+		f.untested = min(all, max(n.Range().Max-f.needed, 0))
+	}
+	f.aside += all - f.untested
+	return f
+}
+
 func (s *State) recordTrials(trials []Trial) {
 	for _, t := range trials {
-		if n := s.nodes[t.Node]; n != nil && n.OnTrial != t.On {
+		if n := s.nodes[t.Node]; n != nil && (n.OnTrial != t.On || n.TrialAside != t.Aside) {
+			n.TrialAside = t.Aside
 			s.setTrial(n, t.On)
 			s.touch(n)
 		}

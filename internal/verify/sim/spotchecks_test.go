@@ -14,7 +14,7 @@ const dipped = lowest + 800
 // forEachLoweringInADip has all jobs fall from their highest demand, once prepare has run, and stay down.
 func forEachLoweringInADip(t *testing.T, prepare func(*script), check func(s *script, lowering uint64)) {
 	for _, device := range datasheet.Names() {
-		for name, lowering := range map[string]state.Request{"cap": capOf(7000), "circuit": rack("n[1-2]", 2, 3400)} {
+		for name, lowering := range map[string]state.Request{"cap": capOf(7000), "circuit": rack("n[1-2]", 2, 3400), "maximum": {Kind: state.SetHardware, Nodes: "n1", Max: 2600}} {
 			for _, dip := range []time.Duration{time.Second, time.Minute} {
 				t.Run(device+" "+name+" after "+dip.String(), func(t *testing.T) {
 					sheet, _ := datasheet.Named(device)
@@ -32,6 +32,16 @@ func forEachLoweringInADip(t *testing.T, prepare func(*script), check func(s *sc
 
 func TestALongDipHidesNoStuckDeviceFromALowering(t *testing.T) {
 	forEachLoweringInADip(t, func(s *script) { s.disobey(s.node(1)) }, (*script).demandNeverEnforced)
+}
+
+func TestATakeoverInADipSkipsNoSpotCheck(t *testing.T) {
+	s := newScript(t, 3, ample)
+	s.disobey(s.node(1))
+	s.demandEverywhere(dipped)
+	s.wait(2 * time.Second)
+	s.lasting(forGood, s.managerFor(s.node(1)).down())
+	s.wait(5 * time.Second)
+	s.demandNeverEnforced(s.save(capOf(7000)))
 }
 
 func TestASpotCheckCostsASoundNodeLittleAndEnds(t *testing.T) {

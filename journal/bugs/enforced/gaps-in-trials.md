@@ -5,6 +5,7 @@
 | Script | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|
 | `floors-take-a-trials-reserve` | 155 kW under 130 kW after a `floor set`, and 160 kW after a revocation | Only the manager knew of the reserve, and took it from the node's grantable range | The roots [record trials](silence-ends-a-trial.md), and higher floors wait for their watts | `TestNeitherFloorsNorMinimumsTakeATrialsReserve`, `TestATrialKeepsItsReserve` |
+| `lowering-takes-a-trials-reserve` | 107 kW under an enforced 90 kW | The verdict left the reserve out | A limit under the floors and the reserves is not in force | `TestACapWithNoRoomForATrialIsNotEnforced` |
 | `trial-hides-an-unmet-minimum` | A minimum of 2.2 kW was enforced at 1.67 kW | The same | Minimums and previews count the reserve | The first of those |
 | `guard-restart-ends-a-trial` | 5.6 kW under 4.2 kW | Only the guard's memory had the untested parts | It keeps them in a file until the machine boots | `TestAPartsTrialLastsUntilTheMachineBoots` |
 | `inherited-trial-never-ends` | A mended node kept an eighth of its range for good | A new agent suspected a part whose sensor was dead, so no reading counted | It suspects the measured parts | `TestAnInheritedTrialCanBePassedWithADeadSensor` |
@@ -12,6 +13,6 @@
 
 A new test also showed the other nodes 1 W inside a reserve, since the ledger does not hold it. Hurrying the pool, or using the offer in place of the promised share, did not mend that alone. The pool now also leaves its slack unused.
 
-**Cost.** A `floor set` or `node on` that needs a trial's watts waits until the trial ends. Of 400 seeds with broken parts, three fail `reuse` only with these fixes. In 480000001047 and 480000001178 such a change is still waiting after 10 s. The third, 480000001140, was not traced.
+**Cost.** A lowering, `floor set` or `node on` that needs a trial's watts waits until the trial ends. Of 400 seeds with broken parts, three fail `reuse` only with these fixes. In 480000001047 and 480000001178 such a change is still waiting after 10 s. The third, 480000001140, was not traced.
 
-**What is left.** By reading, `node remove` ends a trial, and a cap is called enforced even if it is under the floors and the trials' ranges together.
+**What is left.** `node remove` ends a trial (`removal-ends-a-trial`, which is expected to fail). No fix was tried. Keeping it as the stray's overdraw would hold up every lowering for 5 minutes.

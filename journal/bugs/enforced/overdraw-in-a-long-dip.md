@@ -12,9 +12,10 @@
 |---|---|
 | Choose the nodes only when the offer comes | On `bmc` the newest reading was still from before the dip, and stuck devices passed. Each report now counts until the cuts can have shown |
 | Take any node under its share for dipped | After a takeover, busy nodes that were about to be raised were cut by 290 W. The reading must now be under the setting that it was taken at |
+| Go by the peaks that this manager has seen, and only for caps and limits | An independent test, by a model, passed the cap after a takeover, and passed lowered maximums (`takeover-skips-spot-check`). A new member now counts as having drawn its highest setting, and maximums bring checks too |
 
 **Cost.** Such a node loses at least 4% of its draw until its sensor has shown that, which takes about 3 s on `bmc`. Offers gain a flag, which managers of 0.4.0 ignore.
 
-**What is left.** Nothing can test a node that idles at its floor. No check is made under a ramp, and a new manager knows no earlier peak.
+**What is left.** Nothing can test a node that idles at its floor. No check is made under a ramp.
 
 **Tests.** `TestALongDipHidesNoStuckDeviceFromALowering`, `TestASpotCheckCostsASoundNodeLittleAndEnds`; script `overdraw-in-a-long-dip`.

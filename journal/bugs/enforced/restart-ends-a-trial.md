@@ -10,6 +10,6 @@
 
 At first seed 450000000000 then broke `reuse`. A sound node was named for the guess at a failed sensor, which a guard of 0.4.0 does not mark, and its circuit had no room for a trial. A restart used to end that trial. Now an overdraw that no sensor is known to have seen brings none.
 
-**Cost.** A replaced machine inherits the trial. A trial was still lost if the agent restarted while its node changed managers, until the [roots recorded it](silence-ends-a-trial.md).
+**Cost.** A replaced machine inherits the trial. A trial is still lost if the agent restarts while its node changes managers.
 
 **Tests.** `TestATrialOutlastsARestartOfTheAgent`, `TestAnOverdrawThatNoSensorSawBringsNoTrial`; script `restart-ends-a-trial`.

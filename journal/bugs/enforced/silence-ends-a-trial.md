@@ -10,7 +10,7 @@
 
 **Cost.** A node that dies on trial strands its range until it returns or is switched off. The roots ask for its enclave's readings once a second meanwhile.
 
-**What that missed.** A new manager knew nothing of a silent node's trial, and a lower registered maximum shrank the reserve (`HOW=max`). Format 5 now records trials. The roster carries each, with the headroom up to the device's own highest setting.
-Having the roots set the range aside, as they do for an overdraw, was rejected on reading: the trial's own eighth would count twice, and a tight circuit would never have room for it.
+**What that missed.** A new manager knew nothing of a silent node's trial, and a lower registered maximum shrank the reserve (`HOW=max`). Format 5 now records trials. The roots set aside what the manager cannot know of: the part above the registered maximum, or all of the range if its readings show no trial. That takes up to a second after a takeover.
+Setting all of it aside in every trial was rejected on reading: the trial's own eighth would count twice, and a tight circuit would never have room for it.
 
 **Tests.** `TestASilentNodeOnTrialKeepsItsRangeReserved`, `TestATrialKeepsItsReserve`, `TestATrialThatIsPassedLeavesTheRecord`; script `silence-ends-a-trial`.

@@ -2,7 +2,7 @@
 
 **Found by** the simulator, after the fix for [an idle spell](idle-spell-pardons-stuck-devices.md). It is still open.
 
-**How it shows.** A device ignores its grants and is mended. Its range stays reserved for up to 5 minutes, which breaks `reuse`. In seed 420 its job idles as the trial begins. In seed 935 its circuit's limit equals the floors.
+**How it shows.** A device ignores its grants and is mended. Its range stays reserved for up to 5 minutes, which breaks `reuse`. In seed 420 its job idles as the trial begins. In seed 935 its circuit's limit equals the floors. A maximum under half of the device's range also leaves the trial's setting too low to test it.
 
 **Cause.** In both, the node's setting is its lowest, it draws just that, and its sensor has no throttle flag.
 

@@ -10,5 +10,6 @@
 
 **What that missed.** It went on though the agent was stopped or cut off (`retired-unheard-node-passes-cap`), or a lost part kept the guard from starting (`restore-with-a-lost-part-gives-no-notice`). It now waits for the cluster's answer, and refuses without one. A manager serves only the hardware that the roots have on record, so a grant is that answer. A removed machine gets no grant, so the leader tells its agent.
 A node whose agent has never run is still restored at once, since its guard cannot tell it from one that is in no cluster. A node whose cluster is gone needs `--no-notice`.
+An answer does not show that there is room, so `restore` still passes the cap beside a hung node (`restore-lifts-limits-with-no-room`, which is expected to fail). No fix was tried.
 
 **Tests.** `TestANoticeFailsUnlessTheClusterAnswers`, `TestANodeOfAClusterIsNotRestoredWithoutNotice`, `TestTheAgentHearsThatItsNodeIsUncappedBeforeItIs`; script `retired-node-passes-enforced-cap`.

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
+)
+
+// newTrialScript has a stuck device, n1, that has served its probation while its job idled.
+func newTrialScript(t *testing.T) (s *script, obey func()) {
+	t.Helper()
+	sheet, _ := datasheet.Named("bmc")
+	s = newScriptOn(t, sheet, 3, 3000)
+	obey = s.disobey(s.node(1))
+	s.wait(15 * time.Second)
+	s.setDemand(s.node(1), lowest)
+	s.wait(30 * time.Second)
+	return s, obey
+}
+
+func TestATrialKeepsItsReserve(t *testing.T) {
+	for name, event := range map[string]func(s *script, stuck *node){
+		"under a lower maximum": func(s *script, stuck *node) {
+			s.save(state.Request{Kind: state.SetHardware, Nodes: stuck.name, Max: 1700})
+		},
+		"in a takeover while it is silent": func(s *script, stuck *node) {
+			s.isolate(stuck.self())
+			s.lasting(forGood, s.managerFor(stuck).down())
+		},
+		"once its key is revoked": func(s *script, stuck *node) {
+			s.save(state.Request{Kind: state.RevokeKeys, Nodes: stuck.name})
+		},
+		"in a move while it is silent": func(s *script, stuck *node) {
+			s.isolate(stuck.self())
+			s.save(moveOf("n[1-2]", "e003"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := newTrialScript(t)
+			event(s, s.node(1))
+			s.wait(40 * time.Second)
+			s.setDemand(s.node(1), highest)
+			if s.await(10*time.Second, func() bool { return s.overdraw(s.limits[0]) != "" }) {
+				t.Fatal(s.overdraw(s.limits[0]))
+			}
+		})
+	}
+}
+
+func TestATrialThatIsPassedLeavesTheRecord(t *testing.T) {
+	s, obey := newTrialScript(t)
+	s.lasting(forGood, s.managerFor(s.node(1)).down())
+	obey()
+	s.setDemand(s.node(1), highest)
+	if s.wait(20 * time.Second); s.log.state.Node("n1").OnTrial || s.node(2).limit() < lowest+700 {
+		t.Errorf("the node is %+v: %s", s.log.state.Node("n1"), s.potentials())
+	}
+}
+
+func TestADeviceThatNothingTestsIsNotExcusedForGood(t *testing.T) {
+	s, obey := newTrialScript(t)
+	obey()
+	s.wait(trialLimit)
+	s.demandRecovery()
+	s.verdict()
+}
+
+func TestNeitherFloorsNorMinimumsTakeATrialsReserve(t *testing.T) {
+	s, _ := newTrialScript(t)
+	job := state.Request{Kind: state.StartJob, Name: "j", Nodes: "n[2-4]", Priority: power.Normal, Ranges: map[string]power.JobRange{"j": {Min: lowest + 900}}, Reason: "by hand"}
+	if refusal := s.log.state.Check(&job); refusal == nil || refusal.Code != state.Conflict {
+		t.Errorf("a minimum that has no room gets %v", refusal)
+	}
+	s.demandPending(s.save(state.Request{Kind: state.SetFloor, Nodes: "n[2-4]", Watts: lowest + 900}))
+	if s.node(2).limit() > lowest+400 {
+		t.Error(s.potentials())
+	}
+}
+
+func TestACapWithNoRoomForATrialIsNotEnforced(t *testing.T) {
+	s, _ := newTrialScript(t)
+	s.demandNeverEnforced(s.save(capOf(1000)))
+}
