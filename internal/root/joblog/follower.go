@@ -68,11 +68,7 @@ type news struct {
 func epochOf(number uint64) uint64 { return number >> 32 }
 
 func (f *follower) follow(s *state.State, now func() int64) {
-	jumped := s != f.state || s.Epoch != f.fence.Epoch // from a snapshot, or to a recovery
-	if jumped {
-		f.jumps++
-	}
-	f.state, f.fence = s, s.FenceAt(s.Revision)
+	jumped := f.moveTo(s)
 	book := &s.Bills
 	f.formerSpent = book.Converted != 0 && book.Now-book.Converted > dayMillis
 	if f.Last == 0 && (book.LastRecord == 0 || !jumped) {
@@ -132,6 +128,15 @@ func (f *follower) followRunning(book *billing.Book, skipped bool) {
 	}
 }
 
+// moveTo reports whether the state has jumped there, from a snapshot or to a recovery.
+func (f *follower) moveTo(s *state.State) (jumped bool) {
+	if jumped = s != f.state || s.Epoch != f.fence.Epoch; jumped {
+		f.jumps++
+	}
+	f.state, f.fence = s, s.FenceAt(s.Revision)
+	return jumped
+}
+
 // miss notes that the archive may lack the records since the last entry that was followed. The present may seem earlier, by a clock that is behind.
 func (f *follower) miss(now int64) { f.missed.add(f.Last, Period{f.Seen, max(now, f.Seen+1)}) }
 
@@ -148,10 +153,15 @@ func (f *follower) take(withBook bool) news {
 		f.former, taken.book = newFormerBook(), [][]byte{}
 	}
 	f.missed, f.newEpoch, f.copiesDue = lack{}, false, false
-	if taken.proofs = nil; withBook {
-		taken.proofs, f.proofs = f.proofs, nil
+	if withBook || !taken.canWait() { // proofs go with every write, since a restart skips the entries before that
+		f.proofs = nil
 	}
 	return taken
+}
+
+// canWait reports whether nothing here calls for a write of its own.
+func (n *news) canWait() bool {
+	return len(n.records)+len(n.pages)+len(n.missed.Periods)+len(n.copies) == 0 && !n.newEpoch
 }
 
 func (f *follower) settle(taken news, written bool) {

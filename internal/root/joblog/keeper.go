@@ -109,7 +109,7 @@ func (k *Keeper) Save(always bool) error {
 	defer k.writing.Unlock()
 	var news news
 	k.withFollower(func(f *follower) { news = f.take(always) })
-	if !always && len(news.records)+len(news.pages)+len(news.missed.Periods)+len(news.copies) == 0 && !news.newEpoch {
+	if !always && news.canWait() {
 		return nil
 	}
 	refused := 0

@@ -56,3 +56,19 @@ func TestARootThatCatchesUpFromASnapshotWritesTheProofsThatItMissed(t *testing.T
 		}
 	})
 }
+
+func TestNoRecordIsWrittenBeforeTheProofsThatPrecedeIt(t *testing.T) {
+	withTrio(t, func(r *trio) {
+		r.run("1", 500)
+		time.Sleep(5 * time.Second)
+		k, now := r.keepers[0].Load(), time.Now().Unix()
+		r.state.Schedule.Ended = []state.NamedLimit{{Name: "dr", Watts: 5000, Times: state.Times{From: now, Until: now + 1}}}
+		tally := drawlog.Tally{Name: "dr", From: 1000 * now, Until: 1000*now + 1000, Span: drawlog.Span{Millis: 1000}}
+		r.apply(state.Command{Bills: &billing.Entry{Draw: &drawlog.Entry{Tallies: []drawlog.Tally{tally}, Until: tally.Until}}})
+		r.run("2", 30)
+		must(0, k.Save(false))
+		if got := must(k.Proofs()); len(got) != 1 {
+			r.t.Errorf("the file has the proofs %+v", got)
+		}
+	})
+}
