@@ -74,3 +74,13 @@ func TestAJobThatShrinksOutOfTheClusterEndsThere(t *testing.T) {
 	d.do(60, Request{Kind: DateRuns, Jobs: lines, Notes: ListNotes{Dates: &Dates{Period: between(atSecond(1), atSecond(60)), Runs: runs}}})
 	d.want("10-15")
 }
+
+func TestAJobThatIsSuspendedElsewhereGetsNoRunOnItsOldNodes(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.end(14)
+	d.list(30, "", 0, 0, 0)
+	d.switched = 40
+	d.list(60, "", 20, 30, 55)
+	d.want("10-14")
+}

@@ -112,3 +112,9 @@ func (t *timeline) followElsewhere(run DatedRun, period Interval, _ int64) {
 	}
 	t.cut(between(t.asEnd(max(run.Started, period.From)), t.asEnd(min(cmp.Or(run.Ended, stillRuns), period.Until))))
 }
+
+// mayBeElsewhere reports whether nothing says where a job has run since it began anew. Its earlier nodes may be another job's by now.
+func (t *timeline) mayBeElsewhere(began int64) bool {
+	seenSince := slices.ContainsFunc(t.runs, func(run stretch) bool { return run.Until > began })
+	return t.state.Format() >= Format5 && began != 0 && t.line.Nodes == "" && len(t.runs) > 0 && !seenSince
+}

@@ -1,0 +1,45 @@
+# Leads on bills
+
+| Suspicion | Result |
+|---|---|
+| Guests on a silent node stop their host's bill | Did not reproduce: `TestGuestsOnASilentNodeCostTheirHostOnlyThatNode` |
+| A GPU's counter that steps back bills its whole life | Only read. The guard [refuses such a jump](../bugs/bills/impossible-readings-billed.md) from any driver |
+| After a restore, a job that the first list lacks has a gap as long as the backup is old | [Fixed](../bugs/bills/restore-drops-listed-energy.md) if a `jobs.db` is kept. It holds if none is |
+| With no `slurmdbd`, requeues and reused ids give wrong bills with no gap | [One way is fixed](../bugs/slurm/requeue-in-outage-bills-the-queue.md). [The listed ones](../slurm-accounting.md#details-beyond-the-manual) were only read, and remain |
+| Moves leave `power` unmeasured | Only read. A manager now keeps the last seconds of nodes that leave |
+| A meter that always fails makes every bill a gap | Only read, and true. The parts' sum would leave out the rest of the node |
+| Ended jobs' bills rise after an upgrade from 0.3.0 | Did not reproduce in `books-upgrade`, seeds 31002 to 31004. The roots' differing records are [fixed](../bugs/bills/old-records-differ.md) |
+| After a restore, a job has two records of the same time | Did not reproduce in `books-restore`, seeds 31001 to 31005. The build that showed it was not tried |
+| A denied end clears a job | [Fixed](../bugs/bills/denied-end-clears-job.md) |
+| A job whose nodes boot has a mean and a peak that nobody measured | Only read, and true. It is not fixed; past.md says how both are estimated |
+| Gaps of about 1 s with no fault | Not tried |
+| A lost datagram leaves a second of `power` unmeasured | Only read, and true: a manager sends each second once |
+| `throttled_s` is too low for jobs that dip on real nodes | Not tried |
+| Energy counters fall back or count twice | Did not reproduce in `energy-from-recent-copy`. A loss of power was not tried |
+| Wrong clocks misdate jobs | Did not reproduce in `step-missed-by-one-root`. [One way is fixed](../bugs/bills/restore-forgets-late-clock-step.md). Small steps, and those that all roots miss, were only read and remain |
+| The first `usage` after an upgrade from 0.2.0 times out | Not tried |
+| A user's number and name split a run | [Fixed](../bugs/slurm/number-then-name-splits-job.md) |
+| `--watch` makes runs of 0 s | `watch-bills-suspension` is right. Its empty runs were not counted |
+
+## Checks that were loosened
+
+| Suspicion | Result |
+|---|---|
+| The billing seeds withheld fewer dates | Undone; see below |
+| Five Slurm scripts were given a database | Three of the variants with none were run, and are right. `suspended-then-requeued-no-database` still accepts a gap that counts as node time |
+| past.md dropped the 1% for nodes that drift or are cut off | The sentence is back. `TestBillsThatSeedsOnceFoundWrong` has that case |
+| slurm.md no longer lists each wrong bill | Only read. It links to the list, whose cases remain |
+
+## The billing seeds
+
+Their lists again withhold every date of a job that has a guessed end. About 1% of the seeds with restores then failed, since a run that nothing dates ends at the list that lacks it.
+Taking that time out of the node time was built and undone: `usage` then differed from the sum of the runs' lengths.
+So the checker has one new rule. Such a run must pay nothing after its true end and have a gap from there, and may have one since the list before.
+
+The seeds from 971000000 found [two wrong bills](../bugs/bills/copy-outlasts-its-run.md). These still fail, with `go test ./internal/verify/sim -run TestBillingSeeds -billing.first SEED -billing.count 1`:
+
+| Seeds | What happens |
+|---|---|
+| 971004079, 971007427 | A guessed end's gap does not cover all the time that the job went on. In the first, a list started it anew 0.9 s before the roots crashed again, so probably no file had that run. The second was not traced |
+| 971001510, 971006331, 971006774 | A job has a gap that the checker cannot explain. In the first, its size fits an overlap with an earlier job whose end was never dated. The others were not traced |
+| 971002315 | Every bill is a gap, and the checker demands some energy |
