@@ -13,8 +13,12 @@ const dipped = lowest + 800
 
 // forEachLoweringInADip has all jobs fall from their highest demand, once prepare has run, and stay down.
 func forEachLoweringInADip(t *testing.T, prepare func(*script), check func(s *script, lowering uint64)) {
+	lowerings := map[string]state.Request{
+		"cap": capOf(7000), "circuit": rack("n[1-2]", 2, 3400), "maximum": {Kind: state.SetHardware, Nodes: "n1", Max: 2600},
+		"job": {Kind: state.StartJob, Name: "j", Nodes: "n1", Reason: "by hand", Ranges: map[string]power.JobRange{"j": {Max: 2600}}},
+	}
 	for _, device := range datasheet.Names() {
-		for name, lowering := range map[string]state.Request{"cap": capOf(7000), "circuit": rack("n[1-2]", 2, 3400), "maximum": {Kind: state.SetHardware, Nodes: "n1", Max: 2600}} {
+		for name, lowering := range lowerings {
 			for _, dip := range []time.Duration{time.Second, time.Minute} {
 				t.Run(device+" "+name+" after "+dip.String(), func(t *testing.T) {
 					sheet, _ := datasheet.Named(device)
