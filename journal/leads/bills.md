@@ -40,6 +40,15 @@ The seeds from 971000000 found [two wrong bills](../bugs/bills/copy-outlasts-its
 
 | Seeds | What happens |
 |---|---|
-| 971004079, 971007427 | A guessed end's gap does not cover all the time that the job went on. In the first, a list started it anew 0.9 s before the roots crashed again, so probably no file had that run. The second was not traced |
-| 971001510, 971006331, 971006774 | A job has a gap that the checker cannot explain. In the first, its size fits an overlap with an earlier job whose end was never dated. The others were not traced |
+| 971004079, 971007427, 971008334, 971009030 | A guessed end's gap does not cover all the time that the job went on. In the first, a list started it anew 0.9 s before the roots crashed again, so probably no file had that run. The others were not traced |
+| 971001510, 971006331, 971006774, 971009046, 971009691 | A job has a gap that the checker cannot explain. In the first, its size fits an overlap with an earlier job whose end was never dated. The others were not traced |
 | 971002315 | Every bill is a gap, and the checker demands some energy |
+
+Of the 10,000 seeds from there, 6534 were run, with all 3,332 that have restores.
+
+## The check of the promises
+
+After the fixes, the `books*` cases with seeds from 31002 to 31006 left two findings about bills. Neither was traced.
+
+- In `books`, seed 31004, a job has a peak of 22.8 kW for 24.3.
+- In `books-upgrade`, seed 31005, a job is said to have been throttled for 0.2 s, and was for at least 4.6.
