@@ -305,6 +305,9 @@ func (c *siteChecker) checkHall(h *watchedHall, e *state.Enclave) (excused power
 	}
 	if h.excused = excused; !c.callsCapInForce() {
 		excused += joining
+		if h.place() == h.joining { // the floors that it told of may since have become leases
+			excused = max(excused, base-e.Hall.Reserved+joining)
+		}
 	}
 	return excused
 }
