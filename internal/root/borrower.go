@@ -27,7 +27,8 @@ type borrower struct {
 	leader *leader
 	loan   *offers.Loan
 	began  clock.Time
-	joined uint64 // names the state's Tie
+	asked  clock.Time // when it sent its first summary
+	joined uint64     // names the state's Tie
 
 	offer wire.HallOffer // the newest
 	from  netip.AddrPort
@@ -261,7 +262,7 @@ func (b *borrower) summarize(now clock.Time) clock.Time {
 	if now < b.due() && (!hasNews || !b.hearsSite(now)) {
 		return b.due()
 	}
-	b.told, b.holding = b.demand, holding
+	b.told, b.holding, b.asked = b.demand, holding, cmp.Or(b.asked, now)
 	b.last = wire.HallSummary{
 		HallID: s.Tie.HallID, Terms: terms, Summary: b.loan.Renew(now, l.root.barriers), Unanswered: b.unanswered(now),
 		Nodes: uint32(s.NodeCount()), Jobs: uint32(s.JobCount()), Ceiling: s.Ceiling(), Alone: b.loan.Stage() == offers.Alone && (!s.Tie.Leaving || b.silence(now) > complainAfter),
@@ -300,7 +301,11 @@ func (b *borrower) silence(now clock.Time) time.Duration { return now.Sub(max(b.
 
 // unanswered reports whether no offer has come for a while, not even from a restore that the hall does not follow yet.
 func (b *borrower) unanswered(now clock.Time) bool {
-	return now.Sub(max(b.heard, b.began, b.rival.heard)) > complainAfter
+	due := b.asked
+	if s := b.leader.state; b.heard == 0 && s.Bound() && s.Tie.Base.Watts == 0 { // the site first listens to a restored hall for that long
+		due = due.Add(offers.GiveUpAfter)
+	}
+	return now.Sub(max(b.heard, due, b.rival.heard)) > complainAfter
 }
 
 func (b *borrower) hearsSite(now clock.Time) bool {

@@ -66,3 +66,15 @@ func (s *siteScript) restoreEast(backup []byte) {
 	}
 	s.wait(15 * time.Second)
 }
+
+func TestARestoredHallDoesNotComplainOfASiteThatItHasNotAsked(t *testing.T) {
+	s, complained := newSiteScript(t, "ideal", 0), false
+	s.lose(func(_, _ *process, m wire.Message) bool {
+		summary, ok := m.(*wire.HallSummary)
+		complained = complained || ok && summary.Unanswered
+		return false
+	})
+	if s.restoreEast(s.east.log.state.Snapshot()); complained || s.east.log.state.Tie.Base.Watts == 0 {
+		t.Fatal("the hall has asked for another leader of the site, or has no base")
+	}
+}
