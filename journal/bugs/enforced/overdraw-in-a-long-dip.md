@@ -19,3 +19,5 @@
 **What is left.** Nothing can test a node that idles at its floor. No check is made under a ramp.
 
 **Tests.** `TestALongDipHidesNoStuckDeviceFromALowering`, `TestASpotCheckCostsASoundNodeLittleAndEnds`; script `overdraw-in-a-long-dip`.
+
+An independent test, by a model, then found that a check can stall a parallel job (`spot-check-stalls-parallel-job`). That is still open, and no fix was tried.
