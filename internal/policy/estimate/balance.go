@@ -98,11 +98,21 @@ func (j *job) rebalance(now clock.Time) {
 		}
 		extra := w.extra*(1-extraLeak) - is(telling)*b.gain*clamp(excess, -dipDepth, dipDepth)
 		extra += pull * (n.size*n.whole(level)/level - extra)
+		if n.isCappedByExtra() {
+			extra = 0
+		}
 		if extra = is(j.inLockstep()) * clamp(extra, -mostExtra, mostExtra); extra != w.extra {
 			w.extra = extra
 			j.republish(now)
 		}
 	}
+}
+
+// isCappedByExtra reports whether the node has drawn its bound throughout the period, and only its lowered share keeps that under
+// its highest setting. The job's other nodes then have all that they can take, so none would ever wait and put that right.
+func (n *Node) isCappedByExtra() bool {
+	h := &n.history
+	return n.waits.extra < 0 && h.last.bound > 1+n.waits.extra-fine && h.last.at.Sub(h.freed) > waitPeriod
 }
 
 // compareWaits reports whether a period has shown anything, and how like the last one's its pattern is. It begins the next.

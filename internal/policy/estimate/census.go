@@ -12,6 +12,8 @@ const (
 	censusGap = 60 * time.Millisecond
 	// A job's forecasts are all renewed once the part of its nodes that are pinned has fallen by release.
 	release = 0.7
+	// The nodes of a paced job leave pacedGap unused on average.
+	pacedGap = 0.1
 )
 
 // census is the state of all a job's nodes at one time, by their newest readings. One node's reading cannot tell a low
@@ -32,6 +34,11 @@ type census struct {
 }
 
 func (c *census) clear() bool { return c.cleared == c.at }
+
+// paced reports whether a pinned node seems to set the job's pace: the others have far more than it does, and draw hardly more.
+func (c *census) paced() bool {
+	return c.pinned > 0 && c.gap > pacedGap && abs(c.draw-c.lowest) < c.gap/3
+}
 
 // takeCensus renews the job's census if that is due.
 func (j *job) takeCensus(now clock.Time, t datasheet.Timing) {

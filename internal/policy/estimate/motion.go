@@ -17,13 +17,13 @@ const (
 	// A job stands still while its level moves by under leastMove, and its draws dip by under stillDip.
 	leastMove, stillDip = 0.02, 0.03
 	// It must do so for stillLaps, or for dippingLaps if it dips. It is restless once it has not for restlessLaps.
-	stillLaps, dippingLaps, restlessLaps = 1.1, 2, 6
+	stillLaps, dippingLaps, restlessLaps = 1.1, 2.6, 6
 	// It sinks for sinkLaps after a move down.
 	sinkLaps = 0.7
 	// A job's first search is over after searchLaps.
 	searchLaps = 3
-	// A pinned node sets its job's pace if the others draw no more than it does for pacedLaps, with pacedGap to spare.
-	pacedGap, pacedLaps = 0.1, 0.35
+	// A job that does not wait may look paced while a raise lands, for up to pacedLaps.
+	pacedLaps = 0.45
 	// The scatter is a mean over about scatterCensuses.
 	scatterCensuses = 16
 )
@@ -156,7 +156,7 @@ func (j *job) followHindrance(now clock.Time, t datasheet.Timing) {
 	if throttled := m.asked-c.gap > 2*step; !throttled || m.fed == 0 {
 		m.fed = now
 	}
-	if paced := c.pinned > 0 && c.gap > pacedGap && abs(c.draw-c.lowest) < c.gap/3; !paced || m.unpaced == 0 {
+	if !c.paced() || m.unpaced == 0 {
 		m.unpaced = now
 	}
 	if laps(now.Sub(m.fed), t) > stillLaps && j.age(now, t) > searchLaps || laps(now.Sub(m.unpaced), t) > pacedLaps {

@@ -67,6 +67,10 @@ func (n *Node) followPeaks(now clock.Time) {
 			j.republish(now)
 		}
 	}
+	if isSlow(n.timing) && p.isRefuted(&j.census) {
+		p.reach, j.recent[2][sumFollowed] = 0, 0
+		j.republish(now)
+	}
 	weight := min(h.last.count*float32(n.timing.Sample)/float32(trip)/j.nodes, 1)
 	p.smooth += weight * (h.last.meanDraw - p.smooth)
 	if p.lagging += weight * (p.smooth - p.lagging); now.Sub(h.began) < 2*trip { // a job's start is no swing
@@ -76,6 +80,11 @@ func (n *Node) followPeaks(now clock.Time) {
 		p.readings, p.draws, p.bounds, p.tops = p.readings+r.count, p.draws+r.count*r.meanDraw, p.bounds+r.count*r.meanBound, p.tops+r.count*h.top
 		p.plain += r.count * n.plainness()
 	}
+}
+
+// isRefuted reports whether a search's first raise has landed, and the draw has not followed it. A slow round is too long to wait for its end.
+func (p *peaks) isRefuted(c *census) bool {
+	return p.reach > 0 && !p.borneOut && c.bound > p.bound+2*peakStride && c.draw < p.draw+leastNews
 }
 
 // plainness returns how far, from 0 to 1, the node's newest readings reach its bound, or swing slowly enough for a forecast to follow them.

@@ -199,6 +199,7 @@ func (j *job) roseFromPlateau(now clock.Time) bool {
 func (j *job) leftPlateau(now clock.Time, t datasheet.Timing) bool {
 	p, c := &j.plateau, &j.census
 	moved := p.shown && (p.caught > mostCaught || abs(p.height-p.first) > mostDrift+p.noise.size)
+	slides := now.Sub(p.worked) > roundTrip(t)/2 && c.draw < p.bottom-step && c.pinned == 0 // a dip has reached its bottom by then
 	if p.worked == now {
 		p.bottom = p.height - shallowFall
 	} else if c.draw < p.bottom+fine+p.noise.size {
@@ -213,7 +214,7 @@ func (j *job) leftPlateau(now clock.Time, t datasheet.Timing) bool {
 	}
 	// Nodes that are out of step each dip for longer than their job does.
 	outOfStep := p.worked == now && c.dip > ratio(max(p.dip+t.Sample, roundTrip(t)), roundTrip(t))
-	return moved || outOfStep || between || now.Sub(p.worked) > longest
+	return moved || slides || outOfStep || between || now.Sub(p.worked) > longest
 }
 
 // urge returns how boldly the search goes on, from 0 to 1. It moves in tenths, since each change writes the whole job.

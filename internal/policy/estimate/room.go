@@ -14,8 +14,6 @@ import (
 const (
 	// A slow job keeps its first height for up to arrivalLaps, unless every node leaves ampleSpare unused.
 	arrivalLaps, ampleSpare = 1.5, 0.25
-	// Beside a pinned node, the others may be waiting for it if they leave waitingGap unused.
-	waitingGap = 0.06
 	// A noisy node's highest reading is about scatterPeak times its scatter above its mean.
 	scatterPeak = 3
 	// A node is light if it draws under lightShare of what its job's busy nodes do.
@@ -62,7 +60,7 @@ func (j *job) followRoom(now clock.Time, t datasheet.Timing) {
 func (j *job) mayBeArriving(now clock.Time, t datasheet.Timing) bool {
 	first := j.members[0]
 	starts := j.key != 0 && first.history.jobs > 0 && j.age(now, t) < arrivalLaps
-	mayWait := !j.local || j.census.pinned > 0 && j.census.gap > waitingGap
+	mayWait := !j.local || j.census.paced()
 	return starts && mayWait && first.amongSlowNodes() && !first.inLikeStream()
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -232,5 +233,29 @@ jobs:
 `)
 	for seed := uint64(1); seed <= 4; seed++ {
 		demandReuse(t, s, seed)
+	}
+}
+
+// A poor sensor makes one of a job's two nodes seem to wait, and its share is lowered. Later there are watts enough for both.
+func TestALoweredShareKeepsNoNodeFromItsHighestSetting(t *testing.T) {
+	t.Parallel()
+	if failure := Run(1062, Trace{}); failure != nil {
+		t.Errorf("go run ./cmd/simulate replay 1062: %v", failure)
+	}
+}
+
+func TestShortJobsAndWanderingOnesKeepReuse(t *testing.T) {
+	t.Parallel()
+	for _, file := range []string{"faults/sharing/backfill-strands-watts.yaml", "scenarios/hard/wander.yaml", "scenarios/hard/steep-drift.yaml"} {
+		t.Run(file, func(t *testing.T) {
+			t.Parallel()
+			text, err := os.ReadFile("../../../" + file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for seed := uint64(1); seed <= 2; seed++ {
+				demandReuse(t, parse(t, string(text)), seed)
+			}
+		})
 	}
 }
