@@ -3,6 +3,8 @@ package slurm
 import (
 	"cmp"
 	"slices"
+
+	"wattlease/internal/base/hostlist"
 )
 
 // Slurm's database is a copy of what slurmctld knows. It stays wrong for good if a message is lost, and some versions spoil
@@ -16,6 +18,11 @@ func (d *dater) credible(records []record, now int64) (kept []record, disputed b
 	slices.SortFunc(records, func(a, b record) int {
 		return cmp.Or(cmp.Compare(a.part, b.part), cmp.Compare(a.key.submitted, b.key.submitted))
 	})
+	for i := range records {
+		if goesOn(records, i) {
+			d.endAtRequeue(&records[i+1], records[i].nodes)
+		}
+	}
 	records = slices.DeleteFunc(records, d.isRunaway)
 	first := 0 // of a run's rows; it has one more for each resize
 	for i := range records {
@@ -34,6 +41,20 @@ func (d *dater) credible(records []record, now int64) (kept []record, disputed b
 func goesOn(records []record, i int) bool {
 	r := records[i]
 	return r.resized && i+1 < len(records) && records[i+1].number == r.number && records[i+1].key.submitted <= r.end+roundingSlack
+}
+
+// endAtRequeue mends the row after a resize, if Slurm has written a later run's end into it. One that has not simply given up nodes may have that run's too.
+func (d *dater) endAtRequeue(r *record, nodesBefore string) {
+	requeued := d.queue[r.id()].submitted.Unix()
+	if requeued <= r.key.submitted || r.end <= requeued+roundingSlack || r.everSuspended {
+		return
+	}
+	had, _ := hostlist.Expand(nodesBefore) // both were read before
+	kept, _ := hostlist.Expand(r.nodes)
+	either := slices.Concat(had, kept)
+	if slices.Sort(either); len(kept) < len(had) && len(slices.Compact(either)) == len(had) {
+		r.end, r.used = requeued, requeued-r.start
+	}
 }
 
 // isRunaway reports whether the database has a run go on after slurmctld had ended or requeued it.

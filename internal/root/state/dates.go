@@ -42,9 +42,12 @@ func (s *State) planDateRuns(r *Request) (func(), *Refusal) {
 			run, period, follow := dates.Runs[i], period, t.follow
 			if s.Format() >= Format5 {
 				run, period = t.byPresentClocks(run, period)
+				resized := resizedAt(r, i) || resizedAt(r, i+1)
 				if end := t.endWithin(between(run.Started, cmp.Or(run.Ended, period.Until))); end != 0 {
 					run.Ended = end // Slurm 22.05 writes a later end and other nodes into some rows when it runs their jobs again
-				} else if resizedAt(r, i) || resizedAt(r, i+1) {
+					resized = resizedAt(r, i) && t.shrankUnseen(r.Jobs[i-1].Nodes, line.Nodes, end)
+				}
+				if resized {
 					had := between(t.asStart(max(run.Started, period.From)), t.asEnd(min(cmp.Or(run.Ended, stillRuns), period.Until)))
 					t.allocations = append(t.allocations, allocation{had, line.Nodes})
 				}

@@ -84,3 +84,13 @@ func TestAJobThatIsSuspendedElsewhereGetsNoRunOnItsOldNodes(t *testing.T) {
 	d.list(60, "", 20, 30, 55)
 	d.want("10-14")
 }
+
+func TestAResizeCountsThoughItsRowHasTheEndOfALaterRun(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.list(40, "", 0, 0, 35)
+	runs := []DatedRun{{Started: atSecond(10), Ended: atSecond(15)}, {Started: atSecond(15), Ended: atSecond(50)}}
+	lines := []ListedJob{seven, {Name: "7", Nodes: "n001"}}
+	d.do(60, Request{Kind: DateRuns, Jobs: lines, Notes: ListNotes{Dates: &Dates{Period: between(atSecond(1), atSecond(60)), Runs: runs}}})
+	d.wantNodeSeconds(40, 40)
+}

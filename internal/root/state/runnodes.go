@@ -118,3 +118,13 @@ func (t *timeline) mayBeElsewhere(began int64) bool {
 	seenSince := slices.ContainsFunc(t.runs, func(run stretch) bool { return run.Until > began })
 	return t.state.Format() >= Format5 && began != 0 && t.line.Nodes == "" && len(t.runs) > 0 && !seenSince
 }
+
+// shrankUnseen reports whether a resize only gave nodes up, and the run that ended at a date had them all until then. A list's word on its nodes would be the surer.
+func (t *timeline) shrankUnseen(before, after string, ended int64) bool {
+	book, had := &t.state.Bills, t.numbersOf(before)
+	keptAll := func(run *billing.Run) bool {
+		stays := book.StaysBetween(run, ended-1, ended)
+		return len(stays) == 1 && slices.Equal(stays[0].Nodes, had)
+	}
+	return len(t.numbersOf(after).Without(had)) == 0 && slices.ContainsFunc(book.RunsOf(t.line.Name), keptAll)
+}
