@@ -110,12 +110,14 @@ type auditor struct {
 	*findings
 	settingChanges func() signal // of the sum of all settings, in time order
 	unhealthyTimes func() []interval
+	outageTimes    func() []interval
 }
 
 // newBareAuditor prepares what follows from the scenario alone.
 func newBareAuditor(r *record.Record) *auditor {
 	a := &auditor{Record: r, machine: &r.Scenario.Machine, zero: r.Run.ZeroUS, end: r.Run.EndUS, clockError: r.Run.ClockErrorUS, base: power.Max}
 	a.settingChanges = sync.OnceValue(func() signal { return a.sumLevels(a.theCap().nodes, level.settingOf) })
+	a.outageTimes = sync.OnceValue(a.outages)
 	a.sheets = make([]datasheet.Sheet, a.machine.Nodes)
 	for i := range a.sheets {
 		a.sheets[i] = a.machine.Sheet(i + 1)

@@ -11,16 +11,23 @@ const restartTime = second
 
 // unhealthy returns the times that no healthy window may touch.
 func (a *auditor) unhealthy() []interval {
-	var all []interval
+	all := a.outages()
 	for _, h := range a.halls {
 		all = append(all, h.unhealthy()...)
 	}
-	var times []int64
 	for _, f := range a.faults {
-		times = append(times, f.from, f.to, f.to+restartTime)
 		if f.hampers() && anyOf(f.hit.managers) {
 			all = append(all, f.interval)
 		}
+	}
+	return all
+}
+
+// outages returns the times in which the cluster has no majority of working roots, or no working manager. A site's leave out its halls'.
+func (a *auditor) outages() (all []interval) {
+	var times []int64
+	for _, f := range a.faults {
+		times = append(times, f.from, f.to, f.to+restartTime)
 	}
 	slices.Sort(times)
 	times = append(slices.Compact(times), never)

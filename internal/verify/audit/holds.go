@@ -61,7 +61,7 @@ func (a *auditor) leastSetting(node int, window interval) (least power.Watts, un
 	if i := newestAt(rows, window.from); i >= 0 {
 		least = power.Watts(rows[i].Floor)
 	}
-	silent := a.silence(node, sheet.Hold, window)
+	silent := a.silence(node, window)
 	if silent.empty() {
 		return least, never
 	}
@@ -73,9 +73,14 @@ func (a *auditor) leastSetting(node int, window interval) (least power.Watts, un
 	return least, min(silent.to, a.end+1)
 }
 
-// silence returns the span of the faults in a window that may keep a node with a hold from hearing of a lowering.
-func (a *auditor) silence(node int, hold datasheet.Hold, window interval) interval {
-	span := interval{never, longAgo}
+// silence returns the span of the faults in a window through which a node may keep its setting. Unless
+// its hold is `keep`, only a hang does that: under any other fault its lease runs out in time.
+func (a *auditor) silence(node int, window interval) interval {
+	if cluster := a.machine.ClusterOf(node); cluster != scenario.Top {
+		h := a.halls[cluster-1]
+		return h.silence(node-h.Nodes[0]+1, window)
+	}
+	span, hold := interval{never, longAgo}, a.sheets[node-1].Hold
 	if hold == 0 {
 		return span
 	}
@@ -84,14 +89,29 @@ func (a *auditor) silence(node int, hold datasheet.Hold, window interval) interv
 			span = interval{min(span.from, i.from), max(span.to, i.to)}
 		}
 	}
+	keeps := hold == datasheet.KeepSetting
 	for i := range a.faults {
-		f := &a.faults[i]
-		if (f.halts() || f.hampers()) && (f.target.nodes[node] || f.other.nodes[node] && anyOf(f.target.managers)) {
+		switch f := &a.faults[i]; {
+		case keeps && f.silences(node):
 			add(f.interval)
+		case f.do == scenario.Hang && f.target.nodes[node]:
+			add(interval{f.from, min(f.to, a.fallsBy(node, f.from))})
 		}
 	}
-	for _, outage := range a.unhealthyTimes() {
-		add(outage)
+	if keeps {
+		for _, outage := range a.outageTimes() {
+			add(outage)
+		}
 	}
 	return span
+}
+
+// silences reports whether a fault may keep a node from its manager for as long as it lasts.
+// A manager that is cut from every node is replaced, unless no other works, which is an outage.
+func (f *fault) silences(node int) bool {
+	if f.do != scenario.Cut {
+		return (f.halts() || f.hampers()) && f.target.nodes[node]
+	}
+	fromSome := slices.Contains(f.other.nodes[1:], false)
+	return f.target.nodes[node] && anyOf(f.other.managers) || f.other.nodes[node] && anyOf(f.target.managers) && fromSome
 }

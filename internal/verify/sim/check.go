@@ -149,6 +149,7 @@ func (c *checker) check() {
 	}
 	for _, l := range c.limits {
 		if c.holding {
+			l.followCrowding(c.now, loweringLimit+c.settle)
 			l.waitForRoom(c.world, c.settle, func() { c.changed = true })
 		}
 		if excess := c.excess(l); excess != "" {

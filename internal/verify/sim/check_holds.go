@@ -47,15 +47,38 @@ func (l *watchedLimit) waitForRoom(w *world, settle time.Duration, check func())
 	}
 }
 
+// crowding is what silent nodes' settings and all floors took of a limit at some time.
+type crowding struct {
+	watts power.Watts
+	at    clock.Time
+}
+
+func (l *watchedLimit) followCrowding(now clock.Time, memory time.Duration) {
+	if l.stuck > 0 {
+		latest := crowding{l.needed + l.stuck, now}
+		l.crowded = append(slices.DeleteFunc(l.crowded, func(c crowding) bool { return c.watts <= latest.watts }), latest)
+	}
+	l.crowded = slices.DeleteFunc(l.crowded, func(c crowding) bool { return now.Sub(c.at) > memory })
+}
+
+// least returns how far a named limit or a load can cut the nodes: to their floors, and to what silent ones have lately had.
+func (l *watchedLimit) least() power.Watts {
+	if len(l.crowded) == 0 {
+		return l.floors
+	}
+	return max(l.floors, l.crowded[0].watts)
+}
+
 // keptLately reports whether the node keeps its setting, or did so within the time of a lowering.
 func (n *watchedNode) keptLately() bool {
 	return n.setting.Kept() || n.keptUntil != 0 && n.w.now.Add(-loweringLimit-n.sheet.Settle) < n.keptUntil
 }
 
 // excuseKept follows a restore, or an operator's wrong word that a machine is off. Its grants may then
-// be in no ledger, and need not run out. endExcuse ends that once they are gone.
+// be in no ledger, and need not run out. endExcuse ends that once they are gone, which must be so when its machine is to have been found.
 func (c *checker) excuseKept(n *watchedNode) {
 	n.outdated, n.excusedUntil = clock.Never, c.now.Add(loweringLimit+c.settle)
+	c.after(loweringLimit+c.settle, func() { c.changed = true })
 }
 
 // endExcuse also demands that a node whose change from `keep` is done has a deadline again.

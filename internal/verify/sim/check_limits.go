@@ -24,6 +24,8 @@ type watchedLimit struct {
 	asked          power.Watts  // the floors that operators had asked for then
 	found          power.Watts  // floors that nobody had reserved, for the time of a lowering after they were found
 
+	crowded []crowding // within the time of a lowering, highest first
+
 	// What its nodes may have, which each step adds up anew.
 	settings, bounds power.Watts
 	stuck            power.Watts            // what silent nodes have above their reserved floors

@@ -16,6 +16,7 @@ type watchedSchedule struct {
 	limits  []timedLimit
 	loads   map[string][]reading // oldest first
 	inDoubt bool                 // no operator has confirmed it since a recovery
+	resumes clock.Time           // when the leases from before the last recovery have run out
 	looking bool                 // keepLooking has begun
 }
 
@@ -104,6 +105,7 @@ func (c *checker) keepLooking() {
 // restoreSchedule forgets all that a recovery may have lost. The machine must then wait for an operator.
 func (c *checker) restoreSchedule() {
 	c.schedule.limits, c.schedule.inDoubt = nil, true
+	c.schedule.resumes = c.now.Add(loweringLimit + c.settle)
 	clear(c.schedule.loads)
 	c.met = metCeiling{}
 }
@@ -132,13 +134,13 @@ func (c *checker) ceiling(grace time.Duration) power.Watts {
 
 // checkCeiling lets floors pass the ceiling, as a load may leave no room for them. A ramp ends where it meets the cap.
 func (c *checker) checkCeiling() {
-	if len(c.schedule.limits)+len(c.schedule.loads) == 0 || c.now < c.nodes[0].outdated {
+	if len(c.schedule.limits)+len(c.schedule.loads) == 0 || c.now < c.schedule.resumes {
 		return
 	}
 	sums, now := c.theCap(), c.wallTime()
 	c.schedule.limits = slices.DeleteFunc(c.schedule.limits, func(l timedLimit) bool { return now.After(l.until) && l.at(now) >= sums.limit })
 	c.checkLimitsOnCircuits()
-	allowed := func(grace time.Duration) power.Watts { return max(c.ceiling(grace), sums.floors) + sums.found }
+	allowed := func(grace time.Duration) power.Watts { return max(c.ceiling(grace), sums.least()) + sums.found }
 	if ceiling := allowed(loweringLimit); sums.settings > ceiling {
 		c.fail("cap", "the settings may sum to %d W under a ceiling of %d W: %s", sums.settings, ceiling, c.potentials())
 	}
@@ -154,7 +156,7 @@ func (c *checker) checkLimitsOnCircuits() {
 		if sums == nil {
 			continue
 		}
-		allowed, age := max(l.at(c.wallTime()), sums.floors)+sums.found, c.now.Sub(max(l.saved, sums.wired))
+		allowed, age := max(l.at(c.wallTime()), sums.least())+sums.found, c.now.Sub(max(l.saved, sums.wired))
 		if age >= loweringLimit && sums.settings > allowed || age >= loweringLimit+c.settle && sums.bounds > allowed {
 			c.fail("cap", "under limit %s of %d W, circuit %s may have settings of %d W and bounds of %d W: %s", l.name, l.watts, l.circuit, sums.settings, sums.bounds, c.potentials())
 		}

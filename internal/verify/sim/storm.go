@@ -102,7 +102,7 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 func (s *storm) runDrawnKind(seed uint64) {
 	switch kind, half := s.rng.IntN(10), drawHalfKind(seed); {
 	case s.holding:
-		s.runStormWithHolds()
+		s.runStormWithHolds(seed)
 	case isJobRangeSeed(seed):
 		s.runStormWithJobRanges()
 	case isResizingSeed(seed):

@@ -11,6 +11,9 @@ import (
 // FirstHoldSeed and the seeds after it, up to FirstCopySeed, all draw holds and hangs beside the other faults.
 const FirstHoldSeed = 400_000_000_000
 
+// firstHoldAndLimitSeed and the seeds after it, up to FirstRealSeed, also draw named limits and loads.
+const firstHoldAndLimitSeed = 440_000_000_000
+
 const longestDrawnHold = 6 * time.Second
 
 func isHoldSeed(seed uint64) bool { return FirstHoldSeed <= seed && seed < FirstCopySeed }
@@ -77,7 +80,11 @@ func (s *storm) setHold(n *node) {
 	}
 }
 
-func (s *storm) runStormWithHolds() {
+func (s *storm) runStormWithHolds(seed uint64) {
+	runStorm := s.runStorm
+	if firstHoldAndLimitSeed <= seed && seed < FirstRealSeed {
+		runStorm = s.runStormWithLimits
+	}
 	s.faults = append(slices.Clip(s.faults), (*storm).hangNode, (*storm).hangNode)
 	s.acts = append(slices.Clip(s.acts), (*storm).setHold)
 	if s.chance(0.15) && s.spare().mode == datasheet.Simulate {
@@ -92,7 +99,7 @@ func (s *storm) runStormWithHolds() {
 			if s.partDevices != nil {
 				s.soon(s.span(0, 3*time.Second), func() { s.spoilPart(s.anyNode()) })
 			}
-			s.runStorm()
+			runStorm()
 		}
 	}
 	s.heal()

@@ -56,6 +56,8 @@ func (s *storm) missing(faulty *node) string {
 		case n.unpowered || faulty != nil && n.name == faulty.name:
 		case !n.counted:
 			return "the floor of " + n.name + " is not reserved"
+		case n.outdated == clock.Never && s.now >= n.excusedUntil && n.hasLeaseOf(s.state.Node(n.name)):
+			return "the lease of " + n.name + " is in no ledger"
 		case s.state.Node(n.name) != nil && !served[n.name]:
 			return "no running machine has the lease of " + n.name
 		}

@@ -13,28 +13,35 @@ import (
 // drawsSchedule has a random stream of its own, so the other seeds keep their stories.
 func drawsSchedule(seed uint64) bool { return rand.New(rand.NewPCG(seed, 13)).IntN(4) == 0 }
 
-// runStormWithSchedule has limits start and meters fall silent during a storm, while a minority of wall clocks are wrong.
+// calmStart comes before a storm with limits, so that the first are saved in good time.
+const calmStart = 8 * time.Second
+
+// runStormWithSchedule plays a storm with limits while a minority of wall clocks are wrong.
 func (s *storm) runStormWithSchedule() {
-	const quiet = 8 * time.Second // in which the first limits are saved in good time
 	for _, i := range s.rng.Perm(len(s.roots))[:len(s.roots)/2] {
 		wrong := time.Duration(pick(s.world, 0, 24*3600, 10, 3)*pick(s.world, -1, 1)) * time.Second
-		s.soon(pick(s.world, 0, s.span(0, 2*quiet)), func() {
+		s.soon(pick(s.world, 0, s.span(0, 2*calmStart)), func() {
 			s.note("the wall clock of %s is off by %v", s.roots[i], wrong)
 			s.roots[i].clockError = wrong
 		})
 	}
+	s.runStormWithLimits()
+}
+
+// runStormWithLimits has limits start and meters fall silent during a storm.
+func (s *storm) runStormWithLimits() {
 	for range 1 + s.rng.IntN(3) {
-		s.addLimit(s.span(quiet, 2*quiet+4*time.Second))
+		s.addLimit(s.span(calmStart, 2*calmStart+4*time.Second))
 	}
 	for range pick(s.world, 0, 2, 6) {
-		s.soon(s.span(0, 2*quiet), s.changeSchedule)
+		s.soon(s.span(0, 2*calmStart), s.changeSchedule)
 	}
 	for range pick(s.world, 0, 1, 3) {
-		s.limitCircuit(s.span(quiet, 2*quiet+4*time.Second))
-		s.soon(s.span(0, 2*quiet), func() { s.limitCircuit(s.span(0, 8*time.Second)) })
-		s.soon(s.span(0, 2*quiet), s.changeLimit)
+		s.limitCircuit(s.span(calmStart, 2*calmStart+4*time.Second))
+		s.soon(s.span(0, 2*calmStart), func() { s.limitCircuit(s.span(0, 8*time.Second)) })
+		s.soon(s.span(0, 2*calmStart), s.changeLimit)
 	}
-	s.run(quiet)
+	s.run(calmStart)
 	s.runStorm()
 	s.run(s.span(0, 4*time.Second))
 }
