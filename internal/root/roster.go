@@ -170,13 +170,16 @@ func pageOf(version uint64, first uint32, total int) wire.Page {
 	return wire.Page{Version: version, First: first, Total: uint32(total)}
 }
 
-// localJobs returns a test of whether all of a job's nodes are in the enclave. A hall cannot know that, since it is told only of its own part.
+// localJobs returns a test of whether all of a job's nodes are in the enclave.
+// A hall is told only of its own part of a job, and takes one that fills half of an enclave to go on in another hall.
 func (e *enclave) localJobs() func(*state.Job) bool {
 	here := map[*state.Job]int{}
 	for _, n := range e.Members {
 		here[n.Job]++
 	}
-	return func(j *state.Job) bool { return j != nil && here[j] == j.Size() && e.leader.state.Tie == nil }
+	return func(j *state.Job) bool {
+		return j != nil && here[j] == j.Size() && (e.leader.state.Tie == nil || 2*here[j] < len(e.Members))
+	}
 }
 
 // describeJob returns what a manager must know of a node's jobs.

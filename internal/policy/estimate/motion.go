@@ -24,8 +24,8 @@ const (
 	searchLaps = 3
 	// A job that does not wait may look paced while a raise lands, for up to pacedLaps.
 	pacedLaps = 0.45
-	// The scatter is a mean over about scatterCensuses.
-	scatterCensuses = 16
+	// The scatter is a mean over about so many censuses.
+	quickScatterCensuses, slowScatterCensuses = 16, 6
 )
 
 // motion is what one job's draws have lately done. It counts only the nodes that may wait.
@@ -121,7 +121,10 @@ func (j *job) followMotion(now clock.Time, t datasheet.Timing) bool {
 	m.busy, m.asked = squares/(tops+rounding), asked/nodes
 	m.draws.move(now, moved/nodes, t)
 	m.late.move(now, late/nodes, t)
-	j.followScatter(nodes, dips/nodes)
+	if !isSlow(t) || j.census.gap < deepestWait && m.spare > -deepestWait/2 { // or their bounds have driven them apart
+		j.followScatter(nodes, dips/nodes)
+	}
+	m.chance = max(j.members[0].history.last.error, is(!j.together.hinted)*2*m.scatter) / sqrt(nodes)
 	m.followStillness(now, t, dips/nodes)
 	j.followHindrance(now, t)
 	return true
@@ -134,8 +137,11 @@ func (j *job) followScatter(nodes, dip float32) {
 		strayed += is(n.mayWait()) * abs(n.footing.top.level-n.history.last.draw-dip)
 	}
 	strayed = min(strayed/max(nodes-1, 1), 2*m.scatter+fine) // nodes are far apart for a moment at each turn of their job
-	m.scatter += (strayed - m.scatter) / scatterCensuses
-	m.chance = max(j.members[0].history.last.error, 2*m.scatter) / sqrt(nodes)
+	censuses := float32(quickScatterCensuses)
+	if isSlow(j.members[0].timing) {
+		censuses = slowScatterCensuses
+	}
+	m.scatter += (strayed - m.scatter) / censuses
 }
 
 func (m *motion) followStillness(now clock.Time, t datasheet.Timing, dip float32) {
@@ -169,9 +175,9 @@ func (m *motion) sinks(now clock.Time, t datasheet.Timing) bool {
 	return isSlow(t) && m.fell && laps(now.Sub(m.moved), t) < sinkLaps && m.spare > leastNews
 }
 
-// isSliver reports whether these are a few nodes of what may be a larger job. They can tell little of it, and their room costs little.
+// isSliver reports whether these are a few slow nodes of what may be a larger job. They can tell little of it, and their room costs little.
 func (j *job) isSliver() bool {
-	return !j.local && j.key != 0 && j.nodes < fewestOnPlateau && !j.isCrowded()
+	return !j.local && j.key != 0 && isSlow(j.members[0].timing) && j.nodes < fewestOnPlateau && !j.isCrowded()
 }
 
 // isRestless reports whether a slow job's demand seems to move by itself. A quick job's room is brief, so it needs no such test.

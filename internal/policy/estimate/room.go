@@ -13,7 +13,7 @@ import (
 
 const (
 	// A slow job keeps its first height for up to arrivalLaps, unless every node leaves ampleSpare unused.
-	arrivalLaps, ampleSpare = 1.5, 0.25
+	arrivalLaps, ampleSpare = 1.5, 0.1
 	// A noisy node's highest reading is about scatterPeak times its scatter above its mean.
 	scatterPeak = 3
 	// A node is light if it draws under lightShare of what its job's busy nodes do.
@@ -28,9 +28,9 @@ const (
 
 // room is what one job's nodes have above their draws, besides their stride.
 type room struct {
-	open     bool // they have the least room
-	arriving bool // the job's first watts may still be on their way to some of its nodes, so low readings prove nothing
-	ample    bool // all here have once had ampleSpare
+	open           bool // they have the least room
+	arriving       bool // the job's first watts may still be on their way to some of its nodes, so low readings prove nothing
+	cramped, ample bool // some node has drawn nearly its bound, and all have since shown that they have enough
 }
 
 // isLight reports whether the node has room, and has long drawn far less than its job's busy nodes. One that only waited would keep pace with them.
@@ -45,14 +45,22 @@ func (j *job) followRoom(now clock.Time, t datasheet.Timing) {
 	if j.followMotion(now, t) && !j.enclave.NoRoom {
 		j.followStride(now, t)
 		m.open = j.stride.size > 0 || !j.isRestless(now, t) && !j.motion.sinks(now, t) && j.hasLeastRoom(now, t)
-		m.ample = m.ample || j.motion.spare > ampleSpare && j.census.pinned < 0.5 // a node with no reading yet counts as pinned
-		m.arriving = !m.ample && j.mayBeArriving(now, t)
+		j.followArrival(now, t)
 	} else {
 		*m, j.stride = room{}, stride{}
 	}
 	if *m != before || j.stride.size != strode.size || j.stride.began != strode.began {
 		j.republish(now)
 	}
+}
+
+// followArrival ends a starting job's wait once it leaves ample watts unused. If its draws had come near their bounds, they must also have stopped rising.
+func (j *job) followArrival(now clock.Time, t datasheet.Timing) {
+	m, read := &j.room, j.census.pinned == 0 // a node with no reading yet counts as pinned
+	m.cramped = m.cramped || j.motion.spare < step
+	flat := now.Sub(j.motion.moved) > t.Sample
+	m.ample = m.ample || read && j.motion.spare > ampleSpare && (!m.cramped || flat)
+	m.arriving = !m.ample && j.mayBeArriving(now, t)
 }
 
 // mayBeArriving reports whether the job is slow and has just started, and its nodes may be waiting for one whose first watts have not landed.
@@ -81,7 +89,7 @@ func (j *job) hasLeastRoom(now clock.Time, t datasheet.Timing) bool {
 func (n *Node) withRoom(now clock.Time, want float32) float32 {
 	m, s, f, r := &n.job.room, &n.job.stride, &n.footing, &n.history.last
 	f.asked = want
-	top, least := n.workingDraw(), stridesOf(n.timing).least
+	top, least := n.workingDraw(), stridesOf(n.timing).least+is(n.job.isSliver())*fewSpare/n.job.nodes
 	fallen := r.draw < top-max(deepestWait, is(!isSlow(n.timing))*longestWait*top)-s.size && (n.history.hasJob || s.size == 0)
 	switch {
 	case !n.mayWait(), n.rests(now), n.job.enclave.NoRoom:

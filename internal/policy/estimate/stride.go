@@ -13,7 +13,7 @@ import (
 // strides says how much room is given. Powers are parts of a node's range, and times are in laps.
 type strides struct {
 	least, tried     float32 // to every job, and more to one that rises
-	firstLeap, leap  float32
+	shortLeap, leap  float32
 	blur, scatter    float32 // how much of a sensor's error, and of a job's scatter, stays in a node's highest reading as room
 	bold             float32 // a job whose forecasts ask for this much above its draws needs no help
 	followed, tight  float32 // a leap takes this rise in about a lap, and a node with no more than this to spare
@@ -24,11 +24,11 @@ type strides struct {
 
 var (
 	quickStrides = strides{
-		least: 0.006, tried: 0.045, firstLeap: 0.135, leap: 0.25, blur: 0.007, scatter: 0.018, bold: 0.1,
+		least: 0.006, tried: 0.045, shortLeap: 0.135, leap: 0.25, blur: 0.007, scatter: 0.018, bold: 0.1,
 		followed: 0.028, tight: 0.04, landing: 0.5, tryLaps: 1.8, leapLaps: 1.6, unused: 0.7,
 	}
 	slowStrides = strides{
-		least: 0.015, tried: 0.036, firstLeap: 0.5, leap: 0.5, blur: 0.008, scatter: 0.012, bold: 0.35,
+		least: 0.015, tried: 0.036, shortLeap: 0.12, leap: 0.5, blur: 0.008, scatter: 0.004, bold: 0.35,
 		followed: 0.028, tight: 0.02, landing: 1.2, tryLaps: 1.8, leapLaps: 1.2, unused: 0.3,
 	}
 )
@@ -38,16 +38,20 @@ const (
 	leastRise, roomPerRise = 0.007, 5
 	// A job has waited if leastLate of its rise came late. A slow one leaps without that if all its nodes are pinned after steepRise, or its try has lasted longTry laps.
 	leastLate, steepRise, longTry = 0.008, 0.12, 1.7
+	// A demand that climbs by itself can follow a try. So a slow job's first leap is short, unless it has gained briskRise in about a lap.
+	// pressedRise will do while up to pressedPinned of its nodes are pinned, and its scatter is under pressedScatter.
+	briskRise, pressedRise, pressedPinned, pressedScatter = 0.07, 0.05, 0.7, 0.01
 	// A slow job's try ends once every node has looseTry to spare.
 	looseTry = 0.035
-	// A job's nodes in one enclave may together have fewSpare more to spare, which matters only if they are few. The try of a sliver, or of a hinted job, has that too, since one node may hold back all the rest.
+	// A job's nodes in one enclave may together have fewSpare more to spare, which matters only if they are few.
+	// A sliver has that much more room at all times, and a hinted job in its tries, since one node may hold back all the rest.
 	fewSpare = 0.15
-	// A job leaps again once it has used leapUsed of a leap, but not within leapGap laps. One that uses under leastUsed has leapt in vain.
-	leapUsed, leapGap, leastUsed = 0.8, 0.6, 0.4
+	// A job leaps again once it has used leapUsed of a leap, but not within leapGap laps. One that uses under leastUsed of a short one has leapt in vain.
+	leapUsed, leapGap, leastUsed = 0.8, 0.6, 2.0 / 3
 	// A sliver of a slow job keeps its leap for sliverLaps, since the rest of the job may leap later.
 	sliverLaps = 3
-	// After a leap in vain, a slow job takes no leap for waryFor.
-	waryFor = 8 * time.Second
+	// After a leap in vain, a slow job takes no short one for waryFor.
+	waryFor = 20 * time.Second
 	// A job's first readings rise because its first watts land, for startLaps.
 	startLaps = 1.3
 	// An enclave is crowded if its jobs have under crowdedBy nodes on average. The smallest then take no stride unless hinted, since their readings often rise by chance.
@@ -65,13 +69,14 @@ func stridesOf(t datasheet.Timing) *strides {
 type stride struct {
 	size  float32 // 0 between strides
 	leaps bool
+	brisk bool // the job has risen by briskRise in this try
 	began clock.Time
 	from  float32    // the job's level then
 	drawn clock.Time // when some node last had under half of it to spare
 
-	leapt      clock.Time // when the last leap began
-	enough     float32    // the level at which it ended
-	shut, wary clock.Time // until then there is no try, and no leap
+	used       clock.Time // when a leap last ended that was not in vain
+	enough     float32    // the level at which the last leap ended
+	shut, wary clock.Time // until then there is no try, and no short leap
 }
 
 // followStride takes in the job's newest motion.
@@ -92,38 +97,69 @@ func (j *job) followStride(now clock.Time, t datasheet.Timing) {
 
 // mayTry reports whether a rise of the job's draws is now a reason for more room.
 func (j *job) mayTry(now clock.Time, t datasheet.Timing) bool {
-	crowded := j.isCrowded() && !j.together.hinted
+	small := j.nodes < fewestOnPlateau && j.isCrowded() && !j.together.hinted
 	helped := j.age(now, t) < startLaps || j.motion.asked > stridesOf(t).bold && !j.together.hinted || j.stride.leaps
-	return !crowded && !helped && now >= j.stride.shut && !j.isRestless(now, t)
+	return !small && !helped && now >= j.stride.shut && !j.isRestless(now, t)
 }
 
 func (j *job) isCrowded() bool {
-	return j.nodes < fewestOnPlateau && len(j.enclave.jobs)*crowdedBy > j.enclave.size
+	return len(j.enclave.jobs)*crowdedBy > j.enclave.size
 }
 
 func (j *job) followTry(now clock.Time, t datasheet.Timing) {
 	s, m, sizes := &j.stride, &j.motion, stridesOf(t)
-	rise, spare, age := m.draws.rise()-max(m.chance-leastRise, 0), m.spare-fewSpare/j.nodes, laps(now.Sub(s.began), t)
+	rise, spare, age := m.draws.rise()-max(m.chance-leastRise, 0), is(!j.isSliver())*m.spare-fewSpare/j.nodes, laps(now.Sub(s.began), t)
 	followed := max(rise, is(j.together.hinted)*(m.draws.level-s.from)) > sizes.followed // a job that is known to wait may take its time
+	s.brisk = s.size > 0 && (s.brisk || j.isBrisk(rise))
+	sure := isSlow(t) && (s.brisk || j.leapsInFull()) || s.used != 0 && now.Sub(s.used) < lastRise
 	switch landed := s.size > 0 && age > sizes.landing; {
-	case landed && followed && spare < sizes.tight && now >= s.wary && j.needsLeap(t, age):
-		j.leap(now, t)
+	case landed && followed && j.isTight(t, spare) && (sure || now >= s.wary) && j.needsLeap(t, age):
+		j.leap(now, t, sure)
 	case landed && spare > looseTry && isSlow(t):
 		m.draws.forgetRise(now)
 		j.endStride(now, t)
 	case s.size > 0 && (rise <= leastRise || !isSlow(t)):
-		if age > sizes.tryLaps || age > 1 && isSlow(t) && j.members[0].supply.Scarce {
+		if age > j.tryLaps(t) {
 			j.endStride(now, t)
 		}
-	case rise > leastRise:
+	case rise > leastRise+is(!j.members[0].amongSlowNodes())*m.scatter/2: // a noisy job's highest draws creep up whenever its room opens
 		if s.size == 0 {
 			s.began, s.from = now, m.draws.level
 		}
-		if s.size = sizes.tried; isSlow(t) { // it lasts for as long as the job rises, so a slow drift gets less
-			s.size = min(float32(int(100*roomPerRise*rise))/100, sizes.tried)
-			s.size += is(j.isSliver() || j.together.hinted) * fewSpare / j.nodes
-		}
+		s.size = j.trySize(t, rise)
 	}
+}
+
+// isBrisk reports whether a rise is more than a climbing demand explains. A climb that fits in its try pins no node, and one that does not pins all.
+func (j *job) isBrisk(rise float32) bool {
+	pressed := 0.1 < j.census.pinned && j.census.pinned < pressedPinned && j.motion.scatter < pressedScatter
+	return rise > briskRise || pressed && rise > pressedRise
+}
+
+// isTight reports whether the job has used up its watts, given how much its tightest node has to spare.
+// Some node of a noisy job has always just touched its bound, so a slow job must also use its try on average.
+func (j *job) isTight(t datasheet.Timing, spare float32) bool {
+	roomy := isSlow(t) && !j.leapsInFull() && j.census.gap > slowStrides.tried
+	return spare < stridesOf(t).tight && !roomy && (!j.local || j.census.pinned > 0)
+}
+
+// leapsInFull reports whether a slow job needs no short leap: its user says that it waits, or the mean of its nodes here says little.
+func (j *job) leapsInFull() bool { return j.together.hinted || j.isSliver() || j.key == 0 }
+
+// trySize returns the try that a rise earns. On slow devices it lasts for as long as the job rises, so a slow drift gets less.
+func (j *job) trySize(t datasheet.Timing, rise float32) float32 {
+	if !isSlow(t) {
+		return quickStrides.tried
+	}
+	return min(float32(int(100*roomPerRise*rise))/100, slowStrides.tried) + is(j.together.hinted)*fewSpare/j.nodes
+}
+
+// tryLaps returns how long a try lasts if the job does not rise. A slow one is brief where the nodes that pay for it are few, or quick.
+func (j *job) tryLaps(t datasheet.Timing) float32 {
+	if first := j.members[0]; isSlow(t) && (first.supply.Scarce || !first.amongSlowNodes()) {
+		return 1
+	}
+	return stridesOf(t).tryLaps
 }
 
 // needsLeap reports whether the job's nodes wait, or are slow and have further to go than the forecasts would take them in time. Its try has lasted for some laps.
@@ -140,10 +176,13 @@ func (j *job) followLeap(now clock.Time, t datasheet.Timing) {
 	switch age, used := laps(now.Sub(s.began), t), (m.draws.level-s.from)/s.size; {
 	case age > leapGap && used > leapUsed:
 		m.still = now // it has not moved by itself
-		j.leap(now, t)
-	case j.isSliver() && isSlow(t) && age < sliverLaps:
+		j.leap(now, t, true)
+	case j.isSliver() && age < sliverLaps:
+	case j.mayAwaitLongLeap(t) && age < 2*sizes.leapLaps:
 	case age > sizes.leapLaps || laps(now.Sub(s.drawn), t) > sizes.unused:
-		if s.enough = m.draws.level; used < leastUsed && isSlow(t) {
+		if s.enough = m.draws.level; used*s.size >= leastUsed*min(s.size, sizes.shortLeap) {
+			s.used = now
+		} else if isSlow(t) {
 			s.wary = now.Add(waryFor)
 			if !m.fell { // or a dip has spoilt the leap
 				m.still = 0
@@ -153,10 +192,16 @@ func (j *job) followLeap(now clock.Time, t datasheet.Timing) {
 	}
 }
 
+// mayAwaitLongLeap reports whether a slow job has used just so much of a long leap as a short one in another enclave would let it.
+func (j *job) mayAwaitLongLeap(t datasheet.Timing) bool {
+	short, gained := stridesOf(t).shortLeap, j.motion.draws.level-j.stride.from
+	return isSlow(t) && !j.local && j.key != 0 && j.stride.size > 2*short && gained > short*leastUsed && gained < short*3/2
+}
+
 // leap takes a job that has dipped only a little above what was enough before.
-func (j *job) leap(now clock.Time, t datasheet.Timing) {
-	s, level, size := &j.stride, j.motion.draws.level, stridesOf(t).firstLeap
-	if s.leapt != 0 && now.Sub(s.leapt) < lastRise {
+func (j *job) leap(now clock.Time, t datasheet.Timing, sure bool) {
+	s, level, size := &j.stride, j.motion.draws.level, stridesOf(t).shortLeap
+	if sure {
 		size = stridesOf(t).leap
 	}
 	if !j.members[0].amongSlowNodes() { // quick nodes are promised the watts back sooner
@@ -165,7 +210,7 @@ func (j *job) leap(now clock.Time, t datasheet.Timing) {
 	if lacks := s.enough - level; s.enough != 0 && lacks > -fine {
 		size = min(size, max(lacks, 0)+stridesOf(t).tried)
 	}
-	s.size, s.leaps, s.began, s.leapt, s.drawn, s.from = size, true, now, now, now, level
+	s.size, s.leaps, s.began, s.drawn, s.from = size, true, now, now, level
 	for _, n := range j.members {
 		n.footing.leaps, n.footing.leapt = !n.standsApart(stridesOf(t).followed/2), n.footing.top.level
 	}

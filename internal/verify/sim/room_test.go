@@ -211,6 +211,16 @@ func TestJobsThatDoNotWaitKeepNoRoomFromOthers(t *testing.T) {
 	t.Run("with two small rises", func(t *testing.T) {
 		playSeeds(t, "device: bmc, cap: 246400", `{id: a, nodes: "n[0001-0096]", power: [[0s, 1400], [25s, 1550], [37s, 1700]]}, `+quarter, "")
 	})
+	t.Run("climbing slowly", func(t *testing.T) {
+		var steps string
+		for second := range 20 {
+			steps += fmt.Sprintf("[%ds, %d], ", second, 1400+10*second)
+		}
+		playSeeds(t, "device: bmc, cap: 223712", sideBySide(12, 8, func(int) string { return "noise: 0.01, period: 20s, power: [" + steps + "]" })+quarter, "")
+	})
+	t.Run("with small bursts from the start", func(t *testing.T) {
+		playSeeds(t, "device: bmc, cap: 262400", `{id: a, nodes: "n[0001-0096]", power: [[0s, 1800], [3750ms, 2000]], period: 5s}, `+quarter, "")
+	})
 	t.Run("taken over in a rise", func(t *testing.T) {
 		playSeeds(t, "device: bmc, cap: 224kW", `{id: a, nodes: "n[0001-0064]", power: [[0s, 1600], [24s, 2000]]}, `+half, `{at: 25s, do: kill, target: "manager:e001"}`)
 	})
