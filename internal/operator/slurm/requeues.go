@@ -14,6 +14,9 @@ import (
 // The list waits this long for what readRequeues asks, and tells of so many requeues. A partition's hostlist may be that long.
 const requeuesWait, maxRequeues, longestAmong = 2 * time.Second, 200, 2000
 
+// oldestRequeue is a little under the greatest age that a list can give.
+const oldestRequeue = 23 * time.Hour
+
 // requeue is a job's last.
 type requeue struct {
 	api.RequeuedJob
@@ -22,7 +25,7 @@ type requeue struct {
 
 // mayBeRequeued reports whether Slurm has lately dated the job's submission, as it does at each requeue. A job that has just ended may have an older one that the roots missed.
 func (j queuedJob) mayBeRequeued() bool {
-	return !j.isFolded() && (time.Since(j.submitted) < requeueMemory || j.phase == ended && !j.submitted.IsZero() && time.Since(j.stop) < requeueMemory)
+	return !j.isFolded() && (time.Since(j.submitted) < requeueMemory || j.phase == ended && time.Since(j.submitted) < oldestRequeue && time.Since(j.stop) < requeueMemory)
 }
 
 // readRequeues returns the recent ones at a site with no accounting. If a command fails, the list goes without them.

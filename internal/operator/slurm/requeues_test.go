@@ -25,3 +25,11 @@ func TestRequeuesAreReadOnlyWhereThereIsNoAccounting(t *testing.T) {
 		})
 	}
 }
+
+func TestARequeueThatIsTooOldToDateIsLeftOut(t *testing.T) {
+	for age, want := range map[time.Duration]bool{time.Hour: true, 30 * time.Hour: false} {
+		if j := (queuedJob{phase: ended, submitted: time.Now().Add(-age), stop: time.Now()}); j.mayBeRequeued() != want {
+			t.Errorf("after %v, it is sent is %v", age, !want)
+		}
+	}
+}

@@ -54,6 +54,8 @@ func (s *State) crowdedOff(j *Job, kept ranges.Set) ranges.Set {
 	switch run := s.Bills.Find(j.Label().Key); {
 	case run == nil:
 		return nil
+	case s.jobChanges.crowded[j.Name] && s.jobChanges.crowdedLines[j.Name] != "":
+		return run.Stays[len(run.Stays)-1].Nodes.Without(kept).Common(s.NumbersOf(s.jobChanges.crowdedLines[j.Name]))
 	case s.jobChanges.crowded[j.Name]:
 		return run.Stays[len(run.Stays)-1].Nodes.Without(kept)
 	case j.Started == s.Revision: // its nodes have been named anew

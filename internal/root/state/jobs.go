@@ -102,7 +102,8 @@ type JobChanges struct {
 
 	Ends map[string]int64 // as in the ListNotes of a list
 
-	crowded map[string]bool // the jobs for which some of their nodes had no room
+	crowded      map[string]bool   // the jobs for which some of their nodes had no room
+	crowdedLines map[string]string // the nodes that a list names for any of those
 }
 
 // JobChanges returns those of the last entry that was applied.

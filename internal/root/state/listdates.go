@@ -95,7 +95,7 @@ func (d *listDater) dateJob(id string) {
 	// A scheduler that gives totals has none for a job that it has requeued. One that was still suspended by hand is then held.
 	mayHaveResumed := waited.Ran == 0 || waited.Held > endedBehind && (!d.endedHeld[id] || d.requeued[id].HeldAnew)
 	switch {
-	case notes.Ran[id] != 0 && t.mayBeElsewhere(began):
+	case notes.Ran[id] != 0 && t.mayBeElsewhere(began) && !d.hasAll(d.requeued[id].Line.Nodes):
 	case notes.Ran[id] != 0:
 		d.applyTotal(t, began, until)
 	case began != 0:

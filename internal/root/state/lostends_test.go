@@ -70,3 +70,15 @@ func TestAJobThatIsCrowdedOffItsNodesIsBilledUntilItsEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdedJobDoesNotPayForTheNodesThatItGivesUp(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	lines := []ListedJob{{Name: "7", Nodes: "n[001-003]"}}
+	for i := range MaxJobsPerNode {
+		lines = append(lines, ListedJob{Name: fmt.Sprint("small", i), Nodes: "n[001-002]"})
+	}
+	d.do(30, listOf(lines...))
+	d.end(70)
+	d.wantNodeSeconds(200, 200)
+}

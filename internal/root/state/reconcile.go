@@ -48,11 +48,11 @@ func (r *Request) Running() []ListedJob {
 
 // listPlan is what a list would change.
 type listPlan struct {
-	kept    map[*Job]bool // running jobs that have the nodes of their lines
-	amended []*Job        // to replace those of them that have news, such as a name, or the QOS that Slurm's hook is not told
-	starts  []*Job        // the last line first
-	resized map[*Job]bool // running jobs whose runs go on in one of those
-	crowded []string      // lines for which some of their nodes have no room
+	kept    map[*Job]bool     // running jobs that have the nodes of their lines
+	amended []*Job            // to replace those of them that have news, such as a name, or the QOS that Slurm's hook is not told
+	starts  []*Job            // the last line first
+	resized map[*Job]bool     // running jobs whose runs go on in one of those
+	crowded map[string]string // the hostlists of lines for which some of their nodes have no room
 
 	asleep, suspended, held []deferredJob
 	matched                 bool // a line names a registered node
@@ -68,9 +68,10 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		return nil, refusal
 	}
 	start := func() {
-		for _, name := range plan.crowded {
+		for name := range plan.crowded {
 			s.noteCrowded(name)
 		}
+		s.jobChanges.crowdedLines = plan.crowded
 		for _, j := range plan.starts { // the last line first, so each goes behind those before it
 			s.startJob(j, min(asOf, s.Revision-1))
 		}
@@ -113,6 +114,7 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 	settled := s.settledSince(asOf)     // jobs whose line is not to be followed
 	overtaken := s.Runs.Relisted > asOf // by another list, which may have ended a job that this one would start again
 	find := finder{state: s}
+	plan.crowded = map[string]string{}
 	plan.kept, plan.resized = make(map[*Job]bool, len(r.Jobs)+len(r.Notes.Abridged.Kept)), map[*Job]bool{}
 	for _, name := range r.Notes.Abridged.Kept {
 		if j := s.jobs[name]; j != nil {
@@ -143,7 +145,7 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 		}
 		wanted := len(places)
 		if places = room.take(places); len(places) < wanted {
-			plan.crowded = append(plan.crowded, line.Name)
+			plan.crowded[line.Name] = line.Nodes
 		}
 		if len(places) == 0 {
 			continue

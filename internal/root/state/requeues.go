@@ -24,7 +24,7 @@ func (d *listDater) doubtRequeuedRuns(newer map[string]bool) {
 		if _, known := ours[list]; !known {
 			named, _ := hostlist.Count(list) // a list that cannot be read names no node
 			unread -= named
-			ours[list] = named > 0 && unread >= 0 && d.NumbersOf(list).Size() == named
+			ours[list] = unread >= 0 && d.hasAll(list)
 		}
 		return ours[list]
 	}
@@ -42,6 +42,12 @@ func (d *listDater) doubtRequeuedRuns(newer map[string]bool) {
 			d.corrections = append(d.corrections, func() { d.Bills.AddUnplaced(job.Label(), j.Nodes, since.Until) })
 		}
 	}
+}
+
+// hasAll reports whether a hostlist names some nodes, and all are registered.
+func (s *State) hasAll(list string) bool {
+	named, _ := hostlist.Count(list) // a list that cannot be read names no node
+	return named > 0 && named <= len(s.nodes) && s.NumbersOf(list).Size() == named
 }
 
 // doubtSharedTime is for a run that may have been suspended for any other on its nodes.

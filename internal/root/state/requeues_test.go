@@ -94,3 +94,25 @@ func TestAResizeCountsThoughItsRowHasTheEndOfALaterRun(t *testing.T) {
 	d.do(60, Request{Kind: DateRuns, Jobs: lines, Notes: ListNotes{Dates: &Dates{Period: between(atSecond(1), atSecond(60)), Runs: runs}}})
 	d.wantNodeSeconds(40, 40)
 }
+
+func TestARunElsewhereEndsTheJobButTakesNothingFromARunThatBeganWithIt(t *testing.T) {
+	for started, want := range map[float64]string{10: "10-30", 20: "10-20"} {
+		d := newDated(t)
+		d.start(10)
+		d.end(50)
+		runs := []DatedRun{{Started: atSecond(started), Ended: atSecond(30)}}
+		d.do(60, Request{Kind: DateRuns, Jobs: []ListedJob{{Name: "7", Nodes: "other"}}, Notes: ListNotes{Dates: &Dates{Period: between(atSecond(1), atSecond(60)), Runs: runs}}})
+		d.want(want)
+	}
+}
+
+func TestASuspendedRunThatCanOnlyHaveBeenHereIsAdded(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.end(14)
+	d.list(16, "", 0, 0, 0)
+	notes := ListNotes{Began: map[string]int64{"7": atSecond(20)}, Ran: map[string]int64{"7": 30_000}, Ended: map[string]int64{"7": atSecond(55)}}
+	notes.Requeued = []Requeue{{Line: seven, At: atSecond(14)}}
+	d.do(60, Request{Kind: ReconcileJobs, Notes: notes})
+	d.want("10-14 20-50[20-50]")
+}

@@ -99,7 +99,7 @@ func (t *timeline) saveAllocations() {
 }
 
 // followElsewhere is follow for a run that has no registered node, as when a job has shrunk out of this hall. One on nodes that have since been removed stands as it is.
-func (t *timeline) followElsewhere(run DatedRun, period Interval, _ int64) {
+func (t *timeline) followElsewhere(run DatedRun, period Interval, restart int64) {
 	names, _ := expand(t.line.Nodes) // a list that cannot be read names no node
 	slices.Sort(names)
 	for _, booked := range t.state.Bills.RunsOf(t.line.Name) {
@@ -110,7 +110,14 @@ func (t *timeline) followElsewhere(run DatedRun, period Interval, _ int64) {
 			}
 		}
 	}
-	t.cut(between(t.asEnd(max(run.Started, period.From)), t.asEnd(min(cmp.Or(run.Ended, stillRuns), period.Until))))
+	from, end := max(run.Started, period.From), t.asEnd(min(cmp.Or(run.Ended, stillRuns), period.Until))
+	if run.Ended != 0 {
+		t.end(end, restart)
+	}
+	// squeue gives a job's last nodes with its first start, which says nothing of when it left.
+	if i := startingAt(t.booked, t.asStart(from)); i < 0 || t.booked[i].resumed {
+		t.cut(between(t.asEnd(from), end))
+	}
 }
 
 // mayBeElsewhere reports whether nothing says where a job has run since it began anew. Its earlier nodes may be another job's by now.
