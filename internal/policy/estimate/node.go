@@ -77,6 +77,9 @@ func (s Supply) even() float32 {
 
 // Hear takes in a report, and returns whether the node's want may change. If so, Enclave.Update is due.
 func (n *Node) Hear(now clock.Time, report *wire.Report, supply Supply) bool {
+	if n.awaitsReading(now, report) {
+		return false
+	}
 	if n.sensed = report.Sensed != (wire.Sensed{}); !n.sensed {
 		before := n.Want
 		n.Want, n.Peak = report.Want, report.Want
@@ -98,6 +101,12 @@ func (n *Node) Hear(now clock.Time, report *wire.Report, supply Supply) bool {
 		return true
 	}
 	return n.publish(now)
+}
+
+// awaitsReading reports whether an agent has just restarted, and has yet to read its sensor. The node's want stands until then.
+func (n *Node) awaitsReading(now clock.Time, report *wire.Report) bool {
+	const restart = 3 * time.Second // a longer one costs the node its lease
+	return n.sensed && report.Sensed == (wire.Sensed{}) && now.Sub(n.history.last.at) < restart+roundTrip(n.timing)
 }
 
 // read takes in a report's readings, and returns whether they are worth a forecast.

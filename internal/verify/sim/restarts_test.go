@@ -42,3 +42,20 @@ func TestRepeatedRestartsOfAllAgentsTakeNoSlowNodeToItsFloor(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRestartOfIdleNodesAgentsCostsBusyNodesNothing(t *testing.T) {
+	onNamedDevices(t, func(t *testing.T, name string) {
+		device, err := datasheet.Named(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := newScriptOn(t, device, 3, 3000)
+		s.demand(100, 100, 1900, 1900)
+		s.wait(30 * time.Second)
+		s.demandSteady(200, func() {
+			for _, n := range s.world.nodes[:2] {
+				s.restart(&n.process)
+			}
+		}, 3, 4)
+	})
+}
