@@ -128,9 +128,10 @@ func (r *rival) outlasts(now clock.Time) bool {
 
 // yieldsTo takes in that a copy was heard, and reports whether it may take the hall's place. It may be a rehearsal, so the hall must
 // have fallen silent. A site that was paused or cut off has heard nobody, so the copy must also have been heard alone for a while.
+// A hall that has left still talks while it has watched nodes.
 func (e *enclave) yieldsTo(now clock.Time, other wire.Session) bool {
 	outlasted := e.tenure.rival.outlasts(now)
-	return other.Run >= e.Manager.Run && (e.Hall.Outside() || e.abandoned(now) && outlasted)
+	return other.Run >= e.Manager.Run && (e.Hall.Outside() && e.Hall.Terms.Watched == 0 || e.abandoned(now) && outlasted)
 }
 
 // lapseHalls stops counting what silent halls had beyond their bases and loans, once that has run out. A cluster

@@ -87,7 +87,7 @@ type Config struct {
 }
 
 // Root is one replica. It implements consensus.Machine. If it has a Helper, all its methods
-// but that interface's, Receive, HeardOtherVersion, Step, Err, Format and Stuck must be called from within Do.
+// but that interface's, Receive, HeardOtherVersion, Step, Err, Format, Leading and Stuck must be called from within Do.
 type Root struct {
 	config Config
 	log    consensus.Log

@@ -7,7 +7,7 @@ These had no script at 0.4.0. "Read" means that the code or the journal was read
 | A panic in `Apply` stops all roots for good | [Fixed](../bugs/roots/bug-in-the-book-stops-all-roots.md) for the bookkeeping. 10,000 drawn logs had no panic |
 | Job notices keep a roster's pages from adding up | [Fixed](../bugs/leases/roster-never-adds-up.md) |
 | The first entry after a long outage is rated as short | [Fixed](../bugs/roots/outage-is-long-work.md) |
-| `node on` is charged too little | [Fixed](../bugs/roots/node-on-is-charged-too-little.md) |
+| `node on` is charged too little | Charging more [did harm](../bugs/roots/node-on-is-charged-too-little.md), and was undone |
 | `keep` nodes are said to have fallen | [Fixed](../bugs/operators/keeping-nodes-said-to-fall.md) |
 | An import joins padded rows without a bound | Read. `Groups.Resolve` now bounds the text, the nodes and the depth |
 | Denied reads are not logged | They are now |

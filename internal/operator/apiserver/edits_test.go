@@ -88,3 +88,34 @@ func TestACircuitsNameSwitchesOffItsRemovedNodes(t *testing.T) {
 		r.want(leader, r.AdminToken, "/v1/nodes/off", `{"nodes":"rack","dry_run":true}`, http.StatusOK, "n[001-004]")
 	})
 }
+
+func TestALimitForAllSevenDaysRepeatsAndHasNoEnd(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		r.want(r.leader(), r.AdminToken, "/v1/limits/add", `{"name":"peak","limit_w":500000,"days":"mon-sun","zone":"UTC"}`, http.StatusOK, "")
+		if l := must(r.Client(r.AdminToken).Limits(t.Context())).Limits[0]; l.Days == "" || !l.Until.IsZero() {
+			t.Errorf("it is listed as %+v", l)
+		}
+	})
+}
+
+func TestTheLastNightStaysWholeInAnotherZoneOrWithTheFirstHours(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		leader := r.leader()
+		r.want(leader, r.AdminToken, "/v1/limits/add", `{"name":"peak","limit_w":500000,"from":"2099-01-03T00:00:00+06:00","until":"2099-01-06T00:00:00+06:00","zone":"Asia/Dhaka"}`, http.StatusOK, "")
+		r.want(leader, r.AdminToken, "/v1/limits/set", `{"name":"peak","daily":"22:00-06:00","zone":"Asia/Dhaka"}`, http.StatusOK, "")
+		r.want(leader, r.AdminToken, "/v1/limits", "", http.StatusOK, "2099-01-06 06:00")
+		r.want(leader, r.AdminToken, "/v1/limits/set", `{"name":"peak","zone":"UTC"}`, http.StatusOK, "")
+		r.want(leader, r.AdminToken, "/v1/limits", "", http.StatusOK, "2099-01-06 06:00 UTC")
+	})
+}
+
+func TestTheFirstDateIsNotTakenForNone(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		for _, path := range []string{"/v1/usage?since=0001-01-01", "/v1/power?since=0001-01-01T00:00:00Z"} {
+			r.want(r.leader(), r.AdminToken, path, "", http.StatusBadRequest, "too early")
+		}
+	})
+}

@@ -58,9 +58,9 @@ func fillLimit(in *api.LimitTerms, r *state.Request) {
 	}
 }
 
-// moveEndsWithHours gives a limit's new hours to its first day and its last night too, if it had those whole.
+// moveEndsWithHours gives a limit's new hours or zone to its first day and its last night too, if it had those whole.
 func (s *server) moveEndsWithHours(ctx context.Context, r *state.Request) error {
-	if r.Kind != state.ChangeLimit || r.Times.Daily == nil {
+	if r.Kind != state.ChangeLimit || r.Times.Daily == nil && r.Times.Zone == "" {
 		return nil
 	}
 	seen, err := s.confirmed.fresh(ctx)
@@ -70,19 +70,22 @@ func (s *server) moveEndsWithHours(ctx context.Context, r *state.Request) error 
 	sc := &seen.Schedule
 	old, _ := sc.Limit(r.Name)
 	l, _ := sc.LimitAfter(r)
-	if old.Daily == nil || l.Daily == nil {
+	if l.Daily == nil {
 		return nil
 	}
-	if r.Times.From == 0 && old.From > sc.Now.Until && old.From == old.Daily.StartOn(old.From, old.Offsets) {
+	oldHours := cmp.Or(old.Daily, &calendar.Hours{})
+	if r.Times.From == 0 && old.Daily != nil && old.From > sc.Now.Until && old.From == old.Daily.StartOn(old.From, old.Offsets) {
 		r.Times.From = min(old.From, l.Daily.StartOn(old.From, l.Offsets))
 	}
-	zone, err := calendar.Location(old.Zone)
-	if err != nil || l.Until != old.Until || old.Until == calendar.Forever {
+	oldZone, oldErr := calendar.Location(old.Zone)
+	zone, err := calendar.Location(l.Zone)
+	if err := cmp.Or(oldErr, err); err != nil || l.Until != old.Until || old.Until == calendar.Forever {
 		return err
 	}
-	year, month, day := time.Unix(old.Until, 0).In(zone).Date()
-	if midnight := time.Date(year, month, day, 0, 0, 0, 0, zone); old.Daily.EndOfNight(midnight).Unix() == old.Until {
-		r.Times.Until = cmp.Or(r.Times.Until, l.Daily.EndOfNight(midnight).Unix())
+	year, month, day := time.Unix(old.Until, 0).In(oldZone).Date()
+	midnightIn := func(zone *time.Location) time.Time { return time.Date(year, month, day, 0, 0, 0, 0, zone) }
+	if oldHours.EndOfNight(midnightIn(oldZone)).Unix() == old.Until {
+		r.Times.Until = cmp.Or(r.Times.Until, l.Daily.EndOfNight(midnightIn(zone)).Unix())
 	}
 	return nil
 }

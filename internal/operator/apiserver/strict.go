@@ -30,6 +30,9 @@ func checkQuery(query string) *api.Problem {
 		if len(values) > 1 {
 			return problemf(api.CodeInvalid, "the parameter %.60q is given twice", name)
 		}
+		if (name == "since" || name == "until") && strings.HasPrefix(values[0], "0001-01-01") { // Go's zero time, which stands for none
+			return problemf(api.CodeInvalid, "the date in %s is too early; give one such as 1970-01-01", name)
+		}
 	}
 	return nil
 }

@@ -87,6 +87,9 @@ func parseDay(day string) (time.Time, error) {
 	}
 	now := time.Now().UTC()
 	t, err := calendar.ParsePast(day, now)
+	if err == nil && t.IsZero() {
+		return t, fmt.Errorf("%.40q is too early; give a day such as 1970-01-01", day)
+	}
 	// 7d names a day, although it is read as the present time of that day.
 	if whole := 24 * time.Hour; err == nil && !t.Equal(t.Truncate(whole)) && now.Sub(t)%whole != 0 {
 		err = fmt.Errorf("usage is summed by whole days in UTC, and %.40q has a time of day; give a day, such as %s", day, t.UTC().Format(time.DateOnly))

@@ -82,3 +82,16 @@ func TestAJobDoesNotFitNodesThatCouldNotBeSwitchedOn(t *testing.T) {
 		}
 	}
 }
+
+func TestMoreHoursOfAHiddenLimitArePreviewedWhenTheyFirstBind(t *testing.T) {
+	d, now := crowded("1", "2", "3"), calendar.Period{From: aMidnight, Until: aMidnight}
+	nights := state.Times{From: aMidnight, Until: calendar.Forever, Daily: &calendar.Hours{Start: 3600, End: 7200}, Offsets: calendar.OffsetsOf(time.UTC)}
+	d.Schedule.Limits = []state.NamedLimit{
+		{Name: "heat", Watts: 45_000, Times: state.Times{From: aMidnight, Until: aMidnight + 30*86_400}}, {Name: "nights", Watts: 48_000, Times: nights},
+	}
+	d.Schedule = d.Schedule.During(now)
+	p := d.Preview(&state.Request{Kind: state.ChangeLimit, Name: "nights", Times: &state.Times{Daily: &calendar.Hours{Start: 3600, End: 10_800}}, Now: now}, nil)
+	if len(p.Effects) != 3 || p.At.Unix() != aMidnight+30*86_400+7200 {
+		t.Errorf("got %+v", p)
+	}
+}

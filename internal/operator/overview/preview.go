@@ -56,8 +56,8 @@ func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
 	}
 	period.From = max(period.From, now)
 	moments := append([]int64{period.From}, s.liftsWithin(period)...)
-	moments = append(moments, s.laterStarts(&l, now)...)
 	old, _ := s.Schedule.Limit(r.Name)
+	moments = slices.Concat(moments, s.laterEdges(&l, now), s.laterEdges(&old, now))
 	if former, found := old.Next(now); found {
 		moments = append(moments, max(former.From, now))
 		if former.From <= period.Until && period.Until < former.Until {
@@ -83,15 +83,15 @@ func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
 	return machineAt(first), at
 }
 
-// laterStarts returns a week's starts of a repeating limit, from now and from the end of each limit that may hide it.
-func (s Stamp) laterStarts(l *state.NamedLimit, now int64) (moments []int64) {
+// laterEdges returns a week's starts and ends of a repeating limit, from now and from the end of each limit that may hide it.
+func (s Stamp) laterEdges(l *state.NamedLimit, now int64) (moments []int64) {
 	if l.Daily == nil {
 		return nil
 	}
 	addWeek := func(after int64) {
 		for range 8 {
 			if p, found := l.Next(after); found {
-				moments, after = append(moments, max(p.From, after)), p.Until
+				moments, after = append(moments, max(p.From, after), p.Until), p.Until
 			}
 		}
 	}

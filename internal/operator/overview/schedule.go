@@ -81,7 +81,8 @@ func (s *Summary) describeLimit(l state.NamedLimit) api.NamedLimit {
 		Name: l.Name, LimitW: int64(l.Watts), Binds: l.Name == lowest && watts < own, Zone: cmp.Or(l.Zone, "UTC"), Circuit: l.Circuit, Share: l.Share,
 		RampWPerMin: int64(l.Ramp), Actor: l.Actor, Reason: l.Reason, When: "over",
 	}
-	next, found := l.Next(at.From)
+	times := l.Simplified() // days that follow without a break are worked out for only two weeks
+	next, found := times.Next(at.From)
 	if found {
 		d.From, d.When = inZone(next.From, l.Zone), describePeriod(next, l.Zone)
 	}

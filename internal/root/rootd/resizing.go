@@ -131,9 +131,10 @@ func (s *Server) isFromStranger(m wire.Message) bool {
 
 // showsLaterRoots reports whether a manager knows of a saved change of the roots that this leader lacks. The leader then
 // lacks any lowering since, and must give out nothing. Only removed and rolled-back roots together can elect such a one.
+// The Root leads only once it has applied a recovery that came before, and so has its epoch.
 func (s *Server) showsLaterRoots(m wire.Message) bool {
 	hello, isHello := m.(*wire.Hello)
-	return isHello && hello.Roots.Has.Epoch == s.directory.epoch.Load() && s.Replicas().Leading && !s.replica.RemindOfChange(hello.Roots.Has.Index)
+	return isHello && hello.Roots.Has.Epoch == s.directory.epoch.Load() && s.root.Leading() && !s.replica.RemindOfChange(hello.Roots.Has.Index)
 }
 
 // holdChanges keeps the voters as they are while this root lacks records of jobs, or tells the agents of a new root.

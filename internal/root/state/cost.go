@@ -18,10 +18,6 @@ func (s *State) Unnamed(r *Request) (nodes int) {
 		if j := s.jobs[r.Name]; j != nil {
 			nodes += j.has
 		}
-	case NodesOn, AddNodes:
-		for _, d := range s.Runs.Deferred {
-			nodes += d.Size
-		}
 	case SetJobPriority:
 		for _, j := range s.jobsCalled(r.Name) {
 			nodes += j.has

@@ -46,9 +46,9 @@ func (s *State) TakesReport(r *HallReport) bool {
 }
 
 // Outdates reports whether terms come from the restored backup of a hall that had left, and are of no use: that hall
-// has since joined again, or told that its nodes are capped. No other hall is settled with no base.
+// has since joined again, or told that its nodes are capped. No other hall is settled with no base. A restored site cannot tell, and needs its word.
 func (s *State) Outdates(h *Hall, t *wire.HallTerms) bool {
-	return s.Format() >= Format5 && t.Left && t.Settled && t.Base.Watts == 0 && (!h.Terms.Left || h.Terms.Watched == 0)
+	return s.Format() >= Format5 && t.Left && t.Settled && t.Base.Watts == 0 && !h.unheard() && (!h.Terms.Left || h.Terms.Watched == 0)
 }
 
 // isVacant reports whether no cluster is known to have used a hall's ticket. One that has left still draws the base.

@@ -69,11 +69,11 @@ func (t Times) amended(change *Times) Times {
 	if change.Zone != "" {
 		t.Zone, t.Offsets = change.Zone, change.Offsets
 	}
-	return t.simplified()
+	return t.Simplified()
 }
 
-// simplified drops hours that leave out no time.
-func (t Times) simplified() Times {
+// Simplified drops hours that leave out no time.
+func (t Times) Simplified() Times {
 	if t.Daily == nil || t.Daily.AllDay() && t.Daily.Days == calendar.EveryDay {
 		t.Daily, t.Offsets = nil, nil
 	}

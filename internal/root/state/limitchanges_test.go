@@ -185,12 +185,3 @@ func TestARaiseAlongARampReplacesTheChangeThatStillWaits(t *testing.T) {
 	raised := a.ask(changeOf("gentle", 0, 800_000, nil), "")
 	a.wantOutcome(added, Outcome{ReplacedBy: raised})
 }
-
-func TestALimitForAllSevenDaysHasNoEnd(t *testing.T) {
-	a := newAsked(t)
-	always := &Times{Daily: &calendar.Hours{Days: calendar.EveryDay}, Zone: "UTC", Offsets: calendar.OffsetsOf(time.UTC)}
-	a.ask(Request{Kind: AddLimit, Name: "always", Watts: 600_000, Now: secondsIn(0), Times: always}, "")
-	if next, _ := a.Schedule.Limits[0].Next(calendar.First); next.Until != calendar.Forever {
-		t.Errorf("it ends after %d s", next.Until-next.From)
-	}
-}

@@ -117,9 +117,6 @@ func (r *Request) NewLimit() NamedLimit {
 
 func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 	l := r.NewLimit()
-	if s.Format() >= Format5 {
-		l.Times = l.simplified()
-	}
 	if refusal := cmp.Or(checkName("a limit", l.Name), l.check(r.Now), s.checkRoomForLimit(&l)); refusal != nil {
 		return nil, refusal
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
@@ -88,11 +89,21 @@ func (s *State) SpareOf(base power.Watts) power.Watts { return s.headroom(base, 
 // Terms returns what the site must know of a hall, but for whether it has left.
 func (s *State) Terms() wire.HallTerms {
 	t, f := s.Tie, s.floors
-	f.watched = max(f.watched, f.wasWatched) // a node counts as capped only once its sensor shows that
+	f.watched = max(f.watched, f.wasWatched)       // a node counts as capped only once its sensor shows that
+	if (t.Leaving || t.Parted) && f.watched == 0 { // the hall's last word must still hold when those come on
+		for _, n := range s.off {
+			if n.Sheet.Mode == datasheet.Watch {
+				f.watched++
+			}
+		}
+	}
 
-	// The site keeps the last word for good, so an overdraw would never end there.
+	// The site keeps the last word for good, so an overdraw or a guessed floor would never end there.
 	if t.Parted {
 		f.watched, f.aside, f.overdrawn = max(f.watched, f.overdrawn), 0, 0
+		if f.needed > max(t.LastBase(), f.lasting()) {
+			f.watched = max(f.watched, 1)
+		}
 	}
 	terms := wire.HallTerms{
 		Base: t.Base, Settled: t.Settled, Linger: t.Linger, Declared: t.Declared, KnowsBase: t.Awaited.Watts != 0,

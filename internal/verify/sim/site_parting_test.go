@@ -78,3 +78,56 @@ func TestARestoredHallDoesNotComplainOfASiteThatItHasNotAsked(t *testing.T) {
 		t.Fatal("the hall has asked for another leader of the site, or has no base")
 	}
 }
+
+func TestASiteLendsAgainAfterItAndAHallThatHadLeftWereRestored(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.partWithWatchedNode()
+	s.restoreEast(s.east.log.state.Snapshot())
+	s.restore(s.log.state.Snapshot(), siteCap)
+	s.wait(20 * time.Second)
+	for _, kind := range confirmations {
+		s.ask(state.Request{Kind: kind})
+	}
+	s.until("the site's recovery is over", func() bool { return !s.log.state.Recovering })
+}
+
+func TestACopyDoesNotDeposeAHallThatHasLeftAndStillTalks(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.partWithWatchedNode()
+	before, other := s.log.state.Enclave(s.east.name).Manager, s.copyOfEast()
+	(&storm{checker: &checker{world: other}}).restore(s.east.log.state.Snapshot(), 4*highest)
+	other.nodes[0].start()
+	s.wait(20 * time.Second)
+	for _, kind := range confirmations {
+		other.ask(state.Request{Kind: kind})
+	}
+	if s.await(30*time.Second, func() bool { return s.log.state.Enclave(s.east.name).Manager != before }) || other.log.state.Recovering {
+		t.Fatal("the rehearsal has not ended its recovery, or has deposed the hall's leader")
+	}
+}
+
+func TestAWatchedNodeThatIsOffIsNotTakenForCapped(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.partWithWatchedNode()
+	s.east.powerDown(s.east.world.nodes[0])
+	s.wait(20 * time.Second)
+	s.east.ask(state.Request{Kind: state.NodesOff, Nodes: "n1"})
+	s.until("it is off", func() bool { return s.east.log.state.OffNode("n1") != nil })
+	if s.wait(5 * time.Second); s.eastsTerms().Watched != 1 {
+		t.Fatal("the hall's last word is that no node is watched")
+	}
+}
+
+func TestTheLastWordOfAHallThatHasLeftHasNoGuessedFloors(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.partWithWatchedNode()
+	heal := s.lose(s.between(processesOf(s.east.world.nodes[1:]), append(processesOf(s.east.roots), processesOf(s.east.managers)...), false))
+	s.restoreEast(s.east.log.state.Snapshot())
+	s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n1", Mode: "simulate"})
+	s.wait(10 * time.Second)
+	heal()
+	s.until("the hall says no more", func() bool { return s.east.log.state.Tie == nil })
+	if floors := s.eastsTerms().Floors; floors > hallBase {
+		t.Fatalf("the site keeps floors of %v", floors)
+	}
+}

@@ -59,7 +59,8 @@ func (r *jobReader) findExtra(hints Hints, n *notes) error {
 
 // isOfOneNode takes a column's folded name.
 func isOfOneNode(key string) bool {
-	sums := hasWord(key, strings.Fields("all sum total")) && !hasWord(key, []string{"per"})
+	has := func(words ...string) bool { return hasWord(key, words) }
+	sums := (has("sum") || has("all", "total") && has("nodes")) && !has("per")
 	return strings.Contains(key, "node") && !sums
 }
 

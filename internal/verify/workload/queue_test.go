@@ -22,6 +22,7 @@ func TestAQueueHasItsJobsWaitsAndMeasuredPower(t *testing.T) {
 		{"ConsumedEnergyRaw", "1800000", "0"}, {"ConsumedEnergyRaw", "1800000", "18446744073709551614"}, {"ConsumedEnergy", "1.80M", ""},
 		{"Energy (kWh)", "0.5", "N/A"}, {"Energy K Wh", "0.5", ""}, {"avg_node_power", "900", ""}, {"mean_draw_kW", "1.8", "1800 W"},
 		{"all_nodes_energy_kWh", "0.5", ""}, {"sum_node_power", "1800", ""}, {"total_power_per_node", "900", ""},
+		{"total power (W/node)", "900", ""}, {"node_power_all_sockets", "900", ""},
 	} {
 		q, err := queueWith(c[0], c[1], c[2])
 		if err != nil {

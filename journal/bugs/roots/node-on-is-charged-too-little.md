@@ -1,11 +1,5 @@
-# `node on` was not charged for the jobs that wait for nodes
+# Charging `node on` for waiting jobs made it fail
 
-**Found by** an independent reading of the roots' code, by a model.
+**Suspected** by an independent reading of the roots' code, by a model. Each `node on` looks up the nodes of all jobs that wait for nodes. With 1,000 such jobs that takes 7 ms, which nobody is charged for, so hundreds at once might hold up the leader. That has never been seen.
 
-**How it showed.** With 1,000 such jobs it took 7 ms and was charged as if it took microseconds, so hundreds at once could hold up the leader.
-
-**Cause.** Each `node on` looks up the nodes of all those jobs.
-
-**Fix.** They count as its work, in the queue and in the caller's rate.
-
-**Test.** `TestSwitchingANodeOnIsChargedForTheJobsThatWaitForNodes`.
+**A fix that was undone** counted those nodes as the request's work. An independent test of it, by a model, found that with one job of 9,600 nodes only five calls passed in a second, and 148 of 300 failed (`waiting-job-throttles-node-on`). Slurm marks such nodes down, which is worse.
