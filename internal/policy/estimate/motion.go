@@ -38,6 +38,7 @@ type motion struct {
 	asked   float32 // how far the forecasts ask above them, on average
 	scatter float32 // how far the nodes' draws stray, each by itself
 	chance  float32 // how far that, or the sensors' error, may move the mean
+	waited  bool    // a pinned node has once set a slow job's pace for long
 
 	stood                float32    // the level when it last moved
 	fell                 bool       // that move was down
@@ -165,6 +166,7 @@ func (j *job) followHindrance(now clock.Time, t datasheet.Timing) {
 	if !c.paced() || m.unpaced == 0 {
 		m.unpaced = now
 	}
+	m.waited = m.waited || isSlow(t) && laps(now.Sub(m.unpaced), t) > 2*pacedLaps
 	if laps(now.Sub(m.fed), t) > stillLaps && j.age(now, t) > searchLaps || laps(now.Sub(m.unpaced), t) > pacedLaps {
 		m.still = now
 	}

@@ -1,6 +1,7 @@
 package estimate
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -40,7 +41,7 @@ const (
 	leastLate, steepRise, longTry = 0.008, 0.12, 1.7
 	// A demand that climbs by itself can follow a try. So a slow job's first leap is short, unless it has gained briskRise in about a lap.
 	// pressedRise will do while up to pressedPinned of its nodes are pinned, and its scatter is under pressedScatter.
-	briskRise, pressedRise, pressedPinned, pressedScatter = 0.07, 0.05, 0.7, 0.01
+	briskRise, pressedRise, pressedPinned, pressedScatter = 0.07, 0.05, 0.7, 0.006
 	// A slow job's try ends once every node has looseTry to spare.
 	looseTry = 0.035
 	// A job's nodes in one enclave may together have fewSpare more to spare, which matters only if they are few.
@@ -122,7 +123,7 @@ func (j *job) followTry(now clock.Time, t datasheet.Timing) {
 		if age > j.tryLaps(t) {
 			j.endStride(now, t)
 		}
-	case rise > leastRise+is(!j.members[0].amongSlowNodes())*m.scatter/2: // a noisy job's highest draws creep up whenever its room opens
+	case rise > leastRise+is(j.key != 0 && !j.members[0].amongSlowNodes())*m.scatter/2: // a noisy job's highest draws creep up whenever its room opens
 		if s.size == 0 {
 			s.began, s.from = now, m.draws.level
 		}
@@ -133,18 +134,25 @@ func (j *job) followTry(now clock.Time, t datasheet.Timing) {
 // isBrisk reports whether a rise is more than a climbing demand explains. A climb that fits in its try pins no node, and one that does not pins all.
 func (j *job) isBrisk(rise float32) bool {
 	pressed := 0.1 < j.census.pinned && j.census.pinned < pressedPinned && j.motion.scatter < pressedScatter
-	return rise > briskRise || pressed && rise > pressedRise
+	return rise > briskRise+scatterPeak*max(j.motion.scatter-slowStrides.scatter, 0) || pressed && rise > pressedRise
 }
 
 // isTight reports whether the job has used up its watts, given how much its tightest node has to spare.
 // Some node of a noisy job has always just touched its bound, so a slow job must also use its try on average.
 func (j *job) isTight(t datasheet.Timing, spare float32) bool {
 	roomy := isSlow(t) && !j.leapsInFull() && j.census.gap > slowStrides.tried
-	return spare < stridesOf(t).tight && !roomy && (!j.local || j.census.pinned > 0)
+	return spare < stridesOf(t).tight && !roomy && (!j.local || j.together.hinted || slices.ContainsFunc(j.members, (*Node).maySetPace))
 }
 
-// leapsInFull reports whether a slow job needs no short leap: its user says that it waits, or the mean of its nodes here says little.
-func (j *job) leapsInFull() bool { return j.together.hinted || j.isSliver() || j.key == 0 }
+// maySetPace reports whether the node may be its job's slowest, which is always pinned. Noise pins a slow node for one reading at a time.
+func (n *Node) maySetPace() bool {
+	return n.history.last.pinned && (n.history.before.pinned || !isSlow(n.timing))
+}
+
+// leapsInFull reports whether a slow job needs no short leap: it is known to wait, or the mean of its nodes here says little.
+func (j *job) leapsInFull() bool {
+	return j.together.hinted || j.motion.waited || j.isSliver() || j.key == 0
+}
 
 // trySize returns the try that a rise earns. On slow devices it lasts for as long as the job rises, so a slow drift gets less.
 func (j *job) trySize(t datasheet.Timing, rise float32) float32 {
@@ -165,7 +173,7 @@ func (j *job) tryLaps(t datasheet.Timing) float32 {
 // needsLeap reports whether the job's nodes wait, or are slow and have further to go than the forecasts would take them in time. Its try has lasted for some laps.
 func (j *job) needsLeap(t datasheet.Timing, tried float32) bool {
 	steep := j.motion.draws.level-j.stride.from > steepRise && j.census.pinned > mostlyPinned
-	return j.motion.late.rise() > leastLate || j.surelyWaits() || isSlow(t) && (steep || tried > longTry && j.key != 0) // unannounced jobs that start in turn keep a try going too
+	return j.motion.late.rise() > leastLate || j.surelyWaits() || j.motion.waited || isSlow(t) && (steep || tried > longTry && j.key != 0) // unannounced jobs that start in turn keep a try going too
 }
 
 func (j *job) followLeap(now clock.Time, t datasheet.Timing) {
@@ -179,6 +187,7 @@ func (j *job) followLeap(now clock.Time, t datasheet.Timing) {
 		j.leap(now, t, true)
 	case j.isSliver() && age < sliverLaps:
 	case j.mayAwaitLongLeap(t) && age < 2*sizes.leapLaps:
+	case isSlow(t) && j.key != 0 && m.spare < sizes.tight && age < 2*sizes.leapLaps: // it has not landed everywhere
 	case age > sizes.leapLaps || laps(now.Sub(s.drawn), t) > sizes.unused:
 		if s.enough = m.draws.level; used*s.size >= leastUsed*min(s.size, sizes.shortLeap) {
 			s.used = now
