@@ -47,6 +47,9 @@ func (a *Agent) dropKeptSetting(run uint64) {
 	}
 	setting := a.writes.landed
 	setting.Cap, setting.Until = setting.Floor, now.Add(lease.NodeTerm)
+	if asked := &a.writes.granted; sameWatts(asked, &setting) && now < asked.Until { // only a grant moves a deadline on
+		setting.Until = min(setting.Until, asked.Until)
+	}
 	a.writes.take(setting, receipt{}, now)
 }
 

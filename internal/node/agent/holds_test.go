@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
@@ -100,4 +101,31 @@ func TestOnlyAnUnservedRunDropsItsKeptSetting(t *testing.T) {
 	b.wait(2 * lease.NodeTerm)
 	fall("after a word to another run", 8, 2000)
 	fall("after a word to this run", 7, 1200)
+}
+
+func TestARepeatedWordToFallMovesNoDeadline(t *testing.T) {
+	b := benchOf(settling)
+	b.grantToKeep(1, 800)
+	b.wait(2 * lease.NodeTerm)
+	fall := func() device.Setting {
+		b.Receive(somewhere, &wire.Probe{Node: "n1", Echo: 7, Fall: true})
+		b.wait(settling.Settle / 4)
+		return b.writes[len(b.writes)-1]
+	}
+	if first, second := fall(), fall(); first != second || first.Cap != first.Floor {
+		t.Errorf("the setting was %+v, and is %+v", first, second)
+	}
+}
+
+func TestASettingThatOutlastedAHangMaySettleUnderALaterWrite(t *testing.T) {
+	for lasting, disobeys := range map[time.Duration]bool{settling.Settle: false, 2 * settling.Settle: true} {
+		b := benchOf(settling)
+		b.drawFor(3*time.Second, 2000)
+		b.now = b.now.Add(time.Minute)
+		b.tick()
+		b.grant(7, 5, b.Agent.grant.Seq+1, 0)
+		if b.wait(lasting); b.OnTrial() != disobeys {
+			t.Errorf("after %v at its old setting, it is on trial: %v", lasting, b.OnTrial())
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -44,7 +43,8 @@ type meter struct {
 	dips       dips
 	undone     undoneCut
 
-	fell clock.Time // when the setting was first seen to have run out; 0 while it has not
+	fell   clock.Time // when the setting was first seen to have run out; 0 while it has not
+	lapsed change     // the last such setting, which goes on settling under a later write
 }
 
 func newMeter(now clock.Time, dev device.Device) meter {
@@ -71,8 +71,11 @@ func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts
 	// So would what it drew past a deadline while it hung. It may have fallen only now.
 	if now < landed.Until {
 		m.fell = 0
-	} else if m.fell = cmp.Or(m.fell, now); now.Sub(m.fell) <= lease.Settling(m.sheet.Settle) {
-		ceiling = max(ceiling, landed.Cap)
+	} else if m.fell == 0 {
+		m.fell, m.lapsed = now, change{now, landed.Cap}
+	}
+	if now.Sub(m.lapsed.at) <= lease.Settling(m.sheet.Settle) {
+		ceiling = max(ceiling, m.lapsed.watts)
 	}
 	m.ceilings.note(now, ceiling, window+2*m.sheet.Sample)
 	r := m.device.Sense()

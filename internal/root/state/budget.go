@@ -17,6 +17,7 @@ type floorSums struct {
 	found    power.Watts // what strays are known to have, without a recovery's guesses, and what Dormant adds to asked
 	unmade   power.Watts // the part of needed that is raises which their devices are known not to have
 	putOff   power.Watts // the part of that for which no room is made yet; see hung.go
+	lowered  power.Watts // the part of reserved that ends once their devices have taken their lower floors
 	capacity power.Watts // the most that their devices can be set to
 
 	overdrawn int         // how many of the machines were last seen to draw more than they were granted
@@ -34,13 +35,14 @@ func (f floorSums) lasting() power.Watts { return f.asked + f.found }
 
 func (f *floorSums) add(more floorSums) {
 	*f = floorSums{
-		f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.unmade + more.unmade, f.putOff + more.putOff, f.capacity + more.capacity,
+		f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.unmade + more.unmade, f.putOff + more.putOff,
+		f.lowered + more.lowered, f.capacity + more.capacity,
 		f.overdrawn + more.overdrawn, f.aside + more.aside, f.untested + more.untested, f.watched + more.watched, f.uncapped + more.uncapped, f.wasWatched + more.wasWatched,
 	}
 }
 
 func (f floorSums) negated() floorSums {
-	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.putOff, -f.capacity, -f.overdrawn, -f.aside, -f.untested, -f.watched, -f.uncapped, -f.wasWatched}
+	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.putOff, -f.lowered, -f.capacity, -f.overdrawn, -f.aside, -f.untested, -f.watched, -f.uncapped, -f.wasWatched}
 }
 
 // budget is a limit, the floors under it, and the most that is held above those.
@@ -98,8 +100,9 @@ func (s *State) lowestLimit(floors floorSums) power.Watts {
 
 // lowestBeside is lowestLimit for floors under a ceiling. If that has no room for their
 // raises, those already wait for other floors to fall. A new limit need then only fit the floors before that, and after it.
+// A reserve for a machine that has not been heard may never fall.
 func (s *State) lowestBeside(ceiling power.Watts, floors floorSums) power.Watts {
-	lowest, staged := s.lowestLimit(floors), max(floors.needed-floors.unmade, floors.lasting())
+	lowest, staged := s.lowestLimit(floors), max(floors.needed-floors.unmade, floors.needed-floors.lowered)
 	if s.Format() >= Format5 && lowest > ceiling && !s.CapUnnamed() {
 		return min(lowest, staged)
 	}

@@ -49,6 +49,9 @@ func (n *Node) sums() floorSums {
 	if n.Hardware != nil && !n.Entering && !n.Guessed {
 		sums.unmade = sums.needed - sums.reserved
 	}
+	if n.Hardware != nil {
+		sums.lowered = max(n.Reserved-n.reserveGoal(), 0)
+	}
 	if n.WasWatched {
 		sums.wasWatched = 1
 	}
@@ -152,7 +155,7 @@ func (s *State) roomIsKnown(n *Node) bool {
 // mayBePowered reports whether the floor that a node draws as soon as it has power is reserved, and has room.
 // A reserve alone shows nothing: that of a stray, or a recovery's guess, is made whether or not it fits.
 func (s *State) mayBePowered(n *Node) bool {
-	return (n.Reserved >= n.reserveGoal() || n.raiseIsPutOff()) && !n.Entering && s.roomIsKnown(n)
+	return n.Reserved >= n.reserveGoal() && !n.Entering && s.roomIsKnown(n)
 }
 
 // reserveRaise takes a waiting node whose floor now has room.

@@ -221,3 +221,16 @@ func TestAnEnclaveWaitsOutTheSlowDeviceOfAMachineThatItTakesOver(t *testing.T) {
 		}
 	}
 }
+
+func TestANewCapMustFitARaiseBesideARecoverysGuess(t *testing.T) {
+	a := newAsked(t)
+	a.switchOff("n001", "n002")
+	a = a.recovered(a.Floors() + 150)
+	a.hear(machine("n004", 1, 1, 100))
+	a.confirm("n004")
+	a.ask(Request{Kind: SetFloor, Nodes: "n004", Watts: 250}, "")
+	a.tell(Update{Quiet: a.LastFound})
+	a.ask(Request{Kind: SetFeed, Watts: power.Megawatt}, "")
+	a.ask(Request{Kind: SetCap, Watts: a.Floors() + 149}, UnderFloors)
+	a.ask(Request{Kind: SetCap, Watts: a.Floors() + 150}, "")
+}

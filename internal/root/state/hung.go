@@ -23,6 +23,14 @@ func (n *Node) raiseIsPutOff() bool {
 	return n.Hung && known && n.Range().Min <= n.Reserved
 }
 
+// resumeRaise makes room for a raise that was put off, since `node on` promises that each floor is reserved.
+func (s *State) resumeRaise(n *Node) {
+	if n.raiseIsPutOff() && n.Reserved < n.reserveGoal() {
+		n.Entering = true
+		s.reserve(n, n.Reserved)
+	}
+}
+
 func (s *State) recordHangs(hangs []Hang) {
 	for _, h := range hangs {
 		n := s.nodes[h.Node]

@@ -54,6 +54,9 @@ func recount(t *rapid.T, s *State, c *Circuit) {
 			if n.Hardware != nil && !n.Entering && !n.Guessed {
 				floors.unmade += max(n.TargetFloor(), n.Dormant, n.Reserved) - n.Reserved
 			}
+			if n.Hardware != nil {
+				floors.lowered += max(n.Reserved-max(n.TargetFloor(), n.Dormant), 0)
+			}
 			floors.found += max(n.Dormant-n.TargetFloor(), 0)
 			members[n.Enclave]++
 		}

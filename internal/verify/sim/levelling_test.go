@@ -41,3 +41,14 @@ func TestAHigherFloorOfAHungNodeCostsOthersNothingUntilItAnswers(t *testing.T) {
 	s.untilEnforced(raise)
 	s.finish()
 }
+
+func TestSwitchingAHungNodeOnReservesItsRaisedFloor(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+	reconnect := s.isolate(s.node(1).self())
+	s.wait(longWait)
+	raise := s.save(floorOf("n1", lowest+900))
+	s.enforce(state.Request{Kind: state.NodesOn, Nodes: "n1"})
+	reconnect()
+	s.untilEnforced(raise)
+	s.finish()
+}

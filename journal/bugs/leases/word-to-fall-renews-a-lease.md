@@ -1,0 +1,13 @@
+# A word to fall renewed a lease
+
+Found by a review of the checkers, by a model, in 3,000 of the simulator's seeds with holds. It was not shown on real processes.
+
+**How it showed.** An agent moved a setting's deadline on with no grant (seed 400000002957, and about 1 in 750). The setting was its floor, so no watt was at stake.
+
+**Cause.** Each repeat of the word that ends a kept setting gave a new deadline.
+
+**Fix.** A repeat keeps the first deadline.
+
+**Test.** `TestARepeatedWordToFallMovesNoDeadline`.
+
+**Cost.** None.
