@@ -123,12 +123,17 @@ func (j *job) followTry(now clock.Time, t datasheet.Timing) {
 		if age > j.tryLaps(t) {
 			j.endStride(now, t)
 		}
-	case rise > leastRise+is(j.key != 0 && !j.members[0].amongSlowNodes())*m.scatter/2: // a noisy job's highest draws creep up whenever its room opens
+	case rise > leastRise+j.creep():
 		if s.size == 0 {
 			s.began, s.from = now, m.draws.level
 		}
 		s.size = j.trySize(t, rise)
 	}
+}
+
+// creep returns how far a noisy job's highest draws rise each time that its room opens. The scatter of nodes that may be waiting is no noise.
+func (j *job) creep() float32 {
+	return is(j.key != 0 && !j.inLockstep() && !j.members[0].amongSlowNodes()) * j.motion.scatter / 2
 }
 
 // isBrisk reports whether a rise is more than a climbing demand explains. A climb that fits in its try pins no node, and one that does not pins all.
