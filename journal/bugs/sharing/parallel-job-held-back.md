@@ -41,7 +41,7 @@ Cells go from ce708732, which has the stricter audit, to this fix. `ideal` devic
 
 Room costs a trained network and an untrained one alike. On slow devices the ratio of their scores went from 0.942 to 0.956. Their test allows 0.95, and a review refused a wider bound, so networks are now scored without room, as they were before it existed.
 
-**Still open.**
+**Left open by this fix.** [A redesign](room-for-jobs-that-do-not-wait.md) followed, and has what is open now.
 
 - A demand that rises by itself looks like a job that follows its room. So on `bmc`, 4 of 20 wandering loads now break `reuse`, as do `steep-drift` and `wander` (`reuse-on-restless-shapes`), which held before.
 - `steady-parallel-job-held-at-half` passed five real runs and failed a sixth. In the simulator 3 of 42 such starts break `reuse`.

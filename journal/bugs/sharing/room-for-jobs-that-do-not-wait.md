@@ -38,4 +38,38 @@ These were tried, in this order, on simulated copies of the scripts.
 
 Giving unproven room only out of watts that nobody wants was not built. In every script of a held job, a low job wants all the rest.
 
-**Test:** `TestJobsThatDoNotWaitKeepNoRoomFromOthers`, `TestSmallHintedJobsGetTheirWattsInACrowdedEnclave` and `TestAStartingJobIsNotCutWhileItWaitsForItsOtherEnclave`.
+## A second test
+
+Another independent test, by a model, broke that design with more plain jobs.
+
+| Find | Cause | Change |
+|---|---|---|
+| `slow-climb-earns-leaps`, `small-sawtooth-jobs-earn-leaps` | A climb of 10 to 20 W/s rises about as fast as a try lets a waiting job | A slow job's first leap is 12%, unless it rises briskly or is known to wait. A long leap waits for another enclave's short one |
+| `noisy-small-step-earns-leaps` | Some node of a noisy job has always just touched its bound | The job must use its try on average. If all its nodes are in the enclave, one must stay pinned |
+| `small-bursts-hold-start-height`, `starts-in-halls-keep-first-height` | Light jobs kept their first height for 5 s, and in a hall every job did | The hold ends once 10% lies unused. A hall takes a job on under half of one enclave for a whole one |
+| `steady-noisy-slow-job-keeps-room` | The noise stayed in the room | Slow devices keep a third as much of it |
+
+A lower mark for a brisk rise, 5.8% and not 7%, mended 6 of 24 rising parallel jobs and broke 3 of 6 noisy steps. It now applies only while some nodes are pinned and others are not.
+Wandering jobs also kept watts for faults of older rules. A search for hidden peaks now ends as soon as the draw fails to follow it, and a plateau ends if a dip keeps getting deeper.
+
+## Figures
+
+These are simulated, on seeds that no tuning had used. The shapes of the first three rows were used for tuning. *No room* is the earlier code with room turned off, which is close to 0.4.0.
+Each cell has the runs that break `reuse`, and then a mean score.
+
+| | No room | Before | Now |
+|---|---|---|---|
+| 264 runs of jobs that do not wait; `misplaced_pct` | 25; 3.74 | 181; 5.66 | 13; 4.13 |
+| 192 runs of parallel jobs; `work_lost_pct` | 157; 50.0 | 49; 19.3 | 35; 17.2 |
+| 48 drawn parallel jobs; `work_lost_pct` | 17; 19.6 | 4; 8.5 | 5; 8.6 |
+| 340 shapes and mixes of seeds 66301 to 66310, on `inband` and `bmc`; `misplaced_pct` | not run | 10; 2.93 | 3; 2.80 |
+
+## Still open
+
+- Some plain jobs that hold with no room still break `reuse` at times: 2 of 8 runs of `jobs-with-setup-hoard-room`'s on those seeds (1 of 30 on others), 3 of 24 noisy steps, 2 of 8 light starts in halls that then step, and 1 of 8 each of the bursts and of the noisy slow job beside quick nodes.
+- Parallel jobs that need little pay for room or leaps: 2 of 8 runs of `short-parallel-jobs-keep-room`'s, and 3 of 8 of one that rises twice by 150 W. With no room the second holds, but loses 28% of its work and not 5%.
+- The caution gave back part of the earlier fix. Sixteen parallel jobs of 4 nodes on `bmc` break `reuse` in 8 runs of 8, as with no room, and in none before. They lose 12% of their work, against 33% with no room.
+  An unannounced parallel job on `bmc` breaks it in 7 of 8, against 8 with no room and 3 before (`unannounced-slow-parallel-job-waits`).
+- Unhinted pairs in a crowded enclave get no try (`unhinted-pairs-stay-slow`). Giving them one mended 4 runs of 4, and broke 4 of 4 of pairs that merely climb, which hold in 0.4.0.
+
+**Test:** `TestShortJobsAndWanderingOnesKeepReuse`, `TestJobsThatDoNotWaitKeepNoRoomFromOthers`, `TestSmallHintedJobsGetTheirWattsInACrowdedEnclave` and `TestAStartingJobIsNotCutWhileItWaitsForItsOtherEnclave`.

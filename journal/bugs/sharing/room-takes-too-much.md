@@ -29,3 +29,6 @@ Seeds 295 and 4473 pass after any small change of the room, so their causes may 
 Of 16 runs of the script, spread over the cycle on a busy machine, 4 passed. Three failed against `job check`, and nine at the last step, where the small job was at its floors.
 The large job's rise most likely earns it a leap there. Ignoring what rises in the first 0.3 s of a try passed that step in 3 runs of 3.
 It was dropped, since 3 of the 45 held jobs then broke `reuse`, and jobs that step from 1.5 to 1.8 kW still did. Seed 1062 passed before the fix and fails now; it has not been traced.
+
+Since [the redesign](room-for-jobs-that-do-not-wait.md), no run has been seen to fail at the last step. Two runs of five still failed against `job check`, by 4 and 5%, which is what the large job's probes take.
+Closing the room once every node had had a free reading changed nothing, since the sensors' error always pins some of 48 nodes. [Seed 1062 had another cause](lowered-share-caps-node.md).
