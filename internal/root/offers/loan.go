@@ -51,6 +51,7 @@ type Loan struct {
 	sought power.Watts // what the offers summed to before seekCover, while it is Asking
 
 	asked     uint64      // the number of the newest question
+	lastAsked clock.Time  // when it was sent
 	questions []question  // the first after each read barrier, oldest first, for as long as an answer is of use
 	site      lease.Fence // the sender of the newest offer
 	seen      uint64      // that offer's number
@@ -128,7 +129,7 @@ func (l *Loan) Fits() bool { return l.books.mostHeld() <= l.allowed() }
 
 // Renew returns the start of the next summary for the site. barriers is how many read barriers have begun.
 func (l *Loan) Renew(now clock.Time, barriers uint64) wire.Summary {
-	l.asked++
+	l.asked, l.lastAsked = l.asked+1, now
 	q := question{wire.Renewal{Number: l.asked, Sent: now}, barriers}
 	l.questions = slices.DeleteFunc(l.questions, func(q question) bool { return now.Sub(q.Sent) > GiveUpAfter })
 	if last := len(l.questions) - 1; last < 0 || l.questions[last].barrier != barriers {
@@ -180,6 +181,11 @@ func (l *Loan) answeredBy(now clock.Time, o *wire.Offer) (barrier uint64, fresh 
 
 // Watch gives the loan up if the site has been silent for too long, or if the hall is leaving. It reports whether it has given up any of it.
 func (l *Loan) Watch(now clock.Time) (gaveUp bool) {
+	// A leader that was paused has not asked the site, so the silence shows nothing. But a lowering that it knows of cannot wait.
+	if paused := now.Sub(l.lastAsked) > firstPatience; paused && l.stage == Borrowing && now >= l.giveUp && !l.doubt.Overdue(now) {
+		l.stage, l.giveUp, l.sought = Asking, now.Add(firstPatience), 0
+		l.newest, l.waiting, l.doubt = answer{}, answer{}, lease.Doubt{}
+	}
 	if l.stage == Alone || now < l.giveUp && !l.books.state.Tie.Leaving {
 		lent := l.newest.watts
 		l.newest.offered = l.doubt.Usable(now, l.newest.offered)

@@ -33,3 +33,17 @@ func TestAHallThatReturnsCutsNoKeepingNodeWhileAnotherGivesTheLoanBack(t *testin
 		}
 	}
 }
+
+func TestAHallsLeaderThatWakesAsksTheSiteBeforeItCutsKeepingNodes(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
+	s.wait(3 * time.Second)
+	keeper := s.east.world.nodes[0]
+	before := keeper.limit()
+	for _, r := range s.east.roots {
+		s.lasting(3*time.Second, r.pause())
+	}
+	if s.await(8*time.Second, func() bool { return keeper.limit() < before-100 }) {
+		t.Fatalf("n1 went from %v to %v", before, keeper.limit())
+	}
+	s.verdict()
+}

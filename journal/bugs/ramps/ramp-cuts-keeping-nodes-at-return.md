@@ -1,0 +1,7 @@
+# Under a ramp, `keep` nodes dip when the roots return
+
+**Found by** an independent test of holds, by a model. **Open.**
+
+**How it shows.** With a ramp and a mix of `keep` and other nodes, a high job dips from 96 kW to between 76 and 86 for a moment when killed roots return (`ramp-cuts-keeping-nodes-at-return`). Under 0.4.0 it dipped to 54 kW.
+
+**Cause.** Not traced. The ramp's budget after the outage may lack the watts that were kept. No fix has been tried.
