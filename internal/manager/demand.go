@@ -9,6 +9,7 @@ import (
 
 // demand is a node's part in the sharing, which ends in a target for its lease.
 type demand struct {
+	returned bool // it has come back to the sharing with watts, and the level may still be one that was found without it
 	outlook
 	trough     trough
 	limits     []*limit // the enclave's own first, and the innermost last
@@ -36,6 +37,7 @@ func (n *member) review(now clock.Time) {
 
 	var stuck power.Watts
 	var need allocate.Need
+	n.returned = n.returned || !n.sharing && n.lease.Offer() > 0
 	n.sharing = n.answering(now) && n.Leaving == 0
 	switch {
 	case n.sharing:

@@ -194,7 +194,8 @@ func (e *enclave) cut(now clock.Time) {
 	e.due = min(e.due, e.whole().pool.Pour(now, e.reshared.add))
 	collecting := e.collecting(now)
 	for n := range e.among(e.reshared) {
-		waits := collecting || n.cutWouldLapse(now) || n.cutMayOvershoot()
+		n.returned = n.returned && slices.ContainsFunc(n.limits, (*limit).awaitsLevel)
+		waits := collecting || n.returned || n.cutWouldLapse(now) || n.cutMayOvershoot()
 		if !waits {
 			e.reshared.remove(n.rosterPlace)
 		}
@@ -207,6 +208,8 @@ func (e *enclave) cut(now clock.Time) {
 		e.manager.looks++
 	}
 }
+
+func (l *limit) awaitsLevel() bool { return l.pool.AwaitsRoot() }
 
 // cutWouldLapse reports whether, under a ramp, the node's lease may end before a cut could land, as at the end of an outage.
 // A setting that is being cut is not renewed, so the node would fall to its floor and jump back. It is renewed first.
