@@ -121,7 +121,10 @@ func TestASettingThatOutlastedAHangMaySettleUnderALaterWrite(t *testing.T) {
 	for lasting, disobeys := range map[time.Duration]bool{settling.Settle: false, 2 * settling.Settle: true} {
 		b := benchOf(settling)
 		b.drawFor(3*time.Second, 2000)
-		b.now = b.now.Add(time.Minute)
+		b.slow = true
+		b.grant(7, 5, b.Agent.grant.Seq+1, 1900)
+		b.land() // as the agent hangs, so it never sees this setting in force
+		b.now, b.slow, b.reading.Draw = b.now.Add(time.Minute), false, 3100
 		b.tick()
 		b.grant(7, 5, b.Agent.grant.Seq+1, 0)
 		if b.wait(lasting); b.OnTrial() != disobeys {

@@ -2,7 +2,7 @@
 
 Found by a review of the checkers, by a model, in 3,000 of the simulator's seeds with holds. It was not shown on real processes.
 
-**How it showed.** A `bmc` node woke from a hang, and was named as disobeying. Its range stayed reserved, and a lowering was not enforced (seed 400000002424).
+**How it showed.** A `bmc` node hung just as a raise landed. When it woke, it was named as disobeying. Its range stayed reserved, and a lowering was not enforced (seed 400000002424).
 
 **Cause.** The agent allowed for the setting that had outlasted its deadline only until the next write landed. That can be long before it has settled.
 
