@@ -102,7 +102,7 @@ type upgradingSite struct {
 
 func beginUpgrade(t *testing.T, released string) *upgradingSite {
 	t.Parallel()
-	u := &upgradingSite{released: released, devices: t.TempDir(), limit: 340 * power.Kilowatt}
+	u := &upgradingSite{released: released, devices: t.TempDir(), limit: 300 * power.Kilowatt}
 	u.site = newSite(t, "n1", "2kW") // only for its ports, since the release writes its own cluster directory
 	must(0, os.RemoveAll(u.dir))
 	startBinary(t, released, "init", u.dir, "--nodes", "n[001-128]", "--cap", u.limit.String(), "--enclave-size", "64", "--roots", strings.Join(u.addrs, ",")).finish(0)
@@ -183,10 +183,8 @@ func (u *upgradingSite) killLeader() {
 	u.restart(leader, os.Kill, leader.binary)
 }
 
-// lowerCap stays above 300 kW. Under 276 kW, an agent that is late with a cut can hold so much of its
-// enclave's share that the other agent's nodes are rightly cut to their floors for a moment.
 func (u *upgradingSite) lowerCap() {
-	u.limit -= 5 * power.Kilowatt
+	u.limit -= 10 * power.Kilowatt
 	u.tell("cap set " + u.limit.String())
 	u.stopGuard()
 	u.stopGuard = u.guard(u.limit, u.devices)

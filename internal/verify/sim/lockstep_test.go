@@ -142,7 +142,7 @@ func TestDipsAreNotTakenForWaits(t *testing.T) {
 // The nodes spin while they wait, so only their dips show which need more.
 func TestDipsShowWhichNodesOfAJobInLockstepNeedMore(t *testing.T) {
 	t.Parallel()
-	if _, lost := lastSettings(t, fmt.Sprintf(unevenSwingingJob, ", sync: 60ms, lockstep: true")); lost > 6 {
+	if _, lost := lastSettings(t, fmt.Sprintf(unevenSwingingJob, ", sync: 60ms, lockstep: true")); lost > 5 {
 		t.Errorf("it loses %.1f%% of its work", lost)
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -126,13 +127,15 @@ func (s *script) followCuts() func() power.Watts {
 	}
 }
 
+var outageStep = flag.Duration("outage.step", 50*time.Millisecond, "between the outages that are tried under a ramp")
+
 // The leases run out just before a successor or a new leader could have renewed them.
 func TestARampBoundsTheRiseAfterAnOutageOfAnyLength(t *testing.T) {
 	for name, victims := range map[string]func(s *script) []*process{
 		"of the managers": func(s *script) []*process { return processesOf(s.managers) },
 		"of the roots":    func(s *script) []*process { return processesOf(s.roots) },
 	} {
-		for outage := 2 * time.Second; outage < 5*time.Second; outage += 50 * time.Millisecond {
+		for outage := 2 * time.Second; outage < 5*time.Second; outage += *outageStep {
 			t.Run(name+" for "+outage.String(), func(t *testing.T) {
 				s := newScript(t, 3, 4000)
 				s.save(slowRamp)
