@@ -44,7 +44,7 @@ Another independent test, by a model, broke that design with more plain jobs.
 
 | Find | Cause | Change |
 |---|---|---|
-| `slow-climb-earns-leaps`, `small-sawtooth-jobs-earn-leaps` | A climb of 10 to 20 W/s rises about as fast as a try lets a waiting job | A slow job's first leap is 12%, unless it rises briskly or is known to wait. A long leap waits for another enclave's short one |
+| `slow-climb-earns-leaps`, and a small sawtooth | A climb of 10 to 20 W/s rises about as fast as a try lets a waiting job | A slow job's first leap is 12%, unless it rises briskly or is known to wait. A long leap waits for another enclave's short one |
 | `noisy-small-step-earns-leaps` | Some node of a noisy job has always just touched its bound | The job must use its try on average. If all its nodes are in the enclave, one must stay pinned |
 | `small-bursts-hold-start-height`, `starts-in-halls-keep-first-height` | Light jobs kept their first height for 5 s, and in a hall every job did | The hold ends once 10% lies unused. A hall takes a job on under half of one enclave for a whole one |
 | `steady-noisy-slow-job-keeps-room` | The noise stayed in the room | Slow devices keep a third as much of it |
@@ -62,10 +62,14 @@ Each cell has the runs that break `reuse`, and then a mean score.
 | 264 runs of jobs that do not wait; `misplaced_pct` | 25; 3.74 | 181; 5.66 | 13; 4.13 |
 | 192 runs of parallel jobs; `work_lost_pct` | 157; 50.0 | 49; 19.3 | 35; 17.2 |
 | 48 drawn parallel jobs; `work_lost_pct` | 17; 19.6 | 4; 8.5 | 5; 8.6 |
-| 340 shapes and mixes of seeds 66301 to 66310, on `inband` and `bmc`; `misplaced_pct` | not run | 10; 2.93 | 3; 2.80 |
+| 340 shapes and mixes of seeds 66301 to 66310, on `inband` and `bmc`; `misplaced_pct` | 2; 2.57 | 10; 2.93 | 3; 2.80 |
 
 ## Still open
 
+- On real processes and a busy host, in five runs over the last two builds, these failed once each: `two-small-rises-floor-low-job` (5.8% owed, where 5.5% is allowed), `parallel-job-misses-freed-watts` and `short-parallel-jobs-keep-room`. `small-bursts-hold-start-height` failed twice.
+  `parallel-job-stalls-at-floor` and `wide-parallel-job-held-at-half` failed once and `noisy-small-step-earns-leaps` three times, all on the earlier build.
+- The second test found three more that 0.4.0 gets right, and no fix was tried. Room is too dear for sensors with a window and no error (`exact-sensors-cannot-afford-room`), and for short jobs that step down (`short-jobs-that-step-down-keep-room`).
+  Unannounced jobs that rise in stairs leap in full (`unannounced-stairs-leap-in-full`).
 - Some plain jobs that hold with no room still break `reuse` at times: 2 of 8 runs of `jobs-with-setup-hoard-room`'s on those seeds (1 of 30 on others), 3 of 24 noisy steps, 2 of 8 light starts in halls that then step, and 1 of 8 each of the bursts and of the noisy slow job beside quick nodes.
 - Parallel jobs that need little pay for room or leaps: 2 of 8 runs of `short-parallel-jobs-keep-room`'s, and 3 of 8 of one that rises twice by 150 W. With no room the second holds, but loses 28% of its work and not 5%.
 - The caution gave back part of the earlier fix. Sixteen parallel jobs of 4 nodes on `bmc` break `reuse` in 8 runs of 8, as with no room, and in none before. They lose 12% of their work, against 33% with no room.
