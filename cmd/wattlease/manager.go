@@ -40,6 +40,7 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if m.Secret, err = config.ManagerSecret(); err != nil {
 		return err
 	}
+	config.NoteKey(directory, "", m.Secret[:], 0)
 	m.Memory = directory.Guide(config.Memory("", m.Secret, 0, m.Log))
 	priority.Raise(priority.Manager)
 	return adviseOnPort(managerd.Run(ctx, m))

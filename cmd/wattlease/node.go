@@ -57,6 +57,7 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 		return err
 	}
 	first := agents.Nodes[0]
+	config.NoteKey(directory, first.Name, first.Key[:], first.Serial)
 	agents.Memory = directory.Guide(config.Memory(first.Name, first.Key, first.Serial, agents.Log))
 	isReal := func(name string) bool { return config.Sheet(name).Mode != datasheet.Simulate }
 	if c.Guard != "" || slices.ContainsFunc(names, isReal) {

@@ -149,3 +149,30 @@ func TestANewEpochNeedsItsListButAListAloneEndsNone(t *testing.T) {
 		t.Error("a misdated list shuts out a later restore")
 	}
 }
+
+func TestLiveRootsExposeARehearsalThatTheLastReleaseCached(t *testing.T) {
+	t.Setenv("CACHE_DIRECTORY", t.TempDir())
+	c := &Config{Dir: t.TempDir(), Roots: []string{"a:1", "b:1"}}
+	must(0, c.Directory().file.save(func() any { return listOf(6, 0, "a:1", "x:1") }))
+	d := c.Directory()
+	if d.Learn(listOf(5, 8, "", "b:1", "c:1"), false); !d.Lists("b:1") || d.Lists("a:1") {
+		t.Errorf("the roots are %q", d.Addresses())
+	}
+}
+
+func TestAListOutlastsARotatedKeyButNotAllNewKeys(t *testing.T) {
+	for serial, want := range map[uint64]uint64{9: 6, 0: 7} {
+		t.Setenv("CACHE_DIRECTORY", t.TempDir())
+		c := &Config{Dir: t.TempDir(), Roots: []string{"nat:1"}}
+		d := c.Directory()
+		c.NoteKey(d, "n1", []byte("old"), 0)
+		d.Learn(listOf(6, 0, "a:1"), true)
+		must(0, d.Save())
+		c.NoteKey(c.Directory(), "n1", []byte("new"), serial)
+		d = c.Directory()
+		wantRoots(t, d, "a:1", "nat:1")
+		if d.Learn(listOf(7, 0, "x:1"), false); d.Version().Epoch != want {
+			t.Errorf("with serial %d it has %+v", serial, d.Version())
+		}
+	}
+}

@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"encoding/pem"
 	"os"
 	"slices"
 	"sync"
 
+	"wattlease/internal/base/text"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
@@ -53,7 +55,28 @@ func (c *Config) Directory() *Directory {
 	if !d.file.load(&d.learned) {
 		d.learned = learned{} // the roots will tell it again
 	}
+	if l := &d.learned; l.Previous == nil && l.Index == 0 {
+		l.Previous = new(wire.RootList) // 0.4.0 kept none, and took a rehearsal's list as readily as a restore's
+	}
+	trusted, _ := text.Read(c.CAFile())                // managers and agents need not have one
+	if first, _ := pem.Decode(trusted); first != nil { // `root add` may append another
+		c.NoteKey(d, "the CA", first.Bytes, 0)
+	}
 	return d
+}
+
+// NoteKey has a directory forget its epoch if the key of that name has been replaced by one from another `init`. No rehearsal
+// has new keys, so the next list is believed. The learned addresses are still asked, since the file's may be out of date.
+func (c *Config) NoteKey(d *Directory, name string, key []byte, serial uint64) {
+	var before string
+	last, hash := cacheFile{path: c.cachePath("key", name)}, keyHash(key)
+	if last.load(&before) && before != hash && serial == 0 {
+		d.Follow(0)
+		_ = d.Save() // or the next list that it learns is saved
+	}
+	if before != hash {
+		_ = last.save(func() any { return hash }) // then no list can be kept either
+	}
 }
 
 // isListOf reports whether a list is that of a cluster file.

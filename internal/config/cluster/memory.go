@@ -25,10 +25,12 @@ func (k keptEpoch) passesTo(next keptEpoch) bool {
 	return (k.KeyHash == next.KeyHash || k.Serial < next.Serial) && shareARoot(k.Roots, next.Roots)
 }
 
+func keyHash(key []byte) string { return fmt.Sprintf("%.8x", sha256.Sum256(key)) }
+
 // Memory returns that of an agent, by its first node's name, or that of the managers, whose name is empty.
 func (c *Config) Memory(name string, key seal.Key, serial uint64, log *slog.Logger) lease.Memory {
 	file := &cacheFile{path: c.cachePath("epoch", name)}
-	own := keptEpoch{Roots: c.Roots, KeyHash: fmt.Sprintf("%.8x", sha256.Sum256(key[:])), Serial: serial}
+	own := keptEpoch{Roots: c.Roots, KeyHash: keyHash(key[:]), Serial: serial}
 	var latest atomic.Uint64
 	memory := lease.Memory{Keep: func(epoch uint64) {
 		if latest.Swap(epoch) == epoch { // another node of this process has been here

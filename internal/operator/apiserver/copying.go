@@ -28,6 +28,8 @@ const (
 	samplesGap = time.Second
 	copyWait   = 10 * time.Second
 	maxCopied  = 16 << 20
+
+	newRootWait = time.Second // its machine may well be off
 )
 
 func (s *server) isFromRoot(r *http.Request) bool {
@@ -77,16 +79,32 @@ func (s *server) serveRoots(mux *http.ServeMux) {
 	}))
 }
 
-func (s *server) fetchFromRoot(id int, path string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(s.root.Context(), copyWait)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+s.root.Find(id).Endpoint+path, nil)
+func (s *server) askRoot(ctx context.Context, endpoint, path string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+endpoint+path, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set(keyHeader, s.root.PeerKey())
 	request.Header.Set(lineageHeader, strconv.FormatUint(s.root.Replicas().Lineage, 10))
-	response, err := s.peers.RoundTrip(request)
+	return s.peers.RoundTrip(request)
+}
+
+// holdsOtherCluster reports whether a root with this cluster's keys and another's data answers at an address, as in a rehearsal.
+func (s *server) holdsOtherCluster(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), newRootWait) // a caller that hangs up must not skip the check
+	defer cancel()
+	response, err := s.askRoot(ctx, address, samplesPath)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusConflict
+}
+
+func (s *server) fetchFromRoot(id int, path string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(s.root.Context(), copyWait)
+	defer cancel()
+	response, err := s.askRoot(ctx, s.root.Find(id).Endpoint, path)
 	if err != nil {
 		return nil, err
 	}

@@ -72,6 +72,9 @@ func (s *server) checkRootChange(ctx context.Context, request *state.Request) (e
 	if refused, ok := errors.AsType[rootd.RefusedError](err); ok {
 		return problemf(api.CodeRefused, "%v", refused)
 	}
+	if request.Kind == state.AddRoot && s.holdsOtherCluster(ctx, request.To) { // managers, agents and clients would take that for a restore
+		return problemf(api.CodeRefused, "a root with another cluster's data runs at %s, perhaps from a rehearsal: stop it and empty its data directory first", request.To)
+	}
 	request.Name = strconv.Itoa(id)
 	return err
 }

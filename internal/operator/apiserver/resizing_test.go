@@ -14,6 +14,7 @@ import (
 	"wattlease/internal/root"
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/joblog"
+	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
 	"wattlease/internal/testutil/clustertest"
 )
@@ -121,5 +122,26 @@ func TestAVoterRestartsThoughTheClusterFileHasDroppedIt(t *testing.T) {
 			r.StartRoot(id)
 			r.Await("the root to take part", func(api.Status) bool { return r.Server(id).Replicas().Phase() == consensus.Trusted })
 		}
+	})
+}
+
+func TestAnAddressWithARehearsalCannotBeAdded(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		file := *r.Config
+		file.Roots = []string{clustertest.FreeAddress(t), clustertest.FreeAddress(t), clustertest.FreeAddress(t)}
+		file.Dir = t.TempDir()
+		must(0, os.CopyFS(file.Dir, os.DirFS(r.Config.Dir)))
+		must(0, filepath.WalkDir(file.Dir, func(path string, _ os.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
+		var backup []byte
+		must(0, r.Server(1).Do(t.Context(), func(_ clock.Time, first *root.Root) { backup = first.State().Snapshot() }))
+		for id := 1; id <= 3; id++ {
+			spare := must(rootd.Start(*r.Host.Root(rootd.Config{
+				Cluster: &file, ID: id, DataDir: t.TempDir(), Create: true, Backup: backup, Handler: r.Roots[1].Handler, Log: r.Log.Root(id),
+			})))
+			t.Cleanup(func() { must(0, spare.Close()) })
+		}
+		time.Sleep(5 * time.Second)
+		r.want(1, r.AdminToken, "/v1/roots/add", `{"address":"`+file.Roots[0]+`"}`, http.StatusConflict, "another cluster's data")
 	})
 }

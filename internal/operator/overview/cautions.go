@@ -221,13 +221,18 @@ func hasLowerLimit(sc *state.Schedule, watts power.Watts) bool {
 
 // cautionOfKeys is for a revocation that is repeated after a recovery, which may have lost the circuit that it names.
 func cautionOfKeys(s *state.State, r *state.Request) string {
-	if r.Kind != state.RevokeKeys || !s.Doubts.Has(state.DoubtKeys) {
-		return ""
+	unknown, advice := s.UnfinishedRevocations(r), ""
+	if r.Kind == state.RevokeKeys && s.Doubts.Has(state.DoubtKeys) {
+		unknown, advice = slices.AppendSeq(unknown, maps.Keys(s.WithoutKeys(r.Nodes))), ", so add it before you confirm"
 	}
-	unknown := slices.Sorted(maps.Keys(s.WithoutKeys(r.Nodes)))
 	if len(unknown) == 0 {
 		return ""
 	}
-	return "the roots know no node or circuit named " + api.Shorten(hostlist.Compress(unknown), 200) +
-		", so for now only nodes of those names lose their keys; those of a circuit that the recovery lost do once it is added again, so add it before you confirm"
+	slices.Sort(unknown)
+	names := api.Shorten(hostlist.Compress(slices.Compact(unknown)), 200)
+	if r.Kind != state.RevokeKeys {
+		return "the keys of " + names + " were revoked after a recovery, so the nodes there lose any key from before that, and fall to their floors"
+	}
+	return "the roots know no node or circuit named " + names +
+		", so for now only nodes of those names lose their keys; those of a circuit that the recovery lost do once it is added again" + advice
 }

@@ -33,3 +33,17 @@ func TestARepeatedRevocationSaysWhichNamesAreUnknown(t *testing.T) {
 		t.Errorf("the note is %q", note)
 	}
 }
+
+func TestARevocationThatAwaitsItsCircuitIsNamedUntilItIsFinished(t *testing.T) {
+	s := state.New()
+	s.Apply(1, state.Command{Genesis: &state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100}, Cap: 200_000, Nodes: "n[1-64]"}})
+	revoke := &state.Request{Kind: state.RevokeKeys, Nodes: "rack7"}
+	s.Doubts = state.DoubtKeys
+	s.Apply(2, state.Command{Request: revoke})
+	s.Doubts = 0
+	for _, r := range []*state.Request{revoke, {Kind: state.AddCircuit, Name: "rack7", Nodes: "n[1-8]", Watts: 30_000}} {
+		if note := Caution(s, r); !strings.Contains(note, "rack7") || !strings.Contains(note, "keys") {
+			t.Errorf("the note of %v is %q", r.Kind, note)
+		}
+	}
+}

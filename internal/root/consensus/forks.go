@@ -41,6 +41,7 @@ func (r *Replica) withdraw() {
 
 // hearOfFork takes any hello. A whole disk that has the very Membership of a fork is a part of it.
 func (r *Replica) hearOfFork(p *peer, m Message) {
+	p.outlasts = r.hasWithdrawn() && r.lineage == forkOf(m.lineage) && m.knownMembers().Index > r.membership().Index
 	if p.fork = nil; r.lineage == 0 || m.lineage != forkOf(r.lineage) {
 		return
 	}
@@ -49,6 +50,16 @@ func (r *Replica) hearOfFork(p *peer, m Message) {
 	} else {
 		p.fork = &known
 	}
+}
+
+// laterDisks returns those that this process has heard with what its fork lacks. A silent one counts too, as it may only be restarting.
+func (r *Replica) laterDisks() (set replicaSet) {
+	for _, p := range r.everyone {
+		if p.outlasts {
+			set |= 1 << p.id
+		}
+	}
+	return set
 }
 
 // inFork returns the members that have withdrawn, whose disks have no more to give than empty ones.

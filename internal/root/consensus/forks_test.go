@@ -85,3 +85,30 @@ func TestAnOlderReplicaThatSleptThroughTheSwitchIsShownAsSuch(t *testing.T) {
 		u.failf("it is shown as %v", leader.run.Status().Member(3).Phase)
 	}
 }
+
+func TestAForkOfMostMembersGivesWayToLaterDisks(t *testing.T) {
+	eachOfThree(t, func(w *world, a, b, c *host) {
+		old := map[*host]consensus.Stored{a: a.stored, b: b.stored, c: c.stored}
+		w.dropMarks()
+		w.growTo(5)
+		w.powerCut()
+		w.judge = newJudge()
+		w.run(time.Second) // for the messages under way
+		a.stored, b.stored, c.stored = old[a], old[b], old[c]
+		w.beginAftermath()
+		for _, h := range w.hosts[:3] {
+			h.start()
+		}
+		w.run(time.Second)
+		leader, _ := w.roles()
+		leader.run.RemindOfChange(laterChange)
+		w.run(time.Second)
+
+		w.startAll()
+		w.run(time.Second)
+		a.acceptLoss()
+		w.expectNoCommit(5 * time.Second)
+		w.expectWaiting(b, "roots [4 5] have later disks")
+		w.expectWaiting(w.hosts[3], "keep root 4's disk")
+	})
+}

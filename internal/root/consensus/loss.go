@@ -95,7 +95,7 @@ func (r *Replica) acceptLoss(c comparison, members []*peer) {
 // mayMissLongerLog is about a member that this replica's log does not know. That one may have
 // yet to be heard, or have just accepted the loss, in which case its invitation is on the way.
 func (r *Replica) mayMissLongerLog() bool {
-	return r.ticks < quorumTicks || slices.ContainsFunc(r.everyone, func(p *peer) bool {
+	return r.ticks < quorumTicks || r.laterDisks() != 0 || slices.ContainsFunc(r.everyone, func(p *peer) bool {
 		return p.foreign && p.quiet < missingTicks && p.lineage == r.lineage && r.last().before(p.report.Last)
 	})
 }

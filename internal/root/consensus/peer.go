@@ -20,6 +20,7 @@ type peer struct {
 
 	membership Membership  // the latest in its log, as of that hello
 	fork       *Membership // the same, if its last hello showed that it has withdrawn; see forks.go
+	outlasts   bool        // its last hello had a later Membership, in the lineage from which this replica has withdrawn
 
 	founders       replicaSet // as it has them; zero before its first message
 	resized        bool       // its last hello had a Membership

@@ -147,11 +147,11 @@ func (r *Replica) describeMembers() []Member {
 	return members
 }
 
-// shownPhase is Foreign if a majority belongs to another cluster than this replica does.
+// shownPhase is Foreign if a majority belongs to another cluster than this replica does. Those that have withdrawn are no cluster.
 func (r *Replica) shownPhase() Phase {
 	foreign := 0
 	for _, p := range r.voters {
-		if p.phase(r.ticks) == Foreign {
+		if p.phase(r.ticks) == Foreign && p.fork == nil {
 			foreign++
 		}
 	}

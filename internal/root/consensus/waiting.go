@@ -34,6 +34,9 @@ func (r *Replica) unableToTakePart(members []Member) string {
 	switch {
 	case r.ticks < r.twinUntil:
 		return fmt.Sprintf("another process has started as root %d, on this machine or another: stop one of the two", r.config.ID)
+	case r.laterDisks() != 0:
+		return fmt.Sprintf("root %d was removed or rolled back, and accepts no loss since roots %v have later disks: keep those, and retire this one or start it with an empty data directory; "+
+			"if they have been lost since, restart it", r.config.ID, r.laterDisks().ids())
 	case r.hasWithdrawn():
 		return fmt.Sprintf("root %d lacks a saved change of the roots, so it was removed or rolled back: if today's roots have their disks, start those, and replace or retire this one; "+
 			"otherwise restore a backup, or start all of these roots and give one --accept-loss", r.config.ID)
@@ -46,6 +49,8 @@ func (r *Replica) unableToTakePart(members []Member) string {
 			r.config.ID, r.founders.size(), miscounting)
 	case slices.Contains(foreign, r.config.ID):
 		return fmt.Sprintf("root %d holds another cluster's data than most roots do: stop it, and see `wattlease root replace --help`", r.config.ID)
+	case r.inFork()&setOf(foreign) != 0:
+		return fmt.Sprintf("roots %v were rolled back, and have withdrawn: keep root %d's disk, and start those with empty data directories", r.inFork().ids(), r.config.ID)
 	case len(foreign) > 0:
 		return fmt.Sprintf("roots %v hold another cluster's data than root %d: empty the data directories that are out of date", foreign, r.config.ID)
 	case len(stalled) > 0:

@@ -350,7 +350,9 @@ func (a *archive) save(n news, now int64) (refused int, _ error) {
 			c.Format = format
 		}
 		c.copyOpenPage(n.openPage, n.newEpoch)
-		c.putProofs(n.proofs)
+		if c.putProofs(n.proofs); n.newEpoch {
+			c.noteRecovery(n.resumed)
+		}
 		if n.copies != nil {
 			c.meta.put(runningKey, encode(n.copies))
 		}

@@ -60,6 +60,7 @@ type news struct {
 	proofs   proofs
 	missed   lack
 	newEpoch bool
+	resumed  int64                 // as State.Resumed
 	converts bool                  // the log had format 3
 	copies   []billing.Inheritance // of the running jobs; nil if those are not to be written
 	book     [][]byte              // of format 3, if that is to be written
@@ -104,6 +105,7 @@ func (f *follower) follow(s *state.State, now func() int64) {
 
 func (f *follower) followDraw(s *state.State) {
 	log := &s.Bills.Draw
+	f.resumed = s.Resumed()
 	for _, p := range log.Closed {
 		if p.Number > f.Last {
 			f.pages = append(f.pages, p)

@@ -23,10 +23,43 @@ func (all *proofs) add(more ...state.LimitProof) {
 			*all = proofs{}
 		}
 		key := string(binary.BigEndian.AppendUint64([]byte(proofPrefix), uint64(p.Tally.From))) + p.Tally.Name
-		if p.Tally.Span.Millis >= (*all)[key].Tally.Span.Millis {
-			(*all)[key] = p
+		(*all)[key] = fullerProof((*all)[key], p)
+	}
+}
+
+// fullerProof returns the copy that has measured more, with the earliest recovery that either knows of.
+func fullerProof(old, p state.LimitProof) state.LimitProof {
+	if p.Tally.Span.Millis < old.Tally.Span.Millis {
+		old, p = p, old
+	}
+	if old.Resumed != 0 && (p.Resumed == 0 || old.Resumed < p.Resumed) {
+		p.Resumed = old.Resumed
+	}
+	return p
+}
+
+func (c *contents) storedProofs() (stored []state.LimitProof) {
+	for key, value := range c.meta.from([]byte(proofPrefix)) {
+		if !bytes.HasPrefix(key, []byte(proofPrefix)) {
+			break
+		}
+		var p state.LimitProof
+		c.meta.read(key, value, &p)
+		stored = append(stored, p)
+	}
+	return stored
+}
+
+// noteRecovery marks the proofs from before that second. A later restore may lose the log's own record of it.
+func (c *change) noteRecovery(resumed int64) {
+	var marked proofs
+	for _, p := range c.storedProofs() {
+		if p.Open && p.Resumed == 0 && p.Tally.From/1000 < resumed {
+			p.Resumed = resumed
+			marked.add(p)
 		}
 	}
+	c.putProofs(marked)
 }
 
 // putProofs keeps as many as the log does.
@@ -36,9 +69,7 @@ func (c *change) putProofs(all proofs) {
 		if c.meta.get([]byte(key), &old) == 0 {
 			c.Proofs++
 		}
-		if p.Tally.Span.Millis >= old.Tally.Span.Millis {
-			c.meta.put([]byte(key), encode(p))
-		}
+		c.meta.put([]byte(key), encode(fullerProof(old, p)))
 	}
 	for ; c.Proofs > state.MaxSpells; c.Proofs-- {
 		oldest, _ := c.meta.Bucket.Cursor().Seek([]byte(proofPrefix))
@@ -50,16 +81,7 @@ func (c *change) putProofs(all proofs) {
 func (k *Keeper) Proofs() (sorted []state.LimitProof, _ error) {
 	var all proofs
 	k.withFollower(func(f *follower) { all = maps.Clone(f.heardProofs) })
-	err := k.view(func(c *contents) {
-		for key, value := range c.meta.from([]byte(proofPrefix)) {
-			if !bytes.HasPrefix(key, []byte(proofPrefix)) {
-				break
-			}
-			var p state.LimitProof
-			c.meta.read(key, value, &p)
-			all.add(p)
-		}
-	})
+	err := k.view(func(c *contents) { all.add(c.storedProofs()...) })
 	if err != nil {
 		return nil, err
 	}

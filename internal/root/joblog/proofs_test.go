@@ -72,3 +72,26 @@ func TestNoRecordIsWrittenBeforeTheProofsThatPrecedeIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAProofKeepsTheDateOfTheFirstRestoreAfterIt(t *testing.T) {
+	withTrio(t, func(r *trio) {
+		must(0, r.keepers[0].Load().AwaitWhole(r.t.Context()))
+		snapshot, now := r.state.Snapshot(), time.Now().Unix()
+		r.state.Schedule.Ended = []state.NamedLimit{{Name: "dr", Watts: 5000, Times: state.Times{From: now, Until: now + 3600}}}
+		tally := drawlog.Tally{Name: "dr", From: 1000 * now, Until: 1000*now + 1000, Span: drawlog.Span{Millis: 1000}}
+		r.apply(state.Command{Bills: &billing.Entry{Draw: &drawlog.Entry{Tallies: []drawlog.Tally{tally}, Until: tally.Until}}})
+		var resumed []int64
+		for range 2 {
+			time.Sleep(10 * time.Second)
+			r.restore(snapshot)
+			for i := range r.dirs {
+				r.start(i, false)
+			}
+			resumed = append(resumed, r.state.Resumed())
+		}
+		time.Sleep(10 * time.Second)
+		if got := must(r.keepers[0].Load().Proofs()); len(got) != 1 || got[0].Resumed != resumed[0] || resumed[0] == resumed[1] {
+			r.t.Errorf("after restores at %v the file has the proofs %+v", resumed, got)
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"testing/iotest"
 	"time"
 
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
@@ -174,5 +175,28 @@ func TestAnEpochGoesByTheMajoritysClocks(t *testing.T) {
 		}
 		r.start(1, 2, 3)
 		expectEpoch("an accepted loss")
+	})
+}
+
+func TestALeaderThatHasYetToApplyALossIsNoForkOfTheOldEpoch(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := startRoots(t, 3, nil)
+		r.setCap(200_000)
+		r.expectCap(200_000)
+		r.stop(2, 3)
+		survivor, held := r.servers[1], make(chan struct{})
+		later := wire.RootsVersion{Epoch: survivor.Roots().Epoch, Index: 1 << 20}
+		r.await("root 1 to follow", func() bool { return !survivor.Replicas().Leading })
+		r.do(1, func(r *root.Root) { r.Look(time.Second, func(*state.State) { <-held }) })
+		for id := 2; id <= 3; id++ {
+			c := r.configs[id]
+			c.DataDir, c.Create, c.AcceptLoss, c.Cap = t.TempDir(), false, true, 190_000
+		}
+		r.start(2, 3)
+		r.await("root 1 to be elected", func() bool { return survivor.Replicas().Leading })
+		survivor.Deliver(&wire.Hello{Roots: wire.RootsQuery{Has: later}})
+		time.Sleep(200 * time.Millisecond)
+		close(held)
+		r.expectCap(190_000)
 	})
 }

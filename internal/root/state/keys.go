@@ -76,12 +76,35 @@ func (s *State) endKey(key NodeKey) {
 	s.unusedKeys[key.Node] = true
 }
 
+// awaitsCircuit reports whether a name has been revoked that is still no node's and no circuit's.
+func (s *State) awaitsCircuit(name string) bool {
+	return s.keys[name].Unknown && s.registered(name) == nil && !s.HasFloor(name)
+}
+
+// UnfinishedRevocations returns the names in a request that have been revoked, and are still no node's and no circuit's.
+func (s *State) UnfinishedRevocations(r *Request) (names []string) {
+	note := func(name string) {
+		if s.awaitsCircuit(name) {
+			names = append(names, name)
+		}
+	}
+	switch r.Kind {
+	case RevokeKeys:
+		_ = hostlist.Each(r.Nodes, func(name []byte) { note(string(name)) }) // Apply refuses a bad list
+	case AddCircuit, ImportCircuits:
+		for _, line := range r.circuitLines() {
+			note(line.Name)
+		}
+	}
+	return names
+}
+
 // finishRevocation ends the keys of a circuit whose name was revoked before the circuit was added again. Keys that were issued since stay.
 func (s *State) finishRevocation(c *Circuit) {
-	revoked := s.keys[c.Name]
-	if !revoked.Unknown || s.registered(c.Name) != nil || s.HasFloor(c.Name) {
+	if !s.awaitsCircuit(c.Name) {
 		return
 	}
+	revoked := s.keys[c.Name]
 	revoked.Unknown = false
 	s.keys[c.Name] = revoked
 	_ = hostlist.Each(c.Nodes, func(name []byte) { // the circuit was checked

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"wattlease/internal/root/drawlog"
@@ -15,6 +16,8 @@ type LimitProof struct {
 	Tally drawlog.Tally
 	Spell NamedLimit // as it was planned then
 	Open  bool       `cbor:",omitempty"` // the spell went on after the tally
+
+	Resumed int64 `cbor:",omitempty"` // the second of the first recovery after it, once a file knows of one
 }
 
 // RecentProofs returns the proofs that the last entries may have changed. It leaves out those from before a recovery, of which a file may have more.
@@ -28,7 +31,7 @@ func (s *State) RecentProofs() (proofs []LimitProof) {
 		if spell, found := s.Schedule.spellAt(t.Name, t.From/1000); found && t.Until > t.From && t.From/1000 >= resumed {
 			open := spell.Until > (t.Until+999)/1000
 			spell.Left, spell.Rise = 0, Rise{}
-			proofs = append(proofs, LimitProof{s.Epoch, t, spell, open})
+			proofs = append(proofs, LimitProof{Epoch: s.Epoch, Tally: t, Spell: spell, Open: open})
 		}
 	}
 	return proofs
@@ -61,7 +64,7 @@ func (s *State) takeProofs(proofs []LimitProof) {
 	sc.Ended, sc.Limits = slices.Clone(sc.Ended), slices.Clone(sc.Limits)
 	for _, p := range proofs {
 		s.Bills.Draw.PutBack(p.Tally)
-		p.Spell.Until = min(p.Spell.Until, max(s.Resumed(), (p.Tally.Until+999)/1000)) // an outage ends no limit, but the recovery may
+		p.Spell.Until = min(p.Spell.Until, max(cmp.Or(p.Resumed, s.Resumed()), (p.Tally.Until+999)/1000)) // an outage ends no limit, but the recovery may
 		known, found := sc.spellAt(p.Spell.Name, p.Spell.From)
 		agrees := found && known.From == p.Spell.From && known.Watts == p.Spell.Watts &&
 			(known.Until == p.Spell.Until || p.Open && known.Until > p.Spell.Until)

@@ -47,3 +47,12 @@ func TestALimitThatWasInEffectWhenTheRootsStoppedLastsThroughTheOutage(t *testin
 		restored.wantSpells("dr", [3]int64{500, 10, until})
 	}
 }
+
+func TestALostLimitEndsAtTheFirstOfTwoRecoveries(t *testing.T) {
+	a, restored := newAsked(t), newAsked(t)
+	a.ask(limitFor("dr", 500_000, 10, 400), "")
+	proofs := a.measure("dr", 10, 20)
+	proofs[0].Resumed, restored.Bills.LastLost.Until = calendar.First+30, 1000*(calendar.First+300)
+	restored.Apply(restored.Revision+1, Command{Proofs: proofs})
+	restored.wantSpells("dr", [3]int64{500, 10, 30})
+}

@@ -2,10 +2,10 @@
 
 **Found by** an independent test of the fixes of recoveries, by a model.
 
-**How it showed.** After `--accept-loss` on a disk from before a change of roots, all roots withdrew for good, in about one run of three (`accepted-loss-withdraws`).
+**How it showed.** After `--accept-loss` on a disk from before a change of roots, all roots withdrew for good, in about one run of three (`accepted-loss-withdraws`). A later power cut did the same in three runs of three, if spare managers had caches from before the loss (`power-cut-withdraws-recovered-roots`).
 
-**Cause.** A fix lets a manager show a leader that it lacks a change of roots in its epoch. A replica leads before it has applied the recovery, so a heartbeat in that moment still matched the old epoch.
+**Cause.** A fix lets a manager show a leader that it lacks a change of roots in its epoch. A replica leads before it has applied the recovery, or replayed it after a restart, so a heartbeat in that moment still matched the old epoch.
 
 **Fix.** The check waits until the leader has applied all that came before its election.
 
-**Test.** Only the script. The moment lies between two goroutines, and no test in CI can yet hold one of them there.
+**Test.** `TestALeaderThatHasYetToApplyALossIsNoForkOfTheOldEpoch`, which holds the leader between its election and the recovery.
