@@ -80,7 +80,7 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	if inOffice && m.Summary.Renewal.Number <= e.tenure.summary.Renewal.Number {
 		return
 	}
-	if known && e.isCopy(&report) && !e.yieldsTo(now, report.Leader) {
+	if known && e.isCopy(&report) && !e.yieldsTo(now, &report) {
 		if e.heardLately(now) || e.Hall.Outside() {
 			l.stranger = stranger{m.Hall, now}
 		}
@@ -111,8 +111,10 @@ func (l *leader) sendFarewell(to netip.AddrPort, m *wire.HallSummary) {
 
 // isCopy reports whether a report is from a restored or rebuilt copy of the hall's cluster. That has no base, unlike a successor that was elected.
 func (e *enclave) isCopy(r *state.HallReport) bool {
-	return e.Fence != 0 && r.Leader != e.Manager && r.Terms.Base.Watts == 0 && e.Hall.Terms.Base.Watts != 0
+	return e.Fence != 0 && r.Leader != e.Manager && r.Terms.Base.Watts == 0 && (e.Hall.Terms.Base.Watts != 0 || e.talksAfterLeaving())
 }
+
+func (e *enclave) talksAfterLeaving() bool { return e.Hall.Terms.Left && e.Hall.Terms.Watched > 0 }
 
 // rival is a restored or rebuilt copy of a hall or a site, which has been heard since the original last was.
 type rival struct {
@@ -128,10 +130,10 @@ func (r *rival) outlasts(now clock.Time) bool {
 
 // yieldsTo takes in that a copy was heard, and reports whether it may take the hall's place. It may be a rehearsal, so the hall must
 // have fallen silent. A site that was paused or cut off has heard nobody, so the copy must also have been heard alone for a while.
-// A hall that has left still talks while it has watched nodes.
-func (e *enclave) yieldsTo(now clock.Time, other wire.Session) bool {
+func (e *enclave) yieldsTo(now clock.Time, other *state.HallReport) bool {
 	outlasted := e.tenure.rival.outlasts(now)
-	return other.Run >= e.Manager.Run && (e.Hall.Outside() && e.Hall.Terms.Watched == 0 || e.abandoned(now) && outlasted)
+	vacant := e.Hall.Outside() && (!e.talksAfterLeaving() || !other.Terms.Left)
+	return other.Leader.Run >= e.Manager.Run && (vacant || e.abandoned(now) && outlasted)
 }
 
 // lapseHalls stops counting what silent halls had beyond their bases and loans, once that has run out. A cluster

@@ -30,7 +30,8 @@ func spellsSince(sc *state.Schedule, since int64) (spells []state.NamedLimit) {
 // LimitsSince returns the first period of each limit that had not ended by a date.
 func (s *Summary) LimitsSince(date int64) (limits []drawlog.Limit) {
 	for _, l := range spellsSince(&s.Schedule, date/1000) {
-		if p, found := l.Next(date / 1000); found {
+		times := l.Simplified()
+		if p, found := times.Next(date / 1000); found {
 			ahead := state.NamedLimit{Watts: l.Watts, Ramp: l.Ramp, Times: state.Times{From: p.From, Until: p.Until}}
 			limits = append(limits, drawlog.Limit{
 				Name: l.Name, Circuit: l.Circuit, Watts: l.Watts, From: p.From * 1000, Until: min(p.Until, calendar.Last) * 1000,
@@ -61,7 +62,8 @@ func (s Stamp) DescribeLimitPeriods(q api.LimitQuery, actor string, tallies []dr
 		if cmp.Or(q.Name, l.Name) != l.Name || cmp.Or(actor, l.Actor) != l.Actor {
 			continue
 		}
-		for p, found := l.Next(since); found; p, found = l.Next(p.Until) {
+		times := l.Simplified()
+		for p, found := times.Next(since); found; p, found = times.Next(p.Until) {
 			if periods = append(periods, limitPeriod{limit: &l, Period: p}); p.Until > end/1000 {
 				break
 			}

@@ -52,7 +52,9 @@ func (s *State) planDateRuns(r *Request) (func(), *Refusal) {
 					t.allocations = append(t.allocations, allocation{had, line.Nodes})
 				}
 				if len(t.booked)+len(t.allocations) > 0 && line.Nodes != "" && len(t.numbersOf(line.Nodes)) == 0 {
-					follow = t.followElsewhere
+					follow = func(run DatedRun, period Interval, restart int64) {
+						t.followElsewhere(run, period, restart, resizedAt(r, i))
+					}
 				}
 			}
 			if i+1 < len(r.Jobs) && r.Jobs[i+1].Name == line.Name {

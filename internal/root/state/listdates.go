@@ -92,8 +92,6 @@ func (d *listDater) dateJob(id string) {
 	}
 	t.endAtRequeue(d.requeued[id].At, began)
 	waited, wasSuspended := d.wasSuspended[id]
-	// A scheduler that gives totals has none for a job that it has requeued. One that was still suspended by hand is then held.
-	mayHaveResumed := waited.Ran == 0 || waited.Held > endedBehind && (!d.endedHeld[id] || d.requeued[id].HeldAnew)
 	switch {
 	case notes.Ran[id] != 0 && t.mayBeElsewhere(began) && !d.hasAll(d.requeued[id].Line.Nodes):
 	case notes.Ran[id] != 0:
@@ -104,12 +102,18 @@ func (d *listDater) dateJob(id string) {
 		}
 	case wasSuspended && t.runsNow(): // it has been resumed at some time since
 		t.fillUndated(between(d.last.At, until), true)
-	case wasSuspended && mayHaveResumed && (end != 0 || waited.Ended != 0): // it may have run until its end
+	case wasSuspended && d.mayHaveResumed(id) && (end != 0 || waited.Ended != 0): // it may have run until its end
 		t.fillUndated(between(d.last.At, min(until, cmp.Or(waited.Ended, until))), true)
 	case !wasSuspended && d.endedHeld[id]: // it may have been suspended at any time since the last list
 		t.undate(between(max(d.last.At, d.RunsKnownSince()), until))
 	}
 	t.save()
+}
+
+// mayHaveResumed takes a job that was suspended. A scheduler that gives totals has none for a job that it has requeued. One that was still suspended by hand is then held.
+func (d *listDater) mayHaveResumed(id string) bool {
+	waited := d.wasSuspended[id]
+	return waited.Ran == 0 || waited.Held > endedBehind && (!d.endedHeld[id] || d.requeued[id].HeldAnew)
 }
 
 // applyEnd ends a run at the list's date, and returns the latest time at which the job may have run.

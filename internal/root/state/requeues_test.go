@@ -96,7 +96,7 @@ func TestAResizeCountsThoughItsRowHasTheEndOfALaterRun(t *testing.T) {
 }
 
 func TestARunElsewhereEndsTheJobButTakesNothingFromARunThatBeganWithIt(t *testing.T) {
-	for started, want := range map[float64]string{10: "10-30", 20: "10-20"} {
+	for started, want := range map[float64]string{5: "10-30", 10: "10-30", 20: "10-20"} {
 		d := newDated(t)
 		d.start(10)
 		d.end(50)
@@ -115,4 +115,13 @@ func TestASuspendedRunThatCanOnlyHaveBeenHereIsAdded(t *testing.T) {
 	notes.Requeued = []Requeue{{Line: seven, At: atSecond(14)}}
 	d.do(60, Request{Kind: ReconcileJobs, Notes: notes})
 	d.want("10-14 20-50[20-50]")
+}
+
+func TestAJobThatShrinksOutAtOncePaysNoLonger(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	runs := []DatedRun{{Started: atSecond(10), Ended: atSecond(11)}, {Started: atSecond(11)}}
+	d.list(50, "", 0, 0, 0)
+	d.do(60, Request{Kind: DateRuns, Jobs: []ListedJob{seven, {Name: "7", Nodes: "other"}}, Notes: ListNotes{Dates: &Dates{Period: between(atSecond(1), atSecond(60)), Runs: runs}}})
+	d.want("10-11")
 }

@@ -99,7 +99,7 @@ func (t *timeline) saveAllocations() {
 }
 
 // followElsewhere is follow for a run that has no registered node, as when a job has shrunk out of this hall. One on nodes that have since been removed stands as it is.
-func (t *timeline) followElsewhere(run DatedRun, period Interval, restart int64) {
+func (t *timeline) followElsewhere(run DatedRun, period Interval, restart int64, resized bool) {
 	names, _ := expand(t.line.Nodes) // a list that cannot be read names no node
 	slices.Sort(names)
 	for _, booked := range t.state.Bills.RunsOf(t.line.Name) {
@@ -115,7 +115,10 @@ func (t *timeline) followElsewhere(run DatedRun, period Interval, restart int64)
 		t.end(end, restart)
 	}
 	// squeue gives a job's last nodes with its first start, which says nothing of when it left.
-	if i := startingAt(t.booked, t.asStart(from)); i < 0 || t.booked[i].resumed {
+	beganHere := func(booked stretch) bool {
+		return !booked.resumed && t.asStart(from) <= booked.From && booked.From < end
+	}
+	if resized || !slices.ContainsFunc(t.booked, beganHere) {
 		t.cut(between(t.asEnd(from), end))
 	}
 }

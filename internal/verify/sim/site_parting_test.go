@@ -94,8 +94,9 @@ func TestASiteLendsAgainAfterItAndAHallThatHadLeftWereRestored(t *testing.T) {
 func TestACopyDoesNotDeposeAHallThatHasLeftAndStillTalks(t *testing.T) {
 	s := newSiteScript(t, "ideal", 0)
 	s.partWithWatchedNode()
+	s.restoreEast(s.east.log.state.Snapshot())
 	before, other := s.log.state.Enclave(s.east.name).Manager, s.copyOfEast()
-	(&storm{checker: &checker{world: other}}).restore(s.east.log.state.Snapshot(), 4*highest)
+	(&storm{checker: &checker{world: other}}).restore(s.east.log.state.Snapshot(), hallBase)
 	other.nodes[0].start()
 	s.wait(20 * time.Second)
 	for _, kind := range confirmations {
@@ -129,5 +130,14 @@ func TestTheLastWordOfAHallThatHasLeftHasNoGuessedFloors(t *testing.T) {
 	s.until("the hall says no more", func() bool { return s.east.log.state.Tie == nil })
 	if floors := s.eastsTerms().Floors; floors > hallBase {
 		t.Fatalf("the site keeps floors of %v", floors)
+	}
+}
+
+func TestAHallThatLeftWithAWatchedNodeJoinsAgainAtOnce(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.partWithWatchedNode()
+	s.east.ask(state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.east.name)})
+	if s.wait(2 * time.Second); s.eastsTerms().Left {
+		t.Fatal("the site turns it away")
 	}
 }

@@ -10,7 +10,7 @@
 | `draw before` was `?` after `limit set` | Only the first period had it | A period takes it from those that it follows without a break | `TestAChangedLimitKeepsItsDrawBefore` |
 | A limit that was never passed was "met after 35s" | Its start was unmeasured | It says "at most" | `TestALimitThatWasNotMeasuredAtFirstIsNotCalledLate` |
 | `job check` said that nodes fit which `node on` would refuse | It saw no limit beyond `--for` | It tests their floors against all coming limits | `TestAJobDoesNotFitNodesThatCouldNotBeSwitchedOn` |
-| A limit with `--days mon-sun` listed an end in 15 days | Periods are worked out for two weeks | It is described as one period. Saving it with no days was tried first, and an independent test, by a model, found that it then stopped repeating when it was given hours (`every-day-limit-stops-repeating`) | `TestALimitForAllSevenDaysRepeatsAndHasNoEnd` |
+| A limit with `--days mon-sun` listed an end in 15 days | Periods are worked out for two weeks | It is described as one period, by `limit show` too (`every-day-limit-shows-an-early-end`). Saving it with no days was tried first, and an independent test, by a model, found that it then stopped repeating when it was given hours (`every-day-limit-stops-repeating`) | `TestALimitForAllSevenDaysRepeatsAndHasNoEnd` |
 | Two managers with one id halved the draw by priority | Their words were kept by id | They are kept by run | `TestTwoManagersWithOneIDBothCount` |
 | `plan` gave 20% too many hours capped | A step went on after the last job had ended | It ends then | `TestAShortJobOnAnEmptyMachineIsCappedOnlyWhileItRuns` |
 | `plan` took `all_nodes_energy_kWh` for one node's | Any name with `node` was | Not with `all`, `sum` or `total`, unless it has `per` | `TestAQueueHasItsJobsWaitsAndMeasuredPower` |
