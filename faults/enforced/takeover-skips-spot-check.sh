@@ -1,7 +1,7 @@
 #!/bin/bash
 # As overdraw-in-a-long-dip, but the manager is restarted in the dip, 2 s before the cap is lowered. HOW=max and HOW=job restart nothing, and lower the nodes' or their job's maximum instead.
-# Right (device.md: "a spot check on each node that has drawn more than its new setting"): it waits and exits 5. CONTROL=1 only lowers the cap.
-# Wrong: only the old manager knew what the nodes had drawn. 150kW is "enforced" at once, and the job then draws 198kW.
+# Right (S4, C26): it waits and exits 5. CONTROL=1 only lowers the cap.
+# Wrong: no cut tests the devices. 150kW is "enforced" at once, and the job then draws 198kW.
 # shellcheck source=/dev/null
 source "$(dirname "$0")/../lib/lib.sh"
 manager() { bg manager "$WL" manager --id 1 --listen "$NET.10:0"; }

@@ -41,10 +41,9 @@ type enclave struct {
 	questions  questions
 	summing    summing
 	lapses     lapses
-	unproven   uint64 // as in wire.Summary
-	doubted    int    // about how many nodes have such a cut
-	proving    bool   // as in wire.Offer
-	checks     spotChecks
+	unproven   uint64  // as in wire.Summary
+	doubted    int     // about how many nodes have such a cut
+	proving    bool    // as in wire.Offer
 	lossShare  float64 // of its recent grants
 
 	summary     wire.Summary // the last one sent
@@ -76,7 +75,6 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	}
 	e.ramp.band = o.Band
 	e.setRampRate(now, o.Ramp)
-	e.hearOfLowering(now, o.Lowering)
 	e.level, e.proving, e.tight, e.quick = o.Level, o.Proving, o.Tight, o.Quick
 	e.followOffer(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce})
 	e.forgetStalePaces(now)

@@ -200,7 +200,6 @@ func (e *enclave) cut(now clock.Time) {
 			e.reshared.remove(n.rosterPlace)
 		}
 		if n.sharing && !waits {
-			n.beginSpotCheck(now)
 			n.lease.Lower(n.share())
 		}
 		n.awaitRoom(now)

@@ -131,9 +131,6 @@ func (e *enclave) admit(n *member, m wire.Member) {
 // dismiss forgets a node that this manager has released.
 func (e *enclave) dismiss(n *member) {
 	n.lease.Dismiss()
-	if n.check.setting != 0 {
-		e.checks.open--
-	}
 	n.tallies.dismissed = true
 	n.setWorth(0)
 	e.manager.forget(n)

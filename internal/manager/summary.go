@@ -44,7 +44,6 @@ func (e *enclave) summarize(now clock.Time) {
 		totals, e.lastFull = e.totals(now), now
 		e.reportPaces()
 		e.gatherEvidence(now)
-		e.awaitSpotChecks(now)
 	}
 	uses := last.Uses[:0]
 	for _, l := range limits {

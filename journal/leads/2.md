@@ -9,7 +9,7 @@
 | Nothing is set aside for an overdraw if several strays share a name | Only read. Each stray's overdraw is now recorded under its own ID |
 | An abandoned job notice, `limit remove` or `floor set` lands late | Only read. The deadline is checked on the path that they share with `cap set`, and `late-raise-undoes-lowering` passes |
 | The cap is called enforced for about 4 s after a reboot into watching | [Fixed](../bugs/enforced/reboot-into-watching.md) |
-| A change is called enforced over a device whose cut a raise undid | Not tried. A lowering now [tests nodes in a dip](../bugs/enforced/overdraw-in-a-long-dip.md) |
+| A change is called enforced over a device whose cut a raise undid | Not tried. A related bug is [open](../bugs/enforced/overdraw-in-a-long-dip.md) |
 | The guard's unit cannot write to another `--originals` | Only read. That is still so, and the manual says to add `ReadWritePaths=` |
 | `check` says nothing of an accelerator with no driver | Did not reproduce: `TestAnAcceleratorThatNoDriverServesIsNamed` passes. By reading, one of the VGA class is still left out |
 | A display GPU hides a missing one | Did not reproduce: `TestADisplayGPUHidesNoMissingComputeGPU` passes |

@@ -6,7 +6,7 @@
 
 **Cause.** Every new setting was above the dip, so no cut tested a device. We had [concluded](slight-overdraw.md) that no fix was possible, but that holds only for waiting.
 
-**Fix.** The leader tells managers of a lowering. A manager sets a node a little under its present draw if it has drawn more than its setting since it was last seen held back. A sound device shows that cut in one reading. A stuck one is overdrawn, and the lowering waits as for any other.
+**Still open.** This fix, a *spot check*, passed the script and was undone. The leader tells managers of a lowering. A manager sets a node a little under its present draw if it has drawn more than its setting since it was last seen held back. A sound device shows that cut in one reading. A stuck one is overdrawn, and the lowering waits as for any other.
 
 | Attempt | Result |
 |---|---|
@@ -14,10 +14,6 @@
 | Take any node under its share for dipped | After a takeover, busy nodes that were about to be raised were cut by 290 W. The reading must now be under the setting that it was taken at |
 | Go by the peaks that this manager has seen, and only for caps and limits | An independent test, by a model, passed the cap after a takeover, and passed lowered maximums (`takeover-skips-spot-check`). A new member now counts as having drawn its highest setting, and maximums bring checks too |
 
-**Cost.** Such a node loses at least 4% of its draw until its sensor has shown that, which takes about 3 s on `bmc`. Offers gain a flag, which managers of 0.4.0 ignore.
+**Why it was undone.** With no fault at all, [it stalled parallel jobs](../sharing/spot-check-stalls-parallel-job.md). This bug needs broken devices.
 
-**What is left.** Nothing can test a node that idles at its floor. No check is made under a ramp.
-
-**Tests.** `TestALongDipHidesNoStuckDeviceFromALowering`, `TestASpotCheckCostsASoundNodeLittleAndEnds`; script `overdraw-in-a-long-dip`.
-
-An independent test, by a model, then found that a check can stall a parallel job (`spot-check-stalls-parallel-job`). That is still open, and no fix was tried.
+**Tests.** Scripts `overdraw-in-a-long-dip` and `takeover-skips-spot-check`, which are expected to fail.

@@ -23,7 +23,7 @@ that shows the node held at its setting confirms it (`TestADipAsACutLandsDoesNot
 | 0.5 s, and any reading at the setting counts as held | 0.45 s | 0.67 s | Misses slight dips, which the setting follows exactly |
 | 1 s, but only up to the node's present want | 0.40 s | 0.62 s | Misses most dips, as the want falls with them |
 
-**What is left.** A longer dip still confirmed a cut. No wait mends that, but [a spot check](overdraw-in-a-long-dip.md) does.
+**What is left.** A longer dip still confirmed a cut. No wait mends that, and [a spot check](overdraw-in-a-long-dip.md) did more harm than good.
 
 **A wrong suspect.** With this fix, seed 71 missed `reuse` on a sensor with a 2% error and a window of 1 s. The fix only lengthened a move there. The miss was the estimator's,
 and went with the fixes for [guesses that overshot](../sharing/guesses-overshoot.md): with only those added, the same seed passes.
