@@ -38,3 +38,21 @@ func TestASiteRenewsALoanWithoutALookAtItsState(t *testing.T) {
 		t.Errorf("the offer is %+v", sent)
 	}
 }
+
+func TestACopyDoesNotDeposeAHallThatHasLeftAndStillTalks(t *testing.T) {
+	for _, base := range []power.Watts{3000, 0} { // a hall that was itself restored has none
+		d := newDeskFor(state.Genesis{IsSite: true, Cap: 10_000})
+		d.save(state.Request{Kind: state.AddHall, Name: "a", Watts: 3000})
+		id := wire.HallID{Hall: "a", Serial: d.state.Enclave("a").Hall.Serial}
+		tell := func(run uint64, base power.Watts) {
+			summary := wire.Summary{Tenure: wire.Tenure{Session: wire.Session{Manager: 7, Run: run}}, Renewal: wire.Renewal{Number: 1}}
+			terms := wire.HallTerms{Base: wire.Base{Watts: base}, Left: true, Watched: 1}
+			d.Receive(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &wire.HallSummary{HallID: id, Terms: terms, Summary: summary})
+			d.wait(2 * sweep)
+		}
+		tell(5, base)
+		if tell(6, 0); d.state.Enclave("a").Manager.Run != 5 {
+			t.Errorf("with a base of %v, the site follows %+v", base, d.state.Enclave("a").Manager)
+		}
+	}
+}

@@ -31,3 +31,4 @@
 - [A hall's ticket could be read by all](ticket-file-open-to-all.md)
 - [One agent floored a new cluster](one-agent-floors-new-cluster.md)
 - [An import could repeat a padded row without bound](padded-row-is-joined-without-bound.md)
+- [A lost circuit's revocation went unsaid](lost-circuit-revokes-unsaid.md)

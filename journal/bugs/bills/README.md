@@ -100,3 +100,29 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A frozen part discredited a sound meter](frozen-part-discredits-the-meter.md)
 - [A restore shrank the record of a job that had grown](restore-shrinks-grown-record.md)
 - [Roots that resumed without a dead one did not switch formats](without-does-not-switch.md)
+- [A job whose first run had no time counted as none](changed-job-counts-as-none.md)
+- [Clearing a job away billed it if it had ended in the outage](clearing-bills-job-ended-in-outage.md)
+- [A file's copy was billed past its run's end](copy-outlasts-its-run.md)
+- [Late and divided counts missed the peak](counts-miss-the-peak.md)
+- [A job that was crowded off a node lost its bill there](crowded-jobs-lose-their-bills.md)
+- [A crowded job paid for nodes that it had given up](crowded-then-shrunk-pays-for-freed-nodes.md)
+- [A dated run paid for time that a kept record had](dated-run-overlaps-kept-record.md)
+- [An end with a reason wipes energy that was shown](end-with-reason-wipes-shown-energy.md)
+- [A meter that froze at a likely value was believed](frozen-meter-believed.md)
+- [A job between two restores was never billed](job-between-restores-is-never-billed.md)
+- [A job that was requeued to another hall paid in its old one](job-requeued-elsewhere-pays-in-old-hall.md)
+- [A job that had shrunk out of a hall went on paying there](job-shrunk-out-of-hall-pays-on.md)
+- [A kept record was cut at its mean draw, with no gap](kept-record-cut-at-its-mean.md)
+- [A job that shrank out of a hall lost its bill there after a late notice](late-notice-then-shrunk-wipes-bill.md)
+- [A job newer than the backup had a gap until the first list](new-job-waits-for-first-list.md)
+- [The roots' records from 0.3.0 differed](old-records-differ.md)
+- [After a restore, `job end` has two meanings](one-call-two-meanings.md)
+- [A second run with a suspension was in no record](requeued-and-suspended-run-unbilled.md)
+- [A restore dropped energy that a list had vouched for](restore-drops-listed-energy.md)
+- [A restore forgot a step of the clocks after its backup](restore-forgets-late-clock-step.md)
+- [A job that was resumed and then shrank out of a hall pays there](resumed-then-shrunk-pays-in-old-hall.md)
+- [The queue after a run in another hall was billed](run-in-other-hall-bills-the-queue.md)
+- [A second restore stretches a lost limit](second-restore-stretches-lost-limit.md)
+- [Shrinking out of a hall wiped the bill there](shrunk-out-of-hall-wipes-bill.md)
+- [A job that left a hall pays there after a suspension](shrunk-then-suspended-pays-in-old-hall.md)
+- [A lagging root could pass for a source of records](snapshot-during-a-copy.md)

@@ -65,3 +65,10 @@
 - [A failed sensor kept a node overdrawn](failed-sensor-keeps-a-node-overdrawn.md)
 - [A restart ended a trial](restart-ends-a-trial.md)
 - [Silence ended a trial](silence-ends-a-trial.md)
+- [A cap was saved that left no room for a saved floor](cap-leaves-no-room-for-a-raise.md)
+- [Trials had gaps](gaps-in-trials.md)
+- [`node on` was enforced with a floor unreserved](node-on-skips-a-raised-floor.md)
+- [A long dip hid stuck devices from a lowering](overdraw-in-a-long-dip.md)
+- [A reboot into watching left the cap enforced for seconds](reboot-into-watching.md)
+- [A trial that nothing can end strands watts](trial-strands-watts.md)
+- [A sound node went on trial after a hang](woken-node-goes-on-trial.md)

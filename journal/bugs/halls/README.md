@@ -61,3 +61,12 @@
 - [A hall that had left put an overdraw on its site's record for good](parted-hall-disobeys-for-ever.md)
 - [A hall's returning roots cut the nodes that had kept their settings](returning-hall-cuts-keeping-nodes.md)
 - [A restored site held needless elections](site-restore-blames-its-roots.md)
+- [A restored hall made a sound site change its leader](hall-restore-blames-site-roots.md)
+- [A site kept the guessed floors of a hall that had left](left-hall-keeps-guessed-floors.md)
+- [A watched node counted as capped before its sensor had spoken](parted-hall-skips-its-sensors.md)
+- [A hall's leader cut `keep` nodes when it woke](paused-hall-floors-keeping-nodes.md)
+- [A rehearsal took the place of a live hall that had left](rehearsal-deposes-a-left-hall.md)
+- [A restore made a hall that had left stay watched at its site](restored-hall-stays-watched.md)
+- [Switching watched nodes off ended a left hall's watching](switched-off-nodes-end-watching.md)
+- [A restored site waited for ever for a restored hall that had left](two-restores-stop-all-loans.md)
+- [A hall's unused base reaches nobody](unused-base-breaks-reuse.md)

@@ -26,3 +26,6 @@
 - [The audit owed a job in lockstep watts that it had declined](audit-fails-lockstep-rack.md)
 - [The watch of a hall counted other halls' devices](watch-counts-other-halls.md)
 - [The watch called kept settings broken](watch-fails-kept-settings.md)
+- [The auditor took a job's lead for watts that it was owed](audit-owes-lockstep-lead.md)
+- [`plan` took a node's total power for its job's](plan-takes-a-nodes-total-for-the-jobs.md)
+- [The watch of a hall went on counting nodes that had moved to another](watch-counts-node-that-changed-halls.md)

@@ -34,3 +34,7 @@
 - [A roster floored a late manager's enclave](roster-floors-a-late-enclave.md)
 - [A short queue lost the same pages of every roster](roster-tail-always-lost.md)
 - [A takeover floored nodes that keep their settings](takeover-floors-keeping-nodes.md)
+- [A grant that crossed a renewal put off the next](crossed-grant-delays-renewal.md)
+- [Under loss, job notices kept a roster from arriving](roster-never-adds-up.md)
+- [The roots' return cut keeping nodes beside a shared circuit](woken-roots-floor-keeping-nodes.md)
+- [A word to fall renewed a lease](word-to-fall-renews-a-lease.md)

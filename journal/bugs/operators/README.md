@@ -56,3 +56,13 @@
 - [`limit show` hid one excess, and invented others](proofs-of-limits.md)
 - [A restore lost the proof of a limit](restore-loses-proof-of-limit.md)
 - [A takeover left a second unmeasured](takeover-leaves-power-unmeasured.md)
+- [A job's new range clashed with its own old one](array-range-clashes-with-itself.md)
+- [A fallback that was not yet due counted as an excess](early-fallback-counts-as-over.md)
+- [`job check` passed nodes that could not be switched on](job-check-passes-refused-nodes.md)
+- [The history said that `keep` nodes fell](keeping-nodes-said-to-fall.md)
+- [A change of zone, or a limit's first daily hours, cut its last night short](last-night-is-cut-short.md)
+- [Floors that waited to be levelled blocked a higher cap](levelled-floors-block-the-cap.md)
+- [`node add` of a circuit left its removed nodes out](node-add-skips-removed-rack.md)
+- [A preview missed the later hours and days of a repeating limit](preview-misses-later-hours.md)
+- [Small wrong answers of previews, proofs and plans](suspected-wrong-answers.md)
+- [The date 0001-01-01 was taken for none](usage-ignores-the-first-date.md)

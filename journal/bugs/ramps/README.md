@@ -33,3 +33,4 @@
 - [Two gaps in the fix that keeps rises and baselines](rise-keeps-a-name.md)
 - [Dips shorter than a sensor's window swing past a band (open)](short-dips-swing-past-band.md)
 - [A new manager took a cap's cut for a dip](takeover-slows-a-steady-job.md)
+- [Under a ramp, `keep` nodes dip when the roots return](ramp-cuts-keeping-nodes-at-return.md)

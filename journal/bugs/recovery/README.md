@@ -65,3 +65,13 @@
 - [A rehearsal took a client's lowering](rehearsal-takes-a-clients-lowering.md)
 - [A removed root completed a rollback (partly open)](removed-root-completes-a-rollback.md)
 - [The history shrank a restore's fall](restore-shrinks-its-fall.md)
+- [Roots withdrew just after an accepted loss](accepted-loss-withdraws.md)
+- [A mark that was copied back twice made whole disks count as lost](mark-copied-back-twice-loses-disks.md)
+- [A new root's machine brought its rehearsal along](new-root-brings-its-rehearsal.md)
+- [A cache of 0.4.0 shut a client out](old-cache-shuts-client-out.md)
+- [An earlier crash lost a limit's proof from the file](old-crash-loses-proof-of-limit.md)
+- [A rehearsal on a retired root won after a restore or an upgrade](rehearsal-after-restore.md)
+- [A replaced root's file lacked the limits' proofs](replaced-roots-lose-proof-of-limit.md)
+- [Rolled-back roots blamed the manager](rolled-back-roots-blame-manager.md)
+- [A restore ended a limit when the roots had stopped](second-restore-shortens-proof.md)
+- [A second restore stretched a lost limit](second-restore-stretches-lost-limit.md)

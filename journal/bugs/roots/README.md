@@ -50,3 +50,14 @@
 - [Roots that moved back stranded the agents](roots-moved-back-strand-agents.md)
 - [An edit of the cluster file lost a list, or went unseen](edits-of-the-cluster-file.md)
 - [A root's other address crashed a client, or listed it twice](other-addresses-confuse-clients.md)
+- [A bug in the bills would have stopped every root](bug-in-the-book-stops-all-roots.md)
+- [Machines behind NAT lost some of their roots](mixed-addresses-floor-nodes.md)
+- [A cluster with new keys passed for a rehearsal](new-keys-pass-for-a-rehearsal.md)
+- [Charging `node on` for waiting jobs made it fail](node-on-is-charged-too-little.md)
+- [A root from an old image refused all the others](old-image-blocks-power-on.md)
+- [0.4.0 opened data that had switched to format 5](old-root-opens-switched-data.md)
+- [The first entry after a long outage held up the heartbeats](outage-is-long-work.md)
+- [Behind NAT, `root list` called a waiting root missing](root-list-behind-nat-misses-waiting-roots.md)
+- [A root that was shut out passed for a follower](shut-out-root-passes-for-a-follower.md)
+- [A root advised `--without` during a plain restart](ticket-brings-wrong-advice.md)
+- [Withdrawn roots outvoted the only later disks](withdrawn-roots-outvote-later-disks.md)

@@ -35,3 +35,12 @@
 - [Nodes of an unannounced job waited a minute for watts that nobody used](unannounced-job-waits-a-minute.md)
 - [A later maximum broke a minimum](later-maximum-breaks-a-minimum.md)
 - [Room for parallel jobs took too much from other nodes](room-takes-too-much.md)
+- [A job that warmed up was cut before it got going](backfill-strands-watts.md)
+- [The raised floors of hung nodes counted twice](floor-of-hung-nodes-counts-twice.md)
+- [A low job gets none of the last 0.6% of the cap (open)](low-job-on-crumbs.md)
+- [A lowered share kept a node under its highest setting for good](lowered-share-caps-node.md)
+- [A restart of idle nodes' agents took a low job to its floor](restarted-agents-floor-a-low-job.md)
+- [Peaks of 10 ms in step with the sensor are cut off (open)](reuse-on-brief-peaks.md)
+- [Jobs that dip for uneven times leave too much owed (open)](reuse-on-stragglers.md)
+- [Jobs that do not wait were given the room of those that do](room-for-jobs-that-do-not-wait.md)
+- [Half way through an upgrade, a job in lockstep fell to its floors](upgrade-floors-lockstep-job.md)

@@ -40,3 +40,8 @@
 - [Some resizes got the wrong date](resizes-misdated.md)
 - [A run was split when its user's number became a name](number-then-name-splits-job.md)
 - [Requeueing a finished job invented a run](rerun-invents-a-run.md)
+- [A requeue over an hour after the end invented a run](late-requeue-invents-a-run.md)
+- [An old requeue cut a job's last day](old-requeue-cuts-last-day.md)
+- [A requeue in an outage billed the time in the queue](requeue-in-outage-bills-the-queue.md)
+- [A restored cluster with a silent root lost every notice of the hook](restored-cluster-loses-hooks.md)
+- [A job that shrank and was requeued paid for all its nodes](shrunk-then-requeued-pays-for-freed-nodes.md)
