@@ -70,6 +70,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [root-marks](root-marks.md) | How does a root know that its disk is intact? |
 | | [root-tickets](root-tickets.md) | When may a restarted root vote at once? |
 | | [root-resizing](root-resizing.md) | How are roots added and removed while the cluster runs? |
+| | [roots-directory](roots-directory.md) | Which roots does a manager, agent or client believe? |
 | | [formats](formats.md) | How do the log's rules change while roots run? |
 | | [root-loss](root-loss.md) | How do the roots go on after most disks are lost? |
 | | [root-elections](root-elections.md) | How is a leader replaced fast, and only when needed? |
@@ -136,6 +137,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [promise-check-fixes](promise-check-fixes.md) | Do they after the fixes, with failing disks and rolled-back machines? |
 | | [promise-check-roots](promise-check-roots.md) | Do they while roots restart, join and leave? |
 | | [promise-check-halls](promise-check-halls.md) | Do they at a site with halls? |
+| | [reviewed-checks](reviewed-checks.md) | Are the tests and checkers that fixes changed as strict as before? |
 
 ## Bugs
 
@@ -156,3 +158,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix, its tes
 | [slurm](bugs/slurm) | Slurm |
 | [operators](bugs/operators) | What operators are told |
 | [lab](bugs/lab) | The lab, the auditor and the tests |
+
+## Leads
+
+These say what became of bugs that were only suspected: in [saved data](leads/1.md), [the cap](leads/2.md), [halls](leads/3.md), [bills](leads/bills.md),
+[falls and access](leads/falls.md), [reuse](leads/6.md), [answers](leads/7.md) and [checks](leads/checks.md).
