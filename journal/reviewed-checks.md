@@ -13,6 +13,8 @@ They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Ad
 | `train`: networks are scored with `NoRoom` | The networks face the bound and workload of 0.4.0. With room, the slow one loses 0.956 of an untrained one's loss, against a bound of 0.95. That is a score, and no promise |
 | `TestSwitchingANodeOnIsChargedForTheJobsThatWaitForNodes` is gone | It went with [a fix that was undone](bugs/roots/node-on-is-charged-too-little.md). 0.4.0 had neither |
 | promises.md: "A floor that is raised while its node hangs … is reserved only when the node answers" | It also weakened `node on`, which is [mended](bugs/enforced/node-on-skips-a-raised-floor.md) |
+| `TestACopyDoesNotDeposeAHallThatHasLeftAndStillTalks` swapped its case for another, and then became a test of the leader alone | The simulator plays both cases again, beside that test |
+| `spotchecks_test.go` is gone, and promises.md says that no sensor vouches for a node that wants less than its setting | They went with a fix that was undone. 0.4.0 had no such sentence, so it describes an open bug. `overdraw-in-a-long-dip` and `takeover-skips-spot-check` still demand the right answer |
 | The manual lets a trial strand watts, lets room break `reuse` on 2 of 55 `bmc` machines, and says that a dead root stops bills in an upgrade from 0.3.0 | Each describes a bug, and fixes none |
 
 ## As strict, or stricter
@@ -33,6 +35,6 @@ They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Ad
 | `removed-hall-stalls-node-off` uses real processes in place of a seed | `removed-hall-stalls-replaced-nodes` has the rest of the seed's story. Both were run: wrong on 0.4.0, and right now |
 | `cluster/{cache,edits,roots}_test.go`, `client/rehearsal_test.go` | A removed address may be asked, and must not be believed. They try more cached lists |
 | `TestALimitForAllSevenDaysHasNoEnd` | `TestALimitForAllSevenDaysRepeatsAndHasNoEnd` took its place, at the API |
-| `consensus/loss_test.go`, `spotchecks_test.go`, `repeated-revocation-misses-circuit` | More cases, or fewer accepted answers |
+| `consensus/loss_test.go`, `requeues_test.go`, `repeated-revocation-misses-circuit` | More cases, or fewer accepted answers |
 | Three scripts in `faults/machines` wait until both nodes are above their floors | Only the set-up changed |
-| Two rules of `cmd/simulate`; `aliases_test.go`, `datagram/roots_test.go`, `pace_test.go` | They follow the source, and assert the same |
+| Two rules of `cmd/simulate`; `aliases_test.go`, `manager/roster_test.go`, `datagram/roots_test.go`, `pace_test.go` | They follow the source, and assert the same |

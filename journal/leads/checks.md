@@ -5,7 +5,7 @@
 | Suspicion | Outcome |
 |---|---|
 | The audit lets any unhealthy time excuse a late lowering on nodes with holds | Narrowed. Only a hang counts, for as long as the hold lasts. With `keep`, so do the node's own silence and an outage of its own hall (`TestOnlyAFaultThatKeepsSettingsExcusesALateLowering`). 1,500 drawn scenarios with a lowering and one or two faults pass in the simulator |
-| With holds, the simulator's excuse after a restore has no bound, and switches off the check of named limits | Narrowed. It must have ended when the machine is to have been found, and limits are checked whatever it says. No seed had drawn both a hold and a named limit; those from 440,000,000,000 do. Running 3,000 seeds with holds also found [four](../bugs/enforced/woken-node-goes-on-trial.md) [bugs](../bugs/enforced/node-on-skips-a-raised-floor.md), now [all](../bugs/enforced/cap-leaves-no-room-for-a-raise.md) [fixed](../bugs/leases/word-to-fall-renews-a-lease.md) |
+| With holds, the simulator's excuse after a restore has no bound, and switches off the check of named limits | Narrowed. It must have ended when the machine is to have been found, and limits are checked whatever it says. No seed had drawn both a hold and a named limit; those from 440,000,000,000 do. Of 3,000, one misses `reuse`, beside a device on trial. Running 3,000 seeds with holds also found [four](../bugs/enforced/woken-node-goes-on-trial.md) [bugs](../bugs/enforced/node-on-skips-a-raised-floor.md), now [all](../bugs/enforced/cap-leaves-no-room-for-a-raise.md) [fixed](../bugs/leases/word-to-fall-renews-a-lease.md) |
 | A simulated node hangs only as long as its hold allows, and the operator power-cycles a stuck copy | Only read. The first is the promise's assumption. The second hides the open `renumbered-held-node-stays-at-floor` |
 | A refitted or a forgotten machine is not counted | Only read. Both lie within the assumption that operators say what is powered, and end once the machine is heard |
 | One synchronous job switches off the first rule of `reuse` | Only read. That had been [narrowed](../reviewed-checks.md) |
@@ -14,7 +14,7 @@
 | CI takes any failure of an open script as expected, and runs no fixed one | Only read. A deterministic script must now exit with 1. Fixed bugs' scripts still run only by hand |
 | Four packages have no race detector, and rapid has one seed | All 14 packages that use rapid passed with a fresh seed. `root/state` does start goroutines, for snapshots |
 | CI only logs what a stalled host could explain, and uses tmpfs | Only read, and true. `on-time` judges those, on an idle host |
-| The upgrade test's cap was raised to 340 kW, and its steps halved | Restored to 300 kW and 10 kW. It passed 8 times of 8 with `-punctual` |
+| The upgrade test's cap was raised to 340 kW, and its steps halved | Restored to 300 kW and 10 kW. It passed 8 times of 8 with `-punctual`, and 20 of 20 without it while its processes were stalled at random |
 | Outages 50 ms apart miss one that swings a ramp | Open: `outage-of-one-lease-swings-ramp`. Of 6,000 outages 1 ms apart, 4 fail. [Its cause is known](../bugs/ramps/silence-passes-for-a-dip.md), and no fix was tried. Watts that were just cut rightly count as no low, since the cap makes a cut come first |
 | The test of a rise with no flag runs one seed | Open: `lone-rise-on-a-noisy-sensor`. 4 of 300 seeds wait 10 to 11.2 s with a noisy sensor, and none with a long window. No fix was tried |
 | The work that a job in lockstep may lose went from 4 to 6% | Open: `lockstep-job-with-dips-loses-work`. It loses 4.7%, and the test now allows 5. No fix was tried |

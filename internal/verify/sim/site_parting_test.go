@@ -91,6 +91,29 @@ func TestASiteLendsAgainAfterItAndAHallThatHadLeftWereRestored(t *testing.T) {
 	s.until("the site's recovery is over", func() bool { return !s.log.state.Recovering })
 }
 
+func TestACopyDoesNotDeposeAHallThatHasLeftAndStillTalks(t *testing.T) {
+	t.Run("as it left", func(t *testing.T) { copyAHallThatHasLeft(t, false) })
+	t.Run("after its own restore", func(t *testing.T) { copyAHallThatHasLeft(t, true) })
+}
+
+func copyAHallThatHasLeft(t *testing.T, restored bool) {
+	s, copysCap := newSiteScript(t, "ideal", 0), 4*highest
+	if s.partWithWatchedNode(); restored {
+		s.restoreEast(s.east.log.state.Snapshot())
+		copysCap = hallBase
+	}
+	before, other := s.log.state.Enclave(s.east.name).Manager, s.copyOfEast()
+	(&storm{checker: &checker{world: other}}).restore(s.east.log.state.Snapshot(), copysCap)
+	other.nodes[0].start()
+	s.wait(20 * time.Second)
+	for _, kind := range confirmations {
+		other.ask(state.Request{Kind: kind})
+	}
+	if s.await(30*time.Second, func() bool { return s.log.state.Enclave(s.east.name).Manager != before }) || other.log.state.Recovering {
+		t.Fatal("the rehearsal has not ended its recovery, or has deposed the hall's leader")
+	}
+}
+
 func TestAWatchedNodeThatIsOffIsNotTakenForCapped(t *testing.T) {
 	s := newSiteScript(t, "ideal", 0)
 	s.partWithWatchedNode()
