@@ -71,6 +71,9 @@ func (l *leader) noteAnnouncedOverdraw(m *wire.Announce) {
 		if announced(stray.Hardware) && stray.Cause != state.StrayRefused && draw != stray.Overdraw && len(u.Strays) < maxOverdraws {
 			u.Strays, l.news = append(u.Strays, state.StrayOverdraw{Node: m.Node, ID: m.Hardware.ID, Draw: draw}), true
 		}
+		if announced(stray.Hardware) {
+			l.noteStrayTrial(stray, m)
+		}
 	}
 }
 
@@ -88,6 +91,13 @@ func (l *leader) noteTrial(n *state.Node, r wire.Reading) {
 	aside := onTrial && !r.OnTrial
 	if (onTrial != n.OnTrial || aside != n.TrialAside) && len(u.Trials) < maxOverdraws && l.state.Format() >= state.Format5 {
 		u.Trials, l.news = append(u.Trials, state.Trial{Node: n.Name, On: onTrial, Aside: aside}), true
+	}
+}
+
+// noteStrayTrial ends a trial that a machine took with it when it lost its lease, once its agent has.
+func (l *leader) noteStrayTrial(stray state.Stray, m *wire.Announce) {
+	if u := &l.next.update; stray.OnTrial && m.Within && !m.OnTrial && len(u.Trials) < maxOverdraws {
+		u.Trials, l.news = append(u.Trials, state.Trial{Node: m.Node, Stray: m.Hardware.ID}), true
 	}
 }
 

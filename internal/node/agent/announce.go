@@ -103,7 +103,7 @@ func (a *Agent) announcement(orphaned bool) *wire.Announce {
 	return &wire.Announce{
 		Node: a.config.Node, Serial: a.config.Serial, Version: a.config.Version, Run: a.config.Run, Followed: a.config.Memory.Epoch,
 		Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor(), Kept: a.writes.kept(), Clock: a.looked,
-		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, Served: a.announcer.served, Unmoved: a.config.Unmoved,
+		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, OnTrial: a.meter.conduct.untested, Served: a.announcer.served, Unmoved: a.config.Unmoved,
 	}
 }
 

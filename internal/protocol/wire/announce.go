@@ -14,6 +14,7 @@ type Announce struct {
 	Node     string
 	Serial   uint64
 	Orphaned bool // its grants have stopped
+	OnTrial  bool // as in Report
 	Hardware datasheet.Hardware
 	Floor    power.Watts // the highest floor that its device has, or may come to have with no new grant
 	Version  string      // of its program, for people
@@ -42,7 +43,7 @@ func (m *Announce) Route() Route { return Route{KindAnnounce, RoleNode, RoleRoot
 
 func (m *Announce) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within, &m.Served, &m.Unmoved)
+	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within, &m.Served, &m.Unmoved, &m.OnTrial)
 	number(c, &m.Hardware.ID)
 	c.settings(&m.Hardware.Range)
 	c.timing(&m.Hardware.Timing)

@@ -28,7 +28,8 @@ type Stray struct {
 
 	Known power.Watts `cbor:",omitempty"` // while Floor is Assumed: the last that it was known to have, if any
 
-	Overdraw power.Watts `cbor:",omitempty"` // as in Node
+	Overdraw power.Watts `cbor:",omitempty"`            // as in Node
+	OnTrial  bool        `cbor:",omitempty" format:"5"` // likewise
 }
 
 // StrayCause says why a machine gets no lease.
@@ -118,7 +119,7 @@ func (s *State) hearStray(a *Announcement) {
 	if i >= 0 {
 		before := s.dropStray(a.Node, i)
 		heard.Floor, heard.FoundIn = before.floorWith(heard.Floor), before.FoundIn
-		heard.Overdraw = before.Overdraw
+		heard.Overdraw, heard.OnTrial = before.Overdraw, before.OnTrial
 		if before.Cause != StrayRefused {
 			heard.Cause = before.Cause
 		}
@@ -180,6 +181,9 @@ func (stray Stray) knownFloor() power.Watts {
 
 func (stray Stray) sums() floorSums {
 	sums := floorSums{reserved: stray.Floor, needed: stray.Floor, found: stray.knownFloor()}
+	if stray.OnTrial && stray.Hardware != nil {
+		sums.aside = max(stray.Hardware.Max-stray.Floor, 0)
+	}
 	return sums.withOverdraw(stray.Overdraw, stray.Hardware).watchedIf(stray.Hardware != nil && stray.Hardware.Mode == datasheet.Watch)
 }
 
@@ -210,7 +214,7 @@ func (s *State) dropStrays(name string) {
 func (n *Node) asStray() Stray {
 	return Stray{
 		Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Version: n.Version, Floor: n.Reserved, Cause: StrayRemoved,
-		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn, Overdraw: n.Overdraw,
+		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn, Overdraw: n.Overdraw, OnTrial: n.OnTrial,
 	}
 }
 
@@ -242,6 +246,7 @@ func (s *State) adopt(n *Node, stray Stray) {
 	}
 	s.reserve(n, stray.Floor)
 	s.inheritOverdraw(n, stray)
+	s.inheritTrial(n, stray)
 	if stray.Floor > n.Published || n.hasHoldOnRecord() {
 		s.awaitConfirmation(n)
 	}

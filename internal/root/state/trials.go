@@ -15,7 +15,8 @@ import (
 type Trial struct {
 	Node  string
 	On    bool
-	Aside bool // its manager does not know of it, so the roots set its range aside
+	Aside bool   // its manager does not know of it, so the roots set its range aside
+	Stray uint64 `cbor:",omitempty"` // the machine's ID, if it gets no lease
 }
 
 // OnTrial yields the nodes that are on trial, in no fixed order.
@@ -44,11 +45,29 @@ func (f floorSums) withTrial(n *Node) floorSums {
 
 func (s *State) recordTrials(trials []Trial) {
 	for _, t := range trials {
-		if n := s.nodes[t.Node]; n != nil && (n.OnTrial != t.On || n.TrialAside != t.Aside) {
+		if t.Stray != 0 {
+			s.recordStrayTrial(t)
+		} else if n := s.nodes[t.Node]; n != nil && (n.OnTrial != t.On || n.TrialAside != t.Aside) {
 			n.TrialAside = t.Aside
 			s.setTrial(n, t.On)
 			s.touch(n)
 		}
+	}
+}
+
+func (s *State) recordStrayTrial(t Trial) {
+	if i := s.strayWithID(t.Node, t.Stray); i >= 0 {
+		stray := s.dropStray(t.Node, i)
+		stray.OnTrial = t.On
+		s.addStray(stray)
+	}
+}
+
+// inheritTrial follows a stray's becoming the machine of a node.
+func (s *State) inheritTrial(n *Node, stray Stray) {
+	if stray.OnTrial {
+		n.TrialAside = true
+		s.setTrial(n, true)
 	}
 }
 

@@ -30,6 +30,9 @@ func TestATrialKeepsItsReserve(t *testing.T) {
 			s.isolate(stuck.self())
 			s.lasting(forGood, s.managerFor(stuck).down())
 		},
+		"once it is removed": func(s *script, stuck *node) {
+			s.save(state.Request{Kind: state.RemoveNodes, Nodes: stuck.name})
+		},
 		"once its key is revoked": func(s *script, stuck *node) {
 			s.save(state.Request{Kind: state.RevokeKeys, Nodes: stuck.name})
 		},
@@ -83,4 +86,16 @@ func TestNeitherFloorsNorMinimumsTakeATrialsReserve(t *testing.T) {
 func TestACapWithNoRoomForATrialIsNotEnforced(t *testing.T) {
 	s, _ := newTrialScript(t)
 	s.demandNeverEnforced(s.save(capOf(1000)))
+}
+
+func TestARemovedMachinesTrialEndsInTime(t *testing.T) {
+	s, obey := newTrialScript(t)
+	s.save(state.Request{Kind: state.RemoveNodes, Nodes: "n1"})
+	obey()
+	if s.wait(time.Minute); s.log.state.Node("n1") != nil || s.log.state.Overdraws() != (state.Overdraws{SetAside: highest - lowest}) {
+		t.Errorf("during the trial the roots count %+v", s.log.state.Overdraws())
+	}
+	if s.wait(trialLimit); s.log.state.Overdraws() != (state.Overdraws{}) {
+		t.Errorf("after the trial the roots count %+v", s.log.state.Overdraws())
+	}
 }

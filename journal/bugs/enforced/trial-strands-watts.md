@@ -4,7 +4,9 @@
 
 **How it shows.** A device ignores its grants and is mended. Its range stays reserved for up to 5 minutes, which breaks `reuse`. In seed 420 its job idles as the trial begins. In seed 935 its circuit's limit equals the floors. A maximum under half of the device's range also leaves the trial's setting too low to test it.
 
-**Cause.** In both, the node's setting is its lowest, it draws just that, and its sensor has no throttle flag.
+A cap with no room for that range is not called enforced meanwhile (seeds 1420, 1502, 1630 and 2146). Calling it enforced would be the wrong answer of `lowering-takes-a-trials-reserve`, whose stuck devices read the same while they idle.
+
+**Cause.** In seeds 420 and 935, the node's setting is its lowest, it draws just that, and its sensor has no throttle flag.
 
 **Why no program passes both scripts.** From the mending on, a stuck device whose job idles at the floor gives exactly the readings of seed 935. No lower setting exists, and a higher one would pass the circuit's limit. So a program must treat the two alike.
 `reuse` wants the range back about 17 s after the readings fall. `silence-ends-a-trial` with `HOW=max` wants it still reserved after 22 s, and a job can idle for any time. The cap comes first.
