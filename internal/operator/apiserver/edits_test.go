@@ -93,6 +93,7 @@ func TestALimitForAllSevenDaysRepeatsAndHasNoEnd(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		r := start(t)
 		r.want(r.leader(), r.AdminToken, "/v1/limits/add", `{"name":"peak","limit_w":500000,"days":"mon-sun","zone":"UTC"}`, http.StatusOK, "")
+		r.want(r.leader(), r.AdminToken, "/v1/limits/set", `{"name":"peak","limit_w":490000}`, http.StatusOK, "")
 		if l := must(r.Client(r.AdminToken).Limits(t.Context())).Limits[0]; l.Days == "" || !l.Until.IsZero() {
 			t.Errorf("it is listed as %+v", l)
 		}

@@ -69,7 +69,10 @@ func (t Times) amended(change *Times) Times {
 	if change.Zone != "" {
 		t.Zone, t.Offsets = change.Zone, change.Offsets
 	}
-	return t.Simplified()
+	if t.Daily == nil {
+		t.Offsets = nil
+	}
+	return t
 }
 
 // Simplified drops hours that leave out no time.
@@ -86,6 +89,9 @@ func (s *State) planChangeLimit(r *Request) (func(), *Refusal) {
 	sc := &s.Schedule
 	old, refusal := s.limitToChange(r)
 	l, _ := sc.LimitAfter(r)
+	if s.Format() < Format5 && r.Times != nil {
+		l.Times = l.Simplified()
+	}
 	switch {
 	case refusal != nil:
 	case old.Ended(sc.Window):
