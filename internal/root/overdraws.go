@@ -87,8 +87,10 @@ func (l *leader) noteOverdraw(n *state.Node, r wire.Reading) {
 
 // noteTrial takes in a manager's reading.
 func (l *leader) noteTrial(n *state.Node, r wire.Reading) {
-	u, onTrial := &l.next.update, r.OnTrial || n.OnTrial && !r.Trusted
-	aside := onTrial && !r.OnTrial
+	trusted := r.Trusted || r.Within // a manager of 0.4.0 holds no trials, and says only the second
+	u, onTrial := &l.next.update, r.OnTrial || n.OnTrial && !trusted
+	held := n.Hold() != 0 && !r.Heard() && r.Setting >= n.Range().Max // a new manager keeps its whole range anyway
+	aside := onTrial && !r.OnTrial && !held
 	if (onTrial != n.OnTrial || aside != n.TrialAside) && len(u.Trials) < maxOverdraws && l.state.Format() >= state.Format5 {
 		u.Trials, l.news = append(u.Trials, state.Trial{Node: n.Name, On: onTrial, Aside: aside}), true
 	}

@@ -82,3 +82,15 @@ func TestAMachineWithNoNodeThatOnlyWatchesCountsAtItsHighestSetting(t *testing.T
 		t.Errorf("the overdraws are %+v", d.state.Overdraws())
 	}
 }
+
+func TestAManagerThatHoldsNoTrialsCanEndOne(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.manage(time.Second, heldNode)
+	d.manage(2*time.Second, wire.Reading{Setting: 1200, Draw: 1200, Answering: true, Within: true, OnTrial: true})
+	if d.manage(2*time.Second, silentNode); !d.state.Node("n1").OnTrial {
+		t.Fatal("the trial is not on record")
+	}
+	if d.manage(2*time.Second, wire.Reading{Setting: 1200, Draw: 1200, Answering: true, Within: true}); d.state.Node("n1").OnTrial {
+		t.Error("the trial is still on record")
+	}
+}

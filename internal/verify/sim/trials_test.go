@@ -99,3 +99,25 @@ func TestARemovedMachinesTrialEndsInTime(t *testing.T) {
 		t.Errorf("after the trial the roots count %+v", s.log.state.Overdraws())
 	}
 }
+
+func TestATakeoverReservesAHeldNodesTrialOnce(t *testing.T) {
+	for _, hold := range []datasheet.Hold{datasheet.NeverReclaim, datasheet.KeepSetting, datasheet.Hold(20 * time.Second)} {
+		t.Run(hold.String(), func(t *testing.T) {
+			s := newHoldScript(t, "n[1-4]", hold)
+			stuck := s.node(1)
+			s.disobey(stuck)
+			s.wait(15 * time.Second)
+			s.setDemand(stuck, lowest)
+			s.wait(30 * time.Second)
+			s.isolate(stuck.self())
+			s.wait(6 * time.Second)
+			before := s.node(3).limit()
+			s.lasting(forGood, s.managerFor(stuck).down())
+			s.setDemand(stuck, highest)
+			amiss := func() bool { return s.overdraw(s.limits[0]) != "" }
+			if s.await(10*time.Second, amiss) || s.node(3).limit() < before-100 || s.await(40*time.Second, amiss) {
+				t.Errorf("n3 had %v: %s %s", before, s.overdraw(s.limits[0]), s.potentials())
+			}
+		})
+	}
+}
