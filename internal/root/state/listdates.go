@@ -15,6 +15,8 @@ type lastList struct {
 	At    int64
 	Epoch uint64           // a recovery may have lost later lists
 	Ran   map[string]int64 `cbor:",omitempty"` // as in ListNotes; it never changes
+
+	Departed []string `cbor:",omitzero" format:"5"` // see departedJobs
 }
 
 // listDater applies the times of one list, once that has started and ended its jobs.
@@ -27,6 +29,7 @@ type listDater struct {
 	suspended    map[string]ListedJob
 	endedHeld    map[string]bool
 	requeued     map[string]Requeue
+	departed     []string
 }
 
 // startOfListed dates a job that a list starts. The first list may start thousands, so it gives each its true date at once. Later ones leave that to dateListedJobs.
@@ -44,7 +47,7 @@ func (s *State) dateListedJobs(r *Request, ended []*Job, replaced []deferredJob,
 	for _, id := range r.Notes.EndedHeld {
 		d.endedHeld[id] = true
 	}
-	d.requeued = map[string]Requeue{}
+	d.requeued, d.departed = map[string]Requeue{}, s.departedJobs(r)
 	for _, j := range r.Notes.Requeued {
 		d.requeued[j.Line.Name] = j
 	}
@@ -75,7 +78,7 @@ func (s *State) dateListedJobs(r *Request, ended []*Job, replaced []deferredJob,
 		}
 	}
 	d.doubtRequeuedRuns(newer)
-	s.Runs.LastList = lastList{At: r.At, Epoch: s.Epoch, Ran: r.Notes.Ran}
+	s.Runs.LastList = lastList{At: r.At, Epoch: s.Epoch, Ran: r.Notes.Ran, Departed: d.departed}
 }
 
 func (d *listDater) dateJob(id string) {
@@ -94,6 +97,7 @@ func (d *listDater) dateJob(id string) {
 	waited, wasSuspended := d.wasSuspended[id]
 	switch {
 	case notes.Ran[id] != 0 && t.mayBeElsewhere(began) && !d.hasAll(d.requeued[id].Line.Nodes):
+	case notes.Ran[id] != 0 && d.hasDeparted(id):
 	case notes.Ran[id] != 0:
 		d.applyTotal(t, began, until)
 	case began != 0:
