@@ -86,7 +86,7 @@ A site without `slurmdbd` keeps the gaps. There, these events also leave no trac
 | between two reconciliations, a job | result |
 |---|---|
 | is suspended by hand, requeued and released; or is suspended, ends, and is dropped after `MinJobAge` | it pays for that suspension. Reconciliation warns of a `MinJobAge` under 60 s |
-| is resumed, and then loses its end notice; or has a turn in a gang and is requeued | it does not pay for that time |
+| is resumed, and then loses its end notice or shrinks out of the hall; or has a turn in a gang and is requeued | it does not pay for that time |
 | starts, ends and is dropped, and both notices are lost | that run is in no record |
 | starts, is suspended, is resumed and ends, and both notices are lost | the same |
 | is forgotten by `slurmctld`, which gives its id to another job | it pays until that job's start, if the hook tells of that or no list has seen the first job. Otherwise the time since the last list is a gap |

@@ -40,9 +40,11 @@ The seeds from 971000000 found [two wrong bills](../bugs/bills/copy-outlasts-its
 
 | Seeds | What happens |
 |---|---|
-| 971004079, 971007427, 971008334, 971009030 | A guessed end's gap does not cover all the time that the job went on. In the first, a list started it anew 0.9 s before the roots crashed again, so probably no file had that run. The others were not traced |
-| 971001510, 971006331, 971006774, 971009046, 971009691 | A job has a gap that the checker cannot explain. In the first, its size fits an overlap with an earlier job whose end was never dated. The others were not traced |
-| 971002315 | Every bill is a gap, and the checker demands some energy |
+| 971007427, 971008334, 971009030 | A list starts a job anew after a restore, and another restore follows within 10 s. That run is in no record and no gap. Its only copy in a file has no length, and `gainsBy` refuses such a copy. Accepting it mends the first two seeds, but the roots' records then differ in the third, so that was not kept |
+| 971001510, 971006774, 971009046 | A job has a gap that the checker cannot explain. Its size fits an overlap with an earlier job whose end was never dated: 2 nodes for 4.26 s in the second seed, and 5 for 3.8 s in the third. In those two, the earlier job has the higher priority |
+| 971002315 | Every bill is a gap, and the checker demands some energy. The backup is from the first second, two restores keep no file, and all agents are killed twice |
+
+971004079 once failed like the first row, and 971006331 and 971009691 like the second. They pass now, and nothing shows that their causes are gone.
 
 Of the 10,000 seeds from there, 6534 were run, with all 3,332 that have restores.
 
