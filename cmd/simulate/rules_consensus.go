@@ -76,7 +76,7 @@ var consensusRules = []rule{
 	{"nobody joins a succession that has overlooked a member", lossFile, " && !r.heardUnknownMember(m)", ""},
 	{"an invitation to a new lineage is for one run", lossFile, "s.From != 0 && m.toRun == r.run", "s.From != 0"},
 	{"a root that has gone on joins no new lineage", lossFile, "r.applied.Index < s.Entry.Index", "true"},
-	{"a root that missed a loss follows into the new lineage", replicaFile, "r.followSuccession(m)", ""},
+	{"a root that missed a loss follows into the new lineage", lossFile, "r.followSuccession(m)", ""},
 	{"a root that missed a loss stays out if its log is longer", forebearsFile, " || f.Last.before(r.last())", ""},
 	{"a root that missed a loss stays out while it takes part", forebearsFile, "(r.stage == Recovering || r.isOnlyResumed()) && ", ""},
 	{"a root that missed a loss counts as lost", forebearsFile, "r.saved.lineage != 0 && r.saved.lineage != r.lineage", "false"},

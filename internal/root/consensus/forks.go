@@ -62,6 +62,11 @@ func (r *Replica) laterDisks() (set replicaSet) {
 	return set
 }
 
+// mayBeOutlasted keeps a withdrawn replica from helping another to accept a loss. That one may have been removed, and so hear no later disk.
+func (r *Replica) mayBeOutlasted() bool {
+	return r.hasWithdrawn() && (r.ticks < quorumTicks || r.laterDisks() != 0)
+}
+
 // inFork returns the members that have withdrawn, whose disks have no more to give than empty ones.
 // A fork may also have a removed machine with a member's id.
 func (r *Replica) inFork() (set replicaSet) {

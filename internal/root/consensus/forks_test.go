@@ -110,5 +110,15 @@ func TestAForkOfMostMembersGivesWayToLaterDisks(t *testing.T) {
 		w.expectNoCommit(5 * time.Second)
 		w.expectWaiting(b, "roots [4 5] have later disks")
 		w.expectWaiting(w.hosts[3], "keep root 4's disk")
+
+		w.route = only(func(m consensus.Message) bool { return m.To != 1 || m.From <= 3 }) // as if 1 had been removed
+		w.run(time.Second)
+		for _, h := range w.hosts[:3] {
+			h.config.Acceptance = consensus.Acceptance{}
+			h.restart()
+		}
+		w.hosts[1].acceptLoss()
+		w.expectNoCommit(5 * time.Second)
+		w.expectWaiting(w.hosts[3], "keep root 4's disk")
 	})
 }

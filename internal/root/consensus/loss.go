@@ -154,6 +154,13 @@ func (r *Replica) mayBeCommitting() bool {
 	return r.inSuccession && (r.leadTerm != 0 || r.silence < missingTicks)
 }
 
+func (r *Replica) hearOfSuccession(m Message) {
+	if !r.mayBeOutlasted() {
+		r.joinSuccession(m)
+		r.followSuccession(m)
+	}
+}
+
 // joinSuccession takes the new lineage from a hello that invites this run to it. An
 // earlier run's invitation would let an empty disk vote long after the loss.
 func (r *Replica) joinSuccession(m Message) {

@@ -178,6 +178,9 @@ func (r *Replica) report() hello {
 	if report.Phase != Trusted {
 		report.Without, report.Acceptance = setOf(r.config.Without)|r.inFork(), r.config.Acceptance
 	}
+	if r.mayBeOutlasted() {
+		report.Acceptance = Acceptance{}
+	}
 	return report
 }
 

@@ -242,8 +242,7 @@ func (r *Replica) Receive(m Message) {
 		p.otherVersionUntil, p.resized, p.forked = 0, m.membership != nil, r.hasForked(m)
 	}
 	if m.hello != nil && !r.countsOtherwise(p) {
-		r.joinSuccession(m)
-		r.followSuccession(m)
+		r.hearOfSuccession(m)
 		r.hearOfFork(p, m)
 	}
 	p.foreign = p.forked || r.countsOtherwise(p) || m.lineage != 0 && r.lineage != 0 && m.lineage != r.lineage
