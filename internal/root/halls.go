@@ -132,7 +132,7 @@ func (r *rival) outlasts(now clock.Time) bool {
 // have fallen silent. A site that was paused or cut off has heard nobody, so the copy must also have been heard alone for a while.
 func (e *enclave) yieldsTo(now clock.Time, other *state.HallReport) bool {
 	outlasted := e.tenure.rival.outlasts(now)
-	vacant := e.Hall.Outside() && (!e.talksAfterLeaving() || !other.Terms.Left)
+	vacant := e.Hall.Outside() && (!e.talksAfterLeaving() || other.Terms.Joining != 0)
 	return other.Leader.Run >= e.Manager.Run && (vacant || e.abandoned(now) && outlasted)
 }
 

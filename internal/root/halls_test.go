@@ -46,12 +46,14 @@ func TestACopyDoesNotDeposeAHallThatHasLeftAndStillTalks(t *testing.T) {
 		id := wire.HallID{Hall: "a", Serial: d.state.Enclave("a").Hall.Serial}
 		tell := func(run uint64, base power.Watts) {
 			summary := wire.Summary{Tenure: wire.Tenure{Session: wire.Session{Manager: 7, Run: run}}, Renewal: wire.Renewal{Number: 1}}
-			terms := wire.HallTerms{Base: wire.Base{Watts: base}, Left: true, Watched: 1}
+			terms := wire.HallTerms{Base: wire.Base{Watts: base}, Left: run < 7, Watched: 1}
 			d.Receive(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &wire.HallSummary{HallID: id, Terms: terms, Summary: summary})
 			d.wait(2 * sweep)
 		}
 		tell(5, base)
-		if tell(6, 0); d.state.Enclave("a").Manager.Run != 5 {
+		tell(6, 0)
+		tell(7, 0) // from before the leaving
+		if d.state.Enclave("a").Manager.Run != 5 {
 			t.Errorf("with a base of %v, the site follows %+v", base, d.state.Enclave("a").Manager)
 		}
 	}

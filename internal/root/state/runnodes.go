@@ -114,11 +114,12 @@ func (t *timeline) followElsewhere(run DatedRun, period Interval, restart int64,
 	if run.Ended != 0 {
 		t.end(end, restart)
 	}
-	// squeue gives a job's last nodes with its first start, which says nothing of when it left.
+	// squeue gives a job's last nodes with its first start, which says nothing of when it left. Only its rows come for over a year at once.
+	fromSqueue := period.Until-period.From > 365*24*60*60*1000
 	beganHere := func(booked stretch) bool {
 		return !booked.resumed && t.asStart(from) <= booked.From && booked.From < end
 	}
-	if resized || !slices.ContainsFunc(t.booked, beganHere) {
+	if resized || !fromSqueue && !slices.ContainsFunc(t.booked, beganHere) {
 		t.cut(between(t.asEnd(from), end))
 	}
 }

@@ -9,7 +9,7 @@
 **Fix.** While that hall has watched nodes it still talks, so it must fall silent first.
 
 The same test found two faults in that fix. A hall that had itself been restored has no base, so no report counted as a copy (`rehearsal-deposes-a-restored-left-hall`).
-And the hall's own new joining had to wait (`rejoining-hall-is-called-a-stranger`). Now any other leader that tells of the leaving waits, and a joining does not.
+And the hall's own new joining had to wait (`rejoining-hall-is-called-a-stranger`). Now only a joining does not wait. Letting all pass that do not tell of the leaving was wrong for an older backup (`earlier-backup-deposes-a-left-hall`).
 
 **Cost.** After an election in a restored hall that has left, the site takes about 5 s to hear it, and warns meanwhile.
 
