@@ -47,7 +47,7 @@ func (d *listDater) doubtRequeuedRuns(newer map[string]bool) {
 // hasAll reports whether a hostlist names some nodes, and all are registered.
 func (s *State) hasAll(list string) bool {
 	named, _ := hostlist.Count(list) // a list that cannot be read names no node
-	return named > 0 && named <= len(s.nodes) && s.NumbersOf(list).Size() == named
+	return named > 0 && named <= len(s.nodes)+len(s.off) && s.NumbersOf(list).Size() == named
 }
 
 // doubtSharedTime is for a run that may have been suspended for any other on its nodes.

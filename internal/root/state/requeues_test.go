@@ -125,3 +125,13 @@ func TestAJobThatShrinksOutAtOncePaysNoLonger(t *testing.T) {
 	d.do(60, Request{Kind: DateRuns, Jobs: []ListedJob{seven, {Name: "7", Nodes: "other"}}, Notes: ListNotes{Dates: &Dates{Period: between(atSecond(1), atSecond(60)), Runs: runs}}})
 	d.want("10-11")
 }
+
+func TestANodeThatIsOffHidesNoRequeuedRun(t *testing.T) {
+	d := newDated(t)
+	d.do(1, Request{Kind: NodesOff, Nodes: "n512"})
+	if d.release("n512"); d.off["n512"] == nil {
+		t.Fatal("the node is not off")
+	}
+	d.listRequeue(30, Requeue{Line: ListedJob{Nodes: "n[001-512]"}, At: atSecond(20)})
+	d.want("0-20")
+}
