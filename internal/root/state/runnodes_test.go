@@ -102,3 +102,14 @@ func TestTheMostSuspensionsOfALargeJobTakeLittleWorkAndAreSetAside(t *testing.T)
 		t.Errorf("%d runs took %d bytes", len(s.RunsOf("7")), bytes)
 	}
 }
+
+// Slurm dates the start only after the nodes have booted, and squeue gives the last nodes with it.
+func TestSqueuesRowTakesNothingFromAJobThatWaitedForABoot(t *testing.T) {
+	const year = 366 * 24 * 60 * 60
+	d := newDated(t)
+	d.start(10)
+	d.end(50)
+	runs := []DatedRun{{Started: atSecond(20), Ended: atSecond(55)}}
+	d.do(60, Request{Kind: DateRuns, Jobs: []ListedJob{{Name: "7", Nodes: "other"}}, Notes: ListNotes{Dates: &Dates{Period: between(atSecond(60-year), atSecond(60)), Runs: runs}}})
+	d.want("10-50")
+}

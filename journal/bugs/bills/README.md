@@ -126,3 +126,4 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Shrinking out of a hall wiped the bill there](shrunk-out-of-hall-wipes-bill.md)
 - [A job that left a hall pays there after a suspension](shrunk-then-suspended-pays-in-old-hall.md)
 - [A lagging root could pass for a source of records](snapshot-during-a-copy.md)
+- [A node that was off hid a requeued job's run](node-off-hides-requeued-run.md)

@@ -64,3 +64,4 @@
 - [A node that was removed and then retired passed the cap](removed-then-retired-node-passes-cap.md)
 - [A restore after an old guard gave no notice](restore-after-old-guard-gives-no-notice.md)
 - [A restore's notice shut out the agent](restore-notice-shuts-out-the-agent.md)
+- [`node on` counts the floors of hung nodes twice](node-on-counts-hung-floors-twice.md)

@@ -66,3 +66,4 @@
 - [A preview missed the later hours and days of a repeating limit](preview-misses-later-hours.md)
 - [Small wrong answers of previews, proofs and plans](suspected-wrong-answers.md)
 - [The date 0001-01-01 was taken for none](usage-ignores-the-first-date.md)
+- [Any change made a limit for every day stop repeating](changed-every-day-limit-stops-repeating.md)

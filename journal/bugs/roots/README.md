@@ -61,3 +61,4 @@
 - [A root that was shut out passed for a follower](shut-out-root-passes-for-a-follower.md)
 - [A root advised `--without` during a plain restart](ticket-brings-wrong-advice.md)
 - [Withdrawn roots outvoted the only later disks](withdrawn-roots-outvote-later-disks.md)
+- [A removed root accepted a loss for its fork](removed-root-outvotes-later-disk.md)

@@ -44,3 +44,4 @@
 - [Jobs that dip for uneven times leave too much owed (open)](reuse-on-stragglers.md)
 - [Jobs that do not wait were given the room of those that do](room-for-jobs-that-do-not-wait.md)
 - [Half way through an upgrade, a job in lockstep fell to its floors](upgrade-floors-lockstep-job.md)
+- [A slight lowering stalled a parallel job](spot-check-stalls-parallel-job.md)
