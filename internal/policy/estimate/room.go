@@ -20,6 +20,8 @@ const (
 	lightShare = 1.0 / 3
 	// A node that draws deepestWait under its recent highest has fallen, and does not merely wait. A quick sensor's window may be longestWait of waiting.
 	deepestWait, longestWait = 0.08, 0.4
+	// A quick node has stepped down once it has stayed there for stepReadings.
+	stepReadings = 3
 	// Quick devices have their least room for quickRoom of each cycle. Between those times, a job that has risen within lastRise is not cut to its waits.
 	quickRoom, lastRise = 2 * time.Second, 10 * time.Second
 	// Where a few nodes pay for all the room, slow devices have it in one cycle of scarceCycles. Beside quicker nodes, in one of mixedCycles.
@@ -90,7 +92,7 @@ func (n *Node) withRoom(now clock.Time, want float32) float32 {
 	m, s, f, r := &n.job.room, &n.job.stride, &n.footing, &n.history.last
 	f.asked = want
 	top, least := n.workingDraw(), stridesOf(n.timing).least+is(n.job.isSliver())*fewSpare/n.job.nodes
-	fallen := r.draw < top-max(deepestWait, is(!isSlow(n.timing))*longestWait*top)-s.size && (n.history.hasJob || s.size == 0)
+	fallen := r.draw < top-max(deepestWait, is(!isSlow(n.timing))*longestWait*top)-s.size && (n.history.hasJob || s.size == 0) || n.hasSteppedDown(now, top)
 	switch {
 	case !n.mayWait(), n.rests(now), n.job.enclave.NoRoom:
 		return want
@@ -108,10 +110,21 @@ func (n *Node) withRoom(now clock.Time, want float32) float32 {
 		return max(want, r.draw+least+s.size)
 	case m.open:
 		return max(want, top+least+s.size)
-	case !fallen && !isSlow(n.timing) && !n.job.peaks.found && (n.job.inLockstep() || s.began != 0 && now.Sub(s.began) < lastRise):
+	case !fallen && !isSlow(n.timing) && !n.job.peaks.found && n.job.seemsToWait(now):
 		return max(want, top-r.error/2)
 	}
 	return want
+}
+
+// seemsToWait reports whether the job is taken to be in lockstep, or has lately risen as such a job would.
+func (j *job) seemsToWait(now clock.Time) bool {
+	return j.inLockstep() || j.stride.began != 0 && now.Sub(j.stride.began) < lastRise
+}
+
+// hasSteppedDown reports whether a quick node's demand has settled a step under top. One whose job has nodes elsewhere may be waiting for those.
+func (n *Node) hasSteppedDown(now clock.Time, top float32) bool {
+	settled := n.history.last.draw < top-step && n.history.readings >= stepReadings
+	return settled && !isSlow(n.timing) && n.job.local && !n.job.seemsToWait(now)
 }
 
 // workingDraw returns the node's highest recent draw, less most of what its sensor and the noise of its demand have added.

@@ -221,6 +221,11 @@ func TestJobsThatDoNotWaitKeepNoRoomFromOthers(t *testing.T) {
 	t.Run("with small bursts from the start", func(t *testing.T) {
 		playSeeds(t, "device: bmc, cap: 262400", `{id: a, nodes: "n[0001-0096]", power: [[0s, 1800], [3750ms, 2000]], period: 5s}, `+quarter, "")
 	})
+	t.Run("short with a step down", func(t *testing.T) {
+		playSeeds(t, "device: inband, cap: 237440", sideBySide(72, 8, func(job int) string {
+			return fmt.Sprintf("start: %dms, end: %dms, priority: high, spread: 0.1, power: [[0s, 1940], [4s, 1800]]", 667*job, min(667*(job+12), 55000))
+		})+quarter, "")
+	})
 	t.Run("taken over in a rise", func(t *testing.T) {
 		playSeeds(t, "device: bmc, cap: 224kW", `{id: a, nodes: "n[0001-0064]", power: [[0s, 1600], [24s, 2000]]}, `+half, `{at: 25s, do: kill, target: "manager:e001"}`)
 	})

@@ -68,8 +68,7 @@ Each cell has the runs that break `reuse`, and then a mean score.
 
 - On real processes and a busy host, in five runs over the last two builds, these failed once each: `two-small-rises-floor-low-job` (5.8% owed, where 5.5% is allowed), `parallel-job-misses-freed-watts` and `short-parallel-jobs-keep-room`. `small-bursts-hold-start-height` failed twice.
   `parallel-job-stalls-at-floor` and `wide-parallel-job-held-at-half` failed once and `noisy-small-step-earns-leaps` three times, all on the earlier build.
-- The second test found three more that 0.4.0 gets right, and no fix was tried. Room is too dear for sensors with a window and no error (`exact-sensors-cannot-afford-room`), and for short jobs that step down (`short-jobs-that-step-down-keep-room`).
-  Unannounced jobs that rise in stairs leap in full (`unannounced-stairs-leap-in-full`).
+- Unannounced jobs that rise in stairs leap in full (`unannounced-stairs-leap-in-full`). [A later entry](room-that-plain-jobs-leave-unused.md) has the attempts, and what was mended after these figures.
 - Some plain jobs that hold with no room still break `reuse` at times: 2 of 8 runs of `jobs-with-setup-hoard-room`'s on those seeds (1 of 30 on others), 3 of 24 noisy steps, 2 of 8 light starts in halls that then step, and 1 of 8 each of the bursts and of the noisy slow job beside quick nodes.
 - Parallel jobs that need little pay for room or leaps: 2 of 8 runs of `short-parallel-jobs-keep-room`'s, and 3 of 8 of one that rises twice by 150 W. With no room the second holds, but loses 28% of its work and not 5%.
 - The caution gave back part of the earlier fix. Sixteen parallel jobs of 4 nodes on `bmc` break `reuse` in 8 runs of 8, as with no room, and in none before. They lose 12% of their work, against 33% with no room.
