@@ -2,6 +2,7 @@ package root
 
 import (
 	"cmp"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -47,7 +48,7 @@ func (e *enclave) noteOverdraws() {
 	for i, reading := range e.tenure.readings.whole.Nodes {
 		n := e.Members[i]
 		e.leader.noteOverdraw(n, reading)
-		e.leader.noteTrial(n, reading)
+		e.leader.noteTrial(n, reading, e.leader.passed.Sub(e.tenure.offered))
 		e.leader.noteHang(n, reading)
 	}
 }
@@ -85,11 +86,12 @@ func (l *leader) noteOverdraw(n *state.Node, r wire.Reading) {
 	}
 }
 
-// noteTrial takes in a manager's reading.
-func (l *leader) noteTrial(n *state.Node, r wire.Reading) {
+// noteTrial takes in the reading of a manager that has served for so long.
+func (l *leader) noteTrial(n *state.Node, r wire.Reading, served time.Duration) {
 	trusted := r.Trusted || r.Within // a manager of 0.4.0 holds no trials, and says only the second
 	u, onTrial := &l.next.update, r.OnTrial || n.OnTrial && !trusted
-	held := n.Hold() != 0 && !r.Heard() && r.Setting >= n.Range().Max // a new manager keeps its whole range anyway
+	// A new manager keeps a silent node's whole range anyway, for its hold and a lease's term.
+	held := max(served, 0) < time.Duration(n.Hold()) && !r.Heard() && r.Setting >= n.Range().Max
 	aside := onTrial && !r.OnTrial && !held
 	if (onTrial != n.OnTrial || aside != n.TrialAside) && len(u.Trials) < maxOverdraws && l.state.Format() >= state.Format5 {
 		u.Trials, l.news = append(u.Trials, state.Trial{Node: n.Name, On: onTrial, Aside: aside}), true

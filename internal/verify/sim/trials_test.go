@@ -121,3 +121,19 @@ func TestATakeoverReservesAHeldNodesTrialOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRootsReserveATrialsRangeBeforeItsHoldEnds(t *testing.T) {
+	const hold = 20 * time.Second
+	s := newHoldScript(t, "n[1-4]", datasheet.Hold(hold))
+	stuck := s.node(1)
+	s.disobey(stuck)
+	s.wait(15 * time.Second)
+	s.setDemand(stuck, lowest)
+	s.wait(30 * time.Second)
+	s.isolate(stuck.self())
+	s.wait(6 * time.Second)
+	s.lasting(forGood, s.managerFor(stuck).down())
+	if s.wait(hold + 2*time.Second); !s.log.state.Node("n1").TrialAside {
+		t.Error("only the manager keeps that range, and it is about to free it")
+	}
+}

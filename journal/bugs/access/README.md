@@ -32,3 +32,4 @@
 - [One agent floored a new cluster](one-agent-floors-new-cluster.md)
 - [An import could repeat a padded row without bound](padded-row-is-joined-without-bound.md)
 - [A lost circuit's revocation went unsaid](lost-circuit-revokes-unsaid.md)
+- [Revoking a former circuit's name ends no key, and does not say so](former-circuit-revokes-unsaid.md)

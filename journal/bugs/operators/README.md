@@ -67,3 +67,4 @@
 - [Small wrong answers of previews, proofs and plans](suspected-wrong-answers.md)
 - [The date 0001-01-01 was taken for none](usage-ignores-the-first-date.md)
 - [Any change made a limit for every day stop repeating](changed-every-day-limit-stops-repeating.md)
+- [Nothing names the trial for which a cap waits](trial-blocks-a-cap-unnamed.md)

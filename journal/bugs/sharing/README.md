@@ -45,3 +45,5 @@
 - [Jobs that do not wait were given the room of those that do](room-for-jobs-that-do-not-wait.md)
 - [Half way through an upgrade, a job in lockstep fell to its floors](upgrade-floors-lockstep-job.md)
 - [A slight lowering stalled a parallel job](spot-check-stalls-parallel-job.md)
+- [A removed machine stays on trial while it is busy](removed-busy-machine-stays-on-trial.md)
+- [Plain jobs still had room that they did not draw](room-that-plain-jobs-leave-unused.md)
