@@ -72,3 +72,4 @@
 - [A reboot into watching left the cap enforced for seconds](reboot-into-watching.md)
 - [A trial that nothing can end strands watts](trial-strands-watts.md)
 - [A sound node went on trial after a hang](woken-node-goes-on-trial.md)
+- [The end of a hold freed the range of a device on trial](ended-hold-frees-a-trials-range.md)
