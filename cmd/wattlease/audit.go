@@ -56,6 +56,11 @@ func (c *auditCommand) watch(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		config, err := c.Config()
+		if err != nil {
+			return err
+		}
+		watcher.Addresses = config.Roots
 		watcher.Cap, watcher.Circuits, watcher.Nodes, watcher.Status = roots.Cap, roots.Circuits, roots.Nodes, roots.Status
 	}
 	if c.For > 0 {

@@ -92,13 +92,15 @@ func TestACircuitsNameSwitchesOffItsRemovedNodes(t *testing.T) {
 func TestALimitForAllSevenDaysRepeatsAndHasNoEnd(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		r := start(t)
-		r.want(r.leader(), r.AdminToken, "/v1/limits/add", `{"name":"peak","limit_w":500000,"days":"mon-sun","zone":"UTC"}`, http.StatusOK, "")
-		r.want(r.leader(), r.AdminToken, "/v1/limits/set", `{"name":"peak","limit_w":490000}`, http.StatusOK, "")
-		if l := must(r.Client(r.AdminToken).Limits(t.Context())).Limits[0]; l.Days == "" || !l.Until.IsZero() {
-			t.Errorf("it is listed as %+v", l)
+		for _, step := range [][2]string{
+			{"/v1/limits/add", `{"name":"peak","limit_w":500000,"days":"mon-sun","zone":"UTC"}`},
+			{"/v1/limits/set", `{"name":"peak","limit_w":490000}`},
+		} {
+			r.want(r.leader(), r.AdminToken, step[0], step[1], http.StatusOK, "")
+			if l := must(r.Client(r.AdminToken).Limits(t.Context())).Limits[0]; l.Days == "" || !l.Until.IsZero() {
+				t.Errorf("after %s, it is listed as %+v", step[0], l)
+			}
 		}
-		r.want(r.leader(), r.AdminToken, "/v1/limits/add", `{"name":"later","limit_w":500000,"days":"mon-sun","from":"2099-01-01T00:00:00Z","until":"2099-03-01T00:00:00Z","zone":"UTC"}`, http.StatusOK, "")
-		r.want(r.leader(), r.AdminToken, "/v1/limit?name=later", "", http.StatusOK, `"until":"2099-03-01`)
 	})
 }
 

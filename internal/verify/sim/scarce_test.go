@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/scenario"
 )
+
+var scarceGroups = flag.Uint64("scarce.groups", 1, "of 8 seeds, in each of which a small job beside a noisy one must meet its bound")
 
 // Each limit has just the headroom that the jobs want, so whatever the other nodes leave unused is taken from the last job.
 func TestOthersMarginsDoNotStarveASmallJob(t *testing.T) {
@@ -37,7 +40,9 @@ func TestOthersMarginsDoNotStarveASmallJob(t *testing.T) {
 			last := len(s.Jobs) - 1
 			mean := meanDraw(report.Analysis.Jobs[last], len(s.Jobs[last].Nodes), s.Duration)
 			if last > 0 { // beside a noisy job, runs differ, so the mean of several must meet the bound too
-				mean = min(mean, meanOfSeeds(t, s, 8))
+				for group := range *scarceGroups {
+					mean = min(mean, meanOfSeeds(t, s, 8*group, 8))
+				}
 			}
 			if mean < c.least {
 				t.Errorf("its nodes draw %v on average, of the 3.1kW that there is room for", mean)
@@ -47,10 +52,10 @@ func TestOthersMarginsDoNotStarveASmallJob(t *testing.T) {
 }
 
 // meanOfSeeds returns the mean draw of a scenario's last job, over that many runs.
-func meanOfSeeds(t *testing.T, s *scenario.Scenario, seeds uint64) (sum power.Watts) {
+func meanOfSeeds(t *testing.T, s *scenario.Scenario, first, seeds uint64) (sum power.Watts) {
 	last := len(s.Jobs) - 1
 	for seed := range seeds {
-		record, _, err := Play(s, seed, nil)
+		record, _, err := Play(s, first+seed, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

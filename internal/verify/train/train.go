@@ -129,8 +129,12 @@ func (f *fitter) loss() float64 {
 }
 
 // Examine returns a network's mean loss on exercises that are always the same: those with no synchronous job, and the rest.
-// Jobs get no room there, since that would hide a part of what the network does.
 func Examine(network *estimate.Network, class, exercises int) (plain, synchronous float64) {
+	return examine(network, class, exercises, true)
+}
+
+// examine can leave out the jobs' room, which hides a part of what the network does.
+func examine(network *estimate.Network, class, exercises int, room bool) (plain, synchronous float64) {
 	var sums, counts [2]float64
 	type result struct {
 		kind int
@@ -139,7 +143,7 @@ func Examine(network *estimate.Network, class, exercises int) (plain, synchronou
 	for _, r := range inParallel(exercises, func(i int) (r result) {
 		x := newExercise(class, uint64(i))
 		p := x.newPlay(network)
-		p.enclave.NoRoom = true
+		p.enclave.NoRoom = !room
 		if r.loss = p.finish().loss(); x.Synchronous() {
 			r.kind = 1
 		}

@@ -2,6 +2,7 @@ package train
 
 import (
 	"encoding/binary"
+	"flag"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -40,13 +41,20 @@ func TestTrainingRepeatsOnAnyNumberOfCores(t *testing.T) {
 	}
 }
 
+var slowWithRoom = flag.Bool("slow.room", false, "also judge the slow network with room, which is expected to fail")
+
 // On slow devices most of the loss is their delays, whatever the network.
 func TestTheShippedNetworksLoseLessThanUntrainedOnes(t *testing.T) {
 	for class, name := range estimate.Classes {
-		trained, _ := Examine(shipped(t, class), class, 40)
-		untrained, _ := Examine(newNetwork(rand.New(rand.NewPCG(1, 1))), class, 40)
-		if trained > [...]float64{0.8, 0.8, 0.95}[class]*untrained {
-			t.Errorf("%s loses %.2f%%, and an untrained network %.2f%%", name, trained, untrained)
+		for _, room := range []bool{false, true} {
+			if room && name == "slow" && !*slowWithRoom {
+				continue // see faults/sharing/room-hides-the-slow-network.sh
+			}
+			trained, _ := examine(shipped(t, class), class, 40, room)
+			untrained, _ := examine(newNetwork(rand.New(rand.NewPCG(1, 1))), class, 40, room)
+			if trained > [...]float64{0.8, 0.8, 0.95}[class]*untrained {
+				t.Errorf("%s loses %.2f%%, and an untrained network %.2f%% (room: %v)", name, trained, untrained, room)
+			}
 		}
 	}
 }

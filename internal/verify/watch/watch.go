@@ -28,6 +28,8 @@ type Watcher struct {
 	Status func(context.Context) (api.Status, error)
 	Nodes  func(ctx context.Context, nodes, state string) ([]api.Node, error)
 	Now    func() time.Time
+	// Addresses are the roots' in this machine's cluster file. Behind NAT, the roots list others.
+	Addresses []string
 
 	cap      limit
 	circuits []circuit
@@ -35,8 +37,9 @@ type Watcher struct {
 	powered  map[string]bool // of each node that the roots have listed: it still is, and is not off or waiting to be switched on
 	keeping  map[string]bool // the nodes whose settings need no deadline
 	isHall   bool
-	roots    []api.Root
-	listedAt *version // likewise
+	roots    []string            // every address that they are known by
+	served   map[string][]string // in a hall, each device's label when its node was first listed as answering
+	listedAt *version            // of the nodes; nil until they have been heard
 }
 
 // Look is what one look showed.
@@ -125,7 +128,25 @@ func (w *Watcher) isOfAnotherHall(s hardware.State) bool {
 	if len(label) == 0 {
 		return !listed
 	}
-	return !slices.ContainsFunc(w.roots, func(r api.Root) bool { return slices.Contains(label, r.Address) })
+	namesOurRoot := slices.ContainsFunc(label, func(address string) bool { return slices.Contains(w.roots, address) })
+	return !namesOurRoot && !slices.Equal(label, w.served[s.Node])
+}
+
+// learnLabels notes the labels that lead to this hall.
+func (w *Watcher) learnLabels(roots []api.Root, nodes []api.Node) {
+	w.roots = slices.Clone(w.Addresses)
+	for _, r := range roots {
+		w.roots = append(w.roots, r.Address)
+	}
+	if w.served == nil {
+		w.served = map[string][]string{}
+	}
+	answering := []string{api.NodeOK, api.NodeThrottled, api.NodeDeparting}
+	for _, n := range nodes {
+		if len(w.served[n.Name]) == 0 && slices.Contains(answering, n.State) {
+			w.served[n.Name] = w.Label(n.Name)
+		}
+	}
 }
 
 // mayKeep reports whether a device's setting has no deadline, and the roots are not known to forbid that.
@@ -160,7 +181,9 @@ func (w *Watcher) hearNodes(ctx context.Context, now version) error {
 	}
 	before := w.powered
 	w.powered, w.keeping, w.isHall, w.listedAt = map[string]bool{}, map[string]bool{}, status.Site != nil, &now
-	w.roots = status.Roots
+	if w.isHall {
+		w.learnLabels(status.Roots, nodes)
+	}
 	for name := range before {
 		w.powered[name] = false
 	}

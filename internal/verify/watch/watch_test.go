@@ -198,3 +198,33 @@ func TestAHallCountsAnUnpoweredNodesDeviceByItsLabel(t *testing.T) {
 		}
 	}
 }
+
+func TestAHallBehindNATCountsTheLeaseOfANodeThatIsOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, label string
+		addresses     []string
+		broken        bool
+	}{
+		"the watch uses the same address": {api.NodeOff, "nat:7400", []string{"nat:7400"}, true},
+		"it answered under that label":    {api.NodeThrottled, "nat:7400", nil, true},
+		"it has since moved":              {api.NodeThrottled, "other:7400", []string{"nat:7400"}, false},
+		"it had moved before":             {api.NodeSilent, "nat:7400", nil, false},
+	} {
+		devices, state, label := []hardware.State{device("a", 2000, 1), device("b", 3000, 1)}, c.before, "nat:7400"
+		w := watcherOf([2][]hardware.State{devices, devices}, api.Cap{CapW: 2000}, false)
+		w.Addresses, w.Label = c.addresses, func(string) []string { return []string{label} }
+		w.Nodes = func(context.Context, string, string) ([]api.Node, error) {
+			return []api.Node{{Name: "a"}, {Name: "b", State: state}}, nil
+		}
+		w.Status = func(context.Context) (api.Status, error) {
+			return api.Status{Site: &api.Site{}, Roots: []api.Root{{Address: "own:7400"}}}, nil
+		}
+		if _, err := w.Look(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		state, label, w.listedAt = api.NodeOff, c.label, nil
+		if look, err := w.Look(t.Context()); err != nil || len(look.Violations) > 0 != c.broken {
+			t.Errorf("%s: got %v, %v", name, look, err)
+		}
+	}
+}
