@@ -25,6 +25,9 @@ type NodeKey struct {
 
 	// Unknown says that the name was revoked after a recovery that knew no such node. It may be that of a lost circuit.
 	Unknown bool `cbor:",omitempty" format:"5"`
+
+	// OfCircuit says that a circuit has taken such a name. The record stays, in case a lost node had the name too, but it shows no node.
+	OfCircuit bool `cbor:",omitempty" format:"5"`
 }
 
 // KeySerial returns the serial of a node's valid key. That of the key from `init` is 0.
@@ -50,12 +53,14 @@ func (s *State) planEndKeys(names []string, r *Request) (func(), *Refusal) {
 	var members []*Node
 	kind, unknown := r.Kind, map[string]bool{}
 	for _, name := range names {
-		key, hadKey := s.keys[name]
-		isNew := !hadKey && !r.WereRemoved && s.registered(name) == nil && !s.HasFloor(name)
+		isNew := !r.WereRemoved && !s.knowsKeyOf(name)
 		if isNew && (kind != RevokeKeys || !s.Doubts.Has(DoubtKeys)) {
 			return nil, unknownName(name)
 		}
-		if key.Unknown || isNew && s.Format() >= Format5 {
+		if kind == RotateKey && s.awaitsCircuit(name) {
+			return nil, refuse(NotFound, "no node is named %s, and its revocation waits for a circuit of that name; add the node or the circuit first", name)
+		}
+		if s.keys[name].Unknown || isNew && s.Format() >= Format5 {
 			unknown[name] = kind == RevokeKeys
 		}
 		if n := s.nodes[name]; n != nil {
@@ -68,6 +73,12 @@ func (s *State) planEndKeys(names []string, r *Request) (func(), *Refusal) {
 		}
 		s.await(kind, members)
 	}, nil
+}
+
+// knowsKeyOf reports whether a machine has or may have had that name.
+func (s *State) knowsKeyOf(name string) bool {
+	key, hadKey := s.keys[name]
+	return hadKey && !key.OfCircuit || s.registered(name) != nil || s.HasFloor(name)
 }
 
 func (s *State) endKey(key NodeKey) {
@@ -105,7 +116,7 @@ func (s *State) finishRevocation(c *Circuit) {
 		return
 	}
 	revoked := s.keys[c.Name]
-	revoked.Unknown = false
+	revoked.Unknown, revoked.OfCircuit = false, true
 	s.keys[c.Name] = revoked
 	_ = hostlist.Each(c.Nodes, func(name []byte) { // the circuit was checked
 		if key := s.keys[string(name)]; !key.Latest || key.Serial < revoked.Serial {
@@ -117,17 +128,16 @@ func (s *State) finishRevocation(c *Circuit) {
 // rememberKey is called when a node is removed. Its key stays valid, so that its floor is reserved
 // if it is powered again. An admin must be able to end that key before it is used.
 func (s *State) rememberKey(name string) {
-	if _, known := s.keys[name]; !known {
-		s.keys[name] = NodeKey{Node: name}
-	}
+	key := s.keys[name]
+	key.Node, key.Unknown, key.OfCircuit = name, false, false
+	s.keys[name] = key
 }
 
 // WithoutKeys returns the names in a hostlist of which no key is known.
 func (s *State) WithoutKeys(nodes string) map[string]bool {
 	unknown := map[string]bool{}
 	_ = hostlist.Each(nodes, func(text []byte) { // Apply refuses a bad list
-		name := string(text)
-		if _, hadKey := s.keys[name]; !hadKey && s.registered(name) == nil && !s.HasFloor(name) {
+		if name := string(text); !s.knowsKeyOf(name) {
 			unknown[name] = true
 		}
 	})

@@ -78,3 +78,17 @@ func TestARevocationOfALostCircuitEndsItsKeysOnceItIsAddedAgain(t *testing.T) {
 		t.Errorf("the keys are %+v", a.keys)
 	}
 }
+
+func TestTheNameOfALostCircuitNeverPassesForANodes(t *testing.T) {
+	a := newAsked(t).recovered(100_000)
+	a.Doubts |= DoubtKeys
+	a.ask(Request{Kind: RevokeKeys, Nodes: "rack7"}, "")
+	a.ask(Request{Kind: ConfirmTokens}, "")
+	a.ask(Request{Kind: RotateKey, Nodes: "rack7"}, NotFound)
+	a.ask(Request{Kind: AddCircuit, Name: "rack7", Nodes: "n[001-002]", Watts: 10_000}, "")
+	if a.KeySerial("n001") == 0 {
+		t.Error("the rotation has cancelled the revocation")
+	}
+	a.ask(Request{Kind: RemoveCircuit, Name: "rack7"}, "")
+	a.restored().ask(Request{Kind: RevokeKeys, Nodes: "rack7"}, NotFound)
+}
