@@ -15,6 +15,9 @@ const MaxBody = 8 << 20
 // CodeNotLeader instead of passing the request to the leader.
 const HeaderDirect = "Wattlease-Direct"
 
+// HeaderRecoveryKey shows that the caller can read the roots' keys. It counts only until a recovery's tokens are confirmed.
+const HeaderRecoveryKey = "Wattlease-Recovery-Key"
+
 // HeaderWaited gives the milliseconds for which a client has been trying a call. A job's notice is
 // dated that much earlier, up to MaxWaited, so that an election does not shift the job's energy.
 // A request to switch nodes off is refused if one of them was switched on in that time, however long it is.

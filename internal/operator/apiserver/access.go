@@ -126,6 +126,9 @@ type caller struct {
 	sent     int64           // for a change, as in api.HeaderSent; 0 if that is not, or no longer, to be checked
 	deadline int64           // for a change, as in api.HeaderDeadline; 0 for none
 
+	vouched   bool // a recovery cannot have lost the revocation of its token, or it has the roots' keys
+	tokenless bool // it has only those keys
+
 	allRegistered bool // for a list, that it is known to name no unregistered node
 	partlySaved   bool // for a list, that some of its jobs have been started
 }
@@ -138,6 +141,12 @@ func (c *caller) describe() api.Account { return overview.DescribeAccount(c.Acco
 
 // recheck runs on the loop. It refuses a caller whose token has been revoked, or has expired, while its change waited.
 func (c *caller) recheck(r *root.Root) error {
+	switch {
+	case c.tokenless:
+		return checkRecovering(r.State().Doubts)
+	case !c.vouched && c.Fingerprint() == onTrust(r): // it was admitted by the accounts from before the recovery
+		return root.ErrNotLeader
+	}
 	account, err := validAccount(r.Accounts(), c.Hash, r.TokenTime())
 	if err == nil && account != c.Account { // the same token under another name or role
 		return problemf(api.CodeUnauthorized, "the token was revoked and made anew during this call; try again")
@@ -156,7 +165,7 @@ func validAccount(accounts []state.Account, hash [sha256.Size]byte, now time.Tim
 		return account, badToken("is unknown or revoked")
 	case account.InDoubt:
 		return account, problemf(api.CodeUnauthorized, "the roots were recovered and may have lost this token's revocation, so it does not work until "+
-			"`wattlease confirm`. Only the admin token that admin_token_sha256 names in the roots' cluster file can say that, if it was never revoked")
+			"`wattlease confirm`. Only the admin token that admin_token_sha256 names in the roots' cluster file can say that, if it was never revoked. "+recoverAdvice)
 	case account.Expires != 0 && now.IsZero():
 		return account, root.ErrNoTime
 	case account.Expired(now):
@@ -187,22 +196,32 @@ func tokenHash(r *http.Request) (hash [sha256.Size]byte, given bool) {
 // is checked again on the loop, and a deposed leader cannot commit it.
 func (s *server) authenticate(r *http.Request) (*caller, error) {
 	hash, given := tokenHash(r)
+	if !given && r.Method == http.MethodPost && r.URL.Path == createTokenPath {
+		return s.authenticateByKey(r)
+	}
 	if !given {
 		return nil, problemf(api.CodeUnauthorized, "this needs a token, in the header Authorization: Bearer TOKEN")
 	}
 	seen, err := s.confirmed.get(r.Context(), func(last *overview.Stamp) bool {
 		_, err := validAccount(last.Accounts, hash, last.TokenTime)
-		return err == nil && r.Method == http.MethodPost
+		return err == nil && r.Method == http.MethodPost && last.Epoch == s.latestStamp().Epoch && last.OnTrust == 0
 	})
 	if err != nil {
 		return nil, err
 	}
 	account, err := validAccount(seen.Accounts, hash, seen.TokenTime)
+	if len(seen.Accounts) == 0 && seen.Doubts.Has(state.DoubtKeys) {
+		err = problemf(api.CodeUnauthorized, "the cluster was created again, and has no token, since any earlier one may have been revoked. "+recoverAdvice)
+	}
+	vouched := s.hasRecoveryKey(r)
+	if err == nil && !vouched && account.Fingerprint() == seen.OnTrust {
+		vouched, err = true, s.checkVouched(r.Context(), seen.OnTrust)
+	}
 	if err != nil {
 		return nil, err
 	}
 	limit.ConnOf(r.Context()).Claim(account.Name)
-	return &caller{Account: account, seen: seen}, nil
+	return &caller{Account: account, seen: seen, vouched: vouched}, nil
 }
 
 func (s *server) authenticated(next http.Handler) http.Handler {

@@ -102,7 +102,7 @@ func (s *server) shareCaptures() {
 
 func captureWithTime(r *root.Root) *overview.Stamp {
 	stamp := overview.CaptureStamp(r.State())
-	stamp.Accounts, stamp.TokenTime = r.Accounts(), r.TokenTime()
+	stamp.Accounts, stamp.TokenTime, stamp.OnTrust = r.Accounts(), r.TokenTime(), onTrust(r)
 	return &stamp
 }
 

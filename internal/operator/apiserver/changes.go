@@ -96,7 +96,7 @@ func (s *server) registerChanges() {
 	post(s, "/v1/jobs/priority", state.SetJobPriority, "Give a running job a priority that lasts", operators, func(in *api.SetJobPriority, r *state.Request) {
 		r.Name, r.Priority = in.ID, priority(in.Priority)
 	})
-	post(s, "/v1/tokens/create", state.AddToken, "Make an account", admins, func(in *api.CreateToken, r *state.Request) {
+	post(s, createTokenPath, state.AddToken, "Make an account", admins, func(in *api.CreateToken, r *state.Request) {
 		r.Account = &state.Account{Name: in.Name, Role: in.Role, At: r.At}
 		if !in.Expires.IsZero() {
 			r.Account.Expires = max(in.Expires.UnixMilli(), 1) // since 0 would mean never

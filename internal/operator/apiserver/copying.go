@@ -71,6 +71,7 @@ func (s *server) forRoots(answer func(number func(name string) uint64) ([]byte, 
 }
 
 func (s *server) serveRoots(mux *http.ServeMux) {
+	mux.Handle("GET "+vouchedPath, s.forRoots(func(func(string) uint64) ([]byte, error) { return json.Marshal(s.root.VouchedAdmin()) }))
 	mux.Handle("GET "+recordsPath, s.forRoots(func(number func(string) uint64) ([]byte, error) {
 		return s.root.Jobs().Feed(joblog.Cursor{Archive: number("archive"), Place: number("place")}), nil
 	}))

@@ -32,7 +32,7 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 	})
 	toRequest := func(ctx context.Context, body P) state.Request {
 		common, actor := body.Common(), callerOf(ctx).Name
-		request := state.Request{Kind: kind, Actor: actor, Token: callerOf(ctx).Fingerprint(), Reason: strings.TrimSpace(common.Reason), IfRevision: common.IfRevision, At: s.root.Now().UnixMilli()}
+		request := state.Request{Kind: kind, Actor: actor, Token: callerOf(ctx).token(), Reason: strings.TrimSpace(common.Reason), IfRevision: common.IfRevision, At: s.root.Now().UnixMilli()}
 		request.Arrived, request.Waited = request.At, callerOf(ctx).waited
 		if kind.IsNotice() {
 			request.At -= min(request.Waited, api.MaxWaited)

@@ -49,7 +49,8 @@ func (f *Connection) Config() (client.Config, error) {
 	if strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		err = errors.New("a token is one word of ASCII, as `wattlease token create` printed it; remove everything else")
 	}
-	return client.Config{Roots: config.Roots, Directory: config.Directory(), CA: ca, ServerName: cluster.ServerName, Token: token, Timeout: f.Timeout}, err
+	recoveryKey, _ := config.RecoveryKey() // most machines lack the roots' keys
+	return client.Config{Roots: config.Roots, Directory: config.Directory(), CA: ca, ServerName: cluster.ServerName, Token: token, Timeout: f.Timeout, RecoveryKey: recoveryKey}, err
 }
 
 func (f *Connection) token(config *cluster.Config) (string, error) {

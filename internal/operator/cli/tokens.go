@@ -50,6 +50,7 @@ type tokenCreateCmd struct {
 
 	Expires *string `placeholder:"TIME" help:"When it stops working: 12h, 90d, 'tomorrow 14:00' or 2027-06-30 (as that day begins). Never by default."`
 	Out     string  `short:"o" placeholder:"FILE" help:"Write it to this new file, which only you can read, and do not print it."`
+	Recover bool    `help:"After a recovery that has left you no token: use the roots' keys in its place. Run it on a root's machine, before 'wattlease confirm'."`
 }
 
 // Help is kong's longer description.
@@ -68,6 +69,7 @@ type createdToken struct {
 
 // Run prints nothing but the token on standard output, so that it can go to a file.
 func (cmd *tokenCreateCmd) Run(ctx context.Context) error {
+	cmd.Anonymous = cmd.Recover
 	token, hash := cluster.NewToken()
 	request := api.CreateToken{Change: cmd.change(), Name: cmd.Name, Role: cmd.Role, SHA256: hex.EncodeToString(hash[:])}
 	if cmd.Expires != nil {

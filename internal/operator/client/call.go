@@ -235,6 +235,9 @@ func (c *Client) send(ctx context.Context, r *call, root int, how route) ([]byte
 	if r.change {
 		r.date(request.Header)
 	}
+	if c.config.RecoveryKey != "" {
+		request.Header.Set(api.HeaderRecoveryKey, c.config.RecoveryKey)
+	}
 	if c.config.UserAgent != "" {
 		request.Header.Set("User-Agent", c.config.UserAgent)
 	}

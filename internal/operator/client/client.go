@@ -32,6 +32,8 @@ type Config struct {
 	UserAgent  string        // Go's if empty
 	Timeout    time.Duration // for one call with its retries; DefaultTimeout if zero
 	Dial       dial.Func     // nil for the machine's own network
+
+	RecoveryKey string // as in api.HeaderRecoveryKey; it may be empty
 }
 
 // Client is safe for concurrent use, and keeps its connections open.

@@ -19,6 +19,7 @@ type Stamp struct {
 	JobsPerNode          int
 	Accounts             []state.Account
 	TokenTime            time.Time // what they expire by; set only where tokens are checked
+	OnTrust              uint64    // likewise: the fingerprint of the token that works only because the cluster file names it, or 0
 
 	CircuitNodes hostlist.Groups
 

@@ -11,7 +11,10 @@ import (
 // After a recovery, any token may be one whose revocation was lost. Only the admin's token that the
 // cluster file names works until it has confirmed the others: whoever recovers the roots controls that file.
 
-const adminAdvice = "put the SHA-256 of a valid admin token in its place, in the cluster file of every root"
+const (
+	adminAdvice   = "put the SHA-256 of a valid admin token in its place, in the cluster file of every root"
+	noAdminAdvice = ". If you have none, put that of a long random text there, and give --new-tokens"
+)
 
 // adminGap spaces the readings of the cluster file while the tokens are in doubt.
 const adminGap = time.Second
@@ -24,18 +27,16 @@ func (c Config) trustedAdmin() (hash [32]byte) {
 	return c.Cluster.AdminHash
 }
 
-// checkAdmin refuses to recover a state that no token could confirm.
+// checkAdmin refuses to restore a backup that the cluster file's token could not confirm.
 func (c Config) checkAdmin(recovered *state.State) error {
 	admin, found := recovered.Admin(c.Cluster.AdminHash)
 	switch {
-	case !recovered.Doubts.Has(state.DoubtKeys):
-		return nil
 	case c.Cluster.AdminRevoked():
 		return fmt.Errorf("%s says that the token of admin_token_sha256 was revoked: %s", c.Cluster.AdminRevokedFile(), adminAdvice)
 	case !found:
-		return fmt.Errorf("the backup lacks the admin token of admin_token_sha256: %s, or give --new-tokens", adminAdvice)
+		return fmt.Errorf("the backup lacks the admin token of admin_token_sha256: %s%s", adminAdvice, noAdminAdvice)
 	case admin.Expired(time.Now()):
-		return fmt.Errorf("the token of admin_token_sha256, which is %s's, has expired: %s, or give --new-tokens", admin.Name, adminAdvice)
+		return fmt.Errorf("the token of admin_token_sha256, which is %s's, has expired: %s%s", admin.Name, adminAdvice, noAdminAdvice)
 	}
 	return nil
 }
@@ -48,8 +49,10 @@ func (s *Server) watchAdmin(current *state.State) {
 	if current.Doubts.Has(state.DoubtKeys) && current.Epoch != epoch {
 		s.root.TrustAdmin(c.reread().trustedAdmin())
 	}
-	if !slices.EqualFunc(before, s.accounts, func(a, b state.Account) bool { return a.Hash == b.Hash }) && !c.Disposable {
+	if !slices.Equal(before, s.accounts) && !c.Disposable {
 		after := s.accounts
+		s.admins.accounts.Store(&after)
+		s.work.Go(s.noteAdmins)
 		s.work.Go(func() { c.reread().noteRevokedAdmin(before, after) })
 	}
 }

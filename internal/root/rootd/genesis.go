@@ -50,7 +50,11 @@ func (s *Server) epochTime() time.Time {
 // must not bring back the cluster file's cap.
 func (s *Server) genesis() state.Genesis {
 	if s.mayCreate {
-		return s.config.genesis(s.epochTime())
+		g := s.config.genesis(s.epochTime())
+		if g.Again && s.VouchedAdmin() == 0 { // the file's token may have been revoked, so `token create --recover` makes the first
+			g.Accounts = nil
+		}
+		return g
 	}
 	if !s.root.State().Created() {
 		s.config.Log.Error("a creation or a restore was stopped half-way: empty every root's data directory, and do it again")
@@ -107,7 +111,7 @@ func (s *Server) creation(stored consensus.Stored, mark uint64) (uint64, error) 
 func (c Config) CheckCreation() error {
 	g := c.genesis(time.Now())
 	first, err := g.First()
-	if err != nil {
+	if err != nil || c.Backup == nil {
 		return err
 	}
 	return c.checkAdmin(first)

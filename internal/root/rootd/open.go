@@ -2,11 +2,6 @@ package rootd
 
 import (
 	"cmp"
-	"crypto/hkdf"
-	"crypto/sha256"
-	"crypto/tls"
-	"crypto/x509"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -66,7 +61,11 @@ func (s *Server) connect(addr netip.AddrPort) error {
 		return err
 	}
 	s.secret = secret
-	s.peerKey, err = peerKey(certificate)
+	s.peerKey, err = c.Cluster.PeerKey()
+	if err != nil {
+		return err
+	}
+	s.recoveryKey, err = c.Cluster.RecoveryKey()
 	if err != nil {
 		return err
 	}
@@ -83,16 +82,6 @@ func (s *Server) connect(addr netip.AddrPort) error {
 		CA: ca, ServerName: cluster.ServerName, Time: cluster.CertificateTime,
 	})
 	return nil
-}
-
-// peerKey derives from the key of the roots' certificate, since managers have the secret for leases too.
-func peerKey(certificate tls.Certificate) (string, error) {
-	private, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
-	if err != nil {
-		return "", err
-	}
-	key, err := hkdf.Key(sha256.New, private, nil, "calls between roots", sha256.Size)
-	return hex.EncodeToString(key), err
 }
 
 // load opens the data directory, and builds the replica and the root on it.

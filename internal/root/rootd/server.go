@@ -118,7 +118,10 @@ type Server struct {
 	draws   draws.Draws
 	wall    agreedWall
 	peerKey string
-	secret  seal.Key
+
+	recoveryKey string
+	admins      adminsNote
+	secret      seal.Key
 
 	ticket *store.TicketFile // nil if none can be kept
 

@@ -1,22 +1,24 @@
-# Roots built again from the safe copy admit a revoked admin token (open)
+# Roots built again from the safe copy admitted a revoked admin token
 
 **Found by** a model, by reading the code. It was then shown on real processes.
 
-**How it shows.** `admin.token` is revoked. Every root's machine is lost, and built again from the copy of the cluster directory that was put away after `init`.
-The revoked token works (`faults/access/safe-copy-revives-admin.sh`).
+**How it showed.** `admin.token` was revoked. Every root's machine was lost, and built again from the copy of the cluster directory that was put away after `init`.
+The revoked token worked (`faults/access/safe-copy-revives-admin.sh`). After a restore of an earlier backup, its thief could make an admin of his own (`safe-copy-admits-a-thief.sh`).
 
-**Cause.** The revocation was in the roots' logs and in notes beside them, and all of those are lost.
+**Cause.** The roots took the lack of a note of revocation for proof that there had been none. All such notes were lost with the machines.
 
-**Why no fix is possible.** When the script starts the new roots, no process runs, no data directory is left, and `diff -r` finds the cluster directory the same as on the day of `init`.
-A site that never revoked the token has the same bytes, and there the token must work, as it is the only one. With a plain `--create`, even the first day looks the same.
-
-**An attempt.** A build admitted no token from the file after `--create --accept-loss`. The script passed, but that token is the only one that such a cluster has, so nobody could have confirmed it. A new token in its place is the first option below.
+**Fix.** They now need a note that the token is valid. It holds its own inode and birth time, as a mark does, so no copy counts, however recent. A majority must have it, since fewer may have missed the revocation.
+Without that, the caller must also show a key that derives from `roots/tls.pem`. The CLI sends it whenever it can read that file, so the manual's commands are unchanged.
+A cluster that is created again with no note gets no token at all. `token create --recover` makes the first, by that key alone.
 
 **Options that lost.**
 
-- `--accept-loss` and `restore` could refuse the file's token and make a new one, for the operator to fetch from a root's machine. That refuses the token of every site that never
-  revoked it, in the middle of a disaster, and a plain `--create` would still admit the old one.
-- Only a directory with no note of the creation could refuse the token. That would mend this script, but not a copy made a day later, and `revoke-again-locks-out` needs the token of such a copy to work.
-- Managers could remember revoked tokens. They keep nothing on disk, so that helps only while one runs on, and only from its first heartbeat. No promise could rest on it.
+- Refusing the file's token after `--create --accept-loss`, and no more. That was built, and left nobody who could confirm.
+- A new token at every recovery. It would break each program that confirms a restore, even where the roots know that nothing was revoked.
+- Managers could remember revoked tokens. That helps only from their first heartbeat, so no promise could rest on it.
 
-**What avoids it.** Name another admin in the copy when the token is revoked, as [security.md](../../../docs/security.md#after-a-recovery) says.
+**Cost.** A program that has only the token cannot confirm a restore on rebuilt machines. Until `confirm`, each of its calls makes the leader ask the other roots.
+
+**Left.** A backup's tokens come back at `confirm`, which lists them, unless their revocations are repeated. A plain `--create` on copies [equals the first day](../recovery/rebuild-after-power-cut-raises-cap.md), and admits the first token.
+
+**Tests.** `TestTheFilesTokenWorksAloneAfterARestoreOnlyIfMostRootsVouchForIt` and `TestAClusterThatIsCreatedAgainFromCopiesGetsANewFirstToken`.

@@ -9,8 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
+	"wattlease/internal/base/fileid"
 	"wattlease/internal/base/filelock"
 )
 
@@ -21,21 +20,14 @@ var ErrNoMark = errors.New("no mark can be kept")
 // see consensus.Stamps. It is not safe for concurrent use.
 type Mark struct {
 	file     *os.File
-	identity identity
-}
-
-// identity tells a file from a copy of it. A copy of a mark may be as old as the copy
-// of the data directory that it came with, so it counts as no mark.
-type identity struct {
-	Inode uint64
-	Born  int64 // zero where the file system does not say; else Unix nanoseconds
+	identity fileid.ID // a copy of a mark may be as old as the data directory that it came with, so it counts as no mark
 }
 
 // markRecord is the whole file. It fits one sector, and is overwritten in place, which
 // needs no free space and one sync.
 type markRecord struct {
 	Stamp    uint64
-	Identity identity
+	Identity fileid.ID
 	Checksum uint32
 }
 
@@ -71,14 +63,8 @@ func (m *Mark) claim() (stamp uint64, err error) {
 	return stamp, err
 }
 
-func identityOf(file *os.File) (identity, error) {
-	var stat unix.Statx_t
-	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat)
-	return identity{stat.Ino, stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)}, err
-}
-
 func (m *Mark) read() (stamp uint64, err error) {
-	if m.identity, err = identityOf(m.file); err != nil {
+	if m.identity, err = fileid.Of(m.file); err != nil {
 		return 0, err
 	}
 	// After a crash the file's name or content may be only in the kernel's cache, and a

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"wattlease/internal/base/fileid"
 	"wattlease/internal/base/filelock"
 	"wattlease/internal/root/consensus"
 )
@@ -44,7 +45,7 @@ func (f *TicketFile) claim() error {
 	var system unix.Statfs_t
 	var stat unix.Stat_t
 	fd := int(f.file.Fd())
-	identity, err := identityOf(f.file)
+	identity, err := fileid.Of(f.file)
 	switch err = errors.Join(err, unix.Fstatfs(fd, &system), unix.Fstat(fd, &stat), lockFile(f.file)); {
 	case err != nil:
 		return err
