@@ -88,7 +88,8 @@ func (b *budget) gather(now clock.Time) {
 	b.claims = b.claims[:0]
 	for _, n := range b.lines {
 		claim := n.enclave.fromReserve(n.enclave.claim(now))
-		claim.Fine = n.enclave.leader.state.Schedule.Ramp != 0 // its margin may have no room for a coarse step
+		claim.Fixed = max(claim.Fixed, n.enclave.Hall.Untested()) // a trial outlasts the loan of a hall that is cut off
+		claim.Fine = n.enclave.leader.state.Schedule.Ramp != 0    // its margin may have no room for a coarse step
 		claim.Wide = n.enclave.hasWideMargins()
 		b.claims = append(b.claims, claim)
 	}

@@ -104,7 +104,7 @@ func (s *Summary) withheldBySite() power.Watts {
 }
 
 func (d *Detail) explainSite(l limit) string {
-	base, loan, share := d.Tie.Base.Watts, d.view.Loan, l.shareAt(d.view.Level, d.holds)
+	base, loan, share := d.Tie.Base.Watts, d.view.Loan, l.shareAt(d.view.Level, d.Summary)
 	if floorsTakeAll(base+loan.Watts, d.neededFloors()) {
 		share = "the floors leave nothing of that"
 	}

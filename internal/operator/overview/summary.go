@@ -40,6 +40,7 @@ type Summary struct {
 	pending          []pending
 	asides           map[string]power.Watts // what each overdrawn node can draw above its floor
 	untested         map[string]power.Watts // the same for each on trial
+	trials           trials
 	sightings        sightings
 	holds            silentHolds
 	failedSensors    []string     // the nodes that have one
@@ -112,6 +113,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.now, summary.stalled = clocks, s.Schedule.Active() && !s.Covers(clocks)
 	}
 	summary.capacity = summary.capacity.update(s)
+	summary.trials = captureTrials(s, summary.strays)
 	summary.addStraysDepartures()
 	overdrawn := withOverdraws(s)
 	for i, e := range s.Enclaves {

@@ -26,6 +26,7 @@ func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning
 	s.warnOfCircuits(&w)
 	s.warnOfMinimums(&w)
 	s.warnOfDepartures(&w, status)
+	s.warnOfTrials(&w)
 	s.warnOfSensors(&w)
 	s.warnOfStrays(&w)
 	s.warnOfKeys(&w)

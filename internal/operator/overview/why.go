@@ -149,10 +149,10 @@ func (d *Detail) limitCode(m *member) string {
 		return "job_max"
 	case atHighest(min(m.Setting, m.Want), m.limits):
 		return "hardware"
-	case !m.Throttled:
-		return "none"
 	case m.OnTrial:
 		return "probation"
+	case !m.Throttled:
+		return "none"
 	}
 	return d.shortageCode(m)
 }
@@ -224,7 +224,7 @@ func (d *Detail) explain(l limit) string {
 	if d.Schedule.Loaded != 0 {
 		remedy += ", or lower the other loads"
 	}
-	return fmt.Sprintf("limited by %s: %s. For more, raise %s%s", d.describeCeiling(), l.shareAt(d.view.Level, d.holds), remedy, idleFloors(d.all, d.Ceiling())+d.minimumsAmong(d.all))
+	return fmt.Sprintf("limited by %s: %s. For more, raise %s%s", d.describeCeiling(), l.shareAt(d.view.Level, d.Summary), remedy, idleFloors(d.all, d.Ceiling())+d.minimumsAmong(d.all))
 }
 
 // idleFloors names the nodes whose raised floors keep over a hundredth of a limit unused, or returns "".
@@ -264,12 +264,15 @@ func (d *Detail) explainCircuits(l limit, nodes group) (names, text string) {
 		return names, fmt.Sprintf("limited by %s: its floors, %v, leave nothing of that. For more, raise the limit or lower its other nodes' floors", which, b.lowest)
 	}
 	return names, fmt.Sprintf("limited by %s: %s. A higher cap would not help; for more, raise %s%s",
-		which, l.shareAt(b.level, d.holds), l.remedy("the limit"), idleFloors(b.members, b.limit)+d.minimumsAmong(b.members))
+		which, l.shareAt(b.level, d.Summary), l.remedy("the limit"), idleFloors(b.members, b.limit)+d.minimumsAmong(b.members))
 }
 
-func (l limit) shareAt(level water.Level, holds silentHolds) string {
+func (l limit) shareAt(level water.Level, s *Summary) string {
 	filling, fraction, _ := level.Split()
-	if level == 0 && holds.watts > 0 {
+	if level == 0 && s.trials.watts+s.overdraws.SetAside > 0 {
+		return "all that the floors leave is reserved for devices that have ignored their grants, which `wattlease status` names"
+	}
+	if level == 0 && s.holds.watts > 0 {
 		return "all that the floors leave is reserved for silent nodes, which `wattlease status` names"
 	}
 	if filling != l.priority {

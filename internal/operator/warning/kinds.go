@@ -43,6 +43,7 @@ var (
 	SiteUnheard           = declare("site_unheard", ticket)
 	FloorsOverBase        = declare("floors_over_base", ticket, HoldOff)
 	DevicesDeparting      = declare("devices_departing", ticket, OverdrawsOverLimit)
+	DevicesOnTrial        = declare("devices_on_trial", ticket)
 	SensorsFailed         = declare("sensors_failed", ticket)
 	MinimumsUnmet         = declare("minimums_unmet", ticket)
 	FloorsOverComingLimit = declare("floors_over_coming_limit", ticket)
@@ -62,7 +63,7 @@ var (
 	SilentNodesHold       = declare("silent_nodes_hold", ticket, NoManagers, EnclavesUnserved)
 	NodesSilent           = declare("nodes_silent", ticket, HardwareRefused, FloorsAssumed, KeyRevoked, KeyUnused)
 	ChangeOverdue         = declare("change_overdue", ticket,
-		FloorsOverCap, LeasesStopped, NoManagers, CannotSave, EnclavesUnserved, HoldOff, DevicesDeparting, FloorsAssumed, SilentNodesHold, NodesSilent)
+		FloorsOverCap, LeasesStopped, NoManagers, CannotSave, EnclavesUnserved, HoldOff, DevicesDeparting, DevicesOnTrial, FloorsAssumed, SilentNodesHold, NodesSilent)
 
 	// Watts move late, or the records are out of date.
 	ManagerMissesNodes = declare("manager_misses_nodes", ticket)

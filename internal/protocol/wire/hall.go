@@ -79,6 +79,8 @@ type HallTerms struct {
 	Joining power.Watts `cbor:",omitempty"`            // the most that its nodes may have, from its joining or its finding of floors until it has settled; then 0
 	Aside   power.Watts `cbor:",omitempty" format:"5"` // what the Overdrawn machines can draw above their floors
 
+	Untested power.Watts `cbor:",omitempty" format:"5"` // what its devices on trial can draw beyond Floors; 0 while Joining covers that
+
 	KnowsBase bool `cbor:",omitempty" format:"5"` // it borrows before it has taken its first base, and takes that if it loses the site
 }
 
@@ -87,7 +89,11 @@ func (t HallTerms) Needed() power.Watts { return max(t.Floors-t.Aside, 0) }
 
 func (t *HallTerms) fields(c *codec) {
 	t.Base.fields(c)
-	c.flags(&t.Settled, &t.Left, &t.KnowsBase)
+	onTrial := t.Untested != 0
+	c.flags(&t.Settled, &t.Left, &t.KnowsBase, &onTrial)
+	if c.decoding {
+		t.Joining, t.Untested = 0, 0
+	}
 	number(c, &t.Linger.Settle)
 	number(c, &t.Linger.Hold)
 	number(c, &t.Declared)
@@ -95,7 +101,11 @@ func (t *HallTerms) fields(c *codec) {
 	c.watts(&t.Capacity)
 	number(c, &t.Overdrawn)
 	number(c, &t.Watched)
-	c.watts(&t.Joining)
+	if onTrial { // a summary has no room for both
+		c.watts(&t.Untested)
+	} else {
+		c.watts(&t.Joining)
+	}
 	c.watts(&t.Aside)
 	c.bad = c.bad || t.Linger.Hold < 0 || t.Linger.Settle < 0 || t.Linger.Settle > time.Hour
 }

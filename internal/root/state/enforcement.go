@@ -27,12 +27,20 @@ func (s *State) ledgerStanding(limit power.Watts, b budget) Standing {
 		return Over
 	case !b.obeyed():
 		return Disobeyed
-	case b.untested+b.aside > 0 && !s.IsSite && b.reserved+b.aside+b.untested > limit: // no cut makes room for the devices on trial
+	case s.beyondCuts(b) > limit: // no cut makes room for the devices on trial
 		return Over
 	case s.Recovering:
 		return Recovering
 	}
 	return InForce
+}
+
+// beyondCuts returns what may be drawn under a limit with all sound nodes at their floors.
+func (s *State) beyondCuts(b budget) power.Watts {
+	if s.IsSite && b.aside+b.untested > 0 { // those count from the bases that were asked for
+		return b.needed + b.aside + b.untested
+	}
+	return b.reserved + b.aside + b.untested
 }
 
 // obeyed reports whether the ledger bounds what is drawn under a limit. It does not while a device ignores its grants.
@@ -75,6 +83,7 @@ func (s *State) promisedBudget() budget {
 func (s *State) enforcement(b budget, p *proof) Enforcement {
 	e := Enforcement{Standing: s.ledgerStanding(b.limit, b), Watts: b.limit, budget: b}
 	e.allow(b.committed() + b.aside + b.uncapped)
+	e.allow(s.beyondCuts(b))
 	if b.watched > 0 && e.Standing != Disobeyed {
 		e.Standing = Watched
 	}

@@ -56,6 +56,14 @@ func (h *Hall) Floors() power.Watts { return max(h.Reserved, h.Terms.Needed()) }
 // SetAside returns what the hall's overdrawn machines can draw beyond its base.
 func (h *Hall) SetAside() power.Watts { return max(h.Terms.Floors-max(h.Floors(), h.Base), 0) }
 
+// Untested returns what the hall's devices on trial can draw beyond its base and SetAside. One that has left would never tell of a trial's end.
+func (h *Hall) Untested() power.Watts {
+	if h == nil || h.Terms.Left {
+		return 0
+	}
+	return max(h.Terms.Floors+h.Terms.Untested-max(h.Floors(), h.Base), 0) - h.SetAside()
+}
+
 // asideInBases returns what overdrawn machines can draw above their floors, and yet within their halls' bases.
 func (s *State) asideInBases() (sum power.Watts) {
 	if s.IsSite {
@@ -92,7 +100,7 @@ func (h *Hall) sums() floorSums {
 	needed := max(reserved, h.Base)
 	return floorSums{
 		reserved: reserved, needed: needed, asked: h.Base, capacity: max(h.Terms.Capacity, needed),
-		overdrawn: int(h.Terms.Overdrawn), aside: h.SetAside(), watched: int(h.Terms.Watched), uncapped: h.uncapped(),
+		overdrawn: int(h.Terms.Overdrawn), aside: h.SetAside(), untested: h.Untested(), watched: int(h.Terms.Watched), uncapped: h.uncapped(),
 	}
 }
 

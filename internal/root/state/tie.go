@@ -100,19 +100,22 @@ func (s *State) Terms() wire.HallTerms {
 
 	// The site keeps the last word for good, so an overdraw or a guessed floor would never end there.
 	if t.Parted {
-		f.watched, f.aside, f.overdrawn = max(f.watched, f.overdrawn), 0, 0
+		f.watched, f.aside, f.untested, f.overdrawn = max(f.watched, f.overdrawn), 0, 0, 0
 		if f.needed > max(t.LastBase(), f.lasting()) {
 			f.watched = max(f.watched, 1)
 		}
 	}
 	terms := wire.HallTerms{
 		Base: t.Base, Settled: t.Settled, Linger: t.Linger, Declared: t.Declared, KnowsBase: t.Awaited.Watts != 0,
-		Floors: f.needed + f.aside, Aside: f.aside, Capacity: f.capacity, Overdrawn: uint32(f.overdrawn), Watched: uint32(f.watched),
+		Floors: f.needed + f.aside, Aside: f.aside, Untested: f.untested, Capacity: f.capacity, Overdrawn: uint32(f.overdrawn), Watched: uint32(f.watched),
 	}
 	if t.New {
 		terms.Joining = min(max(s.Cap, s.capBudget().committed()), f.capacity)
 	} else if t.Found {
 		terms.Joining = min(s.capBudget().committed(), f.capacity)
+	}
+	if terms.Joining != 0 && terms.Untested != 0 {
+		terms.Joining, terms.Untested = max(terms.Joining, terms.Floors+terms.Untested), 0
 	}
 	return terms
 }

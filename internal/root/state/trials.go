@@ -33,6 +33,11 @@ func (n *Node) untestedAbove(floor power.Watts) power.Watts {
 	return max(n.Hardware.Max-floor, 0)
 }
 
+// Untested is as for a node.
+func (stray Stray) Untested() power.Watts {
+	return (&Node{OnTrial: stray.OnTrial, Overdraw: stray.Overdraw, Hardware: stray.Hardware}).untestedAbove(stray.Floor)
+}
+
 // withTrial completes a node's sums, after withOverdraw. Its manager keeps only the registered range, so the roots set the rest aside.
 func (f floorSums) withTrial(n *Node) floorSums {
 	all := n.untestedAbove(f.needed)

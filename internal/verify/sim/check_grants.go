@@ -177,6 +177,9 @@ func (c *checker) potentials() string {
 		n := &c.nodes[i]
 		most := n.withSettling(n.potential())
 		list = append(list, fmt.Sprintf("%s %d (%d+%d %s)", n, n.limit(), most.floor, most.headroom, most.enclave))
+		if n.agent != nil && n.agent.OnTrial() {
+			list[i] += " on trial"
+		}
 	}
 	return strings.Join(list, ", ")
 }

@@ -137,3 +137,37 @@ func TestTheRootsReserveATrialsRangeBeforeItsHoldEnds(t *testing.T) {
 		t.Error("only the manager keeps that range, and it is about to free it")
 	}
 }
+
+// newSiteTrialScript is like newTrialScript, with the device in the east hall.
+func newSiteTrialScript(t *testing.T) (s *siteScript, stuck *node, obey func()) {
+	t.Helper()
+	s = newSiteScript(t, "bmc", 0)
+	stuck = s.east.world.nodes[0]
+	obey = s.east.disobey(stuck)
+	s.wait(15 * time.Second)
+	s.setDemand(stuck, lowest)
+	s.wait(30 * time.Second)
+	return s, stuck, obey
+}
+
+func TestASitesCapWithNoRoomForATrialWaitsUntilThatIsPassed(t *testing.T) {
+	s, stuck, obey := newSiteTrialScript(t)
+	s.enforce(state.Request{Kind: state.SetCap, Watts: hallBase + 3*lowest + highest})
+	lowering := s.save(state.Request{Kind: state.SetCap, Watts: hallBase + 3*lowest + highest - 1})
+	enforced := func() bool { return s.log.state.Enforced(lowering) }
+	if s.await(30*time.Second, enforced) {
+		t.Fatal("the cap is called enforced")
+	}
+	obey()
+	if s.setDemand(stuck, highest); !s.await(15*time.Second, enforced) {
+		t.Fatal("the cap still waits")
+	}
+}
+
+func TestASiteKeepsTheReserveOfATrialInAHallThatIsCutOff(t *testing.T) {
+	s, _, _ := newSiteTrialScript(t)
+	s.lose(s.between(processesOf(s.roots), processesOf(s.east.roots), false))
+	if s.wait(30 * time.Second); !s.west.has(siteCap - 3*lowest - highest) {
+		t.Error(s.west.potentials())
+	}
+}

@@ -1,0 +1,48 @@
+package overview
+
+import (
+	"slices"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/warning"
+	"wattlease/internal/root/state"
+)
+
+// trials sums up the machines whose devices are on trial. A site knows only their halls.
+type trials struct {
+	names []string
+	watts power.Watts // reserved above their floors
+}
+
+func (t *trials) add(name string, watts power.Watts) {
+	if watts > 0 {
+		t.names, t.watts = append(t.names, name), t.watts+watts
+	}
+}
+
+func captureTrials(s *state.State, strays []state.Stray) (t trials) {
+	for n := range s.OnTrial() {
+		t.add(n.Name, n.Untested())
+	}
+	for _, stray := range strays {
+		t.add(stray.Node, stray.Untested())
+	}
+	for _, e := range s.Enclaves {
+		if h := e.Hall; h != nil && !h.Outside() && h.Terms.Overdrawn == 0 {
+			t.add(e.Name, h.Terms.Aside+h.Terms.Untested)
+		}
+	}
+	slices.Sort(t.names)
+	t.names = slices.Compact(t.names)
+	return t
+}
+
+func (s *Summary) warnOfTrials(w *warning.List) {
+	const reserved = "ignored their grants and are on trial, so %v above the floors stays reserved, and a change that needs those watts waits. "
+	if !s.IsSite {
+		w.About(s.trials.names, warning.DevicesOnTrial, "the devices "+reserved+
+			"That ends once a busy job has tested them, after 5 minutes of good readings, or with `wattlease node off`", s.trials.watts.Round())
+	} else if len(s.trials.names) > 0 {
+		w.Add(warning.DevicesOnTrial, "devices in %s "+reserved+"`wattlease status` there names them", briefList(s.trials.names), s.trials.watts.Round())
+	}
+}

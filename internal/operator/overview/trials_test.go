@@ -1,0 +1,36 @@
+package overview
+
+import (
+	"strings"
+	"testing"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/state"
+)
+
+func TestStatusNamesARemovedMachinesTrialAndItsWatts(t *testing.T) {
+	var hardware datasheet.Hardware
+	hardware.Max = 3100
+	d := crowded("1", "2", "3")
+	d.trials = captureTrials(state.New(), []state.Stray{{Node: "n7", Hardware: &hardware, Floor: 1200, OnTrial: true}, {Node: "n8", Hardware: &hardware}})
+	warnings := d.warnings(api.Status{}, Surroundings{})
+	for _, w := range warnings {
+		if w.Code == "devices_on_trial" && strings.HasPrefix(w.Text, "n7: ") && strings.Contains(w.Text, "1.9kW") {
+			return
+		}
+	}
+	t.Errorf("got %+v", warnings)
+}
+
+func TestWhyBlamesATrialAndNoPriority(t *testing.T) {
+	d := crowded("1", "2", "3")
+	tried := &d.members[0]
+	tried.OnTrial, tried.Throttled = true, false
+	d.view.Level, d.trials = 0, trials{[]string{tried.name}, 30_000}
+	for node, want := range map[string]string{tried.name: "drew more than it was granted", d.members[1].name: "reserved for devices"} {
+		if why, err := d.Why(node, ""); err != nil || !strings.Contains(why.Limits[0].Text, want) {
+			t.Errorf("%s: got %+v, %v", node, why, err)
+		}
+	}
+}
