@@ -83,7 +83,7 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 	if int(w.Root) < len(m.links) {
 		m.links[w.Root].answer(now, w.Number, m.lateness.inSocket())
 	}
-	wall := w.Wall
+	wall := w.WallFor(m.welcome.Leader.Epoch)
 	if now.Sub(m.welcomed) <= lease.RootTerm {
 		wall = 0 // a leader that still answers is not left for being misdated
 	}
@@ -91,7 +91,7 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 		m.startAgain()
 		return
 	}
-	if w.Follower || w.Leader.Less(m.welcome.Leader) || m.config.Memory.Replaced(w.Leader, w.Wall) {
+	if w.Follower || w.Leader.Less(m.welcome.Leader) || m.config.Memory.Replaced(w.Leader, w.WallFor(m.config.Memory.Epoch)) {
 		return
 	}
 	if w.Leader != m.welcome.Leader {

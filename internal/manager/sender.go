@@ -185,6 +185,7 @@ func (n *member) call(now clock.Time) {
 		n.enclave.manager.backlog.grants++
 		n.called, n.callGap = now, min(max(n.callGap*9/8, minCallGap), maxCallGap)
 		call := &wire.Call{Node: n.Node, Serial: n.Serial, Fence: n.lease.Fence(), Timing: n.Timing, Joined: n.Joined, Wall: n.enclave.manager.welcome.Wall, Root: n.enclave.manager.listedLeader()}
+		call.Misdated = n.enclave.manager.welcome.Misdated
 		n.enclave.manager.out.Send(n.Addr, call)
 		if n.listed != n.Addr && n.listed.IsValid() { // the last report may have been a dead run's, come late
 			n.enclave.manager.out.Send(n.listed, call)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -46,4 +47,16 @@ func (r *Root) showsEarlierCluster(m wire.Message) bool {
 		return hasPast && n != nil && !n.Addr.IsValid() && r.state.NeverSaved(state.NodesOff, state.RemoveNodes)
 	}
 	return false
+}
+
+// noteMisdated takes the fence that a manager has followed, and has the log keep its epoch if that lies ahead of the clocks. An agent that is away
+// until that date can then still be told. Only a recovery knows that it came later: any other cluster may be one that this epoch replaced.
+func (l *leader) noteMisdated(followed lease.Fence) {
+	s := l.state
+	if !s.Recovering || followed.Epoch <= s.Misdated || s.Format() < state.Format5 {
+		return
+	}
+	if wall, _ := l.root.Now(); followed.Misdated(l.fence, uint64(wall.Until)) {
+		l.next.update.Misdated, l.news = followed.Epoch, true
+	}
 }

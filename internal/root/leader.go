@@ -58,6 +58,8 @@ type leader struct {
 	relays relays
 	stakes stakes
 
+	misdated uint64 // the state's, for welcomes while that is lent out
+
 	elected   clock.Time
 	passed    clock.Time
 	due       clock.Time
@@ -105,6 +107,7 @@ func (l *leader) sync() {
 	}
 	l.books.Follow()
 	l.followTie()
+	l.misdated = l.state.Misdated
 	for _, e := range l.enclaves {
 		if l.books.Enclave(e.Name) != e.lease {
 			delete(l.byName, e.Name)
@@ -145,6 +148,7 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
 		l.placer.Managers.Hear(now, from, m, l.fence)
+		l.noteMisdated(m.Leader)
 		l.welcome(now, from, m, l.root.BillClock())
 	case *wire.Reached:
 		if m.Serial == l.state.KeySerial(m.Node) {
@@ -192,7 +196,7 @@ func (l *leader) welcome(now clock.Time, from netip.AddrPort, m *wire.Hello, bil
 	wall, _ := l.root.Now() // zero if it is unknown
 	l.root.out.Send(from, &wire.Welcome{
 		Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed()), Wall: uint64(wall.Until),
-		Millis: bills.Now, Alert: l.placer.Alert(), TestLength: l.placer.Managers.AnyOverdue(),
+		Millis: bills.Now, Alert: l.placer.Alert(), TestLength: l.placer.Managers.AnyOverdue(), Misdated: l.misdated,
 	})
 }
 

@@ -31,7 +31,7 @@ func (a *Agent) checkEpoch(call *wire.Call) bool {
 	switch {
 	case epoch == a.fence.Epoch:
 		return true
-	case a.config.Memory.Replaced(call.Fence, call.Wall):
+	case a.config.Memory.Replaced(call.Fence, call.WallFor(a.config.Memory.Epoch)):
 		return false
 	case epoch == a.doubt.confirmed, call.Root.IsValid() && slices.Contains(a.config.Roots, call.Root):
 		a.doubt = doubt{} // or a confirmation would still count once its epoch had been replaced
@@ -47,5 +47,5 @@ func (a *Agent) checkEpoch(call *wire.Call) bool {
 // epochIsOver reports whether a call of a lower epoch is to be answered. Forgetting a
 // fence is safe after usualSilence, since every lease that it kept out has then run out.
 func (a *Agent) epochIsOver(call *wire.Call) bool {
-	return a.config.Memory.GivesWay(a.fence, call.Fence, call.Wall) && a.look().Sub(max(a.called, a.announcer.granted)) >= usualSilence
+	return a.config.Memory.GivesWay(a.fence, call.Fence, call.WallFor(a.fence.Epoch)) && a.look().Sub(max(a.called, a.announcer.granted)) >= usualSilence
 }

@@ -454,3 +454,20 @@ func TestAHandlerCanSpaceItsTurns(t *testing.T) {
 		t.Errorf("%d turns took only %v", exchanges, took)
 	}
 }
+
+func TestAHallsRootReachesASiteOfTheOtherFamily(t *testing.T) {
+	six := netip.AddrPortFrom(netip.IPv6Loopback(), 0)
+	for own, site := range map[netip.AddrPort]netip.AddrPort{loopback: six, six: loopback} {
+		newPeer(t, six) // skips the test on a machine without IPv6
+		p, e := newPeer(t, site), start(t, Config{Addr: own}, nil)
+		_ = e.Post(t.Context(), func() {
+			roots := e.UseSite(t.Context(), seal.Key{}, []string{p.conn.LocalAddr().String()})
+			e.Send(roots[0], &wire.Grant{Node: "a", Seq: 1})
+		})
+		first, _ := p.grant()
+		p.send(p.from, p.report(2))
+		if second, _ := p.grant(); first != 1 || second != 2 {
+			t.Errorf("from %v it got %d and %d", own, first, second)
+		}
+	}
+}

@@ -117,11 +117,11 @@ func (l learner) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 func (l learner) admits(m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Welcome:
-		return m.Follower || l.directory.Admits(m.Leader, m.Wall)
+		return m.Follower || l.directory.Admits(m.Leader, m.WallFor(l.directory.Version().Epoch))
 	case *wire.Offer:
 		return l.directory.Admits(m.Leader, 0)
 	case *wire.Call:
-		return l.directory.Admits(m.Fence, m.Wall)
+		return l.directory.Admits(m.Fence, m.WallFor(l.directory.Version().Epoch))
 	case *wire.Grant:
 		return l.directory.Admits(m.Fence, 0)
 	default:
@@ -166,6 +166,7 @@ func (l *Loop) followNames(ctx context.Context, tried func()) {
 // It takes the hall's key and the site's addresses, follows those until ctx ends, and returns Roots.
 func (l *Loop) UseSite(ctx context.Context, key seal.Key, roots []string) []netip.AddrPort {
 	l.config.Sealer.UseSiteKey(key)
+	l.useBothFamilies()
 	l.config.Roots = roots
 	if err := l.parseRoots(); err != nil {
 		l.config.Log.Warn("an address of the site cannot be used", slog.Any("cause", err))

@@ -96,7 +96,12 @@ type Call struct {
 	QuickTags bool // the caller knows them; package seal sets it
 
 	Joined uint64 // as in Member, so it changes in a move but not in a takeover; 0 from a manager of 0.4.0
+
+	Misdated uint64 // as in that Welcome
 }
+
+// WallFor is as for a Welcome.
+func (m *Call) WallFor(epoch uint64) uint64 { return wallFor(epoch, m.Wall, m.Misdated) }
 
 // Route implements Message.
 func (m *Call) Route() Route { return Route{KindCall, RoleManager, RoleNode, m.Node, m.Serial, 0} }
@@ -109,4 +114,5 @@ func (m *Call) fields(c *codec) {
 	c.addr(&m.Root)
 	c.flags(&m.QuickTags)
 	number(c, &m.Joined)
+	number(c, &m.Misdated)
 }

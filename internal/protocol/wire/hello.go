@@ -103,6 +103,18 @@ type Welcome struct {
 	Millis int64 // the time on a leader's clock for bills
 
 	TestLength bool // rosters or summaries are going missing, so some Hellos are to be Long
+
+	Misdated uint64 // a higher epoch that the leader's recovery has replaced, or 0
+}
+
+// WallFor returns the time by which Fence.Misdated is to judge an epoch. One that the recovery has replaced never comes to lie in the past.
+func (m *Welcome) WallFor(epoch uint64) uint64 { return wallFor(epoch, m.Wall, m.Misdated) }
+
+func wallFor(epoch, wall, misdated uint64) uint64 {
+	if epoch != 0 && epoch == misdated {
+		return epoch - 1
+	}
+	return wall
 }
 
 // Route implements Message.
@@ -119,4 +131,5 @@ func (m *Welcome) fields(c *codec) {
 	number(c, &m.Millis)
 	c.flags(&m.Long, &m.TestLength)
 	c.fill(m.Long)
+	number(c, &m.Misdated)
 }

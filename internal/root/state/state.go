@@ -107,6 +107,7 @@ type Machine struct {
 
 	// What a recovery leaves; see State.recover.
 	Recovering bool        // nothing is leased, as machines may be running that nobody has heard
+	Misdated   uint64      `cbor:",omitempty"` // an epoch that it has replaced, and that is the higher only for a fast clock
 	LastFound  uint64      // revision that last recorded a machine not heard since; 0 for none
 	FormerCap  power.Watts // the last that was known before it
 	Doubts     Doubts      `cbor:"-"` // see storedMachine

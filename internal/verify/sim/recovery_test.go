@@ -89,3 +89,26 @@ func TestARecoveryEndsOnceEveryNodeIsSaidToBeOff(t *testing.T) {
 		t.Fatal("n1 may not be powered")
 	}
 }
+
+func TestAnAgentThatIsAwayUntilAMisdatedEpochHasPassedIsTakenBack(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	backup, limit := s.log.state.Snapshot(), s.log.state.Cap
+	restore := func(clockError time.Duration) {
+		for _, r := range s.roots {
+			r.clockError = clockError
+		}
+		s.genesis.Epoch = uint64(s.wallTime().Add(clockError).Unix())
+		s.restore(backup, limit)
+		s.state.History = nil // or the checker would demand that revisions which lie ahead are known to be lost
+		s.keepRepairing()
+		s.wait(30 * time.Second)
+	}
+	restore(time.Minute)
+	heal := s.lose(s.between(processesOf(s.nodes[:1]), s.everyone, false))
+	restore(0)
+	s.wait(10 * time.Second)
+	heal()
+	if s.wait(30 * time.Second); s.node(1).limit() == lowest {
+		t.Fatal("n1 is at its floor")
+	}
+}

@@ -18,5 +18,5 @@ A slow one left every node at its floor for good, and a fast one let the old clu
 
 **Tests.** `TestALowerEpochIsFollowedOnlyIfTheHigherOneLiesAhead`, and its like for managers. `TestARestoreWithALowerEpochTakesOver` now takes its epochs from the simulator's wall clock.
 
-**Cost.** Five bytes in a welcome and in a call. An agent that is out of reach from a misdated recovery until its date has passed stays at its floor until its cache is emptied (`faults/recovery/agent-misses-misdated-recovery.sh`, open). What it hears is just what it would hear from a replaced cluster.
+**Cost.** Five bytes in a welcome and in a call. An agent that is out of reach from a misdated recovery until its date has passed needed [another fix](agent-misses-misdated-recovery.md).
 An agent that has just started knows no epoch: see [journal/bugs/recovery/restarted-agent-old-cluster.md](restarted-agent-old-cluster.md).
