@@ -24,13 +24,16 @@ func (r *Run) outlast() {
 }
 
 // seams returns the times across which a run's slices must not be joined.
-func (r *Run) seams() []int64 {
+func (b *Book) seams(r *Run) []int64 {
 	if r.Revival == nil {
 		return nil
 	}
 	seams := []int64{r.Revival.LastList, r.Copy.Until, r.Listed.Until}
 	for _, v := range r.recoveries() {
 		seams = append(seams, v.At)
+	}
+	if b.Format5 { // a guessed end drops the slice that it falls in
+		seams = append(seams, r.Revival.Lost.From)
 	}
 	return seams
 }

@@ -318,8 +318,13 @@ func (b *Book) moveEnd(r *Run, at, date int64, guessed bool) {
 	if b.Format5 && at < r.CopiedAt && !guessed {
 		r.unfold()
 	}
+	if b.Format5 && guessed {
+		r.setAside(at)
+	}
 	if r.endAt(at); guessed {
 		r.seekWitnesses()
+	} else {
+		b.takeBack(r)
 	}
 	r.Ended, r.EndGuessed, r.Closed = date, guessed, b.Now
 	b.redated = append(b.redated, r.ID)
@@ -344,7 +349,9 @@ func (b *Book) SetUndated(r *Run, from, until int64) {
 		r.recount(old)
 		r.recount(undated)
 	}
+	b.disturbSuccessors(r)
 	r.Undated = undated
+	b.disturbSuccessors(r)
 	r.Edits++
 	b.note(r)
 }

@@ -94,15 +94,18 @@ func (w *world) checkBills(runs []*truth) {
 	slices.SortStableFunc(runs, func(a, b *truth) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.key.Started, b.key.Started)) })
 	for node := range uint32(70) {
 		for at := int64(noon - 15_000); at < noon+40_000; at += 100 {
-			taken := false
+			var above []*truth
 			for _, r := range slices.Backward(runs) {
 				if sums, step := want[r], (Period{at, at + 100}); r.has(node, at) {
-					if sums.Had += 100; taken || r.undated.Overlaps(step) {
+					takes := func(other *truth) bool { // unless r began in undated time that still lasts
+						return r.key.Started <= other.undated.From || at >= other.undated.Until
+					}
+					if sums.Had += 100; slices.ContainsFunc(above, takes) || r.undated.Overlaps(step) {
 						sums.Gap += 100
 					} else {
 						sums.Joules += joules(node, step)
 					}
-					want[r], taken = sums, true
+					want[r], above = sums, append(above, r)
 				}
 			}
 		}

@@ -50,7 +50,7 @@ func (r *Run) withCopy(kept Slice, counted Measurement, paidUntil, had int64) Me
 		sum = sum.surelyWithin(within, float64(r.MostNodes))
 	}
 	for _, s := range r.Slices {
-		if s.From >= kept.Until && s.Until <= paidUntil {
+		if s.From >= kept.Until && s.Until <= paidUntil && !r.isUnproven(s) {
 			sum.add(s.Measurement)
 		}
 	}

@@ -17,6 +17,28 @@ func (b *Book) UndateShared(r *Run, since int64) {
 	}
 }
 
+// succeeds reports whether a run began while nobody knows if another still ran. The other pays for none of that time, so it takes none from the run.
+func (b *Book) succeeds(r, other *Run) bool {
+	return b.Format5 && other.Undated.From < r.From && r.From < other.Undated.Until
+}
+
+// disturbSuccessors has those that a run outranks counted again. Call it before and after Undated changes.
+func (b *Book) disturbSuccessors(r *Run) {
+	for _, doubted := range r.stayed(r.Undated) {
+		neighbours, _, _ := b.index.near(doubted, Forever)
+		for _, next := range neighbours {
+			if !b.succeeds(next, r) || !r.everOutranks(next) {
+				continue
+			}
+			for _, s := range next.Stays {
+				if shared := s.common(doubted); !shared.empty() {
+					r.disturb(shared)
+				}
+			}
+		}
+	}
+}
+
 // AddUnplaced adds a run that lay somewhere between the date in its key and another, on nodes that nobody knows. All of it is a gap.
 func (b *Book) AddUnplaced(label Label, nodes int, ended int64) {
 	p := Period{b.timeOf(label.Started), b.timeOf(ended)}

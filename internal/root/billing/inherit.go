@@ -60,7 +60,7 @@ func (b *Book) gainsBy(i *Inheritance) bool {
 		return b.Format5 && b.Converted != 0 && b.Converted == b.LastLost.Until && i.Measured > 0
 	case i.Epoch == 0:
 		return (r.CopiedAt == 0 || r.EndGuessed || !b.Format5) && r.From < b.Converted && r.Inherited.Millis < i.Measured
-	case i.Epoch == b.LastRecord>>32 || b.LastLost.Until == 0 || i.Sums.Had == 0:
+	case i.Epoch == b.LastRecord>>32 || b.LastLost.Until == 0 || i.Sums.Had == 0 && !b.Format5:
 		return false
 	case r == nil:
 		return true
@@ -176,7 +176,7 @@ func (b *Book) revive(r *Run, i *Inheritance) {
 	r.Ended, r.EndGuessed, r.Closed = b.DateOf(r.Until), true, b.Now
 	r.Inherited, r.CopiedAt, r.Slices, r.Owed = i.measurement(), r.Until, nil, nil
 	if b.Format5 {
-		r.Copy = Slice{r.Period, r.Inherited}
+		r.Copy, b.redated = Slice{r.Period, r.Inherited}, append(b.redated, r.ID)
 	}
 	r.Revival = &Revival{
 		Lost: Period{r.Until, b.LastLost.Until}, Date: b.DateOf(b.LastLost.Until), Epoch: i.Epoch, LastList: b.LastList,

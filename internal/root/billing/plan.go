@@ -167,7 +167,7 @@ func (c *Collector) unasked(a *account, owed regions, waiting *backlog) (ready r
 		}
 	}
 	ready = ready.with(lasting.during(Period{0, c.lastCheckpoint(a.run)})...)
-	if a.run.InDoubt() {
+	if a.run.InDoubt() && !c.book.Format5 { // an older root would charge that time; see aside.go
 		return ready.during(Period{0, a.run.Revival.Lost.Until})
 	}
 	return ready
@@ -193,7 +193,11 @@ func (c *Collector) notCharged(r *Run, region Region) []Count {
 		for _, own := range r.Stays {
 			for _, theirs := range other.Stays {
 				if own.Overlaps(region.Period) && own.Overlaps(theirs.Period) && other.outranks(theirs.Priority, r, own.Priority) {
-					free = append(free, Count{Lent: true, Region: Region{theirs.Nodes, theirs.Period.common(own.Period)}})
+					lent := Region{theirs.Nodes, theirs.Period.common(own.Period)}
+					if c.book.succeeds(r, other) {
+						lent.From = max(lent.From, other.Undated.Until)
+					}
+					free = append(free, Count{Lent: true, Region: lent})
 				}
 			}
 		}

@@ -68,6 +68,9 @@ type Record struct {
 	// Booked is the day that it counts for, if wrong clocks have dated its end on a day that has only totals left. An archive sets it.
 	Booked uint32 `cbor:"16,keyasint,omitempty"`
 
+	// MarkedLater says that an archive has set Repeat, for an earlier run that the book lacked.
+	MarkedLater bool `cbor:"26,keyasint,omitzero" format:"5"`
+
 	// Shortened is only in a record of format 3 whose run a list had shortened. It is a little more than what Measured was before.
 	Shortened int64 `cbor:"21,keyasint,omitempty"`
 

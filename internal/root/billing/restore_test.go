@@ -159,3 +159,15 @@ func TestACopyThatOutlastsItsRunIsChargedOnlyForWhatIsSure(t *testing.T) {
 		w.wantBill(job, want.Joules, 19_000, want.Gap)
 	}
 }
+
+func TestACopyOfARunThatHadJustBegunLeavesAGap(t *testing.T) {
+	w := newWorld(t)
+	backup := w.backUp()
+	job := w.start("7", 1, 1)
+	file := w.book.Bequest(w.book.Find(job))
+	w.clock.Now += 8000
+	w.restore(backup, 2)
+	w.collector.Inherit([]Inheritance{file}, func(string) ranges.Set { return ranges.Of(1) })
+	w.pass(4000)
+	w.wantBill(job, 0, 0, 8000)
+}

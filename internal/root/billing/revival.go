@@ -9,7 +9,7 @@ import (
 // Revival describes a run that a recovery has brought back, from a backup or from a root's file. It may have ended in the
 // changes that were lost, and other jobs may have had its nodes. So it has only as much of the lost time as a witness vouches for:
 // a file that has it as running, or a node's grants (see wire.Span). It pays only where grants do, and the rest is a gap.
-// The time afterwards is not counted until a list, a notice or its nodes show that it ran on.
+// The time afterwards is not charged until a list, a notice or its nodes show that it ran on.
 // If its end has to be guessed, the time for which it may have gone on is a gap too, though not node time.
 type Revival struct {
 	Lost    Period // from the last entry that was kept, until the recovery
@@ -55,6 +55,9 @@ func (b *Book) Recover(epoch uint64, kept, listed int64) {
 		v := &Revival{Lost: Period{min(max(kept, r.From), b.Now), b.Now}, Date: b.DateOf(b.Now), Epoch: before, LastList: b.LastList, Taken: r.taken()}
 		if old := r.Revival; r.InDoubt() {
 			v.Lost.From, v.Epoch, v.Vouched = old.Lost.From, old.Epoch, old.Vouched
+			if b.Format5 { // that time is lost time now, and needs witnesses
+				r.recount(Period{old.Lost.Until, Forever})
+			}
 		} else if old != nil && b.Format5 {
 			r.outlast()
 		}

@@ -64,6 +64,8 @@ type Run struct {
 	Kept  *keptSum `cbor:",omitempty" format:"5"` // the record from before a recovery that it corrects
 	Share *share   `cbor:",omitempty" format:"5"` // of that, or of the one that dates have cut it from
 
+	Aside []asideSum `cbor:",omitempty" format:"5"` // what was counted after its guessed end
+
 	Outlasted []recovery `cbor:",omitempty"` // those before that of Revival, the oldest first
 
 	Saved *Record `cbor:",omitempty"` // its last record
@@ -199,19 +201,24 @@ func (b *Book) count(r *Run, c *Count) (taken bool) {
 		r.Owed = r.Owed.with(Region{c.Nodes, Period{c.From, r.Until}})
 		return true
 	}
-	sum := Slice{c.Period, c.Measurement}
+	b.addSlice(r, Slice{c.Period, c.Measurement})
+	return true
+}
+
+// addSlice joins a sum with those that share its time.
+func (b *Book) addSlice(r *Run, sum Slice) {
+	p := sum.Period
 	r.Slices = slices.DeleteFunc(r.Slices, func(s Slice) bool {
-		if s.Overlaps(c.Period) {
+		if s.Overlaps(p) {
 			sum.join(s)
 		}
-		return s.Overlaps(c.Period)
+		return s.Overlaps(p)
 	})
 	place, _ := slices.BinarySearchFunc(r.Slices, sum.From, func(s Slice, from int64) int { return cmp.Compare(s.From, from) })
 	r.Slices = slices.Insert(r.Slices, place, sum)
 	if len(r.Slices) > maxSlices {
-		r.thin(b.Now)
+		r.thin(b.Now, b.seams(r))
 	}
-	return true
 }
 
 func (s *Slice) join(other Slice) {
@@ -220,8 +227,8 @@ func (s *Slice) join(other Slice) {
 }
 
 // thin joins the two neighbours that are shortest for their age, since recent dates are the likeliest to change.
-func (r *Run) thin(now int64) {
-	best, least, seams := 0, math.Inf(1), r.seams()
+func (r *Run) thin(now int64, seams []int64) {
+	best, least := 0, math.Inf(1)
 	for i, second := range r.Slices[1:] {
 		both := r.Slices[i].covering(second.Period)
 		spans := func(at int64) bool { return both.From < at && at < both.Until }
@@ -253,7 +260,7 @@ func (r *Run) nodeMillis(p Period) (sum int64) {
 // measured returns the fullest sum that the run has for a period, of those that do not reach past paidUntil.
 func (r *Run) measured(p Period, paidUntil int64) (sum Measurement) {
 	for _, s := range r.Slices {
-		if s.Overlaps(p) && s.Until <= paidUntil {
+		if s.Overlaps(p) && s.Until <= paidUntil && !r.isUnproven(s) {
 			sum.add(s.Measurement)
 		}
 	}

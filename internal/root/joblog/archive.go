@@ -228,9 +228,7 @@ func (c *change) put(r billing.Record) {
 	case !replaces(&r, &old.Record):
 		c.putAfterwards(&r, &old.Record)
 	default:
-		count(&old.Record, -1, c.editTotals)
-		c.remove(old, oldSize)
-		c.insert(r)
+		c.replace(old, oldSize, r)
 		c.putAfterwards(&old.Record, &r)
 	}
 }
@@ -255,28 +253,21 @@ func (c *change) putAfterwards(dropped, kept *billing.Record) {
 	}
 }
 
-// followsEarlierRun reports whether the archive has a run of the same job that had ended by a record's start.
-func (c *contents) followsEarlierRun(r *billing.Record) bool {
-	cursor := c.jobs.Bucket.Cursor()
-	cursor.Seek(jobKey(r.Key))
-	key, value := cursor.Prev()
-	if !bytes.HasPrefix(key, idPrefix(r.ID)) {
-		return false
-	}
-	var stored storedRecord
-	c.jobs.read(key, value, &stored)
-	earlier := &stored.Record
-	return earlier.Sums.Runs > 0 && earlier.Ended <= r.Started && earlier.Owner.MayBe(r.Owner)
+func (c *change) replace(old *storedRecord, oldSize int, r billing.Record) {
+	count(&old.Record, -1, c.editTotals)
+	c.remove(old, oldSize)
+	c.insert(r)
 }
 
 func (c *change) insert(r billing.Record) {
 	key := jobKey(r.Key)
-	r.Repeat = r.Repeat || r.Number != 0 && c.followsEarlierRun(&r) // the book forgets a run after an hour
+	c.markRepeat(&r)
 	value := encode(storedRecord{Place: c.publish('j', key, r.Number), Record: r})
 	c.Bytes += len(value)
 	c.jobs.put(key, value)
 	c.ended.put(endedKey(&r), nil)
 	count(&r, 1, c.editTotals)
+	c.markNextRun(r.Key)
 }
 
 // remove leaves the totals as they are.

@@ -170,3 +170,25 @@ func TestARequeueAddsNoTimeToAJobWhoseRunOnlyTheArchiveHas(t *testing.T) {
 		t.Errorf("the sums are %+v", got)
 	}
 }
+
+// Each of three runs was the first that a book knew. Dates then leave the oldest with no time.
+func TestAJobCountsOnceInWhateverOrderItsRunsArrive(t *testing.T) {
+	var records []billing.Record
+	for i := range 3 {
+		r := numbered(ended("7", 100+Day(i), "ana", 5), firstNumber+1+uint64(i), 0)
+		r.Started = r.Ended - 1
+		records = append(records, r)
+	}
+	emptied := numbered(records[0], firstNumber+4, records[0].Number)
+	emptied.Repeat, emptied.Sums = true, billing.Sums{}
+	rapid.Check(t, func(r *rapid.T) {
+		k, a := newKeeper(t)
+		defer k.Close()
+		for _, record := range rapid.Permutation(append(records, emptied)).Draw(r, "records") {
+			must(a.save(news{records: []billing.Record{record}}, 0))
+		}
+		if runs := must(k.Runs("7")); !runs[0].Repeat || runs[1].Repeat || must(k.Usage(ByUser, 0, 200)).Repeats["ana"] != 1 {
+			r.Fatalf("it has %+v", runs)
+		}
+	})
+}

@@ -61,3 +61,18 @@ func TestAJobThatHasLeftIsDatedAgainOnceItIsRequeuedHere(t *testing.T) {
 	d.list(60, "", 35, 10, 55)
 	d.want("10-30[10-30] 35-45[35-45]")
 }
+
+func TestAJobWithARunThatDatesAddedPaysUntilItLeft(t *testing.T) {
+	d := newDated(t)
+	lines := []ListedJob{{Name: "7", Nodes: seven.Nodes + ",other"}, {Name: "7", Nodes: "other"}}
+	date := func(from, until float64, runs ...DatedRun) {
+		d.do(until, Request{Kind: DateRuns, Jobs: lines[:len(runs)], Notes: ListNotes{Dates: &Dates{Period: between(atSecond(from), atSecond(until)), Runs: runs}}})
+	}
+	d.start(25)
+	date(1, 30, DatedRun{Started: atSecond(10), Suspended: []Interval{between(atSecond(15), atSecond(25))}})
+	d.do(60, Request{Kind: ReconcileJobs, Jobs: lines[1:], Notes: ListNotes{Elsewhere: true, Ran: map[string]int64{"7": 40_000}}})
+	date(30, 60, DatedRun{Started: atSecond(10), Ended: atSecond(40)}, DatedRun{Started: atSecond(40)})
+	if runs := d.RunsOf("7"); runs[len(runs)-1].Ended != atSecond(40) {
+		t.Errorf("it left at %d, and has the runs %+v", atSecond(40), runs)
+	}
+}

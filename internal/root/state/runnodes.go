@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/ranges"
 	"wattlease/internal/root/billing"
 )
@@ -47,7 +48,16 @@ func (t *timeline) placementOf(line *ListedJob) billing.Placement {
 		}
 	}
 	job := Job{Name: t.line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority}
-	return billing.Placement{Label: job.Label(), Nodes: t.numbersOf(line.Nodes), Hostlist: func() string { return line.Nodes }}
+	return billing.Placement{Label: job.Label(), Nodes: t.numbersOf(line.Nodes), Hostlist: func() string { return t.registeredIn(line.Nodes) }}
+}
+
+// registeredIn takes other halls' nodes out of a hostlist. In a record they would pass for nodes that have been removed.
+func (t *timeline) registeredIn(list string) string {
+	if named, _ := hostlist.Count(list); t.state.Format() < Format5 || named == t.numbersOf(list).Size() {
+		return list
+	}
+	names, _ := expand(list) // a list that cannot be read names no node
+	return hostlist.Compress(slices.DeleteFunc(names, func(name string) bool { return t.state.registered(name) == nil }))
 }
 
 // numbersOf reads each hostlist once, however many runs have it.
@@ -93,7 +103,7 @@ func (t *timeline) saveAllocations() {
 	t.state.corrections = append(t.state.corrections, func() {
 		runs := t.state.Bills.RunsOf(t.line.Name)
 		for _, a := range t.allocations {
-			t.state.Bills.Resize(runs, a.From, a.Until, t.numbersOf(a.nodes), a.nodes)
+			t.state.Bills.Resize(runs, a.From, a.Until, t.numbersOf(a.nodes), t.registeredIn(a.nodes))
 		}
 	})
 }

@@ -65,25 +65,37 @@ type clerk struct {
 func TestBillingSeeds(t *testing.T) {
 	t.Parallel()
 	for seed := *firstBillingSeed; seed < *firstBillingSeed+*billingSeeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			b, twists := newBilling(t, drawBillingDay(t, seed), seed), twistsOf(seed)
-			b.playAndCheck(func() {
-				if twists.guests {
-					b.drawGuests()
-				}
-				b.playScheduler(pick(b.world, 0, 0.2, 0.5))
-				b.drawDiskFaults()
-				if twists.step {
-					b.drawStep()
-				}
-				if twists.restore {
-					b.drawRestore(seed)
-				}
-			})
-			b.checkTwistsHappened(seed)
-		})
+		runBillingSeed(t, seed)
 	}
+}
+
+// These once lost a run between two restores, or gave a job's energy to one whose end nobody knew.
+func TestBillingSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{971007427, 971008334, 971009030, 971006774} {
+		runBillingSeed(t, seed)
+	}
+}
+
+func runBillingSeed(t *testing.T, seed uint64) {
+	t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		t.Parallel()
+		b, twists := newBilling(t, drawBillingDay(t, seed), seed), twistsOf(seed)
+		b.playAndCheck(func() {
+			if twists.guests {
+				b.drawGuests()
+			}
+			b.playScheduler(pick(b.world, 0, 0.2, 0.5))
+			b.drawDiskFaults()
+			if twists.step {
+				b.drawStep()
+			}
+			if twists.restore {
+				b.drawRestore(seed)
+			}
+		})
+		b.checkTwistsHappened(seed)
+	})
 }
 
 // playAndCheck calls plan as the day begins.

@@ -8,6 +8,14 @@
 
 **What was tried.** [Believing no such call](restored-job-billed-after-reboot.md) dropped the energy of [jobs that ran on](revived-end-unbilled.md), and believing all of them [billed cleared jobs](clearing-revived-job-bills-it.md). The reason now picks the meaning.
 
+**A second attempt** looked for one rule for all three scripts.
+
+- Charging up to the call, until a list or a date says otherwise, mends two of them. It breaks `clearing-bills-job-ended-in-outage` and `clearing-revived-job-bills-it`, whose bills are then too high with no gap.
+- Believing the call if a `jobs.db` has the job as running at the crash still breaks the first of those.
+- Believing it after an hour would only move the error to a job that is cleared away the next day.
+
+These were compared with the scripts, and not built. What was built is that [the measured energy is kept](doubt-outlasts-agents-memory.md), so a date now bills it even if the agents have forgotten.
+
 **Left open.** A caller who means the other gets the wrong bill. A list settles it beforehand, as does a repeated `job start`, and `/v1/jobs/dates` corrects it for an hour.
 
 **Test.** `script-clears-revived-job-and-bills-it` and `end-with-reason-drops-energy` fail.

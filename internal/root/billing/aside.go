@@ -1,0 +1,56 @@
+package billing
+
+import "slices"
+
+// A revived run pays only for time in which it is known to have run. That knowledge may come long after its agents have forgotten.
+// So its nodes are counted all along. This file keeps those sums out of the bill until they are known to be the run's.
+
+// isUnproven reports whether a slice follows a recovery that the run may not have outlasted.
+func (r *Run) isUnproven(s Slice) bool { return r.InDoubt() && s.Until > r.Revival.Lost.Until }
+
+// setAside comes before a run loses the slices that reach past a time. It keeps those that lack no node's answer.
+func (r *Run) setAside(at int64) {
+	for _, s := range r.Slices {
+		if had := r.stayed(s.Period); s.Until > at && s.Millis > 0 && r.Owed.nodeMillis(s.Period) == 0 {
+			r.Aside = append(r.Aside, asideSum{s, had})
+		}
+	}
+	r.Aside = r.Aside[max(len(r.Aside)-2*maxSlices, 0):]
+}
+
+// asideSum is a slice that a run has lost only because of a guess.
+type asideSum struct {
+	Sum Slice
+	On  regions
+}
+
+// takeBack follows a move of a run's end. It gives the run those sums that are still right.
+func (b *Book) takeBack(r *Run) {
+	r.Aside = slices.DeleteFunc(r.Aside, func(a asideSum) bool {
+		p := a.Sum.Period
+		straddles := func(s Slice) bool { return s.Overlaps(p) && s.Period.common(p) != s.Period }
+		if !slices.EqualFunc(r.stayed(p), a.On, Region.equals) || r.Undated.Overlaps(p) || slices.ContainsFunc(r.Slices, straddles) || b.mayBeAnothers(r, a) {
+			return false
+		}
+		r.recount(p)
+		for _, region := range a.On {
+			r.Owed = r.Owed.without(region)
+		}
+		b.addSlice(r, a.Sum)
+		return true
+	})
+}
+
+func (r Region) equals(other Region) bool {
+	return r.Period == other.Period && slices.Equal(r.Nodes, other.Nodes)
+}
+
+// mayBeAnothers reports whether another run has a better claim to any of a sum's time. It may have been dated there since.
+func (b *Book) mayBeAnothers(r *Run, a asideSum) bool {
+	return slices.ContainsFunc(a.On, func(region Region) bool {
+		neighbours, _, known := b.index.near(region, Forever)
+		outranks := func(other *Run) bool { return other != r && other.everOutranks(r) }
+		taken := func(t Region) bool { return !t.common(region).empty() }
+		return !known || slices.ContainsFunc(neighbours, outranks) || slices.ContainsFunc(r.taken(), taken)
+	})
+}
