@@ -40,6 +40,7 @@ type enclave struct {
 	drawn   power.Watts     // as in wire.Summary, kept through a takeover
 	unsure  bool            // drawn is only an upper bound, as this leader or a new manager has yet to hear all of it
 	lapsed  power.Watts     // is still held for leases that have run out, so a ramp does not count it
+	kept    power.Watts     // of its offer by nodes that keep their settings, at its last fall
 	counted state.RampCount // by this leader; zero until it has heard a summary
 	wanted  timedWatts      // under a ramp, when all its nodes last answered
 }

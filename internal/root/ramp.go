@@ -240,8 +240,19 @@ func (r *ramp) inherit(now clock.Time, a wire.Allowance) {
 // the root and a manager may each tell of the same fall. Its offer is no bound, as that may have been cut for another enclave's fall.
 func (e *enclave) fall(now clock.Time, watts power.Watts) {
 	watts = min(watts, max(e.whole().Held()-e.lapsed, 0)+e.tenure.summary.Leaving)
-	e.leader.ramp.lower(watts)
-	e.leader.ramp.falls.add(now, watts)
+	if r := &e.leader.ramp; watts > 0 {
+		e.kept = e.lease.Kept()
+		r.lower(min(watts, max(power.Watts(r.allowed)-e.leader.keptDraw(), 0)))
+		r.falls.add(now, watts)
+	}
+}
+
+// keptDraw returns the watts that nodes go on drawing with no lease. No fall can take those off the ramp.
+func (l *leader) keptDraw() (sum power.Watts) {
+	for _, e := range l.enclaves {
+		sum += min(e.drawn, e.kept)
+	}
+	return sum
 }
 
 // lapse takes an enclave off the ramp once its lease has run out, but for what its nodes keep.
@@ -249,6 +260,13 @@ func (e *enclave) lapse(now clock.Time) {
 	kept := e.lease.Kept()
 	e.fall(now, e.whole().Offer()-kept)
 	e.lapsed, e.drawn = e.whole().Held()-kept, min(e.drawn, kept)
+}
+
+// keepOffRamp is for an enclave that falls silent, or gets a new manager, while watts that its nodes have lost are being cut. Those have
+// left the ramp already. If they counted again for being out of reach, other enclaves would be cut for them, and would then jump back.
+func (e *enclave) keepOffRamp(now clock.Time) {
+	undrawn := e.whole().Held() - max(e.whole().Offer(), e.drawn)
+	e.lapsed = max(e.lapsed, min(undrawn, e.leader.ramp.falls.sumSince(e.leader.handoverBegan(now))))
 }
 
 // rampedHeadroom returns how much of the headroom may be shared out now, among claims that have been gathered.
@@ -296,7 +314,12 @@ func (l *leader) rampMargin(wanted power.Watts) power.Watts {
 func (l *leader) sumClaims(now clock.Time) (wanted, unheard, offRamp power.Watts) {
 	for i, n := range l.cap.lines {
 		claim, e := &l.cap.claims[i], n.enclave
-		e.lapsed = min(e.lapsed, claim.Fixed)
+		if !e.heardLately(now) {
+			e.keepOffRamp(now)
+		}
+		if e.lapsed > 0 {
+			e.lapsed = min(e.lapsed, claim.Fixed, e.whole().Held()-e.lease.Kept()) // what nodes keep never lapses
+		}
 		off := min(e.lapsed+e.tenure.summary.OffRamp, claim.Fixed)
 		wanted, offRamp = wanted+claim.Wanted()-off, offRamp+off
 		if claim.Fixed == 0 && len(claim.Zones) > 0 && e.knowsItsOffers() {

@@ -89,3 +89,20 @@ func TestANewLeaderKeepsTheLogsWattsInTransitOnlyAfterAShortOutage(t *testing.T)
 		}
 	}
 }
+
+// The manager and the root may each tell of the same fall, and the root then frees what has lapsed.
+func TestWhatNodesKeepStaysOnTheRampThroughAnOutage(t *testing.T) {
+	for _, fallen := range []power.Watts{0, 1000} {
+		d := newRampDesk()
+		d.announce("n1")
+		d.wait(time.Second)
+		d.save(state.Request{Kind: state.SetHardware, Nodes: "n1", Hold: datasheet.KeepSetting.Spec()})
+		d.wait(time.Second)
+		d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 2}, Roster: d.state.Revision, Uses: stuck(2000), Drawn: 1900, Fallen: fallen})
+		for range 15 * time.Second / sweep {
+			if d.wait(sweep); d.leader.allowance(0).Headroom < 1900 {
+				t.Fatalf("after a fall of %v, the ramp allows %v", fallen, d.leader.allowance(0).Headroom)
+			}
+		}
+	}
+}

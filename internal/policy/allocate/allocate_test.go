@@ -286,3 +286,10 @@ func TestAFewNodesAtTheLevelDoNotPayForTheWholeMachinesRounding(t *testing.T) {
 		t.Errorf("each of the few gets %v of its %v", got, power.Watts(each))
 	}
 }
+
+// A new leader has heard no enclave yet. The circuits go by the cap's level, and the lowest would halve every part's offer.
+func TestALimitThatCanMoveNothingHoldsNoCircuitBack(t *testing.T) {
+	if level := Divide([]Claim{{Fixed: 1000}, {Fixed: 1010}}, 2000, 0, water.Top); level != water.Top {
+		t.Errorf("the level is %v", level)
+	}
+}

@@ -61,8 +61,11 @@ func setShares(claims []Claim, budget power.Watts, old, top water.Level, roundin
 		}
 		return total
 	}
-	slack := part(movable(claims), rootSlack*rounding)
-	level := fill(min(old, top), 0, top, budget, func(water.Level) power.Watts { return slack }, taken)
+	level := top // if no level would free a watt, a lower one would only cut the circuits further in
+	if most := movable(claims); most > 0 {
+		slack := part(most, rootSlack*rounding)
+		level = fill(min(old, top), 0, top, budget, func(water.Level) power.Watts { return slack }, taken)
+	}
 	taken(level)
 	return level
 }

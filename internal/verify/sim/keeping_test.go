@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 )
 
@@ -32,6 +33,28 @@ func TestASlightCutAsTheRootsReturnTakesLittleFromKeepingNodes(t *testing.T) {
 					}
 					return false
 				})
+				s.verdict()
+			}
+		})
+	}
+}
+
+func TestUnderARampTheRootsReturnTakesNothingFromAHighJobThatKeptItsSettings(t *testing.T) {
+	for name, fault := range map[string]func(*process) func(){"killed": (*process).down, "paused": (*process).pause} {
+		t.Run(name, func(t *testing.T) {
+			s := newHoldScript(t, "n[2-3]", datasheet.KeepSetting)
+			quick, _ := datasheet.Named("inband")
+			s.enforce(state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Device: &quick})
+			s.enforce(state.Request{Kind: state.SetCap, Watts: 11_000})
+			s.startJob("n[2-3]", power.High)
+			s.wait(5 * time.Second)
+			s.save(state.Request{Kind: state.SetRamp, Ramp: 30_000})
+			for outage := range 8 {
+				s.wait(15 * time.Second)
+				for _, r := range processesOf(s.roots) {
+					s.lasting(8*time.Second+time.Duration(outage*110)*time.Millisecond, fault(r))
+				}
+				s.demandSteady(150, func() {}, 2, 3)
 				s.verdict()
 			}
 		})
