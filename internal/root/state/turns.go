@@ -86,6 +86,9 @@ func (s *State) reserveFloors() {
 // turnsWithRoom returns the first turns, as far as the machine has room for them.
 func (s *State) turnsWithRoom() []*turn {
 	machine := s.capBudget()
+	if _, limit, loads := s.Tightest(); s.awaitsLowerFloors(s.floors, limit-loads) {
+		return nil
+	}
 	var later power.Watts
 	for i, t := range slices.Backward(s.turns) {
 		if s.hasRoom(machine, s.ceilingFor(t.since), later) {
@@ -109,8 +112,16 @@ func (s *State) circuitsHaveRoom(n *Node, later map[*Circuit]power.Watts) bool {
 		if !s.hasRoom(c.budget(), c.Ceiling(), later[c]) {
 			return false
 		}
+		if _, limit := s.Schedule.TightestOn(c.Name, c.Limit); s.awaitsLowerFloors(c.floors, limit) {
+			return false
+		}
 	}
 	return true
+}
+
+// awaitsLowerFloors reports whether raises fit a limit, which may be a later one, only once other floors have fallen. A silent node's never does.
+func (s *State) awaitsLowerFloors(floors floorSums, limit power.Watts) bool {
+	return s.Format() >= Format5 && floors.needed > limit && floors.needed-floors.lowered <= limit
 }
 
 // hasRoom reports whether the floors that were asked for, less the later ones, can be reserved now under

@@ -52,3 +52,22 @@ func TestSwitchingAHungNodeOnReservesItsRaisedFloor(t *testing.T) {
 	s.untilEnforced(raise)
 	s.finish()
 }
+
+func TestLevelledFloorsWaitIfALaterLimitHasNoRoomForOldAndNew(t *testing.T) {
+	for _, circuit := range []string{"", "row"} {
+		t.Run(circuit, func(t *testing.T) {
+			s := newScript(t, 3, 6000)
+			s.enforce(state.Request{Kind: state.AddCircuit, Name: "row", Nodes: "n[1-4]", Watts: allFloors + 6000})
+			s.enforce(floorOf("n[1-2]", lowest+800))
+			later := limitOf("dr", 1700, 40, 100)
+			later.Circuit = circuit
+			s.save(later)
+			s.isolate(s.node(1).self())
+			s.isolate(s.node(2).self())
+			s.save(floorOf("n[1-4]", lowest+400))
+			if s.watchUntil(45, func() {}); s.above() > 1700 {
+				t.Errorf("the settings pass the limit by %v", s.above()-1700)
+			}
+		})
+	}
+}
