@@ -154,16 +154,17 @@ const MovingOff = "(off)"
 
 // Node describes one node.
 type Node struct {
-	Name     string `json:"name"`
-	Enclave  string `json:"enclave" doc:"For a node that is off, the one that it returns to; empty if it is not registered"`
-	MovingTo string `json:"moving_to,omitempty"`
-	Job      string `json:"job,omitempty"`
-	Circuit  string `json:"circuit,omitempty" doc:"The smallest that contains it"`
-	State    string `json:"state" enum:"ok,throttled,departing,silent,off,removed,unknown"`
-	FloorW   int64  `json:"floor_w"`
-	SettingW int64  `json:"setting_w" doc:"As granted. For a silent node, the most that it may have"`
-	DrawW    *int64 `json:"draw_w" doc:"What its sensor says; null if it does not answer"`
-	WantW    *int64 `json:"want_w" doc:"As last known; null if it is not"`
+	Name          string   `json:"name"`
+	Enclave       string   `json:"enclave" doc:"For a node that is off, the one that it returns to; empty if it is not registered"`
+	MovingTo      string   `json:"moving_to,omitempty"`
+	Job           string   `json:"job,omitempty"`
+	Circuit       string   `json:"circuit,omitempty" doc:"The smallest that contains it"`
+	OuterCircuits []string `json:"outer_circuits,omitempty" doc:"Those around that one, from the inside out"`
+	State         string   `json:"state" enum:"ok,throttled,departing,silent,off,removed,unknown"`
+	FloorW        int64    `json:"floor_w"`
+	SettingW      int64    `json:"setting_w" doc:"As granted. For a silent node, the most that it may have"`
+	DrawW         *int64   `json:"draw_w" doc:"What its sensor says; null if it does not answer"`
+	WantW         *int64   `json:"want_w" doc:"As last known; null if it is not"`
 	Hardware
 	Reported *Hardware `json:"reported,omitempty" doc:"What its agent says, if that is not what is registered"`
 	Address  string    `json:"address,omitempty" doc:"Of the agent that is served"`

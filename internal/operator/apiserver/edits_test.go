@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"time"
@@ -17,6 +18,10 @@ func TestEarlierHoursHoldOnTheFirstDayToo(t *testing.T) {
 		r.want(leader, r.AdminToken, "/v1/limits/add", `{"name":"peak","limit_w":500000,"from":"2099-01-05T08:00:00Z","daily":"08:00-18:00","zone":"UTC"}`, http.StatusOK, "")
 		r.want(leader, r.AdminToken, "/v1/limits/set", `{"name":"peak","daily":"07:00-18:00","zone":"UTC"}`, http.StatusOK, "")
 		r.want(leader, r.AdminToken, "/v1/limits", "", http.StatusOK, `"from":"2099-01-05T07:00:00Z"`)
+		for _, start := range []string{"09:00", "06:00"} {
+			r.want(leader, r.AdminToken, "/v1/limits/set", `{"name":"peak","daily":"`+start+`-18:00","zone":"UTC"}`, http.StatusOK, "")
+		}
+		r.want(leader, r.AdminToken, "/v1/limits", "", http.StatusOK, `"from":"2099-01-05T06:00:00Z"`)
 	})
 }
 
@@ -121,6 +126,29 @@ func TestTheFirstDateIsNotTakenForNone(t *testing.T) {
 		r := start(t)
 		for _, path := range []string{"/v1/usage?since=0001-01-01", "/v1/power?since=0001-01-01T00:00:00Z"} {
 			r.want(r.leader(), r.AdminToken, path, "", http.StatusBadRequest, "too early")
+		}
+	})
+}
+
+func TestPowerSavingIsNotSlowedByNodesThatAreNotManaged(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		leader, roots := r.leader(), r.Client(r.Token("saver", api.RolePower))
+		r.StartNodes()
+		r.StopRack(1)
+		r.want(leader, r.AdminToken, "/v1/circuits/add", `{"name":"rack","nodes":"n[001-002]","limit_w":20000}`, http.StatusOK, "")
+		r.want(leader, r.AdminToken, "/v1/circuits/add", `{"name":"row","nodes":"n[001-004]","limit_w":20000}`, http.StatusOK, "")
+		time.Sleep(time.Minute)
+		r.want(leader, r.AdminToken, "/v1/nodes/off", `{"nodes":"n[001-005]"}`, http.StatusOK, "")
+		time.Sleep(time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if err := slurm.SwitchOn(ctx, roots, "row,cloud[1-5000]"); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		if off := must(roots.Nodes(t.Context(), "", api.NodeOff)); len(off) != 1 {
+			t.Errorf("%d nodes are off, want only n005", len(off))
 		}
 	})
 }

@@ -74,13 +74,17 @@ func (s *server) moveEndsWithHours(ctx context.Context, r *state.Request) error 
 		return nil
 	}
 	oldHours := cmp.Or(old.Daily, &calendar.Hours{})
-	if r.Times.From == 0 && old.Daily != nil && old.From > sc.Now.Until && old.From == old.Daily.StartOn(old.From, old.Offsets) {
-		r.Times.From = min(old.From, l.Daily.StartOn(old.From, l.Offsets))
-	}
 	oldZone, oldErr := calendar.Location(old.Zone)
 	zone, err := calendar.Location(l.Zone)
-	if err := cmp.Or(oldErr, err); err != nil || l.Until != old.Until || old.Until == calendar.Forever {
+	if err := cmp.Or(oldErr, err); err != nil {
 		return err
+	}
+	if r.Times.From == 0 && old.Daily != nil && old.From > sc.Now.Until && old.From == old.Daily.StartOn(old.From, old.Offsets) {
+		year, month, day := time.Unix(old.From, 0).In(oldZone).Date()
+		r.Times.From = l.Daily.StartOn(time.Date(year, month, day, 12, 0, 0, 0, zone).Unix(), l.Offsets)
+	}
+	if l.Until != old.Until || old.Until == calendar.Forever {
+		return nil
 	}
 	year, month, day := time.Unix(old.Until, 0).In(oldZone).Date()
 	midnightIn := func(zone *time.Location) time.Time { return time.Date(year, month, day, 0, 0, 0, 0, zone) }

@@ -194,11 +194,19 @@ func (d *Detail) buildTree() *tree {
 
 // circuitNamed returns nil if there is none.
 func (d *Detail) circuitNamed(name string) *branch {
+	c := d.copyOf(name)
+	if c == nil {
+		return nil
+	}
+	return d.tree().byState[c.original]
+}
+
+func (d *Detail) copyOf(name string) *circuit {
 	i, found := slices.BinarySearchFunc(d.circuitCopies, name, func(c circuit, name string) int { return strings.Compare(c.original.Name, name) })
 	if !found {
 		return nil
 	}
-	return d.tree().byState[d.circuitCopies[i].original]
+	return &d.circuitCopies[i]
 }
 
 // AllCircuits lists the circuits as a tree.

@@ -39,6 +39,9 @@ func (d *Detail) describeNode(m *member, described hardwareCache) api.Node {
 	}
 	if m.circuit != nil {
 		n.Circuit = m.circuit.Name
+		for c := d.copyOf(n.Circuit); c != nil && c.parent != nil; c = d.copyOf(c.parent.Name) {
+			n.OuterCircuits = append(n.OuterCircuits, c.parent.Name)
+		}
 	}
 	for _, stray := range m.strays {
 		n.Unserved = append(n.Unserved, api.Machine{Address: addressOf(stray.Addr), ReservedW: int64(stray.Floor)})

@@ -153,22 +153,12 @@ func managed(ctx context.Context, roots *client.Client, list string) ([]api.Node
 	if err != nil {
 		return nil, err
 	}
-	listed, hasCircuits := map[string]bool{}, false // by node
-	for _, n := range all {
-		listed[n.Name], hasCircuits = false, hasCircuits || n.Circuit != ""
+	slices.Sort(names)
+	listed := func(name string) bool {
+		_, found := slices.BinarySearch(names, name)
+		return found
 	}
-	for _, name := range names {
-		if _, isNode := listed[name]; isNode || !hasCircuits {
-			listed[name] = true
-			continue
-		}
-		members, err := roots.Nodes(ctx, name, "") // a token for power saving may not list the circuits
-		if problem, ok := errors.AsType[*api.Problem](err); err != nil && (!ok || problem.Code != api.CodeNotFound) {
-			return nil, err
-		}
-		for _, n := range members {
-			listed[n.Name] = true
-		}
-	}
-	return slices.DeleteFunc(all, func(n api.Node) bool { return !listed[n.Name] || n.Enclave == "" }), nil
+	return slices.DeleteFunc(all, func(n api.Node) bool {
+		return n.Enclave == "" || !listed(n.Name) && !listed(n.Circuit) && !slices.ContainsFunc(n.OuterCircuits, listed)
+	}), nil
 }

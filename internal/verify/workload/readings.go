@@ -3,7 +3,6 @@ package workload
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 )
 
@@ -57,18 +56,33 @@ func joinInstants(sensors [][]reading, n *notes) {
 }
 
 // dropUnknownSums takes one run, and leaves out the nodes of which one device stops reading while others go on. If all are such, it ends the run there.
+// The run also ends where most devices stop, since one logger may have been left running.
 func dropUnknownSums(sensors [][]reading, n *notes) {
 	longestGap := 10 * usualStep(sensors)
 	byTime := func(a, b reading) int { return cmp.Compare(a.at, b.at) }
 	var lasts []reading
-	nodes, latest := map[int32]bool{}, math.Inf(-1)
+	nodes := map[int32]bool{}
 	for _, readings := range sensors {
 		if len(readings) > 1 { // a lone one is left out anyway
 			last := slices.MaxFunc(readings, byTime)
-			lasts, nodes[last.node], latest = append(lasts, last), true, max(latest, last.at)
+			lasts, nodes[last.node] = append(lasts, last), true
 		}
 	}
-	lasts = slices.DeleteFunc(lasts, func(last reading) bool { return latest-last.at <= longestGap })
+	if len(lasts) == 0 {
+		return
+	}
+	leaveOut := func(leftOut func(reading) bool) {
+		for s := range sensors {
+			sensors[s] = slices.DeleteFunc(sensors[s], leftOut)
+		}
+	}
+	slices.SortStableFunc(lasts, byTime)
+	usual := lasts[len(lasts)/2]
+	if lasts[len(lasts)-1].at-usual.at > longestGap {
+		leaveOut(func(r reading) bool { return r.at > usual.at })
+		n.note("most devices have no reading later than that of line %d, so the time after that is left out", usual.line)
+	}
+	lasts = slices.DeleteFunc(lasts, func(last reading) bool { return usual.at-last.at <= longestGap })
 	if len(lasts) == 0 {
 		return
 	}
@@ -81,9 +95,7 @@ func dropUnknownSums(sensors [][]reading, n *notes) {
 	if len(broken) == len(nodes) {
 		leftOut, what = func(r reading) bool { return r.at > end.at }, "the time after that"
 	}
-	for s := range sensors {
-		sensors[s] = slices.DeleteFunc(sensors[s], leftOut)
-	}
+	leaveOut(leftOut)
 	n.note("a device has its last reading on line %d while others go on, so %s is left out", end.line, what)
 }
 

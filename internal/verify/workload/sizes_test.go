@@ -120,3 +120,15 @@ func TestOnlyANodeThatStopsWithinARunIsLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestALoggerThatIsLeftRunningCostsNoOtherNodesReadings(t *testing.T) {
+	trace := "time_s,node,watts\n"
+	for node, length := range []int{30, 30, 60} {
+		for at := range length {
+			trace += fmt.Sprintf("%d,n%d,%d\n", at, node, 1000+node*1000)
+		}
+	}
+	if file, err := Read(strings.NewReader(trace), Hints{}); err != nil || file.Shape.peak != 2000 {
+		t.Errorf("got %+v, %q, %v", file.Shape, file.Notes, err)
+	}
+}
