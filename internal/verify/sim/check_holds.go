@@ -61,12 +61,14 @@ func (l *watchedLimit) followCrowding(now clock.Time, memory time.Duration) {
 	l.crowded = slices.DeleteFunc(l.crowded, func(c crowding) bool { return now.Sub(c.at) > memory })
 }
 
-// least returns how far a named limit or a load can cut the nodes: to their floors, and to what silent ones have lately had.
-func (l *watchedLimit) least() power.Watts {
-	if len(l.crowded) == 0 {
-		return l.floors
+// least returns how far a named limit or a load can cut the nodes: to their floors, and to what silent ones have had since a time.
+func (l *watchedLimit) least(since clock.Time) power.Watts {
+	for _, c := range l.crowded {
+		if c.at >= since {
+			return max(l.floors, c.watts)
+		}
 	}
-	return max(l.floors, l.crowded[0].watts)
+	return l.floors
 }
 
 // keptLately reports whether the node keeps its setting, or did so within the time of a lowering.

@@ -140,7 +140,9 @@ func (c *checker) checkCeiling() {
 	sums, now := c.theCap(), c.wallTime()
 	c.schedule.limits = slices.DeleteFunc(c.schedule.limits, func(l timedLimit) bool { return now.After(l.until) && l.at(now) >= sums.limit })
 	c.checkLimitsOnCircuits()
-	allowed := func(grace time.Duration) power.Watts { return max(c.ceiling(grace), sums.least()) + sums.found }
+	allowed := func(grace time.Duration) power.Watts {
+		return max(c.ceiling(grace), sums.least(c.now.Add(-grace))) + sums.found
+	}
 	if ceiling := allowed(loweringLimit); sums.settings > ceiling {
 		c.fail("cap", "the settings may sum to %d W under a ceiling of %d W: %s", sums.settings, ceiling, c.potentials())
 	}
@@ -156,8 +158,11 @@ func (c *checker) checkLimitsOnCircuits() {
 		if sums == nil {
 			continue
 		}
-		allowed, age := max(l.at(c.wallTime()), sums.least())+sums.found, c.now.Sub(max(l.saved, sums.wired))
-		if age >= loweringLimit && sums.settings > allowed || age >= loweringLimit+c.settle && sums.bounds > allowed {
+		allowed := func(grace time.Duration) power.Watts {
+			return max(l.at(c.wallTime()), sums.least(c.now.Add(-grace))) + sums.found
+		}
+		age := c.now.Sub(max(l.saved, sums.wired))
+		if age >= loweringLimit && sums.settings > allowed(loweringLimit) || age >= loweringLimit+c.settle && sums.bounds > allowed(loweringLimit+c.settle) {
 			c.fail("cap", "under limit %s of %d W, circuit %s may have settings of %d W and bounds of %d W: %s", l.name, l.watts, l.circuit, sums.settings, sums.bounds, c.potentials())
 		}
 	}
