@@ -73,10 +73,10 @@ func (s *storm) runDisobedience() {
 }
 
 // cannotProveItself reports whether a device that was faulty is on trial, with a job that wants too little to test it. It reads just
-// like one that is still stuck, so the cap needs its whole range to stay reserved. That is excused for at most trialLimit.
+// like one that is still stuck, so the cap needs its whole range to stay reserved. That breaks reuse, and only Run excuses it, for at most trialLimit.
 func (n *node) cannotProveItself() bool {
 	recent := n.disobeys || n.w.now.Sub(n.mended) < trialLimit
-	return n.wasFaulty && recent && n.agent != nil && n.agent.OnTrial() && n.demand() < n.setting.Floor+n.sheet.Span()/8
+	return n.w.excusesTrials && n.wasFaulty && recent && n.agent != nil && n.agent.OnTrial() && n.demand() < n.setting.Floor+n.sheet.Span()/8
 }
 
 // delays is the longest that a change of a setting can take to be made and to show in a reading.

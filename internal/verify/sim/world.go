@@ -68,6 +68,8 @@ type universe struct {
 	failure   *Failure
 	trace     io.Writer // nil for none
 	verbose   bool      // the trace has every message
+
+	excusesTrials bool // see cannotProveItself
 }
 
 // world is one simulated cluster. A site and its halls are several worlds in one universe.
