@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -21,11 +22,12 @@ import (
 
 // The cluster counts a silent node at its last grant, which a restored node passes. So `restore` first runs the last guard
 // again, in watch mode. The agent tells the roots, which count the node at its highest setting and cut the others for it.
+// They answer once those cuts have been made.
 
-// answerTime covers a guard's start, its agent's announcement and an election. roomTime covers a lowering and the devices' settling.
-const answerTime, roomTime = 15 * time.Second, 8 * time.Second
+// answerTime covers a guard's start, its agent's announcement, an election, a lowering and the devices' settling.
+const answerTime = 25 * time.Second
 
-var errNoAnswer = errors.New("the agent is stopped, or has had no answer")
+var errNoAnswer = errors.New("the agent is stopped or cut off, or the other nodes cannot be cut far enough")
 
 func (f originalsFlag) clusterFile() string { return f.Originals + ".cluster" }
 
@@ -83,9 +85,13 @@ func (c *guardFlags) rememberCluster() {
 	_ = os.WriteFile(c.clusterFile(), nil, 0o644) // The log has told of a disk that takes no file.
 }
 
-// mayBeInCluster reports whether a cluster has ever answered, or an agent has used a guard since the machine booted.
-func (g *lastGuard) mayBeInCluster() bool {
-	return slices.ContainsFunc([]string{g.clusterFile(), g.floorFile()}, func(path string) bool {
+// mayBeInCluster reports whether a cluster has ever answered, an agent has used a guard since the machine booted,
+// or the machine has a cluster file. A registered node counts at its floor even if its agent has never run.
+func (g *lastGuard) mayBeInCluster(cluster string) bool {
+	if info, err := os.Stat(cluster); err == nil && info.IsDir() {
+		cluster = filepath.Join(cluster, "cluster.yaml")
+	}
+	return slices.ContainsFunc([]string{g.clusterFile(), g.floorFile(), cluster}, func(path string) bool {
 		_, err := os.Stat(path)
 		return !errors.Is(err, fs.ErrNotExist)
 	})
@@ -101,30 +107,26 @@ func (c *restoreCommand) giveNotice(ctx context.Context) error {
 	if err == nil {
 		err = json.Unmarshal(text, &last)
 	}
-	if err != nil || !last.mayBeInCluster() {
+	if err != nil || !last.mayBeInCluster(c.Cluster) {
 		return err
 	}
-	fmt.Println("watching until the agent has told the cluster that this node is no longer capped")
+	fmt.Println("watching until the cluster has made room for all that this node can draw")
 	return watchUntilCounted(ctx, func(ctx context.Context, answered func()) error {
 		return last.serve(ctx, func(log *slog.Logger) (guardd.Config, error) {
 			config, err := last.configure(log)
-			config.Answered = answered
+			config.Answered, config.Retiring = answered, true
 			return config, err
 		})
 	})
 }
 
-// watchUntilCounted runs a guard until roomTime after the cluster has answered, and fails if it does not within answerTime.
+// watchUntilCounted runs a guard until the cluster has answered, and fails if it does not within answerTime.
 func watchUntilCounted(ctx context.Context, watch func(ctx context.Context, answered func()) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	unanswered := time.AfterFunc(answerTime, func() { stop(errNoAnswer) })
 	defer unanswered.Stop()
-	err := watch(ctx, func() {
-		if unanswered.Stop() {
-			time.AfterFunc(roomTime, func() { stop(nil) })
-		}
-	})
+	err := watch(ctx, func() { stop(nil) })
 	if errors.Is(context.Cause(ctx), errNoAnswer) {
 		return errNoAnswer
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"testing"
+	"testing/fstest"
 	"testing/synctest"
 	"time"
 )
@@ -15,9 +17,6 @@ func TestANoticeFailsUnlessTheClusterAnswers(t *testing.T) {
 			err := watchUntilCounted(t.Context(), func(ctx context.Context, answered func()) error {
 				time.Sleep(delay)
 				answered()
-				if time.Sleep(5 * time.Second); want == nil && ctx.Err() != nil {
-					t.Error("the other nodes got no time for their cuts")
-				}
 				<-ctx.Done()
 				return nil
 			})
@@ -29,13 +28,22 @@ func TestANoticeFailsUnlessTheClusterAnswers(t *testing.T) {
 }
 
 func TestANodeOfAClusterIsNotRestoredWithoutNotice(t *testing.T) {
+	t.Run("once it has had an answer", func(t *testing.T) { expectNoRestore(t, true) })
+	t.Run("before its agent has run", func(t *testing.T) { expectNoRestore(t, false) })
+}
+
+func expectNoRestore(t *testing.T, answered bool) {
 	tree := packageAndGPU(t)
 	line := parseFor(t, tree, "enforce", "--boot=100W", "--rest=200W", "--socket", tree.Root+".sock")
 	config, err := line.Enforce.configure(slog.New(slog.DiscardHandler))
 	if err := errors.Join(err, putAtFloor(t, tree, "--rest=200W")); err != nil {
 		t.Fatal(err)
 	}
-	config.Answered()
+	if answered {
+		config.Answered()
+	} else if err := os.CopyFS(tree.Root+".etc", fstest.MapFS{"cluster.yaml": {}}); err != nil {
+		t.Fatal(err)
+	}
 	unlock, err := lock(tree.Root + ".sock") // so no guard can watch there
 	if err != nil {
 		t.Fatal(err)

@@ -18,7 +18,8 @@ type originalsFlag struct {
 type restoreCommand struct {
 	sysfsFlag
 	originalsFlag
-	NoNotice bool `help:"Do not have the agent tell the cluster first. It must already count the node as uncapped."`
+	Cluster  string `help:"The agent's cluster directory or file. If that exists, the cluster must be told." default:"/etc/wattlease" env:"WATTLEASE_CLUSTER" placeholder:"DIR"`
+	NoNotice bool   `help:"Do not have the agent tell the cluster first. It must already count the node as uncapped."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -31,7 +32,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if err := c.giveNotice(ctx); err != nil {
-		return fmt.Errorf("nothing was restored, since the cluster could not be told: %w. Try again while the agent runs and reaches it. "+
+		return fmt.Errorf("nothing was restored, since the cluster has not said that it has room: %w. See `wattlease status`, and start the guard again to free the node's watts. "+
 			"Or give --no-notice, if the node is in no cluster or you have said `wattlease node set --mode watch`", err)
 	}
 	if ctx.Err() != nil {

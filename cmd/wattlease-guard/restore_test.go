@@ -53,7 +53,7 @@ func putAtFloor(t *testing.T, tree fakesys.Tree, args ...string) (err error) {
 }
 
 func restoreTree(t *testing.T, tree fakesys.Tree) error {
-	line := parseFor(t, tree, "restore")
+	line := parseFor(t, tree, "restore", "--cluster", tree.Root+".etc")
 	return line.Restore.Run(t.Context())
 }
 

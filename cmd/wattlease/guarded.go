@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,18 +26,45 @@ func (c *nodeAgentCommand) serveGuarded(ctx context.Context, socket string, agen
 		return errors.New("this node's guard describes its hardware; leave out --device, --min, --max, --demand and --trace")
 	}
 	warnings := rate.Sometimes{Interval: redialWarningGap}
-	for ctx.Err() == nil {
-		if guard, err := link.Dial(ctx, socket); err != nil {
-			warnings.Do(func() { agents.Log.Warn("waiting for the guard", "error", err) })
-		} else if err := c.serveThrough(ctx, guard, agents); err != nil {
-			return err
-		}
-		select {
-		case <-time.After(redialGap):
-		case <-ctx.Done():
+	for ; ctx.Err() == nil; awaitRedial(ctx) {
+		if guard := awaitGuard(ctx, socket, agents, &warnings); guard != nil {
+			if err := c.serveThrough(ctx, guard, agents); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// awaitGuard returns nil if ctx ends first. Meanwhile the roots hear that the machine runs, since a dead guard leaves its limits as they were.
+func awaitGuard(ctx context.Context, socket string, agents agentd.Config, warnings *rate.Sometimes) *link.Driver {
+	waiting, stop := context.WithCancel(ctx)
+	var beacon sync.WaitGroup
+	defer beacon.Wait()
+	defer stop()
+	sayRunning := sync.OnceFunc(func() {
+		beacon.Go(func() {
+			if err := agentd.SayRunning(waiting, agents); waiting.Err() == nil {
+				agents.Log.Warn("the roots cannot be told that this machine runs", "error", err)
+			}
+		})
+	})
+	for ; ctx.Err() == nil; awaitRedial(ctx) {
+		guard, err := link.Dial(ctx, socket)
+		if err == nil {
+			return guard
+		}
+		warnings.Do(func() { agents.Log.Warn("waiting for the guard", "error", err) })
+		sayRunning()
+	}
+	return nil
+}
+
+func awaitRedial(ctx context.Context) {
+	select {
+	case <-time.After(redialGap):
+	case <-ctx.Done():
+	}
 }
 
 // serveThrough runs the agent until ctx ends or the guard goes.

@@ -11,6 +11,8 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/node/agentd"
 	"wattlease/internal/node/guard/link"
+	"wattlease/internal/protocol/seal"
+	"wattlease/internal/protocol/wire"
 )
 
 func TestAnAgentOutlastsItsGuards(t *testing.T) {
@@ -26,6 +28,15 @@ func TestAnAgentOutlastsItsGuards(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	socket, ended := filepath.Join(c.Devices, "s"), make(chan error)
 	go func() { ended <- c.serveGuarded(ctx, socket, agents) }()
+	await := func(kind wire.Kind) {
+		for packet := make([]byte, 2000); ; {
+			n, _, err := root.ReadFrom(packet)
+			if must(t, err); seal.Kind(packet[:n]) == kind {
+				return
+			}
+		}
+	}
+	await(wire.KindRunning)
 
 	listener, err := net.Listen(link.Network, socket)
 	must(t, err)
@@ -36,8 +47,7 @@ func TestAnAgentOutlastsItsGuards(t *testing.T) {
 		must(t, err)
 		must(t, (&link.Conn{Conn: conn}).Send(greeting))
 		if greeting.Failure == "" {
-			_, _, err = root.ReadFrom(make([]byte, 2000))
-			must(t, err)
+			await(wire.KindAnnounce)
 		}
 		conn.Close()
 	}

@@ -27,7 +27,7 @@ type sensor struct {
 
 // triedRun is the run of a node's agent that last said that its device is on trial.
 type triedRun struct {
-	run      uint64
+	run      uint64     // 0 if only the roster has
 	replaced clock.Time // when another was first heard; 0 for not yet
 }
 

@@ -155,7 +155,23 @@ func (l *limit) stuckWithout(movable func(keeper *member) bool) power.Watts {
 			}
 		}
 	}
-	return max(l.stuck+l.Reserve(), overdue)
+	return max(l.stuck+l.Reserve()-l.trialsInReserve(), overdue)
+}
+
+// trialsInReserve returns the part of a takeover's reserve that only nodes on trial can have. Their ranges are stuck already.
+func (l *limit) trialsInReserve() power.Watts {
+	if l.stuck == 0 || l.Reserve() == 0 || !l.members[0].enclave.hadTrial {
+		return 0
+	}
+	var tried, others power.Watts
+	for _, n := range l.members {
+		if n.lease.Unclaimed() && n.onTrial {
+			tried += n.stuck
+		} else if n.lease.Unclaimed() {
+			others += max(n.lease.Most(), n.Widest)
+		}
+	}
+	return min(tried, max(l.Reserve()-others, 0))
 }
 
 // isBackInReach reports whether the node answers, and has had no time to acknowledge a grant since its lease went unrenewed.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/presence"
 	"wattlease/internal/root/state"
@@ -60,22 +59,16 @@ func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, 
 	keeper := r.keepers.hear(m, r.state.Speaker(&a) == state.StrayMachine)
 	if r.agents.Hear(&a, m, came) {
 		r.leader.takeAnnouncement(now, a, m.Orphaned)
-		r.leader.noteAnnouncedOverdraw(m)
-		r.leader.confirmUnguarded(from, m)
+		r.leader.noteAnnouncedOverdraw(from, m)
+		r.leader.answerRetiring(from, m)
 		r.leader.freeFallen(keeper, m)
 	}
 }
 
-// confirmUnguarded tells a stray that it counts as uncapped. A guard that is being retired waits for that, as no grant will come.
-func (l *leader) confirmUnguarded(from netip.AddrPort, m *wire.Announce) {
-	if m.Hardware.Mode != datasheet.Watch || m.Echo == m.Run { // an agent of 0.4.0 answers each probe
-		return
-	}
-	for _, stray := range l.state.StraysOf(m.Node) {
-		onRecord := stray.Hardware != nil && *stray.Hardware == m.Hardware
-		if onRecord && (stray.Overdraw != 0 || !l.state.IsUnguardedStray(stray)) {
-			l.root.out.Send(from, &wire.Probe{Node: m.Node, Serial: m.Serial, Echo: m.Run, Counted: true})
-		}
+// answerRetiring tells a machine that its limits may be lifted, once the other nodes have been cut for it.
+func (l *leader) answerRetiring(from netip.AddrPort, m *wire.Announce) {
+	if m.Retiring && l.state.MayGoUncapped(m.Node, m.Hardware) && (l.borrower == nil || l.borrower.loan.Fits()) {
+		l.root.out.Send(from, &wire.Probe{Node: m.Node, Serial: m.Serial, Echo: m.Run, Counted: true})
 	}
 }
 

@@ -2,7 +2,7 @@ package root
 
 import (
 	"cmp"
-	"time"
+	"net/netip"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -48,13 +48,13 @@ func (e *enclave) noteOverdraws() {
 	for i, reading := range e.tenure.readings.whole.Nodes {
 		n := e.Members[i]
 		e.leader.noteOverdraw(n, reading)
-		e.leader.noteTrial(n, reading, e.leader.passed.Sub(e.tenure.offered))
+		e.leader.noteTrial(n, reading)
 		e.leader.noteHang(n, reading)
 	}
 }
 
 // noteAnnouncedOverdraw takes an announcement for a reading, if its machine has no manager to tell. Its device may ignore its floor.
-func (l *leader) noteAnnouncedOverdraw(m *wire.Announce) {
+func (l *leader) noteAnnouncedOverdraw(from netip.AddrPort, m *wire.Announce) {
 	reading := wire.Reading{Setting: m.Hardware.Max, Departing: m.Overdrawn, Within: m.Within}
 	announced := func(h *datasheet.Hardware) bool { return h != nil && *h == m.Hardware }
 	if n := l.state.Node(m.Node); n != nil && announced(n.Hardware) {
@@ -72,8 +72,8 @@ func (l *leader) noteAnnouncedOverdraw(m *wire.Announce) {
 		if announced(stray.Hardware) && stray.Cause != state.StrayRefused && draw != stray.Overdraw && len(u.Strays) < maxOverdraws {
 			u.Strays, l.news = append(u.Strays, state.StrayOverdraw{Node: m.Node, ID: m.Hardware.ID, Draw: draw}), true
 		}
-		if announced(stray.Hardware) {
-			l.noteStrayTrial(stray, m)
+		if announced(stray.Hardware) && stray.OnTrial {
+			l.followStrayTrial(from, m)
 		}
 	}
 }
@@ -86,21 +86,20 @@ func (l *leader) noteOverdraw(n *state.Node, r wire.Reading) {
 	}
 }
 
-// noteTrial takes in the reading of a manager that has served for so long.
-func (l *leader) noteTrial(n *state.Node, r wire.Reading, served time.Duration) {
+func (l *leader) noteTrial(n *state.Node, r wire.Reading) {
 	trusted := r.Trusted || r.Within // a manager of 0.4.0 holds no trials, and says only the second
 	u, onTrial := &l.next.update, r.OnTrial || n.OnTrial && !trusted
-	// A new manager keeps a silent node's whole range anyway, for its hold and a lease's term.
-	held := max(served, 0) < time.Duration(n.Hold()) && !r.Heard() && r.Setting >= n.Range().Max
-	aside := onTrial && !r.OnTrial && !held
-	if (onTrial != n.OnTrial || aside != n.TrialAside) && len(u.Trials) < maxOverdraws && l.state.Format() >= state.Format5 {
-		u.Trials, l.news = append(u.Trials, state.Trial{Node: n.Name, On: onTrial, Aside: aside}), true
+	if onTrial != n.OnTrial && len(u.Trials) < maxOverdraws && l.state.Format() >= state.Format5 {
+		u.Trials, l.news = append(u.Trials, state.Trial{Node: n.Name, On: onTrial}), true
 	}
 }
 
-// noteStrayTrial ends a trial that a machine took with it when it lost its lease, once its agent has.
-func (l *leader) noteStrayTrial(stray state.Stray, m *wire.Announce) {
-	if u := &l.next.update; stray.OnTrial && m.Within && !m.OnTrial && len(u.Trials) < maxOverdraws {
+// followStrayTrial takes an announcement of a machine that lost its lease during a trial. Only a run that knew of the trial can end it.
+func (l *leader) followStrayTrial(from netip.AddrPort, m *wire.Announce) {
+	switch u := &l.next.update; {
+	case m.Untried:
+		l.root.out.Send(from, &wire.Probe{Node: m.Node, Serial: m.Serial, Echo: m.Run, OnTrial: true})
+	case m.Within && !m.OnTrial && len(u.Trials) < maxOverdraws:
 		u.Trials, l.news = append(u.Trials, state.Trial{Node: m.Node, Stray: m.Hardware.ID}), true
 	}
 }

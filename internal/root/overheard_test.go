@@ -105,3 +105,16 @@ func TestASilentNodeWhoseAgentHasGoneBackToAnEndedKeyIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineWhoseGuardIsDeadIsNotTakenForOff(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.manageSilent(2 * presence.FirstOverheard)
+	d.Receive(d.now, otherAddr, &wire.Running{Node: "n1"})
+	if got := d.offOnceDecided("n1", d.manageSilent); got != "refused" {
+		t.Fatalf("while it runs: %s", got)
+	}
+	d.manageSilent(presence.OverheardFor)
+	if got := d.offOnceDecided("n1", d.manageSilent); got != "saved" {
+		t.Fatalf("once it is silent: %s", got)
+	}
+}

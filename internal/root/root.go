@@ -251,6 +251,9 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	case *wire.Announce:
 		r.hearAgent(now, from, m, presence.Directly)
 		return
+	case *wire.Running:
+		r.hearRunning(m)
+		return
 	case *wire.Answers, *wire.Draws, *wire.PartDraws, *wire.Drawn:
 		r.receiveCounts(now, m)
 		return

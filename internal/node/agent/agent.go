@@ -160,6 +160,12 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 			a.tellGuardCounted(m.Echo)
 			return
 		}
+		if m.OnTrial {
+			if m.Echo == a.config.Run && !a.meter.conduct.tried {
+				a.meter.conduct.resumeTrial(a.meter.covers)
+			}
+			return
+		}
 		if m.Fall {
 			a.dropKeptSetting(m.Echo)
 			return

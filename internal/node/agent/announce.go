@@ -23,6 +23,8 @@ const (
 	// After a change of address it starts at movedGap, since a successor would call the old one. It doubles
 	// here too, as a machine may for good have one address towards its manager and another towards the roots.
 	movedGap = 250 * time.Millisecond
+	// It is retiringGap while the guard waits for the roots' word that it may lift the limits.
+	retiringGap = 500 * time.Millisecond
 )
 
 // announcer times a node's announcements to the roots. They go on until the run's first
@@ -71,6 +73,8 @@ func (a *Agent) urgent() bool { return a.grant.Witness || a.meter.conduct.overdr
 func (a *Agent) nextRefreshGap() time.Duration {
 	gap := refreshGap
 	switch {
+	case a.meter.retiring:
+		gap = retiringGap
 	case a.announcer.moved:
 		gap = min(movedGap<<min(a.announcer.refreshes, 12), gap)
 	case a.config.Serial > 0:
@@ -104,6 +108,7 @@ func (a *Agent) announcement(orphaned bool) *wire.Announce {
 		Node: a.config.Node, Serial: a.config.Serial, Version: a.config.Version, Run: a.config.Run, Followed: a.config.Memory.Epoch,
 		Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor(), Kept: a.writes.kept(), Clock: a.looked,
 		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, OnTrial: a.meter.conduct.untested, Served: a.announcer.served, Unmoved: a.config.Unmoved,
+		Untried: !a.meter.conduct.tried, Retiring: a.meter.retiring,
 	}
 }
 

@@ -39,6 +39,7 @@ type conduct struct {
 
 	heldBack time.Duration // for how long the present run has shown the device holding the node at its setting
 	untested bool          // it has been overdrawn, and not held back for long enough since
+	tried    bool          // this run has been untested at some time
 	suspects uint64        // the parts that its high readings covered, as in device.Reading.Covers
 
 	extension time.Duration // by how much relapses have lengthened the probation
@@ -102,6 +103,7 @@ func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Wa
 func (c *conduct) suspect(covered uint64, sensed bool) {
 	high := c.obedient == clock.Never
 	c.untested = c.untested || high && sensed && c.overdrawn()
+	c.tried = c.tried || c.untested
 	if !c.departs() && !c.untested {
 		c.suspects = 0
 	} else if high {
@@ -121,7 +123,9 @@ func (c *conduct) test(span time.Duration, atSetting bool) {
 
 // resumeTrial takes over an earlier run's trial. Any of the measured parts may have brought it on. One
 // whose sensor has failed is left to its guard, or no reading would ever count.
-func (c *conduct) resumeTrial(covered uint64) { c.untested, c.suspects = true, c.suspects|covered }
+func (c *conduct) resumeTrial(covered uint64) {
+	c.untested, c.tried, c.suspects = true, true, c.suspects|covered
+}
 
 // departs reports whether operators should hear of the readings.
 func (c *conduct) departs() bool { return c.overshot > briefOvershoot }

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"wattlease/internal/base/power"
-	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/lease"
 )
 
@@ -51,14 +50,6 @@ func (a *Agent) dropKeptSetting(run uint64) {
 		setting.Until = min(setting.Until, asked.Until)
 	}
 	a.writes.take(setting, receipt{}, now)
-}
-
-// tellGuardCounted passes on wire.Probe.Counted, by writing the floor again. A guard takes a new deadline as the cluster's answer.
-func (a *Agent) tellGuardCounted(run uint64) {
-	now, w := a.look(), &a.writes
-	if run == a.config.Run && !a.announcer.served && w.landed.Until <= now && w.makeRoom() {
-		w.begin(now, device.Setting{Cap: w.landed.Floor, Floor: w.landed.Floor, Until: now.Add(lease.NodeTerm)}, receipt{})
-	}
 }
 
 // keptFrom returns the enclave that granted headroom with no deadline under an earlier fence, if the node may still draw any.

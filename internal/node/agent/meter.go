@@ -36,6 +36,7 @@ type meter struct {
 	covers     uint64      // as in device.Reading
 	untested   bool        // as in device.Reading
 	unlimited  bool        // as in device.Reading
+	retiring   bool        // as in device.Reading
 	measured   clock.Time  // of the last reading in which nothing was guessed
 	complete   clock.Time  // of the last reading that was not incomplete
 	mayLack    power.Watts // the most that the node can have lacked since the reading before
@@ -82,7 +83,7 @@ func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts
 	if r.At == m.sampled {
 		return
 	}
-	m.tied, m.throttled, m.untested = r.Tied, r.Throttled, r.Untested
+	m.tied, m.throttled, m.untested, m.retiring = r.Tied, r.Throttled, r.Untested, r.Retiring
 	m.draw, m.counted = min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	m.withheld, m.rest, m.incomplete = min(max(r.Withheld, 0), power.Max), min(max(r.Rest, 0), power.Max), r.Incomplete
 	m.guessed, m.covers, m.unlimited = min(max(r.Guessed, 0), m.draw), r.Covers, r.Unlimited

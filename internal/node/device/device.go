@@ -16,6 +16,7 @@ type Setting struct {
 	Until   clock.Time  // on the device's clock; clock.Never for no deadline
 	Enclave string      // who granted it, for outside readers
 	Manager uint32
+	Counted bool `json:",omitempty"` // it answers Reading.Retiring: the cluster has room for all that the node can draw
 }
 
 // Kept reports whether the setting has no deadline.
@@ -46,6 +47,7 @@ type Reading struct {
 	Covers     uint64      // a bit for each part that was measured
 	Untested   bool        // a part has passed its limit, and has not been seen held at it since
 	Unlimited  bool        // a limit is stuck above the setting, so Draw is at least what the limits allow
+	Retiring   bool        // the guard only watches, and waits for Setting.Counted before it lifts the limits
 	Rest       power.Watts // what is taken to be drawn by all that has no sensor. Counted leaves it out
 	Tied       power.Watts // what the node needs beyond Draw, since an idle part ties up its lowest limit
 	Withheld   power.Watts // what a watched node draws beyond Draw, which is what it would draw if it obeyed

@@ -15,6 +15,8 @@ type Announce struct {
 	Serial   uint64
 	Orphaned bool // its grants have stopped
 	OnTrial  bool // as in Report
+	Untried  bool // this run has never been OnTrial
+	Retiring bool // its guard waits for Probe.Counted before it lifts the limits
 	Hardware datasheet.Hardware
 	Floor    power.Watts // the highest floor that its device has, or may come to have with no new grant
 	Version  string      // of its program, for people
@@ -43,7 +45,7 @@ func (m *Announce) Route() Route { return Route{KindAnnounce, RoleNode, RoleRoot
 
 func (m *Announce) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within, &m.Served, &m.Unmoved, &m.OnTrial)
+	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within, &m.Served, &m.Unmoved, &m.OnTrial, &m.Untried, &m.Retiring)
 	number(c, &m.Hardware.ID)
 	c.settings(&m.Hardware.Range)
 	c.timing(&m.Hardware.Timing)
@@ -71,7 +73,8 @@ type Probe struct {
 
 	TellRoots bool // the roots have changed, so it is to announce itself to those that it knows, and not to the sender
 	Fall      bool // no lease covers the setting that the run which Echo names has kept, so it is to go to its floor
-	Counted   bool // the run which Echo names only watches and gets no lease, and the roots count it at its highest setting
+	Counted   bool // the run which Echo names is Retiring, and there is room for its highest setting
+	OnTrial   bool // the run which Echo names is Untried, and is to take over an earlier one's trial
 }
 
 // Route implements Message.
@@ -79,7 +82,7 @@ func (m *Probe) Route() Route { return Route{KindProbe, RoleRoot, RoleNode, m.No
 
 func (m *Probe) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	c.flags(&m.Copy, &m.TellRoots, &m.Fall, &m.Counted)
+	c.flags(&m.Copy, &m.TellRoots, &m.Fall, &m.Counted, &m.OnTrial)
 	number(c, &m.Echo)
 	number(c, &m.Epoch)
 }

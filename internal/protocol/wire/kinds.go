@@ -45,6 +45,7 @@ const (
 	KindPacesToKeep
 	KindHallPing
 	KindHallPong
+	KindRunning
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -59,7 +60,7 @@ func blanks() []Message {
 		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{}, KindLapses: &Lapses{},
 		KindHallSummary: &HallSummary{}, KindHallOffer: &HallOffer{}, KindRootsForHall: &RootsForHall{},
 		KindDrawn: &Drawn{}, KindHallDrawn: &HallDrawn{}, KindPacesFound: &PacesFound{}, KindPacesToKeep: &PacesToKeep{},
-		KindHallPing: &HallPing{}, KindHallPong: &HallPong{},
+		KindHallPing: &HallPing{}, KindHallPong: &HallPong{}, KindRunning: &Running{},
 	}
 }
 

@@ -54,6 +54,7 @@ type Member struct {
 	Number       uint32 // names it in a Question
 	JobRange     power.JobRange
 	JobIsLocal   bool // all of the job's nodes were in this enclave when the roster was sent
+	OnTrial      bool // as in Report, by the roots' record
 
 	// Only the agent whose Report has this key is served, so one name has one lease.
 	// It is 0 until an agent has announced itself.
@@ -79,7 +80,7 @@ func (m *Member) fields(c *codec) {
 	number(c, &m.FloorVersion)
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
 	held := m.Hold != 0
-	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal)
+	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)

@@ -134,6 +134,7 @@ func (f filler) messages() []Message {
 		filled[Jobs](f), filled[Draws](f), filled[PartDraws](f), filled[Questions](f), filled[Answers](f), filled[Copied](f),
 		filled[RelayedProbe](f), filled[RelayedAnnounce](f), filled[Lapses](f), filled[HallSummary](f), filled[HallOffer](f), filled[RootsForHall](f),
 		filled[Drawn](f), filled[HallDrawn](f), filled[HallPing](f), filled[HallPong](f), filled[PacesFound](f), filled[PacesToKeep](f),
+		filled[Running](f),
 	}
 }
 

@@ -51,6 +51,7 @@ func (s *State) changeMachine(n *Node) (rebooted bool) {
 		next = s.dropStray(n.Name, i)
 		sameMachine = former.Addr == next.Addr
 	}
+	next.OnTrial = next.OnTrial || former.triesSame(next.Hardware)
 	s.adopt(n, next)
 	s.awaitConfirmation(n)
 	if !sameMachine {

@@ -208,7 +208,6 @@ type Node struct {
 	FoundFloor   power.Watts `cbor:",omitempty"`            // a higher floor that its device was found with, until it is gone
 	Overdraw     power.Watts `cbor:",omitempty"`            // what it drew when last seen above its grant, until it is seen within one
 	OnTrial      bool        `cbor:",omitempty" format:"5"` // see trials.go
-	TrialAside   bool        `cbor:",omitempty" format:"5"` // as Trial.Aside
 	Hung         bool        `cbor:",omitempty" format:"5"` // see hung.go
 	counted      floorSums   // its share of the totals
 

@@ -119,7 +119,7 @@ func (s *State) hearStray(a *Announcement) {
 	if i >= 0 {
 		before := s.dropStray(a.Node, i)
 		heard.Floor, heard.FoundIn = before.floorWith(heard.Floor), before.FoundIn
-		heard.Overdraw, heard.OnTrial = before.Overdraw, before.OnTrial
+		heard.Overdraw, heard.OnTrial = before.Overdraw, before.triesSame(&a.Hardware)
 		if before.Cause != StrayRefused {
 			heard.Cause = before.Cause
 		}
@@ -180,10 +180,7 @@ func (stray Stray) knownFloor() power.Watts {
 }
 
 func (stray Stray) sums() floorSums {
-	sums := floorSums{reserved: stray.Floor, needed: stray.Floor, found: stray.knownFloor()}
-	if stray.OnTrial && stray.Hardware != nil {
-		sums.aside = max(stray.Hardware.Max-stray.Floor, 0)
-	}
+	sums := floorSums{reserved: stray.Floor, needed: stray.Floor, found: stray.knownFloor(), aside: stray.Untested()}
 	return sums.withOverdraw(stray.Overdraw, stray.Hardware).watchedIf(stray.Hardware != nil && stray.Hardware.Mode == datasheet.Watch)
 }
 
@@ -246,7 +243,9 @@ func (s *State) adopt(n *Node, stray Stray) {
 	}
 	s.reserve(n, stray.Floor)
 	s.inheritOverdraw(n, stray)
-	s.inheritTrial(n, stray)
+	if n.OnTrial != stray.OnTrial {
+		s.setTrial(n, stray.OnTrial)
+	}
 	if stray.Floor > n.Published || n.hasHoldOnRecord() {
 		s.awaitConfirmation(n)
 	}

@@ -4,18 +4,18 @@ import (
 	"iter"
 	"maps"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
 // A device that has been overdrawn is on trial until it is seen to hold its node back, and its manager keeps its range
-// from other nodes meanwhile. The trial is on record because a new manager cannot learn of it from an agent that is silent,
+// from other nodes meanwhile. The trial is on record because a new manager cannot learn of it from an agent that is silent or has restarted,
 // and because no floor and no job's minimum may take those watts.
 
 // Trial says that a node's trial has begun or ended.
 type Trial struct {
 	Node  string
 	On    bool
-	Aside bool   // its manager does not know of it, so the roots set its range aside
 	Stray uint64 `cbor:",omitempty"` // the machine's ID, if it gets no lease
 }
 
@@ -41,7 +41,7 @@ func (stray Stray) Untested() power.Watts {
 // withTrial completes a node's sums, after withOverdraw. Its manager keeps only the registered range, so the roots set the rest aside.
 func (f floorSums) withTrial(n *Node) floorSums {
 	all := n.untestedAbove(f.needed)
-	if all > 0 && !n.TrialAside {
+	if all > 0 {
 		f.untested = min(all, max(n.Range().Max-f.needed, 0))
 	}
 	f.aside += all - f.untested
@@ -52,8 +52,7 @@ func (s *State) recordTrials(trials []Trial) {
 	for _, t := range trials {
 		if t.Stray != 0 {
 			s.recordStrayTrial(t)
-		} else if n := s.nodes[t.Node]; n != nil && (n.OnTrial != t.On || n.TrialAside != t.Aside) {
-			n.TrialAside = t.Aside
+		} else if n := s.nodes[t.Node]; n != nil && n.OnTrial != t.On {
 			s.setTrial(n, t.On)
 			s.touch(n)
 		}
@@ -68,12 +67,9 @@ func (s *State) recordStrayTrial(t Trial) {
 	}
 }
 
-// inheritTrial follows a stray's becoming the machine of a node.
-func (s *State) inheritTrial(n *Node, stray Stray) {
-	if stray.OnTrial {
-		n.TrialAside = true
-		s.setTrial(n, true)
-	}
+// triesSame reports whether the stray is on trial, and is that machine with no reboot in between. A trial ends with a reboot.
+func (stray Stray) triesSame(h *datasheet.Hardware) bool {
+	return stray.OnTrial && stray.Hardware != nil && stray.Hardware.ID == h.ID
 }
 
 func (s *State) setTrial(n *Node, on bool) {

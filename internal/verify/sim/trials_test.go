@@ -30,6 +30,15 @@ func TestATrialKeepsItsReserve(t *testing.T) {
 			s.isolate(stuck.self())
 			s.lasting(forGood, s.managerFor(stuck).down())
 		},
+		"when its agent restarts in a takeover": func(s *script, stuck *node) {
+			s.lasting(forGood, s.managerFor(stuck).down())
+			s.lasting(100*time.Millisecond, stuck.down())
+		},
+		"when its agent restarts after its removal": func(s *script, stuck *node) {
+			s.save(state.Request{Kind: state.RemoveNodes, Nodes: stuck.name})
+			s.wait(10 * time.Second)
+			s.lasting(100*time.Millisecond, stuck.down())
+		},
 		"once it is removed": func(s *script, stuck *node) {
 			s.save(state.Request{Kind: state.RemoveNodes, Nodes: stuck.name})
 		},
@@ -122,19 +131,24 @@ func TestATakeoverReservesAHeldNodesTrialOnce(t *testing.T) {
 	}
 }
 
-func TestTheRootsReserveATrialsRangeBeforeItsHoldEnds(t *testing.T) {
-	const hold = 20 * time.Second
-	s := newHoldScript(t, "n[1-4]", datasheet.Hold(hold))
-	stuck := s.node(1)
-	s.disobey(stuck)
-	s.wait(15 * time.Second)
-	s.setDemand(stuck, lowest)
-	s.wait(30 * time.Second)
-	s.isolate(stuck.self())
-	s.wait(6 * time.Second)
-	s.lasting(forGood, s.managerFor(stuck).down())
-	if s.wait(hold + 2*time.Second); !s.log.state.Node("n1").TrialAside {
-		t.Error("only the manager keeps that range, and it is about to free it")
+func TestATrialsRangeIsNotFreeForAMomentAfterATakeover(t *testing.T) {
+	for _, hold := range []time.Duration{0, 20 * time.Second} {
+		t.Run(hold.String(), func(t *testing.T) {
+			s := newHoldScript(t, "n[1-4]", datasheet.Hold(hold))
+			stuck := s.node(1)
+			s.disobey(stuck)
+			s.wait(15 * time.Second)
+			s.setDemand(stuck, lowest)
+			s.wait(30 * time.Second)
+			s.isolate(stuck.self())
+			s.wait(6 * time.Second)
+			s.lasting(forGood, s.managerFor(stuck).down())
+			s.setDemand(stuck, highest)
+			s.after(10*time.Second, func() { s.lasting(forGood, s.leader().down()) })
+			if s.await(time.Minute, func() bool { return s.overdraw(s.limits[0]) != "" }) {
+				t.Error(s.overdraw(s.limits[0]))
+			}
+		})
 	}
 }
 

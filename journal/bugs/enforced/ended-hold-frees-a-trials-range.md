@@ -8,4 +8,4 @@
 
 **Fix.** The roots reserve it again once the manager has served for as long as the hold, which is a lease's term earlier. By reading, an election in between starts their count anew, and leaves the gap.
 
-**Test.** `TestTheRootsReserveATrialsRangeBeforeItsHoldEnds`.
+**Test.** `TestATrialsRangeIsNotFreeForAMomentAfterATakeover`, since [rosters carry trials](new-manager-forgets-a-trial.md).

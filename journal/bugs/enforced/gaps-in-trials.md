@@ -18,4 +18,4 @@ A new test also showed the other nodes 1 W inside a reserve, since the ledger do
 
 **Cost.** A lowering, `floor set` or `node on` that needs a trial's watts waits until the trial ends. Of 400 seeds with broken parts, three fail `reuse` only with these fixes. In 480000001047 and 480000001178 such a change is still waiting after 10 s. The third, 480000001140, was not traced.
 
-**What is left.** Only a manager hands a trial on to a new agent. So one is lost if the agent restarts during a takeover, or after a removal.
+**Later.** [Rosters](new-manager-forgets-a-trial.md) took the place of the roots' setting aside, and [sites](../halls/site-lowering-takes-a-trials-reserve.md) learned of trials.

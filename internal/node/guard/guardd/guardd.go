@@ -41,6 +41,8 @@ type Config struct {
 	// Answered, if set, is called on a goroutine of its own when an agent first writes a deadline that lies ahead. It does so only
 	// on the word of a cluster that has this guard's description on record.
 	Answered func()
+	// Retiring is as in device.Reading. Only the answer to that then calls Answered.
+	Retiring bool
 	// Clock is the one that the agent's deadlines are on.
 	Clock clock.Clock
 	// Log must never block, or it would hold up the floor.

@@ -84,7 +84,7 @@ func (d *daemon) receive(s *session) error {
 			return err
 		}
 		d.do(func(now clock.Time) {
-			d.noteAnswer(r.Setting.Until > now)
+			d.noteAnswer(r.Setting.Until > now && r.Setting.Counted == d.config.Retiring)
 			if s.handled++; r.Kind == link.Write {
 				s.refusal = d.Write(now, r.Serial, r.Setting)
 			} else {
@@ -95,8 +95,8 @@ func (d *daemon) receive(s *session) error {
 	}
 }
 
-func (d *daemon) noteAnswer(ahead bool) {
-	if ahead && !d.answered && d.config.Answered != nil {
+func (d *daemon) noteAnswer(answers bool) {
+	if answers && !d.answered && d.config.Answered != nil {
 		d.answered = true
 		go d.config.Answered()
 	}
@@ -105,6 +105,7 @@ func (d *daemon) noteAnswer(ahead bool) {
 // tell queues the guard's status for its agent, in place of any that the agent has been too slow to take.
 func (d *daemon) tell(s *session, failure error) {
 	status := link.Status{Hardware: d.hardware, Reading: d.Sense(), Handled: s.handled, Failure: link.Failure(cmp.Or(s.refusal, failure))}
+	status.Reading.Retiring = d.config.Retiring
 	if status.Setting, status.Serial = d.Read(); status == s.told {
 		return
 	}
