@@ -11,7 +11,17 @@ import (
 // an earlier entry that is still on its way will have switched the state by the time that the next is applied.
 func (ls *leadership) entryFormat() state.Format {
 	ls.format = max(ls.format, ls.root.state.Format(), state.Format(ls.root.log.CommonFormat()))
+	if l := ls.root.leader; ls.format < state.Format4 && l != nil && l.managersAreUpgraded() {
+		ls.format = max(ls.format, state.Format(ls.root.log.RunningFormat()))
+	}
 	return ls.format
+}
+
+// managersAreUpgraded reports whether an upgrade from format 3 has gone past the roots. Nothing is billed
+// until the switch, so a dead root is then waited for no longer. It can return only with a newer program.
+func (l *leader) managersAreUpgraded() bool {
+	isOld := func(e *enclave) bool { return l.placer.Managers.Rules(e.Manager) < wire.HoldRules }
+	return len(l.enclaves) > 0 && !slices.ContainsFunc(l.enclaves, isOld)
 }
 
 // switchIsDue reports whether the next entry would switch the cluster to a newer format.

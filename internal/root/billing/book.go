@@ -374,6 +374,10 @@ func (b *Book) Finish(limit string) {
 		if b.Now-r.Closed < Memory.Milliseconds() && b.weight <= mostWeight && (b.weight <= usualWeight || r.Stale != 0) {
 			return
 		}
+		if b.weight <= usualWeight && b.mayRunOn(r) {
+			b.keepLonger(r)
+			continue
+		}
 		b.save(r)
 		b.remove(r)
 		b.forgotten = append(b.forgotten, r)

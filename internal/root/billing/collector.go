@@ -86,6 +86,7 @@ func NewCollector(book *Book, ask func(wire.Question)) *Collector {
 	c := &Collector{book: book, ask: ask, accounts: map[uint64]*account{}}
 	for _, r := range book.runs() {
 		c.wake(r)
+		c.extendSurvey(r, r.Unsurveyed)
 	}
 	return c
 }
@@ -199,7 +200,7 @@ func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	e.Counts = slices.DeleteFunc(e.Counts, func(count Count) bool { return count.Overlaps(recounts[count.Run]) })
 	e.Save = slices.DeleteFunc(e.Save, func(serial uint64) bool { return recounts[serial].Length() > 0 })
 	c.saveOverdue()
-	if len(e.Recounts)+len(e.Settled)+len(e.Counts)+len(e.Peaks)+len(e.Inherited)+len(e.Save) == 0 && e.Unrecorded == 0 {
+	if len(e.Recounts)+len(e.Settled)+len(e.Counts)+len(e.Peaks)+len(e.Surveyed)+len(e.Inherited)+len(e.Save) == 0 && e.Unrecorded == 0 {
 		return nil
 	}
 	return e
@@ -266,8 +267,8 @@ func (c *Collector) count(r *Run, q *question, owed regions) regions {
 			named = append(named, Hold{Code: ByLimit, Name: limit, NodeMillis: t.Throttled[wire.ByCap]})
 		}
 		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Witness: t.Witness, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), HoldsOf(t.Throttled, named)}}
-		c.entry.Counts, owed = append(c.entry.Counts, count), owed.without(a.Region)
 		c.doubtPeak(r, &count)
+		c.entry.Counts, owed = append(c.entry.Counts, count), owed.without(a.Region)
 	}
 	q.answers, q.began, q.repeat = nil, c.now, c.now
 	return owed

@@ -8,10 +8,25 @@ func (b *Book) CrowdOut(r *Run, date int64) {
 	r.Crowded = r.lastNodes()
 }
 
+// mayRunOn reports whether a run was crowded out, and nothing has shown since that its job is over.
+func (b *Book) mayRunOn(r *Run) bool {
+	return len(r.Crowded) > 0 && r.Ended != 0 && !r.EndGuessed && r.Until >= max(b.Listed-ClockSlack, b.LastLost.Until)
+}
+
+// keepLonger has an ended run stay in the book for another Memory.
+func (b *Book) keepLonger(r *Run) {
+	b.unlist(r)
+	r.Closed = b.Now
+	b.list(r)
+}
+
 // ProlongCrowdedOut says that a job still ran at a date. It returns the run that was crowded out, or nil if there is none or a list has lacked it since.
 func (b *Book) ProlongCrowdedOut(id string, date int64) *Run {
 	for _, r := range b.byID[id] {
-		if nodes := r.Crowded; len(nodes) > 0 && r.Ended != 0 && !r.EndGuessed && r.Until >= max(b.Listed-ClockSlack, b.LastLost.Until) && b.timeOf(date) > r.From {
+		if nodes := r.Crowded; b.mayRunOn(r) && b.timeOf(date) > r.From {
+			if b.ForgottenUntil > r.Until { // others may have paid for its nodes since
+				r.UnknownBefore = max(r.UnknownBefore, b.ForgottenUntil)
+			}
 			b.End(r, b.DateOf(b.beforeNextRun(r, b.timeOf(date))), Dated)
 			r.Crowded = nodes
 			return r

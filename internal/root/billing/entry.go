@@ -19,8 +19,9 @@ type Entry struct {
 	Save      []uint64       `cbor:",omitempty"` // the serials of ended runs whose records are to be saved
 	Draw      *drawlog.Entry `cbor:",omitempty"`
 
-	Unrecorded int64  `cbor:",omitzero" format:"5"` // no file has a record from this date until the last recovery
-	Peaks      []Peak `cbor:",omitzero" format:"5"`
+	Unrecorded int64    `cbor:",omitzero" format:"5"` // no file has a record from this date until the last recovery
+	Peaks      []Peak   `cbor:",omitzero" format:"5"`
+	Surveyed   []uint64 `cbor:",omitzero" format:"5"` // the serials of runs whose peaks were all found before these Counts
 }
 
 // Recount has some of a run's time counted again, since another run has turned out to share its nodes, or not to.
@@ -39,8 +40,9 @@ type Settlement struct {
 // Count is all that was measured for a run in one region. It is empty for one that the run does not pay for.
 type Count struct {
 	Run   uint64 `cbor:"1,keyasint"`
-	Edits uint64 `cbor:"3,keyasint"`           // the run's, when the leader decided this. A change that overtakes the entry voids the count
-	Lent  bool   `cbor:"4,keyasint,omitempty"` // the nodes counted for another run
+	Edits uint64 `cbor:"3,keyasint"`                     // the run's, when the leader decided this. A change that overtakes the entry voids the count
+	Lent  bool   `cbor:"4,keyasint,omitempty"`           // the nodes counted for another run
+	Rough bool   `cbor:"7,keyasint,omitzero" format:"5"` // it may have missed the peak
 	Region
 	Measurement
 
@@ -67,8 +69,16 @@ func (b *Book) Apply(e *Entry) {
 			b.changed = append(b.changed, r)
 		}
 	}
+	for _, serial := range e.Surveyed {
+		if r := b.bySerial[serial]; r != nil {
+			r.Unsurveyed = Period{}
+		}
+	}
 	for _, c := range e.Counts {
 		if r := b.bySerial[c.Run]; r != nil && b.count(r, &c) {
+			if c.Rough {
+				r.Unsurveyed = r.Unsurveyed.covering(c.Period)
+			}
 			if r.Outranked = r.Outranked || c.Lent; r.Revival != nil {
 				b.hear(r, c.Witness, c.Until)
 			}

@@ -8,7 +8,7 @@ import (
 	"wattlease/internal/base/power"
 )
 
-// A count has four sums of its nodes' draws. They miss the peak if the count is long, or if its nodes have answered apart.
+// A count has four sums of its nodes' draws. They miss the peak if the count is long, if its nodes have answered apart, or if a manager has answered for silent ones.
 // So once such time is paid for, it is surveyed: all the nodes are asked again, for one checkpoint at a time, and only the peak is taken.
 
 const (
@@ -17,6 +17,9 @@ const (
 
 	// surveyPatience is for how long a piece waits for its last nodes.
 	surveyPatience = 3 * time.Second
+
+	// surveyRest is the wait before pieces that lacked some draws are asked for again. By then managers have forgotten their answers.
+	surveyRest, surveyRetries = 12 * time.Second, 3
 )
 
 // Peak is a draw that a run had within a period that has been counted.
@@ -29,8 +32,25 @@ type Peak struct {
 
 // survey is the search for one run's peak.
 type survey struct {
-	left   Period
-	pieces []*question
+	left    Period
+	pieces  []*question
+	missed  Period     // covers the pieces that lacked some draws
+	retry   clock.Time // for those
+	retries int
+}
+
+// extendSurvey adds a period to what is left of a run's survey.
+func (c *Collector) extendSurvey(r *Run, p Period) {
+	s := &c.accounts[r.Serial].survey
+	s.left = s.left.covering(p)
+	s.left.From = max(s.left.From, s.left.Until-c.surveyReach())
+}
+
+func (c *Collector) surveyReach() int64 { return surveyedPieces * c.book.checkpointGap() }
+
+// lacksDraws reports whether a peak is too far under the mean of its period to be a sum of all the nodes.
+func lacksDraws(peak power.Watts, joules int64, p Period) bool {
+	return float64(peak)*float64(p.Length())/1000 < 0.98*float64(joules)
 }
 
 // doubtPeak has a count's time surveyed, if it may have missed the peak.
@@ -39,10 +59,9 @@ func (c *Collector) doubtPeak(r *Run, count *Count) {
 		return
 	}
 	joins := func(s Slice) bool { return s.Millis > 0 && s.Overlaps(count.Period) }
-	if count.Length() > 2*c.book.checkpointGap() || slices.ContainsFunc(r.Slices, joins) {
-		s := &c.accounts[r.Serial].survey
-		s.left = s.left.covering(count.Period)
-		s.left.From = max(s.left.From, s.left.Until-surveyedPieces*c.book.checkpointGap())
+	count.Rough = count.Length() > 2*c.book.checkpointGap() || slices.ContainsFunc(r.Slices, joins) || lacksDraws(count.Peak, count.Joules, count.Period)
+	if count.Rough {
+		c.extendSurvey(r, count.Period)
 	}
 }
 
@@ -57,13 +76,21 @@ func (c *Collector) pursuePeak(a *account) clock.Time {
 		if len(q.missing) > 0 && c.now.Sub(q.began) < surveyPatience {
 			return false
 		}
-		for _, heard := range q.answers {
-			if peak := (Peak{r.Serial, r.Edits, slices.Max(heard.tally.Draws[:]), p}); r.raisedBy(peak) != nil {
-				c.entry.Peaks = append(c.entry.Peaks, peak)
-			}
+		if whole := c.takePeaks(r, q); !whole && s.retries < surveyRetries {
+			s.missed, s.retry = s.missed.covering(p), c.now.Add(surveyRest)
 		}
 		return true
 	})
+	switch {
+	case len(s.pieces) > 0 || s.left.Length() > 0:
+	case s.missed.Length() > 0 && c.now < s.retry:
+		due = s.retry
+	case s.missed.Length() > 0:
+		c.extendSurvey(r, s.missed)
+		s.missed, s.retries = Period{}, s.retries+1
+	case r.Unsurveyed.Length() > 0:
+		c.entry.Surveyed, s.retries = append(c.entry.Surveyed, r.Serial), 0
+	}
 	for gap := c.book.checkpointGap(); len(a.questions) == 0 && s.left.Length() > 0 && len(s.pieces) < surveyedAtOnce; {
 		p := Period{s.left.From, min((s.left.From/gap+1)*gap, s.left.Until)}
 		for _, counted := range r.Slices { // a peak must lie in one, so that it goes with it
@@ -85,6 +112,19 @@ func (c *Collector) pursuePeak(a *account) clock.Time {
 		due = min(due, max(c.pursue(r, q), c.now.Add(Tick)))
 	}
 	return due
+}
+
+// takePeaks puts a piece's higher draws into the entry, and reports whether all its nodes gave theirs.
+func (c *Collector) takePeaks(r *Run, q *question) (whole bool) {
+	whole = len(q.missing) == 0
+	for _, heard := range q.answers {
+		peak := Peak{r.Serial, r.Edits, slices.Max(heard.tally.Draws[:]), Period{q.From, q.Until}}
+		if r.raisedBy(peak) != nil {
+			c.entry.Peaks = append(c.entry.Peaks, peak)
+		}
+		whole = whole && !lacksDraws(peak.Draw, heard.tally.Joules, heard.Period)
+	}
+	return whole
 }
 
 // raisedBy returns the slice that has a peak's time and a lower peak, or nil.

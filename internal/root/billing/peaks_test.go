@@ -51,3 +51,23 @@ func TestAPeakInTheTimeThatARestoreLostIsFoundAgain(t *testing.T) {
 		t.Errorf("the peak is %v", w.last(job).Peak)
 	}
 }
+
+func TestThePeakIsFoundThoughItsSurveyIsInterrupted(t *testing.T) {
+	for _, elected := range []bool{true, false} {
+		w := newWorld(t)
+		w.edit = func(a *wire.Answer) { clear(a.Draws[:]) } // as when a manager answers for silent nodes
+		job := w.start("7", 1, 3)
+		w.pass(12_000)
+		w.end(job, 0, Noticed)
+		w.pass(1000)
+		w.silent = ranges.Of(2)
+		if w.pass(5000); elected {
+			w.elect()
+		}
+		w.silent = nil
+		w.spike()
+		if w.pass(60_000); w.last(job).Peak != 27_000 || len(w.collector.accounts) > 0 {
+			t.Errorf("the peak is %v, and %d runs are still pursued", w.last(job).Peak, len(w.collector.accounts))
+		}
+	}
+}

@@ -41,6 +41,8 @@ type Run struct {
 
 	Crowded ranges.Set `cbor:",omitempty" format:"5"` // those of its nodes that have too many newer jobs to keep it
 
+	Unsurveyed Period `cbor:",omitzero" format:"5"` // its slices may have missed the peak in this time
+
 	Resized int64 `cbor:",omitempty" format:"5"` // when a scheduler's dates last changed its nodes
 
 	// Disturbed is the time in which its stays have changed, so that other runs on its nodes may have been counted wrongly.

@@ -15,9 +15,19 @@ const unnamedFormat = 3
 // CommonFormat implements Log. A replica that is not running counts as zero, since it may come back with an older program.
 // One that an operator has given up does not count once it is missing, and is shut out if it does come back so.
 func (r *Replica) CommonFormat() uint8 {
+	return r.lowestFormat(func(p *peer) bool { return !p.leftBehind || !p.outOfTouch() && !p.foreign })
+}
+
+// RunningFormat implements Log.
+func (r *Replica) RunningFormat() uint8 {
+	const deadTicks = 5 * missingTicks // longer than a restart takes
+	return r.lowestFormat(func(p *peer) bool { return p.quiet < deadTicks })
+}
+
+func (r *Replica) lowestFormat(counts func(*peer) bool) uint8 {
 	common := r.config.Format
 	for _, p := range r.peers {
-		if !p.leftBehind || !p.outOfTouch() && !p.foreign {
+		if counts(p) {
 			common = min(common, p.format(r.ticks))
 		}
 	}

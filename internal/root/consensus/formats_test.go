@@ -151,3 +151,18 @@ func TestResumedReplicasLeaveBehindOnlyOneThatStaysDead(t *testing.T) {
 		u.expectCommon(3)
 	}
 }
+
+func TestTheRunningFormatLeavesOutOnlyAReplicaThatStaysSilent(t *testing.T) {
+	u := beginUpgrade(t, 1)
+	expect := func(after time.Duration, want uint8) {
+		u.run(after)
+		if leader, _ := u.roles(); leader.run.RunningFormat() != want {
+			u.failf("the running format is %d, not %d", leader.run.RunningFormat(), want)
+		}
+	}
+	u.upgrade(u.hosts[:2]...)
+	expect(10*time.Second, 3)
+	u.hosts[2].crash()
+	expect(3*time.Second, 0)
+	expect(3*time.Second, 4)
+}

@@ -10,6 +10,6 @@
 
 **Cost.** Up to 100 more questions for a run, two at a time, and only while it owes no answer about energy. A record can be corrected for its peak alone.
 
-**Left open.** An election ends the search, and it reaches back 200 s.
+**Left open.** The search reaches back 200 s. [An election once ended it](survey-ends-too-soon.md).
 
 **Test.** `TestNodesThatAnswerApartShareOnePeak` and `TestAPeakInTheTimeThatARestoreLostIsFoundAgain`.

@@ -10,6 +10,8 @@
 
 **Cost.** While a job is crowded off all its nodes, `job show` has it as ended, and each list corrects its record.
 
-**Left open.** With no list for an hour, the book forgets such a run, and the end notice no longer finds it. If that notice is lost and nothing dates the end, the run ends at its last list with no gap.
+**A later fix.** With no list for an hour, the book forgot such a run, and the end notice no longer found it. It now stays for as long as the book has room. Time that forgotten jobs may have paid for is a gap. `TestARunThatWasCrowdedOutWaitsHoursForItsEnd` shows it.
+
+**Left open.** The room ends after about 10,000 more jobs have ended within an hour. If the end notice is lost and nothing dates the end, the run ends at its last list with no gap.
 
 **Test.** `TestAJobThatIsCrowdedOffItsNodesIsBilledUntilItsEnd`; on real processes `wide-jobs-end-oldest-bill`.

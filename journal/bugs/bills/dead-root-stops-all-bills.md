@@ -6,8 +6,6 @@
 
 **Fix.** It no longer waits for a root that the others have started without. If that returns with an old version, it is shut out like any old root after the switch.
 
-**Cost.** After such a start, going back needs the backup.
-
-**Left open.** In a rolling upgrade from 0.3.0, a dead root that nobody gives up still holds the switch back, and that time is a gap (`dead-root-in-upgrade-stops-bills`). No fix was tried. Switching after a timeout would shut out a root that is only down, and end the way back with nobody's word. Asking the agents after the switch needs the ended jobs' nodes and guests, which the records of format 3 lack, and reaches back only as far as they remember.
+**Cost.** After such a start, going back needs the backup. A dead root that nobody gives up was [another bug](dead-root-in-upgrade-stops-bills.md).
 
 **Test.** `TestAReplicaThatWasGivenUpDoesNotHoldTheFormatBack`; on real processes `dead-root-stops-all-bills`.
