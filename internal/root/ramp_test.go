@@ -106,3 +106,14 @@ func TestWhatNodesKeepStaysOnTheRampThroughAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestAMovingNodesWattsStayInTransitForAsLongAsItIsLeaving(t *testing.T) {
+	d := newRampDesk()
+	for number := range uint64(100) {
+		d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 2 + number}, Uses: stuck(2000), Leaving: 500})
+		d.wait(100 * time.Millisecond)
+	}
+	if got := d.leader.allowance(0); got.InTransit != 500 {
+		t.Errorf("after 10 s, the allowance is %+v", got)
+	}
+}
