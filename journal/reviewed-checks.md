@@ -7,15 +7,18 @@ They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Ad
 
 | Change | Verdict |
 |---|---|
-| `sim`: `reuse` counts a device that nothing can test at its highest setting (`cannotProveItself`) | It excuses a broken promise, now for at most 5 minutes. `trial-strands-watts` is the expected failure |
+| `sim`: `reuse` counts a device that nothing can test at its highest setting (`cannotProveItself`) | It excuses a broken promise in 9 of the first 1,000 seeds, and did so in that bug's own script. `simulate seeds`, `replay` and all scripted tests are strict again. The seeds that CI plays keep the excuse, for at most 5 minutes. Three of them need it: 8, 33 and 88, which are now in `trial-strands-watts` |
 | `trial-strands-watts` dropped three seeds that had come to pass | They are back, and pass |
-| `audit --watch` in a hall goes by a device's label | Stricter for a node that the hall never listed. Looser for one that is off, if its agent knows every root by another address. Not mended |
-| `train`: networks are scored with `NoRoom` | The networks face the bound and workload of 0.4.0. With room, the slow one loses 0.956 of an untrained one's loss, against a bound of 0.95. That is a score, and no promise |
+| `audit --watch` in a hall goes by a device's label | It left out a node that is off, if its agent knew every root by another address. [Mended](bugs/lab/watch-counts-node-that-changed-halls.md), unless the node never answers during the watch and the watch's cluster file has none of those addresses. 0.4.0 counted every hall's devices, which was wrong |
+| `train`: networks were scored with `NoRoom` | Restored. The trainer scores with room, and CI judges both ways. With room the slow network loses 0.956 of an untrained one's loss, against a bound of 0.95 and 0.942 in 0.4.0. That one case is the expected failure `room-hides-the-slow-network`. No fix was tried |
 | `TestSwitchingANodeOnIsChargedForTheJobsThatWaitForNodes` is gone | It went with [a fix that was undone](bugs/roots/node-on-is-charged-too-little.md). 0.4.0 had neither |
-| promises.md: "A floor that is raised while its node hangs … is reserved only when the node answers" | It also weakened `node on`, which is [mended](bugs/enforced/node-on-skips-a-raised-floor.md) |
+| promises.md: "A floor that is raised while its node hangs … is reserved only when the node answers" | Removed. 0.4.0 reserves it, so `hung-nodes-floor-is-not-reserved` is an open bug. It also weakened `node on`, which is [mended](bugs/enforced/node-on-skips-a-raised-floor.md) |
+| promises.md: only some peaks of under 0.25 s add up | Removed, as it narrowed "within 2 s". `small-brief-peaks-hide-overdraw` fails, as it does on 0.4.0 |
 | `TestACopyDoesNotDeposeAHallThatHasLeftAndStillTalks` swapped its case for another, and then became a test of the leader alone | The simulator plays both cases again, beside that test |
-| `spotchecks_test.go` is gone, and promises.md says that no sensor vouches for a node that wants less than its setting | They went with a fix that was undone. 0.4.0 had no such sentence, so it describes an open bug. `overdraw-in-a-long-dip` and `takeover-skips-spot-check` still demand the right answer |
-| The manual lets a trial strand watts, lets room break `reuse` on 2 of 55 `bmc` machines, and says that a dead root stops bills in an upgrade from 0.3.0 | Each describes a bug, and fixes none |
+| `spotchecks_test.go` is gone, and promises.md said that no sensor vouches for a node that wants less than its setting | The test went with a fix that was undone. The sentence is removed. `overdraw-in-a-long-dip` and `takeover-skips-spot-check` demand the right answer |
+| The manual let a trial strand watts, room break `reuse` on 2 of 55 `bmc` machines, and a dead root stop bills in an upgrade from 0.3.0 | It now calls each a known issue |
+| `audit/{owed,replay}.go`, `reuse/gauge.go`: a hung node's watts are owed to nobody (`audit-owes-held-watts`) | Accepted. The old check demanded what `cap` forbids, and `reuse` is promised only while nothing has failed. It passes 3 of the 3,000 records below that 0.4.0 fails. All three have a hang. Two were owed for just 10 and 10.1 s. In the third, by reading, the allowance falls on fewer nodes |
+| `sim/check_{holds,limits,schedule}.go`: silent nodes' settings may pass a named limit | Accepted, as the promise has that exception, and no seed of 0.4.0 had both a hold and a limit. The old rule fails 33 of 300 such seeds with no planted fault. With limits applied too late it fails 56, and the new one 7. The excuse also gave settings a `settle` more than their 5 s, and no longer does; 1,200 seeds pass |
 
 ## As strict, or stricter
 
@@ -38,3 +41,32 @@ They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Ad
 | `consensus/loss_test.go`, `requeues_test.go`, `repeated-revocation-misses-circuit` | More cases, or fewer accepted answers |
 | Three scripts in `faults/machines` wait until both nodes are above their floors | Only the set-up changed |
 | Two rules of `cmd/simulate`; `aliases_test.go`, `manager/roster_test.go`, `datagram/roots_test.go`, `pace_test.go` | They follow the source, and assert the same |
+| `audit/{audit,health,holds}.go` | Stricter. Both auditors judged 3,000 drawn records, each with a planted late cut or starved job, some hold or none, and up to two faults. Today's finds 87 more late cuts and 7 more breaches of `reuse`, and misses no late cut. `misplaced_pct` is the same in all. None had halls, moves or the lockstep hint |
+| `audit/{debts,moves,work}.go`, `reuse/judge.go` | A replaced move no longer excuses a job for good, and a synchronous job gets a second account. `work.go` computes the same |
+| `sim/check.go`, `excuseKept`, `storm_repairs.go` | After a restore with holds, named limits are checked again after 5 s and a `settle`. That wait had no bound |
+| `sim/check_{debts,reuse}.go`: `askedOf` | It follows the manual for shared nodes, with code of its own. Of 300 seeds, it fails 60 if minimums are ignored, where the old rule fails 55. It fails 11 if only the foremost job counts |
+| `loweringinadip_test.go` | All nine cases fail on the commit that had the spot check |
+| `TestALimitForAllSevenDaysRepeatsAndHasNoEnd` | It had come to look only after a `limit set`. It looks after the `limit add` again |
+| `root/halls_test.go`, `consensus/forks_test.go`, `sim/{room,trials}_test.go`, the rule for `followSuccession` | More cases, or the same removal in another file |
+
+## Rule removal
+
+A whole run of `simulate removals` on 41e3b054 took 26 minutes on 6 busy cores, or 117 minutes of CPU. Tests caught 519 of its 522 removals, four of them in a second run after a fault of the build cache.
+
+| Rule | What was wrong | Now caught by |
+|---|---|---|
+| a restarted root waits to be admitted (trap 3) | Its removal no longer compiled. CI only parses each removal | Its old test |
+| a ramp keeps the watts of nodes that move | Another line stands in for it during a short move | `TestAMovingNodesWattsStayInTransitForAsLongAsItIsLeaving` |
+| nobody joins a succession that has overlooked a member | No test failed, and 0.4.0 listed none | `TestAReplicaThatHearsALaterMemberJoinsNoSuccessionWithoutIt` |
+
+## A test that passes by its seeds
+
+`TestOthersMarginsDoNotStarveASmallJob` is as in 0.4.0. Its case with a large steady job demands 2,200 W of seed 1, and of the mean of the first eight.
+
+| 96 seeds | Mean | Seeds under the bound | Groups of eight under it |
+|---|---|---|---|
+| 0.4.0 | 2,327 W | 12 | 0 |
+| 41e3b054 | 2,252 W | 27 | 2 |
+| That, with no room for parallel jobs | 2,367 W | 6 | 0 |
+
+So room costs that job about 115 W a node, and the test's own group is the best of the twelve, at 2,314 W. `margins-starve-a-small-job` plays all twelve, and is expected to fail. No fix was tried.

@@ -21,7 +21,7 @@ var consensusRules = []rule{
 	{"roots remind each other of commits", recoveryFile, "r.Remind(m.hello.Committed)", ""},
 	{"managers remind the roots of commits", "root/root.go", "r.log.Remind(consensus.Commit(hello.Saved))", ""},
 	{"a commit that is on no disk is a loss", comparisonFile, " && !c.last.before(c.committed)", ""},
-	{"a restarted root waits to be admitted (trap 3)", comparisonFile, "if !without.has(p.id) || !p.outOfTouch() && !p.foreign {", "if !p.outOfTouch() {"},
+	{"a restarted root waits to be admitted (trap 3)", comparisonFile, "if !without.has(p.id) || !p.outOfTouch() && !p.foreign {", "if _ = without; !p.outOfTouch() {"},
 	{"a ticket is for one disk", ticketFile, " || !namesTheDisk", " || !namesTheDisk && false"},
 	{"a ticket keeps the bar", ticketFile, ", Bar: r.bar}", "}"},
 	{"a ticket keeps the term", ticketFile, " Term: r.term,", ""},

@@ -632,3 +632,24 @@ func TestAnOldLogAcceptsNoLossJustAfterALaterMemberFellSilent(t *testing.T) {
 		w.progress(10 * time.Second)
 	})
 }
+
+// All three have disks from before the fourth was added. A has the longest of those and cannot hear the fourth, so it accepts the loss without it.
+func TestAReplicaThatHearsALaterMemberJoinsNoSuccessionWithoutIt(t *testing.T) {
+	eachOfThree(t, func(w *world, a, b, c *host) {
+		oldB, oldC := b.stored, c.stored
+		w.settle()
+		old := a.stored
+		w.growTo(4)
+		w.settle()
+		newest := w.hosts[3]
+		w.powerCut()
+		a.stored, b.stored, c.stored = old, oldB, oldC
+		w.run(2 * time.Second)
+		w.linked = func(from, to *host) bool { return from != a && to != a || from != newest && to != newest }
+		w.beginAftermath()
+		w.startAll()
+		w.expectNoCommit(3 * time.Second)
+		a.acceptLoss()
+		w.expectNoCommit(5 * time.Second)
+	})
+}

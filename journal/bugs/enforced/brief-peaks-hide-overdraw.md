@@ -9,3 +9,5 @@
 **Fix.** A reading that is a quarter above its bound is remembered for 5 minutes. Smaller ones are still forgiven after 5 s, since sound caps are passed by up to 19% when demand jumps. A stuck device whose peaks are as small and as brief as that cannot be told from a sound one.
 
 **Tests.** `TestBriefPeaksFarAboveTheSettingAddUp`; script `brief-peaks-hide-overdraw`.
+
+**Still open.** A review by a model showed those smaller peaks with `small-brief-peaks-hide-overdraw`, which is expected to fail. No further fix was tried.

@@ -7,6 +7,7 @@
 **Fix.** An agent labels each simulated device with its roots' addresses. In a hall, the watch goes by that label for any node that is not on there.
 Forgetting a name once its device is seen at its floor was not chosen: a look can miss that moment, and the lease would still be left out.
 
-**Cost.** One link for each device, made when its agent starts. An agent that reaches every root by another address passes for another hall's once its node is off or removed.
+**Cost.** One link for each device, made when its agent starts. At first, an agent behind NAT passed for another hall's once its node was off, as a review by a model found.
+The watch now also goes by its own cluster file, and by the label under which a node has answered. It still leaves out a device for which neither tells.
 
-**Test.** `TestAHallCountsAnUnpoweredNodesDeviceByItsLabel`.
+**Test.** `TestAHallCountsAnUnpoweredNodesDeviceByItsLabel` and `TestAHallBehindNATCountsTheLeaseOfANodeThatIsOff`.
