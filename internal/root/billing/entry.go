@@ -126,7 +126,7 @@ func (b *Book) save(r *Run) {
 	record.Afterwards, r.Stale = r.afterwards(), 0
 	if old := r.Saved; old != nil {
 		unnumbered := *old
-		unnumbered.Number, unnumbered.Corrects, unnumbered.MarkedLater, unnumbered.Afterwards = 0, 0, false, record.Afterwards
+		unnumbered.Number, unnumbered.Corrects, unnumbered.Afterwards = 0, 0, record.Afterwards
 		if reflect.DeepEqual(unnumbered, record) {
 			return
 		}

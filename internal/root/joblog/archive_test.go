@@ -187,8 +187,11 @@ func TestAJobCountsOnceInWhateverOrderItsRunsArrive(t *testing.T) {
 		for _, record := range rapid.Permutation(append(records, emptied)).Draw(r, "records") {
 			must(a.save(news{records: []billing.Record{record}}, 0))
 		}
-		if runs := must(k.Runs("7")); !runs[0].Repeat || runs[1].Repeat || must(k.Usage(ByUser, 0, 200)).Repeats["ana"] != 1 {
-			r.Fatalf("it has %+v", runs)
+		if early, late := must(k.Usage(ByUser, 0, 101)), must(k.Usage(ByUser, 102, 102)); early.Repeats["ana"] != 0 || late.Repeats["ana"] != 1 {
+			r.Fatalf("the totals are %+v and %+v", early, late)
+		}
+		if runs := must(k.Runs("7")); !reflect.DeepEqual(runs, []billing.Record{records[2], records[1], emptied}) {
+			r.Fatalf("the records have become %+v", runs)
 		}
 	})
 }

@@ -38,7 +38,10 @@ type follower struct {
 	heard      runningCopies // from other roots, and from a book of format 3
 	inheriting bool          // as the book last said
 	listed     int64         // the last list for which they were all renewed
-	copiesDue  bool          // they know of a list that must reach the file soon
+	copiesDue  bool          // they know of a list or a run that must reach the file soon
+
+	copiesAdded bool  // a run has had its first since copied
+	copied      int64 // when new runs last made them due
 
 	heardProofs proofs // from other roots
 	jumps       int    // how often it has skipped entries, and so perhaps proofs
@@ -123,7 +126,10 @@ func (f *follower) followRunning(book *billing.Book, skipped bool) {
 		f.running.prune(book)
 	}
 	f.inheriting = book.Inheriting()
-	f.running.follow(book, book.Changed(), copyAge)
+	f.copiesAdded = f.running.follow(book, book.Changed(), copyAge) || f.copiesAdded
+	if f.copiesAdded && book.Now-f.copied >= copyRest*int64(len(f.running)) {
+		f.copiesDue, f.copiesAdded, f.copied = true, false, book.Now
+	}
 	if book.Listed-f.listed > copyAge { // after a restore, a job may pay only up to the last list that a file knows
 		f.running.follow(book, book.Image().Runs, 0)
 		f.copiesDue, f.listed = true, book.Listed

@@ -149,7 +149,7 @@ func (k *Keeper) Runs(id string) (records []billing.Record, _ error) {
 		for key, value := cursor.Prev(); bytes.HasPrefix(key, prefix) && len(records) < MaxRuns; key, value = cursor.Prev() {
 			var stored storedRecord
 			c.jobs.read(key, value, &stored)
-			records = append(records, stored.Record)
+			records = append(records, stored.asSaved())
 		}
 		c.fail(c.Lacks.check())
 	})

@@ -11,6 +11,13 @@ import (
 // A job counts once, in its first run. The book marks the others as repeats, but forgets a run after an hour or a recovery.
 // This file marks the rest, with the same result in whatever order records and their corrections arrive.
 
+// asSaved returns the record without this file's mark, which serves only the totals. A saved record never changes for its readers.
+func (s *storedRecord) asSaved() billing.Record {
+	r := s.Record
+	r.Repeat, r.MarkedLater = r.Repeat && !r.MarkedLater, false
+	return r
+}
+
 // markRepeat reports whether it has changed the record.
 func (c *contents) markRepeat(r *billing.Record) bool {
 	if r.Number == 0 || r.Repeat && !r.MarkedLater || r.MarkedLater == c.followsEarlierRun(r) {

@@ -14,23 +14,27 @@ import (
 // copyAge is how many milliseconds the copy of a running job may be behind when the job changes, or is listed.
 const copyAge = 10_000
 
+// copyRest is how many milliseconds for each copy must pass before new runs have them all written again.
+const copyRest = 5
+
 var runningKey = []byte("running")
 
 // runningCopies has the fullest copy of each run.
 type runningCopies map[billing.Key]billing.Inheritance
 
-// follow renews those of some runs' copies that have reached an age. A run has one until its record is saved, since that may never happen.
-func (copies runningCopies) follow(book *billing.Book, runs []*billing.Run, age int64) {
+// follow renews those of some runs' copies that have reached an age. A run has one from its start until its record is saved, since that may never happen.
+func (copies runningCopies) follow(book *billing.Book, runs []*billing.Run, age int64) (added bool) {
 	for _, r := range runs {
 		switch old, found := copies[r.Key]; {
 		case r.InDoubt(), r.Ended != 0 && found && old.Epoch != epochOf(book.LastRecord): // the copy from before the recovery is the witness
 		case found && book.AwaitsCopy(r, &old):
 		case r.Ended != 0 && r.Saved != nil:
 			delete(copies, r.Key)
-		case book.Now-r.From-old.Lasted >= age:
-			copies[r.Key] = book.Bequest(r)
+		case book.Now-r.From-old.Lasted >= age, !found && r.Ended == 0:
+			copies[r.Key], added = book.Bequest(r), added || !found
 		}
 	}
+	return added
 }
 
 // prune drops the copies of runs that have ended unseen, and those of an earlier epoch once the book takes none.

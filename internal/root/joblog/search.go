@@ -44,7 +44,7 @@ func (k *Keeper) Sift(day Day, mayKeep func(started int64, encoded []byte) bool,
 					if _, encoded := splitStored(jobs.data(key, value)); mayKeep(int64(binary.BigEndian.Uint64(key[len(key)-8:])), encoded) {
 						var stored storedRecord
 						if jobs.read(key, value, &stored); keep(&stored.Record) {
-							kept[i] = append(kept[i], stored.Record)
+							kept[i] = append(kept[i], stored.asSaved())
 						}
 					}
 				}

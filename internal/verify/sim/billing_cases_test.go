@@ -252,3 +252,19 @@ func TestARestoreBillsNoTimeAfterALostEndNotice(t *testing.T) {
 		})
 	}
 }
+
+// The host starts at 8 s, after the backup, and the roots crash at 15 s. No list comes.
+func TestAJobThatBeganShortlyBeforeACrashKeepsItsBill(t *testing.T) {
+	t.Parallel()
+	b := newBilling(t, parse(t, dayOfOneHost+"  []"), 1)
+	b.jobs, b.noLists = []scenario.Job{b.jobOf("host")}, true
+	b.playAndCheck(func() {
+		b.playScheduler(0)
+		b.planRestores(2*time.Second, restoring{later: 13 * time.Second, outage: 5 * time.Second, kept: true})
+	})
+	for _, r := range b.read {
+		if r.Measured < 8*6000 {
+			t.Errorf("it ran for 7 s before the crash, and has %+v", r)
+		}
+	}
+}
