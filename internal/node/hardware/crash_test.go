@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 )
@@ -109,5 +110,22 @@ func TestAfterATornBatchExactlyTheWholeRowsHaveLanded(t *testing.T) {
 	}
 	if n := len(rows(t, config)); n != 3 {
 		t.Errorf("%d rows", n)
+	}
+}
+
+func TestOnlyAnOlderAgentStartsAKeptDeviceAtItsFloor(t *testing.T) {
+	config := testConfig(t.TempDir(), "a")
+	r, d := open(t, config)
+	kept := lease(d, 2000, time.Hour)
+	kept.Until = clock.Never
+	land(t, d, kept)
+	for range 2 {
+		spare := d.registers.spare()
+		oldAgentFlips := d.registers.inForce().rowEnd.Load() < spare.rowEnd.Load() && spare.rowEnd.Load() <= 0 // the rule of 0.3.0, with no settings file
+		if got := inspect(t, config.Dir, "a").Setting; got != 2000 || !oldAgentFlips || spare.cap != kept.Floor {
+			t.Fatalf("the setting is %v; an old agent flips to %v: %t", got, spare.cap, oldAgentFlips)
+		}
+		r.Close()
+		r, d = open(t, config)
 	}
 }
