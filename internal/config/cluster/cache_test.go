@@ -176,3 +176,17 @@ func TestAListOutlastsARotatedKeyButNotAllNewKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInvitedRootsMachineShowsNoRecovery(t *testing.T) {
+	d, grown := NewDirectory([]string{"a:1", "b:1", "c:1"}), listOf(5, 7, "a:1", "b:1", "c:1", "d:1")
+	grown.Invited = 1 << 3
+	d.Learn(grown, true)
+	wantRoots(t, d, "a:1", "b:1", "c:1", "d:1")
+	if d.Learn(listOf(6, 0, "d:1", "e:1", "f:1"), d.Lists("d:1")); d.Version().Epoch != 5 {
+		t.Fatal("a rehearsal on that machine is believed")
+	}
+	d.Learn(listOf(5, 8, "a:1", "b:1", "c:1", "d:1"), true)
+	if d.Learn(listOf(7, 0, "d:1", "e:1", "f:1"), d.Lists("d:1")); d.Version().Epoch != 7 {
+		t.Fatal("a restore is not believed once that root has served")
+	}
+}

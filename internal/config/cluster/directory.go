@@ -109,10 +109,13 @@ func (d *Directory) roots() []string {
 	return d.learned.Addresses[:]
 }
 
-// Lists reports whether an address is known to be a root's.
+// Lists reports whether an address is known to be that of a root which has served.
 func (d *Directory) Lists(address string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.learned.Invited != 0 {
+		return HasAddress(d.learned.Serving(), address)
+	}
 	return HasAddress(d.roots(), address)
 }
 
@@ -147,14 +150,14 @@ func continues(list, known wire.RootList) bool {
 	if list.Epoch == known.Epoch {
 		return list.Epoch != 0 && list.Index > known.Index
 	}
-	return list.Epoch > known.Epoch && (known.Epoch == 0 || shareARoot(list.Addresses[:], known.Addresses[:]))
+	return list.Epoch > known.Epoch && (known.Epoch == 0 || shareARoot(list.Addresses[:], known.Serving()))
 }
 
 // isExposedBy reports whether a list shows the known one to be a copy's: the cluster had already given up the roots which that seemed to keep.
 func (d *Directory) isExposedBy(list wire.RootList) bool {
 	l := &d.learned
 	wasMissed := l.Previous != nil && continues(list, *l.Previous) && !isListOf(list, d.listed)
-	return wasMissed && list.Epoch < l.Epoch && !shareARoot(list.Addresses[:], l.Addresses[:])
+	return wasMissed && list.Epoch < l.Epoch && !shareARoot(list.Serving(), l.Addresses[:])
 }
 
 // Admits reports whether a fence's epoch may lead this process. wall is as in Fence.Misdated.

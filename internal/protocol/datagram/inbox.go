@@ -77,6 +77,7 @@ func (l *Loop) deliver(p Packet, now clock.Time) (accepted bool) {
 		return false
 	}
 	l.counters.accept(p.Peer, m)
+	l.noteAnswer(p.Peer)
 	l.handler.Receive(now, p.Peer, m)
 	return true
 }

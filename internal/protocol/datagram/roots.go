@@ -37,7 +37,8 @@ func systemLookup(ctx context.Context, host string) ([]netip.Addr, error) {
 
 // Directory keeps the list of roots.
 type Directory interface {
-	Addresses() []string // at most twice wire.MaxRoots, of which any may be empty
+	Addresses() []string       // at most twice wire.MaxRoots, of which any may be empty
+	Lists(address string) bool // whether a root has served there
 	Version() wire.RootsVersion
 	Learn(list wire.RootList, fromRoot bool) (isNews bool)
 	Admits(f lease.Fence, wall uint64) bool // whether that epoch may lead; wall is as in Fence.Misdated
@@ -48,16 +49,17 @@ type Directory interface {
 type knownRoots struct {
 	listed    []string
 	roots     []netip.AddrPort // in the same order
+	others    []netip.AddrPort // likewise, a name's address of the other IP family; see families.go
 	rootNames []rootName
 	endNames  context.CancelFunc // stops following those
 }
 
 // rootName is a root that is known by its host's name.
 type rootName struct {
-	index      int // into its list
-	found      *netip.AddrPort
-	host, port string
-	used       chan struct{} // holds a token if a root was sent something since the last lookup
+	index        int // into its list
+	found, other *netip.AddrPort
+	host, port   string
+	used         chan struct{} // holds a token if a root was sent something since the last lookup
 }
 
 // Roots returns the roots' addresses, for use on the loop's goroutine. The loop updates this very slice as names
@@ -70,6 +72,7 @@ func (l *Loop) parseRoots() error {
 		listed, places = l.config.Directory.Addresses(), 2*wire.MaxRoots
 	}
 	l.listed, l.roots = make([]string, places), make([]netip.AddrPort, places)
+	l.others = make([]netip.AddrPort, places)
 	return l.listRoots(listed)
 }
 
@@ -79,7 +82,7 @@ func (l *Loop) listRoots(listed []string) error {
 	for i, root := range append(slices.Clone(listed), make([]string, len(l.roots)-len(listed))...) {
 		addr, err := netip.ParseAddrPort(root)
 		if root != l.listed[i] {
-			l.listed[i], l.roots[i] = root, addr
+			l.listed[i], l.roots[i], l.others[i] = root, addr, netip.AddrPort{}
 		}
 		if err == nil || root == "" {
 			continue
@@ -88,7 +91,7 @@ func (l *Loop) listRoots(listed []string) error {
 		if err != nil {
 			return err
 		}
-		l.rootNames = append(l.rootNames, rootName{i, &l.roots[i], host, port, make(chan struct{}, 1)})
+		l.rootNames = append(l.rootNames, rootName{i, &l.roots[i], &l.others[i], host, port, make(chan struct{}, 1)})
 	}
 	return nil
 }
@@ -194,21 +197,21 @@ func (l *Loop) findRoots(ctx context.Context) {
 // address stays in use.
 func (l *Loop) follow(ctx context.Context, name rootName, tried func()) {
 	log := l.config.Log.With(slog.Int("root", name.index%wire.MaxRoots+1), slog.String("name", name.host))
-	var known netip.AddrPort
+	var known, knownOther netip.AddrPort
 	var failing bool
 	for gap := firstLookupGap; ; gap = min(2*gap, lastLookupGap) {
-		addr, err := name.resolve(ctx, l.config.Lookup, l.hasRouteTo)
+		addr, other, err := name.resolve(ctx, l.config.Lookup, l.hasRouteTo)
 		switch {
 		case ctx.Err() != nil:
 			return
 		case err != nil && !failing:
 			log.Warn("a root's name does not resolve; going on, and trying again", slog.Any("cause", err))
-		case err == nil && (failing || addr != known):
+		case err == nil && (failing || addr != known || other != knownOther):
 			log.Info("found a root", slog.Any("address", addr))
-			known = addr
+			known, knownOther = addr, other
 			_ = l.Post(ctx, func() { // fails only if the loop has ended
 				if ctx.Err() == nil { // or the place may be another root's by now
-					*name.found = addr
+					*name.found, *name.other = addr, other
 				}
 			})
 		}
@@ -228,20 +231,25 @@ func (l *Loop) hasRouteTo(ip netip.Addr) bool {
 	return err == nil && conn.Close() == nil
 }
 
-// resolve prefers an address to which there is a route, and among those IPv4.
-func (n rootName) resolve(ctx context.Context, lookup Lookup, hasRouteTo func(netip.Addr) bool) (netip.AddrPort, error) {
+// resolve prefers an address to which there is a route, and among those IPv4. other is an IPv6 one, if there are routes to both kinds.
+func (n rootName) resolve(ctx context.Context, lookup Lookup, hasRouteTo func(netip.Addr) bool) (addr, other netip.AddrPort, _ error) {
 	ips, err := lookup(ctx, n.host)
 	if err != nil {
-		return netip.AddrPort{}, err
+		return addr, other, err
 	}
 	if len(ips) == 0 {
-		return netip.AddrPort{}, errors.New("it has no address")
+		return addr, other, errors.New("it has no address")
 	}
-	if routed := slices.DeleteFunc(slices.Clone(ips), func(ip netip.Addr) bool { return !hasRouteTo(ip.Unmap()) }); len(routed) > 0 {
+	routed := slices.DeleteFunc(slices.Clone(ips), func(ip netip.Addr) bool { return !hasRouteTo(ip.Unmap()) })
+	if len(routed) > 0 {
 		ips = routed
 	}
 	first4 := slices.IndexFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() })
-	return netip.ParseAddrPort(net.JoinHostPort(ips[max(first4, 0)].Unmap().String(), n.port))
+	addr, err = netip.ParseAddrPort(net.JoinHostPort(ips[max(first4, 0)].Unmap().String(), n.port))
+	if first6 := slices.IndexFunc(routed, func(ip netip.Addr) bool { return ip.Unmap().Is6() }); first4 >= 0 && first6 >= 0 {
+		other = netip.AddrPortFrom(routed[first6], addr.Port())
+	}
+	return addr, other, err
 }
 
 // await returns once the gap has passed and the roots have been sent something,
@@ -283,5 +291,6 @@ func (l *Loop) rootsQuery(to netip.AddrPort) wire.RootsQuery {
 
 // isListed reports whether an address is on the directory's list of roots, and not only in the cluster file.
 func (l *Loop) isListed(addr netip.AddrPort) bool {
-	return slices.Contains(l.roots[:wire.MaxRoots], addr)
+	i := slices.Index(l.roots[:wire.MaxRoots], addr)
+	return i >= 0 && l.config.Directory.Lists(l.listed[i])
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/seal"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/testutil/poll"
 )
@@ -78,7 +80,7 @@ func TestANameResolvesToAnAddressThatTheSocketCanReach(t *testing.T) {
 		{netip.Addr.IsValid, "127.0.0.1:1"},
 		{netip.Addr.IsMulticast, "127.0.0.1:1"}, // a route may come later
 	} {
-		if got, err := (rootName{port: "1"}).resolve(t.Context(), both, c.hasRouteTo); err != nil || got.String() != c.want {
+		if got, _, err := (rootName{port: "1"}).resolve(t.Context(), both, c.hasRouteTo); err != nil || got.String() != c.want {
 			t.Errorf("got %v and %v, want %s", got, err, c.want)
 		}
 	}
@@ -93,6 +95,8 @@ type trustingDirectory struct{ list wire.RootList }
 func (d *trustingDirectory) Addresses() []string        { return d.list.Addresses[:] }
 func (d *trustingDirectory) Version() wire.RootsVersion { return d.list.RootsVersion }
 func (d *trustingDirectory) Save() error                { return nil }
+
+func (*trustingDirectory) Lists(string) bool { return true }
 
 func (d *trustingDirectory) Admits(f lease.Fence, _ uint64) bool { return f.Epoch == d.list.Epoch }
 
@@ -132,4 +136,32 @@ func TestOnlyTheKnownListsEpochMayLead(t *testing.T) {
 			}
 		}
 	}
+}
+
+// setClock shows what a test has set.
+type setClock struct{ now clock.Time }
+
+func (c *setClock) Now() clock.Time { return c.now }
+
+func TestASilentRootIsAlsoTriedAtItsAddressOfTheOtherFamily(t *testing.T) {
+	hands := &setClock{1}
+	l, err := Listen(Config{Addr: loopback, Sealer: seal.ForManager(secret, 1), Clock: hands, Roots: []string{"127.0.0.1:1"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	four, six := l.roots[0], netip.MustParseAddrPort("[::1]:1")
+	l.others[0] = six
+	expect := func(want ...netip.AddrPort) {
+		t.Helper()
+		l.out.begun = 0 // nothing is ever flushed
+		if l.Send(l.Roots()[0], &wire.Hello{Session: wire.Session{Manager: 1}}); !slices.Equal(l.out.to[:l.out.begun], want) {
+			t.Errorf("it sends to %v, not %v", l.out.to[:l.out.begun], want)
+		}
+	}
+	expect(four)
+	hands.now = hands.now.Add(2 * searchAfter)
+	expect(four, six)
+	l.noteAnswer(six)
+	expect(six)
 }

@@ -18,6 +18,19 @@ type RootsVersion struct {
 type RootList struct {
 	RootsVersion
 	Addresses [MaxRoots]string // each root's host:port, by its number; empty where there is none
+
+	Invited uint8 `cbor:"-" json:",omitempty"` // a bit for each place whose root has been added, and has yet to catch up; halls are not told
+}
+
+// Serving returns the addresses without those of invited roots, whose machines may still run anything.
+func (l *RootList) Serving() []string {
+	serving := l.Addresses
+	for i := range serving {
+		if l.Invited&(1<<i) != 0 {
+			serving[i] = ""
+		}
+	}
+	return serving[:]
 }
 
 // Replaces reports whether a process that has that version should take this list. One that
@@ -33,6 +46,7 @@ func (l *RootList) fields(c *codec) {
 	for i := range l.Addresses {
 		c.text(&l.Addresses[i], MaxAddress)
 	}
+	number(c, &l.Invited)
 }
 
 // RootsQuery asks a root for its list, if that is later. A process asks only the addresses that it knows,

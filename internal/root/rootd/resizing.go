@@ -85,6 +85,9 @@ func (s *Server) followMembers(status consensus.Status) {
 		if role != consensus.Outside {
 			list.Addresses[i] = cmp.Or(status.Committed.Addresses[i], s.Find(i+1).Address)
 		}
+		if role == consensus.Invited {
+			list.Invited |= 1 << i
+		}
 	}
 	s.directory.list.Store(new(list))
 }
@@ -107,7 +110,9 @@ func (s *Server) answerRootsQuery(from netip.AddrPort, m wire.Message) {
 		}
 	case *wire.HallSummary:
 		if m.Summary.Renewal.Number%summariesPerList == 0 {
-			s.loop.Send(from, &wire.RootsForHall{HallID: m.HallID, List: *s.Roots()})
+			list := *s.Roots()
+			list.Invited = 0
+			s.loop.Send(from, &wire.RootsForHall{HallID: m.HallID, List: list})
 		}
 	case *wire.Announce:
 		if list := s.Roots(); m.Roots.Asks && s.OwesRoots(m.Roots.Has) {

@@ -6,7 +6,7 @@
 
 **Cause.** Managers and agents always took a name's first IPv4 address.
 
-**Fix.** They first ask the kernel to which of the addresses their socket has a route. An address that has a route but does not answer is still not passed over.
+**Fix.** They first ask the kernel to which of the addresses their socket has a route. An address that has a route but does not answer needed [another fix](silent-address-hides-roots.md).
 
 **Test.** `TestANameResolvesToAnAddressThatTheSocketCanReach`.
 

@@ -10,6 +10,6 @@
 
 **Cost.** `root add` takes a second longer if the machine is silent.
 
-**Left.** A rehearsal that the leader cannot reach in that second, or that starts afterwards, runs on one of today's roots. It passes for a restore.
+**What that missed.** A rehearsal that the leader could not reach in that second, or that started afterwards, still passed for a restore (`rehearsal-after-root-add`). The list now marks a root that has yet to catch up. Its address is asked, and shows no recovery.
 
-**Test.** `TestAnAddressWithARehearsalCannotBeAdded`.
+**Tests.** `TestAnAddressWithARehearsalCannotBeAdded` and `TestAnInvitedRootsMachineShowsNoRecovery`.
