@@ -283,6 +283,7 @@ func (b *borrower) describe(m *wire.HallPing) {
 	}
 	m.Leader, m.Doubt, m.Usable = b.session(), b.census.Doubt, b.usable
 	tie := b.leader.state.Tie
+	m.Roots, m.Joining = b.leader.root.config.Roots(), tie.Unanswered || tie.Joining && !tie.Parted
 	m.Declared, m.Few, m.Lesser = tie.Declared, tie.Linger.Few, tie.Linger.Lesser
 }
 

@@ -81,7 +81,9 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 		return
 	}
 	if known && e.isCopy(&report) && !e.yieldsTo(now, &report) {
-		if e.heardLately(now) || e.Hall.Outside() {
+		// A true restore only has to wait, even if its hall has left.
+		isOther := report.Leader.Manager != e.Manager.Manager || report.Leader.Run < e.Manager.Run
+		if e.heardLately(now) || e.Hall.Outside() && isOther || e.tenure.rival.isElsewhere(report.Leader) {
 			l.stranger = stranger{m.Hall, now}
 		}
 		return
@@ -120,7 +122,14 @@ func (e *enclave) talksAfterLeaving() bool { return e.Hall.Terms.Left && e.Hall.
 type rival struct {
 	heard clock.Time
 	alone time.Duration // for how long in all, without its silences
+
+	// A site learns these from the pings of a hall's copies.
+	elsewhere bool         // some copy has none of the hall's roots, and was not told to join
+	heir      wire.Session // the last copy of which that is not so
 }
+
+// isElsewhere reports whether a copy must be taken for a rehearsal. One of 0.4.0 sends no pings, and cannot be told.
+func (r *rival) isElsewhere(leader wire.Session) bool { return r.elsewhere && leader != r.heir }
 
 // outlasts takes in a message of the copy, and reports whether the original would have been heard by now.
 func (r *rival) outlasts(now clock.Time) bool {
@@ -133,7 +142,7 @@ func (r *rival) outlasts(now clock.Time) bool {
 func (e *enclave) yieldsTo(now clock.Time, other *state.HallReport) bool {
 	outlasted := e.tenure.rival.outlasts(now)
 	vacant := e.Hall.Outside() && (!e.talksAfterLeaving() || other.Terms.Joining != 0)
-	return other.Leader.Run >= e.Manager.Run && (vacant || e.abandoned(now) && outlasted)
+	return other.Leader.Run >= e.Manager.Run && !e.tenure.rival.isElsewhere(other.Leader) && (vacant || e.abandoned(now) && outlasted)
 }
 
 // lapseHalls stops counting what silent halls had beyond their bases and loans, once that has run out. A cluster
@@ -168,13 +177,39 @@ func (e *enclave) savedReport() state.HallReport {
 // answerPing is the work of any of a site's roots.
 func (r *Root) answerPing(from netip.AddrPort, m *wire.HallPing) {
 	pong := wire.HallPong{HallID: m.HallID, Place: m.Place}
-	if r.leader != nil {
-		if e := r.leader.byName[m.Hall]; e != nil && e.Hall.Serial == m.Serial && e.Fence != 0 && e.Manager == m.Leader {
-			e.tenure.ping = *m
-			pong.Room, pong.Others = e.otherHalls()
+	if r.leader != nil && m.Leader.Manager != 0 {
+		if e := r.leader.byName[m.Hall]; e != nil && e.Hall.Serial == m.Serial {
+			e.hearPing(m, &pong)
 		}
 	}
 	r.out.Send(from, &pong)
+}
+
+// hearPing takes in that of a leader, of the hall or of a copy. As for agents, a true restore keeps one of the roots.
+func (e *enclave) hearPing(m *wire.HallPing, pong *wire.HallPong) {
+	switch elsewhere := !m.Joining && e.Hall.Census.Roots.Excludes(m.Roots); {
+	case m.LastWord.Left:
+		if !elsewhere {
+			e.hearLastWord(m)
+		}
+	case e.Fence != 0 && e.Manager == m.Leader:
+		e.tenure.ping = *m
+		pong.Room, pong.Others = e.otherHalls()
+	case elsewhere:
+		e.tenure.rival.elsewhere = true
+	default:
+		e.tenure.rival.heir = m.Leader
+	}
+}
+
+// hearLastWord ends a recovery's wait for a hall that has left. The word has the lowest rank, so any leader of the hall overrules it.
+func (e *enclave) hearLastWord(m *wire.HallPing) {
+	l, report := e.leader, e.savedReport()
+	report.Leader, report.Terms = wire.Session{Manager: m.Leader.Manager, Run: 1}, m.LastWord
+	if e.Hall.Unheard() && l.state.TakesReport(&report) {
+		l.next.addReport(report)
+		l.news = true
+	}
 }
 
 // otherHalls returns the values for a wire.HallPong, as of the last rebalance.
@@ -204,8 +239,8 @@ func (e *enclave) fromReserve(claim allocate.Claim) allocate.Claim {
 // complete adds to a report what the hall tells in its pings, or until one has come, what the log has.
 func (e *enclave) complete(r *state.HallReport) {
 	saved := &e.Hall.Terms
-	told := cmp.Or(e.tenure.ping, wire.HallPing{Doubt: e.Hall.Census.Doubt, Declared: saved.Declared, Few: saved.Linger.Few, Lesser: saved.Linger.Lesser})
-	if r.Census.Doubt = told.Doubt; r.Leader == e.Manager && r.Terms.Declared == told.Declared {
+	told := cmp.Or(e.tenure.ping, wire.HallPing{Doubt: e.Hall.Census.Doubt, Roots: e.Hall.Census.Roots, Declared: saved.Declared, Few: saved.Linger.Few, Lesser: saved.Linger.Lesser})
+	if r.Census.Doubt, r.Census.Roots = told.Doubt, told.Roots; r.Leader == e.Manager && r.Terms.Declared == told.Declared {
 		r.Terms.Linger.Few, r.Terms.Linger.Lesser = told.Few, told.Lesser
 	}
 }

@@ -82,6 +82,9 @@ type Config struct {
 	// Site readies the outbox for the site that a ticket names, and returns its roots' addresses. Only a hall needs it.
 	Site func(*state.Ticket) []netip.AddrPort
 
+	// Roots returns the cluster's own, by which a site knows its restores. Only a hall needs it.
+	Roots func() wire.RootSums
+
 	// Helper, if set, does long work beside the Root. Without it, the Root does all its work itself.
 	Helper Helper
 }

@@ -16,6 +16,8 @@ import (
 
 const (
 	pingGap = 200 * time.Millisecond
+	// lastWordGap takes the place of pingGap once the hall has left.
+	lastWordGap = time.Second
 	// pongLife is for how long a pong shows that a link works. It is under complainAfter, so a complaint never rests on one from before a cut.
 	pongLife = 550 * time.Millisecond
 	// steadyAfter is for how long a follower's link must have worked. When a cut ends, the leader has that long to notice.
@@ -36,7 +38,7 @@ type uplink struct {
 func (r *Root) pingSite(now clock.Time) clock.Time {
 	tie := r.state.Tie
 	if tie == nil {
-		return clock.Never
+		return r.repeatLastWord(now)
 	}
 	if now >= r.uplink.due {
 		r.uplink.due = now.Add(pingGap)
@@ -47,6 +49,23 @@ func (r *Root) pingSite(now clock.Time) clock.Time {
 		for place, to := range r.config.Site(&tie.Ticket) {
 			ping.Place = uint8(place)
 			r.out.Send(to, &ping)
+		}
+	}
+	return r.uplink.due
+}
+
+// repeatLastWord has the leader of a cluster that has left go on saying so. A recovered site lends nothing until it has heard that.
+func (r *Root) repeatLastWord(now clock.Time) clock.Time {
+	tie := r.state.FormerTie
+	if r.leader == nil || !tie.HasLastWord() {
+		return clock.Never
+	}
+	if now >= r.uplink.due {
+		if r.uplink.due = now.Add(lastWordGap); r.state.KeepsLastWord() {
+			ping := wire.HallPing{HallID: tie.HallID, Leader: wire.Session{Manager: tie.Holder}, Roots: r.config.Roots(), LastWord: tie.LastWord}
+			for _, to := range r.config.Site(&tie.Ticket) {
+				r.out.Send(to, &ping)
+			}
 		}
 	}
 	return r.uplink.due

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -41,6 +42,16 @@ func (c *Config) checkRoots() error {
 // HasAddress reports whether a list has a host:port, in any spelling. It looks no name up.
 func HasAddress(list []string, address string) bool {
 	return slices.ContainsFunc(list, func(listed string) bool { return canonical(listed) == canonical(address) })
+}
+
+// Sums returns a list's checksums, which are the same however its addresses are spelt.
+func Sums(list *wire.RootList) (sums wire.RootSums) {
+	for i, address := range list.Addresses {
+		if address != "" {
+			sums[i] = crc32.ChecksumIEEE([]byte(canonical(address)))
+		}
+	}
+	return sums
 }
 
 // canonical is only for comparing. Files and the roots' log keep an address as it was written.

@@ -141,12 +141,12 @@ func (s *Summary) warnOfHalls(w *warning.List) {
 	}
 	s.warnOfSilenceInHalls(w)
 	if len(doubted) > 0 && s.Recovering {
-		w.Add(warning.HoldOff, "the site was recovered, so it lends nothing until it has heard the base of %s. If a hall is gone for good, run `wattlease hall remove --force`", briefList(doubted))
+		w.Add(warning.HoldOff, "the site was recovered, so it lends nothing until it has heard the base of %s. If a hall is gone for good or has never joined, run `wattlease hall remove --force`", briefList(doubted))
 	} else if s.Recovering {
 		w.Add(warning.HoldOff, "the site was recovered, so it lends nothing until no further hall has been heard for about 12 s")
 	}
 	if name := s.view.Stranger; name != "" {
-		w.Add(warning.HallUncounted, "a cluster asks for watts as hall %s, which is not on record or belongs to another cluster, so its draw is not counted: run `wattlease site leave --force` there, and add a hall for it", name)
+		w.Add(warning.HallUncounted, "a cluster asks for watts as hall %s, which is not on record or belongs to another cluster, so its draw is not counted: run `wattlease site leave --force` there, and add a hall for it. If it is that hall, restored on other roots, run `wattlease site join` there", name)
 	}
 }
 
@@ -185,7 +185,7 @@ func (s *Summary) warnOfSite(w *warning.List, site *api.Site) {
 	case site.State == api.HallJoining && s.Tie.Joining && silent:
 		w.Add(warning.SiteUnheard, "the site has not answered, so only this cluster's own cap holds: %s", advice)
 	case site.State == api.HallJoining && !s.Tie.Joining && !s.Recovering && !s.Doubts.Has(state.DoubtsThatFreeze):
-		w.Add(warning.HoldOff, "the roots were recovered, so all nodes stay at their floors until the site has named the base: %s", advice)
+		w.Add(warning.HoldOff, "the roots were recovered, so all nodes stay at their floors until the site has named the base: %s. If none of the earlier roots is left, run `wattlease site join` again", advice)
 	case site.State == api.HallLeaving && silent:
 		w.Add(warning.SiteUnheard, "the site has not heard that this hall is leaving; if the site is gone for good, run `wattlease site leave --force`")
 	case site.State == api.HallAlone:

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/datasheet"
@@ -167,6 +168,15 @@ func (m *HallOffer) fields(c *codec) {
 	c.watts(&m.From)
 }
 
+// RootSums has a checksum of the address of each of a cluster's roots, and zeros in the other places.
+type RootSums [MaxRoots]uint32
+
+// Excludes reports whether both lists are known, and share no root.
+func (r RootSums) Excludes(other RootSums) bool {
+	shared := func(sum uint32) bool { return sum != 0 && slices.Contains(other[:], sum) }
+	return r != RootSums{} && other != RootSums{} && !slices.ContainsFunc(r[:], shared)
+}
+
 // HallPing asks one of a site's roots for a HallPong. Any of a hall's roots may send it.
 type HallPing struct {
 	HallID
@@ -181,6 +191,12 @@ type HallPing struct {
 	Declared uint64
 	Few      power.Watts
 	Lesser   datasheet.Hold
+
+	// These tell a rehearsal of a restore from a true one.
+	Roots   RootSums
+	Joining bool // an operator has given this cluster the ticket since any recovery, and the site has yet to answer
+
+	LastWord HallTerms // those with which the cluster has left, for a site that a recovery has made forget; else zero
 }
 
 // Route implements Message.
@@ -196,6 +212,11 @@ func (m *HallPing) fields(c *codec) {
 	c.watts(&m.Few)
 	number(c, &m.Lesser)
 	c.bad = c.bad || m.Lesser < 0
+	for i := range m.Roots {
+		number(c, &m.Roots[i])
+	}
+	c.flags(&m.Joining)
+	framed(c, &m.LastWord)
 }
 
 // HallPong answers a HallPing.

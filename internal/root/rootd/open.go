@@ -14,6 +14,7 @@ import (
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/seal"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/consensus/peers"
@@ -141,7 +142,7 @@ func (s *Server) load() (err error) {
 	}
 	s.root = root.New(root.Config{
 		Genesis: s.genesis, Applied: applied, BookFault: bookFault, Draws: s.draws.Hear, Date: date, KeptClock: s.jobs.LastClock(), Time: s.replica.Time,
-		Site: s.reachSite, Admin: c.trustedAdmin(), Helper: helper{s},
+		Site: s.reachSite, Roots: func() wire.RootSums { return cluster.Sums(s.Roots()) }, Admin: c.trustedAdmin(), Helper: helper{s},
 	}, s.replica, outbox{s})
 	return s.replica.Start(s.root)
 }

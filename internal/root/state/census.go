@@ -1,19 +1,25 @@
 package state
 
-import "math"
+import (
+	"math"
 
-// Census is what a site keeps of a hall's nodes for its operators.
+	"wattlease/internal/protocol/wire"
+)
+
+// Census is what a site keeps of a hall's machines.
 type Census struct {
 	Nodes uint32
 	Doubt uint32 // the millionths by which the poorest sensor may read too high
+
+	Roots wire.RootSums `cbor:",omitzero"`
 }
 
 // SensorDoubt returns Doubt as a fraction.
 func (c Census) SensorDoubt() float64 { return float64(c.Doubt) / 1e6 }
 
-// Census returns the cluster's own. It costs a step for each node.
+// Census returns the cluster's own, but for its Roots. It costs a step for each node.
 func (s *State) Census() Census {
-	return Census{uint32(s.NodeCount()), uint32(math.Ceil(s.SensorDoubt() * 1e6))}
+	return Census{Nodes: uint32(s.NodeCount()), Doubt: uint32(math.Ceil(s.SensorDoubt() * 1e6))}
 }
 
 // SensorDoubt returns the fraction by which the poorest sensor of the cluster's own nodes may read too high.

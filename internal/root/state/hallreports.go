@@ -48,13 +48,13 @@ func (s *State) TakesReport(r *HallReport) bool {
 // Outdates reports whether terms come from the restored backup of a hall that had left, and are of no use: that hall
 // has since joined again, or told that its nodes are capped. No other hall is settled with no base. A restored site cannot tell, and needs its word.
 func (s *State) Outdates(h *Hall, t *wire.HallTerms) bool {
-	return s.Format() >= Format5 && t.Left && t.Settled && t.Base.Watts == 0 && !h.unheard() && (!h.Terms.Left || h.Terms.Watched == 0)
+	return s.Format() >= Format5 && t.Left && t.Settled && t.Base.Watts == 0 && !h.Unheard() && (!h.Terms.Left || h.Terms.Watched == 0)
 }
 
 // isVacant reports whether no cluster is known to have used a hall's ticket. One that has left still draws the base.
 func (s *State) isVacant(e *Enclave) bool {
 	if s.Format() < Format5 {
-		return e.Hall.unheard() || e.Hall.Outside()
+		return e.Hall.Unheard() || e.Hall.Outside()
 	}
 	return e.Manager.Manager == 0
 }
@@ -82,7 +82,7 @@ func (s *State) hearHalls(reports []HallReport) {
 		if e := s.Enclave(r.Hall); e != nil {
 			h = *e.Hall
 		}
-		if lost := h.Serial != r.Serial || h.unheard(); lost {
+		if lost := h.Serial != r.Serial || h.Unheard(); lost {
 			s.findHall(&h, &r)
 		} else if !h.Heard {
 			s.noteFound(0)
@@ -107,8 +107,8 @@ func (s *State) hearHalls(reports []HallReport) {
 	}
 }
 
-// unheard reports whether the hall has said nothing since a recovery.
-func (h *Hall) unheard() bool { return h.Doubted && h.Published.Watts == 0 }
+// Unheard reports whether the hall has said nothing since a recovery.
+func (h *Hall) Unheard() bool { return h.Doubted && h.Published.Watts == 0 }
 
 // findHall takes a hall's first word since a recovery. The base that it has is reserved, whether or not
 // there is room. It takes the place of the saved one only if it is newer.

@@ -70,7 +70,7 @@ func (s *State) joinSite(t *Ticket, at int64) {
 			tie.Declared, tie.Unanswered = s.Revision, true
 		}
 	} else if s.FormerTie.isFor(t) { // a secret may have changed since it left
-		tie.Holder = s.FormerTie.Holder
+		tie.Holder, s.FormerTie = s.FormerTie.Holder, s.FormerTie.former()
 	}
 	tie.Ticket, tie.Listed, s.Tie = *t, wire.RootsVersion{}, &tie
 	if rank := uint64(max(at-rankSlack, 0)) * (revisionsPerSecond / 1000); rank > s.Revision+s.RankLead && s.Format() >= Format5 {

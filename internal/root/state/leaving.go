@@ -6,6 +6,9 @@ import "wattlease/internal/base/power"
 // cluster's own cap holds it to that base. So the cap follows the base for as long as the hall is leaving.
 
 func (s *State) planLeave(r *Request) (func(), *Refusal) {
+	if s.Tie == nil && r.Force && s.FormerTie.HasLastWord() {
+		return func() { s.FormerTie = s.FormerTie.former() }, nil
+	}
 	if s.Tie == nil {
 		return nil, refuse(Conflict, "this cluster is in no site")
 	}
@@ -89,9 +92,32 @@ func (s *State) keepCapWithinBase() {
 func (s *State) endTie() {
 	s.keepCapWithinBase()
 	if s.Format() >= Format5 && (s.Bound() || s.Tie.Parted || s.FormerTie == nil) { // a joining that failed must not hide the cluster's true place
-		s.FormerTie = &Tie{Ticket: Ticket{HallID: s.Tie.HallID, Digest: s.Tie.Digest}, Holder: s.Tie.Holder}
+		s.FormerTie = s.Tie.former()
 	}
 	s.Tie = nil
+}
+
+// former returns no more than says which hall the cluster was.
+func (t *Tie) former() *Tie {
+	return &Tie{Ticket: Ticket{HallID: t.HallID, Digest: t.Digest}, Holder: t.Holder}
+}
+
+// endTieWithLastWord ends a leaving that the site has heard of. The cluster keeps the ticket, so that it can tell the site again after a recovery there.
+func (s *State) endTieWithLastWord() {
+	former := Tie{Ticket: s.Tie.Ticket, Holder: s.Tie.Holder, LastWord: s.Terms(), Former: s.Tie.LastBase()}
+	former.LastWord.Left = true
+	if s.endTie(); s.Format() >= Format5 {
+		s.FormerTie = &former
+	}
+}
+
+// HasLastWord reports whether a FormerTie, which may be nil, has one.
+func (t *Tie) HasLastWord() bool { return t != nil && t.LastWord.Left }
+
+// KeepsLastWord reports whether a cluster that has left is still within what its site reserved.
+func (s *State) KeepsLastWord() bool {
+	reserved := max(s.FormerTie.LastBase(), s.FormerTie.LastWord.Needed())
+	return !s.Recovering && !s.Doubts.Has(DoubtsThatFreeze) && max(s.Cap, s.capBudget().committed()) <= reserved
 }
 
 // HasParted reports whether the cluster has left its site, and keeps its tie only to tell of watched nodes. A higher cap or a joining ends that too.

@@ -39,6 +39,8 @@ type Tie struct {
 	Known    wire.Linger // the least that the site may have on record
 
 	Unanswered bool `cbor:",omitempty"` // it has joined again, and the site has yet to echo Declared
+
+	LastWord wire.HallTerms `cbor:",omitzero"` // in a FormerTie: the terms with which it left, if the site has heard that
 }
 
 // TieUpdate is what a hall's leader has to commit about its site.
@@ -176,7 +178,7 @@ func (s *State) updateTie(u *TieUpdate) {
 	tie.Settled, tie.Parted = tie.Settled || s.leasesFit, tie.Parted || u.Parted && tie.Settled
 	tie.New, tie.Found = tie.New && !tie.Settled, tie.Found && !tie.Settled
 	if u.Left && tie.Leaving && (tie.Settled || s.Format() < Format5) {
-		s.endTie()
+		s.endTieWithLastWord()
 	}
 }
 

@@ -63,6 +63,9 @@ type rootProcess struct {
 // date stands in for the time that a root's daemon takes from a majority of the clocks.
 func (r *rootProcess) date() (time.Time, time.Duration) { return r.w.wallTime(), 0 }
 
+// rootSums are the same in every cluster, unless a test equips the roots with others.
+func (*world) rootSums() wire.RootSums { return wire.RootSums{1} }
+
 func (r *rootProcess) boot() {
 	w := r.w
 	config := consensus.Config{
@@ -73,7 +76,7 @@ func (r *rootProcess) boot() {
 	}
 	var err error
 	if r.replica, err = consensus.New(config, r.disk, replicaLinks{r}, replicaLinks{r}); err == nil {
-		own := root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time, Date: r.date, Site: siteRoots, Helper: slowHelper{r}}
+		own := root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time, Date: r.date, Site: siteRoots, Roots: w.rootSums, Helper: slowHelper{r}}
 		if r.equip != nil {
 			r.equip(&own)
 		}

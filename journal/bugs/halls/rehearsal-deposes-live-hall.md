@@ -6,6 +6,6 @@
 
 **Fix.** A restored hall speaks only once it is confirmed. The site takes no leader without a base in the place of one that it still hears. And [a later `site join`](rebuilt-hall-is-never-heard.md) outranks the rehearsal. Demanding the old roots' addresses was not chosen, since a true restore may be on new machines.
 
-**Cost.** Until `confirm`, the site sees a restored hall as silent. A confirmed rehearsal still takes the place of a hall that is silent for about 5 s, as a true restore would (`faults/halls/rehearsal-takes-a-silent-hall.sh`, open). Both come from the same backup and commands. Going back to the earlier leader once the later falls silent would let replaced roots return with an old cap, so that was not built. The site then warns of the true hall until that joins again.
+**Cost.** Until `confirm`, the site sees a restored hall as silent. A silent hall needed [another fix](rehearsal-takes-a-silent-hall.md).
 
 **Test.** `TestSiteHearsNoRestoreOfAHallUntilThatIsConfirmed` and `TestSiteFollowsACopyOfAHallOnlyWhileAnOperatorSaysSo`.

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root"
+	"wattlease/internal/root/state"
+)
+
+func (s *siteScript) eastLeaves() {
+	s.east.ask(state.Request{Kind: state.LeaveSite})
+	s.until("the hall has left", func() bool { return s.east.log.state.Tie == nil })
+}
+
+func (s *siteScript) restoreSiteAndWait(backup []byte) {
+	s.restore(backup, siteCap)
+	s.wait(3 * time.Second)
+	s.ask(state.Request{Kind: state.ConfirmLimits})
+	s.ask(state.Request{Kind: state.ConfirmTokens})
+	s.wait(25 * time.Second)
+}
+
+func TestARestoredSiteLendsAgainThoughAHallHasLeft(t *testing.T) {
+	for _, when := range []string{"before the backup", "after it"} {
+		t.Run(when, func(t *testing.T) {
+			s := newSiteScript(t, "ideal", 0)
+			backup := s.log.state.Snapshot()
+			if s.eastLeaves(); when == "before the backup" {
+				backup = s.log.state.Snapshot()
+			}
+			if s.restoreSiteAndWait(backup); !s.eastsTerms().Left || !s.west.has(siteCap-hallBase) {
+				t.Fatalf("the site has %+v, or lends nothing", s.eastsTerms())
+			}
+			s.east.ask(state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.east.name)})
+			s.until("it has joined again", func() bool { return !s.eastsTerms().Left && s.eastsTerms().Settled })
+		})
+	}
+}
+
+func TestARestoredSiteWaitsForAHallThatHasGoneBackOnItsLeaving(t *testing.T) {
+	for name, request := range map[string]state.Request{
+		"a higher cap": {Kind: state.SetCap, Watts: hallBase + 1},
+		"forced":       {Kind: state.LeaveSite, Force: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiteScript(t, "ideal", 0)
+			s.west.ask(state.Request{Kind: state.SetCap, Watts: hallBase})
+			s.eastLeaves()
+			s.east.ask(request)
+			if s.restoreSiteAndWait(s.log.state.Snapshot()); !s.log.state.Recovering {
+				t.Fatal("the site has taken the hall's word")
+			}
+		})
+	}
+}
+
+func TestSiteFollowsAHallsRestoreOnOtherRootsOnlyOnceThatJoins(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	before := s.log.state.Enclave(s.east.name).Manager
+	for _, r := range s.east.roots {
+		r.equip = func(c *root.Config) { c.Roots = func() wire.RootSums { return wire.RootSums{2} } }
+	}
+	if s.restoreEast(s.east.log.state.Snapshot()); s.log.state.Enclave(s.east.name).Manager != before {
+		t.Fatal("what may be a rehearsal has deposed the silent hall")
+	}
+	s.east.ask(state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.east.name)})
+	s.until("it has its base", func() bool { return s.east.has(hallBase) })
+}
+
+func TestTheRestoreOfAHallThatHasLeftIsNoStranger(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.partWithWatchedNode()
+	s.east.restore(s.east.log.state.Snapshot(), hallBase)
+	s.wait(20 * time.Second)
+	for _, kind := range confirmations {
+		s.east.ask(state.Request{Kind: kind})
+	}
+	for range 10 {
+		if s.wait(time.Second); s.leader().root.View(s.leader().now()).Stranger != "" {
+			t.Fatal("the site warns of an uncounted cluster")
+		}
+	}
+}
