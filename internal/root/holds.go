@@ -33,7 +33,11 @@ func (e *enclave) mayHaveSilentHolds() bool {
 func (l *leader) noteHang(n *state.Node, r wire.Reading) {
 	hung := n.Hold() != 0 && !r.Heard() && r.Setting > n.Reserved
 	if u := &l.next.update; hung != n.Hung && len(u.Hangs) < maxOverdraws && l.state.Format() >= state.Format5 {
-		u.Hangs, l.news = append(u.Hangs, state.Hang{Node: n.Name, On: hung}), true
+		hang := state.Hang{Node: n.Name, On: hung}
+		if hung && r.Want != 0 { // a manager that has never heard the node only guesses its setting
+			hang.Setting = r.Setting
+		}
+		u.Hangs, l.news = append(u.Hangs, hang), true
 	}
 }
 

@@ -155,7 +155,7 @@ func (s *State) roomIsKnown(n *Node) bool {
 // mayBePowered reports whether the floor that a node draws as soon as it has power is reserved, and has room.
 // A reserve alone shows nothing: that of a stray, or a recovery's guess, is made whether or not it fits.
 func (s *State) mayBePowered(n *Node) bool {
-	return n.Reserved >= n.reserveGoal() && !n.Entering && s.roomIsKnown(n)
+	return (n.Reserved >= n.reserveGoal() || n.holdCoversRaise()) && !n.Entering && s.roomIsKnown(n)
 }
 
 // reserveRaise takes a waiting node whose floor now has room.

@@ -3,6 +3,9 @@ package state
 import (
 	"iter"
 	"maps"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 )
 
 // A hung node's setting stays in its enclave's lease, counted from the floor that its device has. A higher floor reserved on top of
@@ -10,8 +13,9 @@ import (
 
 // Hang says that a node with a hold has fallen silent above its floor, or that this has ended.
 type Hang struct {
-	Node string
-	On   bool
+	Node    string
+	On      bool
+	Setting power.Watts `cbor:",omitempty"` // what its floor and its lease are known to cover
 }
 
 // Hung yields such nodes, in no fixed order.
@@ -23,9 +27,14 @@ func (n *Node) raiseIsPutOff() bool {
 	return n.Hung && known && n.Range().Min <= n.Reserved
 }
 
+// holdCoversRaise reports whether the ledger keeps at least the node's new floor until its machine is heard again.
+func (n *Node) holdCoversRaise() bool {
+	return n.raiseIsPutOff() && n.Hold() >= datasheet.NeverReclaim && n.HungAt >= n.reserveGoal()
+}
+
 // resumeRaise makes room for a raise that was put off, since `node on` promises that each floor is reserved.
 func (s *State) resumeRaise(n *Node) {
-	if n.raiseIsPutOff() && n.Reserved < n.reserveGoal() {
+	if n.raiseIsPutOff() && n.Reserved < n.reserveGoal() && !n.holdCoversRaise() {
 		n.Entering = true
 		s.reserve(n, n.Reserved)
 	}
@@ -37,7 +46,7 @@ func (s *State) recordHangs(hangs []Hang) {
 		if n == nil {
 			continue
 		}
-		if n.Hung = h.On; h.On {
+		if n.Hung, n.HungAt = h.On, h.Setting; h.On {
 			s.hung[n.Name] = n
 		} else {
 			delete(s.hung, n.Name)

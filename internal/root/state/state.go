@@ -209,6 +209,7 @@ type Node struct {
 	Overdraw     power.Watts `cbor:",omitempty"`            // what it drew when last seen above its grant, until it is seen within one
 	OnTrial      bool        `cbor:",omitempty" format:"5"` // see trials.go
 	Hung         bool        `cbor:",omitempty" format:"5"` // see hung.go
+	HungAt       power.Watts `cbor:",omitempty" format:"5"` // as Hang.Setting
 	counted      floorSums   // its share of the totals
 
 	Circuit *Circuit `cbor:"-"` // the innermost that it lies in, or nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
@@ -68,7 +69,7 @@ func (c *checker) stands(change *watchedChange, name string) bool {
 	case state.NodesOff, state.RemoveNodes:
 		return member == nil
 	case state.AddNodes, state.NodesOn:
-		reserved := member != nil && member.Target != "" && member.Reserved >= member.TargetFloor()
+		reserved := member != nil && member.Target != "" && c.coversFloor(member)
 		return reserved && c.fitsLimitsOf(name, nil) && !slices.Contains(change.roomless, name)
 	case state.MoveNodes:
 		return member != nil && member.Enclave == change.To && member.Target == change.To
@@ -77,6 +78,22 @@ func (c *checker) stands(change *watchedChange, name string) bool {
 	default:
 		return n != nil && n.Sheet.Min == cmp.Or(change.Min, n.Sheet.Min) && n.Sheet.Max == cmp.Or(change.Max, n.Sheet.Max)
 	}
+}
+
+// coversFloor reports whether the books keep a node's new floor. For one that hangs
+// under an endless hold, that includes the part of its enclave's lease that no other node can have.
+func (c *checker) coversFloor(member *state.Node) bool {
+	lacking := member.TargetFloor() - member.Reserved
+	if lacking <= 0 {
+		return true
+	}
+	spare := c.state.Enclave(member.Enclave).Held
+	for i := range c.nodes {
+		if other := c.nodes[i].potential(); c.nodes[i].name != member.Name && other.enclave == member.Enclave {
+			spare -= other.headroom
+		}
+	}
+	return member.Hung && member.Hold() >= datasheet.NeverReclaim && spare >= lacking
 }
 
 // fitsLimitsOf reports whether the reserved floors fit every limit above a node, by themselves, or
