@@ -44,6 +44,7 @@ type queuedJob struct {
 	phase                  phase
 	held                   bool // it was suspended by hand, or if it waits, is held
 	completing             bool // its nodes are in their epilogs, and squeue names only those that still are
+	pending                bool // it waits, and has left any nodes that it had
 	submitted, start, stop time.Time
 	switched               time.Time     // when it was last suspended or resumed; see readSwitches
 	used                   time.Duration // leaves out suspensions; it is negative if squeue does not give it
@@ -110,11 +111,11 @@ func parseQueued(f []string, now time.Time) queuedJob {
 		held: f[5] == "0", // a job's rank is 0 from `scontrol suspend` until `scontrol resume` or `release`
 	}
 	state := f[4]
-	j.completing = state == "COMPLETING"
+	j.completing, j.pending = state == "COMPLETING", slices.Contains(waitingStates, state)
 	// While a requeued job's nodes are in their epilogs, squeue gives the times that Slurm expects of its next run, or none.
 	requeued := j.completing && (j.stop.IsZero() || j.stop.After(now.Add(time.Second)))
 	switch {
-	case j.nodes == "" || requeued || slices.Contains(waitingStates, state):
+	case j.nodes == "" || requeued || j.pending:
 		j.phase = waiting
 	case slices.Contains(endedStates, state):
 		j.phase = ended

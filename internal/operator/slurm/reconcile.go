@@ -117,7 +117,7 @@ func addTimes(list *api.ReconcileJobs, j queuedJob, announced *api.Job, asked, n
 	held := j.mayBeRequeuedSuspended(now) && (requeued || announced == nil)
 	var end time.Time
 	switch {
-	case requeued || held:
+	case requeued || held, announced != nil && j.pending: // a slow prolog may announce a job after its requeue
 		end = j.submitted
 	case j.phase == ended:
 		end = j.stop

@@ -87,15 +87,16 @@ func TestOnlyJobsThatWereEverSuspendedAreListedWithTheirRunTimes(t *testing.T) {
 
 func TestAListDatesTheRequeueOfAJobThatTheRootsHaveRunning(t *testing.T) {
 	running := &api.Job{Started: time.Unix(900, 0)}
-	got := listAt(t, 1000, map[string]*api.Job{"0": running, "1": running, "2": running, "3": running, "4": running},
+	got := listAt(t, 1000, map[string]*api.Job{"0": running, "1": running, "2": running, "3": running, "4": running, "7": running},
 		"A=0 T=PENDING S=1090 V=970",
 		"A=1 T=SOMETHING_NEW N= V=980",
 		"A=2 T=CANCELLED N= S=995 e=995 V=960", // it was cancelled while it waited
-		"A=3 T=PENDING V=890",                  // it was submitted before its run
+		"A=3 T=PENDING V=890",                  // it was requeued before its start notice came
 		"A=4 T=PENDING V=N/A",
 		"A=5 T=PENDING V=970", // it has not run
-		"A=6 T=CANCELLED N= e=995 V=970")
-	expect(t, got.Ended, []api.EndedJob{{ID: "0", AgoMS: 29_500}, {ID: "1", AgoMS: 19_500}, {ID: "2", AgoMS: 39_500}})
+		"A=6 T=CANCELLED N= e=995 V=970",
+		"A=7 T=COMPLETING S=1090 e=N/A V=890") // Slurm has yet to date its requeue
+	expect(t, got.Ended, []api.EndedJob{{ID: "0", AgoMS: 29_500}, {ID: "1", AgoMS: 19_500}, {ID: "2", AgoMS: 39_500}, {ID: "3", AgoMS: 109_500}})
 }
 
 func TestAListDatesTheStartsOfJobsThatTheRootsLack(t *testing.T) {

@@ -7,4 +7,6 @@ The book also ranked a job's runs too seldom: not when a copy gave one of them a
 
 **Fix.** A record says whether the mark is the archive's. Each record that arrives has the next run's mark worked out again, in either direction.
 
+**What failed.** At first readers saw the mark, so a record changed with no correction (seed 974000034). It now serves only the totals.
+
 **Test.** `TestAJobCountsOnceInWhateverOrderItsRunsArrive`.
