@@ -48,6 +48,10 @@ They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Ad
 | `loweringinadip_test.go` | All nine cases fail on the commit that had the spot check |
 | `TestALimitForAllSevenDaysRepeatsAndHasNoEnd` | It had come to look only after a `limit set`. It looks after the `limit add` again |
 | `root/halls_test.go`, `consensus/forks_test.go`, `sim/{room,trials}_test.go`, the rule for `followSuccession` | More cases, or the same removal in another file |
+| `billing/book_test.go`: undated time takes nothing from a run that began within it | The model follows a new rule of billing. It still demands exact joules and gaps |
+| `wire_test.go`: a hall's terms have `Joining` or `Untested` | `Untested` is new, and the limits on size are the same. That no hall needs both was not checked |
+| `wattlease-guard/notice_test.go` lost its wait of 5 s | It went with that timer. `root/retiring_test.go` tests the answer that took its place |
+| `TestATrialsRangeIsNotFreeForAMomentAfterATakeover`, `guarded_test.go` | The first watches the draw at every step, in place of one field. The second awaits a certain message, in place of any |
 
 ## Rule removal
 
