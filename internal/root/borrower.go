@@ -62,6 +62,8 @@ func (l *leader) followTie() {
 		l.books.EndLoan()
 	case l.borrower == nil || l.borrower.joined != tie.Joined:
 		l.borrower = &borrower{leader: l, loan: l.books.Borrow(l.passed), began: l.passed, joined: tie.Joined}
+	case tie.Unanswered && tie.Declared != l.borrower.last.Terms.Declared: // the site was not to blame if the last ticket was of no use
+		l.borrower.asked = 0
 	}
 }
 

@@ -81,9 +81,7 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 		return
 	}
 	if known && e.isCopy(&report) && !e.yieldsTo(now, &report) {
-		// A true restore only has to wait, even if its hall has left.
-		isOther := report.Leader.Manager != e.Manager.Manager || report.Leader.Run < e.Manager.Run
-		if e.heardLately(now) || e.Hall.Outside() && isOther || e.tenure.rival.isElsewhere(report.Leader) {
+		if e.turnsAway(now, report.Leader) {
 			l.stranger = stranger{m.Hall, now}
 		}
 		return
@@ -143,6 +141,12 @@ func (e *enclave) yieldsTo(now clock.Time, other *state.HallReport) bool {
 	outlasted := e.tenure.rival.outlasts(now)
 	vacant := e.Hall.Outside() && (!e.talksAfterLeaving() || other.Terms.Joining != 0)
 	return other.Leader.Run >= e.Manager.Run && !e.tenure.rival.isElsewhere(other.Leader) && (vacant || e.abandoned(now) && outlasted)
+}
+
+// turnsAway reports whether a copy is refused. A true restore only has to wait, even if its hall has left.
+func (e *enclave) turnsAway(now clock.Time, leader wire.Session) bool {
+	isOther := leader.Manager != e.Manager.Manager || leader.Run < e.Manager.Run
+	return e.heardLately(now) || e.Hall.Outside() && isOther || e.tenure.rival.isElsewhere(leader)
 }
 
 // lapseHalls stops counting what silent halls had beyond their bases and loans, once that has run out. A cluster

@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/google/renameio/v2"
 )
@@ -19,7 +21,11 @@ import (
 type cacheFile struct {
 	path   string // empty for none
 	saving sync.Mutex
+	retry  *time.Timer // nil until a write has failed
 }
+
+// retryGap spaces the tries at a write that fails, as on a full disk.
+const retryGap = time.Second
 
 // cachePath returns the place for one kind of value. Each owner has its own, and only a hash of the owner shows.
 func (c *Config) cachePath(kind string, owner any) string {
@@ -41,14 +47,26 @@ func (f *cacheFile) load(into any) bool {
 	return err == nil && json.Unmarshal(data, into) == nil
 }
 
-// save takes the value only once it is its turn, so that the last write has the latest.
+// save takes the value only once it is its turn, so that the last write has the latest. After a
+// failure it goes on trying, since the old value would lead the next process back to roots that were replaced.
 func (f *cacheFile) save(latest func() any) error {
 	if f.path == "" {
 		return errors.New("neither CACHE_DIRECTORY nor HOME is set")
 	}
 	f.saving.Lock()
 	defer f.saving.Unlock()
-	data, err := json.Marshal(latest())
+	if f.retry != nil {
+		f.retry.Stop()
+	}
+	err := f.write(latest())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // or else somebody is deleting the cache
+		f.retry = time.AfterFunc(retryGap, func() { _ = f.save(latest) }) // the first failure has been reported
+	}
+	return err
+}
+
+func (f *cacheFile) write(value any) error {
+	data, err := json.Marshal(value)
 	if err = errors.Join(err, os.MkdirAll(filepath.Dir(f.path), 0o700)); err != nil {
 		return err
 	}

@@ -2,9 +2,11 @@ package cluster
 
 import (
 	"log/slog"
+	"os"
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/seal"
@@ -189,4 +191,16 @@ func TestAnInvitedRootsMachineShowsNoRecovery(t *testing.T) {
 	if d.Learn(listOf(7, 0, "d:1", "e:1", "f:1"), d.Lists("d:1")); d.Version().Epoch != 7 {
 		t.Fatal("a restore is not believed once that root has served")
 	}
+}
+
+func TestACacheThatCannotBeWrittenIsTriedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, kept := &cacheFile{path: t.TempDir()}, 0 // a directory is in its way
+		if file.save(func() any { return 7 }) == nil || os.Remove(file.path) != nil {
+			t.Fatal("the first write has not failed")
+		}
+		if time.Sleep(2 * retryGap); !file.load(&kept) || kept != 7 {
+			t.Errorf("it has %d", kept)
+		}
+	})
 }

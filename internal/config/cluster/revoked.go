@@ -19,8 +19,13 @@ func (c *Config) AdminRevokedFile() string {
 // AdminRevoked reports whether that note may be there.
 func (c *Config) AdminRevoked() bool { return mayExist(c.AdminRevokedFile()) }
 
-// NoteAdminRevoked writes the note.
-func (c *Config) NoteAdminRevoked() error { return writeNote(c.AdminRevokedFile(), revokedNote) }
+// NoteAdminRevoked writes the note. Only its name counts, so on a full disk it is left empty.
+func (c *Config) NoteAdminRevoked() error {
+	if writeNote(c.AdminRevokedFile(), revokedNote) == nil {
+		return nil
+	}
+	return writeNote(c.AdminRevokedFile(), "")
+}
 
 func mayExist(path string) bool {
 	_, err := os.Lstat(path)

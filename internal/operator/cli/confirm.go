@@ -40,6 +40,7 @@ type trusted struct {
 
 	now      api.Cap
 	warnings []api.Warning
+	pending  []uint64 // the revisions that have set the named cap already, and are not yet enforced
 }
 
 func (cmd *confirmCmd) Run(ctx context.Context) error {
@@ -70,6 +71,11 @@ func (cmd *confirmCmd) read(ctx context.Context, c *client.Client) (trusted, err
 	t := trusted{
 		CapW: cmp.Or(int64(cmd.Cap), now.CapW), FeedW: cmp.Or(int64(cmd.Feed), now.FeedW), Revision: now.Revision,
 		FormerCapW: now.FormerW, Schedule: limits.Schedule, Circuits: circuits.Circuits, Tokens: tokens, now: now, warnings: status.Warnings,
+	}
+	for _, p := range status.Pending {
+		if cmd.Cap != 0 && t.CapW == now.CapW && (p.Action == "restore" || p.Action == "set_cap") {
+			t.pending = append(t.pending, p.Revision)
+		}
 	}
 	switch err = cmp.Or(statusErr, circuitsErr, tokensErr); {
 	case err != nil:
@@ -135,6 +141,7 @@ func agrees(question string) bool {
 // save confirms each part by a change of its own, returns the last, and lists the revisions of the others. Each is refused if anybody has changed
 // anything since the one before, so only what was shown is confirmed. No node rises until the last has been saved.
 func (t trusted) save(ctx context.Context, c *client.Client, change api.Change, earlier *[]uint64) (last api.Saved, err error) {
+	*earlier = append(*earlier, t.pending...)
 	step := func(needed bool, send func() (api.Saved, error)) {
 		if needed && err == nil {
 			if last.Revision != 0 {

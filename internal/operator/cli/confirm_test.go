@@ -6,20 +6,23 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/testutil/clustertest"
 )
 
 // recovered returns a client of roots that have lost everything, and were given no cap. No agent runs.
-func recovered(t *testing.T) *client.Client {
+func recovered(t *testing.T) *client.Client { return recoveredUnder(t, 0) }
+
+func recoveredUnder(t *testing.T, limit power.Watts) *client.Client {
 	t.Helper()
 	c := clustertest.Start(t)
 	for id := range c.Roots {
 		c.StopRoot(id)
 	}
 	for id, config := range c.Roots {
-		config.DataDir, config.AcceptLoss = t.TempDir(), true
+		config.DataDir, config.AcceptLoss, config.Cap = t.TempDir(), true, limit
 		c.StartRoot(id)
 	}
 	return c.Admin
@@ -60,4 +63,18 @@ func TestConfirmShowsALimitsCircuitAndTheBand(t *testing.T) {
 	if err := p.flush(); err != nil || !strings.Contains(out.String(), "rack1") || !strings.Contains(out.String(), "80kW") {
 		t.Errorf("%v:\n%s", err, &out)
 	}
+}
+
+func TestConfirmWaitsForItsCapThoughTheRecoveryHasSetThat(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		c, cmd := recoveredUnder(t, clustertest.Cap), confirmCmd{changing: changing{Wait: 5 * time.Second}, Cap: clustertest.Cap}
+		shown, err := cmd.read(t.Context(), c)
+		last, saveErr := shown.save(t.Context(), c, api.Change{}, &cmd.earlier)
+		if err = errors.Join(err, saveErr); err != nil {
+			t.Fatal(err)
+		}
+		if progress, _ := cmd.followAll(t.Context(), c, append(cmd.earlier, last.Revision)); progress.Enforced {
+			t.Error("it is enforced, though no node has been heard")
+		}
+	})
 }

@@ -53,7 +53,7 @@ func (s *Server) watchAdmin(current *state.State) {
 		after := s.accounts
 		s.admins.accounts.Store(&after)
 		s.work.Go(s.noteAdmins)
-		s.work.Go(func() { c.reread().noteRevokedAdmin(before, after) })
+		s.work.Go(func() { s.noteRevokedAdmin(before, after) })
 	}
 }
 
@@ -90,13 +90,18 @@ func (c Config) reread() Config {
 }
 
 // noteRevokedAdmin notes the revocation of the cluster file's admin token outside the data directory.
-func (c Config) noteRevokedAdmin(before, after []state.Account) {
+func (s *Server) noteRevokedAdmin(before, after []state.Account) {
+	c := s.config.reread()
 	isNamed := func(a state.Account) bool { return a.Hash == c.Cluster.AdminHash }
 	if !slices.ContainsFunc(before, isNamed) || slices.ContainsFunc(after, isNamed) {
 		return
 	}
 	c.Log.Warn("the token of admin_token_sha256 is revoked, and a recovery will need that entry: " + adminAdvice)
-	if err := c.Cluster.NoteAdminRevoked(); err != nil {
-		c.Log.Error("that revocation could not be noted, so a recovery could undo it", "cause", err)
+	err := c.Cluster.NoteAdminRevoked()
+	if err != nil {
+		c.Log.Error("that revocation could not be noted, so a recovery could undo it; trying again", "cause", err)
+	}
+	for err != nil && s.pause(adminGap) {
+		err = c.Cluster.NoteAdminRevoked()
 	}
 }

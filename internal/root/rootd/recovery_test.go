@@ -200,3 +200,17 @@ func TestALeaderThatHasYetToApplyALossIsNoForkOfTheOldEpoch(t *testing.T) {
 		r.expectCap(190_000)
 	})
 }
+
+func TestARevocationThatCannotBeNotedIsTriedAgain(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := startRoots(t, 3, nil)
+		r.save(state.Request{Kind: state.AddToken, Account: &state.Account{Name: "next", Role: state.AdminRole, Hash: [32]byte{1}}})
+		time.Sleep(time.Second) // every root has noted the creation
+		dir := filepath.Dir(r.configs[1].Cluster.AdminRevokedFile())
+		check(t, os.Rename(dir, dir+".away"))
+		r.save(state.Request{Kind: state.RevokeToken, Name: "admin"})
+		time.Sleep(3 * time.Second)
+		check(t, os.Rename(dir+".away", dir))
+		r.await("the revocation to be noted", r.configs[1].Cluster.AdminRevoked)
+	})
+}

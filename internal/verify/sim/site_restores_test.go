@@ -83,3 +83,22 @@ func TestTheRestoreOfAHallThatHasLeftIsNoStranger(t *testing.T) {
 		}
 	}
 }
+
+func TestAHallThatJoinsAgainDoesNotBlameTheSiteForItsOldTicket(t *testing.T) {
+	s, complained := newSiteScript(t, "ideal", 0), false
+	old := s.east.log.state.Tie.Declared
+	s.lose(func(from, _ *process, m wire.Message) bool {
+		summary, ok := m.(*wire.HallSummary)
+		if !ok || from.w != s.east.world {
+			return false
+		}
+		unusable := summary.Terms.Declared == old
+		complained = complained || !unusable && summary.Unanswered
+		return unusable
+	})
+	s.wait(10 * time.Second)
+	s.east.ask(state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.east.name)})
+	if s.wait(5 * time.Second); complained || s.east.log.state.Tie.Unanswered {
+		t.Fatal("the hall has asked for another leader of the site, or has no answer")
+	}
+}
