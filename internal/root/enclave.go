@@ -88,6 +88,11 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 	if !heard.Current {
 		return
 	}
+	if s.Fallen > t.summary.Fallen { // a ramp brings those nodes back slowly, so this is no short dip, and others must not be cut for their old wants
+		for _, n := range e.lines {
+			n.recent = nil
+		}
+	}
 	for i := range s.Uses {
 		if n := e.line(s.Uses[i].Part); n != nil {
 			l.stakes.moved += n.hear(now, &s.Uses[i])

@@ -15,7 +15,7 @@
 | Four packages have no race detector, and rapid has one seed | All 14 packages that use rapid passed with a fresh seed. `root/state` does start goroutines, for snapshots |
 | CI only logs what a stalled host could explain, and uses tmpfs | Only read, and true. `on-time` judges those, on an idle host |
 | The upgrade test's cap was raised to 340 kW, and its steps halved | Restored to 300 kW and 10 kW. It passed 8 times of 8 with `-punctual`, and 20 of 20 without it while its processes were stalled at random |
-| Outages 50 ms apart miss one that swings a ramp | Open: `outage-of-one-lease-swings-ramp`. Of 6,000 outages 1 ms apart, 4 fail. [Its cause is known](../bugs/ramps/silence-passes-for-a-dip.md), and no fix was tried. Watts that were just cut rightly count as no low, since the cap makes a cut come first |
+| Outages 50 ms apart miss one that swings a ramp | [Fixed](../bugs/ramps/outage-of-one-lease-swings-ramp.md). Of 6,000 outages 1 ms apart, 4 failed. Watts that were just cut rightly count as no low, since the cap makes a cut come first |
 | The test of a rise with no flag runs one seed | Open: `lone-rise-on-a-noisy-sensor`. 4 of 300 seeds wait 10 to 11.2 s with a noisy sensor, and none with a long window. No fix was tried |
 | The work that a job in lockstep may lose went from 4 to 6% | Open: `lockstep-job-with-dips-loses-work`. It loses 4.7%, and the test now allows 5. No fix was tried |
 | `slow-handover-swings-ramp` measures the draw, and not the settings | The promise is about the draw, and the script passes. A stall of 250 ms was not tried |

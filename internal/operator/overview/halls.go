@@ -191,7 +191,7 @@ func (s *Summary) warnOfSite(w *warning.List, site *api.Site) {
 	case site.State == api.HallAlone:
 		w.Add(warning.SiteUnheard, "the site does not answer in time, so this hall shares only its base of %v: %s", base, advice)
 	}
-	if floors := s.neededFloors(); floors > base && base != 0 {
+	if floors := s.neededFloors(); floors > base && base != 0 && !s.LevelsWithinBase {
 		w.Add(warning.FloorsOverBase, "the floors, %v, pass this hall's base of %v, so no floor can rise: run `wattlease hall base` at the site", floors, base)
 	}
 }

@@ -13,6 +13,7 @@ import (
 type Stamp struct {
 	state.Machine
 	Floors, Lowest, Held power.Watts
+	LevelsWithinBase     bool
 	Excess               power.Watts // what devices draw above their grants; see WithDepartures
 	Noticed, Metered     uint64
 	NodeCount            int // the registered ones, on or off
@@ -38,7 +39,7 @@ type Stamp struct {
 // CaptureStamp costs a step for each enclave and each pending change.
 func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
-		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
+		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(), LevelsWithinBase: s.LevelsWithinBase(),
 		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount() + s.OffCount(), JobsPerNode: s.JobsPerNode(),
 		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), overdraws: s.Overdraws(), enforcement: s.CeilingEnforcement(), capUnnamed: s.CapUnnamed(),
 		history: s.History, denials: s.Denials, events: s.Events, outcomes: s.Outcomes(), CircuitNodes: s.CircuitNodes(),

@@ -102,12 +102,15 @@ func (s *State) lowestLimit(floors floorSums) power.Watts {
 // raises, those already wait for other floors to fall. A new limit need then only fit the floors before that, and after it.
 // A reserve for a machine that has not been heard may never fall.
 func (s *State) lowestBeside(ceiling power.Watts, floors floorSums) power.Watts {
-	lowest, staged := s.lowestLimit(floors), max(floors.needed-floors.unmade, floors.needed-floors.lowered)
+	lowest := s.lowestLimit(floors)
 	if s.Format() >= Format5 && lowest > ceiling && !s.CapUnnamed() {
-		return min(lowest, staged)
+		return min(lowest, floors.staged())
 	}
 	return lowest
 }
+
+// staged returns the most that the floors need if their raises wait for the others to fall.
+func (f floorSums) staged() power.Watts { return max(f.needed-f.unmade, f.needed-f.lowered) }
 
 // Line is a line of a ledger: an enclave's under the cap, or a part's under a circuit's limit.
 type Line struct {

@@ -434,7 +434,7 @@ func (s format2) planStartJob(r *Request) (func(), *Refusal) {
 	}
 	j := &Job{Name: r.Name, Title: r.Title, Owner: r.Owner, Priority: r.Priority, At: r.At, named: s.nodesAt(places)}
 	if old := s.jobs[r.Name]; old != nil {
-		j.keepPin(old)
+		j.KeepPins(old)
 	} else {
 		refusal = s.checkJobCount(len(s.jobs) + 1)
 	}
@@ -488,7 +488,7 @@ func (s format2) readList(r *Request, asOf uint64) (listPlan, *Refusal) {
 		j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, At: r.At, named: s.nodesAt(places)}
 		if old != nil {
 			j.Title, j.Owner, j.At = cmp.Or(j.Title, old.Title), cmp.Or(j.Owner, old.Owner), old.At
-			j.keepPin(old)
+			j.KeepPins(old)
 		}
 		if !j.continues(old) || j.Priority != old.Priority || j.Title != old.Title {
 			plan.starts = append(plan.starts, j)

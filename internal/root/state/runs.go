@@ -64,7 +64,7 @@ func (s *State) jobOf(line ListedJob, asked power.JobRange, places []int, at, ra
 	if !j.Owner.MayBe(old.Owner) {
 		return j
 	}
-	j.keepPin(old)
+	j.KeepPins(old)
 	sameRun := j.hasNodesOf(old) || listed && slices.ContainsFunc(j.named, func(n *Node) bool { return n.runs(old) })
 	if sameRun {
 		j.At, j.Tag, j.RanBefore = old.At, old.Key(), old.RanBefore
@@ -92,7 +92,8 @@ func (o Owner) or(other Owner) Owner {
 // PinnedFor reports whether a start or a list that names this owner leaves the job's priority as it is. j may be nil.
 func (j *Job) PinnedFor(owner Owner) bool { return j != nil && j.Pinned && owner.MayBe(j.Owner) }
 
-func (j *Job) keepPin(old *Job) {
+// KeepPins gives the job what an operator chose for an earlier run of it.
+func (j *Job) KeepPins(old *Job) {
 	if old.Pinned {
 		j.Priority, j.Pinned = old.Priority, true
 	}

@@ -107,6 +107,9 @@ func (s *State) Terms() wire.HallTerms {
 			f.watched = max(f.watched, 1)
 		}
 	}
+	if s.LevelsWithinBase() {
+		f.needed = t.Base.Watts
+	}
 	terms := wire.HallTerms{
 		Base: t.Base, Settled: t.Settled, Linger: t.Linger, Declared: t.Declared, KnowsBase: t.Awaited.Watts != 0,
 		Floors: f.needed + f.aside, Aside: f.aside, Untested: f.untested, Capacity: f.capacity, Overdrawn: uint32(f.overdrawn), Watched: uint32(f.watched),
@@ -120,6 +123,14 @@ func (s *State) Terms() wire.HallTerms {
 		terms.Joining, terms.Untested = max(terms.Joining, terms.Floors+terms.Untested), 0
 	}
 	return terms
+}
+
+// LevelsWithinBase reports whether a hall's old and new floors pass its base only together. They never are together: see baseHasRoom.
+func (s *State) LevelsWithinBase() bool {
+	if s.Format() < Format5 || !s.Bound() || s.Tie.Parted {
+		return false
+	}
+	return s.floors.needed > s.Tie.Base.Watts && s.floors.staged() <= s.Tie.Base.Watts
 }
 
 // AwaitsFit reports whether something waits for the leader's word that the leases fit the base and the loan.

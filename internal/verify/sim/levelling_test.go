@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
@@ -70,4 +71,17 @@ func TestLevelledFloorsWaitIfALaterLimitHasNoRoomForOldAndNew(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASiteCountsNoMoreThanTheBaseOfAHallThatLevelsItsFloors(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.east.ask(floorOf("n[1-2]", lowest+400))
+	s.wait(3 * time.Second)
+	for _, n := range s.east.world.nodes[:2] {
+		s.isolate(n.self())
+	}
+	s.wait(longWait)
+	s.east.ask(floorOf("n[1-4]", lowest+200))
+	s.wait(3 * time.Second)
+	s.enforce(state.Request{Kind: state.SetCap, Watts: 2 * hallBase})
 }

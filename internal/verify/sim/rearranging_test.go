@@ -135,7 +135,11 @@ func TestARampBoundsTheRiseAfterAnOutageOfAnyLength(t *testing.T) {
 		"of the managers": func(s *script) []*process { return processesOf(s.managers) },
 		"of the roots":    func(s *script) []*process { return processesOf(s.roots) },
 	} {
+		outages := []time.Duration{4092 * time.Millisecond} // which ends just one lease
 		for outage := 2 * time.Second; outage < 5*time.Second; outage += *outageStep {
+			outages = append(outages, outage)
+		}
+		for _, outage := range outages {
 			t.Run(name+" for "+outage.String(), func(t *testing.T) {
 				s := newScript(t, 3, 4000)
 				s.save(slowRamp)

@@ -1,0 +1,11 @@
+# Levelled floors broke a later limit, and cost a site watts
+
+**Found by** an independent test of the core, by a model.
+
+**How it showed.** One `floor set` lowered silent nodes' floors and raised others. The floors were then 115.2 kW under a limit of 104 that began later (`levelled-floors-break-a-later-limit`). In a hall the raises did wait, but the site reserved old and new floors together, and refused a cap above the bases (`levelled-floors-put-the-site-over`). 0.4.0 refused such a request.
+
+**Cause.** Levelling was allowed because its raises wait for room. They waited only under the present ceiling, and the site was not told that they wait.
+
+**Fix.** They also wait while the tightest limit to come, of the machine or a circuit, fits only after the others have fallen. A hall whose floors fit its base before and after tells its site of no more than that base.
+
+**Test.** `TestLevelledFloorsWaitIfALaterLimitHasNoRoomForOldAndNew` and `TestASiteCountsNoMoreThanTheBaseOfAHallThatLevelsItsFloors`.
