@@ -82,6 +82,21 @@ groups:
         annotations:
           summary: The nodes may take {{ $value | humanize }}W more than a named limit or other loads leave.
           action: Run "wattlease status", which says why and names the nodes.
+      # A load that pauses now and then restarts that alert's wait each time. So this one goes by how often the ceiling is passed.
+      - record: wattlease:ceiling_passed
+        expr: >-
+          max without (instance) (wattlease_cap_enforced_watts and wattlease_cap_watts > 0 unless wattlease_ceiling_watched == 1)
+          > bool max without (instance) (max_over_time(wattlease_ceiling_watts[35s]))
+      - alert: WattleaseCeilingOftenPassed
+        expr: >-
+          avg_over_time(wattlease:ceiling_passed[3m]) > 0.4 and max_over_time(wattlease:ceiling_passed[1m]) == 1 and wattlease:ceiling_passed offset 2m
+          unless on (job, cluster) max_over_time(ALERTS{alertname=~"WattleaseCapNotEnforced|WattleaseFloorsOverCap|WattleaseCeilingNotEnforced",alertstate="firing"}[3m])
+        for: 1m
+        keep_firing_for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: For much of the last 3 minutes, the nodes could take more than a named limit or other loads leave.
+          action: Run "wattlease status", which says why and names the nodes.
       # Devices that ignore their grants keep a lowering from being enforced, even once the other nodes have made room.
       - record: wattlease:lowering_overdue
         expr: >-

@@ -221,3 +221,11 @@ tests:
       - {series: 'wattlease_cap_watts{machine="west",instance="c"}', values: 200000x30}
     promql_expr_test:
       - {expr: 'count by (alertname) (ALERTS{alertstate="firing",alertname!="WattleaseNoLeader"})', eval_time: 4m30s, exp_samples: [{labels: '{alertname="WattleaseRootMissing"}', value: 1}]}
+  - name: a load that pauses now and then hides no excess
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_cap_watts{instance="a"}', values: 190000x30}
+      - {series: 'wattlease_ceiling_watts{instance="a"}', values: 120000x5 180000 120000x5 180000 120000x5 180000 120000x5}
+      - {series: 'wattlease_cap_enforced_watts{instance="a"}', values: 126000x30}
+    promql_expr_test:
+      - {expr: 'count by (alertname) (ALERTS{alertstate="firing",alertname!="WattleaseNoLeader"})', eval_time: 6m30s, exp_samples: [{labels: '{alertname="WattleaseCeilingOftenPassed"}', value: 1}]}

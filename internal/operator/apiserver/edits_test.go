@@ -152,3 +152,47 @@ func TestPowerSavingIsNotSlowedByNodesThatAreNotManaged(t *testing.T) {
 		}
 	})
 }
+
+func TestAPreviewOfAJobsRangeGivesTheDrawThatFollows(t *testing.T) {
+	const host = `{"id":"host","nodes":"n[001-128]","priority":"high"`
+	for name, calls := range map[string][][2]string{
+		"shared nodes":    {{"start", `{"id":"guest","nodes":"n[001-128]","priority":"low"`}, {"set", `{"id":"guest","max_w":1300`}},
+		"pinned priority": {{"priority", `{"id":"host","priority":"high"`}, {"start", host + `,"max_w":1300`}},
+		"pinned range":    {{"set", `{"id":"host","max_w":1300`}, {"start", host}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.Virtual(t, func(t *testing.T) {
+				r := start(t)
+				leader := r.leader()
+				r.StartNodes()
+				var previewed int64
+				for _, call := range append([][2]string{{"start", host}}, calls...) {
+					time.Sleep(10 * time.Second)
+					answer := r.want(leader, r.AdminToken, "/v1/jobs/"+call[0], call[1]+`,"dry_run":true}`, http.StatusOK, "")
+					previewed = parse[struct{ Preview api.Preview }](answer).Preview.DrawAfterW
+					r.want(leader, r.AdminToken, "/v1/jobs/"+call[0], call[1]+"}", http.StatusOK, "")
+				}
+				time.Sleep(10 * time.Second)
+				if drawn := must(r.Admin.Status(t.Context())).DrawW; max(drawn-previewed, previewed-drawn) > 5000 {
+					t.Errorf("previewed %d W, and drew %d W", previewed, drawn)
+				}
+			})
+		})
+	}
+}
+
+func TestASilentNodeIsNoShortageOfPower(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		leader := r.leader()
+		r.StartNodes()
+		r.StopRack(1)
+		time.Sleep(time.Minute)
+		const check = "/v1/jobs/check?nodes=n001,n256&want_w=2000"
+		r.want(leader, r.AdminToken, check, "", http.StatusOK, `"fits":false`)
+		r.want(leader, r.AdminToken, check, "", http.StatusOK, `"power_short":false`)
+		r.want(leader, r.AdminToken, "/v1/circuits/add", `{"name":"rack","nodes":"n256","limit_w":1500}`, http.StatusOK, "")
+		time.Sleep(10 * time.Second)
+		r.want(leader, r.AdminToken, check, "", http.StatusOK, `"power_short":true`)
+	})
+}

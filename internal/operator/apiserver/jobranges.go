@@ -41,7 +41,9 @@ func (s *server) checkJob(ctx context.Context, in *api.CheckJob) (*answer[api.Jo
 	})
 	if err == nil && len(off) > 0 {
 		check.Refused, err = s.whyNotOn(ctx, off)
-		check.Fits = check.Fits && check.Refused == ""
+		if check.Refused != "" {
+			check.Fits, check.PowerShort = false, true
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -22,6 +22,9 @@ type candidate struct {
 	want  power.Watts
 }
 
+// enough returns the mean of its nodes at which the job counts as getting its want.
+func (c candidate) enough() power.Watts { return c.want * 99 / 100 }
+
 // CheckJob says what a job would get on some nodes, now and under each limit that starts within so many seconds.
 // The job takes the place of any that is on those nodes, and the ones that are off are switched on for it.
 func (d *Detail) CheckJob(names []string, want power.Watts, priority power.Priority, within int64) (api.JobCheck, error) {
@@ -36,19 +39,23 @@ func (d *Detail) CheckJob(names []string, want power.Watts, priority power.Prior
 		return api.JobCheck{}, fmt.Errorf("a want is for each node, and %s takes at most %v, not %v", weakest.name, weakest.limits.Max, want)
 	}
 	c := candidate{&state.Job{Priority: priority}, nodes, want}
-	check := api.JobCheck{Nodes: len(nodes), WantW: int64(want), Now: d.outlook(c, d.Stamp)}
+	check := api.JobCheck{Nodes: len(nodes), WantW: int64(want)}
+	check.Now, check.PowerShort = d.outlook(c, d.Stamp)
 	if bar := d.barsSwitchingOn(nodes); bar != "" {
 		check.Now = api.Outlook{Effects: []api.Effect{}, Binds: bar + ", which leaves no room for the floors of the nodes that are off"}
+		check.PowerShort = true
 		return check, nil
 	}
 	worst := check.Now
 	for _, then := range d.comingLows(within) {
-		if outlook := d.outlook(c, then); outlook.GetsW < worst.GetsW {
+		outlook, short := d.outlook(c, then)
+		check.PowerShort = check.PowerShort || short
+		if outlook.GetsW < worst.GetsW {
 			worst, check.Coming = outlook, &outlook
 			outlook.From = inZone(then.Schedule.Window.From, "")
 		}
 	}
-	check.Fits = worst.GetsW >= check.WantW*99/100
+	check.Fits = worst.GetsW >= int64(c.enough())
 	return check, nil
 }
 
@@ -107,22 +114,27 @@ func (d *Detail) comingLows(within int64) (lows []Stamp) {
 }
 
 // outlook compares the machine with the job and without it, under the limits of one time.
-func (d *Detail) outlook(c candidate, then Stamp) api.Outlook {
+// Power is short if even the nodes that answer would not get enough.
+func (d *Detail) outlook(c candidate, then Stamp) (_ api.Outlook, powerShort bool) {
 	without, places := d.modelFor(c, then)
 	with, _ := d.modelFor(c, then)
 	for _, place := range places {
 		with.members[place].Want = c.want
 	}
-	draws, gets := with.draws(), power.Watts(0)
+	draws := with.draws()
+	var gets, lack power.Watts
 	for _, place := range places {
-		gets += min(draws[place], c.want)
+		got := min(draws[place], c.want)
+		if gets += got; with.members[place].Answering {
+			lack += c.enough() - got
+		}
 	}
 	effects := slices.DeleteFunc(compare(without, with, without.draws(), draws).Effects, func(e api.Effect) bool { return e.AfterW > e.BeforeW })
 	outlook := api.Outlook{GetsW: int64(gets) / int64(len(places)), Effects: effects}
 	if outlook.GetsW < int64(c.want) || len(effects) > 0 {
 		outlook.Binds = d.bindersOf(c, with, draws, then)
 	}
-	return outlook
+	return outlook, lack > 0
 }
 
 // modelFor returns a model in which the job has its nodes and wants nothing yet, and those nodes' places in it.
@@ -137,7 +149,7 @@ func (d *Detail) modelFor(c candidate, then Stamp) (m *model, places []int32) {
 				m.circuits[b.original.Name].places = append(m.circuits[b.original.Name].places, place)
 			}
 		}
-		m.members[place].job, m.members[place].Want, places = c.job, 0, append(places, place)
+		m.members[place].nodeJobs, m.members[place].Want, places = nodeJobs{job: c.job}, 0, append(places, place)
 	}
 	return m, places
 }

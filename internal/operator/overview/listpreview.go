@@ -16,11 +16,14 @@ func (d *Detail) followList(m *model, list *state.Request) {
 	}
 	jobs := make([][]*state.Job, len(m.members)) // the oldest first
 	for _, line := range list.Running() {
-		old, j := running[line.Name], &state.Job{Name: line.Name, Title: line.Title, Priority: line.Priority}
+		old, j := running[line.Name], &state.Job{Name: line.Name, Title: line.Title, Priority: line.Priority, Range: list.Ranges[line.Name]}
 		if isNewer(old) {
 			continue
 		}
-		if old != nil && (old.PinnedFor(line.Owner) || old.Priority == j.Priority) {
+		if old != nil && line.Owner.MayBe(old.Owner) {
+			j.KeepPins(old)
+		}
+		if old != nil && old.Priority == j.Priority && old.Range == j.Range {
 			j = old
 		}
 		_ = hostlist.Each(line.Nodes, func(name []byte) { // the state has checked it

@@ -146,12 +146,13 @@ func (m *model) limitCircuits(schedule *state.Schedule) {
 
 // startedJob returns the job that a start would leave on its nodes.
 func (d *Detail) startedJob(r *state.Request) *state.Job {
+	j := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority, Range: r.Ranges[r.Name]}
 	for _, old := range d.jobsCalled(r.Name) {
-		if old.Name == r.Name && old.PinnedFor(r.Owner) {
-			return old
+		if old.Name == r.Name && r.Owner.MayBe(old.Owner) {
+			j.KeepPins(old)
 		}
 	}
-	return &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority, Range: r.Ranges[r.Name]}
+	return j
 }
 
 // repeatedRun returns the running job that a start names again on the same nodes, or nil.
@@ -190,7 +191,7 @@ func (d *Detail) newCircuit(name, nodes string, limit power.Watts) *modelCircuit
 func (m *model) replaceJob(id string, replacement *state.Job) {
 	for i := range m.members {
 		if n := &m.members[i]; n.has(id) {
-			n.job = n.foremost(id, replacement)
+			n.nodeJobs = n.with(id, replacement)
 		}
 	}
 }
@@ -223,7 +224,7 @@ func (d *Detail) growOutside(after *model, r *state.Request, m *member, typed *d
 func (m *member) change(r *state.Request, job *state.Job) {
 	switch {
 	case r.Kind == state.StartJob:
-		m.job, m.Want = m.foremost(r.Name, job), m.limits.Max // as its manager will assume
+		m.nodeJobs, m.Want = m.with(r.Name, job), m.limits.Max // as its manager will assume
 	case r.Kind == state.SetFloor:
 		m.floor = r.Watts
 	case r.Kind == state.SetHardware:
@@ -251,14 +252,21 @@ func (n nodeJobs) has(id string) bool {
 	return slices.ContainsFunc(n.all(), func(j *state.Job) bool { return j.Name == id })
 }
 
-// foremost returns the job whose priority the node would get, if the one with that id
-// were replaced by another, which may be nil.
-func (n nodeJobs) foremost(id string, replacement *state.Job) *state.Job {
+// with returns the node's jobs if the one with that id were replaced by another, which may be nil.
+func (n nodeJobs) with(id string, replacement *state.Job) nodeJobs {
 	jobs := slices.DeleteFunc(slices.Clone(n.all()), func(j *state.Job) bool { return j.Name == id })
 	if replacement != nil {
 		jobs = append(jobs, replacement)
 	}
-	return state.Foremost(jobs)
+	return sharedBy(jobs)
+}
+
+// sharedBy takes all of a node's jobs, the oldest first.
+func sharedBy(jobs []*state.Job) nodeJobs {
+	if len(jobs) > 1 {
+		return nodeJobs{state.Foremost(jobs), jobs}
+	}
+	return nodeJobs{job: state.Foremost(jobs)}
 }
 
 // draws returns what each node would draw once the cluster had settled. A
@@ -271,7 +279,7 @@ func (m *model) draws() []power.Watts {
 		needs[i] = allocate.Need{Priority: priorityOf(n.job), Span: max(n.limits.Span(), 1)}
 		held += n.heldSilently()
 		if n.Answering && m.asides[n.name] == 0 {
-			needs[i].Least, needs[i].Most = rangeOf(n.job).Above(n.floor, max(n.limits.Max-n.floor, 0))
+			needs[i].Least, needs[i].Most = n.commonRange().Above(n.floor, max(n.limits.Max-n.floor, 0))
 			needs[i].Want = min(max(n.Want-n.floor, 0), needs[i].Most)
 		}
 	}

@@ -18,11 +18,13 @@ const (
 	largestSharer = 8
 	// A measured mean outside these watts is a counter that was reset or not read.
 	leastMeasured, mostMeasured = 10, 200_000
-	// oddShare is the part of all node time whose low readings may be errors, as of jobs that end between two readings.
+	// oddShare is the part of all node time whose readings may be errors, as of jobs that end between two readings.
 	oddShare = 0.01
+	// A reading is one if it is oddFactor times as high as all but that share. A few GPU nodes can draw ten times what the others do.
+	oddFactor = 20
 )
 
-// Queue is jobs as they were submitted, for a model that schedules them anew. Its times are seconds since the first submission.
+// Queue is jobs as they were submitted, for a model that schedules them anew. Its times are seconds since the log began.
 type Queue struct {
 	Jobs  []Submission // in the order in which they really started
 	Span  float64      // until the last of them really ended, but for a few that outlasted the log
@@ -79,35 +81,11 @@ func QueueOf(file File, o QueueOptions) (*Queue, error) {
 	if q.Span > 2*maxLogTime.Seconds() {
 		return nil, fmt.Errorf("the log runs from %s to %s, and the limit is 20 years; look for a wrong date", log.date(first), log.date(first+q.Span))
 	}
-	q.cutTail()
+	q.dropOddReadings(jobs)
 	q.setDemands(jobs, o)
+	q.cutHead()
+	q.cutTail()
 	return q, nil
-}
-
-// cutTail ends the span once no more jobs start, and nearly all have ended. An export lists a long job with its
-// true end, but not the jobs that came meanwhile, so a queue would drain in that time.
-func (q *Queue) cutTail() {
-	const nearlyEmpty = 0.1 // of the mean use
-	lastStart, used := q.Jobs[len(q.Jobs)-1].Started, 0.0
-	var late []Submission
-	for _, job := range q.Jobs {
-		used += float64(job.Nodes) * min(job.Length, lastStart-job.Started)
-		if job.Started+job.Length > lastStart {
-			late = append(late, job)
-		}
-	}
-	slices.SortFunc(late, func(a, b Submission) int { return cmp.Compare(b.Started+b.Length, a.Started+a.Length) })
-	end, running := lastStart, 0
-	for _, job := range late {
-		if running += job.Nodes; float64(running)*lastStart >= nearlyEmpty*used {
-			end = job.Started + job.Length
-			break
-		}
-	}
-	if q.Span-end > roundingSeconds {
-		q.note("the log's last %v are left out, as no job starts then and few still run", seconds(math.Round(q.Span-end)))
-		q.Span = end
-	}
 }
 
 func (q *Queue) note(format string, args ...any) { (*notes)(&q.Notes).note(format, args...) }
@@ -150,6 +128,26 @@ func (q *Queue) setDemands(jobs []logJob, o QueueOptions) {
 		q.note("an idle node is guessed to draw %v (--idle sets that)", q.Idle)
 	}
 	q.Floor = q.Idle
+}
+
+// dropOddReadings takes the few jobs whose power is out of all proportion as not measured.
+func (q *Queue) dropOddReadings(jobs []logJob) {
+	byWatts, nodeSeconds, dropped := map[float64]float64{}, 0.0, 0
+	for _, job := range jobs {
+		if job.isMeasured() {
+			byWatts[job.watts] += job.nodeSeconds()
+			nodeSeconds += job.nodeSeconds()
+		}
+	}
+	most := oddFactor * lowestBut(byWatts, (1-oddShare)*nodeSeconds)
+	for i := range jobs {
+		if job := &jobs[i]; job.isMeasured() && job.watts > most {
+			job.watts, dropped = 0, dropped+1
+		}
+	}
+	if dropped > 0 {
+		q.note("power of over %v a node is taken for an error, in %d of the jobs", power.Watts(most).Round(), dropped)
+	}
 }
 
 // lowestBut takes node-seconds by their watts, and returns the lowest watts once so many are left out.

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -39,6 +40,25 @@ func TestEnergyThatCouldBeMisreadIsRefused(t *testing.T) {
 	for cause, c := range map[string][2]string{"does not end in its unit": {"energy", "5"}, "check the unit": {"energy_J", "0.5"}, "has a comma": {"energy_kWh", "0,5"}} {
 		if _, err := queueWith(c[0], c[1], ""); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q: got %v, want %q", c, err, cause)
+		}
+	}
+}
+
+func TestOneStrayJobChangesNeitherThePeriodNorThePower(t *testing.T) {
+	row := func(id, submit, start, end, nodes, watts int) string {
+		const began = 1_700_000_000
+		return fmt.Sprintf("%d,%d,%d,%d,%d,%d\n", id, began+submit, began+start, began+end, nodes, watts)
+	}
+	for name, stray := range map[string]string{
+		"late start": row(0, 99_000, 300_000, 301_000, 1, 1000), "early start": row(0, -900_000, -900_000, 100, 1, 1000),
+		"long wait": row(0, -900_000, 0, 1000, 1, 1000), "wrapped counter": row(0, 0, 0, 1000, 1, 150_000),
+	} {
+		log := "job,submit,start,end,nodes,avg_node_power\n" + stray
+		for i := range 200 {
+			log += row(i+1, i*500, i*500, i*500+500, 10, 1000)
+		}
+		if q := mustQueue(t, log); q.Span != 100_000 || q.Highest != 1000 {
+			t.Errorf("%s: the period is %v s, and a node demands up to %v", name, q.Span, q.Highest)
 		}
 	}
 }

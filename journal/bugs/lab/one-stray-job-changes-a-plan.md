@@ -1,0 +1,13 @@
+# One stray job changed a whole plan
+
+**Found by** an independent test of the clients, by a model.
+
+**How it showed.** A job that started two weeks late made a cap that costs 24% of the work cost nothing (`plan-one-late-start-hides-cost`). One that began two weeks early halved the hours capped (`plan-one-old-job-dilutes-capped-hours`). One wrapped energy counter took the energy withheld from 15% to 82% (`plan-believes-one-impossible-job`).
+
+**Cause.** An earlier fix cut only the time after the last start, and left out only low readings.
+
+**Fix.** Both ends of the period are found by the load, and 1% of the jobs may lie outside it. A reading counts as an error from 20 times what 99% of node time stays under. Five times would have dropped the few GPU nodes of a mixed machine.
+
+**Test.** `TestOneStrayJobChangesNeitherThePeriodNorThePower`.
+
+**Cost.** A log of under 100 jobs has no strays, and an error of under 20 times is believed.
