@@ -84,6 +84,7 @@ func (s *State) ApplyOutliving(fault BookFault, index uint64, c Command) Result 
 	case len(c.Proofs) > 0:
 		s.takeProofs(c.Proofs)
 	}
+	s.resumeRaises()
 	s.followTie(before.reserved)
 	s.raiseBasesFromLoans()
 	// The entry that takes headroom away lowers the offers too. If the leader did so afterwards, and died

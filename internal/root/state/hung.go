@@ -5,6 +5,7 @@ import (
 	"maps"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 )
 
@@ -32,11 +33,18 @@ func (n *Node) holdCoversRaise() bool {
 	return n.raiseIsPutOff() && n.Hold() >= datasheet.NeverReclaim && n.HungAt >= n.reserveGoal()
 }
 
-// resumeRaise makes room for a raise that was put off, since `node on` promises that each floor is reserved.
-func (s *State) resumeRaise(n *Node) {
-	if n.raiseIsPutOff() && n.Reserved < n.reserveGoal() && !n.holdCoversRaise() {
-		n.Entering = true
-		s.reserve(n, n.Reserved)
+// resumeRaises makes room for the raises that are put off while `node on` waits for them. Such a node may be powered only afterwards, so it cannot answer first.
+func (s *State) resumeRaises() {
+	for i := 0; i < len(s.Pending) && s.floors.putOff > 0; i++ {
+		if s.Pending[i].Kind != NodesOn {
+			continue
+		}
+		_ = hostlist.Each(s.Pending[i].Named, func(name []byte) { // Compress wrote it
+			if n := s.hung[string(name)]; n != nil && n.raiseIsPutOff() && n.Reserved < n.reserveGoal() && !n.holdCoversRaise() {
+				n.Entering = true
+				s.reserve(n, n.Reserved)
+			}
+		})
 	}
 }
 

@@ -159,7 +159,6 @@ func (s *State) planOn(nodes []*Node, r *Request) (func(), *Refusal) {
 	return s.pursue(Pending{Kind: NodesOn}, namesOf(nodes), func() {
 		for _, n := range nodes {
 			n.OnAt = r.At
-			s.resumeRaise(n)
 		}
 		for i, m := range s.placeAtHome(returning) {
 			n := returning[i]

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -24,4 +26,17 @@ func TestSwitchingAHungNodeOnReservesOnlyAFloorAboveItsSetting(t *testing.T) {
 			s.finish()
 		})
 	}
+}
+
+func TestARaiseThatIsPutOffLaterDoesNotHoldUpSwitchingOn(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+	s.isolate(s.node(1).self())
+	s.wait(longWait)
+	s.lasting(time.Second, s.lose(traffic(nil, s.node(3).self(), wire.KindGrant))) // so the first raise waits for room
+	s.save(floorOf("n2", lowest+900))
+	on := s.save(state.Request{Kind: state.NodesOn, Nodes: "n[1-2]"})
+	if s.save(floorOf("n1", lowest+1200)); s.log.state.Enforced(on) {
+		t.Fatal("the second raise came too late to show anything")
+	}
+	s.untilEnforced(on)
 }

@@ -16,4 +16,6 @@
 
 **Why it was undone.** With no fault at all, [it stalled parallel jobs](../sharing/spot-check-stalls-parallel-job.md). This bug needs broken devices.
 
+**Why the lowering does not just wait.** In a dip, sound devices give the very readings of stuck ones. So every lowering over an idle node would wait until its job resumed, which breaks the promise of 5 s with no fault at all. The CLI says for how many nodes no sensor vouches, which is no fix.
+
 **Tests.** Scripts `overdraw-in-a-long-dip` and `takeover-skips-spot-check`, which are expected to fail.

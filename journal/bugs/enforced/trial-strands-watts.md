@@ -11,10 +11,21 @@ A cap with no room for that range is not called enforced meanwhile (seeds 1420, 
 **Why no program passes both scripts.** From the mending on, a stuck device whose job idles at the floor gives exactly the readings of seed 935. No lower setting exists, and a higher one would pass the circuit's limit. So a program must treat the two alike.
 `reuse` wants the range back about 17 s after the readings fall. `silence-ends-a-trial` with `HOW=max` wants it still reserved after 22 s, and a job can idle for any time. The cap comes first.
 
+**The seeds that end with a change still waiting.** There were 96 among the 40,000 from 9400000 on, and each ends with a mended device on trial.
+
+| Seeds | Example | Why the trial lasts |
+|---|---|---|
+| 84 | 9401234 | The job idles, so the device reads like a stuck one |
+| 9 | 9408646 | The job is busy, but a limit leaves no room above the floors for a test |
+| 3 | 9423972 | An idle device's reserve takes nearly all the room, so a busy one gets too little for its test |
+
+0.4.0 keeps no trials, so it calls such a cap enforced whether or not the device was mended.
+
 | Considered, and not built | Why not |
 |---|---|
 | End a trial after 10 s | It passes the two seeds only by passing the cap for any longer idle spell |
-| Give the trial's setting during the probation | It could mend seed 420, whose job is busy then, but not 935. The manual promises only the floor for those 5 s |
+| Give the trial's setting during the probation | It could mend seed 420, whose job is busy then, but not 935. The manual promises only the floor for those 5 s. It helps only a job that idles within seconds of the mending, which the simulator's story brings about far more often than real use would |
+| Share the room among the reserves | It could mend two of the last three seeds. But the roots' record lags the managers', so sound nodes would get a reserve's watts for a moment |
 
 **The simulator's excuse.** It counts a faulty device whose job is too idle to test it at its highest setting. That lasted as long as the agent said so. It now ends 5 minutes after the mending (`TestADeviceThatNothingTestsIsNotExcusedForGood`).
 

@@ -8,6 +8,8 @@
 
 **Attempts.** The leader reserved what the old machine held as that machine's floor, and ended the hold. Done at once, that counted the watts twice for a moment: the ledger held 9,799 W under an enforced 8,800 W. With a wait for room, the script passed. But a machine that only hangs then keeps the grant of an enclave that it has left, which breaks `one_enclave`. Later moves and revocations would not wait for it either. The change was undone.
 
+Having the new agent name its machine's earlier ID from its disk was rejected on reading. A copy of a hung machine's disk would name it too, and a diskless node could not.
+
 **Meanwhile.** `node off --spare` ends the hold while the new machine runs, and `status` says so. That is the operator's word that the first machine is down. If the new one is the machine that was powered down, a hung original keeps its hold (`TestSayingThatASpareIsOffLeavesAHungOriginalItsHold`).
 By reading, the hold does end if the word is given before that shutdown is over.
 

@@ -1,7 +1,18 @@
 # A removed machine stays on trial while it is busy
 
-**Found by** an independent test of trials, by a model. **Open;** no fix has been tried.
+**Found by** an independent test of trials, by a model. It is still open.
 
-**How it shows.** 30 kW were still set aside after 54 s, while `status` gave 19.2 (`removed-busy-machine-stays-on-trial`).
+**How it shows.** Sixteen mended machines are removed during their trials, and their job goes on. 30 kW stay set aside for up to 5 minutes. `status` left those watts out, and now names them.
 
-**Likely cause.** A removed machine gets no headroom, and being held at its floor does not count as a test.
+**Cause.** A removed machine stays at its floor, which is its lowest setting. With no throttle flag, it reads the same there as a stuck device whose job idles.
+
+**Why no reading can end it.** `removal-ends-a-trial` gives just those readings, and passes the cap if the range is freed. Only a setting above the floor tells the two apart.
+
+| Considered, and not built | Why not |
+|---|---|
+| The roots let the machine rise for a test | That would be headroom with no enclave and no lease, and a removal promises the floor |
+| The removal waits for the trial | On an idle machine it would take 5 minutes, and so would the end of a stolen key |
+
+**Meanwhile.** `node off` frees the watts, and `node add` lets the trial go on.
+
+**Test.** Script `removed-busy-machine-stays-on-trial`, which is expected to fail.
