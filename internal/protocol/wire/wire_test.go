@@ -59,11 +59,8 @@ func (f filler) fill(v reflect.Value) {
 	case *Linger:
 		*p = Linger{Settle: time.Duration(f.upTo(1<<40 - 1)), Hold: datasheet.Hold(f.upTo(1<<63 - 1))}
 	case *HallTerms: // a hall never has both
-		if f.fillKind(v); f.upTo(1) == 0 {
-			p.Joining = 0
-		} else {
-			p.Untested = 0
-		}
+		f.fillKind(v)
+		*[]*power.Watts{&p.Joining, &p.Untested}[f.upTo(1)] = 0
 	case *HallPing:
 		f.fillKind(v)
 		p.Lesser = datasheet.Hold(f.upTo(1<<63 - 1))
