@@ -36,10 +36,18 @@ func (s *State) startComingWaits() {
 	for i := range s.Pending {
 		p := &s.Pending[i]
 		if l, found := sc.Limit(p.Limit); p.Coming && found && l.Lowest(sc.Window) <= l.Watts {
-			p.Coming, p.Applied, p.Cap = false, sc.Now.From, l.Watts
+			p.Coming, p.Applied, p.Cap, p.Risen = false, sc.Now.From, l.Watts, 0
 			if p.Circuit != "" {
 				p.Limits = []AwaitedLimit{{Circuit: p.Circuit, Limit: l.Watts}}
 			}
 		}
 	}
+}
+
+// undoesComing reports whether a changed limit no longer asks for what the saved one does at its next start.
+func (sc *Schedule) undoesComing(changed *NamedLimit) bool {
+	old, _ := sc.Limit(changed.Name)
+	first, _ := old.Next(sc.Now.Until)
+	next, found := changed.Next(first.From)
+	return changed.Watts > old.Watts || !found || next.From > first.From
 }

@@ -1,17 +1,53 @@
 package state
 
 import (
+	"slices"
 	"testing"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 )
 
-func TestALaterLimitThatHoldsCanBreakWaitsUntilItIsMet(t *testing.T) {
+func withKeptWatts(t *testing.T) asked {
 	a := newAsked(t)
 	a.hear(machine("n001", 7, 1, 100))
 	a.ask(Request{Kind: SetHardware, Nodes: "n001", Hold: datasheet.HoldSpec{WhenCutOff: "keep"}}, "")
 	a.confirm("n001")
 	a.tell(Update{Leases: []Lease{{Enclave: "e001", Offer: 200, Held: 200}}})
+	return a
+}
+
+func TestALaterLimitIsReplacedOnlyByOneThatAsksForLess(t *testing.T) {
+	a := withKeptWatts(t)
+	change := func(headroom power.Watts, from, until int64) {
+		r := limitFor("dr", a.LowestCap()+headroom, from, until)
+		r.Kind = ChangeLimit
+		a.ask(r, "")
+	}
+	first := a.ask(limitFor("dr", a.LowestCap()+100, 100, 200), "")
+	change(100, 100, 300)
+	change(90, 90, 300)
+	a.wantOutcome(first, underWay)
+	change(90, 110, 300)
+	a.wantOutcome(first, Outcome{ReplacedBy: a.Revision})
+}
+
+func TestALaterLimitWaitsForALoadThatRoseBeforeItsStart(t *testing.T) {
+	a := withKeptWatts(t)
+	a.ask(Request{Kind: SetCap, Watts: a.LowestCap() + 300}, "")
+	limit := a.ask(limitFor("dr", a.LowestCap()+190, 100, 200), "")
+	a.ask(Request{Kind: SetLoad, Name: "cooling", Watts: 180}, "")
+	a.tell(Update{Leases: []Lease{{Enclave: "e001", Held: 150}}})
+	a.tell(Update{Now: secondsIn(150)})
+	a.tell(Update{Leases: []Lease{{Enclave: "e001", Held: 150}}})
+	if p := a.Pending[slices.IndexFunc(a.Pending, func(p Pending) bool { return p.Limit == "dr" })]; a.ceilingOf(p) != a.Ceiling() {
+		t.Errorf("it waits for %v under a ceiling of %v", a.ceilingOf(p), a.Ceiling())
+	}
+	a.wantOutcome(limit, underWay)
+}
+
+func TestALaterLimitThatHoldsCanBreakWaitsUntilItIsMet(t *testing.T) {
+	a := withKeptWatts(t)
 	a.wantOutcome(a.ask(limitFor("loose", a.LowestCap()+200, 100, 200), ""), enforced)
 	tight := a.ask(limitFor("tight", a.LowestCap()+199, 100, 200), "")
 	for _, second := range []int64{50, 150} {

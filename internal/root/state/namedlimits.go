@@ -137,7 +137,7 @@ func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 
 // saveLimit puts a new or changed limit in the schedule. If the limit applies now, this entry waits until it is met.
 func (s *State) saveLimit(l NamedLimit) {
-	s.markReplaced(func(p Pending) bool { return p.Coming && p.Limit == l.Name })
+	s.markReplaced(func(p Pending) bool { return p.Coming && p.Limit == l.Name && s.Schedule.undoesComing(&l) })
 	s.Schedule.Limits = with(s.Schedule.Limits, l)
 	s.updateCeiling()
 	l.Rise.Watts = 0 // nobody waits for that
