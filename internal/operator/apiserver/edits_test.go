@@ -22,6 +22,8 @@ func TestEarlierHoursHoldOnTheFirstDayToo(t *testing.T) {
 			r.want(leader, r.AdminToken, "/v1/limits/set", `{"name":"peak","daily":"`+start+`-18:00","zone":"UTC"}`, http.StatusOK, "")
 		}
 		r.want(leader, r.AdminToken, "/v1/limits", "", http.StatusOK, `"from":"2099-01-05T06:00:00Z"`)
+		r.want(leader, r.AdminToken, "/v1/limits/set", `{"name":"peak","daily":"22:00-18:00","zone":"UTC"}`, http.StatusOK, "")
+		r.want(leader, r.AdminToken, "/v1/limits", "", http.StatusOK, `"from":"2099-01-05T06:00:00Z"`)
 	})
 }
 
@@ -194,5 +196,19 @@ func TestASilentNodeIsNoShortageOfPower(t *testing.T) {
 		r.want(leader, r.AdminToken, "/v1/circuits/add", `{"name":"rack","nodes":"n256","limit_w":1500}`, http.StatusOK, "")
 		time.Sleep(10 * time.Second)
 		r.want(leader, r.AdminToken, check, "", http.StatusOK, `"power_short":true`)
+	})
+}
+
+func TestRaisingADailyLimitIsPreviewedAsAGain(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		leader := r.leader()
+		r.StartNodes()
+		r.want(leader, r.AdminToken, "/v1/limits/add", `{"name":"peak","limit_w":350000,"from":"2099-01-05T08:00:00Z","daily":"08:00-18:00","zone":"UTC"}`, http.StatusOK, "")
+		time.Sleep(10 * time.Second)
+		answer := r.want(leader, r.AdminToken, "/v1/limits/set", `{"name":"peak","limit_w":400000,"dry_run":true}`, http.StatusOK, "")
+		if p := parse[struct{ Preview api.Preview }](answer).Preview; p.DrawAfterW <= p.DrawBeforeW {
+			t.Errorf("the draw would go from %d W to %d W", p.DrawBeforeW, p.DrawAfterW)
+		}
 	})
 }

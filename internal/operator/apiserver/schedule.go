@@ -82,6 +82,9 @@ func (s *server) moveEndsWithHours(ctx context.Context, r *state.Request) error 
 	if r.Times.From == 0 && old.Daily != nil && old.From > sc.Now.Until && old.From == old.Daily.StartOn(old.From, old.Offsets) {
 		year, month, day := time.Unix(old.From, 0).In(oldZone).Date()
 		r.Times.From = l.Daily.StartOn(time.Date(year, month, day, 12, 0, 0, 0, zone).Unix(), l.Offsets)
+		if first, found := l.Next(old.From); found { // hours that now begin the night before still hold on that morning
+			r.Times.From = min(r.Times.From, max(first.From, old.From))
+		}
 	}
 	if l.Until != old.Until || old.Until == calendar.Forever {
 		return nil

@@ -66,6 +66,9 @@ func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
 	}
 	moments = slices.Compact(slices.Sorted(slices.Values(moments)))
 	gainAt := func(moment int64) power.Watts {
+		if r.Kind != state.RemoveLimit && !holdsAt(&l, moment) && !holdsAt(&old, moment) { // After would put the new limit in force
+			return 0
+		}
 		m := machineAt(moment)
 		_, without := m.Schedule.LowestOn(l.Circuit)
 		_, with := m.After(r).Schedule.LowestOn(l.Circuit)
@@ -81,6 +84,11 @@ func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
 		at = inZone(first, l.Zone)
 	}
 	return machineAt(first), at
+}
+
+func holdsAt(l *state.NamedLimit, moment int64) bool {
+	period, found := l.Next(moment)
+	return found && period.From <= moment
 }
 
 // laterEdges returns a week's starts and ends of a repeating limit, from now and from the end of each limit that may hide it.

@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -56,16 +57,17 @@ func joinInstants(sensors [][]reading, n *notes) {
 }
 
 // dropUnknownSums takes one run, and leaves out the nodes of which one device stops reading while others go on. If all are such, it ends the run there.
-// The run also ends where most devices stop, since one logger may have been left running.
+// Loggers are seldom stopped together, so the run ends with the first that stops in its last quarter.
 func dropUnknownSums(sensors [][]reading, n *notes) {
 	longestGap := 10 * usualStep(sensors)
 	byTime := func(a, b reading) int { return cmp.Compare(a.at, b.at) }
 	var lasts []reading
-	nodes := map[int32]bool{}
+	nodes, began := map[int32]bool{}, math.Inf(1)
 	for _, readings := range sensors {
 		if len(readings) > 1 { // a lone one is left out anyway
 			last := slices.MaxFunc(readings, byTime)
 			lasts, nodes[last.node] = append(lasts, last), true
+			began = min(began, slices.MinFunc(readings, byTime).at)
 		}
 	}
 	if len(lasts) == 0 {
@@ -77,10 +79,11 @@ func dropUnknownSums(sensors [][]reading, n *notes) {
 		}
 	}
 	slices.SortStableFunc(lasts, byTime)
-	usual := lasts[len(lasts)/2]
+	nearEnd := began + 0.75*(lasts[len(lasts)/2].at-began)
+	usual := lasts[slices.IndexFunc(lasts, func(last reading) bool { return last.at >= nearEnd })]
 	if lasts[len(lasts)-1].at-usual.at > longestGap {
 		leaveOut(func(r reading) bool { return r.at > usual.at })
-		n.note("most devices have no reading later than that of line %d, so the time after that is left out", usual.line)
+		n.note("the devices stop at different times from line %d on, so the time after that is left out", usual.line)
 	}
 	lasts = slices.DeleteFunc(lasts, func(last reading) bool { return usual.at-last.at <= longestGap })
 	if len(lasts) == 0 {

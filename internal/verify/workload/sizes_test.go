@@ -123,12 +123,22 @@ func TestOnlyANodeThatStopsWithinARunIsLeftOut(t *testing.T) {
 
 func TestALoggerThatIsLeftRunningCostsNoOtherNodesReadings(t *testing.T) {
 	trace := "time_s,node,watts\n"
-	for node, length := range []int{30, 30, 60} {
+	for node, length := range []int{60, 72, 200} {
 		for at := range length {
 			trace += fmt.Sprintf("%d,n%d,%d\n", at, node, 1000+node*1000)
 		}
 	}
 	if file, err := Read(strings.NewReader(trace), Hints{}); err != nil || file.Shape.peak != 2000 {
 		t.Errorf("got %+v, %q, %v", file.Shape, file.Notes, err)
+	}
+}
+
+func TestOneOverlapDoesNotMakeJobsShareNodes(t *testing.T) {
+	log := "; MaxNodes: 1\n; MaxProcs: 8\n"
+	for id, start := range []int{0, 3599, 7200, 10800} {
+		log += fmt.Sprintln(id, start, "0 3600 4 -1 -1 4 3600 -1 1 1 1 -1 1 1 -1 -1")
+	}
+	if got := nodeHours(mustQueue(t, log)); got != 4 {
+		t.Errorf("the jobs take %v node-hours", got)
 	}
 }

@@ -116,3 +116,13 @@ func resume(jobs []logJob, size float64) []logJob {
 	slices.SortStableFunc(played, func(a, b logJob) int { return cmp.Compare(a.start, b.start) })
 	return played
 }
+
+// nodeSecondsAbove returns the node time that does not fit a machine of that size.
+func (o occupancy) nodeSecondsAbove(nodes float64) (sum float64) {
+	for i := range len(o) - 1 {
+		if o[i].nodes > nodes {
+			sum += (o[i].nodes - nodes) * (o[i+1].at - o[i].at)
+		}
+	}
+	return sum
+}

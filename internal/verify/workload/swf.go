@@ -160,7 +160,8 @@ func readSWF(lines []string, hints Hints, n *notes) (*Log, error) {
 func (l *Log) roundUp(n *notes) {
 	exact := l.jobs
 	l.jobs = resize(exact, func(job logJob) float64 { return math.Ceil(job.nodes - 1e-9) }, n)
-	if l.nodes != 0 && occupancyOf(l.jobs).peak() > max(l.nodes, occupancyOf(exact).peak()) {
+	busy, most := occupancyOf(l.jobs), max(l.nodes, occupancyOf(exact).peak())
+	if l.nodes != 0 && busy.nodeSecondsAbove(most) > oddShare*busy.nodeSecondsAbove(0) { // rounded times overlap a little anyway
 		l.jobs = resize(exact, func(job logJob) float64 { return job.nodes }, n)
 	}
 }

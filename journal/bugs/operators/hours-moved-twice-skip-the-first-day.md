@@ -9,3 +9,5 @@
 **Fix.** The start follows the hours both ways, and keeps its date when the zone changes.
 
 **Test.** `TestEarlierHoursHoldOnTheFirstDayToo`.
+
+**What the fix broke.** Hours widened from 00:00-06:00 to 22:00-06:00 moved the start to that evening, and lifted the first morning (`longer-night-skips-the-first-morning`, found by an independent test of the fix, by a model). The start now moves forwards only over time that the new hours leave free.
