@@ -312,6 +312,9 @@ func (b *Book) End(r *Run, date int64, by Evidence) {
 }
 
 func (b *Book) moveEnd(r *Run, at, date int64, guessed bool) {
+	if r.Ended == 0 {
+		r.LastListed = b.Listed
+	}
 	if b.unlist(r); r.Ended == 0 && b.Format5 && len(r.Slices) > 0 { // unlike a run that is added with its end
 		r.HeldUntil = b.Now
 	}

@@ -117,6 +117,7 @@ func (w *world) checkBills(runs []*truth) {
 
 func TestARunHasOneRecordIfNothingComesLate(t *testing.T) {
 	w := newWorld(t)
+	w.edit = func(a *wire.Answer) { a.Draws[0] = 6000 }
 	job := w.start("7", 1, 2)
 	w.pass(10_000)
 	w.end(job, 0, Noticed)

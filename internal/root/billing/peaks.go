@@ -90,6 +90,7 @@ func (c *Collector) pursuePeak(a *account) clock.Time {
 		s.missed, s.retries = Period{}, s.retries+1
 	case r.Unsurveyed.Length() > 0:
 		c.entry.Surveyed, s.retries = append(c.entry.Surveyed, r.Serial), 0
+		c.takeMeans(r)
 	}
 	for gap := c.book.checkpointGap(); len(a.questions) == 0 && s.left.Length() > 0 && len(s.pieces) < surveyedAtOnce; {
 		p := Period{s.left.From, min((s.left.From/gap+1)*gap, s.left.Until)}
@@ -125,6 +126,15 @@ func (c *Collector) takePeaks(r *Run, q *question) (whole bool) {
 		whole = whole && !lacksDraws(peak.Draw, heard.tally.Joules, heard.Period)
 	}
 	return whole
+}
+
+// takeMeans ends a survey. A slice whose draws have died with their agents had at least its mean.
+func (c *Collector) takeMeans(r *Run) {
+	for _, s := range r.Slices {
+		if lacksDraws(s.Peak, s.Joules, s.Period) && s.Length() >= firstCheckpoint {
+			c.entry.Peaks = append(c.entry.Peaks, Peak{r.Serial, r.Edits, power.Watts(s.Joules * 1000 / s.Length()), s.Period})
+		}
+	}
 }
 
 // raisedBy returns the slice that has a peak's time and a lower peak, or nil.

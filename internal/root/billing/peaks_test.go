@@ -71,3 +71,15 @@ func TestThePeakIsFoundThoughItsSurveyIsInterrupted(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeakThatNoAgentRemembersIsAtLeastTheMeanOfItsCount(t *testing.T) {
+	w := newWorld(t)
+	job := w.start("7", 1, 1)
+	w.pass(4200)
+	w.edit = func(a *wire.Answer) { a.Joules *= 2 }
+	w.pass(3800)
+	w.end(job, 0, Noticed)
+	if w.pass(60_000); w.last(job).Peak != 3000 {
+		t.Errorf("the peak is %v", w.last(job).Peak)
+	}
+}

@@ -186,7 +186,7 @@ func (c *Collector) notCharged(r *Run, region Region) []Count {
 	for _, part := range r.unknownOn(region.Nodes) {
 		free = append(free, Count{Region: part})
 	}
-	for _, taken := range r.taken() {
+	for _, taken := range append(c.keptByOthers(r, region), r.taken()...) {
 		free = append(free, Count{Lent: true, Region: taken})
 	}
 	for _, other := range neighbours {

@@ -162,6 +162,7 @@ func TestAKeptRecordOfAnUnevenDrawShowsAGapWhenItIsCut(t *testing.T) {
 func TestARunSinceTheNewestKeptRecordIsCharged(t *testing.T) {
 	w := newWorld(t)
 	kept := w.keepRecord(false)
+	kept.ID = "one that the book has not reopened"
 	w.collector.Unrecorded(noon+21_900, noon+22_000)
 	w.pass(1000)
 	w.collector.UnrecordedAfter([]Record{kept})
@@ -170,4 +171,15 @@ func TestARunSinceTheNewestKeptRecordIsCharged(t *testing.T) {
 	w.end(job, 0, Noticed)
 	w.pass(2000)
 	w.wantBill(job, 18_000, 7000, 1000)
+}
+
+func TestARunBeforeAReopenedRecordPaysWhereThatHasNot(t *testing.T) {
+	w := newWorld(t)
+	kept := w.keepRecord(false)
+	w.collector.UnrecordedAfter([]Record{kept})
+	w.pass(2000)
+	job := w.place(Key{"8", noon + 10_000}, power.Normal, ranges.Of(1, 2))
+	w.end(job, 4000, Dated)
+	w.pass(2000)
+	w.wantBill(job, 3000+36_000, 24_000, 10_000)
 }

@@ -29,8 +29,9 @@ type Run struct {
 	Period           // in the book's time
 	Ended      int64 `cbor:",omitempty"` // the date of its end, or 0
 	EndGuessed bool  `cbor:",omitempty"`
-	Final      bool  `cbor:",omitempty"` // its scheduler has said that the job ended or was requeued then
-	Closed     int64 `cbor:",omitempty"` // when the book learned of that end
+	Final      bool  `cbor:",omitempty"`            // its scheduler has said that the job ended or was requeued then
+	Closed     int64 `cbor:",omitempty"`            // when the book learned of that end
+	LastListed int64 `cbor:",omitempty" format:"5"` // the last list before it first ended
 
 	Stays     []Stay // they follow each other, and fill the Period
 	MostNodes int

@@ -102,3 +102,17 @@ func (r *Run) unknownOn(nodes ranges.Set) regions {
 	}
 	return unknown.without(Region{r.Share.Alone, r.Share.Sum.Period})
 }
+
+// keptByOthers returns where other jobs' reopened records have paid near a region of a run that was added since the recovery. Revived runs have Revival.Taken.
+func (c *Collector) keptByOthers(r *Run, region Region) (paid regions) {
+	if r.Revival != nil || region.From >= c.book.LastLost.Until {
+		return nil
+	}
+	near, _, _ := c.book.index.near(region, Forever) // if they are not known, the run is not charged
+	for _, other := range near {
+		if other.Kept != nil && other.ID != r.ID && other.Stays[0].Folded != 0 {
+			paid = append(paid, Region{other.Kept.On, other.Stays[0].Period})
+		}
+	}
+	return paid
+}

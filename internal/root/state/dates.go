@@ -66,8 +66,14 @@ func (s *State) planDateRuns(r *Request) (func(), *Refusal) {
 				continue
 			}
 			follow(run, period, stillRuns)
+			if s.Format() >= Format5 && isFromSqueue(period) && run.Ended != 0 && line.Nodes != "" && !resizedAt(r, i) {
+				t.doubtUnseenResize(run.Ended)
+			}
 			t.save()
 			t = nil
+		}
+		if s.Format() >= Format5 {
+			s.Runs.LastList.noteDated(r.Jobs, period)
 		}
 		s.Runs.Bookmark = cmp.Or(dates.Bookmark, s.Runs.Bookmark)
 	}, nil

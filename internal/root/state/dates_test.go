@@ -296,3 +296,28 @@ func TestATurnInAGangOutlastsAnEndThatIsDatedAtTheLastSuspension(t *testing.T) {
 	d.list(90, "", 10, 10, 45)
 	d.want("10-15[10-15] 30-35[30-35]")
 }
+
+func TestAListDoubtsNoTimeThatAccountingHasDated(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.list(20, "running", 0, 0, 0)
+	d.account(0, 40, []float64{10, 0})
+	d.list(60, "held", 10, 35, 0)
+	d.account(40, 60, []float64{10, 0, 45, 60})
+	d.want("10-45")
+}
+
+func TestAJobThatEndsOnFewerNodesHasAGapSinceItsLastList(t *testing.T) {
+	for nodes, want := range map[string]string{"n001": "10-50[30-50]", seven.Nodes: "10-50"} {
+		d := newDated(t)
+		d.start(10)
+		d.list(30, "running", 0, 0, 0)
+		d.end(50)
+		for _, second := range []float64{60, 90} {
+			d.list(second, "", 0, 0, 50)
+			dates := &Dates{Period: between(1, atSecond(second)), Runs: []DatedRun{{Started: atSecond(10), Ended: atSecond(50)}}}
+			d.do(second, Request{Kind: DateRuns, Jobs: []ListedJob{{Name: "7", Nodes: nodes}}, Notes: ListNotes{Dates: dates}})
+			d.want(want)
+		}
+	}
+}

@@ -17,6 +17,23 @@ type lastList struct {
 	Ran   map[string]int64 `cbor:",omitempty"` // as in ListNotes; it never changes
 
 	Departed []string `cbor:",omitzero" format:"5"` // see departedJobs
+
+	Dated map[string]int64 `cbor:",omitzero" format:"5"` // up to when accounting has dated jobs since, if well past At; it is replaced whole
+}
+
+// noteDated keeps the next list from putting time in doubt that accounting has dated, and will not date again.
+func (l *lastList) noteDated(jobs []ListedJob, period Interval) {
+	if l.At == 0 || period.Until <= l.At+dateSlack {
+		return
+	}
+	dated := map[string]int64{}
+	maps.Copy(dated, l.Dated)
+	for _, j := range jobs {
+		if period.From <= max(l.At, dated[j.Name]) && len(dated) < maxJobs {
+			dated[j.Name] = max(dated[j.Name], period.Until)
+		}
+	}
+	l.Dated = dated
 }
 
 // listDater applies the times of one list, once that has started and ended its jobs.
@@ -109,7 +126,7 @@ func (d *listDater) dateJob(id string) {
 	case wasSuspended && d.mayHaveResumed(id) && (end != 0 || waited.Ended != 0): // it may have run until its end
 		t.fillUndated(between(d.last.At, min(until, cmp.Or(waited.Ended, until))), true)
 	case !wasSuspended && d.endedHeld[id]: // it may have been suspended at any time since the last list
-		t.undate(between(max(d.last.At, d.RunsKnownSince()), until))
+		t.undate(between(max(d.last.At, d.last.Dated[id], d.RunsKnownSince()), until))
 	}
 	t.save()
 }
@@ -145,7 +162,7 @@ func (d *listDater) applyUndatedEnd(t *timeline, run *Job, began int64) {
 	if next := d.jobs[run.Name]; next != nil && !next.Owner.MayBe(run.Owner) && d.last.At < t.startOf(run) {
 		return // only notices have dated this run, so the other job's start ends it as its notice would have
 	}
-	t.undate(between(max(d.last.At, t.startOf(run), d.RunsKnownSince()), d.list.At))
+	t.undate(between(max(d.last.At, d.last.Dated[run.Name], t.startOf(run), d.RunsKnownSince()), d.list.At))
 }
 
 // applyTotal gives a job the time by which its total has grown since the last list.
@@ -166,6 +183,9 @@ func (d *listDater) applyTotal(t *timeline, began, until int64) {
 		ran -= d.last.At - began
 	default:
 		return
+	}
+	if dated := between(period.From, min(d.last.Dated[id], until)); dated.length() > 0 && t.timeWithin(dated) <= ran+dateSlack {
+		period.From, ran = dated.Until, ran-t.timeWithin(dated)
 	}
 	_, isSuspended := d.suspended[id]
 	resumed := period.From != began || t.runsAt(began-1)

@@ -124,13 +124,27 @@ func (t *timeline) followElsewhere(run DatedRun, period Interval, restart int64,
 	if run.Ended != 0 {
 		t.end(end, restart)
 	}
-	// squeue gives a job's last nodes with its first start, which says nothing of when it left. Only its rows come for over a year at once.
-	fromSqueue := period.Until-period.From > 365*24*60*60*1000
 	beganHere := func(booked stretch) bool {
 		return !booked.resumed && t.asStart(from) <= booked.From && booked.From < end
 	}
-	if resized || !fromSqueue && !slices.ContainsFunc(t.booked, beganHere) {
+	if resized || !isFromSqueue(period) && !slices.ContainsFunc(t.booked, beganHere) {
 		t.cut(between(t.asEnd(from), end))
+	}
+}
+
+// isFromSqueue reports whether a period's rows give a job's last nodes with its first start, and so say nothing of when it left others. Only squeue's come for over a year at once.
+func isFromSqueue(period Interval) bool { return period.length() > 365*24*60*60*1000 }
+
+// doubtUnseenResize is for a job that has ended on the nodes of t.line. If its run has more, it gave them up at some time since the last list that had it.
+func (t *timeline) doubtUnseenResize(ended int64) {
+	book, end := &t.state.Bills, t.asEnd(ended)
+	for _, run := range book.RunsOf(t.line.Name) {
+		for _, last := range book.StaysBetween(run, end-1, end) {
+			freed := last.Nodes.Without(t.numbersOf(t.line.Nodes))
+			if len(freed) > 0 && len(freed.Common(t.numbersOf(billing.WholePart(run.Members)))) > 0 { // or they have only been removed
+				t.undate(between(book.DateOf(max(run.LastListed, last.From)), end))
+			}
+		}
 	}
 }
 

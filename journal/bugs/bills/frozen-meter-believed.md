@@ -10,4 +10,7 @@
 
 **Cost.** That time is a gap. The first seconds are still billed, and so is a meter whose parts stay steady or have a failed sensor.
 
+**Left open.** If only what the parts do not cover changes, such as the fans, the frozen reading is billed: 2.79 kW for 3.09 in `frozen-meter-misses-small-changes`.
+No rule can mend that. Every sensor then reads just what it reads on a steady node with a sound meter, whose bill must have no gap.
+
 **Test.** `TestAMeterThatStandsStillWhileItsPartsMoveHasFailed`.

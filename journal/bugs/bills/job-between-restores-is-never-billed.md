@@ -6,6 +6,6 @@
 
 **Fix.** Runs can now be added since the newest record that any file has. Copies of running jobs count as records, unless the backup has those jobs.
 
-**Left open.** A job that ran unannounced before that record still has none.
+A job that ran unannounced before that record was [another bug](job-before-a-kept-record-is-never-billed.md).
 
 **Test.** `TestARunSinceTheNewestKeptRecordIsCharged`; on real processes `job-between-restores-is-never-billed`.

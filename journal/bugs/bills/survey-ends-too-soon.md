@@ -6,4 +6,8 @@
 
 **Fix.** The log says which time is still to be searched, so a new leader goes on. A count whose peak is under its mean starts a search too. Pieces that lack some nodes' draws are asked for up to three more times, 12 s apart.
 
-**Test.** `TestThePeakIsFoundThoughItsSurveyIsInterrupted`.
+If the draws have died with their agents, each count's mean stands in for them. A check of peaks that was added to the billing seeds for this showed that need.
+
+**Left open.** A peak that is shorter than such a count, about 2 s, is then too low.
+
+**Test.** `TestThePeakIsFoundThoughItsSurveyIsInterrupted` and `TestAPeakThatNoAgentRemembersIsAtLeastTheMeanOfItsCount`.
