@@ -26,6 +26,9 @@ const (
 
 var errClosed = errors.New("the root has stopped")
 
+// checkFile is replaced only by tests, which cannot make a disk fail.
+var checkFile = boltfile.Check
+
 // file opens an archive when it is needed, so that nothing wrong with it stops a root. A damaged one is set
 // aside, and the next is filled from the other roots. Only a check of the whole file can find it damaged.
 type file struct {
@@ -182,26 +185,31 @@ func (f *file) open() error {
 	if f.archive != nil {
 		return nil
 	}
-	err := f.openChecked()
-	if errors.Is(err, boltfile.ErrDamaged) {
-		err = f.setAside(err)
+	err := f.openChecked(f.reached)
+	switch {
+	case errors.Is(err, boltfile.ErrDamaged):
+		err = f.replace(err)
+	case errors.Is(err, fs.ErrNotExist):
+		f.reached, err = 0, f.openEmpty()
 	}
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
 		f.reached = 0
 	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
+	return err
+}
+
+func (f *file) openEmpty() error {
 	var past lack
 	past.add(0, Period{0, f.now()})
 	if err := createArchive(f.path, head{Lacks: past}, 0, leaveEmpty); err != nil {
 		return err
 	}
-	return f.openChecked()
+	return f.openChecked(0)
 }
 
-func (f *file) openChecked() error {
-	if err := boltfile.Check(f.path); err != nil {
+// openChecked takes a record that the file must have reached.
+func (f *file) openChecked(reached uint64) error {
+	if err := checkFile(f.path); err != nil {
 		return err
 	}
 	err := boltfile.Guard(func() error {
@@ -210,7 +218,7 @@ func (f *file) openChecked() error {
 			return err
 		}
 		f.archive, a.plain = a, a.hasFormat1()
-		if err = a.beginWatch(); err == nil && a.latest.Last < f.reached {
+		if err = a.beginWatch(); err == nil && a.latest.Last < reached {
 			return boltfile.Damaged("it has lost its last writes")
 		}
 		return err
@@ -230,14 +238,24 @@ func (f *file) abandon() {
 	f.archive = nil
 }
 
-// setAside returns fs.ErrNotExist once the file is out of the way.
-func (f *file) setAside(cause error) error {
+// replace sets the file aside, and opens an empty one. If even that cannot be read, the
+// storage is at fault and the file may be sound. It is then put back, for the next use to try again.
+func (f *file) replace(cause error) error {
 	f.abandon()
-	if err := os.Rename(f.path, f.path+damagedSuffix); err != nil {
+	aside, wasDamaged := f.path+damagedSuffix, f.wasDamaged()
+	if err := boltfile.SetAside(f.path, aside); err != nil {
 		return err
 	}
+	err := f.openEmpty()
+	if errors.Is(err, boltfile.ErrDamaged) && os.Rename(aside, f.path) == nil {
+		if wasDamaged {
+			touch(aside)
+		}
+		return err
+	}
+	f.reached = 0
 	f.log.Error("the jobs' records are damaged, so this root copies the others'", "kept_as", FileName+damagedSuffix, "cause", cause)
-	return fs.ErrNotExist
+	return err
 }
 
 // wasDamaged reports whether a file that was set aside is still there.

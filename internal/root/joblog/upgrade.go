@@ -28,8 +28,7 @@ func (f *file) upgrade() error {
 	err := boltfile.Guard(func() error { return createArchive(f.path, head{}, 4*maxBytes, old.copyTo) })
 	switch {
 	case errors.Is(err, boltfile.ErrDamaged):
-		_ = f.setAside(err) // if it stays, the next use tries again
-		return errors.Join(err, f.open())
+		return errors.Join(err, f.replace(err)) // if it stays, the next use tries again
 	case err != nil:
 		return err
 	}

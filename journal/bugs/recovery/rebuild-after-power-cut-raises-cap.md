@@ -12,5 +12,4 @@
 
 **Tests.** `TestANewClusterThatHearsOfAnEarlierOneDoesNotTrustItsFile`.
 
-**Left.** If every process has restarted and every cache is gone, or the roots in every cluster file were edited, nothing shows the earlier cluster (`faults/recovery/rebuild-with-no-caches-raises-cap.sh`, open).
-No fix is possible: every file and command is then that of the first day, on which the file's cap must be leased. Only asking every new cluster for its cap twice would close it.
+**Left.** [Nothing shows the earlier cluster](rebuild-with-no-caches-raises-cap.md) if every cache is gone, or all keys were changed.

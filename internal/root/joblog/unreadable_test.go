@@ -1,0 +1,45 @@
+package joblog
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"wattlease/internal/root/boltfile"
+)
+
+func newFile(t *testing.T) *file {
+	f := &file{path: filepath.Join(t.TempDir(), FileName), log: slog.New(slog.DiscardHandler), now: func() int64 { return 1 }}
+	t.Cleanup(func() { _ = f.close() })
+	return f
+}
+
+func TestASoundFileOutlastsStorageThatCannotBeRead(t *testing.T) {
+	f := newFile(t)
+	if err := createArchive(f.path, head{Native: true}, 0, leaveEmpty); err != nil {
+		t.Fatal(err)
+	}
+	checkFile = func(string, ...string) error { return boltfile.Damaged("input/output error") }
+	for range 3 {
+		if f.use(leaveEmpty) == nil {
+			t.Error("a use has succeeded")
+		}
+	}
+	checkFile = boltfile.Check
+	if err := f.use(leaveEmpty); err != nil || !f.archive.latest.Native || f.wasDamaged() {
+		t.Errorf("the first file is not in use again: %v", err)
+	}
+}
+
+func TestASecondDamagedFileDoesNotDeleteTheFirst(t *testing.T) {
+	f := newFile(t)
+	for _, content := range []string{"the records of a year", "a day's", "a week's"} {
+		if f.abandon(); os.RemoveAll(f.path) != nil || os.WriteFile(f.path, []byte(content), 0o600) != nil || f.use(leaveEmpty) != nil {
+			t.Fatal("the file was not replaced")
+		}
+	}
+	if kept, _ := os.ReadFile(f.path + ".damaged.older"); string(kept) != "the records of a year" {
+		t.Errorf("it has kept %q", kept)
+	}
+}
