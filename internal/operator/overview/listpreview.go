@@ -16,7 +16,7 @@ func (d *Detail) followList(m *model, list *state.Request) {
 	}
 	jobs := make([][]*state.Job, len(m.members)) // the oldest first
 	for _, line := range list.Running() {
-		old, j := running[line.Name], &state.Job{Name: line.Name, Title: line.Title, Priority: line.Priority, Range: list.Ranges[line.Name]}
+		old, j := running[line.Name], &state.Job{Name: line.Name, Title: line.Title, Priority: line.Priority, Range: list.Ranges[line.Name], Started: d.JobsRevision + 1}
 		if isNewer(old) {
 			continue
 		}

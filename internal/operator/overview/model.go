@@ -95,11 +95,11 @@ func (d *Detail) after(then *state.Machine, r *state.Request, names []string) *m
 		after.replaceJob(r.Name, nil)
 	case state.SetJobPriority:
 		for _, part := range d.jobsCalled(r.Name) {
-			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: r.Priority, Range: part.Range})
+			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: r.Priority, Range: part.Range, RangePinned: part.RangePinned, Started: part.Started})
 		}
 	case state.SetJobRange:
 		for _, part := range d.jobsCalled(r.Name) {
-			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: part.Priority, Range: r.NewRange.Of(part.Range)})
+			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: part.Priority, Range: r.NewRange.Of(part.Range), RangePinned: true, Started: part.Started})
 		}
 	case state.ReconcileJobs:
 		d.followList(after, r)
@@ -146,7 +146,7 @@ func (m *model) limitCircuits(schedule *state.Schedule) {
 
 // startedJob returns the job that a start would leave on its nodes.
 func (d *Detail) startedJob(r *state.Request) *state.Job {
-	j := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority, Range: r.Ranges[r.Name]}
+	j := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority, Range: r.Ranges[r.Name], Started: d.JobsRevision + 1}
 	for _, old := range d.jobsCalled(r.Name) {
 		if old.Name == r.Name && r.Owner.MayBe(old.Owner) {
 			j.KeepPins(old)

@@ -28,10 +28,18 @@ func CommonRange(foremost *Job, sharing []*Job) (all power.JobRange) {
 		all = foremost.Range
 	}
 	for _, j := range sharing {
+		if j.givesWayTo(foremost) {
+			continue
+		}
 		all.Max = min(cmp.Or(all.Max, j.Range.Max), cmp.Or(j.Range.Max, all.Max))
 		all.Min = min(max(all.Min, j.Range.Min), cmp.Or(all.Max, power.Max))
 	}
 	return all
+}
+
+// givesWayTo reports whether a job's range does not count, as its node's foremost job has most likely preempted it. No notice tells of a suspension.
+func (j *Job) givesWayTo(foremost *Job) bool {
+	return foremost != nil && foremost.Priority != j.Priority && foremost.Started > j.Started && !j.RangePinned
 }
 
 // comingRanges has the ranges that one request gives to jobs, by their names.
@@ -73,7 +81,7 @@ func (j *Job) overruled(coming comingRanges) *RangeClash {
 		return nil
 	}
 	for _, n := range j.named {
-		if j.has != 0 && !slices.Contains(n.Sharing(), j) { // it runs, and does not share this node
+		if j.has != 0 && (!slices.Contains(n.Sharing(), j) || j.givesWayTo(n.Job)) { // it runs, and limits no other job here
 			continue
 		}
 		for _, other := range n.jobs() {

@@ -86,3 +86,16 @@ func TestThePartsOfAJobChangeTheirRangesTogether(t *testing.T) {
 		a.ask(Request{Kind: SetJobRange, Name: "11", NewRange: RangeChange{new(least), new(least + 10)}}, "")
 	}
 }
+
+func TestAPreemptedJobsRangeGivesWayUnlessAnOperatorSetIt(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: StartJob, Name: "low", Nodes: "n001", Priority: power.Low, Ranges: map[string]power.JobRange{"low": {Max: 150}}}, "")
+	a.ask(Request{Kind: StartJob, Name: "urgent", Nodes: "n001", Priority: power.High}, "")
+	if got := a.Node("n001").JobRange(); got.Max != 0 {
+		t.Errorf("the urgent job has the range %+v", got)
+	}
+	a.ask(Request{Kind: SetJobRange, Name: "low", NewRange: RangeChange{Max: new(power.Watts(160))}}, "")
+	if got := a.Node("n001").JobRange(); got.Max != 160 {
+		t.Errorf("after an operator's change, the range is %+v", got)
+	}
+}
