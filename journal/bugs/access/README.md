@@ -33,3 +33,5 @@
 - [An import could repeat a padded row without bound](padded-row-is-joined-without-bound.md)
 - [A lost circuit's revocation went unsaid](lost-circuit-revokes-unsaid.md)
 - [Revoking a former circuit's name ends no key, and does not say so](former-circuit-revokes-unsaid.md)
+- [A full disk lost the note of a revocation](full-disk-revives-admin.md)
+- [A lost circuit's revoked keys work until it is added again (open)](lost-circuit-keeps-its-keys.md)

@@ -127,3 +127,15 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A job that left a hall pays there after a suspension](shrunk-then-suspended-pays-in-old-hall.md)
 - [A lagging root could pass for a source of records](snapshot-during-a-copy.md)
 - [A node that was off hid a requeued job's run](node-off-hides-requeued-run.md)
+- [A root that died in an upgrade stopped all bills](dead-root-in-upgrade-stops-bills.md)
+- [A job lost its energy while a restore left it in doubt](doubt-outlasts-agents-memory.md)
+- [A job before a kept record was never billed](job-before-a-kept-record-is-never-billed.md)
+- [The count of jobs depended on the order of their records](job-count-depends-on-order.md)
+- [A list put dated time in doubt for good](list-undoes-dates.md)
+- [A few seconds of read errors deleted every copy of the records](read-errors-destroy-records.md)
+- [A restore with no `jobs.db` can give a job too much node time](restore-with-no-file-adds-node-time.md)
+- [A run between two restores was lost](run-between-restores-lost.md)
+- [The search for a job's peak ended too soon](survey-ends-too-soon.md)
+- [A job that was suspended twice paid on in a hall that it had left](twice-paused-then-shrunk-pays-until-list.md)
+- [A job whose end nobody knew took its successor's energy](undated-run-takes-successors-energy.md)
+- [A job that began shortly before a crash had no bill](young-job-lost-in-a-crash.md)

@@ -73,3 +73,6 @@
 - [A trial that nothing can end strands watts](trial-strands-watts.md)
 - [A sound node went on trial after a hang](woken-node-goes-on-trial.md)
 - [The end of a hold freed the range of a device on trial](ended-hold-frees-a-trials-range.md)
+- [`confirm` did not wait for the cap that the restore had named](confirm-skips-the-restores-cap.md)
+- [A later limit was called replaced, or enforced, when it was not](later-limits-outcome-wrong.md)
+- [A new manager or agent knew nothing of a trial](new-manager-forgets-a-trial.md)

@@ -70,3 +70,9 @@
 - [Switching watched nodes off ended a left hall's watching](switched-off-nodes-end-watching.md)
 - [A restored site waited for ever for a restored hall that had left](two-restores-stop-all-loans.md)
 - [A hall's unused base reaches nobody](unused-base-breaks-reuse.md)
+- [A hall with IPv4 roots could not join a site with IPv6 ones](hall-misses-ipv6-site.md)
+- [A hall with new keys blamed its site's roots](new-keys-blame-site-roots.md)
+- [A confirmed rehearsal took the place of a silent hall](rehearsal-takes-a-silent-hall.md)
+- [The restore of a hall that had left raised a false alarm](restored-left-hall-is-a-stranger.md)
+- [A restored site lent nothing if a hall had left](restored-site-waits-for-a-left-hall.md)
+- [A site knew nothing of a hall's trials](site-lowering-takes-a-trials-reserve.md)

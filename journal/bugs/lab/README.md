@@ -29,3 +29,6 @@
 - [The auditor took a job's lead for watts that it was owed](audit-owes-lockstep-lead.md)
 - [`plan` took a node's total power for its job's](plan-takes-a-nodes-total-for-the-jobs.md)
 - [The watch of a hall went on counting nodes that had moved to another](watch-counts-node-that-changed-halls.md)
+- [A logger that was left running cost all other nodes' readings](one-late-logger-drops-all-nodes.md)
+- [One stray job changed a whole plan](one-stray-job-changes-a-plan.md)
+- [One overlap of a second halved a log](plan-one-overlap-halves-the-log.md)

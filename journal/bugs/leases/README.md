@@ -38,3 +38,5 @@
 - [Under loss, job notices kept a roster from arriving](roster-never-adds-up.md)
 - [The roots' return cut keeping nodes beside a shared circuit](woken-roots-floor-keeping-nodes.md)
 - [A word to fall renewed a lease](word-to-fall-renews-a-lease.md)
+- [Levelled floors broke a later limit, and cost a site watts](levelled-floors-break-a-later-limit.md)
+- [A silent IPv4 address hid roots that answered on IPv6](silent-address-hides-roots.md)

@@ -65,3 +65,6 @@
 - [A restore after an old guard gave no notice](restore-after-old-guard-gives-no-notice.md)
 - [A restore's notice shut out the agent](restore-notice-shuts-out-the-agent.md)
 - [`node on` counts the floors of hung nodes twice](node-on-counts-hung-floors-twice.md)
+- [A machine whose guard was dead passed for off](dead-guard-passes-for-off.md)
+- [`node on` waited for good for a floor that was put off](node-on-waits-for-a-put-off-floor.md)
+- [`restore` lifted limits for which there was no room](restore-lifts-limits-with-no-room.md)

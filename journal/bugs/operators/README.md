@@ -68,3 +68,8 @@
 - [The date 0001-01-01 was taken for none](usage-ignores-the-first-date.md)
 - [Any change made a limit for every day stop repeating](changed-every-day-limit-stops-repeating.md)
 - [Nothing names the trial for which a cap waits](trial-blocks-a-cap-unnamed.md)
+- [One dead agent closed a whole partition](dead-agent-closes-partition.md)
+- [A ceiling that was passed most of the time paged nobody](held-watts-over-ceiling-never-page.md)
+- [A limit whose hours were moved twice missed part of its first day](hours-moved-twice-skip-the-first-day.md)
+- [Previews missed a sharer's maximum, and confused the two pins](preview-misses-ranges.md)
+- [Raising a repeating limit was previewed as a loss](raised-daily-limit-previews-a-loss.md)

@@ -34,3 +34,4 @@
 - [Dips shorter than a sensor's window swing past a band (open)](short-dips-swing-past-band.md)
 - [A new manager took a cap's cut for a dip](takeover-slows-a-steady-job.md)
 - [Under a ramp, `keep` nodes dip when the roots return](ramp-cuts-keeping-nodes-at-return.md)
+- [An outage that ended one lease swung another enclave's nodes](outage-of-one-lease-swings-ramp.md)

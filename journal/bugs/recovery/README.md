@@ -75,3 +75,7 @@
 - [Rolled-back roots blamed the manager](rolled-back-roots-blame-manager.md)
 - [A restore ended a limit when the roots had stopped](second-restore-shortens-proof.md)
 - [A second restore stretched a lost limit](second-restore-stretches-lost-limit.md)
+- [An agent that missed the end of a misdated recovery stayed at its floor](agent-misses-misdated-recovery.md)
+- [A process that hears only a copy of its cluster follows it (open)](cut-off-process-follows-a-copy.md)
+- [A disk that was briefly full led agents back to a replaced cluster](full-cache-takes-old-cluster.md)
+- [Rebuilt roots lease the first cap if nothing remembers the cluster (open)](rebuild-with-no-caches-raises-cap.md)

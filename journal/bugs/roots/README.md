@@ -62,3 +62,4 @@
 - [A root advised `--without` during a plain restart](ticket-brings-wrong-advice.md)
 - [Withdrawn roots outvoted the only later disks](withdrawn-roots-outvote-later-disks.md)
 - [A removed root accepted a loss for its fork](removed-root-outvotes-later-disk.md)
+- [Going back to 0.3.0 left kept settings above the cap](going-back-leaves-kept-settings.md)

@@ -45,3 +45,7 @@
 - [A requeue in an outage billed the time in the queue](requeue-in-outage-bills-the-queue.md)
 - [A restored cluster with a silent root lost every notice of the hook](restored-cluster-loses-hooks.md)
 - [A job that shrank and was requeued paid for all its nodes](shrunk-then-requeued-pays-for-freed-nodes.md)
+- [A start notice after its requeue took the next job's energy](epilog-before-prolog-wipes-next-bill.md)
+- [A suspended job's maximum held back the job that preempted it](preempted-jobs-maximum-binds-urgent-job.md)
+- [With no database, a job that shrank paid for the freed nodes](shrunk-job-overpays-no-database.md)
+- [`slurm on` failed if Slurm named thousands of nodes that are not managed](unmanaged-nodes-stall-slurm-on.md)
