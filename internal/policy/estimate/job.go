@@ -40,6 +40,7 @@ type job struct {
 	motion       motion
 	room         room
 	stride       stride
+	waking       waking
 
 	turn, nextTurn turn // the last that its nodes agreed on, and the signs of another
 	lastRun        lastRun

@@ -18,12 +18,16 @@ const (
 	leastMove, stillDip = 0.02, 0.03
 	// It must do so for stillLaps, or for dippingLaps if it dips. It is restless once it has not for restlessLaps.
 	stillLaps, dippingLaps, restlessLaps = 1.1, 2.6, 6
+	// It still climbs if it has gained freshRise within a sample.
+	freshRise = 0.01
 	// It sinks for sinkLaps after a move down.
 	sinkLaps = 0.7
 	// A job's first search is over after searchLaps.
 	searchLaps = 3
 	// A job that does not wait may look paced while a raise lands, for up to pacedLaps.
 	pacedLaps = 0.45
+	// Noise leaves a job's draws under their highest by up to noisyDip times its scatter.
+	noisyDip = 2.2
 	// The scatter is a mean over about so many censuses.
 	quickScatterCensuses, slowScatterCensuses = 16, 6
 )
@@ -36,6 +40,7 @@ type motion struct {
 	busy    float32 // the mean of those draws, each weighed by itself
 	spare   float32 // the least that any node's bound is above its own
 	asked   float32 // how far the forecasts ask above them, on average
+	dip     float32 // how far the newest draws are under them, on average
 	scatter float32 // how far the nodes' draws stray, each by itself
 	chance  float32 // how far that, or the sensors' error, may move the mean
 	waited  bool    // a pinned node has once set a slow job's pace for long
@@ -43,6 +48,8 @@ type motion struct {
 	stood                float32    // the level when it last moved
 	fell                 bool       // that move was down
 	moved, dipped, still clock.Time // when it last did each; still is 0 once a leap has shown that to be chance
+	rung                 float32    // the level when it last fell, or rose by freshRise
+	climbed              clock.Time // when it last did the second
 	fed, unpaced         clock.Time // when it last had about what it asked for, and when no pinned node set its pace
 }
 
@@ -119,23 +126,23 @@ func (j *job) followMotion(now clock.Time, t datasheet.Timing) bool {
 		*m = motion{}
 		return false
 	}
-	m.busy, m.asked = squares/(tops+rounding), asked/nodes
+	m.busy, m.asked, m.dip = squares/(tops+rounding), asked/nodes, dips/nodes
 	m.draws.move(now, moved/nodes, t)
 	m.late.move(now, late/nodes, t)
 	if !isSlow(t) || j.census.gap < deepestWait && m.spare > -deepestWait/2 { // or their bounds have driven them apart
-		j.followScatter(nodes, dips/nodes)
+		j.followScatter(nodes)
 	}
-	m.chance = max(j.members[0].history.last.error, is(!j.together.hinted)*2*m.scatter) / sqrt(nodes)
-	m.followStillness(now, t, dips/nodes)
+	m.chance = max(j.members[0].history.last.error, is(j.mayBeNoisy())*2*m.scatter) / sqrt(nodes)
+	m.followStillness(now, t)
 	j.followHindrance(now, t)
 	return true
 }
 
-// followScatter takes how far the nodes are under their highest draws, on average. What they do together is no scatter.
-func (j *job) followScatter(nodes, dip float32) {
+// followScatter takes how many nodes may wait. What they do together is no scatter.
+func (j *job) followScatter(nodes float32) {
 	m, strayed := &j.motion, float32(0)
 	for _, n := range j.members {
-		strayed += is(n.mayWait()) * abs(n.footing.top.level-n.history.last.draw-dip)
+		strayed += is(n.mayWait()) * abs(n.footing.top.level-n.history.last.draw-m.dip)
 	}
 	strayed = min(strayed/max(nodes-1, 1), 2*m.scatter+fine) // nodes are far apart for a moment at each turn of their job
 	censuses := float32(quickScatterCensuses)
@@ -145,11 +152,14 @@ func (j *job) followScatter(nodes, dip float32) {
 	m.scatter += (strayed - m.scatter) / censuses
 }
 
-func (m *motion) followStillness(now clock.Time, t datasheet.Timing, dip float32) {
+func (m *motion) followStillness(now clock.Time, t datasheet.Timing) {
 	if abs(m.draws.level-m.stood) > leastMove+m.chance || m.moved == 0 {
 		m.stood, m.moved, m.fell = m.draws.level, now, m.draws.level < m.stood
 	}
-	if dip > stillDip+2*m.scatter {
+	if m.rung = min(m.rung, m.draws.level); m.draws.level > m.rung+freshRise {
+		m.rung, m.climbed = m.draws.level, now
+	}
+	if m.dip > stillDip+2*m.scatter {
 		m.dipped = now
 	}
 	if laps(now.Sub(max(m.moved, m.dipped)), t) > stillLaps || laps(now.Sub(m.moved), t) > dippingLaps {
@@ -175,6 +185,17 @@ func (j *job) followHindrance(now clock.Time, t datasheet.Timing) {
 // sinks reports whether the job's draws are falling though no node here lacks watts.
 func (m *motion) sinks(now clock.Time, t datasheet.Timing) bool {
 	return isSlow(t) && m.fell && laps(now.Sub(m.moved), t) < sinkLaps && m.spare > leastNews
+}
+
+// slides reports whether the job's draws have fallen together, though some node still has no watts to spare. Its enclaves
+// may be waiting for each other, and if each were cut to its readings, they would hold each other back further.
+func (j *job) slides() bool {
+	return !j.local && j.key != 0 && j.census.pinned > 0 && j.motion.dip > noisyDip*j.motion.scatter
+}
+
+// mayBeNoisy reports whether the job's scatter is taken for noise. That of a hinted job is taken for waits, unless slow sensors blur those of many nodes.
+func (j *job) mayBeNoisy() bool {
+	return !j.together.hinted || isSlow(j.members[0].timing) && j.nodes >= fewestOnPlateau
 }
 
 // isSliver reports whether these are a few slow nodes of what may be a larger job. They can tell little of it, and their room costs little.

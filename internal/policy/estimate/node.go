@@ -47,6 +47,7 @@ type Node struct {
 	waits   waits
 	height  height
 	footing footing
+	sleep   sleep
 	size    float32 // the fraction by which it draws more than its job's nodes do on average
 
 	late       float32 // by how many samples it reaches a dip after them
@@ -133,6 +134,7 @@ func (n *Node) read(now clock.Time, report *wire.Report) bool {
 	n.job.takeCensus(now, t)
 	if n.limits.lately.add(next.at, next.draw, 700*time.Millisecond); h.ofJob > 0 {
 		n.followFooting()
+		n.followWaking()
 		n.followLevel()
 		n.followHeight()
 		n.countWaits(now)
@@ -171,7 +173,7 @@ func (n *Node) beginJob(now clock.Time) {
 	h.hasJob = j.key != 0
 	h.restart(now)
 	n.limits.restart(now, h.idle)
-	n.footing.draws, n.inherited = lately{}, 0
+	n.footing.draws, n.sleep, n.inherited = lately{}, sleep{}, 0
 	n.due, n.want.climb, n.waits, n.size, n.height = now, 0, waits{}, 0, height{used: now}
 }
 
@@ -220,7 +222,7 @@ func (n *Node) publish(now clock.Time) bool {
 // Guessed reports whether the node's want rests on no reading.
 func (n *Node) Guessed() bool {
 	h := &n.history
-	return n.Want >= n.span.Max || n.sensed && n.Want > n.watts(max(n.limits.level.least, is(h.rhythm.dip.count > 0)*h.high)+step)
+	return n.Want >= n.span.Max || n.sensed && (n.Want > n.watts(max(n.limits.level.least, is(h.rhythm.dip.count > 0)*h.high)+step) || n.whileWaking(h.last.at) > 0)
 }
 
 // Shown returns the node's want without the part that only tries whether its demand has risen.

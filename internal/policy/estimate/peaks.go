@@ -67,7 +67,7 @@ func (n *Node) followPeaks(now clock.Time) {
 			j.republish(now)
 		}
 	}
-	if isSlow(n.timing) && p.isRefuted(&j.census) {
+	if isSlow(n.timing) && p.isRefuted(&j.census) || p.reach > 0 && j.followsForWaits(now) {
 		p.reach, j.recent[2][sumFollowed] = 0, 0
 		j.republish(now)
 	}
@@ -85,6 +85,11 @@ func (n *Node) followPeaks(now clock.Time) {
 // isRefuted reports whether a search's first raise has landed, and the draw has not followed it. A slow round is too long to wait for its end.
 func (p *peaks) isRefuted(c *census) bool {
 	return p.reach > 0 && !p.borneOut && c.bound > p.bound+2*peakStride && c.draw < p.draw+leastNews
+}
+
+// followsForWaits reports whether the job's draws follow its bounds because its nodes have held each other back, and not for any peaks.
+func (j *job) followsForWaits(now clock.Time) bool {
+	return j.stride.leaps || j.inLockstep() && j.stride.wasUsed(now)
 }
 
 // plainness returns how far, from 0 to 1, the node's newest readings reach its bound, or swing slowly enough for a forecast to follow them.
@@ -152,7 +157,8 @@ func (p *peaks) begin(long *sums, slow bool) {
 func (j *job) cutOffPeaks(now clock.Time) bool {
 	c, long, lost := &j.census, &j.recent[2], j.plateau.height-j.census.draw
 	follows := long[sumFollowed] > max(leastFollowed*long[sumPushed], cutCorrelation*sqrt(long[sumPushed]*long[sumFreeMoved]))
-	if !follows || long[sumFollowed] > mostDuty*long[sumPushed] || c.pinned > 0 || lost < leastGap || lost > 2*dipDepth {
+	cut := long[sumPushed] >= j.nodes*lost*lost/2 // its bounds have moved enough to explain that
+	if !follows || !cut || long[sumFollowed] > mostDuty*long[sumPushed] || c.pinned > 0 || lost < leastGap || lost > 2*dipDepth {
 		return false
 	}
 	reach := c.bound + lost/usualDuty

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A slow job keeps its first height for up to arrivalLaps, unless every node leaves ampleSpare unused.
-	arrivalLaps, ampleSpare = 1.5, 0.1
+	arrivalLaps, ampleSpare = 1.2, 0.04
 	// A noisy node's highest reading is about scatterPeak times its scatter above its mean.
 	scatterPeak = 3
 	// A node is light if it draws under lightShare of what its job's busy nodes do.
@@ -22,8 +22,9 @@ const (
 	deepestWait, longestWait = 0.08, 0.4
 	// A quick node has stepped down once it has stayed there for stepReadings.
 	stepReadings = 3
-	// Quick devices have their least room for quickRoom of each cycle. Between those times, a job that has risen within lastRise is not cut to its waits.
-	quickRoom, lastRise = 2 * time.Second, 10 * time.Second
+	// Quick devices have their least room for quickRoom of each cycle. That is under half, so it cannot by itself break the promise of reuse.
+	// Between those times, a job that has risen within lastRise is not cut to its waits.
+	quickRoom, lastRise = 1600 * time.Millisecond, 10 * time.Second
 	// Where a few nodes pay for all the room, slow devices have it in one cycle of scarceCycles. Beside quicker nodes, in one of mixedCycles.
 	scarceCycles, mixedCycles = 12, 2
 )
@@ -93,7 +94,9 @@ func (n *Node) withRoom(now clock.Time, want float32) float32 {
 	f.asked = want
 	top, least := n.workingDraw(), stridesOf(n.timing).least+is(n.job.isSliver())*fewSpare/n.job.nodes
 	fallen := r.draw < top-max(deepestWait, is(!isSlow(n.timing))*longestWait*top)-s.size && (n.history.hasJob || s.size == 0) || n.hasSteppedDown(now, top)
-	switch {
+	switch waking := n.whileWaking(now); {
+	case waking > 0:
+		return max(want, waking)
 	case !n.mayWait(), n.rests(now), n.job.enclave.NoRoom:
 		return want
 	case n.isLight():
@@ -110,7 +113,7 @@ func (n *Node) withRoom(now clock.Time, want float32) float32 {
 		return max(want, r.draw+least+s.size)
 	case m.open:
 		return max(want, top+least+s.size)
-	case !fallen && !isSlow(n.timing) && !n.job.peaks.found && n.job.seemsToWait(now):
+	case !fallen && !isSlow(n.timing) && !n.job.peaks.found && (n.job.seemsToWait(now) || n.job.slides()):
 		return max(want, top-r.error/2)
 	}
 	return want
@@ -131,6 +134,6 @@ func (n *Node) hasSteppedDown(now clock.Time, top float32) bool {
 func (n *Node) workingDraw() float32 {
 	sizes := stridesOf(n.timing)
 	sensor := max(n.limits.level.doubt-step/2, 0) + max(n.history.last.error-sizes.blur, 0)
-	noise := is(!n.job.together.hinted) * scatterPeak * max(n.job.motion.scatter-sizes.scatter, 0)
+	noise := is(n.job.mayBeNoisy()) * scatterPeak * max(n.job.motion.scatter-sizes.scatter, 0)
 	return n.footing.draws.highest() - sensor - noise
 }

@@ -37,25 +37,33 @@ var (
 const (
 	// A job rises if its draws gain leastRise in about a lap. On slow devices its try is up to roomPerRise times as much.
 	leastRise, roomPerRise = 0.007, 5
-	// A job has waited if leastLate of its rise came late. A slow one leaps without that if all its nodes are pinned after steepRise, or its try has lasted longTry laps.
-	leastLate, steepRise, longTry = 0.008, 0.12, 1.7
+	// A job has waited if leastLate of its rise came late, and on slow devices latePart of the whole besides.
+	leastLate, latePart = 0.008, 0.15
+	// A slow one leaps without that if all its nodes are pinned after steepRise, or its try has lasted longTry laps.
+	steepRise, longTry = 0.12, 1.7
 	// A demand that climbs by itself can follow a try. So a slow job's first leap is short, unless it has gained briskRise in about a lap.
 	// pressedRise will do while up to pressedPinned of its nodes are pinned, and its scatter is under pressedScatter.
 	briskRise, pressedRise, pressedPinned, pressedScatter = 0.07, 0.05, 0.7, 0.006
 	// A slow job's try ends once every node has looseTry to spare.
 	looseTry = 0.035
+	// Noise pins up to fewPinned of its nodes. With no more than that, and looseGap unused on average, a small rise earns no try.
+	fewPinned, looseGap = 0.1, 0.03
+	// When a raise lands, all of a waiting job's nodes read free for up to satedLaps. Those in one of its enclaves do for up to freeLaps before their draws rise.
+	satedLaps, freeLaps = 0.4, 0.6
 	// A job's nodes in one enclave may together have fewSpare more to spare, which matters only if they are few.
 	// A sliver has that much more room at all times, and a hinted job in its tries, since one node may hold back all the rest.
 	fewSpare = 0.15
 	// A job leaps again once it has used leapUsed of a leap, but not within leapGap laps. One that uses under leastUsed of a short one has leapt in vain.
 	leapUsed, leapGap, leastUsed = 0.8, 0.6, 2.0 / 3
+	// A whole job of a few slow nodes leaps if it is still held after heldLaps of a try, and has gained heldRise in about a lap.
+	heldLaps, heldRise = 0.9, 0.04
 	// A sliver of a slow job keeps its leap for sliverLaps, since the rest of the job may leap later.
 	sliverLaps = 3
 	// After a leap in vain, a slow job takes no short one for waryFor.
 	waryFor = 20 * time.Second
 	// A job's first readings rise because its first watts land, for startLaps.
 	startLaps = 1.3
-	// An enclave is crowded if its jobs have under crowdedBy nodes on average. The smallest then take no stride unless hinted, since their readings often rise by chance.
+	// An enclave is crowded if its jobs have under crowdedBy nodes on average. The smallest then take a stride only for a clear rise, unless hinted, since their readings often rise by chance.
 	crowdedBy = 6
 )
 
@@ -80,6 +88,9 @@ type stride struct {
 	shut, wary clock.Time // until then there is no try, and no short leap
 }
 
+// wasUsed reports whether the job has lately drawn a leap.
+func (s *stride) wasUsed(now clock.Time) bool { return s.used != 0 && now.Sub(s.used) < lastRise }
+
 // followStride takes in the job's newest motion.
 func (j *job) followStride(now clock.Time, t datasheet.Timing) {
 	s, m := &j.stride, &j.motion
@@ -98,10 +109,13 @@ func (j *job) followStride(now clock.Time, t datasheet.Timing) {
 
 // mayTry reports whether a rise of the job's draws is now a reason for more room.
 func (j *job) mayTry(now clock.Time, t datasheet.Timing) bool {
-	small := j.nodes < fewestOnPlateau && j.isCrowded() && !j.together.hinted
+	small := j.isSmall() && (!isSlow(t) || !j.local)
 	helped := j.age(now, t) < startLaps || j.motion.asked > stridesOf(t).bold && !j.together.hinted || j.stride.leaps
 	return !small && !helped && now >= j.stride.shut && !j.isRestless(now, t)
 }
+
+// isSmall reports whether the job is one of many in its enclave whose readings are too few to be trusted.
+func (j *job) isSmall() bool { return j.nodes < fewestOnPlateau && j.isCrowded() && !j.together.hinted }
 
 func (j *job) isCrowded() bool {
 	return len(j.enclave.jobs)*crowdedBy > j.enclave.size
@@ -110,12 +124,16 @@ func (j *job) isCrowded() bool {
 func (j *job) followTry(now clock.Time, t datasheet.Timing) {
 	s, m, sizes := &j.stride, &j.motion, stridesOf(t)
 	rise, spare, age := m.draws.rise()-max(m.chance-leastRise, 0), is(!j.isSliver())*m.spare-fewSpare/j.nodes, laps(now.Sub(s.began), t)
-	followed := max(rise, is(j.together.hinted)*(m.draws.level-s.from)) > sizes.followed // a job that is known to wait may take its time
 	s.brisk = s.size > 0 && (s.brisk || j.isBrisk(rise))
-	sure := isSlow(t) && (s.brisk || j.leapsInFull()) || s.used != 0 && now.Sub(s.used) < lastRise
 	switch landed := s.size > 0 && age > sizes.landing; {
-	case landed && followed && j.isTight(t, spare) && (sure || now >= s.wary) && j.needsLeap(t, age):
-		j.leap(now, t, sure)
+	case s.size > 0 && j.isHeldByOne(t, age) && now >= s.wary:
+		j.leap(now, t, true)
+	case j.isSated(now, t) && (j.nodes >= fewestOnPlateau || !isSlow(t)): // fewer slow nodes often read free at once
+		m.draws.forgetRise(now)
+		s.size = 0
+	case s.size == 0 && j.isLoose(t) && rise < sizes.followed: // its highest draws creep up with their noise
+	case landed && j.isTight(t, spare) && j.hasEarnedLeap(now, t, rise):
+		j.leap(now, t, j.isSure(now, t))
 	case landed && spare > looseTry && isSlow(t):
 		m.draws.forgetRise(now)
 		j.endStride(now, t)
@@ -129,6 +147,18 @@ func (j *job) followTry(now clock.Time, t datasheet.Timing) {
 		}
 		s.size = j.trySize(t, rise)
 	}
+}
+
+// hasEarnedLeap takes the rise of a job that has used up a try.
+func (j *job) hasEarnedLeap(now clock.Time, t datasheet.Timing, rise float32) bool {
+	s := &j.stride
+	followed := max(rise, is(j.together.hinted)*(j.motion.draws.level-s.from)) > stridesOf(t).followed // a job that is known to wait may take its time
+	return followed && j.isPressing(now, t) && (j.isSure(now, t) || now >= s.wary) && j.needsLeap(t, laps(now.Sub(s.began), t))
+}
+
+// isSure reports whether the job's next leap is a full one.
+func (j *job) isSure(now clock.Time, t datasheet.Timing) bool {
+	return isSlow(t) && (j.stride.brisk || j.leapsInFull()) || j.stride.wasUsed(now)
 }
 
 // creep returns how far a noisy job's highest draws rise each time that its room opens. The scatter of nodes that may be waiting is no noise.
@@ -149,20 +179,52 @@ func (j *job) isTight(t datasheet.Timing, spare float32) bool {
 	return spare < stridesOf(t).tight && !roomy && (!j.local || j.together.hinted || slices.ContainsFunc(j.members, (*Node).maySetPace))
 }
 
+// isPressing reports whether a slow job is now rising against its bounds. One that has reached its demand is tight for a moment too, as is one that the sharing has cut.
+func (j *job) isPressing(now clock.Time, t datasheet.Timing) bool {
+	pinned := j.census.pinned > fewPinned || j.isSliver()
+	return !isSlow(t) || !j.mayBeNoisy() || !j.isSmall() && pinned && now.Sub(j.motion.climbed) < t.Sample && j.motion.spare > -deepestWait/2
+}
+
+// isHeldByOne reports whether a few slow nodes are a whole job that has clearly risen, and one of them is still pinned after a try of some laps.
+// Their forecasts raise them by turns, so they would never look tight together.
+func (j *job) isHeldByOne(t datasheet.Timing, tried float32) bool {
+	few := isSlow(t) && j.local && j.nodes <= fewestOnPlateau
+	return few && tried > heldLaps && j.motion.draws.rise() > heldRise && slices.ContainsFunc(j.members, (*Node).maySetPace)
+}
+
+// isLoose reports whether a slow job has watts to spare, but for its noise.
+func (j *job) isLoose(t datasheet.Timing) bool {
+	return isSlow(t) && j.census.pinned < fewPinned && j.census.gap > looseGap
+}
+
+// isSated reports whether the job surely waits for no node: all are in this enclave, and none has lately been pinned.
+func (j *job) isSated(now clock.Time, t datasheet.Timing) bool {
+	return j.local && laps(now.Sub(j.census.held), t) > satedLaps
+}
+
+// isRefuted reports whether the job needs its leap no longer, whether or not all of it has landed.
+func (j *job) isRefuted(now clock.Time, t datasheet.Timing) bool {
+	free := laps(now.Sub(max(j.census.held, j.stride.began)), t) > freeLaps
+	return j.isSated(now, t) || isSlow(t) && free && j.motion.draws.level-j.stride.from < slowStrides.followed
+}
+
 // maySetPace reports whether the node may be its job's slowest, which is always pinned. Noise pins a slow node for one reading at a time.
 func (n *Node) maySetPace() bool {
 	return n.history.last.pinned && (n.history.before.pinned || !isSlow(n.timing))
 }
 
-// leapsInFull reports whether a slow job needs no short leap: it is known to wait, or the mean of its nodes here says little.
+// leapsInFull reports whether a slow job needs no short leap: it has been seen to wait, or the mean of its nodes here says little.
 func (j *job) leapsInFull() bool {
-	return j.together.hinted || j.motion.waited || j.isSliver() || j.key == 0
+	return !j.mayBeNoisy() || j.motion.waited || j.isSliver()
 }
 
 // trySize returns the try that a rise earns. On slow devices it lasts for as long as the job rises, so a slow drift gets less.
 func (j *job) trySize(t datasheet.Timing, rise float32) float32 {
 	if !isSlow(t) {
 		return quickStrides.tried
+	}
+	if j.isSmall() && rise < pressedRise { // such a try only starts the clock
+		return rounding
 	}
 	return min(float32(int(100*roomPerRise*rise))/100, slowStrides.tried) + is(j.together.hinted)*fewSpare/j.nodes
 }
@@ -177,8 +239,10 @@ func (j *job) tryLaps(t datasheet.Timing) float32 {
 
 // needsLeap reports whether the job's nodes wait, or are slow and have further to go than the forecasts would take them in time. Its try has lasted for some laps.
 func (j *job) needsLeap(t datasheet.Timing, tried float32) bool {
-	steep := j.motion.draws.level-j.stride.from > steepRise && j.census.pinned > mostlyPinned
-	return j.motion.late.rise() > leastLate || j.surelyWaits() || j.motion.waited || isSlow(t) && (steep || tried > longTry && j.key != 0) // unannounced jobs that start in turn keep a try going too
+	risen := j.motion.draws.level - j.stride.from
+	steep := risen > steepRise && j.census.pinned > mostlyPinned
+	waits := j.motion.late.rise() > leastLate+latePart*risen*is(isSlow(t)) || j.motion.waited || j.nodes < fewestOnPlateau && j.surelyWaits()
+	return waits || isSlow(t) && (steep || tried > longTry && j.key != 0) // unannounced jobs that start in turn keep a try going too
 }
 
 func (j *job) followLeap(now clock.Time, t datasheet.Timing) {
@@ -192,8 +256,8 @@ func (j *job) followLeap(now clock.Time, t datasheet.Timing) {
 		j.leap(now, t, true)
 	case j.isSliver() && age < sliverLaps:
 	case j.mayAwaitLongLeap(t) && age < 2*sizes.leapLaps:
-	case isSlow(t) && j.key != 0 && m.spare < sizes.tight && age < 2*sizes.leapLaps: // it has not landed everywhere
-	case age > sizes.leapLaps || laps(now.Sub(s.drawn), t) > sizes.unused:
+	case isSlow(t) && j.key != 0 && j.census.pinned > 0 && m.spare < sizes.tight && age < 2*sizes.leapLaps: // it has not landed everywhere
+	case age > sizes.leapLaps || laps(now.Sub(s.drawn), t) > sizes.unused || j.isRefuted(now, t):
 		if s.enough = m.draws.level; used*s.size >= leastUsed*min(s.size, sizes.shortLeap) {
 			s.used = now
 		} else if isSlow(t) {

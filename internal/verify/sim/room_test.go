@@ -226,6 +226,19 @@ func TestJobsThatDoNotWaitKeepNoRoomFromOthers(t *testing.T) {
 			return fmt.Sprintf("start: %dms, end: %dms, priority: high, spread: 0.1, power: [[0s, 1940], [4s, 1800]]", 667*job, min(667*(job+12), 55000))
 		})+quarter, "")
 	})
+	t.Run("unannounced and rising in stairs", func(t *testing.T) {
+		playSeeds(t, "device: bmc, cap: 276800", sideBySide(6, 16, func(job int) string {
+			return fmt.Sprintf("start: %ds, announce: false, spread: 0.03, skew: 2s, power: [[0s, 1400], [12s, 1650], [14s, 1900], [16s, 2150]]", 2*job)
+		})+quarter, "")
+	})
+	t.Run("on exact sensors", func(t *testing.T) {
+		playSeeds(t, "device: {sample: 100ms, window: 100ms}, cap: 307200", sideBySide(2, 48, func(int) string { return "power: 2600, noise: 0.02" })+quarter, "")
+	})
+	t.Run("hinted and noisy", func(t *testing.T) {
+		playSeeds(t, "device: bmc, cap: 262400", sideBySide(2, 48, func(job int) string {
+			return fmt.Sprintf("start: %ds, lockstep: true, power: 2000, noise: 0.06, spread: 0.1", 6*job)
+		})+quarter, "")
+	})
 	t.Run("taken over in a rise", func(t *testing.T) {
 		playSeeds(t, "device: bmc, cap: 224kW", `{id: a, nodes: "n[0001-0064]", power: [[0s, 1600], [24s, 2000]]}, `+half, `{at: 25s, do: kill, target: "manager:e001"}`)
 	})
@@ -235,6 +248,17 @@ func TestSmallHintedJobsGetTheirWattsInACrowdedEnclave(t *testing.T) {
 	playSeeds(t, "device: bmc, cap: 249600", sideBySide(32, 2, func(int) string {
 		return "lockstep: true, power: [[0s, 1300], [14s, 2400]], spread: 0.1, sync: 50ms, wait: 1200"
 	})+`{id: filler, nodes: "n[0065-0128]", power: 3100, priority: low}`, "")
+}
+
+func TestSmallUnhintedJobsGetTheirWattsInACrowdedEnclave(t *testing.T) {
+	playSeeds(t, "device: bmc, cap: 249600", sideBySide(16, 4, func(int) string {
+		return "power: [[0s, 1500], [14s, 2400]], spread: 0.03, sync: 200ms, wait: 1300"
+	})+`{id: filler, nodes: "n[0065-0128]", power: 3100, priority: low}`, "")
+}
+
+func TestAnUnannouncedSlowJobIsNotCutWhileItWaitsForItsOtherNodes(t *testing.T) {
+	playSeeds(t, "device: bmc, cap: 246kW", `{id: filler, nodes: "n[0065-0128]", power: 3100, priority: low},
+  {id: solver, nodes: "n[0001-0032]", power: 2800, start: 6s, noise: 0.01, spread: 0.02, sync: 50ms, wait: 1300, announce: false}`, "")
 }
 
 func TestAStartingJobIsNotCutWhileItWaitsForItsOtherEnclave(t *testing.T) {

@@ -1,0 +1,30 @@
+# Tries and leaps outlasted the evidence for them
+
+**Found by** independent tests of [room](room-for-jobs-that-do-not-wait.md), by a model, and then by a benchmark of drawn workloads.
+
+**How it showed.** Jobs that keep `reuse` with 0.4.0's estimator broke it with no fault, such as those of `unannounced-stairs-leap-in-full` and `exact-sensors-cannot-afford-room`.
+Of 600 drawn workloads, room mended 27 and broke 87. Turning its parts off in turn put 37 of those down to leaps, 22 to tries, 14 to the hold at a start, and 10 to the least room.
+
+**Cause and fix.** Nobody waits unless some node is pinned, which is to draw its whole setting. Room hardly used that.
+
+| Cause | Fix |
+|---|---|
+| A try or leap ran its time though no node was pinned | It ends at once if the job is all in the enclave. Otherwise a slow leap ends after 2.3 s with no pinned node and no rise |
+| A job that had just reached its demand, or that the sharing had cut, looked tight and leapt | A slow job must be pinned and still rising |
+| Hinted and unannounced jobs leapt in full on less evidence, and a hinted job's noise counted as a rise | On slow devices they are judged like other jobs, apart from hinted ones of under four nodes |
+| Quick devices had their least room for 2 s in 4, which is just the promise's 10 s in 20 | 1.6 s |
+| Between those times, the enclaves of a quick parallel job were each cut to their waits, and it slid to its floors | A job whose draws fall together is held while a node is pinned |
+| The search for hidden peaks took a leap's effects, or the end of a burst, for peaks | It stops for a leap, and a fall counts only if the bounds fell too |
+| A light job kept its first height for 5.6 s | 4.5 s, or until every node leaves 4% unused |
+| A parallel job of up to four slow nodes never looked tight, since its forecasts raise the nodes by turns | It leaps if it has clearly risen and a node stays pinned |
+
+| Also tried | Outcome |
+|---|---|
+| An account of each job's unused watts, with no leap after 3 s of them | By itself, 79 of 89 broken runs were left. Beside the fixes it mended 2 and starved a job across halls. Most waste comes after a leap has been decided |
+| No leap of any size for 20 s after one in vain | 88 of 89 left |
+| A leap only to the level at which the job last had watts to spare | 38 of 39 left |
+| No hold for a start that draws over 20% of its range, or that follows a short job | It broke 3 of 3 parallel starts |
+| Keeping a quick job's leap through deep falls | 0.3% less work lost, and one more run broke |
+| 5 to 20% more for the pinned node of a pair | Parallel pairs still broke 5 or 6 runs of 6, and pairs that climb broke 1 to 5 |
+
+**Test:** `TestJobsThatDoNotWaitKeepNoRoomFromOthers` and `TestSmallUnhintedJobsGetTheirWattsInACrowdedEnclave`.
