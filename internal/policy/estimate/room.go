@@ -22,9 +22,8 @@ const (
 	deepestWait, longestWait = 0.08, 0.4
 	// A quick node has stepped down once it has stayed there for stepReadings.
 	stepReadings = 3
-	// Quick devices have their least room for quickRoom of each cycle. That is under half, so it cannot by itself break the promise of reuse.
-	// Between those times, a job that has risen within lastRise is not cut to its waits.
-	quickRoom, lastRise = 1600 * time.Millisecond, 10 * time.Second
+	// Quick devices have their least room for quickRoom of each cycle. Between those times, a job that has risen within lastRise is not cut to its waits.
+	quickRoom, lastRise = 2 * time.Second, 10 * time.Second
 	// Where a few nodes pay for all the room, slow devices have it in one cycle of scarceCycles. Beside quicker nodes, in one of mixedCycles.
 	scarceCycles, mixedCycles = 12, 2
 )

@@ -63,7 +63,7 @@ const (
 	waryFor = 20 * time.Second
 	// A job's first readings rise because its first watts land, for startLaps.
 	startLaps = 1.3
-	// An enclave is crowded if its jobs have under crowdedBy nodes on average. The smallest then take a stride only for a clear rise, unless hinted, since their readings often rise by chance.
+	// An enclave is crowded if its jobs have under crowdedBy nodes on average. The smallest then take no stride unless hinted, since their readings often rise by chance.
 	crowdedBy = 6
 )
 
@@ -109,13 +109,10 @@ func (j *job) followStride(now clock.Time, t datasheet.Timing) {
 
 // mayTry reports whether a rise of the job's draws is now a reason for more room.
 func (j *job) mayTry(now clock.Time, t datasheet.Timing) bool {
-	small := j.isSmall() && (!isSlow(t) || !j.local)
+	small := j.nodes < fewestOnPlateau && j.isCrowded() && !j.together.hinted
 	helped := j.age(now, t) < startLaps || j.motion.asked > stridesOf(t).bold && !j.together.hinted || j.stride.leaps
 	return !small && !helped && now >= j.stride.shut && !j.isRestless(now, t)
 }
-
-// isSmall reports whether the job is one of many in its enclave whose readings are too few to be trusted.
-func (j *job) isSmall() bool { return j.nodes < fewestOnPlateau && j.isCrowded() && !j.together.hinted }
 
 func (j *job) isCrowded() bool {
 	return len(j.enclave.jobs)*crowdedBy > j.enclave.size
@@ -163,7 +160,7 @@ func (j *job) isSure(now clock.Time, t datasheet.Timing) bool {
 
 // creep returns how far a noisy job's highest draws rise each time that its room opens. The scatter of nodes that may be waiting is no noise.
 func (j *job) creep() float32 {
-	return is(j.key != 0 && !j.inLockstep() && !j.members[0].amongSlowNodes()) * j.motion.scatter / 2
+	return is(j.key != 0 && !j.inLockstep()) * j.motion.scatter / 2
 }
 
 // isBrisk reports whether a rise is more than a climbing demand explains. A climb that fits in its try pins no node, and one that does not pins all.
@@ -182,7 +179,7 @@ func (j *job) isTight(t datasheet.Timing, spare float32) bool {
 // isPressing reports whether a slow job is now rising against its bounds. One that has reached its demand is tight for a moment too, as is one that the sharing has cut.
 func (j *job) isPressing(now clock.Time, t datasheet.Timing) bool {
 	pinned := j.census.pinned > fewPinned || j.isSliver()
-	return !isSlow(t) || !j.mayBeNoisy() || !j.isSmall() && pinned && now.Sub(j.motion.climbed) < t.Sample && j.motion.spare > -deepestWait/2
+	return !isSlow(t) || !j.mayBeNoisy() || pinned && now.Sub(j.motion.climbed) < t.Sample && j.motion.spare > -deepestWait/2
 }
 
 // isHeldByOne reports whether a few slow nodes are a whole job that has clearly risen, and one of them is still pinned after a try of some laps.
@@ -222,9 +219,6 @@ func (j *job) leapsInFull() bool {
 func (j *job) trySize(t datasheet.Timing, rise float32) float32 {
 	if !isSlow(t) {
 		return quickStrides.tried
-	}
-	if j.isSmall() && rise < pressedRise { // such a try only starts the clock
-		return rounding
 	}
 	return min(float32(int(100*roomPerRise*rise))/100, slowStrides.tried) + is(j.together.hinted)*fewSpare/j.nodes
 }

@@ -12,10 +12,10 @@ Of 600 drawn workloads, room mended 27 and broke 87. Turning its parts off in tu
 | A try or leap ran its time though no node was pinned | It ends at once if the job is all in the enclave. Otherwise a slow leap ends after 2.3 s with no pinned node and no rise |
 | A job that had just reached its demand, or that the sharing had cut, looked tight and leapt | A slow job must be pinned and still rising |
 | Hinted and unannounced jobs leapt in full on less evidence, and a hinted job's noise counted as a rise | On slow devices they are judged like other jobs, apart from hinted ones of under four nodes |
-| Quick devices had their least room for 2 s in 4, which is just the promise's 10 s in 20 | 1.6 s |
-| Between those times, the enclaves of a quick parallel job were each cut to their waits, and it slid to its floors | A job whose draws fall together is held while a node is pinned |
+| Between its times of room, the enclaves of a quick parallel job were each cut to their waits, and it slid to its floors | A job whose draws fall together is held while a node is pinned |
 | The search for hidden peaks took a leap's effects, or the end of a burst, for peaks | It stops for a leap, and a fall counts only if the bounds fell too |
 | A light job kept its first height for 5.6 s | 4.5 s, or until every node leaves 4% unused |
+| Where watts are scarce, a noisy slow job's highest draws rose with each probe, and earned it tries (`margins-starve-a-small-job`) | As on quick devices, a rise must pass half the job's scatter |
 | A parallel job of up to four slow nodes never looked tight, since its forecasts raise the nodes by turns | It leaps if it has clearly risen and a node stays pinned |
 
 | Also tried | Outcome |
@@ -25,6 +25,7 @@ Of 600 drawn workloads, room mended 27 and broke 87. Turning its parts off in tu
 | A leap only to the level at which the job last had watts to spare | 38 of 39 left |
 | No hold for a start that draws over 20% of its range, or that follows a short job | It broke 3 of 3 parallel starts |
 | Keeping a quick job's leap through deep falls | 0.3% less work lost, and one more run broke |
+| Tries and that last leap for unhinted pairs in a crowded enclave (`unhinted-pairs-stay-slow`) | Some of 32 parallel pairs still broke `reuse` in 7 runs of 8, and pairs that climb now broke it in 3 |
 | 5 to 20% more for the pinned node of a pair | Parallel pairs still broke 5 or 6 runs of 6, and pairs that climb broke 1 to 5 |
 
 **Test:** `TestJobsThatDoNotWaitKeepNoRoomFromOthers` and `TestSmallUnhintedJobsGetTheirWattsInACrowdedEnclave`.
