@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients, by a model.
 
-**How it showed.** Hours were set later and then earlier. The limit began at its first hours, or a day late (`hours-moved-twice-skip-the-first-day`).
+**How it showed.** Hours were set later and then earlier. The limit began at its first hours, or a day late (`hours-moved-twice-skip-the-first-day`). A zone further west began it a day early (`western-zone-adds-a-day`).
 
 **Cause.** A limit's start followed its hours only backwards, and only while the two were equal. One move forwards parted them.
 
