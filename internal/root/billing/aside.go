@@ -28,7 +28,7 @@ type asideSum struct {
 func (b *Book) takeBack(r *Run) {
 	r.Aside = slices.DeleteFunc(r.Aside, func(a asideSum) bool {
 		p := a.Sum.Period
-		straddles := func(s Slice) bool { return s.Overlaps(p) && s.Period.common(p) != s.Period }
+		straddles := func(s Slice) bool { return s.Overlaps(p) && s.common(p) != s.Period }
 		if !slices.EqualFunc(r.stayed(p), a.On, Region.equals) || r.Undated.Overlaps(p) || slices.ContainsFunc(r.Slices, straddles) || b.mayBeAnothers(r, a) {
 			return false
 		}

@@ -59,7 +59,9 @@ func (c *Collector) doubtPeak(r *Run, count *Count) {
 		return
 	}
 	joins := func(s Slice) bool { return s.Millis > 0 && s.Overlaps(count.Period) }
-	count.Rough = count.Length() > 2*c.book.checkpointGap() || slices.ContainsFunc(r.Slices, joins) || lacksDraws(count.Peak, count.Joules, count.Period)
+	comesToo := func(other Count) bool { return other.Run == r.Serial && joins(Slice{other.Period, other.Measurement}) }
+	apart := slices.ContainsFunc(r.Slices, joins) || slices.ContainsFunc(c.entry.Counts, comesToo)
+	count.Rough = apart || count.Length() > 2*c.book.checkpointGap() || lacksDraws(count.Peak, count.Joules, count.Period)
 	if count.Rough {
 		c.extendSurvey(r, count.Period)
 	}

@@ -83,3 +83,15 @@ func TestAPeakThatNoAgentRemembersIsAtLeastTheMeanOfItsCount(t *testing.T) {
 		t.Errorf("the peak is %v", w.last(job).Peak)
 	}
 }
+
+func TestCountsOfOneEntryShareOnePeak(t *testing.T) {
+	w := newWorld(t)
+	w.edit = func(a *wire.Answer) { a.Draws[0] = 9000 * power.Watts(a.Nodes.Size()) }
+	job := w.place(Key{"7", noon - 2000}, power.Normal, ranges.Of(1, 2))
+	w.end(job, 0, Dated)
+	r := w.book.Find(job)
+	r.Owed = append(regions{{ranges.Of(1), r.Period}}.cutAt(noon-1000), Region{ranges.Of(2), r.Period})
+	if w.pass(5000); w.last(job).Peak != 18_000 {
+		t.Errorf("the peak is %v", w.last(job).Peak)
+	}
+}

@@ -166,3 +166,21 @@ func TestTheRunningFormatLeavesOutOnlyAReplicaThatStaysSilent(t *testing.T) {
 	expect(3*time.Second, 0)
 	expect(3*time.Second, 4)
 }
+
+func TestAnOlderReplicaIsNotSentTheEntryThatSwitches(t *testing.T) {
+	u := beginUpgrade(t, 1)
+	older := u.hosts[2]
+	u.upgrade(u.hosts[:2]...)
+	for leader, _ := u.roles(); leader == older; leader, _ = u.roles() {
+		older.restart()
+		u.settle()
+	}
+	u.run(time.Second)
+	leader, _ := u.roles()
+	before := leader.savedIndex()
+	u.written = 4
+	u.progress(time.Second)
+	if u.run(time.Second); older.savedIndex() > before {
+		u.failf("it has saved entries up to %d, and the old format ended at %d", older.savedIndex(), before)
+	}
+}

@@ -45,6 +45,7 @@ type leadership struct {
 // Propose implements Log.
 func (r *Replica) Propose(data []byte) {
 	if r.leading {
+		r.noteFormat(data) // raft sends an entry before it appends it
 		r.proposals = append(r.proposals, &raftpb.Entry{Data: append([]byte{entryProposal}, data...)})
 	}
 }
