@@ -75,7 +75,19 @@ func (s *State) frozen() bool {
 	return s.Recovering || s.Doubts.Has(DoubtsThatFreeze)
 }
 
+// headroom returns what may be leased under a limit. What is set aside for trials does not take the ranges that managers keep
+// for them, or no device could be tested. Managers give those watts to no other node.
 func (s *State) headroom(limit power.Watts, floors floorSums) power.Watts {
+	room := s.roomBeside(limit, floors)
+	if floors.untested > room && floors.overdrawn == 0 {
+		floors.aside = 0
+		return min(s.roomBeside(limit, floors), floors.untested)
+	}
+	return room
+}
+
+// roomBeside returns what a limit leaves beside the floors and all that is set aside.
+func (s *State) roomBeside(limit power.Watts, floors floorSums) power.Watts {
 	if s.frozen() {
 		return 0
 	}

@@ -56,7 +56,7 @@ func (n *Node) sums() floorSums {
 		sums.wasWatched = 1
 	}
 	if n.raiseIsPutOff() {
-		sums.putOff = sums.unmade
+		sums.putOff = min(sums.unmade, max(n.HungAt-n.Reserved, 0))
 	}
 	return sums.withOverdraw(n.Overdraw, n.Hardware).withTrial(n).watchedIf(n.watched())
 }

@@ -10,7 +10,8 @@ import (
 )
 
 // A hung node's setting stays in its enclave's lease, counted from the floor that its device has. A higher floor reserved on top of
-// that would take the same watts from other nodes twice. So the raise is put off until the node answers. It still counts against new limits.
+// that would take the same watts from other nodes twice. So the raise is put off until the node answers. It still counts against new limits,
+// and room is kept for the part of it that is above that setting.
 
 // Hang says that a node with a hold has fallen silent above its floor, or that this has ended.
 type Hang struct {
@@ -35,7 +36,7 @@ func (n *Node) holdCoversRaise() bool {
 
 // resumeRaises makes room for the raises that are put off while `node on` waits for them. Such a node may be powered only afterwards, so it cannot answer first.
 func (s *State) resumeRaises() {
-	for i := 0; i < len(s.Pending) && s.floors.putOff > 0; i++ {
+	for i := 0; i < len(s.Pending) && len(s.hung) > 0 && s.floors.unmade > 0; i++ {
 		if s.Pending[i].Kind != NodesOn {
 			continue
 		}

@@ -86,7 +86,7 @@ func (s *State) Spare() power.Watts {
 }
 
 // SpareOf returns what a base would leave above the floors.
-func (s *State) SpareOf(base power.Watts) power.Watts { return s.headroom(base, s.floors) }
+func (s *State) SpareOf(base power.Watts) power.Watts { return s.roomBeside(base, s.floors) }
 
 // Terms returns what the site must know of a hall, but for whether it has left.
 func (s *State) Terms() wire.HallTerms {

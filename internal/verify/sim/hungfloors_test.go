@@ -40,3 +40,15 @@ func TestARaiseThatIsPutOffLaterDoesNotHoldUpSwitchingOn(t *testing.T) {
 	}
 	s.untilEnforced(on)
 }
+
+func TestRoomIsKeptOnceForAHungNodesFloorAboveItsSetting(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.KeepSetting)
+	reconnect := s.isolate(s.node(1).self())
+	s.wait(longWait)
+	raise := s.save(floorOf("n1", lowest+1900))
+	s.wait(longWait)
+	s.demandNear("a neighbour's setting", s.node(3).limit(), lowest+700)
+	reconnect()
+	s.untilEnforced(raise)
+	s.finish()
+}

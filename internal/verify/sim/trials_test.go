@@ -185,3 +185,15 @@ func TestASiteKeepsTheReserveOfATrialInAHallThatIsCutOff(t *testing.T) {
 		t.Error(s.west.potentials())
 	}
 }
+
+func TestWhatIsSetAsideForATrialLeavesRoomForItsTest(t *testing.T) {
+	s, obey := newTrialScript(t)
+	s.save(state.Request{Kind: state.SetHardware, Nodes: "n1", Max: lowest + 1200})
+	lowering := s.save(capOf(500))
+	if s.wait(10 * time.Second); s.node(2).limit() != lowest || s.node(3).limit() != lowest {
+		t.Errorf("sound nodes have the reserve: %s", s.potentials())
+	}
+	obey()
+	s.setDemand(s.node(1), highest)
+	s.untilEnforced(lowering)
+}

@@ -12,4 +12,4 @@ Found by an independent test of holds, by a model.
 
 **Cost.** Format 5 logs when such nodes fall silent and return. A raise that is reserved before the silence is noticed, which takes about a second, still counts twice.
 
-**Still open.** The fix also puts off the part of a raise that the kept setting does not cover, which 0.4.0 reserves. A review by a model showed that with `hung-nodes-floor-is-not-reserved`.
+**Later.** The fix also put off [the part of a raise that the kept setting does not cover](../machines/hung-nodes-floor-is-not-reserved.md).
