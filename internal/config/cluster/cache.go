@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -70,5 +71,22 @@ func (f *cacheFile) write(value any) error {
 	if err = errors.Join(err, os.MkdirAll(filepath.Dir(f.path), 0o700)); err != nil {
 		return err
 	}
-	return renameio.WriteFile(f.path, data, ownerOnly, renameio.WithTempDir(filepath.Dir(f.path)))
+	err = renameio.WriteFile(f.path, data, ownerOnly, renameio.WithTempDir(filepath.Dir(f.path)))
+	if err != nil && f.overwrite(data) == nil {
+		return nil
+	}
+	return err
+}
+
+// overwrite needs no free space, since the old file's block has room. Spaces cover the rest of its text.
+func (f *cacheFile) overwrite(data []byte) error {
+	file, err := os.OpenFile(f.path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	size, err := file.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = file.WriteAt(append(data, strings.Repeat(" ", max(int(size)-len(data), 0))...), 0)
+	}
+	return errors.Join(err, file.Sync(), file.Close())
 }

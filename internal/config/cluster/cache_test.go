@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -203,4 +204,14 @@ func TestACacheThatCannotBeWrittenIsTriedAgain(t *testing.T) {
 			t.Errorf("it has %d", kept)
 		}
 	})
+}
+
+func TestACacheIsOverwrittenIfNoNewFileCanBeMade(t *testing.T) {
+	file, kept := &cacheFile{path: t.TempDir() + "/" + strings.Repeat("x", 255)}, 0 // no longer name is allowed
+	if err := os.WriteFile(file.path, []byte("12345"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := file.write(7); err != nil || !file.load(&kept) || kept != 7 {
+		t.Errorf("it has %d: %v", kept, err)
+	}
 }

@@ -210,12 +210,9 @@ func (s *server) authenticate(r *http.Request) (*caller, error) {
 		return nil, err
 	}
 	account, err := validAccount(seen.Accounts, hash, seen.TokenTime)
-	if len(seen.Accounts) == 0 && seen.Doubts.Has(state.DoubtKeys) {
-		err = problemf(api.CodeUnauthorized, "the cluster was created again, and has no token, since any earlier one may have been revoked. "+recoverAdvice)
-	}
-	vouched := s.hasRecoveryKey(r)
+	vouched := s.hasRecoveryKey(r) && !seen.LostEverything
 	if err == nil && !vouched && account.Fingerprint() == seen.OnTrust {
-		vouched, err = true, s.checkVouched(r.Context(), seen.OnTrust)
+		vouched, err = true, s.checkVouched(r.Context(), seen)
 	}
 	if err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ import (
 // samples. They use these paths, which are no part of the API, and a key that only roots have.
 const (
 	recordsPath = "/roots/records"
+	problemPath = "/roots/problem"
 	samplesPath = "/roots/samples"
 	keyHeader   = "Wattlease-Root-Key"
 
@@ -72,6 +73,7 @@ func (s *server) forRoots(answer func(number func(name string) uint64) ([]byte, 
 
 func (s *server) serveRoots(mux *http.ServeMux) {
 	mux.Handle("GET "+vouchedPath, s.forRoots(func(func(string) uint64) ([]byte, error) { return json.Marshal(s.root.VouchedAdmin()) }))
+	mux.Handle("GET "+problemPath, s.forRoots(func(func(string) uint64) ([]byte, error) { return []byte(s.root.Jobs().Problems()[0]), nil }))
 	mux.Handle("GET "+recordsPath, s.forRoots(func(number func(string) uint64) ([]byte, error) {
 		return s.root.Jobs().Feed(joblog.Cursor{Archive: number("archive"), Place: number("place")}), nil
 	}))
@@ -133,6 +135,7 @@ func (s *server) pause(d time.Duration) bool {
 func (s *server) copyRecords() {
 	followed := map[int]context.CancelCauseFunc{}
 	changed := s.followArchives(followed) // before anything asks whether the archive is whole
+	go s.watchInvited()
 	go func() {
 		for {
 			select {
@@ -174,6 +177,23 @@ func (s *server) addRecordsProblems(roots []api.Root, self int) {
 	problems[self] = problems[0]
 	for i, root := range roots {
 		roots[i].RecordsProblem = problems[root.ID]
+		if problem, invited := s.invitedProblems.Load(root.ID); invited {
+			roots[i].RecordsProblem = problem.(string)
+		}
+	}
+}
+
+// watchInvited has a leader ask invited roots for their problems, since nobody follows their archives. It runs until the root stops.
+func (s *server) watchInvited() {
+	for s.pause(samplesGap) {
+		status := s.root.Replicas()
+		for _, m := range status.Replicas {
+			if !status.Leading || m.Role != consensus.Invited || m.Phase == consensus.Missing {
+				s.invitedProblems.Delete(m.ID)
+			} else if problem, err := s.fetchFromRoot(m.ID, problemPath); err == nil {
+				s.invitedProblems.Store(m.ID, string(problem))
+			}
+		}
 	}
 }
 

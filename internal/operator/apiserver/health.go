@@ -59,7 +59,7 @@ func (s *server) health(status consensus.Status) api.Health {
 	health := api.Health{Root: status.ID, Ready: ready, Leading: status.Leading, Created: s.root.Created(), Copying: s.root.Jobs().Copying(), Roots: s.roots(status)}
 	// Operators go on to the next root's disk once this one is a follower.
 	if self := api.FindRoot(health.Roots, status.ID); health.Copying && ready {
-		self.Note = "it votes, but has yet to copy the records of jobs, so keep the other roots' disks"
+		self.Note = "it has yet to copy the records of jobs, so keep the other roots' disks"
 		if self.State == api.RootFollower {
 			self.State = api.RootRecovering
 		}

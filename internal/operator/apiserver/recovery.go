@@ -15,12 +15,12 @@ import (
 // This file decides who may act after a recovery, until the tokens are confirmed. The cluster file names one token, but
 // may be older than its revocation. So that token works only if most roots vouch for it, or for a caller who can
 // read the roots' keys. Such a caller could rewrite the log anyway, and so may also make a token without having one.
+// With no backup, such a caller must do that, since `confirm` would otherwise make the old token the only admin.
 
 const (
 	createTokenPath = "/v1/tokens/create"
 	vouchedPath     = "/roots/admin"
 
-	keyHolder     = "the recovery key" // in the history; no token can have that name
 	recoverAdvice = "To make a new one, run `wattlease token create NAME --role admin --recover` on a root's machine"
 )
 
@@ -41,7 +41,7 @@ func (s *server) hasRecoveryKey(r *http.Request) bool {
 }
 
 // checkVouched needs a majority, since any fewer may all have been cut off when the token was revoked.
-func (s *server) checkVouched(ctx context.Context, fingerprint uint64) error {
+func (s *server) checkVouched(ctx context.Context, seen *overview.Stamp) error {
 	ctx, cancel := context.WithTimeout(ctx, loopWait)
 	defer cancel()
 	roots := s.root.Roots().Addresses
@@ -49,7 +49,7 @@ func (s *server) checkVouched(ctx context.Context, fingerprint uint64) error {
 	for i, address := range roots {
 		if address != "" {
 			asked++
-			go func() { answers <- s.vouchedAdmin(ctx, i+1) == fingerprint }()
+			go func() { answers <- s.vouchedAdmin(ctx, i+1) == seen.OnTrust }()
 		}
 	}
 	vouching := 0
@@ -61,8 +61,11 @@ func (s *server) checkVouched(ctx context.Context, fingerprint uint64) error {
 			return nil
 		}
 	}
-	return problemf(api.CodeUnauthorized, "the roots were recovered, and only %d of %d can tell that this token was not revoked. "+
-		"Until `wattlease confirm` it works only with a cluster directory that has roots/tls.pem, as on a root's machine", vouching, asked)
+	advice := "Until `wattlease confirm` it works only with a cluster directory that has roots/tls.pem, as on a root's machine"
+	if seen.LostEverything {
+		advice = recoverAdvice
+	}
+	return problemf(api.CodeUnauthorized, "the roots were recovered, and only %d of %d can tell that this token was not revoked. %s", vouching, asked, advice)
 }
 
 // vouchedAdmin returns a root's VouchedAdmin, or 0 if it does not say.
@@ -88,7 +91,7 @@ func (s *server) authenticateByKey(r *http.Request) (*caller, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &caller{Account: state.Account{Name: keyHolder, Role: api.RoleAdmin}, seen: seen, tokenless: true}, checkRecovering(seen.Doubts)
+	return &caller{Account: state.Account{Name: state.KeyHolder, Role: api.RoleAdmin}, seen: seen, tokenless: true}, checkRecovering(seen.Doubts)
 }
 
 func checkRecovering(doubts state.Doubts) error {

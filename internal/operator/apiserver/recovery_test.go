@@ -71,9 +71,7 @@ func TestTheFilesTokenWorksAloneAfterARestoreOnlyIfMostRootsVouchForIt(t *testin
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {
 			clustertest.Virtual(t, func(t *testing.T) {
 				m, ctx := startMachines(t), t.Context()
-				var backup []byte
-				must(0, m.Server(1).Do(ctx, func(_ clock.Time, r *root.Root) { backup = r.State().Snapshot() }))
-				m.recover(backup, lost...)
+				m.recover(m.backUp(), lost...)
 				if _, err := m.Admin.SetCap(ctx, api.SetCap{CapW: 500_000}); (err == nil) != (len(lost) == 1) {
 					t.Errorf("with machines %v lost, the token alone got %v", lost, err)
 				}
@@ -108,4 +106,36 @@ func createAdmin(ctx context.Context, c *client.Client, name string) (string, er
 	token, hash := cluster.NewToken()
 	_, err := c.CreateToken(ctx, api.CreateToken{Name: name, Role: api.RoleAdmin, SHA256: hex.EncodeToString(hash[:])})
 	return token, err
+}
+
+func TestOneCopiedDirectoryDropsNoTokenWhicheverRootLeads(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		m := startMachines(t)
+		for copyLed, round := false, 0; !copyLed && round < 30; round++ {
+			id := round%3 + 1
+			m.recover(nil, id)
+			copyLed = m.Server(id).Replicas().Leading
+			must(m.Admin.ConfirmTokens(t.Context(), api.ConfirmTokens{}))
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestNewTokensFromCopiesAdmitNoTokenAlone(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		m := startMachines(t)
+		for _, config := range m.Roots {
+			config.NewTokens = true
+		}
+		m.recover(m.backUp(), 1, 2, 3)
+		if _, err := m.Admin.WhoAmI(t.Context()); err == nil {
+			t.Error("the token works alone")
+		}
+		must(m.withRootsKeys(m.AdminToken).ConfirmTokens(t.Context(), api.ConfirmTokens{}))
+	})
+}
+
+func (m machines) backUp() (backup []byte) {
+	must(0, m.Server(1).Do(m.t.Context(), func(_ clock.Time, r *root.Root) { backup = r.State().Snapshot() }))
+	return backup
 }

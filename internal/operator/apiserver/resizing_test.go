@@ -145,3 +145,31 @@ func TestAnAddressWithARehearsalCannotBeAdded(t *testing.T) {
 		r.want(1, r.AdminToken, "/v1/roots/add", `{"address":"`+file.Roots[0]+`"}`, http.StatusConflict, "another cluster's data")
 	})
 }
+
+func TestAgentsAreToldThatAnInvitedRootHasCaughtUp(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		r.StartNodes()
+		time.Sleep(20 * time.Second) // by now they seldom announce themselves
+		r.AddRoot()
+		r.StopRoot(4)
+		address := r.Roots[4].Cluster.Roots[3]
+		time.Sleep(3 * time.Second)
+		r.StartRoot(4)
+		if time.Sleep(5 * time.Second); !r.AgentsList(address) {
+			t.Error("they would take a restore on that root for a rehearsal")
+		}
+	})
+}
+
+func TestStatusNamesAnInvitedRootThatCannotWriteItsRecords(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		r.AddRoot()
+		r.StopRoot(4)
+		r.Roots[4].DataDir = t.TempDir()
+		must(0, os.Symlink(joblog.FileName, filepath.Join(r.Roots[4].DataDir, joblog.FileName))) // which nothing can open
+		r.StartRoot(4)
+		r.Await("the problem to show", func(s api.Status) bool { return len(s.Roots) == 4 && s.Roots[3].RecordsProblem != "" })
+	})
+}

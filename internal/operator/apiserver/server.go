@@ -52,8 +52,11 @@ type server struct {
 	unsaved    shared[unsavedRuns]
 	described  atomic.Pointer[[]api.Root] // by themselves, lately; nil unless this root leads
 
-	admission   admission
-	limiters    sync.Map      // limiterKey to *rate.Limiter
+	admission admission
+	limiters  sync.Map // limiterKey to *rate.Limiter
+
+	invitedProblems sync.Map // by id, why an invited root cannot write its records
+
 	lanes       sync.Map      // *access to *lane
 	raises      *limit.Budget // caps that lower nothing
 	turns       *limit.Turns

@@ -41,6 +41,7 @@ type Keeper struct {
 	follower follower
 	others   map[int]other
 	problem  string // why the last write failed
+	copying  failedCopy
 
 	writing sync.Mutex
 	logged  string // the last trouble, until records have been written again

@@ -237,7 +237,7 @@ func (k *Keeper) fetchRange(fetch Fetch, h head, theirs lack, after Cursor, goOn
 			after, more = b.Next, goOn(c, b.Next) && b.More
 			c.putAll(&b)
 		})
-		if err != nil {
+		if k.noteCopy(err); err != nil {
 			return err
 		}
 		if more {
@@ -245,6 +245,21 @@ func (k *Keeper) fetchRange(fetch Fetch, h head, theirs lack, after Cursor, goOn
 		}
 	}
 	return nil
+}
+
+// failedCopy is the last write of another root's records, if it failed. It counts only while it is recent:
+// no root copies from one with a problem, so two such would otherwise wait for each other.
+type failedCopy struct {
+	problem string
+	at      time.Time
+}
+
+func (k *Keeper) noteCopy(err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.copying = (failedCopy{}); err != nil && !errors.Is(err, errCopying) {
+		k.copying = failedCopy{err.Error(), time.Now()}
+	}
 }
 
 // amend changes the archive, unless its file has been replaced since it had that head.
@@ -311,6 +326,9 @@ func (k *Keeper) Problems() map[int]string {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	problems := map[int]string{0: k.problem}
+	if k.problem == "" && time.Since(k.copying.at) < pollGap {
+		problems[0] = k.copying.problem
+	}
 	for id, o := range k.others {
 		problems[id] = o.Problem
 	}

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"wattlease/internal/root/boltfile"
 )
@@ -42,4 +44,18 @@ func TestASecondDamagedFileDoesNotDeleteTheFirst(t *testing.T) {
 	if kept, _ := os.ReadFile(f.path + ".damaged.older"); string(kept) != "the records of a year" {
 		t.Errorf("it has kept %q", kept)
 	}
+}
+
+func TestACopyThatCannotBeWrittenIsAProblem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := &Keeper{}
+		k.file.closed = true
+		fetch := func(Cursor) ([]byte, error) { return encode(rawBatch{}), nil }
+		if k.fetchRange(fetch, head{}, lack{}, Cursor{}, nil) == nil || k.Problems()[0] == "" {
+			t.Error("no problem is named")
+		}
+		if time.Sleep(pollGap); k.Problems()[0] != "" {
+			t.Error("the problem outlasts the tries")
+		}
+	})
 }

@@ -50,11 +50,7 @@ func (s *Server) epochTime() time.Time {
 // must not bring back the cluster file's cap.
 func (s *Server) genesis() state.Genesis {
 	if s.mayCreate {
-		g := s.config.genesis(s.epochTime())
-		if g.Again && s.VouchedAdmin() == 0 { // the file's token may have been revoked, so `token create --recover` makes the first
-			g.Accounts = nil
-		}
-		return g
+		return s.config.genesis(s.epochTime())
 	}
 	if !s.root.State().Created() {
 		s.config.Log.Error("a creation or a restore was stopped half-way: empty every root's data directory, and do it again")

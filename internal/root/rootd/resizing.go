@@ -146,21 +146,22 @@ func (s *Server) showsLaterRoots(m wire.Message) bool {
 // It runs on the loop before each step of the replica, so even the first hello says so.
 func (s *Server) holdChanges() { s.replica.Hold(s.directory.telling.Load() || s.jobs.Copying()) }
 
-// tellOfNewRoots has a leader tell the agents of each new root. It runs until the root stops.
+// tellOfNewRoots has a leader tell the agents of each new root, and again once that has caught up. It runs until the root stops.
 func (s *Server) tellOfNewRoots() {
-	var told [wire.MaxRoots]string // the list that the agents are taken to have
+	var told wire.RootList // the list that the agents are taken to have
 	for s.pause(holdGap) {
-		status, addresses := s.Replicas(), s.Roots().Addresses
+		status, list := s.Replicas(), *s.Roots()
+		list.RootsVersion = wire.RootsVersion{} // most of its changes are no news to them
 		newcomer := slices.ContainsFunc(status.Replicas, func(m consensus.Member) bool { return m.Role < consensus.Voter })
 		switch {
 		case status.Phase() != consensus.Trusted:
-		case !newcomer && (!status.Leading || told == [wire.MaxRoots]string{}):
-			told = addresses
-		case status.Leading && told != addresses:
+		case !newcomer && (!status.Leading || told == wire.RootList{}):
+			told = list
+		case status.Leading && told != list:
 			s.directory.telling.Store(true)
 			s.askAgentsToLook()
 			s.directory.telling.Store(false)
-			told = addresses
+			told = list
 		}
 	}
 }

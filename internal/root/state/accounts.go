@@ -14,6 +14,9 @@ const (
 	gridRole      = "grid"      // changes only the named limits that it added
 )
 
+// KeyHolder is the actor who has the roots' keys, and no token. No token can have that name.
+const KeyHolder = "the recovery key"
+
 // maxAccounts bounds the list, which each change copies.
 const maxAccounts = 1000
 
@@ -61,9 +64,13 @@ func (s *State) roleOf(name string) string {
 
 func (s *State) isScheduler(name string) bool { return s.roleOf(name) == schedulerRole }
 
-func (s *State) planAddToken(a *Account) (func(), *Refusal) {
+func (s *State) planAddToken(a *Account, actor string) (func(), *Refusal) {
 	if a == nil {
 		return nil, refuse(Invalid, "the request has no account")
+	}
+	// A cluster that was created again has only its file's token, which may have been revoked. A new first token takes its place.
+	if actor == KeyHolder && s.LostEverything() && len(s.Accounts) == 1 && s.Accounts[0].InDoubt && s.Format() >= Format5 {
+		return func() { s.Accounts = []Account{*a} }, nil
 	}
 	if len(s.Accounts) >= maxAccounts {
 		return nil, refuse(Conflict, "a cluster has at most %d tokens; revoke one first", maxAccounts)

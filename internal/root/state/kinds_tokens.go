@@ -9,7 +9,7 @@ const (
 )
 
 var tokenKinds = kindTable{
-	AddToken:      {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planAddToken(r.Account) }},
+	AddToken:      {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planAddToken(r.Account, r.Actor) }},
 	RevokeToken:   {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planRevokeToken(r.Name, r.Actor) }},
 	ConfirmTokens: {plan: always((*State).confirmTokens)},
 }

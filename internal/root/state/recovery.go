@@ -21,6 +21,9 @@ type Gap struct {
 // CapUnnamed reports whether a recovery holds all nodes at their floors until an operator sets a cap.
 func (s *State) CapUnnamed() bool { return s.Cap == 0 && s.FormerCap != 0 }
 
+// LostEverything reports whether the last recovery began from the cluster file alone.
+func (s *State) LostEverything() bool { return len(s.Gaps) > 0 && s.Gaps[len(s.Gaps)-1].After == 0 }
+
 // Unheard reports whether the node's agent has yet to say what floor it has, as after a
 // recovery. No floor is published for it, so its device is left as it is.
 func (n *Node) Unheard() bool { return n.Published == 0 }
@@ -67,6 +70,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	s.Runs.RecoveredAt = request.At
 	if g.NewTokens {
 		s.Accounts, request.Reason = g.Accounts, "every earlier token was dropped"
+		s.setAccountsInDoubt(s.Format() >= Format5) // the file may be older than its token's revocation
 	}
 	s.remember(&request, Result{Revision: s.Revision})
 	s.distrustMachines(s.widestSetting())

@@ -90,7 +90,7 @@ func TestNewTokensTakeNoRevisionOfALostChange(t *testing.T) {
 	lowering := a.ask(Request{Kind: SetCap, Watts: 500_000}, "")
 	a = restoredFrom(t, Genesis{Epoch: 2, Backup: backup, NewTokens: true, Accounts: []Account{{Name: "admin", Role: AdminRole}}})
 	a.wantLost(lowering)
-	if len(a.Accounts) != 1 || a.Accounts[0].Name != "admin" || a.Accounts[0].InDoubt {
+	if len(a.Accounts) != 1 || a.Accounts[0].Name != "admin" || !a.Accounts[0].InDoubt || a.AccountsTrusting(a.Accounts[0].Hash)[0].InDoubt {
 		t.Errorf("the accounts are %+v", a.Accounts)
 	}
 }

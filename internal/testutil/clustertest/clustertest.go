@@ -50,6 +50,8 @@ type Cluster struct {
 	Log        *Log                  // of the roots
 	Demands    map[int]model.Demand  // by rack, if StartNodes is to give it another than the usual
 
+	AgentsList func(address string) bool // whether the last rack knows of a root that serves there
+
 	tb      testing.TB
 	servers map[int]*rootd.Server
 	convoy  convoy
@@ -187,6 +189,7 @@ func (c *Cluster) StartNodes() {
 	})
 	for first := 0; first < Nodes; first += rackSize {
 		devices, agents := hardware.Config{Dir: c.Devices, Clock: c.Host.Clock}, agentd.Config{Addr: anyPort, Directory: cluster.NewDirectory(c.Config.Roots), Network: c.Host.Network}
+		c.AgentsList = agents.Directory.Lists
 		demand := c.Demands[len(c.racks)+1]
 		if demand == nil {
 			demand = model.Steady([...]power.Watts{Max, Min}[2*first/Nodes])

@@ -9,7 +9,10 @@ The revoked token worked (`faults/access/safe-copy-revives-admin.sh`). After a r
 
 **Fix.** They now need a note that the token is valid. It holds its own inode and birth time, as a mark does, so no copy counts, however recent. A majority must have it, since fewer may have missed the revocation.
 Without that, the caller must also show a key that derives from `roots/tls.pem`. The CLI sends it whenever it can read that file, so the manual's commands are unchanged.
-A cluster that is created again with no note gets no token at all. `token create --recover` makes the first, by that key alone.
+In a cluster that is created again, that key does not help the old token. `token create --recover` makes a new one in its place, by the key alone.
+
+**What the first fix missed.** An independent test, by a model, found two faults. The first leader alone decided whether to drop the token, so one rebuilt machine could cost a valid one (`one-copied-directory-drops-admin`).
+And the token that `--new-tokens` makes was never in doubt (`new-tokens-revive-admin`).
 
 **Options that lost.**
 
@@ -19,6 +22,6 @@ A cluster that is created again with no note gets no token at all. `token create
 
 **Cost.** A program that has only the token cannot confirm a restore on rebuilt machines. Until `confirm`, each of its calls makes the leader ask the other roots.
 
-**Left.** A backup's tokens come back at `confirm`, which lists them, unless their revocations are repeated. A plain `--create` on copies [equals the first day](../recovery/rebuild-after-power-cut-raises-cap.md), and admits the first token.
+**Left.** A backup's tokens come back at `confirm`, which lists them, unless their revocations are repeated. So does the one that `--new-tokens` asks for. A plain `--create` on copies [equals the first day](../recovery/rebuild-after-power-cut-raises-cap.md), and admits the first token.
 
-**Tests.** `TestTheFilesTokenWorksAloneAfterARestoreOnlyIfMostRootsVouchForIt` and `TestAClusterThatIsCreatedAgainFromCopiesGetsANewFirstToken`.
+**Tests.** `apiserver/recovery_test.go`.

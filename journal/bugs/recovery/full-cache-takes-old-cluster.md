@@ -6,6 +6,6 @@
 
 **Cause.** The new epoch and roots were written to the cache once, or never.
 
-**Fix.** Every cache file is tried again each second until it is written. A process that stops before there is room still has the old value.
+**Fix.** Every cache file is tried again each second until it is written. That missed a disk that stays full (`lasting-full-cache-takes-old-cluster`), so a file that cannot be replaced is now overwritten in place.
 
-**Test.** `TestACacheThatCannotBeWrittenIsTriedAgain`.
+**Tests.** `TestACacheThatCannotBeWrittenIsTriedAgain` and `TestACacheIsOverwrittenIfNoNewFileCanBeMade`.

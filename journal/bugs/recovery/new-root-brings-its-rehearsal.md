@@ -10,6 +10,6 @@
 
 **Cost.** `root add` takes a second longer if the machine is silent.
 
-**What that missed.** A rehearsal that the leader could not reach in that second, or that started afterwards, still passed for a restore (`rehearsal-after-root-add`). The list now marks a root that has yet to catch up. Its address is asked, and shows no recovery.
+**What that missed.** A rehearsal that the leader could not reach in that second, or that started afterwards, still passed for a restore (`rehearsal-after-root-add`). The list now marks a root that has yet to catch up. Its address is asked, and shows no recovery. At first the agents were not told when that mark ended, and refused a true restore on new roots (`restore-on-added-roots-floors-nodes`, from another test).
 
-**Tests.** `TestAnAddressWithARehearsalCannotBeAdded` and `TestAnInvitedRootsMachineShowsNoRecovery`.
+**Tests.** `TestAnAddressWithARehearsalCannotBeAdded`, `TestAnInvitedRootsMachineShowsNoRecovery` and `TestAgentsAreToldThatAnInvitedRootHasCaughtUp`.
