@@ -2,6 +2,7 @@
 # The site's prolog takes 2 s before it calls the hook. A high job is requeued in that time, so its end is announced before its start. A normal job then has the node for 10 s.
 # Right (slurm.md: with slurmdbd, bills are corrected "to within 2 s for each start, end, requeue"): the second job pays for its run, and the first for nothing.
 # Wrong: the first has the node on record until the next list, and the second gets no energy. CONTROL=1 requeues it only after its prolog.
+[ "$INSIDE" ] || exec env INSIDE=1 unshare -n bash -c "ip link set lo up; ip addr add 10.0.0.1/32 dev lo; exec bash '$0'"
 # shellcheck source=/dev/null
 for lib in lib slurmlib dbdlib; do source "$(dirname "$0")/../lib/$lib.sh"; done
 up; accounted; accounts a b

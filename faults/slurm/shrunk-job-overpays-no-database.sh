@@ -2,6 +2,7 @@
 # At a site with no slurmdbd, a job of three nodes gives up two after 4 s, and ends 16 s later, all between two lists.
 # Right (slurm.md: "A job pays only for time in which it is known to have run"): it pays for at most 28 node-seconds and some slack, and any other time is a gap. CONTROL=1 sends a list just after the resize.
 # Wrong: it pays for all three nodes to its end, with no gap, though squeue lists it as having ended on one.
+[ "$INSIDE" ] || exec env INSIDE=1 unshare -n bash -c "ip link set lo up; ip addr add 10.0.0.1/32 dev lo; exec bash '$0'"
 # shellcheck source=/dev/null
 for lib in lib slurmlib; do source "$(dirname "$0")/../lib/$lib.sh"; done
 up; slurm; cd "$D" && reconcile || exit 2

@@ -46,7 +46,7 @@ func DateRuns(ctx context.Context, roots Roots, priorities Priorities, last Reco
 	if err = d.catchUp(ctx, parseBookmark(saved.Bookmark, asked.Unix())); err == nil {
 		return nil
 	}
-	if err := d.sendEnded(ctx, last.queue); err != nil {
+	if err := cmp.Or(d.sendEnded(ctx, last.queue), d.sendResizes(ctx, last)); err != nil {
 		return fmt.Errorf("no run was dated: %w", err)
 	}
 	if errors.Is(err, exec.ErrNotFound) || strings.Contains(err.Error(), "accounting storage is disabled") {

@@ -34,13 +34,17 @@ func readSwitches(ctx context.Context, queue []queuedJob, known map[string]*api.
 	_ = calls.Wait() // none returns an error
 }
 
-// readSwitch returns the zero time unless scontrol gives exactly one. It gives several for the number that an array's
-// tasks or a heterogeneous job's parts share, and for a job whose name or comment forges a line.
 func readSwitch(ctx context.Context, number string) time.Time {
+	return readDate(ctx, number, suspendTime)
+}
+
+// readDate returns the zero time unless scontrol gives exactly one. It gives several for the number that an array's
+// tasks or a heterogeneous job's parts share, and for a job whose name or comment forges a line.
+func readDate(ctx context.Context, number string, field *regexp.Regexp) time.Time {
 	dates := map[string]bool{}
 	var last string
 	err := command{args: []string{"scontrol", "show", "job", number}, variables: []string{"SLURM_TIME_FORMAT=%s"}}.read(ctx, func(line string) error {
-		if match := suspendTime.FindStringSubmatch(line); match != nil {
+		if match := field.FindStringSubmatch(line); match != nil {
 			dates[match[1]], last = true, match[1]
 		}
 		return nil

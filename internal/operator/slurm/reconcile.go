@@ -26,6 +26,7 @@ type Reconciled struct {
 	Warning string `json:"-"`                 // names the nodes that are not registered
 
 	listed       map[string]api.JobNotice // those that run, by id
+	known        map[string]*api.Job      // those that the roots had before
 	queue        []queuedJob
 	asked        time.Time // for the queue
 	unregistered string    // a hostlist
@@ -60,7 +61,7 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconci
 	list.AsOf = before.Revision
 	omitKnown(&list, known)
 	saved, err := sendList(ctx, roots, list, requeues)
-	done := Reconciled{Jobs: len(list.Jobs) - saved.Ignored, Ignored: saved.Ignored, Warning: saved.Note, listed: map[string]api.JobNotice{}, queue: queue, asked: asked}
+	done := Reconciled{Jobs: len(list.Jobs) - saved.Ignored, Ignored: saved.Ignored, Warning: saved.Note, listed: map[string]api.JobNotice{}, known: known, queue: queue, asked: asked}
 	done.unregistered = saved.Unregistered
 	for _, j := range list.Jobs {
 		done.listed[j.ID] = j

@@ -24,21 +24,30 @@ type asideSum struct {
 	On  regions
 }
 
-// takeBack follows a move of a run's end. It gives the run those sums that are still right.
-func (b *Book) takeBack(r *Run) {
-	r.Aside = slices.DeleteFunc(r.Aside, func(a asideSum) bool {
-		p := a.Sum.Period
-		straddles := func(s Slice) bool { return s.Overlaps(p) && s.common(p) != s.Period }
-		if !slices.EqualFunc(r.stayed(p), a.On, Region.equals) || r.Undated.Overlaps(p) || slices.ContainsFunc(r.Slices, straddles) || b.mayBeAnothers(r, a) {
-			return false
-		}
-		r.recount(p)
-		for _, region := range a.On {
-			r.Owed = r.Owed.without(region)
-		}
-		b.addSlice(r, a.Sum)
-		return true
-	})
+// returnAsideSums takes all of a job's runs, since dates may have cut one into several.
+func (b *Book) returnAsideSums(runs []*Run) {
+	for _, keeper := range runs {
+		keeper.Aside = slices.DeleteFunc(keeper.Aside, func(a asideSum) bool {
+			return slices.ContainsFunc(runs, func(r *Run) bool { return b.takeBack(r, a) })
+		})
+	}
+}
+
+// takeBack gives a run a sum, if all of that is now known to be its own.
+func (b *Book) takeBack(r *Run, a asideSum) (taken bool) {
+	p := a.Sum.Period
+	isDated := !r.EndGuessed && !r.Undated.Overlaps(p) && r.UnknownBefore <= p.From && slices.EqualFunc(r.stayed(p), a.On, Region.equals)
+	straddles := func(s Slice) bool { return s.Overlaps(p) && s.common(p) != s.Period }
+	if !isDated || slices.ContainsFunc(r.Slices, straddles) || b.mayBeAnothers(r, a) {
+		return false
+	}
+	r.recount(p)
+	for _, region := range a.On {
+		r.Owed = r.Owed.without(region)
+	}
+	b.addSlice(r, a.Sum)
+	b.note(r)
+	return true
 }
 
 func (r Region) equals(other Region) bool {

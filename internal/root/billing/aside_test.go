@@ -55,3 +55,16 @@ func TestASumThatWasSetAsideYieldsToARunThatIsDatedThere(t *testing.T) {
 	w.wantBill(guest, 15_000, 10_000, 0)
 	w.wantBill(job, 90_000, 70_000, 10_000)
 }
+
+func TestSumsThatWereSetAsideWaitUntilTheirTimeIsDated(t *testing.T) {
+	w := newWorld(t)
+	job := w.runThroughRestore()
+	w.end(job, 400, Unlisted)
+	w.entry(func() { w.book.SetUndated(w.book.Find(job), noon+10_000, noon+70_000) })
+	w.end(job, 400, Dated)
+	w.pass(4000)
+	w.wantBill(job, 15_000, 70_000, 60_000)
+	w.entry(func() { w.book.SetUndated(w.book.Find(job), 0, 0) })
+	w.pass(4000)
+	w.wantBill(job, 105_000, 70_000, 0)
+}

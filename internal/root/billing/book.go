@@ -326,8 +326,6 @@ func (b *Book) moveEnd(r *Run, at, date int64, guessed bool) {
 	}
 	if r.endAt(at); guessed {
 		r.seekWitnesses()
-	} else {
-		b.takeBack(r)
 	}
 	r.Ended, r.EndGuessed, r.Closed = date, guessed, b.Now
 	b.redated = append(b.redated, r.ID)
@@ -353,7 +351,7 @@ func (b *Book) SetUndated(r *Run, from, until int64) {
 		r.recount(undated)
 	}
 	b.disturbSuccessors(r)
-	r.Undated = undated
+	r.Undated, b.redated = undated, append(b.redated, r.ID)
 	b.disturbSuccessors(r)
 	r.Edits++
 	b.note(r)

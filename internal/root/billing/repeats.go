@@ -12,6 +12,7 @@ func (b *Book) followDates() {
 	for _, id := range slices.Compact(ids) {
 		rest := b.RunsOf(id)
 		b.shareKeptSums(rest)
+		b.returnAsideSums(rest)
 		for b.endGapsAtNextRun(rest); len(rest) > 0; {
 			owner := rest[0].Owner
 			b.markRepeatsOf(slices.DeleteFunc(slices.Clone(rest), func(r *Run) bool { return !r.Owner.MayBe(owner) }))
