@@ -36,21 +36,22 @@ Their lists again withhold every date of a job that has a guessed end. About 1% 
 Taking that time out of the node time was built and undone: `usage` then differed from the sum of the runs' lengths.
 So the checker has one new rule. Such a run must pay nothing after its true end and have a gap from there, and may have one since the list before.
 
-The seeds from 971000000 found [two wrong bills](../bugs/bills/copy-outlasts-its-run.md). These still fail, with `go test ./internal/verify/sim -run TestBillingSeeds -billing.first SEED -billing.count 1`:
+The seeds from 971000000 found [two wrong bills](../bugs/bills/copy-outlasts-its-run.md). Seven more failed:
 
-| Seeds | What happens |
+| Seeds | Result |
 |---|---|
-| 971007427, 971008334, 971009030 | A list starts a job anew after a restore, and another restore follows within 10 s. That run is in no record and no gap. Its only copy in a file has no length, and `gainsBy` refuses such a copy. Accepting it mends the first two seeds, but the roots' records then differ in the third, so that was not kept |
-| 971001510, 971006774, 971009046 | A job has a gap that the checker cannot explain. Its size fits an overlap with an earlier job whose end was never dated: 2 nodes for 4.26 s in the second seed, and 5 for 3.8 s in the third. In those two, the earlier job has the higher priority |
-| 971002315 | Every bill is a gap, and the checker demands some energy. The backup is from the first second, two restores keep no file, and all agents are killed twice |
-
-971004079 once failed like the first row, and 971006331 and 971009691 like the second. They pass now, and nothing shows that their causes are gone.
-
-Of the 10,000 seeds from there, 6534 were run, with all 3,332 that have restores.
+| 971007427, 971008334, 971009030 | [Fixed](../bugs/bills/run-between-restores-lost.md) |
+| 971001510, 971006774, 971009046 | [Fixed](../bugs/bills/undated-run-takes-successors-energy.md) |
+| 971002315 | It still fails the check that a seed bills some energy, which was left as it is. No bill is wrong: the backup is from the first second, two restores keep no file, and all agents are killed twice |
 
 ## The check of the promises
 
-After the fixes, the `books*` cases with seeds from 31002 to 31006 left two findings about bills. Neither was traced.
-
-- In `books`, seed 31004, a job has a peak of 22.8 kW for 24.3.
-- In `books-upgrade`, seed 31005, a job is said to have been throttled for 0.2 s, and was for at least 4.6.
+| Finding | Result |
+|---|---|
+| `J5-peak` in `books` 31004 and 64102, and `books-resize` 7330 | [Several causes were fixed](../bugs/bills/survey-ends-too-soon.md). The records do not show which it was |
+| `J8-time` in `books-upgrade` 31005 | Did not repeat. That job ended before the last root was upgraded, so 0.3.0 had measured all of it |
+| `J13-jobs` in `books-resize` 7330 | Did not repeat. [A cause that fits](../bugs/bills/job-count-depends-on-order.md) is fixed |
+| `J6` in `books-delay` 64101 | [Fixed](../bugs/bills/list-undoes-dates.md) |
+| `J11-twice` in `books-restore` 64102 | [Open](../bugs/bills/paged-search-repeats-runs.md): `paged-search-repeats-a-corrected-run` |
+| `P6` in `ops-resize` 7312 | By the code, both limits ended unmet, and the history now says `missed` in place of `replaced_by`. The check follows the manual of 0.4.0 |
+| `L7` in most cases | A change of a limit now keeps its `--of`, and the check follows the manual of 0.4.0. Not every such finding was looked at |

@@ -117,6 +117,19 @@ func (t *tallies) fill(r *wire.Report) {
 	if (r.Renew || t.stopping) && t.latelyHadJob() {
 		r.Counters = append(r.Counters, t.counterAt(int64(t.past.end())/counterStep*counterStep))
 	}
+	if t.stopping {
+		t.addCheckpoints(r)
+	}
+}
+
+// addCheckpoints gives a last report the counters at which open questions may begin. A manager that has just taken over has none of them.
+func (t *tallies) addCheckpoints(r *wire.Report) {
+	const gap, count = 2000, 3 // the leader's checkpoints are at multiples of that
+	newest := int64(t.past.end()) / gap * gap
+	for at := newest; at > newest-count*gap && float64(at) > t.past.start; at -= gap {
+		r.Counters = append(r.Counters, t.counterAt(at))
+	}
+	slices.SortFunc(r.Counters, func(a, b wire.Counter) int { return cmp.Compare(a.At, b.At) })
 }
 
 // lastSeconds divides the past at the leader's whole seconds. rest is what the node draws beyond its sensors.

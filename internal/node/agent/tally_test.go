@@ -152,7 +152,7 @@ func TestAnAgentThatStopsSendsItsCounter(t *testing.T) {
 	m.draw(1000, 1300)
 	b.tallies, b.tallies.dating.read = m.tallies, b.now
 	b.SendLastTallies()
-	if got := b.last().Counters; len(got) != 1 || got[0].At != leadersZero+2300 || got[0].Joules != 2300 {
+	if got := b.last().Counters; len(got) != 2 || got[0].At != leadersZero+2000 || got[1].At != leadersZero+2300 || got[1].Joules != 2300 {
 		t.Errorf("it sent %+v", got)
 	}
 }

@@ -4,6 +4,6 @@
 
 **Cause.** [The fix for jobs that end in the outage](clearing-bills-job-ended-in-outage.md) made it, as [the call has two meanings](one-call-two-meanings.md).
 
-**Left open.** That fix stays, since this bill shows its gap and the other charged too much with none. Both can be right only if clearing gets a word of its own.
+**Left open.** That fix stays, since this bill shows its gap and the other charged too much with none. Both can be right only if clearing gets a word of its own. The [measured energy is now kept](doubt-outlasts-agents-memory.md), and a date within the hour bills it.
 
 **Test.** `end-with-reason-wipes-shown-energy` fails.
