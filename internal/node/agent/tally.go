@@ -47,6 +47,7 @@ type tallies struct {
 type stint struct {
 	job, epoch  uint32
 	from, until float64 // as dating.elapsed
+	heard       float64 // by when its first grant had come; from is only the last reading before that
 	led         float64 // up to when a root surely led. Grants go on for a while without one, and then cannot show a job's end
 }
 
@@ -91,7 +92,7 @@ func (t *tallies) hear(now clock.Time, g *wire.Grant, lag time.Duration) {
 	} else if t.level, t.reached = 0, 0; unbroken && t.stints[i].epoch == epoch {
 		t.stints[i].led = t.stints[i].until // only a leader can have changed the job
 	}
-	t.stints = append(slices.Delete(t.stints, 0, max(len(t.stints)+1-maxStints, 0)), stint{g.Job, epoch, at, at, at})
+	t.stints = append(slices.Delete(t.stints, 0, max(len(t.stints)+1-maxStints, 0)), stint{g.Job, epoch, at, at, t.dating.elapsedAt(now) + millis(lag), at})
 }
 
 // fill gives a report the answers that are ready, and perhaps the node's counter.
@@ -190,7 +191,7 @@ func (t *tallies) tally(span wire.Span) wire.Tally {
 		case ended > from || tally.Vouched != 0: // the span may lie wholly in an outage, long after the job has left
 			tally.Kept, tally.Turned = 0, cmp.Or(tally.Turned, int64(began))
 			if named && stint.job == 0 {
-				tally.Left, tally.Freed = 1, cmp.Or(tally.Freed, int64(began))
+				tally.Left, tally.Freed = 1, cmp.Or(tally.Freed, int64(stint.heard+t.dating.offset()))
 			}
 		}
 	}

@@ -53,7 +53,7 @@ func (b *Book) gainsBy(i *Inheritance) bool {
 	case r.wasGuessedIn(i):
 		return r.Saved == nil || r.Saved.First() > i.First()
 	case i.Number != 0 && r == nil:
-		return b.mayReopen(i)
+		return b.mayReopen(i) || b.doubleOf(i) != nil
 	case i.Number != 0:
 		return b.fillsGap(r, &i.Record) || b.shortens(r, &i.Record)
 	case i.Epoch == 0 && r == nil: // if the book began with a restore, that has lost the job's start
@@ -117,6 +117,9 @@ func (b *Book) inherit(i *Inheritance) {
 	switch r := b.Find(i.Key); {
 	case r.wasGuessedIn(i):
 		b.adopt(r, *i)
+	case i.Number != 0 && r == nil && b.doubleOf(i) != nil:
+		double := b.doubleOf(i)
+		b.End(double, double.Started, Dated)
 	case i.Number != 0 && r == nil:
 		b.reopen(b.addLost(i.Label), i)
 	case i.Number != 0:

@@ -26,6 +26,18 @@ func (b *Book) mayReopen(kept *Inheritance) bool {
 	return b.Format5 && isRecent && kept.isPlain() && b.weight < usualWeight
 }
 
+// doubleOf returns a run that dates have added, all as a gap, mostly where a kept record of its job already is. The book lacks that record.
+func (b *Book) doubleOf(kept *Inheritance) *Run {
+	from := b.timeOf(kept.Started)
+	for _, r := range b.RunsOf(kept.ID) {
+		isAllGap := r.Ended != 0 && r.Revival == nil && r.Share == nil && r.UnknownBefore >= r.Until-DateSlack
+		if b.Format5 && isAllGap && 2*r.common(Period{from, from + kept.Lasted}).Length() > r.Length() {
+			return r
+		}
+	}
+	return nil
+}
+
 // reopen puts a kept record's run back into the book, as it was saved.
 func (b *Book) reopen(r *Run, kept *Inheritance) {
 	b.revive(r, kept)

@@ -183,3 +183,16 @@ func TestARunBeforeAReopenedRecordPaysWhereThatHasNot(t *testing.T) {
 	w.pass(2000)
 	w.wantBill(job, 3000+36_000, 24_000, 10_000)
 }
+
+func TestDatesAddNoSecondRunBesideAKeptRecordWithAGap(t *testing.T) {
+	w := newWorld(t)
+	backup := w.backUp()
+	w.pass(30_000)
+	w.restore(backup, 2)
+	job := w.place(Key{"7", noon + 10_000}, power.Normal, ranges.Of(1))
+	w.end(job, 10_000, Dated)
+	w.pass(1000)
+	w.collector.Yield(&Record{Label: Label{Key: Key{"7", noon + 11_000}}, Nodes: 1, Ended: noon + 20_000, Lasted: 9000, Number: 1<<32 + 1}, ranges.Of(1))
+	w.pass(1000)
+	w.wantBill(job, 0, 0, 0)
+}

@@ -10,6 +10,6 @@
 
 **Cost.** The nodes that the job kept share that gap.
 
-**The same mistake** made a job that still ran pay for the freed nodes until the next list: 131 kJ for 70 (`shrunk-job-pays-until-list-no-database`). The connector knows those jobs, and now dates their resizes from `scontrol`; see `TestWithNoAccountingScontrolDatesAResizeThatAListHasFound`. It leaves out a job that was ever suspended, since those dates would bill the suspension.
+**The same mistake** made a job that still ran pay for the freed nodes until the next list: 131 kJ for 70 (`shrunk-job-pays-until-list-no-database`, and the same tester's `shrunk-job-takes-next-bill-no-database`). The connector knows those jobs, and now dates their resizes from `scontrol`; see `TestWithNoAccountingScontrolDatesAResizeThatAListHasFound`. It leaves out a job that was ever suspended, since those dates would bill the suspension.
 
 **Test.** `TestAJobThatEndsOnFewerNodesHasAGapSinceItsLastList`; on real processes `shrunk-job-overpays-no-database`.
