@@ -210,5 +210,10 @@ func TestRaisingADailyLimitIsPreviewedAsAGain(t *testing.T) {
 		if p := parse[struct{ Preview api.Preview }](answer).Preview; p.DrawAfterW <= p.DrawBeforeW {
 			t.Errorf("the draw would go from %d W to %d W", p.DrawBeforeW, p.DrawAfterW)
 		}
+		r.want(leader, r.AdminToken, "/v1/limits/set", `{"name":"peak","ramp_w_per_min":10000}`, http.StatusOK, "")
+		answer = r.want(leader, r.AdminToken, "/v1/limits/set", `{"name":"peak","daily":"08:00-20:00","zone":"UTC","dry_run":true}`, http.StatusOK, "")
+		if p := parse[struct{ Preview api.Preview }](answer).Preview; p.DrawBeforeW-p.DrawAfterW < 100_000 {
+			t.Errorf("with longer hours and a ramp, the draw would go from %d W to %d W", p.DrawBeforeW, p.DrawAfterW)
+		}
 	})
 }

@@ -16,14 +16,14 @@ func (d *Detail) followList(m *model, list *state.Request) {
 	}
 	jobs := make([][]*state.Job, len(m.members)) // the oldest first
 	for _, line := range list.Running() {
-		old, j := running[line.Name], &state.Job{Name: line.Name, Title: line.Title, Priority: line.Priority, Range: list.Ranges[line.Name], Started: d.JobsRevision + 1}
+		old, j := running[line.Name], &state.Job{Name: line.Name, Title: line.Title, Priority: line.Priority, Range: list.Ranges[line.Name]}
 		if isNewer(old) {
 			continue
 		}
 		if old != nil && line.Owner.MayBe(old.Owner) {
 			j.KeepPins(old)
 		}
-		if old != nil && old.Priority == j.Priority && old.Range == j.Range {
+		if old != nil && old.Priority == j.Priority && old.Range == j.Range && !old.Preempts {
 			j = old
 		}
 		_ = hostlist.Each(line.Nodes, func(name []byte) { // the state has checked it
@@ -43,6 +43,6 @@ func (d *Detail) followList(m *model, list *state.Request) {
 		if next != nil && !n.has(next.Name) {
 			n.Want = n.limits.Max // as its manager will assume
 		}
-		n.job = next
+		n.nodeJobs = sharedBy(jobs[i])
 	}
 }

@@ -3,6 +3,7 @@ package overview
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"wattlease/internal/base/datasheet"
@@ -85,7 +86,7 @@ func (d *Detail) after(then *state.Machine, r *state.Request, names []string) *m
 	case state.StartJob:
 		job = d.startedJob(r)
 		if old := d.repeatedRun(r, names); old != nil { // managers see no new start, so only its priority and range can change
-			if old.Priority != job.Priority || old.Range != job.Range {
+			if job.At, job.Preempts = old.At, old.Preempts; old.Priority != job.Priority || old.Range != job.Range {
 				after.replaceJob(r.Name, job)
 			}
 			return after
@@ -95,11 +96,11 @@ func (d *Detail) after(then *state.Machine, r *state.Request, names []string) *m
 		after.replaceJob(r.Name, nil)
 	case state.SetJobPriority:
 		for _, part := range d.jobsCalled(r.Name) {
-			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: r.Priority, Range: part.Range, RangePinned: part.RangePinned, Started: part.Started})
+			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: r.Priority, Range: part.Range, RangePinned: part.RangePinned, At: part.At, Preempts: part.Preempts})
 		}
 	case state.SetJobRange:
 		for _, part := range d.jobsCalled(r.Name) {
-			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: part.Priority, Range: r.NewRange.Of(part.Range), RangePinned: true, Started: part.Started})
+			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: part.Priority, Range: r.NewRange.Of(part.Range), RangePinned: true, At: part.At, Preempts: part.Preempts})
 		}
 	case state.ReconcileJobs:
 		d.followList(after, r)
@@ -146,7 +147,7 @@ func (m *model) limitCircuits(schedule *state.Schedule) {
 
 // startedJob returns the job that a start would leave on its nodes.
 func (d *Detail) startedJob(r *state.Request) *state.Job {
-	j := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority, Range: r.Ranges[r.Name], Started: d.JobsRevision + 1}
+	j := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority, Range: r.Ranges[r.Name], At: math.MaxInt64, Preempts: true}
 	for _, old := range d.jobsCalled(r.Name) {
 		if old.Name == r.Name && r.Owner.MayBe(old.Owner) {
 			j.KeepPins(old)

@@ -75,9 +75,17 @@ func (s Stamp) whenFelt(r *state.Request) (then *state.Machine, at time.Time) {
 		return cmp.Or(with, power.Max) - cmp.Or(without, power.Max)
 	}
 	first := period.From
-	if i := slices.IndexFunc(moments, func(moment int64) bool { return gainAt(moment) < 0 }); i >= 0 {
+	gains := make([]power.Watts, len(moments))
+	for i, moment := range moments {
+		gains[i] = gainAt(moment)
+	}
+	loses := func(gain power.Watts) bool { return gain < -power.Watts(old.Ramp/30) } // more than the first seconds of the old limit's rise
+	if !slices.ContainsFunc(gains, loses) {
+		loses = func(gain power.Watts) bool { return gain < 0 }
+	}
+	if i := slices.IndexFunc(gains, loses); i >= 0 {
 		first = moments[i]
-	} else if i := slices.IndexFunc(moments, func(moment int64) bool { return gainAt(moment) > 0 }); i >= 0 {
+	} else if i := slices.IndexFunc(gains, func(gain power.Watts) bool { return gain > 0 }); i >= 0 {
 		first = moments[i]
 	}
 	if first > now {
@@ -99,7 +107,7 @@ func (s Stamp) laterEdges(l *state.NamedLimit, now int64) (moments []int64) {
 	addWeek := func(after int64) {
 		for range 8 {
 			if p, found := l.Next(after); found {
-				moments, after = append(moments, max(p.From, after), p.Until), p.Until
+				moments, after = append(moments, max(p.From, after), min(p.Until+s.riseTime(l), calendar.Last), p.Until), p.Until
 			}
 		}
 	}
@@ -110,6 +118,14 @@ func (s Stamp) laterEdges(l *state.NamedLimit, now int64) (moments []int64) {
 		}
 	}
 	return moments
+}
+
+// riseTime returns the seconds that a limit's ramp takes to rise to the cap.
+func (s Stamp) riseTime(l *state.NamedLimit) int64 {
+	if l.Ramp == 0 {
+		return 0
+	}
+	return 60 * int64(max(s.Cap-l.Watts, 0)) / int64(l.Ramp)
 }
 
 // liftsWithin returns, in order, when each limit has first ended in a period, and its ramp has risen as far as it will in that period.
@@ -123,7 +139,7 @@ func (s Stamp) liftsWithin(period calendar.Period) (moments []int64) {
 			continue
 		}
 		if l.Ramp != 0 {
-			end = min(end+60*int64(max(s.Cap-l.Watts, 0))/int64(l.Ramp), period.Until-1, calendar.Last)
+			end = min(end+s.riseTime(&l), period.Until-1, calendar.Last)
 		}
 		moments = append(moments, max(end, period.From))
 	}

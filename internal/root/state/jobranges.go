@@ -39,7 +39,13 @@ func CommonRange(foremost *Job, sharing []*Job) (all power.JobRange) {
 
 // givesWayTo reports whether a job's range does not count, as its node's foremost job has most likely preempted it. No notice tells of a suspension.
 func (j *Job) givesWayTo(foremost *Job) bool {
-	return foremost != nil && foremost.Priority != j.Priority && foremost.Started > j.Started && !j.RangePinned
+	return foremost != nil && foremost.Preempts && foremost.Priority != j.Priority && foremost.At >= j.At && !j.RangePinned
+}
+
+// meetsRange reports whether a starting job has a node on which another job has a range.
+func (j *Job) meetsRange() bool {
+	hasRange := func(other *Job) bool { return other.Name != j.Name && other.Range != power.JobRange{} }
+	return slices.ContainsFunc(j.named, func(n *Node) bool { return n.countJobs(hasRange) > 0 })
 }
 
 // comingRanges has the ranges that one request gives to jobs, by their names.

@@ -34,7 +34,8 @@ type Job struct {
 	RanBefore int64 `cbor:",omitempty"` // for how many milliseconds it had run when this run began, as its scheduler counts
 
 	Range       power.JobRange `cbor:",omitzero"`
-	RangePinned bool           `cbor:",omitempty"` // an operator chose Range, so no notice changes it
+	RangePinned bool           `cbor:",omitempty"`            // an operator chose Range, so no notice changes it
+	Preempts    bool           `cbor:",omitempty" format:"5"` // it started beside a job with a range, and no list has yet said if that one still runs
 
 	nameSum   uint32
 	named     []*Node // it may have lost up to half of them since
@@ -174,9 +175,11 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 		case len(places) == 0:
 			s.endJob(j.Name)
 		case j.continues(old):
+			j.Preempts = old.Preempts
 			s.amendJob(old, j)
 			j.Started = s.Revision // so that it wins over an older list
 		default:
+			j.Preempts = s.Format() >= Format5 && j.meetsRange()
 			s.startJob(j, s.Revision)
 		}
 	}, refusal

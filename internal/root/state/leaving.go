@@ -44,6 +44,8 @@ func (s *State) partingCap() power.Watts {
 		return max(base, s.LowestCap())
 	case s.Bound() && s.Tie.Base.Watts == 0 || s.Recovering && s.Tie.Joining || s.CapUnnamed(): // the reserves may be a recovery's guesses
 		return max(base, s.floors.lasting())
+	case s.LevelsWithinBase():
+		return base
 	default:
 		return max(base, s.floors.needed)
 	}

@@ -194,7 +194,7 @@ func (n *Node) countJobs(wanted func(*Job) bool) (count int) {
 
 // hasNewsOf reports whether a listed job differs from the running one that it continues.
 func (j *Job) hasNewsOf(old *Job) bool {
-	return j.Owner != old.Owner || j.Title != old.Title || j.Priority != old.Priority || j.Range != old.Range
+	return j.Owner != old.Owner || j.Title != old.Title || j.Priority != old.Priority || j.Range != old.Range || j.Preempts != old.Preempts
 }
 
 // startedSince returns the names of the jobs that have been started after a revision.

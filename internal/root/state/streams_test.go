@@ -99,3 +99,17 @@ func TestAPreemptedJobsRangeGivesWayUnlessAnOperatorSetIt(t *testing.T) {
 		t.Errorf("after an operator's change, the range is %+v", got)
 	}
 }
+
+func TestARangeHoldsAgainOnceAListShowsThatBothJobsRun(t *testing.T) {
+	a := newAsked(t)
+	ranges := map[string]power.JobRange{"low": {Max: 150}}
+	urgent := Request{Kind: StartJob, Name: "urgent", Nodes: "n001", Priority: power.High}
+	a.ask(Request{Kind: StartJob, Name: "low", Nodes: "n001", Priority: power.Low, Ranges: ranges}, "")
+	a.ask(urgent, "")
+	list := Request{Kind: ReconcileJobs, Ranges: ranges, Jobs: []ListedJob{{Name: "low", Nodes: "n001", Priority: power.Low}, {Name: "urgent", Nodes: "n001", Priority: power.High}}}
+	for _, r := range []Request{list, urgent} {
+		if a.ask(r, ""); a.Node("n001").JobRange().Max != 150 {
+			t.Errorf("after %s the range is %+v", r.Kind, a.Node("n001").JobRange())
+		}
+	}
+}

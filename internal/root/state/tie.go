@@ -99,6 +99,9 @@ func (s *State) Terms() wire.HallTerms {
 			}
 		}
 	}
+	if s.LevelsWithinBase() {
+		f.needed = t.LastBase()
+	}
 
 	// The site keeps the last word for good, so an overdraw or a guessed floor would never end there.
 	if t.Parted {
@@ -106,9 +109,6 @@ func (s *State) Terms() wire.HallTerms {
 		if f.needed > max(t.LastBase(), f.lasting()) {
 			f.watched = max(f.watched, 1)
 		}
-	}
-	if s.LevelsWithinBase() {
-		f.needed = t.Base.Watts
 	}
 	terms := wire.HallTerms{
 		Base: t.Base, Settled: t.Settled, Linger: t.Linger, Declared: t.Declared, KnowsBase: t.Awaited.Watts != 0,
@@ -127,10 +127,12 @@ func (s *State) Terms() wire.HallTerms {
 
 // LevelsWithinBase reports whether a hall's old and new floors pass its base only together. They never are together: see baseHasRoom.
 func (s *State) LevelsWithinBase() bool {
-	if s.Format() < Format5 || !s.Bound() || s.Tie.Parted {
+	if s.Format() < Format5 || s.Tie == nil {
 		return false
 	}
-	return s.floors.needed > s.Tie.Base.Watts && s.floors.staged() <= s.Tie.Base.Watts
+	base := s.Tie.LastBase()
+	raisesWait := s.Bound() && !s.Tie.Parted && s.Tie.Base.Watts == base || s.Tie.Parted && s.Cap <= base
+	return raisesWait && s.floors.needed > base && s.floors.staged() <= base
 }
 
 // AwaitsFit reports whether something waits for the leader's word that the leases fit the base and the loan.

@@ -84,4 +84,8 @@ func TestASiteCountsNoMoreThanTheBaseOfAHallThatLevelsItsFloors(t *testing.T) {
 	s.east.ask(floorOf("n[1-4]", lowest+200))
 	s.wait(3 * time.Second)
 	s.enforce(state.Request{Kind: state.SetCap, Watts: 2 * hallBase})
+	s.east.ask(state.Request{Kind: state.LeaveSite})
+	if s.wait(longWait); !s.east.log.state.Bound() || s.east.log.state.Tie.Leaving {
+		t.Errorf("it leaves with a cap of %v", s.east.log.state.Cap)
+	}
 }

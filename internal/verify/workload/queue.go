@@ -22,6 +22,8 @@ const (
 	oddShare = 0.01
 	// A reading is one if it is oddFactor times as high as all but that share. A few GPU nodes can draw ten times what the others do.
 	oddFactor = 20
+	// lowShare is the part whose readings may be too low. Slurm gives only one node's energy for a job that runs no step.
+	lowShare = 0.1
 )
 
 // Queue is jobs as they were submitted, for a model that schedules them anew. Its times are seconds since the log began.
@@ -124,7 +126,7 @@ func (q *Queue) setDemands(jobs []logJob, o QueueOptions) {
 	}
 	q.Busy, q.Idle = power.Watts(math.Round(energy/nodeSeconds)), o.Idle
 	if q.Idle == 0 {
-		q.Idle = min(q.Busy*usualNode.Idle/usualBusy, power.Watts(lowestBut(byWatts, oddShare*nodeSeconds)))
+		q.Idle = min(q.Busy*usualNode.Idle/usualBusy, power.Watts(lowestBut(byWatts, lowShare*nodeSeconds)))
 		q.note("an idle node is guessed to draw %v (--idle sets that)", q.Idle)
 	}
 	q.Floor = q.Idle

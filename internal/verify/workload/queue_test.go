@@ -62,3 +62,13 @@ func TestOneStrayJobChangesNeitherThePeriodNorThePower(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewJobsWithOneNodesEnergyDoNotSetTheIdleDraw(t *testing.T) {
+	log := "job,start,end,nodes,avg_node_power\n"
+	for i := range 40 {
+		log += fmt.Sprintf("%d,%d,%d,10,%d\n", i, 1_700_000_000+i*500, 1_700_000_500+i*500, min(300+i*3000, 3000))
+	}
+	if q := mustQueue(t, log); q.Idle < 1000 {
+		t.Errorf("an idle node draws %v", q.Idle)
+	}
+}

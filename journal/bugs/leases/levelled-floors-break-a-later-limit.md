@@ -9,3 +9,5 @@
 **Fix.** They also wait while the tightest limit to come, of the machine or a circuit, fits only after the others have fallen. A hall whose floors fit its base before and after tells its site of no more than that base.
 
 **Test.** `TestLevelledFloorsWaitIfALaterLimitHasNoRoomForOldAndNew` and `TestASiteCountsNoMoreThanTheBaseOfAHallThatLevelsItsFloors`.
+
+**What the fix broke.** Such a hall left its site with a cap of old and new floors together, while the site now kept only its base: 221 kW under 210 (`levelling-hall-leaves-above-its-base`, found by an independent test of the fix, by a model). The parting cap and the last word now use the same rule. So `site leave` is refused until those floors have fallen, or the base is raised. Letting it leave at its base failed the simulator's check that a saved cap fits the floors.

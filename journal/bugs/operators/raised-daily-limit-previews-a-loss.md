@@ -9,3 +9,5 @@
 **Fix.** A time at which neither the old nor the new limit holds counts as no change.
 
 **Test.** `TestRaisingADailyLimitIsPreviewedAsAGain`.
+
+The same ends hid a real loss. Longer hours of a ramped limit were previewed one second into the old rise, where nobody loses (`longer-ramped-hours-preview-says-nobody`). A preview now looks at the end of that rise too, and prefers it.
