@@ -21,6 +21,8 @@ A cap with no room for that range is not called enforced meanwhile (seeds 1420, 
 
 0.4.0 keeps no trials, so it calls such a cap enforced whether or not the device was mended.
 
+**Attempt.** We let a reading at the floor end a trial. All 96 seeds then passed, and so did `removed-busy-machine-stays-on-trial`. But stuck devices were trusted again, and `idle-spell-pardons-stuck-devices`, `removal-ends-a-trial` and `lowering-takes-a-trials-reserve` failed. It was dropped.
+
 | Considered, and not built | Why not |
 |---|---|
 | End a trial after 10 s | It passes the two seeds only by passing the cap for any longer idle spell |

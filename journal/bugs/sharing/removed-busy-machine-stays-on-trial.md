@@ -6,7 +6,7 @@
 
 **Cause.** A removed machine stays at its floor, which is its lowest setting. With no throttle flag, it reads the same there as a stuck device whose job idles.
 
-**Why no reading can end it.** `removal-ends-a-trial` gives just those readings, and passes the cap if the range is freed. Only a setting above the floor tells the two apart.
+**Why no reading can end it.** `removal-ends-a-trial` gives just those readings, and passes the cap if the range is freed. Only a setting above the floor tells the two apart. [An attempt](../enforced/trial-strands-watts.md) to count readings at the floor passed this script and failed that one.
 
 | Considered, and not built | Why not |
 |---|---|
