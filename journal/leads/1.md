@@ -2,7 +2,7 @@
 
 | Suspicion | Outcome |
 |---|---|
-| A saved change is lost if most roots are rolled back while all who knew of it are down, or if a root is resumed from its memory | Only read. The manual excludes both, and nothing is left that could show the change. One form is now caught: [a manager's cache shows a lost change of the roots](../bugs/recovery/rolled-back-roots-blame-manager.md) |
+| A saved change is lost if most roots are rolled back while all who knew of it are down, or if a root is resumed from its memory | [Open](../bugs/recovery/cut-off-process-follows-a-copy.md) in one form, `rollback-with-no-caches-raises-cap`; the others were only read. The manual excludes both, and nothing is left that could show the change. One form is now caught: [a manager's cache shows a lost change of the roots](../bugs/recovery/rolled-back-roots-blame-manager.md) |
 | A snapshot lets a lagging source of records pass for current | [Fixed](../bugs/bills/snapshot-during-a-copy.md) |
 | A root cannot catch up from a snapshot of over 256 MiB | Only read. [A message may now have 2 GiB](../bugs/recovery/full-state-cannot-be-restored.md) |
 | A restore loses the history since the backup, and after a crash 30 s of draw | Not tried. The history is in the log that a restore replaces, and the manual names the 30 s |

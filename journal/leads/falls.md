@@ -21,8 +21,8 @@ These had no script at 0.4.0. "Read" means that the code or the journal was read
 | A posted function can be followed by `Receive`; `cache.Append` points into itself | Not tried. No harm was suspected |
 | A meter that changes its fallback each time can push changes out of the history | Read. It can: each is a change, and the history keeps 20,000 |
 | What one stolen key or token can do; replays by a sender on the path; a file that the shell creates | Not tried. security.md lists them |
-| A root's name has an address that is routed but silent | Not tried |
+| A root's name has an address that is routed but silent | [Fixed](../bugs/leases/silent-address-hides-roots.md) |
 | An agent that took its own ID loses its lease at its next restart | Not tried |
 | A fall is in no history if agents restart within 2 s of their return | Not tried |
-| With holds, an election during a lowering floors an enclave | Not tried |
+| With holds, an election during a lowering floors an enclave | [Open](../bugs/leases/election-in-a-lowering-cuts-keeping-nodes.md): `election-in-a-lowering-cuts-keeping-nodes` |
 | Floods with few cores; 250,000 parts or joining nodes; elections under 20% loss; three single events | Not tried |

@@ -210,7 +210,7 @@ func (s *server) authenticate(r *http.Request) (*caller, error) {
 		return nil, err
 	}
 	account, err := validAccount(seen.Accounts, hash, seen.TokenTime)
-	vouched := s.hasRecoveryKey(r) && !seen.LostEverything
+	vouched := s.hasRecoveryKey(r) && !seen.CreatedAgain
 	if err == nil && !vouched && account.Fingerprint() == seen.OnTrust {
 		vouched, err = true, s.checkVouched(r.Context(), seen)
 	}

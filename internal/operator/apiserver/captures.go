@@ -103,7 +103,6 @@ func (s *server) shareCaptures() {
 func captureWithTime(r *root.Root) *overview.Stamp {
 	stamp := overview.CaptureStamp(r.State())
 	stamp.Accounts, stamp.TokenTime, stamp.OnTrust = r.Accounts(), r.TokenTime(), onTrust(r)
-	stamp.LostEverything = r.State().LostEverything()
 	return &stamp
 }
 

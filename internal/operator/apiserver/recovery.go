@@ -62,7 +62,7 @@ func (s *server) checkVouched(ctx context.Context, seen *overview.Stamp) error {
 		}
 	}
 	advice := "Until `wattlease confirm` it works only with a cluster directory that has roots/tls.pem, as on a root's machine"
-	if seen.LostEverything {
+	if seen.CreatedAgain {
 		advice = recoverAdvice
 	}
 	return problemf(api.CodeUnauthorized, "the roots were recovered, and only %d of %d can tell that this token was not revoked. %s", vouching, asked, advice)

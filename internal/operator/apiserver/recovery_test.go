@@ -139,3 +139,24 @@ func (m machines) backUp() (backup []byte) {
 	must(0, m.Server(1).Do(m.t.Context(), func(_ clock.Time, r *root.Root) { backup = r.State().Snapshot() }))
 	return backup
 }
+
+func TestRootsThatHearOfAnEarlierClusterVouchForNoToken(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		m := startMachines(t)
+		m.StartNodes()
+		must(0, os.Remove(m.Config.CreatedFile()))
+		for id, config := range m.Roots {
+			m.StopRoot(id)
+			m.install(id)
+			config.DataDir = t.TempDir()
+		}
+		for id := range m.Roots {
+			m.StartRoot(id)
+		}
+		time.Sleep(10 * time.Second)
+		if _, err := m.Admin.WhoAmI(t.Context()); err == nil {
+			t.Error("the token works alone")
+		}
+		must(m.withRootsKeys(m.AdminToken).ConfirmTokens(t.Context(), api.ConfirmTokens{}))
+	})
+}

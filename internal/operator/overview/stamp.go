@@ -21,7 +21,6 @@ type Stamp struct {
 	Accounts             []state.Account
 	TokenTime            time.Time // what they expire by; set only where tokens are checked
 	OnTrust              uint64    // likewise: the fingerprint of the token that works only because the cluster file names it, or 0
-	LostEverything       bool      // likewise, as in the state
 
 	CircuitNodes hostlist.Groups
 

@@ -14,6 +14,7 @@ import (
 // adminsNote keeps that note up to date beside the loop.
 type adminsNote struct {
 	accounts atomic.Pointer[[]state.Account] // the latest
+	void     atomic.Bool                     // what the note has so far must be dropped
 	writing  sync.Mutex
 }
 
@@ -33,10 +34,10 @@ func (s *Server) VouchedAdmin() uint64 {
 func (s *Server) noteAdmins() {
 	s.admins.writing.Lock()
 	defer s.admins.writing.Unlock()
-	noted := s.config.Cluster.ValidAdmins()
+	noted, void := s.config.Cluster.ValidAdmins(), s.admins.void.Swap(false)
 	var valid []uint64
 	for _, a := range *s.admins.accounts.Load() {
-		if a.Role == state.AdminRole && (!a.InDoubt || slices.Contains(noted, a.Fingerprint())) {
+		if a.Role == state.AdminRole && (!a.InDoubt || !void && slices.Contains(noted, a.Fingerprint())) {
 			valid = append(valid, a.Fingerprint())
 		}
 	}

@@ -69,7 +69,7 @@ func (s *State) planAddToken(a *Account, actor string) (func(), *Refusal) {
 		return nil, refuse(Invalid, "the request has no account")
 	}
 	// A cluster that was created again has only its file's token, which may have been revoked. A new first token takes its place.
-	if actor == KeyHolder && s.LostEverything() && len(s.Accounts) == 1 && s.Accounts[0].InDoubt && s.Format() >= Format5 {
+	if actor == KeyHolder && s.CreatedAgain && len(s.Accounts) == 1 && s.Accounts[0].InDoubt {
 		return func() { s.Accounts = []Account{*a} }, nil
 	}
 	if len(s.Accounts) >= maxAccounts {

@@ -60,6 +60,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	s.Feed, s.Doubts = feed, s.Doubts|DoubtFeed
 	s.beginEpoch(g.Epoch, index, s.lastKnownSaved(g))
 	s.Recovering, s.LastFound, s.FormerCap = true, 0, cmp.Or(s.Cap, s.FormerCap)
+	s.CreatedAgain = g.Again && !g.Recover && s.Format() >= Format5
 	s.doubtWhatWasKept()
 	s.Tie = s.Tie.doubted()
 	s.rankAfterRecovery()

@@ -106,11 +106,12 @@ type Machine struct {
 	EndedTickets []wire.HallID `cbor:",omitempty"` // of halls that a recovery found, and that were then removed; never changed in place
 
 	// What a recovery leaves; see State.recover.
-	Recovering bool        // nothing is leased, as machines may be running that nobody has heard
-	Misdated   uint64      `cbor:",omitempty"` // an epoch that it has replaced, and that is the higher only for a fast clock
-	LastFound  uint64      // revision that last recorded a machine not heard since; 0 for none
-	FormerCap  power.Watts // the last that was known before it
-	Doubts     Doubts      `cbor:"-"` // see storedMachine
+	Recovering   bool        // nothing is leased, as machines may be running that nobody has heard
+	Misdated     uint64      `cbor:",omitempty"` // an epoch that it has replaced, and that is the higher only for a fast clock
+	CreatedAgain bool        `cbor:",omitempty"` // it began with the creation, so no token has ever worked in this cluster
+	LastFound    uint64      // revision that last recorded a machine not heard since; 0 for none
+	FormerCap    power.Watts // the last that was known before it
+	Doubts       Doubts      `cbor:"-"` // see storedMachine
 
 	RecoveredIn uint64 `cbor:",omitempty"` // the epoch of the last recovery; see MayCall
 	Saved       uint64 `cbor:",omitempty"` // the highest Command.Saved

@@ -11,8 +11,8 @@ The revoked token worked (`faults/access/safe-copy-revives-admin.sh`). After a r
 Without that, the caller must also show a key that derives from `roots/tls.pem`. The CLI sends it whenever it can read that file, so the manual's commands are unchanged.
 In a cluster that is created again, that key does not help the old token. `token create --recover` makes a new one in its place, by the key alone.
 
-**What the first fix missed.** An independent test, by a model, found two faults. The first leader alone decided whether to drop the token, so one rebuilt machine could cost a valid one (`one-copied-directory-drops-admin`).
-And the token that `--new-tokens` makes was never in doubt (`new-tokens-revive-admin`).
+**What the first fix missed.** An independent test, by a model, found three faults. The first leader alone decided whether to drop the token, so one rebuilt machine could cost a valid one (`one-copied-directory-drops-admin`).
+The token that `--new-tokens` makes was never in doubt (`new-tokens-revive-admin`). And roots that got a plain `--create` went on vouching after they had heard of the earlier cluster (`plain-create-revives-admin`).
 
 **Options that lost.**
 
@@ -22,6 +22,6 @@ And the token that `--new-tokens` makes was never in doubt (`new-tokens-revive-a
 
 **Cost.** A program that has only the token cannot confirm a restore on rebuilt machines. Until `confirm`, each of its calls makes the leader ask the other roots.
 
-**Left.** A backup's tokens come back at `confirm`, which lists them, unless their revocations are repeated. So does the one that `--new-tokens` asks for. A plain `--create` on copies [equals the first day](../recovery/rebuild-after-power-cut-raises-cap.md), and admits the first token.
+**Left.** A backup's tokens come back at `confirm`, which lists them, unless their revocations are repeated. So does the one that `--new-tokens` asks for. A plain `--create` on copies [equals the first day](../recovery/rebuild-with-no-caches-raises-cap.md), and admits the first token until a manager or agents show the earlier cluster.
 
 **Tests.** `apiserver/recovery_test.go`.
