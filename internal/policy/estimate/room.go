@@ -24,6 +24,8 @@ const (
 	stepReadings = 3
 	// Quick devices have their least room for quickRoom of each cycle. Between those times, a job that has risen within lastRise is not cut to its waits.
 	quickRoom, lastRise = 2 * time.Second, 10 * time.Second
+	// The promise of reuse allows a sensor with under exactError too little to cover that room, so it has it for less than half the time.
+	exactError, exactRoom = 0.005, 1600 * time.Millisecond
 	// Where a few nodes pay for all the room, slow devices have it in one cycle of scarceCycles. Beside quicker nodes, in one of mixedCycles.
 	scarceCycles, mixedCycles = 12, 2
 )
@@ -77,6 +79,8 @@ func (j *job) mayBeArriving(now clock.Time, t datasheet.Timing) bool {
 // hasLeastRoom reports whether the promise of reuse can afford that now.
 func (j *job) hasLeastRoom(now clock.Time, t datasheet.Timing) bool {
 	switch number, into := j.enclave.cycle.position(now); {
+	case !isSlow(t) && j.members[0].history.last.error < exactError:
+		return into < exactRoom
 	case !isSlow(t):
 		return into < quickRoom
 	case j.members[0].supply.Scarce:

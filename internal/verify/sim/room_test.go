@@ -231,6 +231,9 @@ func TestJobsThatDoNotWaitKeepNoRoomFromOthers(t *testing.T) {
 			return fmt.Sprintf("start: %ds, announce: false, spread: 0.03, skew: 2s, power: [[0s, 1400], [12s, 1650], [14s, 1900], [16s, 2150]]", 2*job)
 		})+quarter, "")
 	})
+	t.Run("on exact sensors", func(t *testing.T) {
+		playSeeds(t, "device: {sample: 100ms, window: 100ms}, cap: 307200", sideBySide(2, 48, func(int) string { return "power: 2600, noise: 0.02" })+quarter, "")
+	})
 	t.Run("hinted and noisy", func(t *testing.T) {
 		playSeeds(t, "device: bmc, cap: 262400", sideBySide(2, 48, func(job int) string {
 			return fmt.Sprintf("start: %ds, lockstep: true, power: 2000, noise: 0.06, spread: 0.1", 6*job)

@@ -12,6 +12,7 @@ Of 600 drawn workloads, room mended 27 and broke 87. Turning its parts off in tu
 | A try or leap ran its time though no node was pinned | It ends at once if the job is all in the enclave. Otherwise a slow leap ends after 2.3 s with no pinned node and no rise |
 | A job that had just reached its demand, or that the sharing had cut, looked tight and leapt | A slow job must be pinned and still rising |
 | Hinted and unannounced jobs leapt in full on less evidence, and a hinted job's noise counted as a rise | On slow devices they are judged like other jobs, apart from hinted ones of under four nodes |
+| Quick devices have their least room for 2 s in 4, which is just the promise's 10 s in 20. Exact sensors have no allowance to cover it | They have it for 1.6 s. For all quick devices, that broke 20 other runs and not 16 |
 | Between its times of room, the enclaves of a quick parallel job were each cut to their waits, and it slid to its floors | A job whose draws fall together is held while a node is pinned |
 | The search for hidden peaks took a leap's effects, or the end of a burst, for peaks | It stops for a leap, and a fall counts only if the bounds fell too |
 | A light job kept its first height for 5.6 s | 4.5 s, or until every node leaves 4% unused |
