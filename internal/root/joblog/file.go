@@ -238,7 +238,7 @@ func (f *file) abandon() {
 	f.archive = nil
 }
 
-// replace sets the file aside, and opens an empty one. If even that cannot be read, the
+// replace sets the file aside, and opens an empty one. If even that cannot be written or read, the
 // storage is at fault and the file may be sound. It is then put back, for the next use to try again.
 func (f *file) replace(cause error) error {
 	f.abandon()
@@ -247,7 +247,7 @@ func (f *file) replace(cause error) error {
 		return err
 	}
 	err := f.openEmpty()
-	if errors.Is(err, boltfile.ErrDamaged) && os.Rename(aside, f.path) == nil {
+	if (errors.Is(err, boltfile.ErrDamaged) || errors.Is(err, syscall.EIO)) && os.Rename(aside, f.path) == nil {
 		if wasDamaged {
 			touch(aside)
 		}

@@ -22,7 +22,7 @@ const (
 
 // ErrAllDamaged lasts until an operator acts, so that no backup without the past replaces one that has it.
 var ErrAllDamaged = errors.New("no root has whole records, since " + FileName + " was damaged or deleted. Restore a backup, or remove " +
-	FileName + damagedSuffix + " from the roots' data directories to go on without the lost jobs")
+	FileName + damagedSuffix + " from the roots' data directories to go on without the lost jobs. If it was only the storage that failed, stop the roots and rename those files back")
 
 // ErrForeign says that the other root holds another cluster. Nothing is copied from it, and nothing waits for it.
 var ErrForeign = errors.New("that root holds another cluster's data")

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,8 +23,12 @@ func TestASoundFileOutlastsStorageThatCannotBeRead(t *testing.T) {
 	if err := createArchive(f.path, head{Native: true}, 0, leaveEmpty); err != nil {
 		t.Fatal(err)
 	}
-	checkFile = func(string, ...string) error { return boltfile.Damaged("input/output error") }
-	for range 3 {
+	for _, ofNewFile := range []error{boltfile.Damaged("it cannot be read"), syscall.EIO} {
+		next := boltfile.Damaged("it cannot be read")
+		checkFile = func(string, ...string) (err error) {
+			err, next = next, ofNewFile
+			return err
+		}
 		if f.use(leaveEmpty) == nil {
 			t.Error("a use has succeeded")
 		}

@@ -6,7 +6,7 @@
 
 **Cause.** Each root set its file aside. The new, empty one could not be read either, and was set aside under the same name.
 
-**Fix.** If the new file cannot be read, the old one is put back and tried again. And a file that is set aside no longer deletes the largest earlier one, which holds for `root.db` too.
+**Fix.** If the new file cannot be read, the old one is put back and tried again. A second test showed that this must hold if it cannot be written, too (`storage-outage-leaves-records-aside`). And a file that is set aside no longer deletes the largest earlier one, which holds for `root.db` too.
 
 Never taking a read error for damage was not chosen: one bad sector would then leave a root without records for good.
 
