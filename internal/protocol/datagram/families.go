@@ -41,36 +41,32 @@ func (l *Loop) noteAnswer(from netip.AddrPort) {
 	}
 }
 
-// bothFamilies is the medium of a hall's root that is bound to one address. Its site's addresses
+// useBothFamilies is for a hall's root that is bound to one address. Its site's addresses
 // may be of the other IP family, so those get a socket of their own, which is opened when it is first needed.
-type bothFamilies struct {
-	*udp
-	other *socket
-}
-
 func (l *Loop) useBothFamilies() {
-	if u, isUDP := l.medium.(*udp); isUDP && u.addr.Addr() != netip.IPv6Unspecified() {
-		l.medium = &bothFamilies{udp: u}
+	if u, isUDP := l.medium.(*udp); isUDP {
+		u.bothFamilies = u.addr.Addr() != netip.IPv6Unspecified()
 	}
 }
 
-func (b *bothFamilies) send(out *batch, from, end int) (int, error) {
-	own := from
-	for own < end && out.peers[own].get().Addr().Is4() == b.addr.Addr().Is4() {
-		own++
+// endOfOwnFamily returns the place of the first datagram that needs that socket, or end.
+func (u *udp) endOfOwnFamily(out *batch, from, end int) int {
+	for from < end && out.peers[from].get().Addr().Is4() == u.addr.Addr().Is4() {
+		from++
 	}
-	if own > from {
-		return b.udp.send(out, from, own)
-	}
-	if b.other == nil {
+	return from
+}
+
+func (u *udp) sendInOtherFamily(out *batch, place int) (int, error) {
+	if u.other == nil {
 		s, err := listen(netip.AddrPort{}, 0, false)
 		if err != nil {
 			return 0, err
 		}
-		b.other, b.sockets = &s, append(b.sockets, s)
-		if err := b.watch(s.fd, len(b.sockets)-1, 0); err != nil {
+		u.other, u.sockets = &s, append(u.sockets, s)
+		if err := u.watch(s.fd, len(u.sockets)-1, 0); err != nil {
 			return 0, err
 		}
 	}
-	return out.send(b.other.fd, from, from+1)
+	return out.send(u.other.fd, place, place+1)
 }

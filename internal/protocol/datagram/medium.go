@@ -32,6 +32,9 @@ type udp struct {
 	buffer  int            // as in Config
 	sockets []socket       // the first, and those that joined it for their buffers
 	senders senders
+
+	bothFamilies bool // see useBothFamilies
+	other        *socket
 }
 
 func openUDP(config Config) (medium, netip.AddrPort, error) {

@@ -30,6 +30,11 @@ func (s senders) rotate() {
 }
 
 func (u *udp) send(out *batch, from, end int) (int, error) {
+	if u.bothFamilies {
+		if end = u.endOfOwnFamily(out, from, end); end == from {
+			return u.sendInOtherFamily(out, from)
+		}
+	}
 	n, err := out.send(u.senders[0], from, end)
 	if !errors.Is(err, unix.EAGAIN) {
 		return n, err

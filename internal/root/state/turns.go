@@ -119,9 +119,9 @@ func (s *State) circuitsHaveRoom(n *Node, later map[*Circuit]power.Watts) bool {
 	return true
 }
 
-// awaitsLowerFloors reports whether raises fit a limit, which may be a later one, only once other floors have fallen. A silent node's never does.
+// awaitsLowerFloors reports whether raises pass a limit, which may be a later one, while other floors have yet to fall. A silent node's never does.
 func (s *State) awaitsLowerFloors(floors floorSums, limit power.Watts) bool {
-	return s.Format() >= Format5 && floors.needed > limit && floors.needed-floors.lowered <= limit
+	return s.Format() >= Format5 && floors.needed > limit && floors.lowered > 0
 }
 
 // hasRoom reports whether the floors that were asked for, less the later ones, can be reserved now under

@@ -11,3 +11,5 @@
 **Cost.** Such a root uses one more UDP port, which the kernel chooses.
 
 **Test.** `TestAHallsRootReachesASiteOfTheOtherFamily`.
+
+The first version swapped the loop's medium while other goroutines could wake it. The race detector failed three tests in CI, and the medium now only gains a flag.
