@@ -52,10 +52,8 @@ func (b *Book) gainsBy(i *Inheritance) bool {
 	switch r := b.Find(i.Key); {
 	case r.wasGuessedIn(i):
 		return r.Saved == nil || r.Saved.First() > i.First()
-	case i.Number != 0 && r == nil:
-		return b.mayReopen(i) || b.doubleOf(i) != nil
 	case i.Number != 0:
-		return b.fillsGap(r, &i.Record) || b.shortens(r, &i.Record)
+		return b.gainsByRecord(r, i)
 	case i.Epoch == 0 && r == nil: // if the book began with a restore, that has lost the job's start
 		return b.Format5 && b.Converted != 0 && b.Converted == b.LastLost.Until && i.Measured > 0
 	case i.Epoch == 0:
@@ -69,6 +67,14 @@ func (b *Book) gainsBy(i *Inheritance) bool {
 	default:
 		return b.isVouchedFor(r, i) || b.gainsCopy(r, i)
 	}
+}
+
+// gainsByRecord is for a kept record. Its run may be nil.
+func (b *Book) gainsByRecord(r *Run, kept *Inheritance) bool {
+	if r == nil {
+		return b.mayReopen(kept) || b.doubleOf(kept) != nil
+	}
+	return b.fillsGap(r, &kept.Record) || b.shortens(r, &kept.Record)
 }
 
 func (b *Book) isVouchedFor(r *Run, i *Inheritance) bool {
