@@ -66,7 +66,7 @@ func TestLevelledFloorsWaitIfALaterLimitHasNoRoomForOldAndNew(t *testing.T) {
 			s.isolate(s.node(1).self())
 			s.isolate(s.node(2).self())
 			s.save(floorOf("n[1-4]", lowest+400))
-			s.save(state.Request{Kind: state.SetLoad, Name: "cooling", Watts: 200})
+			s.save(state.Request{Kind: state.SetLoad, Name: "cooling", Watts: 200, Terms: state.LoadTerms{TTL: new(int64(60)), Fallback: new(power.Watts(200))}})
 			s.wait(time.Second)
 			s.save(state.Request{Kind: state.RemoveLoad, Name: "cooling"})
 			if s.watchUntil(45, func() {}); s.above() > 1700 {
