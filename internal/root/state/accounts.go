@@ -70,6 +70,9 @@ func (s *State) planAddToken(a *Account, actor string) (func(), *Refusal) {
 	}
 	// A cluster that was created again has only its file's token, which may have been revoked. A new first token takes its place.
 	if actor == KeyHolder && s.CreatedAgain && len(s.Accounts) == 1 && s.Accounts[0].InDoubt {
+		if a.Role != AdminRole || a.Expires != 0 {
+			return nil, refuse(Invalid, "this token replaces the only admin's, so it must have the role admin and never expire")
+		}
 		return func() { s.Accounts = []Account{*a} }, nil
 	}
 	if len(s.Accounts) >= maxAccounts {
