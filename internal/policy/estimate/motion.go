@@ -50,6 +50,7 @@ type motion struct {
 	moved, dipped, still clock.Time // when it last did each; still is 0 once a leap has shown that to be chance
 	rung                 float32    // the level when it last fell, or rose by freshRise
 	climbed              clock.Time // when it last did the second
+	starved              clock.Time // when it had last gone short of its forecasts for stillLaps
 	fed, unpaced         clock.Time // when it last had about what it asked for, and when no pinned node set its pace
 }
 
@@ -176,8 +177,11 @@ func (j *job) followHindrance(now clock.Time, t datasheet.Timing) {
 	if !c.paced() || m.unpaced == 0 {
 		m.unpaced = now
 	}
-	m.waited = m.waited || isSlow(t) && laps(now.Sub(m.unpaced), t) > 2*pacedLaps
-	if laps(now.Sub(m.fed), t) > stillLaps && j.age(now, t) > searchLaps || laps(now.Sub(m.unpaced), t) > pacedLaps {
+	m.waited = m.waited || isSlow(t) && j.key != 0 && laps(now.Sub(m.unpaced), t) > 2*pacedLaps // an unannounced node may be pinned in another job
+	if laps(now.Sub(m.fed), t) > stillLaps {
+		m.starved = now
+	}
+	if m.starved == now && j.age(now, t) > searchLaps || laps(now.Sub(m.unpaced), t) > pacedLaps {
 		m.still = now
 	}
 }

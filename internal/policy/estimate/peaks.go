@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 )
 
 // A swing that fits the sensor's window reads as a steady draw, under the bound, though its peaks are cut off. No reading says how high they
@@ -154,11 +155,12 @@ func (p *peaks) begin(long *sums, slow bool) {
 }
 
 // cutOffPeaks begins a search if a job's draws have fallen with its bounds, as it was cut to its plateau. It reports whether it has.
-func (j *job) cutOffPeaks(now clock.Time) bool {
+func (j *job) cutOffPeaks(now clock.Time, t datasheet.Timing) bool {
 	c, long, lost := &j.census, &j.recent[2], j.plateau.height-j.census.draw
 	follows := long[sumFollowed] > max(leastFollowed*long[sumPushed], cutCorrelation*sqrt(long[sumPushed]*long[sumFreeMoved]))
-	cut := long[sumPushed] >= j.nodes*lost*lost/2 // its bounds have moved enough to explain that
-	if !follows || !cut || long[sumFollowed] > mostDuty*long[sumPushed] || c.pinned > 0 || lost < leastGap || lost > 2*dipDepth {
+	cut := long[sumPushed] >= j.nodes*lost*lost/2   // its bounds have moved enough to explain that
+	burst := now.Sub(j.motion.climbed) < Horizon(t) // it rose after the cut was ordered
+	if !follows || !cut || burst || long[sumFollowed] > mostDuty*long[sumPushed] || c.pinned > 0 || lost < leastGap || lost > 2*dipDepth {
 		return false
 	}
 	reach := c.bound + lost/usualDuty

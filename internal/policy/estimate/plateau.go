@@ -86,7 +86,7 @@ func (j *job) followPlateau(now clock.Time, t datasheet.Timing) {
 		if p.shown && j.roseFromPlateau(now) {
 			p.shown, p.pinned, p.caught, p.held, p.uneven = false, 1, 0, now, now.Add(Horizon(t)+t.Write) // its first stride has yet to land
 		}
-		if j.cutOffPeaks(now) || s.waste > mostWaste || j.leftPlateau(now, t) {
+		if j.cutOffPeaks(now, t) || s.waste > mostWaste || j.leftPlateau(now, t) {
 			*p = plateau{resumes: now.Add(longMemory << min(p.left, mostDoublings)), left: p.left + 1}
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	quickRoom, lastRise = 2 * time.Second, 10 * time.Second
 	// The promise of reuse allows a sensor with under exactError too little to cover that room, so it has it for less than half the time.
 	exactError, exactRoom = 0.005, 1600 * time.Millisecond
+	// A quick job has no room for rationedLaps after it has gone short.
+	rationedLaps = 2
 	// Where a few nodes pay for all the room, slow devices have it in one cycle of scarceCycles. Beside quicker nodes, in one of mixedCycles.
 	scarceCycles, mixedCycles = 12, 2
 )
@@ -100,7 +102,7 @@ func (n *Node) withRoom(now clock.Time, want float32) float32 {
 	switch waking := n.whileWaking(now); {
 	case waking > 0:
 		return max(want, waking)
-	case !n.mayWait(), n.rests(now), n.job.enclave.NoRoom:
+	case !n.mayWait(), n.rests(now), n.isRationed(now), n.job.enclave.NoRoom:
 		return want
 	case n.isLight():
 		return max(want, is(m.open)*(r.draw+least))
@@ -120,6 +122,12 @@ func (n *Node) withRoom(now clock.Time, want float32) float32 {
 		return max(want, top-r.error/2)
 	}
 	return want
+}
+
+// isRationed reports whether the sharing has lately held a quick node's job well under its forecasts. Those ask for enough
+// then, and room would only keep watts with the nodes that dip, and make them seem to wait.
+func (n *Node) isRationed(now clock.Time) bool {
+	return !isSlow(n.timing) && n.job.stride.size == 0 && n.isWithin(now, n.job.motion.starved, rationedLaps)
 }
 
 // seemsToWait reports whether the job is taken to be in lockstep, or has lately risen as such a job would.

@@ -234,6 +234,10 @@ func TestJobsThatDoNotWaitKeepNoRoomFromOthers(t *testing.T) {
 	t.Run("on exact sensors", func(t *testing.T) {
 		playSeeds(t, "device: {sample: 100ms, window: 100ms}, cap: 307200", sideBySide(2, 48, func(int) string { return "power: 2600, noise: 0.02" })+quarter, "")
 	})
+	t.Run("throttled and dipping out of step", func(t *testing.T) {
+		playSeeds(t, "device: inband, cap: 322000", `{id: b, nodes: "n[0033-0064,0097-0128]", power: 3100},
+  {id: a, nodes: "n[0001-0032,0065-0096]", power: [[0s, 3073], [11720ms, 2114]], period: 14100ms, skew: 2880ms, noise: 0.01}`, "")
+	})
 	t.Run("hinted and noisy", func(t *testing.T) {
 		playSeeds(t, "device: bmc, cap: 262400", sideBySide(2, 48, func(job int) string {
 			return fmt.Sprintf("start: %ds, lockstep: true, power: 2000, noise: 0.06, spread: 0.1", 6*job)

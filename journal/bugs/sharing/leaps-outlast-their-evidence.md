@@ -14,7 +14,9 @@ Of 600 drawn workloads, room mended 27 and broke 87. Turning its parts off in tu
 | Hinted and unannounced jobs leapt in full on less evidence, and a hinted job's noise counted as a rise | On slow devices they are judged like other jobs, apart from hinted ones of under four nodes |
 | Quick devices have their least room for 2 s in 4, which is just the promise's 10 s in 20. Exact sensors have no allowance to cover it | They have it for 1.6 s. For all quick devices, that broke 20 other runs and not 16 |
 | Between its times of room, the enclaves of a quick parallel job were each cut to their waits, and it slid to its floors | A job whose draws fall together is held while a node is pinned |
-| The search for hidden peaks took a leap's effects, or the end of a burst, for peaks | It stops for a leap, and a fall counts only if the bounds fell too |
+| The search for hidden peaks took a leap's effects, or the end of a burst, for peaks | It stops for a leap, and a fall counts only if the bounds fell too and no rise came just before |
+| A throttled quick job that dips out of step kept its watts through each dip. That looked like waiting, and its shares were made unequal | A quick job that the sharing holds well under its forecasts gets no room |
+| One pinned unannounced node marked all the others as waiting, for good | Only an announced job earns that mark |
 | A light job kept its first height for 5.6 s | 4.5 s, or until every node leaves 4% unused |
 | Where watts are scarce, a noisy slow job's highest draws rose with each probe, and earned it tries (`margins-starve-a-small-job`) | As on quick devices, a rise must pass half the job's scatter |
 | A parallel job of up to four slow nodes never looked tight, since its forecasts raise the nodes by turns | It leaps if it has clearly risen and a node stays pinned |
