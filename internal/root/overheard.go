@@ -15,9 +15,9 @@ func (r *Root) HeardOtherVersion(node string, serial uint64) {
 	}
 }
 
-// hearRunning keeps `node off` from freeing the machine's watts. The message does not say which machine of
-// that name it is from, so like one under an ended key, it does not count against `node off --spare`.
-func (r *Root) hearRunning(m *wire.Running) { r.agents.Overhear(m.Node, true) }
+// hearRunning keeps `node off` from freeing the machine's watts, or reserves them again. The message does not say which
+// machine of that name it is from, so like one under an ended key, it does not count against `node off --spare`.
+func (r *Root) hearRunning(m *wire.Running) { r.overhear(m.Node, true) }
 
 // overhear has a floor reserved for the machine, if there is none under its name. An ended key can do
 // that only for a registered node, so that an admin can always be rid of its thief by removing the node.

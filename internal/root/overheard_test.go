@@ -118,3 +118,18 @@ func TestAMachineWhoseGuardIsDeadIsNotTakenForOff(t *testing.T) {
 		t.Fatalf("once it is silent: %s", got)
 	}
 }
+
+func TestAMachineThatRunsWithNoGuardHasAFloorReservedThoughItIsSaidToBeOff(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.manageSilent(2 * presence.FirstOverheard)
+	d.offOnceDecided("n1", d.manageSilent)
+	released := wire.Step{Node: "n1", Released: d.state.Node("n1").Leaving}
+	d.Receive(d.now, agentAddr, &wire.Progress{Tenure: d.leader.enclaves[0].tenure.Tenure, Steps: []wire.Step{released}})
+	if d.manageSilent(time.Second); d.state.HasFloor("n1") {
+		t.Fatal("it is not off")
+	}
+	d.Receive(d.now, otherAddr, &wire.Running{Node: "n1"})
+	if d.wait(time.Second); !d.state.HasFloor("n1") {
+		t.Error("no floor is reserved")
+	}
+}

@@ -1,6 +1,9 @@
 package state
 
-import "wattlease/internal/base/datasheet"
+import (
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+)
 
 // MayGoUncapped reports whether a machine that only watches is on record as such, and every limit above it has room for all that
 // it can draw. One that is meant to be watched needs no room, since no limit over it is called enforced.
@@ -17,8 +20,17 @@ func (s *State) MayGoUncapped(name string, h datasheet.Hardware) bool {
 	return !s.IsUnguardedStray(machine) || machine.Overdraw != 0 && s.hasRoomForOverdraws(s.CircuitOf(name))
 }
 
-// hasRoomForOverdraws looks at the cap, a circuit and those around it. A hall cannot tell whether its site has room, so its base must.
+// hasRoomForOverdraws looks at the cap, a circuit and those around it, with the limits that are saved for later.
+// A hall cannot tell whether its site has room, so its base must.
 func (s *State) hasRoomForOverdraws(innermost *Circuit) bool {
-	fits := func(b budget) bool { return !b.crowdedOut() && s.beyondCuts(b) <= b.limit }
-	return !s.frozen() && s.floorsFitBase() && fits(s.promisedBudget()) && allCircuits(innermost, fits)
+	fits := func(b budget, coming power.Watts) bool {
+		return !b.crowdedOut() && s.beyondCuts(b) <= min(b.limit, coming)
+	}
+	for c := range innermost.Outward() {
+		if _, coming := s.Schedule.TightestOn(c.Name, c.Limit); !fits(c.budget(), coming) {
+			return false
+		}
+	}
+	_, coming, loads := s.Tightest()
+	return !s.frozen() && s.floorsFitBase() && fits(s.promisedBudget(), coming-loads)
 }

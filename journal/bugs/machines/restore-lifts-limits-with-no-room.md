@@ -10,6 +10,8 @@
 
 Always asking was rejected on reading: a guard that was only tried on a lone machine could then not be undone with the manual's command.
 
+**What that missed.** An independent test, by a model, passed a limit that was saved for later (`restore-breaks-a-later-limit`). Those must now have room too (`TestAMachineMayNotGoUncappedPastALaterLimit`).
+
 **Cost.** `restore` refuses beside roots or an agent of 0.4.0. In a hall it needs room within the base, since a hall cannot tell whether its site has cut the others. A registered machine that has no cluster file and never ran an agent looks just like a lone one, and is still restored at once.
 
 **Tests.** `TestARetiringMachineIsAnsweredOnlyOnceItHasRoom`, `TestARetiringAgentAsksTheRootsThoughItHasGrants`, `TestAGrantDoesNotAnswerARetiringGuard`, `TestANodeOfAClusterIsNotRestoredWithoutNotice`; scripts `restore-lifts-limits-with-no-room`, `restore-before-the-first-agent-passes-cap`.
