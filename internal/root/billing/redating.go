@@ -76,11 +76,11 @@ func (c *Collector) Unrecorded(from, until int64) {
 }
 
 // UnrecordedAfter takes all that the roots' files have from before the last recovery. No job has paid for the time
-// since, even if roots ran then: they may have refused its scheduler. The book itself answers for the running jobs that it had, and the records that it has reopened.
+// since, even if roots ran then: they may have refused its scheduler. The book itself answers for the running jobs that it had, the records that it has reopened, and copies of no length.
 func (c *Collector) UnrecordedAfter(kept []Record) {
 	b, newest := c.book, c.book.LastLost.From
 	for i := range kept {
-		if r := b.Find(kept[i].Key); r == nil || r.Kept == nil && (kept[i].Ended != 0 || r.CopiedAt != 0) {
+		if r := b.Find(kept[i].Key); r == nil || r.Kept == nil && (kept[i].Ended != 0 || r.CopiedAt > r.From) {
 			newest = max(newest, b.timeOf(kept[i].Started)+kept[i].Lasted)
 		}
 	}

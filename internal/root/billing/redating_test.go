@@ -196,3 +196,19 @@ func TestDatesAddNoSecondRunBesideAKeptRecordWithAGap(t *testing.T) {
 	w.pass(1000)
 	w.wantBill(job, 0, 0, 0)
 }
+
+func TestACopyOfNoLengthLeavesEarlierTimeOpenToDates(t *testing.T) {
+	w := newWorld(t)
+	backup := w.backUp()
+	w.pass(20_000)
+	file := w.book.Bequest(w.book.Find(w.start("7", 1, 1)))
+	w.restore(backup, 2)
+	w.collector.Inherit([]Inheritance{file}, func(string) ranges.Set { return ranges.Of(1) })
+	w.pass(1000)
+	w.collector.UnrecordedAfter([]Record{file.Record})
+	w.pass(1000)
+	earlier := w.place(Key{"7", noon + 10_000}, power.Normal, ranges.Of(1))
+	w.end(earlier, 2000, Dated)
+	w.pass(2000)
+	w.wantBill(earlier, 15_000, 10_000, 0)
+}
