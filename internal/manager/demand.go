@@ -45,7 +45,9 @@ func (n *member) review(now clock.Time) {
 	case !n.answering(now) && (!n.hasFallen(now) || n.Hold != 0):
 		stuck = n.lease.Held()
 	}
+	stillHeld := n.heldSinceFall(now)
 	n.giveUpUnheld(now, stuck)
+	stuck = max(stuck, stillHeld)
 	n.keepOffRamp(now, stuck)
 	n.corrected = n.sharing && n.Floor+need.Want != n.want()
 	if n.kept = min(n.underFormerFloor(), max(need.Want, 0), need.Most); n.kept > 0 {

@@ -152,6 +152,15 @@ func (n *member) keepOffRamp(now clock.Time, stuck power.Watts) {
 	}
 }
 
+// heldSinceFall returns the watts that a hold still keeps for a node that is back, until it acknowledges a grant. They left the ramp
+// when it was heard. Unless they count as stuck from then on, the root takes them from the offer, and its neighbours pay.
+func (n *member) heldSinceFall(now clock.Time) power.Watts {
+	if !n.sharing || n.Hold == 0 || now >= n.trough.returnsUntil || n.lease.Offer() > 0 {
+		return 0
+	}
+	return min(n.lease.Held(), n.lapsed+n.offRamp)
+}
+
 // followClaimUnderRamp takes in what has happened to a node since its last manager served it.
 func (n *member) followClaimUnderRamp(now clock.Time, r *wire.Report) {
 	e, t := n.enclave, &n.enclave.ramp.inherited

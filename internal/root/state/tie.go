@@ -127,7 +127,7 @@ func (s *State) Terms() wire.HallTerms {
 
 // LevelsWithinBase reports whether a hall's old and new floors pass its base only together. They never are together: see baseHasRoom.
 func (s *State) LevelsWithinBase() bool {
-	if s.Format() < Format5 || s.Tie == nil {
+	if s.Format() < Format5 || s.Tie == nil || s.floors.aside+s.floors.untested > 0 { // those are counted from the new floors
 		return false
 	}
 	base := s.Tie.LastBase()

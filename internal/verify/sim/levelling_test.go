@@ -76,7 +76,7 @@ func TestLevelledFloorsWaitIfALaterLimitHasNoRoomForOldAndNew(t *testing.T) {
 	}
 }
 
-func TestASiteCountsNoMoreThanTheBaseOfAHallThatLevelsItsFloors(t *testing.T) {
+func withLevellingHall(t *testing.T) *siteScript {
 	s := newSiteScript(t, "ideal", 0)
 	s.east.ask(floorOf("n[1-2]", lowest+400))
 	s.wait(3 * time.Second)
@@ -86,6 +86,21 @@ func TestASiteCountsNoMoreThanTheBaseOfAHallThatLevelsItsFloors(t *testing.T) {
 	s.wait(longWait)
 	s.east.ask(floorOf("n[1-4]", lowest+200))
 	s.wait(3 * time.Second)
+	return s
+}
+
+func TestAHallThatLevelsItsFloorsTellsOfAWholeOverdraw(t *testing.T) {
+	s := withLevellingHall(t)
+	s.east.disobey(s.east.world.nodes[2])
+	s.save(state.Request{Kind: state.SetCap, Watts: 2*hallBase + 2000})
+	s.wait(longWait)
+	if got, most := s.east.log.state.Terms().Floors, hallBase+highest-lowest; got < power.Watts(most) {
+		t.Errorf("it tells of %v, and can draw %v", got, most)
+	}
+}
+
+func TestASiteCountsNoMoreThanTheBaseOfAHallThatLevelsItsFloors(t *testing.T) {
+	s := withLevellingHall(t)
 	s.enforce(state.Request{Kind: state.SetCap, Watts: 2 * hallBase})
 	s.east.ask(state.Request{Kind: state.LeaveSite})
 	if s.wait(longWait); !s.east.log.state.Bound() || s.east.log.state.Tie.Leaving {

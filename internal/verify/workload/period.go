@@ -16,19 +16,17 @@ const (
 	jobsPerStray = 100
 )
 
-// cutHead begins the span once more than a few jobs have come, or the machine is in use. A short head is left, as it changes little.
+// cutHead begins the span once more than a few jobs have started, or the machine is in use. A short head is left, as it changes little.
 func (q *Queue) cutHead() {
-	submitted := make([]float64, len(q.Jobs))
-	for i, job := range q.Jobs {
-		submitted[i] = job.At
+	if len(q.Jobs) < jobsPerStray {
+		return
 	}
-	slices.Sort(submitted)
-	from := submitted[len(q.Jobs)/jobsPerStray]
+	from := q.Jobs[len(q.Jobs)/jobsPerStray].Started
 	busyFrom, _ := q.busyTime(from, q.lastUsualStart())
 	if from = min(from, busyFrom); from <= q.Span/20 {
 		return
 	}
-	q.note("the log's first %v are left out, as few jobs come or run then", seconds(math.Round(from)))
+	q.note("the log's first %v are left out, as few jobs start or run then", seconds(math.Round(from)))
 	q.Jobs = slices.DeleteFunc(q.Jobs, func(job Submission) bool { return job.Started+job.Length <= from })
 	for i := range q.Jobs {
 		job := &q.Jobs[i]

@@ -72,3 +72,14 @@ func TestAFewJobsWithOneNodesEnergyDoNotSetTheIdleDraw(t *testing.T) {
 		t.Errorf("an idle node draws %v", q.Idle)
 	}
 }
+
+func TestThePeriodDoesNotBeginWhileAllTheLogsJobsStillWait(t *testing.T) {
+	log := "job,submit,start,end,nodes\n"
+	for i := range 200 {
+		start := 1_700_000_000 + i*500
+		log += fmt.Sprintf("%d,%d,%d,%d,10\n", i, start-20_000, start, start+500)
+	}
+	if q := mustQueue(t, log); q.Span != 100_000 {
+		t.Errorf("the period is %v s", q.Span)
+	}
+}

@@ -13,3 +13,5 @@
 **Cost.** A log of under 100 jobs has no strays, and an error of under 20 times is believed.
 
 Likewise one job in 40 with a tenth of its energy set the idle draw (`plan-few-low-jobs-set-idle`). That guess now leaves out the lowest tenth of node time (`TestAFewJobsWithOneNodesEnergyDoNotSetTheIdleDraw`).
+
+The period first began with the submissions. An export whose jobs all wait for days then had those days to spare (`plan-early-waiters-hide-cost`), so it goes by the starts.

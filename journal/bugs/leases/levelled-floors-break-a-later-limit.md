@@ -13,3 +13,5 @@
 **What the fix broke.** Such a hall left its site with a cap of old and new floors together, while the site now kept only its base: 221 kW under 210 (`levelling-hall-leaves-above-its-base`, found by an independent test of the fix, by a model). The parting cap and the last word now use the same rule. So `site leave` is refused until those floors have fallen, or the base is raised. Letting it leave at its base failed the simulator's check that a saved cap fits the floors.
 
 At first raises waited only if the floors would fit afterwards. A load that rose for a second made that untrue, and freed them (`passing-load-frees-levelled-floors`, found likewise).
+
+The hall's lower figure also hid 11 kW of an overdraw, which is counted from each node's new floor (`levelling-hall-hides-overdraw`, found likewise). A hall with an overdraw or a trial tells of old and new floors together (`TestAHallThatLevelsItsFloorsTellsOfAWholeOverdraw`).
