@@ -80,10 +80,7 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	if inOffice && m.Summary.Renewal.Number <= e.tenure.summary.Renewal.Number {
 		return
 	}
-	if known && e.isCopy(&report) && !e.yieldsTo(now, &report) {
-		if e.turnsAway(now, report.Leader) {
-			l.stranger = stranger{m.Hall, now}
-		}
+	if known && e.holdsOff(now, &report) {
 		return
 	}
 	// An entry under way may hold the terms of the last summary, so a change counts even if it is back to what the state has.
@@ -135,12 +132,24 @@ func (r *rival) outlasts(now clock.Time) bool {
 	return r.alone > offers.GiveUpAfter
 }
 
+// holdsOff reports whether a report is from a copy of the hall that may not speak for it, or not yet. A new leader
+// or a recovered site has heard no ping, so it first waits for the one that shows whether the copy is a rehearsal.
+func (e *enclave) holdsOff(now clock.Time, r *state.HallReport) bool {
+	rival := &e.tenure.rival
+	unproven := r.Terms.Base.Watts == 0 && r.Leader != e.Manager && r.Leader != rival.heir && e.Hall.Census.Roots != wire.RootSums{}
+	refused := unproven && rival.elsewhere || e.isCopy(r) && !e.yieldsTo(now, r)
+	if refused && e.turnsAway(now, r.Leader) {
+		e.leader.stranger = stranger{e.Name, now}
+	}
+	return refused || unproven && !rival.outlasts(now)
+}
+
 // yieldsTo takes in that a copy was heard, and reports whether it may take the hall's place. It may be a rehearsal, so the hall must
 // have fallen silent. A site that was paused or cut off has heard nobody, so the copy must also have been heard alone for a while.
 func (e *enclave) yieldsTo(now clock.Time, other *state.HallReport) bool {
 	outlasted := e.tenure.rival.outlasts(now)
 	vacant := e.Hall.Outside() && (!e.talksAfterLeaving() || other.Terms.Joining != 0)
-	return other.Leader.Run >= e.Manager.Run && !e.tenure.rival.isElsewhere(other.Leader) && (vacant || e.abandoned(now) && outlasted)
+	return other.Leader.Run >= e.Manager.Run && (vacant || e.abandoned(now) && outlasted)
 }
 
 // turnsAway reports whether a copy is refused. A true restore only has to wait, even if its hall has left.
@@ -209,8 +218,12 @@ func (e *enclave) hearPing(m *wire.HallPing, pong *wire.HallPong) {
 // hearLastWord ends a recovery's wait for a hall that has left. The word has the lowest rank, so any leader of the hall overrules it.
 func (e *enclave) hearLastWord(m *wire.HallPing) {
 	l, report := e.leader, e.savedReport()
-	report.Leader, report.Terms = wire.Session{Manager: m.Leader.Manager, Run: 1}, m.LastWord
-	if e.Hall.Unheard() && l.state.TakesReport(&report) {
+	if e.Hall.Unheard() {
+		report.Leader, report.Terms = wire.Session{Manager: m.Leader.Manager, Run: 1}, m.LastWord
+	} else if e.Hall.Terms.Left && m.Leader.Manager == e.Manager.Manager { // its roots may have moved
+		report.Census.Roots = m.Roots
+	}
+	if l.state.DropNewerFields(&report); l.state.TakesReport(&report) {
 		l.next.addReport(report)
 		l.news = true
 	}

@@ -92,6 +92,9 @@ func TestAClusterThatIsCreatedAgainFromCopiesGetsANewFirstToken(t *testing.T) {
 		if _, err := createAdmin(ctx, m.Client(""), "thief"); err == nil {
 			t.Error("a token was made without the roots' keys")
 		}
+		if _, err := m.withRootsKeys("").CreateToken(ctx, api.CreateToken{Name: "brief", Role: api.RoleAdmin, SHA256: strings.Repeat("1", 64), Expires: time.Now().Add(time.Hour)}); err == nil {
+			t.Error("the only admin's token expires")
+		}
 		must(m.Client(must(createAdmin(ctx, m.withRootsKeys(""), "ana"))).ConfirmTokens(ctx, api.ConfirmTokens{}))
 		if _, err := createAdmin(ctx, m.withRootsKeys(""), "late"); err == nil {
 			t.Error("the roots' keys made a token after the confirmation")
@@ -158,5 +161,22 @@ func TestRootsThatHearOfAnEarlierClusterVouchForNoToken(t *testing.T) {
 			t.Error("the token works alone")
 		}
 		must(m.withRootsKeys(m.AdminToken).ConfirmTokens(t.Context(), api.ConfirmTokens{}))
+	})
+}
+
+func TestRootsVouchForNoTokenThatTheyHaveOnlyReplayed(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		m := startMachines(t)
+		for id := 1; id <= 2; id++ {
+			m.StopRoot(id)
+			m.install(id)
+			m.Roots[id].DataDir, m.Roots[id].Create, m.Roots[id].AcceptLoss = t.TempDir(), false, true
+		}
+		m.StartRoot(1)
+		m.StartRoot(2)
+		time.Sleep(10 * time.Second)
+		if _, err := m.Admin.WhoAmI(t.Context()); err == nil || !strings.Contains(err.Error(), "only 1 of 3") {
+			t.Errorf("the token alone got %v", err)
+		}
 	})
 }

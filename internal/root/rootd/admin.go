@@ -51,11 +51,10 @@ func (s *Server) watchAdmin(current *state.State) {
 	}
 	if !slices.Equal(before, s.accounts) && !c.Disposable {
 		after := s.accounts
-		s.admins.accounts.Store(&after)
+		s.admins.due.Store(true)
 		if epoch != 0 && current.Epoch != epoch && current.LostEverything() { // what it took for the first day was not
 			s.admins.void.Store(true)
 		}
-		s.work.Go(s.noteAdmins)
 		s.work.Go(func() { s.noteRevokedAdmin(before, after) })
 	}
 }

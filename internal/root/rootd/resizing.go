@@ -77,6 +77,7 @@ func (s *Server) followMembers(status consensus.Status) {
 	if status.Removed {
 		s.stop(removedError{fmt.Errorf("root %d has been removed from the cluster, or was never added: disable its unit, and delete %s", status.ID, s.config.DataDir)})
 	}
+	s.followAdmins(status)
 	list := wire.RootList{RootsVersion: wire.RootsVersion{Epoch: s.directory.epoch.Load(), Index: status.Committed.Index}}
 	if old := s.Roots(); old != nil && old.RootsVersion == list.RootsVersion {
 		return

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/state"
 )
 
@@ -16,6 +17,7 @@ type adminsNote struct {
 	accounts atomic.Pointer[[]state.Account] // the latest
 	void     atomic.Bool                     // what the note has so far must be dropped
 	writing  sync.Mutex
+	due      atomic.Bool // the accounts have changed
 }
 
 // RecoveryKey returns cluster.Config.RecoveryKey.
@@ -28,6 +30,17 @@ func (s *Server) VouchedAdmin() uint64 {
 		return named
 	}
 	return 0
+}
+
+// followAdmins waits until the root has caught up. A log that it replays shows tokens as valid that a later recovery has put in doubt.
+func (s *Server) followAdmins(status consensus.Status) {
+	if s.admins.due.Load() && status.Phase() == consensus.Trusted {
+		s.admins.due.Store(false)
+		s.root.Do(func() {
+			s.admins.accounts.Store(new(s.accounts))
+			s.work.Go(s.noteAdmins)
+		})
+	}
 }
 
 // noteAdmins adds no token that is in doubt, but keeps one that the note has.

@@ -73,6 +73,9 @@ func (s *State) planAddToken(a *Account, actor string) (func(), *Refusal) {
 		if a.Role != AdminRole || a.Expires != 0 {
 			return nil, refuse(Invalid, "this token replaces the only admin's, so it must have the role admin and never expire")
 		}
+		if a.Role != AdminRole || a.Expires != 0 {
+			return nil, refuse(Invalid, "the first token must be an admin's, and never expire")
+		}
 		return func() { s.Accounts = []Account{*a} }, nil
 	}
 	if len(s.Accounts) >= maxAccounts {

@@ -102,3 +102,42 @@ func TestAHallThatJoinsAgainDoesNotBlameTheSiteForItsOldTicket(t *testing.T) {
 		t.Fatal("the hall has asked for another leader of the site, or has no answer")
 	}
 }
+
+// moveEast makes the hall's pings name other roots.
+func (s *siteScript) moveEast(roots wire.RootSums) (undo func()) {
+	return s.lose(func(from, _ *process, m wire.Message) bool {
+		ping, isPing := m.(*wire.HallPing)
+		if !isPing || from.w != s.east.world {
+			return false
+		}
+		if moved, leader := *ping, s.leader(); leader != nil {
+			moved.Roots = roots
+			leader.root.Receive(leader.now(), from.addr, &moved)
+		}
+		return true
+	})
+}
+
+func TestARestoredSiteFollowsNoRehearsalThatItHearsFirst(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	backup := s.log.state.Snapshot()
+	s.east.restore(s.east.log.state.Snapshot(), hallBase)
+	s.moveEast(wire.RootSums{2})
+	s.restoreEast(s.east.genesis.Backup)
+	if s.restoreSiteAndWait(backup); !s.log.state.Enclave(s.east.name).Hall.Unheard() {
+		t.Fatal("the rehearsal speaks for the hall")
+	}
+}
+
+func TestARestoredSiteHearsAHallThatHasMovedSinceItLeft(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.eastLeaves()
+	undo := s.moveEast(wire.RootSums{1, 2})
+	s.wait(3 * time.Second)
+	undo()
+	s.moveEast(wire.RootSums{0, 2})
+	s.wait(3 * time.Second)
+	if s.restoreSiteAndWait(s.log.state.Snapshot()); s.log.state.Recovering {
+		t.Fatal("the site still waits")
+	}
+}

@@ -13,6 +13,7 @@ In a cluster that is created again, that key does not help the old token. `token
 
 **What the first fix missed.** An independent test, by a model, found three faults. The first leader alone decided whether to drop the token, so one rebuilt machine could cost a valid one (`one-copied-directory-drops-admin`).
 The token that `--new-tokens` makes was never in doubt (`new-tokens-revive-admin`). And roots that got a plain `--create` went on vouching after they had heard of the earlier cluster (`plain-create-revives-admin`).
+The next test found that rebuilt roots noted the token while they replayed a survivor's log (`replayed-log-revives-admin`), so a root now notes nothing until it has caught up. It also made a first token that expired (`recovered-token-expires-last-admin`), which is now refused.
 
 **Options that lost.**
 
