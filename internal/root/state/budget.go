@@ -23,6 +23,7 @@ type floorSums struct {
 	overdrawn int         // how many of the machines were last seen to draw more than they were granted
 	aside     power.Watts // what those can draw beyond needed; see overdraws.go
 	untested  power.Watts // the same for those on trial; see trials.go
+	unheld    power.Watts // what both kinds can draw between reserved and needed
 
 	watched  int         // how many of the machines are only watched
 	uncapped power.Watts // what those can draw beyond reserved and aside; see watching.go
@@ -37,12 +38,13 @@ func (f *floorSums) add(more floorSums) {
 	*f = floorSums{
 		f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.unmade + more.unmade, f.putOff + more.putOff,
 		f.lowered + more.lowered, f.capacity + more.capacity,
-		f.overdrawn + more.overdrawn, f.aside + more.aside, f.untested + more.untested, f.watched + more.watched, f.uncapped + more.uncapped, f.wasWatched + more.wasWatched,
+		f.overdrawn + more.overdrawn, f.aside + more.aside, f.untested + more.untested, f.unheld + more.unheld,
+		f.watched + more.watched, f.uncapped + more.uncapped, f.wasWatched + more.wasWatched,
 	}
 }
 
 func (f floorSums) negated() floorSums {
-	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.putOff, -f.lowered, -f.capacity, -f.overdrawn, -f.aside, -f.untested, -f.watched, -f.uncapped, -f.wasWatched}
+	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.putOff, -f.lowered, -f.capacity, -f.overdrawn, -f.aside, -f.untested, -f.unheld, -f.watched, -f.uncapped, -f.wasWatched}
 }
 
 // budget is a limit, the floors under it, and the most that is held above those.

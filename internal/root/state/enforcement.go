@@ -40,7 +40,7 @@ func (s *State) beyondCuts(b budget) power.Watts {
 	if s.IsSite && b.aside+b.untested > 0 { // those count from the bases that were asked for
 		return b.needed + b.aside + b.untested
 	}
-	return b.reserved + b.aside + b.untested
+	return b.reserved + b.unheld + b.aside + b.untested
 }
 
 // obeyed reports whether the ledger bounds what is drawn under a limit. It does not while a device ignores its grants.

@@ -104,6 +104,7 @@ func (s *State) setOverdraw(n *Node, draw power.Watts) {
 	sums := n.sums()
 	more := floorSums{capacity: sums.capacity - n.counted.capacity, overdrawn: sums.overdrawn - n.counted.overdrawn, aside: sums.aside - n.counted.aside}
 	more.uncapped, more.untested = sums.uncapped-n.counted.uncapped, sums.untested-n.counted.untested
+	more.unheld = sums.unheld - n.counted.unheld
 	n.counted.add(more)
 	s.floors.add(more)
 	for c := range n.Circuit.Outward() {

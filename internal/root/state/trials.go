@@ -45,6 +45,9 @@ func (f floorSums) withTrial(n *Node) floorSums {
 		f.untested = min(all, max(n.Range().Max-f.needed, 0))
 	}
 	f.aside += all - f.untested
+	if n.OnTrial || n.Overdraw != 0 {
+		f.unheld = f.needed - f.reserved
+	}
 	return f
 }
 

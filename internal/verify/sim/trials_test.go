@@ -197,3 +197,10 @@ func TestWhatIsSetAsideForATrialLeavesRoomForItsTest(t *testing.T) {
 	s.setDemand(s.node(1), highest)
 	s.untilEnforced(lowering)
 }
+
+func TestAFloorThatWaitsHidesNoneOfATrialsRange(t *testing.T) {
+	s, _ := newTrialScript(t)
+	lowering := s.save(capOf(1500))
+	s.save(floorOf("n1", lowest+900))
+	s.demandNeverEnforced(lowering)
+}
