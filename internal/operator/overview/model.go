@@ -147,7 +147,7 @@ func (m *model) limitCircuits(schedule *state.Schedule) {
 
 // startedJob returns the job that a start would leave on its nodes.
 func (d *Detail) startedJob(r *state.Request) *state.Job {
-	j := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority, Range: r.Ranges[r.Name], At: math.MaxInt64, Preempts: true}
+	j := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority, Range: r.Ranges[r.Name], At: math.MaxInt64, Preempts: r.Reason == "" && d.Reconciled.At != 0}
 	for _, old := range d.jobsCalled(r.Name) {
 		if old.Name == r.Name && r.Owner.MayBe(old.Owner) {
 			j.KeepPins(old)

@@ -179,7 +179,7 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 			s.amendJob(old, j)
 			j.Started = s.Revision // so that it wins over an older list
 		default:
-			j.Preempts = s.Format() >= Format5 && j.meetsRange()
+			j.Preempts = s.Format() >= Format5 && r.Reason == "" && s.Reconciled.At != 0 && j.meetsRange() // only a scheduler's list ends that
 			s.startJob(j, s.Revision)
 		}
 	}, refusal

@@ -87,8 +87,18 @@ func TestThePartsOfAJobChangeTheirRangesTogether(t *testing.T) {
 	}
 }
 
+func TestWithNoListsARangeGivesWayToNoJob(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: StartJob, Name: "low", Nodes: "n001", Priority: power.Low, Ranges: map[string]power.JobRange{"low": {Max: 150}}}, "")
+	a.ask(Request{Kind: StartJob, Name: "urgent", Nodes: "n001", Priority: power.High}, "")
+	if got := a.Node("n001").JobRange(); got.Max != 150 {
+		t.Errorf("the range is %+v", got)
+	}
+}
+
 func TestAPreemptedJobsRangeGivesWayUnlessAnOperatorSetIt(t *testing.T) {
 	a := newAsked(t)
+	a.Reconciled = Reconciliation{"slurm", 1}
 	a.ask(Request{Kind: StartJob, Name: "low", Nodes: "n001", Priority: power.Low, Ranges: map[string]power.JobRange{"low": {Max: 150}}}, "")
 	a.ask(Request{Kind: StartJob, Name: "urgent", Nodes: "n001", Priority: power.High}, "")
 	if got := a.Node("n001").JobRange(); got.Max != 0 {
@@ -102,6 +112,7 @@ func TestAPreemptedJobsRangeGivesWayUnlessAnOperatorSetIt(t *testing.T) {
 
 func TestARangeHoldsAgainOnceAListShowsThatBothJobsRun(t *testing.T) {
 	a := newAsked(t)
+	a.Reconciled = Reconciliation{"slurm", 1}
 	ranges := map[string]power.JobRange{"low": {Max: 150}}
 	urgent := Request{Kind: StartJob, Name: "urgent", Nodes: "n001", Priority: power.High}
 	a.ask(Request{Kind: StartJob, Name: "low", Nodes: "n001", Priority: power.Low, Ranges: ranges}, "")

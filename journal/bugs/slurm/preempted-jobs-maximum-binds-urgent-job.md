@@ -13,3 +13,4 @@
 **Cost.** A low job that does go on beside such a job can pass its partition's maximum there until the next list. Format 5 gains `Job.Preempts`.
 
 **What failed.** The first version went by the revisions of the two starts, and had no end. An independent test of it, by a model, showed that a repeated start turned it round (`repeated-start-lifts-a-guests-maximum`), and that lists changed nothing (`listed-sharer-passes-its-maximum`). `TestARangeHoldsAgainOnceAListShowsThatBothJobsRun` covers both.
+A second such test found that with no scheduler no list ever ends it (`no-list-ends-a-sharers-grace`). So it applies only to a scheduler's start, in a cluster that has had a list (`TestWithNoListsARangeGivesWayToNoJob`).
