@@ -96,6 +96,9 @@ func (s *State) roomBeside(limit power.Watts, floors floorSums) power.Watts {
 	kept := floors.needed
 	if kept > limit { // the floors that wait cannot be reserved, so no watt is kept for those that no device can have yet
 		kept -= floors.unmade
+		if s.Format() >= Format5 { // but a device that ignores its grants may draw them already
+			kept += min(floors.unheld, floors.unmade)
+		}
 	} else {
 		kept -= floors.putOff
 	}

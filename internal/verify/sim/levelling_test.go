@@ -107,3 +107,18 @@ func TestASiteCountsNoMoreThanTheBaseOfAHallThatLevelsItsFloors(t *testing.T) {
 		t.Errorf("it leaves with a cap of %v", s.east.log.state.Cap)
 	}
 }
+
+func TestRoomIsMadeForAnOverdrawWhoseRaisedFloorWaits(t *testing.T) {
+	s := newScript(t, 3, 4400)
+	s.enforce(floorOf("n[1-2]", lowest+1200))
+	s.isolate(s.node(1).self())
+	s.isolate(s.node(2).self())
+	s.wait(longWait)
+	s.save(floorOf("n[1-4]", lowest+1100))
+	s.wait(time.Second)
+	s.disobey(s.node(3))
+	s.startJob("n4", power.High)
+	if s.wait(longWait); s.node(4).limit() > lowest+100 {
+		t.Errorf("the last node has %v", s.node(4).limit())
+	}
+}

@@ -15,3 +15,4 @@
 At first raises waited only if the floors would fit afterwards. A load that rose for a second made that untrue, and freed them (`passing-load-frees-levelled-floors`, found likewise).
 
 The hall's lower figure also hid 11 kW of an overdraw, which is counted from each node's new floor (`levelling-hall-hides-overdraw`, found likewise). A hall with an overdraw or a trial tells of old and new floors together (`TestAHallThatLevelsItsFloorsTellsOfAWholeOverdraw`).
+The same held with no hall: no watts were kept for an overdrawn node's waiting raise (`levelled-floors-hide-overdraw`, `TestRoomIsMadeForAnOverdrawWhoseRaisedFloorWaits`). They are now.
