@@ -53,5 +53,7 @@ The seeds from 971000000 found [two wrong bills](../bugs/bills/copy-outlasts-its
 | `J13-jobs` in `books-resize` 7330 | Did not repeat. [A cause that fits](../bugs/bills/job-count-depends-on-order.md) is fixed |
 | `J6` in `books-delay` 64101 | [Fixed](../bugs/bills/list-undoes-dates.md) |
 | `J11-twice` in `books-restore` 64102 | [Open](../bugs/bills/paged-search-repeats-runs.md): `paged-search-repeats-a-corrected-run` |
+| `O4` in `books-restore` 64203 | [Fixed](../bugs/bills/second-restore-asks-by-an-old-tag.md) |
+| `Q13` and `J5-peak` in `books-full-restore` 64207 | Not traced. A run of 0.37 s was dated 8 s early, and a peak was 0.7% too high |
 | `P6` in `ops-resize` 7312 | By the code, both limits ended unmet, and the history now says `missed` in place of `replaced_by`. The check follows the manual of 0.4.0 |
 | `L7` in most cases | A change of a limit now keeps its `--of`, and the check follows the manual of 0.4.0. Not every such finding was looked at |

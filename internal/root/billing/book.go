@@ -215,6 +215,9 @@ func (b *Book) Place(p Placement, date int64) *Run {
 	if r.Ended != 0 { // a start with the very date of an ended run, which therefore goes on
 		r.endAt(Forever)
 		r.Ended, r.EndGuessed, r.Closed, r.Stale = 0, false, 0, 0
+		if b.Format5 && !b.InDoubt { // the list that confirmed its job has passed it over
+			b.Confirm(r)
+		}
 	}
 	ranked := b.Format5 && r.Stays != nil // by markRepeatsOf, which knows better than the job
 	p.Members, p.Repeat = r.Members, p.Repeat && !ranked || r.Repeat

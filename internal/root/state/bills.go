@@ -57,6 +57,7 @@ func (s *State) keepBook(c *Command) {
 		kept = s.Reconciled.At
 	}
 	if len(s.Gaps) > 0 && s.Gaps[len(s.Gaps)-1].Recovery == s.Revision {
+		s.renewTags()
 		book.Recover(s.Epoch, kept, max(s.Runs.LastList.At, s.Reconciled.At))
 	}
 	s.followJobs(c.Request)
@@ -76,6 +77,15 @@ func (s *State) keepBook(c *Command) {
 		book.Apply(c.Bills)
 	}
 	book.Finish(s.BindingLimit())
+}
+
+// renewTags comes before a recovery. A run that only a file had may have gone on under a new tag, by which its nodes must vouch for it this time.
+func (s *State) renewTags() {
+	for j := range s.Jobs() {
+		if run := s.Bills.Find(j.Label().Key); s.Format() >= Format5 && run != nil && !run.InDoubt() {
+			run.Tag = wire.JobTag(j.Key())
+		}
+	}
 }
 
 func (s *State) openBook(epoch uint64, converted bool) {

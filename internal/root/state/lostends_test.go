@@ -82,3 +82,18 @@ func TestACrowdedJobDoesNotPayForTheNodesThatItGivesUp(t *testing.T) {
 	d.end(70)
 	d.wantNodeSeconds(200, 200)
 }
+
+func TestARunThatWentOnUnderANewTagIsAskedForByThatAfterTheNextRestore(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.restoreAt(60)
+	copied := billing.Record{Label: billing.Label{Key: billing.Key{ID: "7", Started: atSecond(30)}}, Nodes: 4, Lasted: 20_000, Sums: billing.Sums{Had: 80_000}}
+	d.Apply(d.Revision-d.Base+1, Command{Bills: &billing.Entry{Inherited: []billing.Inheritance{{Record: copied, Epoch: 1, Tag: 5, On: ranges.Of(1, 2, 3, 4)}}}})
+	d.list(70, "running", 0, 0, 0)
+	d.account(0, 70, []float64{10, 0, 20, 30})
+	d.want("10-20 30-")
+	d.list(80, "running", 0, 0, 0)
+	if d.restoreAt(100); uint64(d.Bills.RunsOf("7")[1].Tag) != d.Job("7").Key() {
+		t.Errorf("grants have the tag %d, and the run %d", d.Job("7").Key(), d.Bills.RunsOf("7")[1].Tag)
+	}
+}
