@@ -243,18 +243,19 @@ func (f *file) abandon() {
 func (f *file) replace(cause error) error {
 	f.abandon()
 	aside, wasDamaged := f.path+damagedSuffix, f.wasDamaged()
-	if err := boltfile.SetAside(f.path, aside); err != nil {
+	keptAs, err := boltfile.SetAside(f.path, aside)
+	if err != nil {
 		return err
 	}
-	err := f.openEmpty()
-	if (errors.Is(err, boltfile.ErrDamaged) || errors.Is(err, syscall.EIO)) && os.Rename(aside, f.path) == nil {
+	err = f.openEmpty()
+	if (errors.Is(err, boltfile.ErrDamaged) || errors.Is(err, syscall.EIO)) && os.Rename(keptAs, f.path) == nil {
 		if wasDamaged {
 			touch(aside)
 		}
 		return err
 	}
 	f.reached = 0
-	f.log.Error("the jobs' records are damaged, so this root copies the others'", "kept_as", FileName+damagedSuffix, "cause", cause)
+	f.log.Error("the jobs' records are damaged, so this root copies the others'", "kept_as", filepath.Base(keptAs), "cause", cause)
 	return err
 }
 

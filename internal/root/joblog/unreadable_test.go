@@ -41,13 +41,15 @@ func TestASoundFileOutlastsStorageThatCannotBeRead(t *testing.T) {
 
 func TestASecondDamagedFileDoesNotDeleteTheFirst(t *testing.T) {
 	f := newFile(t)
-	for _, content := range []string{"the records of a year", "a day's", "a week's"} {
+	for _, content := range []string{"a day's", "the records of a year", "a week's"} {
 		if f.abandon(); os.RemoveAll(f.path) != nil || os.WriteFile(f.path, []byte(content), 0o600) != nil || f.use(leaveEmpty) != nil {
 			t.Fatal("the file was not replaced")
 		}
 	}
-	if kept, _ := os.ReadFile(f.path + ".damaged.older"); string(kept) != "the records of a year" {
-		t.Errorf("it has kept %q", kept)
+	for suffix, want := range map[string]string{".damaged": "the records of a year", ".damaged.1": "a day's", ".damaged.2": "a week's"} {
+		if kept, _ := os.ReadFile(f.path + suffix); string(kept) != want {
+			t.Errorf("%s has %q", suffix, kept)
+		}
 	}
 }
 

@@ -73,7 +73,7 @@ func (s *Store) open() (stored consensus.Stored, err error) {
 	stored, err = load(s.name(FileName))
 	if errors.Is(err, errDamaged) {
 		s.Damage, stored = err, consensus.Stored{}
-		err = boltfile.SetAside(s.name(FileName), s.name(DamagedName))
+		_, err = boltfile.SetAside(s.name(FileName), s.name(DamagedName))
 	}
 	if err != nil {
 		return stored, err
