@@ -49,6 +49,7 @@ func (n *member) review(now clock.Time) {
 	n.giveUpUnheld(now, stuck)
 	stuck = max(stuck, stillHeld)
 	n.keepOffRamp(now, stuck)
+	n.offRamp = max(n.offRamp, stillHeld) // an agent that hung first reports its old draw
 	n.corrected = n.sharing && n.Floor+need.Want != n.want()
 	if n.kept = min(n.underFormerFloor(), max(need.Want, 0), need.Most); n.kept > 0 {
 		need.Want, need.Peak, need.Most, stuck = need.Want-n.kept, need.Peak-n.kept, need.Most-n.kept, n.kept

@@ -66,17 +66,22 @@ func TestUnderARampAHoldComesOffOnlyOnceThroughTwoTakeovers(t *testing.T) {
 }
 
 func TestUnderARampHeldNodesThatReturnCutOthersOnlyToAnEvenShare(t *testing.T) {
-	s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
-	quick, _ := datasheet.Named("inband")
-	s.enforce(state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Device: &quick})
-	s.wait(longWait)
-	s.enforce(state.Request{Kind: state.SetRamp, Ramp: 6000})
-	s.wait(2 * time.Second)
-	even := (s.node(2).limit() + lowest) / 2
-	s.after(7*time.Second, s.killAll([]*process{s.node(1).self(), s.node(3).self()}))
-	s.watchUntil(s.seconds()+14, func() {
-		if now := s.node(2).limit(); now < even-200 {
-			t.Fatalf("a neighbour has %v, where an even share is %v", now, even)
-		}
-	})
+	for name, fault := range map[string]func(*process) func(){"killed": (*process).down, "paused": (*process).pause} {
+		t.Run(name, func(t *testing.T) {
+			s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
+			quick, _ := datasheet.Named("inband")
+			s.enforce(state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Device: &quick})
+			s.wait(longWait)
+			s.enforce(state.Request{Kind: state.SetRamp, Ramp: 6000})
+			s.wait(2 * time.Second)
+			even := (s.node(2).limit() + lowest) / 2
+			s.lasting(7*time.Second, fault(s.node(1).self()))
+			s.lasting(7*time.Second, fault(s.node(3).self()))
+			s.watchUntil(s.seconds()+14, func() {
+				if now := s.node(2).limit(); now < even-200 {
+					t.Fatalf("a neighbour has %v, where an even share is %v", now, even)
+				}
+			})
+		})
+	}
 }

@@ -9,3 +9,6 @@
 **Fix.** They stay stuck, and off the ramp, until then. A first try only reported them as off the ramp once the kernel called them stuck, which was one summary too late. A second counted all that the node held, and cut others after two takeovers.
 
 **Test.** `TestUnderARampHeldNodesThatReturnCutOthersOnlyToAnEvenShare`.
+
+An independent test of the fix, by a model, showed that it missed agents that had hung, whose first report has the old draw (`woken-held-nodes-floor-others`). A takeover just then passed the ramp in 4 of 33 tries (`takeover-at-a-return-passes-the-ramp`). The held watts now stay off the ramp whatever is reported, and that takeover passed it in none of 24.
+Only the scripts show that part: the simulator's woken agent reports a fresh draw.
