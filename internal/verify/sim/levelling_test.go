@@ -94,7 +94,7 @@ func TestAHallThatLevelsItsFloorsTellsOfAWholeOverdraw(t *testing.T) {
 	s.east.disobey(s.east.world.nodes[2])
 	s.save(state.Request{Kind: state.SetCap, Watts: 2*hallBase + 2000})
 	s.wait(longWait)
-	if got, most := s.east.log.state.Terms().Floors, hallBase+highest-lowest; got < power.Watts(most) {
+	if got, most := s.east.log.state.Terms().Floors, hallBase+highest-lowest; got < most {
 		t.Errorf("it tells of %v, and can draw %v", got, most)
 	}
 }
