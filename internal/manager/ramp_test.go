@@ -117,3 +117,17 @@ func TestUnderARampANodeThatHasMovedKeepsItsWantUntilAReadingTestsIt(t *testing.
 		t.Errorf("shown to be idle, it wants %v", want)
 	}
 }
+
+func TestAWokenNodesOldDrawPutsNoHeldWattsBackOnTheRamp(t *testing.T) {
+	d := newInheritingDesk(0)
+	d.offer.Ramp = someRamp
+	d.list(2, wire.Member{Floor: 1200, Hold: datasheet.NeverReclaim, Timing: datasheet.Timing{Settle: time.Second}})
+	d.report()
+	d.wait(2 * tick)
+	d.draws(3100, false)
+	d.wait(7 * time.Second)
+	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Renew: true, Awaits: d.granted().Seq + 1000, Holding: 1900, Draw: 3100, Want: 3100})
+	if d.wait(4 * tick); d.summary.Fallen != 1900 || d.summary.OffRamp != 1900 {
+		t.Errorf("%v has fallen, and %v is off the ramp", d.summary.Fallen, d.summary.OffRamp)
+	}
+}

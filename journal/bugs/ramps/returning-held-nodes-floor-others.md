@@ -11,4 +11,4 @@
 **Test.** `TestUnderARampHeldNodesThatReturnCutOthersOnlyToAnEvenShare`.
 
 An independent test of the fix, by a model, showed that it missed agents that had hung, whose first report has the old draw (`woken-held-nodes-floor-others`). A takeover just then passed the ramp in 4 of 33 tries (`takeover-at-a-return-passes-the-ramp`). The held watts now stay off the ramp whatever is reported, and that takeover passed it in none of 24.
-Only the scripts show that part: the simulator's woken agent reports a fresh draw.
+`TestAWokenNodesOldDrawPutsNoHeldWattsBackOnTheRamp` shows that part.
