@@ -44,6 +44,9 @@ The seeds from 971000000 found [two wrong bills](../bugs/bills/copy-outlasts-its
 | 971001510, 971006774, 971009046 | [Fixed](../bugs/bills/undated-run-takes-successors-energy.md) |
 | 971002315 | It still fails the check that a seed bills some energy, which was left as it is. No bill is wrong: the backup is from the first second, two restores keep no file, and all agents are killed twice |
 
+Of the 7,000 seeds from 974000000, three failed, and led to [one fix](../bugs/bills/job-count-depends-on-order.md) and [another](../bugs/bills/gap-ends-a-reading-early.md).
+The 10,000 from 974007000 then passed, with the checker unchanged. Two small fixes went in while they ran.
+
 ## The check of the promises
 
 | Finding | Result |
