@@ -6,7 +6,7 @@
 | A snapshot lets a lagging source of records pass for current | [Fixed](../bugs/bills/snapshot-during-a-copy.md) |
 | A root cannot catch up from a snapshot of over 256 MiB | Only read. [A message may now have 2 GiB](../bugs/recovery/full-state-cannot-be-restored.md) |
 | A restore loses the history since the backup, and after a crash 30 s of draw | Not tried. The history is in the log that a restore replaces, and the manual names the 30 s |
-| A clash of cursors keeps a new leader from an old root's fuller records | Only read. [An old root is now asked with an ordinary cursor](../bugs/roots/last-old-root-blocks-going-back.md), and its records are merged |
+| A clash of cursors keeps a new leader from an old root's fuller records | Only read. [An old root is now asked with an ordinary cursor](../bugs/recovery/last-old-root-blocks-going-back.md), and its records are merged |
 | An agent that misses a misdated recovery stays at its floor | [Fixed](../bugs/recovery/agent-misses-misdated-recovery.md) |
 | A kept change is reported as lost after an accepted loss | Only read. It still holds for the log's last entries, [whose revisions another leader may have used](../bugs/enforced/lost-revision-enforced.md) |
 | Upgraded roots differ on the outcome of a change of 0.1.0 | [Not tried](../bugs/recovery/upgraded-roots-refuse-differently.md) |

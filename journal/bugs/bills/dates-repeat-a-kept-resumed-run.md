@@ -11,3 +11,4 @@
 **Cost.** The double shows until the leader next reads the kept records, usually within a second.
 
 **Test.** `TestDatesAddNoSecondRunBesideAKeptRecordWithAGap`; on real processes `dates-repeat-a-kept-resumed-run`.
+`dates-repeat-a-running-jobs-kept-run` has a job that runs on through the restore.

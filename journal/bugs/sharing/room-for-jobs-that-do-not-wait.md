@@ -47,7 +47,7 @@ Another independent test, by a model, broke that design with more plain jobs.
 | `slow-climb-earns-leaps`, and a small sawtooth | A climb of 10 to 20 W/s rises about as fast as a try lets a waiting job | A slow job's first leap is 12%, unless it rises briskly or is known to wait. A long leap waits for another enclave's short one |
 | `noisy-small-step-earns-leaps` | Some node of a noisy job has always just touched its bound | The job must use its try on average. If all its nodes are in the enclave, one must stay pinned |
 | `small-bursts-hold-start-height`, `starts-in-halls-keep-first-height` | Light jobs kept their first height for 5 s, and in a hall every job did | The hold ends once 10% lies unused. A hall takes a job on under half of one enclave for a whole one |
-| `steady-noisy-slow-job-keeps-room` | The noise stayed in the room | Slow devices keep a third as much of it |
+| `steady-noisy-slow-job-keeps-room`, `noisier-slow-job-keeps-room` | The noise stayed in the room | Slow devices keep a third as much of it |
 
 A lower mark for a brisk rise, 5.8% and not 7%, mended 6 of 24 rising parallel jobs and broke 3 of 6 noisy steps. It now applies only while some nodes are pinned and others are not.
 Wandering jobs also kept watts for faults of older rules. A search for hidden peaks now ends as soon as the draw fails to follow it, and a plateau ends if a dip keeps getting deeper.
