@@ -1,6 +1,6 @@
 # Reviews of changed tests and checkers
 
-A test that is wrong may be replaced only by one as strict. These are the verdicts of a model that wrote none of the changes. They rest on reading, unless a run is named.
+A test that is wrong may be replaced only by one as strict. These are the verdicts of models that wrote none of the changes that they judged. They rest on reading, unless a run is named.
 They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Added tests are left out.
 
 ## Looser
@@ -12,13 +12,18 @@ They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Ad
 | `audit --watch` in a hall goes by a device's label | It left out a node that is off, if its agent knew every root by another address. [Mended](bugs/lab/watch-counts-node-that-changed-halls.md), unless the node never answers during the watch and the watch's cluster file has none of those addresses. 0.4.0 counted every hall's devices, which was wrong |
 | `train`: networks were scored with `NoRoom` | Restored. The trainer scores with room, and CI judges both ways. With room the slow network loses 0.956 of an untrained one's loss, against a bound of 0.95 and 0.942 in 0.4.0. That one case is the expected failure `room-hides-the-slow-network`. No fix was tried |
 | `TestSwitchingANodeOnIsChargedForTheJobsThatWaitForNodes` is gone | It went with [a fix that was undone](bugs/roots/node-on-is-charged-too-little.md). 0.4.0 had neither |
-| promises.md: "A floor that is raised while its node hangs … is reserved only when the node answers" | Removed. 0.4.0 reserves it, so `hung-nodes-floor-is-not-reserved` is an open bug. It also weakened `node on`, which is [mended](bugs/enforced/node-on-skips-a-raised-floor.md) |
+| promises.md: "A floor that is raised while its node hangs … is reserved only when the node answers" | Removed. 0.4.0 reserves it, so that was a bug, since [mended](bugs/machines/hung-nodes-floor-is-not-reserved.md). It also weakened `node on`, which is [mended](bugs/enforced/node-on-skips-a-raised-floor.md) |
 | promises.md: only some peaks of under 0.25 s add up | Removed, as it narrowed "within 2 s". `small-brief-peaks-hide-overdraw` fails, as it does on 0.4.0 |
 | `TestACopyDoesNotDeposeAHallThatHasLeftAndStillTalks` swapped its case for another, and then became a test of the leader alone | The simulator plays both cases again, beside that test |
 | `spotchecks_test.go` is gone, and promises.md said that no sensor vouches for a node that wants less than its setting | The test went with a fix that was undone. The sentence is removed. `overdraw-in-a-long-dip` and `takeover-skips-spot-check` demand the right answer |
 | The manual let a trial strand watts, room break `reuse` on 2 of 55 `bmc` machines, and a dead root stop bills in an upgrade from 0.3.0 | It now calls each a known issue |
 | `audit/{owed,replay}.go`, `reuse/gauge.go`: a hung node's watts are owed to nobody (`audit-owes-held-watts`) | Accepted. The old check demanded what `cap` forbids, and `reuse` is promised only while nothing has failed. It passes 3 of the 3,000 records below that 0.4.0 fails. All three have a hang. Two were owed for just 10 and 10.1 s. In the third, by reading, the allowance falls on fewer nodes |
 | `sim/check_{holds,limits,schedule}.go`: silent nodes' settings may pass a named limit | Accepted, as the promise has that exception, and no seed of 0.4.0 had both a hold and a limit. The old rule fails 33 of 300 such seeds with no planted fault. With limits applied too late it fails 56, and the new one 7. The excuse also gave settings a `settle` more than their 5 s, and no longer does; 1,200 seeds pass |
+| `sim/check_outcomes.go`: for `node on`, a hung node's kept lease may cover its raised floor (`coversFloor`) | The old rule demanded the double count that was the bug. But the new one also credits the node with the enclave's unassigned watts, which others can still get. With the product's comparison removed, 1,000 seeds from 400000001000 gave two early answers, and it caught one. Also demanding `HungAt >= TargetFloor()` rejects both, and no answer in the first 2,000 seeds with holds |
+| `TestALoggerThatIsLeftRunningCostsNoOtherNodesReadings` swapped its case for another | Nothing called for dropping the old one: it was run, and passes |
+| `TestALimitForAllSevenDaysRepeatsAndHasNoEnd` lost its case with an end, in f60f39c5 | Likewise. That case tested a fix of f94cc21f |
+| plan.md no longer says that a column such as `total_node_energy_kWh` is the whole job's | The sentence was changed in answer to an independent test, whose script was not taken. No release had the sentence, and 0.4.0 reads that column as one node's too. The manual now has this example |
+| The manual gave `quick-upgrade-leaves-a-gap` and `moved-job-counts-as-none` as plain rules | It now calls each a known issue |
 
 ## As strict, or stricter
 
@@ -52,6 +57,17 @@ They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Ad
 | `wire_test.go`: a hall's terms have `Joining` or `Untested` | `Untested` is new, and the limits on size are the same. That no hall needs both was not checked |
 | `wattlease-guard/notice_test.go` lost its wait of 5 s | It went with that timer. `root/retiring_test.go` tests the answer that took its place |
 | `TestATrialsRangeIsNotFreeForAMomentAfterATakeover`, `guarded_test.go` | The first watches the draw at every step, in place of one field. The second awaits a certain message, in place of any |
+| The tightenings above: `RunStrictly`, `least` in `sim/check_holds.go`, the watch behind NAT, `train` with room, and `scarce.groups` | A second model read them. Each only adds cases or removes an excuse |
+| `TestARunSinceTheNewestKeptRecordIsCharged` names a record that was not reopened | The old case was run. It now gets the true 22,000 J, where it demanded 18,000 J and a gap |
+| `TestARunHasOneRecordIfNothingComesLate`: the nodes report a draw | The old case was run. Its nodes used energy and reported no draw, so a higher peak was found later, and the manual allows that correction |
+| `TestAJobCountsOnceInWhateverOrderItsRunsArrive` | It demands each day's count in place of a mark, and that no record changes |
+| `slurm/reconcile_test.go`, `TestNewTokensTakeNoRevisionOfALostChange` | Each demanded a bug. Both still demand exact answers, and have one more case or condition |
+| `tally_test.go`, `unreadable_test.go`, `sim/{billing,levelling,rampholds,rearranging}_test.go` | More cases, seeds or assertions |
+| `cominglimits_test.go`, `confirm_test.go`, `apiserver/recovery_test.go`, `sim/servers.go`, `clustertest` | Only the set-up moved, or follows the source |
+| `sim/room_test.go` lost its case "on exact sensors" in b1c38b86 | It is back, unchanged |
+| Three scripts in `faults/slurm` start a network of their own | Only the set-up differs from the testers' versions |
+| `levelling-hall-leaves-above-its-base` accepts a refusal of `site leave` | It still demands that the devices' settings fit the site's cap |
+| `steady-noisy-slow-job-keeps-room` is its tester's first version | The corrected one is now `noisier-slow-job-keeps-room`. `dates-repeat-a-running-jobs-kept-run` had been left out too. All three passed, in one run each |
 
 ## Rule removal
 
@@ -74,3 +90,8 @@ A whole run of `simulate removals` on 41e3b054 took 26 minutes on 6 busy cores, 
 | That, with no room for parallel jobs | 2,367 W | 6 | 0 |
 
 So room costs that job about 115 W a node, and the test's own group is the best of the twelve, at 2,314 W. `margins-starve-a-small-job` plays all twelve, and is expected to fail. No fix was tried.
+
+## A seed that fails
+
+`simulate replay 400000000264` breaks the check `extension` at a3a62175. A `keep` node's agent restarts twice, and `dropKeptSetting` then moves a deadline on, though that run has had no grant.
+The setting is the floor before and after, so no watt is at stake. With that one case excused, the rest of the seed passes. Neither the agent nor the check was changed.
