@@ -32,3 +32,21 @@ Of 600 drawn workloads, room mended 27 and broke 87. Turning its parts off in tu
 | 5 to 20% more for the pinned node of a pair | Parallel pairs still broke 5 or 6 runs of 6, and pairs that climb broke 1 to 5 |
 
 **Test:** `TestJobsThatDoNotWaitKeepNoRoomFromOthers` and `TestSmallUnhintedJobsGetTheirWattsInACrowdedEnclave`.
+
+## Figures
+
+These are simulated, on seeds that no tuning had used. The first row has 4 seeds each of 26 fixed shapes, which were used for tuning, and the second row's workloads.
+Each cell has the runs that break `reuse`, `misplaced_pct` and `work_lost_pct`.
+
+| | 0.4.0's estimator | Before | Now |
+|---|---|---|---|
+| All 204 runs | 66; 5.11; 15.2 | 53; 4.37; 6.2 | 31; 4.15; 5.8 |
+| 100 drawn workloads, plain and parallel | 18; 3.57; 5.8 | 33; 4.22; 4.3 | 25; 3.90; 4.3 |
+
+## Still open
+
+- Drawn workloads still break `reuse` more often than with 0.4.0's estimator, mostly plain jobs on slow devices.
+- In seven runs on real processes, over two builds near this one, `exact-sensors-cannot-afford-room` passed 5, `short-jobs-that-step-down-keep-room` 6 and `job-gets-its-range` 3.
+- In the simulator, 1 of 20 runs of `small-bursts-hold-start-height` breaks it, as do 2 of 16 wide quick jobs and 3 of 20 unannounced slow starts.
+- The caution costs parallel jobs on `bmc`. About 1 in 20 of those that rise now breaks `reuse`, and so does about 1 in 20 runs of plain unannounced starts. Neither was seen before.
+- For `lone-rise-on-a-noisy-sensor`, probing after 3 s and not 4 passed all of the script's 300 seeds. It failed 14 of 700 others, against 15, so it was not kept. A larger probe failed 66.
