@@ -19,9 +19,9 @@ They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Ad
 | The manual let a trial strand watts, room break `reuse` on 2 of 55 `bmc` machines, and a dead root stop bills in an upgrade from 0.3.0 | It now calls each a known issue |
 | `audit/{owed,replay}.go`, `reuse/gauge.go`: a hung node's watts are owed to nobody (`audit-owes-held-watts`) | Accepted. The old check demanded what `cap` forbids, and `reuse` is promised only while nothing has failed. It passes 3 of the 3,000 records below that 0.4.0 fails. All three have a hang. Two were owed for just 10 and 10.1 s. In the third, by reading, the allowance falls on fewer nodes |
 | `sim/check_{holds,limits,schedule}.go`: silent nodes' settings may pass a named limit | Accepted, as the promise has that exception, and no seed of 0.4.0 had both a hold and a limit. The old rule fails 33 of 300 such seeds with no planted fault. With limits applied too late it fails 56, and the new one 7. The excuse also gave settings a `settle` more than their 5 s, and no longer does; 1,200 seeds pass |
-| `sim/check_outcomes.go`: for `node on`, a hung node's kept lease may cover its raised floor (`coversFloor`) | The old rule demanded the double count that was the bug. But the new one also credits the node with the enclave's unassigned watts, which others can still get. With the product's comparison removed, 1,000 seeds from 400000001000 gave two early answers, and it caught one. Also demanding `HungAt >= TargetFloor()` rejects both, and no answer in the first 2,000 seeds with holds |
-| `TestALoggerThatIsLeftRunningCostsNoOtherNodesReadings` swapped its case for another | Nothing called for dropping the old one: it was run, and passes |
-| `TestALimitForAllSevenDaysRepeatsAndHasNoEnd` lost its case with an end, in f60f39c5 | Likewise. That case tested a fix of f94cc21f |
+| `sim/check_outcomes.go`: for `node on`, a hung node's kept lease may cover its raised floor (`coversFloor`) | The old rule demanded the double count that was the bug. But the new one also credits the node with the enclave's unassigned watts, which others can still get. With the product's comparison removed, 1,000 seeds from 400000001000 gave two early answers, and it caught one. Also demanding `HungAt >= TargetFloor()` rejects both, and no answer in the first 2,000 seeds with holds. The check now demands that |
+| `TestALoggerThatIsLeftRunningCostsNoOtherNodesReadings` swapped its case for another | Nothing called for dropping the old one: it was run, and passes. Restored |
+| `TestALimitForAllSevenDaysRepeatsAndHasNoEnd` lost its case with an end, in f60f39c5 | Likewise. That case tested a fix of f94cc21f. Restored |
 | plan.md no longer says that a column such as `total_node_energy_kWh` is the whole job's | The sentence was changed in answer to an independent test, whose script was not taken. No release had the sentence, and 0.4.0 reads that column as one node's too. The manual now has this example |
 | The manual gave `quick-upgrade-leaves-a-gap` and `moved-job-counts-as-none` as plain rules | It now calls each a known issue |
 
@@ -42,7 +42,7 @@ They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Ad
 | `TestAReadingSaysHowMuchOfItStandsInForFailedSensors` | It demands an exact figure, and 0.4.0 did not have it |
 | `removed-hall-stalls-node-off` uses real processes in place of a seed | `removed-hall-stalls-replaced-nodes` has the rest of the seed's story. Both were run: wrong on 0.4.0, and right now |
 | `cluster/{cache,edits,roots}_test.go`, `client/rehearsal_test.go` | A removed address may be asked, and must not be believed. They try more cached lists |
-| `TestALimitForAllSevenDaysHasNoEnd` | `TestALimitForAllSevenDaysRepeatsAndHasNoEnd` took its place, at the API |
+| `TestALimitForAllSevenDaysHasNoEnd` | `TestALimitForAllSevenDaysRepeatsAndHasNoEnd` took its place, at the API. Restored |
 | `consensus/loss_test.go`, `requeues_test.go`, `repeated-revocation-misses-circuit` | More cases, or fewer accepted answers |
 | Three scripts in `faults/machines` wait until both nodes are above their floors | Only the set-up changed |
 | Two rules of `cmd/simulate`; `aliases_test.go`, `manager/roster_test.go`, `datagram/roots_test.go`, `pace_test.go` | They follow the source, and assert the same |
@@ -51,7 +51,7 @@ They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Ad
 | `sim/check.go`, `excuseKept`, `storm_repairs.go` | After a restore with holds, named limits are checked again after 5 s and a `settle`. That wait had no bound |
 | `sim/check_{debts,reuse}.go`: `askedOf` | It follows the manual for shared nodes, with code of its own. Of 300 seeds, it fails 60 if minimums are ignored, where the old rule fails 55. It fails 11 if only the foremost job counts |
 | `loweringinadip_test.go` | All nine cases fail on the commit that had the spot check |
-| `TestALimitForAllSevenDaysRepeatsAndHasNoEnd` | It had come to look only after a `limit set`. It looks after the `limit add` again |
+| `TestALimitForAllSevenDaysRepeatsAndHasNoEnd` | It had come to look only after a `limit set`. It looks after the `limit add` again. Restored |
 | `root/halls_test.go`, `consensus/forks_test.go`, `sim/{room,trials}_test.go`, the rule for `followSuccession` | More cases, or the same removal in another file |
 | `billing/book_test.go`: undated time takes nothing from a run that began within it | The model follows a new rule of billing. It still demands exact joules and gaps |
 | `wire_test.go`: a hall's terms have `Joining` or `Untested` | `Untested` is new, and the limits on size are the same. That no hall needs both was not checked |

@@ -108,6 +108,8 @@ func TestALimitForAllSevenDaysRepeatsAndHasNoEnd(t *testing.T) {
 				t.Errorf("after %s, it is listed as %+v", step[0], l)
 			}
 		}
+		r.want(r.leader(), r.AdminToken, "/v1/limits/add", `{"name":"later","limit_w":500000,"days":"mon-sun","from":"2099-01-01T00:00:00Z","until":"2099-03-01T00:00:00Z","zone":"UTC"}`, http.StatusOK, "")
+		r.want(r.leader(), r.AdminToken, "/v1/limit?name=later", "", http.StatusOK, `"until":"2099-03-01`)
 	})
 }
 

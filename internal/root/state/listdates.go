@@ -142,6 +142,9 @@ func (d *listDater) applyEnd(t *timeline, end, began int64) (until int64) {
 	end = t.asEnd(end)
 	if _, isSuspended := d.suspended[t.line.Name]; t.runsNow() || isSuspended && began > end { // it was requeued, and has started again
 		t.end(end, cmp.Or(began, d.list.At))
+		if i := startingAt(t.runs, began); i >= 0 && !t.runsNow() && !t.isBooked(t.runs[i]) && d.Format() >= Format5 {
+			t.runs[i].key, t.runs[i].line = 0, new(t.line) // it is no part of the old run, and may have other nodes
+		}
 		return d.list.At
 	}
 	if run := d.ended[t.line.Name]; run != nil && run.RanBefore == 0 {
@@ -162,7 +165,11 @@ func (d *listDater) applyUndatedEnd(t *timeline, run *Job, began int64) {
 	if next := d.jobs[run.Name]; next != nil && !next.Owner.MayBe(run.Owner) && d.last.At < t.startOf(run) {
 		return // only notices have dated this run, so the other job's start ends it as its notice would have
 	}
-	t.undate(between(max(d.last.At, d.last.Dated[run.Name], t.startOf(run), d.RunsKnownSince()), d.list.At))
+	known := max(d.last.At, d.last.Dated[run.Name], t.startOf(run), d.RunsKnownSince())
+	if booked := d.Bills.Find(run.Label().Key); booked != nil && booked.Listed.Until != 0 { // a file knows of a list that a recovery lost
+		known = max(known, d.Bills.DateOf(booked.Listed.Until))
+	}
+	t.undate(between(known, d.list.At))
 }
 
 // applyTotal gives a job the time by which its total has grown since the last list.

@@ -97,3 +97,35 @@ func TestARunThatWentOnUnderANewTagIsAskedForByThatAfterTheNextRestore(t *testin
 		t.Errorf("grants have the tag %d, and the run %d", d.Job("7").Key(), d.Bills.RunsOf("7")[1].Tag)
 	}
 }
+
+func TestAListAfterARestoreDoubtsOnlyTheTimeSinceOneThatAFileKnows(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.restoreAt(60)
+	run := d.Bills.RunsOf("7")[0]
+	run.Listed.Period, run.Revival.Vouched, d.Bills.KnownSince = billing.Period{From: run.From, Until: run.From + 20_000}, run.From+20_000, run.From
+	d.list(90, "", 0, 0, 0)
+	d.want("10-30[30-90]")
+}
+
+func TestARunThatFollowsALostRequeueIsOnItsOwnNodesThoughItIsSuspended(t *testing.T) {
+	d := newDated(t)
+	d.list(5, "", 0, 0, 0)
+	d.do(10, Request{Kind: StartJob, Name: "7", Nodes: "n009"})
+	d.switched = 50
+	d.list(60, "held", 30, 20, 20)
+	d.want("10-20 30-50")
+	d.wantNodeSeconds(10+4*20, 10+4*20)
+}
+
+func TestASuspensionAtAGuessedEndDatesIt(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.list(30, "running", 0, 0, 0)
+	d.restoreAt(60)
+	d.list(90, "held", 0, 0, 0)
+	d.account(1, 91, []float64{10, 0, 30.5, 91})
+	if run := d.Bills.RunsOf("7")[0]; run.EndGuessed {
+		t.Errorf("its end is still a guess: %+v", run)
+	}
+}

@@ -93,7 +93,7 @@ func (c *checker) coversFloor(member *state.Node) bool {
 			spare -= other.headroom
 		}
 	}
-	return member.Hung && member.Hold() >= datasheet.NeverReclaim && spare >= lacking
+	return member.Hung && member.Hold() >= datasheet.NeverReclaim && member.HungAt >= member.TargetFloor() && spare >= lacking
 }
 
 // fitsLimitsOf reports whether the reserved floors fit every limit above a node, by themselves, or

@@ -122,14 +122,16 @@ func TestOnlyANodeThatStopsWithinARunIsLeftOut(t *testing.T) {
 }
 
 func TestALoggerThatIsLeftRunningCostsNoOtherNodesReadings(t *testing.T) {
-	trace := "time_s,node,watts\n"
-	for node, length := range []int{60, 72, 200} {
-		for at := range length {
-			trace += fmt.Sprintf("%d,n%d,%d\n", at, node, 1000+node*1000)
+	for _, lengths := range [][]int{{30, 30, 60}, {60, 72, 200}} {
+		trace := "time_s,node,watts\n"
+		for node, length := range lengths {
+			for at := range length {
+				trace += fmt.Sprintf("%d,n%d,%d\n", at, node, 1000+node*1000)
+			}
 		}
-	}
-	if file, err := Read(strings.NewReader(trace), Hints{}); err != nil || file.Shape.peak != 2000 {
-		t.Errorf("got %+v, %q, %v", file.Shape, file.Notes, err)
+		if file, err := Read(strings.NewReader(trace), Hints{}); err != nil || file.Shape.peak != 2000 {
+			t.Errorf("got %+v, %q, %v", file.Shape, file.Notes, err)
+		}
 	}
 }
 
