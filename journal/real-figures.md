@@ -142,3 +142,29 @@ All nine runs kept all five promises, with no floor drop and no election without
 
 The settings are under a lowered cap sooner than on f1db4f7, but **the operator is told so later, in every pair.** That was not traced.
 `giant-peak` misplaces about what it did at 62e133a3, on other seeds. Its drops there were never traced either, so three runs without one do not show that their cause is gone.
+
+## What the fixes since 0.4.0 cost
+
+a3a62175 took turns with 536f375f on an otherwise idle machine of 32 cores, on seeds 88301 to 88303. The four days of 9,600 nodes ran together, and `huge-peak` alone.
+The cores waited 11 s for their host in 536f375f's first turn, and under 2 s in the others. No lease ran out. `lone-manager` broke `reuse` in all six runs, and no other day broke a promise.
+
+| | 536f375f | a3a62175 |
+|---|---|---|
+| `inband-day`, `misplaced_pct` | 1.58, 1.44, 1.75 | **1.75, 1.63, 1.99** |
+| its `start_ms` p99 | 730, 810, 1,590 | **930, 900, 3,590** |
+| `huge-peak`, `misplaced_pct` | 1.79, 1.84, 1.75 | **1.88, 2.04, 1.90** |
+| its `start_ms` p99 | 2,170, 2,990, 2,400 | **2,670, 3,040, 2,690** |
+| its `lower_ms` | 59, 61, 65 | 75, 63, 60 |
+| its managers' cores | 5.46, 5.14, 5.50 | 5.26, 5.75, 5.48 |
+| `bmc-day`, `misplaced_pct` | 5.51, 5.63, 5.53 | **5.59, 5.71, 5.65** |
+| `halcyon-day` | 0.44, 0.41, 0.43 | 0.43, 0.49, 0.43 |
+| `lone-manager` | 2.60, 1.62, 2.77 | 1.91, 2.31, 2.39 |
+
+The rows in bold are worse in every pair. Room for parallel jobs is the likely cause, but it was not switched off to show that.
+
+The simulator's drawn machines, on seeds 88201 to 88210, show the same. Of those 510 runs, none broke `reuse` at 536f375f, and two did at a3a62175.
+
+| `ideal`; `inband`; `bmc` | 536f375f | a3a62175 |
+|---|---|---|
+| `work_lost_pct` | 2.38; 3.70; 7.24 | 2.35; 3.81; 7.30 |
+| `misplaced_pct` | 0.71; 1.38; 3.49 | 0.71; 1.67; 3.67 |

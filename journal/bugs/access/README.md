@@ -35,3 +35,4 @@
 - [Revoking a former circuit's name ends no key, and does not say so](former-circuit-revokes-unsaid.md)
 - [A full disk lost the note of a revocation](full-disk-revives-admin.md)
 - [A lost circuit's revoked keys work until it is added again (open)](lost-circuit-keeps-its-keys.md)
+- [A recovered token could leave the cluster with no admin](recovered-token-expires-last-admin.md)

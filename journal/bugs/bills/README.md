@@ -139,3 +139,12 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A job that was suspended twice paid on in a hall that it had left](twice-paused-then-shrunk-pays-until-list.md)
 - [A job whose end nobody knew took its successor's energy](undated-run-takes-successors-energy.md)
 - [A job that began shortly before a crash had no bill](young-job-lost-in-a-crash.md)
+- [Dates added a run again beside its kept record](dates-repeat-a-kept-resumed-run.md)
+- [The gap after a guessed end stopped one reading early](gap-ends-a-reading-early.md)
+- [A job that was suspended as the roots crashed stayed a gap](job-suspended-at-a-crash-stays-a-gap.md)
+- [A list that came a moment after a restore wiped a job's known time](late-list-forgets-the-last-one.md)
+- [A job that changes partition counts as none in the second](moved-job-counts-as-none.md)
+- [Restarting agents just after their managers leaves a gap](quick-upgrade-leaves-a-gap.md)
+- [A job that was requeued and then suspended paid for its old nodes](requeued-and-suspended-pays-for-old-nodes.md)
+- [A second restore asked for a run by its old tag](second-restore-asks-by-an-old-tag.md)
+- [A young run's copy kept dates from earlier time](young-copy-blocks-dates.md)

@@ -7,3 +7,5 @@
 **Fix.** Such a copy has paid for nothing, and sets no bound once the book has its run.
 
 **Test.** `TestACopyOfNoLengthLeavesEarlierTimeOpenToDates`; on real processes `young-copy-blocks-dates`.
+
+**Still open.** `young-copy-blocks-dates` failed once more on a busy host. A guess: the copy was made a moment after the run began, and so had a length.

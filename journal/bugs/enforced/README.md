@@ -76,3 +76,5 @@
 - [`confirm` did not wait for the cap that the restore had named](confirm-skips-the-restores-cap.md)
 - [A later limit was called replaced, or enforced, when it was not](later-limits-outcome-wrong.md)
 - [A new manager or agent knew nothing of a trial](new-manager-forgets-a-trial.md)
+- [A trial's own reserve left no room for its test](lower-max-keeps-a-trial-from-its-test.md)
+- [A floor that waited hid a part of a device's range](waiting-floor-hides-a-trial.md)

@@ -68,3 +68,5 @@
 - [A machine whose guard was dead passed for off](dead-guard-passes-for-off.md)
 - [`node on` waited for good for a floor that was put off](node-on-waits-for-a-put-off-floor.md)
 - [`restore` lifted limits for which there was no room](restore-lifts-limits-with-no-room.md)
+- [No room was kept for a hung node's higher floor](hung-nodes-floor-is-not-reserved.md)
+- [A takeover holds up `node on` for nodes that lost power (open)](takeover-holds-up-node-on.md)

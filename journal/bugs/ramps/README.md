@@ -35,3 +35,4 @@
 - [A new manager took a cap's cut for a dip](takeover-slows-a-steady-job.md)
 - [Under a ramp, `keep` nodes dip when the roots return](ramp-cuts-keeping-nodes-at-return.md)
 - [An outage that ended one lease swung another enclave's nodes](outage-of-one-lease-swings-ramp.md)
+- [Under a ramp, held nodes that came back floored their neighbours](returning-held-nodes-floor-others.md)

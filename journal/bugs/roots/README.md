@@ -63,3 +63,5 @@
 - [Withdrawn roots outvoted the only later disks](withdrawn-roots-outvote-later-disks.md)
 - [A removed root accepted a loss for its fork](removed-root-outvotes-later-disk.md)
 - [Going back to 0.3.0 left kept settings above the cap](going-back-leaves-kept-settings.md)
+- [Nothing said that a joining root's disk was full](joining-roots-full-disk-goes-unsaid.md)
+- [An old root that hung through the switch panicked](paused-old-root-crashes-after-switch.md)

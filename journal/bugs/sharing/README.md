@@ -47,3 +47,6 @@
 - [A slight lowering stalled a parallel job](spot-check-stalls-parallel-job.md)
 - [A removed machine stays on trial while it is busy](removed-busy-machine-stays-on-trial.md)
 - [Plain jobs still had room that they did not draw](room-that-plain-jobs-leave-unused.md)
+- [Tries and leaps outlasted the evidence for them](leaps-outlast-their-evidence.md)
+- [Seeds that break `reuse`, by cause (open)](seeds-that-break-reuse.md)
+- [An unannounced parallel job on slow devices waited half a minute](unannounced-slow-parallel-job-waits.md)
