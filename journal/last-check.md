@@ -2,7 +2,7 @@
 
 ## What was run
 
-These runs used a3a62175. Three small fixes to the dating of bills came after it, each from one of these runs. The scripts that send lists of jobs were then run again.
+These runs used a3a62175. Three small fixes to the dating of bills came after it, each from one of these runs. The scripts that send lists of jobs were then run again. One [partial fix to the estimator](bugs/sharing/light-jobs-hold-each-other-high.md) came after it too.
 
 | Check | Result |
 |---|---|

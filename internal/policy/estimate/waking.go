@@ -7,7 +7,7 @@ import "wattlease/internal/base/clock"
 // whether they have too, and those that may be waiting keep their first watts while another is still held back.
 
 const (
-	// Idle nodes get wakeRoom for wakeLaps, at most once in wakeGapLaps.
+	// Idle nodes get wakeRoom for wakeLaps, unless another node woke within wakeGapLaps.
 	wakeRoom, wakeLaps, wakeGapLaps = 0.05, 0.5, 3
 	// A node counts as just woken for wokenLaps. It may be waiting while it draws under highestWait.
 	wokenLaps, highestWait = 1.6, 0.25
@@ -19,6 +19,7 @@ const (
 type waking struct {
 	began  clock.Time // when the idle nodes last got their room
 	lagged clock.Time // when a node that had just woken last held the others back
+	last   clock.Time // when a node last woke
 	pace   float32    // about the lowest bound of such a node then. One that waits for it draws no less
 }
 
@@ -37,9 +38,10 @@ func (n *Node) followWaking() {
 	wasIdle := s.idle
 	s.idle = h.idle < step && n.footing.draws.highest() < h.idle+2*fine && n.footing.asked < halfRange && !n.justWoke(r.at)
 	if wasIdle && !s.idle {
-		if s.woke = r.at; !n.isWithin(r.at, w.began, wakeGapLaps) {
+		if s.woke = r.at; !n.isWithin(r.at, w.last, wakeGapLaps) {
 			w.began = r.at
 		}
+		w.last = r.at
 	}
 	if n.justWoke(r.at) && r.pinned && r.bound < halfRange && (r.bound < w.pace+fine || !n.isWithin(r.at, w.lagged, laggingLaps)) {
 		w.lagged, w.pace = r.at, r.bound
@@ -60,7 +62,7 @@ func (n *Node) whileWaking(now clock.Time) float32 {
 		return 0
 	}
 	switch top := n.workingDraw(); {
-	case n.justWoke(now) && n.isWithin(now, w.lagged, laggingLaps) && top > max(h.idle+fine, w.pace-fine) && (top < highestWait || h.last.pinned):
+	case n.isWithin(now, w.began, wokenLaps) && n.justWoke(now) && n.isWithin(now, w.lagged, laggingLaps) && top > max(h.idle+fine, w.pace-fine) && (top < highestWait || h.last.pinned):
 		return warmHeight
 	case n.isWithin(now, w.began, wakeLaps) && top < step && !n.supply.Tight:
 		return wakeRoom

@@ -302,3 +302,17 @@ func TestShortJobsAndWanderingOnesKeepReuse(t *testing.T) {
 		})
 	}
 }
+
+func TestLightJobsThatStartInTurnDoNotHoldEachOtherHigh(t *testing.T) {
+	t.Parallel()
+	text := `
+duration: 45s
+machine: {nodes: 128, enclave_size: 64, nodes_per_process: 32, cap: 195kW, device: bmc}
+jobs:
+  - {id: filler, nodes: "n[0097-0128]", power: 3100, priority: low}
+`
+	for j := range 16 {
+		text += fmt.Sprintf("  - {id: j%d, nodes: \"n[%04d-%04d]\", power: 1500, start: %ds, announce: false}\n", j, 4*j+1, 4*j+4, 4+2*j)
+	}
+	demandReuse(t, parse(t, text), 1)
+}

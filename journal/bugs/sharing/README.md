@@ -50,3 +50,5 @@
 - [Tries and leaps outlasted the evidence for them](leaps-outlast-their-evidence.md)
 - [Seeds that break `reuse`, by cause (open)](seeds-that-break-reuse.md)
 - [An unannounced parallel job on slow devices waited half a minute](unannounced-slow-parallel-job-waits.md)
+- [Managers that lack CPU break `reuse` (open)](overloaded-managers-break-reuse.md)
+- [Two scores are under their old bounds (open)](two-scores-fell.md)
