@@ -23,6 +23,7 @@ None of these has a script. Each was seen once, unless it says otherwise.
 - After a restore of 9,600 nodes, a job had 6.7 s of its suspension as node time, shown as a gap. In another, a run of 0.4 s was dated 8 s early, and a peak was 0.7% too high.
 - `limit show` gave the energy of a period of 4 s as 3.5% too low, and during an upgrade as 10% too high.
 - In a hall, a circuit's limit was refused for floors that were one rack too many.
+- The script `private-data-ends-jobs` has twice hung. The second time, all its answers were right by then, and its next step was Slurm's `scancel`.
 - A record became `corrected` with no figure changed.
 - `keep` nodes that reboot straight into a load jump past a ramp, as in 0.4.0.
 - After a plain `--create` that notices the earlier cluster, `confirm` lists a revoked first token and admits it again.

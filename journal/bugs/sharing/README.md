@@ -52,3 +52,4 @@
 - [An unannounced parallel job on slow devices waited half a minute](unannounced-slow-parallel-job-waits.md)
 - [Managers that lack CPU break `reuse` (open)](overloaded-managers-break-reuse.md)
 - [Two scores are under their old bounds (open)](two-scores-fell.md)
+- [Plain jobs that start or step in turn break `reuse` on `bmc` (open)](light-jobs-hold-each-other-high.md)

@@ -1,0 +1,9 @@
+# Floods of notices delay a lowering by up to a second (open)
+
+**Found by** `crowd overload` on an idle machine, run by a model.
+
+**How it shows.** Of its 18 cases, none caused an election or a fall, or took a root past 665 MB. But a lowering, which usually takes 130 ms, took up to 500 ms under small notices, 1,130 under large ones, and 464 under lists. The tool's bound is 200 ms more than usual. The promise of 5 s held.
+
+The cause was not traced, and no fix has been tried.
+
+**Test.** `floods-delay-lowerings`, which is expected to fail.
