@@ -118,7 +118,7 @@ func (l *leader) askForReadings(now clock.Time, c *offCheck) {
 
 func (l *leader) lacksReadings(c *offCheck) bool {
 	for e := range l.enclavesOf(c) {
-		if e.tenure.readings.whole.At < c.asked {
+		if e.tenure.readings.rollCall.At < c.asked {
 			return true
 		}
 	}
@@ -152,7 +152,7 @@ func (l *leader) believesSilence(now clock.Time, c *offCheck) bool {
 func (e *enclave) wouldHaveHeard(now, asked clock.Time) bool {
 	t := &e.tenure
 	if e.heardLately(now) {
-		return t.readings.whole.At >= max(asked, t.inTouch.Add(callsAnswered))
+		return t.readings.rollCall.At >= max(asked, t.inTouch.Add(callsAnswered))
 	}
 	// A silent manager may still be serving its nodes, which then announce nothing until its lease has run out.
 	return now.Sub(e.lease.Renewed()) > lease.Stretch(lease.RootTerm)+presence.FirstAnnouncement
@@ -162,7 +162,7 @@ func (e *enclave) wouldHaveHeard(now, asked clock.Time) bool {
 func (l *leader) heardOf(c *offCheck) string {
 	answering := map[string]bool{}
 	for e := range l.enclavesOf(c) {
-		if readings := e.tenure.readings.whole; readings.At >= c.asked {
+		if readings := e.tenure.readings.rollCall; readings.At >= c.asked {
 			for i, r := range readings.Nodes {
 				answering[readings.Names[i]] = answering[readings.Names[i]] || r.Heard()
 			}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -325,5 +326,25 @@ func TestNodeOffIsNotProposedPastItsDeadline(t *testing.T) {
 	d.SubmitUnless(func() error { return errLate }, state.Request{Kind: state.NodesOff, Nodes: "n1"}, func(_ state.Result, err error) { outcome = err })
 	if d.manage(offTimeout, silentNode); !errors.Is(outcome, errLate) {
 		t.Errorf("it ended with %v", outcome)
+	}
+}
+
+// Each answer is overtaken by another change of the roster.
+func TestReadingsOfAnOlderRosterShowWhoIsOff(t *testing.T) {
+	for want, reading := range map[string]wire.Reading{"saved": silentNode, "refused": {Setting: 1200, Answering: true}} {
+		d := newDesk(datasheet.Ideal)
+		d.manageSilent(2 * presence.FirstAnnouncement)
+		overtaken := func(length time.Duration) {
+			e := d.leader.enclaves[0]
+			page := wire.Readings{Tenure: e.tenure.Tenure, Page: wire.Page{Version: e.Roster, Total: uint32(len(e.Members))}}
+			page.Nodes = slices.Repeat([]wire.Reading{reading}, len(e.Members))
+			d.summarize(wire.Summary{Renewal: wire.Renewal{Number: uint64(d.now)}, Roster: e.Roster})
+			e.Roster++
+			d.Receive(d.now, agentAddr, &page)
+			d.wait(length)
+		}
+		if got := d.off("n1", overtaken); got != want {
+			t.Errorf("node off was %s, and not %s", got, want)
+		}
 	}
 }

@@ -26,7 +26,8 @@ type Readings struct {
 
 // readings collects the pages of Readings.
 type readings struct {
-	whole    Readings // the last that was complete
+	whole    Readings // the last that was complete, and of the newest roster
+	rollCall Readings // the same, of any roster with today's members; it shows only who answers
 	next     Readings // the one whose pages are arriving
 	version  uint64   // of the roster that next follows; 0 if the next page begins a new one
 	received int      // nodes of next
@@ -83,8 +84,14 @@ func (e *enclave) receiveReadings(now clock.Time, page *wire.Readings) {
 		return
 	}
 	if page.Version < e.Roster {
-		e.noteOverdrawsOfOlderRoster(page)
-		return
+		// While changes come quicker than a round trip, no readings are ever of the newest roster.
+		// They are of the same nodes, unless one has joined since.
+		if slices.ContainsFunc(e.Members, func(n *state.Node) bool { return n.Joined > page.Version }) {
+			return
+		}
+		if e.noteOverdrawsOfOlderRoster(page); page.Version < r.version {
+			return
+		}
 	}
 	if r.version != page.Version {
 		r.version, r.received, r.next = page.Version, 0, Readings{Nodes: make([]wire.Reading, page.Total), At: now}
@@ -93,19 +100,19 @@ func (e *enclave) receiveReadings(now clock.Time, page *wire.Readings) {
 	if len(page.Nodes) > 0 && r.next.Nodes[page.First] == (wire.Reading{}) { // or it is a copy
 		r.received += copy(r.next.Nodes[page.First:], page.Nodes)
 	}
-	if r.received == len(r.next.Nodes) {
-		r.whole, r.version = r.next, 0
+	if r.received < len(r.next.Nodes) {
+		return
+	}
+	r.rollCall, r.version = r.next, 0
+	if page.Version >= e.Roster {
+		r.whole = r.next
 		e.boundSilent()
 		e.noteOverdraws()
 	}
 }
 
-// noteOverdrawsOfOlderRoster takes a page for as many members as there are now. While changes come quicker than
-// a round trip, no readings are ever of the newest roster. They are of the same nodes, unless one has joined since.
+// noteOverdrawsOfOlderRoster takes a page of today's members.
 func (e *enclave) noteOverdrawsOfOlderRoster(page *wire.Readings) {
-	if slices.ContainsFunc(e.Members, func(n *state.Node) bool { return n.Joined > page.Version }) {
-		return
-	}
 	for i, reading := range page.Nodes {
 		// A node whose terms have changed may be another machine by now, so the reading cannot clear it.
 		if n := e.Members[int(page.First)+i]; !reading.Within || n.FloorVersion <= page.Version {
