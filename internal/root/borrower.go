@@ -38,7 +38,8 @@ type borrower struct {
 	rival rival
 	ahead int64 // by how many milliseconds the hall's clocks are ahead of the site's
 
-	rivals   *allocate.Rivals // as the site last told, or nil; it is replaced whole
+	rivals   *allocate.Rivals  // as the site last told, or nil; it is replaced whole
+	site     *wire.SiteCeiling // likewise
 	census   state.Census
 	censusAt uint64 // the state's Changed
 
@@ -283,7 +284,7 @@ func (b *borrower) describe(m *wire.HallPing) {
 	if s := b.leader.state; b.censusAt != s.Changed || int(b.census.Nodes) != s.NodeCount() {
 		b.census, b.censusAt = s.Census(), s.Changed
 	}
-	m.Leader, m.Doubt, m.Usable = b.session(), b.census.Doubt, b.usable
+	m.Leader, m.Doubt, m.Usable, m.AsksCeiling = b.session(), b.census.Doubt, b.usable, true
 	tie := b.leader.state.Tie
 	m.Roots, m.Joining = b.leader.root.config.Roots(), tie.Unanswered || tie.Joining && !tie.Parted
 	m.Declared, m.Few, m.Lesser = tie.Declared, tie.Linger.Few, tie.Linger.Lesser
@@ -363,9 +364,10 @@ func (l *leader) totals(now clock.Time) (sum wire.Totals) {
 type LoanView struct {
 	Stage   offers.Stage
 	Watts   power.Watts
-	Silence time.Duration    // since the site was last heard, or since this leader took office
-	Binds   bool             // the base and the loan leave less than the hall's own ceiling does
-	Rivals  *allocate.Rivals // the other halls; nil unless it borrows, and the site has told of them
+	Silence time.Duration     // since the site was last heard, or since this leader took office
+	Binds   bool              // the base and the loan leave less than the hall's own ceiling does
+	Rivals  *allocate.Rivals  // the other halls; nil unless it borrows, and the site has told of them
+	Site    *wire.SiteCeiling // as last told; nil until then, and under a site of 0.5.0
 }
 
 func (b *borrower) view(now clock.Time) *LoanView {
@@ -374,7 +376,7 @@ func (b *borrower) view(now clock.Time) *LoanView {
 	}
 	l := b.leader
 	held := l.cap.Headroom()-l.headroom() > allocate.Rounding(l.cap.claims)
-	view := &LoanView{Stage: b.loan.Stage(), Watts: b.loan.Watts(), Silence: b.silence(now), Binds: held}
+	view := &LoanView{Stage: b.loan.Stage(), Watts: b.loan.Watts(), Silence: b.silence(now), Binds: held, Site: b.site}
 	if view.Stage == offers.Borrowing && l.state.Bound() {
 		view.Rivals = b.rivals
 	}

@@ -196,6 +196,9 @@ func (r *Root) answerPing(from netip.AddrPort, m *wire.HallPing) {
 		}
 	}
 	r.out.Send(from, &pong)
+	if m.AsksCeiling && r.leader != nil {
+		r.out.Send(from, &wire.CeilingForHall{HallID: m.HallID, SiteCeiling: siteCeiling(&r.state.Machine)})
+	}
 }
 
 // hearPing takes in that of a leader, of the hall or of a copy. As for agents, a true restore keeps one of the roots.

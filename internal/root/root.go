@@ -248,6 +248,11 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 			r.leader.borrower.receivePong(m)
 		}
 		return
+	case *wire.CeilingForHall:
+		if r.leader != nil {
+			r.leader.borrower.receiveCeiling(from, m)
+		}
+		return
 	case *wire.HallDrawn:
 		r.receiveHallDrawn(now, m)
 		return

@@ -197,6 +197,8 @@ type HallPing struct {
 	Joining bool // an operator has given this cluster the ticket since any recovery, and the site has yet to answer
 
 	LastWord HallTerms // those with which the cluster has left, for a site that a recovery has made forget; else zero
+
+	AsksCeiling bool // it can read a CeilingForHall, as a hall of 0.5.0 cannot
 }
 
 // Route implements Message.
@@ -215,7 +217,7 @@ func (m *HallPing) fields(c *codec) {
 	for i := range m.Roots {
 		number(c, &m.Roots[i])
 	}
-	c.flags(&m.Joining)
+	c.flags(&m.Joining, &m.AsksCeiling)
 	framed(c, &m.LastWord)
 }
 

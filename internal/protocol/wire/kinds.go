@@ -46,6 +46,7 @@ const (
 	KindHallPing
 	KindHallPong
 	KindRunning
+	KindCeilingForHall
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -60,7 +61,7 @@ func blanks() []Message {
 		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{}, KindLapses: &Lapses{},
 		KindHallSummary: &HallSummary{}, KindHallOffer: &HallOffer{}, KindRootsForHall: &RootsForHall{},
 		KindDrawn: &Drawn{}, KindHallDrawn: &HallDrawn{}, KindPacesFound: &PacesFound{}, KindPacesToKeep: &PacesToKeep{},
-		KindHallPing: &HallPing{}, KindHallPong: &HallPong{}, KindRunning: &Running{},
+		KindHallPing: &HallPing{}, KindHallPong: &HallPong{}, KindRunning: &Running{}, KindCeilingForHall: &CeilingForHall{},
 	}
 }
 

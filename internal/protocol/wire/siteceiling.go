@@ -1,0 +1,68 @@
+package wire
+
+import (
+	"cmp"
+
+	"wattlease/internal/base/power"
+)
+
+// MaxComing is how many coming limits fit a message.
+const MaxComing = 10
+
+// SiteLimit is one period of one of a site's named limits.
+type SiteLimit struct {
+	Name        string
+	Watts       power.Watts
+	From, Until int64 // in Unix seconds; calendar.Forever for no end
+}
+
+func (l *SiteLimit) fields(c *codec) {
+	c.name(&l.Name)
+	c.watts(&l.Watts)
+	number(c, &l.From)
+	number(c, &l.Until)
+}
+
+// SiteCeiling is what holds a site now, and what will. It explains a hall's loan, and allows nothing.
+type SiteCeiling struct {
+	Cap     power.Watts
+	Binding SiteLimit   // with the watts that its ramp is at; zero if the cap binds
+	Loads   power.Watts // the site's own, and its halls'
+	Coming  []SiteLimit // by their starts
+}
+
+// Gross returns the ceiling before the loads are taken off.
+func (s *SiteCeiling) Gross() power.Watts { return cmp.Or(s.Binding.Watts, s.Cap) }
+
+// GrossAt is Gross at a later second. It does not count on the end of the limit that binds, since another may hide behind that.
+func (s *SiteCeiling) GrossAt(second int64) power.Watts { return s.At(second).Gross() }
+
+// At returns the ceiling with the limit that binds at a later second, as GrossAt counts.
+func (s *SiteCeiling) At(second int64) *SiteCeiling {
+	then := *s
+	for _, l := range s.Coming {
+		if l.From <= second && second < l.Until && l.Watts < then.Gross() {
+			then.Binding = l
+		}
+	}
+	return &then
+}
+
+// CeilingForHall follows the HallPong that a site's leader sends to a hall's, if the ping has asked for it.
+type CeilingForHall struct {
+	HallID
+	SiteCeiling
+}
+
+// Route implements Message.
+func (m *CeilingForHall) Route() Route {
+	return Route{KindCeilingForHall, RoleRoot, RoleHall, m.Hall, m.Serial, 0}
+}
+
+func (m *CeilingForHall) fields(c *codec) {
+	c.node(&m.Hall, &m.Serial)
+	c.watts(&m.Cap)
+	framed(c, &m.Binding)
+	c.watts(&m.Loads)
+	list(c, &m.Coming)
+}

@@ -1,0 +1,63 @@
+package root
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// A site tells each hall what sets its ceiling, so that the hall can say why its jobs are throttled, and when they will be.
+
+// siteCeiling describes a site for its halls.
+func siteCeiling(m *state.Machine) wire.SiteCeiling {
+	sc := &m.Schedule
+	told := wire.SiteCeiling{Cap: m.Cap, Loads: sc.Loaded}
+	for i := range sc.Limits {
+		l := &sc.Limits[i]
+		period, found := l.Next(sc.Window.From)
+		if l.Name == m.BindingLimit() {
+			told.Binding = wire.SiteLimit{Name: l.Name, Watts: m.Gross(), From: period.From, Until: period.Until}
+		}
+		if found && period.From <= sc.Now.Until { // it has begun, and may repeat
+			period, found = l.Next(period.Until)
+		}
+		if found && l.Watts < m.Cap {
+			told.Coming = append(told.Coming, wire.SiteLimit{Name: l.Name, Watts: l.Watts, From: period.From, Until: period.Until})
+		}
+	}
+	slices.SortFunc(told.Coming, func(a, b wire.SiteLimit) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Watts, b.Watts))
+	})
+	told.Coming = fewestComing(told.Coming)
+	return told
+}
+
+// fewestComing shortens a list that no message would take. It first drops the limits that follow a lower one.
+// If that is too few, the lowest is told with an earlier start, so that no job is promised too much.
+func fewestComing(all []wire.SiteLimit) (lows []wire.SiteLimit) {
+	if len(all) <= wire.MaxComing {
+		return all
+	}
+	for _, l := range all {
+		switch last := len(lows) - 1; {
+		case last >= 0 && lows[last].Watts <= l.Watts:
+		case len(lows) < wire.MaxComing:
+			lows = append(lows, l)
+		default:
+			l.From = lows[last].From
+			lows[last] = l
+		}
+	}
+	return lows
+}
+
+// receiveCeiling believes only the root whose offers the hall takes, and so no deposed leader and no rehearsal.
+func (b *borrower) receiveCeiling(from netip.AddrPort, m *wire.CeilingForHall) {
+	if b != nil && from == b.from {
+		told := m.SiteCeiling
+		told.Coming, b.site = slices.Clone(told.Coming), &told
+	}
+}
