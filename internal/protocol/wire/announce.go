@@ -38,6 +38,8 @@ type Announce struct {
 	Followed uint64 // the epoch in its lease.Memory, or 0
 
 	Clock clock.Time // as in Report; 0 from an agent that does not say
+
+	Rules Rules // the newest that its agent knows
 }
 
 // Route implements Message.
@@ -61,6 +63,7 @@ func (m *Announce) fields(c *codec) {
 	m.Roots.fields(c)
 	number(c, &m.Followed)
 	number(c, &m.Clock)
+	number(c, &m.Rules)
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.

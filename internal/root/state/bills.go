@@ -47,7 +47,7 @@ func (s *State) keepBook(c *Command) {
 		return
 	}
 	book, kept := &s.Bills, s.Bills.Now
-	book.Format5 = s.Format() >= Format5
+	book.Format5, book.Format6 = s.Format() >= Format5, s.Format() >= Format6
 	book.Advance(c.Clock, s.jobChanges.At)
 	if c.Genesis != nil && c.Clock.Now == 0 {
 		book.Advance(c.Clock, int64(c.Genesis.Epoch)*1000)

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"reflect"
 	"strconv"
 	"sync"
@@ -15,14 +14,14 @@ import (
 // writes entries of the newest format that every root knows. The first entry of a newer format switches
 // every replica to that format's rules at the same index, and the state never goes back.
 //
-// A feature that is new in format 5 passes this gate in up to four ways:
+// A feature that is new in format 6 passes this gate in up to four ways:
 //
-//   - A kind of request has `format: Format5` in its table; see kinds.go. It is refused until the switch.
-//   - A field anywhere in an entry has the tag `format:"5"`. It is dropped from entries of an older format,
+//   - A kind of request has `format: Format6` in its table; see kinds.go. It is refused until the switch.
+//   - A field anywhere in an entry has the tag `format:"6"`. It is dropped from entries of an older format,
 //     as an older root drops it. A struct that is stored as an array can never gain a field.
-//   - A rule that changes what an older entry would do asks `s.Format() >= Format5`.
+//   - A rule that changes what an older entry would do asks `s.Format() >= Format6`.
 //   - What it stores stays zero until the switch, and is left out of snapshots while it is zero. If it has a
-//     first value, enterFormat5 sets that.
+//     first value, enterFormat6 sets that.
 type Format uint8
 
 // The formats that this version reads. It writes format 3 and later.
@@ -32,8 +31,11 @@ const (
 	Format3
 	Format4
 	Format5
+	Format6
 
-	Newest = Format5
+	// Released is the newest format that a release has written. Its rules and its fields never change.
+	Released = Format5
+	Newest   = Format6
 )
 
 // Format returns the format whose rules are in force, and in which the state's snapshots are written.
@@ -51,9 +53,13 @@ func (s *State) raiseFormat(to Format) {
 	if to <= s.Format() {
 		return
 	}
+	from := s.Format()
 	s.format = to
-	if to >= Format5 {
+	if from < Format5 && to >= Format5 {
 		s.enterFormat5()
+	}
+	if to >= Format6 {
+		s.enterFormat6()
 	}
 }
 
@@ -61,6 +67,10 @@ func (s *State) raiseFormat(to Format) {
 // created in format 5 never comes here.
 func (s *State) enterFormat5() {
 	s.markRemovedLimits()
+}
+
+// enterFormat6 does the same for format 6.
+func (s *State) enterFormat6() {
 }
 
 // CheckFormat refuses a request that some root would not understand. The leader asks before it writes
@@ -74,7 +84,10 @@ func (s *State) CheckFormat(r *Request) *Refusal {
 
 // neededFormat returns the oldest format in which the request means what its sender asked for. A new
 // field counts here if the request would do harm without it.
-func (r *Request) neededFormat() Format {
+func (r *Request) neededFormat() Format { return max(kinds[r.Kind].format, r.formatOfFields()) }
+
+// formatOfFields tests for the newest format's fields first.
+func (r *Request) formatOfFields() Format {
 	if r.Hold != (datasheet.HoldSpec{}) || r.Mode != "" || anyHold(r.Types) {
 		return Format4
 	}
@@ -82,7 +95,7 @@ func (r *Request) neededFormat() Format {
 	if r.Circuit != "" || r.Band != 0 || hasDays || r.SetsRange() || r.Account != nil && r.Account.Role == gridRole {
 		return Format4
 	}
-	return cmp.Or(kinds[r.Kind].format, Format1)
+	return Format1
 }
 
 // dropFieldsOf clears every field that is tagged with the format, at any depth.

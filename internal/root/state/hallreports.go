@@ -23,8 +23,8 @@ type HallReport struct {
 
 // DropNewerFields clears what the log's present format would leave out of a report.
 func (s *State) DropNewerFields(r *HallReport) {
-	if s.Format() < Format5 {
-		dropFieldsOf(Format5, reflect.ValueOf(r))
+	for later := s.Format() + 1; later <= Newest; later++ {
+		dropFieldsOf(later, reflect.ValueOf(r))
 	}
 }
 
