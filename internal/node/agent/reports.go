@@ -185,7 +185,8 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	r := drafts.Get().(*wire.Report)
 	defer drafts.Put(r)
 	*r = wire.Report{
-		Node: a.config.Node, Serial: a.config.Serial, Handle: a.grant.Handle, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
+		Rules: wire.NewestRules,
+		Node:  a.config.Node, Serial: a.config.Serial, Handle: a.grant.Handle, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: holding, Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
 		Draw: a.meter.draw, Want: a.hardware.Max, Sensed: a.meter.gauge.Tell(now), Renew: renew,
 		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: fallUnheard,

@@ -63,12 +63,12 @@ func TestAPackedMessageSaysWhatThePlainOneDoes(t *testing.T) {
 }
 
 func TestAPackedMessageIsPeekedAtLikeAnyAndNeedsItsWholeBlock(t *testing.T) {
-	for _, m := range []Message{&Report{Node: "n1", Serial: 3}, &Grant{Node: "n1", Serial: 3}} {
+	for m, afterBlock := range map[Message]int{&Report{Node: "n1", Serial: 3}: 2, &Grant{Node: "n1", Serial: 3}: 1} {
 		data := pack(m)
 		if route, node, err := Peek(data); data[0] < packedMark || err != nil || route.Kind != m.Route().Kind || route.Serial != 3 || string(node) != "n1" {
 			t.Errorf("%x is taken for %+v of %s, %v", data, route, node, err)
 		}
-		if _, err := new(Decoder).Decode(data[:len(data)-2]); !errors.Is(err, ErrMalformed) {
+		if _, err := new(Decoder).Decode(data[:len(data)-afterBlock-1]); !errors.Is(err, ErrMalformed) {
 			t.Errorf("a %T that is cut short: %v", m, err)
 		}
 	}

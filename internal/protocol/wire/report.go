@@ -56,6 +56,8 @@ type Report struct {
 
 	Withheld     power.Watts // what a watched node draws beyond Draw
 	SensorFailed bool        // as in Reading
+
+	Rules Rules // as in Announce
 }
 
 // Route implements Message.
@@ -91,6 +93,7 @@ func (m *Report) fields(c *codec) {
 	m.Sensed.fields(c)
 	c.name(&m.KeptFrom)
 	m.Seconds.fields(c)
+	number(c, &m.Rules)
 }
 
 func (m *Report) packed(c *codec) {
@@ -125,6 +128,7 @@ func (m *Report) packed(c *codec) {
 	} else if c.decoding {
 		m.Floor, m.FormerFloor, m.Unreplaced, m.Withheld, m.KeptFrom, m.Lapses = 0, 0, 0, 0, "", m.Lapses[:0]
 	}
+	number(c, &m.Rules)
 }
 
 // Sensed is what a node's sensor has shown since the last report, corrected for its bias. It is zero until there is a reading.
