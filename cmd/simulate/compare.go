@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/baseline"
 	"wattlease/internal/verify/generate"
@@ -42,7 +43,7 @@ type trial struct {
 // rivals is the loss under the equal split, and the lowest under any baseline.
 type rivals struct{ Equal, Best float64 }
 
-var deviceAndSeed = regexp.MustCompile(`-(ideal|inband|bmc)-\d+$`)
+var deviceAndSeed = regexp.MustCompile(`-(` + strings.Join(datasheet.Names(), "|") + `)-\d+$`)
 
 func (c *compareCommand) Run() error {
 	debug.SetGCPercent(400) // most of what is allocated is the record, which stays

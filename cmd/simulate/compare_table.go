@@ -18,7 +18,7 @@ var worsePoints = map[string]float64{"misplaced_pct": 0.3, "work_lost_pct": 0.5}
 func printTrials(w io.Writer, trials []*trial, each bool) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	for title, trials := range sortedGroups(trials, func(t *trial) string { return t.key + " on " + t.device }) {
-		fmt.Fprintf(table, "%s\tfiles\twattlease\tequal split\tbest baseline\tratio\tworse\tbroken\tchanges_per_s\n", title)
+		fmt.Fprintf(table, "%s\tfiles\twattlease\tequal split\tbest baseline\tratio\tworse\tbroken\tchanges_per_s\tworn_nodes\n", title)
 		for mix, trials := range sortedGroups(trials, func(t *trial) string { return t.mix }) {
 			printRow(table, mix, trials)
 			for i := 0; each && i < len(trials); i++ {
@@ -49,12 +49,13 @@ func sortedGroups(trials []*trial, key func(*trial) string) iter.Seq2[string, []
 
 func printRow(w io.Writer, name string, trials []*trial) {
 	var ours, equal, best, changes float64
-	var worse, broken int
+	var worse, broken, worn int
 	for _, t := range trials {
 		ours += t.loss
 		equal += t.rivals.Equal
 		best += t.rivals.Best
 		changes += t.scores.ChangesPerS
+		worn += t.scores.WornNodes
 		if t.loss > worseFactor*t.rivals.Equal+worsePoints[t.key] {
 			worse++
 		}
@@ -66,5 +67,5 @@ func printRow(w io.Writer, name string, trials []*trial) {
 	if best > 0 {
 		ratio = fmt.Sprintf("%.2f", ours/best)
 	}
-	fmt.Fprintf(w, "%s\t%d\t%.2f\t%.2f\t%.2f\t%s\t%d\t%d\t%.0f\n", name, len(trials), ours/files, equal/files, best/files, ratio, worse, broken, changes/files)
+	fmt.Fprintf(w, "%s\t%d\t%.2f\t%.2f\t%.2f\t%s\t%d\t%d\t%.0f\t%d\n", name, len(trials), ours/files, equal/files, best/files, ratio, worse, broken, changes/files, worn)
 }

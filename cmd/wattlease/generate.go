@@ -15,7 +15,7 @@ import (
 type generateCommand struct {
 	Seed   uint64 `help:"The same seed and options give the same scenario." default:"1"`
 	Day    string `help:"Draw a named scenario, such as small-day, inband-day, bmc-day, mixed-day, lockstep-day, wired-day, big-job-ends or three-failures." placeholder:"NAME" xor:"source"`
-	Device string `help:"The nodes' hardware: ideal, inband, bmc, fields such as write=20ms,settle=100ms, or mixed for three types of node. Default: the day's own, or ideal." placeholder:"DEVICE" xor:"hardware"`
+	Device string `help:"The nodes' hardware: ideal, inband, bmc, gpu, redfish, fields such as write=20ms,settle=100ms, or mixed for three types of node. Default: the day's own, or ideal." placeholder:"DEVICE" xor:"hardware"`
 
 	Nodes      int           `group:"A drawn schedule" help:"Size of the machine." default:"960"`
 	Duration   time.Duration `group:"A drawn schedule" help:"Length of the run. No fault lasts into its final 12s, unless it lasts for good." default:"40s"`

@@ -20,7 +20,7 @@ type importCommand struct {
 	SpeedUp float64       `placeholder:"N" help:"How many times faster to play it. Default: so that the run takes a minute at most."`
 	Nodes   int           `placeholder:"N" help:"Scale the jobs to a machine of this size."`
 	Cap     power.Watts   `placeholder:"POWER" help:"The cap. Default: one that the jobs' mean demand just exceeds."`
-	Device  string        `placeholder:"DEVICE" default:"ideal" help:"Every node's power hardware: ideal, inband, bmc, or fields such as write=20ms,settle=100ms."`
+	Device  string        `placeholder:"DEVICE" default:"ideal" help:"Every node's power hardware: ideal, inband, bmc, gpu, redfish, or fields such as write=20ms,settle=100ms."`
 	logFlags
 }
 

@@ -22,7 +22,7 @@ type initCommand struct {
 	Roots        []string       `required:"" help:"Addresses of the 3 or 5 roots. Five are recommended: one can then be rebooted while another is down. The default port is 7400." placeholder:"HOST[:PORT]"`
 	Min          power.Watts    `default:"1.2kW" help:"Lowest setting that the hardware takes, and every node's first floor."`
 	Max          power.Watts    `default:"3.1kW" help:"Highest setting that the hardware takes."`
-	Device       string         `default:"ideal" help:"The capping hardware: ideal, inband, bmc, or figures such as write=20ms,settle=100ms."`
+	Device       string         `default:"ideal" help:"The capping hardware: ideal, inband, bmc, gpu, redfish, or figures such as write=20ms,settle=100ms."`
 	Types        []cluster.Type `name:"type" sep:"none" help:"Nodes with other hardware, such as 'name=cpu nodes=n[6401-9600] min=300W max=900W device=bmc'. Repeat it for each type." placeholder:"'KEY=VALUE ...'"`
 	ReclaimAfter string         `help:"For how long after its deadline a silent node's watts stay reserved, or never. The default is 0s." placeholder:"TIME"`
 	WhenCutOff   string         `help:"What a node does when its grants stop. The default is floor." placeholder:"floor|keep"`

@@ -56,6 +56,9 @@ func (ls *leadership) create() {
 		if (genesis.HasHolds() || genesis.IsSite) && ls.entryFormat() < state.Format4 { // an older root would drop them
 			return
 		}
+		if genesis.HasFormat6Device() && ls.entryFormat() < state.Format6 {
+			return
+		}
 		ls.creating = true
 		ls.root.resumeBillClock(genesis.Backup)
 		ls.propose(state.Command{Genesis: &genesis}, nil)

@@ -15,13 +15,22 @@ import (
 	"wattlease/internal/base/power"
 )
 
-// The slowest hardware that the lease terms leave time for.
+// The slowest hardware that the lease terms leave time for. A slower device has no timer, so its settings have no deadline.
 const (
 	MaxWrite  = 500 * time.Millisecond
 	MaxSettle = 2 * time.Second
 	MaxSample = time.Second
 	MaxWindow = time.Second
 )
+
+// The slowest device of all.
+const (
+	maxUntimedWrite = 10 * time.Second
+	maxUntimedDelay = time.Minute // for each of settle, sample and window
+)
+
+// maxWritesPerMin is a write every millisecond, which is no budget at all.
+const maxWritesPerMin = 60_000
 
 // MinSample bounds how often a sensor wakes its agent.
 const MinSample = time.Millisecond
@@ -50,7 +59,7 @@ type Hardware struct {
 
 // Described returns what the agent of a machine with this sheet reports.
 func (s Sheet) Described(id uint64) Hardware {
-	return Hardware{id, Sheet{Range: s.Range, Device: s.Device, Mode: s.Mode}}
+	return Hardware{id, Sheet{Range: s.Range, Device: Device{Timing: s.Timing, Sensor: s.Sensor}, Mode: s.Mode}}
 }
 
 // Key returns a short name for the description, which is never 0.
@@ -58,8 +67,9 @@ func (h Hardware) Key() uint32 {
 	described := struct {
 		ID uint64
 		Range
-		Device
-	}{h.ID, h.Range, h.Device}
+		Timing
+		Sensor
+	}{h.ID, h.Range, h.Timing, h.Sensor}
 	fields, _ := binary.Append(nil, binary.BigEndian, described) // every field has a fixed size
 	if h.Mode != Simulate {                                      // Older versions know no modes, so they never serve such a machine.
 		fields = append(fields, byte(h.Mode))
@@ -85,6 +95,10 @@ func (r Range) Check() error {
 type Device struct {
 	Timing
 	Sensor
+
+	// WritesPerMin is how often the setting may change, on average; 0 for no limit. Any one minute may have twice as many.
+	// Only an operator sets this. No agent reports it.
+	WritesPerMin int `cbor:",omitempty" json:",omitempty" format:"6"`
 }
 
 // Timing is in true time, whatever the device's clock does.
@@ -93,6 +107,11 @@ type Timing struct {
 	Settle time.Duration // the longest that a node goes on drawing a setting that has fallen
 	Sample time.Duration // between readings
 	Window time.Duration // a reading is the mean draw over this long
+}
+
+// HasTimer reports whether the device is quick enough to fall to its floor at a lease's deadline.
+func (t Timing) HasTimer() bool {
+	return t.Write <= MaxWrite && t.Settle <= MaxSettle && t.Sample <= MaxSample && t.Window <= MaxWindow
 }
 
 // Sensor says how far a reading can be believed.
@@ -110,17 +129,26 @@ func (d Device) SeesEveryPeak() bool { return d.Flag && d.Window >= d.Sample }
 func (d Device) ReadsExactly() bool { return d.Window == 0 && d.Error == 0 && d.Bias == 0 }
 
 // Ideal obeys at once and measures exactly. It is the default.
-var Ideal = Device{Timing{Sample: 50 * time.Millisecond}, Sensor{Flag: true}}
+var Ideal = Device{Timing: Timing{Sample: 50 * time.Millisecond}, Sensor: Sensor{Flag: true}}
 
 var named = map[string]Device{
 	"ideal": Ideal,
 	"inband": {
-		Timing{Write: 20 * time.Millisecond, Settle: 100 * time.Millisecond, Sample: 100 * time.Millisecond, Window: 100 * time.Millisecond},
-		Sensor{Error: 0.01, Bias: 0.002},
+		Timing: Timing{Write: 20 * time.Millisecond, Settle: 100 * time.Millisecond, Sample: 100 * time.Millisecond, Window: 100 * time.Millisecond},
+		Sensor: Sensor{Error: 0.01, Bias: 0.002},
 	},
 	"bmc": {
-		Timing{Write: 500 * time.Millisecond, Settle: time.Second, Sample: time.Second, Window: time.Second},
-		Sensor{Error: 0.005, Bias: 0.01},
+		Timing: Timing{Write: 500 * time.Millisecond, Settle: time.Second, Sample: time.Second, Window: time.Second},
+		Sensor: Sensor{Error: 0.005, Bias: 0.01},
+	},
+	"gpu": {
+		Timing: Timing{Write: 120 * time.Millisecond, Settle: time.Second, Sample: 200 * time.Millisecond, Window: time.Second},
+		Sensor: Sensor{Error: 0.01, Bias: 0.05},
+	},
+	"redfish": {
+		Timing:       Timing{Write: 2 * time.Second, Settle: 6 * time.Second, Sample: 2 * time.Second, Window: time.Second},
+		Sensor:       Sensor{Error: 0.005, Bias: 0.01},
+		WritesPerMin: 6,
 	},
 }
 
@@ -153,12 +181,24 @@ func (d Device) Name() string {
 
 // Check returns why the device cannot be served, or nil.
 func (d Device) Check() error {
+	return d.checkWithin(Timing{maxUntimedWrite, maxUntimedDelay, maxUntimedDelay, maxUntimedDelay})
+}
+
+// CheckTimed is Check for a device that must fall at its deadline.
+func (d Device) CheckTimed() error {
+	return d.checkWithin(Timing{MaxWrite, MaxSettle, MaxSample, MaxWindow})
+}
+
+func (d Device) checkWithin(slowest Timing) error {
+	if d.WritesPerMin < 0 || d.WritesPerMin > maxWritesPerMin {
+		return fmt.Errorf("a device's writes_per_min must be from 0, for no limit, to %d, not %d", maxWritesPerMin, d.WritesPerMin)
+	}
 	for _, t := range []struct {
 		field            string
 		value, low, high time.Duration
 	}{
-		{"write", d.Write, 0, MaxWrite}, {"settle", d.Settle, 0, MaxSettle},
-		{"sample", d.Sample, MinSample, MaxSample}, {"window", d.Window, 0, MaxWindow},
+		{"write", d.Write, 0, slowest.Write}, {"settle", d.Settle, 0, slowest.Settle},
+		{"sample", d.Sample, MinSample, slowest.Sample}, {"window", d.Window, 0, slowest.Window},
 	} {
 		if t.value < t.low || t.value > t.high {
 			return fmt.Errorf("a device's %s must be from %v to %v, not %v", t.field, t.low, t.high, t.value)

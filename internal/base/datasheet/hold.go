@@ -1,6 +1,7 @@
 package datasheet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -75,10 +76,21 @@ func (s HoldSpec) Amend(h Hold) (Hold, error) {
 	return h, errors.New("a node that keeps its setting is never reclaimed; leave reclaim_after out, or set when_cut_off to floor")
 }
 
-// KeyAtFault names the setting that an error of Amend is about.
+// AmendOn is Amend for a node with some device. One that has no timer keeps its setting.
+func (s HoldSpec) AmendOn(t Timing, h Hold) (Hold, error) {
+	switch {
+	case t.HasTimer():
+		return s.Amend(h)
+	case s.WhenCutOff == toFloor:
+		return h, errors.New("this device is too slow to fall to its floor within a lease, so it keeps its setting; leave when_cut_off out")
+	}
+	s.WhenCutOff = cmp.Or(s.WhenCutOff, keep)
+	return s.Amend(h)
+}
+
+// KeyAtFault names the setting that an error of Amend or AmendOn is about.
 func (s HoldSpec) KeyAtFault() string {
-	_, badTime := parseReclaimAfter(s.ReclaimAfter, 0)
-	if _, err := (HoldSpec{WhenCutOff: s.WhenCutOff}).Amend(0); err != nil && badTime == nil {
+	if _, badTime := parseReclaimAfter(s.ReclaimAfter, 0); badTime == nil && s.WhenCutOff != "" && s.WhenCutOff != keep {
 		return "when_cut_off"
 	}
 	return "reclaim_after"

@@ -36,3 +36,15 @@ func TestAHoldIsAmendedSettingBySetting(t *testing.T) {
 		}
 	}
 }
+
+func TestADeviceWithNoTimerKeepsItsSetting(t *testing.T) {
+	slow := named["redfish"].Timing
+	if hold, err := (HoldSpec{}).AmendOn(slow, 0); hold != KeepSetting || err != nil {
+		t.Errorf("by default: got %v, %v", hold, err)
+	}
+	for key, spec := range map[string]HoldSpec{"when_cut_off": {WhenCutOff: toFloor}, "reclaim_after": {ReclaimAfter: "30s"}} {
+		if _, err := spec.AmendOn(slow, 0); err == nil || spec.KeyAtFault() != key {
+			t.Errorf("%+v: got %v in %s", spec, err, spec.KeyAtFault())
+		}
+	}
+}

@@ -26,8 +26,13 @@ type specField struct {
 func (s *Spec) fields() []specField {
 	return []specField{
 		{"write", &s.Write}, {"settle", &s.Settle}, {"sample", &s.Sample}, {"window", &s.Window},
-		{"error", &s.Error}, {"bias", &s.Bias}, {"flag", &s.Flag},
+		{"error", &s.Error}, {"bias", &s.Bias}, {"flag", &s.Flag}, {"writes_per_min", &s.WritesPerMin},
 	}
+}
+
+// written returns the fields to print, which leave out a budget of none.
+func (s *Spec) written() []specField {
+	return slices.DeleteFunc(s.fields(), func(f specField) bool { return f.value == &s.WritesPerMin && s.WritesPerMin == 0 })
 }
 
 // Parse reads a device as it is written on a command line.
@@ -50,7 +55,7 @@ func fromPairs(pairs [][2]string) (Device, error) {
 		key, value := strings.TrimSpace(pair[0]), strings.TrimSpace(pair[1])
 		i := slices.IndexFunc(fields, func(f specField) bool { return f.key == key })
 		if i < 0 {
-			return Device{}, fmt.Errorf("a device has no field %.40q: its fields are write, settle, sample, window, error, bias and flag", key)
+			return Device{}, fmt.Errorf("a device has no field %.40q: its fields are write, settle, sample, window, error, bias, flag and writes_per_min", key)
 		}
 		if seen[key] {
 			return Device{}, fmt.Errorf("a device's %s is given twice", key)
@@ -72,6 +77,9 @@ func (f specField) set(text string) (err error) {
 	case *float64:
 		want = "a fraction, such as 0.01"
 		*v, err = strconv.ParseFloat(text, 64)
+	case *int:
+		want = "a whole number, such as 6"
+		*v, err = strconv.Atoi(text)
 	case *bool:
 		want = "true or false"
 		err = (&yaml.Node{Kind: yaml.ScalarNode, Value: text}).Load(v)
@@ -85,6 +93,8 @@ func (f specField) set(text string) (err error) {
 func (f specField) text() string {
 	switch v := f.value.(type) {
 	case *float64:
+		return fmt.Sprint(*v)
+	case *int:
 		return fmt.Sprint(*v)
 	case *bool:
 		return fmt.Sprint(*v)
@@ -114,7 +124,7 @@ func (s Spec) String() string {
 		return name
 	}
 	var pairs []string
-	for _, f := range s.fields() {
+	for _, f := range s.written() {
 		pairs = append(pairs, f.key+"="+f.text())
 	}
 	return strings.Join(pairs, ",")
@@ -152,7 +162,7 @@ func (s Spec) YAML() *yaml.Node {
 		return scalar(name)
 	}
 	node := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle}
-	for _, f := range s.fields() {
+	for _, f := range s.written() {
 		node.Content = append(node.Content, scalar(f.key), scalar(f.text()))
 	}
 	return node

@@ -16,6 +16,8 @@ func TestSpec(t *testing.T) {
 		want       Device
 	}{
 		{"bmc", "bmc", named["bmc"]},
+		{"write=2s,settle=6s,sample=2s,window=1s,error=0.005,bias=0.01,flag=false,writes_per_min=6", "redfish", named["redfish"]},
+		{"writes_per_min=9", "{writes_per_min: 9}", Device{Timing: Ideal.Timing, Sensor: Ideal.Sensor, WritesPerMin: 9}},
 		{"settle=0", "{settle: 0, write: }", Ideal},
 		{"write=20ms, error=0.01,flag=false", "{write: 20 ms, error: 1e-2, flag: no}", custom},
 	} {
@@ -32,7 +34,8 @@ func TestSpec(t *testing.T) {
 		}
 	}
 	for text, cause := range map[string]string{
-		"rapl": "bmc, ideal, inband", "writes=1ms": "no field", "write=20": "unit", "write=1s": "500ms",
+		"rapl": "bmc, gpu, ideal, inband, redfish", "writes=1ms": "no field", "write=20": "unit", "write=11s": "10s",
+		"settle=61s": "1m0s", "writes_per_min=-1": "no limit", "writes_per_min=0.5": "whole",
 		"bias=1%": "fraction", "error=NaN": "fractions", "flag=": "true or false", "write=0,write=0": "twice",
 	} {
 		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), cause) {

@@ -109,7 +109,7 @@ func (c *Config) Complete() error {
 	if err := c.Device.Check(); err != nil {
 		return faultIn("device", "%w", err)
 	}
-	if _, err := c.Holds.Amend(0); err != nil {
+	if _, err := c.Holds.AmendOn(c.Device.Timing, 0); err != nil {
 		return faultIn(c.Holds.KeyAtFault(), "%w", err)
 	}
 	return c.checkTypes()
@@ -117,7 +117,7 @@ func (c *Config) Complete() error {
 
 // Hold returns that of a node with no type.
 func (c *Config) Hold() datasheet.Hold {
-	hold, _ := c.Holds.Amend(0) // Complete refuses bad ones
+	hold, _ := c.Holds.AmendOn(c.Device.Timing, 0) // Complete refuses bad ones
 	return hold
 }
 

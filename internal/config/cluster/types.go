@@ -115,7 +115,8 @@ func (c *Config) addType(i int) error {
 	if err := t.Check(); err != nil {
 		return err
 	}
-	hold, err := t.Holds.Amend(c.Hold())
+	written, _ := c.Holds.Amend(0) // a hold that only follows from the cluster's device is not passed on
+	hold, err := t.Holds.AmendOn(t.Timing, written)
 	if err != nil {
 		return fmt.Errorf("%s: %w", t.Holds.KeyAtFault(), err)
 	}

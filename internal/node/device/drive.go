@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// callTimeout ends a driver's call, so that the next can be tried. It is longer than any
-	// sheet allows for a write or a sample, and shorter than a lease.
+	// callTimeout ends a driver's call, so that the next can be tried. It is shorter than a lease.
+	// A device with no timer has twice as long as its sheet gives a write or a sample.
 	callTimeout = 2 * time.Second
 	// retryGap spaces the reads of a failing driver: sooner would acknowledge a write
 	// sooner, and add to the load of hardware that is already in trouble.
@@ -108,7 +108,7 @@ func (d *driven) start(ctx context.Context) error {
 	if err := d.hardware.Check(); err != nil {
 		return err
 	}
-	if err := withTimeout(ctx, d.readBack); err != nil {
+	if err := d.withTimeout(ctx, d.readBack); err != nil {
 		return fmt.Errorf("read the device: %w", err)
 	}
 	d.inForce, d.reading = d.lastRead.Load(), &Reading{}
@@ -145,15 +145,15 @@ func (d *driven) retry(ctx context.Context, name string, call func(context.Conte
 }
 
 func (d *driven) try(ctx context.Context, name string, call func(context.Context) error) (ok bool) {
-	err := withTimeout(ctx, call)
+	err := d.withTimeout(ctx, call)
 	if err != nil && ctx.Err() == nil {
 		d.events.Failed(d.index, fmt.Errorf("%s: %w", name, err))
 	}
 	return err == nil
 }
 
-func withTimeout(ctx context.Context, call func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (d *driven) withTimeout(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, max(callTimeout, 2*d.hardware.Write, 2*d.hardware.Sample))
 	defer cancel()
 	return call(ctx)
 }

@@ -77,7 +77,7 @@ func (c Config) Sheet() (datasheet.Sheet, error) {
 		return node, fmt.Errorf("a part takes %v over a write, and leases leave time for at most %v", node.Write, slowestWrite)
 	}
 	node.Write = min(c.lead(), datasheet.MaxWrite)
-	return node, node.Check()
+	return node, errors.Join(node.Range.Check(), node.CheckTimed())
 }
 
 // lead returns the longest that the parts take to read back a new setting, and so how far ahead

@@ -48,7 +48,7 @@ type Move struct {
 type HardwareChange struct {
 	MinW   int64  `json:"min_w,omitempty" minimum:"1" doc:"The lowest setting"`
 	MaxW   int64  `json:"max_w,omitempty" minimum:"1" doc:"The highest setting"`
-	Device Device `json:"device,omitempty" maxLength:"200" doc:"ideal, inband, bmc, or fields such as write=20ms,settle=100ms"`
+	Device Device `json:"device,omitempty" maxLength:"200" doc:"ideal, inband, bmc, gpu, redfish, or fields such as write=20ms,settle=100ms"`
 
 	ReclaimAfter ReclaimAfter `json:"reclaim_after,omitempty" maxLength:"40" doc:"For how long after its deadline a silent node's watts stay reserved: a time such as 30s, or never"`
 	WhenCutOff   WhenCutOff   `json:"when_cut_off,omitempty" doc:"floor, or keep for a setting that has no deadline"`

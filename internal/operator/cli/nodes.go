@@ -77,7 +77,7 @@ func describeHardware(n api.Node) string {
 type hardwareFlags struct {
 	Min    power.Watts `placeholder:"POWER" help:"Each node's lowest setting."`
 	Max    power.Watts `placeholder:"POWER" help:"Each node's highest setting."`
-	Device api.Device  `placeholder:"DEVICE" help:"ideal, inband, bmc, or fields such as write=20ms,settle=100ms."`
+	Device api.Device  `placeholder:"DEVICE" help:"ideal, inband, bmc, gpu, redfish, or fields such as write=20ms,settle=100ms."`
 
 	ReclaimAfter api.ReclaimAfter `placeholder:"TIME" help:"For how long after its deadline a silent node's watts stay reserved, or never."`
 	WhenCutOff   api.WhenCutOff   `placeholder:"floor|keep" help:"What a node does when its grants stop. With keep, its watts are never reclaimed."`

@@ -82,7 +82,7 @@ func (s *State) credibleFloor(name string) power.Watts {
 
 // servable reports whether a manager could serve the hardware that an agent describes.
 func (s *State) servable(a *Announcement) bool {
-	return a.Hardware.ID != 0 && a.Hardware.Check() == nil && a.leastDraw() <= s.credibleFloor(a.Node)
+	return a.Hardware.ID != 0 && a.Hardware.Check() == nil && s.allowsTiming(a) && a.leastDraw() <= s.credibleFloor(a.Node)
 }
 
 // Speaker says which machine an announcement came from.

@@ -100,7 +100,7 @@ func (r *Request) amend(sheet datasheet.Sheet) (*datasheet.Sheet, *Refusal) {
 		sheet.Device = *r.Device
 	}
 	var err error
-	if sheet.Hold, err = r.Hold.Amend(sheet.Hold); err != nil {
+	if sheet.Hold, err = r.Hold.AmendOn(sheet.Timing, sheet.Hold); err != nil {
 		return nil, refuse(Invalid, "%s: %v", r.Hold.KeyAtFault(), err)
 	}
 	if sheet.Mode, err = datasheet.ParseMode(cmp.Or(r.Mode, sheet.Mode.String())); err != nil {
@@ -161,6 +161,9 @@ func (n *Node) refuseSheet(sheet *datasheet.Sheet) *Refusal {
 	}
 	if floor := n.ownFloor(); sheet.Max < floor {
 		return refuse(UnderFloors, "a highest setting of %v is under the floor of %v on %s; lower that first with `wattlease floor set`, after a lower --min if it needs one", sheet.Max, floor, n.Name)
+	}
+	if h := n.Hardware; h != nil && !h.HasTimer() && sheet.Hold != datasheet.KeepSetting {
+		return refuse(Invalid, "the device of %s has no timer, so it must keep its setting; before a change of hardware, say `wattlease node off`", n.Name)
 	}
 	return n.refuseMode(sheet)
 }

@@ -40,7 +40,6 @@ const (
 	never   int64 = math.MaxInt64 / 2
 
 	floorWithin = int64(FloorWithin / time.Microsecond)
-	lowerWithin = int64(LowerWithin / time.Microsecond)
 	reuseWithin = int64(ReuseWithin / time.Microsecond)
 )
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/scenario"
 )
@@ -148,7 +147,7 @@ func TestWhatIsOwedForHowLong(t *testing.T) {
 
 // A job that gets its watts for 0.3 s in every 8 is never owed them for 10 s on end.
 func TestBlipsOfWattsDoNotPayADebt(t *testing.T) {
-	for _, device := range datasheet.Names() {
+	for _, device := range []string{"bmc", "ideal", "inband"} {
 		r := tightRun(t)
 		r.device(device, 1, nodes)
 		for at := int64(0); at < runLength; at += 8 * second {

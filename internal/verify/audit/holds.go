@@ -36,7 +36,7 @@ func (a *auditor) possibleFrom(l *limit, c *change) int64 {
 	from := c.applied
 	for from <= a.end {
 		byCluster := make([]power.Watts, a.machine.Clusters())
-		window, next := interval{from, from + lowerWithin}, never
+		window, next := interval{from, from + microseconds(LoweringTime(a.machine.Slowest()))}, never
 		for _, node := range l.nodes {
 			watts, until := a.leastSetting(node, window)
 			byCluster[a.machine.ClusterOf(node)] += watts

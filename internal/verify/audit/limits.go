@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/scenario"
 )
@@ -90,13 +91,21 @@ func (l *limit) dueDuring(e excess, deadline func(*change) int64) *change {
 	return nil
 }
 
+// timelyWrite is the longest write with which settings can fit a lowering within LowerWithin. A cut may have to wait for another write.
+const timelyWrite = 2 * time.Second
+
+// LoweringTime returns how long the settings have to fit a lowering, given the slowest device.
+func LoweringTime(slowest datasheet.Timing) time.Duration {
+	return LowerWithin + 2*max(slowest.Write-timelyWrite, 0)
+}
+
 // checkLimit checks that the settings fit the cap or a circuit's limit. So must the bounds,
 // which shows that no watt is granted again before it has settled.
 func (a *auditor) checkLimit(circuit int, longestSettle time.Duration) {
-	l := &a.limits[circuit]
-	margin := a.checkSumFits(l, "settings", a.settingsUnder(l), LowerWithin)
+	l, within := &a.limits[circuit], LoweringTime(a.machine.Slowest())
+	margin := a.checkSumFits(l, "settings", a.settingsUnder(l), within)
 	if longestSettle > 0 { // or else the bounds are the settings
-		margin = a.checkSumFits(l, "bounds", a.sumLevels(l.nodes, level.boundOf), LowerWithin+longestSettle)
+		margin = a.checkSumFits(l, "bounds", a.sumLevels(l.nodes, level.boundOf), within+longestSettle)
 	}
 	if circuit == scenario.WholeMachine {
 		a.capMargin = margin

@@ -62,6 +62,7 @@ func (s *Scores) print(w io.Writer) {
 	line("floor_drops", "%d", s.FloorDrops)
 	line("spread_w", "%.0f", s.SpreadW)
 	line("changes_per_s", "%.0f", s.ChangesPerS)
+	line("worn_nodes", "%d", s.WornNodes)
 }
 
 func printSome(w io.Writer, prefix string, list []Violation) {

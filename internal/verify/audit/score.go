@@ -32,6 +32,7 @@ type Scores struct {
 	FloorDrops   int     `json:"floor_drops"`
 	SpreadW      float64 `json:"spread_w"`      // the jobs' SpreadW, weighted by their nodes and their time throttled
 	ChangesPerS  float64 `json:"changes_per_s"` // of settings; a renewal is none
+	WornNodes    int     `json:"worn_nodes"`    // whose settings changed more often than their devices allow
 }
 
 // Analysis is the scores, with what they are made of.
@@ -137,6 +138,7 @@ func (w *sampler) analyze(judge *reuse.Judge) *Analysis {
 		LowerMS: w.lowerWaits(w.limits[:1]), LimitMS: w.lowerWaits(w.limits[1:]),
 	}
 	out.Scores.FloorDrops, out.Scores.ChangesPerS = w.countRows()
+	out.Scores.WornNodes = w.wornNodes()
 	return out
 }
 

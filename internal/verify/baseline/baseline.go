@@ -37,6 +37,7 @@ type Tuning struct {
 	Margin float64 // of its range, above the draw of a node that is not throttled
 	Raise  float64 // of its range, above the setting of one that is
 	Memory int     // it heeds the highest reading of this many polls' time; 0 for the newest alone
+	Band   float64 // of its range: under a budget of writes, no smaller change is worth one
 }
 
 // The values that Best tries.
@@ -44,6 +45,7 @@ var (
 	margins  = []float64{0, 0.01, 0.025, 0.08, 0.2}
 	raises   = []float64{0.1, 0.3, 1}
 	memories = []int{0, 1, 2, 4, 8}
+	bands    = []float64{0.003, 0.01, 0.03, 0.08, 0.2}
 )
 
 // Result is how a controller did with one tuning.
@@ -65,6 +67,9 @@ func Loss(s *scenario.Scenario, scores *audit.Scores) (key string, loss float64)
 // could be tuned with such hindsight.
 func (c Controller) Best(s *scenario.Scenario) (Result, error) {
 	best := Tuning{Margin: 0.025, Raise: 0.3}
+	if hasBudgets(&s.Machine) {
+		best.Band = 0.03
+	}
 	scored, err := audit.Score(c.Play(s, best))
 	if err != nil {
 		return Result{}, err
@@ -114,13 +119,16 @@ func descend(best Tuning, loss func(Tuning) (float64, error)) (_ Tuning, err err
 	for before := 0; len(losses) > before; {
 		before = len(losses)
 		for _, memory := range memories {
-			try(Tuning{best.Margin, best.Raise, memory})
+			try(Tuning{best.Margin, best.Raise, memory, best.Band})
 		}
 		for _, margin := range margins {
-			try(Tuning{margin, best.Raise, best.Memory})
+			try(Tuning{margin, best.Raise, best.Memory, best.Band})
 		}
 		for _, raise := range raises {
-			try(Tuning{best.Margin, raise, best.Memory})
+			try(Tuning{best.Margin, raise, best.Memory, best.Band})
+		}
+		for i := 0; best.Band > 0 && i < len(bands); i++ {
+			try(Tuning{best.Margin, best.Raise, best.Memory, bands[i]})
 		}
 	}
 	return best, err

@@ -30,6 +30,8 @@ type node struct {
 	target power.Watts // its share at the last poll
 	asked  power.Watts // in the last write
 	held   power.Watts // the most that it may draw with no further write
+
+	changes []clock.Time // when it was asked for those that count against its budget of writes
 }
 
 func newNode(number int, sheet datasheet.Sheet, demand model.Demand, rows *[]record.Row) node {

@@ -30,6 +30,7 @@ type play struct {
 	groups  []group // that each divide their own budgets between two rebalances
 	stale   bool    // a request has changed what there is to divide
 	behind  bool    // some node has not been asked for its target
+	lowered bool    // a limit has fallen since the last cuts, so the next ones are outside the budgets of writes
 }
 
 // Play runs a controller through a scenario, and returns its settings and requests.
@@ -159,13 +160,13 @@ func (p *play) write(now clock.Time) {
 	for i := range p.nodes {
 		n := &p.nodes[i]
 		n.advance(now)
-		n.write(now, min(n.asked, n.target))
+		p.cut(now, n)
 		n.account(now)
 	}
-	p.behind = false
+	p.behind, p.lowered = false, false
 	for i, afforded := range p.whole.afford() {
 		n := &p.nodes[i]
-		n.write(now, min(afforded.watts, n.target))
+		p.raise(now, n, min(afforded.watts, n.target))
 		p.behind = p.behind || n.asked != n.target
 	}
 }
@@ -206,7 +207,7 @@ func (p *play) setLimit(circuit int, limit power.Watts) bool {
 	if p.floorsUnder(b) > limit {
 		return false
 	}
-	b.limit = limit
+	b.limit, p.lowered = limit, p.lowered || limit < b.limit
 	return true
 }
 

@@ -98,7 +98,7 @@ func TestRightAndBrokenControllers(t *testing.T) {
 		"an equal split":                    {func(time.Duration, *Rule) [2]int32 { return [2]int32{2500, 2500} }, true},
 		"no heed of priority":               {func(time.Duration, *Rule) [2]int32 { return [2]int32{1900, 3100} }, true},
 	} {
-		for _, device := range datasheet.Names() {
+		for _, device := range []string{"bmc", "ideal", "inband"} {
 			if j := judge(t, device, c.controller); (len(j.Breaches) > 0) != c.broken {
 				t.Errorf("%s, on %s: got %v", name, device, j.Breaches)
 			}

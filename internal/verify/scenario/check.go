@@ -57,7 +57,7 @@ func (p *parser) machine(node *yaml.Node) {
 	between("nodes_per_process", c.NodesPerProcess, 1, hostlist.MaxNames)
 	m.require(c.Roots == 3 || c.Roots == 5, "roots", "must be 3 or 5, not %d", c.Roots)
 	m.checkRange(c.baseType())
-	m.hold(c.Holds, 0)
+	m.hold(c.Holds, c.Device.Timing, 0)
 	m.require(c.Feed == 0 || c.Cap <= c.Feed, "cap", "%s is above the feed, %s", c.Cap, c.Feed)
 	floors := c.FirstFloors()
 	m.require(c.Cap >= floors, "cap", "%s is under the nodes' floors: the lowest cap that fits is %s", c.Cap, floors)
@@ -74,8 +74,8 @@ func (m *mapping) checkRange(t Type) {
 	m.require(t.Idle <= t.Max, "idle", "%s is above max (%s)", t.Idle, t.Max)
 }
 
-func (m *mapping) hold(spec datasheet.HoldSpec, usual datasheet.Hold) datasheet.Hold {
-	hold, err := spec.Amend(usual)
+func (m *mapping) hold(spec datasheet.HoldSpec, timing datasheet.Timing, usual datasheet.Hold) datasheet.Hold {
+	hold, err := spec.AmendOn(timing, usual)
 	m.require(err == nil, spec.KeyAtFault(), "%v", err)
 	return hold
 }
@@ -86,7 +86,8 @@ func (p *parser) nodeType(node *yaml.Node) {
 	m := p.mapping(node, "type")
 	m.read(t.fields())
 	m.checkRange(t)
-	t.Hold = m.hold(t.Holds, t.Hold)
+	written, _ := c.Holds.Amend(0) // a hold that only follows from the machine's device is not passed on
+	t.Hold = m.hold(t.Holds, t.Timing, written)
 	m.require(len(c.Types) < maxTypes, "name", "a machine may have at most %d types", maxTypes)
 	for _, number := range t.Nodes {
 		if other, taken := p.typeOf[number]; taken {

@@ -150,7 +150,7 @@ func TestMistakes(t *testing.T) {
 		{"n[0101-0300]", "n[0101-0200]", 10, `"rack" and "row" share n[0199-0200],`},
 		{"circuits: [", "circuits: [" + sixDeep, 10, `"rack" lies inside 6 others`},
 		{"circuits: [", "circuits: [" + strings.Repeat("{},", MaxCircuits), 10, "at most 10000"},
-		{"write: 20ms", "write: 2s", 8, "500ms"},
+		{"write: 20ms", "write: 11s", 8, "10s"},
 		{"nodes: n0200", "nodes: n0201", 9, `already has the type "cpu"`},
 		{"max: 900W", "max: 300W", 9, "above min"},
 		{"circuit: rack", "circuit: reck", 35, `no circuit "reck"`},

@@ -24,7 +24,7 @@ func (m *Machine) baseType() Type {
 
 // Hold returns that of the nodes that no type lists.
 func (m *Machine) Hold() datasheet.Hold {
-	hold, _ := m.Holds.Amend(0) // Parse refuses bad ones
+	hold, _ := m.Holds.AmendOn(m.Device.Timing, 0) // Parse refuses bad ones
 	return hold
 }
 

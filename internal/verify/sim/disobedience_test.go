@@ -68,7 +68,7 @@ func TestTheLoweringThatFindsOutADeviceIsNotCalledEnforced(t *testing.T) {
 		"a cap": capOf(3000), "a circuit": rack("n[1,3]", 2, 2000), "a maximum": {Kind: state.SetHardware, Nodes: "n1", Max: 2000},
 		"a load": loadOf(ample-3000, 60, 0),
 	} {
-		for _, device := range datasheet.Names() {
+		for _, device := range []string{"bmc", "ideal", "inband"} {
 			t.Run(name+" on "+device, func(t *testing.T) {
 				sheet, _ := datasheet.Named(device)
 				s := newScriptOn(t, sheet, 3, ample)
@@ -119,7 +119,7 @@ func TestALoweringThatIsUndoneBeforeTheSensorsAgreeIsReplaced(t *testing.T) {
 
 // A scheduler powers a machine as soon as it is told that there is room.
 func TestANodeIsNotCalledOnUntilTheSensorsConfirmItsRoom(t *testing.T) {
-	for _, device := range datasheet.Names() {
+	for _, device := range []string{"bmc", "ideal", "inband"} {
 		t.Run(device, func(t *testing.T) {
 			sheet, _ := datasheet.Named(device)
 			s := newScriptOn(t, sheet, 3, 3*highest-4*lowest+100)

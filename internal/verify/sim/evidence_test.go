@@ -134,7 +134,7 @@ func TestAPriorityThatAJobIsStartedWithByHandWaitsForItsNodes(t *testing.T) {
 }
 
 func TestARampIsEnforcedOnceIdleNodesHaveGivenUpTheirSpareWatts(t *testing.T) {
-	for _, device := range datasheet.Names() {
+	for _, device := range []string{"bmc", "ideal", "inband"} {
 		t.Run(device, func(t *testing.T) {
 			sheet, _ := datasheet.Named(device)
 			s := newScriptOn(t, sheet, 3, ample)
@@ -216,7 +216,7 @@ func TestADipAsACutLandsDoesNotConfirmIt(t *testing.T) {
 }
 
 func TestTheCapHoldsWhenAStuckDevicesJobGoesOnAfterAnIdleSpell(t *testing.T) {
-	for _, device := range datasheet.Names() {
+	for _, device := range []string{"bmc", "ideal", "inband"} {
 		t.Run(device, func(t *testing.T) {
 			sheet, _ := datasheet.Named(device)
 			s := newScriptOn(t, sheet, 3, 3000)
@@ -238,7 +238,7 @@ func TestTheCapHoldsWhenAStuckDevicesJobGoesOnAfterAnIdleSpell(t *testing.T) {
 }
 
 func TestATrialOutlastsARestartOfTheAgent(t *testing.T) {
-	for _, device := range datasheet.Names() {
+	for _, device := range []string{"bmc", "ideal", "inband"} {
 		t.Run(device, func(t *testing.T) {
 			sheet, _ := datasheet.Named(device)
 			s := newScriptOn(t, sheet, 3, 3000)

@@ -13,7 +13,7 @@ import (
 
 // Most of e001's nodes answer a successor 50 ms late. Its offer falls a little, as offers do all the time, at some moment of the takeover.
 func TestATakeoverWithLateClaimsCutsNobodyDeeply(t *testing.T) {
-	for _, name := range datasheet.Names() {
+	for _, name := range []string{"bmc", "ideal", "inband"} {
 		for _, fallsAt := range []time.Duration{0, 280 * time.Millisecond, 310 * time.Millisecond, 330 * time.Millisecond} {
 			t.Run(fmt.Sprint(name, " at ", fallsAt), func(t *testing.T) {
 				const nodes, each = 32, lowest + 900

@@ -16,7 +16,7 @@ func TestALoweringWithRoomForAJobCutsNoneOfItsDraw(t *testing.T) {
 		"cap": capOf(7000), "maximum": {Kind: state.SetHardware, Nodes: "n1", Max: 2600},
 		"job": {Kind: state.StartJob, Name: "j", Nodes: "n1", Reason: "by hand", Ranges: map[string]power.JobRange{"j": {Max: 2600}}},
 	}
-	for _, device := range datasheet.Names() {
+	for _, device := range []string{"bmc", "ideal", "inband"} {
 		for name, request := range lowerings {
 			t.Run(device+" "+name, func(t *testing.T) {
 				sheet, _ := datasheet.Named(device)

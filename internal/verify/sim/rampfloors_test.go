@@ -45,7 +45,7 @@ func TestAChangeOfFloorsCountsOnceOnARampThoughItsManagerIsReplaced(t *testing.T
 		"its nodes": func(s *script) []*process { return processesOf(s.world.nodes) },
 	}
 	for name, peers := range unreached {
-		for _, device := range datasheet.Names() {
+		for _, device := range []string{"bmc", "ideal", "inband"} {
 			t.Run(fmt.Sprint("it does not reach ", name, " on ", device), func(t *testing.T) {
 				s := withRaisedFloors(t, device)
 				replaced := s.managerFor(s.node(1))

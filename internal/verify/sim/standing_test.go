@@ -38,7 +38,7 @@ func newDeafScript(t *testing.T, device string) (_ *script, mend func()) {
 func TestNoCeilingIsShownAsEnforcedOverDevicesThatIgnoreIt(t *testing.T) {
 	lowerings := map[string]state.Request{"a cap": capOf(2000), "a load": loadOf(5000, 60, 5000), "a limit that starts later": limitOf("grid", 2000, 25, 1000)}
 	for name, lowering := range lowerings {
-		for _, device := range datasheet.Names() {
+		for _, device := range []string{"bmc", "ideal", "inband"} {
 			t.Run(name+" on "+device, func(t *testing.T) {
 				s, _ := newDeafScript(t, device)
 				s.save(lowering)
@@ -80,7 +80,7 @@ func TestNoCircuitIsShownAsEnforcedOverDevicesThatIgnoreIt(t *testing.T) {
 }
 
 func TestAStatusAndAnOutcomeSayEnforcedAtTheSameEntry(t *testing.T) {
-	for _, device := range datasheet.Names() {
+	for _, device := range []string{"bmc", "ideal", "inband"} {
 		t.Run(device, func(t *testing.T) {
 			sheet, _ := datasheet.Named(device)
 			s := newScriptOn(t, sheet, 3, 7000)

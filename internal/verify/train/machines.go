@@ -37,7 +37,7 @@ func seconds(s float64) time.Duration {
 
 // device returns one of a class: mostly a named one, or else any other within the limits.
 func (d dice) device(class int) datasheet.Device {
-	for _, name := range datasheet.Names() {
+	for _, name := range []string{"bmc", "ideal", "inband"} {
 		if named, _ := datasheet.Named(name); estimate.ClassOf(named.Timing) == class && d.chance(0.7) {
 			return named
 		}

@@ -117,7 +117,7 @@ func newCandidate(f parts.Found, ranges map[string]datasheet.Range) *candidate {
 	if c.Fixed() { // The one figure is the most that it draws, and no limit has to settle.
 		c.Boost, c.Settle = 0, min(c.Settle, datasheet.MaxSettle)
 	}
-	switch err := c.Device.Check(); {
+	switch err := c.CheckTimed(); {
 	case f.Covered != "":
 		c.unused = f.Covered
 	case err != nil:
