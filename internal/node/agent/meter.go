@@ -186,8 +186,18 @@ func (m *meter) guardHangs(now clock.Time) bool {
 	return m.sheet.Mode != datasheet.Simulate && now.Sub(m.awaited) >= m.patience()+lease.NodeTerm
 }
 
-// sensorFailed reports whether some sensor has been failing for longer than a hiccup.
-func (m *meter) sensorFailed() bool { return m.incomplete && m.sampled.Sub(m.complete) >= m.patience() }
+// sensorFailed reports whether some sensor has been failing for longer than a hiccup, or reads the impossible now.
+func (m *meter) sensorFailed() bool {
+	return !m.possible() || m.incomplete && m.sampled.Sub(m.complete) >= m.patience()
+}
+
+// told returns the draw for reports. The highest setting stands in for an impossible reading, as it does in a guard.
+func (m *meter) told() power.Watts {
+	if !m.possible() {
+		return m.sheet.Max
+	}
+	return m.draw
+}
 
 // evident returns the draw that cuts are confirmed by. It leaves out the guesses for sensors that have been given up on.
 func (m *meter) evident() power.Watts {

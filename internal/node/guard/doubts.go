@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 
 	// A meter has frozen if it does not move by a watt while the parts hold two sums that differ by frozenStep of its reading, each for frozenHold beyond its lag.
 	frozenStep, frozenHold = 0.1, 3 * time.Second
+	// For a meter that has been seen to take small steps, frozenSteps of its smallest are enough, down to leastFrozenStep of its reading.
+	frozenSteps, leastFrozenStep = 4, 0.02
 )
 
 // doubtSample returns why a sample cannot be true, or nil.
@@ -61,10 +64,21 @@ func (g *Guard) doubtMeter(now clock.Time, draw power.Watts) error {
 	if metered < sensed {
 		return fmt.Errorf("it reads %v, while the parts that it covers draw at least %v", draw, sensed)
 	}
-	if step := g.stillness.highest - g.stillness.lowest; float64(step) > frozenStep*float64(draw) {
+	if step := g.stillness.highest - g.stillness.lowest; float64(step) > g.sensors[len(g.parts)].mayMiss(draw) {
 		return fmt.Errorf("it has stood at %v while the parts that it covers moved by %v", draw, step)
 	}
 	return nil
+}
+
+// mayMiss returns the largest change of the parts' sum that may leave a sound meter at a reading.
+func (s *sensor) mayMiss(draw power.Watts) float64 {
+	return min(max(float64(frozenSteps*s.finest), leastFrozenStep*float64(draw)), frozenStep*float64(draw))
+}
+
+// move takes in a sample that differs from the last.
+func (s *sensor) move(now clock.Time, to power.Watts) {
+	step := max(to-s.shows, s.shows-to)
+	s.shows, s.moved, s.finest = to, now, min(cmp.Or(s.finest, step), step)
 }
 
 // leastToMeter returns the least that a sound meter shows, by the real draw of the parts whose sensors work.
@@ -82,9 +96,10 @@ func (g *Guard) leastToMeter(now clock.Time) power.Watts {
 	return min(power.Watts(leastMetered*float64(sum)), sum-suspect)
 }
 
-// stillness is what the parts have drawn since the meter last moved, or one of their sensors last failed.
+// stillness is what the parts with working sensors have drawn since the meter last moved, or one of their sensors last failed or came back.
 type stillness struct {
 	since           clock.Time
+	working         uint64 // a bit for each of those parts
 	sums            history
 	lowest, highest power.Watts // of the sums that were held for long enough
 }
@@ -92,12 +107,14 @@ type stillness struct {
 func (g *Guard) followStillness(now clock.Time) {
 	still, hold := &g.stillness, g.meterLag()+frozenHold
 	var sum power.Watts
-	sound := true
+	var working uint64
 	for i := range g.parts {
-		sum, sound = sum+g.sensors[i].shows, sound && g.sensors[i].works(now)
+		if s := &g.sensors[i]; s.works(now) {
+			sum, working = sum+s.shows, working|1<<i
+		}
 	}
-	if !sound || g.sensors[len(g.parts)].moved == now {
-		still.since, still.lowest, still.highest = now, power.Max, 0
+	if working != still.working || g.sensors[len(g.parts)].moved == now {
+		still.since, still.working, still.lowest, still.highest = now, working, power.Max, 0
 	}
 	if still.sums.note(now, sum, hold); now.Sub(still.since) >= hold {
 		least, most := still.sums.since(now.Add(-hold))

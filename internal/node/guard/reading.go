@@ -29,8 +29,9 @@ type sensor struct {
 	withheld      power.Watts // what a watched part draws beyond Reading.Draw
 	joules        float64     // measured since the node's last reading
 
-	shows power.Watts // its last sample, believed or not
-	moved clock.Time  // when that last changed
+	shows  power.Watts // its last sample, believed or not
+	moved  clock.Time  // when that last changed
+	finest power.Watts // the least by which it has changed
 }
 
 func (s *sensor) works(now clock.Time) bool { return s.failure == nil && now < s.overdue }
@@ -45,7 +46,7 @@ func (g *Guard) Sampled(now clock.Time, index int, r parts.Reading, err error) {
 		err = errSilent
 	}
 	if err == nil && r.Draw != s.shows {
-		s.shows, s.moved = r.Draw, now
+		s.move(now, r.Draw)
 	}
 	if g.config.Meter != nil {
 		g.pastSensed.note(now, g.leastToMeter(now), g.meterLag())

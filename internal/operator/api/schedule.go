@@ -235,4 +235,6 @@ type Load struct {
 	TTLS      int64     `json:"ttl_s,omitempty"`
 	FallbackW int64     `json:"fallback_w,omitempty"`
 	Silent    bool      `json:"silent" doc:"The reading has run out, or will in a few seconds"`
+
+	Impossible bool `json:"impossible,omitempty" doc:"The reading is over twice the feed. Nodes are cut for it, but it counts as unmeasured"`
 }

@@ -108,6 +108,9 @@ func (s *server) baselines(ctx context.Context, r *state.Request) (limit, draw b
 	for _, l := range sc.Loads {
 		counted := l.Most(sc.Window)
 		read := min(l.Watts, counted)
+		if c.seen.CannotDeliver(read) {
+			counted, read = c.seen.Feed, 0
+		}
 		draw.watts, draw.unmeasured = draw.watts+read, draw.unmeasured+counted-read
 	}
 	return baseline{watts: c.seen.CapNow(), words: capWords}, draw, nil

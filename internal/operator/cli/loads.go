@@ -40,6 +40,8 @@ func (cmd *loadListCmd) Run(ctx context.Context) error {
 
 func meterState(l api.Load) string {
 	switch {
+	case l.Impossible:
+		return "impossible reading"
 	case l.Silent:
 		return "meter silent"
 	case l.TTLS == 0:

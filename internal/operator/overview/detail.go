@@ -132,7 +132,7 @@ func (m *member) state() string {
 
 // draw returns nil if no sensor has been read.
 func (m *member) draw() *int64 {
-	if !m.Answering {
+	if !m.Answering || m.SensorFailed {
 		return nil
 	}
 	return (*int64)(&m.Draw)

@@ -21,7 +21,9 @@ func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
 	for _, l := range s.Schedule.Loads {
 		t.LoadsRead = max(t.LoadsRead, l.LastReading.Taken)
 		watts := l.Most(s.present()) // the ceiling makes room for a fallback before that is due
-		if t.Loads += watts; l.Silent(s.present()) {
+		if s.CannotDeliver(watts) {
+			t.LoadUnknown = true
+		} else if t.Loads += watts; l.Silent(s.present()) {
 			t.UnreadLoads += watts
 		}
 	}

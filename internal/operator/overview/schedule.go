@@ -59,7 +59,7 @@ func (s *Summary) DescribeSchedule() api.Schedule {
 	for _, l := range sc.Loads {
 		described.Loads = append(described.Loads, api.Load{
 			Name: l.Name, LoadW: int64(l.Most(sc.Window)), ReadingW: int64(l.Watts), Read: time.Unix(l.Read, 0).UTC(),
-			TTLS: l.TTL, FallbackW: int64(l.Fallback), Silent: l.Silent(sc.Window),
+			TTLS: l.TTL, FallbackW: int64(l.Fallback), Silent: l.Silent(sc.Window), Impossible: s.CannotDeliver(l.Watts),
 		})
 	}
 	return described
@@ -176,7 +176,10 @@ func (s *Summary) warnOfSchedule(w *warning.List) {
 			s.Floors, loads, cmp.Or(name, "the cap"), limit, over)
 	}
 	for _, l := range sc.Loads {
-		if l.Silent(sc.Window) {
+		if s.CannotDeliver(l.Watts) {
+			w.Add(warning.LoadSilent, "the meter of %s reads %v, which the feed cannot deliver, so that load is unmeasured and all nodes are at their floors: "+
+				"mend the meter, or give a reading with `wattlease load set`", l.Name, l.Watts.Round())
+		} else if l.Silent(sc.Window) {
 			w.Add(warning.LoadSilent, "the meter of %s has sent nothing since %s, so that load counts for %v", l.Name, calendar.Format(inZone(l.Read, "")), l.WhenSilent())
 		}
 	}

@@ -157,7 +157,7 @@ type Totals struct {
 	Answering  uint32 // nodes
 	Throttled  uint32
 	Departing  uint32
-	Unmeasured power.Watts // the settings of the nodes that do not answer
+	Unmeasured power.Watts // the most that the nodes may draw which do not answer, or whose sensors have failed
 	Excess     power.Watts // what overdrawn nodes draw above their settings
 	Floors     power.Watts // of the nodes that are counted
 
@@ -167,7 +167,6 @@ type Totals struct {
 // Add counts one more node.
 func (t *Totals) Add(r Reading) {
 	t.Setting += r.Setting
-	t.Draw += r.Draw
 	t.Want += cmp.Or(r.Want, r.Setting)
 	if r.Answering {
 		t.Answering++
@@ -182,6 +181,9 @@ func (t *Totals) Add(r Reading) {
 	}
 	if r.SensorFailed {
 		t.FailedSensors++
+		t.Unmeasured += r.Draw // which is only the most that it may draw
+	} else {
+		t.Draw += r.Draw
 	}
 	if r.Overdrawn() {
 		t.Excess += max(r.Draw-r.Setting, 0)

@@ -38,6 +38,9 @@ type Terms struct {
 	LoadsRead   int64       // when the newest of their readings came
 	Doubt       float64     // the fraction by which sensors may read too high
 
+	// LoadUnknown says that some load reads what the feed cannot deliver. Loads leaves it out, and the second is unmeasured for a limit on the machine.
+	LoadUnknown bool
+
 	// Rough says that silent nodes are taken to be at their highest settings, so that a second which has any is unmeasured.
 	Rough bool
 
@@ -58,6 +61,7 @@ func (s *sample) averageLoads(terms []Terms) {
 		if a, b := terms[i-1], terms[i]; b.At > s.At {
 			since := min(max(b.LoadsRead, a.At), b.At)
 			millis := power.Watts(min(max(s.From+1000-since, 0), 1000))
+			s.LoadUnknown = s.LoadUnknown || b.LoadUnknown && millis > 0
 			s.Loads += (b.Loads - a.Loads) * millis / 1000
 			s.UnreadLoads += (b.UnreadLoads - a.UnreadLoads) * millis / 1000
 		}
@@ -72,6 +76,8 @@ func (s *sample) subject(circuit string) wire.Sum {
 	}
 	return sum
 }
+
+func (s *sample) lacksLoad(circuit string) bool { return circuit == "" && s.LoadUnknown }
 
 func spanOf(sum wire.Sum, millis int64) Span {
 	if sum.Measured == 0 {
@@ -190,6 +196,9 @@ func (s *sample) tally(l *Limit) Tally {
 	case sum.Measured+sum.Unmeasured <= l.Watts || 0 < bound && bound <= l.Watts:
 		t.Met, t.PeakSinceMet = from, sum.Measured
 	}
+	if s.lacksLoad(l.Circuit) { // The rest of the draw can still show that the limit was passed.
+		return Tally{Until: until, Over: t.Over}
+	}
 	return t
 }
 
@@ -198,6 +207,9 @@ func (r *Recorder) remember(s *sample) {
 		r.older, r.newer, r.turned = r.newer, make(map[string]Span, len(s.Sums)), s.From
 	}
 	for circuit := range s.Sums {
+		if s.lacksLoad(circuit) {
+			continue
+		}
 		span := r.newer[circuit]
 		span.Add(spanOf(s.subject(circuit), 1000))
 		r.newer[circuit] = span

@@ -107,11 +107,14 @@ func TestEachWattIsFoundOnce(t *testing.T) {
 		"nothing":                  {func(fakesys.Tree) {}, nil, nil, ""},
 		"Intel":                    {intel, oneGPU, nil, intelParts + ", gpu 200-700"},
 		"a platform that is named": {intel, oneGPU, ranges{"psys": {Min: 1800, Max: 4000}}, "psys 1800-4000"},
-		"a node's limit":           {meters(900), oneGPU, nil, "meter 500-900"},
-		"a named limit of two":     {meters(900), nil, ranges{"psys": {Min: 1, Max: 2}}, "psys 1-2"},
-		"a meter with no limit":    {meters(0), nil, nil, intelParts + ", sensed by meter"},
-		"two meters":               {meters(900, 800), nil, nil, intelParts},
-		"two meters, one named":    {meters(900, 800), nil, ranges{"meter-ACPI000D:01": {Min: 600, Max: 800}}, "meter-ACPI000D:01 600-800"},
+		"a later package's platform": {func(tree fakesys.Tree) {
+			tree.Zone("intel-rapl:3", "psys-1", 0, "long_term", "short_term")
+		}, nil, ranges{"psys-1": {Min: 1800, Max: 4000}}, "psys-1 1800-4000"},
+		"a node's limit":        {meters(900), oneGPU, nil, "meter 500-900"},
+		"a named limit of two":  {meters(900), nil, ranges{"psys": {Min: 1, Max: 2}}, "psys 1-2"},
+		"a meter with no limit": {meters(0), nil, nil, intelParts + ", sensed by meter"},
+		"two meters":            {meters(900, 800), nil, nil, intelParts},
+		"two meters, one named": {meters(900, 800), nil, ranges{"meter-ACPI000D:01": {Min: 600, Max: 800}}, "meter-ACPI000D:01 600-800"},
 		"a slow meter": {func(tree fakesys.Tree) {
 			intel(tree)
 			tree.Put(tree.Meter(0, "", 500, 900), fakesys.Files{"power1_average_interval": 300_000})

@@ -16,10 +16,20 @@ import (
 	"wattlease/internal/node/parts"
 )
 
+// device has the figures that NVML does not give. Against an outside meter a GPU is off by a steady
+// fraction, which was 5.5% for an A100 (Yang, Adámek and Armour, arXiv 2312.02741), and hardly at all from one reading to the next.
 var device = datasheet.Device{
 	Timing: datasheet.Timing{Write: 100 * time.Millisecond, Settle: time.Second, Sample: 100 * time.Millisecond, Window: time.Second},
-	Sensor: datasheet.Sensor{Error: 0.05, Bias: 0.01},
+	Sensor: datasheet.Sensor{Error: 0.01, Bias: 0.06},
 }
+
+const (
+	// spotError is the error of a mean of ten moments. An A100 measures only 25 ms in each 100, so that mean can miss a rhythm.
+	spotError = 0.05
+
+	// The driver may take the GPUs' writes one after another, at writePerGPU each. longestWrite is about all that a lease has time for.
+	writePerGPU, longestWrite = 35 * time.Millisecond, 480 * time.Millisecond
+)
 
 // Find returns the machine's GPUs. The library knows only the real ones, so it is not
 // loaded for any other tree than /sys, and a test on a tree of files caps no GPU.
@@ -40,7 +50,7 @@ func find(sysfs string, library nvml.Interface) (found []parts.Found, err error)
 		return nil, fmt.Errorf("counting NVIDIA's GPUs: %w", status)
 	}
 	for i := range count {
-		if f, failure := open(library, i); failure != nil {
+		if f, failure := open(library, i, count); failure != nil {
 			err = errors.Join(err, fmt.Errorf("NVIDIA GPU %d: %w", i, failure))
 		} else {
 			found = append(found, f)
@@ -59,7 +69,7 @@ type gpu struct {
 	sensor      *sensor
 }
 
-func open(library nvml.Interface, index int) (f parts.Found, err error) {
+func open(library nvml.Interface, index, count int) (f parts.Found, err error) {
 	handle, status := library.DeviceGetHandleByIndex(index)
 	if status != nvml.SUCCESS {
 		return f, status
@@ -71,6 +81,7 @@ func open(library nvml.Interface, index int) (f parts.Found, err error) {
 	g := &gpu{library: library, handle: handle}
 	d := &g.description
 	d.Name, d.Kind, d.Device = fmt.Sprintf("gpu-%04x:%02x:%02x.0", bus.Domain, bus.Bus, bus.Device), parts.GPU, device
+	d.Write = min(max(d.Write, time.Duration(count)*writePerGPU), longestWrite)
 	d.Assumed = []string{"its error and bias are typical figures"}
 
 	lowest, highest, status := handle.GetPowerManagementLimitConstraints()
@@ -97,7 +108,9 @@ func open(library nvml.Interface, index int) (f parts.Found, err error) {
 	if mode, _ := handle.GetPersistenceMode(); mode != nvml.FEATURE_ENABLED {
 		f.Unfit = "persistence mode is off, so its limit would be lost when the guard stops; start nvidia-persistenced"
 	}
-	g.sensor = newSensor(handle)
+	if g.sensor = newSensor(handle); g.sensor.mean != nil {
+		d.Error, d.Assumed = spotError, append(d.Assumed, "its sensor may not look all the time, so a draw with a rhythm near 100 ms can be misread")
+	}
 	f.Hardware = g
 	return f, asError(library.Init()) // The library counts its users, and each GPU is one until it is closed.
 }

@@ -76,6 +76,13 @@ func first(t *testing.T, server *mock.Server, sysfs string) parts.Part {
 	return parts.Checked(found[0], parts.Writable)
 }
 
+func TestTheSheetCoversWhatWasMeasuredOnRealGPUs(t *testing.T) {
+	server, _, sysfs := newServer(t)
+	if d := first(t, server, sysfs).Describe(); d.Bias < 0.055 || d.Error != spotError || d.Write < 8*33*time.Millisecond {
+		t.Errorf("one of eight A100s is %+v", d)
+	}
+}
+
 func TestEightGPUsAreFoundAndLetGo(t *testing.T) {
 	server, boards, sysfs := newServer(t)
 	boards[7].GetPersistenceModeFunc = func() (nvml.EnableState, nvml.Return) { return nvml.FEATURE_DISABLED, nvml.SUCCESS }

@@ -58,7 +58,7 @@ func Find(root string) ([]parts.Found, error) {
 		case name == "dram":
 			parent := attr.Dir(z.Path[:strings.LastIndex(z.Path, ":")]).Text("name")
 			found = append(found, open(z, strings.Replace(parent, "package", "memory", 1), parts.Memory))
-		case name == "psys":
+		case name == "psys" || strings.HasPrefix(name, "psys-"): // Linux numbers the zone on any package but the first
 			platform := open(z, name, parts.Node)
 			platform.Doubt = "only the board's maker can say whether it covers the whole node"
 			found = append(found, platform)

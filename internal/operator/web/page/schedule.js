@@ -70,7 +70,7 @@ function loadRow(l) {
     cells: [
       userText(`load ${l.name}`),
       number(`−${watts(l.load_w)}`),
-      l.silent ? { text: "meter silent", className: "bad" } : { text: l.ttl_s ? "metered" : "fixed", className: "muted" },
+      l.silent || l.impossible ? { text: l.impossible ? "impossible reading" : "meter silent", className: "bad" } : { text: l.ttl_s ? "metered" : "fixed", className: "muted" },
       userText(`read ${watts(l.reading_w)} at ${zonedTime(new Date(l.read))}${fallback}`),
       "", "",
     ],

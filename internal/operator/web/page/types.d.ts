@@ -11,10 +11,11 @@ export interface NamedLimit {
   name: string; limit_w: number; state: string; now_w?: number; binds: boolean; when: string; daily?: string; ramp_w_per_min?: number; actor: string; reason?: string;
   zone: string; circuit?: string; share?: string; from?: string; until?: string; days?: string;
 }
-export interface Load { name: string; load_w: number; reading_w: number; read: string; ttl_s?: number; fallback_w?: number; silent: boolean }
+export interface Load { name: string; load_w: number; reading_w: number; read: string; ttl_s?: number; fallback_w?: number; silent: boolean; impossible?: boolean }
 export interface Warning { code: string; text: string; severity: string; part_of?: string }
 export interface Hall extends Usage { name: string; state: string; jobs: number; want_w: number; base_w: number; held_w: number }
 export interface Status extends Usage {
+  simulated?: { nodes: number; names?: string };
   is_site?: boolean; halls?: Hall[]; site?: { hall: string; state: string; base_w: number; loan_w: number };
   ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; band_w?: number; ramping?: boolean;
   time: string; cap_w: number; enforced_w: number; standing?: Standing; watching?: Watching; overdrawn?: number; feed_w: number; lowest_w: number; floors_w: number; silent_held_w?: number;
@@ -29,7 +30,7 @@ export interface Readings { time: string; min_w: number; max_w: number; enclaves
 export interface Hardware { min_w: number; max_w: number; device: string }
 export interface Node extends Hardware {
   enclave: string; moving_to?: string; job?: string; circuit?: string; version?: string; state: string; floor_w: number; setting_w: number;
-  draw_w: number | null; want_w: number | null; reported?: Hardware; unserved?: { address?: string; reserved_w: number }[];
+  draw_w: number | null; want_w: number | null; reported?: Hardware; simulated?: boolean; unserved?: { address?: string; reserved_w: number }[];
 }
 export interface Job extends Usage { id: string; name?: string; priority: string; pinned?: boolean; members: string; started: string }
 export interface Circuit extends Usage {

@@ -1,0 +1,19 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/protocol/wire"
+)
+
+func TestAnImpossibleReadingIsReportedAsUnmeasured(t *testing.T) {
+	b := newBench()
+	b.reading.Draw = 4_294_967
+	b.wait(time.Second)
+	var totals wire.Totals
+	totals.Add(wire.Reading{Answering: true, Draw: b.report.Draw, SensorFailed: b.meter.sensorFailed()})
+	if totals.Draw != 0 || totals.Unmeasured != b.hardware.Max {
+		t.Errorf("the totals are %+v", totals)
+	}
+}
