@@ -1,10 +1,12 @@
 package manager
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
@@ -44,10 +46,9 @@ func (e *enclave) findPaces() (paces wire.Paces) {
 				continue
 			}
 			least, _ := n.JobRange.Above(n.Floor, n.lease.Most())
-			span := float64(max(n.Range.Span(), 1))
-			depth := max(level.Within(int(water.TierOf(n.Priority))), float64(least)/span)
-			if depth*span < float64(n.want()-n.Floor) {
-				depth += float64(n.raisedFloor()) / span
+			share := max(level.Within(int(water.TierOf(n.Priority)))*float64(n.Range.Span()), float64(least))
+			if share < float64(n.want()-n.Floor) {
+				depth := (share + float64(n.raisedFloor())) / float64(max(n.wholeRange().Span(), 1))
 				paces = append(paces, wire.Pace{Job: n.jobTag(), Depth: uint8(math.Ceil(min(depth, 1) * wire.FullDepth)), FromLowest: true})
 			}
 		}
@@ -83,7 +84,7 @@ func (n *member) usableAtPace(headroom power.Watts) power.Watts {
 		return headroom
 	}
 	part := (float32(pace.Depth) + wire.PaceLead) / wire.FullDepth * (1 + n.estimate.Extra)
-	usable := power.Watts(part * float32(n.Range.Span()))
+	usable := power.Watts(part * float32(n.wholeRange().Span()))
 	if pace.FromLowest {
 		usable -= n.raisedFloor()
 	}
@@ -91,7 +92,10 @@ func (n *member) usableAtPace(headroom power.Watts) power.Watts {
 }
 
 // raisedFloor returns how far up its range the node's floor is. A pace counts from the lowest setting, since floors may differ.
-func (n *member) raisedFloor() power.Watts { return max(n.Floor-n.Range.Min, 0) }
+func (n *member) raisedFloor() power.Watts { return max(n.Floor-n.wholeRange().Min, 0) }
+
+// wholeRange returns the range of which a pace is a fraction. That is the hardware's, since a narrower one makes a node no faster at any setting.
+func (n *member) wholeRange() datasheet.Range { return cmp.Or(n.Whole, n.Range) }
 
 // isPaced reports whether its job's pace holds the node under its want and under the machine's level.
 func (n *member) isPaced() bool {

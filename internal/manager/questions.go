@@ -132,6 +132,7 @@ func (q *question) hear(now clock.Time, n *member, tally *wire.Tally) {
 	}
 	q.answered = append(q.answered, n.Number)
 	q.answer.Join(tally)
+	n.tallies.atMaximum.addTo(&q.answer, tally.Millis)
 	held, part := tally.Throttled[wire.ByCircuit], n.tallies.binder
 	if held == 0 || part == wire.Whole {
 		return

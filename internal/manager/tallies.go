@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
+	"wattlease/internal/policy/cause"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
@@ -23,6 +24,7 @@ type nodeTallies struct {
 	dating    nodeDating
 	questions []*question // that it has yet to answer, the oldest first
 	binder    uint32      // the part that last held it back, or wire.Whole
+	atMaximum *atMaximum  // nil until a maximum has held it
 
 	seconds   wire.Seconds   // the newest that it has told of
 	jobs      [4]jobInSecond // of the last seconds, each at its number's remainder
@@ -138,6 +140,7 @@ func (n *member) askInGrant(now clock.Time, g *wire.Grant) {
 			t.binder = binder.Part()
 		}
 	}
+	n.noteMaximum(now, g)
 	t.questions = slices.DeleteFunc(t.questions, (*question).isClosed)
 	m.asks = m.asks[:0]
 	for _, q := range t.questions[:min(len(t.questions), asksPerGrant)] {
@@ -145,9 +148,6 @@ func (n *member) askInGrant(now clock.Time, g *wire.Grant) {
 	}
 	g.Dating, g.Asks = t.dating.forGrant(now, m.leaderTime), m.asks
 }
-
-// met returns the level at which the node has its want.
-func (n *member) met() water.Level { return water.Level(water.TierOf(n.Priority) + 1) }
 
 // underMinimum reports whether the minimum of the node's job has given way to a limit.
 func (n *member) underMinimum() bool {
@@ -160,7 +160,7 @@ func (n *member) underMinimum() bool {
 
 // binder returns the part that holds the node lowest, if that is under its want and under the machine's level.
 func (n *member) binder() (binder *limit) {
-	level := min(n.met(), n.enclave.level)
+	level := min(cause.Met(n.Priority), n.enclave.level)
 	for _, l := range n.limits[1:] {
 		if l.pool.Binds() < level {
 			binder, level = l, l.pool.Binds()
@@ -172,19 +172,10 @@ func (n *member) binder() (binder *limit) {
 // cause returns what would keep the node from getting more.
 func (n *member) cause() wire.Cause {
 	e := n.enclave
-	switch {
-	case n.departing:
-		return wire.Departing
-	case n.underMinimum():
-		return wire.UnderMinimum
-	case n.binder() != nil || n.isPaced():
-		return wire.ByCircuit
-	case e.level < n.met() && !e.ramp.binds:
-		return wire.ByCap
-	case e.ramped() && e.level < water.TierSpare: // see underRamp
-		return wire.ByRamp
-	}
-	return wire.CatchingUp
+	return cause.Node{
+		Priority: n.Priority, Level: e.level, Departing: n.departing, UnderMinimum: n.underMinimum(),
+		InCircuit: n.binder() != nil || n.isPaced(), Ramped: e.ramped(), Ramping: e.ramp.binds,
+	}.Kind()
 }
 
 // metering is what a manager keeps for bills and metrics, apart from its enclaves' and nodes' own.

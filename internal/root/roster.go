@@ -135,6 +135,9 @@ func (e *enclave) sendMembers(version uint64) {
 		if !e.leader.state.MayCall(n.FoundIn) {
 			m.Addr = netip.AddrPort{}
 		}
+		if n.Hardware != nil && n.Hardware.Range != m.Range {
+			m.Whole = n.Hardware.Range
+		}
 		m.Job, m.Priority, m.JobRange = describeJob(n)
 		m.JobIsLocal = isLocal(n.Job)
 		depth := n.Circuit.Depth()

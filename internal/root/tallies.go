@@ -7,9 +7,12 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/ranges"
+	"wattlease/internal/policy/cause"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
 )
 
@@ -27,6 +30,8 @@ type bills struct {
 	listing  bool       // a part of a long list has been applied since the last step
 	listed   clock.Time // when that last was so
 	proposed bool       // an entry is on its way
+
+	site billing.SiteChange // the last that this leader has seen
 }
 
 func newBills(r *Root, now clock.Time) *bills {
@@ -43,6 +48,7 @@ func (b *bills) step(now clock.Time, l *leader) clock.Time {
 	if next := b.collector.NextTurn(); now < next {
 		return next
 	}
+	b.watchSite(now, l)
 	if b.listing {
 		b.listing, b.listed = false, now
 	}
@@ -55,6 +61,10 @@ func (b *bills) step(now clock.Time, l *leader) clock.Time {
 	b.directory.follow(b.root.state)
 	present := b.root.BillClock()
 	entry := b.collector.Turn(now, present.Now)
+	if b.site.At != 0 && b.site.Cause != l.state.Bills.SiteCause() {
+		entry = cmp.Or(entry, &billing.Entry{})
+		entry.Site = new(b.site)
+	}
 	if entry != nil || present.Stepped != b.root.state.Bills.Stepped { // a step of the clocks that no entry has is lost if all roots restart
 		b.proposed = true
 		b.root.leadership.propose(state.Command{Bills: entry}, func(state.Result, error) { b.proposed = false })
@@ -69,6 +79,28 @@ func (b *bills) step(now clock.Time, l *leader) clock.Time {
 	}
 	b.asked = b.asked[:0]
 	return b.collector.NextTurn()
+}
+
+// watchSite notes whether it is the site that throttles this hall. While nothing is throttled, the answer names no time and is left as it is.
+func (b *bills) watchSite(now clock.Time, l *leader) {
+	if l.state.Format() < state.Format6 || l.cap.Level >= water.TierPeak {
+		return
+	}
+	var site cause.Cause
+	if loan := l.borrower.view(now); loan != nil && loan.Binds {
+		site = cause.Bounds{Site: true, SiteLimit: loan.SiteLimit()}.Name(wire.ByCap)
+	}
+	if site != b.site.Cause || b.site.At == 0 {
+		b.site = billing.SiteChange{At: b.root.BillClock().Now - billing.Tick.Milliseconds(), Cause: site} // since the last look
+	}
+}
+
+// SiteLimit returns the named limit that sets the loan, or "".
+func (v *LoanView) SiteLimit() string {
+	if v == nil || v.Site == nil || v.Stage == offers.Alone {
+		return ""
+	}
+	return v.Site.Binding.Name
 }
 
 // route divides a question among the enclaves of its nodes. It leaves out nodes that are in none.
@@ -89,7 +121,7 @@ func (b *bills) receive(now clock.Time, m *wire.Answers) {
 		var circuits []billing.Hold
 		for _, h := range m.List[i].Parts {
 			if name := b.root.state.CircuitOfPart(m.Enclave, h.Part); name != "" {
-				circuits = append(circuits, billing.Hold{Code: billing.ByCircuit, Name: name, NodeMillis: max(h.Millis, 0)})
+				circuits = append(circuits, billing.Hold{Code: cause.Circuit, Name: name, NodeMillis: max(h.Millis, 0)})
 			}
 		}
 		b.collector.Hear(now, &m.List[i], circuits)

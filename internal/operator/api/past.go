@@ -35,13 +35,14 @@ type JobRun struct {
 
 	ThrottledS  float64 `json:"throttled_s" doc:"The time for which the readings showed it. They can miss short peaks, so 0 proves nothing unless withheld_j is 0"`
 	ThrottledBy []Hold  `json:"throttled_by" doc:"The longest first"`
+	AtMaximum   []Hold  `json:"at_maximum,omitempty" doc:"How long its maximum, or that of a job on the same nodes, held it. None of that counts as throttled"`
 	WithheldJ   *int64  `json:"withheld_j" doc:"The most that it can have drawn more with no limit. The truth is anywhere from 0 to this"`
 }
 
-// Hold is how long one thing throttled a job.
+// Hold is how long one thing held a job back.
 type Hold struct {
-	Code    string  `json:"code" enum:"cap,limit,circuit,ramp,catching_up,no_lease,departing,under_minimum"`
-	Limit   string  `json:"limit,omitempty" doc:"With the code limit: its name"`
+	Code    string  `json:"code" enum:"cap,limit,circuit,ramp,catching_up,no_lease,departing,under_minimum,site,hold_off,job_max"`
+	Limit   string  `json:"limit,omitempty" doc:"The named limit, with the codes limit, circuit and site"`
 	Circuit string  `json:"circuit,omitempty" doc:"With the code circuit: its name. Empty for all beyond the first eight that throttled the job"`
 	Seconds float64 `json:"seconds"`
 	Text    string  `json:"text"`

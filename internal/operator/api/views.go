@@ -261,8 +261,10 @@ type Limit struct {
 
 	Uncertain bool `json:"uncertain,omitempty" doc:"With the code none: no limit is seen, but the sensors cannot rule one out"`
 
-	Limit    string `json:"limit,omitempty" doc:"With the code limit: its name"`
+	Limit    string `json:"limit,omitempty" doc:"The named limit that binds, be it on the machine, the tightest of the circuits or the site"`
 	Circuits string `json:"circuits,omitempty" doc:"With the code circuit: the names of those that bind, as a hostlist"`
+
+	Advice []Advice `json:"advice,omitempty" doc:"Each would give these nodes more"`
 }
 
 // MaxSubject is the most characters that /v1/why takes.

@@ -40,6 +40,10 @@ func TestWhyNamesWhatAnOperatorCouldChange(t *testing.T) {
 			m.Reading = wire.Reading{Setting: 2000, Draw: 2000, Want: 3100, Answering: true, Throttled: true}
 		}
 		c.change(d, &d.members[0])
+		d.Lowest = d.Schedule.Loaded
+		for _, m := range d.all {
+			d.Lowest += m.floor
+		}
 		why, err := d.Why(d.members[0].name, "")
 		if err != nil || !strings.Contains(why.Limits[0].Text, c.want) || strings.Contains(why.Limits[0].Text, c.unwanted) {
 			t.Errorf("%s: got %+v, %v; want %q", c.name, why.Limits, err, c.want)

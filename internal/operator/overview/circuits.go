@@ -155,6 +155,7 @@ type tree struct {
 
 type branch struct {
 	*circuit
+	named   string // the limit that sets its ceiling, or ""
 	outer   *branch
 	depth   int
 	members group // those of the circuits inside it too
@@ -171,7 +172,7 @@ func (d *Detail) buildTree() *tree {
 	var add func(parent *state.Circuit, depth int)
 	add = func(parent *state.Circuit, depth int) {
 		for _, c := range inside[parent] {
-			b := &branch{circuit: c, outer: t.byState[parent], depth: depth}
+			b := &branch{circuit: c, named: d.bindingOn(c), outer: t.byState[parent], depth: depth}
 			t.ordered = append(t.ordered, b)
 			t.byState[c.original] = b
 			add(c.original, depth+1)

@@ -103,18 +103,6 @@ func (s *Summary) withheldBySite() power.Watts {
 	return max(s.Ceiling()-m.sure, 0)
 }
 
-func (d *Detail) explainSite(l limit) string {
-	base, loan, share := d.Tie.Base.Watts, d.view.Loan, l.shareAt(d.view.Level, d.Summary)
-	if floorsTakeAll(base+loan.Watts, d.neededFloors()) {
-		share = "the floors leave nothing of that"
-	}
-	if loan.Stage == offers.Alone {
-		return fmt.Sprintf("limited by this hall's base of %v, since it gets no loan from its site: %s. `wattlease status` says why", base, share)
-	}
-	return fmt.Sprintf("limited by the site, which lends this hall %v above its base of %v: %s. A higher cap here would not help; for more, raise %s",
-		loan.Watts.Round(), base, share, l.remedy("the site's cap, the hall's base"))
-}
-
 func (s *Summary) warnOfHalls(w *warning.List) {
 	var doubted []string
 	for _, e := range s.enclaves {

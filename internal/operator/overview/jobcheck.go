@@ -11,6 +11,7 @@ import (
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/policy/cause"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -67,10 +68,16 @@ func (d *Detail) OffAmong(names []string) []string {
 
 // barsSwitchingOn names what would have `node on` refused for those of the nodes that are off, however late it comes, or returns "".
 func (d *Detail) barsSwitchingOn(nodes group) string {
+	off := slices.DeleteFunc(slices.Clone(nodes), func(n *member) bool { return n.state() != api.NodeOff })
+	return d.barsFloors(off, func(n *member) power.Watts { return n.floor - floorsOf(n.strays) })
+}
+
+// barsFloors does so for any growth of some nodes' floors.
+func (d *Detail) barsFloors(nodes group, growth func(*member) power.Watts) string {
 	var total power.Watts
 	inCircuit := map[*branch]power.Watts{}
 	for _, n := range nodes {
-		if more := n.floor - floorsOf(n.strays); n.state() == api.NodeOff && more > 0 {
+		if more := growth(n); more > 0 {
 			total += more
 			for b := d.tree().byState[n.circuit]; b != nil; b = b.outer {
 				inCircuit[b] += more
@@ -156,30 +163,20 @@ func (d *Detail) modelFor(c candidate, then Stamp) (m *model, places []int32) {
 
 // bindersOf names the job's circuits that would be full, the ceiling if that would be reached, and any of its nodes that get no lease.
 func (d *Detail) bindersOf(c candidate, m *model, draws []power.Watts, then Stamp) string {
-	full, silent := map[string]bool{}, group{}
-	for _, n := range c.nodes {
-		for b := d.tree().byState[n.circuit]; b != nil; b = b.outer {
-			if modelled := m.circuits[b.original.Name]; modelled.binds {
-				full["circuit "+then.describeLimitOf(&circuit{original: b.original, own: b.own, limit: modelled.limit})] = true
-			}
-		}
-		if n.state() == api.NodeSilent {
-			silent = append(silent, n)
-		}
-	}
 	var binders []string
-	taken := m.floors + m.aside
-	for i, draw := range draws {
-		taken += max(draw-m.members[i].floor, 0)
+	for _, reached := range d.reached(m, draws, then, c.nodes) {
+		switch reached.Code {
+		case cause.Circuit:
+			b := d.circuitNamed(reached.Circuit)
+			binders = append(binders, "circuit "+then.describeLimitOf(&circuit{original: b.original, own: b.own, limit: m.circuits[reached.Circuit].limit}))
+		case cause.Site:
+			binders = append(binders, holdTexts[cause.Site])
+		default:
+			binders = append(binders, then.describeCeiling())
+		}
 	}
-	if taken >= m.ceiling-m.ceiling/200 {
-		binders = append(binders, then.describeCeiling())
+	if silent := slices.DeleteFunc(slices.Clone(c.nodes), func(n *member) bool { return n.state() != api.NodeSilent }); len(silent) > 0 {
+		binders = slices.Insert(binders, min(len(binders), 1), "the floors of "+shorten(silent.hostlist())+", which do not answer")
 	}
-	if m.siteBinds {
-		binders = append(binders, "what the site leaves this hall")
-	}
-	if len(silent) > 0 {
-		binders = append(binders, "the floors of "+shorten(silent.hostlist())+", which do not answer")
-	}
-	return api.Shorten(strings.Join(append(binders, slices.Sorted(maps.Keys(full))...), "; "), 400)
+	return api.Shorten(strings.Join(binders, "; "), 400)
 }

@@ -62,6 +62,12 @@ func (s *Summary) warnOfMinimums(w *warning.List) {
 
 func (jobs nodeJobs) commonRange() power.JobRange { return state.CommonRange(jobs.job, jobs.sharing) }
 
+// withMaximum returns the first of the jobs that has that maximum, which one must.
+func (jobs nodeJobs) withMaximum(most power.Watts) *state.Job {
+	all := jobs.all()
+	return all[slices.IndexFunc(all, func(j *state.Job) bool { return j.Range.Max == most })]
+}
+
 func (m *member) atJobsMax(jobs nodeJobs) bool {
 	most := jobs.commonRange().Max
 	return most != 0 && most < m.limits.Max && atHighest(min(m.Setting, m.Want), datasheet.Range{Max: most})
@@ -70,13 +76,6 @@ func (m *member) atJobsMax(jobs nodeJobs) bool {
 // minimumsBind reports whether minimums take all the headroom of the limit that sets a level.
 func (d *Detail) minimumsBind(level water.Level) bool {
 	return level < water.Minimums && d.shortage != nil
-}
-
-func (m *member) shortageCode(j *state.Job) string {
-	if rangeOf(j).Min > m.floor {
-		return "under_minimum"
-	}
-	return "minimums"
 }
 
 // minimumsAmong is a sentence that names the jobs on some nodes that have a minimum, or "".

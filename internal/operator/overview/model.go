@@ -96,11 +96,11 @@ func (d *Detail) after(then *state.Machine, r *state.Request, names []string) *m
 		after.replaceJob(r.Name, nil)
 	case state.SetJobPriority:
 		for _, part := range d.jobsCalled(r.Name) {
-			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: r.Priority, Range: part.Range, RangePinned: part.RangePinned, At: part.At, Preempts: part.Preempts})
+			after.replaceJob(part.Name, withPriority(part, r.Priority))
 		}
 	case state.SetJobRange:
 		for _, part := range d.jobsCalled(r.Name) {
-			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: part.Priority, Range: r.NewRange.Of(part.Range), RangePinned: true, At: part.At, Preempts: part.Preempts})
+			after.replaceJob(part.Name, withRange(part, r.NewRange.Of(part.Range)))
 		}
 	case state.ReconcileJobs:
 		d.followList(after, r)
@@ -135,6 +135,16 @@ func (d *Detail) after(then *state.Machine, r *state.Request, names []string) *m
 		}
 	}
 	return after
+}
+
+func withPriority(j *state.Job, p power.Priority) *state.Job {
+	return &state.Job{Name: j.Name, Title: j.Title, Priority: p, Range: j.Range, RangePinned: j.RangePinned, At: j.At, Preempts: j.Preempts}
+}
+
+func withRange(j *state.Job, r power.JobRange) *state.Job {
+	changed := withPriority(j, j.Priority)
+	changed.Range, changed.RangePinned = r, true
+	return changed
 }
 
 // limitCircuits holds the circuits under the named limits of a schedule.
@@ -313,7 +323,15 @@ func (m *model) draws() []power.Watts {
 }
 
 // raisedFloor returns how far up its range the node's floor is.
-func (m *member) raisedFloor() power.Watts { return max(m.floor-m.limits.Min, 0) }
+func (m *member) raisedFloor() power.Watts { return max(m.floor-m.wholeRange().Min, 0) }
+
+// wholeRange returns the hardware's, of which a pace is a fraction.
+func (m *member) wholeRange() datasheet.Range {
+	if m.reported == nil {
+		return m.limits
+	}
+	return m.reported.Range
+}
 
 // underCircuits returns what the circuits leave of the needs. A job in lockstep keeps to the pace of its slowest nodes in all of them.
 func (m *model) underCircuits(innerFirst []*modelCircuit, needs []allocate.Need) []allocate.Need {
@@ -327,7 +345,7 @@ func (m *model) underCircuits(innerFirst []*modelCircuit, needs []allocate.Need)
 	held, paces := hold(), map[*state.Job]float64{}
 	for i, need := range held {
 		if j := m.members[i].job; rangeOf(j).Lockstep && need.Want < needs[i].Want {
-			depth := float64(m.members[i].raisedFloor()+max(need.Want, need.Least)) / float64(need.Span)
+			depth := float64(m.members[i].raisedFloor()+max(need.Want, need.Least)) / float64(max(m.members[i].wholeRange().Span(), 1))
 			if slowest, found := paces[j]; !found || depth < slowest {
 				paces[j] = depth
 			}
@@ -339,7 +357,7 @@ func (m *model) underCircuits(innerFirst []*modelCircuit, needs []allocate.Need)
 	for i := range needs {
 		if pace, paced := paces[m.members[i].job]; paced {
 			need := &needs[i]
-			need.Most = min(need.Most, max(power.Watts((pace+wire.PaceLead/float64(wire.FullDepth))*float64(need.Span))-m.members[i].raisedFloor(), need.Least))
+			need.Most = min(need.Most, max(power.Watts((pace+wire.PaceLead/float64(wire.FullDepth))*float64(m.members[i].wholeRange().Span()))-m.members[i].raisedFloor(), need.Least))
 			need.Want = min(need.Want, need.Most)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/policy/cause"
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"
@@ -38,8 +39,10 @@ func describeRun(r *billing.Record) api.JobRun {
 		run.EnergyJ, run.WithheldJ, run.MeanDrawW, run.PeakDrawW = new(r.Sums.Joules), new(r.Sums.Withheld), new(int64(r.Mean())), new(int64(r.Peak))
 	}
 	for _, h := range r.Holds {
-		if held := perNode(h.NodeMillis); held > 0 {
-			run.ThrottledBy = append(run.ThrottledBy, describeHold(h, held))
+		if held := perNode(h.NodeMillis); held > 0 && h.Code == cause.JobMax {
+			run.AtMaximum = append(run.AtMaximum, api.Hold{Code: h.Code, Seconds: held, Text: describeMaximum(h.Name, r)})
+		} else if held > 0 {
+			run.ThrottledBy = append(run.ThrottledBy, describeHold(h.Cause(), held))
 		}
 	}
 	return run
@@ -50,6 +53,8 @@ func seconds(millis int64) float64 { return float64(millis) / 1000 }
 var holdTexts = map[string]string{
 	"cap":           "the cap",
 	"limit":         "limits that the record does not name",
+	"site":          "what the site left this hall",
+	"hold_off":      "a recovery of the roots, which kept all nodes at their floors",
 	"circuit":       "circuits that the record does not name",
 	"ramp":          "the ramp on the machine's draw",
 	"catching_up":   "waits for watts that were on their way",
@@ -58,20 +63,35 @@ var holdTexts = map[string]string{
 	"departing":     "devices that had not followed their grants, and were kept at their floors",
 }
 
-func describeHold(h billing.Hold, held float64) api.Hold {
-	hold := api.Hold{Code: h.Code, Seconds: held, Text: holdTexts[h.Code]}
+func describeHold(c cause.Cause, held float64) api.Hold {
+	hold := api.Hold{Code: c.Code, Limit: c.Limit, Circuit: c.Circuit, Seconds: held, Text: holdTexts[c.Code]}
 	switch {
-	case h.Code == "limit" && h.Name == api.CapRamp:
-		hold.Limit, hold.Text = h.Name, "the cap's ramp"
-	case h.Code == "limit" && h.Name != "":
-		hold.Limit, hold.Text = h.Name, "the limit "+h.Name
-	case h.Name != "":
-		hold.Circuit, hold.Text = h.Name, "the limit of circuit "+h.Name
+	case c.Limit == api.CapRamp:
+		hold.Text = "the cap's ramp"
+	case c.Limit != "" && c.Circuit != "":
+		hold.Text = fmt.Sprintf("the limit %s on circuit %s", c.Limit, c.Circuit)
+	case c.Limit != "":
+		hold.Text = "the limit " + c.Limit
+	case c.Circuit != "":
+		hold.Text = "the limit of circuit " + c.Circuit
+	}
+	if c.Code == cause.Site && c.Limit != "" {
+		hold.Text += " at the site"
 	}
 	return hold
 }
 
-// sumRuns adds a job's earlier runs to its last, but for those of other owners' jobs that had its id. It sums only what WhyEnded reads.
+func describeMaximum(watts string, r *billing.Record) string {
+	switch watts {
+	case "":
+		return "maximums that the record does not name"
+	case r.Range.Max.String():
+		return fmt.Sprintf("its own maximum of %s a node", watts)
+	}
+	return fmt.Sprintf("a maximum of %s a node, which it or another job on its nodes had then", watts)
+}
+
+// sumRuns adds a job's earlier runs to its last, but for those of other owners' jobs that had its id. It sums only what WhyEnded reads, with AtMaximum among ThrottledBy.
 func sumRuns(job api.JobReport) (sum api.JobRun, runs int) {
 	owner := func(r api.JobRun) state.Owner { return state.Owner{User: r.User, Account: r.Account} }
 	for _, r := range append([]api.JobRun{job.JobRun}, job.Earlier...) {
@@ -82,7 +102,7 @@ func sumRuns(job api.JobReport) (sum api.JobRun, runs int) {
 		if r.WithheldJ != nil {
 			sum.WithheldJ = new(*cmp.Or(sum.WithheldJ, new(int64)) + *r.WithheldJ)
 		}
-		for _, h := range r.ThrottledBy {
+		for _, h := range slices.Concat(r.ThrottledBy, r.AtMaximum) {
 			if i := slices.IndexFunc(sum.ThrottledBy, func(other api.Hold) bool { return other.Text == h.Text }); i >= 0 {
 				sum.ThrottledBy[i].Seconds += h.Seconds
 			} else {
@@ -106,7 +126,11 @@ func WhyEnded(job api.JobReport) api.Why {
 		lasted += fmt.Sprintf(" in %d runs", runs)
 	}
 	for _, h := range sum.ThrottledBy {
-		add(h, fmt.Sprintf("throttled for %s of its %s by %s", api.Seconds(h.Seconds), lasted, h.Text))
+		format := "throttled for %s of its %s by %s"
+		if h.Code == cause.JobMax {
+			format = "held for %s of its %s at %s"
+		}
+		add(h, fmt.Sprintf(format, api.Seconds(h.Seconds), lasted, h.Text))
 	}
 	if len(sum.ThrottledBy) == 0 && measured {
 		add(api.Hold{Code: "none"}, "not limited by power while it was measured")

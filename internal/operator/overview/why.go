@@ -3,13 +3,17 @@ package overview
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/policy/cause"
 	"wattlease/internal/protocol/water"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
 )
 
@@ -23,38 +27,78 @@ func (d *Detail) Why(subject, kind string) (api.Why, error) {
 	if why.Kind == "circuit" {
 		why.Circuit = new(d.describeCircuit(d.circuitNamed(subject)))
 	}
-	for limit, g := range groupBy(members, d.limitOf) {
-		described := api.Limit{Code: limit.code, Nodes: g.hostlist(), Count: len(g), Uncertain: limit.uncertain}
-		if limit.code == "circuit" {
-			described.Circuits, described.Text = d.explainCircuits(limit, g)
-		} else {
-			described.Text = d.explain(limit)
-		}
-		if limit.watched {
-			described.Text = "only watched, so nothing holds it back. If it were enforced: " + described.Text
-		}
-		if limit.code == "limit" {
-			described.Limit = d.BindingLimit()
-		}
-		why.Limits = append(why.Limits, described)
+	var asked []*state.Job
+	if why.Kind == "job" {
+		asked = d.jobsCalled(why.Subject)
 	}
-	slices.SortFunc(why.Limits, func(a, b api.Limit) int {
-		return cmp.Or(b.Count-a.Count, cmp.Compare(a.Code, b.Code), cmp.Compare(a.Text, b.Text))
-	})
+	groups := groupBy(members, d.limitOf)
+	for rank, l := range slices.SortedFunc(maps.Keys(groups), func(a, b limit) int {
+		return cmp.Or(len(groups[b])-len(groups[a]), cmp.Compare(a.code, b.code), cmp.Compare(groups[a][0].name, groups[b][0].name))
+	}) {
+		why.Limits = append(why.Limits, d.describeHeld(l, groups[l], asked, rank*len(d.members) < adviceWork))
+	}
 	return why, nil
 }
 
-// limit is what holds a node back.
+// adviceWork bounds the lines of one answer that get advice, times the machine's nodes. Each such line works out the whole machine's shares a few times.
+const adviceWork = 100_000
+
+// atHardware is the code for a node at its highest setting.
+const atHardware = "hardware"
+
+// limit is what some nodes have in common that share a line of the answer.
 type limit struct {
 	code      string
-	priority  power.Priority  // only where the cap or a circuit does
+	priority  power.Priority  // only where the cap or a circuit holds them
 	limits    datasheet.Range // only where one of those or the hardware does
 	allowed   power.Watts     // the hardware's own maximum, only where a lower one is registered and does
-	own       power.JobRange  // only where its job's maximum does, or its minimum has given way
+	own       power.JobRange  // only where a job's maximum does, or its minimum has given way
+	maximumOf *state.Job      // that job
 	floor     power.Watts     // only where that is above its job's maximum
 	uncertain bool            // nothing is seen to, but the readings cannot prove it
 	paced     bool            // a circuit holds other nodes of its job, which is in lockstep
 	watched   bool            // it only would, since the node is watched
+}
+
+// describeHeld makes one line of the answer. asked is the job that the question is about, if any.
+func (d *Detail) describeHeld(l limit, nodes group, asked []*state.Job, advised bool) api.Limit {
+	described := api.Limit{Code: l.code, Nodes: nodes.hostlist(), Count: len(nodes), Uncertain: l.uncertain}
+	if j := d.jobOf(nodes[0]); asked == nil && j != nil {
+		asked = []*state.Job{j}
+	}
+	var causes []cause.Cause
+	var minimums string
+	switch l.code {
+	case cause.Circuit:
+		binders := d.bindersAmong(nodes)
+		var names []string
+		for _, b := range binders {
+			names, causes = append(names, b.original.Name), append(causes, d.bounds(b).Name(wire.ByCircuit))
+		}
+		slices.Sort(names)
+		described.Circuits = hostlist.Compress(names)
+		described.Text, minimums = d.explainCircuits(l, binders, described.Circuits), d.minimumsAmong(binders[0].members)
+	case cause.Cap, cause.Limit, cause.Site, "floors":
+		causes = []cause.Cause{d.bounds(nil).Name(wire.ByCap)}
+		described.Text, minimums = d.explainCeiling(l), d.minimumsAmong(d.all)
+	case cause.JobMax:
+		causes, described.Text = []cause.Cause{{Code: l.code}}, l.explainMaximum(asked)
+	default:
+		if described.Text = d.explain(l); l.allowed != 0 {
+			causes = []cause.Cause{{Code: l.code}}
+		}
+	}
+	if causes != nil {
+		described.Limit = causes[0].Limit
+	}
+	if causes != nil && advised {
+		described.Advice = d.advise(nodes, asked, causes)
+		described.Text += ". " + d.describeAdvice(described.Advice, causes[0])
+	}
+	if described.Text += minimums; l.watched {
+		described.Text = "only watched, so nothing holds it back. If it were enforced: " + described.Text
+	}
+	return described
 }
 
 // unseenText is the answer where the readings show no throttling and cannot rule it out.
@@ -66,13 +110,16 @@ func atHighest(watts power.Watts, r datasheet.Range) bool { return watts >= r.Ma
 func (d *Detail) limitOf(m *member) limit {
 	l := limit{code: d.limitCode(m), watched: m.reported != nil && m.reported.Mode == datasheet.Watch}
 	switch l.code {
-	case "cap", "limit", "circuit", "site":
+	case cause.Cap, cause.Limit, cause.Circuit, cause.Site:
 		l.priority, l.limits, l.paced = priorityOf(d.jobOf(m)), m.limits, d.pacerOf(m) != nil
-	case "job_max", "under_minimum":
-		if l.own = d.jobsOf(m).commonRange(); l.code == "job_max" && m.floor > l.own.Max {
+	case cause.UnderMinimum:
+		l.own = d.jobsOf(m).commonRange()
+	case cause.JobMax:
+		l.own = d.jobsOf(m).commonRange()
+		if l.maximumOf = d.jobsOf(m).withMaximum(l.own.Max); m.floor > l.own.Max {
 			l.floor = m.floor
 		}
-	case "hardware":
+	case atHardware:
 		l.limits = m.limits
 		if m.reported != nil && m.reported.Max > m.limits.Max {
 			l.allowed = m.reported.Max
@@ -103,25 +150,18 @@ func (d *Detail) pacerOf(m *member) *branch {
 		return nil
 	}
 	tier := int(water.TierOf(priorityOf(m.job)))
-	between := power.Watts((slowest.level.Within(tier) + own.Within(tier)) / 2 * float64(m.limits.Span()))
+	between := power.Watts((slowest.level.Within(tier)*float64(m.wholeRange().Span()) + own.Within(tier)*float64(m.limits.Span())) / 2)
 	if m.Setting > max(m.floor+between, m.job.Range.Min+m.job.Range.Min/20) {
 		return nil
 	}
 	return slowest
 }
 
-// servedBefore reports whether a's wants are all met before b gets anything.
-func servedBefore(a, b power.Priority) bool {
-	return a != b && (a == power.High || b == power.Low)
-}
-
 // floorsTakeAll reports whether they leave under a thousandth of a limit, which is
 // too little to make any priority worth blaming.
 func floorsTakeAll(limit, floors power.Watts) bool { return limit-floors < limit/1000 }
 
-func (s Stamp) heldByRecovery() bool {
-	return s.Recovering || s.capUnnamed || s.Doubts.Has(state.DoubtsThatFreeze)
-}
+func (s Stamp) heldByRecovery() bool { return s.capUnnamed || s.HeldByRecovery() }
 
 func (d *Detail) limitCode(m *member) string {
 	switch {
@@ -136,7 +176,7 @@ func (d *Detail) limitCode(m *member) string {
 	case d.stalled:
 		return "stalled"
 	case !d.enclaves[m.enclave].Answering && d.heldByRecovery(): // a manager would not free it
-		return "hold_off"
+		return cause.HoldOff
 	case !d.enclaves[m.enclave].Answering:
 		return "no_manager"
 	case m.moving:
@@ -146,9 +186,9 @@ func (d *Detail) limitCode(m *member) string {
 	case m.Departing:
 		return m.departureCode()
 	case m.atJobsMax(d.jobsOf(m)):
-		return "job_max"
+		return cause.JobMax
 	case atHighest(min(m.Setting, m.Want), m.limits):
-		return "hardware"
+		return atHardware
 	case m.OnTrial:
 		return "probation"
 	case !m.Throttled:
@@ -157,114 +197,116 @@ func (d *Detail) limitCode(m *member) string {
 	return d.shortageCode(m)
 }
 
-// shortageCode says what keeps watts from a node that is served and wants more.
+// bounds returns those over the nodes that a circuit holds. It takes nil for none.
+func (d *Detail) bounds(binder *branch) cause.Bounds {
+	bounds := cause.Bounds{Recovering: d.heldByRecovery(), Limit: d.BindingLimit(), Site: d.siteBinds(), SiteLimit: d.view.Loan.SiteLimit()}
+	if binder != nil {
+		bounds.Circuit, bounds.CircuitLimit = binder.original.Name, binder.named
+	}
+	return bounds
+}
+
+// shortageCode says what keeps watts from a node that is served and wants more. Where floors or minimums take all of a limit, it names those.
 func (d *Detail) shortageCode(m *member) string {
 	level, binder := d.levelOf(m)
-	filling, _, spare := level.Split()
+	priority, minimumsBind := priorityOf(d.jobOf(m)), d.minimumsBind(level)
+	code := cause.Of(cause.Node{
+		Priority: priority, Level: d.view.Level, UnderMinimum: minimumsBind && d.jobsOf(m).commonRange().Min > m.floor,
+		InCircuit: binder != nil && level < cause.Met(priority), Ramped: d.Schedule.Ramp != 0, Ramping: d.view.Ramping,
+	}, d.bounds(binder)).Code
 	switch {
-	case d.heldByRecovery():
-		return "hold_off"
+	case code == cause.HoldOff:
 	case floorsTakeAll(d.Gross(), d.Lowest):
 		return "floors"
-	case d.minimumsBind(level):
-		return m.shortageCode(d.jobOf(m))
-	case d.Schedule.Ramp != 0 && spare && level < water.TierSpare: // it is held where it dipped to
-		return "ramp"
-	case spare || servedBefore(priorityOf(d.jobOf(m)), filling):
-		return "catching_up"
-	case binder != nil:
-		return "circuit"
-	case d.view.Ramping:
-		return "ramp"
-	case d.siteBinds():
-		return "site"
-	case d.BindingLimit() != "":
-		return "limit"
+	case minimumsBind && code != cause.UnderMinimum:
+		return "minimums"
 	}
-	return "cap"
+	return code
+}
+
+func (d *Detail) explainCeiling(l limit) string {
+	share := l.shareAt(d.view.Level, d.Summary)
+	if l.code == "floors" {
+		return fmt.Sprintf("at the floor because the floors, %v, leave nothing of %s", d.neededFloors(), d.describeCeiling())
+	}
+	if l.code != cause.Site {
+		return fmt.Sprintf("limited by %s: %s", d.describeCeiling(), share)
+	}
+	base, loan := d.Tie.Base.Watts, d.view.Loan
+	if floorsTakeAll(base+loan.Watts, d.neededFloors()) {
+		share = "the floors leave nothing of that"
+	}
+	if loan.Stage == offers.Alone {
+		return fmt.Sprintf("limited by this hall's base of %v, since it gets no loan from its site: %s. `wattlease status` says why", base, share)
+	}
+	held := ""
+	if name := loan.SiteLimit(); name != "" && name != state.CapRamp {
+		held = fmt.Sprintf(" is under its limit %s of %v, and", name, loan.Site.Binding.Watts)
+	}
+	return fmt.Sprintf("limited by the site, which%s lends this hall %v above its base of %v: %s. A higher cap here would not help", held, loan.Watts.Round(), base, share)
+}
+
+func (l limit) explainMaximum(asked []*state.Job) string {
+	whose := "its job's own maximum"
+	if !slices.ContainsFunc(asked, func(j *state.Job) bool { return j.Range.Max == l.own.Max }) {
+		whose = fmt.Sprintf("the maximum of job %s on the same nodes", l.maximumOf.Name)
+	}
+	if l.floor != 0 {
+		return fmt.Sprintf("at its floor of %v, which outranks %s, %v", l.floor, whose, l.own.Max)
+	}
+	return fmt.Sprintf("at %s, %v", whose, l.own.Max)
 }
 
 func (d *Detail) explain(l limit) string {
 	if l.allowed != 0 {
-		return fmt.Sprintf("at about the registered maximum, %v, though the hardware allows %v; see `wattlease node set --max`", l.limits.Max, l.allowed)
-	}
-	if l.floor != 0 {
-		return fmt.Sprintf("at its floor of %v, which outranks its job's own maximum of %v; see `wattlease floor set` and `wattlease job set --max`", l.floor, l.own.Max)
+		return fmt.Sprintf("at about the registered maximum, %v, though the hardware allows %v", l.limits.Max, l.allowed)
 	}
 	if l.uncertain {
 		return unseenText
 	}
-	if l.code == "site" {
-		return d.explainSite(l)
-	}
-	if l.code != "cap" && l.code != "limit" {
-		return map[string]string{
-			"none":          "not limited by power: nothing is being throttled",
-			"no_manager":    "at the floor, or about to be, because no manager answers for the enclave, unless it keeps its setting; see `wattlease status`",
-			"stalled":       "at the floor, or about to be, because a limit is due and the roots cannot write their log, unless it keeps its setting; see `wattlease status`",
-			"held":          "the agent does not answer and the node may not have fallen, so its last grant stays reserved. " + howToFreeHolds,
-			"moving":        "at the floor while moving to another enclave",
-			"silent":        "at the floor because the agent does not answer; check `wattlease node` there, and the network",
-			"key":           "at the floor because its key was revoked or replaced, and no agent runs with a new one; see `wattlease node rotate-key`",
-			"hardware":      fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", l.limits.Max),
-			"job_max":       fmt.Sprintf("at its job's own maximum, %v; `wattlease job set --max` changes that", l.own.Max),
-			"minimums":      "at the floor because other jobs' minimums take all that the floors leave" + d.minimumsAmong(d.all),
-			"under_minimum": fmt.Sprintf("under its job's minimum of %v, for which a limit leaves too little; see `wattlease status`", l.own.Min),
-			"departing":     "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
-			"probation":     "at or near the floor for now: the device drew more than it was granted, and has yet to obey for long enough",
-			"floors":        fmt.Sprintf("at the floor because the floors, %v, leave nothing of %s. For more, raise %s or lower other nodes' floors", d.neededFloors(), d.describeCeiling(), d.grossNoun()),
-			"ramp":          fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp.Beyond(d.Schedule.Band)),
-			"hold_off":      "at the floor after a recovery of the roots; `wattlease status` says what ends that",
-			"off":           "an operator has said that it is powered down; `wattlease node on` brings it back",
-			"unregistered":  "at the floor because it is not registered; see `wattlease node add`",
-			"catching_up":   "throttled for the moment: demand has just risen, and the watts for it are on their way",
-		}[l.code]
-	}
-	remedy := l.remedy(d.grossNoun())
-	if d.Schedule.Loaded != 0 {
-		remedy += ", or lower the other loads"
-	}
-	return fmt.Sprintf("limited by %s: %s. For more, raise %s%s", d.describeCeiling(), l.shareAt(d.view.Level, d.Summary), remedy, idleFloors(d.all, d.Ceiling())+d.minimumsAmong(d.all))
+	return map[string]string{
+		"none":          "not limited by power: nothing is being throttled",
+		"no_manager":    "at the floor, or about to be, because no manager answers for the enclave, unless it keeps its setting; see `wattlease status`",
+		"stalled":       "at the floor, or about to be, because a limit is due and the roots cannot write their log, unless it keeps its setting; see `wattlease status`",
+		"held":          "the agent does not answer and the node may not have fallen, so its last grant stays reserved. " + howToFreeHolds,
+		"moving":        "at the floor while moving to another enclave",
+		"silent":        "at the floor because the agent does not answer; check `wattlease node` there, and the network",
+		"key":           "at the floor because its key was revoked or replaced, and no agent runs with a new one; see `wattlease node rotate-key`",
+		"hardware":      fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", l.limits.Max),
+		"minimums":      "at the floor because other jobs' minimums take all that the floors leave" + d.minimumsAmong(d.all),
+		"under_minimum": fmt.Sprintf("under its job's minimum of %v, for which a limit leaves too little; see `wattlease status`", l.own.Min),
+		"departing":     "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
+		"probation":     "at or near the floor for now: the device drew more than it was granted, and has yet to obey for long enough",
+		"ramp":          fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp.Beyond(d.Schedule.Band)),
+		"hold_off":      "at the floor after a recovery of the roots; `wattlease status` says what ends that",
+		"off":           "an operator has said that it is powered down; `wattlease node on` brings it back",
+		"unregistered":  "at the floor because it is not registered; see `wattlease node add`",
+		"catching_up":   "throttled for the moment: demand has just risen, and the watts for it are on their way",
+	}[l.code]
 }
 
-// idleFloors names the nodes whose raised floors keep over a hundredth of a limit unused, or returns "".
-func idleFloors(nodes group, limit power.Watts) string {
-	var idle group
-	var unused power.Watts
-	for _, m := range nodes {
-		if spare := m.floor - max(m.Want, m.limits.Min); m.Answering && spare > 0 {
-			idle, unused = append(idle, m), unused+spare
-		}
-	}
-	if unused <= limit/100 {
-		return ""
-	}
-	return fmt.Sprintf(". The floors of %s reserve %v that they do not use, which lowering them would free", shorten(idle.hostlist()), unused.Round())
-}
-
-// explainCircuits gives one line for all the circuits that bind some nodes, as a large job may span hundreds.
-func (d *Detail) explainCircuits(l limit, nodes group) (names, text string) {
-	var binders []*branch
-	var list []string
-	for b := range groupBy(nodes, func(m *member) *branch { _, binder := d.levelOf(m); return binder }) {
-		binders, list = append(binders, b), append(list, b.original.Name)
-	}
-	names = hostlist.Compress(list)
-	b := slices.MinFunc(binders, func(a, b *branch) int {
+// bindersAmong returns the circuits that hold some nodes, the tightest first.
+func (d *Detail) bindersAmong(nodes group) []*branch {
+	binders := groupBy(nodes, func(m *member) *branch { _, binder := d.levelOf(m); return binder })
+	return slices.SortedFunc(maps.Keys(binders), func(a, b *branch) int {
 		return cmp.Or(cmp.Compare(a.level, b.level), cmp.Compare(a.original.Name, b.original.Name))
 	})
+}
+
+// explainCircuits gives one line for all of them, as a large job may span hundreds.
+func (d *Detail) explainCircuits(l limit, binders []*branch, names string) string {
+	b := binders[0]
 	which := "circuit " + d.describeLimitOf(b.circuit)
 	if len(binders) > 1 {
 		which = fmt.Sprintf("the circuits %s, and most by %s", shorten(names), d.describeLimitOf(b.circuit))
 	}
 	if l.paced {
-		return names, fmt.Sprintf("in lockstep with its job's nodes that are limited by %s. A higher cap would not help; for more, raise that limit", which)
+		return fmt.Sprintf("in lockstep with its job's nodes that are limited by %s. A higher cap would not help", which)
 	}
 	if floorsTakeAll(b.limit, b.lowest) {
-		return names, fmt.Sprintf("limited by %s: its floors, %v, leave nothing of that. For more, raise the limit or lower its other nodes' floors", which, b.lowest)
+		return fmt.Sprintf("limited by %s: its floors, %v, leave nothing of that", which, b.lowest)
 	}
-	return names, fmt.Sprintf("limited by %s: %s. A higher cap would not help; for more, raise %s%s",
-		which, l.shareAt(b.level, d.Summary), l.remedy("the limit"), idleFloors(b.members, b.limit)+d.minimumsAmong(b.members))
+	return fmt.Sprintf("limited by %s: %s. A higher cap would not help", which, l.shareAt(b.level, d.Summary))
 }
 
 func (l limit) shareAt(level water.Level, s *Summary) string {
@@ -279,11 +321,4 @@ func (l limit) shareAt(level water.Level, s *Summary) string {
 		return fmt.Sprintf("higher priorities take all that the floors leave, so %v-priority nodes stay at the floor", l.priority)
 	}
 	return fmt.Sprintf("%v-priority nodes get at most about %v above the floor", filling, power.Watts(fraction*float64(l.limits.Span())).Round())
-}
-
-func (l limit) remedy(limit string) string {
-	if l.priority == power.High {
-		return limit + " or the floor"
-	}
-	return limit + ", the floor or the job's priority"
 }

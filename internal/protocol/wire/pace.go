@@ -40,7 +40,7 @@ func (m *PacesToKeep) Route() Route { return m.down(KindPacesToKeep) }
 // Paces are the jobs in lockstep that a circuit holds back, in the order of their tags.
 type Paces []Pace
 
-// Pace says how far up their ranges a job's most throttled nodes get.
+// Pace says how far up their hardware's ranges a job's most throttled nodes get.
 type Pace struct {
 	Job   uint32 // its JobTag
 	Depth uint8  // in parts of FullDepth

@@ -68,6 +68,8 @@ type Member struct {
 	Widest    power.Watts    // the most headroom that any grant can have left it with
 	Successor uint32         // the Hardware of another machine that has been heard at Addr; 0 for none
 	Reserved  power.Watts    // as its floor, while FloorPending; 0 from a root that does not say
+
+	Whole datasheet.Range // the hardware's own, if Range is narrower; else zero
 }
 
 // A member has its range, timing and parts only if they differ from those of the one before it.
@@ -79,8 +81,8 @@ func (m *Member) fields(c *codec) {
 	c.watts(&m.Floor)
 	number(c, &m.FloorVersion)
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
-	held := m.Hold != 0
-	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial)
+	held, narrowed := m.Hold != 0, m.Whole != datasheet.Range{}
+	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial, &narrowed)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)
@@ -106,6 +108,11 @@ func (m *Member) fields(c *codec) {
 	c.jobRange(&m.JobRange)
 	if held {
 		c.watts(&m.Reserved)
+	}
+	if narrowed {
+		c.settings(&m.Whole)
+	} else if c.decoding {
+		m.Whole = datasheet.Range{}
 	}
 }
 

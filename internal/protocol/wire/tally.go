@@ -139,6 +139,9 @@ type Answer struct {
 	Nodes ranges.Set
 	Tally
 	Parts []PartHold // divide its time throttled by circuits
+
+	AtMaximum int64       // node-milliseconds for which a job's maximum held its nodes
+	Maximum   power.Watts // one such maximum
 }
 
 // PartHold is for how many node-milliseconds a part's circuit throttled some nodes.
@@ -241,6 +244,8 @@ func (a *Answer) fields(c *codec) {
 	c.set(&a.Nodes)
 	a.Tally.fields(c)
 	list(c, &a.Parts)
+	number(c, &a.AtMaximum)
+	c.watts(&a.Maximum)
 }
 
 func (h *PartHold) fields(c *codec) {

@@ -56,7 +56,8 @@ type Head struct {
 	Listed   int64  `cbor:",omitempty"` // the time of the scheduler's last list, from format 5 on
 	Paused   int64  `cbor:",omitempty"` // for how long no root has led while the book took inheritances
 
-	Bindings []binding `cbor:",omitempty"` // the oldest first
+	Bindings []binding `cbor:",omitempty"`           // the oldest first
+	Spells   []Spell   `cbor:",omitzero" format:"6"` // likewise
 
 	Draw drawlog.Log `cbor:",omitzero"` // the machine's; its pages are numbered along with the records
 }

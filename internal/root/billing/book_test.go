@@ -10,6 +10,7 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/base/ranges"
+	"wattlease/internal/policy/cause"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -197,7 +198,7 @@ func TestALimitIsBlamedExactlyWhileItBoundHoweverLateTheNodesAnswer(t *testing.T
 	w.silent = nil
 	w.end(job, 0, Noticed)
 	w.pass(1000)
-	want := []Hold{{Code: "cap", NodeMillis: 103_300}, {Code: ByLimit, Name: "dr", NodeMillis: 3300}}
+	want := []Hold{{Code: "cap", NodeMillis: 103_300}, {Code: "limit", Name: "dr", NodeMillis: 3300}}
 	if got := w.last(job).Holds; !slices.Equal(got, want) {
 		t.Errorf("%+v", got)
 	}
@@ -206,9 +207,9 @@ func TestALimitIsBlamedExactlyWhileItBoundHoweverLateTheNodesAnswer(t *testing.T
 func TestLimitsBeyondThoseThatAreNamedAreNotBlamedOnTheCap(t *testing.T) {
 	var m Measurement
 	for i := range maxNamed + 3 {
-		m.add(Measurement{Holds: HoldsOf([wire.Causes]int64{wire.ByCap: 10}, []Hold{{Code: ByLimit, Name: fmt.Sprint(i), NodeMillis: 10}})})
+		m.add(Measurement{Holds: HoldsOf([wire.Causes]int64{wire.ByCap: 10}, []Hold{{Code: "limit", Name: fmt.Sprint(i), NodeMillis: 10}}, func(string) cause.Bounds { return cause.Bounds{} })})
 	}
-	if len(m.Holds) != maxNamed+1 || m.Holds[0] != (Hold{Code: ByLimit, NodeMillis: 30}) {
+	if len(m.Holds) != maxNamed+1 || m.Holds[0] != (Hold{Code: "limit", NodeMillis: 30}) {
 		t.Errorf("%+v", m.Holds)
 	}
 }

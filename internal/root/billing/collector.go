@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/ranges"
+	"wattlease/internal/policy/cause"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -77,8 +78,8 @@ type question struct {
 
 type answer struct {
 	Region
-	tally    wire.Tally
-	circuits []Hold
+	tally wire.Tally
+	known []Hold // as HoldsOf takes them
 }
 
 // NewCollector returns one for a root that has begun to lead.
@@ -155,7 +156,10 @@ func (c *Collector) Hear(now clock.Time, said *wire.Answer, circuits []Hold) {
 		i, q.answers = len(q.answers), append(q.answers, answer{Region: region})
 	}
 	sum := &q.answers[i]
-	sum.Nodes, sum.circuits = sum.Nodes.Union(said.Nodes), append(sum.circuits, circuits...)
+	sum.Nodes, sum.known = sum.Nodes.Union(said.Nodes), append(sum.known, circuits...)
+	if said.AtMaximum > 0 && c.book.Format6 {
+		sum.known = append(sum.known, Hold{Code: cause.JobMax, Name: said.Maximum.String(), NodeMillis: said.AtMaximum})
+	}
 	sum.tally.Join(&said.Tally)
 	for _, other := range a.questions { // nodes that have been away may be back
 		other.repeat = min(other.repeat, now.Add(leastRepeat))
@@ -262,11 +266,9 @@ func (q *question) isOwed(r *Run) bool {
 // count puts a question's answers into the entry, and returns what is then still owed.
 func (c *Collector) count(r *Run, q *question, owed regions) regions {
 	for _, a := range q.answers {
-		t, named := &a.tally, a.circuits
-		if limit := c.book.limitAt(a.From); limit != "" {
-			named = append(named, Hold{Code: ByLimit, Name: limit, NodeMillis: t.Throttled[wire.ByCap]})
-		}
-		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Witness: t.Witness, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), HoldsOf(t.Throttled, named)}}
+		t := &a.tally
+		holds := HoldsOf(t.Throttled, a.known, func(circuit string) cause.Bounds { return c.book.boundsAt(a.From, circuit) })
+		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Witness: t.Witness, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), holds}}
 		c.doubtPeak(r, &count)
 		c.entry.Counts, owed = append(c.entry.Counts, count), owed.without(a.Region)
 	}

@@ -22,6 +22,8 @@ type Entry struct {
 	Unrecorded int64    `cbor:",omitzero" format:"5"` // no file has a record from this date until the last recovery
 	Peaks      []Peak   `cbor:",omitzero" format:"5"`
 	Surveyed   []uint64 `cbor:",omitzero" format:"5"` // the serials of runs whose peaks were all found before these Counts
+
+	Site *SiteChange `cbor:",omitzero" format:"6"`
 }
 
 // Recount has some of a run's time counted again, since another run has turned out to share its nodes, or not to.
@@ -51,6 +53,9 @@ type Count struct {
 
 // Apply carries out an entry. It skips whatever names a run that has been forgotten.
 func (b *Book) Apply(e *Entry) {
+	if e.Site != nil {
+		b.followSite(e.Site)
+	}
 	for _, c := range e.Recounts {
 		if r := b.bySerial[c.Run]; r != nil {
 			if c.Taken != nil && r.Revival != nil {

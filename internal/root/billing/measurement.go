@@ -4,31 +4,38 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/policy/cause"
 	"wattlease/internal/protocol/wire"
-)
-
-// The codes of the causes that have names.
-const (
-	ByLimit   = "limit"
-	ByCircuit = "circuit"
 )
 
 // maxNamed is how many limits a record names, and how many circuits. The rest are summed under an empty name.
 const maxNamed = 8
 
-var codes = [wire.Causes]string{
-	wire.CatchingUp: "catching_up", wire.ByCap: "cap", wire.ByCircuit: ByCircuit, wire.ByRamp: "ramp", wire.NoLease: "no_lease",
-	wire.Departing: "departing", wire.UnderMinimum: "under_minimum",
-}
-
-// Hold is how long one thing throttled a job.
+// Hold is how long one thing held a job back.
 type Hold struct {
 	_          struct{} `cbor:",toarray"`
 	Code       string   // as in the API
-	Name       string   // of the limit or the circuit
+	Name       string   // of the circuit or the limit, or both with a space between; for cause.JobMax, its watts
 	NodeMillis int64
+}
+
+func holdOf(c cause.Cause, nodeMillis int64) Hold {
+	return Hold{Code: c.Code, Name: strings.TrimSpace(c.Circuit + " " + c.Limit), NodeMillis: nodeMillis}
+}
+
+// Cause returns the thing.
+func (h Hold) Cause() cause.Cause {
+	c := cause.Cause{Code: h.Code}
+	switch h.Code {
+	case cause.Circuit:
+		c.Circuit, c.Limit, _ = strings.Cut(h.Name, " ")
+	case cause.Limit, cause.Site:
+		c.Limit = h.Name
+	}
+	return c
 }
 
 // Measurement is what nodes' sensors have shown of some of a run's time.
@@ -74,19 +81,27 @@ func (m Measurement) surelyWithin(millis int64, nodes float64) Measurement {
 	return sure
 }
 
-// HoldsOf takes times throttled by cause, and the parts of them that named limits and circuits are known to have caused.
-func HoldsOf(throttled [wire.Causes]int64, named []Hold) []Hold {
+// HoldsOf names times throttled. Some parts of them are known to belong to a circuit, or in format 3 to a named limit.
+// boundsOn returns the bounds of that time, for a circuit or for "".
+func HoldsOf(throttled [wire.Causes]int64, known []Hold, boundsOn func(circuit string) cause.Bounds) []Hold {
 	var holds []Hold
-	for _, h := range named {
-		cause := wire.ByCircuit
-		if h.Code == ByLimit {
-			cause = wire.ByCap
-		}
-		h.NodeMillis = min(h.NodeMillis, throttled[cause])
-		holds, throttled[cause] = append(holds, h), throttled[cause]-h.NodeMillis
+	take := func(kind wire.Cause, bounds cause.Bounds, millis int64) {
+		millis = min(millis, throttled[kind])
+		holds, throttled[kind] = append(holds, holdOf(bounds.Name(kind), millis)), throttled[kind]-millis
 	}
-	for cause, millis := range throttled {
-		holds = append(holds, Hold{Code: codes[cause], NodeMillis: millis})
+	for _, h := range known {
+		switch h.Code {
+		case cause.Circuit:
+			take(wire.ByCircuit, boundsOn(h.Name), h.NodeMillis)
+		case cause.Limit:
+			take(wire.ByCap, cause.Bounds{Limit: h.Name}, h.NodeMillis)
+		default:
+			holds = append(holds, h)
+		}
+	}
+	whole := boundsOn("")
+	for kind := range wire.Causes {
+		take(kind, whole, throttled[kind])
 	}
 	return sumHolds(holds)
 }

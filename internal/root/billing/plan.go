@@ -205,11 +205,14 @@ func (c *Collector) notCharged(r *Run, region Region) []Count {
 	return free
 }
 
-// divide cuts regions wherever their time must be told apart: at a change of the binding limit, around a recovery, and between old slices.
+// divide cuts regions wherever their time must be told apart: at a change of the bounds, around a recovery, and between old slices.
 // Recent time is also cut at each checkpoint, since a count of any length has only four draws from which to take the peak.
 func (c *Collector) divide(r *Run, list regions) regions {
 	for _, b := range c.book.Bindings {
 		list = list.cutAt(b.From)
+	}
+	for _, s := range c.book.Spells {
+		list = list.cutAt(s.Period.From).cutAt(s.Period.Until)
 	}
 	if r.Revival != nil {
 		list = list.cutAt(r.Revival.Lost.From).cutAt(r.Revival.Lost.Until).cutAt(r.Copy.Until).cutAt(r.Listed.Until)

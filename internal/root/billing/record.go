@@ -6,6 +6,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/policy/cause"
 )
 
 // Key names one run of a job. A job that is suspended or requeued has several.
@@ -104,7 +105,9 @@ func (r *Record) Charge(m Measurement) {
 	r.Measured, r.Holds = min(m.Millis, r.Sums.Had), m.Holds
 	r.Sums = Sums{Runs: 1, Joules: m.Joules, Withheld: m.Withheld, Had: r.Sums.Had, Gap: r.Sums.Had - r.Measured}
 	for _, h := range m.Holds {
-		r.Sums.Throttled += h.NodeMillis
+		if h.Code != cause.JobMax {
+			r.Sums.Throttled += h.NodeMillis
+		}
 	}
 	if r.Repeat && r.Sums.Had == 0 { // it was taken to have resumed, and had not
 		r.Sums.Runs = 0

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"wattlease/internal/policy/cause"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
@@ -88,7 +89,7 @@ func (r *formerRun) measurement() billing.Measurement {
 	}
 	var named []billing.Hold
 	for _, name := range slices.Sorted(maps.Keys(r.Limits)) {
-		named = append(named, billing.Hold{Code: billing.ByLimit, Name: name, NodeMillis: r.Limits[name]})
+		named = append(named, billing.Hold{Code: cause.Limit, Name: name, NodeMillis: r.Limits[name]})
 	}
 	var looks int64
 	for _, seen := range r.Circuits {
@@ -96,9 +97,10 @@ func (r *formerRun) measurement() billing.Measurement {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Circuits)) {
 		share := float64(r.Circuits[name]) / float64(looks)
-		named = append(named, billing.Hold{Code: billing.ByCircuit, Name: name, NodeMillis: int64(share * float64(sum.Throttled[wire.ByCircuit]))})
+		named = append(named, billing.Hold{Code: cause.Circuit, Name: name, NodeMillis: int64(share * float64(sum.Throttled[wire.ByCircuit]))})
 	}
-	return billing.Measurement{Millis: sum.Millis, Joules: sum.Joules, Withheld: sum.Withheld, Peak: r.Peak, Holds: billing.HoldsOf(sum.Throttled, named)}
+	ownLimit := func(circuit string) cause.Bounds { return cause.Bounds{Circuit: circuit} }
+	return billing.Measurement{Millis: sum.Millis, Joules: sum.Joules, Withheld: sum.Withheld, Peak: r.Peak, Holds: billing.HoldsOf(sum.Throttled, named, ownLimit)}
 }
 
 func (r *formerRun) resize(at int64, size int) {

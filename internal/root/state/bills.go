@@ -76,6 +76,9 @@ func (s *State) keepBook(c *Command) {
 	if c.Bills != nil {
 		book.Apply(c.Bills)
 	}
+	if book.Format6 {
+		book.FollowBounds(s.lastingCauses())
+	}
 	book.Finish(s.BindingLimit())
 }
 

@@ -45,7 +45,7 @@ func (s *State) limitCircuits() (changed []*Circuit) {
 	for _, l := range s.Schedule.Limits {
 		c := s.Circuit(l.Circuit)
 		if _, done := lowest[c]; c != nil && !done {
-			_, lowest[c] = s.Schedule.LowestOn(c.Name)
+			c.lowestName, lowest[c] = s.Schedule.LowestOn(c.Name)
 		}
 	}
 	for _, c := range s.Circuits {

@@ -37,6 +37,7 @@ type Circuit struct {
 	Touched  uint64   // the last revision that set State.Wiring for its sake
 
 	lowestNamed power.Watts // of the named limits that apply to it now; 0 for none
+	lowestName  string      // that limit
 
 	floors floorSums
 	held   power.Watts // sum of Part.Held

@@ -1,0 +1,93 @@
+package billing
+
+import (
+	"slices"
+
+	"wattlease/internal/policy/cause"
+)
+
+// maxEndedSpells is how many spells the book keeps after their ends. Only a count that comes late needs them.
+const maxEndedSpells = 128
+
+// Spell is a time in which a recovery, the site or a named limit on a circuit was among the cause.Bounds.
+type Spell struct {
+	Period Period
+	Cause  cause.Cause
+}
+
+// SiteChange says that the site has begun or ceased to bind a hall, or that another of its limits does. Only the leader can know that.
+type SiteChange struct {
+	At    int64
+	Cause cause.Cause // zero if it does not bind
+}
+
+// FollowBounds comes before Finish, from format 6 on. It takes all the spells that the state has now, which leaves out the site's.
+func (b *Book) FollowBounds(now []cause.Cause) {
+	if site := b.SiteCause(); site != (cause.Cause{}) {
+		now = append(now, site)
+	}
+	b.setSpells(b.Now, now)
+}
+
+// SiteCause returns what the last SiteChange said.
+func (b *Book) SiteCause() (site cause.Cause) {
+	for c := range b.lasting {
+		if c.Code == cause.Site {
+			return c
+		}
+	}
+	return site
+}
+
+func (b *Book) lasting(yield func(cause.Cause) bool) {
+	for _, s := range b.Spells {
+		if s.Period.Until == Forever && !yield(s.Cause) {
+			return
+		}
+	}
+}
+
+func (b *Book) followSite(change *SiteChange) {
+	now := slices.DeleteFunc(slices.Collect(b.lasting), func(c cause.Cause) bool { return c.Code == cause.Site })
+	if change.Cause.Code == cause.Site {
+		now = append(now, change.Cause)
+	}
+	b.setSpells(change.At, now)
+}
+
+// setSpells ends the spells that are not listed, and begins those that are new. It changes no list in place, since an Image shares it.
+func (b *Book) setSpells(at int64, now []cause.Cause) {
+	ended := 0
+	for i, s := range slices.Backward(b.Spells) {
+		if s.Period.Until != Forever {
+			if ended++; ended > maxEndedSpells {
+				b.Spells = slices.Concat(b.Spells[:i], b.Spells[i+1:])
+			}
+		} else if place := slices.Index(now, s.Cause); place >= 0 {
+			now = slices.Delete(now, place, place+1)
+		} else {
+			b.Spells = slices.Clone(b.Spells)
+			b.Spells[i].Period.Until = at
+		}
+	}
+	for _, c := range now {
+		b.Spells = append(slices.Clip(b.Spells), Spell{Period{at, Forever}, c})
+	}
+}
+
+// boundsAt returns those of some time, for the nodes that a circuit held. That may be "".
+func (b *Book) boundsAt(at int64, circuit string) cause.Bounds {
+	bounds := cause.Bounds{Limit: b.limitAt(at), Circuit: circuit}
+	for _, s := range b.Spells {
+		switch c := s.Cause; {
+		case at < s.Period.From || at >= s.Period.Until:
+		case c.Code == cause.HoldOff:
+			bounds.Recovering = true
+		case c.Code == cause.Site:
+			bounds.Site, bounds.SiteLimit = true, c.Limit
+		case c.Circuit == circuit:
+			bounds.CircuitLimit = c.Limit
+		}
+	}
+	return bounds
+}
