@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"wattlease/internal/base/datasheet"
 	"wattlease/internal/node/agentd"
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/guard/link"
@@ -22,8 +21,8 @@ func (c *nodeAgentCommand) serveGuarded(ctx context.Context, socket string, agen
 	switch {
 	case len(agents.Nodes) > 1:
 		return errors.New("a real node needs an agent of its own; give --name one node")
-	case c.Device != datasheet.Spec{} || c.Min != 0 || c.Max != 0 || c.Demand != 0 || c.Trace != "":
-		return errors.New("this node's guard describes its hardware; leave out --device, --min, --max, --demand and --trace")
+	case c.describesSimulation():
+		return errors.New("this node's guard describes its hardware; leave out --device, --min, --max, --demand, --trace and --simulate")
 	}
 	warnings := rate.Sometimes{Interval: redialWarningGap}
 	for ; ctx.Err() == nil; awaitRedial(ctx) {

@@ -30,12 +30,15 @@ type nodeAgentCommand struct {
 	devicesFlag
 	Name   string         `help:"This node's name; the default is the short host name. A hostlist serves several nodes." placeholder:"HOSTLIST"`
 	Listen string         `help:"UDP address, which several nodes share. Port 0 takes a free one." default:":7401" placeholder:"[IP]:PORT"`
-	Guard  string         `help:"The socket of this real node's wattlease-guard. The packaged one is the default if the node's type has a mode of watch or enforce." env:"WATTLEASE_GUARD" placeholder:"PATH"`
+	Guard  string         `help:"The socket of this real node's wattlease-guard. The packaged one is the default if it exists, or if the node's type has a mode of watch or enforce." env:"WATTLEASE_GUARD" placeholder:"PATH"`
 	Device datasheet.Spec `help:"The simulated hardware: ideal, inband, bmc, gpu, redfish, or fields such as 'write=20ms,flag=false'. The default is that of the node's type in the cluster file." placeholder:"DEVICE"`
 	Min    power.Watts    `help:"Its lowest setting, if not that of the node's type." placeholder:"POWER"`
 	Max    power.Watts    `help:"Its highest setting, if not that of the node's type." placeholder:"POWER"`
 	Demand power.Watts    `xor:"workload" help:"What the simulated node would draw if nothing limited it. The default is the hardware's highest setting." placeholder:"POWER"`
 	Trace  string         `xor:"workload" help:"File of rows such as '1.5s,3.1kW', played over and over as that demand." placeholder:"FILE"`
+
+	Simulate    bool `help:"Simulate on purpose, as any flag about the simulated node also says. Beside real nodes, no limit is enforced over a node that was not told to." env:"WATTLEASE_SIMULATE"`
+	ExpectGuard bool `help:"Wait for the packaged guard unless told to simulate. The packaged unit gives this."`
 }
 
 func (c *nodeAgentCommand) Run(ctx context.Context) error {
@@ -59,9 +62,17 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	first := agents.Nodes[0]
 	config.NoteKey(directory, first.Name, first.Key[:], first.Serial)
 	agents.Memory = directory.Guide(config.Memory(first.Name, first.Key, first.Serial, agents.Log))
-	isReal := func(name string) bool { return config.Sheet(name).Mode != datasheet.Simulate }
-	if c.Guard != "" || slices.ContainsFunc(names, isReal) {
-		return c.serveGuarded(ctx, cmp.Or(c.Guard, link.Socket), agents)
+	if socket, err := c.guardSocket(config, names, link.Socket); err != nil {
+		return err
+	} else if socket != "" {
+		return c.serveGuarded(ctx, socket, agents)
+	}
+	return c.simulate(ctx, config, names, agents)
+}
+
+func (c *nodeAgentCommand) simulate(ctx context.Context, config *cluster.Config, names []string, agents agentd.Config) error {
+	for i, name := range names {
+		agents.Nodes[i].Untold = !c.toldToSimulate(config, name)
 	}
 	nodes, err := c.hardware(config, names)
 	if err != nil {
@@ -80,6 +91,7 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 			break
 		}
 	}
+	logSimulation(agents.Log, agents.Nodes)
 	return c.serve(ctx, agents)
 }
 

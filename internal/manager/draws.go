@@ -66,7 +66,7 @@ func (e *enclave) addDraws(now clock.Time, draws *wire.Draws) {
 
 // readsForJob reports whether the node's draw is known, and cannot be that of the job before.
 func (n *member) readsForJob(now clock.Time) bool {
-	return n.Job != 0 && n.heardLately(now) && !n.sensorFailed && n.lease.Heard().Sub(n.jobStarted) > n.Timing.Window+n.Timing.Sample
+	return n.Job != 0 && n.heardLately(now) && (n.draw != 0 || !n.sensorFailed) && n.lease.Heard().Sub(n.jobStarted) > n.Timing.Window+n.Timing.Sample
 }
 
 // tellOfParts gives every root the draws of the enclave's parts.

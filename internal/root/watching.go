@@ -11,7 +11,7 @@ import (
 const staleReadings = 3 * inspectionGap
 
 // sumWatchedDraws has the next entry say what was drawn, over the time that has passed, under each limit that has watched machines.
-// A node that is silent, or whose sensor has failed, adds nothing, so the time over a limit is never overstated.
+// A node that is silent, or whose reading is impossible, adds nothing, so the time over a limit is never overstated.
 func (l *leader) sumWatchedDraws(now clock.Time, passed time.Duration) {
 	if l.state.Watched() == 0 {
 		return
@@ -55,9 +55,7 @@ func addDraws(sums map[*state.Circuit]state.WatchedDraw, s *state.State, reading
 			endRun()
 			innermost = c
 		}
-		if !r.SensorFailed {
-			run.Draw, run.Withheld = run.Draw+r.Draw, run.Withheld+r.Withheld
-		}
+		run.Draw, run.Withheld = run.Draw+r.Draw, run.Withheld+r.Withheld
 	}
 	endRun()
 }

@@ -69,6 +69,12 @@ func (c *Config) Sheet(node string) datasheet.Sheet {
 	return datasheet.Sheet{Range: datasheet.Range{Min: c.Min, Max: c.Max}, Device: c.Device, Hold: c.Hold()}
 }
 
+// SaysSimulate reports whether a node's type has `mode: simulate` in so many words.
+func (c *Config) SaysSimulate(node string) bool {
+	i, typed := c.typeOf[node]
+	return typed && c.Types[i].ModeName == datasheet.Simulate.String()
+}
+
 // TypesOf returns the types that any of these nodes have, each with only those nodes.
 func (c *Config) TypesOf(nodes []string) (types []Type) {
 	members := make([][]string, len(c.Types))

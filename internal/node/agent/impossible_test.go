@@ -12,8 +12,8 @@ func TestAnImpossibleReadingIsReportedAsUnmeasured(t *testing.T) {
 	b.reading.Draw = 4_294_967
 	b.wait(time.Second)
 	var totals wire.Totals
-	totals.Add(wire.Reading{Answering: true, Draw: b.report.Draw, SensorFailed: b.meter.sensorFailed()})
-	if totals.Draw != 0 || totals.Unmeasured != b.hardware.Max {
+	totals.Add(wire.Reading{Answering: true, Setting: 2000, Draw: b.report.Draw, SensorFailed: b.meter.sensorFailed()})
+	if totals.Draw != 0 || totals.Unmeasured != 2000 {
 		t.Errorf("the totals are %+v", totals)
 	}
 }

@@ -191,10 +191,10 @@ func (m *meter) sensorFailed() bool {
 	return !m.possible() || m.incomplete && m.sampled.Sub(m.complete) >= m.patience()
 }
 
-// told returns the draw for reports. The highest setting stands in for an impossible reading, as it does in a guard.
+// told returns the draw for reports. An impossible reading is told as none.
 func (m *meter) told() power.Watts {
 	if !m.possible() {
-		return m.sheet.Max
+		return 0
 	}
 	return m.draw
 }

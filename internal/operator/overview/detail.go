@@ -132,7 +132,7 @@ func (m *member) state() string {
 
 // draw returns nil if no sensor has been read.
 func (m *member) draw() *int64 {
-	if !m.Answering || m.SensorFailed {
+	if !m.Answering || m.Impossible() {
 		return nil
 	}
 	return (*int64)(&m.Draw)

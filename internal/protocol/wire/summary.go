@@ -157,7 +157,7 @@ type Totals struct {
 	Answering  uint32 // nodes
 	Throttled  uint32
 	Departing  uint32
-	Unmeasured power.Watts // the most that the nodes may draw which do not answer, or whose sensors have failed
+	Unmeasured power.Watts // the settings of the nodes that do not answer, or whose readings are impossible
 	Excess     power.Watts // what overdrawn nodes draw above their settings
 	Floors     power.Watts // of the nodes that are counted
 
@@ -181,14 +181,17 @@ func (t *Totals) Add(r Reading) {
 	}
 	if r.SensorFailed {
 		t.FailedSensors++
-		t.Unmeasured += r.Draw // which is only the most that it may draw
-	} else {
-		t.Draw += r.Draw
+	}
+	if t.Draw += r.Draw; r.Impossible() {
+		t.Unmeasured += r.Setting
 	}
 	if r.Overdrawn() {
 		t.Excess += max(r.Draw-r.Setting, 0)
 	}
 }
+
+// Impossible reports whether the node's whole reading was thrown away. A guard makes up for one failed sensor from the others.
+func (r Reading) Impossible() bool { return r.SensorFailed && r.Draw == 0 }
 
 // AtMost bounds the settings by what a ledger allows now. Readings from before a cut, summed with
 // others' from after the raise that it paid for, would count those watts twice. What sensors say is left as it is.
