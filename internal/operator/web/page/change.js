@@ -105,9 +105,10 @@ export class ChangeDialog {
   offerLimit(circuit) {
     byId("change-limit").hidden = byId("limit-circuit").hidden = !circuit;
     if (!circuit) return;
+    const named = circuit.binding_limit ? `, but limit ${circuit.binding_limit} holds the circuit under ${exactWatts(circuit.ceiling_w ?? 0)}` : "";
     this.#offer({
       ...ownLimit("limit", ` on ${circuit.name}`, (w) => ({ name: circuit.name, limit_w: w })), path: "/v1/circuits/set", unit: circuit.limit_w,
-      now: `It is ${exactWatts(circuit.limit_w)} now. The floors take ${exactWatts(circuit.floors_w)}.`, button: "change-limit",
+      now: `It is ${exactWatts(circuit.limit_w)} now${named}. The floors take ${exactWatts(circuit.floors_w)}.`, button: "change-limit",
     });
     if (this.#status) this.#offer(newLimit(this.#status, circuit));
   }

@@ -15,6 +15,9 @@ function readPower() {
   return { less_pct: percent, of: unit };
 }
 
+/** Silent nodes count at their settings, which gives only a bound. @param {import("./types").Usage} u */
+const drawOf = (u) => (u.unmeasured_w ? `between ${watts(u.draw_w - u.unmeasured_w)} and ${watts(u.draw_w)}` : watts(u.draw_w));
+
 const DAY_S = 86400;
 
 /** In seconds, or 0 for a limit that is longer or repeats. @param {import("./types").NamedLimit} [l] */
@@ -62,8 +65,8 @@ export function newLimit(status, circuit) {
     title: "Add a limit", label: "Hold the draw to", path: "/v1/limits/add", unit: circuit?.limit_w ?? status.former_w ?? status.cap_w, button: circuit ? "limit-circuit" : "add-limit",
     parts: ["name", "share", "times", ...(status.circuits ? ["circuit"] : [])], circuit: circuit?.name,
     now: circuit
-      ? `The circuit's own limit is ${exactWatts(circuit.limit_w)}, and it draws ${watts(circuit.draw_w)}. The lowest limit wins.`
-      : `The cap is ${presentCap(status)}, and the machine draws ${watts(status.draw_w)}. The lowest limit wins.`,
+      ? `The circuit's own limit is ${exactWatts(circuit.limit_w)}, and it draws ${drawOf(circuit)}. The lowest limit wins.`
+      : `The cap is ${presentCap(status)}, and the machine draws ${drawOf(status)}. The lowest limit wins.`,
     read() {
       const name = typed("limit-name");
       const body = { name, circuit: typed("limit-on") || undefined, ...readPower(), ...readTimes(Intl.DateTimeFormat().resolvedOptions().timeZone) };
@@ -92,7 +95,7 @@ export function removedLimit(l) {
 /** @param {import("./types").Status} status @returns {Target} */
 export function newRamp(status) {
   return {
-    title: "Set the ramp", label: "The draw may rise each minute by", path: "/v1/ramp", unit: status.cap_w, button: "change-ramp", parts: ["band"],
+    title: "Set the ramp", label: "The draw may rise each minute by", path: "/v1/ramp", unit: status.former_w ?? status.cap_w, button: "change-ramp", parts: ["band"],
     now: status.ramp_w_per_min ? `It is ${describeRamp(status)} now. 0 turns it off.` : "It is off, so the draw may rise at once.",
     read() {
       const body = { ramp_w_per_min: readWatts("change-amount", "change-unit"), band_w: typed("ramp-band") ? readWatts("ramp-band", "change-unit") : 0 };

@@ -69,11 +69,18 @@ export async function follow(client, revision, what, limit) {
   show(`${saved}, and is not yet enforced.`);
   /** When it was first seen to be enforced. It is still asked about, as a recovery may lose it. @type {Date | undefined} */
   let enforcedAt;
+  let wasComing = false;
   while (followed === revision) {
     if (enforcedAt && Date.now() - enforcedAt.getTime() > NOTICE_MS) return show("");
     try {
       const coming = !enforcedAt && (await comingTimes(client, limit));
-      if (coming) return show(`${saved}. It is to hold ${coming}.`);
+      if (coming) {
+        wasComing = true;
+        show(`${saved}. It is to hold ${coming}.`);
+        await sleep(WAIT_MS);
+        continue;
+      }
+      if (wasComing) return show(""); // it has begun or is gone, and its revision tells of neither
       /** @type {import("./types").Progress} */
       const progress = await client.call(`/v1/revisions/${revision}?wait_ms=${WAIT_MS}`, { waitMs: WAIT_MS });
       const end = ending(progress);

@@ -26,7 +26,10 @@ export function capHeading(s) {
 }
 
 /** The cap as it stands now, which on a ramp is not the one that was saved. @param {import("./types").Status} s */
-export const presentCap = (s) => (s.cap_ramp_at_w ? watts(s.cap_ramp_at_w) : exactWatts(s.cap_w));
+export function presentCap(s) {
+  if (s.former_w) return "not named since the recovery";
+  return s.cap_ramp_at_w ? watts(s.cap_ramp_at_w) : exactWatts(s.cap_w);
+}
 
 /** The API's states of a limit, in words. @type {Record<string, string>} */
 const STATES = { coming: "coming", approaching: "ramping down", in_effect: "in effect", leaving: "ramping up" };
@@ -64,7 +67,7 @@ function limitRow(l, actions) {
 
 /** @param {import("./types").Load} l @returns {import("./dom.js").Row} */
 function loadRow(l) {
-  const fallback = l.ttl_s ? `; ${exactWatts(Math.max(l.fallback_w ?? 0, l.reading_w))} after ${l.ttl_s} s of silence` : "";
+  const fallback = l.ttl_s ? `; ${exactWatts(Math.max(l.fallback_w ?? 0, l.reading_w))} by ${l.ttl_s} s of silence, with cuts from about 10 s before` : "";
   return {
     key: `load ${l.name}`,
     cells: [
@@ -89,6 +92,6 @@ export function showSchedule(s, actions) {
   rows.push(...limitRows(false));
   byId("schedule-section").hidden = !rows.length && !actions;
   byId("schedule-list").hidden = !rows.length;
-  setText(byId("schedule-note"), `the ceiling is ${exactWatts(s.ceiling_w)}: ${ceilingSource(s)}`);
+  setText(byId("schedule-note"), s.former_w ? "floors only, until a cap is named" : `the ceiling is ${exactWatts(s.ceiling_w)}: ${ceilingSource(s)}`);
   setRows(byId("schedule"), rows);
 }
