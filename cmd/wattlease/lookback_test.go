@@ -46,7 +46,7 @@ func TestAnOperatorLooksBack(t *testing.T) {
 	s.run(0, words("power", "--since", "yesterday", "--step", "1d"), `(?m)^all .* 130kW to 200kW`, "the record begins at")
 	s.run(0, words("power", "--csv"), `(?m)^from,until,mean_w,`, `,130000,\d+,\d+,`)
 	s.run(0, words("job", "list", "--since", "1h"), `(?s)\n8 +bob +genes .* running .*\n7 +ana +climate`)
-	s.run(0, words("job", "list", "--nodes", "n16", "--csv"), `gap_s\n7,"'=ocean, <b>deep</b>",ana,climate,[^\n]*\n$`)
+	s.run(0, words("job", "list", "--nodes", "n16", "--csv"), `gap_s,unwitnessed_s\n7,"'=ocean, <b>deep</b>",ana,climate,[^\n]*\n$`)
 	s.run(0, words("job", "list", "--limit", "1"), "there are more")
 	s.run(0, words("job", "list", "--until", "2d"), "no job fits")
 

@@ -220,6 +220,9 @@ type EndJob struct {
 	ID string `json:"id" minLength:"1" maxLength:"128"`
 }
 
+// ClearJob says that a job is long over, as one may be that a restore has brought back. Clearing a job that is not known succeeds.
+type ClearJob EndJob
+
 // SetJobPriority gives a running job a priority that lasts until it ends, whatever
 // its scheduler says.
 type SetJobPriority struct {

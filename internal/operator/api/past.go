@@ -33,6 +33,8 @@ type JobRun struct {
 	MeasuredS float64 `json:"measured_s" doc:"The time that energy_j covers. While the job runs it is up to 6 s behind"`
 	GapS      float64 `json:"gap_s" doc:"The time in which it had its nodes, or may have had them after a guessed end, and nothing was measured"`
 
+	UnwitnessedS float64 `json:"unwitnessed_s" doc:"The part of gap_s that a restore lost, and in which nothing shows that the job ran. It is no node time"`
+
 	ThrottledS  float64 `json:"throttled_s" doc:"The time for which the readings showed it. They can miss short peaks, so 0 proves nothing unless withheld_j is 0"`
 	ThrottledBy []Hold  `json:"throttled_by" doc:"The longest first"`
 	AtMaximum   []Hold  `json:"at_maximum,omitempty" doc:"How long its maximum, or that of a job on the same nodes, held it. None of that counts as throttled"`
@@ -82,6 +84,7 @@ func (r *UsageReport) Total() (total UsageRow) {
 		total.Jobs, total.Runs = total.Jobs+row.Jobs, total.Runs+row.Runs
 		total.EnergyJ, total.WithheldJ = plus(total.EnergyJ, row.EnergyJ), plus(total.WithheldJ, row.WithheldJ)
 		total.NodeS, total.ThrottledNodeS, total.GapNodeS = total.NodeS+row.NodeS, total.ThrottledNodeS+row.ThrottledNodeS, total.GapNodeS+row.GapNodeS
+		total.UnwitnessedNodeS += row.UnwitnessedNodeS
 	}
 	return total
 }
@@ -96,7 +99,7 @@ type Period struct {
 type UsageRow struct {
 	Name   string `json:"name" doc:"Empty for the jobs that gave none"`
 	Others bool   `json:"others,omitempty" doc:"It stands for the names that there was no room for"`
-	Jobs   int64  `json:"jobs" doc:"A job counts once, on the day on which its first run ended"`
+	Jobs   int64  `json:"jobs" doc:"A job counts once under each name that it had, on the day on which its first run there ended"`
 	Runs   int64  `json:"runs" doc:"A job that was suspended or requeued has several"`
 
 	EnergyJ   *int64 `json:"energy_j" doc:"As measured, which leaves out gap_node_s; null if nothing was"`
@@ -104,7 +107,9 @@ type UsageRow struct {
 
 	NodeS          float64 `json:"node_s" doc:"Seconds times nodes"`
 	ThrottledNodeS float64 `json:"throttled_node_s" doc:"The part of node_s in which the readings showed throttling"`
-	GapNodeS       float64 `json:"gap_node_s" doc:"The part of node_s in which nothing was measured, and the time for which jobs may have outlasted guessed ends"`
+	GapNodeS       float64 `json:"gap_node_s" doc:"The part of node_s in which nothing was measured, and all unwitnessed time"`
+
+	UnwitnessedNodeS float64 `json:"unwitnessed_node_s" doc:"Time that a restore lost, and in which nothing shows that the jobs ran. It is in gap_node_s, and not in node_s"`
 }
 
 // Seconds puts a time into words: 350ms, 12.5s or 2h3m4s.

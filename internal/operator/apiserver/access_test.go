@@ -75,6 +75,7 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/circuits/confirm", `{}`, "oa"},
 	{"/v1/jobs/start", `{"id":"j","nodes":"n001"}`, "soa"},
 	{"/v1/jobs/end", `{"id":"j"}`, "soa"},
+	{"/v1/jobs/clear", `{"id":"j"}`, "soa"},
 	{"/v1/jobs/dates", `{"from":"2026-01-01T00:00:00Z","until":"2026-01-01T00:00:30Z","runs":[]}`, "soa"},
 	{"/v1/jobs/reconcile", `{"jobs":[]}`, "soa"},
 	{"/v1/jobs/priority", `{"id":"x","priority":"low"}`, "oa"},

@@ -86,6 +86,9 @@ func (s *server) registerChanges() {
 	post(s, "/v1/jobs/end", state.EndJob, "Announce a job's end", notifiers, func(in *api.EndJob, r *state.Request) {
 		r.Name = in.ID
 	})
+	post(s, "/v1/jobs/clear", state.ClearJob, "Clear away a job that is long over", notifiers, func(in *api.ClearJob, r *state.Request) {
+		r.Name = in.ID
+	})
 	post(s, "/v1/jobs/reconcile", state.ReconcileJobs, "Replace the list of running jobs", notifiers, func(in *api.ReconcileJobs, r *state.Request) {
 		r.AsOf, r.Notes = in.AsOf, listNotes(in, r.At)
 		for _, j := range slices.Concat(in.Jobs, in.Suspended, in.Held) {

@@ -137,7 +137,7 @@ func printRuns(p printer, found api.FoundRuns) {
 
 func writeRunsCSV(ctx context.Context, c *client.Client, q api.RunQuery) error {
 	out := bufio.NewWriter(os.Stdout)
-	fmt.Fprintln(out, "job,name,user,account,partition,qos,priority,started,ended,nodes,members,energy_j,mean_draw_w,peak_draw_w,throttled_s,gap_s")
+	fmt.Fprintln(out, "job,name,user,account,partition,qos,priority,started,ended,nodes,members,energy_j,mean_draw_w,peak_draw_w,throttled_s,gap_s,unwitnessed_s")
 	found, err := findRuns(ctx, c, q, func(page []api.JobRun) {
 		for i := range page {
 			writeRunCSV(out, &page[i])
@@ -161,8 +161,8 @@ func writeRunCSV(out io.Writer, r *api.JobRun) {
 	if !plainID.MatchString(id) {
 		id = cell(id)
 	}
-	fmt.Fprintf(out, "%s,%s,%s,%s,%s,%s,%s,%s,%s,%d,%s,%s,%s,%s,%.3f,%.3f\n", id, cell(r.Name), cell(r.User), cell(r.Account), cell(r.Partition), cell(r.QOS), r.Priority,
-		timeCell(r.Started), timeCell(r.Ended), r.Nodes, cell(r.Members), numberCell(r.EnergyJ), numberCell(r.MeanDrawW), numberCell(r.PeakDrawW), r.ThrottledS, r.GapS)
+	fmt.Fprintf(out, "%s,%s,%s,%s,%s,%s,%s,%s,%s,%d,%s,%s,%s,%s,%.3f,%.3f,%.3f\n", id, cell(r.Name), cell(r.User), cell(r.Account), cell(r.Partition), cell(r.QOS), r.Priority,
+		timeCell(r.Started), timeCell(r.Ended), r.Nodes, cell(r.Members), numberCell(r.EnergyJ), numberCell(r.MeanDrawW), numberCell(r.PeakDrawW), r.ThrottledS, r.GapS, r.UnwitnessedS)
 }
 
 // plainID matches Slurm's ids, which a spreadsheet shows as they are. They get no apostrophe, so that they can be joined with sacct's.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"golang.org/x/sys/unix"
-
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
@@ -18,7 +16,8 @@ type jobCmd struct {
 	Set      jobSetCmd      `cmd:"" help:"Give a running job its own range for each node, as in: job set 4711 --min 2.8kW --max 3kW"`
 	Check    jobCheckCmd    `cmd:"" help:"Say what a job would get if it started now, and who would lose. Exits 0 if it would get its want, and 1 if not."`
 	Start    jobStartCmd    `cmd:"" help:"Announce that a job has started."`
-	End      jobEndCmd      `cmd:"" help:"Announce that a job has ended."`
+	End      jobEndCmd      `cmd:"" help:"Announce that a job has just ended. It is billed until now."`
+	Clear    jobClearCmd    `cmd:"" help:"Clear away a job that is long over, and that a restore has brought back. It is billed only for the time in which it is known to have run."`
 }
 
 type jobPriorityCmd struct {
@@ -47,7 +46,7 @@ type jobStartCmd struct {
 	Partition string `blank:"" help:"The scheduler's partition that it runs in."`
 }
 
-// byHand gets a notice into the history, which leaves out those that give no reason. The roots know it as state.Scripted.
+// byHand gets a notice into the history, which leaves out those that give no reason.
 const byHand = "announced by hand"
 
 func (cmd *jobStartCmd) Run(ctx context.Context) error {
@@ -64,9 +63,13 @@ type jobEndCmd struct {
 }
 
 func (cmd *jobEndCmd) Run(ctx context.Context) error {
-	if _, err := unix.IoctlGetTermios(unix.Stdin, unix.TCGETS); err == nil { // so it is no epilog, and the job may be long over
-		cmd.Reason = cmp.Or(cmd.Reason, "announced at a terminal")
-	}
 	cmd.Reason = cmp.Or(cmd.Reason, byHand)
 	return apply(ctx, &cmd.changing, (*client.Client).EndJob, api.EndJob{Change: cmd.change(), ID: cmd.ID})
+}
+
+type jobClearCmd jobEndCmd
+
+func (cmd *jobClearCmd) Run(ctx context.Context) error {
+	cmd.Reason = cmp.Or(cmd.Reason, byHand)
+	return apply(ctx, &cmd.changing, (*client.Client).ClearJob, api.ClearJob{Change: cmd.change(), ID: cmd.ID})
 }

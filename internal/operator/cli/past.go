@@ -100,7 +100,7 @@ func describeSpan(run api.JobRun) string {
 	case run.EndGuessed:
 		return fmt.Sprintf("%s to some time after %s", stamp(run.Started), stamp(run.Ended))
 	}
-	return fmt.Sprintf("%s to %s (%s)", stamp(run.Started), stamp(run.Ended), api.Seconds(run.MeasuredS+run.GapS))
+	return fmt.Sprintf("%s to %s (%s)", stamp(run.Started), stamp(run.Ended), api.Seconds(run.MeasuredS+run.GapS-run.UnwitnessedS))
 }
 
 func describeEnergy(run api.JobRun) string {
@@ -113,6 +113,9 @@ func describeEnergy(run api.JobRun) string {
 	}
 	if run.GapS > 0 {
 		described = fmt.Sprintf("at least %s, with a gap: %s of the average node's time was not measured", described, api.Seconds(run.GapS))
+	}
+	if run.UnwitnessedS > 0 {
+		described += fmt.Sprintf("; %s of that is unwitnessed after a restore, and is no node time", api.Seconds(run.UnwitnessedS))
 	}
 	if run.Corrected {
 		described += " (corrected)"

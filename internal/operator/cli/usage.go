@@ -155,34 +155,41 @@ func remarksOnTotal(report api.UsageReport) (remarks []string) {
 }
 
 func (u energyUnit) printUsage(p printer, report api.UsageReport) {
-	p.row(strings.ToUpper(report.By), "JOBS", "RUNS", "NODE-HOURS", "ENERGY", "SEEN-THROTTLED", "MAX-WITHHELD", "UNMEASURED")
+	columns := []any{strings.ToUpper(report.By), "JOBS", "RUNS", "NODE-HOURS", "ENERGY", "SEEN-THROTTLED", "MAX-WITHHELD", "UNMEASURED"}
+	remarks := remarksOnTotal(report)
+	if report.Total().UnwitnessedNodeS > 0 {
+		columns = append(columns, "UNWITNESSED")
+		remarks = append(remarks, "unwitnessed node-hours count in no other column: a restore lost that time, and nothing shows that the jobs ran in it")
+	}
+	printRow := func(cells ...any) { p.row(cells[:len(columns)]...) }
+	printRow(columns...)
 	for _, row := range append(report.Rows, totalRows(report)...) {
 		if row.Runs == 0 && row.Jobs == 0 {
-			p.row(rowName(row), "-", "-", "-", u.words(cmp.Or(row.EnergyJ, new(int64))), "-", "-", "-")
+			printRow(rowName(row), "-", "-", "-", u.words(cmp.Or(row.EnergyJ, new(int64))), "-", "-", "-", "-")
 			continue
 		}
 		var runs any = row.Runs
 		if row.Runs == 0 { // an older leader does not count them
 			runs = "-"
 		}
-		p.row(rowName(row), row.Jobs, runs, fmt.Sprintf("%.1f", row.NodeS/3600), u.words(row.EnergyJ),
-			share(row.ThrottledNodeS, row.NodeS), u.words(row.WithheldJ), share(row.GapNodeS, row.NodeS))
+		printRow(rowName(row), row.Jobs, runs, fmt.Sprintf("%.1f", row.NodeS/3600), u.words(row.EnergyJ),
+			share(row.ThrottledNodeS, row.NodeS), u.words(row.WithheldJ), share(row.GapNodeS-row.UnwitnessedNodeS, row.NodeS), fmt.Sprintf("%.1f", row.UnwitnessedNodeS/3600))
 	}
 	footer := fmt.Sprintf("jobs that ended from %s to %s, in UTC", report.Since, report.Until)
 	if report.Oldest > report.Since {
 		footer += "; the records begin on " + report.Oldest
 	}
-	for _, line := range append([]string{footer}, remarksOnTotal(report)...) {
+	for _, line := range append([]string{footer}, remarks...) {
 		p.linef("%s", line)
 	}
 }
 
 func (u energyUnit) usageCSV(report api.UsageReport) string {
 	var table strings.Builder
-	fmt.Fprintf(&table, "%s,jobs,node_s,energy_%[2]s,throttled_node_s,withheld_%[2]s,gap_node_s\n", report.By, strings.ToLower(cmp.Or(u.name, "J")))
+	fmt.Fprintf(&table, "%s,jobs,node_s,energy_%[2]s,throttled_node_s,withheld_%[2]s,gap_node_s,unwitnessed_node_s\n", report.By, strings.ToLower(cmp.Or(u.name, "J")))
 	for _, row := range report.Rows {
-		fmt.Fprintf(&table, "%s,%d,%.3f,%s,%.3f,%s,%.3f\n",
-			text.Cell(rowName(row)), row.Jobs, row.NodeS, u.cell(row.EnergyJ), row.ThrottledNodeS, u.cell(row.WithheldJ), row.GapNodeS)
+		fmt.Fprintf(&table, "%s,%d,%.3f,%s,%.3f,%s,%.3f,%.3f\n",
+			text.Cell(rowName(row)), row.Jobs, row.NodeS, u.cell(row.EnergyJ), row.ThrottledNodeS, u.cell(row.WithheldJ), row.GapNodeS, row.UnwitnessedNodeS)
 	}
 	return table.String()
 }

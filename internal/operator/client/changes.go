@@ -189,6 +189,11 @@ func (c *Client) EndJob(ctx context.Context, r api.EndJob) (api.Saved, error) {
 	return c.change(ctx, "/v1/jobs/end", &r)
 }
 
+// ClearJob clears away a job that is long over.
+func (c *Client) ClearJob(ctx context.Context, r api.ClearJob) (api.Saved, error) {
+	return c.change(ctx, "/v1/jobs/clear", &r)
+}
+
 // SetJobPriority changes a running job's priority for good.
 func (c *Client) SetJobPriority(ctx context.Context, r api.SetJobPriority) (api.Saved, error) {
 	return c.change(ctx, "/v1/jobs/priority", &r)

@@ -78,7 +78,7 @@ func cautionOfMachine(s *state.State, r *state.Request) string {
 
 func cautionOfJob(j *state.Job, r *state.Request) string {
 	switch {
-	case r.Kind == state.EndJob && j == nil:
+	case r.Kind.EndsJob() && j == nil:
 		return fmt.Sprintf("no running job has the id %q", r.Name)
 	case r.Kind == state.StartJob && r.Reason != "" && j.PinnedFor(r.Owner) && j.Priority != r.Priority: // a scheduler gives no reason, and knows of no pins
 		return fmt.Sprintf("the job keeps the priority %v that an operator gave it; only `wattlease job priority` changes that", j.Priority)

@@ -92,7 +92,7 @@ func (d *Detail) after(then *state.Machine, r *state.Request, names []string) *m
 			return after
 		}
 		after.replaceJob(r.Name, nil) // it leaves the nodes that are not named
-	case state.EndJob:
+	case state.EndJob, state.ClearJob:
 		after.replaceJob(r.Name, nil)
 	case state.SetJobPriority:
 		for _, part := range d.jobsCalled(r.Name) {

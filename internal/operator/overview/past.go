@@ -30,7 +30,8 @@ func describeRun(r *billing.Record) api.JobRun {
 	run := api.JobRun{
 		ID: r.ID, Name: r.Title, Priority: r.Priority.String(), JobOwner: api.JobOwner{User: r.Owner.User, Account: r.Owner.Account, QOS: r.Owner.QOS, Partition: r.Owner.Partition}, Nodes: r.Nodes, Members: r.Members,
 		JobRange: api.RangeOf(r.Range), Running: r.Ended == 0, Started: fromMillis(r.Started), Ended: fromMillis(r.Ended), EndGuessed: r.EndGuessed, Corrected: r.Corrects != 0,
-		MeasuredS: perNode(r.Measured), GapS: perNode(r.Sums.Gap), ThrottledS: perNode(r.Sums.Throttled), ThrottledBy: []api.Hold{},
+		MeasuredS: perNode(r.Measured), GapS: perNode(r.Sums.Gap), UnwitnessedS: perNode(r.Unwitnessed.Total()),
+		ThrottledS: perNode(r.Sums.Throttled), ThrottledBy: []api.Hold{},
 	}
 	if len(r.Members) > shownMembers {
 		run.Members = r.Members[:shownMembers] + billing.Cut
@@ -155,14 +156,14 @@ func DescribeUsage(q api.UsageQuery, usage joblog.Usage) api.UsageReport {
 	}
 	for name, sums := range usage.Names {
 		if sums.Runs > 0 {
-			report.Rows = append(report.Rows, usageRow(name, sums, usage.Repeats[name]))
+			report.Rows = append(report.Rows, usageRow(name, sums, usage.Repeats[name], usage.Unwitnessed[name]))
 		}
 	}
 	slices.SortFunc(report.Rows, func(a, b api.UsageRow) int {
 		return cmp.Or(cmp.Compare(usage.Names[b.Name].Joules, usage.Names[a.Name].Joules), cmp.Compare(a.Name, b.Name))
 	})
 	if usage.Others.Runs > 0 {
-		others := usageRow("", usage.Others, usage.OtherRepeats)
+		others := usageRow("", usage.Others, usage.OtherRepeats, usage.OtherUnwitnessed)
 		others.Others = true
 		report.Rows = append(report.Rows, others)
 	}
@@ -173,8 +174,9 @@ func describeLost(p joblog.Period) api.Period {
 	return api.Period{From: time.UnixMilli(p.From).UTC(), Until: time.UnixMilli(p.Until).UTC()}
 }
 
-func usageRow(name string, s billing.Sums, repeats int64) api.UsageRow {
+func usageRow(name string, s billing.Sums, repeats, unwitnessed int64) api.UsageRow {
 	row := api.UsageRow{Name: name, Jobs: s.Runs - repeats, Runs: s.Runs, NodeS: seconds(s.Had), ThrottledNodeS: seconds(s.Throttled), GapNodeS: seconds(s.Gap)}
+	row.UnwitnessedNodeS = seconds(unwitnessed)
 	if s.Gap < s.Had || s.Joules > 0 {
 		row.EnergyJ, row.WithheldJ = &s.Joules, &s.Withheld
 	}

@@ -31,6 +31,8 @@ func Describe(r *state.Request) string {
 		return fmt.Sprintf("start job %s on %s at %v priority%s", r.Name, shorten(r.Nodes), r.Priority, describeRange(r.Ranges[r.Name]))
 	case state.SetJobRange:
 		return fmt.Sprintf("give job %s %s", r.Name, describeNewRange(r.NewRange))
+	case state.ClearJob:
+		return "clear job " + r.Name
 	case state.EndJob:
 		return "end job " + r.Name
 	case state.SetJobPriority:

@@ -33,7 +33,7 @@ type Search struct {
 	answer api.FoundRuns
 }
 
-// place orders the runs of a search.
+// place orders the runs of a search. It has a run's first end, so a correction between two pages does not move it.
 type place struct {
 	day            joblog.Day
 	ended, started int64
@@ -67,7 +67,7 @@ func NewSearch(q api.RunQuery, lastRecord uint64, today joblog.Day) (_ *Search, 
 
 // wants reports whether a day may add anything.
 func (s *Search) wants(day joblog.Day) bool {
-	return s.answer.Next == "" && day <= s.after.day && day >= joblog.DayOf(s.query.Since)
+	return s.answer.Next == "" && day <= s.after.day
 }
 
 // MayFit is a quick test of a record that has not been decoded.
@@ -88,8 +88,9 @@ func (s *Search) Fits(r *billing.Record) bool {
 		(q.Nodes == "" || s.mayHaveNodes(r.Members))
 }
 
-// Gather fills the page. unsaved has the runs that no record shows as they are, and sift returns the fitting records of one of the days.
-func (s *Search) Gather(unsaved []billing.Record, days []joblog.Day, sift func(joblog.Day) ([]billing.Record, error)) error {
+// Gather fills the page. sift returns the fitting records of one of the days. apart has the runs that no record shows as
+// they are, and then those whose records are not under the day of their first end.
+func (s *Search) Gather(apart []billing.Record, days []joblog.Day, sift func(joblog.Day) ([]billing.Record, error)) error {
 	byDay, changed, read := map[joblog.Day][]billing.Record{}, map[billing.Key]bool{}, map[joblog.Day]bool{}
 	file := func(day joblog.Day, r billing.Record) {
 		if r.First() > s.saved {
@@ -97,13 +98,14 @@ func (s *Search) Gather(unsaved []billing.Record, days []joblog.Day, sift func(j
 		}
 		byDay[day] = append(byDay[day], r)
 	}
-	for _, r := range unsaved {
+	for _, r := range apart {
+		outdated := changed[r.Key]
 		switch changed[r.Key] = true; {
-		case !s.Fits(&r):
+		case outdated || !s.Fits(&r):
 		case r.Number == 0 || r.Ended == 0:
 			file(unsavedDay, r)
 		default:
-			file(joblog.DayOf(time.UnixMilli(r.Ended)), r)
+			file(joblog.DayOf(time.UnixMilli(r.FirstEnd())), r)
 		}
 	}
 	groups := slices.AppendSeq(append(slices.Clone(days), unsavedDay), maps.Keys(byDay))
@@ -114,7 +116,7 @@ func (s *Search) Gather(unsaved []billing.Record, days []joblog.Day, sift func(j
 		}
 		for _, day := range days {
 			mayHaveNew := group == unsavedDay && day+1 >= s.today && s.query.After != ""
-			if read[day] || day != group && !mayHaveNew {
+			if read[day] || day != group && !mayHaveNew || day < joblog.DayOf(s.query.Since) {
 				continue
 			}
 			records, err := sift(day)
@@ -137,7 +139,7 @@ func (s *Search) add(day joblog.Day, records []billing.Record) {
 		if day == unsavedDay {
 			return place{day, math.MaxInt64, r.Started, r.ID}
 		}
-		return place{day, r.Ended, r.Started, r.ID}
+		return place{day, r.FirstEnd(), r.Started, r.ID}
 	}
 	var fresh []*billing.Record
 	for i := range records {

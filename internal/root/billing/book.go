@@ -293,8 +293,8 @@ const (
 	Missing  Evidence = iota // it has lost its nodes, or its id
 	Unlisted                 // a list lacks it, and gives no date
 	Noticed                  // its end notice has come
-	ByHand                   // a person has ended it, perhaps only to clear it away
-	Cleared                  // it has been ended with a reason, which is how the manual says to clear a job away
+	ByHand                   // in format 5: a person has ended it, perhaps only to clear it away
+	Cleared                  // it is said to be long over
 	Dated                    // its scheduler says when it ended
 )
 

@@ -18,6 +18,7 @@ func (b *Book) AwaitsCopy(r *Run, i *Inheritance) bool {
 
 func (b *Book) takeCopy(r *Run, i *Inheritance) {
 	r.Copy = Slice{Period{r.From, r.From + i.Lasted}, i.measurement()}
+	r.Revival.Earlier = max(r.Revival.Earlier, i.Unwitnessed.Within)
 	r.splitSliceAt(r.Copy.Until)
 	b.note(r)
 }

@@ -130,6 +130,9 @@ func (b *Book) save(r *Run) {
 	record := r.record(r.Period)
 	record.Afterwards, r.Stale = r.afterwards(), 0
 	if old := r.Saved; old != nil {
+		if b.Format6 {
+			record.keepFirstEnd(old)
+		}
 		unnumbered := *old
 		unnumbered.Number, unnumbered.Corrects, unnumbered.Afterwards = 0, 0, record.Afterwards
 		if reflect.DeepEqual(unnumbered, record) {

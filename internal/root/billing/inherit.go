@@ -190,6 +190,7 @@ func (b *Book) revive(r *Run, i *Inheritance) {
 	r.Revival = &Revival{
 		Lost: Period{r.Until, b.LastLost.Until}, Date: b.DateOf(b.LastLost.Until), Epoch: i.Epoch, LastList: b.LastList,
 		Cleared: r.Revival.Cleared, Unlisted: r.Revival.Unlisted, Taken: r.taken(),
+		Doubted: b.Format6, Earlier: i.Unwitnessed.Within,
 	}
 	r.Stays = []Stay{{Region: Region{Period: r.Period}, Folded: i.Sums.Had}}
 	if len(i.On) > 0 {

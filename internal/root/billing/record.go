@@ -60,6 +60,14 @@ type Record struct {
 	Holds    []Hold      `cbor:"12,keyasint,omitempty"` // the longest first
 	Sums     Sums        `cbor:"13,keyasint"`
 
+	Unwitnessed Unwitnessed `cbor:"27,keyasint,omitzero" format:"6"`
+
+	// FirstEnded is the end in the run's first record, if a correction has moved it.
+	FirstEnded int64 `cbor:"28,keyasint,omitzero" format:"6"`
+
+	// NewNames has a bit for each of the owner's names that a repeat has, and none of its job's earlier runs. An archive sets it.
+	NewNames uint8 `cbor:"29,keyasint,omitzero" format:"6"`
+
 	// Number rises with each record that is saved, and its upper half is the epoch. It is 0 before format 4.
 	Number uint64 `cbor:"23,keyasint,omitempty"`
 
@@ -83,6 +91,16 @@ type Record struct {
 
 // First returns the Number of the run's first record.
 func (r *Record) First() uint64 { return cmp.Or(r.Corrects, r.Number) }
+
+// FirstEnd returns the date by which searches order the run. No correction moves it.
+func (r *Record) FirstEnd() int64 { return cmp.Or(r.FirstEnded, r.Ended) }
+
+// keepFirstEnd is for a record that takes the place of another.
+func (r *Record) keepFirstEnd(old *Record) {
+	if r.Ended != old.FirstEnd() {
+		r.FirstEnded = old.FirstEnd()
+	}
+}
 
 // MeanNodes returns how many nodes the job had on average.
 func (r *Record) MeanNodes() float64 {

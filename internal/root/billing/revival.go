@@ -26,6 +26,10 @@ type Revival struct {
 
 	Confirmed bool `cbor:",omitempty" format:"5"` // a list or a start notice has named the job since the recovery
 
+	// Doubted says that records set the lost time apart where nothing witnessed it. That is so from format 6 on, until a scheduler accounts for the time.
+	Doubted bool  `cbor:",omitzero" format:"6"`
+	Earlier int64 `cbor:",omitzero" format:"6"` // the node-milliseconds that earlier recoveries left unwitnessed
+
 	wire.Witness // all that has been heard; a file's copy counts in Vouched
 
 	// Taken is where other runs have paid for its nodes, by the records in files that were kept. Grants may have named it there all the same.
@@ -54,14 +58,15 @@ func (b *Book) Recover(epoch uint64, kept, listed int64) {
 	for r := range b.running {
 		v := &Revival{Lost: Period{min(max(kept, r.From), b.Now), b.Now}, Date: b.DateOf(b.Now), Epoch: before, LastList: b.LastList, Taken: r.taken()}
 		if old := r.Revival; r.InDoubt() {
-			v.Lost.From, v.Epoch, v.Vouched = old.Lost.From, old.Epoch, old.Vouched
+			v.Lost.From, v.Epoch, v.Vouched, v.Earlier = old.Lost.From, old.Epoch, old.Vouched, old.Earlier
 			if b.Format5 { // that time is lost time now, and needs witnesses
 				r.recount(Period{old.Lost.Until, Forever})
 			}
 		} else if old != nil && b.Format5 {
+			v.Earlier = r.lostUnwitnessed(r.Period)
 			r.outlast()
 		}
-		r.Revival = v
+		r.Revival, v.Doubted = v, b.Format6
 	}
 }
 
@@ -139,8 +144,8 @@ func (b *Book) hear(r *Run, w wire.Witness, by int64) {
 	}
 }
 
-// unwitnessed returns the node-milliseconds for which a run may have outlasted its guessed end.
-func (r *Run) unwitnessed() int64 {
+// afterGuessedEnd returns the node-milliseconds for which a run may have outlasted its guessed end.
+func (r *Run) afterGuessedEnd() int64 {
 	v, nodes := r.Revival, int64(cmp.Or(r.lastNodes().Size(), r.MostNodes))
 	over, left := cmp.Or(v.Cleared, v.Lost.Until), min(int64(v.Left), nodes)
 	return left*Period{r.Until, min(v.Freed, over)}.Length() + (nodes-left)*Period{r.Until, over}.Length()

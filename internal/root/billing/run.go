@@ -248,8 +248,9 @@ func (r *Run) record(p Period) Record {
 	record := Record{Label: r.Label, Ended: r.Ended, EndGuessed: r.EndGuessed, Nodes: r.MostNodes, Lasted: r.common(p).Length()}
 	record.Sums.Had = r.nodeMillis(p)
 	if record.Charge(r.measured(p, r.paidUntil())); r.EndGuessed && p.From <= r.From {
-		record.Sums.Gap += r.unwitnessed()
+		record.Sums.Gap += r.afterGuessedEnd()
 	}
+	record.Unwitnessed = r.unwitnessed(p, &record)
 	return record
 }
 

@@ -27,9 +27,11 @@ func (b *Book) unsavedAmong(runs iter.Seq[*Run], at int64) (records []Record) {
 		if r.Ended == 0 { // what is on its way is no gap
 			coming := r.Owed.nodeMillis(Period{at - b.checkpointGap() - usualLag, max(at, b.Now)})
 			record.Sums.Gap = max(record.Sums.Gap-coming, 0)
+			record.Unwitnessed.Within = min(record.Unwitnessed.Within, record.Sums.Gap)
 		}
 		if r.Saved != nil {
 			record.Number = r.Saved.First()
+			record.keepFirstEnd(r.Saved)
 		}
 		records = append(records, record)
 	}

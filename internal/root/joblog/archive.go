@@ -84,7 +84,7 @@ type contents struct {
 	totals table // totalsKey to storedTotals
 	feed   table // a place to 'j' and a jobKey, 't' and a totalsKey, or 'p' and a pageKey
 	book   table // a sequence number to one of formerBook.pieces
-	meta   table // headKey to the head, runningKey to the running jobs, the keys of proofs to those, and openPageKey or a pageKey to a drawlog.Page
+	meta   table // headKey to the head, runningKey to the running jobs, a movedKey to nothing, the keys of proofs to those, and openPageKey or a pageKey to a drawlog.Page
 }
 
 func (c *contents) tables() map[string]*table {
@@ -262,12 +262,17 @@ func (c *change) replace(old *storedRecord, oldSize int, r billing.Record) {
 func (c *change) insert(r billing.Record) {
 	key := jobKey(r.Key)
 	c.markRepeat(&r)
+	r.NewNames = c.newNames(&r)
 	value := encode(storedRecord{Place: c.publish('j', key, r.Number), Record: r})
 	c.Bytes += len(value)
 	c.jobs.put(key, value)
 	c.ended.put(endedKey(&r), nil)
+	if hasMoved(&r) {
+		c.meta.put(movedKey(r.Key), nil)
+	}
 	count(&r, 1, c.editTotals)
 	c.markNextRun(r.Key)
+	c.markNewNames(r.Key)
 }
 
 // remove leaves the totals as they are.
@@ -276,6 +281,9 @@ func (c *change) remove(stored *storedRecord, size int) {
 	c.jobs.delete(jobKey(stored.Record.Key))
 	c.ended.delete(endedKey(&stored.Record))
 	c.feed.delete(placeKey(stored.Place))
+	if hasMoved(&stored.Record) {
+		c.meta.delete(movedKey(stored.Record.Key))
+	}
 }
 
 // endedOn returns copies of the jobKeys of a day's records.

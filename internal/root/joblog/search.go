@@ -18,12 +18,13 @@ type Extent struct {
 	Days   []Day // that have any, in order
 	Sealed Day   // the days up to this one have only totals
 	Lost   []Period
+	Moved  []billing.Record // those whose ends have been corrected into another day
 }
 
 // Extent describes the archive. Call AwaitWhole first.
 func (k *Keeper) Extent() (extent Extent, _ error) {
 	err := k.view(func(c *contents) {
-		extent = Extent{slices.DeleteFunc(c.days(), func(day Day) bool { return day <= c.Sealed }), c.Sealed, c.Lacks.Periods}
+		extent = Extent{slices.DeleteFunc(c.days(), func(day Day) bool { return day <= c.Sealed }), c.Sealed, c.Lacks.Periods, c.moved()}
 		c.fail(c.Lacks.check())
 	})
 	return extent, err

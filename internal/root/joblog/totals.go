@@ -33,6 +33,11 @@ const (
 
 var groupings = []Grouping{ByAccount, ByUser, ByPartition}
 
+// namesOf returns a record's name in each of the groupings.
+func namesOf(r *billing.Record) [3]string {
+	return [...]string{r.Owner.Account, r.Owner.User, r.Owner.Partition}
+}
+
 // maxNames is how many a day keeps apart in each grouping.
 const maxNames = 3000
 
@@ -41,28 +46,40 @@ type Totals struct {
 	Names  map[string]billing.Sums
 	Others billing.Sums // of the names that there was no room for
 
-	// These count the runs that were not their jobs' first. Format 3 did not tell those apart.
+	// These count the runs that were not their jobs' first under a name. Format 3 did not tell those apart.
 	Repeats      map[string]int64 `cbor:",omitempty"`
 	OtherRepeats int64            `cbor:",omitempty"`
+
+	// These are the node-milliseconds that nothing witnessed. The sums have them in Gap, and not in Had.
+	Unwitnessed      map[string]int64 `cbor:",omitempty"`
+	OtherUnwitnessed int64            `cbor:",omitempty"`
 
 	Guessed int64 `cbor:",omitempty"` // how many of the jobs have a guessed end, and so may belong to another day
 }
 
-func (t *Totals) add(name string, sums billing.Sums, repeats, sign int64, room int) {
+func (t *Totals) add(name string, sums billing.Sums, repeats, unwitnessed, sign int64, room int) {
 	named, known := t.Names[name]
 	if !known && len(t.Names) >= room {
 		t.Others.Add(sums, sign)
 		t.OtherRepeats += sign * repeats
+		t.OtherUnwitnessed += sign * unwitnessed
 		return
 	}
 	named.Add(sums, sign)
 	t.Names[name] = named // even at zero, or a name under Others might come to be subtracted from itself
-	if repeats != 0 {
-		if t.Repeats == nil {
-			t.Repeats = map[string]int64{}
-		}
-		t.Repeats[name] += sign * repeats
+	addTo(&t.Repeats, name, sign*repeats)
+	addTo(&t.Unwitnessed, name, sign*unwitnessed)
+}
+
+// addTo makes the map only once there is something to add.
+func addTo(counts *map[string]int64, name string, more int64) {
+	if more == 0 {
+		return
 	}
+	if *counts == nil {
+		*counts = map[string]int64{}
+	}
+	(*counts)[name] += more
 }
 
 func (t *Totals) sum() billing.Sums {
@@ -122,13 +139,15 @@ func (c *change) writeTotals() {
 
 // count adds a record to its day's totals, or with a sign of -1 takes it out.
 func count(r *billing.Record, sign int64, totalsOf func(totalsKey) *storedTotals) {
-	var repeats int64
-	if r.Repeat {
-		repeats = r.Sums.Runs
-	}
-	for i, name := range [...]string{r.Owner.Account, r.Owner.User, r.Owner.Partition} {
+	sums := r.Sums
+	sums.Had -= r.Unwitnessed.Within
+	for i, name := range namesOf(r) {
+		var repeats int64
+		if r.Repeat && r.NewNames&(1<<i) == 0 {
+			repeats = sums.Runs
+		}
 		stored := totalsOf(totalsKey{groupings[i], dayOf(r)})
-		stored.add(name, r.Sums, repeats, sign, maxNames)
+		stored.add(name, sums, repeats, r.Unwitnessed.Total(), sign, maxNames)
 		if r.EndGuessed {
 			stored.Guessed += sign
 		}
@@ -200,9 +219,10 @@ func (c *contents) usage(by Grouping, first, last Day) Usage {
 		c.totals.read(key, value, &day)
 		usage.Others.Add(day.Others, 1)
 		for name, sums := range day.Names {
-			usage.add(name, sums, day.Repeats[name], 1, maxRows)
+			usage.add(name, sums, day.Repeats[name], day.Unwitnessed[name], 1, maxRows)
 		}
 		usage.OtherRepeats += day.OtherRepeats
+		usage.OtherUnwitnessed += day.OtherUnwitnessed
 	}
 	return usage
 }

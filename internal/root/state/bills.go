@@ -66,7 +66,7 @@ func (s *State) keepBook(c *Command) {
 	}
 	if r := c.Request; r != nil && r.Kind == StartJob {
 		s.confirmRun(s.jobs[r.Name])
-	} else if r != nil && r.Kind == EndJob && book.InDoubt && (s.jobChanges.Noticed || !book.Format5) {
+	} else if r != nil && r.Kind.EndsJob() && book.InDoubt && (s.jobChanges.Noticed || !book.Format5) {
 		book.Clear(book.RunsOf(r.Name), billing.Noticed)
 	}
 	s.followCrowdedOut(c.Request)
@@ -128,16 +128,18 @@ func (s *State) followJobs(r *Request) {
 	}
 }
 
-// Scripted is the reason that the command gives for a notice if it has no terminal and was told no reason, as in an epilog.
-const Scripted = "announced by hand"
+// In format 5 alone, the reason for a job's end chose its bill. The command gave these if it was told none.
+const (
+	Scripted = "announced by hand"       // with no terminal, as in an epilog
+	Typed    = "announced at a terminal" // with one
+)
 
-// Typed is the reason that the command gives for an end if it has a terminal and was told no reason.
-const Typed = "announced at a terminal"
-
-// evidenceOf tells an end notice from a person's word that a job is over, which may come long after its end.
+// evidenceOf tells an end notice from the word that a job is over, which may come long after its end.
 func (s *State) evidenceOf(end *Request) billing.Evidence {
 	switch {
-	case s.Format() < Format5 || end.Reason == "" || end.Reason == Scripted: // a scheduler's token can give no reason
+	case end.Kind == ClearJob:
+		return billing.Cleared
+	case s.Format() != Format5 || end.Reason == "" || end.Reason == Scripted:
 		return billing.Noticed
 	case end.Reason == Typed:
 		return billing.ByHand

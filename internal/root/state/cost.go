@@ -14,7 +14,7 @@ func (s *State) Unnamed(r *Request) (nodes int) {
 		nodes = (s.pendingNames() + s.namedByPending()) / glancesPerVisit
 	}
 	switch r.Kind {
-	case StartJob, EndJob:
+	case StartJob, EndJob, ClearJob:
 		if j := s.jobs[r.Name]; j != nil {
 			nodes += j.has
 		}

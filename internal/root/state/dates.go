@@ -37,6 +37,7 @@ func (s *State) planDateRuns(r *Request) (func(), *Refusal) {
 		for i, line := range r.Jobs {
 			if t == nil {
 				t = s.timelineOf(line)
+				s.attest(line.Name)
 			}
 			t.line = t.withKnownOwner(line, dates.Runs[i])
 			run, period, follow := dates.Runs[i], period, t.follow
@@ -119,4 +120,11 @@ func (t *timeline) follow(run DatedRun, period Interval, restart int64) {
 		}
 	}
 	t.fill(between(from, t.asEnd(until)), resumed)
+}
+
+// attest says that a scheduler has accounted for a job's time, so none of it is unwitnessed.
+func (s *State) attest(id string) {
+	if s.Bills.LastLost.Until != 0 {
+		s.corrections = append(s.corrections, func() { s.Bills.Attest(id) })
+	}
 }

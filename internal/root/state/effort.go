@@ -45,7 +45,7 @@ func (s *State) Effort(bytes int, decode func() Command) time.Duration {
 		return effort + MaxNodes*effortPerNode
 	case c.Request != nil && c.Request.Notes.Dates != nil:
 		return effort + EffortToVisit(s.NodeCount()) + s.effortToDate(c.Request)
-	case c.Request != nil && c.Request.Kind != StartJob && c.Request.Kind != EndJob:
+	case c.Request != nil && c.Request.Kind != StartJob && !c.Request.Kind.EndsJob():
 		return effort + time.Duration(s.NodeCount())*effortPerNode
 	case c.Request != nil:
 		named, _ := hostlist.Count(c.Request.Nodes) // a bad list is soon refused

@@ -27,12 +27,12 @@ func TestASchedulersNoticeAloneFixesAnEnd(t *testing.T) {
 }
 
 func TestAPersonWhoClearsARevivedJobAwayDoesNotDateItsEnd(t *testing.T) {
-	for reason, want := range map[string]string{"": "10-90", Scripted: "10-90", "it is long over": "10-30"} {
+	for kind, want := range map[Kind]string{EndJob: "10-90", ClearJob: "10-30"} {
 		d := newDated(t)
 		d.start(10)
 		d.list(30, "running", 0, 0, 0)
 		d.restoreAt(60)
-		d.do(90, Request{Kind: EndJob, Name: "7", Reason: reason})
+		d.do(90, Request{Kind: kind, Name: "7", Reason: "it is long over"})
 		d.want(want)
 	}
 }

@@ -70,7 +70,7 @@ func (s *State) keepForRetries(list []notice, most int, n notice) []notice {
 
 // IsNotice reports whether a scheduler sends this kind, rather than an operator.
 func (k Kind) IsNotice() bool {
-	return k == StartJob || k == EndJob || k == ReconcileJobs || k == DateRuns
+	return k == StartJob || k.EndsJob() || k == ReconcileJobs || k == DateRuns
 }
 
 func (s *State) remember(r *Request, result Result) {
@@ -81,7 +81,7 @@ func (s *State) remember(r *Request, result Result) {
 		s.Events = append(s.Events[max(0, len(s.Events)+1-MaxEvents):], record(r, result))
 	case r.Kind.IsNotice():
 		n := notice{ID: r.ID, Result: result}
-		if r.Kind == EndJob && result.Refusal == nil {
+		if r.Kind.EndsJob() && result.Refusal == nil {
 			n.Ended = r.Name
 		}
 		s.notices = s.keepForRetries(s.notices, maxNotices, n)

@@ -104,6 +104,9 @@ func (d *listDater) dateJob(id string) {
 	began, end := notes.Began[id], notes.Ended[id]
 	if began != 0 {
 		began = t.asStart(began)
+		if notes.Ran[id] == 0 { // so it has run ever since
+			d.attest(id)
+		}
 	}
 	if end != 0 {
 		until = d.applyEnd(t, end, began)

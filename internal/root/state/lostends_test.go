@@ -21,10 +21,10 @@ func (d *dated) wantNodeSeconds(had, gap int64) {
 
 func TestAJobThatItsNodesKeptThroughAnOutageIsStillClearedAway(t *testing.T) {
 	for _, c := range []struct {
-		reason    string
+		kind      Kind
 		confirmed bool
 		want      string
-	}{{"it is long over", false, "10-30"}, {"it is done", true, "10-90"}, {Typed, false, "10-90"}} {
+	}{{ClearJob, false, "10-30"}, {ClearJob, true, "10-90"}, {EndJob, false, "10-90"}} {
 		d := newDated(t)
 		d.start(10)
 		d.list(30, "running", 0, 0, 0)
@@ -32,7 +32,7 @@ func TestAJobThatItsNodesKeptThroughAnOutageIsStillClearedAway(t *testing.T) {
 		if d.Bills.RunsOf("7")[0].Revival.Fate = billing.RanOn; c.confirmed {
 			d.start(80)
 		}
-		d.do(90, Request{Kind: EndJob, Name: "7", Reason: c.reason})
+		d.do(90, Request{Kind: c.kind, Name: "7", Reason: "it is done"})
 		d.want(c.want)
 	}
 }
@@ -127,5 +127,15 @@ func TestASuspensionAtAGuessedEndDatesIt(t *testing.T) {
 	d.account(1, 91, []float64{10, 0, 30.5, 91})
 	if run := d.Bills.RunsOf("7")[0]; run.EndGuessed {
 		t.Errorf("its end is still a guess: %+v", run)
+	}
+}
+
+func TestAReasonChoosesTheBillInFormat5Alone(t *testing.T) {
+	for reason, inFormat5 := range map[string]billing.Evidence{"": billing.Noticed, Scripted: billing.Noticed, Typed: billing.ByHand, "over": billing.Cleared} {
+		for format, want := range map[Format]billing.Evidence{Format4: billing.Noticed, Format5: inFormat5, Format6: billing.Noticed} {
+			if got := (&State{format: format}).evidenceOf(&Request{Kind: EndJob, Reason: reason}); got != want {
+				t.Errorf("in format %d the reason %q is evidence %d, want %d", format, reason, got, want)
+			}
+		}
 	}
 }

@@ -6,4 +6,6 @@
 
 **Left open.** That fix stays, since this bill shows its gap and the other charged too much with none. Both can be right only if clearing gets a word of its own. The [measured energy is now kept](doubt-outlasts-agents-memory.md), and a date within the hour bills it.
 
-**Test.** `end-with-reason-wipes-shown-energy` fails.
+**Fix.** [`job clear`](one-call-two-meanings.md) has the second meaning, and a reason has none.
+
+**Test.** `TestAReasonChoosesTheBillInFormat5Alone`; on real processes `end-with-reason-wipes-shown-energy`.

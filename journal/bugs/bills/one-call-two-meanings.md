@@ -18,4 +18,7 @@ These were compared with the scripts, and not built. What was built is that [the
 
 **Left open.** A caller who means the other gets the wrong bill. A list settles it beforehand, as does a repeated `job start`, and `/v1/jobs/dates` corrects it for an hour.
 
-**Test.** `script-clears-revived-job-and-bills-it` and `end-with-reason-drops-energy` fail.
+**Fix.** A job that ended before the restore, and one that ran on while its agents restarted, leave the same data. So the caller says which: `job end` for "just now", and `job clear` for "long over".
+From format 6 on, neither a reason nor a terminal counts. The scripts that cleared a job with `job end` now say `job clear`, with the same bounds. The cost is that a script which still clears with `job end --reason` bills the job until that call.
+
+**Test.** `TestAReasonChoosesTheBillInFormat5Alone` and `TestAPersonWhoClearsARevivedJobAwayDoesNotDateItsEnd`; on real processes `script-clears-revived-job-and-bills-it` and `end-with-reason-drops-energy`.

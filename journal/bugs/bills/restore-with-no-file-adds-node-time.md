@@ -1,6 +1,6 @@
 # A restore with no `jobs.db` can give a job too much node time
 
-**Found by** a model that read the code, and shown on real processes. **Open.** In both cases the extra time is shown as a gap, and no energy is charged for it.
+**Found by** a model that read the code, and shown on real processes. In both cases the extra time is shown as a gap, and no energy is charged for it.
 
 **A step of the clocks** between the backup and the restore counts as time: 3,630 s for 31 (`restore-with-no-file-counts-a-step`). [A kept file has the step](restore-forgets-late-clock-step.md). With none, the roots have the same data as after an outage that was an hour longer.
 The agents cannot tell either, since a node that stood still, clock and all, sees the same jump.
@@ -8,3 +8,11 @@ The agents cannot tell either, since a node that stood still, clock and all, see
 **A requeue** that the restore lost leaves one run, with the wait in it: 52 s for 32 (`requeue-between-restores-bills-the-queue`). It takes a job that starts again on the same nodes, and no dates from Slurm.
 
 **Attempts.** Cutting the run where its nodes' grants left it was considered, and not built. The second start has a tag that only the lost log knew, so nothing says when the job returned. Leaving all unwitnessed time out of the node time would take each outage from every job that ran through it.
+
+**Fix.** No program can tell these from a longer run, so lost time that no file, node or scheduler accounts for is shown as unwitnessed, and left out of node time. The cost is that a job which did run then has too few node-hours, until a scheduler dates it.
+A record's stored node time is unchanged, since copies, shares and mean draws are worked out from it. Totals subtract the new field. The time stays part of the gap, so a program that takes a gap for "at least" stays right.
+
+**Test.** `TestLostTimeIsNodeTimeOnlyWithAWitness`, and `requeue-between-restores-bills-the-queue`.
+
+**Still open.** `restore-with-no-file-counts-a-step` fails. The hour is no longer node time, but neither are the 13 s that the job did run between the backup and the restore: it has 16 s for 29.
+Its agents ran throughout, so their clocks could tell the step from an outage. Nothing asks them yet.

@@ -35,6 +35,7 @@ export function jobFacts(job) {
     ...(job.ended && { Ended: (job.end_guessed ? "after " : "") + when(job.ended) }),
     Energy: atLeast + energy(job.energy_j) + (job.measured_s > 0 ? ` in ${duration(job.measured_s)}` : ""),
     ...(job.gap_s > 0 && { Gap: { text: `${duration(job.gap_s)} not measured`, className: "bad" } }),
+    ...(job.unwitnessed_s > 0 && { Unwitnessed: `${duration(job.unwitnessed_s)} of the gap, which is no node time` }),
     ...(mean !== null && peak !== null && { "Mean, peak": `${watts(mean)}, ${watts(peak)}` }),
     ...(holds && { Throttled: userText(holds) }),
     ...(Boolean(job.withheld_j) && { Withheld: `between 0 and ${energy(job.withheld_j)}` }),
@@ -69,6 +70,7 @@ export async function loadUsage(client) {
     rows.length > USAGE_ROWS && `the first ${USAGE_ROWS} of ${count(rows.length)}`,
     report.lost && "some may be missing, as records were lost",
     unmeasured >= 1 && `the total leaves out ${duration(unmeasured)} that nobody measured`,
+    total.unwitnessed_node_s > 0 && `node time leaves out ${duration(total.unwitnessed_node_s)} that nothing witnessed after a restore`,
   ].filter(Boolean).join("; "));
   setRows(byId("usage"), rows.slice(0, USAGE_ROWS).map((row) => ({
     key: row.others ? "others" : `name ${row.name}`,
@@ -84,13 +86,14 @@ export async function loadUsage(client) {
 
 /** @param {import("./dom.js").Cell} name @param {import("./types").UsageRow} row @returns {import("./dom.js").Cell[]} */
 function usageCells(name, row) {
+  const unmeasured = row.gap_node_s - (row.unwitnessed_node_s || 0);
   return [
     name,
     number(count(row.jobs)),
     number((row.gap_node_s > 0 && row.energy_j !== null ? "≥ " : "") + energy(row.energy_j)),
     number(share(row.throttled_node_s, row.node_s)),
     number(energy(row.withheld_j)),
-    { text: share(row.gap_node_s, row.node_s), className: row.gap_node_s > 0 ? "number bad" : "number" },
+    { text: share(unmeasured, row.node_s), className: unmeasured > 0 ? "number bad" : "number" },
   ];
 }
 
@@ -99,6 +102,6 @@ function totalOf(rows) {
   const sum = (/** @type {Exclude<keyof import("./types").UsageRow, "name" | "others">} */ field) => rows.reduce((all, row) => all + (row[field] ?? 0), 0);
   return {
     name: "", jobs: sum("jobs"), energy_j: sum("energy_j"), withheld_j: sum("withheld_j"),
-    node_s: sum("node_s"), throttled_node_s: sum("throttled_node_s"), gap_node_s: sum("gap_node_s"),
+    node_s: sum("node_s"), throttled_node_s: sum("throttled_node_s"), gap_node_s: sum("gap_node_s"), unwitnessed_node_s: sum("unwitnessed_node_s"),
   };
 }

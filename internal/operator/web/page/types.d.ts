@@ -47,11 +47,11 @@ export interface Progress { enforced: boolean; watched?: boolean; forgotten?: bo
 export interface JobReport {
   min_w?: number; max_w?: number;
   id: string; name?: string; priority: string; user?: string; account?: string; qos?: string; partition?: string; nodes: number; members: string;
-  started: string; ended?: string; end_guessed?: boolean; earlier?: object[]; measured_s: number; gap_s: number; throttled_s: number;
+  started: string; ended?: string; end_guessed?: boolean; earlier?: object[]; measured_s: number; gap_s: number; unwitnessed_s: number; throttled_s: number;
   energy_j: number | null; mean_draw_w: number | null; peak_draw_w: number | null; withheld_j: number | null; throttled_by: { seconds: number; text: string }[];
 }
 export interface UsageRow {
-  name: string; others?: boolean; jobs: number; energy_j: number | null; withheld_j: number | null; node_s: number; throttled_node_s: number; gap_node_s: number;
+  name: string; others?: boolean; jobs: number; energy_j: number | null; withheld_j: number | null; node_s: number; throttled_node_s: number; unwitnessed_node_s: number; gap_node_s: number;
 }
 export interface Period { from: string; until: string }
 export interface Drawn { mean_w: number | null; peak_w: number | null; energy_j: number | null; unmeasured_s: number }

@@ -1,0 +1,43 @@
+package joblog
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"wattlease/internal/root/billing"
+)
+
+func TestAJobCountsOnceInEachOfItsPartitions(t *testing.T) {
+	var records []billing.Record
+	for i, partition := range []string{"batch", "urgent", "batch", "urgent", "debug"} {
+		r := numbered(ended("7", Day(100+i), "ana", 1), uint64(1+i), 0)
+		r.Started, r.Repeat, r.Owner.Partition = r.Ended-1, i > 0, partition
+		records = append(records, r)
+	}
+	rapid.Check(t, func(r *rapid.T) {
+		k, a := newKeeper(t)
+		defer k.Close()
+		must(a.save(news{records: rapid.Permutation(records).Draw(r, "records")}, 0))
+		var usage Usage
+		must(0, a.view(func(c *contents) { usage = c.usage(ByPartition, 100, 110) }))
+		for _, name := range []string{"batch", "urgent", "debug"} {
+			if usage.Names[name].Runs-usage.Repeats[name] != 1 {
+				r.Fatalf("%s does not have one job in %+v", name, usage)
+			}
+		}
+	})
+}
+
+func TestARecordIsFoundByTheDayOfItsFirstEnd(t *testing.T) {
+	k, a := newKeeper(t)
+	first := numbered(ended("7", 101, "ana", 1), 1, 0)
+	earlier := numbered(ended("7", 100, "ana", 1), 2, 1)
+	earlier.FirstEnded = first.Ended
+	for i, r := range []billing.Record{first, earlier, numbered(first, 3, 1)} {
+		must(a.save(news{records: []billing.Record{r}}, 0))
+		if moved := must(k.Extent()).Moved; len(moved) != i%2 {
+			t.Errorf("after record %d, these have moved: %+v", r.Number, moved)
+		}
+	}
+}
