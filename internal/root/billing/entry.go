@@ -74,11 +74,7 @@ func (b *Book) Apply(e *Entry) {
 			b.changed = append(b.changed, r)
 		}
 	}
-	for _, serial := range e.Surveyed {
-		if r := b.bySerial[serial]; r != nil {
-			r.Unsurveyed = Period{}
-		}
-	}
+	b.endSurveys(e.Surveyed)
 	for _, c := range e.Counts {
 		if r := b.bySerial[c.Run]; r != nil && b.count(r, &c) {
 			if c.Rough {
@@ -112,6 +108,14 @@ func (b *Book) Apply(e *Entry) {
 	b.KnownSince = b.knownSince(e.Unrecorded)
 	if e.Draw != nil {
 		b.Draw.Apply(e.Draw, b.closePage)
+	}
+}
+
+func (b *Book) endSurveys(serials []uint64) {
+	for _, serial := range serials {
+		if r := b.bySerial[serial]; r != nil {
+			r.Unsurveyed = Period{}
+		}
 	}
 }
 

@@ -92,6 +92,9 @@ func (s *State) dateListedJobs(r *Request, ended []*Job, replaced []deferredJob,
 	for _, id := range slices.Compact(ids) {
 		if !newer[id] {
 			d.dateJob(id)
+			if r.Notes.Began[id] != 0 && r.Notes.Ran[id] == 0 { // it has run ever since that start
+				s.attest(id)
+			}
 		}
 	}
 	d.doubtRequeuedRuns(newer)
@@ -104,9 +107,6 @@ func (d *listDater) dateJob(id string) {
 	began, end := notes.Began[id], notes.Ended[id]
 	if began != 0 {
 		began = t.asStart(began)
-		if notes.Ran[id] == 0 { // so it has run ever since
-			d.attest(id)
-		}
 	}
 	if end != 0 {
 		until = d.applyEnd(t, end, began)
