@@ -50,7 +50,18 @@ func (r *Replica) hasForked(m Message) bool {
 	if m.lineage != r.lineage || r.reportedSoundness() != Whole || m.hello.Soundness != Whole || m.hello.Last.Term <= r.last().Term {
 		return false
 	}
-	// Each change is proposed only once the one before is committed.
-	committed := r.membershipAt(max(r.applied.Index, max(r.membership().Index, 1)-1)).Index
+	committed := r.lastCommittedChange()
 	return committed != 0 && (m.membership == nil || m.membership.Index < committed)
+}
+
+// lastCommittedChange returns the index of the latest Membership that this log shows to be committed, or zero. A leader
+// takes a step of its own only once the change before is committed. An operator's change waits for none, so it shows nothing.
+func (r *Replica) lastCommittedChange() uint64 {
+	committed := r.membershipAt(r.applied.Index).Index
+	for i := 1; i < len(r.logged); i++ {
+		if isLeadersStep(&r.logged[i-1], &r.logged[i]) {
+			committed = max(committed, r.logged[i-1].Index)
+		}
+	}
+	return committed
 }

@@ -40,6 +40,7 @@ type leadership struct {
 	heartbeatSent   bool   // a barrier has served as this tick's heartbeat
 	favouriteTicks  int    // ticks for which a follower has been the favourite
 	deferral
+	commitPace
 }
 
 // Propose implements Log.
@@ -160,10 +161,7 @@ func (r *Replica) tickLeader(late time.Duration) {
 			r.node.ReportSnapshot(uint64(p.id), raft.SnapshotFinish)
 		}
 	}
-	// A stalled disk is a reason to go only while the others commit without it.
-	// When all have stalled, staying keeps read barriers, and so leases, going.
-	committing := r.applied.Term == r.leadTerm && r.applied.Index > r.lastTick
-	if answering <= r.voterCount()/2 || r.stalled() && committing {
+	if answering <= r.voterCount()/2 || r.othersWriteQuickly() && r.stalled() {
 		r.Resign()
 		return
 	}

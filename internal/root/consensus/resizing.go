@@ -162,3 +162,9 @@ func (r *Replica) nextStep() (int, Role) {
 	}
 	return 0, Outside
 }
+
+// isLeadersStep reports whether one Membership follows another by nextStep.
+func isLeadersStep(from, to *Membership) bool {
+	entered := func(role Role) replicaSet { return to.with(role) &^ from.with(role) }
+	return entered(Joining)|entered(Voter)|entered(Leaving)|entered(Outside)&from.with(Leaving) != 0
+}

@@ -123,23 +123,7 @@ func TestSeedsWithRootsAddedAndRemoved(t *testing.T) {
 		}
 	})
 	runSeeds(t, func(t *testing.T, seed uint64) *world {
-		o := &resizer{storm: newStorm(t, seed)}
-		o.resumes, o.marks, o.rollsBack, o.awaitsAll = o.oneOf(0, 0.5, 0.9), allMarks, seed%3 != 0, true
-		o.startAll()
-		o.settle()
-		o.addHosts(5)
-		o.startAll()
-		for range 20 {
-			if o.chance(0.5) { // a lull, since most changes need every replica
-				clear(o.cut[:])
-				o.turns(40, 0)
-			} else {
-				o.turns(15, o.pace)
-			}
-		}
-		o.over, o.idle, o.world.route = true, false, healthy
-		o.startAll()
-		o.settleMembers()
+		o := newStorm(t, seed).resize(5)
 		changes.Add(uint64(o.voters))
 		return o.world
 	})
@@ -159,4 +143,39 @@ func (o *resizer) turns(turns int, pace float64) {
 		o.rage(1)
 	}
 	o.pace = usual
+}
+
+// resize runs the storm while replicas come and go on a number of hosts.
+func (s *storm) resize(hosts int) *resizer {
+	o := &resizer{storm: s}
+	o.resumes, o.marks, o.rollsBack, o.awaitsAll = o.oneOf(0, 0.5, 0.9), allMarks, s.seed%3 != 0, true
+	o.startAll()
+	o.settle()
+	o.addHosts(hosts)
+	o.startAll()
+	for range 20 {
+		if o.chance(0.5) { // a lull, since most changes need every replica
+			clear(o.cut[:])
+			o.turns(40, 0)
+		} else {
+			o.turns(15, o.pace)
+		}
+	}
+	o.over, o.idle, o.world.route = true, false, healthy
+	o.startAll()
+	o.settleMembers()
+	return o
+}
+
+// An operator's second change does not wait for the first, so a deposed leader may hold two that were never committed.
+func TestTwoUncommittedChangesMakeNobodyForeign(t *testing.T) {
+	eachOfThree(t, func(w *world, leader, b, c *host) {
+		w.appendOnlyAmong(b, c)
+		w.invite().crash()
+		w.invite().crash()
+		w.commitAmong(b, c)
+		w.route = healthy
+		leader.restart()
+		w.settle()
+	})
 }

@@ -1,0 +1,29 @@
+package consensus_test
+
+import (
+	"testing"
+	"time"
+)
+
+// Every disk is slow, by an amount that changes, and they recover one after another.
+func TestSlowDisksEverywhereCauseNoElection(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24) {
+		w := newCluster(t, seed, 3+int(seed%4))
+		w.run(3 * time.Second)
+		slowest := []time.Duration{1200 * ms, 6 * time.Second, 20 * time.Second}[seed%3]
+		leaderships := len(w.leaderships)
+		for second := range 70 {
+			for _, h := range w.hosts {
+				if h.syncTakes = slowest/2 + time.Duration(w.rand.Int64N(int64(slowest/2))); second >= 45 {
+					h.syncTakes = ms
+				}
+			}
+			confirmed := w.confirmed
+			if w.run(time.Second); w.confirmed < confirmed+20 || second < 45 && len(w.leaderships) != leaderships {
+				w.failf("%d barriers were confirmed in a second, and the leader changed %d times", w.confirmed-confirmed, len(w.leaderships)-leaderships)
+			}
+		}
+		w.settle()
+	}
+}
