@@ -65,3 +65,5 @@
 - [Going back to 0.3.0 left kept settings above the cap](going-back-leaves-kept-settings.md)
 - [Nothing said that a joining root's disk was full](joining-roots-full-disk-goes-unsaid.md)
 - [An old root that hung through the switch panicked](paused-old-root-crashes-after-switch.md)
+- [Roots took sound peers for a fork](sound-peers-taken-for-a-fork.md)
+- [Slow disks deposed the leader](slow-disks-depose-the-leader.md)
