@@ -96,6 +96,9 @@ func (w *writes) tell(err error) {
 // cut came next, it could not be extended, and on a slow device it would run out before that cut
 // had landed. So the node keeps its setting until a fresh grant, as if this one had been lost.
 func (w *writes) comesTooLate(now, anchor clock.Time) bool {
+	if !w.timing.HasTimer() { // its settings have no deadline, and a write may take longer than a whole lease
+		return false
+	}
 	if w.granted.Floor != w.landed.Floor || now >= w.landed.Until {
 		return false
 	}

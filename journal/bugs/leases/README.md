@@ -41,3 +41,4 @@
 - [Levelled floors broke a later limit, and cost a site watts](levelled-floors-break-a-later-limit.md)
 - [A silent IPv4 address hid roots that answered on IPv6](silent-address-hides-roots.md)
 - [An election during a lowering cuts some nodes too far (open)](election-in-a-lowering-cuts-keeping-nodes.md)
+- [An agent dropped every cut to a `redfish` device](untimed-device-drops-cuts.md)
