@@ -12,7 +12,6 @@ type demand struct {
 	returned bool // it has come back to the sharing with watts, and the level may still be one that was found without it
 	outlook
 	trough     trough
-	rounds     rounds
 	limits     []*limit // the enclave's own first, and the innermost last
 	limitsRoom [3]*limit
 	seat       allocate.Seat
@@ -42,7 +41,7 @@ func (n *member) review(now clock.Time) {
 	n.sharing = n.answering(now) && n.Leaving == 0
 	switch {
 	case n.sharing:
-		need = n.underRamp(now, n.needOfRound(now, n.need(most)))
+		need = n.underRamp(now, n.need(most))
 	case !n.answering(now) && (!n.hasFallen(now) || n.Hold != 0):
 		stuck = n.lease.Held()
 	}

@@ -38,8 +38,7 @@ type passes struct {
 
 	passed, swept clock.Time
 	due           clock.Time
-	roundEnds     clock.Time // the first of its members' rounds; 0 if none has a budget of writes
-	dirty         bool       // something has happened that should not wait for the next sweep
+	dirty         bool // something has happened that should not wait for the next sweep
 }
 
 // list has the next pass look at the node.
@@ -140,7 +139,6 @@ func (e *enclave) pass(now clock.Time) {
 	e.manager.looks += len(e.limits)
 	e.whole().pool.SetInertia(allocate.InertiaAt(now, e.pace()))
 	e.updateWants(now)
-	e.beginRounds(now)
 	for n := range e.among(e.unreviewed) {
 		n.review(now)
 		e.unreviewed.remove(n.rosterPlace)
@@ -148,9 +146,6 @@ func (e *enclave) pass(now clock.Time) {
 	}
 	e.lower(now)
 	e.raise(now)
-	if e.roundEnds != 0 {
-		e.due = min(e.due, e.roundEnds)
-	}
 	e.unshared, e.upkeepDue = 0, now
 }
 
@@ -205,7 +200,7 @@ func (e *enclave) cut(now clock.Time) {
 			e.reshared.remove(n.rosterPlace)
 		}
 		if n.sharing && !waits {
-			n.lowerToShare()
+			n.lease.Lower(n.share())
 		}
 		n.awaitRoom(now)
 		n.queue(now)

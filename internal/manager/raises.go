@@ -47,7 +47,7 @@ func (r rank) place() int { return int(r & (maxRoster - 1)) }
 func (n *member) awaitRoom(now clock.Time) {
 	all, share := &n.enclave.raises, n.share()
 	r, lacks := &all.byPlace[n.rosterPlace], share-n.lease.Offer()
-	if lacks <= 0 || !n.mayWriteRaise(now) {
+	if lacks <= 0 {
 		*r = raise{}
 		all.waiting.remove(n.rosterPlace)
 		all.fresh.remove(n.rosterPlace)
@@ -141,9 +141,6 @@ func (n *member) leastRaise() power.Watts {
 }
 
 func (n *member) raiseTo(now clock.Time, target power.Watts) {
-	if n.isBudgeted() {
-		target = n.wholeRaise()
-	}
 	before := n.lease.Offer()
 	if n.lease.Raise(target); n.lease.Offer() != before {
 		n.awaitRoom(now)

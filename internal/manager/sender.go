@@ -131,11 +131,8 @@ func (n *member) sendWhatIsDue(now clock.Time) {
 // grantOrHoldBack lets a grant wait a moment if the rest of a raise is about to follow. Other
 // nodes' cuts free watts a few at a time, and each would cost a grant.
 func (n *member) grantOrHoldBack(now clock.Time) {
-	if now < n.deliberatesUntil(now) {
-		return
-	}
 	cut := n.lease.Offer() < n.sent.headroom
-	if n.belowShare() && !cut && !n.isBudgeted() {
+	if n.belowShare() && !cut {
 		if n.heldBack = cmp.Or(n.heldBack, now); now < n.heldBack.Add(roomWait) {
 			return
 		}
@@ -153,9 +150,6 @@ func (n *member) grant(now clock.Time) {
 	offer := n.lease.Offer()
 	if n.lease.Grant(now, g); n.lease.Offer() < offer {
 		n.wake() // the raise that was withheld waits for room
-	}
-	if g.Headroom != n.sent.headroom {
-		n.payForWrite(now)
 	}
 	pace := e.pace()
 	large := min(g.Headroom, n.want()-n.Floor) >= n.sent.headroom+largeRaise

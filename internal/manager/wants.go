@@ -55,7 +55,7 @@ func (n *member) leaveJob(now clock.Time) {
 // observe reports whether a report may change what the node wants.
 func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	m := n.enclave.manager
-	supply := estimate.Supply{Scarce: slices.ContainsFunc(n.limits, (*limit).isScarce), Tight: n.enclave.tight, Quick: n.enclave.quick, Pace: n.enclave.pace(), Ahead: m.leaderAhead()}
+	supply := estimate.Supply{Scarce: slices.ContainsFunc(n.limits, (*limit).isScarce), Tight: n.enclave.tight, Quick: n.enclave.quick, Pace: n.enclave.pace(), Ahead: m.welcome.Stamp.Sub(m.welcomed)}
 	supply.Rest = restsPerPace * n.enclave.pace()
 	if m.backlog.behind { // a swing is over before it sets a pace
 		supply.Rest = max(supply.Rest, swingRest)
@@ -66,9 +66,6 @@ func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	}
 	return news
 }
-
-// leaderAhead returns the root leader's clock, less this manager's.
-func (m *Manager) leaderAhead() time.Duration { return m.welcome.Stamp.Sub(m.welcomed) }
 
 func (n *member) want() power.Watts { return max(n.estimate.Want, n.trough.brought) }
 
