@@ -10,13 +10,13 @@ These are 0.5.0's losses, with their ratios to the best rival's in `simulate com
 
 | | `ideal` | `inband` | `bmc` | `gpu` | `redfish` |
 |---|---|---|---|---|---|
-| Synchronous jobs, `work_lost_pct` | 1.82 (0.40) | 3.29 (0.57) | 6.88 (1.00) | 6.89 (0.86) | 14.45 (1.79) |
-| Shapes, `misplaced_pct` | 1.01 (0.48) | 1.94 (0.72) | 3.95 (1.11) | 3.71 (0.92) | 6.79 (1.47) |
-| Files of 68 that break a promise | 0 | 0 | 0 | 3 | 19 |
-| Clearly worse than an equal split | 1 | 0 | 4 | 3 | 19 |
-| `worn_nodes` | | | | | 32 |
+| Synchronous jobs, `work_lost_pct` | 1.82 (0.40) | 3.29 (0.57) | 6.88 (1.00) | 6.89 (0.86) | 16.22 (2.01) |
+| Shapes, `misplaced_pct` | 1.01 (0.48) | 1.94 (0.72) | 3.95 (1.11) | 3.71 (0.92) | 6.36 (1.38) |
+| Files of 68 that break a promise | 0 | 0 | 0 | 3 | 15 |
+| Clearly worse than an equal split | 1 | 0 | 4 | 3 | not counted |
+| `worn_nodes` | | | | | 15,887 of 17,408 |
 
-On `redfish` it is no better than an equal split, which loses 13.63 and 6.87.
+On `redfish` an equal split loses 13.63 and 6.87.
 
 ## How much there is to gain
 
@@ -75,11 +75,38 @@ So counters of throttled time gain nothing. Clock speeds gain half a point, and 
 
 The rivals get the budget on easy terms. They may spend two writes before earning them, know when the run ends, and are tuned on the smallest change that is worth a write.
 
-The managers do not keep to the budget yet. One design was tried: "Serve devices with a budget of writes in rounds". It holds every need for 60/N seconds by the leader's clock, and raises a node only once in a round, and whole.
+The managers do not keep to the budget. One design was tried, "Serve devices with a budget of writes in rounds" (d66b838e). It holds every need for 60/N seconds by the leader's clock, and raises a node once in a round, and whole.
 
-| `redfish`, seeds 101 to 103, 0.5.0's estimator | Work lost | Misplaced | `worn_nodes` | Broken, of 51 |
-|---|---|---|---|---|
-| No budget | 14.83 | 6.04 | 34 | 11 |
-| Rounds | 15.46 | 6.45 | 0 | 13 |
+| `redfish`, seeds 75001 to 75004 | Work lost | Misplaced | Changes a second | `worn_nodes` | Broken, of 68 |
+|---|---|---|---|---|---|
+| 0.5.0's estimator | 16.22 | 6.36 | 70 | 15,887 | 15 |
+| Rounds, with the retrained policy below | 19.84 | 7.13 | 21 | 3,866 | 21 |
 
-Rounds end the wear, but settings then change only 0 to 2 times a second on 256 nodes, where the budget allows 25. The cause has not been found.
+Rounds were not measured alone on working devices. A first trial showed no wear at all, but only because [agents dropped every cut](bugs/leases/untimed-device-drops-cuts.md).
+
+## Broader training
+
+The prototype is "Replace the estimator with a policy trained on the scores" (b96afacf). In "Train the policy with faults, more kinds of job, gpu and redfish" (f2303c77), its slow weights were trained for 2,200 to 5,000 more steps, as three classes.
+That training added outages, takeovers, changes of the cap, circuits, five kinds of demand, the one rule, dearer writes, and one pooled want for a job's enclaves. Cells are `bmc` / `gpu`, on seeds 75001 to 75004.
+
+| | Work lost | Misplaced | Changes a second, shapes | Broken, of 68 | Failed seeds, 5000 to 5199 |
+|---|---|---|---|---|---|
+| Best rival | 6.87 / 7.99 | 3.55 / 4.03 | | | |
+| 0.5.0's estimator | 6.88 / 6.89 | 3.95 / 3.71 | 142 / 225 | 0 / 3 | 4 |
+| The prototype | 6.29 / 7.09 | 3.25 / 3.22 | 182 / 373 | 1 / 1 | 19 |
+| Retrained | 6.31 / 7.32 | 3.58 / 3.60 | 194 / 338 | 5 / 2 | 18 |
+
+**Retraining made the scores worse.** Its changes were not measured one by one. A likely cause is that the trainer pools a job's wants and the product does not yet.
+
+## What to try next
+
+Revert "Revert the trained policy and the rounds" (72b0e7ec) to get all three commits back. Then:
+
+1. Pool a job's wants as `gather` in the trainer does. Each manager sends its part's size and mean want every 100 ms, as it sends paces. The root returns the mean and the highest, and outputs 10 and 11 of the job's network say how far to follow them. Halls need the same through the site.
+2. Add a test that holds the trainer's steps to the product's. Check that `tools/trainer/train` gives the same weights twice, extend it to the two quick classes, and make the trainer readable.
+3. Train with each addition alone, to find which one hurt.
+4. Train on machines of 4 to 10 nodes, and on mixed and odd devices, such as a 1 s window read every 20 ms. The failing seeds that were read have such sizes, and the trainer has one device a machine.
+5. On `redfish`, find which cuts come twice in a round, and let a node with an unspent write answer a job's start at once.
+6. Give the level a dead band on slow devices, so that the sharing counts what a move costs.
+7. Draw `gpu` and `redfish` in the simulator's seeds. No seed has a device without a timer, so their faults are untested.
+8. Judge on ten new seeds, and on workloads whose author has not seen the trainer.
