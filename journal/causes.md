@@ -4,7 +4,7 @@ Four places named causes: the manager for grants, the collector for records, `wh
 
 ## One name
 
-`policy/cause` now names the shortages. It has two halves, since no process knows a past second whole: a manager knows the kind, and the roots know which limit, site or recovery stood behind it.
+`protocol/cause` now names the shortages. It has two halves, since no process knows a past second whole: a manager knows the kind, and the roots know which limit, site or recovery stood behind it.
 `why` still adds a node's own states, such as `silent`, and the finer `floors` and `minimums`.
 
 | Option | Verdict |

@@ -6,7 +6,7 @@ import (
 
 	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
-	"wattlease/internal/policy/cause"
+	"wattlease/internal/protocol/cause"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )

@@ -7,7 +7,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/ranges"
-	"wattlease/internal/policy/cause"
+	"wattlease/internal/protocol/cause"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"

@@ -7,7 +7,7 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
-	"wattlease/internal/policy/cause"
+	"wattlease/internal/protocol/cause"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"

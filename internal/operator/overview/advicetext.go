@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"wattlease/internal/operator/api"
-	"wattlease/internal/policy/cause"
+	"wattlease/internal/protocol/cause"
 )
 
 // describeAdvice is a sentence or two that follow the description of a cause.

@@ -11,7 +11,7 @@ import (
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
-	"wattlease/internal/policy/cause"
+	"wattlease/internal/protocol/cause"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )

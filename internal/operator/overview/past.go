@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
-	"wattlease/internal/policy/cause"
+	"wattlease/internal/protocol/cause"
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"

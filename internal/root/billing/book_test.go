@@ -10,7 +10,7 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/base/ranges"
-	"wattlease/internal/policy/cause"
+	"wattlease/internal/protocol/cause"
 	"wattlease/internal/protocol/wire"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/ranges"
-	"wattlease/internal/policy/cause"
+	"wattlease/internal/protocol/cause"
 	"wattlease/internal/protocol/wire"
 )
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"wattlease/internal/base/power"
-	"wattlease/internal/policy/cause"
+	"wattlease/internal/protocol/cause"
 	"wattlease/internal/protocol/wire"
 )
 

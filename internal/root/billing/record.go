@@ -6,7 +6,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"wattlease/internal/base/power"
-	"wattlease/internal/policy/cause"
+	"wattlease/internal/protocol/cause"
 )
 
 // Key names one run of a job. A job that is suspended or requeued has several.

@@ -3,7 +3,7 @@ package billing
 import (
 	"slices"
 
-	"wattlease/internal/policy/cause"
+	"wattlease/internal/protocol/cause"
 )
 
 // maxEndedSpells is how many spells the book keeps after their ends. Only a count that comes late needs them.

@@ -1,6 +1,6 @@
 package state
 
-import "wattlease/internal/policy/cause"
+import "wattlease/internal/protocol/cause"
 
 // HeldByRecovery reports whether a recovery of the roots keeps all nodes at their floors, whatever the cap. A hall also waits for its site to name the base.
 func (m *Machine) HeldByRecovery() bool {
