@@ -58,6 +58,8 @@ func (l *leader) propose(now clock.Time) {
 	l.vacate(now, u)
 	l.lapseHalls(now)
 	l.noteSharing()
+	l.adoptStuckLoans()
+	u.HallLoads = l.changedHallLoads(now)
 	u.Moves = l.regroup.plan(l, now)
 	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.agents.Handovers(now), l.agents.Quiet(now)
 	l.due = min(l.due, l.heard.due())

@@ -285,6 +285,7 @@ func (b *borrower) describe(m *wire.HallPing) {
 		b.census, b.censusAt = s.Census(), s.Changed
 	}
 	m.Leader, m.Doubt, m.Usable, m.AsksCeiling = b.session(), b.census.Doubt, b.usable, true
+	m.Loads, m.Revision = b.leader.state.Schedule.LoadsForSite(), b.leader.state.Revision
 	tie := b.leader.state.Tie
 	m.Roots, m.Joining = b.leader.root.config.Roots(), tie.Unanswered || tie.Joining && !tie.Parted
 	m.Declared, m.Few, m.Lesser = tie.Declared, tie.Linger.Few, tie.Linger.Lesser

@@ -69,6 +69,7 @@ type tenure struct {
 	unanswered bool           // as last heard
 	hall       HallView
 	ping       wire.HallPing // the last from its leader
+	pinged     clock.Time    // when that came
 	rival      rival
 }
 

@@ -12,7 +12,6 @@ import (
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
 )
@@ -182,17 +181,33 @@ func (l *leader) noteSharing() {
 	}
 }
 
+// adoptStuckLoans ends a recovery's wait for a hall that has taken its base, and whose silent nodes keep it from fitting that.
+func (l *leader) adoptStuckLoans() {
+	for _, e := range l.enclaves {
+		h, t := e.Hall, &e.tenure
+		if h == nil || !h.Doubted || len(l.next.update.Halls) > 0 || l.state.Format() < state.Format6 {
+			continue
+		}
+		follows := t.terms == h.Terms && h.Terms.Base == h.Published && t.summary.Leader == l.fence
+		if use := e.whole().use; follows && e.lease.Hold() != 0 && h.Terms.Joining == 0 && use.Stuck > 0 && use.Holding > 0 {
+			report := e.savedReport()
+			report.Holding = use.Holding
+			l.next.addReport(report)
+		}
+	}
+}
+
 // savedReport returns a report that would change nothing.
 func (e *enclave) savedReport() state.HallReport {
 	return state.HallReport{HallID: wire.HallID{Hall: e.Name, Serial: e.Hall.Serial}, Leader: e.Manager, Terms: e.Hall.Terms, Census: e.Hall.Census}
 }
 
 // answerPing is the work of any of a site's roots.
-func (r *Root) answerPing(from netip.AddrPort, m *wire.HallPing) {
+func (r *Root) answerPing(now clock.Time, from netip.AddrPort, m *wire.HallPing) {
 	pong := wire.HallPong{HallID: m.HallID, Place: m.Place}
 	if r.leader != nil && m.Leader.Manager != 0 {
 		if e := r.leader.byName[m.Hall]; e != nil && e.Hall.Serial == m.Serial {
-			e.hearPing(m, &pong)
+			e.hearPing(now, m, &pong)
 		}
 	}
 	r.out.Send(from, &pong)
@@ -202,14 +217,17 @@ func (r *Root) answerPing(from netip.AddrPort, m *wire.HallPing) {
 }
 
 // hearPing takes in that of a leader, of the hall or of a copy. As for agents, a true restore keeps one of the roots.
-func (e *enclave) hearPing(m *wire.HallPing, pong *wire.HallPong) {
+func (e *enclave) hearPing(now clock.Time, m *wire.HallPing, pong *wire.HallPong) {
 	switch elsewhere := !m.Joining && e.Hall.Census.Roots.Excludes(m.Roots); {
 	case m.LastWord.Left:
 		if !elsewhere {
 			e.hearLastWord(m)
 		}
 	case e.Fence != 0 && e.Manager == m.Leader:
-		e.tenure.ping = *m
+		if t := &e.tenure; m.Revision >= t.ping.Revision {
+			e.leader.news = e.leader.news || m.Loads != t.ping.Loads
+			t.ping, t.pinged = *m, now
+		}
 		pong.Room, pong.Others = e.otherHalls()
 	case elsewhere:
 		e.tenure.rival.elsewhere = true
@@ -262,24 +280,6 @@ func (e *enclave) complete(r *state.HallReport) {
 	told := cmp.Or(e.tenure.ping, wire.HallPing{Doubt: e.Hall.Census.Doubt, Roots: e.Hall.Census.Roots, Declared: saved.Declared, Few: saved.Linger.Few, Lesser: saved.Linger.Lesser})
 	if r.Census.Doubt, r.Census.Roots = told.Doubt, told.Roots; r.Leader == e.Manager && r.Terms.Declared == told.Declared {
 		r.Terms.Linger.Few, r.Terms.Linger.Lesser = told.Few, told.Lesser
-	}
-}
-
-// hearComplaint notes, on any of a site's roots, that a hall gets no answer from the leader.
-func (r *Root) hearComplaint(now clock.Time, m *wire.HallSummary) {
-	e := r.state.Enclave(m.Hall)
-	if m.Unanswered && !m.Unheard && e != nil && e.Hall.Serial == m.Serial && e.Manager.Manager == m.Summary.Manager {
-		r.complained = now
-	}
-}
-
-// siteStanding has a leader that misses a hall hand over to a follower that hears it.
-func (r *Root) siteStanding(now clock.Time) consensus.Standing {
-	missed := func(e *enclave) bool { return !e.Hall.Outside() && (!e.heardLately(now) || e.tenure.unanswered) }
-	l := r.leader
-	return consensus.Standing{
-		Newcomer: r.complained != 0 && now.Sub(r.complained) < offers.Silence,
-		Deaf:     l != nil && now.Sub(l.elected) > complainAfter && slices.ContainsFunc(l.enclaves, missed),
 	}
 }
 

@@ -101,7 +101,7 @@ type Root struct {
 
 	agents     *presence.Listener
 	keepers    keepers
-	complained clock.Time // when a hall last said that the site does not answer; 0 for never
+	complaints complaints
 	uplink     uplink
 
 	leadership *leadership // nil unless it leads
@@ -241,7 +241,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	case *wire.HallSummary:
 		r.hearComplaint(now, m)
 	case *wire.HallPing:
-		r.answerPing(from, m)
+		r.answerPing(now, from, m)
 		return
 	case *wire.HallPong:
 		if r.uplink.hear(now, m); r.leader != nil {

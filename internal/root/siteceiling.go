@@ -61,3 +61,12 @@ func (b *borrower) receiveCeiling(from netip.AddrPort, m *wire.CeilingForHall) {
 		told.Coming, b.site = slices.Clone(told.Coming), &told
 	}
 }
+
+// watchComingLimits has a hall that has lost its site give up a loan that it keeps, in time for a limit that the site had told of.
+func (b *borrower) watchComingLimits() {
+	const lead = 10 // seconds, as for the hall's own limits
+	if now, known := b.leader.root.Now(); known && b.site != nil {
+		soon := now.Until + lead + int64(b.leader.state.Tie.Linger.Settle.Seconds())
+		b.loan.ExpectLimit(slices.ContainsFunc(b.site.Coming, func(l wire.SiteLimit) bool { return l.From <= soon && l.Watts < b.site.Gross() }))
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -29,6 +30,7 @@ const (
 // uplink is what one of a hall's roots knows of its own links to the site's.
 type uplink struct {
 	due    clock.Time
+	loaded power.Watts          // the hall's loads at the last ping; a rise does not wait for the next
 	pongs  map[uint8]clock.Time // the last from each place in the list of the site's roots
 	heard  clock.Time           // the last of all
 	steady clock.Time           // since when they have come with no break
@@ -40,11 +42,12 @@ func (r *Root) pingSite(now clock.Time) clock.Time {
 	if tie == nil {
 		return r.repeatLastWord(now)
 	}
-	if now >= r.uplink.due {
-		r.uplink.due = now.Add(pingGap)
+	if loaded := r.state.Schedule.Loaded; now >= r.uplink.due || r.leader != nil && loaded > r.uplink.loaded {
+		r.uplink.due, r.uplink.loaded = now.Add(pingGap), loaded
 		ping := wire.HallPing{HallID: tie.HallID}
 		if r.leader != nil && r.leader.borrower != nil {
 			r.leader.borrower.describe(&ping)
+			r.leader.borrower.watchComingLimits()
 		}
 		for place, to := range r.config.Site(&tie.Ticket) {
 			ping.Place = uint8(place)

@@ -199,6 +199,25 @@ type HallPing struct {
 	LastWord HallTerms // those with which the cluster has left, for a site that a recovery has made forget; else zero
 
 	AsksCeiling bool // it can read a CeilingForHall, as a hall of 0.5.0 cannot
+
+	Loads    Loads
+	Revision uint64 // the hall's, so that a late ping undoes no newer reading
+}
+
+// Loads sums up a hall's own other loads.
+type Loads struct {
+	Metered    power.Watts // their last readings
+	Counted    power.Watts // what the hall takes off its ceiling for them
+	WhenSilent power.Watts // what it would if every meter were silent
+	Read       int64       // the Unix second of the newest reading
+}
+
+func (l *Loads) fields(c *codec) {
+	c.watts(&l.Metered)
+	c.watts(&l.Counted)
+	c.watts(&l.WhenSilent)
+	number(c, &l.Read)
+	c.bad = c.bad || l.Counted < l.Metered || l.WhenSilent < l.Counted
 }
 
 // Route implements Message.
@@ -219,6 +238,8 @@ func (m *HallPing) fields(c *codec) {
 	}
 	c.flags(&m.Joining, &m.AsksCeiling)
 	framed(c, &m.LastWord)
+	framed(c, &m.Loads)
+	number(c, &m.Revision)
 }
 
 // HallPong answers a HallPing.

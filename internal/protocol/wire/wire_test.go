@@ -61,6 +61,9 @@ func (f filler) fill(v reflect.Value) {
 	case *HallTerms: // a hall never has both
 		f.fillKind(v)
 		*[]*power.Watts{&p.Joining, &p.Untested}[f.upTo(1)] = 0
+	case *Loads:
+		f.fillKind(v)
+		p.Counted, p.WhenSilent = max(p.Metered, p.Counted), max(p.Metered, p.Counted, p.WhenSilent)
 	case *HallPing:
 		f.fillKind(v)
 		p.Lesser = datasheet.Hold(f.upTo(1<<63 - 1))

@@ -86,6 +86,9 @@ func (l *Limit) excess() power.Watts {
 	room, holds := l.headroom, len(l.Stuck) > 0
 	if l.loan != nil {
 		if sure, open := l.loan.doubt.Sure(); open || l.loan.stage == Alone {
+			if !open {
+				sure = l.loan.Watts() // what it keeps
+			}
 			room, holds = min(room, l.loan.books.spare+sure), holds || open
 		}
 	}

@@ -36,7 +36,7 @@ type Stage uint8
 
 // The stages.
 const (
-	Alone     Stage = iota // it has no loan, and confirms every renewal once its offers fit the base
+	Alone     Stage = iota // it has no loan but what it keeps, and confirms every renewal once its offers fit
 	Asking                 // it keeps its offers, raises only within the base, and confirms nothing new
 	Borrowing              // it confirms as far as the site has
 )
@@ -58,8 +58,10 @@ type Loan struct {
 
 	// Under a loan that keeps falling, the log never fits the newest answer. So an older answer is kept until the log fits it.
 	newest, waiting answer
+	sure            answer // what the newest offer allows in any stage; see keeping.go
+	limitComes      bool   // as ExpectLimit was told
 	covered         uint64 // renewals from before this read barrier may be confirmed
-	withinBase      bool   // it is Alone, and its offers have fitted the base
+	withinBase      bool   // it is Alone, and its offers have fitted the base and any loan that it keeps
 	lastBorrowed    uint64 // no offer to a manager after this one has had a borrowed watt
 }
 
@@ -80,7 +82,7 @@ type answer struct {
 // recount follows a change of either answer, or of the hall's base. The site changes a base before the hall does, and frees one after it.
 func (l *Loan) recount() {
 	s := l.books.state
-	for _, a := range [...]*answer{&l.newest, &l.waiting} {
+	for _, a := range [...]*answer{&l.newest, &l.waiting, &l.sure} {
 		if a.watts = a.offered; a.from != 0 && s.Bound() {
 			a.watts = max(a.offered+s.SpareOf(a.from)-l.books.spare, 0)
 		}
@@ -145,6 +147,7 @@ func (l *Loan) Accept(now clock.Time, o *wire.Offer, from power.Watts, usable bo
 		return false
 	}
 	l.site, l.seen = o.Leader, o.Seq
+	l.sure = answer{offered: sureOf(o.Headroom, o.Held, o.Excess), from: from}
 	barrier, fresh := l.answeredBy(now, o)
 	if l.stage == Alone && fresh && usable && l.withinBase {
 		l.stage, l.giveUp, l.withinBase = Asking, now.Add(GiveUpAfter), false
@@ -158,6 +161,7 @@ func (l *Loan) Accept(now clock.Time, o *wire.Offer, from power.Watts, usable bo
 		}
 	}
 	if l.stage != Borrowing {
+		l.limitKept()
 		return true
 	}
 	if fresh && barrier >= l.newest.barrier {
@@ -186,13 +190,18 @@ func (l *Loan) Watch(now clock.Time) (gaveUp bool) {
 		l.stage, l.giveUp, l.sought = Asking, now.Add(firstPatience), 0
 		l.newest, l.waiting, l.doubt = answer{}, answer{}, lease.Doubt{}
 	}
+	if l.stage != Borrowing && l.newest != (answer{}) && !l.mayKeep() {
+		l.newest, l.waiting, l.withinBase = answer{}, answer{}, false
+		return true
+	}
 	if l.stage == Alone || now < l.giveUp && !l.books.state.Tie.Leaving {
 		lent := l.newest.watts
 		l.newest.offered = l.doubt.Usable(now, l.newest.offered)
 		l.recount()
 		return l.newest.watts < lent
 	}
-	l.stage, l.newest, l.waiting, l.doubt, l.cover = Alone, answer{}, answer{}, lease.Doubt{}, nil
+	l.stage, l.newest, l.waiting, l.doubt, l.cover = Alone, l.toKeep(), answer{}, lease.Doubt{}, nil
+	l.limitKept()
 	return true
 }
 
@@ -224,7 +233,7 @@ func (l *Loan) review() {
 		l.lastBorrowed = l.books.seq
 	}
 	borrowed := l.books.mostOffered() - l.books.spare
-	l.withinBase = l.stage == Alone && borrowed <= 0 && !l.books.owesBase
+	l.withinBase = l.stage == Alone && borrowed <= l.newest.watts && !l.books.owesBase
 	for _, a := range [...]answer{l.waiting, l.newest} {
 		if borrowed <= a.watts {
 			l.covered = max(l.covered, a.barrier)

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -19,6 +20,9 @@ type HallReport struct {
 
 	// Shared is the site's own word that the hall is down to its share of a base that was freed.
 	Shared bool `cbor:",omitempty" format:"5"`
+
+	// Holding is the site's own word that a Doubted hall follows it, and may still have so much above its base.
+	Holding power.Watts `cbor:",omitempty" format:"6"`
 }
 
 // DropNewerFields clears what the log's present format would leave out of a report.
@@ -42,7 +46,7 @@ func (s *State) TakesReport(r *HallReport) bool {
 	case r.Leader.Manager != e.Manager.Manager: // two clusters with one ticket would each take the base
 		return s.isVacant(e)
 	}
-	return r.Leader.Run > e.Manager.Run || r.Leader == e.Manager && (r.Terms != e.Hall.Terms || r.Census != e.Hall.Census || r.Shared)
+	return r.Leader.Run > e.Manager.Run || r.Leader == e.Manager && (r.Terms != e.Hall.Terms || r.Census != e.Hall.Census || r.Shared || r.Holding != 0)
 }
 
 // Outdates reports whether terms come from the restored backup of a hall that had left, and are of no use: that hall
@@ -100,6 +104,10 @@ func (s *State) hearHalls(reports []HallReport) {
 			h.LeftWith = 0
 		}
 		h.Doubted = h.Doubted && !h.Settled() && !h.Outside()
+		if h.Doubted && r.Holding != 0 { // from now on that is a loan like any other
+			h.Doubted, h.Converted = false, h.Converted+r.Holding
+			s.Enclave(r.Hall).Held += r.Holding
+		}
 		s.setHall(r.Hall, &h)
 		if s.Enclave(r.Hall).Manager != r.Leader {
 			s.assign([]Assignment{{r.Hall, r.Leader}})

@@ -44,6 +44,9 @@ type Load struct {
 
 	LastReading sending `cbor:",omitzero"`
 	LastTerms   sending `cbor:",omitzero"` // of the last request that named a TTL or a fallback
+
+	// Assumed is what the sum of a hall's loads counts for while that hall, or one of its meters, is silent; else 0.
+	Assumed power.Watts `cbor:",omitempty"`
 }
 
 // sending dates a request. Those that wait out an election are saved in any order, and an
@@ -81,12 +84,14 @@ func (sc *Schedule) Load(name string) (Load, bool) { return find(sc.Loads, name)
 func (l *Load) WhenSilent() power.Watts { return max(l.Watts, l.Fallback) }
 
 // Silent reports whether the reading runs out before the end of a window.
-func (l *Load) Silent(window calendar.Period) bool { return l.TTL != 0 && l.Due <= window.Until }
+func (l *Load) Silent(window calendar.Period) bool {
+	return l.Assumed != 0 || l.TTL != 0 && l.Due <= window.Until
+}
 
 // Most returns the most that it counts for anywhere in a window.
 func (l *Load) Most(window calendar.Period) power.Watts {
 	if l.Silent(window) {
-		return l.WhenSilent()
+		return cmp.Or(l.Assumed, l.WhenSilent())
 	}
 	return l.Watts
 }
@@ -165,7 +170,7 @@ func (s *State) planLoad(r *Request, l Load) (func(), *Refusal) {
 	case l.Punctual && newTTL && l.TTL < s.ShortestTTL():
 		return nil, refuse(Invalid, "a fallback cannot be in force within a TTL of %d s, since leases must end first; give %d s and the longest time between two readings, such as --ttl 30s",
 			l.TTL, s.ShortestTTL()-1)
-	case !exists && len(sc.Loads) >= MaxLoads:
+	case !exists && sc.ownLoads() >= MaxLoads:
 		return nil, refuse(Conflict, "a cluster has at most %d loads; add up some meters, or remove a load", MaxLoads)
 	}
 	return func() {
@@ -177,8 +182,12 @@ func (s *State) planLoad(r *Request, l Load) (func(), *Refusal) {
 }
 
 func (s *State) planRemoveLoad(name string) (func(), *Refusal) {
-	if _, found := s.Schedule.Load(name); !found {
+	l, found := s.Schedule.Load(name)
+	if !found {
 		return nil, refuse(NotFound, "no load is named %.60q; `wattlease load list` shows them", name)
+	}
+	if hall, isSum := l.Hall(); isSum {
+		return nil, refuse(Conflict, "that is the sum of the loads of hall %s; remove them in that hall", hall)
 	}
 	return func() {
 		s.replaceReadings(func(r UnmetReading) bool { return r.Load == name })

@@ -36,6 +36,8 @@ type Update struct {
 	Halls []HallReport `cbor:",omitempty" format:"4"`
 	Tie   *TieUpdate   `cbor:",omitempty" format:"4"`
 
+	HallLoads []HallLoads `cbor:",omitempty" format:"6"`
+
 	Fallen []FallenStray `cbor:",omitempty" format:"5"`
 	Trials []Trial       `cbor:",omitempty" format:"5"`
 	Hangs  []Hang        `cbor:",omitempty" format:"5"`
@@ -65,11 +67,12 @@ type Progress struct {
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
 	items := len(u.Counted) + len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Strays) + len(u.Moves)
-	return items+len(u.Fallen)+len(u.Trials)+len(u.Hangs)+len(u.Watching.Draws) == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls) == 0 && u.Tie == nil && u.Misdated == 0
+	return items+len(u.Fallen)+len(u.Trials)+len(u.Hangs)+len(u.Watching.Draws) == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls)+len(u.HallLoads) == 0 && u.Tie == nil && u.Misdated == 0
 }
 
 func (s *State) update(u *Update) {
 	s.hearHalls(u.Halls)
+	s.hearHallLoads(u.HallLoads)
 	s.setLeases(u.Leases, u.PartLeases, s.headroom)
 	s.lendFreedBases(u.Halls)
 	s.Unproven, s.Allowance = u.Unproven, u.Allowance

@@ -1,0 +1,54 @@
+package offers
+
+import (
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+)
+
+// A site never frees the loan of a silent hall whose nodes all keep their settings. Giving that loan up would free
+// no watt, so such a hall goes on with it while it is Alone. Its summaries report it as held, and any offer can still cut it.
+
+// mayKeep reports whether the site is sure to hold the whole loan until the hall gives it back, and no node is meant to fall.
+func (l *Loan) mayKeep() bool {
+	s := l.books.state
+	if !s.Bound() || s.Tie.Leaving || l.limitComes || s.Tie.Known.WholeHold() != datasheet.KeepSetting {
+		return false
+	}
+	for _, e := range l.books.enclaves {
+		for hold := range e.holders() {
+			if hold != datasheet.KeepSetting {
+				return false
+			}
+		}
+	}
+	return l.Linger().Within(s.Tie.Known)
+}
+
+// ExpectLimit says whether a limit that the site has told of is about to lower its ceiling. Only the base is sure to fit that.
+func (l *Loan) ExpectLimit(comes bool) { l.limitComes = comes }
+
+// toKeep returns what is left of the loan when the site is given up.
+func (l *Loan) toKeep() answer {
+	s, kept := l.books.state, answer{offered: l.newest.offered, from: l.newest.from}
+	if !l.mayKeep() {
+		return answer{}
+	}
+	// A new leader knows no loan. But no leader has told the site of less than the log holds.
+	if l.stage == Asking && kept.offered == 0 && s.Tie.Settled {
+		has := s.Floors() + min(l.books.Cap().ledger.Offered(), s.Held())
+		kept = answer{offered: max(has-s.Tie.Base.Watts, 0), from: s.Tie.Base.Watts}
+	}
+	return kept
+}
+
+// limitKept holds a loan that is only kept to what the newest offer is sure to allow, however late that came.
+func (l *Loan) limitKept() {
+	if l.recount(); l.seen != 0 && l.sure.watts < l.newest.watts {
+		l.newest = l.sure
+	}
+}
+
+// sureOf returns what a hall may have of an offer, even if no other hall gives anything back.
+func sureOf(headroom, held, excess power.Watts) power.Watts {
+	return min(headroom, max(held-excess, 0))
+}

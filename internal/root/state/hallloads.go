@@ -1,0 +1,67 @@
+package state
+
+import (
+	"strings"
+
+	"wattlease/internal/protocol/wire"
+)
+
+// A hall's own loads are on its site's feed too. So the site has their sum among its loads, under a name that no
+// request can give. Its ceiling, its refusals and its proofs then count them as they do any other load.
+
+const hallLoadPrefix = "hall "
+
+// HallLoads is a hall's word on its loads. Zero loads remove the sum.
+type HallLoads struct {
+	Hall string
+	wire.Loads
+}
+
+// Hall returns the hall whose loads this sums up, if it does.
+func (l *Load) Hall() (name string, isSum bool) { return strings.CutPrefix(l.Name, hallLoadPrefix) }
+
+// LoadsForSite sums up a hall's loads.
+func (sc *Schedule) LoadsForSite() wire.Loads {
+	sum := wire.Loads{Counted: sc.Loaded}
+	for _, l := range sc.Loads {
+		sum.Metered, sum.WhenSilent, sum.Read = sum.Metered+l.Watts, sum.WhenSilent+l.WhenSilent(), max(sum.Read, l.Read)
+	}
+	return sum
+}
+
+// LoadsOf returns what a site has on record of a hall's loads.
+func (sc *Schedule) LoadsOf(hall string) wire.Loads {
+	if len(sc.Loads) == 0 {
+		return wire.Loads{}
+	}
+	l, _ := sc.Load(hallLoadPrefix + hall)
+	return wire.Loads{Metered: l.Watts, Counted: l.Most(sc.Window), WhenSilent: l.WhenSilent(), Read: l.Read}
+}
+
+// ownLoads counts those that requests have set.
+func (sc *Schedule) ownLoads() (count int) {
+	for _, l := range sc.Loads {
+		if _, isSum := l.Hall(); !isSum {
+			count++
+		}
+	}
+	return count
+}
+
+// hearHallLoads comes before an entry's leases, so that none is raised into a load that the same entry finds.
+func (s *State) hearHallLoads(reports []HallLoads) {
+	sc := &s.Schedule
+	for _, r := range reports {
+		l := Load{Name: hallLoadPrefix + r.Hall, Watts: r.Metered, Revision: s.Revision, Read: r.Read}
+		if r.WhenSilent > r.Metered {
+			l.Fallback = r.WhenSilent
+		}
+		if r.Counted > r.Metered {
+			l.Assumed = r.Counted
+		}
+		if sc.Loads = with(sc.Loads, l); r.Loads == (wire.Loads{}) {
+			sc.Loads = without(sc.Loads, l.Name)
+		}
+		s.updateCeiling()
+	}
+}

@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
+)
+
+func TestASiteCountsAHallsLoadAndItsFallbackOnceTheHallIsSilent(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.east.ask(state.Request{Kind: state.SetLoad, Name: "cooling", Watts: 2000, Terms: state.LoadTerms{TTL: new(int64(600)), Fallback: new(power.Watts(3000))}})
+	s.reach(siteCap/2-1000, siteCap/2-1000)
+	heal := s.lose(s.site.link(s.east))
+	s.reach(hallBase, siteCap-hallBase-3000)
+	heal()
+	s.reach(siteCap/2-1000, siteCap/2-1000)
+	s.east.ask(state.Request{Kind: state.RemoveLoad, Name: "cooling"})
+	s.reach(siteCap/2, siteCap/2)
+}
+
+// stays fails if east leaves those settings within some time.
+func (s *siteScript) stays(watts power.Watts, length time.Duration) {
+	s.t.Helper()
+	if s.await(length, func() bool { return !s.east.has(watts) }) {
+		s.t.Fatalf("east no longer has %v", watts)
+	}
+	s.verdict()
+}
+
+func TestAHallOfKeepingNodesKeepsItsLoanWithoutItsSite(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
+	heal := s.lose(s.site.link(s.east))
+	s.stays(siteCap/2, 10*time.Second)
+	restart := s.killAll([]*process{s.east.leader().self()})
+	s.stays(siteCap/2, 10*time.Second)
+	restart()
+	heal()
+	s.stays(siteCap/2, 5*time.Second)
+	s.enforce(state.Request{Kind: state.SetCap, Watts: 2 * hallBase})
+}
+
+func TestAKeptLoanEndsWhenANodeIsMeantToFall(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
+	s.lose(s.site.link(s.east))
+	s.stays(siteCap/2, 5*time.Second)
+	s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n1", Hold: datasheet.Hold(0).Spec()})
+	s.until("east is at its base", func() bool { return s.east.has(hallBase) })
+}
+
+func TestAKeptLoanEndsBeforeALimitThatTheSiteHadToldOf(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
+	s.save(state.Request{Kind: state.SetLoad, Name: "clock"}) // so that the log has the time
+	s.save(state.Request{Kind: state.AddLimit, Name: "dr", Watts: 2 * hallBase, Times: &state.Times{From: s.log.state.Schedule.Now.Until + 30}})
+	s.wait(time.Second)
+	s.lose(s.site.link(s.east))
+	s.stays(siteCap/2, 10*time.Second)
+	if s.wait(15 * time.Second); !s.east.has(hallBase) {
+		t.Fatal("east still borrows")
+	}
+}
+
+func TestASiteLeaderThatCannotHearAJoiningHallHandsOver(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	ticket := s.east.log.state.Tie.Ticket
+	s.east.ask(state.Request{Kind: state.LeaveSite})
+	s.until("east has left", func() bool { return s.east.log.state.Tie == nil })
+	s.lose(s.between([]*process{s.leader().self()}, processesOf(s.east.roots), false))
+	s.east.ask(state.Request{Kind: state.JoinSite, Ticket: &ticket})
+	s.until("east has joined", func() bool { return s.east.log.state.Bound() })
+}
