@@ -6,7 +6,7 @@ var siteRules = []rule{
 	{"site: a hall that was alone waits for a newer answer", "root/offers/loan.go", " && barrier >= l.books.answered", ""},
 	{"site: an answer counts only once the log's offers fit it", "root/offers/loan.go", "saved += e.Offer", "_ = e"},
 	{"site: and those of the entry under way", "root/offers/loan.go", ", b.proposed.Offer)", ")"},
-	{"site: a hall that is alone confirms only once it fits its base", "root/offers/loan.go", "l.stage == Alone && borrowed <= 0", "l.stage == Alone"},
+	{"site: a hall that is alone confirms only once it fits its base", "root/offers/loan.go", "l.stage == Alone && borrowed <= l.newest.watts", "l.stage == Alone"},
 	{"site: a hall gives back only what its log has", "root/offers/loan.go", "b.state.Held(), b.proposed.Held)", "b.proposed.Held)"},
 	{"site: nor what the entry under way has", "root/offers/loan.go", ", b.proposed.Held)", ")"},
 	{"site: nor a loan that it may yet use", "root/offers/loan.go", "spare, l.newest.watts)", "spare, 0)"},

@@ -18,7 +18,9 @@ func (s *siteScript) demandEastWaitsForTest(r state.Request) {
 	}
 	s.wait(30 * time.Second)
 	q := s.east.ask(r)
-	enforced := func() bool { return q.answered && q.result.Refusal == nil && s.east.log.state.Enforced(q.result.Revision) }
+	enforced := func() bool {
+		return q.answered && q.result.Refusal == nil && s.east.log.state.Enforced(q.result.Revision)
+	}
 	if s.await(30*time.Second, enforced) {
 		s.t.Fatal("it is called enforced")
 	}
