@@ -58,7 +58,7 @@ func TestADeviceIsChosenAndHeldByHand(t *testing.T) {
 	node := func(flags ...string) *program {
 		return s.start(append([]string{"node", "--name", "n01", "--devices", devices, "--listen", "127.0.0.1:0"}, flags...)...)
 	}
-	for flag, advice := range map[string]string{"--device=rapl": "inband", "--device=settle=3s": "2s", "--max=1kW": "--max"} {
+	for flag, advice := range map[string]string{"--device=rapl": "inband", "--device=settle=61s": "1m0s", "--max=1kW": "--max"} {
 		if out := node(flag).finish(exitBadInput); !strings.Contains(out, advice) {
 			t.Errorf("with %s: %s", flag, out)
 		}

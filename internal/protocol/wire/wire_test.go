@@ -58,23 +58,6 @@ func (f filler) fill(v reflect.Value) {
 		*p = []Question{*filled[Question](f)}
 	case *Linger:
 		*p = Linger{Settle: time.Duration(f.upTo(1<<40 - 1)), Hold: datasheet.Hold(f.upTo(1<<63 - 1))}
-	case *HallTerms: // a hall never has both
-		f.fillKind(v)
-		*[]*power.Watts{&p.Joining, &p.Untested}[f.upTo(1)] = 0
-	case *Loads:
-		f.fillKind(v)
-		p.Counted, p.WhenSilent = max(p.Metered, p.Counted), max(p.Metered, p.Counted, p.WhenSilent)
-	case *HallPing:
-		f.fillKind(v)
-		p.Lesser = datasheet.Hold(f.upTo(1<<63 - 1))
-	case *HallSummary: // a hall's summary names no enclave or part, and tells nothing of ramps
-		f.fillKind(v)
-		s := &p.Summary
-		s.Uses[0].Part = Whole
-		*s = Summary{Tenure: Tenure{Session: s.Session}, Renewal: s.Renewal, Leader: s.Leader, Seen: s.Seen, Roster: s.Roster, Totals: s.Totals, Uses: s.Uses, Unproven: s.Unproven}
-		s.Totals.FailedSensors = 0
-	case *[]SiteLimit:
-		*p = slices.Repeat([]SiteLimit{*filled[SiteLimit](f)}, MaxComing)
 	case *[]Answer:
 		*p = []Answer{*filled[Answer](f)}
 	case *Dating:
@@ -96,6 +79,30 @@ func (f filler) fill(v reflect.Value) {
 		*p = strings.Repeat("x", int(f.upTo(MaxName)))
 	case *bool:
 		*p = f.upTo(1) == 1
+	default:
+		f.fillForHalls(v)
+	}
+}
+
+func (f filler) fillForHalls(v reflect.Value) {
+	switch p := v.Addr().Interface().(type) {
+	case *HallTerms: // a hall never has both
+		f.fillKind(v)
+		*[]*power.Watts{&p.Joining, &p.Untested}[f.upTo(1)] = 0
+	case *Loads:
+		f.fillKind(v)
+		p.Counted, p.WhenSilent = max(p.Metered, p.Counted), max(p.Metered, p.Counted, p.WhenSilent)
+	case *HallPing:
+		f.fillKind(v)
+		p.Lesser = datasheet.Hold(f.upTo(1<<63 - 1))
+	case *HallSummary: // a hall's summary names no enclave or part, and tells nothing of ramps
+		f.fillKind(v)
+		s := &p.Summary
+		s.Uses[0].Part = Whole
+		*s = Summary{Tenure: Tenure{Session: s.Session}, Renewal: s.Renewal, Leader: s.Leader, Seen: s.Seen, Roster: s.Roster, Totals: s.Totals, Uses: s.Uses, Unproven: s.Unproven}
+		s.Totals.FailedSensors = 0
+	case *[]SiteLimit:
+		*p = slices.Repeat([]SiteLimit{*filled[SiteLimit](f)}, MaxComing)
 	default:
 		f.fillKind(v)
 	}
