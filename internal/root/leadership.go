@@ -56,7 +56,7 @@ func (ls *leadership) create() {
 		if (genesis.HasHolds() || genesis.IsSite) && ls.entryFormat() < state.Format4 { // an older root would drop them
 			return
 		}
-		if (genesis.HasFormat6Device() || genesis.Rehearsal || genesis.CapUnnamed) && ls.entryFormat() < state.Format6 {
+		if genesis.HasFormat6Device() && ls.entryFormat() < state.Format6 {
 			return
 		}
 		ls.creating = true
