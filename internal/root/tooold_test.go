@@ -28,7 +28,7 @@ func TestAnAgentThatIsTooOldIsCountedAtEachAddressAndNeverServed(t *testing.T) {
 		t.Fatalf("floors of %v, and the node is %+v", d.state.Floors(), n)
 	}
 	announce(d.state.Node("n1").Addr, 3, 0)
-	if n := d.state.Node("n1"); d.state.Floors() != 3600 || d.state.SuccessorKey(n) != hardware.Key() {
+	if n := d.state.Node("n1"); d.state.Floors() != 3600 || n.Successor == nil || n.Successor.Hardware.Key() != hardware.Key() {
 		t.Errorf("after its upgrade: floors of %v, and the node is %+v", d.state.Floors(), n)
 	}
 }
