@@ -199,6 +199,9 @@ type HallPing struct {
 	LastWord HallTerms // those with which the cluster has left, for a site that a recovery has made forget; else zero
 
 	AsksCeiling bool // it can read a CeilingForHall, as a hall of 0.5.0 cannot
+
+	Simulated uint32 // its nodes that are
+	HasReal   bool   // it has had a real node
 }
 
 // Route implements Message.
@@ -219,6 +222,8 @@ func (m *HallPing) fields(c *codec) {
 	}
 	c.flags(&m.Joining, &m.AsksCeiling)
 	framed(c, &m.LastWord)
+	number(c, &m.Simulated)
+	c.flags(&m.HasReal)
 }
 
 // HallPong answers a HallPing.
@@ -229,6 +234,8 @@ type HallPong struct {
 	// The site's leader adds these for the hall's leader, so that it can tell what it would be lent.
 	Room   power.Watts  // what the site can share out
 	Others *water.Curve // what the other halls want of that
+
+	HasReal bool // some hall has had a real node
 }
 
 // Route implements Message.
@@ -239,4 +246,5 @@ func (m *HallPong) fields(c *codec) {
 	number(c, &m.Place)
 	c.watts(&m.Room)
 	c.curve(&m.Others)
+	c.flags(&m.HasReal)
 }
