@@ -177,7 +177,7 @@ func (b *borrower) update() *state.TieUpdate {
 	if linger := b.loan.Linger(); linger != s.Tie.Linger {
 		u.Linger = &linger
 	}
-	if s.AwaitsFit() && b.fitted != s.Revision && b.loan.Fits() {
+	if s.AwaitsFit() && b.fitted != s.Revision && b.loan.Fits() && s.DistrustFits(s.Tie.Base.Watts+b.loan.Offered()) {
 		u.Fit = new(s.Spare())
 	}
 	if b.roots.Replaces(s.Tie.Listed) {

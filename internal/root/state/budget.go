@@ -22,7 +22,7 @@ type floorSums struct {
 
 	overdrawn int         // how many of the machines were last seen to draw more than they were granted
 	aside     power.Watts // what those can draw beyond needed; see overdraws.go
-	untested  power.Watts // the same for those on trial; see trials.go
+	untested  power.Watts // the same for those in quarantine; see quarantine.go
 	unheld    power.Watts // what both kinds can draw between reserved and needed
 
 	watched  int         // how many of the machines are only watched
@@ -124,6 +124,15 @@ func (s *State) lowestBeside(ceiling power.Watts, floors floorSums) power.Watts 
 		return min(lowest, floors.staged())
 	}
 	return lowest
+}
+
+// lowestInPlaceOf is lowestBeside for a request that replaces the cap, or a circuit's own limit. Raises that fit that one
+// wait only for a named limit to end, and must not come to wait for good on a silent node's floor.
+func (s *State) lowestInPlaceOf(own, ceiling power.Watts, floors floorSums) power.Watts {
+	if s.Format() < Format6 {
+		own = ceiling
+	}
+	return s.lowestBeside(own, floors)
 }
 
 // staged returns the most that the floors need if their raises wait for the others to fall.

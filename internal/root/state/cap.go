@@ -15,7 +15,7 @@ func (s *State) planCap(r *Request) (func(), *Refusal) {
 	if highest := s.highestCap(); limit > highest {
 		return nil, refuse(Conflict, "this cluster is leaving its site, which reserves only %v for it; wait until it has left", highest)
 	}
-	lowest := max(s.LowestCap(), 1) // 0 stands for a cap that nobody has named
+	lowest := max(s.lowestInPlaceOf(s.Cap-s.Schedule.Loaded, s.Ceiling(), s.floors)+s.Schedule.Loaded, 1) // 0 stands for a cap that nobody has named
 	if limit < lowest {
 		return nil, s.underFloors("", limit, lowest-s.Schedule.Loaded, s.Schedule.Loaded)
 	}
@@ -68,13 +68,13 @@ func (s *State) awaitsCap(p Pending, machine budget) bool {
 	return p.Cap != 0 && !s.meet(s.ceilingOf(p), machine) // a cap of 0, which nobody has named, holds once a recovery is over
 }
 
-// AwaitsCuts reports whether the ledger has yet to fit the cap, the named limit or the ramp that p set, beside what overdrawn machines draw.
+// AwaitsCuts reports whether the ledger has yet to fit the cap, the named limit or the ramp that p set, beside what distrusted devices may draw.
 func (s *State) AwaitsCuts(p Pending) bool {
 	if isRamp(p) {
 		return !p.Ramped
 	}
 	ceiling := s.ceilingOf(p)
-	return s.capBudget().committed()+s.raisesAbove(ceiling)+s.floors.aside > ceiling
+	return s.mayDraw(s.capBudget()).Now+s.raisesAbove(ceiling) > ceiling
 }
 
 // ceilingOf returns what the cap or the named limit that p set leaves for the machine.

@@ -37,8 +37,8 @@ func (s *State) ceilingFor(revision uint64) power.Watts {
 func (s *State) followCeiling(before budget) {
 	now := s.capBudget()
 	// Nobody has been cut for floors or overdraws that are only just found, nor for raises that do not fit.
-	found := now.reserved+now.aside > before.reserved+before.aside
-	unfit := !before.floorsFit() || !now.floorsFit()
+	found := now.withoutQuarantine().mayDraw().AfterCuts > before.withoutQuarantine().mayDraw().AfterCuts
+	unfit := !s.floorsFit(before) || !s.floorsFit(now)
 	waiting := len(s.turns) + len(s.Pending) + len(s.Schedule.Outcomes.Unmet)
 	switch {
 	case found || unfit || waiting == 0 || s.frozen():

@@ -26,7 +26,11 @@ func (s *State) planLimit(name string, limit power.Watts) (func(), *Refusal) {
 }
 
 func (s *State) checkLimit(c *Circuit, limit power.Watts) *Refusal {
-	switch lowest := s.LowestLimit(c); {
+	return checkLimitAbove(c, limit, s.lowestInPlaceOf(c.Limit, c.Ceiling(), c.floors))
+}
+
+func checkLimitAbove(c *Circuit, limit, lowest power.Watts) *Refusal {
+	switch {
 	case limit <= 0 || limit > power.Max:
 		return refuse(Invalid, "the limit of circuit %s must be above 0 W and at most %v, not %v", c.Name, power.Max, limit)
 	case limit < lowest:

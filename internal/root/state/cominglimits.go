@@ -8,15 +8,19 @@ import (
 )
 
 // A limit is applied so far ahead that all earlier leases run out before it starts. So a later limit is enforced as soon as it is saved.
-// But a node with a hold may outlast its lease. If such nodes can break the limit, its change waits until it has been applied and met.
+// But a node with a hold may outlast its lease, and a distrusted device may ignore it. If such nodes can break the limit, its
+// change waits until it has been applied and met.
 
-// holdsCanBreak reports whether the floors under a limit, and all that its nodes with holds can have, come to more than it allows.
-func (s *State) holdsCanBreak(l *NamedLimit) bool {
-	circuit, lowest := s.Circuit(l.Circuit), s.LowestCap()
+// mayBeBroken reports whether what no cut can take from under a limit, and all that its nodes with holds can have, come to more than it allows.
+func (s *State) mayBeBroken(l *NamedLimit) bool {
+	circuit, lowest, b := s.Circuit(l.Circuit), s.LowestCap(), s.capBudget()
 	if circuit != nil {
-		lowest = s.LowestLimit(circuit)
+		lowest, b = s.LowestLimit(circuit), circuit.budget()
 	}
 	var held power.Watts
+	if s.Format() >= Format6 {
+		held = s.mayDraw(b).OnceRaised - b.needed
+	}
 	for _, e := range s.Enclaves {
 		if e.Hall != nil && e.LongestHold() != 0 {
 			held += e.Overstays()[wire.Whole].Held

@@ -34,7 +34,7 @@ func (s *State) raiseBasesFromLoans() {
 	if !s.IsSite || s.frozen() {
 		return
 	}
-	if b := s.capBudget(); !b.floorsFit() || b.committed()+b.aside > b.limit {
+	if b := s.capBudget(); !s.floorsFit(b) || s.mayDraw(b).Now > b.limit {
 		return
 	}
 	for _, e := range s.Enclaves {

@@ -22,25 +22,17 @@ const (
 
 // ledgerStanding judges a limit by all but the sensors' confirmation.
 func (s *State) ledgerStanding(limit power.Watts, b budget) Standing {
-	switch {
+	switch draw := s.mayDraw(b); {
 	case b.committed() > limit:
 		return Over
 	case !b.obeyed():
 		return Disobeyed
-	case s.beyondCuts(b) > limit: // no cut makes room for the devices on trial
+	case draw.AfterCuts > limit, draw.Now > limit && s.Format() >= Format6:
 		return Over
 	case s.Recovering:
 		return Recovering
 	}
 	return InForce
-}
-
-// beyondCuts returns what may be drawn under a limit with all sound nodes at their floors.
-func (s *State) beyondCuts(b budget) power.Watts {
-	if s.IsSite && b.aside+b.untested > 0 { // those count from the bases that were asked for
-		return b.needed + b.aside + b.untested
-	}
-	return b.reserved + b.unheld + b.aside + b.untested
 }
 
 // obeyed reports whether the ledger bounds what is drawn under a limit. It does not while a device ignores its grants.
@@ -82,8 +74,8 @@ func (s *State) promisedBudget() budget {
 
 func (s *State) enforcement(b budget, p *proof) Enforcement {
 	e := Enforcement{Standing: s.ledgerStanding(b.limit, b), Watts: b.limit, budget: b}
-	e.allow(b.committed() + b.aside + b.uncapped)
-	e.allow(s.beyondCuts(b))
+	draw := s.mayDraw(b)
+	e.allow(max(draw.Now+b.uncapped, draw.AfterCuts))
 	if b.watched > 0 && e.Standing != Disobeyed {
 		e.Standing = Watched
 	}

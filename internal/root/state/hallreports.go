@@ -96,6 +96,7 @@ func (s *State) hearHalls(reports []HallReport) {
 			s.publishBase(&h, h.Base)
 		}
 		h.Unshared = h.Unshared && !r.Shared
+		h.LeftUntested = h.Terms.Left && h.Terms.Untested > 0 && s.Format() >= Format6
 		if !h.Terms.Left {
 			h.LeftWith = 0
 		}

@@ -37,6 +37,9 @@ type Hall struct {
 	Converted power.Watts `cbor:",omitempty"` // all that has passed from its base to its loan, less what has passed back
 	Unshared  bool        `cbor:",omitempty"` // a freed base has gone to its loan, and it has yet to give up what is others' share
 	LeftWith  power.Watts `cbor:",omitempty"` // Reserved as it was when the hall left, once its base has been changed since
+
+	// LeftUntested says that it left with devices in quarantine. They count until it joins again or is removed.
+	LeftUntested bool `cbor:",omitempty" format:"6"`
 }
 
 // lastHeard returns the highest base that a hall which has left can have heard of.
@@ -56,9 +59,9 @@ func (h *Hall) Floors() power.Watts { return max(h.Reserved, h.Terms.Needed()) }
 // SetAside returns what the hall's overdrawn machines can draw beyond its base.
 func (h *Hall) SetAside() power.Watts { return max(h.Terms.Floors-max(h.Floors(), h.Base), 0) }
 
-// Untested returns what the hall's devices on trial can draw beyond its base and SetAside. One that has left would never tell of a trial's end.
+// Untested returns what the hall's devices in quarantine can draw beyond its base and SetAside.
 func (h *Hall) Untested() power.Watts {
-	if h == nil || h.Terms.Left {
+	if h == nil || h.Terms.Left && !h.LeftUntested {
 		return 0
 	}
 	return max(h.Terms.Floors+h.Terms.Untested-max(h.Floors(), h.Base), 0) - h.SetAside()
@@ -213,7 +216,7 @@ func (s *State) awaitsHall(p Pending, machine budget) bool {
 	}
 	h := s.Enclave(p.Hall).Hall
 	passes := !p.RaisesFloor && s.Format() >= Format5 && (h.Unshared || h.Terms.Overdrawn > 0 || h.Terms.Needed() > h.Base)
-	return h.Published.Watts != h.Base || (!h.Settled() || passes) && !h.Outside() || machine.crowdedOut()
+	return h.Published.Watts != h.Base || (!h.Settled() || passes) && !h.Outside() || s.crowdedOut(machine)
 }
 
 // planRemoveHall frees a hall's base and loan. A hall that is cut off goes on using its base, so silence is no reason.

@@ -119,7 +119,7 @@ func (t *Tie) HasLastWord() bool { return t != nil && t.LastWord.Left }
 // KeepsLastWord reports whether a cluster that has left is still within what its site reserved.
 func (s *State) KeepsLastWord() bool {
 	reserved := max(s.FormerTie.LastBase(), s.FormerTie.LastWord.Needed())
-	return !s.Recovering && !s.Doubts.Has(DoubtsThatFreeze) && max(s.Cap, s.capBudget().committed()) <= reserved
+	return !s.Recovering && !s.Doubts.Has(DoubtsThatFreeze) && max(s.Cap, s.mayDraw(s.capBudget()).Now) <= reserved
 }
 
 // HasParted reports whether the cluster has left its site, and keeps its tie only to tell of watched nodes. A higher cap or a joining ends that too.
@@ -128,5 +128,5 @@ func (m *Machine) HasParted() bool { return m.Tie != nil && m.Tie.Parted }
 // MayPart reports whether a hall may tell the site that it has left, once it has no loan. The site keeps
 // that last word for good, so it must be of a base that the hall keeps to.
 func (s *State) MayPart() bool {
-	return s.Tie.Leaving && s.Tie.Settled && s.floors.overdrawn == 0
+	return s.Tie.Leaving && s.Tie.Settled && s.floors.overdrawn == 0 && s.DistrustFits(s.partingCap())
 }

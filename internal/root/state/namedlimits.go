@@ -145,7 +145,7 @@ func (s *State) saveLimit(l NamedLimit) {
 	if l.Circuit != "" {
 		p.Limits = []AwaitedLimit{{Circuit: l.Circuit, Limit: p.Cap}}
 	}
-	p.Coming = p.Cap > l.Watts && !l.Ended(s.Schedule.Window) && s.Format() >= Format5 && s.holdsCanBreak(&l)
+	p.Coming = p.Cap > l.Watts && !l.Ended(s.Schedule.Window) && s.Format() >= Format5 && s.mayBeBroken(&l)
 	if p.Cap < power.Max || p.Coming {
 		s.Pending = append(s.Pending, p)
 	}
@@ -187,7 +187,7 @@ func (s *State) checkRoomForLimit(l *NamedLimit) *Refusal {
 func (s *State) checkFloorsFit(l *NamedLimit) *Refusal {
 	switch c := s.Circuit(l.Circuit); {
 	case c != nil:
-		return s.checkLimit(c, l.Watts)
+		return checkLimitAbove(c, l.Watts, s.LowestLimit(c))
 	case l.Circuit != "":
 		return noSuchCircuit(l.Circuit)
 	case l.Watts < s.LowestCap():

@@ -55,17 +55,14 @@ func (f floorSums) withOverdraw(draw power.Watts, h *datasheet.Hardware) floorSu
 	return f
 }
 
-// crowdedOut reports whether overdrawn machines or joining halls leave no room for the floors that are reserved.
-func (b budget) crowdedOut() bool { return b.aside+b.joining > 0 && b.committed()+b.aside > b.limit }
-
-// roomIsTaken reports whether overdrawn machines or joining halls leave no room under one of the limits of a node that was switched
+// roomIsTaken reports whether distrusted devices or joining halls leave no room under one of the limits of a node that was switched
 // on at that revision. The cuts that made room for its floor may be the ones that found them out.
 func (s *State) roomIsTaken(n *Node, revision uint64) bool {
-	if s.Overdraws().Machines == 0 {
+	if s.floors.overdrawn == 0 && (s.Format() < Format6 || !s.floors.distrusts()) {
 		return false
 	}
-	isClear := func(b budget) bool { return !b.crowdedOut() }
-	return budget{s.ceilingFor(revision), s.floors, s.Held(), 0}.crowdedOut() || !allCircuits(n.Circuit, isClear)
+	isClear := func(b budget) bool { return !s.crowdedOut(b) }
+	return s.crowdedOut(budget{s.ceilingFor(revision), s.floors, s.Held(), 0}) || !allCircuits(n.Circuit, isClear)
 }
 
 func (s *State) recordOverdraws(overdraws []Overdraw) {

@@ -24,7 +24,7 @@ func (s *State) MayGoUncapped(name string, h datasheet.Hardware) bool {
 // A hall cannot tell whether its site has room, so its base must.
 func (s *State) hasRoomForOverdraws(innermost *Circuit) bool {
 	fits := func(b budget, coming power.Watts) bool {
-		return !b.crowdedOut() && s.beyondCuts(b) <= min(b.limit, coming)
+		return !s.crowdedOut(b) && s.mayDraw(b).AfterCuts <= min(b.limit, coming)
 	}
 	for c := range innermost.Outward() {
 		if _, coming := s.Schedule.TightestOn(c.Name, c.Limit); !fits(c.budget(), coming) {

@@ -105,6 +105,9 @@ func (s *State) Terms() wire.HallTerms {
 
 	// The site keeps the last word for good, so an overdraw or a guessed floor would never end there.
 	if t.Parted {
+		if s.Format() >= Format6 && !s.DistrustFits(s.partingCap()) {
+			f.watched = max(f.watched, 1)
+		}
 		f.watched, f.aside, f.untested, f.overdrawn = max(f.watched, f.overdrawn), 0, 0, 0
 		if f.needed > max(t.LastBase(), f.lasting()) {
 			f.watched = max(f.watched, 1)
@@ -142,7 +145,7 @@ func (s *State) AwaitsFit() bool {
 
 // floorsFitBase reports whether all floors, reserved or asked for, need no loan. A floor has no expiry, so it cannot be borrowed.
 func (s *State) floorsFitBase() bool {
-	return !s.Bound() || budget{limit: s.Tie.Base.Watts, floorSums: s.floors}.floorsFit()
+	return !s.Bound() || s.floorsFit(budget{limit: s.Tie.Base.Watts, floorSums: s.floors}.withoutQuarantine())
 }
 
 // baseHasRoom reports whether the entry being applied may reserve floors, as far as the site goes.
