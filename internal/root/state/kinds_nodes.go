@@ -14,6 +14,9 @@ const (
 	RevokeKeys  Kind = "revoke_keys"  // Nodes
 	RotateKey   Kind = "rotate_key"   // Nodes, of which there is one
 
+	TestDevices  Kind = "test_devices"  // Nodes
+	ClearDevices Kind = "clear_devices" // Nodes
+
 	CreateEnclave Kind = "create_enclave" // Nodes, To
 	SplitEnclave  Kind = "split_enclave"  // Name, To
 	MergeEnclaves Kind = "merge_enclaves" // Names, To
@@ -29,6 +32,8 @@ var nodeKinds = kindTable{
 	NodesOff:      {plan: forNames((*State).planOff)},
 	RevokeKeys:    {plan: forNames((*State).planEndKeys)},
 	RotateKey:     {plan: forNames((*State).planEndKeys)},
+	TestDevices:   {plan: forNodes((*State).planTest), format: Format6},
+	ClearDevices:  {plan: forNames((*State).planClear), format: Format6},
 	MoveNodes:     {plan: (*State).planMoves},
 	CreateEnclave: {plan: (*State).planMoves},
 	SplitEnclave:  {plan: (*State).planMoves},

@@ -67,9 +67,8 @@ func drawHalls(w *world) (halls []layout) {
 	return halls
 }
 
-func runSite(seed uint64, trace Trace, excusesTrials bool) (failure *Failure) {
+func runSite(seed uint64, trace Trace) (failure *Failure) {
 	s := newSiteStorm(seed, trace, drawHalls)
-	s.excusesTrials = excusesTrials
 	defer func() {
 		if r := recover(); r != nil {
 			s.fail("panic", "%v\n%s", r, debug.Stack())
