@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"wattlease/internal/operator/api"
@@ -55,7 +54,7 @@ func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.
 func searchArchive(search *overview.Search, unsaved []billing.Record, archive *joblog.Keeper) (api.FoundRuns, error) {
 	extent, err := archive.Extent()
 	if err == nil {
-		err = search.Gather(slices.Concat(unsaved, extent.Moved), extent.Days, func(day joblog.Day) ([]billing.Record, error) { return archive.Sift(day, search.MayFit, search.Fits) })
+		err = search.Gather(unsaved, extent.Moved, extent.Days, func(day joblog.Day) ([]billing.Record, error) { return archive.Sift(day, search.MayFit, search.Fits) })
 	}
 	return search.Answer(extent), err
 }

@@ -15,7 +15,7 @@ func TestARunThatEndsBetweenTwoPagesIsListedOnce(t *testing.T) {
 	query, listed := api.RunQuery{Limit: 2}, ""
 	page := func(last uint64, unsaved []billing.Record, saved ...billing.Record) {
 		search, err := NewSearch(query, last, 0)
-		if err != nil || search.Gather(unsaved, []joblog.Day{0}, func(joblog.Day) ([]billing.Record, error) { return saved, nil }) != nil {
+		if err != nil || search.Gather(unsaved, nil, []joblog.Day{0}, func(joblog.Day) ([]billing.Record, error) { return saved, nil }) != nil {
 			t.Fatal(err)
 		}
 		found := search.Answer(joblog.Extent{})

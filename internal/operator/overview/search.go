@@ -88,9 +88,9 @@ func (s *Search) Fits(r *billing.Record) bool {
 		(q.Nodes == "" || s.mayHaveNodes(r.Members))
 }
 
-// Gather fills the page. sift returns the fitting records of one of the days. apart has the runs that no record shows as
-// they are, and then those whose records are not under the day of their first end.
-func (s *Search) Gather(apart []billing.Record, days []joblog.Day, sift func(joblog.Day) ([]billing.Record, error)) error {
+// Gather fills the page. sift returns the fitting records of one of the days. unsaved has the runs that no record shows
+// as they are, and moved those whose records are not under the day of their first end.
+func (s *Search) Gather(unsaved, moved []billing.Record, days []joblog.Day, sift func(joblog.Day) ([]billing.Record, error)) error {
 	byDay, changed, read := map[joblog.Day][]billing.Record{}, map[billing.Key]bool{}, map[joblog.Day]bool{}
 	file := func(day joblog.Day, r billing.Record) {
 		if r.First() > s.saved {
@@ -98,14 +98,16 @@ func (s *Search) Gather(apart []billing.Record, days []joblog.Day, sift func(job
 		}
 		byDay[day] = append(byDay[day], r)
 	}
-	for _, r := range apart {
-		outdated := changed[r.Key]
-		switch changed[r.Key] = true; {
-		case outdated || !s.Fits(&r):
-		case r.Number == 0 || r.Ended == 0:
-			file(unsavedDay, r)
-		default:
-			file(joblog.DayOf(time.UnixMilli(r.FirstEnd())), r)
+	for _, runs := range [][]billing.Record{unsaved, moved} { // not joined, since all searches share unsaved
+		for _, r := range runs {
+			outdated := changed[r.Key]
+			switch changed[r.Key] = true; {
+			case outdated || !s.Fits(&r):
+			case r.Number == 0 || r.Ended == 0:
+				file(unsavedDay, r)
+			default:
+				file(joblog.DayOf(time.UnixMilli(r.FirstEnd())), r)
+			}
 		}
 	}
 	groups := slices.AppendSeq(append(slices.Clone(days), unsavedDay), maps.Keys(byDay))

@@ -68,7 +68,7 @@ func (f filler) fill(v reflect.Value) {
 		*p = []netip.AddrPort{{}, netip.MustParseAddrPort("10.0.0.1:1"), {}, netip.MustParseAddrPort("[2001:db8::1]:65535")}[f.upTo(3)]
 	case *datasheet.Sheet: // no agent reports a hold
 		f.fillKind(v)
-		p.Hold = 0
+		p.Hold, p.WritesPerMin = 0, 0
 	case *Member:
 		if f.fillKind(v); p.Hold == 0 {
 			p.Widest, p.Successor, p.Reserved = 0, 0, 0
