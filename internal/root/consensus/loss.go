@@ -109,9 +109,9 @@ func (r *Replica) absentNewcomers() []int {
 		if r.view.Role(p.id) == Invited && (p.outOfTouch() || p.report.Phase == Missing && !p.foreign) {
 			absent |= 1 << p.id
 		}
-		if !p.outOfTouch() && !p.foreign {
-			absent |= p.report.Unheard & r.view.with(Outside)
-		}
+	}
+	for _, p := range r.awaited() { // a report that is compared counts here too, however old it is
+		absent |= p.report.Unheard & r.view.with(Outside)
 	}
 	return (absent &^ r.givenUp()).ids()
 }

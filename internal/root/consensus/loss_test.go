@@ -653,3 +653,30 @@ func TestAReplicaThatHearsALaterMemberJoinsNoSuccessionWithoutIt(t *testing.T) {
 		w.expectNoCommit(5 * time.Second)
 	})
 }
+
+// The fifth accepts the loss as soon as it wakes. A hears that the others have joined it before it hears the fifth itself.
+func TestAnOldLogAcceptsNoLossOnceItsPeersHaveJoinedALaterMember(t *testing.T) {
+	eachOfThree(t, func(w *world, a, b, c *host) {
+		w.growTo(4)
+		old := a.stored
+		w.growTo(5)
+		fourth, fifth := w.hosts[3], w.hosts[4]
+		w.powerCut()
+		a.stored, b.stored, c.stored, fourth.stored = old, consensus.Stored{}, consensus.Stored{}, consensus.Stored{}
+		w.run(2 * time.Second)
+		fourth.start()
+		fifth.start()
+		w.run(3 * time.Second)
+		w.forgetWhatIsLost()
+		w.linked = func(from, to *host) bool { return from != fifth && to != fifth }
+		b.start()
+		c.start()
+		a.config.Replicas = len(w.hosts)
+		a.acceptLoss()
+		w.run(3 * time.Second)
+		w.linked = func(from, to *host) bool { return from != fifth || to != a }
+		w.run(500 * ms)
+		w.linked = nil
+		w.settle()
+	})
+}

@@ -11,4 +11,8 @@
 **What the first fix missed.** A peer said so only after a second of silence, so a loss that was accepted sooner still left no leader. An empty root now names at once the members that the other's log lacks.
 Waiting 1.4 s before any acceptance was built too, and dropped: it slowed every recovery, past the limits of four tests.
 
-**Tests.** `TestAnOldLogAcceptsNoLossWhileAPeerMissesALaterMember` and `TestAnOldLogAcceptsNoLossJustAfterALaterMemberFellSilent`.
+**What the second fix missed.** The script failed once more, on a crowded host, with the old disk alone against the other four. The paused root had woken, accepted the loss and invited them.
+If the old disk heard that they had joined before it got its own invitation, it took them for foreign. It then ignored the member that their last reports named, but still compared those reports, and accepted the loss too.
+Now every report that is compared also counts for missing members. The first suspect, the change to `hasForked`, was innocent: the test fails the same way without it.
+
+**Tests.** `TestAnOldLogAcceptsNoLossWhileAPeerMissesALaterMember`, `TestAnOldLogAcceptsNoLossJustAfterALaterMemberFellSilent` and `TestAnOldLogAcceptsNoLossOnceItsPeersHaveJoinedALaterMember`.
