@@ -45,6 +45,12 @@ func (r *jobReader) findExtra(hints Hints, n *notes) error {
 	}
 	key, name := r.Keys[x.measured], columnNames(r.Header, x.measured)
 	x.energy, x.perNode = x.measured == slurms || otherQuantity(key) == "energy", isOfOneNode(key)
+	switch r.log.measured = name; {
+	case hasWord(key, shareWords):
+		r.log.onSharedNodes = ownShare
+	case x.measured == slurms || x.perNode || hasWord(key, []string{"whole"}):
+		r.log.onSharedNodes = wholeNode
+	}
 	switch x.unit = joulesIn[lastWord(splitPrefix.ReplaceAllString(key, "_$1"))]; {
 	case x.measured == slurms:
 		x.unit = 1

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/text"
 )
 
@@ -21,6 +19,9 @@ type Log struct {
 	zone     *time.Location // of the dates that the log's users think in
 	// A site's own table may give all of an array's tasks the array's id. Under sacct's headers that is rare.
 	mayShareIDs, sacctHeaders bool
+
+	measured      string // the name of the column with the jobs' energy or power
+	onSharedNodes sharedFigure
 }
 
 // logJob has its times in Unix seconds.
@@ -31,6 +32,7 @@ type logJob struct {
 	waited          float64 // before its start; 0 if the log does not say
 	nodes           float64
 	watts           float64 // the mean of one node, as measured; 0 if the log does not say
+	sharersWatts    float64 // the same mean of the jobs that shared its nodes, and do not count there
 	nodelist        string  // "" if the log does not say
 	astray          bool    // it is not known when it had those nodes
 	sawClocksGoBack bool    // so its end is by the clocks at its start
@@ -140,53 +142,4 @@ func (l *Log) within(from, window float64) (jobs []logJob) {
 		}
 	}
 	return jobs
-}
-
-// unshare counts a node that several jobs use at once for the one that started first. A later job gets it
-// when that one has ended, as a job of its own.
-func unshare(jobs []logJob, n *notes) (alone []logJob, _ error) {
-	type node struct{ cluster, name string }
-	type use struct {
-		job   int
-		until float64
-	}
-	latest, named, sharing := map[node]use{}, 0, 0
-	suspects := map[string]bool{} // unfinished jobs that kept nodes from others
-	for i, job := range jobs {
-		count, err := hostlist.Count(job.nodelist)
-		if job.astray || err != nil || count != int(job.nodes) { // the list may be absent, or cut short
-			alone = append(alone, job)
-			continue
-		}
-		named += count
-		if named > maxJobNodes {
-			return nil, fmt.Errorf("the jobs name over %d nodes in all; choose a shorter --window", maxJobNodes)
-		}
-		freeFrom := map[float64]float64{}                   // nodes, by time
-		_ = hostlist.Each(job.nodelist, func(name []byte) { // it has been counted
-			before := latest[node{job.cluster, string(name)}]
-			if before.until > job.start && jobs[before.job].unfinished {
-				suspects[jobs[before.job].id] = true
-			}
-			if from := max(job.start, before.until); from < job.end {
-				freeFrom[from]++
-				latest[node{job.cluster, string(name)}] = use{i, job.end}
-			}
-		})
-		if freeFrom[job.start] < job.nodes {
-			sharing++
-		}
-		for _, from := range slices.Sorted(maps.Keys(freeFrom)) {
-			job.start, job.nodes = from, freeFrom[from]
-			alone = append(alone, job)
-		}
-	}
-	slices.SortStableFunc(alone, func(a, b logJob) int { return cmp.Compare(a.start, b.start) })
-	if sharing > 0 {
-		n.note("%d of them shared nodes; each node counts once, for the job that had it first", sharing)
-	}
-	if len(suspects) > 0 {
-		n.note("jobs that have no end, and keep nodes from later jobs: %s. Remove the rows of any that no longer run", someOf(slices.Sorted(maps.Keys(suspects))))
-	}
-	return alone, nil
 }

@@ -106,7 +106,11 @@ func (l *Log) unbroken(n *notes) ([]logJob, error) {
 		job.unfinished, job.astray = job.end > last, job.astray || job.nodes > largestSharer
 		job.end = max(min(job.end, last)-job.suspended, job.start+1)
 	}
-	return unshare(jobs, n)
+	jobs, err := unshare(jobs, n)
+	if err != nil {
+		return nil, err
+	}
+	return jobs, l.addShares(jobs, n)
 }
 
 // setDemands gives each job its measured mean, or else the usual one, and the shape's swings around that.

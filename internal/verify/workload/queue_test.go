@@ -83,3 +83,23 @@ func TestThePeriodDoesNotBeginWhileAllTheLogsJobsStillWait(t *testing.T) {
 		t.Errorf("the period is %v s", q.Span)
 	}
 }
+
+func TestASharedNodeDrawsWhatItsColumnSays(t *testing.T) {
+	const jobs = "\n1,1700000000,1700001000,1,n1,500\n2,1700000500,1700002000,1,n1,1000\n3,1700000800,1700001200,1,n1,500"
+	for column, want := range map[string]string{
+		"share_power_W": "1100 1100", "whole_power_W": "500 1000", "avg_node_power": "500 1000", "power_W": "Begin its name with share_",
+	} {
+		file, err := Read(strings.NewReader("job,start,end,nodes,nodelist,"+column+jobs), Hints{ForQueue: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		q, err := QueueOf(file, QueueOptions{})
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = fmt.Sprint(q.Jobs[0].Demand(0), q.Jobs[1].Demand(0))
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("%s: got %s, want %s", column, got, want)
+		}
+	}
+}

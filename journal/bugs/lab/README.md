@@ -32,3 +32,4 @@
 - [A logger that was left running cost all other nodes' readings](one-late-logger-drops-all-nodes.md)
 - [One stray job changed a whole plan](one-stray-job-changes-a-plan.md)
 - [One overlap of a second halved a log](plan-one-overlap-halves-the-log.md)
+- [A plan left out the energy of jobs that shared a node](plan-drops-sharers-energy.md)
