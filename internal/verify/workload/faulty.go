@@ -71,6 +71,8 @@ func dropFaulty(sensors [][]reading, n *notes) error {
 			spike := r.watts > max(usual.rare, farAbove*highestNeighbour(readings, i))
 			silent := r.watts < 0 || r.watts == 0 && usual.zeroIsSilence
 			switch {
+			case r.standby:
+				sensors[s] = append(sensors[s], r)
 			case broken || spike || silent || r.watts > usual.impossible && slices.Contains(errorCodes, r.watts):
 				dropped = append(dropped, r.line)
 			case r.watts > usual.impossible:

@@ -57,6 +57,9 @@ func TestAFileIsReadRightOrRefusedForItsCause(t *testing.T) {
 		{rows("time_s,node,watts", "%s,a,%w", "%s,b,0", "%s,c,0"), "", "left out: 20, the first on line 3"},
 		{rows("time_s,node,watts", "%s,a,%w", "%s,b,%w", "%s,c,1"), "", "left out: 10, the first on line 4"},
 		{rows("time_s,node,watts", "%s,a,200", "%s,b,200") + "\n10,a,200\n10,b,0", "", "3100 to 3100 W"},
+		{rows("time_s,psu,watts", "%s,1,100", "%s,2,100") + "\n10,1,200\n10,2,0\n11,1,200\n11,2,0", "", "3100 to 3100 W"},
+		{rows("time_s,device,watts", "%s,PSU1,100", "%s,PSU2,100") + "\n10,PSU1,100\n10,PSU2,0\n11,PSU1,100\n11,PSU2,0", "", half},
+		{rows("time_s,gpu,watts", "%s,1,100", "%s,2,100") + "\n10,1,100\n10,2,0\n11,1,100\n11,2,0", "", "3100 to 3100 W"},
 
 		{"JobID|Start|End|NNodes|NodeList\n1|2024-01-01T00:00|Unknown|64|n[1-64]\n7" + hours + "|n[1-64]", "", "1 jobs, 64 nodes, 384 node-hours"},
 		{"JobID|Start|End|NNodes|NodeList\n1|2025-02-02T20:00|Unknown|64|n[1-64]\n7" + hours + "|n[1-64]", "", `from later jobs: 1, such as ["1"]`},

@@ -17,7 +17,7 @@ var (
 	notDrawWords  = strings.Fields("cap capping powercap limit budget max min default tdp setting setpoint target state mode management factor energy")
 	timeKeys      = strings.Fields("timestamp time datetime t elapsed date ts epoch")
 	nodeWords     = strings.Fields("node nodename nodeid nid host hostname server instance")
-	deviceKeys    = strings.Fields("gpu gpu_index gpu_id gpuid uuid gpu_uuid pci_bus_id device device_id socket package psu index")
+	deviceKeys    = strings.Fields("gpu gpu_index gpu_id gpuid uuid gpu_uuid pci_bus_id device device_id socket package psu psu_id psu_index supply supply_id power_supply index")
 	labelWords    = strings.Fields("name id number no index")
 )
 
@@ -150,6 +150,9 @@ func readPower(t *table.Table, hints Hints, n *notes) (_ *Shape, err error) {
 	}
 	if err := r.checkParts(sensors); err != nil {
 		return nil, err
+	}
+	if r.sumsSupplies() {
+		markStandby(sensors)
 	}
 	if err := dropFaulty(sensors, n); err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 type reading struct {
 	at, watts          float64
 	line, node, device int32
+	standby            bool // it is the true 0 W of a supply
 }
 
 // bySensor keeps the file's order.

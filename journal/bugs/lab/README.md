@@ -33,3 +33,4 @@
 - [One stray job changed a whole plan](one-stray-job-changes-a-plan.md)
 - [One overlap of a second halved a log](plan-one-overlap-halves-the-log.md)
 - [A plan left out the energy of jobs that shared a node](plan-drops-sharers-energy.md)
+- [A supply on standby counted at its last reading](import-idle-supply-counts.md)
