@@ -82,7 +82,7 @@ func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 
 // canWait reports whether an entry is of a kind that comes by the hundred each second, and that no lease waits for.
 func canWait(c state.Command) bool {
-	return c.Bills != nil || c.Request != nil && (c.Request.Kind == state.StartJob || c.Request.Kind == state.EndJob)
+	return c.Bills != nil || c.Request != nil && (c.Request.Kind == state.StartJob || c.Request.Kind.EndsJob())
 }
 
 // release hands the log all that has been held, as one commit.
