@@ -41,7 +41,7 @@ func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.
 		if err != nil {
 			return problemf(api.CodeInvalid, "%v", err)
 		}
-		found, err := searchArchive(search, unsaved.runs, s.root.Jobs())
+		found, err := searchArchive(*search, unsaved.runs, s.root.Jobs())
 		if err != nil {
 			return unreadable(err)
 		}
@@ -51,10 +51,12 @@ func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.
 	return a, err
 }
 
-func searchArchive(search *overview.Search, unsaved []billing.Record, archive *joblog.Keeper) (api.FoundRuns, error) {
-	extent, err := archive.Extent()
-	if err == nil {
-		err = search.Gather(unsaved, extent.Moved, extent.Days, func(day joblog.Day) ([]billing.Record, error) { return archive.Sift(day, search.MayFit, search.Fits) })
-	}
-	return search.Answer(extent), err
+func searchArchive(fresh overview.Search, unsaved []billing.Record, archive *joblog.Keeper) (found api.FoundRuns, _ error) {
+	err := archive.Search(func(extent joblog.Extent, sift joblog.Sift) error {
+		search := fresh
+		err := search.Gather(unsaved, extent.Moved, extent.Days, func(day joblog.Day) ([]billing.Record, error) { return sift(day, search.MayFit, search.Fits) })
+		found = search.Answer(extent)
+		return err
+	})
+	return found, err
 }

@@ -1,6 +1,8 @@
 package joblog
 
 import (
+	"slices"
+	"sync"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -39,5 +41,29 @@ func TestARecordIsFoundByTheDayOfItsFirstEnd(t *testing.T) {
 		if moved := must(k.Extent()).Moved; len(moved) != i%2 {
 			t.Errorf("after record %d, these have moved: %+v", r.Number, moved)
 		}
+	}
+}
+
+func TestASearchFindsARecordThatGoesToADayWhichItHasRead(t *testing.T) {
+	k, a := newKeeper(t)
+	first, later := numbered(ended("7", 100, "ana", 1), 2, 0), numbered(ended("7", 101, "ana", 1), 3, 2)
+	later.FirstEnded = first.Ended
+	must(a.save(news{records: []billing.Record{numbered(ended("8", 101, "ana", 1), 1, 0), first}}, 0))
+	correct := sync.OnceFunc(func() { must(a.save(news{records: []billing.Record{later}}, 0)) })
+	var found []billing.Record
+	must(0, k.Search(func(extent Extent, sift Sift) error {
+		found = nil
+		for _, day := range slices.Backward(extent.Days) {
+			records, err := sift(day, func(int64, []byte) bool { return true }, func(r *billing.Record) bool { return r.ID == "7" })
+			if err != nil {
+				return err
+			}
+			found = append(found, records...)
+			correct()
+		}
+		return nil
+	}))
+	if len(found) != 1 || found[0].Number != later.Number {
+		t.Errorf("it found %+v", found)
 	}
 }

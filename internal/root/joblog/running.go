@@ -65,18 +65,22 @@ func (k *Keeper) Inheritances() (all []billing.Inheritance) {
 func (k *Keeper) FromEarlierEpochs(since int64) (all []billing.Record, _ error) {
 	var epoch uint64
 	k.withFollower(func(f *follower) { epoch = epochOf(f.Last) })
+	var copies []billing.Record
 	for _, i := range k.Inheritances() {
 		if i.Epoch != 0 && i.Epoch < epoch {
-			all = append(all, i.Record)
+			copies = append(copies, i.Record)
 		}
 	}
-	extent, err := k.Extent()
-	for _, day := range extent.Days {
-		if err == nil && day >= DayOf(time.UnixMilli(since)) {
-			var found []billing.Record
-			found, err = k.Sift(day, func(int64, []byte) bool { return true }, func(r *billing.Record) bool { return epochOf(r.Number) < epoch && r.Ended > since })
-			all = append(all, found...)
+	err := k.Search(func(extent Extent, sift Sift) (err error) {
+		all = slices.Clone(copies)
+		for _, day := range extent.Days {
+			if err == nil && day >= DayOf(time.UnixMilli(since)) {
+				var found []billing.Record
+				found, err = sift(day, func(int64, []byte) bool { return true }, func(r *billing.Record) bool { return epochOf(r.Number) < epoch && r.Ended > since })
+				all = append(all, found...)
+			}
 		}
-	}
+		return err
+	})
 	return all, err
 }

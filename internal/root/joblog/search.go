@@ -2,6 +2,7 @@ package joblog
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -31,10 +32,34 @@ func (k *Keeper) Extent() (extent Extent, _ error) {
 }
 
 // Sift returns those of one day's records that keep accepts. Decoding takes most of the time, so mayKeep first sees
-// each record's start and its CBOR. Both are called from several goroutines at once. Call AwaitWhole first.
-func (k *Keeper) Sift(day Day, mayKeep func(started int64, encoded []byte) bool, keep func(*billing.Record) bool) ([]billing.Record, error) {
+// each record's start and its CBOR. Both are called from several goroutines at once.
+type Sift func(day Day, mayKeep func(started int64, encoded []byte) bool, keep func(*billing.Record) bool) ([]billing.Record, error)
+
+var errMoved = errors.New("a record has been corrected into another day")
+
+// Search lets read sift any days, and returns its error. Records are saved meanwhile, and one that goes to
+// another day could be found in both or in neither. So read then starts again. Call AwaitWhole first.
+func (k *Keeper) Search(read func(Extent, Sift) error) error {
+	for {
+		extent, err := k.Extent()
+		if err == nil {
+			err = read(extent, func(day Day, mayKeep func(int64, []byte) bool, keep func(*billing.Record) bool) ([]billing.Record, error) {
+				return k.sift(extent.Moved, day, mayKeep, keep)
+			})
+		}
+		if !errors.Is(err, errMoved) {
+			return err
+		}
+	}
+}
+
+func (k *Keeper) sift(moved []billing.Record, day Day, mayKeep func(int64, []byte) bool, keep func(*billing.Record) bool) ([]billing.Record, error) {
 	var kept [sievesAtOnce][]billing.Record
+	var outdated bool
 	err := k.view(func(c *contents) {
+		if outdated = !slices.EqualFunc(moved, c.moved(), func(a, b billing.Record) bool { return a.Number == b.Number }); outdated {
+			return
+		}
 		var sieves errgroup.Group
 		keys := c.endedOn(day)
 		for i := range sievesAtOnce {
@@ -56,5 +81,8 @@ func (k *Keeper) Sift(day Day, mayKeep func(started int64, encoded []byte) bool,
 		c.fail(sieves.Wait())
 		c.fail(c.Lacks.check())
 	})
+	if err == nil && outdated {
+		return nil, errMoved
+	}
 	return slices.Concat(kept[:]...), err
 }

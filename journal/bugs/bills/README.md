@@ -148,3 +148,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A job that was requeued and then suspended paid for its old nodes](requeued-and-suspended-pays-for-old-nodes.md)
 - [A second restore asked for a run by its old tag](second-restore-asks-by-an-old-tag.md)
 - [A young run's copy kept dates from earlier time](young-copy-blocks-dates.md)
+- [A search could skip a run that was corrected into another day](search-skips-a-run-that-changes-days.md)
+- [One "no value" from a meter spoiled a limit's proof](all-ones-reading-spoils-proof.md)
+- [A frozen meter misses small changes](frozen-meter-misses-small-changes.md)
+- [NVML's error and bias were swapped](gpu-error-and-bias-swapped.md)
