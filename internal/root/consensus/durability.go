@@ -23,6 +23,7 @@ const (
 // with a slow disk therefore commits at its followers' pace.
 type durability struct {
 	disk     Disk
+	diskLow  bool     // see NoteDiskLow
 	snapshot Snapshot // the newest; raft's storage has only its position
 
 	// What the next write has to cover.
@@ -124,8 +125,10 @@ func (r *Replica) append(m *raftpb.Message) {
 }
 
 // promise holds a message back until all that is now in memory is saved.
-func (r *Replica) promise(m Message) {
-	r.promises = append(r.promises[max(0, len(r.promises)-maxPromises+1):], m)
+func (r *Replica) promise(m Message) { r.promises = appendPromise(r.promises, m) }
+
+func appendPromise(promises []Message, m Message) []Message {
+	return append(promises[max(0, len(promises)-maxPromises+1):], m)
 }
 
 // save starts a write of all that is unsaved, unless one is under way.
@@ -183,9 +186,12 @@ func (r *Replica) Written() {
 // sendPromises sends promises that the disk now backs.
 func (r *Replica) sendPromises(promises []Message) {
 	for _, m := range promises {
-		if m.To == r.config.ID {
+		switch p := r.peer(m.To); {
+		case p == nil:
 			r.step(m.raft)
-		} else {
+		case r.keepsFrom(p):
+			p.kept = appendPromise(p.kept, m)
+		default:
 			r.network.Send(m)
 		}
 	}

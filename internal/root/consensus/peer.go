@@ -44,6 +44,8 @@ type peer struct {
 	absent bool
 	deaf   bool // by its last hello, it does not hear this replica
 
+	kept []Message // promises that the disk backs; see keepsFrom
+
 	// The rest matters only while this replica leads.
 	unanswered    int    // ticks since it answered
 	mayHaveGap    bool   // it may have missed an append

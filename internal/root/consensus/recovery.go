@@ -15,7 +15,7 @@ import "go.etcd.io/raft/v3/raftpb"
 //     entry once it is committed. The run took no part, so a majority of the others
 //     hold an entry that is younger than the run. Any campaign that a predecessor
 //     voted for lacks that entry, and so can no longer win.
-//   - The run compares its log with those of all the others: see comparison.go.
+//   - The run compares its log with those of all the others, or of all but one: see comparison.go and even.go.
 //
 // A run that has no Ticket never admits itself. If A and B commit a change while C is down, and B's machine is
 // then rolled back, B and C look exactly as they would if the change had never been made.
@@ -91,6 +91,7 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	}
 	p.deaf = m.hello.Unheard.has(r.config.ID) && r.ticks >= missingTicks // or it has had no time to hear this run
 	r.noteFounder(p)
+	r.sendKept(p)
 	r.Remind(m.hello.Committed)
 	admitted := m.toRun == r.run && m.hello.Admit.Index > 0
 	switch {
@@ -161,8 +162,8 @@ func (r *Replica) report() hello {
 		// root with a full disk would set a bar that no root that can lead would reach.
 		Last: later(r.saved.last, r.applied),
 		Runs: r.runs(), Term: r.term, Soundness: r.reportedSoundness(), Committed: r.Committed(),
-		Phase: r.phase(), Stalled: r.stalled(), Yielded: r.ticks < r.yieldedUntil,
-		Votes: r.suffrage != noVote, SavingTerm: r.saved.term < r.term, Format: r.config.Format, Holds: r.holds,
+		Phase: r.phase(), Stalled: r.stalled(), DiskLow: r.diskLow, Yielded: r.ticks < r.yieldedUntil,
+		Votes: r.suffrage != noVote, SavingTerm: r.saved.term < r.term, Format: r.config.Format, LogFormat: r.format, Holds: r.holds,
 	}
 	for _, p := range r.peers {
 		if p.quiet >= missingTicks {

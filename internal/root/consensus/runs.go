@@ -1,6 +1,11 @@
 package consensus
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // Runs holds the latest run of each replica that is known, by id.
 //
@@ -66,9 +71,40 @@ func (r *Replica) switchRun(p *peer, run uint64) {
 	}
 	*p = peer{id: p.id, run: run, founders: p.founders, resized: p.resized, quiet: p.quiet, absent: p.absent, unanswered: p.unanswered}
 	r.helloDue = true
-	if r.leadTerm != 0 && r.view.Role(p.id) != Outside {
-		r.forgetProgress(p)
+	if r.node != nil && r.view.Role(p.id) != Outside {
+		r.forgetPromises(p)
 	}
+}
+
+// forgetPromises keeps what a peer's earlier run has promised out of any majority that is not complete yet. The new run's disk may
+// have forgotten it. So may the disks of others that restarted with it, if they were rolled back too far to outrank their earlier runs.
+func (r *Replica) forgetPromises(restarted *peer) {
+	status := r.node.Status()
+	if status.RaftState == raft.StateCandidate {
+		r.startRaft() // raft has no call that takes a vote back
+	}
+	for _, p := range r.peers {
+		if r.leadTerm != 0 && (p == restarted || status.Progress[uint64(p.id)].Match > status.GetCommit()) {
+			r.forgetProgress(p)
+		}
+	}
+}
+
+// keepsFrom reports whether a promise must wait, because the peer has yet to show that it knows of a run. That run may have been
+// admitted on a report of this replica. A later promise must not add up to a majority with those of the run before.
+//
+// That takes six voters. With four, two majorities share two disks, and only one may have forgotten.
+func (r *Replica) keepsFrom(p *peer) bool {
+	m := r.membership()
+	mayBeSix := MaxReplicas-m.with(Outside).size() >= 6
+	return mayBeSix && slices.ContainsFunc(r.voters, func(q *peer) bool { return q != p && p.report.Runs[q.id-1] < q.run })
+}
+
+// sendKept is called when a peer has sent a hello.
+func (r *Replica) sendKept(p *peer) {
+	kept := p.kept
+	p.kept = nil
+	r.sendPromises(kept)
 }
 
 // forgetProgress removes a follower from raft and adds it again, since raft never lowers what it believes a follower

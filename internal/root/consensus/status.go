@@ -57,6 +57,8 @@ type Member struct {
 	// full one is. It is false for a replica that is Missing.
 	Stalled bool
 
+	DiskLow bool // it has said that its disk is nearly full
+
 	// Slow means that it is much further away than the nearest majority, or that it gave up
 	// the lead in the last 30 s because clients found another replica quicker.
 	Slow bool
@@ -113,6 +115,9 @@ func (r *Replica) HungUp(id int) {
 	}
 }
 
+// NoteDiskLow says whether this replica's disk is nearly full. It changes only Status, on every replica.
+func (r *Replica) NoteDiskLow(low bool) { r.diskLow = low }
+
 // Status describes the cluster.
 func (r *Replica) Status() Status {
 	status := Status{ID: r.config.ID, Leading: r.leading, Lineage: r.lineage, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled(), ViewIndex: r.view.Index}
@@ -132,13 +137,13 @@ func (r *Replica) describeMembers() []Member {
 		var m Member
 		switch p := r.peer(id); {
 		case p == nil:
-			m = Member{Phase: r.shownPhase(), Last: r.last().Index, Disk: r.saved.soundness, Stalled: r.stalled(), Slow: r.ticks < r.yieldedUntil, Format: r.config.Format}
+			m = Member{Phase: r.shownPhase(), Last: r.last().Index, Disk: r.saved.soundness, Stalled: r.stalled(), DiskLow: r.diskLow, Slow: r.ticks < r.yieldedUntil, Format: r.config.Format}
 		case r.view.Role(id) == Outside:
 			continue
 		default:
 			m = Member{Phase: p.phase(r.ticks), Last: p.report.Last.Index, Disk: p.report.Soundness, Format: p.format(r.ticks)}
 			if m.Phase >= Recovering {
-				m.Stalled, m.Slow, m.unheard = p.report.Stalled, r.slow(p), p.report.Unheard
+				m.Stalled, m.DiskLow, m.Slow, m.unheard = p.report.Stalled, p.report.DiskLow, r.slow(p), p.report.Unheard
 			}
 		}
 		m.ID, m.Role, m.Address = id, r.view.Role(id), r.view.Addresses[id-1]
