@@ -3,6 +3,7 @@ package main
 const (
 	comparisonFile = "root/consensus/comparison.go"
 	durabilityFile = "root/consensus/durability.go"
+	evenFile       = "root/consensus/even.go"
 	forebearsFile  = "root/consensus/forebears.go"
 	lossFile       = "root/consensus/loss.go"
 	recoveryFile   = "root/consensus/recovery.go"
@@ -22,6 +23,15 @@ var consensusRules = []rule{
 	{"managers remind the roots of commits", "root/root.go", "r.log.Remind(consensus.Commit(hello.Saved))", ""},
 	{"a commit that is on no disk is a loss", comparisonFile, " && !c.last.before(c.committed)", ""},
 	{"a restarted root waits to be admitted (trap 3)", comparisonFile, "if !without.has(p.id) || !p.outOfTouch() && !p.foreign {", "if _ = without; !p.outOfTouch() {"},
+	{"an odd number of roots spares none", evenFile, "voters.size()%2 == 0 && ", ""},
+	{"an even number spares only one", evenFile, "len(heard) != len(r.voters)-1", "len(heard) == len(r.voters)"},
+	{"an even number spares none while it changes", evenFile, "&& isSteady", "&& (isSteady || true)"},
+	{"an even number spares none if half are lost", evenFile, " && 2*c.whole >= r.voterCount()", ""},
+	{"an even number spares no older program", evenFile, " || c.format < min(r.config.Format, evenFormat)", ""},
+	{"an even number trusts only after a younger commit", evenFile, "r.trustAt = unknownYet", ""},
+	{"an even number keeps late promises back", durabilityFile, "case r.keepsFrom(p):", "case false:"},
+	{"an even number counts no forgotten vote", runsFile, "status.RaftState == raft.StateCandidate", "status.RaftState == raft.StateCandidate && false"},
+	{"an operator's change shows no commit", "root/consensus/commits.go", "isLeadersStep(&r.logged[i-1], &r.logged[i])", "true"},
 	{"a ticket is for one disk", ticketFile, " || !namesTheDisk", " || !namesTheDisk && false"},
 	{"a ticket keeps the bar", ticketFile, ", Bar: r.bar}", "}"},
 	{"a ticket keeps the term", ticketFile, " Term: r.term,", ""},
