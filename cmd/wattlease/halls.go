@@ -19,7 +19,7 @@ type siteInitCommand struct {
 	Dir   string      `arg:"" help:"Directory to create. It must be empty or absent."`
 	Cap   power.Watts `required:"" help:"The first cap of all halls together, such as 24MW." placeholder:"POWER"`
 	Feed  power.Watts `help:"What the utility can supply. No cap may be higher. The default is the first cap." placeholder:"POWER"`
-	Roots []string    `required:"" help:"Addresses of the site's 3 or 5 roots. The default port is 7400." placeholder:"HOST[:PORT]"`
+	Roots []string    `required:"" help:"Addresses of the site's 3 to 7 roots, and best 4 or 6. The default port is 7400." placeholder:"HOST[:PORT]"`
 }
 
 const siteAdvice = `Created a site under a cap of %v in %s.
@@ -42,6 +42,7 @@ func (c *siteInitCommand) Run() error {
 	created, _, err := cluster.Create(config)
 	if err == nil {
 		fmt.Printf(siteAdvice, created.Cap, created.Dir)
+		adviseOnRoots(created)
 	}
 	return err
 }

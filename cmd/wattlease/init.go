@@ -19,7 +19,7 @@ type initCommand struct {
 	Nodes        string         `required:"" help:"Every node, as a Slurm hostlist such as 'n[0001-9600]'. At most 250000." placeholder:"HOSTLIST"`
 	Cap          power.Watts    `required:"" help:"The first cap, such as 24MW." placeholder:"POWER"`
 	Feed         power.Watts    `help:"What the building can supply. No cap may be higher. The default is the first cap." placeholder:"POWER"`
-	Roots        []string       `required:"" help:"Addresses of the 3 or 5 roots. Five are recommended: one can then be rebooted while another is down. The default port is 7400." placeholder:"HOST[:PORT]"`
+	Roots        []string       `required:"" help:"Addresses of 3 to 7 roots. Four or six go on by themselves if one stays dead after a power cut. With six, one can also be rebooted while another is down. The default port is 7400." placeholder:"HOST[:PORT]"`
 	Min          power.Watts    `default:"1.2kW" help:"Lowest setting that the hardware takes, and every node's first floor."`
 	Max          power.Watts    `default:"3.1kW" help:"Highest setting that the hardware takes."`
 	Device       string         `default:"ideal" help:"The capping hardware: ideal, inband, bmc, gpu, redfish, or figures such as write=20ms,settle=100ms."`
@@ -69,10 +69,14 @@ func (c *initCommand) Run() error {
 		return err
 	}
 	fmt.Printf(initAdvice, len(names), created.Cap, created.Dir)
-	if len(created.Roots) < 5 {
-		fmt.Println("\nFive roots are recommended. With three, rebooting one while another is down stops all leases.")
-	}
+	adviseOnRoots(created)
 	return nil
+}
+
+func adviseOnRoots(created *cluster.Config) {
+	if advice := cluster.AdviceOnRoots(len(created.Roots)); advice != "" {
+		fmt.Printf("\nFour or six roots are recommended: %s.\n", advice)
+	}
 }
 
 type nodeKeyCommand struct {

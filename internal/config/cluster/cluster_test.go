@@ -76,7 +76,7 @@ func TestCreateNeverOverwrites(t *testing.T) {
 
 func TestCreateRefusesWhatCannotRun(t *testing.T) {
 	for cause, spoil := range map[string]func(*Config){
-		"3 or 5 roots":             func(c *Config) { c.Roots = c.Roots[:2] },
+		"3 to 7 roots":             func(c *Config) { c.Roots = c.Roots[:2] },
 		"listed twice":             func(c *Config) { c.Roots[1] = "10.0.0.1:7400" },
 		"other machines can reach": func(c *Config) { c.Roots[1] = "0.0.0.0" },
 		"port from 1":              func(c *Config) { c.Roots[1] = "a:70000" },

@@ -14,7 +14,7 @@ import (
 // to WriteNodeKeys.
 func Create(c Config) (created *Config, adminToken string, err error) {
 	if n := len(c.Roots) - len(c.Vacant()); n < 3 || n != len(c.Roots) {
-		return nil, "", faultIn("roots", "a cluster has 3 or 5 roots, or up to 7 once it has grown, not %d, and none has an empty address", len(c.Roots))
+		return nil, "", faultIn("roots", "a cluster has 3 to 7 roots, and best 4 or 6, not %d, and none has an empty address", len(c.Roots))
 	}
 	if err := c.Complete(); err != nil {
 		return nil, "", err

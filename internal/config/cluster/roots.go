@@ -22,7 +22,7 @@ import (
 // checkRoots gives each root its port. A running cluster may have come to any number that `root add` and `root remove` allow.
 func (c *Config) checkRoots() error {
 	if n := len(c.Roots) - len(c.Vacant()); n < 2 || len(c.Roots) > wire.MaxRoots {
-		return fmt.Errorf("a cluster has 3 or 5 roots, or from 2 to %d while they are being changed, not %d", wire.MaxRoots, n)
+		return fmt.Errorf("a cluster has 3 to %d roots, or 2 while they are being changed, not %d", wire.MaxRoots, n)
 	}
 	for i, root := range c.Roots {
 		if root == "" {

@@ -20,7 +20,7 @@ type RootAdd struct {
 
 // Help is kong's longer description.
 func (*RootAdd) Help() string {
-	return `Run this in the directory that init wrote. It lists the root in cluster.yaml there, and writes its certificate. Then copy cluster.yaml, ca.pem and roots/ to the new machine, and start the root. It votes once it has caught up, and the cluster keeps running meanwhile.
+	return `Run this in the directory that init wrote. It lists the root in cluster.yaml there, and writes its certificate. Then copy cluster.yaml, ca.pem and roots/ to the new machine, and start the root. It votes once it has caught up, and the cluster keeps running meanwhile. End up with four or six roots: only those go on by themselves if one stays dead after a power cut.
 
 For a root that is already running, the command waits until it votes.`
 }
@@ -58,6 +58,7 @@ type rootChange struct {
 	Roots    []string `json:"roots"` // as a cluster file should now list them
 
 	now api.Root // the zero value once it is gone
+	all []api.Root
 }
 
 func (f *changing) changeRoots(ctx context.Context, send func(*client.Client) (api.Saved, error)) error {
@@ -82,6 +83,7 @@ func (f *changing) changeRoots(ctx context.Context, send func(*client.Client) (a
 			}
 			_ = change.look(ctx, c) // the change outlasts an outage
 		}
+		defer f.advise(change.all)
 		return show(&f.common, change, printRootChange)
 	})
 }
@@ -91,7 +93,7 @@ func (r *rootChange) look(ctx context.Context, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	r.now, r.Roots = api.Root{}, nil
+	r.now, r.Roots, r.all = api.Root{}, nil, status.Roots
 	for _, root := range status.Roots {
 		if root.ID == r.Root {
 			r.now = root

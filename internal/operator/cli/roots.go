@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 )
@@ -16,7 +17,24 @@ type RootList struct{ common }
 // Run asks every root what it is, so it works without a quorum.
 func (cmd *RootList) Run(ctx context.Context) error {
 	cmd.Anonymous = true
-	return cmd.run(func(c *client.Client) error { return show(&cmd.common, c.Roots(ctx, cmd.Timeout), printRoots) })
+	return cmd.run(func(c *client.Client) error {
+		roots := c.Roots(ctx, cmd.Timeout)
+		defer cmd.advise(roots)
+		return show(&cmd.common, roots, printRoots)
+	})
+}
+
+// advise follows a command's output with what another number of roots would gain.
+func (f *common) advise(roots []api.Root) {
+	if advice := adviceOn(roots); advice != "" && !f.JSON {
+		notef("note: %s", advice)
+	}
+}
+
+// adviceOn goes by the number of roots that the changes under way will leave.
+func adviceOn(roots []api.Root) string {
+	staying := slices.DeleteFunc(slices.Clone(roots), func(r api.Root) bool { return r.Change == api.RootLeaving })
+	return cluster.AdviceOnRoots(len(staying))
 }
 
 func printRoots(p printer, roots []api.Root) {
@@ -74,7 +92,9 @@ func canStop(probes []client.Probe, id int) error {
 		health := probe.Health
 		answered, ready = answered || health.Root != 0, ready || health.Ready
 		if health.Ready && !health.CanSpare(id) {
-			return &exitError{exitRefused, fmt.Sprintf("do not stop or reboot root %d: the others are no majority, since %s", id, describeAbsent(health.Roots, id))}
+			absent := describeAbsent(health.Roots, id)
+			return &exitError{exitRefused, fmt.Sprintf("do not stop or reboot root %d: the others are no majority, since %s; after a reboot, leases would stop until %s",
+				id, strings.Join(absent, " and "), endOfOutage(health.Roots, len(absent)))}
 		}
 	}
 	switch {
@@ -86,9 +106,21 @@ func canStop(probes []client.Probe, id int) error {
 	return nil
 }
 
+// endOfOutage says what a rebooted root waits for, if there is no leader to admit it.
+func endOfOutage(roots []api.Root, absent int) string {
+	isChanging := slices.ContainsFunc(roots, func(r api.Root) bool { return r.Change != "" })
+	switch {
+	case isChanging || len(roots) != 4 && len(roots) != 6:
+		return "all roots are back"
+	case absent == 1:
+		return "it is back"
+	default:
+		return "all roots but one are back"
+	}
+}
+
 // describeAbsent names the other roots that do not count.
-func describeAbsent(roots []api.Root, id int) string {
-	var absent []string
+func describeAbsent(roots []api.Root, id int) (absent []string) {
 	for _, root := range roots {
 		switch {
 		case root.ID == id || root.Counts():
@@ -98,5 +130,5 @@ func describeAbsent(roots []api.Root, id int) string {
 			absent = append(absent, fmt.Sprintf("root %d is %s", root.ID, root.State))
 		}
 	}
-	return strings.Join(absent, " and ")
+	return absent
 }

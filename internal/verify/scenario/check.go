@@ -55,7 +55,7 @@ func (p *parser) machine(node *yaml.Node) {
 	between("enclave_size", c.EnclaveSize, MinEnclave, MaxEnclave)
 	between("managers", c.Managers, 1, maxManagers)
 	between("nodes_per_process", c.NodesPerProcess, 1, hostlist.MaxNames)
-	m.require(c.Roots == 3 || c.Roots == 5, "roots", "must be 3 or 5, not %d", c.Roots)
+	m.require(c.Roots >= 3 && c.Roots <= 7, "roots", "must be from 3 to 7, not %d", c.Roots)
 	m.checkRange(c.baseType())
 	m.hold(c.Holds, c.Device.Timing, 0)
 	m.require(c.Feed == 0 || c.Cap <= c.Feed, "cap", "%s is above the feed, %s", c.Cap, c.Feed)

@@ -142,7 +142,7 @@ func TestMistakes(t *testing.T) {
 		{"idle: 0", "idel: 0", 7, `no key "idel"`},
 		{"idle: 0", "nodes: 1", 7, "already defined"},
 		{"  idle: 0", "\tidle: 0", 7, "not tabs"},
-		{"idle: 0", "roots: 4", 7, "3 or 5"},
+		{"idle: 0", "roots: 2", 7, "3 to 7"},
 		{"idle: 0", "feed: 700kW", 5, "above the feed"},
 		{"limit: 3kW", "limit: 2999W", 10, "lowest limit that fits is 3kW"},
 		{"name: row", "name: rack", 10, "another circuit"},

@@ -62,7 +62,7 @@ func runSeed(seed uint64, trace Trace, excusesTrials bool) (failure *Failure) {
 	if isResizingSeed(seed) {
 		draw = withFiveRoots(draw)
 	}
-	s := &storm{checker: newChecker(newWorld(seed, draw)), wired: Wired(seed), rebooting: isRebootSeed(seed)}
+	s := &storm{checker: newChecker(newWorld(seed, withExtraRoots(draw, seed))), wired: Wired(seed), rebooting: isRebootSeed(seed)}
 	s.holding, s.excusesTrials = isHoldSeed(seed), excusesTrials
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
 	defer func() {

@@ -15,6 +15,19 @@ const FirstResizingSeed = 150_000_000_000
 
 func isResizingSeed(seed uint64) bool { return seed-FirstResizingSeed < 1_000_000_000 }
 
+// EvenRoots is added to the first seed of any kind of storm. The next 100 million then have four or six roots, in place of three or five.
+const EvenRoots = 900_000_000
+
+func extraRoots(seed uint64) int { return int(seed % 1_000_000_000 / EvenRoots) }
+
+func withExtraRoots(draw func(*world) layout, seed uint64) func(*world) layout {
+	return func(w *world) layout {
+		l := draw(w)
+		l.roots += extraRoots(seed)
+		return l
+	}
+}
+
 func withFiveRoots(draw func(*world) layout) func(*world) layout {
 	return func(w *world) layout {
 		l := draw(w)
@@ -23,11 +36,11 @@ func withFiveRoots(draw func(*world) layout) func(*world) layout {
 	}
 }
 
-// drawResizing has a third of the plain storms with five roots remove roots and add them again, all the
+// drawResizing has a third of the plain storms with five or six roots remove roots and add them again, all the
 // while. It has random numbers of its own, so that it changes no other draw.
 func (s *storm) drawResizing(seed uint64) {
 	const stream = 0x726f6f74
-	if rng := rand.New(rand.NewPCG(seed, stream)); len(s.roots) == 5 && rng.IntN(3) == 0 || isResizingSeed(seed) {
+	if rng := rand.New(rand.NewPCG(seed, stream)); len(s.roots) >= 5 && rng.IntN(3) == 0 || isResizingSeed(seed) {
 		s.resizing = true
 		s.resize(rng)
 	}
@@ -58,5 +71,5 @@ func (s *storm) minority() int {
 	if s.resizing {
 		return 1
 	}
-	return len(s.roots) / 2
+	return (len(s.roots) - 1) / 2
 }

@@ -18,7 +18,7 @@ const calmStart = 8 * time.Second
 
 // runStormWithSchedule plays a storm with limits while a minority of wall clocks are wrong.
 func (s *storm) runStormWithSchedule() {
-	for _, i := range s.rng.Perm(len(s.roots))[:len(s.roots)/2] {
+	for _, i := range s.rng.Perm(len(s.roots))[:(len(s.roots)-1)/2] {
 		wrong := time.Duration(pick(s.world, 0, 24*3600, 10, 3)*pick(s.world, -1, 1)) * time.Second
 		s.soon(pick(s.world, 0, s.span(0, 2*calmStart)), func() {
 			s.note("the wall clock of %s is off by %v", s.roots[i], wrong)
