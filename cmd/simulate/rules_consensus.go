@@ -61,7 +61,7 @@ var consensusRules = []rule{
 	{"the voters stay while records are copied", resizingFile, "case held && working.has(id):", "case held && false:"},
 	{"only a listed root is asked for the list of roots", "protocol/datagram/roots.go", " || !slices.Contains(l.roots, to)", ""},
 	{"a mark exposes an old copy", "root/consensus/soundness.go", "\treturn Lost", "\treturn s.Soundness"},
-	{"a copy of a mark is no mark", "root/consensus/store/mark.go", "markRecord{stamp, m.identity,", "markRecord{stamp, identity{},"},
+	{"a copy of a mark is no mark", "root/consensus/store/mark.go", "markRecord{stamp, m.identity,", "markRecord{stamp, fileid.ID{},"},
 	{"a run moves the mark before it promises anything", durabilityFile, "r.node != nil && !r.saved.stamped", "false"},
 	{"a disk stays lost until it has caught up", recoveryFile, "r.term, r.bar = max(r.term, term), bar", "r.term, r.bar, r.soundness = max(r.term, term), bar, Whole"},
 	{"a lost disk does not vote before it has caught up", recoveryFile, "r.suffrage == earlyVote && !", "!"},

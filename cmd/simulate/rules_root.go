@@ -55,7 +55,7 @@ var rootRules = []rule{
 	{"a run that may be on a copy corrects no address", "root/presence/addresses.go", "return s.served || s.home.IsValid()", "return true"},
 	{"an ID from before a recovery is checked too", "root/presence/addresses.go", "h.state.AddressOf(a); addr.IsValid()", "h.state.AddressOf(a); addr.IsValid() && !h.state.IsFromBeforeRecovery(a)"},
 	{"an answer to a probe does not let a recovery call the agent", "root/presence/addresses.go", "m.Echo != 0 && !answersMove &&", "false &&"},
-	{"a copy that only a manager of the last release hears has a floor", "root/leader.go", "l.receiveCopied(m)", ""},
+	{"an agent that is too old gets no lease, and its copy has a floor", "root/announce.go", "wire.IsTooOld(m)", "false"},
 	{"a recovery listens for longer than agents are silent", "root/presence/recovery.go", "w.sinceFound < needed", "w.sinceFound < min(needed, 1)"},
 	{"a recovery listens in full after each stray", "root/presence/hearing.go", "noteNews(stray)", "noteNews(false)"},
 	{"a recovery listens anew after each machine that it finds", "root/presence/recovery.go", "w.lastFound, w.sinceFound, w.counted = found, 0, now", "w.lastFound = found"},

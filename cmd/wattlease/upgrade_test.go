@@ -21,7 +21,7 @@ import (
 )
 
 // lastRelease is the commit from which a cluster is upgraded while it runs.
-const lastRelease = "f1db4f7"
+const lastRelease = "e078e9ea"
 
 // The roots go first in the manual's order, and last in its reverse. Between them, the two have every pair of versions.
 func TestAnUpgradeLosesNoLeaseAndNoRecord(t *testing.T) {

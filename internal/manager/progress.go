@@ -72,8 +72,6 @@ func (e *enclave) reportProgress(now clock.Time) {
 		sensed := n.FloorPending && !n.mayBeUncapped(now) && !n.aboveRange(now)
 		if sensed && !n.lease.OwesFloor() {
 			step.Floor = n.FloorVersion
-		} else if sensed && n.lease.FloorOnly() == n.FloorVersion {
-			step.Floor = n.FloorVersion + wire.FloorOnly
 		}
 		if step.Released != 0 || step.Floor != 0 {
 			all = append(all, n)

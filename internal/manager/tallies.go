@@ -33,8 +33,6 @@ type nodeTallies struct {
 	agents   []heardAgent // the newest last; the others can no longer answer for their time
 	answered int64        // where the latest span that it has answered for ends
 
-	standIn *standIn
-
 	questionsRoom [2]*question
 	agentsRoom    [1]heardAgent
 }
@@ -103,7 +101,6 @@ func (n *member) receiveTallies(now clock.Time, r *wire.Report) {
 			return q.Span == tally.Span
 		})
 	}
-	n.standInForAgent(now, r)
 	for _, c := range r.Counters {
 		agent := t.agent(r.Run)
 		agent.counters = agent.with(c, t.answered)

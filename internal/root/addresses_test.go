@@ -210,29 +210,6 @@ func TestOffersFollowTheHeartbeatsOfAManagerThatSendsNoSummary(t *testing.T) {
 	}
 }
 
-func TestASecondMachineThatOnlyAManagerOfTheLastReleaseHearsHasAFloor(t *testing.T) {
-	for name, c := range map[string]struct {
-		listed, second netip.AddrPort
-		floors         power.Watts
-	}{
-		"from a fresh roster": {agentAddr, otherAddr, 3700},
-		"from an old roster":  {otherAddr, agentAddr, 2400},
-	} {
-		d := newDesk(datasheet.Ideal)
-		d.announceFrom(agentAddr, 7, 1)
-		d.wait(100 * time.Millisecond)
-		for range 2 {
-			d.Receive(d.now, agentAddr, &wire.Copied{
-				Tenure: d.leader.enclaves[0].tenure.Tenure, Node: "n1", Hardware: d.state.Node("n1").Hardware.Key(), Listed: c.listed, Addr: c.second, Floor: 1300,
-			})
-			d.wait(100 * time.Millisecond)
-		}
-		if n := d.state.Node("n1"); d.state.Floors() != c.floors || n.Addr != agentAddr || n.Successor != nil {
-			t.Errorf("%s: floors of %v, and the node is %+v", name, d.state.Floors(), n)
-		}
-	}
-}
-
 // Its next record would be applied after the original's, and so would move that.
 func TestTheCopyOfASilentMachineThatIsOnItsWayToTheLeaseIsASecondMachine(t *testing.T) {
 	for name, setUp := range map[string]func(*desk){

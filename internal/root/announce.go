@@ -37,6 +37,9 @@ type source struct {
 }
 
 func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, came presence.Way) {
+	if wire.IsTooOld(m) {
+		m.Hardware.ID = unservableID(from)
+	}
 	r.agents.RenameCopy(from, m)
 	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor, Serial: m.Serial, Version: m.Version}
 	if r.state.HasEndedKey(&a) {
@@ -51,7 +54,7 @@ func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, 
 	}
 	if m.Kept != 0 && !r.state.HasLease(&a) {
 		a.Floor = max(a.Floor, m.Kept)
-		toldAlready := m.Echo == m.Run                                                                        // an agent of 0.4.0 does not fall, and answers each probe
+		toldAlready := m.Echo == m.Run                                                                        // an agent that is too old does not fall, and answers each probe
 		if r.leader != nil && m.Kept > m.Floor && !toldAlready && r.state.Speaker(&a) == state.StrayMachine { // no manager will ever cut it
 			r.out.Send(from, &wire.Probe{Node: m.Node, Serial: m.Serial, Echo: m.Run, Fall: true})
 		}

@@ -80,9 +80,6 @@ func (e *enclave) whole() *line { return e.lines[0] }
 func (e *enclave) stuck() power.Watts { return e.whole().use.Stuck }
 
 func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Summary) {
-	if e.outrunsManager() {
-		return
-	}
 	l, t := e.leader, &e.tenure
 	wasInTouch, shape := e.heardLately(now), e.shape
 	heard := e.lease.Hear(now, s, l.root.barriers+1)
@@ -152,7 +149,7 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 	if !e.heardLately(now) { // a manager that its offers have never reached sends no summary to correct the address
 		t.addr = cmp.Or(e.leader.placer.Managers.Addr(e.Manager), t.addr)
 	}
-	if !t.addr.IsValid() || e.outrunsManager() {
+	if !t.addr.IsValid() {
 		return clock.Never
 	}
 	if why := max(e.lease.Due(now), e.adviceDue()); why != offers.NotDue && !e.lease.Withheld(now) {

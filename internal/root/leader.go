@@ -156,8 +156,6 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		}
 	case *wire.RelayedAnnounce:
 		l.root.hearAgent(now, m.From, &m.Announce, presence.ThroughManager)
-	case *wire.Copied:
-		l.receiveCopied(m)
 	case *wire.Summary:
 		if e := l.served(m.Tenure); e != nil {
 			e.receiveSummary(now, from, m)
@@ -173,7 +171,7 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	case *wire.RootsForHall:
 		l.borrower.receiveRoots(m)
 	case *wire.Progress:
-		if e := l.served(m.Tenure); e != nil && !e.outrunsManager() {
+		if e := l.served(m.Tenure); e != nil {
 			l.next.addProgress(l.state, m)
 			l.news = true
 		}

@@ -37,7 +37,6 @@ func (d *desk) Barrier(id uint64)   { d.barrier = id }
 
 func (d *desk) Stand(consensus.Standing) {}
 func (d *desk) CommonFormat() uint8      { return uint8(state.Newest) }
-func (d *desk) RunningFormat() uint8     { return uint8(state.Newest) }
 func (d *desk) NewcomerElsewhere() bool  { return false }
 
 func (d *desk) Committed() consensus.Commit { return consensus.Commit{} }

@@ -53,9 +53,6 @@ type read struct {
 func (ls *leadership) create() {
 	if !ls.creating {
 		genesis := ls.root.config.Genesis()
-		if (genesis.HasHolds() || genesis.IsSite) && ls.entryFormat() < state.Format4 { // an older root would drop them
-			return
-		}
 		if genesis.HasFormat6Device() && ls.entryFormat() < state.Format6 {
 			return
 		}
@@ -71,9 +68,7 @@ func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 		ls.untilLowered = len(ls.proposals)
 	}
 	c.Format, c.Saved = ls.entryFormat(), ls.root.state.Revision
-	if c.Format >= state.Format4 {
-		c.Clock = ls.root.BillClock()
-	}
+	c.Clock = ls.root.BillClock()
 	ls.held = append(ls.held, c.Encode())
 	if ls.root.patience() == 0 || !canWait(c) {
 		ls.release()

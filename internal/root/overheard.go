@@ -1,6 +1,9 @@
 package root
 
 import (
+	"hash/crc64"
+	"net/netip"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -13,6 +16,12 @@ func (r *Root) HeardOtherVersion(node string, serial uint64) {
 	if !r.behind() { // otherwise the hearing's clock stands still, so the agent's next datagram is in time
 		r.overhear(node, r.state.HasEndedKey(&state.Announcement{Node: node, Serial: serial}))
 	}
+}
+
+// unservableID is the ID under which the machine of an agent that is too old goes on record. No device reports it, so no
+// manager serves that machine. It follows from the address, so a copy of the machine has a floor of its own.
+func unservableID(agent netip.AddrPort) uint64 {
+	return crc64.Checksum([]byte(agent.String()), crc64.MakeTable(crc64.ECMA))
 }
 
 // hearRunning keeps `node off` from freeing the machine's watts, or reserves them again. The message does not say which

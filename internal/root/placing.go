@@ -17,7 +17,7 @@ func (e placementSource) Status(now clock.Time) placement.Status {
 	return placement.Status{
 		Name: e.Name, Manager: e.Manager, Assigned: e.Fence != 0, Size: e.Size, Members: len(e.Members),
 		InTouch: e.heardLately(now), Confirmed: t.since, Roster: t.summary.Roster, SentRoster: t.roster.version,
-		Answering: e.answering(), Lossy: t.summary.Lossy, Deaf: t.summary.Deaf, Stuck: e.stuck() > 0, LastStuck: t.stuck, Holds: e.lease.Hold() != 0,
+		Answering: e.answering(), Lossy: t.summary.Lossy, Deaf: t.summary.Deaf, Stuck: e.stuck() > 0, LastStuck: t.stuck,
 	}
 }
 

@@ -2,7 +2,6 @@ package root
 
 import (
 	"cmp"
-	"hash/crc32"
 	"net/netip"
 	"slices"
 	"time"
@@ -40,11 +39,9 @@ func (l *leader) relayProbe(to netip.AddrPort, p wire.Probe) {
 	var chosen, others []relay
 	n := l.state.Node(p.Node)
 	for addr, h := range l.placer.Managers.Up {
-		switch canRelay := h.Rules >= wire.RelayRules; {
-		case !canRelay:
-		case n != nil && h.Session == l.byName[n.Enclave].Manager:
+		if n != nil && h.Session == l.byName[n.Enclave].Manager {
 			chosen = append(chosen, relay{addr, h.Session})
-		default:
+		} else {
 			others = append(others, relay{addr, h.Session})
 		}
 	}
@@ -77,22 +74,4 @@ func (l *leader) probeStrays(now clock.Time) {
 		}
 	}
 	r.strays = r.strays[due:]
-}
-
-// receiveCopied takes the word of a manager of the last release, which relays nothing, that it hears a second machine.
-// That machine's floor is reserved under an ID that follows from its address, until it can be told to take its own.
-func (l *leader) receiveCopied(m *wire.Copied) {
-	n := l.state.Node(m.Node)
-	if l.served(m.Tenure) == nil || n == nil || n.Hardware == nil {
-		return
-	}
-	if n.Hardware.Key() != m.Hardware || n.Addr != m.Listed || l.state.KeySerial(m.Node) != m.Serial { // its roster was old
-		return
-	}
-	a := state.Announcement{Node: m.Node, Addr: m.Addr, Hardware: *n.Hardware, Floor: m.Floor, Serial: m.Serial, Version: n.Version}
-	a.Hardware.ID ^= uint64(crc32.ChecksumIEEE([]byte(a.Addr.String())))<<1 | 2
-	l.agents.NoteStray(m.Node, a.Hardware.ID)
-	if l.state.IsNews(&a) { // it is not watched as a twin, since no agent could take a lease under that ID
-		l.record(a)
-	}
 }

@@ -341,12 +341,7 @@ func (r *Root) SubmitUnless(late func() error, request state.Request, done func(
 		return
 	}
 	r.state.FindRemovals(&request)
-	isNew := request.Denied == "" && !r.state.Answered(request.ID)
-	if isNew && request.SetsRange() && r.leader.usesManagerWithout(wire.HoldRules) {
-		const message = "a manager of an older version would ignore the range; `wattlease status` names the ones to upgrade"
-		request.Refused = &state.Refusal{Code: state.UpgradeUnfinished, Message: message}
-	}
-	isNew = isNew && request.Refused == nil
+	isNew := request.Denied == "" && !r.state.Answered(request.ID) && request.Refused == nil
 	switch {
 	case request.Refused != nil && r.state.Format() < state.Format5: // its entry would lack the refusal
 		done(r.state.FirstResult(request.ID, state.Result{Refusal: request.Refused}), nil)

@@ -38,7 +38,6 @@ type Lease struct {
 	anchors    lease.Anchors[clock.Time] // readings of its device's clock, in this run
 	seq        uint64                    // of the last grant
 	floorAcked uint64                    // the newest version of its floor that its device has taken
-	floorOnly  uint64                    // the same, if it does not keep its setting as it is told to
 	succeeded  clock.Time                // when the next machine first answered at its address; 0 for never
 	foreign    bool                      // it keeps another enclave's headroom, and is granted only its floor until that is gone
 
@@ -110,9 +109,6 @@ func (n *Lease) Most() power.Watts { return max(n.terms.Range.Max-n.terms.Floor,
 
 // OwesCut reports whether the node may have watts that it has been asked to give up.
 func (n *Lease) OwesCut() bool { return n.account.OwesAck() }
-
-// FloorOnly returns the version to report with wire.FloorOnly, or 0.
-func (n *Lease) FloorOnly() uint64 { return n.floorOnly }
 
 // OwesFloor reports whether the root waits for a floor that the node has yet to acknowledge.
 func (n *Lease) OwesFloor() bool { return n.terms.FloorPending && n.floorAcked != n.terms.FloorVersion }

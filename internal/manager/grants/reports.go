@@ -60,11 +60,9 @@ func (n *Lease) Hear(now clock.Time, r *wire.Report) Hearing {
 		held := n.account.Held()
 		n.account.Ack(r.Acked, max(r.Holding, n.unreplaced(r)))
 		h.Freed = n.account.Held() < held
-		if r.Keeps || !n.terms.Keep { // an older agent takes the grant, but would still fall at its deadline
+		if r.Keeps || !n.terms.Keep { // otherwise it would still fall at its deadline
 			h.FloorTaken = n.terms.FloorPending && r.FloorVersion > n.floorAcked
 			n.floorAcked = max(n.floorAcked, r.FloorVersion)
-		} else {
-			n.floorOnly = r.FloorVersion
 		}
 	}
 	if !allFitted(n.limits) {

@@ -119,7 +119,6 @@ func (s *server) visit(ctx context.Context, q *queued, f func(r *root.Root, done
 			unnamed = s.weigh(q.Kind, r.State().Unnamed(&q.Request)) // such as the nodes of a job that it ends
 			if unnamed <= paid+slack {
 				ran = true
-				r.CheckUpgrade(&q.Request)
 				f(r, done)
 			}
 		})

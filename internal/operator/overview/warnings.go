@@ -11,6 +11,7 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/warning"
 	"wattlease/internal/protocol/datagram"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -114,7 +115,8 @@ func warnOfNetwork(w *warning.List, stats datagram.Stats) {
 	if len(others) > 0 {
 		also = "; also of another version are " + shorten(strings.Join(others, ", "))
 	}
-	w.Add(warning.VersionMismatch, "at %v, %v, so it is ignored until both run the same%s", first.Peer, first.VersionError, also)
+	w.Add(warning.VersionMismatch, "at %v, %v, so it is ignored until both run the same%s. Restart the older one with the newer version; an upgrade without a stop goes through %s",
+		first.Peer, first.VersionError, also, wire.OldestRelease)
 }
 
 func (s *Summary) warnOfNeighbourTables(w *warning.List, leaderLimit uint64) {

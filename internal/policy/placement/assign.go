@@ -87,7 +87,7 @@ func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
 func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 	ms, t := &p.Managers, &e.tenure
 	if ms.lacksManager(e, from) {
-		if others := ms.successors(e, from); len(others) > 0 {
+		if others := ms.candidates(from); len(others) > 0 {
 			p.alertUntil = ms.Time.Add(alertFor)
 			return others[0]
 		}
@@ -117,7 +117,7 @@ func (ms *Managers) idlerForUnheard(e *Enclave, from *manager) (idlest *manager)
 		return nil
 	}
 	for _, m := range ms.list {
-		if m.up && !m.unwell && m.mayServe(e) && e.evens(from, m) && (idlest == nil || m.load < idlest.load) {
+		if m.up && !m.unwell && e.evens(from, m) && (idlest == nil || m.load < idlest.load) {
 			idlest = m
 		}
 	}
@@ -168,7 +168,7 @@ func chooseRivals(candidates []*manager, round int) []*manager {
 // So nodes that no manager reaches move nothing. Each move would reserve their watts anew.
 func (p *Placer) winner(now clock.Time, e *Enclave, s *survey) (best *manager) {
 	from, bestGain := s.entrants[0], -1
-	for _, m := range p.Managers.successors(e, from.manager) {
+	for _, m := range p.Managers.candidates(from.manager) {
 		rival := s.entrant(m.Session)
 		if rival == nil {
 			continue

@@ -31,7 +31,6 @@ type Status struct {
 	Assigned bool // it has had a manager
 	Size     int  // its nodes, once the moves that are under way have ended
 	Members  int  // its nodes now
-	Holds    bool // only a manager with wire.HoldRules may serve it
 
 	InTouch    bool       // its manager's summaries arrive
 	Confirmed  clock.Time // when its manager's first renewal was confirmed; 0 before that

@@ -172,21 +172,12 @@ func (ms *Managers) Lacks(s wire.Session, rules wire.Rules) bool {
 	return false
 }
 
-// Rules returns those of a manager, or the first if it has not been heard.
+// Rules returns those of a manager, or 0 if it has not been heard.
 func (ms *Managers) Rules(s wire.Session) wire.Rules {
 	if m := ms.bySession[s]; m != nil {
 		return m.hello.Rules
 	}
-	return wire.FirstRules
-}
-
-func (m *manager) mayServe(e *Enclave) bool {
-	return !e.status.Holds || m.hello.Rules >= wire.HoldRules
-}
-
-// successors returns the candidates that may serve an enclave.
-func (ms *Managers) successors(e *Enclave, from *manager) []*manager {
-	return slices.DeleteFunc(ms.candidates(from), func(m *manager) bool { return !m.mayServe(e) })
+	return 0
 }
 
 // refresh notes who is up, how many nodes each manager serves, and how well.
@@ -241,7 +232,7 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 // lacksManager reports whether an enclave needs another manager than m, which is nil if the leader has not heard it.
 func (ms *Managers) lacksManager(e *Enclave, m *manager) bool {
 	if m != nil {
-		return ms.hasFallenSilent(m) || !m.mayServe(e)
+		return ms.hasFallenSilent(m)
 	}
 	// A new leader gives a manager that it has not heard the usual wait, or a slow turn's more. An enclave that never
 	// had one waits only for a few heartbeats, so that the first manager to be heard does not get them all.

@@ -17,7 +17,7 @@ func (ms *Managers) rescuer(e *Enclave, from *manager) *manager {
 	if ms.usualLag < lease.TooFarToSurvey || !e.status.Deaf {
 		return nil
 	}
-	for _, m := range ms.successors(e, from) {
+	for _, m := range ms.candidates(from) {
 		if ms.pastProbation(m) && ms.Since(m.deaf) > deafMemory {
 			return m
 		}

@@ -76,7 +76,9 @@ func (l *Loop) deliver(p Packet, now clock.Time) (accepted bool) {
 		l.refuse(p.Peer, err)
 		return false
 	}
-	l.counters.accept(p.Peer, m)
+	if !l.admits(p.Peer, m) {
+		return false
+	}
 	l.noteAnswer(p.Peer)
 	l.handler.Receive(now, p.Peer, m)
 	return true

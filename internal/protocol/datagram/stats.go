@@ -42,7 +42,8 @@ type Mismatch struct {
 	seal.VersionError
 	Peer netip.AddrPort
 
-	heard time.Time
+	heard   time.Time
+	shownBy wire.Kind // the only kind of message that shows its age; 0 if all do
 }
 
 type counters struct {
@@ -81,7 +82,7 @@ func (l *Loop) Stats() Stats {
 // refuse counts a message that did not open.
 func (l *Loop) refuse(peer netip.AddrPort, cause error) {
 	if other, ok := errors.AsType[seal.VersionError](cause); ok {
-		l.counters.noteMismatch(Mismatch{other, peer, time.Now()})
+		l.counters.noteMismatch(Mismatch{VersionError: other, Peer: peer, heard: time.Now()})
 		l.drop("other version", peer, cause)
 		if other.Node != "" && l.config.OtherVersion != nil {
 			l.config.OtherVersion(other.Node, other.Serial)
@@ -89,6 +90,18 @@ func (l *Loop) refuse(peer netip.AddrPort, cause error) {
 		return
 	}
 	l.drop(cause.Error(), peer, cause)
+}
+
+// admits refuses a peer that is too old. An announcement passes all the same, since the machine draws a floor; the roots give it no lease.
+func (l *Loop) admits(peer netip.AddrPort, m wire.Message) bool {
+	if !wire.IsTooOld(m) {
+		l.counters.accept(peer, m)
+		return true
+	}
+	cause, kind := seal.TooOld(m), m.Route().Kind
+	l.counters.noteMismatch(Mismatch{VersionError: cause, Peer: peer, heard: time.Now(), shownBy: kind})
+	l.drop("other version", peer, cause)
+	return kind == wire.KindAnnounce
 }
 
 // drop counts a lost datagram. It also logs one now and then, since a wrong key
@@ -141,8 +154,11 @@ func (c *counters) accept(peer netip.AddrPort, message wire.Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.forgetMismatches(time.Now())
-	sender := seal.Sender(message.Route())
-	c.mismatches = slices.DeleteFunc(c.mismatches, func(m Mismatch) bool { return m.Peer == peer || m.Sender == sender })
+	route := message.Route()
+	sender := seal.Sender(route)
+	c.mismatches = slices.DeleteFunc(c.mismatches, func(m Mismatch) bool {
+		return (m.Peer == peer || m.Sender == sender) && (m.shownBy == 0 || m.shownBy == route.Kind)
+	})
 	c.mismatched.Store(len(c.mismatches) > 0)
 }
 

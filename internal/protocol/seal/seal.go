@@ -68,7 +68,13 @@ func versionError(route wire.Route, version uint8) VersionError {
 	return e
 }
 
+// TooOld returns the reason for refusing a message of which wire.IsTooOld is true.
+func TooOld(m wire.Message) VersionError { return versionError(m.Route(), version) }
+
 func (e VersionError) Error() string {
+	if e.Version == version {
+		return fmt.Sprintf("%s runs a wattlease older than %s", e.Sender, wire.OldestRelease)
+	}
 	age := "an older"
 	if e.Version > version {
 		age = "a newer"
@@ -283,6 +289,10 @@ func Sender(route wire.Route) string {
 	switch {
 	case route.From == wire.RoleNode:
 		return "node " + text.Printable(route.Node)
+	case route.From == wire.RoleHall:
+		return "hall " + text.Printable(route.Node)
+	case route.To == wire.RoleHall:
+		return "the site"
 	case route.From == wire.RoleManager && route.To == wire.RoleNode:
 		return "a manager"
 	case route.From == wire.RoleManager:

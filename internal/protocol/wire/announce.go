@@ -37,9 +37,11 @@ type Announce struct {
 
 	Followed uint64 // the epoch in its lease.Memory, or 0
 
-	Clock clock.Time // as in Report; 0 from an agent that does not say
+	Clock clock.Time // as in Report
 
 	Rules Rules // the newest that its agent knows
+
+	age age
 }
 
 // Route implements Message.
@@ -61,6 +63,7 @@ func (m *Announce) fields(c *codec) {
 	c.watts(&m.Kept)
 	number(c, &m.Hardware.Mode)
 	m.Roots.fields(c)
+	m.age.note(c)
 	number(c, &m.Followed)
 	number(c, &m.Clock)
 	number(c, &m.Rules)
@@ -101,7 +104,7 @@ type Call struct {
 
 	QuickTags bool // the caller knows them; package seal sets it
 
-	Joined uint64 // as in Member, so it changes in a move but not in a takeover; 0 from a manager of 0.4.0
+	Joined uint64 // as in Member, so it changes in a move but not in a takeover
 
 	Misdated uint64 // as in that Welcome
 }

@@ -153,6 +153,7 @@ type codec struct {
 	bad      bool
 	known    string // Decoder.Known
 	previous common // of the last Member in this message
+	termsAge age    // of the last HallTerms in this message
 	curves   curves
 	block    [128]byte
 }

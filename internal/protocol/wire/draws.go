@@ -24,8 +24,8 @@ type PartDraws struct {
 // PartDraw sums the readings of a part's nodes.
 type PartDraw struct {
 	Part  uint32
-	Draw  power.Watts // of those that answer. The last release takes this for the joules of the past second
-	Bound power.Watts // all its settings, and what overdrawn nodes draw above theirs; 0 from an older manager
+	Draw  power.Watts // of those that answer
+	Bound power.Watts // all its settings, and what overdrawn nodes draw above theirs
 }
 
 // Route implements Message.

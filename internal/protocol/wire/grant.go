@@ -113,7 +113,7 @@ type Reprieve struct {
 	Until    clock.Time
 }
 
-// skipNumbers stands in the place of numbers that the last release sends and this one does not use.
+// skipNumbers stands in the place of numbers that are no longer used.
 func (c *codec) skipNumbers(count int) {
 	for range count {
 		var unused uint64

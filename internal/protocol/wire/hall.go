@@ -107,6 +107,7 @@ func (t *HallTerms) fields(c *codec) {
 	} else {
 		c.watts(&t.Joining)
 	}
+	c.termsAge.note(c)
 	c.watts(&t.Aside)
 	c.bad = c.bad || t.Linger.Hold < 0 || t.Linger.Settle < 0 || t.Linger.Settle > time.Hour
 }
@@ -123,6 +124,8 @@ type HallSummary struct {
 	Nodes, Jobs uint32
 	Ceiling     power.Watts // the hall's own
 	Alone       bool        // it borrows nothing
+
+	age age
 }
 
 // Route implements Message.
@@ -132,7 +135,9 @@ func (m *HallSummary) Route() Route {
 
 func (m *HallSummary) fields(c *codec) {
 	c.node(&m.Hall, &m.Serial)
-	framed(c, &m.Terms)
+	if framed(c, &m.Terms); c.decoding {
+		m.age = c.termsAge
+	}
 	framed(c, (*summaryHead)(&m.Summary))
 	number(c, &m.Nodes)
 	number(c, &m.Jobs)
@@ -151,6 +156,8 @@ type HallOffer struct {
 
 	Watched bool        // those terms have machines that are only watched
 	From    power.Watts // what the loan counts from, which passes Base during a lowering; 0 for whichever base the hall has
+
+	age age
 }
 
 // Route implements Message.
@@ -164,6 +171,7 @@ func (m *HallOffer) fields(c *codec) {
 	number(c, &m.Declared)
 	c.flags(&m.Left, &m.Watched)
 	framed(c, &m.Offer)
+	m.age.note(c)
 	number(c, &m.Date)
 	c.watts(&m.From)
 }

@@ -42,6 +42,8 @@ type Hello struct {
 	Rules   Rules  // the newest that it knows
 
 	Roots RootsQuery
+
+	age age
 }
 
 // Route implements Message.
@@ -60,6 +62,7 @@ func (m *Hello) fields(c *codec) {
 	c.name(&m.Version)
 	number(c, &m.Rules)
 	m.Roots.fields(c)
+	m.age.note(c)
 	c.flags(&m.Long)
 	c.fill(m.Long)
 }

@@ -23,12 +23,12 @@ const (
 	KindPing
 	KindPong
 	KindReached
-	_ // format 3 uses this number, and the two below
+	_ // no number is used again
 	KindDraws
 	KindPartDraws
 	_
 	_
-	KindCopied
+	_
 	KindRelayedProbe
 	KindRelayedAnnounce
 	KindLapses
@@ -58,7 +58,7 @@ func blanks() []Message {
 		KindJobs: &Jobs{}, KindProbe: &Probe{}, KindRootsForNode: &RootsForNode{}, KindRootsForManager: &RootsForManager{},
 		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
 		KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindQuestions: &Questions{}, KindAnswers: &Answers{},
-		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{}, KindLapses: &Lapses{},
+		KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{}, KindLapses: &Lapses{},
 		KindHallSummary: &HallSummary{}, KindHallOffer: &HallOffer{}, KindRootsForHall: &RootsForHall{},
 		KindDrawn: &Drawn{}, KindHallDrawn: &HallDrawn{}, KindPacesFound: &PacesFound{}, KindPacesToKeep: &PacesToKeep{},
 		KindHallPing: &HallPing{}, KindHallPong: &HallPong{}, KindRunning: &Running{}, KindCeilingForHall: &CeilingForHall{},

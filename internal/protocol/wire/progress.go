@@ -14,8 +14,7 @@ func (m *Progress) fields(c *codec) {
 	list(c, &m.Steps)
 }
 
-// FloorOnly is added to the Step.Floor of an older agent that has taken its floor, but does not keep its setting as it is
-// told to. No revision is so high, so an older root ignores such a step.
+// FloorOnly is added to a Step.Floor in some logs of format 5. That node had taken its floor, but could not keep its setting.
 const FloorOnly = 1 << 62
 
 // Step is one node's progress. Each field names the revision that it answers,

@@ -34,7 +34,9 @@ func (m *RelayedAnnounce) Route() Route { return m.up(KindRelayedAnnounce) }
 func (m *RelayedAnnounce) fields(c *codec) {
 	m.Session.fields(c)
 	c.addr(&m.From)
-	framed(c, &m.Announce)
+	if framed(c, &m.Announce); c.decoding { // the manager has written zeros for the fields that it lacked
+		m.Announce.age.tooOld = m.Announce.Clock == 0 && m.Announce.Rules == 0
+	}
 }
 
 // SentBy reports whether a process of that role may send on the route.

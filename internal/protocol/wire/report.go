@@ -39,14 +39,12 @@ type Report struct {
 	Floor       power.Watts // of its last grant, unless it is Obeying
 	FormerFloor power.Watts // with Floor, that of the FloorVersion before; 0 if it is unknown
 
-	Awaits uint64 // one more than the Seq of the newest grant that has arrived under Fence; 0 from an older agent
+	Awaits uint64 // one more than the Seq of the newest grant that has arrived under Fence
 	Missed bool   // the grant before that one was lost
 
 	Tallies  []Tally   // for those of the last grant's Asks that it has the readings for
 	Counters []Counter // in the order of their times
 	Seconds  Seconds   // only with Renew
-
-	JobCounts []JobCount // only an agent of 0.3.0 sends any
 
 	Lapses []OwnLapse // its recent ones, the oldest first
 
@@ -79,7 +77,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Want)
 	c.skipNumbers(3)
 	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, new(bool), new(bool), &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps, &m.OnTrial, &m.SensorFailed)
-	m.readJobCounts(c)
+	c.skipList()
 	number(c, &m.Awaits)
 	c.watts(&m.Above)
 	c.watts(&m.Floor)
@@ -98,9 +96,6 @@ func (m *Report) fields(c *codec) {
 
 func (m *Report) packed(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	if c.decoding {
-		m.JobCounts = nil
-	}
 	metered := m.Seconds != Seconds{} || len(m.Tallies) > 0 || len(m.Counters) > 0
 	unusual := m.Floor|m.FormerFloor|m.Unreplaced|m.Withheld != 0 || m.KeptFrom != "" || len(m.Lapses) > 0
 	const size = 86

@@ -7,14 +7,8 @@ type Rules uint8
 
 // The versions of the rules.
 const (
-	// FirstRules are those of a manager that names none.
-	FirstRules Rules = iota
-	// RelayRules add RelayedProbe.
-	RelayRules
-	// HoldRules add Member.Hold, and jobs' ranges.
-	HoldRules
 	// Format6Rules are those of the programs that came with the roots' format 6.
-	Format6Rules
+	Format6Rules Rules = 3
 
 	NewestRules = Format6Rules
 )

@@ -259,7 +259,7 @@ func (m *Answers) fields(c *codec) {
 	list(c, &m.List)
 }
 
-// skipList stands in the place of a list that the last release sends and this one does not use.
+// skipList stands in the place of a list that is no longer used.
 func (c *codec) skipList() {
 	for range c.length(0, MaxMessage) {
 		c.take(c.length(0, MaxMessage))

@@ -33,10 +33,13 @@ func (f filler) upTo(limit uint64) uint64 {
 }
 
 func (f filler) fill(v reflect.Value) {
+	if v.Type() == reflect.TypeFor[age]() { // only a Decoder sets it
+		return
+	}
 	switch p := v.Addr().Interface().(type) {
 	case *power.Watts:
 		*p = power.Watts(f.upTo(maxWatts - 1))
-	case *Handle, *[]JobCount: // they are never sent
+	case *Handle: // it is never sent
 	case *Padding: // Ping.Pad takes only the room that is left
 		*p = Padding(f.upTo(1<<9 - 1))
 	case *water.Level:
@@ -140,7 +143,7 @@ func (f filler) messages() []Message {
 		filled[Announce](f), filled[Probe](f), filled[Call](f), filled[Report](f), filled[Grant](f), filled[Hello](f), filled[Welcome](f),
 		filled[Summary](f), filled[Offer](f), filled[Revoke](f), filled[Roster](f), filled[Progress](f), filled[Readings](f),
 		filled[Survey](f), filled[Ping](f), filled[Pong](f), filled[Reached](f), filled[RootsForNode](f), filled[RootsForManager](f),
-		filled[Jobs](f), filled[Draws](f), filled[PartDraws](f), filled[Questions](f), filled[Answers](f), filled[Copied](f),
+		filled[Jobs](f), filled[Draws](f), filled[PartDraws](f), filled[Questions](f), filled[Answers](f),
 		filled[RelayedProbe](f), filled[RelayedAnnounce](f), filled[Lapses](f), filled[HallSummary](f), filled[HallOffer](f), filled[RootsForHall](f),
 		filled[Drawn](f), filled[HallDrawn](f), filled[HallPing](f), filled[HallPong](f), filled[PacesFound](f), filled[PacesToKeep](f),
 		filled[Running](f), filled[CeilingForHall](f),

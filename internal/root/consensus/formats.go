@@ -15,19 +15,9 @@ const unnamedFormat = 3
 // CommonFormat implements Log. A replica that is not running counts as zero, since it may come back with an older program.
 // One that an operator has given up does not count once it is missing, and is shut out if it does come back so.
 func (r *Replica) CommonFormat() uint8 {
-	return r.lowestFormat(func(p *peer) bool { return !p.leftBehind || !p.outOfTouch() && !p.foreign })
-}
-
-// RunningFormat implements Log.
-func (r *Replica) RunningFormat() uint8 {
-	const deadTicks = 5 * missingTicks // longer than a restart takes
-	return r.lowestFormat(func(p *peer) bool { return p.quiet < deadTicks })
-}
-
-func (r *Replica) lowestFormat(counts func(*peer) bool) uint8 {
 	common := r.config.Format
 	for _, p := range r.peers {
-		if counts(p) {
+		if !p.leftBehind || !p.outOfTouch() && !p.foreign {
 			common = min(common, p.format(r.ticks))
 		}
 	}
@@ -58,9 +48,9 @@ func (r *Replica) appendToLog(entries []*raftpb.Entry) {
 	r.noteMemberships(entries)
 }
 
-// shutsOut reports whether a message is the hello of a replica that could not apply this log.
+// shutsOut reports whether a message is the hello of a replica that could not apply this log, or is too old.
 func (r *Replica) shutsOut(p *peer, m Message) bool {
-	if m.hello == nil || m.hello.Format >= r.format {
+	if m.hello == nil || m.hello.Format >= max(r.format, r.config.OldestFormat) {
 		return false
 	}
 	if p.quiet >= recentTicks || p.absent || m.run == p.run { // or it is a late one, from before the upgrade of a peer that is running

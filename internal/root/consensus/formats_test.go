@@ -152,21 +152,6 @@ func TestResumedReplicasLeaveBehindOnlyOneThatStaysDead(t *testing.T) {
 	}
 }
 
-func TestTheRunningFormatLeavesOutOnlyAReplicaThatStaysSilent(t *testing.T) {
-	u := beginUpgrade(t, 1)
-	expect := func(after time.Duration, want uint8) {
-		u.run(after)
-		if leader, _ := u.roles(); leader.run.RunningFormat() != want {
-			u.failf("the running format is %d, not %d", leader.run.RunningFormat(), want)
-		}
-	}
-	u.upgrade(u.hosts[:2]...)
-	expect(10*time.Second, 3)
-	u.hosts[2].crash()
-	expect(3*time.Second, 0)
-	expect(3*time.Second, 4)
-}
-
 func TestAnOlderReplicaIsNotSentTheEntryThatSwitches(t *testing.T) {
 	u := beginUpgrade(t, 1)
 	older := u.hosts[2]
@@ -183,4 +168,15 @@ func TestAnOlderReplicaIsNotSentTheEntryThatSwitches(t *testing.T) {
 	if u.run(time.Second); older.savedIndex() > before {
 		u.failf("it has saved entries up to %d, and the old format ended at %d", older.savedIndex(), before)
 	}
+}
+
+func TestAReplicaThatIsTooOldIsShutOutBeforeAnySwitch(t *testing.T) {
+	u := beginUpgrade(t, 1)
+	u.powerCut()
+	for _, h := range u.hosts[:2] {
+		h.config.Format, h.config.OldestFormat = 4, 4
+	}
+	u.startAll()
+	u.run(3 * time.Second)
+	u.expectWaiting(u.hosts[0], "roots [3] run an older version")
 }

@@ -53,9 +53,6 @@ type Log interface {
 
 	// CommonFormat returns the lowest Config.Format of all replicas. It is zero unless all of them are running, or were given up.
 	CommonFormat() uint8
-
-	// RunningFormat is CommonFormat without the replicas that have been silent for some seconds.
-	RunningFormat() uint8
 }
 
 // Standing is how well the Machine's clients reach one replica.

@@ -71,6 +71,8 @@ type Config struct {
 	// FormatOf returns that of a proposal or a snapshot.
 	Format   uint8
 	FormatOf func(data []byte) uint8
+	// A peer whose Format is under OldestFormat takes no part.
+	OldestFormat uint8
 
 	// Mark is the stamp of the last Write that reached the disk's mark, or zero if
 	// there is no mark.

@@ -132,9 +132,6 @@ const (
 	ThroughManager
 )
 
-// NoteStray takes in a manager's word that a second machine runs under a name.
-func (h *Listener) NoteStray(node string, id uint64) { h.note(speaker{node, true}, id) }
-
 // HearsOwn reports whether a node's own machine has lately announced itself.
 func (h *Listener) HearsOwn(node string) bool {
 	_, heard := h.recently(speaker{node, false})

@@ -114,7 +114,7 @@ func (s *Server) load() (err error) {
 		ID: c.ID, Replicas: len(c.Cluster.Roots), Vacant: c.Cluster.Vacant(), Create: create, Mark: mark, Without: c.Without,
 		Ticket: s.openTicket(), KeepTicket: s.keepTicket,
 		Acceptance: consensus.Acceptance{Given: c.AcceptLoss, Terms: uint64(c.Cap)}, LossEntry: s.lossEntry, Wall: s.ownWall, Steady: c.Clock.Now,
-		Format: uint8(state.Newest), FormatOf: state.FormatOf, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Format: uint8(state.Newest), OldestFormat: uint8(state.OldestRunning), FormatOf: state.FormatOf, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, stored, network{s}, disk{s})
 	if err != nil {
 		return err

@@ -24,7 +24,7 @@ import (
 //     first value, enterFormat6 sets that.
 type Format uint8
 
-// The formats that this version reads. It writes format 3 and later.
+// The formats that this version reads.
 const (
 	Format1 Format = iota + 1
 	Format2
@@ -33,6 +33,8 @@ const (
 	Format5
 	Format6
 
+	// OldestRunning is that of wire.OldestRelease. A root that does not know it takes no part, so no older entry is written.
+	OldestRunning = Format5
 	// Released is the newest format that a release has written. Its rules and its fields never change.
 	Released = Format5
 	Newest   = Format6

@@ -416,35 +416,6 @@ events:
 	}
 }
 
-// age has a manager's heartbeats name the rules from before holds.
-func (s *script) age(old *process) {
-	s.lose(func(from, _ *process, m wire.Message) bool {
-		if hello, is := m.(*wire.Hello); is && from == old {
-			hello.Rules = wire.HoldRules - 1
-			s.encoder.Append(s.buffer[:0], m)
-		}
-		return false
-	})
-}
-
-func TestAnOlderManagerServesNoNodeWithAHold(t *testing.T) {
-	s := newHoldScript(t, "n4", datasheet.NeverReclaim)
-	n := s.node(1)
-	old := s.managerFor(n)
-	s.age(old)
-	s.wait(time.Second)
-	restart := s.killAll(slices.DeleteFunc(processesOf(s.managers), func(p *process) bool { return p == old }))
-	s.wait(time.Second)
-	change := s.save(holdOf("n1", datasheet.NeverReclaim))
-	s.demandPending(change)
-	s.demandNear("its setting", n.limit(), lowest)
-	if m := s.managerOf(s.log.state.Node("n4").Enclave); m != nil && m.self() == old {
-		t.Error("it was given the other enclave, which had a hold already")
-	}
-	restart()
-	s.untilEnforced(change)
-}
-
 // Neither way lets the enclave that granted the setting take it back.
 func TestAKeptSettingEndsBeforeAnotherEnclaveRaisesTheNode(t *testing.T) {
 	for name, leave := range map[string]func(s *script, n *node){

@@ -33,10 +33,6 @@ type upgradingLog struct {
 	w *world
 }
 
-func (l upgradingLog) RunningFormat() uint8 {
-	return min(l.Log.RunningFormat(), uint8(l.w.knownFormat()))
-}
-
 func (l upgradingLog) CommonFormat() uint8 {
 	return min(l.Log.CommonFormat(), uint8(l.w.knownFormat()))
 }
