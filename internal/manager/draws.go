@@ -153,7 +153,7 @@ func (e *enclave) tellOfSecond(now clock.Time, second int64) {
 	}
 	for _, page := range wire.Pages(parts) {
 		for _, root := range m.config.Roots {
-			m.out.Send(root, &wire.Drawn{Session: m.config.Session, Enclave: e.tenure.Enclave, Second: second, Parts: page, ByPriority: byPriority, Classed: true})
+			m.out.Send(root, &wire.Drawn{Session: m.config.Session, Enclave: e.tenure.Enclave, Second: second, Parts: page, ByPriority: byPriority})
 		}
 	}
 }

@@ -49,7 +49,7 @@ func (e *enclave) findPaces() (paces wire.Paces) {
 			share := max(level.Within(int(water.TierOf(n.Priority)))*float64(n.Range.Span()), float64(least))
 			if share < float64(n.want()-n.Floor) {
 				depth := (share + float64(n.raisedFloor())) / float64(max(n.wholeRange().Span(), 1))
-				paces = append(paces, wire.Pace{Job: n.jobTag(), Depth: uint8(math.Ceil(min(depth, 1) * wire.FullDepth)), FromLowest: true})
+				paces = append(paces, wire.Pace{Job: n.jobTag(), Depth: uint8(math.Ceil(min(depth, 1) * wire.FullDepth))})
 			}
 		}
 	}
@@ -84,10 +84,7 @@ func (n *member) usableAtPace(headroom power.Watts) power.Watts {
 		return headroom
 	}
 	part := (float32(pace.Depth) + wire.PaceLead) / wire.FullDepth * (1 + n.estimate.Extra)
-	usable := power.Watts(part * float32(n.wholeRange().Span()))
-	if pace.FromLowest {
-		usable -= n.raisedFloor()
-	}
+	usable := power.Watts(part*float32(n.wholeRange().Span())) - n.raisedFloor()
 	return min(headroom, max(usable, n.JobRange.Min-n.Floor, 0))
 }
 

@@ -22,13 +22,11 @@ func TestAPaceCountsAsACircuitUnlessTheCapLeavesLess(t *testing.T) {
 	}
 }
 
-func TestAPaceOfAnOlderManagerCountsFromTheFloor(t *testing.T) {
+func TestAPaceCountsFromTheLowestSetting(t *testing.T) {
 	n := newServingDesk(0).members["n1"]
 	n.Job, n.JobRange, n.Floor = 7, power.JobRange{Lockstep: true}, n.Range.Min+600
-	for fromLowest, want := range map[bool]power.Watts{true: n.Range.Span()/2 - 600, false: n.Range.Span() / 2} {
-		n.enclave.paces.kept = wire.Paces{{Job: n.jobTag(), Depth: wire.FullDepth/2 - wire.PaceLead, FromLowest: fromLowest}}
-		if got := n.usableAtPace(n.Range.Span()); got != want {
-			t.Errorf("with FromLowest %v the node may use %v, and not %v", fromLowest, got, want)
-		}
+	n.enclave.paces.kept = wire.Paces{{Job: n.jobTag(), Depth: wire.FullDepth/2 - wire.PaceLead}}
+	if got, want := n.usableAtPace(n.Range.Span()), n.Range.Span()/2-600; got != want {
+		t.Errorf("the node may use %v, and not %v", got, want)
 	}
 }

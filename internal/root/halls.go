@@ -122,7 +122,7 @@ type rival struct {
 	heir      wire.Session // the last copy of which that is not so
 }
 
-// isElsewhere reports whether a copy must be taken for a rehearsal. One of 0.4.0 sends no pings, and cannot be told.
+// isElsewhere reports whether a copy must be taken for a rehearsal.
 func (r *rival) isElsewhere(leader wire.Session) bool { return r.elsewhere && leader != r.heir }
 
 // outlasts takes in a message of the copy, and reports whether the original would have been heard by now.
@@ -263,7 +263,7 @@ func (e *enclave) otherHalls() (room power.Watts, wants *water.Curve) {
 }
 
 // fromReserve returns an enclave's claim as the site counts it. A hall counts from the base that it has, and during a
-// change the site reserves more. A hall of 0.4.0, which sends no pings, does not use the difference.
+// change the site reserves more. Until its first ping, the difference is left out.
 func (e *enclave) fromReserve(claim allocate.Claim) allocate.Claim {
 	has := e.tenure.terms.Base.Watts
 	if has == 0 || has >= e.lendsFrom || len(claim.Zones) == 0 || e.tenure.ping.Serial == 0 {

@@ -113,19 +113,18 @@ func TestAfterATornBatchExactlyTheWholeRowsHaveLanded(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOlderAgentStartsAKeptDeviceAtItsFloor(t *testing.T) {
+func TestAKeptSettingOutlastsRestarts(t *testing.T) {
 	config := testConfig(t.TempDir(), "a")
 	r, d := open(t, config)
 	kept := lease(d, 2000, time.Hour)
 	kept.Until = clock.Never
 	land(t, d, kept)
-	for range 2 {
-		spare := d.registers.spare()
-		oldAgentFlips := d.registers.inForce().rowEnd.Load() < spare.rowEnd.Load() && spare.rowEnd.Load() <= 0 // the rule of 0.3.0, with no settings file
-		if got := inspect(t, config.Dir, "a").Setting; got != 2000 || !oldAgentFlips || spare.cap != kept.Floor {
-			t.Fatalf("the setting is %v; an old agent flips to %v: %t", got, spare.cap, oldAgentFlips)
-		}
+	for _, rowEnd := range []int64{0, -1} { // an agent of 0.5.0 leaves the second
+		d.registers.inForce().rowEnd.Store(rowEnd)
 		r.Close()
 		r, d = open(t, config)
+		if got := inspect(t, config.Dir, "a").Setting; got != 2000 {
+			t.Fatalf("with a rowEnd of %d the setting is %v", rowEnd, got)
+		}
 	}
 }

@@ -149,7 +149,6 @@ func (d *Device) prepare(now clock.Time) (landed bool) {
 	if !landed && !d.model.Land(now) {
 		return false
 	}
-	d.registers.dropFallback()
 	d.registers.spare().fill(d.model.Landed(), d.model.Expires())
 	d.history.add(d.registers.flips.Load()+1, now, d.model.Expires(), d.model.Landed().Setting)
 	return true

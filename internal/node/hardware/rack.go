@@ -215,7 +215,6 @@ func (r *Rack) land(changed func(index int, what device.Change)) error {
 	}
 	for _, d := range r.landing {
 		d.flips = d.registers.flips.Add(1)
-		d.registers.leaveFallback()
 		d.landed, r.samplers[d.index].steady = d.model.Landed(), 0
 		changed(d.index, device.Changed)
 	}

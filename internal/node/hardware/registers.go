@@ -49,7 +49,7 @@ type slot struct {
 	expires    clock.Time // the same instant on clock.Uptime
 	serial     uint64
 	manager    uint64
-	rowEnd     atomic.Int64  // the size of the settings file with this write's row, or 0, or withFallback
+	rowEnd     atomic.Int64  // the size of the settings file with this write's row, or 0. An agent of 0.5.0 may have left -1
 	extra      atomic.Uint64 // no part of a write: the first slot has the id, and the second the hold
 	enclave    [wire.MaxName + 1]byte
 }
@@ -164,35 +164,12 @@ func (r *registers) resume(limits datasheet.Range, logged int64) (rebooted bool,
 	r.spare().rowEnd.Store(0)
 	r.inForce().rowEnd.Store(0) // from now on only rows of this agent's file are compared
 	r.clamp(limits)
-	r.leaveFallback()
 	if rebooted || r.id().Load() == 0 { // anew at each boot, so that machines with copies of one disk differ
 		r.id().Store(rand.Uint64() | 1)
 	}
 	r.boot = boot
 	copy(r.magic[:], magic)
 	return rebooted, nil
-}
-
-// withFallback is the rowEnd of a setting with no deadline whose floor is in the spare slot.
-const withFallback = -1
-
-// leaveFallback follows each flip. An agent of 0.3.0 expects every setting to run out, so after going back a kept one would stay
-// above the cap for good. But an older agent takes the spare slot for a write that has yet to land if its rowEnd is the higher, and so starts at the floor.
-func (r *registers) leaveFallback() {
-	if r.inForce().until != clock.Never {
-		return
-	}
-	floor := r.inForce().write()
-	floor.Cap, floor.Until = floor.Floor, 0
-	r.spare().fill(floor, 0)
-	r.inForce().rowEnd.Store(withFallback)
-}
-
-// dropFallback comes before the spare slot is filled with anything else.
-func (r *registers) dropFallback() {
-	if r.inForce().rowEnd.Load() == withFallback {
-		r.inForce().rowEnd.Store(0)
-	}
 }
 
 // clamp brings the setting within the range, which may not be the one that it was written for.

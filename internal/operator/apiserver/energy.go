@@ -31,7 +31,7 @@ type energy struct {
 	watts  joules        // what is being counted, as joules a second; empty until a term's first sample
 	lasts  time.Duration // for how much longer. It goes on if no second is queued by then
 	queued []joules
-	summed bool          // the last second had measurements. Agents of 0.3.0 give none, so their readings count instead
+	summed bool          // the last second had measurements. Otherwise the readings count
 	led    time.Duration // has yet to be counted
 
 	term             uint64 // in which this root last led

@@ -55,9 +55,6 @@ func describeCeiling(c api.Cap) string {
 	if c.FormerW != 0 {
 		return fmt.Sprintf("none named since the recovery; the nodes are held at their floors, and may take %s", about(c.EnforcedW))
 	}
-	if c.Standing == "" && c.Recovering { // from a leader of the last release
-		c.Standing = api.Recovering
-	}
 	if c.Approaching && (c.Standing == api.Over || c.Standing == api.Unconfirmed) {
 		return fmt.Sprintf("%s, and the nodes are being cut to that ahead of time", exact(c.CeilingW))
 	}

@@ -168,11 +168,7 @@ func (u energyUnit) printUsage(p printer, report api.UsageReport) {
 			printRow(rowName(row), "-", "-", "-", u.words(cmp.Or(row.EnergyJ, new(int64))), "-", "-", "-", "-")
 			continue
 		}
-		var runs any = row.Runs
-		if row.Runs == 0 { // an older leader does not count them
-			runs = "-"
-		}
-		printRow(rowName(row), row.Jobs, runs, fmt.Sprintf("%.1f", row.NodeS/3600), u.words(row.EnergyJ),
+		printRow(rowName(row), row.Jobs, row.Runs, fmt.Sprintf("%.1f", row.NodeS/3600), u.words(row.EnergyJ),
 			share(row.ThrottledNodeS, row.NodeS), u.words(row.WithheldJ), share(row.GapNodeS-row.UnwitnessedNodeS, row.NodeS), fmt.Sprintf("%.1f", row.UnwitnessedNodeS/3600))
 	}
 	footer := fmt.Sprintf("jobs that ended from %s to %s, in UTC", report.Since, report.Until)

@@ -81,7 +81,7 @@ func allowForFastClock(ctx context.Context, roots Roots, queue []queuedJob, know
 	}
 	asked := time.Now()
 	theirs, err := roots.Accounting(ctx)
-	if err != nil { // roots of 0.3.0 do not tell their time, and still need the list
+	if err != nil { // the roots need the list all the same
 		return
 	}
 	ahead := max(-clockOffset(asked, theirs.Now, time.Now()), 0)

@@ -164,14 +164,6 @@ func (ms *Managers) Addr(s wire.Session) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-// Lacks reports whether a manager has been heard, and has named older rules than these.
-func (ms *Managers) Lacks(s wire.Session, rules wire.Rules) bool {
-	if m := ms.bySession[s]; m != nil {
-		return m.hello.Rules < rules
-	}
-	return false
-}
-
 // Rules returns those of a manager, or 0 if it has not been heard.
 func (ms *Managers) Rules(s wire.Session) wire.Rules {
 	if m := ms.bySession[s]; m != nil {

@@ -43,20 +43,16 @@ type Paces []Pace
 // Pace says how far up their hardware's ranges a job's most throttled nodes get.
 type Pace struct {
 	Job   uint32 // its JobTag
-	Depth uint8  // in parts of FullDepth
-	// FromLowest says that the depth counts from the lowest setting. Release 0.4.0 counts it from the floor, and its roots drop this mark.
-	FromLowest bool
+	Depth uint8  // in parts of FullDepth, from the lowest setting
 }
 
+// fromLowestBit is always set. Without it, a manager of 0.5.0 counts the depth from the floor.
 const fromLowestBit = 1 << 40
 
 func (p *Pace) fields(c *codec) {
-	packed := uint64(p.Job)<<8 | uint64(p.Depth) // a byte shorter than two numbers
-	if p.FromLowest {
-		packed |= fromLowestBit
-	}
+	packed := fromLowestBit | uint64(p.Job)<<8 | uint64(p.Depth) // a byte shorter than two numbers
 	number(c, &packed)
-	*p = Pace{uint32(packed >> 8), uint8(packed), packed&fromLowestBit != 0}
+	*p = Pace{uint32(packed >> 8), uint8(packed)}
 }
 
 // Lowest reduces the paces, in place, to each job's lowest.

@@ -50,7 +50,6 @@ type Drawn struct {
 	Parts   []PartSum
 
 	ByPriority [3]power.Watts // what was measured on the nodes of jobs, in the whole enclave
-	Classed    bool           // false from a manager of 0.4.0, which leaves that out
 }
 
 // PartSum is the Sum of a part, or of the Whole.
@@ -65,7 +64,7 @@ type HallDrawn struct {
 	HallID
 	From int64 // the site's date in Unix milliseconds, since its clock for bills is not the hall's
 	Sum
-	Leader Session // as in its summaries; zero from a hall of 0.4.0
+	Leader Session // as in its summaries
 }
 
 // Route implements Message.
@@ -79,7 +78,7 @@ func (m *Drawn) fields(c *codec) {
 	for i := range m.ByPriority {
 		c.watts(&m.ByPriority[i])
 	}
-	c.flags(&m.Classed)
+	c.flags(new(true)) // or a root of 0.5.0 ignores those
 }
 
 func (p *PartSum) fields(c *codec) {

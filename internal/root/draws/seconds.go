@@ -16,7 +16,6 @@ const KeptSeconds = 10
 type sums struct {
 	parts      map[partKey]wire.PartSum
 	byPriority map[string][3]power.Watts // of each enclave
-	unclassed  bool                      // a manager has left those out
 
 	// These are of the second's own time, if this root led then.
 	floors   map[string]power.Watts // of each circuit, and under "" the machine's
@@ -42,7 +41,7 @@ func (d *Draws) hearSecond(m *wire.Drawn) {
 			continue
 		}
 		if heard.parts[key] = sum; sum.Part == wire.Whole {
-			heard.byPriority[m.Enclave], heard.unclassed = m.ByPriority, heard.unclassed || !m.Classed
+			heard.byPriority[m.Enclave] = m.ByPriority
 		}
 	}
 }
@@ -129,9 +128,6 @@ func (d *Draws) Second(s *state.State, second int64) Second {
 }
 
 func (h *sums) sumPriorities() []power.Watts {
-	if h.unclassed {
-		return nil
-	}
 	var all [3]power.Watts
 	for _, enclave := range h.byPriority {
 		for priority, draw := range enclave {

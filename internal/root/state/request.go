@@ -79,12 +79,6 @@ type Request struct {
 	enclavesBefore int                         // from a Genesis
 }
 
-// SetsHold reports whether r gives some node a hold.
-func (r *Request) SetsHold() bool {
-	hold, _ := r.Hold.Amend(0) // Apply refuses a bad one
-	return hold != 0 || anyHold(r.Types) || r.Mode != "" && r.Mode != datasheet.Simulate.String()
-}
-
 // Check returns why r would be refused now, or nil. It changes nothing.
 func (s *State) Check(r *Request) *Refusal {
 	_, refusal := s.plan(r)
