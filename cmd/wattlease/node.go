@@ -101,6 +101,7 @@ func (c *nodeAgentCommand) serve(ctx context.Context, agents agentd.Config) (err
 		return fmt.Errorf("%w; choose another directory with --devices", err)
 	}
 	defer agents.Ports.Close()
+	agents.Legacies = c.Devices
 	return adviseOnPort(agentd.Run(ctx, agents))
 }
 

@@ -92,7 +92,7 @@ func (n *member) receiveTallies(now clock.Time, r *wire.Report) {
 		t.seconds = r.Seconds
 	}
 	for _, tally := range r.Tallies {
-		t.addStopped(r.Run, &tally)
+		t.addStopped(r, &tally)
 		t.answered = max(t.answered, tally.Until)
 		t.questions = slices.DeleteFunc(t.questions, func(q *question) bool {
 			if q.Span == tally.Span {
@@ -116,13 +116,17 @@ func (t *nodeTallies) agent(run uint64) *heardAgent {
 }
 
 // addStopped adds what earlier agents had measured of the tally's span. It leaves out a machine that ran beside this one under the same name.
-func (t *nodeTallies) addStopped(run uint64, tally *wire.Tally) {
+func (t *nodeTallies) addStopped(r *wire.Report, tally *wire.Tally) {
 	const overlap = 50 // by how many milliseconds two agents' dates may differ
+	lacking := tally.Span
+	if r.Recalls != 0 {
+		lacking.Until = min(lacking.Until, r.Recalls)
+	}
 	for _, agent := range t.agents {
-		if agent.run == run {
+		if agent.run == r.Run {
 			continue
 		}
-		if counts, _, _ := agent.within(tally.Span); tally.Millis+counts.Millis <= tally.Until-tally.From+overlap {
+		if counts, _, _ := agent.within(lacking); tally.Millis+counts.Millis <= tally.Until-tally.From+overlap {
 			tally.Add(counts, 1)
 		}
 	}

@@ -23,6 +23,7 @@ type Config struct {
 	Unmoved bool   // as in wire.Announce
 	Roots   []netip.AddrPort
 	Memory  lease.Memory
+	Legacy  []byte // of the node's last agent, if that was stopped in good order
 
 	// Failed, if set, is told of the device's errors. An agent can do nothing else about them, since a write may land despite one.
 	Failed func(error)
@@ -93,9 +94,11 @@ type grant struct {
 func New(config Config, dev device.Device, out wire.Outbox) *Agent {
 	hardware, writes := dev.Describe(), newWrites(dev, config.Failed)
 	now := dev.Now()
+	tallies := newTallies(now)
+	tallies.legacy, config.Legacy = decodeLegacy(config.Legacy), nil
 	return &Agent{
 		config: config, out: out, hardware: hardware, hardwareKey: hardware.Key(),
-		writes: writes, sensing: sensing{looked: now, stepped: now, meter: newMeter(now, dev), tallies: newTallies(now)},
+		writes: writes, sensing: sensing{looked: now, stepped: now, meter: newMeter(now, dev), tallies: tallies},
 	}
 }
 

@@ -33,6 +33,7 @@ type tallies struct {
 	dating dating
 	last   usage // at the last reading
 	stints []stint
+	legacy *legacy // or nil
 
 	seconds wire.Seconds // as last reported
 
@@ -111,6 +112,9 @@ func (t *tallies) fill(r *wire.Report) {
 			r.Tallies = append(r.Tallies, t.tally(span))
 		}
 	}
+	if earlier := t.usableLegacy(); earlier != nil && len(r.Tallies) > 0 {
+		r.Recalls = int64(earlier.start)
+	}
 	if len(r.Tallies) > 0 { // the next question will begin where the last of these ends
 		latest := slices.MaxFunc(r.Tallies, func(a, b wire.Tally) int { return cmp.Compare(a.Until, b.Until) })
 		r.Counters = append(r.Counters, t.counterAt(latest.Until))
@@ -174,6 +178,9 @@ func (t *tallies) tally(span wire.Span) wire.Tally {
 	var s sums
 	if span.Job == 0 {
 		t.past.sum(&s, from, until, slack, 1)
+		if earlier := t.usableLegacy(); earlier != nil && from < t.past.start {
+			earlier.sum(&s, from, min(until, t.past.start), slack, 1)
+		}
 	}
 	vouches, named := false, false // whether this epoch may vouch for the job, and has
 	for i, stint := range t.stints {
@@ -197,13 +204,20 @@ func (t *tallies) tally(span wire.Span) wire.Tally {
 	}
 	if tally.Counts = s.onWire(); tally.Millis == span.Until-span.From { // or a draw might be a mean that reaches beyond the span
 		for i := range tally.Draws {
-			tally.Draws[i] = power.Watts(t.past.drawAt(from+(until-from)*(float64(i)+0.5)/float64(len(tally.Draws))) + 0.5)
+			tally.Draws[i] = power.Watts(t.drawAt(from+(until-from)*(float64(i)+0.5)/float64(len(tally.Draws))) + 0.5)
 		}
 	}
 	return tally
 }
 
-// SendLastTallies is for an agent that is about to stop. It has no disk, so what it has not sent would be lost.
+func (t *tallies) drawAt(at float64) float32 {
+	if earlier := t.usableLegacy(); earlier != nil && at < t.past.start {
+		return earlier.drawAt(at)
+	}
+	return t.past.drawAt(at)
+}
+
+// SendLastTallies is for an agent that is about to stop. No other may follow it, to take up its Legacy.
 func (a *Agent) SendLastTallies() {
 	if !a.tallies.latelyHadJob() || !a.manager.IsValid() {
 		return

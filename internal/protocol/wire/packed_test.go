@@ -63,7 +63,7 @@ func TestAPackedMessageSaysWhatThePlainOneDoes(t *testing.T) {
 }
 
 func TestAPackedMessageIsPeekedAtLikeAnyAndNeedsItsWholeBlock(t *testing.T) {
-	for m, afterBlock := range map[Message]int{&Report{Node: "n1", Serial: 3}: 2, &Grant{Node: "n1", Serial: 3}: 1} {
+	for m, afterBlock := range map[Message]int{&Report{Node: "n1", Serial: 3}: 3, &Grant{Node: "n1", Serial: 3}: 1} {
 		data := pack(m)
 		if route, node, err := Peek(data); data[0] < packedMark || err != nil || route.Kind != m.Route().Kind || route.Serial != 3 || string(node) != "n1" {
 			t.Errorf("%x is taken for %+v of %s, %v", data, route, node, err)

@@ -56,6 +56,8 @@ type Report struct {
 	SensorFailed bool        // as in Reading
 
 	Rules Rules // as in Announce
+
+	Recalls int64 // if not 0, Tallies include what earlier agents measured from this time on
 }
 
 // Route implements Message.
@@ -92,6 +94,7 @@ func (m *Report) fields(c *codec) {
 	c.name(&m.KeptFrom)
 	m.Seconds.fields(c)
 	number(c, &m.Rules)
+	number(c, &m.Recalls)
 }
 
 func (m *Report) packed(c *codec) {
@@ -124,6 +127,7 @@ func (m *Report) packed(c *codec) {
 		m.Floor, m.FormerFloor, m.Unreplaced, m.Withheld, m.KeptFrom, m.Lapses = 0, 0, 0, 0, "", m.Lapses[:0]
 	}
 	number(c, &m.Rules)
+	number(c, &m.Recalls)
 }
 
 // Sensed is what a node's sensor has shown since the last report, corrected for its bias. It is zero until there is a reading.
