@@ -72,14 +72,15 @@ func (d *dating) noteReport(now clock.Time) {
 }
 
 // check takes in what a grant says of the leader's clock, and dates the past anew.
-func (d *dating) check(now clock.Time, said wire.Dating, p *past) {
+// It returns the time that the clock has skipped. What came before that keeps its dates.
+func (d *dating) check(now clock.Time, said wire.Dating, p *past) (skipped float64) {
 	report := slices.IndexFunc(d.reports[:], func(r sentReport) bool { return r.clock == said.Report })
 	if said.Earliest == 0 || report < 0 || d.elapsed == 0 {
-		return
+		return 0
 	}
 	low, high := float64(said.Earliest)-d.elapsedAt(now), float64(said.Latest)-d.reports[report].elapsed
 	if low > high+closeEnough { // the leader's clock has jumped between the two, so the next grant will tell more
-		return
+		return 0
 	}
 	before, unchecked := d.offset(), d.elapsed-d.checked
 	keptLow, keptHigh := max(low, d.low-sensorDrift*unchecked), min(high, d.high+sensorDrift*unchecked)
@@ -101,6 +102,7 @@ func (d *dating) check(now clock.Time, said wire.Dating, p *past) {
 		p.shift(by)
 	case by > leadersApart: // the node may have stood still, clock and all, so the time in between was not measured
 		p.add(by, &usage{})
+		skipped = by
 	case by > 0 && p.endsInGap():
 		p.add(by, &usage{})
 	case by > 0: // a new leader's clock is ahead of the last one's, and nothing was drawn in the time that it skips
@@ -110,4 +112,5 @@ func (d *dating) check(now clock.Time, said wire.Dating, p *past) {
 	}
 	d.checked = d.elapsed
 	d.found = d.found || d.high-d.low <= closeEnough || d.elapsed-d.first >= longestSearch
+	return skipped
 }

@@ -79,7 +79,9 @@ func (t *tallies) count(from, at clock.Time, period time.Duration, u usage) {
 func (t *tallies) hear(now clock.Time, g *wire.Grant, lag time.Duration) {
 	if said := g.Dating; said.Earliest != 0 {
 		said.Earliest, said.Latest = said.Earliest-lag.Milliseconds(), said.Latest-lag.Milliseconds()
-		t.dating.check(now, said, &t.past)
+		if skipped := t.dating.check(now, said, &t.past); skipped > 0 {
+			t.backdateStints(skipped)
+		}
 	}
 	t.asked = append(t.asked[:0], g.Asks...)
 	t.past.keepFrom, t.past.keepUntil = t.past.end()-keptBefore, t.past.end()+keptAfter
@@ -94,6 +96,14 @@ func (t *tallies) hear(now clock.Time, g *wire.Grant, lag time.Duration) {
 		t.stints[i].led = t.stints[i].until // only a leader can have changed the job
 	}
 	t.stints = append(slices.Delete(t.stints, 0, max(len(t.stints)+1-maxStints, 0)), stint{g.Job, epoch, at, at, t.dating.elapsedAt(now) + millis(lag), at})
+}
+
+// backdateStints keeps them with their readings when the leader's clock skips some time, as after a restore that has lost a step of the clocks.
+func (t *tallies) backdateStints(by float64) {
+	for i := range t.stints {
+		s := &t.stints[i]
+		s.from, s.until, s.heard, s.led = s.from-by, s.until-by, s.heard-by, s.led-by
+	}
 }
 
 // fill gives a report the answers that are ready, and perhaps the node's counter.

@@ -146,6 +146,19 @@ func TestASpanThatNamesAJobCountsOnlyWhileGrantsDid(t *testing.T) {
 	}
 }
 
+func TestAJobKeepsItsTimeWhenTheLeadersClockSkipsAnHour(t *testing.T) {
+	const hour = 3_600_000
+	m := newMetered()
+	m.job = 7
+	m.draw(1000, 10_000)
+	m.leaderAhead, m.epoch = hour, 1
+	m.draw(1000, 2000)
+	got := m.ask(3000, hour+11_000, 7)
+	if wantTally(t, got, 8000, 8000); got.Kept != 1 || got.Vouched > leadersZero+11_500 {
+		t.Errorf("the tally is %+v", got)
+	}
+}
+
 func TestAnAgentThatStopsSendsItsCounter(t *testing.T) {
 	b, m := newBench(), newMetered()
 	m.job = 7

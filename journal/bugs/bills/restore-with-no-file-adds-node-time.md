@@ -14,5 +14,6 @@ A record's stored node time is unchanged, since copies, shares and mean draws ar
 
 **Test.** `TestLostTimeIsNodeTimeOnlyWithAWitness`, and `requeue-between-restores-bills-the-queue`.
 
-**Still open.** `restore-with-no-file-counts-a-step` fails. The hour is no longer node time, but neither are the 13 s that the job did run between the backup and the restore: it has 16 s for 29.
-Its agents ran throughout, so their clocks could tell the step from an outage. Nothing asks them yet.
+**A second cause.** The hour was then no node time, but neither were the 13 s that the job did run between the backup and the restore: it had 16 s for 29.
+The first guess was that the roots must ask the agents about their clocks. They need not. An agent already leaves the skipped hour unmeasured, and its readings keep their dates.
+But it dated its jobs by the leader's present clock, so they moved an hour on, into the time with no readings. They now keep their dates too (`TestAJobKeepsItsTimeWhenTheLeadersClockSkipsAnHour`).
