@@ -323,7 +323,7 @@ func (b *Book) moveEnd(r *Run, at, date int64, guessed bool) {
 	if b.unlist(r); r.Ended == 0 && b.Format5 && len(r.Slices) > 0 { // unlike a run that is added with its end
 		r.HeldUntil = b.Now
 	}
-	if b.Format5 && at < r.CopiedAt && !guessed {
+	if b.Format5 && !guessed && (at < r.CopiedAt || at == r.CopiedAt && b.Format6) { // or it would no longer name any node
 		r.unfold()
 	}
 	if b.Format5 && guessed {

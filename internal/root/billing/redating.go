@@ -7,12 +7,17 @@ import (
 
 // A scheduler dates runs after a recovery that only the roots' files had. This file lets the book follow those dates.
 
+// copied returns the nodes and the time that the copy of a revived run stands for, unless the run has had other nodes.
+func (r *Run) copied() (_ Region, known bool) {
+	return Region{r.lastNodes(), r.Stays[0].Period}, len(r.Stays) == 2 && r.Stays[0].Folded == int64(r.lastNodes().Size())*r.Stays[0].Length()
+}
+
 // unfold comes before a run that only a file had is ended within its copy. Nobody can divide that sum, so the nodes are asked for the time instead.
 func (r *Run) unfold() {
-	if len(r.Stays) != 2 || r.Stays[0].Folded != int64(r.lastNodes().Size())*r.Stays[0].Length() { // or it has had other nodes
+	copied, known := r.copied()
+	if !known {
 		return
 	}
-	copied := Region{r.lastNodes(), r.Stays[0].Period}
 	r.Stays = r.Stays[1:]
 	r.Stays[0].From, r.Revival.Lost.From = r.From, r.From
 	r.Owed, r.Inherited = r.Owed.with(copied), Measurement{}
@@ -76,13 +81,19 @@ func (c *Collector) Unrecorded(from, until int64) {
 }
 
 // UnrecordedAfter takes all that the roots' files have from before the last recovery. No job has paid for the time
-// since, even if roots ran then: they may have refused its scheduler. The book itself answers for the running jobs that it had, the records that it has reopened, and copies of no length.
+// since, even if roots ran then: they may have refused its scheduler. The book itself answers for what it has taken in.
 func (c *Collector) UnrecordedAfter(kept []Record) {
 	b, newest := c.book, c.book.LastLost.From
 	for i := range kept {
-		if r := b.Find(kept[i].Key); r == nil || r.Kept == nil && (kept[i].Ended != 0 || r.CopiedAt > r.From) {
+		if r := b.Find(kept[i].Key); r == nil || !b.answersFor(r, &kept[i]) {
 			newest = max(newest, b.timeOf(kept[i].Started)+kept[i].Lasted)
 		}
 	}
 	c.Unrecorded(b.DateOf(newest), b.DateOf(b.LastLost.Until))
+}
+
+// answersFor reports whether the book knows where a record or a copy of one of its runs has paid; see keptByOthers.
+func (b *Book) answersFor(r *Run, kept *Record) bool {
+	_, known := r.copied()
+	return r.Kept != nil || kept.Ended == 0 && (r.CopiedAt <= r.From || known && b.Format6)
 }

@@ -212,3 +212,24 @@ func TestACopyOfNoLengthLeavesEarlierTimeOpenToDates(t *testing.T) {
 	w.pass(2000)
 	w.wantBill(earlier, 15_000, 10_000, 0)
 }
+
+func TestARunBeforeACopyPaysWhereThatHasNot(t *testing.T) {
+	w := newWorld(t)
+	w.book.Format6 = true
+	backup := w.backUp()
+	w.pass(20_000)
+	running := w.start("7", 1, 1)
+	w.pass(11_000)
+	file := w.book.Bequest(w.book.Find(running))
+	w.restore(backup, 2)
+	w.collector.Inherit([]Inheritance{file}, func(string) ranges.Set { return ranges.Of(1) })
+	w.pass(1000)
+	w.collector.UnrecordedAfter([]Record{file.Record})
+	w.pass(1000)
+	other := w.place(Key{"8", noon + 10_000}, power.Normal, ranges.Of(1, 2))
+	w.end(other, 8000, Dated)
+	w.pass(2000)
+	if got := w.last(other); got.Sums.Had != 30_000 || got.Sums.Gap != 5000 {
+		t.Errorf("of 15 s on two nodes, the copy has paid for 5 s on one, and the record is %+v", got)
+	}
+}

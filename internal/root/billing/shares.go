@@ -103,15 +103,19 @@ func (r *Run) unknownOn(nodes ranges.Set) regions {
 	return unknown.without(Region{r.Share.Alone, r.Share.Sum.Period})
 }
 
-// keptByOthers returns where other jobs' reopened records have paid near a region of a run that was added since the recovery. Revived runs have Revival.Taken.
+// keptByOthers returns where other jobs' reopened records and copies have paid near a region of a run that was added since the recovery. Revived runs have Revival.Taken.
 func (c *Collector) keptByOthers(r *Run, region Region) (paid regions) {
 	if r.Revival != nil || region.From >= c.book.LastLost.Until {
 		return nil
 	}
 	near, _, _ := c.book.index.near(region, Forever) // if they are not known, the run is not charged
 	for _, other := range near {
-		if other.Kept != nil && other.ID != r.ID && other.Stays[0].Folded != 0 {
-			paid = append(paid, Region{other.Kept.On, other.Stays[0].Period})
+		switch first := other.Stays[0]; {
+		case other.ID == r.ID || first.Folded == 0:
+		case other.Kept != nil:
+			paid = append(paid, Region{other.Kept.On, first.Period})
+		case other.CopiedAt != 0 && len(other.Stays) > 1:
+			paid = append(paid, Region{other.Stays[1].Nodes, first.Period})
 		}
 	}
 	return paid

@@ -6,6 +6,6 @@
 
 **Fix.** A record that the book has reopened no longer sets that bound. The book knows its job, and a run that is added yields to it on its nodes.
 
-**Left open.** A kept record with a gap, or a copy of a running job that the backup lacks, still sets it. Nobody knows for which of its time such a record has paid.
+**Left open.** A kept record with a gap still sets it. [Copies of running jobs](young-copy-blocks-dates.md) did too. Nobody knows for which of its time such a record has paid.
 
 **Test.** `TestARunBeforeAReopenedRecordPaysWhereThatHasNot`; on real processes `job-before-a-kept-record-is-never-billed`.

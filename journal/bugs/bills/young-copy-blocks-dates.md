@@ -8,4 +8,8 @@
 
 **Test.** `TestACopyOfNoLengthLeavesEarlierTimeOpenToDates`; on real processes `young-copy-blocks-dates`.
 
-**Still open.** `young-copy-blocks-dates` failed once more on a busy host. A guess: the copy was made a moment after the run began, and so had a length.
+**That was too narrow.** The script failed once more on a busy host. A request is dated a moment before its entry, so the copy can have a length of a millisecond.
+And on a real machine some job's copy is always hours long, and set the bound for all jobs.
+
+**Second fix.** From format 6 on, no copy sets the bound once the book knows its nodes. A run that dates add yields to it there, as to a reopened record, and pays elsewhere.
+A copy of a job that has changed its nodes still sets it. The test is `TestARunBeforeACopyPaysWhereThatHasNot`.
