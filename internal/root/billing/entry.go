@@ -137,9 +137,7 @@ func (b *Book) save(r *Run) {
 		if b.Format6 {
 			record.keepFirstEnd(old)
 		}
-		unnumbered := *old
-		unnumbered.Number, unnumbered.Corrects, unnumbered.Afterwards = 0, 0, record.Afterwards
-		if reflect.DeepEqual(unnumbered, record) {
+		if record.repeats(*old) {
 			return
 		}
 		record.Corrects = old.First()
@@ -148,6 +146,12 @@ func (b *Book) save(r *Run) {
 	b.LastRecord++
 	record.Number = b.LastRecord
 	r.Saved, b.saved, b.changed = &record, append(b.saved, record), append(b.changed, r)
+}
+
+// repeats reports whether a record with no number says nothing that a saved one does not.
+func (r *Record) repeats(saved Record) bool {
+	saved.Number, saved.Corrects, saved.Afterwards = 0, 0, r.Afterwards
+	return reflect.DeepEqual(saved, *r)
 }
 
 // Changed returns the runs that the last entry changed.

@@ -10,7 +10,7 @@ import (
 const usualLag = 4000
 
 // Unsaved describes a job's runs that no saved record shows as they are at one of the book's times: those that run, and those that have just changed.
-// Number is that of the run's first record, or 0.
+// Number is that of the run's first record, or 0. Corrects is as it will be when the record is saved.
 func (b *Book) Unsaved(id string, at int64) []Record {
 	return b.unsavedAmong(slices.Values(b.RunsOf(id)), at)
 }
@@ -30,8 +30,10 @@ func (b *Book) unsavedAmong(runs iter.Seq[*Run], at int64) (records []Record) {
 			record.Unwitnessed.Within = min(record.Unwitnessed.Within, record.Sums.Gap)
 		}
 		if r.Saved != nil {
+			if record.keepFirstEnd(r.Saved); r.Saved.Corrects != 0 || !record.repeats(*r.Saved) {
+				record.Corrects = r.Saved.First()
+			}
 			record.Number = r.Saved.First()
-			record.keepFirstEnd(r.Saved)
 		}
 		records = append(records, record)
 	}

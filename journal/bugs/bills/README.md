@@ -152,3 +152,4 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [One "no value" from a meter spoiled a limit's proof](all-ones-reading-spoils-proof.md)
 - [A frozen meter misses small changes](frozen-meter-misses-small-changes.md)
 - [NVML's error and bias were swapped](gpu-error-and-bias-swapped.md)
+- [A run's `corrected` changed between two reads of the same figures](corrected-comes-and-goes.md)
