@@ -112,7 +112,7 @@ func (t *timeline) follow(run DatedRun, period Interval, restart int64) {
 		pause := between(t.asEnd(min(p.From, until)), t.asStart(min(p.Until, until)))
 		t.cut(pause)
 		if p.From > period.From {
-			t.replaceGuess(pause.From-1, pause.From) // an end that was guessed just there is now dated
+			t.dateGuessAt(pause.From)
 			t.fill(between(from, pause.From), resumed)
 		}
 		if from, resumed = pause.Until, true; p.Until >= until {

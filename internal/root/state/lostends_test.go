@@ -125,8 +125,8 @@ func TestASuspensionAtAGuessedEndDatesIt(t *testing.T) {
 	d.restoreAt(60)
 	d.list(90, "held", 0, 0, 0)
 	d.account(1, 91, []float64{10, 0, 30.5, 91})
-	if run := d.Bills.RunsOf("7")[0]; run.EndGuessed {
-		t.Errorf("its end is still a guess: %+v", run)
+	if run := d.Bills.RunsOf("7")[0]; run.EndGuessed || run.Length() != 20_500 {
+		t.Errorf("its end is still the guess: %+v", run)
 	}
 }
 

@@ -116,13 +116,16 @@ func (t *timeline) asStart(date int64) int64 {
 	return t.nearest(date, func(run stretch) int64 { return run.From })
 }
 
-// asEnd is asStart for an end. A guess is no notice, and makes no date later.
+// asEnd is asStart for an end. A guess is no notice, so it moves no date; in format 5 it could make one earlier.
 func (t *timeline) asEnd(date int64) int64 {
 	return t.nearest(date, func(run stretch) int64 {
-		if run.guessed && t.state.Format() >= Format5 {
-			return min(run.Until, date)
+		switch {
+		case !run.guessed || t.state.Format() < Format5:
+			return run.Until
+		case run.Until < date && t.state.Format() >= Format6:
+			return 0 // near no date
 		}
-		return run.Until
+		return min(run.Until, date)
 	})
 }
 
@@ -166,6 +169,15 @@ func (t *timeline) replaceGuess(started, ended int64) {
 		}
 		return
 	}
+}
+
+// dateGuessAt takes the date of a suspension for the end that was guessed just there. It stretches no earlier guess, which may hide another suspension.
+func (t *timeline) dateGuessAt(date int64) {
+	earliest := date
+	if t.state.Format() >= Format6 {
+		earliest -= dateSlack
+	}
+	t.replaceGuess(earliest-1, date)
 }
 
 // end says that the job ended or was requeued, and did not start again before restart, which may be stillRuns.

@@ -9,3 +9,6 @@
 **Fix.** A suspension at a guessed end dates it. It stretches no guess, which could bill an earlier suspension that the period does not show.
 
 **Test.** `TestASuspensionAtAGuessedEndDatesIt`.
+
+**What was left.** The guess still stood in for a date up to 1.5 s after it, so the job lost that time with no gap. It showed when stalls of the roots made the guess 0.3 s early.
+From format 6 on the date counts instead.
