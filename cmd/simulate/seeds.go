@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,7 +44,7 @@ func (c *seedsCommand) Run() error {
 				played.Add(1)
 				if failure := sim.RunStrictly(c.First+i, sim.Trace{}); failure != nil && !slices.Contains(c.Ignore, failure.Check) {
 					failed.Add(1)
-					fmt.Printf("seed %d: %v\n", c.First+i, failure)
+					fmt.Printf("seed %d%s: %v\n", c.First+i, describeFeatures(c.First+i), failure)
 				}
 			}
 		})
@@ -54,6 +55,13 @@ func (c *seedsCommand) Run() error {
 		return errors.New("to see what happened, run: simulate replay SEED")
 	}
 	return nil
+}
+
+func describeFeatures(seed uint64) string {
+	if names := sim.FeaturesOf(seed); len(names) > 0 {
+		return " (" + strings.Join(names, ", ") + ")"
+	}
+	return ""
 }
 
 type replayCommand struct {

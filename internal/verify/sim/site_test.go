@@ -34,7 +34,7 @@ func newSiteScript(t *testing.T, deviceName string, hold datasheet.Hold) *siteSc
 	device, _ := datasheet.Named(deviceName)
 	l := tinyLayout("n", 3, 2, 2, 2, 4*highest)
 	l.genesis.Device, l.genesis.Hold, l.sheets = device, hold, slices.Repeat([]datasheet.Sheet{{Range: usualRange, Device: device}}, len(l.nodes))
-	site := newSiteStorm(1, Trace{To: &trace}, func(*world) []layout { return []layout{l, l} })
+	site := newSiteStorm(1, Trace{To: &trace}, nil, func(*world) []layout { return []layout{l, l} })
 	s := &siteScript{&script{site.storm, t}, site, site.halls[0], site.halls[1]}
 	t.Cleanup(func() {
 		if s.close(); t.Failed() || testing.Verbose() {

@@ -22,6 +22,7 @@ type Trace struct {
 type storm struct {
 	*checker
 	wired      bool // it has circuits, or its operators add some
+	isHall     bool
 	healed     bool
 	lifts      []func() // end the faults that are on
 	backups    [][]byte
@@ -46,6 +47,9 @@ func Run(seed uint64, trace Trace) *Failure { return runSeed(seed, trace, true) 
 func RunStrictly(seed uint64, trace Trace) *Failure { return runSeed(seed, trace, false) }
 
 func runSeed(seed uint64, trace Trace, excusesTrials bool) (failure *Failure) {
+	if isMixedSeed(seed) {
+		return runMixed(seed, trace, excusesTrials)
+	}
 	if isSiteSeed(seed) {
 		return runSite(seed, trace, excusesTrials)
 	}
@@ -65,14 +69,7 @@ func runSeed(seed uint64, trace Trace, excusesTrials bool) (failure *Failure) {
 	s := &storm{checker: newChecker(newWorld(seed, withExtraRoots(draw, seed))), wired: Wired(seed), rebooting: isRebootSeed(seed)}
 	s.holding, s.excusesTrials = isHoldSeed(seed), excusesTrials
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
-	defer func() {
-		if r := recover(); r != nil {
-			s.fail("panic", "%v\n%s", r, debug.Stack())
-		} else {
-			s.close()
-		}
-		failure = s.failure
-	}()
+	defer s.conclude(&failure)
 	for _, n := range s.world.nodes {
 		s.note("%s takes %d to %d W on a device that is %v", n, n.sheet.Min, n.sheet.Max, datasheet.Spec(n.sheet.Device))
 	}
@@ -104,13 +101,24 @@ func runSeed(seed uint64, trace Trace, excusesTrials bool) (failure *Failure) {
 	return nil
 }
 
+// conclude must be deferred by whatever plays a seed. A panic counts as the seed's failure.
+func (s *storm) conclude(failure **Failure) {
+	if r := recover(); r != nil {
+		s.fail("panic", "%v\n%s", r, debug.Stack())
+	} else {
+		s.close()
+	}
+	*failure = s.failure
+}
+
 // runDrawnKind draws the kind of storm, and plays it.
 func (s *storm) runDrawnKind(seed uint64) {
 	switch kind, half := s.rng.IntN(10), drawHalfKind(seed); {
 	case s.holding:
 		s.runStormWithHolds(seed)
 	case isJobRangeSeed(seed):
-		s.runStormWithJobRanges()
+		s.startJobsWithRanges()
+		s.runStorm()
 	case isResizingSeed(seed):
 		s.drawResizing(seed)
 		s.runStorm()

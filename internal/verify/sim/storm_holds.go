@@ -28,11 +28,15 @@ func (w *world) drawHold() datasheet.Hold {
 func withHolds(draw func(*world) layout) func(*world) layout {
 	return func(w *world) layout {
 		l := draw(w)
-		l.genesis.Hold = w.drawHold()
-		for i := range l.genesis.Types {
-			l.genesis.Types[i].Hold = w.drawHold()
-		}
+		drawHolds(w, &l)
 		return l
+	}
+}
+
+func drawHolds(w *world, l *layout) {
+	l.genesis.Hold = w.drawHold()
+	for i := range l.genesis.Types {
+		l.genesis.Types[i].Hold = w.drawHold()
 	}
 }
 

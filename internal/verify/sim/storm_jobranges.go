@@ -13,10 +13,14 @@ const FirstJobRangeSeed = 200_000_000_000
 
 func isJobRangeSeed(seed uint64) bool { return FirstJobRangeSeed <= seed && seed < FirstSiteSeed }
 
-func (s *storm) runStormWithJobRanges() {
-	for i := range 1 + s.rng.IntN(4) {
+const mostRangedJobs = 4
+
+func rangedJob(i int) string { return fmt.Sprint("ranged", i) }
+
+func (s *storm) startJobsWithRanges() {
+	for i := range 1 + s.rng.IntN(mostRangedJobs) {
 		n := s.anyNode()
-		start := state.Request{Kind: state.StartJob, Name: fmt.Sprint("ranged", i), Nodes: s.group(n), Priority: pick(s.world, power.High, power.Normal, power.Low)}
+		start := state.Request{Kind: state.StartJob, Name: rangedJob(i), Nodes: s.group(n), Priority: pick(s.world, power.High, power.Normal, power.Low)}
 		start.AddRange(start.Name, s.drawJobRange(n))
 		s.request(start)
 		if next := s.drawJobRange(n); s.chance(0.5) {
@@ -25,7 +29,6 @@ func (s *storm) runStormWithJobRanges() {
 			})
 		}
 	}
-	s.runStorm()
 }
 
 func (s *storm) drawJobRange(n *node) power.JobRange {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -32,31 +31,37 @@ var siteFaults = []siteFault{
 	(*siteStorm).leaveAndRejoin, (*siteStorm).shiftBetweenHalls, (*siteStorm).shiftBetweenHalls, (*siteStorm).deafenManager,
 }
 
-func newSiteStorm(seed uint64, trace Trace, draw func(*world) []layout) *siteStorm {
-	site := newUniverse(seed).newCluster("site/", func(*world) layout { return siteLayout(3+extraRoots(seed), 0, power.Max) })
+func newSiteStorm(seed uint64, trace Trace, drawn drawnFeatures, draw func(*world) []layout) *siteStorm {
+	site := newUniverse(seed).newCluster("site/", func(w *world) layout { return drawn.shape(w, siteLayout(3+extraRoots(seed), 0, power.Max)) })
 	site.trace, site.verbose = trace.To, trace.Messages && trace.To != nil
 	s := &siteStorm{storm: &storm{checker: &checker{world: site}}}
 	for i, l := range draw(site) {
 		name := fmt.Sprint("h", i+1)
 		l.roots += extraRoots(seed)
 		h := &watchedHall{storm: &storm{checker: newChecker(site.newCluster(name+"/", func(*world) layout { return l }))}, name: name}
-		h.holding, h.wired = l.genesis.HasHolds(), len(l.genesis.Circuits) > 0
+		h.isHall, h.holding, h.wired = true, l.genesis.HasHolds(), len(l.genesis.Circuits) > 0
 		s.halls = append(s.halls, h)
 	}
 	newSiteChecker(site, s.halls)
 	return s
 }
 
+func drawHall(w *world) layout {
+	l := tinyLayout("n", 3, 2, 2, pick(w, 1, 2, 2), 0)
+	if w.drawHardware(&l, false); w.chance(0.7) {
+		l.genesis.Cap = l.extremes().Max
+	}
+	l.snapshotAfter = pick(w, 0, 2000)
+	return l
+}
+
 func drawHalls(w *world) (halls []layout) {
 	holds := w.chance(0.3)
 	for range pick(w, 2, 2, 3) {
 		draw := func(w *world) layout {
-			l := tinyLayout("n", 3, 2, 2, pick(w, 1, 2, 2), 0)
-			if w.drawHardware(&l, false); w.chance(0.7) {
-				l.genesis.Cap = l.extremes().Max
-			}
-			if l.snapshotAfter = pick(w, 0, 2000); w.chance(0.15) {
-				l.genesis.Circuits = w.drawWiring(&l, len(l.nodes)-1)
+			l := drawHall(w)
+			if w.chance(0.15) {
+				drawCircuits(w, &l)
 			}
 			return l
 		}
@@ -69,17 +74,25 @@ func drawHalls(w *world) (halls []layout) {
 }
 
 func runSite(seed uint64, trace Trace, excusesTrials bool) (failure *Failure) {
-	s := newSiteStorm(seed, trace, drawHalls)
+	s := newSiteStorm(seed, trace, nil, drawHalls)
 	s.excusesTrials = excusesTrials
-	defer func() {
-		if r := recover(); r != nil {
-			s.fail("panic", "%v\n%s", r, debug.Stack())
-		} else {
-			s.close()
-		}
-		failure = s.failure
-	}()
-	var bases []power.Watts
+	defer s.conclude(&failure)
+	if s.assemble(s.drawSiteConditions()); s.chance(0.15) {
+		s.runOneLoss()
+	} else {
+		s.runSiteStorm()
+	}
+	s.demandSiteRecovery()
+	if s.failure == nil && s.chance(0.25) {
+		pick(s.world, s.runSiteDisobedience, s.runForcedParting)(pick(s.world, s.halls...))
+		s.healAll()
+		s.demandSiteOrder()
+	}
+	return nil
+}
+
+// drawSiteConditions draws what holds for the whole run, and returns the halls' first bases.
+func (s *siteStorm) drawSiteConditions() (bases []power.Watts) {
 	for _, h := range s.halls {
 		h.drawConditions()
 		h.holding = h.holding || s.chance(0.1) // its first hold then comes while it borrows
@@ -92,18 +105,7 @@ func runSite(seed uint64, trace Trace, excusesTrials bool) (failure *Failure) {
 		r.setDrift(pick(s.world, maxDrift, maxDrift, 0, -maxDrift))
 	}
 	s.impose(&rule{match: s.across, delay: s.millis(0, 2, 2, 50, 150)})
-	if s.assemble(bases); s.chance(0.15) {
-		s.runOneLoss()
-	} else {
-		s.runSiteStorm()
-	}
-	s.demandSiteRecovery()
-	if s.failure == nil && s.chance(0.25) {
-		pick(s.world, s.runSiteDisobedience, s.runForcedParting)(pick(s.world, s.halls...))
-		s.healAll()
-		s.demandSiteOrder()
-	}
-	return nil
+	return bases
 }
 
 // runSiteDisobedience has a device ignore its grants, and demands that the site calls no lowering enforced that the devices pass.

@@ -19,14 +19,7 @@ var switchingActs = []act{
 // runStormWithSwitching first switches some nodes off, so that the others take their watts. Operators and
 // the scheduler then switch them on, and repeat and undo that and other changes, during a storm.
 func (s *storm) runStormWithSwitching() {
-	s.rearranged = true
-	for range 1 + s.rng.IntN(3) {
-		n := s.anyNode()
-		s.powerDown(n)
-		s.ask(state.Request{Kind: state.NodesOff, Nodes: n.name})
-		s.soon(s.span(6*time.Second, 8*time.Second), func() { s.request(state.Request{Kind: state.NodesOff, Nodes: n.name}) })
-		s.lasting(forGood, func() { s.powerUp(n) })
-	}
+	s.switchSomeOff()
 	s.run(10 * time.Second)
 	if s.chance(0.5) {
 		s.lowerCap(nil)
@@ -35,6 +28,17 @@ func (s *storm) runStormWithSwitching() {
 		s.soon(s.span(0, 4*time.Second), func() { pick(s.world, switchingActs...)(s, s.anyUnpoweredNode()) })
 	}
 	s.runStorm()
+}
+
+func (s *storm) switchSomeOff() {
+	s.rearranged = true
+	for range 1 + s.rng.IntN(3) {
+		n := s.anyNode()
+		s.powerDown(n)
+		s.ask(state.Request{Kind: state.NodesOff, Nodes: n.name})
+		s.soon(s.span(6*time.Second, 8*time.Second), func() { s.request(state.Request{Kind: state.NodesOff, Nodes: n.name}) })
+		s.lasting(forGood, func() { s.powerUp(n) })
+	}
 }
 
 // anyUnpoweredNode returns any node if all have power.

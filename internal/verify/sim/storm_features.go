@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/root/state"
+)
+
+// features are what a mixed seed draws, each independently of the rest. A new feature of the product needs only a row here.
+var features = []feature{
+	{name: "circuits", oneIn: 3, layout: drawCircuits, prepare: (*storm).allowForCircuits, events: circuitActs},
+	{name: "holds", oneIn: 3, layout: drawHolds, prepare: (*storm).allowForHolds, events: []act{(*storm).hangNode, (*storm).hangNode, (*storm).setHold}},
+	{name: "changes of roots", oneIn: 3, alsoOfSite: true, layout: drawFiveRoots, begin: (*storm).keepResizing},
+	{name: "reboots of roots", oneIn: 3, alsoOfSite: true, prepare: func(s *storm) { s.rebooting = true }, events: []act{(*storm).crashRoot}},
+	{name: "recoveries", oneIn: 5, alsoOfSite: true, events: []act{(*storm).takeBackupOrRecover}},
+	{name: "disobedience", oneIn: 3, events: []act{(*storm).disobeyForAWhile}, settle: (*storm).demandEndOfTrials},
+	{name: "leaving nodes", oneIn: 2, events: []act{(*storm).move, (*storm).shuttle, (*storm).addOrRemove, (*storm).reshape}},
+	{name: "switching", oneIn: 4, begin: (*storm).switchSomeOff, events: switchingActs},
+	{name: "limits and loads", oneIn: 4, events: []act{(*storm).changeLimits}},
+	{name: "jobs with ranges", oneIn: 4, begin: (*storm).startJobsWithRanges, settle: (*storm).endRangesInHalls},
+	{name: "leaving halls", oneIn: 2, siteEvents: []siteFault{(*siteStorm).leaveAndRejoin, (*siteStorm).leaveAndRejoin, (*siteStorm).leaveByForce}},
+}
+
+func drawCircuits(w *world, l *layout) { l.genesis.Circuits = w.drawWiring(l, len(l.nodes)-1) }
+
+func drawFiveRoots(_ *world, l *layout) { l.roots = 5 }
+
+func (s *storm) allowForCircuits() { s.wired = true }
+
+func (s *storm) allowForHolds() { s.holding = true }
+
+func (s *storm) keepResizing() {
+	s.resizing = true
+	s.resize(s.rng)
+}
+
+func (s *storm) crashRoot(*node) {
+	s.takeDown(pick(s.world, s.leader(), s.follower()).self(), s.duration())
+}
+
+func (s *storm) takeBackupOrRecover(n *node) {
+	pick(s.world, s.backUpOrRestore, s.backUpOrRestore, s.loseMostDisks)(n)
+}
+
+// disobeyForAWhile leaves the device on trial if the storm lasts long enough.
+func (s *storm) disobeyForAWhile(n *node) {
+	if !n.disobeys && !n.unpowered {
+		s.lasting(s.longDuration(), s.disobey(n))
+	}
+}
+
+// demandEndOfTrials gives each mended device a job that tests it. Where no limit has room for that, its trial must still end in time.
+func (s *storm) demandEndOfTrials() {
+	for _, n := range s.world.nodes {
+		if n.wasFaulty {
+			s.setDemand(n, highest)
+		}
+	}
+	// An agent whose node was removed goes on showing the trial of its last grant. What the roots reserve for it is judged later.
+	doubted := func(n *node) bool { return !n.unpowered && n.agent != nil && n.agent.OnTrial() && s.log.state.Node(n.name) != nil }
+	s.run(2*s.delays() + forgivingLimit)
+	if !s.await(trialLimit, func() bool { return !slices.ContainsFunc(s.world.nodes, doubted) }) {
+		s.fail("reuse", "a device that obeys again is still on trial after %v: %s", trialLimit, s.potentials())
+	}
+}
+
+// endRangesInHalls is needed since a site is judged by whether all its nodes get their highest settings.
+func (s *storm) endRangesInHalls() {
+	if !s.isHall {
+		return
+	}
+	for i := range mostRangedJobs {
+		s.ask(state.Request{Kind: state.EndJob, Name: rangedJob(i)})
+	}
+}
+
+func (s *storm) changeLimits(*node) {
+	pick(s.world, s.changeSchedule, s.changeSchedule, s.changeLimit, func() { s.limitCircuit(s.span(0, 8*time.Second)) })()
+}
+
+func (*siteStorm) leaveByForce(h *watchedHall) {
+	h.ask(state.Request{Kind: state.LeaveSite, Force: true})
+}
+
+// FeaturesOf names what a seed draws of the features, if it is a mixed one.
+func FeaturesOf(seed uint64) (names []string) {
+	if !isMixedSeed(seed) {
+		return nil
+	}
+	for _, f := range drawFeatures(seed, features) {
+		if f.siteEvents == nil || drawsSite(seed) {
+			names = append(names, f.name)
+		}
+	}
+	if drawsSite(seed) {
+		names = slices.Insert(names, 0, "site")
+	}
+	return names
+}
