@@ -57,12 +57,19 @@ func (s *storm) demandEndOfTrials() {
 			s.setDemand(n, highest)
 		}
 	}
-	// An agent whose node was removed goes on showing the trial of its last grant. What the roots reserve for it is judged later.
-	doubted := func(n *node) bool { return !n.unpowered && n.agent != nil && n.agent.OnTrial() && s.log.state.Node(n.name) != nil }
 	s.run(2*s.delays() + forgivingLimit)
-	if !s.await(trialLimit, func() bool { return !slices.ContainsFunc(s.world.nodes, doubted) }) {
+	if !s.await(trialLimit, func() bool { return !slices.ContainsFunc(s.world.nodes, s.isOnTrial) }) {
 		s.fail("reuse", "a device that obeys again is still on trial after %v: %s", trialLimit, s.potentials())
 	}
+}
+
+// isOnTrial asks the roots about a removed node, whose agent goes on showing the trial of its last grant.
+func (s *storm) isOnTrial(n *node) bool {
+	if n.unpowered || n.agent == nil || !n.agent.OnTrial() {
+		return false
+	}
+	untested := func(stray state.Stray) bool { return stray.Untested() > 0 }
+	return s.log.state.Node(n.name) != nil || slices.ContainsFunc(s.log.state.StraysOf(n.name), untested)
 }
 
 // endRangesInHalls is needed since a site is judged by whether all its nodes get their highest settings.
