@@ -1,8 +1,8 @@
 #!/bin/bash
-# In a rolling upgrade from $RELEASED, roots 1 and 2 are new when root 3 dies. They are then restarted with `--without 3`, with no reboot. A job runs for 8 s.
+# In a rolling upgrade from $FORMAT5, roots 1 and 2 are new when root 3 dies. They are then restarted with `--without 3`, with no reboot. A job runs for 8 s.
 # Right (deploying.md: "they switch at once"): it is billed. Wrong: they resume by their tickets and never switch, so no job has any energy.
 # CONTROL=1 takes the tickets away, as a reboot would.
-NEW=$WL WL=$RELEASED; . "$(dirname "$0")/../lib/lib.sh"
+NEW=$WL WL=$FORMAT5; . "$(dirname "$0")/../lib/lib.sh"
 up; WL=$NEW
 for n in 1 2; do stop root$n; root $n; sleep 5; done; stop root3; sleep 2
 stop root1; stop root2; [ ! "$CONTROL" ] || rebooted; root 1 --without 3; root 2 --without 3; sleep 5

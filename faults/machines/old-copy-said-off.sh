@@ -1,5 +1,5 @@
 #!/bin/bash
-# Eight machines are copied whole, and the copies run an agent of the last release ($RELEASED), as in copy-with-old-agent. They run throughout.
+# Eight machines are copied whole, and the copies run an agent of 0.3.0 ($RELEASED), as in copy-with-old-agent. They run throughout.
 # Right (C20, C24): `status` says that they run, and `node off --spare` is refused. Wrong: they are "no longer heard", and it is saved and enforced. CONTROL=1: the copies are new.
 . "$(dirname "$0")/../lib/lib.sh"
 copy=$RELEASED; [ -z "$CONTROL" ] || copy=$WL
