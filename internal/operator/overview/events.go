@@ -30,6 +30,9 @@ type Watcher struct {
 	served int         // nodes that had leases, at the last event or the highest since
 	fallen bool        // many were said to have fallen, and not to be back
 	held   bool        // that was said of a recovery which is not over
+	rose   time.Time   // when served last did
+
+	recovered, released int64 // the times of the last recovery's fall and of the return after it, or 0
 }
 
 type answering struct {
@@ -57,7 +60,7 @@ func (w *Watcher) Lead(id int, term uint64, s *Summary, samples []api.Sample) (e
 		}
 		event.At = cmp.Or(event.At, s.AgreedTime().UnixMilli())
 		events = append(events, event)
-		if event.Kind == state.Fell {
+		if w.noteRecovery(&event); event.Kind == state.Fell {
 			w.told = append(w.told[max(len(w.told)-state.MaxEvents, 0):], event.At)
 			slices.Sort(w.told)
 		}
@@ -85,7 +88,7 @@ func (w *Watcher) resume(s *Summary, samples []api.Sample) {
 		if e.Request.Kind == state.Fell || e.Request.Kind == state.Returned {
 			told = e.Request
 		}
-		if e.Request.Kind == state.Fell {
+		if w.noteRecovery(&e.Request); e.Request.Kind == state.Fell {
 			w.told = append(w.told, e.Request.At)
 		}
 	}
@@ -139,6 +142,7 @@ func (w *Watcher) falls(s *Summary) state.Request {
 	if s.heldByRecovery() { // its nodes may have leases, but only of their floors
 		return w.recoveryFall(u.Nodes)
 	}
+	wasHeld := w.held
 	w.fallen, w.held = w.fallen || w.held, false
 	leased := u.Answering
 	for _, e := range s.enclaves {
@@ -156,11 +160,17 @@ func (w *Watcher) falls(s *Summary) state.Request {
 	}
 	served := best.nodes
 	lost, silent := w.served-served, u.Nodes-served
+	if lost < 0 {
+		w.rose = s.Time
+	}
 	switch {
+	case wasHeld && silent < many(u.Nodes):
+		w.served, w.fallen = served, false
+		return state.Request{Kind: state.Returned, Title: "the recovery is over, so nodes may leave their floors"}
 	case min(lost, silent) >= many(u.Nodes) && s.Time.Sub(w.elected) >= lease.NodeTerm: // a new leader has yet to hear them
 		w.served, w.fallen = served, true
 		return fallEvent(min(lost, silent), u.Nodes, best.cause)
-	case w.fallen && silent < many(u.Nodes):
+	case w.fallen && (silent == 0 || silent < many(u.Nodes) && s.Time.Sub(w.rose) >= stragglerWait):
 		w.served, w.fallen = served, false
 		return state.Request{Kind: state.Returned, Title: fmt.Sprintf("%d of %d nodes answer again", served, u.Nodes)}
 	}
@@ -176,6 +186,20 @@ func (w *Watcher) recoveryFall(nodes int) (event state.Request) {
 		w.held, w.served, event = true, 0, fallEvent(nodes, nodes, recoveryCause)
 	}
 	return event
+}
+
+// noteRecovery takes the history's events in order.
+func (w *Watcher) noteRecovery(event *state.Request) {
+	if event.Kind == state.Fell && strings.HasSuffix(event.Title, recoveryCause) {
+		w.recovered, w.released = event.At, 0
+	} else if event.Kind == state.Returned && w.released == 0 {
+		w.released = event.At
+	}
+}
+
+// inRecovery reports whether a lapse met the time for which the history has all nodes at their floors anyway.
+func (w *Watcher) inRecovery(l lapse) bool {
+	return w.recovered != 0 && l.until.UnixMilli() >= w.recovered && (w.released == 0 || l.from.UnixMilli() <= w.released)
 }
 
 // countsOver returns the newest counts that span at least that time, so that a gap between two is not taken for silence.

@@ -112,3 +112,19 @@ func TestASilentManagerIsBlamedForAFallUnlessItsAgentsFellFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestAReturnWaitsForTheNodesThatAreStillComingBack(t *testing.T) {
+	var w Watcher
+	var told []string
+	for second, answering := range []uint32{200, 0, 0, 0, 0, 0, 0, 0, 150, 180, 200, 200} {
+		view := root.EnclaveView{Name: "e001", Answering: true, Totals: wire.Totals{Answering: answering}}
+		for _, event := range w.Lead(1, 1, &Summary{Time: time.Unix(1e9+int64(second), 0), enclaves: []enclave{{EnclaveView: view, nodes: 200}}}, nil) {
+			if event.Kind == state.Returned {
+				told = append(told, event.Title)
+			}
+		}
+	}
+	if !slices.Equal(told, []string{"200 of 200 nodes answer again"}) {
+		t.Errorf("got %q", told)
+	}
+}

@@ -34,7 +34,7 @@ func (w *Watcher) untoldLapses(s *Summary) (untold []lapse) {
 			l := lapse{int(ended.Nodes), now.Add(-ended.Ago - ended.Lasted), now.Add(-ended.Ago)}
 			margin := fallSpread + ended.Ago/10 // the node's clock may drift from ours
 			first, _ := slices.BinarySearch(w.told, l.from.Add(-margin).UnixMilli())
-			if first == len(w.told) || w.told[first] > l.until.Add(margin).UnixMilli() {
+			if (first == len(w.told) || w.told[first] > l.until.Add(margin).UnixMilli()) && !w.inRecovery(l) {
 				untold = append(untold, l)
 			}
 		}

@@ -105,14 +105,16 @@ func TestARecoveryIsOneFallOfAllNodesUntilItEnds(t *testing.T) {
 	for second := range int64(30) {
 		view := root.EnclaveView{Name: "e001", Answering: true, Totals: wire.Totals{Answering: 200}}
 		s := &Summary{Stamp: Stamp{events: history}, Time: time.Unix(1e9+second, 0), enclaves: []enclave{{EnclaveView: view, nodes: 200}}}
-		s.Recovering = second < 15
+		if s.Recovering = second < 15; second >= 7 { // the old roots' leases ran out before the new ones gave any
+			s.enclaves[0].Lapses.Ended = []wire.Lapse{{Nodes: 200, Ago: time.Duration(second-7) * time.Second, Lasted: 3 * time.Second}}
+		}
 		for _, event := range w.Lead(1, uint64(1+second/10), s, nil) {
 			if history = append(history, &state.Change{Request: event}); event.Kind != state.Elected {
 				told = append(told, fmt.Sprint(second, ": ", event.Title))
 			}
 		}
 	}
-	if want := []string{"0: 200 of 200 nodes fell to their floors, as the roots were recovered", "15: 200 of 200 nodes answer again"}; !slices.Equal(told, want) {
+	if want := []string{"0: 200 of 200 nodes fell to their floors, as the roots were recovered", "15: the recovery is over, so nodes may leave their floors"}; !slices.Equal(told, want) {
 		t.Errorf("got %q", told)
 	}
 }

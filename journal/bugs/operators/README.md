@@ -73,3 +73,4 @@
 - [A limit whose hours were moved twice missed part of its first day](hours-moved-twice-skip-the-first-day.md)
 - [Previews missed a sharer's maximum, and confused the two pins](preview-misses-ranges.md)
 - [Raising a repeating limit was previewed as a loss](raised-daily-limit-previews-a-loss.md)
+- [A quick restore showed a second fall, and a return that never happened](restore-shows-a-second-fall.md)
