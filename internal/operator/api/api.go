@@ -123,6 +123,7 @@ type Root struct {
 	Format  int    `json:"format,omitempty" doc:"The newest format of saved data that it knows, if it takes part. The cluster uses the lowest"`
 
 	DiskStalled bool `json:"disk_stalled,omitempty" doc:"Its disk is full, or has been at one write for a second"`
+	DiskLow     bool `json:"disk_low,omitempty" doc:"Its data directory's disk has under 2 GiB free, and under a quarter of its size"`
 	Slow        bool `json:"slow,omitempty" doc:"It answers far later than the others, or lately gave up the lead because managers reached them better"`
 
 	Added    bool   `json:"added,omitempty" doc:"It was added to the running cluster, so its address is fixed"`

@@ -80,7 +80,7 @@ func (s *server) surroundings() overview.Surroundings {
 func (s *server) roots(status consensus.Status) []api.Root {
 	roots := make([]api.Root, len(status.Replicas))
 	for i, replica := range status.Replicas {
-		roots[i] = api.Root{ID: replica.ID, Address: s.root.Find(replica.ID).Address, State: api.RootRecovering, DiskStalled: replica.Stalled, Slow: replica.Slow}
+		roots[i] = api.Root{ID: replica.ID, Address: s.root.Find(replica.ID).Address, State: api.RootRecovering, DiskStalled: replica.Stalled, DiskLow: replica.DiskLow, Slow: replica.Slow}
 		roots[i].Format, roots[i].NonVoter, roots[i].Added = int(replica.Format), !replica.Role.Votes(), replica.Address != ""
 		if replica.Role < consensus.Voter {
 			roots[i].Change = api.RootJoining

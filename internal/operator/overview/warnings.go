@@ -96,6 +96,8 @@ func warnOfRoots(w *warning.List, around Surroundings) {
 		}
 		if r.DiskStalled {
 			w.Add(warning.RootDiskStalled, "the disk of root %d at %s is full or has stalled: make room in its data directory, and it goes on by itself", r.ID, r.Address)
+		} else if r.DiskLow {
+			w.Add(warning.RootDiskLow, "the disk of root %d at %s is nearly full: make room in its data directory, or it will stop writing its records of jobs", r.ID, r.Address)
 		}
 		if r.RecordsProblem != "" {
 			w.Add(warning.RecordsUnwritten, "root %d at %s cannot write its records of jobs: %s", r.ID, r.Address, r.RecordsProblem)

@@ -35,6 +35,7 @@ var (
 	RootForeign      = declare("root_foreign", ticket)
 	RootOtherVersion = declare("root_other_version", ticket)
 	RootDiskStalled  = declare("root_disk_stalled", ticket, LeasesStopped, CannotSave)
+	RootDiskLow      = declare("root_disk_low", ticket)
 	RootRecovering   = declare("root_recovering", ticket)
 	RecordsUnwritten = declare("records_unwritten", ticket, RootDiskStalled)
 

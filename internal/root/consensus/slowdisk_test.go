@@ -27,3 +27,15 @@ func TestSlowDisksEverywhereCauseNoElection(t *testing.T) {
 		w.settle()
 	}
 }
+
+func TestTheLeaderShowsAFollowersDiskAsLow(t *testing.T) {
+	eachOfThree(t, func(w *world, leader, b, c *host) {
+		for _, low := range []bool{true, false} {
+			b.run.NoteDiskLow(low)
+			w.run(time.Second)
+			if status := leader.run.Status(); status.Member(b.config.ID).DiskLow != low || status.Member(c.config.ID).DiskLow {
+				w.failf("with %v, it shows %+v", low, status.Replicas)
+			}
+		}
+	})
+}

@@ -4,11 +4,13 @@ import (
 	"time"
 
 	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/consensus/store"
 )
 
 const (
 	retryWriteAfter = 250 * time.Millisecond
 	retriesPerLog   = 40
+	checkRoomEvery  = time.Second
 )
 
 // disk implements consensus.Disk.
@@ -45,4 +47,21 @@ func (d disk) Encode(encode func() []byte) {
 		data := encode()
 		d.post(func() { d.replica.Encoded(data) })
 	})
+}
+
+// watchRoom tells the replica whether the disk is nearly full, so that the leader can warn of that.
+func (s *Server) watchRoom() {
+	for wasLow := false; ; {
+		if low := store.IsLow(s.config.DataDir); low != wasLow {
+			if wasLow = low; low {
+				s.config.Log.Warn("the disk is nearly full; the log has room in reserve, but the records of jobs have none", "directory", s.config.DataDir)
+			}
+			s.post(func() { s.replica.NoteDiskLow(low) })
+		}
+		select {
+		case <-time.After(checkRoomEvery):
+		case <-s.ctx.Done():
+			return
+		}
+	}
 }

@@ -208,6 +208,7 @@ func (s *Server) start() error {
 	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
 	s.work.Go(s.followAdmin)
+	s.work.Go(s.watchRoom)
 	s.work.Go(s.tellOfNewRoots)
 	s.work.Go(s.resumeChanges)
 	if s.config.notesCreation() {

@@ -1,5 +1,5 @@
 // Package store keeps a replica's term, snapshot and log in one file, and its mark in another.
-// format.go has the part of the file that bbolt keeps, and tail.go the part that is appended to.
+// format.go has the part of the file that bbolt keeps, tail.go the part that is appended to, and reserve.go the room for a full disk.
 package store
 
 import (
@@ -180,9 +180,12 @@ func (s *Store) rewrite(stored consensus.Stored) error {
 		return err
 	}
 	fresh := new(Store)
-	err := fresh.create(s.name(newName), stored)
+	draft, err := s.chooseDraft(stored)
 	if err == nil {
-		err = os.Rename(s.name(newName), s.name(FileName))
+		err = fresh.create(s.name(draft), stored)
+	}
+	if err == nil {
+		err = s.install(draft)
 	}
 	if err != nil {
 		return errors.Join(err, fresh.closeFile(), os.RemoveAll(s.name(newName)))
@@ -193,27 +196,18 @@ func (s *Store) rewrite(stored consensus.Stored) error {
 	if s.spoilt = err != nil; !s.spoilt {
 		s.stored = stored
 	}
+	s.renewReserve(stored)
 	return err
 }
 
 func (s *Store) create(path string, stored consensus.Stored) (err error) {
-	if s.db, err = bbolt.Open(path, 0o600, &options); err != nil {
-		return err
+	if stored.Format >= tailFormat {
+		s.tail, err = beginTail(path, stored)
+	} else if s.db, err = bbolt.Open(path, 0o600, &options); err == nil {
+		err = s.db.Update(func(tx *bbolt.Tx) error { return initialize(tx, stored) })
 	}
-	if s.file, err = os.Stat(path); err != nil {
-		return err
-	}
-	err = s.db.Update(func(tx *bbolt.Tx) error { return initialize(tx, stored) })
-	if err != nil || stored.Format < tailFormat {
-		return err
-	}
-	var end int64
-	if err = errors.Join(s.db.View(func(tx *bbolt.Tx) error { end = tx.Size(); return nil }), s.closeFile()); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err == nil {
-		s.tail, err = beginTail(file, end)
+		s.file, err = os.Stat(path)
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/bbolt"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 
@@ -58,13 +59,46 @@ type tail struct {
 	next    int // the number of the next write
 }
 
-// beginTail puts an empty tail after bbolt's pages, which end at start. It takes over the file.
-func beginTail(file *os.File, start int64) (*tail, error) {
-	t := &tail{file: file, start: start, size: start, records: record.NewWriter(io.NewOffsetWriter(file, start+slotSize))}
-	if err := file.Truncate(start); err != nil {
+// beginTail writes bbolt's pages and an empty tail. Whatever else the file held becomes zeros, so that it keeps its blocks.
+func beginTail(path string, stored consensus.Stored) (*tail, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	t := &tail{file: file}
+	if t.start, err = writePages(file, stored); err != nil {
 		return t, err
 	}
+	if t.size, err = file.Seek(0, io.SeekEnd); err != nil {
+		return t, err
+	}
+	if _, err := file.WriteAt(make([]byte, t.size-t.start), t.start); err != nil {
+		return t, err
+	}
+	t.records = record.NewWriter(io.NewOffsetWriter(file, t.start+slotSize))
 	return t, t.append(consensus.Write{})
+}
+
+// writePages has bbolt lay out the records in memory, since it could not do so over a file's old contents.
+func writePages(to io.Writer, stored consensus.Stored) (size int64, _ error) {
+	fd, err := unix.MemfdCreate(FileName, unix.MFD_CLOEXEC)
+	if err != nil {
+		return 0, err
+	}
+	memory, inMemory := os.NewFile(uintptr(fd), FileName), options
+	inMemory.OpenFile = func(string, int, fs.FileMode) (*os.File, error) { return memory, nil }
+	db, err := bbolt.Open(FileName, 0o600, &inMemory)
+	if err != nil {
+		return 0, err
+	}
+	defer db.Close()
+	if err := db.Update(func(tx *bbolt.Tx) error { return initialize(tx, stored) }); err != nil {
+		return 0, err
+	}
+	if err := db.View(func(tx *bbolt.Tx) error { size = tx.Size(); return nil }); err != nil {
+		return 0, err
+	}
+	return io.CopyN(to, io.NewSectionReader(memory, 0, size), size)
 }
 
 // errNoRoom means that an append has changed nothing. After any other error the tail must not be written again.
