@@ -46,9 +46,9 @@ func (s *site) startRoot(i int, flags ...string) *program {
 }
 
 // createRoots returns once all have joined. If one stalls as the cluster is created, it has an older format until then.
-func (s *site) createRoots() (roots []*program) {
+func (s *site) createRoots(options ...string) (roots []*program) {
 	for i := range s.addrs {
-		roots = append(roots, s.startRoot(i, "--create"))
+		roots = append(roots, s.startRoot(i, append(options, "--create")...))
 	}
 	s.leader()
 	return roots

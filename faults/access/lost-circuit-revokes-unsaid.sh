@@ -7,7 +7,7 @@ for lib in lib restorelib; do source "$(dirname "$0")/../lib/$lib.sh"; done
 up; { wl backup "$D/b" && wl circuit add rack7 'n[01-08]' 30kW; } >/dev/null || exit 2
 [ -z "${CONTROL:-}" ] || { rm "$D/b"; wl backup "$D/b"; }
 wl node revoke-key rack7 >/dev/null || exit 2; confirm() { :; }; restore_all TERM
-try node revoke-key rack7 --no-wait; wl confirm --yes >/dev/null && wl job start j 'n[01-08]' >/dev/null || exit 2; sleep 25
+try node revoke-key rack7 --no-wait; wl confirm --yes --gone rack7 >/dev/null && wl job start j 'n[01-08]' >/dev/null || exit 2; sleep 25
 leased() { wl device show n01 --json | jq -e '.[0].setting_w > 1200' >/dev/null; }
 try node revoke-key rack7 | tee "$D/again"; sleep 4; leased || exit 0
 wrong=0; grep -q 'note\|exit [^0]' "$D/again" || { echo "WRONG: enforced with no note, and n01 has a lease"; wrong=1; }

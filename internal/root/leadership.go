@@ -53,7 +53,7 @@ type read struct {
 func (ls *leadership) create() {
 	if !ls.creating {
 		genesis := ls.root.config.Genesis()
-		if genesis.HasFormat6Device() && ls.entryFormat() < state.Format6 {
+		if (genesis.HasFormat6Device() || genesis.Rehearsal || genesis.CapUnnamed) && ls.entryFormat() < state.Format6 {
 			return
 		}
 		ls.creating = true

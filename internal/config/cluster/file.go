@@ -46,7 +46,7 @@ func (c *Config) fields() []field {
 
 func (c *Config) clusterFields() []field {
 	return []field{
-		{key: "version", value: new(version(formatVersion)), comment: "The same file goes on every machine. It holds no secret."},
+		{key: "version", value: new(version(formatVersion)), comment: c.writtenComment() + " for every machine. It holds no secret."},
 		{key: "roots", value: &c.Roots, comment: "Each root serves UDP and TCP on its one port."},
 		{key: "nodes", value: &c.Nodes, comment: "The roots read the rest once, when the cluster is created. Later changes go\nthrough commands such as `wattlease cap set`."},
 		{key: "cap", value: &c.Cap},
@@ -84,7 +84,7 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Config{Dir: filepath.Dir(path)}
+	c := &Config{Dir: filepath.Dir(path), Written: readWritten(data)}
 	if name := filepath.Base(path); name != fileName {
 		c.otherName = name
 	}
@@ -229,7 +229,7 @@ func decodeList[T any](list *yaml.Node, into *[]T, noun, needs string, fields fu
 
 func (c *Config) marshal() ([]byte, error) {
 	fields := c.fields()
-	if len(c.Circuits) == 0 { // programs from before circuits can then read the file too
+	if len(c.Circuits) == 0 { // so that an operator can append some
 		fields = slices.DeleteFunc(fields, func(f field) bool { return f.key == "circuits" })
 	}
 	document, err := encodeFields(fields)

@@ -297,6 +297,7 @@ type CreateToken struct {
 // ConfirmTokens says that no token or node's key is left after a recovery that had been revoked.
 type ConfirmTokens struct {
 	Change
+	Gone string `json:"gone,omitempty" required:"false" doc:"A hostlist of the revoked names that the roots do not know, and that were no circuits"`
 }
 
 // RevokeToken ends an account.

@@ -106,7 +106,9 @@ func (s *server) registerChanges() {
 		}
 		_, _ = hex.Decode(r.Account.Hash[:], []byte(in.SHA256))
 	})
-	post(s, "/v1/tokens/confirm", state.ConfirmTokens, "Say that the tokens and nodes' keys are right after a recovery", admins, func(*api.ConfirmTokens, *state.Request) {})
+	post(s, "/v1/tokens/confirm", state.ConfirmTokens, "Say that the tokens and nodes' keys are right after a recovery", admins, func(in *api.ConfirmTokens, r *state.Request) {
+		r.Nodes = in.Gone
+	})
 	post(s, "/v1/tokens/revoke", state.RevokeToken, "End an account", admins, func(in *api.RevokeToken, r *state.Request) {
 		r.Name = in.Name
 	})

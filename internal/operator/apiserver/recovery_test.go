@@ -180,3 +180,20 @@ func TestRootsVouchForNoTokenThatTheyHaveOnlyReplayed(t *testing.T) {
 		}
 	})
 }
+
+func TestNoNodeFollowsARehearsalOnTheRealRootsMachines(t *testing.T) {
+	for _, rehearse := range []bool{false, true} {
+		clustertest.VirtualSubtest(t, fmt.Sprint(rehearse), func(t *testing.T) {
+			m := startMachines(t)
+			m.StartNodes()
+			for _, config := range m.Roots {
+				config.Rehearse = rehearse
+			}
+			m.recover(m.backUp())
+			time.Sleep(time.Minute)
+			if status := must(m.Admin.Status(t.Context())); (status.Answering == 0) != rehearse {
+				t.Errorf("%d nodes answer", status.Answering)
+			}
+		})
+	}
+}

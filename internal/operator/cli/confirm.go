@@ -18,6 +18,7 @@ import (
 
 type confirmCmd struct {
 	changing
+	goneFlag
 	Cap  power.Watts `placeholder:"POWER" help:"Today's cap, if it is not the one shown or none has been named."`
 	Feed power.Watts `placeholder:"POWER" help:"What the building delivers today, if it is not the feed shown."`
 	Yes  bool        `short:"y" help:"Do not ask."`
@@ -38,6 +39,7 @@ type trusted struct {
 	Circuits []api.Circuit `json:"circuits"`
 	Tokens   []api.Account `json:"tokens"`
 
+	gone     string
 	now      api.Cap
 	warnings []api.Warning
 	pending  []uint64 // the revisions that have set the named cap already, and are not yet enforced
@@ -71,6 +73,7 @@ func (cmd *confirmCmd) read(ctx context.Context, c *client.Client) (trusted, err
 	t := trusted{
 		CapW: cmp.Or(int64(cmd.Cap), now.CapW), FeedW: cmp.Or(int64(cmd.Feed), now.FeedW), Revision: now.Revision,
 		FormerCapW: now.FormerW, Schedule: limits.Schedule, Circuits: circuits.Circuits, Tokens: tokens, now: now, warnings: status.Warnings,
+		gone: cmd.Gone,
 	}
 	for _, p := range status.Pending {
 		if cmd.Cap != 0 && t.CapW == now.CapW && (p.Action == "restore" || p.Action == "set_cap") {
@@ -158,6 +161,8 @@ func (t trusted) save(ctx context.Context, c *client.Client, change api.Change, 
 	step(newFeed && t.FeedW < t.now.CapW, setFeed) // no feed may be under the cap
 	step(t.awaits(warning.CircuitsInDoubt), func() (api.Saved, error) { return c.ConfirmCircuits(ctx, api.ConfirmCircuits{Change: change}) })
 	step(t.awaits(warning.LimitsInDoubt), func() (api.Saved, error) { return c.ConfirmLimits(ctx, api.ConfirmLimits{Change: change}) })
-	step(t.awaits(warning.TokensInDoubt), func() (api.Saved, error) { return c.ConfirmTokens(ctx, api.ConfirmTokens{Change: change}) })
+	step(t.awaits(warning.TokensInDoubt), func() (api.Saved, error) {
+		return c.ConfirmTokens(ctx, api.ConfirmTokens{Change: change, Gone: t.gone})
+	})
 	return last, err
 }

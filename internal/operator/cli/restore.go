@@ -14,6 +14,7 @@ type Restore struct {
 	File      string      `arg:"" help:"What backup wrote. Give every root the same file."`
 	Cap       power.Watts `placeholder:"POWER" help:"The cap to start under, and the new feed. Without it, nodes stay at their floors until 'cap set'. Give every root the same."`
 	NewTokens bool        `help:"Drop the backup's tokens, and admit only this cluster directory's admin.token, as after a change of keys. Give it to every root."`
+	Rehearse  bool        `help:"Restore for practice, as a cluster that no manager, agent, hall or site can follow or hear. Give it to every root."`
 	DryRun    bool        `short:"n" help:"Only check the file, and say what it holds."`
 	JSON      bool        `help:"Say what it holds as one line of JSON."`
 }

@@ -129,8 +129,16 @@ func (cmd *tokenRevokeCmd) Run(ctx context.Context) error {
 	return apply(ctx, &cmd.changing, (*client.Client).RevokeToken, api.RevokeToken{Change: cmd.change(), Name: cmd.Name})
 }
 
-type tokenConfirmCmd struct{ changing }
+// goneFlag is for the commands that confirm the keys after a recovery.
+type goneFlag struct {
+	Gone string `placeholder:"HOSTLIST" help:"Revoked names that the roots do not know, and that were no circuits."`
+}
+
+type tokenConfirmCmd struct {
+	changing
+	goneFlag
+}
 
 func (cmd *tokenConfirmCmd) Run(ctx context.Context) error {
-	return apply(ctx, &cmd.changing, (*client.Client).ConfirmTokens, api.ConfirmTokens{Change: cmd.change()})
+	return apply(ctx, &cmd.changing, (*client.Client).ConfirmTokens, api.ConfirmTokens{Change: cmd.change(), Gone: cmd.Gone})
 }

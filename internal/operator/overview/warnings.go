@@ -50,7 +50,13 @@ func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning
 }
 
 func (s *Summary) warnOfCap(w *warning.List) {
+	if s.Rehearsal {
+		w.Add(warning.Rehearsal, "this cluster was restored with --rehearse, so it hears no node, and nothing that is saved here reaches the machine")
+	}
 	switch {
+	case s.capUnnamed && s.RecoveredIn == 0:
+		w.Add(warning.CapUnnamed, "the cluster was created from a file that was over a day old or had no date, so all nodes stay at their floors until you name the cap "+
+			"with `wattlease cap set`. The file said %v", s.FormerCap)
 	case s.capUnnamed:
 		w.Add(warning.CapUnnamed, "the roots were recovered and may have lost a lowering, so all nodes stay at their floors until you name the cap "+
 			"with `wattlease cap set`. The last one known was %v", s.FormerCap)

@@ -39,6 +39,9 @@ var (
 	RootRecovering   = declare("root_recovering", ticket)
 	RecordsUnwritten = declare("records_unwritten", ticket, RootDiskStalled)
 
+	// This is not the real cluster.
+	Rehearsal = declare("rehearsal", ticket)
+
 	// Some watts go unused, or a limit is at risk later.
 	HallCutOff            = declare("hall_cut_off", ticket, HoldOff)
 	SiteUnheard           = declare("site_unheard", ticket)

@@ -1,6 +1,7 @@
 package rootd
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -15,7 +16,7 @@ import (
 
 // genesis returns the first state of a cluster that is created now.
 func (c Config) genesis(now time.Time) state.Genesis {
-	g := state.Genesis{Epoch: uint64(now.Unix()), Backup: c.Backup, Cap: c.Cap, Feed: c.Cluster.Feed, NewTokens: c.NewTokens}
+	g := state.Genesis{Epoch: uint64(now.Unix()), Backup: c.Backup, Cap: c.Cap, Feed: c.Cluster.Feed, NewTokens: c.NewTokens, Rehearsal: c.Rehearse}
 	if c.Backup == nil || c.NewTokens {
 		g.Accounts = []state.Account{{Name: "admin", Role: state.AdminRole, Hash: c.Cluster.AdminHash}}
 	}
@@ -29,13 +30,24 @@ func (c Config) genesis(now time.Time) state.Genesis {
 		for _, c := range file.Circuits {
 			g.Circuits = append(g.Circuits, state.ListedCircuit{Name: c.Name, Nodes: c.Nodes, Limit: c.Limit})
 		}
-		if c.AcceptLoss {
-			g.Again, g.NamedCap = true, c.Cap
-		} else if c.servedBefore {
-			g.Again, g.NamedCap = true, file.Cap
+		switch named := c.firstCap(now); {
+		case c.AcceptLoss || c.servedBefore:
+			g.Again, g.NamedCap = true, named
+		case named == 0:
+			g.CapUnnamed = true
+		default:
+			g.Cap = named
 		}
 	}
 	return g
+}
+
+// firstCap returns the cap of a cluster that is created from its file, or 0 if it must wait for one.
+func (c Config) firstCap(now time.Time) power.Watts {
+	if c.AcceptLoss || !c.Disposable && !c.Cluster.IsFresh(now) {
+		return c.Cap
+	}
+	return cmp.Or(c.Cap, c.Cluster.Cap)
 }
 
 // epochTime is called on the loop, and goes by the majority's clocks. Managers and agents judge an epoch by
@@ -90,6 +102,10 @@ func (s *Server) creation(stored consensus.Stored, mark uint64) (uint64, error) 
 	if g.Again {
 		s.config.Log.Warn("a cluster was here before, so a new one begins as after a restore; if the roots wait, give --accept-loss and the same --cap to all")
 	}
+	if g.CapUnnamed {
+		s.config.Log.Warn("the cluster file is over a day old or has no date, so its cap is not used; " +
+			"nodes stay at their floors until `wattlease cap set`, unless every root is given --cap")
+	}
 	err := s.config.CheckCreation()
 	if err == nil && s.config.notesCreation() {
 		err = s.config.Cluster.CanNoteCreated()
@@ -97,7 +113,8 @@ func (s *Server) creation(stored consensus.Stored, mark uint64) (uint64, error) 
 	if err != nil {
 		return 0, fmt.Errorf("cannot create the cluster: %w", err)
 	}
-	s.mayCreate, g.Epoch = true, 0
+	s.mayCreate = true
+	g.Epoch, g.CapUnnamed = 0, false // these follow from the time, on which the roots agree only later
 	digest := sha256.New()
 	err = json.NewEncoder(digest).Encode(g)
 	return binary.BigEndian.Uint64(digest.Sum(nil)) | 1, err

@@ -24,6 +24,9 @@ type handler struct{ *Server }
 
 func (h handler) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	h.breathe(now)
+	if h.rehearsal.Load() {
+		return
+	}
 	h.answerRootsQuery(from, m)
 	if !h.isFromStranger(m) && !h.showsLaterRoots(m) {
 		h.root.Receive(now, from, m)
@@ -76,11 +79,18 @@ func (s *Server) breathe(now clock.Time) {
 // post has the loop run f, unless the root stops first.
 func (s *Server) post(f func()) { _ = s.loop.Post(s.ctx, f) }
 
+// send is the only way out for a datagram. A rehearsal has the real cluster's keys, so it sends none.
+func (s *Server) send(to netip.AddrPort, m wire.Message) {
+	if !s.rehearsal.Load() {
+		s.loop.Send(to, m)
+	}
+}
+
 // outbox implements wire.Outbox.
 type outbox struct{ *Server }
 
 func (o outbox) Send(to netip.AddrPort, m wire.Message) {
-	o.loop.Send(to, m)
+	o.send(to, m)
 	if o.sends++; o.sends%sendsPerLook == 0 {
 		o.breathe(o.config.Clock.Now())
 	}

@@ -127,6 +127,7 @@ func (s *Server) load() (err error) {
 	date := func() (time.Time, time.Duration) { return s.wall.read(s.ownWall()) }
 	firstApplied := sync.OnceFunc(s.firstApplied)
 	applied := func(current *state.State) {
+		s.rehearsal.Store(current.Rehearsal)
 		firstApplied()
 		s.watchAdmin(current)
 		s.directory.epoch.Store(current.Epoch)

@@ -107,17 +107,17 @@ func (s *Server) answerRootsQuery(from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
 		if list := s.Roots(); m.Roots.Asks && s.OwesRoots(m.Roots.Has) {
-			s.loop.Send(from, &wire.RootsForManager{Session: m.Session, List: *list})
+			s.send(from, &wire.RootsForManager{Session: m.Session, List: *list})
 		}
 	case *wire.HallSummary:
 		if m.Summary.Renewal.Number%summariesPerList == 0 {
 			list := *s.Roots()
 			list.Invited = 0
-			s.loop.Send(from, &wire.RootsForHall{HallID: m.HallID, List: list})
+			s.send(from, &wire.RootsForHall{HallID: m.HallID, List: list})
 		}
 	case *wire.Announce:
 		if list := s.Roots(); m.Roots.Asks && s.OwesRoots(m.Roots.Has) {
-			s.loop.Send(from, &wire.RootsForNode{Node: m.Node, Serial: m.Serial, List: *list})
+			s.send(from, &wire.RootsForNode{Node: m.Node, Serial: m.Serial, List: *list})
 		}
 	}
 }
@@ -188,7 +188,7 @@ func (s *Server) askAgentsToLook() {
 		for some := range slices.Chunk(agents, askedAtOnce) {
 			s.post(func() {
 				for _, a := range some {
-					s.loop.Send(a.Addr, &wire.Probe{Node: a.Node, Serial: a.Serial, TellRoots: true})
+					s.send(a.Addr, &wire.Probe{Node: a.Node, Serial: a.Serial, TellRoots: true})
 				}
 			})
 			s.pause(askGap)

@@ -63,6 +63,8 @@ type Config struct {
 	MustCreate bool
 	// NewTokens drops the backup's tokens for the cluster file's.
 	NewTokens bool
+	// Rehearse restores Backup as a cluster that talks to no manager, agent, hall or site.
+	Rehearse bool
 	// Records, if set, are a backup's records of jobs. They are added to any that DataDir has.
 	Records io.Reader
 
@@ -78,8 +80,8 @@ type Config struct {
 	// AcceptLoss lets the cluster go on although most roots' disks are lost. With Create, all may be.
 	AcceptLoss bool
 
-	// Cap is the one that an operator has named for after Backup or AcceptLoss. With
-	// none, every node is held at its floor until a cap is set.
+	// Cap is the one that an operator has named for Create or AcceptLoss. With none, every node is held
+	// at its floor until a cap is set, unless the cluster is a first one from a fresh file.
 	Cap power.Watts
 
 	Handler func(*Server) http.Handler // the API; nil for none
@@ -138,6 +140,7 @@ type Server struct {
 	accounts      []state.Account
 	epoch         uint64
 	tokensInDoubt atomic.Bool // also read beside the loop
+	rehearsal     atomic.Bool // likewise
 
 	created chan struct{} // closed once this root has applied the cluster's first entry
 

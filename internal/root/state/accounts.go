@@ -31,7 +31,7 @@ type Account struct {
 	InDoubt bool  `cbor:",omitempty"` // a recovery may have lost its revocation, so it does not work until an admin confirms it
 }
 
-// Expired reports whether the token no longer works at a time. It stays listed until it is revoked.
+// Expired reports whether the token no longer works at a time. It stays listed until it is revoked, or its place is needed.
 func (a Account) Expired(now time.Time) bool { return a.Expires != 0 && now.UnixMilli() >= a.Expires }
 
 // Fingerprint tells a token from an earlier or a later one of the same name. It is never 0.
@@ -73,15 +73,30 @@ func (s *State) planAddToken(a *Account, actor string) (func(), *Refusal) {
 		if a.Role != AdminRole || a.Expires != 0 {
 			return nil, refuse(Invalid, "this token replaces the only admin's, so it must have the role admin and never expire")
 		}
-		if a.Role != AdminRole || a.Expires != 0 {
-			return nil, refuse(Invalid, "the first token must be an admin's, and never expire")
-		}
 		return func() { s.Accounts = []Account{*a} }, nil
 	}
-	if len(s.Accounts) >= maxAccounts {
+	add, refusal := s.planAccount(a)
+	if len(s.Accounts) < maxAccounts {
+		return add, refusal
+	}
+	expired, found := s.longestExpired(time.UnixMilli(a.At))
+	if !found || s.Format() < Format6 {
 		return nil, refuse(Conflict, "a cluster has at most %d tokens; revoke one first", maxAccounts)
 	}
-	return s.planAccount(a)
+	return func() {
+		add() // which copies the list
+		s.Accounts = slices.DeleteFunc(s.Accounts, func(other Account) bool { return other == expired })
+	}, refusal
+}
+
+// longestExpired returns the token that gives up its place in a full list.
+func (s *State) longestExpired(now time.Time) (oldest Account, found bool) {
+	for _, a := range s.Accounts {
+		if a.Expired(now) && (!found || a.Expires < oldest.Expires) {
+			oldest, found = a, true
+		}
+	}
+	return oldest, found
 }
 
 func (s *State) planAccount(a *Account) (func(), *Refusal) {

@@ -27,6 +27,12 @@ type Genesis struct {
 	// NewTokens has Accounts take the place of the backup's.
 	NewTokens bool `cbor:",omitempty"`
 
+	// Rehearsal is for a Backup; see Machine.Rehearsal.
+	Rehearsal bool `cbor:",omitempty" json:",omitempty" format:"6"`
+
+	// CapUnnamed says that Cap is an old file's. Nothing is leased until an operator sets one.
+	CapUnnamed bool `cbor:",omitempty" json:",omitempty" format:"6"`
+
 	// Again says that an earlier cluster had these keys and nodes. The new one begins with
 	// a recovery that has lost everything, under NamedCap, which may be 0. With Recover, the
 	// earlier cluster has come to light only since the creation.
@@ -150,6 +156,9 @@ func (g *Genesis) build(index uint64) (*State, error) {
 		if s.nodes[name] == nil {
 			return nil, fmt.Errorf("node %s has a type, but is not one of the cluster's nodes", name)
 		}
+	}
+	if g.CapUnnamed {
+		s.Cap, s.FormerCap = 0, s.Cap
 	}
 	if g.Again {
 		return s, s.recover(&Genesis{Epoch: g.Epoch, Cap: g.NamedCap, Again: true}, index)

@@ -92,6 +92,37 @@ func (s *State) awaitsCircuit(name string) bool {
 	return s.keys[name].Unknown && s.registered(name) == nil && !s.HasFloor(name)
 }
 
+// unknownRevoked returns the names that have been revoked, and are still no node's and no circuit's, except those in a hostlist.
+func (s *State) unknownRevoked(except string) ([]string, error) {
+	unknown := map[string]bool{}
+	for name := range s.keys {
+		if s.awaitsCircuit(name) {
+			unknown[name] = true
+		}
+	}
+	var err error
+	if except != "" {
+		err = hostlist.Each(except, func(name []byte) { delete(unknown, string(name)) })
+	}
+	return slices.Sorted(maps.Keys(unknown)), err
+}
+
+// planConfirmTokens refuses while a revoked name may be a lost circuit's, whose nodes' keys would work again.
+func (s *State) planConfirmTokens(r *Request) (func(), *Refusal) {
+	if s.Format() < Format6 || !s.Doubts.Has(DoubtKeys) {
+		return s.confirmTokens, nil
+	}
+	unknown, err := s.unknownRevoked(r.Nodes)
+	if err != nil {
+		return nil, refuse(Invalid, "%v", err)
+	}
+	if len(unknown) > 0 {
+		return nil, refuse(Conflict, "no node or circuit is named %.200s, whose keys were revoked. Add a lost circuit again, so that its nodes lose their keys; "+
+			"name a node that has left, or a slip, with --gone", hostlist.Compress(unknown))
+	}
+	return s.confirmTokens, nil
+}
+
 // UnfinishedRevocations returns the names in a request that have been revoked, and are still no node's and no circuit's.
 func (s *State) UnfinishedRevocations(r *Request) (names []string) {
 	note := func(name string) {

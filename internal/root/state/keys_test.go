@@ -59,7 +59,7 @@ func TestVersionsFollowUpgradesRebootsAndRemovals(t *testing.T) {
 func TestARevocationCanBeRepeatedForANameThatTheBackupLacks(t *testing.T) {
 	a, departed := newAsked(t).recovered(100_000), machine("gone", 1, 1, 100)
 	a.ask(Request{Kind: RevokeKeys, Nodes: "gone"}, "")
-	a.ask(Request{Kind: ConfirmTokens}, "")
+	a.ask(Request{Kind: ConfirmTokens, Nodes: "gone"}, "")
 	a.ask(Request{Kind: RevokeKeys, Nodes: "slip"}, NotFound)
 	if !a.restored().HasEndedKey(&departed) {
 		t.Error("its key still works")
@@ -83,7 +83,7 @@ func TestTheNameOfALostCircuitNeverPassesForANodes(t *testing.T) {
 	a := newAsked(t).recovered(100_000)
 	a.Doubts |= DoubtKeys
 	a.ask(Request{Kind: RevokeKeys, Nodes: "rack7"}, "")
-	a.ask(Request{Kind: ConfirmTokens}, "")
+	a.ask(Request{Kind: ConfirmTokens, Nodes: "rack7"}, "")
 	a.ask(Request{Kind: RotateKey, Nodes: "rack7"}, NotFound)
 	a.ask(Request{Kind: AddCircuit, Name: "rack7", Nodes: "n[001-002]", Watts: 10_000}, "")
 	if a.KeySerial("n001") == 0 {

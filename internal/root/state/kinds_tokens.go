@@ -5,11 +5,11 @@ const (
 	AddToken    Kind = "add_token"    // Account
 	RevokeToken Kind = "revoke_token" // Name
 
-	ConfirmTokens Kind = "confirm_tokens" // and nodes' keys, after a recovery
+	ConfirmTokens Kind = "confirm_tokens" // and nodes' keys, after a recovery; Nodes are those that are gone
 )
 
 var tokenKinds = kindTable{
 	AddToken:      {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planAddToken(r.Account, r.Actor) }},
 	RevokeToken:   {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planRevokeToken(r.Name, r.Actor) }},
-	ConfirmTokens: {plan: always((*State).confirmTokens)},
+	ConfirmTokens: {plan: (*State).planConfirmTokens},
 }

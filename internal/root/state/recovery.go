@@ -18,7 +18,7 @@ type Gap struct {
 	Recovery uint64   // the recovery's own
 }
 
-// CapUnnamed reports whether a recovery holds all nodes at their floors until an operator sets a cap.
+// CapUnnamed reports whether all nodes stay at their floors until an operator sets a cap, after a recovery or a creation from an old file.
 func (s *State) CapUnnamed() bool { return s.Cap == 0 && s.FormerCap != 0 }
 
 // LostEverything reports whether the last recovery began from the cluster file alone.
@@ -37,6 +37,7 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 		return nil, errors.New("the backup holds no cluster")
 	}
 	s.raiseFormat(cmp.Or(g.format, Newest))
+	s.Rehearsal = g.Rehearsal
 	return s, s.recover(g, index)
 }
 

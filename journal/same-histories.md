@@ -1,0 +1,47 @@
+# Which wrong answers can no program avoid?
+
+Some scripts stayed wrong through every fix. In each, the program sees exactly what it would see in another history, where the right answer is the opposite.
+No rule can serve both. What is left is to choose the safer answer, and to give the operator a way to say which history it is.
+
+## A rebuild and a first day
+
+| | What happened | Right |
+|---|---|---|
+| A | `init` writes a cap of 190 kW, and the roots are created. | Lease 190 kW |
+| B | The same. The cap is then lowered to 100 kW. Every machine is installed again from the first files, or with new keys, and the roots are created. | Lease no more than 100 kW |
+
+In B, no disk and no process keeps a trace of the lowering. Only the clock differs, and only if time has passed.
+
+| Option | Result |
+|---|---|
+| `--create` always needs `--cap` | Right in both, but it breaks every documented first start, and 58 scripts |
+| Take the file's cap only within a day of `init` | Chosen. A first start works as before, and a rebuild on any later day waits at the floors |
+
+The date is a comment in the cluster file, because 0.5.0 refuses a key that it does not know. A file with no date counts as old.
+The roots leave the date's verdict out of the digest by which they compare their first states, or two roots that start on either side of the day's end would never agree.
+
+`old-file-sets-the-cap` is right. `rebuild-with-no-caches-raises-cap` and `rebuild-with-new-keys-raises-cap` rebuild within seconds of `init`, so they are history B on the first day.
+
+## A rehearsal and a restore
+
+| | What happened | Right |
+|---|---|---|
+| A | While the agents are off, roots 2 and 3 are lost. The cluster is restored on root 1 and two new machines. | Agents follow it |
+| B | While the agents are off, root 1 is retired. A restore is rehearsed on it and two spare machines, and the agents cannot reach the live roots. | Agents ignore it |
+
+The agents know the same roots, and get the same signed messages. So the operator must say, with `restore --rehearse`.
+
+We first planned new keys for a rehearsal. That needs a second cluster directory, and it is safe only if nobody mixes the two up.
+Now the mark is in the log, and such roots drop every datagram and send none. It survives a restart without the option. The cost is that this kind of rehearsal cannot include managers or agents.
+
+`marked-rehearsal-takes-a-cut-off-agent` and `marked-rehearsal-takes-a-cut-off-hall` are right. The two scripts without the mark are history B.
+
+## A rollback and a power cut
+
+| | What happened | Right |
+|---|---|---|
+| A | Three roots lose power, and come back. | Lease the saved cap |
+| B | Root 3 is removed, the cluster grows to five, and the cap is lowered. Roots 1 and 2 come back from older images, root 3 boots, and the others stay off. | Lease nothing |
+
+If no manager or agent kept its cache, the three running roots and everything that they hear are the same in both. Waiting for an operator in A would make every power cut need one.
+So the manual says to delete a removed root's data. `rollback-with-no-caches-raises-cap` is history B.
