@@ -41,6 +41,7 @@ func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, 
 		m.Hardware.ID = unservableID(from)
 	}
 	r.agents.RenameCopy(from, m)
+	m.Hardware.Untold = m.Hardware.Untold && r.state.Format() >= state.Format6 // or it would be news for ever
 	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor, Serial: m.Serial, Version: m.Version}
 	if r.state.HasEndedKey(&a) {
 		r.overhear(a.Node, true)

@@ -24,6 +24,7 @@ type HallView struct {
 	Ceiling     power.Watts // its own
 	Alone       bool        // it borrows nothing
 	Usable      power.Watts // as in wire.HallPing
+	Simulated   int         // likewise
 }
 
 // hallView counts the nodes of a hall that this leader has not heard as the log has them.
@@ -96,7 +97,7 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	summary.Tenure = e.tenure.Tenure // so a hall can speak for no other
 	e.receiveSummary(now, from, &summary)
 	e.tenure.rival = rival{}
-	e.tenure.terms, e.tenure.unanswered, e.tenure.hall = m.Terms, m.Unanswered, HallView{int(m.Nodes), int(m.Jobs), m.Ceiling, m.Alone, e.tenure.ping.Usable}
+	e.tenure.terms, e.tenure.unanswered, e.tenure.hall = m.Terms, m.Unanswered, HallView{int(m.Nodes), int(m.Jobs), m.Ceiling, m.Alone, e.tenure.ping.Usable, int(e.tenure.ping.Simulated)}
 }
 
 // sendFarewell tells a cluster that has left to say no more.
@@ -204,7 +205,7 @@ func (e *enclave) savedReport() state.HallReport {
 
 // answerPing is the work of any of a site's roots.
 func (r *Root) answerPing(now clock.Time, from netip.AddrPort, m *wire.HallPing) {
-	pong := wire.HallPong{HallID: m.HallID, Place: m.Place}
+	pong := wire.HallPong{HallID: m.HallID, Place: m.Place, HasReal: r.state.HasReal}
 	if r.leader != nil && m.Leader.Manager != 0 {
 		if e := r.leader.byName[m.Hall]; e != nil && e.Hall.Serial == m.Serial {
 			e.hearPing(now, m, &pong)
@@ -228,6 +229,7 @@ func (e *enclave) hearPing(now clock.Time, m *wire.HallPing, pong *wire.HallPong
 			e.leader.news = e.leader.news || m.Loads != t.ping.Loads
 			t.ping, t.pinged = *m, now
 		}
+		e.leader.hearOfReal(m.HasReal)
 		pong.Room, pong.Others = e.otherHalls()
 	case elsewhere:
 		e.tenure.rival.elsewhere = true

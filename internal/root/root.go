@@ -246,6 +246,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	case *wire.HallPong:
 		if r.uplink.hear(now, m); r.leader != nil {
 			r.leader.borrower.receivePong(m)
+			r.leader.hearOfReal(m.HasReal)
 		}
 		return
 	case *wire.CeilingForHall:

@@ -10,6 +10,13 @@ import (
 // staleReadings is the age at which an enclave's readings no longer stand for its draw.
 const staleReadings = 3 * inspectionGap
 
+// hearOfReal takes a hall's or the site's word on whether it has real nodes. One real hall puts every hall's untold simulations in doubt.
+func (l *leader) hearOfReal(hasReal bool) {
+	if hasReal && !l.state.HasReal && l.state.Format() >= state.Format6 {
+		l.next.update.HasReal, l.news = true, true
+	}
+}
+
 // sumWatchedDraws has the next entry say what was drawn, over the time that has passed, under each limit that has watched machines.
 // A node that is silent, or whose reading is impossible, adds nothing, so the time over a limit is never overstated.
 func (l *leader) sumWatchedDraws(now clock.Time, passed time.Duration) {

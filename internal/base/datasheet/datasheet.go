@@ -47,6 +47,8 @@ type Sheet struct {
 	Hold Hold `cbor:",omitempty" json:",omitempty" format:"4"`
 	// An operator registers the mode that a node should have, and its agent reports the one that it has.
 	Mode Mode `cbor:",omitempty" json:",omitempty" format:"4"`
+	// Only an agent sets this. It simulates because nobody gave it a mode, so it may be running on a real machine that nothing caps.
+	Untold bool `cbor:",omitempty" json:",omitempty" format:"6"`
 }
 
 // Hardware is one machine's device, as its agent describes it.

@@ -21,6 +21,7 @@ type Config struct {
 	Version string // of its program
 	Run     uint64 // random, and not 0
 	Unmoved bool   // as in wire.Announce
+	Untold  bool   // as in datasheet.Sheet
 	Roots   []netip.AddrPort
 	Memory  lease.Memory
 	Legacy  []byte // of the node's last agent, if that was stopped in good order
@@ -93,6 +94,7 @@ type grant struct {
 // a quick restart costs the node nothing.
 func New(config Config, dev device.Device, out wire.Outbox) *Agent {
 	hardware, writes := dev.Describe(), newWrites(dev, config.Failed)
+	hardware.Untold = config.Untold
 	now := dev.Now()
 	tallies := newTallies(now)
 	tallies.legacy, config.Legacy = decodeLegacy(config.Legacy), nil

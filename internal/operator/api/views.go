@@ -61,6 +61,7 @@ type Status struct {
 	SilentHeldW int64     `json:"silent_held_w" doc:"The part of held_w that is reserved for silent nodes, by their reclaim_after"`
 	MinW        int64     `json:"min_w" doc:"The lowest setting of a node that is added with none"`
 	MaxW        int64     `json:"max_w" doc:"The highest setting of a node that is added with none"`
+	Simulated   Simulated `json:"simulated,omitzero" doc:"Left out if no node is. Their watts are in every sum, and are not real"`
 	Enclaves    int       `json:"enclaves"`
 	Off         int       `json:"off" doc:"Nodes that are said to be powered down. They are not counted in nodes"`
 	Jobs        int       `json:"jobs"`
@@ -171,6 +172,8 @@ type Node struct {
 	Version  string    `json:"version,omitempty" doc:"Of that agent, as it last announced"`
 	Key      string    `json:"key,omitempty" enum:"revoked,unused" doc:"Set if its key has ended, and no agent has been heard with a new one"`
 	Unserved []Machine `json:"unserved,omitempty" doc:"Machines under this name that get no lease"`
+
+	Simulated bool `json:"simulated,omitempty" doc:"Its agent drives a simulated device, so its watts are not real"`
 }
 
 // Machine is one that may be running, and gets no lease.

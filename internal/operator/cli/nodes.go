@@ -55,6 +55,9 @@ func (cmd *nodeListCmd) Run(ctx context.Context) error {
 
 func describeHardware(n api.Node) string {
 	var notes []string
+	if n.Simulated {
+		notes = append(notes, "simulated")
+	}
 	if n.Device != "" {
 		notes = append(notes, n.Describe())
 	}

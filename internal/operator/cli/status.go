@@ -63,6 +63,9 @@ func printStatus(p printer, s api.Status) {
 	printSchedule(p, s.Schedule)
 	p.row("feed", exact(s.FeedW))
 	p.row("draw", describeDraw(s))
+	if s.Simulated.Nodes > 0 {
+		p.row("devices", describeSimulated(s.Simulated))
+	}
 	if s.Watching.Nodes > 0 {
 		p.row("watching", describeWatching(s.Watching))
 	}
@@ -178,6 +181,14 @@ func describeDraw(s api.Status) string {
 		draw += fmt.Sprintf(" (%.1f%% of the %s)", 100*float64(s.DrawW)/float64(s.CeilingW), whole)
 	}
 	return fmt.Sprintf("%s; settings %s; wanted %s", draw, about(s.SettingW), about(s.WantW))
+}
+
+func describeSimulated(s api.Simulated) string {
+	where := text.Count(s.Nodes, "node", "nodes")
+	if s.Names != "" {
+		where += " (" + brief(s.Names) + ")"
+	}
+	return "simulated on " + where + ", whose watts are not real"
 }
 
 func describeNodes(s api.Status) string {

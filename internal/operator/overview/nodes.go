@@ -51,10 +51,11 @@ func (d *Detail) describeNode(m *member, described hardwareCache) api.Node {
 		return n
 	}
 	n.Enclave = d.enclaves[m.enclave].Name
+	n.Simulated = m.reported != nil && m.reported.Mode == datasheet.Simulate
 	if m.Want != 0 {
 		n.WantW = (*int64)(&m.Want)
 	}
-	if m.reported != nil && *m.reported != m.registered.Described(m.reported.ID) {
+	if m.reported != nil && m.reported.Described(0) != m.registered.Described(0) {
 		n.Reported = new(described.of(m.reported.Sheet))
 	}
 	switch {

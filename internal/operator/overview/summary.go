@@ -42,6 +42,7 @@ type Summary struct {
 	untested         map[string]power.Watts // the same for each on trial
 	trials           trials
 	sightings        sightings
+	simulations      simulations
 	holds            silentHolds
 	failedSensors    []string     // the nodes that have one
 	lastSecond       draws.Second // see Reconcile
@@ -114,6 +115,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	}
 	summary.capacity = summary.capacity.update(s)
 	summary.trials = captureTrials(s, summary.strays)
+	summary.simulations = captureSimulations(s, summary.strays)
 	summary.addStraysDepartures()
 	overdrawn := withOverdraws(s)
 	for i, e := range s.Enclaves {
@@ -312,6 +314,7 @@ func (s *Summary) Status(around Surroundings) api.Status {
 		Roots: around.Roots, Managers: s.describeManagers(), Agents: s.describeVersions(), Pending: s.describePending(),
 	}
 	status.IsSite, status.Halls, status.Site = s.IsSite, s.describeHalls(), s.describeSite()
+	status.Simulated = s.describeSimulated()
 	status.Warnings = s.warnings(status, around)
 	return status
 }

@@ -32,6 +32,7 @@ func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning
 	s.warnOfStrays(&w)
 	s.warnOfKeys(&w)
 	s.warnOfHardware(&w)
+	s.warnOfSimulations(&w)
 	warnOfRoots(&w, around)
 	warnOfNetwork(&w, around.Datagrams)
 	s.warnOfNeighbourTables(&w, around.Datagrams.NeighbourLimit)

@@ -67,6 +67,7 @@ func (m *Announce) fields(c *codec) {
 	number(c, &m.Followed)
 	number(c, &m.Clock)
 	number(c, &m.Rules)
+	c.flags(&m.Hardware.Untold)
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.

@@ -210,6 +210,9 @@ type HallPing struct {
 
 	Loads    Loads
 	Revision uint64 // the hall's, so that a late ping undoes no newer reading
+
+	Simulated uint32 // its nodes that are
+	HasReal   bool   // it has had a real node
 }
 
 // Loads sums up a hall's own other loads.
@@ -248,6 +251,8 @@ func (m *HallPing) fields(c *codec) {
 	framed(c, &m.LastWord)
 	framed(c, &m.Loads)
 	number(c, &m.Revision)
+	number(c, &m.Simulated)
+	c.flags(&m.HasReal)
 }
 
 // HallPong answers a HallPing.
@@ -258,6 +263,8 @@ type HallPong struct {
 	// The site's leader adds these for the hall's leader, so that it can tell what it would be lent.
 	Room   power.Watts  // what the site can share out
 	Others *water.Curve // what the other halls want of that
+
+	HasReal bool // some hall has had a real node
 }
 
 // Route implements Message.
@@ -268,4 +275,5 @@ func (m *HallPong) fields(c *codec) {
 	number(c, &m.Place)
 	c.watts(&m.Room)
 	c.curve(&m.Others)
+	c.flags(&m.HasReal)
 }

@@ -73,6 +73,7 @@ func (s *State) enterFormat5() {
 
 // enterFormat6 does the same for format 6.
 func (s *State) enterFormat6() {
+	s.findReal()
 }
 
 // CheckFormat refuses a request that some root would not understand. The leader asks before it writes

@@ -73,10 +73,13 @@ func (n *Node) mismatched() bool {
 
 // setHardware takes what a node's agent reports, or nil. The caller must count the node's floors anew.
 func (s *State) setHardware(n *Node, h *datasheet.Hardware) {
+	s.countSimulated(n, -1)
 	n.Hardware, n.Key = h, 0
 	if h != nil {
 		n.Key = h.Key()
 	}
+	s.countSimulated(n, 1)
+	s.noteReal(n)
 	n.Clamped = n.Floor > n.TargetFloor()
 }
 
@@ -226,6 +229,7 @@ func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
 		n.WasWatched = false
 	}
 	s.floorAsked(n)
+	s.noteReal(n)
 	s.noteMismatch(n)
 	s.touch(n)
 }

@@ -70,6 +70,7 @@ func (s *State) enter(n *Node, enclave string) {
 		s.touch(n) // that device may settle more slowly than any that the enclave has had
 	}
 	s.reserve(n, n.Reserved)
+	s.noteReal(n)
 }
 
 // planRemove forgets nodes. The floor of one that is not off stays reserved.

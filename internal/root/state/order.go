@@ -16,7 +16,9 @@ func (s *State) addMember(n *Node) {
 	n.place = len(s.ordered)
 	s.nodes[n.Name], s.ordered = n, append(s.ordered, n)
 	s.names = append(s.names, n.Name)
+	n.amongReal = s.HasReal
 	s.countVersion(n, 1)
+	s.countSimulated(n, 1)
 }
 
 func (s *State) dropMember(n *Node) {
@@ -24,6 +26,8 @@ func (s *State) dropMember(n *Node) {
 	last := s.ordered[end]
 	s.ordered[n.place], s.names[n.place], last.place = last, last.Name, n.place
 	s.ordered[end], s.ordered, s.names = nil, s.ordered[:end], s.names[:end]
+	s.countSimulated(n, -1)
+	n.amongReal = false
 	delete(s.nodes, n.Name)
 	s.countVersion(n, -1)
 }

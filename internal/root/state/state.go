@@ -48,6 +48,7 @@ type State struct {
 	keys       map[string]NodeKey
 	unusedKeys map[string]bool // those of keys under which no agent has been heard
 	versions   map[string]int  // members, by Version
+	simulated  int             // members that are Simulated
 	jobs       map[string]*Job
 	jobSizes   int                        // their sum
 	wholes     map[string]map[string]*Job // the parts and tasks among them, by the id of the whole
@@ -95,6 +96,8 @@ type Machine struct {
 	Reconciled Reconciliation `cbor:",omitzero"` // the last
 
 	WatchTotals watchTotals `cbor:",omitempty"` // never changed in place
+
+	HasReal bool `cbor:",omitempty"` // it or its site has had a real node; see simulated.go
 
 	Runs runs `cbor:",omitzero"`
 
@@ -213,6 +216,7 @@ type Node struct {
 	OnTrial      bool        `cbor:",omitempty" format:"5"` // see trials.go
 	Hung         bool        `cbor:",omitempty" format:"5"` // see hung.go
 	HungAt       power.Watts `cbor:",omitempty" format:"5"` // as Hang.Setting
+	amongReal    bool        // the state's HasReal
 	counted      floorSums   // its share of the totals
 
 	Circuit *Circuit `cbor:"-"` // the innermost that it lies in, or nil

@@ -30,6 +30,8 @@ type Stray struct {
 
 	Overdraw power.Watts `cbor:",omitempty"`            // as in Node
 	OnTrial  bool        `cbor:",omitempty" format:"5"` // likewise
+
+	amongReal bool // as in Node, while the state counts it
 }
 
 // StrayCause says why a machine gets no lease.
@@ -181,10 +183,11 @@ func (stray Stray) knownFloor() power.Watts {
 
 func (stray Stray) sums() floorSums {
 	sums := floorSums{reserved: stray.Floor, needed: stray.Floor, found: stray.knownFloor(), aside: stray.Untested()}
-	return sums.withOverdraw(stray.Overdraw, stray.Hardware).watchedIf(stray.Hardware != nil && stray.Hardware.Mode == datasheet.Watch)
+	return sums.withOverdraw(stray.Overdraw, stray.Hardware).watchedIf(stray.Hardware != nil && stray.Hardware.Mode == datasheet.Watch || stray.MayBeReal())
 }
 
 func (s *State) addStray(stray Stray) {
+	stray.amongReal = s.HasReal
 	s.strays[stray.Node] = append(s.strays[stray.Node], stray)
 	s.countFloors(s.CircuitOf(stray.Node), stray.sums())
 }
@@ -196,6 +199,7 @@ func (s *State) dropStray(name string, i int) Stray {
 	if len(s.strays[name]) == 0 {
 		delete(s.strays, name)
 	}
+	stray.amongReal = false
 	return stray
 }
 

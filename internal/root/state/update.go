@@ -44,6 +44,8 @@ type Update struct {
 
 	Misdated uint64 `cbor:",omitempty" format:"5"` // as in Machine
 
+	HasReal bool `cbor:",omitempty" format:"6"` // as in Machine, by the word of the site or of a hall
+
 	Watching Watching `cbor:",omitzero" format:"4"`
 
 	// Only format 1 has these.
@@ -67,7 +69,7 @@ type Progress struct {
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
 	items := len(u.Counted) + len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Strays) + len(u.Moves)
-	return items+len(u.Fallen)+len(u.Trials)+len(u.Hangs)+len(u.Watching.Draws) == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls)+len(u.HallLoads) == 0 && u.Tie == nil && u.Misdated == 0
+	return items+len(u.Fallen)+len(u.Trials)+len(u.Hangs)+len(u.Watching.Draws) == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls)+len(u.HallLoads) == 0 && u.Tie == nil && u.Misdated == 0 && !u.HasReal
 }
 
 func (s *State) update(u *Update) {
@@ -99,6 +101,9 @@ func (s *State) update(u *Update) {
 	s.recordHangs(u.Hangs)
 	s.recordStrayOverdraws(u.Strays)
 	s.addWatching(u.Watching)
+	if u.HasReal {
+		s.becomeReal()
+	}
 	s.Misdated = max(s.Misdated, u.Misdated)
 	if u.Feed != 0 && s.Feed == 0 {
 		s.Feed = max(s.Cap, u.Feed)

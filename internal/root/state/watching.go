@@ -17,12 +17,17 @@ import (
 // The leader records such a node as overdrawn, so one guard that was started wrongly lifts no limit.
 func (n *Node) Unguarded() bool {
 	meant := n.Sheet.Mode
-	return n.Hardware != nil && meant != datasheet.Watch && n.Hardware.Mode != meant && n.Hardware.Mode != datasheet.Enforce
+	return n.Hardware != nil && meant != datasheet.Watch && (n.Hardware.Mode != meant || n.MayBeReal()) && n.Hardware.Mode != datasheet.Enforce
+}
+
+// unguardedOn is Unguarded for another machine under the node's name.
+func (n *Node) unguardedOn(h *datasheet.Hardware) bool {
+	return (&Node{Sheet: n.Sheet, Hardware: h, amongReal: n.amongReal}).Unguarded()
 }
 
 // UnguardedDraw returns the most that the node's machine can draw if it is Unguarded, or has rebooted and is about to be, and otherwise 0.
 func (n *Node) UnguardedDraw() power.Watts {
-	if next := n.Successor; next != nil && next.Addr == n.Addr && (&Node{Sheet: n.Sheet, Hardware: next.Hardware}).Unguarded() {
+	if next := n.Successor; next != nil && next.Addr == n.Addr && n.unguardedOn(next.Hardware) {
 		return next.Hardware.Max
 	}
 	if n.Unguarded() {
@@ -34,9 +39,9 @@ func (n *Node) UnguardedDraw() power.Watts {
 // IsUnguardedStray is like Unguarded. A machine that has no node is meant to obey, unless all nodes are only watched.
 func (s *State) IsUnguardedStray(stray Stray) bool {
 	if n := s.registered(stray.Node); n != nil {
-		return (&Node{Sheet: n.Sheet, Hardware: stray.Hardware}).Unguarded()
+		return (&Node{Sheet: n.Sheet, amongReal: s.HasReal}).unguardedOn(stray.Hardware)
 	}
-	return stray.Hardware != nil && stray.Hardware.Mode == datasheet.Watch && slices.ContainsFunc(s.Enclaves, (*Enclave).capsSomeNode)
+	return stray.Hardware != nil && (stray.Hardware.Mode == datasheet.Watch || stray.MayBeReal()) && slices.ContainsFunc(s.Enclaves, (*Enclave).capsSomeNode)
 }
 
 func (e *Enclave) capsSomeNode() bool {

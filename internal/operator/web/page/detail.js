@@ -152,7 +152,7 @@ export class Detail {
       Setting: watts(node.setting_w),
       Want: wattsOrUnknown(node.want_w),
       Floor: watts(node.floor_w),
-      ...(node.device && { Hardware: userText(hardware(node)) }),
+      ...(node.device && { Hardware: userText(`${node.simulated ? "simulated, " : ""}${hardware(node)}`) }),
       ...(node.reported && { "Its agent says": { text: hardware(node.reported), className: "bad text" } }),
       ...(node.unserved && { "Not served": { text: node.unserved.map(machine).join("; "), className: "bad text" } }),
       ...(node.version && { Version: userText(node.version) }),

@@ -29,6 +29,13 @@ function standingNote(s) {
   }[standingOf(s, s.ceiling_w)];
 }
 
+/** @param {import("./types").Status} s */
+function simulatedNote({ simulated }) {
+  if (!simulated) return "";
+  const names = simulated.names && simulated.names.length <= 200 ? ` (${simulated.names})` : "";
+  return `Simulated: ${counted(simulated.nodes, "node")}${names}, whose watts are not real.`;
+}
+
 /** @param {string} id @param {string} value @param {string} note @param {string} [className] */
 function figure(id, value, note, className) {
   setText(byId(id), value);
@@ -39,6 +46,7 @@ function figure(id, value, note, className) {
 export function showStatus(s) {
   const circuits = s.circuits ? [counted(s.circuits, "circuit")] : [];
   setText(byId("machine"), [counted(s.nodes, "node") + (s.off ? ` and ${count(s.off)} off` : ""), counted(s.enclaves, s.is_site ? "hall" : "enclave"), ...circuits, counted(s.jobs, "job")].join(" · "));
+  setText(byId("simulated"), simulatedNote(s), "notice");
   const capNotes = [capHeading(s), `feed ${exactWatts(s.feed_w)}`, `${s.is_site ? "bases" : "floors"} take ${watts(s.floors_w)}`];
   figure("cap", s.former_w ? "none named" : presentCap(s), capNotes.filter(Boolean).join("; "));
   const enforced = s.enforced_w > s.ceiling_w && !s.former_w ? Number(s.enforced_w.toPrecision(4)) : s.enforced_w;
