@@ -23,6 +23,7 @@ var holdRules = []rule{
 	{"no limit over a watched node is enforced", "root/state/enforcement.go", "b.watched > 0 &&", "false &&"},
 	{"no change of a limit over a watched node is enforced", "root/state/history.go", "&& s.limitsWatched(r)", "&& false"},
 	{"a node that is watched by mistake counts at its maximum", "root/overdraws.go", "cmp.Or(n.UnguardedDraw(), draw)", "cmp.Or(0, draw)"},
+	{"beside real nodes, one that simulates untold counts at its maximum", "root/state/watching.go", "|| n.MayBeReal())", "|| false)"},
 	{"a write that ran out unseen may still be held", "node/agent/holds.go", ", w.overdue.headroom)", ")"},
 	{"only a later write ends such a doubt", "node/agent/writes.go", "w.recent[0].serial > w.overdue.serial", "true"},
 	{"a setting that has not settled may have outlasted its deadline", "node/agent/holds.go", "most = max(most, w.recent[i].Cap-w.recent[i].Floor)", "_ = i"},

@@ -85,6 +85,16 @@ func (s *Summary) siteModel() siteModel {
 	return siteModel{sure: power.Max}
 }
 
+// siteModelAt also counts the limits that the site has said it will have by some second.
+func (s *Summary) siteModelAt(second int64) siteModel {
+	m := s.siteModel()
+	if m.rivals != nil && s.view.Loan.Site != nil {
+		site := s.view.Loan.Site
+		m.rivals = &allocate.Rivals{Room: max(m.rivals.Room-(site.Gross()-site.GrossAt(second)), 0), Wants: m.rivals.Wants}
+	}
+	return m
+}
+
 // room returns what some nodes would share, under the site and a ceiling, beside the watts that are taken anyway.
 func (m siteModel) room(needs []allocate.Need, ceiling, taken power.Watts) power.Watts {
 	has := m.sure

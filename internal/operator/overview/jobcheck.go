@@ -104,12 +104,19 @@ func (d *Detail) barsFloors(nodes group, growth func(*member) power.Watts) strin
 	return ""
 }
 
-// comingLows returns the state as it will be at each start of a limit within so many seconds, in order.
+// comingLows returns the state as it will be at each start of a limit within so many seconds, in order. A hall counts its site's limits too.
 func (d *Detail) comingLows(within int64) (lows []Stamp) {
 	now, starts := d.Schedule.Now.Until, map[int64]bool{}
 	for _, l := range d.Schedule.Limits {
 		if next, found := l.Next(now); found && next.From > now && next.From <= now+within {
 			starts[next.From] = true
+		}
+	}
+	if loan := d.view.Loan; loan != nil && loan.Site != nil {
+		for _, l := range loan.Site.Coming {
+			if l.From <= now+within {
+				starts[max(l.From, now)] = true
+			}
 		}
 	}
 	for _, start := range slices.Sorted(maps.Keys(starts)) {
@@ -170,7 +177,7 @@ func (d *Detail) bindersOf(c candidate, m *model, draws []power.Watts, then Stam
 			b := d.circuitNamed(reached.Circuit)
 			binders = append(binders, "circuit "+then.describeLimitOf(&circuit{original: b.original, own: b.own, limit: m.circuits[reached.Circuit].limit}))
 		case cause.Site:
-			binders = append(binders, holdTexts[cause.Site])
+			binders = append(binders, d.describeSiteAt(then.Schedule.Window.From))
 		default:
 			binders = append(binders, then.describeCeiling())
 		}
@@ -179,4 +186,14 @@ func (d *Detail) bindersOf(c candidate, m *model, draws []power.Watts, then Stam
 		binders = slices.Insert(binders, min(len(binders), 1), "the floors of "+shorten(silent.hostlist())+", which do not answer")
 	}
 	return api.Shorten(strings.Join(binders, "; "), 400)
+}
+
+// describeSiteAt names the site's limit, if one will bind at some second.
+func (d *Detail) describeSiteAt(second int64) string {
+	if site := d.view.Loan.Site; site != nil {
+		if l := site.At(second).Binding; l.Name != "" && l.Name != state.CapRamp {
+			return fmt.Sprintf("the site's limit %s of %v", l.Name, l.Watts)
+		}
+	}
+	return holdTexts[cause.Site]
 }

@@ -44,7 +44,7 @@ type modelCircuit struct {
 
 // model returns the present nodes under the limits of some time.
 func (d *Detail) model(then *state.Machine) *model {
-	m := &model{cap: d.Cap, ceiling: then.Ceiling(), site: d.siteModel(), floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
+	m := &model{cap: d.Cap, ceiling: then.Ceiling(), site: d.siteModelAt(then.Schedule.Window.From), floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
 	m.aside, m.asides = d.overdraws.SetAside, maps.Clone(d.asides)
 	for name, watts := range d.untested {
 		m.aside += watts

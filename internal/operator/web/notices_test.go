@@ -89,3 +89,10 @@ func TestATimeInTheHistoryNamesItsZone(t *testing.T) {
 	inBerlin := browsertest.Open(t, address+"#token=any", chromedp.Env("TZ=Europe/Berlin"))
 	inBerlin.See("#history td", "14:00:00\u00a0CET")
 }
+
+func TestThePageSaysWhichNodesAreSimulated(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	s.onStatus(func(mixed *api.Status) { mixed.Simulated = api.Simulated{Nodes: 2, Names: "n[3-4]"} })
+	tab.See("#simulated", "Simulated: 2 nodes (n[3-4])")
+}

@@ -43,6 +43,7 @@ type node struct {
 	hidesSettle bool       // its device describes itself as obeying at once, whatever its sheet says
 
 	mode    datasheet.Mode // of its guard, if it has one
+	untold  bool           // as in datasheet.Sheet
 	guard   *guarded       // nil unless it is made of parts
 	waits   bool           // its agent does, to be admitted by that guard
 	hangs   []clock.Time   // the ends of those that are on
@@ -95,7 +96,7 @@ func (n *node) boot() {
 	if n.waits = n.guard != nil && !n.guard.admit(); n.waits {
 		return
 	}
-	n.agent = agent.New(agent.Config{Node: n.name, Serial: n.key, Run: n.run, Roots: n.w.rootAddrs}, n, &n.process)
+	n.agent = agent.New(agent.Config{Node: n.name, Serial: n.key, Run: n.run, Untold: n.untold, Roots: n.w.rootAddrs}, n, &n.process)
 }
 
 func (n *node) receive(_ clock.Time, from netip.AddrPort, m wire.Message) {

@@ -112,3 +112,21 @@ func TestARealNodeHasAHoldThoughNoneIsRegistered(t *testing.T) {
 	s.wait(longWait)
 	s.demandNear("its setting", s.node(1).limit(), lowest+1000)
 }
+
+func TestANodeThatSimulatesUntoldIsDoubtedOnlyBesideRealOnes(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", 0)
+	s.enforce(state.Request{Kind: state.AddCircuit, Name: "rack", Nodes: "n[1-2]", Watts: 2*highest + 200})
+	s.node(4).untold = true
+	s.guard(datasheet.Simulate, 4)
+	s.demandStandings(state.InForce, state.InForce)
+
+	s.guard(datasheet.Enforce, 1)
+	s.wait(longWait)
+	s.demandStandings(state.Disobeyed, state.InForce)
+	s.demandNear("the others' settings", s.node(1).limit()+s.node(2).limit()+s.node(3).limit(), s.log.state.Cap-highest)
+
+	s.node(4).untold = false
+	s.guard(datasheet.Simulate, 4)
+	s.wait(longWait)
+	s.demandStandings(state.InForce, state.InForce)
+}
