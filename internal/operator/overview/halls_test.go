@@ -3,6 +3,7 @@ package overview
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/warning"
@@ -44,14 +45,14 @@ func TestAHallsAnswersFollowWhatTheSiteWouldLend(t *testing.T) {
 }
 
 func TestAHallLooksAheadToItsSitesLimits(t *testing.T) {
-	site := &wire.SiteCeiling{Cap: 9000, Coming: []wire.SiteLimit{{Name: "dr", Watts: 7500, From: 100, Until: 200}}}
-	d := &Detail{Summary: &Summary{view: root.View{Loan: &root.LoanView{Rivals: &allocate.Rivals{Room: 2000}, Site: site}}}}
+	site := &wire.SiteCeiling{Cap: 9000, Coming: []wire.SiteLimit{{Name: "dr", Watts: 7500, From: 1100, Until: 1200}}}
+	d := &Detail{Summary: &Summary{Time: time.Unix(1000, 0), view: root.View{Loan: &root.LoanView{Rivals: &allocate.Rivals{Room: 2000}, Site: site}}}}
 	d.Cap, d.Tie = 4000, &state.Tie{Base: wire.Base{Watts: 1000}}
 	if early, late := d.comingLows(99), d.comingLows(100); len(early) != 0 || len(late) != 1 {
 		t.Fatalf("%d limits start within 99 s, and %d within 100 s", len(early), len(late))
 	}
 	needs := []allocate.Need{{Priority: power.Normal, Span: 2000, Want: 2000, Most: 2000}}
-	for second, want := range map[int64]power.Watts{99: 2000, 100: 500, 200: 2000} {
+	for second, want := range map[int64]power.Watts{1099: 2000, 1100: 500, 1200: 2000} {
 		if room := d.siteModelAt(second).room(needs, d.Cap, 1000); room != want {
 			t.Errorf("at %d s a job would get %v, not %v", second, room, want)
 		}

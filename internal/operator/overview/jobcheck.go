@@ -113,6 +113,7 @@ func (d *Detail) comingLows(within int64) (lows []Stamp) {
 		}
 	}
 	if loan := d.view.Loan; loan != nil && loan.Site != nil {
+		now := d.Time.Unix() // a schedule with no limits keeps no time
 		for _, l := range loan.Site.Coming {
 			if l.From <= now+within {
 				starts[max(l.From, now)] = true
