@@ -31,6 +31,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [holds](holds.md) | What is reserved for a node that may not fall to its floor? |
 | | [lowering-in-doubt](lowering-in-doubt.md) | Who meets a lowering if the roots die before they know of a hang? |
 | | [halls](halls.md) | How do several clusters share one cap? |
+| | [one-account](one-account.md) | What must a site and its halls know of each other? |
 | | [log-on-the-path](log-on-the-path.md) | How much of a rebalance waits for a commit? |
 | | [finding-managers](finding-managers.md) | How do nodes and managers find each other? |
 | | [overload](overload.md) | What gives way when CPU or network runs out? |
@@ -48,6 +49,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [band](band.md) | How can a ramp leave training jobs their swings? |
 | | [half-failures](half-failures.md) | How is a manager or leader that half works found out? |
 | Policy | [estimators](estimators.md) | What does a node want, when its sensor is slow and noisy and has no flag? |
+| | [trained-policy](trained-policy.md) | Should one trained policy replace the estimator? |
 | | [synchronous-jobs](synchronous-jobs.md) | How is a job that waits for its slowest node played and scored? |
 | | [forecasting](forecasting.md) | Which controller loses the least work? This overturns the estimators' rules |
 | | [even-raises](even-raises.md) | Where does the work go on slow devices? |
@@ -67,6 +69,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [regrouping](regrouping.md) | Should enclaves follow jobs, and how? |
 | | [job-ranges](job-ranges.md) | How does a job get a minimum that is no floor? |
 | Roots | [root-recovery](root-recovery.md) | What may a root with an old or empty disk do? |
+| | [same-histories](same-histories.md) | Which wrong answers can no program avoid? |
 | | [root-marks](root-marks.md) | How does a root know that its disk is intact? |
 | | [root-tickets](root-tickets.md) | When may a restarted root vote at once? |
 | | [root-resizing](root-resizing.md) | How are roots added and removed while the cluster runs? |
@@ -106,6 +109,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | Interfaces | [api-client](api-client.md) | How does a client find the leader and learn an outcome? |
 | | [api-reads](api-reads.md) | How do reads stay current and cheap? |
 | | [telling-operators](telling-operators.md) | How are unknown, replaced and departing told apart? |
+| | [causes](causes.md) | What binds a job, and what would help? |
 | | [warnings](warnings.md) | How does one cause give one warning? |
 | | [falls](falls.md) | Who witnesses a fall to the floors? |
 | | [operating-circuits](operating-circuits.md) | How are circuits stored, imported and recovered? |

@@ -36,3 +36,5 @@
 - [A full disk lost the note of a revocation](full-disk-revives-admin.md)
 - [A lost circuit's revoked keys work until it is added again (open)](lost-circuit-keeps-its-keys.md)
 - [A recovered token could leave the cluster with no admin](recovered-token-expires-last-admin.md)
+- [Expired tokens filled the list of 1,000](expired-tokens-fill-the-list.md)
+- [Revoking a lost circuit's keys did nothing until it was added again](lost-circuit-keeps-its-keys.md)

@@ -78,3 +78,4 @@
 - [A new manager or agent knew nothing of a trial](new-manager-forgets-a-trial.md)
 - [A trial's own reserve left no room for its test](lower-max-keeps-a-trial-from-its-test.md)
 - [A floor that waited hid a part of a device's range](waiting-floor-hides-a-trial.md)
+- [An agent simulated beside its guard](agent-simulates-beside-its-guard.md)

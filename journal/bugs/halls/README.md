@@ -76,3 +76,4 @@
 - [The restore of a hall that had left raised a false alarm](restored-left-hall-is-a-stranger.md)
 - [A restored site lent nothing if a hall had left](restored-site-waits-for-a-left-hall.md)
 - [A site knew nothing of a hall's trials](site-lowering-takes-a-trials-reserve.md)
+- [A hall's `job check` ignored its site's coming limits](job-check-misses-site-limit.md)

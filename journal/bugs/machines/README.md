@@ -70,3 +70,4 @@
 - [`restore` lifted limits for which there was no room](restore-lifts-limits-with-no-room.md)
 - [No room was kept for a hung node's higher floor](hung-nodes-floor-is-not-reserved.md)
 - [A takeover holds up `node on` for nodes that lost power (open)](takeover-holds-up-node-on.md)
+- [A stream of changes starved `node off`](node-changes-starve-node-off.md)

@@ -79,3 +79,5 @@
 - [A process that hears only a copy of its cluster follows it (open)](cut-off-process-follows-a-copy.md)
 - [A disk that was briefly full led agents back to a replaced cluster](full-cache-takes-old-cluster.md)
 - [Rebuilt roots lease the first cap if nothing remembers the cluster (open)](rebuild-with-no-caches-raises-cap.md)
+- [A cluster file from long ago set the cap](old-file-sets-the-cap.md)
+- [A cut-off agent followed a rehearsal on a removed root's machine](rehearsal-on-a-removed-root.md)
