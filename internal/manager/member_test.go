@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
@@ -51,5 +52,25 @@ func TestACutThatSettlesOnASlowClockIsNotStuck(t *testing.T) {
 	}
 	if d.wait(overdue); d.summary.Uses[0].Stuck == 0 {
 		t.Error("a cut that is overdue on any clock is not stuck")
+	}
+}
+
+// The node owes a floor, and is cut long after. Its time for the cut must not count from the floor's grant.
+func TestACutBehindAFloorHasItsOwnTimeToSettle(t *testing.T) {
+	const settle = 2 * time.Second
+	d := newServingDesk(settle)
+	answerFor := func(length time.Duration, r wire.Report) {
+		for range length / tick {
+			r.Awaits = d.granted().Seq + 1
+			d.reportThat(r)
+			d.wait(tick)
+		}
+	}
+	d.list(3, wire.Member{Floor: 1200, FloorVersion: 3, FloorPending: true, Timing: datasheet.Timing{Settle: settle}})
+	answerFor(settle*3/4, wire.Report{})
+	floorTaken := wire.Report{Acked: d.granted().Seq, FloorVersion: 3, Holding: 1900}
+	d.lower(1000)
+	if answerFor(settle*3/4, floorTaken); d.summary.Uses[0].Stuck != 0 {
+		t.Errorf("%v is stuck", d.summary.Uses[0].Stuck)
 	}
 }

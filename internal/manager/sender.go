@@ -69,7 +69,7 @@ func (n *member) followAck(now clock.Time, r *wire.Report, heard grants.Hearing)
 	}
 	if !n.owesAck() {
 		n.awaited = 0
-	} else if heard.Freed {
+	} else if heard.Freed || heard.FloorTaken { // a cut may have queued behind that write
 		n.awaited = now
 	}
 }

@@ -65,6 +65,20 @@ func (l *Limit) foresight() time.Duration {
 	return least
 }
 
+// spareSlowCuts takes out of Stuck the devices that are only slow. Their sound cuts outlast a lease,
+// so each would bring cuts for the other nodes, and those more, until all were at their floors.
+func (l *Limit) spareSlowCuts(now clock.Time) {
+	if len(l.Stuck) == 0 {
+		return
+	}
+	for _, n := range l.leases {
+		t := n.terms.Timing
+		if lease.Foresight(t) == 0 && n.stage == served && now.Sub(n.heard) < 2*lease.NodeRenewal && now.Sub(n.obeyed) < lease.Landing(t)+lease.NodeRenewal {
+			delete(l.Stuck, &n.account)
+		}
+	}
+}
+
 // followDoubt acts on a lowering that the root has not met in time, and reports whether that has lowered the limit's offer.
 func (l *Limit) followDoubt(now clock.Time) (lowered bool) {
 	if l.doubt.Overdue(now) {

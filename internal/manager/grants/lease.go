@@ -45,6 +45,7 @@ type Lease struct {
 	terms   wire.Member // as the roster lists the node
 	claim   claim
 	landed  power.Watts   // above its floor, as last reported
+	obeyed  clock.Time    // when a report last showed that to be within its offer, or to have fallen
 	lasts   time.Duration // how long that had left then
 	allowed []allowance   // for reprieves; headroom falls along it, and the deadlines rise
 

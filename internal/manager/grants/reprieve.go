@@ -24,6 +24,9 @@ type allowance struct {
 
 // hearLanded notes the device's setting and drops the allowances that have run out. An ended lease drops all, as the device may have rebooted.
 func (n *Lease) hearLanded(r *wire.Report) {
+	if r.Landed <= n.Offer() || r.Landed < n.landed {
+		n.obeyed = n.heard
+	}
 	n.landed, n.lasts = r.Landed, r.Until.Sub(r.Clock)
 	n.allowed = slices.DeleteFunc(n.allowed, func(g allowance) bool { return min(g.Until, r.Until) <= r.Clock })
 }

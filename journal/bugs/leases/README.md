@@ -42,3 +42,4 @@
 - [A silent IPv4 address hid roots that answered on IPv6](silent-address-hides-roots.md)
 - [An election during a lowering cuts some nodes too far (open)](election-in-a-lowering-cuts-keeping-nodes.md)
 - [An agent dropped every cut to a `redfish` device](untimed-device-drops-cuts.md)
+- [Every cut of a `redfish` device counted as stuck](slow-cuts-count-as-stuck.md)
