@@ -58,19 +58,17 @@ func (s *storm) demandEndOfTrials() {
 		}
 	}
 	s.run(2*s.delays() + forgivingLimit)
-	if !s.await(trialLimit, func() bool { return !slices.ContainsFunc(s.world.nodes, s.isOnTrial) }) {
-		s.fail("reuse", "a device that obeys again is still on trial after %v: %s", trialLimit, s.potentials())
+	s.await(trialLimit, func() bool { return !slices.ContainsFunc(s.world.nodes, (*node).showsTrial) })
+	for _, n := range s.world.nodes {
+		// The agent of a removed node goes on showing the trial of its last grant, so there the roots' record counts.
+		untested := slices.ContainsFunc(s.log.state.StraysOf(n.name), func(stray state.Stray) bool { return stray.Untested() > 0 })
+		if n.showsTrial() && (untested || s.log.state.Node(n.name) != nil) {
+			s.fail("reuse", "%s obeys again, and is still on trial after %v: %s", n, trialLimit, s.potentials())
+		}
 	}
 }
 
-// isOnTrial asks the roots about a removed node, whose agent goes on showing the trial of its last grant.
-func (s *storm) isOnTrial(n *node) bool {
-	if n.unpowered || n.agent == nil || !n.agent.OnTrial() {
-		return false
-	}
-	untested := func(stray state.Stray) bool { return stray.Untested() > 0 }
-	return s.log.state.Node(n.name) != nil || slices.ContainsFunc(s.log.state.StraysOf(n.name), untested)
-}
+func (n *node) showsTrial() bool { return !n.unpowered && n.agent != nil && n.agent.OnTrial() }
 
 // endRangesInHalls is needed since a site is judged by whether all its nodes get their highest settings.
 func (s *storm) endRangesInHalls() {
