@@ -29,11 +29,12 @@ const (
 
 // uplink is what one of a hall's roots knows of its own links to the site's.
 type uplink struct {
-	due    clock.Time
-	loaded power.Watts          // the hall's loads at the last ping; a rise does not wait for the next
-	pongs  map[uint8]clock.Time // the last from each place in the list of the site's roots
-	heard  clock.Time           // the last of all
-	steady clock.Time           // since when they have come with no break
+	due      clock.Time
+	loaded   power.Watts          // the hall's loads at the last ping; a rise does not wait for the next
+	declared uint64               // as in the tie at the last ping; the site must have the ping before it commits the new terms
+	pongs    map[uint8]clock.Time // the last from each place in the list of the site's roots
+	heard    clock.Time           // the last of all
+	steady   clock.Time           // since when they have come with no break
 }
 
 // pingSite returns when it must be called next.
@@ -42,8 +43,10 @@ func (r *Root) pingSite(now clock.Time) clock.Time {
 	if tie == nil {
 		return r.repeatLastWord(now)
 	}
-	if loaded := r.state.Schedule.Loaded; now >= r.uplink.due || r.leader != nil && loaded > r.uplink.loaded {
-		r.uplink.due, r.uplink.loaded = now.Add(pingGap), loaded
+	loaded := r.state.Schedule.Loaded
+	hasNews := r.leader != nil && (loaded > r.uplink.loaded || tie.Declared != r.uplink.declared)
+	if now >= r.uplink.due || hasNews {
+		r.uplink.due, r.uplink.loaded, r.uplink.declared = now.Add(pingGap), loaded, tie.Declared
 		ping := wire.HallPing{HallID: tie.HallID}
 		if r.leader != nil && r.leader.borrower != nil {
 			r.leader.borrower.describe(&ping)

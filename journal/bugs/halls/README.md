@@ -54,6 +54,7 @@
 - [A hall parted before its sensors had shown the cut](hall-parts-before-its-sensors.md)
 - [A hall's previews took its loan as fixed](hall-preview-denies-priority.md)
 - [One node with a hold kept its dead hall's whole loan](one-held-node-pins-whole-loan.md)
+- [A hall that died just after a new hold kept its whole loan](hold-told-before-its-watts.md)
 - [A hall that was removed while it left waited for ever](removed-hall-never-ends-leaving.md)
 - [A repeated `site join` or `site leave` replaced the first](repeated-join-said-replaced.md)
 - [A site read its state while that was lent out](site-reads-lent-out-state.md)
