@@ -12,11 +12,16 @@ import (
 // The roots get the draws this often.
 const drawsGap = time.Second
 
+// slowGrace is how many milliseconds longer a second waits for slow sensors. One that reads every 2 s tells of every
+// other second more than 3 s after that began, and a quick node forgets it only after 4 s.
+const slowGrace = 800
+
 // summing is how far an enclave's seconds have been told to the roots.
 type summing struct {
 	second int64 // the next
 	told   int   // the members before this place have told of it
 	noted  int64 // the last second whose jobs have been noted
+	slow   bool  // some member's sensor reads less often than each second
 }
 
 // jobInSecond says whom a node's draw counts for in one second.
@@ -96,20 +101,22 @@ func (e *enclave) sumSeconds(now clock.Time) {
 	if t.millis == 0 || !e.grants.Wired() {
 		return
 	}
-	present := (t.millis + now.Sub(t.answered).Milliseconds()) / 1000
+	millis := t.millis + now.Sub(t.answered).Milliseconds()
+	present := millis / 1000
 	if s.second < present-remembered || s.second > present+1 {
 		s.second, s.told = present-remembered, 0
 	}
 	if s.noted != present {
-		s.noted = present
+		s.noted, s.slow = present, false
 		for _, n := range e.members {
 			n.jobIn(present)
+			s.slow = s.slow || n.Timing.Sample > time.Second
 		}
 	}
 	for s.told < len(e.members) && e.members[s.told].tallies.seconds.End > s.second {
 		s.told++
 	}
-	if s.second == present-remembered || s.told >= len(e.members) && s.second < present {
+	if overdue := s.second == present-remembered && (!s.slow || millis%1000 >= slowGrace); overdue || s.told >= len(e.members) && s.second < present {
 		e.tellOfSecond(now, s.second)
 		s.second, s.told = s.second+1, 0
 	}

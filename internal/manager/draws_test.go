@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
@@ -32,5 +33,21 @@ func TestASecondCountsForItsOwnEnclaveAndJob(t *testing.T) {
 				t.Errorf("the roots were last told %+v", got)
 			}
 		})
+	}
+}
+
+func TestASecondWaitsForASensorThatReadsEveryOtherOne(t *testing.T) {
+	const second = 100
+	d := newServingDesk(0)
+	d.config.Roots, d.leaderTime = []netip.AddrPort{somewhere}, leaderTime{1000 * second, d.now, d.now}
+	d.list(3, wire.Member{Floor: 1200, Timing: datasheet.Timing{Sample: 2 * time.Second}})
+	for range 34 {
+		d.now = d.now.Add(100 * time.Millisecond)
+		d.tellRoots(d.now)
+	}
+	d.reportThat(wire.Report{Seconds: wire.Seconds{End: second + 2, Draws: [3]power.Watts{2100, 2000}}})
+	d.tellRoots(d.now)
+	if got := d.drawn[len(d.drawn)-1]; got.Second != second || got.Parts[0].Measured != 2000 {
+		t.Errorf("the roots were last told %+v", got)
 	}
 }
