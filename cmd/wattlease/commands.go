@@ -27,6 +27,7 @@ type commands struct {
 		Off       slurmOffCommand       `cmd:"" help:"For the end of SuspendProgram: free each node's floor once it has gone down."`
 		On        slurmOnCommand        `cmd:"" help:"For the start of ResumeProgram: reserve the nodes' floors. Power them up only if this succeeds."`
 	} `cmd:"" group:"Setting up" help:"Tell the cluster of Slurm's jobs, and of the nodes that it powers down and up."`
+	Meter   meterCommands  `cmd:"" group:"Setting up" help:"Run the reader that holds the cap at the building's meter, or check its file of meters."`
 	Version versionCommand `cmd:"" group:"Setting up" help:"Print the version."`
 
 	Site siteCommands     `cmd:"" group:"Several clusters on one feed" help:"Make a site, whose cap several clusters share as its halls, or join or leave one."`

@@ -152,6 +152,8 @@ type SetLoad struct {
 	LoadW     int64  `json:"load_w" minimum:"0"`
 	TTLS      *int64 `json:"ttl_s,omitempty" minimum:"0" doc:"Seconds after a reading by which the fallback is in force; 0 for never. Give 12 more than the longest time between readings"`
 	FallbackW *int64 `json:"fallback_w,omitempty" minimum:"0" doc:"What the load counts for after that, unless its last reading is more"`
+
+	Meter *Metered `json:"meter,omitempty" doc:"From a reader such as wattlease meter, whose load_w includes a margin. A cap must then leave room for the fallback"`
 }
 
 // RemoveLoad forgets a load.
@@ -237,4 +239,6 @@ type Load struct {
 	Silent    bool      `json:"silent" doc:"The reading has run out, or will in a few seconds"`
 
 	Impossible bool `json:"impossible,omitempty" doc:"The reading is over twice the feed. Nodes are cut for it, but it counts as unmeasured"`
+
+	Meter Metered `json:"meter,omitzero" required:"false" doc:"Set if a reader sends the load, whose reading_w then includes a margin"`
 }

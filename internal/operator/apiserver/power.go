@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -65,11 +64,7 @@ func (s *server) addSeconds(ctx context.Context, summary *summary) (seconds []dr
 			return
 		}
 		resumed = 1000 * saved.Resumed()
-		heard.Begin(saved, now/1000)
-		rec.next = max(cmp.Or(rec.next, saved.Bills.Draw.Next, now/1000), now/1000-draws.KeptSeconds)
-		for ; rec.next < now/1000 && (now-1000*rec.next > drawLag(saved) || heard.Told(saved, rec.next)); rec.next++ {
-			seconds = append(seconds, heard.Second(saved, rec.next))
-		}
+		seconds, rec.next = heard.Ready(saved, now, rec.next)
 	})
 	limitsSince := func(date int64) []drawlog.Limit {
 		limits := summary.LimitsSince(date)
@@ -87,14 +82,6 @@ func (s *server) addSeconds(ctx context.Context, summary *summary) (seconds []dr
 		_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { r.TellSite(second.From, sum) })
 	}
 	return seconds
-}
-
-// drawLag is for how many milliseconds after its beginning a second waits for its sums. A manager waits 3 s for its nodes, and a site for its halls too.
-func drawLag(s *state.State) int64 {
-	if s.IsSite {
-		return 5000
-	}
-	return 3500
 }
 
 // saveDraw proposes an entry if one is due. It returns a channel that is closed once all entries so far have been applied, or nil if there was none.
@@ -136,7 +123,7 @@ func (s *server) readDraw(ctx context.Context) (drawRecord, error) {
 		book, now := &r.State().Bills, s.root.Now().UnixMilli()
 		return drawRecord{
 			pages: book.Draw.Pages(), ceilings: slices.Clone(book.Draw.Ceilings), tallies: slices.Clone(book.Draw.Tallies), knownSince: book.Draw.KnownSince,
-			end:      min(max(book.Draw.Until, now-drawLag(r.State())-2*samplePeriod.Milliseconds()), now),
+			end:      min(max(book.Draw.Until, now-draws.Lag(r.State())-2*samplePeriod.Milliseconds()), now),
 			upgraded: predatesRecord(r.State()),
 		}
 	})

@@ -84,6 +84,7 @@ func (s *server) registerReads() {
 	get(s, "runs", "Finds jobs that run or have ended", readers, s.findRuns)
 	get(s, "usage", "The energy of ended jobs, by account, user or partition, and the machine's", readers, s.usage)
 	get(s, "power", "The machine's draw and ceiling, by the minute or in longer steps, for the last 13 months", readers, s.power)
+	get(s, "draw", "The nodes' draw in each of the last seconds, for a meter's reader", drawReaders, s.draw)
 	get(s, "limit", "How the draw stood to named limits, also after their ends; for a grid token, only its own", limitReaders, s.limitPeriods)
 	get(s, "cap", "The cap", readers, func(ctx context.Context, _ *none) (*answer[api.Cap], error) {
 		seen, err := s.withDepartures(ctx, *callerOf(ctx).seen)

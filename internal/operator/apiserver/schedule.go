@@ -9,6 +9,7 @@ import (
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/overview"
 	"wattlease/internal/root/state"
 )
 
@@ -27,9 +28,7 @@ func (s *server) registerSchedule() {
 		r.Name = in.Name
 	})
 	post(s, "/v1/limits/confirm", state.ConfirmLimits, "Say that the limits and loads are right after a recovery", operators, func(*api.ConfirmLimits, *state.Request) {})
-	post(s, "/v1/loads/set", state.SetLoad, "Give a meter's reading of another load on the feed", meters, func(in *api.SetLoad, r *state.Request) {
-		r.Name, r.Watts, r.Terms = in.Name, power.Watts(in.LoadW), state.LoadTerms{TTL: in.TTLS, Fallback: (*power.Watts)(in.FallbackW)}
-	})
+	post(s, "/v1/loads/set", state.SetLoad, "Give a meter's reading of another load on the feed", meters, overview.FillLoad)
 	post(s, "/v1/loads/remove", state.RemoveLoad, "Forget a load", operators, func(in *api.RemoveLoad, r *state.Request) {
 		r.Name = in.Name
 	})
@@ -136,5 +135,9 @@ func collectSchedule(out emitter, s api.Status) {
 	for _, l := range s.Loads {
 		gauge(out, "load_watts", "What is taken off the cap for another load.", l.LoadW, "load", l.Name)
 		flag(out, "load_silent", "Whether a load's meter has gone quiet.", l.Silent, "load", l.Name)
+		if l.Meter.ReadingW != 0 && !l.Silent {
+			gauge(out, "meter_watts", "A meter's last reading that was believed.", l.Meter.ReadingW, "load", l.Name)
+			gauge(out, "meter_other_watts", "That less the nodes' draw at the time, with no margin.", l.Meter.OtherW, "load", l.Name)
+		}
 	}
 }

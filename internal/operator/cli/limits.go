@@ -93,6 +93,9 @@ func printSchedule(p printer, s api.Schedule) {
 	}
 	for _, l := range s.Loads {
 		p.row("load", fmt.Sprintf("%s takes %s (%s)", l.Name, exact(l.LoadW), meterState(l)))
+		if m := l.Meter; m.ReadingW != 0 && !l.Silent {
+			p.row("meter", describeMeter(l))
+		}
 	}
 	if s.RampWPerMin != 0 {
 		p.row("ramp", describeRamp(s))

@@ -46,8 +46,20 @@ func meterState(l api.Load) string {
 		return "meter silent"
 	case l.TTLS == 0:
 		return "fixed"
+	case l.Meter.ByReader && l.Meter.ReadingW == 0:
+		return "no reading yet"
 	}
 	return "metered"
+}
+
+// describeMeter is for a load whose reader has a reading.
+func describeMeter(l api.Load) string {
+	m := l.Meter
+	words := fmt.Sprintf("%s reads %s", l.Name, about(m.ReadingW))
+	if m.IncludesNodes {
+		words += fmt.Sprintf(", of which %s is not the nodes'", about(m.OtherW))
+	}
+	return words + fmt.Sprintf("; the margin is %s", about(max(l.LoadW-m.OtherW, 0)))
 }
 
 type loadSetCmd struct {

@@ -20,7 +20,10 @@ func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
 	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Doubt: s.doubt()}
 	for _, l := range s.Schedule.Loads {
 		t.LoadsRead = max(t.LoadsRead, l.LastReading.Taken)
-		watts := l.Most(s.present()) // the ceiling makes room for a fallback before that is due
+		watts := l.Most(s.present())                      // the ceiling makes room for a fallback before that is due
+		if l.Meter.Watts != 0 && !l.Silent(s.present()) { // nothing draws the margin
+			watts = min(l.Meter.Other, watts)
+		}
 		if s.CannotDeliver(watts) {
 			t.LoadUnknown = true
 		} else if t.Loads += watts; l.Silent(s.present()) {

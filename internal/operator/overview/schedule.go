@@ -60,6 +60,7 @@ func (s *Summary) DescribeSchedule() api.Schedule {
 		described.Loads = append(described.Loads, api.Load{
 			Name: l.Name, LoadW: int64(l.Most(sc.Window)), ReadingW: int64(l.Watts), Read: time.Unix(l.Read, 0).UTC(),
 			TTLS: l.TTL, FallbackW: int64(l.Fallback), Silent: l.Silent(sc.Window), Impossible: s.CannotDeliver(l.Watts),
+			Meter: api.Metered{ByReader: l.Meter.ByReader, IncludesNodes: l.Meter.IncludesNodes, ReadingW: int64(l.Meter.Watts), OtherW: int64(l.Meter.Other)},
 		})
 	}
 	return described
@@ -179,6 +180,9 @@ func (s *Summary) warnOfSchedule(w *warning.List) {
 		if s.CannotDeliver(l.Watts) {
 			w.Add(warning.LoadSilent, "the meter of %s reads %v, which the feed cannot deliver, so that load is unmeasured and all nodes are at their floors: "+
 				"mend the meter, or give a reading with `wattlease load set`", l.Name, l.Watts.Round())
+		} else if l.Silent(sc.Window) && l.Meter.ByReader {
+			w.Add(warning.LoadSilent, "no reader has had a reading of %s that it believes since %s, so that load counts for %v: `wattlease meter check` and the reader's log say why",
+				l.Name, calendar.Format(inZone(l.Read, "")), l.WhenSilent())
 		} else if l.Silent(sc.Window) {
 			w.Add(warning.LoadSilent, "the meter of %s has sent nothing since %s, so that load counts for %v", l.Name, calendar.Format(inZone(l.Read, "")), l.WhenSilent())
 		}

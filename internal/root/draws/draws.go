@@ -26,6 +26,7 @@ type Draws struct {
 	swept  time.Time // when parts was last cleared of old words
 
 	seconds map[int64]*sums
+	recent  []Total // only a leader adds to them
 }
 
 type partKey struct {

@@ -15,9 +15,10 @@ func (s *State) planCap(r *Request) (func(), *Refusal) {
 	if highest := s.highestCap(); limit > highest {
 		return nil, refuse(Conflict, "this cluster is leaving its site, which reserves only %v for it; wait until it has left", highest)
 	}
-	lowest := max(s.lowestInPlaceOf(s.Cap-s.Schedule.Loaded, s.Ceiling(), s.floors)+s.Schedule.Loaded, 1) // 0 stands for a cap that nobody has named
+	loads := s.Schedule.LoadsUnderCap()
+	lowest := max(s.lowestInPlaceOf(s.Cap-s.Schedule.Loaded, s.Ceiling(), s.floors)+loads, 1) // 0 stands for a cap that nobody has named
 	if limit < lowest {
-		return nil, s.underFloors("", limit, lowest-s.Schedule.Loaded, s.Schedule.Loaded)
+		return nil, s.underFloors("", limit, lowest-loads, loads)
 	}
 	if r.Ramp != 0 && s.CapUnnamed() && s.frozen() { // the ramp would run out meanwhile
 		return nil, refuse(Conflict, "a ramp cannot begin while a recovery holds the nodes at their floors; `wattlease status` says what that waits for")

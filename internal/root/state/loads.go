@@ -47,6 +47,8 @@ type Load struct {
 
 	// Assumed is what the sum of a hall's loads counts for while that hall, or one of its meters, is silent; else 0.
 	Assumed power.Watts `cbor:",omitempty"`
+
+	Meter Metered `cbor:",omitzero"` // as its last reading came with it
 }
 
 // sending dates a request. Those that wait out an election are saved in any order, and an
@@ -125,7 +127,7 @@ func (s *State) loadAfter(r *Request) Load {
 	if l.Outdates(r) {
 		l.Watts = max(l.Watts, r.Watts) // a higher one counts, since the order rests on the meter's clock
 	} else {
-		l.Watts, l.Read = r.Watts, r.Now.From
+		l.Watts, l.Read, l.Meter = r.Watts, r.Now.From, r.Meter
 		l.LastReading.follow(r)
 	}
 	l.TTL, l.Fallback = l.termsAfter(r)

@@ -1,0 +1,83 @@
+package meter
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/operator/api"
+)
+
+// remembered is how long the draw is kept. No reading may be older.
+const remembered = 3 * time.Minute
+
+// Cluster is what a reader has heard from the roots. Its zero value has heard nothing.
+type Cluster struct {
+	api.Draw
+	drawn []second // the oldest first
+}
+
+// span is a time on the reader's clock.
+type span struct{ from, to clock.Time }
+
+func (s span) length() time.Duration { return s.to.Sub(s.from) }
+
+func (s span) overlap(o span) time.Duration {
+	return span{max(s.from, o.from), min(s.to, o.to)}.length()
+}
+
+func (s span) widened(by time.Duration) span { return span{s.from.Add(-by), s.to.Add(by)} }
+
+// second is the nodes' mean draw in a span. The two figures differ by what silent nodes may have drawn.
+type second struct {
+	span
+	least, most float64
+}
+
+// Hear takes the roots' answer, which came at that time.
+func (c *Cluster) Hear(now clock.Time, d api.Draw) {
+	c.Draw = d
+	for _, s := range d.Seconds {
+		from := now.Add(-time.Duration(s.AgeMS) * time.Millisecond)
+		if last := len(c.drawn) - 1; last < 0 || from.Sub(c.drawn[last].from) > time.Second/2 {
+			c.drawn = append(c.drawn, second{span{from, from.Add(time.Second)}, float64(s.MeasuredW), float64(s.MeasuredW + s.UnmeasuredW)})
+		}
+	}
+	c.drawn = slices.DeleteFunc(c.drawn, func(s second) bool { return now.Sub(s.from) > remembered })
+}
+
+// knownUntil returns the end of the newest second that the roots have told of.
+func (c *Cluster) knownUntil() clock.Time {
+	if len(c.drawn) == 0 {
+		return math.MinInt64
+	}
+	return c.drawn[len(c.drawn)-1].to
+}
+
+// during returns the nodes' mean draw in a span, and false if the roots have told of too little of it.
+func (c *Cluster) during(s span) (mean second, known bool) {
+	var covered float64
+	for _, d := range c.drawn {
+		if weight := d.overlap(s).Seconds(); weight > 0 {
+			mean.least, mean.most, covered = mean.least+weight*d.least, mean.most+weight*d.most, covered+weight
+		}
+	}
+	return second{s, mean.least / covered, mean.most / covered}, covered > 0.8*s.length().Seconds()
+}
+
+// extremes returns the lowest and the highest draw of any second that touches a span.
+func (c *Cluster) extremes(s span) second {
+	all := second{s, math.Inf(1), 0}
+	for _, d := range c.drawn {
+		if d.overlap(s) > 0 {
+			all.least, all.most = min(all.least, d.least), max(all.most, d.most)
+		}
+	}
+	return all
+}
+
+// SecondsToAsk returns how many of the last seconds a reader needs, if it last heard the roots so long ago.
+func SecondsToAsk(since time.Duration) int {
+	return int(min(since+5*time.Second, remembered) / time.Second)
+}

@@ -1,0 +1,118 @@
+package meter
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+)
+
+const (
+	// underNodes is the share of the nodes' lowest draw under which a meter that includes them must be wrong.
+	underNodes = 0.9
+
+	// misdated is by how much Terms.Late may be wrong before a swing of the nodes is taken for one of the other loads.
+	misdated = time.Second
+
+	// holdFor is for how long the reserve stays up after it was last needed.
+	holdFor = 5 * time.Second
+)
+
+var errNoDraw = errors.New("the roots have not told what the nodes drew at the time of its readings")
+
+// bound is what one reading says of the other loads' mean in its time.
+type bound struct {
+	reading
+	least, likely, most float64
+}
+
+type estimates struct {
+	bounds []bound // the oldest first
+	needs  []need  // likewise, and each is less than the one before
+}
+
+type need struct {
+	at    clock.Time
+	watts float64
+}
+
+// lineUp turns the readings whose time the roots have told of into bounds.
+func (m *Meter) lineUp(now clock.Time) {
+	for len(m.waiting) > 0 && (!m.IncludesNodes || m.waiting[0].ended.middle() <= m.cluster.knownUntil()) {
+		switch b, err := m.boundOf(m.waiting[0]); {
+		case errors.Is(err, errNoDraw):
+			m.complaint = err
+		case err != nil:
+			m.disbelieve(err)
+		case m.distrust > 0:
+			m.distrust--
+		default:
+			m.bounds, m.complaint = append(m.bounds, b), nil
+		}
+		m.waiting = m.waiting[1:]
+	}
+	for len(m.bounds) > 1 && now.Sub(m.bounds[0].ended.to) > m.Late+m.Sample+RiseWithin {
+		m.bounds = m.bounds[1:]
+	}
+}
+
+func (s span) middle() clock.Time { return s.from.Add(s.length() / 2) }
+
+func (m *Meter) boundOf(r reading) (bound, error) {
+	b := bound{r, r.watts / (1 + m.Error), r.watts, r.watts / (1 - m.Error)}
+	if !m.IncludesNodes {
+		return b, nil
+	}
+	mean, known := m.cluster.during(span{r.ended.middle().Add(-m.Sample), r.ended.middle()})
+	if !known {
+		return b, errNoDraw
+	}
+	possible := span{r.ended.from.Add(-m.Sample), r.ended.to}
+	near, around := m.cluster.extremes(possible), m.cluster.extremes(possible.widened(misdated))
+	if r.watts < underNodes*around.least {
+		return b, fmt.Errorf("it reads %v, while the nodes behind it draw %v", power.Watts(r.watts).Round(), power.Watts(mean.least).Round())
+	}
+	seen := 1 + m.Overhead
+	b.least -= around.most * seen * (1 + m.NodeError)
+	b.likely -= mean.least
+	b.most -= near.least * seen * (1 - m.NodeError)
+	return b, nil
+}
+
+// Believed reports whether a reading has lately been believed.
+func (m *Meter) Believed(now clock.Time) bool {
+	return len(m.bounds) > 0 && now.Sub(m.bounds[len(m.bounds)-1].ended.to) <= m.Late+m.staleAfter()
+}
+
+// reserve returns the watts that are kept for the other loads, and false if the meter is not believed.
+func (m *Meter) reserve(now clock.Time) (watts float64, believed bool) {
+	if !m.Believed(now) {
+		m.needs = nil
+		return 0, false
+	}
+	watts = m.needed(now)
+	m.needs = slices.DeleteFunc(m.needs, func(n need) bool { return n.watts <= watts || now.Sub(n.at) > holdFor })
+	m.needs = append(m.needs, need{now, watts})
+	return m.needs[0].watts, true
+}
+
+// needed returns the most that the other loads can be by the time at which the next turn's cut would have settled.
+// Every reading bounds that, so the lowest bound holds, and one that was taken while the nodes swung does no harm.
+func (m *Meter) needed(now clock.Time) float64 {
+	until := now.Add(Turn + time.Duration(m.cluster.LoweringMS)*time.Millisecond)
+	most, rise := float64(m.OtherMost), float64(m.OtherRise)
+	for _, b := range m.bounds {
+		rises := math.Ceil(until.Sub(b.ended.from).Seconds() / RiseWithin.Seconds())
+		most = min(most, max(b.most, 0)+rises*rise)
+	}
+	// The terms may be wrong. What the newest reading proves counts whatever they say.
+	if proven := m.bounds[len(m.bounds)-1].least; proven > float64(m.OtherMost) {
+		return proven + rise
+	} else {
+		return max(most, min(proven+rise, float64(m.OtherMost)))
+	}
+}

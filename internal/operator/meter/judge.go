@@ -1,0 +1,38 @@
+package meter
+
+import (
+	"fmt"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+)
+
+// Judge holds a single reading against the terms and the nodes' draw, which it returns too if it matters and is known.
+func (m *Meter) Judge(now clock.Time, values []Value) (nodes *power.Watts, _ error) {
+	var age time.Duration
+	for _, v := range values {
+		age = max(age, v.Age)
+	}
+	if age > m.staleAfter() {
+		return nil, fmt.Errorf("its reading is %v old; if it is scraped that seldom, say so with sample", age.Round(time.Second))
+	}
+	ended := now.Add(-m.Late - age)
+	if m.IncludesNodes {
+		if len(m.cluster.drawn) == 0 {
+			return nil, nil
+		}
+		ended = min(ended, m.cluster.knownUntil())
+	}
+	b, err := m.boundOf(reading{Sum(values), span{ended.Add(-m.Sample), ended}})
+	if err != nil {
+		return nil, err
+	}
+	if m.IncludesNodes {
+		nodes = new(power.Watts(b.watts - b.likely))
+	}
+	if b.least > float64(m.OtherMost) {
+		err = fmt.Errorf("the other loads come to %v, which is above other_most, %v; check the scale, and includes_nodes", power.Watts(b.likely).Round(), m.OtherMost)
+	}
+	return nodes, err
+}

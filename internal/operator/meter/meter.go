@@ -1,0 +1,133 @@
+// Package meter turns a meter's readings into a load, which the roots take off the cap. It does no I/O and reads no
+// clock, so the simulator runs the same code as `wattlease meter`. journal/meters.md has the reasons for its rules.
+//
+// A reading, less what the nodes drew in the same time, bounds the other loads at that time (estimate.go). The load that is
+// sent is that bound, plus what they can rise before a later cut would take effect. A reading that cannot be believed is
+// dropped (readings.go). With none left the reader sends nothing, and the roots apply the load's fallback by themselves.
+package meter
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+)
+
+const (
+	// RiseWithin is the time that Terms.OtherRise is given for.
+	RiseWithin = 20 * time.Second
+
+	// Turn is how often a reader asks the roots for the draw, and then calls Next.
+	Turn = 250 * time.Millisecond
+
+	// CallTimeout bounds each call to the roots. A load counts from when it is saved, so one that has waited longer must not be.
+	CallTimeout = time.Second
+
+	// repeatAfter is the longest time between two loads that are sent.
+	repeatAfter = time.Second
+
+	// takeOverAfter is for how long a reader leaves a load alone after another reader has set it.
+	takeOverAfter = 2 * time.Second
+
+	// spareTTL is added to the shortest TTL, so that a load outlasts an election, or the wait of a second reader.
+	spareTTL = 3
+)
+
+// Terms are what an operator knows of a meter, and of the loads behind it.
+type Terms struct {
+	Name          string
+	IncludesNodes bool
+
+	Sample time.Duration // a reading is the mean over this long
+	Late   time.Duration // and can be read this long after that ended
+	Error  float64       // it is off by a fraction of up to this
+	Steady bool          // it may stand still, or be zero, with nothing wrong
+
+	OtherMost power.Watts // the other loads never pass this
+	OtherRise power.Watts // nor rise by more than this in RiseWithin
+
+	NodeError float64 // the sum of the nodes' sensors is off by a fraction of up to this
+	Overhead  float64 // the meter sees this fraction more than the nodes' sensors do, as the loss in their supplies
+}
+
+// PollEvery returns how often the meter should be read. Only the moment at which its value changes dates a reading.
+func (t *Terms) PollEvery() time.Duration {
+	if t.IncludesNodes {
+		return t.Sample / 4
+	}
+	return t.Sample / 2
+}
+
+// Meter follows one meter. All its times are readings of one clock.
+type Meter struct {
+	Terms
+	cluster *Cluster
+	readings
+	estimates
+	turns
+}
+
+// turns lets several readers serve one load. The one that set it last goes on, and the others wait for that one to stop.
+// Their figures differ a little, so the ceiling would otherwise go back and forth between them.
+type turns struct {
+	own     uint64 // the revision of this reader's last load
+	sent    clock.Time
+	seen    uint64 // the load's revision
+	changed clock.Time
+}
+
+// New returns a meter that has not been read. Meters may share a cluster.
+func New(now clock.Time, terms Terms, cluster *Cluster) *Meter {
+	return &Meter{Terms: terms, cluster: cluster, readings: readings{began: now}}
+}
+
+// Next returns the load that is to be sent now, if any. It follows each Cluster.Hear.
+func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
+	m.lineUp(now)
+	ttl, fallback := m.cluster.ShortestTTLS+spareTTL, int64(m.withOverhead(float64(m.OtherMost), m.cluster.FeedW))
+	request := api.SetLoad{Name: m.Name, LoadW: fallback, TTLS: &ttl, FallbackW: &fallback, Meter: &api.Metered{IncludesNodes: m.IncludesNodes}}
+	saved := m.watchLoad(now)
+	other, believed := m.reserve(now)
+	if believed {
+		newest := m.bounds[len(m.bounds)-1]
+		request.LoadW = int64(m.withOverhead(other, m.cluster.GrossW))
+		request.Meter.ReadingW, request.Meter.OtherW = int64(newest.watts), int64(max(newest.likely, 0))
+	}
+	switch newTerms := saved.TTLS != ttl || saved.FallbackW != fallback; {
+	case m.StandsBy(now):
+	case newTerms:
+		request.LoadW, due = max(request.LoadW, saved.LoadW), true
+	case believed:
+		due = request.LoadW > saved.LoadW || now.Sub(m.sent) >= repeatAfter
+	}
+	if due {
+		m.sent = now
+	}
+	return request, due
+}
+
+// Saved takes the revision of a load that Next returned.
+func (m *Meter) Saved(revision uint64) { m.own = max(m.own, revision) }
+
+// StandsBy reports whether another reader has lately set the load.
+func (m *Meter) StandsBy(now clock.Time) bool {
+	return m.seen > m.own && now.Sub(m.changed) < takeOverAfter
+}
+
+// watchLoad returns the load as the roots have it, or a zero one.
+func (m *Meter) watchLoad(now clock.Time) (saved api.LoadTerms) {
+	if i := slices.IndexFunc(m.cluster.Loads, func(l api.LoadTerms) bool { return l.Name == m.Name }); i >= 0 {
+		saved = m.cluster.Loads[i]
+	}
+	if saved.Revision != m.seen {
+		m.seen, m.changed = saved.Revision, now
+	}
+	return saved
+}
+
+// withOverhead adds what the nodes lose on the way if they draw all that is left of a limit.
+func (m *Meter) withOverhead(other float64, limit int64) float64 {
+	return other + max(float64(limit)-other, 0)*m.Overhead/(1+m.Overhead)
+}

@@ -1,0 +1,18 @@
+// Package source reads power meters over Modbus TCP, SNMP and Prometheus. Each of those can give a wrong number with no
+// error, so each source refuses what it can tell is no reading. No error holds a secret.
+package source
+
+import (
+	"context"
+
+	"wattlease/internal/operator/meter"
+)
+
+// Source is one register, object or query. One goroutine at a time may use it.
+type Source interface {
+	// Read returns the present values. It connects if need be, and gives up at the context's deadline.
+	Read(ctx context.Context) ([]meter.Value, error)
+	Close()
+	// String names it for an operator.
+	String() string
+}
