@@ -47,6 +47,8 @@ func (c *Cluster) Hear(now clock.Time, d api.Draw) {
 	c.drawn = slices.DeleteFunc(c.drawn, func(s second) bool { return now.Sub(s.from) > remembered })
 }
 
+func (c *Cluster) lowering() time.Duration { return time.Duration(c.LoweringMS) * time.Millisecond }
+
 // knownUntil returns the end of the newest second that the roots have told of.
 func (c *Cluster) knownUntil() clock.Time {
 	if len(c.drawn) == 0 {

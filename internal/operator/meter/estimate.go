@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -18,8 +19,14 @@ const (
 	// misdated is by how much Terms.Late may be wrong before a swing of the nodes is taken for one of the other loads.
 	misdated = time.Second
 
-	// holdFor is for how long the reserve stays up after it was last needed.
-	holdFor = 5 * time.Second
+	// The roots' seconds are not the meter's, so a mean of them is off by up to a quarter of a step in the draw.
+	// If the draw moves by more than so many times OtherRise, only its lowest second is taken off a reading.
+	largeSwing = 2
+
+	// A reading that was taken while the nodes swung is off by much of the swing, and the next often by as much the other way.
+	// So the lowest of the newest few sets the need, and the reserve stays at the highest need of the last few seconds.
+	newest  = 3
+	holdFor = 4 * time.Second
 )
 
 var errNoDraw = errors.New("the roots have not told what the nodes drew at the time of its readings")
@@ -79,13 +86,22 @@ func (m *Meter) boundOf(r reading) (bound, error) {
 	seen := 1 + m.Overhead
 	b.least -= around.most * seen * (1 + m.NodeError)
 	b.likely -= mean.least
-	b.most -= near.least * seen * (1 - m.NodeError)
+	if near.most-near.least > largeSwing*float64(m.OtherRise) {
+		mean.least = near.least
+	}
+	b.most -= mean.least * seen * (1 - m.NodeError)
 	return b, nil
 }
 
 // Believed reports whether a reading has lately been believed.
 func (m *Meter) Believed(now clock.Time) bool {
 	return len(m.bounds) > 0 && now.Sub(m.bounds[len(m.bounds)-1].ended.to) <= m.Late+m.staleAfter()
+}
+
+// likely returns the other loads with no margin. It is a median, since a reading in a swing is far off.
+func (m *Meter) likely() float64 {
+	last := slices.SortedFunc(slices.Values(m.bounds[max(len(m.bounds)-newest, 0):]), func(a, b bound) int { return cmp.Compare(a.likely, b.likely) })
+	return max(last[len(last)/2].likely, 0)
 }
 
 // reserve returns the watts that are kept for the other loads, and false if the meter is not believed.
@@ -100,19 +116,26 @@ func (m *Meter) reserve(now clock.Time) (watts float64, believed bool) {
 	return m.needs[0].watts, true
 }
 
-// needed returns the most that the other loads can be by the time at which the next turn's cut would have settled.
-// Every reading bounds that, so the lowest bound holds, and one that was taken while the nodes swung does no harm.
+// needed returns the most that the other loads can reach before a later cut would have settled. That
+// may be the roots' cut to the fallback, since this reader can die at any moment.
 func (m *Meter) needed(now clock.Time) float64 {
-	until := now.Add(Turn + time.Duration(m.cluster.LoweringMS)*time.Millisecond)
+	until := now.Add(m.lasts() + m.cluster.lowering())
 	most, rise := float64(m.OtherMost), float64(m.OtherRise)
-	for _, b := range m.bounds {
-		rises := math.Ceil(until.Sub(b.ended.from).Seconds() / RiseWithin.Seconds())
-		most = min(most, max(b.most, 0)+rises*rise)
+	reach := make([]float64, len(m.bounds))
+	for i, b := range m.bounds {
+		reach[i] = max(b.most, 0) + rise*math.Ceil(until.Sub(b.ended.from).Seconds()/RiseWithin.Seconds())
 	}
-	// The terms may be wrong. What the newest reading proves counts whatever they say.
-	if proven := m.bounds[len(m.bounds)-1].least; proven > float64(m.OtherMost) {
-		return proven + rise
-	} else {
-		return max(most, min(proven+rise, float64(m.OtherMost)))
+	first := max(len(reach)-newest, 0)
+	watts := min(most, slices.Min(reach[first:]))
+	// The older ones bridge a time in which nodes are silent. Their very lowest would be a reading that was misdated.
+	if older := reach[:first]; len(older) >= newest {
+		slices.Sort(older)
+		watts = min(watts, older[len(older)/4])
 	}
+	// The terms may be wrong, so what the newest readings prove counts whatever those say.
+	proven := slices.MinFunc(m.bounds[first:], func(a, b bound) int { return cmp.Compare(a.least, b.least) }).least
+	if proven > most {
+		return m.bounds[len(m.bounds)-1].most + rise
+	}
+	return max(watts, min(proven+rise, most))
 }

@@ -25,14 +25,12 @@ const (
 	// CallTimeout bounds each call to the roots. A load counts from when it is saved, so one that has waited longer must not be.
 	CallTimeout = time.Second
 
-	// repeatAfter is the longest time between two loads that are sent.
-	repeatAfter = time.Second
+	// A load counts for up to this long, and for a second less at least, before the roots go to its fallback.
+	// The longer time outlasts an election. The shorter is for where that would cost a second OtherRise.
+	lastsLong, lastsShort = 6 * time.Second, 3 * time.Second
 
-	// takeOverAfter is for how long a reader leaves a load alone after another reader has set it.
-	takeOverAfter = 2 * time.Second
-
-	// spareTTL is added to the shortest TTL, so that a load outlasts an election, or the wait of a second reader.
-	spareTTL = 3
+	// shortestLasts is that time under the shortest TTL that the roots take.
+	shortestLasts = 2 * time.Second
 )
 
 // Terms are what an operator knows of a meter, and of the loads behind it.
@@ -86,21 +84,20 @@ func New(now clock.Time, terms Terms, cluster *Cluster) *Meter {
 // Next returns the load that is to be sent now, if any. It follows each Cluster.Hear.
 func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
 	m.lineUp(now)
-	ttl, fallback := m.cluster.ShortestTTLS+spareTTL, int64(m.withOverhead(float64(m.OtherMost), m.cluster.FeedW))
+	ttl, fallback := m.cluster.ShortestTTLS+int64((m.lasts()-shortestLasts)/time.Second), int64(m.withOverhead(float64(m.OtherMost), m.cluster.FeedW))
 	request := api.SetLoad{Name: m.Name, LoadW: fallback, TTLS: &ttl, FallbackW: &fallback, Meter: &api.Metered{IncludesNodes: m.IncludesNodes}}
 	saved := m.watchLoad(now)
 	other, believed := m.reserve(now)
 	if believed {
-		newest := m.bounds[len(m.bounds)-1]
 		request.LoadW = int64(m.withOverhead(other, m.cluster.GrossW))
-		request.Meter.ReadingW, request.Meter.OtherW = int64(newest.watts), int64(max(newest.likely, 0))
+		request.Meter.ReadingW, request.Meter.OtherW = int64(m.bounds[len(m.bounds)-1].watts), int64(m.likely())
 	}
 	switch newTerms := saved.TTLS != ttl || saved.FallbackW != fallback; {
 	case m.StandsBy(now):
 	case newTerms:
 		request.LoadW, due = max(request.LoadW, saved.LoadW), true
 	case believed:
-		due = request.LoadW > saved.LoadW || now.Sub(m.sent) >= repeatAfter
+		due = request.LoadW > saved.LoadW || now.Sub(m.sent) >= m.lasts()/6-Turn/2
 	}
 	if due {
 		m.sent = now
@@ -108,12 +105,20 @@ func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
 	return request, due
 }
 
+// lasts returns for how long a load counts at most. It is sent six times in that, and a second reader waits for a third of it.
+func (m *Meter) lasts() time.Duration {
+	if spare := RiseWithin - m.cluster.lowering() - m.Late - newest*m.Sample; lastsShort <= spare && spare < lastsLong {
+		return lastsShort
+	}
+	return lastsLong
+}
+
 // Saved takes the revision of a load that Next returned.
 func (m *Meter) Saved(revision uint64) { m.own = max(m.own, revision) }
 
 // StandsBy reports whether another reader has lately set the load.
 func (m *Meter) StandsBy(now clock.Time) bool {
-	return m.seen > m.own && now.Sub(m.changed) < takeOverAfter
+	return m.seen > m.own && now.Sub(m.changed) < m.lasts()/3
 }
 
 // watchLoad returns the load as the roots have it, or a zero one.
