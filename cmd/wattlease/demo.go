@@ -18,6 +18,7 @@ import (
 type demoCommand struct {
 	For   time.Duration `default:"1m" help:"How long the day takes."`
 	Halls int           `placeholder:"N" help:"Start that many clusters, as the halls of one site."`
+	Meter bool          `help:"Put the machine behind a meter, with other loads that wander, and hold the cap there."`
 	Out   string        `placeholder:"DIR" help:"Keep the record and its report here. It must be empty or absent."`
 }
 
@@ -44,6 +45,9 @@ func (c *demoCommand) play(ctx context.Context, cores int, progress io.Writer) e
 	}
 	if err != nil {
 		return err
+	}
+	if c.Meter {
+		generate.AddMeter(day)
 	}
 	out, remove, err := lab.TempOut()
 	if err != nil {

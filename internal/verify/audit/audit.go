@@ -61,11 +61,17 @@ func Judge(r *record.Record) (*Report, error) {
 	w := a.sampler()
 	score := func() {
 		analysis = w.checkDebts()
-		a.checkShortfall(analysis)
+		if a.checkShortfall(analysis); a.machine.Meter != nil {
+			analysis = w.scoreFeed(analysis)
+		}
 	}
 	checks := a.clusterChecks()
 	if len(a.halls) > 0 {
 		checks = a.siteChecks()
+	}
+	if a.machine.Meter != nil {
+		a.promises[Feed] = &Promise{OK: true, Violations: []Violation{}}
+		w, checks = w.under(a.ceiling().changes), append(checks, a.checkCeiling)
 	}
 	checks = append(checks, w.checkOwed, score)
 	parallel(len(checks), func(i int) { checks[i]() })

@@ -32,19 +32,21 @@ func (a *auditor) perBatch(add func(s *signal, node int, rows []record.Row)) []s
 // counts only once it is done, with no limit of 5 s, since a new leader counts every lease as just renewed.
 func (a *auditor) checkLedgerFits() {
 	deadline := func(c *change) int64 { return c.done }
-	promised := a.ledgerSignal(0, func(line *record.Ledger) power.Watts {
-		sum := line.Floors
-		for _, held := range line.Held {
-			sum += max(held, 0)
-		}
-		return sum
-	})
+	promised := a.ledgerSignal(0, promisedBy)
 	for _, e := range a.excesses(a.judged(), promised, a.theCap().minusInForce(deadline)) {
 		a.violatedDuring(Cap, e, "the ledger", "floors_w and held_w sum to as much as %v over the cap in force", e.peak)
 		if c := a.theCap().dueDuring(e, deadline); c != nil {
 			a.violatedDuring(CapChange, e, a.describe(c), "called done while the ledger was over it")
 		}
 	}
+}
+
+func promisedBy(line *record.Ledger) power.Watts {
+	sum := line.Floors
+	for _, held := range line.Held {
+		sum += max(held, 0)
+	}
+	return sum
 }
 
 // floorSums returns the sum of the floors in the nodes, in parts.

@@ -102,6 +102,7 @@ func (a *auditor) side(items []string) (side, error) {
 			s.roots[t.Cluster*m.Roots+t.N] = true
 		case scenario.TargetManager:
 			s.managers[max(t.Cluster-1, 0)*m.Managers+t.N] = true
+		case scenario.TargetReader: // it is none of the cluster's processes
 		default:
 			return s, fmt.Errorf("%.40q must be resolved to root:N, manager:N or a hostlist", item)
 		}

@@ -16,7 +16,7 @@ func (a *auditor) unhealthy() []interval {
 		all = append(all, h.unhealthy()...)
 	}
 	for _, f := range a.faults {
-		if f.hampers() && anyOf(f.hit.managers) {
+		if f.hampers() && anyOf(f.hit.managers) || f.do == scenario.MeterFault {
 			all = append(all, f.interval)
 		}
 	}

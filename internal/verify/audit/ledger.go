@@ -46,7 +46,7 @@ func sameLine(x, y record.Ledger) bool {
 	// Equal lines read from files share one map, which spares comparing it.
 	shared := reflect.ValueOf(x.Held).Pointer() == reflect.ValueOf(y.Held).Pointer()
 	sameHeld := shared || maps.Equal(x.Held, y.Held)
-	return x.Cap == y.Cap && x.Floors == y.Floors && sameHeld
+	return x.Cap == y.Cap && ceilingOf(&x) == ceilingOf(&y) && x.Floors == y.Floors && sameHeld
 }
 
 // firstFrom returns the index of the first revision that is not before revision.

@@ -102,16 +102,31 @@ func LoweringTime(slowest datasheet.Timing) time.Duration {
 // checkLimit checks that the settings fit the cap or a circuit's limit. So must the bounds,
 // which shows that no watt is granted again before it has settled.
 func (a *auditor) checkLimit(circuit int, longestSettle time.Duration) {
-	l, within := &a.limits[circuit], LoweringTime(a.machine.Slowest())
-	margin := a.checkSumFits(l, "settings", a.settingsUnder(l), within)
-	if longestSettle > 0 { // or else the bounds are the settings
-		margin = a.checkSumFits(l, "bounds", a.sumLevels(l.nodes, level.boundOf), within+longestSettle)
-	}
+	margin := a.checkFits(&a.limits[circuit], longestSettle)
 	if circuit == scenario.WholeMachine {
 		a.capMargin = margin
 	} else {
 		a.margins[circuit-1].Least = margin
 	}
+}
+
+// checkFits returns the least margin between the bounds and the limit in force.
+func (a *auditor) checkFits(l *limit, longestSettle time.Duration) power.Watts {
+	within := LoweringTime(a.machine.Slowest())
+	margin := a.checkSumFits(l, "settings", a.settingsUnder(l), within)
+	if longestSettle > 0 { // or else the bounds are the settings
+		margin = a.checkSumFits(l, "bounds", a.sumLevels(l.nodes, level.boundOf), within+longestSettle)
+	}
+	return margin
+}
+
+// deadlineOf returns when each change of a limit replaces those before it. Each is worked out once, as that visits every node.
+func (a *auditor) deadlineOf(l *limit, within time.Duration) func(*change) int64 {
+	deadlines := make(map[*change]int64, len(l.changes))
+	for _, c := range l.changes {
+		deadlines[c] = min(c.done, a.possibleFrom(l, c)+microseconds(within))
+	}
+	return func(c *change) int64 { return deadlines[c] }
 }
 
 // settingsUnder returns the sum of the settings of a limit's nodes, in time order.
@@ -125,7 +140,7 @@ func (a *auditor) settingsUnder(l *limit) signal {
 // checkSumFits checks a sum against the limit in force, which a lowering takes over once it
 // is done, or some time after it was applied. It returns the least margin between the two.
 func (a *auditor) checkSumFits(l *limit, name string, sum signal, within time.Duration) power.Watts {
-	deadline := func(c *change) int64 { return min(c.done, a.possibleFrom(l, c)+microseconds(within)) }
+	deadline := a.deadlineOf(l, within)
 	over := sum.plus(l.minusInForce(deadline))
 	margin := -over.highest(a.judged())
 	for _, e := range a.excessesOf(over, a.judged()) {

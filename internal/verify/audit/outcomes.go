@@ -33,7 +33,8 @@ func (a *auditor) outcomes(c *change, happened int) possible {
 	if len(a.halls) > 0 {
 		floors = reserved{a.machine.Bases(), a.machine.Bases()}
 	}
-	return possible{saved: floors.least <= c.watts, refused: floors.most > c.watts || aboveFeed}
+	room := c.watts - a.otherMostUnder(c.circuit)
+	return possible{saved: floors.least <= room, refused: floors.most > room || aboveFeed}
 }
 
 // checkFeed doubts a saved cap above the scenario's feed. That is right only if someone
@@ -55,7 +56,7 @@ func (a *auditor) floorOutcomes(c *change, happened int) possible {
 	p, floors := possible{saved: true}, a.floorsAfter(c, happened)
 	for _, node := range c.nodes {
 		for circuit := range a.wiring.Around(node) {
-			limit := min(a.limits[circuit].after(happened), a.base)
+			limit := min(a.limits[circuit].after(happened)-a.otherMostUnder(circuit), a.base)
 			p.saved = p.saved && floors[circuit].least <= limit
 			p.refused = p.refused || floors[circuit].most > limit
 		}

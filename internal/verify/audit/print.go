@@ -18,7 +18,7 @@ const (
 
 // Print writes the report for a terminal.
 func (r *Report) Print(w io.Writer) {
-	for _, key := range Keys {
+	for _, key := range r.Keys() {
 		p := r.Promises[key]
 		verdict := "held"
 		switch {
@@ -63,6 +63,11 @@ func (s *Scores) print(w io.Writer) {
 	line("spread_w", "%.0f", s.SpreadW)
 	line("changes_per_s", "%.0f", s.ChangesPerS)
 	line("worn_nodes", "%d", s.WornNodes)
+	if s.MeterScores != nil {
+		line("margin_pct", "%.2f", s.MarginPct)
+		line("feed_use_pct", "%.2f", s.FeedUsePct)
+		line("feed_peak_pct", "%.2f", s.PeakPct)
+	}
 }
 
 func printSome(w io.Writer, prefix string, list []Violation) {

@@ -43,9 +43,11 @@ func (a *auditor) sampler() *sampler {
 			w.changes = append(w.changes, c)
 		}
 	}
-	slices.SortStableFunc(w.changes, func(x, y *change) int { return cmp.Compare(x.applied, y.applied) })
+	slices.SortStableFunc(w.changes, byApplied)
 	return w
 }
+
+func byApplied(x, y *change) int { return cmp.Compare(x.applied, y.applied) }
 
 func (a *auditor) hangsOf(node int) (times []interval) {
 	for i := range a.faults {

@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -16,10 +17,19 @@ const (
 	CapChange     Key = "cap_change"
 	OneEnclave    Key = "one_enclave"
 	Reuse         Key = "reuse"
+	Feed          Key = "feed" // only with a meter
 )
 
-// Keys lists the promises in the order that they are shown.
+// Keys lists the promises of every run, in the order that they are shown.
 var Keys = []Key{Cap, FloorOnCutoff, CapChange, OneEnclave, Reuse}
+
+// Keys lists those of this run.
+func (r *Report) Keys() []Key {
+	if r.Promises[Feed] != nil {
+		return append(slices.Clip(Keys), Feed)
+	}
+	return Keys
+}
 
 // maxListed is how many of a promise's violations a report lists: the earliest.
 const maxListed = 100
@@ -90,7 +100,7 @@ func (r *Report) Judged() bool { return len(r.Incomplete) == 0 && len(r.Doubts) 
 // if only a request ended wrongly, and another error if its record is incomplete or leaves a doubt.
 func (r *Report) Err() error {
 	var broken []string
-	for _, key := range Keys {
+	for _, key := range r.Keys() {
 		if p := r.Promises[key]; !p.OK && !p.Unjudged {
 			broken = append(broken, string(key))
 		}

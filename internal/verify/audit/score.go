@@ -33,6 +33,8 @@ type Scores struct {
 	SpreadW      float64 `json:"spread_w"`      // the jobs' SpreadW, weighted by their nodes and their time throttled
 	ChangesPerS  float64 `json:"changes_per_s"` // of settings; a renewal is none
 	WornNodes    int     `json:"worn_nodes"`    // whose settings changed more often than their devices allow
+
+	*MeterScores // nil without a meter
 }
 
 // Analysis is the scores, with what they are made of.

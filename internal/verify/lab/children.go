@@ -120,7 +120,7 @@ func (r *run) newProcess(first layout.Endpoint, drifting layout.Set) (*process.P
 		spec.Name = m.NodeName(n)
 		_, end := r.layout.Process(first)
 		last := n + int(end-first)
-		plan.Share, plan.Devices, plan.Paced = r.Scenario.Share(n, last), r.devices(), r.Scenario.Synchronous()
+		plan.Share, plan.Devices, plan.Paced = r.Scenario.Share(n, last), r.devices(), r.paced()
 		plan.Record = filepath.Join(r.record, record.SettingsDir, spec.Name+".csv")
 		for node := n; node <= last; node++ {
 			plan.Keys = append(plan.Keys, g.secret.Node(m.NodeName(node)))

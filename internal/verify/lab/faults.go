@@ -23,6 +23,10 @@ func (r *run) faultCues() (cues []cue) {
 		if e.Do.IsRequest() || r.missed(e.At) {
 			continue
 		}
+		if e.Do == scenario.MeterFault || e.HitsReader() {
+			cues = append(cues, cue{at: e.At, do: func(ctx context.Context) { r.check(r.injectInFeed(ctx, &e)) }})
+			continue
+		}
 		if e.Do == scenario.Drift { // setZero has seen to the nodes
 			e.Target = slices.DeleteFunc(slices.Clone(e.Target), namesNodes)
 		}

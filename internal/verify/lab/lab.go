@@ -65,6 +65,7 @@ type run struct {
 	targets   *player.Targets                      // it knows no more of the cluster than any client
 	history   history
 	meter     *meter
+	feed      *servedFeed // nil unless the scenario has a meter
 
 	fail     context.CancelCauseFunc
 	tasks    sync.WaitGroup // every goroutine of the scenario
@@ -138,6 +139,11 @@ func (r *run) alone(ctx context.Context) error {
 	if err := r.assemble(ctx); err != nil {
 		return err
 	}
+	stopFeed, err := r.startFeed(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopFeed()
 	cues, err := r.workCues()
 	if err != nil {
 		return err

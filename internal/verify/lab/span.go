@@ -63,6 +63,9 @@ func (m Machines) layout(ctx context.Context, s *scenario.Scenario) (layout.Layo
 	if s.Synchronous() {
 		return l, errSyncAcrossMachines
 	}
+	if s.Machine.Meter != nil {
+		return l, errMeterAcrossMachines
+	}
 	l.FirstPort, l.Ports = m.FirstPort, lastPort+1-m.FirstPort
 	if len(m.Hosts) < 2 || m.FirstPort < 1 || l.Ports < 1 {
 		return l, fmt.Errorf("a run that spans machines needs two or more of them, and a --first-port from 1 to %d", lastPort)

@@ -83,6 +83,7 @@ type Ledger struct {
 	TimeUS   int64                  `json:"t_us"`
 	Revision uint64                 `json:"revision"`
 	Cap      power.Watts            `json:"cap_w"`
+	Ceiling  *power.Watts           `json:"ceiling_w,omitempty"` // with a meter: what the cluster leaves for the nodes
 	Floors   power.Watts            `json:"floors_w"`
 	Held     map[string]power.Watts `json:"held_w"`
 	Limits   map[string]power.Watts `json:"limits_w,omitempty"` // of the circuits whose limits the change set
@@ -152,4 +153,6 @@ type Fault struct {
 	OneWay bool            `json:"one_way,omitempty"`
 	Rate   *float64        `json:"rate,omitempty"` // of a drift
 	Disk   scenario.Disk   `json:"disk,omitempty"` // of a kill
+
+	Meter scenario.MeterFaultKind `json:"fault,omitempty"` // of a meter_fault
 }

@@ -57,6 +57,7 @@ func events(r *record.Record, unexpected []audit.Unexpected) []event {
 
 func describeFault(f record.Fault) string {
 	what := fmt.Sprintf("%s %s", f.Do, shorten(strings.Join(f.Target, ", ")))
+	what += string(f.Meter)
 	if len(f.From) > 0 {
 		what += " from " + shorten(strings.Join(f.From, ", "))
 	}

@@ -32,6 +32,7 @@ var meanings = map[audit.Key]string{
 	audit.CapChange:     "Saved changes last, and a lowering takes at most 5 s",
 	audit.OneEnclave:    "A node draws from one enclave at a time",
 	audit.Reuse:         "Freed watts reach waiting nodes within 10 s",
+	audit.Feed:          "No second's mean at the meter is above the cap",
 }
 
 // page is what the template shows.
@@ -61,7 +62,7 @@ type job struct {
 // Write saves the report of a judged record in dir, and returns its path.
 func Write(dir string, r *record.Record, verdict *audit.Report) (string, error) {
 	p := page{
-		Record: r, Report: verdict, Keys: audit.Keys, Meanings: meanings,
+		Record: r, Report: verdict, Keys: verdict.Keys(), Meanings: meanings,
 		Series: columns(thin(verdict.Analysis.Series)), Events: events(r, verdict.Unexpected), Jobs: jobs(r, verdict.Analysis), Tightest: tightest(verdict.Circuits),
 		Inlined: plot.Inline(script, style),
 	}

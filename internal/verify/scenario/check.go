@@ -37,7 +37,9 @@ func (p *parser) scenario(node *yaml.Node) {
 	p.s.Machine.Feed = p.s.Feed()
 	var events []Event
 	for _, e := range p.s.Events {
-		events = append(events, p.s.Machine.byHall(e)...)
+		for _, part := range apartFromReader(e) {
+			events = append(events, p.s.Machine.byHall(part)...)
+		}
 	}
 	p.s.Events = events
 	slices.SortStableFunc(p.s.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
@@ -62,6 +64,8 @@ func (p *parser) machine(node *yaml.Node) {
 	floors := c.FirstFloors()
 	m.require(c.Cap >= floors, "cap", "%s is under the nodes' floors: the lowest cap that fits is %s", c.Cap, floors)
 	m.require(c.Cap >= c.Bases(), "cap", "%s is under the halls' bases: the lowest cap that fits is %s", c.Cap, c.Bases())
+	lowest := max(floors, c.Bases()) + c.OtherMost()
+	m.require(c.Cap >= lowest, "cap", "%s leaves no room for other_most: the lowest cap that fits is %s", c.Cap, lowest)
 	m.require(c.SiteRoundTrip == 0 || len(c.Halls) > 0, "site_round_trip", "means nothing without halls: add halls, or take it out")
 	if p.err == nil {
 		last := c.Nodes - (c.Enclaves()-1)*c.EnclaveSize
@@ -196,6 +200,7 @@ func (p *parser) event(node *yaml.Node) {
 	if e.Do == SetLimit && e.Expect != Refused {
 		m.require(p.hasCircuit[e.Circuit], "circuit", "the machine has no circuit %.40q", e.Circuit)
 	}
+	m.checkMeterEvent(&e)
 	m.fraction("loss", e.Loss)
 	m.fraction("duplicate", e.Duplicate)
 	m.require(math.Abs(e.Rate) <= MaxDrift || e.Rate == StoppedClock, "rate", "must be from -0.05 to 0.05, or -1 to stop the clock")

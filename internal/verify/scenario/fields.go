@@ -53,6 +53,7 @@ func (m *Machine) fields() []field {
 		{"when_cut_off", &m.Holds.WhenCutOff, optional},
 		{"types", &m.Types, optional}, // after the fields that are a type's defaults
 		{"site_round_trip", &m.SiteRoundTrip, optional},
+		{"meter", &m.Meter, optional},
 		{"halls", &m.Halls, optional},
 		{"circuits", &m.Circuits, optional}, // after the types, whose floors they must fit, and the halls, which they must not cross
 	}
@@ -125,12 +126,16 @@ func (e *Event) fields() []field {
 			{"loss", &e.Loss, optional}, {"duplicate", &e.Duplicate, optional},
 			{"delay", &e.Delay, optional}, {"jitter", &e.Jitter, optional},
 		},
-		Drift: {{"rate", &e.Rate, required}},
+		Drift:      {{"rate", &e.Rate, required}},
+		MeterFault: {{"fault", &e.Meter, required}, {"for", &e.For, optional}},
 	}[e.Do]
 	if !known {
 		return nil
 	}
 	all := []field{{"at", &e.At, required}, {"do", &e.Do, required}}
+	if e.Do == MeterFault {
+		return append(all, own...)
+	}
 	if e.Do.IsRequest() {
 		return append(append(all, own...), field{"expect", &e.Expect, optional})
 	}

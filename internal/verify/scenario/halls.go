@@ -87,7 +87,7 @@ func (s *Scenario) Cluster(cluster int) *Scenario {
 		}
 	}
 	part.before, part.siteNodes = hall.Nodes[0]-1, m.Nodes
-	part.Halls, part.Types, part.Circuits = nil, nil, nil
+	part.Halls, part.Types, part.Circuits, part.Meter = nil, nil, nil, nil
 	for _, t := range m.Types {
 		if t.Nodes = hall.Own(t.Nodes); len(t.Nodes) > 0 {
 			part.Types = append(part.Types, t)

@@ -31,6 +31,7 @@ type Machine struct {
 	Circuits        []Circuit
 	Halls           []Hall // in the order of their nodes
 	SiteRoundTrip   time.Duration
+	Meter           *Meter // nil if the cap applies to the nodes alone
 	EnclaveSize     int
 	FollowJobs      bool
 	Roots, Managers int

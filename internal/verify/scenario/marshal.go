@@ -33,6 +33,8 @@ func (s *Scenario) valueNode(value any) *yaml.Node {
 	case Machine:
 		v.Circuits = v.Circuits[len(v.Halls):]
 		return s.mappingNode(v.fields(), yaml.FlowStyle)
+	case *Meter:
+		return s.mappingNode(v.fields(), yaml.FlowStyle)
 	case datasheet.Spec:
 		return v.YAML()
 	case []Type:

@@ -81,6 +81,8 @@ const (
 	Cut      Action = "cut"
 	Degrade  Action = "degrade"
 	Drift    Action = "drift"
+
+	MeterFault Action = "meter_fault"
 )
 
 // IsRequest tells an operator's request from a fault.
@@ -135,4 +137,5 @@ type Event struct {
 	Loss, Duplicate float64
 	Delay, Jitter   time.Duration
 	Rate            float64
+	Meter           MeterFaultKind
 }

@@ -19,7 +19,8 @@ const (
 	TargetManager        // N
 	TargetEnclaveManager // Enclave: whichever manager serves it
 	TargetAllManagers
-	TargetHall // Nodes, and the hall's roots and managers
+	TargetHall   // Nodes, and the hall's roots and managers
+	TargetReader // of the meter
 )
 
 // Target is one item of a fault's target or from.
@@ -50,6 +51,9 @@ var namedTargets = map[TargetKind]string{
 // ParseTarget reads a hostlist, root:WHICH or manager:WHICH. With halls, those two
 // follow a hall's name and a slash, and it also reads site:WHICH and hall:NAME.
 func (m *Machine) ParseTarget(s string) (Target, error) {
+	if s == Reader && m.Meter != nil {
+		return Target{Kind: TargetReader}, nil
+	}
 	if len(m.Halls) == 0 || !strings.Contains(s, ":") {
 		return m.parseInCluster(s)
 	}
@@ -98,6 +102,8 @@ func (m *Machine) parseInCluster(s string) (Target, error) {
 // FormatTarget writes what ParseTarget reads.
 func (m *Machine) FormatTarget(t Target) string {
 	switch own := m.formatInCluster(t); {
+	case t.Kind == TargetReader:
+		return Reader
 	case t.Kind == TargetHall:
 		return "hall:" + m.Halls[t.Cluster-1].Name
 	case len(m.Halls) == 0 || t.Kind == TargetNodes || t.Cluster == EveryHall:

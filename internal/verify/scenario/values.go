@@ -23,6 +23,8 @@ func (p *parser) value(node *yaml.Node, into any) error {
 	switch v := into.(type) {
 	case *Machine:
 		p.machine(node)
+	case **Meter:
+		*v = p.meter(node)
 	case *datasheet.Spec:
 		return v.UnmarshalYAML(node)
 	case *[]Type:
@@ -96,7 +98,9 @@ func (p *parser) scalar(node *yaml.Node, into any) (err error) {
 		*v, err = p.s.Machine.ParseNodes(s)
 		p.items += cap(*v) // which counts repeats too
 	case *Action:
-		return oneOf(v, s, SetCap, SetFloor, SetLimit, Move, Kill, Pause, Hang, Cut, Degrade, Drift)
+		return oneOf(v, s, SetCap, SetFloor, SetLimit, Move, Kill, Pause, Hang, Cut, Degrade, Drift, MeterFault)
+	case *MeterFaultKind:
+		return oneOf(v, s, MeterSilent, MeterFrozen, MeterZero, MeterGarbage)
 	case *Outcome:
 		return oneOf(v, s, OK, Refused)
 	case *Disk:

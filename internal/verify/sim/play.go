@@ -30,6 +30,7 @@ type playback struct {
 	scenario *scenario.Scenario
 	targets  *player.Targets
 	record   *record.Record
+	metering *metering  // nil without a meter
 	zero     clock.Time // 0 until every node has joined
 
 	messages [256]*int // the counts in names, by kind of message: a lookup by name is too slow for each one
@@ -99,6 +100,9 @@ func newPlayback(s *scenario.Scenario, seed uint64, trace io.Writer) *playback {
 	for i, trace := range s.Traces(1, m.Nodes) {
 		p.allNodes[i].device.SetDemand(0, model.Steady(trace.Idle()))
 	}
+	if m.Meter != nil {
+		p.metering = p.newMetering()
+	}
 	return p
 }
 
@@ -118,7 +122,7 @@ func (p *playback) assemble() bool {
 	}
 	return p.await(joinLimit, func() bool {
 		return !slices.ContainsFunc(p.clusters, func(c *playedCluster) bool { return !c.serving() })
-	})
+	}) && (p.metering == nil || p.await(p.scenario.Machine.Meter.WarmUp(), p.metering.isUp))
 }
 
 func (p *playback) play() (*record.Record, Counts, error) {
@@ -154,9 +158,12 @@ func (p *playback) begin() {
 	}
 	for _, e := range p.scenario.Events {
 		p.after(e.At, func() {
-			if e.Do.IsRequest() {
+			switch {
+			case e.Do.IsRequest():
 				p.request(&e)
-			} else {
+			case e.Do == scenario.MeterFault || e.HitsReader():
+				p.metering.fault(&e)
+			default:
 				p.fault(&e)
 			}
 		})
@@ -207,7 +214,7 @@ func (p *playedCluster) committed(c state.Command, _ state.Result) {
 	}
 	s := p.log.state
 	line := record.Ledger{TimeUS: p.now.Microseconds(), Revision: s.Revision, Cap: s.Cap, Floors: s.Floors(), Held: map[string]power.Watts{}}
-	line.Limits = player.LimitsSet(s)
+	line.Limits, line.Ceiling = player.LimitsSet(s), player.Ceiling(s)
 	for _, e := range s.Enclaves {
 		line.Held[e.Name] = e.Held
 	}

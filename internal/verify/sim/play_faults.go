@@ -6,6 +6,7 @@ import (
 	"wattlease/internal/root/consensus"
 	labLayout "wattlease/internal/verify/lab/layout"
 	"wattlease/internal/verify/player"
+	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -34,7 +35,11 @@ func (p *playback) fault(e *scenario.Event) {
 			lifts = append(lifts, p.strike(e, target))
 		}
 	}
-	line := p.targets.Line(f)
+	p.recordFault(e, p.targets.Line(f), lifts...)
+}
+
+// recordFault takes a fault that has just begun, and lifts it in time.
+func (p *playback) recordFault(e *scenario.Event, line record.Fault, lifts ...func()) {
 	line.FromUS, line.ToUS = p.now.Microseconds(), p.zero.Add(p.scenario.Duration).Microseconds()
 	if e.For > 0 {
 		line.ToUS = p.now.Add(e.For).Microseconds()

@@ -41,7 +41,7 @@ type Plan struct {
 	Share    *scenario.Scenario // an agent's, as are the fields below
 	Devices  string             // directory
 	Drifting []bool             // which nodes' clocks the scenario ever drifts
-	Paced    bool               // some job is synchronous, so the lab works out the demand
+	Paced    bool               // the lab works out the demand, for a synchronous job or a meter
 }
 
 // child is a Plan in action.

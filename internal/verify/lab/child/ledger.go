@@ -49,6 +49,9 @@ func (l *ledgerEncoder) line(s *state.State, us int64) []byte {
 		b = append(b, l.fields[i].of(e)...)
 	}
 	b = append(b, '}')
+	if ceiling := player.Ceiling(s); ceiling != nil {
+		b = fmt.Appendf(b, `,"ceiling_w":%d`, *ceiling)
+	}
 	if limits := player.LimitsSet(s); len(limits) > 0 {
 		encoded, _ := json.Marshal(limits) // every such map has an encoding
 		b = append(append(b, `,"limits_w":`...), encoded...)

@@ -18,6 +18,9 @@ import (
 // OwnAgent is the User-Agent of the lab's own client.
 const OwnAgent = "wattlease-lab"
 
+// OwnReader names the token of the reader that the lab runs for a meter.
+const OwnReader = "lab-reader"
+
 // unrecordedPaths begin the changes that a record has no line for.
 var unrecordedPaths = []string{"/v1/feed", "/v1/halls/", "/v1/site/", "/v1/jobs/", "/v1/nodes/", "/v1/enclaves/", "/v1/circuits/add", "/v1/circuits/remove", "/v1/circuits/import"}
 
@@ -36,7 +39,7 @@ func (c *child) handler(root *rootd.Server) http.Handler {
 }
 
 // movesTheCeiling reports whether the last change saved is a named limit, a load or a ramp.
-// The lab asks for none of those, and a record has no line for them.
+// The lab asks for none of those but its reader's load, and a record has no line for them.
 func movesTheCeiling(s *state.State) bool {
 	if len(s.History) == 0 {
 		return false
@@ -44,7 +47,7 @@ func movesTheCeiling(s *state.State) bool {
 	change := s.History[len(s.History)-1]
 	kinds := []state.Kind{state.AddLimit, state.RemoveLimit, state.SetLoad, state.RemoveLoad, state.SetRamp}
 	saved := change.Result.Revision == s.Revision && change.Result.Refusal == nil
-	return saved && (change.Request.Ramp != 0 || slices.Contains(kinds, change.Request.Kind))
+	return saved && change.Request.Actor != OwnReader && (change.Request.Ramp != 0 || slices.Contains(kinds, change.Request.Kind))
 }
 
 // visitorsChange returns the cap, limit or floor that was just saved, unless the lab asked

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/verify/lockstep"
@@ -40,14 +41,20 @@ func NewKeeper(t Table, s *scenario.Scenario) *Keeper {
 // the settings of its start are in the table, and no sensor has yet asked for the next tick's demand.
 func (k *Keeper) Due() time.Duration { return k.run.Now() + lockstep.Tick/2 }
 
-// Step plays one tick.
-func (k *Keeper) Step(zero clock.Time) {
+// Now returns the start of the next tick to play.
+func (k *Keeper) Now() time.Duration { return k.run.Now() }
+
+// Step plays one tick, and returns what all nodes draw in it.
+func (k *Keeper) Step(zero clock.Time) (draw power.Watts) {
 	began := zero.Add(k.run.Now())
 	for i := range k.nodes {
-		k.nodes[i].follow(&k.table[i], began)
+		m := &k.nodes[i]
+		m.follow(&k.table[i], began)
+		draw += min(m.span.Demand, m.device.Bound(began))
 	}
 	k.run.Step(func(i int) float64 { return float64(k.nodes[i].device.Bound(began)) })
 	k.publish()
+	return draw
 }
 
 // follow takes the settings that landed by a time.

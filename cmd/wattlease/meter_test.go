@@ -1,0 +1,73 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+)
+
+// serveMeter answers as a Prometheus would whose one series is always new, and a watt or so above what watts returns.
+func serveMeter(t *testing.T, watts func() power.Watts) (url string) {
+	var polls atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		now := float64(time.Now().UnixMilli()) / 1000
+		result := fmt.Sprintf(`"resultType": "scalar", "result": [%.3f, "0"]`, now)
+		if r.FormValue("query") != "time()" {
+			result = fmt.Sprintf(`"resultType": "matrix", "result": [{"metric": {}, "values": [[%s, "%d.%d"]]}]`, r.FormValue("time"), watts(), polls.Add(1)%10)
+		}
+		fmt.Fprintf(w, `{"status": "success", "data": {%s}}`, result)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestTwoReadersHoldTheCapAtAMeterThatIncludesTheNodes(t *testing.T) {
+	const other, most = 20 * power.Kilowatt, 60 * power.Kilowatt
+	s := startRunningSite(t)
+	var underNodes atomic.Bool
+	url := serveMeter(t, func() power.Watts {
+		if underNodes.Load() {
+			return other
+		}
+		return other + sumOfSettings(s.mostDevices, s.fewDevices) // they all draw their settings
+	})
+	token := filepath.Join(t.TempDir(), "token")
+	must(0, os.WriteFile(token, []byte(ask[struct{ Token string }](s.site, "token", "create", "reader", "--role", "meter").Token), 0o600))
+	must(0, os.WriteFile(filepath.Join(s.dir, "meters.yaml"), fmt.Appendf(nil,
+		"meters: [{name: building, includes_nodes: true, other_most: %v, other_rise: 4kW, late: 0s, prometheus: {url: %q, query: feed, scale: 1W}}]", most, url), 0o600))
+	s.run(0, words("meter", "check", "--token-file", token), `building +2\d\d.*kW .* ok`)
+
+	believed := func(status api.Status) bool {
+		return len(status.Loads) == 1 && status.Loads[0].LoadW < int64(2*other) && status.Loads[0].Meter.OtherW > int64(other/2) && !status.Loads[0].Silent
+	}
+	first := s.start("meter", "--token-file", token)
+	s.awaitStatus("the load follows the meter", believed)
+	second := s.start("meter", "--token-file", token)
+	eventually(t, "one reader stands by", func() bool { return strings.Contains(first.String()+second.String(), "stands by") })
+	s.run(1, words("cap", "set", "170kW"), "175.2kW")
+	first.signal(syscall.SIGKILL)
+
+	underNodes.Store(true)
+	second.await("not believed.*while the nodes behind it draw")
+	s.awaitWarning("load_silent", "")
+	s.awaitTaken(siteCap-most, s.mostDevices, s.fewDevices)
+	s.run(1, words("meter", "check"), "while the nodes behind it draw", "1 meter cannot be believed")
+	underNodes.Store(false)
+	s.awaitStatus("the second reader's load follows the meter", believed)
+
+	second.signal(syscall.SIGKILL)
+	s.awaitStatus("the fallback counts", func(status api.Status) bool { return status.CeilingW == int64(siteCap-most) })
+	if history := s.run(0, words("history")); strings.Count(history, "building") != 1 {
+		t.Errorf("the history has readings:\n%s", history)
+	}
+}

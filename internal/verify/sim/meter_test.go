@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+// A job takes most of the machine and swings, while the other loads climb as fast as they may.
+const meteredMachine = `
+duration: 70s
+machine:
+  nodes: 128
+  cap: 360kW
+  enclave_size: 64
+  device: inband
+  %s
+  meter:
+    {sample: 1s, late: 3s, error: 0.01, other_most: 70kW, other_rise: 8kW, other: [[0s, 30kW], [14s, 38kW], [34s, 46kW], [54s, 54kW]]}
+jobs:
+  - {id: swings, nodes: "n[0001-0096]", power: [[0s, 3.1kW], [8s, 1.4kW]], period: 10.3s}
+  - {id: steady, nodes: "n[0097-0128]", power: 3.1kW}
+events: [%s]
+`
+
+const twoMeteredHalls = `halls: [{name: a, nodes: "n[0001-0064]", base: 80kW, limit: 200kW}, {name: b, nodes: "n[0065-0128]", base: 80kW, limit: 200kW}]`
+
+func TestTheFeedHoldsWhateverFails(t *testing.T) {
+	for name, c := range map[string]struct{ halls, events string }{
+		"nothing":         {"", "{at: 1s, do: set_cap, cap: 223kW, expect: refused}, {at: 2s, do: set_floor, nodes: 'n[0001-0128]', floor: 2.3kW, expect: refused}"},
+		"a silent meter":  {"", "{at: 15s, do: meter_fault, fault: silent, for: 40s}"},
+		"a frozen meter":  {"", "{at: 9.5s, do: meter_fault, fault: frozen, for: 40s}"},
+		"a meter at zero": {"", "{at: 15s, do: meter_fault, fault: zero, for: 40s}"},
+		"garbage":         {"", "{at: 15s, do: meter_fault, fault: garbage, for: 40s}"},
+		"the reader":      {"", "{at: 15s, do: kill, target: [reader, 'root:leader'], for: 40s}"},
+		"a paused reader": {"", "{at: 15s, do: pause, target: reader, for: 30s}"},
+		"a site's leader": {twoMeteredHalls, "{at: 16s, do: kill, target: ['site:leader', 'a/root:leader'], for: 6s}, {at: 40s, do: set_cap, cap: 280kW, expect: ok}"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report, _ := play(t, parse(t, fmt.Sprintf(meteredMachine, c.halls, c.events)))
+			if s := report.Scores; s.PeakPct < 97 || s.MarginPct > 7 || name == "nothing" && s.MarginPct > 3.5 {
+				t.Errorf("the feed peaked at %.1f%% of the cap, with a margin of %.1f%%", s.PeakPct, s.MarginPct)
+			}
+		})
+	}
+}
