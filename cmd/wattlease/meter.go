@@ -34,15 +34,15 @@ func (f *meterFlags) load() ([]meterd.Entry, error) {
 type meterCommand struct{ meterFlags }
 
 func (c *meterCommand) Run(ctx context.Context) error {
-	entries, err := c.load()
-	if err != nil {
-		return err
-	}
 	roots, err := c.Client()
 	if err != nil {
 		return err
 	}
 	defer roots.Close()
+	entries, err := c.load()
+	if err != nil {
+		return err
+	}
 	return cli.Report(meterd.Run(ctx, entries, roots, newLog()), false)
 }
 

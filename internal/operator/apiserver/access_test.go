@@ -32,6 +32,7 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/usage", "", "voa"},
 	{"/v1/runs", "", "voa"},
 	{"/v1/power", "", "voa"},
+	{"/v1/draw", "", "vmoa"},
 	{"/v1/limit", "", "vgoa"},
 	{"/metrics", "", "voa"},
 	{"/v1/jobs", "", "vsoa"},

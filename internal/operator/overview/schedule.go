@@ -177,13 +177,14 @@ func (s *Summary) warnOfSchedule(w *warning.List) {
 			s.Floors, loads, cmp.Or(name, "the cap"), limit, over)
 	}
 	for _, l := range sc.Loads {
-		if s.CannotDeliver(l.Watts) {
+		switch {
+		case s.CannotDeliver(l.Watts):
 			w.Add(warning.LoadSilent, "the meter of %s reads %v, which the feed cannot deliver, so that load is unmeasured and all nodes are at their floors: "+
 				"mend the meter, or give a reading with `wattlease load set`", l.Name, l.Watts.Round())
-		} else if l.Silent(sc.Window) && l.Meter.ByReader {
+		case l.Silent(sc.Window) && l.Meter.ByReader:
 			w.Add(warning.LoadSilent, "no reader has had a reading of %s that it believes since %s, so that load counts for %v: `wattlease meter check` and the reader's log say why",
 				l.Name, calendar.Format(inZone(l.Read, "")), l.WhenSilent())
-		} else if l.Silent(sc.Window) {
+		case l.Silent(sc.Window):
 			w.Add(warning.LoadSilent, "the meter of %s has sent nothing since %s, so that load counts for %v", l.Name, calendar.Format(inZone(l.Read, "")), l.WhenSilent())
 		}
 	}
