@@ -3,8 +3,8 @@ package main
 // stateRules are those of the replicated state.
 var stateRules = []rule{
 	{"status calls a limit enforced only once the sensors agree", "root/state/enforcement.go", "len(falls) > 0 {", "false {"},
-	{"a node is called on only once the sensors confirm its room", "root/state/evidence.go", "[]Kind{MoveNodes,", "[]Kind{AddNodes, NodesOn, MoveNodes,"},
-	{"a higher floor is enforced only once the sensors confirm its room", "root/state/evidence.go", "[]Kind{MoveNodes,", "[]Kind{SetFloor, MoveNodes,"},
+	{"a node is called on only once the sensors confirm its room", "root/state/evidence.go", "evidence != byLedger", "evidence != byLedger && p.Kind != AddNodes && p.Kind != NodesOn"},
+	{"a higher floor is enforced only once the sensors confirm its room", "root/state/evidence.go", "evidence != byLedger", "evidence != byLedger && p.Kind != SetFloor"},
 	{"a reading is enforced only once the sensors agree", "root/state/readings.go", " || s.unconfirmed(r.Fitted)", ""},
 	{"the entry that lowers the cap lowers the offers", "root/state/apply.go", "fitOffers(s.Enclaves, s.Headroom())\n", "\n"},
 	{"a raise is checked again when it is applied", "root/state/leases.go", "machine.overruns(s.Held(), headroom(s.Ceiling(), s.floors))", "false"},

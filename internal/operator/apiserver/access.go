@@ -73,6 +73,12 @@ var (
 	}
 )
 
+// accessOf has no row for the roots' own events, which no call can make.
+var accessOf = map[state.Sender]*access{
+	state.Admins: admins, state.Operators: operators, state.CapSetters: capSetters, state.Limiters: limiters,
+	state.Meters: meters, state.Switchers: switchers, state.Schedulers: notifiers,
+}
+
 func (a *access) String() string { return strings.Join(a.roles, " or ") }
 
 func (a *access) allow(role string) bool { return slices.Contains(a.roles, role) }

@@ -34,11 +34,6 @@ const (
 
 	// longestPause is how long other calls wait for a lowering to be enforced.
 	longestPause = 200 * time.Millisecond
-
-	capPath         = "/v1/cap"
-	limitPath       = "/v1/circuits/set"
-	addLimitPath    = "/v1/limits/add"
-	changeLimitPath = "/v1/limits/set"
 )
 
 // admission bounds the calls that a root takes on, whatever they turn out to ask.
@@ -89,7 +84,7 @@ func (s *server) admitted(next http.Handler) http.Handler {
 			writeProblem(w, problemf(api.CodeRateLimited, "too many calls are in progress; wait, and try again"))
 			return
 		}
-		if budget == s.admission.anonymous && isUrgent(r.URL.Path) && r.Header.Get("Authorization") != "" {
+		if budget == s.admission.anonymous && s.isUrgent(r.URL.Path) && r.Header.Get("Authorization") != "" {
 			// The token may be newer than this root's copy of the accounts, and a lowering must not wait for that.
 			_, _ = s.applied.fresh(r.Context()) // a stuck loop leaves the last copy
 			name, budget = s.classify(r)
@@ -121,7 +116,7 @@ func (s *server) classify(r *http.Request) (name string, _ *limit.Budget) {
 		return "address " + conn.Address, s.admission.anonymous
 	}
 	conn.Claim(account.Name)
-	if isUrgent(r.URL.Path) && limiters.allow(account.Role) {
+	if s.isUrgent(r.URL.Path) && limiters.allow(account.Role) {
 		return "urgent " + account.Name, s.admission.urgent
 	}
 	return "token " + account.Name, s.admission.others
@@ -166,12 +161,8 @@ func (s *server) latestStamp() *overview.Stamp {
 
 // isUrgent reports whether a path is needed to find the leader, lower the cap or a limit and
 // follow that, or to end a token. No other call can use up an operator's room for these.
-func isUrgent(path string) bool {
-	switch path {
-	case "/healthz", capPath, limitPath, addLimitPath, changeLimitPath, "/v1/tokens/revoke":
-		return true
-	}
-	return strings.HasPrefix(path, "/v1/revisions/")
+func (s *server) isUrgent(path string) bool {
+	return s.kindAt[path].HasPass() || path == "/healthz" || strings.HasPrefix(path, "/v1/revisions/")
 }
 
 // unreadSize returns about how many bytes a request holds before its body is read.

@@ -14,102 +14,102 @@ import (
 // registerChanges says how each body becomes a request. The schema has checked
 // its enums and patterns.
 func (s *server) registerChanges() {
-	post(s, capPath, state.SetCap, "Set the cap", capSetters, func(in *api.SetCap, r *state.Request) {
+	post(s, "/v1/cap", state.SetCap, "Set the cap", func(in *api.SetCap, r *state.Request) {
 		r.Watts, r.Ramp = power.Watts(in.CapW), power.Rate(in.RampWPerMin)
 	})
 	s.registerSchedule()
 	s.registerHalls()
 	s.registerRuns()
 	s.registerJobRanges()
-	post(s, "/v1/feed", state.SetFeed, "Say what the building delivers, which no cap may pass", admins, func(in *api.SetFeed, r *state.Request) {
+	post(s, "/v1/feed", state.SetFeed, "Say what the building delivers, which no cap may pass", func(in *api.SetFeed, r *state.Request) {
 		r.Watts = power.Watts(in.FeedW)
 	})
-	post(s, "/v1/floors", state.SetFloor, "Set the floor of some nodes", operators, func(in *api.SetFloor, r *state.Request) {
+	post(s, "/v1/floors", state.SetFloor, "Set the floor of some nodes", func(in *api.SetFloor, r *state.Request) {
 		r.Nodes, r.Watts = in.Nodes, power.Watts(in.FloorW)
 	})
-	post(s, "/v1/nodes/add", state.AddNodes, "Register nodes", operators, func(in *api.AddNodes, r *state.Request) {
+	post(s, "/v1/nodes/add", state.AddNodes, "Register nodes", func(in *api.AddNodes, r *state.Request) {
 		r.Nodes, r.To = in.Nodes, in.To
 		fillHardware(in.HardwareChange, r)
 	})
-	post(s, "/v1/nodes/set", state.SetHardware, "Change the range, the device, the mode or the hold that is registered for nodes", operators, func(in *api.SetNodes, r *state.Request) {
+	post(s, "/v1/nodes/set", state.SetHardware, "Change the range, the device, the mode or the hold that is registered for nodes", func(in *api.SetNodes, r *state.Request) {
 		r.Nodes = in.Nodes
 		fillHardware(in.HardwareChange, r)
 	})
-	post(s, "/v1/nodes/off", state.NodesOff, "Say that nodes are powered down, which frees their floors", switchers, func(in *api.NodesOff, r *state.Request) {
+	post(s, "/v1/nodes/off", state.NodesOff, "Say that nodes are powered down, which frees their floors", func(in *api.NodesOff, r *state.Request) {
 		r.Nodes, r.Spare = in.Nodes, in.Spare
 	})
-	post(s, "/v1/nodes/on", state.NodesOn, "Reserve the floors of nodes that are off, before they are powered", switchers, func(in *api.NodesOn, r *state.Request) {
+	post(s, "/v1/nodes/on", state.NodesOn, "Reserve the floors of nodes that are off, before they are powered", func(in *api.NodesOn, r *state.Request) {
 		r.Nodes = in.Nodes
 	})
-	post(s, "/v1/nodes/remove", state.RemoveNodes, "Give up nodes; each keeps its floor until it is off", operators, func(in *api.RemoveNodes, r *state.Request) {
+	post(s, "/v1/nodes/remove", state.RemoveNodes, "Give up nodes; each keeps its floor until it is off", func(in *api.RemoveNodes, r *state.Request) {
 		r.Nodes = in.Nodes
 	})
-	post(s, "/v1/nodes/revoke-key", state.RevokeKeys, "End nodes' keys; each keeps its floor and gets no lease", admins, func(in *api.RevokeKeys, r *state.Request) {
+	post(s, "/v1/nodes/revoke-key", state.RevokeKeys, "End nodes' keys; each keeps its floor and gets no lease", func(in *api.RevokeKeys, r *state.Request) {
 		r.Nodes = in.Nodes
 	})
-	post(s, "/v1/nodes/rotate-key", state.RotateKey, "End a node's key, and get a new one", admins, func(in *api.RotateKey, r *state.Request) {
+	post(s, "/v1/nodes/rotate-key", state.RotateKey, "End a node's key, and get a new one", func(in *api.RotateKey, r *state.Request) {
 		r.Nodes = in.Node
 	})
 	move := func(in *api.Move, r *state.Request) { r.Nodes, r.To = in.Nodes, in.To }
-	post(s, "/v1/nodes/move", state.MoveNodes, "Move nodes to an enclave, which may be new", operators, move)
-	post(s, "/v1/enclaves/create", state.CreateEnclave, "Move nodes to an enclave that must be new", operators, move)
-	post(s, "/v1/enclaves/split", state.SplitEnclave, "Move half of an enclave to a new one", operators, func(in *api.SplitEnclave, r *state.Request) {
+	post(s, "/v1/nodes/move", state.MoveNodes, "Move nodes to an enclave, which may be new", move)
+	post(s, "/v1/enclaves/create", state.CreateEnclave, "Move nodes to an enclave that must be new", move)
+	post(s, "/v1/enclaves/split", state.SplitEnclave, "Move half of an enclave to a new one", func(in *api.SplitEnclave, r *state.Request) {
 		r.Name, r.To = in.Enclave, in.To
 	})
-	post(s, "/v1/enclaves/merge", state.MergeEnclaves, "Move whole enclaves into another", operators, func(in *api.MergeEnclaves, r *state.Request) {
+	post(s, "/v1/enclaves/merge", state.MergeEnclaves, "Move whole enclaves into another", func(in *api.MergeEnclaves, r *state.Request) {
 		r.Names, r.To = in.Enclaves, in.To
 	})
-	post(s, "/v1/enclaves/end", state.EndEnclave, "Spread an enclave over the others", operators, func(in *api.EndEnclave, r *state.Request) {
+	post(s, "/v1/enclaves/end", state.EndEnclave, "Spread an enclave over the others", func(in *api.EndEnclave, r *state.Request) {
 		r.Name = in.Enclave
 	})
-	post(s, "/v1/circuits/add", state.AddCircuit, "Give some nodes a limit of their own", operators, func(in *api.AddCircuit, r *state.Request) {
+	post(s, "/v1/circuits/add", state.AddCircuit, "Give some nodes a limit of their own", func(in *api.AddCircuit, r *state.Request) {
 		r.Name, r.Nodes, r.Watts = in.Name, in.Nodes, power.Watts(in.LimitW)
 	})
-	post(s, limitPath, state.SetLimit, "Set a circuit's limit", capSetters, func(in *api.SetLimit, r *state.Request) {
+	post(s, "/v1/circuits/set", state.SetLimit, "Set a circuit's limit", func(in *api.SetLimit, r *state.Request) {
 		r.Name, r.Watts = in.Name, power.Watts(in.LimitW)
 	})
-	post(s, "/v1/circuits/remove", state.RemoveCircuit, "End a circuit; those inside it stay", operators, func(in *api.RemoveCircuit, r *state.Request) {
+	post(s, "/v1/circuits/remove", state.RemoveCircuit, "End a circuit; those inside it stay", func(in *api.RemoveCircuit, r *state.Request) {
 		r.Name = in.Name
 	})
-	post(s, "/v1/circuits/import", state.ImportCircuits, "Add and change many circuits as one change", operators, func(in *api.ImportCircuits, r *state.Request) {
+	post(s, "/v1/circuits/import", state.ImportCircuits, "Add and change many circuits as one change", func(in *api.ImportCircuits, r *state.Request) {
 		r.Prune = in.Prune
 		for _, c := range in.Circuits {
 			r.Circuits = append(r.Circuits, state.ListedCircuit{Name: c.Name, Nodes: c.Nodes, Limit: power.Watts(c.LimitW)})
 		}
 	})
-	post(s, "/v1/circuits/confirm", state.ConfirmCircuits, "Say that the circuits are right after a recovery", operators, func(*api.ConfirmCircuits, *state.Request) {})
-	post(s, "/v1/jobs/start", state.StartJob, "Announce a job's start", notifiers, func(in *api.StartJob, r *state.Request) {
+	post(s, "/v1/circuits/confirm", state.ConfirmCircuits, "Say that the circuits are right after a recovery", func(*api.ConfirmCircuits, *state.Request) {})
+	post(s, "/v1/jobs/start", state.StartJob, "Announce a job's start", func(in *api.StartJob, r *state.Request) {
 		r.Name, r.Title, r.Nodes, r.Priority = in.ID, in.Name, in.Nodes, priority(in.Priority)
 		r.Owner = owner(in.JobOwner)
 		r.AddRange(in.ID, in.Range())
 	})
-	post(s, "/v1/jobs/end", state.EndJob, "Announce a job's end", notifiers, func(in *api.EndJob, r *state.Request) {
+	post(s, "/v1/jobs/end", state.EndJob, "Announce a job's end", func(in *api.EndJob, r *state.Request) {
 		r.Name = in.ID
 	})
-	post(s, "/v1/jobs/clear", state.ClearJob, "Clear away a job that is long over", notifiers, func(in *api.ClearJob, r *state.Request) {
+	post(s, "/v1/jobs/clear", state.ClearJob, "Clear away a job that is long over", func(in *api.ClearJob, r *state.Request) {
 		r.Name = in.ID
 	})
-	post(s, "/v1/jobs/reconcile", state.ReconcileJobs, "Replace the list of running jobs", notifiers, func(in *api.ReconcileJobs, r *state.Request) {
+	post(s, "/v1/jobs/reconcile", state.ReconcileJobs, "Replace the list of running jobs", func(in *api.ReconcileJobs, r *state.Request) {
 		r.AsOf, r.Notes = in.AsOf, listNotes(in, r.At)
 		for _, j := range slices.Concat(in.Jobs, in.Suspended, in.Held) {
 			r.Jobs = append(r.Jobs, listedJob(j))
 			r.AddRange(j.ID, j.Range())
 		}
 	})
-	post(s, "/v1/jobs/priority", state.SetJobPriority, "Give a running job a priority that lasts", operators, func(in *api.SetJobPriority, r *state.Request) {
+	post(s, "/v1/jobs/priority", state.SetJobPriority, "Give a running job a priority that lasts", func(in *api.SetJobPriority, r *state.Request) {
 		r.Name, r.Priority = in.ID, priority(in.Priority)
 	})
-	post(s, createTokenPath, state.AddToken, "Make an account", admins, func(in *api.CreateToken, r *state.Request) {
+	post(s, createTokenPath, state.AddToken, "Make an account", func(in *api.CreateToken, r *state.Request) {
 		r.Account = &state.Account{Name: in.Name, Role: in.Role, At: r.At}
 		if !in.Expires.IsZero() {
 			r.Account.Expires = max(in.Expires.UnixMilli(), 1) // since 0 would mean never
 		}
 		_, _ = hex.Decode(r.Account.Hash[:], []byte(in.SHA256))
 	})
-	post(s, "/v1/tokens/confirm", state.ConfirmTokens, "Say that the tokens and nodes' keys are right after a recovery", admins, func(in *api.ConfirmTokens, r *state.Request) {
+	post(s, "/v1/tokens/confirm", state.ConfirmTokens, "Say that the tokens and nodes' keys are right after a recovery", func(in *api.ConfirmTokens, r *state.Request) {
 		r.Nodes = in.Gone
 	})
-	post(s, "/v1/tokens/revoke", state.RevokeToken, "End an account", admins, func(in *api.RevokeToken, r *state.Request) {
+	post(s, "/v1/tokens/revoke", state.RevokeToken, "End an account", func(in *api.RevokeToken, r *state.Request) {
 		r.Name = in.Name
 	})
 }

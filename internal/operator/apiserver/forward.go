@@ -70,8 +70,7 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader int) {
 	}()
 	s.claimForNewToken(r.WithContext(ctx))
 	transport := s.peers
-	mayLower := r.URL.Path == capPath || r.URL.Path == limitPath || r.URL.Path == addLimitPath
-	if mayLower && r.ContentLength <= smallBody {
+	if s.kindAt[r.URL.Path].HasPass() && r.ContentLength <= smallBody {
 		transport = s.capPeers
 	}
 	proxy := httputil.ReverseProxy{

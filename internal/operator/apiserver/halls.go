@@ -18,13 +18,13 @@ import (
 
 func (s *server) registerHalls() {
 	base := func(in *api.SetBase, r *state.Request) { r.Name, r.Watts = in.Name, power.Watts(in.BaseW) }
-	post(s, "/v1/halls/add", state.AddHall, "At a site: reserve a base for a new hall", admins, base)
-	post(s, "/v1/halls/base", state.SetBase, "At a site: change a hall's base", operators, base)
-	post(s, "/v1/halls/remove", state.RemoveHall, "At a site: free the base of a hall that has left", admins, func(in *api.RemoveHall, r *state.Request) {
+	post(s, "/v1/halls/add", state.AddHall, "At a site: reserve a base for a new hall", base)
+	post(s, "/v1/halls/base", state.SetBase, "At a site: change a hall's base", base)
+	post(s, "/v1/halls/remove", state.RemoveHall, "At a site: free the base of a hall that has left", func(in *api.RemoveHall, r *state.Request) {
 		r.Name, r.Force = in.Name, in.Force
 	})
 	get(s, "ticket", "At a site: the secret with which a cluster joins as a hall", admins, s.ticket)
-	post(s, "/v1/site/join", state.JoinSite, "Become a hall of a site", admins, func(in *api.JoinSite, r *state.Request) {
+	post(s, "/v1/site/join", state.JoinSite, "Become a hall of a site", func(in *api.JoinSite, r *state.Request) {
 		var key seal.Key
 		_, _ = hex.Decode(key[:], []byte(in.Ticket.Key[:min(len(in.Ticket.Key), 2*len(key))])) // the schema has checked it, unless the call is denied
 		id := wire.HallID{Hall: in.Ticket.Hall, Serial: in.Ticket.Serial}
@@ -34,7 +34,7 @@ func (s *server) registerHalls() {
 			UsedBy: in.Ticket.UsedBy, Digest: binary.BigEndian.Uint32(digest[:]), Reserved: power.Watts(in.Ticket.BaseW),
 		}
 	})
-	post(s, "/v1/site/leave", state.LeaveSite, "Leave the site, with the base as the cap", admins, func(in *api.LeaveSite, r *state.Request) {
+	post(s, "/v1/site/leave", state.LeaveSite, "Leave the site, with the base as the cap", func(in *api.LeaveSite, r *state.Request) {
 		r.Force = in.Force
 	})
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func (s *server) registerJobRanges() {
-	post(s, "/v1/jobs/set", state.SetJobRange, "Give a running job a range for each node", operators, func(in *api.SetJobRange, r *state.Request) {
+	post(s, "/v1/jobs/set", state.SetJobRange, "Give a running job a range for each node", func(in *api.SetJobRange, r *state.Request) {
 		r.Name, r.NewRange = in.ID, state.RangeChange{Min: (*power.Watts)(in.MinW), Max: (*power.Watts)(in.MaxW)}
 	})
 	registerRead(s, withSchema[api.JobCheck](s, huma.Operation{

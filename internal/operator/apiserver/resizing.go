@@ -19,10 +19,10 @@ import (
 )
 
 func (s *server) registerResizing() {
-	post(s, "/v1/roots/add", state.AddRoot, "Add a root, which votes once it has caught up", admins, func(in *api.AddRoot, r *state.Request) {
+	post(s, "/v1/roots/add", state.AddRoot, "Add a root, which votes once it has caught up", func(in *api.AddRoot, r *state.Request) {
 		r.To = in.Address
 	})
-	post(s, "/v1/roots/remove", state.RemoveRoot, "Remove a root", admins, func(in *api.RemoveRoot, r *state.Request) {
+	post(s, "/v1/roots/remove", state.RemoveRoot, "Remove a root", func(in *api.RemoveRoot, r *state.Request) {
 		r.Name = strconv.Itoa(in.ID)
 	})
 }

@@ -11,7 +11,7 @@ import (
 // registerRuns adds the calls by which a scheduler's accounting dates its jobs' runs.
 func (s *server) registerRuns() {
 	get(s, "accounting", "The roots' time, and how far a scheduler's accounting has been read", jobReaders, s.accounting)
-	post(s, "/v1/jobs/dates", state.DateRuns, "Say when jobs really ran", notifiers, fillDates)
+	post(s, "/v1/jobs/dates", state.DateRuns, "Say when jobs really ran", fillDates)
 }
 
 func (s *server) accounting(ctx context.Context, _ *none) (*answer[api.Accounting], error) {

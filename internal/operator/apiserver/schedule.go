@@ -14,25 +14,25 @@ import (
 )
 
 func (s *server) registerSchedule() {
-	post(s, addLimitPath, state.AddLimit, "Hold the machine or a circuit under a named limit for some time", limiters, func(in *api.AddLimit, r *state.Request) {
+	post(s, "/v1/limits/add", state.AddLimit, "Hold the machine or a circuit under a named limit for some time", func(in *api.AddLimit, r *state.Request) {
 		r.Name, r.Circuit = in.Name, in.Circuit
 		fillLimit(&in.LimitTerms, r)
 	})
-	post(s, changeLimitPath, state.ChangeLimit, "Change a named limit, with no gap", limiters, func(in *api.ChangeLimit, r *state.Request) {
+	post(s, "/v1/limits/set", state.ChangeLimit, "Change a named limit, with no gap", func(in *api.ChangeLimit, r *state.Request) {
 		r.Name = in.Name
 		if fillLimit(&in.LimitTerms, r); in.Forever {
 			r.Times.Until = calendar.Forever
 		}
 	})
-	post(s, "/v1/limits/remove", state.RemoveLimit, "End a named limit", limiters, func(in *api.RemoveLimit, r *state.Request) {
+	post(s, "/v1/limits/remove", state.RemoveLimit, "End a named limit", func(in *api.RemoveLimit, r *state.Request) {
 		r.Name = in.Name
 	})
-	post(s, "/v1/limits/confirm", state.ConfirmLimits, "Say that the limits and loads are right after a recovery", operators, func(*api.ConfirmLimits, *state.Request) {})
-	post(s, "/v1/loads/set", state.SetLoad, "Give a meter's reading of another load on the feed", meters, overview.FillLoad)
-	post(s, "/v1/loads/remove", state.RemoveLoad, "Forget a load", operators, func(in *api.RemoveLoad, r *state.Request) {
+	post(s, "/v1/limits/confirm", state.ConfirmLimits, "Say that the limits and loads are right after a recovery", func(*api.ConfirmLimits, *state.Request) {})
+	post(s, "/v1/loads/set", state.SetLoad, "Give a meter's reading of another load on the feed", overview.FillLoad)
+	post(s, "/v1/loads/remove", state.RemoveLoad, "Forget a load", func(in *api.RemoveLoad, r *state.Request) {
 		r.Name = in.Name
 	})
-	post(s, "/v1/ramp", state.SetRamp, "Bound how fast the machine's draw may rise", operators, func(in *api.SetRamp, r *state.Request) {
+	post(s, "/v1/ramp", state.SetRamp, "Bound how fast the machine's draw may rise", func(in *api.SetRamp, r *state.Request) {
 		r.Ramp, r.Band = power.Rate(in.RampWPerMin), power.Watts(in.BandW)
 	})
 }

@@ -23,6 +23,7 @@ import (
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/operator/web"
 	"wattlease/internal/root/rootd"
+	"wattlease/internal/root/state"
 )
 
 // heavyAtOnce bounds the answers being built whose cost follows the number of
@@ -35,6 +36,8 @@ type server struct {
 	root *rootd.Server
 	log  *slog.Logger
 	api  huma.API
+
+	kindAt map[string]state.Kind // by the path of its call
 
 	// These lead to the other roots. Caps have their own, so that they wait behind no other call's bytes.
 	peers, capPeers *http.Transport
@@ -78,7 +81,7 @@ func Handler(root *rootd.Server) http.Handler { return start(root).handler() }
 
 func start(root *rootd.Server) *server {
 	ca, _ := root.Cluster().CA() // the root has just read it
-	s := &server{
+	s := &server{kindAt: map[string]state.Kind{},
 		root: root, log: root.Log(), peers: transportToPeers(root, ca), capPeers: transportToPeers(root, ca),
 		admission: newAdmission(), turns: limit.NewTurns(heavyAtOnce), denials: newDenialLog(root.Log()), deniedReads: newDenialLog(root.Log()),
 		raises:    limit.NewBudget(limit.Rate{PerSecond: 200, Burst: 1000, Together: 1.5}),

@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"slices"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -25,7 +24,9 @@ type changeBody[T any] interface {
 }
 
 // post registers a change. fill copies what is particular to its kind.
-func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summary string, who *access, fill func(P, *state.Request)) {
+func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summary string, fill func(P, *state.Request)) {
+	who := accessOf[kind.Sender()]
+	s.kindAt[path] = kind
 	op := withSchema[api.Saved](s, huma.Operation{
 		OperationID: string(kind), Method: http.MethodPost, Path: path, MaxBodyBytes: api.MaxBody,
 		Summary: summary, Description: "Roles: " + who.String() + ".",
@@ -177,7 +178,7 @@ func (s *server) changeState(ctx context.Context, request state.Request, dryRun 
 		}
 		return api.Saved{}, s.refused(ctx, &request, result.Refusal, result.Revision)
 	}
-	if slices.Contains([]state.Kind{state.AddCircuit, state.RemoveCircuit, state.ImportCircuits}, request.Kind) {
+	if request.Kind.Rewires() {
 		_, _ = s.applied.fresh(ctx) // so that the caller's next change knows the circuits' names; this one is saved either way
 	}
 	saved := api.Saved{Revision: result.Revision, Note: note}
@@ -201,8 +202,7 @@ func (s *server) deny(ctx context.Context, request state.Request, denial *api.Pr
 
 // checkWatts keeps out of the log what could be right in no state.
 func checkWatts(r *state.Request) error {
-	hasWatts := slices.Contains([]state.Kind{state.SetCap, state.SetFloor, state.AddCircuit, state.SetLimit, state.AddLimit}, r.Kind)
-	if hasWatts && r.Refused == nil && (r.Watts <= 0 || r.Watts > power.Max) {
+	if r.Kind.HasWatts() && r.Refused == nil && (r.Watts <= 0 || r.Watts > power.Max) {
 		return problemf(api.CodeInvalid, "power must be above zero and at most %v, not %d W", power.Max, r.Watts)
 	}
 	return nil

@@ -15,8 +15,7 @@ import (
 
 // FloorsAbove returns by how much the floors pass the cap or limit that a refused request asked for, or 0.
 func FloorsAbove(r *state.Request, refusal *state.Refusal) power.Watts {
-	setsLimit := slices.Contains([]state.Kind{state.SetCap, state.SetLimit, state.AddLimit, state.ChangeLimit}, r.Kind)
-	if !setsLimit || refusal.Code != state.UnderFloors {
+	if !r.Kind.SetsLimit() || refusal.Code != state.UnderFloors {
 		return 0
 	}
 	return cmp.Or(refusal.LowestLimit, refusal.LowestCap) - r.Watts

@@ -1,41 +1,58 @@
 package state
 
-import "slices"
-
 // The API charges a token for the work that its requests give the roots' loops.
+
+// glancesPerVisit is for checks that are quickly made, such as whether a change still waits for a node.
+const glancesPerVisit = 10
 
 // Unnamed returns about how many nodes r would visit that its hostlists do not name.
 func (s *State) Unnamed(r *Request) (nodes int) {
-	const glancesPerVisit = 10 // whether a change still waits for a node is quickly seen
 	if r.Denied != "" {
 		return 0
 	}
-	if slices.Contains(waitingKinds, r.Kind) {
+	if r.Kind.waitsForNodes() {
 		nodes = (s.pendingNames() + s.namedByPending()) / glancesPerVisit
 	}
-	switch r.Kind {
-	case StartJob, EndJob, ClearJob:
-		if j := s.jobs[r.Name]; j != nil {
-			nodes += j.has
-		}
-	case SetJobPriority:
-		for _, j := range s.jobsCalled(r.Name) {
-			nodes += j.has
-		}
-	case ReconcileJobs:
-		nodes += s.mayEnd(r.Notes.Abridged)
-	case SplitEnclave, MergeEnclaves, EndEnclave:
-		nodes += len(s.nodes)
-	case RemoveCircuit, SetLimit:
-		if c := s.Circuit(r.Name); c != nil && (r.Kind == RemoveCircuit || r.Watts > c.Limit) { // a raise is compared with its nodes
-			nodes += c.Size
-		}
-	case ImportCircuits:
-		nodes += len(s.nodes) / glancesPerVisit // those of the circuits that it removes
-	default:
+	if visits := kinds[r.Kind].visits; visits != nil {
+		nodes += visits(s, r)
 	}
 	return nodes
 }
+
+func visitsAll(s *State, _ *Request) int { return len(s.nodes) }
+
+func visitsJob(s *State, r *Request) int {
+	if j := s.jobs[r.Name]; j != nil {
+		return j.has
+	}
+	return 0
+}
+
+func visitsParts(s *State, r *Request) (nodes int) {
+	for _, j := range s.jobsCalled(r.Name) {
+		nodes += j.has
+	}
+	return nodes
+}
+
+func visitsUnlisted(s *State, r *Request) int { return s.mayEnd(r.Notes.Abridged) }
+
+func visitsCircuit(s *State, r *Request) int {
+	if c := s.Circuit(r.Name); c != nil {
+		return c.Size
+	}
+	return 0
+}
+
+// visitsIfRaised is for a circuit's limit, since a raise is compared with its nodes.
+func visitsIfRaised(s *State, r *Request) int {
+	if c := s.Circuit(r.Name); c != nil && r.Watts > c.Limit {
+		return c.Size
+	}
+	return 0
+}
+
+func visitsPruned(s *State, _ *Request) int { return len(s.nodes) / glancesPerVisit }
 
 // mayEnd returns how many nodes the jobs have that a list may end.
 func (s *State) mayEnd(a Abridgement) int {

@@ -41,11 +41,11 @@ func (s *State) Effort(bytes int, decode func() Command) time.Duration {
 		effort += time.Duration(len(s.Schedule.Limits)) * effortPerLimit
 	}
 	switch {
-	case c.Genesis != nil, c.Request != nil && c.Request.Kind == AddNodes:
+	case c.Genesis != nil, c.Request != nil && kinds[c.Request.Kind].effort == mostNodes:
 		return effort + MaxNodes*effortPerNode
 	case c.Request != nil && c.Request.Notes.Dates != nil:
 		return effort + EffortToVisit(s.NodeCount()) + s.effortToDate(c.Request)
-	case c.Request != nil && c.Request.Kind != StartJob && !c.Request.Kind.EndsJob():
+	case c.Request != nil && kinds[c.Request.Kind].effort != namedNodes:
 		return effort + time.Duration(s.NodeCount())*effortPerNode
 	case c.Request != nil:
 		named, _ := hostlist.Count(c.Request.Nodes) // a bad list is soon refused
@@ -82,8 +82,5 @@ func (c Command) MayLower() bool {
 	if c.Request == nil {
 		return c.Genesis != nil
 	}
-	_, keepsLimits := kindsThatKeepLimits[c.Request.Kind]
-	return !keepsLimits
+	return c.Request.Kind.MayLower()
 }
-
-var kindsThatKeepLimits = joinKinds(nodeKinds, jobKinds, tokenKinds, eventKinds)

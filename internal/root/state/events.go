@@ -13,21 +13,12 @@ const (
 // MostNodes is the Name of a fall of more than half of the nodes.
 const MostNodes = "most"
 
-var eventKinds = kindTable{
-	Elected:  {plan: planEvent},
-	TookOver: {plan: planEvent},
-	Fell:     {plan: planEvent},
-	Returned: {plan: planEvent},
-	Contact:  {plan: planEvent, format: Format4},
+func eventKinds() kindTable {
+	event := kindSpec{terms: terms{TheRoots, atEither, routine, unbounded, bySensors, everyNode}, plan: planNothing, bounds: boundsNothing}
+	ofHalls := event
+	ofHalls.format = Format4
+	return kindTable{Elected: event, TookOver: event, Fell: event, Returned: event, Contact: ofHalls}
 }
-
-func planEvent(*State, *Request) (func(), *Refusal) { return func() {}, nil }
 
 // MaxEvents are kept apart from the history, so that a night of failovers cannot push operators' changes out of it.
 const MaxEvents = 5000
-
-// IsEvent reports whether the cluster sends this kind itself.
-func (k Kind) IsEvent() bool {
-	_, found := eventKinds[k]
-	return found
-}

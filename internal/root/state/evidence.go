@@ -40,13 +40,10 @@ func (s *State) awaitsSensors(p *Pending) bool {
 	return s.needsEvidence(p) && s.unconfirmed(p.Fitted)
 }
 
-// kindsWithoutEvidence neither take room nor bound any node's draw. A manager reads a node's sensor itself before it releases that node.
-var kindsWithoutEvidence = []Kind{MoveNodes, RemoveNodes, NodesOff, RevokeKeys, RotateKey}
-
-// needsEvidence reports whether a change waits for the sensors. A new kind of change does, unless it opts out.
+// needsEvidence reports whether a change waits for the sensors.
 func (s *State) needsEvidence(p *Pending) bool {
 	if s.Format() >= Format5 {
-		return !slices.Contains(kindsWithoutEvidence, p.Kind)
+		return kinds[p.Kind].evidence != byLedger
 	}
 	return p.Kind.setsCap() || p.Kind == AddLimit || isRamp(*p) || len(p.Limits) > 0 || p.needsRoom()
 }

@@ -318,7 +318,7 @@ func (s format2) checkPending(kind Kind) *Refusal {
 			awaited += len(s.waiting(p)) + len(s.WaitingLimits(p))
 		}
 	}
-	if !slices.Contains(waitingKinds, kind) || len(s.Pending) < allowance*MaxPending && awaited < allowance*s.maxPendingNames() {
+	if !kind.waitsForNodes() || len(s.Pending) < allowance*MaxPending && awaited < allowance*s.maxPendingNames() {
 		return nil
 	}
 	return tooManyWait(len(s.Pending))

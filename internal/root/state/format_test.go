@@ -4,7 +4,7 @@ import "testing"
 
 func TestTheFirstEntryOfFormat4SwitchesTheStateForGood(t *testing.T) {
 	const newKind Kind = "new"
-	kinds[newKind] = kindTable{newKind: {plan: planEvent, format: Format4}}[newKind]
+	kinds[newKind] = kinds[Contact] // of format 4
 	defer delete(kinds, newKind)
 
 	s := New()

@@ -68,11 +68,6 @@ func (s *State) keepForRetries(list []notice, most int, n notice) []notice {
 	return append(list, n)
 }
 
-// IsNotice reports whether a scheduler sends this kind, rather than an operator.
-func (k Kind) IsNotice() bool {
-	return k == StartJob || k.EndsJob() || k == ReconcileJobs || k == DateRuns
-}
-
 func (s *State) remember(r *Request, result Result) {
 	switch {
 	case r.Denied != "":
@@ -104,9 +99,6 @@ func (s *State) recordChange(r *Request, result Result) *Change {
 	c.Watched = result.Refusal == nil && s.limitsWatched(r)
 	return c
 }
-
-// Conflicts reports whether a change of this kind refuses later requests with an earlier IfRevision.
-func (k Kind) Conflicts() bool { return !k.IsNotice() && k != AddToken && k != RevokeToken }
 
 // share is the room that some entries take in the history.
 type share struct{ entries, bytes int }

@@ -12,14 +12,38 @@ const (
 	SetJobRange    Kind = "set_job_range"    // Name, NewRange
 )
 
-var jobKinds = kindTable{
-	StartJob:       {plan: (*State).planStartJob},
-	EndJob:         {plan: (*State).planEndJob},
-	ClearJob:       {plan: (*State).planEndJob, format: Format6},
-	ReconcileJobs:  {plan: (*State).planReconcile},
-	DateRuns:       {plan: (*State).planDateRuns, format: Format4},
-	SetJobRange:    {plan: (*State).planJobRange, format: Format4},
-	SetJobPriority: {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planJobPriority(r.Name, r.Priority) }},
+func jobKinds() kindTable {
+	return kindTable{
+		StartJob: {
+			terms: terms{Schedulers, atCluster, routine, unbounded, bySensors, namedNodes},
+			plan:  (*State).planStartJob, bounds: boundsJob, visits: visitsJob,
+		},
+		EndJob: {
+			terms: terms{Schedulers, atCluster, routine, unbounded, bySensors, namedNodes},
+			plan:  (*State).planEndJob, bounds: boundsNothing, visits: visitsJob,
+		},
+		ClearJob: {
+			terms: terms{Schedulers, atCluster, routine, unbounded, bySensors, namedNodes}, format: Format6,
+			plan: (*State).planEndJob, bounds: boundsNothing, visits: visitsJob,
+		},
+		ReconcileJobs: {
+			terms: terms{Schedulers, atCluster, routine, unbounded, bySensors, everyNode},
+			plan:  (*State).planReconcile, bounds: boundsNothing, visits: visitsUnlisted,
+		},
+		DateRuns: {
+			terms: terms{Schedulers, atCluster, routine, unbounded, bySensors, everyNode}, format: Format4,
+			plan: (*State).planDateRuns, bounds: boundsNothing,
+		},
+		SetJobRange: {
+			terms: terms{Operators, atCluster, routine, unbounded, bySensors, everyNode}, format: Format4,
+			plan: (*State).planJobRange, bounds: boundsJob,
+		},
+		SetJobPriority: {
+			terms:  terms{Operators, atCluster, routine, unbounded, bySensors, everyNode},
+			plan:   func(s *State, r *Request) (func(), *Refusal) { return s.planJobPriority(r.Name, r.Priority) },
+			bounds: boundsNothing, was: wasPriority, visits: visitsParts,
+		},
+	}
 }
 
 // EndsJob reports whether the kind says that one job is over.

@@ -15,14 +15,44 @@ const (
 	SetRamp       Kind = "set_ramp"       // Ramp, Band
 )
 
-var limitKinds = kindTable{
-	SetCap:        {plan: (*State).planCap},
-	SetFeed:       {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planFeed(r.Watts) }},
-	AddLimit:      {plan: (*State).planSchedule},
-	ChangeLimit:   {plan: (*State).planChangeLimit, format: Format4},
-	RemoveLimit:   {plan: (*State).planSchedule},
-	ConfirmLimits: {plan: (*State).planSchedule},
-	SetLoad:       {plan: (*State).planSchedule},
-	RemoveLoad:    {plan: (*State).planSchedule},
-	SetRamp:       {plan: (*State).planSchedule},
+func limitKinds() kindTable {
+	return kindTable{
+		SetCap: {
+			terms: terms{CapSetters, atEither, lowering, unbounded, bySensors, everyNode}, traits: hasWatts | setsLimit,
+			plan: (*State).planCap, bounds: boundsAll, was: wasCap,
+		},
+		SetFeed: {
+			terms:  terms{Admins, atEither, mayLower, unbounded, bySensors, everyNode},
+			plan:   func(s *State, r *Request) (func(), *Refusal) { return s.planFeed(r.Watts) },
+			bounds: boundsNothing, was: wasFeed,
+		},
+		AddLimit: {
+			terms: terms{Limiters, atEither, lowering, unbounded, bySensors, everyNode}, traits: hasWatts | setsLimit | needsTime,
+			plan: (*State).planSchedule, bounds: boundsByLimit, was: wasNamedLimit,
+		},
+		ChangeLimit: {
+			terms: terms{Limiters, atEither, lowering, unbounded, bySensors, everyNode}, traits: setsLimit | needsTime, format: Format4,
+			plan: (*State).planChangeLimit, bounds: boundsByLimit, was: wasNamedLimit,
+		},
+		RemoveLimit: {
+			terms: terms{Limiters, atEither, mayLower, unbounded, bySensors, everyNode}, traits: needsTime,
+			plan: (*State).planSchedule, bounds: boundsNothing, was: wasNamedLimit,
+		},
+		ConfirmLimits: {
+			terms: terms{Operators, atEither, mayLower, unbounded, bySensors, everyNode},
+			plan:  (*State).planSchedule, bounds: boundsNothing,
+		},
+		SetLoad: {
+			terms: terms{Meters, atEither, mayLower, unbounded, bySensors, everyNode}, traits: needsTime,
+			plan: (*State).planSchedule, bounds: boundsAll, was: wasLoad,
+		},
+		RemoveLoad: {
+			terms: terms{Operators, atEither, mayLower, unbounded, bySensors, everyNode},
+			plan:  (*State).planSchedule, bounds: boundsNothing, was: wasLoad,
+		},
+		SetRamp: {
+			terms: terms{Operators, atEither, mayLower, unbounded, bySensors, everyNode},
+			plan:  (*State).planSchedule, bounds: boundsAll, was: wasRamp,
+		},
+	}
 }

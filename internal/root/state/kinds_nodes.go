@@ -20,20 +20,61 @@ const (
 	EndEnclave    Kind = "end_enclave"    // Name
 )
 
-var nodeKinds = kindTable{
-	SetFloor:      {plan: forNodes((*State).planFloor)},
-	SetHardware:   {plan: forNodes((*State).planHardware)},
-	RemoveNodes:   {plan: forNodes((*State).planRemove)},
-	NodesOn:       {plan: forNodes((*State).planOn)},
-	AddNodes:      {plan: forNames((*State).planAdd)},
-	NodesOff:      {plan: forNames((*State).planOff)},
-	RevokeKeys:    {plan: forNames((*State).planEndKeys)},
-	RotateKey:     {plan: forNames((*State).planEndKeys)},
-	MoveNodes:     {plan: (*State).planMoves},
-	CreateEnclave: {plan: (*State).planMoves},
-	SplitEnclave:  {plan: (*State).planMoves},
-	MergeEnclaves: {plan: (*State).planMoves},
-	EndEnclave:    {plan: (*State).planMoves},
+func nodeKinds() kindTable {
+	return kindTable{
+		SetFloor: {
+			terms: terms{Operators, atCluster, routine, bounded, bySensors, everyNode}, traits: hasWatts,
+			plan: forNodes((*State).planFloor), bounds: boundsNodes, was: wasFloor,
+		},
+		SetHardware: {
+			terms: terms{Operators, atCluster, routine, bounded, bySensors, everyNode},
+			plan:  forNodes((*State).planHardware), bounds: boundsNodes, was: wasHardware,
+		},
+		RemoveNodes: {
+			terms: terms{Operators, atCluster, routine, bounded, byLedger, everyNode},
+			plan:  forNodes((*State).planRemove), bounds: boundsNothing,
+		},
+		NodesOn: {
+			terms: terms{Switchers, atCluster, routine, halfAgain, bySensors, everyNode},
+			plan:  forNodes((*State).planOn), bounds: boundsNothing,
+		},
+		AddNodes: {
+			terms: terms{Operators, atCluster, routine, bounded, bySensors, mostNodes},
+			plan:  forNames((*State).planAdd), bounds: boundsNothing,
+		},
+		NodesOff: {
+			terms: terms{Switchers, atCluster, routine, twiceAsMany, byLedger, everyNode},
+			plan:  forNames((*State).planOff), bounds: boundsNothing,
+		},
+		RevokeKeys: {
+			terms: terms{Admins, atCluster, routine, bounded, byLedger, everyNode},
+			plan:  forNames((*State).planEndKeys), bounds: boundsNothing,
+		},
+		RotateKey: {
+			terms: terms{Admins, atCluster, routine, bounded, byLedger, everyNode},
+			plan:  forNames((*State).planEndKeys), bounds: boundsNothing,
+		},
+		MoveNodes: {
+			terms: terms{Operators, atCluster, routine, bounded, byLedger, everyNode},
+			plan:  (*State).planMoves, bounds: boundsNothing, was: wasEnclave,
+		},
+		CreateEnclave: {
+			terms: terms{Operators, atCluster, routine, bounded, bySensors, everyNode},
+			plan:  (*State).planMoves, bounds: boundsNothing, was: wasEnclave,
+		},
+		SplitEnclave: {
+			terms: terms{Operators, atCluster, routine, bounded, bySensors, everyNode},
+			plan:  (*State).planMoves, bounds: boundsNothing, visits: visitsAll,
+		},
+		MergeEnclaves: {
+			terms: terms{Operators, atCluster, routine, bounded, bySensors, everyNode},
+			plan:  (*State).planMoves, bounds: boundsNothing, visits: visitsAll,
+		},
+		EndEnclave: {
+			terms: terms{Operators, atCluster, routine, bounded, bySensors, everyNode},
+			plan:  (*State).planMoves, bounds: boundsNothing, visits: visitsAll,
+		},
+	}
 }
 
 // forNames returns the planner of a request whose nodes need not be registered.

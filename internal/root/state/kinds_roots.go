@@ -11,12 +11,18 @@ const (
 	RemoveRoot Kind = "remove_root" // Name is its number
 )
 
-var rootKinds = kindTable{
-	AddRoot:    {plan: (*State).planRootChange, format: Format4},
-	RemoveRoot: {plan: (*State).planRootChange, format: Format4},
+func rootKinds() kindTable {
+	return kindTable{
+		AddRoot: {
+			terms: terms{Admins, atEither, mayLower, unbounded, bySensors, everyNode}, format: Format4,
+			plan: planNothing, bounds: boundsNothing,
+		},
+		RemoveRoot: {
+			terms: terms{Admins, atEither, mayLower, unbounded, bySensors, everyNode}, format: Format4,
+			plan: planNothing, bounds: boundsNothing,
+		},
+	}
 }
-
-func (s *State) planRootChange(*Request) (func(), *Refusal) { return func() {}, nil }
 
 // RootChange adds root ID at Address or, without one, removes it.
 type RootChange struct {

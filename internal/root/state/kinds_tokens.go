@@ -8,8 +8,21 @@ const (
 	ConfirmTokens Kind = "confirm_tokens" // and nodes' keys, after a recovery; Nodes are those that are gone
 )
 
-var tokenKinds = kindTable{
-	AddToken:      {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planAddToken(r.Account, r.Actor) }},
-	RevokeToken:   {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planRevokeToken(r.Name, r.Actor) }},
-	ConfirmTokens: {plan: (*State).planConfirmTokens},
+func tokenKinds() kindTable {
+	return kindTable{
+		AddToken: {
+			terms: terms{Admins, atEither, routine, unbounded, bySensors, everyNode}, traits: noConflict,
+			plan:   func(s *State, r *Request) (func(), *Refusal) { return s.planAddToken(r.Account, r.Actor) },
+			bounds: boundsNothing,
+		},
+		RevokeToken: {
+			terms: terms{Admins, atEither, pressing, unbounded, bySensors, everyNode}, traits: noConflict,
+			plan:   func(s *State, r *Request) (func(), *Refusal) { return s.planRevokeToken(r.Name, r.Actor) },
+			bounds: boundsNothing,
+		},
+		ConfirmTokens: {
+			terms: terms{Admins, atEither, routine, unbounded, bySensors, everyNode},
+			plan:  (*State).planConfirmTokens, bounds: boundsNothing,
+		},
+	}
 }

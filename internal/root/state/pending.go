@@ -68,16 +68,13 @@ func (s *State) Waiting(p Pending) []string {
 	return waiting
 }
 
-// waitingKinds can stay pending for as long as a node is down, so their number is bounded.
-var waitingKinds = []Kind{SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, RevokeKeys, RotateKey, CreateEnclave, SplitEnclave, MergeEnclaves, EndEnclave, AddCircuit, ImportCircuits}
-
 // checkPending refuses a change that might wait while too many do, as each entry looks at them all.
 func (s *State) checkPending(r *Request) *Refusal {
-	mayWait := slices.Contains(waitingKinds, r.Kind) || r.setsPriority()
+	mayWait := r.Kind.waitsForNodes() || r.setsPriority()
 	if !mayWait {
 		return nil
 	}
-	maxChanges, maxNames := allowance(r.Kind, MaxPending), allowance(r.Kind, s.maxPendingNames())
+	maxChanges, maxNames := r.Kind.allowance(MaxPending), r.Kind.allowance(s.maxPendingNames())
 	awaited := s.pendingNames()
 	if awaited >= maxNames {
 		awaited = 0
@@ -101,17 +98,6 @@ func tooManyWait(changes int) *Refusal {
 // countsTowardsBounds leaves out the changes of nodes that an older format saved. Upgraded roots may differ in those, since
 // a replayed log replaces some that a snapshot of format 1 has kept, and all roots must refuse the same requests.
 func (p *Pending) countsTowardsBounds() bool { return p.Named != "" || goalsOf(p.Kind) == 0 }
-
-// allowance returns a bound on waiting changes as it applies to a request of that kind.
-func allowance(kind Kind, bound int) int {
-	switch kind {
-	case NodesOff: // it is what ends a wait for dead nodes
-		return 2 * bound
-	case NodesOn: // a scheduler must be able to boot nodes while other changes wait for a dead one
-		return bound * 3 / 2
-	}
-	return bound
-}
 
 // pendingIsFull reports whether a new cap, limit or ramp replaces even the higher ones that wait. It is
 // never refused because others do.

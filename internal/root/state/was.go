@@ -12,44 +12,61 @@ import (
 	"wattlease/internal/base/power"
 )
 
-// former returns Change.Was: what a request is about to replace, in words, or "".
+// former returns Change.Was: what a request is about to replace, in words, or "". The functions below fill the column was.
 func (s *State) former(r *Request) string {
-	switch r.Kind {
-	case SetCap:
-		return wattsIfAny(s.Cap)
-	case SetFeed:
-		return wattsIfAny(s.Feed)
-	case SetBase, RemoveHall:
-		return s.Enclave(r.Name).Hall.Base.String()
-	case SetRamp:
-		if s.Schedule.Ramp != 0 {
-			return s.Schedule.Ramp.Beyond(s.Schedule.Band)
-		}
-	case AddLimit, ChangeLimit, RemoveLimit:
-		limit, _ := s.Schedule.Limit(r.Name)
-		return wattsIfAny(limit.Watts)
-	case SetLoad, RemoveLoad:
-		load, _ := s.Schedule.Load(r.Name)
-		if r.newTerms && load.TTL != 0 {
-			return fmt.Sprintf("%v, falling back to %v after %v", load.Watts, load.WhenSilent(), time.Duration(load.TTL)*time.Second)
-		}
-		return wattsIfAny(load.Watts)
-	case SetLimit, RemoveCircuit:
-		if c := s.Circuit(r.Name); c != nil {
-			return c.Limit.String()
-		}
-	case ImportCircuits:
-		return s.formerLimits(r.Circuits)
-	case SetJobPriority:
-		return s.jobsCalled(r.Name)[0].Priority.String()
-	case SetFloor:
-		return formerOfNodes(s, r.Nodes, func(n *Node) power.Watts { return n.Floor })
-	case MoveNodes, CreateEnclave:
-		return formerOfNodes(s, r.Nodes, func(n *Node) string { return n.Target })
-	case SetHardware:
-		return formerOfNodes(s, r.Nodes, func(n *Node) wordedSheet { return wordedSheet(*n.Sheet) })
+	if was := kinds[r.Kind].was; was != nil {
+		return was(s, r)
 	}
 	return ""
+}
+
+func wasCap(s *State, _ *Request) string { return wattsIfAny(s.Cap) }
+
+func wasFeed(s *State, _ *Request) string { return wattsIfAny(s.Feed) }
+
+func wasBase(s *State, r *Request) string { return s.Enclave(r.Name).Hall.Base.String() }
+
+func wasRamp(s *State, _ *Request) string {
+	if s.Schedule.Ramp == 0 {
+		return ""
+	}
+	return s.Schedule.Ramp.Beyond(s.Schedule.Band)
+}
+
+func wasNamedLimit(s *State, r *Request) string {
+	limit, _ := s.Schedule.Limit(r.Name)
+	return wattsIfAny(limit.Watts)
+}
+
+func wasLoad(s *State, r *Request) string {
+	load, _ := s.Schedule.Load(r.Name)
+	if r.newTerms && load.TTL != 0 {
+		return fmt.Sprintf("%v, falling back to %v after %v", load.Watts, load.WhenSilent(), time.Duration(load.TTL)*time.Second)
+	}
+	return wattsIfAny(load.Watts)
+}
+
+func wasCircuit(s *State, r *Request) string {
+	if c := s.Circuit(r.Name); c != nil {
+		return c.Limit.String()
+	}
+	return ""
+}
+
+func wasCircuits(s *State, r *Request) string { return s.formerLimits(r.Circuits) }
+
+func wasPriority(s *State, r *Request) string { return s.jobsCalled(r.Name)[0].Priority.String() }
+
+func wasFloor(s *State, r *Request) string {
+	return formerOfNodes(s, r.Nodes, func(n *Node) power.Watts { return n.Floor })
+}
+
+func wasEnclave(s *State, r *Request) string {
+	return formerOfNodes(s, r.Nodes, func(n *Node) string { return n.Target })
+}
+
+func wasHardware(s *State, r *Request) string {
+	return formerOfNodes(s, r.Nodes, func(n *Node) wordedSheet { return wordedSheet(*n.Sheet) })
 }
 
 type wordedSheet datasheet.Sheet

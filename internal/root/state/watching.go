@@ -77,30 +77,44 @@ func (n *Node) refuseMode(sheet *datasheet.Sheet) *Refusal {
 }
 
 // limitsWatched reports whether a request that has just been saved sets a limit over some watched machine.
-func (s *State) limitsWatched(r *Request) (watched bool) {
-	inCircuit := func(name string) bool { return s.Circuit(name) != nil && s.Circuit(name).Watched() > 0 }
-	switch {
-	case s.Watched() == 0:
-	case slices.Contains([]Kind{SetCap, SetLoad, SetRamp, JoinSite, LeaveSite}, r.Kind):
-		return true
-	case r.Kind == SetBase:
-		return s.Enclave(r.Name).Hall.Terms.Watched > 0
-	case r.Kind == AddLimit, r.Kind == ChangeLimit:
-		limit, _ := s.Schedule.Limit(r.Name)
-		return limit.Circuit == "" || inCircuit(limit.Circuit)
-	case r.Kind == AddCircuit, r.Kind == SetLimit:
-		return inCircuit(r.Name)
-	case r.Kind == ImportCircuits:
-		return slices.ContainsFunc(r.Circuits, func(c ListedCircuit) bool { return inCircuit(c.Name) })
-	case r.Kind == StartJob, r.Kind == SetJobRange:
-		return slices.ContainsFunc(s.jobsCalled(r.Name), (*Job).limitsWatched)
-	case r.Kind == SetFloor, r.Kind == SetHardware:
-		_ = hostlist.Each(r.Nodes, func(name []byte) { // The request has been checked.
-			n := s.registered(string(name))
-			watched = watched || n != nil && n.watched()
-		})
-	}
+func (s *State) limitsWatched(r *Request) bool {
+	kind, known := kinds[r.Kind] // a recovery's line in the history has no row
+	return known && s.Watched() > 0 && kind.bounds(s, r)
+}
+
+// These fill the column bounds.
+
+func boundsNothing(*State, *Request) bool { return false }
+
+func boundsAll(*State, *Request) bool { return true }
+
+func boundsHall(s *State, r *Request) bool { return s.Enclave(r.Name).Hall.Terms.Watched > 0 }
+
+func boundsByLimit(s *State, r *Request) bool {
+	limit, _ := s.Schedule.Limit(r.Name)
+	return limit.Circuit == "" || s.watchesIn(limit.Circuit)
+}
+
+func boundsCircuit(s *State, r *Request) bool { return s.watchesIn(r.Name) }
+
+func boundsCircuits(s *State, r *Request) bool {
+	return slices.ContainsFunc(r.Circuits, func(c ListedCircuit) bool { return s.watchesIn(c.Name) })
+}
+
+func boundsJob(s *State, r *Request) bool {
+	return slices.ContainsFunc(s.jobsCalled(r.Name), (*Job).limitsWatched)
+}
+
+func boundsNodes(s *State, r *Request) (watched bool) {
+	_ = hostlist.Each(r.Nodes, func(name []byte) { // The request has been checked.
+		n := s.registered(string(name))
+		watched = watched || n != nil && n.watched()
+	})
 	return watched
+}
+
+func (s *State) watchesIn(circuit string) bool {
+	return s.Circuit(circuit) != nil && s.Circuit(circuit).Watched() > 0
 }
 
 // noteWatchedSince takes a change whose wait is over. A machine that has gone back to watching meanwhile has only pretended to obey it.

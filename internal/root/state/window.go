@@ -24,8 +24,7 @@ const (
 
 // NeedsTime reports whether the request must carry Now.
 func (r *Request) NeedsTime() bool {
-	timed := r.Kind == AddLimit || r.Kind == ChangeLimit || r.Kind == RemoveLimit || r.Kind == SetLoad || r.Ramp != 0
-	return timed && r.Denied == ""
+	return (r.Kind.has(needsTime) || r.Ramp != 0) && r.Denied == ""
 }
 
 // leadTime returns how long before its start a limit is applied. A lease that is renewed 4 s before
