@@ -122,7 +122,7 @@ func (p *playback) assemble() bool {
 	}
 	return p.await(joinLimit, func() bool {
 		return !slices.ContainsFunc(p.clusters, func(c *playedCluster) bool { return !c.serving() })
-	}) && (p.metering == nil || p.await(p.scenario.Machine.Meter.WarmUp(), p.metering.isUp))
+	}) && (p.metering == nil || p.metering.warmUp())
 }
 
 func (p *playback) play() (*record.Record, Counts, error) {

@@ -53,11 +53,16 @@ func (p *playback) newMetering() *metering {
 			m.every(sumPeriod, func() { m.asLeader(r, func() { m.sumSeconds(r) }) })
 		}
 	}
-	m.startReader()
 	m.every(lockstep.Tick, m.measure)
+	return m
+}
+
+// warmUp starts the reader, and reports whether it got a reading. It follows the joining of the nodes, which would else count as other loads.
+func (m *metering) warmUp() bool {
+	m.startReader()
 	m.every(m.reader.PollEvery(), m.poll)
 	m.every(meter.Turn, m.turn)
-	return m
+	return m.await(m.scenario.Machine.Meter.WarmUp(), m.isUp)
 }
 
 // every begins at a random phase.
