@@ -13,6 +13,14 @@ type leaderTime struct {
 	asked, answered clock.Time
 }
 
+// earliest returns the least that the leader's clock can read now, or 0.
+func (t leaderTime) earliest(now clock.Time) int64 {
+	if t.millis == 0 {
+		return 0
+	}
+	return t.millis + atLeast(now.Sub(t.answered))
+}
+
 // noteLeaderTime follows a Welcome that has been taken in.
 func (m *Manager) noteLeaderTime(now clock.Time, w *wire.Welcome) {
 	if *w != m.welcome || w.Millis == 0 || int(w.Root) >= len(m.links) {
@@ -59,7 +67,7 @@ func (m *Manager) dateReports() {
 // forGrant returns the newest bounds, once.
 func (d *nodeDating) forGrant(now clock.Time, t leaderTime) (dating wire.Dating) {
 	if dating, d.ready = d.ready, (wire.Dating{}); dating.Report != 0 {
-		dating.Earliest = t.millis + atLeast(now.Sub(t.answered))
+		dating.Earliest = t.earliest(now)
 	}
 	return dating
 }

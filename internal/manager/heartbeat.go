@@ -63,7 +63,7 @@ func (m *Manager) hello(now clock.Time) {
 		}
 		m.links[i].send(now, m.beats)
 		m.out.Send(root, &wire.Hello{
-			Session: m.config.Session, Leader: followed, Stamp: m.welcome.Stamp, Saved: m.welcome.Saved,
+			Session: m.config.Session, Leader: followed, Stamp: m.welcome.Stamp, Saved: m.welcome.Saved, Millis: m.leaderTime.earliest(now),
 			Beat: wire.Beat{Root: uint8(i), Number: m.beats, Long: now < m.testsUntil && m.beats%2 == 0},
 			Lag:  m.links[i].lag(now, 0), Pace: m.pacer.pace(),
 			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)+leadersWork), Rules: wire.NewestRules,

@@ -8,6 +8,8 @@ import (
 // billClock lets a root go on with the book's time when it comes to lead, whatever steps the wall clocks have made since the last entry.
 type billClock struct {
 	base int64 // billing.Clock.Stepped, less the steps that this root has seen
+
+	reached int64 // the latest time that a manager has told of
 }
 
 // BillClock returns the book's time by this root's clock, or zero if it has none.
@@ -32,10 +34,14 @@ func (r *Root) ownBillClock() billing.Clock {
 }
 
 // resumeBillClock comes before a cluster's first entry. If that restores a backup, the book goes on with the steps that the backup or this root's records have.
+// If those lack a step back, the managers may show it: the book's time has already been later.
 func (r *Root) resumeBillClock(backup []byte) {
 	if r.config.Date != nil && backup != nil {
 		_, seen := r.config.Date()
 		r.billClock.base = state.SteppedIn(backup, r.config.KeptClock) - seen.Milliseconds()
+		if behind := r.billClock.reached - r.ownBillClock().Now; behind > billing.ClockSlack {
+			r.billClock.base -= behind
+		}
 	}
 }
 

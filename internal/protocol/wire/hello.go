@@ -43,6 +43,8 @@ type Hello struct {
 
 	Roots RootsQuery
 
+	Millis int64 // the least that its last leader's clock for bills would now read, or 0
+
 	age age
 }
 
@@ -65,6 +67,7 @@ func (m *Hello) fields(c *codec) {
 	m.age.note(c)
 	c.flags(&m.Long)
 	c.fill(m.Long)
+	number(c, &m.Millis)
 }
 
 // Commit names an entry of the roots' log that has been saved.

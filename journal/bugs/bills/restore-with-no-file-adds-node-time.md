@@ -17,3 +17,7 @@ A record's stored node time is unchanged, since copies, shares and mean draws ar
 **A second cause.** The hour was then no node time, but neither were the 13 s that the job did run between the backup and the restore: it had 16 s for 29.
 The first guess was that the roots must ask the agents about their clocks. They need not. An agent already leaves the skipped hour unmeasured, and its readings keep their dates.
 But it dated its jobs by the leader's present clock, so they moved an hour on, into the time with no readings. They now keep their dates too (`TestAJobKeepsItsTimeWhenTheLeadersClockSkipsAnHour`).
+
+**A step back** was worse, and had no script of its own (`BY=3600`). The book went on from the backup's time, so a job had 19 s for 32, with no gap. Its agents forgot the time that the clock went through again.
+Unlike a step forward, this one can be proved: a manager's clock may stop, but it is never more than 5% fast. So each heartbeat now says how late the last leader's clock must be, and a restore begins no earlier.
+The job then had 31 s for 31 (`TestARestoredBookGoesOnFromTheTimeThatManagersKnow`). If every manager has restarted too, nothing is left that knows, and the job is still shorter by the step.
