@@ -29,6 +29,8 @@ type past struct {
 
 	// The stretches in this time are not joined. While a node is cut off, the leader's next question will begin there.
 	keepFrom, keepUntil float64
+
+	closed bool // the last stretch was another job's, so its mean must not pass for the next one's draw
 }
 
 // usage is how a node stands, as a mean over some time.
@@ -99,13 +101,14 @@ func (p *past) add(millis float64, u *usage) {
 	}
 	until := end + millis
 	p.total.add(until-end, u)
-	if last := len(p.stretches) - 1; last >= 0 {
+	if last := len(p.stretches) - 1; last >= 0 && !p.closed {
 		s, from := &p.stretches[last], p.beginning(last)
 		if uneven := s.misplaced(from, until, u, 0); uneven <= evenEnough*float64(u.draw) {
 			s.prolong(from, until, u, uneven)
 			return
 		}
 	}
+	p.closed = false
 	if p.stretches = append(p.stretches, stretch{until: until, usage: *u}); len(p.stretches) == maxStretches {
 		p.join(p.mostAlike())
 	}

@@ -87,6 +87,9 @@ func (t *tallies) hear(now clock.Time, g *wire.Grant, lag time.Duration) {
 	t.past.keepFrom, t.past.keepUntil = t.past.end()-keptBefore, t.past.end()+keptAfter
 	at, epoch := t.dating.elapsed, uint32(g.Fence.Epoch)
 	i := len(t.stints) - 1
+	if i >= 0 && t.stints[i].job != g.Job {
+		t.past.closed = true
+	}
 	if unbroken := i >= 0 && at-t.stints[i].until < millis(lease.NodeTerm); unbroken && t.stints[i].job == g.Job {
 		if t.stints[i].until = at; t.stints[i].epoch == epoch {
 			t.stints[i].led = max(t.stints[i].led, at+millis(g.Until.Sub(now)-lease.RootTerm))

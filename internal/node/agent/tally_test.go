@@ -81,6 +81,18 @@ func TestEnergyIsCutAtTheLeadersDates(t *testing.T) {
 	}
 }
 
+func TestAJobsPeakIsNotTheMeanOfTheJobBefore(t *testing.T) {
+	m := newMetered()
+	m.draw(2208, 4950)
+	m.job = 7
+	m.draw(2208, 50)
+	m.draw(2195, 300)
+	m.draw(1200, 700)
+	if got := m.ask(6000, 6400, 0); got.Draws[0] != 2195 {
+		t.Errorf("its draws are %v", got.Draws)
+	}
+}
+
 func TestAPauseIsNotMeasured(t *testing.T) {
 	m := newMetered()
 	m.paused = true

@@ -154,3 +154,4 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [NVML's error and bias were swapped](gpu-error-and-bias-swapped.md)
 - [A run's `corrected` changed between two reads of the same figures](corrected-comes-and-goes.md)
 - [Five scripts about energy failed while processes were stalled](stalls-and-five-scripts.md)
+- [A job's peak was 0.6% above anything that it drew](peak-from-the-job-before.md)
