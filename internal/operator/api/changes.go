@@ -333,6 +333,8 @@ type Preview struct {
 
 	At time.Time `json:"at,omitzero" required:"false" doc:"Set if a change of a named limit is first felt later. Both sides then have that time's limits, and the present jobs"`
 
+	Halls []string `json:"halls,omitempty" doc:"At a site, those that may lose power if the draw falls, or gain some if it rises"`
+
 	Circuits []CircuitEffect `json:"circuits,omitempty" doc:"Those whose limits the change sets, and those that would start or stop binding; at most 100"`
 }
 

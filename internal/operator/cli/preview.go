@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/text"
@@ -28,6 +29,10 @@ func printPreview(p printer, saved api.Saved) {
 	}
 	printCircuitEffects(p, preview.Circuits, before, after)
 	switch {
+	case len(preview.Halls) > 0 && preview.DrawAfterW < preview.DrawBeforeW:
+		p.linef("halls that may lose power: %s", strings.Join(preview.Halls, ", "))
+	case len(preview.Halls) > 0:
+		p.linef("halls that may gain power: %s", strings.Join(preview.Halls, ", "))
 	case preview.OfSite: // which knows no jobs
 	case preview.UpToSite:
 		p.linef("the site would decide this cluster's share, so any job may lose power; only the hall's base is sure")

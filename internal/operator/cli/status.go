@@ -173,12 +173,15 @@ func describeDraw(s api.Status) string {
 		return fmt.Sprintf("unknown, since no node answers; at most %s", about(s.DrawW))
 	}
 	draw := drawOf(s.Usage)
-	whole := "cap"
-	if s.CeilingW < s.CapW {
-		whole = "ceiling"
+	whole, wholeW := "the cap", s.CeilingW
+	switch {
+	case s.Site != nil && s.Site.Binds:
+		whole, wholeW = "what the site allows", s.Site.BaseW+s.Site.LoanW
+	case s.CeilingW < s.CapW:
+		whole = "the ceiling"
 	}
-	if s.CeilingW > 0 {
-		draw += fmt.Sprintf(" (%.1f%% of the %s)", 100*float64(s.DrawW)/float64(s.CeilingW), whole)
+	if wholeW > 0 {
+		draw += fmt.Sprintf(" (%.1f%% of %s)", 100*float64(s.DrawW)/float64(wholeW), whole)
 	}
 	return fmt.Sprintf("%s; settings %s; wanted %s", draw, about(s.SettingW), about(s.WantW))
 }

@@ -224,6 +224,7 @@ func (w *Watcher) contacts(s *Summary) string {
 func (s *Summary) previewSite(r *state.Request, then *state.Machine, at time.Time) *api.Preview {
 	ceiling, floors, usage := then.CeilingAfter(r), s.neededFloors(), s.Usage()
 	var unusable, wanted power.Watts
+	var borrowers, waiting []string
 	if r.Kind == state.AddHall {
 		floors, unusable = floors+r.Watts, r.Watts
 	}
@@ -236,6 +237,12 @@ func (s *Summary) previewSite(r *state.Request, then *state.Machine, at time.Tim
 			want = min(want, e.Hall.Ceiling, cmp.Or(e.Hall.Usable, want))
 		}
 		unusable, wanted = unusable+max(base-want, 0), wanted+want
+		if want > base {
+			borrowers = append(borrowers, e.Name)
+		}
+		if e.Totals.Throttled > 0 {
+			waiting = append(waiting, e.Name)
+		}
 	}
 	preview := &api.Preview{
 		Summary: Describe(r), CapW: int64(s.Cap), CeilingW: int64(ceiling), FloorsW: int64(floors), Effects: []api.Effect{}, OfSite: true,
@@ -243,6 +250,12 @@ func (s *Summary) previewSite(r *state.Request, then *state.Machine, at time.Tim
 	}
 	if !at.IsZero() {
 		preview.At, preview.DrawBeforeW = at, int64(min(wanted, max(then.Ceiling(), floors)-unusable))
+	}
+	switch change, noise := preview.DrawAfterW-preview.DrawBeforeW, preview.DrawBeforeW/100; {
+	case change < -noise:
+		preview.Halls = borrowers
+	case change > noise:
+		preview.Halls = waiting
 	}
 	if r.Kind == state.SetCap {
 		preview.CapW = int64(r.Watts)

@@ -58,3 +58,17 @@ func TestAHallLooksAheadToItsSitesLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestASitesLoweringFallsOnTheHallsThatBorrow(t *testing.T) {
+	hall := func(name string, draw power.Watts) enclave {
+		view := root.EnclaveView{Name: name, Answering: true, Totals: wire.Totals{Draw: draw, Want: draw}, Hall: root.HallView{Ceiling: 9000}}
+		return enclave{EnclaveView: view, hall: &state.Hall{Base: 1000}}
+	}
+	s := &Summary{enclaves: []enclave{hall("east", 5000), hall("west", 800)}}
+	s.Cap = 9000
+	for limit, want := range map[power.Watts]string{4000: "east", 8000: ""} {
+		if got := s.previewSite(&state.Request{Kind: state.SetCap, Watts: limit}, &s.Machine, time.Time{}).Halls; strings.Join(got, ",") != want {
+			t.Errorf("a cap of %v would affect %v", limit, got)
+		}
+	}
+}

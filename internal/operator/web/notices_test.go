@@ -96,3 +96,23 @@ func TestThePageSaysWhichNodesAreSimulated(t *testing.T) {
 	s.onStatus(func(mixed *api.Status) { mixed.Simulated = api.Simulated{Nodes: 2, Names: "n[3-4]"} })
 	tab.See("#simulated", "Simulated: 2 nodes (n[3-4])")
 }
+
+func TestAHallsDrawIsAShareOfWhatItsSiteAllows(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	s.onStatus(func(hall *api.Status) {
+		hall.DrawW, hall.Site = 9e6, &api.Site{Hall: "east", State: api.HallBorrowing, BaseW: 8e6, LoanW: 2e6, Binds: true}
+	})
+	tab.See("#draw-note", "of what the site allows")
+	tab.See("#draw-note", "90")
+}
+
+func TestASitesPreviewNamesItsHalls(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	s.on("/v1/cap", always(api.Saved{Preview: &api.Preview{DrawBeforeW: 20e6, DrawAfterW: 18e6, OfSite: true, Halls: []string{"east"}, Effects: []api.Effect{}}}))
+	tab.Click("#change-cap")
+	tab.Fill("#change-amount", "18")
+	tab.Fill("#change-reason", "asked"+kb.Enter)
+	tab.See("#preview-summary", "may lose power: east")
+}

@@ -78,3 +78,4 @@
 - [A restored site lent nothing if a hall had left](restored-site-waits-for-a-left-hall.md)
 - [A site knew nothing of a hall's trials](site-lowering-takes-a-trials-reserve.md)
 - [A hall's `job check` ignored its site's coming limits](job-check-misses-site-limit.md)
+- [A hall's page hid its site, and a site's preview its halls](pages-hide-the-other-level.md)

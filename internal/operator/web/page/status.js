@@ -12,7 +12,10 @@ const percent = (part, whole) => `${whole ? ((100 * part) / whole).toFixed(1) : 
 const ceilingNoun = (s) => (s.ceiling_w < s.cap_w ? "the ceiling" : "the cap");
 
 /** @param {number} w @param {import("./types").Status} s */
-const shareOfCeiling = (w, s) => (s.ceiling_w ? `${percent(w, s.ceiling_w)} of ${ceilingNoun(s)}` : "");
+function shareOfCeiling(w, s) {
+  if (s.site?.binds) return `${percent(w, s.site.base_w + s.site.loan_w)} of what the site allows`;
+  return s.ceiling_w ? `${percent(w, s.ceiling_w)} of ${ceilingNoun(s)}` : "";
+}
 
 /** @param {import("./types").Status} s */
 function standingNote(s) {

@@ -16,7 +16,7 @@ export interface Warning { code: string; text: string; severity: string; part_of
 export interface Hall extends Usage { name: string; state: string; jobs: number; want_w: number; base_w: number; held_w: number }
 export interface Status extends Usage {
   simulated?: { nodes: number; names?: string };
-  is_site?: boolean; halls?: Hall[]; site?: { hall: string; state: string; base_w: number; loan_w: number };
+  is_site?: boolean; halls?: Hall[]; site?: { hall: string; state: string; base_w: number; loan_w: number; binds: boolean };
   ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; band_w?: number; ramping?: boolean;
   time: string; cap_w: number; enforced_w: number; standing?: Standing; watching?: Watching; overdrawn?: number; feed_w: number; lowest_w: number; floors_w: number; silent_held_w?: number;
   revision: number; approaching?: boolean; recovering?: boolean; former_w?: number; cap_ramp_at_w?: number; falling_to_w?: number; off: number;
@@ -41,7 +41,7 @@ export type Kind = "node" | "job" | "enclave" | "circuit" | "nodes";
 export interface Why extends Usage { subject: string; kind: Kind; members: string; circuit?: Circuit; ended?: JobReport; limits: { count: number; nodes: string; text: string }[] }
 export interface CircuitEffect { name: string; limit_w: number; before_w: number; after_w: number; binds: boolean }
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
-export interface Preview { summary: string; at?: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[]; circuits?: CircuitEffect[] }
+export interface Preview { summary: string; at?: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[]; halls?: string[]; circuits?: CircuitEffect[] }
 export interface Saved { revision: number; preview?: Preview; note?: string }
 export interface Progress { enforced: boolean; watched?: boolean; forgotten?: boolean; lost?: boolean; missed?: boolean; replaced_by?: number; waiting_for?: string }
 export interface JobReport {
