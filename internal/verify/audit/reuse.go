@@ -56,9 +56,20 @@ func marks[T any](samples []T, isBad func(T) bool) []bool {
 }
 
 // checkOwed checks that a healthy cluster leaves nobody waiting for watts, on any device.
+// Coarse samples of the ideal miss dips, and so can only find too much owed. They are a tenth of the work, and mostly settle the matter.
 func (w *sampler) checkOwed() {
-	owed, allowed := w.sampleOwed(), AllowedOwed(w.machine.Slowest().Settle)
-	w.checkDoesNotLast(condition{
+	lasts := func(c condition) bool { return len(w.longRuns(c)) > 0 }
+	if slices.ContainsFunc(w.owedTooMuch(owedPeriod), lasts) {
+		for _, c := range w.owedTooMuch(SamplePeriod) {
+			w.checkDoesNotLast(c)
+		}
+	}
+}
+
+// owedTooMuch returns when that is so of the machine and of each job, by an ideal that is sampled at some period.
+func (w *sampler) owedTooMuch(idealPeriod time.Duration) (all []condition) {
+	owed, allowed := w.sampleOwed(idealPeriod), AllowedOwed(w.machine.Slowest().Settle)
+	all = append(all, condition{
 		job: reuse.Machine, what: fmt.Sprintf("its nodes stay owed more than %.1f%% of the cap", 100*allowed),
 		period: owedPeriod, bad: marks(owed.share, func(share float64) bool { return share > allowed }),
 	})
@@ -72,12 +83,13 @@ func (w *sampler) checkOwed() {
 		if slow {
 			continue
 		}
-		w.checkDoesNotLast(condition{
+		all = append(all, condition{
 			job: i, what: fmt.Sprintf("stays owed more than %.0f%% of its nodes' ranges", 100*JobOwedShare),
 			period: owedPeriod, first: owed.jobs[i].first,
 			bad: marks(owed.jobs[i].watts, func(watts float32) bool { return float64(watts) > JobOwedShare*ranges }),
 		})
 	}
+	return all
 }
 
 // checkShortfall asks for more than checkOwed does, where nothing stands in a controller's way.

@@ -62,6 +62,15 @@ func TestOwed(t *testing.T) {
 				small.Power, small.Period = []scenario.Step{{Power: 1200}, {At: 4 * time.Second, Power: 3100}}, 0
 			}
 		}},
+		{"nor is one whose dips fall between two ticks", Reuse, 5*second + 300*millisecond, "job small", func(r run, by int64) {
+			r.device("inband", 1, nodes)
+			r.set(159, 160, 5*second, onward, 1200)
+			small := &r.Scenario.Jobs[1]
+			small.Power = []scenario.Step{{Power: 3100}, {At: 30 * time.Millisecond, Power: 1200}, {At: 40 * time.Millisecond, Power: 3100}}
+			if small.Period = 100 * time.Millisecond; by == 1 {
+				small.Power, small.Period = []scenario.Step{{Power: 1200}, {At: 4 * time.Second, Power: 3100}}, 0
+			}
+		}},
 		{"more is asked only where demand is calm", Reuse, 5 * second, "job small", func(r run, by int64) {
 			r.Scenario.Jobs[0].Noise = []float64{0.11, 0.1}[by]
 			r.set(159, 160, 5*second, onward, 1849)

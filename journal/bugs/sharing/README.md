@@ -40,7 +40,7 @@
 - [A low job gets none of the last 0.6% of the cap (open)](low-job-on-crumbs.md)
 - [A lowered share kept a node under its highest setting for good](lowered-share-caps-node.md)
 - [A restart of idle nodes' agents took a low job to its floor](restarted-agents-floor-a-low-job.md)
-- [Peaks of 10 ms in step with the sensor are cut off (open)](reuse-on-brief-peaks.md)
+- [Peaks of 10 ms in step with the sensor are cut off](reuse-on-brief-peaks.md)
 - [Jobs that dip for uneven times leave too much owed (open)](reuse-on-stragglers.md)
 - [Jobs that do not wait were given the room of those that do](room-for-jobs-that-do-not-wait.md)
 - [Half way through an upgrade, a job in lockstep fell to its floors](upgrade-floors-lockstep-job.md)
