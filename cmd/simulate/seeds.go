@@ -42,7 +42,7 @@ func (c *seedsCommand) Run() error {
 					continue
 				}
 				played.Add(1)
-				if failure := sim.RunStrictly(c.First+i, sim.Trace{}); failure != nil && !slices.Contains(c.Ignore, failure.Check) {
+				if failure := sim.Run(c.First+i, sim.Trace{}); failure != nil && !slices.Contains(c.Ignore, failure.Check) {
 					failed.Add(1)
 					fmt.Printf("seed %d%s: %v\n", c.First+i, describeFeatures(c.First+i), failure)
 				}
@@ -72,7 +72,7 @@ type replayCommand struct {
 func (c *replayCommand) Run() error {
 	out := bufio.NewWriter(os.Stdout)
 	defer out.Flush()
-	if failure := sim.RunStrictly(c.Seed, sim.Trace{To: out, Messages: c.Messages}); failure != nil {
+	if failure := sim.Run(c.Seed, sim.Trace{To: out, Messages: c.Messages}); failure != nil {
 		return failure
 	}
 	return nil

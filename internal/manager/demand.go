@@ -4,7 +4,6 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
-	"wattlease/internal/protocol/lease"
 )
 
 // demand is a node's part in the sharing, which ends in a target for its lease.
@@ -57,12 +56,13 @@ func (n *member) review(now clock.Time) {
 		stuck = max(stuck, n.underFormerFloor())
 	}
 	need.Least = least - n.kept
-	if n.onTrial { // it may yet draw its whole range, so no other node gets those watts
+	if n.quarantined() { // it may yet draw its whole range, so no other node gets those watts
 		stuck, n.enclave.hadTrial = max(stuck, n.lease.Most()), true
 	}
-	if n.onTrial && n.sharing {
+	if n.underTest() && n.sharing {
 		need.Want, need.Peak, need.Most, need.Least = 0, 0, 0, 0
-		n.kept = min(lease.Trial(n.Range.Span()), most)
+		n.kept = n.testHeadroom()
+		stuck = max(stuck, n.kept)
 	}
 	n.seat.Set(need)
 	n.setStuck(stuck)

@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -22,31 +21,8 @@ type sensor struct {
 	sensorFailed               bool        // as in wire.Reading
 	departing, excused, within bool        // as in wire.Reading
 	onTrial                    bool        // as in wire.Report
+	passed, peaking            bool        // as in wire.Reading
 	evidence                   evidence
-}
-
-// triedRun is the run of a node's agent that last said that its device is on trial.
-type triedRun struct {
-	run      uint64     // 0 if only the roster has
-	replaced clock.Time // when another was first heard; 0 for not yet
-}
-
-// trialHandover is how long a new run is told of a trial. One of 0.4.0 never takes it over.
-const trialHandover = 30 * time.Second
-
-// hearOfTrial takes in a report. Only a run that knew of a trial can end it.
-func (n *member) hearOfTrial(now clock.Time, r *wire.Report) {
-	onTrial := r.OnTrial
-	if onTrial {
-		n.tried = triedRun{run: r.Run}
-	} else if n.onTrial && r.Run != n.tried.run {
-		n.tried.replaced = cmp.Or(n.tried.replaced, now)
-		onTrial = now.Sub(n.tried.replaced) < trialHandover
-	}
-	if n.onTrial != onTrial {
-		n.onTrial = onTrial
-		n.wake()
-	}
 }
 
 // evidence is what a node's sensor has yet to show. Under a falling ceiling it is always behind the

@@ -158,14 +158,14 @@ func (l *limit) stuckWithout(movable func(keeper *member) bool) power.Watts {
 	return max(l.stuck+l.Reserve()-l.trialsInReserve(), overdue)
 }
 
-// trialsInReserve returns the part of a takeover's reserve that only nodes on trial can have. Their ranges are stuck already.
+// trialsInReserve returns the part of a takeover's reserve that only nodes in quarantine can have. Their ranges are stuck already.
 func (l *limit) trialsInReserve() power.Watts {
 	if l.stuck == 0 || l.Reserve() == 0 || !l.members[0].enclave.hadTrial {
 		return 0
 	}
 	var tried, others power.Watts
 	for _, n := range l.members {
-		if n.lease.Unclaimed() && n.onTrial {
+		if n.lease.Unclaimed() && n.quarantined() {
 			tried += n.stuck
 		} else if n.lease.Unclaimed() {
 			others += max(n.lease.Most(), n.Widest)

@@ -68,9 +68,9 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	}
 	n.Addr, n.heardFrom, n.handle, n.callGap = from, from, r.Handle, 0
 	n.draw, n.withheld = r.Draw+r.Withheld, r.Withheld
-	n.sensorFailed = r.SensorFailed
+	n.sensorFailed, n.peaking = r.SensorFailed, r.Peaking && !r.Departing
 	n.departing, n.excused, n.within = r.Departing, r.Excused, r.Within
-	n.hearOfTrial(now, r)
+	n.hearOfTrial(r)
 	n.followDelivery(now, r)
 	n.followLapse(now, r)
 	n.hearEvidence(now, r)

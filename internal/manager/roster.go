@@ -123,7 +123,7 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 
 func (e *enclave) admit(n *member, m wire.Member) {
 	*n = member{Member: m, listed: m.Addr, enclave: e, rosterPlace: -1, lease: e.grants.Admit(m)}
-	n.onTrial = m.OnTrial // later rosters only repeat what this manager has said
+	n.onTrial = m.OnTrial // its agent may have restarted, and is then told
 	if other := e.manager.members[m.Node]; other == nil || other.lease.Fence().Less(n.lease.Fence()) {
 		e.manager.members[m.Node], e.manager.byHandle = n, e.manager.byHandle[:0]
 	}

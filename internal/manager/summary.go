@@ -199,9 +199,9 @@ func (n *member) reading(now clock.Time) wire.Reading {
 		r.Withheld, r.SensorFailed = n.withheld, n.sensorFailed
 	}
 	if n.heardLately(now) { // its sensor counts even if its grants do not arrive
-		r.Departing, r.Excused, r.Within = n.departing, n.excused, n.within
+		r.Departing, r.Excused, r.Within, r.Peaking = n.departing || n.peaking, n.excused || n.peaking, n.within, n.peaking
 	}
-	r.OnTrial, r.Trusted = n.onTrial, !n.onTrial && n.heardLately(now)
+	r.OnTrial, r.Trusted, r.Passed = n.onTrial, !n.onTrial && n.heardLately(now), n.passed
 	r.Throttled = wire.Throttled(min(r.Want, cmp.Or(n.JobRange.Max, r.Want))-r.Setting, n.Range.Span())
 	return r
 }

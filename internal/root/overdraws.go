@@ -37,9 +37,7 @@ func (l *leader) watchOverdrawn(now clock.Time) {
 	for n := range l.state.Hung() {
 		l.byName[n.Enclave].wantReadings(now)
 	}
-	for n := range l.state.OnTrial() {
-		l.byName[n.Enclave].wantReadings(now)
-	}
+	l.watchQuarantines(now)
 }
 
 // noteOverdraws puts what the enclave's new readings change in the next entry. Whatever
@@ -61,6 +59,7 @@ func (l *leader) noteAnnouncedOverdraw(from netip.AddrPort, m *wire.Announce) {
 		own := reading
 		own.Within = m.Within && m.Orphaned // or its manager has newer readings
 		l.noteOverdraw(n, own)
+		l.noteAnnouncedTrial(from, m, n)
 	} else if n != nil && n.UnguardedDraw() != 0 {
 		l.noteOverdraw(n, wire.Reading{})
 	}
@@ -72,8 +71,8 @@ func (l *leader) noteAnnouncedOverdraw(from netip.AddrPort, m *wire.Announce) {
 		if announced(stray.Hardware) && stray.Cause != state.StrayRefused && draw != stray.Overdraw && len(u.Strays) < maxOverdraws {
 			u.Strays, l.news = append(u.Strays, state.StrayOverdraw{Node: m.Node, ID: m.Hardware.ID, Draw: draw}), true
 		}
-		if announced(stray.Hardware) && stray.OnTrial {
-			l.followStrayTrial(from, m)
+		if announced(stray.Hardware) && stray.Cause != state.StrayRefused {
+			l.noteStrayTrial(from, m, stray)
 		}
 	}
 }
@@ -83,24 +82,6 @@ func (l *leader) noteOverdraw(n *state.Node, r wire.Reading) {
 	draw = cmp.Or(n.UnguardedDraw(), draw) // Such a machine's readings only pretend that it obeys.
 	if draw != n.Overdraw && len(u.Overdraws) < maxOverdraws {
 		u.Overdraws, l.news = append(u.Overdraws, state.Overdraw{Node: n.Name, Draw: draw}), true
-	}
-}
-
-func (l *leader) noteTrial(n *state.Node, r wire.Reading) {
-	trusted := r.Trusted || r.Within // a manager of 0.4.0 holds no trials, and says only the second
-	u, onTrial := &l.next.update, r.OnTrial || n.OnTrial && !trusted
-	if onTrial != n.OnTrial && len(u.Trials) < maxOverdraws && l.state.Format() >= state.Format5 {
-		u.Trials, l.news = append(u.Trials, state.Trial{Node: n.Name, On: onTrial}), true
-	}
-}
-
-// followStrayTrial takes an announcement of a machine that lost its lease during a trial. Only a run that knew of the trial can end it.
-func (l *leader) followStrayTrial(from netip.AddrPort, m *wire.Announce) {
-	switch u := &l.next.update; {
-	case m.Untried:
-		l.root.out.Send(from, &wire.Probe{Node: m.Node, Serial: m.Serial, Echo: m.Run, OnTrial: true})
-	case m.Within && !m.OnTrial && len(u.Trials) < maxOverdraws:
-		u.Trials, l.news = append(u.Trials, state.Trial{Node: m.Node, Stray: m.Hardware.ID}), true
 	}
 }
 

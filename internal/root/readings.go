@@ -117,6 +117,7 @@ func (e *enclave) noteOverdrawsOfOlderRoster(page *wire.Readings) {
 		// A node whose terms have changed may be another machine by now, so the reading cannot clear it.
 		if n := e.Members[int(page.First)+i]; !reading.Within || n.FloorVersion <= page.Version {
 			e.leader.noteOverdraw(n, reading)
+			e.leader.noteCaught(n, reading.OnTrial && reading.Overdrawn(), true)
 		}
 	}
 }

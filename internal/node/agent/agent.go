@@ -166,7 +166,7 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 			return
 		}
 		if m.OnTrial {
-			if m.Echo == a.config.Run && !a.meter.conduct.tried {
+			if m.Echo == a.config.Run && !a.meter.conduct.proven {
 				a.meter.conduct.resumeTrial(a.meter.covers)
 			}
 			return
@@ -283,9 +283,7 @@ func (a *Agent) take(g *wire.Grant) {
 		Seq: g.Seq, FloorVersion: g.FloorVersion, Floor: g.Floor, Headroom: g.Headroom, Want: g.Want, Until: g.Until, Anchor: g.Anchor,
 		Handle: g.Handle, Cause: g.Cause, Witness: g.Witness, Ramped: g.Ramped, AtMax: g.AtMax, OnTrial: g.OnTrial,
 	}
-	if g.OnTrial {
-		a.meter.conduct.resumeTrial(a.meter.covers)
-	}
+	a.meter.conduct.hear(g, a.meter.covers)
 	a.pace = min(g.Pace, lease.NodeTerm/2)
 	if a.unanswered > 0 || a.reported > g.Anchor {
 		// An answer that is slow has been in a queue, which news would only lengthen.

@@ -108,7 +108,7 @@ func (a *Agent) announcement(orphaned bool) *wire.Announce {
 		Node: a.config.Node, Serial: a.config.Serial, Version: a.config.Version, Run: a.config.Run, Followed: a.config.Memory.Epoch,
 		Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor(), Kept: a.writes.kept(), Clock: a.looked,
 		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, OnTrial: a.meter.conduct.untested, Served: a.announcer.served, Unmoved: a.config.Unmoved,
-		Untried: !a.meter.conduct.tried, Retiring: a.meter.retiring, Rules: wire.NewestRules,
+		Untried: !a.meter.conduct.tried, Passed: a.meter.conduct.proven, Retiring: a.meter.retiring, Rules: wire.NewestRules,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
 )
 
 const (
@@ -22,6 +23,9 @@ const (
 	probation = 5 * time.Second
 	// A device that relapses within maxRelapse of its last high reading may never have been mended, so its next probation is longer.
 	maxRelapse = 5 * time.Minute
+	// A device is named once so many of its overshoots have been forgiven, each within maxRelapse of the last. No watt is
+	// set aside for that: a sound device overshoots just so at each jump of a job's demand.
+	manyPeaks = 6
 )
 
 // conduct is what the readings say of whether the device obeys its settings. It adds up the high ones,
@@ -37,8 +41,12 @@ type conduct struct {
 	passing time.Duration // how much longer readings have lately been above their bounds, however slightly, than within them
 	passed  power.Watts   // the last of those that was above its bound
 
+	peaks int // how many brief overshoots have lately been forgiven
+
 	heldBack time.Duration // for how long the present run has shown the device holding the node at its setting
 	untested bool          // it has been overdrawn, and not held back for long enough since
+	proven   bool          // it has been held back for long enough since it was last untested, or a test began
+	testedAt power.Watts   // the setting of the test that its manager asks for; 0 for none
 	tried    bool          // this run has been untested at some time
 	suspects uint64        // the parts that its high readings covered, as in device.Reading.Covers
 
@@ -77,6 +85,9 @@ func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Wa
 		if c.pardon != nil {
 			c.relapse()
 		}
+		if c.within && c.overshot == 0 && c.pardon == nil {
+			c.peaks++
+		}
 		c.overshot, c.credible = c.overshot+span, c.credible || possible
 		if float64(drawn) > float64(bound)*(1+grossOvershoot) {
 			c.gross = at
@@ -87,23 +98,23 @@ func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Wa
 	c.obedient = min(c.obedient, at)
 	if at.Sub(c.obedient) >= probation+c.extension {
 		if c.overdrawn() {
-			c.pardon = &pardon{bound, clock.Never}
+			c.pardon, c.peaks = &pardon{bound, clock.Never}, 0
 		}
 		if c.within = true; c.departs() || c.gross == 0 || at.Sub(c.gross) > maxRelapse {
 			c.overshot, c.credible, c.gross = 0, false, 0
 		}
 	}
 	if c.within && at.Sub(c.obedient) > maxRelapse {
-		c.pardon, c.extension, c.untested = nil, 0, false
+		c.pardon, c.extension, c.peaks = nil, 0, 0
 	}
 }
 
-// suspect follows judge, with the parts that the reading covered. A trial is for a device that passes
+// suspect follows judge, with the parts that the reading covered. A quarantine is for a device that passes
 // a limit which reads back right, and only a sensor can show that.
 func (c *conduct) suspect(covered uint64, sensed bool) {
 	high := c.obedient == clock.Never
 	c.untested = c.untested || high && sensed && c.overdrawn()
-	c.tried = c.tried || c.untested
+	c.tried, c.proven = c.tried || c.untested, c.proven && !c.untested
 	if !c.departs() && !c.untested {
 		c.suspects = 0
 	} else if high {
@@ -112,20 +123,42 @@ func (c *conduct) suspect(covered uint64, sensed bool) {
 }
 
 // test follows judge. A mean may be at the setting once by accident, on its way from idle to far above.
-func (c *conduct) test(span time.Duration, atSetting bool) {
-	if !atSetting || c.obedient == clock.Never {
+func (c *conduct) test(span time.Duration, bound power.Watts, atSetting bool) {
+	settling := c.testedAt != 0 && bound > c.testedAt // a device that is stuck at the earlier setting reads just that
+	if !atSetting || settling || c.obedient == clock.Never {
 		c.heldBack = 0
 		return
 	}
 	c.heldBack += span
-	c.untested = c.untested && c.heldBack <= max(span, briefOvershoot)
+	if c.heldBack > max(span, briefOvershoot) && (c.untested || c.testedAt != 0) {
+		c.untested, c.proven = false, true
+	}
 }
 
-// resumeTrial takes over an earlier run's trial. Any of the measured parts may have brought it on. One
+// hear takes in what a grant says of tests and quarantines. covered is as for resumeTrial.
+func (c *conduct) hear(g *wire.Grant, covered uint64) {
+	switch {
+	case g.Cleared && !c.overdrawn():
+		c.untested = false
+	case g.OnTrial:
+		c.resumeTrial(covered)
+	}
+	if g.Test && c.testedAt == 0 {
+		c.heldBack, c.proven = 0, false
+	}
+	if c.testedAt = 0; g.Test {
+		c.testedAt = g.Floor + g.Headroom
+	}
+}
+
+// resumeTrial takes over an earlier run's quarantine. Any of the measured parts may have brought it on. One
 // whose sensor has failed is left to its guard, or no reading would ever count.
 func (c *conduct) resumeTrial(covered uint64) {
-	c.untested, c.tried, c.suspects = true, true, c.suspects|covered
+	c.untested, c.tried, c.proven, c.suspects = true, true, false, c.suspects|covered
 }
+
+// keepsPeaking reports whether the device is to be named for its brief overshoots.
+func (c *conduct) keepsPeaking() bool { return c.peaks >= manyPeaks }
 
 // departs reports whether operators should hear of the readings.
 func (c *conduct) departs() bool { return c.overshot > briefOvershoot }

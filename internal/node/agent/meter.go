@@ -132,7 +132,7 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 		if known := m.sheet.LeastDrawn(m.draw - m.guessed); known > mean || m.mayClear() {
 			m.conduct.judge(at, m.sheet.Sample, known, mean, m.possible())
 			m.conduct.suspect(m.covers, m.sensed())
-			m.conduct.test(m.sheet.Sample, !m.untested && m.showsItHeldBack(landed.At(now), landed.Floor))
+			m.conduct.test(m.sheet.Sample, mean, !m.untested && m.showsItHeldBack(landed.At(now), landed.Floor))
 		}
 		sample.Departing = m.conduct.departs()
 		m.gauge.Observe(&sample, short)

@@ -16,6 +16,7 @@ type Announce struct {
 	Orphaned bool // its grants have stopped
 	OnTrial  bool // as in Report
 	Untried  bool // this run has never been OnTrial
+	Passed   bool // its device has passed a test since it was last OnTrial
 	Retiring bool // its guard waits for Probe.Counted before it lifts the limits
 	Hardware datasheet.Hardware
 	Floor    power.Watts // the highest floor that its device has, or may come to have with no new grant
@@ -49,7 +50,7 @@ func (m *Announce) Route() Route { return Route{KindAnnounce, RoleNode, RoleRoot
 
 func (m *Announce) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within, &m.Served, &m.Unmoved, &m.OnTrial, &m.Untried, &m.Retiring)
+	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within, &m.Served, &m.Unmoved, &m.OnTrial, &m.Untried, &m.Retiring, &m.Passed)
 	number(c, &m.Hardware.ID)
 	c.settings(&m.Hardware.Range)
 	c.timing(&m.Hardware.Timing)
@@ -81,7 +82,7 @@ type Probe struct {
 	TellRoots bool // the roots have changed, so it is to announce itself to those that it knows, and not to the sender
 	Fall      bool // no lease covers the setting that the run which Echo names has kept, so it is to go to its floor
 	Counted   bool // the run which Echo names is Retiring, and there is room for its highest setting
-	OnTrial   bool // the run which Echo names is Untried, and is to take over an earlier one's trial
+	OnTrial   bool // the run which Echo names is to take over the quarantine that is on record
 }
 
 // Route implements Message.

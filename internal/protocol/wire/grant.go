@@ -42,6 +42,8 @@ type Grant struct {
 	Keep bool // the setting has no deadline. The grant must still be taken before Until
 
 	OnTrial bool // an earlier run left its device on trial, as in Report, and this run has yet to say so
+	Test    bool // the setting is a test; say when the device has Passed it
+	Cleared bool // an operator has ended the device's quarantine
 
 	Dating Dating
 	Asks   []Span // answer each with a Tally
@@ -66,7 +68,7 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Anchor)
 	number(c, &m.Pace)
 	reprieved, metered := m.hasExtras()
-	c.flags(&m.Witness, &m.Ack, &m.Ramped, new(bool), &m.Moved, &reprieved, new(bool), &m.AtMax, &m.Held, &m.Keep, &metered, &m.OnTrial)
+	c.flags(&m.Witness, &m.Ack, &m.Ramped, new(bool), &m.Moved, &reprieved, new(bool), &m.AtMax, &m.Held, &m.Keep, &metered, &m.OnTrial, &m.Test, &m.Cleared)
 	number(c, &m.Cause)
 	c.skipNumbers(1)
 	c.timing(&m.Timing)
@@ -83,7 +85,7 @@ func (m *Grant) packed(c *codec) {
 		fixed(b, 27, 2, &m.Manager)|fixed(b, 29, 2, &m.Floor)|fixed(b, 31, 7, &m.FloorVersion)|fixed(b, 38, 2, &m.Headroom)|fixed(b, 40, 2, &m.Want)|
 		fixed(b, 42, 4, &m.Job)|fixed(b, 46, 7, &m.Until)|fixed(b, 53, 7, &m.Anchor)|fixed(b, 60, 4, &m.Pace)|fixed(b, 64, 1, &m.Cause)|
 		millis(b, 65, &t.Write)|millis(b, 67, &t.Settle)|millis(b, 69, &t.Sample)|millis(b, 71, &t.Window))
-	c.flags(&reprieved, &metered, &m.Witness, &m.Ack, &m.Ramped, &m.AtMax, &m.Moved, &m.Held, &m.Keep, &m.OnTrial)
+	c.flags(&reprieved, &metered, &m.Witness, &m.Ack, &m.Ramped, &m.AtMax, &m.Moved, &m.Held, &m.Keep, &m.OnTrial, &m.Test, &m.Cleared)
 	m.extras(c, reprieved, metered)
 }
 

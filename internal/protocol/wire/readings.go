@@ -34,7 +34,9 @@ type Reading struct {
 	SensorFailed bool // one of its sensors gives no reading, or an impossible one
 
 	OnTrial bool // as in Report
-	Trusted bool // it is heard, and is on no trial. A manager of 0.4.0 says neither
+	Trusted bool // it is heard, and its agent knows of no quarantine. One of 0.5.0 forgets that after five minutes
+	Passed  bool // the test that the roster asks for
+	Peaking bool // it is Departing only for what Report.Peaking says
 
 	Swing Swing
 }
@@ -55,7 +57,7 @@ func (r *Reading) fields(c *codec) {
 	c.watts(&r.Setting)
 	c.watts(&r.Draw)
 	c.watts(&r.Want)
-	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Excused, &r.OneWay, &r.SensorFailed, &r.OnTrial, &r.Trusted)
+	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Excused, &r.OneWay, &r.SensorFailed, &r.OnTrial, &r.Trusted, &r.Passed, &r.Peaking)
 	c.watts(&r.Swing.From)
 	c.watts(&r.Swing.To)
 	number(c, &r.Swing.SecondsAgo)

@@ -55,6 +55,8 @@ type Member struct {
 	JobRange     power.JobRange
 	JobIsLocal   bool // all of the job's nodes were in this enclave when the roster was sent
 	OnTrial      bool // as in Report, by the roots' record
+	Testing      bool // an operator wants its device tested
+	Cleared      bool // as in Grant
 
 	// Only the agent whose Report has this key is served, so one name has one lease.
 	// It is 0 until an agent has announced itself.
@@ -82,7 +84,7 @@ func (m *Member) fields(c *codec) {
 	number(c, &m.FloorVersion)
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
 	held, narrowed := m.Hold != 0, m.Whole != datasheet.Range{}
-	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial, &narrowed)
+	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial, &m.Testing, &m.Cleared, &narrowed)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)

@@ -14,6 +14,9 @@ const (
 	RevokeKeys  Kind = "revoke_keys"  // Nodes
 	RotateKey   Kind = "rotate_key"   // Nodes, of which there is one
 
+	TestDevices  Kind = "test_devices"  // Nodes
+	ClearDevices Kind = "clear_devices" // Nodes
+
 	CreateEnclave Kind = "create_enclave" // Nodes, To
 	SplitEnclave  Kind = "split_enclave"  // Name, To
 	MergeEnclaves Kind = "merge_enclaves" // Names, To
@@ -53,6 +56,14 @@ func nodeKinds() kindTable {
 		RotateKey: {
 			terms: terms{Admins, atCluster, routine, bounded, byLedger, everyNode},
 			plan:  forNames((*State).planEndKeys), bounds: boundsNothing,
+		},
+		TestDevices: {
+			terms: terms{Operators, atCluster, routine, unbounded, byLedger, everyNode}, format: Format6,
+			plan: forNodes((*State).planTest), bounds: boundsNothing,
+		},
+		ClearDevices: {
+			terms: terms{Operators, atCluster, routine, unbounded, byLedger, everyNode}, format: Format6,
+			plan: forNames((*State).planClear), bounds: boundsNothing,
 		},
 		MoveNodes: {
 			terms: terms{Operators, atCluster, routine, bounded, byLedger, everyNode},

@@ -213,7 +213,9 @@ type Node struct {
 	FloorOnly    uint64      `cbor:",omitempty" format:"5"` // the last FloorVersion that it has confirmed but for keeping its setting; 0 once it confirms all
 	FoundFloor   power.Watts `cbor:",omitempty"`            // a higher floor that its device was found with, until it is gone
 	Overdraw     power.Watts `cbor:",omitempty"`            // what it drew when last seen above its grant, until it is seen within one
-	OnTrial      bool        `cbor:",omitempty" format:"5"` // see trials.go
+	OnTrial      bool        `cbor:",omitempty" format:"5"` // it is in quarantine; see quarantine.go
+	Testing      bool        `cbor:",omitempty" format:"6"` // an operator wants its device tested
+	Cleared      bool        `cbor:",omitempty" format:"6"` // an operator has ended its quarantine, and its agent may not know that yet
 	Hung         bool        `cbor:",omitempty" format:"5"` // see hung.go
 	HungAt       power.Watts `cbor:",omitempty" format:"5"` // as Hang.Setting
 	amongReal    bool        // the state's HasReal

@@ -30,6 +30,7 @@ type Stray struct {
 
 	Overdraw power.Watts `cbor:",omitempty"`            // as in Node
 	OnTrial  bool        `cbor:",omitempty" format:"5"` // likewise
+	Cleared  bool        `cbor:",omitempty" format:"6"` // likewise
 
 	amongReal bool // as in Node, while the state counts it
 }
@@ -122,6 +123,7 @@ func (s *State) hearStray(a *Announcement) {
 		before := s.dropStray(a.Node, i)
 		heard.Floor, heard.FoundIn = before.floorWith(heard.Floor), before.FoundIn
 		heard.Overdraw, heard.OnTrial = before.Overdraw, before.triesSame(&a.Hardware)
+		heard.Cleared = before.Cleared && before.Hardware != nil && before.Hardware.ID == a.Hardware.ID
 		if before.Cause != StrayRefused {
 			heard.Cause = before.Cause
 		}
@@ -215,7 +217,7 @@ func (s *State) dropStrays(name string) {
 func (n *Node) asStray() Stray {
 	return Stray{
 		Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Version: n.Version, Floor: n.Reserved, Cause: StrayRemoved,
-		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn, Overdraw: n.Overdraw, OnTrial: n.OnTrial,
+		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn, Overdraw: n.Overdraw, OnTrial: n.OnTrial, Cleared: n.Cleared,
 	}
 }
 
@@ -250,6 +252,7 @@ func (s *State) adopt(n *Node, stray Stray) {
 	if n.OnTrial != stray.OnTrial {
 		s.setTrial(n, stray.OnTrial)
 	}
+	n.Cleared = stray.Cleared
 	if stray.Floor > n.Published || n.hasHoldOnRecord() {
 		s.awaitConfirmation(n)
 	}

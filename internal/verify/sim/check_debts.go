@@ -131,10 +131,6 @@ func (m *surveyed) sample(s *state.State, tick *reuse.Tick) {
 		}
 		seen.Bound = int32(n.bound())
 		unleased[m.wiring.Innermost[i]] -= power.Watts(seen.Floor)
-		if saved := s.Node(n.name); saved != nil && n.cannotProveItself() {
-			reserved := int32(saved.Range().Max)
-			seen.Floor, seen.Demand, seen.Bound = reserved, reserved, reserved
-		}
 	}
 	for c, floors := range unleased {
 		standIn := m.nodes[len(m.machines)+c]

@@ -46,6 +46,7 @@ func (c *checker) watchEndOf(t trouble, faulty *node) (ended func() bool) {
 	begun, over := c.now, false
 	var look func()
 	look = func() {
+		c.clearMended()
 		amiss, limit := t(faulty), reuseLimit+reuse.Delays(c.slowest())
 		if amiss == "" {
 			amiss, limit = c.misallocation(faulty), limit+reuse.ReactionTime
@@ -152,10 +153,6 @@ func (c *checker) shares(faulty *node) (shares []share) {
 			has, wanted = 0, limits.Max-floor
 		}
 		least, most := askedOf(saved).Above(floor, max(limits.Max-floor, 0))
-		if n.cannotProveItself() {
-			most = max(limits.Max-floor, 0)
-			least, wanted, has = most, most, most
-		}
 		shares = append(shares, share{n, ideal.Node{Demand: int32(min(wanted, most)), Min: int32(least), Span: int32(max(limits.Span(), 1)), Class: classOf(saved)}, has})
 	}
 	return shares

@@ -40,18 +40,12 @@ const FirstOddSeed = 1_000_000_000_000
 
 // Run plays one seed: a tiny cluster goes through a storm of faults and requests,
 // is healed, and must then use its whole cap again. It returns nil if all held.
-// It does not count the open bug of cannotProveItself, which about 1 seed in 100 meets, so that the tests can play any seeds.
-func Run(seed uint64, trace Trace) *Failure { return runSeed(seed, trace, true) }
-
-// RunStrictly is like Run, but counts that bug too.
-func RunStrictly(seed uint64, trace Trace) *Failure { return runSeed(seed, trace, false) }
-
-func runSeed(seed uint64, trace Trace, excusesTrials bool) (failure *Failure) {
+func Run(seed uint64, trace Trace) (failure *Failure) {
 	if isMixedSeed(seed) {
-		return runMixed(seed, trace, excusesTrials)
+		return runMixed(seed, trace)
 	}
 	if isSiteSeed(seed) {
-		return runSite(seed, trace, excusesTrials)
+		return runSite(seed, trace)
 	}
 	draw := func(w *world) layout { return drawLayout(w, Wired(seed), seed >= FirstOddSeed) }
 	if seed >= FirstRampSeed {
@@ -67,7 +61,7 @@ func runSeed(seed uint64, trace Trace, excusesTrials bool) (failure *Failure) {
 		draw = withFiveRoots(draw)
 	}
 	s := &storm{checker: newChecker(newWorld(seed, withExtraRoots(draw, seed))), wired: Wired(seed), rebooting: isRebootSeed(seed)}
-	s.holding, s.excusesTrials = isHoldSeed(seed), excusesTrials
+	s.holding = isHoldSeed(seed)
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
 	defer s.conclude(&failure)
 	for _, n := range s.world.nodes {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -16,8 +17,8 @@ const (
 	namingLimit = 2 * time.Second
 	// forgivingLimit is how long the record may outlast the fault, beyond the device's own delays.
 	forgivingLimit = 8 * time.Second
-	// trialLimit is how long a device that nothing tests may stay on trial once it is mended: 5 minutes on a slow clock.
-	trialLimit = 5 * time.Minute * 100 / 95
+	// quarantineLimit is how long a mended device may wait for its test or its clearing. Relapses lengthen a probation to 5 minutes.
+	quarantineLimit = 5 * time.Minute * 100 / 95
 	// exposurePoll is how often the devices that ignore their grants are looked at.
 	exposurePoll = 10 * time.Millisecond
 )
@@ -33,7 +34,7 @@ func (w *world) disobey(n *node) (obey func()) {
 	w.setDemand(n, highest)
 	return func() {
 		w.note("%s obeys its grants again", n)
-		n.disobeys, n.mended = false, w.now
+		n.disobeys = false
 		n.device.Hold(0)
 	}
 }
@@ -72,11 +73,37 @@ func (s *storm) runDisobedience() {
 	}
 }
 
-// cannotProveItself reports whether a device that was faulty is on trial, with a job that wants too little to test it. It reads just
-// like one that is still stuck, so the cap needs its whole range to stay reserved. That breaks reuse, and only Run excuses it, for at most trialLimit.
-func (n *node) cannotProveItself() bool {
-	recent := n.disobeys || n.w.now.Sub(n.mended) < trialLimit
-	return n.w.excusesTrials && n.wasFaulty && recent && n.agent != nil && n.agent.OnTrial() && n.demand() < n.setting.Floor+n.sheet.Span()/8
+// clearMended does what an operator does after a repair, for the devices that no load can test: their jobs want too little,
+// they get no lease, or some limit has no room for them. Any other must pass its test unaided. No check excuses a quarantine.
+func (c *checker) clearMended() {
+	s := c.log.state
+	for _, n := range c.world.nodes {
+		if n.isMended() && c.cannotBeTested(n) && s.Format() >= state.Format6 && !c.unanswered() {
+			c.ask(state.Request{Kind: state.ClearDevices, Nodes: n.name})
+		}
+	}
+}
+
+func (n *node) isMended() bool {
+	return n.wasFaulty && !n.disobeys && (n.guard == nil || !slices.ContainsFunc(n.guard.parts, func(p *part) bool { return p.fault != sound }))
+}
+
+func (c *checker) cannotBeTested(n *node) bool {
+	s := c.log.state
+	if slices.ContainsFunc(s.StraysOf(n.name), func(stray state.Stray) bool { return stray.Untested() > 0 }) {
+		return true
+	}
+	saved := s.Node(n.name)
+	if saved == nil || !saved.OnTrial || saved.Overdraw != 0 {
+		return false
+	}
+	crowded := !s.DistrustFits(s.Ceiling()) || s.Bound() && !s.DistrustFits(s.Tie.Base.Watts)
+	for circuit := range saved.Circuit.Outward() {
+		crowded = crowded || s.CircuitEnforcement(circuit).Standing == state.Over
+	}
+	test := n.setting.Floor + n.sheet.Span()/8
+	narrow := saved.Range().Span() < n.sheet.Span()/2 || cmp.Or(askedOf(saved).Max, saved.Range().Max) < test
+	return n.demand() < test || (crowded || narrow) && n.setting.At(n.now()) < test
 }
 
 // delays is the longest that a change of a setting can take to be made and to show in a reading.

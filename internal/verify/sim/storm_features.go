@@ -50,7 +50,7 @@ func (s *storm) disobeyForAWhile(n *node) {
 	}
 }
 
-// demandEndOfTrials gives each mended device a job that tests it. Where no limit has room for that, its trial must still end in time.
+// demandEndOfTrials gives each mended device a job that tests it. Where no limit has room for that, an operator clears it.
 func (s *storm) demandEndOfTrials() {
 	for _, n := range s.world.nodes {
 		if n.wasFaulty {
@@ -58,17 +58,24 @@ func (s *storm) demandEndOfTrials() {
 		}
 	}
 	s.run(2*s.delays() + forgivingLimit)
-	s.await(trialLimit, func() bool { return !slices.ContainsFunc(s.world.nodes, (*node).showsTrial) })
-	for _, n := range s.world.nodes {
-		// The agent of a removed node goes on showing the trial of its last grant, so there the roots' record counts.
-		untested := slices.ContainsFunc(s.log.state.StraysOf(n.name), func(stray state.Stray) bool { return stray.Untested() > 0 })
-		if n.showsTrial() && (untested || s.log.state.Node(n.name) != nil) {
-			s.fail("reuse", "%s obeys again, and is still on trial after %v: %s", n, trialLimit, s.potentials())
-		}
+	ended := func() bool {
+		s.clearMended()
+		return !slices.ContainsFunc(s.world.nodes, s.isOnTrial)
+	}
+	if !s.await(quarantineLimit, ended) {
+		s.fail("reuse", "a device that obeys again is still in quarantine after %v: %s", quarantineLimit, s.potentials())
 	}
 }
 
-func (n *node) showsTrial() bool { return !n.unpowered && n.agent != nil && n.agent.OnTrial() }
+// isOnTrial asks the roots about a machine with no lease, whose agent hears of no clearing.
+func (s *storm) isOnTrial(n *node) bool {
+	if n.unpowered || n.agent == nil || !n.agent.OnTrial() {
+		return false
+	}
+	untested := func(stray state.Stray) bool { return stray.Untested() > 0 }
+	_, served := n.reserve(s.log.state)
+	return served != nil || slices.ContainsFunc(s.log.state.StraysOf(n.name), untested)
+}
 
 // endRangesInHalls is needed since a site is judged by whether all its nodes get their highest settings.
 func (s *storm) endRangesInHalls() {

@@ -130,13 +130,13 @@ func (f feature) scatter(s *storm, event func()) {
 }
 
 // runMixed plays the usual storm of a cluster or of a site, with the seed's features beside it.
-func runMixed(seed uint64, trace Trace, excusesTrials bool) (failure *Failure) {
+func runMixed(seed uint64, trace Trace) (failure *Failure) {
 	drawn := drawFeatures(seed, features)
 	if drawsSite(seed) {
-		return runMixedSite(seed, drawn, trace, excusesTrials)
+		return runMixedSite(seed, drawn, trace)
 	}
 	s := &storm{checker: newChecker(newWorld(seed, func(w *world) layout { return drawn.shape(w, drawLayout(w, false, false)) }))}
-	s.trace, s.verbose, s.excusesTrials = trace.To, trace.Messages && trace.To != nil, excusesTrials
+	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
 	defer s.conclude(&failure)
 	s.note("the features are: %s", strings.Join(FeaturesOf(seed), ", "))
 	drawn.prepare(s)
@@ -156,14 +156,13 @@ func runMixed(seed uint64, trace Trace, excusesTrials bool) (failure *Failure) {
 	return nil
 }
 
-func runMixedSite(seed uint64, drawn drawnFeatures, trace Trace, excusesTrials bool) (failure *Failure) {
+func runMixedSite(seed uint64, drawn drawnFeatures, trace Trace) (failure *Failure) {
 	s := newSiteStorm(seed, trace, drawn, func(w *world) (halls []layout) {
 		for range pick(w, 2, 2, 3) {
 			halls = append(halls, drawn.shape(w, drawHall(w)))
 		}
 		return halls
 	})
-	s.excusesTrials = excusesTrials
 	defer s.conclude(&failure)
 	s.note("the features are: %s", strings.Join(FeaturesOf(seed), ", "))
 	drawn.prepare(s.storm)

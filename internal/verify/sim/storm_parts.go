@@ -58,7 +58,7 @@ func (s *storm) spoilPart(n *node) {
 	s.note("part %d of %s %s", index, n, p.fault)
 	s.lasting(s.longDuration(), func() {
 		s.note("part %d of %s is mended", index, n)
-		p.fault, n.mended = sound, s.now
+		p.fault = sound
 	})
 }
 

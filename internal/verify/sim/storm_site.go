@@ -73,9 +73,8 @@ func drawHalls(w *world) (halls []layout) {
 	return halls
 }
 
-func runSite(seed uint64, trace Trace, excusesTrials bool) (failure *Failure) {
+func runSite(seed uint64, trace Trace) (failure *Failure) {
 	s := newSiteStorm(seed, trace, nil, drawHalls)
-	s.excusesTrials = excusesTrials
 	defer s.conclude(&failure)
 	if s.assemble(s.drawSiteConditions()); s.chance(0.15) {
 		s.runOneLoss()

@@ -72,14 +72,6 @@ func TestATrialThatIsPassedLeavesTheRecord(t *testing.T) {
 	}
 }
 
-func TestADeviceThatNothingTestsIsNotExcusedForGood(t *testing.T) {
-	s, obey := newTrialScript(t)
-	obey()
-	s.wait(trialLimit)
-	s.demandRecovery()
-	s.verdict()
-}
-
 func TestNeitherFloorsNorMinimumsTakeATrialsReserve(t *testing.T) {
 	s, _ := newTrialScript(t)
 	job := state.Request{Kind: state.StartJob, Name: "j", Nodes: "n[2-4]", Priority: power.Normal, Ranges: map[string]power.JobRange{"j": {Min: lowest + 900}}, Reason: "by hand"}
@@ -95,18 +87,6 @@ func TestNeitherFloorsNorMinimumsTakeATrialsReserve(t *testing.T) {
 func TestACapWithNoRoomForATrialIsNotEnforced(t *testing.T) {
 	s, _ := newTrialScript(t)
 	s.demandNeverEnforced(s.save(capOf(1000)))
-}
-
-func TestARemovedMachinesTrialEndsInTime(t *testing.T) {
-	s, obey := newTrialScript(t)
-	s.save(state.Request{Kind: state.RemoveNodes, Nodes: "n1"})
-	obey()
-	if s.wait(time.Minute); s.log.state.Node("n1") != nil || s.log.state.Overdraws() != (state.Overdraws{SetAside: highest - lowest}) {
-		t.Errorf("during the trial the roots count %+v", s.log.state.Overdraws())
-	}
-	if s.wait(trialLimit); s.log.state.Overdraws() != (state.Overdraws{}) {
-		t.Errorf("after the trial the roots count %+v", s.log.state.Overdraws())
-	}
 }
 
 func TestATakeoverReservesAHeldNodesTrialOnce(t *testing.T) {

@@ -69,7 +69,6 @@ type universe struct {
 	trace     io.Writer // nil for none
 	verbose   bool      // the trace has every message
 
-	excusesTrials bool // see cannotProveItself
 }
 
 // world is one simulated cluster. A site and its halls are several worlds in one universe.

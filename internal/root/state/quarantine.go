@@ -1,0 +1,143 @@
+package state
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/power"
+)
+
+// A device that was caught above its setting is in quarantine, and counts at its highest setting in every sum of maydraw.go.
+// Idle, it reads the same whether or not it has been mended. So only three things end a quarantine: a test that the device
+// passes under load, a reboot of its machine, and an operator's word. Stored fields and messages call a quarantine a trial.
+
+// Trial says that a node's quarantine has begun, or that it has ended, and with it any test or clearing.
+type Trial struct {
+	Node  string
+	On    bool
+	Stray uint64 `cbor:",omitempty"` // the machine's ID, if it gets no lease
+}
+
+// OnTrial yields the nodes that are in quarantine, in no fixed order.
+func (s *State) OnTrial() iter.Seq[*Node] { return maps.Values(s.onTrial) }
+
+// Untested returns the headroom that is kept from others for the node's quarantine. It reaches to the
+// device's highest setting, since a lower registered one does not hold it. An overdrawn node has its range set aside instead.
+func (n *Node) Untested() power.Watts { return n.untestedAbove(n.Published) }
+
+func (n *Node) untestedAbove(floor power.Watts) power.Watts {
+	if !n.OnTrial || n.Overdraw != 0 || n.Hardware == nil {
+		return 0
+	}
+	return max(n.Hardware.Max-floor, 0)
+}
+
+// Untested is as for a node.
+func (stray Stray) Untested() power.Watts {
+	return (&Node{OnTrial: stray.OnTrial, Overdraw: stray.Overdraw, Hardware: stray.Hardware}).untestedAbove(stray.Floor)
+}
+
+// withTrial completes a node's sums, after withOverdraw. Its manager keeps only the registered range, so the roots set the rest aside.
+func (f floorSums) withTrial(n *Node) floorSums {
+	all := n.untestedAbove(f.needed)
+	if all > 0 {
+		f.untested = min(all, max(n.Range().Max-f.needed, 0))
+	}
+	f.aside += all - f.untested
+	if n.OnTrial || n.Overdraw != 0 {
+		f.unheld = f.needed - f.reserved
+	}
+	return f
+}
+
+func (s *State) recordTrials(trials []Trial) {
+	for _, t := range trials {
+		if t.Stray != 0 {
+			s.recordStrayTrial(t)
+		} else if n := s.nodes[t.Node]; n != nil && (n.OnTrial != t.On || n.Testing || n.Cleared) {
+			s.setTrial(n, t.On)
+			s.touch(n)
+		}
+	}
+}
+
+func (s *State) recordStrayTrial(t Trial) {
+	if i := s.strayWithID(t.Node, t.Stray); i >= 0 {
+		stray := s.dropStray(t.Node, i)
+		stray.OnTrial, stray.Cleared = t.On, false
+		s.addStray(stray)
+	}
+}
+
+// triesSame reports whether the stray is in quarantine, and is that machine with no reboot in between.
+func (stray Stray) triesSame(h *datasheet.Hardware) bool {
+	return stray.OnTrial && stray.Hardware != nil && stray.Hardware.ID == h.ID
+}
+
+func (s *State) setTrial(n *Node, on bool) {
+	if n.OnTrial, n.Testing, n.Cleared = on, false, false; on {
+		s.onTrial[n.Name] = n
+	} else {
+		delete(s.onTrial, n.Name)
+	}
+	s.setOverdraw(n, n.Overdraw) // to keep the totals
+}
+
+// planTest has devices tested by the next load on their nodes. It reserves nothing, since they have not been caught.
+func (s *State) planTest(nodes []*Node, _ *Request) (func(), *Refusal) {
+	for _, n := range nodes {
+		if !n.member() || n.watched() {
+			return nil, refuse(Conflict, "node %s is off or only watched, so no setting can test its device", n.Name)
+		}
+	}
+	return func() {
+		for _, n := range nodes {
+			if !n.OnTrial && !n.Testing {
+				n.Testing = true
+				s.touch(n)
+			}
+		}
+	}, nil
+}
+
+// planClear takes an operator's word that the devices under some names obey. The names may be those of removed machines.
+func (s *State) planClear(names []string, _ *Request) (func(), *Refusal) {
+	var overdrawn []string
+	for _, name := range names {
+		n, strays := s.registered(name), s.strays[name]
+		if n == nil && len(strays) == 0 {
+			return nil, unknownName(name)
+		}
+		if n != nil && n.Overdraw != 0 || slices.ContainsFunc(strays, func(stray Stray) bool { return stray.Overdraw != 0 }) {
+			overdrawn = append(overdrawn, name)
+		}
+	}
+	if overdrawn != nil {
+		return nil, refuse(Conflict, "the devices of %s were last seen above their settings; mend them and try again once `wattlease status` "+
+			"calls them quarantined, or power them down and run `wattlease node off`", hostlist.Brief(overdrawn))
+	}
+	return func() {
+		for _, name := range names {
+			s.clearDevices(name)
+		}
+	}, nil
+}
+
+func (s *State) clearDevices(name string) {
+	if n := s.nodes[name]; n != nil && (n.OnTrial || n.Testing) {
+		cleared := n.OnTrial || n.Cleared
+		s.setTrial(n, false)
+		n.Cleared = cleared
+		s.touch(n)
+	}
+	for i := len(s.strays[name]) - 1; i >= 0; i-- {
+		if s.strays[name][i].OnTrial {
+			stray := s.dropStray(name, i)
+			stray.OnTrial, stray.Cleared = false, true
+			s.addStray(stray)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/root/state"
+)
+
+func (s *script) anyQuarantine() bool { return !s.log.state.DistrustFits(0) }
+
+func TestTimeEndsNoQuarantineButAnOperatorDoes(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		t.Run(fmt.Sprint("removed ", removed), func(t *testing.T) {
+			s, obey := newTrialScript(t)
+			if removed {
+				s.save(state.Request{Kind: state.RemoveNodes, Nodes: "n1"})
+			}
+			obey()
+			if s.wait(7 * time.Minute); !s.anyQuarantine() || !s.node(1).agent.OnTrial() {
+				t.Fatal("time has pardoned the device")
+			}
+			before := s.node(2).limit()
+			s.save(state.Request{Kind: state.ClearDevices, Nodes: "n1"})
+			if s.wait(time.Minute); s.anyQuarantine() || s.node(2).limit() < before+400 {
+				t.Fatalf("n2 had %v before the clearing: %s", before, s.potentials())
+			}
+			s.disobey(s.node(1))
+			s.wait(40 * time.Second)
+			if refusal := s.log.state.Check(&state.Request{Kind: state.ClearDevices, Nodes: "n1"}); refusal == nil {
+				t.Error("a device that is above its setting can be cleared")
+			}
+			s.setDemand(s.node(1), lowest)
+			if s.wait(7 * time.Minute); !s.anyQuarantine() || s.log.state.Overdraws().Machines > 0 {
+				t.Error("a device that was caught again is not in quarantine")
+			}
+		})
+	}
+}
+
+func TestAnOperatorsTestCostsNothingUntilALoadDecidesIt(t *testing.T) {
+	for _, device := range []string{"ideal", "inband", "bmc"} {
+		t.Run(device, func(t *testing.T) {
+			sheet, _ := datasheet.Named(device)
+			s := newScriptOn(t, sheet, 3, 4*(highest-lowest))
+			stuck, idle, busy := s.node(1), s.node(2), s.node(3)
+			s.disobey(stuck)
+			s.setDemand(idle, lowest)
+			if s.wait(20 * time.Second); s.anyQuarantine() {
+				t.Fatal("the device was caught with no test")
+			}
+			s.save(state.Request{Kind: state.TestDevices, Nodes: "n[1-3]"})
+			s.wait(20 * time.Second)
+			saved := func(n *node) *state.Node { return s.log.state.Node(n.name) }
+			if !saved(stuck).OnTrial || !saved(idle).Testing || saved(idle).OnTrial || saved(busy).Testing || saved(busy).OnTrial {
+				t.Fatalf("stuck: %+v\nidle: %+v\nbusy: %+v", saved(stuck), saved(idle), saved(busy))
+			}
+			s.setDemand(idle, highest)
+			if s.wait(20 * time.Second); saved(idle).Testing || saved(idle).OnTrial || idle.limit() < highest-100 {
+				t.Errorf("under load it is %+v: %s", saved(idle), s.potentials())
+			}
+		})
+	}
+}
