@@ -83,14 +83,22 @@ func TestAMachineWithNoNodeThatOnlyWatchesCountsAtItsHighestSetting(t *testing.T
 	}
 }
 
-func TestAManagerThatHoldsNoTrialsCanEndOne(t *testing.T) {
-	d := newDesk(datasheet.Ideal)
-	d.manage(time.Second, heldNode)
-	d.manage(2*time.Second, wire.Reading{Setting: 1200, Draw: 1200, Answering: true, Within: true, OnTrial: true})
-	if d.manage(2*time.Second, silentNode); !d.state.Node("n1").OnTrial {
-		t.Fatal("the trial is not on record")
-	}
-	if d.manage(2*time.Second, wire.Reading{Setting: 1200, Draw: 1200, Answering: true, Within: true}); d.state.Node("n1").OnTrial {
-		t.Error("the trial is still on record")
+func TestOnlyEvidenceOfATestEndsAQuarantine(t *testing.T) {
+	for name, evidence := range map[string]wire.Reading{
+		"the agent's word":         {Setting: 1437, Draw: 1200, Answering: true, Within: true, Trusted: true, Passed: true},
+		"an older agent's reading": {Setting: 1437, Draw: 1437, Answering: true, Within: true, Trusted: true},
+	} {
+		d := newDesk(datasheet.Ideal)
+		d.manage(time.Second, heldNode)
+		d.manage(2*time.Second, wire.Reading{Setting: 1200, Draw: 1200, Answering: true, Within: true, OnTrial: true})
+		forgetful := wire.Reading{Setting: 1437, Draw: 1200, Answering: true, Within: true, Trusted: true}
+		for _, r := range []wire.Reading{silentNode, forgetful} {
+			if d.manage(2*time.Second, r); !d.state.Node("n1").OnTrial {
+				t.Fatalf("%+v ended the quarantine", r)
+			}
+		}
+		if d.manage(2*time.Second, evidence); d.state.Node("n1").OnTrial {
+			t.Errorf("%s did not end the quarantine", name)
+		}
 	}
 }

@@ -131,7 +131,7 @@ func (c *conduct) test(span time.Duration, bound power.Watts, atSetting bool) {
 	}
 	c.heldBack += span
 	if c.heldBack > max(span, briefOvershoot) && (c.untested || c.testedAt != 0) {
-		c.untested, c.proven = false, true
+		c.untested, c.proven, c.peaks = false, true, 0
 	}
 }
 

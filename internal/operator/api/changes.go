@@ -358,6 +358,8 @@ type Progress struct {
 	Lost       bool   `json:"lost,omitempty" doc:"The roots lost it, and replaced_by is their recovery"`
 	Forgotten  bool   `json:"forgotten,omitempty" doc:"It was either enforced or replaced. It has left the history, or is from version 0.1.0, which kept no record of that"`
 	WaitingFor string `json:"waiting_for,omitempty" doc:"The nodes that it waits for"`
+
+	Untested *Untested `json:"untested,omitempty" doc:"Given once a cap, or a limit on the whole machine, is enforced"`
 }
 
 // Done reports whether there is nothing left to wait for.

@@ -170,6 +170,7 @@ type Node struct {
 	Reported *Hardware `json:"reported,omitempty" doc:"What its agent says, if that is not what is registered"`
 	Address  string    `json:"address,omitempty" doc:"Of the agent that is served"`
 	Version  string    `json:"version,omitempty" doc:"Of that agent, as it last announced"`
+	Doubt    string    `json:"doubt,omitempty" enum:"quarantined,testing" doc:"Set while a device under this name is in quarantine, or else while an operator's test of it waits for a load"`
 	Key      string    `json:"key,omitempty" enum:"revoked,unused" doc:"Set if its key has ended, and no agent has been heard with a new one"`
 	Unserved []Machine `json:"unserved,omitempty" doc:"Machines under this name that get no lease"`
 
@@ -257,7 +258,7 @@ type Why struct {
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,limit,site,ramp,circuit,floors,hardware,job_max,minimums,under_minimum,catching_up,departing,probation,silent,held,key,off,unregistered,no_manager,moving,hold_off,stalled,no_lease"`
+	Code  string `json:"code" enum:"none,cap,limit,site,ramp,circuit,floors,hardware,job_max,minimums,under_minimum,catching_up,departing,probation,testing,silent,held,key,off,unregistered,no_manager,moving,hold_off,stalled,no_lease"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`

@@ -82,6 +82,8 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/jobs/priority", `{"id":"x","priority":"low"}`, "oa"},
 	{"/v1/jobs/set", `{"id":"x","max_w":2000}`, "oa"},
 	{"/v1/tokens/create", `{"name":"admin","role":"admin","sha256":"` + strings.Repeat("0", 64) + `"}`, "a"},
+	{"/v1/nodes/test", `{"nodes":"x"}`, "oa"},
+	{"/v1/nodes/clear", `{"nodes":"x"}`, "oa"},
 	{"/v1/nodes/revoke-key", `{"nodes":"x"}`, "a"},
 	{"/v1/roots/add", `{"address":"no such host"}`, "a"},
 	{"/v1/roots/remove", `{"id":9}`, "a"},

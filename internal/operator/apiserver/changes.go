@@ -19,6 +19,7 @@ func (s *server) registerChanges() {
 	})
 	s.registerSchedule()
 	s.registerHalls()
+	s.registerDevices()
 	s.registerRuns()
 	s.registerJobRanges()
 	post(s, "/v1/feed", state.SetFeed, "Say what the building delivers, which no cap may pass", func(in *api.SetFeed, r *state.Request) {

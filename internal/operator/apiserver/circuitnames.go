@@ -54,7 +54,7 @@ func (s *server) replaceCircuitNames(ctx context.Context, r *state.Request) (err
 	case r.Kind == state.AddCircuit || r.Kind == state.AddNodes || r.Kind == state.RevokeKeys:
 		r.Nodes, err = s.wiredTo(ctx, r.Nodes)
 	default:
-		r.Nodes, err = s.nodesOf(ctx, r.Nodes, r.Kind == state.NodesOff)
+		r.Nodes, err = s.nodesOf(ctx, r.Nodes, r.Kind == state.NodesOff || r.Kind == state.ClearDevices)
 	}
 	if r.Kind != state.ImportCircuits {
 		return err

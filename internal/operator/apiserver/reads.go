@@ -117,7 +117,7 @@ func (s *server) status(ctx context.Context, _ *none) (*answer[api.Status], erro
 
 func (s *server) nodes(ctx context.Context, in *struct {
 	Nodes string `query:"nodes" doc:"A hostlist of nodes or circuits; all nodes by default"`
-	State string `query:"state" enum:"ok,throttled,departing,silent,off,removed,unknown" doc:"Only nodes in this state"`
+	State string `query:"state" enum:"ok,throttled,departing,silent,off,removed,unknown,quarantined,testing" doc:"Only nodes in this state, or with this doubt"`
 }) (*answer[[]api.Node], error) {
 	list, err := s.nodesOf(ctx, in.Nodes, true)
 	if err != nil {
@@ -217,13 +217,13 @@ func (s *server) progress(ctx context.Context, in *struct {
 		}
 		seen = applied
 	}
-	return encode(seen.Progress(in.Revision)), nil
+	return s.outcome(ctx, seen, in.Revision)
 }
 
 func (s *server) waitingFor(ctx context.Context, revision uint64) (*answer[api.Progress], error) {
 	var progress api.Progress
+	var stamp overview.Stamp
 	err := s.inTurn(ctx, func() error {
-		var stamp overview.Stamp
 		var nodes []string
 		err := s.whileLeading(ctx, func(now clock.Time, r *root.Root) {
 			stamp, nodes = overview.CaptureStamp(r.State()), overview.CaptureAwaited(now, r, revision)
@@ -237,5 +237,8 @@ func (s *server) waitingFor(ctx context.Context, revision uint64) (*answer[api.P
 		}
 		return nil
 	})
+	if err == nil && progress.Done() {
+		return s.outcome(ctx, &stamp, revision)
+	}
 	return encode(progress), err
 }

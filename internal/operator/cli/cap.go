@@ -72,7 +72,6 @@ type capChange struct {
 
 func (f *capChange) apply(ctx context.Context, send sender[api.SetCap]) error {
 	request := api.SetCap{Change: f.change(), RampWPerMin: int64(f.Ramp)}
-	f.boundsMachine = true
 	f.afterSaving = func(c *client.Client) (later bool) {
 		return f.Ramp != 0 && f.printLimit(ctx, c, api.CapRamp) != ""
 	}

@@ -23,8 +23,6 @@ type changing struct {
 
 	// afterSaving, if set, says more of a change that has been saved, and reports whether it is one for later.
 	afterSaving func(*client.Client) (later bool)
-	// boundsMachine marks a cap, or a limit on the whole machine.
-	boundsMachine bool
 	// atOnce marks a change that holds as soon as it is saved.
 	atOnce bool
 	// earlier holds the revisions of the changes that a command saved before its last. They are waited for too.
@@ -75,8 +73,8 @@ func apply[R any](ctx context.Context, f *changing, send sender[R], request R) e
 		if !f.NoWait && !later && !f.atOnce {
 			progress, err = f.followAll(ctx, c, append(f.earlier, saved.Revision))
 		}
-		if progress.Enforced && f.boundsMachine && !f.JSON {
-			defer noteUntested(ctx, c)
+		if progress.Untested != nil && !f.JSON {
+			defer noteUntested(*progress.Untested)
 		}
 		return errors.Join(err, show(&f.common, progress, func(p printer, progress api.Progress) {
 			if progress.Watched {

@@ -208,7 +208,6 @@ func (f *changing) printLimit(ctx context.Context, c *client.Client, name string
 	if l.Name != "" && !f.JSON {
 		fmt.Println(describeLimit(l))
 	}
-	f.boundsMachine = l.Circuit == ""
 	return l.State
 }
 

@@ -24,6 +24,9 @@ type nodeCmd struct {
 	Remove nodeRemoveCmd `cmd:"" help:"Give up nodes. Each keeps its floor reserved until it is off; see 'node off'."`
 	Move   nodeMoveCmd   `cmd:"" help:"Move nodes to another enclave."`
 
+	Test  nodeTestCmd  `cmd:"" help:"Test whether nodes' devices obey. Run a load on the nodes meanwhile, between jobs."`
+	Clear nodeClearCmd `cmd:"" help:"Vouch for mended devices, which ends their quarantines and frees their ranges. If one still ignores its limit, the cap can be passed."`
+
 	RotateKey rotateKeyCmd `cmd:"" help:"End a node's key and print a new one. The node stays at its floor until its agent runs with that."`
 	RevokeKey revokeKeyCmd `cmd:"" help:"End nodes' keys. They stay at their floors, which stay reserved, until 'node rotate-key'."`
 }
@@ -31,7 +34,7 @@ type nodeCmd struct {
 type nodeListCmd struct {
 	common
 	Nodes string `arg:"" optional:"" help:"A hostlist of nodes or circuits; all nodes by default."`
-	State string `enum:"any,ok,throttled,departing,silent,off,removed,unknown" default:"any" help:"Show only nodes in this state: ${enum}."`
+	State string `enum:"any,ok,throttled,departing,silent,off,removed,unknown,quarantined,testing" default:"any" help:"Show only nodes in this state: ${enum}."`
 }
 
 func (cmd *nodeListCmd) Run(ctx context.Context) error {
@@ -47,6 +50,9 @@ func (cmd *nodeListCmd) Run(ctx context.Context) error {
 			if n.MovingTo != "" {
 				n.Enclave += " -> " + n.MovingTo
 			}
+			if n.Doubt != "" && (n.State == api.NodeOK || n.State == api.NodeThrottled) {
+				n.State, n.Doubt = n.Doubt, ""
+			}
 			p.row(n.Name, orDash(n.Enclave), n.State, exact(n.FloorW), about(n.SettingW), aboutOrUnknown(n.DrawW), aboutOrUnknown(n.WantW),
 				orDash(n.Job), describeHardware(n))
 		}
@@ -60,6 +66,9 @@ func describeHardware(n api.Node) string {
 	}
 	if n.Device != "" {
 		notes = append(notes, n.Describe())
+	}
+	if n.Doubt != "" {
+		notes = append(notes, "("+n.Doubt+")")
 	}
 	if n.Key != "" {
 		notes = append(notes, fmt.Sprintf("(its key is %s)", n.Key))

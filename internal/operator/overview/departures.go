@@ -151,6 +151,8 @@ func (s *Summary) addDeparture(n *state.Node, reading wire.Reading) power.Watts 
 	}
 	var seen state.Sighting
 	switch {
+	case n.Overdraw == 0 && reading.Peaking:
+		s.peaking = append(s.peaking, n.Name)
 	case n.Overdraw != 0 && withinGrant(reading, n.Hardware):
 		s.mended[n.Name], seen.Mended = true, 1
 	case reading.Overdrawn() && reading.Answering:
@@ -194,16 +196,18 @@ func (s *Summary) warnOfDepartures(w *warning.List, status api.Status) {
 	if halls != nil {
 		effect += ". They are in " + briefList(halls)
 	}
-	if unnamed := status.Departing - len(s.mended); unnamed > 0 && len(s.departing) == 0 {
+	if unnamed := status.Departing - len(s.mended) - len(s.peaking); unnamed > 0 && len(s.departing) == 0 {
 		w.Add(warning.DevicesDeparting, "%s not follow what was granted, and %s", text.Count(unnamed, "device does", "devices do"), effect)
 	}
 	w.About(s.departing, warning.DevicesDeparting, "the devices do not follow what was granted, and %s", effect)
 	w.About(slices.Sorted(maps.Keys(s.mended)), warning.DevicesDeparting, "the devices are within their grants again, and stay at their floors until they have obeyed for long enough")
+	w.About(s.peaking, warning.DevicesDeparting, "the draw keeps passing what was granted, in peaks too brief to show whether the devices obey, "+
+		"so nothing is set aside for them. `wattlease node test` under a steady load shows that")
 }
 
 // NoteOfDepartures says what a preview assumes of the devices that ignore their grants, or returns "".
 func (s *Summary) NoteOfDepartures() string {
-	if count := s.Usage().Departing; count > 0 {
+	if count := s.Usage().Departing - len(s.peaking); count > 0 {
 		return text.Count(count, "device ignores its grant", "devices ignore their grants") + ", and would go on drawing the same"
 	}
 	return ""

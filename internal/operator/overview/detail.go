@@ -61,6 +61,7 @@ type member struct {
 	floorPending bool
 	moving       bool
 	goingOff     bool
+	testing      bool // as in state.Node
 	addr         netip.AddrPort
 	version      string        // of its agent
 	outsider     *outsider     // nil for a member of an enclave

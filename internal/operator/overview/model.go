@@ -313,7 +313,7 @@ func (m *model) draws() []power.Watts {
 		n := &m.members[i]
 		draws[i] += n.floor + n.heldSilently()
 		switch {
-		case n.Departing:
+		case n.Departing && !n.Peaking:
 			draws[i] = n.Draw // no grant changes that
 		case n.Answering:
 			draws[i] = min(draws[i], n.Want)

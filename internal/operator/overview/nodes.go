@@ -19,7 +19,7 @@ func (d *Detail) Nodes(names []string, state string) (nodes []api.Node, unknown 
 	if len(names) == 0 {
 		members = slices.AppendSeq(slices.Clone(d.all), maps.Values(d.outside))
 	}
-	members = slices.DeleteFunc(members, func(m *member) bool { return state != "" && m.state() != state })
+	members = slices.DeleteFunc(members, func(m *member) bool { return state != "" && m.state() != state && d.doubtOf(m) != state })
 	if len(names) == 0 {
 		slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.name, b.name) })
 	}
@@ -33,7 +33,7 @@ func (d *Detail) Nodes(names []string, state string) (nodes []api.Node, unknown 
 
 func (d *Detail) describeNode(m *member, described hardwareCache) api.Node {
 	n := api.Node{Name: m.name, State: m.state(), FloorW: int64(m.floor), SettingW: int64(m.Setting), DrawW: m.draw(), Address: addressOf(m.addr), Version: m.version}
-	n.Key = d.keys[m.name]
+	n.Key, n.Doubt = d.keys[m.name], d.doubtOf(m)
 	if m.registered != nil {
 		n.Hardware = described.of(*m.registered)
 	}

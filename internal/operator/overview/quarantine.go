@@ -4,11 +4,15 @@ import (
 	"slices"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/warning"
 	"wattlease/internal/root/state"
 )
 
-// trials sums up the machines whose devices are on trial. A site knows only their halls.
+const howToEndQuarantines = "That ends when a load shows the device holding its node back (`wattlease node test` waits for that), " +
+	"when the machine reboots, or on your word that it is mended (`wattlease node clear`)"
+
+// trials sums up the machines whose devices are in quarantine. A site knows only their halls.
 type trials struct {
 	names []string
 	watts power.Watts // reserved above their floors
@@ -38,11 +42,27 @@ func captureTrials(s *state.State, strays []state.Stray) (t trials) {
 }
 
 func (s *Summary) warnOfTrials(w *warning.List) {
-	const reserved = "ignored their grants and are on trial, so %v above the floors stays reserved, and a change that needs those watts waits. "
+	const reserved = "ignored their grants and are quarantined, so %v above the floors stays reserved, and a change that needs those watts waits. "
 	if !s.IsSite {
-		w.About(s.trials.names, warning.DevicesOnTrial, "the devices "+reserved+
-			"That ends once a busy job has tested them, after 5 minutes of good readings, or with `wattlease node off`", s.trials.watts.Round())
+		w.About(s.trials.names, warning.DevicesOnTrial, "the devices "+reserved+howToEndQuarantines, s.trials.watts.Round())
 	} else if len(s.trials.names) > 0 {
 		w.Add(warning.DevicesOnTrial, "devices in %s "+reserved+"`wattlease status` there names them", briefList(s.trials.names), s.trials.watts.Round())
 	}
+}
+
+// isQuarantined goes by the roots' record, which decides what is reserved.
+func (s *Summary) isQuarantined(m *member) bool {
+	_, recorded := s.untested[m.name]
+	return recorded
+}
+
+// doubtOf returns api.Node.Doubt.
+func (s *Summary) doubtOf(m *member) string {
+	switch {
+	case s.isQuarantined(m) || slices.ContainsFunc(m.strays, func(stray state.Stray) bool { return stray.OnTrial }):
+		return api.DeviceQuarantined
+	case m.testing:
+		return api.DeviceTesting
+	}
+	return ""
 }

@@ -76,6 +76,10 @@ func describeNodesRequest(r *state.Request) string {
 		return fmt.Sprintf("add %s to %s%s", nodes, cmp.Or(r.To, "the cluster"), describeHardware(r))
 	case state.RemoveNodes:
 		return "remove " + nodes
+	case state.TestDevices:
+		return "test the devices of " + nodes
+	case state.ClearDevices:
+		return "clear the devices of " + nodes
 	case state.RevokeKeys:
 		return "revoke the key of " + nodes
 	case state.RotateKey:

@@ -76,6 +76,16 @@ func (s Stamp) Progress(revision uint64) api.Progress {
 	}
 }
 
+// BoundsMachine reports whether the change at a revision is in the history, and set the cap or a limit on the whole machine.
+func (s Stamp) BoundsMachine(revision uint64) bool {
+	i, found := state.FindChange(s.history, revision)
+	if !found {
+		return false
+	}
+	r := &s.history[i].Request
+	return r.Kind == state.SetCap || r.Kind == state.AddLimit && r.Circuit == ""
+}
+
 // Saved reports whether a change may have been saved at a revision.
 func (s Stamp) Saved(revision uint64) bool {
 	return revision <= s.Revision && !s.outcomes.Of(revision).Unsaved

@@ -39,7 +39,8 @@ type Summary struct {
 	capacity         capacity
 	pending          []pending
 	asides           map[string]power.Watts // what each overdrawn node can draw above its floor
-	untested         map[string]power.Watts // the same for each on trial
+	untested         map[string]power.Watts // the same for each in quarantine
+	peaking          []string               // the nodes that keep passing their settings, each time too briefly to be overdrawn
 	trials           trials
 	sightings        sightings
 	simulations      simulations

@@ -183,16 +183,18 @@ func (d *Detail) limitCode(m *member) string {
 		return "moving"
 	case !m.Answering:
 		return "silent"
-	case m.Departing:
+	case m.Departing && !m.Peaking:
 		return m.departureCode()
+	case d.isQuarantined(m):
+		return "probation"
 	case m.atJobsMax(d.jobsOf(m)):
 		return cause.JobMax
 	case atHighest(min(m.Setting, m.Want), m.limits):
 		return atHardware
-	case m.OnTrial:
-		return "probation"
 	case !m.Throttled:
 		return "none"
+	case m.testing:
+		return "testing"
 	}
 	return d.shortageCode(m)
 }
@@ -276,7 +278,8 @@ func (d *Detail) explain(l limit) string {
 		"minimums":      "at the floor because other jobs' minimums take all that the floors leave" + d.minimumsAmong(d.all),
 		"under_minimum": fmt.Sprintf("under its job's minimum of %v, for which a limit leaves too little; see `wattlease status`", l.own.Min),
 		"departing":     "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
-		"probation":     "at or near the floor for now: the device drew more than it was granted, and has yet to obey for long enough",
+		"probation":     "at or near the floor because the device drew more than it was granted, and is quarantined. " + howToEndQuarantines,
+		"testing":       "near the floor for a few readings, while this load tests the device for `wattlease node test`; `wattlease node clear` ends the test",
 		"ramp":          fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp.Beyond(d.Schedule.Band)),
 		"hold_off":      "at the floor after a recovery of the roots; `wattlease status` says what ends that",
 		"off":           "an operator has said that it is powered down; `wattlease node on` brings it back",

@@ -95,7 +95,7 @@ func (s *State) planTest(nodes []*Node, _ *Request) (func(), *Refusal) {
 	}
 	return func() {
 		for _, n := range nodes {
-			if !n.OnTrial && !n.Testing {
+			if !n.Testing {
 				n.Testing = true
 				s.touch(n)
 			}

@@ -249,8 +249,9 @@ func (s *State) adopt(n *Node, stray Stray) {
 	}
 	s.reserve(n, stray.Floor)
 	s.inheritOverdraw(n, stray)
-	if n.OnTrial != stray.OnTrial {
+	if testing := n.Testing; n.OnTrial != stray.OnTrial {
 		s.setTrial(n, stray.OnTrial)
+		n.Testing = testing // only a load decides a test
 	}
 	n.Cleared = stray.Cleared
 	if stray.Floor > n.Published || n.hasHoldOnRecord() {

@@ -72,6 +72,9 @@ func (s *siteStorm) demandSiteOrder() {
 // keepRepairingSite does, from now on, what only the site's operators can.
 func (s *siteStorm) keepRepairingSite() {
 	s.after(250*time.Millisecond, s.keepRepairingSite)
+	for _, h := range s.halls {
+		h.clearMended()
+	}
 	site := s.log.state
 	if !site.Created() || s.unanswered() {
 		return
