@@ -88,6 +88,7 @@ var stateRules = []rule{
 	{"no floor rises into what an overdrawn node may draw", "root/state/turns.go", "b.withoutQuarantine().mayDraw().OnceRaised-", "b.needed-"},
 	{"no earlier ceiling counts while overdrawn nodes leave the floors no room", "root/state/maydraw.go", "s.mayDraw(b).OnceRaised <= b.limit", "b.needed <= b.limit"},
 	{"no node is called on into what an overdrawn node may draw", "root/state/maydraw.go", "now > b.limit &&", "false &&"},
+	{"no device is cleared while it is above its setting", "root/state/quarantine.go", "if overdrawn != nil {", "if false {"},
 	{"an overdraw outlives its node's removal", "root/state/strays.go", " Overdraw: n.Overdraw,", ""},
 	{"an overdraw outlives a root's restart", "root/state/snapshot_nodes.go", "s.setOverdraw(n, n.Overdraw)", ""},
 	{"a recovery raises the epoch", "root/state/recovery.go", "s.Epoch, s.Revision = epoch, s.Base+index", "s.Revision = s.Base + index"},

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 
@@ -8,7 +9,7 @@ import (
 )
 
 func TestAnOperatorTestsDevicesAndClearsThem(t *testing.T) {
-	s := startRunningSite(t)
+	s := startRunningSite(t, "--device", "inband") // with no flag, a reading at the floor tests nothing
 	s.run(0, words("node", "test", fewNodes), `passed +n\[`, `failed +-`, `undecided +-`)
 
 	start(t, "device", "hold", fewNodes, "3.1kW", "--devices", s.fewDevices).finish(0)
@@ -23,7 +24,9 @@ func TestAnOperatorTestsDevicesAndClearsThem(t *testing.T) {
 	s.run(0, words("why", "n81"), "is quarantined", "node clear")
 
 	s.run(0, words("node", "clear", fewNodes))
-	s.awaitNoWarning()
+	s.awaitStatus("nothing is reserved", func(status api.Status) bool {
+		return !slices.ContainsFunc(status.Warnings, func(w api.Warning) bool { return w.Code == "devices_on_trial" })
+	})
 	s.run(0, words("history"), "clear the devices of", "test the devices of")
 }
 
