@@ -40,7 +40,7 @@ var rootRules = []rule{
 	{"a manager that has just begun is not believed that nodes are silent", "root/poweroff.go", "max(asked, t.inTouch.Add(callsAnswered))", "asked"},
 	{"a silent manager is no sign that its nodes are", "root/poweroff.go", "now.Sub(e.lease.Renewed()) > lease", "true || now.Sub(e.lease.Renewed()) > lease"},
 	{"an overdraw stands until a sensor clears it", "root/overdraws.go", "case r.Within:", "case !r.Departing:"},
-	{"a quarantine outlasts an agent that forgets it", "root/quarantine.go", " && showsHeldBack(n, r)", ""},
+	{"a quarantine outlasts an agent that forgets it", "root/quarantine.go", "n.OnTrial && showsHeldBack(n, r)", "n.OnTrial && r.Trusted"},
 	{"the leader's probes also go through managers", "root/presence/probes.go", "h.leader.Relay(to, p)", ""},
 	{"strays are probed through managers", "root/leader.go", "l.probeStrays(now)", ""},
 	{"a run that another has echoed is on a copy", "root/presence/addresses.go", "m.newcomer.echoedBy != 0", "false"},

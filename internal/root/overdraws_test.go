@@ -89,6 +89,7 @@ func TestOnlyEvidenceOfATestEndsAQuarantine(t *testing.T) {
 		"an older agent's reading": {Setting: 1437, Draw: 1437, Answering: true, Within: true, Trusted: true},
 	} {
 		d := newDesk(datasheet.Ideal)
+		d.announceFrom(agentAddr, 7, 1)
 		d.manage(time.Second, heldNode)
 		d.manage(2*time.Second, wire.Reading{Setting: 1200, Draw: 1200, Answering: true, Within: true, OnTrial: true})
 		forgetful := wire.Reading{Setting: 1437, Draw: 1200, Answering: true, Within: true, Trusted: true}

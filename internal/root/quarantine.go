@@ -39,7 +39,7 @@ func (l *leader) noteTrial(n *state.Node, r wire.Reading) {
 	switch {
 	case r.OnTrial:
 		l.noteCaught(n, true, r.Overdrawn())
-	case r.Passed && (n.OnTrial || n.Testing), r.Trusted && n.OnTrial && showsHeldBack(n, r), r.Trusted && n.Cleared && !n.Testing:
+	case r.Passed && (n.OnTrial || n.Testing), n.OnTrial && showsHeldBack(n, r), r.Trusted && n.Cleared && !n.Testing:
 		l.recordTrial(state.Trial{Node: n.Name})
 	case r.Trusted && n.OnTrial && n.Addr.IsValid(): // a manager of 0.5.0 does not pass on why its agent says so
 		l.root.out.Send(n.Addr, &wire.Probe{Node: n.Name, Serial: l.state.KeySerial(n.Name), TellRoots: true})
