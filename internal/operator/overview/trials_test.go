@@ -27,7 +27,7 @@ func TestStatusNamesARemovedMachinesTrialAndItsWatts(t *testing.T) {
 func TestWhyBlamesATrialAndNoPriority(t *testing.T) {
 	d := crowded("1", "2", "3")
 	tried := &d.members[0]
-	d.untested, tried.Throttled = map[string]power.Watts{tried.name: 30_000}, false
+	d.asides, d.untested, tried.Throttled = map[string]power.Watts{}, map[string]power.Watts{tried.name: 30_000}, false
 	d.view.Level, d.trials = 0, trials{[]string{tried.name}, 30_000}
 	for node, want := range map[string]string{tried.name: "drew more than it was granted", d.members[1].name: "reserved for devices"} {
 		if why, err := d.Why(node, ""); err != nil || !strings.Contains(why.Limits[0].Text, want) {
