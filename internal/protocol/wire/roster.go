@@ -84,7 +84,7 @@ func (m *Member) fields(c *codec) {
 	number(c, &m.FloorVersion)
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
 	held, narrowed := m.Hold != 0, m.Whole != datasheet.Range{}
-	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial, &m.Testing, &m.Cleared, &narrowed)
+	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial, &narrowed, &m.Testing, &m.Cleared)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)
