@@ -64,3 +64,16 @@ func TestAnOperatorsTestCostsNothingUntilALoadDecidesIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAMachineThatIsCaughtAfterItsRemovalIsQuarantinedToo(t *testing.T) {
+	sheet, _ := datasheet.Named("inband")
+	s := newScriptOn(t, sheet, 4, 2*(highest-lowest))
+	s.save(state.Request{Kind: state.RemoveNodes, Nodes: "n1"})
+	s.wait(5 * time.Second)
+	s.disobey(s.node(1))
+	s.wait(20 * time.Second)
+	s.setDemand(s.node(1), lowest)
+	if s.wait(time.Minute); s.log.state.Overdraws() != (state.Overdraws{SetAside: highest - lowest}) {
+		t.Errorf("while its job idles, the roots count %+v", s.log.state.Overdraws())
+	}
+}

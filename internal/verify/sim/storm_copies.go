@@ -88,7 +88,10 @@ func (s *storm) disobeyOutOfReach(n *node) {
 	s.await(s.roomLimit(), func() bool { s.followExposures(); return false })
 	s.demandRoomForDisobedient(time.Second)
 	obey()
-	forgiven := func() bool { return s.log.state.Overdraws() == state.Overdraws{} }
+	forgiven := func() bool {
+		s.clearMended()
+		return s.log.state.Overdraws() == state.Overdraws{}
+	}
 	if !s.await(2*s.delays()+forgivingLimit, forgiven) {
 		s.fail("reuse", "a device that obeys again is still on record")
 	}
