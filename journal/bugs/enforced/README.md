@@ -79,3 +79,8 @@
 - [A trial's own reserve left no room for its test](lower-max-keeps-a-trial-from-its-test.md)
 - [A floor that waited hid a part of a device's range](waiting-floor-hides-a-trial.md)
 - [An agent simulated beside its guard](agent-simulates-beside-its-guard.md)
+- [Three sums left out devices that had been caught](sums-left-out-a-quarantine.md)
+- [A cap was saved that did not fit floors that waited to rise](cap-skipped-floors-that-wait.md)
+- [Time pardoned a stuck device](time-pardoned-a-stuck-device.md)
+- [A machine that was caught with no lease was trusted after 5 s](caught-stray-was-not-quarantined.md)
+- [The API said "enforced", and not for how many nodes on trust](outcome-hid-untested-nodes.md)

@@ -10,4 +10,4 @@
 
 **Tests.** `TestBriefPeaksFarAboveTheSettingAddUp`; script `brief-peaks-hide-overdraw`.
 
-**Still open.** A review by a model showed those smaller peaks with `small-brief-peaks-hide-overdraw`, which is expected to fail. No further fix was tried.
+**Later.** A review by a model showed those smaller peaks with `small-brief-peaks-hide-overdraw`. The sixth now [names the device](../../quarantine.md#small-brief-peaks), and sets nothing aside (`TestADeviceIsNamedForSmallPeaksThatKeepComing`).

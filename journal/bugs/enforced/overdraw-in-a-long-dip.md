@@ -18,4 +18,6 @@
 
 **Why the lowering does not just wait.** In a dip, sound devices give the very readings of stuck ones. So every lowering over an idle node would wait until its job resumed, which breaks the promise of 5 s with no fault at all. The CLI says for how many nodes no sensor vouches, which is no fix.
 
+**Later.** This became a stated assumption, with [the two histories](../../quarantine.md#a-lowering-in-a-dip) and `node test`.
+
 **Tests.** Scripts `overdraw-in-a-long-dip` and `takeover-skips-spot-check`, which are expected to fail.

@@ -1,6 +1,6 @@
 # A trial that nothing can end strands watts
 
-**Found by** the simulator, after the fix for [an idle spell](idle-spell-pardons-stuck-devices.md). It is still open.
+**Found by** the simulator, after the fix for [an idle spell](idle-spell-pardons-stuck-devices.md).
 
 **How it shows.** A device ignores its grants and is mended. Its range stays reserved for up to 5 minutes, which breaks `reuse`. In seed 420 its job idles as the trial begins. In seed 935 its circuit's limit equals the floors. A maximum under half of the device's range also leaves the trial's setting too low to test it.
 
@@ -29,6 +29,13 @@ A cap with no room for that range is not called enforced meanwhile (seeds 1420, 
 | Give the trial's setting during the probation | It could mend seed 420, whose job is busy then, but not 935. The manual promises only the floor for those 5 s. It helps only a job that idles within seconds of the mending, which the simulator's story brings about far more often than real use would |
 | Share the room among the reserves | It could mend two of the last three seeds. But the roots' record lags the managers', so sound nodes would get a reserve's watts for a moment |
 
-**The simulator's excuse.** It counts a faulty device whose job is too idle to test it at its highest setting. That lasted as long as the agent said so. It now ends 5 minutes after the mending (`TestADeviceThatNothingTestsIsNotExcusedForGood`).
+**The simulator's excuse.** It counted a faulty device whose job was too idle to test it at its highest setting, until 5 minutes after the mending.
 
-**Test.** Script `trial-strands-watts`, which is expected to fail.
+**In the end.** The wait became [a quarantine](../../quarantine.md), which an operator can clear. The excuse is gone, and the simulator's operator clears a mended device that no load can test. No reading ends the reserve sooner than before.
+
+| Later seed | Story | Now |
+|---|---|---|
+| 5061 | n4 is caught, and a cap is set with no room for its range. It is mended, and its job idles. "Revision 29 is not enforced" was the right answer | It is cleared, and the cap is enforced |
+| 300000000009 | A hall's device is caught, and the site's cap is set to the sum of the bases, which are the floors. The mended device has no watt for its test | The same, on the tree that drew this story. The old excuse covered only idle jobs, and no site |
+
+**Test.** Script `trial-strands-watts`.

@@ -1,6 +1,6 @@
 # A removed machine stays on trial while it is busy
 
-**Found by** an independent test of trials, by a model. It is still open.
+**Found by** an independent test of trials, by a model.
 
 **How it shows.** Sixteen mended machines are removed during their trials, and their job goes on. 30 kW stay set aside for up to 5 minutes. `status` left those watts out, and now names them.
 
@@ -13,6 +13,6 @@
 | The roots let the machine rise for a test | That would be headroom with no enclave and no lease, and a removal promises the floor |
 | The removal waits for the trial | On an idle machine it would take 5 minutes, and so would the end of a stolen key |
 
-**Meanwhile.** `node off` frees the watts, and `node add` lets the trial go on.
+**Later.** The reserve has no end in time any more, and `node clear` frees it. That is a stated assumption, with [the two histories](../../quarantine.md#a-caught-device-that-nothing-loads).
 
 **Test.** Script `removed-busy-machine-stays-on-trial`, which is expected to fail.
