@@ -59,7 +59,8 @@ The safer answer is B's. The operator who mended the device knows which history 
 | | The agent's word that it knows of no quarantine | Dropped. An agent of 0.5.0 forgets after 5 minutes. The roots want `Passed`, or a reading at a setting that tests the device |
 | `node test` | Quarantine the devices, and let the usual test end that | Not built. Testing 4,000 idle nodes would reserve 7.6 MW, and keep lowerings from being enforced |
 | | Have the agent start a load | Not built. What loads all parts differs by machine, and sites have health checks that do |
-| | **Hold the node at the test's setting until the next load decides** | Chosen. It reserves only that eighth of the range |
+| | Hold the node at the test's setting until the next load decides | Built first. On 4,000 idle nodes that eighth of the range is 0.95 MW, which busy jobs lost |
+| | **Make that setting the node's maximum until the next load decides** | Chosen. It reserves nothing. A lower setting is no test, since it may just follow a stuck device's draw |
 | `node clear` | Allow it at any time | No. A device that is above its setting now is known not to be mended |
 | The simulator | Count a quarantined range like a hung node's | Not needed. That excuse would also hide a busy device that never passes its test |
 | | **A simulated operator clears what no load can test** | Chosen. `reuse` is then judged with no excuse, and the seeds exercise the clearing |

@@ -75,6 +75,7 @@ var managerRules = []rule{
 	{"an idle node's lower floor adds nothing to the ramp", "manager/rampfloors.go", "uncover(now, min(from, draw)", "uncover(now, from"},
 	{"a takeover takes off the ramp only what nodes have lost", "manager/ramp.go", "min(reserve, t.lapsed)", "reserve"},
 	{"under a ramp, only a reading cuts a node", "manager/trough.go", "need.Want = drawn", ""},
+	{"no setting under a test's tests a device", "manager/quarantine.go", "g.Headroom == n.testHeadroom()", "g.Headroom <= n.testHeadroom()"},
 	{"under a ramp, a guess takes only a trial from others", "manager/trough.go", "newJob || n.estimate.Guessed()", "newJob && false"},
 	{"a silent node's lower floor adds nothing to the ramp", "manager/rampfloors.go", "n.lease.Run() != 0 && !n.served(now)", "false"},
 	{"a late reading of a node's own cut is no dip", "manager/trough.go", "t.drawn = min(t.drawn, n.Floor+n.lease.Offer())", ""},

@@ -32,6 +32,9 @@ func (n *member) review(now clock.Time) {
 	if n.Leaving != 0 || n.lost(now) && !n.Keep { // one that keeps must not be cut just as it returns
 		most = 0
 	}
+	if n.testing() { // only a maximum, so an idle node's test takes nothing from others
+		most = min(most, n.testHeadroom())
+	}
 	n.lease.Lower(most)
 
 	var stuck power.Watts
@@ -59,10 +62,9 @@ func (n *member) review(now clock.Time) {
 	if n.quarantined() { // it may yet draw its whole range, so no other node gets those watts
 		stuck, n.enclave.hadTrial = max(stuck, n.lease.Most()), true
 	}
-	if n.underTest() && n.sharing {
+	if n.quarantined() && n.sharing {
 		need.Want, need.Peak, need.Most, need.Least = 0, 0, 0, 0
 		n.kept = n.testHeadroom()
-		stuck = max(stuck, n.kept)
 	}
 	n.seat.Set(need)
 	n.setStuck(stuck)

@@ -23,21 +23,28 @@ func (n *member) hearOfTrial(r *wire.Report) {
 	n.tried.replaced = n.onTrial && r.Run != n.tried.run && !n.Cleared
 	onTrial := r.OnTrial || n.tried.replaced
 	passed := (n.passed || r.Passed) && !onTrial && (n.OnTrial || n.Testing)
-	if n.onTrial != onTrial || n.passed != passed {
-		n.onTrial, n.passed = onTrial, passed
+	answers := r.Rules >= wire.Format6Rules
+	if n.onTrial != onTrial || n.passed != passed || n.Testing && n.answersTests != answers {
 		n.wake()
 	}
+	n.onTrial, n.passed, n.answersTests = onTrial, passed, answers
 }
 
 func (n *member) quarantined() bool { return n.OnTrial && !n.passed || n.onTrial && !n.Cleared }
 
-// underTest reports whether the node is to have testHeadroom. An operator's test waits for a job with a higher minimum to end.
-func (n *member) underTest() bool {
-	return n.quarantined() || n.Testing && !n.passed && n.JobRange.Min <= n.Floor+n.testHeadroom()
+// testing reports whether an operator's test holds the node down. The test waits for as long as the node could
+// not pass it, or a job's minimum forbids it, since the job would be slowed for nothing.
+func (n *member) testing() bool {
+	return n.Testing && !n.passed && !n.quarantined() && n.answersTests && !n.sensorFailed && n.JobRange.Min <= n.Floor+n.testHeadroom()
 }
 
-func (n *member) testHeadroom() power.Watts { return min(lease.Trial(n.Range.Span()), n.most()) }
+// testHeadroom goes by the hardware's own range, as the agent does.
+func (n *member) testHeadroom() power.Watts {
+	return min(lease.Trial(max(n.Range.Span(), n.Whole.Span())), n.most())
+}
 
+// tellOfQuarantine calls no lower setting a test. That may just follow the draw, at which a stuck device reads its setting too.
 func (n *member) tellOfQuarantine(g *wire.Grant) {
-	g.OnTrial, g.Cleared, g.Test = n.tried.replaced, n.Cleared, n.underTest() && g.Headroom <= n.testHeadroom()
+	g.OnTrial, g.Cleared = n.tried.replaced, n.Cleared
+	g.Test = n.quarantined() && g.Headroom <= n.testHeadroom() || n.testing() && g.Headroom == n.testHeadroom()
 }

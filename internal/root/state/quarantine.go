@@ -89,8 +89,8 @@ func (s *State) setTrial(n *Node, on bool) {
 // planTest has devices tested by the next load on their nodes. It reserves nothing, since they have not been caught.
 func (s *State) planTest(nodes []*Node, _ *Request) (func(), *Refusal) {
 	for _, n := range nodes {
-		if !n.member() || n.watched() {
-			return nil, refuse(Conflict, "node %s is off or only watched, so no setting can test its device", n.Name)
+		if !n.member() || n.watched() || n.UnguardedDraw() != 0 {
+			return nil, refuse(Conflict, "node %s is off, only watched or has no guard, so no setting can test its device", n.Name)
 		}
 	}
 	return func() {
@@ -133,9 +133,9 @@ func (s *State) clearDevices(name string) {
 		n.Cleared = cleared
 		s.touch(n)
 	}
-	for i := len(s.strays[name]) - 1; i >= 0; i-- {
-		if s.strays[name][i].OnTrial {
-			stray := s.dropStray(name, i)
+	for i, stray := range slices.Backward(slices.Clone(s.strays[name])) {
+		if stray.OnTrial {
+			s.dropStray(name, i)
 			stray.OnTrial, stray.Cleared = false, true
 			s.addStray(stray)
 		}

@@ -36,11 +36,10 @@ type node struct {
 	late       []model.Write  // that a flaw keeps from the device for now, oldest first
 	flaws      flaws
 
-	wasFaulty   bool       // its device has been held, or has had a broken part
-	mended      clock.Time // when the last such fault ended
-	disobeys    bool       // its device is held at its highest setting
-	exposure    exposure   // of that
-	hidesSettle bool       // its device describes itself as obeying at once, whatever its sheet says
+	wasFaulty   bool     // its device has been held, or has had a broken part
+	disobeys    bool     // its device is held at its highest setting
+	exposure    exposure // of that
+	hidesSettle bool     // its device describes itself as obeying at once, whatever its sheet says
 
 	mode    datasheet.Mode // of its guard, if it has one
 	untold  bool           // as in datasheet.Sheet

@@ -77,3 +77,36 @@ func TestAMachineThatIsCaughtAfterItsRemovalIsQuarantinedToo(t *testing.T) {
 		t.Errorf("while its job idles, the roots count %+v", s.log.state.Overdraws())
 	}
 }
+
+func TestIdleNodesUnderTestTakeNothingFromABusyOne(t *testing.T) {
+	sheet, _ := datasheet.Named("inband")
+	s := newScriptOn(t, sheet, 4, 1000)
+	for i := 2; i <= 4; i++ {
+		s.setDemand(s.node(i), lowest)
+	}
+	s.save(state.Request{Kind: state.TestDevices, Nodes: "n[2-4]"})
+	if s.wait(20 * time.Second); s.node(1).limit() < lowest+700 || !s.log.state.Node("n2").Testing {
+		t.Errorf("the settings are %s", s.potentials())
+	}
+}
+
+func TestAStuckDevicePassesNoTestUnderALightLoad(t *testing.T) {
+	sheet, _ := datasheet.Named("inband")
+	s := newScriptOn(t, sheet, 2, 1500)
+	s.disobey(s.node(1))
+	s.setDemand(s.node(1), lowest+140)
+	s.save(state.Request{Kind: state.TestDevices, Nodes: "n1"})
+	if s.wait(time.Minute); !s.log.state.Node("n1").Testing && !s.anyQuarantine() {
+		t.Errorf("it has passed: %s", s.potentials())
+	}
+}
+
+func TestADeviceWithALowMaximumCanPassItsTest(t *testing.T) {
+	sheet, _ := datasheet.Named("inband")
+	s := newScriptOn(t, sheet, 2, 4*(highest-lowest))
+	s.save(state.Request{Kind: state.SetHardware, Nodes: "n1", Max: lowest + 400})
+	s.save(state.Request{Kind: state.TestDevices, Nodes: "n1"})
+	if s.wait(20 * time.Second); s.log.state.Node("n1").Testing || s.node(1).limit() != lowest+400 {
+		t.Errorf("it has not passed: %s", s.potentials())
+	}
+}

@@ -102,7 +102,7 @@ func (c *checker) cannotBeTested(n *node) bool {
 		crowded = crowded || s.CircuitEnforcement(circuit).Standing == state.Over
 	}
 	test := n.setting.Floor + n.sheet.Span()/8
-	narrow := saved.Range().Span() < n.sheet.Span()/2 || cmp.Or(askedOf(saved).Max, saved.Range().Max) < test
+	narrow := min(cmp.Or(askedOf(saved).Max, power.Max), saved.Range().Max) < test
 	return n.demand() < test || (crowded || narrow) && n.setting.At(n.now()) < test
 }
 
