@@ -153,7 +153,7 @@ func (s *Summary) addDeparture(n *state.Node, reading wire.Reading) power.Watts 
 	switch {
 	case n.Overdraw == 0 && reading.Peaking:
 		s.peaking = append(s.peaking, n.Name)
-	case n.Overdraw != 0 && withinGrant(reading, n.Hardware):
+	case n.Overdraw != 0 && withinGrant(reading, n.Hardware) && n.UnguardedDraw() == 0:
 		s.mended[n.Name], seen.Mended = true, 1
 	case reading.Overdrawn() && reading.Answering:
 		s.departing, seen.Excess = append(s.departing, n.Name), max(reading.Draw-reading.Setting, 0)
