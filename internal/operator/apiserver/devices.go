@@ -11,8 +11,8 @@ import (
 
 func (s *server) registerDevices() {
 	named := func(in *api.Devices, r *state.Request) { r.Nodes = in.Nodes }
-	post(s, "/v1/nodes/test", state.TestDevices, "Have the next load on some nodes test their devices", operators, named)
-	post(s, "/v1/nodes/clear", state.ClearDevices, "Vouch for devices, which ends their quarantines and tests", operators, named)
+	post(s, "/v1/nodes/test", state.TestDevices, "Have the next load on some nodes test their devices", named)
+	post(s, "/v1/nodes/clear", state.ClearDevices, "Vouch for devices, which ends their quarantines and tests", named)
 }
 
 // outcome describes a change that waits no longer. Any recent summary will do for the untested
