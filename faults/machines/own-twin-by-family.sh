@@ -5,7 +5,8 @@
 # Right (C24, C19): 64 machines have 64 floors reserved; or `init` refuses such roots. CONTROL=1: all roots are IPv4.
 [ -n "$INSIDE" ] || INSIDE=1 exec unshare -n "$0"
 . "$(dirname "$0")/../lib/lib.sh"; ip link set lo up || exit 2
-wl init "$D/c" --nodes "$NODES" --cap 190kW --roots "127.0.0.1:7501,$([ -n "$CONTROL" ] && echo 127.0.0.1 || echo '[::1]'):7502,127.0.0.1:7503" >/dev/null || exit 0
+wl init "$D/c" --nodes "$NODES" --cap 190kW --roots "127.0.0.1:7501,$([ -n "$CONTROL" ] && echo 127.0.0.1 || echo '[::1]'):7502,127.0.0.1:7503" 2>&1 >/dev/null | grep -i ipv && exit 0
+[ -d "$D/c" ] || unfit "init failed"
 lead() { for _ in $(seq 20); do l=$(leader); [[ $l =~ ^$1$ ]] && return; [ -n "$l" ] && { stop root$l; root $l; }; sleep 1; done; exit 2; }
 for n in 1 2 3; do root $n --create; done; wl token whoami --timeout 30s >/dev/null; lead 2
 bg manager "$WL" manager --id 1; bg agent "$WL" node --name "$NODES"; sleep 3; lead '[13]'

@@ -19,7 +19,7 @@ while True:
     while queue and queue[0][0] <= time.monotonic():
         p = queue.popleft()[1]
         if p[0] >> 4 == 4: os.write(tuns[p[19] if p[19] < 4 else 0], p)' "$DELAY"
-sleep 1; ip addr add $NET.10/24 dev t0; ip addr add $NET.20/24 dev t0; ip link set t0 up
+within 30 ip link show t3 &>/dev/null || unfit "the line has not started"; ip addr add $NET.10/24 dev t0; ip addr add $NET.20/24 dev t0; ip link set t0 up
 for n in 1 2 3; do bg ns$n unshare -n sleep 200; sleep 0.2; v=PID_ns$n; ip link set t$n netns "${!v}"
   nsenter -t "${!v}" -n sh -c "ip link set lo up; ip addr add $NET.$n/24 dev t$n; ip link set t$n up"; done
 root() { local n=$1 v=PID_ns$1; shift; bg "root$n" nsenter -t "${!v}" -n "$WL" root --id "$n" --data "$D/data-$n" "$@"; }

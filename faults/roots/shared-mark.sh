@@ -4,7 +4,10 @@
 # Right: a root refuses a mark that another is using, as it does a data directory; or the cluster comes back. CONTROL=1 gives each its own.
 . "$(dirname "$0")/../lib/lib.sh"
 [ -n "$CONTROL" ] || export WATTLEASE_MARK=$D/mark
-CAP=190kW; up; for p in $PID_root1 $PID_root2 $PID_root3; do kill -0 $p || { grep -i mark "$D"/root?.log; exit; }; done
+wl init "$D/c" --nodes "$NODES" --cap 190kW --roots "$NET.1,$NET.2,$NET.3" >/dev/null || unfit "init failed"
+for n in 1 2 3; do root $n --create; done; wl token whoami --timeout 30s >/dev/null
+for p in $PID_root1 $PID_root2 $PID_root3; do kill -0 $p || { grep -i mark "$D"/root?.log; exit; }; done
+bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"; all_answer
 wl cap set 150kW; echo "$(cat "$D"/root?.log | grep -ci 'warn.*mark') warnings about marks"
 for n in 1 2 3; do stop root$n; done; rebooted; for n in 1 2 3; do root $n; done; sleep 15
 try root list; s=$(sum); echo "settings of $s W; the floors are 76800 W"; ((s > 140000))
