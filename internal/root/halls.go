@@ -230,7 +230,7 @@ func (e *enclave) hearPing(now clock.Time, m *wire.HallPing, pong *wire.HallPong
 			t.ping, t.pinged = *m, now
 		}
 		e.leader.hearOfReal(m.HasReal)
-		pong.Room, pong.Others = e.otherHalls()
+		pong.Room, pong.Others = e.otherHalls(now)
 	case elsewhere:
 		e.tenure.rival.elsewhere = true
 	default:
@@ -253,15 +253,29 @@ func (e *enclave) hearLastWord(m *wire.HallPing) {
 }
 
 // otherHalls returns the values for a wire.HallPong, as of the last rebalance.
-func (e *enclave) otherHalls() (room power.Watts, wants *water.Curve) {
+func (e *enclave) otherHalls(now clock.Time) (room power.Watts, wants *water.Curve) {
 	l := e.leader
 	if len(l.cap.claims) != len(l.enclaves) {
 		return 0, nil
 	}
+	var claims []allocate.Claim
+	for i, other := range l.enclaves {
+		if other != e {
+			claims = append(claims, other.lastingClaim(now, l.cap.claims[i]))
+		}
+	}
 	var others allocate.Demand
-	own := slices.Index(l.enclaves, e)
-	others.Sum(slices.Concat(l.cap.claims[:own], l.cap.claims[own+1:]), 0, power.Max)
+	others.Sum(claims, 0, power.Max)
 	return max(l.cap.Headroom()-others.Fixed, 0), &others.Wants
+}
+
+// lastingClaim counts a silent hall by its last wants. Its loan is out of reach only until it is heard again or abandoned, a few seconds at most.
+func (e *enclave) lastingClaim(now clock.Time, present allocate.Claim) allocate.Claim {
+	use := e.whole().use
+	if e.lease.Contact(now) != offers.Silent || use.Wants == nil {
+		return present
+	}
+	return e.fromReserve(allocate.Claim{Fixed: max(use.Stuck, e.Hall.Untested()), Zones: []*allocate.Zone{{Wants: use.Wants, Top: water.Top}}})
 }
 
 // fromReserve returns an enclave's claim as the site counts it. A hall counts from the base that it has, and during a

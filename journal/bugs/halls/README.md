@@ -53,6 +53,7 @@
 - [A minimum that the site left unmet gave no warning](hall-hides-unmet-minimum.md)
 - [A hall parted before its sensors had shown the cut](hall-parts-before-its-sensors.md)
 - [A hall's previews took its loan as fixed](hall-preview-denies-priority.md)
+- [A stall in one hall made another's preview deny a gain](stalled-hall-spoils-others-preview.md)
 - [One node with a hold kept its dead hall's whole loan](one-held-node-pins-whole-loan.md)
 - [A hall that died just after a new hold kept its whole loan](hold-told-before-its-watts.md)
 - [A hall that was removed while it left waited for ever](removed-hall-never-ends-leaving.md)
