@@ -2,6 +2,8 @@ package main
 
 // siteRules are those between a site and its halls.
 var siteRules = []rule{
+	{"a hall that is alone makes room for loads that its site does not count", "root/offers/loan.go", "-l.uncounted", ""},
+	{"a kept loan outlasts no limit, under any leader", "root/siteceiling.go", "cmp.Or(b.word, s.Tie.Told)", "b.word"},
 	{"site: a hall confirms only as far as the site has", "root/offers/books.go", "barrier = b.loan.confirms(barrier)", "b.loan.confirms(barrier)"},
 	{"site: a hall that was alone waits for a newer answer", "root/offers/loan.go", " && barrier >= l.books.answered", ""},
 	{"site: an answer counts only once the log's offers fit it", "root/offers/loan.go", "saved += e.Offer", "_ = e"},

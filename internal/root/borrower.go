@@ -40,6 +40,7 @@ type borrower struct {
 
 	rivals   *allocate.Rivals  // as the site last told, or nil; it is replaced whole
 	site     *wire.SiteCeiling // likewise
+	word     *wire.SiteWord    // likewise
 	census   state.Census
 	censusAt uint64 // the state's Changed
 
@@ -183,8 +184,9 @@ func (b *borrower) update() *state.TieUpdate {
 	if b.roots.Replaces(s.Tie.Listed) {
 		u.Roots = new(b.roots)
 	}
+	u.Told = b.newWord()
 	next := s.Tie.After(&u, s.Revision)
-	if u.Linger == nil && u.Fit == nil && u.Roots == nil && !u.Left && !u.Parted && next.Base == s.Tie.Base && next.Awaited == s.Tie.Awaited &&
+	if u.Linger == nil && u.Fit == nil && u.Roots == nil && u.Told == nil && !u.Left && !u.Parted && next.Base == s.Tie.Base && next.Awaited == s.Tie.Awaited &&
 		next.Known == s.Tie.Known && next.Unanswered == s.Tie.Unanswered {
 		return nil
 	}

@@ -35,6 +35,29 @@ func siteCeiling(m *state.Machine) wire.SiteCeiling {
 	return told
 }
 
+// siteWord returns what a hall needs if it hears no more.
+func siteWord(m *state.Machine, hall string) wire.SiteWord {
+	sc := &m.Schedule
+	word := wire.SiteWord{Counts: sc.LoadsOf(hall).WhenSilent}
+	for i := range sc.Limits {
+		l := &sc.Limits[i]
+		period, found := l.Next(sc.Window.From)
+		if found && period.From <= sc.Now.Until { // it is in full effect, and may repeat
+			period, found = l.Next(period.Until)
+		}
+		if !found || l.Watts >= m.Cap {
+			continue
+		}
+		falls := period.From
+		if l.Ramp != 0 {
+			falls -= l.Ramp.Seconds(m.Cap - l.Watts)
+		}
+		falls = max(falls, 1)
+		word.Falls = min(cmp.Or(word.Falls, falls), falls)
+	}
+	return word
+}
+
 // fewestComing shortens a list that no message would take. It first drops the limits that follow a lower one.
 // If that is too few, the lowest is told with an earlier start, so that no job is promised too much.
 func fewestComing(all []wire.SiteLimit) (lows []wire.SiteLimit) {
@@ -59,14 +82,31 @@ func (b *borrower) receiveCeiling(from netip.AddrPort, m *wire.CeilingForHall) {
 	if b != nil && from == b.from {
 		told := m.SiteCeiling
 		told.Coming, b.site = slices.Clone(told.Coming), &told
+		b.word = new(m.SiteWord)
 	}
 }
 
-// watchComingLimits has a hall that has lost its site give up a loan that it keeps, in time for a limit that the site had told of.
-func (b *borrower) watchComingLimits() {
+// newWord returns the site's word if the log lacks it. The log keeps it for the next leader, which may never hear the site.
+func (b *borrower) newWord() *wire.SiteWord {
+	s := b.leader.state
+	if b.word == nil || s.Format() < state.Format6 || s.Tie.Told != nil && *s.Tie.Told == *b.word {
+		return nil
+	}
+	return b.word
+}
+
+// followWord tells the loan what the site's last word means for a hall that has lost it.
+func (b *borrower) followWord() {
 	const lead = 10 // seconds, as for the hall's own limits
-	if now, known := b.leader.root.Now(); known && b.site != nil {
-		soon := now.Until + lead + int64(b.leader.state.Tie.Linger.Settle.Seconds())
-		b.loan.ExpectLimit(slices.ContainsFunc(b.site.Coming, func(l wire.SiteLimit) bool { return l.From <= soon && l.Watts < b.site.Gross() }))
+	s := b.leader.state
+	word := cmp.Or(b.word, s.Tie.Told)
+	if word == nil {
+		b.loan.Expect(false, 0)
+		return
+	}
+	now, known := b.leader.root.Now()
+	soon := now.Until + lead + int64(s.Tie.Linger.Settle.Seconds())
+	if b.loan.Expect(word.Falls != 0 && (!known || word.Falls <= soon), max(s.Schedule.Loaded-word.Counts, 0)) {
+		b.leader.due = b.leader.passed
 	}
 }

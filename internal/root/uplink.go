@@ -50,7 +50,7 @@ func (r *Root) pingSite(now clock.Time) clock.Time {
 		ping := wire.HallPing{HallID: tie.HallID}
 		if r.leader != nil && r.leader.borrower != nil {
 			r.leader.borrower.describe(&ping)
-			r.leader.borrower.watchComingLimits()
+			r.leader.borrower.followWord()
 		}
 		for place, to := range r.config.Site(&tie.Ticket) {
 			ping.Place = uint8(place)

@@ -58,6 +58,8 @@ type RemoveHall struct {
 	Change
 	Name  string `json:"name" maxLength:"256"`
 	Force bool   `json:"force,omitempty" doc:"The hall has not left, but draws nothing from the site's feed"`
+
+	NoLoan bool `json:"no_loan,omitempty" doc:"With force, for a hall whose nodes all keep their settings: it has no power, or was forced to leave"`
 }
 
 // JoinSite makes a cluster a hall, or gives a hall its site's new addresses.

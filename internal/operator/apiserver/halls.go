@@ -21,7 +21,7 @@ func (s *server) registerHalls() {
 	post(s, "/v1/halls/add", state.AddHall, "At a site: reserve a base for a new hall", base)
 	post(s, "/v1/halls/base", state.SetBase, "At a site: change a hall's base", base)
 	post(s, "/v1/halls/remove", state.RemoveHall, "At a site: free the base of a hall that has left", func(in *api.RemoveHall, r *state.Request) {
-		r.Name, r.Force = in.Name, in.Force
+		r.Name, r.Force, r.NoLoan = in.Name, in.Force, in.NoLoan
 	})
 	get(s, "ticket", "At a site: the secret with which a cluster joins as a hall", admins, s.ticket)
 	post(s, "/v1/site/join", state.JoinSite, "Become a hall of a site", func(in *api.JoinSite, r *state.Request) {

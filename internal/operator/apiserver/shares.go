@@ -59,7 +59,7 @@ func (s *server) takeShare(ctx context.Context, in *api.LimitTerms, r *state.Req
 		of = draw
 	}
 	if of.words == capWords && c.seen.Cap == 0 {
-		return "", problemf(api.CodeRefused, "no cap has been named since the recovery; use `wattlease cap set` first, or give a figure with --of")
+		return "", problemf(api.CodeRefused, "no cap has been named yet; use `wattlease cap set` first, or give a figure with --of")
 	}
 	if of.unmeasured > 0 {
 		note = fmt.Sprintf("%s of %v is only what is measured; silent nodes or meters count for %v more", of.words, of.watts, of.unmeasured)

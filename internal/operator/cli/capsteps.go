@@ -67,7 +67,7 @@ func (cmd *capStep) take(ctx context.Context, verb string, plan func(api.Cap, in
 			return api.Saved{}, err
 		}
 		if current.FormerW != 0 {
-			return api.Saved{}, &exitError{exitRefused, "refused: no cap has been named since the recovery; name one with `wattlease cap set`"}
+			return api.Saved{}, &exitError{exitRefused, "refused: no cap has been named yet; name one with `wattlease cap set`"}
 		}
 		s, err := plan(current, amount, cmd.Ramp)
 		if err != nil {

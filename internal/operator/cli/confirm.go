@@ -112,7 +112,7 @@ func printTrusted(p printer, t trusted) {
 		text.Count(len(t.Limits), "limit", "limits"), text.Count(len(t.Loads), "load", "loads"),
 	}, ", "))
 	if t.CapW == 0 {
-		p.row("cap", exact(t.FormerCapW).String()+" before the recovery, but none now: nodes stay at their floors until --cap or `wattlease cap set` names one")
+		p.row("cap", exact(t.FormerCapW).String()+" was the last known, but there is none now: nodes stay at their floors until --cap or `wattlease cap set` names one")
 	} else {
 		p.row("cap", exact(t.CapW))
 	}

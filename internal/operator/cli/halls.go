@@ -90,10 +90,12 @@ type hallRemoveCmd struct {
 	changing
 	Name  string `arg:""`
 	Force bool   `help:"Remove a hall that has not left, on your word that it draws nothing from the site's feed."`
+
+	NoLoan bool `help:"With --force, for a hall whose nodes all keep their settings: your word that it has no power, or was forced to leave."`
 }
 
 func (cmd *hallRemoveCmd) Run(ctx context.Context) error {
-	return apply(ctx, &cmd.changing, (*client.Client).RemoveHall, api.RemoveHall{Change: cmd.change(), Name: cmd.Name, Force: cmd.Force})
+	return apply(ctx, &cmd.changing, (*client.Client).RemoveHall, api.RemoveHall{Change: cmd.change(), Name: cmd.Name, Force: cmd.Force, NoLoan: cmd.NoLoan})
 }
 
 // SiteJoin makes a cluster a hall.

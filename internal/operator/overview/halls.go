@@ -88,11 +88,22 @@ func (s *Summary) siteModel() siteModel {
 // siteModelAt also counts the limits that the site has said it will have by some second.
 func (s *Summary) siteModelAt(second int64) siteModel {
 	m := s.siteModel()
+	if ends := s.keptLoanEnds(); ends != 0 && second >= ends {
+		return siteModel{sure: s.Tie.Base.Watts}
+	}
 	if m.rivals != nil && s.view.Loan.Site != nil {
 		site := s.view.Loan.Site
 		m.rivals = &allocate.Rivals{Room: max(m.rivals.Room-(site.Gross()-site.GrossAt(second)), 0), Wants: m.rivals.Wants}
 	}
 	return m
+}
+
+// keptLoanEnds returns the second at which a hall that has lost its site will give up the loan that it keeps, or 0.
+func (s *Summary) keptLoanEnds() int64 {
+	if loan := s.view.Loan; loan != nil && loan.Stage == offers.Alone && loan.Watts > 0 && s.Tie.Told != nil {
+		return s.Tie.Told.Falls
+	}
+	return 0
 }
 
 // room returns what some nodes would share, under the site and a ceiling, beside the watts that are taken anyway.
@@ -186,6 +197,8 @@ func (s *Summary) warnOfSite(w *warning.List, site *api.Site) {
 		w.Add(warning.HoldOff, "the roots were recovered, so all nodes stay at their floors until the site has named the base: %s. If none of the earlier roots is left, run `wattlease site join` again", advice)
 	case site.State == api.HallLeaving && silent:
 		w.Add(warning.SiteUnheard, "the site has not heard that this hall is leaving; if the site is gone for good, run `wattlease site leave --force`")
+	case site.State == api.HallAlone && site.LoanW > 0:
+		w.Add(warning.SiteUnheard, "the site does not answer in time, so this hall keeps its loan of %v, and follows no new limit of the site: %s", s.view.Loan.Watts.Round(), advice)
 	case site.State == api.HallAlone:
 		w.Add(warning.SiteUnheard, "the site does not answer in time, so this hall shares only its base of %v: %s", base, advice)
 	}

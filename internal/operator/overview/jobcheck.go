@@ -112,12 +112,10 @@ func (d *Detail) comingLows(within int64) (lows []Stamp) {
 			starts[next.From] = true
 		}
 	}
-	if loan := d.view.Loan; loan != nil && loan.Site != nil {
-		now := d.Time.Unix() // a schedule with no limits keeps no time
-		for _, l := range loan.Site.Coming {
-			if l.From <= now+within {
-				starts[max(l.From, now)] = true
-			}
+	now = d.Time.Unix() // a schedule with no limits keeps no time
+	for _, start := range d.sitesStarts() {
+		if start <= now+within {
+			starts[max(start, now)] = true
 		}
 	}
 	for _, start := range slices.Sorted(maps.Keys(starts)) {
@@ -126,6 +124,19 @@ func (d *Detail) comingLows(within int64) (lows []Stamp) {
 		lows = append(lows, then)
 	}
 	return lows
+}
+
+// sitesStarts returns the seconds at which a hall will get less from its site, as far as it knows.
+func (d *Detail) sitesStarts() (starts []int64) {
+	if ends := d.keptLoanEnds(); ends != 0 {
+		return []int64{ends}
+	}
+	if loan := d.view.Loan; loan != nil && loan.Site != nil {
+		for _, l := range loan.Site.Coming {
+			starts = append(starts, l.From)
+		}
+	}
+	return starts
 }
 
 // outlook compares the machine with the job and without it, under the limits of one time.

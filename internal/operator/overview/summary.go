@@ -348,6 +348,9 @@ func (s *Summary) describePending() []api.Pending {
 		entry, found := s.Entry(p.Revision)
 		if !found {
 			entry = api.Entry{Revision: p.Revision, Actor: api.TheCluster, Action: string(p.Kind), Summary: "finish a change that is not in the history"}
+			if p.Kind == state.AddNodes && s.Dropped == 0 && s.RecoveredIn == 0 {
+				entry.Summary = "create the cluster"
+			}
 			if p.SavedAt != 0 {
 				entry.Time = time.UnixMilli(p.SavedAt).UTC()
 			} else if p.Revision <= s.Dropped && len(s.history) > 0 { // it is older than all that the history has

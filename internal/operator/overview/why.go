@@ -238,6 +238,9 @@ func (d *Detail) explainCeiling(l limit) string {
 	if floorsTakeAll(base+loan.Watts, d.neededFloors()) {
 		share = "the floors leave nothing of that"
 	}
+	if loan.Stage == offers.Alone && loan.Watts > 0 {
+		return fmt.Sprintf("limited by this hall's base of %v and the loan of %v that it keeps without its site: %s. `wattlease status` says why", base, loan.Watts.Round(), share)
+	}
 	if loan.Stage == offers.Alone {
 		return fmt.Sprintf("limited by this hall's base of %v, since it gets no loan from its site: %s. `wattlease status` says why", base, share)
 	}
@@ -281,7 +284,7 @@ func (d *Detail) explain(l limit) string {
 		"probation":     "at or near the floor because the device drew more than it was granted, and is quarantined. " + howToEndQuarantines,
 		"testing":       "near the floor for a few readings, while this load tests the device for `wattlease node test`; `wattlease node clear` ends the test",
 		"ramp":          fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp.Beyond(d.Schedule.Band)),
-		"hold_off":      "at the floor after a recovery of the roots; `wattlease status` says what ends that",
+		"hold_off":      "at the floor while the roots lease nothing; `wattlease status` says what ends that",
 		"off":           "an operator has said that it is powered down; `wattlease node on` brings it back",
 		"unregistered":  "at the floor because it is not registered; see `wattlease node add`",
 		"catching_up":   "throttled for the moment: demand has just risen, and the watts for it are on their way",

@@ -35,7 +35,7 @@ func TestTheLimitsClaimNoCapOrDrawThatIsNotKnown(t *testing.T) {
 	tab.See("#schedule-note", "until a cap is named")
 	tab.See("#schedule", "3 MW by 30 s of silence, with cuts from about 10 s before")
 	tab.Click("#add-limit")
-	tab.See("#change-now", "not named since the recovery, and the machine draws between 10.00 MW and 12.00 MW")
+	tab.See("#change-now", "not named yet, and the machine draws between 10.00 MW and 12.00 MW")
 }
 
 func TestACircuitsDialogNamesTheLimitThatHoldsIt(t *testing.T) {

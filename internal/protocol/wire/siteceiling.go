@@ -52,6 +52,13 @@ func (s *SiteCeiling) At(second int64) *SiteCeiling {
 type CeilingForHall struct {
 	HallID
 	SiteCeiling
+	SiteWord
+}
+
+// SiteWord is what a hall must go by if it then loses its site.
+type SiteWord struct {
+	Falls  int64       // the Unix second from which a saved limit lowers the site's ceiling; 0 for never
+	Counts power.Watts // what the site will count for the hall's own loads
 }
 
 // Route implements Message.
@@ -65,4 +72,6 @@ func (m *CeilingForHall) fields(c *codec) {
 	framed(c, &m.Binding)
 	c.watts(&m.Loads)
 	list(c, &m.Coming)
+	number(c, &m.Falls)
+	c.watts(&m.Counts)
 }

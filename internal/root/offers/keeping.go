@@ -24,8 +24,14 @@ func (l *Loan) mayKeep() bool {
 	return l.Linger().Within(s.Tie.Known)
 }
 
-// ExpectLimit says whether a limit that the site has told of is about to lower its ceiling. Only the base is sure to fit that.
-func (l *Loan) ExpectLimit(comes bool) { l.limitComes = comes }
+// Expect takes what the hall must go by without its site. limitComes says that a limit is about to lower the site's ceiling,
+// which only the base is sure to fit. uncounted is the part of the hall's own loads that the site does not know of.
+// It reports whether that changes the hall's room.
+func (l *Loan) Expect(limitComes bool, uncounted power.Watts) (changed bool) {
+	room := l.Room()
+	l.limitComes, l.uncounted = limitComes, uncounted
+	return l.Room() != room
+}
 
 // toKeep returns what is left of the loan when the site is given up.
 func (l *Loan) toKeep() answer {

@@ -58,11 +58,12 @@ type Loan struct {
 
 	// Under a loan that keeps falling, the log never fits the newest answer. So an older answer is kept until the log fits it.
 	newest, waiting answer
-	sure            answer // what the newest offer allows in any stage; see keeping.go
-	limitComes      bool   // as ExpectLimit was told
-	covered         uint64 // renewals from before this read barrier may be confirmed
-	withinBase      bool   // it is Alone, and its offers have fitted the base and any loan that it keeps
-	lastBorrowed    uint64 // no offer to a manager after this one has had a borrowed watt
+	sure            answer      // what the newest offer allows in any stage; see keeping.go
+	limitComes      bool        // as Expect was told
+	uncounted       power.Watts // likewise
+	covered         uint64      // renewals from before this read barrier may be confirmed
+	withinBase      bool        // it is Alone, and its offers have fitted the base and any loan that it keeps
+	lastBorrowed    uint64      // no offer to a manager after this one has had a borrowed watt
 }
 
 // question is a summary that was sent to the site after a read barrier had begun.
@@ -119,7 +120,12 @@ func (l *Loan) Room() power.Watts {
 	return l.allowed()
 }
 
-func (l *Loan) allowed() power.Watts { return l.books.spare + l.newest.watts }
+func (l *Loan) allowed() power.Watts {
+	if l.stage == Alone { // no other hall makes room for a load that the site cannot hear of
+		return max(l.books.spare+l.newest.watts-l.uncounted, 0)
+	}
+	return l.books.spare + l.newest.watts
+}
 
 // Holding returns the most that the hall may have above its base without a newer offer.
 func (l *Loan) Holding() power.Watts {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
@@ -227,6 +228,9 @@ func (s *State) planRemoveHall(r *Request) (func(), *Refusal) {
 		return nil, noSuchHall(r.Name)
 	case !e.Hall.Outside() && !r.Force:
 		return nil, refuse(Conflict, "hall %s has not left, and may be using its base; run `wattlease site leave` in that hall, or give --force if it has no power", r.Name)
+	case !e.Hall.Outside() && !r.NoLoan && e.Hall.Terms.Linger.WholeHold() == datasheet.KeepSetting && s.Format() >= Format6:
+		return nil, refuse(Conflict, "all nodes of hall %s keep their settings, so it keeps its loan while it is cut off; "+
+			"cut its power or run `wattlease site leave --force` in it, and then add --no-loan here", r.Name)
 	}
 	return func() {
 		s.replaceBase(r.Name)

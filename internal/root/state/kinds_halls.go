@@ -4,7 +4,7 @@ package state
 const (
 	AddHall    Kind = "add_hall"    // Name, Watts
 	SetBase    Kind = "set_base"    // Name, Watts
-	RemoveHall Kind = "remove_hall" // Name, Force
+	RemoveHall Kind = "remove_hall" // Name, Force, NoLoan
 )
 
 // The kinds of request that a cluster takes about its site.

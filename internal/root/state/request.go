@@ -72,6 +72,7 @@ type Request struct {
 
 	Ticket *Ticket `cbor:",omitempty" format:"4"`
 	Force  bool    `cbor:",omitempty" format:"4"` // a hall and its site part without the other's word
+	NoLoan bool    `cbor:",omitempty" format:"6"` // with Force: that hall keeps no loan
 
 	was      string // for its Change; set while it is applied
 	newTerms bool   // for its Change too

@@ -40,6 +40,8 @@ type Tie struct {
 
 	Unanswered bool `cbor:",omitempty"` // it has joined again, and the site has yet to echo Declared
 
+	Told *wire.SiteWord `cbor:",omitempty" format:"6"` // the last; nil under a site of 0.5.0
+
 	LastWord wire.HallTerms `cbor:",omitzero"` // in a FormerTie: the terms with which it left, if the site has heard that
 }
 
@@ -54,6 +56,7 @@ type TieUpdate struct {
 	Linger  *wire.Linger   `cbor:",omitempty"`            // that of the hall's nodes, if it has changed
 	Fit     *power.Watts   `cbor:",omitempty"`            // all leases fit the loan and a Spare of this much
 	Roots   *wire.RootList `cbor:",omitempty"`            // the site's, if they have changed
+	Told    *wire.SiteWord `cbor:",omitempty" format:"6"` // likewise
 }
 
 // LastBase returns the last base that the hall knows of, which a recovery may have outdated, or 0.
@@ -173,6 +176,7 @@ func (t Tie) After(u *TieUpdate, revision uint64) Tie {
 	if u.Roots != nil {
 		t.Listed, t.Roots = u.Roots.RootsVersion, slices.DeleteFunc(slices.Clone(u.Roots.Addresses[:]), func(a string) bool { return a == "" })
 	}
+	t.Told = cmp.Or(u.Told, t.Told)
 	if u.Heard == t.Declared {
 		t.Known, t.Unanswered = t.Linger, false
 	}

@@ -13,6 +13,7 @@ func TestASiteCountsAHallsLoadAndItsFallbackOnceTheHallIsSilent(t *testing.T) {
 	s := newSiteScript(t, "ideal", 0)
 	s.east.ask(state.Request{Kind: state.SetLoad, Name: "cooling", Watts: 2000, Terms: state.LoadTerms{TTL: new(int64(600)), Fallback: new(power.Watts(3000))}})
 	s.reach(siteCap/2-1000, siteCap/2-1000)
+	s.wait(time.Second) // until the hall has heard that its load is counted, it would make room for that itself
 	heal := s.lose(s.site.link(s.east))
 	s.reach(hallBase, siteCap-hallBase-3000)
 	heal()
@@ -56,9 +57,38 @@ func TestAKeptLoanEndsBeforeALimitThatTheSiteHadToldOf(t *testing.T) {
 	s.save(state.Request{Kind: state.AddLimit, Name: "dr", Watts: 2 * hallBase, Times: &state.Times{From: s.log.state.Schedule.Now.Until + 30}})
 	s.wait(time.Second)
 	s.lose(s.site.link(s.east))
-	s.stays(siteCap/2, 10*time.Second)
+	s.stays(siteCap/2, 5*time.Second)
+	s.killAll([]*process{s.east.leader().self()})
+	s.stays(siteCap/2, 5*time.Second)
 	if s.wait(15 * time.Second); !s.east.has(hallBase) {
 		t.Fatal("east still borrows")
+	}
+}
+
+func TestAKeptLoanEndsWhenTheSitesCapIsOnARamp(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
+	s.save(state.Request{Kind: state.SetCap, Watts: 2 * hallBase, Ramp: 600})
+	s.wait(time.Second)
+	s.lose(s.site.link(s.east))
+	s.until("east is at its base", func() bool { return s.east.has(hallBase) })
+}
+
+func TestACutOffHallTakesANewLoadFromItsBase(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	heal := s.lose(s.site.link(s.east))
+	s.reach(hallBase, siteCap-hallBase)
+	s.east.ask(state.Request{Kind: state.SetLoad, Name: "cooling", Watts: 600, Terms: state.LoadTerms{TTL: new(int64(600)), Fallback: new(power.Watts(600))}})
+	s.reach(hallBase-600, siteCap-hallBase)
+	heal()
+	s.reach(siteCap/2-300, siteCap/2-300)
+}
+
+func TestForceAloneRemovesNoHallThatKeepsItsLoan(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
+	for _, noLoan := range []bool{false, true} {
+		if refusal := s.log.state.Check(&state.Request{Kind: state.RemoveHall, Name: s.east.name, Force: true, NoLoan: noLoan}); (refusal == nil) != noLoan {
+			t.Errorf("with NoLoan %v: %v", noLoan, refusal)
+		}
 	}
 }
 

@@ -55,7 +55,7 @@ function describeDraws({ at, draw_before_w: before, draw_after_w: after }) {
 
 /** @param {import("./types").Status} status */
 function describeCap(status) {
-  if (status.former_w) return `None has been named since the recovery; it was ${exactWatts(status.former_w)}.`;
+  if (status.former_w) return `None has been named yet; it was ${exactWatts(status.former_w)}.`;
   const heading = capHeading(status);
   if (!heading) return `It is ${presentCap(status)} now.`;
   return `It is ${presentCap(status)} now, and ${heading}.${status.falling_to_w ? " A new cap ends that ramp at once." : ""}`;

@@ -27,7 +27,7 @@ export function capHeading(s) {
 
 /** The cap as it stands now, which on a ramp is not the one that was saved. @param {import("./types").Status} s */
 export function presentCap(s) {
-  if (s.former_w) return "not named since the recovery";
+  if (s.former_w) return "not named yet";
   return s.cap_ramp_at_w ? watts(s.cap_ramp_at_w) : exactWatts(s.cap_w);
 }
 

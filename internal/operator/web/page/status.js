@@ -19,7 +19,7 @@ function shareOfCeiling(w, s) {
 
 /** @param {import("./types").Status} s */
 function standingNote(s) {
-  if (s.former_w) return "floors only, since the recovery";
+  if (s.former_w) return "floors only, until a cap is named";
   const over = s.enforced_w > s.ceiling_w ? `${watts(s.enforced_w - s.ceiling_w)} over ${ceilingNoun(s)}` : "";
   return {
     enforced: s.ceiling_w < s.cap_w ? ceilingSource(s) : "on every node",
