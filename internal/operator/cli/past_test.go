@@ -22,3 +22,14 @@ func TestAJobsTotalLeavesOutAnotherOwnersRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestUsageHasAColumnForUnwitnessedTimeOnlyIfThereIsAny(t *testing.T) {
+	for unwitnessed, want := range map[float64]string{0: `UNMEASURED\nana .* 100.0%\n`, 5400: `UNWITNESSED\nana .* 25.0% +1.5\n`} {
+		var out strings.Builder
+		p := newPrinter(&out)
+		energyUnit{}.printUsage(p, api.UsageReport{Rows: []api.UsageRow{{Name: "ana", Jobs: 1, Runs: 1, NodeS: 7200, GapNodeS: 7200, UnwitnessedNodeS: unwitnessed}}})
+		if _ = p.flush(); !regexp.MustCompile(want).MatchString(out.String()) {
+			t.Errorf("no %q in:\n%s", want, &out)
+		}
+	}
+}
