@@ -258,7 +258,7 @@ type Why struct {
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,limit,site,ramp,circuit,floors,hardware,job_max,minimums,under_minimum,catching_up,departing,probation,testing,silent,held,key,off,unregistered,no_manager,moving,hold_off,stalled,no_lease"`
+	Code  string `json:"code" enum:"none,cap,limit,site,ramp,circuit,floors,hardware,job_max,minimums,under_minimum,catching_up,departing,simulated,probation,testing,silent,held,key,off,unregistered,no_manager,moving,hold_off,stalled,no_lease"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`

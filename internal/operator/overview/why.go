@@ -183,6 +183,8 @@ func (d *Detail) limitCode(m *member) string {
 		return "moving"
 	case !m.Answering:
 		return "silent"
+	case slices.Contains(d.simulations.mayBeReal, m.name):
+		return "simulated"
 	case m.Departing && !m.Peaking:
 		return m.departureCode()
 	case d.isQuarantined(m):
@@ -281,6 +283,7 @@ func (d *Detail) explain(l limit) string {
 		"minimums":      "at the floor because other jobs' minimums take all that the floors leave" + d.minimumsAmong(d.all),
 		"under_minimum": fmt.Sprintf("under its job's minimum of %v, for which a limit leaves too little; see `wattlease status`", l.own.Min),
 		"departing":     "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
+		"simulated":     "at the floor because its agent was given no mode, and only simulates the machine; give it a guard, or --simulate",
 		"probation":     "at or near the floor because the device drew more than it was granted, and is quarantined. " + howToEndQuarantines,
 		"testing":       "near the floor for a few readings, while this load tests the device for `wattlease node test`; `wattlease node clear` ends the test",
 		"ramp":          fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp.Beyond(d.Schedule.Band)),
