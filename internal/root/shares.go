@@ -133,9 +133,9 @@ func (e *enclave) claim(now clock.Time) allocate.Claim {
 // fixed returns the line's watts that are out of reach for now, and whether the rest may be moved.
 func (n *line) fixed(now clock.Time) (watts power.Watts, movable bool) {
 	if !n.enclave.heardLately(now) || n.use.Wants == nil {
-		return n.Held(), false
+		return n.enclave.lease.Stuck(now, n.Line, n.Held()), false
 	}
-	if !n.enclave.wantsAreWhole() {
+	if !n.enclave.wantsAreWhole() || n.enclave.lease.Stuck(now, n.Line, n.use.Stuck) < n.use.Stuck {
 		return n.Offer(), false
 	}
 	return n.use.Stuck, true

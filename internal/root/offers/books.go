@@ -20,6 +20,7 @@
 package offers
 
 import (
+	"cmp"
 	"slices"
 
 	"wattlease/internal/base/calendar"
@@ -188,11 +189,12 @@ func (b *Books) CutAroundStuck(now clock.Time) {
 		clear(c.Stuck)
 	}
 	for _, e := range b.enclaves {
+		e.tenure.began = cmp.Or(e.tenure.began, now)
 		for _, n := range e.lines {
 			if e.hold != 0 && now >= e.tenure.deafAt {
-				n.limit.Stuck[n.account] = n.Held()
+				n.limit.Stuck[n.account] = e.Stuck(now, n, n.Held())
 			} else if e.hold != 0 {
-				n.limit.Stuck[n.account] = min(n.stuck, n.Held())
+				n.limit.Stuck[n.account] = e.Stuck(now, n, min(n.stuck, n.Held()))
 			}
 		}
 	}

@@ -185,7 +185,7 @@ func (e *Enclave) followConversions() {
 }
 
 func (e *Enclave) reclaim(now clock.Time) {
-	e.renewed, e.tenure.began = cmp.Or(e.renewed, now), cmp.Or(e.tenure.began, now)
+	e.renewed = cmp.Or(e.renewed, now)
 	if e.Contact(now) == Abandoned {
 		e.abandon(now)
 	}
