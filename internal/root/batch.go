@@ -61,7 +61,7 @@ func (l *leader) propose(now clock.Time) {
 	l.adoptStuckLoans()
 	u.HallLoads = l.changedHallLoads(now)
 	u.Moves = l.regroup.plan(l, now)
-	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.agents.Handovers(now), l.agents.Quiet(now)
+	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.handovers(now), l.agents.Quiet(now)
 	l.due = min(l.due, l.heard.due())
 	if l.state.Feed == 0 { // the state is from a version that had none
 		u.Feed = max(l.root.config.Genesis().Feed, l.state.Cap)

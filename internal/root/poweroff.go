@@ -72,7 +72,8 @@ func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
 	if tooSoon || mayWait && l.lacksReadings(c) {
 		return false
 	}
-	c.request.Heard, c.request.Succeeded, c.looked = l.heardOf(c), l.succeededOf(c), now
+	answering := l.answeringOf(c)
+	c.request.Heard, c.request.Succeeded, c.looked = l.heardOf(c, answering), l.succeededOf(c, answering), now
 	switch late := c.late(); {
 	case late != nil:
 		c.done(state.Result{}, late)
@@ -92,7 +93,7 @@ func (l *leader) beginOff(now clock.Time, c *offCheck) {
 	c.probing, c.asked = l.agents.ProbingOf(&c.request, c.names), now
 	c.probing.Enclaves = map[string]bool{}
 	for _, name := range c.names {
-		if n := l.state.Node(name); n != nil && !l.sparesOwn(c, name) {
+		if n := l.state.Node(name); n != nil && (!l.sparesOwn(c, name) || l.state.CoversStray(n)) {
 			c.probing.Enclaves[n.Enclave] = true
 		}
 	}
@@ -158,8 +159,8 @@ func (e *enclave) wouldHaveHeard(now, asked clock.Time) bool {
 	return now.Sub(e.lease.Renewed()) > lease.Stretch(lease.RootTerm)+presence.FirstAnnouncement
 }
 
-// heardOf returns a hostlist of some of the request's nodes that a manager or the leader hears.
-func (l *leader) heardOf(c *offCheck) string {
+// answeringOf returns the nodes that their managers have heard since the request came.
+func (l *leader) answeringOf(c *offCheck) map[string]bool {
 	answering := map[string]bool{}
 	for e := range l.enclavesOf(c) {
 		if readings := e.tenure.readings.rollCall; readings.At >= c.asked {
@@ -168,6 +169,11 @@ func (l *leader) heardOf(c *offCheck) string {
 			}
 		}
 	}
+	return answering
+}
+
+// heardOf returns a hostlist of some of the request's nodes that a manager or the leader hears.
+func (l *leader) heardOf(c *offCheck, answering map[string]bool) string {
 	var heard []string
 	for _, name := range c.names {
 		if answering[name] && !l.sparesOwn(c, name) || l.announces(c, name) {
@@ -197,10 +203,12 @@ func (l *leader) announces(c *offCheck, name string) bool {
 }
 
 // succeededOf returns the request's Succeeded.
-func (l *leader) succeededOf(c *offCheck) string {
+func (l *leader) succeededOf(c *offCheck, answering map[string]bool) string {
 	var names []string
 	for _, name := range c.names {
-		if n := l.state.Node(name); c.request.Spare && l.state.HoldsUpSuccessor(n) && l.agents.HeardSuccessorSince(n, c.probing.Began) {
+		n := l.state.Node(name)
+		waits := l.state.HoldsUpSuccessor(n) && l.agents.HeardSuccessorSince(n, c.probing.Began)
+		if c.request.Spare && (waits || l.state.CoversStray(n) && answering[name]) {
 			names = append(names, name)
 		}
 	}

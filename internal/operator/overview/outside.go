@@ -100,7 +100,7 @@ func describeTwins(twins []twin, reserved power.Watts) string {
 	first := slices.MinFunc(twins, func(a, b twin) int { return cmp.Or(cmp.Compare(a.node, b.node), a.other.Compare(b.other)) })
 	served, other := cmp.Or(addressOf(first.served), "no address yet"), cmp.Or(addressOf(first.other), "an unknown address")
 	if first.runs && first.waits {
-		return fmt.Sprintf("%s runs at %s, and stays at its floor because its earlier machine at %s is silent and may only hang%s. "+
+		return fmt.Sprintf("%s runs at %s, and stays at its floor because its earlier machine at %s is silent and may only hang, and there is no room yet for both%s. "+
 			"If the earlier ones have rebooted at new addresses or are down, say `wattlease node off --spare`", first.node, other, served, more)
 	}
 	if first.runs {

@@ -49,6 +49,9 @@ func (h *Listener) Handovers(now clock.Time) (handovers []state.Handover) {
 			delete(t.silentSince, name)
 			continue
 		}
+		if _, isDue := h.state.CoverNeeds(n); isDue && h.leader.ShowsSilent(now, n) && !h.HearsOwn(name) {
+			handovers = append(handovers, state.Handover{Node: name, ID: id})
+		}
 		// A leave that is under way is let finish first. With a hold it may never, unless the manager is told of the successor.
 		leavesAnyway := n.Successor != nil || n.Leaving != 0 && n.Hold() == 0
 		if !h.leader.ShowsSilent(now, n) || h.HearsOwn(name) || leavesAnyway {

@@ -13,6 +13,7 @@ func (s *State) handOverToStray(h Handover) {
 		return
 	}
 	if stray := s.strays[h.Node][i]; stray.Cause != StrayRefused {
+		s.cover(n)
 		s.handOver(n, stray)
 	}
 }
@@ -40,6 +41,7 @@ func (s *State) changeMachine(n *Node) (rebooted bool) {
 	former, next := n.asStray(), *n.Successor
 	saidDown := n.WasDown && s.Format() >= Format5
 	n.Successor, n.WasDown = nil, false
+	s.uncover(n)
 	// A successor that is no stray was heard at the node's own address. Ports are not compared: a late
 	// announcement may have put an older one back since, and the one machine's floor would be reserved twice.
 	sameMachine := former.Addr.Addr() == next.Addr.Addr()
@@ -71,5 +73,6 @@ func (s *State) changeMachine(n *Node) (rebooted bool) {
 func (s *State) cancelHandover(n *Node) {
 	if n.Successor != nil && n.Successor.Addr != n.Addr {
 		n.Successor = nil
+		s.uncover(n)
 	}
 }

@@ -19,7 +19,7 @@ import (
 
 // Hold returns the hold that the kernels must allow for.
 func (n *Node) Hold() datasheet.Hold {
-	if n.Down || n.WasDown || n.Hardware == nil { // a machine that was never heard was never served
+	if n.Down || n.WasDown || n.Covered || n.Hardware == nil { // a machine that was never heard was never served
 		return 0
 	}
 	return max(n.givenHold(), n.FormerHold)
@@ -63,7 +63,7 @@ func (s *State) SuccessorKey(n *Node) uint32 {
 }
 
 // HoldsUpSuccessor reports whether the node's lease waits for its hold, to pass to a machine at another address.
-// Only an operator can say that the first machine is down, and not hung.
+// That ends once the first machine is covered, or an operator says that it is down.
 func (s *State) HoldsUpSuccessor(n *Node) bool {
 	return s.Format() >= Format5 && n != nil && n.Hold() != 0 && n.Successor != nil && s.SuccessorKey(n) == 0
 }

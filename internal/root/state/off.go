@@ -29,11 +29,15 @@ func (s *State) registered(name string) *Node { return cmp.Or(s.nodes[name], s.o
 // left its enclave, since its last lease may still be live.
 func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 	var members []*Node
+	succeeded := map[string]bool{}
+	_ = hostlist.Each(r.Succeeded, func(name []byte) { succeeded[string(name)] = true }) // the leader made the list
 	for _, name := range names {
 		hasStrays := len(s.strays[name]) > 0
 		switch {
 		case r.Spare && !hasStrays && !s.holdsUpRemoval(s.nodes[name]):
 			return nil, refuse(NotFound, "no second machine is known under the name %s", name)
+		case r.Spare && s.CoversStray(s.nodes[name]) && r.Heard == "" && !succeeded[name]:
+			return nil, refuse(Conflict, "%s does not answer, so its earlier machine may be the one that has power: start it, or leave out --spare if both are down", name)
 		case s.registered(name) == nil && !hasStrays:
 			return nil, unknownName(name)
 		case s.nodes[name] != nil:
@@ -54,7 +58,7 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 		return nil, refusal
 	}
 	if r.Spare { // the nodes themselves stay as they are
-		return func() { s.forgetSpares(names, r.Succeeded) }, nil
+		return func() { s.forgetSpares(names, succeeded) }, nil
 	}
 	return s.pursue(Pending{Kind: NodesOff}, names, func() {
 		s.forgetStrays(names)
@@ -89,16 +93,14 @@ func switchedOnSince(nodes []*Node, r *Request) (names []string) {
 }
 
 // forgetSpares takes the word that under those names, every machine is down but the one that runs as the node.
-func (s *State) forgetSpares(names []string, succeeded string) {
-	runsAnother := map[string]bool{}
-	_ = hostlist.Each(succeeded, func(name []byte) { runsAnother[string(name)] = true }) // the leader made the list
+func (s *State) forgetSpares(names []string, runsAnother map[string]bool) {
 	var others []string
 	for _, name := range names {
 		n := s.nodes[name]
 		if runsAnother[name] && s.HoldsUpSuccessor(n) || s.holdsUpRemoval(n) {
 			s.endHold(n)
 		}
-		if !runsAnother[name] {
+		if !runsAnother[name] || s.CoversStray(n) {
 			others = append(others, name)
 		}
 	}

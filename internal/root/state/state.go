@@ -190,10 +190,11 @@ type Node struct {
 	Joined    uint64
 	Leaving   uint64 // revision that told it to leave; 0 while it stays
 	MoveSince uint64 // oldest request that waits for it to move
-	Home      string `cbor:",omitempty"` // where it returns to, if it is off or being switched off
-	Down      bool   `cbor:",omitempty"` // an operator says that it is powered down, and it has not been heard since
-	WasDown   bool   `cbor:",omitempty"` // its machine was said to be down, though the node is on, and has since been neither heard nor released
-	OnAt      int64  `cbor:",omitempty"` // the At of the last request that added it or switched it on, even if it was on already
+	Home      string `cbor:",omitempty"`            // where it returns to, if it is off or being switched off
+	Down      bool   `cbor:",omitempty"`            // an operator says that it is powered down, and it has not been heard since
+	WasDown   bool   `cbor:",omitempty"`            // its machine was said to be down, though the node is on, and has since been neither heard nor released
+	Covered   bool   `cbor:",omitempty" format:"6"` // its machine's highest setting is reserved in place of its hold; see covering.go
+	OnAt      int64  `cbor:",omitempty"`            // the At of the last request that added it or switched it on, even if it was on already
 
 	// See floors.go.
 	Floor        power.Watts // as last asked
@@ -204,7 +205,7 @@ type Node struct {
 	RaiseSince   uint64      `cbor:",omitempty"` // revision since which its floor has waited for room; see turns.go
 	FloorVersion uint64      // revision that set Published
 	FloorSince   uint64      // oldest request that waits for its floor
-	Dormant      power.Watts `cbor:",omitempty"` // Reserved when it went off, until that is reserved again
+	Dormant      power.Watts `cbor:",omitempty"` // Reserved when it went off, or what would cover its machine, until that is reserved
 	DormantMin   power.Watts `cbor:",omitempty"` // its device's lowest setting then, if that was under the registered one
 	Clamped      bool        `cbor:",omitempty"` // its device cannot go up to Floor, so no room is kept for the rest; format 2 kept it
 	Guessed      bool        `cbor:",omitempty"` // Reserved is a recovery's guess

@@ -103,8 +103,9 @@ func (c *checker) endExcuse(n *watchedNode, most potential) {
 
 // leased returns what its enclave's line must hold for a machine. A copy that keeps its setting
 // through a restart comes back under another ID, and the roots then reserve that setting as its floor.
+// They also reserve the whole range of a machine that may hang beside its successor.
 func (n *watchedNode) leased(most potential, reserved power.Watts) power.Watts {
-	if n.copied && n.keptLately() {
+	if n.copied && n.keptLately() || n.mayOverstay() && reserved >= n.sheet.Max {
 		return min(most.headroom, max(most.setting-reserved, 0))
 	}
 	return most.headroom
