@@ -132,10 +132,14 @@ func (e *enclave) claim(now clock.Time) allocate.Claim {
 
 // fixed returns the line's watts that are out of reach for now, and whether the rest may be moved.
 func (n *line) fixed(now clock.Time) (watts power.Watts, movable bool) {
-	if !n.enclave.heardLately(now) || n.use.Wants == nil {
-		return n.enclave.lease.Stuck(now, n.Line, n.Held()), false
+	unheard := !n.enclave.heardLately(now) || n.use.Wants == nil
+	if (unheard || n.use.Stuck > 0) && n.enclave.lease.AwaitsCut(now, n.Line) {
+		return n.Offer(), false
 	}
-	if !n.enclave.wantsAreWhole() || n.enclave.lease.Stuck(now, n.Line, n.use.Stuck) < n.use.Stuck {
+	if unheard {
+		return n.Held(), false
+	}
+	if !n.enclave.wantsAreWhole() {
 		return n.Offer(), false
 	}
 	return n.use.Stuck, true

@@ -191,10 +191,8 @@ func (b *Books) CutAroundStuck(now clock.Time) {
 	for _, e := range b.enclaves {
 		e.tenure.began = cmp.Or(e.tenure.began, now)
 		for _, n := range e.lines {
-			if e.hold != 0 && now >= e.tenure.deafAt {
-				n.limit.Stuck[n.account] = e.Stuck(now, n, n.Held())
-			} else if e.hold != 0 {
-				n.limit.Stuck[n.account] = e.Stuck(now, n, min(n.stuck, n.Held()))
+			if e.hold != 0 {
+				n.limit.Stuck[n.account] = e.stuck(now, n)
 			}
 		}
 	}

@@ -15,11 +15,19 @@ func (e *Enclave) notYetHeard(now clock.Time) bool {
 	return !e.vacant() && (t.began == 0 || now.Sub(t.began) < Silence || awaitsSuccessor)
 }
 
-// Stuck takes the watts of one of the enclave's lines that are out of reach now, and returns those that others must be cut for.
-func (e *Enclave) Stuck(now clock.Time, n *Line, outOfReach power.Watts) power.Watts {
-	isLowering := n.limit.Held() > n.limit.headroom
-	if e.hold != 0 && isLowering && e.notYetHeard(now) {
-		return min(outOfReach, n.Offer())
+// AwaitsCut reports whether a lowering is under way in one of the enclave's lines, whose offer stands for it until it has been heard.
+func (e *Enclave) AwaitsCut(now clock.Time, n *Line) bool {
+	return e.hold != 0 && n.limit.Held() > n.limit.headroom && e.notYetHeard(now)
+}
+
+// stuck returns the watts of a line with holds that others must be cut for.
+func (e *Enclave) stuck(now clock.Time, n *Line) power.Watts {
+	watts := n.Held()
+	if now < e.tenure.deafAt {
+		watts = min(watts, n.stuck)
 	}
-	return outOfReach
+	if e.AwaitsCut(now, n) {
+		watts = min(watts, n.Offer())
+	}
+	return watts
 }
