@@ -1,12 +1,18 @@
 package sim
 
 import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/root/state"
 )
+
+var coveringSeeds = flag.Int("covering-seeds", 12, "how many cases TestCoveringAHungMachineUnderFaults draws")
 
 const roomForBoth = 4*lowest + 7200
 
@@ -51,5 +57,52 @@ func TestASecondMachineThatIsSaidToBeOffLeavesTheFirstItsHold(t *testing.T) {
 	s.save(spareIsOff)
 	if saved := s.log.state.Node("n1"); saved.Hold() == 0 || saved.Reserved < highest {
 		t.Errorf("the node is %+v", saved)
+	}
+}
+
+// Each case begins to cover a hung machine, and has three things happen at drawn moments of that. The checker judges them.
+func TestCoveringAHungMachineUnderFaults(t *testing.T) {
+	for seed := range uint64(*coveringSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(seed, 0))
+			hold := []datasheet.Hold{datasheet.NeverReclaim, datasheet.KeepSetting}[seed%2]
+			s := newHoldScript(t, "n[1-4]", hold)
+			twin := s.node(4)
+			s.powerDown(twin)
+			s.wait(longWait)
+			s.enforce(state.Request{Kind: state.NodesOff, Nodes: "n4"})
+			wake := sync.OnceFunc(s.node(1).hang(forGood, hold))
+			s.enforce(state.Request{Kind: state.SetCap, Watts: roomForBoth})
+			twin.name, twin.id = "n1", twin.id+100
+			s.powerUp(twin)
+			s.until("room is asked for", func() bool { n := s.log.state.Node("n1"); return n.Dormant != 0 || n.Reserved == highest })
+			events := []func(){
+				wake,
+				func() { s.lasting(time.Second, s.leader().down()) },
+				func() { s.lasting(time.Second, s.managerFor(s.node(2)).down()) },
+				func() {
+					s.powerDown(twin)
+					s.wait(6 * time.Second)
+					if s.log.state.Node("n1") != nil { // of a removed node, this would say that both machines are down
+						s.ask(spareIsOff)
+						s.wait(6 * time.Second)
+					}
+				},
+				func() { s.ask(capOf(4400)) },
+				func() { s.ask(moveOf("n1", "e002")) },
+				func() { s.ask(state.Request{Kind: state.SetFloor, Nodes: "n1", Watts: 1500}) },
+				func() { s.ask(state.Request{Kind: state.RemoveNodes, Nodes: "n1"}) },
+			}
+			for _, i := range rng.Perm(len(events))[:3] {
+				s.wait(time.Duration(rng.Int64N(int64(3*time.Second))) >> rng.IntN(6))
+				events[i]()
+			}
+			s.wait(2 * longWait)
+			if s.node(2).limit() < lowest+100 {
+				t.Errorf("the others have no watts: %s", s.potentials())
+			}
+			wake()
+			s.wait(longWait)
+		})
 	}
 }
