@@ -1,6 +1,9 @@
 package main
 
 var holdRules = []rule{
+	{"a hold ends only once its machine's range is reserved", "root/state/covering.go", "if n.Reserved >= n.Hardware.Max {", "if true {"},
+	{"a covered machine is forgotten only while its successor answers", "root/state/off.go", ` && r.Heard == "" && !succeeded[name]:`, " && false:"},
+	{"a covered machine that keeps the lease has its hold again", "root/state/covering.go", "if n.Covered {", "if false {"},
 	{"a hold delays a node's lapse", "manager/grants/holds.go", "confirmed, settle, n.terms.Hold)", "confirmed, settle, 0)"},
 	{"a hold allows for drift", "protocol/lease/lease.go", "Aftermath(time.Duration(hold))", "time.Duration(hold)"},
 	{"under a hold, only a write acknowledges a fall", "manager/grants/reports.go", "max(r.Holding, n.unreplaced(r))", "r.Holding"},
@@ -39,7 +42,7 @@ var holdRules = []rule{
 	{"watts count as stuck before their lease ends", "manager/grants/takeover.go", "now.Add(l.foresight())", "now"},
 	{"no grant raises a device while a limit with holds is passed", "manager/grants/lease.go", "n.withholdRaise(now)", ""},
 	{"the root cuts the others for watts that are stuck", "root/offers/limit.go", "l.ledger.FitAround(l.Stuck, room)", ""},
-	{"all watts of a manager that hears no offer are stuck", "root/offers/books.go", "now >= e.tenure.deafAt {", "e.Contact(now) != InTouch {"},
+	{"all watts of a manager that hears no offer are stuck", "root/offers/unheard.go", "now < e.tenure.deafAt {", "e.Contact(now) == InTouch {"},
 	{"watts that come unstuck are not granted again over a limit", "root/offers/limit.go", "l.Stuck.Sum() > room {", "false {"},
 	{"a leader that is behind its log cuts for stuck watts", "root/renewer.go", "w.leader.books.CutAroundStuck(now)", ""},
 	{"a hall cuts the others for watts that are stuck", "root/offers/limit.go", "room = min(room, l.loan.allowed())", ""},

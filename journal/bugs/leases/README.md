@@ -40,6 +40,6 @@
 - [A word to fall renewed a lease](word-to-fall-renews-a-lease.md)
 - [Levelled floors broke a later limit, and cost a site watts](levelled-floors-break-a-later-limit.md)
 - [A silent IPv4 address hid roots that answered on IPv6](silent-address-hides-roots.md)
-- [An election during a lowering cuts some nodes too far (open)](election-in-a-lowering-cuts-keeping-nodes.md)
+- [An election during a lowering cut some nodes too far](election-in-a-lowering-cuts-keeping-nodes.md)
 - [An agent dropped every cut to a `redfish` device](untimed-device-drops-cuts.md)
 - [Every cut of a `redfish` device counted as stuck](slow-cuts-count-as-stuck.md)

@@ -47,7 +47,7 @@
 - [A lowered long-term limit stayed](lowered-long-term-limit-stays.md)
 - [A range from `--part` went unchecked](named-ranges-went-unchecked.md)
 - [A renumbered GPU was never capped](renumbered-gpu-is-never-capped.md)
-- [A node with a hold that reboots at another address stays at its floor](renumbered-held-node-stays-at-floor.md)
+- [A node with a hold that reboots at another address stayed at its floor](renumbered-held-node-stays-at-floor.md)
 - [A retired node passed an enforced cap](retired-node-passes-enforced-cap.md)
 - [An uncapped part stayed at its floor](uncapped-part-stays-at-its-floor.md)
 - [A watching second machine counted as a floor](watching-spare-counts-as-a-floor.md)
