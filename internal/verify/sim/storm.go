@@ -60,7 +60,7 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	if isResizingSeed(seed) {
 		draw = withFiveRoots(draw)
 	}
-	s := &storm{checker: newChecker(newWorld(seed, withExtraRoots(draw, seed))), wired: Wired(seed), rebooting: isRebootSeed(seed)}
+	s := &storm{checker: newChecker(newWorld(seed, draw)), wired: Wired(seed), rebooting: isRebootSeed(seed)}
 	s.holding = isHoldSeed(seed)
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
 	defer s.conclude(&failure)

@@ -12,6 +12,7 @@ var features = []feature{
 	{name: "circuits", oneIn: 3, layout: drawCircuits, prepare: (*storm).allowForCircuits, events: circuitActs},
 	{name: "holds", oneIn: 3, layout: drawHolds, prepare: (*storm).allowForHolds, events: []act{(*storm).hangNode, (*storm).hangNode, (*storm).setHold}},
 	{name: "changes of roots", oneIn: 3, alsoOfSite: true, layout: drawFiveRoots, begin: (*storm).keepResizing},
+	{name: "four or six roots", oneIn: 2, alsoOfSite: true, layout: drawOneMoreRoot},
 	{name: "reboots of roots", oneIn: 3, alsoOfSite: true, prepare: func(s *storm) { s.rebooting = true }, events: []act{(*storm).crashRoot}},
 	{name: "recoveries", oneIn: 5, alsoOfSite: true, events: []act{(*storm).takeBackupOrRecover}},
 	{name: "disobedience", oneIn: 3, events: []act{(*storm).disobeyForAWhile}, settle: (*storm).demandEndOfTrials},
@@ -25,6 +26,8 @@ var features = []feature{
 func drawCircuits(w *world, l *layout) { l.genesis.Circuits = w.drawWiring(l, len(l.nodes)-1) }
 
 func drawFiveRoots(_ *world, l *layout) { l.roots = 5 }
+
+func drawOneMoreRoot(_ *world, l *layout) { l.roots++ }
 
 func (s *storm) allowForCircuits() { s.wired = true }
 

@@ -15,19 +15,6 @@ const FirstResizingSeed = 150_000_000_000
 
 func isResizingSeed(seed uint64) bool { return seed-FirstResizingSeed < 1_000_000_000 }
 
-// EvenRoots is added to the first seed of any kind of storm. The next 100 million then have four or six roots, in place of three or five.
-const EvenRoots = 900_000_000
-
-func extraRoots(seed uint64) int { return int(seed % 1_000_000_000 / EvenRoots) }
-
-func withExtraRoots(draw func(*world) layout, seed uint64) func(*world) layout {
-	return func(w *world) layout {
-		l := draw(w)
-		l.roots += extraRoots(seed)
-		return l
-	}
-}
-
 func withFiveRoots(draw func(*world) layout) func(*world) layout {
 	return func(w *world) layout {
 		l := draw(w)

@@ -18,17 +18,6 @@ func TestSeedsThatChangeTheRoots(t *testing.T) {
 	}
 }
 
-func TestSeedsWithFourOrSixRoots(t *testing.T) {
-	t.Parallel()
-	for _, first := range []uint64{0, FirstResizingSeed, FirstRebootSeed, FirstSiteSeed, FirstHoldSeed} {
-		for seed := first + EvenRoots; seed < first+EvenRoots+4; seed++ {
-			if failure := Run(seed, Trace{}); failure != nil {
-				t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
-			}
-		}
-	}
-}
-
 func TestSeedsOfTheRootsThatWereMended(t *testing.T) {
 	t.Parallel()
 	for seed, bug := range map[uint64]string{

@@ -32,12 +32,11 @@ var siteFaults = []siteFault{
 }
 
 func newSiteStorm(seed uint64, trace Trace, drawn drawnFeatures, draw func(*world) []layout) *siteStorm {
-	site := newUniverse(seed).newCluster("site/", func(w *world) layout { return drawn.shape(w, siteLayout(3+extraRoots(seed), 0, power.Max)) })
+	site := newUniverse(seed).newCluster("site/", func(w *world) layout { return drawn.shape(w, siteLayout(3, 0, power.Max)) })
 	site.trace, site.verbose = trace.To, trace.Messages && trace.To != nil
 	s := &siteStorm{storm: &storm{checker: &checker{world: site}}}
 	for i, l := range draw(site) {
 		name := fmt.Sprint("h", i+1)
-		l.roots += extraRoots(seed)
 		h := &watchedHall{storm: &storm{checker: newChecker(site.newCluster(name+"/", func(*world) layout { return l }))}, name: name}
 		h.isHall, h.holding, h.wired = true, l.genesis.HasHolds(), len(l.genesis.Circuits) > 0
 		s.halls = append(s.halls, h)
