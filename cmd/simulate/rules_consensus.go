@@ -31,6 +31,8 @@ var consensusRules = []rule{
 	{"an even number trusts only after a younger commit", evenFile, "r.trustAt = unknownYet", ""},
 	{"an even number keeps late promises back", durabilityFile, "case r.keepsFrom(p):", "case false:"},
 	{"an even number counts no forgotten vote", runsFile, "status.RaftState == raft.StateCandidate", "status.RaftState == raft.StateCandidate && false"},
+	{"an even number counts no earlier acknowledgement", runsFile, "status.Progress[uint64(p.id)].Match > status.GetCommit()", "false"},
+	{"an old disk heeds the members that compared reports miss", lossFile, "absent |= p.report.Unheard & r.view.with(Outside)", "if !p.foreign {\n\t\t\tabsent |= p.report.Unheard & r.view.with(Outside)\n\t\t}"},
 	{"an operator's change shows no commit", "root/consensus/commits.go", "isLeadersStep(&r.logged[i-1], &r.logged[i])", "true"},
 	{"a ticket is for one disk", ticketFile, " || !namesTheDisk", " || !namesTheDisk && false"},
 	{"a ticket keeps the bar", ticketFile, ", Bar: r.bar}", "}"},

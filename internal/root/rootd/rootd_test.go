@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -385,5 +386,36 @@ func BenchmarkCommit(b *testing.B) {
 	leader := r.setCap(200_000)
 	for b.Loop() {
 		check(b, r.submit(leader, capOf(200_000)))
+	}
+}
+
+// BenchmarkSizes gives each number of roots a notice in turn, so that a busy host slows them alike. It reports each one's waits.
+func BenchmarkSizes(b *testing.B) {
+	for _, kind := range []string{"commit", "notice"} {
+		b.Run(kind, func(b *testing.B) {
+			var submit []func(state.Request) error
+			for size := 3; size <= 6; size++ {
+				r := startRoots(b, size, nil)
+				leader := r.setCap(200_000)
+				submit = append(submit, func(request state.Request) error { return r.submit(leader, request) })
+			}
+			waits := make([][]time.Duration, len(submit))
+			for round := 0; b.Loop(); round++ {
+				request := capOf(200_000)
+				if job := fmt.Sprint("j", round/2); kind == "notice" {
+					request = []state.Request{{Kind: state.StartJob, Name: job, Nodes: "n[001-010]"}, {Kind: state.EndJob, Name: job}}[round%2]
+				}
+				for i := range submit {
+					began := time.Now()
+					check(b, submit[i](request))
+					waits[i] = append(waits[i], time.Since(began))
+				}
+			}
+			for i, all := range waits {
+				slices.Sort(all)
+				b.ReportMetric(all[len(all)/2].Seconds()*1000, fmt.Sprintf("ms-p50-of-%d", i+3))
+				b.ReportMetric(all[len(all)*99/100].Seconds()*1000, fmt.Sprintf("ms-p99-of-%d", i+3))
+			}
+		})
 	}
 }
