@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -27,7 +28,7 @@ type meterFlags struct {
 	File string `short:"f" env:"WATTLEASE_METERS" placeholder:"FILE" help:"The file of meters. The default is meters.yaml in the cluster's directory."`
 }
 
-func (f *meterFlags) load() ([]meterd.Entry, error) {
+func (f *meterFlags) load() (*meterd.File, error) {
 	return meterd.Load(cmp.Or(f.File, filepath.Join(f.Cluster, meterd.FileName)))
 }
 
@@ -39,11 +40,11 @@ func (c *meterCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer roots.Close()
-	entries, err := c.load()
+	file, err := c.load()
 	if err != nil {
 		return err
 	}
-	return cli.Report(meterd.Run(ctx, entries, roots, newLog()), false)
+	return cli.Report(meterd.Run(ctx, file, roots, newLog()), false)
 }
 
 type meterCheckCommand struct {
@@ -61,19 +62,19 @@ func (n doubtedMeters) Error() string {
 func (doubtedMeters) ExitCode() int { return 1 }
 
 func (c *meterCheckCommand) Run(ctx context.Context) error {
-	entries, err := c.load()
+	file, err := c.load()
 	if err != nil {
 		return cli.Report(err, c.JSON)
 	}
-	draw, err := c.draw(ctx)
+	draw, err := c.draw(ctx, len(file.Circuits) > 0)
 	if err != nil {
 		warn("the readings are not compared with the feed and the nodes' draw: " + err.Error())
 	}
-	checked := meterd.Check(ctx, entries, draw)
+	checked := meterd.Check(ctx, file, draw)
 	if c.JSON {
 		err = json.NewEncoder(os.Stdout).Encode(checked)
 	} else {
-		err = printChecked(checked)
+		err = printChecked(checked, draw)
 	}
 	var doubted doubtedMeters
 	for _, m := range checked {
@@ -87,28 +88,37 @@ func (c *meterCheckCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *meterCheckCommand) draw(ctx context.Context) (api.Draw, error) {
+func (c *meterCheckCommand) draw(ctx context.Context, circuits bool) (api.Draw, error) {
 	c.Timeout = cmp.Or(c.Timeout, 3*time.Second)
 	roots, err := c.Client()
 	if err != nil {
 		return api.Draw{}, err
 	}
 	defer roots.Close()
-	return roots.Draw(ctx, meter.SecondsToAsk(time.Hour))
+	return roots.Draw(ctx, meter.SecondsToAsk(time.Hour), circuits)
 }
 
-func printChecked(checked []meterd.Checked) error {
+func printChecked(checked []*meterd.Checked, draw api.Draw) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "METER\tREADS\tNODES\tOTHER\tSTATE")
 	for _, m := range checked {
-		reads, nodes, other := "-", "-", "-"
+		name, reads, nodes, other := m.Name, "-", "-", "-"
+		if m.Feed != "" {
+			name += ", feed " + m.Feed
+		}
+		if m.Value != nil {
+			reads = fmt.Sprintf("%.6g", *m.Value)
+		}
 		if m.Reading != nil {
 			reads = m.Reading.String()
 		}
 		if m.Nodes != nil {
 			nodes, other = m.Nodes.Round().String(), (*m.Reading - *m.Nodes).Round().String()
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", m.Name, reads, nodes, other, text.Printable(cmp.Or(m.Problem, "ok")))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", name, reads, nodes, other, text.Printable(cmp.Or(m.Problem, "ok")))
+	}
+	if draw.Circuits != nil && slices.ContainsFunc(checked, func(m *meterd.Checked) bool { return m.Feed != "" }) {
+		fmt.Fprintf(table, "\nonce a feed's loss can be read, its circuit's settings fit the other within %v, and its draw within %v\n", meter.FeedCut, meterd.DrawFitsOneFeed(draw))
 	}
 	return table.Flush()
 }

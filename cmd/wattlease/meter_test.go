@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -70,4 +71,48 @@ func TestTwoReadersHoldTheCapAtAMeterThatIncludesTheNodes(t *testing.T) {
 	if history := s.run(0, words("history")); strings.Count(history, "building") != 1 {
 		t.Errorf("the history has readings:\n%s", history)
 	}
+}
+
+func TestARackIsHeldToOneFeedThoughTheLeaderDiesWithTheOther(t *testing.T) {
+	const both, alone, switches = 44 * power.Kilowatt, 26 * power.Kilowatt, 2 * power.Kilowatt
+	s := startRunningSite(t)
+	s.run(0, words("job", "start", "urgent", fewNodes, "--priority", "high"))
+	s.run(0, words("circuit", "add", "rack", fewNodes, both.String()))
+	var volts atomic.Int64
+	volts.Store(230)
+	feedA, feedB := serveMeter(t, func() power.Watts { return 230 }), serveMeter(t, func() power.Watts { return power.Watts(volts.Load()) })
+	pdu := serveMeter(t, func() power.Watts { return switches + sumOfSettings(s.fewDevices) })
+	must(0, os.WriteFile(filepath.Join(s.dir, "meters.yaml"), fmt.Appendf(nil, `circuits:
+  - {name: rack, includes_nodes: true, other_most: 6kW, other_rise: 500W, late: 0s, prometheus: {url: %q, query: pdu, scale: 1W},
+     feeds: {alone: %v, lost_under: 180, a: {prometheus: {url: %q, query: volts}}, b: {prometheus: {url: %q, query: volts}}}}
+`, pdu, alone, feedA, feedB), 0o600))
+	s.run(0, words("meter", "check"), `rack, feed b +230.* ok`, "its draw within 6s")
+	awaitRack := func(what string, wanted func(api.Circuit) bool) {
+		t.Helper()
+		eventually(t, what, func() bool {
+			rack := ask[api.Circuits](s.site, "circuit", "list").Circuits[0]
+			return wanted(rack) && sumOfSettings(s.fewDevices) <= power.Watts(rack.CeilingW)
+		})
+	}
+	metered := func(rack api.Circuit) bool {
+		return rack.AloneW == 0 && rack.LoadW > int64(switches) && rack.LoadW < int64(2*switches) && rack.SettingW > int64(alone)
+	}
+	reader := s.start("meter")
+	awaitRack("the rack follows its meter", metered)
+
+	leader := slices.IndexFunc(s.status().Roots, func(r api.Root) bool { return r.State == "leader" })
+	volts.Store(0)
+	s.roots[leader].signal(syscall.SIGKILL)
+	awaitRack("the rack fits one feed", func(rack api.Circuit) bool { return rack.CeilingW < int64(alone-switches) })
+	s.awaitWarning("feed_lost", "")
+	s.run(0, words("circuit", "list"), `one feed, less .* by its meter; its own is 44kW`)
+	s.run(0, words("why", "n81"), "its one feed carries 26kW")
+	reader.await("feeds are lost.*circuits=rack.*feed b")
+	volts.Store(230)
+	awaitRack("the feed is back", metered)
+
+	reader.signal(syscall.SIGKILL)
+	awaitRack("the fallbacks count", func(rack api.Circuit) bool { return rack.CeilingW == int64(alone-6*power.Kilowatt) })
+	s.run(0, words("load", "remove", "circuits"))
+	s.awaitTaken(both, s.fewDevices)
 }

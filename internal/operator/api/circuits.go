@@ -10,8 +10,10 @@ type Circuit struct {
 	Members string `json:"members"`
 
 	LimitW       int64  `json:"limit_w" doc:"Its own, as last saved"`
-	CeilingW     int64  `json:"ceiling_w" doc:"What it is held under: the lowest of limit_w and the named limits on it"`
+	CeilingW     int64  `json:"ceiling_w" doc:"What it is held under: the lowest of limit_w and the named limits on it, and of alone_w, less load_w"`
 	BindingLimit string `json:"binding_limit,omitempty" doc:"The named limit that is lowest, if it is under limit_w"`
+	LoadW        int64  `json:"load_w,omitempty" doc:"What its meter takes off, for other loads and as a margin"`
+	AloneW       int64  `json:"alone_w,omitempty" doc:"What one feed carries, while the other is lost"`
 
 	EnforcedW int64    `json:"enforced_w" doc:"The lowest limit that is known to hold, and at least ceiling_w. It follows a lowering once the sensors have confirmed that"`
 	Standing  Standing `json:"standing" enum:"enforced,over,disobeyed,probation,recovering,unconfirmed,watched" doc:"Whether ceiling_w is enforced, or else why not"`

@@ -5,9 +5,12 @@ type Draw struct {
 	Seconds []DrawnSecond `json:"seconds" doc:"What the nodes drew in the last seconds, the oldest first. A new leader has few or none"`
 	Loads   []LoadTerms   `json:"loads"`
 
+	Circuits *CircuitDraws `json:"circuits,omitempty" doc:"If they were asked for"`
+
 	GrossW       int64 `json:"gross_w" doc:"The lowest of the cap and the limits in effect"`
 	FeedW        int64 `json:"feed_w"`
 	LoweringMS   int64 `json:"lowering_ms" doc:"How long the draw may take to follow a lower ceiling"`
+	SettleMS     int64 `json:"settle_ms" doc:"The part of that which is the longest settle"`
 	ShortestTTLS int64 `json:"shortest_ttl_s" doc:"Of a load that has a fallback. Under it, a reading counts for one second"`
 }
 
@@ -25,6 +28,7 @@ type LoadTerms struct {
 	TTLS      int64  `json:"ttl_s"`
 	FallbackW int64  `json:"fallback_w"`
 	Revision  uint64 `json:"revision" doc:"Of its last reading"`
+	Troubled  int    `json:"troubled,omitempty" doc:"The lines of its table that are doubted or have lost a feed"`
 }
 
 // Metered is what a reader has seen of a meter. It is shown to operators, and takes nothing off the cap.
@@ -33,4 +37,35 @@ type Metered struct {
 	IncludesNodes bool  `json:"includes_nodes,omitempty"`
 	ReadingW      int64 `json:"reading_w" minimum:"0" maximum:"10000000000" doc:"The meter's last reading that was believed; 0 for none"`
 	OtherW        int64 `json:"other_w" minimum:"0" maximum:"10000000000" doc:"That less the nodes' draw at the time, with no margin"`
+}
+
+// CircuitTable is what meters take off circuits' limits.
+type CircuitTable struct {
+	Lines []CircuitLoad `json:"lines" maxItems:"10000" doc:"In the byte order of their circuits' names"`
+	After uint64        `json:"after,omitempty" doc:"The load's revision, if lines has only those that have changed since. Without it, lines replaces the table"`
+}
+
+// CircuitLoad is one line of a CircuitTable.
+type CircuitLoad struct {
+	Circuit   string `json:"circuit" minLength:"1" maxLength:"63"`
+	LoadW     int64  `json:"load_w,omitempty" minimum:"0" doc:"Is taken off its limits"`
+	FallbackW int64  `json:"fallback_w,omitempty" minimum:"0" doc:"Is taken off them once the load's TTL is over, if it is more"`
+	Doubted   bool   `json:"doubted,omitempty" doc:"Its meter is not believed, which status then says"`
+	AloneW    int64  `json:"alone_w,omitempty" minimum:"0" doc:"Its limit while a feed is lost, and once the TTL is over"`
+	Lost      bool   `json:"lost,omitempty" doc:"A feed is lost"`
+}
+
+// CircuitDraws has an item in each list for each circuit, in the byte order of their names.
+type CircuitDraws struct {
+	Names   []string        `json:"names"`
+	LimitW  []int64         `json:"limit_w"`
+	FloorsW []int64         `json:"floors_w"`
+	Seconds []CircuitSecond `json:"seconds" doc:"The oldest first, and at most 10"`
+}
+
+// CircuitSecond is as a DrawnSecond, for each circuit.
+type CircuitSecond struct {
+	AgeMS       int64   `json:"age_ms"`
+	MeasuredW   []int64 `json:"measured_w" doc:"-1 for a circuit that was added since"`
+	UnmeasuredW []int64 `json:"unmeasured_w"`
 }

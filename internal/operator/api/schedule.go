@@ -153,7 +153,8 @@ type SetLoad struct {
 	TTLS      *int64 `json:"ttl_s,omitempty" minimum:"0" doc:"Seconds after a reading by which the fallback is in force; 0 for never. Give 12 more than the longest time between readings"`
 	FallbackW *int64 `json:"fallback_w,omitempty" minimum:"0" doc:"What the load counts for after that, unless its last reading is more"`
 
-	Meter *Metered `json:"meter,omitempty" doc:"From a reader such as wattlease meter, whose load_w includes a margin. A cap must then leave room for the fallback"`
+	Meter *Metered      `json:"meter,omitempty" doc:"From a reader such as wattlease meter, whose load_w includes a margin. A cap must then leave room for the fallback"`
+	Table *CircuitTable `json:"table,omitempty" doc:"Makes it a load on circuits. It then needs a TTL, and load_w is 0"`
 }
 
 // RemoveLoad forgets a load.
@@ -240,5 +241,6 @@ type Load struct {
 
 	Impossible bool `json:"impossible,omitempty" doc:"The reading is over twice the feed. Nodes are cut for it, but it counts as unmeasured"`
 
-	Meter Metered `json:"meter,omitzero" required:"false" doc:"Set if a reader sends the load, whose reading_w then includes a margin"`
+	Meter    Metered `json:"meter,omitzero" required:"false" doc:"Set if a reader sends the load, whose reading_w then includes a margin"`
+	Circuits int     `json:"circuits,omitempty" doc:"How many it has in its table, if it is a load on circuits"`
 }

@@ -65,7 +65,7 @@ var (
 	}
 	meters = &access{
 		roles: []string{api.RoleMeter, api.RoleOperator, api.RoleAdmin}, perSecond: 100, burst: 200,
-		mostBody: smallBody, work: limit.Rate{PerSecond: 20_000, Burst: 200_000},
+		mostBody: tableBody, work: limit.Rate{PerSecond: 250_000, Burst: 1_500_000},
 	}
 	admins = &access{
 		roles: []string{api.RoleAdmin}, perSecond: 20, burst: 200,

@@ -40,10 +40,20 @@ func (cmd *circuitListCmd) Run(ctx context.Context) error {
 }
 
 func limitOf(c api.Circuit) string {
+	var causes []string
 	if c.BindingLimit != "" {
-		return fmt.Sprintf("%s (limit %s; its own is %s)", exact(c.CeilingW), c.BindingLimit, exact(c.LimitW))
+		causes = append(causes, "limit "+c.BindingLimit)
 	}
-	return exact(c.LimitW).String()
+	if c.AloneW != 0 {
+		causes = append(causes, "one feed")
+	}
+	if c.LoadW != 0 {
+		causes = append(causes, fmt.Sprintf("less %s by its meter", about(c.LoadW)))
+	}
+	if len(causes) == 0 {
+		return exact(c.LimitW).String()
+	}
+	return fmt.Sprintf("%s (%s; its own is %s)", exact(c.CeilingW), strings.Join(causes, ", "), exact(c.LimitW))
 }
 
 // marginOf gives only the least where some nodes do not answer.

@@ -11,6 +11,7 @@ import (
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
+	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 )
@@ -92,6 +93,10 @@ func printSchedule(p printer, s api.Schedule) {
 		p.row("limit", fmt.Sprintf("and %d more; `wattlease limit list` shows all", more))
 	}
 	for _, l := range s.Loads {
+		if l.Circuits > 0 {
+			p.row("load", fmt.Sprintf("%s is on %s (%s)", l.Name, text.Count(l.Circuits, "circuit", "circuits"), meterState(l)))
+			continue
+		}
 		p.row("load", fmt.Sprintf("%s takes %s (%s)", l.Name, exact(l.LoadW), meterState(l)))
 		if m := l.Meter; m.ReadingW != 0 && !l.Silent {
 			p.row("meter", describeMeter(l))

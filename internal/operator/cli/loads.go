@@ -9,6 +9,7 @@ import (
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
+	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 )
@@ -29,6 +30,10 @@ func (cmd *loadListCmd) Run(ctx context.Context) error {
 		}
 		p.row("NAME", "TAKES", "STATE", "READING", "TTL", "FALLBACK", "READ")
 		for _, l := range list.Loads {
+			if l.Circuits > 0 {
+				p.row(l.Name, text.Count(l.Circuits, "circuit", "circuits"), meterState(l), "-", fmt.Sprint(l.TTLS, "s"), "-", calendar.Format(l.Read.Local()))
+				continue
+			}
 			ttl, fallback := "-", "-"
 			if l.TTLS != 0 {
 				ttl, fallback = fmt.Sprint(l.TTLS, "s"), exact(max(l.FallbackW, l.ReadingW)).String()

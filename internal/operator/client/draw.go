@@ -2,12 +2,12 @@ package client
 
 import (
 	"context"
-	"strconv"
+	"fmt"
 
 	"wattlease/internal/operator/api"
 )
 
 // Draw returns what the nodes drew in so many of the last seconds, and what else a meter's reader needs.
-func (c *Client) Draw(ctx context.Context, seconds int) (api.Draw, error) {
-	return get[api.Draw](ctx, c, "/v1/draw?seconds="+strconv.Itoa(seconds))
+func (c *Client) Draw(ctx context.Context, seconds int, circuits bool) (api.Draw, error) {
+	return get[api.Draw](ctx, c, fmt.Sprintf("/v1/draw?seconds=%d&circuits=%v", seconds, circuits))
 }

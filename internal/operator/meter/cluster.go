@@ -1,8 +1,8 @@
 package meter
 
 import (
+	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -15,7 +15,8 @@ const remembered = 3 * time.Minute
 // Cluster is what a reader has heard from the roots. Its zero value has heard nothing.
 type Cluster struct {
 	api.Draw
-	drawn []second // the oldest first
+	drawn []second      // the oldest first
+	kept  time.Duration // for how long, if not for as long as is remembered
 }
 
 // span is a time on the reader's clock.
@@ -39,12 +40,34 @@ type second struct {
 func (c *Cluster) Hear(now clock.Time, d api.Draw) {
 	c.Draw = d
 	for _, s := range d.Seconds {
-		from := now.Add(-time.Duration(s.AgeMS) * time.Millisecond)
-		if last := len(c.drawn) - 1; last < 0 || from.Sub(c.drawn[last].from) > time.Second/2 {
-			c.drawn = append(c.drawn, second{span{from, from.Add(time.Second)}, float64(s.MeasuredW), float64(s.MeasuredW + s.UnmeasuredW)})
+		c.add(now, s)
+	}
+}
+
+// hearCircuit takes the circuit at some place in an answer for the whole cluster.
+func (c *Cluster) hearCircuit(now clock.Time, d *api.CircuitDraws, i int) {
+	c.GrossW = d.LimitW[i]
+	for _, s := range d.Seconds {
+		if s.MeasuredW[i] >= 0 {
+			c.add(now, api.DrawnSecond{AgeMS: s.AgeMS, MeasuredW: s.MeasuredW[i], UnmeasuredW: s.UnmeasuredW[i]})
 		}
 	}
-	c.drawn = slices.DeleteFunc(c.drawn, func(s second) bool { return now.Sub(s.from) > remembered })
+}
+
+// add leaves out a second that it has already.
+func (c *Cluster) add(now clock.Time, s api.DrawnSecond) {
+	from := now.Add(-time.Duration(s.AgeMS) * time.Millisecond)
+	if last := len(c.drawn) - 1; last < 0 || from.Sub(c.drawn[last].from) > time.Second/2 {
+		c.drawn = append(c.drawn, second{span{from, from.Add(time.Second)}, float64(s.MeasuredW), float64(s.MeasuredW + s.UnmeasuredW)})
+	}
+	for len(c.drawn) > 0 && now.Sub(c.drawn[0].from) > cmp.Or(c.kept, remembered) {
+		c.drawn = c.drawn[1:]
+	}
+}
+
+// ttlFor returns the TTL under which a load counts for at most some time.
+func (c *Cluster) ttlFor(lasts time.Duration) int64 {
+	return c.ShortestTTLS + int64((lasts-shortestLasts)/time.Second)
 }
 
 func (c *Cluster) lowering() time.Duration { return time.Duration(c.LoweringMS) * time.Millisecond }

@@ -104,22 +104,21 @@ func (m *Meter) likely() float64 {
 	return max(last[len(last)/2].likely, 0)
 }
 
-// reserve returns the watts that are kept for the other loads, and false if the meter is not believed.
-func (m *Meter) reserve(now clock.Time) (watts float64, believed bool) {
+// reserve returns the watts that are kept for the other loads, and false if the meter is not believed. They must
+// do until a later cut has settled. That may be the roots' cut to the fallback, since this reader can die at any moment.
+func (m *Meter) reserve(now clock.Time, lasts time.Duration) (watts float64, believed bool) {
 	if !m.Believed(now) {
 		m.needs = nil
 		return 0, false
 	}
-	watts = m.needed(now)
+	watts = m.needed(now.Add(lasts + m.cluster.lowering()))
 	m.needs = slices.DeleteFunc(m.needs, func(n need) bool { return n.watts <= watts || now.Sub(n.at) > holdFor })
 	m.needs = append(m.needs, need{now, watts})
 	return m.needs[0].watts, true
 }
 
-// needed returns the most that the other loads can reach before a later cut would have settled. That
-// may be the roots' cut to the fallback, since this reader can die at any moment.
-func (m *Meter) needed(now clock.Time) float64 {
-	until := now.Add(m.lasts() + m.cluster.lowering())
+// needed returns the most that the other loads can reach by some time.
+func (m *Meter) needed(until clock.Time) float64 {
 	most, rise := float64(m.OtherMost), float64(m.OtherRise)
 	reach := make([]float64, len(m.bounds))
 	for i, b := range m.bounds {

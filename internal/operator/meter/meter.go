@@ -7,7 +7,6 @@
 package meter
 
 import (
-	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -67,15 +66,6 @@ type Meter struct {
 	turns
 }
 
-// turns lets several readers serve one load. The one that set it last goes on, and the others wait for that one to stop.
-// Their figures differ a little, so the ceiling would otherwise go back and forth between them.
-type turns struct {
-	own     uint64 // the revision of this reader's last load
-	sent    clock.Time
-	seen    uint64 // the load's revision
-	changed clock.Time
-}
-
 // New returns a meter that has not been read. Meters may share a cluster.
 func New(now clock.Time, terms Terms, cluster *Cluster) *Meter {
 	return &Meter{Terms: terms, cluster: cluster, readings: readings{began: now}}
@@ -84,10 +74,10 @@ func New(now clock.Time, terms Terms, cluster *Cluster) *Meter {
 // Next returns the load that is to be sent now, if any. It follows each Cluster.Hear.
 func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
 	m.lineUp(now)
-	ttl, fallback := m.cluster.ShortestTTLS+int64((m.lasts()-shortestLasts)/time.Second), int64(m.withOverhead(float64(m.OtherMost), m.cluster.FeedW))
+	ttl, fallback := m.cluster.ttlFor(m.lasts()), int64(m.withOverhead(float64(m.OtherMost), m.cluster.FeedW))
 	request := api.SetLoad{Name: m.Name, LoadW: fallback, TTLS: &ttl, FallbackW: &fallback, Meter: &api.Metered{IncludesNodes: m.IncludesNodes}}
-	saved := m.watchLoad(now)
-	other, believed := m.reserve(now)
+	saved := m.watch(now, m.cluster, m.Name)
+	other, believed := m.reserve(now, m.lasts())
 	if believed {
 		request.LoadW = int64(m.withOverhead(other, m.cluster.GrossW))
 		request.Meter.ReadingW, request.Meter.OtherW = int64(m.bounds[len(m.bounds)-1].watts), int64(m.likely())
@@ -97,7 +87,7 @@ func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
 	case newTerms:
 		request.LoadW, due = max(request.LoadW, saved.LoadW), true
 	case believed:
-		due = request.LoadW > saved.LoadW || now.Sub(m.sent) >= m.lasts()/6-Turn/2
+		due = request.LoadW > saved.LoadW || m.isDue(now, m.lasts())
 	}
 	if due {
 		m.sent = now
@@ -105,7 +95,7 @@ func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
 	return request, due
 }
 
-// lasts returns for how long a load counts at most. It is sent six times in that, and a second reader waits for a third of it.
+// lasts returns for how long a load counts at most.
 func (m *Meter) lasts() time.Duration {
 	if spare := RiseWithin - m.cluster.lowering() - m.Late - newest*m.Sample; lastsShort <= spare && spare < lastsLong {
 		return lastsShort
@@ -113,24 +103,8 @@ func (m *Meter) lasts() time.Duration {
 	return lastsLong
 }
 
-// Saved takes the revision of a load that Next returned.
-func (m *Meter) Saved(revision uint64) { m.own = max(m.own, revision) }
-
 // StandsBy reports whether another reader has lately set the load.
-func (m *Meter) StandsBy(now clock.Time) bool {
-	return m.seen > m.own && now.Sub(m.changed) < m.lasts()/3
-}
-
-// watchLoad returns the load as the roots have it, or a zero one.
-func (m *Meter) watchLoad(now clock.Time) (saved api.LoadTerms) {
-	if i := slices.IndexFunc(m.cluster.Loads, func(l api.LoadTerms) bool { return l.Name == m.Name }); i >= 0 {
-		saved = m.cluster.Loads[i]
-	}
-	if saved.Revision != m.seen {
-		m.seen, m.changed = saved.Revision, now
-	}
-	return saved
-}
+func (m *Meter) StandsBy(now clock.Time) bool { return m.isAnothers(now, m.lasts()) }
 
 // withOverhead adds what the nodes lose on the way if they draw all that is left of a limit.
 func (m *Meter) withOverhead(other float64, limit int64) float64 {

@@ -87,7 +87,7 @@ func (m *Meter) Read(began, now clock.Time, values []Value) {
 		}
 		p.watts, all = v.Watts, span{min(all.from, p.appeared.from), max(all.to, p.appeared.to)}
 	}
-	switch err := m.Check(values, power.Watts(m.cluster.FeedW)); {
+	switch err := m.Check(values); {
 	case err != nil:
 		m.disbelieve(err)
 	case !news || all.length() > m.staleAfter():
@@ -104,11 +104,11 @@ func (m *Meter) Read(began, now clock.Time, values []Value) {
 	}
 }
 
-// Check returns why a reading cannot be true, whatever the nodes draw. A feed of 0 is unknown.
-func (t *Terms) Check(values []Value, feed power.Watts) error {
+// Check returns why a reading cannot be true, whatever the nodes draw.
+func (m *Meter) Check(values []Value) error {
 	most := power.Max
-	if feed != 0 {
-		most = beyondFeed * feed
+	if m.cluster.FeedW != 0 {
+		most = beyondFeed * power.Watts(m.cluster.FeedW)
 	}
 	for _, v := range values {
 		switch {
@@ -116,7 +116,7 @@ func (t *Terms) Check(values []Value, feed power.Watts) error {
 			return errors.New("it reads no number")
 		case v.Watts < 0:
 			return fmt.Errorf("it reads %.6g W, which is below zero", v.Watts)
-		case v.Watts < 1 && !t.Steady:
+		case v.Watts < 1 && !m.Steady:
 			return fmt.Errorf("it reads %.3g W", v.Watts)
 		}
 	}

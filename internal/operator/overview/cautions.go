@@ -160,7 +160,7 @@ func cautionOfSchedule(s *state.State, r *state.Request) string {
 		return fmt.Sprintf("load %s gets no longer TTL and no lower fallback, since a newer TTL or fallback has already arrived; if none was sent, check the senders' clocks", r.Name)
 	case r.Kind == state.SetLoad && load.Outdates(r) && r.Watts < load.Watts:
 		return fmt.Sprintf("load %s stays at %v, since a newer reading has already arrived; if none was sent, check the senders' clocks", r.Name, load.Watts)
-	case r.Kind == state.SetLoad && s.Floors() > s.CeilingAfter(r):
+	case r.Kind == state.SetLoad && r.Table == nil && s.Floors() > s.CeilingAfter(r):
 		return fmt.Sprintf("a load of %v leaves too little for the floors of %v, so all nodes go to their floors", r.Watts, s.Floors())
 	case r.Kind == state.SetCap && hasLowerLimit(&s.Schedule, r.Watts):
 		return fmt.Sprintf("limit %s, of %v, is lower, and still holds", s.Schedule.Binding, s.Schedule.Lowest)

@@ -20,6 +20,7 @@ import (
 type circuit struct {
 	original, parent     *state.Circuit
 	limit, own           power.Watts // its ceiling, and its own limit
+	derating             state.Derating
 	floors, lowest, held power.Watts
 	// level is the lowest water level of the circuit, those around it, and the cap. binder is the circuit that has it, or nil for the cap.
 	level  water.Level
@@ -34,6 +35,7 @@ func captureCircuit(now clock.Time, r *root.Root, c *state.Circuit, machine wate
 		original: c, parent: c.Parent, limit: c.Ceiling(), own: c.Limit, floors: c.Floors(), lowest: r.State().LowestLimit(c), held: c.Held(), level: machine,
 		overdraws: c.Overdraws(), enforcement: r.State().CircuitEnforcement(c),
 	}
+	captured.derating, _ = c.Derating()
 	lowest := water.Top
 	for around := range c.Outward() {
 		// Of two at one level, the outer holds the inner there.
@@ -48,18 +50,19 @@ func (c circuit) binds() bool { return c.binder == c.original }
 
 // bindingOn returns the named limit that is under a circuit's own limit and all others, or "".
 func (s Stamp) bindingOn(c *circuit) (name string) {
-	if c.limit < c.own {
-		name, _ = s.Schedule.LowestOn(c.original.Name)
+	if c.limit == c.derating.Of(c.own) {
+		return ""
 	}
+	name, _ = s.Schedule.LowestOn(c.original.Name)
 	return name
 }
 
 // describeLimitOf names a circuit and says what it is held under.
 func (s Stamp) describeLimitOf(c *circuit) string {
 	if name := s.bindingOn(c); name != "" {
-		return fmt.Sprintf("%s, which limit %s holds under %v", c.original.Name, name, c.limit)
+		return fmt.Sprintf("%s, which limit %s holds under %v%s", c.original.Name, name, c.limit, describeDerating(c.derating))
 	}
-	return fmt.Sprintf("%s, whose limit is %v", c.original.Name, c.limit)
+	return fmt.Sprintf("%s, whose limit is %v%s", c.original.Name, c.limit, describeDerating(c.derating))
 }
 
 // circuitCounts is what a summary has of the circuits.
@@ -67,6 +70,7 @@ type circuitCounts struct {
 	circuits, binding int
 	unenforced        int
 	overLimit         []circuit // their reserved floors pass their limits
+	overWorst         []string  // theirs would, if their meters or a feed failed
 
 	ownLimits map[string]power.Watts // of those that have named limits
 }
@@ -88,6 +92,8 @@ func countCircuits(now clock.Time, r *root.Root, machine water.Level, seen sight
 		}
 		if original.Excess() > 0 {
 			counts.overLimit = append(counts.overLimit, captureCircuit(now, r, original, machine))
+		} else if _, worst := original.Derating(); original.Floors() > worst.Of(original.Limit) {
+			counts.overWorst = append(counts.overWorst, original.Name)
 		}
 	}
 	return counts
@@ -127,6 +133,9 @@ func (s *Summary) warnOfCircuits(w *warning.List) {
 	if s.Doubts.Has(state.DoubtCircuits) {
 		w.Add(warning.CircuitsInDoubt, "the roots were recovered and may have lost a circuit or a lowering of one, so all nodes stay at their floors: "+
 			"check `wattlease circuit list`, import what is missing, and then say `wattlease confirm`")
+	}
+	if len(s.overWorst) > 0 && !s.Recovering {
+		w.Add(warning.FloorsOverComingLimit, "the reserved floors in circuits %s would not fit if a feed were lost or a meter failed: lower some floors, or power nodes down", briefList(s.overWorst))
 	}
 	if len(s.overLimit) == 0 || s.Recovering {
 		return
@@ -248,7 +257,7 @@ func (d *Detail) describeCircuit(b *branch) api.Circuit {
 	verdict := b.enforcement.With(d.sightings[b.original])
 	described := api.Circuit{
 		Name: b.original.Name, Depth: b.depth, Members: b.original.Nodes, Binds: b.binds(), Overdrawn: b.overdraws.Machines,
-		LimitW: int64(b.own), CeilingW: int64(b.limit), BindingLimit: d.bindingOn(b.circuit),
+		LimitW: int64(b.own), CeilingW: int64(b.limit), BindingLimit: d.bindingOn(b.circuit), LoadW: int64(b.derating.Load), AloneW: int64(b.derating.Alone),
 		EnforcedW: int64(verdict.Watts), Standing: api.Standing(verdict.Standing), FloorsW: int64(b.floors), HeldW: int64(b.held),
 		Usage: usageOf(len(b.members), totals),
 	}

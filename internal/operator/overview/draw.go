@@ -11,7 +11,8 @@ import (
 func DescribeDraw(s *state.State, recent []draws.Total, now int64) api.Draw {
 	d := api.Draw{
 		Seconds: []api.DrawnSecond{}, Loads: []api.LoadTerms{},
-		GrossW: int64(s.Gross()), FeedW: int64(s.Feed), LoweringMS: s.LoweringTime().Milliseconds(), ShortestTTLS: s.ShortestTTL(),
+		GrossW: int64(s.Gross()), FeedW: int64(s.Feed), LoweringMS: s.LoweringTime().Milliseconds(), SettleMS: s.LongestSettle().Milliseconds(),
+		ShortestTTLS: s.ShortestTTL(),
 	}
 	for _, second := range recent {
 		if age := now - 1000*second.Number; 0 <= age && age <= 1000*draws.RecentSeconds {
@@ -19,7 +20,13 @@ func DescribeDraw(s *state.State, recent []draws.Total, now int64) api.Draw {
 		}
 	}
 	for _, l := range s.Schedule.Loads {
-		d.Loads = append(d.Loads, api.LoadTerms{Name: l.Name, LoadW: int64(l.Watts), TTLS: l.TTL, FallbackW: int64(l.Fallback), Revision: l.Revision})
+		terms := api.LoadTerms{Name: l.Name, LoadW: int64(l.Watts), TTLS: l.TTL, FallbackW: int64(l.Fallback), Revision: l.Revision}
+		for i := range l.Table {
+			if l.Table[i].Doubted || l.Table[i].Lost {
+				terms.Troubled++
+			}
+		}
+		d.Loads = append(d.Loads, terms)
 	}
 	return d
 }
@@ -27,7 +34,43 @@ func DescribeDraw(s *state.State, recent []draws.Total, now int64) api.Draw {
 // FillLoad turns a call that sets a load into a request.
 func FillLoad(in *api.SetLoad, r *state.Request) {
 	r.Name, r.Watts, r.Terms = in.Name, power.Watts(in.LoadW), state.LoadTerms{TTL: in.TTLS, Fallback: (*power.Watts)(in.FallbackW)}
+	if in.Table != nil {
+		r.Table = &state.Table{After: in.Table.After}
+		for _, l := range in.Table.Lines {
+			r.Table.Lines = append(r.Table.Lines, state.CircuitLoad{
+				Circuit: l.Circuit, Watts: power.Watts(l.LoadW), Fallback: power.Watts(l.FallbackW), Doubted: l.Doubted, Alone: power.Watts(l.AloneW), Lost: l.Lost,
+			})
+		}
+	}
 	if m := in.Meter; m != nil {
 		r.Meter = state.Metered{ByReader: true, IncludesNodes: m.IncludesNodes, Watts: power.Watts(m.ReadingW), Other: power.Watts(m.OtherW)}
+	}
+}
+
+// ListCircuits is the part of a CircuitDraws that needs the state.
+func ListCircuits(s *state.State) *api.CircuitDraws {
+	n := len(s.Circuits)
+	d := &api.CircuitDraws{Names: make([]string, n), LimitW: make([]int64, n), FloorsW: make([]int64, n), Seconds: []api.CircuitSecond{}}
+	for i, c := range s.Circuits {
+		d.Names[i], d.LimitW[i], d.FloorsW[i] = c.Name, int64(c.Limit), int64(c.Floors())
+	}
+	return d
+}
+
+// AddCircuitSeconds takes the time as DescribeDraw does.
+func AddCircuitSeconds(d *api.CircuitDraws, recent []draws.Total, now int64) {
+	for _, second := range recent {
+		age := now - 1000*second.Number
+		if second.Circuits == nil || age < 0 || age > 1000*draws.RecentSeconds {
+			continue
+		}
+		described := api.CircuitSecond{AgeMS: age, MeasuredW: make([]int64, len(d.Names)), UnmeasuredW: make([]int64, len(d.Names))}
+		for i, name := range d.Names {
+			sum, known := second.Circuits[name]
+			if described.MeasuredW[i], described.UnmeasuredW[i] = int64(sum.Measured), int64(sum.Unmeasured); !known {
+				described.MeasuredW[i] = -1
+			}
+		}
+		d.Seconds = append(d.Seconds, described)
 	}
 }

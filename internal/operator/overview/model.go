@@ -28,13 +28,14 @@ type model struct {
 }
 
 type modelCircuit struct {
-	name    string
-	limit   power.Watts // its ceiling
-	own     power.Watts
-	outside power.Watts // the floors that are no member's
-	aside   power.Watts // what those machines can draw above them, if they ignore their floors
-	places  []int32     // in members
-	set     bool        // by the request
+	derating state.Derating
+	name     string
+	limit    power.Watts // its ceiling
+	own      power.Watts
+	outside  power.Watts // the floors that are no member's
+	aside    power.Watts // what those machines can draw above them, if they ignore their floors
+	places   []int32     // in members
+	set      bool        // by the request
 
 	// These are the outcome.
 	floors power.Watts
@@ -59,7 +60,7 @@ func (d *Detail) model(then *state.Machine) *model {
 		m.members[d.places[member.name]].nodeJobs = jobs
 	}
 	for _, b := range d.tree().ordered {
-		c := &modelCircuit{name: b.original.Name, own: b.own, outside: b.lowest, aside: b.overdraws.SetAside, places: make([]int32, len(b.members))}
+		c := &modelCircuit{name: b.original.Name, own: b.own, derating: b.derating, outside: b.lowest, aside: b.overdraws.SetAside, places: make([]int32, len(b.members))}
 		for i, member := range b.members {
 			c.places[i] = d.places[member.name]
 			c.outside, c.aside = c.outside-member.floor, max(c.aside-d.asides[member.name], 0)
@@ -151,7 +152,7 @@ func withRange(j *state.Job, r power.JobRange) *state.Job {
 func (m *model) limitCircuits(schedule *state.Schedule) {
 	for name, c := range m.circuits {
 		_, lowest := schedule.LowestOn(name)
-		c.limit = min(c.own, cmp.Or(lowest, c.own))
+		c.limit = c.derating.Of(min(c.own, cmp.Or(lowest, c.own)))
 	}
 }
 

@@ -181,6 +181,9 @@ func describeScheduling(r *state.Request) string {
 	case state.ConfirmLimits:
 		return "confirm the limits and loads after a recovery"
 	case state.SetLoad:
+		if r.Table != nil {
+			return fmt.Sprintf("set load %s on %d circuits%s", r.Name, r.Omitted+len(r.Table.Lines), describeTerms(r.Terms))
+		}
 		return fmt.Sprintf("set load %s to %v%s", r.Name, r.Watts, describeTerms(r.Terms))
 	case state.RemoveLoad:
 		return "remove load " + r.Name

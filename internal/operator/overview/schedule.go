@@ -60,7 +60,7 @@ func (s *Summary) DescribeSchedule() api.Schedule {
 		described.Loads = append(described.Loads, api.Load{
 			Name: l.Name, LoadW: int64(l.Most(sc.Window)), ReadingW: int64(l.Watts), Read: time.Unix(l.Read, 0).UTC(),
 			TTLS: l.TTL, FallbackW: int64(l.Fallback), Silent: l.Silent(sc.Window), Impossible: s.CannotDeliver(l.Watts),
-			Meter: api.Metered{ByReader: l.Meter.ByReader, IncludesNodes: l.Meter.IncludesNodes, ReadingW: int64(l.Meter.Watts), OtherW: int64(l.Meter.Other)},
+			Circuits: len(l.Table), Meter: api.Metered{ByReader: l.Meter.ByReader, IncludesNodes: l.Meter.IncludesNodes, ReadingW: int64(l.Meter.Watts), OtherW: int64(l.Meter.Other)},
 		})
 	}
 	return described
@@ -178,6 +178,8 @@ func (s *Summary) warnOfSchedule(w *warning.List) {
 	}
 	for _, l := range sc.Loads {
 		switch {
+		case len(l.Table) > 0:
+			s.warnOfTable(w, &l)
 		case s.CannotDeliver(l.Watts):
 			w.Add(warning.LoadSilent, "the meter of %s reads %v, which the feed cannot deliver, so that load is unmeasured and all nodes are at their floors: "+
 				"mend the meter, or give a reading with `wattlease load set`", l.Name, l.Watts.Round())

@@ -52,6 +52,7 @@ var (
 	MinimumsUnmet         = declare("minimums_unmet", ticket)
 	FloorsOverComingLimit = declare("floors_over_coming_limit", ticket)
 	LoadSilent            = declare("load_silent", ticket, LeasesStopped, CannotSave)
+	FeedLost              = declare("feed_lost", ticket)
 	ClocksDisagree        = declare("clocks_disagree", ticket)
 	RootClockWrong        = declare("root_clock_wrong", ticket, ClocksDisagree)
 	NodeTwins             = declare("node_twins", ticket)

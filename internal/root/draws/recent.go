@@ -15,6 +15,7 @@ const RecentSeconds = 180
 type Total struct {
 	Number int64
 	wire.Sum
+	Circuits map[string]wire.Sum // nil once it is KeptSeconds old
 }
 
 // Lag is for how many milliseconds after its beginning a second waits for its sums. A manager waits up to 3.8 s for its nodes, and a site for its halls too.
@@ -37,7 +38,10 @@ func (d *Draws) Ready(s *state.State, now, next int64) (seconds []Second, _ int6
 	defer d.mu.Unlock()
 	for _, second := range seconds {
 		d.recent = slices.DeleteFunc(d.recent, func(t Total) bool { return t.Number >= second.Number || t.Number < second.Number-RecentSeconds })
-		d.recent = append(d.recent, Total{second.Number, second.Sums[""]})
+		d.recent = append(d.recent, Total{second.Number, second.Sums[""], second.Sums})
+		if old := len(d.recent) - 1 - KeptSeconds; old >= 0 {
+			d.recent[old].Circuits = nil
+		}
 	}
 	return seconds, next
 }

@@ -14,7 +14,7 @@ func (s *State) lastingCauses() (causes []cause.Cause) {
 	}
 	for i := range s.Schedule.Limits {
 		l := &s.Schedule.Limits[i]
-		if c := s.Circuit(l.Circuit); c != nil && c.Ceiling() < c.Limit && c.lowestName == l.Name {
+		if c := s.Circuit(l.Circuit); c != nil && c.lowestNamed != 0 && c.lowestNamed < c.Limit && c.lowestName == l.Name {
 			causes = append(causes, cause.Cause{Code: cause.Circuit, Circuit: c.Name, Limit: l.Name})
 		}
 	}

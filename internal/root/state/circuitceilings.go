@@ -6,11 +6,13 @@ import (
 	"wattlease/internal/base/power"
 )
 
-// A circuit is held under its ceiling: the lowest of its own limit and the named limits on it. A named limit goes by the
+// A circuit is held under its ceiling: the lowest of its own limit and the named limits on it, less what its meters take off. A named limit goes by the
 // circuit's name, so it stays whatever limit or nodes the circuit is given.
 
 // Ceiling returns what the circuit is held under now.
-func (c *Circuit) Ceiling() power.Watts { return min(c.Limit, cmp.Or(c.lowestNamed, c.Limit)) }
+func (c *Circuit) Ceiling() power.Watts {
+	return c.derating.Of(min(c.Limit, cmp.Or(c.lowestNamed, c.Limit)))
+}
 
 // LowestOn returns the lowest named limit that applies now to a circuit, or to the machine if circuit is empty. It returns zeros for none.
 func (sc *Schedule) LowestOn(circuit string) (name string, lowest power.Watts) {
@@ -39,7 +41,7 @@ func (sc *Schedule) TightestOn(circuit string, own power.Watts) (name string, lo
 	return name, lowest
 }
 
-// limitCircuits gives each circuit its lowest named limit, and returns the circuits for which that has changed.
+// limitCircuits gives each circuit its lowest named limit and its derating, and returns the circuits for which those have changed.
 func (s *State) limitCircuits() (changed []*Circuit) {
 	lowest := map[*Circuit]power.Watts{}
 	for _, l := range s.Schedule.Limits {
@@ -48,8 +50,10 @@ func (s *State) limitCircuits() (changed []*Circuit) {
 			c.lowestName, lowest[c] = s.Schedule.LowestOn(c.Name)
 		}
 	}
+	tables := s.Schedule.walkTables()
 	for _, c := range s.Circuits {
-		if c.lowestNamed != lowest[c] {
+		before := c.derating
+		if c.derating, c.worstDerating = tables.next(c.Name); c.lowestNamed != lowest[c] || c.derating != before {
 			c.lowestNamed, changed = lowest[c], append(changed, c)
 		}
 	}

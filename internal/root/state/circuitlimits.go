@@ -26,7 +26,7 @@ func (s *State) planLimit(name string, limit power.Watts) (func(), *Refusal) {
 }
 
 func (s *State) checkLimit(c *Circuit, limit power.Watts) *Refusal {
-	return checkLimitAbove(c, limit, s.lowestInPlaceOf(c.Limit, c.Ceiling(), c.floors))
+	return checkLimitAbove(c, limit, s.lowestInPlaceOf(c.Limit-c.derating.Load, c.Ceiling(), c.floors)+c.derating.Load)
 }
 
 func checkLimitAbove(c *Circuit, limit, lowest power.Watts) *Refusal {
@@ -69,7 +69,7 @@ func (s *State) replaceLimits(undone func(AwaitedLimit) bool) {
 
 func (s *State) awaitsLimit(l AwaitedLimit) bool {
 	c := s.Circuit(l.Circuit)
-	return c != nil && !s.holds(l.Limit, c.budget())
+	return c != nil && !s.holds(l.Limit-c.derating.Load, c.budget())
 }
 
 // WaitingLimits returns the limits that p still waits for.

@@ -39,6 +39,8 @@ type Circuit struct {
 	lowestNamed power.Watts // of the named limits that apply to it now; 0 for none
 	lowestName  string      // that limit
 
+	derating, worstDerating Derating
+
 	floors floorSums
 	held   power.Watts // sum of Part.Held
 	proof  proof

@@ -85,6 +85,11 @@ func (r *Request) TextSize() int {
 	for _, c := range r.Circuits {
 		size += len(c.Name) + len(c.Nodes)
 	}
+	if r.Table != nil {
+		for _, line := range r.Table.Lines {
+			size += len(line.Circuit)
+		}
+	}
 	for _, c := range r.Cells {
 		size += len(c.Nodes)
 	}

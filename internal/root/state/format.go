@@ -91,7 +91,7 @@ func (r *Request) neededFormat() Format { return max(kinds[r.Kind].format, r.for
 
 // formatOfFields tests for the newest format's fields first.
 func (r *Request) formatOfFields() Format {
-	if r.Device != nil && isFormat6Device(*r.Device) || anyFormat6Device(r.Types) {
+	if r.Device != nil && isFormat6Device(*r.Device) || anyFormat6Device(r.Types) || r.Table != nil {
 		return Format6
 	}
 	if r.Hold != (datasheet.HoldSpec{}) || r.Mode != "" || anyHold(r.Types) {

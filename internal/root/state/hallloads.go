@@ -24,6 +24,9 @@ func (l *Load) Hall() (name string, isSum bool) { return strings.CutPrefix(l.Nam
 func (sc *Schedule) LoadsForSite() wire.Loads {
 	sum := wire.Loads{Counted: sc.Loaded}
 	for _, l := range sc.Loads {
+		if len(l.Table) > 0 {
+			continue
+		}
 		sum.Metered, sum.WhenSilent, sum.Read = sum.Metered+l.Watts, sum.WhenSilent+l.WhenSilent(), max(sum.Read, l.Read)
 	}
 	return sum

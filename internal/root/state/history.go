@@ -176,6 +176,9 @@ func record(r *Request, result Result) *Change {
 	}
 	c.Request.Omitted = len(r.Circuits) - len(c.Request.Circuits)
 	c.Request.Succeeded = ""
+	if r.Table != nil {
+		c.Request.Table, c.Request.Omitted = &Table{After: r.Table.After}, len(r.Table.Lines)
+	}
 	if len(r.Nodes) > maxRecordedNodes {
 		c.Request.Nodes = r.Nodes[:maxRecordedNodes] + "..."
 	}

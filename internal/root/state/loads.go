@@ -48,7 +48,8 @@ type Load struct {
 	// Assumed is what the sum of a hall's loads counts for while that hall, or one of its meters, is silent; else 0.
 	Assumed power.Watts `cbor:",omitempty"`
 
-	Meter Metered `cbor:",omitzero"` // as its last reading came with it
+	Meter Metered       `cbor:",omitzero"`  // as its last reading came with it
+	Table []CircuitLoad `cbor:",omitempty"` // by name, and replaced whole; see circuitloads.go
 }
 
 // sending dates a request. Those that wait out an election are saved in any order, and an
@@ -137,6 +138,9 @@ func (s *State) loadAfter(r *Request) Load {
 	if l.TTL != before.TTL || l.Fallback == 0 || before.Fallback == 0 {
 		l.Punctual = l.Fallback != 0
 	}
+	if r.Table != nil {
+		l.Punctual = true
+	}
 	// Even an outdated reading shows that the meter is not silent. Its clock may only have been set back.
 	l.Name, l.Due = r.Name, s.due(l, r.Now.From)
 	return l
@@ -177,10 +181,13 @@ func (s *State) planLoad(r *Request, l Load) (func(), *Refusal) {
 	}
 	return func() {
 		l.Revision = s.Revision
+		if r.Table != nil {
+			l.Table = r.Table.after(l.Table)
+		}
 		sc.Loads = with(sc.Loads, l)
 		s.awaitReading(l)
 		s.updateCeiling()
-	}, checkName("a load", l.Name)
+	}, cmp.Or(checkName("a load", l.Name), checkTable(r, &before, l.TTL))
 }
 
 func (s *State) planRemoveLoad(name string) (func(), *Refusal) {
@@ -211,7 +218,7 @@ func (s *State) IsReading(r *Request) bool {
 func (s *State) changesTerms(r *Request) bool {
 	before, _ := s.Schedule.Load(r.Name)
 	after := s.loadAfter(r)
-	return before.TTL != after.TTL || before.Fallback != after.Fallback
+	return before.TTL != after.TTL || before.Fallback != after.Fallback || r.Table.changesTerms(before.Table)
 }
 
 // rememberReading keeps a late retry from putting an old reading in the place of a newer one.

@@ -43,7 +43,8 @@ type Request struct {
 	Ramp  power.Rate      `cbor:",omitempty"`
 	Terms LoadTerms       `cbor:",omitzero"`
 	Meter Metered         `cbor:",omitzero" format:"6"` // as in a Load
-	Taken int64           `cbor:",omitempty"`           // when a reading was first sent, in Unix milliseconds on its meter's clock; 0 if unknown
+	Table *Table          `cbor:",omitempty" format:"6"`
+	Taken int64           `cbor:",omitempty"` // when a reading was first sent, in Unix milliseconds on its meter's clock; 0 if unknown
 
 	Circuit string      `cbor:",omitzero" format:"4"` // as in a NamedLimit
 	Share   string      `cbor:",omitzero" format:"4"` // as in a NamedLimit

@@ -58,7 +58,9 @@ func (s *State) Covers(now calendar.Period) bool {
 	// Each counts by itself: one that a lower limit hides would show as soon as that was removed.
 	ahead := calendar.Period{From: sc.Window.From, Until: s.windowAt(now).Until}
 	falls := func(l NamedLimit) bool { return l.Lowest(ahead) < min(l.Lowest(sc.Window), s.Feed) }
-	rises := func(l Load) bool { return l.Most(ahead) > l.Most(sc.Window) }
+	rises := func(l Load) bool {
+		return l.Most(ahead) > l.Most(sc.Window) || len(l.Table) > 0 && l.Silent(ahead) && !l.Silent(sc.Window)
+	}
 	return !slices.ContainsFunc(sc.Limits, falls) && !slices.ContainsFunc(sc.Loads, rises)
 }
 

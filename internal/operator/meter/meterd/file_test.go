@@ -36,14 +36,14 @@ const building = `meters:
 
 func TestAFileIsReadWithItsDefaults(t *testing.T) {
 	for _, content := range []string{building, "\ufeff" + strings.ReplaceAll(building, "\n", "\r\n")} {
-		entries, err := Load(write(t, t.TempDir(), FileName, content))
+		file, err := Load(write(t, t.TempDir(), FileName, content))
 		if err != nil {
 			t.Fatal(err)
 		}
 		want := meter.Terms{Name: "building", IncludesNodes: true, Sample: time.Second, Late: 3 * time.Second, Error: 0.005, OtherMost: 4e6, OtherRise: 400e3, NodeError: 0.005}
-		m := entries[0].Sources[0].(*source.Modbus)
-		if entries[0].Terms != want || m.String() != "modbus 127.0.0.1:502, register 100" || m.Scale != 1000 || m.Unit != 1 {
-			t.Errorf("got %+v and %+v", entries[0].Terms, m)
+		m := file.Meters[0].Sources[0].(*source.Modbus)
+		if file.Meters[0].Terms != want || m.String() != "modbus 127.0.0.1:502, register 100" || m.Scale != 1000 || m.Unit != 1 {
+			t.Errorf("got %+v and %+v", file.Meters[0].Terms, m)
 		}
 	}
 }
@@ -84,6 +84,12 @@ func TestMistakesAreRefusedWithTheirLine(t *testing.T) {
 		{building, building + strings.Replace(second, "building", "other", 1), "line 10: .*another meter includes them"},
 		{building, building + "---\n" + building, "second document"},
 		{building, "", "empty"},
+		{building, "circuits: [{name: r}]", "circuit r: includes_nodes: is missing"},
+		{building, "circuits: [{name: r, feeds: {alone: 9kW, lost_under: 180V}}]", "lost_under: must be a number"},
+		{building, "circuits: [{name: r, feeds: {alone: 9kW, lost_under: 180, a: {" + modbus + "}}}]", "a feed has none"},
+		{building, "circuits: [{name: r, feeds: {alone: 9kW, lost_under: 180}}]", "feeds: a: is missing"},
+		{building, "circuits:\n" + second + second, "line 9: .*another circuit has that name"},
+		{building, building + "circuits_load: building\ncircuits:\n" + second, "a meter is named building too"},
 		{building, "meters: []", "at least one"},
 		{building, "meters: [a]", "must be a mapping"},
 	} {
@@ -124,7 +130,7 @@ func TestASecretGoesOnlyToTheServerThatTheFileNames(t *testing.T) {
 	defer named.Close()
 	dir := t.TempDir()
 	write(t, dir, "token", "s3cret\n")
-	e := sourcesIn(t, dir, fmt.Sprintf("prometheus: {url: %q, query: x, scale: 1W, token_file: token}", named.URL))[0]
+	e := sourcesIn(t, dir, fmt.Sprintf("prometheus: {url: %q, query: x, scale: 1W, token_file: token}", named.URL)).Meters[0].Sources
 	defer e.Close()
 	if _, err := e.Read(t.Context()); err == nil {
 		t.Error("an empty answer was taken for a reading")

@@ -2,9 +2,9 @@
 package meterd
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -14,12 +14,12 @@ import (
 	"wattlease/internal/operator/meter"
 )
 
-// pollTimeout leaves a source time to connect and to ask.
-const pollTimeout = 3 * time.Second
+// linesPerCall is how many lines of a table add one CallTimeout to their call.
+const linesPerCall = 4000
 
 // Roots is the part of a client that a reader uses.
 type Roots interface {
-	Draw(ctx context.Context, seconds int) (api.Draw, error)
+	Draw(ctx context.Context, seconds int, circuits bool) (api.Draw, error)
 	SetLoad(ctx context.Context, r api.SetLoad) (api.Saved, error)
 }
 
@@ -31,14 +31,22 @@ type reader struct {
 	mu      sync.Mutex // guards the cluster and the meters
 	cluster meter.Cluster
 	meters  []*followed
+	table   *table // nil if the file has no circuits
+	began   clock.Time
 	heard   clock.Time // when the roots last answered
 	outage  news
 }
 
 type followed struct {
 	*meter.Meter
-	sending        bool
-	state, refusal news
+	sender
+	state news
+}
+
+// sender is the part of a load that its calls touch.
+type sender struct {
+	sending bool
+	refusal news
 }
 
 // news logs a condition when it begins and when it ends, however often it is seen in between.
@@ -51,18 +59,22 @@ func (n *news) changesTo(condition string) bool {
 }
 
 // Run serves the meters until the context ends, or the roots turn its token away. It leaves the loads in place, so that their fallbacks follow.
-func Run(ctx context.Context, entries []Entry, roots Roots, log *slog.Logger) error {
+func Run(ctx context.Context, f *File, roots Roots, log *slog.Logger) error {
 	ctx, stop := context.WithCancel(ctx)
+	defer f.Close()
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	r := &reader{roots: roots, log: log, clock: clock.Uptime{}}
-	for _, e := range entries {
+	r := &reader{roots: roots, log: log, clock: clock.Uptime{}, began: clock.Uptime{}.Now()}
+	for _, e := range f.Meters {
 		m := &followed{Meter: meter.New(r.clock.Now(), e.Terms, &r.cluster)}
 		r.meters = append(r.meters, m)
-		running.Go(func() { r.poll(ctx, e, m.Meter) })
+		running.Go(func() { r.poll(ctx, e.Sources, e.PollEvery(), 0, readInto(m.Meter)) })
 	}
-	log.Info("reading", "meters", len(entries))
+	if len(f.Circuits) > 0 {
+		r.followCircuits(ctx, f, &running)
+	}
+	log.Info("reading", "meters", len(f.Meters), "circuits", len(f.Circuits))
 	for range ticks(ctx, meter.Turn) {
 		if err := r.turn(ctx, &running); err != nil {
 			return err
@@ -83,38 +95,31 @@ func ticks(ctx context.Context, period time.Duration) func(yield func() bool) {
 	}
 }
 
-// Read polls each of a meter's sources once.
-func (e *Entry) Read(ctx context.Context) (all []meter.Value, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	for _, s := range e.Sources {
-		values, err := s.Read(ctx)
-		if err != nil {
-			return nil, fmt.Errorf("%v: %w", s, err)
-		}
-		all = append(all, values...)
-	}
-	return all, nil
-}
+// take is told of each poll, under the reader's lock.
+type take func(began, now clock.Time, values []meter.Value, err error)
 
-// Close ends the connections of a meter's sources.
-func (e *Entry) Close() {
-	for _, s := range e.Sources {
-		s.Close()
-	}
-}
-
-func (r *reader) poll(ctx context.Context, e Entry, m *meter.Meter) {
-	defer e.Close()
-	for range ticks(ctx, e.PollEvery()) {
-		began := r.clock.Now()
-		values, err := e.Read(ctx)
-		r.mu.Lock()
+func readInto(m *meter.Meter) take {
+	return func(began, now clock.Time, values []meter.Value, err error) {
 		if err != nil {
 			m.Failed(err)
 		} else {
-			m.Read(began, r.clock.Now(), values)
+			m.Read(began, now, values)
 		}
+	}
+}
+
+// poll begins after a share of its period.
+func (r *reader) poll(ctx context.Context, sources Sources, period time.Duration, phase float64, take take) {
+	select {
+	case <-time.After(time.Duration(phase * float64(period))):
+	case <-ctx.Done():
+	}
+	for range ticks(ctx, period) {
+		began := r.clock.Now()
+		values, err := sources.Read(ctx)
+		now := r.clock.Now()
+		r.mu.Lock()
+		take(began, now, values, err)
 		r.mu.Unlock()
 	}
 }
@@ -123,7 +128,7 @@ func (r *reader) poll(ctx context.Context, e Entry, m *meter.Meter) {
 func (r *reader) turn(ctx context.Context, running *sync.WaitGroup) error {
 	call, cancel := context.WithTimeout(ctx, meter.CallTimeout)
 	defer cancel()
-	draw, err := r.roots.Draw(call, meter.SecondsToAsk(r.clock.Now().Sub(r.heard)))
+	draw, err := r.roots.Draw(call, meter.SecondsToAsk(r.clock.Now().Sub(r.heard)), false)
 	now := r.clock.Now()
 	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeForbidden {
 		return err
@@ -146,25 +151,28 @@ func (r *reader) turn(ctx context.Context, running *sync.WaitGroup) error {
 		}
 		if request, due := m.Next(now); due {
 			m.sending = true
-			running.Go(func() { r.send(ctx, m, request) })
+			running.Go(func() { r.send(ctx, &m.sender, request, m.Saved) })
 		}
 		r.logState(now, m)
 	}
+	r.turnOfTable(ctx, now, running)
 	return nil
 }
 
-func (r *reader) send(ctx context.Context, m *followed, request api.SetLoad) {
-	call, cancel := context.WithTimeout(ctx, meter.CallTimeout)
+func (r *reader) send(ctx context.Context, s *sender, request api.SetLoad, saved func(revision uint64)) {
+	table := cmp.Or(request.Table, &api.CircuitTable{})
+	call, cancel := context.WithTimeout(ctx, meter.CallTimeout*time.Duration(1+len(table.Lines)/linesPerCall))
 	defer cancel()
-	saved, err := r.roots.SetLoad(call, request)
+	answer, err := r.roots.SetLoad(call, request)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	m.sending = false
-	if problem, refused := errors.AsType[*api.Problem](err); refused && m.refusal.changesTo(problem.Code) {
-		r.log.Error("the roots refuse the load", "meter", m.Name, "cause", err)
-	} else if err == nil {
-		m.Saved(saved.Revision)
-		m.refusal.changesTo("")
+	s.sending = false
+	switch problem, refused := errors.AsType[*api.Problem](err); {
+	case err == nil:
+		saved(answer.Revision)
+		s.refusal.changesTo("")
+	case refused && table.After == 0 && s.refusal.changesTo(problem.Code): // a part of a table is refused if another reader came first
+		r.log.Error("the roots refuse the load", "load", request.Name, "cause", err)
 	}
 }
 

@@ -170,3 +170,11 @@ func scale(s string) (float64, error) {
 	}
 	return 0, errors.New("must be the power that a value of 1 stands for, such as 1W, 10W or 0.1kW")
 }
+
+func aboveZero(s string) (float64, error) {
+	number, err := strconv.ParseFloat(s, 64)
+	if err != nil || !(number > 0) || math.IsInf(number, 0) {
+		return 0, errors.New("must be a number above zero with no unit, on the scale of the source's own value")
+	}
+	return number, nil
+}

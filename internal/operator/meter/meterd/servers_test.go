@@ -35,21 +35,21 @@ func serve(t *testing.T, env []string, program string, args ...string) (stop fun
 }
 
 // sourcesIn loads a meter that has those sources.
-func sourcesIn(t *testing.T, dir, sources string) []Entry {
+func sourcesIn(t *testing.T, dir, sources string) *File {
 	t.Helper()
-	entries, err := Load(write(t, dir, FileName, "meters:\n- {name: m, includes_nodes: false, other_most: 9GW, other_rise: 1kW, "+sources+"}"))
+	file, err := Load(write(t, dir, FileName, "meters:\n- {name: m, includes_nodes: false, other_most: 9GW, other_rise: 1kW, "+sources+"}"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return entries
+	return file
 }
 
 // expect waits until a check of the sources gives those watts, or a problem that has those words.
-func expect(t *testing.T, entries []Entry, wanted string) {
+func expect(t *testing.T, file *File, wanted string) {
 	t.Helper()
 	var got string
 	for end := time.Now().Add(poll.Patience); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		c := Check(t.Context(), entries, api.Draw{FeedW: 24e6})[0]
+		c := Check(t.Context(), file, api.Draw{FeedW: 24e6})[0]
 		if got = c.Problem; got == "" {
 			got = "reads " + c.Reading.String() + "."
 		}
@@ -60,7 +60,7 @@ func expect(t *testing.T, entries []Entry, wanted string) {
 			return
 		}
 	}
-	t.Errorf("%v: %s; want %s", entries[0].Sources, got, wanted)
+	t.Errorf("%v: %s; want %s", file.Meters[0].Sources, got, wanted)
 }
 
 func TestAServerOnLibmodbus(t *testing.T) {
@@ -98,11 +98,11 @@ func TestAServerOnLibmodbus(t *testing.T) {
 		// The server would leave a second connection waiting.
 		both := sourcesIn(t, dir, "modbus: ["+at("register: 3059, type: float32, scale: 1kW")+", "+at("register: 20, type: uint32, scale: 1W")+"]")
 		expect(t, both, "reads 1.3345MW.")
-		if _, err := both[0].Read(t.Context()); err != nil {
+		if _, err := both.Meters[0].Sources.Read(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		stop()
-		if _, err := both[0].Read(t.Context()); err == nil {
+		if _, err := both.Meters[0].Sources.Read(t.Context()); err == nil {
 			t.Error("a dead server was read")
 		}
 		serve(t, nil, program, args...)
@@ -135,7 +135,7 @@ func TestDebiansSNMPAgent(t *testing.T) {
 		for _, name := range []string{"c", "auth", "privacy", "wrong"} {
 			write(t, dir, name, "s3cret-"+name+"\n")
 		}
-		agent := func(object int, access string) []Entry {
+		agent := func(object int, access string) *File {
 			return sourcesIn(t, dir, fmt.Sprintf(`snmp: {address: "127.0.0.1:1161", oid: 1.3.6.1.4.1.99.%d, scale: 10W, %s}`, object, access))
 		}
 		const v3 = "user: both, auth: sha256, auth_secret_file: auth, privacy: aes, privacy_secret_file: privacy"
@@ -148,7 +148,7 @@ func TestDebiansSNMPAgent(t *testing.T) {
 		expect(t, agent(1, "user: signed, auth: sha, auth_secret_file: wrong"), "snmp 127.0.0.1:1161")
 		expect(t, agent(1, "user: both, auth: sha256, auth_secret_file: auth"), "the agent refused")
 
-		kept := agent(1, v3)[0]
+		kept := agent(1, v3).Meters[0].Sources
 		defer kept.Close()
 		if _, err := kept.Read(t.Context()); err != nil {
 			t.Fatal(err)
@@ -179,7 +179,7 @@ func TestARealPrometheus(t *testing.T) {
 		go func() { _ = exporter.Serve(listener) }()
 		defer exporter.Close()
 		serve(t, nil, prometheus, "--config.file", write(t, dir, "prometheus.yml", prometheusConf), "--storage.tsdb.path", dir+"/data", "--web.listen-address", "127.0.0.1:9090")
-		server := func(rest string) []Entry {
+		server := func(rest string) *File {
 			return sourcesIn(t, dir, `prometheus: {url: "http://127.0.0.1:9090", scale: 1kW, `+rest+"}")
 		}
 		for _, c := range [][2]string{

@@ -1,6 +1,7 @@
 package meterd
 
 import (
+	"context"
 	"crypto/x509"
 	"encoding/base64"
 	"errors"
@@ -16,23 +17,54 @@ import (
 	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v4"
-
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/meter"
 	"wattlease/internal/operator/meter/source"
 )
 
-func (p *parser) sources(s *section, terms *meter.Terms) (all []source.Source) {
-	for _, node := range s.items("modbus") {
-		all = append(all, p.modbus(node, s.what+": modbus"))
+// Sources are what one reading comes from.
+type Sources []source.Source
+
+// pollTimeout leaves a source time to connect and to ask.
+const pollTimeout = 3 * time.Second
+
+// Read polls each source once.
+func (sources Sources) Read(ctx context.Context) (all []meter.Value, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	for _, s := range sources {
+		values, err := s.Read(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("%v: %w", s, err)
+		}
+		all = append(all, values...)
 	}
-	for _, node := range s.items("snmp") {
-		all = append(all, p.snmp(node, s.what+": snmp"))
+	return all, nil
+}
+
+// Close ends their connections.
+func (sources Sources) Close() {
+	for _, s := range sources {
+		s.Close()
 	}
-	for _, node := range s.items("prometheus") {
-		all = append(all, p.prometheus(node, s.what+": prometheus", terms.Sample))
+}
+
+// sources reads those of a meter, which give watts, or of a feed, whose values have no scale.
+func (p *parser) sources(s *section, sample time.Duration, watts bool) (all Sources) {
+	each := func(key string, parse func(*section, float64) source.Source, keys ...string) {
+		for _, node := range s.items(key) {
+			own := p.section(node, s.what+": "+key, append(keys, "scale")...)
+			if own.require(watts || !own.has("scale"), "scale", "a feed has none; give lost_under as the source's own value"); watts {
+				all = append(all, parse(own, read(own, "scale", scale)))
+			} else {
+				all = append(all, parse(own, 1))
+			}
+		}
 	}
+	prometheus := func(s *section, scale float64) source.Source { return p.prometheus(s, scale, sample) }
+	each("modbus", p.modbus, "address", "unit", "register", "table", "type", "words")
+	each("snmp", p.snmp, "address", "oid", "community_file", "user", "auth", "auth_secret_file", "privacy", "privacy_secret_file")
+	each("prometheus", prometheus, "url", "query", "series", "token_file", "user", "password_file", "ca_file")
 	s.require(len(all) > 0, "modbus, snmp or prometheus", "is missing")
 	return all
 }
@@ -56,8 +88,7 @@ func address(usualPort uint16) func(string) (endpoint, error) {
 	}
 }
 
-func (p *parser) modbus(node *yaml.Node, what string) source.Source {
-	s := p.section(node, what, "address", "unit", "register", "table", "type", "words", "scale")
+func (p *parser) modbus(s *section, scale float64) source.Source {
 	at := read(s, "address", address(502))
 	server := net.JoinHostPort(at.host, strconv.Itoa(int(at.port)))
 	if p.gateways[server] == nil {
@@ -69,7 +100,7 @@ func (p *parser) modbus(node *yaml.Node, what string) source.Source {
 		Input:        read(s, "table", oneOf(map[string]bool{"holding": false, "input": true}), false),
 		Type:         read(s, "type", oneOf(source.NumberTypes)),
 		LowWordFirst: read(s, "words", oneOf(map[string]bool{"high_first": false, "low_first": true}), false),
-		Scale:        read(s, "scale", scale),
+		Scale:        scale,
 	}
 }
 
@@ -82,10 +113,9 @@ func oid(s string) (string, error) {
 	return "." + strings.TrimPrefix(s, "."), nil
 }
 
-func (p *parser) snmp(node *yaml.Node, what string) source.Source {
-	s := p.section(node, what, "address", "oid", "scale", "community_file", "user", "auth", "auth_secret_file", "privacy", "privacy_secret_file")
+func (p *parser) snmp(s *section, scale float64) source.Source {
 	at := read(s, "address", address(161))
-	agent := &source.SNMP{Host: at.host, Port: at.port, OID: read(s, "oid", oid), Scale: read(s, "scale", scale), User: read(s, "user", plain, "")}
+	agent := &source.SNMP{Host: at.host, Port: at.port, OID: read(s, "oid", oid), Scale: scale, User: read(s, "user", plain, "")}
 	s.require(s.has("community_file") != s.has("user"), "community_file", "give either that, for v2c, or a user, for v3")
 	if agent.User == "" {
 		for _, key := range []string{"auth", "auth_secret_file", "privacy", "privacy_secret_file"} {
@@ -112,11 +142,10 @@ func serverURL(s string) (string, error) {
 	return s, nil
 }
 
-func (p *parser) prometheus(node *yaml.Node, what string, sample time.Duration) source.Source {
-	s := p.section(node, what, "url", "query", "series", "scale", "token_file", "user", "password_file", "ca_file")
+func (p *parser) prometheus(s *section, scale float64, sample time.Duration) source.Source {
 	server := &source.Prometheus{
 		URL: read(s, "url", serverURL), Query: read(s, "query", plain), Series: read(s, "series", wholeNumber(1, 100_000), 1),
-		Scale: read(s, "scale", scale), Within: max(3*sample, time.Minute), CA: read(s, "ca_file", p.authority, nil),
+		Scale: scale, Within: max(3*sample, time.Minute), CA: read(s, "ca_file", p.authority, nil),
 	}
 	switch basic := s.has("user") || s.has("password_file"); {
 	case s.has("token_file"):

@@ -1,0 +1,176 @@
+package meter
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/operator/api"
+)
+
+const (
+	// ReviewEvery is how often a Table must hear the circuits' draws. Its meters are looked at then, and its feeds in every turn.
+	ReviewEvery = time.Second
+
+	// unreviewedAfter is for how long a review counts.
+	unreviewedAfter = 3 * ReviewEvery
+
+	// easeAfter is for how long a circuit must need clearly less before its load is lowered.
+	easeAfter = 30 * time.Second
+
+	// betterFor is for how long a reader must be in less doubt than the one that sends a table, to take that over.
+	betterFor = 3 * time.Second
+)
+
+// Table follows the meters and the feeds of many circuits, and sends them as one load. Each change of a line is an entry's
+// bytes and a message to managers, so a line has some room to spare, and is left alone while its meter stays within that.
+type Table struct {
+	Name     string
+	Circuits []*Circuit // by name
+	cluster  *Cluster
+	turns
+
+	reviewed    clock.Time
+	pending     []api.CircuitLoad // each circuit's line as last sent
+	inStep      bool              // the roots have those
+	betterSince clock.Time        // 0 unless this reader is in less doubt than the one that sends
+}
+
+// Circuit has a meter, or two feeds, or both.
+type Circuit struct {
+	Name    string
+	Meter   *Meter
+	Feeds   *Feeds
+	Missing bool // the cluster has no such circuit
+
+	cluster  Cluster // as its meter sees it
+	line     api.CircuitLoad
+	believed bool
+	peak     float64 // the highest need since eased
+	eased    clock.Time
+}
+
+// NewCircuit takes nil for what the circuit lacks.
+func NewCircuit(now clock.Time, name string, terms *Terms, feeds *Feeds) *Circuit {
+	c := &Circuit{Name: name, Feeds: feeds, line: api.CircuitLoad{Circuit: name}}
+	if feeds != nil {
+		c.line.AloneW = int64(feeds.Alone)
+	}
+	if terms != nil {
+		c.Meter = New(now, *terms, &c.cluster)
+		c.cluster.kept = 2*terms.Late + 2*c.Meter.staleAfter()
+	}
+	return c
+}
+
+// NewTable returns a table that may share its cluster with meters.
+func NewTable(name string, circuits []*Circuit, cluster *Cluster) *Table {
+	byName := slices.SortedFunc(slices.Values(circuits), func(a, b *Circuit) int { return strings.Compare(a.Name, b.Name) })
+	return &Table{Name: name, Circuits: byName, cluster: cluster}
+}
+
+// Review takes an answer of the roots' that has the circuits' draws, and works out the meters' lines. It comes before the first Next.
+func (t *Table) Review(now clock.Time, d api.Draw) {
+	t.reviewed = now
+	for _, c := range t.Circuits {
+		i, found := slices.BinarySearch(d.Circuits.Names, c.Name)
+		if c.Missing = !found; c.Meter == nil {
+			continue
+		}
+		if c.cluster.LoweringMS = d.LoweringMS; found {
+			c.cluster.hearCircuit(now, d.Circuits, i)
+			c.cluster.FeedW = c.cluster.GrossW + int64(c.Meter.OtherMost)
+		}
+		c.review(now)
+	}
+}
+
+func (c *Circuit) review(now clock.Time) {
+	m, line := c.Meter, &c.line
+	m.lineUp(now)
+	other, believed := m.reserve(now, lastsLong+unreviewedAfter)
+	fallback := m.withOverhead(float64(m.OtherMost), c.cluster.GrossW)
+	line.FallbackW, line.Doubted = int64(fallback), m.Doubt(now) != nil
+	if !believed {
+		line.LoadW, c.believed = max(line.LoadW, line.FallbackW), false
+		return
+	}
+	need := m.withOverhead(other, c.cluster.GrossW)
+	spare := float64(m.OtherRise)/4 + m.Error*m.bounds[len(m.bounds)-1].watts/2
+	withSpare := func(need float64) int64 { return int64(max(min(need+spare, fallback), need)) }
+	switch c.peak = max(c.peak, need); {
+	case !c.believed || int64(need) > line.LoadW:
+		line.LoadW, c.believed, c.peak, c.eased = withSpare(need), true, need, now
+	case now.Sub(c.eased) >= easeAfter:
+		if c.peak+2*spare < float64(line.LoadW) {
+			line.LoadW = withSpare(c.peak)
+		}
+		c.peak, c.eased = need, now
+	}
+}
+
+// Doubt returns why the circuit's meter was not believed at the last review, or nil.
+func (c *Circuit) Doubt(now clock.Time) error {
+	if !c.line.Doubted {
+		return nil
+	}
+	return c.Meter.Doubt(now)
+}
+
+// Loss returns why one of the circuit's feeds counts as lost, or nil.
+func (c *Circuit) Loss(now clock.Time) error {
+	if c.Feeds == nil {
+		return nil
+	}
+	return c.Feeds.Loss(now)
+}
+
+// Next returns the load that is to be sent now, if any. It must not be called while the last is under way.
+func (t *Table) Next(now clock.Time) (_ api.SetLoad, due bool) {
+	saved, troubled := t.watch(now, t.cluster, t.Name), 0
+	for _, c := range t.Circuits {
+		if c.Meter != nil && now.Sub(t.reviewed) > unreviewedAfter { // its line was worked out for less long
+			c.line.LoadW, c.believed = max(c.line.LoadW, c.line.FallbackW), false
+		}
+		c.line.Lost = c.Feeds != nil && c.Feeds.isLost(now)
+		if c.line.Lost || c.Meter != nil && !c.believed {
+			troubled++
+		}
+	}
+	if troubled >= saved.Troubled {
+		t.betterSince = 0
+	} else if t.betterSince == 0 {
+		t.betterSince = now
+	}
+	if t.StandsBy(now) {
+		return api.SetLoad{}, false
+	}
+	table := api.CircuitTable{Lines: []api.CircuitLoad{}}
+	if t.inStep && t.seen <= t.own && t.seen != 0 {
+		table.After = t.own
+	} else {
+		t.pending = make([]api.CircuitLoad, len(t.Circuits))
+	}
+	for i, c := range t.Circuits {
+		if c.line != t.pending[i] {
+			table.Lines, t.pending[i] = append(table.Lines, c.line), c.line
+		}
+	}
+	if len(table.Lines) == 0 && !t.isDue(now, lastsLong) {
+		return api.SetLoad{}, false
+	}
+	t.sent, t.inStep = now, false
+	return api.SetLoad{Name: t.Name, TTLS: new(t.cluster.ttlFor(lastsLong)), Table: &table}, true
+}
+
+// Saved takes the revision of the load that Next returned. Without it, the next has the whole table.
+func (t *Table) Saved(revision uint64) {
+	t.turns.Saved(revision)
+	t.inStep = true
+}
+
+// StandsBy reports whether another reader has lately set the load, and is in no more doubt than this one.
+func (t *Table) StandsBy(now clock.Time) bool {
+	return t.isAnothers(now, lastsLong) && (t.betterSince == 0 || now.Sub(t.betterSince) < betterFor)
+}
