@@ -24,9 +24,9 @@ const (
 	largeSwing = 2
 
 	// A reading that was taken while the nodes swung is off by much of the swing, and the next often by as much the other way.
-	// So the lowest of the newest few sets the need, and the reserve stays at the highest need of the last few seconds.
-	newest  = 3
-	holdFor = 4 * time.Second
+	// So the lowest of the newest few sets the need, and the reserve stays at the highest need of two more than those.
+	newest = 3
+	held   = newest + 2
 )
 
 var errNoDraw = errors.New("the roots have not told what the nodes drew at the time of its readings")
@@ -112,6 +112,10 @@ func (m *Meter) reserve(now clock.Time, lasts time.Duration) (watts float64, bel
 		return 0, false
 	}
 	watts = m.needed(now.Add(lasts + m.cluster.lowering()))
+	holdFor := held * time.Second
+	if m.IncludesNodes {
+		holdFor = max(holdFor, held*m.Sample)
+	}
 	m.needs = slices.DeleteFunc(m.needs, func(n need) bool { return n.watts <= watts || now.Sub(n.at) > holdFor })
 	m.needs = append(m.needs, need{now, watts})
 	return m.needs[0].watts, true
