@@ -38,7 +38,7 @@ var stateRules = []rule{
 	{"a reserve above a circuit's limit is no room for a floor", "root/state/floors.go", "allCircuits(n.Circuit, fits)", "allCircuits(nil, fits)"},
 	{"a floor must fit its circuits", "root/state/growth.go", "len(all) == 0", "true"},
 	{"a limit must fit its floors", "root/state/circuitlimits.go", "case limit < lowest:", "case false:"},
-	{"a limit is enforced only once its parts fit", "root/state/circuitlimits.go", "!s.holds(l.Limit, c.budget())", "false"},
+	{"a limit is enforced only once its parts fit", "root/state/circuitlimits.go", "!s.holds(l.Limit-c.derating.Load, c.budget())", "false"},
 	{"a lowering of a limit that a raise overtakes is replaced", "root/state/circuitlimits.go", "earlier.Limit < limit", "limit < 0"},
 	{"a limit that a removal overtakes is replaced", "root/state/rewiring.go", "return removed[s.Circuit(l.Circuit)]", "return false"},
 	{"a new circuit's part holds all that its enclave does", "root/state/rewiring.go", "max(offer, e.Held)", "offer"},
