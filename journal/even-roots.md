@@ -20,6 +20,27 @@ A restarted root R takes the reports of 2f+1 voters, its own among them, all mad
 
 The argument treats an empty disk like a hidden rollback, so an empty one votes too, for a log that reaches the bar.
 
+## What the extra root costs
+
+A commit waits for one more acknowledgement, so for the slowest of three disks in place of two, or of four in place of three.
+`BenchmarkSizes` runs all four sizes in turn, on loopback and one disk. These are three runs of 400 requests each, on a host with four times more runnable threads than cores.
+
+| Roots | A commit, ms: p50 | p99 | A notice, ms: p50 | p99 |
+|---|---|---|---|---|
+| 3 | 1.20–1.47 | 7–12 | 1.33–1.39 | 9–11 |
+| 4 | 1.38–1.70 | 9–11 | 1.48–1.70 | 10–12 |
+| 5 | 1.46–1.81 | 10–17 | 1.42–1.67 | 8–14 |
+| 6 | 1.67–2.26 | 8–15 | 1.75–2.12 | 10–16 |
+
+Run by run, the fourth root adds 0.2 to 0.3 ms to the median, and the sixth 0.2 to 0.5 ms. The tails are the host's, and show no difference.
+
+It also costs some safety margin. Half of the roots are no majority, so an even split stops both sides. And old disks that are all but one of a former four or six can now elect a leader, where it used to take all of them.
+Among today's roots those are a minority only if the cluster has since grown from four to seven, or if removed roots come back with their disks. They must also hear none of the others.
+
+## What lost
+
+Managers as witnesses could serve three roots. But while a root is down, each commit must then reach their disks, so losing them too would stop takeovers. It was not built.
+
 ## Wrong guesses
 
 - The first version had only the delay of trust, and passed 6,000 seeds. That is too little for six: see `TestALateAcknowledgementCompletesNoForgottenMajority`.

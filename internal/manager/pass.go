@@ -162,6 +162,7 @@ func (e *enclave) lower(now clock.Time) {
 		l.pool.SetBudget(max(budget-l.unshared()+e.leftToLapse(now, l), 0))
 	}
 	e.cut(now)
+	e.spareKeepers(now)
 	hurried := false
 	for _, l := range e.limits {
 		if l.OverOffered() {

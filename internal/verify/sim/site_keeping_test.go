@@ -18,7 +18,11 @@ func TestAHallThatReturnsCutsNoKeepingNodeWhileAnotherGivesTheLoanBack(t *testin
 				s.east.ask(state.Request{Kind: state.SetHardware, Nodes: nodes, Hold: datasheet.KeepSetting.Spec()})
 				s.save(state.Request{Kind: state.SetCap, Watts: 22_000})
 				s.reach(11_000, 11_000)
-				for outage := range 5 {
+				outages := 5
+				if nodes == "n[1,3]" && device == "bmc" { // about one in five has a manager's pass come before its kernel's fit
+					outages = 25
+				}
+				for outage := range outages {
 					s.wait(3 * time.Second)
 					keeper := s.east.world.nodes[0]
 					before, restart := keeper.limit(), s.killAll(processesOf(s.east.roots))

@@ -21,3 +21,7 @@ If the hall's whole room falls under what its nodes have kept, the leader still 
 The first of those fixes made the script fail again in 4 runs of 6, at 28 kW. A manager scaled all its nodes' offers down to the lower one, although most had fallen and drew none of theirs. It now withdraws those first.
 
 **Tests.** `TestAHallThatReturnsCutsNoKeepingNodeWhileAnotherGivesTheLoanBack`, `TestAHallThatReturnsCutsNoNodeThatKeptItsSetting` and `TestASlightCutAfterAnOutageTakesLittleFromNodesThatKeptTheirSettings`.
+
+**What the fix missed.** A manager withdrew the offers of fallen nodes only before its kernel's fit. If a pass of the sharing came first, that split the cut equally, and a keeping node lost up to 1 kW.
+The test met this only when an unrelated change moved its timing. With 25 outages in each of its 12 cases, three failed. The pass now withdraws those offers too, and all 300 outages pass.
+A first guess, that managers raised fallen nodes on the new leader's first offer, was wrong: barring raises changed nothing.

@@ -67,3 +67,4 @@
 - [An old root that hung through the switch panicked](paused-old-root-crashes-after-switch.md)
 - [Roots took sound peers for a fork](sound-peers-taken-for-a-fork.md)
 - [Slow disks deposed the leader](slow-disks-depose-the-leader.md)
+- [A script counted a note as a lost change](note-counted-as-a-lost-change.md)
