@@ -104,13 +104,9 @@ func (b *budget) divide(watts power.Watts, top water.Level) {
 // aimAtShares follows divide. A line whose wants are unknown keeps its offer.
 func (b *budget) aimAtShares() {
 	for i, n := range b.lines {
-		switch claim := &b.claims[i]; {
-		case len(claim.Zones) > 0:
+		if claim := &b.claims[i]; len(claim.Zones) > 0 {
 			n.Aim(claim.Share)
-		case n.use.Wants == nil && n.enclave.leader.borrower != nil:
-			// A hall's new leader may have lowered that offer only to withdraw the watts of fallen nodes. As a share, it would cut the others too.
-			n.Aim(max(n.Offer(), min(n.Target(), n.Held())))
-		default:
+		} else {
 			n.Aim(n.Offer())
 		}
 	}

@@ -91,8 +91,7 @@ func (l *Loan) awaitsCover(now clock.Time, o *wire.Offer, from power.Watts) bool
 func (l *Loan) seekCover(o *wire.Offer) {
 	machine, kept := &l.books.Cap().ledger, ledger.Stuck{}
 	for _, e := range l.books.enclaves {
-		n := e.Whole()
-		kept[n.account], n.target = e.Kept(), max(n.target, n.Offer()) // its manager goes on sharing the target, and so cuts no node
+		kept[e.Whole().account] = e.Kept()
 	}
 	l.sought = max(l.sought, machine.Offered())
 	machine.FitAround(kept, l.books.spare+o.Held)
