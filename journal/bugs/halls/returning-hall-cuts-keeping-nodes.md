@@ -25,3 +25,7 @@ The first of those fixes made the script fail again in 4 runs of 6, at 28 kW. A 
 **What the fix missed.** A manager withdrew the offers of fallen nodes only before its kernel's fit. If a pass of the sharing came first, that split the cut equally, and a keeping node lost up to 1 kW.
 The test met this only when an unrelated change moved its timing. With 25 outages in each of its 12 cases, three failed. The pass now withdraws those offers too, and all 300 outages pass.
 A first guess, that managers raised fallen nodes on the new leader's first offer, was wrong: barring raises changed nothing.
+
+That test had passed by its seed, and failed on 16 seeds of 24. With the pass's fix, its two hardest cases pass on all 24.
+The root has a part in it too: an enclave whose manager it has yet to hear gets its lowered offer as its share. Keeping the old share there also passed, on 48 seeds of 48, but takes a special case in the root's sharing.
+It is in the history as "Keep the share of a manager that a hall's new leader has yet to hear". Keeping it only while the hall is asking was not enough, since the site can answer before the manager does.
