@@ -53,6 +53,12 @@ func TestTwoReadersHoldTheCapAtAMeterThatIncludesTheNodes(t *testing.T) {
 	}
 	first := s.start("meter", "--token-file", token)
 	s.awaitStatus("the load follows the meter", believed)
+	s.run(0, words("status"), `meter +building reads \d+.*kW, of which .* is not the nodes'`, "the highest 15-minute mean of the last 30 days is [12]")
+	eventually(t, "the meter's readings are on record beside the draw", func() bool {
+		report := ask[api.PowerReport](s.site, "power")
+		return report.Total != nil && report.Total.Meter != nil && report.Total.Meter.MeanW > int64(siteCap-most) && report.HighestQuarter.PeakW <= int64(siteCap+other)
+	})
+	s.run(0, words("power"), "METER-PEAK", "the highest 15-minute mean at the meter is")
 	second := s.start("meter", "--token-file", token)
 	eventually(t, "one reader stands by", func() bool { return strings.Contains(first.String()+second.String(), "stands by") })
 	s.run(1, words("cap", "set", "170kW"), "175.2kW")

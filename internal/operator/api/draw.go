@@ -37,6 +37,10 @@ type Metered struct {
 	IncludesNodes bool  `json:"includes_nodes,omitempty"`
 	ReadingW      int64 `json:"reading_w" minimum:"0" maximum:"10000000000" doc:"The meter's last reading that was believed; 0 for none"`
 	OtherW        int64 `json:"other_w" minimum:"0" maximum:"10000000000" doc:"That less the nodes' draw at the time, with no margin"`
+
+	PeakW    int64 `json:"peak_w,omitempty" minimum:"0" maximum:"10000000000" doc:"The highest of its last few readings. This and the next two are for the record of the feed"`
+	AgeMS    int64 `json:"age_ms,omitempty" minimum:"0" maximum:"600000" doc:"Since the reading's time ended"`
+	StandsMS int64 `json:"stands_ms,omitempty" minimum:"0" maximum:"600000" doc:"For how much of the time since the reading before it may stand"`
 }
 
 // CircuitTable is what meters take off circuits' limits.
@@ -68,4 +72,17 @@ type CircuitSecond struct {
 	AgeMS       int64   `json:"age_ms"`
 	MeasuredW   []int64 `json:"measured_w" doc:"-1 for a circuit that was added since"`
 	UnmeasuredW []int64 `json:"unmeasured_w"`
+}
+
+// AtMeter is what the meter of the whole feed read in some time.
+type AtMeter struct {
+	MeanW   int64   `json:"mean_w" doc:"While it was read"`
+	PeakW   int64   `json:"peak_w" doc:"The highest reading"`
+	UnreadS float64 `json:"unread_s" doc:"Time with no reading that was believed"`
+}
+
+// Quarter is one quarter of an hour at the meter, or the part of it that has passed.
+type Quarter struct {
+	Period
+	AtMeter
 }

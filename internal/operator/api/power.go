@@ -19,6 +19,8 @@ type PowerReport struct {
 	Oldest time.Time   `json:"oldest,omitzero" required:"false" doc:"When the record begins. Earlier steps are left out"`
 	Steps  []PowerStep `json:"steps"`
 	Total  *PowerStep  `json:"total" doc:"Of all the steps; null if there is none"`
+
+	HighestQuarter *Quarter `json:"highest_quarter,omitempty" doc:"The quarter hour with the highest mean at the feed's meter, of those that touch the steps"`
 }
 
 // Drawn is what the sensors showed in some time, by the leader's two samples a second.
@@ -35,6 +37,8 @@ type PowerStep struct {
 	Drawn
 	LowestCeilingW  *int64 `json:"lowest_ceiling_w" doc:"The lowest of the cap and the limits, less other loads; null if unknown, as in time that a restore lost"`
 	HighestCeilingW *int64 `json:"highest_ceiling_w"`
+
+	Meter *AtMeter `json:"meter,omitempty" doc:"If a meter includes the nodes. After two days it is kept only by the quarter hour"`
 }
 
 // LimitQuery picks periods of named limits.
@@ -74,4 +78,7 @@ type LimitPeriod struct {
 	Met           time.Time `json:"met,omitzero" required:"false" doc:"When the draw was first seen within the limit"`
 	PeakSinceMetW *int64    `json:"peak_since_met_w" doc:"Null if it was never met"`
 	OverS         float64   `json:"over_s" doc:"Time in which the draw was above the limit. Readings that pass it only by the sensors' error do not count"`
+
+	Meter          *AtMeter `json:"meter,omitempty" doc:"What the feed's meter read in the whole minutes of a limit on the machine"`
+	HighestQuarter *Quarter `json:"highest_quarter,omitempty" doc:"Of the quarter hours within it"`
 }

@@ -177,6 +177,8 @@ type Schedule struct {
 	RampWPerMin int64        `json:"ramp_w_per_min,omitempty" doc:"How fast the machine's draw may rise"`
 	BandW       int64        `json:"band_w,omitempty" doc:"By how much it may rise beyond that, in any period"`
 	Ramping     bool         `json:"ramping,omitempty" doc:"The ramp holds nodes back now"`
+
+	HighestQuarter *Quarter `json:"highest_quarter,omitempty" doc:"The quarter hour with the highest mean at the feed's meter in the last 30 days"`
 }
 
 // Limits is the cap and all that lowers it.

@@ -155,7 +155,9 @@ func (s *server) power(ctx context.Context, in *api.PowerQuery) (a *answer[api.P
 			return unreadable(err)
 		}
 		steps.AddCeilings(record.ceilings)
-		a = encode(overview.DescribePower(*in, steps, oldest, record.end)).ready()
+		report := overview.DescribePower(*in, steps, oldest, record.end)
+		callerOf(ctx).seen.AddMeterToPower(&report)
+		a = encode(report).ready()
 		return nil
 	})
 	return a, err

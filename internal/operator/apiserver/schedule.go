@@ -125,6 +125,9 @@ func collectSchedule(out emitter, s api.Status) {
 	gauge(out, "ramp_watts_per_minute", "How fast the machine's draw may rise, or 0 for no bound.", s.RampWPerMin)
 	gauge(out, "ramp_band_watts", "By how much the draw may rise beyond the ramp's rate, in any period.", s.BandW)
 	flag(out, "ramp_binds", "Whether the ramp holds nodes back.", s.Ramping)
+	if q := s.HighestQuarter; q != nil {
+		gauge(out, "meter_highest_quarter_watts", "The highest mean of a quarter hour at the feed's meter, in the last 30 days.", q.MeanW)
+	}
 	for _, l := range s.Limits {
 		gauge(out, "limit_watts", "A named limit, in effect or still to come.", l.LimitW, "limit", l.Name)
 		flag(out, "limit_binds", "Whether a named limit is under the cap, or its circuit's own limit, and all others.", l.Binds, "limit", l.Name)

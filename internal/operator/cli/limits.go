@@ -102,6 +102,9 @@ func printSchedule(p printer, s api.Schedule) {
 			p.row("meter", describeMeter(l))
 		}
 	}
+	if q := s.HighestQuarter; q != nil {
+		p.row("demand", "the highest 15-minute mean of the last 30 days is "+describeQuarter(q))
+	}
 	if s.RampWPerMin != 0 {
 		p.row("ramp", describeRamp(s))
 	}

@@ -61,6 +61,12 @@ func printLimitPeriod(p printer, l api.LimitPeriod, tolerancePct float64) {
 	p.row("energy", energy(l.EnergyJ))
 	p.row("over", api.Seconds(l.OverS))
 	p.row("unmeasured", api.Seconds(l.UnmeasuredS))
+	if m := l.Meter; m != nil {
+		p.row("at the meter", fmt.Sprintf("a mean of %s, and a peak of %s", about(m.MeanW), about(m.PeakW)))
+	}
+	if q := l.HighestQuarter; q != nil {
+		p.row("highest 15 min", describeQuarter(q))
+	}
 }
 
 func printLimitPeriods(p printer, periods []api.LimitPeriod) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"time"
 
@@ -53,20 +54,42 @@ func (cmd *powerCmd) Run(ctx context.Context) error {
 }
 
 func printPower(p printer, report api.PowerReport) {
+	metered := report.HighestQuarter != nil
 	row := func(name string, s api.PowerStep) {
 		ceiling := aboutOrUnknown(s.LowestCeilingW)
 		if highest := aboutOrUnknown(s.HighestCeilingW); highest != ceiling {
 			ceiling += " to " + highest
 		}
-		p.row(name, aboutOrUnknown(s.MeanW), aboutOrUnknown(s.PeakW), ceiling, energy(s.EnergyJ), secondsOrDash(s.UnmeasuredS))
+		cells := []any{name, aboutOrUnknown(s.MeanW), aboutOrUnknown(s.PeakW), ceiling, energy(s.EnergyJ), secondsOrDash(s.UnmeasuredS)}
+		if m := s.Meter; m != nil {
+			cells = append(cells, about(m.MeanW), about(m.PeakW))
+		} else if metered {
+			cells = append(cells, "unknown", "unknown")
+		}
+		p.row(cells...)
 	}
-	p.row("FROM", "MEAN", "PEAK", "CEILING", "ENERGY", "UNMEASURED")
+	heads := []any{"FROM", "MEAN", "PEAK", "CEILING", "ENERGY", "UNMEASURED"}
+	if metered {
+		heads = append(heads, "METER", "METER-PEAK")
+	}
+	p.row(heads...)
 	for _, s := range report.Steps {
 		row(s.From.Local().Format("2006-01-02 15:04 MST"), s)
 	}
 	if report.Total != nil {
 		row("all", *report.Total)
 	}
+	if metered {
+		p.linef("the highest 15-minute mean at the meter is %s", describeQuarter(report.HighestQuarter))
+	}
+}
+
+func describeQuarter(q *api.Quarter) string {
+	words := fmt.Sprintf("%s, from %s", about(q.MeanW), stamp(q.From))
+	if read := q.Until.Sub(q.From).Seconds() - q.UnreadS; read < 0.99*(15*time.Minute).Seconds() {
+		words += ", of which " + api.Seconds(math.Round(read)) + " were read"
+	}
+	return words
 }
 
 func secondsOrDash(seconds float64) string {
@@ -78,10 +101,16 @@ func secondsOrDash(seconds float64) string {
 
 func writePowerCSV(report api.PowerReport) error {
 	out := bufio.NewWriter(os.Stdout)
-	fmt.Fprintln(out, "from,until,mean_w,peak_w,lowest_ceiling_w,highest_ceiling_w,energy_j,unmeasured_s")
+	fmt.Fprintln(out, "from,until,mean_w,peak_w,lowest_ceiling_w,highest_ceiling_w,energy_j,unmeasured_s"+map[bool]string{true: ",meter_mean_w,meter_peak_w"}[report.HighestQuarter != nil])
 	for _, s := range report.Steps {
-		fmt.Fprintf(out, "%s,%s,%s,%s,%s,%s,%s,%.3f\n", timeCell(s.From), timeCell(s.Until),
+		fmt.Fprintf(out, "%s,%s,%s,%s,%s,%s,%s,%.3f", timeCell(s.From), timeCell(s.Until),
 			numberCell(s.MeanW), numberCell(s.PeakW), numberCell(s.LowestCeilingW), numberCell(s.HighestCeilingW), numberCell(s.EnergyJ), s.UnmeasuredS)
+		if m := s.Meter; m != nil {
+			fmt.Fprintf(out, ",%d,%d", m.MeanW, m.PeakW)
+		} else if report.HighestQuarter != nil {
+			fmt.Fprint(out, ",,")
+		}
+		fmt.Fprintln(out)
 	}
 	return out.Flush()
 }

@@ -80,7 +80,7 @@ func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
 	other, believed := m.reserve(now, m.lasts())
 	if believed {
 		request.LoadW = int64(m.withOverhead(other, m.cluster.GrossW))
-		request.Meter.ReadingW, request.Meter.OtherW = int64(m.bounds[len(m.bounds)-1].watts), int64(m.likely())
+		m.describe(now, request.Meter)
 	}
 	switch newTerms := saved.TTLS != ttl || saved.FallbackW != fallback; {
 	case m.StandsBy(now):
@@ -93,6 +93,18 @@ func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
 		m.sent = now
 	}
 	return request, due
+}
+
+// describe fills in the meter's own figures.
+func (m *Meter) describe(now clock.Time, d *api.Metered) {
+	last := m.bounds[len(m.bounds)-1]
+	d.ReadingW, d.OtherW = int64(last.watts), int64(m.likely())
+	d.AgeMS, d.StandsMS = max(now.Sub(last.ended.middle()).Milliseconds(), 0), (m.Sample + m.lasts()/2).Milliseconds()
+	for _, b := range m.bounds[max(len(m.bounds)-newest, 0):] { // two may have been lined up since the last load
+		if last.ended.middle().Sub(b.ended.middle()) < m.lasts()/2 {
+			d.PeakW = max(d.PeakW, int64(b.watts))
+		}
+	}
 }
 
 // lasts returns for how long a load counts at most.

@@ -80,6 +80,7 @@ func (s Stamp) DescribeLimitPeriods(q api.LimitQuery, actor string, tallies []dr
 	report := api.LimitReport{Periods: []api.LimitPeriod{}, More: len(periods) > q.Limit}
 	for _, p := range periods[:min(len(periods), q.Limit)] {
 		report.Periods = append(report.Periods, p.describe(byName[p.limit.Name], end, now))
+		s.addMeterToPeriod(&report.Periods[len(report.Periods)-1], end)
 	}
 	return report
 }

@@ -43,7 +43,10 @@ func FillLoad(in *api.SetLoad, r *state.Request) {
 		}
 	}
 	if m := in.Meter; m != nil {
-		r.Meter = state.Metered{ByReader: true, IncludesNodes: m.IncludesNodes, Watts: power.Watts(m.ReadingW), Other: power.Watts(m.OtherW)}
+		r.Meter = state.Metered{
+			ByReader: true, IncludesNodes: m.IncludesNodes, Watts: power.Watts(m.ReadingW), Other: power.Watts(m.OtherW),
+			Peak: power.Watts(m.PeakW), Age: m.AgeMS, Stands: m.StandsMS,
+		}
 	}
 }
 

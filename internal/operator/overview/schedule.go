@@ -52,6 +52,8 @@ func (s Stamp) grossNoun() string {
 func (s *Summary) DescribeSchedule() api.Schedule {
 	sc := &s.Schedule
 	described := api.Schedule{Limits: []api.NamedLimit{}, Loads: []api.Load{}, RampWPerMin: int64(sc.Ramp), BandW: int64(sc.Band), Ramping: s.view.Ramping}
+	now := s.present().Until * 1000
+	described.HighestQuarter = highestQuarter(&s.FeedLog, now-demandWindow, now)
 	for _, l := range sc.Limits {
 		described.Limits = append(described.Limits, s.describeLimit(l))
 	}

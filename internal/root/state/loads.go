@@ -186,6 +186,7 @@ func (s *State) planLoad(r *Request, l Load) (func(), *Refusal) {
 		}
 		sc.Loads = with(sc.Loads, l)
 		s.awaitReading(l)
+		s.logReading(r)
 		s.updateCeiling()
 	}, cmp.Or(checkName("a load", l.Name), checkTable(r, &before, l.TTL))
 }

@@ -12,6 +12,8 @@ type Metered struct {
 	IncludesNodes bool        `cbor:",omitempty"`
 	Watts         power.Watts `cbor:",omitempty"` // the meter's own reading; 0 if it has none
 	Other         power.Watts `cbor:",omitempty"` // that less the nodes' draw
+	Peak          power.Watts `cbor:",omitempty"` // the highest of its last few readings
+	Age, Stands   int64       `cbor:",omitempty"` // in milliseconds: since the reading's time ended, and the most that it stands for
 }
 
 // LoweringTime returns how long the draw may take to follow a lower ceiling.
@@ -27,4 +29,13 @@ func (sc *Schedule) LoadsUnderCap() power.Watts {
 		}
 	}
 	return loads
+}
+
+// logReading records what the feed's own meter has read, unless the time is in doubt.
+func (s *State) logReading(r *Request) {
+	const slack = 5 // seconds by which the leader's own clock may be off
+	m := &r.Meter
+	if m.IncludesNodes && m.Watts != 0 && !s.CannotDeliver(m.Watts) && !disagree(r.Now) && r.Now.From-slack <= r.At/1000 && r.At/1000 <= r.Now.Until+slack {
+		s.FeedLog.Add(r.At-m.Age, m.Stands, m.Watts, m.Peak)
+	}
 }

@@ -17,3 +17,16 @@ func TestACapLeavesRoomForTheFallbackOfAReadersLoadAlone(t *testing.T) {
 		a.ask(Request{Kind: SetCap, Watts: a.Floors() + 199*power.Kilowatt}, refusal)
 	}
 }
+
+func TestOnlyTheFeedsMeterIsRecordedAndOnlyByARightClock(t *testing.T) {
+	a := newAsked(t)
+	for second, meter := range []Metered{{IncludesNodes: true, Watts: 1000}, {Watts: 5000}, {IncludesNodes: true}, {IncludesNodes: true, Watts: 9000}} {
+		r := sentAt(int64(second), int64(second), termsOf(30, 200))
+		r.Meter, r.At = meter, r.Now.From*1000+int64(second/3)*3_600_000
+		r.Meter.Age, r.Meter.Stands = 3000, 1000
+		a.ask(r, "")
+	}
+	if sum := a.restored().FeedLog.Sum(0, 1<<60)[0]; sum.Millis != 1000 || sum.Mean() != 1000 {
+		t.Errorf("%+v", sum)
+	}
+}

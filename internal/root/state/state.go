@@ -22,6 +22,7 @@ import (
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/feedlog"
 )
 
 // State is the replicated state. Only Apply changes it; everyone else reads.
@@ -89,6 +90,7 @@ type Machine struct {
 	Hold     datasheet.Hold   `cbor:",omitempty"` // of those nodes too
 
 	Schedule  Schedule       `cbor:",omitempty"`
+	FeedLog   feedlog.Log    `cbor:",omitzero"` // what the meter that includes the nodes has read
 	Allowance wire.Allowance `cbor:",omitzero"` // as in the last Update
 
 	PastCeilings []PastCeiling `cbor:",omitempty"` // oldest and highest first, and all above the present one; never changed in place

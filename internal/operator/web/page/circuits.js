@@ -31,6 +31,7 @@ export function circuitState(c, inside) {
   if (drawsTooMuch(c)) return { text: `draws ${Math.ceil((100 * (c.draw_w - c.unmeasured_w)) / ceilingOf(c))}% of its limit`, className: "bad" };
   if (isOver(c)) return { text: "not yet enforced", className: "bad" };
   if (inside?.over) return { text: `${count(inside.over)} inside not enforced`, className: "bad" };
+  if (c.alone_w) return { text: "on one feed", className: "bad" };
   if (c.binds) return { text: c.binding_limit ? `limit ${c.binding_limit} binds` : "binds", className: "binds" };
   return { text: inside?.binding ? `${count(inside.binding)} inside binding` : "not binding", className: "muted" };
 }

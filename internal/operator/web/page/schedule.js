@@ -1,5 +1,5 @@
 // Named limits, other loads and the ramp: all that holds the machine under less than its cap.
-import { exactWatts, watts, zonedTime } from "../plot/format.js";
+import { counted, exactWatts, watts, zonedTime } from "../plot/format.js";
 import { byId, number, setRows, setText, userText } from "./dom.js";
 
 /** The API's name for a cap that is on its way to another value. */
@@ -65,6 +65,13 @@ function limitRow(l, actions) {
   };
 }
 
+/** @param {import("./types").Load} l */
+function loadReading({ meter, reading_w: load }) {
+  if (!meter?.reading_w) return `read ${watts(load)}`;
+  const other = meter.includes_nodes ? `, ${watts(meter.other_w)} of it not the nodes',` : "";
+  return `a margin of ${watts(Math.max(load - meter.other_w, 0))}; the meter read ${watts(meter.reading_w)}${other}`;
+}
+
 /** @param {import("./types").Load} l @returns {import("./dom.js").Row} */
 function loadRow(l) {
   const fallback = l.ttl_s ? `; ${exactWatts(Math.max(l.fallback_w ?? 0, l.reading_w))} by ${l.ttl_s} s of silence, with cuts from about 10 s before` : "";
@@ -72,9 +79,9 @@ function loadRow(l) {
     key: `load ${l.name}`,
     cells: [
       userText(`load ${l.name}`),
-      number(`−${watts(l.load_w)}`),
+      number(l.circuits ? "–" : `−${watts(l.load_w)}`),
       l.silent || l.impossible ? { text: l.impossible ? "impossible reading" : "meter silent", className: "bad" } : { text: l.ttl_s ? "metered" : "fixed", className: "muted" },
-      userText(`read ${watts(l.reading_w)} at ${zonedTime(new Date(l.read))}${fallback}`),
+      userText(l.circuits ? `on ${counted(l.circuits, "circuit")}` : `${loadReading(l)} at ${zonedTime(new Date(l.read))}${fallback}`),
       "", "",
     ],
   };
@@ -85,6 +92,10 @@ export function showSchedule(s, actions) {
   // The list may scroll, so what sets the ceiling is first.
   const limitRows = (/** @type {boolean} */ binds) => s.limits.filter((l) => l.binds === binds).map((l) => limitRow(l, actions));
   const rows = [...limitRows(true), ...s.loads.map(loadRow)];
+  if (s.highest_quarter) {
+    const { mean_w: mean, from } = s.highest_quarter;
+    rows.push({ key: "demand", cells: [userText("highest 15 minutes"), number(watts(mean)), "", userText(`at the meter in the last 30 days, from ${zonedTime(new Date(from))}`), "", ""] });
+  }
   if (s.ramp_w_per_min) {
     const state = s.ramping ? { text: "holds nodes back", className: "binds" } : { text: "not binding", className: "muted" };
     rows.push({ key: "ramp", cells: [userText("ramp"), number(rate(s.ramp_w_per_min)), state, userText(`the draw may rise by ${describeRamp(s)}`), "", ""] });

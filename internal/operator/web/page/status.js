@@ -58,8 +58,10 @@ export function showStatus(s) {
   else figure("enforced", exactWatts(enforced), standingNote(s), standing === "enforced" ? "good" : "bad");
   figure("settings", watts(s.setting_w), shareOfCeiling(s.setting_w, s));
   const measured = s.draw_w - s.unmeasured_w;
-  if (!s.unmeasured_w) figure("draw", watts(measured), shareOfCeiling(measured, s));
-  else figure("draw", measured ? `≥ ${watts(measured)}` : "unknown", `at most ${watts(s.draw_w)}`);
+  const feed = s.loads.find((l) => l.meter?.includes_nodes && !l.silent)?.meter?.reading_w;
+  const atMeter = feed ? `; ${watts(feed)} at the meter` : "";
+  if (!s.unmeasured_w) figure("draw", watts(measured), shareOfCeiling(measured, s) + atMeter);
+  else figure("draw", measured ? `≥ ${watts(measured)}` : "unknown", `at most ${watts(s.draw_w)}${atMeter}`);
   const silent = s.nodes - s.answering;
   const holding = s.silent_held_w ? `, holding ${watts(s.silent_held_w)}` : "";
   figure("answering", count(s.answering), silent ? `${count(silent)} silent${holding}` : "none is silent", silent ? "bad" : "good");

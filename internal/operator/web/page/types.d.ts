@@ -11,10 +11,14 @@ export interface NamedLimit {
   name: string; limit_w: number; state: string; now_w?: number; binds: boolean; when: string; daily?: string; ramp_w_per_min?: number; actor: string; reason?: string;
   zone: string; circuit?: string; share?: string; from?: string; until?: string; days?: string;
 }
-export interface Load { name: string; load_w: number; reading_w: number; read: string; ttl_s?: number; fallback_w?: number; silent: boolean; impossible?: boolean }
+export interface Load {
+  name: string; load_w: number; reading_w: number; read: string; ttl_s?: number; fallback_w?: number; silent: boolean; impossible?: boolean;
+  circuits?: number; meter?: { includes_nodes?: boolean; reading_w: number; other_w: number };
+}
 export interface Warning { code: string; text: string; severity: string; part_of?: string }
 export interface Hall extends Usage { name: string; state: string; jobs: number; want_w: number; base_w: number; held_w: number }
 export interface Status extends Usage {
+  highest_quarter?: { from: string; mean_w: number };
   simulated?: { nodes: number; names?: string };
   is_site?: boolean; halls?: Hall[]; site?: { hall: string; state: string; base_w: number; loan_w: number; binds: boolean };
   ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; band_w?: number; ramping?: boolean;
@@ -34,6 +38,7 @@ export interface Node extends Hardware {
 }
 export interface Job extends Usage { id: string; name?: string; priority: string; pinned?: boolean; members: string; started: string }
 export interface Circuit extends Usage {
+  alone_w?: number;
   name: string; parent?: string; depth: number; limit_w: number; enforced_w: number; standing?: Standing; watching?: Watching; overdrawn?: number; floors_w: number; held_w: number; margin_w: number; binds: boolean;
   ceiling_w?: number; binding_limit?: string;
 }

@@ -1,0 +1,36 @@
+package overview
+
+import (
+	"testing"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/feedlog"
+)
+
+func TestALimitsProofHasOnlyTheMetersTimeWithinIt(t *testing.T) {
+	const noon, minute = 2_000_000 * feedlog.Quarter, feedlog.Minute
+	var s Stamp
+	from, until := int64(noon+10*minute+30_000), int64(noon+40*minute+30_000)
+	for date := int64(noon); date <= noon+60*minute; date += 1000 {
+		watts := power.Watts(24_000)
+		if from < date && date <= until {
+			watts = 18_000
+		}
+		s.FeedLog.Add(date, 1000, watts, 0)
+	}
+	p := api.LimitPeriod{State: api.LimitEnded, From: fromMillis(from), Until: fromMillis(until)}
+	s.addMeterToPeriod(&p, noon+60*minute)
+	if *p.Meter != (api.AtMeter{MeanW: 18_000, PeakW: 18_000}) || p.HighestQuarter.MeanW != 18_000 || p.HighestQuarter.From.UnixMilli() != noon+15*minute {
+		t.Errorf("%+v and %+v", p.Meter, p.HighestQuarter)
+	}
+
+	step := func(first, last int64) api.PowerStep {
+		return api.PowerStep{Period: api.Period{From: fromMillis(noon + first*minute), Until: fromMillis(noon + last*minute)}}
+	}
+	report := api.PowerReport{Steps: []api.PowerStep{step(15, 30), step(30, 45)}, Total: new(step(15, 45))}
+	s.AddMeterToPower(&report)
+	if report.Steps[0].Meter.MeanW != 18_000 || report.Steps[1].Meter.MeanW != 19_800 || report.Total.Meter.PeakW != 24_000 || report.HighestQuarter.MeanW != 19_800 {
+		t.Errorf("%+v, %+v and %+v", report.Steps[0].Meter, report.Steps[1].Meter, report.HighestQuarter)
+	}
+}
