@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/poll"
 )
 
 func TestAnOperatorTestsDevicesAndClearsThem(t *testing.T) {
@@ -32,15 +33,18 @@ func TestAnOperatorTestsDevicesAndClearsThem(t *testing.T) {
 
 func TestAnEnforcedCapSaysHowManyNodesNothingHasTested(t *testing.T) {
 	s := startRunningSite(t)
-	s.awaitStatus("every node is held back", func(status api.Status) bool { return status.Throttled == status.Nodes })
-	if got := ask[api.Progress](s.site, "cap", "set", "180kW").Untested; got == nil || *got != (api.Untested{}) {
-		t.Errorf("with all nodes busy, the untested are %+v", got)
+	// The counts are as of each answer, and a stall of the manager may make every node silent for a moment.
+	awaitUntested := func(want api.Untested, args ...string) {
+		saved := ask[api.Progress](s.site, args...)
+		if saved.Untested == nil {
+			t.Fatalf("%v: the outcome is %+v", args, saved)
+		}
+		if !poll.Until(func() bool { got := s.progress(saved.Revision).Untested; return got != nil && *got == want }) {
+			t.Errorf("%v: the untested are %+v", args, s.progress(saved.Revision).Untested)
+		}
 	}
+	awaitUntested(api.Untested{}, "cap", "set", "180kW")
 	s.few.signal(syscall.SIGSTOP)
 	defer s.few.signal(syscall.SIGCONT)
-	var silent int
-	s.awaitStatus("the few are silent", func(status api.Status) bool { silent = status.Nodes - status.Answering; return silent == 16 })
-	if got := ask[api.Progress](s.site, "limit", "add", "grid", "170kW", "--for", "1h").Untested; got == nil || got.Silent != silent {
-		t.Errorf("with %d nodes silent, the untested are %+v", silent, got)
-	}
+	awaitUntested(api.Untested{Silent: 16}, "limit", "add", "grid", "170kW", "--for", "1h")
 }

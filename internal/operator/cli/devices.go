@@ -119,7 +119,8 @@ func (r testResult) err() error {
 	case r.Failed != "":
 		return &exitError{exitNotEnforced, fmt.Sprintf("the devices of %s drew more than their settings, and are quarantined", brief(r.Failed))}
 	case r.Undecided != "":
-		return &exitError{exitNotEnforced, fmt.Sprintf("no load has tested %s yet. The next one will, without this command; `wattlease why` shows what holds up a busy node", brief(r.Undecided))}
+		return &exitError{exitNotEnforced, fmt.Sprintf("no load has tested %s yet. The next one will, without this command. "+
+			"On a busy node a test waits while a job's minimum is above its setting, a limit leaves no room for it, or a sensor has failed", brief(r.Undecided))}
 	}
 	return nil
 }

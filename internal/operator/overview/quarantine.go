@@ -6,6 +6,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/warning"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/root/state"
 )
 
@@ -58,6 +59,11 @@ func (s *Summary) warnOfTrials(w *warning.List) {
 func (s *Summary) isQuarantined(m *member) bool {
 	_, recorded := s.untested[m.name]
 	return recorded
+}
+
+// heldForTest reports whether the node has just the setting that tests its device. At any other, something else binds it.
+func (m *member) heldForTest() bool {
+	return m.reported != nil && m.Setting == m.floor+lease.Trial(m.reported.Span())
 }
 
 // doubtOf returns api.Node.Doubt.

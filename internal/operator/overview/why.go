@@ -195,7 +195,7 @@ func (d *Detail) limitCode(m *member) string {
 		return atHardware
 	case !m.Throttled:
 		return "none"
-	case m.testing:
+	case m.testing && m.heldForTest():
 		return "testing"
 	}
 	return d.shortageCode(m)

@@ -149,7 +149,7 @@ func (h *Listener) correctsAddress(a *state.Announcement) bool {
 	if !slices.ContainsFunc(before, noCopy) || slices.ContainsFunc(before, elsewhere) || len(h.state.StraysOf(n.Name)) > 0 {
 		return false
 	}
-	h.leader.Record(state.Announcement{Node: n.Name, Addr: a.Addr, Hardware: *n.Hardware, Floor: n.Published, Serial: a.Serial, Version: n.Version})
+	h.leader.Record(state.Announcement{Node: n.Name, Addr: a.Addr, Hardware: *n.Hardware, Floor: n.Published, Serial: a.Serial, Version: n.Version, OwnID: n.OwnID})
 	return true
 }
 

@@ -21,6 +21,7 @@ type Announcement struct {
 	Floor    power.Watts // the highest that its device has
 	Serial   uint64      // of its key
 	Version  string      // of its program
+	OwnID    bool        // as in Node
 }
 
 // Announcements are those of machines that have all this in common, as the log stores them.
@@ -34,6 +35,7 @@ type Likeness struct {
 	Sheet   datasheet.Sheet
 	Serial  uint64 `cbor:",omitempty"`
 	Version string `cbor:",omitempty"`
+	OwnID   bool   `cbor:",omitempty" format:"6"`
 }
 
 type announced struct {
@@ -48,7 +50,7 @@ type announced struct {
 func Group(all []Announcement) (groups []Announcements) {
 	places := map[Likeness]int{}
 	for _, a := range all {
-		likeness := Likeness{a.Hardware.Sheet, a.Serial, a.Version}
+		likeness := Likeness{a.Hardware.Sheet, a.Serial, a.Version, a.OwnID}
 		place, seen := places[likeness]
 		if !seen {
 			place = len(groups)
@@ -63,7 +65,7 @@ func Group(all []Announcement) (groups []Announcements) {
 func (u *Update) Announcements() (all []Announcement) {
 	for _, g := range u.Heard {
 		for _, m := range g.Machines {
-			all = append(all, Announcement{m.Node, m.Addr, datasheet.Hardware{ID: m.ID, Sheet: g.Sheet}, m.Floor, g.Serial, g.Version})
+			all = append(all, Announcement{m.Node, m.Addr, datasheet.Hardware{ID: m.ID, Sheet: g.Sheet}, m.Floor, g.Serial, g.Version, g.OwnID})
 		}
 	}
 	return all
@@ -177,7 +179,7 @@ func (s *State) hearMachine(a *Announcement) *Node {
 
 // describe takes in the word of the node's own machine, and returns the floor that its device may have.
 func (s *State) describe(n *Node, a *Announcement) (floor power.Watts) {
-	floor = a.leastDraw()
+	floor, n.OwnID = a.leastDraw(), a.OwnID
 	if i := s.findStray(a.Node, a.Hardware.ID, a.Addr); i >= 0 && n.Hardware == nil {
 		floor = s.dropStray(a.Node, i).floorWith(floor)
 	}

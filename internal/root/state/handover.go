@@ -53,7 +53,7 @@ func (s *State) changeMachine(n *Node) (rebooted bool) {
 		next = s.dropStray(n.Name, i)
 		sameMachine = former.Addr == next.Addr
 	}
-	next.OnTrial = next.OnTrial || former.triesSame(next.Hardware)
+	next.OnTrial = next.OnTrial || former.handsQuarantineTo(next)
 	s.adopt(n, next)
 	s.awaitConfirmation(n)
 	if !sameMachine {

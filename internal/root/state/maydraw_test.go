@@ -32,3 +32,18 @@ func TestACapMustFitRaisesThatWaitOnlyForANamedLimit(t *testing.T) {
 	a.ask(Request{Kind: SetCap, Watts: floors + 99}, UnderFloors)
 	a.ask(Request{Kind: SetCap, Watts: floors + 100}, "")
 }
+
+func TestANewIDEndsAQuarantineUnlessTheAgentMadeTheOldOneUp(t *testing.T) {
+	for _, madeUp := range []bool{false, true} {
+		a := newAsked(t)
+		first := machine("n001", 7, 1, 100)
+		first.OwnID = madeUp
+		a.hear(first)
+		a.tell(Update{Trials: []Trial{{Node: "n001", On: true}}})
+		a.hear(machine("n001", 8, 1, 100))
+		a.finishHandover(a.Node("n001"))
+		if n := a.Node("n001"); n.Hardware.ID != 8 || n.OnTrial != madeUp {
+			t.Errorf("made up: %v, and the node is %+v", madeUp, n)
+		}
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 )
@@ -72,9 +71,10 @@ func (s *State) recordStrayTrial(t Trial) {
 	}
 }
 
-// triesSame reports whether the stray is in quarantine, and is that machine with no reboot in between.
-func (stray Stray) triesSame(h *datasheet.Hardware) bool {
-	return stray.OnTrial && stray.Hardware != nil && stray.Hardware.ID == h.ID
+// handsQuarantineTo reports whether the stray is in quarantine, and may be the next machine with no reboot in between.
+func (stray Stray) handsQuarantineTo(next Stray) bool {
+	restarted := stray.OwnID && stray.Addr.Addr() == next.Addr.Addr()
+	return stray.OnTrial && stray.Hardware != nil && (stray.Hardware.ID == next.Hardware.ID || restarted)
 }
 
 func (s *State) setTrial(n *Node, on bool) {

@@ -217,6 +217,7 @@ type Node struct {
 	FoundFloor   power.Watts `cbor:",omitempty"`            // a higher floor that its device was found with, until it is gone
 	Overdraw     power.Watts `cbor:",omitempty"`            // what it drew when last seen above its grant, until it is seen within one
 	OnTrial      bool        `cbor:",omitempty" format:"5"` // it is in quarantine; see quarantine.go
+	OwnID        bool        `cbor:",omitempty" format:"6"` // its agent made its ID up, so each new run has another, with no reboot
 	Testing      bool        `cbor:",omitempty" format:"6"` // an operator wants its device tested
 	Cleared      bool        `cbor:",omitempty" format:"6"` // an operator has ended its quarantine, and its agent may not know that yet
 	Hung         bool        `cbor:",omitempty" format:"5"` // see hung.go

@@ -30,6 +30,7 @@ type Stray struct {
 
 	Overdraw power.Watts `cbor:",omitempty"`            // as in Node
 	OnTrial  bool        `cbor:",omitempty" format:"5"` // likewise
+	OwnID    bool        `cbor:",omitempty" format:"6"` // likewise
 	Cleared  bool        `cbor:",omitempty" format:"6"` // likewise
 
 	amongReal bool // as in Node, while the state counts it
@@ -114,7 +115,7 @@ func (s *State) strayFrom(a *Announcement) Stray {
 	if s.registered(a.Node) != nil {
 		cause = StrayRemoved // should it outlast its node
 	}
-	return Stray{Node: a.Node, Addr: a.Addr, Hardware: &hardware, Version: a.Version, Floor: s.strayFloor(a), Cause: cause, Heard: true}
+	return Stray{Node: a.Node, Addr: a.Addr, Hardware: &hardware, Version: a.Version, Floor: s.strayFloor(a), Cause: cause, Heard: true, OwnID: a.OwnID}
 }
 
 func (s *State) hearStray(a *Announcement) {
@@ -122,7 +123,7 @@ func (s *State) hearStray(a *Announcement) {
 	if i >= 0 {
 		before := s.dropStray(a.Node, i)
 		heard.Floor, heard.FoundIn = before.floorWith(heard.Floor), before.FoundIn
-		heard.Overdraw, heard.OnTrial = before.Overdraw, before.triesSame(&a.Hardware)
+		heard.Overdraw, heard.OnTrial = before.Overdraw, before.handsQuarantineTo(heard)
 		heard.Cleared = before.Cleared && before.Hardware != nil && before.Hardware.ID == a.Hardware.ID
 		if before.Cause != StrayRefused {
 			heard.Cause = before.Cause
@@ -217,7 +218,7 @@ func (s *State) dropStrays(name string) {
 func (n *Node) asStray() Stray {
 	return Stray{
 		Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Version: n.Version, Floor: n.Reserved, Cause: StrayRemoved,
-		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn, Overdraw: n.Overdraw, OnTrial: n.OnTrial, Cleared: n.Cleared,
+		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn, Overdraw: n.Overdraw, OnTrial: n.OnTrial, Cleared: n.Cleared, OwnID: n.OwnID,
 	}
 }
 
@@ -253,7 +254,7 @@ func (s *State) adopt(n *Node, stray Stray) {
 		s.setTrial(n, stray.OnTrial)
 		n.Testing = testing // only a load decides a test
 	}
-	n.Cleared = stray.Cleared
+	n.Cleared, n.OwnID = stray.Cleared, stray.OwnID
 	if stray.Floor > n.Published || n.hasHoldOnRecord() {
 		s.awaitConfirmation(n)
 	}
