@@ -611,19 +611,25 @@ func TestMarksThatAreCopiedBackLoseNoDisk(t *testing.T) {
 	})
 }
 
+// leaveOnlyAFifthWhole adds two replicas and cuts the power. A gets a disk that knows only four, and all but the fifth get empty ones. It starts the added two.
+func (w *world) leaveOnlyAFifthWhole(a, b, c *host) *host {
+	w.growTo(4)
+	old := a.stored
+	w.growTo(5)
+	fourth, fifth := w.hosts[3], w.hosts[4]
+	w.powerCut()
+	a.stored, b.stored, c.stored, fourth.stored = old, consensus.Stored{}, consensus.Stored{}, consensus.Stored{}
+	w.run(2 * time.Second)
+	fourth.start()
+	fifth.start()
+	w.run(3 * time.Second)
+	w.forgetWhatIsLost()
+	return fifth
+}
+
 func TestAnOldLogAcceptsNoLossJustAfterALaterMemberFellSilent(t *testing.T) {
 	eachOfThree(t, func(w *world, a, b, c *host) {
-		w.growTo(4)
-		old := a.stored
-		w.growTo(5)
-		fourth, fifth := w.hosts[3], w.hosts[4]
-		w.powerCut()
-		a.stored, b.stored, c.stored, fourth.stored = old, consensus.Stored{}, consensus.Stored{}, consensus.Stored{}
-		w.run(2 * time.Second)
-		fourth.start()
-		fifth.start()
-		w.run(3 * time.Second)
-		w.forgetWhatIsLost()
+		fifth := w.leaveOnlyAFifthWhole(a, b, c)
 		fifth.pausedUntil = w.now.Add(5 * time.Second)
 		w.run(10 * ms)
 		b.start()
@@ -657,17 +663,7 @@ func TestAReplicaThatHearsALaterMemberJoinsNoSuccessionWithoutIt(t *testing.T) {
 // The fifth accepts the loss as soon as it wakes. A hears that the others have joined it before it hears the fifth itself.
 func TestAnOldLogAcceptsNoLossOnceItsPeersHaveJoinedALaterMember(t *testing.T) {
 	eachOfThree(t, func(w *world, a, b, c *host) {
-		w.growTo(4)
-		old := a.stored
-		w.growTo(5)
-		fourth, fifth := w.hosts[3], w.hosts[4]
-		w.powerCut()
-		a.stored, b.stored, c.stored, fourth.stored = old, consensus.Stored{}, consensus.Stored{}, consensus.Stored{}
-		w.run(2 * time.Second)
-		fourth.start()
-		fifth.start()
-		w.run(3 * time.Second)
-		w.forgetWhatIsLost()
+		fifth := w.leaveOnlyAFifthWhole(a, b, c)
 		w.linked = func(from, to *host) bool { return from != fifth && to != fifth }
 		b.start()
 		c.start()
