@@ -28,7 +28,6 @@ func Terms(m *scenario.Machine) meter.Terms {
 	return meter.Terms{
 		Name: Name, IncludesNodes: true, Sample: m.Meter.Sample, Late: m.Meter.Late, Error: m.Meter.Error,
 		OtherMost: m.Meter.OtherMost, OtherRise: m.Meter.OtherRise, NodeError: deviations * math.Sqrt(variance) / most,
-		Steady: m.Meter.Error == 0,
 	}
 }
 

@@ -113,6 +113,7 @@ func (r *run) newProcess(first layout.Endpoint, drifting layout.Set) (*process.P
 		spec.Env, spec.Cores = nil, rootsCores(r.layout.Roots/len(r.layout.Machines), runtime.NumCPU())
 		plan.Cluster, plan.Disk, plan.Visitors = g.config.Dir, r.disk(n), r.visitorsFile(n)
 		plan.Unrecorded, plan.EnclavesBefore, plan.SiteRoundTrip = r.unrecordedFile(), g.own.Machine.EnclavesBefore(), m.SiteRoundTrip
+		plan.Metered = m.Meter != nil && number == scenario.Top
 		plan.Record = filepath.Join(r.record, record.LedgerDirOf(m, number), fmt.Sprintf("root-%d.jsonl", own))
 	case layout.Manager:
 		plan.Keys = []seal.Key{g.secret}

@@ -45,7 +45,6 @@ const metersFile = `meters:
     late: %v
     error: %g%%
     node_error: %.3g%%
-    steady: %v
     modbus: {address: "%v", register: 0, type: float32, scale: 1W}
 `
 
@@ -98,7 +97,7 @@ func (r *run) newReader(ctx context.Context, meter netip.AddrPort) (*process.Pro
 	top, token, t := r.groups[scenario.Top], rand.Text(), feed.Terms(&r.Scenario.Machine)
 	hash, tokenFile := sha256.Sum256([]byte(token)), filepath.Join(top.config.Dir, "meter.token")
 	_, err := top.client.CreateToken(ctx, api.CreateToken{Change: api.Change{Reason: child.OwnReason}, Name: child.OwnReader, Role: api.RoleMeter, SHA256: hex.EncodeToString(hash[:])})
-	file := fmt.Appendf(nil, metersFile, t.Name, t.OtherMost, t.OtherRise, t.Sample, t.Late, 100*t.Error, 100*t.NodeError, t.Steady, meter)
+	file := fmt.Appendf(nil, metersFile, t.Name, t.OtherMost, t.OtherRise, t.Sample, t.Late, 100*t.Error, 100*t.NodeError, meter)
 	spec := process.Spec{
 		Name: scenario.Reader, Log: filepath.Join(r.record, logsDir, scenario.Reader+".log"),
 		Args: []string{r.program(), "meter", "--cluster", top.config.Dir, "--token-file", tokenFile, "--file", filepath.Join(top.config.Dir, meterd.FileName)},
@@ -110,7 +109,7 @@ func (r *run) awaitReading(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.Scenario.Machine.Meter.WarmUp())
 	defer cancel()
 	return r.await(ctx, func(g *group, status api.Status) string {
-		if g.number == scenario.Top && (len(status.Loads) == 0 || status.Loads[0].Meter.ReadingW == 0) {
+		if g.number == scenario.Top && (len(status.Loads) == 0 || status.Loads[0].Meter.ReadingW == 0 && r.Scenario.Machine.Meter.Wavers()) {
 			return "waiting for the meter's first reading"
 		}
 		return ""

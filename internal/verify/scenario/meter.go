@@ -106,5 +106,8 @@ func (m *mapping) checkMeterEvent(e *Event) {
 	}
 }
 
+// Wavers reports whether the readings change while the feed stands still. If not, a reader takes an idle machine's meter for frozen.
+func (m *Meter) Wavers() bool { return m.Error > 1e-5 }
+
 // WarmUp returns a time within which a reader that starts must have a reading that it believes.
 func (m *Meter) WarmUp() time.Duration { return 30*time.Second + m.Late + 5*m.Sample }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -23,6 +24,13 @@ events: [%s]
 `
 
 const twoMeteredHalls = `halls: [{name: a, nodes: "n[0001-0064]", base: 80kW, limit: 200kW}, {name: b, nodes: "n[0065-0128]", base: 80kW, limit: 200kW}]`
+
+func TestAnExactMeterThatFreezesIsNotTakenForASteadyOne(t *testing.T) {
+	text := fmt.Sprintf(meteredMachine, "", "{at: 5s, do: meter_fault, fault: frozen}")
+	if report, _ := play(t, parse(t, strings.Replace(text, "error: 0.01", "error: 0", 1))); report.Scores.PeakPct < 90 {
+		t.Errorf("the feed peaked at %.1f%% of the cap", report.Scores.PeakPct)
+	}
+}
 
 func TestTheFeedHoldsWhateverFails(t *testing.T) {
 	for name, c := range map[string]struct{ halls, events string }{

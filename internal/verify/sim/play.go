@@ -214,7 +214,9 @@ func (p *playedCluster) committed(c state.Command, _ state.Result) {
 	}
 	s := p.log.state
 	line := record.Ledger{TimeUS: p.now.Microseconds(), Revision: s.Revision, Cap: s.Cap, Floors: s.Floors(), Held: map[string]power.Watts{}}
-	line.Limits, line.Ceiling = player.LimitsSet(s), player.Ceiling(s)
+	if line.Limits = player.LimitsSet(s); p.metering != nil && p.number == scenario.Top {
+		line.Ceiling = new(s.Ceiling())
+	}
 	for _, e := range s.Enclaves {
 		line.Held[e.Name] = e.Held
 	}

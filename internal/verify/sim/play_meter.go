@@ -149,7 +149,7 @@ func (m *metering) send(load api.SetLoad) {
 // isUp reports whether the roots have a load that comes from the meter.
 func (m *metering) isUp() bool {
 	load, _ := m.log.state.Schedule.Load(feed.Name)
-	return load.Meter.Watts != 0 && load.TTL >= m.log.state.ShortestTTL()
+	return (load.Meter.Watts != 0 || !m.scenario.Machine.Meter.Wavers()) && load.TTL >= m.log.state.ShortestTTL()
 }
 
 // fault makes one of the meter's or the reader's, and records it.

@@ -58,10 +58,7 @@ func (e *CircuitEntry) follow(now clock.Time) *meter.Circuit {
 func (r *reader) review(ctx context.Context) {
 	var heard clock.Time
 	for range ticks(ctx, meter.ReviewEvery) {
-		call, cancel := context.WithTimeout(ctx, pollTimeout)
-		draw, err := r.roots.Draw(call, int(min(r.clock.Now().Sub(heard), time.Minute)/time.Second)+2, true)
-		now := r.clock.Now()
-		cancel()
+		draw, now, err := r.ask(ctx, int(min(r.clock.Now().Sub(heard), time.Minute)/time.Second)+2, true)
 		r.mu.Lock()
 		if err == nil { // the turns report an outage
 			if heard = now; !r.table.reviewed {
@@ -96,7 +93,7 @@ func (r *reader) turnOfTable(ctx context.Context, now clock.Time, running *sync.
 	}
 	if request, due := t.Next(now); due {
 		t.sending = true
-		running.Go(func() { r.send(ctx, &t.sender, request, t.Saved) })
+		running.Go(func() { r.send(ctx, now, &t.sender, request, t.Saved) })
 	}
 	var missing []string
 	for _, c := range t.Circuits {

@@ -124,12 +124,22 @@ func (r *reader) poll(ctx context.Context, sources Sources, period time.Duration
 	}
 }
 
+// ask returns the roots' answer, and when it came. Its ages count from then, so one that may have lain about is dropped.
+func (r *reader) ask(ctx context.Context, seconds int, circuits bool) (api.Draw, clock.Time, error) {
+	asked := r.clock.Now()
+	ctx, cancel := context.WithTimeout(ctx, meter.CallTimeout)
+	defer cancel()
+	draw, err := r.roots.Draw(ctx, seconds, circuits)
+	now := r.clock.Now()
+	if err == nil && now.Sub(asked) > meter.CallTimeout {
+		err = errors.New("this reader was held up")
+	}
+	return draw, now, err
+}
+
 // turn asks for the draw, and sends the loads that are due. None of those waits for another.
 func (r *reader) turn(ctx context.Context, running *sync.WaitGroup) error {
-	call, cancel := context.WithTimeout(ctx, meter.CallTimeout)
-	defer cancel()
-	draw, err := r.roots.Draw(call, meter.SecondsToAsk(r.clock.Now().Sub(r.heard)), false)
-	now := r.clock.Now()
+	draw, now, err := r.ask(ctx, meter.SecondsToAsk(r.clock.Now().Sub(r.heard)), false)
 	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeForbidden {
 		return err
 	}
@@ -151,7 +161,7 @@ func (r *reader) turn(ctx context.Context, running *sync.WaitGroup) error {
 		}
 		if request, due := m.Next(now); due {
 			m.sending = true
-			running.Go(func() { r.send(ctx, &m.sender, request, m.Saved) })
+			running.Go(func() { r.send(ctx, now, &m.sender, request, m.Saved) })
 		}
 		r.logState(now, m)
 	}
@@ -159,9 +169,10 @@ func (r *reader) turn(ctx context.Context, running *sync.WaitGroup) error {
 	return nil
 }
 
-func (r *reader) send(ctx context.Context, s *sender, request api.SetLoad, saved func(revision uint64)) {
+// send counts its time from when the load was worked out. A reader that was paused since must not put that in the place of the fallback.
+func (r *reader) send(ctx context.Context, made clock.Time, s *sender, request api.SetLoad, saved func(revision uint64)) {
 	table := cmp.Or(request.Table, &api.CircuitTable{})
-	call, cancel := context.WithTimeout(ctx, meter.CallTimeout*time.Duration(1+len(table.Lines)/linesPerCall))
+	call, cancel := context.WithTimeout(ctx, meter.CallTimeout*time.Duration(1+len(table.Lines)/linesPerCall)-r.clock.Now().Sub(made))
 	defer cancel()
 	answer, err := r.roots.SetLoad(call, request)
 	r.mu.Lock()

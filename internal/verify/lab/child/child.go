@@ -35,6 +35,7 @@ type Plan struct {
 	Unrecorded string // file that is made if they ask for one that Visitors cannot hold
 
 	EnclavesBefore int           // a root's too, as in rootd.Config
+	Metered        bool          // the cluster has the scenario's meter
 	SiteRoundTrip  time.Duration // a site's roots add it to their datagrams
 
 	Keys     []seal.Key         // a manager's secret, or one key for each node

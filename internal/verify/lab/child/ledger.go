@@ -13,8 +13,9 @@ import (
 // ledgerEncoder writes a record.Ledger without reflection. It runs on the root's
 // loop for every entry, so its cost would count as the root's own.
 type ledgerEncoder struct {
-	buffer []byte
-	fields []field // by position in State.Enclaves
+	metered bool // lines have the ceiling
+	buffer  []byte
+	fields  []field // by position in State.Enclaves
 }
 
 // field is an enclave's part of the last line. Most entries change few of them.
@@ -49,8 +50,8 @@ func (l *ledgerEncoder) line(s *state.State, us int64) []byte {
 		b = append(b, l.fields[i].of(e)...)
 	}
 	b = append(b, '}')
-	if ceiling := player.Ceiling(s); ceiling != nil {
-		b = fmt.Appendf(b, `,"ceiling_w":%d`, *ceiling)
+	if l.metered {
+		b = fmt.Appendf(b, `,"ceiling_w":%d`, s.Ceiling())
 	}
 	if limits := player.LimitsSet(s); len(limits) > 0 {
 		encoded, _ := json.Marshal(limits) // every such map has an encoding

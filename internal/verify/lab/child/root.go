@@ -33,7 +33,7 @@ func (c *child) root(ctx context.Context) error {
 		return err
 	}
 	defer visitors.Close()
-	var encoder ledgerEncoder
+	encoder := ledgerEncoder{metered: c.Metered}
 	traffic := c.board.Traffic(c.n)
 	priority.Raise(priority.Root)
 	server, err := rootd.Start(rootd.Config{
