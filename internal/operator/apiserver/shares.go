@@ -106,7 +106,7 @@ func (s *server) baselines(ctx context.Context, r *state.Request) (limit, draw b
 		draw.words = "the draw with other loads"
 	}
 	for _, l := range sc.Loads {
-		counted := l.Most(sc.Window)
+		counted := l.WithoutMargin(sc.Window)
 		read := min(l.Watts, counted)
 		if c.seen.CannotDeliver(read) {
 			counted, read = c.seen.Feed, 0

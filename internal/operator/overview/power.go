@@ -20,10 +20,7 @@ func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
 	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Doubt: s.doubt()}
 	for _, l := range s.Schedule.Loads {
 		t.LoadsRead = max(t.LoadsRead, l.LastReading.Taken)
-		watts := l.Most(s.present())                      // the ceiling makes room for a fallback before that is due
-		if l.Meter.Watts != 0 && !l.Silent(s.present()) { // nothing draws the margin
-			watts = min(l.Meter.Other, watts)
-		}
+		watts := l.WithoutMargin(s.present())                      // the ceiling makes room for a fallback before that is due
 		if s.CannotDeliver(watts) {
 			t.LoadUnknown = true
 		} else if t.Loads += watts; l.Silent(s.present()) {

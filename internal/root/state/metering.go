@@ -3,6 +3,7 @@ package state
 import (
 	"time"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
 )
 
@@ -38,4 +39,12 @@ func (s *State) logReading(r *Request) {
 	if m.IncludesNodes && m.Watts != 0 && !s.CannotDeliver(m.Watts) && !disagree(r.Now) && r.Now.From-slack <= r.At/1000 && r.At/1000 <= r.Now.Until+slack {
 		s.FeedLog.Add(r.At-m.Age, m.Stands, m.Watts, m.Peak)
 	}
+}
+
+// WithoutMargin is Most, but leaves out a reader's margin.
+func (l *Load) WithoutMargin(window calendar.Period) power.Watts {
+	if l.Meter.Watts == 0 || l.Silent(window) {
+		return l.Most(window)
+	}
+	return min(l.Meter.Other, l.Watts)
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"testing"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
 )
 
@@ -28,5 +29,12 @@ func TestOnlyTheFeedsMeterIsRecordedAndOnlyByARightClock(t *testing.T) {
 	}
 	if sum := a.restored().FeedLog.Sum(0, 1<<60)[0]; sum.Millis != 1000 || sum.Mean() != 1000 {
 		t.Errorf("%+v", sum)
+	}
+}
+
+func TestAReadersMarginIsNoPartOfTheDraw(t *testing.T) {
+	l := Load{Watts: 900, TTL: 30, Due: 100, Fallback: 2000, Meter: Metered{ByReader: true, Watts: 5000, Other: 600}}
+	if read, silent := l.WithoutMargin(calendar.Period{Until: 99}), l.WithoutMargin(calendar.Period{Until: 100}); read != 600 || silent != 2000 {
+		t.Errorf("it draws %v, and %v once it is silent", read, silent)
 	}
 }

@@ -155,3 +155,4 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A run's `corrected` changed between two reads of the same figures](corrected-comes-and-goes.md)
 - [Five scripts about energy failed while processes were stalled](stalls-and-five-scripts.md)
 - [A job's peak was 0.6% above anything that it drew](peak-from-the-job-before.md)
+- [Every other second left out a part of the slow sensors](slow-sensors-seconds-unmeasured.md)
