@@ -32,7 +32,7 @@ On `metered-day` one rise is 1.74% of the cap, the meter's error 1%, and the sum
 The nodes' biases average out, and nothing learns them.
 
 The days below were simulated, and the readings of each were then replayed through each rule. *Shortfall* is by how much the load was ever under what the other loads could have reached
-11 s later, in percent of the cap. It is the worst case, and no such day broke `feed`, since the nodes drew at most 98% of the cap.
+11 s later, in percent of the cap. It is the worst case. No simulated day broke `feed`, since the feed reached 98% of the cap at most.
 
 | Rule | Days | `margin_pct`: mean, worst | Shortfall |
 |---|---|---|---|
@@ -48,7 +48,7 @@ The days below were simulated, and the readings of each were then replayed throu
 The first is the commit "Read meters, and keep the lowest bound of any reading".
 
 **The target of 3.5% on every day is missed.** On ten days that no rule was tuned on, the margins are 2.08, 3.06, 3.36, 3.39, 3.44, 3.75, 3.76, 3.81, 3.88 and 4.01: a mean of 3.45.
-The last row of the table would meet it. But in a building whose nodes take every watt, a test broke the feed by 0.7% with that rule: the other loads took one step that no reading had shown, the meter failed,
+The last row of the table would meet it. But in a building whose nodes take every watt, a test broke the feed by 0.7% with a rule that lacked that cover: the other loads took one step that no reading had shown, the meter failed,
 and they took the next 20 s later. On BMCs a reading is 4 s old, the roots need 3 s to miss a reader, and a lowering may take 11 s, so only the newest two readings or so are worth one rise and not two.
 Quick devices have 5 s to spare, and pay nothing for that cover.
 
@@ -67,7 +67,7 @@ What each part gains alone:
 
 - **"The lowest of many valid bounds is a valid bound."** It is, but a misdated reading is no valid bound, and the lowest picks it. Sensors that read every 2 s put the draw of one second off by up to 3.6% of the cap.
 - **"A longer hold is safer."** Beyond 5 s it only cost margin. What stayed wrong was one old, low reading, which counted for 20 s.
-- **"The simulated days will show what is unsafe."** Every rule kept `feed` on them. The faults were found in a model of 100 lines, whose nodes take a raise at once and a cut as late as they may.
+- **"The simulated days will show what is unsafe."** Each of the three rules that were simulated kept `feed` on them. The faults were found in a model of 100 lines, whose nodes take a raise at once and a cut as late as they may.
 
 ## Reading
 

@@ -20,7 +20,7 @@ func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
 	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Doubt: s.doubt()}
 	for _, l := range s.Schedule.Loads {
 		t.LoadsRead = max(t.LoadsRead, l.LastReading.Taken)
-		watts := l.WithoutMargin(s.present())                      // the ceiling makes room for a fallback before that is due
+		watts := l.WithoutMargin(s.present()) // the ceiling makes room for a fallback before that is due
 		if s.CannotDeliver(watts) {
 			t.LoadUnknown = true
 		} else if t.Loads += watts; l.Silent(s.present()) {
