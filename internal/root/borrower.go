@@ -163,6 +163,13 @@ func (b *borrower) awaitsFirstLoan() bool {
 	return !knowsWants || offer.Share-b.loan.Offered() > allocate.Rounding(l.cap.claims)
 }
 
+// hasRoomForDistrust reports whether distrusted devices let the hall settle. A recovered site lends nothing until all its halls
+// have, so one that has joined, and raises no floor, does not wait for a first watt. The site counts those devices by its terms.
+func (b *borrower) hasRoomForDistrust() bool {
+	s, loan := b.leader.state, b.loan.Offered()
+	return s.DistrustFits(s.Tie.Base.Watts+loan) || loan == 0 && b.last.Terms.Joining == 0 && !s.Tie.Leaving && !s.FloorsWait()
+}
+
 // update returns what the next entry should say of the site, or nil.
 func (b *borrower) update() *state.TieUpdate {
 	s := b.leader.state
@@ -178,7 +185,7 @@ func (b *borrower) update() *state.TieUpdate {
 	if linger := b.loan.Linger(); linger != s.Tie.Linger {
 		u.Linger = &linger
 	}
-	if s.AwaitsFit() && b.fitted != s.Revision && b.loan.Fits() && s.DistrustFits(s.Tie.Base.Watts+b.loan.Offered()) {
+	if s.AwaitsFit() && b.fitted != s.Revision && b.loan.Fits() && b.hasRoomForDistrust() {
 		u.Fit = new(s.Spare())
 	}
 	if b.roots.Replaces(s.Tie.Listed) {

@@ -33,17 +33,27 @@ func TestACapMustFitRaisesThatWaitOnlyForANamedLimit(t *testing.T) {
 	a.ask(Request{Kind: SetCap, Watts: floors + 100}, "")
 }
 
-func TestANewIDEndsAQuarantineUnlessTheAgentMadeTheOldOneUp(t *testing.T) {
-	for _, madeUp := range []bool{false, true} {
+func TestANewIDEndsAQuarantineUnlessAnAgentMadeOneUp(t *testing.T) {
+	for _, madeUp := range []string{"neither", "old", "new"} {
 		a := newAsked(t)
-		first := machine("n001", 7, 1, 100)
-		first.OwnID = madeUp
-		a.hear(first)
+		before, after := machine("n001", 7, 1, 100), machine("n001", 8, 1, 100)
+		before.OwnID, after.OwnID = madeUp == "old", madeUp == "new"
+		a.hear(before)
 		a.tell(Update{Trials: []Trial{{Node: "n001", On: true}}})
-		a.hear(machine("n001", 8, 1, 100))
+		a.hear(after)
 		a.finishHandover(a.Node("n001"))
-		if n := a.Node("n001"); n.Hardware.ID != 8 || n.OnTrial != madeUp {
-			t.Errorf("made up: %v, and the node is %+v", madeUp, n)
+		if n := a.Node("n001"); n.Hardware.ID != 8 || n.OnTrial != (madeUp != "neither") {
+			t.Errorf("made up: %s, and the node is %+v", madeUp, n)
 		}
+	}
+}
+
+func TestARecoveryRepeatsNoClearing(t *testing.T) {
+	a := withQuarantine(t)
+	if a.ask(Request{Kind: ClearDevices, Nodes: "n001"}, ""); !a.Node("n001").Cleared {
+		t.Fatal("the clearing is not on record")
+	}
+	if err := a.recover(&Genesis{Epoch: 100}, 1); err != nil || a.Node("n001").Cleared {
+		t.Errorf("after the recovery: %v, %+v", err, a.Node("n001"))
 	}
 }

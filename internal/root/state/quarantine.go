@@ -72,8 +72,9 @@ func (s *State) recordStrayTrial(t Trial) {
 }
 
 // handsQuarantineTo reports whether the stray is in quarantine, and may be the next machine with no reboot in between.
+// An agent makes an ID up only when its machine has another's, and does so anew in each run.
 func (stray Stray) handsQuarantineTo(next Stray) bool {
-	restarted := stray.OwnID && stray.Addr.Addr() == next.Addr.Addr()
+	restarted := next.OwnID || stray.OwnID && stray.Addr.Addr() == next.Addr.Addr()
 	return stray.OnTrial && stray.Hardware != nil && (stray.Hardware.ID == next.Hardware.ID || restarted)
 }
 
@@ -84,6 +85,18 @@ func (s *State) setTrial(n *Node, on bool) {
 		delete(s.onTrial, n.Name)
 	}
 	s.setOverdraw(n, n.Overdraw) // to keep the totals
+}
+
+// forgetClearings follows a recovery, which may have lost a later quarantine. An agent that still knows of one is believed again.
+func (s *State) forgetClearings() {
+	for _, n := range s.nodes {
+		n.Cleared = false
+	}
+	for _, strays := range s.strays {
+		for i := range strays {
+			strays[i].Cleared = false
+		}
+	}
 }
 
 // planTest has devices tested by the next load on their nodes. It reserves nothing, since they have not been caught.

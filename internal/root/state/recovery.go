@@ -63,6 +63,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	s.Recovering, s.LastFound, s.FormerCap = true, 0, cmp.Or(s.Cap, s.FormerCap)
 	s.CreatedAgain = g.Again && !g.Recover && s.Format() >= Format5
 	s.doubtWhatWasKept()
+	s.forgetClearings()
 	s.Tie = s.Tie.doubted()
 	s.rankAfterRecovery()
 	s.dropFallingRamp(g.Cap)

@@ -143,8 +143,11 @@ func (s *State) LevelsWithinBase() bool {
 
 // AwaitsFit reports whether something waits for the leader's word that the leases fit the base and the loan.
 func (s *State) AwaitsFit() bool {
-	return s.Tie.Base.Watts != 0 && (!s.Tie.Settled || len(s.turns) > 0)
+	return s.Tie.Base.Watts != 0 && (!s.Tie.Settled || s.FloorsWait())
 }
+
+// FloorsWait reports whether some floor waits for its turn to rise.
+func (s *State) FloorsWait() bool { return len(s.turns) > 0 }
 
 // floorsFitBase reports whether all floors, reserved or asked for, need no loan. A floor has no expiry, so it cannot be borrowed.
 func (s *State) floorsFitBase() bool {

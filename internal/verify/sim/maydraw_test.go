@@ -59,3 +59,16 @@ func TestAJoiningWhoseLoanCoversAQuarantineIsEnforced(t *testing.T) {
 		t.Error("the joining has ended the quarantine")
 	}
 }
+
+func TestARestoredSiteLendsThoughAQuarantinePassesABase(t *testing.T) {
+	s := newSiteScript(t, "inband", 0)
+	stuck := s.east.world.nodes[0]
+	s.east.disobey(stuck)
+	s.wait(15 * time.Second)
+	s.setDemand(stuck, lowest)
+	s.wait(30 * time.Second)
+	s.restoreSiteAndWait(s.log.state.Snapshot())
+	if site := s.log.state; site.Recovering || site.Enclave(s.west.name).Offer == 0 || site.Enclave(s.east.name).Hall.Untested() == 0 {
+		t.Errorf("the site lends nothing, or has forgotten the quarantine in %+v", s.eastsTerms())
+	}
+}

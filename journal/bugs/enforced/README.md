@@ -85,3 +85,4 @@
 - [A machine that was caught with no lease was trusted after 5 s](caught-stray-was-not-quarantined.md)
 - [The API said "enforced", and not for how many nodes on trust](outcome-hid-untested-nodes.md)
 - [A restart passed for a reboot, and ended a quarantine](restart-beside-a-twin-ends-quarantine.md)
+- [Restores got quarantines wrong](quarantines-and-restores.md)

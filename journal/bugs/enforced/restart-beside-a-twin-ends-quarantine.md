@@ -9,4 +9,6 @@
 **Fix.** The roots record that an ID is made up, and its successor at that address inherits the quarantine. A real reboot of such a machine then ends none either, which is the safer mistake.
 Going by whether the name has a twin was rejected: `node off --spare` removes the twin, and the next restart still changes the ID.
 
-**Tests.** `TestANewIDEndsAQuarantineUnlessTheAgentMadeTheOldOneUp`; script `restart-beside-a-twin-ends-quarantine`.
+**Again.** A restart at a new address left the quarantine with the old ID, and `node off --spare` then dropped it: 165 kW under 150 kW. A made-up ID now also inherits from the machine that it replaces.
+
+**Tests.** `TestANewIDEndsAQuarantineUnlessAnAgentMadeOneUp`; scripts `restart-beside-a-twin-ends-quarantine` and `freeing-a-spare-ends-quarantine`.
