@@ -1,0 +1,136 @@
+package state
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/billing"
+)
+
+// threadTime is the CPU time of a locked thread. It means something on a crowded host too.
+func threadTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // Linux has that clock
+	return time.Duration(t.Nano())
+}
+
+// loopTimes sums what one kind of work would take on a leader's loop.
+type loopTimes struct{ total, worst time.Duration }
+
+func (l *loopTimes) add(work func()) {
+	began := threadTime()
+	work()
+	took := threadTime() - began
+	l.total, l.worst = l.total+took, max(l.worst, took)
+}
+
+func (l *loopTimes) report(b *testing.B, name string) {
+	b.ReportMetric(l.total.Seconds()*1000/float64(b.N), "ms/"+name)
+	b.ReportMetric(l.worst.Seconds()*1000, "ms/worst-"+name)
+}
+
+// BenchmarkFlood plays 6 s of the notices of `crowd overload`, whose jobs have nodes all over the machine, and bills them.
+func BenchmarkFlood(b *testing.B) {
+	const nodes, began, length = 9600, 1_800_000_000_000, 6000
+	for _, c := range []struct{ size, gap int64 }{{38, 1}, {nodes / 2, 50}} {
+		random, lists := rand.New(rand.NewPCG(1, 2)), make([]string, 101)
+		for i := range lists {
+			var names []string
+			for _, n := range random.Perm(nodes)[:c.size] {
+				names = append(names, fmt.Sprintf("n%04d", n+1))
+			}
+			lists[i] = hostlist.Compress(names)
+		}
+		b.Run(fmt.Sprint(c.size), func(b *testing.B) {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			var notices, turns, counts loopTimes
+			for b.Loop() {
+				s, asked := New(), []wire.Question(nil)
+				s.Apply(1, Command{Clock: billing.Clock{Now: began}, Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 256}, Cap: 2500 * nodes, Nodes: "n[0001-9600]"}})
+				collector := billing.NewCollector(&s.Bills, func(q wire.Question) { asked = append(asked, q) })
+				apply := func(at int64, command Command) {
+					command.Clock.Now = at
+					s.Apply(s.Revision+1, command)
+					collector.Applied()
+				}
+				for ms := range int64(length) {
+					at, now := began+ms, clock.Time(0).Add(time.Duration(ms)*time.Millisecond)
+					if n := ms / c.gap; ms%c.gap == 0 {
+						notices.add(func() {
+							apply(at, Command{Request: &Request{Kind: StartJob, At: at, Name: fmt.Sprint("s", n%5000), Nodes: lists[n%101]}})
+						})
+					}
+					if now < collector.NextTurn() {
+						continue
+					}
+					answerAll(collector, now, asked)
+					var entry *billing.Entry
+					asked = nil
+					if turns.add(func() { entry = collector.Turn(now, at) }); entry != nil {
+						counts.add(func() { apply(at, Command{Bills: entry}) })
+					}
+				}
+			}
+			notices.report(b, "notices")
+			turns.report(b, "turns")
+			counts.report(b, "counts")
+		})
+	}
+}
+
+func answerAll(collector *billing.Collector, now clock.Time, asked []wire.Question) {
+	for _, q := range asked {
+		for nodes := range q.Nodes.Chunks(wire.MaxAsked) {
+			collector.Hear(now, &wire.Answer{Run: q.Run, Nodes: nodes, Tally: wire.Tally{Span: q.Span}}, nil)
+		}
+	}
+}
+
+// BenchmarkFirstList is the roots' part of the API's BenchmarkLargestScheduler: the leader reads the list, and each root applies its parts.
+func BenchmarkFirstList(b *testing.B) {
+	const jobs, run, at = 8200, 7, 1_800_000_000_000
+	random, runs := rand.New(rand.NewPCG(1, 2)), make([][]string, jobs)
+	for first := 1; first+run <= MaxNodes; first += run {
+		j := max(random.IntN(jobs*5/3)-jobs*2/3, 0) // the first has two fifths
+		runs[j] = append(runs[j], fmt.Sprintf("%07d-%07d", first, first+run-1))
+	}
+	list := Request{Kind: ReconcileJobs, At: at}
+	for j, own := range runs {
+		if own != nil {
+			list.Jobs = append(list.Jobs, ListedJob{Name: fmt.Sprint("job", j), Nodes: "n[" + strings.Join(own, ",") + "]"})
+		}
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var read, applied, again loopTimes
+	for b.Loop() {
+		s := New()
+		s.Apply(1, Command{Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 500}, Cap: 2500 * MaxNodes, Nodes: fmt.Sprintf("n[0000001-%07d]", MaxNodes)}})
+		runtime.GC()
+		send := func(read, applied *loopTimes) {
+			a := NewAbridger(list, MaxNodes)
+			for !a.Done() {
+				var part *Request
+				if read.add(func() { part = a.Step(s) }); part != nil {
+					applied.add(func() { s.Apply(s.Revision+1, Command{Request: part}) })
+				}
+			}
+			applied.add(func() { s.Apply(s.Revision+1, Command{Request: new(a.Rest())}) })
+		}
+		send(&read, &applied)
+		send(&again, &again)
+	}
+	read.report(b, "read")
+	applied.report(b, "applied")
+	again.report(b, "again")
+}
