@@ -96,6 +96,21 @@ func (s Set) Common(other Set) Set {
 	return combine(s, other, func(a, b bool) bool { return a && b })
 }
 
+// Meets reports whether any number is in both sets. It stops at the first.
+func (s Set) Meets(other Set) bool {
+	for len(s) > 0 && len(other) > 0 {
+		if s[0] > other[0] {
+			s, other = other, s
+		}
+		passed := s.countBelow(other[0] + 1)
+		if passed%2 == 1 {
+			return true
+		}
+		s = s[passed:]
+	}
+	return false
+}
+
 // Without returns the numbers of s that are not in the other set.
 func (s Set) Without(other Set) Set {
 	return combine(s, other, func(a, b bool) bool { return a && !b })
@@ -127,9 +142,17 @@ func (s Set) before(other Set) Set {
 	if len(other) == 0 {
 		return s
 	}
-	if len(s) == 0 || s[0] >= other[0] {
-		return nil
+	return s[:s.countBelow(other[0])]
+}
+
+// countBelow counts a list's entries under a number. Scattered sets mostly have one or two there, so it looks at those before it bisects.
+func (s Set) countBelow(number uint32) int {
+	const near = 4
+	for i, entry := range s[:min(len(s), near)] {
+		if entry >= number {
+			return i
+		}
 	}
-	count, _ := slices.BinarySearch(s, other[0])
-	return s[:count]
+	count, _ := slices.BinarySearch(s, number)
+	return count
 }

@@ -25,6 +25,9 @@ func TestSetsAgreeWithBitmaps(t *testing.T) {
 		if !slices.Equal(a.Union(b), fromBits(x|y)) || !slices.Equal(a.Common(b), fromBits(x&y)) || !slices.Equal(a.Without(b), fromBits(x&^y)) {
 			t.Fatalf("%v and %v give %v, %v and %v", a, b, a.Union(b), a.Common(b), a.Without(b))
 		}
+		if rare := y & rng.Uint32() & rng.Uint32(); a.Meets(fromBits(rare)) != (x&rare != 0) || a.Meets(b.Without(a)) {
+			t.Fatalf("%v meets %v or %v wrongly", a, fromBits(rare), b.Without(a))
+		}
 		var chunked []uint32
 		for chunk := range a.Chunks(5) {
 			if !chunk.Valid() || chunk.Size() != min(5, bits.OnesCount32(x)-len(chunked)) {

@@ -59,7 +59,7 @@ func (b *Book) mayBeAnothers(r *Run, a asideSum) bool {
 	return slices.ContainsFunc(a.On, func(region Region) bool {
 		neighbours, _, known := b.index.near(region, Forever)
 		outranks := func(other *Run) bool { return other != r && other.everOutranks(r) }
-		taken := func(t Region) bool { return !t.common(region).empty() }
+		taken := func(t Region) bool { return t.meets(region) }
 		return !known || slices.ContainsFunc(neighbours, outranks) || slices.ContainsFunc(r.taken(), taken)
 	})
 }

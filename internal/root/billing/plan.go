@@ -60,7 +60,7 @@ func (c *Collector) neighbours(r *Run, region Region) (found []*Run, known bool)
 		found = c.book.runs()
 	}
 	c.work += len(found) + looks/looksPerWork
-	shares := func(s Stay) bool { return !s.common(region).empty() }
+	shares := func(s Stay) bool { return s.meets(region) }
 	return slices.DeleteFunc(found, func(other *Run) bool {
 		return other == r || !other.Overlaps(region.Period) || !slices.ContainsFunc(other.Stays, shares)
 	}), known

@@ -45,6 +45,10 @@ type Region struct {
 
 func (r Region) empty() bool { return r.Length() == 0 || len(r.Nodes) == 0 }
 
+func (r Region) meets(other Region) bool {
+	return r.Overlaps(other.Period) && r.Nodes.Meets(other.Nodes)
+}
+
 func (r Region) common(other Region) Region {
 	if !r.Overlaps(other.Period) {
 		return Region{}
@@ -103,7 +107,7 @@ func (list regions) cutAt(at int64) regions {
 func (list regions) covers(r Region) bool {
 	rest := regions{r}
 	for _, have := range list {
-		if !have.common(r).empty() {
+		if have.meets(r) {
 			rest = rest.without(have)
 		}
 	}

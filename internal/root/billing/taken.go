@@ -67,5 +67,5 @@ func (v *Revival) take(region Region) {
 
 // owes reports whether the run has yet to be charged for all of a region.
 func (r *Run) owes(region Region) bool {
-	return r.Owed.covers(region) && !slices.ContainsFunc(r.taken(), func(t Region) bool { return !t.common(region).empty() })
+	return r.Owed.covers(region) && !slices.ContainsFunc(r.taken(), func(t Region) bool { return t.meets(region) })
 }
