@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"wattlease/internal/base/ranges"
@@ -166,14 +165,14 @@ func (s *State) placeRun(j *Job) {
 	p := billing.Placement{Label: j.Label(), Tag: wire.JobTag(j.Key())}
 	// Not j.Hostlist, which may name nodes that the job has lost. A replica that started from a snapshot does not know those.
 	p.Hostlist = func() string { return (&Job{named: slices.Collect(j.AllNodes())}).Hostlist()() }
-	numbers := make([]uint32, 0, j.has)
-	lowest := uint32(math.MaxUint32) // a replica that started from a snapshot has the nodes in another order
-	for n := range j.AllNodes() {
-		if numbers = append(numbers, n.Number); n.Number < lowest {
-			lowest, p.Order = n.Number, max(slices.Index(n.Sharing(), j), 0)
+	if p.Nodes = j.numbers(); s.Bills.Find(p.Key) == nil {
+		for n := range j.AllNodes() { // a replica that started from a snapshot has them in another order
+			if n.Number == p.Nodes[0] {
+				p.Order = max(slices.Index(n.Sharing(), j), 0)
+				break
+			}
 		}
 	}
-	p.Nodes = ranges.Of(numbers...)
 	crowded := s.crowdedOff(j, p.Nodes)
 	if len(crowded) > 0 {
 		p.Nodes = p.Nodes.Union(crowded)

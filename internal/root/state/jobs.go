@@ -44,6 +44,8 @@ type Job struct {
 	changed   uint64  // revision that last changed the jobs of any of its nodes
 	resized   uint64  // and that last gave it nodes, or took some
 	recounted uint64  // and that last changed counted
+
+	numbered numbered
 }
 
 // Owner says whose a job is, as its scheduler does. Any of it may be empty.
@@ -56,6 +58,9 @@ func (o Owner) textSize() int { return len(o.User) + len(o.Account) + len(o.QOS)
 
 // AllNodes yields the job's nodes.
 func (j *Job) AllNodes() iter.Seq[*Node] {
+	if j.has == len(j.named) {
+		return slices.Values(j.named)
+	}
 	return j.nodesWhere(func(n *Node) bool { return n.runs(j) })
 }
 

@@ -45,10 +45,12 @@ func (s *State) editJobs(nodes iter.Seq[*Node], edit func([]*Job) []*Job) {
 	var change jobChange
 	touched := ""
 	for n := range nodes {
-		if change.nodes == 0 || !change.fits(n) {
+		if len(change.numbers) == 0 || !change.fits(n) {
 			change.settle(s)
 			before := n.jobs()
+			room := change.numbers[:0]
 			change = newJobChange(n, edit(append(make([]*Job, 0, len(before)+1), before...)))
+			change.numbers = room
 		}
 		change.apply(n)
 		if n.Enclave != touched {
@@ -69,9 +71,9 @@ func (s *State) setJobs(n *Node, jobs []*Job) {
 // jobChange takes some nodes from one list of jobs to another.
 type jobChange struct {
 	before, after   []*Job
-	counted, counts *Job    // of before, and of after
-	sharing         *[]*Job // after, if that has several
-	nodes           int
+	counted, counts *Job     // of before, and of after
+	sharing         *[]*Job  // after, if that has several
+	numbers         []uint32 // of the nodes
 }
 
 func newJobChange(n *Node, after []*Job) jobChange {
@@ -90,26 +92,27 @@ func (c *jobChange) fits(n *Node) bool {
 }
 
 func (c *jobChange) apply(n *Node) {
-	c.nodes++
+	c.numbers = append(c.numbers, n.Number)
 	n.Job, n.sharing = c.counts, c.sharing
 }
 
 // settle resizes the jobs that the nodes have gained or lost. Of a shared node's many, that is one or two.
 func (c *jobChange) settle(s *State) {
-	s.countFor(c.counted, -c.nodes)
-	s.countFor(c.counts, c.nodes)
+	s.countFor(c.counted, -len(c.numbers))
+	s.countFor(c.counts, len(c.numbers))
 	before := c.before
 	for _, j := range c.after {
 		j.changed = s.Revision
 		kept := slices.Index(before, j) // no edit changes their order
 		if kept < 0 {
-			s.resize(j, c.nodes)
+			s.resize(j, len(c.numbers))
+			j.numbered = numbered{}
 			continue
 		}
-		s.shrink(before[:kept], c.nodes)
+		s.shrink(before[:kept], c.numbers)
 		before = before[kept+1:]
 	}
-	s.shrink(before, c.nodes)
+	s.shrink(before, c.numbers)
 }
 
 // countFor has that many more nodes count for a job, which may be nil.
@@ -124,10 +127,13 @@ func (s *State) countFor(j *Job, nodes int) {
 	s.served[j.Priority] += nodes
 }
 
-// shrink takes that many nodes from each job, and ends those that have none left.
-func (s *State) shrink(jobs []*Job, nodes int) {
+// shrink takes the nodes with those numbers from each job, and ends those that have none left.
+func (s *State) shrink(jobs []*Job, numbers []uint32) {
 	for _, j := range jobs {
-		s.resize(j, -nodes)
+		s.resize(j, -len(numbers))
+		if j.numbered.lose(numbers); j.has == 0 {
+			j.numbered = numbered{}
+		}
 		if j.has == 0 && s.jobs[j.Name] == j {
 			delete(s.jobs, j.Name)
 			s.leaveWhole(j)
