@@ -213,6 +213,11 @@ func (b *Book) Place(p Placement, date int64) *Run {
 		b.insert(r)
 	}
 	b.redated = append(b.redated, r.ID)
+	if r.Ended == 0 && r.Priority == p.Priority && r.staysOn(p.Nodes, p.Priority) { // it is listed as it should be
+		b.relabel(r, p)
+		b.note(r)
+		return r
+	}
 	b.unlist(r)
 	if r.Ended != 0 { // a start with the very date of an ended run, which therefore goes on
 		r.endAt(Forever)
@@ -221,16 +226,21 @@ func (b *Book) Place(p Placement, date int64) *Run {
 			b.Confirm(r)
 		}
 	}
+	b.relabel(r, p)
+	r.stay(at, p.Nodes, p.Priority)
+	b.list(r)
+	b.note(r)
+	return r
+}
+
+// relabel comes before a run gets a placement's nodes.
+func (b *Book) relabel(r *Run, p Placement) {
 	ranked := b.Format5 && r.Stays != nil // by markRepeatsOf, which knows better than the job
 	p.Members, p.Repeat = r.Members, p.Repeat && !ranked || r.Repeat
 	if p.Nodes.Size() >= r.MostNodes && (r.Stays == nil || !slices.Equal(p.Nodes, r.lastNodes())) {
 		p.Members = Shorten(p.Hostlist())
 	}
 	r.Label = p.Label
-	r.stay(at, p.Nodes, p.Priority)
-	b.list(r)
-	b.note(r)
-	return r
 }
 
 // unknownBefore is for a run that begins before KnownSince. If the book had another run of its job alone on its nodes until then, no forgotten run was charged for them.

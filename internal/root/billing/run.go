@@ -125,17 +125,21 @@ func (r *Run) stayed(p Period) (list regions) {
 	return list
 }
 
+// staysOn reports whether the run's last stay has those nodes and that priority.
+func (r *Run) staysOn(nodes ranges.Set, priority power.Priority) bool {
+	return len(r.Stays) > 0 && r.Stays[len(r.Stays)-1].Priority == priority && slices.Equal(r.lastNodes(), nodes)
+}
+
 // stay gives a running run other nodes, or another priority, from some time on.
 func (r *Run) stay(at int64, nodes ranges.Set, priority power.Priority) {
 	if len(r.Stays) == 0 || water.TierOf(priority) < water.TierOf(r.Highest) {
 		r.Highest = priority
 	}
+	if r.staysOn(nodes, priority) {
+		return
+	}
 	if len(r.Stays) > 0 {
-		last := r.Stays[len(r.Stays)-1]
-		if last.Priority == priority && slices.Equal(last.Nodes, nodes) {
-			return
-		}
-		at = max(at, last.From)
+		at = max(at, r.Stays[len(r.Stays)-1].From)
 		r.endAt(at)
 	}
 	region := Region{nodes, Period{at, Forever}}
