@@ -120,6 +120,9 @@ func (s Set) Without(other Set) Set {
 //
 // It takes all of one list's entries before the other's next together, so a small set meets a large one in a few steps.
 func combine(a, b Set, keep func(inA, inB bool) bool) (result Set) {
+	if fewer, more := min(len(a), len(b)), max(len(a), len(b)); fewer > scattered && more < 8*fewer {
+		return merge(a, b, keep)
+	}
 	for i, j := 0, 0; i < len(a) || j < len(b); {
 		inA, inB := i%2 == 1, j%2 == 1
 		if own := a[i:].before(b[j:]); len(own) > 0 {
@@ -135,6 +138,38 @@ func combine(a, b Set, keep func(inA, inB bool) bool) (result Set) {
 		}
 	}
 	return result
+}
+
+// scattered is how many entries two sets must have for merge to be the quicker way.
+const scattered = 16
+
+// merge is combine for sets whose runs alternate. It takes one entry at a time, with no branch that depends on the numbers.
+func merge(a, b Set, keep func(inA, inB bool) bool) Set {
+	var kept [4]int // by inA + 2*inB
+	for in := range kept {
+		kept[in] = count(keep(in&1 != 0, in&2 != 0))
+	}
+	room := make(Set, len(a)+len(b))
+	i, j, size := 0, 0, 0
+	for i < len(a) && j < len(b) {
+		room[size] = min(a[i], b[j])
+		i, j = i+count(a[i] <= b[j]), j+count(b[j] <= a[i])
+		size += kept[i%2+2*(j%2)] ^ (size % 2)
+	}
+	if keep(true, false) {
+		size += copy(room[size:], a[i:])
+	}
+	if keep(false, true) {
+		size += copy(room[size:], b[j:])
+	}
+	return append(Set(nil), room[:size]...)
+}
+
+func count(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
 }
 
 // before returns the entries of a list that are lower than all of another's.
@@ -153,6 +188,6 @@ func (s Set) countBelow(number uint32) int {
 			return i
 		}
 	}
-	count, _ := slices.BinarySearch(s, number)
-	return count
+	below, _ := slices.BinarySearch(s, number)
+	return below
 }

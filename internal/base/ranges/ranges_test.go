@@ -41,6 +41,26 @@ func TestSetsAgreeWithBitmaps(t *testing.T) {
 	}
 }
 
+func TestScatteredSetsAgreeWithTheirNumbers(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	draw := func() Set {
+		numbers := make([]uint32, rng.IntN(200))
+		for i := range numbers {
+			numbers[i] = rng.Uint32N(300)
+		}
+		return Of(numbers...)
+	}
+	for range 500 {
+		a, b := draw(), draw()
+		ofB := slices.Collect(b.All)
+		onlyA := slices.DeleteFunc(slices.Collect(a.All), func(n uint32) bool { return slices.Contains(ofB, n) })
+		both := slices.DeleteFunc(slices.Collect(a.All), func(n uint32) bool { return !slices.Contains(ofB, n) })
+		if !slices.Equal(a.Without(b), Of(onlyA...)) || !slices.Equal(a.Common(b), Of(both...)) || !slices.Equal(a.Union(b), Of(append(onlyA, ofB...)...)) {
+			t.Fatalf("%v and %v give %v, %v and %v", a, b, a.Union(b), a.Common(b), a.Without(b))
+		}
+	}
+}
+
 func TestListsThatAreNoSets(t *testing.T) {
 	for _, s := range []Set{{1}, {2, 2}, {1, 5, 4, 9}} {
 		if s.Valid() {
