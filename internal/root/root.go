@@ -85,6 +85,9 @@ type Config struct {
 	// Roots returns the cluster's own, by which a site knows its restores. Only a hall needs it.
 	Roots func() wire.RootSums
 
+	// Stopwatch, if set, times the work on bills, which leases must not wait for.
+	Stopwatch clock.Clock
+
 	// Helper, if set, does long work beside the Root. Without it, the Root does all its work itself.
 	Helper Helper
 }

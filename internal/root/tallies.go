@@ -37,6 +37,7 @@ type bills struct {
 func newBills(r *Root, now clock.Time) *bills {
 	b := &bills{root: r, turn: now}
 	b.collector = billing.NewCollector(&r.state.Bills, b.route)
+	b.collector.Stopwatch = r.config.Stopwatch
 	return b
 }
 

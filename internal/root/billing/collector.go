@@ -22,6 +22,9 @@ const (
 	// A turn stops after this much work, which takes about 2 ms. Its unit is a look at one run that may share a node.
 	turnWork, visitWork = 40_000, 300
 
+	// By a stopwatch, a turn stops after turnTime, and the next waits restPerTurn times as long as it took, up to longestRest.
+	turnTime, restPerTurn, longestRest = 2 * time.Millisecond, 2, 500 * time.Millisecond
+
 	// A question is repeated after an eighth of the time since it was first asked, within these bounds.
 	leastRepeat, mostRepeat = 500 * time.Millisecond, 30 * time.Second
 
@@ -32,6 +35,9 @@ const (
 // Collector is the leader's side of the book: it asks for what is owed, and makes entries of the answers. It
 // holds nothing that matters, so a new leader begins with an empty one and asks again.
 type Collector struct {
+	// Stopwatch, if set, also bounds a turn. Units of work miss that a visit to a scattered job can cost a hundred times as much.
+	Stopwatch clock.Clock
+
 	book *Book
 	ask  func(wire.Question) // may be given any number of nodes
 
@@ -46,6 +52,7 @@ type Collector struct {
 	now   clock.Time
 	time  int64 // the book's
 	work  int
+	took  time.Duration
 	entry Entry
 
 	visited map[uint64]bool // by Run.Serial
@@ -170,7 +177,7 @@ func (c *Collector) Hear(now clock.Time, said *wire.Answer, circuits []Hold) {
 // NextTurn returns when the next turn is due. That is sooner if the last one left work undone, as when thousands of jobs have ended together.
 func (c *Collector) NextTurn() clock.Time {
 	if c.work >= turnWork {
-		return c.now.Add(Tick / 25)
+		return c.now.Add(max(Tick/25, min(c.took+restPerTurn*c.took, longestRest)))
 	}
 	return c.now.Add(Tick)
 }
@@ -186,15 +193,7 @@ func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	if len(c.inherited) == 0 {
 		c.entry.Unrecorded, c.unrecorded = c.unrecorded, 0
 	}
-	for len(c.rota) > 0 && c.rota[0].due <= now && c.work < turnWork {
-		a := c.rota[0]
-		c.work, c.visited[a.run.Serial] = c.work+visitWork, true
-		if a.due = max(c.visit(a), now+1); a.due == clock.Never {
-			c.drop(a)
-		} else {
-			heap.Fix(&c.rota, a.place)
-		}
-	}
+	c.visitDue()
 	e := &c.entry
 	// A run may have been visited before the neighbour whose change voids its answers.
 	recounts := map[uint64]Period{}
@@ -208,6 +207,29 @@ func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 		return nil
 	}
 	return e
+}
+
+// visitDue visits runs until none is due, or the turn is over.
+func (c *Collector) visitDue() {
+	for began := c.stopwatch(); len(c.rota) > 0 && c.rota[0].due <= c.now && c.work < turnWork; {
+		a := c.rota[0]
+		c.work, c.visited[a.run.Serial] = c.work+visitWork, true
+		if a.due = max(c.visit(a), c.now+1); a.due == clock.Never {
+			c.drop(a)
+		} else {
+			heap.Fix(&c.rota, a.place)
+		}
+		if c.took = c.stopwatch().Sub(began); c.took >= turnTime {
+			c.work = turnWork
+		}
+	}
+}
+
+func (c *Collector) stopwatch() clock.Time {
+	if c.Stopwatch == nil {
+		return 0
+	}
+	return c.Stopwatch.Now()
 }
 
 // saveOverdue saves the records that have waited long enough for their counts, however much other work there is.

@@ -23,6 +23,10 @@ func threadTime() time.Duration {
 	return time.Duration(t.Nano())
 }
 
+type threadClock struct{}
+
+func (threadClock) Now() clock.Time { return clock.Time(threadTime()) }
+
 // loopTimes sums what one kind of work would take on a leader's loop.
 type loopTimes struct{ total, worst time.Duration }
 
@@ -58,6 +62,7 @@ func BenchmarkFlood(b *testing.B) {
 				s, asked := New(), []wire.Question(nil)
 				s.Apply(1, Command{Clock: billing.Clock{Now: began}, Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 256}, Cap: 2500 * nodes, Nodes: "n[0001-9600]"}})
 				collector := billing.NewCollector(&s.Bills, func(q wire.Question) { asked = append(asked, q) })
+				collector.Stopwatch = threadClock{}
 				apply := func(at int64, command Command) {
 					command.Clock.Now = at
 					s.Apply(s.Revision+1, command)
