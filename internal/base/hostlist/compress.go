@@ -54,6 +54,10 @@ func Compress(names []string) string {
 		slices.SortFunc(each, compareNumbered)
 		all, _ = seriesOf(len(each), func(i int) numbered { return each[i] })
 	}
+	return write(all)
+}
+
+func write(all []series) string {
 	var out []byte
 	for len(all) > 0 {
 		first, size := all[0].first, 1

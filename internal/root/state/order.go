@@ -15,7 +15,8 @@ func (s *State) addMember(n *Node) {
 	s.numberNode(n)
 	n.place = len(s.ordered)
 	s.nodes[n.Name], s.ordered = n, append(s.ordered, n)
-	s.names = append(s.names, n.Name)
+	s.names, s.follows = append(s.names, n.Name), append(s.follows, false)
+	s.noteFollows(n.place)
 	n.amongReal = s.HasReal
 	s.countVersion(n, 1)
 	s.countSimulated(n, 1)
@@ -26,10 +27,19 @@ func (s *State) dropMember(n *Node) {
 	last := s.ordered[end]
 	s.ordered[n.place], s.names[n.place], last.place = last, last.Name, n.place
 	s.ordered[end], s.ordered, s.names = nil, s.ordered[:end], s.names[:end]
+	s.follows = s.follows[:end]
+	s.noteFollows(n.place)
+	s.noteFollows(n.place + 1)
 	s.countSimulated(n, -1)
 	n.amongReal = false
 	delete(s.nodes, n.Name)
 	s.countVersion(n, -1)
+}
+
+func (s *State) noteFollows(place int) {
+	if 0 < place && place < len(s.names) {
+		s.follows[place] = hostlist.Follows(s.names[place], s.names[place-1])
+	}
 }
 
 // finder looks up the names of one list.
@@ -84,13 +94,21 @@ func lastNumber(name string) (number int) {
 func (f *finder) places(list string) ([]int, *Refusal) {
 	named, places := 0, f.found[:0]
 	f.off = 0
-	err := hostlist.Each(list, func(name []byte) {
+	err := hostlist.Skim(list, func(name []byte, following int) (taken int) {
 		named++
-		if place, found := f.place(string(name)); found {
-			places = append(places, place)
-		} else if f.state.off[string(name)] != nil {
-			f.off++
+		place, found := f.place(string(name))
+		if !found {
+			if f.state.off[string(name)] != nil {
+				f.off++
+			}
+			return 0
 		}
+		places = append(places, place)
+		for follows := f.state.follows; taken < following && f.next < len(follows) && follows[f.next]; taken++ {
+			places, f.next = append(places, f.next), f.next+1
+		}
+		named += taken
+		return taken
 	})
 	f.found, f.unregistered = places, named-len(places)-f.off
 	return withoutRepeats(places, cmp.Compare[int]), checkHostlist(named, err)
