@@ -163,8 +163,7 @@ func (j *Job) Label() billing.Label {
 
 func (s *State) placeRun(j *Job) {
 	p := billing.Placement{Label: j.Label(), Tag: wire.JobTag(j.Key())}
-	// Not j.Hostlist, which may name nodes that the job has lost. A replica that started from a snapshot does not know those.
-	p.Hostlist = func() string { return (&Job{named: slices.Collect(j.AllNodes())}).Hostlist()() }
+	p.Hostlist = j.presentHostlist
 	if p.Nodes = j.numbers(); s.Bills.Find(p.Key) == nil {
 		for n := range j.AllNodes() { // a replica that started from a snapshot has them in another order
 			if n.Number == p.Nodes[0] {
@@ -178,6 +177,7 @@ func (s *State) placeRun(j *Job) {
 		p.Nodes = p.Nodes.Union(crowded)
 	}
 	s.Bills.Place(p, s.jobChanges.At).Crowded = crowded
+	j.written = ""
 }
 
 // CircuitOfPart names the circuit of one of an enclave's parts, or returns "" if either has ended.

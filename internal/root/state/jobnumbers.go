@@ -1,6 +1,11 @@
 package state
 
-import "wattlease/internal/base/ranges"
+import (
+	"slices"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/ranges"
+)
 
 // Bills name a job's nodes by ranges of their numbers. One start can take a few nodes from each of
 // thirty wide jobs, so a job keeps its ranges, and a change costs by the nodes that it takes.
@@ -30,4 +35,14 @@ func (j *Job) numbers() ranges.Set {
 		n.set, n.lost = n.set.Without(ranges.Of(n.lost...)), nil
 	}
 	return j.numbered.set
+}
+
+// presentHostlist names no node that the job has lost, unlike Hostlist. A replica that started from a snapshot does not know those.
+func (j *Job) presentHostlist() string {
+	if written, _ := hostlist.Count(j.written); written == j.has {
+		if list, ok := hostlist.Tidy(j.written); ok {
+			return list
+		}
+	}
+	return (&Job{named: slices.Collect(j.AllNodes())}).Hostlist()()
 }

@@ -39,6 +39,7 @@ type Job struct {
 
 	nameSum   uint32
 	named     []*Node // it may have lost up to half of them since
+	written   string  // the hostlist that named is from, which may have had more; only until its run is placed
 	has       int     // nodes
 	counted   int     // of those, the ones that count for it
 	changed   uint64  // revision that last changed the jobs of any of its nodes
