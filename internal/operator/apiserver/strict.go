@@ -3,12 +3,14 @@ package apiserver
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"math"
 	"net/url"
 	"strconv"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"wattlease/internal/operator/api"
 )
@@ -37,49 +39,43 @@ func checkQuery(query string) *api.Problem {
 	return nil
 }
 
-// container is an object or a list that has been opened.
-type container struct {
-	fields    map[string]bool // nil for a list
-	wantsName bool
-}
-
 // strictBody refuses a body with a null or a repeated field. It returns the body with whole numbers
 // such as 12500.0 written as integers, which JSON Schema counts them as. Bad syntax is left to the parser.
 func strictBody(body []byte) ([]byte, *api.Problem) {
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.UseNumber()
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(body), jsontext.AllowInvalidUTF8(true)) // as the parser does
 	var rewritten []byte
-	open, field, copied := []container{{}}, "", 0
-	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
-		inner := &open[len(open)-1]
-		if name, isText := token.(string); isText && inner.wantsName {
-			if inner.fields[name] {
-				return nil, problemf(api.CodeInvalid, "the field %.60q is given twice", name)
-			}
-			field, inner.fields[name], inner.wantsName = name, true, false
+	copied := 0
+	token, err := decoder.ReadToken()
+	for ; err == nil; token, err = decoder.ReadToken() {
+		if token.Kind() == 'n' {
+			return nil, problemf(api.CodeInvalid, "the field %.60q is null; give it a value, or leave it out", lastField(decoder.StackPointer()))
+		}
+		if token.Kind() != '0' {
 			continue
 		}
-		inner.wantsName = inner.fields != nil
-		switch token {
-		case nil:
-			return nil, problemf(api.CodeInvalid, "the field %.60q is null; give it a value, or leave it out", field)
-		case json.Delim('{'):
-			open = append(open, container{fields: map[string]bool{}, wantsName: true})
-		case json.Delim('['):
-			open = append(open, container{})
-		case json.Delim('}'), json.Delim(']'):
-			open = open[:len(open)-1]
-		}
-		if number, isNumber := token.(json.Number); isNumber && strings.ContainsAny(string(number), ".eE") {
+		if number := token.String(); strings.ContainsAny(number, ".eE") {
 			end := int(decoder.InputOffset())
-			rewritten = append(append(rewritten, body[copied:end-len(number)]...), asInteger(number)...)
+			rewritten = append(append(rewritten, body[copied:end-len(number)]...), asInteger(json.Number(number))...)
 			copied = end
 		}
+	}
+	if bad, ok := errors.AsType[*jsontext.SyntacticError](err); ok && errors.Is(err, jsontext.ErrDuplicateName) {
+		return nil, problemf(api.CodeInvalid, "the field %.60q is given twice", bad.JSONPointer.LastToken())
 	}
 	if copied == 0 {
 		return body, nil
 	}
 	return append(rewritten, body[copied:]...), nil
+}
+
+// lastField names the innermost field that a value is in, and not its place in a list.
+func lastField(path jsontext.Pointer) (field string) {
+	for step := range path.Tokens() {
+		if strings.Trim(step, "0123456789") != "" {
+			field = step
+		}
+	}
+	return field
 }
 
 // asInteger leaves a number as it is if it has a fraction, or is too large for a float to hold exactly.
