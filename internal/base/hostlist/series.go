@@ -30,13 +30,13 @@ func Skim(expr string, visit func(name []byte, following int) (taken int)) error
 	name := make([]byte, 0, min(len(expr), MaxNameLength))
 	_, err := eachPattern(expr, func(parts []part) {
 		if !isSeries(parts) {
-			visitNames(name, parts, func(name []byte) { visit(name, 0) })
+			visitNames(name[:0], parts, func(name []byte) { visit(name, 0) })
 			return
 		}
-		prefix := append(name, parts[0].text...)
+		name = append(name[:0], parts[0].text...)
 		for _, s := range parts[0].spans {
 			for n := s.low; n <= s.high; n++ {
-				n += uint64(visit(append(appendPadded(prefix, n, s.width), parts[1].text...), int(s.high-n)))
+				n += uint64(visit(append(appendPadded(name, n, s.width), parts[1].text...), int(s.high-n)))
 			}
 		}
 	})
