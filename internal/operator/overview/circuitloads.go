@@ -31,7 +31,7 @@ func (s *Summary) warnOfTable(w *warning.List, l *state.Load) {
 	}
 	doubted, lost := troubledIn(l)
 	if len(doubted) > 0 {
-		w.Add(warning.LoadSilent, "the meters of circuits %s are not believed, so their other loads count at their fallbacks: `wattlease meter check` says why", briefList(doubted))
+		w.Add(warning.LoadSilent, "the meters of circuits %s are not believed, so their other loads count at their fallbacks: the reader's log says why", briefList(doubted))
 	}
 	if len(lost) > 0 {
 		w.Add(warning.FeedLost, "a feed of circuits %s is lost or cannot be read, so they are held to what one feed carries: `wattlease meter check` says which", briefList(lost))

@@ -186,7 +186,7 @@ func (s *Summary) warnOfSchedule(w *warning.List) {
 			w.Add(warning.LoadSilent, "the meter of %s reads %v, which the feed cannot deliver, so that load is unmeasured and all nodes are at their floors: "+
 				"mend the meter, or give a reading with `wattlease load set`", l.Name, l.Watts.Round())
 		case l.Silent(sc.Window) && l.Meter.ByReader:
-			w.Add(warning.LoadSilent, "no reader has had a reading of %s that it believes since %s, so that load counts for %v: `wattlease meter check` and the reader's log say why",
+			w.Add(warning.LoadSilent, "no reader has had a reading of %s that it believes since %s, so that load counts for %v: check that one runs, and its log",
 				l.Name, calendar.Format(inZone(l.Read, "")), l.WhenSilent())
 		case l.Silent(sc.Window):
 			w.Add(warning.LoadSilent, "the meter of %s has sent nothing since %s, so that load counts for %v", l.Name, calendar.Format(inZone(l.Read, "")), l.WhenSilent())
