@@ -3,16 +3,22 @@ package hostlist
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 )
 
 // Most lists are ranges of one number in a name. What is here costs by those ranges, and not by their names.
 
-// Follows reports whether a range that has one name would have the other next.
-func Follows(name, before string) bool {
-	n, last := split(name), split(before)
-	return len(n.digits) >= len(last.digits) && n.follows(last)
+// Distance returns how many places after its first name a range would have another, or -1 if it would not have that.
+func Distance(first, name string) int {
+	from, n := split(first), split(name)
+	padded := len(n.digits) == len(from.digits) || len(n.digits) > len(from.digits) && n.digits[0] != '0'
+	switch {
+	case first == name:
+		return 0
+	case !from.sharesBracket(n) || !padded || n.number < from.number || n.number-from.number > MaxNames:
+		return -1
+	}
+	return int(n.number - from.number)
 }
 
 // isSeries reports whether a pattern has one bracket, which holds all of its names' last number.
@@ -25,7 +31,7 @@ func isSeries(parts []part) bool {
 }
 
 // Skim is Each for a visitor that can take several names at once. It is told how many of the next
-// names each follow the one before, and returns how many of those it has dealt with too.
+// names are of the same range, and returns how many of those it has dealt with too.
 func Skim(expr string, visit func(name []byte, following int) (taken int)) error {
 	name := make([]byte, 0, min(len(expr), MaxNameLength))
 	_, err := eachPattern(expr, func(parts []part) {
@@ -43,15 +49,15 @@ func Skim(expr string, visit func(name []byte, following int) (taken int)) error
 	return err
 }
 
-// Tidy returns what Compress makes of a list's names, if the list is one bracket of ranges that do not overlap.
-func Tidy(expr string) (tidy string, ok bool) {
-	parts, _, rest, err := parsePattern(expr, nil)
+// Tidy returns what Compress makes of a list's names, and their number. That is 0 unless the list is one bracket of ranges that do not overlap.
+func Tidy(expr string) (tidy string, names int) {
+	parts, count, rest, err := parsePattern(expr, make([]part, 0, 2))
 	if err != nil || rest != "" || !isSeries(parts) {
-		return "", false
+		return "", 0
 	}
+	var digits [maxDigits]byte
 	at := func(number uint64, s span) numbered {
-		digits := strconv.FormatUint(number, 10)
-		return numbered{parts[0].text, strings.Repeat("0", max(s.width-len(digits), 0)) + digits, parts[1].text, number}
+		return numbered{parts[0].text, string(appendPadded(digits[:0], number, s.width)), parts[1].text, number}
 	}
 	spans := parts[0].spans
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.low, b.low) })
@@ -60,7 +66,7 @@ func Tidy(expr string) (tidy string, ok bool) {
 	for i, s := range spans {
 		first := at(s.low, s)
 		if i > 0 && compareNumbered(last, first) >= 0 {
-			return "", false
+			return "", 0
 		}
 		if i == 0 || !first.follows(last) {
 			all = append(all, series{first: first})
@@ -68,5 +74,5 @@ func Tidy(expr string) (tidy string, ok bool) {
 		last = at(s.high, s)
 		all[len(all)-1].last = last.digits
 	}
-	return write(all), true
+	return write(all), int(count)
 }

@@ -22,15 +22,15 @@ func TestRangesGiveWhatTheirNamesWould(t *testing.T) {
 	for range 20_000 {
 		expr := drawPattern(r)
 		names, _ := Expand(expr)
-		if tidy, ok := Tidy(expr); ok {
-			if tidied++; tidy != Compress(names) {
+		if tidy, count := Tidy(expr); count > 0 {
+			if tidied++; tidy != Compress(names) || count != len(names) {
 				t.Fatalf("%s is tidied to %s, and compressed to %s", expr, tidy, Compress(names))
 			}
 		}
 		_ = Skim(expr, func(name []byte, following int) int {
 			taken := r.IntN(following + 1)
 			for i := range taken + 1 {
-				if i == 0 && string(name) != names[0] || i > 0 && !Follows(names[i], names[i-1]) {
+				if i == 0 && string(name) != names[0] || Distance(names[0], names[i]) != i {
 					t.Fatalf("%s gives %s and %d more for %v", expr, name, following, names)
 				}
 			}
@@ -46,9 +46,9 @@ func TestRangesGiveWhatTheirNamesWould(t *testing.T) {
 	}
 }
 
-func TestOnlyOneNameFollowsAnother(t *testing.T) {
-	for _, pair := range [][2]string{{"n009", "n10"}, {"n9", "n010"}, {"n1", "m2"}, {"n1a", "n2b"}, {"n", "n1"}, {"n1", "n1"}, {"n1", "n02"}} {
-		if Follows(pair[1], pair[0]) {
+func TestARangeHasNoNameOfAnotherShape(t *testing.T) {
+	for _, pair := range [][2]string{{"n009", "n10"}, {"n9", "n010"}, {"n1", "m2"}, {"n1a", "n2b"}, {"n", "n1"}, {"n2", "n1"}, {"n1", "n"}, {"n1", "n02"}} {
+		if Distance(pair[0], pair[1]) >= 0 {
 			t.Errorf("%s follows %s", pair[1], pair[0])
 		}
 	}

@@ -39,10 +39,8 @@ func (j *Job) numbers() ranges.Set {
 
 // presentHostlist names no node that the job has lost, unlike Hostlist. A replica that started from a snapshot does not know those.
 func (j *Job) presentHostlist() string {
-	if written, _ := hostlist.Count(j.written); written == j.has {
-		if list, ok := hostlist.Tidy(j.written); ok {
-			return list
-		}
+	if list, names := hostlist.Tidy(j.written); names == j.has {
+		return list
 	}
 	return (&Job{named: slices.Collect(j.AllNodes())}).Hostlist()()
 }

@@ -2,21 +2,21 @@ package state
 
 import (
 	"cmp"
+	"slices"
 
 	"wattlease/internal/base/hostlist"
 )
 
 // The members are also kept in the order in which they were added, which is mostly that of a
-// hostlist's ranges. So most of a list's names are found without the map or the nodes, where each
-// costs several cache misses on a large cluster. No result depends on this order.
+// hostlist's ranges. So a few series of names cover them, and a range is found by arithmetic, where the
+// map or the nodes would cost several cache misses a name. No result depends on this order.
 
 // addMember puts a node among those that are in an enclave.
 func (s *State) addMember(n *Node) {
 	s.numberNode(n)
 	n.place = len(s.ordered)
 	s.nodes[n.Name], s.ordered = n, append(s.ordered, n)
-	s.names, s.follows = append(s.names, n.Name), append(s.follows, false)
-	s.noteFollows(n.place)
+	s.noteSeries(n.place)
 	n.amongReal = s.HasReal
 	s.countVersion(n, 1)
 	s.countSimulated(n, 1)
@@ -25,27 +25,31 @@ func (s *State) addMember(n *Node) {
 func (s *State) dropMember(n *Node) {
 	end := len(s.ordered) - 1
 	last := s.ordered[end]
-	s.ordered[n.place], s.names[n.place], last.place = last, last.Name, n.place
-	s.ordered[end], s.ordered, s.names = nil, s.ordered[:end], s.names[:end]
-	s.follows = s.follows[:end]
-	s.noteFollows(n.place)
-	s.noteFollows(n.place + 1)
+	s.ordered[n.place], last.place = last, n.place
+	s.ordered[end], s.ordered = nil, s.ordered[:end]
+	s.noteSeries(end)
+	s.noteSeries(n.place)
+	s.noteSeries(n.place + 1)
 	s.countSimulated(n, -1)
 	n.amongReal = false
 	delete(s.nodes, n.Name)
 	s.countVersion(n, -1)
 }
 
-func (s *State) noteFollows(place int) {
-	if 0 < place && place < len(s.names) {
-		s.follows[place] = hostlist.Follows(s.names[place], s.names[place-1])
+// noteSeries follows a change at a place, or just before it.
+func (s *State) noteSeries(place int) {
+	begins := place < len(s.ordered) && (place == 0 || hostlist.Distance(s.ordered[place-1].Name, s.ordered[place].Name) != 1)
+	if i, began := slices.BinarySearch(s.series, place); begins && !began {
+		s.series = slices.Insert(s.series, i, place)
+	} else if began && !begins {
+		s.series = slices.Delete(s.series, i, i+1)
 	}
 }
 
 // finder looks up the names of one list.
 type finder struct {
 	state        *State
-	next         int   // the place after that of the last node found
+	from, end    int   // the places of the series in which the last node was found
 	found        []int // storage for places
 	off          int   // how many nodes of the last list are off
 	unregistered int   // and how many are not registered
@@ -60,33 +64,23 @@ func (f *finder) member(name string) *Node {
 	return f.state.ordered[place]
 }
 
-// place tries the next place, then the one as far from the last as the names' numbers are apart, and then the map.
+// place tries the last series, and then the map.
 func (f *finder) place(name string) (place int, found bool) {
-	place = f.next
-	if place > 0 && !f.isAt(name, place) {
-		place += lastNumber(name) - lastNumber(f.state.names[place-1]) - 1
-	}
-	if !f.isAt(name, place) {
-		n := f.state.nodes[name]
-		if n == nil {
-			return 0, false
+	s := f.state
+	if f.end-f.from > 1 {
+		if distance := hostlist.Distance(s.ordered[f.from].Name, name); distance >= 0 && f.from+distance < f.end {
+			return f.from + distance, true
 		}
-		place = n.place
 	}
-	f.next = place + 1
-	return place, true
-}
-
-func (f *finder) isAt(name string, place int) bool {
-	return 0 <= place && place < len(f.state.names) && f.state.names[place] == name
-}
-
-// lastNumber reads the digits that end a name. It may overflow, as it serves only for a guess.
-func lastNumber(name string) (number int) {
-	for i, unit := len(name)-1, 1; i >= 0 && '0' <= name[i] && name[i] <= '9'; i-- {
-		number, unit = number+unit*int(name[i]-'0'), unit*10
+	n := s.nodes[name]
+	if n == nil {
+		return 0, false
 	}
-	return number
+	next, _ := slices.BinarySearch(s.series, n.place+1)
+	if f.from, f.end = s.series[next-1], len(s.ordered); next < len(s.series) {
+		f.end = s.series[next]
+	}
+	return n.place, true
 }
 
 // places returns those of a hostlist's members, each once, which are valid until the next call. It leaves
@@ -103,9 +97,9 @@ func (f *finder) places(list string) ([]int, *Refusal) {
 			}
 			return 0
 		}
-		places = append(places, place)
-		for follows := f.state.follows; taken < following && f.next < len(follows) && follows[f.next]; taken++ {
-			places, f.next = append(places, f.next), f.next+1
+		taken = min(following, f.end-place-1)
+		for i := range taken + 1 {
+			places = append(places, place+i)
 		}
 		named += taken
 		return taken

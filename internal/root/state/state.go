@@ -43,8 +43,7 @@ type State struct {
 
 	nodes      map[string]*Node // the members of enclaves
 	ordered    []*Node          // the same; see order.go
-	names      []string         // theirs, in that order
-	follows    []bool           // whether a range would have each of those after the one before
+	series     []int            // the places in that order whose names no range would have after the one before
 	off        map[string]*Node
 	strays     map[string][]Stray
 	keys       map[string]NodeKey
