@@ -405,6 +405,7 @@ func TestOnlyALoweringGoesOnWhileAnotherIsUnderWay(t *testing.T) {
 		}
 		saved := must(r.Admin.SetCap(t.Context(), api.SetCap{CapW: 500_000}))
 		must(r.Admin.Progress(t.Context(), saved.Revision, 0))
+		must(r.Admin.AddLimit(t.Context(), api.AddLimit{Name: "grid", LimitTerms: api.LimitTerms{LimitW: 490_000}}))
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		defer cancel()
 		if _, err := r.Admin.EndJob(ctx, api.EndJob{ID: "j"}); client.OutcomeOf(err) != client.Unknown {

@@ -33,6 +33,7 @@ type queued struct {
 	state.Request
 	work    int // on the loop
 	queue   *semaphore.Weighted
+	first   bool // other calls pause for it
 	reading bool // the loop has found it to be only a meter's news
 }
 
@@ -40,6 +41,7 @@ type queued struct {
 func (s *server) enqueue(ctx context.Context, request state.Request, named int) (*queued, error) {
 	q := &queued{Request: request, work: changeWork + s.weigh(request.Kind, named) + request.TextSize()/bytesPerWork, queue: callerOf(ctx).bill.queue}
 	if request.Kind != state.SetCap && request.Kind != state.SetLimit {
+		q.first = request.Kind.HasPass() && request.Kind.MayLower() // a named limit, whose queue has no notices
 		return q, nil
 	}
 	lowers, err := s.lowers(ctx, &request)
@@ -47,7 +49,7 @@ func (s *server) enqueue(ctx context.Context, request state.Request, named int) 
 		return nil, err
 	}
 	if lowers {
-		q.queue = s.lowerings
+		q.queue, q.first = s.lowerings, true
 		return q, nil
 	}
 	if _, taken := s.raises.Take(request.Actor, 1, 0); !taken {
@@ -95,7 +97,7 @@ func (s *server) enter(ctx context.Context, q *queued, work int) (leave func(), 
 	if q.queue.Acquire(ctx, room) != nil {
 		return nil, problemf(api.CodeRateLimited, "too many changes are waiting; try again")
 	}
-	if q.queue != s.lowerings {
+	if !q.first {
 		s.admission.precedence.Yield(ctx)
 	}
 	began, release := time.Now(), func() { q.queue.Release(room) }

@@ -165,7 +165,7 @@ func (s *server) changeState(ctx context.Context, request state.Request, dryRun 
 		return s.preview(ctx, q)
 	}
 	submit := s.submit
-	if q.queue == s.lowerings {
+	if q.first {
 		submit = s.submitFirst
 	}
 	result, note, err := submit(ctx, q)
