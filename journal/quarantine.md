@@ -71,6 +71,7 @@ The auditor is unchanged, since no lab's record has a device that disobeys.
 
 - I took the machines that get no lease to be covered. They were only if they had been caught while they had one. Seed 84 showed it, when a check that had relied on the gap began to fail ([entry](bugs/enforced/caught-stray-was-not-quarantined.md)).
 - Site seed 300000000009 came and went with unrelated changes, and looked like a race. It was history A, in whichever tree drew a disobeying device for that seed ([entry](bugs/enforced/trial-strands-watts.md)).
+- A second `node test`, 50 ms after a passed one, passed a device that had stuck in between: once in 20 runs with stalled processes. Its manager still had the first result. A flag that flips with each test now tells them apart.
 - The first test on real processes never saw a quarantine. Its devices had a throttle flag, which passes the test at the floor.
 
 ## Costs and what is left

@@ -22,7 +22,8 @@ func (n *member) hearOfTrial(r *wire.Report) {
 	}
 	n.tried.replaced = n.onTrial && r.Run != n.tried.run && !n.Cleared
 	onTrial := r.OnTrial || n.tried.replaced
-	passed := (n.passed || r.Passed) && !onTrial && (n.OnTrial || n.Testing)
+	n.mayPass = n.mayPass || !r.Passed
+	passed := (n.passed || r.Passed && n.mayPass) && !onTrial && (n.OnTrial || n.Testing)
 	answers := r.Rules >= wire.Format6Rules
 	if n.onTrial != onTrial || n.passed != passed || n.Testing && n.answersTests != answers {
 		n.wake()
@@ -46,5 +47,5 @@ func (n *member) testHeadroom() power.Watts {
 // tellOfQuarantine calls no lower setting a test. That may just follow the draw, at which a stuck device reads its setting too.
 func (n *member) tellOfQuarantine(g *wire.Grant) {
 	g.OnTrial, g.Cleared = n.tried.replaced, n.Cleared
-	g.Test = n.quarantined() && g.Headroom <= n.testHeadroom() || n.testing() && g.Headroom == n.testHeadroom()
+	g.Test = n.mayPass && (n.quarantined() && g.Headroom <= n.testHeadroom() || n.testing() && g.Headroom == n.testHeadroom())
 }

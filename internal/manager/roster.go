@@ -152,6 +152,9 @@ func (n *member) update(now clock.Time, m wire.Member) {
 	} else {
 		m.Addr = n.Addr
 	}
+	if m.OddTest != n.OddTest { // the last test's result is none of this one
+		n.passed, n.mayPass = false, false
+	}
 	n.Member = m
 	if m.JobRange.Max != 0 { // at once, since the node's next acknowledgement is taken to confirm it
 		n.lease.Lower(n.most())

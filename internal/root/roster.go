@@ -125,7 +125,7 @@ func (e *enclave) sendMembers(version uint64) {
 	for _, n := range e.Members {
 		m := wire.Member{
 			Node: n.Name, Number: n.Number, Addr: n.Addr, Joined: n.Joined, Leaving: n.Leaving,
-			Floor: n.Published, FloorVersion: n.FloorVersion, FloorPending: n.Unconfirmed, WasWatched: n.WasWatched, OnTrial: n.OnTrial, Testing: n.Testing, Cleared: n.Cleared,
+			Floor: n.Published, FloorVersion: n.FloorVersion, FloorPending: n.Unconfirmed, WasWatched: n.WasWatched, OnTrial: n.OnTrial, Testing: n.Testing, OddTest: n.OddTest, Cleared: n.Cleared,
 			Serial: e.leader.state.KeySerial(n.Name), Hardware: n.Key, Range: n.Grantable(), Timing: n.Timing(),
 			Hold: n.Hold(), Keep: n.Keeps(), Widest: n.Widest(), Successor: e.leader.state.SuccessorKey(n),
 		}

@@ -56,6 +56,7 @@ type Member struct {
 	JobIsLocal   bool // all of the job's nodes were in this enclave when the roster was sent
 	OnTrial      bool // as in Report, by the roots' record
 	Testing      bool // an operator wants its device tested
+	OddTest      bool // flips with each new test
 	Cleared      bool // as in Grant
 
 	// Only the agent whose Report has this key is served, so one name has one lease.
@@ -84,7 +85,7 @@ func (m *Member) fields(c *codec) {
 	number(c, &m.FloorVersion)
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
 	held, narrowed := m.Hold != 0, m.Whole != datasheet.Range{}
-	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial, &narrowed, &m.Testing, &m.Cleared)
+	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial, &narrowed, &m.Testing, &m.Cleared, &m.OddTest)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)

@@ -109,7 +109,7 @@ func (s *State) planTest(nodes []*Node, _ *Request) (func(), *Refusal) {
 	return func() {
 		for _, n := range nodes {
 			if !n.Testing {
-				n.Testing = true
+				n.Testing, n.OddTest = true, !n.OddTest
 				s.touch(n)
 			}
 		}

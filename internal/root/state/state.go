@@ -219,6 +219,7 @@ type Node struct {
 	OnTrial      bool        `cbor:",omitempty" format:"5"` // it is in quarantine; see quarantine.go
 	OwnID        bool        `cbor:",omitempty" format:"6"` // its agent made its ID up, so each new run has another, with no reboot
 	Testing      bool        `cbor:",omitempty" format:"6"` // an operator wants its device tested
+	OddTest      bool        `cbor:",omitempty" format:"6"` // flips with each new test, so that a manager tells it from the last
 	Cleared      bool        `cbor:",omitempty" format:"6"` // an operator has ended its quarantine, and its agent may not know that yet
 	Hung         bool        `cbor:",omitempty" format:"5"` // see hung.go
 	HungAt       power.Watts `cbor:",omitempty" format:"5"` // as Hang.Setting

@@ -110,3 +110,18 @@ func TestADeviceWithALowMaximumCanPassItsTest(t *testing.T) {
 		t.Errorf("it has not passed: %s", s.potentials())
 	}
 }
+
+func TestATestJustAfterAPassedOneIsMadeAnew(t *testing.T) {
+	sheet, _ := datasheet.Named("inband")
+	s := newScriptOn(t, sheet, 2, 4*(highest-lowest))
+	test := state.Request{Kind: state.TestDevices, Nodes: "n1"}
+	s.save(test)
+	if !s.await(10*time.Second, func() bool { return !s.log.state.Node("n1").Testing }) {
+		t.Fatal("a sound device has not passed")
+	}
+	s.disobey(s.node(1))
+	s.save(test)
+	if s.await(10*time.Second, func() bool { return !s.log.state.Node("n1").Testing }); !s.anyQuarantine() {
+		t.Error("the device has passed by its earlier test")
+	}
+}
