@@ -66,11 +66,13 @@ func (c *meterCheckCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return cli.Report(err, c.JSON)
 	}
-	draw, err := c.draw(ctx, len(file.Circuits) > 0)
-	if err != nil {
-		warn("the readings are not compared with the feed and the nodes' draw: " + err.Error())
-	}
-	checked := meterd.Check(ctx, file, draw)
+	var draw api.Draw
+	checked := meterd.Check(ctx, file, func() api.Draw {
+		if draw, err = c.draw(ctx, len(file.Circuits) > 0); err != nil {
+			warn("the readings are not compared with the feed and the nodes' draw: " + err.Error())
+		}
+		return draw
+	})
 	if c.JSON {
 		err = json.NewEncoder(os.Stdout).Encode(checked)
 	} else {

@@ -68,7 +68,10 @@ func TestTwoReadersHoldTheCapAtAMeterThatIncludesTheNodes(t *testing.T) {
 	second.await("not believed.*while the nodes behind it draw")
 	s.awaitWarning("load_silent", "")
 	s.awaitTaken(siteCap-most, s.mostDevices, s.fewDevices)
-	s.run(1, words("meter", "check"), "while the nodes behind it draw", "1 meter cannot be believed")
+	eventually(t, "a check says so, in a second in which the nodes are heard", func() bool {
+		check := s.start("meter", "check")
+		return check.exitCode() == 1 && strings.Contains(check.String(), "while the nodes behind it draw") && strings.Contains(check.String(), "1 meter cannot be believed")
+	})
 	underNodes.Store(false)
 	s.awaitStatus("the second reader's load follows the meter", believed)
 

@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 	"wattlease/internal/base/power"
 )
 
-// Judge holds a single reading against the terms and the nodes' draw, which it returns too if it matters and is known.
+// Judge holds a single reading, which came at that time, against the terms and the nodes' draw, which it returns too if it matters and is known.
 func (m *Meter) Judge(now clock.Time, values []Value) (nodes *power.Watts, _ error) {
 	var age time.Duration
 	for _, v := range values {
@@ -18,13 +19,10 @@ func (m *Meter) Judge(now clock.Time, values []Value) (nodes *power.Watts, _ err
 		return nil, fmt.Errorf("its reading is %v old; if it is scraped that seldom, say so with sample", age.Round(time.Second))
 	}
 	ended := now.Add(-m.Late - age)
-	if m.IncludesNodes {
-		if len(m.cluster.drawn) == 0 {
-			return nil, nil
-		}
-		ended = min(ended, m.cluster.knownUntil())
-	}
 	b, err := m.boundOf(reading{Sum(values), span{ended.Add(-m.Sample), ended}})
+	if errors.Is(err, errNoDraw) {
+		return nil, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -36,3 +34,6 @@ func (m *Meter) Judge(now clock.Time, values []Value) (nodes *power.Watts, _ err
 	}
 	return nodes, err
 }
+
+// Covers reports whether the roots have told of all the time that bears on the readings which came until then.
+func (c *Cluster) Covers(until clock.Time) bool { return c.knownUntil() >= until.Add(misdated) }

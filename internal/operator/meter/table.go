@@ -19,6 +19,9 @@ const (
 	// easeAfter is for how long a circuit must need clearly less before its load is lowered.
 	easeAfter = 30 * time.Second
 
+	// firstReadings is for how long a line falls at once after its meter is first believed. A few readings bound it only loosely.
+	firstReadings = 20 * time.Second
+
 	// betterFor is for how long a reader must be in less doubt than the one that sends a table, to take that over.
 	betterFor = 3 * time.Second
 )
@@ -47,8 +50,9 @@ type Circuit struct {
 	cluster  Cluster // as its meter sees it
 	line     api.CircuitLoad
 	believed bool
-	peak     float64 // the highest need since eased
-	eased    clock.Time
+	trusted  clock.Time // since when
+	needed   clock.Time // when the line was last set, or had little to spare
+	peak     float64    // the highest need since
 }
 
 // NewCircuit takes nil for what the circuit lacks.
@@ -99,14 +103,18 @@ func (c *Circuit) review(now clock.Time) {
 	need := m.withOverhead(other, c.cluster.GrossW)
 	spare := float64(m.OtherRise)/4 + m.Error*m.bounds[len(m.bounds)-1].watts/2
 	withSpare := func(need float64) int64 { return int64(max(min(need+spare, fallback), need)) }
-	switch c.peak = max(c.peak, need); {
-	case !c.believed || int64(need) > line.LoadW:
-		line.LoadW, c.believed, c.peak, c.eased = withSpare(need), true, need, now
-	case now.Sub(c.eased) >= easeAfter:
-		if c.peak+2*spare < float64(line.LoadW) {
-			line.LoadW = withSpare(c.peak)
-		}
-		c.peak, c.eased = need, now
+	if !c.believed {
+		c.believed, c.trusted = true, now
+	}
+	switch {
+	case now.Sub(c.trusted) < firstReadings && need+2*spare < float64(line.LoadW), int64(need) > line.LoadW:
+		line.LoadW, c.peak, c.needed = withSpare(need), 0, now
+	case need+2*spare >= float64(line.LoadW):
+		c.peak, c.needed = 0, now
+	case now.Sub(c.needed) >= easeAfter:
+		line.LoadW, c.peak, c.needed = withSpare(max(c.peak, need)), 0, now
+	default:
+		c.peak = max(c.peak, need)
 	}
 }
 

@@ -145,6 +145,25 @@ func TestNoisyMetersHardlyChangeTheirTable(t *testing.T) {
 	}
 }
 
+func TestALineFallsSoonAfterItsNeed(t *testing.T) {
+	h := newHall(t, 1, 1)
+	silently := func(length, after time.Duration) int64 {
+		second := &h.draws.Seconds[0]
+		second.MeasuredW[0], second.UnmeasuredW[0] = 0, 80_000
+		h.run(length)
+		second.MeasuredW[0], second.UnmeasuredW[0] = 80_000, 0
+		h.run(after)
+		return h.lines["r000"].LoadW
+	}
+	if first := silently(5*time.Second, 10*time.Second); first > 8500 {
+		t.Errorf("the first readings have left the load at %d W", first)
+	}
+	h.run(time.Minute)
+	if held, eased := silently(40*time.Second, 20*time.Second), silently(0, 20*time.Second); held != 15_000 || eased > 8500 {
+		t.Errorf("after a silence of the nodes the load is %d W, and then %d W", held, eased)
+	}
+}
+
 func TestAFeedIsLostAtOnceAndComesBackSlowly(t *testing.T) {
 	h := newHall(t, 3, 1)
 	h.wantLost(10*time.Second, "r001", false)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +20,9 @@ import (
 // checksAtOnce keeps a check of thousands of meters from losing datagrams.
 const checksAtOnce = 500
 
+// drawWait is longer than a site takes to tell of a second.
+const drawWait = 8 * time.Second
+
 // Checked is one reading of one meter, or of one feed.
 type Checked struct {
 	Name    string       `json:"name"`
@@ -30,44 +34,59 @@ type Checked struct {
 	Problem string       `json:"problem,omitempty"`
 }
 
-// Check reads each meter and each feed once. The draw is zero if the roots could not be asked.
-func Check(ctx context.Context, f *File, draw api.Draw) []*Checked {
-	var cluster meter.Cluster
-	now := clock.Uptime{}.Now()
-	cluster.Hear(now, draw)
-	var all []*Checked
+// polled is a Checked that has yet to be judged.
+type polled struct {
+	Checked
+	at     clock.Time
+	values []meter.Value
+	err    error
+}
+
+// Check reads each meter and each feed once. It then asks for the draw of that time, which is zero if the roots cannot be asked.
+func Check(ctx context.Context, f *File, ask func() api.Draw) (all []*Checked) {
 	var reading errgroup.Group
 	reading.SetLimit(checksAtOnce)
-	check := func(c *Checked, sources Sources, mistake error, judge func([]meter.Value) error) {
-		all = append(all, c)
+	var cluster meter.Cluster
+	var draw api.Draw
+	var heard clock.Time
+	var verdicts []func()
+	check := func(c Checked, sources Sources, judge func(*polled) error) {
+		p := &polled{Checked: c}
 		reading.Go(func() error {
-			values, err := sources.Read(ctx)
-			if err == nil {
-				err = judge(values)
-			}
-			if err = cmp.Or(mistake, err); err != nil {
-				c.Problem = err.Error()
-			}
+			p.values, p.err = sources.Read(ctx)
+			p.at = clock.Uptime{}.Now()
 			return nil
+		})
+		all, verdicts = append(all, &p.Checked), append(verdicts, func() {
+			if err := judge(p); err != nil {
+				p.Problem = err.Error()
+			}
 		})
 	}
 	for _, e := range f.Meters {
-		c, m := &Checked{Name: e.Name}, meter.New(now, e.Terms, &cluster)
-		check(c, e.Sources, nil, func(values []meter.Value) error { return c.judge(m, now, values) })
+		check(Checked{Name: e.Name}, e.Sources, func(p *polled) error { return p.judge(meter.New(heard, e.Terms, &cluster)) })
 	}
 	for _, e := range f.Circuits {
-		circuit := e.follow(now)
-		mistake := e.checkAgainst(draw, circuit, now)
-		if c := (&Checked{Name: e.Name, Circuit: true}); e.Meter != nil {
-			check(c, e.Meter.Sources, mistake, func(values []meter.Value) error { return c.judge(circuit.Meter, now, values) })
+		c := e.follow(0)
+		if e.Meter != nil {
+			check(Checked{Name: e.Name, Circuit: true}, e.Meter.Sources, func(p *polled) error { return cmp.Or(e.checkAgainst(draw, c, heard), p.judge(c.Meter)) })
 		}
 		for feed, sources := range e.FeedSources {
-			c := &Checked{Name: e.Name, Circuit: true, Feed: feedNames[feed]}
-			check(c, sources, mistake, func(values []meter.Value) error { return c.judgeFeed(e.Feeds, values) })
+			check(Checked{Name: e.Name, Circuit: true, Feed: feedNames[feed]}, sources, func(p *polled) error { return cmp.Or(e.checkAgainst(draw, c, heard), p.judgeFeed(e.Feeds)) })
 		}
 	}
 	_ = reading.Wait() // each has kept its own error
 	f.Close()
+	read := clock.Uptime{}.Now()
+	for range ticks(ctx, time.Second/2) {
+		draw, heard = ask(), clock.Uptime{}.Now()
+		if cluster.Hear(heard, draw); draw.ShortestTTLS == 0 || cluster.Covers(read) || heard.Sub(read) > drawWait {
+			break
+		}
+	}
+	for _, verdict := range verdicts {
+		verdict()
+	}
 	return all
 }
 
@@ -94,22 +113,25 @@ func (e *CircuitEntry) checkAgainst(draw api.Draw, c *meter.Circuit, now clock.T
 	return nil
 }
 
-func (c *Checked) judge(m *meter.Meter, now clock.Time, values []meter.Value) (err error) {
-	if err := m.Check(values); err != nil {
+func (p *polled) judge(m *meter.Meter) (err error) {
+	if p.err != nil {
+		return p.err
+	}
+	if err := m.Check(p.values); err != nil {
 		return fmt.Errorf("%w; check the register or the OID, the type, the order of words and the scale", err)
 	}
-	c.Reading = new(power.Watts(math.Round(meter.Sum(values))))
-	c.Nodes, err = m.Judge(now, values)
+	p.Reading = new(power.Watts(math.Round(meter.Sum(p.values))))
+	p.Nodes, err = m.Judge(p.at, p.values)
 	return err
 }
 
-func (c *Checked) judgeFeed(feeds *meter.Feeds, values []meter.Value) error {
+func (p *polled) judgeFeed(feeds *meter.Feeds) error {
 	lowest := math.Inf(1)
-	for _, v := range values {
+	for _, v := range p.values {
 		lowest = min(lowest, v.Watts)
 	}
 	if !math.IsNaN(lowest) && !math.IsInf(lowest, 0) {
-		c.Value = &lowest
+		p.Value = &lowest
 	}
-	return feeds.Check(values)
+	return cmp.Or(p.err, feeds.Check(p.values))
 }

@@ -49,7 +49,7 @@ func expect(t *testing.T, file *File, wanted string) {
 	t.Helper()
 	var got string
 	for end := time.Now().Add(poll.Patience); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		c := Check(t.Context(), file, api.Draw{FeedW: 24e6})[0]
+		c := Check(t.Context(), file, func() api.Draw { return api.Draw{FeedW: 24e6} })[0]
 		if got = c.Problem; got == "" {
 			got = "reads " + c.Reading.String() + "."
 		}
