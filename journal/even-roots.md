@@ -20,6 +20,20 @@ A restarted root R takes the reports of 2f+1 voters, its own among them, all mad
 
 The argument treats an empty disk like a hidden rollback, so an empty one votes too, for a log that reaches the bar.
 
+## What was run
+
+- 32,400 fresh seeds of the package's nine storms lost nothing and always recovered. 15,600 of them began with four or six roots. The aim was 100,000.
+- Each rule above has a removal that a test catches.
+- An outside checker ran 9,600 busy nodes on `inband` devices under 24 MW, on one host. It cut the power of the roots and managers, left one root dead, and rolled another back to before a lowering.
+  No run needed an operator or lost the lowering. With `keep`, the settings dipped by 0.01 MW at most.
+
+| Roots | From their start to 99% of the cap | The same, on a host so crowded that it lost over 4 MW with no fault |
+|---|---|---|
+| 4 | 2.2 s | 9.6 s |
+| 6 | 2.2 s | 32.1 s |
+
+Each figure is one run.
+
 ## What the extra root costs
 
 A commit waits for one more acknowledgement, so for the slowest of three disks in place of two, or of four in place of three.
