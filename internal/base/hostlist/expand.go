@@ -138,9 +138,9 @@ func parseSpans(inside string) ([]span, error) {
 		if !isRange {
 			last = first
 		}
-		low, errLow := strconv.ParseUint(first, 10, 64)
-		high, errHigh := strconv.ParseUint(last, 10, 64)
-		if errLow != nil || errHigh != nil || max(len(first), len(last)) > maxDigits {
+		low, isLow := readNumber(first)
+		high, isHigh := readNumber(last)
+		if !isLow || !isHigh {
 			return nil, fmt.Errorf("%.40q in brackets is neither a number nor a range such as 001-064", item)
 		}
 		if high < low {
@@ -151,13 +151,27 @@ func parseSpans(inside string) ([]span, error) {
 	return spans, nil
 }
 
+// readNumber takes from 1 to maxDigits digits. A long list is read several times, and strconv took a third of that.
+func readNumber(digits string) (number uint64, ok bool) {
+	for i := range len(digits) {
+		if !isDigit(digits[i]) {
+			return 0, false
+		}
+		number = 10*number + uint64(digits[i]-'0')
+	}
+	return number, 0 < len(digits) && len(digits) <= maxDigits
+}
+
 // measure returns how many ways there are to write the part, up to one more than
 // MaxNames, and the length of the longest.
 func (p part) measure() (choices uint64, length int) {
 	var scratch [20]byte
+	var highest uint64
 	for _, s := range p.spans {
-		choices = min(choices+s.high-s.low+1, MaxNames+1)
-		length = max(length, s.width, len(strconv.AppendUint(scratch[:0], s.high, 10)))
+		choices, length, highest = min(choices+s.high-s.low+1, MaxNames+1), max(length, s.width), max(highest, s.high)
+	}
+	if p.spans != nil {
+		length = max(length, len(strconv.AppendUint(scratch[:0], highest, 10)))
 	}
 	return max(choices, 1), len(p.text) + length
 }
