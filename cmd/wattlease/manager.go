@@ -20,7 +20,6 @@ type managerCommand struct {
 }
 
 func (c *managerCommand) Run(ctx context.Context) error {
-	runtime.GOMAXPROCS(1) // a manager is one event loop; for more cores, run more managers
 	if c.ID < 1 || c.ID > mostManagers {
 		return fmt.Errorf("--id must be from 1 to %d", mostManagers)
 	}
@@ -36,7 +35,7 @@ func (c *managerCommand) Run(ctx context.Context) error {
 		return err
 	}
 	directory := config.Directory()
-	m := managerd.Config{ID: c.ID, Addr: addr, Directory: directory, Monitor: c.Monitor, Log: newLog()}
+	m := managerd.Config{ID: c.ID, Addr: addr, Directory: directory, Monitor: c.Monitor, Cores: runtime.NumCPU(), Log: newLog()}
 	if m.Secret, err = config.ManagerSecret(); err != nil {
 		return err
 	}

@@ -30,8 +30,9 @@ type View struct {
 // ManagerView describes one run of a manager.
 type ManagerView struct {
 	wire.Session
-	Addr string
-	Up   bool
+	Further []wire.Session // of its other loops
+	Addr    string
+	Up      bool
 
 	Slow      bool     // it lags far behind the others
 	Unreached []string // some nodes that it misses and another manager reaches
@@ -64,7 +65,7 @@ func (r *Root) View(now clock.Time) (v View) {
 	v.Upgrading, v.Lag = r.state.Format() < state.Newest, l.placer.Managers.UsualLag()
 	for _, m := range l.placer.Managers.Describe(now) {
 		h := &m.Hello
-		v.Managers = append(v.Managers, ManagerView{h.Session, m.Addr.String(), m.Up, m.Slow, m.Unreached, h.NeighbourLimit, h.Version, h.Rules < wire.NewestRules})
+		v.Managers = append(v.Managers, ManagerView{h.Session, m.Further, m.Addr.String(), m.Up, m.Slow, m.Unreached, h.NeighbourLimit, h.Version, h.Rules < wire.NewestRules})
 	}
 	v.Settled = now.Sub(l.elected)
 	for _, e := range l.enclaves {
@@ -131,3 +132,6 @@ func (r *Root) CircuitLevel(now clock.Time, saved *state.Circuit) water.Level {
 	}
 	return water.Top
 }
+
+// Has reports whether a session is that of one of the manager's loops.
+func (m ManagerView) Has(s wire.Session) bool { return s == m.Session || slices.Contains(m.Further, s) }

@@ -7,22 +7,30 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/version"
-	"wattlease/internal/manager"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/seal"
-	"wattlease/internal/protocol/wire"
 )
 
 const (
 	lookEvery    = 500 * time.Millisecond
 	leaderless   = time.Second // longer than an ordinary election
 	patientLooks = 10          // after which a new manager says that it has found no leader
+
+	// nodesPerLoop is how many nodes one loop can move within about 100 ms when a large job swings. Fewer cost more CPU; see journal/manager-loops.md.
+	nodesPerLoop = 2500
+	// mostLoops is half of the runs that a root remembers under one manager's key, which leaves room for a restart.
+	mostLoops = 8
 )
 
 // Config describes a manager process.
@@ -37,6 +45,8 @@ type Config struct {
 	Directory datagram.Directory // if set, it takes the place of Roots, and follows their changes
 	Memory    lease.Memory
 
+	Cores int // that it may use; 0 leaves it one loop, and leaves GOMAXPROCS alone
+
 	// Only the lab and tests set these.
 	Lookup  datagram.Lookup
 	Clock   clock.Clock
@@ -45,94 +55,117 @@ type Config struct {
 	Listen  func(network, address string) (net.Listener, error)
 }
 
+// process is a manager. It begins with one loop, and adds more as it is given nodes. The roots take each for a session of
+// its own, and move enclaves between them as between managers. So no lock guards a lease.
+type process struct {
+	config Config
+	id     uint64
+	group  *errgroup.Group
+	epoch  atomic.Uint64 // the last that any loop has followed
+
+	mu         sync.Mutex
+	loops      []*loop
+	status     status // of all loops together
+	unledLooks int    // since the start, until a root leader first answers
+	cannotGrow bool
+}
+
 // Run serves as a manager until ctx ends.
 func Run(ctx context.Context, config Config) error {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
 	cache.UseHugePages()
-	h, sealer := &handler{log: config.Log}, seal.ForManager(config.Secret, config.ID)
-	loop, err := datagram.Listen(datagram.Config{
-		Addr: config.Addr, Sealer: sealer, Expect: func(node wire.Handle, part cache.Part) { h.manager.Expect(node, part) },
-		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter, Network: config.Network,
-		Roots: config.Roots, Directory: config.Directory, Lookup: config.Lookup, WatchNeighbours: true, TurnGap: manager.TurnGap,
-		Awaited: func(node []byte) bool { return h.manager.Awaits(node) },
-	})
-	if err != nil {
-		return err
-	}
-	defer loop.Close()
-	session := wire.Session{Manager: config.ID, Run: rand.Uint64() | 1}
-	h.manager, h.loop = manager.New(manager.Config{Session: session, Roots: loop.Roots(), Memory: config.Memory, WarmKey: func(node wire.Handle) { sealer.Warm(node, cache.Value) }}, outbox{loop}), loop
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p := &process{config: config, id: rand.Uint64() | 1}
+	p.group, ctx = errgroup.WithContext(ctx)
+	p.epoch.Store(config.Memory.Epoch)
 	if config.Monitor != "" {
-		stop, err := serveMonitor(config, loop, h)
+		stop, err := serveMonitor(p)
 		if err != nil {
 			return err
 		}
 		defer stop()
 	}
-	config.Log.Info("manager started", "id", config.ID, "address", loop.Addr())
-	return loop.Run(ctx, h)
-}
-
-// outbox adds to each heartbeat what only this shell knows of the machine.
-type outbox struct{ loop *datagram.Loop }
-
-func (o outbox) Send(to netip.AddrPort, m wire.Message) {
-	if hello, ok := m.(*wire.Hello); ok {
-		hello.NeighbourLimit, hello.Version = o.loop.NeighbourLimit(), version.String()
+	p.mu.Lock()
+	err := p.addLoop(ctx, config.Addr)
+	p.mu.Unlock()
+	if err != nil {
+		return err
 	}
-	o.loop.Send(to, m)
+	return p.group.Wait()
 }
 
-// status is a manager's state at the last look.
-type status struct {
-	manager.Stats
-	led bool // a root leader has answered lately
-}
-
-type handler struct {
-	manager    *manager.Manager
-	loop       *datagram.Loop
-	log        *slog.Logger
-	nextLook   clock.Time
-	status     status
-	unledLooks int // since the start, until a root leader first answers
-}
-
-func (h *handler) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
-	h.manager.Receive(now, from, m)
-}
-
-func (h *handler) Step(now clock.Time) clock.Time {
-	step := h.manager.Step
-	if h.loop.Behind() {
-		step = h.manager.StepBehind
+// addLoop is called with the lock held.
+func (p *process) addLoop(ctx context.Context, addr netip.AddrPort) error {
+	l, err := p.listen(addr, uint8(len(p.loops)))
+	if err != nil {
+		return err
 	}
-	next := step(now)
-	if now >= h.nextLook { // the manager's heartbeat is frequent enough to need no timer for this
-		h.look(now)
+	if p.loops = append(p.loops, l); p.config.Cores > 0 {
+		runtime.GOMAXPROCS(len(p.loops)) // idle threads would only add wake-ups
 	}
-	return next
+	if l.number == 0 {
+		p.config.Log.Info("manager started", "id", p.config.ID, "address", l.Addr())
+	} else {
+		p.config.Log.Info("using another core", "address", l.Addr())
+	}
+	p.group.Go(func() error { return l.run(ctx) })
+	return nil
 }
 
-// look brings status up to date, and logs what has changed.
-func (h *handler) look(now clock.Time) {
-	old, stats := h.status, h.manager.Stats()
-	h.nextLook = now.Add(lookEvery)
-	h.status = status{stats, stats.Welcomed != 0 && now.Sub(stats.Welcomed) < leaderless}
-	switch {
-	case h.status.led && !old.led:
-		h.log.Info("a root leader answers")
-	case old.led && !h.status.led:
-		h.log.Warn("no root leader answers; nodes fall to their floors unless one does within seconds")
-	case stats.Welcomed == 0:
-		h.unledLooks++
-		if h.unledLooks == patientLooks {
-			h.log.Warn("no root leader has answered yet; check that the roots run, can be reached, and have this version of wattlease")
+// memory returns what a new loop starts from.
+func (p *process) memory() lease.Memory {
+	memory := p.config.Memory
+	memory.Epoch = p.epoch.Load()
+	memory.Keep = func(epoch uint64) {
+		if p.epoch.Store(epoch); p.config.Memory.Keep != nil {
+			p.config.Memory.Keep(epoch)
 		}
 	}
-	if stats.Enclaves != old.Enclaves {
-		h.log.Info("serving", "enclaves", stats.Enclaves, "nodes", stats.Nodes)
+	return memory
+}
+
+func (p *process) allLoops() []*loop {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.loops)
+}
+
+// look takes in one loop's status. The first loop also acts on them all.
+func (p *process) look(ctx context.Context, l *loop, own status) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l.reported = own; l.number != 0 {
+		return
+	}
+	old := p.status
+	p.status = status{}
+	for _, each := range p.loops {
+		p.status.add(each.reported)
+	}
+	p.logChanges(old)
+	for !p.cannotGrow && p.status.Nodes > nodesPerLoop*len(p.loops) && len(p.loops) < min(p.config.Cores, mostLoops) {
+		if err := p.addLoop(ctx, netip.AddrPortFrom(p.config.Addr.Addr(), 0)); err != nil {
+			p.cannotGrow = true
+			p.config.Log.Warn("cannot use another core", "cause", err)
+		}
+	}
+}
+
+func (p *process) logChanges(old status) {
+	switch now, log := p.status, p.config.Log; {
+	case now.led && !old.led:
+		log.Info("a root leader answers")
+	case old.led && !now.led:
+		log.Warn("no root leader answers; nodes fall to their floors unless one does within seconds")
+	case now.Welcomed == 0:
+		if p.unledLooks++; p.unledLooks == patientLooks {
+			log.Warn("no root leader has answered yet; check that the roots run, can be reached, and have this version of wattlease")
+		}
+	}
+	if p.status.Enclaves != old.Enclaves {
+		p.config.Log.Info("serving", "enclaves", p.status.Enclaves, "nodes", p.status.Nodes)
 	}
 }

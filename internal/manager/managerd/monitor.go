@@ -18,12 +18,10 @@ import (
 const stuck = time.Second
 
 // monitor serves metrics and health. It can change nothing.
-type monitor struct {
-	loop    *datagram.Loop
-	handler *handler
-}
+type monitor struct{ process *process }
 
-func serveMonitor(config Config, loop *datagram.Loop, h *handler) (stop func(), err error) {
+func serveMonitor(p *process) (stop func(), err error) {
+	config := p.config
 	if config.Listen == nil {
 		config.Listen = net.Listen
 	}
@@ -31,30 +29,32 @@ func serveMonitor(config Config, loop *datagram.Loop, h *handler) (stop func(), 
 	if err != nil {
 		return nil, fmt.Errorf("serve metrics: %w", err)
 	}
-	m, registry, mux := monitor{loop, h}, prometheus.NewRegistry(), http.NewServeMux()
+	m, registry, mux := monitor{p}, prometheus.NewRegistry(), http.NewServeMux()
 	registry.MustRegister(m, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}))
 	mux.HandleFunc("GET /healthz", m.health(false))
 	mux.HandleFunc("GET /readyz", m.health(true))
 	server := &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, WriteTimeout: 5 * time.Second, MaxHeaderBytes: 16 << 10}
 	go func() { _ = server.Serve(listener) }() // ends with Close
-	h.log.Info("serving metrics and health", "url", "http://"+listener.Addr().String())
+	config.Log.Info("serving metrics and health", "url", "http://"+listener.Addr().String())
 	return func() { _ = server.Close() }, nil
 }
 
-// status asks the event loop, so that a hung one is not reported as healthy.
-func (m monitor) status(ctx context.Context) (status, error) {
+// status asks each event loop, so that a hung one is not reported as healthy.
+func (m monitor) status(ctx context.Context) (sum status, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, stuck)
 	defer cancel()
-	answer := make(chan status, 1)
-	if err := m.loop.Post(ctx, func() { answer <- m.handler.status }); err == nil {
+	for _, l := range m.process.allLoops() {
+		answer := make(chan status, 1)
+		_ = l.Post(ctx, func() { answer <- l.status }) // a failure shows as no answer
 		select {
-		case s := <-answer:
-			return s, nil
+		case own := <-answer:
+			sum.add(own)
 		case <-ctx.Done():
+			return status{}, fmt.Errorf("the event loop did not answer within %v", stuck)
 		}
 	}
-	return status{}, fmt.Errorf("the event loop did not answer within %v", stuck)
+	return sum, nil
 }
 
 func (m monitor) health(needLeader bool) http.HandlerFunc {
@@ -98,7 +98,14 @@ func (m monitor) Collect(out chan<- prometheus.Metric) {
 	gauge("offer_watts", "What the root offers those enclaves, above floors.", int64(s.Offer))
 	gauge("held_watts", "The most that their nodes may be using, above floors.", int64(s.Held))
 
-	counts := m.loop.Stats()
+	counts := datagram.Stats{Dropped: map[string]uint64{}}
+	for _, l := range m.process.allLoops() {
+		own := l.Stats()
+		counts.Received, counts.Sent = counts.Received+own.Received, counts.Sent+own.Sent
+		for reason, n := range own.Dropped {
+			counts.Dropped[reason] += n
+		}
+	}
 	passed := describe("datagrams_total", "Authentic datagrams.", "direction")
 	out <- prometheus.MustNewConstMetric(passed, prometheus.CounterValue, float64(counts.Received), "received")
 	out <- prometheus.MustNewConstMetric(passed, prometheus.CounterValue, float64(counts.Sent), "sent")

@@ -117,7 +117,7 @@ func (w *Watcher) takeovers(s *Summary) string {
 	for _, e := range s.enclaves {
 		before := w.managers[e.Name]
 		managers[e.Name] = cmp.Or(e.manager, before) // An enclave with holds may be left with no manager.
-		if before == managers[e.Name] || before == (wire.Session{}) {
+		if before == managers[e.Name] || before == (wire.Session{}) || s.areSiblings(before, e.manager) {
 			continue
 		}
 		how := fmt.Sprintf("from manager %d to manager %d", before.Manager, e.manager.Manager)

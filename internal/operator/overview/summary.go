@@ -328,6 +328,9 @@ func (s *Summary) describeManagers() []api.Manager {
 	}
 	managers := []api.Manager{}
 	for _, m := range s.view.Managers {
+		for _, loop := range m.Further {
+			served[m.Session] += served[loop]
+		}
 		if m.Up {
 			managers = append(managers, api.Manager{ID: int(m.Manager), Enclaves: served[m.Session], Address: m.Addr, Version: m.Version})
 		}
@@ -337,7 +340,11 @@ func (s *Summary) describeManagers() []api.Manager {
 }
 
 func (s *Summary) managerIsUp(session wire.Session) bool {
-	return slices.ContainsFunc(s.view.Managers, func(m root.ManagerView) bool { return m.Session == session && m.Up })
+	return slices.ContainsFunc(s.view.Managers, func(m root.ManagerView) bool { return m.Has(session) && m.Up })
+}
+
+func (s *Summary) areSiblings(a, b wire.Session) bool {
+	return slices.ContainsFunc(s.view.Managers, func(m root.ManagerView) bool { return m.Has(a) && m.Has(b) })
 }
 
 func (s *Summary) historyBegins() time.Time { return entry(s.history[0]).Time }

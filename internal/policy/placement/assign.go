@@ -70,9 +70,10 @@ func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
 			continue
 		}
 		if from != nil {
-			from.load -= e.weight()
+			from.carry(-e.weight())
 		}
-		to.load, to.busyUntil = to.load+e.weight(), p.Managers.Time.Add(strainedTakeover)
+		to.carry(e.weight())
+		to.busyUntil = p.Managers.Time.Add(strainedTakeover)
 		e.tenure.successor = to
 		assignments = append(assignments, Assignment{Enclave: e.status.Name, Manager: to.Session})
 	}
@@ -117,7 +118,7 @@ func (ms *Managers) idlerForUnheard(e *Enclave, from *manager) (idlest *manager)
 		return nil
 	}
 	for _, m := range ms.list {
-		if m.up && !m.unwell && e.evens(from, m) && (idlest == nil || m.load < idlest.load) {
+		if m.up && !m.unwell && e.evens(from, m) && (idlest == nil || byLoad(m, idlest) < 0) {
 			idlest = m
 		}
 	}
@@ -128,7 +129,10 @@ func (ms *Managers) idlerForUnheard(e *Enclave, from *manager) (idlest *manager)
 }
 
 // evens reports whether moving the enclave would even the load. The loads must differ by clearly more than the enclave, or it would soon be moved back.
-func (e *Enclave) evens(from, to *manager) bool { return from.load-to.load > e.weight()*5/4 }
+func (e *Enclave) evens(from, to *manager) bool {
+	fromLoad, toLoad := loads(from, to)
+	return fromLoad-toLoad > e.weight()*5/4
+}
 
 // followSurvey returns the survey's winner once it is over, unless the enclave has moved meanwhile.
 func (p *Placer) followSurvey(now clock.Time, e *Enclave, from *manager) *manager {
@@ -184,7 +188,8 @@ func (p *Placer) winner(now clock.Time, e *Enclave, s *survey) (best *manager) {
 
 // relieves reports whether a move would take an enclave from a slow manager, or even the load.
 func (p *Placer) relieves(now clock.Time, e *Enclave, from, to *manager) bool {
-	idle := to.load*2 <= from.load && p.Managers.Time >= to.busyUntil
+	fromLoad, toLoad := loads(from, to)
+	idle := toLoad*2 <= fromLoad && p.Managers.Time >= to.busyUntil
 	if !p.Managers.pastProbation(to) || p.Managers.allStrained && !idle { // no other can help then
 		return false
 	}
@@ -202,21 +207,32 @@ func (p *Placer) surveyForRelief(now clock.Time) {
 	if len(sound) == 0 {
 		return
 	}
-	var chosen *Enclave
-	var busiest *manager
-	for _, e := range p.Enclaves {
-		m := e.manager
-		if m == nil || e.tenure.survey != nil {
+	if e := p.toRelieve(now, sound[0], false); e != nil {
+		others := slices.DeleteFunc(slices.Clone(sound), func(m *manager) bool { return m == e.manager })
+		p.beginSurvey(e, e.manager, chooseRivals(others, 0))
+	}
+	for _, m := range sound { // a new loop gets its share from its siblings
+		if m.hello.Loop == 0 && m.load == m.process.load {
 			continue
 		}
-		if (busiest == nil || m.load > busiest.load) && p.relieves(now, e, m, sound[0]) {
-			chosen, busiest = e, m
+		if e := p.toRelieve(now, m, true); e != nil {
+			p.beginSurvey(e, e.manager, []*manager{m})
 		}
 	}
-	if chosen != nil {
-		others := slices.DeleteFunc(sound, func(m *manager) bool { return m == busiest })
-		p.beginSurvey(chosen, busiest, chooseRivals(others, 0))
+}
+
+// toRelieve returns an enclave of the busiest manager that this one could relieve, or nil. It looks either at that one's siblings, or at all the others.
+func (p *Placer) toRelieve(now clock.Time, to *manager, ofSiblings bool) (chosen *Enclave) {
+	for _, e := range p.Enclaves {
+		m := e.manager
+		if m == nil || e.tenure.survey != nil || (m.process == to.process && m != to) != ofSiblings {
+			continue
+		}
+		if (chosen == nil || byLoad(m, chosen.manager) > 0) && p.relieves(now, e, m, to) {
+			chosen = e
+		}
 	}
+	return chosen
 }
 
 // surveyMissedNodes has each manager that missed some nodes try them again now and then.

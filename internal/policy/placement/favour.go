@@ -32,8 +32,11 @@ type vote struct {
 	unled clock.Time // when it first named that one
 }
 
-// Hear takes in a heartbeat.
+// Hear takes in a heartbeat. A manager has one vote, however many loops it has.
 func (f *Favour) Hear(now clock.Time, h *wire.Hello) {
+	if h.Loop != 0 {
+		return
+	}
 	if f.votes == nil {
 		f.votes = map[uint32]vote{}
 	}

@@ -129,6 +129,8 @@ func (ms *Managers) candidates(from *manager) (others []*manager) {
 			others = append(others, m)
 		}
 	}
-	slices.SortStableFunc(others, func(a, b *manager) int { return cmp.Or(ms.risk(a)-ms.risk(b), a.load-b.load) })
+	slices.SortStableFunc(others, func(a, b *manager) int {
+		return cmp.Or(ms.risk(a)-ms.risk(b), byIndependence(from, a, b), byLoad(a, b))
+	})
 	return others
 }

@@ -57,9 +57,10 @@ type Managers struct {
 	longSuspicion time.Duration // the wait for backoffMemory after that
 }
 
-// manager is one run of a manager.
+// manager is one run of a manager, or of one of its loops.
 type manager struct {
 	wire.Session
+	process   *process
 	addr      netip.AddrPort
 	echoed    clock.Time    // the newest stamp that came back, on the leader's own clock
 	heard     clock.Time    // when it did
@@ -81,6 +82,7 @@ func (ms *Managers) Hear(now clock.Time, from netip.AddrPort, h *wire.Hello, lea
 	m := ms.bySession[h.Session]
 	if m == nil {
 		m = &manager{Session: h.Session, echoed: -clock.Never, heard: ms.Time, first: now, health: health{probation: minProbation}}
+		m.process = ms.processOf(h)
 		ms.list = append(ms.list, m)
 		ms.index()
 	}
@@ -153,7 +155,9 @@ func (ms *Managers) silent(heard clock.Time) bool { return ms.Since(heard) > ms.
 
 // restarted reports whether a later run with a manager's id has taken its place. If both go on answering, they are two managers.
 func (ms *Managers) restarted(m *manager) bool {
-	return slices.ContainsFunc(ms.list, func(later *manager) bool { return later.Manager == m.Manager && later.first > max(m.first, m.echoed) })
+	return slices.ContainsFunc(ms.list, func(later *manager) bool {
+		return later.Manager == m.Manager && later.process != m.process && later.first > max(m.first, m.echoed)
+	})
 }
 
 // Addr returns where a manager's heartbeats come from. It is invalid for one that has not been heard.
@@ -183,7 +187,7 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 	}
 	ms.slowestPace = 0
 	for _, m := range ms.list {
-		m.load, m.unserved, m.overdue, ms.slowestPace = 0, 0, 0, max(ms.slowestPace, m.hello.Pace)
+		m.load, m.process.load, m.unserved, m.overdue, ms.slowestPace = 0, 0, 0, 0, max(ms.slowestPace, m.hello.Pace)
 		if m.up && ms.hasFallenSilent(m) {
 			m.up, m.suspected = false, true
 		}
@@ -200,7 +204,8 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 			e.manager.deaf = ms.Time
 		}
 		if m := cmp.Or(t.successor, e.manager); m != nil {
-			m.load, m.unserved = m.load+e.weight(), m.unserved+e.unserved()
+			m.carry(e.weight())
+			m.unserved += e.unserved()
 			m.overdue = max(m.overdue, ms.Since(t.reported)-reportGrace)
 			t.lag = m.lag
 		}
@@ -245,23 +250,4 @@ func (ms *Managers) Up(yield func(netip.AddrPort, *wire.Hello) bool) {
 			return
 		}
 	}
-}
-
-// Description is what operators are told of one run of a manager.
-type Description struct {
-	Hello     wire.Hello // its last heartbeat
-	Addr      netip.AddrPort
-	Up        bool
-	Slow      bool     // it lags far behind the others
-	Unreached []string // some nodes that it misses and another manager reaches
-}
-
-// Describe lists the managers that have lately been heard.
-func (ms *Managers) Describe(now clock.Time) (all []Description) {
-	for _, m := range ms.list {
-		// The managers' clock stands still when none is heard.
-		up := m.up && now.Sub(ms.Advanced) < maxSuspicion && !ms.restarted(m)
-		all = append(all, Description{m.hello, m.addr, up, m.slow, m.unreached.names()})
-	}
-	return all
 }

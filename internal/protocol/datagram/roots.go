@@ -142,19 +142,29 @@ func (l *Loop) learnRoots(ctx context.Context, from netip.AddrPort, list wire.Ro
 			"empty this process's cache, and restart it", slog.Any("roots", list.Addresses))
 		return
 	}
-	before := slices.Clone(l.listed)
-	if err := l.listRoots(directory.Addresses()); err != nil {
-		log.Warn("a root's address cannot be used", slog.Any("cause", err))
-	} else if !slices.Equal(before, l.listed) {
+	if l.FollowDirectory(ctx) {
 		log.Info("the roots have changed", slog.Any("roots", list.Addresses))
 	}
-	l.endNames()
-	l.followNames(ctx, func() {})
 	go func() {
 		if err := directory.Save(); err != nil {
 			log.Warn("the list of roots cannot be kept, so put it in the cluster file before this process restarts", slog.Any("cause", err))
 		}
 	}()
+}
+
+// FollowDirectory takes up the directory's roots, and reports whether they have changed. The loop does that itself for
+// the lists that it gets, so only one that shares its directory with others needs a call, on the loop's goroutine.
+func (l *Loop) FollowDirectory(ctx context.Context) (changed bool) {
+	listed := l.config.Directory.Addresses()
+	if slices.Equal(listed, l.listed[:len(listed)]) && !slices.ContainsFunc(l.listed[len(listed):], func(root string) bool { return root != "" }) {
+		return false
+	}
+	if err := l.listRoots(listed); err != nil {
+		l.config.Log.Warn("a root's address cannot be used", slog.Any("cause", err))
+	}
+	l.endNames()
+	l.followNames(ctx, func() {})
+	return true
 }
 
 // followNames calls tried once for each name, after its first lookup.

@@ -45,6 +45,10 @@ type Hello struct {
 
 	Millis int64 // the least that its last leader's clock for bills would now read, or 0
 
+	// A manager with many nodes has several loops. Each is a session of its own, and all fail together.
+	Process uint64 // random, and the same for all of them; 0 from a manager of 0.5.0
+	Loop    uint8  // 0 for the first
+
 	age age
 }
 
@@ -68,6 +72,8 @@ func (m *Hello) fields(c *codec) {
 	c.flags(&m.Long)
 	c.fill(m.Long)
 	number(c, &m.Millis)
+	number(c, &m.Process)
+	number(c, &m.Loop)
 }
 
 // Commit names an entry of the roots' log that has been saved.

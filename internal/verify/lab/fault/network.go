@@ -63,10 +63,20 @@ func (b *Board) Filter(l layout.Layout, first layout.Endpoint) datagram.Filter {
 		}
 		peer, ours := l.At(p.Peer)
 		if !ours {
-			return datagram.Verdict{}
+			return b.judgeUnlisted(party(l, first, p))
 		}
 		return b.Judge(party(l, first, p), party(l, peer, p), p.Outbound)
 	}
+}
+
+// judgeUnlisted is for a peer on a port that the layout lacks, which is a manager's further loop. That end enforces the cuts.
+func (b *Board) judgeUnlisted(self layout.Endpoint) (v datagram.Verdict) {
+	for _, d := range b.rules().Degrades {
+		if d.Target.Has(self) {
+			d.spoil(&v)
+		}
+	}
+	return v
 }
 
 // party returns who sends or receives a message in the process that starts with endpoint
