@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,7 +44,8 @@ type Config struct {
 	Directory datagram.Directory // if set, it takes the place of Roots, and follows their changes
 	Memory    lease.Memory
 
-	Cores int // that it may use; 0 leaves it one loop, and leaves GOMAXPROCS alone
+	Cores    int           // that it may use; 0 for one
+	UseCores func(int) int // runtime.GOMAXPROCS, in a process that is only a manager. Idle threads would add wake-ups
 
 	// Only the lab and tests set these.
 	Lookup  datagram.Lookup
@@ -103,8 +103,8 @@ func (p *process) addLoop(ctx context.Context, addr netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
-	if p.loops = append(p.loops, l); p.config.Cores > 0 {
-		runtime.GOMAXPROCS(len(p.loops)) // idle threads would only add wake-ups
+	if p.loops = append(p.loops, l); p.config.UseCores != nil {
+		p.config.UseCores(len(p.loops))
 	}
 	if l.number == 0 {
 		p.config.Log.Info("manager started", "id", p.config.ID, "address", l.Addr())
