@@ -57,7 +57,7 @@ func TestAnAlertLastsFromAManagersSilenceUntilItsSuccessorHasHadTime(t *testing.
 func TestWhileAllAreShortOfCPUAnIdleManagerGetsOneEnclaveAtATime(t *testing.T) {
 	const beat = 40 * time.Millisecond
 	p := Placer{Enclaves: []*Enclave{NewEnclave(&soundEnclave{})}}
-	overloaded := &manager{load: 100, health: health{slow: true}}
+	overloaded := &manager{load: 100, process: &process{load: 100}, health: health{slow: true}}
 	var assigned, relieved clock.Time
 	for now := clock.Time(time.Second); relieved == 0 && now < clock.Time(time.Minute); now = now.Add(beat) {
 		for id := range uint32(2) {

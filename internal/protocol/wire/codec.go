@@ -202,7 +202,7 @@ func (c *codec) padding(bytes *Padding) {
 
 // fill codes padding that makes the message about as long as any can be, or none.
 func (c *codec) fill(long bool) {
-	const spare = 16 // for the count, and for fields that a later version adds
+	const spare = 36 // for the count, the fields that follow it, and those that a later version adds
 	var bytes Padding
 	if long && !c.decoding {
 		bytes = Padding(c.start + MaxMessage - spare - len(c.buf))
