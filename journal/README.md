@@ -31,6 +31,9 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [holds](holds.md) | What is reserved for a node that may not fall to its floor? |
 | | [lowering-in-doubt](lowering-in-doubt.md) | Who meets a lowering if the roots die before they know of a hang? |
 | | [halls](halls.md) | How do several clusters share one cap? |
+| | [meters](meters.md) | How is the cap held at a meter that includes the nodes? |
+| | [circuit-meters](circuit-meters.md) | How do 10,000 circuits get meters and two feeds, without flooding the log? |
+| | [quarantine](quarantine.md) | What is a device worth once it has been caught? |
 | | [one-account](one-account.md) | What must a site and its halls know of each other? |
 | | [log-on-the-path](log-on-the-path.md) | How much of a rebalance waits for a commit? |
 | | [finding-managers](finding-managers.md) | How do nodes and managers find each other? |
@@ -69,12 +72,15 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [regrouping](regrouping.md) | Should enclaves follow jobs, and how? |
 | | [job-ranges](job-ranges.md) | How does a job get a minimum that is no floor? |
 | Roots | [root-recovery](root-recovery.md) | What may a root with an old or empty disk do? |
+| | [even-roots](even-roots.md) | How can the roots outlast a power cut that leaves one dead? |
+| | [full-disks](full-disks.md) | What should a root do when its disk is full? |
 | | [same-histories](same-histories.md) | Which wrong answers can no program avoid? |
 | | [root-marks](root-marks.md) | How does a root know that its disk is intact? |
 | | [root-tickets](root-tickets.md) | When may a restarted root vote at once? |
 | | [root-resizing](root-resizing.md) | How are roots added and removed while the cluster runs? |
 | | [roots-directory](roots-directory.md) | Which roots does a manager, agent or client believe? |
 | | [formats](formats.md) | How do the log's rules change while roots run? |
+| | [old-releases](old-releases.md) | Which old programs may run beside a new one |
 | | [root-loss](root-loss.md) | How do the roots go on after most disks are lost? |
 | | [root-elections](root-elections.md) | How is a leader replaced fast, and only when needed? |
 | | [api-overload](api-overload.md) | How much may callers of the API make a root do? |
@@ -89,6 +95,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [shared-datagrams](shared-datagrams.md) | What does a message cost, and how do an agent's nodes share that? |
 | | [fewer-datagrams](fewer-datagrams.md) | Which messages does a lone node not need? |
 | | [managers-cores](managers-cores.md) | What do managers spend their cores on, and where does the loss on ideal devices go? |
+| | [manager-loops](manager-loops.md) | How should one manager use several cores? |
 | | [cost-of-a-node](cost-of-a-node.md) | What does a node cost its manager and its agent? |
 | | [agents-turns](agents-turns.md) | What wakes an agent, and which turns can it share? |
 | | [managers-cpu](managers-cpu.md) | What made a large manager cheaper, and what did not? |
@@ -115,6 +122,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [operating-circuits](operating-circuits.md) | How are circuits stored, imported and recovered? |
 | | [job-records](job-records.md) | How is a job's energy counted, and where is it kept? |
 | | [one-author](one-author.md) | Who makes a bill? This overturns job-records |
+| | [bills-on-the-loop](bills-on-the-loop.md) | What bills cost the leases' loop |
 | | [draws-past](draws-past.md) | How are the draw and ended jobs kept and found? |
 | | [live-page](live-page.md) | How are 9,600 nodes shown? |
 | | [slurm](slurm.md) | How is a job heard of without being harmed? |

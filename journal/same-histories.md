@@ -14,7 +14,7 @@ In B, no disk and no process keeps a trace of the lowering. Only the clock diffe
 
 | Option | Result |
 |---|---|
-| `--create` always needs `--cap` | Right in both, but it breaks every documented first start, and 58 scripts |
+| `--create` always needs `--cap` | Right in both, so this pair is a choice and not an impossibility. It breaks every documented first start, and 58 scripts |
 | Take the file's cap only within a day of `init` | Chosen. A first start works as before, and a rebuild on any later day waits at the floors |
 
 The date is a comment in the cluster file, because 0.5.0 refuses a key that it does not know. A file with no date counts as old.

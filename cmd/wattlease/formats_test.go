@@ -168,7 +168,7 @@ func TestABackupOfEachFormatOpensWhole(t *testing.T) {
 func TestAClusterDirectoryOfEachFormatCreatesItsCluster(t *testing.T) {
 	forEachFixture(t, func(s *site, _ string) {
 		s.createRoots()
-		s.run(0, words("status"), `none has been named`, `The file said 400kW`)
+		s.run(0, words("status"), `none named yet`, `The file said 400kW`)
 		s.run(0, words("cap", "set", "400kW", "--no-wait"))
 		s.run(0, words("status"), `cap +400kW`, `feed +500kW`, "192 in 3 enclaves")
 		s.run(0, words("circuit", "list"), `row +300kW`)

@@ -53,7 +53,7 @@ func printCap(p printer, c api.Cap) {
 
 func describeCeiling(c api.Cap) string {
 	if c.FormerW != 0 {
-		return fmt.Sprintf("none has been named; the nodes are held at their floors, and may take %s", about(c.EnforcedW))
+		return fmt.Sprintf("none named yet; the nodes are held at their floors, and may take %s", about(c.EnforcedW))
 	}
 	if c.Approaching && (c.Standing == api.Over || c.Standing == api.Unconfirmed) {
 		return fmt.Sprintf("%s, and the nodes are being cut to that ahead of time", exact(c.CeilingW))

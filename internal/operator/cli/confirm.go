@@ -19,7 +19,7 @@ import (
 type confirmCmd struct {
 	changing
 	goneFlag
-	Cap  power.Watts `placeholder:"POWER" help:"Today's cap, if it is not the one shown or none has been named."`
+	Cap  power.Watts `placeholder:"POWER" help:"Today's cap, if it is not the one shown or none named yet."`
 	Feed power.Watts `placeholder:"POWER" help:"What the building delivers today, if it is not the feed shown."`
 	Yes  bool        `short:"y" help:"Do not ask."`
 }

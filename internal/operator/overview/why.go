@@ -287,11 +287,18 @@ func (d *Detail) explain(l limit) string {
 		"probation":     "at or near the floor because the device drew more than it was granted, and is quarantined. " + howToEndQuarantines,
 		"testing":       "near the floor for a few readings, while this load tests the device for `wattlease node test`; `wattlease node clear` ends the test",
 		"ramp":          fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp.Beyond(d.Schedule.Band)),
-		"hold_off":      "at the floor while the roots lease nothing; `wattlease status` says what ends that",
+		"hold_off":      "at the floor " + d.describeHoldOff() + "; `wattlease status` says what ends that",
 		"off":           "an operator has said that it is powered down; `wattlease node on` brings it back",
 		"unregistered":  "at the floor because it is not registered; see `wattlease node add`",
 		"catching_up":   "throttled for the moment: demand has just risen, and the watts for it are on their way",
 	}[l.code]
+}
+
+func (s Stamp) describeHoldOff() string {
+	if s.capUnnamed && s.RecoveredIn == 0 {
+		return "until the first cap is named"
+	}
+	return "after a recovery of the roots"
 }
 
 // bindersAmong returns the circuits that hold some nodes, the tightest first.
