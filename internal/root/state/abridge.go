@@ -104,7 +104,7 @@ func (a *Abridger) judge(find *finder, line ListedJob, deferred bool) lineFate {
 	a.Unregistered = a.Unregistered || find.unregistered > 0
 	j := s.jobOf(line, a.list.Ranges[line.Name], places, a.list.At, 0, true)
 	plain := refusal == nil && find.off == 0 && len(places) > 0 && !deferred && !a.named[line.Name] &&
-		(!s.anyShared() || !slices.ContainsFunc(j.named, func(n *Node) bool { return len(n.Sharing()) > MaxJobsPerNode/2 }))
+		!slices.ContainsFunc(j.named, func(n *Node) bool { return len(n.Sharing()) > MaxJobsPerNode/2 })
 	switch continues := j.continues(old); {
 	case plain && continues && !j.hasNewsOf(old):
 		return lineAgrees

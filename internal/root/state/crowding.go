@@ -103,12 +103,8 @@ type listRoom struct {
 func (r *listRoom) take(places []int) []int {
 	wide := r.state.isWide(len(places))
 	newerAndWide := func(j *Job) bool { return r.newer(j) && r.state.isWide(j.has) }
-	shared := r.state.anyShared()
 	places = slices.DeleteFunc(places, func(place int) bool {
 		n, ahead := r.state.ordered[place], r.ahead[place]
-		if !shared && ahead.all+1 < MaxJobsPerNode {
-			return false
-		}
 		return int(ahead.all)+n.countJobs(r.newer) >= MaxSmallJobsPerNode || wide && int(ahead.wide)+n.countJobs(newerAndWide) >= MaxJobsPerNode
 	})
 	for _, place := range places {
