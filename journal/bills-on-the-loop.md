@@ -66,6 +66,7 @@ Two more changes lie outside that benchmark. The screen for repeated fields went
 From the client to the answer, `BenchmarkLargestScheduler` went from 892, 945 and 732 ms to 518, 608 and 386, in turn, at a load of 55 to 77. One earlier pair, without the last row and the quicker parsing, showed no gain: 543 and 595.
 
 **What is left.** A trace has 50 to 100 ms before the first part, and then twelve parts in series of about 25 ms each. No one thing has a fifth of a part. A root visits each node three times, and a node's 650 bytes put each first visit out of the cache.
+Leaving one visit out ("Skip a list's look for room while no node is shared") gained 9 ms of 170, as the next then missed instead, and was reverted.
 80 ms needs all of these: the nodes' jobs in an array by place, one parse in place of eight, one entry in place of twelve, and runs that are placed after the answer.
 
 ## Bills are still in `Apply`
