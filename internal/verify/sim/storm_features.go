@@ -61,6 +61,7 @@ func (s *storm) demandEndOfTrials() {
 		}
 	}
 	s.run(2*s.delays() + forgivingLimit)
+	s.freeHeldWatts() // of a machine that was replaced while it disobeyed
 	ended := func() bool {
 		s.clearMended()
 		return !slices.ContainsFunc(s.world.nodes, s.isOnTrial)
