@@ -43,4 +43,4 @@ The 21 rounds ran on 16 commits. A script was admitted if it was right 20 times 
 | `dead-hall-blocks-others-resume` | Its set-up failed, most likely by asking at once whether nodes were off | It waits for that |
 | `four-roots-cannot-change-keys`, `early-accept-loss-leaves-no-leader` | `root add` was refused, since one root did not work just then. It follows the start at once | None |
 
-The last 16 rounds had four failures among scripts that had never failed before. So under such stalls and load, about one run of the whole list in four would still fail. On a host that is left alone it should be far fewer, but that was not measured.
+The last 16 rounds had four failures among scripts that had never failed before. So under such stalls and load, about one run of the whole list in four would still fail. Without the stalls it should be far fewer, but only one such run was made: all 121 were right, in 321 s, five at a time.
