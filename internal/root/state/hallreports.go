@@ -106,8 +106,9 @@ func (s *State) hearHalls(reports []HallReport) {
 		}
 		h.Doubted = h.Doubted && !h.Settled() && !h.Outside()
 		if h.Doubted && r.Holding != 0 { // from now on that is a loan like any other
-			h.Doubted, h.Converted = false, h.Converted+r.Holding
-			s.Enclave(r.Hall).Held += r.Holding
+			loan := max(h.Published.Watts+r.Holding-h.Reserved, 0) // which counts from Reserved, also while the base is being lowered
+			h.Doubted, h.Converted = false, h.Converted+loan
+			s.Enclave(r.Hall).Held += loan
 		}
 		s.setHall(r.Hall, &h)
 		if s.Enclave(r.Hall).Manager != r.Leader {

@@ -68,3 +68,18 @@ func TestALowerBaseWaitsForTheHallsDevices(t *testing.T) {
 	l.hear(l.obeying("a"))
 	l.is("it is enforced", l.Enforced(lowering))
 }
+
+func TestARestoredSiteCountsAStuckLoanOnceWhileTheBaseFalls(t *testing.T) {
+	for _, c := range []struct{ holding, counted power.Watts }{{2500, 4500}, {400, 3000}} {
+		old := newSite(t)
+		l := restoredLevel(t, old.Snapshot(), 10_000)
+		l.hear(old.obeying("a"))
+		l.ask(Request{Kind: SetBase, Name: "a", Watts: 2000}, "")
+		r := l.obeying("a")
+		r.Terms.Settled, r.Holding = false, c.holding
+		l.hear(r)
+		l.is("the base that is being freed covers part of the loan", !l.Enclave("a").Hall.Doubted && l.Floors()+l.Held() == c.counted)
+		l.hear(l.obeying("a"))
+		l.is("all of it is still counted once the base has fallen", l.Floors() == 2000 && l.Floors()+l.Held() == c.counted)
+	}
+}

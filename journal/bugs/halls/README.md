@@ -80,3 +80,4 @@
 - [A site knew nothing of a hall's trials](site-lowering-takes-a-trials-reserve.md)
 - [A hall's `job check` ignored its site's coming limits](job-check-misses-site-limit.md)
 - [A hall's page hid its site, and a site's preview its halls](pages-hide-the-other-level.md)
+- [A restored site counted part of a stuck loan twice](stuck-loan-counted-twice.md)
