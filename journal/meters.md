@@ -48,7 +48,10 @@ The days below were simulated, and the readings of each were then replayed throu
 The first is the commit "Read meters, and keep the lowest bound of any reading".
 
 **The target of 3.5% on every day is missed.** On ten days that no rule was tuned on, the margins are 2.08, 3.06, 3.36, 3.39, 3.44, 3.75, 3.76, 3.81, 3.88 and 4.01: a mean of 3.45.
-The last row of the table would meet it. But in a building whose nodes take every watt, a test broke the feed by 0.7% with a rule that lacked that cover: the other loads took one step that no reading had shown, the meter failed,
+Three of those days on real processes gave 3.19, 3.50 and 3.55. A fourth kept `feed` through a silent meter, garbage, zeros, and a killed and a paused reader.
+All of these days break `reuse` for a few jobs on BMCs or GPUs, as the same days do with no meter.
+
+The last row of the table would meet the target. But in a building whose nodes take every watt, a test broke the feed by 0.7% with a rule that lacked that cover: the other loads took one step that no reading had shown, the meter failed,
 and they took the next 20 s later. On BMCs a reading is 4 s old, the roots need 3 s to miss a reader, and a lowering may take 11 s, so only the newest two readings or so are worth one rise and not two.
 Quick devices have 5 s to spare, and pay nothing for that cover.
 

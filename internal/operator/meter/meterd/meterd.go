@@ -194,6 +194,7 @@ func (r *reader) logState(now clock.Time, m *followed) {
 			r.log.Warn("the meter is not believed, so its load goes to the fallback unless another reader has it", "meter", m.Name, "cause", doubt)
 		}
 	case !m.Believed(now):
+	case m.StandsBy(now) && now.Sub(r.began) < 3*time.Second: // the load may be its own, from before a restart
 	case m.StandsBy(now):
 		if m.state.changesTo("standby") {
 			r.log.Info("another reader sends the load, and this one stands by", "meter", m.Name)
