@@ -142,6 +142,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [tests-on-busy-machines](tests-on-busy-machines.md) | Why did tests of real clusters fail under load? |
 | | [virtual-time](virtual-time.md) | How do the daemons' tests do without real time? |
 | | [reading-the-root](reading-the-root.md) | What could a new reader not follow in the root, and why does the cold start stay? |
+| | [root-structure](root-structure.md) | How is the root kept from forgetting a term or a case? |
 | | [reading-the-rigs](reading-the-rigs.md) | What could one not follow in the auditor, simulator and page, and which checks were too loose? |
 | | [promise-check](promise-check.md) | Do recorded client histories keep every promise? |
 | | [promise-check-circuits](promise-check-circuits.md) | Do they with circuits, limits and half failures? |

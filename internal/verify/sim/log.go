@@ -87,6 +87,9 @@ func (m watchedMachine) Follow() {
 	m.Machine.Follow()
 }
 
+// mostRecounted is the most nodes whose totals are recounted after every entry. Seeds have fewer, and scored days far more.
+const mostRecounted = 200
+
 // commit takes an entry from the first replica that applies it, and demands the
 // same of the others.
 func (w *world) commit(r *rootProcess, index uint64, data []byte) {
@@ -114,6 +117,11 @@ func (w *world) commit(r *rootProcess, index uint64, data []byte) {
 	result := l.state.Apply(index, command)
 	if w.trace != nil {
 		w.note("%s commits %s", r, describeEntry(l.state, command, result))
+	}
+	if l.state.NodeCount() <= mostRecounted {
+		if err := l.state.Recount(); err != nil {
+			w.fail("cap", "after entry %d, %v", index, err)
+		}
 	}
 	for _, o := range w.observers {
 		o.committed(command, result)

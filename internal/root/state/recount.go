@@ -1,0 +1,46 @@
+package state
+
+import (
+	"fmt"
+
+	"wattlease/internal/base/power"
+)
+
+// Recount adds up what every machine may draw, and returns an error if the running totals of the whole or of a circuit differ.
+// It visits every node, so only tests and the simulator call it.
+func (s *State) Recount() error {
+	var whole floorSums
+	inCircuit := map[*Circuit]floorSums{}
+	count := func(innermost *Circuit, more floorSums) {
+		whole.add(more)
+		for c := range innermost.Outward() {
+			sums := inCircuit[c]
+			sums.add(more)
+			inCircuit[c] = sums
+		}
+	}
+	for _, n := range s.ordered {
+		count(n.Circuit, n.sums())
+	}
+	for name, strays := range s.strays {
+		for _, stray := range strays {
+			count(s.CircuitOf(name), stray.sums())
+		}
+	}
+	for _, e := range s.Enclaves {
+		count(nil, e.Hall.sums())
+	}
+	if whole != s.floors {
+		return fmt.Errorf("the machine's totals are %+v, and a recount gives %+v", s.floors, whole)
+	}
+	for _, c := range s.Circuits {
+		var held power.Watts
+		for _, p := range c.Parts {
+			held += p.Held
+		}
+		if inCircuit[c] != c.floors || held != c.held {
+			return fmt.Errorf("circuit %s has %+v and holds %v, and a recount gives %+v and %v", c.Name, c.floors, c.held, inCircuit[c], held)
+		}
+	}
+	return nil
+}
