@@ -1,0 +1,443 @@
+// The estimator, on the tape. It is internal/policy/estimate step for step and name for name, and that package explains it.
+// TestTheTrainersEstimatorIsTheProducts holds the two together. Times are in milliseconds.
+#pragma once
+
+#include "machine.h"
+#include "tape.h"
+
+#include <list>
+
+namespace estimate {
+
+// Timing is `device` in device.go.
+struct Timing {
+	const Class *kind;
+	int hurried, calm;
+	float write, settle, sample, window, lap;
+	float traits[7];
+
+	explicit Timing(const Machine &m) : kind(m.kind) {
+		const Device &d = m.device;
+		hurried = (d.sample + 4) / 5 * kind->tick, calm = (3 * d.sample + 4) / 5 * kind->tick;
+		write = m.secondsOf(d.write), settle = m.secondsOf(d.settle), sample = m.secondsOf(d.sample), window = m.secondsOf(d.window), lap = m.lap();
+		float all[] = {write / lap, settle / lap, sample / lap, window / lap, squash(lap, 0.3f), squash(lap, 3), squash(m.lowest, 1)};
+		std::copy_n(all, 7, traits);
+	}
+
+	int restBegins() const { return kind->cycle - (kind->slow ? 3000 : int(std::round((2 * write + settle) * 1000)) * 9 / 8 + 160); }
+};
+
+struct Reading {
+	int at = 0;
+	Value draw, bound, meanDraw, meanBound, pinned;
+	float allPinned = 0, error = 0, doubt = 0, unsteady = 0, flag = 0;
+};
+
+struct Part {
+	int nodes = 0;
+	Value want, top;
+	float draw = 0, pinned = 0;
+};
+
+struct Rhythm {
+	static constexpr float dipDepth = 0.1f;
+	bool dipping = false;
+	int dips = 0, began = 0, ended = 0, pinned = 0;
+	float high = 0, low = 0, period = 0, length = 0, even = 0;
+
+	bool regular(int now) const { return dips > 2 && even > 0.7f && seconds(now - began) < 3 * period; }
+
+	void listen(int now, const Timing &d, float draw, float pinnedPart, float since) {
+		int at = now - int(std::round((d.window + d.sample) * 500));
+		if (!dipping) {
+			high = max(draw, toward(high, draw, pinnedPart > 0.8f ? 1 : squash(since, 4 * d.lap + 2)));
+			if (draw > high - dipDepth)
+				return;
+			if (++dips > 1) {
+				float last = seconds(at - began), miss = abs(last - period) / last;
+				even = toward(even, 1 - min(miss, 1.f), 0.5f);
+				period = toward(period, last, miss >= 0.2f ? 1 : 0.35f);
+			}
+			dipping = true, began = at, low = draw, pinned = 0;
+			return;
+		}
+		low = min(low, draw);
+		if (pinnedPart < 0.75f)
+			pinned = 0;
+		else if (pinned == 0)
+			pinned = at;
+		if (draw < low + dipDepth)
+			return;
+		dipping = false, high = draw;
+		ended = pinned == 0 ? at : max(pinned, at - int(std::round(2000 * d.lap)));
+		length = toward(length, seconds(ended - began), length == 0 ? 1 : 0.5f);
+	}
+
+	std::array<float, 3> foretell(int now, const Timing &d) const {
+		float since = seconds(now - began), freed = since + d.write + d.settle, phase = 0, inside = 0, turn = 0;
+		if (period > 0 && since < 3 * period) {
+			float x = std::fmod(freed, period), dip = length - d.write;
+			inside = x < dip ? -min(x, dip - x) : min(x - dip, period - x);
+		}
+		if (dipping)
+			phase = -since, turn = length > 0 ? freed + d.write - length : 0;
+		else if (dips > 0)
+			phase = seconds(now - ended), turn = period > 0 ? period - freed : 0;
+		return {squash(phase, 2 * d.lap), squash(inside, d.sample), squash(turn, 2 * d.sample)};
+	}
+};
+
+enum Told { toldDraw, toldBound, toldDrawBefore, toldBoundBefore, toldGap, toldHigh, toldLow, toldNeed, toldPinned, toldFollowed, toldPushed, toldGapApart, toldFresh };
+
+struct Node;
+
+struct Job {
+	int key;
+	vector<Node *> members;
+	float kind = 0, priority = 0;
+	int began = 0, stepped = 0;
+	bool fresh = false, stirred = true, resting = false, looking = false;
+	Block memory, all;
+	float context[16] = {};
+	Rhythm rhythm;
+	Value level, draws[2], lean, pull, lift, balance, heed, aim, shift;
+	float meanWant = 0, followed = 0, pushed = 0;
+	Part part, sent, apart;
+	int heard = 0;
+	bool shifted = false;
+};
+
+// Published is a want or an extra, which moves only by more than a dead band.
+struct Published : Value {
+	int movedId = 0; // its place on the tape when it last moved
+};
+
+struct Node {
+	// What the roster says of its job.
+	int key = 0, tier = 1;
+	bool hinted = false;
+
+	Job *job = nullptr;
+	int rank = 0;
+	Reading last, before;
+	bool sensed = false, listed = false;
+	int began = 0, stepped = 0, freed = 0;
+	float lastJob = 0, prior = 0.5f, peak = 0;
+	Block memory, told;
+	Value high, low, mean, offset, need, lean, pull, lift, own;
+	Published want{{1}}, extra;
+
+	// These are for training only.
+	float stake = 0;     // how much the loss changes if the node's want is wrong by its whole range for a second
+	float leverage = 1;  // how many times more that is if its job waits for it
+	float writeCost = 0; // the loss from one write
+	bool met = false;    // its share is its want
+};
+
+class Enclave {
+  public:
+	vector<Node *> nodes;
+	std::list<Job> jobs;
+
+	// leastStake is the stake below which no job's gradient is clipped any harder.
+	Enclave(Tape &tape, const Timing &device, float leastStake) : tape(tape), device(device), leastStake(leastStake) {}
+
+	void regroup(int now);
+	void follow(int now, bool isScarce) {
+		plenty = isScarce ? plenty : now;
+		scarce = now - plenty > 1500;
+	}
+	// hear takes in a reading, and the want that the node's last manager had found, or a negative one.
+	void hear(int now, Node &n, const Reading &r, float inherited);
+	void hearWhole(int now, Job &j, const Part &whole);
+	// update reports whether any want may have changed.
+	bool update(int now);
+
+  private:
+	Tape &tape;
+	const Timing &device;
+	float leastStake;
+	vector<Node *> heard;
+	int plenty = 0;
+	bool scarce = false;
+
+	bool isResting(int now) const { return now % device.kind->cycle >= device.restBegins(); }
+	bool isLive(int now, const Node &n) const { return n.stepped != 0 && seconds(now - n.stepped) < 3 + device.lap; }
+	bool isDue(int now, const Job &j) const;
+	// The tape cannot see that a reading which becomes pinned, or free, soon corrects a level. So it forgets a level's past.
+	void forget(Value &level, float since) { level = tape.fade(level, 1 / (1 + since / device.kind->forgetting)); }
+	float limitFor(float stake) const { return 6 * stake * (1 + device.lap); }
+	void step(int now, Node &n, bool moved);
+	void step(int now, Job &j);
+	void setContext(int now, Job &j);
+	void blend(Node &n);
+	void sumUp(int now, Job &j);
+	void publish(int now, Job &j);
+	void publish(Node &n);
+	void move(Published &x, Value to, float band, float cost);
+};
+
+inline void Enclave::regroup(int now) {
+	for (Job &j : jobs)
+		j.members.clear();
+	vector<Node *> moved;
+	for (Node *n : nodes) {
+		auto known = std::find_if(jobs.begin(), jobs.end(), [&](Job &j) { return j.key == n->key; });
+		Job &j = known != jobs.end() ? *known : jobs.emplace_back(Job{n->key}), *before = n->job;
+		if (j.members.empty())
+			j.kind = n->hinted ? 1 : n->key != 0 ? 0.5f : 0, j.priority = 1 - n->tier;
+		n->job = &j, n->rank = j.members.size();
+		j.members.push_back(n);
+		if (before == nullptr) {
+			n->began = now;
+		} else if (before != &j) {
+			if (before->key != 0)
+				n->lastJob = seconds(now - n->began), n->prior = n->want.is;
+			n->began = now, n->peak = 0, j.stirred = before->stirred = true;
+			moved.push_back(n);
+		}
+	}
+	jobs.remove_if([](Job &j) { return j.members.empty(); });
+	for (Job &j : jobs)
+		setContext(now, j);
+	for (Node *n : moved)
+		step(now, *n, true);
+}
+
+inline void Enclave::hear(int now, Node &n, const Reading &r, float inherited) {
+	bool stirs = r.pinned.is != n.last.pinned.is || abs(r.draw.is - n.last.draw.is) > 0.01f + 2 * n.last.error;
+	bool held = r.allPinned * n.last.pinned.is == 1 && max(r.bound.is, n.last.bound.is) < n.want.is - 0.03f;
+	if (n.sensed && held && now - n.stepped < 450)
+		return;
+	if (!n.sensed)
+		n.last = r, n.freed = now;
+	if (n.stepped == 0) {
+		n.mean = {r.bound.is};
+		n.high = n.low = {inherited > 0 ? inherited : r.bound.is};
+	}
+	if (r.pinned.is == 0)
+		n.freed = now;
+	if (seconds(r.at - n.began) >= device.window && r.draw.is > n.peak + 0.03f)
+		n.peak = r.draw.is;
+	n.before = n.last, n.last = r, n.sensed = true, n.job->stirred |= stirs;
+	if (!n.listed)
+		heard.push_back(&n);
+	n.listed = true;
+}
+
+inline void Enclave::hearWhole(int now, Job &j, const Part &whole) {
+	if (j.sent.nodes == 0)
+		return;
+	const Part &own = j.sent;
+	j.apart = {whole.nodes - own.nodes, tape.minus(whole.want, own.want), tape.minus(whole.top, own.want), whole.draw - own.draw, whole.pinned - own.pinned};
+	j.heard = now, j.shifted = true;
+}
+
+inline bool Enclave::isDue(int now, const Job &j) const {
+	if (j.stepped == 0)
+		return j.fresh;
+	if (j.stirred || isResting(now) != j.resting)
+		return now - j.stepped >= device.hurried;
+	return (j.fresh || j.rhythm.regular(now)) && now - j.stepped >= device.calm;
+}
+
+inline bool Enclave::update(int now) {
+	bool changed = !heard.empty();
+	for (Node *n : heard)
+		step(now, *n, false);
+	for (Job &j : jobs) {
+		bool due = isDue(now, j);
+		if (due) {
+			step(now, j);
+			sumUp(now, j);
+		}
+		if (due || j.shifted) {
+			publish(now, j);
+			changed = true;
+		}
+	}
+	for (Node *n : heard) {
+		n->listed = false;
+		if (n->job->stepped != 0 && n->job->stepped != now) {
+			blend(*n);
+			publish(*n);
+		}
+	}
+	heard.clear();
+	return changed;
+}
+
+inline void Enclave::step(int now, Node &n, bool moved) {
+	Job &j = *n.job;
+	const Reading &r = n.last;
+	const Block &all = j.all;
+	Value gap = tape.minus(r.meanBound, r.meanDraw);
+	float since = n.stepped == 0 ? 1e3f : seconds(now - n.stepped);
+	Inputs inputs = {
+		{{r.bound, r.draw}, {r.draw, n.before.draw}, {r.bound, n.before.bound}, {r.draw, n.high}, {r.draw, n.low}, {r.draw, n.mean}, {n.want, r.bound}, {r.meanDraw, r.draw},
+		 {r.draw, all[toldDraw]}, {gap, all[toldGap]}, {j.level, n.high}, {r.bound, all[toldBound]}, {gap, {}}, {n.need, all[toldNeed]}, {n.offset, {}}, {r.draw, {}}},
+		{r.pinned.is, r.allPinned, squash(r.unsteady, 0.05f), squash(r.doubt, 0.02f), squash(r.error, 0.02f),
+		 squash(since, 3 * device.sample), squash(seconds(now - n.began), 3 * device.lap),
+		 moved ? 0 : clamp(seconds(r.at - n.began) / (device.window + 0.001f), 0, 1), float(moved), j.kind, 1 / std::sqrt(float(j.members.size())),
+		 squash(n.lastJob, 15), squash(seconds(now - n.freed), 2 + device.lap), float(n.rank % 4 == 0), r.flag, float(r.bound.is > 0.995f)},
+		{r.pinned.id, r.pinned.id}, {&j.memory}, j.context,
+	};
+	Block o = tape.run(nodeNet, inputs, n.memory, 12, 15, limitFor(max(n.stake, leastStake / j.members.size()) * n.leverage));
+	float gapApart = gap.is - all.is[toldGap];
+	if (moved) {
+		n.high = n.low = n.mean = j.key != 0 ? tape.toward({n.prior}, {1.05f}, o[11]) : tape.toward({-0.02f}, {n.prior}, o[11]);
+		n.offset = n.need = {};
+	} else {
+		forget(n.high, since), forget(n.low, since), forget(n.need, since / 3);
+		n.offset = tape.toward(n.offset, tape.minus(r.draw, all[toldDraw]), o[0]);
+		n.mean = tape.toward(n.mean, r.meanDraw, o[1]);
+		Value high = tape.toward(tape.toward(tape.toward(n.high, tape.plus(j.level, n.offset), o[2]), n.mean, o[3]), r.draw, o[4]);
+		n.high = tape.clamp(tape.plus(high, o[12]), -0.05f, 1.1f);
+		n.low = tape.clamp(tape.plus(tape.toward(tape.toward(n.low, n.mean, o[5]), r.draw, o[6]), o[13]), -0.05f, 1.1f);
+		float scale = 1 / (max(all.is[toldDraw], 0.f) + 0.1f), heeded = o.is[8];
+		Value need = tape.toward(n.need, tape.make(n.offset.is * scale, {{n.offset.id, scale}}), o[7]);
+		need = tape.make(need.is - heeded * gapApart + o.is[14] / 4, {{need.id, 1}, {o[8].id, -gapApart}, {gap.id, -heeded}, {all[toldGap].id, heeded}, {o[14].id, 0.25f}});
+		n.need = tape.clamp(need, -0.5f, 0.5f);
+	}
+	n.pull = o[9], n.lift = o[10], n.lean = o[15], n.stepped = now, j.fresh = true;
+	float pushed = moved || r.pinned.is > 0 || n.before.pinned.is > 0 ? 0 : squash(r.bound.is - n.before.bound.is, 0.05f);
+	Value told[] = {r.draw, r.bound, n.before.draw, n.before.bound, gap, n.high, n.low, n.need, r.pinned,
+					{pushed * squash(r.draw.is - n.before.draw.is, 0.05f)}, {pushed * pushed}, {abs(gapApart)}, {1}};
+	n.told.id = tape.reserve(16);
+	for (int k = 0; k <= toldFresh; k++) {
+		n.told.is[k] = told[k].is;
+		if (k <= toldPinned)
+			tape.link(n.told.id + k, told[k].id, 1);
+	}
+}
+
+inline void Enclave::setContext(int now, Job &j) {
+	if (now - j.heard >= 1000)
+		j.apart = {};
+	const Part &p = j.apart;
+	float news[] = {j.priority, float(isResting(now)), squash(p.nodes, max(j.sent.nodes, 1)), float(p.nodes > 0),
+					squash(p.want.is, 0.015f), squash(p.want.is, 0.25f), squash(p.top.is, 0.05f), squash(p.draw, 0.05f), p.pinned};
+	std::copy_n(news, 9, std::copy_n(device.traits, 7, j.context));
+}
+
+inline void Enclave::step(int now, Job &j) {
+	float size = 0, freshCount = 0, stake = 0;
+	for (Node *n : j.members)
+		if (isLive(now, *n))
+			size++, freshCount += n->told.is[toldFresh], stake += n->stake;
+	if (size == 0) {
+		j.stepped = now, j.fresh = j.stirred = false, j.resting = isResting(now);
+		return;
+	}
+	Block all, fresh, allMemories, freshMemories;
+	for (Block *mean : {&all, &fresh, &allMemories, &freshMemories})
+		mean->id = tape.reserve(16);
+	auto add = [&](Block &mean, const Block &x, float part) {
+		sixteen(mean.is) += part * sixteen(x.is);
+		tape.linkBlocks(mean.id, x.id, part);
+	};
+	Value top{-1};
+	for (Node *n : j.members) {
+		if (!isLive(now, *n))
+			continue;
+		add(all, n->told, 1 / size), add(allMemories, n->memory, 1 / size);
+		if (n->told.is[toldFresh] > 0 || freshCount == 0) {
+			float part = 1 / (freshCount > 0 ? freshCount : size);
+			add(fresh, n->told, part), add(freshMemories, n->memory, part);
+		}
+		n->told.is[toldFresh] = 0;
+		if (n->last.draw.is > top.is)
+			top = n->last.draw;
+	}
+	if (j.began == 0)
+		j.level = j.draws[0] = j.draws[1] = all[toldHigh], j.began = j.stepped = now;
+	float age = seconds(now - j.began), since = seconds(now - j.stepped), kept = 1 - squash(since, 2 * device.lap + 1), freshPart = all.is[toldFresh];
+	Value draw = all[toldDraw], newest = fresh[toldDraw];
+	j.followed = kept * j.followed + fresh.is[toldFollowed] * freshPart;
+	j.pushed = kept * j.pushed + fresh.is[toldPushed] * freshPart;
+	Rhythm &y = j.rhythm;
+	if (age > device.lap + 0.0005f)
+		y.listen(now, device, draw.is, all.is[toldPinned], since);
+	auto [phase, inside, turn] = y.foretell(now, device);
+	bool resting = isResting(now);
+	float passed = float(now % device.kind->cycle) / device.kind->cycle;
+	setContext(now, j);
+	Inputs inputs = {
+		{{newest, fresh[toldDrawBefore]}, {fresh[toldBound], newest}, {fresh[toldBound], fresh[toldBoundBefore]}, {all[toldGap], {}}, {newest, draw}, {newest, j.level}, {draw, j.draws[0]}, {draw, j.draws[1]},
+		 {all[toldHigh], newest}, {all[toldLow], newest}, {{j.meanWant}, all[toldBound]}, {top, draw}, {{y.high}, {draw.is}}, {{0.25f * j.followed / (j.pushed + 0.05f)}, {}}, {{all.is[toldGapApart]}, {}}, {draw, {}}},
+		{all.is[toldPinned], fresh.is[toldPinned], freshPart, 1 / std::sqrt(size), j.kind, squash(age, 3 * device.lap), squash(since, device.sample), float(resting), passed, float(scarce),
+		 phase, 1 - squash(1 - y.even, 0.1f), inside, turn, squash(y.length, device.lap), squash(y.period, 3 * device.lap)},
+		{all[toldPinned].id, fresh[toldPinned].id}, {&allMemories, &freshMemories}, j.context,
+	};
+	Block o = tape.run(jobNet, inputs, j.memory, 7, 9, 2 * limitFor(max(stake, leastStake)));
+	tape.charge(all[toldNeed].id, 0.02f * stake * since * all.is[toldNeed]); // nothing else keeps the needs' mean near 0
+	forget(j.level, since);
+	j.draws[0] = tape.toward(j.draws[0], draw, o[0]), j.draws[1] = tape.toward(j.draws[1], draw, o[1]);
+	j.level = tape.clamp(tape.plus(tape.toward(tape.toward(tape.toward(j.level, all[toldHigh], o[2]), top, o[3]), newest, o[4]), o[7]), -0.05f, 1.1f);
+	j.pull = o[5], j.balance = o[6], j.lift = o[8], j.lean = o[9], j.heed = tape.sigmoid(o[10]), j.aim = tape.sigmoid(o[11]);
+	j.all = all, j.stepped = now, j.fresh = j.stirred = false, j.resting = resting, j.looking = passed < 0.25f;
+}
+
+// blend is on the tape as one step, since it runs for every node whenever its job steps.
+inline void Enclave::blend(Node &n) {
+	const Job &j = *n.job;
+	float slope, lean = sigmoid(n.lean.is + j.lean.is, slope), alone = toward(n.low.is, n.high.is, lean);
+	float pull = n.pull.is * j.pull.is, rest = 1 - pull, way = j.level.is + n.offset.is - alone, byLean = rest * slope * (n.high.is - n.low.is);
+	n.own = tape.make(alone + pull * way + 2 * n.lift.is * j.lift.is,
+					  {{n.low.id, rest * (1 - lean)}, {n.high.id, rest * lean}, {n.lean.id, byLean}, {j.lean.id, byLean}, {n.pull.id, j.pull.is * way}, {j.pull.id, n.pull.is * way},
+					   {j.level.id, pull}, {n.offset.id, pull}, {n.lift.id, 2 * j.lift.is}, {j.lift.id, 2 * n.lift.is}});
+}
+
+inline void Enclave::sumUp(int now, Job &j) {
+	j.part = {0, {}, {}, clamp(j.all.is[toldDraw], 0, 1), j.all.is[toldPinned]};
+	for (Node *n : j.members)
+		if (n->sensed) {
+			blend(*n);
+			j.part.nodes += isLive(now, *n);
+		}
+	Value &mean = j.part.want;
+	mean.id = tape.reserve();
+	for (Node *n : j.members)
+		if (n->sensed && isLive(now, *n)) {
+			mean.is += clamp(n->own.is, 0, 1) / j.part.nodes;
+			if (0 < n->own.is && n->own.is < 1)
+				tape.link(mean.id, n->own.id, 1.f / j.part.nodes);
+		}
+	j.part.top = mean;
+}
+
+inline void Enclave::publish(int now, Job &j) {
+	j.shift = j.apart.nodes > 0 ? tape.toward({}, tape.toward(j.apart.want, j.apart.top, j.aim), j.heed) : Value{};
+	j.shifted = false, j.meanWant = 0;
+	for (Node *n : j.members) {
+		if (n->own.id != 0)
+			publish(*n);
+		j.meanWant += isLive(now, *n) ? n->want.is / max(j.part.nodes, 1) : 0;
+	}
+}
+
+inline void Enclave::publish(Node &n) {
+	const Job &j = *n.job;
+	float least = j.looking && !scarce && n.last.flag == 0 ? min(3 * n.last.error + 0.008f, 1.f) : 0, band = device.kind->slight;
+	move(n.want, tape.clamp(j.shift.id != 0 ? tape.plus(n.own, j.shift) : n.own, least, 1, 0.01f), band, n.met ? n.writeCost : 0);
+	if (j.key == 0 || j.members.size() == 1) {
+		n.extra = {};
+		return;
+	}
+	float apart = n.need.is - j.all.is[toldNeed], times = 2 * j.balance.is;
+	Value extra = tape.make(times * apart, {{j.balance.id, 2 * apart}, {n.need.id, times}, {j.all[toldNeed].id, -times}});
+	move(n.extra, tape.clamp(extra, -0.3f, 0.3f), 2 * band, n.met ? 0 : n.writeCost);
+}
+
+// move lets the gradient pass as if there were no dead band. A write is charged as a smooth function of the change that caused it.
+inline void Enclave::move(Published &x, Value to, float band, float cost) {
+	float change = to.is - x.is;
+	x.id = to.id;
+	if (abs(change) <= band && (change == 0 || (to.is != 0 && to.is != 1)))
+		return;
+	float slope = cost * std::copysign(0.5f, change) / (abs(change) + 2 * band);
+	tape.charge(to.id, slope), tape.charge(x.movedId, -slope);
+	x.is = to.is, x.movedId = to.id;
+}
+
+} // namespace estimate

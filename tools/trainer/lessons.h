@@ -1,0 +1,351 @@
+// The machines that the networks are trained on. To change what the estimator does in some case, add that case here.
+#pragma once
+
+#include "shapes.h"
+
+#include <optional>
+
+// A Family is a kind of machine. Each has lessons with synchronous jobs and lessons without, apart from the tiny ones.
+enum Family { usualMachines, busyMachines, hardCases, tinyMachines, familyCount };
+
+class Lesson {
+  public:
+	Machine m;
+	Family family;
+
+	Lesson(const Class &kind, uint64_t seed) : r{seed * 0x2545f4914f6cdd1d}, slow(kind.slow) {
+		static const float syncs = knob("SYNCS", 0.45f), tiny = knob("TINY", kind.name == "lagging" ? 0.5f : kind.inRounds() ? 0.05f : 0.15f), hard = knob("HARD", 0.27f);
+		family = r.chance(tiny) ? tinyMachines : r.chance(hard) ? hardCases : r.chance(0.22f) ? busyMachines : usualMachines;
+		synchronous = family != tinyMachines && r.chance(syncs);
+		drawHardware(kind);
+		if (family == tinyMachines)
+			drawTinyMachine();
+		else if (family == hardCases)
+			synchronous ? drawHardSynchronousCase() : drawHardCase();
+		else if (family == busyMachines)
+			drawBusyMachine();
+		else
+			drawUsualMachine();
+		m.budget = max(m.budget, 0.03f * m.ranges()) + m.idle * m.ranges();
+		drawTroubles(family == tinyMachines ? 0.5f : 0.15f);
+	}
+
+  private:
+	Random r;
+	bool slow, synchronous;
+	int zero, end;      // in hundredths
+	int perAgent;       // how many nodes share the instants of their samples
+	float demanded = 0; // by the jobs so far, on average
+
+	// Style is how a job is made from a shape.
+	struct Style {
+		Job job;
+		float spread = 0, skew = 0;
+	};
+
+	// ---- Devices ----
+
+	void drawHardware(const Class &kind) {
+		m.kind = &kind, m.ticks = kind.length * 1000 / kind.tick;
+		Device &d = m.device = drawDevice(r.chance(family == tinyMachines ? 0.7f : 0.2f));
+		d.answers = d.settle > 0 && r.chance(kind.tick < 50 ? 0.5f : 0.15f);
+		if (r.chance(0.08f)) // real devices obey well before their sheets say
+			d.obeys = d.settle * r.uniform();
+		if (r.chance(0.15f))
+			m.lowest = family == tinyMachines && r.chance(0.2f) ? r.between(1, 4) : r.between(0.15f, 1);
+		m.idle = r.chance(0.85f) ? 0 : r.between(0, 0.15f);
+		m.pools = r.chance(0.8f);
+		if (r.chance(0.55f))
+			m.powerUp();
+		else if (r.chance(0.85f)) // or else its jobs are running when the manager starts
+			m.zero = (d.window + d.settle + d.sample) * r.between(0.6f, 1.5f) + 2, m.deafUntil = r.between(0, 1.2f) * (d.window + d.settle);
+		zero = m.zero * kind.hundredths(), end = m.ticks * kind.hundredths();
+		perAgent = r.oneOf({1, 1, 1, 8, 8, 32});
+	}
+
+	// drawDevice returns the device that the class is named after, or any other of the class.
+	Device drawDevice(bool odd) {
+		const std::string &name = m.kind->name;
+		auto any = [&](std::initializer_list<int> writes, std::initializer_list<int> settles, std::initializer_list<int> samples, std::initializer_list<int> windows) {
+			int tick = m.kind->tick, write = r.pick(writes) / tick, settle = r.pick(settles) / tick, sample = r.pick(samples) / tick;
+			int window = r.chance(0.4f) ? sample : r.pick(windows) / tick;
+			return Device{write, settle, sample, window, float(r.oneOf({0, 0.005, 0.01, 0.02, 0.02, 0.03})), float(r.oneOf({0, 0.002, 0.01, 0.01, slow ? 0.05 : 0.02})), r.chance(0.3f)};
+		};
+		if (name == "quick" && !odd)
+			return {0, 0, 5, 0, 0, 0, true};
+		if (name == "middling" && !odd)
+			return {1, 5, 5, 5, 0.01f, 0.002f, false};
+		if (name == "slow" && !odd)
+			return {5, 10, 10, 10, 0.005f, 0.01f, false};
+		if (name == "sliding" && !odd)
+			return {1, 10, 2, 10, 0.01f, 0.05f, false};
+		if (name == "untimed" && !odd)
+			return {20, 60, 20, 10, 0.005f, 0.01f, false};
+		if (name == "untimed")
+			return any({1000, 2000, 2000, 4000}, {3000, 6000, 6000, 9000}, {1000, 2000, 4000}, {1000, 2000});
+		if (slow)
+			return name == "slow" ? any({0, 100, 200, 500, 500}, {500, 1000, 2000, 2000}, {500, 1000, 1000}, {0, 1000})
+								  : any({0, 100, 200, 500}, {500, 1000, 1000, 2000, 2000}, {100, 100, 200, 300}, {0, 1000, 1000});
+		for (;;) {
+			Device d = name == "quick"		? any({0, 0, 10, 20}, {0, 0, 30, 50}, {20, 50, 50, 100}, {0})
+					   : name == "middling" ? any({0, 0, 20, 160}, {0, 40, 100, 300, 440}, {20, 60, 100, 240}, {0, 0, 100})
+											: any({0, 0, 150, 500}, {0, 50, 200, 450}, {50, 50, 250, 500, 1000}, {0, 1000});
+			int lap = d.lap() * m.kind->tick;
+			if (name == (lap < 150 ? "quick" : lap < 600 ? "middling" : "lagging"))
+				return d;
+		}
+	}
+
+	// ---- Parts of machines ----
+
+	// addSlot spreads its nodes over some enclaves. Its weight makes it stand for a larger job, which would be dear to play.
+	Slot &addSlot(int size, std::optional<float> weight = {}, std::optional<int> enclave = {}) {
+		int first = m.count(), firstEnclave = enclave.value_or(r.between(0, mostEnclaves)), phase = 0;
+		int parts = enclave || size == 1 ? 1 : size < 16 ? r.oneOf({1, 1, 2}) : r.oneOf({1, 2, 2, 3, 4});
+		bool tail = !enclave && size > 8 && r.chance(0.1f); // one node is in an enclave of its own
+		for (int i = 0; i < size; i++) {
+			phase = i % perAgent != 0 ? phase : r.between(0, m.device.sample);
+			int part = tail ? i == size - 1 : i * parts / size;
+			m.nodes.push_back({int(m.slots.size()), (firstEnclave + part) % mostEnclaves, phase, m.device.bias * r.between(-1, 1)});
+		}
+		return m.slots.emplace_back(Slot{first, first + size, weight.value_or(r.between(0.5f, 1.5f) * std::sqrt(size + 8.f) / size)});
+	}
+
+	int wholeTicks(float hundredths) const { return min<int>(hundredths, end) / m.kind->hundredths() * m.kind->hundredths(); }
+	float stretch() const { return std::sqrt(end / 9000.f); } // jobs are shorter in a short lesson
+	int anyTier() { return r.oneOf({0, 1, 1, 1, 2}); }
+	int lateStart() { return zero + r.between(0, 0.45f) * end; }
+
+	// addJob gives a slot a job, whose power the function fills in. The job counts towards `demanded`.
+	template <class Fill> Job &addJob(Slot &s, const Style &style, float start, float finish, Fill fill) {
+		Job &j = s.jobs.emplace_back(style.job);
+		j.start = wholeTicks(start), j.end = wholeTicks(finish), j.wait = max(j.wait, m.idle);
+		j.tier = j.announced ? j.tier : 1;
+		j.power.resize(max(j.end - j.start, 0) + 2);
+		Shaper shaper(r, j.power, slow ? 1 : 0.6f);
+		fill(shaper);
+		float mean = 0;
+		for (float &power : j.power) {
+			power = clamp(power, m.idle, 1);
+			mean += power / j.power.size(), power += m.lowest;
+		}
+		for (int i = 0; i < s.size(); i++)
+			j.size.push_back(1 + style.spread * r.between(-1, 1)), j.late.push_back(style.skew * r.uniform());
+		demanded += s.whole() * (mean - m.idle) * (family == hardCases && finish >= end ? 1 : float(j.end - j.start) / (end - zero));
+		return j;
+	}
+
+	Job &addShapedJob(Slot &s, Style style, float start, float finish, Shape shape) {
+		if (shape == checkpoints && r.chance(style.job.sync > 0 ? 0.1f : 0.6f))
+			style.skew = r.between(0, 300);
+		if (shape == stairsUp && r.chance(0.4f))
+			style.skew = r.between(0, 200);
+		if (shape == shimmer && r.chance(0.7f))
+			style.skew = 0;
+		if (shape <= light && style.job.sync == 0 && r.chance(0.35f))
+			style.job.noise = r.between(0.03f, 0.1f);
+		Job &j = addJob(s, style, start, finish, [&](Shaper &shaper) { shaper.draw(shape); });
+		if (s.size() > 3 && r.chance(0.04f)) // some ranks have little to do
+			for (int i = s.size() * r.between(0.5f, 0.9f); i < s.size(); i++)
+				j.size[i] = r.between(0.4f, 0.8f);
+		return j;
+	}
+
+	// addStream gives a slot short and light jobs, one after another.
+	void addStream(Slot &s, float length, float longestGap) {
+		float level = r.between(0.05f, 0.5f), stepsDown = r.chance(0.25f) * r.between(0, 0.1f);
+		for (float start = zero; start < end - 100;) {
+			float lasts = length * r.between(0.8f, 1.2f), first = r.chance(0.93f) ? level : r.between(0.1f, 1);
+			auto fill = [&](Shaper &shaper) { shaper.inTurn(0, [&](int turn) { return first + (turn == 0) * stepsDown; }, [&](int) { return lasts / 2 + 2; }); };
+			start = addJob(s, plainStyle(), start, start + lasts, fill).end + r.between(0, longestGap);
+		}
+	}
+
+	// addFiller adds a job that wants all that is left, and sets the budget so that it gets a part of that.
+	void addFiller(float leastPart, float chanceOfLow) {
+		int size = r.oneOf({2, 4, 8, 16});
+		float others = demanded, level = r.chance(0.7f) ? 1 : r.between(0.8f, 1);
+		Slot &s = addSlot(size, m.ranges() * (r.chance(0.88f) ? r.between(0.3f, 1.7f) : r.scale(0.04f, 0.3f)) / size);
+		Style style;
+		style.job.tier = 1 + r.chance(chanceOfLow), style.job.noise = r.oneOf({0, 0, 0.01}), style.spread = r.oneOf({0, 0, 0, 0.03});
+		addJob(s, style, zero, end, [&](Shaper &shaper) { shaper.flat(level); });
+		m.budget = others + s.whole() * r.between(leastPart, 0.65f);
+	}
+
+	void setBudgetByDemand() { m.budget = demanded * (r.chance(0.85f) ? r.between(0.65f, 0.97f) : r.between(0.3f, 1.2f)); }
+
+	Style plainStyle() {
+		Style style;
+		style.job.noise = r.oneOf({0, 0, 0.01, 0.01, 0.02});
+		style.spread = r.oneOf({0, 0, 0, 0.02, 0.03, 0.03, 0.05}) * (r.chance(0.9f) ? 1 : 2), style.skew = r.chance(0.8f) ? 0 : r.between(0, 30);
+		return style;
+	}
+
+	Style synchronousStyle() {
+		Style style;
+		Job &j = style.job;
+		j.sync = std::round(r.scale(5, slow ? 500 : 400)), j.wait = r.chance(0.25f) ? 1 : r.chance(0.85f) ? r.between(0.13f, 0.62f) : r.between(0, 0.13f);
+		j.curve = r.oneOf({1, 0.75, 0.5}), j.noise = r.oneOf({0, 0.005, 0.005, 0.005, 0.01, 0.02}), j.hinted = r.chance(0.1f);
+		style.spread = r.oneOf({0, 0.03, 0.03, 0.08}) * r.between(0.5f, 1.2f), style.skew = r.chance(0.1f) * r.between(0, 30);
+		return style;
+	}
+
+	Shape anyShape(bool ofSynchronousJob) {
+		static const float varied = knob("VARIED", 0.25f);
+		if (r.chance(varied))
+			return r.pick({shimmer, sawtooth, wander, levels, stairs, fading, twoLevels, phases, phases, phases, stepsAndCheckpoints, stepsAndCheckpoints, bursts, bursts, setup, setup, wave});
+		if (ofSynchronousJob)
+			return r.pick({heavy, heavy, light, training, training, checkpoints});
+		return r.pick({heavy, light, light, training, training, checkpoints, checkpoints, shimmer, drift, sawtooth, wander, levels, levels, oneRise});
+	}
+
+	int anySize(bool isLargest, bool ofSynchronousJob) {
+		if (isLargest)
+			return r.oneOf({ofSynchronousJob ? 8. : 1., 4, 16, 32, 32, 48, 64});
+		return ofSynchronousJob ? r.oneOf({2, 4, 8, 8, 16, 16, 32}) : r.oneOf({1, 1, 2, 4, 8, 12, 16, 24});
+	}
+
+	// ---- The families ----
+
+	// A few jobs of any shapes, which may take turns.
+	void drawUsualMachine() {
+		bool filled = r.chance(synchronous ? 0.25f : 0.8f), ranked = r.chance(filled ? 0.2f : 0.5f), alike = r.chance(0.5f), mixed = r.chance(0.2f), turns = r.chance(0.25f);
+		int count = r.oneOf({1, 1, 2, 3, 4, 5}) + (!filled && !synchronous);
+		Shape common = anyShape(false);
+		for (int k = 0; k < count; k++) {
+			bool waits = synchronous && (k == 0 || !mixed || r.chance(0.5f));
+			Slot &s = addSlot(anySize(k == 0 && count < 4, waits));
+			if (r.chance(k > 0 ? 0.15f : synchronous ? 0 : 0.06f))
+				continue; // its nodes are idle
+			if (!synchronous && r.chance(0.08f)) {
+				addStream(s, r.between(400, 2000), 100);
+				continue;
+			}
+			bool announced = r.chance(0.95f), ends = turns && r.chance(0.8f);
+			for (float start = !announced || r.chance(0.08f) ? lateStart() : zero; start < end - 100;) {
+				Style style = waits ? synchronousStyle() : plainStyle();
+				style.job.announced = announced, style.job.tier = ranked ? anyTier() : 1;
+				Job &j = addShapedJob(s, style, start, ends ? start + r.between(1000, 4500) * stretch() : end, alike && !synchronous ? common : anyShape(waits));
+				start = j.end + r.between(0, 800) * stretch();
+			}
+		}
+		filled ? addFiller(0.15f, 0.7f) : setBudgetByDemand();
+	}
+
+	// A full machine of small jobs that follow each other closely.
+	void drawBusyMachine() {
+		for (int k = 0; k < 8; k++) {
+			Slot &s = addSlot(k == 0 ? 24 : r.oneOf({2, 4, 8, 8, 12}));
+			for (float start = zero; start < end - 100;) {
+				Style style = synchronous && (k == 0 || r.chance(0.8f)) ? synchronousStyle() : plainStyle();
+				style.job.announced = r.chance(0.9f), style.job.tier = anyTier();
+				style.spread = r.between(0.01f, 0.05f), style.job.noise = r.scale(0.005f, 0.04f);
+				Shape shape = r.chance(0.3f) ? anyShape(synchronous) : r.pick({nearlyFull, nearlyFull, nearlyFull, heavy, light, twoLevels, twoLevels, checkpoints, checkpoints, training});
+				start = addShapedJob(s, style, start, start + r.between(400, 6000) * stretch(), shape).end + r.between(0, 100);
+			}
+		}
+		setBudgetByDemand();
+	}
+
+	// Cases in which an estimator is likely to hold watts that others are owed, or to miss a rise.
+	void drawHardCase() {
+		auto addJobs = [&](int count, Shape shape, float spread = 0) {
+			for (int k = 0; k < count; k++) {
+				Style style = plainStyle();
+				style.spread = max(style.spread, spread);
+				addShapedJob(addSlot(count > 3 ? 1 : anySize(k == 0, false)), style, zero, end, shape);
+			}
+		};
+		auto addUnannounced = [&](Slot &s, Shape shape) {
+			Style style = plainStyle();
+			style.job.announced = false;
+			addShapedJob(s, style, lateStart(), end, shape);
+		};
+		int few = r.oneOf({1, 1, 2, 3});
+		enum { rises, swings, loners, brief, uneven, climbs, fades, wakes, crowd };
+		switch (r.pick({rises, swings, swings, swings, loners, loners, loners, brief, brief, uneven, climbs, fades, wakes, wakes, wakes, crowd, crowd})) {
+		case rises: addJobs(few, oneRise); break;
+		case swings: addJobs(few, slow && r.chance(0.5f) ? training : shimmer); break;
+		case loners: addJobs(20, levels); break;
+		case uneven: addJobs(few, r.pick({heavy, light}), r.between(0.1f, 0.3f)); break;
+		case climbs: addJobs(few, stairs); break;
+		case fades: addJobs(few, fading); break;
+		case brief:
+			for (int k = 0; k < few; k++) {
+				float length = r.scale(150, 900);
+				addStream(addSlot(anySize(k == 0, false)), length, length > 400 ? 100 : 0);
+			}
+			break;
+		case wakes: // a few among many idle nodes
+			addUnannounced(addSlot(r.oneOf({1, 1, 4, 8, 32}), 1, 0), r.pick({heavy, light}));
+			addSlot(r.oneOf({8, 32, 56}), 1, 0);
+			break;
+		case crowd:
+			for (int k = 0; k < 8; k++)
+				addUnannounced(addSlot(r.oneOf({4, 8, 12}), 1, 0), stairsUp);
+		}
+		addFiller(0.15f, 0.85f);
+	}
+
+	// A synchronous job that gets too little waits more, and so seems to want little. In these cases it has to be found out.
+	void drawHardSynchronousCase() {
+		enum { rises, startsLate, unannounced, freed, heldBack };
+		auto trial = r.pick({rises, rises, rises, startsLate, unannounced, unannounced, freed, heldBack, heldBack});
+		Style style = synchronousStyle();
+		if (r.chance(0.7f))
+			style.job.wait = r.between(0, 0.12f), style.job.sync = std::round(r.scale(5, 50)), style.job.curve = 1;
+		style.job.announced = trial != unannounced;
+		float peaks = 0;
+		for (int k = 0, count = trial == unannounced || trial == freed ? 1 : r.oneOf({1, 1, 2, 3}); k < count; k++) {
+			Slot &s = addSlot(anySize(k == 0, true));
+			Job &j = addShapedJob(s, style, trial == startsLate || trial == unannounced ? lateStart() : zero, end, trial == rises ? oneRise : heavy);
+			peaks += s.whole() * (*std::max_element(j.power.begin(), j.power.end()) - m.lowest - m.idle);
+		}
+		if (trial == unannounced)
+			addSlot(r.oneOf({8, 32, 56}));
+		if (trial == freed) { // a job of high priority has the watts at first
+			Style first = plainStyle();
+			first.job.tier = 0;
+			addShapedJob(addSlot(anySize(false, false)), first, zero, end * r.between(0.2f, 0.45f), heavy);
+		}
+		if (trial == heldBack)
+			m.circuit = {{int(m.ticks * r.between(0.05f, 0.15f)), int(m.ticks * r.between(0.2f, 0.55f))}, max<int>(m.slots[0].end * r.between(0.1f, 0.5f), 1), r.between(0.1f, 0.4f) + m.idle};
+		demanded = peaks;
+		addFiller(0.02f, 0.85f);
+	}
+
+	// A few nodes with nothing in common, whose demands stand still between jumps. Each node's margin counts for much there.
+	void drawTinyMachine() {
+		m.steady = true;
+		int enclaves = r.oneOf({1, 2, 2, 3, 4}), size = r.oneOf({1, 2, 2, 3, 3, 6});
+		float jumps[] = {r.between(0.05f, 0.35f) * end, r.between(0.1f, 0.6f) * end, float(end)};
+		auto anyLevel = [&](int) { return r.pick<float>({0, 1, 1, r.uniform(), r.uniform()}); };
+		for (int e = 0; e < max(enclaves, 3 - size); e++) {
+			bool inOneJob = r.chance(0.2f);
+			for (int k = 0; k < (inOneJob ? 1 : size); k++) {
+				Slot &s = addSlot(inOneJob ? size : 1, r.chance(0.9f) ? 1 : r.scale(0.2f, 2.4f), e);
+				Style style;
+				style.job.announced = inOneJob || r.chance(0.1f), style.job.tier = anyTier();
+				Job &j = addJob(s, style, zero, end, [&](Shaper &shaper) { shaper.inTurn(0, anyLevel, [&](int turn) { return jumps[min(turn, 2)]; }); });
+				for (int i = 1; i < s.size(); i++)
+					j.size[i] = r.scale(0.35f, 2.8f);
+			}
+		}
+		m.budget = m.ranges() * r.between(0.12f, 0.8f);
+	}
+
+	// Each trouble comes with that chance: a circuit or an outage, another cap, and a new manager.
+	void drawTroubles(float chance) {
+		if (m.circuit.nodes == 0 && r.chance(chance)) {
+			int from = m.ticks * r.between(0.05f, 0.45f), lasts = r.scale(1000, 10000) / m.kind->tick;
+			bool outage = !m.kind->inRounds() && r.chance(0.6f);
+			m.circuit = {{from, from + lasts}, max<int>(m.count() * r.between(0.05f, 1), 1), outage ? 0 : r.between(0.05f, 0.6f) + m.idle, outage};
+		}
+		if (r.chance(chance)) {
+			int from = m.ticks * r.between(0.1f, 0.5f), lasts = m.ticks * r.scale(0.05f, 1);
+			m.otherCap = {{from, from + lasts}, toward(m.idle * m.ranges(), m.budget, r.chance(0.3f) ? r.between(0.02f, 0.5f) : r.between(0.6f, 1.5f))};
+		}
+		if (r.chance(chance))
+			m.takeover = {int(m.ticks * r.between(0.15f, 0.6f)), m.nodes[int(r.between(0, m.count()))].enclave};
+	}
+};
