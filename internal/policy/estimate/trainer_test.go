@@ -1,6 +1,7 @@
 package estimate_test
 
 import (
+	"fmt"
 	"math"
 	"os/exec"
 	"path/filepath"
@@ -39,6 +40,14 @@ func TestTheTrainerIsLikeTheProduct(t *testing.T) {
 				t.Error("the two estimators are not the same")
 			}
 		})
+	}
+	for class, device := range map[string]string{"quick": "ideal", "middling": "inband", "slow": "bmc", "sliding": "gpu"} {
+		for name, text := range map[string]string{"swinging": swinging, "synchronous": synchronous} {
+			t.Run("in its scores/"+device+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				compareScores(t, program, class, fmt.Sprintf(text, device))
+			})
+		}
 	}
 }
 
