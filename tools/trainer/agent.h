@@ -15,17 +15,21 @@ struct Past {
 
 class Agent {
   public:
-	Agent(const Machine &m, int node, int reported) : node(node), reported(reported), gain(1 - m.device.bias) {}
+	Agent(const Machine &m, int node, int reported) : node(node), reported(reported), deafUntil(m.deafUntil), gain(1 - m.device.bias) {}
+
+	void restart(const Machine &m, int tick) { gain = 1 - m.device.bias, inRow = 0, deafUntil = tick + m.device.window + m.device.settle + 1; }
 
 	// observe takes a sample at the end of a tick. isShort says that the node has less than its manager thinks it wants.
 	void observe(const Past &past, int tick, bool isShort, Random &random) {
 		const Machine &m = past.m;
 		const Device &d = m.device;
+		if (tick < deafUntil)
+			return;
 		Sample s = measure(past, tick);
 		float reads = 1 + m.nodes[node].bias + d.error * random.between(-1, 1), let = max(s.highest, past.devices.held[node]) + m.lowest;
 		float shown = (s.draw * reads - watt / 2) / let - d.error;
 		gain = max(gain - m.secondsOf(d.sample) / 300 * d.bias, 1 - d.bias);
-		static const float heed = knob("GAINGRAD", 1);
+		static const float heed = knob("GAINGRAD", 0);
 		if (shown > gain) // a bound that comes close to the draw teaches the gain, and so pays for as long as that is remembered
 			gain = shown, gainId = past.tape.make(gain, {{past.devices.bounds[tick].ids[node], heed * min(s.following - s.draw / let, 0.f) / let}}).id;
 		s.draw *= reads / gain, s.counted *= reads / gain, s.throttled = d.flag && s.over > watt / 2;
@@ -67,7 +71,7 @@ class Agent {
 		float draw = 0, counted = 0, bound = 0, unsteady = 0, highest = 0, over = -9, following = 0;
 		bool throttled = false, atBound = false;
 	};
-	int node, reported, sampled = -1, inRow = 0, gainId = 0;
+	int node, reported, deafUntil, sampled = -1, inRow = 0, gainId = 0;
 	float gain, told = -9, alike = 1, spent = -9;
 	bool news = false;
 	Sample newest, toldOf;

@@ -12,20 +12,22 @@ namespace estimate {
 // Timing is `device` in device.go.
 struct Timing {
 	const Class *kind;
-	int hurried, calm;
+	int hurried, calm, probeEnds, restBegins;
 	float write, settle, sample, window, lap;
-	float traits[7];
+	float traits[6];
 
 	explicit Timing(const Machine &m) : kind(m.kind) {
 		const Device &d = m.device;
 		hurried = (d.sample + 4) / 5 * kind->tick, calm = (3 * d.sample + 4) / 5 * kind->tick;
 		write = m.secondsOf(d.write), settle = m.secondsOf(d.settle), sample = m.secondsOf(d.sample), window = m.secondsOf(d.window), lap = m.lap();
-		float all[] = {write / lap, settle / lap, sample / lap, window / lap, squash(lap, 0.3f), squash(lap, 3), squash(m.lowest, 1)};
-		std::copy_n(all, 7, traits);
+		restBegins = kind->cycle - (kind->slow ? 3000 : (2 * d.write + d.settle) * kind->tick * 9 / 8 + 160);
+		probeEnds = min((d.write + d.settle + max(d.window + d.sample - d.settle, d.write) + 1) * kind->tick, restBegins);
+		float all[] = {write / lap, settle / lap, sample / lap, window / lap, squash(lap, 1), squash(m.lowest, 1)};
+		std::copy_n(all, 6, traits);
 	}
-
-	int restBegins() const { return kind->cycle - (kind->slow ? 3000 : int(std::round((2 * write + settle) * 1000)) * 9 / 8 + 160); }
 };
+
+enum Phase { probing, running, resting };
 
 struct Reading {
 	int at = 0;
@@ -96,7 +98,8 @@ struct Job {
 	vector<Node *> members;
 	float kind = 0, priority = 0;
 	int began = 0, stepped = 0;
-	bool fresh = false, stirred = true, resting = false, looking = false;
+	bool fresh = false, stirred = true;
+	Phase phase = probing;
 	Block memory, all;
 	float context[16] = {};
 	Rhythm rhythm;
@@ -122,7 +125,7 @@ struct Node {
 	Reading last, before;
 	bool sensed = false, listed = false;
 	int began = 0, stepped = 0, freed = 0;
-	float lastJob = 0, prior = 0.5f, peak = 0;
+	float lastJob = 0, prior = 0.5f, peak = 0, idle = 9;
 	Block memory, told;
 	Value high, low, mean, offset, need, lean, pull, lift, own;
 	Published want{{1}}, extra;
@@ -143,7 +146,8 @@ class Enclave {
 	Enclave(Tape &tape, const Timing &device, float leastStake) : tape(tape), device(device), leastStake(leastStake) {}
 
 	void regroup(int now);
-	void follow(int now, bool isScarce) {
+	void follow(int now, bool isScarce, bool isQuick) {
+		quick = isQuick;
 		plenty = isScarce ? plenty : now;
 		scarce = now - plenty > 1500;
 	}
@@ -159,9 +163,12 @@ class Enclave {
 	float leastStake;
 	vector<Node *> heard;
 	int plenty = 0;
-	bool scarce = false;
+	bool scarce = false, quick = false;
 
-	bool isResting(int now) const { return now % device.kind->cycle >= device.restBegins(); }
+	Phase phaseAt(int now) const {
+		int into = now % device.kind->cycle;
+		return into < device.probeEnds ? probing : into < device.restBegins ? running : resting;
+	}
 	bool isLive(int now, const Node &n) const { return n.stepped != 0 && seconds(now - n.stepped) < 3 + device.lap; }
 	bool isDue(int now, const Job &j) const;
 	// The tape cannot see that a reading which becomes pinned, or free, soon corrects a level. So it forgets a level's past.
@@ -173,8 +180,10 @@ class Enclave {
 	void blend(Node &n);
 	void sumUp(int now, Job &j);
 	void publish(int now, Job &j);
-	void publish(Node &n);
-	void move(Published &x, Value to, float band, float cost);
+	void publish(int now, Node &n);
+	float least(int now, const Node &n) const;
+	float most(const Node &n) const;
+	void move(Published &x, Value to, float band, float cost, bool forced = false);
 };
 
 inline void Enclave::regroup(int now) {
@@ -217,6 +226,8 @@ inline void Enclave::hear(int now, Node &n, const Reading &r, float inherited) {
 	}
 	if (r.pinned.is == 0)
 		n.freed = now;
+	if (r.pinned.is == 0 && n.job->key == 0)
+		n.idle = min(n.idle, r.draw.is);
 	if (seconds(r.at - n.began) >= device.window && r.draw.is > n.peak + 0.03f)
 		n.peak = r.draw.is;
 	n.before = n.last, n.last = r, n.sensed = true, n.job->stirred |= stirs;
@@ -236,7 +247,7 @@ inline void Enclave::hearWhole(int now, Job &j, const Part &whole) {
 inline bool Enclave::isDue(int now, const Job &j) const {
 	if (j.stepped == 0)
 		return j.fresh;
-	if (j.stirred || isResting(now) != j.resting)
+	if (j.stirred || phaseAt(now) != j.phase)
 		return now - j.stepped >= device.hurried;
 	return (j.fresh || j.rhythm.regular(now)) && now - j.stepped >= device.calm;
 }
@@ -260,7 +271,7 @@ inline bool Enclave::update(int now) {
 		n->listed = false;
 		if (n->job->stepped != 0 && n->job->stepped != now) {
 			blend(*n);
-			publish(*n);
+			publish(now, *n);
 		}
 	}
 	heard.clear();
@@ -285,7 +296,7 @@ inline void Enclave::step(int now, Node &n, bool moved) {
 	Block o = tape.run(nodeNet, inputs, n.memory, 12, 15, limitFor(max(n.stake, leastStake / j.members.size()) * n.leverage));
 	float gapApart = gap.is - all.is[toldGap];
 	if (moved) {
-		n.high = n.low = n.mean = j.key != 0 ? tape.toward({n.prior}, {1.05f}, o[11]) : tape.toward({-0.02f}, {n.prior}, o[11]);
+		n.high = n.low = n.mean = j.key != 0 ? tape.toward({n.prior}, {1.05f}, o[11]) : tape.toward({n.idle < 9 ? max(n.idle, 0.f) : 0}, {n.prior}, device.kind->slow ? o[11] : Value{});
 		n.offset = n.need = {};
 	} else {
 		forget(n.high, since), forget(n.low, since), forget(n.need, since / 3);
@@ -300,6 +311,8 @@ inline void Enclave::step(int now, Node &n, bool moved) {
 		n.need = tape.clamp(need, -0.5f, 0.5f);
 	}
 	n.pull = o[9], n.lift = o[10], n.lean = o[15], n.stepped = now, j.fresh = true;
+	if (moved && j.key == 0)
+		n.pull = n.lift = {};
 	float pushed = moved || r.pinned.is > 0 || n.before.pinned.is > 0 ? 0 : squash(r.bound.is - n.before.bound.is, 0.05f);
 	Value told[] = {r.draw, r.bound, n.before.draw, n.before.bound, gap, n.high, n.low, n.need, r.pinned,
 					{pushed * squash(r.draw.is - n.before.draw.is, 0.05f)}, {pushed * pushed}, {abs(gapApart)}, {1}};
@@ -315,9 +328,9 @@ inline void Enclave::setContext(int now, Job &j) {
 	if (now - j.heard >= 1000)
 		j.apart = {};
 	const Part &p = j.apart;
-	float news[] = {j.priority, float(isResting(now)), squash(p.nodes, max(j.sent.nodes, 1)), float(p.nodes > 0),
+	float news[] = {float(scarce), j.priority, float(j.phase == resting), squash(p.nodes, max(j.sent.nodes, 1)), float(quick),
 					squash(p.want.is, 0.015f), squash(p.want.is, 0.25f), squash(p.top.is, 0.05f), squash(p.draw, 0.05f), p.pinned};
-	std::copy_n(news, 9, std::copy_n(device.traits, 7, j.context));
+	std::copy_n(news, 10, std::copy_n(device.traits, 6, j.context));
 }
 
 inline void Enclave::step(int now, Job &j) {
@@ -325,10 +338,10 @@ inline void Enclave::step(int now, Job &j) {
 	for (Node *n : j.members)
 		if (isLive(now, *n))
 			size++, freshCount += n->told.is[toldFresh], stake += n->stake;
-	if (size == 0) {
-		j.stepped = now, j.fresh = j.stirred = false, j.resting = isResting(now);
+	float since = j.began == 0 ? 0 : seconds(now - j.stepped);
+	j.stepped = now, j.fresh = j.stirred = false, j.phase = phaseAt(now);
+	if (size == 0)
 		return;
-	}
 	Block all, fresh, allMemories, freshMemories;
 	for (Block *mean : {&all, &fresh, &allMemories, &freshMemories})
 		mean->id = tape.reserve(16);
@@ -350,23 +363,22 @@ inline void Enclave::step(int now, Job &j) {
 			top = n->last.draw;
 	}
 	if (j.began == 0)
-		j.level = j.draws[0] = j.draws[1] = all[toldHigh], j.began = j.stepped = now;
-	float age = seconds(now - j.began), since = seconds(now - j.stepped), kept = 1 - squash(since, 2 * device.lap + 1), freshPart = all.is[toldFresh];
+		j.level = j.draws[0] = j.draws[1] = all[toldHigh], j.began = now;
+	float age = seconds(now - j.began), kept = 1 - squash(since, 2 * device.lap + 1), freshPart = all.is[toldFresh];
 	Value draw = all[toldDraw], newest = fresh[toldDraw];
 	j.followed = kept * j.followed + fresh.is[toldFollowed] * freshPart;
 	j.pushed = kept * j.pushed + fresh.is[toldPushed] * freshPart;
 	Rhythm &y = j.rhythm;
 	if (age > device.lap + 0.0005f)
 		y.listen(now, device, draw.is, all.is[toldPinned], since);
-	auto [phase, inside, turn] = y.foretell(now, device);
-	bool resting = isResting(now);
+	auto [outOfDip, inside, turn] = y.foretell(now, device);
 	float passed = float(now % device.kind->cycle) / device.kind->cycle;
 	setContext(now, j);
 	Inputs inputs = {
 		{{newest, fresh[toldDrawBefore]}, {fresh[toldBound], newest}, {fresh[toldBound], fresh[toldBoundBefore]}, {all[toldGap], {}}, {newest, draw}, {newest, j.level}, {draw, j.draws[0]}, {draw, j.draws[1]},
 		 {all[toldHigh], newest}, {all[toldLow], newest}, {{j.meanWant}, all[toldBound]}, {top, draw}, {{y.high}, {draw.is}}, {{0.25f * j.followed / (j.pushed + 0.05f)}, {}}, {{all.is[toldGapApart]}, {}}, {draw, {}}},
-		{all.is[toldPinned], fresh.is[toldPinned], freshPart, 1 / std::sqrt(size), j.kind, squash(age, 3 * device.lap), squash(since, device.sample), float(resting), passed, float(scarce),
-		 phase, 1 - squash(1 - y.even, 0.1f), inside, turn, squash(y.length, device.lap), squash(y.period, 3 * device.lap)},
+		{all.is[toldPinned], fresh.is[toldPinned], freshPart, 1 / std::sqrt(size), j.kind, squash(age, 3 * device.lap), squash(since, device.sample), float(j.phase == resting), passed, float(scarce),
+		 outOfDip, 1 - squash(1 - y.even, 0.1f), inside, turn, squash(y.length, device.lap), squash(y.period, 3 * device.lap)},
 		{all[toldPinned].id, fresh[toldPinned].id}, {&allMemories, &freshMemories}, j.context,
 	};
 	Block o = tape.run(jobNet, inputs, j.memory, 7, 9, 2 * limitFor(max(stake, leastStake)));
@@ -375,7 +387,7 @@ inline void Enclave::step(int now, Job &j) {
 	j.draws[0] = tape.toward(j.draws[0], draw, o[0]), j.draws[1] = tape.toward(j.draws[1], draw, o[1]);
 	j.level = tape.clamp(tape.plus(tape.toward(tape.toward(tape.toward(j.level, all[toldHigh], o[2]), top, o[3]), newest, o[4]), o[7]), -0.05f, 1.1f);
 	j.pull = o[5], j.balance = o[6], j.lift = o[8], j.lean = o[9], j.heed = tape.sigmoid(o[10]), j.aim = tape.sigmoid(o[11]);
-	j.all = all, j.stepped = now, j.fresh = j.stirred = false, j.resting = resting, j.looking = passed < 0.25f;
+	j.all = all;
 }
 
 // blend is on the tape as one step, since it runs for every node whenever its job steps.
@@ -411,15 +423,31 @@ inline void Enclave::publish(int now, Job &j) {
 	j.shifted = false, j.meanWant = 0;
 	for (Node *n : j.members) {
 		if (n->own.id != 0)
-			publish(*n);
+			publish(now, *n);
 		j.meanWant += isLive(now, *n) ? n->want.is / max(j.part.nodes, 1) : 0;
 	}
 }
 
-inline void Enclave::publish(Node &n) {
+inline float Enclave::least(int now, const Node &n) const {
+	const Reading &r = n.last;
+	float pinnedFor = seconds(now - n.freed), probe = r.bound.is + 2 * r.error + 0.003f;
+	if (r.pinned.is == 0 || pinnedFor <= device.lap)
+		return 0;
+	if (pinnedFor > seconds(device.kind->cycle) + 2 * device.lap)
+		return min(probe + 0.05f, 1.f);
+	return n.job->phase == probing ? min(probe, 1.f) : 0;
+}
+
+inline float Enclave::most(const Node &n) const {
+	const Reading &r = n.last;
+	return n.job->key == 0 && r.pinned.is == 0 && r.at > n.began && max(r.draw.is, r.meanDraw.is) < 0.02f ? 0.1f : 1;
+}
+
+inline void Enclave::publish(int now, Node &n) {
 	const Job &j = *n.job;
-	float least = j.looking && !scarce && n.last.flag == 0 ? min(3 * n.last.error + 0.008f, 1.f) : 0, band = device.kind->slight;
-	move(n.want, tape.clamp(j.shift.id != 0 ? tape.plus(n.own, j.shift) : n.own, least, 1, 0.01f), band, n.met ? n.writeCost : 0);
+	float lowest = least(now, n), band = device.kind->slight;
+	Value want = tape.clamp(j.shift.id != 0 ? tape.plus(n.own, j.shift) : n.own, lowest, most(n), 0.01f);
+	move(n.want, want, band, n.met ? n.writeCost : 0, want.is == 0 || want.is == 1 || n.want.is < lowest);
 	if (j.key == 0 || j.members.size() == 1) {
 		n.extra = {};
 		return;
@@ -430,10 +458,10 @@ inline void Enclave::publish(Node &n) {
 }
 
 // move lets the gradient pass as if there were no dead band. A write is charged as a smooth function of the change that caused it.
-inline void Enclave::move(Published &x, Value to, float band, float cost) {
+inline void Enclave::move(Published &x, Value to, float band, float cost, bool forced) {
 	float change = to.is - x.is;
 	x.id = to.id;
-	if (abs(change) <= band && (change == 0 || (to.is != 0 && to.is != 1)))
+	if (change == 0 || (abs(change) <= band && !forced))
 		return;
 	float slope = cost * std::copysign(0.5f, change) / (abs(change) + 2 * band);
 	tape.charge(to.id, slope), tape.charge(x.movedId, -slope);

@@ -18,7 +18,7 @@ class Judge {
 
 	Judge(const Machine &m, Tape &tape, const Water &water, const Workload &workload)
 		: stake(100 / (m.cap() * m.secondsOf(m.ticks))), m(m), tape(tape), water(water), workload(workload), padded(m.padded()), cap(m.cap()),
-		  allowance(0.005f + m.device.error + m.device.bias + 0.01f * m.lap()), memory(10 + std::ceil(m.lap() * 10 - 0.01f)),
+		  allowance(0.005f + m.device.error + m.device.bias + 0.01f * m.lap() * (m.mixed ? 0.5f : 1)), memory(10 + std::ceil(m.lap() * 10 - 0.01f)),
 		  synchronous(m.hasSynchronousJobs()), ideals(memory, 0), lowered(memory, 0), owedToJobs(workload.jobs.size()) {}
 
 	// sample compares the bounds with the ideal, in an instant that stands for some hundredths of a second.
@@ -43,7 +43,7 @@ class Judge {
 		float price = (synchronous ? besideWork : 1) * stake / 100;
 		for (int i = 0; i < m.count(); i++) {
 			if (lacked[i] > 0 && tick >= m.zero)
-				tape.charge(bounds.ids[i], -water.weights[i] * lacked[i] * price);
+				tape.charge(bounds.ids[i], -water.weights[i] * lacked[i] * price * m.slots[m.nodes[i].slot].care);
 			lacked[i] = 0;
 		}
 		if ((tick + 1) * m.kind->tick % 100 == 0)
@@ -116,7 +116,7 @@ class Judge {
 			const Slot &s = m.slots[k];
 			for (int i = s.first; !workload.isSynchronous(k) && i < s.end; i++)
 				leastUnhindered[i] = min(leastUnhindered[i], leastIdeal[i]);
-			float allowed = (m.kind->slow ? 0.16f : 0.08f) * s.whole();
+			float allowed = (!m.kind->slow || (m.mixed && k + 1 == m.slots.size()) ? 0.08f : 0.16f) * s.whole();
 			if (workload.running[k])
 				owedToJobs[workload.running[k]->key - 1].push_back(debt(s.first, s.end, leastUnhindered, has, bounds, allowed, 0.3f));
 		}

@@ -5,8 +5,8 @@
 
 #include <optional>
 
-// A Family is a kind of machine. Each has lessons with synchronous jobs and lessons without, apart from the tiny ones.
-enum Family { usualMachines, busyMachines, hardCases, tinyMachines, familyCount };
+// A Family is a kind of machine. Each has lessons with synchronous jobs and lessons without, apart from the last two.
+enum Family { usualMachines, busyMachines, hardCases, scarceMachines, tinyMachines, familyCount };
 
 class Lesson {
   public:
@@ -14,19 +14,23 @@ class Lesson {
 	Family family;
 
 	Lesson(const Class &kind, uint64_t seed) : r{seed * 0x2545f4914f6cdd1d}, slow(kind.slow) {
-		static const float syncs = knob("SYNCS", 0.45f), tiny = knob("TINY", kind.name == "lagging" ? 0.5f : kind.inRounds() ? 0.05f : 0.15f), hard = knob("HARD", 0.27f);
-		family = r.chance(tiny) ? tinyMachines : r.chance(hard) ? hardCases : r.chance(0.22f) ? busyMachines : usualMachines;
-		synchronous = family != tinyMachines && r.chance(syncs);
+		static const float syncs = knob("SYNCS", 0.45f), tiny = knob("TINY", kind.name == "lagging" ? 0.35f : kind.inRounds() ? 0.05f : 0.12f), hard = knob("HARD", kind.name == "lagging" ? 0.5f : 0.3f);
+		family = r.chance(tiny) ? tinyMachines : r.chance(knob("SCARCE", 0.08f)) ? scarceMachines : r.chance(hard) ? hardCases : r.chance(0.22f) ? busyMachines : usualMachines;
+		synchronous = family < scarceMachines && r.chance(syncs);
 		drawHardware(kind);
 		if (family == tinyMachines)
 			drawTinyMachine();
+		else if (family == scarceMachines)
+			drawScarceMachine();
 		else if (family == hardCases)
 			synchronous ? drawHardSynchronousCase() : drawHardCase();
 		else if (family == busyMachines)
 			drawBusyMachine();
+		else if (r.chance(knob("UNEVEN", 0.12f)))
+			drawUnevenJob();
 		else
 			drawUsualMachine();
-		m.budget = max(m.budget, 0.03f * m.ranges()) + m.idle * m.ranges();
+		m.budget = max(m.budget, (family == scarceMachines ? 0.007f : 0.03f) * m.ranges()) + m.idle * m.ranges();
 		drawTroubles(family == tinyMachines ? 0.5f : 0.15f);
 	}
 
@@ -54,7 +58,7 @@ class Lesson {
 		if (r.chance(0.15f))
 			m.lowest = family == tinyMachines && r.chance(0.2f) ? r.between(1, 4) : r.between(0.15f, 1);
 		m.idle = r.chance(0.85f) ? 0 : r.between(0, 0.15f);
-		m.pools = r.chance(0.8f);
+		m.pools = r.chance(0.9f), m.mixed = slow && r.chance(family >= scarceMachines ? 0.3f : 0.1f);
 		if (r.chance(0.55f))
 			m.powerUp();
 		else if (r.chance(0.85f)) // or else its jobs are running when the manager starts
@@ -69,7 +73,7 @@ class Lesson {
 		auto any = [&](std::initializer_list<int> writes, std::initializer_list<int> settles, std::initializer_list<int> samples, std::initializer_list<int> windows) {
 			int tick = m.kind->tick, write = r.pick(writes) / tick, settle = r.pick(settles) / tick, sample = r.pick(samples) / tick;
 			int window = r.chance(0.4f) ? sample : r.pick(windows) / tick;
-			return Device{write, settle, sample, window, float(r.oneOf({0, 0.005, 0.01, 0.02, 0.02, 0.03})), float(r.oneOf({0, 0.002, 0.01, 0.01, slow ? 0.05 : 0.02})), r.chance(0.3f)};
+			return Device{write, settle, sample, window, float(r.oneOf({0, 0.005, 0.01, 0.02, 0.02, r.between(0.02f, 0.05f)})), float(r.oneOf({0, 0, 0.002, 0.01, 0.01, r.between(0.01f, 0.05f)})), r.chance(0.3f)};
 		};
 		if (name == "quick" && !odd)
 			return {0, 0, 5, 0, 0, 0, true};
@@ -207,6 +211,19 @@ class Lesson {
 
 	// ---- The families ----
 
+	// The nodes of a throttled job differ, and show that only in its dips. Unequal shares help it if it is synchronous, and otherwise harm it.
+	void drawUnevenJob() {
+		Style style = synchronous ? synchronousStyle() : plainStyle();
+		style.spread = r.between(0.03f, 0.1f), style.skew = 0, style.job.wait = r.chance(0.7f) ? 1 : style.job.wait, style.job.hinted = synchronous && r.chance(0.35f);
+		addShapedJob(addSlot(r.oneOf({16, 32, 48})), style, zero, end, r.pick({training, training, checkpoints}));
+		m.budget = demanded * r.between(0.7f, 1);
+		if (r.chance(0.5f)) {
+			float level = m.budget / m.ranges();
+			addFiller(0.15f, 0);
+			m.budget = level * m.ranges();
+		}
+	}
+
 	// A few jobs of any shapes, which may take turns.
 	void drawUsualMachine() {
 		bool filled = r.chance(synchronous ? 0.25f : 0.8f), ranked = r.chance(filled ? 0.2f : 0.5f), alike = r.chance(0.5f), mixed = r.chance(0.2f), turns = r.chance(0.25f);
@@ -262,9 +279,14 @@ class Lesson {
 			addShapedJob(s, style, lateStart(), end, shape);
 		};
 		int few = r.oneOf({1, 1, 2, 3});
-		enum { rises, swings, loners, brief, uneven, climbs, fades, wakes, crowd };
-		switch (r.pick({rises, swings, swings, swings, loners, loners, loners, brief, brief, uneven, climbs, fades, wakes, wakes, wakes, crowd, crowd})) {
+		enum { calm, risesInTurn, rises, swings, loners, brief, uneven, climbs, fades, wakes, crowd };
+		switch (r.pick({calm, calm, m.kind->name == "lagging" ? calm : loners, risesInTurn, risesInTurn, rises, swings, swings, swings, loners, loners, loners, brief, brief, uneven, climbs, fades, wakes, wakes, wakes, crowd, crowd})) {
+		case calm: addJobs(few, r.pick({heavy, light})); break;
 		case rises: addJobs(few, oneRise); break;
+		case risesInTurn:
+			for (int k = 0, size = r.oneOf({2, 8, 8}); k < 6; k++)
+				addShapedJob(addSlot(size, 1), plainStyle(), zero, end, oneRise);
+			break;
 		case swings: addJobs(few, slow && r.chance(0.5f) ? training : shimmer); break;
 		case loners: addJobs(20, levels); break;
 		case uneven: addJobs(few, r.pick({heavy, light}), r.between(0.1f, 0.3f)); break;
@@ -289,16 +311,16 @@ class Lesson {
 
 	// A synchronous job that gets too little waits more, and so seems to want little. In these cases it has to be found out.
 	void drawHardSynchronousCase() {
-		enum { rises, startsLate, unannounced, freed, heldBack };
-		auto trial = r.pick({rises, rises, rises, startsLate, unannounced, unannounced, freed, heldBack, heldBack});
+		enum { rises, startsLate, unannounced, freed, heldBack, capRises, dips };
+		auto trial = r.pick({rises, rises, rises, startsLate, unannounced, unannounced, freed, heldBack, capRises, dips, dips});
 		Style style = synchronousStyle();
-		if (r.chance(0.7f))
+		if (trial != dips && r.chance(0.7f))
 			style.job.wait = r.between(0, 0.12f), style.job.sync = std::round(r.scale(5, 50)), style.job.curve = 1;
 		style.job.announced = trial != unannounced;
 		float peaks = 0;
 		for (int k = 0, count = trial == unannounced || trial == freed ? 1 : r.oneOf({1, 1, 2, 3}); k < count; k++) {
 			Slot &s = addSlot(anySize(k == 0, true));
-			Job &j = addShapedJob(s, style, trial == startsLate || trial == unannounced ? lateStart() : zero, end, trial == rises ? oneRise : heavy);
+			Job &j = addShapedJob(s, style, trial == startsLate || trial == unannounced ? lateStart() : zero, end, trial == rises ? oneRise : trial == dips ? r.pick({training, checkpoints}) : heavy);
 			peaks += s.whole() * (*std::max_element(j.power.begin(), j.power.end()) - m.lowest - m.idle);
 		}
 		if (trial == unannounced)
@@ -312,6 +334,28 @@ class Lesson {
 			m.circuit = {{int(m.ticks * r.between(0.05f, 0.15f)), int(m.ticks * r.between(0.2f, 0.55f))}, max<int>(m.slots[0].end * r.between(0.1f, 0.5f), 1), r.between(0.1f, 0.4f) + m.idle};
 		demanded = peaks;
 		addFiller(0.02f, 0.85f);
+		if (trial == capRises)
+			m.otherCap = {{0, int(m.ticks * r.between(0.15f, 0.45f))}, peaks * r.between(0.1f, 0.6f) + m.idle * m.ranges()};
+	}
+
+	// One small job pays for all that the others leave unused. Some idle nodes may start work with no notice.
+	void drawScarceMachine() {
+		bool idle = r.chance(0.6f);
+		if (r.chance(idle ? 0.5f : 0.1f)) {
+			Style style = plainStyle();
+			style.job.announced = false;
+			addShapedJob(addSlot(r.oneOf({1, 2, 4, 8}), 0.5f, 0), style, lateStart(), end, nearlyFull);
+			demanded *= r.uniform();
+		}
+		Slot &many = addSlot(r.oneOf({24, 48}), {r.between(1, 2.5f)}, 0);
+		if (!idle)
+			addShapedJob(many, plainStyle(), zero, end, r.pick({heavy, light}));
+		float others = demanded, part = r.scale(0.007f, m.mixed ? 0.2f : 0.1f);
+		Slot &small = addSlot(2, part * m.ranges() / 2);
+		Style style;
+		style.job.tier = 1 + r.chance(0.7f), small.care = clamp(0.08f / part, 1, 4);
+		addJob(small, style, zero, end, [](Shaper &shaper) { shaper.flat(1); });
+		m.budget = others + small.whole() * r.between(0.4f, 1);
 	}
 
 	// A few nodes with nothing in common, whose demands stand still between jumps. Each node's margin counts for much there.
@@ -334,17 +378,19 @@ class Lesson {
 		m.budget = m.ranges() * r.between(0.12f, 0.8f);
 	}
 
-	// Each trouble comes with that chance: a circuit or an outage, another cap, and a new manager.
+	// Each trouble comes with that chance: a circuit or an outage, another cap, a restart of agents, and a new manager.
 	void drawTroubles(float chance) {
 		if (m.circuit.nodes == 0 && r.chance(chance)) {
 			int from = m.ticks * r.between(0.05f, 0.45f), lasts = r.scale(1000, 10000) / m.kind->tick;
 			bool outage = !m.kind->inRounds() && r.chance(0.6f);
 			m.circuit = {{from, from + lasts}, max<int>(m.count() * r.between(0.05f, 1), 1), outage ? 0 : r.between(0.05f, 0.6f) + m.idle, outage};
 		}
-		if (r.chance(chance)) {
+		if (m.otherCap.budget == 0 && r.chance(chance)) {
 			int from = m.ticks * r.between(0.1f, 0.5f), lasts = m.ticks * r.scale(0.05f, 1);
 			m.otherCap = {{from, from + lasts}, toward(m.idle * m.ranges(), m.budget, r.chance(0.3f) ? r.between(0.02f, 0.5f) : r.between(0.6f, 1.5f))};
 		}
+		if (r.chance(chance))
+			m.agentsRestart = {int(m.ticks * r.between(0.15f, 0.7f)), int(m.count() * r.uniform())};
 		if (r.chance(chance))
 			m.takeover = {int(m.ticks * r.between(0.15f, 0.6f)), m.nodes[int(r.between(0, m.count()))].enclave};
 	}

@@ -59,6 +59,7 @@ struct Slot {
 	int first, end;
 	float weight; // how many real nodes each stands for
 	vector<Job> jobs;
+	float care = 1; // the watts that it lacks count this many times
 
 	int size() const { return end - first; }
 	float whole() const { return weight * size(); }
@@ -95,6 +96,7 @@ struct Machine {
 	float idle = 0;
 	float budget = 0; // the cap, less the floors
 	bool pools = true; // its roots tell a job's parts of each other
+	bool mixed = false; // its devices are slow, but stand for some that are not, whose jobs may be owed less
 	bool steady = false; // its demands stand still for long, so that every watt should come to be drawn
 	vector<Slot> slots;
 	vector<Place> nodes;
@@ -113,6 +115,9 @@ struct Machine {
 	struct {
 		int at = -1, enclave = 0;
 	} takeover;
+	struct {
+		int at = -1, nodes = 0; // the first so many
+	} agentsRestart;
 
 	// powerUp has the machine begin as a cluster that is started does. Electing a leader takes about half a second.
 	void powerUp() {
@@ -124,6 +129,7 @@ struct Machine {
 	int padded() const { return (count() + 15) / 16 * 16; }
 	float secondsOf(int ticks) const { return seconds(ticks * kind->tick); }
 	float lap() const { return secondsOf(device.lap()); }
+	bool hasQuickDevices() const { return mixed || !kind->slow; }
 	float budgetAt(int tick) const { return tick < granted ? 0 : otherCap.during.has(tick) ? otherCap.budget : budget; }
 	float cap() const { return budget + lowest * ranges(); }
 	float ranges() const {

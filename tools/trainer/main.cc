@@ -76,7 +76,7 @@ class Tally {
 
 	// print gives each family's misplaced_pct, and then its work_lost_pct. In brackets is the percentage that broke reuse.
 	void print(const std::string &title) const {
-		const char *names[familyCount] = {"usual", "busy", "hard", "tiny"};
+		const char *names[familyCount] = {"usual", "busy", "hard", "scarce", "tiny"};
 		printf("%-8s", title.c_str());
 		for (int family = 0; family < familyCount; family++) {
 			printf("  %s", names[family]);

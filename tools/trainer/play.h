@@ -142,7 +142,9 @@ class Play {
 		int silent = m.circuit.silent && m.circuit.during.has(tick) ? m.circuit.nodes : 0;
 		const PerNode &offers = devices.offers[tick].is;
 		for (int i = silent; i < m.count(); i++) {
-			if ((tick + m.nodes[i].phase) % m.device.sample == 0 && tick >= m.deafUntil)
+			if (tick == m.agentsRestart.at && i < m.agentsRestart.nodes)
+				agents[i].restart(m, tick);
+			if ((tick + m.nodes[i].phase) % m.device.sample == 0)
 				agents[i].observe(past, tick, sharing.wants.is[i] > offers[i] + 1 / 1900.f, random);
 			estimate::Node &n = nodes[i];
 			if (tick < m.granted || (n.sensed && !devices.freed[i] && !agents[i].isDue(m, tick)))
@@ -155,10 +157,10 @@ class Play {
 	void hear(int i, const estimate::Reading &r, float inherited) {
 		int e = m.nodes[i].enclave;
 		estimate::Enclave &enclave = *enclaves[e];
-		enclave.follow(now, sharing.scarce);
+		enclave.follow(now, sharing.scarce, m.hasQuickDevices());
 		if (transcript)
-			note(e, "hear %d %d %d %g %g %g %g %g %g %g %g %g %g %g %d\n", now, int(std::find(enclave.nodes.begin(), enclave.nodes.end(), &nodes[i]) - enclave.nodes.begin()), r.at,
-				 r.draw.is, r.bound.is, r.meanDraw.is, r.meanBound.is, r.pinned.is, r.allPinned, r.error, r.doubt, r.unsteady, r.flag, inherited, sharing.scarce);
+			note(e, "hear %d %d %d %g %g %g %g %g %g %g %g %g %g %g %d %d\n", now, int(std::find(enclave.nodes.begin(), enclave.nodes.end(), &nodes[i]) - enclave.nodes.begin()), r.at,
+				 r.draw.is, r.bound.is, r.meanDraw.is, r.meanBound.is, r.pinned.is, r.allPinned, r.error, r.doubt, r.unsteady, r.flag, inherited, sharing.scarce, m.hasQuickDevices());
 		enclave.hear(now, nodes[i], r, inherited);
 	}
 

@@ -35,7 +35,7 @@ class Sharing {
 			shares.ids[i] = shares.is[i] == wants.is[i] ? wants.ids[i] : shares.is[i] == rates[i] ? extras.ids[i] : 0;
 		}
 		Water::Level level = water.find(shares.is, rates, water.budget, depth);
-		scarce = level.tier < 3 && level.rising <= (m.kind->slow ? 0.2f : 0.1f) * ranges;
+		scarce = isTight() || (level.tier < 3 && level.rising <= (m.mixed ? 0.2f : 0.1f) * ranges);
 		if (level.tier == 3)
 			spreadSpare(level.left);
 		else
@@ -49,11 +49,27 @@ class Sharing {
 	float ranges, depth = 0.5f;
 	PerNode rates{1};
 
+	bool isTight() const { return water.budget < 0.008f * m.lap() * m.lowest * ranges; }
+
+	// A tier that gets nothing does not change with the wants above it. But if those lack only a little, training should see that it could.
+	int hopeOfNextTier(const Water::Level &level) {
+		float lacking = -level.left, next = 0;
+		for (int i = 0; i < m.count(); i++)
+			lacking += (water.tiers[i] == level.tier) * water.weights[i] * shares.is[i], next += (water.tiers[i] > level.tier) * water.weights[i];
+		if (next == 0 || lacking > 0.02f * ranges)
+			return 0;
+		int id = tape.reserve();
+		for (int i = 0; i < m.count(); i++)
+			if (water.tiers[i] <= level.tier)
+				tape.link(id, shares.ids[i], -0.5f * water.weights[i] / max(next, 0.01f * ranges));
+		return id;
+	}
+
 	void cutToLevel(const Water::Level &level) {
 		if (level.depth < depth || level.depth > depth + 0.003f) // the root leaves a little unused, and so moves less
 			depth = max(level.depth - 0.001f, 0.f);
-		int levelId = tape.reserve();
-		float rising = max(level.rising, 0.02f * ranges);
+		int hopeId = hopeOfNextTier(level), levelId = tape.reserve();
+		float rising = max(level.rising, 0.01f * ranges);
 		auto rises = [&](int i) { return water.tiers[i] == level.tier && level.depth * rates[i] < shares.is[i]; };
 		for (int i = 0; i < m.count(); i++) {
 			if (rises(i) && extras.ids[i] != 0)
@@ -63,7 +79,7 @@ class Sharing {
 		}
 		for (int i = 0; i < m.count(); i++) {
 			if (water.tiers[i] > level.tier) {
-				shares.is[i] = shares.ids[i] = 0;
+				shares.is[i] = 0, shares.ids[i] = hopeId;
 			} else if (rises(i)) {
 				shares.is[i] = depth * rates[i];
 				shares.ids[i] = extras.ids[i] == 0 ? levelId : tape.make(0, {{levelId, rates[i]}, {extras.ids[i], level.depth}}).id;

@@ -72,9 +72,9 @@ type device struct {
 	write, settle, sample, window float32 // in seconds
 	lap                           float32 // their sum
 
-	hurried, calm time.Duration // between two steps of a job, with real news and without
-	restBegins    time.Duration // in each cycle
-	traits        [7]float32    // what the networks are told of it
+	hurried, calm         time.Duration // between two steps of a job, with real news and without
+	probeEnds, restBegins time.Duration // in each cycle
+	traits                [6]float32    // what the networks are told of it
 }
 
 func deviceOf(t datasheet.Timing, span datasheet.Range) device {
@@ -88,8 +88,10 @@ func deviceOf(t datasheet.Timing, span datasheet.Range) device {
 	if !p.slow { // just long enough for a cut and the raise that it pays for
 		d.restBegins = p.cycle - ((2*t.Write+t.Settle)*9/8 + 160*time.Millisecond).Truncate(time.Millisecond)
 	}
+	// A probe waits for the cuts that pay for it, and must then last through a whole reading.
+	d.probeEnds = min(t.Write+t.Settle+max(t.Window+t.Sample-t.Settle, t.Write)+p.tick, d.restBegins)
 	lowest := float32(span.Min) / float32(max(span.Span(), 1))
-	d.traits = [...]float32{d.write / d.lap, d.settle / d.lap, d.sample / d.lap, d.window / d.lap, squash(d.lap, 0.3), squash(d.lap, 3), squash(lowest, 1)}
+	d.traits = [...]float32{d.write / d.lap, d.settle / d.lap, d.sample / d.lap, d.window / d.lap, squash(d.lap, 1), squash(lowest, 1)}
 	return d
 }
 

@@ -1,0 +1,39 @@
+package estimate
+
+import "wattlease/internal/base/clock"
+
+// These are all that overrides the networks, which are trained with them in place.
+
+const (
+	// leastMargin is what a probe adds to twice the sensor's error. Less could be lost in the sharing's rounding.
+	leastMargin = 0.003
+	// climb is what a node gets on top of that while probes do not free it.
+	climb = 0.05
+	// A node with no job that draws under idleDraw wants at most idleWant.
+	idleDraw, idleWant = 0.02, 0.1
+)
+
+// least is the first guard: a node that keeps drawing its whole setting is given more, for a moment in each cycle, and for good if
+// that does not free it. Such a node's readings say nothing of its demand, so training cannot see what a missed rise costs.
+func (n *Node) least(now clock.Time) float32 {
+	d, r := &n.device, &n.last
+	pinnedFor, probe := seconds(now.Sub(n.freed)), r.bound+2*r.error+leastMargin
+	switch {
+	case r.pinned == 0 || pinnedFor <= d.lap:
+		return 0
+	case pinnedFor > seconds(d.cycle)+2*d.lap:
+		return min(probe+climb, 1)
+	case n.job.phase == probing:
+		return min(probe, 1)
+	}
+	return 0
+}
+
+// most is the second guard: a node with no job, which has been seen to idle freely, holds few watts.
+// Most of a machine can be in that state at once, so a wrong guess costs most there.
+func (n *Node) most() float32 {
+	if r := &n.last; n.job.key == 0 && r.pinned == 0 && r.at > n.began && max(r.draw, r.meanDraw) < idleDraw {
+		return idleWant
+	}
+	return 1
+}
