@@ -22,12 +22,13 @@ type enclave struct {
 	grants *grants.Tenure
 	level  water.Level // the machine's, by the newest offer
 
-	limits  []*limit // the enclave's own is the first
-	byPart  map[uint32]*limit
-	roster  roster
-	members []*member
-	wants   estimate.Enclave
-	paces   paces
+	limits   []*limit // the enclave's own is the first
+	byPart   map[uint32]*limit
+	roster   roster
+	members  []*member
+	wants    estimate.Enclave
+	paces    paces
+	jobParts jobParts
 	passes
 	upkeep
 	outbox

@@ -105,6 +105,10 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 		if e := m.serving(msg.Tenure); e != nil {
 			e.followPaces(now, msg.Paces)
 		}
+	case *wire.WholeJobs:
+		if e := m.serving(msg.Tenure); e != nil {
+			e.receiveWholeJobs(now, msg.Parts)
+		}
 	case *wire.Revoke:
 		if e := m.serving(msg.Tenure); e != nil {
 			m.drop(e)

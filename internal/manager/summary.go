@@ -43,6 +43,7 @@ func (e *enclave) summarize(now clock.Time) {
 	if full {
 		totals, e.lastFull = e.totals(now), now
 		e.reportPaces()
+		e.reportJobParts(now)
 		e.gatherEvidence(now)
 	}
 	uses := last.Uses[:0]

@@ -63,6 +63,7 @@ type tenure struct {
 	evidence  evidence
 
 	pacesFound, pacesSent paces
+	jobParts              jobParts
 
 	// Only a hall has these.
 	terms      wire.HallTerms // as last heard

@@ -31,15 +31,17 @@ type leader struct {
 	fence lease.Fence
 	books *offers.Books
 
-	cap       budget
-	circuits  circuits
-	dividing  dividing
-	enclaves  []*enclave // as in the state
-	byManager []*enclave // the same; empty if they must be sorted anew
-	byName    map[string]*enclave
-	rosters   rosters
-	paces     paces
-	barrier   uint64 // the newest confirmed
+	cap        budget
+	circuits   circuits
+	dividing   dividing
+	enclaves   []*enclave // as in the state
+	byManager  []*enclave // the same; empty if they must be sorted anew
+	byName     map[string]*enclave
+	rosters    rosters
+	paces      paces
+	jobSums    jobSums
+	otherHalls otherHalls
+	barrier    uint64 // the newest confirmed
 
 	placer  placement.Placer
 	next    batch
@@ -179,6 +181,14 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		if e := l.served(m.Tenure); e != nil {
 			e.tenure.lapses.hear(now, m)
 		}
+	case *wire.JobParts:
+		if e := l.served(m.Tenure); e != nil {
+			e.receiveJobParts(now, from, m.Parts)
+		}
+	case *wire.HallJobParts:
+		l.receiveHallJobParts(now, from, m)
+	case *wire.OtherHallsJobParts:
+		l.receiveOtherHallsParts(now, from, m)
 	case *wire.PacesFound:
 		if e := l.served(m.Tenure); e != nil {
 			e.tenure.pacesFound.hear(now, m)

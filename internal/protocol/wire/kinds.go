@@ -47,6 +47,10 @@ const (
 	KindHallPong
 	KindRunning
 	KindCeilingForHall
+	KindJobParts
+	KindWholeJobs
+	KindHallJobParts
+	KindOtherHallsJobParts
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -62,6 +66,7 @@ func blanks() []Message {
 		KindHallSummary: &HallSummary{}, KindHallOffer: &HallOffer{}, KindRootsForHall: &RootsForHall{},
 		KindDrawn: &Drawn{}, KindHallDrawn: &HallDrawn{}, KindPacesFound: &PacesFound{}, KindPacesToKeep: &PacesToKeep{},
 		KindHallPing: &HallPing{}, KindHallPong: &HallPong{}, KindRunning: &Running{}, KindCeilingForHall: &CeilingForHall{},
+		KindJobParts: &JobParts{}, KindWholeJobs: &WholeJobs{}, KindHallJobParts: &HallJobParts{}, KindOtherHallsJobParts: &OtherHallsJobParts{},
 	}
 }
 

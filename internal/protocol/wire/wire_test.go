@@ -104,6 +104,10 @@ func (f filler) fillForHalls(v reflect.Value) {
 		s.Uses[0].Part = Whole
 		*s = Summary{Tenure: Tenure{Session: s.Session}, Renewal: s.Renewal, Leader: s.Leader, Seen: s.Seen, Roster: s.Roster, Totals: s.Totals, Uses: s.Uses, Unproven: s.Unproven}
 		s.Totals.FailedSensors = 0
+	case *Fraction:
+		*p = Fraction(f.upTo(wholeFraction))
+	case *JobPartList:
+		*p = slices.Repeat(JobPartList{*filled[JobPart](f)}, MaxJobParts)
 	case *[]SiteLimit:
 		*p = slices.Repeat([]SiteLimit{*filled[SiteLimit](f)}, MaxComing)
 	default:
@@ -146,7 +150,7 @@ func (f filler) messages() []Message {
 		filled[Jobs](f), filled[Draws](f), filled[PartDraws](f), filled[Questions](f), filled[Answers](f),
 		filled[RelayedProbe](f), filled[RelayedAnnounce](f), filled[Lapses](f), filled[HallSummary](f), filled[HallOffer](f), filled[RootsForHall](f),
 		filled[Drawn](f), filled[HallDrawn](f), filled[HallPing](f), filled[HallPong](f), filled[PacesFound](f), filled[PacesToKeep](f),
-		filled[Running](f), filled[CeilingForHall](f),
+		filled[Running](f), filled[CeilingForHall](f), filled[JobParts](f), filled[WholeJobs](f), filled[HallJobParts](f), filled[OtherHallsJobParts](f),
 	}
 }
 
