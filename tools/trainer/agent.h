@@ -29,7 +29,7 @@ class Agent {
 		float reads = 1 + m.nodes[node].bias + d.error * random.between(-1, 1), let = max(s.highest, past.devices.held[node]) + m.lowest;
 		float shown = (s.draw * reads - watt / 2) / let - d.error;
 		gain = max(gain - m.secondsOf(d.sample) / 300 * d.bias, 1 - d.bias);
-		static const float heed = knob("GAINGRAD", 0);
+		static const float heed = knob("GAINGRAD", 1);
 		if (shown > gain) // a bound that comes close to the draw teaches the gain, and so pays for as long as that is remembered
 			gain = shown, gainId = past.tape.make(gain, {{past.devices.bounds[tick].ids[node], heed * min(s.following - s.draw / let, 0.f) / let}}).id;
 		s.draw *= reads / gain, s.counted *= reads / gain, s.throttled = d.flag && s.over > watt / 2;
@@ -93,9 +93,9 @@ class Agent {
 			float demand = past.workload.demand[node], bound = past.devices.bounds[tick].is[node];
 			s.draw = min(demand, bound), s.over = demand - bound;
 		}
-		for (int k = 0; k < d.sample; k++) { // by the energy counter
-			s.counted += past.usage[tick - k].drawn[node] / (each * d.sample);
-			s.following += past.usage[tick - k].following[node] / (each * d.sample);
+		for (int k = 0, count = d.counts ? d.sample : max(d.window, d.sample); k < count; k++) { // an energy counter covers the time between two windows
+			s.counted += past.usage[tick - k].drawn[node] / (each * count);
+			s.following += past.usage[tick - k].following[node] / (each * count);
 		}
 		s.unsteady = s.highest - lowest, s.draw += past.m.lowest, s.counted += past.m.lowest, s.bound += past.m.lowest;
 		return s;
@@ -142,7 +142,7 @@ class Agent {
 			tape.link(r.draw.id, p->speed.id, working * p->speed.is);
 
 		r.meanDraw = r.draw, r.meanBound = r.bound, r.allPinned = s.atBound;
-		if (since.count > 1 || (since.count == 1 && d.window != d.sample)) {
+		if (since.count > 1 || (since.count == 1 && (d.window < d.sample || d.counts))) {
 			r.meanDraw = tape.make(part(since.draw / since.count), {{r.bound.id, since.following / since.count}, {gainId, -s.draw / gain}});
 			r.meanBound.is = part(since.bound / since.count), r.allPinned = since.pinned / since.count;
 		}

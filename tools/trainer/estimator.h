@@ -146,10 +146,10 @@ class Enclave {
 	Enclave(Tape &tape, const Timing &device, float leastStake) : tape(tape), device(device), leastStake(leastStake) {}
 
 	void regroup(int now);
-	void follow(int now, bool isScarce, bool isQuick) {
+	void follow(int now, bool isScarce, bool isTight, bool isQuick) {
 		quick = isQuick;
 		plenty = isScarce ? plenty : now;
-		scarce = now - plenty > 1500;
+		scarce = isTight || now - plenty > 1500;
 	}
 	// hear takes in a reading, and the want that the node's last manager had found, or a negative one.
 	void hear(int now, Node &n, const Reading &r, float inherited);
@@ -454,7 +454,8 @@ inline void Enclave::publish(int now, Node &n) {
 	}
 	float apart = n.need.is - j.all.is[toldNeed], times = 2 * j.balance.is;
 	Value extra = tape.make(times * apart, {{j.balance.id, 2 * apart}, {n.need.id, times}, {j.all[toldNeed].id, -times}});
-	move(n.extra, tape.clamp(extra, -0.3f, 0.3f), 2 * band, n.met ? 0 : n.writeCost);
+	extra.is -= clamp(extra.is, -0.01f, 0.01f);
+	move(n.extra, tape.clamp(extra, -0.3f, 0.3f), 2 * band, n.met ? 0 : n.writeCost, extra.is == 0);
 }
 
 // move lets the gradient pass as if there were no dead band. A write is charged as a smooth function of the change that caused it.

@@ -39,7 +39,7 @@ class Judge {
 
 	// endTick charges for the tick's misplaced watts, and every tenth of a second notes what is owed.
 	void endTick(int tick, const Powers &bounds, bool cycleEnds) {
-		static const float besideWork = knob("BESIDE", 0.4f); // misplaced watts matter less where work is scored too
+		static const float besideWork = knob("BESIDE", 0.2f); // misplaced watts matter less where work is scored too
 		float price = (synchronous ? besideWork : 1) * stake / 100;
 		for (int i = 0; i < m.count(); i++) {
 			if (lacked[i] > 0 && tick >= m.zero)

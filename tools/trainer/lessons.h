@@ -14,8 +14,8 @@ class Lesson {
 	Family family;
 
 	Lesson(const Class &kind, uint64_t seed) : r{seed * 0x2545f4914f6cdd1d}, slow(kind.slow) {
-		static const float syncs = knob("SYNCS", 0.45f), tiny = knob("TINY", kind.name == "lagging" ? 0.35f : kind.inRounds() ? 0.05f : 0.12f), hard = knob("HARD", kind.name == "lagging" ? 0.5f : 0.3f);
-		family = r.chance(tiny) ? tinyMachines : r.chance(knob("SCARCE", 0.08f)) ? scarceMachines : r.chance(hard) ? hardCases : r.chance(0.22f) ? busyMachines : usualMachines;
+		static const float syncs = knob("SYNCS", 0.5f), tiny = knob("TINY", kind.name == "lagging" ? 0.35f : kind.inRounds() ? 0.05f : 0.12f), hard = knob("HARD", kind.name == "lagging" ? 0.5f : 0.3f);
+		family = r.chance(tiny) ? tinyMachines : r.chance(knob("SCARCE", 0.08f)) ? scarceMachines : r.chance(hard) ? hardCases : r.chance(knob("BUSY", 0.3f)) ? busyMachines : usualMachines;
 		synchronous = family < scarceMachines && r.chance(syncs);
 		drawHardware(kind);
 		if (family == tinyMachines)
@@ -26,7 +26,7 @@ class Lesson {
 			synchronous ? drawHardSynchronousCase() : drawHardCase();
 		else if (family == busyMachines)
 			drawBusyMachine();
-		else if (r.chance(knob("UNEVEN", 0.12f)))
+		else if (r.chance(knob("UNEVEN", kind.name == "quick" ? 0.35f : 0.12f)))
 			drawUnevenJob();
 		else
 			drawUsualMachine();
@@ -53,6 +53,7 @@ class Lesson {
 		m.kind = &kind, m.ticks = kind.length * 1000 / kind.tick;
 		Device &d = m.device = drawDevice(r.chance(family == tinyMachines ? 0.7f : 0.2f));
 		d.answers = d.settle > 0 && r.chance(kind.tick < 50 ? 0.5f : 0.15f);
+		d.counts = r.chance(0.04f);
 		if (r.chance(0.08f)) // real devices obey well before their sheets say
 			d.obeys = d.settle * r.uniform();
 		if (r.chance(0.15f))
@@ -106,10 +107,14 @@ class Lesson {
 	Slot &addSlot(int size, std::optional<float> weight = {}, std::optional<int> enclave = {}) {
 		int first = m.count(), firstEnclave = enclave.value_or(r.between(0, mostEnclaves)), phase = 0;
 		int parts = enclave || size == 1 ? 1 : size < 16 ? r.oneOf({1, 1, 2}) : r.oneOf({1, 2, 2, 3, 4});
-		bool tail = !enclave && size > 8 && r.chance(0.1f); // one node is in an enclave of its own
-		for (int i = 0; i < size; i++) {
+		bool scattered = !enclave && r.chance(family == busyMachines ? 0.7f : 0.1f);
+		bool tail = !enclave && size > 4 && r.chance(0.15f); // one node is in an enclave of its own
+		for (int i = 0, part = 0; i < size; i++) {
 			phase = i % perAgent != 0 ? phase : r.between(0, m.device.sample);
-			int part = tail ? i == size - 1 : i * parts / size;
+			if (scattered)
+				part = min(part + r.chance(2.5f / size), mostEnclaves - 1);
+			else
+				part = tail ? i == size - 1 : i * parts / size;
 			m.nodes.push_back({int(m.slots.size()), (firstEnclave + part) % mostEnclaves, phase, m.device.bias * r.between(-1, 1)});
 		}
 		return m.slots.emplace_back(Slot{first, first + size, weight.value_or(r.between(0.5f, 1.5f) * std::sqrt(size + 8.f) / size)});
@@ -251,14 +256,15 @@ class Lesson {
 
 	// A full machine of small jobs that follow each other closely.
 	void drawBusyMachine() {
+		float longestGap = r.oneOf({100, 100, 800});
 		for (int k = 0; k < 8; k++) {
-			Slot &s = addSlot(k == 0 ? 24 : r.oneOf({2, 4, 8, 8, 12}));
+			Slot &s = k == 0 ? addSlot(24, r.scale(0.25f, 1)) : addSlot(r.oneOf({2, 4, 8, 8, 12}));
 			for (float start = zero; start < end - 100;) {
 				Style style = synchronous && (k == 0 || r.chance(0.8f)) ? synchronousStyle() : plainStyle();
 				style.job.announced = r.chance(0.9f), style.job.tier = anyTier();
 				style.spread = r.between(0.01f, 0.05f), style.job.noise = r.scale(0.005f, 0.04f);
 				Shape shape = r.chance(0.3f) ? anyShape(synchronous) : r.pick({nearlyFull, nearlyFull, nearlyFull, heavy, light, twoLevels, twoLevels, checkpoints, checkpoints, training});
-				start = addShapedJob(s, style, start, start + r.between(400, 6000) * stretch(), shape).end + r.between(0, 100);
+				start = addShapedJob(s, style, start, start + r.between(400, 6000) * stretch(), shape).end + r.between(0, longestGap);
 			}
 		}
 		setBudgetByDemand();

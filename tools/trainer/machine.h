@@ -25,11 +25,11 @@ struct Class {
 };
 
 inline const Class classes[] = {
-	{"quick", 10, 4000, 0.002f, false, 24, 2, knob("WORK", 0.3f), knob("WRITE", 0.1f), knob("PEN", 1.6f)},
-	{"middling", 20, 4000, 0.004f, false, 34, 3, knob("WORK", 0.5f), knob("WRITE", 0.1f), knob("PEN", 1.6f)},
-	{"lagging", 50, 4000, 0.004f, false, 45, 8, knob("WORK", 0.4f), knob("WRITE", 0.2f), knob("PEN", 3)},
-	{"slow", 100, 8000, 0.006f, true, 75, knob("FORGET", 15), knob("WORK", 0.5f), knob("WRITE", 0.45f), knob("PEN", 1.6f)},
-	{"sliding", 100, 8000, 0.006f, true, 60, knob("FORGET", 15), knob("WORK", 0.5f), knob("WRITE", 0.2f), knob("PEN", 1.6f)},
+	{"quick", 10, 4000, 0.002f, false, 24, 2, knob("WORK", 0.4f), knob("WRITE", 0.1f), knob("PEN", 3)},
+	{"middling", 20, 4000, 0.004f, false, 34, 3, knob("WORK", 0.6f), knob("WRITE", 0.1f), knob("PEN", 3)},
+	{"lagging", 50, 4000, 0.004f, false, 45, 8, knob("WORK", 0.4f), knob("WRITE", 0.2f), knob("PEN", 5)},
+	{"slow", 100, 8000, 0.006f, true, 75, knob("FORGET", 15), knob("WORK", 0.7f), knob("WRITE", 0.45f), knob("PEN", 3)},
+	{"sliding", 100, 8000, 0.006f, true, 60, knob("FORGET", 15), knob("WORK", 0.7f), knob("WRITE", 0.2f), knob("PEN", 3)},
 	{"untimed", 100, 10000, 0.006f, true, 90, 40, knob("WORK", 0.5f), 0, knob("PEN", 0.3f)},
 };
 
@@ -39,6 +39,7 @@ struct Device {
 	float error, bias;
 	bool flag;
 	int obeys = settle; // how long a cut really takes
+	bool counts = false; // it has an energy counter, though its windows overlap
 	int answers = 0;    // how much longer its watts stay held
 
 	int lap() const { return write + settle + sample + window; }

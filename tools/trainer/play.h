@@ -157,10 +157,10 @@ class Play {
 	void hear(int i, const estimate::Reading &r, float inherited) {
 		int e = m.nodes[i].enclave;
 		estimate::Enclave &enclave = *enclaves[e];
-		enclave.follow(now, sharing.scarce, m.hasQuickDevices());
+		enclave.follow(now, sharing.few, sharing.tight, m.hasQuickDevices());
 		if (transcript)
-			note(e, "hear %d %d %d %g %g %g %g %g %g %g %g %g %g %g %d %d\n", now, int(std::find(enclave.nodes.begin(), enclave.nodes.end(), &nodes[i]) - enclave.nodes.begin()), r.at,
-				 r.draw.is, r.bound.is, r.meanDraw.is, r.meanBound.is, r.pinned.is, r.allPinned, r.error, r.doubt, r.unsteady, r.flag, inherited, sharing.scarce, m.hasQuickDevices());
+			note(e, "hear %d %d %d %g %g %g %g %g %g %g %g %g %g %g %d %d %d\n", now, int(std::find(enclave.nodes.begin(), enclave.nodes.end(), &nodes[i]) - enclave.nodes.begin()), r.at,
+				 r.draw.is, r.bound.is, r.meanDraw.is, r.meanBound.is, r.pinned.is, r.allPinned, r.error, r.doubt, r.unsteady, r.flag, inherited, sharing.few, sharing.tight, m.hasQuickDevices());
 		enclave.hear(now, nodes[i], r, inherited);
 	}
 
@@ -198,9 +198,19 @@ class Play {
 		return whole;
 	}
 
+	// A want that is above the node's share changes no score. But one that sank to the share would make watts seem scarce to the roots.
+	void chargeForModesty() {
+		static const float modesty = knob("MODESTY", 0.02f);
+		float price = modesty * judge.stake * m.secondsOf(1);
+		for (int i = 0; i < m.count(); i++)
+			if (!nodes[i].met && sharing.wants.is[i] < workload.unhindered[i])
+				tape.charge(sharing.wants.ids[i], -price * water.weights[i]);
+	}
+
 	void updateWants() {
 		for (int i = 0; i < m.count(); i++)
 			nodes[i].met = sharing.shares.is[i] >= sharing.wants.is[i] - 1e-4f;
+		chargeForModesty();
 		for (int e = 0; e < mostEnclaves; e++) {
 			note(e, "update %d\n", now);
 			if (!enclaves[e]->update(now))

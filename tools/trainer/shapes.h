@@ -65,7 +65,7 @@ class Shaper {
 	void swing(float seconds, float duty) {
 		float high = r.chance(0.75) ? r.between(0.7, 1) : r.between(0.3, 0.7);
 		float low = high * (r.chance(0.85) ? r.between(0.1, 0.6) : r.between(0.6, 0.9));
-		float jitter = r.chance(0.7) ? 0 : r.between(0, 0.5), wobble = r.chance(0.8) ? 0 : r.between(0, 0.1);
+		float jitter = r.chance(0.6) ? 0 : r.between(0, 0.5), wobble = r.chance(0.8) ? 0 : r.between(0, 0.1);
 		int up = seconds * duty * 100, down = seconds * (1 - duty) * 100;
 		inTurn(r.chance(0.8) ? 0 : -r.uniform() * (up + down), [&](int turn) { return (turn % 2 ? low : high) + wobble * r.between(-1, 1); },
 			   [&](int turn) { return (turn % 2 ? down : up) * (1 + jitter * r.between(-1, 1)); });

@@ -1,4 +1,4 @@
-// How wants become settings: a model of the roots, the managers and the devices, as one pool with no delay of its own.
+// How wants become settings: a model of the roots, the managers and the devices, with no messages and no delay of their own.
 #pragma once
 
 #include "water.h"
@@ -24,7 +24,7 @@ class Sharing {
   public:
 	Powers wants{1}, extras, shares;
 	PerNode peaks;
-	bool scarce = false; // few nodes would get more if watts were freed
+	bool few = false, tight = false; // as Scarce and Tight in estimate.Supply
 
 	Sharing(const Machine &m, Tape &tape, const Water &water) : m(m), tape(tape), water(water), ranges(m.ranges()) {}
 
@@ -35,7 +35,7 @@ class Sharing {
 			shares.ids[i] = shares.is[i] == wants.is[i] ? wants.ids[i] : shares.is[i] == rates[i] ? extras.ids[i] : 0;
 		}
 		Water::Level level = water.find(shares.is, rates, water.budget, depth);
-		scarce = isTight() || (level.tier < 3 && level.rising <= (m.mixed ? 0.2f : 0.1f) * ranges);
+		judgeScarcity(level);
 		if (level.tier == 3)
 			spreadSpare(level.left);
 		else
@@ -49,7 +49,19 @@ class Sharing {
 	float ranges, depth = 0.5f;
 	PerNode rates{1};
 
-	bool isTight() const { return water.budget < 0.008f * m.lap() * m.lowest * ranges; }
+	// judgeScarcity follows allocate/scarce.go. It takes the slope a little above the level, past the nodes that lack only a margin.
+	void judgeScarcity(const Water::Level &level) {
+		constexpr float knot = 1.f / 32;
+		float from = min(level.depth + 2 * knot, 1 - knot), rising = 0, farShort = 0, toPeaks = 0;
+		for (int i = 0, end = m.padded(); i < end; i++) {
+			float weight = water.weights[i], beyond = shares.is[i] - from;
+			rising += (water.tiers[i] == level.tier) * weight * clamp(beyond / knot, 0, 1);
+			farShort += weight * (water.tiers[i] == level.tier ? max(beyond, 0.f) : water.tiers[i] > level.tier ? shares.is[i] : 0);
+			toPeaks += weight * max(peaks[i] - shares.is[i], 0.f);
+		}
+		few = level.tier == 3 ? few && level.left < toPeaks : (few || farShort > 0) && rising < (m.mixed ? 0.2f : 0.1f) * ranges;
+		tight = water.budget < 0.008f * m.lap() * m.lowest * ranges;
+	}
 
 	// A tier that gets nothing does not change with the wants above it. But if those lack only a little, training should see that it could.
 	int hopeOfNextTier(const Water::Level &level) {
@@ -125,7 +137,10 @@ class Devices {
 
 	Devices(const Machine &m, Tape &tape, const Water &water, float first)
 		: offers(m.device.lap() + 2, {first}), bounds(m.device.lap() + 2, {first}), settings(m.device.lap() + 2, first), believed(m.device.lap() + 2, first),
-		  held(first), m(m), d(m.device), tape(tape), water(water), padded(m.padded()), ranges(m.ranges()), asked(first) {}
+		  held(first), m(m), d(m.device), tape(tape), water(water), padded(m.padded()), ranges(m.ranges()), asked(first) {
+		for (int i = 0; i < m.count(); i++)
+			weightsIn[m.nodes[i].enclave][i] = water.weights[i];
+	}
 
 	void step(int tick, const Powers &shares) {
 		offer(tick, shares);
@@ -143,6 +158,8 @@ class Devices {
 	float ranges;
 	PerNode asked, flying{-1}, waiting{-1}; // the newest write, the one under way and the one after it; negative for none
 	PerNodeOf<int> lands;
+	PerNode weightsIn[mostEnclaves], lacks;
+	PerNodeOf<int> heldIds;
 
 	// findHighestOffer gives the places on the tape of the highest offers in some ticks. Of equal ones it takes the oldest.
 	void findHighestOffer(int from, int to, PerNodeOf<int> &ids) {
@@ -158,36 +175,58 @@ class Devices {
 		}
 	}
 
-	// Room goes to the nodes that lack most, until they lack as little as the others.
+	// The root shares its room among the enclaves that hold less than their shares. In each, room goes to the nodes that lack most,
+	// until they lack as little as the others. An enclave that holds more than its share raises no node, even within what that holds.
 	void offer(int tick, const Powers &shares) {
 		Powers &offer = offers[tick];
 		std::copy_n(shares.is.begin(), padded, offer.is.begin());
 		std::copy_n(shares.ids.begin(), padded, offer.ids.begin());
 		if (d.write + d.settle == 0)
 			return;
-		PerNode lacks;
-		float room = water.budget, lacking = 0, left = 0;
-		for (int i = 0; i < padded; i++) {
+		for (int i = 0; i < padded; i++)
 			lacks[i] = max(shares.is[i] - held[i], 0.f);
-			room -= water.weights[i] * held[i], lacking += water.weights[i] * lacks[i], left = max(left, lacks[i]);
+		float room = water.budget - sum(water.weights, held), needs[mostEnclaves], needed = 0, left[mostEnclaves];
+		for (int e = 0; e < mostEnclaves; e++) {
+			needs[e] = sum(weightsIn[e], shares.is) - sum(weightsIn[e], held);
+			needed += max(needs[e], 0.f);
 		}
-		if (lacking <= room + 1e-4f * ranges)
-			return;
-		PerNodeOf<int> heldIds;
-		findHighestOffer(tick - d.write - d.settle, tick - 1, heldIds);
-		int leftId = 0;
-		if (room > 1e-4f * ranges) {
-			Water::Level level = water.fill(water.weights, lacks, water.ones, lacking - room, 0);
-			left = level.depth, leftId = tape.reserve();
-			for (int i = 0; i < m.count(); i++)
-				tape.link(leftId, lacks[i] > left ? shares.ids[i] : heldIds[i], water.weights[i] / max(level.rising, 0.02f * ranges));
+		float granted = clamp((room + 1e-4f * ranges) / (needed + 1e-9f), 0, 1);
+		bool barred[mostEnclaves];
+		for (int e = 0; e < mostEnclaves; e++) {
+			float slack = 5e-4f * sum(weightsIn[e], water.ones), unmet = sum(weightsIn[e], lacks) - granted * max(needs[e] + slack, 0.f);
+			barred[e] = needs[e] < -slack;
+			left[e] = barred[e] || granted == 0 ? 1 : unmet <= 0 ? 0 : water.fill(weightsIn[e], lacks, water.ones, unmet, 0).depth;
 		}
+		const Powers &before = offers[tick - 1];
+		int leftId = recordShortage(tick, shares, room);
 		for (int i = 0; i < m.count(); i++) {
-			if (lacks[i] > left)
-				offer.is[i] -= left, offer.ids[i] = tape.make(0, {{shares.ids[i], 1}, {leftId, -1}}).id;
-			else if (lacks[i] > 0)
-				offer.is[i] = held[i], offer.ids[i] = lacks[i] > 0.005f ? heldIds[i] : shares.ids[i];
+			int e = m.nodes[i].enclave;
+			float keeps = barred[e] ? before.is[i] : held[i];
+			if (left[e] > 0 && lacks[i] > left[e])
+				offer.is[i] -= left[e], offer.ids[i] = tape.make(0, {{shares.ids[i], 1}, {leftId, -1}}).id;
+			else if (left[e] > 0 && shares.is[i] > keeps)
+				offer.is[i] = keeps, offer.ids[i] = shares.is[i] - keeps < 0.005f ? shares.ids[i] : barred[e] ? before.ids[i] : heldIds[i];
 		}
+	}
+
+	// recordShortage returns the place on the tape of what each waiting node lacks. For that, the machine is taken to be one enclave.
+	int recordShortage(int tick, const Powers &shares, float room) {
+		float unmet = sum(water.weights, lacks) - room;
+		findHighestOffer(tick - d.write - d.settle, tick - 1, heldIds);
+		if (min(unmet, room) <= 1e-4f * ranges)
+			return 0;
+		Water::Level level = water.fill(water.weights, lacks, water.ones, unmet, 0);
+		int id = tape.reserve();
+		for (int i = 0; i < m.count(); i++)
+			tape.link(id, lacks[i] > level.depth ? shares.ids[i] : heldIds[i], water.weights[i] / max(level.rising, 0.02f * ranges));
+		return id;
+	}
+
+	float sum(const PerNode &weights, const PerNode &x) const {
+		float total = 0;
+		for (int i = 0; i < padded; i++)
+			total += weights[i] * x[i];
+		return total;
 	}
 
 	// Writes go one at a time, and a newer one replaces one that waits.

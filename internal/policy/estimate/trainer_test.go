@@ -110,7 +110,7 @@ func (r *replay) follow(t *testing.T, line string) {
 			}
 		})
 	case "hear":
-		r.nodes[int(x[1])].Hear(now, r.report(now, clock.Time(millis(x[2])), x[3:]), estimate.Supply{Scarce: x[14] > 0, Quick: x[15] > 0})
+		r.nodes[int(x[1])].Hear(now, r.report(now, clock.Time(millis(x[2])), x[3:]), estimate.Supply{Scarce: x[14] > 0, Tight: x[15] > 0, Quick: x[16] > 0})
 	case "parts":
 		for range r.enclave.Parts() {
 		}
