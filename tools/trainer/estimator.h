@@ -147,7 +147,7 @@ class Enclave {
 
 	void regroup(int now);
 	void follow(int now, bool isScarce, bool isTight, bool isQuick) {
-		quick = isQuick;
+		tight = isTight, quick = isQuick;
 		plenty = isScarce ? plenty : now;
 		scarce = isTight || now - plenty > 1500;
 	}
@@ -163,7 +163,7 @@ class Enclave {
 	float leastStake;
 	vector<Node *> heard;
 	int plenty = 0;
-	bool scarce = false, quick = false;
+	bool scarce = false, tight = false, quick = false;
 
 	Phase phaseAt(int now) const {
 		int into = now % device.kind->cycle;
@@ -433,9 +433,10 @@ inline float Enclave::least(int now, const Node &n) const {
 	float pinnedFor = seconds(now - n.freed), probe = r.bound.is + 2 * r.error + 0.003f;
 	if (r.pinned.is == 0 || pinnedFor <= device.lap)
 		return 0;
-	if (pinnedFor > seconds(device.kind->cycle) + 2 * device.lap)
+	int turns = 1 + tight;
+	if (pinnedFor > turns * seconds(device.kind->cycle) + 2 * device.lap)
 		return min(probe + 0.05f, 1.f);
-	return n.job->phase == probing ? min(probe, 1.f) : 0;
+	return n.job->phase == probing && (now / device.kind->cycle + n.rank) % turns == 0 ? min(probe, 1.f) : 0;
 }
 
 inline float Enclave::most(const Node &n) const {

@@ -18,12 +18,13 @@ const (
 func (n *Node) least(now clock.Time) float32 {
 	d, r := &n.device, &n.last
 	pinnedFor, probe := seconds(now.Sub(n.freed)), r.bound+2*r.error+leastMargin
+	turns := 1 + int(is(n.job.enclave.supply.Tight)) // all at once would take the whole of such a machine's headroom
 	switch {
 	case r.pinned == 0 || pinnedFor <= d.lap:
 		return 0
-	case pinnedFor > seconds(d.cycle)+2*d.lap:
+	case pinnedFor > float32(turns)*seconds(d.cycle)+2*d.lap:
 		return min(probe+climb, 1)
-	case n.job.phase == probing:
+	case n.job.phase == probing && (n.job.enclave.cycles(now, d)+uint64(n.rank))%uint64(turns) == 0:
 		return min(probe, 1)
 	}
 	return 0
