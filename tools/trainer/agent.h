@@ -29,7 +29,7 @@ class Agent {
 		float reads = 1 + m.nodes[node].bias + d.error * random.between(-1, 1), let = max(s.highest, past.devices.held[node]) + m.lowest;
 		float shown = (s.draw * reads - watt / 2) / let - d.error;
 		gain = max(gain - m.secondsOf(d.sample) / 300 * d.bias, 1 - d.bias);
-		static const float heed = knob("GAINGRAD", 1);
+		static const float heed = knob("GAINGRAD", m.kind->name == "lagging");
 		if (shown > gain) // a bound that comes close to the draw teaches the gain, and so pays for as long as that is remembered
 			gain = shown, gainId = past.tape.make(gain, {{past.devices.bounds[tick].ids[node], heed * min(s.following - s.draw / let, 0.f) / let}}).id;
 		s.draw *= reads / gain, s.counted *= reads / gain, s.throttled = d.flag && s.over > watt / 2;

@@ -139,7 +139,7 @@ class Devices {
 		: offers(m.device.lap() + 2, {first}), bounds(m.device.lap() + 2, {first}), settings(m.device.lap() + 2, first), believed(m.device.lap() + 2, first),
 		  held(first), m(m), d(m.device), tape(tape), water(water), padded(m.padded()), ranges(m.ranges()), asked(first) {
 		for (int i = 0; i < m.count(); i++)
-			weightsIn[m.nodes[i].enclave][i] = water.weights[i];
+			members[m.nodes[i].enclave].push_back(i), weightsIn[m.nodes[i].enclave][i] = water.weights[i];
 	}
 
 	void step(int tick, const Powers &shares) {
@@ -158,6 +158,7 @@ class Devices {
 	float ranges;
 	PerNode asked, flying{-1}, waiting{-1}; // the newest write, the one under way and the one after it; negative for none
 	PerNodeOf<int> lands;
+	vector<int> members[mostEnclaves];
 	PerNode weightsIn[mostEnclaves], lacks;
 	PerNodeOf<int> heldIds;
 
@@ -175,51 +176,65 @@ class Devices {
 		}
 	}
 
-	// The root shares its room among the enclaves that hold less than their shares. In each, room goes to the nodes that lack most,
-	// until they lack as little as the others. An enclave that holds more than its share raises no node, even within what that holds.
+	// In each enclave, room goes to the nodes that lack most, until they lack as little as the others.
+	// An enclave that holds more than its nodes' shares raises none of them, even within what that node holds.
 	void offer(int tick, const Powers &shares) {
 		Powers &offer = offers[tick];
 		std::copy_n(shares.is.begin(), padded, offer.is.begin());
 		std::copy_n(shares.ids.begin(), padded, offer.ids.begin());
 		if (d.write + d.settle == 0)
 			return;
+		findHighestOffer(tick - d.write - d.settle, tick - 1, heldIds);
 		for (int i = 0; i < padded; i++)
 			lacks[i] = max(shares.is[i] - held[i], 0.f);
-		float room = water.budget - sum(water.weights, held), needs[mostEnclaves], needed = 0, left[mostEnclaves];
-		for (int e = 0; e < mostEnclaves; e++) {
-			needs[e] = sum(weightsIn[e], shares.is) - sum(weightsIn[e], held);
-			needed += max(needs[e], 0.f);
-		}
-		float granted = clamp((room + 1e-4f * ranges) / (needed + 1e-9f), 0, 1);
-		bool barred[mostEnclaves];
-		for (int e = 0; e < mostEnclaves; e++) {
-			float slack = 5e-4f * sum(weightsIn[e], water.ones), unmet = sum(weightsIn[e], lacks) - granted * max(needs[e] + slack, 0.f);
-			barred[e] = needs[e] < -slack;
-			left[e] = barred[e] || granted == 0 ? 1 : unmet <= 0 ? 0 : water.fill(weightsIn[e], lacks, water.ones, unmet, 0).depth;
-		}
+		Value needs[mostEnclaves], granted = shareRoom(shares, needs);
 		const Powers &before = offers[tick - 1];
-		int leftId = recordShortage(tick, shares, room);
-		for (int i = 0; i < m.count(); i++) {
-			int e = m.nodes[i].enclave;
-			float keeps = barred[e] ? before.is[i] : held[i];
-			if (left[e] > 0 && lacks[i] > left[e])
-				offer.is[i] -= left[e], offer.ids[i] = tape.make(0, {{shares.ids[i], 1}, {leftId, -1}}).id;
-			else if (left[e] > 0 && shares.is[i] > keeps)
-				offer.is[i] = keeps, offer.ids[i] = shares.is[i] - keeps < 0.005f ? shares.ids[i] : barred[e] ? before.ids[i] : heldIds[i];
+		for (int e = 0; e < mostEnclaves; e++) {
+			float slack = 5e-4f * sum(weightsIn[e], water.ones);
+			bool barred = needs[e].is < -slack;
+			Value left = barred || granted.is == 0 ? Value{1} : evenLack(e, shares, {needs[e].is + slack, needs[e].id}, granted);
+			for (size_t k = 0; left.is > 0 && k < members[e].size(); k++) {
+				int i = members[e][k];
+				float keeps = barred ? before.is[i] : held[i];
+				if (lacks[i] > left.is)
+					offer.is[i] -= left.is, offer.ids[i] = tape.make(0, {{shares.ids[i], 1}, {left.id, -1}}).id;
+				else if (shares.is[i] > keeps)
+					offer.is[i] = keeps, offer.ids[i] = shares.is[i] - keeps < 0.005f ? shares.ids[i] : barred ? before.ids[i] : heldIds[i];
+			}
 		}
 	}
 
-	// recordShortage returns the place on the tape of what each waiting node lacks. For that, the machine is taken to be one enclave.
-	int recordShortage(int tick, const Powers &shares, float room) {
-		float unmet = sum(water.weights, lacks) - room;
-		findHighestOffer(tick - d.write - d.settle, tick - 1, heldIds);
-		if (min(unmet, room) <= 1e-4f * ranges)
-			return 0;
-		Water::Level level = water.fill(water.weights, lacks, water.ones, unmet, 0);
-		int id = tape.reserve();
-		for (int i = 0; i < m.count(); i++)
-			tape.link(id, lacks[i] > level.depth ? shares.ids[i] : heldIds[i], water.weights[i] / max(level.rising, 0.02f * ranges));
-		return id;
+	// shareRoom plays the root. It fills in what each enclave needs on top of what it holds, and returns the part of that for which there is room.
+	Value shareRoom(const Powers &shares, Value *needs) {
+		Value room{water.budget - sum(water.weights, held), tape.reserve()}, needed{1e-9f, tape.reserve()};
+		for (int e = 0; e < mostEnclaves; e++) {
+			needs[e] = {sum(weightsIn[e], shares.is) - sum(weightsIn[e], held), tape.reserve()};
+			for (int i : members[e]) {
+				tape.link(needs[e].id, shares.ids[i], water.weights[i]);
+				tape.link(needs[e].id, heldIds[i], -water.weights[i]);
+				tape.link(room.id, heldIds[i], -water.weights[i]);
+			}
+			if (needs[e].is > 0)
+				needed.is += needs[e].is, tape.link(needed.id, needs[e].id, 1);
+		}
+		float part = clamp((room.is + 1e-4f * ranges) / needed.is, 0, 1), least = max(needed.is, 0.002f * ranges);
+		return part == 0 || part == 1 ? Value{part} : tape.make(part, {{room.id, 1 / least}, {needed.id, -part / least}});
+	}
+
+	// evenLack returns what an enclave's nodes still lack, once they have shared the part of its need that was granted.
+	Value evenLack(int e, const Powers &shares, Value need, Value granted) {
+		float unmet = sum(weightsIn[e], lacks) - granted.is * need.is;
+		if (unmet <= 0)
+			return {};
+		Water::Level level = water.fill(weightsIn[e], lacks, water.ones, unmet, 0);
+		float slope = 1 / max(level.rising, 1e-3f);
+		Value left = tape.make(level.depth, {{need.id, -granted.is * slope}, {granted.id, -need.is * slope}});
+		for (int i : members[e])
+			if (lacks[i] > left.is) {
+				tape.link(left.id, shares.ids[i], water.weights[i] * slope);
+				tape.link(left.id, heldIds[i], -water.weights[i] * slope);
+			}
+		return left;
 	}
 
 	float sum(const PerNode &weights, const PerNode &x) const {

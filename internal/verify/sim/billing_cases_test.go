@@ -117,13 +117,16 @@ func TestARestoredRunLastsForAsLongAsAWitnessVouchesForIt(t *testing.T) {
 				b.planRestores(c.backup, c.restores...)
 				b.after(65*second, func() { b.ask(state.Request{Kind: state.ReconcileJobs, AsOf: b.log.state.Revision}) })
 			})
-			var lasted, measured time.Duration
+			var lasted, measured, gap time.Duration
 			for key, r := range b.read {
 				if key.ID == "host" {
 					lasted, measured = lasted+time.Duration(r.Sums.Had/8)*time.Millisecond, measured+time.Duration(r.Measured/8)*time.Millisecond
+					gap += time.Duration(r.Sums.Gap/8) * time.Millisecond
 				}
 			}
-			if (lasted-c.lasted).Abs() > c.lasted/100 || (measured-c.measured).Abs() > second {
+			// An agent vouches for a job only up to the last grant that named it. The rest, which is at most one renewal, is a gap.
+			slack := c.lasted / 100
+			if lasted < c.lasted-max(lease.NodeRenewal, slack) || lasted > c.lasted+slack || max(lasted, measured+gap) < c.lasted-slack || (measured-c.measured).Abs() > second {
 				t.Errorf("it has %v, of which %v are measured; want %v and %v", lasted, measured, c.lasted, c.measured)
 			}
 		})
