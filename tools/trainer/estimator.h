@@ -89,7 +89,7 @@ struct Rhythm {
 	}
 };
 
-enum Told { toldDraw, toldBound, toldDrawBefore, toldBoundBefore, toldGap, toldHigh, toldLow, toldNeed, toldPinned, toldFollowed, toldPushed, toldGapApart, toldFresh };
+enum Told { toldDraw, toldBound, toldDrawBefore, toldBoundBefore, toldGap, toldHigh, toldLow, toldNeed, toldPinned, toldFollowed, toldPushed, toldGapApart, toldLateAndNeedy, toldFresh };
 
 struct Node;
 
@@ -125,7 +125,7 @@ struct Node {
 	Reading last, before;
 	bool sensed = false, listed = false;
 	int began = 0, stepped = 0, freed = 0;
-	float lastJob = 0, prior = 0.5f, peak = 0, idle = 9;
+	float lastJob = 0, prior = 0.5f, peak = 0, idle = 9, late = 0;
 	Block memory, told;
 	Value high, low, mean, offset, need, lean, pull, lift, own;
 	Published want{{1}}, extra;
@@ -310,12 +310,16 @@ inline void Enclave::step(int now, Node &n, bool moved) {
 		need = tape.make(need.is - heeded * gapApart + o.is[14] / 4, {{need.id, 1}, {o[8].id, -gapApart}, {gap.id, -heeded}, {all[toldGap].id, heeded}, {o[14].id, 0.25f}});
 		n.need = tape.clamp(need, -0.5f, 0.5f);
 	}
+	if (moved)
+		n.late = 0;
+	else if (r.pinned.is < n.before.pinned.is && r.draw.is < n.before.draw.is - Rhythm::dipDepth / 2)
+		n.late = toward(n.late, 1 - 2 * all.is[toldPinned], 0.3f);
 	n.pull = o[9], n.lift = o[10], n.lean = o[15], n.stepped = now, j.fresh = true;
 	if (moved && j.key == 0)
 		n.pull = n.lift = {};
 	float pushed = moved || r.pinned.is > 0 || n.before.pinned.is > 0 ? 0 : squash(r.bound.is - n.before.bound.is, 0.05f);
 	Value told[] = {r.draw, r.bound, n.before.draw, n.before.bound, gap, n.high, n.low, n.need, r.pinned,
-					{pushed * squash(r.draw.is - n.before.draw.is, 0.05f)}, {pushed * pushed}, {abs(gapApart)}, {1}};
+					{pushed * squash(r.draw.is - n.before.draw.is, 0.05f)}, {pushed * pushed}, {abs(gapApart)}, {n.late * squash(n.need.is - all.is[toldNeed], 0.03f)}, {1}};
 	n.told.id = tape.reserve(16);
 	for (int k = 0; k <= toldFresh; k++) {
 		n.told.is[k] = told[k].is;
@@ -329,7 +333,7 @@ inline void Enclave::setContext(int now, Job &j) {
 		j.apart = {};
 	const Part &p = j.apart;
 	float news[] = {float(scarce), j.priority, float(j.phase == resting), squash(p.nodes, max(j.sent.nodes, 1)), float(quick),
-					squash(p.want.is, 0.015f), squash(p.want.is, 0.25f), squash(p.top.is, 0.05f), squash(p.draw, 0.05f), p.pinned};
+					squash(p.want.is, 0.015f), 3 * j.all.is[toldLateAndNeedy], squash(p.top.is, 0.05f), squash(p.draw, 0.05f), p.pinned};
 	std::copy_n(news, 10, std::copy_n(device.traits, 6, j.context));
 }
 

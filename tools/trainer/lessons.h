@@ -220,7 +220,9 @@ class Lesson {
 	void drawUnevenJob() {
 		Style style = synchronous ? synchronousStyle() : plainStyle();
 		style.spread = r.between(0.03f, 0.1f), style.skew = 0, style.job.wait = r.chance(0.7f) ? 1 : style.job.wait, style.job.hinted = synchronous && r.chance(0.35f);
-		addShapedJob(addSlot(r.oneOf({16, 32, 48})), style, zero, end, r.pick({training, training, checkpoints}));
+		Slot &s = addSlot(r.oneOf({16, 32, 48}));
+		addShapedJob(s, style, zero, end, r.pick({training, training, checkpoints}));
+		s.care = synchronous ? 1 : knob("CARE", m.kind->name == "quick" ? 4 : 1.5f);
 		m.budget = demanded * r.between(0.7f, 1);
 		if (r.chance(0.5f)) {
 			float level = m.budget / m.ranges();
