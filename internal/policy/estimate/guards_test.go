@@ -1,0 +1,76 @@
+package estimate
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+)
+
+// bench is one node with no job on a bmc device, which is at once given what it wants.
+type bench struct {
+	enclave Enclave
+	node    Node
+	now     clock.Time
+	supply  Supply
+}
+
+// newBench spoils the networks, so that they ask for ever more or ever less.
+func newBench(step float32) *bench {
+	b := &bench{now: clock.Time(time.Hour)}
+	sheet, _ := datasheet.Named("bmc")
+	b.enclave.Regroup(b.now, func(yield func(*Node, *wire.Member) bool) {
+		yield(&b.node, &wire.Member{Range: datasheet.Range{Min: 1200, Max: 3100}, Timing: sheet.Timing})
+	})
+	spoilt := *b.node.device.policy
+	spoilt.node, _ = decodeNetwork(make([]byte, 1<<20), nodeInputs)
+	spoilt.job, _ = decodeNetwork(make([]byte, 1<<20), jobInputs)
+	biases := spoilt.node[2][width*width:]
+	biases[12], biases[13] = step, step // of its high and low levels
+	b.node.device.policy, b.node.job.device.policy, b.node.Want = &spoilt, &spoilt, 1200
+	return b
+}
+
+// draw plays some seconds, and returns the highest want in the last of them.
+func (b *bench) draw(demand power.Watts, seconds, last int) (highest power.Watts) {
+	for left := seconds; left > 0; left-- {
+		bound := b.node.Want
+		b.now = b.now.Add(time.Second)
+		b.node.Hear(b.now, &wire.Report{Clock: b.now, Sensed: wire.Sensed{Draw: min(demand, bound), Bound: bound, Error: 6, AtBound: demand+6 >= bound}}, b.supply)
+		if b.enclave.Update(b.now, func(int) {}); left <= last {
+			highest = max(highest, b.node.Want)
+		}
+	}
+	return highest
+}
+
+func TestAPinnedNodeIsProbedAndClimbsWhateverTheNetworksSay(t *testing.T) {
+	for name, c := range map[string]struct {
+		supply Supply
+		every  int
+	}{"usually": {Supply{Scarce: true}, 8}, "on a tight machine": {Supply{Tight: true}, 16}} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(-20)
+			b.supply = c.supply
+			if probe := b.draw(1200, 60, c.every); probe < 1212 || probe > 1240 {
+				t.Errorf("an idle node is probed with %v", probe)
+			}
+			if want := b.draw(2500, 2*c.every+25, 10); want < 2500 {
+				t.Errorf("a node whose demand has risen to 2.5kW wants at most %v", want)
+			}
+		})
+	}
+}
+
+func TestAnIdleNodeHoldsFewWattsWhateverTheNetworksSay(t *testing.T) {
+	b := newBench(20)
+	if want := b.draw(1200, 30, 25); want > 1390 {
+		t.Errorf("an idle node wants %v", want)
+	}
+	if want := b.draw(2500, 5, 1); want < 2500 {
+		t.Errorf("once it works, it is held to %v", want)
+	}
+}
