@@ -58,7 +58,7 @@ func TestAPinnedNodeIsProbedAndClimbsWhateverTheNetworksSay(t *testing.T) {
 			if probe := b.draw(1200, 60, c.every); probe < 1212 || probe > 1240 {
 				t.Errorf("an idle node is probed with %v", probe)
 			}
-			if want := b.draw(2500, 2*c.every+25, 10); want < 2500 {
+			if want := b.draw(2500, c.every+25, c.every+25); want < 2500 {
 				t.Errorf("a node whose demand has risen to 2.5kW wants at most %v", want)
 			}
 		})
