@@ -17,7 +17,8 @@ class Agent {
   public:
 	Agent(const Machine &m, int node, int reported) : node(node), reported(reported), deafUntil(m.deafUntil), gain(1 - m.device.bias) {}
 
-	void restart(const Machine &m, int tick) { gain = 1 - m.device.bias, inRow = 0, deafUntil = tick + m.device.window + m.device.settle + 1; }
+	// restart keeps the gain, since the manager makes up for its loss.
+	void restart(const Machine &m, int tick) { inRow = 0, deafUntil = tick + m.device.window + m.device.settle + 1; }
 
 	// observe takes a sample at the end of a tick. isShort says that the node has less than its manager thinks it wants.
 	void observe(const Past &past, int tick, bool isShort, Random &random) {

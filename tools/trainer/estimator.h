@@ -33,6 +33,8 @@ struct Reading {
 	int at = 0;
 	Value draw, bound, meanDraw, meanBound, pinned;
 	float allPinned = 0, error = 0, doubt = 0, unsteady = 0, flag = 0;
+
+	float margin() const { return 2 * error + 0.003f; }
 };
 
 struct Part {
@@ -434,24 +436,29 @@ inline void Enclave::publish(int now, Job &j) {
 
 inline float Enclave::least(int now, const Node &n) const {
 	const Reading &r = n.last;
-	float pinnedFor = seconds(now - n.freed), probe = r.bound.is + 2 * r.error + 0.003f;
+	float pinnedFor = seconds(now - n.freed), probe = r.bound.is + r.margin();
 	if (r.pinned.is == 0 || pinnedFor <= device.lap)
 		return 0;
 	int turns = 1 + tight;
 	if (pinnedFor > turns * seconds(device.kind->cycle) + 2 * device.lap)
-		return min(probe + 0.05f, 1.f);
+		return min(probe + (scarce ? 0 : 0.05f), 1.f);
 	return n.job->phase == probing && (now / device.kind->cycle + n.rank) % turns == 0 ? min(probe, 1.f) : 0;
 }
 
 inline float Enclave::most(const Node &n) const {
 	const Reading &r = n.last;
-	return n.job->key == 0 && r.pinned.is == 0 && r.at > n.began && max(r.draw.is, r.meanDraw.is) < 0.02f ? 0.1f : 1;
+	float draw = max(r.draw.is, r.meanDraw.is);
+	if (n.job->key != 0 || r.at <= n.began)
+		return 1;
+	if (scarce && !device.kind->slow && draw <= r.error + 0.003f)
+		return r.margin();
+	return r.pinned.is == 0 && draw < 0.02f ? 0.1f : 1;
 }
 
 inline void Enclave::publish(int now, Node &n) {
 	const Job &j = *n.job;
 	float lowest = least(now, n), band = device.kind->slight;
-	Value want = tape.clamp(j.shift.id != 0 ? tape.plus(n.own, j.shift) : n.own, lowest, most(n), 0.01f);
+	Value want = tape.clamp(j.shift.id != 0 ? tape.plus(n.own, j.shift) : n.own, lowest, max(most(n), lowest), 0.01f);
 	move(n.want, want, band, n.met ? n.writeCost : 0, want.is == 0 || want.is == 1 || n.want.is < lowest);
 	if (j.key == 0 || j.members.size() == 1) {
 		n.extra = {};

@@ -101,6 +101,15 @@ class Lesson {
 		}
 	}
 
+	void drawPoorSensor() {
+		Device &d = m.device;
+		d.flag = false;
+		if (r.chance(0.6f))
+			d.bias = r.between(0.015f, 0.04f), d.error *= r.chance(0.3f);
+		else
+			d.error = r.between(0.02f, 0.05f);
+	}
+
 	// ---- Parts of machines ----
 
 	// addSlot spreads its nodes over some enclaves. Its weight makes it stand for a larger job, which would be dear to play.
@@ -220,9 +229,7 @@ class Lesson {
 	void drawUnevenJob() {
 		Style style = synchronous ? synchronousStyle() : plainStyle();
 		style.spread = r.between(0.03f, 0.1f), style.skew = 0, style.job.wait = r.chance(0.7f) ? 1 : style.job.wait, style.job.hinted = synchronous && r.chance(0.35f);
-		Slot &s = addSlot(r.oneOf({16, 32, 48}));
-		addShapedJob(s, style, zero, end, r.pick({training, training, checkpoints}));
-		s.care = synchronous ? 1 : knob("CARE", m.kind->name == "quick" ? 4 : 1.5f);
+		addShapedJob(addSlot(r.oneOf({16, 32, 48})), style, zero, end, r.pick({training, training, checkpoints, heavy}));
 		m.budget = demanded * r.between(0.7f, 1);
 		if (r.chance(0.5f)) {
 			float level = m.budget / m.ranges();
@@ -288,8 +295,15 @@ class Lesson {
 		};
 		int few = r.oneOf({1, 1, 2, 3});
 		enum { calm, risesInTurn, rises, swings, loners, brief, uneven, climbs, fades, wakes, crowd };
-		switch (r.pick({calm, calm, m.kind->name == "lagging" ? calm : loners, risesInTurn, risesInTurn, rises, swings, swings, swings, loners, loners, loners, brief, brief, uneven, climbs, fades, wakes, wakes, wakes, crowd, crowd})) {
-		case calm: addJobs(few, r.pick({heavy, light})); break;
+		bool poorSensor = m.kind->name == "lagging" && r.chance(0.4f);
+		if (poorSensor)
+			drawPoorSensor();
+		switch (poorSensor ? calm : r.pick({calm, calm, loners, risesInTurn, risesInTurn, rises, swings, swings, swings, loners, loners, loners, brief, brief, uneven, climbs, fades, wakes, wakes, wakes, crowd, crowd})) {
+		case calm:
+			addJobs(few, r.pick({heavy, light}));
+			for (Slot &s : m.slots)
+				s.jobs[0].noise *= r.chance(0.3f);
+			break;
 		case rises: addJobs(few, oneRise); break;
 		case risesInTurn:
 			for (int k = 0, size = r.oneOf({2, 8, 8}); k < 6; k++)

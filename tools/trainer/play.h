@@ -198,19 +198,23 @@ class Play {
 		return whole;
 	}
 
-	// A want that is above the node's share changes no score. But one that sank to the share would make watts seem scarce to the roots.
-	void chargeForModesty() {
-		static const float modesty = knob("MODESTY", 0.02f);
-		float price = modesty * judge.stake * m.secondsOf(1);
-		for (int i = 0; i < m.count(); i++)
+	// Two things change the scores too little for training to mind them. A want that sinks to the node's share makes watts
+	// seem scarce to the roots. And nodes that do not wait for each other should have exactly equal shares.
+	void chargeForManners() {
+		static const float modesty = knob("MODESTY", 0.02f), tilt = knob("TILT", m.kind->slow ? 0.1f : 1);
+		for (int i = 0; i < m.count(); i++) {
+			float stake = nodes[i].stake * m.secondsOf(1);
 			if (!nodes[i].met && sharing.wants.is[i] < workload.unhindered[i])
-				tape.charge(sharing.wants.ids[i], -price * water.weights[i]);
+				tape.charge(sharing.wants.ids[i], -modesty * stake);
+			if (sharing.extras.is[i] != 0 && !workload.isSynchronous(m.nodes[i].slot))
+				tape.charge(sharing.extras.ids[i], std::copysign(tilt * stake, sharing.extras.is[i]));
+		}
 	}
 
 	void updateWants() {
 		for (int i = 0; i < m.count(); i++)
 			nodes[i].met = sharing.shares.is[i] >= sharing.wants.is[i] - 1e-4f;
-		chargeForModesty();
+		chargeForManners();
 		for (int e = 0; e < mostEnclaves; e++) {
 			note(e, "update %d\n", now);
 			if (!enclaves[e]->update(now))

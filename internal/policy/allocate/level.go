@@ -102,7 +102,8 @@ func (p *Pool) slackAt(l water.Level) power.Watts {
 // l. Under the better one, the slack could keep a node just short of its want, and it would never show
 // that it wants more. Above it, a node that came next would take more than its share.
 func (p *Pool) prefer(better, l water.Level) water.Level {
-	if l == better {
+	// From an aligned level, one that is hardly higher would only put a few nodes a whole step above the rest.
+	if l == better || l == p.aligned && int(l) == int(better) && l < better && float64(better-l) < p.step/4 {
 		return l
 	}
 	if taken := p.try(better); taken <= p.budget && taken >= p.try(l) {

@@ -7,7 +7,7 @@ import "wattlease/internal/base/clock"
 const (
 	// leastMargin is what a probe adds to twice the sensor's error. Less could be lost in the sharing's rounding.
 	leastMargin = 0.003
-	// climb is what a node gets on top of that while probes do not free it.
+	// climb is what a node gets on top of that while probes do not free it, unless watts are scarce.
 	climb = 0.05
 	// A node with no job that draws under idleDraw wants at most idleWant.
 	idleDraw, idleWant = 0.02, 0.1
@@ -17,24 +17,33 @@ const (
 // that does not free it. Such a node's readings say nothing of its demand, so training cannot see what a missed rise costs.
 func (n *Node) least(now clock.Time) float32 {
 	d, r := &n.device, &n.last
-	pinnedFor, probe := seconds(now.Sub(n.freed)), r.bound+2*r.error+leastMargin
+	pinnedFor, probe := seconds(now.Sub(n.freed)), r.bound+r.margin()
 	turns := 1 + int(is(n.job.enclave.supply.Tight)) // all at once would take the whole of such a machine's headroom
 	switch {
 	case r.pinned == 0 || pinnedFor <= d.lap:
 		return 0
 	case pinnedFor > float32(turns)*seconds(d.cycle)+2*d.lap:
-		return min(probe+climb, 1)
+		return min(probe+is(!n.job.enclave.scarce)*climb, 1)
 	case n.job.phase == probing && (n.job.enclave.cycles(now, d)+uint64(n.rank))%uint64(turns) == 0:
 		return min(probe, 1)
 	}
 	return 0
 }
 
-// most is the second guard: a node with no job, which has been seen to idle freely, holds few watts.
-// Most of a machine can be in that state at once, so a wrong guess costs most there.
+// most is the second guard: a node with no job, which is seen to idle, holds few watts. Most of a machine can be in that state
+// at once, so a wrong guess costs most there. While watts are scarce it has no more than a probe, if that finds a rise in good time.
 func (n *Node) most() float32 {
-	if r := &n.last; n.job.key == 0 && r.pinned == 0 && r.at > n.began && max(r.draw, r.meanDraw) < idleDraw {
+	r := &n.last
+	switch draw := max(r.draw, r.meanDraw); {
+	case n.job.key != 0 || r.at <= n.began:
+		return 1
+	case n.job.enclave.scarce && !n.device.slow && draw <= r.error+leastMargin:
+		return r.margin()
+	case r.pinned == 0 && draw < idleDraw:
 		return idleWant
 	}
 	return 1
 }
+
+// margin returns by how much a setting must be above a demand for every reading to show that.
+func (r *reading) margin() float32 { return 2*r.error + leastMargin }

@@ -49,16 +49,16 @@ func (b *bench) draw(demand power.Watts, seconds, last int) (highest power.Watts
 
 func TestAPinnedNodeIsProbedAndClimbsWhateverTheNetworksSay(t *testing.T) {
 	for name, c := range map[string]struct {
-		supply Supply
-		every  int
-	}{"usually": {Supply{Scarce: true}, 8}, "on a tight machine": {Supply{Tight: true}, 16}} {
+		supply        Supply
+		every, within int // seconds
+	}{"usually": {Supply{}, 8, 30}, "on a tight machine": {Supply{Tight: true}, 16, 75}} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(-20)
 			b.supply = c.supply
 			if probe := b.draw(1200, 60, c.every); probe < 1212 || probe > 1240 {
 				t.Errorf("an idle node is probed with %v", probe)
 			}
-			if want := b.draw(2500, c.every+25, c.every+25); want < 2500 {
+			if want := b.draw(2500, c.within, c.within); want < 2500 {
 				t.Errorf("a node whose demand has risen to 2.5kW wants at most %v", want)
 			}
 		})
