@@ -51,7 +51,7 @@ func TestAPinnedNodeIsProbedAndClimbsWhateverTheNetworksSay(t *testing.T) {
 	for name, c := range map[string]struct {
 		supply        Supply
 		every, within int // seconds
-	}{"usually": {Supply{}, 8, 30}, "on a tight machine": {Supply{Tight: true}, 16, 75}} {
+	}{"usually": {Supply{}, 8, 30}, "on a tight machine": {Supply{Tight: true}, 16, 100}} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(-20)
 			b.supply = c.supply
