@@ -67,6 +67,8 @@ class Shaper {
 		float low = high * (r.chance(0.85) ? r.between(0.1, 0.6) : r.between(0.6, 0.9));
 		float jitter = r.chance(0.6) ? 0 : r.between(0, 0.5), wobble = r.chance(0.8) ? 0 : r.between(0, 0.1);
 		int up = seconds * duty * 100, down = seconds * (1 - duty) * 100;
+		if (min(up, down) >= 10 && r.chance(0.35)) // it keeps step with the sensors, so the same nodes always see a dip first
+			up -= up % 10, down -= down % 10;
 		inTurn(r.chance(0.8) ? 0 : -r.uniform() * (up + down), [&](int turn) { return (turn % 2 ? low : high) + wobble * r.between(-1, 1); },
 			   [&](int turn) { return (turn % 2 ? down : up) * (1 + jitter * r.between(-1, 1)); });
 	}
