@@ -30,8 +30,9 @@ class Agent {
 		float reads = 1 + m.nodes[node].bias + d.error * random.between(-1, 1), let = max(s.highest, past.devices.held[node]) + m.lowest;
 		float shown = (s.draw * reads - watt / 2) / let - d.error;
 		gain = max(gain - m.secondsOf(d.sample) / 300 * d.bias, 1 - d.bias);
-		static const float heed = knob("GAINGRAD", m.kind->name == "lagging");
-		if (shown > gain) // a bound that comes close to the draw teaches the gain, and so pays for as long as that is remembered
+		// A bound that comes close to the draw teaches the gain. Only lagging devices, which may leave so little unused, gain by knowing that.
+		float heed = m.kind->name == "lagging";
+		if (shown > gain)
 			gain = shown, gainId = past.tape.make(gain, {{past.devices.bounds[tick].ids[node], heed * min(s.following - s.draw / let, 0.f) / let}}).id;
 		s.draw *= reads / gain, s.counted *= reads / gain, s.throttled = d.flag && s.over > watt / 2;
 		float setting = past.devices.settings[tick][node] + m.lowest;
@@ -150,8 +151,7 @@ class Agent {
 
 		// Being pinned has no slope, so it takes that of a soft step.
 		constexpr float soft = 0.003f;
-		static const float heeded = knob("FLAGGRAD", m.kind->name == "middling" ? 1 : 0.7f);
-		float slope;
+		float heeded = m.kind->name == "middling" ? 1 : 0.7f, slope;
 		sigmoid((d.flag ? s.over : s.draw - s.bound * (1 - d.error)) / soft, slope);
 		slope *= heeded / soft;
 		r.pinned = tape.make(s.atBound, {{r.bound.id, -slope}, {r.draw.id, d.flag ? 0 : slope}});

@@ -91,7 +91,22 @@ struct Rhythm {
 	}
 };
 
-enum Told { toldDraw, toldBound, toldDrawBefore, toldBoundBefore, toldGap, toldHigh, toldLow, toldNeed, toldPinned, toldFollowed, toldPushed, toldGapApart, toldLateAndNeedy, toldFresh };
+enum Told {
+	toldDraw,
+	toldBound,
+	toldDrawBefore,
+	toldBoundBefore,
+	toldGap,
+	toldHigh,
+	toldLow,
+	toldNeed,
+	toldPinned,
+	toldFollowed,
+	toldPushed,
+	toldGapApart,
+	toldLateAndLarge,
+	toldFresh
+};
 
 struct Node;
 
@@ -106,7 +121,7 @@ struct Job {
 	float context[16] = {};
 	Rhythm rhythm;
 	Value level, draws[2], lean, pull, lift, balance, heed, aim, shift;
-	float meanWant = 0, followed = 0, pushed = 0;
+	float meanWant = 0, followed = 0, pushed = 0, dipDraw = 0, falls = 0;
 	Part part, sent, apart;
 	int heard = 0;
 	bool shifted = false;
@@ -127,16 +142,16 @@ struct Node {
 	Reading last, before;
 	bool sensed = false, listed = false;
 	int began = 0, stepped = 0, freed = 0;
-	float lastJob = 0, prior = 0.5f, peak = 0, idle = 9, late = 0;
+	float lastJob = 0, prior = 0.5f, peak = 0, idle = 9, late = 0, size = 0;
 	Block memory, told;
 	Value high, low, mean, offset, need, lean, pull, lift, own;
 	Published want{{1}}, extra;
 
 	// These are for training only.
-	float stake = 0;     // how much the loss changes if the node's want is wrong by its whole range for a second
-	float leverage = 1;  // how many times more that is if its job waits for it
+	float stake = 0;	 // how much the loss changes if the node's want is wrong by its whole range for a second
+	float leverage = 1;	 // how many times more that is if its job waits for it
 	float writeCost = 0; // the loss from one write
-	bool met = false;    // its share is its want
+	bool met = false;	 // its share is its want
 };
 
 class Enclave {
@@ -287,18 +302,35 @@ inline void Enclave::step(int now, Node &n, bool moved) {
 	Value gap = tape.minus(r.meanBound, r.meanDraw);
 	float since = n.stepped == 0 ? 1e3f : seconds(now - n.stepped);
 	Inputs inputs = {
-		{{r.bound, r.draw}, {r.draw, n.before.draw}, {r.bound, n.before.bound}, {r.draw, n.high}, {r.draw, n.low}, {r.draw, n.mean}, {n.want, r.bound}, {r.meanDraw, r.draw},
-		 {r.draw, all[toldDraw]}, {gap, all[toldGap]}, {j.level, n.high}, {r.bound, all[toldBound]}, {gap, {}}, {n.need, all[toldNeed]}, {n.offset, {}}, {r.draw, {}}},
-		{r.pinned.is, r.allPinned, squash(r.unsteady, 0.05f), squash(r.doubt, 0.02f), squash(r.error, 0.02f),
-		 squash(since, 3 * device.sample), squash(seconds(now - n.began), 3 * device.lap),
-		 moved ? 0 : clamp(seconds(r.at - n.began) / (device.window + 0.001f), 0, 1), float(moved), j.kind, 1 / std::sqrt(float(j.members.size())),
-		 squash(n.lastJob, 15), squash(seconds(now - n.freed), 2 + device.lap), float(n.rank % 4 == 0), r.flag, float(r.bound.is > 0.995f)},
-		{r.pinned.id, r.pinned.id}, {&j.memory}, j.context,
+		{{r.bound, r.draw},
+		 {r.draw, n.before.draw},
+		 {r.bound, n.before.bound},
+		 {r.draw, n.high},
+		 {r.draw, n.low},
+		 {r.draw, n.mean},
+		 {n.want, r.bound},
+		 {r.meanDraw, r.draw},
+		 {r.draw, all[toldDraw]},
+		 {gap, all[toldGap]},
+		 {j.level, n.high},
+		 {r.bound, all[toldBound]},
+		 {gap, {}},
+		 {n.need, all[toldNeed]},
+		 {n.offset, {}},
+		 {r.draw, {}}},
+		{r.pinned.is, r.allPinned, squash(r.unsteady, 0.05f), squash(r.doubt, 0.02f), squash(r.error, 0.02f), squash(since, 3 * device.sample),
+		 squash(seconds(now - n.began), 3 * device.lap), moved ? 0 : clamp(seconds(r.at - n.began) / (device.window + 0.001f), 0, 1), float(moved), j.kind,
+		 1 / std::sqrt(float(j.members.size())), squash(n.lastJob, 15), squash(seconds(now - n.freed), 2 + device.lap), float(n.rank % 4 == 0), r.flag,
+		 float(r.bound.is > 0.995f)},
+		{r.pinned.id, r.pinned.id},
+		{&j.memory},
+		j.context,
 	};
 	Block o = tape.run(nodeNet, inputs, n.memory, 12, 15, limitFor(max(n.stake, leastStake / j.members.size()) * n.leverage));
 	float gapApart = gap.is - all.is[toldGap];
 	if (moved) {
-		n.high = n.low = n.mean = j.key != 0 ? tape.toward({n.prior}, {1.05f}, o[11]) : tape.toward({n.idle < 9 ? max(n.idle, 0.f) : 0}, {n.prior}, device.kind->slow ? o[11] : Value{});
+		n.high = n.low = n.mean = j.key != 0 ? tape.toward({n.prior}, {1.05f}, o[11])
+											 : tape.toward({n.idle < 9 ? max(n.idle, 0.f) : 0}, {n.prior}, device.kind->slow ? o[11] : Value{});
 		n.offset = n.need = {};
 	} else {
 		forget(n.high, since), forget(n.low, since), forget(n.need, since / 3);
@@ -309,19 +341,35 @@ inline void Enclave::step(int now, Node &n, bool moved) {
 		n.low = tape.clamp(tape.plus(tape.toward(tape.toward(n.low, n.mean, o[5]), r.draw, o[6]), o[13]), -0.05f, 1.1f);
 		float scale = 1 / (max(all.is[toldDraw], 0.f) + 0.1f), heeded = o.is[8];
 		Value need = tape.toward(n.need, tape.make(n.offset.is * scale, {{n.offset.id, scale}}), o[7]);
-		need = tape.make(need.is - heeded * gapApart + o.is[14] / 4, {{need.id, 1}, {o[8].id, -gapApart}, {gap.id, -heeded}, {all[toldGap].id, heeded}, {o[14].id, 0.25f}});
+		need = tape.make(need.is - heeded * gapApart + o.is[14] / 4,
+						 {{need.id, 1}, {o[8].id, -gapApart}, {gap.id, -heeded}, {all[toldGap].id, heeded}, {o[14].id, 0.25f}});
 		n.need = tape.clamp(need, -0.5f, 0.5f);
 	}
-	if (moved)
-		n.late = 0;
-	else if (r.pinned.is < n.before.pinned.is && r.draw.is < n.before.draw.is - Rhythm::dipDepth / 2)
-		n.late = toward(n.late, 1 - 2 * all.is[toldPinned], 0.3f);
+	if (moved) {
+		n.late = n.size = 0;
+	} else if (r.pinned.is < n.before.pinned.is && r.draw.is < n.before.draw.is - Rhythm::dipDepth / 2) {
+		j.falls = min<float>(j.falls + 1, j.members.size());
+		j.dipDraw = toward(j.dipDraw, r.draw.is, 1 / j.falls);
+		n.late = toward(n.late, 1 - 2 * all.is[toldPinned], 0.3f), n.size = toward(n.size, r.draw.is - j.dipDraw, 0.3f);
+	}
 	n.pull = o[9], n.lift = o[10], n.lean = o[15], n.stepped = now, j.fresh = true;
 	if (moved && j.key == 0)
 		n.pull = n.lift = {};
 	float pushed = moved || r.pinned.is > 0 || n.before.pinned.is > 0 ? 0 : squash(r.bound.is - n.before.bound.is, 0.05f);
-	Value told[] = {r.draw, r.bound, n.before.draw, n.before.bound, gap, n.high, n.low, n.need, r.pinned,
-					{pushed * squash(r.draw.is - n.before.draw.is, 0.05f)}, {pushed * pushed}, {abs(gapApart)}, {n.late * squash(n.need.is - all.is[toldNeed], 0.03f)}, {1}};
+	Value told[] = {r.draw,
+					r.bound,
+					n.before.draw,
+					n.before.bound,
+					gap,
+					n.high,
+					n.low,
+					n.need,
+					r.pinned,
+					{pushed * squash(r.draw.is - n.before.draw.is, 0.05f)},
+					{pushed * pushed},
+					{abs(gapApart)},
+					{n.late * squash(n.size, 0.02f)},
+					{1}};
 	n.told.id = tape.reserve(16);
 	for (int k = 0; k <= toldFresh; k++) {
 		n.told.is[k] = told[k].is;
@@ -334,8 +382,16 @@ inline void Enclave::setContext(int now, Job &j) {
 	if (now - j.heard >= 1000)
 		j.apart = {};
 	const Part &p = j.apart;
-	float news[] = {float(scarce), j.priority, float(j.phase == resting), squash(p.nodes, max(j.sent.nodes, 1)), float(quick),
-					squash(p.want.is, 0.015f), 3 * j.all.is[toldLateAndNeedy], squash(p.top.is, 0.05f), squash(p.draw, 0.05f), p.pinned};
+	float news[] = {float(scarce),
+					j.priority,
+					float(j.phase == resting),
+					squash(p.nodes, max(j.sent.nodes, 1)),
+					float(quick),
+					squash(p.want.is, 0.015f),
+					3 * j.all.is[toldLateAndLarge],
+					squash(p.top.is, 0.05f),
+					squash(p.draw, 0.05f),
+					p.pinned};
 	std::copy_n(news, 10, std::copy_n(device.traits, 6, j.context));
 }
 
@@ -381,11 +437,28 @@ inline void Enclave::step(int now, Job &j) {
 	float passed = float(now % device.kind->cycle) / device.kind->cycle;
 	setContext(now, j);
 	Inputs inputs = {
-		{{newest, fresh[toldDrawBefore]}, {fresh[toldBound], newest}, {fresh[toldBound], fresh[toldBoundBefore]}, {all[toldGap], {}}, {newest, draw}, {newest, j.level}, {draw, j.draws[0]}, {draw, j.draws[1]},
-		 {all[toldHigh], newest}, {all[toldLow], newest}, {{j.meanWant}, all[toldBound]}, {top, draw}, {{y.high}, {draw.is}}, {{0.25f * j.followed / (j.pushed + 0.05f)}, {}}, {{all.is[toldGapApart]}, {}}, {draw, {}}},
-		{all.is[toldPinned], fresh.is[toldPinned], freshPart, 1 / std::sqrt(size), j.kind, squash(age, 3 * device.lap), squash(since, device.sample), float(j.phase == resting), passed, float(scarce),
-		 outOfDip, 1 - squash(1 - y.even, 0.1f), inside, turn, squash(y.length, device.lap), squash(y.period, 3 * device.lap)},
-		{all[toldPinned].id, fresh[toldPinned].id}, {&allMemories, &freshMemories}, j.context,
+		{{newest, fresh[toldDrawBefore]},
+		 {fresh[toldBound], newest},
+		 {fresh[toldBound], fresh[toldBoundBefore]},
+		 {all[toldGap], {}},
+		 {newest, draw},
+		 {newest, j.level},
+		 {draw, j.draws[0]},
+		 {draw, j.draws[1]},
+		 {all[toldHigh], newest},
+		 {all[toldLow], newest},
+		 {{j.meanWant}, all[toldBound]},
+		 {top, draw},
+		 {{y.high}, {draw.is}},
+		 {{0.25f * j.followed / (j.pushed + 0.05f)}, {}},
+		 {{all.is[toldGapApart]}, {}},
+		 {draw, {}}},
+		{all.is[toldPinned], fresh.is[toldPinned], freshPart, 1 / std::sqrt(size), j.kind, squash(age, 3 * device.lap), squash(since, device.sample),
+		 float(j.phase == resting), passed, float(scarce), outOfDip, 1 - squash(1 - y.even, 0.1f), inside, turn, squash(y.length, device.lap),
+		 squash(y.period, 3 * device.lap)},
+		{all[toldPinned].id, fresh[toldPinned].id},
+		{&allMemories, &freshMemories},
+		j.context,
 	};
 	Block o = tape.run(jobNet, inputs, j.memory, 7, 9, 2 * limitFor(max(stake, leastStake)));
 	tape.charge(all[toldNeed].id, 0.02f * stake * since * all.is[toldNeed]); // nothing else keeps the needs' mean near 0
@@ -401,9 +474,16 @@ inline void Enclave::blend(Node &n) {
 	const Job &j = *n.job;
 	float slope, lean = sigmoid(n.lean.is + j.lean.is, slope), alone = toward(n.low.is, n.high.is, lean);
 	float pull = n.pull.is * j.pull.is, rest = 1 - pull, way = j.level.is + n.offset.is - alone, byLean = rest * slope * (n.high.is - n.low.is);
-	n.own = tape.make(alone + pull * way + 2 * n.lift.is * j.lift.is,
-					  {{n.low.id, rest * (1 - lean)}, {n.high.id, rest * lean}, {n.lean.id, byLean}, {j.lean.id, byLean}, {n.pull.id, j.pull.is * way}, {j.pull.id, n.pull.is * way},
-					   {j.level.id, pull}, {n.offset.id, pull}, {n.lift.id, 2 * j.lift.is}, {j.lift.id, 2 * n.lift.is}});
+	n.own = tape.make(alone + pull * way + 2 * n.lift.is * j.lift.is, {{n.low.id, rest * (1 - lean)},
+																	   {n.high.id, rest * lean},
+																	   {n.lean.id, byLean},
+																	   {j.lean.id, byLean},
+																	   {n.pull.id, j.pull.is * way},
+																	   {j.pull.id, n.pull.is * way},
+																	   {j.level.id, pull},
+																	   {n.offset.id, pull},
+																	   {n.lift.id, 2 * j.lift.is},
+																	   {j.lift.id, 2 * n.lift.is}});
 }
 
 inline void Enclave::sumUp(int now, Job &j) {

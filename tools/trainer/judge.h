@@ -4,8 +4,8 @@
 #include "sharing.h"
 
 struct Scores {
-	double misplaced = 0, workLost = 0; // in percent
-	double writes = 0, runs = 0;        // for each node and second
+	double misplaced = 0, workLost = 0;						  // in percent
+	double writes = 0, runs = 0;							  // for each node and second
 	double owedToMachine = 0, owedToJob = 0, lastingDebt = 0; // 1 if that rule of reuse broke
 
 	bool broke() const { return owedToMachine + owedToJob + lastingDebt > 0; }
@@ -39,7 +39,7 @@ class Judge {
 
 	// endTick charges for the tick's misplaced watts, and every tenth of a second notes what is owed.
 	void endTick(int tick, const Powers &bounds, bool cycleEnds) {
-		static const float besideWork = knob("BESIDE", 0.2f); // misplaced watts matter less where work is scored too
+		constexpr float besideWork = 0.2f; // misplaced watts matter less where work is scored too
 		float price = (synchronous ? besideWork : 1) * stake / 100;
 		for (int i = 0; i < m.count(); i++) {
 			if (lacked[i] > 0 && tick >= m.zero)
@@ -54,7 +54,7 @@ class Judge {
 		Scores s;
 		s.misplaced = 100 * misplaced / idealEnergy;
 		s.workLost = synchronous ? chargeForWork() : 0;
-		float price = m.kind->reusePrice;
+		float price = m.kind->price.reuse;
 		s.owedToMachine = chargeForDebts(owed, price * 300 * allowance);
 		for (const vector<Value> &debts : owedToJobs)
 			if (chargeForDebts(debts, price * (m.kind->slow ? 8 : 4)))
@@ -77,7 +77,7 @@ class Judge {
 	PerNode ideal, lacked;
 	float idealDepth = 0.5f, loweredDepth = 0.5f;
 	PerNode leastIdeal{9}, leastUnhindered{9}; // in this tenth of a second
-	Ring<PerNode> ideals, lowered;             // those of the last tenths
+	Ring<PerNode> ideals, lowered;			   // those of the last tenths
 
 	// Each has a value for each tenth of a second. The first two are in units of their allowances, and the third is a part of the cap.
 	vector<Value> owed;
@@ -191,7 +191,7 @@ class Judge {
 		for (size_t k = 0; k < due.size(); k++) {
 			float behind = clamp(0.5f + (due[k] - workload.jobs[k].done) / (0.02f * due[k] + 1), 0, 1);
 			for (int id : workload.jobs[k].workIds)
-				tape.charge(id, -m.kind->workPrice * 100 * nodes[k] / all * behind);
+				tape.charge(id, -m.kind->price.work * 100 * nodes[k] / all * behind);
 		}
 		return 100 * lost / all;
 	}

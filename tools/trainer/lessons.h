@@ -14,9 +14,8 @@ class Lesson {
 	Family family;
 
 	Lesson(const Class &kind, uint64_t seed) : r{seed * 0x2545f4914f6cdd1d}, slow(kind.slow) {
-		static const float syncs = knob("SYNCS", 0.5f), tiny = knob("TINY", kind.name == "lagging" ? 0.35f : kind.inRounds() ? 0.05f : 0.12f), hard = knob("HARD", kind.name == "lagging" ? 0.5f : 0.3f);
-		family = r.chance(tiny) ? tinyMachines : r.chance(knob("SCARCE", 0.08f)) ? scarceMachines : r.chance(hard) ? hardCases : r.chance(knob("BUSY", 0.3f)) ? busyMachines : usualMachines;
-		synchronous = family < scarceMachines && r.chance(syncs);
+		family = drawFamily(kind);
+		synchronous = family < scarceMachines && r.chance(kind.chance.synchronous);
 		drawHardware(kind);
 		if (family == tinyMachines)
 			drawTinyMachine();
@@ -26,7 +25,7 @@ class Lesson {
 			synchronous ? drawHardSynchronousCase() : drawHardCase();
 		else if (family == busyMachines)
 			drawBusyMachine();
-		else if (r.chance(knob("UNEVEN", kind.name == "quick" ? 0.35f : 0.12f)))
+		else if (r.chance(kind.chance.uneven))
 			drawUnevenJob();
 		else
 			drawUsualMachine();
@@ -37,8 +36,8 @@ class Lesson {
   private:
 	Random r;
 	bool slow, synchronous;
-	int zero, end;      // in hundredths
-	int perAgent;       // how many nodes share the instants of their samples
+	int zero, end;		// in hundredths
+	int perAgent;		// how many nodes share the instants of their samples
 	float demanded = 0; // by the jobs so far, on average
 
 	// Style is how a job is made from a shape.
@@ -46,6 +45,16 @@ class Lesson {
 		Job job;
 		float spread = 0, skew = 0;
 	};
+
+	Family drawFamily(const Class &kind) {
+		if (r.chance(kind.chance.tiny))
+			return tinyMachines;
+		if (r.chance(0.08f))
+			return scarceMachines;
+		if (r.chance(kind.chance.hard))
+			return hardCases;
+		return r.chance(0.3f) ? busyMachines : usualMachines;
+	}
 
 	// ---- Devices ----
 
@@ -71,10 +80,17 @@ class Lesson {
 	// drawDevice returns the device that the class is named after, or any other of the class.
 	Device drawDevice(bool odd) {
 		const std::string &name = m.kind->name;
-		auto any = [&](std::initializer_list<int> writes, std::initializer_list<int> settles, std::initializer_list<int> samples, std::initializer_list<int> windows) {
+		auto any = [&](std::initializer_list<int> writes, std::initializer_list<int> settles, std::initializer_list<int> samples,
+					   std::initializer_list<int> windows) {
 			int tick = m.kind->tick, write = r.pick(writes) / tick, settle = r.pick(settles) / tick, sample = r.pick(samples) / tick;
 			int window = r.chance(0.4f) ? sample : r.pick(windows) / tick;
-			return Device{write, settle, sample, window, float(r.oneOf({0, 0.005, 0.01, 0.02, 0.02, r.between(0.02f, 0.05f)})), float(r.oneOf({0, 0, 0.002, 0.01, 0.01, r.between(0.01f, 0.05f)})), r.chance(0.3f)};
+			return Device{write,
+						  settle,
+						  sample,
+						  window,
+						  float(r.oneOf({0, 0.005, 0.01, 0.02, 0.02, r.between(0.02f, 0.05f)})),
+						  float(r.oneOf({0, 0, 0.002, 0.01, 0.01, r.between(0.01f, 0.05f)})),
+						  r.chance(0.3f)};
 		};
 		if (name == "quick" && !odd)
 			return {0, 0, 5, 0, 0, 0, true};
@@ -174,7 +190,9 @@ class Lesson {
 		float level = r.between(0.05f, 0.5f), stepsDown = r.chance(0.25f) * r.between(0, 0.1f);
 		for (float start = zero; start < end - 100;) {
 			float lasts = length * r.between(0.8f, 1.2f), first = r.chance(0.93f) ? level : r.between(0.1f, 1);
-			auto fill = [&](Shaper &shaper) { shaper.inTurn(0, [&](int turn) { return first + (turn == 0) * stepsDown; }, [&](int) { return lasts / 2 + 2; }); };
+			auto fill = [&](Shaper &shaper) {
+				shaper.inTurn(0, [&](int turn) { return first + (turn == 0) * stepsDown; }, [&](int) { return lasts / 2 + 2; });
+			};
 			start = addJob(s, plainStyle(), start, start + lasts, fill).end + r.between(0, longestGap);
 		}
 	}
@@ -209,9 +227,9 @@ class Lesson {
 	}
 
 	Shape anyShape(bool ofSynchronousJob) {
-		static const float varied = knob("VARIED", 0.25f);
-		if (r.chance(varied))
-			return r.pick({shimmer, sawtooth, wander, levels, stairs, fading, twoLevels, phases, phases, phases, stepsAndCheckpoints, stepsAndCheckpoints, bursts, bursts, setup, setup, wave});
+		if (r.chance(0.25f))
+			return r.pick({shimmer, sawtooth, wander, levels, stairs, fading, twoLevels, phases, phases, phases, stepsAndCheckpoints, stepsAndCheckpoints,
+						   bursts, bursts, setup, setup, wave});
 		if (ofSynchronousJob)
 			return r.pick({heavy, heavy, light, training, training, checkpoints});
 		return r.pick({heavy, light, light, training, training, checkpoints, checkpoints, shimmer, drift, sawtooth, wander, levels, levels, oneRise});
@@ -228,7 +246,8 @@ class Lesson {
 	// The nodes of a throttled job differ, and show that only in its dips. Unequal shares help it if it is synchronous, and otherwise harm it.
 	void drawUnevenJob() {
 		Style style = synchronous ? synchronousStyle() : plainStyle();
-		style.spread = r.between(0.03f, 0.1f), style.skew = 0, style.job.wait = r.chance(0.7f) ? 1 : style.job.wait, style.job.hinted = synchronous && r.chance(0.35f);
+		style.spread = r.between(0.03f, 0.1f), style.skew = 0, style.job.wait = r.chance(0.7f) ? 1 : style.job.wait,
+		style.job.hinted = synchronous && r.chance(0.35f);
 		addShapedJob(addSlot(r.oneOf({16, 32, 48})), style, zero, end, r.pick({training, training, checkpoints, heavy}));
 		m.budget = demanded * r.between(0.7f, 1);
 		if (r.chance(0.5f)) {
@@ -240,7 +259,8 @@ class Lesson {
 
 	// A few jobs of any shapes, which may take turns.
 	void drawUsualMachine() {
-		bool filled = r.chance(synchronous ? 0.25f : 0.8f), ranked = r.chance(filled ? 0.2f : 0.5f), alike = r.chance(0.5f), mixed = r.chance(0.2f), turns = r.chance(0.25f);
+		bool filled = r.chance(synchronous ? 0.25f : 0.8f), ranked = r.chance(filled ? 0.2f : 0.5f), alike = r.chance(0.5f), mixed = r.chance(0.2f),
+			 turns = r.chance(0.25f);
 		int count = r.oneOf({1, 1, 2, 3, 4, 5}) + (!filled && !synchronous);
 		Shape common = anyShape(false);
 		for (int k = 0; k < count; k++) {
@@ -256,7 +276,8 @@ class Lesson {
 			for (float start = !announced || r.chance(0.08f) ? lateStart() : zero; start < end - 100;) {
 				Style style = waits ? synchronousStyle() : plainStyle();
 				style.job.announced = announced, style.job.tier = ranked ? anyTier() : 1;
-				Job &j = addShapedJob(s, style, start, ends ? start + r.between(1000, 4500) * stretch() : end, alike && !synchronous ? common : anyShape(waits));
+				Job &j =
+					addShapedJob(s, style, start, ends ? start + r.between(1000, 4500) * stretch() : end, alike && !synchronous ? common : anyShape(waits));
 				start = j.end + r.between(0, 800) * stretch();
 			}
 		}
@@ -272,7 +293,9 @@ class Lesson {
 				Style style = synchronous && (k == 0 || r.chance(0.8f)) ? synchronousStyle() : plainStyle();
 				style.job.announced = r.chance(0.9f), style.job.tier = anyTier();
 				style.spread = r.between(0.01f, 0.05f), style.job.noise = r.scale(0.005f, 0.04f);
-				Shape shape = r.chance(0.3f) ? anyShape(synchronous) : r.pick({nearlyFull, nearlyFull, nearlyFull, heavy, light, twoLevels, twoLevels, checkpoints, checkpoints, training});
+				Shape shape = r.chance(0.3f)
+								  ? anyShape(synchronous)
+								  : r.pick({nearlyFull, nearlyFull, nearlyFull, heavy, light, twoLevels, twoLevels, checkpoints, checkpoints, training});
 				start = addShapedJob(s, style, start, start + r.between(400, 6000) * stretch(), shape).end + r.between(0, longestGap);
 			}
 		}
@@ -298,7 +321,8 @@ class Lesson {
 		bool poorSensor = m.kind->name == "lagging" && r.chance(0.4f);
 		if (poorSensor)
 			drawPoorSensor();
-		switch (poorSensor ? calm : r.pick({calm, calm, loners, risesInTurn, risesInTurn, rises, swings, swings, swings, loners, loners, loners, brief, brief, uneven, climbs, fades, wakes, wakes, wakes, crowd, crowd})) {
+		switch (poorSensor ? calm : r.pick({calm,	calm,  loners, risesInTurn, risesInTurn, rises, swings, swings, swings, loners, loners,
+											loners, brief, brief,  uneven,		climbs,		 fades, wakes,	wakes,	wakes,	crowd,	crowd})) {
 		case calm:
 			addJobs(few, r.pick({heavy, light}));
 			for (Slot &s : m.slots)
@@ -342,7 +366,10 @@ class Lesson {
 		float peaks = 0;
 		for (int k = 0, count = trial == unannounced || trial == freed ? 1 : r.oneOf({1, 1, 2, 3}); k < count; k++) {
 			Slot &s = addSlot(anySize(k == 0, true));
-			Job &j = addShapedJob(s, style, trial == startsLate || trial == unannounced ? lateStart() : zero, end, trial == rises ? oneRise : trial == dips ? r.pick({training, checkpoints}) : heavy);
+			Job &j = addShapedJob(s, style, trial == startsLate || trial == unannounced ? lateStart() : zero, end,
+								  trial == rises  ? oneRise
+								  : trial == dips ? r.pick({training, checkpoints})
+												  : heavy);
 			peaks += s.whole() * (*std::max_element(j.power.begin(), j.power.end()) - m.lowest - m.idle);
 		}
 		if (trial == unannounced)
@@ -353,7 +380,9 @@ class Lesson {
 			addShapedJob(addSlot(anySize(false, false)), first, zero, end * r.between(0.2f, 0.45f), heavy);
 		}
 		if (trial == heldBack)
-			m.circuit = {{int(m.ticks * r.between(0.05f, 0.15f)), int(m.ticks * r.between(0.2f, 0.55f))}, max<int>(m.slots[0].end * r.between(0.1f, 0.5f), 1), r.between(0.1f, 0.4f) + m.idle};
+			m.circuit = {{int(m.ticks * r.between(0.05f, 0.15f)), int(m.ticks * r.between(0.2f, 0.55f))},
+						 max<int>(m.slots[0].end * r.between(0.1f, 0.5f), 1),
+						 r.between(0.1f, 0.4f) + m.idle};
 		demanded = peaks;
 		addFiller(0.02f, 0.85f);
 		if (trial == capRises)

@@ -12,35 +12,44 @@
 struct Class {
 	std::string name;
 	int tick, cycle; // in milliseconds
-	float slight;    // a change of a want that is not worth a write
+	float slight;	 // a change of a want that is not worth a write
 	bool slow;
 
-	int length;       // of a lesson, in seconds
+	int length;		  // of a lesson, in seconds
 	float forgetting; // the seconds after which a level's past no longer counts in the gradient
-	// The loss is misplaced_pct, plus these times work_lost_pct, each node's writes in a second, and the nearness to a break of reuse.
-	float workPrice, writePrice, reusePrice;
+	// The loss is misplaced_pct, plus these times work_lost_pct, each node's writes in a second, the nearness
+	// to a break of reuse, and the tilt of shares among nodes that do not wait for each other.
+	struct {
+		float work, write, reuse, tilt;
+	} price;
+	// The chances that a lesson is a tiny machine, or else a hard case, or else an uneven job. And that it has synchronous jobs.
+	struct {
+		float tiny, hard, uneven, synchronous;
+	} chance;
 
 	int hundredths() const { return tick / 10; }
 	bool inRounds() const { return name == "untimed"; } // its devices have a budget of one write in a cycle
 };
 
+// clang-format off
 inline const Class classes[] = {
-	{"quick", 10, 4000, 0.002f, false, 24, 2, knob("WORK", 0.4f), knob("WRITE", 0.1f), knob("PEN", 3)},
-	{"middling", 20, 4000, 0.004f, false, 34, 3, knob("WORK", 0.6f), knob("WRITE", 0.1f), knob("PEN", 3)},
-	{"lagging", 50, 4000, 0.004f, false, 45, 8, knob("WORK", 0.4f), knob("WRITE", 0.2f), knob("PEN", 5)},
-	{"slow", 100, 8000, 0.006f, true, 75, knob("FORGET", 15), knob("WORK", 0.7f), knob("WRITE", 0.45f), knob("PEN", 3)},
-	{"sliding", 100, 8000, 0.006f, true, 60, knob("FORGET", 15), knob("WORK", 0.7f), knob("WRITE", 0.2f), knob("PEN", 3)},
-	{"untimed", 100, 10000, 0.006f, true, 90, 40, knob("WORK", 0.5f), 0, knob("PEN", 0.3f)},
+	{"quick",     10,  4000, 0.002, false, 24,  2, {0.5, 0.06, 3,   4  }, {0.12, 0.3, 0.3,  0.5 }},
+	{"middling",  20,  4000, 0.004, false, 34,  3, {0.9, 0.1,  3,   3  }, {0.12, 0.3, 0.15, 0.55}},
+	{"lagging",   50,  4000, 0.004, false, 45,  8, {0.4, 0.2,  8,   1  }, {0.35, 0.5, 0.12, 0.5 }},
+	{"slow",     100,  8000, 0.006, true,  75, 15, {0.8, 0.45, 3,   0.1}, {0.12, 0.3, 0.08, 0.5 }},
+	{"sliding",  100,  8000, 0.006, true,  60, 15, {1,   0.2,  3,   0.1}, {0.12, 0.3, 0.08, 0.6 }},
+	{"untimed",  100, 10000, 0.006, true,  90, 40, {0.5, 0,    0.3, 0.1}, {0.05, 0.3, 0.08, 0.5 }},
 };
+// clang-format on
 
 // Device has the fields of a data sheet, with its times in ticks.
 struct Device {
 	int write, settle, sample, window;
 	float error, bias;
 	bool flag;
-	int obeys = settle; // how long a cut really takes
+	int obeys = settle;	 // how long a cut really takes
 	bool counts = false; // it has an energy counter, though its windows overlap
-	int answers = 0;    // how much longer its watts stay held
+	int answers = 0;	 // how much longer its watts stay held
 
 	int lap() const { return write + settle + sample + window; }
 };
@@ -51,7 +60,7 @@ struct Job {
 	int tier = 1; // 0 for high priority, and 2 for low
 	bool announced = true, hinted = false;
 	float sync = 0, wait = 1, curve = 1, noise = 0;
-	vector<float> power;      // for each hundredth of its work, counted from no watts at all
+	vector<float> power;	  // for each hundredth of its work, counted from no watts at all
 	vector<float> size, late; // for each node: the factor on its power, and the hundredths by which it is behind
 };
 
@@ -68,7 +77,7 @@ struct Slot {
 
 struct Place {
 	int slot, enclave;
-	int phase;  // of its samples
+	int phase;	// of its samples
 	float bias; // of its sensor
 };
 
@@ -90,14 +99,14 @@ using PerNode = PerNodeOf<float>;
 struct Machine {
 	const Class *kind;
 	Device device;
-	int ticks, zero = 0; // its length, and when scoring begins
-	int deafUntil = 0;   // an agent that has just started cannot use its readings yet
-	int granted = 0;     // until then the nodes have no manager, and are at their floors
+	int ticks, zero = 0;		  // its length, and when scoring begins
+	int deafUntil = 0;			  // an agent that has just started cannot use its readings yet
+	int granted = 0;			  // until then the nodes have no manager, and are at their floors
 	float lowest = 1200 / 1900.f; // the lowest setting, counted from no watts at all
 	float idle = 0;
-	float budget = 0; // the cap, less the floors
-	bool pools = true; // its roots tell a job's parts of each other
-	bool mixed = false; // its devices are slow, but stand for some that are not, whose jobs may be owed less
+	float budget = 0;	 // the cap, less the floors
+	bool pools = true;	 // its roots tell a job's parts of each other
+	bool mixed = false;	 // its devices are slow, but stand for some that are not, whose jobs may be owed less
 	bool steady = false; // its demands stand still for long, so that every watt should come to be drawn
 	vector<Slot> slots;
 	vector<Place> nodes;

@@ -96,7 +96,7 @@ class Tally {
 };
 
 void check(const Class &kind) {
-	vector<std::optional<Lesson>> lessons(knob("CHECKS", 2000));
+	vector<std::optional<Lesson>> lessons(1000);
 	vector<Scores> scores(lessons.size());
 	inParallel(lessons.size(), [&](int k, Tape &tape) { scores[k] = Play(lessons[k].emplace(kind, k + 1).m, tape, k).run(); });
 	Tally tally;
@@ -135,7 +135,7 @@ class Course {
 	}
 
   private:
-	static inline const int batchSize = knob("BATCH", 12), mostRepeats = knob("REPEATS", 12);
+	static constexpr int batchSize = 16, mostRepeats = 12;
 	struct Exercise {
 		uint64_t seed;
 		int repeats = 0; // each has other noise
@@ -167,8 +167,7 @@ class Course {
 			squares += x * x;
 		if (std::bit_cast<uint64_t>(squares) >> 52 >= 2047) // it is not finite, which -ffast-math lets no function see
 			return;
-		static const float most = knob("MOST", 3);
-		float length = std::sqrt(squares), kept = lengths > 0 ? min(length, most * usualLength) : length;
+		float length = std::sqrt(squares), kept = lengths > 0 ? min(length, 3 * usualLength) : length;
 		usualLength = toward(usualLength, kept, max(0.01f, 1.f / ++lengths));
 		for (int k = 0; k < weightCount; k++)
 			sum[k] += gradient[k] * (kept / length / usualLength);
@@ -204,7 +203,6 @@ void transcribe(const Class &kind, uint64_t seed, Tape &tape) {
 
 void score(const Class &kind, Tape &tape) {
 	Machine m = readMachine(std::cin, kind);
-	m.pools = knob("POOLS", 1); // KNOB
 	Scores s = Play(m, tape, 1).run();
 	printf("misplaced_pct %.3f\nwork_lost_pct %.3f\nchanges_per_s %.0f\nruns %.2f\n", s.misplaced, s.workLost, s.writes * m.count(), s.runs);
 }
@@ -232,9 +230,7 @@ int run(const vector<std::string> &args) {
 	return 0;
 }
 
-int main(int count, char **args) try {
-	return run({args + 1, args + count});
-} catch (const std::exception &e) {
+int main(int count, char **args) try { return run({args + 1, args + count}); } catch (const std::exception &e) {
 	std::cerr << e.what() << '\n';
 	return 2;
 }

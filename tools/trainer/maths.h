@@ -11,8 +11,6 @@
 
 using std::abs, std::max, std::min, std::vector;
 
-inline float knob(const char *name, float usual) { return getenv(name) ? atof(getenv(name)) : usual; } // KNOB
-
 inline float clamp(float x, float low, float high) { return min(max(x, low), high); }
 inline float squash(float x, float half) { return x / (abs(x) + half); }
 inline float toward(float x, float to, float part) { return x + part * (to - x); }

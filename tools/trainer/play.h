@@ -13,9 +13,9 @@ class Play {
 
 	// The seed decides the noise, and where in the estimator's cycle the play begins.
 	Play(const Machine &m, Tape &tape, uint64_t seed)
-		: m(m), tape(tape), random{seed}, timing(m), workload(m), water(m), sharing(m, tape, water), devices(m, tape, water, min(m.budgetAt(0) / m.ranges(), 1.f)),
-		  usage(m.device.lap() + 2, {m.kind->hundredths() * m.idle, 0, 0, -1}), judge(m, tape, water, workload), past{m, tape, devices, usage, workload},
-		  nodes(m.count()), posted(workload.jobs.size() + 1) {
+		: m(m), tape(tape), random{seed}, timing(m), workload(m), water(m), sharing(m, tape, water),
+		  devices(m, tape, water, min(m.budgetAt(0) / m.ranges(), 1.f)), usage(m.device.lap() + 2, {m.kind->hundredths() * m.idle, 0, 0, -1}),
+		  judge(m, tape, water, workload), past{m, tape, devices, usage, workload}, nodes(m.count()), posted(workload.jobs.size() + 1) {
 		tape.clear();
 		now = m.kind->cycle + int(random.between(0, m.kind->cycle)) / m.kind->tick * m.kind->tick;
 		for (int i = 0; i < m.count(); i++)
@@ -63,7 +63,7 @@ class Play {
 	std::optional<estimate::Enclave> enclaves[mostEnclaves];
 	vector<std::array<estimate::Part, mostEnclaves>> posted; // what the root has of each job's parts, by its key
 
-	int now;       // by the root leader's clock
+	int now;		   // by the root leader's clock
 	bool stale = true; // the shares are
 
 	template <class... Fields> void note(int enclave, const char *format, Fields... fields) {
@@ -79,7 +79,7 @@ class Play {
 				continue;
 			nodes[i] = {};
 			nodes[i].stake = judge.stake * water.weights[i];
-			nodes[i].writeCost = m.kind->writePrice * water.weights[i] / (m.ranges() * m.secondsOf(m.ticks));
+			nodes[i].writeCost = m.kind->price.write * water.weights[i] / (m.ranges() * m.secondsOf(m.ticks));
 			enclaves[e]->nodes.push_back(&nodes[i]);
 		}
 		note(e, "start %d %d\n", now, int(enclaves[e]->nodes.size()));
@@ -159,8 +159,9 @@ class Play {
 		estimate::Enclave &enclave = *enclaves[e];
 		enclave.follow(now, sharing.few, sharing.tight, m.hasQuickDevices());
 		if (transcript)
-			note(e, "hear %d %d %d %g %g %g %g %g %g %g %g %g %g %g %d %d %d\n", now, int(std::find(enclave.nodes.begin(), enclave.nodes.end(), &nodes[i]) - enclave.nodes.begin()), r.at,
-				 r.draw.is, r.bound.is, r.meanDraw.is, r.meanBound.is, r.pinned.is, r.allPinned, r.error, r.doubt, r.unsteady, r.flag, inherited, sharing.few, sharing.tight, m.hasQuickDevices());
+			note(e, "hear %d %d %d %g %g %g %g %g %g %g %g %g %g %g %d %d %d\n", now,
+				 int(std::find(enclave.nodes.begin(), enclave.nodes.end(), &nodes[i]) - enclave.nodes.begin()), r.at, r.draw.is, r.bound.is, r.meanDraw.is,
+				 r.meanBound.is, r.pinned.is, r.allPinned, r.error, r.doubt, r.unsteady, r.flag, inherited, sharing.few, sharing.tight, m.hasQuickDevices());
 		enclave.hear(now, nodes[i], r, inherited);
 	}
 
@@ -201,13 +202,13 @@ class Play {
 	// Two things change the scores too little for training to mind them. A want that sinks to the node's share makes watts
 	// seem scarce to the roots. And nodes that do not wait for each other should have exactly equal shares.
 	void chargeForManners() {
-		static const float modesty = knob("MODESTY", 0.02f), tilt = knob("TILT", m.kind->slow ? 0.1f : 1);
+		constexpr float modesty = 0.02f;
 		for (int i = 0; i < m.count(); i++) {
 			float stake = nodes[i].stake * m.secondsOf(1);
 			if (!nodes[i].met && sharing.wants.is[i] < workload.unhindered[i])
 				tape.charge(sharing.wants.ids[i], -modesty * stake);
 			if (sharing.extras.is[i] != 0 && !workload.isSynchronous(m.nodes[i].slot))
-				tape.charge(sharing.extras.ids[i], std::copysign(tilt * stake, sharing.extras.is[i]));
+				tape.charge(sharing.extras.ids[i], std::copysign(m.kind->price.tilt * stake, sharing.extras.is[i]));
 		}
 	}
 

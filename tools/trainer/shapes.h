@@ -3,7 +3,28 @@
 
 #include "machine.h"
 
-enum Shape { heavy, light, nearlyFull, training, checkpoints, shimmer, drift, sawtooth, wander, levels, oneRise, stairs, fading, stairsUp, twoLevels, phases, bursts, stepsAndCheckpoints, setup, wave };
+enum Shape {
+	heavy,
+	light,
+	nearlyFull,
+	training,
+	checkpoints,
+	shimmer,
+	drift,
+	sawtooth,
+	wander,
+	levels,
+	oneRise,
+	stairs,
+	fading,
+	stairsUp,
+	twoLevels,
+	phases,
+	bursts,
+	stepsAndCheckpoints,
+	setup,
+	wave
+};
 
 // Shaper fills in a power for each hundredth of a second.
 class Shaper {
@@ -69,8 +90,9 @@ class Shaper {
 		int up = seconds * duty * 100, down = seconds * (1 - duty) * 100;
 		if (min(up, down) >= 10 && r.chance(0.35)) // it keeps step with the sensors, so the same nodes always see a dip first
 			up -= up % 10, down -= down % 10;
-		inTurn(r.chance(0.8) ? 0 : -r.uniform() * (up + down), [&](int turn) { return (turn % 2 ? low : high) + wobble * r.between(-1, 1); },
-			   [&](int turn) { return (turn % 2 ? down : up) * (1 + jitter * r.between(-1, 1)); });
+		inTurn(
+			r.chance(0.8) ? 0 : -r.uniform() * (up + down), [&](int turn) { return (turn % 2 ? low : high) + wobble * r.between(-1, 1); },
+			[&](int turn) { return (turn % 2 ? down : up) * (1 + jitter * r.between(-1, 1)); });
 	}
 
 	void drawDrift() {

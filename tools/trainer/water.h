@@ -29,10 +29,10 @@ class Water {
 	}
 
 	struct Level {
-		int tier = 0;     // the one that is being filled, or 3 if all are full
+		int tier = 0;	  // the one that is being filled, or 3 if all are full
 		float depth = 0;  // in it
 		float rising = 0; // the weights of the nodes that rise with the depth
-		float left = 0;   // the watts that the tiers before it have left
+		float left = 0;	  // the watts that the tiers before it have left
 	};
 
 	// find returns the level at which nodes that rise at their own rates take some watts. It starts to look from a guess.

@@ -7,9 +7,9 @@
 // Progress is a job that has started.
 struct Progress {
 	const Job *job = nullptr;
-	int key = 0;        // from 1, over the whole machine
-	float barrier = 0;  // the next, on the work clocks
-	float done = 0;     // the lowest work clock
+	int key = 0;		 // from 1, over the whole machine
+	float barrier = 0;	 // the next, on the work clocks
+	float done = 0;		 // the lowest work clock
 	bool passed = false; // a barrier, since its speed was last put on the tape
 
 	// The work between two barriers is that of the slowest nodes, so it depends on their bounds in all that time.
@@ -19,7 +19,7 @@ struct Progress {
 	};
 	vector<Cause> causes;
 	vector<int> workIds; // of each stretch between barriers
-	Value speed;         // of the last, on the scale of a part of its work
+	Value speed;		 // of the last, on the scale of a part of its work
 };
 
 // Usage sums up what the nodes did in one tick, over its hundredths.
@@ -27,7 +27,7 @@ struct Usage {
 	PerNode drawn;
 	PerNode following; // how much that changes with the bound
 	PerNode working;   // the part of it that comes of working and not waiting, and so follows the job's speed
-	PerNode over;      // the most that the demand was above the bound; negative if it stayed under
+	PerNode over;	   // the most that the demand was above the bound; negative if it stayed under
 };
 
 class Workload {
@@ -164,7 +164,7 @@ class Workload {
 
 	// recordStretch shares the blame among the nodes that were nearly the slowest, since any of them may be next time.
 	void recordStretch(Tape &tape, const Slot &s, Progress &p) {
-		static const float nearly = knob("TEMP", 0.012f);
+		constexpr float nearly = 0.012f;
 		float slowest = *std::min_element(&could[s.first], &could[s.end]), sum = 0;
 		for (int i = s.first; i < s.end; i++) {
 			sum += blame[i] = std::exp(max((slowest - could[i]) / (nearly * slowest + 0.01f), -20.f));
