@@ -112,20 +112,21 @@ func (l *limit) sumWideMargins() {
 // fullLoad is how many nodes keep a manager so busy that a grant is dear even if it shares a datagram.
 const fullLoad = 5000
 
-// seldomRead is a time between samples from which on steps are fine, even for lone nodes.
+// seldomRead is a time between samples from which on a slow device's steps are fine, even if it is a lone node.
 const seldomRead = 500 * time.Millisecond
 
 // cheapness returns how many of the enclave's grants cost as much as one to a lone node. Its steps are that much finer, by the square root.
-// Where devices settle at once, wider steps would add a third to all that is misplaced, so there the load does not count.
+// Where devices settle at once, wider steps would add a third to all that is misplaced, so there a load does not widen them.
 func (e *enclave) cheapness() float64 {
-	if !slices.ContainsFunc(e.members, func(n *member) bool { return n.Timing.Settle > 0 }) {
-		return e.nodesPerAgent()
-	}
 	idleness := max(fullLoad/float64(max(len(e.manager.members), 1)), 1)
-	if !slices.ContainsFunc(e.members, func(n *member) bool { return n.Timing.Sample < seldomRead }) {
-		return idleness * idleness // their levels move so seldom that fine steps add few writes
+	if !slices.ContainsFunc(e.members, func(n *member) bool { return n.Timing.Settle > 0 }) {
+		return max(e.nodesPerAgent(), idleness*idleness)
 	}
-	return min(e.nodesPerAgent(), idleness*idleness)
+	slides := func(n *member) bool { return allocate.WideMargins(n.Timing.Settle) && n.Timing.Sample < seldomRead }
+	if slices.ContainsFunc(e.members, slides) { // their levels move often, and they gain nothing by fine steps
+		return min(e.nodesPerAgent(), idleness*idleness)
+	}
+	return idleness * idleness
 }
 
 func (e *enclave) nodesPerAgent() float64 {
