@@ -121,7 +121,7 @@ struct Job {
 	float context[16] = {};
 	Rhythm rhythm;
 	Value level, draws[2], lean, pull, lift, balance, heed, aim, shift;
-	float meanWant = 0, followed = 0, pushed = 0, dipDraw = 0, falls = 0;
+	float meanWant = 0, followed = 0, pushed = 0, dipDraw = 0, falls = 0, ordered = 0;
 	Part part, sent, apart;
 	int heard = 0;
 	bool shifted = false;
@@ -388,7 +388,7 @@ inline void Enclave::setContext(int now, Job &j) {
 					squash(p.nodes, max(j.sent.nodes, 1)),
 					float(quick),
 					squash(p.want.is, 0.015f),
-					3 * j.all.is[toldLateAndLarge],
+					j.ordered,
 					squash(p.top.is, 0.05f),
 					squash(p.draw, 0.05f),
 					p.pinned};
@@ -467,6 +467,7 @@ inline void Enclave::step(int now, Job &j) {
 	j.level = tape.clamp(tape.plus(tape.toward(tape.toward(tape.toward(j.level, all[toldHigh], o[2]), top, o[3]), newest, o[4]), o[7]), -0.05f, 1.1f);
 	j.pull = o[5], j.balance = o[6], j.lift = o[8], j.lean = o[9], j.heed = tape.sigmoid(o[10]), j.aim = tape.sigmoid(o[11]);
 	j.all = all;
+	j.ordered = max(j.ordered, 3 * (all.is[toldLateAndLarge] - 0.8f / std::sqrt(size)));
 }
 
 // blend is on the tape as one step, since it runs for every node whenever its job steps.
