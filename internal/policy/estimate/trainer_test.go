@@ -106,7 +106,10 @@ func (r *replay) follow(t *testing.T, line string) {
 		r.roster[int(x[1])] = m
 	case "regroup":
 		r.enclave.Regroup(now, func(yield func(*estimate.Node, *wire.Member) bool) {
-			for i := 0; i < len(r.nodes) && yield(&r.nodes[i], &r.roster[i]); i++ {
+			for i := range r.nodes {
+				if !yield(&r.nodes[i], &r.roster[i]) {
+					return
+				}
 			}
 		})
 	case "hear":
