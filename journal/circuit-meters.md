@@ -45,6 +45,14 @@ A lab on one crowded machine had a circuit for each node. Half the meters were M
 
 The history had one line for the load. The machine's load average was near 190 on 32 cores, so the lowerings show no more than that the reader does not dominate them.
 
+## A circuit's other loads are part of its draw
+
+At first they only came off the ceiling. An independent test, by a model, found three results of that: `limit show` called a limit met with the PDU at 33 kW under 28, `--less 10% --of draw` cut 18%,
+and floors were accepted that did not fit. Each line now has the load with no margin too, and the refusals count the load as the machine's do.
+
+**Two histories that look alike.** A reader starts with no circuits in its file, and the roots have a silent table. In one history an operator has retired the last circuit. In the other the table is
+another file's, whose reader has died. Removing it would then lift the limit of a rack that may have lost a feed. So the table stays, and the warning names `load remove`.
+
 ## What it does not do
 
 Registers of one Modbus server share a connection, so a unit behind a gateway that never answers delays the others by a second each round. A lost feed is a warning and a line of the reader's log, and not of the history.

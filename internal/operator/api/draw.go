@@ -54,6 +54,7 @@ type CircuitLoad struct {
 	Circuit   string `json:"circuit" minLength:"1" maxLength:"63"`
 	LoadW     int64  `json:"load_w,omitempty" minimum:"0" doc:"Is taken off its limits"`
 	FallbackW int64  `json:"fallback_w,omitempty" minimum:"0" doc:"Is taken off them once the load's TTL is over, if it is more"`
+	OtherW    int64  `json:"other_w,omitempty" minimum:"0" doc:"load_w with no margin, which a limit's proof counts"`
 	Doubted   bool   `json:"doubted,omitempty" doc:"Its meter is not believed, which status then says"`
 	AloneW    int64  `json:"alone_w,omitempty" minimum:"0" doc:"Its limit while a feed is lost, and once the TTL is over"`
 	Lost      bool   `json:"lost,omitempty" doc:"A feed is lost"`

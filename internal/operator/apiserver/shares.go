@@ -92,6 +92,13 @@ func (s *server) baselines(ctx context.Context, r *state.Request) (limit, draw b
 			}
 			limit = baseline{watts: power.Watts(list.Circuits[0].LimitW), words: circuitLimitWords}
 			draw = measured("the circuit's draw", list.Circuits[0].DrawW, list.Circuits[0].UnmeasuredW)
+			for line, silent := range c.seen.Schedule.LinesOn(l.Circuit) {
+				if watts, read := line.Drawn(silent); read {
+					draw.watts += watts
+				} else {
+					draw.unmeasured += watts
+				}
+			}
 			return nil
 		})
 		return limit, draw, err

@@ -98,9 +98,9 @@ func (m *Meter) Believed(now clock.Time) bool {
 	return len(m.bounds) > 0 && now.Sub(m.bounds[len(m.bounds)-1].ended.to) <= m.Late+m.staleAfter()
 }
 
-// likely returns the other loads with no margin. It is a median, since a reading in a swing is far off.
-func (m *Meter) likely() float64 {
-	last := slices.SortedFunc(slices.Values(m.bounds[max(len(m.bounds)-newest, 0):]), func(a, b bound) int { return cmp.Compare(a.likely, b.likely) })
+// likely returns the other loads with no margin. It is the median of so many readings, since one in a swing is far off.
+func (m *Meter) likely(readings int) float64 {
+	last := slices.SortedFunc(slices.Values(m.bounds[max(len(m.bounds)-readings, 0):]), func(a, b bound) int { return cmp.Compare(a.likely, b.likely) })
 	return max(last[len(last)/2].likely, 0)
 }
 

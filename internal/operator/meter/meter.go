@@ -98,7 +98,7 @@ func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
 // describe fills in the meter's own figures.
 func (m *Meter) describe(now clock.Time, d *api.Metered) {
 	last := m.bounds[len(m.bounds)-1]
-	d.ReadingW, d.OtherW = int64(last.watts), int64(m.likely())
+	d.ReadingW, d.OtherW = int64(last.watts), int64(m.likely(newest))
 	d.AgeMS, d.StandsMS = max(now.Sub(last.ended.middle()).Milliseconds(), 0), (m.Sample + m.lasts()/2).Milliseconds()
 	for _, b := range m.bounds[max(len(m.bounds)-newest, 0):] { // two may have been lined up since the last load
 		if last.ended.middle().Sub(b.ended.middle()) < m.lasts()/2 {

@@ -91,7 +91,7 @@ func (m *Meter) Read(began, now clock.Time, values []Value) {
 	case err != nil:
 		m.disbelieve(err)
 	case !news || all.length() > m.staleAfter():
-		if m.distrust == 0 {
+		if m.distrust == 0 && now.Sub(all.from) > 3*m.Sample { // between two samples a repeat is no fault
 			m.complaint = errFrozen
 		}
 	case now.Sub(all.from) > m.staleAfter():

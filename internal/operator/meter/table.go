@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -97,13 +98,14 @@ func (c *Circuit) review(now clock.Time) {
 	fallback := m.withOverhead(float64(m.OtherMost), c.cluster.GrossW)
 	line.FallbackW, line.Doubted = int64(fallback), m.Doubt(now) != nil
 	if !believed {
-		line.LoadW, c.believed = max(line.LoadW, line.FallbackW), false
+		c.fallBack()
 		return
 	}
 	need := m.withOverhead(other, c.cluster.GrossW)
 	spare := float64(m.OtherRise)/4 + m.Error*m.bounds[len(m.bounds)-1].watts/2
 	withSpare := func(need float64) int64 { return int64(max(min(need+spare, fallback), need)) }
-	if !c.believed {
+	before, believed := line.LoadW, c.believed
+	if !believed {
 		c.believed, c.trusted = true, now
 	}
 	switch {
@@ -116,6 +118,18 @@ func (c *Circuit) review(now clock.Time) {
 	default:
 		c.peak = max(c.peak, need)
 	}
+	// The figure with no margin goes along with a change of the line. By itself it moves only for a change that has lasted.
+	switch lately, usually, told := m.likely(newest), m.likely(len(m.bounds)), float64(line.OtherW); {
+	case line.LoadW != before && math.Abs(lately-usually) > 2*spare: // a step, which the older readings lack
+		line.OtherW = int64(lately)
+	case !believed || line.LoadW != before || min(lately, usually) > told+spare || max(lately, usually) < told-spare:
+		line.OtherW = int64(usually)
+	}
+}
+
+func (c *Circuit) fallBack() {
+	c.line.LoadW, c.believed = max(c.line.LoadW, c.line.FallbackW), false
+	c.line.OtherW = c.line.LoadW
 }
 
 // Doubt returns why the circuit's meter was not believed at the last review, or nil.
@@ -139,7 +153,7 @@ func (t *Table) Next(now clock.Time) (_ api.SetLoad, due bool) {
 	saved, troubled := t.watch(now, t.cluster, t.Name), 0
 	for _, c := range t.Circuits {
 		if c.Meter != nil && now.Sub(t.reviewed) > unreviewedAfter { // its line was worked out for less long
-			c.line.LoadW, c.believed = max(c.line.LoadW, c.line.FallbackW), false
+			c.fallBack()
 		}
 		c.line.Lost = c.Feeds != nil && c.Feeds.isLost(now)
 		if c.line.Lost || c.Meter != nil && !c.believed {

@@ -130,7 +130,7 @@ func TestNoisyMetersHardlyChangeTheirTable(t *testing.T) {
 		t.Errorf("%d calls changed %d lines, and the whole table went %d times", h.calls, h.changed, h.wholes)
 	}
 	for _, line := range h.lines {
-		if line.LoadW < 6000 || line.LoadW > 8500 || line.FallbackW != 15_000 || line.Doubted || line.Lost {
+		if line.LoadW < 6000 || line.LoadW > 8500 || line.FallbackW != 15_000 || line.OtherW < 4000 || line.OtherW > 6000 || line.Doubted || line.Lost {
 			t.Fatalf("%+v", line)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/operator/warning"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -22,10 +23,28 @@ func troubledIn(l *state.Load) (doubted, lost []string) {
 	return doubted, lost
 }
 
+// addTable adds what the other loads in a load's table draw to the sums of their circuits, which may be nil.
+func addTable(sums map[string]wire.Sum, l *state.Load, silent bool) map[string]wire.Sum {
+	if sums == nil && len(l.Table) > 0 {
+		sums = make(map[string]wire.Sum, len(l.Table))
+	}
+	for i := range l.Table {
+		sum := sums[l.Table[i].Circuit]
+		if watts, read := l.Table[i].Drawn(silent); read {
+			sum.Measured += watts
+		} else {
+			sum.Unmeasured += watts
+		}
+		sums[l.Table[i].Circuit] = sum
+	}
+	return sums
+}
+
 // warnOfTable gives one warning of each kind, however many circuits have the trouble.
 func (s *Summary) warnOfTable(w *warning.List, l *state.Load) {
 	if l.Silent(s.Schedule.Window) {
-		w.Add(warning.LoadSilent, "no reader has sent load %s since %s, so the meters of its %d circuits count at their fallbacks, and their feeds as lost",
+		w.Add(warning.LoadSilent, "no reader has sent load %s since %s, so the meters of its %d circuits count at their fallbacks, and their feeds as lost: "+
+			"start its reader, or say `wattlease load remove %[1]s` if no file lists them any more",
 			l.Name, calendar.Format(inZone(l.Read, "")), len(l.Table))
 		return
 	}

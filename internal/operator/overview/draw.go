@@ -38,7 +38,8 @@ func FillLoad(in *api.SetLoad, r *state.Request) {
 		r.Table = &state.Table{After: in.Table.After}
 		for _, l := range in.Table.Lines {
 			r.Table.Lines = append(r.Table.Lines, state.CircuitLoad{
-				Circuit: l.Circuit, Watts: power.Watts(l.LoadW), Fallback: power.Watts(l.FallbackW), Doubted: l.Doubted, Alone: power.Watts(l.AloneW), Lost: l.Lost,
+				Circuit: l.Circuit, Watts: power.Watts(l.LoadW), Fallback: power.Watts(l.FallbackW), Other: power.Watts(l.OtherW),
+				Doubted: l.Doubted, Alone: power.Watts(l.AloneW), Lost: l.Lost,
 			})
 		}
 	}

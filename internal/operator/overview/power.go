@@ -19,6 +19,7 @@ func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
 	u, watched := s.Usage(), s.enforcement.Watched() > 0
 	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Doubt: s.doubt()}
 	for _, l := range s.Schedule.Loads {
+		t.CircuitLoads = addTable(t.CircuitLoads, &l, l.Silent(s.present()))
 		t.LoadsRead = max(t.LoadsRead, l.LastReading.Taken)
 		watts := l.WithoutMargin(s.present()) // the ceiling makes room for a fallback before that is due
 		if s.CannotDeliver(watts) {
@@ -37,6 +38,9 @@ func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
 	for name, c := range circuits {
 		if t.Bounds[name] = c.Bound; !watched && s.Excess == 0 { // Its parts' settings are of different ages, and may have the same watts twice.
 			t.Bounds[name] = min(c.Bound, c.Allowed)
+		}
+		if load := t.CircuitLoads[name]; t.Bounds[name] > 0 {
+			t.Bounds[name] += load.Measured + load.Unmeasured
 		}
 	}
 	return t

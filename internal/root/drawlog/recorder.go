@@ -38,13 +38,16 @@ type Terms struct {
 	LoadsRead   int64       // when the newest of their readings came
 	Doubt       float64     // the fraction by which sensors may read too high
 
+	// CircuitLoads are the other loads of the circuits that have meters. Those whose meters are silent are unmeasured.
+	CircuitLoads map[string]wire.Sum
+
 	// LoadUnknown says that some load reads what the feed cannot deliver. Loads leaves it out, and the second is unmeasured for a limit on the machine.
 	LoadUnknown bool
 
 	// Rough says that silent nodes are taken to be at their highest settings, so that a second which has any is unmeasured.
 	Rough bool
 
-	// Bounds are sums of the settings, and of what devices are known to draw above theirs. The machine's has the loads too.
+	// Bounds are sums of the settings, and of what devices are known to draw above theirs. Each has its other loads too.
 	// They are named as Sums are, and are 0 where unknown.
 	Bounds map[string]power.Watts
 }
@@ -71,10 +74,17 @@ func (s *sample) averageLoads(terms []Terms) {
 // subject returns what a limit on a circuit is held against, or with "" one on the machine.
 func (s *sample) subject(circuit string) wire.Sum {
 	sum := s.Sums[circuit]
-	if circuit == "" && sum.Measured > 0 {
-		sum.Add(wire.Sum{Measured: s.Loads - s.UnreadLoads, Unmeasured: s.UnreadLoads})
+	if sum.Measured > 0 {
+		sum.Add(s.loadsOn(circuit))
 	}
 	return sum
+}
+
+func (s *sample) loadsOn(circuit string) wire.Sum {
+	if circuit == "" {
+		return wire.Sum{Measured: s.Loads - s.UnreadLoads, Unmeasured: s.UnreadLoads}
+	}
+	return s.CircuitLoads[circuit]
 }
 
 func (s *sample) lacksLoad(circuit string) bool { return circuit == "" && s.LoadUnknown }
@@ -187,9 +197,8 @@ func (s *sample) tally(l *Limit) Tally {
 		return t
 	}
 	t.Span = spanOf(sum, until-from)
-	if l.Circuit == "" { // A fallback is not measured, but the limit must leave room for it.
-		sum.Add(wire.Sum{Measured: s.UnreadLoads, Unmeasured: -s.UnreadLoads})
-	}
+	unread := s.loadsOn(l.Circuit).Unmeasured // A fallback is not measured, but the limit must leave room for it.
+	sum.Add(wire.Sum{Measured: unread, Unmeasured: -unread})
 	switch t.Span.Peak = sum.Measured; {
 	case min(sum.Measured, bound) > l.Watts || float64(sum.Measured) > float64(l.Watts)*(1+Tolerance(s.Doubt)):
 		t.Over = until - from

@@ -26,7 +26,8 @@ func (s *State) planLimit(name string, limit power.Watts) (func(), *Refusal) {
 }
 
 func (s *State) checkLimit(c *Circuit, limit power.Watts) *Refusal {
-	return checkLimitAbove(c, limit, s.lowestInPlaceOf(c.Limit-c.derating.Load, c.Ceiling(), c.floors)+c.derating.Load)
+	now, most := s.Schedule.LoadOn(c.Name) // as for the cap, the load may go to its fallback at any time
+	return besideLoad(checkLimitAbove(c, limit, s.lowestInPlaceOf(c.Limit-now, c.Ceiling(), c.floors)+most), most)
 }
 
 func checkLimitAbove(c *Circuit, limit, lowest power.Watts) *Refusal {

@@ -2,6 +2,8 @@ package state
 
 import (
 	"cmp"
+	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -17,6 +19,7 @@ type CircuitLoad struct {
 	Circuit string   // it need not exist
 
 	Watts, Fallback power.Watts // as in a Load
+	Other           power.Watts // Watts with no margin
 	Doubted         bool        // its meter is not believed
 
 	Alone power.Watts // what either of its two feeds can carry; 0 if it has no such limit
@@ -53,6 +56,43 @@ func (d Derating) with(l *CircuitLoad, silent bool) Derating {
 
 // Derating returns what meters take off the circuit's limits now, and what they would if all were silent.
 func (c *Circuit) Derating() (now, worst Derating) { return c.derating, c.worstDerating }
+
+// Drawn returns what the other loads on the line's circuit draw, and whether that is read. If not, it is the most that they may.
+func (l *CircuitLoad) Drawn(silent bool) (_ power.Watts, read bool) {
+	if silent || l.Doubted {
+		return max(l.Watts, l.Fallback), false
+	}
+	return min(l.Other, l.Watts), true
+}
+
+// LinesOn yields each table's line for a circuit, and whether its reader is silent.
+func (sc *Schedule) LinesOn(circuit string) iter.Seq2[*CircuitLoad, bool] {
+	return func(yield func(*CircuitLoad, bool) bool) {
+		for i := range sc.Loads {
+			l := &sc.Loads[i]
+			if place, found := position(l.Table, circuit); found && !yield(&l.Table[place], l.Silent(sc.Window)) {
+				return
+			}
+		}
+	}
+}
+
+// LoadOn returns what meters take off a circuit's limits now, and at their fallbacks. It goes by the name, so it suits a circuit that is being made.
+func (sc *Schedule) LoadOn(circuit string) (now, most power.Watts) {
+	var present, worst Derating
+	for line, silent := range sc.LinesOn(circuit) {
+		present, worst = present.with(line, silent), worst.with(line, true)
+	}
+	return present.Load, worst.Load
+}
+
+// besideLoad says in a refusal for a circuit's floors that its figure includes a meter's load.
+func besideLoad(r *Refusal, load power.Watts) *Refusal {
+	if r != nil && r.Code == UnderFloors && load != 0 {
+		r.Message += fmt.Sprintf("; that includes %v for its other loads", load)
+	}
+	return r
+}
 
 // tableWalk goes through the loads' tables along with the circuits, since all are in the order of their names.
 type tableWalk struct {
@@ -124,7 +164,7 @@ func checkTable(r *Request, before *Load, ttl int64) *Refusal {
 		switch {
 		case i > 0 && line.Circuit <= t.Lines[i-1].Circuit:
 			return refuse(Invalid, "circuit %.60q is in the table twice, or out of order", line.Circuit)
-		case min(line.Watts, line.Fallback, line.Alone) < 0 || max(line.Watts, line.Fallback, line.Alone) > power.Max:
+		case min(line.Watts, line.Fallback, line.Other, line.Alone) < 0 || max(line.Watts, line.Fallback, line.Alone) > power.Max:
 			return refuse(Invalid, "the figures of circuit %.60q must be from 0 W to %v", line.Circuit, power.Max)
 		case t.After != 0 && !known:
 			return refuse(Conflict, "load %s has no circuit %.60q; send its whole table", before.Name, line.Circuit)

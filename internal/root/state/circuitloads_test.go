@@ -60,6 +60,18 @@ func TestATableTakesItsLinesOffTheirCircuitsUntilItsReaderIsSilent(t *testing.T)
 	a.wantCircuits(35, 5000, 8000)
 }
 
+func TestFloorsAndLimitsLeaveRoomForACircuitsLoad(t *testing.T) {
+	a, _ := newWired(t)
+	a.ask(tableAt(0, 0, rackLine), "")
+	named := limitFor("cdu", 2099, 0, 100)
+	named.Circuit = "rack"
+	a.ask(named, UnderFloors)
+	a.ask(Request{Kind: SetLimit, Name: "rack", Watts: 2299}, UnderFloors)
+	a.ask(importOf("rack n[119-138] 2299"), UnderFloors)
+	a.ask(Request{Kind: SetFloor, Nodes: "n[119-138]", Watts: 136}, UnderFloors)
+	a.ask(Request{Kind: SetFloor, Nodes: "n[119-138]", Watts: 135}, "")
+}
+
 func TestACircuitThatIsAddedLaterGetsItsLine(t *testing.T) {
 	a := newAsked(t)
 	a.ask(tableAt(0, 0, rackLine, rowLine), "")

@@ -68,8 +68,9 @@ func (s *State) checkGrowth(g growth) *Refusal {
 
 func (s *State) checkRiseIn(c *Circuit, r rise) *Refusal {
 	name, limit := s.Schedule.TightestOn(c.Name, c.Limit)
-	if need := s.unmetNeed(budget{limit: limit, floorSums: c.floors}, r); need != 0 {
-		return circuitUnderFloors(c.Name, name, limit, need)
+	load := c.worstDerating.Load
+	if need := s.unmetNeed(budget{limit: limit - load, floorSums: c.floors}, r); need != 0 {
+		return besideLoad(circuitUnderFloors(c.Name, name, limit, need+load), load)
 	}
 	return nil
 }

@@ -187,7 +187,7 @@ func (s *State) checkRoomForLimit(l *NamedLimit) *Refusal {
 func (s *State) checkFloorsFit(l *NamedLimit) *Refusal {
 	switch c := s.Circuit(l.Circuit); {
 	case c != nil:
-		return checkLimitAbove(c, l.Watts, s.LowestLimit(c))
+		return besideLoad(checkLimitAbove(c, l.Watts, s.LowestLimit(c)+c.derating.Load), c.derating.Load)
 	case l.Circuit != "":
 		return noSuchCircuit(l.Circuit)
 	case l.Watts < s.LowestCap():
