@@ -118,11 +118,11 @@ func (c *Circuit) review(now clock.Time) {
 	default:
 		c.peak = max(c.peak, need)
 	}
-	// The figure with no margin goes along with a change of the line. By itself it moves only for a change that has lasted.
+	// The figure with no margin goes along with a change of the line. By itself it moves only for a change that has lasted, and is beyond the meter's error.
 	switch lately, usually, told := m.likely(newest), m.likely(len(m.bounds)), float64(line.OtherW); {
 	case line.LoadW != before && math.Abs(lately-usually) > 2*spare: // a step, which the older readings lack
 		line.OtherW = int64(lately)
-	case !believed || line.LoadW != before || min(lately, usually) > told+spare || max(lately, usually) < told-spare:
+	case !believed || line.LoadW != before || min(lately, usually) > told+2*spare || max(lately, usually) < told-2*spare:
 		line.OtherW = int64(usually)
 	}
 }
