@@ -25,6 +25,8 @@ type HallView struct {
 	Alone       bool        // it borrows nothing
 	Usable      power.Watts // as in wire.HallPing
 	Simulated   int         // likewise
+	Untold      int         // likewise
+	Outdated    bool        // its leader runs 0.5.0, which tells of no loads
 }
 
 // hallView counts the nodes of a hall that this leader has not heard as the log has them.
@@ -97,7 +99,11 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	summary.Tenure = e.tenure.Tenure // so a hall can speak for no other
 	e.receiveSummary(now, from, &summary)
 	e.tenure.rival = rival{}
-	e.tenure.terms, e.tenure.unanswered, e.tenure.hall = m.Terms, m.Unanswered, HallView{int(m.Nodes), int(m.Jobs), m.Ceiling, m.Alone, e.tenure.ping.Usable, int(e.tenure.ping.Simulated)}
+	ping := &e.tenure.ping
+	e.tenure.terms, e.tenure.unanswered, e.tenure.hall = m.Terms, m.Unanswered, HallView{
+		Nodes: int(m.Nodes), Jobs: int(m.Jobs), Ceiling: m.Ceiling, Alone: m.Alone,
+		Usable: ping.Usable, Simulated: int(ping.Simulated), Untold: int(ping.Untold), Outdated: ping.Serial != 0 && !ping.AsksCeiling,
+	}
 }
 
 // sendFarewell tells a cluster that has left to say no more.

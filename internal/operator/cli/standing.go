@@ -22,9 +22,9 @@ func whyUnenforced(standing api.Standing, limitW, enforcedW int64, overdrawn int
 	case enforcedW > limitW:
 		return fmt.Sprintf("NOT in force: the nodes may take %s, which is %s over", about(enforcedW), about(enforcedW-limitW))
 	case overdrawn > 0:
-		return "NOT in force: " + text.Count(overdrawn, "device ignores its grants", "devices ignore their grants") + ", and the others are cut to make room"
+		return "NOT in force: " + text.Count(overdrawn, "device is not held to its grants", "devices are not held to their grants") + ", and the others are cut to make room"
 	case standing == api.Disobeyed:
-		return "NOT in force: some devices ignore their grants"
+		return "NOT in force: some devices are not held to their grants"
 	case standing == api.Over:
 		return unknown + "the managers have yet to give up their watts"
 	case standing == api.Recovering:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/warning"
@@ -33,6 +34,23 @@ func (s *Summary) captureBreaches(saved *state.State) (found []breach) {
 
 func (b breach) percent() float64 { return 100 * float64(b.most) / float64(b.limit) }
 
+// explainBreaches names the machines that pass their grants, by cause. A site knows only their halls.
+func (s *Summary) explainBreaches() string {
+	disobeying, uncapped, nothingCaps := s.departing, s.unguarded.names, "nothing caps "
+	if s.IsSite {
+		disobeying, uncapped = s.overdrawnHalls()
+		nothingCaps += "some machines in "
+	}
+	var causes, remedies []string
+	if len(disobeying) > 0 || len(uncapped) == 0 {
+		causes, remedies = append(causes, "the devices of "+briefList(disobeying)+" ignore their grants"), append(remedies, "mend them")
+	}
+	if len(uncapped) > 0 {
+		causes, remedies = append(causes, nothingCaps+briefList(uncapped)), append(remedies, "run their agents with `wattlease-guard enforce`")
+	}
+	return fmt.Sprintf(", since %s and the other nodes can be cut no further: %s, or power them down", strings.Join(causes, ", "), strings.Join(remedies, ", "))
+}
+
 func (s *Summary) warnOfBreaches(w *warning.List) {
 	if len(s.breaches) == 0 {
 		return
@@ -42,7 +60,7 @@ func (s *Summary) warnOfBreaches(w *warning.List) {
 	if worst.circuit == "" {
 		said = fmt.Sprintf("the machine may draw %v, which is %.0f%% of %s", worst.most, worst.percent(), s.describeCeiling())
 	}
-	said += fmt.Sprintf(", since the devices of %s ignore their grants and the other nodes can be cut no further: mend them, or power them down", briefList(s.disobeying()))
+	said += s.explainBreaches()
 	var others []string
 	for _, b := range s.breaches[1:] {
 		if b.circuit == "" {

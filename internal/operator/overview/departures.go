@@ -95,12 +95,28 @@ func overdrawnUnder(s *state.State, limits []state.AwaitedLimit) (nodes []string
 }
 
 // addStraysDepartures names the machines with no lease that were last seen above their floors.
-func (s *Summary) addStraysDepartures() {
+func (s *Summary) addStraysDepartures(saved *state.State) {
 	for _, stray := range s.strays {
-		if stray.Overdraw != 0 {
-			s.departing, s.Excess = append(s.departing, stray.Node), s.Excess+max(stray.Overdraw-stray.Floor, 0)
+		if stray.Overdraw == 0 {
+			continue
+		}
+		excess := max(stray.Overdraw-stray.Floor, 0)
+		if s.Excess += excess; saved.IsUnguardedStray(stray) {
+			s.unguarded.add(stray.Node, excess)
+		} else {
+			s.departing = append(s.departing, stray.Node)
 		}
 	}
+}
+
+// unguarded sums up the machines that count as overdrawn because nothing caps them. Their devices are not at fault.
+type unguarded struct {
+	names  []string
+	excess power.Watts // their part of Summary.Excess
+}
+
+func (u *unguarded) add(name string, excess power.Watts) {
+	u.names, u.excess = append(u.names, name), u.excess+excess
 }
 
 // addDepartures names an enclave's departing nodes. A manager's totals have only those whose
@@ -153,7 +169,10 @@ func (s *Summary) addDeparture(n *state.Node, reading wire.Reading) power.Watts 
 	switch {
 	case n.Overdraw == 0 && reading.Peaking:
 		s.peaking = append(s.peaking, n.Name)
-	case n.Overdraw != 0 && withinGrant(reading, n.Hardware) && n.UnguardedDraw() == 0:
+	case n.Overdraw != 0 && n.UnguardedDraw() != 0:
+		seen.Excess = max(n.Overdraw-reading.Setting, 0)
+		s.unguarded.add(n.Name, seen.Excess)
+	case n.Overdraw != 0 && withinGrant(reading, n.Hardware):
 		s.mended[n.Name], seen.Mended = true, 1
 	case reading.Overdrawn() && reading.Answering:
 		s.departing, seen.Excess = append(s.departing, n.Name), max(reading.Draw-reading.Setting, 0)
@@ -180,12 +199,13 @@ func (m *member) departureCode() string {
 }
 
 func (s *Summary) warnOfDepartures(w *warning.List, status api.Status) {
+	w.About(s.unguarded.names, warning.DevicesDeparting, "the agents only watch or simulate the machines, so each counts at its highest setting, and other nodes are cut for it")
 	if status.Departing == 0 {
 		return
 	}
 	effect := "their agents' logs say why"
-	if s.Excess > 0 {
-		effect = fmt.Sprintf("they draw %v more than that; look for another program that sets their limits", s.Excess.Round())
+	if excess := s.Excess - s.unguarded.excess; excess > 0 {
+		effect = fmt.Sprintf("they draw %v more than that; look for another program that sets their limits", excess.Round())
 	}
 	var halls []string
 	for _, e := range s.enclaves {
@@ -196,7 +216,7 @@ func (s *Summary) warnOfDepartures(w *warning.List, status api.Status) {
 	if halls != nil {
 		effect += ". They are in " + briefList(halls)
 	}
-	if unnamed := status.Departing - len(s.mended) - len(s.peaking); unnamed > 0 && len(s.departing) == 0 {
+	if unnamed := status.Departing - len(s.mended) - len(s.peaking) - len(s.unguarded.names); unnamed > 0 && len(s.departing) == 0 {
 		w.Add(warning.DevicesDeparting, "%s not follow what was granted, and %s", text.Count(unnamed, "device does", "devices do"), effect)
 	}
 	w.About(s.departing, warning.DevicesDeparting, "the devices do not follow what was granted, and %s", effect)
@@ -208,7 +228,7 @@ func (s *Summary) warnOfDepartures(w *warning.List, status api.Status) {
 // NoteOfDepartures says what a preview assumes of the devices that ignore their grants, or returns "".
 func (s *Summary) NoteOfDepartures() string {
 	if count := s.Usage().Departing - len(s.peaking); count > 0 {
-		return text.Count(count, "device ignores its grant", "devices ignore their grants") + ", and would go on drawing the same"
+		return text.Count(count, "device is not held to its grant", "devices are not held to their grants") + ", and would go on drawing the same"
 	}
 	return ""
 }

@@ -28,7 +28,7 @@ func TestASilentNodeThatIgnoredItsGrantsCountsAtItsHighestSetting(t *testing.T) 
 		t.Errorf("a job: %+v", got)
 	}
 	totals := wire.Totals{Unmeasured: 1200}
-	d.addDepartures(&state.Enclave{Members: []*state.Node{{Name: silent, Published: 1200, Overdraw: 2500}}}, root.Readings{}, &totals)
+	d.addDepartures(&state.Enclave{Members: []*state.Node{{Name: silent, Sheet: &datasheet.Sheet{}, Published: 1200, Overdraw: 2500}}}, root.Readings{}, &totals)
 	if totals.Unmeasured != 3100 {
 		t.Errorf("an enclave whose manager sends only totals: %+v", totals)
 	}
@@ -36,7 +36,7 @@ func TestASilentNodeThatIgnoredItsGrantsCountsAtItsHighestSetting(t *testing.T) 
 
 func TestAnOverdrawnNodeThatFallsSilentCountsAtItsHighestSettingOnce(t *testing.T) {
 	hardware := &datasheet.Hardware{Sheet: datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}}}
-	e := &state.Enclave{Members: []*state.Node{{Name: "n1", Published: 1200, Reserved: 1200, Overdraw: 2500, Hardware: hardware}}}
+	e := &state.Enclave{Members: []*state.Node{{Name: "n1", Sheet: &hardware.Sheet, Published: 1200, Reserved: 1200, Overdraw: 2500, Hardware: hardware}}}
 	for name, c := range map[string]struct {
 		unmeasured power.Watts
 		readings   root.Readings

@@ -170,18 +170,17 @@ func (s *Summary) warnOfSilenceInHalls(w *warning.List) {
 	w.AboutUnnamed(silent, warning.NodesSilent, "%s not answer in %s: `wattlease status` there says why", text.Count(silent, "node does", "nodes do"), briefList(halls))
 }
 
-// disobeying names the nodes whose devices ignore their grants. A site knows only their halls.
-func (s *Summary) disobeying() []string {
-	if !s.IsSite {
-		return s.departing
-	}
-	var halls []string
+// overdrawnHalls names the halls with devices that ignore their grants, and those with machines that are simulated by default.
+func (s *Summary) overdrawnHalls() (disobeying, untold []string) {
 	for _, e := range s.enclaves {
-		if e.hall.Terms.Overdrawn > 0 {
-			halls = append(halls, e.Name)
+		if int(e.hall.Terms.Overdrawn) > e.Hall.Untold {
+			disobeying = append(disobeying, e.Name)
+		}
+		if e.Hall.Untold > 0 {
+			untold = append(untold, e.Name)
 		}
 	}
-	return halls
+	return disobeying, untold
 }
 
 func (s *Summary) warnOfSite(w *warning.List, site *api.Site) {

@@ -2,6 +2,7 @@ package overview
 
 import (
 	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/warning"
 	"wattlease/internal/root/state"
@@ -43,6 +44,12 @@ func (s *Summary) describeSimulated() api.Simulated {
 }
 
 func (s *Summary) warnOfSimulations(w *warning.List) {
+	for _, e := range s.enclaves {
+		if untold := e.Hall.Untold; untold > 0 {
+			w.Add(warning.SimulatedByDefault, "in hall %s, %s simulated only because the agent was given no mode, so nothing caps the machine and no limit over it is enforced. "+
+				"`wattlease status` there names them", e.Name, text.Count(untold, "node is", "nodes are"))
+		}
+	}
 	w.About(s.simulations.mayBeReal, warning.SimulatedByDefault, "simulated only because the agent was given no mode, so nothing caps the machine and no limit over it is enforced. "+
 		"Run its agent with `wattlease-guard enforce`, or with --simulate if no real machine is meant")
 }

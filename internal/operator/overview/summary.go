@@ -41,6 +41,7 @@ type Summary struct {
 	asides           map[string]power.Watts // what each overdrawn node can draw above its floor
 	untested         map[string]power.Watts // the same for each in quarantine
 	peaking          []string               // the nodes that keep passing their settings, each time too briefly to be overdrawn
+	unguarded        unguarded
 	trials           trials
 	sightings        sightings
 	simulations      simulations
@@ -117,7 +118,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	summary.capacity = summary.capacity.update(s)
 	summary.trials = captureTrials(s, summary.strays)
 	summary.simulations = captureSimulations(s, summary.strays)
-	summary.addStraysDepartures()
+	summary.addStraysDepartures(s)
 	overdrawn := withOverdraws(s)
 	for i, e := range s.Enclaves {
 		view := viewOf(e, i, summary.view)

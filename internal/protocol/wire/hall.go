@@ -213,6 +213,7 @@ type HallPing struct {
 
 	Simulated uint32 // its nodes that are
 	HasReal   bool   // it has had a real node
+	Untold    uint32 // its machines that are simulated by default, and may be real
 }
 
 // Loads sums up a hall's own other loads.
@@ -253,6 +254,7 @@ func (m *HallPing) fields(c *codec) {
 	number(c, &m.Revision)
 	number(c, &m.Simulated)
 	c.flags(&m.HasReal)
+	number(c, &m.Untold)
 }
 
 // HallPong answers a HallPing.

@@ -39,6 +39,24 @@ func (stray Stray) MayBeReal() bool {
 	return (&Node{Hardware: stray.Hardware, amongReal: stray.amongReal}).MayBeReal()
 }
 
+// MayBeRealCount returns how many machines MayBeReal. The leader records each as overdrawn, so only those are looked at.
+func (s *State) MayBeRealCount() (count int) {
+	for n := range s.Overdrawn() {
+		if n.MayBeReal() {
+			count++
+		}
+	}
+	if len(s.overdrawn) == s.floors.overdrawn {
+		return count
+	}
+	for _, stray := range s.storedStrays() {
+		if stray.MayBeReal() {
+			count++
+		}
+	}
+	return count
+}
+
 func (n *Node) isReal() bool {
 	return n.Sheet.Mode != datasheet.Simulate || n.Hardware != nil && !n.Simulated()
 }

@@ -86,3 +86,4 @@
 - [The API said "enforced", and not for how many nodes on trust](outcome-hid-untested-nodes.md)
 - [A restart passed for a reboot, and ended a quarantine](restart-beside-a-twin-ends-quarantine.md)
 - [Restores got quarantines wrong](quarantines-and-restores.md)
+- [Machines that nothing caps were said to ignore their grants](simulations-said-to-disobey.md)
