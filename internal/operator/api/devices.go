@@ -16,6 +16,7 @@ type Devices struct {
 // A change is enforced on the word of their devices. The counts are as of the answer.
 type Untested struct {
 	Silent      int `json:"silent" doc:"Nodes that do not answer"`
+	Unheard     int `json:"unheard" doc:"Nodes whose managers or halls have not reported to this leader, as just after an election. They may well answer"`
 	NotHeldBack int `json:"not_held_back" doc:"Nodes that want no more than their settings, so that no sensor shows them obeying"`
 }
 

@@ -54,7 +54,7 @@ type JobCheck struct {
 	Now    Outlook  `json:"now"`
 	Coming *Outlook `json:"coming,omitempty" doc:"The worst under the limits that start within for_s, if that is worse than now"`
 
-	PowerShort bool   `json:"power_short" doc:"It would not fit even if its silent nodes were left out"`
+	PowerShort bool   `json:"power_short" doc:"It would not fit even if its silent and quarantined nodes were left out"`
 	Refused    string `json:"refused,omitempty" doc:"Why its nodes that are off cannot be switched on. It then does not fit"`
 }
 

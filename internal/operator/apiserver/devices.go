@@ -16,15 +16,15 @@ func (s *server) registerDevices() {
 }
 
 // outcome describes a change that waits no longer. Any recent summary will do for the untested
-// nodes, since one from before a lowering only counts more of them.
+// nodes, since one from before a lowering only counts more of them. But one from just after an election has no readings.
 func (s *server) outcome(ctx context.Context, seen *overview.Stamp, revision uint64) (*answer[api.Progress], error) {
 	progress := seen.Progress(revision)
 	if progress.Enforced && seen.BoundsMachine(revision) {
-		recent, err := s.summaries.get(ctx, func(c *summary) bool { return time.Since(c.Time) < summaryLife })
+		recent, err := s.summaries.get(ctx, func(c *summary) bool { return time.Since(c.Time) < summaryLife && c.Untested().Unheard == 0 })
 		if err != nil {
 			return nil, err
 		}
-		progress.Untested = new(recent.Usage().Untested())
+		progress.Untested = new(recent.Untested())
 	}
 	return encode(progress), nil
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -26,7 +27,7 @@ type confirmCmd struct {
 
 // Help is kong's longer description.
 func (*confirmCmd) Help() string {
-	return `A restore or an accepted loss may have lost a lowering or a revocation, so nodes stay at their floors until an admin confirms what was kept. If anything shown is wrong or missing, answer no, correct it as usual, and run this again. Nodes' keys are not shown: first repeat any revocation of one. With --dry-run it only shows.`
+	return `A restore or an accepted loss may have lost a lowering or a revocation, so nodes stay at their floors until an admin confirms what was kept. If anything shown is wrong or missing, answer no, correct it as usual, and run this again. Nodes' keys are not shown: first repeat any revocation of one. With --dry-run it only shows that, and any refusal.`
 }
 
 // trusted is what a cluster will go by once its recovery is confirmed.
@@ -47,10 +48,19 @@ type trusted struct {
 
 func (cmd *confirmCmd) Run(ctx context.Context) error {
 	if cmd.DryRun {
-		return query(ctx, &cmd.common, func(c *client.Client, ctx context.Context) (trusted, error) { return cmd.read(ctx, c) }, printTrusted)
+		return cmd.run(func(c *client.Client) error {
+			t, err := cmd.read(ctx, c)
+			if err != nil {
+				return err
+			}
+			return errors.Join(show(&cmd.common, t, printTrusted), t.checkKeys(ctx, c))
+		})
 	}
 	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, change api.Change) (api.Saved, error) {
 		t, err := cmd.read(ctx, c)
+		if err == nil {
+			err = t.checkKeys(ctx, c)
+		}
 		if err == nil {
 			err = cmd.ask(t)
 		}
@@ -91,6 +101,14 @@ func (cmd *confirmCmd) read(ctx context.Context, c *client.Client) (trusted, err
 		return t, &exitError{exitRefused, fmt.Sprintf("a cap of %s does not fit the floors and loads of %s; name another with --cap", exact(t.CapW), exact(now.LowestW))}
 	}
 	return t, nil
+}
+
+// checkKeys returns the refusal that the last step of save would get, so that the earlier steps are not saved in vain.
+func (t trusted) checkKeys(ctx context.Context, c *client.Client) (err error) {
+	if t.awaits(warning.TokensInDoubt) {
+		_, err = c.ConfirmTokens(ctx, api.ConfirmTokens{Change: api.Change{DryRun: true}, Gone: t.gone})
+	}
+	return err
 }
 
 func (t trusted) awaits(kind *warning.Kind) bool { return kind.IsAmong(t.warnings) }

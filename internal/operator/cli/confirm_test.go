@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -75,6 +76,27 @@ func TestConfirmWaitsForItsCapThoughTheRecoveryHasSetThat(t *testing.T) {
 		}
 		if progress, _ := cmd.followAll(t.Context(), c, append(cmd.earlier, last.Revision)); progress.Enforced {
 			t.Error("it is enforced, though no node has been heard")
+		}
+	})
+}
+
+func TestConfirmFindsARefusalOfItsLastStepBeforeItSavesAny(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		c, cmd := recoveredUnder(t, clustertest.Cap), confirmCmd{}
+		_, revokeErr := c.RevokeKeys(t.Context(), api.RevokeKeys{Nodes: "rack9"})
+		shown, err := cmd.read(t.Context(), c)
+		if err = errors.Join(err, revokeErr); err != nil {
+			t.Fatal(err)
+		}
+		if err := shown.checkKeys(t.Context(), c); err == nil || !strings.Contains(err.Error(), "--gone") {
+			t.Errorf("without --gone: %v", err)
+		}
+		shown.gone = "rack9"
+		checkErr := shown.checkKeys(t.Context(), c)
+		_, saveErr := shown.save(t.Context(), c, api.Change{}, &cmd.earlier)
+		entries, err := c.History(t.Context(), api.HistoryQuery{Limit: 100})
+		if err = errors.Join(checkErr, saveErr, err); err != nil || !strings.Contains(fmt.Sprint(entries), "with rack9 gone") {
+			t.Errorf("with it: %v, and the history is %v", err, entries)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 
@@ -59,12 +60,13 @@ func (cmd *Restore) noteWhatFollows(s *state.State) {
 	notef("nodes will stay at their floors until `wattlease confirm`, since changes of tokens, circuits and limits may have been lost")
 }
 
-// checkNamedCap refuses what `cap set` would. A backup of format 1 has no feed, so the roots check that.
+// checkNamedCap refuses what `cap set` would, except the backup's own cap if a load had passed that. A backup of format 1 has no feed, so the roots check that.
 func checkNamedCap(named power.Watts, backup *state.State) error {
 	const advice = "leave out --cap, and set the cap once the roots are up"
-	switch {
-	case named != 0 && named < backup.LowestCap():
-		return &exitError{exitRefused, fmt.Sprintf("a cap of %v does not fit the backup's floors of %v: %s", named, backup.LowestCap(), advice)}
+	floors := backup.LowestCap() - backup.Schedule.Loaded
+	switch lowest := min(backup.LowestCap(), max(cmp.Or(backup.Cap, backup.FormerCap), floors)); {
+	case named != 0 && named < lowest:
+		return &exitError{exitRefused, fmt.Sprintf("a cap of %v does not fit the backup's floors and loads of %v: %s", named, lowest, advice)}
 	case backup.Feed != 0 && named > backup.Feed:
 		return &exitError{exitRefused, fmt.Sprintf("a cap of %v is above the backup's feed of %v: %s", named, backup.Feed, advice)}
 	}

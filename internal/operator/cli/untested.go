@@ -19,6 +19,9 @@ func describeUntested(u api.Untested) string {
 	if u.Silent > 0 {
 		kinds = append(kinds, text.Count(u.Silent, "node that does", "nodes that do")+" not answer")
 	}
+	if u.Unheard > 0 {
+		kinds = append(kinds, text.Count(u.Unheard, "node", "nodes")+" of which the leader has no readings yet")
+	}
 	if u.NotHeldBack > 0 {
 		kinds = append(kinds, text.Count(u.NotHeldBack, "node that is", "nodes that are")+" not held back now")
 	}

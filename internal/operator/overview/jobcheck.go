@@ -140,7 +140,7 @@ func (d *Detail) sitesStarts() (starts []int64) {
 }
 
 // outlook compares the machine with the job and without it, under the limits of one time.
-// Power is short if even the nodes that answer would not get enough.
+// Power is short if even the nodes that answer and obey would not get enough.
 func (d *Detail) outlook(c candidate, then Stamp) (_ api.Outlook, powerShort bool) {
 	without, places := d.modelFor(c, then)
 	with, _ := d.modelFor(c, then)
@@ -151,9 +151,10 @@ func (d *Detail) outlook(c candidate, then Stamp) (_ api.Outlook, powerShort boo
 	var gets, lack power.Watts
 	for _, place := range places {
 		got := min(draws[place], c.want)
-		if gets += got; with.members[place].Answering {
+		if n := &with.members[place]; n.Answering && with.asides[n.name] == 0 {
 			lack += c.enough() - got
 		}
+		gets += got
 	}
 	effects := slices.DeleteFunc(compare(without, with, without.draws(), draws).Effects, func(e api.Effect) bool { return e.AfterW > e.BeforeW })
 	outlook := api.Outlook{GetsW: int64(gets) / int64(len(places)), Effects: effects}
@@ -180,10 +181,18 @@ func (d *Detail) modelFor(c candidate, then Stamp) (m *model, places []int32) {
 	return m, places
 }
 
-// bindersOf names the job's circuits that would be full, the ceiling if that would be reached, and any of its nodes that get no lease.
+// bindersOf names the job's circuits that would be full, the ceiling if that would be reached, and any of its nodes that get no share.
 func (d *Detail) bindersOf(c candidate, m *model, draws []power.Watts, then Stamp) string {
 	var binders []string
-	for _, reached := range d.reached(m, draws, then, c.nodes) {
+	var causes []cause.Cause
+	setAside := slices.DeleteFunc(slices.Clone(c.nodes), func(n *member) bool { return m.asides[n.name] == 0 })
+	if len(setAside) > 0 {
+		binders = append(binders, "the devices of "+shorten(setAside.hostlist())+", which are quarantined or not capped")
+	}
+	if len(setAside) < len(c.nodes) { // the others' whole ranges are reserved already, so no higher limit would help them
+		causes = d.reached(m, draws, then, c.nodes)
+	}
+	for _, reached := range causes {
 		switch reached.Code {
 		case cause.Circuit:
 			b := d.circuitNamed(reached.Circuit)

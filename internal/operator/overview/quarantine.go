@@ -66,6 +66,18 @@ func (m *member) heldForTest() bool {
 	return m.reported != nil && m.Setting == m.floor+lease.Trial(m.reported.Span())
 }
 
+// Untested counts the nodes for which no sensor vouches.
+func (s *Summary) Untested() api.Untested {
+	untested := s.Usage().Untested()
+	for _, e := range s.enclaves {
+		if !e.Answering {
+			nodes := e.usage().Nodes
+			untested.Silent, untested.Unheard = untested.Silent-nodes, untested.Unheard+nodes
+		}
+	}
+	return untested
+}
+
 // doubtOf returns api.Node.Doubt.
 func (s *Summary) doubtOf(m *member) string {
 	switch {

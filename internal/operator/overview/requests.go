@@ -48,6 +48,9 @@ func Describe(r *state.Request) string {
 	case state.RemoveRoot:
 		return "remove root " + r.Name
 	case state.ConfirmTokens:
+		if r.Nodes != "" {
+			return "confirm the tokens and keys after a recovery, with " + shorten(r.Nodes) + " gone"
+		}
 		return "confirm the tokens and keys after a recovery"
 	case state.RevokeToken:
 		return "revoke the token " + r.Name

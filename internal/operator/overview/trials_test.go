@@ -35,3 +35,24 @@ func TestWhyBlamesATrialAndNoPriority(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobCheckBlamesAQuarantineAndNoLimit(t *testing.T) {
+	d := crowded("1", "2", "3")
+	tried := d.members[0].name
+	d.asides, d.untested = map[string]power.Watts{}, map[string]power.Watts{tried: 2000}
+	check, err := d.CheckJob([]string{tried}, 2500, power.High, 3600)
+	if binds := check.Now.Binds; err != nil || !strings.Contains(binds, tried+", which are quarantined") || strings.Contains(binds, "the cap") {
+		t.Errorf("got %q, %v", binds, err)
+	}
+	if check.Fits || check.PowerShort { // a partition that closed would start no job to test the device
+		t.Errorf("got %+v", check)
+	}
+}
+
+func TestNodesAreNotCalledSilentBeforeTheirManagerIsHeard(t *testing.T) {
+	s := &Summary{enclaves: []enclave{{nodes: 64}, {nodes: 10}}}
+	s.enclaves[1].Answering, s.enclaves[1].Totals.Answering = true, 8
+	if got := s.Untested(); got != (api.Untested{Silent: 2, Unheard: 64, NotHeldBack: 8}) {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -74,3 +74,16 @@ func TestAMeterThatGotAShortTTLUnderFormat2KeepsWorking(t *testing.T) {
 	a.wantCeiling(10, 700)
 	a.ask(sentAt(11, 11, termsOf(6, 300)), Invalid)
 }
+
+func TestARecoveryTakesTheLastCapThoughALoadHadPassedThat(t *testing.T) {
+	a := newAsked(t)
+	reading := sentAt(0, 0, LoadTerms{})
+	a.ask(Request{Kind: SetCap, Watts: 500 * power.Kilowatt}, "")
+	reading.Watts = 600 * power.Kilowatt
+	a.ask(reading, "")
+	for named, fits := range map[power.Watts]bool{a.Cap: true, a.Cap - 1: false} {
+		if err := (&Genesis{Epoch: 2, Backup: a.Snapshot(), Cap: named}).Check(); (err == nil) != fits {
+			t.Errorf("%v: %v", named, err)
+		}
+	}
+}

@@ -55,7 +55,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	if g.Cap > feed {
 		return errors.New(aboveFeed(g.Cap, feed).Message)
 	}
-	if floors, loads := s.floors.lasting(), s.Schedule.Loaded; g.Cap != 0 && g.Cap < floors+loads {
+	if floors, loads := s.floors.lasting(), s.loadsInRecovery(); g.Cap != 0 && g.Cap < floors+loads {
 		return errors.New(s.underFloors("", g.Cap, floors, loads).Message)
 	}
 	s.Feed, s.Doubts = feed, s.Doubts|DoubtFeed
@@ -78,6 +78,15 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	s.remember(&request, Result{Revision: s.Revision})
 	s.distrustMachines(s.widestSetting())
 	return nil
+}
+
+// loadsInRecovery returns what a recovery's cap must leave for the loads. A reading may have passed the last cap,
+// and says nothing of today, so that cap can always be named again. Nothing is leased until the loads are confirmed.
+func (s *State) loadsInRecovery() power.Watts {
+	if last := cmp.Or(s.Cap, s.FormerCap); s.Format() >= Format6 {
+		return min(s.Schedule.Loaded, max(last-s.floors.lasting(), 0))
+	}
+	return s.Schedule.Loaded
 }
 
 // distrustMachines ends all leases, and counts each machine at its highest setting, or at widest if that is more.

@@ -25,7 +25,9 @@ func (c *checker) restored(g *state.Genesis, before *state.State) {
 	lastKept := s.Gaps[len(s.Gaps)-1].After
 	c.lost = slices.DeleteFunc(c.lost, func(revision uint64) bool { return revision <= lastKept })
 	named := g.Cap
-	if named > s.Feed || named < s.LowestCap() { // a cap that `cap set` would refuse counts as not named
+	floors := s.LowestCap() - s.Schedule.Loaded
+	// A cap that `cap set` would refuse counts as not named, unless only loads keep it from fitting and it is no lowering.
+	if named > s.Feed || named < s.LowestCap() && (named < max(floors, s.FormerCap) || s.Format() < state.Format6) {
 		named = 0
 	}
 	c.feed, c.theCap().saved = s.Feed, []savedLimit{noLimit}

@@ -81,3 +81,4 @@
 - [Rebuilt roots lease the first cap if nothing remembers the cluster (open)](rebuild-with-no-caches-raises-cap.md)
 - [A cluster file from long ago set the cap](old-file-sets-the-cap.md)
 - [A cut-off agent followed a rehearsal on a removed root's machine](rehearsal-on-a-removed-root.md)
+- [`restore` refused its backup's own cap, and `confirm` refused halfway](two-refusals-at-the-wrong-time.md)
