@@ -21,7 +21,7 @@ type sensor struct {
 	sensorFailed               bool        // as in wire.Reading
 	departing, excused, within bool        // as in wire.Reading
 	onTrial                    bool        // as in wire.Report
-	passed, peaking            bool        // as in wire.Reading
+	passed, partly, peaking    bool        // as in wire.Reading
 	mayPass                    bool        // its agent has dropped the result of any earlier test
 	answersTests               bool        // an agent of 0.5.0 never says that it has passed one
 	evidence                   evidence

@@ -28,7 +28,7 @@ func (n *member) hearOfTrial(r *wire.Report) {
 	if n.onTrial != onTrial || n.passed != passed || n.Testing && n.answersTests != answers {
 		n.wake()
 	}
-	n.onTrial, n.passed, n.answersTests = onTrial, passed, answers
+	n.onTrial, n.passed, n.partly, n.answersTests = onTrial, passed, r.Partly, answers
 }
 
 func (n *member) quarantined() bool { return n.OnTrial && !n.passed || n.onTrial && !n.Cleared }

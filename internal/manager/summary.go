@@ -202,7 +202,7 @@ func (n *member) reading(now clock.Time) wire.Reading {
 	if n.heardLately(now) { // its sensor counts even if its grants do not arrive
 		r.Departing, r.Excused, r.Within, r.Peaking = n.departing || n.peaking, n.excused || n.peaking, n.within, n.peaking
 	}
-	r.OnTrial, r.Trusted, r.Passed = n.onTrial, !n.onTrial && n.heardLately(now), n.passed
+	r.OnTrial, r.Trusted, r.Passed, r.Partly = n.onTrial, !n.onTrial && n.heardLately(now), n.passed, n.partly
 	r.Throttled = wire.Throttled(min(r.Want, cmp.Or(n.JobRange.Max, r.Want))-r.Setting, n.Range.Span())
 	return r
 }

@@ -46,6 +46,7 @@ type conduct struct {
 	heldBack time.Duration // for how long the present run has shown the device holding the node at its setting
 	untested bool          // it has been overdrawn, and not held back for long enough since
 	proven   bool          // it has been held back for long enough since it was last untested, or a test began
+	partly   bool          // with proven: some part was idle meanwhile
 	testedAt power.Watts   // the setting of the test that its manager asks for; 0 for none
 	tried    bool          // this run has been untested at some time
 	suspects uint64        // the parts that its high readings covered, as in device.Reading.Covers
@@ -123,7 +124,7 @@ func (c *conduct) suspect(covered uint64, sensed bool) {
 }
 
 // test follows judge. A mean may be at the setting once by accident, on its way from idle to far above.
-func (c *conduct) test(span time.Duration, bound power.Watts, atSetting bool) {
+func (c *conduct) test(span time.Duration, bound power.Watts, atSetting, slack bool) {
 	settling := c.testedAt != 0 && bound > c.testedAt // a device that is stuck at the earlier setting reads just that
 	if !atSetting || settling || c.obedient == clock.Never {
 		c.heldBack = 0
@@ -131,6 +132,7 @@ func (c *conduct) test(span time.Duration, bound power.Watts, atSetting bool) {
 	}
 	c.heldBack += span
 	if c.heldBack > max(span, briefOvershoot) && (c.untested || c.testedAt != 0) {
+		c.partly = slack && (c.partly || !c.proven)
 		c.untested, c.proven, c.peaks = false, true, 0
 	}
 }

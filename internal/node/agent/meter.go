@@ -35,6 +35,7 @@ type meter struct {
 	guessed    power.Watts // as in device.Reading
 	covers     uint64      // as in device.Reading
 	untested   bool        // as in device.Reading
+	slack      bool        // likewise
 	unlimited  bool        // as in device.Reading
 	retiring   bool        // as in device.Reading
 	measured   clock.Time  // of the last reading in which nothing was guessed
@@ -83,7 +84,7 @@ func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts
 	if r.At == m.sampled {
 		return
 	}
-	m.tied, m.throttled, m.untested, m.retiring = r.Tied, r.Throttled, r.Untested, r.Retiring
+	m.tied, m.throttled, m.untested, m.slack, m.retiring = r.Tied, r.Throttled, r.Untested, r.Slack, r.Retiring
 	m.draw, m.counted = min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	m.withheld, m.rest, m.incomplete = min(max(r.Withheld, 0), power.Max), min(max(r.Rest, 0), power.Max), r.Incomplete
 	m.guessed, m.covers, m.unlimited = min(max(r.Guessed, 0), m.draw), r.Covers, r.Unlimited
@@ -132,7 +133,7 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 		if known := m.sheet.LeastDrawn(m.draw - m.guessed); known > mean || m.mayClear() {
 			m.conduct.judge(at, m.sheet.Sample, known, mean, m.possible())
 			m.conduct.suspect(m.covers, m.sensed())
-			m.conduct.test(m.sheet.Sample, mean, !m.untested && m.showsItHeldBack(landed.At(now), landed.Floor))
+			m.conduct.test(m.sheet.Sample, mean, !m.untested && m.showsItHeldBack(landed.At(now), landed.Floor), m.slack)
 		}
 		sample.Departing = m.conduct.departs()
 		m.gauge.Observe(&sample, short)

@@ -3,6 +3,8 @@ package agent
 import (
 	"testing"
 	"time"
+
+	"wattlease/internal/protocol/wire"
 )
 
 func TestADeviceIsNamedForSmallPeaksThatKeepComing(t *testing.T) {
@@ -26,5 +28,19 @@ func TestAnIdleDeviceStaysInQuarantine(t *testing.T) {
 	b.drawFor(time.Second, 3100)
 	if b.drawFor(3*maxRelapse, 1200); !b.last().OnTrial {
 		t.Errorf("time has pardoned it: %+v", b.last())
+	}
+}
+
+func TestATestIsOnlyPartlyPassedWhileAPartIsIdle(t *testing.T) {
+	var c conduct
+	for _, slack := range []bool{true, false, true} {
+		c.hear(&wire.Grant{}, 0)
+		c.hear(&wire.Grant{Test: true, Floor: 1200, Headroom: 240}, 0)
+		for range 3 {
+			c.test(time.Second, 1440, true, slack)
+		}
+		if !c.proven || c.partly != slack {
+			t.Errorf("with a part idle: %v, it is %+v", slack, c)
+		}
 	}
 }

@@ -46,6 +46,7 @@ type Reading struct {
 	Guessed    power.Watts // what Draw counts for the parts whose sensors have failed, beyond their limits
 	Covers     uint64      // a bit for each part that was measured
 	Untested   bool        // a part has passed its limit, and has not been seen held at it since
+	Slack      bool        // one of several parts is not held at its limit, so the reading says nothing of whether that one obeys
 	Unlimited  bool        // a limit is stuck above the setting, so Draw is at least what the limits allow
 	Retiring   bool        // the guard only watches, and waits for Setting.Counted before it lifts the limits
 	Rest       power.Watts // what is taken to be drawn by all that has no sensor. Counted leaves it out

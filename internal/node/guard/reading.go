@@ -121,6 +121,7 @@ func (g *Guard) takeReading(now clock.Time) {
 			p.followTrial(now, s, p.checkDraw(now, s.Draw, g.reach()))
 		}
 		g.reading.Untested = g.reading.Untested || p.untested
+		g.reading.Slack = g.reading.Slack || len(g.parts) > 1 && !p.Fixed() && p.heldSince == 0
 	}
 	for i := range g.sensors {
 		s := &g.sensors[i]

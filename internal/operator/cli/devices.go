@@ -33,6 +33,7 @@ type nodeTestCmd struct {
 type testResult struct {
 	Revision  uint64 `json:"revision"`
 	Passed    string `json:"passed"`
+	Partly    string `json:"partly"` // some part was idle
 	Failed    string `json:"failed"`
 	Undecided string `json:"undecided"`
 }
@@ -58,6 +59,9 @@ func (cmd *nodeTestCmd) Run(ctx context.Context) error {
 		}
 		return errors.Join(result.err(), show(&cmd.common, result, func(p printer, r testResult) {
 			p.row("passed", orDash(r.Passed))
+			if r.Partly != "" {
+				p.row("partly", r.Partly)
+			}
 			p.row("failed", orDash(r.Failed))
 			p.row("undecided", orDash(r.Undecided))
 		}))
@@ -88,18 +92,20 @@ func (cmd *nodeTestCmd) await(ctx context.Context, c *client.Client, revision ui
 }
 
 func judgeTests(revision uint64, nodes []api.Node) testResult {
-	var passed, failed, undecided []string
+	var passed, partly, failed, undecided []string
 	for _, n := range nodes {
 		switch {
 		case n.Doubt == api.DeviceQuarantined && n.State == api.NodeDeparting:
 			failed = append(failed, n.Name)
-		case n.Doubt == "" && (n.State == api.NodeOK || n.State == api.NodeThrottled):
-			passed = append(passed, n.Name)
-		default:
+		case n.Doubt != "" || n.State != api.NodeOK && n.State != api.NodeThrottled:
 			undecided = append(undecided, n.Name)
+		case n.PartlyTested:
+			partly = append(partly, n.Name)
+		default:
+			passed = append(passed, n.Name)
 		}
 	}
-	return testResult{revision, hostlist.Compress(passed), hostlist.Compress(failed), hostlist.Compress(undecided)}
+	return testResult{revision, hostlist.Compress(passed), hostlist.Compress(partly), hostlist.Compress(failed), hostlist.Compress(undecided)}
 }
 
 // refuseIfCleared keeps a device that somebody cleared meanwhile from being said to have passed.
@@ -121,6 +127,8 @@ func (r testResult) err() error {
 	case r.Undecided != "":
 		return &exitError{exitNotEnforced, fmt.Sprintf("no load has tested %s yet. The next one will, without this command. "+
 			"On a busy node a test waits while a job's minimum is above its setting, a limit leaves no room for it, or a sensor has failed", brief(r.Undecided))}
+	case r.Partly != "":
+		return &exitError{exitNotEnforced, fmt.Sprintf("the load left a part of %s idle, so only the other parts have passed; test again under a load that uses every part", brief(r.Partly))}
 	}
 	return nil
 }

@@ -36,6 +36,7 @@ type Reading struct {
 	OnTrial bool // as in Report
 	Trusted bool // it is heard, and its agent knows of no quarantine. One of 0.5.0 forgets that after five minutes
 	Passed  bool // the test that the roster asks for
+	Partly  bool // as in Report
 	Peaking bool // it is Departing only for what Report.Peaking says
 
 	Swing Swing
@@ -57,7 +58,7 @@ func (r *Reading) fields(c *codec) {
 	c.watts(&r.Setting)
 	c.watts(&r.Draw)
 	c.watts(&r.Want)
-	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Excused, &r.OneWay, &r.SensorFailed, &r.OnTrial, &r.Trusted, &r.Passed, &r.Peaking)
+	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Excused, &r.OneWay, &r.SensorFailed, &r.OnTrial, &r.Trusted, &r.Passed, &r.Peaking, &r.Partly)
 	c.watts(&r.Swing.From)
 	c.watts(&r.Swing.To)
 	number(c, &r.Swing.SecondsAgo)

@@ -87,3 +87,4 @@
 - [A restart passed for a reboot, and ended a quarantine](restart-beside-a-twin-ends-quarantine.md)
 - [Restores got quarantines wrong](quarantines-and-restores.md)
 - [Machines that nothing caps were said to ignore their grants](simulations-said-to-disobey.md)
+- [A node passed its test while one of its GPUs was idle](idle-part-passes-a-test.md)
