@@ -193,6 +193,8 @@ func (d *Detail) limitCode(m *member) string {
 		return cause.JobMax
 	case atHighest(min(m.Setting, m.Want), m.limits):
 		return atHardware
+	case d.heldByRecovery() && m.Setting <= m.floor: // whatever it is thought to want
+		return cause.HoldOff
 	case !m.Throttled:
 		return "none"
 	case m.testing && m.heldForTest():

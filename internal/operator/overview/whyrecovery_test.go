@@ -14,3 +14,12 @@ func TestARecoveryIsTheCauseThoughNoManagerAnswers(t *testing.T) {
 		t.Errorf("in a recovery, the cause is %s", code)
 	}
 }
+
+func TestARecoveryIsTheCauseThoughNoThrottlingIsSeen(t *testing.T) {
+	d := crowded("1", "2", "3")
+	m := &d.members[0]
+	d.Recovering, m.Setting, m.Want, m.Throttled = true, m.floor, m.floor+6, false
+	if code := d.limitCode(m); code != "hold_off" {
+		t.Errorf("the cause is %s", code)
+	}
+}

@@ -75,3 +75,4 @@
 - [Raising a repeating limit was previewed as a loss](raised-daily-limit-previews-a-loss.md)
 - [A quick restore showed a second fall, and a return that never happened](restore-shows-a-second-fall.md)
 - [`job check` blamed the cap for a quarantine, and `cap set` called healthy nodes silent](two-wrong-causes.md)
+- [`why` advised a higher floor during a recovery](why-hides-a-recovery.md)
