@@ -64,7 +64,7 @@ func (cmd *Restore) noteWhatFollows(s *state.State) {
 func checkNamedCap(named power.Watts, backup *state.State) error {
 	const advice = "leave out --cap, and set the cap once the roots are up"
 	floors := backup.LowestCap() - backup.Schedule.Loaded
-	switch lowest := min(backup.LowestCap(), max(cmp.Or(backup.Cap, backup.FormerCap), floors)); {
+	switch lowest := min(backup.LowestLastingCap(), max(cmp.Or(backup.Cap, backup.FormerCap), floors)); {
 	case named != 0 && named < lowest:
 		return &exitError{exitRefused, fmt.Sprintf("a cap of %v does not fit the backup's floors and loads of %v: %s", named, lowest, advice)}
 	case backup.Feed != 0 && named > backup.Feed:

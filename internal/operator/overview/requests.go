@@ -184,6 +184,9 @@ func describeScheduling(r *state.Request) string {
 	case state.ConfirmLimits:
 		return "confirm the limits and loads after a recovery"
 	case state.SetLoad:
+		if r.Table != nil && r.Table.After != 0 {
+			return fmt.Sprintf("renew load %s on its circuits%s", r.Name, describeTerms(r.Terms))
+		}
 		if r.Table != nil {
 			return fmt.Sprintf("set load %s on %d circuits%s", r.Name, r.Omitted+len(r.Table.Lines), describeTerms(r.Terms))
 		}

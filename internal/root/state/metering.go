@@ -21,15 +21,20 @@ type Metered struct {
 func (s *State) LoweringTime() time.Duration { return loweringTime*time.Second + s.LongestSettle() }
 
 // LoadsUnderCap returns what a new cap must leave for the loads. A reader's load counts at its fallback,
-// which it goes to whenever its meter fails, and the floors could not then be held under that cap.
+// which it goes to whenever its meter fails, and the floors could not then be held under that cap. So does a hall's sum, which may have one.
 func (sc *Schedule) LoadsUnderCap() power.Watts {
 	loads := sc.Loaded
 	for _, l := range sc.Loads {
-		if l.Meter.ByReader {
+		if _, ofHall := l.Hall(); l.Meter.ByReader || ofHall {
 			loads += l.WhenSilent() - l.Most(sc.Window)
 		}
 	}
 	return loads
+}
+
+// LowestLastingCap is LowestCap for a cap that must also fit once a meter has failed.
+func (s *State) LowestLastingCap() power.Watts {
+	return s.LowestCap() - s.Schedule.Loaded + s.Schedule.LoadsUnderCap()
 }
 
 // logReading records what the feed's own meter has read, unless the time is in doubt.

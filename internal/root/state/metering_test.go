@@ -38,3 +38,10 @@ func TestAReadersMarginIsNoPartOfTheDraw(t *testing.T) {
 		t.Errorf("it draws %v, and %v once it is silent", read, silent)
 	}
 }
+
+func TestASitesCapLeavesRoomForItsHallsFallbacks(t *testing.T) {
+	sc := Schedule{Loads: []Load{{Name: hallLoadPrefix + "east", Watts: 100, Fallback: 300}, {Name: "script", Watts: 10, Fallback: 50}}, Loaded: 110}
+	if loads := sc.LoadsUnderCap(); loads != 310 {
+		t.Errorf("a cap must leave %v", loads)
+	}
+}
