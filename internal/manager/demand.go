@@ -10,6 +10,7 @@ import (
 type demand struct {
 	returned bool // it has come back to the sharing with watts, and the level may still be one that was found without it
 	outlook
+	thrifty
 	trough     trough
 	limits     []*limit // the enclave's own first, and the innermost last
 	limitsRoom [3]*limit
@@ -90,4 +91,4 @@ func (n *member) setStuck(stuck power.Watts) {
 // share returns the headroom that the node is to have.
 func (n *member) share() power.Watts { return n.seat.Share() + n.kept }
 
-func (n *member) belowShare() bool { return n.lease.Offer() < n.share() }
+func (n *member) belowShare() bool { return n.lease.Offer() < n.target() }

@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/manager/grants"
 	"wattlease/internal/policy/estimate"
+	"wattlease/internal/policy/thrift"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
@@ -27,6 +28,7 @@ type enclave struct {
 	roster   roster
 	members  []*member
 	wants    estimate.Enclave
+	thrift   thrift.Enclave
 	paces    paces
 	jobParts jobParts
 	passes
@@ -77,7 +79,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	e.ramp.band = o.Band
 	e.setRampRate(now, o.Ramp)
 	e.level, e.proving, e.tight, e.quick = o.Level, o.Proving, o.Tight, o.Quick
-	e.followOffer(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce})
+	e.followOffer(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce, Short: o.Short, Excess: o.Excess})
 	e.forgetStalePaces(now)
 	for _, p := range o.Parts {
 		e.followOffer(p)

@@ -15,6 +15,7 @@ import (
 // limit is what the sharing and the summaries keep for one of the tenure's limits.
 type limit struct {
 	*grants.Limit
+	thriftyLimit
 	members []*member
 	left    []*member // former members, whose last seconds have yet to be summed
 	pool    allocate.Pool
@@ -27,6 +28,7 @@ type limit struct {
 	promised power.Watts // what the offer will rise to
 	level    water.Level // the root's, if it divides the limit
 
+	ask      wire.Ask    // as of the last pass
 	counted  power.Watts // what the root counts as held, as far as this manager knows
 	reported wire.Use    // in the last summary that had it
 	version  uint64      // of its pool then
@@ -58,9 +60,10 @@ func (e *enclave) followLimits() {
 func (e *enclave) followOffer(o wire.PartOffer) {
 	l := e.byPart[o.Part]
 	l.promised, l.counted = max(o.Share, o.Headroom), o.Held
+	l.lowering = o.Excess > 0 || o.OverLimit
 	l.pool.SetRoot(o.Shared, o.Level)
 	if o.Shared {
-		l.scarce, l.level = o.Scarce, o.Level
+		l.scarce, l.short, l.level = o.Scarce, o.Short, o.Level
 	}
 }
 
@@ -88,10 +91,11 @@ func (e *enclave) reseat() {
 		n.sharing = false
 		n.setStuck(n.lease.Held())
 	}
-	e.whole().pool.SetSteps(e.cheapness())
 	for _, l := range e.limits {
 		l.sumWideMargins()
+		l.findBudgeted()
 	}
+	e.whole().pool.SetSteps(e.cheapness())
 }
 
 func (l *limit) sumWideMargins() {

@@ -34,11 +34,13 @@ type passes struct {
 	raises     raises
 	tight      bool // as in wire.Offer
 	quick      bool // likewise
+	asks       bool // see asks.go
 	hadTrial   bool // some member has been on trial
 
 	passed, swept clock.Time
 	due           clock.Time
-	dirty         bool // something has happened that should not wait for the next sweep
+	roomSince     clock.Time // when budgeted nodes first had room for their raises; 0 if they have not since the last
+	dirty         bool       // something has happened that should not wait for the next sweep
 }
 
 // list has the next pass look at the node.
@@ -139,18 +141,22 @@ func (e *enclave) pass(now clock.Time) {
 	e.manager.looks += len(e.limits)
 	e.whole().pool.SetInertia(allocate.InertiaAt(now, e.pace()))
 	e.updateWants(now)
+	e.followThrift(now)
 	for n := range e.among(e.unreviewed) {
 		n.review(now)
 		e.unreviewed.remove(n.rosterPlace)
 		e.reshared.add(n.rosterPlace)
 	}
 	e.lower(now)
+	e.moveBudgeted(now)
 	e.raise(now)
+	e.sumAsks()
 	e.unshared, e.upkeepDue = 0, now
 }
 
 // lower finds the level and makes its cuts. Afterwards the offers fit under every limit.
 func (e *enclave) lower(now clock.Time) {
+	e.decideToAsk()
 	for _, l := range e.limits {
 		if l.Forfeit {
 			l.promised = l.Offer()
@@ -159,7 +165,7 @@ func (e *enclave) lower(now clock.Time) {
 		if e.hadTrial && l.stuck > 0 { // The ledger knows nothing of a trial's reserve, so neither a promise nor rounding may reach into it.
 			budget = min(budget, l.Offer()) - l.pool.Slack()
 		}
-		l.pool.SetBudget(max(budget-l.unshared()+e.leftToLapse(now, l), 0))
+		l.pool.SetBudget(e.budgetAtLevel(now, l, max(budget-l.unshared()+e.leftToLapse(now, l), 0)))
 	}
 	e.cut(now)
 	e.spareKeepers(now)
@@ -172,6 +178,7 @@ func (e *enclave) lower(now clock.Time) {
 	}
 	if hurried { // the policy's cuts are better than the kernel's
 		e.cut(now)
+		e.forceCuts(now)
 		e.cutFewest(now)
 	}
 	e.fit(now)
@@ -200,7 +207,7 @@ func (e *enclave) cut(now clock.Time) {
 		if !waits {
 			e.reshared.remove(n.rosterPlace)
 		}
-		if n.sharing && !waits {
+		if n.sharing && !waits && !n.isBudgeted() {
 			n.lease.Lower(n.share())
 		}
 		n.awaitRoom(now)

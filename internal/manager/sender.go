@@ -132,12 +132,19 @@ func (n *member) sendWhatIsDue(now clock.Time) {
 // nodes' cuts free watts a few at a time, and each would cost a grant.
 func (n *member) grantOrHoldBack(now clock.Time) {
 	cut := n.lease.Offer() < n.sent.headroom
-	if n.belowShare() && !cut {
-		if n.heldBack = cmp.Or(n.heldBack, now); now < n.heldBack.Add(roomWait) {
+	if n.belowShare() && !cut || n.isNew() && n.lease.Offer() == 0 {
+		if n.heldBack = cmp.Or(n.heldBack, now); now < n.heldBackUntil() {
 			return
 		}
 	}
 	n.grant(now)
+}
+
+func (n *member) heldBackUntil() clock.Time {
+	if n.isNew() {
+		return n.heldBack.Add(firstWait)
+	}
+	return n.heldBack.Add(roomWait)
 }
 
 // changed reports whether the node's last grant is out of date.
@@ -151,6 +158,7 @@ func (n *member) grant(now clock.Time) {
 	if n.lease.Grant(now, g); n.lease.Offer() < offer {
 		n.wake() // the raise that was withheld waits for room
 	}
+	n.payForGrant(now, g.Headroom)
 	pace := e.pace()
 	large := min(g.Headroom, n.want()-n.Floor) >= n.sent.headroom+largeRaise
 	busy := pace > 0 || e.manager.backlog.behind

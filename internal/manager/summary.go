@@ -106,7 +106,7 @@ func (l *limit) sharingChanged() bool { return l.pool.Shared() != (l.reported.Wa
 
 // hasNews reports whether the root could free or move watts if it knew more of the limit.
 func (l *limit) hasNews(slack power.Watts) bool {
-	if l.Holding() < l.counted || l.sharingChanged() {
+	if l.Holding() < l.counted || l.sharingChanged() || l.ask.Distance(l.reported.Ask) > slack/2 {
 		return true
 	}
 	if !l.pool.Shared() {
@@ -149,7 +149,7 @@ func (l *limit) guessMove() power.Watts {
 
 func (l *limit) report() wire.Use {
 	l.counted, l.version = l.Holding(), l.pool.Version()
-	l.reported = wire.Use{Part: l.Part(), Holding: l.counted, Stuck: l.outOfReach(), Level: l.pool.Binds()}
+	l.reported = wire.Use{Part: l.Part(), Holding: l.counted, Stuck: l.outOfReach(), Level: l.pool.Binds(), Ask: l.ask}
 	if l.pool.Shared() {
 		l.wants, l.reported.Wants = *l.pool.Curve(), &l.wants
 		l.compared = comparison{level: l.pool.Level(), drift: l.pool.Drift()}

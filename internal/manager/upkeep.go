@@ -189,6 +189,6 @@ func (n *member) nextChange(now clock.Time) clock.Time {
 	if n.sent.resend {
 		consider(n.sent.at.Add(n.leeway() + resendGap))
 	}
-	consider(n.heldBack.Add(roomWait))
+	consider(n.heldBackUntil())
 	return next
 }

@@ -8,6 +8,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/policy/estimate"
+	"wattlease/internal/policy/thrift"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -38,6 +39,13 @@ func (e *enclave) groupByJob(now clock.Time) {
 			}
 		}
 	})
+	e.thrift.Regroup(now, func(yield func(*thrift.Node, thrift.Member) bool) {
+		for _, n := range e.whole().budgeted {
+			if !yield(&n.thrift, thrift.Member{Member: &n.Member, Setting: n.Floor + n.sent.headroom}) {
+				return
+			}
+		}
+	})
 }
 
 // updateWants has this pass look at the nodes whose wants have changed.
@@ -56,10 +64,13 @@ func (n *member) leaveJob(now clock.Time) {
 // observe reports whether a report may change what the node wants.
 func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	m := n.enclave.manager
-	supply := estimate.Supply{Scarce: slices.ContainsFunc(n.limits, (*limit).isScarce), Tight: n.enclave.tight, Quick: n.enclave.quick, Pace: n.enclave.pace(), Ahead: m.welcome.Stamp.Sub(m.welcomed)}
+	supply := estimate.Supply{Scarce: slices.ContainsFunc(n.limits, (*limit).isScarce), Tight: n.enclave.tight, Quick: n.enclave.quick, Pace: n.enclave.pace(), Ahead: m.leaderAhead()}
 	supply.Rest = restsPerPace * n.enclave.pace()
 	if m.backlog.behind { // a swing is over before it sets a pace
 		supply.Rest = max(supply.Rest, swingRest)
+	}
+	if n.isBudgeted() {
+		n.thrift.Hear(now, r)
 	}
 	news := n.estimate.Hear(now, r, supply)
 	if news {
@@ -68,14 +79,24 @@ func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	return news
 }
 
-func (n *member) want() power.Watts { return max(n.estimate.Want, n.trough.brought) }
+// leaderAhead returns the root leader's clock, less this manager's.
+func (m *Manager) leaderAhead() time.Duration { return m.welcome.Stamp.Sub(m.welcomed) }
+
+func (n *member) want() power.Watts {
+	if n.isBudgeted() {
+		return max(n.thrift.Want, n.trough.brought)
+	}
+	return max(n.estimate.Want, n.trough.brought)
+}
 
 // jobTag returns the short form of the job's key that grants carry.
 func (n *member) jobTag() uint32 { return wire.JobTag(n.Job) }
 
 // need returns the node's part in the sharing.
 func (n *member) need(most power.Watts) allocate.Need {
-	return allocate.Need{
-		Priority: n.Priority, Span: max(n.Range.Span(), 1), Extra: n.estimate.Extra, Want: n.want() - n.Floor, Peak: n.estimate.Peak - n.Floor, Most: n.usableAtPace(most),
+	need := allocate.Need{Priority: n.Priority, Span: max(n.Range.Span(), 1), Want: n.want() - n.Floor, Most: n.usableAtPace(most)}
+	if !n.isBudgeted() {
+		need.Extra, need.Peak = n.estimate.Extra, n.estimate.Peak-n.Floor
 	}
+	return need
 }

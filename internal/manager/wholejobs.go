@@ -1,6 +1,8 @@
 package manager
 
 import (
+	"iter"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/policy/estimate"
 	"wattlease/internal/protocol/wire"
@@ -31,7 +33,7 @@ func (e *enclave) reportJobParts(now clock.Time) {
 		return
 	}
 	var parts wire.JobPartList
-	for key, part := range e.wants.Parts() {
+	for key, part := range e.parts() {
 		if tag := wire.JobTag(key); p.spanning[tag] == key {
 			parts = append(parts, wire.JobPart{
 				Job: tag, Nodes: uint32(part.Nodes),
@@ -47,8 +49,24 @@ func (e *enclave) reportJobParts(now clock.Time) {
 func (e *enclave) receiveWholeJobs(now clock.Time, wholes wire.JobPartList) {
 	for _, w := range wholes {
 		if key, spans := e.jobParts.spanning[w.Job]; spans {
-			e.wants.Hear(now, key, estimate.Part{Nodes: int(w.Nodes), Want: w.Want.Float(), Top: w.Top.Float(), Draw: w.Draw.Float(), Pinned: w.Pinned.Float()})
+			whole := estimate.Part{Nodes: int(w.Nodes), Want: w.Want.Float(), Top: w.Top.Float(), Draw: w.Draw.Float(), Pinned: w.Pinned.Float()}
+			e.wants.Hear(now, key, whole)
+			e.thrift.Hear(now, key, whole)
 			e.dirty = true
+		}
+	}
+}
+
+// parts gives one part for each job. Where some of its nodes have budgets of writes, those speak for it.
+func (e *enclave) parts() iter.Seq2[uint64, estimate.Part] {
+	return func(yield func(uint64, estimate.Part) bool) {
+		for key, part := range e.wants.Parts() {
+			if budgeted := e.thrift.Part(key); budgeted.Nodes > 0 {
+				part = budgeted
+			}
+			if !yield(key, part) {
+				return
+			}
 		}
 	}
 }

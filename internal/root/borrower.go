@@ -46,6 +46,7 @@ type borrower struct {
 
 	demand, told allocate.Demand // as of the last rebalance, and in the last summary
 	spare        power.Watts     // what the base left above the floors, at the last rebalance
+	ask, toldAsk wire.Ask        // as in wire.Use, at the last rebalance and with the last summary
 	usable       power.Watts     // as in wire.HallPing, at the last rebalance
 	last         wire.HallSummary
 	holding      power.Watts // in the last summary
@@ -94,6 +95,9 @@ func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffe
 	}
 	if b.named == 0 && m.Base.Watts != 0 {
 		b.named, l.due = now, now
+	}
+	if b.ask.Watts != 0 && (m.Offer.Short != b.offer.Offer.Short || m.Offer.Level != b.offer.Offer.Level) {
+		l.due = now
 	}
 	b.offer, b.from, b.heard, b.rival, l.news = *m, from, now, rival{}, true
 	b.compareClocks(now, m)
@@ -269,7 +273,7 @@ func (b *borrower) summarize(now clock.Time) clock.Time {
 	terms, holding := s.Terms(), b.loan.Holding()
 	terms.Left = s.Tie.Parted || b.last.Terms.Left || b.mayPart(now)
 	urgent := b.urgent != 0 && b.urgent <= l.root.barriers
-	hasNews := urgent || terms != b.last.Terms || holding < b.holding || b.demand.Differs(&b.told, b.offer.Offer.Level) ||
+	hasNews := urgent || terms != b.last.Terms || holding < b.holding || b.demand.Differs(&b.told, b.offer.Offer.Level) || b.asksOtherwise() ||
 		b.offer.Offer.Proving && b.unproven() != b.last.Summary.Unproven
 	if now < b.due() && (!hasNews || !b.hearsSite(now)) {
 		return b.due()
@@ -348,6 +352,7 @@ func (b *borrower) send(now clock.Time) {
 	}
 	for place, to := range roots {
 		b.last.Unheard = b.last.Unanswered && !r.uplink.hears(now, place)
+		b.sendAsk(to)
 		r.out.Send(to, &b.last)
 	}
 }

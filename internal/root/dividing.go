@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 )
 
@@ -114,20 +115,21 @@ func (d *dividing) takeAnswers() {
 	for i, e := range d.enclaves {
 		e.partsWants.curve, e.partsWants.shape = d.division.enclaves[i].wants, e.shapeThen
 	}
-	for place, n := range d.lines {
-		switch p := &d.division.parts[place]; {
-		case !p.divided || !n.budget.Shared:
-		case p.movable:
-			n.Aim(p.target)
-		default: // its wants are unknown
-			n.Aim(n.Offer())
-		}
-	}
 	for i, c := range d.circuits {
 		if answer := &d.division.circuits[i]; c.Shared {
+			c.aimAt(answer.headroom, func(k int) (power.Watts, bool) { return d.answerFor(c.lines[k]) })
 			if c.Level, c.Scarce = answer.level, answer.scarce; c.Headroom() < answer.headroom {
 				c.FitTargets()
 			}
 		}
 	}
+}
+
+// answerFor returns a part's new share. One whose wants were unknown has none, nor has one that came after the division began.
+func (d *dividing) answerFor(n *line) (share power.Watts, known bool) {
+	if n.place < 0 || n.place >= len(d.lines) || d.lines[n.place] != n {
+		return 0, false
+	}
+	p := &d.division.parts[n.place]
+	return p.target, p.divided && p.movable
 }

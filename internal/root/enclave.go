@@ -63,6 +63,7 @@ type tenure struct {
 	evidence  evidence
 
 	pacesFound, pacesSent paces
+	hallAsk               hallAsk
 	jobParts              jobParts
 
 	// Only a hall has these.

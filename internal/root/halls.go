@@ -97,6 +97,7 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	}
 	summary := m.Summary
 	summary.Tenure = e.tenure.Tenure // so a hall can speak for no other
+	e.tenure.hallAsk.addTo(now, summary.Uses)
 	e.receiveSummary(now, from, &summary)
 	e.tenure.rival = rival{}
 	ping := &e.tenure.ping

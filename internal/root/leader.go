@@ -185,8 +185,14 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		if e := l.served(m.Tenure); e != nil {
 			e.receiveJobParts(now, from, m.Parts)
 		}
+	case *wire.HallAsk:
+		if e := l.ledHall(m.HallID, m.Leader); e != nil {
+			e.tenure.hallAsk = hallAsk{m.Ask, now}
+		}
 	case *wire.HallJobParts:
-		l.receiveHallJobParts(now, from, m)
+		if e := l.ledHall(m.HallID, m.Leader); e != nil {
+			e.receiveJobParts(now, from, m.Parts)
+		}
 	case *wire.OtherHallsJobParts:
 		l.receiveOtherHallsParts(now, from, m)
 	case *wire.PacesFound:

@@ -17,6 +17,8 @@ type budget struct {
 	*offers.Limit
 	lines     []*line
 	claims    []allocate.Claim // one for each line; kept only for the cap
+	asks      []allocate.Ask   // scratch space
+	asked     power.Watts      // what the lines would take together, if any asks; else 0
 	tightness                  // kept only for the cap
 }
 
@@ -54,8 +56,9 @@ func (l *leader) rebalance(now clock.Time) {
 		l.borrower.followDemand(l.cap.claims, l.ramp.reach)
 	}
 	l.restrainRaises()
-	l.cap.divide(allowed, l.highestLevel(now))
-	l.cap.aimAtShares()
+	l.cap.divide(l.borrower.fairLoan(allowed), l.highestLevel(now))
+	l.cap.aimAtShares(allowed)
+	l.borrower.followAsks()
 	for i, e := range l.enclaves {
 		if e.Hall != nil && (len(l.cap.claims[i].Zones) > 0 || e.abandoned(now)) {
 			e.sharedHall = e.Hall
@@ -90,6 +93,7 @@ func (b *budget) gather(now clock.Time) {
 		claim := n.enclave.fromReserve(n.enclave.claim(now))
 		claim.Fixed = max(claim.Fixed, n.enclave.Hall.Untested()) // a trial outlasts the loan of a hall that is cut off
 		claim.Fine = n.enclave.leader.state.Schedule.Ramp != 0    // its margin may have no room for a coarse step
+		claim.Fine = claim.Fine || n.use.Ask.Watts != 0
 		claim.Wide = n.enclave.hasWideMargins()
 		b.claims = append(b.claims, claim)
 	}
@@ -102,13 +106,23 @@ func (b *budget) divide(watts power.Watts, top water.Level) {
 }
 
 // aimAtShares follows divide. A line whose wants are unknown keeps its offer.
-func (b *budget) aimAtShares() {
+func (b *budget) aimAtShares(watts power.Watts) {
+	b.aimAt(watts, func(i int) (power.Watts, bool) { return b.claims[i].Share, len(b.claims[i].Zones) > 0 })
+}
+
+// aimAt takes each line's share of some watts, and whether its wants were known. A line that asks for other watts gets those.
+func (b *budget) aimAt(watts power.Watts, share func(i int) (power.Watts, bool)) {
+	b.asks = b.asks[:0]
 	for i, n := range b.lines {
-		if claim := &b.claims[i]; len(claim.Zones) > 0 {
-			n.Aim(claim.Share)
-		} else {
-			n.Aim(n.Offer())
+		ask := allocate.Ask{Has: n.Offer(), Target: n.Offer()}
+		if target, known := share(i); known {
+			ask.Target, ask.Asks, ask.Held = target, n.use.Ask.Watts, n.use.Ask.Held
 		}
+		b.asks = append(b.asks, ask)
+	}
+	b.asked, b.Short = allocate.Ration(b.asks, watts)
+	for i, n := range b.lines {
+		n.Aim(b.asks[i].Target)
 	}
 }
 
@@ -149,6 +163,7 @@ func (n *line) fixed(now clock.Time) (watts power.Watts, movable bool) {
 func (n *line) hear(now clock.Time, use *wire.Use) (moved power.Watts) {
 	level := min(n.budget.Level, n.enclave.leader.cap.Level)
 	moved = taken(use, level) - taken(&n.use, level)
+	moved = max(moved, -moved, use.Ask.Distance(n.use.Ask))
 	if (use.Wants == nil) != (n.use.Wants == nil) {
 		n.enclave.shape++
 	}
@@ -168,7 +183,7 @@ func (n *line) hear(now clock.Time, use *wire.Use) (moved power.Watts) {
 		*n.wants, n.use.Wants = *use.Wants, n.wants
 		n.keepRecentWants(now)
 	}
-	return max(moved, -moved)
+	return moved
 }
 
 func taken(use *wire.Use, level water.Level) power.Watts {

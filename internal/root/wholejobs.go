@@ -102,10 +102,12 @@ func (e *enclave) receiveJobParts(now clock.Time, from netip.AddrPort, parts wir
 	l.tellSiteOfJobs(now)
 }
 
-func (l *leader) receiveHallJobParts(now clock.Time, from netip.AddrPort, m *wire.HallJobParts) {
-	if e := l.byName[m.Hall]; e != nil && e.Hall.Serial == m.Serial && e.Manager == m.Leader {
-		e.receiveJobParts(now, from, m.Parts)
+// ledHall returns a hall, if that session is the leader that the site follows.
+func (l *leader) ledHall(id wire.HallID, leader wire.Session) *enclave {
+	if e := l.byName[id.Hall]; e != nil && e.Hall.Serial == id.Serial && e.Manager == leader {
+		return e
 	}
+	return nil
 }
 
 // otherHalls is what a hall's leader knows of its jobs' parts in other halls.

@@ -92,7 +92,7 @@ func (p *Pool) fill(low, high water.Level) water.Level {
 
 // slackAt allows for one node's step once all wants are met, or no level might do.
 func (p *Pool) slackAt(l water.Level) power.Watts {
-	if l < water.TierPeak {
+	if l < water.TierPeak || p.fine {
 		return p.Slack()
 	}
 	return max(p.Slack(), part(p.widest, spareStep))

@@ -50,6 +50,7 @@ type Pool struct {
 	line     waterline   // for level
 	ceiling  water.Level // the outer pool's level when this one's was last found
 	step     float64     // of its nodes' shares, as a fraction of their ranges
+	fine     bool        // it takes those steps beyond its wants too
 	moved    clock.Time  // when the level last did
 	aligned  water.Level // where it last stood still; 0 if that is far off
 	stepless bool        // only while it is being aligned
@@ -105,8 +106,15 @@ func (p *Pool) Add(place, nodes int, has power.Watts) Seat {
 // the less a change costs: nodes that share an agent also share datagrams. They are also no wider than
 // the slack, or no level might do. Only a small circuit's may be, to keep its nodes from being written so often.
 func (p *Pool) SetSteps(nodesPerAgent float64) {
+	if p.fine {
+		p.setStep(fineStep)
+		return
+	}
 	p.setStep(min(max(loneStep/math.Sqrt(nodesPerAgent), finestStep), float64(p.nodes)*nodeSlack))
 }
+
+// SetFine comes before SetSteps. It is for nodes that keep their watts for long, and so should not have uneven parts of the spare ones.
+func (p *Pool) SetFine(fine bool) { p.fine = fine }
 
 func (p *Pool) setStep(step float64) {
 	p.step = step

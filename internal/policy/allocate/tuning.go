@@ -11,6 +11,8 @@ const (
 	// A node's share follows the level in steps: up to its want, of loneStep if it has an agent
 	// to itself, and down to finestStep if it shares one; beyond its want, of spareStep.
 	loneStep, finestStep, spareStep = 1.0 / 36, 1.0 / 100, 1.0 / 6
+	// fineStep is every step of a pool whose nodes do not follow each change of their shares.
+	fineStep = 1.0 / 250
 	// A level that has stood for stillAfter has the steps aligned to it, until it is alignedFor steps away.
 	// Sooner or nearer costs more writes, since every node gets one.
 	stillAfter, alignedFor = time.Second, 4

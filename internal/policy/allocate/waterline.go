@@ -33,7 +33,7 @@ type waterline struct {
 // lineAt makes a level ready for the pool's nodes.
 func (p *Pool) lineAt(l water.Level) waterline {
 	tier, step := min(max(int(l), 0), water.TierSpare), cmp.Or(p.step, finestStep)
-	if tier >= water.TierPeak {
+	if tier >= water.TierPeak && !p.fine {
 		step = spareStep
 	}
 	inSteps := func(l water.Level) int64 { return int64(l.Within(tier) / step * whole) }

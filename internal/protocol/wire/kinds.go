@@ -51,6 +51,7 @@ const (
 	KindWholeJobs
 	KindHallJobParts
 	KindOtherHallsJobParts
+	KindHallAsk
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -67,6 +68,7 @@ func blanks() []Message {
 		KindDrawn: &Drawn{}, KindHallDrawn: &HallDrawn{}, KindPacesFound: &PacesFound{}, KindPacesToKeep: &PacesToKeep{},
 		KindHallPing: &HallPing{}, KindHallPong: &HallPong{}, KindRunning: &Running{}, KindCeilingForHall: &CeilingForHall{},
 		KindJobParts: &JobParts{}, KindWholeJobs: &WholeJobs{}, KindHallJobParts: &HallJobParts{}, KindOtherHallsJobParts: &OtherHallsJobParts{},
+		KindHallAsk: &HallAsk{},
 	}
 }
 

@@ -25,6 +25,7 @@ type Offer struct {
 	Tight     bool // they do so under a cap that is hardly above the floors
 	Quick     bool // some devices settle quickly; it may be left unset if all do
 	Holds     bool // some member has a Hold
+	Short     bool // raises wait for watts that some nodes have above their shares; see Use.Ask
 
 	Wired        uint64 // the oldest roster that says which nodes are in these parts
 	First, Total uint32 // as in a Page
@@ -50,7 +51,7 @@ func (m *Offer) fields(c *codec) {
 	c.watts(&m.Held)
 	m.Confirmed.fields(c)
 	c.level(&m.Level)
-	c.flags(&m.Inspect, &m.Ramping, &m.Proving, &m.Scarce, &m.Tight, &m.Holds, &m.Quick)
+	c.flags(&m.Inspect, &m.Ramping, &m.Proving, &m.Scarce, &m.Tight, &m.Holds, &m.Quick, &m.Short)
 	number(c, &m.Wired)
 	number(c, &m.First)
 	number(c, &m.Total)
@@ -74,6 +75,7 @@ type PartOffer struct {
 	// in it may rise until they fit, even if this part is under its own offer.
 	OverLimit bool
 	Scarce    bool // as in an Offer, under a shared circuit
+	Short     bool // likewise
 }
 
 func (p *PartOffer) fields(c *codec) {
@@ -81,7 +83,7 @@ func (p *PartOffer) fields(c *codec) {
 	c.watts(&p.Headroom)
 	c.watts(&p.Share)
 	c.watts(&p.Held)
-	c.flags(&p.Shared, &p.OverLimit, &p.Scarce)
+	c.flags(&p.Shared, &p.OverLimit, &p.Scarce, &p.Short)
 	c.level(&p.Level)
 	c.watts(&p.Excess)
 }

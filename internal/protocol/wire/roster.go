@@ -65,6 +65,8 @@ type Member struct {
 	Range    datasheet.Range  // grants stay within it, and none is sent while Floor is under it
 	Timing   datasheet.Timing // of that hardware, or slower
 
+	WritesPerMin uint32 // as registered; 0 for no limit
+
 	// The rest is zero unless the node has a hold.
 	Hold      datasheet.Hold // the more cautious one, while a change of it is not acknowledged
 	Keep      bool           // as in Grant
@@ -84,8 +86,9 @@ func (m *Member) fields(c *codec) {
 	c.watts(&m.Floor)
 	number(c, &m.FloorVersion)
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
+	budgeted := m.WritesPerMin != 0
 	held, narrowed := m.Hold != 0, m.Whole != datasheet.Range{}
-	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial, &narrowed, &m.Testing, &m.Cleared, &m.OddTest)
+	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial, &narrowed, &m.Testing, &m.Cleared, &m.OddTest, &budgeted)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)
@@ -116,6 +119,11 @@ func (m *Member) fields(c *codec) {
 		c.settings(&m.Whole)
 	} else if c.decoding {
 		m.Whole = datasheet.Range{}
+	}
+	if budgeted {
+		number(c, &m.WritesPerMin)
+	} else if c.decoding {
+		m.WritesPerMin = 0
 	}
 }
 

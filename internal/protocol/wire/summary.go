@@ -139,6 +139,7 @@ type Use struct {
 	// parts within, and counts each other one only up to its offer.
 	Wants *water.Curve
 	Level water.Level // at which its offer holds its nodes back; water.Top if it does not
+	Ask   Ask         // zero unless Wants is set, and some of its nodes have budgets of writes
 }
 
 func (u *Use) fields(c *codec) {
@@ -147,6 +148,9 @@ func (u *Use) fields(c *codec) {
 	c.watts(&u.Stuck)
 	c.curve(&u.Wants)
 	c.level(&u.Level)
+	if c.decoding || u.Ask != (Ask{}) { // a HallSummary has no room even for zeros
+		u.Ask.fields(c)
+	}
 }
 
 // Totals describes an enclave to operators. No promise depends on it.

@@ -101,9 +101,11 @@ func (f filler) fillForHalls(v reflect.Value) {
 	case *HallSummary: // a hall's summary names no enclave or part, and tells nothing of ramps
 		f.fillKind(v)
 		s := &p.Summary
-		s.Uses[0].Part = Whole
+		s.Uses[0].Part, s.Uses[0].Ask = Whole, Ask{}
 		*s = Summary{Tenure: Tenure{Session: s.Session}, Renewal: s.Renewal, Leader: s.Leader, Seen: s.Seen, Roster: s.Roster, Totals: s.Totals, Uses: s.Uses, Unproven: s.Unproven}
 		s.Totals.FailedSensors = 0
+	case *Ask:
+		*p = Ask{power.Watts(f.upTo(maxAsk)), power.Watts(f.upTo(maxAsk))}
 	case *Fraction:
 		*p = Fraction(f.upTo(wholeFraction))
 	case *JobPartList:
@@ -150,7 +152,7 @@ func (f filler) messages() []Message {
 		filled[Jobs](f), filled[Draws](f), filled[PartDraws](f), filled[Questions](f), filled[Answers](f),
 		filled[RelayedProbe](f), filled[RelayedAnnounce](f), filled[Lapses](f), filled[HallSummary](f), filled[HallOffer](f), filled[RootsForHall](f),
 		filled[Drawn](f), filled[HallDrawn](f), filled[HallPing](f), filled[HallPong](f), filled[PacesFound](f), filled[PacesToKeep](f),
-		filled[Running](f), filled[CeilingForHall](f), filled[JobParts](f), filled[WholeJobs](f), filled[HallJobParts](f), filled[OtherHallsJobParts](f),
+		filled[Running](f), filled[CeilingForHall](f), filled[JobParts](f), filled[WholeJobs](f), filled[HallJobParts](f), filled[OtherHallsJobParts](f), filled[HallAsk](f),
 	}
 }
 

@@ -32,6 +32,7 @@ type Advice struct {
 	Shared bool // the lines' targets follow what they want
 	Level  water.Level
 	Scarce bool
+	Short  bool // as in wire.Offer
 }
 
 // Headroom returns the watts that the committed state leaves above the floors.

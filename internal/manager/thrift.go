@@ -1,0 +1,210 @@
+package manager
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/thrift"
+)
+
+// A node whose device has a budget of writes has a share like any other, but moves to it only when that is worth a write.
+// Only such moves ever wait. A cut that an offer forces is made at once; see asks.go.
+
+// ripeWait is how long raises wait for more room, if there is too little for all. Less makes each in more pieces.
+const ripeWait = 4 * thrift.Deliberation
+
+// firstWait is the longest that such a node's first grant waits for its raise, which would otherwise queue behind it and cost a write.
+const firstWait = time.Second
+
+// deepCut is a part of a node's range. A ceiling that follows a meter brings smaller cuts all the time, so those are paid for.
+const deepCut = 0.04
+
+// thrifty is what a member with a budget keeps.
+type thrifty struct {
+	thrift  thrift.Node
+	budget  thrift.Budget
+	lacks   power.Watts // the raise that it waits for
+	lowered bool        // its next cut is for a lowering, and so outside its budget
+	surplus clock.Time  // since when others have waited for watts that it has above its share; 0 if they do not
+}
+
+// thriftyLimit is what a limit keeps for its members with budgets.
+type thriftyLimit struct {
+	budgeted []*member
+	short    bool        // as in wire.Offer. The root says so of a shared limit, and each pass of any other
+	lowering bool        // the root holds more than the limit has room for
+	lacks    power.Watts // the room that their raises need
+	leaves   power.Watts // what the room leaves each of them lacking
+}
+
+func (n *member) isBudgeted() bool { return n.WritesPerMin != 0 }
+
+func (l *limit) findBudgeted() {
+	l.budgeted = l.budgeted[:0]
+	for _, n := range l.members {
+		if n.isBudgeted() {
+			l.budgeted = append(l.budgeted, n)
+		}
+	}
+	l.pool.SetFine(len(l.budgeted) > 0)
+}
+
+// followThrift has this pass look at the budgeted nodes, if their wants have been renewed.
+func (e *enclave) followThrift(now clock.Time) {
+	renewed, due := e.thrift.Update(now, e.manager.leaderAhead())
+	if e.due = min(e.due, due); renewed {
+		for _, n := range e.whole().budgeted {
+			n.list()
+		}
+	}
+}
+
+// payForGrant is called with each grant's headroom, before that counts as sent.
+func (n *member) payForGrant(now clock.Time, headroom power.Watts) {
+	switch {
+	case !n.isBudgeted():
+	case !n.budget.Begun() && n.sent.headroom > 0:
+		n.budget = thrift.InheritedBudget(n.WritesPerMin, now)
+	case !n.budget.Begun():
+		n.budget = thrift.NewBudget(n.WritesPerMin, now.Add(n.Timing.Write))
+	case n.lowered && headroom < n.sent.headroom:
+	case headroom != n.sent.headroom:
+		n.budget.Pay(now)
+	}
+	n.lowered = false
+}
+
+func (n *member) isNew() bool { return n.isBudgeted() && !n.budget.Begun() && n.sent.headroom == 0 }
+
+// aboveShare returns by what part of its range the node's offer passes its share.
+func (n *member) aboveShare() float64 {
+	return float64(n.lease.Offer()-n.share()) / float64(max(n.Range.Span(), 1))
+}
+
+// moveBudgeted makes the cuts and the raises that are worth their writes.
+func (e *enclave) moveBudgeted(now clock.Time) {
+	all := e.whole().budgeted
+	if len(all) == 0 {
+		return
+	}
+	e.manager.looks += len(all)
+	for _, l := range e.limits {
+		l.lacks = 0
+	}
+	for _, n := range all {
+		n.weighRaise(now)
+	}
+	for _, l := range e.limits {
+		if !l.pool.Shared() {
+			l.short = l.Offered() && l.sumTargets() > l.Offer()+l.pool.Slack()
+		}
+	}
+	for _, n := range all {
+		n.cutIfWorth(now)
+	}
+	e.raiseBudgeted(now)
+}
+
+func (n *member) weighRaise(now clock.Time) {
+	if n.lacks = 0; n.sharing && n.isWorthRaise(now, n.share()) {
+		n.lacks = n.share() - n.lease.Offer()
+		for _, l := range n.limits {
+			l.lacks += max(n.share()-n.lease.Held(), 0)
+		}
+	}
+}
+
+func (n *member) cutIfWorth(now clock.Time) {
+	e, size := n.enclave, n.aboveShare()
+	wanted := slices.ContainsFunc(n.limits, func(l *limit) bool { return l.short })
+	if e.guardsReserve() && n.sharing && size > 0 && !e.collecting(now) {
+		n.cutToShare(now)
+	}
+	if !wanted || !n.sharing || e.collecting(now) || !n.budget.Begun() || !n.budget.WorthCut(now, size) {
+		n.surplus = 0
+		return
+	}
+	n.surplus = cmp.Or(n.surplus, now)
+	if due := n.surplus.Add(thrift.CutWait(size)); now < due {
+		e.due = min(e.due, due)
+		return
+	}
+	n.cutToShare(now)
+}
+
+// raiseBudgeted gives room to the nodes that lack most, until they lack as little as the others.
+func (e *enclave) raiseBudgeted(now clock.Time) {
+	if !e.raisesAreRipe(now) || e.awaitsRamp() {
+		return
+	}
+	for _, l := range e.limits {
+		l.leaves = l.evenLack()
+	}
+	for _, n := range e.whole().budgeted {
+		var left power.Watts
+		for _, l := range n.limits {
+			left = max(left, l.leaves)
+		}
+		piece := n.lacks - left
+		crumb := piece < min(n.lacks/3, n.Range.Span()/7)
+		if target := n.lease.Offer() + piece; piece > 0 && !crumb && n.isWorthRaise(now, target) {
+			n.lease.Raise(target)
+			n.lacks = 0
+			n.queue(now)
+		}
+	}
+}
+
+// raisesAreRipe has room stand for a moment before it is used, since cuts settle in batches. It waits longer if there is too little.
+func (e *enclave) raisesAreRipe(now clock.Time) bool {
+	if !slices.ContainsFunc(e.whole().budgeted, (*member).hasRoom) {
+		e.roomSince = 0
+		return false
+	}
+	wait := thrift.Deliberation
+	if slices.ContainsFunc(e.limits, func(l *limit) bool { return l.lacks > 0 && l.room() < l.lacks-l.lacks/10 }) {
+		wait = ripeWait
+	}
+	if e.roomSince = cmp.Or(e.roomSince, now); now < e.roomSince.Add(wait) {
+		e.due = min(e.due, e.roomSince.Add(wait))
+		return false
+	}
+	e.roomSince = 0
+	return true
+}
+
+// hasRoom reports whether the node waits for a raise, and could have some of it.
+func (n *member) hasRoom() bool {
+	return n.lacks > 0 && (n.lease.OwesCut() || !slices.ContainsFunc(n.limits, (*limit).isFull))
+}
+
+// evenLack returns what each of the limit's budgeted nodes would still lack, once they had shared its room.
+func (l *limit) evenLack() power.Watts {
+	return power.Watts(sort.Search(int(l.lacks), func(left int) bool {
+		var needed power.Watts
+		for _, n := range l.budgeted {
+			needed += max(n.target()-power.Watts(left)-n.lease.Held(), 0)
+		}
+		return needed <= l.room()
+	}))
+}
+
+func (n *member) isWorthRaise(now clock.Time, target power.Watts) bool {
+	size := float64(target-n.lease.Offer()) / float64(max(n.Range.Span(), 1))
+	if n.isNew() { // at a cold start, nodes get no more than their wants until all have answered
+		return size > 0 && (target > n.want()-n.Floor || n.heldBack != 0 && now.Sub(n.heldBack) > firstWait/2)
+	}
+	return n.budget.Begun() && n.budget.WorthRaise(now, size)
+}
+
+// target returns the headroom that the node is headed for.
+func (n *member) target() power.Watts {
+	if n.isBudgeted() {
+		return n.lease.Offer() + n.lacks
+	}
+	return n.share()
+}

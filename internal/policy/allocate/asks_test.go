@@ -1,0 +1,32 @@
+package allocate
+
+import (
+	"slices"
+	"testing"
+
+	"wattlease/internal/base/power"
+)
+
+func TestRation(t *testing.T) {
+	for name, c := range map[string]struct {
+		asks   []Ask
+		budget power.Watts
+		want   []power.Watts
+		short  bool
+	}{
+		"nobody asks":                     {[]Ask{{900, 0, 0, 400}, {100, 0, 0, 600}}, 1000, []power.Watts{400, 600}, false},
+		"asks that fit are met":           {[]Ask{{500, 520, 0, 400}, {500, 450, 0, 600}}, 1000, []power.Watts{520, 450}, false},
+		"a cut not made thins all raises": {[]Ask{{600, 600, 0, 400}, {100, 300, 0, 300}, {100, 0, 0, 300}}, 1000, []power.Watts{600, 200, 200}, true},
+		"an offer waits for its cuts":     {[]Ask{{600, 400, 550, 400}, {400, 600, 400, 600}}, 1000, []power.Watts{550, 600}, false},
+		"a lowering takes the excess":     {[]Ask{{700, 700, 0, 300}, {500, 500, 0, 300}, {100, 400, 0, 400}}, 1000, []power.Watts{500, 400, 100}, true},
+	} {
+		_, short := Ration(c.asks, c.budget)
+		var got []power.Watts
+		for _, a := range c.asks {
+			got = append(got, a.Target)
+		}
+		if !slices.Equal(got, c.want) || short != c.short {
+			t.Errorf("%s: the targets are %v, and short is %v", name, got, short)
+		}
+	}
+}

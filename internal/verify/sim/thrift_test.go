@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"wattlease/internal/verify/audit"
+)
+
+// Two jobs swing, a third ends, and a high one follows it. All span enclaves.
+const jobsOnBudgets = `
+duration: 90s
+machine: {nodes: 128, cap: 290kW, enclave_size: 64, roots: 3, managers: 2, nodes_per_process: 16, device: redfish%s}
+jobs:
+  - {id: quick, nodes: "n[0001-0024,0065-0088]", power: [[0s, 2.7kW], [2.3s, 1.9kW]], period: 2.8s, noise: 0.02, spread: 0.03}
+  - {id: slow, nodes: "n[0025-0048,0089-0112]", power: [[0s, 2.6kW], [9s, 1.6kW]], period: 13s, noise: 0.02, spread: 0.03}
+  - {id: light, nodes: "n[0049-0064,0113-0128]", power: 1.7kW, end: 30s}
+  - {id: urgent, nodes: "n[0049-0064,0113-0116]", power: 2.4kW, start: 45s, priority: high}
+events: [%s]
+`
+
+// playOnBudgets returns the scores and the high job's mean last setting. It judges every promise but reuse, which is an open bug on these devices.
+func playOnBudgets(t *testing.T, machine, events string) (scores audit.Scores, lastSetting int32) {
+	t.Helper()
+	day := parse(t, fmt.Sprintf(jobsOnBudgets, machine, events))
+	record, _, err := Play(day, 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := audit.Judge(record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for key, promise := range report.Promises {
+		if !promise.OK && key != audit.Reuse {
+			t.Errorf("%s broke %v", key, promise.Violations[0])
+		}
+	}
+	urgent := day.Jobs[3].Nodes
+	for _, node := range urgent {
+		rows := record.Settings.Rows[node-1]
+		lastSetting += rows[len(rows)-1].Cap / int32(len(urgent))
+	}
+	return report.Scores, lastSetting
+}
+
+func TestBudgetsOfWritesAreKept(t *testing.T) {
+	const halls = `, halls: [{name: east, nodes: "n[0001-0064]", base: 80kW, limit: 190kW}, {name: west, nodes: "n[0065-0128]", base: 80kW, limit: 190kW}]`
+	const quicker = `, types: [{name: quicker, nodes: "n[0025-0048,0089-0112]", device: gpu}]`
+	for name, c := range map[string]struct{ machine, events string }{
+		"under a cap":            {},
+		"under circuits":         {machine: `, circuits: [{name: row, nodes: "n[0017-0100]", limit: 185kW}, {name: rack, nodes: "n[0017-0032]", limit: 34kW}]`},
+		"beside quicker devices": {machine: quicker},
+		"in halls":               {machine: halls},
+		"through a takeover":     {events: `{at: 35s, do: kill, target: "manager:e001", for: 5s}`},
+		"through an election":    {events: `{at: 35s, do: kill, target: "root:leader", for: 5s}`},
+		"through a lowering":     {events: `{at: 20s, do: set_cap, cap: 250kW, expect: ok}, {at: 60s, do: set_cap, cap: 290kW, expect: ok}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scores, lastSetting := playOnBudgets(t, c.machine, c.events)
+			if scores.WornNodes != 0 || lastSetting < 2000 {
+				t.Errorf("%d nodes are worn, and the high job ends at %d W", scores.WornNodes, lastSetting)
+			}
+		})
+	}
+}
+
+// Each lowering costs every node a write, and they come far quicker than the budget earns those.
+func TestNoLoweringWaitsForABudget(t *testing.T) {
+	t.Parallel()
+	events := ""
+	for i := range 9 {
+		events += fmt.Sprintf("{at: %ds, do: set_cap, cap: %dkW, expect: ok},", 5+5*i, 280-12*i)
+	}
+	scores, _ := playOnBudgets(t, "", events)
+	if lower := scores.LowerMS; lower.N == 0 || lower.Max > 4200 {
+		t.Errorf("lowerings take %+v ms, and a write 2,000", lower)
+	}
+}
+
+func TestUntimedSeedsAreSafe(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(FirstUntimedSeed); seed < FirstUntimedSeed+8; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if failure := Run(seed, Trace{}); failure != nil && failure.Check != "reuse" {
+				t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
+			}
+		})
+	}
+}
