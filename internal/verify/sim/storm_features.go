@@ -21,6 +21,7 @@ var features = []feature{
 	{name: "limits and loads", oneIn: 4, events: []act{(*storm).changeLimits}},
 	{name: "jobs with ranges", oneIn: 4, begin: (*storm).startJobsWithRanges, settle: (*storm).endRangesInHalls},
 	{name: "leaving halls", oneIn: 2, siteEvents: []siteFault{(*siteStorm).leaveAndRejoin, (*siteStorm).leaveAndRejoin, (*siteStorm).leaveByForce}},
+	{name: "gpu", oneIn: 6, layout: withUsualDevice("gpu")},
 }
 
 func drawCircuits(w *world, l *layout) { l.genesis.Circuits = w.drawWiring(l, len(l.nodes)-1) }
@@ -104,7 +105,7 @@ func FeaturesOf(seed uint64) (names []string) {
 	if !isMixedSeed(seed) {
 		return nil
 	}
-	for _, f := range drawFeatures(seed, features) {
+	for _, f := range featuresFor(seed) {
 		if f.siteEvents == nil || drawsSite(seed) {
 			names = append(names, f.name)
 		}

@@ -131,7 +131,7 @@ func (f feature) scatter(s *storm, event func()) {
 
 // runMixed plays the usual storm of a cluster or of a site, with the seed's features beside it.
 func runMixed(seed uint64, trace Trace) (failure *Failure) {
-	drawn := drawFeatures(seed, features)
+	drawn := featuresFor(seed)
 	if drawsSite(seed) {
 		return runMixedSite(seed, drawn, trace)
 	}
