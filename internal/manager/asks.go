@@ -14,11 +14,7 @@ import (
 
 // decideToAsk is called in each pass, before the level is found.
 func (e *enclave) decideToAsk() {
-	before := e.letsStay
-	if e.letsStay = e.mayStay(); before && !e.letsStay {
-		e.reviewStays()
-	}
-	e.asks = e.letsStay || len(e.whole().budgeted) > 0 && !e.guardsReserve()
+	e.asks = len(e.whole().budgeted) > 0 && !e.guardsReserve()
 }
 
 // guardsReserve reports whether watts may be set aside for a quarantined device. The ledger knows nothing
@@ -46,7 +42,7 @@ func (e *enclave) forceCuts(now clock.Time) {
 		}
 		return -n.aboveShare()
 	}
-	keeping := slices.AppendSeq(slices.Clone(e.whole().budgeted), e.among(e.staying))
+	keeping := slices.Clone(e.whole().budgeted)
 	slices.SortStableFunc(keeping, func(x, y *member) int { return cmp.Compare(order(x), order(y)) })
 	for _, n := range keeping {
 		if n.sharing && n.aboveShare() > 0 && slices.ContainsFunc(n.limits, (*limit).OverOffered) {
@@ -65,20 +61,14 @@ func (n *member) cutToShare(now clock.Time) {
 func (e *enclave) sumAsks() {
 	for _, l := range e.limits {
 		if l.ask = (wire.Ask{}); e.asks && l.pool.Shared() {
-			l.ask = wire.Ask{Watts: e.sumTargets(l) + max(l.pool.Slack(), 1), Held: l.Held()}
+			l.ask = wire.Ask{Watts: l.sumTargets() + max(l.pool.Slack(), 1), Held: l.Held()}
 		}
 	}
 }
 
 // sumTargets returns what the limit's nodes will have, once their raises are made and their cuts have settled.
-func (e *enclave) sumTargets(l *limit) power.Watts {
+func (l *limit) sumTargets() power.Watts {
 	sum := l.unshared()
-	if sum == 0 && l == e.whole() && len(l.budgeted) == 0 { // the usual case, which needs no walk over the members
-		for place := range e.raises.waiting.all {
-			sum += e.raises.byPlace[place].lacks
-		}
-		return sum + l.NodesOffers()
-	}
 	for _, n := range l.members {
 		if n.sharing {
 			sum += max(n.target(), n.lease.Offer()) - n.kept

@@ -95,7 +95,6 @@ func (e *enclave) reseat() {
 		l.sumWideMargins()
 		l.findBudgeted()
 	}
-	e.findSlow()
 	e.whole().pool.SetSteps(e.cheapness())
 }
 
