@@ -167,7 +167,7 @@ func (n *line) hear(now clock.Time, use *wire.Use) (moved power.Watts) {
 	if (use.Wants == nil) != (n.use.Wants == nil) {
 		n.enclave.shape++
 	}
-	n.use = *use
+	n.use, n.Asks = *use, use.Ask.Watts != 0
 	switch {
 	case use.Wants == nil:
 		n.recent = nil

@@ -139,7 +139,7 @@ func (e *Enclave) HearRenewal(now clock.Time, s *wire.Summary, nextBarrier uint6
 	}
 	if e.hold != 0 {
 		for n, use := range e.uses(s) {
-			n.stuck, n.asks = use.Stuck, use.Ask.Watts != 0
+			n.stuck = use.Stuck
 		}
 	}
 	return true

@@ -15,6 +15,8 @@ const unlimited power.Watts = math.MaxInt64
 
 // Line is an enclave's lease under the cap, or that of its part of a circuit.
 type Line struct {
+	Asks bool // its last summary had an ask, so it is told when watts are short
+
 	limit    *Limit
 	part     uint32
 	saved    *state.Line // as committed
@@ -23,7 +25,6 @@ type Line struct {
 	target   power.Watts
 	sent     wire.PartOffer // in the last offer
 	reported bool           // a summary has said what it holds
-	asks     bool           // the last one has Use.Ask
 	stuck    power.Watts    // what the last one says that its manager cannot cut
 }
 
@@ -63,7 +64,7 @@ func (n *Line) sendable() power.Watts { return min(n.saved.Offer, n.proposed) }
 func (n *Line) next() wire.PartOffer {
 	o := n.sent
 	o.Part, o.Headroom, o.Share, o.Shared = n.part, min(n.Offer(), n.sendable()), n.target, n.limit.Shared
-	o.Short = n.limit.Short && n.asks
+	o.Short = n.limit.Short && n.Asks
 	// A new circuit's offers are a guess, and may be above what their parts hold. One part
 	// would then rise while another had yet to fall, and pass a limit that the circuit was under.
 	o.OverLimit = n.part != wire.Whole && !n.limit.ledger.Fits() || n.limit.excess() > 0

@@ -51,6 +51,7 @@ func TestBudgetsOfWritesAreKept(t *testing.T) {
 		"under a cap":            {},
 		"under circuits":         {machine: `, circuits: [{name: row, nodes: "n[0017-0100]", limit: 185kW}, {name: rack, nodes: "n[0017-0032]", limit: 34kW}]`},
 		"beside quicker devices": {machine: quicker},
+		"on devices with timers": {machine: `, types: [{name: timed, nodes: "n[0001-0128]", device: {write: 500ms, settle: 1s, sample: 1s, window: 1s, error: 0.005, flag: false, writes_per_min: 12}}]`},
 		"in halls":               {machine: halls},
 		"through a takeover":     {events: `{at: 35s, do: kill, target: "manager:e001", for: 5s}`},
 		"through an election":    {events: `{at: 35s, do: kill, target: "root:leader", for: 5s}`},
