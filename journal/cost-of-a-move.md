@@ -1,0 +1,39 @@
+# Can the sharing save work by moving fewer watts?
+
+Hardly. It can save a third of the writes on `bmc` for almost nothing, and does. All figures are simulated, one run a file.
+
+## The problem
+
+On slow devices a moved watt idles for seconds, so we guessed that holding settings still would gain work. The trained estimator also wrote 20 to 60% more than 0.5.0 on `bmc`.
+
+## Trials
+
+These are changes of the loss on `bmc`, on the files that were tuned on: 18 mixes, 22 shapes, and 24 machines whose jobs span enclaves. Standard errors are about 0.1, and 0.03 on shapes.
+Without any of them the trained estimator loses about 6.8 / 2.9 / 7.8. Bands are parts of a node's range.
+
+| | Loss | Writes |
+|---|---|---|
+| A band of 1% in the curves, with 0.5.0's estimator | +0.05 / +0.04 / −0.25 | −15% |
+| Steps of 1/250 | −0.06 / −0.01 / +0.06 | +12% |
+| Skipping raises under 1% | +0.11 / +0.06 / +0.08 | −16% |
+| Skipping changes under 1.5%, for 2 s after a write | +0.10 / 0.00 / −0.11 | −14% |
+| **Skipping cuts under 2% and raises under 1.2%, for 10 s, while the offer allows** | +0.14 / +0.03 / +0.08 | −31% |
+| Following the root's level and [asking](budgets-of-writes.md), with no band | −0.13 / −0.03 / −0.20 | −4% |
+| That, with a band of 1% | −0.01 / +0.01 / −0.10 | −40% |
+| That, with 2% for cuts | +0.23 / +0.09 / −0.06 | −50% |
+| That, with 0.5%, and cuts 200 ms late | −0.13 / −0.05 / −0.12 | −21% |
+| That, with 0.5%, and no cut within 1 s of a write | −0.20 / −0.03 / −0.06 | −28% |
+| Asking, with 1%, and offers that stay at what is held | −0.22 / not run / −0.35 | −27% |
+
+So the guess was wrong: no band gains work. What gains a little is that all enclaves follow one level, and that none is barred from raises while its cuts settle.
+
+The last row is the best, and gains 0.4 on days on both `bmc` and `gpu`. It costs half as many summaries again, and halves the log's entries. It is kept as "Let slow nodes stay near their shares, and ask for the difference",
+and reverted, since it failed seven tests of quarantines, ramps and halls. It has a fault that was found later: enclaves with no holds were never told that watts were short. It is the next thing to try.
+
+## Where the band is off
+
+| Case | Why |
+|---|---|
+| `gpu` | It loses 0.2 there, and its writes are cheap |
+| Devices that settle in under 500 ms | `reuse` allows them only 0.5% of the cap, and a test broke it |
+| Enclaves with holds | After an outage of a hall's roots, a keeping node was cut deeply in some runs. We did not find how the band led to that |
