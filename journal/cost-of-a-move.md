@@ -28,7 +28,7 @@ Without any of them the trained estimator loses about 6.8 / 2.9 / 7.8. Bands are
 So the guess was wrong: no band gains work. What gains a little is that all enclaves follow one level, and that none is barred from raises while its cuts settle.
 
 The last row is the best, and gains 0.4 on days on both `bmc` and `gpu`. It costs half as many summaries again, and halves the log's entries. It is kept as "Let slow nodes stay near their shares, and ask for the difference",
-and reverted, since it failed seven tests of quarantines, ramps and halls. It has a fault that was found later: enclaves with no holds were never told that watts were short. It is the next thing to try.
+and reverted, since it failed eight tests of quarantines, ramps and halls. It has a fault that was found later: enclaves with no holds were never told that watts were short. It is the next thing to try.
 
 ## Where the band is off
 
