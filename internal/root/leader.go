@@ -185,6 +185,22 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		if e := l.served(m.Tenure); e != nil {
 			e.receiveJobParts(now, from, m.Parts)
 		}
+	case *wire.PacesFound:
+		if e := l.served(m.Tenure); e != nil {
+			e.tenure.pacesFound.hear(now, m)
+		}
+	case *wire.Readings:
+		if e := l.served(m.Tenure); e != nil {
+			e.receiveReadings(now, m)
+		}
+	default:
+		l.receiveHallAdvice(now, from, m)
+	}
+}
+
+// receiveHallAdvice takes the messages between a hall and its site that only inform the sharing.
+func (l *leader) receiveHallAdvice(now clock.Time, from netip.AddrPort, m wire.Message) {
+	switch m := m.(type) {
 	case *wire.HallAsk:
 		if e := l.ledHall(m.HallID, m.Leader); e != nil {
 			e.tenure.hallAsk = hallAsk{m.Ask, now}
@@ -195,14 +211,6 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		}
 	case *wire.OtherHallsJobParts:
 		l.receiveOtherHallsParts(now, from, m)
-	case *wire.PacesFound:
-		if e := l.served(m.Tenure); e != nil {
-			e.tenure.pacesFound.hear(now, m)
-		}
-	case *wire.Readings:
-		if e := l.served(m.Tenure); e != nil {
-			e.receiveReadings(now, m)
-		}
 	}
 }
 
