@@ -76,7 +76,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	if !e.unsent.empty() { // they may have waited for this confirmation
 		e.queue(now)
 	}
-	e.ramp.band, e.holds = o.Band, o.Holds
+	e.ramp.band = o.Band
 	e.setRampRate(now, o.Ramp)
 	e.level, e.proving, e.tight, e.quick = o.Level, o.Proving, o.Tight, o.Quick
 	e.followOffer(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce, Short: o.Short, Excess: o.Excess})

@@ -28,13 +28,12 @@ type limit struct {
 	promised power.Watts // what the offer will rise to
 	level    water.Level // the root's, if it divides the limit
 
-	awaitedRaises power.Watts // scratch space
-	ask           wire.Ask    // as of the last pass
-	counted       power.Watts // what the root counts as held, as far as this manager knows
-	reported      wire.Use    // in the last summary that had it
-	version       uint64      // of its pool then
-	compared      comparison
-	wants         water.Curve // storage for reported.Wants
+	ask      wire.Ask    // as of the last pass
+	counted  power.Watts // what the root counts as held, as far as this manager knows
+	reported wire.Use    // in the last summary that had it
+	version  uint64      // of its pool then
+	compared comparison
+	wants    water.Curve // storage for reported.Wants
 }
 
 // whole returns the enclave's own limit.

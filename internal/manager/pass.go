@@ -31,11 +31,9 @@ const (
 type passes struct {
 	unreviewed places // their needs may have changed
 	reshared   places // their shares may have changed
-	staying    places // those that keep their offers, though their shares differ slightly
 	raises     raises
 	tight      bool // as in wire.Offer
 	quick      bool // likewise
-	holds      bool // likewise
 	asks       bool // see asks.go
 	hadTrial   bool // some member has been on trial
 
@@ -135,7 +133,6 @@ func (e *enclave) pass(now clock.Time) {
 	if sweeps {
 		e.swept = now
 		e.followScarcity()
-		e.reviewStays()
 	}
 	if sweeps && (e.ramped() || !e.grants.Fitted()) { // a takeover may move on without any news of a node
 		e.listAll()
@@ -210,14 +207,13 @@ func (e *enclave) cut(now clock.Time) {
 		if !waits {
 			e.reshared.remove(n.rosterPlace)
 		}
-		if n.decideToStay(now); n.sharing && !waits && !n.isBudgeted() && !n.stays {
+		if n.sharing && !waits && !n.isBudgeted() {
 			n.lease.Lower(n.share())
 		}
 		n.awaitRoom(now)
 		n.queue(now)
 		e.manager.looks++
 	}
-	e.endStays(now)
 }
 
 func (l *limit) awaitsLevel() bool { return l.pool.AwaitsRoot() }

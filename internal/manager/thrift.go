@@ -203,7 +203,7 @@ func (n *member) isWorthRaise(now clock.Time, target power.Watts) bool {
 
 // target returns the headroom that the node is headed for.
 func (n *member) target() power.Watts {
-	if n.isBudgeted() || n.stays {
+	if n.isBudgeted() {
 		return n.lease.Offer() + n.lacks
 	}
 	return n.share()
