@@ -1,6 +1,6 @@
 # Can the sharing save work by moving fewer watts?
 
-Hardly. It can save a third of the writes on `bmc` for almost nothing, and does. All figures are simulated, one run a file.
+Hardly. It can save a third of the writes on `bmc` for almost no work, but each design that did so failed tests, and none is in the product. All figures are simulated, one run a file.
 
 ## The problem
 
@@ -17,7 +17,7 @@ Without any of them the trained estimator loses about 6.8 / 2.9 / 7.8. Bands are
 | Steps of 1/250 | −0.06 / −0.01 / +0.06 | +12% |
 | Skipping raises under 1% | +0.11 / +0.06 / +0.08 | −16% |
 | Skipping changes under 1.5%, for 2 s after a write | +0.10 / 0.00 / −0.11 | −14% |
-| **Skipping cuts under 2% and raises under 1.2%, for 10 s, while the offer allows** | +0.14 / +0.03 / +0.08 | −31% |
+| Skipping cuts under 2% and raises under 1.2%, for 10 s, while the offer allows | +0.14 / +0.03 / +0.08 | −31% |
 | Following the root's level and [asking](budgets-of-writes.md), with no band | −0.13 / −0.03 / −0.20 | −4% |
 | That, with a band of 1% | −0.01 / +0.01 / −0.10 | −40% |
 | That, with 2% for cuts | +0.23 / +0.09 / −0.06 | −50% |
@@ -30,10 +30,14 @@ So the guess was wrong: no band gains work. What gains a little is that all encl
 The last row is the best, and gains 0.4 on days on both `bmc` and `gpu`. It costs half as many summaries again, and halves the log's entries. It is kept as "Let slow nodes stay near their shares, and ask for the difference",
 and reverted, since it failed eight tests of quarantines, ramps and halls. It has a fault that was found later: enclaves with no holds were never told that watts were short. It is the next thing to try.
 
-## Where the band is off
+## The band that needs no message
+
+"Skip slight changes on devices with slow writes" brought the writes on `bmc` under those of 0.5.0. It had to be off in these cases.
 
 | Case | Why |
 |---|---|
 | `gpu` | It loses 0.2 there, and its writes are cheap |
 | Devices that settle in under 500 ms | `reuse` allows them only 0.5% of the cap, and a test broke it |
 | Enclaves with holds | After an outage of a hall's roots, a keeping node was cut deeply in some runs. We did not find how the band led to that |
+
+Even so, a small job then broke `reuse`, and the draw passed the cap by 1 W beside a quarantined device that disobeyed. The design with asks passed it by 2 W in like tests. Neither cause was found, so this one was reverted too.
