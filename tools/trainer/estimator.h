@@ -219,6 +219,8 @@ inline void Enclave::regroup(int now) {
 		} else if (before != &j) {
 			if (before->key != 0)
 				n->lastJob = seconds(now - n->began), n->prior = n->want.is;
+			else
+				n->prior = max(n->prior, n->last.draw.is);
 			n->began = now, n->peak = 0, j.stirred = before->stirred = true;
 			moved.push_back(n);
 		}
