@@ -63,7 +63,8 @@ class Lesson {
 		Device &d = m.device = drawDevice(r.chance(family == tinyMachines ? 0.7f : 0.2f));
 		d.answers = d.settle > 0 && r.chance(kind.tick < 50 ? 0.5f : 0.15f);
 		d.counts = r.chance(0.04f);
-		if (r.chance(0.08f)) // real devices obey well before their sheets say
+		// Real devices obey well before their sheets say. A node that follows a cut then seems to have watts to spare.
+		if (r.chance(kind.chance.prompt))
 			d.obeys = d.settle * r.uniform();
 		if (r.chance(0.15f))
 			m.lowest = family == tinyMachines && r.chance(0.2f) ? r.between(1, 4) : r.between(0.15f, 1);

@@ -22,9 +22,9 @@ struct Class {
 	struct {
 		float work, write, reuse, tilt;
 	} price;
-	// The chances that a lesson is a tiny machine, or else a hard case, or else an uneven job. And that it has synchronous jobs.
+	// The chances that a lesson is a tiny machine, or else a hard case, or else an uneven job. That it has synchronous jobs, and that its devices obey early.
 	struct {
-		float tiny, hard, uneven, synchronous;
+		float tiny, hard, uneven, synchronous, prompt;
 	} chance;
 
 	int hundredths() const { return tick / 10; }
@@ -33,12 +33,12 @@ struct Class {
 
 // clang-format off
 inline const Class classes[] = {
-	{"quick",     10,  4000, 0.002, false, 24,  2, {0.5, 0.06, 3,   4  }, {0.12, 0.3, 0.3,  0.5 }},
-	{"middling",  20,  4000, 0.004, false, 34,  3, {0.9, 0.1,  3,   3  }, {0.12, 0.3, 0.15, 0.55}},
-	{"lagging",   50,  4000, 0.004, false, 45,  8, {0.4, 0.2,  8,   1  }, {0.35, 0.5, 0.12, 0.5 }},
-	{"slow",     100,  8000, 0.006, true,  75, 15, {0.8, 0.45, 3,   0.1}, {0.12, 0.3, 0.08, 0.5 }},
-	{"sliding",  100,  8000, 0.006, true,  60, 15, {1,   0.2,  3,   0.1}, {0.12, 0.3, 0.08, 0.6 }},
-	{"untimed",  100, 10000, 0.006, true,  90, 40, {0.5, 0,    0.3, 0.1}, {0.05, 0.3, 0.08, 0.5 }},
+	{"quick",     10,  4000, 0.002, false, 24,  2, {0.5, 0.06, 3,   4  }, {0.12, 0.3, 0.3,  0.5 , 0.08}},
+	{"middling",  20,  4000, 0.004, false, 34,  3, {0.9, 0.1,  3,   3  }, {0.12, 0.3, 0.15, 0.55, 0.08}},
+	{"lagging",   50,  4000, 0.004, false, 45,  8, {0.4, 0.2,  8,   1  }, {0.35, 0.5, 0.12, 0.5 , 0.6 }},
+	{"slow",     100,  8000, 0.006, true,  75, 15, {0.8, 0.45, 3,   0.1}, {0.12, 0.3, 0.08, 0.5 , 0.25}},
+	{"sliding",  100,  8000, 0.006, true,  60, 15, {1,   0.2,  3,   0.1}, {0.12, 0.3, 0.08, 0.6 , 0.25}},
+	{"untimed",  100, 10000, 0.006, true,  90, 40, {0.5, 0,    0.3, 0.1}, {0.05, 0.3, 0.08, 0.5 , 0.08}},
 };
 // clang-format on
 
