@@ -25,11 +25,14 @@ These files were not tuned on: 36 mixes of synchronous jobs, 44 shapes, and 20 m
 Eleven of the 100 lose over a point more than an equal split. Days whose jobs last 4 to 60 s are the worst case: 18.9 against the split's 12.8, on 128 nodes.
 There a low job's nodes are cut, as priority demands, and the next large job starts on them before their watts can return.
 
+On 12 workloads by another author, which were scored once and never read, the mean loss is 6.1, with no worn node and no broken promise.
+One run of 128 nodes on real processes wore none either. It broke `reuse` for a high job that started on idle nodes.
+
 ## Designs
 
 | Design | What happened |
 |---|---|
-| A dead band in each node's curve, so that the root never asks for a refused cut | The nodes that could still move paid for all that could not, down to their floors. A job's nodes crossed their bands at different levels. One ranked machine lost 13 to 35%, against the rival's 6.2 |
+| A dead band in each node's curve, so that the root never asks for a refused cut. Its sharing half is "Keep nodes within a band in their curves" | The nodes that could still move paid for all that could not, down to their floors. A job's nodes crossed their bands at different levels. One ranked machine lost 13 to 35%, against the rival's 6.2 |
 | **The level comes from the true wants, and each enclave asks for what it takes** | Chosen. The same machine lost 9 to 12% before any tuning. A cut that is not made thins the raises, as it does for the rivals |
 
 Each of these was found in a plot of one run.
