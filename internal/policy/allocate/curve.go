@@ -69,11 +69,6 @@ func (p *Pool) Curve() *water.Curve {
 		return &p.curve
 	}
 	p.histogram.curve(&p.curve)
-	if p.banded != nil {
-		for knot, watts := range p.banded {
-			p.curve[knot] += watts
-		}
-	}
 	for _, inner := range p.inner {
 		if inner.shared {
 			continue

@@ -23,7 +23,7 @@ func (p *Pool) noteDrift(d Drift) {
 
 func (n *need) driftFrom(old *need) Drift {
 	furthest := max(n.most, old.most)
-	if n.tier == old.tier && n.least == old.least && n.band == old.band {
+	if n.tier == old.tier && n.least == old.least {
 		apart := func(x, y int32) int32 { return max(x-y, y-x) }
 		furthest = max(apart(n.want, old.want), apart(n.peak, old.peak), apart(n.most, old.most)) + apart(n.span, old.span)
 	}

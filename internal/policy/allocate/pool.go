@@ -18,7 +18,6 @@ type Need struct {
 	Most     power.Watts // takes it to its highest setting
 	Least    power.Watts // its job's minimum, which counts as far as it is wanted
 	Extra    float32     // the fraction by which it rises faster than others towards its want
-	Band     Band
 }
 
 // Share returns what each node gets of a budget once nothing moves any more.
@@ -65,7 +64,6 @@ type Pool struct {
 	widest   power.Watts // at least the widest of those
 
 	histogram histogram
-	banded    *water.Curve // what the nodes with bands take, which the histogram leaves out; nil until there is one
 	curve     water.Curve
 	// These say that something in the pool has changed since its level, or its curve, was found.
 	levelStale, curveStale bool
@@ -135,13 +133,12 @@ func (s Seat) Set(to Need) {
 	n.span, n.tier = int32(span), water.TierOf(to.Priority)
 	n.want, n.peak, n.most = int32(want), int32(min(max(to.Peak, to.Want, 0), most)), int32(most)
 	n.least = int32(min(max(to.Least, 0), most))
-	n.band = to.Band.packed(most)
 	n.share = p.line.share(n)
 	if *n == old {
 		return
 	}
-	p.count(&old, -1)
-	p.count(n, 1)
+	p.histogram.count(&old, -1)
+	p.histogram.count(n, 1)
 	p.taken += power.Watts(n.share - old.share)
 	p.touch(power.Watts(n.span-old.span), to.Span)
 	p.noteDrift(n.driftFrom(&old))
@@ -260,7 +257,7 @@ func (p *Pool) moveTo(l water.Level, changed func(place int)) {
 // movedBy returns the needs whose shares may be others at a line, in up to two runs.
 func (p *Pool) movedBy(line *waterline) [2][]need {
 	from, until, known := p.line.turnsTo(line)
-	if !known || p.offLine || p.banded != nil {
+	if !known || p.offLine {
 		return [2][]need{p.needs}
 	}
 	before := func(dither uint16) int {

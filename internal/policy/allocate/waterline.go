@@ -10,10 +10,9 @@ import (
 // need is a Need packed for loops over many. Its span is 0 while the node takes no part.
 type need struct {
 	span, want, peak, most int32
-	least                  int32 // up to here, want comes before all tiers
-	share                  int32 // at its pool's level
-	place                  int32 // in the enclave
-	band                   band
+	least                  int32  // up to here, want comes before all tiers
+	share                  int32  // at its pool's level
+	place                  int32  // in the enclave
 	dither                 uint16 // when it takes its turn at a step
 	tier                   uint8
 }
@@ -62,9 +61,6 @@ func (w *waterline) share(n *need) int32 {
 	default:
 		share = min(n.peak+w.depth(n), n.most)
 	}
-	if n.band != (band{}) {
-		return w.holds(&n.band, share)
-	}
 	if w.inertia.most != 0 && share > 0 && w.inertia.skips(n, share) {
 		return n.share
 	}
@@ -80,9 +76,6 @@ func (w *waterline) minimum(n *need) int32 {
 // steps are the same for all, and the dither decides only when each takes the next.
 func (w *waterline) depth(n *need) int32 {
 	level := w.steps * w.step >> 16
-	if n.band != (band{}) {
-		return int32(min(level, whole) * int64(n.span) >> 16)
-	}
 	depth := (w.steps + int64(int16(n.dither-uint16(w.steps)))) * w.step >> 16
 	if w.aligned != 0 {
 		depth = (w.aligned + (w.steps-w.aligned+int64(n.dither))&^(whole-1)) * w.step >> 16
