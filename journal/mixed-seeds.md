@@ -27,11 +27,11 @@ All failures but one were of `reuse`, and each of those that was traced showed a
 | 500 | 1 | A removed node's agent goes on showing the trial of its last grant | The roots' record decides for such a node |
 | 1,500 | 0 | | |
 | At least 1,700 more | 2 | A machine was replaced while it disobeyed, and its range stays set aside until `node off` | The operator says that, as in the seeds with holds |
-| 700, with quarantines and even numbers of roots | 1 | See below | Open |
+| 700, with quarantines and even numbers of roots | 1 | See below | Fixed |
 
 Seed 100000000207 broke `cap` in the site's ledger, though not in the settings or bounds. A recovering site lowered a hall's base from 2,689 to 2,400 W, and went on reserving the old one.
 The hall then followed it, and the site counted all that the hall had above the *new* base as a loan. So 289 W counted twice, and the ledger held 8,744 W of 8,512, with no watt offered.
-That errs on the safe side. The cure would be to count that loan from the reserve, as other loans are during a lowering.
+That errs on the safe side. That loan [now counts from the reserve](bugs/halls/stuck-loan-counted-twice.md), as other loans do during a lowering.
 
 I had expected changes of roots at a site to break something, since they had never been played. They did not.
 
