@@ -138,6 +138,8 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [checking circuits](checking-circuits.md) | How are circuits checked, and what did that find? |
 | | [simulator](simulator.md) | What do the seeds check, and what did they find? |
 | | [rule-removal](rule-removal.md) | Is each safety rule needed, and would its loss be noticed? |
+| | [scripts-in-ci](scripts-in-ci.md) | Which scripts of fixed bugs does CI run? |
+| | [mixed-seeds](mixed-seeds.md) | How do features meet in seeds? |
 | | [silent-nodes-in-seeds](silent-nodes-in-seeds.md) | What may a seed excuse when nodes hang, or are made of parts? |
 | | [tests-on-busy-machines](tests-on-busy-machines.md) | Why did tests of real clusters fail under load? |
 | | [virtual-time](virtual-time.md) | How do the daemons' tests do without real time? |
