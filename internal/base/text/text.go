@@ -30,6 +30,9 @@ func Read(path string) ([]byte, error) {
 // Printable spells out every character that a terminal would act on or hide,
 // such as an escape, a line break or a change of direction.
 func Printable(s string) string {
+	if !strings.ContainsFunc(s, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return s
+	}
 	var out strings.Builder
 	for _, r := range s {
 		if strconv.IsGraphic(r) {

@@ -44,28 +44,50 @@ func (cmd *nodeListCmd) Run(ctx context.Context) error {
 		}
 		return c.Nodes(ctx, cmd.Nodes, cmd.State)
 	}
-	return query(ctx, &cmd.common, fetch, func(p printer, nodes []api.Node) {
-		p.row("NODE", "ENCLAVE", "STATE", "FLOOR", "SETTING", "DRAW", "WANT", "JOB", "HARDWARE")
-		for _, n := range nodes {
-			if n.MovingTo != "" {
-				n.Enclave += " -> " + n.MovingTo
-			}
-			if n.Doubt != "" && (n.State == api.NodeOK || n.State == api.NodeThrottled) {
-				n.State, n.Doubt = n.Doubt, ""
-			}
-			p.row(n.Name, orDash(n.Enclave), n.State, exact(n.FloorW), about(n.SettingW), aboutOrUnknown(n.DrawW), aboutOrUnknown(n.WantW),
-				orDash(n.Job), describeHardware(n))
-		}
-	})
+	return query(ctx, &cmd.common, fetch, printNodes)
 }
 
-func describeHardware(n api.Node) string {
-	var notes []string
+func printNodes(p printer, nodes []api.Node) {
+	p.row("NODE", "ENCLAVE", "STATE", "FLOOR", "SETTING", "DRAW", "WANT", "JOB", "HARDWARE")
+	describe, watts := remembered(api.Hardware.Describe), remembered(power.Watts.String)
+	reading := func(w *int64) string {
+		if w == nil {
+			return "?"
+		}
+		return watts(about(*w))
+	}
+	for _, n := range nodes {
+		if n.MovingTo != "" {
+			n.Enclave += " -> " + n.MovingTo
+		}
+		if n.Doubt != "" && (n.State == api.NodeOK || n.State == api.NodeThrottled) {
+			n.State, n.Doubt = n.Doubt, ""
+		}
+		p.textRow(n.Name, orDash(n.Enclave), n.State, watts(exact(n.FloorW)), reading(&n.SettingW), reading(n.DrawW), reading(n.WantW),
+			orDash(n.Job), describeHardware(n, describe))
+	}
+}
+
+// remembered returns a function that puts each value into words only once.
+func remembered[T comparable](describe func(T) string) func(T) string {
+	known := map[T]string{}
+	return func(value T) string {
+		words, found := known[value]
+		if !found {
+			words = describe(value)
+			known[value] = words
+		}
+		return words
+	}
+}
+
+func describeHardware(n api.Node, describe func(api.Hardware) string) string {
+	notes := make([]string, 0, 2)
 	if n.Simulated {
 		notes = append(notes, "simulated")
 	}
 	if n.Device != "" {
-		notes = append(notes, n.Describe())
+		notes = append(notes, describe(n.Hardware))
 	}
 	if n.Doubt != "" {
 		notes = append(notes, "("+n.Doubt+")")
@@ -74,7 +96,7 @@ func describeHardware(n api.Node) string {
 		notes = append(notes, fmt.Sprintf("(its key is %s)", n.Key))
 	}
 	if n.Reported != nil {
-		notes = append(notes, fmt.Sprintf("(its agent reports %s)", n.Reported.Describe()))
+		notes = append(notes, fmt.Sprintf("(its agent reports %s)", describe(*n.Reported)))
 	}
 	if n.Unserved != nil && n.Address != "" {
 		notes = append(notes, fmt.Sprintf("(served at %s)", n.Address))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,9 +35,18 @@ func newPrinter(out io.Writer) printer {
 func (p printer) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		texts[i] = text.Printable(fmt.Sprint(cell))
+		texts[i] = fmt.Sprint(cell)
 	}
-	fmt.Fprintln(p.columns, strings.TrimRight(strings.Join(texts, "\t"), "\t"))
+	p.textRow(texts...)
+}
+
+// textRow is row for the longest tables.
+func (p printer) textRow(cells ...string) {
+	line := make([]byte, 0, 128)
+	for _, cell := range cells {
+		line = append(append(line, text.Printable(cell)...), '\t')
+	}
+	_, _ = p.columns.Write(append(bytes.TrimRight(line, "\t"), '\n')) // flush reports any error
 }
 
 func (p printer) linef(format string, args ...any) { p.row(fmt.Sprintf(format, args...)) }
