@@ -65,6 +65,10 @@ func printJSON(out io.Writer, value any) error {
 	if err != nil {
 		return err
 	}
+	if text.Printable(string(data)) == string(data) {
+		_, err = out.Write(append(data, '\n'))
+		return err
+	}
 	var line strings.Builder
 	for _, r := range string(data) {
 		if strconv.IsGraphic(r) {
