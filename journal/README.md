@@ -52,6 +52,9 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [band](band.md) | How can a ramp leave training jobs their swings? |
 | | [half-failures](half-failures.md) | How is a manager or leader that half works found out? |
 | Policy | [estimators](estimators.md) | What does a node want, when its sensor is slow and noisy and has no flag? |
+| | [whole-jobs](whole-jobs.md) | How does a job's part in one enclave learn of the rest? |
+| | [cost-of-a-move](cost-of-a-move.md) | Can the sharing save work by moving fewer watts? |
+| | [budgets-of-writes](budgets-of-writes.md) | How do managers keep to a device's budget of writes? |
 | | [trained-policy](trained-policy.md) | Should one trained policy replace the estimator? |
 | | [synchronous-jobs](synchronous-jobs.md) | How is a job that waits for its slowest node played and scored? |
 | | [forecasting](forecasting.md) | Which controller loses the least work? This overturns the estimators' rules |
