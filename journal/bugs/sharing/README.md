@@ -53,3 +53,4 @@
 - [Managers that lack CPU break `reuse` (open)](overloaded-managers-break-reuse.md)
 - [Two scores are under their old bounds (open)](two-scores-fell.md)
 - [Plain jobs that start or step in turn break `reuse` on `bmc` (open)](light-jobs-hold-each-other-high.md)
+- [An agent's restart looked like a rise of its node](restart-looks-like-a-rise.md)
