@@ -1,6 +1,7 @@
 package main
 
 var holdRules = []rule{
+	{"a spare is not believed off while two machines with no lease run", "root/poweroff.go", " || l.agents.HearsSeveralStrays(name)", ""},
 	{"a hold ends only once its machine's range is reserved", "root/state/covering.go", "if n.Reserved >= n.Hardware.Max {", "if true {"},
 	{"a covered machine is forgotten only while its successor answers", "root/state/off.go", ` && r.Heard == "" && !succeeded[name]:`, " && false:"},
 	{"a covered machine that keeps the lease has its hold again", "root/state/covering.go", "if n.Covered {", "if false {"},

@@ -16,7 +16,7 @@ func (l *leader) handovers(now clock.Time) []state.Handover {
 	return slices.DeleteFunc(l.agents.Handovers(now), func(h state.Handover) bool {
 		n := l.state.Node(h.Node)
 		more, _ := l.state.CoverNeeds(n)
-		if more == 0 {
+		if more == 0 || !n.IsSuccessor(h.ID) {
 			return false
 		}
 		limits := []*offers.Limit{l.books.Cap()}

@@ -197,7 +197,7 @@ func (l *leader) announces(c *offCheck, name string) bool {
 	// A successor that answers no probe may be the very machine that was powered down, and the other may only hang.
 	successorRuns := c.request.Spare && l.state.HoldsUpSuccessor(n) && (!c.probing.AllProbed() || l.agents.HeardSuccessorSince(n, c.probing.Began))
 	if successorRuns {
-		return l.agents.HearsOwn(name)
+		return l.agents.HearsOwn(name) || l.agents.HearsSeveralStrays(name)
 	}
 	return l.agents.Runs(name, c.request.Spare)
 }

@@ -111,9 +111,9 @@ type floorSum struct {
 	watts  power.Watts
 }
 
-// HearsStray reports whether a machine with no lease has lately announced itself under a name, or this root cannot tell yet.
-func (r *Root) HearsStray(node string) bool {
-	return r.agents.MayHearStray(node)
+// HearsStray reports whether a machine with no lease is the one that was lately heard under its name, or this root cannot tell yet.
+func (r *Root) HearsStray(stray state.Stray) bool {
+	return r.agents.MayHearStray(stray)
 }
 
 // CircuitLevel returns the level at which a circuit's own limit would hold its nodes back, or

@@ -79,7 +79,7 @@ func captureTwins(r *root.Root, strays []state.Stray) (twins []twin) {
 	for _, stray := range strays {
 		if stray.Cause == state.StrayTwin && (stray.Heard || !stray.Assumed) {
 			n := r.State().Node(stray.Node)
-			twins = append(twins, twin{stray.Node, n.Addr, stray.Addr, r.HearsStray(stray.Node), r.State().HoldsUpSuccessor(n)})
+			twins = append(twins, twin{stray.Node, n.Addr, stray.Addr, r.HearsStray(stray), r.State().HoldsUpSuccessor(n)})
 		}
 	}
 	return twins

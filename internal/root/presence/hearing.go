@@ -96,6 +96,8 @@ type speaker struct {
 type lastHeard struct {
 	at clock.Time
 	id uint64
+
+	another clock.Time // when one with another ID was last heard; 0 for not lately
 }
 
 // Step comes before each of the root's steps.
@@ -138,10 +140,18 @@ func (h *Listener) HearsOwn(node string) bool {
 	return heard
 }
 
-// MayHearStray reports whether a machine with no lease has lately announced itself under a name, or this root cannot tell yet.
-func (h *Listener) MayHearStray(node string) bool {
-	_, heard := h.recently(speaker{node, true})
-	return heard || h.Since(0) < FirstAnnouncement
+// MayHearStray reports whether a stray has lately announced itself, and was the last to do so under its name, or this root cannot tell yet.
+func (h *Listener) MayHearStray(stray state.Stray) bool {
+	if id, heard := h.recently(speaker{stray.Node, true}); heard {
+		return stray.Hardware != nil && stray.Hardware.ID == id
+	}
+	return h.Since(0) < FirstAnnouncement
+}
+
+// HearsSeveralStrays reports whether two machines with no lease have lately announced themselves under a name.
+func (h *Listener) HearsSeveralStrays(node string) bool {
+	last, _ := h.last(speaker{node, true})
+	return last.another != 0 && h.Since(last.another) < HeardFor
 }
 
 // Runs reports whether this root knows of a running machine under a name. With spare, the node's own does not count.
@@ -151,18 +161,26 @@ func (h *Listener) Runs(node string, spare bool) bool {
 }
 
 func (h *Listener) note(who speaker, id uint64) {
+	before, heard := h.last(who)
+	if heard && before.id != id {
+		before.another = before.at
+	}
 	if h.current == nil || h.Since(h.rotated) > HeardFor {
 		h.previous, h.current, h.rotated = h.current, map[speaker]lastHeard{}, h.Time
 	}
-	h.current[who] = lastHeard{h.Time, id}
+	h.current[who] = lastHeard{h.Time, id, before.another}
+}
+
+func (h *Listener) last(who speaker) (last lastHeard, heard bool) {
+	if last, heard = h.current[who]; !heard {
+		last, heard = h.previous[who]
+	}
+	return last, heard
 }
 
 // recently returns the ID of the machine that was last heard, if that was within HeardFor.
 func (h *Listener) recently(who speaker) (id uint64, heard bool) {
-	last, heard := h.current[who]
-	if !heard {
-		last, heard = h.previous[who]
-	}
+	last, heard := h.last(who)
 	return last.id, heard && h.Since(last.at) < HeardFor
 }
 

@@ -49,11 +49,13 @@ func (h *Listener) Handovers(now clock.Time) (handovers []state.Handover) {
 			delete(t.silentSince, name)
 			continue
 		}
-		if _, isDue := h.state.CoverNeeds(n); isDue && h.leader.ShowsSilent(now, n) && !h.HearsOwn(name) {
-			handovers = append(handovers, state.Handover{Node: name, ID: id})
+		// A successor that waits for a hold may itself reboot at another address meanwhile.
+		successorIsGone := h.state.HoldsUpSuccessor(n) && !n.IsSuccessor(id) && !h.HearsSeveralStrays(name)
+		if _, isDue := h.state.CoverNeeds(n); isDue && !successorIsGone && h.leader.ShowsSilent(now, n) && !h.HearsOwn(name) {
+			handovers = append(handovers, state.Handover{Node: name, ID: n.Successor.Hardware.ID})
 		}
 		// A leave that is under way is let finish first. With a hold it may never, unless the manager is told of the successor.
-		leavesAnyway := n.Successor != nil || n.Leaving != 0 && n.Hold() == 0
+		leavesAnyway := n.Successor != nil && !successorIsGone || n.Leaving != 0 && n.Hold() == 0
 		if !h.leader.ShowsSilent(now, n) || h.HearsOwn(name) || leavesAnyway {
 			t.silentSince[name] = clock.Never
 			continue
@@ -70,9 +72,6 @@ func (h *Listener) Handovers(now clock.Time) (handovers []state.Handover) {
 // HeardSuccessorSince reports whether the second machine that was last heard under the node's name is its
 // successor, and was heard after a time on the listening clock.
 func (h *Listener) HeardSuccessorSince(n *state.Node, since clock.Time) bool {
-	last, heard := h.current[speaker{n.Name, true}]
-	if !heard {
-		last, heard = h.previous[speaker{n.Name, true}]
-	}
+	last, heard := h.last(speaker{n.Name, true})
 	return heard && last.at > since && last.id == n.Successor.Hardware.ID
 }

@@ -13,9 +13,16 @@ func (s *State) handOverToStray(h Handover) {
 		return
 	}
 	if stray := s.strays[h.Node][i]; stray.Cause != StrayRefused {
-		s.cover(n)
+		if n.IsSuccessor(h.ID) { // a change of the successor asks for no room
+			s.cover(n)
+		}
 		s.handOver(n, stray)
 	}
+}
+
+// IsSuccessor reports whether the node's lease is passing on to the machine with that ID.
+func (n *Node) IsSuccessor(id uint64) bool {
+	return n.Successor != nil && n.Successor.Hardware.ID == id
 }
 
 // handOver breaks before it makes, as a move does: the node leaves its enclave, and comes

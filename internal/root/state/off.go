@@ -97,7 +97,11 @@ func (s *State) forgetSpares(names []string, runsAnother map[string]bool) {
 	var others []string
 	for _, name := range names {
 		n := s.nodes[name]
-		if runsAnother[name] && s.HoldsUpSuccessor(n) || s.holdsUpRemoval(n) {
+		succeeded := runsAnother[name] && s.HoldsUpSuccessor(n)
+		if succeeded && s.Format() >= Format6 {
+			s.forgetAllButSuccessor(n)
+		}
+		if succeeded || s.holdsUpRemoval(n) {
 			s.endHold(n)
 		}
 		if !runsAnother[name] || s.CoversStray(n) {
@@ -105,6 +109,16 @@ func (s *State) forgetSpares(names []string, runsAnother map[string]bool) {
 		}
 	}
 	s.forgetStrays(others)
+}
+
+// forgetAllButSuccessor frees the floors of the machines that a node had before its last two.
+func (s *State) forgetAllButSuccessor(n *Node) {
+	successor := s.findStray(n.Name, n.Successor.Hardware.ID, n.Successor.Addr)
+	for i := len(s.strays[n.Name]) - 1; i >= 0; i-- {
+		if i != successor {
+			s.dropStray(n.Name, i)
+		}
+	}
 }
 
 // forgetStrays frees the floors of the machines under those names that get no lease.

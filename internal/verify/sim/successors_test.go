@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 )
 
@@ -80,5 +81,38 @@ func TestSayingThatASpareIsOffLeavesAHungOriginalItsHold(t *testing.T) {
 				t.Errorf("the node is %+v", saved)
 			}
 		})
+	}
+}
+
+func TestOneWordEndsAllEarlierMachinesOfANodeThatKeptRebooting(t *testing.T) {
+	for name, limit := range map[string]power.Watts{"none is covered": 4*lowest + 4000, "the first is covered": roomForBoth} {
+		t.Run(name, func(t *testing.T) {
+			s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
+			s.enforce(state.Request{Kind: state.SetCap, Watts: limit})
+			for range 3 {
+				s.replace(s.node(1))
+			}
+			s.save(spareIsOff)
+			s.until("the node has a lease again", func() bool { return s.node(1).limit() > lowest+900 })
+			s.demandNear("its reserve", reservedUnder(s.log.state, "n1"), lowest)
+		})
+	}
+}
+
+func TestAThirdMachineThatRunsKeepsItsFloor(t *testing.T) {
+	s, _ := newHungScript(t)
+	third := s.node(3)
+	s.powerDown(third)
+	s.wait(longWait)
+	s.enforce(state.Request{Kind: state.NodesOff, Nodes: "n3"})
+	third.name, third.id = "n1", third.id+200
+	s.powerUp(third)
+	s.wait(longWait)
+	for range 8 {
+		s.ask(spareIsOff)
+		s.wait(3 * time.Second)
+		if saved := s.log.state.Node("n1"); saved.Hardware.ID != s.node(1).id || len(s.log.state.StraysOf("n1")) != 2 {
+			t.Fatalf("the node is %+v, beside %+v", saved, s.log.state.StraysOf("n1"))
+		}
 	}
 }

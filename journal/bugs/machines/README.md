@@ -71,3 +71,4 @@
 - [No room was kept for a hung node's higher floor](hung-nodes-floor-is-not-reserved.md)
 - [A takeover holds up `node on` for nodes that lost power (open)](takeover-holds-up-node-on.md)
 - [A stream of changes starved `node off`](node-changes-starve-node-off.md)
+- [A held node that kept rebooting at new addresses was stranded](third-reboot-strands-a-held-node.md)
