@@ -174,5 +174,6 @@ Its `start/` comes from the prototype's weights and 10,000 to 20,000 steps on th
 2. Ranges of 300 W to 10 kW are outside the lessons, and a fall there breaks `reuse` (`wide-nodes-give-watts-back-late`).
 3. On slow devices one large job that swings every few seconds loses most: 10.4 on `gpu`, against 7.3 with 0.5.0. The policy lends out dips that are too short.
 4. On `inband`, swings faster than the sensor misplace 9.8%, where 0.5.0 misplaces 5.7% and an equal split 7.8%. That one shape is why the mean of the shapes is no better than 0.5.0's.
+   More lessons of this kind and of wide ranges did not mend either. On tuning seeds such swings went from 8.9 to 8.0 after 1,500 steps, and to 10.2 after 3,000 more. The gradient may be misleading there.
 5. `bmc` devices get 18 to 44% more writes than with 0.5.0. Managers' CPU was not measured.
 6. One long course from a plain poller, so that `start/` can go.
