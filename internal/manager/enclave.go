@@ -71,6 +71,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 		return
 	}
 	e.followLimits()
+	e.confirmed = max(e.confirmed, o.Confirmed.Sent)
 	e.ramp.binds, e.dirty = o.Ramping, true
 	e.unshared = cmp.Or(e.unshared, now)
 	if !e.unsent.empty() { // they may have waited for this confirmation

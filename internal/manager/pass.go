@@ -37,6 +37,9 @@ type passes struct {
 	asks       bool // see asks.go
 	hadTrial   bool // some member has been on trial
 
+	reserveReturned clock.Time // when the roots last took over a quarantine's reserve; 0 for never
+	confirmed       clock.Time // when the newest renewal that they have confirmed was sent
+
 	passed, swept clock.Time
 	due           clock.Time
 	roomSince     clock.Time // when budgeted nodes first had room for their raises; 0 if they have not since the last

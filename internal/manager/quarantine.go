@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
@@ -32,6 +33,19 @@ func (n *member) hearOfTrial(r *wire.Report) {
 }
 
 func (n *member) quarantined() bool { return n.OnTrial && !n.passed || n.onTrial && !n.Cleared }
+
+// followReserve comes before new terms. If the roots take over a quarantine's reserve, as after another
+// overdraw, the enclave's offer still has those watts. So no node rises until the roots have heard that it is gone.
+func (n *member) followReserve(now clock.Time, m *wire.Member) {
+	if n.quarantined() && m.Range.Max < n.Range.Max {
+		n.enclave.reserveReturned = now
+	}
+}
+
+// returnsReserve reports whether that wait lasts. It covers one more renewal, since the roots may confirm one before they act on it.
+func (e *enclave) returnsReserve() bool {
+	return e.reserveReturned != 0 && e.confirmed < e.reserveReturned.Add(lease.RootRenewal)
+}
 
 // testing reports whether an operator's test holds the node down. The test waits for as long as the node could
 // not pass it, or a job's minimum forbids it, since the job would be slowed for nothing.

@@ -94,7 +94,7 @@ func (e *enclave) raise(now clock.Time) {
 	if !e.grants.Wired() || e.raises.waiting.empty() {
 		return
 	}
-	if e.awaitsRamp() {
+	if e.awaitsRamp() || e.returnsReserve() {
 		return
 	}
 	e.noteStarving(now)

@@ -141,6 +141,7 @@ func (n *member) update(now clock.Time, m wire.Member) {
 	if m.Job != n.Job {
 		n.leaveJob(now)
 	}
+	n.followReserve(now, &m)
 	floor := n.Floor
 	n.formerFloor = max(n.formerFloor, n.Floor)
 	if !m.FloorPending {

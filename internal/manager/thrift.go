@@ -138,7 +138,7 @@ func (n *member) cutIfWorth(now clock.Time) {
 
 // raiseBudgeted gives room to the nodes that lack most, until they lack as little as the others.
 func (e *enclave) raiseBudgeted(now clock.Time) {
-	if !e.raisesAreRipe(now) || e.awaitsRamp() {
+	if !e.raisesAreRipe(now) || e.awaitsRamp() || e.returnsReserve() {
 		return
 	}
 	for _, l := range e.limits {

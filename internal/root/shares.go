@@ -49,6 +49,7 @@ func (l *leader) rebalance(now clock.Time) {
 		}
 	}
 	l.books.Reclaim(now)
+	l.followReserves()
 	l.divideCircuits(now)
 	l.cap.gather(now)
 	allowed := l.rampedHeadroom(now)
@@ -145,7 +146,13 @@ func (e *enclave) claim(now clock.Time) allocate.Claim {
 }
 
 // fixed returns the line's watts that are out of reach for now, and whether the rest may be moved.
+// They include its quarantines' reserves, of which its manager may have yet to hear.
 func (n *line) fixed(now clock.Time) (watts power.Watts, movable bool) {
+	watts, movable = n.fixedByManager(now)
+	return max(watts, n.enclave.leader.reserves.byLine[n]), movable
+}
+
+func (n *line) fixedByManager(now clock.Time) (watts power.Watts, movable bool) {
 	unheard := !n.enclave.heardLately(now) || n.use.Wants == nil
 	if (unheard || n.use.Stuck > 0) && n.enclave.lease.AwaitsCut(now, n.Line) {
 		return n.Offer(), false

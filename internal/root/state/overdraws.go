@@ -73,6 +73,9 @@ func (s *State) recordOverdraws(overdraws []Overdraw) {
 			if changed {
 				s.touch(n)
 			}
+			if changed && n.ManagersReserve() > 0 && s.Format() >= Format6 { // the next offer has watts that only this roster keeps from other nodes
+				s.Enclave(n.Enclave).Wired = s.Revision
+			}
 		}
 	}
 }

@@ -27,6 +27,9 @@ func (s *State) OnTrial() iter.Seq[*Node] { return maps.Values(s.onTrial) }
 // device's highest setting, since a lower registered one does not hold it. An overdrawn node has its range set aside instead.
 func (n *Node) Untested() power.Watts { return n.untestedAbove(n.Published) }
 
+// ManagersReserve returns the part of Untested that the node's manager keeps. The roots set the rest aside.
+func (n *Node) ManagersReserve() power.Watts { return n.counted.untested }
+
 func (n *Node) untestedAbove(floor power.Watts) power.Watts {
 	if !n.OnTrial || n.Overdraw != 0 || n.Hardware == nil {
 		return 0

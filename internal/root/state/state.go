@@ -146,7 +146,7 @@ type Enclave struct {
 
 	Parts    []*Part `cbor:"-"`          // by ID
 	LastPart uint32  `cbor:",omitempty"` // the highest ID that a part has had
-	Wired    uint64  `cbor:",omitempty"` // revision that last put any of its members into a new circuit
+	Wired    uint64  `cbor:",omitempty"` // revision that last put any of its members into a new circuit, or gave its manager a quarantine's reserve
 
 	Counted RampCount `cbor:",omitzero"` // zero without a ramp, or before format 4
 
