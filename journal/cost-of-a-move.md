@@ -40,4 +40,4 @@ and reverted, since it failed eight tests of quarantines, ramps and halls. It ha
 | Devices that settle in under 500 ms | `reuse` allows them only 0.5% of the cap, and a test broke it |
 | Enclaves with holds | After an outage of a hall's roots, a keeping node was cut deeply in some runs. We did not find how the band led to that |
 
-Even so, a small job then broke `reuse`, and the draw passed the cap by 1 W beside a quarantined device that disobeyed. The design with asks passed it by 2 W in like tests. Neither cause was found, so this one was reverted too.
+Even so, a small job then broke `reuse`, and the draw passed the cap by 1 W beside a quarantined device that disobeyed. The design with asks passed it by 2 W in like tests. Neither cause was known then, so this one was reverted too. The 1 W was later traced to [a race over the reserve](bugs/enforced/reserve-lent-while-it-changes-hands.md), which the band had only exposed.

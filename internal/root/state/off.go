@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"slices"
 	"strings"
 
 	"wattlease/internal/base/hostlist"
@@ -114,7 +115,7 @@ func (s *State) forgetSpares(names []string, runsAnother map[string]bool) {
 // forgetAllButSuccessor frees the floors of the machines that a node had before its last two.
 func (s *State) forgetAllButSuccessor(n *Node) {
 	successor := s.findStray(n.Name, n.Successor.Hardware.ID, n.Successor.Addr)
-	for i := len(s.strays[n.Name]) - 1; i >= 0; i-- {
+	for i := range slices.Backward(s.strays[n.Name]) {
 		if i != successor {
 			s.dropStray(n.Name, i)
 		}
