@@ -167,6 +167,24 @@ The shipped weights fail 2 of seeds 20000 to 20999.
 **The weights were chosen by the tests.** The last few sets differ by chance in a test or a fixed seed near its limit, and one that passed was kept. `tools/trainer/train` repeats only the last short course.
 Its `start/` comes from the prototype's weights and 10,000 to 20,000 steps on the trainer as it grew, which the history has.
 
+## On real processes
+
+Three runs of each public day at 9,600 nodes, in turn with 0.5.0 (e078e9ea against 602d9a3b). The three days of a run shared 32 cores, ten each.
+The cores waited for the host for 9, 7 and 96 s in 0.5.0's runs, and for 1, 101 and 301 s in the new ones, so the third says little.
+
+| | 0.5.0 | Now | Target |
+|---|---|---|---|
+| `inband-day`, misplaced | 2.01, 2.04, 2.06 | 1.74, 1.79, 2.01 | 1.35 |
+| Its `start_ms`: median; p99 | 260–270; 2,570–2,720 | 440–520; 1,660–1,940 | p99 under 1,000 |
+| `bmc-day`, misplaced | 5.20, 5.26, 5.24 | 5.09, 5.12, 4.98 | 4.8 |
+| Its `start_ms` p99 | 23,080–24,810 | 13,010–13,150 | 8,000 |
+| Its changes a second | 5,113–5,159 | 6,999–7,219 | no more |
+| `lockstep-day`, work lost | 9.35, 8.93, 8.45 | 6.29, 6.51, 14.16 | 5.5 |
+| Runs that broke `reuse`, of 9 | 1 | 4 | 0 |
+| Managers' cores, `inband-day` | 1.70–1.76 | 1.88–1.98 | no more |
+
+Every target is missed. The slowest starts are much quicker and the usual start is slower. `lockstep-day` broke `reuse` in all three runs, and its 14.16 suggests that the policy copes badly with stalls that it was never trained on.
+
 ## What to try next
 
 1. **Nodes that obey early.** Of 150 seeds from 480000000000, which have real nodes' guards, about 5 break `reuse`; with 0.5.0, 2 failed, for another cause. A node that follows a small cut before its `settle` reads as free, is cut again, and sinks.
@@ -175,5 +193,5 @@ Its `start/` comes from the prototype's weights and 10,000 to 20,000 steps on th
 3. On slow devices one large job that swings every few seconds loses most: 10.4 on `gpu`, against 7.3 with 0.5.0. The policy lends out dips that are too short.
 4. On `inband`, swings faster than the sensor misplace 9.8%, where 0.5.0 misplaces 5.7% and an equal split 7.8%. That one shape is why the mean of the shapes is no better than 0.5.0's.
    More lessons of this kind and of wide ranges did not mend either. On tuning seeds such swings went from 8.9 to 8.0 after 1,500 steps, and to 10.2 after 3,000 more. The gradient may be misleading there.
-5. `bmc` devices get 18 to 44% more writes than with 0.5.0. Managers' CPU was not measured.
+5. `bmc` devices get 18 to 44% more writes than with 0.5.0, and managers take about a tenth more CPU.
 6. One long course from a plain poller, so that `start/` can go.

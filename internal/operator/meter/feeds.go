@@ -24,6 +24,9 @@ const (
 
 	// oldestFeedSample is for a value that says how old it is.
 	oldestFeedSample = 30 * time.Second
+
+	// mostOfAFeed is above any feed's volts or watts. Sources give larger numbers for "no value".
+	mostOfAFeed = 1e9
 )
 
 // Feeds are the A and the B feed of one circuit.
@@ -45,6 +48,9 @@ func (f *Feeds) Check(values []Value) error {
 	for _, v := range values {
 		if !(v.Watts >= f.LostUnder) { // so written, it takes NaN too
 			return fmt.Errorf("it reads %.6g, which is under %.6g", v.Watts, f.LostUnder)
+		}
+		if v.Watts > mostOfAFeed {
+			return fmt.Errorf("it reads %.6g, which no feed can give", v.Watts)
 		}
 		if v.Age > oldestFeedSample {
 			return fmt.Errorf("its reading is %v old", v.Age.Round(time.Second))
