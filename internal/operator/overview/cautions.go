@@ -53,11 +53,11 @@ func cautionOfMachine(s *state.State, r *state.Request) string {
 	case r.Kind == state.SetCap && s.Doubts.Has(state.DoubtFeed):
 		return "the first cap after a recovery is also the feed; if the building delivers more, an admin can say so with `wattlease feed set`"
 	case r.Kind == state.SetCap && r.Watts > s.Cap: // a lowering must not wait for the sum
-		if most := sumOfMaxima(s); r.Watts > most && !s.IsSite {
+		if most := sumOfMaxima(s); r.Watts-s.Schedule.Loaded > most && !s.IsSite {
 			return fmt.Sprintf(limitsNothing, r.Watts, most)
 		}
 	case r.Kind == state.SetFeed && r.Watts > s.Feed:
-		if most := sumOfMaxima(s); r.Watts > most && !s.IsSite {
+		if most := sumOfMaxima(s); r.Watts-s.Schedule.Loaded > most && !s.IsSite {
 			return fmt.Sprintf("a feed of %v guards against nothing: all nodes together take at most %v", r.Watts, most)
 		}
 	case r.Kind == state.AddCircuit:

@@ -78,7 +78,7 @@ func (s *Summary) warnOfCap(w *warning.List) {
 		w.Add(warning.HoldOff, "the roots were recovered, so all nodes stay at their floors until no new agent has been heard for about 12 s. "+
 			"That wait begins once one agent has been heard, or every node is off")
 	}
-	if s.Cap > s.capacity.most {
+	if s.Cap-s.Schedule.Loaded > s.capacity.most {
 		w.Add(warning.CapAboveHardware, limitsNothing, s.Cap, s.capacity.most)
 	}
 }
