@@ -79,3 +79,16 @@ A reader of the log needs facts to flow one way, and today they do not.
 
 The first step would be for a list to decide which jobs run from its own lines, and to pass its dates on as facts. That was not begun. For speed it could now gain at most the 45% above, in pieces of a few milliseconds.
 The better reason is that a quarter of all bugs have been bills'.
+
+## On idle cores
+
+Three runs of `crowd overload`, in turn with 0.5.0, alone on 32 cores. Each cell has the runs' medians, and then each run's slowest lowering, in ms.
+
+| Flood | 0.5.0 | 558a9a6d |
+|---|---|---|
+| None | 125–131; 150, 168, 130 | 124–130; 157, 149, 127 |
+| Small notices | 383–406; 748, 489, 586 | 209–215; 359, 236, 248 |
+| Large notices | 402–584; 848, 1,111, 917 | 173–187; 265, 214, 267 |
+| Lists | 125–134; 394, 477, 377 | 129–132; 465, 325, 766 |
+
+Notices now mostly meet the aim of 300 ms, and 1.4 to 2.4 times as many are saved. Lists are no better.

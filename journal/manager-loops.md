@@ -62,3 +62,17 @@ Much of the added CPU is work that one loop had skipped. One loop kept `reuse` i
 | Seconds until all had joined | 15.8 to 30.6 | 14.9 to 24.5 |
 
 No lease ran out before time zero in any of the six. Nearly all falls came in seconds 16 to 29.
+
+## The largest day, and cold starts
+
+Three runs of `giant-day` on seed 77002, in turn with 0.5.0. They include the trained estimator. All 32 cores are full, and half of them are the agents'.
+
+| | 0.5.0 | 558a9a6d |
+|---|---|---|
+| `misplaced_pct` | 2.86, 2.02, 2.16 | 2.41, 1.96, 2.10 |
+| Runs that broke `reuse` | 1 | 2 |
+| `start_ms`, median | 190 to 330 | 310 to 500 |
+| Managers' cores | 12.2 to 12.6 | 13.6 to 14.0 |
+| Seconds until all had joined | 17.6, 12.1, 11.0 | 17.3, 14.8, 14.8 |
+
+So loops gain nothing where no core is free, and the aim of 0.8 is far off. No lease ran out in any of the six, even during the join. The starts that once lost leases had nine cores, so they may only have been short of CPU.

@@ -91,7 +91,7 @@ so the state sums them: 2,880 minutes and 38,400 quarter hours at most, of about
 
 ## Quick swings pass the cap
 
-An independent test, by a model, broke `feed` with no fault. Half of 128 `bmc` nodes swung between 3.1 and 1.4 kW every 3 s, under a meter that was 3 s late. The building peaked at 103.5 and 104.9% of the cap in two real runs.
+An independent test, by a model, broke `feed` with no fault. Half of 128 `bmc` nodes swung between 3.1 and 1.4 kW every 3 s, under a meter that was 3 s late. The building peaked at 103.5 and 104.9% of the cap in two real runs, and at 109.7% when all the nodes swung. A circuit's meter fails in the same way.
 In the simulator it depends on the sensors' phase. With `other_rise` at 2 kW, all six periods from 2 to 4 s broke on `bmc`, five on `gpu`, and none on `inband`.
 
 The likely cause is that a 1 s window, cut again into the roots' seconds, blurs a short dip. The reader then thinks that the nodes drew more than the meter saw, takes the other loads for less than they are, and keeps the lowest such reading. It is not mended: `quick-swings-pass-the-meters-cap`.
