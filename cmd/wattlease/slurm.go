@@ -11,6 +11,7 @@ import (
 
 	"wattlease/internal/operator/cli"
 	"wattlease/internal/operator/client"
+	"wattlease/internal/operator/scheduler"
 	"wattlease/internal/operator/slurm"
 )
 
@@ -50,9 +51,9 @@ func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 	beside.Go(func() { warn(priorities.Check(ctx)...) })
 	var printing sync.Mutex
 	var halls []slurm.Reconciled
-	witness := slurm.NewWitness()
+	witness := scheduler.NewWitness()
 	return errors.Join(c.each(func(hall string, own *client.Client) error {
-		var roots slurm.Roots = own
+		var roots scheduler.Roots = own
 		if hall != "" {
 			roots = witness.Attend(own)
 		}
@@ -62,7 +63,7 @@ func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 		}
 		printing.Lock()
 		if halls = append(halls, done); hall != "" { // most of the nodes that one hall lacks are in others
-			done.Hall, done.Warning = hall, slurm.Homeless(halls, len(c.halls()))
+			done.Hall, done.Warning = hall, slurm.Homeless(halls, len(c.HallNames()))
 		}
 		c.print(done)
 		printing.Unlock()
@@ -71,7 +72,7 @@ func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 }
 
 // followUp does what comes after a cluster has taken a list.
-func followUp(ctx context.Context, roots slurm.Roots, priorities slurm.Priorities, done slurm.Reconciled, watchUntil time.Time) error {
+func followUp(ctx context.Context, roots scheduler.Roots, priorities slurm.Priorities, done slurm.Reconciled, watchUntil time.Time) error {
 	var dating sync.WaitGroup
 	defer dating.Wait()
 	dating.Go(func() {
@@ -118,7 +119,7 @@ func (c *slurmSwitch) run(ctx context.Context, do slurm.Switch) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Wait)
 	defer cancel()
-	if len(c.halls()) > 0 {
+	if len(c.HallNames()) > 0 {
 		return c.switchInHalls(ctx, do)
 	}
 	return errors.Join(c.each(func(_ string, roots *client.Client) error {

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,34 +19,17 @@ import (
 // slurmController is the way from one Slurm controller to its cluster, or to each of the halls that its directory lists.
 type slurmController struct{ cli.Connection }
 
-// halls returns the names of the directories in halls/. Each has a cluster's file, its certificate and a token.
-func (c *slurmController) halls() (names []string) {
-	dir := filepath.Join(c.Cluster, cluster.HallsDir)
-	entries, _ := os.ReadDir(dir) // most clusters have none
-	for _, entry := range entries {
-		if info, err := os.Stat(filepath.Join(dir, entry.Name())); err != nil || info.IsDir() {
-			names = append(names, entry.Name())
-		}
-	}
-	return names
-}
-
 // each calls do for the cluster, or for all halls at once, so that one which is down delays no other. It returns each one's error.
 func (c *slurmController) each(do func(hall string, roots *client.Client) error) []error {
-	halls := c.halls()
+	halls := c.HallNames()
 	if len(halls) == 0 {
 		return []error{call(c.Connection, "", do)}
 	}
 	errs := make([]error, len(halls))
 	var all sync.WaitGroup
 	for i, hall := range halls {
-		own := c.Connection
-		own.Cluster = filepath.Join(c.Cluster, cluster.HallsDir, hall)
-		if own.TokenFile != "" {
-			own.TokenFile = filepath.Join(own.Cluster, filepath.Base(c.TokenFile))
-		}
 		all.Go(func() {
-			if err := call(own, hall, do); err != nil {
+			if err := call(c.ToHall(hall), hall, do); err != nil {
 				errs[i] = fmt.Errorf("hall %s: %w", hall, err)
 			}
 		})
@@ -91,7 +72,7 @@ func (c *slurmSwitch) switchInHalls(ctx context.Context, do slurm.Switch) error 
 		}
 		return err
 	})
-	for i, hall := range c.halls() {
+	for i, hall := range c.HallNames() {
 		switch roots := changed.Load(); {
 		case homes.Excuses(hall):
 			errs[i] = nil
@@ -105,7 +86,7 @@ func (c *slurmSwitch) switchInHalls(ctx context.Context, do slurm.Switch) error 
 }
 
 func (c *slurmController) priorities() (slurm.Priorities, error) {
-	if len(c.halls()) > 0 {
+	if len(c.HallNames()) > 0 {
 		return slurm.LoadPriorities(c.Cluster)
 	}
 	config, err := cluster.Load(c.Cluster)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 
 // dater tells the roots when jobs ran.
 type dater struct {
-	roots      Roots
+	roots      scheduler.Roots
 	priorities Priorities
 	queue      map[string]queuedJob // by id: the jobs that squeue has just listed
 	users      map[string]string    // their names, by those that sacct prints
@@ -33,13 +34,13 @@ type dater struct {
 
 // DateRuns follows a reconciliation. It tells the roots of every start, end and suspension that Slurm's accounting
 // has recorded since the last time. If there is no accounting, or it does not answer, it tells them of the ended jobs that squeue still lists.
-func DateRuns(ctx context.Context, roots Roots, priorities Priorities, last Reconciled) error {
+func DateRuns(ctx context.Context, roots scheduler.Roots, priorities Priorities, last Reconciled) error {
 	asked := time.Now()
 	saved, err := roots.Accounting(ctx)
 	if err != nil {
 		return fmt.Errorf("no run was dated: %w", err)
 	}
-	d := dater{roots: roots, priorities: priorities, queue: map[string]queuedJob{}, users: map[string]string{}, listed: last.asked, offset: clockOffset(asked, saved.Now, time.Now())}
+	d := dater{roots: roots, priorities: priorities, queue: map[string]queuedJob{}, users: map[string]string{}, listed: last.asked, offset: scheduler.ClockOffset(asked, saved.Now, time.Now())}
 	for _, j := range last.queue {
 		d.queue[j.id()] = j
 	}
@@ -53,11 +54,6 @@ func DateRuns(ctx context.Context, roots Roots, priorities Priorities, last Reco
 		return checkMemory(ctx)
 	}
 	return fmt.Errorf("some runs are not dated yet, and the next reconciliation tries again: %w", err)
-}
-
-// clockOffset returns the least difference between the clocks that explains an answer's time. A slow answer therefore moves no date.
-func clockOffset(asked, theirs, answered time.Time) time.Duration {
-	return min(theirs.Sub(asked), max(theirs.Sub(answered), 0))
 }
 
 // catchUp dates the runs from a bookmark to now, one period at a time, or as far as it gets within commandDeadline.
@@ -88,7 +84,7 @@ func (d *dater) catchUp(ctx context.Context, saved bookmark) error {
 			next.from = saved.from
 		}
 		runs := d.runsOf(records, found, mark.from, until)
-		if err := runs.send(ctx, d.roots, d.period(mark.from, until), next.String()); err != nil || until < end {
+		if err := scheduler.SendRuns(ctx, d.roots, runs, d.period(mark.from, until), next.String()); err != nil || until < end {
 			return cmp.Or(err, searchErr)
 		}
 		mark = bookmark{from: until, suspended: next.suspended}
@@ -139,12 +135,12 @@ func (d *dater) sendEnded(ctx context.Context, queue []queuedJob) error {
 	if len(runs) == 0 {
 		return nil
 	}
-	return runs.send(ctx, d.roots, d.period(now.Add(-longestRun).Unix(), now.Unix()), "")
+	return scheduler.SendRuns(ctx, d.roots, runs, d.period(now.Add(-longestRun).Unix(), now.Unix()), "")
 }
 
 // date returns one of Slurm's seconds by the roots' clocks.
 func (d *dater) date(second int64) time.Time {
-	return middleOf(time.Unix(second, 0)).Add(d.offset).UTC()
+	return scheduler.MiddleOf(time.Unix(second, 0)).Add(d.offset).UTC()
 }
 
 func (d *dater) period(from, until int64) api.Period {

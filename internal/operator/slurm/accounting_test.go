@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
 
 // sacctModel answers as sacct 22.05 does, from a table whose lines are: id, number, submission, start, end or 0, state, and
@@ -37,7 +38,7 @@ jobs && !index(jobs, "," $2 ",") || until && ($3 >= until || $5 && $5 < from) { 
 
 // accountedSite has that sacct, and roots that note what they are told. Its seconds count from 10,000 s before a bubble's clock begins.
 type accountedSite struct {
-	Roots
+	scheduler.Roots
 	t        *testing.T
 	table    string
 	ahead    time.Duration // the roots' clocks
@@ -178,7 +179,7 @@ func TestDatesAreSentByTheRootsClocks(t *testing.T) {
 	expect(t, s.date(""), nil)
 	expect(t, s.told(), []string{"1 10080-10090", "until 10100"})
 	asked := time.Unix(1000, 0)
-	expect(t, clockOffset(asked, asked.Add(3*time.Second), asked.Add(5*time.Second)), 0)
+	expect(t, scheduler.ClockOffset(asked, asked.Add(3*time.Second), asked.Add(5*time.Second)), 0)
 }
 
 func TestWithNoAccountingSqueueDatesTheJobsThatWereNeverSuspended(t *testing.T) {

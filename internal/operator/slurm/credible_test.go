@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
 
 func TestRowsThatSlurmctldContradictsDateNothing(t *testing.T) {
@@ -54,7 +55,7 @@ func TestTheRunsOfALargeJobAreSentInPiecesThatFit(t *testing.T) {
 	for start := int64(100); start < 180; start += 10 {
 		runs.add(api.DatedRun{JobNotice: api.JobNotice{ID: "7", Nodes: "n[1-4000]"}, Started: d.date(start), Ended: d.date(start + 5)})
 	}
-	expect(t, runs.send(t.Context(), s, d.period(90, 200), "here"), nil)
+	expect(t, scheduler.SendRuns(t.Context(), s, runs, d.period(90, 200), "here"), nil)
 	ended := 0
 	for _, r := range s.requests {
 		nodes := 0
@@ -64,7 +65,7 @@ func TestTheRunsOfALargeJobAreSentInPiecesThatFit(t *testing.T) {
 				ended++
 			}
 		}
-		if last := r.Runs[len(r.Runs)-1]; nodes > 2*nodesPerRequest || r.Bookmark == "" && !last.Started.Equal(r.Until) {
+		if last := r.Runs[len(r.Runs)-1]; nodes > 2*scheduler.NodesPerRequest || r.Bookmark == "" && !last.Started.Equal(r.Until) {
 			t.Errorf("a request up to %v names %d nodes, and ends with %v", r.Until, nodes, last)
 		}
 	}

@@ -2,15 +2,9 @@ package slurm
 
 import (
 	"strings"
-	"unicode/utf8"
 
 	"wattlease/internal/operator/api"
-)
-
-// The most of a text that is sent, in bytes. A longer one would get the notice refused.
-const (
-	maxName  = 256
-	maxOwner = 64
+	"wattlease/internal/operator/scheduler"
 )
 
 // job is a job in Slurm's words, from the hook's environment or from squeue. Both must lead
@@ -39,19 +33,14 @@ func (j job) notice(priorities Priorities) api.JobNotice {
 		owner.User = ""
 	}
 	class := priorities.of(owner)
-	return api.JobNotice{ID: j.id(), Name: shorten(j.name, maxName), Nodes: j.nodes, Priority: class.priority.String(), JobOwner: owner, JobRange: api.RangeOf(class.JobRange)}
+	return api.JobNotice{ID: j.id(), Name: scheduler.Shorten(j.name, scheduler.MaxName), Nodes: j.nodes, Priority: class.Priority.String(), JobOwner: owner, JobRange: api.RangeOf(class.JobRange)}
 }
 
 func ownerField(value string) string {
 	if value == "(null)" { // as Slurm prints what is not set
 		return ""
 	}
-	return shorten(value, maxOwner)
+	return scheduler.Shorten(value, scheduler.MaxOwner)
 }
 
 func onlyDigits(s string) bool { return strings.Trim(s, "0123456789") == "" }
-
-func shorten(value string, most int) string {
-	value = strings.ToValidUTF8(value, string(utf8.RuneError))
-	return strings.ToValidUTF8(value[:min(len(value), most)], "")
-}

@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
 
 var resizeTime = regexp.MustCompile(`^ +ResizeTime=(\S+)`)
@@ -28,7 +29,7 @@ func (d *dater) sendResizes(ctx context.Context, last Reconciled) error {
 		larger := api.DatedRun{JobNotice: j.notice(d.priorities), Started: d.date(j.start.Unix()), Ended: d.date(at.Unix())}
 		smaller := api.DatedRun{JobNotice: larger.JobNotice, Started: larger.Ended}
 		larger.Nodes = before.Members
-		if err := (&runList{larger, smaller}).send(ctx, d.roots, d.period(at.Unix(), time.Now().Unix()), ""); err != nil {
+		if err := scheduler.SendRuns(ctx, d.roots, runList{larger, smaller}, d.period(at.Unix(), time.Now().Unix()), ""); err != nil {
 			return err
 		}
 	}

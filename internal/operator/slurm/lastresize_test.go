@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
 
 func TestWithNoAccountingScontrolDatesAResizeThatAListHasFound(t *testing.T) {
@@ -18,6 +19,6 @@ func TestWithNoAccountingScontrolDatesAResizeThatAListHasFound(t *testing.T) {
 	expect(t, (&dater{roots: s}).sendResizes(t.Context(), last), nil)
 	expect(t, len(s.requests), 1)
 	runs := s.requests[0].Runs
-	expect(t, isResize(runs, 1) && runs[1].Nodes == "n1", true)
+	expect(t, scheduler.IsResize(runs, 1) && runs[1].Nodes == "n1", true)
 	expect(t, runs[1].Started.Unix(), siteBegin+9950)
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
 
 // maxNoticedEnds is how many ends a list dates whose notices the roots have had. Slurm dates that of a job which was
@@ -33,7 +34,7 @@ type Reconciled struct {
 }
 
 // Reconcile makes the roots' list of jobs that of squeue. If squeue fails or may hide jobs, nothing is changed.
-func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconciled, error) {
+func Reconcile(ctx context.Context, roots scheduler.Roots, priorities Priorities) (Reconciled, error) {
 	// The revision is read first, so that a hook that fires meanwhile wins over the list.
 	before, err := roots.Jobs(ctx)
 	if err != nil {
@@ -75,7 +76,7 @@ func (j queuedJob) requeuedSince(announced *api.Job) bool {
 }
 
 // allowForFastClock gives the known jobs their starts by this machine's clock, if that is ahead of the roots' and so makes a job seem requeued.
-func allowForFastClock(ctx context.Context, roots Roots, queue []queuedJob, known map[string]*api.Job) {
+func allowForFastClock(ctx context.Context, roots scheduler.Roots, queue []queuedJob, known map[string]*api.Job) {
 	if !slices.ContainsFunc(queue, func(j queuedJob) bool { return j.requeuedSince(known[j.id()]) }) {
 		return
 	}
@@ -84,7 +85,7 @@ func allowForFastClock(ctx context.Context, roots Roots, queue []queuedJob, know
 	if err != nil { // the roots need the list all the same
 		return
 	}
-	ahead := max(-clockOffset(asked, theirs.Now, time.Now()), 0)
+	ahead := max(-scheduler.ClockOffset(asked, theirs.Now, time.Now()), 0)
 	for _, j := range known {
 		j.Started = j.Started.Add(ahead)
 	}
@@ -124,14 +125,14 @@ func addTimes(list *api.ReconcileJobs, j queuedJob, announced *api.Job, asked, n
 		end = j.stop
 	}
 	if !end.IsZero() {
-		list.Ended = append(list.Ended, api.EndedJob{ID: j.id(), AgoMS: millisecondsSince(middleOf(end), now, 24*time.Hour), Held: held})
+		list.Ended = append(list.Ended, api.EndedJob{ID: j.id(), AgoMS: scheduler.MillisecondsSince(scheduler.MiddleOf(end), now, 24*time.Hour), Held: held})
 	}
-	age := millisecondsSince(middleOf(j.start), now, longestRun)
+	age := scheduler.MillisecondsSince(scheduler.MiddleOf(j.start), now, longestRun)
 	switch {
 	case j.wasSuspended(asked):
 		ran := api.RunTime{ID: j.id(), MS: max(j.used.Milliseconds(), 1), AgeMS: age}
 		if !j.switched.IsZero() {
-			ran.SwitchedAgoMS = max(millisecondsSince(middleOf(j.switched), now, longestRun), 1)
+			ran.SwitchedAgoMS = max(scheduler.MillisecondsSince(scheduler.MiddleOf(j.switched), now, longestRun), 1)
 		}
 		list.Ran = append(list.Ran, ran)
 	case j.phase == running && (announced == nil || requeued) && !j.start.IsZero():

@@ -8,9 +8,10 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
 
-var testPriorities = Priorities{classes{"urgent": {priority: power.High}}, classes{"spare": {priority: power.Low}, "plain": {priority: power.Normal}}}
+var testPriorities = Priorities{scheduler.Classes{"urgent": {Priority: power.High}}, scheduler.Classes{"spare": {Priority: power.Low}, "plain": {Priority: power.Normal}}}
 
 // listAt returns the list for the jobs that squeue prints at that second; see standInQueue.
 func listAt(t *testing.T, second int64, known map[string]*api.Job, jobs ...string) api.ReconcileJobs {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
 
 // The list waits this long for what readRequeues asks, and tells of so many requeues. A partition's hostlist may be that long.
@@ -78,10 +79,10 @@ func addPartitionsNodes(ctx context.Context, all []requeue) {
 }
 
 // sendList adds the requeues, unless the roots are too old to take them.
-func sendList(ctx context.Context, roots Roots, list api.ReconcileJobs, requeues []requeue) (api.Saved, error) {
+func sendList(ctx context.Context, roots scheduler.Roots, list api.ReconcileJobs, requeues []requeue) (api.Saved, error) {
 	fuller := list
 	for _, j := range requeues {
-		j.AgoMS = millisecondsSince(middleOf(j.at), time.Now(), 24*time.Hour)
+		j.AgoMS = scheduler.MillisecondsSince(scheduler.MiddleOf(j.at), time.Now(), 24*time.Hour)
 		fuller.Requeued = append(fuller.Requeued, j.RequeuedJob)
 	}
 	saved, err := roots.ReconcileJobs(ctx, fuller)

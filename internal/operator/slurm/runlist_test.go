@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
 
 func TestAResizeIsSentWithItsDateAndBothHostlists(t *testing.T) {
@@ -24,7 +25,7 @@ func TestAResizeIsSentWithItsDateAndBothHostlists(t *testing.T) {
 
 // slowRoots have had job 1 for a minute, and their clocks are 3 s behind.
 type slowRoots struct {
-	Roots
+	scheduler.Roots
 	list api.ReconcileJobs
 }
 
@@ -63,11 +64,11 @@ func TestEachResizeOfALargeJobIsDatedAndNoneBeforeItsRow(t *testing.T) {
 	}
 	d, s := new(dater), &accountedSite{t: t}
 	runs := d.runsOf(records, new(suspensions), 90, 160)
-	expect(t, runs.send(t.Context(), s, d.period(90, 160), ""), nil)
+	expect(t, scheduler.SendRuns(t.Context(), s, runs, d.period(90, 160), ""), nil)
 	var got []string
 	for _, r := range s.requests {
 		for i, run := range r.Runs {
-			if run.Ended.After(run.Started) && (isResize(r.Runs, i) || i+1 < len(r.Runs) && isResize(r.Runs, i+1)) {
+			if run.Ended.After(run.Started) && (scheduler.IsResize(r.Runs, i) || i+1 < len(r.Runs) && scheduler.IsResize(r.Runs, i+1)) {
 				got = append(got, fmt.Sprintf("%s %d-%d", run.Nodes, run.Started.Unix(), run.Ended.Unix()))
 			}
 		}

@@ -10,21 +10,12 @@ import (
 	"fmt"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
-
-// Roots is the part of the API's client that a scheduler may use.
-type Roots interface {
-	StartJob(context.Context, api.StartJob) (api.Saved, error)
-	EndJob(context.Context, api.EndJob) (api.Saved, error)
-	Jobs(context.Context) (api.Jobs, error)
-	ReconcileJobs(context.Context, api.ReconcileJobs) (api.Saved, error)
-	Accounting(context.Context) (api.Accounting, error)
-	DateRuns(context.Context, api.DateRuns) (api.Saved, error)
-}
 
 // Hook reports the start or the end that slurmctld describes in the environment of its prolog or epilog.
 // It runs none of Slurm's commands, as Slurm's guide asks, so a QOS that is not in that environment waits for a reconciliation; see Watch.
-func Hook(ctx context.Context, roots Roots, priorities Priorities, getenv func(string) string) (err error) {
+func Hook(ctx context.Context, roots scheduler.Roots, priorities Priorities, getenv func(string) string) (err error) {
 	j := job{
 		number: getenv("SLURM_JOB_ID"), array: getenv("SLURM_ARRAY_JOB_ID"), task: getenv("SLURM_ARRAY_TASK_ID"),
 		part:      getenv("SLURM_HET_JOB_ID") + "+" + getenv("SLURM_HET_JOB_OFFSET"),

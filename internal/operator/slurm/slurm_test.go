@@ -9,20 +9,21 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
 
 // The hook and the reconciliation meet a real slurmctld in the tests of packaging/.
 
 func TestLongNameIsCutBetweenCharacters(t *testing.T) {
-	if got, want := shorten("\xff"+strings.Repeat("é", 200), maxName), "\ufffd"+strings.Repeat("é", 126); got != want {
+	if got, want := scheduler.Shorten("\xff"+strings.Repeat("é", 200), scheduler.MaxName), "\ufffd"+strings.Repeat("é", 126); got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
 
 func TestPrioritiesFile(t *testing.T) {
-	for content, want := range map[string]classes{
-		"\ufeffurgent: high\r\n\r\n7: low # a comment\r\n": {"urgent": {priority: power.High}, "7": {priority: power.Low}},
-		"urgent,debug: high\n":                             {"urgent": {priority: power.High}, "debug": {priority: power.High}},
+	for content, want := range map[string]scheduler.Classes{
+		"\ufeffurgent: high\r\n\r\n7: low # a comment\r\n": {"urgent": {Priority: power.High}, "7": {Priority: power.Low}},
+		"urgent,debug: high\n":                             {"urgent": {Priority: power.High}, "debug": {Priority: power.High}},
 		"a, b: high\nb: low\n":                             nil,
 		"a: {min: 2.8kW, max: 3kW}\n":                      {"a": {JobRange: power.JobRange{Min: 2800, Max: 3000}}},
 		"a: {min: 3kW, max: 2kW}\n":                        nil,
@@ -46,7 +47,7 @@ func TestPrioritiesFile(t *testing.T) {
 
 func TestNamesThatSlurmDoesNotKnowGetAWarning(t *testing.T) {
 	standIns(t, map[string]string{"sinfo": "echo urgent; echo batch"})
-	got := Priorities{partitions: classes{"urgent": {priority: power.High}, "urgent*": {priority: power.High}, "bacth": {priority: power.Low}}}.Check(t.Context())
+	got := Priorities{partitions: scheduler.Classes{"urgent": {Priority: power.High}, "urgent*": {Priority: power.High}, "bacth": {Priority: power.Low}}}.Check(t.Context())
 	if len(got) != 2 || !strings.Contains(got[0], `"bacth"`) || !strings.Contains(got[1], `"urgent*"`) {
 		t.Errorf("got %q", got)
 	}
@@ -65,8 +66,8 @@ func TestAMisspeltFileOfPrioritiesIsNamed(t *testing.T) {
 }
 
 func TestANamedQOSLeavesAJobInItsPartitionsLockstep(t *testing.T) {
-	p := Priorities{classes{"mpi": {power.Low, power.JobRange{Max: 2000, Lockstep: true}}}, classes{"premium": {priority: power.High}}}
-	if got := p.of(api.JobOwner{Partition: "mpi", QOS: "premium"}); got != (class{power.High, power.JobRange{Lockstep: true}}) {
+	p := Priorities{scheduler.Classes{"mpi": {Priority: power.Low, JobRange: power.JobRange{Max: 2000, Lockstep: true}}}, scheduler.Classes{"premium": {Priority: power.High}}}
+	if got := p.of(api.JobOwner{Partition: "mpi", QOS: "premium"}); got != (scheduler.Class{Priority: power.High, JobRange: power.JobRange{Lockstep: true}}) {
 		t.Errorf("got %v", got)
 	}
 }

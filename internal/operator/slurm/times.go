@@ -18,9 +18,6 @@ func parseTime(text string) time.Time {
 	return time.Unix(seconds, 0)
 }
 
-// middleOf returns the best guess at a time of which Slurm has dropped the fraction of a second.
-func middleOf(second time.Time) time.Time { return second.Add(time.Second / 2) }
-
 // parseDuration reads [[days-]hours:]minutes:seconds. It returns -1 for anything else.
 func parseDuration(text string) (sum time.Duration) {
 	units := []time.Duration{24 * time.Hour, time.Hour, time.Minute, time.Second}
@@ -36,9 +33,4 @@ func parseDuration(text string) (sum time.Duration) {
 		sum += time.Duration(count) * unit
 	}
 	return sum
-}
-
-// millisecondsSince returns the age of a time, within the range that the roots take.
-func millisecondsSince(then, now time.Time, most time.Duration) int64 {
-	return min(max(now.Sub(then), 0), most).Milliseconds()
 }

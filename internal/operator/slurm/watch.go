@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
 
 // watchGap spaces the looks at the roots' jobs, and so the calls of squeue, however many jobs start.
@@ -13,7 +14,7 @@ const watchGap = 2 * time.Second
 
 // Watch follows a reconciliation. Until a time, it makes another whenever a job has started whose QOS the hook was not told,
 // as on Slurm 22.05. It returns at once if no QOS has a priority.
-func Watch(ctx context.Context, roots Roots, priorities Priorities, last Reconciled, until time.Time) error {
+func Watch(ctx context.Context, roots scheduler.Roots, priorities Priorities, last Reconciled, until time.Time) error {
 	for len(priorities.qos) > 0 && time.Until(until) >= watchGap {
 		select {
 		case <-ctx.Done():

@@ -8,11 +8,12 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
 
 // lateRoots have job 7, with no QOS, from some time on.
 type lateRoots struct {
-	Roots
+	scheduler.Roots
 	starts time.Time
 	qos    string          // that an earlier list gave it
 	lists  []time.Duration // how long after that each came that made the job high
@@ -41,7 +42,7 @@ func TestAJobWithNoQOSFromTheHookIsReconciledSoonAndOnce(t *testing.T) {
 	for qos, last := range map[string]Reconciled{"": {}, "rush": {listed: map[string]api.JobNotice{"7": {Priority: "high"}}}} {
 		synctest.Test(t, func(t *testing.T) {
 			roots := &lateRoots{starts: time.Now().Add(5 * time.Second), qos: qos}
-			err := Watch(t.Context(), roots, Priorities{qos: classes{"rush": {priority: power.High}}}, last, time.Now().Add(28*time.Second))
+			err := Watch(t.Context(), roots, Priorities{qos: scheduler.Classes{"rush": {Priority: power.High}}}, last, time.Now().Add(28*time.Second))
 			if err != nil || len(roots.lists) != 1 || roots.lists[0] > watchGap {
 				t.Errorf("with the QOS %q, the lists came after %v: %v", qos, roots.lists, err)
 			}
