@@ -198,6 +198,8 @@ type JobNotice struct {
 	Priority string `json:"priority,omitempty" enum:"high,normal,low" doc:"normal by default"`
 	JobOwner
 	JobRange
+
+	Shares []Share `json:"shares,omitempty" maxItems:"1000" doc:"What it holds of its nodes, by which jobs that share one divide its energy. If this is left out, the job keeps those that it has, or takes its nodes whole"`
 }
 
 // JobOwner says whose a job is, as its scheduler does.
@@ -212,6 +214,7 @@ type JobOwner struct {
 type StartJob struct {
 	Change
 	JobNotice
+	Resize bool `json:"resize,omitempty" doc:"If the job runs and keeps any of its nodes, its run goes on with these. Otherwise other nodes begin another run"`
 }
 
 // EndJob announces a job's end. Ending a job that is not known succeeds.

@@ -33,6 +33,8 @@ type JobRun struct {
 	MeasuredS float64 `json:"measured_s" doc:"The time that energy_j covers. While the job runs it is up to 6 s behind"`
 	GapS      float64 `json:"gap_s" doc:"The time in which it had its nodes, or may have had them after a guessed end, and nothing was measured"`
 
+	SharedS float64 `json:"shared_s,omitempty" doc:"The part of measured_s in which other jobs shared its nodes, so that it has only its share of their energy and draw"`
+
 	UnwitnessedS float64 `json:"unwitnessed_s" doc:"The part of gap_s that a restore lost, and in which nothing shows that the job ran. It is no node time"`
 
 	ThrottledS  float64 `json:"throttled_s" doc:"The time for which the readings showed it. They can miss short peaks, so 0 proves nothing unless withheld_j is 0"`

@@ -41,6 +41,9 @@ func (r *DateRuns) Check() error {
 	}
 	suspensions, seen := 0, map[string]bool{}
 	for i, run := range r.Runs {
+		if err := run.checkShares(); err != nil {
+			return err
+		}
 		if !run.isInOrder(r.Period) {
 			return fmt.Errorf("the dates of job %q are out of order: its suspensions must follow each other within its run and the period, and nothing may be after until", run.ID)
 		}

@@ -81,8 +81,9 @@ func (s *server) registerChanges() {
 	post(s, "/v1/circuits/confirm", state.ConfirmCircuits, "Say that the circuits are right after a recovery", func(*api.ConfirmCircuits, *state.Request) {})
 	post(s, "/v1/jobs/start", state.StartJob, "Announce a job's start", func(in *api.StartJob, r *state.Request) {
 		r.Name, r.Title, r.Nodes, r.Priority = in.ID, in.Name, in.Nodes, priority(in.Priority)
-		r.Owner = owner(in.JobOwner)
+		r.Owner, r.Resize = owner(in.JobOwner), in.Resize
 		r.AddRange(in.ID, in.Range())
+		r.AddShares(in.ID, shares(in.Shares))
 	})
 	post(s, "/v1/jobs/end", state.EndJob, "Announce a job's end", func(in *api.EndJob, r *state.Request) {
 		r.Name = in.ID
@@ -95,6 +96,7 @@ func (s *server) registerChanges() {
 		for _, j := range slices.Concat(in.Jobs, in.Suspended, in.Held) {
 			r.Jobs = append(r.Jobs, listedJob(j))
 			r.AddRange(j.ID, j.Range())
+			r.AddShares(j.ID, shares(j.Shares))
 		}
 	})
 	post(s, "/v1/jobs/priority", state.SetJobPriority, "Give a running job a priority that lasts", func(in *api.SetJobPriority, r *state.Request) {

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"math"
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root"
@@ -21,7 +22,13 @@ func (s *server) accounting(ctx context.Context, _ *none) (*answer[api.Accountin
 
 func fillDates(in *api.DateRuns, r *state.Request) {
 	dates := &state.Dates{Period: span(in.Period), Bookmark: in.Bookmark}
-	for _, run := range in.Runs {
+	for i, run := range in.Runs {
+		if len(run.Shares) > 0 {
+			if dates.Shares == nil {
+				dates.Shares = map[int][]state.Share{}
+			}
+			dates.Shares[i] = shares(run.Shares)
+		}
 		dated := state.DatedRun{Started: run.Started.UnixMilli()}
 		if !run.Ended.IsZero() {
 			dated.Ended = run.Ended.UnixMilli()
@@ -40,6 +47,14 @@ func span(p api.Period) state.Interval {
 
 func listedJob(j api.JobNotice) state.ListedJob {
 	return state.ListedJob{Name: j.ID, Title: j.Name, Nodes: j.Nodes, Priority: priority(j.Priority), Owner: owner(j.JobOwner)}
+}
+
+func shares(given []api.Share) (all []state.Share) {
+	thousandths := func(count float64) int64 { return max(int64(math.Round(count*1000)), int64(math.Ceil(min(count, 1)))) } // a trace is not nothing
+	for _, s := range given {
+		all = append(all, state.Share{Nodes: s.Nodes, GPUs: thousandths(s.GPUs), CPUs: thousandths(s.CPUs)})
+	}
+	return all
 }
 
 func requeues(jobs []api.RequeuedJob, at int64) (all []state.Requeue) {

@@ -117,6 +117,9 @@ func describeEnergy(run api.JobRun) string {
 	if run.UnwitnessedS > 0 {
 		described += fmt.Sprintf("; %s of that is unwitnessed after a restore, and is no node time", api.Seconds(run.UnwitnessedS))
 	}
+	if run.SharedS > 0 {
+		described += fmt.Sprintf("; for %s that is its share of nodes that other jobs had too", api.Seconds(run.SharedS))
+	}
 	if run.Corrected {
 		described += " (corrected)"
 	}

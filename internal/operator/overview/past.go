@@ -30,7 +30,7 @@ func describeRun(r *billing.Record) api.JobRun {
 	run := api.JobRun{
 		ID: r.ID, Name: r.Title, Priority: r.Priority.String(), JobOwner: api.JobOwner{User: r.Owner.User, Account: r.Owner.Account, QOS: r.Owner.QOS, Partition: r.Owner.Partition}, Nodes: r.Nodes, Members: r.Members,
 		JobRange: api.RangeOf(r.Range), Running: r.Ended == 0, Started: fromMillis(r.Started), Ended: fromMillis(r.Ended), EndGuessed: r.EndGuessed, Corrected: r.Corrects != 0,
-		MeasuredS: perNode(r.Measured), GapS: perNode(r.Sums.Gap), UnwitnessedS: perNode(r.Unwitnessed.Total()),
+		MeasuredS: perNode(r.Measured), SharedS: perNode(r.Shared), GapS: perNode(r.Sums.Gap), UnwitnessedS: perNode(r.Unwitnessed.Total()),
 		ThrottledS: perNode(r.Sums.Throttled), ThrottledBy: []api.Hold{},
 	}
 	if len(r.Members) > shownMembers {

@@ -56,6 +56,8 @@ type Head struct {
 	Listed   int64  `cbor:",omitempty"` // the time of the scheduler's last list, from format 5 on
 	Paused   int64  `cbor:",omitempty"` // for how long no root has led while the book took inheritances
 
+	MonthCut int64 `cbor:",omitempty" format:"6"` // the date of the last month's end at which the running runs were cut
+
 	Bindings []binding `cbor:",omitempty"`           // the oldest first
 	Spells   []Spell   `cbor:",omitzero" format:"6"` // likewise
 
@@ -198,6 +200,7 @@ type Placement struct {
 	Order    int
 	Nodes    ranges.Set    // not empty
 	Hostlist func() string // names them
+	Stakes   []Stake
 }
 
 // Place begins a run at the date in its key. If that runs already, it is changed from another date on.
@@ -215,6 +218,7 @@ func (b *Book) Place(p Placement, date int64) *Run {
 	b.redated = append(b.redated, r.ID)
 	if r.Ended == 0 && r.Priority == p.Priority && r.staysOn(p.Nodes, p.Priority) { // it is listed as it should be
 		b.relabel(r, p)
+		b.restake(r, p.Stakes, at)
 		b.note(r)
 		return r
 	}
@@ -229,6 +233,7 @@ func (b *Book) Place(p Placement, date int64) *Run {
 	b.relabel(r, p)
 	r.stay(at, p.Nodes, p.Priority)
 	b.list(r)
+	b.restake(r, p.Stakes, at)
 	b.note(r)
 	return r
 }
@@ -365,7 +370,9 @@ func (b *Book) SetUndated(r *Run, from, until int64) {
 		r.recount(old)
 		r.recount(undated)
 	}
-	b.disturbSuccessors(r)
+	if b.disturbSuccessors(r); len(r.Stakings) > 0 {
+		r.disturb(r.stayed(old.covering(undated))...)
+	}
 	r.Undated, b.redated = undated, append(b.redated, r.ID)
 	b.disturbSuccessors(r)
 	r.Edits++

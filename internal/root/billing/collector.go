@@ -81,12 +81,16 @@ type question struct {
 	began   clock.Time // when it was first asked
 	repeat  clock.Time
 	heard   clock.Time // when the first of answers came
+
+	portions []portion // nil unless the run shares some of it
+	crumbs   float64   // the joules that scaling has rounded away
 }
 
 type answer struct {
 	Region
-	tally wire.Tally
-	known []Hold // as HoldsOf takes them
+	tally  wire.Tally
+	known  []Hold // as HoldsOf takes them
+	shared int64  // as in Measurement
 }
 
 // NewCollector returns one for a root that has begun to lead.
@@ -155,6 +159,10 @@ func (c *Collector) Hear(now clock.Time, said *wire.Answer, circuits []Hold) {
 		return
 	}
 	q := open[i]
+	fraction, ok := q.fractionIn(region)
+	if !ok {
+		return
+	}
 	if q.missing = q.missing.without(region); len(q.answers) == 0 {
 		q.heard = now
 	}
@@ -167,7 +175,10 @@ func (c *Collector) Hear(now clock.Time, said *wire.Answer, circuits []Hold) {
 	if said.AtMaximum > 0 && c.book.Format6 {
 		sum.known = append(sum.known, Hold{Code: cause.JobMax, Name: said.Maximum.String(), NodeMillis: said.AtMaximum})
 	}
-	sum.tally.Join(&said.Tally)
+	if sum.tally.Join(new(q.scale(said.Tally, fraction))); fraction < 1 {
+		sum.shared += said.Millis
+	}
+	q.joinPortions()
 	for _, other := range a.questions { // nodes that have been away may be back
 		other.repeat = min(other.repeat, now.Add(leastRepeat))
 	}
@@ -290,7 +301,7 @@ func (c *Collector) count(r *Run, q *question, owed regions) regions {
 	for _, a := range q.answers {
 		t := &a.tally
 		holds := HoldsOf(t.Throttled, a.known, func(circuit string) cause.Bounds { return c.book.boundsAt(a.From, circuit) })
-		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Witness: t.Witness, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), holds}}
+		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Witness: t.Witness, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), holds, a.shared}}
 		c.doubtPeak(r, &count)
 		c.entry.Counts, owed = append(c.entry.Counts, count), owed.without(a.Region)
 	}
@@ -301,7 +312,7 @@ func (c *Collector) count(r *Run, q *question, owed regions) regions {
 // pursue asks a question if that is due, and returns when it next needs a visit.
 func (c *Collector) pursue(r *Run, q *question) clock.Time {
 	if c.now >= q.repeat {
-		for _, m := range q.missing {
+		for _, m := range q.toAsk() {
 			c.work += visitWork * (1 + m.Nodes.Size()/wire.MaxAsked)
 			c.ask(wire.Question{Run: r.Serial, Nodes: m.Nodes, Span: wire.Span{From: m.From, Until: m.Until, Slack: q.Slack, Job: q.Job, Epoch: q.Epoch}})
 		}

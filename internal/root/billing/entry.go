@@ -80,7 +80,7 @@ func (b *Book) Apply(e *Entry) {
 			if c.Rough {
 				r.Unsurveyed = r.Unsurveyed.covering(c.Period)
 			}
-			if r.Outranked = r.Outranked || c.Lent; r.Revival != nil {
+			if r.Outranked = r.Outranked || c.Lent || c.Shared > 0; r.Revival != nil {
 				b.hear(r, c.Witness, c.Until)
 			}
 			b.note(r)

@@ -89,6 +89,9 @@ func (r *Run) weight() int {
 	for _, s := range r.Stays {
 		weight += 2 + len(s.Nodes)/16
 	}
+	for _, s := range r.Stakings {
+		weight += len(s.Stakes) / 2
+	}
 	return weight
 }
 

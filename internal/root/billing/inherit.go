@@ -18,10 +18,12 @@ type Inheritance struct {
 	On  ranges.Set `cbor:"52,keyasint,omitempty"`
 
 	Listed Slice `cbor:"53,keyasint,omitzero" format:"5"` // what it had drawn by the scheduler's last list
+
+	Stakes []Stake `cbor:"54,keyasint,omitempty" format:"6"` // the last that it had
 }
 
 func (i *Inheritance) measurement() Measurement {
-	return Measurement{i.Measured, i.Sums.Joules, i.Sums.Withheld, i.Peak, i.Holds}
+	return Measurement{i.Measured, i.Sums.Joules, i.Sums.Withheld, i.Peak, i.Holds, i.Shared}
 }
 
 // Inheriting reports whether the book takes any inheritance at present.
@@ -40,7 +42,7 @@ func (b *Book) notePause(millis int64) {
 
 // Bequest describes a run for a root's file. One that has ended is described as it was at its last moment.
 func (b *Book) Bequest(r *Run) Inheritance {
-	i := Inheritance{Record: r.record(Period{r.From, b.Now}), Epoch: b.LastRecord >> 32, Listed: b.untilLastList(r)}
+	i := Inheritance{Record: r.record(Period{r.From, b.Now}), Epoch: b.LastRecord >> 32, Listed: b.untilLastList(r), Stakes: r.Stakes()}
 	if i.Ended, i.EndGuessed = 0, false; r.Ended == 0 {
 		i.Tag, i.On = r.Tag, r.lastNodes()
 	}
@@ -193,6 +195,9 @@ func (b *Book) revive(r *Run, i *Inheritance) {
 		Doubted: b.Format6, Earlier: i.Unwitnessed.Within,
 	}
 	r.Stays = []Stay{{Region: Region{Period: r.Period}, Folded: i.Sums.Had}}
+	if len(i.Stakes) > 0 {
+		r.Stakings = []staking{{Stakes: i.Stakes}}
+	}
 	if len(i.On) > 0 {
 		r.Stays = append(r.Stays, Stay{Region: Region{i.On, Period{r.Until, r.Until}}, Priority: i.Priority})
 		r.seekWitnesses()

@@ -71,14 +71,18 @@ func sortedOnce(runs []*Run) []*Run {
 	return slices.Compact(runs)
 }
 
-// settle follows a change of a run's stays. The neighbours that it outranks have gained or lost that time, and are counted again.
+// settle follows a change of a run's stays. The neighbours that it outranks or shares with have gained or lost that time, and are counted again.
 func (c *Collector) settle(a *account) {
 	r := a.run
 	c.withdraw(r, r.Disturbed.Period)
 	neighbours, _ := c.neighbours(r, r.Disturbed) // if they are not known, this run is not charged
+	counted := func(s Slice) bool { return s.Overlaps(r.Disturbed.Period) }
+	if slices.ContainsFunc(neighbours, r.mayShareWith) && slices.ContainsFunc(r.Slices, counted) { // by other stakes
+		c.entry.Recounts = append(c.entry.Recounts, Recount{Run: r.Serial, Period: r.Disturbed.Period})
+	}
 	for _, other := range neighbours {
 		sameJob := other.ID == r.ID && !other.Outranked && !other.Overlaps(r.Period) // their time has only been divided anew
-		if !sameJob && r.everOutranks(other) && c.mayHaveCounted(other, r.Disturbed.Period) {
+		if !sameJob && (r.everOutranks(other) || r.mayShareWith(other)) && c.mayHaveCounted(other, r.Disturbed.Period) {
 			c.work += visitWork
 			c.entry.Recounts = append(c.entry.Recounts, Recount{Run: other.Serial, Period: r.Disturbed.Period})
 			c.withdraw(other, r.Disturbed.Period)
@@ -139,13 +143,14 @@ func (c *Collector) plan(a *account, owed regions) regions {
 // questionFor opens one about a part of a run. An inner part has more of the run on both sides.
 func (c *Collector) questionFor(r *Run, part Region, inner bool) *question {
 	span := wire.Span{From: part.From, Until: part.Until, Slack: uint32(max((min(r.Until, c.time)-r.From)/slackPart, leastSlack))}
-	if inner {
+	portions := c.portionsOf(r, part)
+	if inner && portions == nil {
 		span.Slack = max(span.Slack, leastGap) // what is misplaced goes to the run's next piece
 	}
 	if r.Revival != nil && part.Overlaps(r.Revival.Lost) {
 		span.Job, span.Epoch = r.Tag, uint32(r.Revival.Epoch)
 	}
-	return &question{Span: span, missing: regions{part}, began: c.now, repeat: c.now}
+	return &question{Span: span, missing: regions{part}, portions: portions, began: c.now, repeat: c.now}
 }
 
 // unasked returns what is owed, is ready to be counted, and is in no question yet.
@@ -197,7 +202,9 @@ func (c *Collector) notCharged(r *Run, region Region) []Count {
 					if c.book.succeeds(r, other) {
 						lent.From = max(lent.From, other.Undated.Until)
 					}
-					free = append(free, Count{Lent: true, Region: lent})
+					for _, part := range unlessShared(lent, r, other) {
+						free = append(free, Count{Lent: true, Region: part})
+					}
 				}
 			}
 		}

@@ -62,6 +62,9 @@ type Record struct {
 
 	Unwitnessed Unwitnessed `cbor:"27,keyasint,omitzero" format:"6"`
 
+	// Shared is the part of Measured in which it divided its nodes' energy with other jobs.
+	Shared int64 `cbor:"35,keyasint,omitzero" format:"6"`
+
 	// FirstEnded is the end in the run's first record, if a correction has moved it.
 	FirstEnded int64 `cbor:"28,keyasint,omitzero" format:"6"`
 
@@ -120,7 +123,7 @@ func (r *Record) Mean() power.Watts {
 
 // Charge fills in what was measured, once Sums.Had and Lasted are set. The rest of the run's time is its gap.
 func (r *Record) Charge(m Measurement) {
-	r.Measured, r.Holds = min(m.Millis, r.Sums.Had), m.Holds
+	r.Measured, r.Holds, r.Shared = min(m.Millis, r.Sums.Had), m.Holds, min(m.Shared, r.Sums.Had)
 	r.Sums = Sums{Runs: 1, Joules: m.Joules, Withheld: m.Withheld, Had: r.Sums.Had, Gap: r.Sums.Had - r.Measured}
 	for _, h := range m.Holds {
 		if h.Code != cause.JobMax {

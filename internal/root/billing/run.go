@@ -40,6 +40,9 @@ type Run struct {
 	Owed      regions        `cbor:",omitempty"`
 	Slices    []Slice        `cbor:",omitempty"` // in order, and apart
 
+	Stakings []staking `cbor:",omitempty" format:"6"` // the oldest first; never changed in place
+	Began    int64     `cbor:",omitempty" format:"6"` // the From of the run that it goes on from, if a month's end has cut that
+
 	Crowded ranges.Set `cbor:",omitempty" format:"5"` // those of its nodes that have too many newer jobs to keep it
 
 	Unsurveyed Period `cbor:",omitzero" format:"5"` // its slices may have missed the peak in this time
@@ -110,7 +113,7 @@ func (r *Run) everOutranks(other *Run) bool {
 func (r *Run) outranks(own power.Priority, other *Run, theirs power.Priority) bool {
 	return cmp.Or(
 		cmp.Compare(water.TierOf(theirs), water.TierOf(own)),
-		cmp.Compare(r.From, other.From), cmp.Compare(r.Order, other.Order), cmp.Compare(r.Serial, other.Serial),
+		cmp.Compare(r.began(), other.began()), cmp.Compare(r.Order, other.Order), cmp.Compare(r.Serial, other.Serial),
 	) > 0
 }
 

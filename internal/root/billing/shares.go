@@ -22,9 +22,9 @@ type share struct {
 	Alone ranges.Set // the nodes for which no other job paid in that time
 }
 
-// isPlain reports whether a kept record has a known end, known nodes and no gap. One with a gap may have had a guest.
+// isPlain reports whether a kept record has a known end, known nodes that it did not share, and no gap. One with a gap may have had a guest.
 func (i *Inheritance) isPlain() bool {
-	return !i.EndGuessed && i.Afterwards == nil && i.Measured > 0 && i.Sums.Gap <= int64(i.Nodes)*DateSlack && len(i.On) > 0
+	return !i.EndGuessed && i.Afterwards == nil && i.Measured > 0 && i.Shared == 0 && i.Sums.Gap <= int64(i.Nodes)*DateSlack && len(i.On) > 0
 }
 
 // keepSum comes when a run begins to correct a kept record.

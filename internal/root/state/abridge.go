@@ -78,6 +78,7 @@ func (a *Abridger) Step(s *State) *Request {
 		if fate == lineStarts {
 			part.Jobs = append(part.Jobs, line)
 			part.AddRange(line.Name, list.Ranges[line.Name])
+			part.AddShares(line.Name, list.Shares[line.Name])
 			if began := list.Notes.Began[line.Name]; began != 0 {
 				part.Notes.Began[line.Name] = began
 			}
@@ -102,7 +103,7 @@ func (a *Abridger) judge(find *finder, line ListedJob, deferred bool) lineFate {
 	s, old := find.state, find.state.jobs[line.Name]
 	places, refusal := find.placesOfJob(line.Name, line.Nodes)
 	a.Unregistered = a.Unregistered || find.unregistered > 0
-	j := s.jobOf(line, a.list.Ranges[line.Name], places, a.list.At, 0, true)
+	j := s.jobOf(line, a.list.Ranges[line.Name], a.list.Shares[line.Name], places, a.list.At, 0, true)
 	plain := refusal == nil && find.off == 0 && len(places) > 0 && !deferred && !a.named[line.Name] &&
 		!slices.ContainsFunc(j.named, func(n *Node) bool { return len(n.Sharing()) > MaxJobsPerNode/2 })
 	switch continues := j.continues(old); {
@@ -128,10 +129,11 @@ func (a *Abridger) mayStartAhead(s *State, job string, places []int) bool {
 // Rest returns the abridged list, once the Abridger is done.
 func (a *Abridger) Rest() Request {
 	list := a.list
-	list.Jobs, list.Ranges = slices.Clone(a.rest), nil
+	list.Jobs, list.Ranges, list.Shares = slices.Clone(a.rest), nil, nil
 	slices.Reverse(list.Jobs)
 	for _, line := range list.Jobs {
 		list.AddRange(line.Name, a.list.Ranges[line.Name])
+		list.AddShares(line.Name, a.list.Shares[line.Name])
 	}
 	return list
 }

@@ -72,6 +72,7 @@ func (s *State) keepBook(c *Command) {
 	if s.jobChanges.Listed {
 		book.ConfirmAll()
 	}
+	s.cutRunsAtMonthsEnd()
 	if c.Bills != nil {
 		book.Apply(c.Bills)
 	}
@@ -162,7 +163,7 @@ func (j *Job) Label() billing.Label {
 }
 
 func (s *State) placeRun(j *Job) {
-	p := billing.Placement{Label: j.Label(), Tag: wire.JobTag(j.Key())}
+	p := billing.Placement{Label: j.Label(), Tag: wire.JobTag(j.Key()), Stakes: s.stakesOf(j.Shares)}
 	p.Hostlist = j.presentHostlist
 	if p.Nodes = j.numbers(); s.Bills.Find(p.Key) == nil {
 		for n := range j.AllNodes() { // a replica that started from a snapshot has them in another order

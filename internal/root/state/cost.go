@@ -74,6 +74,11 @@ func (r *Request) TextSize() int {
 	for _, j := range r.Jobs {
 		size += len(j.Name) + len(j.Title) + len(j.Nodes) + j.Owner.textSize()
 	}
+	for _, shares := range r.Shares {
+		for _, share := range shares {
+			size += len(share.Nodes) + 8
+		}
+	}
 	for _, j := range r.Notes.Requeued {
 		size += len(j.Line.Name) + len(j.Line.Title) + len(j.Line.Nodes) + j.Line.Owner.textSize()
 	}

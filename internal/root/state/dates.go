@@ -7,6 +7,8 @@ type Dates struct {
 	Period   Interval
 	Runs     []DatedRun `cbor:",omitempty"` // one for each of the request's Jobs; those of one id stand together, the oldest first
 	Bookmark string     `cbor:",omitempty"`
+
+	Shares map[int][]Share `cbor:",omitzero" format:"6"` // of the runs that have any, by their places
 }
 
 // DatedRun is what a job had from one start to its end or its requeue, in Unix milliseconds.
@@ -72,6 +74,10 @@ func (s *State) planDateRuns(r *Request) (func(), *Refusal) {
 			}
 			t.save()
 			t = nil
+		}
+		for i, line := range r.Jobs {
+			run := dates.Runs[i]
+			s.dateShares(line.Name, dates.Shares[i], between(max(run.Started, period.From), cmp.Or(run.Ended, period.Until)))
 		}
 		if s.Format() >= Format5 {
 			s.Runs.LastList.noteDated(r.Jobs, period)

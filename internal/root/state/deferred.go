@@ -17,6 +17,7 @@ const endedBehind = 1
 type deferredJob struct {
 	Line   ListedJob
 	Range  power.JobRange `cbor:",omitzero"`
+	Shares []Share        `cbor:",omitempty" format:"6"`
 	Size   int            // registered nodes that the line names
 	Behind string         `cbor:",omitempty"` // a job on those nodes, if this one is suspended
 	Since  uint64         // revision
@@ -113,7 +114,7 @@ func (s *State) noteEnd(name string) {
 
 func (s *State) startDeferred(d deferredJob, places []int) {
 	if len(places) > 0 && s.checkJobCount(len(s.jobs)+1) == nil {
-		s.startJob(s.jobOf(d.Line, d.Range, places, s.jobChanges.At, d.Ran, true), s.Revision)
+		s.startJob(s.jobOf(d.Line, d.Range, d.Shares, places, s.jobChanges.At, d.Ran, true), s.Revision)
 	}
 }
 

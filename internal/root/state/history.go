@@ -160,7 +160,7 @@ func record(r *Request, result Result) *Change {
 	c := &Change{Request: *r, Result: result, Was: r.was, NewTerms: r.newTerms}
 	c.Request.was, c.Request.newTerms, c.Request.Token = "", false, 0
 	c.Request.Jobs, c.Request.Cells, c.Request.Circuits, c.Request.Types = nil, nil, nil, nil
-	c.Request.Notes = ListNotes{}
+	c.Request.Notes, c.Request.Shares = ListNotes{}, nil
 	if r.Kind != StartJob {
 		c.Request.Ranges = nil
 	}

@@ -37,6 +37,8 @@ type Job struct {
 	RangePinned bool           `cbor:",omitempty"`            // an operator chose Range, so no notice changes it
 	Preempts    bool           `cbor:",omitempty" format:"5"` // it started beside a job with a range, and no list has yet said if that one still runs
 
+	Shares []Share `cbor:",omitempty" format:"6"`
+
 	nameSum   uint32
 	named     []*Node // it may have lost up to half of them since
 	written   string  // the hostlist that named is from, which may have had more; only until its run is placed
@@ -165,7 +167,7 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 		return nil, noneRegistered(r.Nodes)
 	}
 	line := ListedJob{Name: r.Name, Title: r.Title, Nodes: r.Nodes, Priority: r.Priority, Owner: r.Owner}
-	j, old := s.jobOf(line, r.Ranges[r.Name], places, r.At, 0, false), s.jobs[r.Name]
+	j, old := s.jobOf(line, r.Ranges[r.Name], r.Shares[r.Name], places, r.At, 0, r.Resize), s.jobs[r.Name]
 	if old == nil {
 		refusal = s.checkJobCount(len(s.jobs) + 1)
 	}
@@ -175,7 +177,7 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 	return func() {
 		s.forgetDeferred(j.Name)
 		if find.off > 0 {
-			s.deferJobs(deferredJob{Line: line, Range: r.Ranges[r.Name], Size: len(places) + find.off})
+			s.deferJobs(deferredJob{Line: line, Range: r.Ranges[r.Name], Shares: r.Shares[r.Name], Size: len(places) + find.off})
 		}
 		switch {
 		case len(places) == 0:

@@ -2,10 +2,10 @@ package state
 
 // The kinds of request about jobs.
 const (
-	StartJob      Kind = "start_job"      // Name, Title, Owner, Nodes, Priority, Ranges
+	StartJob      Kind = "start_job"      // Name, Title, Owner, Nodes, Priority, Ranges, Shares, Resize
 	EndJob        Kind = "end_job"        // Name
 	ClearJob      Kind = "clear_job"      // Name; the job did not end just now, but at some earlier time
-	ReconcileJobs Kind = "reconcile_jobs" // Jobs, Ranges, Notes, AsOf
+	ReconcileJobs Kind = "reconcile_jobs" // Jobs, Ranges, Shares, Notes, AsOf
 	DateRuns      Kind = "date_runs"      // Jobs, Notes
 
 	SetJobPriority Kind = "set_job_priority" // Name, Priority

@@ -127,7 +127,7 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 		if refusal != nil {
 			return plan, refuse(Invalid, "job %.60q: %s", line.Name, refusal.Message)
 		}
-		old, deferred := s.jobs[line.Name], deferredJob{Line: line, Range: r.Ranges[line.Name], Size: len(places) + find.off, Ran: r.Notes.Ran[line.Name], Epoch: s.Epoch}
+		old, deferred := s.jobs[line.Name], deferredJob{Line: line, Range: r.Ranges[line.Name], Shares: r.Shares[line.Name], Size: len(places) + find.off, Ran: r.Notes.Ran[line.Name], Epoch: s.Epoch}
 		plan.matched = plan.matched || deferred.Size > 0
 		if settled[line.Name] || newer(old) || old == nil && overtaken {
 			continue
@@ -151,7 +151,7 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 			continue
 		}
 		settled[line.Name] = true
-		j := s.jobOf(line, deferred.Range, places, s.startOfListed(r, line.Name), deferred.Ran, true)
+		j := s.jobOf(line, deferred.Range, deferred.Shares, places, s.startOfListed(r, line.Name), deferred.Ran, true)
 		if old != nil && s.Format() < Format4 && old.wasPaused(r) {
 			j.At, j.Tag, j.RanBefore = r.At, 0, deferred.Ran // it begins another run
 		}
@@ -194,7 +194,8 @@ func (n *Node) countJobs(wanted func(*Job) bool) (count int) {
 
 // hasNewsOf reports whether a listed job differs from the running one that it continues.
 func (j *Job) hasNewsOf(old *Job) bool {
-	return j.Owner != old.Owner || j.Title != old.Title || j.Priority != old.Priority || j.Range != old.Range || j.Preempts != old.Preempts
+	return j.Owner != old.Owner || j.Title != old.Title || j.Priority != old.Priority || j.Range != old.Range || j.Preempts != old.Preempts ||
+		!slices.Equal(j.Shares, old.Shares)
 }
 
 // startedSince returns the names of the jobs that have been started after a revision.

@@ -35,7 +35,9 @@ type Request struct {
 	AsOf     uint64         `cbor:",omitempty"`
 	Account  *Account       `cbor:",omitempty"`
 
-	Ranges   map[string]power.JobRange `cbor:",omitzero" format:"4"` // of the jobs that have one, by name
+	Ranges   map[string]power.JobRange `cbor:",omitzero" format:"4"`  // of the jobs that have one, by name
+	Shares   map[string][]Share        `cbor:",omitzero" format:"6"`  // likewise
+	Resize   bool                      `cbor:",omitempty" format:"6"` // a start goes on with the job's run if it keeps any of its nodes
 	NewRange RangeChange               `cbor:",omitzero" format:"4"`
 
 	Now   calendar.Period `cbor:",omitzero"` // set by the leader, as in Schedule, if the request NeedsTime

@@ -17,7 +17,7 @@ func (t *timeline) addRun(run stretch) {
 	var p billing.Placement
 	var stays []billing.Stay // of the run that it was cut from, before this entry shortens that
 	if whole := book.Find(billing.Key{ID: t.line.Name, Started: run.key}); whole != nil && t.state.Format() >= Format5 {
-		p = billing.Placement{Label: whole.Label, Hostlist: func() string { return whole.Members }}
+		p = billing.Placement{Label: whole.Label, Hostlist: func() string { return whole.Members }, Stakes: whole.Stakes()}
 		stays = book.StaysBetween(whole, run.From, run.Until)
 	}
 	t.state.corrections = append(t.state.corrections, func() {
@@ -44,7 +44,7 @@ func (t *timeline) placementOf(line *ListedJob) billing.Placement {
 	if line = cmp.Or(line, &ListedJob{}); line.Nodes == "" {
 		if runs := t.state.Bills.RunsOf(t.line.Name); len(runs) > 0 {
 			last := runs[len(runs)-1]
-			return billing.Placement{Label: last.Label, Nodes: last.Stays[len(last.Stays)-1].Nodes, Hostlist: func() string { return last.Members }}
+			return billing.Placement{Label: last.Label, Nodes: last.Stays[len(last.Stays)-1].Nodes, Hostlist: func() string { return last.Members }, Stakes: last.Stakes()}
 		}
 	}
 	job := Job{Name: t.line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority}

@@ -52,8 +52,8 @@ func (s *State) nextTag() uint64 {
 
 // jobOf returns the job that a start or a list's line describes, with what it takes over from the running job of its id.
 // It takes over nothing from another owner's. It is the same run if a start repeats that job's nodes, or a list keeps one.
-func (s *State) jobOf(line ListedJob, asked power.JobRange, places []int, at, ran int64, listed bool) *Job {
-	j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, Range: asked, At: at, RanBefore: ran, named: s.nodesAt(places), written: line.Nodes}
+func (s *State) jobOf(line ListedJob, asked power.JobRange, shares []Share, places []int, at, ran int64, listed bool) *Job {
+	j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, Range: asked, Shares: shares, At: at, RanBefore: ran, named: s.nodesAt(places), written: line.Nodes}
 	old := s.jobs[j.Name]
 	if old == nil {
 		return j
@@ -71,6 +71,9 @@ func (s *State) jobOf(line ListedJob, asked power.JobRange, places []int, at, ra
 	}
 	if sameRun || listed {
 		j.Title, j.Owner = cmp.Or(j.Title, old.Title), j.Owner.or(old.Owner)
+		if shares == nil {
+			j.Shares = old.Shares
+		}
 	}
 	return j
 }

@@ -281,7 +281,7 @@ func (t *timeline) join(i int) {
 	young := second.From > t.state.jobChanges.At-youngRun
 	revives := second.isOpen() && t.isBooked(*first) && first.key != t.state.jobs[t.line.Name].At
 	twoUndated := first.undated.length() > 0 && second.undated.length() > 0 && first.undated.Until != second.undated.From
-	if first.Until != second.From || t.isBooked(second) && !young || revives || twoUndated {
+	if first.Until != second.From || t.isBooked(second) && !young || revives || twoUndated || t.state.isMonthsEnd(second.From) {
 		return
 	}
 	first.Until, first.final = second.Until, second.final

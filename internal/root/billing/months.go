@@ -1,0 +1,44 @@
+package billing
+
+import "slices"
+
+// latestCut is how many milliseconds of a run may have been counted past a date at which it is cut. They are asked for again.
+const latestCut = 60_000
+
+// MayCut reports whether a running run began before a date, and can be cut there with no loss.
+func (b *Book) MayCut(r *Run, date int64) bool {
+	at := date - b.Stepped
+	countedPast := func(s Slice) bool { return s.Millis > 0 && s.Until > at+latestCut }
+	return r.From < at && r.Ended == 0 && !r.InDoubt() && !slices.ContainsFunc(r.Slices, countedPast) &&
+		max(r.CopiedAt, r.Copy.Until, b.Converted) <= at && b.Find(Key{r.ID, date}) == nil
+}
+
+// GoOn ends a running run at a date, and begins another there that has all the rest of it.
+func (b *Book) GoOn(r *Run, date int64) {
+	at := date - b.Stepped
+	b.LastRun++
+	next := &Run{Label: r.Label, Serial: b.LastRun, Tag: r.Tag, Resumed: true, Period: Period{at, Forever}, Crowded: r.Crowded, Stakings: r.Stakings}
+	next.Started, next.Repeat, next.Undated = date, true, r.Undated.common(next.Period)
+	if next.Undated.Length() == 0 {
+		next.Undated = Period{}
+	}
+	next.Order, next.Began = r.Order, r.began()
+	for _, s := range r.Stays {
+		if s.Until > at {
+			next.stay(max(s.From, at), s.Nodes, s.Priority)
+		}
+	}
+	r.Crowded = nil
+	r.ranOn()
+	b.moveEnd(r, at, date, false)
+	b.insert(next)
+	b.note(next)
+}
+
+// began returns the time by which a run ranks on a shared node. A month's end does not make its job the newest.
+func (r *Run) began() int64 {
+	if r.Began != 0 {
+		return r.Began
+	}
+	return r.From
+}

@@ -1,0 +1,156 @@
+package billing
+
+import (
+	"iter"
+	"slices"
+
+	"wattlease/internal/base/ranges"
+)
+
+// Jobs that share a node divide its energy by their stakes in it. This file keeps those; portions.go divides.
+// A run with no stake in a node is taken to want all of it, and the node then counts for one run alone; see Run.outranks.
+
+const (
+	// maxStakings bounds Run.Stakings. Past it the oldest is dropped, which matters only if its time is counted again.
+	maxStakings = 64
+
+	// lateStakes is how many milliseconds back a change of stakes may reach into counted time. Agents may have forgotten more.
+	lateStakes = 600_000
+)
+
+// Stake is what a run holds on each of some nodes, in thousandths.
+type Stake struct {
+	_          struct{}   `cbor:",toarray"`
+	Nodes      ranges.Set // empty for all that its later stakes do not name
+	GPUs, CPUs int64
+}
+
+// staking has a run's stakes from some time until the next staking. Of two that name one node, the later counts.
+type staking struct {
+	_      struct{} `cbor:",toarray"`
+	From   int64
+	Stakes []Stake // none if the run had none
+}
+
+// Stakes returns the last that the run has had.
+func (r *Run) Stakes() []Stake {
+	if len(r.Stakings) == 0 {
+		return nil
+	}
+	return r.Stakings[len(r.Stakings)-1].Stakes
+}
+
+// restake gives a run other stakes from some time on. Its first count from its start, since Slurm's hook is not told them.
+func (b *Book) restake(r *Run, stakes []Stake, at int64) {
+	if len(r.Stakings) == 0 {
+		at = 0
+	}
+	if !sameStakes(stakes, r.Stakes()) {
+		b.setStakes(r, stakes, Period{at, Forever})
+	}
+}
+
+// DateStakes says what a run held between two dates.
+func (b *Book) DateStakes(r *Run, stakes []Stake, from, until int64) {
+	p := Period{b.timeOf(from), b.timeOf(until)}
+	if !p.Overlaps(r.Period) {
+		return
+	}
+	if p.From <= r.From+DateSlack && r.From-DateSlack <= p.From {
+		p.From = 0
+	}
+	if p.Until >= r.Until-DateSlack {
+		p.Until = Forever
+	}
+	b.setStakes(r, stakes, p)
+}
+
+// setStakes leaves alone what was counted long ago. No stakes change nothing.
+func (b *Book) setStakes(r *Run, stakes []Stake, p Period) {
+	for _, s := range r.Slices {
+		if s.From < b.Now-lateStakes {
+			p.From = max(p.From, s.Until)
+		}
+	}
+	if len(stakes) == 0 || p.Length() == 0 {
+		return
+	}
+	stakings, changed := withStakes(r.Stakings, stakes, p)
+	if changed = changed.common(r.Period); changed.Length() == 0 && len(r.Stakings) > 0 {
+		return
+	}
+	if extra := len(stakings) - maxStakings; extra > 0 {
+		stakings[extra].From, stakings = 0, stakings[extra:]
+	}
+	before := r.weight()
+	if r.Stakings = stakings; r.Ended != 0 {
+		b.weight += r.weight() - before
+	}
+	r.disturb(r.stayed(changed)...)
+	b.note(r)
+}
+
+// withStakes returns a new list that has those stakes in a period, and the time in which it differs from the old one.
+func withStakes(old []staking, stakes []Stake, p Period) (list []staking, changed Period) {
+	add := func(during Period, stakes []Stake) {
+		if during.Length() > 0 && (len(list) == 0 || !sameStakes(stakes, list[len(list)-1].Stakes)) {
+			list = append(list, staking{From: during.From, Stakes: stakes})
+		}
+	}
+	if len(old) == 0 {
+		old = []staking{{}}
+	}
+	for i, s := range old {
+		lasted := Period{s.From, Forever}
+		if i+1 < len(old) {
+			lasted.Until = old[i+1].From
+		}
+		add(lasted.common(Period{0, p.From}), s.Stakes)
+		add(lasted.common(p), stakes)
+		add(lasted.common(Period{p.Until, Forever}), s.Stakes)
+		if !sameStakes(stakes, s.Stakes) {
+			changed = changed.covering(lasted.common(p))
+		}
+	}
+	return list, changed
+}
+
+func sameStakes(a, b []Stake) bool {
+	return slices.EqualFunc(a, b, func(a, b Stake) bool { return a.GPUs == b.GPUs && a.CPUs == b.CPUs && slices.Equal(a.Nodes, b.Nodes) })
+}
+
+// stakesIn yields the parts of a region in which the run has a stake, if it ran there. It has none while nobody knows if it ran.
+func (r *Run) stakesIn(region Region) iter.Seq2[Region, Stake] {
+	return func(yield func(Region, Stake) bool) {
+		until := int64(Forever)
+		for _, s := range slices.Backward(r.Stakings) {
+			rest := Region{region.Nodes, region.Period.common(Period{s.From, until})}
+			until = s.From
+			for i := len(s.Stakes) - 1; i >= 0 && !rest.empty(); i-- {
+				staked := rest
+				if named := s.Stakes[i].Nodes; len(named) > 0 {
+					staked.Nodes = rest.Nodes.Common(named)
+				}
+				rest.Nodes = rest.Nodes.Without(staked.Nodes)
+				for _, part := range (regions{staked}).without(Region{staked.Nodes, r.Undated}) {
+					if !part.empty() && !yield(part, s.Stakes[i]) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// unlessShared returns the parts of a region in which either run has no stake.
+func unlessShared(region Region, a, b *Run) regions {
+	rest := regions{region}
+	for own := range a.stakesIn(region) {
+		for both := range b.stakesIn(own) {
+			rest = rest.without(both)
+		}
+	}
+	return rest
+}
+
+func (r *Run) mayShareWith(other *Run) bool { return len(r.Stakings) > 0 && len(other.Stakings) > 0 }

@@ -1,0 +1,146 @@
+package billing
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"wattlease/internal/base/ranges"
+)
+
+func newSharedWorld(t *testing.T) *world {
+	w := newWorld(t)
+	w.book.Format6 = true
+	return w
+}
+
+func (w *world) share(key Key, nodes ranges.Set, stakes ...Stake) Key {
+	p := Placement{Label: Label{Key: key}, Nodes: nodes, Hostlist: func() string { return "some" }, Stakes: stakes}
+	w.entry(func() { w.book.Place(p, w.date()) })
+	return key
+}
+
+func (w *world) startSharing(id string, stakes ...Stake) Key {
+	return w.share(Key{id, w.date()}, ranges.Of(1), stakes...)
+}
+
+func (w *world) endAll(keys ...Key) {
+	for _, key := range keys {
+		w.end(key, 0, Noticed)
+	}
+	w.pass(5000)
+}
+
+func TestJobsDivideANodeByTheirGPUsOrElseTheirCPUs(t *testing.T) {
+	w := newSharedWorld(t)
+	a, b := w.startSharing("a", Stake{GPUs: 6, CPUs: 1}), w.startSharing("b", Stake{GPUs: 2, CPUs: 1})
+	c, d := w.startSharing("c", Stake{CPUs: 1}), w.startSharing("d", Stake{CPUs: 4})
+	w.pass(8000) // 12 kJ
+	w.end(a, 0, Noticed)
+	w.end(b, 0, Noticed)
+	w.pass(10_000) // 15 kJ
+	w.end(c, 0, Noticed)
+	w.pass(2000) // 3 kJ
+	w.endAll(d)
+	w.wantBill(a, 9000, 8000, 0)
+	w.wantBill(b, 3000, 8000, 0)
+	w.wantBill(c, 3000, 18_000, 0)
+	if r := w.wantBill(d, 15_000, 20_000, 0); r.Shared != 18_000 {
+		t.Errorf("d shared its node for %d ms", r.Shared)
+	}
+}
+
+func TestAJobWithNoStakeTakesANodeWholeOrNotAtAll(t *testing.T) {
+	w := newSharedWorld(t)
+	old := w.startSharing("old")
+	w.pass(2000)
+	a, b := w.startSharing("a", Stake{CPUs: 1}), w.startSharing("b", Stake{CPUs: 1})
+	w.pass(2000)
+	guest := w.startSharing("guest")
+	w.pass(2000)
+	w.endAll(old, a, b, guest)
+	w.wantBill(old, 3000, 6000, 4000)
+	w.wantBill(a, 1500, 4000, 2000)
+	w.wantBill(guest, 3000, 2000, 0)
+}
+
+func TestStakesThatComeLateCountFromTheStart(t *testing.T) {
+	w := newSharedWorld(t)
+	a, b := w.startSharing("a"), w.startSharing("b")
+	w.pass(30_000)
+	w.share(a, ranges.Of(1), Stake{GPUs: 2})
+	w.pass(2000)
+	w.endAll(a, b)
+	w.entry(func() { w.book.DateStakes(w.book.Find(b), []Stake{{GPUs: 1}}, b.Started+400, b.Started+31_700) })
+	w.pass(5000)
+	w.wantBill(a, 32_000, 32_000, 0)
+	w.wantBill(b, 16_000, 32_000, 0)
+}
+
+// Jobs start, change their stakes and end at random, some with late dates, while answers are lost and leaders change.
+func TestSharedBillsMatchARecountOfEachMoment(t *testing.T) {
+	type held struct {
+		key    Key
+		nodes  ranges.Set
+		stakes []Stake
+		Period
+	}
+	for seed := range uint64(40) {
+		w, random := newSharedWorld(t), rand.New(rand.NewPCG(seed, 1))
+		w.chaos = random
+		var all []*held
+		running := map[int]*held{}
+		for range 60 {
+			slot, now := random.IntN(6), w.clock.Now
+			old, first := running[slot], 1+random.Uint32N(6)
+			next := &held{Key{fmt.Sprint(len(all)), now}, ranges.Set{first, first + 1 + random.Uint32N(4)}, nil, Period{now, Forever}}
+			next.stakes = []Stake{{GPUs: random.Int64N(3), CPUs: 1 + random.Int64N(9)}, {Nodes: ranges.Of(first), CPUs: 1 + random.Int64N(9)}}
+			if old != nil && random.IntN(2) == 0 {
+				old.Until = max(now-100*random.Int64N(30), old.From)
+				w.end(old.key, now-old.Until, Dated)
+				delete(running, slot)
+			} else {
+				if old != nil {
+					old.Until, next.key = now, old.key
+				}
+				w.share(next.key, next.nodes, next.stakes...)
+				running[slot], all = next, append(all, next)
+			}
+			if w.pass(100 * (1 + random.Int64N(20))); random.IntN(15) == 0 {
+				w.elect()
+			}
+		}
+		for _, h := range running {
+			h.Until = w.clock.Now
+			w.end(h.key, 0, Noticed)
+		}
+		w.chaos = nil
+		w.pass(30_000)
+		want := map[Key]float64{}
+		for at := int64(noon); at < w.clock.Now; at += 100 {
+			for n := range uint32(12) {
+				var sum Stake
+				stakes := map[Key]Stake{}
+				for _, h := range all {
+					if h.From <= at && at < h.Until && h.nodes.Meets(ranges.Of(n)) {
+						stake := h.stakes[0]
+						if slices.Equal(h.stakes[1].Nodes, ranges.Of(n)) {
+							stake = h.stakes[1]
+						}
+						stakes[h.key], sum.GPUs, sum.CPUs = stake, sum.GPUs+stake.GPUs, sum.CPUs+stake.CPUs
+					}
+				}
+				for key, stake := range stakes {
+					want[key] += float64(joules(n, Period{at, at + 100})) * stake.fractionOf(sum)
+				}
+			}
+		}
+		for key, joules := range want {
+			if r := w.last(key); math.Abs(float64(r.Sums.Joules)-joules) > 10 || r.Sums.Gap != 0 {
+				t.Errorf("seed %d: %v drew %.0f J, and its record has %+v", seed, key, joules, r.Sums)
+			}
+		}
+	}
+}
