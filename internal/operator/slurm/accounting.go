@@ -27,9 +27,10 @@ type dater struct {
 	roots      scheduler.Roots
 	priorities Priorities
 	queue      map[string]queuedJob // by id: the jobs that squeue has just listed
-	users      map[string]string    // their names, by those that sacct prints
-	listed     time.Time            // when squeue was asked
-	offset     time.Duration        // by how much the roots' clocks are ahead of this machine's
+	sharing    sharing
+	users      map[string]string // their names, by those that sacct prints
+	listed     time.Time         // when squeue was asked
+	offset     time.Duration     // by how much the roots' clocks are ahead of this machine's
 }
 
 // DateRuns follows a reconciliation. It tells the roots of every start, end and suspension that Slurm's accounting
@@ -40,7 +41,7 @@ func DateRuns(ctx context.Context, roots scheduler.Roots, priorities Priorities,
 	if err != nil {
 		return fmt.Errorf("no run was dated: %w", err)
 	}
-	d := dater{roots: roots, priorities: priorities, queue: map[string]queuedJob{}, users: map[string]string{}, listed: last.asked, offset: scheduler.ClockOffset(asked, saved.Now, time.Now())}
+	d := dater{roots: roots, priorities: priorities, queue: map[string]queuedJob{}, users: map[string]string{}, sharing: last.sharing, listed: last.asked, offset: scheduler.ClockOffset(asked, saved.Now, time.Now())}
 	for _, j := range last.queue {
 		d.queue[j.id()] = j
 	}
@@ -74,6 +75,7 @@ func (d *dater) catchUp(ctx context.Context, saved bookmark) error {
 		}
 		records, disputed := d.credible(records, time.Now().Unix())
 		d.lookUpUsers(reading, records)
+		d.addShares(reading, records)
 		found, searchErr := searchSuspensions(reading, records, mark.from, end, time.Now().Unix())
 		until := found.datedUntil()
 		if until == mark.from {

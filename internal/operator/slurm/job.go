@@ -14,6 +14,7 @@ type job struct {
 	part                     string // 50+1, if it is a part of a heterogeneous job
 	partition, nodes         string
 	user, account, qos, name string
+	share                    api.Share // is zero if it has its nodes whole, or nothing has said
 }
 
 // id is what squeue and sacct show: 11_1 for an array's task, 50+1 for a part of a heterogeneous job, and otherwise the number.
@@ -33,7 +34,11 @@ func (j job) notice(priorities Priorities) api.JobNotice {
 		owner.User = ""
 	}
 	class := priorities.of(owner)
-	return api.JobNotice{ID: j.id(), Name: scheduler.Shorten(j.name, scheduler.MaxName), Nodes: j.nodes, Priority: class.Priority.String(), JobOwner: owner, JobRange: api.RangeOf(class.JobRange)}
+	notice := api.JobNotice{ID: j.id(), Name: scheduler.Shorten(j.name, scheduler.MaxName), Nodes: j.nodes, Priority: class.Priority.String(), JobOwner: owner, JobRange: api.RangeOf(class.JobRange)}
+	if j.share != (api.Share{}) {
+		notice.Shares = []api.Share{j.share}
+	}
+	return notice
 }
 
 func ownerField(value string) string {

@@ -2,8 +2,10 @@ package slurm
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +31,7 @@ type Reconciled struct {
 	listed       map[string]api.JobNotice // those that run, by id
 	known        map[string]*api.Job      // those that the roots had before
 	queue        []queuedJob
+	sharing      sharing
 	asked        time.Time // for the queue
 	unregistered string    // a hostlist
 }
@@ -52,8 +55,17 @@ func Reconcile(ctx context.Context, roots scheduler.Roots, priorities Priorities
 		queue, err = readQueue(asking, known)
 		return err
 	})
+	var sharing sharing
+	var unshared error
+	commands.Go(func() error {
+		sharing, unshared = readShares(asking)
+		return nil
+	})
 	if err := commands.Wait(); err != nil {
 		return Reconciled{}, err
+	}
+	for i := range queue {
+		queue[i].share = sharing.shares[queue[i].number]
 	}
 	allowForFastClock(ctx, roots, queue, known)
 	readSwitches(ctx, queue, known)
@@ -63,7 +75,9 @@ func Reconcile(ctx context.Context, roots scheduler.Roots, priorities Priorities
 	omitKnown(&list, known)
 	saved, err := sendList(ctx, roots, list, requeues)
 	done := Reconciled{Jobs: len(list.Jobs) - saved.Ignored, Ignored: saved.Ignored, Warning: saved.Note, listed: map[string]api.JobNotice{}, known: known, queue: queue, asked: asked}
-	done.unregistered = saved.Unregistered
+	if done.unregistered, done.sharing = saved.Unregistered, sharing; unshared != nil {
+		done.Warning = strings.TrimPrefix(fmt.Sprintf("%s; new jobs on shared nodes have no shares yet, as %v", done.Warning, unshared), "; ")
+	}
 	for _, j := range list.Jobs {
 		done.listed[j.ID] = j
 	}

@@ -75,10 +75,7 @@ func (s *State) planDateRuns(r *Request) (func(), *Refusal) {
 			t.save()
 			t = nil
 		}
-		for i, line := range r.Jobs {
-			run := dates.Runs[i]
-			s.dateShares(line.Name, dates.Shares[i], between(max(run.Started, period.From), cmp.Or(run.Ended, period.Until)))
-		}
+		s.dateShares(r, period)
 		if s.Format() >= Format5 {
 			s.Runs.LastList.noteDated(r.Jobs, period)
 		}

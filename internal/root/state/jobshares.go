@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"wattlease/internal/root/billing"
@@ -37,15 +38,15 @@ func (s *State) stakesOf(shares []Share) (stakes []billing.Stake) {
 	return stakes
 }
 
-// dateShares says what a job held in some of the time that has passed. A short job may have been in no list.
-func (s *State) dateShares(id string, shares []Share, during Interval) {
-	if len(shares) == 0 {
-		return
-	}
-	s.corrections = append(s.corrections, func() {
-		stakes := s.stakesOf(shares)
-		for _, run := range s.Bills.RunsOf(id) {
-			s.Bills.DateStakes(run, stakes, during.From, during.Until)
+// dateShares follows a scheduler's dates, which also say what their jobs held. A short job may have been in no list.
+func (s *State) dateShares(r *Request, period Interval) {
+	for i, dated := range r.Notes.Dates.Runs {
+		if shares := r.Notes.Dates.Shares[i]; len(shares) > 0 {
+			s.corrections = append(s.corrections, func() {
+				for _, run := range s.Bills.RunsOf(r.Jobs[i].Name) {
+					s.Bills.DateStakes(run, s.stakesOf(shares), max(dated.Started, period.From), cmp.Or(dated.Ended, period.Until))
+				}
+			})
 		}
-	})
+	}
 }

@@ -1,0 +1,27 @@
+package slurm
+
+import (
+	"testing"
+
+	"wattlease/internal/operator/api"
+)
+
+func TestAJobsShareIsWhatItHoldsOfItsAverageNode(t *testing.T) {
+	s := sharing{cpus: map[string]int{"n1": 8, "n2": 8}}
+	for _, c := range []struct {
+		nodes, allocated, perNode, perJob string
+		want                              api.Share
+	}{
+		{"n[1-2]", "cpu=6,mem=2G,node=2,gres/gpu=3,gres/gpu:a100=3", "gres:gpu:1", "N/A", api.Share{GPUs: 1.5, CPUs: 3}},
+		{"n[1-2]", "cpu=2,node=2", "gres:gpu:a100:2,gres:gpu:v100,gres:nic:4", "N/A", api.Share{GPUs: 3, CPUs: 1}},
+		{"n1", "cpu=2,node=1", "N/A", "gres/gpu=4", api.Share{GPUs: 4, CPUs: 2}},
+		{"n1", "cpu=2,node=1", "gres/gpu", "N/A", api.Share{GPUs: 1, CPUs: 2}},
+		{"n1", "cpu=2,node=1,gres/gpumem=9", "N/A", "N/A", api.Share{CPUs: 2}},
+		{"n[1-2]", "cpu=16,node=2,gres/gpu=3", "N/A", "N/A", api.Share{}},
+		{"", "cpu=2,node=1", "N/A", "N/A", api.Share{}},
+	} {
+		if got := s.shareOf(c.nodes, c.allocated, c.perNode, c.perJob); got != c.want {
+			t.Errorf("%+v gives %+v", c, got)
+		}
+	}
+}
