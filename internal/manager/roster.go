@@ -113,12 +113,16 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 	e.keepLastSeconds()
 	e.members = members
 	e.grants.SetRoster(page.Version, leases)
+	shared := slices.DeleteFunc(slices.Clone(members), func(n *member) bool { return !n.sharing })
 	e.reseat()
 	e.renumber(now)
 	if e.followRescue(now); e.rescuing {
 		e.revisitAll(now)
 	}
 	e.groupByJob(now)
+	for _, n := range shared { // a busy manager may summarize before its next pass, and the root would take all their watts for stuck
+		n.review(now)
+	}
 }
 
 func (e *enclave) admit(n *member, m wire.Member) {

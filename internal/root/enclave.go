@@ -154,7 +154,7 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 	if !t.addr.IsValid() {
 		return clock.Never
 	}
-	if why := max(e.lease.Due(now), e.adviceDue()); why != offers.NotDue && !e.lease.Withheld(now) {
+	if why := max(e.lease.Due(now), e.adviceDue()); why != offers.NotDue && !e.lease.Withheld(now, e.wiringWaits(now)) {
 		e.sendOffer(now, why)
 	}
 	if e.Hall != nil || e.lease.Undeclared() {

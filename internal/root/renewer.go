@@ -22,7 +22,7 @@ func newRenewer(l *leader, now clock.Time) *renewer {
 	l.syncCircuits(now)
 	w := &renewer{leader: l, rested: l.rested}
 	for _, e := range l.enclaves {
-		if e.tenure.offer.Seq != 0 && !e.lease.Withheld(now) {
+		if e.tenure.offer.Seq != 0 && !e.lease.Withheld(now, false) {
 			w.enclaves = append(w.enclaves, e)
 		}
 	}

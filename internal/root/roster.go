@@ -60,6 +60,7 @@ type sentRoster struct {
 	at      clock.Time
 	turn    clock.Time // booked for the next; 0 if none is
 	copies  int        // sent of this version
+	members uint64     // the oldest version with the members that it was last sent
 }
 
 // serveRoster tells the manager what it lacks of its members, and returns when it will next do so.
@@ -89,16 +90,27 @@ func (e *enclave) serveRoster(now clock.Time) clock.Time {
 			return now.Add(rosterGap)
 		}
 		e.sendMembers(version)
+		sent.members = e.Roster
 	}
-	*sent = sentRoster{version: version, at: now, copies: sent.copies + 1}
+	*sent = sentRoster{version: version, at: now, copies: sent.copies + 1, members: sent.members}
 	return clock.Never
 }
 
 func (e *enclave) rosterVersion() uint64 { return max(e.Roster, e.Jobs) }
 
-// membersOnTheirWay reports whether the manager has been sent the present members, and has not said that it has them.
+// owesRoster reports whether the manager has been sent some members, and has not said that it has them. It is sent no others
+// before those are overdue, or a stream of changes would leave a busy manager no time for its nodes.
+func (e *enclave) owesRoster() bool { return e.tenure.summary.Roster < e.tenure.roster.members }
+
+// membersOnTheirWay reports whether those are the present members.
 func (e *enclave) membersOnTheirWay() bool {
-	return e.tenure.summary.Roster < e.Roster && e.Roster <= e.tenure.roster.version
+	return e.owesRoster() && e.Roster == e.tenure.roster.members
+}
+
+// wiringWaits reports whether the roster with a new circuit's nodes waits behind another. An offer that named that circuit
+// would stop all grants until the roster came, and in a stream of new circuits the next offer would stop them again.
+func (e *enclave) wiringWaits(now clock.Time) bool {
+	return e.owesRoster() && e.Wired > e.tenure.roster.members && now < e.rosterDue(now)
 }
 
 func (e *enclave) rosterDue(now clock.Time) clock.Time {
@@ -111,7 +123,9 @@ func (e *enclave) rosterDue(now clock.Time) clock.Time {
 	case t.roster.version == 0:
 		// A manager drops a roster that overtakes its first offer, which costs a round trip. So the offer gets a hundredth of one as a head start.
 		return t.offered.Add(e.leader.placer.Managers.UsualLag() / 100)
-	case t.roster.version != version && !e.membersOnTheirWay(): // or each new job would cost a whole roster, just when a takeover has least time
+	case t.roster.version != version && !e.owesRoster(): // or each new job would cost a whole roster, just when a takeover has least time
+		return t.roster.at.Add(rosterGap)
+	case e.owesRoster() && t.offer.Wired > t.roster.members: // the offer could wait no longer
 		return t.roster.at.Add(rosterGap)
 	case e.heardLately(now):
 		return t.roster.at.Add(offers.Resend + min(e.placed.Lag(), offers.Silence) + e.placed.Pace()) // sooner, and copies could fill a narrow link or a manager's time

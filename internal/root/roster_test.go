@@ -151,3 +151,27 @@ func TestCopiesOfARosterAddUpWhileJobsStart(t *testing.T) {
 		t.Error("the jobs that have started meanwhile are not sent")
 	}
 }
+
+func TestAStreamOfCircuitsIsSentNoFasterThanTheManagerTakesItIn(t *testing.T) {
+	d := newRosterDesk()
+	d.summarizeAll(d.state.Revision)
+	d.step()
+	first := d.leader.enclaves[0]
+	add := func(node int) {
+		name := fmt.Sprint("n", node)
+		d.Submit(state.Request{Kind: state.AddCircuit, Name: "around-" + name, Nodes: name, Watts: 3000}, func(state.Result, error) {})
+		d.commit()
+		d.now = d.now.Add(2 * rosterGap)
+		d.Step(d.now)
+	}
+	for node := 1; node <= 5; node++ {
+		add(node)
+	}
+	if sent := first.tenure.roster.version; d.members != len(first.Members) || first.tenure.offer.Wired > sent {
+		t.Fatalf("sent %d members of %d, and an offer that needs roster %d after roster %d", d.members, len(first.Members), first.tenure.offer.Wired, sent)
+	}
+	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 2}, Roster: first.tenure.roster.version})
+	if d.step(); first.tenure.roster.version != first.Roster || first.tenure.offer.Wired != first.Wired {
+		t.Errorf("the manager has caught up, and is sent roster %d of %d", first.tenure.roster.version, first.Roster)
+	}
+}

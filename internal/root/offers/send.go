@@ -29,11 +29,11 @@ const (
 	News          // it says something else
 )
 
-// Withheld reports whether no offer may be sent for now, since one of the enclave's circuits is being measured.
+// Withheld reports whether no offer may be sent for now, since one of the enclave's circuits is being measured, or its roster waits.
 // No offer waits longer than one measuring takes, or a stream of new circuits would hold back every cut and renewal.
-func (e *Enclave) Withheld(now clock.Time) bool {
+func (e *Enclave) Withheld(now clock.Time, rosterWaits bool) bool {
 	t := &e.tenure
-	if !slices.ContainsFunc(e.lines, (*Line).beingMeasured) {
+	if !rosterWaits && !slices.ContainsFunc(e.lines, (*Line).beingMeasured) {
 		t.withheld = 0
 		return false
 	}

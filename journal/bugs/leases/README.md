@@ -43,3 +43,4 @@
 - [An election during a lowering cut some nodes too far](election-in-a-lowering-cuts-keeping-nodes.md)
 - [An agent dropped every cut to a `redfish` device](untimed-device-drops-cuts.md)
 - [Every cut of a `redfish` device counted as stuck](slow-cuts-count-as-stuck.md)
+- [A lowering beside a stream of new circuits floored every node](added-circuits-floor-keeping-nodes.md)
