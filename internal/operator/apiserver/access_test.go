@@ -23,6 +23,7 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/series", "", "voa"},
 	{"/v1/floors", "", "voa"},
 	{"/v1/nodes", "", "vpoa"},
+	{"/v1/nodes/table", "", "vpoa"},
 	{"/v1/readings", "", "voa"},
 	{"/v1/enclaves", "", "voa"},
 	{"/v1/circuits", "", "voa"},

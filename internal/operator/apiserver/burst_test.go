@@ -97,6 +97,6 @@ func BenchmarkNodeList(b *testing.B) {
 		b.StopTimer()
 		time.Sleep(1500 * time.Millisecond) // so that each needs a new capture
 		b.StartTimer()
-		must(c.Admin.Nodes(b.Context(), "", ""))
+		must(c.Admin.AllNodes(b.Context()))
 	}
 }

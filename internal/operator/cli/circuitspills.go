@@ -33,7 +33,7 @@ func checkSpills(ctx context.Context, c *client.Client, spills []spill, file api
 	if len(spills) == 0 {
 		return nil
 	}
-	nodes, err := c.Nodes(ctx, "", "")
+	nodes, err := c.AllNodes(ctx)
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,9 @@ func (cmd *nodeListCmd) Run(ctx context.Context) error {
 		if cmd.State == "any" {
 			cmd.State = ""
 		}
+		if cmd.Nodes == "" && cmd.State == "" {
+			return c.AllNodes(ctx)
+		}
 		return c.Nodes(ctx, cmd.Nodes, cmd.State)
 	}
 	return query(ctx, &cmd.common, fetch, printNodes)
