@@ -37,11 +37,14 @@ type commands struct {
 	Demo   demoCommand  `cmd:"" group:"Trying and testing" help:"Start a real cluster on this machine, play a day on it, and audit it."`
 	Plan   planCommand  `cmd:"" group:"Trying and testing" help:"Model what a cap would cost in work and waiting, from a log of jobs. This needs no cluster."`
 	Device struct {
-		Check   deviceCheckCommand   `cmd:"" passthrough:"" help:"Find a real node's parts, and print its type for the cluster file. It only reads."`
+		Check   deviceCheckCommand   `cmd:"" passthrough:"" help:"Find a real node's parts, or with --redfish FILE the limits on BMCs, and print the type for the cluster file. It only reads."`
+		Adopt   deviceAdoptCommand   `cmd:"" help:"Move nodes that are capped through their BMCs to this machine's agent. Stop the old one for good first."`
+		Restore deviceRestoreCommand `cmd:"" help:"Give such nodes back their own limits, once the cluster has made room for them."`
+		Mock    mockCommands         `cmd:"" help:"Run mock BMCs, give them faults, or read them."`
 		Show    deviceShowCommand    `cmd:"" help:"Print devices' settings, whether their agents run or not."`
 		Hold    deviceHoldCommand    `cmd:"" help:"Make nodes obey this limit and not their grants, as if another controller had taken them over."`
 		Release deviceReleaseCommand `cmd:"" help:"Make held nodes obey their grants again."`
-	} `cmd:"" group:"Trying and testing" help:"Check this machine's real power hardware, or read and override the simulated."`
+	} `cmd:"" group:"Trying and testing" help:"Check real power hardware, look after BMCs or mock them, or read and override the simulated."`
 	Lab struct {
 		Generate generateCommand   `cmd:"" help:"Print a scenario drawn from a seed: a named day, or jobs with operators' requests and faults."`
 		Import   importCommand     `cmd:"" help:"Print a scenario made from an SWF log, a table of jobs such as sacct --parsable2 prints, or a power CSV."`

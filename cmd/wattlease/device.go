@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -121,12 +122,15 @@ func (c devicesFlag) read(nodes string) (_ []hardware.State, err error) {
 	return states, nil
 }
 
-// deviceCheckCommand hands over to the guard, which alone has the drivers.
+// deviceCheckCommand hands over to the guard, which alone has the drivers for a node's own parts.
 type deviceCheckCommand struct {
 	Args []string `arg:"" optional:"" help:"The flags of wattlease-guard check, which --help lists."`
 }
 
-func (c *deviceCheckCommand) Run() error {
+func (c *deviceCheckCommand) Run(ctx context.Context) error {
+	if checksBMCs(c.Args) {
+		return checkBMCs(ctx, c.Args)
+	}
 	const guard = "wattlease-guard"
 	self, _ := os.Executable()
 	path, err := exec.LookPath(filepath.Join(filepath.Dir(self), guard))

@@ -37,6 +37,8 @@ type nodeAgentCommand struct {
 	Demand power.Watts    `xor:"workload" help:"What the simulated node would draw if nothing limited it. The default is the hardware's highest setting." placeholder:"POWER"`
 	Trace  string         `xor:"workload" help:"File of rows such as '1.5s,3.1kW', played over and over as that demand." placeholder:"FILE"`
 
+	Redfish string `help:"Cap the nodes through the BMCs in this file, from this machine. Without --name, all its nodes." placeholder:"FILE"`
+
 	Simulate    bool `help:"Simulate on purpose, as any flag about the simulated node also says. Beside real nodes, no limit is enforced over a node that was not told to." env:"WATTLEASE_SIMULATE"`
 	ExpectGuard bool `help:"Wait for the packaged guard unless told to simulate. The packaged unit gives this."`
 }
@@ -47,27 +49,39 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Redfish != "" {
+		return c.serveBMCs(ctx, config)
+	}
 	names, err := c.names()
 	if err != nil {
 		return err
 	}
-	directory := config.Directory()
-	agents := agentd.Config{Directory: directory, Log: newLog()}
-	if agents.Addr, err = listenAddr(c.Listen); err != nil {
+	agents, err := c.agents(config, names)
+	if err != nil {
 		return err
 	}
-	if agents.Nodes, err = c.nodes(config, names); err != nil {
-		return err
-	}
-	first := agents.Nodes[0]
-	config.NoteKey(directory, first.Name, first.Key[:], first.Serial)
-	agents.Memory = directory.Guide(config.Memory(first.Name, first.Key, first.Serial, agents.Log))
 	if socket, err := c.guardSocket(config, names, link.Socket); err != nil {
 		return err
 	} else if socket != "" {
 		return c.serveGuarded(ctx, socket, agents)
 	}
 	return c.simulate(ctx, config, names, agents)
+}
+
+// agents returns all that the agents need but their devices.
+func (c *nodeAgentCommand) agents(config *cluster.Config, names []string) (agents agentd.Config, err error) {
+	directory := config.Directory()
+	agents = agentd.Config{Directory: directory, Log: newLog()}
+	if agents.Addr, err = listenAddr(c.Listen); err != nil {
+		return agents, err
+	}
+	if agents.Nodes, err = c.nodes(config, names); err != nil {
+		return agents, err
+	}
+	first := agents.Nodes[0]
+	config.NoteKey(directory, first.Name, first.Key[:], first.Serial)
+	agents.Memory = directory.Guide(config.Memory(first.Name, first.Key, first.Serial, agents.Log))
+	return agents, nil
 }
 
 func (c *nodeAgentCommand) simulate(ctx context.Context, config *cluster.Config, names []string, agents agentd.Config) error {
@@ -123,7 +137,7 @@ func (c *nodeAgentCommand) open(nodes []hardware.Node, agents *agentd.Config) (r
 func (c *nodeAgentCommand) nodes(config *cluster.Config, names []string) (nodes []agentd.Node, err error) {
 	for _, name := range names {
 		key, err := config.NodeKey(name)
-		if err != nil && c.Name == "" {
+		if err != nil && c.Name == "" && c.Redfish == "" {
 			return nil, fmt.Errorf("this starts an agent; to see the nodes, use `wattlease node list`: %w", err)
 		} else if err != nil {
 			return nil, err

@@ -37,6 +37,7 @@ type Agent struct {
 
 	config      Config
 	out         wire.Outbox
+	remote      device.Remote // the device, if it is one
 	hardware    datasheet.Hardware
 	hardwareKey uint32 // its short name in reports
 
@@ -98,8 +99,13 @@ func New(config Config, dev device.Device, out wire.Outbox) *Agent {
 	now := dev.Now()
 	tallies := newTallies(now)
 	tallies.legacy, config.Legacy = decodeLegacy(config.Legacy), nil
+	remote, isRemote := dev.(device.Remote)
+	if isRemote {
+		standing := remote.Standing()
+		writes.began, config.Unmoved = max(writes.began, standing.Quiet), !standing.Adopted && (config.Unmoved || standing.Foreign)
+	}
 	return &Agent{
-		config: config, out: out, hardware: hardware, hardwareKey: hardware.Key(),
+		config: config, out: out, remote: remote, hardware: hardware, hardwareKey: hardware.Key(),
 		writes: writes, sensing: sensing{looked: now, stepped: now, meter: newMeter(now, dev), tallies: tallies},
 	}
 }
@@ -173,6 +179,10 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 		}
 		if m.Fall {
 			a.dropKeptSetting(m.Echo)
+			return
+		}
+		if m.Copy && m.Echo == a.config.Run && a.remote != nil { // There is only one node, so no second floor is drawn.
+			a.remote.Disown()
 			return
 		}
 		if m.Copy && m.Echo == a.config.Run {
@@ -295,6 +305,9 @@ func (a *Agent) take(g *wire.Grant) {
 	setting := device.Setting{Cap: g.Floor + g.Headroom, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager}
 	if g.Keep {
 		setting.Until = clock.Never
+	}
+	if a.remote != nil {
+		a.remote.Granted(setting.Cap, g.Until)
 	}
 	a.writes.reprieve = g.Reprieve
 	a.writes.take(setting, receipt{g.Seq, g.FloorVersion}, g.Anchor)

@@ -107,10 +107,14 @@ func (a *Agent) announcement(orphaned bool) *wire.Announce {
 	return &wire.Announce{
 		Node: a.config.Node, Serial: a.config.Serial, Version: a.config.Version, Run: a.config.Run, Followed: a.config.Memory.Epoch,
 		Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor(), Kept: a.writes.kept(), Clock: a.looked,
-		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, OnTrial: a.meter.conduct.untested, Served: a.announcer.served, Unmoved: a.config.Unmoved,
+		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, OnTrial: a.meter.conduct.untested, Served: a.announcer.served || a.adopted(), Unmoved: a.config.Unmoved,
 		Untried: !a.meter.conduct.tried, Passed: a.meter.conduct.proven, Retiring: a.meter.retiring, Rules: wire.NewestRules,
 	}
 }
+
+// adopted reports whether an operator has moved the node to this machine. Like a run that has had grants, it is then believed
+// at its new address if the old one is silent.
+func (a *Agent) adopted() bool { return a.remote != nil && a.remote.Standing().Adopted }
 
 // takeOwnID is for a machine that has another's ID. Under one ID the two would share one reserved floor, and each
 // would free the other's watts. The original gives way too, if the roots took its copy for the node while it was silent.

@@ -37,6 +37,7 @@ type meter struct {
 	untested   bool        // as in device.Reading
 	slack      bool        // likewise
 	unlimited  bool        // as in device.Reading
+	ungoverned bool        // as in device.Reading
 	retiring   bool        // as in device.Reading
 	measured   clock.Time  // of the last reading in which nothing was guessed
 	complete   clock.Time  // of the last reading that was not incomplete
@@ -87,7 +88,7 @@ func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts
 	m.tied, m.throttled, m.untested, m.slack, m.retiring = r.Tied, r.Throttled, r.Untested, r.Slack, r.Retiring
 	m.draw, m.counted = min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	m.withheld, m.rest, m.incomplete = min(max(r.Withheld, 0), power.Max), min(max(r.Rest, 0), power.Max), r.Incomplete
-	m.guessed, m.covers, m.unlimited = min(max(r.Guessed, 0), m.draw), r.Covers, r.Unlimited
+	m.guessed, m.covers, m.unlimited, m.ungoverned = min(max(r.Guessed, 0), m.draw), r.Covers, r.Unlimited, r.Ungoverned
 	m.weigh(now, r.At, landed, short)
 }
 
@@ -127,7 +128,9 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 	sample := estimate.Sample{At: at, Draw: needed, Counted: m.counted, Throttled: m.throttled, Setting: landed.At(now)}
 	sample.Bound, sample.Unsteady = m.settings.meanBound(at, m.sheet.Window, m.sheet.Settle, &sample.Bounds)
 	_, sample.Highest = m.ceilings.between(at.Add(-window), now+1)
-	if m.began < at.Add(-reach) { // or the settings behind the reading are unknown
+	if m.ungoverned { // It counts as overdrawn, but no sensor has shown it to ignore a limit.
+		m.conduct.judge(at, m.sheet.Sample, m.sheet.Max, 0, true)
+	} else if m.began < at.Add(-reach) { // or the settings behind the reading are unknown
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.
 		mean := (m.mostDrawn(at, window, now) + m.mostDrawn(at, window/2, now) + 1) / 2
 		if known := m.sheet.LeastDrawn(m.draw - m.guessed); known > mean || m.mayClear() {

@@ -41,6 +41,9 @@ type Reading struct {
 	// whose window is shorter than its sample needs one for jobs' energy, since a job's rhythm can fall in step with it.
 	Counted power.Watts
 
+	// Ungoverned says that a limit above the setting may be in force, whatever the node draws. Only a Remote sets it.
+	Ungoverned bool `json:",omitempty"`
+
 	// Only a node that is made of parts sets these.
 	Incomplete bool        // a sensor has failed, so Counted leaves some energy out
 	Guessed    power.Watts // what Draw counts for the parts whose sensors have failed, beyond their limits
