@@ -29,7 +29,7 @@ var importRules = []struct {
 	{[]string{"verify/baseline"}, controller, "a model that borrowed from wattlease would not be something to compare it with"},
 	{[]string{"manager/grants", "root/offers"}, []string{"policy/", "root/presence"}, "the cap must hold whatever the policy does"},
 	{[]string{"policy/"}, []string{"protocol/ledger"}, "a bad policy may waste watts, but must have no way to over-grant them"},
-	{[]string{"wattlease/cmd/wattlease"}, []string{"verify/baseline", "verify/sim", "testutil/", "testing"}, "models, the simulator and tests' helpers are no part of a release"},
+	{[]string{"wattlease/cmd/wattlease"}, []string{"verify/baseline", "verify/sim", "testutil/"}, "models, the simulator and tests' helpers are no part of a release"},
 }
 
 // dependencies returns all that each of the module's packages imports, directly or not.
@@ -66,6 +66,16 @@ func TestForbiddenImports(t *testing.T) {
 		}
 		if checked < len(rule.packages) {
 			t.Errorf("some of %v do not exist", rule.packages)
+		}
+	}
+}
+
+// gofish keeps a client for tests among its own code. Nothing else in a release may import that package.
+func TestOnlyGofishBringsTestingIntoARelease(t *testing.T) {
+	listing := must(exec.Command("go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "wattlease/cmd/wattlease").Output())
+	for line := range strings.Lines(string(listing)) {
+		if names := strings.Fields(line); slices.Contains(names[1:], "testing") && names[0] != "github.com/stmcginnis/gofish/schemas" {
+			t.Errorf("%s imports testing", names[0])
 		}
 	}
 }

@@ -28,7 +28,7 @@ import (
 type nodeAgentCommand struct {
 	clusterFlag
 	devicesFlag
-	Name   string         `help:"This node's name; the default is the short host name. A hostlist serves several nodes." placeholder:"HOSTLIST"`
+	Name   string         `help:"This node's name; the default is the short host name. A hostlist serves several nodes." env:"WATTLEASE_NAME" placeholder:"HOSTLIST"`
 	Listen string         `help:"UDP address, which several nodes share. Port 0 takes a free one." default:":7401" placeholder:"[IP]:PORT"`
 	Guard  string         `help:"The socket of this real node's wattlease-guard. The packaged one is the default if it exists, or if the node's type has a mode of watch or enforce." env:"WATTLEASE_GUARD" placeholder:"PATH"`
 	Device datasheet.Spec `help:"The simulated hardware: ideal, inband, bmc, gpu, redfish, or fields such as 'write=20ms,flag=false'. The default is that of the node's type in the cluster file." placeholder:"DEVICE"`

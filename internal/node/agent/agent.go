@@ -99,15 +99,14 @@ func New(config Config, dev device.Device, out wire.Outbox) *Agent {
 	now := dev.Now()
 	tallies := newTallies(now)
 	tallies.legacy, config.Legacy = decodeLegacy(config.Legacy), nil
-	remote, isRemote := dev.(device.Remote)
-	if isRemote {
-		standing := remote.Standing()
-		writes.began, config.Unmoved = max(writes.began, standing.Quiet), !standing.Adopted && (config.Unmoved || standing.Foreign)
-	}
-	return &Agent{
-		config: config, out: out, remote: remote, hardware: hardware, hardwareKey: hardware.Key(),
+	a := &Agent{
+		config: config, out: out, hardware: hardware, hardwareKey: hardware.Key(),
 		writes: writes, sensing: sensing{looked: now, stepped: now, meter: newMeter(now, dev), tallies: tallies},
 	}
+	if remote, isRemote := dev.(device.Remote); isRemote {
+		a.beginRemote(remote)
+	}
+	return a
 }
 
 // Step does what is due. It must be called after each new sample, each write that

@@ -112,10 +112,6 @@ func (a *Agent) announcement(orphaned bool) *wire.Announce {
 	}
 }
 
-// adopted reports whether an operator has moved the node to this machine. Like a run that has had grants, it is then believed
-// at its new address if the old one is silent.
-func (a *Agent) adopted() bool { return a.remote != nil && a.remote.Standing().Adopted }
-
 // takeOwnID is for a machine that has another's ID. Under one ID the two would share one reserved floor, and each
 // would free the other's watts. The original gives way too, if the roots took its copy for the node while it was silent.
 func (a *Agent) takeOwnID() {

@@ -197,11 +197,13 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		Tallies: r.Tallies[:0], Counters: r.Counters[:0], Lapses: a.lapses.report(now, r.Lapses[:0]), Withheld: a.meter.withheld, SensorFailed: a.meter.sensorFailed(),
 	}
 	r.Unreplaced, r.Keeps, r.KeptFrom = w.unreplaced(r.Holding), w.kept() > 0, w.keptFrom()
+	unproven := a.unproven(now, holding)
+	r.Unreplaced = max(r.Unreplaced, unproven)
 	if !r.Obeying {
 		r.Floor, r.FormerFloor, r.Want = a.grant.Floor, a.formerFloor, cmp.Or(a.grant.Want, r.Want)
 	}
 	a.tallies.fill(r)
-	a.ackOwed, a.counted = a.ackOwed && r.Acked != a.grant.Seq, holding
+	a.ackOwed, a.counted = a.ackOwed && r.Acked != a.grant.Seq, max(holding, unproven)
 	if renew {
 		a.reported, a.renewedAt = now, r.Landed
 		r.Seconds = a.tallies.lastSeconds(a.meter.rest)

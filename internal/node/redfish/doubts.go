@@ -30,7 +30,7 @@ func (ds doubts) afterRead(began clock.Time, shows func(power.Watts) bool) doubt
 	for i, d := range ds {
 		twin := func(o doubt) bool { return o.setting == d.setting }
 		alone := !slices.ContainsFunc(ds[:i], twin) && !slices.ContainsFunc(ds[i+1:], twin)
-		if began < d.until && !(d.accepted && alone && shows(d.setting)) {
+		if landed := d.accepted && alone && shows(d.setting); !landed && began < d.until {
 			left = append(left, d)
 		}
 	}

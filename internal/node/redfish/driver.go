@@ -148,11 +148,12 @@ func (d *driver) search(ctx context.Context, results chan<- search) {
 		case results <- search{s, err}:
 		case <-ctx.Done():
 		}
-		if err == nil {
+		switch {
+		case err == nil:
 			return
-		} else if errors.Is(err, bmc.ErrSilent) {
+		case errors.Is(err, bmc.ErrSilent):
 			sleep(ctx, silentGap)
-		} else {
+		default:
 			sleep(ctx, refusedGap)
 		}
 	}

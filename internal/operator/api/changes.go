@@ -334,6 +334,8 @@ type Preview struct {
 	UpToSite    bool     `json:"up_to_site,omitempty" doc:"The site that the cluster would join decides its share, so draw_after_w and effects leave that out"`
 	Hidden      bool     `json:"hidden,omitempty" doc:"The token may not read jobs, so effects and circuits are left empty"`
 
+	FollowMS int64 `json:"follow_ms,omitempty" doc:"Set if some devices have no timer, as those behind BMCs: the longest that their draw takes to follow a lowering"`
+
 	At time.Time `json:"at,omitzero" required:"false" doc:"Set if a change of a named limit is first felt later. Both sides then have that time's limits, and the present jobs"`
 
 	Halls []string `json:"halls,omitempty" doc:"At a site, those that may lose power if the draw falls, or gain some if it rises"`

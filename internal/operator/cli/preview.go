@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/text"
@@ -26,6 +27,9 @@ func printPreview(p printer, saved api.Saved) {
 	}
 	if about(preview.DrawAfterW) != about(preview.DrawBeforeW) {
 		p.linef("the draw would go from about %s to %s", about(preview.DrawBeforeW), about(preview.DrawAfterW))
+	}
+	if preview.FollowMS > 0 {
+		p.linef("on devices with no timer, such as BMCs, the draw would follow a lowering within %v, if they answer", time.Duration(preview.FollowMS)*time.Millisecond)
 	}
 	printCircuitEffects(p, preview.Circuits, before, after)
 	switch {

@@ -46,7 +46,7 @@ func (s *Summary) explainBreaches() string {
 		causes, remedies = append(causes, "the devices of "+briefList(disobeying)+" ignore their grants"), append(remedies, "mend them")
 	}
 	if len(uncapped) > 0 {
-		causes, remedies = append(causes, nothingCaps+briefList(uncapped)), append(remedies, "run their agents with `wattlease-guard enforce`")
+		causes, remedies = append(causes, nothingCaps+briefList(uncapped)), append(remedies, "run their agents with `wattlease-guard enforce`, or name them under `enforce` in the file of BMCs")
 	}
 	return fmt.Sprintf(", since %s and the other nodes can be cut no further: %s, or power them down", strings.Join(causes, ", "), strings.Join(remedies, ", "))
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
@@ -260,6 +261,7 @@ func (s *Summary) previewSite(r *state.Request, then *state.Machine, at time.Tim
 		Summary: Describe(r), CapW: int64(s.Cap), CeilingW: int64(ceiling), FloorsW: int64(floors), Effects: []api.Effect{}, OfSite: true,
 		DrawBeforeW: usage.DrawW, DrawAfterW: int64(min(wanted, max(ceiling, floors)-unusable)),
 	}
+	preview.FollowMS = followTime(datasheet.Timing{Settle: s.settle}).Milliseconds() // a site knows no more of its halls' devices
 	if !at.IsZero() {
 		preview.At, preview.DrawBeforeW = at, int64(min(wanted, max(then.Ceiling(), floors)-unusable))
 	}

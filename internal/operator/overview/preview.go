@@ -156,6 +156,7 @@ func compare(before, after *model, old, changed []power.Watts) *api.Preview {
 		if !before.members[i].Answering {
 			preview.Silent++
 		}
+		preview.FollowMS = max(preview.FollowMS, after.members[i].followTime().Milliseconds())
 		j := cmp.Or(after.members[i].job, before.members[i].job) // a job that starts or ends is listed too
 		e := effects[j]
 		if e == nil {

@@ -14,5 +14,5 @@ func (s *Summary) addFailedSensors(readings root.Readings) {
 }
 
 func (s *Summary) warnOfSensors(w *warning.List) {
-	w.About(s.failedSensors, warning.SensorsFailed, "a sensor gives no reading, or an impossible one, so bills have a gap. The guard's log names the sensor")
+	w.About(s.failedSensors, warning.SensorsFailed, "a sensor gives no reading, or an impossible one, so bills have a gap. The log of the guard, or of the BMC's agent, names the sensor")
 }

@@ -73,6 +73,9 @@ func (n *Node) refuseMode(sheet *datasheet.Sheet) *Refusal {
 	if sheet.Mode == n.Sheet.Mode || !n.member() || !after.Unguarded() {
 		return nil
 	}
+	if !n.Hardware.HasTimer() && n.Hardware.Mode == datasheet.Watch {
+		return refuse(Conflict, "the agent of %s only watches, so nothing would hold the node; name it under `enforce` in the file of BMCs, restart that agent, and give it a few seconds", n.Name)
+	}
 	return refuse(Conflict, "the agent of %s has the mode %v, so nothing would hold the node; first run it with `wattlease-guard enforce`", n.Name, n.Hardware.Mode)
 }
 

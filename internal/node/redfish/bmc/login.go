@@ -208,7 +208,10 @@ func (c *Client) LogOut() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), loginGap)
 	defer cancel()
-	_, _ = l.api.WithContext(ctx).DeleteWithHeaders(l.kept.Session, map[string]string{l.header: l.value}) // it would expire anyway
+	// If this fails, the session expires.
+	if response, err := l.api.WithContext(ctx).DeleteWithHeaders(l.kept.Session, map[string]string{l.header: l.value}); err == nil {
+		response.Body.Close()
+	}
 }
 
 // isMissing reports whether an error only says that the BMC lacks a resource.

@@ -214,7 +214,8 @@ func (b *BMC) countConnection() func(net.Conn, http.ConnState) {
 		defer b.mu.Unlock()
 		if state == http.StateActive {
 			counted[conn] = true
-		} else if state == http.StateClosed {
+		}
+		if state == http.StateClosed {
 			delete(counted, conn)
 		}
 		b.most = max(b.most, len(counted))
