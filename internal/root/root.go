@@ -46,6 +46,9 @@ var (
 	// ErrBusy means that nothing was done, because too many requests are waiting.
 	ErrBusy = errors.New("too many requests are waiting")
 
+	// ErrCramped means that nothing was done, because a flood of jobs could outgrow the room that a filling disk has set aside.
+	ErrCramped = errors.New("a root's disk is nearly full, so more jobs must wait until those that have ended are measured")
+
 	// ErrListening means that nothing was done, because the leader cannot tell yet whether
 	// nodes that are said to be off still run. It can within seconds.
 	ErrListening = errors.New("the roots have not yet listened for those nodes' agents for long enough")
@@ -84,6 +87,9 @@ type Config struct {
 
 	// Roots returns the cluster's own, by which a site knows its restores. Only a hall needs it.
 	Roots func() wire.RootSums
+
+	// AnyDiskLow, if set, reports whether some root's disk is nearly full.
+	AnyDiskLow func() bool
 
 	// Stopwatch, if set, times the work on bills, which leases must not wait for.
 	Stopwatch clock.Clock
@@ -351,6 +357,9 @@ func (r *Root) SubmitUnless(late func() error, request state.Request, done func(
 	case request.Refused != nil && r.state.Format() < state.Format5: // its entry would lack the refusal
 		done(r.state.FirstResult(request.ID, state.Result{Refusal: request.Refused}), nil)
 		return
+	case isNew && r.isCramped(&request):
+		done(state.Result{}, ErrCramped)
+		return
 	case isNew && request.Kind == state.NodesOff:
 		r.leader.submitOff(late, request, done)
 		return
@@ -370,6 +379,12 @@ func (r *Root) Read(done func(error)) {
 	}
 	r.leadership.reads = append(r.leadership.reads, read{barrier: r.barriers + 1, done: done})
 	r.leadership.hurry = true
+}
+
+// isCramped reports whether a request announces jobs for which the roots may have no room. A log that is full costs every lease.
+func (r *Root) isCramped(request *state.Request) bool {
+	announces := request.Kind.IsNotice() && (request.Nodes != "" || len(request.Jobs) > 0)
+	return announces && r.state.Bills.IsFlooded() && r.config.AnyDiskLow != nil && r.config.AnyDiskLow()
 }
 
 func (r *Root) admit() error {

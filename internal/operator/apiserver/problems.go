@@ -117,7 +117,7 @@ func (s *server) undone(err error) *api.Problem {
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
 		return problem
 	}
-	if errors.Is(err, root.ErrBusy) || errors.Is(err, root.ErrListening) || errors.Is(err, root.ErrNoTime) {
+	if errors.Is(err, root.ErrBusy) || errors.Is(err, root.ErrCramped) || errors.Is(err, root.ErrListening) || errors.Is(err, root.ErrNoTime) {
 		return problemf(api.CodeRateLimited, "%v; try again", err)
 	}
 	status := s.root.Replicas()

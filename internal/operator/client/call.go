@@ -35,11 +35,13 @@ type call struct {
 	method, path string
 	body         []byte
 	change       bool
+	download     bool         // its time starts anew whenever a part of the answer arrives
 	began        time.Time    // of a change: when its caller began to try
 	open         atomic.Int32 // tries that were sent and not answered with a clear no
 	slowLeader   atomic.Int32 // the id of a root that said that it leads, shortly before the call's time was up
 
 	deadline   time.Time
+	restart    func()       // gives the call its whole time again
 	lates      atomic.Int32 // tries that came too late
 	rootsAhead atomic.Int64 // of this machine's clock in milliseconds, by the last of their answers
 }
@@ -55,9 +57,8 @@ type try struct {
 // at every other root for that one to lead, so that an election costs no polling
 // interval and a paused root no timeout.
 func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := r.limit(ctx, timeout)
 	defer cancel()
-	r.deadline, _ = ctx.Deadline()
 	lastLook := time.AfterFunc(max(time.Until(r.deadline)-probeWait, time.Until(r.deadline)/2), func() { c.findSlowLeader(ctx, r) })
 	defer lastLook.Stop()
 	tries := make(chan try)
@@ -249,7 +250,7 @@ func (c *Client) send(ctx context.Context, r *call, root int, how route) ([]byte
 		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	body, err := io.ReadAll(response.Body)
+	body, err := io.ReadAll(watched{response.Body, r})
 	if err != nil || response.StatusCode == http.StatusOK {
 		return body, err
 	}

@@ -1,12 +1,41 @@
 package client
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
 	"wattlease/internal/operator/api"
 )
+
+// limit returns a context that ends when the call's time is up.
+func (r *call) limit(ctx context.Context, timeout time.Duration) (context.Context, func()) {
+	if !r.download {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		r.deadline, _ = ctx.Deadline()
+		return ctx, cancel
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(timeout, cancel)
+	r.deadline, r.restart = time.Now().Add(timeout), func() { timer.Reset(timeout) }
+	return ctx, func() { timer.Stop(); cancel() }
+}
+
+// watched is an answer's body, which keeps a download going.
+type watched struct {
+	body io.Reader
+	call *call
+}
+
+func (w watched) Read(to []byte) (int, error) {
+	n, err := w.body.Read(to)
+	if n > 0 && w.call.download {
+		w.call.restart()
+	}
+	return n, err
+}
 
 // date says how old a change is, and when its caller gives up; see api.HeaderDeadline.
 func (r *call) date(header http.Header) {

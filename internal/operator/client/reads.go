@@ -139,18 +139,18 @@ func (c *Client) Tokens(ctx context.Context) ([]api.Account, error) {
 	return get[[]api.Account](ctx, c, "/v1/tokens")
 }
 
-// recordsWait is how much longer than other calls a backup of a month's jobs may take.
+// recordsWait is how much longer than other calls a backup may wait for the leader to gather its records of jobs.
 const recordsWait = time.Minute
 
 // Backup returns a backup of the cluster's saved state, and perhaps of its records of jobs.
 func (c *Client) Backup(ctx context.Context, records bool) ([]byte, error) {
 	if !records {
-		return c.do(ctx, &call{method: http.MethodGet, path: "/v1/backup?records=false"}, c.config.Timeout)
+		return c.do(ctx, &call{method: http.MethodGet, path: "/v1/backup?records=false", download: true}, c.config.Timeout)
 	}
 	if _, err := c.WhoAmI(ctx); err != nil { // so that a cluster with no leader costs only the usual wait
 		return nil, err
 	}
-	return c.do(ctx, &call{method: http.MethodGet, path: "/v1/backup"}, c.config.Timeout+recordsWait)
+	return c.do(ctx, &call{method: http.MethodGet, path: "/v1/backup", download: true}, c.config.Timeout+recordsWait)
 }
 
 // answerWait is how long roots get to say what they are. A new connection takes three round trips, and one may take 600 ms.

@@ -26,3 +26,29 @@ func TestASlowReadIsToldApartFromAnOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestABackupGoesOnForAsLongAsBytesArrive(t *testing.T) {
+	for gap, whole := range map[time.Duration]bool{2 * time.Second: true, 4 * time.Second: false} {
+		clustertest.VirtualSubtest(t, gap.String(), func(t *testing.T) {
+			config := serve(t, leader(func(w http.ResponseWriter, r *http.Request) {
+				for range 5 {
+					_, _ = w.Write([]byte("x"))
+					w.(http.Flusher).Flush()
+					select {
+					case <-time.After(gap):
+					case <-r.Context().Done():
+						return
+					}
+				}
+			}))
+			config.Timeout = 3 * time.Second
+			c, err := client.New(config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if file, err := c.Backup(t.Context(), false); (string(file) == "xxxxx") != whole || (err == nil) != whole {
+				t.Errorf("got %q and %v", file, err)
+			}
+		})
+	}
+}

@@ -94,6 +94,9 @@ type Image struct {
 	Runs []*Run
 }
 
+// IsFlooded reports whether the book holds more ended runs than usual, since jobs end faster than they are measured.
+func (b *Book) IsFlooded() bool { return b.weight > usualWeight }
+
 // Image shares the book's runs.
 func (b *Book) Image() Image { return Image{b.Head, b.runs()} }
 

@@ -199,11 +199,18 @@ func (r *Replica) sendPromises(promises []Message) {
 
 func (r *Replica) stalled() bool { return r.writeTicks >= stalledTicks }
 
-// startSnapshot takes a snapshot once the log has grown by more than the last
-// one's size, so that snapshots never write more than the log does.
-func (r *Replica) startSnapshot() {
+// snapshotDue is by how much the log may grow. That is the last snapshot's size, so that snapshots never write more than the log does.
+// A disk that is filling keeps a shorter log, since its room was set aside for a state that may have grown since.
+func (r *Replica) snapshotDue() int {
 	due := max(cmp.Or(r.config.SnapshotAfter, defaultSnapshotAfter), len(r.snapshot.Data))
-	if r.encoding.Index != 0 || float64(r.growth) < float64(due)*(1+r.spread/2) {
+	if r.diskLow {
+		return due / 8
+	}
+	return due
+}
+
+func (r *Replica) startSnapshot() {
+	if r.encoding.Index != 0 || float64(r.growth) < float64(r.snapshotDue())*(1+r.spread/2) {
 		return
 	}
 	if encode := r.machine.Snapshot(); encode != nil {

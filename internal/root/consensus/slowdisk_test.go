@@ -39,3 +39,20 @@ func TestTheLeaderShowsAFollowersDiskAsLow(t *testing.T) {
 		}
 	})
 }
+
+func TestADiskThatIsLowKeepsAShorterLog(t *testing.T) {
+	const snapshot, entry = 40_000, 1000
+	eachOfThree(t, func(w *world, leader, low, roomy *host) {
+		w.snapshotPadding, w.entryPadding = snapshot, entry
+		low.run.NoteDiskLow(true)
+		w.run(time.Second)
+		longestLow, longestRoomy := 0, 0
+		w.runUntil(3*time.Second, func() bool {
+			longestLow, longestRoomy = max(longestLow, len(low.stored.Entries)), max(longestRoomy, len(roomy.stored.Entries))
+			return false
+		})
+		if longestLow*entry > snapshot/2 || longestRoomy*entry < snapshot*3/4 {
+			w.failf("the low disk held up to %d entries, and the other %d", longestLow, longestRoomy)
+		}
+	})
+}

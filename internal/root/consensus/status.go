@@ -115,7 +115,7 @@ func (r *Replica) HungUp(id int) {
 	}
 }
 
-// NoteDiskLow says whether this replica's disk is nearly full. It changes only Status, on every replica.
+// NoteDiskLow says whether this replica's disk is nearly full. Status then shows that on every replica, and this one keeps a shorter log.
 func (r *Replica) NoteDiskLow(low bool) { r.diskLow = low }
 
 // Status describes the cluster.

@@ -1,6 +1,7 @@
 package rootd
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/root/consensus"
@@ -47,6 +48,10 @@ func (d disk) Encode(encode func() []byte) {
 		data := encode()
 		d.post(func() { d.replica.Encoded(data) })
 	})
+}
+
+func (s *Server) anyDiskLow() bool {
+	return slices.ContainsFunc(s.Replicas().Replicas, func(m consensus.Member) bool { return m.DiskLow })
 }
 
 // watchRoom tells the replica whether the disk is nearly full, so that the leader can warn of that.

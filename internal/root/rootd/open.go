@@ -144,6 +144,7 @@ func (s *Server) load() (err error) {
 	s.root = root.New(root.Config{
 		Genesis: s.genesis, Applied: applied, BookFault: bookFault, Draws: s.draws.Hear, Date: date, KeptClock: s.jobs.LastClock(), Time: s.replica.Time,
 		Site: s.reachSite, Roots: func() wire.RootSums { return cluster.Sums(s.Roots()) }, Admin: c.trustedAdmin(), Stopwatch: s.config.Clock, Helper: helper{s},
+		AnyDiskLow: s.anyDiskLow,
 	}, s.replica, outbox{s})
 	return s.replica.Start(s.root)
 }

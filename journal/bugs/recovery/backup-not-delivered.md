@@ -9,7 +9,9 @@
 
 **Fix.** The command follows links, refuses what is not a regular file, and syncs the directory. An error in a stream aborts the answer. The deadline starts anew with every 64 KiB.
 
-**Tests.** `TestABackupGoesWhereALinkLeadsOrNowhere`, `TestAStreamThatFailsDoesNotEndLikeAWholeOne` and `TestASlowCallerGetsAllOfAStream`; on real processes `backup-replaces-link`, `backup-ends-cleanly`
+**What that missed.** The command still had one deadline for the whole file. When the script's file grew past 14 MB it gave up in the middle, and said that no root had replied. Its time now starts anew whenever bytes arrive.
+
+**Tests.** `TestABackupGoesOnForAsLongAsBytesArrive`, `TestABackupGoesWhereALinkLeadsOrNowhere`, `TestAStreamThatFailsDoesNotEndLikeAWholeOne` and `TestASlowCallerGetsAllOfAStream`; on real processes `backup-replaces-link`, `backup-ends-cleanly`
 and `backup-slow-link`.
 
 **Cost.** A link that leads to no file is refused, even for a first backup, since that is also how unmounted storage looks.
