@@ -22,6 +22,18 @@ A process takes every free block throughout. The records of jobs have no reserve
 - The reserve is used only when a new file finds no room, and never if it has a second name. A backup made of hard links would be overwritten otherwise.
 - The first draft gave the reserve its room before the data file had its own. A disk of 20 MiB, which used to work, would have stalled. Now such a disk has no reserve.
 
+## A flood outgrew the room
+
+The script later failed in most runs. Lists had become quicker than the measuring of ended jobs, so the state held 23,000 runs and took up to 18 MB.
+
+| Change | Largest data file | Right |
+|---|---|---|
+| None | all 16 MiB | 0 of 2 |
+| A low disk takes its snapshots sooner | all 16 MiB, since the snapshot alone was 13 MB | 5 of 8 |
+| **That, and notices that start jobs wait while a disk is low and over 10,000 ended runs are held** | 9.7 MB | no disk stalled in 8 |
+
+A larger reserve was rejected on paper: a flood can hold 60,000 runs, and every test's root would take that room too.
+
 ## Costs
 
 Each root takes 32 MiB of disk, and eight times its snapshot's size. A new file is in memory once more while it is written.

@@ -12,4 +12,7 @@
 
 **What that missed.** A rehearsal that the leader could not reach in that second, or that started afterwards, still passed for a restore (`rehearsal-after-root-add`). The list now marks a root that has yet to catch up. Its address is asked, and shows no recovery. At first the agents were not told when that mark ended, and refused a true restore on new roots (`restore-on-added-roots-floors-nodes`, from another test).
 
-**Tests.** `TestAnAddressWithARehearsalCannotBeAdded`, `TestAnInvitedRootsMachineShowsNoRecovery` and `TestAgentsAreToldThatAnInvitedRootHasCaughtUp`.
+**What that missed in turn.** The script failed once on a busy host, and the nodes followed the rehearsal. The live roots call the added machine, and a root believes a caller's word on where it has moved to.
+So a rehearsed root whose fellows were slow to start called a live root in their place, and could list it. A list with one live root passes for a true restore. A caller is now believed only if it calls this root's number (`rehearsal-finds-a-live-root`, which delays the fellows).
+
+**Tests.** `TestOnlyACallerOfThisRootIsBelievedToHaveMoved`, `TestAnAddressWithARehearsalCannotBeAdded`, `TestAnInvitedRootsMachineShowsNoRecovery` and `TestAgentsAreToldThatAnInvitedRootHasCaughtUp`.

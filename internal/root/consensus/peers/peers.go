@@ -172,7 +172,7 @@ func (l *Links) Serve(server *http.Server, listener net.Listener, receiver Recei
 	return server.ServeTLS(limit.Connections(server, streamListener{listener}, passes), "", "")
 }
 
-func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
+func (l *Links) receive(conn io.Reader, receiver Receiver) error {
 	from := bufio.NewReader(conn)
 	var id int
 	var claimed string
@@ -196,14 +196,14 @@ func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
 		if caller != nil && caller.refuses(claimed, m, receiver) {
 			return errSuperseded
 		}
-		if caller != nil {
-			caller.claimed.Store(&claimed) // at each message, since another machine may have called under that id meanwhile
-		}
 		if m.To != l.config.ID || l.routes[m.From] == nil {
 			l.misaddressed.Do(func() {
 				l.config.Log.Error("a message is for another root; check --id, and that all cluster files list the same roots", "from", m.From, "to", m.To)
 			})
 			continue
+		}
+		if caller != nil {
+			caller.claimed.Store(&claimed) // at each message, since another machine may have called under that id meanwhile
 		}
 		receiver.Receive(m)
 	}
