@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
 )
 
@@ -34,6 +36,7 @@ type watchedHall struct {
 	name    string
 	settled wire.HallID // under which it has said that it keeps to a base; zero while it is in no site
 	doubted bool        // the site was restored, and has yet to account for it
+	offered clock.Time  // when an offer of the site last reached one of its roots
 	floors  power.Watts // reserved after its last entry
 	found   power.Watts // floors that it has found, and may not have made room for yet
 	foundAt clock.Time
@@ -57,11 +60,25 @@ func (onCommit) extending(*node, uint64, device.Setting)        {}
 func (onCommit) landed(*node)                                   {}
 func (f onCommit) committed(c state.Command, done state.Result) { f(c, done) }
 
+// onReceipt is an observer of the messages that arrive.
+type onReceipt struct {
+	onCommit
+	follow func(to *process, m wire.Message)
+}
+
+func (o onReceipt) received(_, to *process, m wire.Message) { o.follow(to, m) }
+
+func (h *watchedHall) followMessage(to *process, m wire.Message) {
+	if _, isOffer := m.(*wire.HallOffer); isOffer && to.w == h.world {
+		h.offered = h.now
+	}
+}
+
 func newSiteChecker(site *world, halls []*watchedHall) *siteChecker {
 	c := &siteChecker{world: site, halls: halls}
 	site.observers, site.afterStep = append(site.observers, onCommit(c.committed)), c.check
 	for _, h := range halls {
-		h.observers = append(h.observers, onCommit(h.followEntry))
+		h.observers = append(h.observers, onReceipt{h.followEntry, h.followMessage})
 	}
 	return c
 }
@@ -259,9 +276,18 @@ func (c *siteChecker) sumHalls() time.Duration {
 		}
 		own := h.theCap()
 		sum.settings, sum.bounds, settle = sum.settings+own.settings-excused, sum.bounds+own.bounds-excused, max(settle, h.settle)
-		sum.stuck += max(own.needed+own.stuck-excused-base, 0) // the site's floors are the bases
+		sum.stuck += max(h.outOfReach()-excused-base, 0) // the site's floors are the bases
 	}
 	return settle
+}
+
+// outOfReach returns what no lowering at the site can take from the hall. One whose nodes all keep their settings keeps all of those without its site.
+func (h *watchedHall) outOfReach() power.Watts {
+	own, tie := h.theCap(), h.log.state.Tie
+	if tie != nil && tie.Known.WholeHold() == datasheet.KeepSetting && h.now.Sub(h.offered) > offers.GiveUpAfter {
+		return max(own.settings, own.needed+own.stuck)
+	}
+	return own.needed + own.stuck
 }
 
 // waitOutDoubts lets the time for each cap begin once a restored site has heard all its halls.

@@ -101,3 +101,19 @@ func TestASiteLeaderThatCannotHearAJoiningHallHandsOver(t *testing.T) {
 	s.east.ask(state.Request{Kind: state.JoinSite, Ticket: &ticket})
 	s.until("east has joined", func() bool { return s.east.log.state.Bound() })
 }
+
+func TestALoweringUnderAKeptLoanWaitsForItsHallAndSaysSo(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
+	heal := s.lose(s.site.link(s.east))
+	s.stays(siteCap/2, 5*time.Second)
+	lowering := s.save(state.Request{Kind: state.SetCap, Watts: 2 * hallBase})
+	s.stays(siteCap/2, 20*time.Second)
+	if s.log.state.Enforced(lowering) {
+		t.Fatal("it is called enforced")
+	}
+	heal()
+	s.wait(loweringLimit)
+	if !s.log.state.Enforced(lowering) {
+		t.Fatal("it is not enforced, though the hall is back")
+	}
+}

@@ -81,3 +81,4 @@
 - [A hall's `job check` ignored its site's coming limits](job-check-misses-site-limit.md)
 - [A hall's page hid its site, and a site's preview its halls](pages-hide-the-other-level.md)
 - [A restored site counted part of a stuck loan twice](stuck-loan-counted-twice.md)
+- [The simulator held a cut-off `keep` hall to a lowering that it could not hear of](checker-forgets-a-kept-loan.md)
