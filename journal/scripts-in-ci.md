@@ -35,12 +35,12 @@ The 21 rounds ran on 16 commits. A script was admitted if it was right 20 times 
 | `one-held-node-pins-whole-loan` | [The product's](bugs/halls/hold-told-before-its-watts.md) | Fixed |
 | `hall-preview-denies-priority` | [The product's](bugs/halls/stalled-hall-spoils-others-preview.md) | Fixed |
 | `site-past-loses-a-second` | The site's record had 3 s unmeasured where 1 s is allowed, in a run that kills its leader | Not traced |
-| `max-held-enforced` | Eight nodes had no reading at the instant of the question, and the script could not compare them | None |
-| `restart-at-another-port` | Nodes counted as silent at the instant of the question, while managers waited 1.3 s for the leader | None |
-| `tags-collide` | A bill had a gap of 0.3 s in 10, and said so. The script allows 2% in all | None |
+| `max-held-enforced` | Eight nodes had no reading at the instant of the question, and the script could not compare them | It waits for eight readings |
+| `restart-at-another-port` | Nodes counted as silent at the instant of the question, while managers waited 1.3 s for the leader | Floors and twins are still judged at once, and the answers may take 5 s |
+| `tags-collide` | A bill had a gap of 0.3 s in 10, and said so. The script allows 2% in all | The 2% is of the measured time, and a named gap may be a tenth |
 | `import-partly-undone` | The second change was meant to come 1 s after the first, and came before it | It waits for the first |
-| `move-partly-undone` | The second change came after the first was enforced | None |
+| `move-partly-undone` | The second change came after the first was enforced | It follows as soon as the first is pending |
 | `dead-hall-blocks-others-resume` | Its set-up failed, most likely by asking at once whether nodes were off | It waits for that |
-| `four-roots-cannot-change-keys`, `early-accept-loss-leaves-no-leader` | `root add` was refused, since one root did not work just then. It follows the start at once | None |
+| `four-roots-cannot-change-keys`, `early-accept-loss-leaves-no-leader` | `root add` was refused, since one root did not work just then. It follows the start at once | `roots` waits for all three |
 
 The last 16 rounds had four failures among scripts that had never failed before. So under such stalls and load, about one run of the whole list in four would still fail. Without the stalls it should be far fewer, but only one such run was made: all 121 were right, in 321 s, five at a time.
