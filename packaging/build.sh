@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Builds a tarball and a .deb into dist/, or into the directory that is given. Both hold the same
-# tree: the tarball is unpacked into /usr/local, and the .deb installs into /usr.
+# Builds a tarball, a .deb and an .rpm into dist/, or into the directory that is given. All hold the same
+# tree: the tarball is unpacked into /usr/local, and the packages install into /usr.
 # GOARCH picks another processor, and CC its C compiler. CGO_ENABLED=0 does without one, and without NVML.
 set -euo pipefail
 dist=$(realpath -m "${1:-$(dirname "$0")/../dist}")
@@ -29,8 +29,8 @@ build() {
 CGO_ENABLED=0 build wattlease
 CGO_ENABLED=$cgo CGO_CFLAGS="-O2 -Wno-deprecated-declarations" build wattlease-guard
 # With cgo, the guard needs a glibc that has the newest symbols that it was linked to.
-LIBC=$({ grep -ao 'GLIBC_2\.[0-9]\+' "$STAGE/bin/wattlease-guard" || true; } | sort -V | sed -n '$s/GLIBC_\(.*\)/libc6 (>= \1)/p')
-export LIBC
+glibc=$({ grep -ao 'GLIBC_2\.[0-9]\+' "$STAGE/bin/wattlease-guard" || true; } | sort -V | sed -n '$s/GLIBC_//p')
+export DEB_LIBC=${glibc:+libc6 (>= $glibc)} RPM_LIBC=${glibc:+glibc >= $glibc}
 cp -r packaging/lib "$STAGE"
 packaging/docs.sh "$STAGE/share/doc/wattlease"
 packaging/licences.sh "$STAGE/share/doc/wattlease/licences"
@@ -39,6 +39,8 @@ name=wattlease_${VERSION}_$GOARCH
 tar --sort=name --owner=0 --group=0 --mtime="@$SOURCE_DATE_EPOCH" -C "$STAGE" -czf "$dist/$name.tar.gz" bin lib share
 # nfpm runs here, so it is built for this processor whatever GOARCH says.
 nfpm=$(GOARCH='' GOOS='' CGO_ENABLED=0 go tool -modfile=tools/go.mod -n nfpm)
-"$nfpm" package --config packaging/nfpm.yaml --target "$dist/$name.deb" >/dev/null
+for format in deb rpm; do
+	"$nfpm" package --config packaging/nfpm.yaml --target "$dist/$name.$format" >/dev/null
+done
 rm -r "$STAGE"
-(cd "$dist" && sha256sum "$name.tar.gz" "$name.deb" | tee SHA256SUMS)
+(cd "$dist" && sha256sum "$name".{tar.gz,deb,rpm} | tee SHA256SUMS)

@@ -10,11 +10,17 @@ description: |
   power manager for supercomputers
   Holds a machine under a hard power cap with expiring leases, and gives
   busy jobs the watts that idle ones do not need.
-depends:
-  - systemd | systemd-sysusers
-  - ${LIBC}
+overrides:
+  deb:
+    depends:
+      - systemd | systemd-sysusers
+      - ${DEB_LIBC}
+  rpm:
+    depends:
+      - systemd
+      - ${RPM_LIBC}
 contents:
   - {src: "${STAGE}", dst: /usr, type: tree, expand: true}
 scripts:
-  postinstall: packaging/debian/postinst.sh
-  preremove: packaging/debian/prerm.sh
+  postinstall: packaging/scripts/postinst.sh
+  preremove: packaging/scripts/prerm.sh
