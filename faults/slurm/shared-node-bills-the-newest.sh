@@ -9,8 +9,8 @@ NODE_HAS='CPUs=8 Gres=gpu:8' slurm SelectType=select/cons_tres SelectTypeParamet
 start() { submit -A "$1" -w "$2" "${@:4}" --wrap "sleep $3" >/dev/null || unfit "Slurm refused a job"; }
 start four n01 14 --gres=gpu:4; start three n01 14 --gpus=3; start one n01 6 --gres=gpu:1; start small n02 14 -c1; start large n02 6 -c3
 running() { [ "$(squeue -h -t R | wc -l)" = "$1" ]; }
-within 20 running 5 && within 20 running 3 || unfit "the jobs did not run together"
-reconcile && within 20 running 0 && reconcile || unfit "no reconciliation"
+for jobs in 5 3; do within 20 running $jobs || unfit "the jobs did not run together"; done
+reconcile || unfit "no reconciliation"; within 20 running 0 || unfit "the jobs go on"; reconcile || unfit "no reconciliation"
 right() { wl job list --since 1h --json | python3 -c 'import json, sys
 from datetime import datetime
 held = {"four": 4, "three": 3, "one": 1, "small": 1, "large": 3}

@@ -169,12 +169,12 @@ func (r *Root) UnrecordedAfter(kept []billing.Record) {
 }
 
 // RecordDraw puts what a leader has measured into the log. It calls done once that has been applied, or may never be.
-func (r *Root) RecordDraw(e *drawlog.Entry, done func()) {
+func (r *Root) RecordDraw(e *drawlog.Entry, done func(applied bool)) {
 	if r.admit() != nil || r.state.Format() < state.Format4 {
-		done()
+		done(false)
 		return
 	}
-	r.leadership.propose(state.Command{Bills: &billing.Entry{Draw: e}}, func(state.Result, error) { done() })
+	r.leadership.propose(state.Command{Bills: &billing.Entry{Draw: e}}, func(_ state.Result, err error) { done(err == nil) })
 }
 
 // PutBack has a leader log proofs that a recovery has lost. It calls done if that has been applied.

@@ -17,7 +17,7 @@ import (
 // A root keeps its energy counters in a file, or a kill would lose what it had counted since its last scrape.
 //
 // A counter may start again from 0, but one that came back a little lower would be taken for a reset, and count in
-// full again. So a root shows only what it has written, and takes up only a file that nothing can have set back:
+// full again. So a root shows no more than it has written, and takes up only a file that nothing can have set back:
 // one that was written moments ago, since the machine booted, and by the root itself. That is also why the file needs no sync.
 
 const (
@@ -79,6 +79,7 @@ func (f *energyFile) open(dir string, now moment) (kept counters) {
 		kept = last.Counters
 	}
 	f.write(kept, now)
+	f.shown.Store(&kept)
 	return kept
 }
 
@@ -91,7 +92,6 @@ func (f *energyFile) untouchedSince(written time.Time) bool {
 
 // write overwrites the file in place, since a rename would make the file system sync it. What is left of a longer one is never read.
 func (f *energyFile) write(c counters, now moment) {
-	defer f.shown.Store(&c)
 	if f.file == nil {
 		return
 	}
@@ -112,13 +112,14 @@ func (f *energyFile) close() {
 func (s *server) keepEnergy() {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	now := func() moment { return moment{string(boot), clock.Uptime{}.Now(), time.Now()} }
-	kept := s.energyFile.open(s.root.DataDir(), now())
-	s.energy.joules = joules{kept.Measured, kept.Unmeasured, kept.ByEnclave, kept.ByCircuit, kept.ByPriority}
+	s.energy.counted = s.energyFile.open(s.root.DataDir(), now())
 	go func() {
 		defer s.energyFile.close()
 		for took := time.Duration(0); s.pause(max(energyWriteGap, energyWriteShare*min(took, energyWriteGap))); {
-			began, j := time.Now(), s.energy.read()
-			s.energyFile.write(counters{j.measured, j.unmeasured, j.byEnclave, j.byPriority, j.byCircuit}, now())
+			began := time.Now()
+			shown, saved := s.energy.read(began)
+			s.energyFile.write(saved, now())
+			s.energyFile.shown.Store(&shown)
 			took = time.Since(began)
 		}
 	}()

@@ -23,7 +23,8 @@ type recording struct {
 	recorder drawlog.Recorder
 	next     int64 // the number of the second that comes next; only the sampling uses it
 	last     draws.Second
-	saved    chan struct{} // is closed once the last entry has been applied
+	unsaved  []comingSecond // those that the recorder has
+	saved    chan struct{}  // is closed once the last entry has been applied
 }
 
 // recordDraw notes the present terms, and records and counts the seconds that are ready.
@@ -35,13 +36,12 @@ func (s *server) recordDraw(ctx context.Context, summary *summary) {
 	rec := &s.recording
 	rec.mu.Lock()
 	if rec.term != summary.term { // another root may have led in between
-		rec.term, rec.recorder, rec.next, rec.last = summary.term, drawlog.Recorder{}, 0, draws.Second{}
+		rec.term, rec.recorder, rec.next, rec.last, rec.unsaved = summary.term, drawlog.Recorder{}, 0, draws.Second{}, nil
 	}
 	rec.recorder.Note(summary.DrawTerms(circuits))
 	rec.mu.Unlock()
-	seconds := s.addSeconds(ctx, summary)
-	s.saveDraw(ctx, false)
-	s.energy.add(readingsOf(summary.Summary, s.root.Draws().Classes(), circuits), seconds)
+	s.addSeconds(ctx, summary)
+	s.saveDraw(ctx)
 }
 
 // lastSecond returns the newest second that this root has recorded in a term, or an empty one.
@@ -55,12 +55,13 @@ func (r *recording) lastSecond(term uint64) draws.Second {
 }
 
 // addSeconds records each second that all enclaves have told of, or that has waited too long for them.
-func (s *server) addSeconds(ctx context.Context, summary *summary) (seconds []draws.Second) {
+func (s *server) addSeconds(ctx context.Context, summary *summary) {
 	rec, heard := &s.recording, s.root.Draws()
-	var resumed int64
+	var resumed, now int64
+	var seconds []draws.Second
 	_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { // if this root no longer leads, the next one records them
-		now, saved := r.BillClock().Now, r.State()
-		if now == 0 {
+		saved := r.State()
+		if now = r.BillClock().Now; now == 0 {
 			return
 		}
 		resumed = 1000 * saved.Resumed()
@@ -76,24 +77,28 @@ func (s *server) addSeconds(ctx context.Context, summary *summary) (seconds []dr
 	for _, second := range seconds {
 		rec.mu.Lock()
 		rec.last = second
+		rec.unsaved = append(rec.unsaved, secondOf(second, summary.EnclaveTotals(), time.Duration(now-1000*second.Number)*time.Millisecond))
 		second.Sums = maps.Clone(second.Sums) // the recorder changes them
 		sum := rec.recorder.Add(second.Second, limitsSince)
 		rec.mu.Unlock()
 		_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { r.TellSite(second.From, sum) })
 	}
-	return seconds
 }
 
-// saveDraw proposes an entry if one is due. It returns a channel that is closed once all entries so far have been applied, or nil if there was none.
-func (s *server) saveDraw(ctx context.Context, hurried bool) <-chan struct{} {
+// saveDraw proposes an entry if there are new seconds. It returns a channel that is closed once all entries so far have been applied, or nil if there was none.
+func (s *server) saveDraw(ctx context.Context) <-chan struct{} {
 	rec := &s.recording
 	_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { // if this root no longer leads, the next one records that time
 		rec.mu.Lock()
 		defer rec.mu.Unlock()
-		if entry := rec.recorder.Take(hurried); entry != nil {
-			saved := make(chan struct{})
-			rec.saved = saved
-			r.RecordDraw(entry, func() { close(saved) })
+		if entry := rec.recorder.Take(); entry != nil {
+			saved, seconds := make(chan struct{}), rec.unsaved
+			rec.saved, rec.unsaved = saved, nil
+			r.RecordDraw(entry, func(applied bool) {
+				if close(saved); applied {
+					s.energy.add(seconds)
+				}
+			})
 		}
 	})
 	rec.mu.Lock()
@@ -113,7 +118,7 @@ type drawRecord struct {
 
 // readDraw has the newest seconds saved first.
 func (s *server) readDraw(ctx context.Context) (drawRecord, error) {
-	if saved := s.saveDraw(ctx, true); saved != nil {
+	if saved := s.saveDraw(ctx); saved != nil {
 		select {
 		case <-saved:
 		case <-time.After(time.Second): // the disks have stalled, so the last seconds will show as unmeasured

@@ -97,7 +97,6 @@ func start(root *rootd.Server) *server {
 	s.metrics = newMetrics()
 	s.keepEnergy()
 	go s.sample()
-	go s.timeEnergy()
 	go s.followAccounts()
 	go s.followVersions(ca)
 	go s.copySamples()

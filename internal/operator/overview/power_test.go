@@ -35,7 +35,7 @@ func TestADailyLimitHasAPeriodForEachDayAndADayWithNoLeaderIsUnmeasured(t *testi
 			recorder.Note(drawlog.Terms{At: 1000 * at})
 			recorder.Add(drawlog.Second{Number: at, From: 1000 * at, Sums: map[string]wire.Sum{"": {Measured: draw}}}, s.LimitsSince)
 		}
-		log.Apply(recorder.Take(true), func() { log.Close(1) })
+		log.Apply(recorder.Take(), func() { log.Close(1) })
 	}
 	periods := s.DescribeLimitPeriods(api.LimitQuery{Limit: 9}, "", log.Tallies, log.KnownSince, log.Until, log.Until).Periods
 	if len(periods) != 4 || periods[0].State != api.LimitComing || periods[2].UnmeasuredS != 600 || !periods[2].Met.IsZero() {

@@ -225,14 +225,10 @@ func (r *Recorder) remember(s *sample) {
 	}
 }
 
-// Take returns an entry if one is due, or nil. The next leader knows less of the terms, so one is due sooner while a limit bears.
-func (r *Recorder) Take(hurried bool) *Entry {
-	const usualGap, gapUnderLimit = 5000, 900
+// Take returns an entry with the seconds since the last one, or nil if there are none.
+func (r *Recorder) Take() *Entry {
 	e := r.entry
 	if len(e.Minutes) == 0 {
-		return nil
-	}
-	if age := e.Until - e.Minutes[0].From; !hurried && 0 < age && age < usualGap && (len(e.Tallies) == 0 || age < gapUnderLimit) {
 		return nil
 	}
 	r.entry = Entry{}

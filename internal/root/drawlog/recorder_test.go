@@ -20,7 +20,7 @@ func record(loads power.Watts, draws ...Draw) (log Log) {
 		r.Add(Second{second, 1000 * second, map[string]wire.Sum{"": {Measured: d.Measured, Unmeasured: d.Unmeasured}}}, func(int64) []Limit {
 			return []Limit{{Name: "dr", Watts: 100, From: 61_000, Until: 65_000}}
 		})
-		if e := r.Take(true); e != nil {
+		if e := r.Take(); e != nil {
 			log.Apply(e, func() {})
 			log.Apply(e, func() {}) // as a leader would that had been replaced meanwhile
 		}
@@ -91,7 +91,7 @@ func tallies(termsAt func(second int64) Terms, limits ...Limit) []Tally {
 			return slices.DeleteFunc(slices.Clone(limits), func(l Limit) bool { return l.Until <= date })
 		})
 	}
-	return r.Take(true).Tallies
+	return r.Take().Tallies
 }
 
 func TestTwoSpellsOfALimitCountEachSecondOnce(t *testing.T) {

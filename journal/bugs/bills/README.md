@@ -58,6 +58,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Energy was dropped for good](tallies-unacknowledged.md)
 - [Time throttled was wrong where a node heard late of a start or an end](throttled-at-edges.md)
 - [A throttled job was called free, and its withheld energy was a guess](throttled-job-called-free.md)
+- [Four scripts failed once in a whole run, and none for the product's fault](four-scripts-on-a-stalled-host.md)
 - [`usage` fails while the leader reads a long feed](usage-waits-for-copy.md)
 - [A stale copy of a guest took its host's time](stale-copy-outlasts-guest.md)
 - [A restored run had too much of the lost time, or too little](witnesses-of-lost-time.md)

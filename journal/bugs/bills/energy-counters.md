@@ -17,3 +17,10 @@ a little lower would read as a reset, and count in full again. So a root writes 
 **Cost.** Those writes, which are not synced. The counters are up to 0.1 s behind, and stand still while such a write is blocked.
 
 **Left.** A root whose machine loses power still loses what it counted since its last scrape, and a manager loses the second that it sends to a leader that has just died.
+
+**A third fix, which replaces the first.** Timing its own lead left a root guessing. With its processes stalled for 150 to 400 ms at random, and the agent spared, the counters had 93 to 96% of the energy in three runs.
+A root now counts exactly the seconds that it has put into the log, which takes each second once. In the same three runs they had 100.2 to 100.5%, which is within the scraper's own timing.
+This had been turned down because such a counter would lag by 9 s and rise in steps. But the lag came from saving the draw only every 5 s, so it is now saved every second. And each second shows bit by bit, from 2.5 s after its beginning.
+The file has all that is saved, so a killed root loses none of it. The cost is one small entry a second on an idle cluster. `TestTheCountersTakeEachSecondsMeanOnceAndGrowEvenly` has the new rule.
+
+With the agent stalled too, 5 to 7% goes to `energy_unmeasured_joules_total`, since nothing read the sensors then.

@@ -10,5 +10,5 @@
 | `all-clocks-step` | right | right | Not seen again. It allows 0.7 s, which two stalls of the agent would take |
 | `restore-drops-open-hour` | right | right | Not seen again |
 
-**Left as it is.** A root's counter of energy runs for the time in which that root believes it leads, so a stall just before an election can count on no root. The script has nine elections in 45 s.
+**Left at first, and [fixed since](energy-counters.md).** A root's counter of energy runs for the time in which that root believes it leads, so a stall just before an election can count on no root. The script has nine elections in 45 s.
 Counting only the seconds that a root has committed would be exact, but the counter would lag by up to 9 s and rise in steps. Bills and `power` do not use it.
