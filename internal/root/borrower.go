@@ -298,7 +298,7 @@ func (b *borrower) describe(m *wire.HallPing) {
 		b.census, b.censusAt = s.Census(), s.Changed
 	}
 	m.Simulated, m.HasReal = uint32(b.leader.state.SimulatedCount()), b.leader.state.HasReal
-	m.Untold = uint32(b.leader.state.MayBeRealCount())
+	m.Untold, m.Slowest = uint32(b.leader.state.MayBeRealCount()), b.census.Slowest
 	m.Leader, m.Doubt, m.Usable, m.AsksCeiling = b.session(), b.census.Doubt, b.usable, true
 	m.Loads, m.Revision = b.leader.state.Schedule.LoadsForSite(), b.leader.state.Revision
 	tie := b.leader.state.Tie

@@ -73,7 +73,7 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 		l.sendFarewell(from, m)
 		return
 	case known:
-		e.complete(&report)
+		e.complete(&report, l.state.Format())
 	case m.Terms.Left && m.Serial <= l.state.Revision: // it was removed before it heard that the site knows
 		l.sendFarewell(from, m)
 	}
@@ -298,11 +298,14 @@ func (e *enclave) fromReserve(claim allocate.Claim) allocate.Claim {
 }
 
 // complete adds to a report what the hall tells in its pings, or until one has come, what the log has.
-func (e *enclave) complete(r *state.HallReport) {
+func (e *enclave) complete(r *state.HallReport, format state.Format) {
 	saved := &e.Hall.Terms
 	told := cmp.Or(e.tenure.ping, wire.HallPing{Doubt: e.Hall.Census.Doubt, Roots: e.Hall.Census.Roots, Declared: saved.Declared, Few: saved.Linger.Few, Lesser: saved.Linger.Lesser})
 	if r.Census.Doubt, r.Census.Roots = told.Doubt, told.Roots; r.Leader == e.Manager && r.Terms.Declared == told.Declared {
 		r.Terms.Linger.Few, r.Terms.Linger.Lesser = told.Few, told.Lesser
+	}
+	if format >= state.Format6 {
+		r.Census.Slowest = cmp.Or(told.Slowest, e.Hall.Census.Slowest)
 	}
 }
 

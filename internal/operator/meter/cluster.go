@@ -3,6 +3,7 @@ package meter
 import (
 	"cmp"
 	"math"
+	"sort"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -72,6 +73,17 @@ func (c *Cluster) ttlFor(lasts time.Duration) int64 {
 
 func (c *Cluster) lowering() time.Duration { return time.Duration(c.LoweringMS) * time.Millisecond }
 
+// misdated returns by how much the roots' seconds may be dated too early or too late.
+func (c *Cluster) misdated() time.Duration { return time.Duration(c.MisdatedMS) * time.Millisecond }
+
+// blur returns how far in time the roots' seconds misplace the nodes' energy, as a standard deviation in seconds. It is spread
+// evenly four times: over a sensor's window, over its sample, over one of the roots' seconds, and over that again by a reader.
+func (c *Cluster) blur() float64 {
+	return math.Sqrt((2*c.sensor()*c.sensor() + 2) / 12)
+}
+
+func (c *Cluster) sensor() (seconds float64) { return float64(c.SensorMS) / 1000 }
+
 // knownUntil returns the end of the newest second that the roots have told of.
 func (c *Cluster) knownUntil() clock.Time {
 	if len(c.drawn) == 0 {
@@ -80,13 +92,18 @@ func (c *Cluster) knownUntil() clock.Time {
 	return c.drawn[len(c.drawn)-1].to
 }
 
+// touching returns the seconds that overlap a span.
+func (c *Cluster) touching(s span) []second {
+	rest := c.drawn[sort.Search(len(c.drawn), func(i int) bool { return c.drawn[i].to > s.from }):]
+	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].from >= s.to })]
+}
+
 // during returns the nodes' mean draw in a span, and false if the roots have told of too little of it.
 func (c *Cluster) during(s span) (mean second, known bool) {
 	var covered float64
-	for _, d := range c.drawn {
-		if weight := d.overlap(s).Seconds(); weight > 0 {
-			mean.least, mean.most, covered = mean.least+weight*d.least, mean.most+weight*d.most, covered+weight
-		}
+	for _, d := range c.touching(s) {
+		weight := d.overlap(s).Seconds()
+		mean.least, mean.most, covered = mean.least+weight*d.least, mean.most+weight*d.most, covered+weight
 	}
 	return second{s, mean.least / covered, mean.most / covered}, covered > 0.8*s.length().Seconds()
 }
@@ -94,12 +111,19 @@ func (c *Cluster) during(s span) (mean second, known bool) {
 // extremes returns the lowest and the highest draw of any second that touches a span.
 func (c *Cluster) extremes(s span) second {
 	all := second{s, math.Inf(1), 0}
-	for _, d := range c.drawn {
-		if d.overlap(s) > 0 {
-			all.least, all.most = min(all.least, d.least), max(all.most, d.most)
-		}
+	for _, d := range c.touching(s) {
+		all.least, all.most = min(all.least, d.least), max(all.most, d.most)
 	}
 	return all
+}
+
+// measuredRange is like extremes, but leaves out what silent nodes may have drawn.
+func (c *Cluster) measuredRange(s span) (low, high float64) {
+	low = math.Inf(1)
+	for _, d := range c.touching(s) {
+		low, high = min(low, d.least), max(high, d.least)
+	}
+	return low, high
 }
 
 // SecondsToAsk returns how many of the last seconds a reader needs, if it last heard the roots so long ago.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -19,37 +18,32 @@ const (
 	// misdated is by how much Terms.Late may be wrong before a swing of the nodes is taken for one of the other loads.
 	misdated = time.Second
 
-	// The roots' seconds are not the meter's, so a mean of them is off by up to a quarter of a step in the draw.
-	// If the draw moves by more than so many times OtherRise, only its lowest second is taken off a reading.
-	largeSwing = 2
-
-	// A reading that was taken while the nodes swung is off by much of the swing, and the next often by as much the other way.
-	// So the lowest of the newest few sets the need, and the reserve stays at the highest need of two more than those.
+	// newest is how many readings must agree to outrank the terms, or to be shown as the other loads.
 	newest = 3
-	held   = newest + 2
+
+	// provenFor is for how many readings those count. The cut that they bring is a swing, in which readings prove less.
+	provenFor = 8
 )
 
 var errNoDraw = errors.New("the roots have not told what the nodes drew at the time of its readings")
 
-// bound is what one reading says of the other loads' mean in its time.
+// bound is what one reading says of the other loads' mean in its time. While the nodes swing it can be far off, either way; see windows.go.
 type bound struct {
 	reading
-	least, likely, most float64
+	least, likely float64
+	most          [3]float64 // if the reading is dated too early, right or too late
+	low, high     float64    // the nodes' draw in the seconds that touch it
 }
 
 type estimates struct {
-	bounds []bound // the oldest first
-	needs  []need  // likewise, and each is less than the one before
-}
-
-type need struct {
-	at    clock.Time
-	watts float64
+	bounds   []bound  // the oldest first
+	unbroken int      // how many of the last bounds follow each other with no reading missed
+	windows  []window // in the order of their ends
 }
 
 // lineUp turns the readings whose time the roots have told of into bounds.
 func (m *Meter) lineUp(now clock.Time) {
-	for len(m.waiting) > 0 && (!m.IncludesNodes || m.waiting[0].ended.middle() <= m.cluster.knownUntil()) {
+	for len(m.waiting) > 0 && (!m.IncludesNodes || m.waiting[0].ended.to.Add(m.cluster.misdated()) <= m.cluster.knownUntil()) {
 		switch b, err := m.boundOf(m.waiting[0]); {
 		case errors.Is(err, errNoDraw):
 			m.complaint = err
@@ -58,38 +52,49 @@ func (m *Meter) lineUp(now clock.Time) {
 		case m.distrust > 0:
 			m.distrust--
 		default:
-			m.bounds, m.complaint = append(m.bounds, b), nil
+			m.complaint = nil
+			m.addBound(b)
 		}
 		m.waiting = m.waiting[1:]
 	}
-	for len(m.bounds) > 1 && now.Sub(m.bounds[0].ended.to) > m.Late+m.Sample+RiseWithin {
+	for len(m.bounds) > newest && now.Sub(m.bounds[0].ended.to) > m.Late+m.longestWindow()+m.Sample {
 		m.bounds = m.bounds[1:]
+	}
+	for len(m.windows) > 0 && now.Sub(m.windows[0].end) > m.Late+m.staleAfter()+RiseWithin/2 {
+		m.windows = m.windows[1:]
 	}
 }
 
 func (s span) middle() clock.Time { return s.from.Add(s.length() / 2) }
 
 func (m *Meter) boundOf(r reading) (bound, error) {
-	b := bound{r, r.watts / (1 + m.Error), r.watts, r.watts / (1 - m.Error)}
+	most := r.watts / (1 - m.Error)
+	b := bound{reading: r, least: r.watts / (1 + m.Error), likely: r.watts, most: [3]float64{most, most, most}}
 	if !m.IncludesNodes {
 		return b, nil
 	}
-	mean, known := m.cluster.during(span{r.ended.middle().Add(-m.Sample), r.ended.middle()})
+	until := func(end clock.Time) (second, bool) { return m.cluster.during(span{end.Add(-m.Sample), end}) }
+	mean, known := until(r.ended.middle())
 	if !known {
 		return b, errNoDraw
 	}
 	possible := span{r.ended.from.Add(-m.Sample), r.ended.to}
-	near, around := m.cluster.extremes(possible), m.cluster.extremes(possible.widened(misdated))
+	around := m.cluster.extremes(possible.widened(misdated))
 	if r.watts < underNodes*around.least {
 		return b, fmt.Errorf("it reads %v, while the nodes behind it draw %v", power.Watts(r.watts).Round(), power.Watts(mean.least).Round())
 	}
 	seen := 1 + m.Overhead
 	b.least -= around.most * seen * (1 + m.NodeError)
 	b.likely -= mean.least
-	if near.most-near.least > largeSwing*float64(m.OtherRise) {
-		mean.least = near.least
+	b.low, b.high = m.cluster.measuredRange(possible)
+	ends := r.ended.widened(m.cluster.misdated())
+	for i, end := range [...]clock.Time{ends.from, ends.middle(), ends.to} {
+		nodes, known := until(end)
+		if !known {
+			nodes.least = b.low
+		}
+		b.most[i] -= nodes.least * seen * (1 - m.NodeError)
 	}
-	b.most -= mean.least * seen * (1 - m.NodeError)
 	return b, nil
 }
 
@@ -108,37 +113,29 @@ func (m *Meter) likely(readings int) float64 {
 // do until a later cut has settled. That may be the roots' cut to the fallback, since this reader can die at any moment.
 func (m *Meter) reserve(now clock.Time, lasts time.Duration) (watts float64, believed bool) {
 	if !m.Believed(now) {
-		m.needs = nil
 		return 0, false
 	}
-	watts = m.needed(now.Add(lasts + m.cluster.lowering()))
-	holdFor := held * time.Second
-	if m.IncludesNodes {
-		holdFor = max(holdFor, held*m.Sample)
+	most, rise := float64(m.OtherMost), float64(m.OtherRise)
+	watts = min(most, m.reach(now.Add(lasts+m.cluster.lowering())))
+	// The terms may be wrong, so what readings have lately proved counts whatever those say.
+	proven := m.proven()
+	if proven.least > most {
+		return proven.most[1] + rise, true
 	}
-	m.needs = slices.DeleteFunc(m.needs, func(n need) bool { return n.watts <= watts || now.Sub(n.at) > holdFor })
-	m.needs = append(m.needs, need{now, watts})
-	return m.needs[0].watts, true
+	return max(watts, min(proven.least+rise, most)), true
 }
 
-// needed returns the most that the other loads can reach by some time.
-func (m *Meter) needed(until clock.Time) float64 {
-	most, rise := float64(m.OtherMost), float64(m.OtherRise)
-	reach := make([]float64, len(m.bounds))
-	for i, b := range m.bounds {
-		reach[i] = max(b.most, 0) + rise*math.Ceil(until.Sub(b.ended.from).Seconds()/RiseWithin.Seconds())
+// proven returns the highest of the last bounds whose lower end its neighbours bear out.
+func (m *Meter) proven() (highest bound) {
+	for back := range provenFor {
+		until := len(m.bounds) - back
+		if until < newest && back > 0 {
+			break
+		}
+		lowest := slices.MinFunc(m.bounds[max(until-newest, 0):until], func(a, b bound) int { return cmp.Compare(a.least, b.least) })
+		if lowest.least > highest.least {
+			highest = lowest
+		}
 	}
-	first := max(len(reach)-newest, 0)
-	watts := min(most, slices.Min(reach[first:]))
-	// The older ones bridge a time in which nodes are silent. Their very lowest would be a reading that was misdated.
-	if older := reach[:first]; len(older) >= newest {
-		slices.Sort(older)
-		watts = min(watts, older[len(older)/4])
-	}
-	// The terms may be wrong, so what the newest readings prove counts whatever those say.
-	proven := slices.MinFunc(m.bounds[first:], func(a, b bound) int { return cmp.Compare(a.least, b.least) }).least
-	if proven > most {
-		return m.bounds[len(m.bounds)-1].most + rise
-	}
-	return max(watts, min(proven+rise, most))
+	return highest
 }

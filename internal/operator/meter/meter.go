@@ -1,8 +1,8 @@
 // Package meter turns a meter's readings into a load, which the roots take off the cap. It does no I/O and reads no
 // clock, so the simulator runs the same code as `wattlease meter`. journal/meters.md has the reasons for its rules.
 //
-// A reading, less what the nodes drew in the same time, bounds the other loads at that time (estimate.go). The load that is
-// sent is that bound, plus what they can rise before a later cut would take effect. A reading that cannot be believed is
+// A reading, less what the nodes drew in the same time, shows the other loads at that time (estimate.go), and a few readings bound them (windows.go).
+// The load is that bound, plus what they can rise before a later cut would take effect, and it is kept still (steady.go). A reading that cannot be believed is
 // dropped (readings.go). With none left the reader sends nothing, and the roots apply the load's fallback by themselves.
 package meter
 
@@ -63,6 +63,7 @@ type Meter struct {
 	cluster *Cluster
 	readings
 	estimates
+	steadier
 	turns
 }
 
@@ -79,8 +80,10 @@ func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
 	saved := m.watch(now, m.cluster, m.Name)
 	other, believed := m.reserve(now, m.lasts())
 	if believed {
-		request.LoadW = int64(m.withOverhead(other, m.cluster.GrossW))
+		request.LoadW = int64(m.withOverhead(m.steady(now, other, m.capManner()), m.cluster.GrossW))
 		m.describe(now, request.Meter)
+	} else {
+		m.steadier = steadier{}
 	}
 	switch newTerms := saved.TTLS != ttl || saved.FallbackW != fallback; {
 	case m.StandsBy(now):
@@ -109,10 +112,12 @@ func (m *Meter) describe(now clock.Time, d *api.Metered) {
 
 // lasts returns for how long a load counts at most.
 func (m *Meter) lasts() time.Duration {
-	if spare := RiseWithin - m.cluster.lowering() - m.Late - newest*m.Sample; lastsShort <= spare && spare < lastsLong {
-		return lastsShort
+	const useful = 7 // readings in a window, if the nodes swing a little
+	spare := RiseWithin - m.cluster.lowering() - m.Late
+	if spare-newest*m.Sample < lastsShort { // the second rise cannot be saved
+		return lastsLong
 	}
-	return lastsLong
+	return min(max((spare-useful*m.Sample).Truncate(time.Second), lastsShort), lastsLong)
 }
 
 // StandsBy reports whether another reader has lately set the load.

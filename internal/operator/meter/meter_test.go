@@ -317,3 +317,18 @@ func TestWhichValuesCountAsNew(t *testing.T) {
 		}
 	}
 }
+
+func TestNoiseSeldomLowersTheCeiling(t *testing.T) {
+	b := newBuilding(t)
+	b.run(time.Minute)
+	first, cuts := len(b.ceilings), 0
+	b.run(time.Hour)
+	for i, ceiling := range b.ceilings[first:] {
+		if ceiling < b.ceilings[first+i-1] {
+			cuts++
+		}
+	}
+	if t.Logf("%d cuts in an hour", cuts); cuts > 120 {
+		t.Fail()
+	}
+}

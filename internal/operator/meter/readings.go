@@ -52,6 +52,7 @@ type readings struct {
 	began     clock.Time
 	parts     []part
 	polled    clock.Time // when the last poll that was answered began
+	ended     span       // of the last reading
 	waiting   []reading  // for the roots to tell of the draw in their time
 	distrust  int        // how many more readings are dropped
 	complaint error      // of the last poll or reading, if something was wrong with it
@@ -97,11 +98,23 @@ func (m *Meter) Read(began, now clock.Time, values []Value) {
 	case now.Sub(all.from) > m.staleAfter():
 		m.complaint = fmt.Errorf("its reading is %v old", now.Sub(all.from).Round(time.Second))
 	default:
-		m.waiting = append(m.waiting, reading{Sum(values), span{all.from.Add(-m.Late), all.to.Add(-m.Late)}})
+		m.waiting = append(m.waiting, reading{Sum(values), m.inStep(span{all.from.Add(-m.Late), all.to.Add(-m.Late)})})
 	}
 	for len(m.waiting) > 0 && now.Sub(m.waiting[0].ended.to) > m.Late+m.staleAfter() {
 		m.waiting, m.complaint = m.waiting[1:], errNoDraw
 	}
+}
+
+// inStep narrows the time in which a reading ended, if that was one Sample after the last. Polls that date
+// neighbours wrongly by different amounts would count some of the nodes' energy twice.
+func (m *Meter) inStep(ended span) span {
+	const drift = 100 // a meter's clock is right to one part in so many
+	due := span{m.ended.from.Add(m.Sample), m.ended.to.Add(m.Sample)}.widened(m.Sample / drift)
+	if len(m.parts) == 1 && due.overlap(ended) > 0 {
+		ended = span{max(due.from, ended.from), min(due.to, ended.to)}
+	}
+	m.ended = ended
+	return ended
 }
 
 // Check returns why a reading cannot be true, whatever the nodes draw.

@@ -52,8 +52,6 @@ type Circuit struct {
 	line     api.CircuitLoad
 	believed bool
 	trusted  clock.Time // since when
-	needed   clock.Time // when the line was last set, or had little to spare
-	peak     float64    // the highest need since
 }
 
 // NewCircuit takes nil for what the circuit lacks.
@@ -83,7 +81,7 @@ func (t *Table) Review(now clock.Time, d api.Draw) {
 		if c.Missing = !found; c.Meter == nil {
 			continue
 		}
-		if c.cluster.LoweringMS = d.LoweringMS; found {
+		if c.cluster.LoweringMS, c.cluster.SensorMS, c.cluster.MisdatedMS = d.LoweringMS, d.SensorMS, d.MisdatedMS; found {
 			c.cluster.hearCircuit(now, d.Circuits, i)
 			c.cluster.FeedW = c.cluster.GrossW + int64(c.Meter.OtherMost)
 		}
@@ -103,21 +101,13 @@ func (c *Circuit) review(now clock.Time) {
 	}
 	need := m.withOverhead(other, c.cluster.GrossW)
 	spare := float64(m.OtherRise)/4 + m.Error*m.bounds[len(m.bounds)-1].watts/2
-	withSpare := func(need float64) int64 { return int64(max(min(need+spare, fallback), need)) }
 	before, believed := line.LoadW, c.believed
 	if !believed {
-		c.believed, c.trusted = true, now
+		c.believed, c.trusted, m.steadier = true, now, steadier{}
 	}
-	switch {
-	case now.Sub(c.trusted) < firstReadings && need+2*spare < float64(line.LoadW), int64(need) > line.LoadW:
-		line.LoadW, c.peak, c.needed = withSpare(need), 0, now
-	case need+2*spare >= float64(line.LoadW):
-		c.peak, c.needed = 0, now
-	case now.Sub(c.needed) >= easeAfter:
-		line.LoadW, c.peak, c.needed = withSpare(max(c.peak, need)), 0, now
-	default:
-		c.peak = max(c.peak, need)
-	}
+	line.LoadW = int64(m.steady(now, need, manner{spare, fallback, func(gain float64, after time.Duration) bool {
+		return gain > spare && (after >= easeAfter || now.Sub(c.trusted) < firstReadings)
+	}}))
 	// The figure with no margin goes along with a change of the line. By itself it moves only for a change that has lasted, and is beyond the meter's error.
 	switch lately, usually, told := m.likely(newest), m.likely(len(m.bounds)), float64(line.OtherW); {
 	case line.LoadW != before && math.Abs(lately-usually) > 2*spare: // a step, which the older readings lack

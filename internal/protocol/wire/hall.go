@@ -214,6 +214,8 @@ type HallPing struct {
 	Simulated uint32 // its nodes that are
 	HasReal   bool   // it has had a real node
 	Untold    uint32 // its machines that are simulated by default, and may be real
+
+	Slowest datasheet.Timing // the longest delays of any of its devices
 }
 
 // Loads sums up a hall's own other loads.
@@ -255,6 +257,7 @@ func (m *HallPing) fields(c *codec) {
 	number(c, &m.Simulated)
 	c.flags(&m.HasReal)
 	number(c, &m.Untold)
+	c.timing(&m.Slowest)
 }
 
 // HallPong answers a HallPing.

@@ -26,6 +26,14 @@ func Lag(s *state.State) int64 {
 	return 4300
 }
 
+// Misdated returns by how many milliseconds a reader may misdate a second. A site takes each second of a hall's for the nearest of its own.
+func Misdated(s *state.State) int64 {
+	if s.IsSite {
+		return 700
+	}
+	return 200
+}
+
 // Ready adds up each second from next on that all enclaves have told of, or that has waited too long for them. It returns
 // the number of the second that follows those. A new leader passes 0 for next. The time is the book's, in milliseconds.
 func (d *Draws) Ready(s *state.State, now, next int64) (seconds []Second, _ int64) {

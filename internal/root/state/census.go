@@ -1,8 +1,10 @@
 package state
 
 import (
+	"cmp"
 	"math"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -12,6 +14,8 @@ type Census struct {
 	Doubt uint32 // the millionths by which the poorest sensor may read too high
 
 	Roots wire.RootSums `cbor:",omitzero"`
+
+	Slowest datasheet.Timing `cbor:",omitzero" format:"6"` // the longest delays of any device; zero if the hall has not said
 }
 
 // SensorDoubt returns Doubt as a fraction.
@@ -19,7 +23,21 @@ func (c Census) SensorDoubt() float64 { return float64(c.Doubt) / 1e6 }
 
 // Census returns the cluster's own, but for its Roots. It costs a step for each node.
 func (s *State) Census() Census {
-	return Census{Nodes: uint32(s.NodeCount()), Doubt: uint32(math.Ceil(s.SensorDoubt() * 1e6))}
+	return Census{Nodes: uint32(s.NodeCount()), Doubt: uint32(math.Ceil(s.SensorDoubt() * 1e6)), Slowest: s.Slowest()}
+}
+
+// Slowest returns the longest delays of any device, in halls too. It costs a step for each node.
+func (s *State) Slowest() (all datasheet.Timing) {
+	timed := datasheet.Timing{Write: datasheet.MaxWrite, Sample: datasheet.MaxSample, Window: datasheet.MaxWindow} // a hall that does not say has no slower ones
+	for _, e := range s.Enclaves {
+		if e.Hall != nil {
+			all = all.Slower(cmp.Or(e.Hall.Census.Slowest, timed))
+		}
+		for _, n := range e.Members {
+			all = all.Slower(n.Timing())
+		}
+	}
+	return all
 }
 
 // SensorDoubt returns the fraction by which the poorest sensor of the cluster's own nodes may read too high.

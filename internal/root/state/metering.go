@@ -17,8 +17,10 @@ type Metered struct {
 	Age, Stands   int64       `cbor:",omitempty"` // in milliseconds: since the reading's time ended, and the most that it stands for
 }
 
-// LoweringTime returns how long the draw may take to follow a lower ceiling.
-func (s *State) LoweringTime() time.Duration { return loweringTime*time.Second + s.LongestSettle() }
+// LoweringTime returns how long the draw may take to follow a lower ceiling, given the longest write. A cut may have to wait for another write.
+func (s *State) LoweringTime(write time.Duration) time.Duration {
+	return max(loweringTime*time.Second, time.Second+2*write) + s.LongestSettle()
+}
 
 // LoadsUnderCap returns what a new cap must leave for the loads. A reader's load counts at its fallback,
 // which it goes to whenever its meter fails, and the floors could not then be held under that cap. So does a hall's sum, which may have one.

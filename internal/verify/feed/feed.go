@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/meter"
+	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -29,6 +30,11 @@ func Terms(m *scenario.Machine) meter.Terms {
 		Name: Name, IncludesNodes: true, Sample: m.Meter.Sample, Late: m.Meter.Late, Error: m.Meter.Error,
 		OtherMost: m.Meter.OtherMost, OtherRise: m.Meter.OtherRise, NodeError: deviations * math.Sqrt(variance) / most,
 	}
+}
+
+// Settling returns how long time zero waits after the first reading. That lowers the ceiling, and idle nodes have had the watts above it.
+func Settling(m *scenario.Machine) time.Duration {
+	return audit.LoweringTime(m.Slowest()) + m.Slowest().Settle
 }
 
 // Meter holds the feed's mean in a register, as a 32-bit float of watts.

@@ -55,7 +55,7 @@ type servedFeed struct {
 	reader *process.Process
 }
 
-// startFeed serves the meter and runs `wattlease meter`. It returns once the roots have a load that comes from a reading.
+// startFeed serves the meter and runs `wattlease meter`. It returns once the roots have a load that comes from a reading, and that has settled.
 func (r *run) startFeed(ctx context.Context) (stop func(), err error) {
 	m := &r.Scenario.Machine
 	if m.Meter == nil {
@@ -88,8 +88,10 @@ func (r *run) startFeed(ctx context.Context) (stop func(), err error) {
 	}
 	if err != nil {
 		stop()
+		return stop, err
 	}
-	return stop, err
+	sleep(ctx, feed.Settling(m))
+	return stop, nil
 }
 
 // newReader does what an operator would: it makes a token, and writes the file of meters.

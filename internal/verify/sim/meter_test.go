@@ -52,3 +52,27 @@ func TestTheFeedHoldsWhateverFails(t *testing.T) {
 		})
 	}
 }
+
+func TestSeedsThatSwingBehindAMeter(t *testing.T) {
+	for seed := uint64(FirstMeterSeed); seed < FirstMeterSeed+8; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if failure := Run(seed, Trace{}); failure != nil {
+				t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
+			}
+		})
+	}
+}
+
+func TestASitesReaderHearsOfAHallsSlowDevices(t *testing.T) {
+	t.Parallel()
+	text := strings.Replace(fmt.Sprintf(meteredMachine, twoMeteredHalls, ""), "inband", "{write: 5s, settle: 8s, sample: 2s, window: 3s}", 1)
+	p := newPlayback(parse(t, text), 1, nil)
+	defer p.close()
+	if !p.assemble() {
+		t.Fatal(p.failure)
+	}
+	if heard := p.metering.cluster; heard.LoweringMS != 19_000 || heard.SensorMS != 3000 {
+		t.Errorf("a lowering takes %d ms, and a sensor %d ms", heard.LoweringMS, heard.SensorMS)
+	}
+}

@@ -62,7 +62,9 @@ func (m *metering) warmUp() bool {
 	m.startReader()
 	m.every(m.reader.PollEvery(), m.poll)
 	m.every(meter.Turn, m.turn)
-	return m.await(m.scenario.Machine.Meter.WarmUp(), m.isUp)
+	up := m.await(m.scenario.Machine.Meter.WarmUp(), m.isUp)
+	m.run(feed.Settling(&m.scenario.Machine))
+	return up
 }
 
 // every begins at a random phase.

@@ -44,6 +44,9 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	if isMixedSeed(seed) {
 		return runMixed(seed, trace)
 	}
+	if isMeterSeed(seed) {
+		return runMetered(seed, trace)
+	}
 	if isSiteSeed(seed) {
 		return runSite(seed, trace)
 	}
