@@ -52,7 +52,7 @@ func (s *steadier) steady(now clock.Time, need float64, m manner) float64 {
 // capManner is that of a load which is taken off the cap. A fall of one step waits 3 s, and one of a quarter step 16 times as long.
 func (m *Meter) capManner() manner {
 	step := max(float64(m.OtherRise), 2*m.Error*m.bounds[len(m.bounds)-1].watts)
-	return manner{step / 10, float64(m.OtherMost), func(gain float64, after time.Duration) bool {
+	return manner{step / 16, float64(m.OtherMost), func(gain float64, after time.Duration) bool {
 		return gain*gain*after.Seconds() > 3*step*step
 	}}
 }
