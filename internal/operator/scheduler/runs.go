@@ -19,12 +19,12 @@ func SendRuns(ctx context.Context, roots Roots, runs []api.DatedRun, period api.
 		next := first + countFitting(runs[first:])
 		request := api.DateRuns{Period: period, Runs: []api.DatedRun{}}
 		if IsResize(runs, first) {
-			request.Runs = append(request.Runs, startOf(runs[first], runs[first].Started))
+			request.Runs = append(request.Runs, StartOf(runs[first], runs[first].Started))
 		}
 		if request.Runs = append(request.Runs, runs[first:next]...); next == len(runs) {
 			request.Bookmark = bookmark
 		} else if runs[next].ID == runs[first].ID { // the roots must not take the job to be over
-			request.Runs, request.Until = append(request.Runs, startOf(runs[next], time.Time{})), runs[next].Started
+			request.Runs, request.Until = append(request.Runs, StartOf(runs[next], time.Time{})), runs[next].Started
 			if request.From.After(request.Until) {
 				request.From = request.Until
 			}
@@ -36,8 +36,9 @@ func SendRuns(ctx context.Context, roots Roots, runs []api.DatedRun, period api.
 	}
 }
 
-// startOf returns a run of no length and no registered node. It marks where one job's runs are divided between two requests.
-func startOf(run api.DatedRun, ended time.Time) api.DatedRun {
+// StartOf returns a run of no length and no registered node. It marks where one job's runs are divided between two requests.
+// The run after it counts as a resize, so the roots take that run's nodes as well as its dates.
+func StartOf(run api.DatedRun, ended time.Time) api.DatedRun {
 	run.Nodes = "no-node"
 	return api.DatedRun{JobNotice: run.JobNotice, Started: run.Started, Ended: ended}
 }

@@ -1,0 +1,148 @@
+package kube
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"strings"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	typed "k8s.io/client-go/kubernetes/typed/core/v1"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+)
+
+const (
+	// repeatAfter is when an Event is made again if it still holds. Kubernetes keeps one for an hour.
+	repeatAfter = 30 * time.Minute
+
+	// mostEvents bounds those of one round, since a lower cap may throttle every job at once. The rest follow in the next rounds.
+	mostEvents = 500
+)
+
+// throttles has the codes of api.Limit that are worth an Event. The roots' own texts are for operators, and may name other tenants' jobs.
+var throttles = map[string]string{
+	"cap":           "the machine's power cap",
+	"limit":         "a limit on the machine's power",
+	"site":          "the site's power limit",
+	"circuit":       "the limit of a circuit that feeds them",
+	"ramp":          "a limit on how fast the machine's power may rise",
+	"floors":        "the machine's power cap, which leaves nothing above the floors",
+	"minimums":      "other jobs' guaranteed power",
+	"under_minimum": "a limit that does not leave even the job's minimum",
+	"hold_off":      "a recovery of wattlease",
+	"departing":     "a quarantine of their power hardware",
+}
+
+// reporter makes the Events that tell a job's user why it is slow.
+type reporter struct {
+	*jobs
+	roots  Roots
+	events typed.EventsGetter
+	log    *slog.Logger
+	made   map[report]time.Time
+}
+
+// report is what makes two Events the same.
+type report struct {
+	owner
+	reason, cause string
+}
+
+func newReporter(js *jobs, roots Roots, events typed.EventsGetter, log *slog.Logger) *reporter {
+	return &reporter{js, roots, events, log, map[report]time.Time{}}
+}
+
+func (r *reporter) run(ctx context.Context, lists <-chan []api.Job) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case known := <-lists:
+			if err := r.round(ctx, known); err != nil && ctx.Err() == nil {
+				r.log.Warn("an Event was not made", "cause", err)
+			}
+		}
+	}
+}
+
+// round returns its first error. One namespace may refuse Events, as while it is being deleted, so it goes on with the rest.
+func (r *reporter) round(ctx context.Context, known []api.Job) (first error) {
+	ctx, cancel := context.WithTimeout(ctx, listEvery)
+	defer cancel()
+	maps.DeleteFunc(r.made, func(_ report, at time.Time) bool { return time.Since(at) > repeatAfter })
+	before := len(r.made)
+	for _, j := range known {
+		lead, mistake := r.subjectOf(j.ID)
+		if lead.job == "" || ctx.Err() != nil || len(r.made) >= before+mostEvents {
+			continue
+		}
+		if mistake != "" {
+			first = cmp.Or(first, r.make(ctx, lead, "PowerAnnotationIgnored", mistake, mistake))
+		}
+		if j.Throttled > 0 {
+			first = cmp.Or(first, r.explain(ctx, lead, j))
+		}
+	}
+	return first
+}
+
+func (r *reporter) explain(ctx context.Context, lead use, j api.Job) error {
+	why, err := r.roots.WhyJob(ctx, j.ID)
+	if err != nil || why.Ended != nil {
+		return err
+	}
+	for _, limit := range why.Limits {
+		cause := throttles[limit.Code]
+		if cause == "" {
+			continue
+		}
+		if names := strings.TrimSpace(limit.Circuits + " " + limit.Limit); names != "" {
+			cause += fmt.Sprintf(" (%.200s)", names)
+		}
+		return r.make(ctx, lead, "PowerThrottled", cause, fmt.Sprintf(
+			"%d of the job's %d nodes are held back by %s. Its nodes may draw %v, and want about %v. Its power priority is %s. See `wattlease why %s`",
+			limit.Count, why.Nodes, cause, power.Watts(why.SettingW), power.Watts(why.WantW), j.Priority, j.ID))
+	}
+	return nil
+}
+
+func (r *reporter) make(ctx context.Context, lead use, reason, cause, message string) error {
+	key, now := report{lead.owner, reason, cause}, metav1.Now()
+	if _, made := r.made[key]; made {
+		return nil
+	}
+	_, err := r.events.Events(lead.namespace).Create(ctx, &corev1.Event{
+		ObjectMeta: metav1.ObjectMeta{GenerateName: "wattlease-"},
+		InvolvedObject: corev1.ObjectReference{APIVersion: key.apiVersion, Kind: key.kind, Namespace: lead.namespace, Name: key.name, UID: key.uid},
+		Type:           corev1.EventTypeWarning, Reason: reason, Message: message,
+		Source: corev1.EventSource{Component: leaseName}, FirstTimestamp: now, LastTimestamp: now, Count: 1,
+	}, metav1.CreateOptions{})
+	if err == nil {
+		r.made[key] = now.Time
+	}
+	return err
+}
+
+// subjectOf returns the oldest pod of a running job, and any reason for which the job's annotations are ignored.
+func (js *jobs) subjectOf(id string) (lead use, mistake string) {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	j := js.byID[id]
+	if j == nil || len(j.running) == 0 {
+		return use{}, ""
+	}
+	asks := false
+	for s := range j.running {
+		asks, mistake = asks || s.asks(), max(mistake, s.mistake)
+	}
+	if asks && !js.mayAsk(j) {
+		mistake = "The job's wattlease annotations are ignored while it shares a node with another namespace, since they would slow that one's pods too"
+	}
+	return j.oldest().use, mistake
+}

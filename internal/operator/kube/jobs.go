@@ -1,0 +1,223 @@
+package kube
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"k8s.io/apimachinery/pkg/types"
+
+	"wattlease/internal/operator/scheduler"
+)
+
+const (
+	// onTime is how soon after an event its notice must go out for the roots to need no date for it.
+	onTime = time.Second
+
+	// Ended stints are kept for as long as the roots can correct a bill, unless there are too many.
+	keepStints     = time.Hour
+	mostKeptStints = 50_000
+)
+
+// stint is a time in which one pod held the same things for the same job.
+type stint struct {
+	use
+	from, until time.Time // until is zero while it lasts
+	terminating bool
+}
+
+// job has the stints of one id.
+type job struct {
+	running map[*stint]bool
+	past    []*stint // in the order in which their ends were seen
+}
+
+// jobs is what has been seen of pods. It does no I/O, and is safe for concurrent use.
+type jobs struct {
+	mu      sync.Mutex
+	classes scheduler.Classes
+	byID    map[string]*job
+	byPod   map[types.UID]*stint // of each listed pod that has started; nil once it has ended
+	byNode  map[string][]*stint  // those that last
+	past    []*stint             // of all jobs
+
+	since     time.Time // of the first list. Pods that were deleted before it are unknown
+	forgotten time.Time // the latest end of a stint that is no longer kept
+	heard     time.Time // the pods were as they are here until then at least
+	watching  bool      // a watch that has delivered something is still open
+
+	listeners map[*teller]bool
+}
+
+func newJobs(classes scheduler.Classes) *jobs {
+	return &jobs{classes: classes, byID: map[string]*job{}, byPod: map[types.UID]*stint{}, byNode: map[string][]*stint{}, listeners: map[*teller]bool{}}
+}
+
+// dateOf returns the time of an event that is seen now. Its stamp has only whole seconds, and is used only if the event is seen late.
+func dateOf(stamp, now time.Time) time.Time {
+	if middle := scheduler.MiddleOf(stamp); !stamp.IsZero() && now.Sub(middle) > onTime {
+		return middle
+	}
+	return now
+}
+
+// put takes a pod that is new or has changed.
+func (js *jobs) put(p pod, now time.Time) {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	js.update(p, now, now)
+	js.heard, js.watching = now, true
+}
+
+// remove takes the last state of a pod that has been deleted.
+func (js *jobs) remove(p pod, now time.Time) {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	js.update(p, now, now)
+	if s := js.byPod[p.uid]; s != nil && s.terminating { // its deletion is dated from when that was first asked for
+		js.close(s, now)
+	} else if s != nil {
+		js.close(s, dateOf(p.deletion, now))
+	}
+	delete(js.byPod, p.uid)
+	js.heard, js.watching = now, true
+}
+
+// replace takes all pods. One that has vanished, or has ended with no date, ends when it was last known to run.
+func (js *jobs) replace(pods []pod, now time.Time) {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	listed := make(map[types.UID]bool, len(pods))
+	for _, p := range pods {
+		listed[p.uid] = true
+		js.update(p, now, js.heard)
+	}
+	for uid, s := range js.byPod {
+		if listed[uid] {
+			continue
+		}
+		if delete(js.byPod, uid); s != nil {
+			js.close(s, js.heard)
+		}
+	}
+	if js.since.IsZero() {
+		js.since = now
+	}
+	js.heard, js.watching = now, true
+}
+
+// update takes the date to give an end that has none.
+func (js *jobs) update(p pod, now, undatedEnd time.Time) {
+	s, seen := js.byPod[p.uid]
+	switch {
+	case !seen && p.started && p.job != "":
+		s = js.open(p, dateOf(p.start, now))
+		undatedEnd = s.from
+	case s == nil:
+		return
+	case s.use != p.use && !p.ended: // as when it is resized or labelled anew
+		js.close(s, now)
+		if delete(js.byPod, p.uid); p.job == "" {
+			return
+		}
+		s = js.open(p, now)
+	}
+	s.terminating = s.terminating || p.terminating
+	if !p.ended {
+		return
+	}
+	if js.byPod[p.uid] = nil; p.end.IsZero() {
+		js.close(s, undatedEnd)
+	} else {
+		js.close(s, dateOf(p.end, now))
+	}
+}
+
+func (js *jobs) open(p pod, at time.Time) *stint {
+	s := &stint{use: p.use, from: at}
+	if js.byID[s.job] == nil {
+		js.byID[s.job] = &job{running: map[*stint]bool{}}
+	}
+	js.byID[s.job].running[s], js.byPod[p.uid], js.byNode[s.node] = true, s, append(js.byNode[s.node], s)
+	js.changed(s, at)
+	return s
+}
+
+func (js *jobs) close(s *stint, at time.Time) {
+	j := js.byID[s.job]
+	s.until = later(at, s.from)
+	delete(j.running, s)
+	if js.byNode[s.node] = slices.DeleteFunc(js.byNode[s.node], func(other *stint) bool { return other == s }); len(js.byNode[s.node]) == 0 {
+		delete(js.byNode, s.node)
+	}
+	js.changed(s, s.until)
+	if time.Since(s.until) > keepStints { // the first list has the pods that ended long ago
+		js.forgotten = later(js.forgotten, s.until)
+	} else {
+		j.past, js.past = append(j.past, s), append(js.past, s)
+	}
+	js.dropIfEmpty(s.job)
+	js.forgetOld()
+}
+
+func (js *jobs) forgetOld() {
+	for len(js.past) > mostKeptStints || len(js.past) > 0 && time.Since(js.past[0].until) > keepStints {
+		oldest := js.past[0]
+		j := js.byID[oldest.job]
+		js.past[0], j.past[0] = nil, nil
+		js.past, j.past, js.forgotten = js.past[1:], j.past[1:], later(js.forgotten, oldest.until)
+		js.dropIfEmpty(oldest.job)
+	}
+}
+
+func (js *jobs) dropIfEmpty(id string) {
+	if j := js.byID[id]; len(j.running)+len(j.past) == 0 {
+		delete(js.byID, id)
+	}
+}
+
+// changed tells the listeners that a stint has begun or ended. That may also decide whether its neighbours' annotations count.
+func (js *jobs) changed(s *stint, at time.Time) {
+	for t := range js.listeners {
+		t.note(s.job, at)
+		for _, other := range js.byNode[s.node] {
+			if other.asks() && other.hinders(s) {
+				t.note(other.job, time.Now())
+			}
+		}
+	}
+}
+
+// stopWatching says that a watch has ended. Until the next one delivers something, the pods may have changed unseen.
+func (js *jobs) stopWatching() {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	js.watching = false
+}
+
+// noteContact says that the API server has just answered, over the connection that the watch uses. So a watch that is silent has no news.
+func (js *jobs) noteContact(asked time.Time) {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	if js.watching {
+		js.heard = later(js.heard, asked)
+	}
+}
+
+func (js *jobs) setClasses(classes scheduler.Classes) {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	js.classes = classes
+}
+
+// listen has t told of each change until stop is called.
+func (js *jobs) listen(t *teller) (stop func()) {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	js.listeners[t] = true
+	return func() {
+		js.mu.Lock()
+		defer js.mu.Unlock()
+		delete(js.listeners, t)
+	}
+}

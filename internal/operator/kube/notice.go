@@ -1,0 +1,122 @@
+package kube
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
+	"wattlease/internal/protocol/water"
+)
+
+func (s *stint) asks() bool { return s.asked != power.JobRange{} }
+
+// hinders reports whether slowing s's node would slow another tenant. A pod with no GPU beside one with GPUs is only a guest there.
+func (s *stint) hinders(other *stint) bool {
+	return other.namespace != s.namespace && (other.gpus > 0 || s.gpus == 0)
+}
+
+// mayAsk reports whether a job's annotations count. A maximum holds back whole nodes, so a tenant could otherwise slow its neighbours.
+func (js *jobs) mayAsk(j *job) bool {
+	for s := range j.running {
+		beside := js.byNode[s.node]
+		hostsGuests := s.gpus == 0 && slices.ContainsFunc(beside, func(own *stint) bool { return own.job == s.job && own.gpus > 0 })
+		if !hostsGuests && slices.ContainsFunc(beside, s.hinders) {
+			return false
+		}
+	}
+	return true
+}
+
+// notice describes a job as it is now, and reports whether it runs.
+func (js *jobs) notice(id string) (api.JobNotice, bool) {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	j := js.byID[id]
+	if j == nil || len(j.running) == 0 {
+		return api.JobNotice{}, false
+	}
+	notice, asked := js.describe(j.running)
+	if asked != (power.JobRange{}) && js.mayAsk(j) {
+		given := notice.Range()
+		given.Max = lowerMax(given.Max, asked.Max)
+		given.Min, given.Lockstep = min(given.Min, cmp.Or(given.Max, given.Min)), given.Lockstep || asked.Lockstep
+		notice.JobRange = api.RangeOf(given)
+	}
+	return notice, true
+}
+
+// describe returns the notice of a job with these stints, and what their annotations ask for.
+// Any pod can join a job by a label, so a job has the least that any of its pods' classes gives.
+func (js *jobs) describe(stints map[*stint]bool) (_ api.JobNotice, asked power.JobRange) {
+	var lowest *stint
+	var given power.JobRange
+	shares := map[string]share{}
+	for s := range stints {
+		class := js.classes[s.class]
+		if lowest == nil {
+			lowest, given = s, class.JobRange
+		}
+		if cmp.Or(cmp.Compare(water.TierOf(class.Priority), water.TierOf(js.classes[lowest.class].Priority)), strings.Compare(s.class, lowest.class)) > 0 {
+			lowest = s
+		}
+		given = power.JobRange{Min: min(given.Min, class.Min), Max: lowerMax(given.Max, class.Max), Lockstep: given.Lockstep || class.Lockstep}
+		asked = power.JobRange{Max: lowerMax(asked.Max, s.asked.Max), Lockstep: asked.Lockstep || s.asked.Lockstep}
+		shares[s.node] = share{shares[s.node].gpus + s.gpus, shares[s.node].cpus + s.cpus}
+	}
+	return api.JobNotice{
+		ID: lowest.job, Name: lowest.name, Nodes: hostlist.Compress(slices.Sorted(maps.Keys(shares))), Shares: groupShares(shares),
+		Priority: js.classes[lowest.class].Priority.String(), JobRange: api.RangeOf(given),
+		JobOwner: api.JobOwner{Account: lowest.namespace, QOS: scheduler.Shorten(lowest.class, scheduler.MaxOwner)},
+	}, asked
+}
+
+// lowerMax takes 0 for no maximum.
+func lowerMax(a, b power.Watts) power.Watts { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// groupShares names the nodes of each share but the most common, which stands for the rest. Past the roots' limit the rarest join the rest too.
+func groupShares(ofNode map[string]share) []api.Share {
+	nodes := map[share][]string{}
+	for node, s := range ofNode {
+		nodes[s] = append(nodes[s], node)
+	}
+	order := slices.SortedFunc(maps.Keys(nodes), func(a, b share) int {
+		return cmp.Or(len(nodes[b])-len(nodes[a]), cmp.Compare(a.gpus, b.gpus), cmp.Compare(a.cpus, b.cpus))
+	})
+	grouped := make([]api.Share, min(len(order), api.MaxShares))
+	for i := range grouped {
+		grouped[i] = api.Share{GPUs: float64(order[i].gpus) / 1000, CPUs: float64(order[i].cpus) / 1000}
+		if i > 0 {
+			grouped[i].Nodes = hostlist.Compress(slices.Sorted(slices.Values(nodes[order[i]])))
+		}
+	}
+	return grouped
+}
+
+// running returns the ids of the jobs that run, the oldest first.
+func (js *jobs) running() []string {
+	js.mu.Lock()
+	started := make(map[string]time.Time, len(js.byID))
+	for id, j := range js.byID {
+		if first := j.oldest(); first != nil {
+			started[id] = first.from
+		}
+	}
+	js.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(started), func(a, b string) int { return cmp.Or(started[a].Compare(started[b]), strings.Compare(a, b)) })
+}
+
+// oldest returns the first of the stints that last, or nil.
+func (j *job) oldest() (first *stint) {
+	for s := range j.running {
+		if first == nil || s.from.Before(first.from) {
+			first = s
+		}
+	}
+	return first
+}

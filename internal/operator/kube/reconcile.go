@@ -1,0 +1,188 @@
+package kube
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
+)
+
+const (
+	listEvery = 30 * time.Second
+
+	// dateEvery is also the most that the bill of a pod can lose which is deleted while no connector runs, if its job goes on.
+	dateEvery = 5 * time.Second
+
+	// A bookmark is the time, by the roots' clocks, up to which they have been told everything.
+	bookmarkFormat = "kubernetes %d"
+)
+
+// keepRight repairs what notices have missed. A list puts right which jobs run now, and dates put right their past.
+func (t *teller) keepRight(ctx context.Context, listed func([]api.Job)) {
+	var lastList time.Time
+	round := func() error {
+		asked := time.Now()
+		theirs, err := t.roots.Accounting(ctx)
+		if err != nil {
+			return err
+		}
+		offset := scheduler.ClockOffset(asked, theirs.Now, time.Now())
+		isBehind := t.bookmark == "" || theirs.Bookmark != t.bookmark // after a takeover, or a restore of the roots
+		if isBehind || time.Since(lastList) >= listEvery {
+			known, err := t.list(ctx)
+			if err != nil {
+				return err
+			}
+			lastList = asked
+			listed(known)
+		}
+		if isBehind {
+			t.catchUp(theirs.Bookmark, offset)
+		}
+		return t.date(ctx, offset)
+	}
+	for {
+		pause := dateEvery
+		if err := round(); err != nil && ctx.Err() == nil {
+			t.complaints.Do(func() { t.log.Warn("the jobs were not reconciled; still trying", "cause", err) })
+			pause = 2 * retryAfter
+		}
+		if !sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+// list makes the roots' jobs those that run. It returns the ones that they had before.
+func (t *teller) list(ctx context.Context) ([]api.Job, error) {
+	before, err := t.roots.Jobs(ctx) // first, so that a notice that is sent meanwhile wins over the list
+	if err != nil {
+		return nil, err
+	}
+	// The roots refuse a list that has none of their nodes, as it may be another cluster's. Here such pods are usual.
+	list := api.ReconcileJobs{Jobs: []api.JobNotice{}, AsOf: before.Revision, Elsewhere: true}
+	unlisted := make(map[string]*api.Job, len(before.Jobs))
+	for i, j := range before.Jobs {
+		unlisted[j.ID], list.Elsewhere = &before.Jobs[i], list.Elsewhere && isJobID(j.ID)
+	}
+	var missing []string
+	for _, id := range t.running() {
+		notice, runs := t.notice(id)
+		if !runs {
+			continue
+		}
+		if old := unlisted[id]; old == nil {
+			missing = append(missing, id)
+		} else if old.Name == notice.Name && old.JobOwner == notice.JobOwner { // so that these are not in the log each time
+			notice.Name, notice.JobOwner = "", api.JobOwner{}
+		}
+		list.Jobs = append(list.Jobs, notice)
+		delete(unlisted, id)
+	}
+	for id := range unlisted {
+		if end := t.endOf(id); !end.IsZero() {
+			list.Ended = append(list.Ended, api.EndedJob{ID: id, AgoMS: scheduler.MillisecondsSince(end, time.Now(), keepStints)})
+		}
+	}
+	saved, err := t.roots.ReconcileJobs(ctx, list)
+	switch {
+	case hasCode(err, api.CodeInvalid) || hasCode(err, api.CodeRefused): // as when it is too long
+		t.log.Warn("the list of jobs was refused, so each missing or ended job gets a notice", "jobs", len(list.Jobs), "cause", err)
+		for _, id := range slices.AppendSeq(missing, maps.Keys(unlisted)) {
+			if isJobID(id) {
+				t.note(id, time.Now())
+			}
+		}
+	case err != nil:
+		return nil, err
+	case t.bookmark == "" || saved.Unregistered != t.unregistered:
+		t.log.Info("the jobs are reconciled", "jobs", len(list.Jobs)-saved.Ignored, "ignored", saved.Ignored, "note", saved.Note)
+		t.unregistered = saved.Unregistered
+	}
+	return before.Jobs, nil
+}
+
+// catchUp has every job dated from a bookmark on. With none, bills begin now.
+func (t *teller) catchUp(bookmark string, offset time.Duration) {
+	var ms int64
+	if _, err := fmt.Sscanf(bookmark, bookmarkFormat, &ms); err != nil {
+		t.floor = time.Now()
+		return
+	}
+	told := earlier(time.UnixMilli(ms).Add(-offset), time.Now())
+	since, _ := t.known()
+	t.floor = earlier(told, since)
+	active := t.activeSince(told)
+	t.marks.Lock()
+	defer t.marks.Unlock()
+	for _, id := range active {
+		mark(t.undated, id, told)
+	}
+}
+
+// date sends the runs of the jobs whose notices came late, and a bookmark. offset is by how much the roots' clocks are ahead.
+func (t *teller) date(ctx context.Context, offset time.Duration) error {
+	now := time.Now()
+	told, due := t.takeUndated(now)
+	period := api.Period{From: now, Until: now}
+	for first := range maps.Values(due) {
+		period.From = earlier(period.From, first.Add(-2*shortestStep))
+	}
+	_, forgotten := t.known()
+	period.From = earlier(later(period.From, later(t.floor, forgotten)), now)
+	shift := func(date time.Time) time.Time {
+		if date.IsZero() {
+			return date
+		}
+		return date.Add(offset).UTC()
+	}
+	var runs []api.DatedRun
+	var ended []string
+	for _, id := range slices.Sorted(maps.Keys(due)) {
+		own := t.runs(id, period)
+		if len(own) > 0 && own[0].Started.Equal(period.From) { // it may have lost nodes before then
+			runs = append(runs, scheduler.StartOf(own[0], own[0].Started))
+		}
+		if runs = append(runs, own...); len(own) > 0 && !own[len(own)-1].Ended.IsZero() {
+			ended = append(ended, id)
+		}
+	}
+	for i := range runs {
+		runs[i].Started, runs[i].Ended = shift(runs[i].Started), shift(runs[i].Ended)
+	}
+	bookmark := fmt.Sprintf(bookmarkFormat, shift(later(told, earlier(t.floor, now))).UnixMilli())
+	err := scheduler.SendRuns(ctx, t.roots, runs, api.Period{From: shift(period.From), Until: shift(now)}, bookmark)
+	for _, id := range ended {
+		if _, runs := t.notice(id); runs { // it has started again meanwhile, and those dates may have ended it
+			t.note(id, now)
+		}
+	}
+	if err != nil {
+		t.marks.Lock()
+		defer t.marks.Unlock()
+		for id, first := range due {
+			mark(t.undated, id, first)
+		}
+		return fmt.Errorf("some runs are not dated yet: %w", err)
+	}
+	t.bookmark = bookmark
+	return nil
+}
+
+// takeUndated also returns the time up to which the roots will know all, once they have those jobs' dates.
+func (t *teller) takeUndated(now time.Time) (told time.Time, due map[string]time.Time) {
+	told = earlier(now, t.lastHeard())
+	t.marks.Lock()
+	defer t.marks.Unlock()
+	for _, waiting := range []map[string]time.Time{t.untold, t.telling} {
+		for _, first := range waiting {
+			told = earlier(told, first)
+		}
+	}
+	due, t.undated = t.undated, map[string]time.Time{}
+	return told, due
+}

@@ -1,0 +1,148 @@
+package kube
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"k8s.io/client-go/util/workqueue"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
+)
+
+const (
+	// senders is how many notices may be on their way at once. The roots save them together.
+	senders = 32
+
+	// noticeGap spaces one job's notices, so that a thousand pods that start together take only a few.
+	noticeGap = 100 * time.Millisecond
+
+	retryAfter = time.Second
+)
+
+// teller tells one cluster's roots of the jobs, for as long as this process leads.
+//
+// A notice always has its job's whole present state, and one job's notices never overlap. So none needs
+// to be kept: a job that has changed is marked, and a notice that fails only marks it again.
+type teller struct {
+	*jobs
+	roots Roots
+	log   *slog.Logger
+	queue workqueue.TypedInterface[string]
+
+	complaints rate.Sometimes
+
+	marks   sync.Mutex           // is taken after the lock of jobs
+	untold  map[string]time.Time // the first change of each job that no notice has yet taken up
+	telling map[string]time.Time // and of each whose notice is on its way
+	undated map[string]time.Time // and of each whose notice came too late to date it
+
+	bookmark string    // the last one that this teller saved
+	floor    time.Time // nothing earlier is dated, since the roots may know more of that time
+
+	unregistered string // the nodes that the last list named in vain
+}
+
+func newTeller(js *jobs, roots Roots, log *slog.Logger) *teller {
+	return &teller{
+		jobs: js, roots: roots, log: log, queue: workqueue.NewTyped[string](), complaints: rate.Sometimes{Interval: 10 * time.Second},
+		untold: map[string]time.Time{}, telling: map[string]time.Time{}, undated: map[string]time.Time{},
+	}
+}
+
+// run returns once ctx has ended. It passes the roots' jobs to listed after each reconciliation.
+func (t *teller) run(ctx context.Context, listed func([]api.Job)) {
+	defer t.listen(t)()
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	defer t.queue.ShutDown()
+	for range senders {
+		sending.Go(func() {
+			for id, over := t.queue.Get(); !over && ctx.Err() == nil; id, over = t.queue.Get() {
+				began := time.Now()
+				if !t.tell(ctx, id) {
+					sleep(ctx, retryAfter)
+				}
+				time.AfterFunc(noticeGap-time.Since(began), func() { t.queue.Done(id) })
+			}
+		})
+	}
+	t.keepRight(ctx, listed)
+}
+
+// note marks a job as changed at a time.
+func (t *teller) note(id string, at time.Time) {
+	t.marks.Lock()
+	defer t.marks.Unlock()
+	mark(t.untold, id, at)
+	t.queue.Add(id)
+}
+
+func mark(first map[string]time.Time, id string, at time.Time) {
+	if old, marked := first[id]; !marked || at.Before(old) {
+		first[id] = at
+	}
+}
+
+// tell sends a job's notice, and reports whether the roots have answered.
+func (t *teller) tell(ctx context.Context, id string) bool {
+	t.marks.Lock()
+	changed, marked := t.untold[id]
+	if delete(t.untold, id); marked {
+		t.telling[id] = changed
+	}
+	t.marks.Unlock()
+	if !marked { // the notice before took it up
+		return true
+	}
+	late := time.Since(changed) > onTime // the client dates a notice from its first try
+	err := t.send(ctx, id)
+	if err != nil && ctx.Err() == nil {
+		t.complaints.Do(func() { t.log.Warn("a job's notice was not saved", "job", id, "cause", err) })
+	}
+	answered := err == nil || hasCode(err, api.CodeInvalid) || hasCode(err, api.CodeRefused) // the next list tries those again
+	if !answered {
+		t.note(id, changed)
+	}
+	t.marks.Lock()
+	defer t.marks.Unlock()
+	if delete(t.telling, id); answered && late {
+		mark(t.undated, id, changed)
+	}
+	return answered
+}
+
+func (t *teller) send(ctx context.Context, id string) error {
+	if notice, runs := t.notice(id); runs {
+		_, err := t.roots.StartJob(ctx, api.StartJob{JobNotice: notice, Resize: true})
+		if !hasCode(err, api.CodeNotFound) { // which says that it has no registered node, though it may have had one
+			return err
+		}
+	}
+	_, err := t.roots.EndJob(ctx, api.EndJob{ID: id})
+	return err
+}
+
+func hasCode(err error, code string) bool {
+	problem, ok := errors.AsType[*api.Problem](err)
+	return ok && problem.Code == code
+}
+
+// sleep reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+// Roots is the part of the API's client that the connector uses.
+type Roots interface {
+	scheduler.Roots
+	WhyJob(ctx context.Context, id string) (api.Why, error)
+}

@@ -1,0 +1,113 @@
+package kube
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/apis/meta/internalversion"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/util/wait"
+	"k8s.io/apimachinery/pkg/watch"
+	typed "k8s.io/client-go/kubernetes/typed/core/v1"
+	"k8s.io/client-go/tools/cache"
+)
+
+// pageSize bounds how many whole pods are in memory at once.
+const pageSize = 500
+
+// slimPod stands for a pod inside client-go, which holds a whole list before it passes that on.
+type slimPod struct {
+	metav1.PartialObjectMetadata
+	pod pod
+}
+
+func slim(p *corev1.Pod) *slimPod {
+	s := &slimPod{pod: readPod(p)}
+	s.Namespace, s.Name, s.ResourceVersion = p.Namespace, p.Name, p.ResourceVersion
+	return s
+}
+
+// watchPods keeps js up to date until ctx ends. It calls listed once js has all that had happened before this call.
+func watchPods(ctx context.Context, pods typed.PodInterface, js *jobs, listed func()) {
+	const bound = "spec.nodeName!=" // a queue may hold far more pods than run
+	source := &cache.ListWatch{
+		ListWithContextFunc: func(ctx context.Context, options metav1.ListOptions) (runtime.Object, error) {
+			js.stopWatching()
+			// With a version, the answer could be older than that of another connector, and would not come in pages.
+			page, err := pods.List(ctx, metav1.ListOptions{FieldSelector: bound, Limit: pageSize, Continue: options.Continue})
+			if err != nil {
+				return nil, err
+			}
+			list := &internalversion.List{ListMeta: page.ListMeta}
+			for i := range page.Items {
+				list.Items = append(list.Items, slim(&page.Items[i]))
+			}
+			return list, nil
+		},
+		WatchFuncWithContext: func(ctx context.Context, options metav1.ListOptions) (watch.Interface, error) {
+			js.stopWatching()
+			options.FieldSelector = bound
+			return pods.Watch(ctx, options)
+		},
+	}
+	// By default it would wait up to a minute after an outage, in which new jobs would have no priority.
+	backoff := &wait.Backoff{Duration: 250 * time.Millisecond, Factor: 2, Jitter: 1, Steps: 10, Cap: 2 * time.Second}
+	store := podStore{js, sync.OnceFunc(listed)}
+	cache.NewReflectorWithOptions(source, &corev1.Pod{}, store, cache.ReflectorOptions{Name: "pods", Backoff: backoff}).RunWithContext(ctx)
+}
+
+// podStore passes what a reflector sees on to jobs.
+type podStore struct {
+	*jobs
+	listed func()
+}
+
+func podOf(object any) pod {
+	if whole, ok := object.(*corev1.Pod); ok {
+		return readPod(whole)
+	}
+	return object.(*slimPod).pod
+}
+
+func (s podStore) Add(object any) error { return s.Update(object) }
+
+func (s podStore) Update(object any) error {
+	s.put(podOf(object), time.Now())
+	return nil
+}
+
+func (s podStore) Delete(object any) error {
+	s.remove(podOf(object), time.Now())
+	return nil
+}
+
+func (s podStore) Replace(objects []any, _ string) error {
+	pods := make([]pod, len(objects))
+	for i, object := range objects {
+		pods[i] = podOf(object)
+	}
+	s.replace(pods, time.Now())
+	s.listed()
+	return nil
+}
+
+func (podStore) Resync() error { return nil }
+
+// Bookmark says that a watch has had no news.
+func (s podStore) Bookmark(string) error {
+	s.put(pod{}, time.Now())
+	return nil
+}
+
+// Transformer is for a list that comes as a stream.
+func (podStore) Transformer() cache.TransformFunc {
+	return func(object any) (any, error) {
+		if whole, ok := object.(*corev1.Pod); ok {
+			return slim(whole), nil
+		}
+		return object, nil
+	}
+}
