@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -10,8 +11,6 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
-	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/tools/clientcmd"
 	"k8s.io/klog/v2"
 
@@ -70,23 +69,22 @@ func (c *command) connect(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if config.Kubernetes, err = c.kubernetes(); err != nil {
+	if config.Server, err = c.kubernetes(); err != nil {
 		return fmt.Errorf("cannot tell how to reach Kubernetes: %w", err)
 	}
 	return kube.Run(ctx, config)
 }
 
-func (c *command) kubernetes() (kubernetes.Interface, error) {
+func (c *command) kubernetes() (kube.Server, error) {
 	rules := clientcmd.NewDefaultClientConfigLoadingRules()
 	rules.ExplicitPath = c.Kubeconfig
 	config, err := clientcmd.NewNonInteractiveDeferredLoadingClientConfig(rules, nil).ClientConfig()
 	if clientcmd.IsEmptyConfig(err) {
-		return nil, fmt.Errorf("this is no pod, and there is no kubeconfig; name one with --kubeconfig")
+		return nil, errors.New("this is no pod, and there is no kubeconfig; name one with --kubeconfig")
 	}
 	if err != nil {
 		return nil, err
 	}
-	config.ContentType, config.UserAgent = runtime.ContentTypeProtobuf, "wattlease-kube/"+version.String()
-	config.QPS, config.Burst = 50, 100 // for each group of the API, so Events cannot delay the Lease
-	return kubernetes.NewForConfig(config)
+	config.UserAgent = "wattlease-kube"
+	return kube.Connect(config)
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	schedulingv1 "k8s.io/api/scheduling/v1"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"wattlease/internal/operator/scheduler"
 )
@@ -43,7 +42,7 @@ func (c *connector) followClasses(ctx context.Context, classes scheduler.Classes
 func (c *connector) checkClasses(ctx context.Context, classes scheduler.Classes) bool {
 	ctx, cancel := context.WithTimeout(ctx, dateEvery)
 	defer cancel()
-	known, err := c.Kubernetes.SchedulingV1().PriorityClasses().List(ctx, metav1.ListOptions{})
+	known, err := c.Server.ListClasses(ctx)
 	if err != nil {
 		return false
 	}

@@ -11,7 +11,6 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	typed "k8s.io/client-go/kubernetes/typed/core/v1"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
@@ -36,14 +35,14 @@ var throttles = map[string]string{
 	"minimums":      "other jobs' guaranteed power",
 	"under_minimum": "a limit that does not leave even the job's minimum",
 	"hold_off":      "a recovery of wattlease",
-	"departing":     "a quarantine of their power hardware",
+	"probation":     "a quarantine of their power hardware",
 }
 
 // reporter makes the Events that tell a job's user why it is slow.
 type reporter struct {
 	*jobs
 	roots  Roots
-	events typed.EventsGetter
+	server Server
 	log    *slog.Logger
 	made   map[report]time.Time
 }
@@ -54,8 +53,8 @@ type report struct {
 	reason, cause string
 }
 
-func newReporter(js *jobs, roots Roots, events typed.EventsGetter, log *slog.Logger) *reporter {
-	return &reporter{js, roots, events, log, map[report]time.Time{}}
+func newReporter(js *jobs, roots Roots, server Server, log *slog.Logger) *reporter {
+	return &reporter{js, roots, server, log, map[report]time.Time{}}
 }
 
 func (r *reporter) run(ctx context.Context, lists <-chan []api.Job) {
@@ -117,12 +116,12 @@ func (r *reporter) make(ctx context.Context, lead use, reason, cause, message st
 	if _, made := r.made[key]; made {
 		return nil
 	}
-	_, err := r.events.Events(lead.namespace).Create(ctx, &corev1.Event{
-		ObjectMeta: metav1.ObjectMeta{GenerateName: "wattlease-"},
+	err := r.server.CreateEvent(ctx, &corev1.Event{
+		ObjectMeta:     metav1.ObjectMeta{GenerateName: "wattlease-"},
 		InvolvedObject: corev1.ObjectReference{APIVersion: key.apiVersion, Kind: key.kind, Namespace: lead.namespace, Name: key.name, UID: key.uid},
 		Type:           corev1.EventTypeWarning, Reason: reason, Message: message,
 		Source: corev1.EventSource{Component: leaseName}, FirstTimestamp: now, LastTimestamp: now, Count: 1,
-	}, metav1.CreateOptions{})
+	})
 	if err == nil {
 		r.made[key] = now.Time
 	}

@@ -5,32 +5,25 @@ package kube
 
 import (
 	"context"
-	"crypto/rand"
 	"log/slog"
-	"os"
 	"sync"
-
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/client-go/kubernetes"
-	"k8s.io/client-go/tools/leaderelection"
-	"k8s.io/client-go/tools/leaderelection/resourcelock"
 
 	"wattlease/internal/operator/api"
 )
 
 // Config says what a connector connects.
 type Config struct {
-	Kubernetes kubernetes.Interface
-	Namespace  string           // of the Lease
-	Halls      map[string]Roots // by name; a single cluster has none
-	Dir        string           // which may have the file of priority classes
-	Log        *slog.Logger
+	Server    Server
+	Namespace string           // of the Lease
+	Halls     map[string]Roots // by name; a single cluster has none
+	Dir       string           // which may have the file of priority classes
+	Log       *slog.Logger
 }
 
 type connector struct {
 	Config
-	jobs *jobs
-	lock *timedLock
+	jobs      *jobs
+	candidate *candidate
 }
 
 // Run returns when ctx ends, or at once if the file of priority classes has a mistake. It waits out any other failure.
@@ -39,52 +32,30 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	host, _ := os.Hostname() // it only makes the Lease easier to read
 	c := connector{Config: config, jobs: newJobs(classes)}
-	c.lock = &timedLock{contact: c.jobs.noteContact, Interface: &resourcelock.LeaseLock{
-		LeaseMeta: metav1.ObjectMeta{Namespace: c.Namespace, Name: leaseName}, Client: c.Kubernetes.CoordinationV1(),
-		LockConfig: resourcelock.ResourceLockConfig{Identity: host + "_" + rand.Text()[:8]},
-	}}
+	c.candidate = newCandidate(config, c.jobs.noteContact)
 	var all sync.WaitGroup
 	defer all.Wait()
 	all.Go(func() { c.followClasses(ctx, classes) })
 	for ctx.Err() == nil {
-		c.serveTerm(ctx)
+		// One that stands by watches too, so that it can date the pods that are deleted while nobody leads.
+		c.watchUntil(ctx, true, func(context.Context) { c.Log.Info("watching pods, and standing by for the Lease") })
+		// The pods are listed anew, since that watch may be behind what the last leader has said.
+		c.watchUntil(ctx, false, c.lead)
 	}
+	c.candidate.resign(ctx)
 	return nil
 }
 
-// serveTerm stands by until this process has the Lease, and leads until it has lost it.
-// One that stands by watches too, so that it can date the pods that are deleted while nobody leads.
-func (c *connector) serveTerm(ctx context.Context) {
+// watchUntil watches pods until this process leads, or until it does not. Once they are listed it starts serve.
+func (c *connector) watchUntil(ctx context.Context, leads bool, serve func(context.Context)) {
+	defer c.jobs.stopWatching()
 	var all sync.WaitGroup
 	defer all.Wait()
-	ctx, resign := context.WithCancel(ctx)
-	defer resign()
-	standby, elected := context.WithCancel(ctx)
-	terms := make(chan context.Context, 1)
-	all.Go(func() {
-		defer resign()
-		leaderelection.RunOrDie(ctx, leaderelection.LeaderElectionConfig{
-			Lock: c.lock, LeaseDuration: leaseTerm, RenewDeadline: renewDeadline, RetryPeriod: renewEvery, ReleaseOnCancel: true,
-			Callbacks: leaderelection.LeaderCallbacks{
-				OnStartedLeading: func(term context.Context) { terms <- term; elected() },
-				OnStoppedLeading: func() {},
-			},
-		})
-	})
-	c.watch(standby, func() { c.Log.Info("watching pods, and standing by for the Lease") })
-	select {
-	case <-ctx.Done():
-	case term := <-terms:
-		// The pods are listed anew, since a watch may be behind what the last leader has said.
-		c.watch(term, func() { all.Go(func() { c.lead(term) }) })
-	}
-}
-
-func (c *connector) watch(ctx context.Context, listed func()) {
-	watchPods(ctx, c.Kubernetes.CoreV1().Pods(metav1.NamespaceAll), c.jobs, listed)
-	c.jobs.stopWatching()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	all.Go(func() { watchPods(ctx, c.Server, c.jobs, func() { all.Go(func() { serve(ctx) }) }) })
+	c.candidate.campaign(ctx, leads)
 }
 
 // lead serves each hall by itself, so that one which is down delays no other.
@@ -99,9 +70,9 @@ func (c *connector) lead(ctx context.Context) {
 			log = log.With("hall", name)
 		}
 		lists := make(chan []api.Job, 1)
-		all.Go(func() { newReporter(c.jobs, roots, c.Kubernetes.CoreV1(), log).run(ctx, lists) })
+		all.Go(func() { newReporter(c.jobs, roots, c.Server, log).run(ctx, lists) })
 		all.Go(func() {
-			newTeller(c.jobs, fencedRoots{roots, c.lock}, log).run(ctx, func(known []api.Job) {
+			newTeller(c.jobs, fencedRoots{roots, c.candidate}, log).run(ctx, func(known []api.Job) {
 				select {
 				case lists <- known:
 				default: // Events can wait for the next list

@@ -11,7 +11,6 @@ import (
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/apimachinery/pkg/watch"
-	typed "k8s.io/client-go/kubernetes/typed/core/v1"
 	"k8s.io/client-go/tools/cache"
 )
 
@@ -31,13 +30,13 @@ func slim(p *corev1.Pod) *slimPod {
 }
 
 // watchPods keeps js up to date until ctx ends. It calls listed once js has all that had happened before this call.
-func watchPods(ctx context.Context, pods typed.PodInterface, js *jobs, listed func()) {
+func watchPods(ctx context.Context, server Server, js *jobs, listed func()) {
 	const bound = "spec.nodeName!=" // a queue may hold far more pods than run
 	source := &cache.ListWatch{
 		ListWithContextFunc: func(ctx context.Context, options metav1.ListOptions) (runtime.Object, error) {
 			js.stopWatching()
 			// With a version, the answer could be older than that of another connector, and would not come in pages.
-			page, err := pods.List(ctx, metav1.ListOptions{FieldSelector: bound, Limit: pageSize, Continue: options.Continue})
+			page, err := server.ListPods(ctx, metav1.ListOptions{FieldSelector: bound, Limit: pageSize, Continue: options.Continue})
 			if err != nil {
 				return nil, err
 			}
@@ -50,7 +49,7 @@ func watchPods(ctx context.Context, pods typed.PodInterface, js *jobs, listed fu
 		WatchFuncWithContext: func(ctx context.Context, options metav1.ListOptions) (watch.Interface, error) {
 			js.stopWatching()
 			options.FieldSelector = bound
-			return pods.Watch(ctx, options)
+			return server.WatchPods(ctx, options)
 		},
 	}
 	// By default it would wait up to a minute after an outage, in which new jobs would have no priority.
