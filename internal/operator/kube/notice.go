@@ -67,7 +67,7 @@ func (js *jobs) describe(stints map[*stint]bool) (_ api.JobNotice, asked power.J
 		}
 		given = power.JobRange{Min: min(given.Min, class.Min), Max: lowerMax(given.Max, class.Max), Lockstep: given.Lockstep || class.Lockstep}
 		asked = power.JobRange{Max: lowerMax(asked.Max, s.asked.Max), Lockstep: asked.Lockstep || s.asked.Lockstep}
-		shares[s.node] = share{shares[s.node].gpus + s.gpus, shares[s.node].cpus + s.cpus}
+		shares[s.node] = share{min(shares[s.node].gpus+s.gpus, largestShare), min(shares[s.node].cpus+s.cpus, largestShare)}
 	}
 	return api.JobNotice{
 		ID: lowest.job, Name: lowest.name, Nodes: hostlist.Compress(slices.Sorted(maps.Keys(shares))), Shares: groupShares(shares),
@@ -88,7 +88,7 @@ func groupShares(ofNode map[string]share) []api.Share {
 	order := slices.SortedFunc(maps.Keys(nodes), func(a, b share) int {
 		return cmp.Or(len(nodes[b])-len(nodes[a]), cmp.Compare(a.gpus, b.gpus), cmp.Compare(a.cpus, b.cpus))
 	})
-	grouped := make([]api.Share, min(len(order), api.MaxShares))
+	grouped := make([]api.Share, min(len(order), mostShares))
 	for i := range grouped {
 		grouped[i] = api.Share{GPUs: float64(order[i].gpus) / 1000, CPUs: float64(order[i].cpus) / 1000}
 		if i > 0 {

@@ -22,8 +22,13 @@ const (
 	lockstepAnnotation = "wattlease/lockstep"
 )
 
-// highestMax is the most that the roots take. They would refuse a whole list for one tenant's higher figure.
-const highestMax = 1000 * power.Megawatt
+// The most that the roots take. They would refuse a whole list for one tenant's higher figure.
+const (
+	highestMax   = 1000 * power.Megawatt
+	largestShare = 1_000_000_000
+
+	mostShares = 1000 // of one job
+)
 
 // pod is the little that is kept of a pod. A whole one takes 10 to 50 kB.
 type pod struct {
@@ -89,12 +94,11 @@ func readPod(p *corev1.Pod) pod {
 
 // shareOf counts what the scheduler has set aside for a pod. Each has a little CPU, or the roots would take it to have its whole node.
 func shareOf(p *corev1.Pod) (s share) {
-	const most = 1_000_000_000 // a pod that is bound by hand may ask for anything
 	requests := resource.PodRequests(p, resource.PodResourcesOptions{})
 	for name, quantity := range requests {
-		s.gpus += int64(min(gpusIn(string(name))*quantity.AsApproximateFloat64()*1000, most) + 0.5)
+		s.gpus += int64(min(gpusIn(string(name))*quantity.AsApproximateFloat64()*1000, largestShare) + 0.5)
 	}
-	s.cpus = max(int64(min(requests.Cpu().AsApproximateFloat64()*1000, most)+0.5), 1)
+	s.cpus = max(int64(min(requests.Cpu().AsApproximateFloat64()*1000, largestShare)+0.5), 1)
 	return s
 }
 

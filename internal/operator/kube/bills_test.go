@@ -1,0 +1,138 @@
+package kube
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/watch"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/clustertest"
+)
+
+var seeds = flag.Uint64("seeds", 1, "how many days each kind of fault gets")
+
+// day starts and ends the pods of a few jobs at random, on nodes that always draw their most, and works out the true bills.
+type day struct {
+	*site
+	random  *rand.Rand
+	running []*corev1.Pod
+	waiting []func()           // what the kubelets have to tell the API server once it is back
+	joules  map[string]float64 // by account
+	deletes bool               // whether a pod that ends is also deleted
+}
+
+func gpusOf(p *corev1.Pod) float64 { return float64(shareOf(p).gpus) }
+
+func (d *day) pass(length time.Duration) {
+	for end := time.Now().Add(length); time.Now().Before(end); {
+		step := time.Duration(d.random.Int64N(int64(4 * time.Second)))
+		time.Sleep(step)
+		onNode := map[string]float64{}
+		for _, p := range d.running {
+			onNode[p.Spec.NodeName] += gpusOf(p)
+		}
+		for _, p := range d.running {
+			d.joules[p.Namespace] += step.Seconds() * clustertest.Max * gpusOf(p) / onNode[p.Spec.NodeName]
+		}
+		if d.random.IntN(20) < len(d.running) {
+			d.end(d.random.IntN(len(d.running)))
+			continue
+		}
+		p := runningPod(fmt.Sprint("team-", d.random.IntN(3)), fmt.Sprint("j", d.random.IntN(2)), fmt.Sprintf("n%03d", 1+d.random.IntN(12)), 1+d.random.Int64N(4))
+		d.running = append(d.running, p)
+		d.report(watch.Added, p)
+	}
+}
+
+func (d *day) end(i int) {
+	p := finished(d.running[i])
+	d.running = slices.Delete(d.running, i, i+1)
+	if d.report(watch.Modified, p); d.deletes {
+		d.report(watch.Deleted, p)
+	}
+}
+
+func (d *day) report(kind watch.EventType, p *corev1.Pod) {
+	if d.waiting = append(d.waiting, func() { d.write(kind, p) }); !d.down {
+		for _, write := range d.waiting {
+			write()
+		}
+		d.waiting = nil
+	}
+}
+
+func TestBillsAreRightWhilePodsComeAndGo(t *testing.T) {
+	const outage = 40 * time.Second
+	for name, fault := range map[string]func(*day, *link) *link{
+		"with no fault": func(d *day, leader *link) *link {
+			d.deletes = true
+			d.pass(outage)
+			return leader
+		},
+		"when the only connector is killed": func(d *day, leader *link) *link {
+			leader.kill()
+			d.pass(outage)
+			return d.connect()
+		},
+		"when the leader of two is killed": func(d *day, leader *link) *link {
+			next := d.connect()
+			d.deletes = true
+			d.pass(outage)
+			leader.kill()
+			return next
+		},
+		"when the API server is down": func(d *day, leader *link) *link {
+			d.setDown(true)
+			d.pass(outage)
+			d.setDown(false)
+			return leader
+		},
+		"when the roots are out of reach": func(d *day, leader *link) *link {
+			d.deletes = true
+			leader.rootless.Store(true)
+			d.pass(outage)
+			leader.rootless.Store(false)
+			return leader
+		},
+	} {
+		for seed := range *seeds {
+			clustertest.VirtualSubtest(t, fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				d := &day{site: newSite(t), random: rand.New(rand.NewPCG(seed, 1)), joules: map[string]float64{}}
+				d.cluster.StartNodes()
+				leader := d.connect()
+				time.Sleep(time.Second)
+				for range 2 {
+					d.pass(outage)
+					leader = fault(d, leader)
+				}
+				d.pass(outage)
+				for len(d.running) > 0 {
+					d.end(0)
+				}
+				time.Sleep(4 * dateEvery)
+				d.awaitJobs()
+				d.checkBills()
+			})
+		}
+	}
+}
+
+func (d *day) checkBills() {
+	usage, err := d.cluster.Admin.Usage(d.Context(), api.UsageQuery{By: "account"})
+	if err != nil || len(usage.Rows) != len(d.joules) {
+		d.Fatalf("the bills are %+v, %v", usage, err)
+	}
+	for _, row := range usage.Rows {
+		off := 100 * (float64(*row.EnergyJ)/d.joules[row.Name] - 1)
+		if d.Logf("%s is billed %+.2f%% off, with a gap of %.1f node-seconds", row.Name, off, row.GapNodeS); math.Abs(off) > 1 {
+			d.Fail()
+		}
+	}
+}
