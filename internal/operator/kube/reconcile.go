@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/scheduler"
 )
@@ -32,6 +33,9 @@ func (t *teller) keepRight(ctx context.Context, listed func([]api.Job)) {
 		}
 		offset := scheduler.ClockOffset(asked, theirs.Now, time.Now())
 		isBehind := t.bookmark == "" || theirs.Bookmark != t.bookmark // after a takeover, or a restore of the roots
+		if isBehind {
+			t.catchUp(theirs.Bookmark, offset)
+		}
 		if isBehind || time.Since(lastList) >= listEvery {
 			known, err := t.list(ctx)
 			if err != nil {
@@ -39,9 +43,6 @@ func (t *teller) keepRight(ctx context.Context, listed func([]api.Job)) {
 			}
 			lastList = asked
 			listed(known)
-		}
-		if isBehind {
-			t.catchUp(theirs.Bookmark, offset)
 		}
 		return t.date(ctx, offset)
 	}
@@ -69,26 +70,33 @@ func (t *teller) list(ctx context.Context) ([]api.Job, error) {
 	for i, j := range before.Jobs {
 		unlisted[j.ID], list.Elsewhere = &before.Jobs[i], list.Elsewhere && isJobID(j.ID)
 	}
-	var missing []string
+	var missing, moved []string
 	for _, id := range t.running() {
 		notice, runs := t.notice(id)
 		if !runs {
 			continue
 		}
-		if old := unlisted[id]; old == nil {
+		switch old := unlisted[id]; {
+		case old == nil:
 			missing = append(missing, id)
-		} else if old.Name == notice.Name && old.JobOwner == notice.JobOwner { // so that these are not in the log each time
+		case old.Members != notice.Nodes && !overlap(old.Members, notice.Nodes):
+			// A list would put its time since the last list in doubt, and only part of that can be dated. A notice does not.
+			notice.Nodes, notice.Shares, moved = old.Members, nil, append(moved, id)
+		case old.Name == notice.Name && old.JobOwner == notice.JobOwner: // so that these are not in the log each time
 			notice.Name, notice.JobOwner = "", api.JobOwner{}
 		}
 		list.Jobs = append(list.Jobs, notice)
 		delete(unlisted, id)
 	}
 	for id := range unlisted {
-		if end := t.endOf(id); !end.IsZero() {
+		if end := t.endOf(id); !end.Before(t.floor) { // before then, a pod that it never saw may have been the last
 			list.Ended = append(list.Ended, api.EndedJob{ID: id, AgoMS: scheduler.MillisecondsSince(end, time.Now(), keepStints)})
 		}
 	}
 	saved, err := t.roots.ReconcileJobs(ctx, list)
+	for _, id := range moved {
+		t.note(id, time.Now())
+	}
 	switch {
 	case hasCode(err, api.CodeInvalid) || hasCode(err, api.CodeRefused): // as when it is too long
 		t.log.Warn("the list of jobs was refused, so each missing or ended job gets a notice", "jobs", len(list.Jobs), "cause", err)
@@ -104,6 +112,11 @@ func (t *teller) list(ctx context.Context) ([]api.Job, error) {
 		t.unregistered = saved.Unregistered
 	}
 	return before.Jobs, nil
+}
+
+func overlap(list, other string) bool {
+	matcher, err := hostlist.NewMatcher(list)
+	return err == nil && matcher.Meets(other)
 }
 
 // catchUp has every job dated from a bookmark on. With none, bills begin now.
@@ -144,10 +157,12 @@ func (t *teller) date(ctx context.Context, offset time.Duration) error {
 	var ended []string
 	for _, id := range slices.Sorted(maps.Keys(due)) {
 		own := t.runs(id, period)
-		if len(own) > 0 && own[0].Started.Equal(period.From) { // it may have lost nodes before then
-			runs = append(runs, scheduler.StartOf(own[0], own[0].Started))
+		if len(own) == 0 {
+			continue
 		}
-		if runs = append(runs, own...); len(own) > 0 && !own[len(own)-1].Ended.IsZero() {
+		// This says that it had nothing else in the period, whatever the roots believe.
+		runs = append(runs, scheduler.StartOf(api.DatedRun{JobNotice: own[0].JobNotice, Started: period.From}, period.From))
+		if runs = append(runs, own...); !own[len(own)-1].Ended.IsZero() {
 			ended = append(ended, id)
 		}
 	}

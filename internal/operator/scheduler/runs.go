@@ -39,7 +39,7 @@ func SendRuns(ctx context.Context, roots Roots, runs []api.DatedRun, period api.
 // StartOf returns a run of no length and no registered node. It marks where one job's runs are divided between two requests.
 // The run after it counts as a resize, so the roots take that run's nodes as well as its dates.
 func StartOf(run api.DatedRun, ended time.Time) api.DatedRun {
-	run.Nodes = "no-node"
+	run.Nodes, run.Shares = "no-node", nil
 	return api.DatedRun{JobNotice: run.JobNotice, Started: run.Started, Ended: ended}
 }
 
