@@ -80,13 +80,15 @@ func (t *timeline) numbersOf(list string) ranges.Set {
 	return t.numbers[list]
 }
 
-// resizedAt reports whether the run at i goes on from the one before, with other nodes.
+// resizedAt reports whether the run at i goes on from the one before, with other nodes or shares.
 func resizedAt(r *Request, i int) bool {
 	if i == 0 || i == len(r.Jobs) {
 		return false
 	}
 	before, after, runs := r.Jobs[i-1], r.Jobs[i], r.Notes.Dates.Runs
-	return before.Name == after.Name && before.Nodes != after.Nodes && runs[i-1].Ended == runs[i].Started
+	shares := r.Notes.Dates.Shares // which only format 6 has
+	differs := before.Nodes != after.Nodes || !slices.Equal(shares[i-1], shares[i])
+	return before.Name == after.Name && differs && runs[i-1].Ended == runs[i].Started
 }
 
 // allocation is the nodes that a job had before or after a resize.
