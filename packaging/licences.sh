@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Copies the licences and notices of all that is built into the two programs to a directory.
+# Copies the licences and notices of all that is built into the two programs, and any others that follow, to a directory.
 # It fails if a module has none.
 set -euo pipefail
 out=$(realpath -m "$1")
@@ -19,7 +19,7 @@ copy() {
 	done <<<"$files"
 }
 
-CGO_ENABLED=1 GOOS=linux go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/wattlease ./cmd/wattlease-guard |
+CGO_ENABLED=1 GOOS=linux go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/wattlease ./cmd/wattlease-guard "${@:2}" |
 	sort -u | while read -r module dir; do copy "$module" "$dir"; done
 copy uplot internal/operator/web/plot/uplot
 

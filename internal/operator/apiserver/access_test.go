@@ -27,7 +27,7 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/readings", "", "voa"},
 	{"/v1/enclaves", "", "voa"},
 	{"/v1/circuits", "", "voa"},
-	{"/v1/why?subject=n001", "", "voa"},
+	{"/v1/why?subject=n001", "", "vsoa"},
 	{"/v1/history", "", "voa"},
 	{"/v1/job?id=shown", "", "voa"},
 	{"/v1/usage", "", "voa"},

@@ -74,7 +74,7 @@ func (s *server) registerReads() {
 	get(s, "series", "Cap, settings and draw, twice a second, for the last 10 minutes", readers, s.series.since)
 	get(s, "nodes", "Nodes with their readings", nodeReaders, s.nodes)
 	get(s, "nodes/table", "All nodes with their readings, in columns", nodeReaders, s.nodeTable)
-	get(s, "why", "What limits a node, a job, an enclave or a circuit now, or what limited a job that has ended", readers, s.why)
+	get(s, "why", "What limits a node, a job, an enclave or a circuit now, or what limited a job that has ended", jobReaders, s.why)
 	get(s, "history", "Operators' requests, refusals included, and elections, takeovers and mass falls to the floor; the newest first", readers, s.history)
 	get(s, "enclaves", "The enclaves", readers, fromDetail(s, func(d *detail) *answer[[]api.Enclave] { return d.enclaves() }))
 	get(s, "circuits", "The circuits, as a tree", readers, s.circuits)

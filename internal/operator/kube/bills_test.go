@@ -105,7 +105,7 @@ func TestBillsAreRightWhilePodsComeAndGo(t *testing.T) {
 		for seed := range *seeds {
 			clustertest.VirtualSubtest(t, fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				d := &day{site: newSite(t), random: rand.New(rand.NewPCG(seed, 1)), joules: map[string]float64{}}
-				d.cluster.StartNodes()
+				d.startNodes()
 				leader := d.connect()
 				time.Sleep(time.Second)
 				for range 2 {

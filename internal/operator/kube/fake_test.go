@@ -268,3 +268,11 @@ func (s *site) awaitJobs(want ...string) {
 		s.Fatalf("the roots have %v, want %q", got, want)
 	}
 }
+
+// startNodes leaves only the first rack running, which saves time.
+func (s *site) startNodes() {
+	s.cluster.StartNodes()
+	for rack := 2; rack <= 4; rack++ {
+		s.cluster.StopRack(rack)
+	}
+}

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/clustertest"
+)
+
+// submit makes a Job in a namespace of its own, and returns its pods once the scheduler has given them nodes of a pool.
+func (s *site) submit(namespace, class, pool string, count, gpus int) (names []string) {
+	s.create("/api/v1/namespaces", `{"metadata": {"name": %q}}`, namespace)
+	s.create("/apis/batch/v1/namespaces/"+namespace+"/jobs", `{"metadata": {"name": "train"}, "spec": {"parallelism": %d, "completions": %[1]d, "template": {"spec": {
+		"restartPolicy": "Never", "priorityClassName": %q, "nodeSelector": {"pool": %q},
+		"containers": [{"name": "main", "image": "none", "resources": {"limits": {"nvidia.com/gpu": %d}}}]}}}}`, count, class, pool, gpus)
+	var pods corev1.PodList
+	s.await("the pods of "+namespace, func() bool {
+		s.check(s.try(http.MethodGet, "/api/v1/namespaces/"+namespace+"/pods?fieldSelector=spec.nodeName!=", "", &pods))
+		return len(pods.Items) == count
+	})
+	for _, p := range pods.Items {
+		names = append(names, p.Name)
+	}
+	return names
+}
+
+func (s *site) addNode(name, pool string) error {
+	return s.try(http.MethodPost, "/api/v1/nodes",
+		fmt.Sprintf(`{"metadata": {"name": %q, "labels": {"pool": %q}}, "status": {"capacity": {"cpu": "64", "pods": "110", "nvidia.com/gpu": "8"}}}`, name, pool), nil)
+}
+
+// awaitJobs waits until the roots' jobs, by account, are as wanted.
+func (s *site) awaitJobs(what string, wanted func(map[string]api.Job) bool) {
+	s.Helper()
+	s.await(what, func() bool {
+		known, err := s.cluster.Admin.Jobs(s.Context())
+		jobs := map[string]api.Job{}
+		for _, j := range known.Jobs {
+			jobs[j.Account] = j
+		}
+		return err == nil && wanted(jobs)
+	})
+}
+
+// nextSecond waits for the middle of one, which is what a kubelet's date is taken to mean.
+func nextSecond() time.Time {
+	at := time.Now().Truncate(time.Second).Add(1500 * time.Millisecond)
+	time.Sleep(time.Until(at))
+	return at
+}
+
+func TestJobsGetTheirWattsAndBillsThroughKills(t *testing.T) {
+	s := newSite(t, clustertest.Nodes)
+	s.startControllers()
+	s.cluster.StartNodes()
+	// The first nodes want all that they can get. n200 always draws its floor, so its true energy is known whatever happens to leases.
+	for name, pool := range map[string]string{"n001": "busy", "n002": "busy", "n003": "busy", "n004": "busy", "n200": "shared"} {
+		s.check(s.addNode(name, pool))
+	}
+	first := s.connect()
+	gpus := map[string]int{"half": 4, "more": 3, "least": 1}
+	pods := map[string][]string{"urgent": s.submit("urgent", "urgent", "busy", 2, 8), "usual": s.submit("usual", "", "busy", 2, 8)}
+	for tenant, count := range gpus {
+		pods[tenant] = s.submit(tenant, "", "shared", 1, count)
+	}
+	report := func(tenant string, started, ended time.Time) {
+		for _, name := range pods[tenant] {
+			s.check(s.report(tenant, name, started, ended))
+		}
+	}
+	s.await("the first list", func() bool {
+		saved, err := s.cluster.Admin.Accounting(t.Context())
+		return err == nil && saved.Bookmark != ""
+	})
+	report("urgent", time.Now(), time.Time{})
+	report("usual", time.Now(), time.Time{})
+	_, err := s.cluster.Admin.SetCap(t.Context(), api.SetCap{CapW: 400_000})
+	s.check(err)
+	s.awaitJobs("the urgent job to get its watts", func(jobs map[string]api.Job) bool {
+		urgent, usual := jobs["urgent"], jobs["usual"]
+		return len(jobs) == 2 && urgent.ID == "urgent/job/train" && urgent.DrawW > 2*clustertest.Max*99/100 && usual.Throttled == 2 && usual.SettingW < 2*2200
+	})
+
+	first.kill()
+	started := nextSecond()
+	for tenant := range gpus {
+		report(tenant, started, time.Time{})
+	}
+	pair := []process{s.connect(), s.connect()}
+	s.awaitJobs("the jobs that started while no connector ran", func(jobs map[string]api.Job) bool { return len(jobs) == 5 })
+	s.await("an Event on the throttled Job", func() bool {
+		return strings.Contains(s.kubectl("get", "events", "-n", "usual", "--field-selector=involvedObject.kind=Job,reason=PowerThrottled"), "the machine's power cap")
+	})
+
+	s.killServer()
+	early := nextSecond()
+	time.Sleep(2 * time.Second)
+	late := nextSecond()
+	s.startServer()
+	time.Sleep(time.Until(late.Add(2 * time.Second))) // or the roots would take the notice's time for the more exact
+	report("half", started, early)
+	report("more", started, late)
+	report("least", started, late)
+	s.awaitJobs("the ends that the API server has missed", func(jobs map[string]api.Job) bool { return len(jobs) == 2 })
+
+	together, after := early.Sub(started).Seconds()*clustertest.Min, late.Sub(early).Seconds()*clustertest.Min
+	want := map[string]float64{"half": together / 2, "more": together*3/8 + after*3/4, "least": together/8 + after/4}
+	got := map[string]float64{}
+	defer func() { t.Logf("the bills are %v J, and should be %v J", got, want) }()
+	s.await("right bills", func() bool {
+		usage, _ := s.cluster.Admin.Usage(t.Context(), api.UsageQuery{By: "account", Since: started.AddDate(0, 0, -1)}) // an error leaves it empty
+		right := 0
+		for _, row := range usage.Rows {
+			if row.EnergyJ == nil {
+				continue
+			}
+			if got[row.Name] = float64(*row.EnergyJ); math.Abs(got[row.Name]/want[row.Name]-1) <= 0.01 {
+				right++
+			}
+		}
+		return right == len(want)
+	})
+	if !slices.ContainsFunc(pair, func(r process) bool { return strings.Contains(r.said(), "name=misspelt") }) {
+		t.Error("no connector warns of the misspelt class")
+	}
+}

@@ -1,0 +1,100 @@
+package kube
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+
+	"wattlease/internal/operator/scheduler"
+)
+
+// podFrom returns the running pod a/p on n1, with some more JSON.
+func podFrom(t *testing.T, more string) *corev1.Pod {
+	p := &corev1.Pod{}
+	for _, text := range []string{`"metadata": {"namespace": "a", "name": "p"}, "spec": {"nodeName": "n1"}, "status": {"phase": "Running"}`, more} {
+		if err := json.Unmarshal([]byte("{"+text+"}"), p); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return p
+}
+
+func ownedBy(kind, name string) string {
+	return fmt.Sprintf(`"ownerReferences": [{"kind": %q, "name": %q, "controller": true}]`, kind, name)
+}
+
+func TestPodsAreGroupedIntoJobs(t *testing.T) {
+	for metadata, want := range map[string]string{
+		``:                      "a/pod/p",
+		ownedBy("Job", "train"): "a/job/train",
+		`"labels": {"batch.kubernetes.io/job-name": "orphan"}`:                                                    "a/job/orphan",
+		`"labels": {"jobset.sigs.k8s.io/jobset-name": "s", "batch.kubernetes.io/job-name": "s-w-0"}`:              "a/jobset/s",
+		`"labels": {"leaderworkerset.sigs.k8s.io/name": "l", "leaderworkerset.sigs.k8s.io/group-index": "3"}`:     "a/lws/l-3",
+		`"labels": {"leaderworkerset.sigs.k8s.io/group-key": "f00d"}`:                                             "a/lws/f00d",
+		`"labels": {"kueue.x-k8s.io/pod-group-name": "g"}`:                                                        "a/kueue/g",
+		`"labels": {"training.kubeflow.org/job-name": "t"}, "annotations": {"scheduling.k8s.io/group-name": "v"}`: "a/kubeflow/t",
+		`"annotations": {"scheduling.k8s.io/group-name": "v"}`:                                                    "a/volcano/v",
+		`"labels": {"ray.io/cluster": "r"}`:                                                                       "a/ray/r",
+		`"labels": {"pod-template-hash": "5d8"}, ` + ownedBy("ReplicaSet", "web-5d8"):                             "a/deployment/web",
+		ownedBy("ReplicaSet", "web-5d8"):                                                                          "a/replicaset/web-5d8",
+		ownedBy("StatefulSet", "db"):                                                                              "a/statefulset/db",
+		ownedBy("DaemonSet", "cni"):                                                                               "",
+		`"annotations": {"kubernetes.io/config.mirror": "x"}, ` + ownedBy("Node", "n1"):                           "",
+	} {
+		if got := readPod(podFrom(t, `"metadata": {`+metadata+`}`)).job; got != want {
+			t.Errorf("%s: got %q, want %q", metadata, got, want)
+		}
+	}
+}
+
+func TestAnyNameGivesAnIDOfItsOwnThatTheRootsTake(t *testing.T) {
+	seen := map[string]bool{}
+	for _, name := range []string{strings.Repeat("x", 253), strings.Repeat("x", 252), "a b", "a\nb", "a-b", "a\xffb"} {
+		id := jobID(strings.Repeat("n", 63), "volcano", name)
+		if seen[id] || len(id) > scheduler.MaxID || strings.ContainsAny(id, " \n\xff") || !isJobID(id) {
+			t.Errorf("%q gives %q", name, id)
+		}
+		seen[id] = true
+	}
+}
+
+func TestAShareIsWhatTheSchedulerSetsAside(t *testing.T) {
+	asks := func(requests string) string { return `{"resources": {"requests": {` + requests + `}}}` }
+	for spec, want := range map[string]share{
+		`"containers": [{}]`: {0, 1},
+		`"containers": [` + asks(`"cpu": "1500m", "nvidia.com/gpu": 2`) + `,` + asks(`"cpu": 1, "amd.com/gpu": 1`) + `]`: {3000, 2500},
+		`"containers": [` + asks(`"cpu": 1`) + `], "initContainers": [` + asks(`"cpu": 4`) + `]`:                         {0, 4000},
+		`"containers": [` + asks(`"nvidia.com/mig-3g.40gb": 2, "example.com/nic": 1`) + `]`:                              {857, 1},
+		`"containers": [` + asks(`"cpu": "9e18"`) + `]`:                                                                  {0, largestShare},
+	} {
+		if got := shareOf(podFrom(t, `"spec": {`+spec+`}`)); got != want {
+			t.Errorf("%s: got %v, want %v", spec, got, want)
+		}
+	}
+}
+
+func TestAPodRunsFromItsFirstContainersStartToItsLastOnesEnd(t *testing.T) {
+	at := func(second int64) string { return `"` + time.Unix(second, 0).Format(time.RFC3339) + `"` }
+	ran := func(from, until int64) string {
+		return `{"terminated": {"startedAt": ` + at(from) + `, "finishedAt": ` + at(until) + `}}`
+	}
+	runs := `{"running": {"startedAt": ` + at(500) + `}}`
+	for status, want := range map[string]string{
+		`"phase": "Pending", "startTime": ` + at(150):                                                                  "false 0 0",
+		`"phase": "Failed", "startTime": ` + at(150):                                                                   "false 0 0",
+		`"phase": "Failed", "containerStatuses": [{"state": ` + ran(0, 300) + `}]`:                                     "false 0 300",
+		`"phase": "Pending", "initContainerStatuses": [{"state": ` + runs + `}]`:                                       "true 500 0",
+		`"containerStatuses": [{"state": ` + runs + `, "lastState": ` + ran(200, 300) + `}]`:                           "true 200 0",
+		`"startTime": ` + at(150) + `, "containerStatuses": [{"restartCount": 2, "state": ` + runs + `}]`:              "true 150 0",
+		`"phase": "Succeeded", "containerStatuses": [{"state": ` + ran(50, 400) + `}, {"state": ` + ran(9, 300) + `}]`: "true 100 400",
+	} {
+		p := readPod(podFrom(t, `"metadata": {"creationTimestamp": `+at(100)+`}, "status": {`+status+`}`))
+		if got := fmt.Sprint(p.started, max(p.start.Unix(), 0), max(p.end.Unix(), 0)); got != want {
+			t.Errorf("%s: got %s, want %s", status, got, want)
+		}
+	}
+}
