@@ -12,8 +12,9 @@ import (
 	corev1 "k8s.io/api/core/v1"
 
 	"wattlease/internal/operator/api"
-	"wattlease/internal/testutil/clustertest"
 )
+
+const floorW, mostW = 1200, 3100 // as `wattlease init` has them
 
 // submit makes a Job in a namespace of its own, and returns its pods once the scheduler has given them nodes of a pool.
 func (s *site) submit(namespace, class, pool string, count, gpus int) (names []string) {
@@ -41,7 +42,7 @@ func (s *site) addNode(name, pool string) error {
 func (s *site) awaitJobs(what string, wanted func(map[string]api.Job) bool) {
 	s.Helper()
 	s.await(what, func() bool {
-		known, err := s.cluster.Admin.Jobs(s.Context())
+		known, err := s.admin.Jobs(s.Context())
 		jobs := map[string]api.Job{}
 		for _, j := range known.Jobs {
 			jobs[j.Account] = j
@@ -58,11 +59,14 @@ func nextSecond() time.Time {
 }
 
 func TestJobsGetTheirWattsAndBillsThroughKills(t *testing.T) {
-	s := newSite(t, clustertest.Nodes)
+	s := newSite(t, 5)
 	s.startControllers()
-	s.cluster.StartNodes()
-	// The first nodes want all that they can get. n200 always draws its floor, so its true energy is known whatever happens to leases.
-	for name, pool := range map[string]string{"n001": "busy", "n002": "busy", "n003": "busy", "n004": "busy", "n200": "shared"} {
+	s.checkCommands()
+	s.wattlease("manager", "--id=1", "--listen=127.0.0.1:0")
+	s.wattlease("node", "--name=n[0001-0004]", "--listen=127.0.0.1:0", "--devices=devices")
+	s.wattlease("node", "--name=n0005", "--listen=127.0.0.1:0", "--devices=devices", "--demand=1.2kW")
+	// The first nodes want all that they can get. n0005 always draws its floor, so its true energy is known whatever happens to leases.
+	for name, pool := range map[string]string{"n0001": "busy", "n0002": "busy", "n0003": "busy", "n0004": "busy", "n0005": "shared"} {
 		s.check(s.addNode(name, pool))
 	}
 	first := s.connect()
@@ -77,16 +81,16 @@ func TestJobsGetTheirWattsAndBillsThroughKills(t *testing.T) {
 		}
 	}
 	s.await("the first list", func() bool {
-		saved, err := s.cluster.Admin.Accounting(t.Context())
+		saved, err := s.admin.Accounting(t.Context())
 		return err == nil && saved.Bookmark != ""
 	})
 	report("urgent", time.Now(), time.Time{})
 	report("usual", time.Now(), time.Time{})
-	_, err := s.cluster.Admin.SetCap(t.Context(), api.SetCap{CapW: 400_000})
+	_, err := s.admin.SetCap(t.Context(), api.SetCap{CapW: 5*floorW + 2*(mostW-floorW) + 600})
 	s.check(err)
 	s.awaitJobs("the urgent job to get its watts", func(jobs map[string]api.Job) bool {
 		urgent, usual := jobs["urgent"], jobs["usual"]
-		return len(jobs) == 2 && urgent.ID == "urgent/job/train" && urgent.DrawW > 2*clustertest.Max*99/100 && usual.Throttled == 2 && usual.SettingW < 2*2200
+		return len(jobs) == 2 && urgent.ID == "urgent/job/train" && urgent.DrawW > 2*mostW*99/100 && usual.Throttled == 2 && usual.SettingW < 2*2200
 	})
 
 	first.kill()
@@ -111,12 +115,12 @@ func TestJobsGetTheirWattsAndBillsThroughKills(t *testing.T) {
 	report("least", started, late)
 	s.awaitJobs("the ends that the API server has missed", func(jobs map[string]api.Job) bool { return len(jobs) == 2 })
 
-	together, after := early.Sub(started).Seconds()*clustertest.Min, late.Sub(early).Seconds()*clustertest.Min
+	together, after := early.Sub(started).Seconds()*floorW, late.Sub(early).Seconds()*floorW
 	want := map[string]float64{"half": together / 2, "more": together*3/8 + after*3/4, "least": together/8 + after/4}
 	got := map[string]float64{}
 	defer func() { t.Logf("the bills are %v J, and should be %v J", got, want) }()
 	s.await("right bills", func() bool {
-		usage, _ := s.cluster.Admin.Usage(t.Context(), api.UsageQuery{By: "account", Since: started.AddDate(0, 0, -1)}) // an error leaves it empty
+		usage, _ := s.admin.Usage(t.Context(), api.UsageQuery{By: "account", Since: started.AddDate(0, 0, -1)}) // an error leaves it empty
 		right := 0
 		for _, row := range usage.Rows {
 			if row.EnergyJ == nil {

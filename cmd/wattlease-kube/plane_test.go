@@ -92,6 +92,7 @@ func (p *plane) start(args ...string) process {
 	defer log.Close()
 	command := exec.Command(args[0], args[1:]...)
 	command.Dir, command.Stdout, command.Stderr = p.dir, log, log
+	command.Env = append(os.Environ(), "CACHE_DIRECTORY="+p.dir)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	p.check(command.Start())
 	r := process{command.Process.Pid, log.Name(), sync.OnceFunc(func() {
@@ -164,12 +165,17 @@ func (p *plane) create(path, format string, values ...any) {
 
 func (p *plane) kubectl(args ...string) string {
 	p.Helper()
-	command := exec.CommandContext(p.Context(), "kubectl", append([]string{"--kubeconfig", filepath.Join(p.dir, "admin"), "--cache-dir", p.dir, "--warnings-as-errors"}, args...)...)
+	return p.run(append([]string{"kubectl", "--kubeconfig", filepath.Join(p.dir, "admin"), "--cache-dir", p.dir, "--warnings-as-errors"}, args...)...)
+}
+
+func (p *plane) run(args ...string) string {
+	p.Helper()
+	command := exec.CommandContext(p.Context(), args[0], args[1:]...)
 	var complaint bytes.Buffer
 	command.Stderr = &complaint
 	out, err := command.Output()
 	if err != nil {
-		p.Fatalf("kubectl %q: %v\n%s", args, err, &complaint)
+		p.Fatalf("%q: %v\n%s", args, err, &complaint)
 	}
 	return strings.TrimSpace(string(out))
 }
@@ -182,29 +188,4 @@ func (p *plane) report(namespace, name string, started, ended time.Time) error {
 	}
 	return p.try(http.MethodPatch, fmt.Sprintf("/api/v1/namespaces/%s/pods/%s/status", namespace, name),
 		fmt.Sprintf(`{"status": {"phase": %q, "containerStatuses": [{"name": "main", "state": {%s}}]}}`, phase, state), nil)
-}
-
-// site is a control plane beside wattlease's roots, with the shipped manifests applied.
-type site struct {
-	*plane
-	cluster *clustertest.Cluster
-	binary  string
-}
-
-func newSite(tb testing.TB, nodes int) *site {
-	s := &site{plane: newPlane(tb), cluster: clustertest.StartSized(tb, nodes), binary: filepath.Join(tb.TempDir(), "wattlease-kube")}
-	if out, err := exec.CommandContext(tb.Context(), "go", "build", "-o", s.binary, ".").CombinedOutput(); err != nil {
-		tb.Fatalf("%v: %s", err, out)
-	}
-	s.kubectl("apply", "-k", "../../packaging/kubernetes")
-	s.writeKubeconfig("connector", s.kubectl("create", "token", "-n", "wattlease", "wattlease-kube"))
-	s.write("kube.token", s.cluster.Token("kube", "scheduler"))
-	s.create("/apis/scheduling.k8s.io/v1/priorityclasses", `{"metadata": {"name": "urgent"}, "value": 1000}`)
-	s.check(os.WriteFile(filepath.Join(s.cluster.Config.Dir, "priorityclasses.yaml"), []byte("urgent: high\nmisspelt: low\n"), 0o600))
-	return s
-}
-
-// connect starts a connector that has only the manifests' rights.
-func (s *site) connect() process {
-	return s.start(s.binary, "--cluster", s.cluster.Config.Dir, "--token-file=kube.token", "--kubeconfig=connector")
 }
