@@ -26,6 +26,7 @@ var importRules = []struct {
 	{controller, []string{"node/hardware"}, "it knows demand; a controller sees only readings"},
 	{[]string{"node/agentd", "node/device"}, []string{"node/hardware"}, "an agent must run on any driver"},
 	{[]string{"wattlease/cmd/wattlease", "verify/", "node/agentd"}, []string{"node/parts/", "github.com/NVIDIA/"}, "only wattlease-guard touches hardware, and only it is built with cgo"},
+	{[]string{"wattlease/cmd/wattlease", "wattlease/cmd/wattlease-guard"}, []string{"k8s.io/"}, "only wattlease-kube needs client-go, which is large"},
 	{[]string{"verify/baseline"}, controller, "a model that borrowed from wattlease would not be something to compare it with"},
 	{[]string{"manager/grants", "root/offers"}, []string{"policy/", "root/presence"}, "the cap must hold whatever the policy does"},
 	{[]string{"policy/"}, []string{"protocol/ledger"}, "a bad policy may waste watts, but must have no way to over-grant them"},

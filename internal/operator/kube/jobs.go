@@ -53,19 +53,28 @@ func newJobs(classes scheduler.Classes) *jobs {
 	return &jobs{classes: classes, byID: map[string]*job{}, byPod: map[types.UID]*stint{}, byNode: map[string][]*stint{}, listeners: map[*teller]bool{}}
 }
 
-// dateOf returns the time of an event that is seen now. Its stamp has only whole seconds, and is used only if the event is seen late.
-func dateOf(stamp, now time.Time) time.Time {
-	if middle := scheduler.MiddleOf(stamp); !stamp.IsZero() && now.Sub(middle) > onTime {
+// sighting is when and how a pod is seen.
+type sighting struct {
+	now        time.Time
+	fresh      time.Duration // an event whose stamp is younger than this has just happened
+	undatedEnd time.Time     // stands for the date of an end that has none
+}
+
+func watched(now time.Time) sighting { return sighting{now, onTime, now} }
+
+// dateOf returns the time of an event. Its stamp has only whole seconds, so a watch knows better if it is prompt.
+func (s sighting) dateOf(stamp time.Time) time.Time {
+	if middle := scheduler.MiddleOf(stamp); !stamp.IsZero() && s.now.Sub(middle) > s.fresh {
 		return middle
 	}
-	return now
+	return s.now
 }
 
 // put takes a pod that is new or has changed.
 func (js *jobs) put(p pod, now time.Time) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
-	js.update(p, now, now)
+	js.update(p, watched(now))
 	js.heard, js.watching = now, true
 }
 
@@ -73,11 +82,11 @@ func (js *jobs) put(p pod, now time.Time) {
 func (js *jobs) remove(p pod, now time.Time) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
-	js.update(p, now, now)
+	js.update(p, watched(now))
 	if s := js.byPod[p.uid]; s != nil && s.terminating { // its deletion is dated from when that was first asked for
 		js.close(s, now)
 	} else if s != nil {
-		js.close(s, dateOf(p.deletion, now))
+		js.close(s, watched(now).dateOf(p.deletion))
 	}
 	delete(js.byPod, p.uid)
 	js.heard, js.watching = now, true
@@ -90,7 +99,7 @@ func (js *jobs) replace(pods []pod, now time.Time) {
 	listed := make(map[types.UID]bool, len(pods))
 	for _, p := range pods {
 		listed[p.uid] = true
-		js.update(p, now, js.heard)
+		js.update(p, sighting{now: now, undatedEnd: js.heard})
 	}
 	for uid, s := range js.byPod {
 		if listed[uid] {
@@ -106,30 +115,29 @@ func (js *jobs) replace(pods []pod, now time.Time) {
 	js.heard, js.watching = now, true
 }
 
-// update takes the date to give an end that has none.
-func (js *jobs) update(p pod, now, undatedEnd time.Time) {
+func (js *jobs) update(p pod, at sighting) {
 	s, seen := js.byPod[p.uid]
 	switch {
 	case !seen && p.started && p.job != "":
-		s = js.open(p, dateOf(p.start, now))
-		undatedEnd = s.from
+		s = js.open(p, at.dateOf(p.start))
+		at.undatedEnd = s.from
 	case s == nil:
 		return
 	case s.use != p.use && !p.ended: // as when it is resized or labelled anew
-		js.close(s, now)
+		js.close(s, at.now)
 		if delete(js.byPod, p.uid); p.job == "" {
 			return
 		}
-		s = js.open(p, now)
+		s = js.open(p, at.now)
 	}
 	s.terminating = s.terminating || p.terminating
 	if !p.ended {
 		return
 	}
 	if js.byPod[p.uid] = nil; p.end.IsZero() {
-		js.close(s, undatedEnd)
+		js.close(s, at.undatedEnd)
 	} else {
-		js.close(s, dateOf(p.end, now))
+		js.close(s, at.dateOf(p.end))
 	}
 }
 
