@@ -29,7 +29,7 @@ import (
 // These tests run real roots and nodes on virtual time, beside a stand-in for Kubernetes. Those of cmd/wattlease-kube have the real one.
 
 func TestMain(m *testing.M) {
-	utilruntime.ErrorHandlers = nil // one of them sleeps by the last error's time, which may be from another test's clock
+	utilruntime.ErrorHandlers = nil //nolint:reassign // one of them sleeps by the last error's time, which may be from another test's clock
 	m.Run()
 }
 
@@ -81,7 +81,7 @@ func (l *link) WatchPods(_ context.Context, options metav1.ListOptions) (watch.I
 			return apierrors.NewBadRequest("no list comes as a stream")
 		}
 		if options.ResourceVersion != strconv.Itoa(l.version) {
-			return apierrors.NewGone("too old")
+			return apierrors.NewResourceExpired("too old")
 		}
 		l.watches, l.opened = append(l.watches, w), append(l.opened, w)
 		return nil

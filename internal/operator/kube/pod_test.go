@@ -55,7 +55,7 @@ func TestAnyNameGivesAnIDOfItsOwnThatTheRootsTake(t *testing.T) {
 	seen := map[string]bool{}
 	for _, name := range []string{strings.Repeat("x", 253), strings.Repeat("x", 252), "a b", "a\nb", "a-b", "a\xffb"} {
 		id := jobID(strings.Repeat("n", 63), "volcano", name)
-		if seen[id] || len(id) > scheduler.MaxID || strings.ContainsAny(id, " \n\xff") || !isJobID(id) {
+		if seen[id] || len(id) > scheduler.MaxID || strings.ContainsAny(id, " \n\ufffd") || !isJobID(id) {
 			t.Errorf("%q gives %q", name, id)
 		}
 		seen[id] = true
