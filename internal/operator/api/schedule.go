@@ -243,6 +243,8 @@ type Load struct {
 
 	Impossible bool `json:"impossible,omitempty" doc:"The reading is over twice the feed. Nodes are cut for it, but it counts as unmeasured"`
 
+	BehindMeter bool `json:"behind_meter,omitempty" doc:"It is a hall's, and the site's meter stands for it"`
+
 	Meter    Metered `json:"meter,omitzero" required:"false" doc:"Set if a reader sends the load, whose reading_w then includes a margin"`
 	Circuits int     `json:"circuits,omitempty" doc:"How many it has in its table, if it is a load on circuits"`
 }

@@ -112,7 +112,7 @@ func (s *server) baselines(ctx context.Context, r *state.Request) (limit, draw b
 	if sc.Loaded != 0 {
 		draw.words = "the draw with other loads"
 	}
-	for _, l := range sc.Loads {
+	for l := range sc.Counted() {
 		counted := l.WithoutMargin(sc.Window)
 		read := min(l.Watts, counted)
 		if c.seen.CannotDeliver(read) {

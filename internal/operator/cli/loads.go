@@ -45,6 +45,8 @@ func (cmd *loadListCmd) Run(ctx context.Context) error {
 
 func meterState(l api.Load) string {
 	switch {
+	case l.BehindMeter:
+		return "behind the site's meter"
 	case l.Impossible:
 		return "impossible reading"
 	case l.Silent:

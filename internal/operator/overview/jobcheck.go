@@ -96,7 +96,8 @@ func (d *Detail) barsFloors(nodes group, growth func(*member) power.Watts) strin
 	}
 	for _, b := range d.tree().ordered {
 		if more := inCircuit[b]; more > 0 {
-			if _, limit := d.Schedule.TightestOn(b.original.Name, b.own); b.lowest+more > limit {
+			_, limit := d.Schedule.TightestOn(b.original.Name, b.own)
+			if _, load := d.Schedule.LoadOn(b.original.Name); b.lowest+more > limit-load {
 				return fmt.Sprintf("a limit of %v on circuit %s", limit, b.original.Name)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/feedlog"
+	"wattlease/internal/root/state"
 )
 
 func TestALimitsProofHasOnlyTheMetersTimeWithinIt(t *testing.T) {
@@ -32,5 +33,19 @@ func TestALimitsProofHasOnlyTheMetersTimeWithinIt(t *testing.T) {
 	s.AddMeterToPower(&report)
 	if report.Steps[0].Meter.MeanW != 18_000 || report.Steps[1].Meter.MeanW != 19_800 || report.Total.Meter.PeakW != 24_000 || report.HighestQuarter.MeanW != 19_800 {
 		t.Errorf("%+v, %+v and %+v", report.Steps[0].Meter, report.Steps[1].Meter, report.HighestQuarter)
+	}
+}
+
+func TestAJobDoesNotFitFloorsThatACircuitsMeterLeavesNoRoomFor(t *testing.T) {
+	for fallback, fits := range map[power.Watts]bool{29_000: true, 29_001: false} {
+		d, rack := crowded("1", "2", "3"), &state.Circuit{ListedCircuit: state.ListedCircuit{Name: "rack"}}
+		d = &Detail{Summary: d.Summary, members: d.members, sent: d.sent}
+		d.off = []member{{name: "off", floor: 1000, limits: d.members[0].limits, circuit: rack, outsider: &outsider{state: api.NodeOff}}}
+		d.Cap, d.circuitCopies = 100_000, []circuit{{original: rack, own: 40_000, limit: 39_000, lowest: 10_000}}
+		d.Schedule.Loads = []state.Load{{Name: "circuits", Table: []state.CircuitLoad{{Circuit: "rack", Watts: 1000, Fallback: fallback}}}}
+		d.Finish(nil)
+		if check, err := d.CheckJob([]string{"off"}, 2000, power.Normal, 3600); err != nil || check.Fits != fits {
+			t.Errorf("beside other loads of up to %v: got %+v, %v", fallback, check, err)
+		}
 	}
 }

@@ -18,8 +18,8 @@ const day = 24 * time.Hour
 func (s *Summary) DrawTerms(circuits map[string]draws.Circuit) drawlog.Terms {
 	u, watched := s.Usage(), s.enforcement.Watched() > 0
 	t := drawlog.Terms{At: s.AgreedTime().UnixMilli(), Doubt: s.doubt()}
-	for _, l := range s.Schedule.Loads {
-		t.CircuitLoads = addTable(t.CircuitLoads, &l, l.Silent(s.present()))
+	for l := range s.Schedule.Counted() {
+		t.CircuitLoads = addTable(t.CircuitLoads, l, l.Silent(s.present()))
 		t.LoadsRead = max(t.LoadsRead, l.LastReading.Taken)
 		watts := l.WithoutMargin(s.present()) // the ceiling makes room for a fallback before that is due
 		if s.CannotDeliver(watts) {

@@ -59,8 +59,12 @@ func (s *Summary) DescribeSchedule() api.Schedule {
 	}
 	slices.SortStableFunc(described.Limits, func(a, b api.NamedLimit) int { return a.From.Compare(b.From) })
 	for _, l := range sc.Loads {
+		takes, behind := l.Most(sc.Window), sc.BehindMeter(&l)
+		if behind {
+			takes = 0
+		}
 		described.Loads = append(described.Loads, api.Load{
-			Name: l.Name, LoadW: int64(l.Most(sc.Window)), ReadingW: int64(l.Watts), Read: time.Unix(l.Read, 0).UTC(),
+			Name: l.Name, LoadW: int64(takes), BehindMeter: behind, ReadingW: int64(l.Watts), Read: time.Unix(l.Read, 0).UTC(),
 			TTLS: l.TTL, FallbackW: int64(l.Fallback), Silent: l.Silent(sc.Window), Impossible: s.CannotDeliver(l.Watts),
 			Circuits: len(l.Table), Meter: api.Metered{ByReader: l.Meter.ByReader, IncludesNodes: l.Meter.IncludesNodes, ReadingW: int64(l.Meter.Watts), OtherW: int64(l.Meter.Other)},
 		})

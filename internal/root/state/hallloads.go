@@ -1,6 +1,8 @@
 package state
 
 import (
+	"iter"
+	"slices"
 	"strings"
 
 	"wattlease/internal/protocol/wire"
@@ -19,6 +21,23 @@ type HallLoads struct {
 
 // Hall returns the hall whose loads this sums up, if it does.
 func (l *Load) Hall() (name string, isSum bool) { return strings.CutPrefix(l.Name, hallLoadPrefix) }
+
+// BehindMeter reports whether a load is a hall's sum that the site's own meter sees too. That meter's load then stands for it.
+func (sc *Schedule) BehindMeter(l *Load) bool {
+	_, isSum := l.Hall()
+	return isSum && slices.ContainsFunc(sc.Loads, func(m Load) bool { return m.Meter.IncludesNodes })
+}
+
+// Counted yields the loads that add up.
+func (sc *Schedule) Counted() iter.Seq[*Load] {
+	return func(yield func(*Load) bool) {
+		for i := range sc.Loads {
+			if l := &sc.Loads[i]; !sc.BehindMeter(l) && !yield(l) {
+				return
+			}
+		}
+	}
+}
 
 // LoadsForSite sums up a hall's loads.
 func (sc *Schedule) LoadsForSite() wire.Loads {

@@ -26,7 +26,7 @@ func (s *State) LoweringTime(write time.Duration) time.Duration {
 // which it goes to whenever its meter fails, and the floors could not then be held under that cap. So does a hall's sum, which may have one.
 func (sc *Schedule) LoadsUnderCap() power.Watts {
 	loads := sc.Loaded
-	for _, l := range sc.Loads {
+	for l := range sc.Counted() {
 		if _, ofHall := l.Hall(); l.Meter.ByReader || ofHall {
 			loads += l.WhenSilent() - l.Most(sc.Window)
 		}

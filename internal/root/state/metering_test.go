@@ -45,3 +45,17 @@ func TestASitesCapLeavesRoomForItsHallsFallbacks(t *testing.T) {
 		t.Errorf("a cap must leave %v", loads)
 	}
 }
+
+func TestASitesMeterStandsForItsHallsLoads(t *testing.T) {
+	for includesNodes, want := range map[bool][2]power.Watts{false: {1110, 2310}, true: {1010, 2010}} {
+		var m Machine
+		m.Schedule.Loads = []Load{
+			{Name: "building", Watts: 1000, Fallback: 2000, Meter: Metered{ByReader: true, IncludesNodes: includesNodes}},
+			{Name: hallLoadPrefix + "east", Watts: 100, Fallback: 300}, {Name: "script", Watts: 10},
+		}
+		m.Schedule.sum()
+		if _, _, silent := m.Tightest(); m.Schedule.Loaded != want[0] || m.Schedule.LoadsUnderCap() != want[1] || silent != want[1] {
+			t.Errorf("the loads take %v, and at most %v or %v; want %v", m.Schedule.Loaded, m.Schedule.LoadsUnderCap(), silent, want)
+		}
+	}
+}

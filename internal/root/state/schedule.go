@@ -124,7 +124,7 @@ func (s *State) followRisingRamps() {
 func (sc *Schedule) sum() {
 	sc.Binding, sc.Lowest = sc.LowestOn("")
 	sc.Loaded = 0
-	for _, l := range sc.Loads {
+	for l := range sc.Counted() {
 		sc.Loaded += l.Most(sc.Window)
 	}
 }
@@ -156,7 +156,7 @@ func (m *Machine) After(r *Request) *Machine {
 	case RemoveLimit:
 		sc.Limits = without(sc.Limits, r.Name)
 	case SetLoad:
-		sc.Loads = with(sc.Loads, Load{Name: r.Name, Watts: r.Watts})
+		sc.Loads = with(sc.Loads, Load{Name: r.Name, Watts: r.Watts, Meter: r.Meter})
 	case RemoveLoad:
 		sc.Loads = without(sc.Loads, r.Name)
 	default:
@@ -171,7 +171,7 @@ func (m *Machine) After(r *Request) *Machine {
 // Tightest returns the lowest limit that is or will be in effect, or "" and the cap, and what the loads take if every meter is silent.
 func (m *Machine) Tightest() (name string, limit, loads power.Watts) {
 	name, limit = m.Schedule.TightestOn("", m.Cap)
-	for _, l := range m.Schedule.Loads {
+	for l := range m.Schedule.Counted() {
 		loads += l.WhenSilent()
 	}
 	return name, limit, loads
