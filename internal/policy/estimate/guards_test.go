@@ -19,7 +19,7 @@ type bench struct {
 }
 
 // newBench spoils the networks, so that they ask for ever more or ever less.
-func newBench(step float32) *bench {
+func newBench(step float64) *bench {
 	b := &bench{now: clock.Time(time.Hour)}
 	sheet, _ := datasheet.Named("bmc")
 	b.enclave.Regroup(b.now, func(yield func(*Node, *wire.Member) bool) {
@@ -28,7 +28,7 @@ func newBench(step float32) *bench {
 	spoilt := *b.node.device.policy
 	spoilt.node, _ = decodeNetwork(make([]byte, 1<<20), nodeInputs)
 	spoilt.job, _ = decodeNetwork(make([]byte, 1<<20), jobInputs)
-	biases := spoilt.node[2][width*width:]
+	biases := &spoilt.node[2].biases
 	biases[12], biases[13] = step, step // of its high and low levels
 	b.node.device.policy, b.node.job.device.policy, b.node.Want = &spoilt, &spoilt, 1200
 	return b
