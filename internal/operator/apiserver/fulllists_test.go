@@ -28,3 +28,15 @@ func TestAListsDatesDoNotCountAsJobs(t *testing.T) {
 		must(start(t).Admin.ReconcileJobs(t.Context(), list))
 	})
 }
+
+func TestAListMayHaveEightRunningJobsOnEachNode(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		c := startSized(t, 2000)
+		var list api.ReconcileJobs
+		for i := range 8 {
+			list.Jobs = append(list.Jobs, api.JobNotice{ID: fmt.Sprint(i), Nodes: "n[001-2000]"})
+		}
+		must(c.Admin.ReconcileJobs(t.Context(), list))
+		c.Await("every job", func(s api.Status) bool { return s.Jobs == len(list.Jobs) })
+	})
+}

@@ -155,7 +155,7 @@ func TestOneChangeIsBoundedByTheClustersSize(t *testing.T) {
 		}
 		leader := r.leader()
 		r.want(leader, r.AdminToken, "/v1/floors", `{"nodes":"n[1-20000]","floor_w":1300}`, http.StatusBadRequest, "may name 10512")
-		r.want(leader, r.AdminToken, "/v1/jobs/reconcile", jobs(100, "", "n[001-256]"), http.StatusBadRequest, "may name 10512")
+		r.want(leader, r.AdminToken, "/v1/jobs/reconcile", jobs(100, "", "n[001-256]"), http.StatusBadRequest, "may name 12560")
 		r.want(leader, r.AdminToken, "/v1/jobs/reconcile", jobs(5000, strings.Repeat("x", 250), "n001"), http.StatusBadRequest, "may have 1025600")
 		r.want(leader, r.AdminToken, "/v1/jobs/reconcile", jobs(2000, "mostly elsewhere", "n001,other[1-99]"), http.StatusOK, "revision")
 	})

@@ -27,8 +27,8 @@ const (
 	nodesPerLine = 5
 	longestList  = 300_000
 
-	// suspendedPerNode is how many suspended jobs a reconciliation may have on the average node, beside those that run.
-	suspendedPerNode = 8
+	// morePerNode is how many more jobs a reconciliation may have on the average node, which are suspended or share it.
+	morePerNode = 8
 )
 
 // hostlistsOf returns the places where a request names nodes.
@@ -118,8 +118,11 @@ func checkSize(r *state.Request, named, nodes int) error {
 	if most := state.MostJobs(nodes); len(r.Jobs) > most {
 		return problemf(api.CodeInvalid, "the list has %d jobs, and this cluster takes at most %d", len(r.Jobs), most)
 	}
-	suspended, _, _ := countNamed(hostlistsOf(r)[1+len(r.Running()):]) // they were valid before
-	if most := nodes + state.MostJobs(nodes) + min(suspended, nodes*suspendedPerNode); named > most {
+	most := nodes + state.MostJobs(nodes)
+	if r.Kind == state.ReconcileJobs {
+		most += nodes * morePerNode
+	}
+	if named > most {
 		return problemf(api.CodeInvalid, "the request names %d nodes, and on this cluster one change may name %d", named, most)
 	}
 	if size := named + nodesPerLine*len(r.Jobs); size > longestList {

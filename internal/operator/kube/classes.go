@@ -17,7 +17,7 @@ func loadClasses(dir string) (scheduler.Classes, error) {
 	return scheduler.LoadClasses(filepath.Join(dir, classesFile), "priority class")
 }
 
-// followClasses reads the file again and again, as Kubernetes replaces it when its ConfigMap changes. The next list takes a change to the roots.
+// followClasses reads the file again and again, as Kubernetes replaces it when its ConfigMap changes.
 func (c *connector) followClasses(ctx context.Context, classes scheduler.Classes) {
 	checked, complaint := c.checkClasses(ctx, classes), ""
 	for sleep(ctx, dateEvery) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,8 +21,11 @@ const (
 	// repeatAfter is when an Event is made again if it still holds. Kubernetes keeps one for an hour.
 	repeatAfter = 30 * time.Minute
 
-	// mostEvents bounds those of one round, since a lower cap may throttle every job at once. The rest follow in the next rounds.
-	mostEvents = 500
+	// mostLooks bounds the jobs of one round, since a lower cap may throttle all at once. The rest come first in the next.
+	mostLooks = 500
+
+	// lookAgainAfter spares the roots, which would be asked about every throttled job in each round.
+	lookAgainAfter = 5 * time.Minute
 )
 
 // throttles has the codes of api.Limit that are worth an Event. The roots' own texts are for operators, and may name other tenants' jobs.
@@ -45,6 +49,7 @@ type reporter struct {
 	server Server
 	log    *slog.Logger
 	made   map[report]time.Time
+	due    map[string]time.Time // when each job is to be looked at next
 }
 
 // report is what makes two Events the same.
@@ -54,7 +59,7 @@ type report struct {
 }
 
 func newReporter(js *jobs, roots Roots, server Server, log *slog.Logger) *reporter {
-	return &reporter{js, roots, server, log, map[report]time.Time{}}
+	return &reporter{js, roots, server, log, map[report]time.Time{}, map[string]time.Time{}}
 }
 
 func (r *reporter) run(ctx context.Context, lists <-chan []api.Job) {
@@ -72,15 +77,20 @@ func (r *reporter) run(ctx context.Context, lists <-chan []api.Job) {
 
 // round returns its first error. One namespace may refuse Events, as while it is being deleted, so it goes on with the rest.
 func (r *reporter) round(ctx context.Context, known []api.Job) (first error) {
-	ctx, cancel := context.WithTimeout(ctx, listEvery)
-	defer cancel()
+	began := time.Now()
 	maps.DeleteFunc(r.made, func(_ report, at time.Time) bool { return time.Since(at) > repeatAfter })
-	before := len(r.made)
+	maps.DeleteFunc(r.due, func(_ string, at time.Time) bool { return time.Since(at) > repeatAfter })
+	slices.SortStableFunc(known, func(a, b api.Job) int { return r.due[a.ID].Compare(r.due[b.ID]) })
+	looked := 0
 	for _, j := range known {
+		if looked == mostLooks || r.due[j.ID].After(began) || time.Since(began) > listEvery || ctx.Err() != nil {
+			break
+		}
 		lead, mistake := r.subjectOf(j.ID)
-		if lead.job == "" || ctx.Err() != nil || len(r.made) >= before+mostEvents {
+		if lead.job == "" || mistake == "" && j.Throttled == 0 {
 			continue
 		}
+		looked, r.due[j.ID] = looked+1, began
 		if mistake != "" {
 			first = cmp.Or(first, r.make(ctx, lead, "PowerAnnotationIgnored", mistake, mistake))
 		}
@@ -104,6 +114,7 @@ func (r *reporter) explain(ctx context.Context, lead use, j api.Job) error {
 		if names := strings.TrimSpace(limit.Circuits + " " + limit.Limit); names != "" {
 			cause += fmt.Sprintf(" (%.200s)", names)
 		}
+		r.due[j.ID] = time.Now().Add(lookAgainAfter)
 		return r.make(ctx, lead, "PowerThrottled", cause, fmt.Sprintf(
 			"%d of the job's %d nodes are held back by %s. Its nodes may draw %v, and want about %v. Its power priority is %s. See `wattlease why %s`",
 			limit.Count, why.Nodes, cause, power.Watts(why.SettingW), power.Watts(why.WantW), j.Priority, j.ID))
@@ -116,6 +127,8 @@ func (r *reporter) make(ctx context.Context, lead use, reason, cause, message st
 	if _, made := r.made[key]; made {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, dateEvery)
+	defer cancel()
 	err := r.server.CreateEvent(ctx, &corev1.Event{
 		ObjectMeta:     metav1.ObjectMeta{GenerateName: "wattlease-"},
 		InvolvedObject: corev1.ObjectReference{APIVersion: key.apiVersion, Kind: key.kind, Namespace: lead.namespace, Name: key.name, UID: key.uid},

@@ -215,6 +215,11 @@ func (js *jobs) noteContact(asked time.Time) {
 func (js *jobs) setClasses(classes scheduler.Classes) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
+	for _, s := range js.byPod {
+		if s != nil && classes[s.class] != js.classes[s.class] {
+			js.changed(s, time.Now())
+		}
+	}
 	js.classes = classes
 }
 
