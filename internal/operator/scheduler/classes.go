@@ -38,6 +38,8 @@ func parseClass(value any) (c Class, err error) {
 			c.Lockstep = said
 		case key == "lockstep":
 			return c, errors.New("lockstep must be true or false")
+		case field == nil && targets[key] != nil:
+			return c, fmt.Errorf("its %s is missing after the colon", key)
 		case targets[key] == nil:
 			return c, fmt.Errorf("%.40q is not priority, min, max or lockstep", key)
 		default:
