@@ -106,22 +106,31 @@ func LoadForNodes(path string) (*Config, error) {
 // Reload reads the same file again.
 func (c *Config) Reload() (*Config, error) { return Load(filepath.Join(c.Dir, c.otherName)) }
 
-func (c *Config) parse(data []byte) error {
+// onlyMapping returns the top of a file. otherwise is the error if that is no mapping.
+func onlyMapping(data []byte, otherwise string) (*yaml.Node, error) {
 	var documents []yaml.Node
 	if err := yaml.Load(data, &documents, yaml.WithAllDocuments()); err != nil {
 		line, cause := text.ExplainYAML(err, data)
-		return fmt.Errorf("line %d: %s", line, cause)
+		return nil, fmt.Errorf("line %d: %s", line, cause)
 	}
 	if len(documents) > 1 { // its types or feed would be left out without a word
-		return fmt.Errorf("line %d: a second document starts here; remove the ---", documents[1].Line)
+		return nil, fmt.Errorf("line %d: a second document starts here; remove the ---", documents[1].Line)
 	}
 	if len(documents) == 0 || documents[0].Content[0].Kind != yaml.MappingNode {
-		return errors.New("this is not a cluster file; `wattlease init` writes one")
+		return nil, errors.New(otherwise)
 	}
-	for pair := range slices.Chunk(documents[0].Content[0].Content, 2) {
+	return documents[0].Content[0], nil
+}
+
+func (c *Config) parse(data []byte) error {
+	mapping, err := onlyMapping(data, "this is not a cluster file; `wattlease init` writes one")
+	if err != nil {
+		return err
+	}
+	for pair := range slices.Chunk(mapping.Content, 2) {
 		c.IsSite = c.IsSite || pair[0].Value == siteKey && pair[1].Value == "true"
 	}
-	lines, err := decodeFields(documents[0].Content[0], c.fields())
+	lines, err := decodeFields(mapping, c.fields())
 	if err != nil {
 		return err
 	}

@@ -42,13 +42,14 @@ const (
 
 // The roles of tokens.
 const (
-	RoleViewer    = "viewer"    // reads
-	RoleScheduler = "scheduler" // job notices and nothing else
-	RolePower     = "power"     // lists nodes, and says that they are off or on
-	RoleMeter     = "meter"     // readings of other loads and nothing else
-	RoleGrid      = "grid"      // adds named limits, and lists, changes and removes its own
-	RoleOperator  = "operator"  // reads, job notices, cap, limits, loads, circuits, floors, nodes and enclaves
-	RoleAdmin     = "admin"     // all that, and the feed, tokens, roots and backups
+	RoleResearcher = "researcher" // reads of its own jobs, and nothing else
+	RoleViewer     = "viewer"     // reads
+	RoleScheduler  = "scheduler"  // job notices and nothing else
+	RolePower      = "power"      // lists nodes, and says that they are off or on
+	RoleMeter      = "meter"      // readings of other loads and nothing else
+	RoleGrid       = "grid"       // adds named limits, and lists, changes and removes its own
+	RoleOperator   = "operator"   // reads, job notices, cap, limits, loads, circuits, floors, nodes and enclaves
+	RoleAdmin      = "admin"      // all that, and the feed, tokens, roots and backups
 )
 
 // The codes of problems.
@@ -136,7 +137,7 @@ type Root struct {
 // Account is a token without its secret.
 type Account struct {
 	Name    string    `json:"name"`
-	Role    string    `json:"role" enum:"viewer,scheduler,power,meter,grid,operator,admin"`
+	Role    string    `json:"role" enum:"researcher,viewer,scheduler,power,meter,grid,operator,admin"`
 	Created time.Time `json:"created,omitzero" required:"false"`
 	Expires time.Time `json:"expires,omitzero" required:"false" doc:"Absent if it never does"`
 	InDoubt bool      `json:"in_doubt,omitempty" doc:"It does not work until an admin confirms the tokens after a recovery"`

@@ -54,7 +54,7 @@ type Hold struct {
 
 // UsageQuery picks the jobs that ended on some days.
 type UsageQuery struct {
-	By    string    `query:"by" enum:"account,user,partition" default:"account"`
+	By    string    `query:"by" enum:"account,user,partition" doc:"By default account, or user for a researcher"`
 	Since time.Time `query:"since" timeFormat:"2006-01-02" doc:"The first day, in UTC; by default the first of this month"`
 	Until time.Time `query:"until" timeFormat:"2006-01-02" doc:"The last day, in UTC; by default today"`
 }
@@ -66,6 +66,9 @@ type UsageReport struct {
 	Until  string     `json:"until" format:"date"`
 	Oldest string     `json:"oldest,omitempty" format:"date" doc:"The first day that has any record"`
 	Rows   []UsageRow `json:"rows" doc:"The most energy first"`
+
+	Own        bool `json:"own,omitempty" doc:"It is a researcher's, and has neither other users' rows nor the machine's total"`
+	Incomplete bool `json:"incomplete,omitempty" doc:"With own: some days had too many users to keep all apart, so jobs may be missing"`
 
 	MachineJ           *int64  `json:"machine_j" doc:"What the whole machine drew in those days; null if that was not recorded from the first"`
 	MachineUnmeasuredS float64 `json:"machine_unmeasured_s" doc:"The time that machine_j leaves out"`

@@ -32,11 +32,13 @@ type access struct {
 }
 
 var (
-	everyRole   = []string{api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleGrid, api.RoleOperator, api.RoleAdmin}
+	staffRoles  = []string{api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleGrid, api.RoleOperator, api.RoleAdmin}
+	everyRole   = append([]string{api.RoleResearcher}, staffRoles...)
 	readerRoles = []string{api.RoleViewer, api.RoleOperator, api.RoleAdmin}
 	capRoles    = []string{api.RoleOperator, api.RoleAdmin}
 
 	anyone       = &access{roles: everyRole, perSecond: 1000, burst: 2000}
+	staff        = &access{roles: staffRoles, perSecond: 1000, burst: 2000}
 	readers      = &access{roles: readerRoles, perSecond: 1000, burst: 2000}
 	jobReaders   = &access{roles: append([]string{api.RoleScheduler}, readerRoles...), perSecond: 1000, burst: 2000}
 	nodeReaders  = &access{roles: append([]string{api.RolePower}, readerRoles...), perSecond: 1000, burst: 2000}
@@ -67,6 +69,10 @@ var (
 		roles: []string{api.RoleMeter, api.RoleOperator, api.RoleAdmin}, perSecond: 100, burst: 200,
 		mostBody: tableBody, work: limit.Rate{PerSecond: 250_000, Burst: 1_500_000},
 	}
+	leavers = &access{
+		roles: everyRole, perSecond: 1, burst: 20,
+		mostBody: smallBody, work: limit.Rate{PerSecond: 200, Burst: 20_000, Together: 25},
+	}
 	admins = &access{
 		roles: []string{api.RoleAdmin}, perSecond: 20, burst: 200,
 		mostBody: smallBody, work: limit.Rate{PerSecond: 20_000, Burst: 200_000},
@@ -76,7 +82,7 @@ var (
 // accessOf has no row for the roots' own events, which no call can make.
 var accessOf = map[state.Sender]*access{
 	state.Admins: admins, state.Operators: operators, state.CapSetters: capSetters, state.Limiters: limiters,
-	state.Meters: meters, state.Switchers: switchers, state.Schedulers: notifiers,
+	state.Meters: meters, state.Switchers: switchers, state.Schedulers: notifiers, state.Everyone: leavers,
 }
 
 func (a *access) String() string { return strings.Join(a.roles, " or ") }
@@ -99,7 +105,11 @@ func (s *server) permit(ctx context.Context, a *access, account api.Account) *ap
 		return overLimit(ctx, "a token may make %v such calls a second", a.perSecond)
 	}
 	if !a.allow(account.Role) {
-		return problemf(api.CodeForbidden, "the token %s has the role %s, and this needs %v", account.Name, account.Role, a)
+		who := account.Name
+		if !state.IsPerson(who) {
+			who = "the token " + who
+		}
+		return problemf(api.CodeForbidden, "%s has the role %s, and this needs %v", who, account.Role, a)
 	}
 	return nil
 }
@@ -125,6 +135,7 @@ func beforeParsing(op *huma.Operation, check func(*http.Request) *api.Problem) {
 // caller is who made a request.
 type caller struct {
 	state.Account
+	shown    credential
 	seen     *overview.Stamp // for a read, taken after a barrier that began after it arrived
 	bill     bill            // for a change
 	waited   int64           // for a change, as in api.HeaderWaited
@@ -150,6 +161,8 @@ func (c *caller) recheck(r *root.Root) error {
 	switch {
 	case c.tokenless:
 		return checkRecovering(r.State().Doubts)
+	case c.shown.session != nil:
+		return c.shown.checkSession(r.State().Epoch, r.State().Endings, r.TokenTime())
 	case !c.vouched && c.Fingerprint() == onTrust(r): // it was admitted by the accounts from before the recovery
 		return root.ErrNotLeader
 	}
@@ -188,20 +201,11 @@ func findAccount(accounts []state.Account, hash [sha256.Size]byte) (state.Accoun
 	return state.Account{}, false
 }
 
-func tokenHash(r *http.Request) (hash [sha256.Size]byte, given bool) {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	token = strings.TrimSpace(token)
-	if !strings.EqualFold(scheme, "Bearer") || token == "" {
-		return hash, false
-	}
-	return sha256.Sum256([]byte(token)), true
-}
-
 // authenticate checks a read's token after a barrier, so that a deposed leader
 // cannot honour a revoked one. A change with a known token skips the barrier: it
 // is checked again on the loop, and a deposed leader cannot commit it.
 func (s *server) authenticate(r *http.Request) (*caller, error) {
-	hash, given := tokenHash(r)
+	shown, given := s.credentialIn(r)
 	if !given && r.Method == http.MethodPost && r.URL.Path == createTokenPath {
 		return s.authenticateByKey(r)
 	}
@@ -209,13 +213,13 @@ func (s *server) authenticate(r *http.Request) (*caller, error) {
 		return nil, problemf(api.CodeUnauthorized, "this needs a token, in the header Authorization: Bearer TOKEN")
 	}
 	seen, err := s.confirmed.get(r.Context(), func(last *overview.Stamp) bool {
-		_, err := validAccount(last.Accounts, hash, last.TokenTime)
+		_, err := shown.valid(last)
 		return err == nil && r.Method == http.MethodPost && last.Epoch == s.latestStamp().Epoch && last.OnTrust == 0
 	})
 	if err != nil {
 		return nil, err
 	}
-	account, err := validAccount(seen.Accounts, hash, seen.TokenTime)
+	account, err := shown.valid(seen)
 	vouched := s.hasRecoveryKey(r) && !seen.CreatedAgain
 	if err == nil && !vouched && account.Fingerprint() == seen.OnTrust {
 		vouched, err = true, s.checkVouched(r.Context(), seen)
@@ -223,8 +227,8 @@ func (s *server) authenticate(r *http.Request) (*caller, error) {
 	if err != nil {
 		return nil, err
 	}
-	limit.ConnOf(r.Context()).Claim(account.Name)
-	return &caller{Account: account, seen: seen, vouched: vouched}, nil
+	limit.ConnOf(r.Context()).Claim(sharedName(account))
+	return &caller{Account: account, shown: shown, seen: seen, vouched: vouched}, nil
 }
 
 func (s *server) authenticated(next http.Handler) http.Handler {

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
+	"wattlease/internal/root"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
 )
@@ -38,18 +40,19 @@ const (
 
 // admission bounds the calls that a root takes on, whatever they turn out to ask.
 type admission struct {
-	memory                    *limit.Quota
-	anonymous, urgent, others *limit.Budget
-	precedence                *limit.Precedence // of lowerings
+	memory                                 *limit.Quota
+	anonymous, urgent, researchers, others *limit.Budget
+	precedence                             *limit.Precedence // of lowerings
 }
 
 func newAdmission() admission {
 	return admission{
-		memory:     limit.NewQuota(callsMemory, littleMemory),
-		anonymous:  limit.NewBudget(limit.Rate{PerSecond: 500, Burst: 1000, Together: 3}),
-		urgent:     limit.NewBudget(limit.Rate{PerSecond: 1000, Burst: 2000}),
-		others:     limit.NewBudget(limit.Rate{PerSecond: 4000, Burst: 4000, Together: 1.5}),
-		precedence: limit.NewPrecedence(longestPause),
+		memory:      limit.NewQuota(callsMemory, littleMemory),
+		anonymous:   limit.NewBudget(limit.Rate{PerSecond: 500, Burst: 1000, Together: 3}),
+		urgent:      limit.NewBudget(limit.Rate{PerSecond: 1000, Burst: 2000}),
+		researchers: limit.NewBudget(limit.Rate{PerSecond: 30, Burst: 200, Together: 10}),
+		others:      limit.NewBudget(limit.Rate{PerSecond: 4000, Burst: 4000, Together: 1.5}),
+		precedence:  limit.NewPrecedence(longestPause),
 	}
 }
 
@@ -76,7 +79,11 @@ func overLimit(ctx context.Context, format string, args ...any) *api.Problem {
 func (s *server) admitted(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name, budget := s.classify(r)
-		hold, size := s.admission.memory.Hold(name), unreadSize(r)
+		holder := name
+		if budget == s.admission.researchers {
+			holder = allResearchers
+		}
+		hold, size := s.admission.memory.Hold(holder), unreadSize(r)
 		defer hold.Release()
 		if !hold.Grow(callBytes + size) {
 			// There is no room to hold this refusal back. New connections are paced instead.
@@ -115,7 +122,10 @@ func (s *server) classify(r *http.Request) (name string, _ *limit.Budget) {
 	if !known {
 		return "address " + conn.Address, s.admission.anonymous
 	}
-	conn.Claim(account.Name)
+	conn.Claim(sharedName(account))
+	if account.Role == api.RoleResearcher {
+		return account.Name, s.admission.researchers
+	}
 	if s.isUrgent(r.URL.Path) && limiters.allow(account.Role) {
 		return "urgent " + account.Name, s.admission.urgent
 	}
@@ -123,12 +133,19 @@ func (s *server) classify(r *http.Request) (name string, _ *limit.Budget) {
 }
 
 func (s *server) recognize(r *http.Request) (state.Account, bool) {
-	hash, given := tokenHash(r)
+	shown, given := s.credentialIn(r)
 	if !given {
 		return state.Account{}, false
 	}
 	stamp := s.latestStamp()
-	account, known := findAccount(stamp.Accounts, hash)
+	if shown.session != nil {
+		account, err := shown.valid(stamp)
+		if err == nil {
+			s.sessions.note(shown)
+		}
+		return account, err == nil || errors.Is(err, root.ErrNoTime) // as on a root that does not lead
+	}
+	account, known := findAccount(stamp.Accounts, shown.hash)
 	return account, known && !account.Expired(stamp.TokenTime)
 }
 
@@ -139,6 +156,10 @@ func (s *server) holderOfPass(protocols []string) (account string, found bool) {
 		return "", false
 	}
 	stamp := s.latestStamp()
+	if c, found := s.sessions.withPass(protocols[i]); found {
+		a, err := c.valid(stamp)
+		return a.Name, err == nil
+	}
 	for _, a := range stamp.Accounts {
 		if limiters.allow(a.Role) && !a.Expired(stamp.TokenTime) && cluster.Pass(a.Hash) == protocols[i] {
 			return a.Name, true

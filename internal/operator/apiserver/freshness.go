@@ -81,5 +81,5 @@ func (s *server) withDetail(ctx context.Context, build func(*detail) error) erro
 
 // inTurn runs work whose cost follows the size of the cluster, its history or a hostlist.
 func (s *server) inTurn(ctx context.Context, work func() error) error {
-	return s.turns.Run(ctx, callerOf(ctx).Name, work)
+	return s.turns.Run(ctx, sharedName(callerOf(ctx).Account), work)
 }

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -8,12 +9,15 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/root"
+	"wattlease/internal/root/billing"
 	"wattlease/internal/root/joblog"
 )
 
-func (s *server) job(ctx context.Context, in *struct {
+type jobQuery struct {
 	ID string `query:"id" required:"true" minLength:"1" maxLength:"256" doc:"A job's id, or else a running job's name"`
-}) (*answer[api.JobReport], error) {
+}
+
+func (s *server) job(ctx context.Context, in *jobQuery) (*answer[api.JobReport], error) {
 	report, err := s.findJob(ctx, in.ID)
 	if problem, failed := errors.AsType[*api.Problem](err); failed && problem.Code == api.CodeNotFound {
 		report, err = s.findJobByName(ctx, in.ID)
@@ -22,17 +26,25 @@ func (s *server) job(ctx context.Context, in *struct {
 }
 
 func (s *server) findJob(ctx context.Context, id string) (api.JobReport, error) {
-	if err := s.barrier(ctx); err != nil {
-		return api.JobReport{}, err
-	}
-	runs, err := s.root.JobRuns(ctx, id)
+	runs, err := s.runsOf(ctx, id)
 	switch {
 	case err != nil:
-		return api.JobReport{}, unreadable(err)
+		return api.JobReport{}, err
 	case len(runs) > 0:
 		return overview.DescribeJob(runs), nil
 	}
 	return api.JobReport{}, noSuchJob(id)
+}
+
+func (s *server) runsOf(ctx context.Context, id string) ([]billing.Record, error) {
+	if err := s.barrier(ctx); err != nil {
+		return nil, err
+	}
+	runs, err := s.root.JobRuns(ctx, id)
+	if err != nil {
+		return nil, unreadable(err)
+	}
+	return runs, nil
 }
 
 // barrier returns nil once this root has applied every change that was saved before the call. A leader that has been deposed lacks its successor's records.
@@ -49,7 +61,13 @@ func unreadable(err error) *api.Problem {
 	return problemf(code, "the leading root cannot answer from its records of jobs: %v", err)
 }
 
-func (s *server) usage(ctx context.Context, in *api.UsageQuery) (a *answer[api.UsageReport], _ error) {
+func (s *server) usage(ctx context.Context, in *api.UsageQuery) (*answer[api.UsageReport], error) {
+	in.By = cmp.Or(in.By, "account")
+	return s.shownUsage(ctx, in, func(all api.UsageReport) api.UsageReport { return all })
+}
+
+// shownUsage answers with the part of the report that show returns.
+func (s *server) shownUsage(ctx context.Context, in *api.UsageQuery, show func(api.UsageReport) api.UsageReport) (a *answer[api.UsageReport], _ error) {
 	q, today := *in, joblog.DayOf(s.root.Now()).Time()
 	if q.Until.IsZero() {
 		q.Until = today
@@ -80,7 +98,7 @@ func (s *server) usage(ctx context.Context, in *api.UsageQuery) (a *answer[api.U
 		if err := s.addMachine(&report, record, q.Since, q.Until.AddDate(0, 0, 1)); err != nil {
 			return unreadable(err)
 		}
-		a = encode(report).ready()
+		a = encode(show(report)).ready()
 		return nil
 	})
 	return a, err

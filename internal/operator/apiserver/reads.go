@@ -74,16 +74,16 @@ func (s *server) registerReads() {
 	get(s, "series", "Cap, settings and draw, twice a second, for the last 10 minutes", readers, s.series.since)
 	get(s, "nodes", "Nodes with their readings", nodeReaders, s.nodes)
 	get(s, "nodes/table", "All nodes with their readings, in columns", nodeReaders, s.nodeTable)
-	get(s, "why", "What limits a node, a job, an enclave or a circuit now, or what limited a job that has ended", jobReaders, s.why)
+	getOrOwn(s, "why", "What limits a node, a job, an enclave or a circuit now, or what limited a job that has ended", jobReaders, s.why, s.ownWhy)
 	get(s, "history", "Operators' requests, refusals included, and elections, takeovers and mass falls to the floor; the newest first", readers, s.history)
 	get(s, "enclaves", "The enclaves", readers, fromDetail(s, func(d *detail) *answer[[]api.Enclave] { return d.enclaves() }))
 	get(s, "circuits", "The circuits, as a tree", readers, s.circuits)
 	get(s, "floors", "The nodes, grouped by floor", readers, fromDetail(s, func(d *detail) *answer[[]api.Floor] { return d.floors() }))
 	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s, func(d *detail) *answer[api.Readings] { return d.readings() }))
-	get(s, "jobs", "The announced jobs, the most throttled first", jobReaders, s.jobs)
-	get(s, "job", "What a job has got, while it runs or afterwards", readers, s.job)
-	get(s, "runs", "Finds jobs that run or have ended", readers, s.findRuns)
-	get(s, "usage", "The energy of ended jobs, by account, user or partition, and the machine's", readers, s.usage)
+	getOrOwn(s, "jobs", "The announced jobs, the most throttled first", jobReaders, s.jobs, s.ownJobs)
+	getOrOwn(s, "job", "What a job has got, while it runs or afterwards", readers, s.job, s.ownJob)
+	getOrOwn(s, "runs", "Finds jobs that run or have ended", readers, s.findRuns, s.ownRuns)
+	getOrOwn(s, "usage", "The energy of ended jobs, by account, user or partition, and the machine's", readers, s.usage, s.ownUsage)
 	get(s, "power", "The machine's draw and ceiling, by the minute or in longer steps, for the last 13 months", readers, s.power)
 	get(s, "draw", "The nodes' draw in each of the last seconds, for a meter's reader", drawReaders, s.draw)
 	get(s, "limit", "How the draw stood to named limits, also after their ends; for a grid token, only its own", limitReaders, s.limitPeriods)
@@ -104,7 +104,7 @@ func (s *server) registerReads() {
 	})
 	registerRead(s, withSchema[api.Progress](s, huma.Operation{
 		OperationID: "get_progress", Path: "/v1/revisions/{revision}", Summary: "Whether a saved change is enforced; with wait_ms, held until it is, or has been replaced or forgotten",
-	}), anyone, s.progress)
+	}), staff, s.progress)
 	registerRead(s, huma.Operation{OperationID: "get_backup", Path: "/v1/backup", Summary: "The saved state and the records of jobs, as a file for `wattlease restore`"}, admins, s.backup)
 }
 
@@ -137,10 +137,12 @@ func (s *server) nodes(ctx context.Context, in *struct {
 	})
 }
 
-func (s *server) why(ctx context.Context, in *struct {
+type whyQuery struct {
 	Subject string `query:"subject" required:"true" maxLength:"4096" doc:"The first that fits of: a node's name, a job's id, an enclave's or a circuit's name, a hostlist, a job's name"`
 	Kind    string `query:"kind" enum:"node,job,enclave,circuit,nodes" doc:"Which of those the subject is, where names clash"`
-}) (*answer[api.Why], error) {
+}
+
+func (s *server) why(ctx context.Context, in *whyQuery) (*answer[api.Why], error) {
 	var unknown error
 	var why api.Why
 	a, err := buildAnswer(ctx, s, func(d *detail) (api.Why, error) {

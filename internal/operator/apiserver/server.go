@@ -21,6 +21,7 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/operator/overview"
+	"wattlease/internal/operator/signin"
 	"wattlease/internal/operator/web"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
@@ -55,6 +56,8 @@ type server struct {
 	unsaved    shared[unsavedRuns]
 	described  atomic.Pointer[[]api.Root] // by themselves, lately; nil unless this root leads
 
+	sessions  sessions
+	signIns   *limit.Budget
 	admission admission
 	limiters  sync.Map // limiterKey to *rate.Limiter
 
@@ -87,6 +90,8 @@ func start(root *rootd.Server) *server {
 		raises:    limit.NewBudget(limit.Rate{PerSecond: 200, Burst: 1000, Together: 1.5}),
 		lowerings: semaphore.NewWeighted(queueWork), longLists: semaphore.NewWeighted(1),
 	}
+	key, _ := root.Cluster().SessionKey() // the root has just read its certificate, and an empty key accepts nothing
+	s.sessions.key, s.signIns = signin.Key(key), limit.NewBudget(signInRate)
 	s.peers.TLSClientConfig.ServerName = cluster.ServerName
 	s.peers.ExpectContinueTimeout = bodyWait // so that a caller who asks first hears the leader's refusal, and sends nothing
 	s.capPeers.TLSClientConfig.ServerName = cluster.ServerName
@@ -125,11 +130,15 @@ func (s *server) routes() http.Handler {
 	s.registerReads()
 	s.registerChanges()
 	s.registerResizing()
+	s.registerSignIn()
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", operations)
 	mux.Handle("GET /readyz", operations)
 	mux.Handle("GET /restartz", operations)
+	mux.Handle("GET "+signInPath, operations)
+	mux.Handle("POST "+startSignInPath, s.atLeader(operations))
+	mux.Handle("POST "+finishSignInPath, s.atLeader(operations))
 	mux.HandleFunc("GET /metrics", s.serveMetrics)
 	s.serveRoots(mux)
 	mux.Handle("/", s.atLeader(s.authenticated(operations)))

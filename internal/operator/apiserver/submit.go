@@ -39,6 +39,9 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 			request.At -= min(request.Waited, api.MaxWaited)
 		}
 		request.Taken = callerOf(ctx).began
+		if session := callerOf(ctx).shown.session; session != nil {
+			request.Began = session.Revision
+		}
 		fill(body, &request)
 		return request
 	}

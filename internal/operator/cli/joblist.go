@@ -53,7 +53,7 @@ func (cmd *jobListCmd) Run(ctx context.Context) error {
 			return err
 		}
 		if found.Runs = runs; len(runs) == 0 && q.Nodes != "" {
-			if _, err := c.Nodes(ctx, q.Nodes, api.NodeOff); err != nil { // a misspelt name is no error, since a removed node has had jobs too
+			if _, err := c.Nodes(ctx, q.Nodes, api.NodeOff); err != nil && classify(err).Code != exitDenied { // a misspelt name is no error, since a removed node has had jobs too
 				notef("note: %v", err)
 			}
 		}

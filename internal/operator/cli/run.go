@@ -25,6 +25,8 @@ type Commands struct {
 	Usage   usageCmd   `cmd:"" group:"Operating" help:"Sum the energy of ended jobs by account, user or partition, as for a month's bill."`
 	Power   powerCmd   `cmd:"" group:"Operating" help:"Show what the machine drew, and its ceiling, at any time in the last 13 months."`
 	History historyCmd `cmd:"" group:"Operating" help:"Show who changed what, when and why."`
+	Login   loginCmd   `cmd:"" group:"Operating" help:"Sign in as yourself, at your organisation's identity provider."`
+	Logout  logoutCmd  `cmd:"" group:"Operating" help:"End the session that login began."`
 	Token   tokenCmd   `cmd:"" group:"Operating" help:"List, create and revoke tokens."`
 	Backup  backupCmd  `cmd:"" group:"Operating" help:"Save the cluster's state to a file."`
 	Confirm confirmCmd `cmd:"" group:"Operating" help:"After a restore or an accepted loss, show what the roots will trust, and confirm it."`

@@ -46,7 +46,7 @@ func printAccounts(p printer, accounts []api.Account) {
 type tokenCreateCmd struct {
 	changing
 	Name string `arg:"" help:"Whose it is; the history shows this name."`
-	Role string `required:"" enum:"viewer,scheduler,power,meter,grid,operator,admin" help:"What it may do: viewer reads, scheduler announces jobs, power switches nodes off and on, meter reports other loads, grid keeps limits of its own, operator changes all but the feed, tokens, keys and roots, and admin does everything."`
+	Role string `required:"" enum:"researcher,viewer,scheduler,power,meter,grid,operator,admin" help:"What it may do: researcher reads about the jobs of the user with its name, viewer reads, scheduler announces jobs, power switches nodes off and on, meter reports other loads, grid keeps limits of its own, operator changes all but the feed, tokens, keys and roots, and admin does everything."`
 
 	Expires *string `placeholder:"TIME" help:"When it stops working: 12h, 90d, 'tomorrow 14:00' or 2027-06-30 (as that day begins). Never by default."`
 	Out     string  `short:"o" placeholder:"FILE" help:"Write it to this new file, which only you can read, and do not print it."`
@@ -121,7 +121,7 @@ func keepOutputPrivate() {
 
 type tokenRevokeCmd struct {
 	changing
-	Name string `arg:"" help:"The token's name."`
+	Name string `arg:"" help:"The token's name; user:NAME for a person's sessions, or 'user:*' for everybody's."`
 }
 
 func (cmd *tokenRevokeCmd) Run(ctx context.Context) error {

@@ -17,11 +17,11 @@ import (
 
 type usageCmd struct {
 	tabular
-	Month string `placeholder:"MONTH" help:"A month's bill, in UTC: 2026-12, this or last. With --csv it has the rows for the machine's total too."`
-	Since string `aliases:"from" placeholder:"DAY" help:"The first day, in UTC: 2026-12-01, yesterday or 7d. By default the first of the month."`
-	Until string `aliases:"to" placeholder:"DAY" help:"The last day. By default today."`
-	By    string `enum:"account,user,partition" default:"account" help:"One row for each: ${enum}."`
-	Unit  string `placeholder:"UNIT" help:"Give every energy in J, Wh, kWh or MWh."`
+	Month string  `placeholder:"MONTH" help:"A month's bill, in UTC: 2026-12, this or last. With --csv it has the rows for the machine's total too."`
+	Since string  `aliases:"from" placeholder:"DAY" help:"The first day, in UTC: 2026-12-01, yesterday or 7d. By default the first of the month."`
+	Until string  `aliases:"to" placeholder:"DAY" help:"The last day. By default today."`
+	By    *string `enum:"account,user,partition" help:"One row for each: ${enum}. By default account, or user for a researcher."`
+	Unit  string  `placeholder:"UNIT" help:"Give every energy in J, Wh, kWh or MWh."`
 }
 
 // energyUnit is one that --unit names. With the zero value, each energy gets the unit that fits it, and a CSV file joules.
@@ -51,6 +51,9 @@ func (u energyUnit) words(joules *int64) string {
 }
 
 func (cmd *usageCmd) query() (q api.UsageQuery, _ error) {
+	if cmd.By != nil {
+		q.By = *cmd.By
+	}
 	since, sinceErr := parseDay(cmd.Since)
 	until, untilErr := parseDay(cmd.Until)
 	switch _, known := energyUnits[strings.ToLower(cmd.Unit)]; {
@@ -59,12 +62,12 @@ func (cmd *usageCmd) query() (q api.UsageQuery, _ error) {
 	case cmd.Unit != "" && cmd.JSON:
 		return q, errors.New("JSON always has joules, so give --unit or --json, not both")
 	case cmd.Month == "":
-		return api.UsageQuery{By: cmd.By, Since: since, Until: until}, cmp.Or(sinceErr, untilErr)
+		return api.UsageQuery{By: q.By, Since: since, Until: until}, cmp.Or(sinceErr, untilErr)
 	case cmd.Since != "" || cmd.Until != "":
 		return q, errors.New("give either --month, or --since and --until")
 	}
 	first, err := parseMonth(cmd.Month, time.Now().UTC())
-	return api.UsageQuery{By: cmd.By, Since: first, Until: first.AddDate(0, 1, -1)}, err
+	return api.UsageQuery{By: q.By, Since: first, Until: first.AddDate(0, 1, -1)}, err
 }
 
 func parseMonth(month string, now time.Time) (time.Time, error) {
@@ -116,6 +119,9 @@ func (cmd *usageCmd) Run(ctx context.Context) error {
 			return err
 		}
 		noteLost(report.Lost)
+		if report.Incomplete {
+			notef("note: jobs may be missing, as some days had too many users to keep all apart; `wattlease job list --csv` has every recent one")
+		}
 		if !cmd.CSV {
 			return show(&cmd.common, report, unit.printUsage)
 		}
@@ -142,6 +148,9 @@ func totalRows(report api.UsageReport) []api.UsageRow {
 }
 
 func remarksOnTotal(report api.UsageReport) (remarks []string) {
+	if report.Own {
+		return []string{"a researcher sees only its own jobs"}
+	}
 	if report.MachineJ == nil {
 		return []string{"the machine's total is not known, since its draw was not recorded from the first of these days"}
 	}

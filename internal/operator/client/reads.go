@@ -95,7 +95,10 @@ func (c *Client) Job(ctx context.Context, id string) (api.JobReport, error) {
 
 // Usage sums the jobs that ended on some days.
 func (c *Client) Usage(ctx context.Context, q api.UsageQuery) (api.UsageReport, error) {
-	query := url.Values{"by": {q.By}}
+	query := url.Values{}
+	if q.By != "" {
+		query.Set("by", q.By)
+	}
 	for name, day := range map[string]time.Time{"since": q.Since, "until": q.Until} {
 		if !day.IsZero() {
 			query.Set(name, day.UTC().Format(time.DateOnly))

@@ -44,6 +44,7 @@ type Detail struct {
 	tree      func() *tree // built when first needed
 
 	newJobs map[*member]nodeJobs // set by With
+	onlyOf  string               // if set, the user who may learn nothing of others' jobs
 }
 
 type member struct {

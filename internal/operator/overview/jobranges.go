@@ -80,6 +80,9 @@ func (d *Detail) minimumsBind(level water.Level) bool {
 
 // minimumsAmong is a sentence that names the jobs on some nodes that have a minimum, or "".
 func (d *Detail) minimumsAmong(nodes group) string {
+	if d.onlyOf != "" {
+		return ""
+	}
 	jobs, taken := map[string]bool{}, power.Watts(0)
 	for _, m := range nodes {
 		if j := d.jobOf(m); rangeOf(j).Min > m.floor {

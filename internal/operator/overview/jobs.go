@@ -111,13 +111,17 @@ func describeOwner(o state.Owner) api.JobOwner {
 
 // Jobs lists the announced jobs, the most throttled first.
 func (d *Detail) Jobs() api.Jobs {
-	jobs := make([]api.Job, 0, len(d.inJob))
-	for j, members := range d.inJob {
+	return api.Jobs{Revision: d.JobsRevision, Jobs: d.describeJobs(slices.Collect(maps.Keys(d.inJob)))}
+}
+
+func (d *Detail) describeJobs(running []*state.Job) []api.Job {
+	jobs := make([]api.Job, 0, len(running))
+	for _, j := range running {
 		jobs = append(jobs, api.Job{
 			ID: j.Name, Name: j.Title, Priority: j.Priority.String(), Pinned: j.Pinned, JobRange: api.RangeOf(j.Range), RangePinned: j.RangePinned, JobOwner: describeOwner(j.Owner),
-			Members: d.byJob[j].hostlist(), Started: fromMillis(j.At), Usage: d.usage(members),
+			Members: d.byJob[j].hostlist(), Started: fromMillis(j.At), Usage: d.usage(d.inJob[j]),
 		})
 	}
 	slices.SortFunc(jobs, func(a, b api.Job) int { return cmp.Or(b.Throttled-a.Throttled, cmp.Compare(a.ID, b.ID)) })
-	return api.Jobs{Revision: d.JobsRevision, Jobs: jobs}
+	return jobs
 }

@@ -52,7 +52,12 @@ func Describe(r *state.Request) string {
 			return "confirm the tokens and keys after a recovery, with " + shorten(r.Nodes) + " gone"
 		}
 		return "confirm the tokens and keys after a recovery"
+	case state.SignOut:
+		return "sign out"
 	case state.RevokeToken:
+		if state.IsPerson(r.Name) {
+			return "end the sessions of " + r.Name
+		}
 		return "revoke the token " + r.Name
 	}
 	return cmp.Or(describeNodesRequest(r), describeWiring(r), describeScheduling(r), describeHallRequest(r), string(r.Kind))

@@ -19,6 +19,8 @@ type Stamp struct {
 	NodeCount            int // the registered ones, on or off
 	JobsPerNode          int
 	Accounts             []state.Account
+	Endings              state.Endings
+	Format               state.Format
 	TokenTime            time.Time // what they expire by; set only where tokens are checked
 	OnTrust              uint64    // likewise: the fingerprint of the token that works only because the cluster file names it, or 0
 
@@ -41,7 +43,7 @@ func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(), LevelsWithinBase: s.LevelsWithinBase(),
 		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount() + s.OffCount(), JobsPerNode: s.JobsPerNode(),
-		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), overdraws: s.Overdraws(), enforcement: s.CeilingEnforcement(), capUnnamed: s.CapUnnamed(),
+		Accounts: s.Accounts, Endings: s.Endings, Format: s.Format(), Overdrawn: s.AnyOverdrawn(), overdraws: s.Overdraws(), enforcement: s.CeilingEnforcement(), capUnnamed: s.CapUnnamed(),
 		history: s.History, denials: s.Denials, events: s.Events, outcomes: s.Outcomes(), CircuitNodes: s.CircuitNodes(),
 	}
 }

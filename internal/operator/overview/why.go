@@ -23,7 +23,7 @@ func (d *Detail) Why(subject, kind string) (api.Why, error) {
 	if err != nil {
 		return why, err
 	}
-	why.Members, why.Usage, why.Limits = members.hostlist(), d.usage(members), []api.Limit{}
+	why.Members, why.Usage = members.hostlist(), d.usage(members)
 	if why.Kind == "circuit" {
 		why.Circuit = new(d.describeCircuit(d.circuitNamed(subject)))
 	}
@@ -31,13 +31,18 @@ func (d *Detail) Why(subject, kind string) (api.Why, error) {
 	if why.Kind == "job" {
 		asked = d.jobsCalled(why.Subject)
 	}
-	groups := groupBy(members, d.limitOf)
+	why.Limits = d.describeLimits(members, asked)
+	return why, nil
+}
+
+func (d *Detail) describeLimits(members group, asked []*state.Job) []api.Limit {
+	limits, groups := []api.Limit{}, groupBy(members, d.limitOf)
 	for rank, l := range slices.SortedFunc(maps.Keys(groups), func(a, b limit) int {
 		return cmp.Or(len(groups[b])-len(groups[a]), cmp.Compare(a.code, b.code), cmp.Compare(groups[a][0].name, groups[b][0].name))
 	}) {
-		why.Limits = append(why.Limits, d.describeHeld(l, groups[l], asked, rank*len(d.members) < adviceWork))
+		limits = append(limits, d.describeHeld(l, groups[l], asked, d.onlyOf == "" && rank*len(d.members) < adviceWork))
 	}
-	return why, nil
+	return limits
 }
 
 // adviceWork bounds the lines of one answer that get advice, times the machine's nodes. Each such line works out the whole machine's shares a few times.
@@ -82,7 +87,7 @@ func (d *Detail) describeHeld(l limit, nodes group, asked []*state.Job, advised 
 		causes = []cause.Cause{d.bounds(nil).Name(wire.ByCap)}
 		described.Text, minimums = d.explainCeiling(l), d.minimumsAmong(d.all)
 	case cause.JobMax:
-		causes, described.Text = []cause.Cause{{Code: l.code}}, l.explainMaximum(asked)
+		causes, described.Text = []cause.Cause{{Code: l.code}}, l.explainMaximum(asked, d.onlyOf)
 	default:
 		if described.Text = d.explain(l); l.allowed != 0 {
 			causes = []cause.Cause{{Code: l.code}}
@@ -113,7 +118,9 @@ func (d *Detail) limitOf(m *member) limit {
 	case cause.Cap, cause.Limit, cause.Circuit, cause.Site:
 		l.priority, l.limits, l.paced = priorityOf(d.jobOf(m)), m.limits, d.pacerOf(m) != nil
 	case cause.UnderMinimum:
-		l.own = d.jobsOf(m).commonRange()
+		if d.onlyOf == "" || d.jobsOf(m).sharing == nil { // or it may be another user's
+			l.own = d.jobsOf(m).commonRange()
+		}
 	case cause.JobMax:
 		l.own = d.jobsOf(m).commonRange()
 		if l.maximumOf = d.jobsOf(m).withMaximum(l.own.Max); m.floor > l.own.Max {
@@ -255,9 +262,12 @@ func (d *Detail) explainCeiling(l limit) string {
 	return fmt.Sprintf("limited by the site, which%s lends this hall %v above its base of %v: %s. A higher cap here would not help", held, loan.Watts.Round(), base, share)
 }
 
-func (l limit) explainMaximum(asked []*state.Job) string {
+func (l limit) explainMaximum(asked []*state.Job, onlyOf string) string {
 	whose := "its job's own maximum"
 	if !slices.ContainsFunc(asked, func(j *state.Job) bool { return j.Range.Max == l.own.Max }) {
+		if onlyOf != "" && l.maximumOf.Owner.User != onlyOf {
+			return "at the maximum of another job on the same nodes"
+		}
 		whose = fmt.Sprintf("the maximum of job %s on the same nodes", l.maximumOf.Name)
 	}
 	if l.floor != 0 {
@@ -272,6 +282,9 @@ func (d *Detail) explain(l limit) string {
 	}
 	if l.uncertain {
 		return unseenText
+	}
+	if l.code == cause.UnderMinimum && l.own.Min == 0 {
+		return "under the minimum of a job on these nodes, for which a limit leaves too little"
 	}
 	return map[string]string{
 		"none":          "not limited by power: nothing is being throttled",

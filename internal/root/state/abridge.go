@@ -56,7 +56,7 @@ func (a *Abridger) Step(s *State) *Request {
 	list, find := &a.list, finder{state: s}
 	list.AsOf = cmp.Or(list.AsOf, s.Revision)
 	whole := s.Format() < Format4 || s.Answered(list.ID)
-	part := Request{Kind: ReconcileJobs, Actor: list.Actor, Token: list.Token, At: list.At, AsOf: list.AsOf}
+	part := Request{Kind: ReconcileJobs, Actor: list.Actor, Token: list.Token, Began: list.Began, At: list.At, AsOf: list.AsOf}
 	part.Notes.Abridged.Part, part.Notes.Began = true, map[string]int64{}
 	deferred := map[string]bool{}
 	for _, d := range s.Runs.Deferred {

@@ -43,6 +43,12 @@ func (s *State) denyIfRevoked(r *Request) {
 	if r.Token == 0 || r.Denied != "" {
 		return
 	}
+	if IsPerson(r.Actor) && s.Format() >= Format6 {
+		if s.Endings.Have(r.Actor, r.Token, r.Began) {
+			r.Denied = "the session of " + r.Actor + " was ended before this change was saved"
+		}
+		return
+	}
 	if i, found := s.findAccount(r.Actor); !found || s.Accounts[i].Fingerprint() != r.Token {
 		r.Denied = "the token " + r.Actor + " was revoked before this change was saved"
 	}
@@ -114,6 +120,9 @@ func (s *State) planAccount(a *Account) (func(), *Refusal) {
 }
 
 func (s *State) planRevokeToken(name, actor string) (func(), *Refusal) {
+	if IsPerson(name) && s.Format() >= Format6 {
+		return s.planEndSessions(name, 0)
+	}
 	i, found := s.findAccount(name)
 	if !found {
 		return nil, refuse(NotFound, "no token is named %q", name)

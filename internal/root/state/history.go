@@ -74,6 +74,7 @@ func (s *State) remember(r *Request, result Result) {
 		s.Denials = append(s.Denials[max(0, len(s.Denials)+1-maxDenials):], record(r, result))
 	case r.Kind.IsEvent():
 		s.Events = append(s.Events[max(0, len(s.Events)+1-MaxEvents):], record(r, result))
+	case r.Kind == SignOut: // there are enough researchers to push every change out of the history
 	case r.Kind.IsNotice():
 		n := notice{ID: r.ID, Result: result}
 		if r.Kind.EndsJob() && result.Refusal == nil {
@@ -158,7 +159,7 @@ func (r Result) textSize() int {
 
 func record(r *Request, result Result) *Change {
 	c := &Change{Request: *r, Result: result, Was: r.was, NewTerms: r.newTerms}
-	c.Request.was, c.Request.newTerms, c.Request.Token = "", false, 0
+	c.Request.was, c.Request.newTerms, c.Request.Token, c.Request.Began = "", false, 0, 0
 	c.Request.Jobs, c.Request.Cells, c.Request.Circuits, c.Request.Types = nil, nil, nil, nil
 	c.Request.Notes, c.Request.Shares = ListNotes{}, nil
 	if r.Kind != StartJob {

@@ -3,7 +3,8 @@ package state
 // The kinds of request about who may call the API.
 const (
 	AddToken    Kind = "add_token"    // Account
-	RevokeToken Kind = "revoke_token" // Name
+	RevokeToken Kind = "revoke_token" // Name, which may be a person's
+	SignOut     Kind = "sign_out"     // ends the session that sent it
 
 	ConfirmTokens Kind = "confirm_tokens" // and nodes' keys, after a recovery; Nodes are those that are gone
 )
@@ -18,6 +19,11 @@ func tokenKinds() kindTable {
 		RevokeToken: {
 			terms: terms{Admins, atEither, pressing, unbounded, bySensors, everyNode}, traits: noConflict,
 			plan:   func(s *State, r *Request) (func(), *Refusal) { return s.planRevokeToken(r.Name, r.Actor) },
+			bounds: boundsNothing,
+		},
+		SignOut: {
+			terms: terms{Everyone, atEither, routine, unbounded, bySensors, everyNode}, traits: noConflict, format: Format6,
+			plan:   func(s *State, r *Request) (func(), *Refusal) { return s.planEndSessions(r.Actor, r.Token) },
 			bounds: boundsNothing,
 		},
 		ConfirmTokens: {

@@ -21,6 +21,7 @@ type Request struct {
 	IfRevision uint64 `cbor:",omitempty"`            // refuse if an operator has changed anything since
 	Denied     string `cbor:",omitempty"`            // why Actor may not ask for this; the request is only recorded
 	Token      uint64 `cbor:",omitempty"`            // the Fingerprint of Actor's token, if the request came with one
+	Began      uint64 `cbor:",omitempty" format:"6"` // if that token is a session, the revision at which it began
 
 	Watts    power.Watts    `cbor:",omitempty"`
 	Nodes    string         `cbor:",omitempty"` // a hostlist

@@ -37,6 +37,7 @@ type image struct {
 	Readings []notice `cbor:",omitempty"`
 	Fitted   []uint64 `cbor:",omitempty"` // of the unmet readings, up to the last that has one
 	Accounts []Account
+	Endings  Endings       `cbor:",omitempty" format:"6"`
 	Bills    billing.Image `cbor:",omitzero"`
 }
 
@@ -163,11 +164,13 @@ func Restore(data []byte) (*State, error) {
 func (s *State) storeMachine(img *image) {
 	img.Machine.store(s.Machine)
 	img.Pending, img.Accounts, img.Gaps = s.Pending, s.Accounts, s.Gaps
+	img.Endings = s.Endings
 	img.storeFitted()
 }
 
 func (s *State) restoreMachine(img *image) error {
 	err := img.restoreFitted()
 	s.Machine, s.Pending, s.Accounts, s.Gaps = img.Machine.restore(), img.Pending, img.Accounts, img.Gaps
+	s.Endings = img.Endings
 	return err
 }

@@ -35,6 +35,7 @@ type State struct {
 	Denials  []*Change  // requests beyond their actors' roles, oldest first
 	Events   []*Change  // what the leader has seen happen, oldest first
 	Accounts []Account  // by name; replaced whole, so a reader may keep it
+	Endings  Endings    // of sessions
 	Gaps     []Gap      // oldest first
 
 	Bills       billing.Book

@@ -22,6 +22,7 @@ const (
 	Meters            // operators and meters
 	Switchers         // operators, and schedulers that switch nodes off and on
 	Schedulers        // operators and schedulers, with notices about jobs
+	Everyone          // about nothing but themselves
 	TheRoots          // the leader itself, with events
 )
 

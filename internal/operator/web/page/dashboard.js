@@ -117,7 +117,7 @@ export function startDashboard(client, mayChange, onError) {
 }
 
 /** @param {Feed} statusFeed @param {Feed[]} feeds */
-function showFreshness(statusFeed, feeds) {
+export function showFreshness(statusFeed, feeds) {
   const stale = feeds.filter((feed) => feed.stale);
   byId("dashboard").classList.toggle("stale", statusFeed.stale);
   document.title = stale.length ? "Stale · wattlease" : "wattlease";

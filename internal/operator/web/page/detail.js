@@ -58,7 +58,7 @@ export class Detail {
 
   /**
    * @param {import("./api.js").Client} client
-   * @param {import("./map.js").NodeMap} map
+   * @param {import("./map.js").NodeMap | undefined} map A researcher has none.
    * @param {() => Lists} lists
    * @param {(name: string, kind?: Kind) => void} onSelect
    */
@@ -107,11 +107,12 @@ export class Detail {
   #mark(marked) {
     if (JSON.stringify(marked) === this.#marked) return;
     this.#marked = JSON.stringify(marked);
-    this.#map.mark(marked);
+    this.#map?.mark(marked);
   }
 
   /** @param {string} name @param {Kind} [kind] @returns {Promise<View>} */
   async #view(name, kind) {
+    if (!name && !this.#map) return { title: "", notes: ["Choose one of your jobs below."] };
     if (!name) return { title: "", notes: ["Choose a node on the map, an enclave's name above its nodes, or a circuit or job below."] };
     /** @type {import("./types").Why} */
     const why = await this.#client.call(`/v1/why?${new URLSearchParams({ subject: name, ...(kind && { kind }) })}`);

@@ -2,6 +2,8 @@
 import { Client, messageOf, Problem, sleep } from "./api.js";
 import { startDashboard } from "./dashboard.js";
 import { byId, element, setText } from "./dom.js";
+import { offerProvider } from "./provider.js";
+import { startResearcher } from "./researcher.js";
 
 const TOKEN = "token";
 const SIGNED_OUT = "signed-out";
@@ -28,17 +30,36 @@ function takeTokenFromAddress() {
   return true;
 }
 
+/** @param {string} token */
+function keep(token) {
+  sessionStorage.setItem(TOKEN, token);
+  location.reload();
+}
+
+/** @param {string} token */
+async function connect(token) {
+  return new Client(await (await fetch("/page/roots.json")).json(), token);
+}
+
+/** Has the roots end a session too, so that no copy of it works. @param {Client} client */
+async function endSession(client) {
+  byId("dashboard").hidden = true;
+  const doubt = await client.call("/v1/sign-out", { body: {} }).then(() => "", (error) => (
+    error instanceof Problem && error.code === "unauthorized" ? "" : `This tab has forgotten the session, but the roots could not be told, so it lasts until it expires. ${messageOf(error)}`));
+  signOut(doubt);
+}
+
 /** @param {string} problem */
-function askForToken(problem) {
+async function askForToken(problem) {
   const input = element("token", HTMLInputElement);
   byId("sign-in").hidden = false;
   byId("sign-in").onsubmit = (event) => {
     event.preventDefault();
-    sessionStorage.setItem(TOKEN, input.value.trim());
-    location.reload();
+    keep(input.value.trim());
   };
   setText(byId("sign-in-problem"), problem);
   input.focus();
+  await connect("").then((client) => offerProvider(client, keep), () => {}); // the page's own root has gone
 }
 
 /** Waits out an election or an outage. @param {Client} client @returns {Promise<import("./types").Account>} */
@@ -57,15 +78,20 @@ async function accountOf(client) {
 /** @param {string} token */
 async function signIn(token) {
   if (!/^[!-~]+$/.test(token)) return signOut("That is not a token: it has no spaces and only ASCII characters. Paste it again.");
-  const client = new Client(await (await fetch("/page/roots.json")).json(), token);
+  const client = await connect(token);
   byId("account").hidden = false;
-  byId("sign-out").onclick = () => signOut("");
+  let leaving = false;
+  byId("sign-out").onclick = () => {
+    leaving = true;
+    return token.startsWith("wls_") ? endSession(client) : signOut("");
+  };
   const onError = (/** @type {unknown} */ error) => {
-    if (error instanceof Problem && ["unauthorized", "forbidden"].includes(error.code)) signOut(error.message);
+    if (!leaving && error instanceof Problem && ["unauthorized", "forbidden"].includes(error.code)) signOut(error.message);
   };
   const account = await accountOf(client).catch((error) => signOut(messageOf(error)));
   if (!account) return;
   setText(byId("who"), `${account.name} (${account.role})`);
+  if (account.role === "researcher") return startResearcher(client, onError);
   startDashboard(client, ["operator", "admin"].includes(account.role), onError);
 }
 
@@ -73,5 +99,5 @@ addEventListener("hashchange", () => takeTokenFromAddress() && location.reload()
 takeTokenFromAddress();
 const [stored, whySignedOut] = [sessionStorage.getItem(TOKEN), sessionStorage.getItem(SIGNED_OUT)];
 sessionStorage.removeItem(SIGNED_OUT);
-if (stored === null) askForToken(whySignedOut ?? "");
+if (stored === null) await askForToken(whySignedOut ?? "");
 else await signIn(stored);

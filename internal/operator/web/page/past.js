@@ -68,6 +68,7 @@ export async function loadUsage(client) {
   setText(byId("usage-note"), [
     `jobs that ended from ${report.since} to ${report.until}, UTC`,
     rows.length > USAGE_ROWS && `the first ${USAGE_ROWS} of ${count(rows.length)}`,
+    report.incomplete && "some may be missing, as some days had too many users to keep apart",
     report.lost && "some may be missing, as records were lost",
     unmeasured >= 1 && `the total leaves out ${duration(unmeasured)} that nobody measured`,
     total.unwitnessed_node_s > 0 && `node time leaves out ${duration(total.unwitnessed_node_s)} that nothing witnessed after a restore`,

@@ -4,6 +4,8 @@ export type Standing = "enforced" | "over" | "disobeyed" | "probation" | "recove
 export interface Watching { nodes: number; seconds: number; over_s: number; energy_j: number; withheld_j: number }
 export interface Usage { nodes: number; answering: number; throttled: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Account { name: string; role: string }
+export interface SignInCode { url: string; user_code: string; device_code: string; interval_s: number; expires_in_s: number }
+export interface SignedIn { token?: string; waiting?: string; slow_down?: boolean }
 export interface Root { id: number; address: string; state: string; version?: string; disk_stalled?: boolean }
 export interface Entry { revision: number; time: string; actor: string; summary: string; reason?: string; was?: string; event?: boolean; action: string; refusal?: string; missed?: boolean; replaced_by?: number }
 export interface Pending extends Entry { waiting_for: string }
@@ -60,7 +62,7 @@ export interface UsageRow {
 }
 export interface Period { from: string; until: string }
 export interface Drawn { mean_w: number | null; peak_w: number | null; energy_j: number | null; unmeasured_s: number }
-export interface UsageReport { since: string; until: string; lost?: Period[]; rows: UsageRow[]; machine_j: number | null; machine_unmeasured_s: number; outside_jobs_j: number | null }
+export interface UsageReport { since: string; until: string; lost?: Period[]; incomplete?: boolean; rows: UsageRow[]; machine_j: number | null; machine_unmeasured_s: number; outside_jobs_j: number | null }
 export interface FoundRuns { runs: JobReport[]; next?: string; unsure?: number; kept_since?: string; lost?: Period[] }
 export interface PowerStep extends Period, Drawn { lowest_ceiling_w: number | null; highest_ceiling_w: number | null }
 export interface LimitPeriod extends Drawn {

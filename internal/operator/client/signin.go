@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"wattlease/internal/operator/api"
+)
+
+// providerWait is the most that a root may wait for its provider in one call.
+const providerWait = 5 * time.Second
+
+// SignIn gets a code, has show tell the person of it, and waits for the approval. The client needs no token.
+func (c *Client) SignIn(ctx context.Context, show func(api.SignInCode)) (api.SignedIn, error) {
+	code, err := decode[api.SignInCode](c.stepOfSignIn(ctx, "start", nil))
+	if err != nil {
+		return api.SignedIn{}, err
+	}
+	show(code)
+	body, _ := json.Marshal(api.FinishSignIn{DeviceCode: code.DeviceCode}) // it is only a string
+	interval, until := time.Duration(code.IntervalS)*time.Second, time.Now().Add(time.Duration(code.ExpiresInS)*time.Second)
+	for {
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return api.SignedIn{}, ctx.Err()
+		}
+		signed, err := decode[api.SignedIn](c.stepOfSignIn(ctx, "finish", body))
+		if silence, silent := errors.AsType[*NoAnswerError](err); silent { // the code outlasts an outage of the roots
+			signed.Waiting, err = silence.Silence(), nil
+		}
+		if err != nil || signed.Token != "" {
+			return signed, err
+		}
+		if time.Now().After(until) {
+			return signed, &api.Problem{Code: api.CodeForbidden, Message: fmt.Sprintf("the code has expired, and %s; sign in again", signed.Waiting)}
+		}
+		if signed.SlowDown {
+			interval += 5 * time.Second
+		}
+	}
+}
+
+func (c *Client) stepOfSignIn(ctx context.Context, step string, body []byte) ([]byte, error) {
+	answer, err := c.do(ctx, &call{method: http.MethodPost, path: "/v1/sign-in/" + step, body: body}, providerWait+c.config.Timeout)
+	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeUnauthorized { // only a root that lacks the call wants a token for it
+		err = &api.Problem{Code: api.CodeRefused, Cause: "upgrade_unfinished", Message: "sign-in needs every root to run the new version; use a token until then"}
+	}
+	return answer, err
+}
+
+// SignOut ends the client's own session. It succeeds if that has ended already.
+func (c *Client) SignOut(ctx context.Context) error {
+	_, err := c.do(ctx, &call{method: http.MethodPost, path: "/v1/sign-out", body: []byte("{}")}, c.config.Timeout)
+	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeUnauthorized {
+		return nil
+	}
+	return err
+}
