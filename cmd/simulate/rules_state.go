@@ -114,6 +114,7 @@ var stateRules = []rule{
 	{"a circuit keeps its named limits in a snapshot", "root/state/wiringimage.go", "\ts.limitCircuits()\n", ""},
 	{"a circuit keeps its named limits when it gets other nodes", "root/state/rewiring.go", "\ts.limitCircuits()\n", ""},
 	{"no change of circuits ends a named limit", "root/state/circuitceilings.go", "!w.removed[s.Circuit(l.Circuit)] ||", "true ||"},
+	{"a change from an ended session is denied", "root/state/accounts.go", "if s.Endings.Have(r.Actor, r.Token, r.Began) {", "if false {"},
 	{"a grid token changes only its own limits", "root/state/namedlimits.go", "l.Actor != r.Actor &&", "false &&"},
 	{"a silent meter frees no watts", "root/state/loads.go", "return max(l.Watts, l.Fallback)", "return l.Fallback"},
 	{"a reading's retry is applied once", "root/state/loads.go", "notice{ID: r.ID, ", "notice{"},

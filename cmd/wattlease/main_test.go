@@ -36,6 +36,7 @@ func TestMain(m *testing.M) {
 	tickets := must(os.MkdirTemp("/dev/shm", "wattlease-test"))
 	defer os.RemoveAll(tickets)
 	must(0, os.Setenv("RUNTIME_DIRECTORY", tickets))
+	must(0, os.Setenv("XDG_CONFIG_HOME", tickets)) // for sessions
 	m.Run()
 }
 

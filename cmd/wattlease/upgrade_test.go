@@ -222,6 +222,8 @@ func (u *upgradingSite) upgradeRoots() {
 		if i == 1 {
 			u.awaitHeldUpBy("restart root 3")
 		}
+		u.writeSignIn("client_id: wattlease\nissuer: https://" + u.addrs[0]) // which is never asked
+		u.run(exitRefused, words("login"), "sign-in needs every root to run the new version")
 		u.disturb()
 	}
 	u.restart(u.roots[0], syscall.SIGTERM, u.released)

@@ -27,21 +27,21 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/readings", "", "voa"},
 	{"/v1/enclaves", "", "voa"},
 	{"/v1/circuits", "", "voa"},
-	{"/v1/why?subject=n001", "", "vsoa"},
+	{"/v1/why?subject=shown", "", "rvsoa"},
 	{"/v1/history", "", "voa"},
-	{"/v1/job?id=shown", "", "voa"},
-	{"/v1/usage", "", "voa"},
-	{"/v1/runs", "", "voa"},
+	{"/v1/job?id=shown", "", "rvoa"},
+	{"/v1/usage", "", "rvoa"},
+	{"/v1/runs", "", "rvoa"},
 	{"/v1/power", "", "voa"},
 	{"/v1/draw", "", "vmoa"},
 	{"/v1/limit", "", "vgoa"},
 	{"/metrics", "", "voa"},
-	{"/v1/jobs", "", "vsoa"},
+	{"/v1/jobs", "", "rvsoa"},
 	{"/v1/jobs/check?nodes=n001&want_w=2000", "", "vsoa"},
 	{"/v1/accounting", "", "vsoa"},
-	{"/v1/whoami", "", "vspmgoa"},
+	{"/v1/whoami", "", "rvspmgoa"},
 	{"/v1/revisions/{revision}", "", "vspmgoa"},
-	{"/openapi.json", "", "vspmgoa"},
+	{"/openapi.json", "", "rvspmgoa"},
 	{"/v1/tokens", "", "a"},
 	{"/v1/backup", "", "a"},
 	{"/v1/ticket?hall=x", "", "a"},
@@ -91,32 +91,45 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/nodes/rotate-key", `{"node":"x"}`, "a"},
 	{"/v1/tokens/confirm", `{}`, "a"},
 	{"/v1/tokens/revoke", `{"name":"x"}`, "a"},
+	{"/v1/sign-out", `{"dry_run":true}`, "rvspmgoa"},
+}
+
+// openCalls need no token.
+var openCalls = []string{"/healthz", "/readyz", "/restartz", "/v1/sign-in", "/v1/sign-in/start", "/v1/sign-in/finish"}
+
+// walk makes every call with a token, which must get those of its role and no other.
+func (r rig) walk(root int, token, user, role string) {
+	shown := must(r.Admin.StartJob(r.t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "shown", Nodes: "n256", JobOwner: api.JobOwner{User: user}}}))
+	for _, c := range calls {
+		status, answer := r.call(root, token, strings.Replace(c.path, "{revision}", strconv.FormatUint(shown.Revision, 10), 1), c.body)
+		wanted := []int{http.StatusForbidden}
+		if strings.Contains(c.roles, role[:1]) {
+			wanted = []int{http.StatusOK, http.StatusBadRequest, http.StatusNotFound, http.StatusConflict}
+		}
+		if role == api.RoleAdmin && strings.HasPrefix(c.path, "/v1/ticket") { // only a site has any
+			wanted = []int{http.StatusNotFound}
+		}
+		if !slices.Contains(wanted, status) || c.body == "" && status != wanted[0] {
+			r.t.Errorf("%s, %s %s: got %d %.200s", role, c.path, c.body, status, answer)
+		}
+	}
 }
 
 func TestEachRoleGetsOnlyItsOwnCalls(t *testing.T) {
-	clustertest.Virtual(t, func(t *testing.T) {
-		r := start(t)
-		saved := must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "shown", Nodes: "n256"}}))
-		for i, role := range []string{api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleGrid, api.RoleOperator, api.RoleAdmin} {
-			token := r.Token("a-"+role, role)
-			for _, c := range calls {
-				status, answer := r.call(1+i%3, token, strings.Replace(c.path, "{revision}", strconv.FormatUint(saved.Revision, 10), 1), c.body)
-				wanted := []int{http.StatusForbidden}
-				if strings.Contains(c.roles, role[:1]) {
-					wanted = []int{http.StatusOK, http.StatusBadRequest, http.StatusNotFound, http.StatusConflict}
-				}
-				if role == api.RoleAdmin && strings.HasPrefix(c.path, "/v1/ticket") { // only a site has any
-					wanted = []int{http.StatusNotFound}
-				}
-				if !slices.Contains(wanted, status) || c.body == "" && status != wanted[0] {
-					t.Errorf("%s, %s %s: got %d %.200s", role, c.path, c.body, status, answer)
-				}
-			}
+	withProvider(t, func(t *testing.T, r rig, p *provider) {
+		for i, role := range []string{api.RoleResearcher, api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleGrid, api.RoleOperator, api.RoleAdmin} {
+			r.walk(1+i%3, r.Token("a-"+role, role), "a-"+role, role)
 		}
-		if !slices.ContainsFunc(must(r.Admin.History(t.Context(), api.HistoryQuery{Limit: 1000})), func(e api.Entry) bool {
-			return e.Actor == "a-viewer" && e.Action == "set_cap" && strings.Contains(e.Refusal, "has the role viewer")
-		}) {
-			t.Error("the history lacks the viewer's attempt on the cap")
+		for i, role := range []string{api.RoleResearcher, api.RoleViewer, api.RoleOperator, api.RoleAdmin} {
+			r.walk(1+i%3, r.session(p, "the-"+role, role), "the-"+role, role)
+		}
+		history := must(r.Admin.History(t.Context(), api.HistoryQuery{Limit: 1000}))
+		for _, viewer := range []string{"a-viewer", "user:the-viewer"} {
+			if !slices.ContainsFunc(history, func(e api.Entry) bool {
+				return e.Actor == viewer && e.Action == "set_cap" && strings.Contains(e.Refusal, "has the role viewer")
+			}) {
+				t.Errorf("the history lacks the attempt of %s on the cap", viewer)
+			}
 		}
 	})
 }
@@ -130,7 +143,7 @@ func TestTheTableOfCallsIsWhole(t *testing.T) {
 			delete(schema.Paths[path], map[bool]string{true: "get", false: "post"}[c.body == ""])
 		}
 		for path, methods := range schema.Paths {
-			if len(methods) > 0 && path != "/healthz" && path != "/readyz" && path != "/restartz" {
+			if len(methods) > 0 && !slices.Contains(openCalls, path) {
 				t.Errorf("no test says who may call %s", path)
 			}
 		}

@@ -105,7 +105,9 @@ func (s *server) identify(r *http.Request) (account api.Account, _ error) {
 		err = json.NewDecoder(response.Body).Decode(&account)
 		return account, err
 	case http.StatusUnauthorized:
-		return account, badToken("is unknown, revoked or expired")
+		refusal := badToken("is unknown, revoked or expired")
+		_ = json.NewDecoder(response.Body).Decode(refusal) // the leader's own words say more
+		return account, refusal
 	}
 	return account, root.ErrNotLeader
 }

@@ -1,0 +1,122 @@
+package apiserver_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"wattlease/internal/operator/api"
+)
+
+func (r rig) startJob(user, id, name, nodes string, limits api.JobRange) {
+	notice := api.JobNotice{ID: id, Name: name, Nodes: nodes, JobRange: limits, JobOwner: api.JobOwner{User: user, Account: user + "-project"}}
+	must(r.Admin.StartJob(r.t.Context(), api.StartJob{JobNotice: notice}))
+}
+
+func (r rig) endJobs(ids ...string) {
+	for _, id := range ids {
+		must(r.Admin.EndJob(r.t.Context(), api.EndJob{ID: id}))
+	}
+}
+
+// questionsAbout returns every read by which a researcher can ask about a word.
+func questionsAbout(words ...string) (paths []string) {
+	for _, word := range words {
+		for _, path := range []string{"/v1/why?subject=", "/v1/why?kind=job&subject=", "/v1/why?kind=node&subject=", "/v1/job?id=", "/v1/runs?name=", "/v1/runs?user=", "/v1/runs?account="} {
+			paths = append(paths, path+word)
+		}
+	}
+	return paths
+}
+
+func TestOtherUsersJobsChangeNoAnswerToAResearcher(t *testing.T) {
+	withProvider(t, func(t *testing.T, r rig, p *provider) {
+		r.StartNodes()
+		token := r.session(p, "ana", api.RoleResearcher)
+		paths := append(questionsAbout("70", "71", "72", "72_1", "73", "train", "Ana", "anabel", "anabel-project", "n001", "e001"),
+			"/v1/jobs", "/v1/runs", "/v1/runs?nodes=n001", "/v1/usage", "/v1/usage?by=user", "/v1/usage?by=account", "/v1/revisions/1", "/metrics")
+		ask := func() (answers []string) {
+			for i, path := range paths {
+				_, answer := r.call(1+i%3, token, path, "")
+				answers = append(answers, answer)
+			}
+			return answers
+		}
+		before := ask()
+		for i, user := range []string{"anabel", "Ana", "", "user:ana", "anabel"} {
+			r.startJob(user, []string{"70", "71", "72_1", "72_2", "73+0"}[i], "train", "n00"+string(rune('1'+i)), api.JobRange{})
+		}
+		for _, ended := range [][]string{nil, {"70", "72_1"}, {"71", "72_2", "73+0"}} {
+			r.endJobs(ended...)
+			time.Sleep(10 * time.Second)
+			for i, answer := range ask() {
+				if answer != before[i] {
+					t.Errorf("%s went from %s to %s", paths[i], before[i], answer)
+				}
+			}
+		}
+		r.want(1, r.AdminToken, "/v1/usage?by=user", "", http.StatusOK, "anabel")
+	})
+}
+
+func TestAResearcherSeesItsOwnJobsAndNoNeighbour(t *testing.T) {
+	withProvider(t, func(t *testing.T, r rig, p *provider) {
+		r.StartNodes()
+		r.startJob("secret", "1", "secret", "n[001-004]", api.JobRange{})
+		time.Sleep(5 * time.Second)
+		r.endJobs("1")
+		r.startJob("ana", "1", "train", "n[001-032]", api.JobRange{}) // the id comes round again
+		r.startJob("ana", "2", "done", "n[033-040]", api.JobRange{})
+		r.startJob("ana", "3_1", "sweep", "n041", api.JobRange{})
+		r.startJob("secret", "3_99", "secret", "n099", api.JobRange{})
+		r.startJob("secret", "secret-max", "train", "n[001-008]", api.JobRange{MaxW: 1357})
+		r.startJob("secret", "secret-min", "secret", "n[065-096]", api.JobRange{MinW: 2468})
+		must(r.Admin.SetCap(t.Context(), api.SetCap{CapW: 400_000}))
+		time.Sleep(15 * time.Second)
+		r.endJobs("2")
+		time.Sleep(10 * time.Second)
+		r.want(1, r.AdminToken, "/v1/why?subject=1", "", http.StatusOK, "secret-max")
+		r.want(1, r.AdminToken, "/v1/why?subject=1", "", http.StatusOK, "secret-min")
+		r.want(1, r.AdminToken, "/v1/job?id=1", "", http.StatusOK, "secret")
+
+		rows := parse[api.UsageReport](r.want(1, r.AdminToken, "/v1/usage?by=user", "", http.StatusOK, "secret")).Rows
+		hers := rows[slices.IndexFunc(rows, func(row api.UsageRow) bool { return row.Name == "ana" })]
+		for _, token := range []string{r.session(p, "ana", api.RoleResearcher), r.Token("ana", api.RoleResearcher)} {
+			for path, text := range map[string]string{
+				"/v1/why?subject=1": "limited by the cap", "/v1/why?subject=train": "maximum of another job", "/v1/why?subject=2": "throttled for", "/v1/why?subject=3": `"members":"n041"`,
+				"/v1/job?id=1": `"running":true`, "/v1/job?id=train": `"id":"1"`, "/v1/job?id=2": `"running":false`, "/v1/job?id=3": `"id":"3_1"`,
+				"/v1/jobs": "sweep", "/v1/runs": "done", "/v1/runs?nodes=n001": "train", "/v1/usage": `"machine_j":null`,
+			} {
+				answer := r.want(2, token, path, "", http.StatusOK, text)
+				for _, others := range []string{"secret", "3_99", "1.357", "2.468", "advice", "earlier"} {
+					if strings.Contains(answer, others) {
+						t.Errorf("%s gives away %q: %s", path, others, answer)
+					}
+				}
+			}
+			own := parse[api.UsageReport](r.want(3, token, "/v1/usage", "", http.StatusOK, ""))
+			if len(own.Rows) != 1 || *own.Rows[0].EnergyJ != *hers.EnergyJ || *hers.EnergyJ == 0 {
+				t.Errorf("its usage is %+v, and an admin sees %+v", own.Rows, hers)
+			}
+		}
+	})
+}
+
+func TestResearchersCannotUseUpTheRoomOfOtherRoles(t *testing.T) {
+	withProvider(t, func(t *testing.T, r rig, _ *provider) {
+		var tokens []string
+		for _, name := range strings.Fields("a b c d e f g h i j k l") {
+			tokens = append(tokens, r.Token(name, api.RoleResearcher))
+		}
+		leader, served := r.leader(), 0
+		for _, token := range tokens {
+			served += len(slices.DeleteFunc(r.callAtOnce(400, leader, token, "/v1/whoami", ""), func(status int) bool { return status != http.StatusOK }))
+			r.want(leader, r.AdminToken, "/v1/whoami", "", http.StatusOK, "admin")
+		}
+		if served < 1000 || served > 3000 {
+			t.Errorf("%d of their 4,800 calls were served", served)
+		}
+	})
+}
