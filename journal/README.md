@@ -109,6 +109,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [backlog](backlog.md) | In what order does a manager that is behind send? |
 | | [seals](seals.md) | How are datagrams signed and replays refused? |
 | | [node-keys](node-keys.md) | How is one node's key ended with no stop? |
+| | [sign-in](sign-in.md) | How do people sign in without the roots depending on a provider? |
 | | [device](device.md) | How does a setting outlive its agent? |
 | | [drivers](drivers.md) | How does a loop that must not wait drive slow hardware? |
 | | [parts](parts.md) | How are real packages and GPUs read and set? |

@@ -249,7 +249,7 @@ func TestASignInOutlastsOutagesAndEndsWhenTheProviderSaysSo(t *testing.T) {
 }
 
 func TestRootsFollowAProviderOnlyToSafeAddresses(t *testing.T) {
-	withProvider(t, func(t *testing.T, r rig, p *provider) {
+	withProvider(t, func(_ *testing.T, r rig, p *provider) {
 		const discovery = "/.well-known/openid-configuration"
 		for _, c := range []struct{ path, answer, why string }{
 			{discovery, `{"issuer":"https://other.invalid"}`, "did not match"},
