@@ -35,6 +35,7 @@ func (f *meterFlags) load() (*meterd.File, error) {
 type meterCommand struct{ meterFlags }
 
 func (c *meterCommand) Run(ctx context.Context) error {
+	c.Unattended = true
 	roots, err := c.Client()
 	if err != nil {
 		return err

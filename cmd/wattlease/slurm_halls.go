@@ -39,6 +39,7 @@ func (c *slurmController) each(do func(hall string, roots *client.Client) error)
 }
 
 func call(to cli.Connection, hall string, do func(string, *client.Client) error) error {
+	to.Unattended = true
 	roots, err := to.Client()
 	if err != nil {
 		return cli.Report(err, false)

@@ -107,7 +107,7 @@ func TestAResearcherSeesItsOwnJobsAndNoNeighbour(t *testing.T) {
 func TestResearchersCannotUseUpTheRoomOfOtherRoles(t *testing.T) {
 	withProvider(t, func(t *testing.T, r rig, _ *provider) {
 		var tokens []string
-		for _, name := range strings.FieldsSeq("a b c d e f g h i j k l") {
+		for name := range strings.FieldsSeq("a b c d e f g h i j k l") {
 			tokens = append(tokens, r.Token(name, api.RoleResearcher))
 		}
 		leader, served := r.leader(), 0

@@ -20,7 +20,8 @@ type Connection struct {
 	TokenFile string        `group:"Connection" env:"WATTLEASE_TOKEN_FILE" placeholder:"FILE" help:"File with your token. Without it: $$WATTLEASE_TOKEN, then your session from 'wattlease login', then admin.token in the cluster's directory."`
 	Timeout   time.Duration `group:"Connection" env:"WATTLEASE_TIMEOUT" help:"How long to wait for the roots. The default is 10s; 3s for status, root list and root replace."`
 
-	Anonymous bool `kong:"-"` // set by a command that needs no token
+	Anonymous  bool `kong:"-"` // set by a command that needs no token
+	Unattended bool `kong:"-"` // set by one that must not stop when somebody's session ends
 }
 
 // Client reads the files that the flags name.
@@ -60,7 +61,11 @@ func (f *Connection) token(config *cluster.Config) (string, error) {
 	if token := strings.TrimSpace(os.Getenv("WATTLEASE_TOKEN")); token != "" && f.TokenFile == "" {
 		return token, nil
 	}
-	path := cmp.Or(f.TokenFile, existingSession(config), config.AdminTokenFile())
+	path := f.TokenFile
+	if path == "" && !f.Unattended {
+		path = existingSession(config)
+	}
+	path = cmp.Or(path, config.AdminTokenFile())
 	token, err := cluster.ReadToken(path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || err == nil && token == "" {
 		err = &exitError{exitDenied, fmt.Sprintf("no token can be read from %s; sign in with `wattlease login`, name yours with --token-file, or ask an admin to run `wattlease token create`", path)}
