@@ -11,7 +11,7 @@ type rule struct {
 }
 
 // rules must follow the code: a test fails when one no longer matches.
-var rules = slices.Concat(protocolRules, nodeRules, guardRules, managerRules, rootRules, stateRules, holdRules, siteRules, meterRules, consensusRules)
+var rules = slices.Concat(protocolRules, nodeRules, guardRules, redfishRules, managerRules, rootRules, stateRules, holdRules, siteRules, meterRules, consensusRules)
 
 // hostilePolicy makes every share arbitrary. The real policy asks for little that
 // the ledger would have to refuse, which hides whether the ledger would.

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -38,6 +38,9 @@ func loadTargets(path, nodes string) (file *redfish.File, targets []*redfish.Tar
 	return file, targets, err
 }
 
+// bmcThreads keeps the lease loop running while thousands of BMCs shake hands or are cut at once.
+const bmcThreads = 4
+
 // serveBMCs runs the agents of nodes that are capped through their BMCs.
 func (c *nodeAgentCommand) serveBMCs(ctx context.Context, config *cluster.Config) error {
 	if c.describesSimulation() || c.Guard != "" {
@@ -50,7 +53,7 @@ func (c *nodeAgentCommand) serveBMCs(ctx context.Context, config *cluster.Config
 	if targets = slices.DeleteFunc(targets, func(t *redfish.Target) bool { return t.Retired }); len(targets) == 0 {
 		return fmt.Errorf("all these nodes are retired in %s", c.Redfish)
 	}
-	debug.SetGCPercent(50) // Reading BMCs makes little garbage, but their connections are large.
+	runtime.GOMAXPROCS(min(runtime.NumCPU(), bmcThreads))
 	err = c.driveBMCs(ctx, config, targets, redfish.Config{State: file.State})
 	if errors.Is(err, redfish.ErrServed) {
 		err = fmt.Errorf("%w already; give each agent other nodes with --name", err)

@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// firstAnswer is how long a node with no record waits for its BMC before it is counted as uncapped.
-	firstAnswer = 10 * time.Second
+	// firstAnswer is how long a node that has never been capped waits for its BMC before it is counted as uncapped. The other
+	// nodes claim nothing for a settle, so they are not raised meanwhile. One that an earlier agent has capped waits for absentAfter.
+	firstAnswer = 3 * time.Second
+	// firstLanding is how long a node may take to come down to its grant, if the cluster may not count what it has.
+	firstLanding = 10 * time.Second
 	// absentAfter is how long a BMC is silent before its node is too. Only a silent node can be switched off.
 	absentAfter = 30 * time.Second
 	// surveyGap spaces the reads of what changes seldom.
@@ -42,7 +45,7 @@ type driver struct {
 	off      bool
 	due      struct{ sample, survey clock.Time }
 
-	began      clock.Time
+	patience   clock.Time // until when the first life waits for the BMC
 	firstGrant clock.Time // of the node's present life
 	// unfounded says that the node's setting is only what its BMC showed, so that the cluster may not count it.
 	unfounded       bool
@@ -58,7 +61,7 @@ func newDriver(node Node, client *bmc.Client, shared *remote) (*driver, error) {
 		return nil, err
 	}
 	d := &driver{
-		Node: node, client: client, remote: shared, file: file, began: now(), answered: now(),
+		Node: node, client: client, remote: shared, file: file, answered: now(),
 		reading:   trouble{begins: "BMCs cannot be used; their nodes' watts stay counted", ends: "BMCs can be used again"},
 		writing:   trouble{begins: "BMCs do not take their settings; the higher ones stay counted", ends: "BMCs take their settings again"},
 		sensing:   trouble{begins: "BMCs give no reading, so their cuts free nothing", ends: "BMCs give readings again"},
@@ -76,7 +79,11 @@ func newDriver(node Node, client *bmc.Client, shared *remote) (*driver, error) {
 
 // inherit takes over from the node's last agent.
 func (d *driver) inherit(r record) {
-	late := d.began.Add(d.Late)
+	late, patience := now().Add(d.Late), firstAnswer
+	if r.Adopted || r.Setting != nil {
+		patience = absentAfter
+	}
+	d.patience = now().Add(patience)
 	switch {
 	case !r.Owned:
 		r = record{Adopted: r.Adopted, Quiet: late}
@@ -91,7 +98,7 @@ func (d *driver) inherit(r record) {
 		}
 	}
 	if r.Boot = bootID(); d.watches() {
-		r.Setting = nil
+		r.Setting, r.GivenUp = nil, false
 	}
 	d.record = r
 }
@@ -116,7 +123,7 @@ func (d *driver) run(ctx context.Context) {
 	phase := rand.N(d.Sheet.Sample)
 	timer := time.NewTimer(phase)
 	defer timer.Stop()
-	for d.due.sample = now().Add(phase); ; timer.Reset(min(d.due.sample, d.nextWrite()).Sub(now())) {
+	for d.due.sample = now().Add(phase); ; timer.Reset(d.nextTurn().Sub(now())) {
 		select {
 		case <-ctx.Done():
 			return
@@ -135,6 +142,16 @@ func (d *driver) run(ctx context.Context) {
 		}
 		d.turn(ctx)
 	}
+}
+
+func (d *driver) nextTurn() clock.Time {
+	next := d.due.sample
+	for _, due := range []clock.Time{d.patience, d.retry.next} {
+		if due > now() {
+			next = min(next, due)
+		}
+	}
+	return next
 }
 
 // search runs beside the driver, since it may take minutes. It ends once it has succeeded.
@@ -185,9 +202,10 @@ func (d *driver) turn(ctx context.Context) {
 		d.due.sample = max(d.due.sample.Add(d.Sheet.Sample), began.Add(d.Sheet.Sample/2))
 		d.look(ctx)
 	}
+	life := d.found.life
 	d.followLife()
 	d.followGrants()
-	if sampleDue && d.found.life > 0 {
+	if d.found.life > life || sampleDue && life > 0 {
 		d.sample(began)
 	}
 	if d.confirm(); d.write(ctx) {
@@ -203,8 +221,10 @@ func (d *driver) turn(ctx context.Context) {
 // publish saves the record first, so that the next run claims no less than the cluster has been told.
 func (d *driver) publish() {
 	// A node that is not yet counted must be heard, whatever its BMC does.
-	counted := d.record.Owned && (d.record.Setting != nil || d.watches() || d.firstGrant != 0 && now().Sub(d.firstGrant) > absentAfter)
-	d.found.standing.Absent = d.off || counted && now().Sub(d.answered) > absentAfter
+	counted := d.record.Setting != nil || d.record.GivenUp || d.firstGrant != 0 && now().Sub(d.firstGrant) > absentAfter
+	silent := counted && now().Sub(d.answered) > absentAfter
+	d.found.standing.Absent = d.off || silent
+	d.record.GivenUp = !d.watches() && (silent || d.record.GivenUp && d.found.life == 0)
 	_ = d.saveRecord() // What it has lost is a lower setting. No higher one is written unless it is saved.
 	d.remote.publish(d.found)
 }
@@ -267,15 +287,15 @@ func (d *driver) survey(ctx context.Context) {
 
 // followLife gives the node an agent once there is something true to say of it, and a new one when the BMC first says something else.
 func (d *driver) followLife() {
-	f, known := &d.found, d.record.Setting != nil
+	f, known, refused := &d.found, d.record.Setting != nil, d.failure != nil && !errors.Is(d.failure, bmc.ErrSilent)
 	switch {
 	case d.off:
 		return
 	case d.view != nil && (f.life == 0 || f.hardware.Range != d.shape.Range || d.unread()):
 		f.hardware.Range = d.shape.Range
-	case f.life > 0, now().Sub(d.began) < firstAnswer:
+	case f.life > 0, now() < d.patience && !refused:
 		return
-	case known && (d.failure == nil || errors.Is(d.failure, bmc.ErrSilent)):
+	case (known || d.record.GivenUp) && !refused:
 		return // It stays silent, and its setting counted.
 	}
 	floor := device.Setting{Cap: f.hardware.Min, Floor: f.hardware.Min}
@@ -326,7 +346,7 @@ func (d *driver) ungoverned(at clock.Time) error {
 		return nil
 	}
 	allowed, counted := d.shape.allowed(d.view), max(d.found.landed.Cap, d.doubts.highest())
-	if d.unfounded && d.firstGrant != 0 && at.Sub(d.firstGrant) > firstAnswer+d.timeout() {
+	if d.unfounded && d.firstGrant != 0 && at.Sub(d.firstGrant) > firstLanding+d.timeout() {
 		counted = d.orders.granted
 	}
 	switch {

@@ -63,14 +63,6 @@ func (d *driver) mayWrite(setting power.Watts) bool {
 	return !o.disowned && (at < o.cutUntil || d.record.Owned && d.remote.rack.unchallenged(at))
 }
 
-// nextWrite returns when a write that is being put off may go.
-func (d *driver) nextWrite() clock.Time {
-	if d.retry.next > now() {
-		return d.retry.next
-	}
-	return clock.Never
-}
-
 // write moves the limits to their target, and reports whether it has sent anything.
 func (d *driver) write(ctx context.Context) (sent bool) {
 	switch {
@@ -81,7 +73,7 @@ func (d *driver) write(ctx context.Context) (sent bool) {
 	case d.view.unfit() != nil:
 		d.tell(&d.writing, d.view.unfit())
 		return false
-	case d.found.life == 0 && !d.off:
+	case !d.off && (d.found.life == 0 || d.unfounded && d.orders.wanted.serial == 0): // No setting has been asked for.
 		return false
 	}
 	setting := d.target()

@@ -66,7 +66,7 @@ func (c *Client) Find(ctx context.Context, systemID string, paths []string) (*No
 		f.search(len(hosts))
 	}
 	if f.err == nil && len(f.node.Limits) == 0 {
-		f.err = errors.New("it offers no power limit in Controls, Power or EnvironmentMetrics; many BMCs show one only with a licence or newer firmware")
+		f.err = errors.New("it offers no power limit in Controls, Power or EnvironmentMetrics; many BMCs show one only with a licence or newer firmware, and a vendor's own actions are not used")
 	}
 	return &f.node, f.err
 }
@@ -120,7 +120,7 @@ func (f *finder) chooseSystem(hosts []system, id string) error {
 			return nil
 		}
 	}
-	switch {
+	switch slices.Sort(ids); { // BMCs list them in any order, and the first is taken for the first node.
 	case len(hosts) == 0:
 		return errors.New("it lists no physical system under /redfish/v1/Systems")
 	case id == "":
