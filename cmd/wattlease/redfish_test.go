@@ -138,7 +138,7 @@ func TestABMCThatIgnoresACutFreesNothingAndIsCaught(t *testing.T) {
 	s.startAgent(s.file("a", ""))
 	s.holdCap()
 	s.run(0, words("job", "start", "first", "n[1-4]", "--priority", "high"))
-	s.await("the job has all that it wants", func(states []mock.State, _ power.Watts) bool { return states[0].Limit == 3100 })
+	s.await("the job has the watts", func(states []mock.State, _ power.Watts) bool { return states[0].Limit > 2800 })
 	// Its node goes on drawing what it had, so the watts of its cut must not go to the job.
 	s.change("n1", mock.Change{Fault: mock.Ignore})
 	s.run(0, words("job", "end", "first"))

@@ -49,6 +49,7 @@ type driver struct {
 	firstGrant clock.Time // of the node's present life
 	// unfounded says that the node's setting is only what its BMC showed, so that the cluster may not count it.
 	unfounded       bool
+	unread          bool // its life began before its BMC had answered, so it counts as uncapped
 	ungovernedUntil clock.Time
 
 	writer
@@ -93,9 +94,6 @@ func (d *driver) inherit(r record) {
 		r.Doubt, r.Quiet = 0, late
 	case r.Doubt != 0:
 		d.doubts = doubts{{setting: r.Doubt, until: late}}
-		if r.Doubt > r.Setting.Cap {
-			r.Setting.Cap, r.Setting.Until = r.Doubt, clock.Never
-		}
 	}
 	if r.Boot = bootID(); d.watches() {
 		r.Setting, r.GivenUp = nil, false
@@ -232,7 +230,10 @@ func (d *driver) publish() {
 func (d *driver) saveRecord() error {
 	d.record.Doubt = d.doubts.highest()
 	if d.firstGrant != 0 && !d.unfounded && !d.watches() {
-		d.record.Setting = &d.found.landed.Setting
+		d.record.Setting = new(d.found.landed.Setting)
+	}
+	if s := d.record.Setting; s != nil && d.sent > s.Cap {
+		s.Cap, s.Until = d.sent, clock.Never
 	}
 	r := d.record
 	if now() < d.ungovernedUntil { // The next run must not fall silent before the cluster has heard of it.
@@ -291,7 +292,7 @@ func (d *driver) followLife() {
 	switch {
 	case d.off:
 		return
-	case d.view != nil && (f.life == 0 || f.hardware.Range != d.shape.Range || d.unread()):
+	case d.view != nil && (f.life == 0 || f.hardware.Range != d.shape.Range || d.unread):
 		f.hardware.Range = d.shape.Range
 	case f.life > 0, now() < d.patience && !refused:
 		return
@@ -317,11 +318,9 @@ func (d *driver) followLife() {
 	if !d.watches() && (d.view != nil || known) { // One that has not been read counts at its highest setting anyway.
 		f.standing.Quiet = d.record.Quiet
 	}
+	d.unread = d.unfounded && d.view == nil
 	f.life, d.firstGrant, d.orders = f.life+1, 0, asked{}
 }
-
-// unread reports whether the node's life began before its BMC had answered.
-func (d *driver) unread() bool { return d.unfounded && d.found.landed.Until == 0 }
 
 // followGrants notes that the roots have taken this machine for the node's.
 func (d *driver) followGrants() {
@@ -338,14 +337,14 @@ func (d *driver) followGrants() {
 // ungoverned returns why the node may draw more than the cluster counts for it, or nil.
 func (d *driver) ungoverned(at clock.Time) error {
 	switch {
-	case d.view == nil && d.unread():
+	case d.view == nil && d.unread:
 		return errors.New("their limits have never been read")
 	case d.view == nil && at < d.ungovernedUntil:
 		return errors.New("their limits were last seen above their settings")
 	case d.view == nil:
 		return nil
 	}
-	allowed, counted := d.shape.allowed(d.view), max(d.found.landed.Cap, d.doubts.highest())
+	allowed, counted := d.shape.allowed(d.view), max(d.found.landed.Cap, d.sent, d.doubts.highest())
 	if d.unfounded && d.firstGrant != 0 && at.Sub(d.firstGrant) > firstLanding+d.timeout() {
 		counted = d.orders.granted
 	}

@@ -91,6 +91,19 @@ func TestAnUnansweredRaiseOutlivesItsAgent(t *testing.T) {
 	b.cutPastRaise()
 }
 
+func TestARaiseThatLandsUnconfirmedIsStillClaimed(t *testing.T) {
+	b := newBench(t, func(c *mock.Config) { c.Late = time.Second }).start()
+	b.delayRaise()
+	b.fault("n1", mock.PowerOff) // so that the cut is never sent
+	b.write(0, 1300)
+	b.await("the raise has landed", func() bool { return b.truth(0).Limit == 3000 })
+	b.awaitLog("do not take their settings")
+	b.awaitSamples(0, 40)
+	b.expect(!b.node(0).Sense().Ungoverned, "its own raise is taken for someone else's")
+	b.restart()
+	b.expect(b.claim(0) == 3000, "the next run claims less than is in force")
+}
+
 func TestACutThatDoesNotReadBackNeverLands(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []mock.Fault{mock.Drop, mock.Lose} {

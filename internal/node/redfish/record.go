@@ -31,7 +31,7 @@ type record struct {
 	Boot    string
 	Owned   bool            // this machine was the last to have grants for the node
 	Adopted bool            // an operator has given it the node since
-	Setting *device.Setting // the last that landed; nil if the cluster may not count it
+	Setting *device.Setting // the highest that may be in force; nil if the cluster may not count it
 	GivenUp bool            // its BMC is silent, and the cluster has had time to count all that it may draw
 	Doubt   power.Watts     // the highest that may yet land
 	Quiet   clock.Time      // as in device.Standing

@@ -19,6 +19,7 @@ const longestRetry = 30 * time.Second
 // writer is the part of a driver that changes limits.
 type writer struct {
 	doubts        doubts
+	sent          power.Watts // the highest since a setting last landed. It may be in force, although a newer one is wanted
 	retry         retry
 	keptOriginals bool
 	retired       bool
@@ -48,7 +49,9 @@ func (d *driver) confirm() {
 		return
 	}
 	if d.watches() || d.view != nil && !d.off && d.shape.shows(d.view, d.target()) && d.doubts.highest() <= wanted.Cap {
-		d.found.landed, d.unfounded = wanted, false
+		d.found.landed, d.unfounded, d.sent = wanted, false, 0
+	} else if d.unread && wanted.Cap == wanted.Floor { // Its whole range is set aside, so an earlier grant would count twice.
+		d.found.landed = wanted
 	}
 }
 
@@ -127,7 +130,7 @@ func (d *driver) keepOriginals() error {
 
 // send counts a write, also on disk, before it goes. A stopping agent waits for its answer.
 func (d *driver) send(ctx context.Context, setting power.Watts) (err error) {
-	d.doubts = append(d.doubts, doubt{setting: setting, until: clock.Never})
+	d.doubts, d.sent = append(d.doubts, doubt{setting: setting, until: clock.Never}), max(d.sent, setting)
 	worst := bmc.Void
 	defer func() {
 		last := len(d.doubts) - 1

@@ -48,9 +48,9 @@ function describeCircuits(circuits) {
 }
 
 /** Both figures are estimates, so neither is given as the present draw. @param {import("./types").Preview} preview */
-function describeDraws({ at, draw_before_w: before, draw_after_w: after, follow_ms: follow }) {
+function describeDraws({ at, draw_before_w: before, draw_after_w: after, follow_ms: followMs }) {
   const time = at ? `At ${when(at)}, with that time's limits and the present jobs` : "Once it has settled";
-  const slow = follow ? ` On devices with no timer, such as BMCs, the draw would follow a lowering within ${follow / 1000} s, if they answer.` : "";
+  const slow = followMs ? ` On devices with no timer, such as BMCs, the draw would follow a lowering within ${followMs / 1000} s, if they answer.` : "";
   return `${time}, the machine would draw about ${watts(after)} with this change, and ${watts(before)} without it.${slow}`;
 }
 
