@@ -29,7 +29,7 @@ func (a *Agent) unproven(now clock.Time, holding power.Watts) power.Watts {
 	}
 	m := &a.meter
 	fresh := m.sampled != 0 && now.Sub(m.sampled) < m.patience() && !m.incomplete && !m.ungoverned && m.possible()
-	shown := fresh && float64(m.sheet.LeastDrawn(m.draw)) <= float64(a.writes.highestFloor()+holding)*(1+slightOvershoot)
+	shown := fresh && m.sheet.LeastDrawn(m.draw) <= a.writes.highestFloor()+holding
 	setAside := m.conduct.overdrawn() && m.conduct.overshot > m.patience() && a.grant.Seq != 0 && a.grant.Headroom == 0
 	if shown && !m.conduct.overdrawn() || setAside {
 		return 0

@@ -81,7 +81,7 @@ func newDriver(node Node, client *bmc.Client, shared *remote) (*driver, error) {
 // inherit takes over from the node's last agent.
 func (d *driver) inherit(r record) {
 	late, patience := now().Add(d.Late), firstAnswer
-	if r.Adopted || r.Setting != nil {
+	if r.Adopted || r.Setting != nil && !r.Ungoverned {
 		patience = absentAfter
 	}
 	d.patience = now().Add(patience)
@@ -96,7 +96,7 @@ func (d *driver) inherit(r record) {
 		d.doubts = doubts{{setting: r.Doubt, until: late}}
 	}
 	if r.Boot = bootID(); d.watches() {
-		r.Setting, r.GivenUp = nil, false
+		r.Setting, r.GivenUp, r.Ungoverned = nil, false, false
 	}
 	d.record = r
 }
@@ -219,7 +219,7 @@ func (d *driver) turn(ctx context.Context) {
 // publish saves the record first, so that the next run claims no less than the cluster has been told.
 func (d *driver) publish() {
 	// A node that is not yet counted must be heard, whatever its BMC does.
-	counted := d.record.Setting != nil || d.record.GivenUp || d.firstGrant != 0 && now().Sub(d.firstGrant) > absentAfter
+	counted := d.record.counted() || d.firstGrant != 0 && now().Sub(d.firstGrant) > absentAfter
 	silent := counted && now().Sub(d.answered) > absentAfter
 	d.found.standing.Absent = d.off || silent
 	d.record.GivenUp = !d.watches() && (silent || d.record.GivenUp && d.found.life == 0)
@@ -235,11 +235,10 @@ func (d *driver) saveRecord() error {
 	if s := d.record.Setting; s != nil && d.sent > s.Cap {
 		s.Cap, s.Until = d.sent, clock.Never
 	}
-	r := d.record
-	if now() < d.ungovernedUntil { // The next run must not fall silent before the cluster has heard of it.
-		r.Setting = nil
+	if d.found.life > 0 {
+		d.record.Ungoverned = now() < d.ungovernedUntil
 	}
-	return d.file.save(r)
+	return d.file.save(d.record)
 }
 
 // hear takes in how a search or a read has ended.
@@ -296,7 +295,7 @@ func (d *driver) followLife() {
 		f.hardware.Range = d.shape.Range
 	case f.life > 0, now() < d.patience && !refused:
 		return
-	case (known || d.record.GivenUp) && !refused:
+	case d.record.counted() && !refused:
 		return // It stays silent, and its setting counted.
 	}
 	floor := device.Setting{Cap: f.hardware.Min, Floor: f.hardware.Min}
@@ -304,7 +303,9 @@ func (d *driver) followLife() {
 	case d.watches():
 		f.landed.Setting = floor
 	case known:
-		f.landed.Setting = *d.record.Setting
+		if f.landed.Setting = *d.record.Setting; d.record.Ungoverned {
+			d.ungovernedUntil = now().Add(d.timeout())
+		}
 	case d.view == nil: // Its readings have it counted.
 		f.landed.Setting, d.unfounded = floor, true
 	default:

@@ -138,6 +138,20 @@ func TestALimitThatIsLostOrRaisedIsCountedAndMended(t *testing.T) {
 	}
 }
 
+func TestALostLimitIsStillCountedByTheNextRunIfItsBMCIsSilent(t *testing.T) {
+	b := newBench(t).start()
+	b.set(0, 2000)
+	b.fault("n1", mock.Drop)
+	b.setByHand("n1", 0)
+	b.await("it is counted", func() bool { return b.node(0).Sense().Ungoverned })
+	b.fault("n1", mock.Silent)
+	b.rack.Close()
+	b.rack.drivers.Wait()
+	b.open()
+	b.await("it is counted again", func() bool { return b.node(0).Sense().Ungoverned && !b.node(0).Standing().Absent })
+	b.expect(b.claim(0) == 2000, "its setting is forgotten")
+}
+
 func TestOnlyAGrantRaisesALimit(t *testing.T) {
 	b := newBench(t).start()
 	b.set(0, 2000)
