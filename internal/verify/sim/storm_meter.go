@@ -78,6 +78,9 @@ func drawMetered(r *rand.Rand) string {
 	}
 	device := oneOf("inband", "bmc", "bmc", "gpu", "redfish", "redfish", "{write: 5s, settle: 8s, sample: 2s, window: 2s, error: 0.005}")
 	halls := oneOf("", "", "", `halls: [{name: a, nodes: "n[0001-0064]", base: 80kW, limit: 200kW}, {name: b, nodes: "n[0065-0128]", base: 80kW, limit: 200kW}]`)
+	if r.IntN(3) == 0 { // half of the nodes are slow, or half of the rest are quick
+		device += fmt.Sprintf("\n  types: [{name: half, nodes: %q, device: %s}]", oneOf("n[0001-0064]", "n[0065-0128]"), oneOf("redfish", "gpu"))
+	}
 	fault := fmt.Sprintf("{at: %v, for: %v, do: %s}", between(20, 80), between(1, 30),
 		oneOf("kill, target: reader", "pause, target: reader", "meter_fault, fault: "+oneOf("silent", "frozen", "zero", "garbage")))
 	swinging := []int{32, 64, 120}[r.IntN(3)]
