@@ -11,7 +11,6 @@ type Draw struct {
 	FeedW        int64 `json:"feed_w"`
 	LoweringMS   int64 `json:"lowering_ms" doc:"How long the draw may take to follow a lower ceiling"`
 	SettleMS     int64 `json:"settle_ms" doc:"The part of that which is the longest settle"`
-	QuickerMS    int64 `json:"quicker_ms" doc:"How much sooner the quick enclaves follow, if there are slow ones too"`
 	SensorMS     int64 `json:"sensor_ms" doc:"The longest sample or window of any node's sensor, over which the seconds are blurred"`
 	MisdatedMS   int64 `json:"misdated_ms" doc:"By how much their ages may be wrong"`
 	ShortestTTLS int64 `json:"shortest_ttl_s" doc:"Of a load that has a fallback. Under it, a reading counts for one second"`
@@ -40,7 +39,6 @@ type Metered struct {
 	IncludesNodes bool  `json:"includes_nodes,omitempty"`
 	ReadingW      int64 `json:"reading_w" minimum:"0" maximum:"10000000000" doc:"The meter's last reading that was believed; 0 for none"`
 	OtherW        int64 `json:"other_w" minimum:"0" maximum:"10000000000" doc:"That less the nodes' draw at the time, with no margin"`
-	FromSlowW     int64 `json:"from_slow_w,omitempty" minimum:"0" maximum:"10000000000" doc:"Is kept from slow enclaves besides the load, whose rises then cut the quick ones first"`
 
 	PeakW    int64 `json:"peak_w,omitempty" minimum:"0" maximum:"10000000000" doc:"The highest of its last few readings. This and the next two are for the record of the feed"`
 	AgeMS    int64 `json:"age_ms,omitempty" minimum:"0" maximum:"600000" doc:"Since the reading's time ended"`

@@ -71,15 +71,7 @@ func (c *Cluster) ttlFor(lasts time.Duration) int64 {
 	return c.ShortestTTLS + int64((lasts-shortestLasts)/time.Second)
 }
 
-// lowering returns how long the draw may take to follow a higher load. Where only some enclaves are slow, the others make room.
-func (c *Cluster) lowering() time.Duration {
-	return time.Duration(c.LoweringMS-c.QuickerMS) * time.Millisecond
-}
-
-// risesWhileSlow returns how many more times the other loads can rise until the slow enclaves have followed too.
-func (c *Cluster) risesWhileSlow() int64 {
-	return int64(math.Ceil(float64(c.QuickerMS) / float64(RiseWithin.Milliseconds())))
-}
+func (c *Cluster) lowering() time.Duration { return time.Duration(c.LoweringMS) * time.Millisecond }
 
 // misdated returns by how much the roots' seconds may be dated too early or too late.
 func (c *Cluster) misdated() time.Duration { return time.Duration(c.MisdatedMS) * time.Millisecond }

@@ -77,7 +77,6 @@ func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
 	m.lineUp(now)
 	ttl, fallback := m.cluster.ttlFor(m.lasts()), int64(m.withOverhead(float64(m.OtherMost), m.cluster.FeedW))
 	request := api.SetLoad{Name: m.Name, LoadW: fallback, TTLS: &ttl, FallbackW: &fallback, Meter: &api.Metered{IncludesNodes: m.IncludesNodes}}
-	request.Meter.FromSlowW = m.cluster.risesWhileSlow() * int64(m.OtherRise)
 	saved := m.watch(now, m.cluster, m.Name)
 	other, believed := m.reserve(now, m.lasts())
 	if believed {

@@ -13,8 +13,7 @@ func DescribeDraw(s *state.State, recent []draws.Total, now int64) api.Draw {
 	d := api.Draw{
 		Seconds: []api.DrawnSecond{}, Loads: []api.LoadTerms{},
 		GrossW: int64(s.Gross()), FeedW: int64(s.Feed), LoweringMS: s.LoweringTime(slowest.Write).Milliseconds(), SettleMS: s.LongestSettle().Milliseconds(),
-		QuickerMS: (s.LongestSettle() - s.QuickSettle()).Milliseconds(),
-		SensorMS:  max(slowest.Sample, slowest.Window).Milliseconds(), MisdatedMS: draws.Misdated(s), ShortestTTLS: s.ShortestTTL(),
+		SensorMS: max(slowest.Sample, slowest.Window).Milliseconds(), MisdatedMS: draws.Misdated(s), ShortestTTLS: s.ShortestTTL(),
 	}
 	for _, second := range recent {
 		if age := now - 1000*second.Number; 0 <= age && age <= 1000*draws.RecentSeconds {
@@ -48,7 +47,7 @@ func FillLoad(in *api.SetLoad, r *state.Request) {
 	if m := in.Meter; m != nil {
 		r.Meter = state.Metered{
 			ByReader: true, IncludesNodes: m.IncludesNodes, Watts: power.Watts(m.ReadingW), Other: power.Watts(m.OtherW),
-			Peak: power.Watts(m.PeakW), Age: m.AgeMS, Stands: m.StandsMS, FromSlow: power.Watts(m.FromSlowW),
+			Peak: power.Watts(m.PeakW), Age: m.AgeMS, Stands: m.StandsMS,
 		}
 	}
 }

@@ -47,8 +47,6 @@ type Books struct {
 	spare    power.Watts // the state's Spare
 	owesBase bool        // the hall has told its site that it knows its first base, and has yet to take that
 
-	quickFirst quickFirst
-
 	seq       uint64 // of the newest offer to any enclave
 	answered  uint64 // the newest read barrier that may confirm renewals
 	raises    ledger.Raises
@@ -62,13 +60,10 @@ type Books struct {
 // Open begins a leadership. All that the state says is held counts as just renewed.
 func Open(now clock.Time, s *state.State, fence lease.Fence, out wire.Outbox) *Books {
 	b := &Books{state: s, fence: fence, out: out, byName: map[string]*Enclave{}, limits: []*Limit{{Advice: Advice{Shared: true}, Stuck: ledger.Stuck{}}}}
-	b.quickFirst.inSlow = map[*Enclave]bool{}
 	b.Follow()
 	for _, n := range b.Cap().lines {
 		n.inherit(now)
 	}
-	b.quickFirst.loaded = 0 // the last leader may have died before it cut for a rise
-	b.followSlow()
 	return b
 }
 
@@ -117,7 +112,6 @@ func (b *Books) Follow() {
 		b.enclaves, machine.lines = append(b.enclaves, e), append(machine.lines, e.Whole())
 	}
 	machine.setHeadroom(b.state.Headroom())
-	b.followSlow()
 	b.spare, b.owesBase = b.state.Spare(), b.state.Tie != nil && b.state.Tie.Awaited.Watts != 0
 	if b.loan != nil {
 		b.loan.recount()

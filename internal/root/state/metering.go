@@ -1,11 +1,9 @@
 package state
 
 import (
-	"slices"
 	"time"
 
 	"wattlease/internal/base/calendar"
-	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
@@ -17,44 +15,11 @@ type Metered struct {
 	Other         power.Watts `cbor:",omitempty"` // that less the nodes' draw
 	Peak          power.Watts `cbor:",omitempty"` // the highest of its last few readings
 	Age, Stands   int64       `cbor:",omitempty"` // in milliseconds: since the reading's time ended, and the most that it stands for
-
-	// FromSlow is what the other loads can rise while slow enclaves still settle, and quick ones have. The load leaves it out.
-	FromSlow power.Watts `cbor:",omitempty"`
 }
 
 // LoweringTime returns how long the draw may take to follow a lower ceiling, given the longest write. A cut may have to wait for another write.
 func (s *State) LoweringTime(write time.Duration) time.Duration {
 	return max(loweringTime*time.Second, time.Second+2*write) + s.LongestSettle()
-}
-
-// IsSlow reports whether the enclave has had a device that takes longer to settle than one with a timer may.
-func (e *Enclave) IsSlow() bool { return e.Settle() > datasheet.MaxSettle }
-
-// QuickSettle returns the longest settle of the enclaves that are not slow. It is that of all, if a meter cannot count on any.
-func (s *State) QuickSettle() time.Duration {
-	settle := time.Duration(-1)
-	for _, e := range s.Enclaves {
-		if !e.IsSlow() && (len(e.Members) > 0 || e.Hall != nil && !e.Hall.Outside()) {
-			settle = max(settle, e.Settle())
-		}
-	}
-	if settle < 0 || s.Format() < Format6 {
-		return s.LongestSettle()
-	}
-	return settle
-}
-
-// CountsOnQuick reports whether some load's margin is only for the time that quick enclaves need.
-func (sc *Schedule) CountsOnQuick() bool {
-	return slices.ContainsFunc(sc.Loads, func(l Load) bool { return l.Meter.FromSlow > 0 })
-}
-
-// KeptFromSlow returns the part of the ceiling that slow enclaves may not have. No load passes its fallback.
-func (sc *Schedule) KeptFromSlow() (watts power.Watts) {
-	for _, l := range sc.Loads {
-		watts += max(min(l.Meter.FromSlow, l.WhenSilent()-l.Most(sc.Window)), 0)
-	}
-	return watts
 }
 
 // LoadsUnderCap returns what a new cap must leave for the loads. A reader's load counts at its fallback,
