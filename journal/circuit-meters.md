@@ -19,7 +19,7 @@ A lost feed is a limit in the line, and no load of "both less one". A raise of t
 
 ## Noise
 
-Each changed line makes the leader look at its circuit again. So a line rises at once to its need and a spare, which is a quarter of `other_rise` and half the meter's error. It falls only after 30 s in which it had two spares too many.
+Each changed line makes the leader look at its circuit again. So a line rises at once to its need and a spare, which is a quarter of `other_rise` and half the meter's error. It falls only after 30 s in which it had two spares too many. The machine's load is [kept still](meter-swings.md#a-steady-ceiling) by the same code.
 The first version looked at the peak of each 30 s in turn, which took up to a minute, and held on as long to the loose bounds of a meter's first readings. Stalled processes showed that.
 In a test of 100 racks with 1% of noise, fewer than 100 lines change in ten minutes, which is 60,000 readings.
 

@@ -27,6 +27,8 @@ and `steady: true` is the operator's word for the first. The lab first set that 
 
 ## The margin
 
+This section is of the first rule, which [broke under quick swings and was replaced](meter-swings.md).
+
 A reading less the nodes' draw bounds the other loads. They can then rise by `other_rise` in each 20 s until a later cut has settled.
 On `metered-day` one rise is 1.74% of the cap, the meter's error 1%, and the sum of the sensors' biases 0.15%. So no design that keeps the bound gets under about 2.9%, or 3.1% with the time under a lower cap.
 The nodes' biases average out, and nothing learns them.
@@ -88,10 +90,3 @@ The file's 29 variants of encoding and layout gave no misread: 16 read the same,
 
 A utility bills the highest quarter hour. The pages of `power` are arrays in the archive, and cannot gain a field without a new form of every page and proof. The readings pass through the log anyway,
 so the state sums them: 2,880 minutes and 38,400 quarter hours at most, of about 20 bytes each. They are dropped by count, since a wrong clock would empty a log that went by age.
-
-## Quick swings pass the cap
-
-An independent test, by a model, broke `feed` with no fault. Half of 128 `bmc` nodes swung between 3.1 and 1.4 kW every 3 s, under a meter that was 3 s late. The building peaked at 103.5 and 104.9% of the cap in two real runs, and at 109.7% when all the nodes swung. A circuit's meter fails in the same way.
-In the simulator it depends on the sensors' phase. With `other_rise` at 2 kW, all six periods from 2 to 4 s broke on `bmc`, five on `gpu`, and none on `inband`.
-
-The likely cause is that a 1 s window, cut again into the roots' seconds, blurs a short dip. The reader then thinks that the nodes drew more than the meter saw, takes the other loads for less than they are, and keeps the lowest such reading. It is not mended: `quick-swings-pass-the-meters-cap`.

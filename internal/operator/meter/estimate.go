@@ -60,7 +60,7 @@ func (m *Meter) lineUp(now clock.Time) {
 	for len(m.bounds) > newest && now.Sub(m.bounds[0].ended.to) > m.Late+m.longestWindow()+m.Sample {
 		m.bounds = m.bounds[1:]
 	}
-	for len(m.windows) > 0 && now.Sub(m.windows[0].end) > m.Late+m.staleAfter()+RiseWithin/2 {
+	for len(m.windows) > 0 && now.Sub(m.windows[0].end) > m.Late+m.staleAfter()+RiseWithin {
 		m.windows = m.windows[1:]
 	}
 }

@@ -59,6 +59,7 @@ func (p *playback) newMetering() *metering {
 
 // warmUp starts the reader, and reports whether it got a reading. It follows the joining of the nodes, which would else count as other loads.
 func (m *metering) warmUp() bool {
+	m.run(m.scenario.Machine.Meter.Late + m.scenario.Machine.Meter.Sample) // until the meter shows that time
 	m.startReader()
 	m.every(m.reader.PollEvery(), m.poll)
 	m.every(meter.Turn, m.turn)

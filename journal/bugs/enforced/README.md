@@ -89,3 +89,4 @@
 - [Machines that nothing caps were said to ignore their grants](simulations-said-to-disobey.md)
 - [A node passed its test while one of its GPUs was idle](idle-part-passes-a-test.md)
 - [A quarantine's reserve was lent out while it changed hands](reserve-lent-while-it-changes-hands.md)
+- [Quick swings took the feed over its cap](swings-pass-the-meter.md)

@@ -82,3 +82,4 @@
 - [A hall's page hid its site, and a site's preview its halls](pages-hide-the-other-level.md)
 - [A restored site counted part of a stuck loan twice](stuck-loan-counted-twice.md)
 - [The simulator held a cut-off `keep` hall to a lowering that it could not hear of](checker-forgets-a-kept-loan.md)
+- [A site's meter counted its halls' loads again](hall-loads-behind-a-meter.md)

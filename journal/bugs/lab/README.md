@@ -34,3 +34,4 @@
 - [One overlap of a second halved a log](plan-one-overlap-halves-the-log.md)
 - [A plan left out the energy of jobs that shared a node](plan-drops-sharers-energy.md)
 - [A supply on standby counted at its last reading](import-idle-supply-counts.md)
+- [A metered scenario began before its first cut had settled](metered-time-zero.md)

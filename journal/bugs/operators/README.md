@@ -76,3 +76,4 @@
 - [A quick restore showed a second fall, and a return that never happened](restore-shows-a-second-fall.md)
 - [`job check` blamed the cap for a quarantine, and `cap set` called healthy nodes silent](two-wrong-causes.md)
 - [`why` advised a higher floor during a recovery](why-hides-a-recovery.md)
+- [`job check` left out a circuit's other loads](job-check-beside-a-circuits-meter.md)
