@@ -11,7 +11,7 @@ import (
 // abridge saves the parts of a long list, and leaves the rest of it in request; see state.Abridger. It takes and returns how many nodes that names.
 // Lists take turns and have one part under way at a time, so their parts need no room in the notices' queue.
 func (s *server) abridge(ctx context.Context, request *state.Request, named int) (int, error) {
-	a := state.NewAbridger(*request, named)
+	a := state.NewAbridger(*request, named, callerOf(ctx).seen.JobWork)
 	if a == nil {
 		return named, nil
 	}

@@ -18,6 +18,7 @@ type Stamp struct {
 	Noticed, Metered     uint64
 	NodeCount            int // the registered ones, on or off
 	JobsPerNode          int
+	JobWork              int
 	Accounts             []state.Account
 	Endings              state.Endings
 	Format               state.Format
@@ -42,7 +43,7 @@ type Stamp struct {
 func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(), LevelsWithinBase: s.LevelsWithinBase(),
-		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount() + s.OffCount(), JobsPerNode: s.JobsPerNode(),
+		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount() + s.OffCount(), JobsPerNode: s.JobsPerNode(), JobWork: s.JobWork(),
 		Accounts: s.Accounts, Endings: s.Endings, Format: s.Format(), Overdrawn: s.AnyOverdrawn(), overdraws: s.Overdraws(), enforcement: s.CeilingEnforcement(), capUnnamed: s.CapUnnamed(),
 		history: s.History, denials: s.Denials, events: s.Events, outcomes: s.Outcomes(), CircuitNodes: s.CircuitNodes(),
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"wattlease/internal/base/hostlist"
@@ -11,6 +12,7 @@ import (
 // the leader reads a long list a little at a time, and logs only how it differs from the state:
 //
 //   - A line that the state agrees with is replaced by its job's name.
+//   - If many jobs are over, they are ended first, in parts; see endparts.go.
 //   - New jobs are started ahead, in parts. Each is an entry of its own, and others' entries pass between them.
 //   - The abridged list comes last. It ends the jobs that are over, and does all else that a list does.
 
@@ -19,7 +21,8 @@ const stepNodes, lineNodes = 20_000, 10
 
 // Abridgement says what a list leaves out.
 type Abridgement struct {
-	Part bool     `cbor:",omitempty"` // the request only starts the jobs of its lines
+	Part bool     `cbor:",omitempty"` // the request only starts the jobs of its lines, or ends those in Over
+	Over []string `cbor:",omitempty" format:"6"`
 	Kept []string `cbor:",omitempty"` // jobs that have the nodes of their lines, or have been given them by a part
 }
 
@@ -28,20 +31,27 @@ type Abridger struct {
 	// Unregistered is false only if every node of the running jobs that it has read is registered.
 	Unregistered bool
 
-	list    Request
-	unread  int             // so many of the first lines; it reads from the last, as the state does
-	rest    []ListedJob     // the lines that stay, the last first
-	named   map[string]bool // by later lines, which win
-	blocked map[int]bool    // the places of nodes on which a line that stays starts a job; no older line may do so before it
-	step    int             // stepNodes, except in tests
+	list     Request
+	unread   int            // so many of the first lines; it reads from the last, as the state does
+	rest     []ListedJob    // the lines that stay, the last first
+	lastLine map[string]int // of each job, which wins
+	sought   bool           // over has been filled
+	over     []string       // the jobs that parts have yet to end
+	blocked  map[int]bool   // the places of nodes on which a line that stays starts a job; no older line may do so before it
+	step     int            // stepNodes, except in tests
 }
 
-// NewAbridger takes a request that names that many nodes. It returns nil unless that is a long list, and each of its lines is valid.
-func NewAbridger(r Request, nodes int) *Abridger {
-	if r.Kind != ReconcileJobs || r.IfRevision != 0 || nodes+lineNodes*len(r.Jobs) <= stepNodes || slices.ContainsFunc(r.Jobs, ListedJob.isInvalid) {
+// NewAbridger takes a request that names that many nodes, and a recent JobWork. It returns nil unless that is a list which may take long, and each of its lines is valid.
+func NewAbridger(r Request, nodes, jobWork int) *Abridger {
+	if r.Kind != ReconcileJobs || r.IfRevision != 0 || max(nodes+lineNodes*len(r.Jobs), jobWork) <= stepNodes || slices.ContainsFunc(r.Jobs, ListedJob.isInvalid) {
 		return nil
 	}
-	return &Abridger{list: r, unread: len(r.Jobs), named: make(map[string]bool, len(r.Jobs)), blocked: map[int]bool{}, step: stepNodes}
+	r.Notes.Ended = maps.Clone(r.Notes.Ended)
+	a := &Abridger{list: r, unread: len(r.Jobs), lastLine: make(map[string]int, len(r.Jobs)), blocked: map[int]bool{}, step: stepNodes}
+	for i, line := range r.Jobs {
+		a.lastLine[line.Name] = i
+	}
+	return a
 }
 
 func (line ListedJob) isInvalid() bool {
@@ -49,27 +59,33 @@ func (line ListedJob) isInvalid() bool {
 }
 
 // Done reports whether all lines have been read.
-func (a *Abridger) Done() bool { return a.unread == 0 }
+func (a *Abridger) Done() bool { return a.unread == 0 && a.sought && len(a.over) == 0 }
+
+func (a *Abridger) newPart() *Request {
+	list := &a.list
+	return &Request{Kind: ReconcileJobs, Actor: list.Actor, Token: list.Token, Began: list.Began, At: list.At, AsOf: list.AsOf, Notes: ListNotes{Abridged: Abridgement{Part: true}}}
+}
 
 // Step reads some lines. If it returns a part, that must be saved before the next step.
 func (a *Abridger) Step(s *State) *Request {
 	list, find := &a.list, finder{state: s}
 	list.AsOf = cmp.Or(list.AsOf, s.Revision)
-	whole := s.Format() < Format4 || s.Answered(list.ID)
-	part := Request{Kind: ReconcileJobs, Actor: list.Actor, Token: list.Token, Began: list.Began, At: list.At, AsOf: list.AsOf}
-	part.Notes.Abridged.Part, part.Notes.Began = true, map[string]int64{}
-	deferred := map[string]bool{}
-	for _, d := range s.Runs.Deferred {
-		deferred[d.Line.Name] = true
+	if !a.sought {
+		a.sought, a.over = true, a.findOver(s)
 	}
-	for read := 0; !a.Done() && read < a.step; read += lineNodes + len(find.found) {
+	if len(a.over) > 0 {
+		return a.endingPart(s)
+	}
+	whole, part, deferred := s.Format() < Format4 || s.Answered(list.ID), a.newPart(), s.deferredNames()
+	part.Notes.Began = map[string]int64{}
+	for read := 0; a.unread > 0 && read < a.step; read += lineNodes + len(find.found) {
 		a.unread--
 		line := list.Jobs[a.unread]
 		fate := lineStays
 		if !whole && a.unread < len(list.Running()) {
-			fate = a.judge(&find, line, deferred[line.Name])
+			fate = a.judge(&find, line, deferred[line.Name], len(part.Jobs))
 		}
-		a.named[line.Name], a.Unregistered = true, a.Unregistered || whole
+		a.Unregistered = a.Unregistered || whole
 		if fate == lineStays {
 			a.rest = append(a.rest, line)
 			continue
@@ -87,7 +103,7 @@ func (a *Abridger) Step(s *State) *Request {
 	if slices.Reverse(part.Jobs); len(part.Jobs) == 0 {
 		return nil
 	}
-	return &part
+	return part
 }
 
 type lineFate uint8
@@ -99,17 +115,17 @@ const (
 )
 
 // judge takes the line of a running job. Anything out of the ordinary stays in the list.
-func (a *Abridger) judge(find *finder, line ListedJob, deferred bool) lineFate {
+func (a *Abridger) judge(find *finder, line ListedJob, deferred bool, ahead int) lineFate {
 	s, old := find.state, find.state.jobs[line.Name]
 	places, refusal := find.placesOfJob(line.Name, line.Nodes)
 	a.Unregistered = a.Unregistered || find.unregistered > 0
 	j := s.jobOf(line, a.list.Ranges[line.Name], a.list.Shares[line.Name], places, a.list.At, 0, true)
-	plain := refusal == nil && find.off == 0 && len(places) > 0 && !deferred && !a.named[line.Name] &&
+	plain := refusal == nil && find.off == 0 && len(places) > 0 && !deferred && a.lastLine[line.Name] == a.unread &&
 		!slices.ContainsFunc(j.named, func(n *Node) bool { return len(n.Sharing()) > MaxJobsPerNode/2 })
 	switch continues := j.continues(old); {
 	case plain && continues && !j.hasNewsOf(old):
 		return lineAgrees
-	case plain && old == nil && a.mayStartAhead(s, line.Name, places):
+	case plain && old == nil && a.mayStartAhead(s, line.Name, places, ahead):
 		return lineStarts
 	case !continues:
 		for _, place := range places {
@@ -119,10 +135,11 @@ func (a *Abridger) judge(find *finder, line ListedJob, deferred bool) lineFate {
 	return lineStays
 }
 
-func (a *Abridger) mayStartAhead(s *State, job string, places []int) bool {
+// mayStartAhead takes how many jobs the present part starts already.
+func (a *Abridger) mayStartAhead(s *State, job string, places []int, ahead int) bool {
 	notes := &a.list.Notes
 	dated := notes.Ran[job] != 0 || notes.Ended[job] != 0 || notes.Began[job] != 0 && s.Runs.LastList.Epoch == s.Epoch
-	hasRoom := len(s.jobs)+len(a.list.Jobs) <= MostJobs(len(s.nodes)) // though those that are over have not ended yet
+	hasRoom := len(s.jobs)+ahead+a.unread+len(a.rest) < MostJobs(len(s.nodes)) // though those that are over have not ended yet
 	return !dated && hasRoom && !slices.ContainsFunc(places, func(place int) bool { return a.blocked[place] })
 }
 

@@ -32,7 +32,7 @@ func describeJobs(s *State) (lines []string) {
 }
 
 func randomList(r *rand.Rand, last []ListedJob, at int64) Request {
-	list := Request{Kind: ReconcileJobs, At: at, Notes: ListNotes{Began: map[string]int64{}}}
+	list := Request{Kind: ReconcileJobs, At: at, Notes: ListNotes{Began: map[string]int64{}, Ended: map[string]int64{}}}
 	for _, line := range last {
 		if r.IntN(10) == 0 {
 			line.Title += "x"
@@ -53,23 +53,28 @@ func randomList(r *rand.Rand, last []ListedJob, at int64) Request {
 			list.AddRange(line.Name, power.JobRange{Max: 2000})
 		}
 	}
+	for i, line := range last {
+		if i%2 == 0 && !slices.ContainsFunc(list.Jobs, func(kept ListedJob) bool { return kept.Name == line.Name }) {
+			list.Notes.Ended[line.Name] = at - int64(i)*700%9000
+		}
+	}
 	list.Notes.Held = min(r.IntN(4)/3, len(list.Jobs))
 	return list
 }
 
 func TestAnAbridgedListDoesWhatTheWholeOneWould(t *testing.T) {
-	parts, logged, listed := 0, 0, 0
+	parts, ended, logged, listed := 0, 0, 0, 0
 	for seed := range uint64(40) {
 		r, whole, abridged := rand.New(rand.NewPCG(seed, 0)), newAsked(t), newAsked(t)
 		var list Request
 		for round := range int64(15) {
 			list = randomList(r, list.Jobs, 100_000+round*10_000)
 			whole.ask(list, "")
-			a := NewAbridger(list, MaxNodes)
+			a := NewAbridger(list, MaxNodes, 0)
 			for a.step = 40; !a.Done(); {
 				if part := a.Step(abridged.State); part != nil {
 					abridged.ask(*part, "")
-					parts++
+					parts, ended = parts+1, ended+len(part.Notes.Abridged.Over)
 				}
 			}
 			abridged.ask(a.Rest(), "")
@@ -82,16 +87,21 @@ func TestAnAbridgedListDoesWhatTheWholeOneWould(t *testing.T) {
 			}
 		}
 	}
-	if parts < 400 || logged > listed/3 {
-		t.Errorf("there were %d parts, and %d lines of %d stayed", parts, logged, listed)
+	if parts < 400 || ended < 400 || logged > listed/3 {
+		t.Errorf("there were %d parts, which ended %d jobs, and %d lines of %d stayed", parts, ended, logged, listed)
 	}
 }
 
 func TestNoticesBetweenThePartsOfAListWin(t *testing.T) {
 	s := newAsked(t)
 	s.ask(Request{Kind: StartJob, Name: "over", Nodes: "n009"}, "")
-	a := NewAbridger(Request{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "a", Nodes: "n001"}, {Name: "b", Nodes: "n002"}, {Name: "c", Nodes: "n003"}}}, MaxNodes)
+	s.ask(Request{Kind: StartJob, Name: "restarted", Nodes: "n010"}, "")
+	a := NewAbridger(Request{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "a", Nodes: "n001"}, {Name: "b", Nodes: "n002"}, {Name: "c", Nodes: "n003"}}}, MaxNodes, 0)
 	a.step = 1
+	s.ask(*a.Step(s.State), "")
+	ending := a.Step(s.State)
+	s.ask(Request{Kind: StartJob, Name: "restarted", Nodes: "n010"}, "")
+	s.ask(*ending, "")
 	s.ask(*a.Step(s.State), "")
 	s.ask(Request{Kind: EndJob, Name: "c"}, "")
 	s.ask(Request{Kind: EndJob, Name: "b"}, "")
@@ -100,14 +110,36 @@ func TestNoticesBetweenThePartsOfAListWin(t *testing.T) {
 		s.ask(*a.Step(s.State), "")
 	}
 	s.ask(a.Rest(), "")
-	if got := slices.Sorted(maps.Keys(s.jobs)); !slices.Equal(got, []string{"a", "late"}) || s.Node("n001").Job.Name != "late" {
+	if got := slices.Sorted(maps.Keys(s.jobs)); !slices.Equal(got, []string{"a", "late", "restarted"}) || s.Node("n001").Job.Name != "late" {
 		t.Errorf("%v run, and n001 counts for %s", got, s.Node("n001").Job.Name)
 	}
 }
 
+func TestAnOlderListStartsNoJobThatAPartHasEnded(t *testing.T) {
+	s, line := newAsked(t), ListedJob{Name: "over", Nodes: "n009"}
+	s.ask(listOf(line), "")
+	older := Request{Kind: ReconcileJobs, At: 1000, AsOf: s.Revision, Jobs: []ListedJob{line}}
+	a := NewAbridger(Request{Kind: ReconcileJobs, At: 2000}, 0, MaxNodes)
+	a.step = 1
+	s.ask(*a.Step(s.State), "")
+	if s.ask(older, ""); s.JobCount() != 0 {
+		t.Errorf("%d jobs run", s.JobCount())
+	}
+}
+
+func TestAnotherClustersListEndsNoJobInAPart(t *testing.T) {
+	s := newAsked(t)
+	s.ask(listOf(ListedJob{Name: "ours", Nodes: "n009"}), "")
+	a := NewAbridger(listOf(ListedJob{Name: "theirs", Nodes: "elsewhere1"}), 0, MaxNodes)
+	if a.step = 1; a.Step(s.State) != nil || !a.Done() {
+		t.Fatal("it has a part")
+	}
+	s.ask(a.Rest(), Conflict)
+}
+
 func TestNoPartOfAListWithABadLineIsSaved(t *testing.T) {
 	s, list := newAsked(t), listOf(ListedJob{Name: "bad"}, ListedJob{Name: "good", Nodes: "n001"})
-	if a := NewAbridger(list, MaxNodes); a != nil {
+	if a := NewAbridger(list, MaxNodes, 0); a != nil {
 		s.ask(*a.Step(s.State), "")
 		list = a.Rest()
 	}

@@ -119,7 +119,7 @@ func (s *State) followJobs(r *Request) {
 		case present != nil && present.At == j.At || run == nil || run.Ended != 0:
 		case present == nil && changes.crowded[j.Name]:
 			s.Bills.CrowdOut(run, changes.At)
-		case changes.Listed && changes.Ends[j.Name] == 0:
+		case changes.Unlisted && changes.Ends[j.Name] == 0:
 			s.Bills.End(run, changes.At, billing.Unlisted)
 		default:
 			s.Bills.End(run, changes.At, evidence)

@@ -57,15 +57,18 @@ func visitsPruned(s *State, _ *Request) int { return len(s.nodes) / glancesPerVi
 // mayEnd returns how many nodes the jobs have that a list may end.
 func (s *State) mayEnd(a Abridgement) int {
 	if a.Part {
-		return 0
+		return s.sizeOf(a.Over)
 	}
-	nodes := s.jobSizes
-	for _, name := range a.Kept {
+	return min(s.jobSizes-s.sizeOf(a.Kept), len(s.nodes))
+}
+
+func (s *State) sizeOf(jobs []string) (nodes int) {
+	for _, name := range jobs {
 		if j := s.jobs[name]; j != nil {
-			nodes -= j.has
+			nodes += j.has
 		}
 	}
-	return min(nodes, len(s.nodes))
+	return nodes
 }
 
 // TextSize returns about how many bytes of text r has.

@@ -64,6 +64,14 @@ func (s *State) takeDeferred(chosen func(deferredJob) bool) (taken []deferredJob
 	return taken
 }
 
+func (s *State) deferredNames() map[string]bool {
+	names := map[string]bool{}
+	for _, d := range s.Runs.Deferred {
+		names[d.Line.Name] = true
+	}
+	return names
+}
+
 func (s *State) forgetDeferred(name string) {
 	s.takeDeferred(func(d deferredJob) bool { return d.Line.Name == name })
 }

@@ -123,7 +123,7 @@ func BenchmarkFirstList(b *testing.B) {
 		s.Apply(1, Command{Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 500}, Cap: 2500 * MaxNodes, Nodes: fmt.Sprintf("n[0000001-%07d]", MaxNodes)}})
 		runtime.GC()
 		send := func(read, applied *loopTimes) {
-			a := NewAbridger(list, MaxNodes)
+			a := NewAbridger(list, MaxNodes, 0)
 			for !a.Done() {
 				var part *Request
 				if read.add(func() { part = a.Step(s) }); part != nil {
@@ -138,4 +138,61 @@ func BenchmarkFirstList(b *testing.B) {
 	read.report(b, "read")
 	applied.report(b, "applied")
 	again.report(b, "again")
+}
+
+// BenchmarkListFlood plays the lists of `crowd overload`: each replaces all of 19,600 jobs, or ends them.
+func BenchmarkListFlood(b *testing.B) {
+	const nodes, began = 9600, 1_800_000_000_000
+	lists := make([]Request, 3)
+	for i, prefix := range []string{"a", "b"} {
+		for j := range MostJobs(nodes) {
+			lists[i].Jobs = append(lists[i].Jobs, ListedJob{Name: fmt.Sprintf("%s%044d", prefix, j), Title: fmt.Sprintf("%049d", j), Nodes: fmt.Sprintf("n%04d", 1+j%nodes)})
+		}
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var read, parts, rests, turns, counts, snapshots loopTimes
+	for b.Loop() {
+		s, at := New(), int64(began)
+		s.Apply(1, Command{Clock: billing.Clock{Now: at}, Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 256}, Cap: 2500 * nodes, Nodes: "n[0001-9600]"}})
+		var asked []wire.Question
+		collector := billing.NewCollector(&s.Bills, func(q wire.Question) { asked = append(asked, q) })
+		collector.Stopwatch = threadClock{}
+		apply := func(times *loopTimes, c Command) {
+			c.Clock.Now = at
+			data := c.Encode()
+			times.add(func() {
+				s.Apply(s.Revision+1, must(DecodeCommand(data)))
+				collector.Applied()
+			})
+		}
+		for n := range 6 {
+			list := lists[n%3]
+			list.Kind, list.At = ReconcileJobs, at
+			for a := NewAbridger(list, len(list.Jobs), s.JobWork()); a != nil; {
+				var part *Request
+				if read.add(func() { part = a.Step(s) }); part != nil {
+					apply(&parts, Command{Request: part})
+				}
+				if a.Done() {
+					list, a = a.Rest(), nil
+				}
+			}
+			apply(&rests, Command{Request: &list})
+			for range 100 {
+				at += 10
+				now := clock.Time(0).Add(time.Duration(at-began) * time.Millisecond)
+				answerAll(collector, now, asked)
+				var entry *billing.Entry
+				asked = nil
+				if turns.add(func() { entry = collector.Turn(now, at) }); entry != nil {
+					apply(&counts, Command{Bills: entry})
+				}
+			}
+			snapshots.add(func() { s.Capture() })
+		}
+	}
+	for name, times := range map[string]loopTimes{"read": read, "parts": parts, "rests": rests, "turns": turns, "counts": counts, "snapshots": snapshots} {
+		times.report(b, name)
+	}
 }

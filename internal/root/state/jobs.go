@@ -107,6 +107,7 @@ type JobChanges struct {
 	Recounted []*Job // those for which other nodes count than before
 	Began     bool   // the entry is a Genesis, but not one that takes the place of a lost cluster
 	Listed    bool   // the entry is a scheduler's list
+	Unlisted  bool   // it is that, or a part that ends jobs
 	Noticed   bool   // the entry is a job's end notice
 
 	Ends map[string]int64 // as in the ListNotes of a list

@@ -101,6 +101,17 @@ func (s *State) dateListedJobs(r *Request, ended []*Job, replaced []deferredJob,
 	s.Runs.LastList = lastList{At: r.At, Epoch: s.Epoch, Ran: r.Notes.Ran, Departed: d.departed}
 }
 
+// dateEndedJobs is for a part of a list, which has nothing else to say.
+func (s *State) dateEndedJobs(part *Request, ended map[string]*Job) {
+	d := listDater{State: s, list: part, ended: ended}
+	if s.Runs.LastList.Epoch == s.Epoch {
+		d.last = s.Runs.LastList
+	}
+	for _, id := range slices.Sorted(maps.Keys(ended)) {
+		d.dateJob(id)
+	}
+}
+
 func (d *listDater) dateJob(id string) {
 	notes, until := &d.list.Notes, d.list.At
 	t := d.timelineOf(cmp.Or(d.suspended[id], d.wasSuspended[id].Line, ListedJob{Name: id}))

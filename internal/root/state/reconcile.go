@@ -62,6 +62,9 @@ type listPlan struct {
 // already agrees with it. The list is older than the notices after r.AsOf, so
 // those win; of two lines that name one node, the later is the newer job.
 func (s *State) planReconcile(r *Request) (func(), *Refusal) {
+	if len(r.Notes.Abridged.Over) > 0 {
+		return func() { s.endInPart(r) }, nil
+	}
 	asOf := cmp.Or(r.AsOf, s.Revision)
 	plan, refusal := s.readList(r, asOf)
 	if refusal != nil {
@@ -88,11 +91,11 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		if s.isScheduler(r.Actor) {
 			s.Reconciled = Reconciliation{r.Actor, r.At}
 		}
-		s.jobChanges.Listed, s.jobChanges.Ends = true, r.Notes.Ended
+		s.jobChanges.Listed, s.jobChanges.Unlisted, s.jobChanges.Ends = true, true, r.Notes.Ended
 		newer := s.startedSince(asOf)
 		ended := s.endAll(over)
 		if len(ended) > 0 {
-			s.Runs.Relisted = s.Revision
+			s.Runs.Relisted, s.Runs.RelistedBy = s.Revision, 0
 		}
 		for _, j := range plan.amended {
 			s.amendJob(s.jobs[j.Name], j)
@@ -111,8 +114,8 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
 	room := listRoom{state: s, newer: newer, ahead: make([]crowd, len(s.nodes))}
-	settled := s.settledSince(asOf)     // jobs whose line is not to be followed
-	overtaken := s.Runs.Relisted > asOf // by another list, which may have ended a job that this one would start again
+	settled := s.settledSince(asOf) // jobs whose line is not to be followed
+	overtaken := s.isOvertaken(r, asOf)
 	find := finder{state: s}
 	plan.crowded = map[string]string{}
 	plan.kept, plan.resized = make(map[*Job]bool, len(r.Jobs)+len(r.Notes.Abridged.Kept)), map[*Job]bool{}

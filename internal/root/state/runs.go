@@ -25,8 +25,9 @@ type runs struct {
 	// RecoveredAt dates the last recovery, in Unix milliseconds. Its epoch may be later, since that must outrank the one before.
 	RecoveredAt int64 `cbor:",omitempty"`
 
-	Relisted uint64        `cbor:",omitempty"` // revision of the last list that ended a job
-	Deferred []deferredJob `cbor:",omitempty"` // replaced whole
+	Relisted   uint64        `cbor:",omitempty"`            // revision of the last list that ended a job
+	RelistedBy int64         `cbor:",omitempty" format:"6"` // the date of that list, if it did so in a part and nothing had overtaken it
+	Deferred   []deferredJob `cbor:",omitempty"`            // replaced whole
 
 	LastList lastList `cbor:",omitzero"`
 	Bookmark string   `cbor:",omitempty"` // how far the scheduler's accounting has been read, in its reader's words

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -76,46 +75,48 @@ func must[T any](v T, err error) T {
 }
 
 // Snapshot encodes the state. That takes too long for a root's loop.
-func (s *State) Snapshot() []byte {
+func (s *State) Snapshot() []byte { return s.Capture()() }
+
+// Capture begins a snapshot. The function that it returns finishes that, and may be called while later entries are applied.
+// It encodes the jobs and their runs, which are most of the work on a busy machine.
+func (s *State) Capture() (finish func() []byte) {
 	img := image{Format: s.Format()}
-	bills := encodeBeside(s.Bills.Image())
 	for _, section := range sections {
 		section.store(s, &img)
 	}
-	// Growing a buffer this large would hold up the whole process, for as long
-	// as the other roots wait before they elect a new leader.
-	buffer := bytes.NewBuffer(make([]byte, 0, img.roomNeeded()))
-	return must(buffer, encoder.MarshalToBuffer(partlyEncoded{img, bills()}, buffer)).Bytes()
-}
-
-// partlyEncoded is stored just as an image is.
-type partlyEncoded struct {
-	image
-	Bills encodedBills `cbor:",omitzero"`
-}
-
-type encodedBills struct {
-	billing.Image
-	Runs []cbor.RawMessage
-}
-
-// encodeBeside encodes the runs on other goroutines, and returns a function that waits for them.
-// They are over half of the work on a busy machine, and no entry is applied until a snapshot is done.
-func encodeBeside(img billing.Image) func() encodedBills {
-	const workers = 3
-	bills := encodedBills{img, slices.Grow([]cbor.RawMessage(nil), len(img.Runs))[:len(img.Runs)]}
-	var work sync.WaitGroup
-	for w := range workers {
-		work.Go(func() {
-			for i := w * len(img.Runs) / workers; i < (w+1)*len(img.Runs)/workers; i++ {
-				bills.Runs[i] = encode(img.Runs[i])
-			}
-		})
+	jobs, runs, room := img.Jobs, billing.Cloned(img.Bills.Runs), img.roomNeeded()
+	img.Jobs, img.Bills.Runs = []Job{}, nil
+	rest := encodeInto(img.roomNeeded(), img)
+	return func() []byte {
+		if len(jobs)+len(runs) == 0 {
+			return rest
+		}
+		fields := takeApart(rest)
+		fields["Jobs"] = jobs
+		if len(runs) > 0 {
+			bills := takeApart(fields["Bills"].(cbor.RawMessage))
+			bills["Runs"], fields["Bills"] = runs, bills
+		}
+		return encodeInto(room, fields)
 	}
-	return func() encodedBills {
-		work.Wait()
-		return bills
+}
+
+// takeApart returns the fields of an encoded struct. Encoding the result gives the same bytes.
+func takeApart(data []byte) map[string]any {
+	var raw map[string]cbor.RawMessage
+	must(raw, decoder.Unmarshal(data, &raw))
+	fields := make(map[string]any, len(raw))
+	for name, value := range raw {
+		fields[name] = value
 	}
+	return fields
+}
+
+// encodeInto takes enough room at once. Growing a buffer this large would hold up the whole process, for as long
+// as the other roots wait before they elect a new leader.
+func encodeInto(room int, v any) []byte {
+	buffer := bytes.NewBuffer(make([]byte, 0, room))
+	return must(buffer, encoder.MarshalToBuffer(v, buffer)).Bytes()
 }
 
 // roomNeeded returns a little more than the image's encoded size.

@@ -1,18 +1,12 @@
 package state
 
-import (
-	"cmp"
-	"slices"
-)
-
 var jobSection = section{(*State).storeRunningJobs, (*State).restoreRunningJobs}
 
 func (s *State) storeRunningJobs(img *image) {
 	img.Jobs = make([]Job, 0, len(s.jobs))
-	for _, j := range s.jobs {
+	for _, j := range s.jobsByName() {
 		img.Jobs = append(img.Jobs, *j)
 	}
-	slices.SortFunc(img.Jobs, func(a, b Job) int { return cmp.Compare(a.Name, b.Name) })
 	places := make(map[string]int, len(img.Jobs))
 	for i, j := range img.Jobs {
 		places[j.Name] = i

@@ -72,3 +72,4 @@
 - [A takeover holds up `node on` for nodes that lost power (open)](takeover-holds-up-node-on.md)
 - [A stream of changes starved `node off`](node-changes-starve-node-off.md)
 - [A held node that kept rebooting at new addresses was stranded](third-reboot-strands-a-held-node.md)
+- [A circuit's lowest limit counted one rack's floors twice](second-floors-after-a-quick-power-cycle.md)
