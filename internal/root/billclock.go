@@ -16,7 +16,7 @@ type billClock struct {
 func (r *Root) BillClock() billing.Clock {
 	c := r.ownBillClock()
 	// The clocks may have been set back while no root ran. The book's time must not go through the same hours again.
-	if behind := r.state.Bills.Now - c.Now; r.config.Date != nil && behind > billing.ClockSlack {
+	if behind := r.state.BookClock().Now - c.Now; r.config.Date != nil && behind > billing.ClockSlack {
 		r.billClock.base -= behind
 		return billing.Clock{Now: c.Now + behind, Stepped: c.Stepped - behind}
 	}
@@ -52,7 +52,7 @@ func (r *Root) followBillClock() {
 		return
 	}
 	date, seen := r.config.Date()
-	book := &r.state.Bills
+	book := r.state.BookClock()
 	if off := date.UnixMilli() - book.DateOf(book.Now); seen == 0 || max(off, -off) <= billing.ClockSlack {
 		r.billClock.base = book.Stepped - seen.Milliseconds()
 	}

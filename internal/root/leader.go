@@ -87,7 +87,7 @@ func newLeader(r *Root, now clock.Time) *leader {
 }
 
 func (l *leader) applied(c state.Command, result state.Result) {
-	l.bills.collector.Applied()
+	l.bills.withCollector((*billing.Collector).Applied)
 	if l.root.leadership.untilLeases == 1 {
 		l.books.Applied()
 		l.borrower.applied(c.Update.Tie)

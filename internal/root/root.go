@@ -30,6 +30,7 @@ import (
 	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/bookkeeping"
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/presence"
 	"wattlease/internal/root/state"
@@ -64,8 +65,11 @@ type Config struct {
 	// that depends on the change is sent. It may be called on the Helper's goroutine.
 	Applied func(*state.State)
 
-	// BookFault, if set, lets the replica outlive a bug in its bookkeeping. It may be called on the Helper's goroutine.
-	BookFault state.BookFault
+	// BookFault, if set, lets the replica outlive a bug in its bookkeeping. It may be called on any goroutine.
+	BookFault bookkeeping.Fault
+
+	// Desk, if set, keeps the book of bills beside the Root. It needs a Helper.
+	Desk *bookkeeping.Desk
 
 	// Draws, if set, gets each wire.Draws, wire.PartDraws and wire.Drawn, and must not keep it.
 	Draws func(wire.Message)
@@ -201,6 +205,7 @@ func (r *Root) Restore(data []byte) error {
 func (r *Root) Err() error { return r.err }
 
 func (r *Root) applied() {
+	r.state.KeepBookAt(r.config.Desk) // a snapshot or a first entry makes a new state
 	if r.config.Applied != nil && r.state.Created() {
 		r.config.Applied(r.state)
 	}
@@ -384,7 +389,7 @@ func (r *Root) Read(done func(error)) {
 // isCramped reports whether a request announces jobs for which the roots may have no room. A log that is full costs every lease.
 func (r *Root) isCramped(request *state.Request) bool {
 	announces := request.Kind.IsNotice() && (request.Nodes != "" || len(request.Jobs) > 0)
-	return announces && r.state.Bills.IsFlooded() && r.config.AnyDiskLow != nil && r.config.AnyDiskLow()
+	return announces && r.config.AnyDiskLow != nil && r.config.AnyDiskLow() && r.state.Book().IsFlooded()
 }
 
 func (r *Root) admit() error {

@@ -14,7 +14,7 @@ func (r *Root) Snapshot() func() []byte {
 	}
 	capture := sync.OnceValue(r.state.Capture)
 	r.Look(r.state.EffortToSnapshot(), func(*state.State) { capture() })
-	return func() []byte { return capture()() }
+	return sync.OnceValue(func() []byte { return capture()() })
 }
 
 // mustRead is for stored data. That is checksummed and its format checked, so an error is a

@@ -22,32 +22,43 @@ const billsYield = time.Second
 // bills connects a leader's billing.Collector to the managers and to the log.
 type bills struct {
 	root      *Root
-	collector *billing.Collector
+	collector *billing.Collector // only work on the book may use it
+
+	// While a turn is under way, these are the turn's.
 	directory directory
 	asked     []*listing // those that have questions to send
 
-	turn     clock.Time // the last
-	listing  bool       // a part of a long list has been applied since the last step
-	listed   clock.Time // when that last was so
-	proposed bool       // an entry is on its way
+	turn, next clock.Time // the last, and when another is due
+	listing    bool       // a part of a long list has been applied since the last step
+	listed     clock.Time // when that last was so
+	busy       bool       // a turn is under way, or its entry is
 
 	site billing.SiteChange // the last that this leader has seen
 }
 
 func newBills(r *Root, now clock.Time) *bills {
 	b := &bills{root: r, turn: now}
-	b.collector = billing.NewCollector(&r.state.Bills, b.route)
-	b.collector.Stopwatch = r.config.Stopwatch
+	stopwatch := r.config.Stopwatch
+	r.state.WithBook(func(book *billing.Book) {
+		b.collector = billing.NewCollector(book, b.route)
+		b.collector.Stopwatch = stopwatch
+	})
+	b.next = clock.Time(0).Add(billing.Tick)
 	return b
+}
+
+// withCollector does not wait for the work, which must not touch the Root.
+func (b *bills) withCollector(work func(*billing.Collector)) {
+	b.root.state.WithBook(func(*billing.Book) { work(b.collector) })
 }
 
 // step comes after the leader's own, so that its entry follows that of the leases.
 func (b *bills) step(now clock.Time, l *leader) clock.Time {
-	if b.proposed || b.root.config.Date == nil || b.root.state.Format() < state.Format4 {
+	if b.busy || b.root.config.Date == nil || b.root.state.Format() < state.Format4 {
 		return clock.Never
 	}
-	if next := b.collector.NextTurn(); now < next {
-		return next
+	if now < b.next {
+		return b.next
 	}
 	b.watchSite(now, l)
 	if b.listing {
@@ -58,20 +69,43 @@ func (b *bills) step(now clock.Time, l *leader) clock.Time {
 	} else if next = min(next, b.listed.Add(billing.Tick)); now < next {
 		return next
 	}
-	b.turn = now
+	b.turn, b.busy = now, true
 	b.directory.follow(b.root.state)
-	present := b.root.BillClock()
-	entry := b.collector.Turn(now, present.Now)
-	if b.site.At != 0 && b.site.Cause != l.state.Bills.SiteCause() {
-		entry = cmp.Or(entry, &billing.Entry{})
-		entry.Site = new(b.site)
+	present, site := b.root.BillClock(), b.site
+	turn := state.ReadBook(l.state, func(book *billing.Book) billsTurn {
+		entry := b.collector.Turn(now, present.Now)
+		if site.At != 0 && site.Cause != book.SiteCause() {
+			entry = cmp.Or(entry, &billing.Entry{})
+			entry.Site = &site
+		}
+		return billsTurn{entry, b.collector.NextTurn(), present.Stepped != book.Stepped}
+	})
+	if b.root.config.Desk == nil {
+		b.finishTurn(turn(), l)
+		return b.next
 	}
-	if entry != nil || present.Stepped != b.root.state.Bills.Stepped { // a step of the clocks that no entry has is lost if all roots restart
-		b.proposed = true
-		b.root.leadership.propose(state.Command{Bills: entry}, func(state.Result, error) { b.proposed = false })
+	b.root.config.Helper.Run(func() { turn() }, func() { b.root.Do(func() { b.finishTurn(turn(), l) }) })
+	return clock.Never
+}
+
+// billsTurn is what a turn of the collector has found.
+type billsTurn struct {
+	entry   *billing.Entry // or nil
+	next    clock.Time
+	stepped bool // the clocks have made a step that no entry has, and that is lost if all roots restart
+}
+
+// finishTurn proposes a turn's entry, and sends its questions.
+func (b *bills) finishTurn(t billsTurn, l *leader) {
+	if b.root.leader != l {
+		return
+	}
+	if b.next, b.busy = t.next, t.entry != nil || t.stepped; b.busy {
+		b.root.leadership.propose(state.Command{Bills: t.entry}, func(state.Result, error) { b.busy = false })
 	}
 	for _, listed := range b.asked {
-		if t := &l.byName[listed.enclave.Name].tenure; t.addr.IsValid() {
+		if e := l.byName[listed.enclave.Name]; e != nil && e.tenure.addr.IsValid() { // it may have ended meanwhile
+			t := &e.tenure
 			for _, page := range wire.Pages(listed.questions) {
 				b.root.out.Send(t.addr, &wire.Questions{Session: t.Session, Enclave: t.Enclave, List: page})
 			}
@@ -79,7 +113,6 @@ func (b *bills) step(now clock.Time, l *leader) clock.Time {
 		listed.questions = nil
 	}
 	b.asked = b.asked[:0]
-	return b.collector.NextTurn()
 }
 
 // watchSite notes whether it is the site that throttles this hall. While nothing is throttled, the answer names no time and is left as it is.
@@ -118,15 +151,20 @@ func (b *bills) route(q wire.Question) {
 
 // receive takes answers from any manager, since they stay true after a takeover or a move.
 func (b *bills) receive(now clock.Time, m *wire.Answers) {
-	for i := range m.List {
-		var circuits []billing.Hold
-		for _, h := range m.List[i].Parts {
+	answers, circuits := slices.Clone(m.List), make([][]billing.Hold, len(m.List))
+	for i := range answers {
+		answers[i].Nodes = slices.Clone(answers[i].Nodes) // the next message reuses its storage
+		for _, h := range answers[i].Parts {
 			if name := b.root.state.CircuitOfPart(m.Enclave, h.Part); name != "" {
-				circuits = append(circuits, billing.Hold{Code: cause.Circuit, Name: name, NodeMillis: max(h.Millis, 0)})
+				circuits[i] = append(circuits[i], billing.Hold{Code: cause.Circuit, Name: name, NodeMillis: max(h.Millis, 0)})
 			}
 		}
-		b.collector.Hear(now, &m.List[i], circuits)
 	}
+	b.withCollector(func(c *billing.Collector) {
+		for i := range answers {
+			c.Hear(now, &answers[i], circuits[i])
+		}
+	})
 }
 
 func (r *Root) receiveCounts(now clock.Time, m wire.Message) {
@@ -141,6 +179,7 @@ func (r *Root) receiveCounts(now clock.Time, m wire.Message) {
 // Inherit offers a leader what the roots' files have of jobs that ran at the upgrade, or before a recovery.
 func (r *Root) Inherit(all []billing.Inheritance) {
 	if r.leader != nil {
+		r.state.Book() // so that the collector is at rest; few calls come, and only after a recovery
 		r.leader.bills.collector.Inherit(all, r.state.NumbersOf)
 	}
 }
@@ -149,7 +188,8 @@ func (r *Root) Inherit(all []billing.Inheritance) {
 func (r *Root) Yield(kept []billing.Record) {
 	for i := range kept {
 		if r.leader != nil {
-			r.leader.bills.collector.Yield(&kept[i], r.state.NumbersOf(billing.WholePart(kept[i].Members)))
+			nodes := r.state.NumbersOf(billing.WholePart(kept[i].Members))
+			r.leader.bills.withCollector(func(c *billing.Collector) { c.Yield(&kept[i], nodes) })
 		}
 	}
 }
@@ -157,14 +197,14 @@ func (r *Root) Yield(kept []billing.Record) {
 // Unrecorded tells a leader of two dates between which no root has any record.
 func (r *Root) Unrecorded(from, until int64) {
 	if r.leader != nil {
-		r.leader.bills.collector.Unrecorded(from, until)
+		r.leader.bills.withCollector(func(c *billing.Collector) { c.Unrecorded(from, until) })
 	}
 }
 
 // UnrecordedAfter tells a leader that no root has any other records from before the last recovery.
 func (r *Root) UnrecordedAfter(kept []billing.Record) {
 	if r.leader != nil {
-		r.leader.bills.collector.UnrecordedAfter(kept)
+		r.leader.bills.withCollector(func(c *billing.Collector) { c.UnrecordedAfter(kept) })
 	}
 }
 
@@ -200,7 +240,7 @@ func (r *Root) TellSite(from int64, sum wire.Sum) {
 // receiveHallDrawn takes a hall for one of the site's enclaves. Only the leader that the site follows may tell of it.
 func (r *Root) receiveHallDrawn(now clock.Time, m *wire.HallDrawn) {
 	if e := r.state.Enclave(m.Hall); e != nil && e.Hall.Serial == m.Serial && cmp.Or(m.Leader, e.Manager) == e.Manager {
-		second := (m.From - r.state.Bills.Stepped + 500) / 1000
+		second := (m.From - r.state.BookClock().Stepped + 500) / 1000
 		r.receiveCounts(now, &wire.Drawn{Enclave: m.Hall, Second: second, Parts: []wire.PartSum{{Sum: m.Sum, Floors: e.Hall.Floors()}}})
 	}
 }

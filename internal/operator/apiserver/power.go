@@ -11,6 +11,7 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/root"
+	"wattlease/internal/root/billing"
 	"wattlease/internal/root/drawlog"
 	"wattlease/internal/root/draws"
 	"wattlease/internal/root/state"
@@ -124,22 +125,28 @@ func (s *server) readDraw(ctx context.Context) (drawRecord, error) {
 		case <-time.After(time.Second): // the disks have stalled, so the last seconds will show as unmeasured
 		}
 	}
-	return afterBarrier(ctx, s, func(r *root.Root) drawRecord {
-		book, now := &r.State().Bills, s.root.Now().UnixMilli()
-		return drawRecord{
-			pages: book.Draw.Pages(), ceilings: slices.Clone(book.Draw.Ceilings), tallies: slices.Clone(book.Draw.Tallies), knownSince: book.Draw.KnownSince,
-			end:      min(max(book.Draw.Until, now-draws.Lag(r.State())-2*samplePeriod.Milliseconds()), now),
-			upgraded: predatesRecord(r.State()),
-		}
+	read, err := afterBarrier(ctx, s, func(r *root.Root) func() drawRecord {
+		saved, now := r.State(), s.root.Now().UnixMilli()
+		due, predates := now-draws.Lag(saved)-2*samplePeriod.Milliseconds(), predatesRecord(saved)
+		return state.ReadBook(saved, func(book *billing.Book) drawRecord {
+			return drawRecord{
+				pages: book.Draw.Pages(), ceilings: slices.Clone(book.Draw.Ceilings), tallies: slices.Clone(book.Draw.Tallies), knownSince: book.Draw.KnownSince,
+				end: min(max(book.Draw.Until, due), now), upgraded: predates,
+			}
+		})
 	})
+	if err != nil {
+		return drawRecord{}, err
+	}
+	return read(), nil
 }
 
 // predatesRecord reports whether a cluster may have run jobs before its draw was recorded. A new one
 // has format 3 too, for the moments until its leader has heard every root.
 func predatesRecord(s *state.State) bool {
 	const founding = 30 * time.Second
-	switched := time.UnixMilli(s.Bills.DateOf(s.Bills.Converted))
-	return s.Format() < state.Format4 || s.Bills.Converted != 0 && (len(s.Gaps) > 0 || switched.Sub(time.Unix(int64(s.Epoch), 0)) > founding)
+	switched := time.UnixMilli(s.BookClock().DateOf(s.Converted()))
+	return s.Format() < state.Format4 || s.Converted() != 0 && (len(s.Gaps) > 0 || switched.Sub(time.Unix(int64(s.Epoch), 0)) > founding)
 }
 
 func (s *server) power(ctx context.Context, in *api.PowerQuery) (a *answer[api.PowerReport], _ error) {

@@ -97,6 +97,9 @@ func (s *server) enter(ctx context.Context, q *queued, work int) (leave func(), 
 	if q.queue.Acquire(ctx, room) != nil {
 		return nil, problemf(api.CodeRateLimited, "too many changes are waiting; try again")
 	}
+	if q.Kind.IsNotice() {
+		s.root.AwaitBook(ctx)
+	}
 	if !q.first {
 		s.admission.precedence.Yield(ctx)
 	}

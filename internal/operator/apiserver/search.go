@@ -6,22 +6,20 @@ import (
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
-	"wattlease/internal/root"
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/joblog"
+	"wattlease/internal/root/rootd"
 )
 
 // unsavedGap is the least time between two copies of the running jobs, which all searches share.
 const unsavedGap = 50 * time.Millisecond
 
-// unsavedRuns are those that the records up to some number do not show as they are.
-type unsavedRuns struct {
-	runs       []billing.Record
-	lastRecord uint64
-}
-
-func (s *server) captureUnsaved() (unsavedRuns, error) {
-	return afterBarrier(s.root.Context(), s, func(r *root.Root) unsavedRuns { return unsavedRuns{s.root.UnsavedRuns(r), r.State().Bills.LastRecord} })
+func (s *server) captureUnsaved() (rootd.Unsaved, error) {
+	read, err := afterBarrier(s.root.Context(), s, s.root.UnsavedRuns)
+	if err != nil {
+		return rootd.Unsaved{}, err
+	}
+	return read(), nil
 }
 
 // findRuns reads the book before the archive, so a run whose record is saved in between is in both, and never in neither.
@@ -37,11 +35,11 @@ func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.
 		return nil, unreadable(err)
 	}
 	err = s.inTurn(ctx, func() error {
-		search, err := overview.NewSearch(*in, unsaved.lastRecord, joblog.DayOf(s.root.Now())) // it expands the hostlist
+		search, err := overview.NewSearch(*in, unsaved.LastRecord, joblog.DayOf(s.root.Now())) // it expands the hostlist
 		if err != nil {
 			return problemf(api.CodeInvalid, "%v", err)
 		}
-		found, err := searchArchive(*search, unsaved.runs, s.root.Jobs())
+		found, err := searchArchive(*search, unsaved.Runs, s.root.Jobs())
 		if err != nil {
 			return unreadable(err)
 		}

@@ -53,7 +53,7 @@ type server struct {
 	termStart  termStart       // belongs to the fetch of summaries
 	inspected  inspection      // and this to that of details
 	registered shared[registry]
-	unsaved    shared[unsavedRuns]
+	unsaved    shared[rootd.Unsaved]
 	described  atomic.Pointer[[]api.Root] // by themselves, lately; nil unless this root leads
 
 	sessions  sessions

@@ -74,7 +74,6 @@ type binding struct {
 type Book struct {
 	Head
 
-	jobs     [3]int // counts the running ones by priority
 	ended    []*Run // in the order of Run.Closed
 	weight   int    // theirs
 	bySerial map[uint64]*Run
@@ -104,7 +103,7 @@ func (b *Book) Image() Image { return Image{b.Head, b.runs()} }
 func (img *Image) RoomNeeded() (bytes int) {
 	const runSize, partSize = 300, 60 // without their texts and nodes
 	for _, r := range img.Runs {
-		texts := len(r.ID) + len(r.Title) + len(r.Members) + len(r.Owner.User) + len(r.Owner.Account) + len(r.Owner.QOS) + len(r.Owner.Partition)
+		texts := len(r.ID) + len(r.Title) + len(r.Members) + r.Owner.TextSize()
 		bytes += runSize + 2*texts + partSize*(len(r.Slices)+len(r.Owed))
 		for _, s := range r.Stays {
 			bytes += partSize + 12*len(s.Nodes)
@@ -150,32 +149,19 @@ func (b *Book) remove(r *Run) {
 	}
 }
 
-// list files a run by its nodes, its priority and its end. Call unlist before any of those changes.
+// list files a run by its nodes and its end. Call unlist before any of those changes.
 func (b *Book) list(r *Run) {
 	b.index.add(r)
-	if r.Ended == 0 {
-		b.jobs[r.Priority]++
-	} else {
+	if r.Ended != 0 {
 		b.ended, b.weight = append(b.ended, r), b.weight+r.weight()
 	}
 }
 
 func (b *Book) unlist(r *Run) {
 	b.index.remove(r)
-	if r.Ended == 0 {
-		b.jobs[r.Priority]--
-	} else {
+	if r.Ended != 0 {
 		b.ended, b.weight = withoutRun(b.ended, r), b.weight-r.weight()
 	}
-}
-
-// Running counts the running jobs by priority.
-func (b *Book) Running() [3]int { return b.jobs }
-
-// NumberNode returns a number that no node has had.
-func (b *Book) NumberNode() uint32 {
-	b.LastNode++
-	return b.LastNode
 }
 
 // Find returns the run with that key, or nil.
@@ -204,6 +190,11 @@ type Placement struct {
 	Nodes    ranges.Set    // not empty
 	Hostlist func() string // names them
 	Stakes   []Stake
+}
+
+// Placement returns the run's last. It must have a stay.
+func (r *Run) Placement() Placement {
+	return Placement{Label: r.Label, Tag: r.Tag, Order: r.Order, Nodes: r.lastNodes(), Hostlist: func() string { return r.Members }, Stakes: r.Stakes()}
 }
 
 // Place begins a run at the date in its key. If that runs already, it is changed from another date on.
@@ -261,6 +252,17 @@ func (b *Book) unknownBefore(p Placement, at int64) int64 {
 	}
 	return b.KnownSince
 }
+
+// Or fills in what o leaves empty.
+func (o Owner) Or(other Owner) Owner {
+	return Owner{
+		User: cmp.Or(o.User, other.User), Account: cmp.Or(o.Account, other.Account),
+		QOS: cmp.Or(o.QOS, other.QOS), Partition: cmp.Or(o.Partition, other.Partition),
+	}
+}
+
+// TextSize returns how many bytes its names have.
+func (o Owner) TextSize() int { return len(o.User) + len(o.Account) + len(o.QOS) + len(o.Partition) }
 
 // MayBe reports whether neither the user nor the account is known to differ.
 func (o Owner) MayBe(other Owner) bool {

@@ -21,18 +21,28 @@ type step struct {
 // Advance comes before anything else that an entry does to the book. An entry whose leader had not heard the time has only its date, or 0.
 func (b *Book) Advance(c Clock, date int64) {
 	b.changed, b.saved, b.forgotten = nil, nil, nil
-	if c.Now == 0 {
-		c = Clock{date - b.Stepped, b.Stepped}
-	}
-	if c.Stepped != b.Stepped {
+	if c = b.orDated(c, date); c.Stepped != b.Stepped {
 		b.LastStep = step{Period{b.Now, c.Now}, b.Stepped}
 	}
 	b.notePause(c.Now - b.Now)
-	b.Clock = Clock{max(b.Now, c.Now, 1), c.Stepped}
+	b.Clock = b.After(c, date)
+}
+
+// After returns the clock that Advance would leave.
+func (c Clock) After(entry Clock, date int64) Clock {
+	entry = c.orDated(entry, date)
+	return Clock{max(c.Now, entry.Now, 1), entry.Stepped}
+}
+
+func (c Clock) orDated(entry Clock, date int64) Clock {
+	if entry.Now == 0 {
+		return Clock{date - c.Stepped, c.Stepped}
+	}
+	return entry
 }
 
 // DateOf returns the date of one of the book's times, as the clocks stand now.
-func (b *Book) DateOf(at int64) int64 { return at + b.Stepped }
+func (c Clock) DateOf(at int64) int64 { return at + c.Stepped }
 
 // timeOf returns the book's time at a date, which may have been read before the last step. No date, or one to come, means the present.
 func (b *Book) timeOf(date int64) int64 {

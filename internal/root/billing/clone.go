@@ -4,6 +4,9 @@ import "slices"
 
 // Cloned returns copies of runs that no later entry changes. That takes a tenth as long as encoding them.
 func Cloned(runs []*Run) []Run {
+	if runs == nil {
+		return nil
+	}
 	copies := make([]Run, len(runs))
 	for i, r := range runs {
 		c := &copies[i]

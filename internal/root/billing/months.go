@@ -1,9 +1,21 @@
 package billing
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // latestCut is how many milliseconds of a run may have been counted past a date at which it is cut. They are asked for again.
 const latestCut = 60_000
+
+// LastMonthsEnd returns the last millisecond of the month before a date's, in UTC.
+func LastMonthsEnd(date int64) int64 {
+	year, month, _ := time.UnixMilli(date).UTC().Date()
+	return time.Date(year, month, 1, 0, 0, 0, 0, time.UTC).UnixMilli() - 1
+}
+
+// IsMonthsEnd reports whether a run that begins at a date may have been cut from the one before for that reason.
+func IsMonthsEnd(date int64) bool { return date == LastMonthsEnd(date+1) }
 
 // MayCut reports whether a running run began before a date, and can be cut there with no loss.
 func (b *Book) MayCut(r *Run, date int64) bool {

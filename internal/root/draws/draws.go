@@ -18,7 +18,6 @@ const drawAge, partAge = 1500 * time.Millisecond, 2500 * time.Millisecond
 // Draws has the managers' last words. Every root hears them, so a new leader lacks none.
 type Draws struct {
 	mu     sync.Mutex
-	state  *state.State // the last that was applied; it is only compared
 	served state.Served
 	jobs   [3]int       // by priority
 	heard  []heardDraws // one for each run of a manager, the newest last
@@ -55,15 +54,7 @@ type Class struct {
 func (d *Draws) Applied(s *state.State) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if s.Format() >= state.Format4 {
-		d.jobs = s.Bills.Running()
-	} else if s != d.state || len(s.JobChanges().Jobs) > 0 {
-		d.jobs = [3]int{}
-		for j := range s.Jobs() {
-			d.jobs[j.Priority]++
-		}
-	}
-	d.state, d.served = s, s.Served()
+	d.jobs, d.served = s.JobsByPriority(), s.Served()
 }
 
 // Hear takes a wire.Draws, a wire.PartDraws or a wire.Drawn.

@@ -38,7 +38,10 @@ func Misdated(s *state.State) int64 {
 // the number of the second that follows those. A new leader passes 0 for next. The time is the book's, in milliseconds.
 func (d *Draws) Ready(s *state.State, now, next int64) (seconds []Second, _ int64) {
 	d.Begin(s, now/1000)
-	next = max(cmp.Or(next, s.Bills.Draw.Next, now/1000), now/1000-KeptSeconds)
+	if next == 0 {
+		next = s.Book().Draw.Next
+	}
+	next = max(cmp.Or(next, now/1000), now/1000-KeptSeconds)
 	for ; next < now/1000 && (now-1000*next > Lag(s) || d.Told(s, next)); next++ {
 		seconds = append(seconds, d.Second(s, next))
 	}

@@ -105,7 +105,7 @@ func (d *Draws) Second(s *state.State, second int64) Second {
 	heard, floors := d.at(second), floorsOf(s)
 	heard.noteCircuits(s)
 	all := Second{
-		drawlog.Second{Number: second, From: s.Bills.DateOf(1000 * second), Sums: make(map[string]wire.Sum, len(floors))},
+		drawlog.Second{Number: second, From: s.BookClock().DateOf(1000 * second), Sums: make(map[string]wire.Sum, len(floors))},
 		make(map[string]wire.PartSum, len(s.Enclaves)), heard.sumPriorities(),
 	}
 	totals := make(map[string]total, len(floors))

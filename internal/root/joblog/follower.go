@@ -30,9 +30,9 @@ func (k *Keeper) LastClock() (last billing.Clock) {
 // follower takes the new records out of each state that a root applies, and notices when it has missed some.
 type follower struct {
 	news
-	state *state.State // the loop changes it under no lock
-	fence lease.Fence  // of the last entry
-	drawn int64        // where the copy of the open page ends
+	book  *billing.Book // the desk changes it under no lock
+	fence lease.Fence   // of the last entry
+	drawn int64         // where the copy of the open page ends
 
 	running    runningCopies // that this root keeps in its file
 	heard      runningCopies // from other roots, and from a book of format 3
@@ -71,9 +71,9 @@ type news struct {
 
 func epochOf(number uint64) uint64 { return number >> 32 }
 
-func (f *follower) follow(s *state.State, now func() int64) {
-	jumped := f.moveTo(s)
-	book := &s.Bills
+// follow may read s only until the entry that opens the book.
+func (f *follower) follow(s *state.State, b *state.Booked, now func() int64) {
+	book, jumped := b.Book, f.moveTo(b)
 	f.formerSpent = book.Converted != 0 && book.Now-book.Converted > dayMillis
 	if f.Last == 0 && (book.LastRecord == 0 || !jumped) {
 		f.followFormer(s, jumped, now)
@@ -91,7 +91,7 @@ func (f *follower) follow(s *state.State, now func() int64) {
 	if jumped {
 		saved = book.AllSaved()
 	}
-	newEpoch, first := epochOf(book.LastRecord) != epochOf(f.Last), f.position == position{} && s.JobChanges().Began && len(s.Gaps) == 0
+	newEpoch, first := epochOf(book.LastRecord) != epochOf(f.Last), f.position == position{} && b.Began
 	full := len(f.records) >= maxUnwritten && len(saved) > 0
 	if newEpoch && !first || jumped && book.Forgotten > f.Last || full {
 		f.miss(max(now(), book.DateOf(book.Now)))
@@ -101,14 +101,14 @@ func (f *follower) follow(s *state.State, now func() int64) {
 			f.records = append(f.records, r)
 		}
 	}
-	f.followDraw(s)
+	f.followDraw(b)
 	f.followRunning(book, jumped && !newEpoch)
 	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now), book.Clock}, f.newEpoch || newEpoch
 }
 
-func (f *follower) followDraw(s *state.State) {
-	log := &s.Bills.Draw
-	f.resumed = s.Resumed()
+func (f *follower) followDraw(b *state.Booked) {
+	log := &b.Draw
+	f.resumed = b.Resumed
 	for _, p := range log.Closed {
 		if p.Number > f.Last {
 			f.pages = append(f.pages, p)
@@ -116,7 +116,7 @@ func (f *follower) followDraw(s *state.State) {
 	}
 	if log.Until != f.drawn || log.Open.From != f.openPage.From {
 		f.drawn, f.openPage = log.Until, drawlog.Page{From: log.Open.From, Minutes: slices.Clone(log.Open.Minutes)}
-		f.proofs.add(s.RecentProofs()...)
+		f.proofs.add(b.RecentProofs()...)
 	}
 }
 
@@ -137,11 +137,11 @@ func (f *follower) followRunning(book *billing.Book, skipped bool) {
 }
 
 // moveTo reports whether the state has jumped there, from a snapshot or to a recovery.
-func (f *follower) moveTo(s *state.State) (jumped bool) {
-	if jumped = s != f.state || s.Epoch != f.fence.Epoch; jumped {
+func (f *follower) moveTo(b *state.Booked) (jumped bool) {
+	if jumped = b.Book != f.book || b.Fence.Epoch != f.fence.Epoch; jumped {
 		f.jumps++
 	}
-	f.state, f.fence = s, s.FenceAt(s.Revision)
+	f.book, f.fence = b.Book, b.Fence
 	return jumped
 }
 
@@ -154,7 +154,7 @@ func (f *follower) take(withBook bool) news {
 	if (withBook || f.copiesDue) && f.Last != 0 {
 		taken.copies = slices.AppendSeq([]billing.Inheritance{}, maps.Values(f.running))
 	}
-	if f.Last == 0 && f.state != nil && (withBook || f.missed.Sought) { // or a restart would miss the same entries again
+	if f.Last == 0 && f.book != nil && (withBook || f.missed.Sought) { // or a restart would miss the same entries again
 		taken.book = f.former.pieces()
 	}
 	if withBook && len(f.former.runs) > 0 && f.formerSpent {

@@ -9,9 +9,9 @@ import (
 // Save runs beside the loop, which may be halfway through an entry.
 func TestASaveGoesOnlyByEntriesThatTheLoopHasFinished(t *testing.T) {
 	k, s := keeperOf(t, format1()), state.New()
-	s.Bills.LastRecord, s.Bills.Converted, s.Bills.Now = firstNumber, 1, 1
+	s.Book().LastRecord, s.Book().Converted, s.Book().Now = firstNumber, 1, 1
 	k.Applied(s)
-	s.Bills.Now += 2 * dayMillis
+	s.Book().Now += 2 * dayMillis
 	if must(0, k.Save(true)); len(k.follower.former.runs) == 0 {
 		t.Fatal("the save read the loop's state, and dropped the former book")
 	}

@@ -247,7 +247,7 @@ func (k *Keeper) FormerRun(key billing.Key) (records []billing.Record) {
 // formerRuns encodes the running jobs as a root of format 3 expects them when it sends standingOnly. It returns nil once the log has a later format.
 func (k *Keeper) formerRuns() (encoded []byte) {
 	k.withFollower(func(f *follower) {
-		if f.Last == 0 && f.state != nil {
+		if f.Last == 0 && f.book != nil {
 			encoded = encode(slices.Collect(maps.Values(f.former.runs)))
 		}
 	})

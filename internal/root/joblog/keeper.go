@@ -37,6 +37,8 @@ type Keeper struct {
 	file  file
 	whole atomic.Bool // as the head was last read: the others have no job that this archive lacks
 
+	opened bool // the last state has a book; only Applied uses this
+
 	mu       sync.Mutex
 	follower follower
 	others   map[int]other
@@ -68,7 +70,10 @@ func (k *Keeper) withFollower(f func(*follower)) {
 
 // Applied must be called on the loop after each change to the state.
 func (k *Keeper) Applied(s *state.State) {
-	k.withFollower(func(f *follower) { f.follow(s, k.date) })
+	s.Follow(func(b *state.Booked) { k.withFollower(func(f *follower) { f.follow(s, b, k.date) }) })
+	if s.Format() < state.Format4 || !k.opened { // up to the entry that opens the book, the follower reads the state itself
+		k.opened = s.Book().LastRecord != 0
+	}
 }
 
 // Run returns once ctx has ended. Call Close afterwards.
@@ -92,11 +97,11 @@ func repeat(ctx context.Context, gap time.Duration, f func()) {
 	}
 }
 
-// Close writes what is left. The loop must have stopped.
+// Close writes what is left. The loop and the book's desk must have stopped.
 func (k *Keeper) Close() error {
 	k.withFollower(func(f *follower) {
-		if s := f.state; s != nil {
-			f.running.follow(&s.Bills, s.Bills.Image().Runs, 0)
+		if f.book != nil {
+			f.running.follow(f.book, f.book.Image().Runs, 0)
 		}
 	})
 	_ = k.Save(true)               // it logs its error

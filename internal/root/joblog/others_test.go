@@ -71,16 +71,16 @@ func (r *trio) run(id string, joules int64) {
 	r.notice(state.StartJob, id)
 	time.Sleep(time.Second)
 	r.notice(state.EndJob, id)
-	run := r.state.Bills.RunsOf(id)[0]
+	run := r.state.Book().RunsOf(id)[0]
 	count := billing.Count{Run: run.Serial, Edits: run.Edits, Region: run.Owed[0], Measurement: billing.Measurement{Millis: 1000, Joules: joules}}
 	r.apply(state.Command{Bills: &billing.Entry{Counts: []billing.Count{count}, Save: []uint64{run.Serial}}})
 }
 
 // forget lets so much time pass that no snapshot has the records so far.
 func (r *trio) forget() {
-	r.state.Bills.Now += billing.Memory.Milliseconds()
+	r.state.Book().Now += billing.Memory.Milliseconds()
 	r.apply(state.Command{})
-	r.state.Bills.Now -= billing.Memory.Milliseconds()
+	r.state.Book().Now -= billing.Memory.Milliseconds()
 }
 
 // start gives the root a snapshot, and before that perhaps the records of a backup.

@@ -34,7 +34,7 @@ func TestARootThatWasDownForHoursFetchesTheirDraw(t *testing.T) {
 		back := r.start(2, false)
 		time.Sleep(time.Second)
 		must(0, back.Whole())
-		if got := minutesIn(back, r.state.Bills.Draw.Pages()...); got != 6 {
+		if got := minutesIn(back, r.state.Book().Draw.Pages()...); got != 6 {
 			r.t.Errorf("it has %d minutes", got)
 		}
 	})
@@ -67,7 +67,7 @@ func TestARestoreKeepsTheOpenHourIfOneRootKeptItsFile(t *testing.T) {
 				k := r.keepers[i].Load()
 				must(0, k.AwaitWhole(r.t.Context()))
 				must(0, k.file.check())
-				if got, want := minutesIn(k, r.state.Bills.Draw.Pages()...), 2+later+3; got != want {
+				if got, want := minutesIn(k, r.state.Book().Draw.Pages()...), 2+later+3; got != want {
 					r.t.Errorf("root %d has %d minutes, want %d", i+1, got, want)
 				}
 			}

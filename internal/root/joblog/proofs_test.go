@@ -44,7 +44,7 @@ func TestARootThatCatchesUpFromASnapshotWritesTheProofsThatItMissed(t *testing.T
 		r.apply(state.Command{Bills: &billing.Entry{Draw: &drawlog.Entry{Until: tally.Until + 59_000}}})
 		must(0, r.keepers[1].Load().Save(true))
 
-		away.withFollower(func(f *follower) { f.state = nil }) // so the next comes as from a snapshot
+		away.withFollower(func(f *follower) { f.book = nil }) // so the next comes as from a snapshot
 		away.Applied(r.state)
 		r.keepers[0].Store(away)
 		time.Sleep(10 * time.Second)

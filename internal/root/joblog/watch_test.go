@@ -135,7 +135,7 @@ func TestASnapshotThatComesAsACopyBeginsLetsNoLaggingSourcePass(t *testing.T) {
 		for range 10_000 { // synctest cannot wait for a goroutine that waits for a lock
 			runtime.Gosched()
 		}
-		k.withFollower(func(f *follower) { f.state = nil }) // so the next comes as from a snapshot
+		k.withFollower(func(f *follower) { f.book = nil }) // so the next comes as from a snapshot
 		k.Applied(r.state)
 		k.writing.Unlock()
 		must(0, <-copied)

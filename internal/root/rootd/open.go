@@ -16,6 +16,7 @@ import (
 	"wattlease/internal/protocol/seal"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
+	"wattlease/internal/root/bookkeeping"
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/consensus/peers"
 	"wattlease/internal/root/consensus/store"
@@ -125,6 +126,7 @@ func (s *Server) load() (err error) {
 	s.jobs = joblog.Open(c.DataDir, c.Log, create != 0 && c.Backup == nil)
 	s.jobs.Clock = s.Now
 	date := func() (time.Time, time.Duration) { return s.wall.read(s.ownWall()) }
+	s.desk = bookkeeping.NewDesk()
 	firstApplied := sync.OnceFunc(s.firstApplied)
 	applied := func(current *state.State) {
 		s.rehearsal.Store(current.Rehearsal)
@@ -143,7 +145,7 @@ func (s *Server) load() (err error) {
 	}
 	s.root = root.New(root.Config{
 		Genesis: s.genesis, Applied: applied, BookFault: bookFault, Draws: s.draws.Hear, Date: date, KeptClock: s.jobs.LastClock(), Time: s.replica.Time,
-		Site: s.reachSite, Roots: func() wire.RootSums { return cluster.Sums(s.Roots()) }, Admin: c.trustedAdmin(), Stopwatch: s.config.Clock, Helper: helper{s},
+		Site: s.reachSite, Roots: func() wire.RootSums { return cluster.Sums(s.Roots()) }, Admin: c.trustedAdmin(), Stopwatch: s.config.Clock, Helper: helper{s}, Desk: s.desk,
 		AnyDiskLow: s.anyDiskLow,
 	}, s.replica, outbox{s})
 	return s.replica.Start(s.root)

@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/root"
+	"wattlease/internal/root/billing"
 	"wattlease/internal/root/drawlog"
 	"wattlease/internal/root/state"
 )
@@ -23,9 +24,9 @@ func (s *Server) offerProofs(taken *takenProofs) {
 	var since int64
 	var epoch uint64
 	var tallies []drawlog.Tally
-	_ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { // since stays 0 if the root stops
-		book := &r.State().Bills
-		since, epoch, tallies = book.LostSince(), r.State().Epoch, slices.Clone(book.Draw.Tallies)
+	_ = s.readBook(s.ctx, func(r *root.Root) func(*billing.Book) { // since stays 0 if the root stops
+		epoch = r.State().Epoch
+		return func(book *billing.Book) { since, tallies = book.LostSince(), slices.Clone(book.Draw.Tallies) }
 	})
 	if since == 0 {
 		return

@@ -22,6 +22,37 @@ func (s *Server) keepRecords() {
 	s.work.Go(s.offerInheritances)
 }
 
+// mostBookLag is how far the book may be behind the log before notices wait for it.
+const mostBookLag = 50 * time.Millisecond
+
+// AwaitBook holds up a caller that is about to give the book more work, while that is far behind.
+func (s *Server) AwaitBook(ctx context.Context) {
+	for lag, _ := s.desk.Lag(); lag > mostBookLag && ctx.Err() == nil; lag, _ = s.desk.Lag() {
+		time.Sleep(mostBookLag / 10)
+	}
+}
+
+// readBook calls prepare on the loop, and what that returns at the book's desk. It waits for both.
+func (s *Server) readBook(ctx context.Context, prepare func(*root.Root) func(*billing.Book)) error {
+	done := make(chan struct{})
+	err := s.Do(ctx, func(_ clock.Time, r *root.Root) {
+		read := prepare(r)
+		r.State().WithBook(func(book *billing.Book) {
+			read(book)
+			close(done)
+		})
+	})
+	if err == nil {
+		<-done
+	}
+	return err
+}
+
+// inBook is readBook for a caller that needs only the book.
+func (s *Server) inBook(ctx context.Context, read func(*billing.Book)) error {
+	return s.readBook(ctx, func(*root.Root) func(*billing.Book) { return read })
+}
+
 // AwaitSaved waits for the records of jobs that have only just ended, so that a reader finds every job whose end was
 // confirmed before it asked. That takes about a second, and no time if none has. An empty id is any job's.
 func (s *Server) AwaitSaved(ctx context.Context, id string) error {
@@ -29,9 +60,9 @@ func (s *Server) AwaitSaved(ctx context.Context, id string) error {
 	defer cancel()
 	var asked int64
 	for saving := true; ; time.Sleep(billing.Tick / 5) {
-		err := s.Do(ctx, func(_ clock.Time, r *root.Root) {
-			asked = cmp.Or(asked, r.State().Bills.Now)
-			saving = r.State().Bills.Saving(id, asked)
+		err := s.inBook(ctx, func(book *billing.Book) {
+			asked = cmp.Or(asked, book.Now)
+			saving = book.Saving(id, asked)
 		})
 		if err == nil && !saving {
 			return nil
@@ -53,11 +84,12 @@ func (s *Server) AwaitRecords(ctx context.Context) error {
 // JobRuns returns a job's last runs, the newest first. Only a running job is answered for while the archive lacks records.
 func (s *Server) JobRuns(ctx context.Context, id string) (runs []billing.Record, _ error) {
 	_ = s.AwaitSaved(ctx, id) // the book can describe a run that has no record yet
-	err := s.Do(ctx, func(_ clock.Time, r *root.Root) {
-		runs = r.State().Bills.Unsaved(id, r.BillClock().Now)
+	err := s.readBook(ctx, func(r *root.Root) func(*billing.Book) {
 		if j := r.State().Job(id); j != nil && r.State().Format() < state.Format4 {
 			runs = s.jobs.FormerRun(j.Label().Key)
 		}
+		now := r.BillClock().Now
+		return func(book *billing.Book) { runs = append(runs, book.Unsaved(id, now)...) }
 	})
 	if err != nil {
 		return nil, err
@@ -75,15 +107,24 @@ func (s *Server) JobRuns(ctx context.Context, id string) (runs []billing.Record,
 	return newestRuns(append(runs, saved...)), nil
 }
 
-// UnsavedRuns is called on the loop. It describes the jobs that run, and those that have changed since their last records.
-func (s *Server) UnsavedRuns(r *root.Root) (runs []billing.Record) {
-	if r.State().Format() >= state.Format4 {
-		return r.State().Bills.AllUnsaved(r.BillClock().Now)
+// Unsaved describes the jobs that run, and those that have changed since their last records.
+type Unsaved struct {
+	Runs       []billing.Record
+	LastRecord uint64 // no record up to this one shows them as they are
+}
+
+// UnsavedRuns is called on the loop. The function that it returns waits for the book, and may be called anywhere.
+func (s *Server) UnsavedRuns(r *root.Root) func() Unsaved {
+	var former []billing.Record
+	if r.State().Format() < state.Format4 {
+		for j := range r.State().Jobs() {
+			former = append(former, s.jobs.FormerRun(j.Label().Key)...)
+		}
 	}
-	for j := range r.State().Jobs() {
-		runs = append(runs, s.jobs.FormerRun(j.Label().Key)...)
-	}
-	return runs
+	now := r.BillClock().Now
+	return state.ReadBook(r.State(), func(book *billing.Book) Unsaved {
+		return Unsaved{append(book.AllUnsaved(now), former...), book.LastRecord}
+	})
 }
 
 // newestRuns keeps the first record of each run. It leaves out runs that turned out to have had no time, if there are others.
@@ -99,8 +140,8 @@ func newestRuns(runs []billing.Record) []billing.Record {
 // JobIDs returns up to most of the ids that begin with a prefix, of jobs that run or have a record. The shortest come first.
 func (s *Server) JobIDs(ctx context.Context, prefix string, most int) []string {
 	ids := s.jobs.IDsWithPrefix(prefix, most)
-	_ = s.Do(ctx, func(_ clock.Time, r *root.Root) {
-		for id := range r.State().Bills.IDs {
+	_ = s.inBook(ctx, func(book *billing.Book) {
+		for id := range book.IDs {
 			if strings.HasPrefix(id, prefix) {
 				ids = append(ids, id)
 			}
@@ -123,7 +164,11 @@ func (s *Server) offerInheritances() {
 		case <-time.After(500 * time.Millisecond):
 		}
 		var wanted bool // it stays false if the root stops
-		if _ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { wanted = r.Leading() && r.State().Bills.Inheriting() }); wanted {
+		_ = s.readBook(s.ctx, func(r *root.Root) func(*billing.Book) {
+			leads := r.Leading()
+			return func(book *billing.Book) { wanted = leads && book.Inheriting() }
+		})
+		if wanted {
 			all := s.jobs.Inheritances()
 			_ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { r.Inherit(all) })
 			s.offerUnrecordedTime()
@@ -154,7 +199,7 @@ func (s *Server) offerUnrecordedTime() {
 // offerKeptRecords hands on the records that a recovery has lost from the log, a few at a time so that no lease waits.
 func (s *Server) offerKeptRecords() {
 	var since int64
-	if _ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { since = r.State().Bills.LostSince() }); since == 0 {
+	if _ = s.inBook(s.ctx, func(book *billing.Book) { since = book.LostSince() }); since == 0 {
 		return
 	}
 	lacking := s.jobs.Whole()

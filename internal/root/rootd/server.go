@@ -25,6 +25,7 @@ import (
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/seal"
 	"wattlease/internal/root"
+	"wattlease/internal/root/bookkeeping"
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/consensus/peers"
 	"wattlease/internal/root/consensus/store"
@@ -116,6 +117,7 @@ type Server struct {
 	mark    *store.Mark // nil if none can be kept
 	links   *peers.Links
 	http    *http.Server
+	desk    *bookkeeping.Desk
 	jobs    *joblog.Keeper
 	draws   draws.Draws
 	wall    agreedWall
@@ -303,6 +305,7 @@ func (s *Server) release() (err error) {
 		err = errors.Join(err, s.http.Close())
 	}
 	s.work.Wait()
+	s.desk.Wait()
 	if s.links != nil {
 		s.links.Close()
 	}

@@ -43,7 +43,7 @@ type Abridger struct {
 
 // NewAbridger takes a request that names that many nodes, and a recent JobWork. It returns nil unless that is a list which may take long, and each of its lines is valid.
 func NewAbridger(r Request, nodes, jobWork int) *Abridger {
-	if r.Kind != ReconcileJobs || r.IfRevision != 0 || max(nodes+lineNodes*len(r.Jobs), jobWork) <= stepNodes || slices.ContainsFunc(r.Jobs, ListedJob.isInvalid) {
+	if r.Kind != ReconcileJobs || r.IfRevision != 0 || max(nodes+lineNodes*len(r.Jobs), jobWork) <= stepNodes || slices.ContainsFunc(r.Jobs, isInvalid) {
 		return nil
 	}
 	r.Notes.Ended = maps.Clone(r.Notes.Ended)
@@ -54,7 +54,7 @@ func NewAbridger(r Request, nodes, jobWork int) *Abridger {
 	return a
 }
 
-func (line ListedJob) isInvalid() bool {
+func isInvalid(line ListedJob) bool {
 	return line.Name == "" || checkHostlist(hostlist.Count(line.Nodes)) != nil
 }
 

@@ -20,8 +20,8 @@ func describeJobs(s *State) (lines []string) {
 		}
 		lines = append(lines, line)
 	}
-	for _, id := range slices.Sorted(s.Bills.IDs) {
-		for _, r := range s.Bills.RunsOf(id) {
+	for _, id := range slices.Sorted(s.Book().IDs) {
+		for _, r := range s.Book().RunsOf(id) {
 			lines = append(lines, fmt.Sprint(r.Key, r.Period, r.Undated, r.Stays))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"reflect"
 
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/bookkeeping"
 )
 
 // Command is one log entry. One of its pointers is set.
@@ -53,8 +54,8 @@ func DecodeCommand(data []byte) (Command, error) {
 // Those of formats 1 and 2 are in format1.go and format2*.go, and no other file knows of them.
 func (s *State) Apply(index uint64, c Command) Result { return s.ApplyOutliving(nil, index, c) }
 
-// ApplyOutliving is Apply for a root, which goes on after a bug in its bookkeeping; see bookfault.go.
-func (s *State) ApplyOutliving(fault BookFault, index uint64, c Command) Result {
+// ApplyOutliving is Apply for a root, which goes on after a bug in its bookkeeping; see bookkeeping.Fault.
+func (s *State) ApplyOutliving(fault bookkeeping.Fault, index uint64, c Command) Result {
 	format := cmp.Or(c.Format, Newest)
 	if format < Format3 {
 		return s.applyOld(index, c)
@@ -99,10 +100,8 @@ func (s *State) ApplyOutliving(fault BookFault, index uint64, c Command) Result 
 	}
 	s.prunePending()
 	s.followBounds(s.touched)
-	fault.survives(func() { s.logCeilings(&was, c.Clock) }) // if it fails, that time has no ceiling on record
-	if !fault.survives(func() { s.keepBook(&c) }) {
-		s.restartBook(fault)
-	}
+	fault.Survives(func() { s.logCeilings(&was, c.Clock) }) // if it fails, that time has no ceiling on record
+	s.keepBook(fault, &c)
 	s.touched, s.leasesFit = nil, false
 	return result
 }

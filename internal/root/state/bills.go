@@ -4,88 +4,68 @@ import (
 	"cmp"
 	"slices"
 
-	"wattlease/internal/base/ranges"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/bookkeeping"
 )
 
-// From format 4 on, the state keeps a billing.Book. This file tells it what each entry has done to the jobs.
-// All dates here are Unix milliseconds.
+// This file tells the book what each entry has done, as bookkeeping.Facts. All dates here are Unix milliseconds.
 
-var billSection = section{
-	store: func(s *State, img *image) { img.Bills = s.Bills.Image() },
-	restore: func(s *State, img *image) error {
-		s.Bills.Load(img.Bills)
-		return nil
-	},
+func (s *State) rules() bookkeeping.Rules {
+	return bookkeeping.Rules{Format5: s.Format() >= Format5, Format6: s.Format() >= Format6}
 }
 
-// numberNode gives a node that becomes a member the number by which bills name it.
-func (s *State) numberNode(n *Node) {
-	if n.Number == 0 && s.Format() >= Format4 {
-		n.Number = s.Bills.NumberNode()
-	}
-}
-
-// numberAllNodes is for a state of format 3. The order of the names keeps the nodes of most jobs together.
-func (s *State) numberAllNodes() {
-	for _, n := range slices.SortedFunc(slices.Values(s.ordered), func(a, b *Node) int {
-		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
-	}) {
-		s.numberNode(n)
-	}
-	for _, e := range s.Enclaves {
-		e.Roster = s.Revision // so that managers learn the numbers
-	}
-}
-
-// keepBook comes at the end of each entry.
-func (s *State) keepBook(c *Command) {
-	corrections, epoch := s.corrections, cmp.Or(s.formerEpoch, s.Epoch)
-	if s.corrections, s.formerEpoch = nil, 0; s.Format() < Format4 {
+// keepBook comes at the end of each entry. It waits for the book only if that may change the jobs, or needs all of them.
+func (s *State) keepBook(fault bookkeeping.Fault, c *Command) {
+	f, epoch := new(s.facts), cmp.Or(s.formerEpoch, s.Epoch)
+	if s.facts, s.formerEpoch = (bookkeeping.Facts{}), 0; s.Format() < Format4 {
 		return
 	}
-	book, kept := &s.Bills, s.Bills.Now
-	book.Format5, book.Format6 = s.Format() >= Format5, s.Format() >= Format6
-	book.Advance(c.Clock, s.jobChanges.At)
+	f.Rules, f.Clock, f.At, f.LastNode, f.Counts = s.rules(), c.Clock, s.jobChanges.At, s.head.lastNode, c.Bills
 	if c.Genesis != nil && c.Clock.Now == 0 {
-		book.Advance(c.Clock, int64(c.Genesis.Epoch)*1000)
+		f.Created = int64(c.Genesis.Epoch) * 1000
 	}
+	clock := s.head.After(c.Clock, f.At)
+	waits := !s.head.opened || c.Genesis != nil || s.recoversNow() || f.Corrections != nil || s.monthEndsBy(clock)
+	if !waits && fault.Survives(func() { s.describeEntry(f, c.Request) }) {
+		s.head.Clock, s.head.inDoubt = clock, s.head.inDoubt && f.Listed == nil
+		s.WithBook(func(book *billing.Book) { fault.Take(book, f) })
+		return
+	}
+	book := s.Book()
+	if !fault.Survives(func() { s.keepBookNow(f, c, epoch) }) {
+		var running []bookkeeping.JobChange
+		for _, j := range s.jobsByName() {
+			fault.Survives(func() { running = append(running, s.placementOf(j)) })
+		}
+		fault.Restart(book, running, f.At)
+	}
+	book.LastNode = s.head.lastNode
+	s.head = headOf(book)
+}
+
+// keepBookNow takes the epoch from before any recovery in this entry.
+func (s *State) keepBookNow(f *bookkeeping.Facts, c *Command, epoch uint64) {
+	book, kept := s.book, s.book.Now
+	bookkeeping.Begin(book, f)
 	if book.LastRecord == 0 {
 		s.openBook(epoch, c.Genesis == nil || s.JobCount() > 0 || slices.ContainsFunc(s.ordered, func(n *Node) bool { return n.Number == 0 }))
 		kept = s.Reconciled.At
 	}
-	if len(s.Gaps) > 0 && s.Gaps[len(s.Gaps)-1].Recovery == s.Revision {
+	if s.recoversNow() {
 		s.renewTags()
 		book.Recover(s.Epoch, kept, max(s.Runs.LastList.At, s.Reconciled.At))
 	}
-	s.followJobs(c.Request)
-	for _, correct := range corrections {
-		correct()
-	}
-	if r := c.Request; r != nil && r.Kind == StartJob {
-		s.confirmRun(s.jobs[r.Name])
-	} else if r != nil && r.Kind.EndsJob() && book.InDoubt && (s.jobChanges.Noticed || !book.Format5) {
-		book.Clear(book.RunsOf(r.Name), billing.Noticed)
-	}
-	s.followCrowdedOut(c.Request)
-	if s.jobChanges.Listed {
-		book.ConfirmAll()
-	}
+	s.describeEntry(f, c.Request)
+	bookkeeping.FollowJobs(book, f)
 	s.cutRunsAtMonthsEnd()
-	if c.Bills != nil {
-		book.Apply(c.Bills)
-	}
-	if book.Format6 {
-		book.FollowBounds(s.lastingCauses())
-	}
-	book.Finish(s.BindingLimit())
+	bookkeeping.Finish(book, f)
 }
 
 // renewTags comes before a recovery. A run that only a file had may have gone on under a new tag, by which its nodes must vouch for it this time.
 func (s *State) renewTags() {
 	for j := range s.Jobs() {
-		if run := s.Bills.Find(j.Label().Key); s.Format() >= Format5 && run != nil && !run.InDoubt() {
+		if run := s.book.Find(j.Label().Key); s.Format() >= Format5 && run != nil && !run.InDoubt() {
 			run.Tag = wire.JobTag(j.Key())
 		}
 	}
@@ -96,36 +76,61 @@ func (s *State) openBook(epoch uint64, converted bool) {
 		s.numberAllNodes()
 	}
 	for _, j := range s.jobsByName() {
-		s.placeRun(j)
+		new(s.placementOf(j)).Follow(s.book, s.jobChanges.At)
 	}
-	s.Bills.Open(epoch, converted)
+	s.book.Open(epoch, converted)
 }
 
 func (s *State) jobsByName() []*Job {
 	return slices.SortedFunc(s.Jobs(), func(a, b *Job) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-// followJobs takes in the entry's JobChanges. A job that changes is replaced by another with the same name and date.
-func (s *State) followJobs(r *Request) {
-	changes, evidence := &s.jobChanges, billing.Missing
-	if changes.Noticed {
-		evidence = s.evidenceOf(r)
+// describeEntry fills in what the entry has done to the jobs, and what holds them back. The request may be nil.
+func (s *State) describeEntry(f *bookkeeping.Facts, r *Request) {
+	f.Jobs, f.Limit = s.describeJobs(r), s.BindingLimit()
+	if f.Format6 {
+		f.Causes = s.lastingCauses()
 	}
-	// Their order may differ between a replica that started from a snapshot and one that did not.
-	for _, j := range slices.SortedFunc(slices.Values(changes.Jobs), func(a, b *Job) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.At, b.At)) }) {
-		switch present, run := s.jobs[j.Name], s.Bills.Find(j.Label().Key); {
-		case present == j:
-			s.placeRun(j)
-		case present != nil && present.At == j.At || run == nil || run.Ended != 0:
-		case present == nil && changes.crowded[j.Name]:
-			s.Bills.CrowdOut(run, changes.At)
-		case changes.Unlisted && changes.Ends[j.Name] == 0:
-			s.Bills.End(run, changes.At, billing.Unlisted)
-		default:
-			s.Bills.End(run, changes.At, evidence)
-			run.Final = s.Bills.Format5 && changes.Noticed && !run.EndGuessed && j.Name == r.Name && s.isScheduler(r.Actor)
+	switch {
+	case r == nil:
+	case r.Kind == StartJob:
+		if j := s.jobs[r.Name]; j != nil && j.Started == s.Revision { // or it was refused
+			f.Confirmed = new(j.Label().Key)
+		}
+	case r.Kind.EndsJob():
+		f.Notice = &bookkeeping.EndNotice{ID: r.Name, Taken: s.jobChanges.Noticed}
+	case s.jobChanges.Listed:
+		f.Listed = &bookkeeping.Listed{Running: slices.Clip(r.Notes.Abridged.Kept), Ended: r.Notes.Ended, Ran: r.Notes.Ran}
+		for _, line := range r.Running() {
+			f.Listed.Running = append(f.Listed.Running, line.Name)
 		}
 	}
+}
+
+func (s *State) describeJobs(r *Request) []bookkeeping.JobChange {
+	changes, described := &s.jobChanges, make([]bookkeeping.JobChange, 0, len(s.jobChanges.Jobs))
+	// Their order may differ between a replica that started from a snapshot and one that did not.
+	for _, j := range slices.SortedFunc(slices.Values(changes.Jobs), func(a, b *Job) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.At, b.At)) }) {
+		switch present := s.jobs[j.Name]; {
+		case present == j:
+			described = append(described, s.placementOf(j))
+		case present == nil || present.At != j.At:
+			described = append(described, s.endOf(j, r))
+		}
+	}
+	return described
+}
+
+func (s *State) endOf(j *Job, r *Request) bookkeeping.JobChange {
+	changes := &s.jobChanges
+	end := bookkeeping.JobChange{Ended: true, Evidence: billing.Missing, Crowded: s.jobs[j.Name] == nil && changes.crowded[j.Name]}
+	end.Key = billing.Key{ID: j.Name, Started: j.At}
+	if changes.Unlisted && changes.Ends[j.Name] == 0 {
+		end.Evidence = billing.Unlisted
+	} else if changes.Noticed {
+		end.Evidence, end.Final = s.evidenceOf(r), s.Format() >= Format5 && j.Name == r.Name && s.isScheduler(r.Actor)
+	}
+	return end
 }
 
 // In format 5 alone, the reason for a job's end chose its bill. The command gave these if it was told none.
@@ -147,25 +152,16 @@ func (s *State) evidenceOf(end *Request) billing.Evidence {
 	return billing.Cleared
 }
 
-// confirmRun follows a start notice, which may have been refused.
-func (s *State) confirmRun(j *Job) {
-	if j != nil && j.Started == s.Revision {
-		s.Bills.Confirm(s.Bills.Find(j.Label().Key))
-	}
-}
-
 // Label describes the job as its record does, but for its nodes.
 func (j *Job) Label() billing.Label {
-	return billing.Label{
-		Key: billing.Key{ID: j.Name, Started: j.At}, Title: j.Title, Priority: j.Priority, Range: j.Range, Repeat: j.RanBefore != 0,
-		Owner: billing.Owner{User: j.Owner.User, Account: j.Owner.Account, QOS: j.Owner.QOS, Partition: j.Owner.Partition},
-	}
+	return billing.Label{Key: billing.Key{ID: j.Name, Started: j.At}, Title: j.Title, Priority: j.Priority, Range: j.Range, Repeat: j.RanBefore != 0, Owner: j.Owner}
 }
 
-func (s *State) placeRun(j *Job) {
-	p := billing.Placement{Label: j.Label(), Tag: wire.JobTag(j.Key()), Stakes: s.stakesOf(j.Shares)}
-	p.Hostlist = j.presentHostlist
-	if p.Nodes = j.numbers(); s.Bills.Find(p.Key) == nil {
+// placementOf describes a running job.
+func (s *State) placementOf(j *Job) bookkeeping.JobChange {
+	mayBeNew := j.numbered.set == nil
+	p := billing.Placement{Label: j.Label(), Tag: wire.JobTag(j.Key()), Nodes: j.numbers(), Stakes: bookkeeping.StakesOf(j.Shares, s.NumbersOf)}
+	if p.Hostlist, j.written = j.presentHostlist(), ""; mayBeNew {
 		for n := range j.AllNodes() { // a replica that started from a snapshot has them in another order
 			if n.Number == p.Nodes[0] {
 				p.Order = max(slices.Index(n.Sharing(), j), 0)
@@ -173,12 +169,11 @@ func (s *State) placeRun(j *Job) {
 			}
 		}
 	}
-	crowded := s.crowdedOff(j, p.Nodes)
-	if len(crowded) > 0 {
-		p.Nodes = p.Nodes.Union(crowded)
+	placed := bookkeeping.JobChange{Placement: p, Crowded: s.jobChanges.crowded[j.Name], Renamed: j.Started == s.Revision}
+	if line := s.jobChanges.crowdedLines[j.Name]; line != "" {
+		placed.Listed, placed.Within = true, s.NumbersOf(line)
 	}
-	s.Bills.Place(p, s.jobChanges.At).Crowded = crowded
-	j.written = ""
+	return placed
 }
 
 // CircuitOfPart names the circuit of one of an enclave's parts, or returns "" if either has ended.
@@ -187,78 +182,4 @@ func (s *State) CircuitOfPart(enclave string, part uint32) string {
 		return e.PartByID(part).Circuit.Name
 	}
 	return ""
-}
-
-// KnownRun is a run that the book still has, and that can therefore be corrected.
-type KnownRun struct {
-	Started, Ended            int64 // Ended is 0 while it runs
-	UndatedFrom, UndatedUntil int64 // as given to setUndated
-	Stepped                   int64 // by how much the clocks have been stepped since Started was read; the other dates are by the present clocks
-	Owner                     Owner
-	Resumed                   bool // it was said to go on from a suspension
-	EndGuessed, Final         bool
-}
-
-// RunsOf returns a job's runs as they were before the entry that is being applied, the oldest first.
-func (s *State) RunsOf(id string) (runs []KnownRun) {
-	for _, r := range s.Bills.RunsOf(id) {
-		owner := Owner{User: r.Owner.User, Account: r.Owner.Account, QOS: r.Owner.QOS, Partition: r.Owner.Partition}
-		known := KnownRun{Started: r.Started, Stepped: s.Bills.DateOf(r.From) - r.Started, Owner: owner, Resumed: r.Resumed, EndGuessed: r.EndGuessed, Final: r.Final}
-		if r.Ended != 0 {
-			known.Ended = s.Bills.DateOf(r.Until)
-		}
-		if r.Undated.Length() > 0 {
-			known.UndatedFrom, known.UndatedUntil = s.Bills.DateOf(r.Undated.From), s.Bills.DateOf(r.Undated.Until)
-		}
-		runs = append(runs, known)
-	}
-	return runs
-}
-
-// RunsKnownSince returns a date after which no run has ended that RunsOf lacks.
-func (s *State) RunsKnownSince() int64 { return s.Bills.DateOf(s.Bills.KnownSince) }
-
-// correctRun has a run changed at the end of the entry, if the book has it then.
-func (s *State) correctRun(id string, started int64, change func(*billing.Run)) {
-	s.corrections = append(s.corrections, func() {
-		if run := s.Bills.Find(billing.Key{ID: id, Started: started}); run != nil {
-			change(run)
-		}
-	})
-}
-
-// redateEnd says when a run really ended. It is for one that has ended, in this entry or before.
-func (s *State) redateEnd(id string, started, ended int64) {
-	s.correctRun(id, started, func(run *billing.Run) {
-		if run.Ended != 0 {
-			s.Bills.End(run, ended, billing.Dated)
-		}
-	})
-}
-
-// setUndated names the part of a run in which nobody knows when its job really ran. That is a gap, and never a charge.
-func (s *State) setUndated(id string, started, from, until int64) {
-	s.correctRun(id, started, func(run *billing.Run) { s.Bills.SetUndated(run, from, until) })
-}
-
-// SteppedIn returns the steps of the clocks that a snapshot's book has, in milliseconds, or those of kept if that is later.
-func SteppedIn(snapshot []byte, kept billing.Clock) int64 {
-	var stored struct{ Bills struct{ Head billing.Clock } }
-	_ = decoder.Unmarshal(snapshot, &stored) // whoever restores it reports any error
-	if kept.Now > stored.Bills.Head.Now {
-		return kept.Stepped
-	}
-	return stored.Bills.Head.Stepped
-}
-
-// NumbersOf returns those of a hostlist's registered nodes.
-func (s *State) NumbersOf(list string) ranges.Set {
-	names, _ := expand(list) // a list that cannot be read names no node
-	var numbers []uint32
-	for _, name := range names {
-		if n := s.registered(name); n != nil && n.Number != 0 {
-			numbers = append(numbers, n.Number)
-		}
-	}
-	return ranges.Of(numbers...)
 }

@@ -18,7 +18,7 @@ func TestAJobThatHasLostANodeIsRecordedAlikeWithOrWithoutASnapshot(t *testing.T)
 	restored := must(Restore(s.Snapshot()))
 	for _, s := range []*State{s, restored} {
 		s.Apply(s.Revision+1, Command{Format: Format4, Update: &Update{}})
-		if members := s.Bills.RunsOf("old")[0].Members; members != "n[2-3]" {
+		if members := s.Book().RunsOf("old")[0].Members; members != "n[2-3]" {
 			t.Errorf("after the switch, the job's record names %s", members)
 		}
 	}

@@ -17,14 +17,14 @@ func TestABugInTheBookCostsAGapAndNoChange(t *testing.T) {
 	ask(Request{Kind: StartJob, Name: "runs", Nodes: "n[1-4]"}, 0)
 	ask(Request{Kind: StartJob, Name: "ends", Nodes: "n[5-8]"}, 0)
 
-	s.corrections = append(s.corrections, func() { panic("a bug") })
+	s.facts.Corrections = append(s.facts.Corrections, func() { panic("a bug") })
 	if result := ask(Request{Kind: EndJob, Name: "ends"}, 30); result.Refusal != nil || s.JobCount() != 1 || len(causes) != 1 {
 		t.Fatalf("the end gave %+v, and left %d jobs; the faults were %v", result, s.JobCount(), causes)
 	}
-	if saved := s.Bills.Saved(); len(saved) != 1 || saved[0].ID != "ends" || saved[0].Sums.Gap != 4*30_000 {
+	if saved := s.Book().Saved(); len(saved) != 1 || saved[0].ID != "ends" || saved[0].Sums.Gap != 4*30_000 {
 		t.Errorf("the records are %+v", saved)
 	}
-	if runs := s.Bills.RunsOf("runs"); len(runs) != 1 || runs[0].Started != noon || runs[0].UnknownBefore != noon+30_000 {
+	if runs := s.Book().RunsOf("runs"); len(runs) != 1 || runs[0].Started != noon || runs[0].UnknownBefore != noon+30_000 {
 		t.Errorf("the running job has %+v", runs)
 	}
 	if restored := must(Restore(s.Snapshot())); !bytes.Equal(restored.Snapshot(), s.Snapshot()) {

@@ -3,6 +3,7 @@ package state
 import (
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/bookkeeping"
 )
 
 // Between two entries only time moves the ceiling. So each entry works out what the ceiling has been since the
@@ -17,9 +18,9 @@ func (s *State) logCeilings(was *Machine, c billing.Clock) {
 	if c.Now == 0 || s.Format() < Format4 {
 		return
 	}
-	now := max(c.Now, s.Bills.Now) + c.Stepped
-	if s.Bills.LastRecord != 0 && !s.recoversNow() { // a recovery may have lost changes since the last entry
-		s.recordCeilings(was, s.Bills.Now+c.Stepped, now-1)
+	now := max(c.Now, s.head.Now) + c.Stepped
+	if s.head.opened && !s.recoversNow() { // a recovery may have lost changes since the last entry
+		s.recordCeilings(was, s.head.Now+c.Stepped, now-1)
 	}
 	s.recordCeilings(&s.Machine, now, now)
 }
@@ -30,7 +31,7 @@ func (s *State) recordCeilings(m *Machine, first, last int64) {
 		then, second := *m, first/1000
 		then.Schedule.runOnTo(second)
 		next := 1000 * (second + then.steadyFor(last/1000+1-second))
-		s.Bills.Draw.NoteCeiling(first, min(next-1, last), max(then.Ceiling(), 1)) // 0 would mean unknown
+		s.facts.Ceilings = append(s.facts.Ceilings, bookkeeping.Ceiling{First: first, Last: min(next-1, last), Watts: max(then.Ceiling(), 1)}) // 0 would mean unknown
 		first = next
 	}
 }

@@ -69,7 +69,7 @@ func TestAnOutageLeavesTheCeilingsThatALeaderWouldHaveHad(t *testing.T) {
 		applyAt(dark, someMidnight+hour, nil)
 		for name, s := range map[string]*State{"a leader": led, "an outage": must(Restore(dark.Snapshot()))} {
 			got := drawlog.NewSteps(edges...)
-			if got.AddCeilings(s.Bills.Draw.Ceilings); !slices.Equal(got.Spans, want) {
+			if got.AddCeilings(s.Book().Draw.Ceilings); !slices.Equal(got.Spans, want) {
 				t.Fatalf("seed %d with %s has\n%v, want\n%v", seed, name, got.Spans, want)
 			}
 		}

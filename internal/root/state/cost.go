@@ -73,9 +73,9 @@ func (s *State) sizeOf(jobs []string) (nodes int) {
 
 // TextSize returns about how many bytes of text r has.
 func (r *Request) TextSize() int {
-	size := len(r.Reason) + len(r.Nodes) + len(r.Name) + len(r.Title) + r.Owner.textSize()
+	size := len(r.Reason) + len(r.Nodes) + len(r.Name) + len(r.Title) + r.Owner.TextSize()
 	for _, j := range r.Jobs {
-		size += len(j.Name) + len(j.Title) + len(j.Nodes) + j.Owner.textSize()
+		size += len(j.Name) + len(j.Title) + len(j.Nodes) + j.Owner.TextSize()
 	}
 	for _, shares := range r.Shares {
 		for _, share := range shares {
@@ -83,7 +83,7 @@ func (r *Request) TextSize() int {
 		}
 	}
 	for _, j := range r.Notes.Requeued {
-		size += len(j.Line.Name) + len(j.Line.Title) + len(j.Line.Nodes) + j.Line.Owner.textSize()
+		size += len(j.Line.Name) + len(j.Line.Title) + len(j.Line.Nodes) + j.Line.Owner.TextSize()
 	}
 	for _, times := range []map[string]int64{r.Notes.Ended, r.Notes.Ran, r.Notes.Began, r.Notes.Switched} {
 		for name := range times {

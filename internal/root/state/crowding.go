@@ -1,11 +1,6 @@
 package state
 
-import (
-	"maps"
-	"slices"
-
-	"wattlease/internal/base/ranges"
-)
+import "slices"
 
 // MaxSmallJobsPerNode is how many jobs may share a node from format 5 on, if no more than MaxJobsPerNode of them have other nodes too.
 // A node may run a job on each of its cores, and those cost little to keep.
@@ -47,46 +42,6 @@ func (s *State) noteCrowded(name string) {
 		s.jobChanges.crowded = map[string]bool{}
 	}
 	s.jobChanges.crowded[name] = true
-}
-
-// crowdedOff returns the nodes that a job's run has beside those that keep the job.
-func (s *State) crowdedOff(j *Job, kept ranges.Set) ranges.Set {
-	switch run := s.Bills.Find(j.Label().Key); {
-	case run == nil:
-		return nil
-	case s.jobChanges.crowded[j.Name] && s.jobChanges.crowdedLines[j.Name] != "":
-		return run.Stays[len(run.Stays)-1].Nodes.Without(kept).Common(s.NumbersOf(s.jobChanges.crowdedLines[j.Name]))
-	case s.jobChanges.crowded[j.Name]:
-		return run.Stays[len(run.Stays)-1].Nodes.Without(kept)
-	case j.Started == s.Revision: // its nodes have been named anew
-		return nil
-	default:
-		return run.Crowded
-	}
-}
-
-// followCrowdedOut applies an end notice or a list to the runs of jobs that no node had room for.
-func (s *State) followCrowdedOut(r *Request) {
-	if s.jobChanges.Noticed {
-		s.Bills.EndCrowdedOut(r.Name, r.At)
-	}
-	if !s.jobChanges.Listed {
-		return
-	}
-	for _, id := range slices.Sorted(maps.Keys(r.Notes.Ended)) {
-		if r.Notes.Ran[id] == 0 { // or it may have been suspended, and its total decides
-			s.Bills.EndCrowdedOut(id, r.Notes.Ended[id])
-		}
-	}
-	running := slices.Clone(r.Notes.Abridged.Kept)
-	for _, line := range r.Running() {
-		running = append(running, line.Name)
-	}
-	for _, id := range running {
-		if r.Notes.Ran[id] == 0 {
-			s.Bills.ProlongCrowdedOut(id, r.At)
-		}
-	}
 }
 
 // crowd counts the lines that name one node.

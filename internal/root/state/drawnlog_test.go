@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/bookkeeping"
 )
 
 // An entry that panics would stop every root, at each start. One that is applied differently after a snapshot would split them.
@@ -17,7 +19,7 @@ func TestDrawnLogsNeitherPanicNorDiverge(t *testing.T) {
 	for seed := range uint64(300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			d := &drawnLog{Rand: rand.New(rand.NewPCG(seed, 1)), t: t, s: New(), twin: New(), now: 1_800_000_000_000}
+			d := &drawnLog{Rand: rand.New(rand.NewPCG(seed, 1)), t: t, s: New(), twin: New(), desk: bookkeeping.NewDesk(), now: 1_800_000_000_000}
 			d.mode = pick(d, mostlyJobs, mostlyJobs, mostlyJobs, plainCluster, plainCluster, hallCluster, siteCluster)
 			d.run(pick(d, 15, 60, 200))
 		})
@@ -31,12 +33,13 @@ const (
 	siteCluster
 )
 
-// drawnLog applies random entries to two states, of which the twin often starts again from a snapshot.
+// drawnLog applies random entries to two states, of which the twin often starts again from a snapshot, and keeps its book at a slow desk.
 type drawnLog struct {
 	*rand.Rand
 	t            *testing.T
 	mode         int
 	s, twin      *State
+	desk         *bookkeeping.Desk // the twin's
 	now, stepped int64
 	index        uint64
 	backup       []byte
@@ -100,7 +103,7 @@ func (d *drawnLog) collect() {
 		d.late = nil
 		d.apply(Command{Bills: late})
 	}
-	if d.s.Bills.Inheriting() && d.IntN(2) == 0 {
+	if d.s.Book().Inheriting() && d.IntN(2) == 0 {
 		d.collector.Inherit(d.copies, d.s.NumbersOf)
 		for _, r := range d.records {
 			if r.Number>>32 < d.s.Epoch {
@@ -142,8 +145,10 @@ func (d *drawnLog) apply(c Command) {
 	d.index++
 	d.s.Apply(d.index, must(DecodeCommand(c.Encode())))
 	d.twin.Apply(d.index, must(DecodeCommand(c.Encode())))
+	d.twin.KeepBookAt(d.desk)
+	d.desk.Post(func() { time.Sleep(100 * time.Microsecond) })
 	if c.Genesis != nil {
-		d.late, d.collector = nil, billing.NewCollector(&d.s.Bills, func(q wire.Question) { d.asked = append(d.asked, q) })
+		d.late, d.collector = nil, billing.NewCollector(d.s.Book(), func(q wire.Question) { d.asked = append(d.asked, q) })
 	}
 	d.collector.Applied()
 	d.checkBook()
@@ -158,14 +163,23 @@ func (d *drawnLog) apply(c Command) {
 
 func (d *drawnLog) checkBook() {
 	const nodes = 13
-	book := &d.s.Bills
+	book := d.s.Book()
 	for _, r := range book.Saved() {
 		if r.Sums.Had < 0 || r.Sums.Gap < 0 || r.Sums.Had > nodes*(r.Lasted+1) || r.Sums.Joules > r.Sums.Had+30 {
 			d.t.Fatalf("entry %d saved %+v", d.index, r)
 		}
 	}
-	if running := book.Running(); running[0]+running[1]+running[2] != d.s.JobCount() {
+	var running [3]int
+	for _, r := range book.AllRuns() {
+		if r.Ended == 0 {
+			running[r.Priority]++
+		}
+	}
+	if running != d.s.JobsByPriority() || running[0]+running[1]+running[2] != d.s.JobCount() {
 		d.t.Fatalf("after entry %d the book has %v running jobs of %d", d.index, running, d.s.JobCount())
+	}
+	if headOf(book) != d.s.head {
+		d.t.Fatalf("after entry %d the book has %+v, and the state takes it to have %+v", d.index, headOf(book), d.s.head)
 	}
 	for j := range d.s.Jobs() {
 		if r := book.Find(j.Label().Key); r == nil || r.Ended != 0 {
@@ -176,7 +190,7 @@ func (d *drawnLog) checkBook() {
 
 // keepFile follows the book as a root's file does.
 func (d *drawnLog) keepFile() {
-	book := &d.s.Bills
+	book := d.s.Book()
 	d.records = append(d.records, book.Saved()...)
 	for _, r := range book.Changed() {
 		same := func(i billing.Inheritance) bool { return i.Key == r.Key }

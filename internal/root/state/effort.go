@@ -25,7 +25,7 @@ func EffortToVisit(nodes int) time.Duration { return time.Duration(nodes) * effo
 
 // EffortToSnapshot returns about how long Snapshot takes.
 func (s *State) EffortToSnapshot() time.Duration {
-	const nodesPerJob = 40 // for a job and its bill, which outlasts it
+	const nodesPerJob = 40
 	return time.Duration(len(s.nodes)+len(s.off)+nodesPerJob*(len(s.jobs)+len(s.notices)+len(s.History))) * effortPerNode
 }
 
@@ -40,8 +40,9 @@ func (s *State) Effort(bytes int, decode func() Command) time.Duration {
 	if c.Request != nil && (c.Request.Now.Until != 0 || c.Request.Kind == RemoveLimit) || c.Update != nil && c.Update.Now.Until > s.Schedule.Now.Until {
 		effort += time.Duration(len(s.Schedule.Limits)) * effortPerLimit
 	}
+	_, behind := s.desk.Lag()
 	switch {
-	case c.Genesis != nil, c.Request != nil && kinds[c.Request.Kind].effort == mostNodes:
+	case c.Genesis != nil, behind && s.mayWaitForBook(&c), c.Request != nil && kinds[c.Request.Kind].effort == mostNodes:
 		return effort + MaxNodes*effortPerNode
 	case c.Request != nil && c.Request.Notes.Dates != nil:
 		return effort + EffortToVisit(s.NodeCount()) + s.effortToDate(c.Request)
@@ -54,10 +55,18 @@ func (s *State) Effort(bytes int, decode func() Command) time.Duration {
 	return effort
 }
 
+// mayWaitForBook leaves out a recovery, which comes while no job is billed.
+func (s *State) mayWaitForBook(c *Command) bool {
+	if r := c.Request; r != nil && (r.Kind == DateRuns || r.Kind == ReconcileJobs && (!r.Notes.Abridged.Part || len(r.Notes.Began) > 0)) {
+		return true
+	}
+	return len(c.Proofs) > 0 || s.monthEndsBy(s.head.After(c.Clock, 0))
+}
+
 // effortToLogCeilings is the most that the time since the last entry can take, which is if a ramp ran all through it.
 func (s *State) effortToLogCeilings(now int64) time.Duration {
 	const effortPerLook = 3 * time.Microsecond
-	seconds := max(now-s.Bills.Now, 0) / 1000
+	seconds := max(now-s.head.Now, 0) / 1000
 	return time.Duration(min(seconds*int64(len(s.Schedule.Limits)), maxLooks)) * effortPerLook
 }
 
@@ -69,7 +78,7 @@ func (s *State) effortToDate(r *Request) time.Duration {
 		runs += 1 + len(run.Suspended)
 	}
 	for _, line := range r.Jobs {
-		runs += s.Bills.CountRuns(line.Name)
+		runs += s.Book().CountRuns(line.Name)
 	}
 	return time.Duration(runs) * effortPerRun
 }

@@ -10,7 +10,7 @@ func (s *State) JobWork() int { return s.jobSizes + lineNodes*len(s.jobs) }
 
 // findOver returns the sorted ids of the jobs that parts may end, if they are many. Anything out of the ordinary stays for the list itself.
 func (a *Abridger) findOver(s *State) (over []string) {
-	if s.Format() < Format6 || s.Answered(a.list.ID) || s.Bills.InDoubt || !a.isOwn(s) {
+	if s.Format() < Format6 || s.Answered(a.list.ID) || s.head.inDoubt || !a.isOwn(s) {
 		return nil
 	}
 	notes, work := &a.list.Notes, 0
@@ -61,10 +61,10 @@ func (a *Abridger) endingPart(s *State) *Request {
 
 // endInPart ends the jobs of such a part, unless a notice has started them since.
 func (s *State) endInPart(r *Request) {
-	ended := map[string]*Job{}
+	var ended []*Job
 	for _, id := range r.Notes.Abridged.Over {
 		if j := s.jobs[id]; j != nil && j.Started <= r.AsOf {
-			ended[id] = j
+			ended = append(ended, j)
 			s.endJob(id)
 		}
 	}
@@ -77,7 +77,7 @@ func (s *State) endInPart(r *Request) {
 		s.Runs.RelistedBy = max(r.At, 1)
 	}
 	s.Runs.Relisted, s.jobChanges.Unlisted, s.jobChanges.Ends = s.Revision, true, r.Notes.Ended
-	s.dateEndedJobs(r, ended)
+	s.dateList(s.listOf(r, ended))
 }
 
 // isOvertaken reports whether another list has ended jobs since this one was made. This one might start them again.

@@ -51,9 +51,9 @@ func TestADeniedEndSaysNothingOfARevivedJob(t *testing.T) {
 	d.start(10)
 	d.restoreAt(60)
 	d.do(70, Request{Kind: EndJob, Name: "7", Reason: "it is long over"})
-	d.Bills.RunsOf("7")[0].Revival.Cleared = 0 // as for a run that only a file had
+	d.Book().RunsOf("7")[0].Revival.Cleared = 0 // as for a run that only a file had
 	d.Apply(d.Revision-d.Base+1, Command{Request: &Request{Kind: EndJob, Name: "7", At: atSecond(80), Denied: "a viewer may not"}})
-	if cleared := d.Bills.RunsOf("7")[0].Revival.Cleared; cleared != 0 {
+	if cleared := d.Book().RunsOf("7")[0].Revival.Cleared; cleared != 0 {
 		t.Errorf("it was over by %d", cleared)
 	}
 }
@@ -63,7 +63,7 @@ func TestARunOfUnderASecondIsToldFromTheNextThoughTheNoticesBetweenAreLost(t *te
 	d.do(10.75, Request{Kind: StartJob, Name: "7", Nodes: "n009", Owner: ana})
 	d.list(30, "", 0, 0, 25.5)
 	d.account(1, 30, []float64{10.5, 10.5}, []float64{20.5, 25.5})
-	if d.want("20.5-25.5"); d.Bills.RunsOf("7")[d.Bills.CountRuns("7")-1].Members != seven.Nodes {
+	if d.want("20.5-25.5"); d.Book().RunsOf("7")[d.Book().CountRuns("7")-1].Members != seven.Nodes {
 		t.Error("the second run has the first one's nodes")
 	}
 }

@@ -61,7 +61,7 @@ func BenchmarkFlood(b *testing.B) {
 			for b.Loop() {
 				s, asked := New(), []wire.Question(nil)
 				s.Apply(1, Command{Clock: billing.Clock{Now: began}, Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 256}, Cap: 2500 * nodes, Nodes: "n[0001-9600]"}})
-				collector := billing.NewCollector(&s.Bills, func(q wire.Question) { asked = append(asked, q) })
+				collector := billing.NewCollector(s.Book(), func(q wire.Question) { asked = append(asked, q) })
 				collector.Stopwatch = threadClock{}
 				apply := func(at int64, command Command) {
 					command.Clock.Now = at
@@ -156,7 +156,7 @@ func BenchmarkListFlood(b *testing.B) {
 		s, at := New(), int64(began)
 		s.Apply(1, Command{Clock: billing.Clock{Now: at}, Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 256}, Cap: 2500 * nodes, Nodes: "n[0001-9600]"}})
 		var asked []wire.Question
-		collector := billing.NewCollector(&s.Bills, func(q wire.Question) { asked = append(asked, q) })
+		collector := billing.NewCollector(s.Book(), func(q wire.Question) { asked = append(asked, q) })
 		collector.Stopwatch = threadClock{}
 		apply := func(times *loopTimes, c Command) {
 			c.Clock.Now = at

@@ -26,16 +26,6 @@ type storedFloor struct {
 	Floor power.Watts
 }
 
-// UnmarshalCBOR also reads a line of format 1, which ends before the owner.
-func (j *ListedJob) UnmarshalCBOR(data []byte) error {
-	const arrayOfFour, arrayOfFive, null = 0x84, 0x85, 0xf6
-	if data[0] == arrayOfFour {
-		data = slices.Concat([]byte{arrayOfFive}, data[1:], []byte{null})
-	}
-	type plain ListedJob
-	return decoder.Unmarshal(data, (*plain)(j))
-}
-
 // format1 is a State under the rules of format 1. Its methods hide those of format 2.
 type format1 struct{ format2 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"wattlease/internal/base/hostlist"
@@ -37,10 +38,51 @@ func (j *Job) numbers() ranges.Set {
 	return j.numbered.set
 }
 
-// presentHostlist names no node that the job has lost, unlike Hostlist. A replica that started from a snapshot does not know those.
-func (j *Job) presentHostlist() string {
-	if list, names := hostlist.Tidy(j.written); names == j.has {
-		return list
+// presentHostlist is Hostlist for the nodes that the job has now. A replica that started from a snapshot does not know those that it has lost.
+func (j *Job) presentHostlist() func() string {
+	written, named, has, numbers := j.written, j.named, j.has, j.numbers()
+	return func() string {
+		if list, names := hostlist.Tidy(written); names == has {
+			return list
+		}
+		lost := func(n *Node) bool { return has < len(named) && !numbers.Meets(ranges.Set{n.Number, n.Number + 1}) }
+		return (&Job{named: slices.DeleteFunc(slices.Clone(named), lost)}).Hostlist()()
 	}
-	return (&Job{named: slices.Collect(j.AllNodes())}).Hostlist()()
+}
+
+// numberNode gives a node that becomes a member the number by which bills name it.
+func (s *State) numberNode(n *Node) {
+	if n.Number == 0 && s.Format() >= Format4 {
+		s.head.lastNode++
+		n.Number = s.head.lastNode
+	}
+}
+
+// numberAllNodes is for a state of format 3. The order of the names keeps the nodes of most jobs together.
+func (s *State) numberAllNodes() {
+	for _, n := range slices.SortedFunc(slices.Values(s.ordered), func(a, b *Node) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	}) {
+		s.numberNode(n)
+	}
+	for _, e := range s.Enclaves {
+		e.Roster = s.Revision // so that managers learn the numbers
+	}
+}
+
+// NumbersOf returns those of a hostlist's registered nodes.
+func (s *State) NumbersOf(list string) ranges.Set { return s.numbersOf(list, func(*Node) {}) }
+
+// numbersOf visits each node before it takes its number.
+func (s *State) numbersOf(list string, visit func(*Node)) ranges.Set {
+	names, _ := expand(list) // a list that cannot be read names no node
+	var numbers []uint32
+	for _, name := range names {
+		if n := s.registered(name); n != nil {
+			if visit(n); n.Number != 0 {
+				numbers = append(numbers, n.Number)
+			}
+		}
+	}
+	return ranges.Of(numbers...)
 }

@@ -51,14 +51,6 @@ type Job struct {
 	numbered numbered
 }
 
-// Owner says whose a job is, as its scheduler does. Any of it may be empty.
-type Owner struct {
-	_                             struct{} `cbor:",toarray"`
-	User, Account, QOS, Partition string
-}
-
-func (o Owner) textSize() int { return len(o.User) + len(o.Account) + len(o.QOS) + len(o.Partition) }
-
 // AllNodes yields the job's nodes.
 func (j *Job) AllNodes() iter.Seq[*Node] {
 	if j.has == len(j.named) {
@@ -127,6 +119,10 @@ func (j *Job) Key() uint64 { return cmp.Or(j.Tag, j.Started+uint64(j.nameSum)) }
 
 // putJob lists a job that has no node yet.
 func (s *State) putJob(j *Job) {
+	if old := s.jobs[j.Name]; old != nil {
+		s.running[old.Priority]--
+	}
+	s.running[j.Priority]++
 	j.nameSum, s.jobs[j.Name] = crc32.ChecksumIEEE([]byte(j.Name)), j
 	s.joinWhole(j)
 }
@@ -139,6 +135,20 @@ func (s *State) Jobs() iter.Seq[*Job] { return maps.Values(s.jobs) }
 
 // JobCount returns the number of running jobs.
 func (s *State) JobCount() int { return len(s.jobs) }
+
+// JobsByPriority counts the running jobs.
+func (s *State) JobsByPriority() [3]int { return s.running }
+
+// AddShares gives one of a notice's jobs its shares, which may be none.
+func (r *Request) AddShares(job string, shares []Share) {
+	if len(shares) == 0 {
+		return
+	}
+	if r.Shares == nil {
+		r.Shares = map[string][]Share{}
+	}
+	r.Shares[job] = shares
+}
 
 // placesOfJob is places for a job's start, or its line in a list.
 func (f *finder) placesOfJob(job, list string) ([]int, *Refusal) {

@@ -21,17 +21,17 @@ type LimitProof struct {
 }
 
 // RecentProofs returns the proofs that the last entries may have changed. It leaves out those from before a recovery, of which a file may have more.
-func (s *State) RecentProofs() (proofs []LimitProof) {
+func (b *Booked) RecentProofs() (proofs []LimitProof) {
 	const recent = 10_000 // a spell's end can be saved a few seconds after its last tally
-	log, resumed := &s.Bills.Draw, s.Resumed()
+	log, resumed := &b.Draw, b.Resumed
 	for _, t := range slices.Backward(log.Tallies) {
 		if t.Until < log.Until-recent {
 			break
 		}
-		if spell, found := s.Schedule.spellAt(t.Name, t.From/1000); found && t.Until > t.From && t.From/1000 >= resumed {
+		if spell, found := b.schedule.spellAt(t.Name, t.From/1000); found && t.Until > t.From && t.From/1000 >= resumed {
 			open := spell.Until > (t.Until+999)/1000
 			spell.Left, spell.Rise = 0, Rise{}
-			proofs = append(proofs, LimitProof{Epoch: s.Epoch, Tally: t, Spell: spell, Open: open})
+			proofs = append(proofs, LimitProof{Epoch: b.Fence.Epoch, Tally: t, Spell: spell, Open: open})
 		}
 	}
 	return proofs
@@ -52,10 +52,10 @@ func (sc *Schedule) spellAt(name string, at int64) (NamedLimit, bool) {
 // Resumed returns the second in which the last recovery began, or 0. A period that spans it has a
 // tally for each side, so that a proof can replace the first.
 func (s *State) Resumed() int64 {
-	if s.Bills.LastLost.Until == 0 {
+	if s.head.lostAt == 0 {
 		return 0
 	}
-	return s.Bills.DateOf(s.Bills.LastLost.Until) / 1000
+	return s.head.DateOf(s.head.lostAt) / 1000
 }
 
 // takeProofs changes nothing for a proof that it has taken before.
@@ -63,7 +63,7 @@ func (s *State) takeProofs(proofs []LimitProof) {
 	sc := &s.Schedule
 	sc.Ended, sc.Limits = slices.Clone(sc.Ended), slices.Clone(sc.Limits)
 	for _, p := range proofs {
-		s.Bills.Draw.PutBack(p.Tally)
+		s.Book().Draw.PutBack(p.Tally)
 		p.Spell.Until = min(p.Spell.Until, max(cmp.Or(p.Resumed, s.Resumed()), (p.Tally.Until+999)/1000)) // an outage ends no limit, but the recovery may
 		known, found := sc.spellAt(p.Spell.Name, p.Spell.From)
 		agrees := found && known.From == p.Spell.From && known.Watts == p.Spell.Watts &&

@@ -10,8 +10,10 @@ import (
 // measure logs a limit's tally from its start until some second.
 func (a asked) measure(name string, from, until int64) []LimitProof {
 	t := drawlog.Tally{Name: name, From: 1000 * (calendar.First + from), Until: 1000 * (calendar.First + until), Span: drawlog.Span{Millis: 1000 * (until - from)}}
-	a.Bills.Draw.Apply(&drawlog.Entry{Tallies: []drawlog.Tally{t}, Until: t.Until}, nil)
-	return a.RecentProofs()
+	a.Book().Draw.Apply(&drawlog.Entry{Tallies: []drawlog.Tally{t}, Until: t.Until}, nil)
+	var proofs []LimitProof
+	a.Follow(func(b *Booked) { proofs = b.RecentProofs() })
+	return proofs
 }
 
 func TestProofsCorrectTheLimitsOfABackup(t *testing.T) {
@@ -27,12 +29,12 @@ func TestProofsCorrectTheLimitsOfABackup(t *testing.T) {
 	a.measure("dr", 100, 200)
 	proofs = append(proofs, a.measure("steady", 10, 200)...)
 
-	restored.Bills.LastLost.Until = 1000 * (calendar.First + 300)
+	restored.head.lostAt = 1000 * (calendar.First + 300)
 	for range 2 {
 		restored.Apply(restored.Revision+1, Command{Proofs: proofs})
 		restored.wantSpells("dr", [3]int64{500, 10, 100}, [3]int64{600, 100, 200}, [3]int64{500, 300, 1000})
 		restored.wantSpells("steady", [3]int64{900, 10, 1000})
-		if tallies := restored.Bills.Draw.Tallies; len(tallies) != 3 || tallies[0].Span.Millis != 90_000 {
+		if tallies := restored.Book().Draw.Tallies; len(tallies) != 3 || tallies[0].Span.Millis != 90_000 {
 			t.Errorf("the tallies are %+v", tallies)
 		}
 	}
@@ -42,7 +44,7 @@ func TestALimitThatWasInEffectWhenTheRootsStoppedLastsThroughTheOutage(t *testin
 	for resumed, until := range map[int64]int64{30: 30, 300: 40} {
 		a, restored := newAsked(t), newAsked(t)
 		a.ask(limitFor("dr", 500_000, 10, 40), "")
-		restored.Bills.LastLost.Until = 1000 * (calendar.First + resumed)
+		restored.head.lostAt = 1000 * (calendar.First + resumed)
 		restored.Apply(restored.Revision+1, Command{Proofs: a.measure("dr", 10, 20)})
 		restored.wantSpells("dr", [3]int64{500, 10, until})
 	}
@@ -52,7 +54,7 @@ func TestALostLimitEndsAtTheFirstOfTwoRecoveries(t *testing.T) {
 	a, restored := newAsked(t), newAsked(t)
 	a.ask(limitFor("dr", 500_000, 10, 400), "")
 	proofs := a.measure("dr", 10, 20)
-	proofs[0].Resumed, restored.Bills.LastLost.Until = calendar.First+30, 1000*(calendar.First+300)
+	proofs[0].Resumed, restored.Book().LastLost.Until = calendar.First+30, 1000*(calendar.First+300)
 	restored.Apply(restored.Revision+1, Command{Proofs: proofs})
 	restored.wantSpells("dr", [3]int64{500, 10, 30})
 }

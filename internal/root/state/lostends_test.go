@@ -11,7 +11,7 @@ import (
 func (d *dated) wantNodeSeconds(had, gap int64) {
 	d.t.Helper()
 	var sum billing.Sums
-	for _, r := range d.Bills.Unsaved("7", d.Bills.Now) {
+	for _, r := range d.Book().Unsaved("7", d.Book().Now) {
 		sum.Add(r.Sums, 1)
 	}
 	if sum.Had != 1000*had || sum.Gap != 1000*gap {
@@ -29,7 +29,7 @@ func TestAJobThatItsNodesKeptThroughAnOutageIsStillClearedAway(t *testing.T) {
 		d.start(10)
 		d.list(30, "running", 0, 0, 0)
 		d.restoreAt(60)
-		if d.Bills.RunsOf("7")[0].Revival.Fate = billing.RanOn; c.confirmed {
+		if d.Book().RunsOf("7")[0].Revival.Fate = billing.RanOn; c.confirmed {
 			d.start(80)
 		}
 		d.do(90, Request{Kind: c.kind, Name: "7", Reason: "it is done"})
@@ -93,8 +93,8 @@ func TestARunThatWentOnUnderANewTagIsAskedForByThatAfterTheNextRestore(t *testin
 	d.account(0, 70, []float64{10, 0, 20, 30})
 	d.want("10-20 30-")
 	d.list(80, "running", 0, 0, 0)
-	if d.restoreAt(100); uint64(d.Bills.RunsOf("7")[1].Tag) != d.Job("7").Key() {
-		t.Errorf("grants have the tag %d, and the run %d", d.Job("7").Key(), d.Bills.RunsOf("7")[1].Tag)
+	if d.restoreAt(100); uint64(d.Book().RunsOf("7")[1].Tag) != d.Job("7").Key() {
+		t.Errorf("grants have the tag %d, and the run %d", d.Job("7").Key(), d.Book().RunsOf("7")[1].Tag)
 	}
 }
 
@@ -102,8 +102,8 @@ func TestAListAfterARestoreDoubtsOnlyTheTimeSinceOneThatAFileKnows(t *testing.T)
 	d := newDated(t)
 	d.start(10)
 	d.restoreAt(60)
-	run := d.Bills.RunsOf("7")[0]
-	run.Listed.Period, run.Revival.Vouched, d.Bills.KnownSince = billing.Period{From: run.From, Until: run.From + 20_000}, run.From+20_000, run.From
+	run := d.Book().RunsOf("7")[0]
+	run.Listed.Period, run.Revival.Vouched, d.Book().KnownSince = billing.Period{From: run.From, Until: run.From + 20_000}, run.From+20_000, run.From
 	d.list(90, "", 0, 0, 0)
 	d.want("10-30[30-90]")
 }
@@ -125,7 +125,7 @@ func TestASuspensionAtAGuessedEndDatesIt(t *testing.T) {
 	d.restoreAt(60)
 	d.list(90, "held", 0, 0, 0)
 	d.account(1, 91, []float64{10, 0, 30.5, 91})
-	if run := d.Bills.RunsOf("7")[0]; run.EndGuessed || run.Length() != 20_500 {
+	if run := d.Book().RunsOf("7")[0]; run.EndGuessed || run.Length() != 20_500 {
 		t.Errorf("its end is still the guess: %+v", run)
 	}
 }

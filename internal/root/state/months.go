@@ -1,8 +1,6 @@
 package state
 
-import (
-	"time"
-)
+import "wattlease/internal/root/billing"
 
 // A run is billed on the day of its end, so a service that never ends would never be billed. From format 6 on, each
 // job's run therefore ends in the last millisecond of a month in UTC, and another goes on from there.
@@ -10,17 +8,16 @@ import (
 // cutsPerEntry bounds the nodes whose jobs one entry cuts, with lineNodes more for each job. The next entries cut the rest.
 const cutsPerEntry = stepNodes
 
-// lastOfMonthBefore returns the last millisecond of the month before a date's.
-func lastOfMonthBefore(date int64) int64 {
-	year, month, _ := time.UnixMilli(date).UTC().Date()
-	return time.Date(year, month, 1, 0, 0, 0, 0, time.UTC).UnixMilli() - 1
+// monthEndsBy reports whether runs are to be cut once the book has a clock.
+func (s *State) monthEndsBy(c billing.Clock) bool {
+	return s.Format() >= Format6 && s.head.monthCut != billing.LastMonthsEnd(c.DateOf(c.Now))
 }
 
 // cutRunsAtMonthsEnd comes after the book has followed the entry's jobs.
 func (s *State) cutRunsAtMonthsEnd() {
-	book := &s.Bills
-	date, room := lastOfMonthBefore(book.DateOf(book.Now)), cutsPerEntry
-	if !book.Format6 || book.MonthCut == date {
+	book := s.book
+	date, room := billing.LastMonthsEnd(book.DateOf(book.Now)), cutsPerEntry
+	if !s.monthEndsBy(book.Clock) {
 		return
 	}
 	for _, old := range s.jobsByName() {
@@ -37,9 +34,4 @@ func (s *State) cutRunsAtMonthsEnd() {
 		book.GoOn(run, date)
 	}
 	book.MonthCut = date
-}
-
-// isMonthsEnd reports whether a run that begins at a date may have been cut from the one before for that reason.
-func (s *State) isMonthsEnd(date int64) bool {
-	return s.Format() >= Format6 && date == lastOfMonthBefore(date+1)
 }

@@ -3,6 +3,8 @@ package state
 import (
 	"testing"
 	"time"
+
+	"wattlease/internal/root/billing"
 )
 
 // monthsEnd is the last millisecond of January 2027, in the seconds of a dated cluster.
@@ -11,14 +13,14 @@ var monthsEnd = float64(time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC).UnixMilli()-
 func TestARunIsCutAtEachMonthsEndAndNoDateJoinsIt(t *testing.T) {
 	d := newDated(t)
 	d.start(monthsEnd - 100)
-	tag, end := d.Job("7").Key(), lastOfMonthBefore(atSecond(monthsEnd+1))
+	tag, end := d.Job("7").Key(), billing.LastMonthsEnd(atSecond(monthsEnd+1))
 	d.list(monthsEnd+10, "running", 0, 0, 0)
 	if j := d.Job("7"); j.At != end || j.Key() != tag || j.Size() != 4 {
 		t.Fatalf("the job goes on as %+v", j)
 	}
 	d.end(monthsEnd + 20)
 	d.account(0, monthsEnd+30, []float64{monthsEnd - 100, monthsEnd + 20})
-	runs := d.Bills.RunsOf("7")
+	runs := d.Book().RunsOf("7")
 	if len(runs) != 2 || runs[0].Ended != end || runs[1].Started != end || runs[0].Repeat || !runs[1].Repeat || runs[0].Length()+runs[1].Length() != 120_000 {
 		t.Fatalf("the runs are %s", d.describe())
 	}
@@ -29,7 +31,7 @@ func TestAJobThatTurnsOutToHaveEndedIsNotBilledInTheNextMonth(t *testing.T) {
 	d.start(monthsEnd - 100)
 	d.list(monthsEnd+10, "running", 0, 0, 0)
 	d.account(0, monthsEnd+30, []float64{monthsEnd - 100, monthsEnd - 20})
-	if runs := d.Bills.RunsOf("7"); d.Job("7") != nil || runs[0].Length() != 80_000 || runs[1].Length() != 0 {
+	if runs := d.Book().RunsOf("7"); d.Job("7") != nil || runs[0].Length() != 80_000 || runs[1].Length() != 0 {
 		t.Fatalf("the runs are %s", d.describe())
 	}
 }

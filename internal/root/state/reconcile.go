@@ -3,19 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
-
-	"wattlease/internal/base/power"
 )
-
-// ListedJob is one line of a scheduler's list of running jobs.
-type ListedJob struct {
-	_        struct{} `cbor:",toarray"`
-	Name     string
-	Title    string // empty keeps the title that the job has
-	Nodes    string // a hostlist
-	Priority power.Priority
-	Owner    Owner // empty keeps the owner that the job has
-}
 
 // Reconciliation says who sent a list of running jobs, and when.
 type Reconciliation struct {

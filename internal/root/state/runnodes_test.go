@@ -13,7 +13,7 @@ import (
 func (d *dated) wantStays(want string) {
 	d.t.Helper()
 	var stays []string
-	for _, run := range d.Bills.RunsOf("7") {
+	for _, run := range d.Book().RunsOf("7") {
 		for _, s := range run.Stays {
 			stays = append(stays, fmt.Sprint((s.From-datesBegin)/1000, s.Nodes))
 		}
@@ -67,7 +67,7 @@ func TestDatesFromBeforeAStepOfAllClocksChangeNoRun(t *testing.T) {
 		d.end(125)
 		d.Apply(d.Revision-d.Base+1, Command{Clock: billing.Clock{Now: atSecond(130), Stepped: step}})
 		d.account(90, 160+float64(step/1000), []float64{100.5, 125.5})
-		if runs := d.Bills.RunsOf("7"); len(runs) != 1 || runs[0].Length() != 25_000 {
+		if runs := d.Book().RunsOf("7"); len(runs) != 1 || runs[0].Length() != 25_000 {
 			t.Errorf("after a step of %d ms, the runs are %s", step, d.describe())
 		}
 	}
@@ -80,7 +80,7 @@ func TestALaterDateReplacesAGuessedEnd(t *testing.T) {
 	d.restoreAt(60)
 	d.list(70, "", 0, 0, 0)
 	d.account(20, 71, []float64{10, 50})
-	if d.want("10-50"); d.Bills.RunsOf("7")[0].EndGuessed {
+	if d.want("10-50"); d.Book().RunsOf("7")[0].EndGuessed {
 		t.Error("its end is still a guess")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/base/power"
 
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/bookkeeping"
 )
 
 // A run is what a job has between one start and its end. It keeps one date and one tag, whatever
@@ -29,8 +30,8 @@ type runs struct {
 	RelistedBy int64         `cbor:",omitempty" format:"6"` // the date of that list, if it did so in a part and nothing had overtaken it
 	Deferred   []deferredJob `cbor:",omitempty"`            // replaced whole
 
-	LastList lastList `cbor:",omitzero"`
-	Bookmark string   `cbor:",omitempty"` // how far the scheduler's accounting has been read, in its reader's words
+	LastList bookkeeping.LastList `cbor:",omitzero"`
+	Bookmark string               `cbor:",omitempty"` // how far the scheduler's accounting has been read, in its reader's words
 }
 
 // nextTag returns one that no running job has, and that none has had for four billion starts.
@@ -71,26 +72,12 @@ func (s *State) jobOf(line ListedJob, asked power.JobRange, shares []Share, plac
 		j.At, j.Tag, j.RanBefore = old.At, old.Key(), old.RanBefore
 	}
 	if sameRun || listed {
-		j.Title, j.Owner = cmp.Or(j.Title, old.Title), j.Owner.or(old.Owner)
+		j.Title, j.Owner = cmp.Or(j.Title, old.Title), j.Owner.Or(old.Owner)
 		if shares == nil {
 			j.Shares = old.Shares
 		}
 	}
 	return j
-}
-
-// MayBe reports whether neither the user nor the account is known to differ.
-func (o Owner) MayBe(other Owner) bool {
-	a, b := o.or(other), other.or(o)
-	return a.User == b.User && a.Account == b.Account
-}
-
-// or fills in what o leaves empty.
-func (o Owner) or(other Owner) Owner {
-	return Owner{
-		User: cmp.Or(o.User, other.User), Account: cmp.Or(o.Account, other.Account),
-		QOS: cmp.Or(o.QOS, other.QOS), Partition: cmp.Or(o.Partition, other.Partition),
-	}
 }
 
 // PinnedFor reports whether a start or a list that names this owner leaves the job's priority as it is. j may be nil.

@@ -136,6 +136,7 @@ func (s *State) shrink(jobs []*Job, numbers []uint32) {
 		}
 		if j.has == 0 && s.jobs[j.Name] == j {
 			delete(s.jobs, j.Name)
+			s.running[j.Priority]--
 			s.leaveWhole(j)
 		}
 		if j.has > 0 && j.has < len(j.named)/2 { // or thousands of jobs with one node left could each keep a list of all

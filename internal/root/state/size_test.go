@@ -84,7 +84,7 @@ func TestASnapshotIsThePlainEncodingOfItsImage(t *testing.T) {
 	s := New()
 	s.Apply(1, Command{Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 64}, Cap: 250_000, Nodes: "n[1-100]"}})
 	for jobs := range 8 {
-		img := image{Format: s.Format()}
+		img := image{Format: s.Format(), Bills: s.Book().Image()}
 		for _, section := range sections {
 			section.store(s, &img)
 		}

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -55,7 +54,6 @@ var sections = []section{
 	hallSection,
 	wiringSection,
 	jobSection,
-	billSection,
 }
 
 // Names and reasons are stored as given, so the decoder takes any bytes as text.
@@ -74,51 +72,6 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// Snapshot encodes the state. That takes too long for a root's loop.
-func (s *State) Snapshot() []byte { return s.Capture()() }
-
-// Capture begins a snapshot. The function that it returns finishes that, and may be called while later entries are applied.
-// It encodes the jobs and their runs, which are most of the work on a busy machine.
-func (s *State) Capture() (finish func() []byte) {
-	img := image{Format: s.Format()}
-	for _, section := range sections {
-		section.store(s, &img)
-	}
-	jobs, runs, room := img.Jobs, billing.Cloned(img.Bills.Runs), img.roomNeeded()
-	img.Jobs, img.Bills.Runs = []Job{}, nil
-	rest := encodeInto(img.roomNeeded(), img)
-	return func() []byte {
-		if len(jobs)+len(runs) == 0 {
-			return rest
-		}
-		fields := takeApart(rest)
-		fields["Jobs"] = jobs
-		if len(runs) > 0 {
-			bills := takeApart(fields["Bills"].(cbor.RawMessage))
-			bills["Runs"], fields["Bills"] = runs, bills
-		}
-		return encodeInto(room, fields)
-	}
-}
-
-// takeApart returns the fields of an encoded struct. Encoding the result gives the same bytes.
-func takeApart(data []byte) map[string]any {
-	var raw map[string]cbor.RawMessage
-	must(raw, decoder.Unmarshal(data, &raw))
-	fields := make(map[string]any, len(raw))
-	for name, value := range raw {
-		fields[name] = value
-	}
-	return fields
-}
-
-// encodeInto takes enough room at once. Growing a buffer this large would hold up the whole process, for as long
-// as the other roots wait before they elect a new leader.
-func encodeInto(room int, v any) []byte {
-	buffer := bytes.NewBuffer(make([]byte, 0, room))
-	return must(buffer, encoder.MarshalToBuffer(v, buffer)).Bytes()
-}
-
 // roomNeeded returns a little more than the image's encoded size.
 func (img *image) roomNeeded() int {
 	const changeSize, jobSize, noticeSize = 200, 80, 48 // without their texts
@@ -131,7 +84,7 @@ func (img *image) roomNeeded() int {
 		room += len(c.Likes)*storedNodeSize + len(c.Names)*columnsSize
 	}
 	for _, j := range img.Jobs {
-		room += jobSize + len(j.Name) + len(j.Title) + j.Owner.textSize()
+		room += jobSize + len(j.Name) + len(j.Title) + j.Owner.TextSize()
 	}
 	for _, c := range slices.Concat(img.History, img.Denials, img.Events) {
 		room += changeSize + c.textSize()
@@ -139,7 +92,7 @@ func (img *image) roomNeeded() int {
 	for _, n := range img.Notices {
 		room += noticeSize + len(n.Ended) + n.Result.textSize()
 	}
-	return room + img.Wiring.roomNeeded() + img.Bills.RoomNeeded()
+	return room + img.Wiring.roomNeeded()
 }
 
 // Restore reads a snapshot.
@@ -158,6 +111,8 @@ func Restore(data []byte) (*State, error) {
 			return nil, err
 		}
 	}
+	s.book.Load(img.Bills)
+	s.head = headOf(s.book)
 	s.followBounds(s.Circuits)
 	return s, nil
 }

@@ -22,6 +22,7 @@ import (
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/bookkeeping"
 	"wattlease/internal/root/feedlog"
 )
 
@@ -38,9 +39,11 @@ type State struct {
 	Endings  Endings    // of sessions
 	Gaps     []Gap      // oldest first
 
-	Bills       billing.Book
-	corrections []func() // that the entry being applied makes to Bills
-	formerEpoch uint64   // the one before, while a recovery is being applied
+	book        *billing.Book // see book.go
+	desk        *bookkeeping.Desk
+	head        bookHead
+	facts       bookkeeping.Facts // of the entry being applied
+	formerEpoch uint64            // the one before, while a recovery is being applied
 
 	nodes      map[string]*Node // the members of enclaves
 	ordered    []*Node          // the same; see order.go
@@ -55,6 +58,7 @@ type State struct {
 	jobSizes   int                        // their sum
 	wholes     map[string]map[string]*Job // the parts and tasks among them, by the id of the whole
 	served     Served
+	running    [3]int   // the jobs, by priority
 	notices    []notice // the latest job notices, oldest first
 	readings   []notice // and the latest of meters
 	recorded   share    // all of the history
@@ -233,6 +237,7 @@ type Node struct {
 // New returns the state before the first entry.
 func New() *State {
 	return &State{
+		book:  new(billing.Book),
 		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{}, wholes: map[string]map[string]*Job{},
 		results: map[string]Result{}, mismatches: map[string]*Node{}, overdrawn: map[string]*Node{}, onTrial: map[string]*Node{}, hung: map[string]*Node{},
 		vacant: map[string]*Circuit{}, keys: map[string]NodeKey{}, unusedKeys: map[string]bool{}, versions: map[string]int{},

@@ -179,7 +179,7 @@ func (b *billingRun) every(gap time.Duration, f func()) {
 func (c *clerk) offer() {
 	r := c.root.root
 	r.Inherit(c.Inheritances())
-	if since := r.State().Bills.LostSince(); since != 0 && r.Leading() {
+	if since := r.State().Book().LostSince(); since != 0 && r.Leading() {
 		kept, _ := c.FromEarlierEpochs(since) // it is tried again
 		r.Yield(kept)
 	}
@@ -213,7 +213,7 @@ func (b *billingRun) open(c *clerk, config *root.Config) {
 	k.Clock = func() time.Time { return b.wallTime().Add(b.step) }
 	// Nothing can make up for a step that is on no disk, so until the log has it, a root that starts is taken to have seen it.
 	config.KeptClock = k.LastClock()
-	before := time.Duration(b.log.state.Bills.Stepped) * time.Millisecond
+	before := time.Duration(b.log.state.Book().Stepped) * time.Millisecond
 	if !b.log.state.Created() {
 		before = time.Duration(state.SteppedIn(b.genesis.Backup, config.KeptClock)) * time.Millisecond
 	}
@@ -287,7 +287,7 @@ func (b *billingRun) playScheduler(loss float64) {
 			}
 		}
 		for id := range list.Notes.Ended {
-			if b.noDates && slices.ContainsFunc(b.log.state.Bills.RunsOf(id), func(r *billing.Run) bool { return r.EndGuessed }) {
+			if b.noDates && slices.ContainsFunc(b.log.state.Book().RunsOf(id), func(r *billing.Run) bool { return r.EndGuessed }) {
 				delete(list.Notes.Ended, id)
 				b.undated[id] = append(b.undated[id], billing.Period{From: b.log.state.Runs.LastList.At, Until: b.wallTime().UnixMilli()})
 			}
@@ -373,7 +373,7 @@ func (b *billingRun) readBills() (usage joblog.Usage, answered bool) {
 		return usage, false
 	}
 	for _, job := range b.jobs {
-		if c.root.root.State().Bills.Saving(job.ID, billing.Forever) {
+		if c.root.root.State().Book().Saving(job.ID, billing.Forever) {
 			continue // `job show` would wait for that
 		}
 		runs, _ := c.Runs(job.ID) // Usage has just read the file

@@ -13,7 +13,7 @@ import (
 
 // recordsOf describes a job's runs as the committed log has them.
 func (w *world) recordsOf(id string) []billing.Record {
-	book := &w.log.state.Bills
+	book := w.log.state.Book()
 	records := book.Unsaved(id, book.Now)
 	for _, r := range book.RunsOf(id) {
 		if r.Ended != 0 && r.Stale == 0 {

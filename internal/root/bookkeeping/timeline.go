@@ -1,4 +1,4 @@
-package state
+package bookkeeping
 
 import (
 	"cmp"
@@ -42,8 +42,8 @@ func (p Interval) within(other Interval) Interval {
 // the job did not run, and filling in time in which it did. Both leave alone what is right already, so any word may be repeated.
 // save then passes the differences to the book of bills.
 type timeline struct {
-	state  *State
-	line   ListedJob // describes the runs that are added; with no nodes, they are like the job's newest
+	*Dater
+	line   Line      // describes the runs that are added; with no nodes, they are like the job's newest
 	booked []stretch // as the book had them before this entry
 	runs   []stretch // as they should be, the oldest first
 
@@ -55,40 +55,40 @@ type timeline struct {
 // stretch is one run in a timeline. Its start tells it from the others.
 type stretch struct {
 	Interval
-	key     int64      // of a booked run, or of the one that it was cut from: its KnownRun.Started
-	undated Interval   // the part that has the right length, but may have been at another time
-	resumed bool       // it follows a suspension, and not a start or a requeue
-	guessed bool       // a recovery has lost its end, and nothing has dated that
-	final   bool       // as in billing.Run
-	line    *ListedJob // is set if fill has added it
+	key     int64    // of a booked run, or of the one that it was cut from: its KnownRun.Started
+	undated Interval // the part that has the right length, but may have been at another time
+	resumed bool     // it follows a suspension, and not a start or a requeue
+	guessed bool     // a recovery has lost its end, and nothing has dated that
+	final   bool     // as in billing.Run
+	line    *Line    // is set if fill has added it
 }
 
 // timelineOf is called once the entry has started or ended the job.
-func (s *State) timelineOf(line ListedJob) *timeline {
-	t, j := &timeline{state: s, line: line, known: s.RunsOf(line.Name)}, s.jobs[line.Name]
+func (d *Dater) timelineOf(line Line) *timeline {
+	t, j := &timeline{Dater: d, line: line, known: RunsOf(d.Book, line.Name)}, d.Cluster.Job(line.Name)
 	for _, known := range t.known {
 		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final}
 		run.Interval = between(known.Started+known.Stepped, cmp.Or(known.Ended, stillRuns))
 		t.booked = append(t.booked, run)
-		if run.isOpen() && (j == nil || j.At != run.key) {
-			run.Until = max(s.jobChanges.At, run.From)
+		if run.isOpen() && (j == nil || j.Started != run.key) {
+			run.Until = max(t.At, run.From)
 		}
 		if run.length() > 0 {
 			t.runs = append(t.runs, run)
 		}
 	}
 	if j != nil && !t.runsNow() {
-		t.runs = append(t.runs, stretch{Interval: between(j.At, stillRuns), resumed: j.RanBefore != 0})
+		t.runs = append(t.runs, stretch{Interval: between(j.Started, stillRuns), resumed: j.RanBefore != 0})
 	}
 	return t
 }
 
 // startOf returns when a job's run began by the present clocks, which may have been stepped since.
 func (t *timeline) startOf(j *Job) int64 {
-	if i := slices.IndexFunc(t.booked, func(run stretch) bool { return run.key == j.At }); i >= 0 {
+	if i := slices.IndexFunc(t.booked, func(run stretch) bool { return run.key == j.Started }); i >= 0 {
 		return t.booked[i].From
 	}
-	return j.At
+	return j.Started
 }
 
 func (t *timeline) runsNow() bool { return slices.ContainsFunc(t.runs, stretch.isOpen) }
@@ -120,9 +120,9 @@ func (t *timeline) asStart(date int64) int64 {
 func (t *timeline) asEnd(date int64) int64 {
 	return t.nearest(date, func(run stretch) int64 {
 		switch {
-		case !run.guessed || t.state.Format() < Format5:
+		case !run.guessed || !t.Format5:
 			return run.Until
-		case run.Until < date && t.state.Format() >= Format6:
+		case run.Until < date && t.Format6:
 			return 0 // near no date
 		}
 		return min(run.Until, date)
@@ -164,7 +164,7 @@ func (t *timeline) replaceGuess(started, ended int64) {
 		if run.From >= ended {
 			continue
 		}
-		if run.guessed && started < run.Until && run.Until <= ended && t.state.Format() >= Format5 {
+		if run.guessed && started < run.Until && run.Until <= ended && t.Format5 {
 			t.runs[i].Until, t.runs[i].guessed, t.runs[i].undated = ended, false, run.undated.within(between(run.From, ended))
 		}
 		return
@@ -174,7 +174,7 @@ func (t *timeline) replaceGuess(started, ended int64) {
 // dateGuessAt takes the date of a suspension for the end that was guessed just there. It stretches no earlier guess, which may hide another suspension.
 func (t *timeline) dateGuessAt(date int64) {
 	earliest := date
-	if t.state.Format() >= Format6 {
+	if t.Format6 {
 		earliest -= dateSlack
 	}
 	t.replaceGuess(earliest-1, date)
@@ -193,7 +193,7 @@ func (t *timeline) end(date, restart int64) {
 		t.runs[i].resumed = false
 	}
 	for i, run := range t.runs {
-		if run.Until == date && !run.guessed && t.state.Format() >= Format5 {
+		if run.Until == date && !run.guessed && t.Format5 {
 			t.runs[i].final = true
 		}
 	}
@@ -231,7 +231,7 @@ func (t *timeline) fill(p Interval, resumed bool) {
 
 // fillUndated says that the job ran for as long as a period, but perhaps at other times. That is node time with no energy.
 func (t *timeline) fillUndated(p Interval, resumed bool) {
-	p.From = max(p.From, t.state.RunsKnownSince()) // what is cut before then could not be added again
+	p.From = max(p.From, t.knownSince()) // what is cut before then could not be added again
 	t.cut(p)
 	t.add(stretch{Interval: p, undated: p, resumed: resumed})
 }
@@ -252,7 +252,7 @@ func (t *timeline) undate(p Interval) {
 
 // add takes those parts of a run that no other has. It leaves out time that may be in a record which the book has forgotten.
 func (t *timeline) add(whole stretch) {
-	from := max(whole.From, t.state.RunsKnownSince())
+	from := max(whole.From, t.knownSince())
 	if from > whole.From && whole.Until <= from+dateSlack {
 		return
 	}
@@ -278,10 +278,10 @@ func (t *timeline) add(whole stretch) {
 // join makes one run of that at i and the one before, if they touch and nothing that has been measured is lost by it.
 func (t *timeline) join(i int) {
 	first, second := &t.runs[i-1], t.runs[i]
-	young := second.From > t.state.jobChanges.At-youngRun
-	revives := second.isOpen() && t.isBooked(*first) && first.key != t.state.jobs[t.line.Name].At
+	young := second.From > t.At-youngRun
+	revives := second.isOpen() && t.isBooked(*first) && first.key != t.Cluster.Job(t.line.Name).Started
 	twoUndated := first.undated.length() > 0 && second.undated.length() > 0 && first.undated.Until != second.undated.From
-	if first.Until != second.From || t.isBooked(second) && !young || revives || twoUndated || t.state.isMonthsEnd(second.From) {
+	if first.Until != second.From || t.isBooked(second) && !young || revives || twoUndated || t.Format6 && billing.IsMonthsEnd(second.From) {
 		return
 	}
 	first.Until, first.final = second.Until, second.final
@@ -292,11 +292,11 @@ func (t *timeline) join(i int) {
 // save makes the running job and the book agree with the timeline.
 func (t *timeline) save() {
 	if !t.runsNow() {
-		t.state.endJob(t.line.Name)
+		t.Cluster.EndJob(t.line.Name)
 	}
 	for _, old := range t.booked {
 		if old.length() > 0 && startingAt(t.runs, old.From) < 0 {
-			t.state.redateEnd(t.line.Name, old.key, old.From)
+			t.redateEnd(t.line.Name, old.key, old.From)
 		}
 	}
 	for _, run := range t.runs {
@@ -306,36 +306,35 @@ func (t *timeline) save() {
 }
 
 func (t *timeline) saveRun(run stretch) {
-	s, id, old := t.state, t.line.Name, stretch{key: run.From}
+	id, old := t.line.Name, stretch{key: run.From}
 	if i := startingAt(t.booked, run.From); i >= 0 {
 		old = t.booked[i]
 	}
 	switch {
 	case run.isOpen():
-		t.moveStart(s.jobs[id], old.key, run.resumed)
+		t.moveStart(old.key, run.resumed)
 	case !t.isBooked(run):
 		t.addRun(run)
-	case old.isOpen() && run.Until == s.jobChanges.At: // the book ends it there by itself, and knows that no scheduler has dated that
+	case old.isOpen() && run.Until == t.At: // the book ends it there by itself, and knows that no scheduler has dated that
 	case run.Until != old.Until || run.guessed != old.guessed:
-		s.redateEnd(id, old.key, run.Until)
+		t.redateEnd(id, old.key, run.Until)
 	}
 	if run.undated != old.undated {
-		s.setUndated(id, old.key, run.undated.From, run.undated.Until)
+		t.setUndated(id, old.key, run.undated.From, run.undated.Until)
 	}
 	if run.final {
-		s.correctRun(id, old.key, func(booked *billing.Run) { booked.Final = booked.Ended != 0 && !booked.EndGuessed })
+		t.correctRun(id, old.key, func(booked *billing.Run) { booked.Final = booked.Ended != 0 && !booked.EndGuessed })
 	}
 }
 
 // moveStart has the running job begin another run at a date, unless its run began then.
-func (t *timeline) moveStart(old *Job, at int64, resumed bool) {
-	if at == old.At {
+func (t *timeline) moveStart(at int64, resumed bool) {
+	if at == t.Cluster.Job(t.line.Name).Started {
 		return
 	}
-	j := old.anew()
-	j.At, j.Tag, j.RanBefore = at, t.state.nextTag(), 0
+	var ranBefore int64
 	if resumed {
-		j.RanBefore = max(t.timeWithin(between(0, at)), 1) // the book may have forgotten the earlier runs
+		ranBefore = max(t.timeWithin(between(0, at)), 1) // the book may have forgotten the earlier runs
 	}
-	t.state.amendJob(old, j)
+	t.Cluster.MoveStart(t.line.Name, at, ranBefore)
 }

@@ -1,4 +1,4 @@
-package state
+package bookkeeping
 
 import (
 	"cmp"
@@ -13,14 +13,14 @@ import (
 
 // addRun adds an ended run that no notice announced.
 func (t *timeline) addRun(run stretch) {
-	book := &t.state.Bills
+	book := t.Book
 	var p billing.Placement
 	var stays []billing.Stay // of the run that it was cut from, before this entry shortens that
-	if whole := book.Find(billing.Key{ID: t.line.Name, Started: run.key}); whole != nil && t.state.Format() >= Format5 {
+	if whole := book.Find(billing.Key{ID: t.line.Name, Started: run.key}); whole != nil && t.Format5 {
 		p = billing.Placement{Label: whole.Label, Hostlist: func() string { return whole.Members }, Stakes: whole.Stakes()}
 		stays = book.StaysBetween(whole, run.From, run.Until)
 	}
-	t.state.corrections = append(t.state.corrections, func() {
+	t.correct(func() {
 		if len(stays) == 0 {
 			p = t.placementOf(run.line)
 		} else {
@@ -40,24 +40,25 @@ func (t *timeline) addRun(run stretch) {
 }
 
 // placementOf takes no line, or one that names no nodes, for the job's newest run.
-func (t *timeline) placementOf(line *ListedJob) billing.Placement {
-	if line = cmp.Or(line, &ListedJob{}); line.Nodes == "" {
-		if runs := t.state.Bills.RunsOf(t.line.Name); len(runs) > 0 {
-			last := runs[len(runs)-1]
-			return billing.Placement{Label: last.Label, Nodes: last.Stays[len(last.Stays)-1].Nodes, Hostlist: func() string { return last.Members }, Stakes: last.Stakes()}
+func (t *timeline) placementOf(line *Line) billing.Placement {
+	if line = cmp.Or(line, &Line{}); line.Nodes == "" {
+		if runs := t.Book.RunsOf(t.line.Name); len(runs) > 0 {
+			p := runs[len(runs)-1].Placement()
+			p.Tag, p.Order = 0, 0
+			return p
 		}
 	}
-	job := Job{Name: t.line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority}
-	return billing.Placement{Label: job.Label(), Nodes: t.numbersOf(line.Nodes), Hostlist: func() string { return t.registeredIn(line.Nodes) }}
+	label := billing.Label{Key: billing.Key{ID: t.line.Name}, Title: line.Title, Owner: line.Owner, Priority: line.Priority}
+	return billing.Placement{Label: label, Nodes: t.numbersOf(line.Nodes), Hostlist: func() string { return t.registeredIn(line.Nodes) }}
 }
 
 // registeredIn takes other halls' nodes out of a hostlist. In a record they would pass for nodes that have been removed.
 func (t *timeline) registeredIn(list string) string {
-	if named, _ := hostlist.Count(list); t.state.Format() < Format5 || named == t.numbersOf(list).Size() {
+	if named, _ := hostlist.Count(list); !t.Format5 || named == t.numbersOf(list).Size() {
 		return list
 	}
-	names, _ := expand(list) // a list that cannot be read names no node
-	return hostlist.Compress(slices.DeleteFunc(names, func(name string) bool { return t.state.registered(name) == nil }))
+	names, _ := hostlist.Expand(list) // a list that cannot be read names no node
+	return hostlist.Compress(slices.DeleteFunc(names, func(name string) bool { return !t.Cluster.Registered(name) }))
 }
 
 // numbersOf reads each hostlist once, however many runs have it.
@@ -65,28 +66,19 @@ func (t *timeline) numbersOf(list string) ranges.Set {
 	if known, found := t.numbers[list]; found {
 		return known
 	}
-	names, _ := expand(list) // a list that cannot be read names no node
-	var numbers []uint32
-	for _, name := range names {
-		if n := t.state.registered(name); n != nil {
-			t.state.numberNode(n) // it may have been off since before the book was opened
-			numbers = append(numbers, n.Number)
-		}
-	}
 	if t.numbers == nil {
 		t.numbers = map[string]ranges.Set{}
 	}
-	t.numbers[list] = ranges.Of(numbers...)
+	t.numbers[list] = t.Cluster.Number(list)
 	return t.numbers[list]
 }
 
 // resizedAt reports whether the run at i goes on from the one before, with other nodes or shares.
-func resizedAt(r *Request, i int) bool {
-	if i == 0 || i == len(r.Jobs) {
+func resizedAt(lines []Line, dates *Dates, i int) bool {
+	if i == 0 || i == len(lines) {
 		return false
 	}
-	before, after, runs := r.Jobs[i-1], r.Jobs[i], r.Notes.Dates.Runs
-	shares := r.Notes.Dates.Shares // which only format 6 has
+	before, after, runs, shares := lines[i-1], lines[i], dates.Runs, dates.Shares // only format 6 has shares
 	differs := before.Nodes != after.Nodes || !slices.Equal(shares[i-1], shares[i])
 	return before.Name == after.Name && differs && runs[i-1].Ended == runs[i].Started
 }
@@ -102,20 +94,20 @@ func (t *timeline) saveAllocations() {
 	if len(t.allocations) == 0 {
 		return
 	}
-	t.state.corrections = append(t.state.corrections, func() {
-		runs := t.state.Bills.RunsOf(t.line.Name)
+	t.correct(func() {
+		runs := t.Book.RunsOf(t.line.Name)
 		for _, a := range t.allocations {
-			t.state.Bills.Resize(runs, a.From, a.Until, t.numbersOf(a.nodes), t.registeredIn(a.nodes))
+			t.Book.Resize(runs, a.From, a.Until, t.numbersOf(a.nodes), t.registeredIn(a.nodes))
 		}
 	})
 }
 
 // followElsewhere is follow for a run that has no registered node, as when a job has shrunk out of this hall. One on nodes that have since been removed stands as it is.
 func (t *timeline) followElsewhere(run DatedRun, period Interval, restart int64, resized bool) {
-	names, _ := expand(t.line.Nodes) // a list that cannot be read names no node
+	names, _ := hostlist.Expand(t.line.Nodes) // a list that cannot be read names no node
 	slices.Sort(names)
-	for _, booked := range t.state.Bills.RunsOf(t.line.Name) {
-		members, _ := expand(billing.WholePart(booked.Members))
+	for _, booked := range t.Book.RunsOf(t.line.Name) {
+		members, _ := hostlist.Expand(billing.WholePart(booked.Members))
 		for _, name := range members {
 			if _, found := slices.BinarySearch(names, name); found {
 				return
@@ -139,7 +131,7 @@ func isFromSqueue(period Interval) bool { return period.length() > 365*24*60*60*
 
 // doubtUnseenResize is for a job that has ended on the nodes of t.line. If its run has more, it gave them up at some time since the last list that had it.
 func (t *timeline) doubtUnseenResize(ended int64) {
-	book, end := &t.state.Bills, t.asEnd(ended)
+	book, end := t.Book, t.asEnd(ended)
 	for _, run := range book.RunsOf(t.line.Name) {
 		for _, last := range book.StaysBetween(run, end-1, end) {
 			freed := last.Nodes.Without(t.numbersOf(t.line.Nodes))
@@ -153,12 +145,12 @@ func (t *timeline) doubtUnseenResize(ended int64) {
 // mayBeElsewhere reports whether nothing says where a job has run since it began anew. Its earlier nodes may be another job's by now.
 func (t *timeline) mayBeElsewhere(began int64) bool {
 	seenSince := slices.ContainsFunc(t.runs, func(run stretch) bool { return run.Until > began })
-	return t.state.Format() >= Format5 && began != 0 && t.line.Nodes == "" && len(t.runs) > 0 && !seenSince
+	return t.Format5 && began != 0 && t.line.Nodes == "" && len(t.runs) > 0 && !seenSince
 }
 
 // shrankUnseen reports whether a resize only gave nodes up, and the run that ended at a date had them all until then. A list's word on its nodes would be the surer.
 func (t *timeline) shrankUnseen(before, after string, ended int64) bool {
-	book, had := &t.state.Bills, t.numbersOf(before)
+	book, had := t.Book, t.numbersOf(before)
 	keptAll := func(run *billing.Run) bool {
 		stays := book.StaysBetween(run, ended-1, ended)
 		return len(stays) == 1 && slices.Equal(stays[0].Nodes, had)

@@ -1,4 +1,4 @@
-package state
+package bookkeeping
 
 import "slices"
 
@@ -10,7 +10,7 @@ func (t *timeline) byPresentClocks(run DatedRun, period Interval) (DatedRun, Int
 	if i < 0 || slices.ContainsFunc(t.booked, func(old stretch) bool { return near(old.From, run.Started) }) {
 		return run, period
 	}
-	book := &t.state.Bills
+	book := t.Book
 	step, stepped := t.booked[i].From-t.booked[i].key, book.DateOf(book.LastStep.Until)
 	last := run.Started + step
 	move := func(date int64) int64 {

@@ -1,0 +1,43 @@
+package bookkeeping
+
+import (
+	"cmp"
+	"slices"
+
+	"wattlease/internal/base/ranges"
+	"wattlease/internal/root/billing"
+)
+
+// Share is what a job holds on each of some nodes, in thousandths. Jobs on one node divide its bill by their shares.
+type Share struct {
+	_          struct{} `cbor:",toarray"`
+	Nodes      string   // a hostlist; empty for all of the job's that no other share names
+	GPUs, CPUs int64
+}
+
+// StakesOf names the shares' nodes by their numbers.
+func StakesOf(shares []Share, numbersOf func(list string) ranges.Set) (stakes []billing.Stake) {
+	for _, share := range shares {
+		stake := billing.Stake{GPUs: share.GPUs, CPUs: share.CPUs}
+		if share.Nodes == "" {
+			stakes = slices.Insert(stakes, 0, stake)
+		} else if stake.Nodes = numbersOf(share.Nodes); len(stake.Nodes) > 0 {
+			stakes = append(stakes, stake)
+		}
+	}
+	return stakes
+}
+
+// dateShares follows a scheduler's dates, which also say what their jobs held. A short job may have been in no list.
+func (d *Dater) dateShares(lines []Line, dates *Dates, period Interval) {
+	for i, dated := range dates.Runs {
+		if shares := dates.Shares[i]; len(shares) > 0 {
+			d.correct(func() {
+				stakes := StakesOf(shares, d.Cluster.NumbersOf)
+				for _, run := range d.Book.RunsOf(lines[i].Name) {
+					d.Book.DateStakes(run, stakes, max(dated.Started, period.From), cmp.Or(dated.Ended, period.Until))
+				}
+			})
+		}
+	}
+}
