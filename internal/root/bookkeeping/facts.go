@@ -78,7 +78,7 @@ type Listed struct {
 	Ended, Ran map[string]int64
 }
 
-// Begin, FollowJobs and Finish are the steps of Fault.Take, for a caller that has work between them. Begin moves the book to the entry's time.
+// Begin moves the book to the entry's time. With FollowJobs and Finish it does what Fault.Take does, for a caller that has work between them.
 func Begin(book *billing.Book, f *Facts) {
 	if f.List != nil {
 		dater := Dater{Rules: f.Rules, Book: book, Cluster: noneRuns{}, At: f.At}

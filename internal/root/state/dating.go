@@ -11,15 +11,21 @@ import (
 
 // This file hands a scheduler's dates to package bookkeeping, and lets those change the running jobs.
 
-// These are parts of requests.
 type (
-	ListedJob = bookkeeping.Line     // is one line of a list
-	Owner     = billing.Owner        // says whose a job is
-	Share     = bookkeeping.Share    // is what it holds of its nodes
-	Dates     = bookkeeping.Dates    // is what accounting says of a period
-	DatedRun  = bookkeeping.DatedRun // is one of its runs
-	Interval  = bookkeeping.Interval // is the time between two dates
-	Requeue   = bookkeeping.Requeue  // is a job's last one
+	// ListedJob is one line of a list.
+	ListedJob = bookkeeping.Line
+	// Owner says whose a job is.
+	Owner = billing.Owner
+	// Share is what a job holds of its nodes.
+	Share = bookkeeping.Share
+	// Dates is what a scheduler's accounting says of a period.
+	Dates = bookkeeping.Dates
+	// DatedRun is one of its runs.
+	DatedRun = bookkeeping.DatedRun
+	// Interval is the time between two dates.
+	Interval = bookkeeping.Interval
+	// Requeue is what a list knows of a job's last one.
+	Requeue = bookkeeping.Requeue
 )
 
 // date waits for the book, and leaves the corrections for the end of the entry.

@@ -1,11 +1,8 @@
 package state
 
 import (
-	"wattlease/internal/root/billing"
 	"wattlease/internal/root/bookkeeping"
 )
-
-const dateSlack = billing.DateSlack
 
 func between(from, until int64) Interval { return Interval{From: from, Until: until} }
 
