@@ -133,7 +133,14 @@ func parseSpans(inside string) ([]span, error) {
 		return nil, errTooMany
 	}
 	spans := make([]span, 0, items)
-	for item := range strings.SplitSeq(inside, ",") {
+	for rest, more := inside, true; more; {
+		if s, length := readPlainSpan(rest); length > 0 {
+			spans, more = append(spans, s), length < len(rest)
+			rest = rest[min(length+1, len(rest)):]
+			continue
+		}
+		var item string
+		item, rest, more = strings.Cut(rest, ",")
 		first, last, isRange := strings.Cut(strings.TrimSpace(item), "-")
 		if !isRange {
 			last = first
@@ -151,15 +158,32 @@ func parseSpans(inside string) ([]span, error) {
 	return spans, nil
 }
 
-// readNumber takes from 1 to maxDigits digits. A long list is read several times, and strconv took a third of that.
-func readNumber(digits string) (number uint64, ok bool) {
-	for i := range len(digits) {
-		if !isDigit(digits[i]) {
-			return 0, false
-		}
-		number = 10*number + uint64(digits[i]-'0')
+// readPlainSpan reads a valid first item that has no spaces, in one pass. It returns the item's length, or 0 for any other.
+func readPlainSpan(items string) (s span, length int) {
+	s.low, s.width = leadingNumber(items)
+	s.high, length = s.low, s.width
+	digits := s.width
+	if length < len(items) && items[length] == '-' {
+		s.high, digits = leadingNumber(items[length+1:])
+		length += 1 + digits
 	}
-	return number, 0 < len(digits) && len(digits) <= maxDigits
+	if min(s.width, digits) == 0 || max(s.width, digits) > maxDigits || s.high < s.low || length < len(items) && items[length] != ',' {
+		return span{}, 0
+	}
+	return s, length
+}
+
+func leadingNumber(text string) (number uint64, digits int) {
+	for ; digits < len(text) && isDigit(text[digits]); digits++ {
+		number = 10*number + uint64(text[digits]-'0')
+	}
+	return number, digits
+}
+
+// readNumber takes from 1 to maxDigits digits.
+func readNumber(text string) (number uint64, ok bool) {
+	number, digits := leadingNumber(text)
+	return number, digits == len(text) && 0 < digits && digits <= maxDigits
 }
 
 // measure returns how many ways there are to write the part, up to one more than

@@ -8,17 +8,45 @@ import (
 
 // Most lists are ranges of one number in a name. What is here costs by those ranges, and not by their names.
 
-// Distance returns how many places after its first name a range would have another, or -1 if it would not have that.
-func Distance(first, name string) int {
-	from, n := split(first), split(name)
-	padded := len(n.digits) == len(from.digits) || len(n.digits) > len(from.digits) && n.digits[0] != '0'
-	switch {
-	case first == name:
-		return 0
-	case !from.sharesBracket(n) || !padded || n.number < from.number || n.number-from.number > MaxNames:
+// Name is one name, taken apart at its last number.
+type Name struct {
+	prefix, suffix string
+	number         uint64
+	digits         int // with any padding; 0 if it has no number
+}
+
+// NameOf takes a name apart.
+func NameOf(name string) Name {
+	n := split(name)
+	return Name{n.prefix, n.suffix, n.number, len(n.digits)}
+}
+
+func (n Name) String() string {
+	if n.digits == 0 {
+		return n.prefix
+	}
+	var room [MaxNameLength]byte
+	return string(append(appendPadded(append(room[:0], n.prefix...), n.number, n.digits), n.suffix...))
+}
+
+// DistanceTo returns how many places after n a range that begins with it would have another name, or -1 if it would not have that.
+func (n Name) DistanceTo(other Name) int {
+	padded := other.digits == n.digits || other.digits > n.digits && other.digits == countDigits(other.number)
+	if !padded || other.number < n.number || other.number-n.number > MaxNames || other.prefix != n.prefix || other.suffix != n.suffix || n.digits == 0 && other != n {
 		return -1
 	}
-	return int(n.number - from.number)
+	return int(other.number - n.number)
+}
+
+// Distance is DistanceTo for names that are written out.
+func Distance(first, name string) int { return NameOf(first).DistanceTo(NameOf(name)) }
+
+func countDigits(number uint64) int {
+	digits := 1
+	for power := uint64(10); power <= number; power *= 10 { // a number has at most maxDigits
+		digits++
+	}
+	return digits
 }
 
 // isSeries reports whether a pattern has one bracket, which holds all of its names' last number.
@@ -32,17 +60,18 @@ func isSeries(parts []part) bool {
 
 // Skim is Each for a visitor that can take several names at once. It is told how many of the next
 // names are of the same range, and returns how many of those it has dealt with too.
-func Skim(expr string, visit func(name []byte, following int) (taken int)) error {
-	name := make([]byte, 0, min(len(expr), MaxNameLength))
+func Skim(expr string, visit func(name Name, following int) (taken int)) error {
 	_, err := eachPattern(expr, func(parts []part) {
-		if !isSeries(parts) {
-			visitNames(name[:0], parts, func(name []byte) { visit(name, 0) })
-			return
-		}
-		name = append(name[:0], parts[0].text...)
-		for _, s := range parts[0].spans {
-			for n := s.low; n <= s.high; n++ {
-				n += uint64(visit(append(appendPadded(name, n, s.width), parts[1].text...), int(s.high-n)))
+		switch {
+		case len(parts) == 1:
+			visit(NameOf(parts[0].text), 0)
+		case !isSeries(parts):
+			visitNames(nil, parts, func(name []byte) { visit(NameOf(string(name)), 0) })
+		default:
+			for _, s := range parts[0].spans {
+				for n := s.low; n <= s.high; n++ {
+					n += uint64(visit(Name{parts[0].text, parts[1].text, n, max(s.width, countDigits(n))}, int(s.high-n)))
+				}
 			}
 		}
 	})

@@ -27,10 +27,10 @@ func TestRangesGiveWhatTheirNamesWould(t *testing.T) {
 				t.Fatalf("%s is tidied to %s, and compressed to %s", expr, tidy, Compress(names))
 			}
 		}
-		_ = Skim(expr, func(name []byte, following int) int {
+		_ = Skim(expr, func(name Name, following int) int {
 			taken := r.IntN(following + 1)
 			for i := range taken + 1 {
-				if i == 0 && string(name) != names[0] || Distance(names[0], names[i]) != i {
+				if i == 0 && (name != NameOf(names[0]) || name.String() != names[0]) || Distance(names[0], names[i]) != i {
 					t.Fatalf("%s gives %s and %d more for %v", expr, name, following, names)
 				}
 			}

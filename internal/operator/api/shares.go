@@ -8,6 +8,9 @@ import (
 	"wattlease/internal/base/hostlist"
 )
 
+// MaxShares is how many a job may have.
+const MaxShares = 1000
+
 // Share is what a job holds on each of some of its nodes. Jobs on one node divide its energy by their GPUs, or by their CPUs if none has a GPU.
 type Share struct {
 	Nodes string  `json:"nodes,omitempty" doc:"A hostlist; by default all of the job's nodes that no other share names"`

@@ -67,7 +67,7 @@ func (s *server) screenBody(r *http.Request, who *access, kind state.Kind) *api.
 func (s *server) checkValues(ctx context.Context, kind state.Kind, objects, values int) *api.Problem {
 	needed := max(objects, values/jobFields) - spareObjects
 	switch {
-	case needed <= 0, (kind == state.ImportCircuits || kind == state.SetLoad) && needed <= state.MaxCircuits:
+	case needed <= 0, kind == state.StartJob && needed <= api.MaxShares, (kind == state.ImportCircuits || kind == state.SetLoad) && needed <= state.MaxCircuits:
 		return nil
 	case kind == state.ImportCircuits:
 		return problemf(api.CodeInvalid, "the body lists about %d circuits, and a cluster takes at most %d", needed, state.MaxCircuits)

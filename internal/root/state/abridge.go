@@ -119,18 +119,17 @@ func (a *Abridger) judge(find *finder, line ListedJob, deferred bool, ahead int)
 	s, old := find.state, find.state.jobs[line.Name]
 	places, refusal := find.placesOfJob(line.Name, line.Nodes)
 	a.Unregistered = a.Unregistered || find.unregistered > 0
-	j := s.jobOf(line, a.list.Ranges[line.Name], a.list.Shares[line.Name], places, a.list.At, 0, true)
-	plain := refusal == nil && find.off == 0 && len(places) > 0 && !deferred && a.lastLine[line.Name] == a.unread &&
-		!slices.ContainsFunc(j.named, func(n *Node) bool { return len(n.Sharing()) > MaxJobsPerNode/2 })
-	switch continues := j.continues(old); {
-	case plain && continues && !j.hasNewsOf(old):
-		return lineAgrees
-	case plain && old == nil && a.mayStartAhead(s, line.Name, places, ahead):
+	crowded := func(place int) bool { return len(s.ordered[place].Sharing()) > MaxJobsPerNode/2 }
+	plain := refusal == nil && find.off == 0 && len(places) > 0 && !deferred && a.lastLine[line.Name] == a.unread && !(s.anyShared() && slices.ContainsFunc(places, crowded))
+	if old == nil && plain && a.mayStartAhead(s, line.Name, places, ahead) {
 		return lineStarts
-	case !continues:
+	}
+	if j := s.jobOf(line, a.list.Ranges[line.Name], a.list.Shares[line.Name], places, a.list.At, 0, true); !j.continues(old) {
 		for _, place := range places {
 			a.blocked[place] = true
 		}
+	} else if plain && !j.hasNewsOf(old) {
+		return lineAgrees
 	}
 	return lineStays
 }
@@ -140,7 +139,7 @@ func (a *Abridger) mayStartAhead(s *State, job string, places []int, ahead int) 
 	notes := &a.list.Notes
 	dated := notes.Ran[job] != 0 || notes.Ended[job] != 0 || notes.Began[job] != 0 && s.Runs.LastList.Epoch == s.Epoch
 	hasRoom := len(s.jobs)+ahead+a.unread+len(a.rest) < MostJobs(len(s.nodes)) // though those that are over have not ended yet
-	return !dated && hasRoom && !slices.ContainsFunc(places, func(place int) bool { return a.blocked[place] })
+	return !dated && hasRoom && (len(a.blocked) == 0 || !slices.ContainsFunc(places, func(place int) bool { return a.blocked[place] }))
 }
 
 // Rest returns the abridged list, once the Abridger is done.

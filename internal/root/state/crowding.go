@@ -58,7 +58,11 @@ type listRoom struct {
 func (r *listRoom) take(places []int) []int {
 	wide := r.state.isWide(len(places))
 	newerAndWide := func(j *Job) bool { return r.newer(j) && r.state.isWide(j.has) }
+	alone := !r.state.anyShared()
 	places = slices.DeleteFunc(places, func(place int) bool {
+		if alone && r.ahead[place].all < MaxJobsPerNode-1 { // so the node need not be fetched from memory
+			return false
+		}
 		n, ahead := r.state.ordered[place], r.ahead[place]
 		return int(ahead.all)+n.countJobs(r.newer) >= MaxSmallJobsPerNode || wide && int(ahead.wide)+n.countJobs(newerAndWide) >= MaxJobsPerNode
 	})

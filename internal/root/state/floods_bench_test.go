@@ -14,6 +14,7 @@ import (
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/bookkeeping"
 )
 
 // threadTime is the CPU time of a locked thread. It means something on a crowded host too.
@@ -121,18 +122,21 @@ func BenchmarkFirstList(b *testing.B) {
 	for b.Loop() {
 		s := New()
 		s.Apply(1, Command{Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 500}, Cap: 2500 * MaxNodes, Nodes: fmt.Sprintf("n[0000001-%07d]", MaxNodes)}})
+		s.KeepBookAt(bookkeeping.NewDesk())
 		runtime.GC()
 		send := func(read, applied *loopTimes) {
 			a := NewAbridger(list, MaxNodes, 0)
 			for !a.Done() {
 				var part *Request
 				if read.add(func() { part = a.Step(s) }); part != nil {
-					applied.add(func() { s.Apply(s.Revision+1, Command{Request: part}) })
+					data := Command{Request: part}.Encode()
+					applied.add(func() { s.Apply(s.Revision+1, must(DecodeCommand(data))) })
 				}
 			}
 			applied.add(func() { s.Apply(s.Revision+1, Command{Request: new(a.Rest())}) })
 		}
 		send(&read, &applied)
+		s.Book()
 		send(&again, &again)
 	}
 	read.report(b, "read")

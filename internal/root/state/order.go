@@ -49,15 +49,16 @@ func (s *State) noteSeries(place int) {
 // finder looks up the names of one list.
 type finder struct {
 	state        *State
-	from, end    int   // the places of the series in which the last node was found
-	found        []int // storage for places
-	off          int   // how many nodes of the last list are off
-	unregistered int   // and how many are not registered
+	from, end    int           // the places of the series in which the last node was found
+	first        hostlist.Name // of that series
+	found        []int         // storage for places
+	off          int           // how many nodes of the last list are off
+	unregistered int           // and how many are not registered
 }
 
 // member returns the node with that name, or nil if there is none or it is off.
 func (f *finder) member(name string) *Node {
-	place, found := f.place(name)
+	place, found := f.place(hostlist.NameOf(name))
 	if !found {
 		return nil
 	}
@@ -65,20 +66,23 @@ func (f *finder) member(name string) *Node {
 }
 
 // place tries the last series, and then the map.
-func (f *finder) place(name string) (place int, found bool) {
+func (f *finder) place(name hostlist.Name) (place int, found bool) {
 	s := f.state
 	if f.end-f.from > 1 {
-		if distance := hostlist.Distance(s.ordered[f.from].Name, name); distance >= 0 && f.from+distance < f.end {
+		if distance := f.first.DistanceTo(name); distance >= 0 && f.from+distance < f.end {
 			return f.from + distance, true
 		}
 	}
-	n := s.nodes[name]
+	n := s.nodes[name.String()]
 	if n == nil {
 		return 0, false
 	}
 	next, _ := slices.BinarySearch(s.series, n.place+1)
 	if f.from, f.end = s.series[next-1], len(s.ordered); next < len(s.series) {
 		f.end = s.series[next]
+	}
+	if f.end-f.from > 1 {
+		f.first = hostlist.NameOf(s.ordered[f.from].Name)
 	}
 	return n.place, true
 }
@@ -88,11 +92,11 @@ func (f *finder) place(name string) (place int, found bool) {
 func (f *finder) places(list string) ([]int, *Refusal) {
 	named, places := 0, f.found[:0]
 	f.off = 0
-	err := hostlist.Skim(list, func(name []byte, following int) (taken int) {
+	err := hostlist.Skim(list, func(name hostlist.Name, following int) (taken int) {
 		named++
-		place, found := f.place(string(name))
+		place, found := f.place(name)
 		if !found {
-			if f.state.off[string(name)] != nil {
+			if len(f.state.off) > 0 && f.state.off[name.String()] != nil {
 				f.off++
 			}
 			return 0

@@ -15,6 +15,9 @@ const MaxJobsPerNode = 32
 // JobsPerNode returns how many jobs a node has on average, rounded down.
 func (s *State) JobsPerNode() int { return s.jobSizes / max(len(s.nodes), 1) }
 
+// anyShared reports whether some node has several jobs.
+func (s *State) anyShared() bool { return s.jobSizes > s.served[0]+s.served[1]+s.served[2] }
+
 // Served counts the nodes that count for a job, by its priority.
 type Served [3]int
 
