@@ -98,7 +98,7 @@ func (s *server) enter(ctx context.Context, q *queued, work int) (leave func(), 
 		return nil, problemf(api.CodeRateLimited, "too many changes are waiting; try again")
 	}
 	if q.Kind.IsNotice() {
-		s.root.AwaitBook(ctx)
+		s.root.AwaitBook(ctx, &q.Request)
 	}
 	if !q.first {
 		s.admission.precedence.Yield(ctx)

@@ -1,12 +1,19 @@
 package bookkeeping
 
 import (
+	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// mostQueued bounds the work that waits at a Desk, and so its memory. Whoever brings more waits for room.
-const mostQueued = 30_000
+const (
+	// mostQueued bounds the work that waits at a Desk, and so its memory. Whoever brings more waits for room.
+	mostQueued = 30_000
+
+	// Admit lets a desk fall mostLag behind, or leastLag while an entry is coming that may wait for it.
+	mostLag, leastLag = 250 * time.Millisecond, 20 * time.Millisecond
+)
 
 // Desk does all work on a book in the order in which it was handed in, on a goroutine of its own.
 // So the book may be behind the log, but nobody who goes through the desk can tell.
@@ -15,6 +22,8 @@ type Desk struct {
 	mu    sync.Mutex
 	done  sync.Cond // some work
 	queue []queued  // the first is being done
+
+	awaited atomic.Int32 // by so many callers of Admit
 }
 
 type queued struct {
@@ -67,6 +76,21 @@ func (d *Desk) Wait() {
 	defer d.mu.Unlock()
 	for len(d.queue) > 0 {
 		d.done.Wait()
+	}
+}
+
+// Admit holds up whoever is about to propose an entry that gives the desk work, while that is far behind. If the entry
+// may itself wait for the desk, leases would wait too, so all are then held up until the desk is nearly idle. Anyone may call it.
+func (d *Desk) Admit(ctx context.Context, mayWait bool) {
+	if mayWait {
+		d.awaited.Add(1)
+		defer d.awaited.Add(-1)
+	}
+	for ctx.Err() == nil {
+		if lag, _ := d.Lag(); lag <= leastLag || lag <= mostLag && d.awaited.Load() == 0 {
+			return
+		}
+		time.Sleep(leastLag / 2)
 	}
 }
 

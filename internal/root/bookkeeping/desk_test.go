@@ -33,3 +33,24 @@ func TestADeskKeepsTheOrderAndHoldsUpOnlyThoseWhoWait(t *testing.T) {
 		}
 	})
 }
+
+func TestAFloodOfNoticesLetsTheDeskCatchUpForDates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, until := NewDesk(), time.Now().Add(10*time.Second)
+		go func() {
+			for ; time.Now().Before(until); time.Sleep(time.Millisecond) {
+				d.Admit(t.Context(), false)
+				d.Post(func() { time.Sleep(2 * time.Millisecond) })
+			}
+		}()
+		time.Sleep(5 * time.Second)
+		if lag, _ := d.Lag(); lag < leastLag || lag > 2*mostLag {
+			t.Errorf("in the flood the desk is %v behind", lag)
+		}
+		d.Admit(t.Context(), true)
+		if lag, _ := d.Lag(); lag > leastLag || time.Until(until) < 4*time.Second {
+			t.Errorf("dates came with %v of the flood left, and the desk %v behind", time.Until(until), lag)
+		}
+		time.Sleep(time.Minute)
+	})
+}

@@ -22,15 +22,8 @@ func (s *Server) keepRecords() {
 	s.work.Go(s.offerInheritances)
 }
 
-// mostBookLag is how far the book may be behind the log before notices wait for it.
-const mostBookLag = 50 * time.Millisecond
-
-// AwaitBook holds up a caller that is about to give the book more work, while that is far behind.
-func (s *Server) AwaitBook(ctx context.Context) {
-	for lag, _ := s.desk.Lag(); lag > mostBookLag && ctx.Err() == nil; lag, _ = s.desk.Lag() {
-		time.Sleep(mostBookLag / 10)
-	}
-}
+// AwaitBook holds up a notice while the book is far behind the log. See bookkeeping.Desk.Admit.
+func (s *Server) AwaitBook(ctx context.Context, r *state.Request) { s.desk.Admit(ctx, r.HasDates()) }
 
 // readBook calls prepare on the loop, and what that returns at the book's desk. It waits for both.
 func (s *Server) readBook(ctx context.Context, prepare func(*root.Root) func(*billing.Book)) error {

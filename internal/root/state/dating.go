@@ -28,6 +28,12 @@ type (
 	Requeue = bookkeeping.Requeue
 )
 
+// HasDates reports whether the request says when jobs ran, so that its entry may have to wait for the book.
+func (r *Request) HasDates() bool {
+	notes := &r.Notes
+	return notes.Dates != nil || len(notes.Abridged.Over) == 0 && len(notes.Ended)+len(notes.Ran)+len(notes.Began)+len(notes.Requeued)+notes.Suspended+notes.Held > 0
+}
+
 // date waits for the book, and leaves the corrections for the end of the entry.
 func (s *State) date(apply func(*bookkeeping.Dater)) {
 	d := bookkeeping.Dater{Rules: s.rules(), Book: s.Book(), Cluster: datedJobs{s}, At: s.jobChanges.At}
