@@ -14,4 +14,5 @@ sleep 5; call reconcile '{"jobs": []}'
 call dates "{\"from\": \"$started\", \"until\": \"$(now)\", \"runs\": [{$line, \"started\": \"$started\", \"ended\": \"$resized\"},
   {\"id\": \"1\", \"nodes\": \"n01\", \"started\": \"$resized\", \"ended\": \"$ended\"}]}"
 sleep 20; try job show 1
-wl job show 1 --json | jq -e '[.energy_j, .earlier[]?.energy_j] | add < 240000'
+ms() { date -d "$1" +%s%3N; }; drew=$((20 * ($(ms "$resized") - $(ms "$started")) + 5 * ($(ms "$ended") - $(ms "$resized")) / 2)) # a slow host makes either part longer
+wl job show 1 --json | jq -e --argjson drew "$drew" '[.energy_j, .earlier[]?.energy_j] | add < $drew + 40000'
