@@ -120,7 +120,7 @@ func (a *Abridger) judge(find *finder, line ListedJob, deferred bool, ahead int)
 	places, refusal := find.placesOfJob(line.Name, line.Nodes)
 	a.Unregistered = a.Unregistered || find.unregistered > 0
 	crowded := func(place int) bool { return len(s.ordered[place].Sharing()) > MaxJobsPerNode/2 }
-	plain := refusal == nil && find.off == 0 && len(places) > 0 && !deferred && a.lastLine[line.Name] == a.unread && !(s.anyShared() && slices.ContainsFunc(places, crowded))
+	plain := refusal == nil && find.off == 0 && len(places) > 0 && !deferred && a.lastLine[line.Name] == a.unread && (!s.anyShared() || !slices.ContainsFunc(places, crowded))
 	if old == nil && plain && a.mayStartAhead(s, line.Name, places, ahead) {
 		return lineStarts
 	}
