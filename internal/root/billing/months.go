@@ -47,6 +47,20 @@ func (b *Book) GoOn(r *Run, date int64) {
 	b.note(next)
 }
 
+// endGapsAtMonthsEnd takes a job's runs. If a recovery has lost the cut, the job goes on as the run from before that.
+// The later run is then only a file's, and cannot have outlasted the recovery.
+func (b *Book) endGapsAtMonthsEnd(runs []*Run) {
+	for _, r := range runs {
+		goesOn := func(whole *Run) bool {
+			return whole.Tag == r.Tag && whole.From < r.From && whole.Until > r.Revival.Lost.Until
+		}
+		if b.Format6 && r.EndGuessed && IsMonthsEnd(r.Started) && r.Revival.Cleared > r.Revival.Lost.Until && slices.ContainsFunc(runs, goesOn) {
+			r.Revival.Cleared = r.Revival.Lost.Until
+			b.note(r)
+		}
+	}
+}
+
 // began returns the time by which a run ranks on a shared node. A month's end does not make its job the newest.
 func (r *Run) began() int64 {
 	if r.Began != 0 {

@@ -13,6 +13,7 @@ func (b *Book) followDates() {
 		rest := b.RunsOf(id)
 		b.shareKeptSums(rest)
 		b.returnAsideSums(rest)
+		b.endGapsAtMonthsEnd(rest)
 		for b.endGapsAtNextRun(rest); len(rest) > 0; {
 			owner := rest[0].Owner
 			b.markRepeatsOf(slices.DeleteFunc(slices.Clone(rest), func(r *Run) bool { return !r.Owner.MayBe(owner) }))

@@ -121,6 +121,9 @@ func (b *Book) Clear(runs []*Run, by Evidence) {
 		if r.EndGuessed && r.Revival.Cleared == 0 {
 			next := b.beforeNextRun(r, Forever)
 			r.Revival.Cleared, r.Revival.Unlisted = min(next, b.Now), by == Unlisted && next == Forever
+			if b.Format6 {
+				b.redated = append(b.redated, r.ID)
+			}
 			b.note(r)
 		}
 	}
