@@ -40,13 +40,23 @@ func (r rig) wantEverywhere(token string, status int, text string) {
 
 func TestASignInWritesNothingAndTheHistoryNamesThePerson(t *testing.T) {
 	withProvider(t, func(t *testing.T, r rig, p *provider) {
-		before := must(r.Admin.Jobs(t.Context())).Revision
-		signed := must(r.signInWith(p, p.vouch(claims{"groups": []string{"researchers", "on-call", "viewers"}})))
+		// The leader records the draw once a second, so a sign-in is compared with as long a rest.
+		entriesIn := func(do func()) uint64 {
+			began, before := time.Now(), must(r.Admin.Jobs(t.Context())).Revision
+			do()
+			time.Sleep(20*time.Second - time.Since(began))
+			return must(r.Admin.Jobs(t.Context())).Revision - before
+		}
+		entriesIn(func() {}) // the cluster settles
+		var signed api.SignedIn
+		written := entriesIn(func() {
+			signed = must(r.signInWith(p, p.vouch(claims{"groups": []string{"researchers", "on-call", "viewers"}})))
+		})
 		if a := signed.Account; a.Name != "user:ana" || a.Role != api.RoleOperator || a.Expires.Sub(a.Created) != 12*time.Hour {
 			t.Errorf("the session is %+v", a)
 		}
-		if after := must(r.Admin.Jobs(t.Context())).Revision; after != before {
-			t.Errorf("the revision went from %d to %d", before, after)
+		if atRest := entriesIn(func() {}); written != atRest {
+			t.Errorf("the log grew by %d entries, and by %d at rest", written, atRest)
 		}
 		leader := r.leader()
 		r.StopRoot(leader)
