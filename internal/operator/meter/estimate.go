@@ -43,7 +43,7 @@ type estimates struct {
 
 // lineUp turns the readings whose time the roots have told of into bounds.
 func (m *Meter) lineUp(now clock.Time) {
-	for len(m.waiting) > 0 && (!m.IncludesNodes || m.waiting[0].ended.to.Add(m.cluster.misdated()) <= m.cluster.knownUntil()) {
+	for len(m.waiting) > 0 && (!m.IncludesNodes || m.waiting[0].ended.to.Add(m.misdating()) <= m.cluster.knownUntil()) {
 		switch b, err := m.boundOf(m.waiting[0]); {
 		case errors.Is(err, errNoDraw):
 			m.complaint = err
@@ -64,6 +64,9 @@ func (m *Meter) lineUp(now clock.Time) {
 		m.windows = m.windows[1:]
 	}
 }
+
+// misdating returns by how much a reading's time may be off from the roots' seconds.
+func (m *Meter) misdating() time.Duration { return m.cluster.misdated() + m.LateError }
 
 func (s span) middle() clock.Time { return s.from.Add(s.length() / 2) }
 
@@ -87,7 +90,7 @@ func (m *Meter) boundOf(r reading) (bound, error) {
 	b.least -= around.most * seen * (1 + m.NodeError)
 	b.likely -= mean.least
 	b.low, b.high = m.cluster.measuredRange(possible)
-	ends := r.ended.widened(m.cluster.misdated())
+	ends := r.ended.widened(m.misdating())
 	for i, end := range [...]clock.Time{ends.from, ends.middle(), ends.to} {
 		nodes, known := until(end)
 		if !known {

@@ -42,6 +42,8 @@ type Terms struct {
 	Error  float64       // it is off by a fraction of up to this
 	Steady bool          // it may stand still, or be zero, with nothing wrong
 
+	LateError time.Duration // by how much Late may be wrong
+
 	OtherMost power.Watts // the other loads never pass this
 	OtherRise power.Watts // nor rise by more than this in RiseWithin
 

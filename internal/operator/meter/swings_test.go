@@ -21,6 +21,7 @@ type swing struct {
 	SensorPhases               []float64
 	Misdated                   float64
 	MeterSample, Late          float64
+	WrongLate                  float64 // by this, as the terms allow
 	Lowering, ClimbsAt         float64
 }
 
@@ -81,14 +82,15 @@ func (s *swing) other(t float64) float64 {
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
-// play returns the most by which a load was less than the other loads reached before the next could have settled, and the mean margin.
-func (s *swing) play() (short, margin float64) {
+// play returns the most by which a load was less than the other loads reached before the next could have settled.
+func (s *swing) play() (short float64) {
 	const shortestTTL, meterError, step = 12, 0.01, 0.05
 	terms := meter.Terms{
-		Name: "m", IncludesNodes: true, Sample: seconds(s.MeterSample), Late: seconds(s.Late), Error: meterError, OtherMost: swingMost, OtherRise: swingRise,
+		Name: "m", IncludesNodes: true, Sample: seconds(s.MeterSample), Late: seconds(s.Late + s.WrongLate), LateError: seconds(s.WrongLate).Abs(),
+		Error: meterError, OtherMost: swingMost, OtherRise: swingRise,
 	}
 	var cluster meter.Cluster
-	m, saved, loads := meter.New(0, terms, &cluster), api.LoadTerms{Name: "m"}, 0.0
+	m, saved := meter.New(0, terms, &cluster), api.LoadTerms{Name: "m"}
 	short = math.Inf(-1)
 	for i := range int(220 / step) {
 		t := float64(i) * step
@@ -114,11 +116,8 @@ func (s *swing) play() (short, margin float64) {
 			until := t + float64(saved.TTLS-shortestTTL+2) + s.Lowering
 			short = max(short, s.other(until)-float64(load.LoadW)-s.unused(t))
 		}
-		if t > 70 {
-			margin, loads = margin+float64(saved.LoadW)-s.other(t), loads+1
-		}
 	}
-	return short, margin / loads
+	return short
 }
 
 func TestTheLoadCoversTheOtherLoadsInAnySwing(t *testing.T) {
@@ -128,7 +127,10 @@ func TestTheLoadCoversTheOtherLoadsInAnySwing(t *testing.T) {
 			t.Parallel()
 			for seed := part; seed < *swings; seed += parts {
 				s := drawSwing(uint64(seed))
-				if short, _ := s.play(); short > 10 {
+				if seed%3 == 2 && s.Late > 0.5 {
+					s.WrongLate = float64(seed%2) - 0.5
+				}
+				if short := s.play(); short > 10 {
 					t.Errorf("seed %d: the load is %.0f W short; %.3g", seed, short, s)
 				}
 			}

@@ -51,7 +51,7 @@ func (m *Meter) addBound(b bound) {
 	}
 	m.bounds, m.unbroken = append(m.bounds, b), min(m.unbroken, len(m.bounds))+1
 	for count := 1; count <= m.unbroken; count += 1 + count/3 {
-		w := window{end: b.ended.from, count: count}
+		w := window{end: b.ended.from.Add(-m.LateError), count: count}
 		var means [len(b.most)]float64
 		for back := range count {
 			for i, watts := range m.bounds[len(m.bounds)-1-back].most {

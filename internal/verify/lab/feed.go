@@ -43,6 +43,7 @@ const metersFile = `meters:
     other_rise: %v
     sample: %v
     late: %v
+    late_error: 0s
     error: %g%%
     node_error: %.3g%%
     modbus: {address: "%v", register: 0, type: float32, scale: 1W}

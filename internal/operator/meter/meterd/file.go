@@ -122,7 +122,7 @@ func name(s string) (string, error) {
 
 var (
 	sourceKeys = []string{"modbus", "snmp", "prometheus"}
-	meterKeys  = append([]string{"includes_nodes", "other_most", "other_rise", "sample", "late", "error", "steady", "node_error", "overhead"}, sourceKeys...)
+	meterKeys  = append([]string{"includes_nodes", "other_most", "other_rise", "sample", "late", "late_error", "error", "steady", "node_error", "overhead"}, sourceKeys...)
 )
 
 func (p *parser) machineMeter(node *yaml.Node, earlier []Entry) Entry {
@@ -141,6 +141,7 @@ func (p *parser) meter(s *section, name string) (e Entry) {
 	e.OtherMost, e.OtherRise = read(s, "other_most", power.Parse), read(s, "other_rise", power.ParseReading)
 	e.Sample, e.Late = read(s, "sample", duration(100*time.Millisecond, time.Minute), time.Second), read(s, "late", duration(0, time.Minute), 0)
 	e.Error, e.Steady = read(s, "error", share(20), 0.01), read(s, "steady", yesOrNo, false)
+	e.LateError = read(s, "late_error", duration(0, time.Second), 500*time.Millisecond)
 	e.NodeError, e.Overhead = read(s, "node_error", share(20), 0.005), read(s, "overhead", share(100), 0)
 
 	s.require(e.OtherRise <= e.OtherMost, "other_rise", "%v is above other_most, %v", e.OtherRise, e.OtherMost)
