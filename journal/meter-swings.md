@@ -12,8 +12,8 @@ Two sweeps showed how wide the fault was:
 
 | Sweep | Draws | The first rule | Now |
 |---|---|---|---|
-| A model, `TestTheLoadCoversTheOtherLoadsInAnySwing`. A case fails if any load is under what the other loads reach before the next could settle. Every reading is as low as its error allows | Periods of 0.3 to 60 s, a third of them in step with something; depths of 2 to 60%; sensors of 0.1 to 10 s; meters of 0.2 to 15 s, up to 31 s late; other loads that climb in whole steps | 248 of 600 fail | 0 of 5,000 |
-| The simulator's seeds from 180 billion, judged by the auditor | Periods of 0.5 to 20 s, five kinds of device, halls, meters of 0.2 to 5 s, up to 8 s late, and each fault of the meter or its reader | 55 of 300 break `feed`, by up to 16.5% | 0 of 1,000 |
+| A model, `TestTheLoadCoversTheOtherLoadsInAnySwing`. A case fails if any load is under what the other loads reach before the next could settle. Every reading is as low as its error allows | Periods of 0.3 to 60 s, a third of them in step with something; depths of 2 to 60%; sensors of 0.1 to 10 s; meters of 0.2 to 15 s, up to 31 s late; other loads that climb in whole steps | 248 of 600 fail | 2 of 10,000 fresh cases fail, by 0.12% of the feed at most |
+| The simulator's seeds from 180 billion, judged by the auditor | Periods of 0.5 to 20 s, five kinds of device, halls, meters of 0.2 to 5 s, up to 8 s late, and each fault of the meter or its reader | 55 of 300 break `feed`, by up to 16.5% | 0 of 600 fresh seeds |
 
 ## Windows
 
@@ -31,6 +31,9 @@ The true R is not known, since every instrument blurs it. So the allowance has t
 | The worst of three datings of the roots' seconds | 2 | 0.6 kW |
 | Dating each reading by the one before, as well as by its poll | 1 | 1.3 kW |
 
+With `late` one second wrong, 107 of the 2,000 failed, by up to 12 kW. Hence `late_error`, which widens the three datings.
+On real processes, four runs of the scenarios that had reached 103 to 110% peaked at 97.0 to 97.4%. One on `gpu` nodes peaked at 96.7%, and one on `redfish` at 95.7%.
+
 ## What it costs
 
 The first rule also counted rises from the end of the newest readings alone. A mean of many is older, and on `redfish` nodes only readings under 6 s old are worth one rise and not two.
@@ -41,6 +44,9 @@ The first rule also counted rises from the end of the newest readings alone. A m
 | Windows, on the same days, replayed | 6 | 4.46, 2.03 to 6.45 | 2 | |
 | Windows, kept for 21 s, on ten other days | 10 | 4.52, 2.27 to 6.26 | 3 | 94.1, 92.7 to 96.2 |
 | The same, counting on the quick halls | 10 | 4.37, 2.27 to 5.89 | 3 | 94.2, 92.7 to 96.1 |
+| **Windows, kept for 31 s** | 10 | 4.54, 2.27 to 6.27 | 3 | 94.0, 92.4 to 96.1 |
+
+Keeping them longer gains nothing on these days, and 0.25 on quick devices under a large swing.
 
 **The targets of a margin of 3.5% and a use of 95% are missed.** The low margins are days on which the other loads are near `other_most`, which caps the load.
 On the others, in percent of the cap: 2.0 rises are 3.5, the errors 1.25, the swings' terms 1.1, misdating 0.3 and steadiness 0.25 to 0.45. A cut cap makes each a larger share.
@@ -61,7 +67,7 @@ With no allowance for swings at all, and the quick halls' time, the worst days s
 In the other history the job is steady, and the other loads drift so. Safety would need an allowance for the nodes' whole range at all times, which is `other_most`.
 A swing that quick keeps each second's mean under the settings by more than it hides, and the model's test counts that. What is left is a swing of a few seconds that is in step with a slow meter and slow sensors at once.
 
-**Sensors that miss energy.** A BMC with no energy counter gives a mean of 1 s every 2 s. A swing in step with that biases each node's draw for good. The nodes' phases are drawn apart, so a hall's sum is hardly off, but a rack's can be.
+**Sensors that miss energy.** A BMC with no energy counter gives a mean of 1 s every 2 s. A swing in step with that biases each node's draw for good. The nodes' phases are drawn apart, so a hall's sum is hardly off, but a rack's can be. In the model, 47 of 2,000 swings of 16 such nodes left the load short, by up to 3% of the feed. The worst had periods near 2, 4 or 6 s.
 Only `node_error` covers that.
 
 ## A steady ceiling
