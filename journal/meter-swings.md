@@ -52,6 +52,8 @@ Keeping them longer gains nothing on these days, and 0.25 on quick devices under
 On the others, in percent of the cap: 2.0 rises are 3.5, the errors 1.25, the swings' terms 1.1, misdating 0.3 and steadiness 0.25 to 0.45. A cut cap makes each a larger share.
 With no allowance for swings at all, and the quick halls' time, the worst days still had 4.5 to 4.8. So tuning cannot reach the target. A site gets there with a smaller `other_rise`, a better meter or quicker devices.
 
+The reader's state machine takes 22 ms of CPU a second, and 9 MB, for 1,000 circuits that are read each second.
+
 ## Options that lost
 
 | Option | Result |
@@ -65,7 +67,7 @@ With no allowance for swings at all, and the quick halls' time, the worst days s
 
 **Two histories that look alike.** A job swings every 0.97 s, and the meter and the sensors both take means of 1 s, at different phases. Their difference then drifts up and down over half a minute, by a few percent of the swing.
 In the other history the job is steady, and the other loads drift so. Safety would need an allowance for the nodes' whole range at all times, which is `other_most`.
-A swing that quick keeps each second's mean under the settings by more than it hides, and the model's test counts that. What is left is a swing of a few seconds that is in step with a slow meter and slow sensors at once.
+A swing that quick keeps each second's mean under the settings by more than it hides, and the model's test counts that. What is left is a swing of a few seconds that is nearly in step with the meter and with slow sensors at once. Both failures of the 10,000 were such.
 
 **Sensors that miss energy.** A BMC with no energy counter gives a mean of 1 s every 2 s. A swing in step with that biases each node's draw for good. The nodes' phases are drawn apart, so a hall's sum is hardly off, but a rack's can be. In the model, 47 of 2,000 swings of 16 such nodes left the load short, by up to 3% of the feed. The worst had periods near 2, 4 or 6 s.
 Only `node_error` covers that.
