@@ -178,10 +178,16 @@ func (r *Root) receiveCounts(now clock.Time, m wire.Message) {
 
 // Inherit offers a leader what the roots' files have of jobs that ran at the upgrade, or before a recovery.
 func (r *Root) Inherit(all []billing.Inheritance) {
-	if r.leader != nil {
-		r.state.Book() // so that the collector is at rest; few calls come, and only after a recovery
-		r.leader.bills.collector.Inherit(all, r.state.NumbersOf)
+	if r.leader == nil {
+		return
 	}
+	numbers := map[string]ranges.Set{}
+	for i := range all {
+		if members := billing.WholePart(all[i].Members); len(all[i].On) > 0 && numbers[members] == nil {
+			numbers[members] = r.state.NumbersOf(members)
+		}
+	}
+	r.leader.bills.withCollector(func(c *billing.Collector) { c.Inherit(all, func(list string) ranges.Set { return numbers[list] }) })
 }
 
 // Yield tells a leader of records from before the last recovery, so that no other job pays for their time.

@@ -41,8 +41,22 @@ func (s *server) recordDraw(ctx context.Context, summary *summary) {
 	}
 	rec.recorder.Note(summary.DrawTerms(circuits))
 	rec.mu.Unlock()
+	if rec.next == 0 {
+		rec.next = s.nextSecond(ctx)
+	}
 	s.addSeconds(ctx, summary)
 	s.saveDraw(ctx)
+}
+
+// nextSecond returns the first that the log lacks, or 0. A new leader's loop must not wait for the book.
+func (s *server) nextSecond(ctx context.Context) int64 {
+	read, err := afterBarrier(ctx, s, func(r *root.Root) func() int64 {
+		return state.ReadBook(r.State(), func(book *billing.Book) int64 { return book.Draw.Next })
+	})
+	if err != nil {
+		return 0
+	}
+	return read()
 }
 
 // lastSecond returns the newest second that this root has recorded in a term, or an empty one.

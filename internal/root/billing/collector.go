@@ -136,7 +136,7 @@ func (c *Collector) drop(a *account) {
 
 // Inherit has the next entries carry those of these that the book still lacks. numbersOf reads a hostlist.
 func (c *Collector) Inherit(all []Inheritance, numbersOf func(string) ranges.Set) {
-	c.inherited = slices.DeleteFunc(slices.Clone(all), func(i Inheritance) bool { return !c.book.gainsBy(&i) && !c.book.gainsListBy(&i) })
+	c.inherited = c.book.Lacked(all)
 	for at, i := range c.inherited {
 		if len(i.On) > 0 { // the lost log may have given some numbers to other nodes
 			c.inherited[at].On = i.On.Common(numbersOf(WholePart(i.Members)))

@@ -1,6 +1,10 @@
 package billing
 
-import "wattlease/internal/base/ranges"
+import (
+	"slices"
+
+	"wattlease/internal/base/ranges"
+)
 
 // A root's file may know of jobs what the log does not. The leader takes that into the log, in three cases:
 //
@@ -47,6 +51,11 @@ func (b *Book) Bequest(r *Run) Inheritance {
 		i.Tag, i.On = r.Tag, r.lastNodes()
 	}
 	return i
+}
+
+// Lacked returns those of some inheritances that are news.
+func (b *Book) Lacked(all []Inheritance) []Inheritance {
+	return slices.DeleteFunc(slices.Clone(all), func(i Inheritance) bool { return !b.gainsBy(&i) && !b.gainsListBy(&i) })
 }
 
 // gainsBy reports whether an inheritance is news. Each root has its own, and the one with the most time measured is kept.

@@ -163,6 +163,7 @@ func (s *Server) offerInheritances() {
 		})
 		if wanted {
 			all := s.jobs.Inheritances()
+			_ = s.inBook(s.ctx, func(book *billing.Book) { all = book.Lacked(all) }) // so that the loop looks up few nodes
 			_ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { r.Inherit(all) })
 			s.offerUnrecordedTime()
 		}
