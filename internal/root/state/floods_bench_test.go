@@ -43,7 +43,7 @@ func (l *loopTimes) report(b *testing.B, name string) {
 	b.ReportMetric(l.worst.Seconds()*1000, "ms/worst-"+name)
 }
 
-// BenchmarkFlood plays 6 s of the notices of `crowd overload`, whose jobs have nodes all over the machine, and bills them.
+// BenchmarkFlood plays 6 s of the notices of `crowd overload`, whose jobs have nodes all over the machine, and bills them. On a root, the turns are the desk's.
 func BenchmarkFlood(b *testing.B) {
 	const nodes, began, length = 9600, 1_800_000_000_000, 6000
 	for _, c := range []struct{ size, gap int64 }{{38, 1}, {nodes / 2, 50}} {
@@ -62,19 +62,19 @@ func BenchmarkFlood(b *testing.B) {
 			for b.Loop() {
 				s, asked := New(), []wire.Question(nil)
 				s.Apply(1, Command{Clock: billing.Clock{Now: began}, Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 256}, Cap: 2500 * nodes, Nodes: "n[0001-9600]"}})
+				s.KeepBookAt(bookkeeping.NewDesk())
 				collector := billing.NewCollector(s.Book(), func(q wire.Question) { asked = append(asked, q) })
 				collector.Stopwatch = threadClock{}
-				apply := func(at int64, command Command) {
+				apply := func(times *loopTimes, at int64, command Command) {
 					command.Clock.Now = at
-					s.Apply(s.Revision+1, command)
+					times.add(func() { s.Apply(s.Revision+1, command) })
+					s.Book()
 					collector.Applied()
 				}
 				for ms := range int64(length) {
 					at, now := began+ms, clock.Time(0).Add(time.Duration(ms)*time.Millisecond)
 					if n := ms / c.gap; ms%c.gap == 0 {
-						notices.add(func() {
-							apply(at, Command{Request: &Request{Kind: StartJob, At: at, Name: fmt.Sprint("s", n%5000), Nodes: lists[n%101]}})
-						})
+						apply(&notices, at, Command{Request: &Request{Kind: StartJob, At: at, Name: fmt.Sprint("s", n%5000), Nodes: lists[n%101]}})
 					}
 					if now < collector.NextTurn() {
 						continue
@@ -83,7 +83,7 @@ func BenchmarkFlood(b *testing.B) {
 					var entry *billing.Entry
 					asked = nil
 					if turns.add(func() { entry = collector.Turn(now, at) }); entry != nil {
-						counts.add(func() { apply(at, Command{Bills: entry}) })
+						apply(&counts, at, Command{Bills: entry})
 					}
 				}
 			}
@@ -144,7 +144,7 @@ func BenchmarkFirstList(b *testing.B) {
 	again.report(b, "again")
 }
 
-// BenchmarkListFlood plays the lists of `crowd overload`: each replaces all of 19,600 jobs, or ends them.
+// BenchmarkListFlood plays the lists of `crowd overload`: each replaces all of 19,600 jobs, or ends them. It times what leases wait for.
 func BenchmarkListFlood(b *testing.B) {
 	const nodes, began = 9600, 1_800_000_000_000
 	lists := make([]Request, 3)
@@ -155,20 +155,19 @@ func BenchmarkListFlood(b *testing.B) {
 	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	var read, parts, rests, turns, counts, snapshots loopTimes
+	var read, parts, rests, counts, snapshots loopTimes
 	for b.Loop() {
 		s, at := New(), int64(began)
 		s.Apply(1, Command{Clock: billing.Clock{Now: at}, Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 256}, Cap: 2500 * nodes, Nodes: "n[0001-9600]"}})
+		s.KeepBookAt(bookkeeping.NewDesk())
 		var asked []wire.Question
 		collector := billing.NewCollector(s.Book(), func(q wire.Question) { asked = append(asked, q) })
-		collector.Stopwatch = threadClock{}
 		apply := func(times *loopTimes, c Command) {
 			c.Clock.Now = at
 			data := c.Encode()
-			times.add(func() {
-				s.Apply(s.Revision+1, must(DecodeCommand(data)))
-				collector.Applied()
-			})
+			times.add(func() { s.Apply(s.Revision+1, must(DecodeCommand(data))) })
+			s.Book()
+			collector.Applied()
 		}
 		for n := range 6 {
 			list := lists[n%3]
@@ -187,16 +186,16 @@ func BenchmarkListFlood(b *testing.B) {
 				at += 10
 				now := clock.Time(0).Add(time.Duration(at-began) * time.Millisecond)
 				answerAll(collector, now, asked)
-				var entry *billing.Entry
 				asked = nil
-				if turns.add(func() { entry = collector.Turn(now, at) }); entry != nil {
+				if entry := collector.Turn(now, at); entry != nil {
 					apply(&counts, Command{Bills: entry})
 				}
 			}
 			snapshots.add(func() { s.Capture() })
+			s.Book()
 		}
 	}
-	for name, times := range map[string]loopTimes{"read": read, "parts": parts, "rests": rests, "turns": turns, "counts": counts, "snapshots": snapshots} {
+	for name, times := range map[string]loopTimes{"read": read, "parts": parts, "rests": rests, "counts": counts, "snapshots": snapshots} {
 		times.report(b, name)
 	}
 }
