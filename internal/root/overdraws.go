@@ -68,10 +68,10 @@ func (l *leader) noteAnnouncedOverdraw(from netip.AddrPort, m *wire.Announce) {
 		if l.state.IsUnguardedStray(stray) {
 			draw = m.Hardware.Max
 		}
-		if announced(stray.Hardware) && stray.Cause != state.StrayRefused && draw != stray.Overdraw && len(u.Strays) < maxOverdraws {
+		if announced(stray.Hardware) && stray.IsBelieved() && draw != stray.Overdraw && len(u.Strays) < maxOverdraws {
 			u.Strays, l.news = append(u.Strays, state.StrayOverdraw{Node: m.Node, ID: m.Hardware.ID, Draw: draw}), true
 		}
-		if announced(stray.Hardware) && stray.Cause != state.StrayRefused {
+		if announced(stray.Hardware) && stray.IsBelieved() {
 			l.noteStrayTrial(from, m, stray)
 		}
 	}

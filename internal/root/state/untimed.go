@@ -23,3 +23,10 @@ func (s *State) allowsTiming(a *Announcement) bool {
 	n := s.registered(a.Node)
 	return a.Hardware.HasTimer() || s.Format() >= Format6 && n != nil && n.Sheet.Hold == datasheet.KeepSetting
 }
+
+// IsBelieved reports whether what a stray's agent says of its draw counts. A refused one's does only if it describes a sound device
+// with no timer, since such a device is refused as soon as its node is removed.
+func (stray Stray) IsBelieved() bool {
+	h := stray.Hardware
+	return stray.Cause != StrayRefused || h != nil && h.ID != 0 && h.Check() == nil && !h.HasTimer()
+}

@@ -73,3 +73,4 @@
 - [A stream of changes starved `node off`](node-changes-starve-node-off.md)
 - [A held node that kept rebooting at new addresses was stranded](third-reboot-strands-a-held-node.md)
 - [A circuit's lowest limit counted one rack's floors twice](second-floors-after-a-quick-power-cycle.md)
+- [A removed `redfish` machine stayed overdrawn for good](removed-redfish-stays-overdrawn.md)
