@@ -28,7 +28,7 @@ func main() {
 }
 
 func compare(path string, noPriorities bool) error {
-	s, run, err := load(path)
+	s, rec, run, err := load(path)
 	if err != nil {
 		return err
 	}
@@ -40,6 +40,9 @@ func compare(path string, noPriorities bool) error {
 	results := make([]baseline.Result, len(baseline.Controllers))
 	var all errgroup.Group
 	for i, c := range baseline.Controllers {
+		if rec != nil {
+			c = c.Under(rec)
+		}
 		all.Go(func() (err error) {
 			results[i], err = c.Best(s)
 			return err
@@ -67,18 +70,18 @@ func compare(path string, noPriorities bool) error {
 	return table.Flush()
 }
 
-// load returns no report for a scenario that comes without a record.
-func load(path string) (*scenario.Scenario, *audit.Report, error) {
+// load returns no record and no report for a scenario that comes alone.
+func load(path string) (*scenario.Scenario, *record.Record, *audit.Report, error) {
 	if info, err := os.Stat(path); err != nil || !info.IsDir() {
 		s, err := scenario.Load(path)
-		return s, nil, err
+		return s, nil, nil, err
 	}
 	r, err := record.Read(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	report, err := audit.Judge(r)
-	return r.Scenario, report, err
+	return r.Scenario, r, report, err
 }
 
 func printRow(w io.Writer, name string, s audit.Scores, note string) {

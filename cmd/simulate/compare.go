@@ -20,6 +20,7 @@ import (
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/baseline"
 	"wattlease/internal/verify/generate"
+	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -79,13 +80,14 @@ func (c *compareCommand) try(path string) (*trial, error) {
 	if len(s.Machine.Types) > 0 {
 		t.device = generate.MixedDevices
 	}
-	t.rivals, err = c.cachedRivals(s)
+	t.rivals, err = c.cachedRivals(played.record)
 	return t, err
 }
 
-func (c *compareCommand) cachedRivals(s *scenario.Scenario) (r rivals, err error) {
-	if c.Cache == "" {
-		return scoreRivals(s)
+func (c *compareCommand) cachedRivals(run *record.Record) (r rivals, err error) {
+	s := run.Scenario
+	if c.Cache == "" || s.Machine.Meter != nil { // its ceilings differ from one build to the next
+		return scoreRivals(run)
 	}
 	text, err := scenario.Marshal(s)
 	if err != nil {
@@ -95,17 +97,17 @@ func (c *compareCommand) cachedRivals(s *scenario.Scenario) (r rivals, err error
 	if kept, err := os.ReadFile(path); err == nil && json.Unmarshal(kept, &r) == nil {
 		return r, nil
 	}
-	if r, err = scoreRivals(s); err != nil {
+	if r, err = scoreRivals(run); err != nil {
 		return r, err
 	}
 	kept, err := json.Marshal(r)
 	return r, errors.Join(err, os.MkdirAll(c.Cache, 0o755), os.WriteFile(path, kept, 0o644))
 }
 
-func scoreRivals(s *scenario.Scenario) (rivals, error) {
-	r := rivals{Best: math.Inf(1)}
+func scoreRivals(run *record.Record) (rivals, error) {
+	s, r := run.Scenario, rivals{Best: math.Inf(1)}
 	for _, c := range baseline.Controllers {
-		result, err := c.Best(s)
+		result, err := c.Under(run).Best(s)
 		if err != nil {
 			return r, err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 	"wattlease/internal/verify/sim"
 )
@@ -55,6 +56,7 @@ func (c *scoreCommand) score(path string) error {
 type playedFile struct {
 	path     string
 	scenario *scenario.Scenario
+	record   *record.Record
 	report   *audit.Report
 	counts   sim.Counts
 }
@@ -64,15 +66,15 @@ func playFile(path string, seed uint64, trace io.Writer) (*playedFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	record, counts, err := sim.Play(s, seed, trace)
+	rec, counts, err := sim.Play(s, seed, trace)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	report, err := audit.Judge(record)
+	report, err := audit.Judge(rec)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &playedFile{path, s, report, counts}, nil
+	return &playedFile{path, s, rec, report, counts}, nil
 }
 
 // err returns nil if the run passed.

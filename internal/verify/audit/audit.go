@@ -91,7 +91,11 @@ func Score(r *record.Record) (*Analysis, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.sampler().analyze(nil), nil
+	w := a.sampler()
+	if a.machine.Meter != nil {
+		w = w.under(w.room())
+	}
+	return w.analyze(nil), nil
 }
 
 // auditor is one record, prepared for the checks. They only read it, apart from

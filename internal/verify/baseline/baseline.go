@@ -5,6 +5,7 @@
 package baseline
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type Controller struct {
 	// share in between; 0 to treat the machine as one.
 	Rebalance  time.Duration
 	Priorities bool
+	// Ceilings take the place of the cap behind a meter; see Under.
+	Ceilings []Ceiling
 }
 
 // Controllers are the models in the comparison.
@@ -66,6 +69,9 @@ func Loss(s *scenario.Scenario, scores *audit.Scores) (key string, loss float64)
 // Best tunes a controller on the scenario itself for the least Loss. No real controller
 // could be tuned with such hindsight.
 func (c Controller) Best(s *scenario.Scenario) (Result, error) {
+	if s.Machine.Meter != nil && len(c.Ceilings) == 0 {
+		return Result{}, errors.New("behind a meter the models need the ceilings of a run; give its record")
+	}
 	best := Tuning{Margin: 0.025, Raise: 0.3}
 	if hasBudgets(&s.Machine) {
 		best.Band = 0.03

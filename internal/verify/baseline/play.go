@@ -46,6 +46,7 @@ func (c Controller) play(s *scenario.Scenario, tuning Tuning) *play {
 		now := clock.Time(first + since)
 		p.workUntil(now)
 		p.takeRequests(first + since)
+		p.followCeiling(first + since)
 		p.poll(now, c.Rebalance == 0 || since%c.Rebalance == 0)
 		for _, retry := range retries {
 			p.senseUntil(now, retry)
@@ -87,6 +88,7 @@ func newPlay(c Controller, s *scenario.Scenario, tuning Tuning) *play {
 	for first := 0; c.Rebalance > 0 && first < m.Nodes; first += m.EnclaveSize {
 		p.groups = append(p.groups, p.newGroup(first, m.EnclaveSize))
 	}
+	p.followCeiling(0)
 	p.whole.divide() // no node wants anything yet, so all is spare
 	for i := range p.nodes {
 		p.nodes[i].start()
@@ -163,6 +165,7 @@ func (p *play) write(now clock.Time) {
 		p.cut(now, n)
 		n.account(now)
 	}
+	p.fitCeiling(now)
 	p.behind, p.lowered = false, false
 	for i, afforded := range p.whole.afford() {
 		n := &p.nodes[i]
@@ -188,7 +191,7 @@ func (p *play) takeRequests(now time.Duration) {
 func (p *play) save(e *scenario.Event) bool {
 	switch e.Do {
 	case scenario.SetCap:
-		return e.Cap <= p.Scenario.Feed() && p.setLimit(scenario.WholeMachine, e.Cap)
+		return e.Cap <= p.Scenario.Feed() && (len(p.Ceilings) > 0 || p.setLimit(scenario.WholeMachine, e.Cap))
 	case scenario.SetLimit:
 		circuit, known := p.machine.CircuitNumbers()[e.Circuit]
 		return known && p.setLimit(circuit, e.Limit)
