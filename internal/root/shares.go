@@ -118,6 +118,7 @@ func (b *budget) aimAt(watts power.Watts, share func(i int) (power.Watts, bool))
 		ask := allocate.Ask{Has: n.Offer(), Target: n.Offer()}
 		if target, known := share(i); known {
 			ask.Target, ask.Asks, ask.Held = target, n.use.Ask.Watts, n.use.Ask.Held
+			ask.Fixed = n.reserved()
 		}
 		b.asks = append(b.asks, ask)
 	}
@@ -125,6 +126,11 @@ func (b *budget) aimAt(watts power.Watts, share func(i int) (power.Watts, bool))
 	for i, n := range b.lines {
 		n.Aim(b.asks[i].Target)
 	}
+}
+
+// reserved returns what is set aside under the line for devices in quarantine.
+func (n *line) reserved() power.Watts {
+	return max(n.enclave.leader.reserves.byLine[n], n.enclave.Hall.Untested())
 }
 
 // claim returns what the enclave wants of the cap.

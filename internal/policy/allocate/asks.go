@@ -14,6 +14,7 @@ type Ask struct {
 	Asks   power.Watts // 0 if it takes its share
 	Held   power.Watts // what it may have until its cuts have settled
 	Target power.Watts // its share at the level, until Ration changes it
+	Fixed  power.Watts // what it must have, such as a quarantine's reserve
 }
 
 // Ration gives the children that ask what they ask for, as far as the budget allows, and returns the sum that all would take if
@@ -48,4 +49,4 @@ func (a Ask) takes() power.Watts {
 	return a.Target
 }
 
-func (a Ask) keeps() power.Watts { return min(a.takes(), a.Has) }
+func (a Ask) keeps() power.Watts { return min(a.takes(), max(a.Has, a.Fixed)) }

@@ -14,11 +14,12 @@ func TestRation(t *testing.T) {
 		want   []power.Watts
 		short  bool
 	}{
-		"nobody asks":                     {[]Ask{{900, 0, 0, 400}, {100, 0, 0, 600}}, 1000, []power.Watts{400, 600}, false},
-		"asks that fit are met":           {[]Ask{{500, 520, 0, 400}, {500, 450, 0, 600}}, 1000, []power.Watts{520, 450}, false},
-		"a cut not made thins all raises": {[]Ask{{600, 600, 0, 400}, {100, 300, 0, 300}, {100, 0, 0, 300}}, 1000, []power.Watts{600, 200, 200}, true},
-		"an offer waits for its cuts":     {[]Ask{{600, 400, 550, 400}, {400, 600, 400, 600}}, 1000, []power.Watts{550, 600}, false},
-		"a lowering takes the excess":     {[]Ask{{700, 700, 0, 300}, {500, 500, 0, 300}, {100, 400, 0, 400}}, 1000, []power.Watts{500, 400, 100}, true},
+		"nobody asks":                     {[]Ask{{900, 0, 0, 400, 0}, {100, 0, 0, 600, 0}}, 1000, []power.Watts{400, 600}, false},
+		"asks that fit are met":           {[]Ask{{500, 520, 0, 400, 0}, {500, 450, 0, 600, 0}}, 1000, []power.Watts{520, 450}, false},
+		"a cut not made thins all raises": {[]Ask{{600, 600, 0, 400, 0}, {100, 300, 0, 300, 0}, {100, 0, 0, 300, 0}}, 1000, []power.Watts{600, 200, 200}, true},
+		"an offer waits for its cuts":     {[]Ask{{600, 400, 550, 400, 0}, {400, 600, 400, 600, 0}}, 1000, []power.Watts{550, 600}, false},
+		"a reserve is not thinned":        {[]Ask{{610, 610, 0, 500, 0}, {0, 400, 0, 500, 400}}, 1000, []power.Watts{600, 400}, false},
+		"a lowering takes the excess":     {[]Ask{{700, 700, 0, 300, 0}, {500, 500, 0, 300, 0}, {100, 400, 0, 400, 0}}, 1000, []power.Watts{500, 400, 100}, true},
 	} {
 		_, short := Ration(c.asks, c.budget)
 		var got []power.Watts
