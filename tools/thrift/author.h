@@ -1,0 +1,107 @@
+// An Author draws one lesson. The same seed gives the same one.
+#pragma once
+#include <numeric>
+
+#include "profiles.h"
+
+class Author {
+public:
+    explicit Author(uint64_t seed) : d{seed} {}
+
+    Lesson draw() {
+        l.nodes = d.pick({48, 48, 64, 96}), seconds = d.pick({60, 60, 80, 90, 90, 120, 200});
+        l.enclaveSize = l.nodes / d.pick({1, 1, 2, 4}), l.nodesPerProcess = d.pick({1, 1, 2, 8, 24});
+        l.floor = d.pick({0.63, 0.6, d.between(0.1, 1.2)}), l.obeysEarly = d.chance(0.12);
+        slowness = d.pick({1, 1, 1, 1, 2, 4}), inStep = d.pick({0, 0, 0.8, 1, 1}), ranked = d.chance(0.5), silent = d.pick({0, 0, 0, 0, 0.1, 0.1, 0.1, 0.6});
+        if (d.chance(0.4)) mix = usualKinds;
+        else if (d.chance(0.3)) mix = {d.below(kinds), d.below(kinds)};
+
+        std::vector<int> nodes = shuffledNodes(), hungry;
+        if (d.chance(inStep == 0 ? 0.75 : 0.12)) {  // one job wants all that the others leave
+            hungry = take(nodes, d.between(0.2, 0.65) * l.nodes), ranked = ranked && d.chance(0.3);
+            if (d.chance(0.7)) mix = {d.below(kinds)};
+            if (d.chance(0.1)) mix = {light};
+        }
+        schedule(nodes);
+        double headroom = energy / seconds * d.pick({d.between(0.65, 1), d.between(0.65, 1), d.between(0.75, 0.95), d.between(0.4, 1.3)});
+        if (!hungry.empty()) {
+            headroom = energy / seconds + hungry.size() * d.between(0.2, 0.65);
+            Job& j = addJob(hungry, 0, seconds);
+            j.follow({{{0, d.pick({1, 1, d.between(0.75, 1)})}}});
+            j.tier = d.pick({low, low, normal}), j.announced = true;
+        }
+        for (double part = 1, until = d.between(10, 6 * seconds); l.ticks() < ticksIn(seconds);) {
+            if (l.ticks() > ticksIn(until)) part = d.between(0.4, 1.4), until += d.between(15, 80);
+            l.headroom.push_back(std::max(part * headroom, 0.08 * l.nodes));
+        }
+        l.complete(d);
+        return l;
+    }
+
+private:
+    Dice d;
+    Lesson l;
+    double seconds = 0, slowness = 1;
+    double inStep = 0, silent = 0;  // the shares of its jobs that are synchronous, and unannounced
+    bool ranked = false;
+    std::vector<int> mix;  // of kinds; empty for all
+    double energy = 0;     // that its jobs demand
+
+    static std::vector<int> take(std::vector<int>& nodes, size_t count) {
+        auto end = nodes.begin() + std::min(count, nodes.size());
+        std::vector<int> taken(nodes.begin(), end);
+        nodes.erase(nodes.begin(), end);
+        return taken;
+    }
+
+    // shuffledNodes returns all nodes, in runs of neighbours.
+    std::vector<int> shuffledNodes() {
+        std::vector<int> nodes(l.nodes);
+        std::iota(nodes.begin(), nodes.end(), 0);
+        int run = d.pick({1, 4, 48, 48});
+        for (int i = l.nodes / run - 1; i > 0; i--) {
+            int other = d.below(i + 1);
+            for (int k = 0; k < run; k++) std::swap(nodes[i * run + k], nodes[other * run + k]);
+        }
+        return nodes;
+    }
+
+    // schedule keeps some nodes busy. Either each set of them has its own queue, or nodes that come free together are divided anew.
+    void schedule(std::vector<int> nodes) {
+        double life = d.pick({1000, 1000, 1000, 1000, d.spread(6, 40), d.spread(20, 60), d.spread(40, 250)}), gap = d.pick({0.6, 4, 4, 4, 8, 25});
+        double largest = nodes.size() * d.pick({1, 1, 0.6, 0.5, 0.5, 0.3, 0.15, 0.15, 0.04}), idle = d.pick({0, 0, 0, 0.1, 0.5});
+        bool mixes = d.chance(0.4);
+        auto count = [&] { return std::max<int>(largest * d.pick({1, d.between(0.15, 1)}), 1); };
+        std::vector<std::pair<double, std::vector<int>>> free;
+        while (!nodes.empty()) free.push_back({d.chance(idle) && (!free.empty() || inStep == 0) ? d.between(10, 2 * seconds) : 0, take(nodes, count())});
+        for (std::ranges::sort(free); free[0].first < seconds - 4; std::ranges::sort(free)) {
+            auto [start, rest] = free[0];
+            free.erase(free.begin());
+            for (double until = std::min(start + gap, seconds - 4); mixes && start > 0 && !free.empty() && free[0].first < until; free.erase(free.begin()))
+                start = free[0].first, rest.insert(rest.end(), free[0].second.begin(), free[0].second.end());
+            while (!rest.empty()) {
+                double end = std::min(start + life * d.between(0.35, 1.65), seconds);
+                Job& j = addJob(take(rest, mixes && start > 0 ? count() : rest.size()), start, end);
+                energy += j.nodes.size() * (end - start) * std::accumulate(j.levels.begin(), j.levels.end(), 0.) / j.levels.size();
+                free.push_back({end + 0.2 + gap * d.between(0, 1.9), j.nodes});
+            }
+        }
+    }
+
+    Job& addJob(std::vector<int> nodes, double start, double end) {
+        Job& j = l.jobs.emplace_back();
+        j.nodes = nodes, j.start = ticksIn(start), j.end = ticksIn(end), j.announced = !d.chance(silent);
+        j.spread = d.pick({0, 0.01, 0.03, 0.03, 0.05, 0.08}), j.noise = d.pick({0.005, 0.005, 0.01, 0.02, d.between(0, 0.05)});
+        if (ranked && j.announced) j.tier = d.pick({high, low, normal, normal, normal});
+        int kind = mix.empty() ? d.below(kinds) : mix[d.below(mix.size())];
+        j.follow(drawProfile(d, kind, end - start, slowness));
+        if (d.chance(inStep)) {
+            j.sync = d.spread(0.06, 5), j.wait = d.pick({0.15, 0.3, 0.53, 1}), j.curve = d.pick({1, 0.75, 0.5});
+            return j;
+        }
+        if (d.chance(0.6)) j.spread = 0;
+        if (d.chance(0.15)) j.noise = d.between(0.04, 0.1);
+        if (d.chance(0.25)) j.skew = d.between(0, 3);
+        return j;
+    }
+};

@@ -1,0 +1,170 @@
+// A Tree stands for the root and the managers together. It follows manager/thrift.go and allocate.Ration.
+#pragma once
+#include <list>
+
+#include "device.h"
+
+struct Enclave {
+    int first, end;
+    std::list<Part> parts;
+    Surroundings around;
+    int ended = 0;
+};
+
+struct Tree {
+    const Lesson& l;
+    const Weights<Vec>& weights;
+    std::vector<Device> nodes;
+    std::vector<Enclave> enclaves;
+    std::vector<Need> needs;
+    Vec level = {}, writes = {};
+    Mask isShort = {};
+
+    Tree(const Lesson& lesson, const Weights<Vec>& w) : l(lesson), weights(w), nodes(l.nodes) {
+        for (int first = 0; first < l.nodes; first += l.enclaveSize) enclaves.push_back({first, std::min(first + l.enclaveSize, l.nodes)});
+    }
+
+    // begin makes a part of some nodes. One that is inherited has had another manager.
+    void begin(float now, Enclave& e, int job, const std::vector<int>& members, bool inherited) {
+        std::erase_if(e.parts, [&](Part& p) {
+            std::erase_if(p.members, [&](Node* n) { return std::ranges::count(members, static_cast<Device*>(n) - nodes.data()) > 0; });
+            return p.members.empty();
+        });
+        Part& p = e.parts.emplace_back();
+        p.job = job, p.tier = job < 0 ? normal : l.jobs[job].tier, p.inherited = inherited, p.began = inherited ? -1e9 : now;
+        for (int i : members) {
+            Device& n = nodes[i];
+            e.ended += n.job >= 0 && !inherited, n.hadJob = !inherited && (n.hadJob || n.job >= 0), p.followed |= n.hadJob;
+            n.job = job, n.tier = p.tier, n.terms = &p.terms, n.joined = now, n.until = all(-1e9), n.tilt = n.lead = all(0), n.fresh = Mask{};
+            n.scout = members.size() >= 8 && p.members.size() % 16 == 4;
+            p.members.push_back(&n), p.want += clamp(n.setting, leastWant, 1.f) / float(members.size());
+        }
+        Sums own;
+        p.usualShare = p.want, p.addTo(own, now), e.around.level = level, e.around.nodes = l.nodes;
+        p.think(now, own, e.around, weights);
+    }
+
+    std::vector<int> partOf(const Enclave& e, const Job& j) const {
+        std::vector<int> members;
+        std::ranges::copy_if(j.nodes, std::back_inserter(members), [&](int i) { return e.first <= i && i < e.end; });
+        return members;
+    }
+
+    // followJobs announces the starts and the ends, and reports whether there were any.
+    bool followJobs(int tick) {
+        bool told = false;
+        for (bool starts : {false, true})
+            for (size_t k = 0; k < l.jobs.size(); k++) {
+                const Job& j = l.jobs[k];
+                if ((starts ? j.start : j.end) != tick || !j.announced || j.end <= j.start) continue;
+                told = true;
+                for (auto& e : enclaves) {
+                    auto members = partOf(e, j);
+                    if (starts && !members.empty()) begin(tick * dt, e, k, members, false);
+                    if (!starts)
+                        for (int i : members) begin(tick * dt, e, -1, {i}, false);
+                }
+            }
+        return told;
+    }
+
+    // takeOver forgets all that a manager knew.
+    void takeOver(int tick, Enclave& e) {
+        e.around = {};
+        for (size_t k = 0; k < l.jobs.size(); k++)
+            if (auto members = partOf(e, l.jobs[k]); !members.empty() && nodes[members[0]].job == int(k)) begin(tick * dt, e, k, members, true);
+        for (int i = e.first; i < e.end; i++)
+            if (nodes[i].job < 0) begin(tick * dt, e, -1, {i}, true);
+    }
+
+    void think(float now) {
+        std::vector<Sums> wholes(l.jobs.size());
+        for (auto& e : enclaves)
+            for (auto& p : e.parts)
+                if (p.job >= 0) p.addTo(wholes[p.job], now);
+        for (auto& e : enclaves) {
+            Surroundings& s = e.around;
+            s.level = level;
+            for (auto& p : e.parts) {
+                Sums own;
+                if (p.job < 0) p.addTo(own, now);
+                p.think(now, p.job < 0 ? own : wholes[p.job], s, weights);
+            }
+            Vec apart = {};
+            for (int i = e.first; i < e.end; i++) apart += size(nodes[i].share - nodes[i].setting);
+            float count = e.end - e.first;
+            s.turnover = toward(s.turnover, e.ended / count * lap / beat, Part::over(4)), e.ended = 0;
+            s.unrest = toward(s.unrest, apart / count, Part::over(4)), s.shortage = toward(s.shortage, is(isShort), Part::over(0.5));
+        }
+    }
+
+    // pour finds the shares.
+    void pour(float budget) {
+        needs.clear();
+        for (auto& n : nodes) {
+            Vec rate = 1 + n.extra, want = least(n.want, rate), peak = most(n.peak, want);
+            needs.insert(needs.end(), {{n.tier, want, rate}, {peakTier, peak - want, rate}, {spareTier, 1 - peak, rate}});
+        }
+        level = fill(needs, tiers, all(0.999f * budget));
+        for (int i = 0; i < l.nodes; i++) nodes[i].share = needs[3 * i].at(level) + needs[3 * i + 1].at(level) + needs[3 * i + 2].at(level);
+    }
+
+    // weigh finds the raises that are worth their writes, and makes the cuts that those need.
+    void weigh(int tick, float budget) {
+        Vec room = all(budget), raises = {};
+        for (auto& n : nodes) {
+            n.lacks = n.worthRaise(tick * dt, n.share) ? n.share - n.setting : all(0);
+            room -= n.setting, raises += n.lacks;
+        }
+        Vec missing = raises > 0 ? 0.9f * raises - room : all(0);
+        cut(tick, missing, true);
+    }
+
+    void lower(int tick, float budget) {
+        Vec missing = all(-budget);
+        for (auto& n : nodes) missing += n.setting;
+        cut(tick, missing, false);
+    }
+
+    // cut makes the largest cuts, until they free some watts. Those of like sizes are made before the root can answer. A lowering's are not paid for.
+    void cut(int tick, Vec missing, bool paid) {
+        if (isShort = missing > 0; !any(isShort)) return;
+        needs.clear();
+        for (auto& n : nodes) {
+            Vec above = most(n.setting - n.share, 0.f);
+            if (paid) above = n.worthCut(tick * dt) & ~n.isWriting(tick) ? above : all(0);
+            needs.push_back({0, above, paid ? above * n.terms->depth : above});
+        }
+        Vec bar = {};
+        for (float more = 0.5; more > 0.003; more /= 2) {
+            Vec freed = {}, tried = bar + more;
+            for (auto& n : needs) freed = n.want >= tried ? freed + n.rate : freed;
+            bar = freed >= missing ? tried : bar;
+        }
+        for (int i = 0; i < l.nodes; i++) {
+            Mask goes = isShort & (needs[i].want > 0) & (needs[i].want >= (paid ? 0.85f * bar : bar));
+            nodes[i].write(tick, goes, nodes[i].setting - needs[i].rate), missing -= is(goes) * needs[i].rate;
+            if (paid) nodes[i].budget.pay(tick * dt, goes), writes += is(goes);
+        }
+        isShort = missing > 0;
+    }
+
+    // raise gives room to the nodes that lack most, until they lack as little as the others.
+    void raise(int tick, float budget) {
+        Vec room = all(budget), lacks = {}, wished = {};
+        needs.clear();
+        for (auto& n : nodes) {
+            needs.push_back({0, n.lacks > 0 ? most(n.share - n.held, 0.f) : all(0), all(1)});
+            room -= n.held, lacks += needs.back().want, wished += n.lacks;
+        }
+        if (!any(wished > 0)) return;
+        Vec left = fill(needs, 1, lacks - most(room, 0.f));
+        for (auto& n : nodes) {
+            Vec piece = n.share - left - n.setting;
+            piece = least(most(piece, least(n.share, n.held) - n.setting), n.lacks);
+            Mask goes = (n.lacks > 0) & (piece >= least(n.lacks / 3, 1.f / 7)) & ~n.isWriting(tick) & n.worthRaise(tick * dt, n.setting + piece);
+            n.write(tick, goes, n.setting + (n.scout ? piece : least(piece, n.lacks * n.terms->reach))), n.budget.pay(tick * dt, goes);
+            n.lacks = goes ? all(0) : n.lacks, writes += is(goes);
+        }
+    }
+};
