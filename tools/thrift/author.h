@@ -9,21 +9,24 @@ public:
     explicit Author(uint64_t seed) : d{seed} {}
 
     Lesson draw() {
+        if (d.chance(0.3)) return drawContest();
         l.nodes = d.pick({48, 48, 64, 96}), seconds = d.pick({60, 60, 80, 90, 90, 120, 200});
         l.enclaveSize = l.nodes / d.pick({1, 1, 2, 4}), l.nodesPerProcess = d.pick({1, 1, 2, 8, 24});
         l.floor = d.pick({0.63, 0.6, d.between(0.1, 1.2)}), l.obeysEarly = d.chance(0.12);
-        slowness = d.pick({1, 1, 1, 1, 2, 4}), inStep = d.pick({0, 0, 0.8, 1, 1}), ranked = d.chance(0.5), silent = d.pick({0, 0, 0, 0, 0.1, 0.1, 0.1, 0.6});
-        if (d.chance(0.4)) mix = usualKinds;
+        slowness = d.pick({1, 1, 1, 1, 2, 4}), inStep = d.pick({0, 0.8, 0.9, 1, 1, 1, 1}), ranked = d.chance(0.5), silent = d.pick({0, 0, 0, 0, 0, 0.1, 0.1, 0.15});
+        if (d.chance(0.5)) mix = usualKinds;
         else if (d.chance(0.3)) mix = {d.below(kinds), d.below(kinds)};
 
+
         std::vector<int> nodes = shuffledNodes(), hungry;
-        if (d.chance(inStep == 0 ? 0.75 : 0.12)) {  // one job wants all that the others leave
+        if (d.chance(0.15)) {  // one job wants all that the others leave
             hungry = take(nodes, d.between(0.2, 0.65) * l.nodes), ranked = ranked && d.chance(0.3);
             if (d.chance(0.7)) mix = {d.below(kinds)};
-            if (d.chance(0.1)) mix = {light};
         }
-        schedule(nodes);
-        double headroom = energy / seconds * d.pick({d.between(0.65, 1), d.between(0.65, 1), d.between(0.75, 0.95), d.between(0.4, 1.3)});
+        double life = d.pick({1000, 1000, 1000, 1000, d.spread(10, 40), d.spread(20, 60), d.spread(40, 250)}), gap = d.pick({0.6, 4, 4, 4, 8});
+        idle = d.pick({0, 0, 0, 0.1, 0.5}), alike = life < 300 && d.chance(0.3) ? d.bits() : 0;
+        schedule(nodes, life, gap, nodes.size() * d.pick({1, 0.8, 0.6, 0.5, 0.5, 0.3, 0.15, 0.15, 0.05}));
+        double headroom = energy / seconds * d.pick({d.between(0.7, 1.05), d.between(0.7, 1.05), d.between(0.75, 0.95), d.between(0.5, 1.3)});
         if (!hungry.empty()) {
             headroom = energy / seconds + hungry.size() * d.between(0.2, 0.65);
             Job& j = addJob(hungry, 0, seconds);
@@ -43,9 +46,30 @@ private:
     Lesson l;
     double seconds = 0, slowness = 1;
     double inStep = 0, silent = 0;  // the shares of its jobs that are synchronous, and unannounced
+    double idle = 0;  // the share of its sets of nodes that begin with no job
+    std::array<double, 2> highs = {0.68, 1};
     bool ranked = false;
+    bool dormant = false;  // few nodes ever get a job
+    uint64_t alike = 0;    // if not 0, most jobs follow the profile of this seed
     std::vector<int> mix;  // of kinds; empty for all
     double energy = 0;     // that its jobs demand
+
+    // drawContest has jobs of one kind, with high peaks and no barriers, beside one that wants all that is left.
+    Lesson drawContest() {
+        l.nodes = 64, l.enclaveSize = d.pick({32, 64}), l.nodesPerProcess = d.pick({1, 2, 8}), l.floor = 0.63, seconds = d.pick({60, 60, 100});
+        std::vector<int> nodes(l.nodes);
+        std::iota(nodes.begin(), nodes.end(), 0);
+        std::vector<int> hungry = take(nodes, d.between(0.25, 0.65) * l.nodes);
+        mix = {int(d.pick({shimmering, training, training, checkpointing, drifting, sawtooth, wandering, phases, light, flat, flat, irregular, bursts}))}, highs = {0.84, 1};
+        if (dormant = d.chance(0.08); dormant) mix = {busy}, schedule(nodes, 1000, 4, d.between(1, 6));
+        else if (d.chance(0.1)) mix = {light}, alike = d.bits(), schedule(nodes, d.between(4, 20), 0.4, d.pick({1, 2}));
+        else schedule(nodes, 1000, 4, nodes.size() * d.pick({1, 1, 0.5, 0.125, 0.125, mix[0] == phases ? 0. : 1}));
+        l.headroom.assign(ticksIn(seconds), energy / seconds + hungry.size() * d.between(0.25, 0.6));
+        Job& j = addJob(hungry, 0, seconds);
+        j.follow({{{0, 1}}}), j.tier = d.chance(0.7) ? low : normal, j.announced = true, j.noise = j.spread = 0;
+        l.complete(d);
+        return l;
+    }
 
     static std::vector<int> take(std::vector<int>& nodes, size_t count) {
         auto end = nodes.begin() + std::min(count, nodes.size());
@@ -67,13 +91,12 @@ private:
     }
 
     // schedule keeps some nodes busy. Either each set of them has its own queue, or nodes that come free together are divided anew.
-    void schedule(std::vector<int> nodes) {
-        double life = d.pick({1000, 1000, 1000, 1000, d.spread(6, 40), d.spread(20, 60), d.spread(40, 250)}), gap = d.pick({0.6, 4, 4, 4, 8, 25});
-        double largest = nodes.size() * d.pick({1, 1, 0.6, 0.5, 0.5, 0.3, 0.15, 0.15, 0.04}), idle = d.pick({0, 0, 0, 0.1, 0.5});
-        bool mixes = d.chance(0.4);
+    void schedule(std::vector<int> nodes, double life, double gap, double largest) {
+        if (dormant) idle = 1, silent = 0.8;
+        bool mixes = d.chance(0.4) && !dormant;
         auto count = [&] { return std::max<int>(largest * d.pick({1, d.between(0.15, 1)}), 1); };
         std::vector<std::pair<double, std::vector<int>>> free;
-        while (!nodes.empty()) free.push_back({d.chance(idle) && (!free.empty() || inStep == 0) ? d.between(10, 2 * seconds) : 0, take(nodes, count())});
+        while (!nodes.empty()) free.push_back({d.chance(idle) && (!free.empty() || inStep == 0) ? d.between(10, (dormant ? 8 : 4) * seconds) : 0, take(nodes, count())});
         for (std::ranges::sort(free); free[0].first < seconds - 4; std::ranges::sort(free)) {
             auto [start, rest] = free[0];
             free.erase(free.begin());
@@ -93,8 +116,9 @@ private:
         j.nodes = nodes, j.start = ticksIn(start), j.end = ticksIn(end), j.announced = !d.chance(silent);
         j.spread = d.pick({0, 0.01, 0.03, 0.03, 0.05, 0.08}), j.noise = d.pick({0.005, 0.005, 0.01, 0.02, d.between(0, 0.05)});
         if (ranked && j.announced) j.tier = d.pick({high, low, normal, normal, normal});
-        int kind = mix.empty() ? d.below(kinds) : mix[d.below(mix.size())];
-        j.follow(drawProfile(d, kind, end - start, slowness));
+        Dice own{alike != 0 && d.chance(0.9) ? alike : d.bits()};
+        int kind = mix.empty() ? own.below(kinds) : mix[own.below(mix.size())];
+        j.follow(drawProfile(own, kind, end - start, slowness, own.between(highs[0], highs[1])));
         if (d.chance(inStep)) {
             j.sync = d.spread(0.06, 5), j.wait = d.pick({0.15, 0.3, 0.53, 1}), j.curve = d.pick({1, 0.75, 0.5});
             return j;

@@ -9,9 +9,9 @@ constexpr float sensorError = 0.005, sensorBias = 0.01;
 
 struct Device : Node {
     Vec landed = {}, landsAt = all(-1e9), inForce = {}, held = {}, drawing = {};
-    Vec former[2] = {}, settledAt[2] = {all(-1e9), all(-1e9)};  // the settings that it may still draw, the older first
+    Vec earlier[2] = {}, settledAt[2] = {all(-1e9), all(-1e9)};  // the settings that it may still draw, the older first
     Vec lacks = {};                                             // the raise that it waits for
-    int tier = normal, job = -1;
+    int number = 0, tier = normal, job = -1;
     bool hadJob = false;
 
     float trueGain = 1;
@@ -28,12 +28,12 @@ struct Device : Node {
     void land(int tick) {
         float now = tick;
         Mask lands = landsAt == now, cut = lands & (setting < landed), shifts = cut & (settledAt[0] + float(ackTicks) <= now);
-        former[0] = shifts ? former[1] : former[0], settledAt[0] = shifts ? settledAt[1] : settledAt[0];
-        former[1] = shifts ? landed : cut ? most(former[1], landed) : former[1], settledAt[1] = cut ? all(now + settleTicks) : settledAt[1];
+        earlier[0] = shifts ? earlier[1] : earlier[0], settledAt[0] = shifts ? settledAt[1] : settledAt[0];
+        earlier[1] = shifts ? landed : cut ? most(earlier[1], landed) : earlier[1], settledAt[1] = cut ? all(now + settleTicks) : settledAt[1];
         landed = lands ? setting : landed, inForce = landed, held = most(landed, setting);
         for (int i : {0, 1}) {
-            inForce = now < settledAt[i] ? most(inForce, former[i]) : inForce;
-            held = now - ackTicks < settledAt[i] ? most(held, former[i]) : held;
+            inForce = now < settledAt[i] ? most(inForce, earlier[i]) : inForce;
+            held = now - ackTicks < settledAt[i] ? most(held, earlier[i]) : held;
         }
     }
 
@@ -44,14 +44,14 @@ struct Device : Node {
         if (place == 0) drawn = bounded = highest = all(0), lowest = all(1);
         drawn += drawing, bounded += inForce, lowest = least(lowest, inForce), highest = most(highest, inForce);
         if (place < windowTicks - 1) return false;
-        Vec read = (drawn / float(windowTicks) + floor) * (trueGain * (1 + sensorError * noise)), under = bounded / float(windowTicks) + floor;
-        gain = most(most(gain - sensorBias / 150, 1 - sensorBias), read / (highest + floor) - (sensorError + 0.0001f)), read /= gain;
+        Vec raw, read = (drawn / float(windowTicks) + floor) * (trueGain * (1 + sensorError * noise)), under = bounded / float(windowTicks) + floor;
+        gain = most(most(gain - sensorBias / 150, 1 - sensorBias), read / (highest + floor) - (sensorError + 0.0001f)), raw = read, read /= gain;
         auto atBound = [&] { return read + 0.0005f >= (under - (highest - lowest) / 12) * (1 - sensorError); };
         Mask obeyed = (setting < want) & (inRow >= 4) & ~atBound() & (read + 0.0005f >= (landed + floor) * (1 - sensorError));
         under = obeyed ? read : under, inRow = atBound() ? inRow + 1 : all(0);
         float now = (tick + 1) * dt;
         if (now - windowTicks * dt < joined - dt / 2) return false;
-        hear(now, highest - lowest <= 0.04f, read - floor, under - floor, atBound(), job >= 0);
+        hear(now, highest - lowest <= 0.04f, read - floor, under - floor, atBound(), raw, sensorError * read, job >= 0);
         return true;
     }
 };

@@ -23,6 +23,12 @@ inline Vec root(Vec x) {
     return x;
 }
 
+inline float total(Vec x) {
+    float sum = 0;
+    for (int i = 0; i < lanes; i++) sum += x[i];
+    return sum;
+}
+
 inline bool any(Mask m) {
     int32_t found = 0;
     for (int i = 0; i < lanes; i++) found |= m[i];

@@ -12,6 +12,7 @@
 #include "play.h"
 
 using Plain = Weights<float>;
+using Slope = Levers<float>;
 
 // Course is how one training runs.
 struct Course {
@@ -48,7 +49,8 @@ static void save(const std::string& path, const Plain& w) {
 
 static std::unique_ptr<Weights<Vec>> inAllLanes(Plain w) {
     auto wide = std::make_unique<Weights<Vec>>();
-    for (int i = 0; i < Plain::count; i++) (*wide)[i] = all(w[i]);
+    wide->job = w.job, wide->node = w.node;
+    for (int i = 0; i < Slope::count; i++) wide->levers[i] = all(w.levers[i]);
     return wide;
 }
 
@@ -69,50 +71,71 @@ static void examine(const Course& c, const std::vector<Lesson>& exam, const Plai
     fflush(stdout);
 }
 
-// scaleOf returns how far a weight is varied. Biases have fewer partners than the others.
-static float scaleOf(int i) { return i < units * inputs ? 1 : i < Plain::count - phaseCount * outputs ? 1.2 : 2.5; }
+// scaleOf returns how far one of the levers' weights is varied.
+static float scaleOf(int i) { return getenv("FREEZE") && (i < leverCount * int(signs) ? i / signs : i % leverCount) == stake ? 0 : i >= leverCount * int(signs) ? 1.5 : std::ranges::count(heeds[i / signs], i % signs); }
 
-// slope plays one lesson with pairs of weights that differ from w in opposite ways. It points to where the cost rises.
-static Plain slope(const Course& c, const Lesson& l, Plain w, Dice dice) {
-    auto wide = std::make_unique<Weights<Vec>>();
-    Mask bit, partner;
-    for (int lane = 0; lane < lanes; lane++) bit[lane] = 1 << lane, partner[lane] = lane ^ lanes / 2;
-    uint8_t ways[Plain::count];
-    auto signs = [&](int i) { return (bit & (ways[i] | (ways[i] ^ 255) << 8)) != 0 ? all(1) : all(-1); };
-    for (int i = 0; i < Plain::count; i++) ways[i] = dice.bits(), (*wide)[i] = w[i] + c.noise * scaleOf(i) * signs(i);
-    Vec cost = c.cost(Play(l, *wide, dice.bits()).run());
-    Vec rises = 4 * squash(cost - __builtin_shuffle(cost, partner), 4);  // or a few lessons would drown the rest
-    float sums[256] = {};
-    for (int way = 0; way < 256; way++)
-        for (int lane = 0; lane < lanes / 2; lane++) sums[way] += way >> lane & 1 ? rises[lane] : -rises[lane];
-    for (int i = 0; i < Plain::count; i++) w[i] = sums[ways[i]];
-    return w;
+// slope plays one lesson with pairs of levers that differ from those of w in opposite ways. It points to where the cost rises.
+static Slope slope(const Course& c, const Lesson& l, const Plain& w, Dice dice, Examples* examples) {
+    auto wide = inAllLanes(w);
+    Mask partner;
+    Vec ways[Slope::count];
+    for (int lane = 0; lane < lanes; lane++) partner[lane] = lane ^ 1;
+    for (int i = 0; i < Slope::count; i++) {
+        uint64_t bits = dice.bits();
+        for (int lane = 0; lane < lanes; lane++) ways[i][lane] = (bits >> lane / 2 ^ lane) & 1 ? 1 : -1;
+        wide->levers[i] += c.noise * scaleOf(i) * ways[i];
+    }
+    Vec cost = c.cost(Play(l, *wide, dice.bits(), examples).run());
+    Vec rises = 3 * squash(cost - __builtin_shuffle(cost, partner), 3);  // or a few lessons would drown the rest
+    Slope s;
+    for (int i = 0; i < Slope::count; i++) s[i] = total(rises * ways[i]);
+    return s;
 }
 
+// pull moves the levers against the sum of some slopes, by about rate.
+static void pull(Slope& levers, Slope& speed, std::vector<Slope>& slopes, float rate) {
+    constexpr float momentum = 0.8, decay = 0.03;
+    Slope sum = {};
+    float square = 1e-9;
+    for (auto& s : slopes)
+        for (int i = 0; i < Slope::count; i++) sum[i] += s[i];
+    for (int i = 0; i < Slope::count; i++) square += sum[i] * sum[i] / Slope::count;
+    for (int i = 0; i < Slope::count; i++) {
+        speed[i] = toward(sum[i] / std::sqrt(square), speed[i], momentum);
+        levers[i] -= rate * (scaleOf(i) * speed[i] + decay * levers[i]);
+    }
+}
+
+#ifdef EXTRA
+#include "/tmp/sharing/extra0.h"
+#endif
+// train fits the networks to what the policy meets, and meanwhile moves the levers.
 static void train(const Course& c, Plain w, const std::string& to) {
-    constexpr float decay = 0.01, momentum = 0.85;
+    constexpr int warmUp = 30;  // steps before the levers move
     auto exam = drawLessons(0, 1000), lessons = drawLessons(c.seed << 32, 12000);
+#ifdef EXTRA
+    mixIn(exam, lessons);
+#endif
     auto began = std::chrono::steady_clock::now();
-    std::vector<Plain> slopes(c.batch);
-    Plain speed = {};
-    for (int step = 0; step <= c.steps; step++) {
-        if (step % 100 == 0 || step == c.steps) {
-            printf("step %d, %.0f s: ", step, std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count());
-            examine(c, exam, w), save(to, w);
-        }
+    Pupil<JobNet> ofJobs;
+    Pupil<NodeNet> ofNodes;
+    Slope speed = {};
+    float losses[2] = {};
+    for (int step = 1; step <= c.steps; step++) {
+        std::vector<Slope> slopes(c.batch);
+        std::vector<Examples> examples(c.batch);
         each(c.batch, [&](int i) {
             Dice dice{Dice{(c.seed << 32) + step * c.batch + i}.bits()};
             const Lesson& l = lessons[dice.below(lessons.size())];
-            slopes[i] = slope(c, l, w, dice);
+            slopes[i] = slope(c, l, w, dice, &examples[i]);
         });
-        Plain sum = {};
-        float square = 1e-9, rate = c.rate * (1 - 0.9f * step / c.steps);
-        for (auto& s : slopes)
-            for (int i = 0; i < Plain::count; i++) sum[i] += s[i];
-        for (int i = 0; i < Plain::count; i++) square += sum[i] * sum[i] / Plain::count;
-        for (int i = 0; i < Plain::count; i++) {
-            speed[i] = toward(sum[i] / std::sqrt(square), speed[i], momentum);
-            w[i] -= rate * (scaleOf(i) * speed[i] + decay * w[i]);
+        for (auto& e : examples) ofJobs.remember(e.jobs), ofNodes.remember(e.nodes);
+        float left = 1 - 0.95f * step / c.steps, rate = 0.04f * c.rate * left * std::min(1.f * step / warmUp, 1.f);
+        each(2, [&](int i) { losses[i] = i == 0 ? ofJobs.study(w.job, c.batch, rate, judgeForecast) : ofNodes.study(w.node, c.batch, rate, judgeTilt); });
+        if (step > warmUp) pull(w.levers, speed, slopes, c.rate * left);
+        if (step % 100 == 0 || step == c.steps) {
+            printf("step %d, %.0f s: forecasts %.3f, tilts %.3f, ", step, std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count(), losses[0], losses[1]);
+            examine(c, exam, w), save(to, w);
         }
     }
 }

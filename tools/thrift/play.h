@@ -13,12 +13,13 @@ struct Score {
 class Play {
 public:
     // The seed decides the sensors, the beats and any takeover.
-    Play(const Lesson& lesson, const Weights<Vec>& weights, uint64_t seed) : l(lesson), tree(l, weights), runs(l.jobs.size()), levels(l.jobs.size()), dice{seed} {
+    Play(const Lesson& lesson, const Weights<Vec>& weights, uint64_t seed, Examples* examples = nullptr)
+        : l(lesson), tree(l, weights, {l, examples, {seed + 1}}), runs(l.jobs.size()), levels(l.jobs.size()), dice{seed} {
         Vec even = all(std::min(l.headroom[0] / l.nodes, 1.f));
         for (int i = 0, phase = 0; i < l.nodes; i++) {
             if (i % l.nodesPerProcess == 0) phase = dice.below(sampleTicks);
             Device& n = tree.nodes[i];
-            n.trueGain = 1 + sensorBias * dice.between(-1, 1), n.phase = phase, n.setting = n.share = n.landed = even;
+            n.number = i, n.trueGain = 1 + sensorBias * dice.between(-1, 1), n.phase = phase, n.setting = n.share = n.landed = even;
         }
     }
 
@@ -27,6 +28,7 @@ public:
         for (auto& e : tree.enclaves) tree.takeOver(first, e);
         for (int tick = first, weighs = 0; tick < l.ticks(); tick++) {
             float budget = l.headroom[std::max(tick, 0)];
+            tree.teacher.tick = tick;
             for (auto& n : tree.nodes) n.land(tick), n.drawing = all(0);
             if (tick > 0 && budget != l.headroom[tick - 1]) tree.pour(budget), tree.lower(tick, budget);
             int sinceBeat = (tick - first) % ticksPerSecond;
@@ -63,6 +65,7 @@ private:
         const Job& j = l.jobs[k];
         if (!j.runs(tick)) return;
         j.sync > 0 ? keepInStep(tick, j, runs[k], levels[k]) : followClock(tick, j, levels[k]);
+        tree.teacher.clocks[k] = j.sync > 0 ? runs[k].work : all((tick + 1 - j.start) * dt);
         for (size_t i = 0; j.shimmers() && i < j.nodes.size(); i++) {  // its sensors read the mean of swings that are quicker than the ticks
             Device& n = tree.nodes[j.nodes[i]];
             float tops = std::ranges::count(j.levels, j.levels[0]) / float(j.levels.size());

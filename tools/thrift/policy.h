@@ -1,26 +1,50 @@
 // This is internal/policy/thrift, lane by lane. A test there replays a trace of it.
 #pragma once
 #include "lesson.h"
+#include "network.h"
 
 enum Phase { sensed, blind, jobless, phaseCount };
-enum Output {
-    toPeak, toMean, step, margin, prior, trust, rise, fall, spare, lift, heed,
-    learn, keep, bySlack, byPinned, own,
-    raiseCost, cutCost, lastCost, reserve, spareWorth, wantedWorth, reach, depth,
-    remember,
+// A job's network gives four quantiles of its demand once a move has landed, and a high one of the lowest demand of that time.
+// Then come the odds that it is synchronous and that it ends soon, and the mean.
+enum Forecast { q15, q35, q55, q80, sustained, inStep, ending, expected, forecasts };
+using JobNet = Network<52, 32, forecasts>;
+// A node's gives the change of its tilt, and how wrong that may be.
+using NodeNet = Network<20, 12, 2>;
+constexpr float forecastUnit = 0.25, tiltUnit = 0.03;
+
+enum Lever {
+    boldness, margin, leeway, rise, fall, spare, lift, tilting, hastening, doubting, byPinned,
+    raiseCost, cutCost, lastCost, reserve, spareWorth, wantedWorth, stake, depth, evening, leverCount,
 };
-constexpr int units = 24, memories = 3, facts = 49, inputs = facts + memories, outputs = remember + memories;
+enum Sign { width, synchronous, endsSoon, churn, young, large, ranking, held, lacking, longApart, shortOfWatts, savings, restless, satisfied, plenty, belowUsual, signs };
 
+// These are the signs that each lever heeds. With all of them, the noise of training outweighed what they told.
+inline const std::vector<int> heeds[leverCount] = {
+    {width, synchronous, large, held, ranking, churn, plenty}, {width, synchronous, held, churn, plenty, large}, {synchronous, large, held},
+    {width, young, churn}, {width, young, churn, synchronous}, {width}, {synchronous, large, held, young, satisfied},
+    {synchronous, held}, {synchronous}, {synchronous}, {synchronous},
+    {endsSoon, churn, width, restless, large, lacking, young, belowUsual}, {churn, shortOfWatts, restless, ranking, large}, {churn}, {churn, ranking}, {churn}, {churn},
+    {synchronous, churn, young, satisfied, plenty}, {churn, restless, belowUsual, lacking, longApart, ranking}, {synchronous, endsSoon, churn},
+};
+
+// Levers turn a few signs into the policy's choices.
 template <class Number>
-struct Weights {
-    Number in[units][inputs], bias[units], out[outputs][units], phases[phaseCount][outputs];
+struct Levers {
+    Number links[leverCount][signs], phases[phaseCount][leverCount];
 
-    static constexpr int count = units * (inputs + 1 + outputs) + phaseCount * outputs;
+    static constexpr int count = leverCount * (int(signs) + phaseCount);
     Number& operator[](int i) { return reinterpret_cast<Number*>(this)[i]; }
 };
 
+template <class Number>
+struct Weights {
+    JobNet job;
+    NodeNet node;
+    Levers<Number> levers;
+};
+
 constexpr float lap = 11, beat = 1, period = 10;  // seconds
-constexpr float leastWant = 0.03, leastClimb = 0.06, mostTilt = 0.3, farApart = 0.1;
+constexpr float leastWant = 0.03, restingWant = 0.01, leastClimb = 0.06, mostTilt = 0.3, farApart = 0.1;
 
 // Budget counts a node's writes from time zero.
 struct Budget {
@@ -32,33 +56,42 @@ struct Budget {
 };
 
 struct Terms {
-    Vec raise, cut, last, reserve, spare, wanted, reach, depth;
+    Vec raise, cut, last, reserve, spare, wanted, depth, uneven, common;
 };
 
 struct Node {
     Vec want = {}, peak = {}, extra = {}, setting = {}, share = {};
     Budget budget;
-    Vec draw = {}, bound = {}, pinned = {}, until = all(-1e9), tilt = {}, lead = {};
-    Mask fresh = {};
-    bool scout = false;
+    Vec draw = {}, bound = {}, pinned = {}, until = all(-1e9), tilt = {}, doubt = {}, lead = {}, oftener = {}, top = {}, bottom = {};
+    Mask fresh = {}, read = {};
+    bool scout = false, idle = true;
+    Vec former = {}, allowed = {};
+    Vec resting = {};  // what its sensor reads while it idles, before any correction; 0 until that is known
     float joined = -1e9;
     const Terms* terms = nullptr;
 
-    void hear(float now, Mask steady, Vec drawn, Vec under, Mask atBound, bool hasJob) {
+    void hear(float now, Mask steady, Vec drawn, Vec under, Mask atBound, Vec raw, Vec error, bool hasJob) {
         under = clamp(under, 0.f, 1.f);
-        if (!hasJob) atBound &= under >= leastWant * 3 / 4;
+        if (!hasJob) {
+            Mask rests = (resting > 0) & (under < leastWant) ? raw < resting + 1.5f * error : drawn < leastWant * 2 / 3 & (~atBound | (under < leastWant * 3 / 4));
+            Mask shows = steady & rests & (resting > 0 ? under >= restingWant * 3 / 4 : under >= leastWant * 3 / 4);
+            resting = shows ? resting > 0 ? toward(resting, raw, 0.2f) : raw : resting, atBound = ~rests & (atBound | (under < leastWant)), drawn = rests ? all(0) : drawn;
+        }
         draw = steady ? clamp(drawn, 0.f, under) : draw, bound = steady ? under : bound, pinned = steady ? is(atBound) : pinned;
-        until = steady ? all(now + 2 * lap) : until, fresh |= steady;
+        top = steady ? read ? most(toward(top, draw, 0.06f), draw) : draw : top, bottom = steady ? read ? least(toward(bottom, draw, 0.06f), draw) : draw : bottom;
+        read |= steady, until = steady ? all(now + 2 * lap) : until, fresh |= steady;
     }
 
+    Vec lowestWant() const { return idle ? resting > 0 ? all(restingWant) : all(leastWant) : all(leastWant); }
+
     Mask worthRaise(float now, Vec to) const {
-        Vec split = clamp(want, setting, to), cost = (setting < leastWant * 3 / 4) & (to >= leastWant * 3 / 4) ? all(0) : terms->raise;
-        return (to > setting) & affords(split - setting + terms->spare * (to - split), cost, budget.credit(now));
+        Vec split = clamp(want, setting, to), cost = (setting < lowestWant() * 0.75f) & (to >= lowestWant() * 0.75f) ? all(0) : terms->raise;
+        return (to > setting) & affords(split - setting + terms->spare * (to - split) + terms->uneven * clamp(share - setting - terms->common, 0.f, to - setting), cost, budget.credit(now));
     }
 
     Mask worthCut(float now) const {
         Vec split = clamp(want, share, setting);
-        return (share < setting) & affords(terms->wanted * (split - share) + setting - split, terms->cut, budget.credit(now) - terms->reserve);
+        return (share < setting) & affords(terms->wanted * (split - share) + setting - split + terms->uneven * clamp(setting - share + terms->common, 0.f, setting - share), terms->cut, budget.credit(now) - terms->reserve);
     }
 
     Mask affords(Vec worth, Vec cost, Vec credit) const {
@@ -70,56 +103,68 @@ struct Node {
 // Sums is estimate.Part, times its nodes.
 struct Sums {
     float nodes = 0;
-    Vec want = {}, draw = {}, slack = {}, pinned = {}, seen = {};
-    Vec scoutDraw = {}, scoutSlack = {}, scouts = {};
+    Vec aim = {}, draw = {}, slack = {}, pinned = {}, seen = {};
 };
 
 // Surroundings is what a job knows of its enclave and its machine.
 struct Surroundings {
     float nodes = 0, turnover = 0;
-    Vec level = {}, unrest = {}, shortage = {};
+    Vec level = {}, shortage = {};
+    Vec familiar = {}, usual = {}, variety = {};  // of the jobs that have ended
 };
+
+inline Vec fine(Vec d) { return squash(d, 0.03); }
+inline Vec coarse(Vec d) { return 2 * squash(d, 0.3); }
 
 // Part is the nodes of one job in one enclave, or one node that has none.
 struct Part {
     int job = -1, tier = normal;
     std::vector<Node*> members;
+    int scouts = 0;
     float began = -1e9;
     bool followed = false, inherited = false;
-    Vec want = {};
+    Vec aim = {}, want = {}, former = {};
     Terms terms = {};
 
     Mask known = {};
     Vec last = {}, quick = {}, slow = {}, peak = {}, longPeak = {}, trough = {}, swing = {}, pinned = {}, longPinned = {}, pinnedAt = {}, freeAt = {}, stuck = {};
-    Vec usualShare = {}, shareSwing = {}, gap = {}, apart = {}, memory[memories] = {};
+    Vec usualShare = {}, shareSwing = {}, gap = {}, apart = {};
+    JobNet::Out forecast = {};
 
     struct View {
-        Vec draw, slack, pinned, seen, want, scouted = {}, scoutDraw = {}, scoutSlack = {}, setting = {}, share = {}, credit = {}, scatter = {}, persistence = {}, uneven = {};
+        Vec draw, slack, pinned, seen, aim;
         float nodes;
+        Vec setting = {}, share = {}, credit = {}, uneven = {}, scatter = {}, persistence = {}, top = {}, bottom = {};
+        Vec scouted = {}, scoutDraw = {}, scoutSlack = {};
+
+        Vec bound() const { return draw + slack; }
     };
 
     void addTo(Sums& s, float now) const {
-        s.nodes += members.size(), s.want += want * float(members.size());
+        s.nodes += members.size(), s.aim += aim * float(members.size());
         for (Node* n : members) {
             Vec seen = is(now < n->until);
-            if (n->scout) s.scoutDraw += seen * n->draw, s.scoutSlack += seen * (n->bound - n->draw), s.scouts += seen;
-            else s.draw += seen * n->draw, s.slack += seen * (n->bound - n->draw), s.pinned += seen * n->pinned, s.seen += seen;
+            if (!n->scout) s.draw += seen * n->draw, s.slack += seen * (n->bound - n->draw), s.pinned += seen * n->pinned, s.seen += seen;
         }
     }
 
     View look(float now, const Sums& whole) const {
         Mask seen = whole.seen > 0.02f * whole.nodes;
-        Vec over = seen ? 1 / (whole.seen + 1e-9f) : all(0), mean = whole.want / whole.nodes;
-        View v{.draw = seen ? whole.draw * over : mean, .slack = whole.slack * over, .pinned = whole.pinned * over, .seen = is(seen) * whole.seen / whole.nodes, .want = mean, .nodes = whole.nodes};
-        Mask scouted = seen & (whole.scouts > 0);
-        v.scouted = is(scouted), over = 1 / (whole.scouts + 1e-9f);
-        v.scoutDraw = scouted ? whole.scoutDraw * over : v.draw, v.scoutSlack = scouted ? whole.scoutSlack * over : v.slack;
+        Vec over = seen ? 1 / (whole.seen + 1e-9f) : all(0), others = {};
+        View v{seen ? whole.draw * over : want, whole.slack * over, whole.pinned * over, is(seen) * whole.seen / whole.nodes, whole.aim / whole.nodes, whole.nodes};
         float each = 1.f / members.size();
         for (Node* n : members) {
-            Vec counts = is(now < n->until) * (n->scout ? 0 : each);
+            Vec counts = is(seen & (now < n->until));
             v.setting += each * n->setting, v.share += each * n->share, v.credit += each * n->budget.credit(now);
-            v.scatter += counts * size(n->draw - v.draw), v.persistence += counts * size(n->lead);
+            if (n->scout) {
+                v.scouted += counts, v.scoutDraw += counts * (n->draw - n->tilt - v.draw), v.scoutSlack += counts * (n->bound - n->draw - v.slack);
+                continue;
+            }
+            others += counts, v.scatter += counts * size(n->draw - v.draw), v.persistence += counts * size(n->lead);
+            v.top += counts * (n->top - v.draw), v.bottom += counts * (n->bottom - v.draw);
         }
+        for (Vec* x : {&v.scatter, &v.persistence, &v.top, &v.bottom}) *x /= most(others, 1.f);
+        for (Vec* x : {&v.scoutDraw, &v.scoutSlack, &v.scouted}) *x /= most(v.scouted, 1.f);
         for (Node* n : members) v.uneven += each * size(n->share - n->setting - v.share + v.setting);
         return v;
     }
@@ -127,10 +172,10 @@ struct Part {
     static constexpr float over(float laps) { return beat / (beat + laps * lap); }
 
     void note(const View& v) {
-        Mask seen = v.seen > 0, first = seen & ~known;
-        Vec bound = v.draw + v.slack, rate = is(seen);
+        Mask seen = v.seen > 0;
+        Vec rate = is(seen);
         for (Vec* x : {&last, &quick, &slow, &peak, &longPeak, &trough}) *x = known ? *x : v.draw;
-        for (Vec* x : {&pinned, &longPinned}) *x = first ? v.pinned : *x;
+        for (Vec* x : {&pinned, &longPinned}) *x = known ? *x : v.pinned;
         auto set = [&](Vec& x, Vec to) { x = seen ? to : x; };
         known |= seen;
         swing = toward(swing, size(v.draw - last), rate * over(1)), set(last, v.draw);
@@ -138,92 +183,118 @@ struct Part {
         set(peak, most(toward(peak, v.draw, over(1.5)), v.draw)), set(longPeak, most(toward(longPeak, v.draw, over(6)), v.draw));
         set(trough, least(toward(trough, v.draw, over(2)), v.draw));
         pinned = toward(pinned, v.pinned, rate * over(0.4)), longPinned = toward(longPinned, v.pinned, rate * over(2));
-        pinnedAt = toward(pinnedAt, bound, v.pinned * v.pinned);
+        pinnedAt = toward(pinnedAt, v.bound(), v.pinned * v.pinned);
         set(freeAt, most(toward(freeAt, v.draw, over(6)), toward(freeAt, v.draw, (1 - v.pinned) * (1 - v.pinned))));
-        stuck = (stuck + beat / lap) * is((v.pinned > 0.9f) & (v.want < bound + 2 * leastClimb));
+        stuck = (stuck + beat / lap) * is((v.pinned > 0.9f) & (want < v.bound() + 2 * leastClimb));
         shareSwing = toward(shareSwing, size(v.share - usualShare), over(2)), usualShare = toward(usualShare, v.share, over(2));
         gap = toward(gap, v.share - v.setting, over(0.7)), apart = (apart + beat / lap) * is(size(v.share - v.setting) + v.uneven > farApart);
     }
 
-    std::array<Vec, inputs> describe(float now, const View& v, const Surroundings& s) const {
-        auto fine = [](Vec d) { return squash(d, 0.03); };
-        auto coarse = [](Vec d) { return 2 * squash(d, 0.3); };
-        Vec bound = v.draw + v.slack;
-        float age = (now - began) / lap;
+    float youth(float now, float laps) const {
+        float age = (now - began) / lap / laps;
+        return 2 / (1 + age * age);
+    }
+
+    JobNet::In describe(float now, const View& v, const Surroundings& s) const {
+        Vec bound = v.bound(), had = is(forecast[q80] > 0);
         return {
-            3 * v.draw - 1.5f, fine(v.slack), coarse(v.slack), 2 * v.pinned - 1, squash(v.pinned, 0.1), 2 * pinned - 1, 2 * longPinned - 1, 1 - v.seen,
-            coarse(v.want - bound), coarse(v.want - peak), fine(v.setting - bound), coarse(v.setting - bound), fine(v.share - v.want), coarse(v.share - v.setting),
-            coarse(quick - v.draw), coarse(slow - v.draw), coarse(peak - v.draw), coarse(longPeak - peak), coarse(peak - trough), fine(swing),
-            coarse(peak - pinnedAt), coarse(freeAt - bound), fine(v.scatter), least(v.persistence / (v.scatter + 0.005f), 2.f),
-            all(2 / (1 + 4 * age * age)), all(2 / (1 + age * age / 4)), all(job < 0), all(followed), is(~known), all(1 - tier),
-            all(2 * std::sqrt(v.nodes / s.nodes)), all(1 / v.nodes), v.credit / 2 - 1.5f,
-            clamp(s.level - float(tier) - 0.5f, -1.f, 2.f), clamp(s.level - (peakTier - 0.5f), -1.f, 1.f), 2 * squash(all(s.turnover), 0.15), 2 * squash(s.unrest, 0.08),
-            coarse(usualShare - v.share), 2 * squash(shareSwing, 0.1), coarse(gap), 2 * squash(apart, 1), 2 * s.shortage - 1, fine(v.uneven), 3 * v.setting - 1.5f,
-            coarse(v.want - v.setting), v.scouted, coarse(v.scoutDraw - v.draw), fine(v.scoutSlack - v.slack), coarse(v.scoutDraw + v.scoutSlack - bound),
-            memory[0], memory[1], memory[2],
+            3 * v.draw - 1.5f, fine(v.slack), coarse(v.slack), 2 * v.pinned - 1, squash(v.pinned, 0.1), 2 * pinned - 1, 2 * longPinned - 1, squash(longPinned, 0.05),
+            1 - v.seen, fine(v.setting - bound), coarse(v.setting - bound), coarse(quick - v.draw), fine(quick - v.draw), coarse(slow - v.draw), coarse(peak - v.draw), coarse(longPeak - peak),
+            coarse(trough - v.draw), fine(swing), coarse(swing), coarse(pinnedAt - v.draw), coarse(freeAt - v.draw), fine(v.scatter), coarse(v.scatter), fine(v.persistence),
+            coarse(v.top), fine(v.top - v.slack), coarse(v.bottom), v.scouted, coarse(v.scoutDraw), fine(v.scoutSlack), coarse(v.scoutDraw + v.scoutSlack), fine(v.scoutDraw),
+            all(youth(now, 0.4)), all(youth(now, 1.5)), all(youth(now, 5)), all(job < 0), all(followed), is(~known), all(1 / v.nodes), 2 * squash(all(s.turnover), 0.15),
+            had * coarse(forecast[q15] - v.draw), had * coarse(forecast[q35] - v.draw), had * fine(forecast[q35] - v.draw), had * coarse(forecast[q55] - v.draw),
+            had * coarse(forecast[q80] - v.draw), had * coarse(forecast[sustained] - v.draw), had * (2 * forecast[inStep] - 1), had,
+            s.familiar * coarse(s.usual - v.draw), s.familiar * (2 * squash(s.variety, 0.1) - 1), s.familiar, coarse(former - v.draw),
         };
     }
 
-    static Vec dot(const Vec* x, const Vec* y, int count) {
-        Vec sums[4] = {};
-        for (int i = 0; i < count; i += 4)
-            for (int k = 0; k < 4; k++) sums[k] += x[i + k] * y[i + k];
-        return sums[0] + sums[1] + sums[2] + sums[3];
+    std::array<Vec, signs> signsOf(float now, const View& v, const Surroundings& s) const {
+        return {
+            2 * squash(forecast[q80] - forecast[q15], 0.1) - 1, 2 * forecast[inStep] - 1, 3 * forecast[ending] - 1, 2 * squash(all(s.turnover), 0.15) - 0.5f,
+            all(youth(now, 1) - 0.5f), all(2 * std::sqrt(v.nodes / s.nodes) - 1), all(1 - tier), 2 * v.pinned - 1,
+            coarse(gap), 2 * squash(apart, 1) - 0.5f, 2 * s.shortage - 0.5f, v.credit / 2 - 1.5f,
+            2 * squash(shareSwing, 0.1) - 0.7f, fine(v.share - want), clamp(s.level - float(tier) - 1, -1.f, 1.f), coarse(usualShare - v.share),
+        };
     }
 
-    void think(float now, const Sums& whole, const Surroundings& s, const Weights<Vec>& w) {
+    // think shows a teacher each network's inputs.
+    void think(float now, const Sums& whole, const Surroundings& s, const Weights<Vec>& w, auto& teacher) {
         View v = look(now, whole);
         note(v);
         auto in = describe(now, v, s);
-        Vec hidden[units], out[outputs];
-        for (int i = 0; i < units; i++) hidden[i] = squash(w.bias[i] + dot(w.in[i], in.data(), inputs), 1);
-        for (int i = 0; i < outputs; i++) {
-            Vec bias = job < 0 ? w.phases[jobless][i] : known ? w.phases[sensed][i] : w.phases[blind][i];
-            out[i] = 0.5f + 0.5f * squash(bias + dot(w.out[i], hidden, units), 1) * 1.25f, out[i] = clamp(out[i], 0.f, 1.f);
+        teacher.seeJob(*this, in, v.draw), forecast = w.job.run(in);
+        for (int k : {q15, q35, q55, q80, sustained, expected}) forecast[k] = clamp(v.draw + forecastUnit * forecast[k], 0.001f, 1.f);
+        for (int k : {inStep, ending}) forecast[k] = clamp(forecast[k], 0.f, 1.f);
+        Vec pulls[leverCount];
+        auto shown = signsOf(now, v, s);
+        for (int i = 0; i < leverCount; i++) {
+            Vec sum = job < 0 ? w.levers.phases[jobless][i] : known ? w.levers.phases[sensed][i] : w.levers.phases[blind][i];
+            for (int k : heeds[i]) sum += w.levers.links[i][k] * shown[k];
+            pulls[i] = clamp(0.5f + 0.625f * squash(sum, 1), 0.f, 1.f);
         }
-        for (int k = 0; k < memories; k++) memory[k] = toward(memory[k], 4 * out[remember + k] - 2, over(0.5));
-        want = (v.seen > 0) | (inherited ? Mask{} : ~known) ? nextWant(v, out) : want;
+        follow(v, pulls), setTerms(v, pulls, s);
+        if (v.nodes > 1) tilt(now, v, w.node, teacher);
+        publish(v, pulls, s);
+    }
+
+    void follow(const View& v, const Vec* pulls) {
+        Vec own = forecast[q15] + 0.1f * (pulls[margin] - 0.5f);
+        for (int k : {q15, q35, q55}) own += (forecast[k + 1] - forecast[k]) * clamp(3 * pulls[boldness] - float(k), 0.f, 1.f);
+        own = clamp(most(own, forecast[sustained] - 0.3f * pulls[leeway] * pulls[leeway]), 0.f, 1.f);
+        Vec to = v.aim + own - aim, next = toward(want, to, to > want ? pulls[rise] : pulls[fall]);
+        Mask moves = (v.seen > 0) | (inherited ? Mask{} : ~known);
+        aim = moves ? own : aim, want = moves ? clamp(stuck > 1 ? most(next, v.bound() + leastClimb) : next, 0.f, 1.f) : want;
+    }
+
+    void setTerms(const View& v, const Vec* pulls, const Surroundings& s) {
         auto cost = [](Vec x) { return 0.003f + 0.4f * x * x * x; };
-        terms = {cost(out[raiseCost]), s.shortage > 0.6f ? all(0.003) : cost(out[cutCost] * 0.6f), cost(out[lastCost]), 1.5f * out[reserve], 0.1f + 0.9f * out[spareWorth], 0.4f + 0.6f * out[wantedWorth],
-                 0.2f + 0.8f * out[reach], 0.3f + 0.7f * out[depth]};
-        terms.raise = apart > 1.5f ? least(terms.raise, 0.03f) : terms.raise;
-        publish(now, v, out);
+        terms = {cost(pulls[raiseCost]), cost(0.6f * pulls[cutCost]), cost(pulls[lastCost]), 1.5f * pulls[reserve], 0.1f + 0.9f * pulls[spareWorth], 0.4f + 0.6f * pulls[wantedWorth],
+                 0.3f + 0.7f * pulls[depth], 6 * pulls[evening] * pulls[evening], v.share - v.setting};
+        terms.raise = apart > 1.5f ? least(terms.raise, 0.03f) : terms.raise, terms.cut = s.shortage > 0.6f ? all(0.003) : terms.cut;
     }
 
-    Vec nextWant(const View& v, const Vec* out) const {
-        Vec base = toward(toward(v.draw, peak, out[toPeak]), slow, out[toMean]);
-        Vec heeded = out[heed] * v.pinned * clamp(20 * (v.scoutDraw + v.scoutSlack - v.draw - v.slack), 0.f, 1.f), shown = heeded * least(50 * v.scoutSlack, 1.f);
-        base = toward(base, v.scoutDraw, heeded);
-        Vec aim = toward(toward(base, 1.f, (v.pinned - shown) * out[step]) + 0.3f * (out[margin] - 0.5f), out[prior], out[trust] * out[trust]);
-        Vec next = toward(v.want, aim, aim > v.want ? out[rise] : out[fall]);
-        return clamp(stuck > 1 ? most(next, v.draw + v.slack + leastClimb) : next, leastWant, 1.f);
-    }
-
-    void publish(float now, const View& v, const Vec* out) {
-        Vec perShare = 1 / most(v.share, 0.2f);
+    void tilt(float now, const View& v, const NodeNet& net, auto& teacher) {
         for (Node* n : members) {
-            Mask seen = v.nodes > 1 ? now < n->until : Mask{}, fresh = seen & n->fresh;
-            if (n->scout) fresh &= n->bound - n->tilt < v.draw + v.slack + 0.04f;
-            Vec shown = 1.2f * out[keep] * (n->bound - v.draw - v.slack) + 2 * out[bySlack] * clamp(v.slack - n->bound + n->draw, -0.15f, 0.15f) + 0.1f * out[byPinned] * (n->pinned - v.pinned);
-            n->tilt = fresh ? clamp(toward(n->tilt, shown, out[learn] * out[learn]), -0.2f, 0.2f) : n->tilt;
-            n->lead = fresh ? toward(n->lead, n->draw - v.draw, 0.15f) : n->lead, n->fresh &= ~seen;
-            n->want = clamp(want + n->tilt + is(seen) * out[own] * (n->lead - n->tilt), leastWant, 1.f);
-            if (n->scout) n->want = toward(n->want, 1.f, out[lift] * out[lift]);
-            n->peak = toward(n->want, 1.f, out[spare]), n->extra = clamp(n->tilt * perShare, -mostTilt, mostTilt);
+            Mask fresh = n->fresh & (v.seen > 0);
+            if (!any(fresh)) continue;
+            Vec lead = n->draw - v.draw;
+            NodeNet::In in = {
+                fine(lead - n->tilt), coarse(lead), fine(n->bound - n->draw), 2 * n->pinned - 1, 2 * squash(n->bound - v.bound(), 0.1), 15 * n->tilt, 30 * n->doubt, 2 * v.pinned - 1,
+                fine(v.slack), fine(v.scatter), fine(swing), fine(n->lead), 3 * n->oftener, fine(n->top - v.draw - v.top), fine(n->bottom - v.draw - v.bottom), 2 * forecast[inStep] - 1,
+                coarse(forecast[q80] - v.draw), fine(v.persistence), all(1 / v.nodes), all(youth(now, 1.5)),
+            };
+            teacher.seeNode(*this, *n, in, fresh);
+            auto out = net.run(in);
+            n->tilt = fresh ? clamp(n->tilt + tiltUnit * out[0], -0.25f, 0.25f) : n->tilt, n->doubt = fresh ? clamp(tiltUnit * out[1], 0.f, 0.1f) : n->doubt;
+            n->lead = toward(n->lead, lead, is(fresh) * 0.15f), n->oftener = toward(n->oftener, n->pinned - v.pinned, is(fresh) * 0.15f), n->fresh &= ~fresh;
+        }
+    }
+
+    void publish(const View& v, const Vec* pulls, const Surroundings& s) {
+        Vec hastens = 2 * pulls[hastening] / most(forecast[q80], 0.3f);
+        Mask guesses = (apart < 1.5f) & ((v.pinned > 0.5f) | ~known) & (v.scoutDraw + v.scoutSlack < 0.04f) & (scouts > 0 ? ~Mask{} : Mask{});
+        Vec allowed = guesses ? v.bound() + (0.02f + 0.4f * pulls[stake] * pulls[stake]) * (s.nodes / v.nodes) : all(1);
+        allowed = known ? allowed : allowed - v.bound() + v.setting;
+        for (Node* n : members) {
+            Vec more = n->tilt + 0.2f * (pulls[byPinned] - 0.5f) * n->oftener;
+            n->want = want + 2 * pulls[tilting] * more + 3 * (pulls[doubting] - 0.5f) * n->doubt;
+            if (n->scout) n->want = toward(n->want, 1.f, pulls[lift] * pulls[lift]);
+            n->want = clamp(n->want, n->lowestWant(), 1.f), n->peak = toward(n->want, 1.f, pulls[spare]), n->extra = clamp(more * hastens, -mostTilt, mostTilt);
+            n->allowed = n->scout ? all(1) : allowed + n->tilt;
+            if (job >= 0) n->former = known ? forecast[q55] : n->former;
         }
     }
 };
 
-// plainWeights returns where training starts: a rule that heeds none of the network's inputs.
+// plainWeights returns where training starts.
 inline Weights<float> plainWeights(Dice& dice) {
     Weights<float> w = {};
-    for (auto& row : w.in)
-        for (float& x : row) x = 0.15 * dice.normal();
-    for (auto& b : w.phases) {
-        b[toPeak] = 0.8, b[toMean] = -1.5, b[step] = -0.3, b[margin] = 0.05, b[prior] = 0.3, b[trust] = -2, b[rise] = 1.5, b[fall] = -0.6, b[spare] = -1;
-        b[learn] = -0.3, b[keep] = 1.1, b[byPinned] = -0.6, b[own] = -1.5, b[raiseCost] = -0.5, b[cutCost] = -0.4, b[lastCost] = 0.1, b[reserve] = 0.2, b[reach] = b[depth] = 1.5;
-        b[lift] = -0.3, b[heed] = 2;
+    w.job.scatter(dice), w.node.scatter(dice);
+    for (auto& b : w.levers.phases) {
+        b[boldness] = 0, b[margin] = 0.2, b[leeway] = 0.5, b[rise] = 1, b[fall] = 0, b[spare] = -1, b[lift] = -1.2;
+        b[raiseCost] = -0.5, b[cutCost] = -0.4, b[lastCost] = 0.1, b[reserve] = 0.2, b[stake] = -0.3, b[depth] = 2;
     }
-    w.phases[blind][trust] = 0, w.phases[jobless][step] = 0.8, w.phases[jobless][toPeak] = 0;
+    w.levers.links[stake][synchronous] = 0.7, w.levers.links[leeway][large] = 1, w.levers.links[hastening][synchronous] = 0.5;
     return w;
 }

@@ -16,10 +16,9 @@ inline Profile stepsOf(double life, auto next) {
     return p;
 }
 
-// drawProfile stretches a job's phases by slowness.
-inline Profile drawProfile(Dice& d, int kind, double life, double slowness) {
+// drawProfile stretches a job's phases by slowness. top is the demand of its busy ones.
+inline Profile drawProfile(Dice& d, int kind, double life, double slowness, double top) {
     using Next = std::array<double, 2>;
-    double top = d.pick({d.between(0.7, 0.9), d.between(0.7, 1), d.between(0.85, 1)});
     auto swing = [&](std::array<double, 3> a) { return Profile{{{0, top}, {a[0], a[2]}}, a[0] + a[1]}; };
     switch (kind) {
     case busy: return {{{0, top}}};
@@ -54,7 +53,7 @@ inline Profile drawProfile(Dice& d, int kind, double life, double slowness) {
     }
     }
     // It reads its input first, and then runs like any other.
-    Profile later = drawProfile(d, usualKinds[d.below(usualKinds.size())], life, slowness), p{{{0, d.between(0.05, 0.4)}}};
+    Profile later = drawProfile(d, usualKinds[d.below(usualKinds.size())], life, slowness, top), p{{{0, d.between(0.05, 0.4)}}};
     for (double from = slowness * d.between(2, 15); from < life; from += later.period > 0 ? later.period : life)
         for (auto s : later.steps) p.steps.push_back({from + s.at, s.level});
     return p;

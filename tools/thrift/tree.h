@@ -2,7 +2,7 @@
 #pragma once
 #include <list>
 
-#include "device.h"
+#include "teacher.h"
 
 struct Enclave {
     int first, end;
@@ -14,34 +14,43 @@ struct Enclave {
 struct Tree {
     const Lesson& l;
     const Weights<Vec>& weights;
+    Teacher teacher;
     std::vector<Device> nodes;
     std::vector<Enclave> enclaves;
     std::vector<Need> needs;
     Vec level = {}, writes = {};
     Mask isShort = {};
 
-    Tree(const Lesson& lesson, const Weights<Vec>& w) : l(lesson), weights(w), nodes(l.nodes) {
+    Tree(const Lesson& lesson, const Weights<Vec>& w, Teacher t) : l(lesson), weights(w), teacher(t), nodes(l.nodes) {
         for (int first = 0; first < l.nodes; first += l.enclaveSize) enclaves.push_back({first, std::min(first + l.enclaveSize, l.nodes)});
     }
 
     // begin makes a part of some nodes. One that is inherited has had another manager.
     void begin(float now, Enclave& e, int job, const std::vector<int>& members, bool inherited) {
         std::erase_if(e.parts, [&](Part& p) {
-            std::erase_if(p.members, [&](Node* n) { return std::ranges::count(members, static_cast<Device*>(n) - nodes.data()) > 0; });
+            std::erase_if(p.members, [&](Node* n) { return std::ranges::count(members, static_cast<Device*>(n)->number) > 0; });
             return p.members.empty();
         });
         Part& p = e.parts.emplace_back();
         p.job = job, p.tier = job < 0 ? normal : l.jobs[job].tier, p.inherited = inherited, p.began = inherited ? -1e9 : now;
         for (int i : members) {
             Device& n = nodes[i];
+            if (n.job >= 0 && !inherited) {
+                Surroundings& s = e.around;
+                float weight = 1.f / (e.end - e.first);
+                s.familiar = toward(s.familiar, 1.f, weight), s.variety = toward(s.variety, size(n.former - s.usual) * is(s.usual > 0), weight / s.familiar);
+                s.usual = toward(s.usual, n.former, weight / s.familiar);
+            }
+            if (inherited) n.former = n.resting = all(0);
             e.ended += n.job >= 0 && !inherited, n.hadJob = !inherited && (n.hadJob || n.job >= 0), p.followed |= n.hadJob;
-            n.job = job, n.tier = p.tier, n.terms = &p.terms, n.joined = now, n.until = all(-1e9), n.tilt = n.lead = all(0), n.fresh = Mask{};
-            n.scout = members.size() >= 8 && p.members.size() % 16 == 4;
+            n.job = job, n.tier = p.tier, n.terms = &p.terms, n.joined = now, n.until = all(-1e9), n.tilt = n.doubt = n.lead = n.oftener = all(0), n.fresh = n.read = Mask{};
+            n.scout = members.size() >= 8 && p.members.size() % 16 == 4, p.former += n.former / float(members.size());
+            p.scouts += n.scout, n.idle = job < 0;
             p.members.push_back(&n), p.want += clamp(n.setting, leastWant, 1.f) / float(members.size());
         }
         Sums own;
-        p.usualShare = p.want, p.addTo(own, now), e.around.level = level, e.around.nodes = l.nodes;
-        p.think(now, own, e.around, weights);
+        p.usualShare = p.aim = p.want, p.addTo(own, now), e.around.level = level, e.around.nodes = l.nodes;
+        p.think(now, own, e.around, weights, teacher);
     }
 
     std::vector<int> partOf(const Enclave& e, const Job& j) const {
@@ -88,13 +97,11 @@ struct Tree {
             for (auto& p : e.parts) {
                 Sums own;
                 if (p.job < 0) p.addTo(own, now);
-                p.think(now, p.job < 0 ? own : wholes[p.job], s, weights);
+                p.think(now, p.job < 0 ? own : wholes[p.job], s, weights, teacher);
             }
-            Vec apart = {};
-            for (int i = e.first; i < e.end; i++) apart += size(nodes[i].share - nodes[i].setting);
             float count = e.end - e.first;
             s.turnover = toward(s.turnover, e.ended / count * lap / beat, Part::over(4)), e.ended = 0;
-            s.unrest = toward(s.unrest, apart / count, Part::over(4)), s.shortage = toward(s.shortage, is(isShort), Part::over(0.5));
+            s.shortage = toward(s.shortage, is(isShort), Part::over(0.5));
         }
     }
 
@@ -162,8 +169,9 @@ struct Tree {
         for (auto& n : nodes) {
             Vec piece = n.share - left - n.setting;
             piece = least(most(piece, least(n.share, n.held) - n.setting), n.lacks);
-            Mask goes = (n.lacks > 0) & (piece >= least(n.lacks / 3, 1.f / 7)) & ~n.isWriting(tick) & n.worthRaise(tick * dt, n.setting + piece);
-            n.write(tick, goes, n.setting + (n.scout ? piece : least(piece, n.lacks * n.terms->reach))), n.budget.pay(tick * dt, goes);
+            Vec to = least(n.setting + piece, n.allowed);
+            Mask goes = (n.lacks > 0) & (piece >= least(n.lacks / 3, 1.f / 7)) & ~n.isWriting(tick) & n.worthRaise(tick * dt, to);
+            n.write(tick, goes, to), n.budget.pay(tick * dt, goes);
             n.lacks = goes ? all(0) : n.lacks, writes += is(goes);
         }
     }
