@@ -33,27 +33,48 @@ func (e *enclave) budgetAtLevel(now clock.Time, l *limit, byOffer power.Watts) p
 	return byOffer
 }
 
-// forceCuts takes the nodes that have kept more than their shares down to those, until the offers
-// fit. The largest cuts go first, and those of nodes with no write in hand go last.
+// leastForced is the least part of its range that a forced cut takes from a node which can pay for it.
+// A ceiling that follows a meter brings small cuts all the time, and those would otherwise cost every node a write.
+const leastForced = 0.02
+
+// forceCuts makes the offers fit. The nodes that are furthest above their shares go first, and those with no write
+// in hand go last. The others stand in for those, if a slight cut under their own shares is enough.
 func (e *enclave) forceCuts(now clock.Time) {
-	order := func(n *member) float64 {
-		if n.budget.Begun() && !n.budget.Affords(now) {
-			return 1 - n.aboveShare()
+	var able, unable []*member
+	var covered, lacking power.Watts
+	for _, n := range e.whole().budgeted {
+		switch {
+		case !n.sharing:
+		case !n.thrift.Budget.Begun() || n.thrift.Budget.Affords(now):
+			able, covered = append(able, n), covered+n.slightCut()
+		default:
+			unable, lacking = append(unable, n), lacking+max(n.lease.Offer()-n.share(), 0)
 		}
-		return -n.aboveShare()
 	}
-	keeping := slices.Clone(e.whole().budgeted)
-	slices.SortStableFunc(keeping, func(x, y *member) int { return cmp.Compare(order(x), order(y)) })
-	for _, n := range keeping {
-		if n.sharing && n.aboveShare() > 0 && slices.ContainsFunc(n.limits, (*limit).OverOffered) {
-			n.lowered = n.lowered || n.aboveShare() > deepCut && slices.ContainsFunc(n.limits, func(l *limit) bool { return l.lowering })
-			n.cutToShare(now)
+	furthest := func(x, y *member) int { return cmp.Compare(y.aboveShare(), x.aboveShare()) }
+	slices.SortStableFunc(able, furthest)
+	slices.SortStableFunc(unable, furthest)
+	for _, n := range able {
+		if (n.aboveShare() > 0 || lacking <= covered) && slices.ContainsFunc(n.limits, (*limit).OverOffered) {
+			n.cutTo(now, min(n.share(), n.lease.Offer()-n.slightCut()))
+		}
+	}
+	for _, n := range unable {
+		if n.aboveShare() > 0 && slices.ContainsFunc(n.limits, (*limit).OverOffered) {
+			n.lowered = n.lowered || slices.ContainsFunc(n.limits, func(l *limit) bool { return l.lowering })
+			n.cutTo(now, n.share())
 		}
 	}
 }
 
-func (n *member) cutToShare(now clock.Time) {
-	n.lease.Lower(n.share())
+// slightCut takes nothing of a job's minimum.
+func (n *member) slightCut() power.Watts {
+	least, _ := n.JobRange.Above(n.Floor, n.lease.Most())
+	return max(min(power.Watts(leastForced*float64(n.Range.Span())), n.lease.Offer()-least-n.kept), 0)
+}
+
+func (n *member) cutTo(now clock.Time, headroom power.Watts) {
+	n.lease.Lower(headroom)
 	n.queue(now)
 }
 

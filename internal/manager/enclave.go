@@ -22,6 +22,7 @@ type enclave struct {
 
 	grants *grants.Tenure
 	level  water.Level // the machine's, by the newest offer
+	nodes  int         // likewise
 
 	limits   []*limit // the enclave's own is the first
 	byPart   map[uint32]*limit
@@ -79,7 +80,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	}
 	e.ramp.band = o.Band
 	e.setRampRate(now, o.Ramp)
-	e.level, e.proving, e.tight, e.quick = o.Level, o.Proving, o.Tight, o.Quick
+	e.level, e.nodes, e.proving, e.tight, e.quick = o.Level, int(o.Nodes), o.Proving, o.Tight, o.Quick
 	e.followOffer(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce, Short: o.Short, Excess: o.Excess})
 	e.forgetStalePaces(now)
 	for _, p := range o.Parts {

@@ -53,6 +53,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		return
 	case grants.Claim:
 		n.sent.headroom, n.sent.ends = heard.Claimed, now.Add(min(r.Until.Sub(r.Clock), lease.RootTerm))
+		n.resumeWrites(now, r)
 		n.setStuck(n.lease.Held()) // until a pass has found its want, or the root would take it to have none
 		n.followClaimUnderRamp(now, r)
 		n.meet()

@@ -179,7 +179,7 @@ func (n *member) grant(now clock.Time) {
 	g.Want, g.Job, g.Pace, g.Witness, g.Moved = n.estimate.Shown(), n.jobTag(), pace, n.witness, n.Addr != n.listed
 	g.Cause, g.AtMax, g.Ramped = n.cause(), !wire.Throttled(n.most()-g.Headroom, n.Range.Span()), e.ramped()
 	n.askInGrant(now, g)
-	g.Handle = n.handle
+	g.Handle, g.Writes = n.handle, n.thrift.Budget.Tell(now)
 	n.tellOfQuarantine(g)
 	e.manager.out.Send(n.Addr, g)
 }

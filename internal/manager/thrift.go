@@ -9,6 +9,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/thrift"
+	"wattlease/internal/protocol/wire"
 )
 
 // A node whose device has a budget of writes has a share like any other, but moves to it only when that is worth a write.
@@ -20,15 +21,12 @@ const ripeWait = 4 * thrift.Deliberation
 // firstWait is the longest that such a node's first grant waits for its raise, which would otherwise queue behind it and cost a write.
 const firstWait = time.Second
 
-// deepCut is a part of a node's range. A ceiling that follows a meter brings smaller cuts all the time, so those are paid for.
-const deepCut = 0.04
-
 // thrifty is what a member with a budget keeps.
 type thrifty struct {
 	thrift  thrift.Node
-	budget  thrift.Budget
 	lacks   power.Watts // the raise that it waits for
-	lowered bool        // its next cut is for a lowering, and so outside its budget
+	lands   clock.Time  // its last write
+	lowered bool        // its next cut is for a lowering, and so leaves no debt
 	surplus clock.Time  // since when others have waited for watts that it has above its share; 0 if they do not
 }
 
@@ -55,7 +53,7 @@ func (l *limit) findBudgeted() {
 
 // followThrift has this pass look at the budgeted nodes, if their wants have been renewed.
 func (e *enclave) followThrift(now clock.Time) {
-	renewed, due := e.thrift.Update(now, e.manager.leaderAhead())
+	renewed, due := e.thrift.Update(now, thrift.Machine{Ahead: e.manager.leaderAhead(), Level: e.level, Nodes: e.nodes, Short: e.whole().short})
 	if e.due = min(e.due, due); renewed {
 		for _, n := range e.whole().budgeted {
 			n.list()
@@ -63,22 +61,48 @@ func (e *enclave) followThrift(now clock.Time) {
 	}
 }
 
+// resumeWrites takes in a claim. The node's writes under other managers count too, and one that is still landing is not undone.
+func (n *member) resumeWrites(now clock.Time, r *wire.Report) {
+	if !n.isBudgeted() {
+		return
+	}
+	counted := r.Writes != wire.Writes{}
+	if counted {
+		n.thrift.Budget = thrift.ResumeBudget(n.WritesPerMin, now, r.Writes)
+	}
+	if counted && r.Granted != r.Landed {
+		n.sent.headroom, n.lands = r.Granted, now.Add(n.Timing.Write)
+		if n.lease.Lower(r.Granted); !n.enclave.ramped() {
+			n.lease.Raise(min(r.Granted, n.lease.Held()))
+		}
+	}
+	n.thrift.Claim(n.Floor + n.lease.Offer())
+}
+
 // payForGrant is called with each grant's headroom, before that counts as sent.
 func (n *member) payForGrant(now clock.Time, headroom power.Watts) {
 	switch {
 	case !n.isBudgeted():
-	case !n.budget.Begun() && n.sent.headroom > 0:
-		n.budget = thrift.InheritedBudget(n.WritesPerMin, now)
-	case !n.budget.Begun():
-		n.budget = thrift.NewBudget(n.WritesPerMin, now.Add(n.Timing.Write))
+	case !n.thrift.Budget.Begun() && n.sent.headroom > 0:
+		n.thrift.Budget = thrift.InheritedBudget(n.WritesPerMin, now)
+	case !n.thrift.Budget.Begun():
+		n.thrift.Budget = thrift.NewBudget(n.WritesPerMin, now.Add(n.Timing.Write))
 	case n.lowered && headroom < n.sent.headroom:
 	case headroom != n.sent.headroom:
-		n.budget.Pay(now)
+		n.thrift.Budget.Pay(now)
+		n.lands = now.Add(n.Timing.Write)
 	}
 	n.lowered = false
 }
 
-func (n *member) isNew() bool { return n.isBudgeted() && !n.budget.Begun() && n.sent.headroom == 0 }
+func (n *member) isNew() bool {
+	return n.isBudgeted() && !n.thrift.Budget.Begun() && n.sent.headroom == 0
+}
+
+// isWriting reports whether a new write would only queue behind the last.
+func (n *member) isWriting(now clock.Time) bool {
+	return now < n.lands || n.lease.Offer() != n.sent.headroom && !n.isNew()
+}
 
 // aboveShare returns by what part of its range the node's offer passes its share.
 func (n *member) aboveShare() float64 {
@@ -110,6 +134,7 @@ func (e *enclave) moveBudgeted(now clock.Time) {
 }
 
 func (n *member) weighRaise(now clock.Time) {
+	n.thrift.Setting, n.thrift.Share = n.Floor+n.lease.Offer(), n.Floor+n.share()
 	if n.lacks = 0; n.sharing && n.isWorthRaise(now, n.share()) {
 		n.lacks = n.share() - n.lease.Offer()
 		for _, l := range n.limits {
@@ -122,9 +147,11 @@ func (n *member) cutIfWorth(now clock.Time) {
 	e, size := n.enclave, n.aboveShare()
 	wanted := slices.ContainsFunc(n.limits, func(l *limit) bool { return l.short })
 	if e.guardsReserve() && n.sharing && size > 0 && !e.collecting(now) {
-		n.cutToShare(now)
+		n.cutTo(now, n.share())
+		return
 	}
-	if !wanted || !n.sharing || e.collecting(now) || !n.budget.Begun() || !n.budget.WorthCut(now, size) {
+	cut := n.thrift.Cut(now)
+	if !wanted || !n.sharing || e.collecting(now) || n.isWriting(now) || cut == 0 {
 		n.surplus = 0
 		return
 	}
@@ -133,7 +160,7 @@ func (n *member) cutIfWorth(now clock.Time) {
 		e.due = min(e.due, due)
 		return
 	}
-	n.cutToShare(now)
+	n.cutTo(now, n.lease.Offer()-cut)
 }
 
 // raiseBudgeted gives room to the nodes that lack most, until they lack as little as the others.
@@ -150,8 +177,7 @@ func (e *enclave) raiseBudgeted(now clock.Time) {
 			left = max(left, l.leaves)
 		}
 		piece := n.lacks - left
-		crumb := piece < min(n.lacks/3, n.Range.Span()/7)
-		if target := n.lease.Offer() + piece; piece > 0 && !crumb && n.isWorthRaise(now, target) {
+		if target := n.lease.Offer() + piece; piece > 0 && !n.thrift.IsCrumb(n.Floor+target) && !n.isWriting(now) && n.isWorthRaise(now, target) {
 			n.lease.Raise(target)
 			n.lacks = 0
 			n.queue(now)
@@ -194,11 +220,13 @@ func (l *limit) evenLack() power.Watts {
 }
 
 func (n *member) isWorthRaise(now clock.Time, target power.Watts) bool {
-	size := float64(target-n.lease.Offer()) / float64(max(n.Range.Span(), 1))
-	if n.isNew() { // at a cold start, nodes get no more than their wants until all have answered
-		return size > 0 && (target > n.want()-n.Floor || n.heldBack != 0 && now.Sub(n.heldBack) > firstWait/2)
+	if target <= n.lease.Offer() {
+		return false
 	}
-	return n.budget.Begun() && n.budget.WorthRaise(now, size)
+	if n.isNew() { // at a cold start, nodes get no more than their wants until all have answered
+		return target > n.want()-n.Floor || n.heldBack != 0 && now.Sub(n.heldBack) > firstWait/2
+	}
+	return n.thrift.WorthRaise(now, n.Floor+target)
 }
 
 // target returns the headroom that the node is headed for.

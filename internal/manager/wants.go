@@ -39,9 +39,9 @@ func (e *enclave) groupByJob(now clock.Time) {
 			}
 		}
 	})
-	e.thrift.Regroup(now, func(yield func(*thrift.Node, thrift.Member) bool) {
+	e.thrift.Regroup(now, func(yield func(*thrift.Node, *wire.Member) bool) {
 		for _, n := range e.whole().budgeted {
-			if !yield(&n.thrift, thrift.Member{Member: &n.Member, Setting: n.Floor + n.sent.headroom}) {
+			if n.thrift.Setting = n.Floor + n.sent.headroom; !yield(&n.thrift, &n.Member) {
 				return
 			}
 		}
@@ -95,8 +95,9 @@ func (n *member) jobTag() uint32 { return wire.JobTag(n.Job) }
 // need returns the node's part in the sharing.
 func (n *member) need(most power.Watts) allocate.Need {
 	need := allocate.Need{Priority: n.Priority, Span: max(n.Range.Span(), 1), Want: n.want() - n.Floor, Most: n.usableAtPace(most)}
-	if !n.isBudgeted() {
-		need.Extra, need.Peak = n.estimate.Extra, n.estimate.Peak-n.Floor
+	need.Extra, need.Peak = n.estimate.Extra, n.estimate.Peak-n.Floor
+	if n.isBudgeted() {
+		need.Extra, need.Peak = n.thrift.Extra, n.thrift.Peak-n.Floor
 	}
 	return need
 }

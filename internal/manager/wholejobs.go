@@ -33,11 +33,12 @@ func (e *enclave) reportJobParts(now clock.Time) {
 		return
 	}
 	var parts wire.JobPartList
-	for key, part := range e.parts() {
+	for key, part := range e.parts(now) {
 		if tag := wire.JobTag(key); p.spanning[tag] == key {
 			parts = append(parts, wire.JobPart{
 				Job: tag, Nodes: uint32(part.Nodes),
 				Want: wire.FractionOf(part.Want), Top: wire.FractionOf(part.Top), Draw: wire.FractionOf(part.Draw), Pinned: wire.FractionOf(part.Pinned),
+				Slack: wire.FractionOf(part.Slack), Unseen: wire.FractionOf(part.Unseen),
 			})
 		}
 	}
@@ -49,7 +50,7 @@ func (e *enclave) reportJobParts(now clock.Time) {
 func (e *enclave) receiveWholeJobs(now clock.Time, wholes wire.JobPartList) {
 	for _, w := range wholes {
 		if key, spans := e.jobParts.spanning[w.Job]; spans {
-			whole := estimate.Part{Nodes: int(w.Nodes), Want: w.Want.Float(), Top: w.Top.Float(), Draw: w.Draw.Float(), Pinned: w.Pinned.Float()}
+			whole := estimate.Part{Nodes: int(w.Nodes), Want: w.Want.Float(), Top: w.Top.Float(), Draw: w.Draw.Float(), Pinned: w.Pinned.Float(), Slack: w.Slack.Float(), Unseen: w.Unseen.Float()}
 			e.wants.Hear(now, key, whole)
 			e.thrift.Hear(now, key, whole)
 			e.dirty = true
@@ -58,10 +59,10 @@ func (e *enclave) receiveWholeJobs(now clock.Time, wholes wire.JobPartList) {
 }
 
 // parts gives one part for each job. Where some of its nodes have budgets of writes, those speak for it.
-func (e *enclave) parts() iter.Seq2[uint64, estimate.Part] {
+func (e *enclave) parts(now clock.Time) iter.Seq2[uint64, estimate.Part] {
 	return func(yield func(uint64, estimate.Part) bool) {
 		for key, part := range e.wants.Parts() {
-			if budgeted := e.thrift.Part(key); budgeted.Nodes > 0 {
+			if budgeted := e.thrift.Part(now, key); budgeted.Nodes > 0 {
 				part = budgeted
 			}
 			if !yield(key, part) {

@@ -11,7 +11,7 @@ public:
     Lesson draw() {
         if (d.chance(0.3)) return drawContest();
         l.nodes = d.pick({48, 48, 64, 96}), seconds = d.pick({60, 60, 80, 90, 90, 120, 200});
-        l.enclaveSize = l.nodes / d.pick({1, 1, 2, 4}), l.nodesPerProcess = d.pick({1, 1, 2, 8, 24});
+        l.enclaveSize = l.nodes / d.pick({1, 2, 4, 4}), l.nodesPerProcess = d.pick({1, 1, 2, 8, 24});
         l.floor = d.pick({0.63, 0.6, d.between(0.1, 1.2)}), l.obeysEarly = d.chance(0.12);
         slowness = d.pick({1, 1, 1, 1, 2, 4}), inStep = d.pick({0, 0.8, 0.9, 1, 1, 1, 1}), ranked = d.chance(0.5), silent = d.pick({0, 0, 0, 0, 0, 0.1, 0.1, 0.15});
         if (d.chance(0.5)) mix = usualKinds;

@@ -1,5 +1,7 @@
 // A Device is a redfish node with its agent's gauge. It takes one write at a time.
 #pragma once
+#include <cstdio>
+
 #include "policy.h"
 
 constexpr int writeTicks = 10, settleTicks = 30, sampleTicks = 10, windowTicks = 5;
@@ -37,21 +39,21 @@ struct Device : Node {
         }
     }
 
-    // sense follows estimate.Gauge and thrift.Node.Hear. It reports whether it has taken a reading.
-    bool sense(int tick, float floor, float noise) {
+    // sense follows estimate.Gauge and thrift.Node.Hear.
+    void sense(int tick, float floor, float noise, bool transcribes) {
         int place = unsigned(tick + 1000 + phase) % sampleTicks;
-        if (place >= windowTicks) return false;
+        if (place >= windowTicks) return;
         if (place == 0) drawn = bounded = highest = all(0), lowest = all(1);
         drawn += drawing, bounded += inForce, lowest = least(lowest, inForce), highest = most(highest, inForce);
-        if (place < windowTicks - 1) return false;
+        if (place < windowTicks - 1) return;
         Vec raw, read = (drawn / float(windowTicks) + floor) * (trueGain * (1 + sensorError * noise)), under = bounded / float(windowTicks) + floor;
         gain = most(most(gain - sensorBias / 150, 1 - sensorBias), read / (highest + floor) - (sensorError + 0.0001f)), raw = read, read /= gain;
         auto atBound = [&] { return read + 0.0005f >= (under - (highest - lowest) / 12) * (1 - sensorError); };
         Mask obeyed = (setting < want) & (inRow >= 4) & ~atBound() & (read + 0.0005f >= (landed + floor) * (1 - sensorError));
         under = obeyed ? read : under, inRow = atBound() ? inRow + 1 : all(0);
         float now = (tick + 1) * dt;
-        if (now - windowTicks * dt < joined - dt / 2) return false;
+        if (transcribes) printf("%.1f reads %d %f %f %d %f %f\n", now, number, read[0] - floor, under[0] - floor, atBound()[0] != 0, (highest - lowest)[0], raw[0] - floor);
+        if (now - windowTicks * dt < joined - dt / 2) return;
         hear(now, highest - lowest <= 0.04f, read - floor, under - floor, atBound(), raw, sensorError * read, job >= 0);
-        return true;
     }
 };

@@ -1,9 +1,8 @@
-// This trains the weights of internal/policy/thrift by an evolution strategy. See README.md.
+// This trains the weights of internal/policy/thrift; see README.md.
 #include <atomic>
 #include <chrono>
 #include <cstdio>
 #include <fstream>
-#include <iostream>
 #include <memory>
 #include <string>
 #include <thread>
@@ -72,7 +71,7 @@ static void examine(const Course& c, const std::vector<Lesson>& exam, const Plai
 }
 
 // scaleOf returns how far one of the levers' weights is varied.
-static float scaleOf(int i) { return getenv("FREEZE") && (i < leverCount * int(signs) ? i / signs : i % leverCount) == stake ? 0 : i >= leverCount * int(signs) ? 1.5 : std::ranges::count(heeds[i / signs], i % signs); }
+static float scaleOf(int i) { return i >= leverCount * int(signs) ? 1.5 : std::ranges::count(heeds[i / signs], i % signs); }
 
 // slope plays one lesson with pairs of levers that differ from those of w in opposite ways. It points to where the cost rises.
 static Slope slope(const Course& c, const Lesson& l, const Plain& w, Dice dice, Examples* examples) {
@@ -86,7 +85,7 @@ static Slope slope(const Course& c, const Lesson& l, const Plain& w, Dice dice, 
         wide->levers[i] += c.noise * scaleOf(i) * ways[i];
     }
     Vec cost = c.cost(Play(l, *wide, dice.bits(), examples).run());
-    Vec rises = 3 * squash(cost - __builtin_shuffle(cost, partner), 3);  // or a few lessons would drown the rest
+    Vec rises = 10 * squash(cost - __builtin_shuffle(cost, partner), 10);  // or a few lessons would drown the rest
     Slope s;
     for (int i = 0; i < Slope::count; i++) s[i] = total(rises * ways[i]);
     return s;
@@ -106,16 +105,10 @@ static void pull(Slope& levers, Slope& speed, std::vector<Slope>& slopes, float 
     }
 }
 
-#ifdef EXTRA
-#include "/tmp/sharing/extra0.h"
-#endif
 // train fits the networks to what the policy meets, and meanwhile moves the levers.
 static void train(const Course& c, Plain w, const std::string& to) {
     constexpr int warmUp = 30;  // steps before the levers move
     auto exam = drawLessons(0, 1000), lessons = drawLessons(c.seed << 32, 12000);
-#ifdef EXTRA
-    mixIn(exam, lessons);
-#endif
     auto began = std::chrono::steady_clock::now();
     Pupil<JobNet> ofJobs;
     Pupil<NodeNet> ofNodes;
@@ -131,7 +124,7 @@ static void train(const Course& c, Plain w, const std::string& to) {
         });
         for (auto& e : examples) ofJobs.remember(e.jobs), ofNodes.remember(e.nodes);
         float left = 1 - 0.95f * step / c.steps, rate = 0.04f * c.rate * left * std::min(1.f * step / warmUp, 1.f);
-        each(2, [&](int i) { losses[i] = i == 0 ? ofJobs.study(w.job, c.batch, rate, judgeForecast) : ofNodes.study(w.node, c.batch, rate, judgeTilt); });
+        each(2, [&](int i) { losses[i] = i == 0 ? ofJobs.study(w.job, 2 * c.batch, rate, judgeForecast) : ofNodes.study(w.node, c.batch, rate, judgeTilt); });
         if (step > warmUp) pull(w.levers, speed, slopes, c.rate * left);
         if (step % 100 == 0 || step == c.steps) {
             printf("step %d, %.0f s: forecasts %.3f, tilts %.3f, ", step, std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count(), losses[0], losses[1]);
@@ -140,21 +133,20 @@ static void train(const Course& c, Plain w, const std::string& to) {
     }
 }
 
-#ifdef EXTRA
-#include EXTRA
-#endif
-
 int main(int count, char** given) {
     std::vector<std::string> args(given + 1, given + count);
-#ifdef EXTRA
-    if (extra(args)) return 0;
-#endif
     if (args.size() == 9 && args[0] == "learn") {
         Course c{stoi(args[3]), stoi(args[4]), stof(args[5]), stof(args[6]), stof(args[7]), stoul(args[8])};
         Dice dice{c.seed};
         train(c, args[1] == "plain" ? plainWeights(dice) : load(args[1]), args[2]);
         return 0;
     }
-    fprintf(stderr, "usage: learn FROM|plain TO STEPS BATCH RATE NOISE BREAK_PRICE SEED\n");
+    if (args.size() == 3 && args[0] == "transcribe") {
+        Lesson l = Author(stoul(args[2])).draw();
+        l.enclaveSize = l.nodes, printf("0 machine %d %f\n", l.nodes, l.floor);
+        Play(l, *inAllLanes(load(args[1])), 1).run(true);
+        return 0;
+    }
+    fprintf(stderr, "usage: learn FROM|plain TO STEPS BATCH RATE NOISE BREAK_PRICE SEED\n       transcribe WEIGHTS LESSON\n");
     return 2;
 }

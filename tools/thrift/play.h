@@ -23,7 +23,8 @@ public:
         }
     }
 
-    Score run() {
+    Score run(bool transcribes = false) {
+        tree.transcribes = transcribes;
         int first = -15 - dice.below(ticksPerSecond), takeover = 1 + dice.below(10 * l.ticks());
         for (auto& e : tree.enclaves) tree.takeOver(first, e);
         for (int tick = first, weighs = 0; tick < l.ticks(); tick++) {
@@ -35,11 +36,11 @@ public:
             if (tick >= 0 && tick == weighs) tree.weigh(tick, budget);
             if (tick >= 0 && (tick == weighs || sinceBeat == 4)) tree.raise(tick, budget);
             bool changed = tree.followJobs(tick);
-            if (tick == takeover) tree.takeOver(tick, tree.enclaves[dice.below(tree.enclaves.size())]);
+            if (tick == takeover && !transcribes) tree.takeOver(tick, tree.enclaves[dice.below(tree.enclaves.size())]);
             if (sinceBeat == 0) tree.think(tick * dt);
             if (changed || sinceBeat == 0) tree.pour(budget), weighs = tick + 1;
             for (size_t k = 0; k < l.jobs.size(); k++) work(tick, k);
-            for (int i = 0; i < l.nodes; i++) tree.nodes[i].sense(tick, l.floor, noises[(i * 53 + tick * 11) & 1023]);
+            for (int i = 0; i < l.nodes; i++) tree.nodes[i].sense(tick, l.floor, noises[(i * 53 + tick * 11) & 1023], tree.transcribes);
             if (tick >= 0) judge.note(l, tick, tree.nodes, levels);
         }
         return sumUp();

@@ -12,19 +12,15 @@ using JobNet = Network<52, 32, forecasts>;
 using NodeNet = Network<20, 12, 2>;
 constexpr float forecastUnit = 0.25, tiltUnit = 0.03;
 
-enum Lever {
-    boldness, margin, leeway, rise, fall, spare, lift, tilting, hastening, doubting, byPinned,
-    raiseCost, cutCost, lastCost, reserve, spareWorth, wantedWorth, stake, depth, evening, leverCount,
-};
-enum Sign { width, synchronous, endsSoon, churn, young, large, ranking, held, lacking, longApart, shortOfWatts, savings, restless, satisfied, plenty, belowUsual, signs };
+enum Lever { boldness, margin, leeway, rise, fall, tilting, hastening, byPinned, raiseCost, cutCost, lastCost, reserve, crumb, depth, evening, leverCount };
+enum Sign { width, synchronous, endsSoon, churn, young, large, ranking, held, lacking, lingering, shortOfWatts, savings, restless, satisfied, plenty, belowUsual, signs };
 
 // These are the signs that each lever heeds. With all of them, the noise of training outweighed what they told.
 inline const std::vector<int> heeds[leverCount] = {
-    {width, synchronous, large, held, ranking, churn, plenty}, {width, synchronous, held, churn, plenty, large}, {synchronous, large, held},
-    {width, young, churn}, {width, young, churn, synchronous}, {width}, {synchronous, large, held, young, satisfied},
-    {synchronous, held}, {synchronous}, {synchronous}, {synchronous},
-    {endsSoon, churn, width, restless, large, lacking, young, belowUsual}, {churn, shortOfWatts, restless, ranking, large}, {churn}, {churn, ranking}, {churn}, {churn},
-    {synchronous, churn, young, satisfied, plenty}, {churn, restless, belowUsual, lacking, longApart, ranking}, {synchronous, endsSoon, churn},
+    {width, synchronous, large, held, ranking, churn, plenty, young, endsSoon, satisfied, lingering}, {width, synchronous, held, churn, plenty, large, young}, {synchronous, large, held, width},
+    {width, young, churn, held}, {width, young, churn, synchronous, held}, {synchronous, held}, {synchronous}, {synchronous},
+    {endsSoon, churn, width, restless, large, lacking, young, belowUsual, savings}, {churn, shortOfWatts, restless, ranking, young, lacking, satisfied}, {churn, synchronous}, {churn, ranking},
+    {young, large, synchronous, savings}, {churn, restless, belowUsual, lacking, ranking, satisfied}, {synchronous, endsSoon, savings},
 };
 
 // Levers turn a few signs into the policy's choices.
@@ -44,7 +40,7 @@ struct Weights {
 };
 
 constexpr float lap = 11, beat = 1, period = 10;  // seconds
-constexpr float leastWant = 0.03, restingWant = 0.01, leastClimb = 0.06, mostTilt = 0.3, farApart = 0.1;
+constexpr float leastWant = 0.03, restingWant = 0.01, leastClimb = 0.06, unannounced = 0.85, mostTilt = 0.3, farApart = 0.1, spareWorth = 0.5, settlingIn = 0.6;
 
 // Budget counts a node's writes from time zero.
 struct Budget {
@@ -56,7 +52,7 @@ struct Budget {
 };
 
 struct Terms {
-    Vec raise, cut, last, reserve, spare, wanted, depth, uneven, common;
+    Vec raise, cut, last, reserve, crumb, depth, evening, peers;
 };
 
 struct Node {
@@ -64,8 +60,8 @@ struct Node {
     Budget budget;
     Vec draw = {}, bound = {}, pinned = {}, until = all(-1e9), tilt = {}, doubt = {}, lead = {}, oftener = {}, top = {}, bottom = {};
     Mask fresh = {}, read = {};
-    bool scout = false, idle = true;
-    Vec former = {}, allowed = {};
+    bool idle = true;
+    Vec former = {};
     Vec resting = {};  // what its sensor reads while it idles, before any correction; 0 until that is known
     float joined = -1e9;
     const Terms* terms = nullptr;
@@ -73,7 +69,7 @@ struct Node {
     void hear(float now, Mask steady, Vec drawn, Vec under, Mask atBound, Vec raw, Vec error, bool hasJob) {
         under = clamp(under, 0.f, 1.f);
         if (!hasJob) {
-            Mask rests = (resting > 0) & (under < leastWant) ? raw < resting + 1.5f * error : drawn < leastWant * 2 / 3 & (~atBound | (under < leastWant * 3 / 4));
+            Mask rests = (resting > 0) & (under < leastWant) ? raw < resting + 1.5f * error : (drawn < leastWant * 2 / 3) & (~atBound | (under < leastWant * 3 / 4));
             Mask shows = steady & rests & (resting > 0 ? under >= restingWant * 3 / 4 : under >= leastWant * 3 / 4);
             resting = shows ? resting > 0 ? toward(resting, raw, 0.2f) : raw : resting, atBound = ~rests & (atBound | (under < leastWant)), drawn = rests ? all(0) : drawn;
         }
@@ -84,15 +80,14 @@ struct Node {
 
     Vec lowestWant() const { return idle ? resting > 0 ? all(restingWant) : all(leastWant) : all(leastWant); }
 
+    Vec ahead() const { return setting - terms->peers * (1 + extra); }
+
     Mask worthRaise(float now, Vec to) const {
         Vec split = clamp(want, setting, to), cost = (setting < lowestWant() * 0.75f) & (to >= lowestWant() * 0.75f) ? all(0) : terms->raise;
-        return (to > setting) & affords(split - setting + terms->spare * (to - split) + terms->uneven * clamp(share - setting - terms->common, 0.f, to - setting), cost, budget.credit(now));
+        return (to > setting) & affords(split - setting + spareWorth * (to - split) + terms->evening * clamp(-ahead(), 0.f, to - setting), cost, budget.credit(now));
     }
 
-    Mask worthCut(float now) const {
-        Vec split = clamp(want, share, setting);
-        return (share < setting) & affords(terms->wanted * (split - share) + setting - split + terms->uneven * clamp(setting - share + terms->common, 0.f, setting - share), terms->cut, budget.credit(now) - terms->reserve);
-    }
+    Mask worthCut(float now) const { return (share < setting) & affords(setting - share + terms->evening * clamp(ahead(), 0.f, setting - share), terms->cut, budget.credit(now) - terms->reserve); }
 
     Mask affords(Vec worth, Vec cost, Vec credit) const {
         Vec dearth = most(4 - credit, 0.f) * (1.f / 3);
@@ -120,7 +115,6 @@ inline Vec coarse(Vec d) { return 2 * squash(d, 0.3); }
 struct Part {
     int job = -1, tier = normal;
     std::vector<Node*> members;
-    int scouts = 0;
     float began = -1e9;
     bool followed = false, inherited = false;
     Vec aim = {}, want = {}, former = {};
@@ -128,6 +122,7 @@ struct Part {
 
     Mask known = {};
     Vec last = {}, quick = {}, slow = {}, peak = {}, longPeak = {}, trough = {}, swing = {}, pinned = {}, longPinned = {}, pinnedAt = {}, freeAt = {}, stuck = {};
+    Vec read = {}, trend = {}, dipped = {}, run = {};
     Vec usualShare = {}, shareSwing = {}, gap = {}, apart = {};
     JobNet::Out forecast = {};
 
@@ -135,7 +130,6 @@ struct Part {
         Vec draw, slack, pinned, seen, aim;
         float nodes;
         Vec setting = {}, share = {}, credit = {}, uneven = {}, scatter = {}, persistence = {}, top = {}, bottom = {};
-        Vec scouted = {}, scoutDraw = {}, scoutSlack = {};
 
         Vec bound() const { return draw + slack; }
     };
@@ -144,7 +138,7 @@ struct Part {
         s.nodes += members.size(), s.aim += aim * float(members.size());
         for (Node* n : members) {
             Vec seen = is(now < n->until);
-            if (!n->scout) s.draw += seen * n->draw, s.slack += seen * (n->bound - n->draw), s.pinned += seen * n->pinned, s.seen += seen;
+            s.draw += seen * n->draw, s.slack += seen * (n->bound - n->draw), s.pinned += seen * n->pinned, s.seen += seen;
         }
     }
 
@@ -156,15 +150,10 @@ struct Part {
         for (Node* n : members) {
             Vec counts = is(seen & (now < n->until));
             v.setting += each * n->setting, v.share += each * n->share, v.credit += each * n->budget.credit(now);
-            if (n->scout) {
-                v.scouted += counts, v.scoutDraw += counts * (n->draw - n->tilt - v.draw), v.scoutSlack += counts * (n->bound - n->draw - v.slack);
-                continue;
-            }
             others += counts, v.scatter += counts * size(n->draw - v.draw), v.persistence += counts * size(n->lead);
             v.top += counts * (n->top - v.draw), v.bottom += counts * (n->bottom - v.draw);
         }
         for (Vec* x : {&v.scatter, &v.persistence, &v.top, &v.bottom}) *x /= most(others, 1.f);
-        for (Vec* x : {&v.scoutDraw, &v.scoutSlack, &v.scouted}) *x /= most(v.scouted, 1.f);
         for (Node* n : members) v.uneven += each * size(n->share - n->setting - v.share + v.setting);
         return v;
     }
@@ -177,7 +166,10 @@ struct Part {
         for (Vec* x : {&last, &quick, &slow, &peak, &longPeak, &trough}) *x = known ? *x : v.draw;
         for (Vec* x : {&pinned, &longPinned}) *x = known ? *x : v.pinned;
         auto set = [&](Vec& x, Vec to) { x = seen ? to : x; };
-        known |= seen;
+        known |= seen, read += rate * (beat / lap);
+        Mask dips = v.draw < longPeak - 0.15f;
+        dipped = dips ? all(0) : dipped + beat / lap, run = dips ? run + beat / lap : all(0);
+        trend = toward(trend, clamp(v.draw - last, -0.03f, 0.03f) * (1 - v.pinned), rate * over(0.7));
         swing = toward(swing, size(v.draw - last), rate * over(1)), set(last, v.draw);
         quick = toward(quick, v.draw, rate * over(0.4)), slow = toward(slow, v.draw, rate * over(2));
         set(peak, most(toward(peak, v.draw, over(1.5)), v.draw)), set(longPeak, most(toward(longPeak, v.draw, over(6)), v.draw));
@@ -201,7 +193,7 @@ struct Part {
             3 * v.draw - 1.5f, fine(v.slack), coarse(v.slack), 2 * v.pinned - 1, squash(v.pinned, 0.1), 2 * pinned - 1, 2 * longPinned - 1, squash(longPinned, 0.05),
             1 - v.seen, fine(v.setting - bound), coarse(v.setting - bound), coarse(quick - v.draw), fine(quick - v.draw), coarse(slow - v.draw), coarse(peak - v.draw), coarse(longPeak - peak),
             coarse(trough - v.draw), fine(swing), coarse(swing), coarse(pinnedAt - v.draw), coarse(freeAt - v.draw), fine(v.scatter), coarse(v.scatter), fine(v.persistence),
-            coarse(v.top), fine(v.top - v.slack), coarse(v.bottom), v.scouted, coarse(v.scoutDraw), fine(v.scoutSlack), coarse(v.scoutDraw + v.scoutSlack), fine(v.scoutDraw),
+            coarse(v.top), fine(v.top - v.slack), coarse(v.bottom), 2 * squash(trend, 0.01), 2 * squash(stuck, 0.5), 2 * squash(dipped, 1) - 1, 2 * squash(run, 0.7), coarse(freeAt - bound),
             all(youth(now, 0.4)), all(youth(now, 1.5)), all(youth(now, 5)), all(job < 0), all(followed), is(~known), all(1 / v.nodes), 2 * squash(all(s.turnover), 0.15),
             had * coarse(forecast[q15] - v.draw), had * coarse(forecast[q35] - v.draw), had * fine(forecast[q35] - v.draw), had * coarse(forecast[q55] - v.draw),
             had * coarse(forecast[q80] - v.draw), had * coarse(forecast[sustained] - v.draw), had * (2 * forecast[inStep] - 1), had,
@@ -213,7 +205,7 @@ struct Part {
         return {
             2 * squash(forecast[q80] - forecast[q15], 0.1) - 1, 2 * forecast[inStep] - 1, 3 * forecast[ending] - 1, 2 * squash(all(s.turnover), 0.15) - 0.5f,
             all(youth(now, 1) - 0.5f), all(2 * std::sqrt(v.nodes / s.nodes) - 1), all(1 - tier), 2 * v.pinned - 1,
-            coarse(gap), 2 * squash(apart, 1) - 0.5f, 2 * s.shortage - 0.5f, v.credit / 2 - 1.5f,
+            coarse(gap), 2 * squash(stuck, 0.5) - 0.5f, 2 * s.shortage - 0.5f, v.credit / 2 - 1.5f,
             2 * squash(shareSwing, 0.1) - 0.7f, fine(v.share - want), clamp(s.level - float(tier) - 1, -1.f, 1.f), coarse(usualShare - v.share),
         };
     }
@@ -233,9 +225,10 @@ struct Part {
             for (int k : heeds[i]) sum += w.levers.links[i][k] * shown[k];
             pulls[i] = clamp(0.5f + 0.625f * squash(sum, 1), 0.f, 1.f);
         }
+        if (inherited && job >= 0) pulls[fall] = read < settlingIn ? all(0) : pulls[fall];
         follow(v, pulls), setTerms(v, pulls, s);
         if (v.nodes > 1) tilt(now, v, w.node, teacher);
-        publish(v, pulls, s);
+        publish(pulls);
     }
 
     void follow(const View& v, const Vec* pulls) {
@@ -243,14 +236,15 @@ struct Part {
         for (int k : {q15, q35, q55}) own += (forecast[k + 1] - forecast[k]) * clamp(3 * pulls[boldness] - float(k), 0.f, 1.f);
         own = clamp(most(own, forecast[sustained] - 0.3f * pulls[leeway] * pulls[leeway]), 0.f, 1.f);
         Vec to = v.aim + own - aim, next = toward(want, to, to > want ? pulls[rise] : pulls[fall]);
+        if (job < 0) next = (v.bound() < 0.1f) & (v.pinned > 0.5f) & (pinned > 0.5f) ? most(next, unannounced) : next;
         Mask moves = (v.seen > 0) | (inherited ? Mask{} : ~known);
         aim = moves ? own : aim, want = moves ? clamp(stuck > 1 ? most(next, v.bound() + leastClimb) : next, 0.f, 1.f) : want;
     }
 
     void setTerms(const View& v, const Vec* pulls, const Surroundings& s) {
         auto cost = [](Vec x) { return 0.003f + 0.4f * x * x * x; };
-        terms = {cost(pulls[raiseCost]), cost(0.6f * pulls[cutCost]), cost(pulls[lastCost]), 1.5f * pulls[reserve], 0.1f + 0.9f * pulls[spareWorth], 0.4f + 0.6f * pulls[wantedWorth],
-                 0.3f + 0.7f * pulls[depth], 6 * pulls[evening] * pulls[evening], v.share - v.setting};
+        terms = {cost(pulls[raiseCost]), cost(pulls[cutCost]), cost(pulls[lastCost]), 1.5f * pulls[reserve], 0.9f * pulls[crumb], 0.3f + 0.7f * pulls[depth],
+                 8 * pulls[evening] * pulls[evening], v.seen > 0 ? v.bound() : v.setting};
         terms.raise = apart > 1.5f ? least(terms.raise, 0.03f) : terms.raise, terms.cut = s.shortage > 0.6f ? all(0.003) : terms.cut;
     }
 
@@ -271,17 +265,12 @@ struct Part {
         }
     }
 
-    void publish(const View& v, const Vec* pulls, const Surroundings& s) {
+    void publish(const Vec* pulls) {
         Vec hastens = 2 * pulls[hastening] / most(forecast[q80], 0.3f);
-        Mask guesses = (apart < 1.5f) & ((v.pinned > 0.5f) | ~known) & (v.scoutDraw + v.scoutSlack < 0.04f) & (scouts > 0 ? ~Mask{} : Mask{});
-        Vec allowed = guesses ? v.bound() + (0.02f + 0.4f * pulls[stake] * pulls[stake]) * (s.nodes / v.nodes) : all(1);
-        allowed = known ? allowed : allowed - v.bound() + v.setting;
         for (Node* n : members) {
-            Vec more = n->tilt + 0.2f * (pulls[byPinned] - 0.5f) * n->oftener;
-            n->want = want + 2 * pulls[tilting] * more + 3 * (pulls[doubting] - 0.5f) * n->doubt;
-            if (n->scout) n->want = toward(n->want, 1.f, pulls[lift] * pulls[lift]);
-            n->want = clamp(n->want, n->lowestWant(), 1.f), n->peak = toward(n->want, 1.f, pulls[spare]), n->extra = clamp(more * hastens, -mostTilt, mostTilt);
-            n->allowed = n->scout ? all(1) : allowed + n->tilt;
+            Vec more = n->tilt + 0.3f * (pulls[byPinned] - 0.5f) * n->oftener;
+            n->want = clamp(want + 2 * pulls[tilting] * more, n->lowestWant(), 1.f), n->extra = clamp(more * hastens, -mostTilt, mostTilt);
+            n->peak = clamp(forecast[q80] + n->tilt, n->want, 1.f);
             if (job >= 0) n->former = known ? forecast[q55] : n->former;
         }
     }
@@ -292,9 +281,8 @@ inline Weights<float> plainWeights(Dice& dice) {
     Weights<float> w = {};
     w.job.scatter(dice), w.node.scatter(dice);
     for (auto& b : w.levers.phases) {
-        b[boldness] = 0, b[margin] = 0.2, b[leeway] = 0.5, b[rise] = 1, b[fall] = 0, b[spare] = -1, b[lift] = -1.2;
-        b[raiseCost] = -0.5, b[cutCost] = -0.4, b[lastCost] = 0.1, b[reserve] = 0.2, b[stake] = -0.3, b[depth] = 2;
+        b[boldness] = -0.3, b[margin] = 0.3, b[leeway] = 0.6, b[rise] = 1, b[fall] = 0.7, b[tilting] = b[hastening] = -0.4, b[byPinned] = 0.3;
+        b[raiseCost] = -0.8, b[lastCost] = 0.1, b[depth] = 2;
     }
-    w.levers.links[stake][synchronous] = 0.7, w.levers.links[leeway][large] = 1, w.levers.links[hastening][synchronous] = 0.5;
     return w;
 }

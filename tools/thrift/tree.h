@@ -1,5 +1,6 @@
 // A Tree stands for the root and the managers together. It follows manager/thrift.go and allocate.Ration.
 #pragma once
+#include <cstdio>
 #include <list>
 
 #include "teacher.h"
@@ -20,6 +21,7 @@ struct Tree {
     std::vector<Need> needs;
     Vec level = {}, writes = {};
     Mask isShort = {};
+    bool transcribes = false;  // prints what the first lane's policy is told and answers, for a test of the product
 
     Tree(const Lesson& lesson, const Weights<Vec>& w, Teacher t) : l(lesson), weights(w), teacher(t), nodes(l.nodes) {
         for (int first = 0; first < l.nodes; first += l.enclaveSize) enclaves.push_back({first, std::min(first + l.enclaveSize, l.nodes)});
@@ -31,6 +33,11 @@ struct Tree {
             std::erase_if(p.members, [&](Node* n) { return std::ranges::count(members, static_cast<Device*>(n)->number) > 0; });
             return p.members.empty();
         });
+        if (transcribes) {
+            transcribeStanding(now), printf("%.1f begins %d %d", now, job + 1, job < 0 ? normal : l.jobs[job].tier);
+            for (int i : members) printf(" %d", i);
+            puts("");
+        }
         Part& p = e.parts.emplace_back();
         p.job = job, p.tier = job < 0 ? normal : l.jobs[job].tier, p.inherited = inherited, p.began = inherited ? -1e9 : now;
         for (int i : members) {
@@ -44,12 +51,12 @@ struct Tree {
             if (inherited) n.former = n.resting = all(0);
             e.ended += n.job >= 0 && !inherited, n.hadJob = !inherited && (n.hadJob || n.job >= 0), p.followed |= n.hadJob;
             n.job = job, n.tier = p.tier, n.terms = &p.terms, n.joined = now, n.until = all(-1e9), n.tilt = n.doubt = n.lead = n.oftener = all(0), n.fresh = n.read = Mask{};
-            n.scout = members.size() >= 8 && p.members.size() % 16 == 4, p.former += n.former / float(members.size());
-            p.scouts += n.scout, n.idle = job < 0;
+            p.former += n.former / float(members.size());
+            n.idle = job < 0;
             p.members.push_back(&n), p.want += clamp(n.setting, leastWant, 1.f) / float(members.size());
         }
         Sums own;
-        p.usualShare = p.aim = p.want, p.addTo(own, now), e.around.level = level, e.around.nodes = l.nodes;
+        p.usualShare = p.aim = p.want, p.addTo(own, now), e.around.nodes = l.nodes;
         p.think(now, own, e.around, weights, teacher);
     }
 
@@ -79,14 +86,20 @@ struct Tree {
 
     // takeOver forgets all that a manager knew.
     void takeOver(int tick, Enclave& e) {
-        e.around = {};
+        e.around = {.shortage = is(isShort)};
         for (size_t k = 0; k < l.jobs.size(); k++)
             if (auto members = partOf(e, l.jobs[k]); !members.empty() && nodes[members[0]].job == int(k)) begin(tick * dt, e, k, members, true);
         for (int i = e.first; i < e.end; i++)
             if (nodes[i].job < 0) begin(tick * dt, e, -1, {i}, true);
     }
 
+    void transcribeStanding(float now) const {
+        for (auto& n : nodes)
+            if (transcribes) printf("%.1f stands %d %f %f %f\n", now, n.number, n.setting[0], n.share[0], n.budget.unspent(now)[0]);
+    }
+
     void think(float now) {
+        transcribeStanding(now);
         std::vector<Sums> wholes(l.jobs.size());
         for (auto& e : enclaves)
             for (auto& p : e.parts)
@@ -103,6 +116,10 @@ struct Tree {
             s.turnover = toward(s.turnover, e.ended / count * lap / beat, Part::over(4)), e.ended = 0;
             s.shortage = toward(s.shortage, is(isShort), Part::over(0.5));
         }
+        if (!transcribes) return;
+        printf("%.1f beat %f %d\n", now, level[0], isShort[0] != 0);
+        for (auto& n : nodes) printf("%.1f wants %d %f %f %d %d\n", now, n.number, n.want[0], n.extra[0], n.worthRaise(now, n.share)[0] != 0, n.worthCut(now)[0] != 0);
+        for (auto& p : enclaves[0].parts) printf("%.1f settles %d %f\n", now, static_cast<Device*>(p.members[0])->number, p.want[0]);
     }
 
     // pour finds the shares.
@@ -156,23 +173,24 @@ struct Tree {
         isShort = missing > 0;
     }
 
-    // raise gives room to the nodes that lack most, until they lack as little as the others.
+    // raise divides the room among the enclaves by what they lack. In each, the nodes that lack most rise until they lack as little as the others.
     void raise(int tick, float budget) {
         Vec room = all(budget), lacks = {}, wished = {};
-        needs.clear();
-        for (auto& n : nodes) {
-            needs.push_back({0, n.lacks > 0 ? most(n.share - n.held, 0.f) : all(0), all(1)});
-            room -= n.held, lacks += needs.back().want, wished += n.lacks;
-        }
+        auto needed = [](const Device& n) { return n.lacks > 0 ? most(n.share - n.held, 0.f) : all(0); };
+        for (auto& n : nodes) room -= n.held, lacks += needed(n), wished += n.lacks;
         if (!any(wished > 0)) return;
-        Vec left = fill(needs, 1, lacks - most(room, 0.f));
-        for (auto& n : nodes) {
-            Vec piece = n.share - left - n.setting;
-            piece = least(most(piece, least(n.share, n.held) - n.setting), n.lacks);
-            Vec to = least(n.setting + piece, n.allowed);
-            Mask goes = (n.lacks > 0) & (piece >= least(n.lacks / 3, 1.f / 7)) & ~n.isWriting(tick) & n.worthRaise(tick * dt, to);
-            n.write(tick, goes, to), n.budget.pay(tick * dt, goes);
-            n.lacks = goes ? all(0) : n.lacks, writes += is(goes);
+        Vec unmet = clamp(1 - room / (lacks + 1e-6f), 0.f, 1.f);
+        for (auto& e : enclaves) {
+            needs.clear(), lacks = all(0);
+            for (int i = e.first; i < e.end; i++) needs.push_back({0, needed(nodes[i]), all(1)}), lacks += needs.back().want;
+            Vec left = fill(needs, 1, lacks * unmet);
+            for (int i = e.first; i < e.end; i++) {
+                Device& n = nodes[i];
+                Vec piece = least(most(n.share - left, least(n.share, n.held)) - n.setting, n.lacks);
+                Mask goes = (n.lacks > 0) & (piece >= n.terms->crumb * least(n.lacks, 0.4f)) & ~n.isWriting(tick) & n.worthRaise(tick * dt, n.setting + piece);
+                n.write(tick, goes, n.setting + piece), n.budget.pay(tick * dt, goes);
+                n.lacks = goes ? all(0) : n.lacks, writes += is(goes);
+            }
         }
     }
 };

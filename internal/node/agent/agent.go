@@ -82,6 +82,7 @@ type sensing struct {
 
 // grant is what an agent goes on using of a wire.Grant.
 type grant struct {
+	Writes                 wire.Writes
 	Seq, FloorVersion      uint64
 	Floor, Headroom, Want  power.Watts
 	Until, Anchor          clock.Time
@@ -290,7 +291,7 @@ func (a *Agent) take(g *wire.Grant) {
 	a.ackOwed, a.counted = g.Ack, max(a.counted, g.Headroom)
 	a.grant = grant{
 		Seq: g.Seq, FloorVersion: g.FloorVersion, Floor: g.Floor, Headroom: g.Headroom, Want: g.Want, Until: g.Until, Anchor: g.Anchor,
-		Handle: g.Handle, Cause: g.Cause, Witness: g.Witness, Ramped: g.Ramped, AtMax: g.AtMax, OnTrial: g.OnTrial,
+		Handle: g.Handle, Cause: g.Cause, Witness: g.Witness, Ramped: g.Ramped, AtMax: g.AtMax, OnTrial: g.OnTrial, Writes: g.Writes,
 	}
 	a.meter.conduct.hear(g, a.meter.covers)
 	a.pace = min(g.Pace, lease.NodeTerm/2)

@@ -199,6 +199,9 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	r.Unreplaced, r.Keeps, r.KeptFrom = w.unreplaced(r.Holding), w.kept() > 0, w.keptFrom()
 	unproven := a.unproven(now, holding)
 	r.Unreplaced = max(r.Unreplaced, unproven)
+	if !r.Obeying && a.grant.Writes != (wire.Writes{}) { // the grant may be a renewal younger than its anchor
+		r.Writes, r.Granted = a.grant.Writes.After(now.Sub(a.grant.Anchor)-lease.NodeRenewal), a.grant.Headroom
+	}
 	if !r.Obeying {
 		r.Floor, r.FormerFloor, r.Want = a.grant.Floor, a.formerFloor, cmp.Or(a.grant.Want, r.Want)
 	}

@@ -5,126 +5,149 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/policy/estimate"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
 
-// Enclave works out the wants of those of an enclave's nodes that have budgets. The zero value has none.
+// Enclave plans for those of an enclave's nodes that have budgets. The zero value has none.
 //
 // Its owner calls Regroup after each change of the roster, Node.Hear with each report, and Update in each pass.
 type Enclave struct {
-	jobs   []*job
-	period time.Duration // of its beats: the shortest time between two of a sensor's readings
-	next   clock.Time    // the next beat
+	jobs      []*job
+	byKey     map[uint64]*job
+	nodes     int
+	machine   Machine
+	beat, lap time.Duration // the shortest of its nodes'
+	next      clock.Time    // the next beat
+	ended     int           // how many nodes' jobs have since the last
+	turnover  float32       // the share of its nodes whose jobs have lately ended in a lap
+	shortage  float32       // how often raises have lately found no watts
+
+	familiar       float32 // how much the next two rest on, from 0 to 1
+	usual, variety float32 // the demand of the jobs that have ended, and how far those differed
 }
 
-// job is the nodes of one job in one enclave. Those with no job are one too.
-type job struct {
-	key     uint64
-	members []*Node
-	whole   estimate.Part // with those of other enclaves
-	heard   clock.Time
+// Machine is what the root says of the whole.
+type Machine struct {
+	Ahead time.Duration // its leader's clock, less the manager's
+	Level water.Level
+	Nodes int
+	Short bool // as in wire.Offer
 }
 
-// Member is a node as the roster lists it, with its present setting.
-type Member struct {
-	*wire.Member
-	Setting power.Watts
-}
+// beatsPerLap is how often a job's network runs while a move shows in the readings.
+const beatsPerLap = 11
 
-// Regroup takes the nodes that have budgets. Those whose jobs have changed have new wants at once.
-func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, Member]) {
-	known := make(map[uint64]*job, len(e.jobs))
+// Regroup takes the nodes that have budgets, whose Settings must be up to date. Those whose jobs have changed have new wants at once.
+func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) {
 	for _, j := range e.jobs {
-		known[j.key], j.members = j, j.members[:0]
+		j.members = j.members[:0]
 	}
-	e.jobs, e.period = e.jobs[:0], time.Minute
+	known, started := e.byKey, []*job(nil)
+	e.jobs, e.byKey, e.nodes, e.beat, e.lap = e.jobs[:0], make(map[uint64]*job, len(known)), 0, time.Hour, time.Hour
 	for n, m := range nodes {
-		j, t := known[m.Job], m.Timing
+		t := m.Timing
+		n.span, n.window, n.lap = m.Range, t.Window, max(t.Write+t.Settle+t.Sample+t.Window, periodOf(m.WritesPerMin))
+		e.nodes, e.lap, e.beat = e.nodes+1, min(e.lap, n.lap), min(e.beat, max(n.lap/beatsPerLap, 4*Deliberation))
+		j := n.job
+		if j == nil || j.key != m.Job || m.Job != 0 {
+			if j = e.byKey[m.Job]; j == nil {
+				j = known[m.Job]
+			}
+		}
 		if j == nil {
-			j = &job{key: m.Job}
-			known[m.Job] = j
+			j = newJob(now, m, n)
+			started = append(started, j)
 		}
 		if j.members = append(j.members, n); len(j.members) == 1 {
-			e.jobs = append(e.jobs, j)
+			e.jobs, j.priority = append(e.jobs, j), m.Priority
 		}
-		n.span, n.window, n.lap = m.Range, t.Window, max(t.Write+t.Settle+t.Sample+t.Window, periodOf(m.WritesPerMin))
-		if e.period = min(e.period, max(t.Sample, 4*Deliberation)); n.job != j {
-			n.join(now, j, m.Setting)
-			n.publish(n.own)
+		if m.Job != 0 {
+			e.byKey[m.Job] = j
 		}
+	}
+	for _, j := range e.jobs {
+		for _, n := range j.members {
+			if n.job != j {
+				e.join(now, n, j)
+			}
+		}
+	}
+	for _, j := range started {
+		j.begin()
+		j.think(now, e)
 	}
 }
 
-// Update reports whether the wants have been renewed, and when it should be called again. They all change on a beat of the root
-// leader's clock, which is ahead of the manager's by some time. Changes that came one by one would each cost the other nodes a write.
-func (e *Enclave) Update(now clock.Time, ahead time.Duration) (renewed bool, due clock.Time) {
-	if len(e.jobs) == 0 {
+// newJob takes the job's first node. If that is new here, the job has most likely run for long.
+func newJob(now clock.Time, m *wire.Member, first *Node) *job {
+	if first.job == nil {
+		return &job{key: m.Job}
+	}
+	return &job{key: m.Job, began: now}
+}
+
+// begin starts from what the job's nodes have.
+func (j *job) begin() {
+	each := 1 / float32(len(j.members))
+	j.want, j.former = 0, 0
+	for _, n := range j.members {
+		j.want, j.former = j.want+each*clamp(n.part(n.Setting), leastWant, 1), j.former+each*n.former
+	}
+	j.aim, j.past.usualShare = j.want, j.want
+}
+
+func (e *Enclave) join(now clock.Time, n *Node, j *job) {
+	if !n.isJobless() {
+		weight := 1 / float32(e.nodes)
+		e.ended, e.familiar = e.ended+1, toward(e.familiar, 1, weight)
+		e.variety, e.usual = toward(e.variety, abs(n.former-e.usual)*is(e.usual > 0), weight/e.familiar), toward(e.usual, n.former, weight/e.familiar)
+	}
+	j.followed = j.followed || n.job != nil && (n.job.key != 0 || n.job.followed)
+	n.job, n.joined, n.reading, n.traits = j, now, reading{}, traits{}
+	n.Want, n.Peak, n.Extra = n.watts(max(j.want, leastWant)), 0, 0
+}
+
+// Update reports whether the wants have been renewed, and when it should be called again. They all change on a beat of
+// the root leader's clock. Changes that came one by one would each cost the other nodes a write.
+func (e *Enclave) Update(now clock.Time, m Machine) (renewed bool, due clock.Time) {
+	if e.machine = m; len(e.jobs) == 0 {
 		return false, clock.Never
 	}
 	if now < e.next {
 		return false, e.next
 	}
-	const early = 50 * time.Millisecond // the two clocks' difference is not steady
-	e.next = now.Add(early + e.period - time.Duration(uint64(now.Add(ahead+early))%uint64(e.period)))
-	for _, j := range e.jobs {
-		j.renew(now)
+	if e.next == 0 { // a shortage that another manager has left has lasted a while
+		e.shortage = is(m.Short)
 	}
+	const early = 50 * time.Millisecond // the two clocks' difference is not steady
+	e.next = now.Add(early + e.beat - time.Duration(uint64(now.Add(m.Ahead+early))%uint64(e.beat)))
+	for _, j := range e.jobs {
+		j.think(now, e)
+	}
+	e.turnover, e.ended = toward(e.turnover, float32(e.ended)/float32(e.nodes)/e.laps(), e.over(4)), 0
+	e.shortage = toward(e.shortage, is(m.Short), e.over(0.5))
 	return true, e.next
 }
 
-// renew lifts each node to its job's mean, since a node that reads low may be waiting for the others.
-func (j *job) renew(now clock.Time) {
-	before := j.part()
-	all := before
-	if now.Sub(j.heard) < wire.JobPartLife {
-		all = j.whole
-	}
-	for _, n := range j.members {
-		if n.reading.fresh {
-			n.guess(now, all.Pinned)
-		}
-		n.recall(now)
-	}
-	mean := all.Want + j.part().Want - before.Want // the other parts have most likely seen the same
-	for _, n := range j.members {
-		if j.key == 0 {
-			n.publish(n.own)
-		} else {
-			n.publish(max(mean, n.own+pull*(mean-n.own)))
-		}
-	}
-}
+// laps returns the length of a beat.
+func (e *Enclave) laps() float32 { return float32(e.beat) / float32(e.lap) }
 
-func (n *Node) publish(want float32) {
-	n.Want = n.span.Min + power.Watts(min(want, 1)*float32(n.span.Span()))
-}
-
-func (j *job) part() estimate.Part {
-	p, each := estimate.Part{Nodes: len(j.members)}, 1/float32(len(j.members))
-	for _, n := range j.members {
-		p.Want, p.Draw, p.Pinned = p.Want+each*n.own, p.Draw+each*n.reading.draw, p.Pinned+each*is(n.reading.pinned)
-	}
-	p.Top = p.Want
-	return p
-}
+// over returns the part of the way that a running mean goes in a beat, if it covers so many laps.
+func (e *Enclave) over(laps float32) float32 { return e.laps() / (e.laps() + laps) }
 
 // Part returns the enclave's part of a job, which has no nodes unless some of them have budgets.
-func (e *Enclave) Part(key uint64) estimate.Part {
-	for _, j := range e.jobs {
-		if j.key == key {
-			return j.part()
-		}
+func (e *Enclave) Part(now clock.Time, key uint64) estimate.Part {
+	if j := e.byKey[key]; j != nil {
+		return j.part(now)
 	}
 	return estimate.Part{}
 }
 
 // Hear takes in all the parts of a job together.
 func (e *Enclave) Hear(now clock.Time, key uint64, whole estimate.Part) {
-	for _, j := range e.jobs {
-		if j.key == key {
-			j.whole, j.heard = whole, now
-		}
+	if j := e.byKey[key]; j != nil {
+		j.whole, j.heard = whole, now
 	}
 }

@@ -1,6 +1,7 @@
 package thrift
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -22,10 +23,12 @@ func TestANodeThatWritesWheneverItMayKeepsItsBudget(t *testing.T) {
 		var writes []clock.Time
 		for range 400 {
 			now = now.Add(rapid.SampledFrom([]time.Duration{0, 0, time.Second, 3 * time.Second, 5 * time.Minute}).Draw(t, "gap"))
-			if !b.WorthRaise(now, 1) {
+			if !b.Affords(now) {
 				continue
 			}
-			b.Pay(now)
+			if b.Pay(now); rapid.Bool().Draw(t, "takeover") {
+				b = ResumeBudget(uint32(perMinute), now, b.Tell(now))
+			}
 			writes = append(writes, now)
 			if run := max(now.Sub(start), time.Minute); time.Duration(len(writes))*time.Minute > time.Duration(perMinute)*run {
 				t.Fatalf("%d writes in %v", len(writes), run)
@@ -39,66 +42,116 @@ func TestANodeThatWritesWheneverItMayKeepsItsBudget(t *testing.T) {
 
 func TestAnyBudgetSavesUpForACut(t *testing.T) {
 	for perMinute := uint32(1); perMinute < 10; perMinute++ {
-		if b := NewBudget(perMinute, 1); !b.WorthCut(clock.Time(time.Hour), 0.1) {
+		r := newRig(perMinute, 2500)
+		r.run(5*time.Minute, 1500)
+		n := &r.nodes[0]
+		if n.Setting, n.Share = 3000, 1500; n.Cut(r.now) == 0 {
 			t.Errorf("%d writes a minute never allow one", perMinute)
 		}
 	}
 }
 
-// rig is one job of four nodes, whose settings follow their wants at once.
-type rig struct {
-	Enclave
-	nodes [4]Node
-	now   clock.Time
+func redfishMembers(count int, span datasheet.Range) []wire.Member {
+	device, _ := datasheet.Named("redfish")
+	return slices.Repeat([]wire.Member{{Range: span, Timing: device.Timing, WritesPerMin: 6}}, count)
 }
 
-func newRig() *rig {
-	device, _ := datasheet.Named("redfish")
-	r := &rig{now: clock.Time(time.Hour)}
-	m := wire.Member{Job: 7, Range: datasheet.Range{Min: 1200, Max: 3100}, Timing: device.Timing, WritesPerMin: 6}
-	r.Regroup(r.now, func(yield func(*Node, Member) bool) {
-		for i := range r.nodes {
-			yield(&r.nodes[i], Member{&m, 2000})
+func regroup(e *Enclave, now clock.Time, nodes []Node, members []wire.Member) {
+	e.Regroup(now, func(yield func(*Node, *wire.Member) bool) {
+		for i := range nodes {
+			yield(&nodes[i], &members[i])
 		}
 	})
+}
+
+// rig is eight nodes, whose settings follow their wants every 10 s.
+type rig struct {
+	Enclave
+	nodes   []Node
+	members []wire.Member
+	now     clock.Time
+}
+
+// newRig's nodes are in one job, which they bring from another manager.
+func newRig(perMinute uint32, setting power.Watts) *rig {
+	r := &rig{nodes: make([]Node, 8), members: redfishMembers(8, datasheet.Range{Min: 1200, Max: 3100}), now: clock.Time(time.Hour)}
+	for i := range r.members {
+		r.members[i].WritesPerMin, r.nodes[i].Budget = perMinute, NewBudget(perMinute, r.now)
+	}
+	r.start(7)
+	for i := range r.nodes {
+		r.nodes[i].Claim(setting)
+	}
 	return r
 }
 
-// draw has all nodes demand some watts for a time, and returns the first one's want.
-func (r *rig) draw(demand power.Watts, length time.Duration) power.Watts {
-	for range length / (2 * time.Second) {
-		r.now = r.now.Add(2 * time.Second)
+func (r *rig) start(job uint64) {
+	for i := range r.members {
+		r.members[i].Job = job
+	}
+	regroup(&r.Enclave, r.now, r.nodes, r.members)
+}
+
+func (r *rig) run(d time.Duration, demand power.Watts) {
+	for end := r.now.Add(d); r.now < end; {
+		r.now = r.now.Add(time.Second)
 		for i := range r.nodes {
 			n := &r.nodes[i]
-			n.Hear(r.now, &wire.Report{Clock: r.now, Sensed: wire.Sensed{Draw: min(demand, n.Want), Bound: n.Want, Error: 30, AtBound: demand > n.Want-30}})
+			if n.Share = n.Want; r.now%clock.Time(10*time.Second) == 0 {
+				n.Setting = n.Want
+			}
+			if draw := min(demand, n.Setting); r.now%clock.Time(2*time.Second) == 0 {
+				n.Hear(r.now, &wire.Report{Clock: r.now, Draw: draw, Sensed: wire.Sensed{Draw: draw, Bound: n.Setting, Error: draw / 200, AtBound: draw >= n.Setting-draw/200}})
+			}
 		}
-		r.Update(r.now, 0)
-	}
-	return r.nodes[0].Want
-}
-
-func TestAWantFindsTheDemandAndOutlastsItsDips(t *testing.T) {
-	r := newRig()
-	if want := r.draw(2800, time.Minute); want < 2800 || want > 2950 {
-		t.Errorf("a job that began at 2 kW and demands 2.8 wants %v", want)
-	}
-	if want := r.draw(1500, 4*time.Second); want < 2700 {
-		t.Errorf("in a dip it wants %v", want)
-	}
-	if want := r.draw(1500, 30*time.Second); want > 1600 {
-		t.Errorf("after a lasting fall it wants %v", want)
+		r.Update(r.now, Machine{Level: 2.5, Nodes: 100})
 	}
 }
 
-func TestAPartIsLiftedToItsWholeJobForAsLongAsItHearsOfThat(t *testing.T) {
-	r := newRig()
-	r.draw(1500, time.Minute)
-	r.now = r.now.Add(2 * time.Second)
-	r.Hear(r.now, 7, estimate.Part{Nodes: 100, Want: 0.5})
-	if r.Update(r.now, 0); r.nodes[0].Want < 2140 {
-		t.Errorf("beside parts that want 2,150 W it wants %v", r.nodes[0].Want)
+func TestAWantFindsASteadyDemandFromEitherSideAndStaysNearIt(t *testing.T) {
+	for _, c := range []struct{ from, demand power.Watts }{{1300, 2900}, {3100, 1600}, {2000, 2100}} {
+		r := newRig(6, c.from)
+		r.run(time.Minute, c.demand)
+		var off power.Watts
+		for range 600 {
+			r.run(time.Second, c.demand)
+			off += max(r.nodes[0].Want-c.demand, c.demand-r.nodes[0].Want)
+		}
+		if off/600 > 150 {
+			t.Errorf("from %v, the want stays %v from a demand of %v", c.from, off/600, c.demand)
+		}
 	}
-	if want := r.draw(1500, 2*time.Second); want > 1600 {
-		t.Errorf("once those are silent it wants %v", want)
+}
+
+func TestAJobThatIsTakenOverInADipKeepsItsWatts(t *testing.T) {
+	r := newRig(6, 2800)
+	if r.run(5*time.Second, 1400); r.nodes[0].Want < 2750 {
+		t.Errorf("it wants %v", r.nodes[0].Want)
+	}
+}
+
+func TestAnIdleNodeKeepsLittleAndStillShowsUnannouncedWork(t *testing.T) {
+	r := newRig(6, 2000)
+	r.start(0)
+	if r.run(3*time.Minute, 1200); r.nodes[0].Setting > 1230 {
+		t.Errorf("an idle node has %v", r.nodes[0].Setting)
+	}
+	if r.run(6*time.Second, 3000); r.nodes[0].Want < 2300 {
+		t.Errorf("a busy one wants %v", r.nodes[0].Want)
+	}
+}
+
+func TestTwoPartsOfAJobComeToOneWant(t *testing.T) {
+	light, heavy := newRig(6, 2600), newRig(6, 2600)
+	for range 60 {
+		x, y := light.Part(light.now, 7), heavy.Part(heavy.now, 7)
+		whole := estimate.Part{Nodes: 16, Want: (x.Want + y.Want) / 2, Draw: (x.Draw + y.Draw) / 2, Pinned: (x.Pinned + y.Pinned) / 2, Slack: (x.Slack + y.Slack) / 2, Unseen: x.Unseen}
+		for r, demand := range map[*rig]power.Watts{light: 2000, heavy: 2100} {
+			r.Hear(r.now.Add(time.Second), 7, whole)
+			r.run(time.Second, demand)
+		}
+	}
+	if apart := abs(light.jobs[0].want - heavy.jobs[0].want); apart > 0.01 || light.nodes[0].Want > heavy.nodes[0].Want {
+		t.Errorf("the parts' wants are %.3f of the range apart, and their nodes want %v and %v", apart, light.nodes[0].Want, heavy.nodes[0].Want)
 	}
 }

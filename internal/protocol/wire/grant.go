@@ -47,6 +47,8 @@ type Grant struct {
 
 	Dating Dating
 	Asks   []Span // answer each with a Tally
+
+	Writes Writes // with this grant's; zero if the device has no budget
 }
 
 // Route implements Message.
@@ -68,25 +70,29 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Anchor)
 	number(c, &m.Pace)
 	reprieved, metered := m.hasExtras()
-	c.flags(&m.Witness, &m.Ack, &m.Ramped, new(bool), &m.Moved, &reprieved, new(bool), &m.AtMax, &m.Held, &m.Keep, &metered, &m.OnTrial, &m.Test, &m.Cleared)
+	counted := m.Writes != Writes{}
+	c.flags(&m.Witness, &m.Ack, &m.Ramped, new(bool), &m.Moved, &reprieved, new(bool), &m.AtMax, &m.Held, &m.Keep, &metered, &m.OnTrial, &m.Test, &m.Cleared, &counted)
 	number(c, &m.Cause)
 	c.skipNumbers(1)
 	c.timing(&m.Timing)
 	m.extras(c, reprieved, metered)
+	m.Writes.fieldsIf(c, counted)
 }
 
 func (m *Grant) packed(c *codec) {
 	c.node(&m.Node, &m.Serial)
 	c.name(&m.Enclave)
 	reprieved, metered := m.hasExtras()
+	counted := m.Writes != Writes{}
 	const size = 73
 	b, t := c.beginBlock(size), &m.Timing
 	c.endBlock(size, fixed(b, 0, 8, &m.Run)|fixed(b, 8, 8, &m.Fence.Epoch)|fixed(b, 16, 7, &m.Fence.Revision)|fixed(b, 23, 4, &m.Seq)|
 		fixed(b, 27, 2, &m.Manager)|fixed(b, 29, 2, &m.Floor)|fixed(b, 31, 7, &m.FloorVersion)|fixed(b, 38, 2, &m.Headroom)|fixed(b, 40, 2, &m.Want)|
 		fixed(b, 42, 4, &m.Job)|fixed(b, 46, 7, &m.Until)|fixed(b, 53, 7, &m.Anchor)|fixed(b, 60, 4, &m.Pace)|fixed(b, 64, 1, &m.Cause)|
 		millis(b, 65, &t.Write)|millis(b, 67, &t.Settle)|millis(b, 69, &t.Sample)|millis(b, 71, &t.Window))
-	c.flags(&reprieved, &metered, &m.Witness, &m.Ack, &m.Ramped, &m.AtMax, &m.Moved, &m.Held, &m.Keep, &m.OnTrial, &m.Test, &m.Cleared)
+	c.flags(&reprieved, &metered, &m.Witness, &m.Ack, &m.Ramped, &m.AtMax, &m.Moved, &m.Held, &m.Keep, &m.OnTrial, &m.Test, &m.Cleared, &counted)
 	m.extras(c, reprieved, metered)
+	m.Writes.fieldsIf(c, counted)
 }
 
 func (m *Grant) hasExtras() (reprieved, metered bool) {

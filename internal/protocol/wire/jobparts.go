@@ -91,12 +91,16 @@ type JobPart struct {
 	Want, Draw Fraction // the means, as parts of the nodes' ranges
 	Top        Fraction // the highest mean want of any enclave's part
 	Pinned     Fraction // of the nodes, which draw their whole settings
+
+	// Only nodes with budgets of writes have these.
+	Slack  Fraction // the mean of what they leave of their settings
+	Unseen Fraction // of the nodes, which have no reading and count as 0 in Draw, Slack and Pinned
 }
 
 func (p *JobPart) fields(c *codec) {
 	number(c, &p.Job)
 	number(c, &p.Nodes)
-	for _, f := range [...]*Fraction{&p.Want, &p.Draw, &p.Top, &p.Pinned} {
+	for _, f := range [...]*Fraction{&p.Want, &p.Draw, &p.Top, &p.Pinned, &p.Slack, &p.Unseen} {
 		number(c, f)
 		c.bad = c.bad || *f > wholeFraction
 	}

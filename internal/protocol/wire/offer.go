@@ -37,6 +37,8 @@ type Offer struct {
 
 	Allowance     Allowance // zero for no ramp
 	FloorsCounted uint64    // the ramp has counted the changes of floors up to this version of the roster; 0 if that is unknown
+
+	Nodes uint32 // in the whole cluster
 }
 
 // Route implements Message.
@@ -62,6 +64,7 @@ func (m *Offer) fields(c *codec) {
 	number(c, &m.FloorsCounted)
 	c.watts(&m.Band)
 	c.watts(&m.Excess)
+	number(c, &m.Nodes)
 }
 
 // PartOffer is a part's lease from its circuit. Its watts mean what an Offer's do.

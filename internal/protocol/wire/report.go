@@ -61,6 +61,9 @@ type Report struct {
 	Rules Rules // as in Announce
 
 	Recalls int64 // if not 0, Tallies include what earlier agents measured from this time on
+
+	Writes  Writes      // by its last grant, unless it is Obeying
+	Granted power.Watts // with Writes: that grant's headroom, which may have yet to land
 }
 
 // Route implements Message.
@@ -81,7 +84,8 @@ func (m *Report) fields(c *codec) {
 	c.skipNumbers(1)
 	c.watts(&m.Want)
 	c.skipNumbers(3)
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, new(bool), new(bool), &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps, &m.OnTrial, &m.SensorFailed, &m.Passed, &m.Peaking, &m.Partly)
+	counted := m.Writes != Writes{} || m.Granted != 0
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, new(bool), new(bool), &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps, &m.OnTrial, &m.SensorFailed, &m.Passed, &m.Peaking, &m.Partly, &counted)
 	c.skipList()
 	number(c, &m.Awaits)
 	c.watts(&m.Above)
@@ -98,6 +102,7 @@ func (m *Report) fields(c *codec) {
 	m.Seconds.fields(c)
 	number(c, &m.Rules)
 	number(c, &m.Recalls)
+	m.writesIf(c, counted)
 }
 
 func (m *Report) packed(c *codec) {
@@ -111,7 +116,8 @@ func (m *Report) packed(c *codec) {
 		fixed(b, 56, 2, &m.Holding)|fixed(b, 58, 2, &m.Landed)|fixed(b, 60, 2, &m.Draw)|fixed(b, 62, 2, &m.Want)|fixed(b, 64, 2, &m.Above)|
 		fixed(b, 66, 1, &s.Count)|fixed(b, 67, 1, &s.Pinned)|fixed(b, 68, 4, &s.Age)|fixed(b, 72, 2, &s.Draw)|fixed(b, 74, 2, &s.Bound)|
 		fixed(b, 76, 2, &s.MeanDraw)|fixed(b, 78, 2, &s.MeanBound)|fixed(b, 80, 2, &s.Unsteady)|fixed(b, 82, 2, &s.Error)|fixed(b, 84, 2, &s.Doubt))
-	c.flags(&metered, &m.Renew, &m.Obeying, &m.Within, &s.Flag, &s.AtBound, &unusual, &m.Departing, &m.Unsure, &m.Fell, &m.Excused, &m.Missed, &m.Keeps, &m.OnTrial, &m.SensorFailed, &m.Passed, &m.Peaking, &m.Partly)
+	counted := m.Writes != Writes{} || m.Granted != 0
+	c.flags(&metered, &m.Renew, &m.Obeying, &m.Within, &s.Flag, &s.AtBound, &unusual, &m.Departing, &m.Unsure, &m.Fell, &m.Excused, &m.Missed, &m.Keeps, &m.OnTrial, &m.SensorFailed, &m.Passed, &m.Peaking, &m.Partly, &counted)
 	if metered {
 		m.Seconds.fields(c)
 		list(c, &m.Tallies)
@@ -131,6 +137,38 @@ func (m *Report) packed(c *codec) {
 	}
 	number(c, &m.Rules)
 	number(c, &m.Recalls)
+	m.writesIf(c, counted)
+}
+
+func (m *Report) writesIf(c *codec, counted bool) {
+	if m.Writes.fieldsIf(c, counted); counted {
+		c.watts(&m.Granted)
+	} else if c.decoding {
+		m.Granted = 0
+	}
+}
+
+// Writes is a manager's count of a device's budget of writes. The agent hands it on to the next manager.
+type Writes struct {
+	Unspent time.Duration // the time that has earned writes which have not been made; less than 0 for a debt
+	Age     time.Duration // of the count; all from a minute on mean the same
+}
+
+func (w *Writes) fieldsIf(c *codec, counted bool) {
+	if counted {
+		number(c, &w.Unspent)
+		number(c, &w.Age)
+	} else if c.decoding {
+		*w = Writes{}
+	}
+}
+
+// After returns the count some time later, if no write has been made meanwhile.
+func (w Writes) After(d time.Duration) Writes {
+	if w == (Writes{}) {
+		return w
+	}
+	return Writes{w.Unspent + d, w.Age + d}
 }
 
 // Sensed is what a node's sensor has shown since the last report, corrected for its bias. It is zero until there is a reading.

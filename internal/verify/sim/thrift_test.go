@@ -3,7 +3,10 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/root/state"
 	"wattlease/internal/verify/audit"
 )
 
@@ -44,18 +47,35 @@ func playOnBudgets(t *testing.T, machine, events string) (scores audit.Scores, l
 	return report.Scores, lastSetting
 }
 
+// repeated fills an event's time in, every so many seconds.
+func repeated(gap int, event string) (events string) {
+	for at := gap; at < 90; at += gap {
+		events += fmt.Sprintf(event, at) + ","
+	}
+	return events
+}
+
+func steadyRise() (steps string) {
+	for at := 1; at < 90; at++ {
+		steps += fmt.Sprintf("[%ds, %d],", at, 2000+140*at+at%3*300)
+	}
+	return steps
+}
+
 func TestBudgetsOfWritesAreKept(t *testing.T) {
 	const halls = `, halls: [{name: east, nodes: "n[0001-0064]", base: 80kW, limit: 190kW}, {name: west, nodes: "n[0065-0128]", base: 80kW, limit: 190kW}]`
 	const quicker = `, types: [{name: quicker, nodes: "n[0025-0048,0089-0112]", device: gpu}]`
 	for name, c := range map[string]struct{ machine, events string }{
-		"under a cap":            {},
-		"under circuits":         {machine: `, circuits: [{name: row, nodes: "n[0017-0100]", limit: 185kW}, {name: rack, nodes: "n[0017-0032]", limit: 34kW}]`},
-		"beside quicker devices": {machine: quicker},
-		"on devices with timers": {machine: `, types: [{name: timed, nodes: "n[0001-0128]", device: {write: 500ms, settle: 1s, sample: 1s, window: 1s, error: 0.005, flag: false, writes_per_min: 12}}]`},
-		"in halls":               {machine: halls},
-		"through a takeover":     {events: `{at: 35s, do: kill, target: "manager:e001", for: 5s}`},
-		"through an election":    {events: `{at: 35s, do: kill, target: "root:leader", for: 5s}`},
-		"through a lowering":     {events: `{at: 20s, do: set_cap, cap: 250kW, expect: ok}, {at: 60s, do: set_cap, cap: 290kW, expect: ok}`},
+		"under a cap":             {},
+		"under circuits":          {machine: `, circuits: [{name: row, nodes: "n[0017-0100]", limit: 185kW}, {name: rack, nodes: "n[0017-0032]", limit: 34kW}]`},
+		"beside quicker devices":  {machine: quicker},
+		"on devices with timers":  {machine: `, types: [{name: timed, nodes: "n[0001-0128]", device: {write: 500ms, settle: 1s, sample: 1s, window: 1s, error: 0.005, flag: false, writes_per_min: 12}}]`},
+		"in halls":                {machine: halls},
+		"through a takeover":      {events: `{at: 35s, do: kill, target: "manager:e001", for: 5s}`},
+		"through many takeovers":  {events: repeated(8, `{at: %ds, do: kill, target: "manager:e001", for: 2s}`)},
+		"behind a restless meter": {machine: `, meter: {sample: 1s, late: 3s, error: 0.01, other_most: 16kW, other_rise: 4kW, other: [[0s, 2kW], ` + steadyRise() + `]}`},
+		"through an election":     {events: `{at: 35s, do: kill, target: "root:leader", for: 5s}`},
+		"through a lowering":      {events: `{at: 20s, do: set_cap, cap: 250kW, expect: ok}, {at: 60s, do: set_cap, cap: 290kW, expect: ok}`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -89,5 +109,44 @@ func TestUntimedSeedsAreSafe(t *testing.T) {
 				t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
 			}
 		})
+	}
+}
+
+// A move takes a node to its floor and back, which its new manager must know.
+func TestMovesWearNoNode(t *testing.T) {
+	t.Parallel()
+	events := ""
+	for i := range 4 {
+		events += fmt.Sprintf(`{at: %ds, do: move, nodes: "n[0001-0016]", to: e00%d, expect: ok},`, 5+20*i, 2-i%2)
+	}
+	day := parse(t, `
+duration: 90s
+machine: {nodes: 160, cap: 340kW, enclave_size: 80, roots: 3, managers: 2, nodes_per_process: 16, device: redfish}
+jobs: [{id: slow, nodes: "n[0001-0048]", power: [[0s, 3kW], [13s, 1.4kW]], period: 26s}, {id: rest, nodes: "n[0049-0160]", power: 2.8kW, priority: low}]
+events: [`+events+`]`)
+	record, _, err := Play(day, 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if scored, err := audit.Score(record); err != nil || scored.Scores.WornNodes != 0 {
+		t.Errorf("%+v, %v", scored.Scores, err)
+	}
+}
+
+func TestARemovedRedfishMachineThatIsMendedGetsNoRangeSetAside(t *testing.T) {
+	device, _ := datasheet.Named("redfish")
+	s := newScriptOn(t, device, 3, 4000)
+	s.allowForHolds()
+	s.wait(20 * time.Second)
+	stuck := s.node(1)
+	mend := s.disobey(stuck)
+	s.wait(20 * time.Second)
+	s.save(state.Request{Kind: state.RemoveNodes, Nodes: stuck.name})
+	if s.wait(20 * time.Second); s.log.state.Node(stuck.name) != nil || s.log.state.Overdraws().Machines != 1 {
+		t.Fatalf("the machine is no overdrawn stray: %+v", s.log.state.Strays())
+	}
+	mend()
+	if !s.await(30*time.Second, func() bool { return s.log.state.Overdraws().Machines == 0 }) {
+		t.Errorf("it stays overdrawn: %+v", s.log.state.Strays())
 	}
 }

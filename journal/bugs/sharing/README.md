@@ -54,3 +54,5 @@
 - [Two scores are under their old bounds (open)](two-scores-fell.md)
 - [Plain jobs that start or step in turn break `reuse` on `bmc` (open)](light-jobs-hold-each-other-high.md)
 - [An agent's restart looked like a rise of its node](restart-looks-like-a-rise.md)
+- [Beside budgets of writes, a quarantine's reserve was thinned like a raise](asks-thin-a-reserve.md)
+- [Takeovers, moves and a meter's ceiling wore nodes](takeovers-wear-nodes.md)

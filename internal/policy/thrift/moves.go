@@ -1,0 +1,95 @@
+package thrift
+
+import (
+	"math"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+)
+
+// Deliberation is how long the level takes to settle after a change. A write that was made sooner might need another.
+const Deliberation = 150 * time.Millisecond
+
+const (
+	// A node with plenty of writes in hand does not count what its last ones cost.
+	plenty = 4
+	// The part of a raise above the node's want counts so far.
+	spareWorth = 0.5
+	// A cut waits for Deliberation, and for a turn more with each halving of its size.
+	turn = 60 * time.Millisecond
+)
+
+// terms say which moves of a job's nodes are worth a write. A move is worth its size.
+type terms struct {
+	raise, cut float32 // what a move must be worth
+	last       float32 // and how much more, if it takes the node's last write
+	reserve    float32 // the writes that a cut must leave, so that the node can soon rise again
+	crumb      float32 // the least part of a raise that is made while the rest is missing
+	depth      float32 // the part of the way to its share that a cut takes a node
+	// A parallel job gains nothing from watts that only some of its nodes have. So the part of a move
+	// that brings a node towards the mean setting of its peers counts evening times more.
+	evening, peers float32
+}
+
+// farApart is a gap between a job's shares and its settings that may not last.
+const farApart = 0.1
+
+// termsOf lets no move wait for long, so that priorities hold. apart and shortage are as in past and Enclave.
+func termsOf(pulls *[levers]float32, v *view, apart, shortage float32) terms {
+	const leastCost, slight = 0.003, 0.03
+	cost := func(x float32) float32 { return leastCost + 0.4*x*x*x }
+	t := terms{
+		raise: cost(pulls[raiseCost]), cut: cost(pulls[cutCost]), last: cost(pulls[lastCost]), reserve: 1.5 * pulls[reserve],
+		crumb: 0.9 * pulls[crumb], depth: 0.3 + 0.7*pulls[depth], evening: 8 * pulls[evening] * pulls[evening], peers: v.setting,
+	}
+	if v.seen > 0 {
+		t.peers = v.bound()
+	}
+	if apart > 1.5 {
+		t.raise = min(t.raise, slight)
+	}
+	if shortage > 0.6 {
+		t.cut = leastCost
+	}
+	return t
+}
+
+// WorthRaise reports whether a raise to some setting is worth a write now.
+func (n *Node) WorthRaise(now clock.Time, to power.Watts) bool {
+	if to <= n.Setting {
+		return false
+	}
+	from, wanted, cost := n.part(n.Setting), n.part(min(max(n.Want, n.Setting), to)), n.job.terms.raise
+	if !n.hasMargin(from) && n.hasMargin(n.part(to)) {
+		cost = 0
+	}
+	return n.affords(wanted-from+spareWorth*(n.part(to)-wanted)+n.job.terms.evening*clamp(-n.ahead(), 0, n.part(to)-from), cost, n.Budget.credit(now))
+}
+
+// IsCrumb reports whether a raise to some setting leaves the node too far under its Share to be made yet.
+func (n *Node) IsCrumb(to power.Watts) bool {
+	from := n.part(n.Setting)
+	return n.part(to)-from < n.job.terms.crumb*min(n.part(n.Share)-from, 0.4)
+}
+
+// Cut returns the watts that the node should give up, if another waits for them. It is 0 if that is not worth a write now.
+func (n *Node) Cut(now clock.Time) power.Watts {
+	t, size := &n.job.terms, n.part(n.Setting)-n.part(n.Share)
+	if n.Share >= n.Setting || !n.affords(size+t.evening*clamp(n.ahead(), 0, size), t.cut, n.Budget.credit(now)-t.reserve) {
+		return 0
+	}
+	return power.Watts(float32(n.Setting-n.Share) * t.depth)
+}
+
+func (n *Node) ahead() float32 { return n.part(n.Setting) - n.job.terms.peers*(1+n.Extra) }
+
+func (n *Node) affords(worth, cost, credit float32) bool {
+	dearth := max(plenty-credit, 0) / (plenty - 1)
+	return credit >= 1 && worth >= cost+n.job.terms.last*dearth*dearth
+}
+
+// CutWait returns how long a cut of some size should wait. So the largest go first, and the others only if watts are still short.
+func CutWait(size float64) time.Duration {
+	return Deliberation + time.Duration(max(-math.Log2(size), 0)*float64(turn))
+}
