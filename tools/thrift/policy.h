@@ -245,7 +245,7 @@ struct Part {
         auto cost = [](Vec x) { return 0.003f + 0.4f * x * x * x; };
         terms = {cost(pulls[raiseCost]), cost(pulls[cutCost]), cost(pulls[lastCost]), 1.5f * pulls[reserve], 0.9f * pulls[crumb], 0.3f + 0.7f * pulls[depth],
                  8 * pulls[evening] * pulls[evening], v.seen > 0 ? v.bound() : v.setting};
-        terms.raise = apart > 1.5f ? least(terms.raise, 0.03f) : terms.raise, terms.cut = s.shortage > 0.6f ? all(0.003) : terms.cut;
+        terms.raise = apart > 1.5f ? least(terms.raise, 0.03f) : terms.raise, terms.cut = s.shortage > 0.6f ? 0.003f * is(s.shortage < 0.9f) : terms.cut;
     }
 
     void tilt(float now, const View& v, const NodeNet& net, auto& teacher) {

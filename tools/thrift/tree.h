@@ -157,7 +157,7 @@ struct Tree {
         for (auto& n : nodes) {
             Vec above = most(n.setting - n.share, 0.f);
             if (paid) above = n.worthCut(tick * dt) & ~n.isWriting(tick) ? above : all(0);
-            needs.push_back({0, above, paid ? above * n.terms->depth : above});
+            needs.push_back({0, above, paid ? most(above * n.terms->depth, least(n.setting, 0.003f) * is(above > 0)) : above});
         }
         Vec bar = {};
         for (float more = 0.5; more > 0.003; more /= 2) {

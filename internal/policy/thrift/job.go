@@ -123,7 +123,7 @@ func (j *job) pullLevers(now clock.Time, v *view, e *Enclave) (pulls [levers]flo
 func (j *job) follow(v *view, pulls *[levers]float32) {
 	f := &j.forecast
 	aim := f[q15] + 0.1*(pulls[margin]-0.5)
-	for k := q15; k < q80; k++ {
+	for k := range q80 {
 		aim += (f[k+1] - f[k]) * clamp(3*pulls[boldness]-float32(k), 0, 1)
 	}
 	aim = clamp(max(aim, f[sustained]-0.3*pulls[leeway]*pulls[leeway]), 0, 1)

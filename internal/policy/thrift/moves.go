@@ -14,6 +14,8 @@ const Deliberation = 150 * time.Millisecond
 const (
 	// A node with plenty of writes in hand does not count what its last ones cost.
 	plenty = 4
+	// No smaller move is made.
+	leastCost = 0.003
 	// The part of a raise above the node's want counts so far.
 	spareWorth = 0.5
 	// A cut waits for Deliberation, and for a turn more with each halving of its size.
@@ -37,7 +39,7 @@ const farApart = 0.1
 
 // termsOf lets no move wait for long, so that priorities hold. apart and shortage are as in past and Enclave.
 func termsOf(pulls *[levers]float32, v *view, apart, shortage float32) terms {
-	const leastCost, slight = 0.003, 0.03
+	const slight = 0.03
 	cost := func(x float32) float32 { return leastCost + 0.4*x*x*x }
 	t := terms{
 		raise: cost(pulls[raiseCost]), cut: cost(pulls[cutCost]), last: cost(pulls[lastCost]), reserve: 1.5 * pulls[reserve],
@@ -50,7 +52,7 @@ func termsOf(pulls *[levers]float32, v *view, apart, shortage float32) terms {
 		t.raise = min(t.raise, slight)
 	}
 	if shortage > 0.6 {
-		t.cut = leastCost
+		t.cut = leastCost * is(shortage < 0.9) // in the end, one node's margin may need a watt or two from each of the others
 	}
 	return t
 }
@@ -79,7 +81,7 @@ func (n *Node) Cut(now clock.Time) power.Watts {
 	if n.Share >= n.Setting || !n.affords(size+t.evening*clamp(n.ahead(), 0, size), t.cut, n.Budget.credit(now)-t.reserve) {
 		return 0
 	}
-	return power.Watts(float32(n.Setting-n.Share) * t.depth)
+	return power.Watts(math.Ceil(float64(max(size*t.depth, leastCost) * float32(n.span.Span()))))
 }
 
 func (n *Node) ahead() float32 { return n.part(n.Setting) - n.job.terms.peers*(1+n.Extra) }

@@ -150,3 +150,22 @@ func TestARemovedRedfishMachineThatIsMendedGetsNoRangeSetAside(t *testing.T) {
 		t.Errorf("it stays overdrawn: %+v", s.log.state.Strays())
 	}
 }
+
+// The node's margin needs a watt or two from each of the others, which is worth no write to any of them.
+func TestABusyNodeWithNoJobLeavesItsFloor(t *testing.T) {
+	t.Parallel()
+	day := parse(t, `
+duration: 100s
+machine: {nodes: 64, cap: 144kW, enclave_size: 64, roots: 3, managers: 1, nodes_per_process: 16, device: redfish}
+jobs:
+  - {id: most, nodes: "n[0002-0064]", power: 3kW}
+  - {id: low, nodes: n0001, power: 3kW, priority: low, end: 40s}
+  - {id: quiet, nodes: n0001, power: 3kW, start: 40s, announce: false}`)
+	record, _, err := Play(day, 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if rows := record.Settings.Rows[0]; rows[len(rows)-1].Cap < 2000 {
+		t.Errorf("it ends at %d W", rows[len(rows)-1].Cap)
+	}
+}
