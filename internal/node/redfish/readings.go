@@ -30,7 +30,8 @@ func (s *shape) reading(v view, sensor func(power.Watts) (most power.Watts)) dev
 		limit := allows(l, v[i])
 		switch {
 		case v[i].Draw == 0:
-			r.Incomplete, r.Draw, r.Guessed = true, r.Draw+l.Range.Max+1, r.Guessed+l.Range.Max+1-limit
+			guess := max(l.Range.Max-limit, 1) // With none, the reading would pass for proof that the limit holds.
+			r.Incomplete, r.Draw, r.Guessed = true, r.Draw+limit+guess, r.Guessed+guess
 		case sensor(v[i].Draw) >= limit-limit/50:
 			held = true
 		default:

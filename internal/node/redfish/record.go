@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -126,12 +127,14 @@ func HasWritten(dir, node string) bool {
 // syncing bounds the threads that wait for the disk when a whole hall is first written to.
 var syncing = make(chan struct{}, 32)
 
-// keep saves them, unless earlier ones are there.
+// keep saves those that have not been saved before, unless another machine has the true ones.
 func (o originals) keep(dir, node string) error {
-	if _, err := os.Stat(originalsPath(dir, node)); !errors.Is(err, fs.ErrNotExist) {
+	earlier, err := loadOriginals(dir, node)
+	all := maps.Clone(o)
+	if maps.Copy(all, earlier); err != nil || earlier != nil && (len(earlier) == 0 || len(earlier) == len(all)) {
 		return err
 	}
-	data, err := json.Marshal(o)
+	data, err := json.Marshal(all)
 	if err != nil {
 		return err
 	}

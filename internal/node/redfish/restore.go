@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"wattlease/internal/node/redfish/bmc"
@@ -14,12 +16,21 @@ import (
 const restoreWait = time.Minute
 
 // restore gives a node the limits that it had before its first write, or none if another machine has those.
-func restore(ctx context.Context, dir, node string, s *shape) error {
-	kept, err := loadOriginals(dir, node)
+// It goes by the saved paths, since the file of BMCs may have come to name others.
+func restore(ctx context.Context, dir string, t *Target, client *bmc.Client) error {
+	kept, err := loadOriginals(dir, t.Name)
 	if kept == nil {
 		return err
 	}
-	for _, l := range s.Limits {
+	paths := t.Limits
+	if len(kept) > 0 {
+		paths = slices.Sorted(maps.Keys(kept))
+	}
+	found, err := client.Find(ctx, t.System, paths)
+	if err != nil {
+		return err
+	}
+	for _, l := range found.Limits {
 		value, known := kept[l.Path]
 		if !known {
 			value = l.None()
@@ -29,7 +40,7 @@ func restore(ctx context.Context, dir, node string, s *shape) error {
 	if err != nil {
 		return err
 	}
-	return os.Remove(originalsPath(dir, node))
+	return os.Remove(originalsPath(dir, t.Name))
 }
 
 // putBack writes a value until it reads back.
@@ -64,15 +75,12 @@ func RestoreNow(ctx context.Context, dir string, targets []*Target, done func(no
 			return
 		}
 		defer file.close()
-		s, err := find(ctx, client, t)
-		if err == nil {
-			err = file.save(record{Owned: r.Owned})
-		}
+		err = file.save(record{Owned: r.Owned})
 		if err == nil && r.Doubt != 0 { // The last agent's write would undo it.
 			sleep(ctx, t.Late)
 		}
 		if err == nil {
-			err = restore(ctx, dir, t.Name, s)
+			err = restore(ctx, dir, t, client)
 		}
 		done(t.Name, err)
 	})

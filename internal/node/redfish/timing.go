@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"wattlease/internal/base/datasheet"
@@ -68,12 +69,13 @@ func timeWrite(ctx context.Context, dir string, t *Target, s *shape, sheet *data
 	return timed, nil
 }
 
+// undoTiming forgets the original limits again if it was the first to save them.
 func undoTiming(ctx context.Context, dir, node string, s *shape, own originals, first bool) (err error) {
-	if first {
-		return restore(ctx, dir, node, s)
-	}
 	for _, l := range s.Limits {
 		err = errors.Join(err, putBack(ctx, l, own[l.Path]))
+	}
+	if err == nil && first {
+		return os.Remove(originalsPath(dir, node))
 	}
 	return err
 }

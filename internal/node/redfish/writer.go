@@ -121,10 +121,10 @@ func (d *driver) keepOriginals() error {
 	for i, l := range d.shape.Limits {
 		own[l.Path] = d.view[i].Value
 	}
-	if err := own.keep(d.remote.rack.config.State, d.Name); err != nil {
+	if err := own.keep(d.remote.rack.config.State, d.Name); err != nil && !HasWritten(d.remote.rack.config.State, d.Name) {
 		return fmt.Errorf("the original limits cannot be saved: %w", err)
 	}
-	d.keptOriginals = true
+	d.keptOriginals = true // A file that is damaged must not stop cuts; `device restore` tells of it.
 	return nil
 }
 
@@ -159,6 +159,6 @@ func (d *driver) retire(ctx context.Context) (sent bool) {
 		return false
 	}
 	d.retired = true
-	config.Retired(d.Name, restore(ctx, config.State, d.Name, d.shape))
+	config.Retired(d.Name, restore(ctx, config.State, d.Target, d.client))
 	return true
 }

@@ -44,7 +44,7 @@ type login struct {
 type keptLogin struct {
 	Token, Session string
 	Refusals       int    // in a row
-	Password       string // which they were of: its user, and its file's time of change
+	Password       string // which they were of: its user, how it is sent, and its file's time of change
 }
 
 func (l *login) load(file string) {
@@ -130,8 +130,9 @@ func (c *Client) refused(cause error) error {
 }
 
 func (c *Client) refusal(cause string) error {
-	return fmt.Errorf("the password of %s was refused (%s). It is tried only twice, so as not to lock the account; correct or touch %s",
-		c.access.User, cause, c.access.PasswordFile)
+	otherwise := map[bool]string{false: ", or if it is right give `auth: basic`"}[c.access.Basic]
+	return fmt.Errorf("the password of %s was refused (%s). An agent tries it only twice, so as not to lock the account; correct or touch %s%s",
+		c.access.User, cause, c.access.PasswordFile, otherwise)
 }
 
 // logIn does nothing if there are credentials already.
@@ -151,7 +152,7 @@ func (c *Client) logIn(ctx context.Context) (err error) {
 		return err
 	}
 	if info, err := os.Stat(c.access.PasswordFile); err == nil {
-		if stamp := fmt.Sprint(c.access.User, " ", info.ModTime().UnixNano()); stamp != l.kept.Password {
+		if stamp := fmt.Sprintln(c.access.User, c.access.Basic, info.ModTime().UnixNano()); stamp != l.kept.Password {
 			l.kept, l.next = keptLogin{Password: stamp}, 0
 		}
 	}
