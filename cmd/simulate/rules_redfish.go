@@ -10,7 +10,7 @@ var redfishRules = []rule{
 	{"a BMC's write lands only once it reads back", "node/redfish/writer.go", "d.shape.shows(d.view, d.target()) && ", ""},
 	{"a BMC's unanswered write outlives its agent", "node/redfish/driver.go", "d.doubts = doubts{{setting: r.Doubt, until: late}}", ""},
 	{"a BMC is raised only under a grant", "node/redfish/writer.go", "return at < o.raiseUntil && setting <= o.granted && !o.disowned", "return true"},
-	{"a BMC's agent writes nothing before it could be told that it is a copy", "node/redfish/writer.go", "d.record.Owned && d.remote.rack.unchallenged(at)", "d.record.Owned"},
+	{"a BMC's agent writes nothing before it could be told that it is a copy", "node/redfish/writer.go", "d.record.Owned && d.unchallenged(at)", "d.record.Owned"},
 	{"a BMC that would switch its node off is not written to", "node/redfish/writer.go", "case d.view.unfit() != nil:", "case false:"},
 	{"a BMC's limit is lifted only once the cluster has room", "node/redfish/writer.go", " || !d.found.landed.Counted", ""},
 	{"a BMC's refused password is tried only twice", "node/redfish/bmc/login.go", "case l.kept.Refusals >= maxRefusals:", "case false:"},

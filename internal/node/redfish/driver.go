@@ -46,6 +46,7 @@ type driver struct {
 	due      struct{ sample, survey clock.Time }
 
 	patience   clock.Time // until when the first life waits for the BMC
+	heard      clock.Time // since when the roots can have heard of this agent
 	firstGrant clock.Time // of the node's present life
 	// unfounded says that the node's setting is only what its BMC showed, so that the cluster may not count it.
 	unfounded       bool
@@ -221,7 +222,9 @@ func (d *driver) publish() {
 	// A node that is not yet counted must be heard, whatever its BMC does.
 	counted := d.record.counted() || d.firstGrant != 0 && now().Sub(d.firstGrant) > absentAfter
 	silent := counted && now().Sub(d.answered) > absentAfter
-	d.found.standing.Absent = d.off || silent
+	if d.found.standing.Absent = d.off || silent; d.found.standing.Absent || d.found.life == 0 {
+		d.heard = now()
+	}
 	d.record.GivenUp = !d.watches() && (silent || d.record.GivenUp && d.found.life == 0)
 	_ = d.saveRecord() // What it has lost is a lower setting. No higher one is written unless it is saved.
 	d.remote.publish(d.found)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -157,7 +158,8 @@ func TestOnlyAGrantRaisesALimit(t *testing.T) {
 	b.set(0, 2000)
 	b.restart()
 	b.setByHand("n1", 1500)
-	b.await("the agent may cut", func() bool { return b.rack.unchallenged(b.rack.now) })
+	restarted := b.rack.Now()
+	b.await("the agent may cut", func() bool { return b.rack.now.Sub(restarted) > verdictWait && b.rack.unchallenged(b.rack.now) })
 	b.awaitSamples(0, 5)
 	b.expect(b.truth(0).Limit == 1500, "it was raised with no grant")
 	b.setByHand("n1", 0)
@@ -259,6 +261,15 @@ func TestNodesShareTwoConnectionsAndSessionsThatEnd(t *testing.T) {
 		b.expect(b.truth(i).Limit == 2000+power.Watts(i), "a node has another's limit")
 	}
 	b.expect(b.truth(0).Connections <= 2 && b.truth(0).Refusals == 0, "it has too many connections")
+}
+
+func TestASessionThatEndedBetweenRunsIsNoWrongPassword(t *testing.T) {
+	b := newBench(t).start()
+	b.rack.Close()
+	b.rack.drivers.Wait()
+	b.fault("n1", mock.Reboot)
+	b.start()
+	b.expect(b.truth(0).Logins >= 2 && !strings.Contains(b.log.String(), "refused"), "it has not just logged in again")
 }
 
 func TestAWrongPasswordIsNotRetriedIntoALockout(t *testing.T) {

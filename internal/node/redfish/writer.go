@@ -63,7 +63,12 @@ func (d *driver) mayWrite(setting power.Watts) bool {
 			return at < o.raiseUntil && setting <= o.granted && !o.disowned
 		}
 	}
-	return !o.disowned && (at < o.cutUntil || d.record.Owned && d.remote.rack.unchallenged(at))
+	return !o.disowned && (at < o.cutUntil || d.record.Owned && d.unchallenged(at))
+}
+
+// unchallenged reports whether the roots have had time to say that the agent is a copy. They hear nothing of a node that is off.
+func (d *driver) unchallenged(at clock.Time) bool {
+	return d.remote.rack.unchallenged(at) && (d.off || at.Sub(d.heard) > verdictWait)
 }
 
 // write moves the limits to their target, and reports whether it has sent anything.

@@ -34,6 +34,7 @@ type login struct {
 	file string
 
 	header, value string // that go with each request; "" until a login
+	inherited     bool   // from the last run, and not yet tried
 	proven        bool   // a request has got through with them
 	next          clock.Time
 	failure       error // of the last login
@@ -53,7 +54,7 @@ func (l *login) load(file string) {
 		l.kept = keptLogin{}
 	}
 	if l.kept.Token != "" {
-		l.header, l.value, l.proven = "X-Auth-Token", l.kept.Token, true
+		l.header, l.value, l.inherited = "X-Auth-Token", l.kept.Token, true
 	}
 }
 
@@ -110,12 +111,13 @@ func (c *Client) attempt(ctx context.Context, call func(*gofish.APIClient, map[s
 	}
 	switch {
 	case l.value != value:
-	case statusOf(err) == http.StatusUnauthorized && proven && l.kept.Token != "":
-		l.value, l.next = "", 0
+	case statusOf(err) == http.StatusUnauthorized && proven && l.kept.Token != "",
+		l.inherited && (statusOf(err) == http.StatusUnauthorized || statusOf(err) == http.StatusForbidden):
+		l.value, l.next, l.inherited = "", 0, false
 	case statusOf(err) == http.StatusUnauthorized:
 		return c.refused(err)
 	case err == nil && !proven:
-		l.proven, l.kept.Refusals = true, 0
+		l.proven, l.inherited, l.kept.Refusals = true, false, 0
 		l.save()
 	}
 	return err
