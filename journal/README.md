@@ -114,6 +114,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [drivers](drivers.md) | How does a loop that must not wait drive slow hardware? |
 | | [parts](parts.md) | How are real packages and GPUs read and set? |
 | | [guard](guard.md) | What sets a real node's floor when its agent hangs? |
+| | [redfish](redfish.md) | How does the cap hold through BMCs, which have no timer and no fence? |
 | | [watching](watching.md) | How does a site try wattlease before it caps anything? |
 | | [dead-nodes](dead-nodes.md) | What happens to datagrams for machines that are off? |
 | | [messages](messages.md) | How do messages gain fields, and what does a mix of versions do? |
