@@ -53,6 +53,7 @@ func run(args []string) int {
 func (c *command) connect(ctx context.Context) (err error) {
 	config := kube.Config{Namespace: c.Namespace, Halls: map[string]kube.Roots{}, Dir: c.Cluster, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
 	klog.SetSlogLogger(config.Log)
+	c.Unattended = true
 	for _, hall := range c.HallNames() {
 		own := c.ToHall(hall)
 		if config.Halls[hall], err = own.Client(); err != nil {

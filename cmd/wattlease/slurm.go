@@ -51,7 +51,7 @@ func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 	beside.Go(func() { warn(priorities.Check(ctx)...) })
 	var printing sync.Mutex
 	var halls []slurm.Reconciled
-	witness := scheduler.NewWitness()
+	witness := slurm.NewWitness()
 	return errors.Join(c.each(func(hall string, own *client.Client) error {
 		var roots scheduler.Roots = own
 		if hall != "" {

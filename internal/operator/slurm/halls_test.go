@@ -26,7 +26,7 @@ func (h idleHall) ReconcileJobs(_ context.Context, list api.ReconcileJobs) (api.
 func TestAHallTakesAListOnlyIfSomeHallHasItsNodes(t *testing.T) {
 	for _, busy := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			w, list, west := scheduler.NewWitness(), api.ReconcileJobs{Jobs: []api.JobNotice{{ID: "2"}}}, make(chan error)
+			w, list, west := NewWitness(), api.ReconcileJobs{Jobs: []api.JobNotice{{ID: "2"}}}, make(chan error)
 			go func() {
 				_, err := w.Attend(idleHall{busy: busy}).ReconcileJobs(t.Context(), list)
 				west <- err

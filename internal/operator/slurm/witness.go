@@ -1,4 +1,4 @@
-package scheduler
+package slurm
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/scheduler"
 )
 
 // witnessWait is for how long a hall that has refused a list waits for another to take it.
@@ -26,10 +27,10 @@ func NewWitness() Witness {
 }
 
 // Attend returns a hall's roots, whose lists now vouch and are vouched for.
-func (w Witness) Attend(roots Roots) Roots { return witnessedRoots{roots, w} }
+func (w Witness) Attend(roots scheduler.Roots) scheduler.Roots { return witnessedRoots{roots, w} }
 
 type witnessedRoots struct {
-	Roots
+	scheduler.Roots
 	Witness
 }
 
