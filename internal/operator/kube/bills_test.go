@@ -136,3 +136,45 @@ func (d *day) checkBills() {
 		}
 	}
 }
+
+// A service's run may last for months, and have far more changes than the roots keep exactly.
+func TestABusyServiceIsBilledRightThroughAnOutage(t *testing.T) {
+	for name, c := range map[string]struct{ step, outage time.Duration }{
+		"ten changes a second": {100 * time.Millisecond, 0},
+		"a short outage":       {time.Second, 20 * time.Second},
+		"a long outage":        {time.Second, 100 * time.Second},
+		"a very long outage":   {time.Second, 400 * time.Second},
+	} {
+		clustertest.VirtualSubtest(t, name, func(t *testing.T) {
+			s := newSite(t)
+			s.startNodes()
+			leader := s.connect()
+			time.Sleep(time.Second)
+			var running []*corev1.Pod
+			nodeSeconds, made := 0.0, 0
+			roll := func(length time.Duration, size int) {
+				for range length / c.step {
+					running, made = append(running, s.start(runningPod("a", "web", fmt.Sprintf("n%03d", made%60+1), 1))), made+1
+					for ; len(running) > size; running = running[1:] {
+						s.write(watch.Deleted, finished(running[0]))
+					}
+					time.Sleep(c.step)
+					nodeSeconds += float64(len(running)) * c.step.Seconds()
+				}
+			}
+			roll(100*c.step, 4)
+			for range 2 {
+				leader.rootless.Store(c.outage > 0)
+				roll(c.outage, 12)
+				leader.rootless.Store(false)
+				roll(20*time.Second, 4)
+			}
+			roll(c.step, 0)
+			time.Sleep(2 * dateEvery)
+			got := s.billedSeconds("a/job/web")
+			if t.Logf("it pays for %.1f node-seconds of %.1f", got, nodeSeconds); math.Abs(got/nodeSeconds-1) > 0.01 {
+				t.Fail()
+			}
+		})
+	}
+}

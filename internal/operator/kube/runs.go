@@ -8,8 +8,13 @@ import (
 	"wattlease/internal/operator/api"
 )
 
-// shortestStep is the least time between two dated changes of a job. Pods that start closer together get one date.
-const shortestStep = time.Second
+const (
+	// shortestStep is the least time between two dated changes of a job. Pods that start closer together get one date.
+	shortestStep = time.Second
+
+	// mostSteps is well under what the roots keep of one run. A job that has changed more often gets longer steps.
+	mostSteps = 150
+)
 
 // edge is a stint's start or end.
 type edge struct {
@@ -27,19 +32,30 @@ func (js *jobs) runs(id string, p api.Period) (runs []api.DatedRun) {
 		return nil
 	}
 	having := map[*stint]bool{}
-	for edges := j.edgesWithin(p); len(edges) > 0; {
-		step := 1
-		for step < len(edges) && edges[step].at.Sub(edges[0].at) < shortestStep {
-			step++
-		}
-		for _, e := range edges[:step] {
+	for _, step := range stepsOf(j.edgesWithin(p), shortestStep) {
+		for _, e := range step {
 			if having[e.stint] = true; !e.starts {
 				delete(having, e.stint)
 			}
 		}
-		runs, edges = js.addStep(runs, having, edges[:step]), edges[step:]
+		runs = js.addStep(runs, having, step)
 	}
 	return runs
+}
+
+// stepsOf groups edges that lie within some length of time, or more if there would be too many groups.
+func stepsOf(edges []edge, length time.Duration) (steps [][]edge) {
+	for rest := edges; len(rest) > 0; {
+		count := 1
+		for count < len(rest) && rest[count].at.Sub(rest[0].at) < length {
+			count++
+		}
+		steps, rest = append(steps, rest[:count]), rest[count:]
+	}
+	if len(steps) > mostSteps {
+		return stepsOf(edges, length*3/2)
+	}
+	return steps
 }
 
 // addStep takes the stints that a job has after some edges.

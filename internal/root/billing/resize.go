@@ -22,10 +22,13 @@ func (b *Book) Resize(runs []*Run, from, until int64, nodes ranges.Set, hostlist
 			r.Closed = b.Now
 			b.list(r)
 		}
-		if region.empty() || !r.Overlaps(region.Period) || !slices.ContainsFunc(r.Stays, region.contradicts) || len(r.Stays)+2 > maxStays {
+		if region.empty() || !r.Overlaps(region.Period) || !slices.ContainsFunc(r.Stays, region.contradicts) || !b.Format6 && len(r.Stays)+2 > maxStays {
 			continue
 		}
 		b.unlist(r)
+		for len(r.Stays)+2 > maxDatedStays {
+			r.foldOldest()
+		}
 		if r.resize(region); nodes.Size() > r.MostNodes {
 			r.MostNodes, r.Members = nodes.Size(), Shorten(hostlist)
 		}

@@ -16,6 +16,9 @@ const (
 
 	// maxStays bounds the stays of a run that keeps changing. Past it the oldest are folded into one.
 	maxStays = 64
+
+	// maxDatedStays leaves room for dates to add stays to a run that already has maxStays.
+	maxDatedStays = 256
 )
 
 // Run is one run of a job in the book. Each node-millisecond of its stays is owed at first, and then moves to one of its slices.
@@ -150,10 +153,14 @@ func (r *Run) stay(at int64, nodes ranges.Set, priority power.Priority) {
 	r.MostNodes = max(r.MostNodes, nodes.Size())
 	r.disturb(region)
 	if len(r.Stays) > maxStays {
-		a, b := r.Stays[0], r.Stays[1]
-		both := Region{a.Nodes.Union(b.Nodes), Period{a.From, b.Until}}
-		r.Stays = slices.Replace(r.Stays, 0, 2, Stay{both, r.Highest, a.nodeMillis(both.Period) + b.nodeMillis(both.Period)})
+		r.foldOldest()
 	}
+}
+
+func (r *Run) foldOldest() {
+	a, b := r.Stays[0], r.Stays[1]
+	both := Region{a.Nodes.Union(b.Nodes), Period{a.From, b.Until}}
+	r.Stays = slices.Replace(r.Stays, 0, 2, Stay{both, r.Highest, a.nodeMillis(both.Period) + b.nodeMillis(both.Period)})
 }
 
 // endAt moves the run's end, in either direction.
