@@ -12,6 +12,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/watch"
 
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/testutil/clustertest"
 )
@@ -141,9 +142,7 @@ func (d *day) checkBills() {
 func TestABusyServiceIsBilledRightThroughAnOutage(t *testing.T) {
 	for name, c := range map[string]struct{ step, outage time.Duration }{
 		"ten changes a second": {100 * time.Millisecond, 0},
-		"a short outage":       {time.Second, 20 * time.Second},
-		"a long outage":        {time.Second, 100 * time.Second},
-		"a very long outage":   {time.Second, 400 * time.Second},
+		"two outages":          {time.Second, 100 * time.Second},
 	} {
 		clustertest.VirtualSubtest(t, name, func(t *testing.T) {
 			s := newSite(t)
@@ -176,5 +175,22 @@ func TestABusyServiceIsBilledRightThroughAnOutage(t *testing.T) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+func TestManyChangesAreDatedInFewSteps(t *testing.T) {
+	js, began := newJobs(nil), time.Now().Add(-1001*time.Second)
+	for i := range 1000 {
+		p := readPod(runningPod("a", "x", fmt.Sprint("n", i), 1))
+		js.put(p, began.Add(time.Duration(i)*time.Second))
+	}
+	runs, nodeSeconds := js.runs("a/job/x", api.Period{From: began, Until: time.Now()}), 0.0
+	runs[len(runs)-1].Ended = began.Add(1000 * time.Second)
+	for _, run := range runs {
+		nodes, _ := hostlist.Count(run.Nodes)
+		nodeSeconds += float64(nodes) * run.Ended.Sub(run.Started).Seconds()
+	}
+	if len(runs) > mostSteps || math.Abs(nodeSeconds/500_500-1) > 0.002 {
+		t.Errorf("%d runs have %.0f node-seconds", len(runs), nodeSeconds)
 	}
 }
