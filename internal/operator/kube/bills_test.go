@@ -97,9 +97,9 @@ func TestBillsAreRightWhilePodsComeAndGo(t *testing.T) {
 		},
 		"when the roots are out of reach": func(d *day, leader *link) *link {
 			d.deletes = true
-			leader.rootless.Store(true)
+			leader.rootless.Store(&errNoRoot)
 			d.pass(outage)
-			leader.rootless.Store(false)
+			leader.rootless.Store(nil)
 			return leader
 		},
 	} {
@@ -163,9 +163,9 @@ func TestABusyServiceIsBilledRightThroughAnOutage(t *testing.T) {
 			}
 			roll(100*c.step, 4)
 			for range 2 {
-				leader.rootless.Store(c.outage > 0)
+				leader.rootless.Store(&errNoRoot)
 				roll(c.outage, 12)
-				leader.rootless.Store(false)
+				leader.rootless.Store(nil)
 				roll(20*time.Second, 4)
 			}
 			roll(c.step, 0)

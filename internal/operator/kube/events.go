@@ -33,13 +33,13 @@ var throttles = map[string]string{
 	"cap":           "the machine's power cap",
 	"limit":         "a limit on the machine's power",
 	"site":          "the site's power limit",
-	"circuit":       "the limit of a circuit that feeds them",
+	"circuit":       "the limit of a circuit that feeds its nodes",
 	"ramp":          "a limit on how fast the machine's power may rise",
 	"floors":        "the machine's power cap, which leaves nothing above the floors",
 	"minimums":      "other jobs' guaranteed power",
 	"under_minimum": "a limit that does not leave even the job's minimum",
 	"hold_off":      "a recovery of wattlease",
-	"probation":     "a quarantine of their power hardware",
+	"probation":     "a quarantine of its power hardware",
 }
 
 // reporter makes the Events that tell a job's user why it is slow.
@@ -116,8 +116,8 @@ func (r *reporter) explain(ctx context.Context, lead use, j api.Job) error {
 		}
 		r.due[j.ID] = time.Now().Add(lookAgainAfter)
 		return r.make(ctx, lead, "PowerThrottled", cause, fmt.Sprintf(
-			"%d of the job's %d nodes are held back by %s. Its nodes may draw %v, and want about %v. Its power priority is %s. See `wattlease why %s`",
-			limit.Count, why.Nodes, cause, power.Watts(why.SettingW), power.Watts(why.WantW), j.Priority, j.ID))
+			"The job is held back by %s, on %d of its %d node(s). It may draw %v, and wants about %v. Its power priority is %s, and its id in wattlease is %s",
+			cause, limit.Count, why.Nodes, power.Watts(why.SettingW), power.Watts(why.WantW), j.Priority, j.ID))
 	}
 	return nil
 }
@@ -153,7 +153,7 @@ func (js *jobs) subjectOf(id string) (lead use, mistake string) {
 	for s := range j.running {
 		asks, mistake = asks || s.asks(), max(mistake, s.mistake)
 	}
-	if asks && !js.mayAsk(j) {
+	if _, shares := js.neighboursOf(j); asks && shares {
 		mistake = "The job's wattlease annotations are ignored while it shares a node with another namespace, since they would slow that one's pods too"
 	}
 	return j.oldest().use, mistake

@@ -19,7 +19,6 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 	utilruntime "k8s.io/apimachinery/pkg/util/runtime"
 	"k8s.io/apimachinery/pkg/watch"
-	"k8s.io/klog/v2"
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/testutil/clustertest"
@@ -49,7 +48,7 @@ type fakeServer struct {
 type link struct {
 	*fakeServer
 	cut      atomic.Bool
-	rootless atomic.Bool // it cannot reach the roots
+	rootless atomic.Pointer[error] // what its changes get in place of reaching the roots
 	opened   []*watch.RaceFreeFakeWatcher
 	stopped  func()
 }
@@ -187,15 +186,17 @@ func finished(p *corev1.Pod) *corev1.Pod {
 	return p
 }
 
+var errNoRoot = errors.New("no root replied")
+
 // flakyRoots loses changes while lost is set.
 type flakyRoots struct {
 	Roots
-	lost *atomic.Bool
+	lost *atomic.Pointer[error]
 }
 
-func unlessLost[R any](ctx context.Context, lost *atomic.Bool, change func(context.Context, R) (api.Saved, error), request R) (api.Saved, error) {
-	if lost.Load() {
-		return api.Saved{}, errors.New("no root replied")
+func unlessLost[R any](ctx context.Context, lost *atomic.Pointer[error], change func(context.Context, R) (api.Saved, error), request R) (api.Saved, error) {
+	if err := lost.Load(); err != nil {
+		return api.Saved{}, *err
 	}
 	return change(ctx, request)
 }
@@ -232,7 +233,7 @@ func newSite(t *testing.T) *site {
 func (s *site) connect() *link {
 	l := &link{fakeServer: s.fakeServer}
 	roots := flakyRoots{s.cluster.Client(s.token), &l.rootless}
-	ctx, stop := context.WithCancel(klog.NewContext(s.Context(), klog.New(nil)))
+	ctx, stop := context.WithCancel(s.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := Run(ctx, Config{Server: l, Halls: map[string]Roots{"": roots}, Dir: s.cluster.Config.Dir, Log: s.cluster.Log.Root(0)}); err != nil {

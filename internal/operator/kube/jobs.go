@@ -184,12 +184,12 @@ func (js *jobs) dropIfEmpty(id string) {
 	}
 }
 
-// changed tells the listeners that a stint has begun or ended. That may also decide whether its neighbours' annotations count.
+// changed tells the listeners that a stint has begun or ended. That may also decide whether its neighbours' maximums count.
 func (js *jobs) changed(s *stint, at time.Time) {
 	for t := range js.listeners {
 		t.note(s.job, at)
 		for _, other := range js.byNode[s.node] {
-			if other.asks() && other.hinders(s) {
+			if js.yieldsTo(other, s) {
 				t.note(other.job, time.Now())
 			}
 		}
@@ -215,9 +215,11 @@ func (js *jobs) noteContact(asked time.Time) {
 func (js *jobs) setClasses(classes scheduler.Classes) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
-	for _, s := range js.byPod {
-		if s != nil && classes[s.class] != js.classes[s.class] {
-			js.changed(s, time.Now())
+	for _, stints := range js.byNode {
+		if slices.ContainsFunc(stints, func(s *stint) bool { return classes[s.class] != js.classes[s.class] }) {
+			for _, s := range stints {
+				js.changed(s, time.Now())
+			}
 		}
 	}
 	js.classes = classes

@@ -54,7 +54,7 @@ func (c *connector) watchUntil(ctx context.Context, leads bool, serve func(conte
 	defer all.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	all.Go(func() { watchPods(ctx, c.Server, c.jobs, func() { all.Go(func() { serve(ctx) }) }) })
+	all.Go(func() { watchPods(ctx, c.Server, c.jobs, c.Log, func() { all.Go(func() { serve(ctx) }) }) })
 	c.candidate.campaign(ctx, leads)
 }
 

@@ -173,3 +173,39 @@ func TestAPodThatIsDeletedUnseenPaysOnlyWhileItWasKnownToRun(t *testing.T) {
 		}
 	})
 }
+
+func TestAClassesMaximumSlowsNoOtherTenantBeyondItsOwn(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		s := newSite(t)
+		s.writeClasses("spare: {max: 1.5kW}\nusual: {max: 2.5kW}\n")
+		s.connect()
+		s.start(inClass("spare", runningPod("a", "x", "n001", 0)))
+		s.awaitJobs("a/job/x normal n001 1500")
+		s.start(inClass("usual", runningPod("b", "x", "n001", 1)))
+		s.awaitJobs("a/job/x normal n001 2500", "b/job/x normal n001 2500")
+		s.start(runningPod("c", "x", "n001", 1))
+		time.Sleep(time.Second) // and no list
+		known, err := s.cluster.Admin.Jobs(t.Context())
+		if len(known.Jobs) != 3 || slices.ContainsFunc(known.Jobs, func(j api.Job) bool { return j.MaxW != 0 || j.User != j.Account+"@kubernetes" }) {
+			t.Errorf("the jobs are %+v, %v", known.Jobs, err)
+		}
+	})
+}
+
+func TestTimeInWhichNoticesAreRefusedIsBilledAfterwards(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		s := newSite(t)
+		s.startNodes()
+		p := s.start(runningPod("a", "x", "n001", 1))
+		leader := s.connect()
+		leader.rootless.Store(new(error(&api.Problem{Code: api.CodeRefused})))
+		time.Sleep(20 * time.Second)
+		leader.rootless.Store(nil)
+		time.Sleep(20 * time.Second)
+		s.write(watch.Deleted, p)
+		time.Sleep(dateEvery)
+		if got := s.billedSeconds("a/job/x"); got < 39 || got > 41 {
+			t.Errorf("it pays for %.1f s of 40", got)
+		}
+	})
+}

@@ -21,16 +21,31 @@ func (s *stint) hinders(other *stint) bool {
 	return other.namespace != s.namespace && (other.gpus > 0 || s.gpus == 0)
 }
 
-// mayAsk reports whether a job's annotations count. A maximum holds back whole nodes, so a tenant could otherwise slow its neighbours.
-func (js *jobs) mayAsk(j *job) bool {
+// neighboursOf reports whether slowing a job would slow another tenant's pods, and returns the highest maximum of their classes, or 0 if any has none.
+func (js *jobs) neighboursOf(j *job) (most power.Watts, found bool) {
 	for s := range j.running {
 		beside := js.byNode[s.node]
-		hostsGuests := s.gpus == 0 && slices.ContainsFunc(beside, func(own *stint) bool { return own.job == s.job && own.gpus > 0 })
-		if !hostsGuests && slices.ContainsFunc(beside, s.hinders) {
-			return false
+		if s.gpus == 0 && slices.ContainsFunc(beside, func(own *stint) bool { return own.job == s.job && own.gpus > 0 }) {
+			continue // that pod speaks for the job
+		}
+		for _, other := range beside {
+			theirs := js.classes[other.class].Max
+			switch {
+			case !s.hinders(other):
+			case theirs == 0:
+				return 0, true
+			default:
+				most, found = max(most, theirs), true
+			}
 		}
 	}
-	return true
+	return most, found
+}
+
+// yieldsTo reports whether s's job may have to give up its maximum or its lockstep for another stint on its node.
+func (js *jobs) yieldsTo(s, other *stint) bool {
+	own, theirs := js.classes[s.class], js.classes[other.class]
+	return s.hinders(other) && (s.asks() || own.Lockstep || lowerMax(own.Max, theirs.Max) != theirs.Max)
 }
 
 // notice describes a job as it is now, and reports whether it runs.
@@ -42,12 +57,17 @@ func (js *jobs) notice(id string) (api.JobNotice, bool) {
 		return api.JobNotice{}, false
 	}
 	notice, asked := js.describe(j.running)
-	if asked != (power.JobRange{}) && js.mayAsk(j) {
-		given := notice.Range()
-		given.Max = lowerMax(given.Max, asked.Max)
-		given.Min, given.Lockstep = min(given.Min, cmp.Or(given.Max, given.Min)), given.Lockstep || asked.Lockstep
-		notice.JobRange = api.RangeOf(given)
+	given := notice.Range()
+	given.Max, given.Lockstep = lowerMax(given.Max, asked.Max), given.Lockstep || asked.Lockstep
+	if given.Max != 0 || given.Lockstep { // both hold back whole nodes, and a tenant chooses its class as freely as its annotations
+		if theirs, shares := js.neighboursOf(j); shares {
+			if given.Lockstep = false; lowerMax(given.Max, theirs) == given.Max {
+				given.Max = theirs
+			}
+		}
 	}
+	given.Min = min(given.Min, cmp.Or(given.Max, given.Min))
+	notice.JobRange = api.RangeOf(given)
 	return notice, true
 }
 
@@ -72,8 +92,16 @@ func (js *jobs) describe(stints map[*stint]bool) (_ api.JobNotice, asked power.J
 	return api.JobNotice{
 		ID: lowest.job, Name: lowest.name, Nodes: hostlist.Compress(slices.Sorted(maps.Keys(shares))), Shares: groupShares(shares),
 		Priority: js.classes[lowest.class].Priority.String(), JobRange: api.RangeOf(given),
-		JobOwner: api.JobOwner{Account: lowest.namespace, QOS: scheduler.Shorten(lowest.class, scheduler.MaxOwner)},
+		JobOwner: api.JobOwner{User: userOf(lowest.namespace), Account: lowest.namespace, QOS: scheduler.Shorten(lowest.class, scheduler.MaxOwner)},
 	}, asked
+}
+
+// userOf returns the name of the researcher's token that sees a namespace's jobs. A pod does not say who made it.
+func userOf(namespace string) string {
+	if user := namespace + "@kubernetes"; len(user) < scheduler.MaxOwner { // a shortened one could be another namespace's
+		return user
+	}
+	return ""
 }
 
 // lowerMax takes 0 for no maximum.

@@ -72,7 +72,7 @@ func readPod(p *corev1.Pod) pod {
 		job: jobID(p.Namespace, kind, name), name: scheduler.Shorten(name, scheduler.MaxName), namespace: p.Namespace,
 		node: p.Spec.NodeName, share: has, class: p.Spec.PriorityClassName, owner: owner{"v1", "Pod", p.Name, p.UID},
 	}
-	if o := metav1.GetControllerOfNoCopy(p); o != nil && o.Kind != "Node" {
+	if o := metav1.GetControllerOfNoCopy(p); o != nil && o.Kind != "Node" && o.Kind != "ReplicaSet" { // where nobody looks
 		read.owner = owner{o.APIVersion, o.Kind, o.Name, o.UID}
 	}
 	read.asked, read.mistake = rangeOf(p.Annotations)

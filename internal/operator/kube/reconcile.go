@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -52,7 +53,7 @@ func (t *teller) keepRight(ctx context.Context, listed func([]api.Job)) {
 			t.complaints.Do(func() { t.log.Warn("the jobs were not reconciled; still trying", "cause", err) })
 			pause = 2 * retryAfter
 		}
-		if !sleep(ctx, pause) {
+		if t.tidy(); !sleep(ctx, pause) {
 			return
 		}
 	}
@@ -119,11 +120,11 @@ func overlap(list, other string) bool {
 	return err == nil && matcher.Meets(other)
 }
 
-// catchUp has every job dated from a bookmark on. With none, bills begin now.
+// catchUp has every job dated from a bookmark on. With none, bills begin when this teller first asked.
 func (t *teller) catchUp(bookmark string, offset time.Duration) {
 	var ms int64
 	if _, err := fmt.Sscanf(bookmark, bookmarkFormat, &ms); err != nil {
-		t.floor = time.Now()
+		t.floor = cmp.Or(t.floor, time.Now())
 		return
 	}
 	told := earlier(time.UnixMilli(ms).Add(-offset), time.Now())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"sync"
 	"time"
 
@@ -18,8 +19,12 @@ const (
 	// senders is how many notices may be on their way at once. The roots save them together.
 	senders = 32
 
-	// noticeGap spaces one job's notices, so that a thousand pods that start together take only a few.
-	noticeGap = 100 * time.Millisecond
+	// noticeGap spaces one job's notices after the first few, so that a thousand pods that start together do not take one each.
+	noticeGap   = 100 * time.Millisecond
+	noticeBurst = 8
+
+	// mostRetries is how many refused notices are sent again in each round of dates.
+	mostRetries = 1000
 
 	retryAfter = time.Second
 )
@@ -40,6 +45,8 @@ type teller struct {
 	untold  map[string]time.Time // the first change of each job that no notice has yet taken up
 	telling map[string]time.Time // and of each whose notice is on its way
 	undated map[string]time.Time // and of each whose notice came too late to date it
+	refused map[string]time.Time // and of each whose notice was refused, as during an upgrade of the roots
+	paidUp  map[string]time.Time // when each job may again send a whole burst
 
 	bookmark string    // the last one that this teller saved
 	floor    time.Time // nothing earlier is dated, since the roots may know more of that time
@@ -50,7 +57,7 @@ type teller struct {
 func newTeller(js *jobs, roots Roots, log *slog.Logger) *teller {
 	return &teller{
 		jobs: js, roots: roots, log: log, queue: workqueue.NewTyped[string](), complaints: rate.Sometimes{Interval: 10 * time.Second},
-		untold: map[string]time.Time{}, telling: map[string]time.Time{}, undated: map[string]time.Time{},
+		untold: map[string]time.Time{}, telling: map[string]time.Time{}, undated: map[string]time.Time{}, refused: map[string]time.Time{}, paidUp: map[string]time.Time{},
 	}
 }
 
@@ -63,11 +70,11 @@ func (t *teller) run(ctx context.Context, listed func([]api.Job)) {
 	for range senders {
 		sending.Go(func() {
 			for id, over := t.queue.Get(); !over && ctx.Err() == nil; id, over = t.queue.Get() {
-				began := time.Now()
+				next := t.pace(id)
 				if !t.tell(ctx, id) {
 					sleep(ctx, retryAfter)
 				}
-				time.AfterFunc(noticeGap-time.Since(began), func() { t.queue.Done(id) })
+				time.AfterFunc(time.Until(next), func() { t.queue.Done(id) })
 			}
 		})
 	}
@@ -104,16 +111,43 @@ func (t *teller) tell(ctx context.Context, id string) bool {
 	if err != nil && ctx.Err() == nil {
 		t.complaints.Do(func() { t.log.Warn("a job's notice was not saved", "job", id, "cause", err) })
 	}
-	answered := err == nil || hasCode(err, api.CodeInvalid) || hasCode(err, api.CodeRefused) // the next list tries those again
+	answered := err == nil || hasCode(err, api.CodeInvalid) || hasCode(err, api.CodeRefused)
 	if !answered {
 		t.note(id, changed)
 	}
 	t.marks.Lock()
 	defer t.marks.Unlock()
-	if delete(t.telling, id); answered && late {
+	switch delete(t.telling, id); {
+	case answered && err != nil:
+		mark(t.refused, id, changed)
+	case answered && late:
 		mark(t.undated, id, changed)
 	}
 	return answered
+}
+
+// pace counts a notice, and returns when the job's next one may go.
+func (t *teller) pace(id string) time.Time {
+	t.marks.Lock()
+	defer t.marks.Unlock()
+	t.paidUp[id] = later(t.paidUp[id], time.Now()).Add(noticeGap)
+	return t.paidUp[id].Add(-noticeBurst * noticeGap)
+}
+
+// tidy has refused notices sent again. They do not hold the bookmark back, since one may be refused for as long as its job runs.
+func (t *teller) tidy() {
+	t.marks.Lock()
+	defer t.marks.Unlock()
+	maps.DeleteFunc(t.paidUp, func(_ string, at time.Time) bool { return time.Since(at) > 0 })
+	retried := 0
+	for id, changed := range t.refused {
+		if retried++; retried > mostRetries {
+			break
+		}
+		mark(t.untold, id, changed)
+		t.queue.Add(id)
+		delete(t.refused, id)
+	}
 }
 
 func (t *teller) send(ctx context.Context, id string) error {

@@ -2,9 +2,11 @@ package kube
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
+	"github.com/go-logr/logr"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/internalversion"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -12,6 +14,7 @@ import (
 	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/apimachinery/pkg/watch"
 	"k8s.io/client-go/tools/cache"
+	"k8s.io/klog/v2"
 )
 
 // pageSize bounds how many whole pods are in memory at once.
@@ -30,7 +33,8 @@ func slim(p *corev1.Pod) *slimPod {
 }
 
 // watchPods keeps js up to date until ctx ends. It calls listed once js has all that had happened before this call.
-func watchPods(ctx context.Context, server Server, js *jobs, listed func()) {
+func watchPods(ctx context.Context, server Server, js *jobs, log *slog.Logger, listed func()) {
+	ctx = klog.NewContext(ctx, logr.FromSlogHandler(quietAfter{log.Handler(), ctx.Err}))
 	const bound = "spec.nodeName!=" // a queue may hold far more pods than run
 	source := &cache.ListWatch{
 		ListWithContextFunc: func(ctx context.Context, options metav1.ListOptions) (runtime.Object, error) {
@@ -56,6 +60,23 @@ func watchPods(ctx context.Context, server Server, js *jobs, listed func()) {
 	backoff := &wait.Backoff{Duration: 250 * time.Millisecond, Factor: 2, Jitter: 1, Steps: 10, Cap: 2 * time.Second}
 	store := podStore{js, sync.OnceFunc(listed)}
 	cache.NewReflectorWithOptions(source, &corev1.Pod{}, store, cache.ReflectorOptions{Name: "pods", Backoff: backoff}).RunWithContext(ctx)
+}
+
+// quietAfter drops what is logged once a watch has been stopped, which client-go reports as an error.
+type quietAfter struct {
+	slog.Handler
+	stopped func() error
+}
+
+func (q quietAfter) Handle(ctx context.Context, line slog.Record) error {
+	if running := q.stopped() == nil; running {
+		return q.Handler.Handle(ctx, line)
+	}
+	return nil
+}
+
+func (q quietAfter) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return quietAfter{q.Handler.WithAttrs(attrs), q.stopped}
 }
 
 // podStore passes what a reflector sees on to jobs.
