@@ -1,0 +1,68 @@
+# Following jobs whose pods come and go
+
+**Problem.** A Slurm job gets its nodes at once, a hook says so, and `sacct` keeps its past. In Kubernetes a job is only a label on pods. Those start and end one by one,
+several tenants' pods share a node, and a deleted pod leaves no trace. The roots must still have each job's priority within 200 ms, and its bill to 1%.
+
+**Choice.** The connector keeps an hour of *stints*, one for each time that a pod held something. Three things are made from them:
+
+| what | when | for |
+|---|---|---|
+| a notice with the job's whole state and `resize` | at each change; after eight in a row, ten a second | priority, and the bill's exact dates |
+| a list | every 30 s, and at each takeover | anything that notices missed |
+| dated runs, and a bookmark | every 5 s, for jobs whose notices were over 1 s late; for all jobs at a takeover | the bill |
+
+The bookmark is in the roots, so a connector stores nothing. One that finds a bookmark which it did not write dates everything from there. That one rule covers a restart, a takeover and a restore of the roots.
+Dates go through the call that `sacct`'s use, so the roots needed only `resize` and shares.
+
+## What each part gains
+
+`TestBillsAreRightWhilePodsComeAndGo` has three tenants on twelve nodes. Pods last about 20 s, and a fault takes 80 of the 200 s. These are the worst of nine bills (three seeds), in percent, with one part taken out at a time.
+
+| without | no fault | leader of two killed | only connector killed | API server down | roots out of reach |
+|---|---|---|---|---|---|
+| nothing | 0.00 | 0.30 | 0.58 | 0.46 | 0.14 |
+| dated runs | 0.07 | 3.2 | 43 | 38 | 49 |
+| moving a job by a notice, below | 0.02 | 0.19 | 29 | 25 | 25 |
+| the standby's watch | 0.00 | 1.2 | 0.33 | 0.45 | 0.15 |
+| `resize` | 0.02 | 0.27 | 0.91 | 1.9 | 0.19 |
+
+Without `resize` the bills stay nearly right, but 45 runs become 261, and `job show` keeps only 20 of a job's.
+Without the empty run that opens each job's dates, a job that lost a pod unseen paid for 176 node-seconds of 140.
+
+**Where 1% is missed.** Over 20 seeds, 295 of 300 bills were within 1%, and the worst was 1.8% off. The five were all with the only connector or the API server down. A kubelet's dates have whole seconds, and the
+roots prefer a notice's date that is within 1.5 s. With events at the middle of a second, the worst job was 2.3 node-seconds off. So the promise is 2 s for each start and end, which is 1% for a pod of seven minutes.
+
+## Wrong guesses
+
+- **"List first, then date" lost up to 29%.** If all of a job's nodes had changed, the list ended its run with no date. The roots then doubt its time since the last list, and dates can lift a doubt only from one end.
+  The list now leaves such a job where it is, and a notice moves it.
+- **Dates took only a change of nodes for a resize.** A step between two others on the same nodes kept the wrong nodes: up to 6 node-seconds a job. Other shares now count too. It showed only once events were put at the middle of a second, which takes the rounding away.
+- **A run with 62 changes took no more dates,** since the roots keep 64 and Slurm never came near that. A rolling service paid 19% too little after an outage of 20 s, and 47% after 100 s. Dates may now take a run to 256, and the connector sends at most 150.
+  After two outages of 100 s it is 0.55% off. After two of 400 s it had a gap of 1.4%: counting a slice again drops the folded time in it. That is left.
+- **A test's bills were 1.1% low, and I blamed the test cluster's clock,** which waits for a starved root. Real processes showed the same. A pod that a *list* showed within a second of its start had been dated by the list. Only a watch is prompt.
+- **20,000 pods on 5,000 nodes were one past the most that a list may name.** Lists now have the room for running jobs that they had for suspended ones.
+- **A maximum is not only the asker's business.** It holds back the whole node, so a tenant's tiny pod could slow another's training. I guarded the annotation; a tester then did the same with a priority class that has a `max`.
+- **A refused notice was taken as answered.** While roots were being upgraded they refused all shares, and two thirds of that time was never billed. Such notices are now sent again, with their first dates.
+
+## Two at once
+
+| option | verdict |
+|---|---|
+| both send everything | Not built. The slower would start a job again after the faster had ended it, and the roots cannot order two watches |
+| client-go's election | Built, in "Take client-go's whole clientset and its leader election". It needs the whole clientset: 423 of Kubernetes' packages against 100, and a first `go vet` of 9 CPU-minutes. It also does not say when a term ends |
+| the Lease, held directly | Chosen, in 70 lines. The term's end is each change's deadline, so the roots refuse a leader that wakes from a pause |
+
+A new leader lists the pods again, since its watch may be behind what the last one said. So at 20,000 pods a takeover took 10 to 16 s, of which the Lease is about 7.
+
+Finalizers would keep each deleted pod until it was billed. They were not built: a dead connector would then hold up every deletion.
+
+## Scale
+
+`BenchmarkScale` ran on 20 cores of a Xeon that other work kept at a load of 50 to 170. A wait runs from the API server's answer to the kubelet until a read of the roots shows the node.
+
+| a job's notices | p50 | p99 | longest | most memory |
+|---|---|---|---|---|
+| always 100 ms apart | 66, 74, 66 ms | 135, 277, 123 ms | 458, 617, 446 ms | 121, 112, 119 MB |
+| the first eight at once | 14 ms | 169 ms | 563 ms | 121 MB |
+
+Pods are cut down to under 1 kB as each page of 500 arrives.
