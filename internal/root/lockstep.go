@@ -42,10 +42,10 @@ func (e *enclave) sendPaces(now clock.Time) {
 	}
 	var own wire.Paces
 	for i, n := range e.Members {
-		if n.Job == nil || !n.Job.Range.Lockstep || i > 0 && n.Job == e.Members[i-1].Job {
+		if n.Job() == nil || !n.Job().Range.Lockstep || i > 0 && n.Job() == e.Members[i-1].Job() {
 			continue
 		}
-		if pace := all.Of(wire.JobTag(n.Job.Key())); pace.Depth < wire.FullDepth {
+		if pace := all.Of(wire.JobTag(n.Job().Key())); pace.Depth < wire.FullDepth {
 			own = append(own, pace)
 		}
 	}

@@ -83,7 +83,7 @@ func (m plannerView) EnclaveOf(node string) string {
 }
 
 func (m plannerView) JobOf(node string) string {
-	if j := m.state.Node(node).Job; j != nil {
+	if j := m.state.Node(node).Job(); j != nil {
 		return j.Name
 	}
 	return ""

@@ -153,7 +153,7 @@ func (e *enclave) sendMembers(version uint64) {
 			m.Whole = n.Hardware.Range
 		}
 		m.Job, m.Priority, m.JobRange = describeJob(n)
-		m.JobIsLocal = isLocal(n.Job)
+		m.JobIsLocal = isLocal(n.Job())
 		depth := n.Circuit.Depth()
 		for c := range n.Circuit.Outward() {
 			depth--
@@ -171,9 +171,9 @@ func (e *enclave) sendJobs(version uint64) {
 	t, runs := &e.tenure, e.leader.rosters.runs[:0]
 	isLocal := e.localJobs()
 	for i, n := range e.Members {
-		if i == 0 || n.Job != e.Members[i-1].Job || n.JobRange() != runs[len(runs)-1].Range {
+		if i == 0 || n.Job() != e.Members[i-1].Job() || n.JobRange() != runs[len(runs)-1].Range {
 			key, priority, asked := describeJob(n)
-			runs = append(runs, wire.JobRun{Job: key, Priority: priority, Range: asked, Local: isLocal(n.Job)})
+			runs = append(runs, wire.JobRun{Job: key, Priority: priority, Range: asked, Local: isLocal(n.Job())})
 		}
 		runs[len(runs)-1].Members++
 	}
@@ -192,7 +192,7 @@ func pageOf(version uint64, first uint32, total int) wire.Page {
 func (e *enclave) localJobs() func(*state.Job) bool {
 	here := map[*state.Job]int{}
 	for _, n := range e.Members {
-		here[n.Job]++
+		here[n.Job()]++
 	}
 	return func(j *state.Job) bool {
 		return j != nil && here[j] == j.Size() && (e.leader.state.Tie == nil || 2*here[j] < len(e.Members))
@@ -201,8 +201,8 @@ func (e *enclave) localJobs() func(*state.Job) bool {
 
 // describeJob returns what a manager must know of a node's jobs.
 func describeJob(n *state.Node) (key uint64, priority power.Priority, asked power.JobRange) {
-	if n.Job == nil {
+	if n.Job() == nil {
 		return 0, power.Normal, asked
 	}
-	return n.Job.Key(), n.Job.Priority, n.JobRange()
+	return n.Job().Key(), n.Job().Priority, n.JobRange()
 }

@@ -22,6 +22,7 @@ import (
 	"wattlease/internal/root"
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/rootd"
+	"wattlease/internal/root/seating"
 	"wattlease/internal/root/state"
 	"wattlease/internal/testutil/allocated"
 	"wattlease/internal/testutil/clustertest"
@@ -369,10 +370,10 @@ func TestOnlyThoseWhoMayLowerTheCapHaveAPass(t *testing.T) {
 func TestANoticeIsChargedForTheJobsThatShareItsNodes(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		r := startSized(t, 9600)
-		for job := range state.MaxJobsPerNode {
+		for job := range seating.MaxJobsPerNode {
 			must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: fmt.Sprint(job), Nodes: "n[001-9600]"}}))
 		}
-		r.Await("every job", func(s api.Status) bool { return s.Jobs == state.MaxJobsPerNode })
+		r.Await("every job", func(s api.Status) bool { return s.Jobs == seating.MaxJobsPerNode })
 		// Unshared, these would come to less than a token's burst.
 		scheduler, leader := r.Token("scheduler", api.RoleScheduler), r.leader()
 		var calls sync.WaitGroup

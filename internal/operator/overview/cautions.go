@@ -94,7 +94,7 @@ func cautionOfSharing(s *state.State, r *state.Request) string {
 	others := jobIDs{}
 	_ = hostlist.Each(r.Nodes, func(name []byte) { // the state refuses a bad list
 		if n := s.Node(string(name)); n != nil {
-			others.add(nodeJobs{job: n.Job, sharing: n.Sharing()})
+			others.add(nodeJobs{job: n.Job(), sharing: n.Sharing()})
 		}
 	})
 	if delete(others, r.Name); len(others) == 0 {

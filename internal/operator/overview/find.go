@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/root/seating"
 	"wattlease/internal/root/state"
 )
 
@@ -46,7 +47,7 @@ func (d *Detail) JobsNamed(name string) (ids []string) {
 }
 
 func (d *Detail) jobsCalled(name string) []*state.Job {
-	return state.JobsCalled(maps.Keys(d.inJob), name)
+	return seating.Called(maps.Keys(d.inJob), name)
 }
 
 func (d *Detail) membersOf(kind, name string) (_ group, found bool) {

@@ -12,6 +12,7 @@ import (
 	"wattlease/internal/operator/warning"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/root"
+	"wattlease/internal/root/seating"
 	"wattlease/internal/root/state"
 )
 
@@ -60,7 +61,7 @@ func (s *Summary) warnOfMinimums(w *warning.List) {
 	}
 }
 
-func (jobs nodeJobs) commonRange() power.JobRange { return state.CommonRange(jobs.job, jobs.sharing) }
+func (jobs nodeJobs) commonRange() power.JobRange { return seating.CommonRange(jobs.job, jobs.sharing) }
 
 // withMaximum returns the first of the jobs that has that maximum, which one must.
 func (jobs nodeJobs) withMaximum(most power.Watts) *state.Job {

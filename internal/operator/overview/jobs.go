@@ -15,7 +15,7 @@ type nodeJobs struct {
 	sharing []*state.Job // all of them, if there are several
 }
 
-func jobsOfNode(n *state.Node) nodeJobs { return nodeJobs{n.Job, n.Sharing()} }
+func jobsOfNode(n *state.Node) nodeJobs { return nodeJobs{n.Job(), n.Sharing()} }
 
 // groupByJob lists each node under every job that has it.
 func (d *Detail) groupByJob(nodes group) map[*state.Job]group {

@@ -2,6 +2,7 @@ package overview
 
 import (
 	"wattlease/internal/base/hostlist"
+	"wattlease/internal/root/seating"
 	"wattlease/internal/root/state"
 )
 
@@ -39,7 +40,7 @@ func (d *Detail) followList(m *model, list *state.Request) {
 				jobs[i] = append(jobs[i], j)
 			}
 		}
-		next := state.Foremost(jobs[i])
+		next := seating.Foremost(jobs[i])
 		if next != nil && !n.has(next.Name) {
 			n.Want = n.limits.Max // as its manager will assume
 		}

@@ -11,6 +11,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/seating"
 	"wattlease/internal/root/state"
 )
 
@@ -276,9 +277,9 @@ func (n nodeJobs) with(id string, replacement *state.Job) nodeJobs {
 // sharedBy takes all of a node's jobs, the oldest first.
 func sharedBy(jobs []*state.Job) nodeJobs {
 	if len(jobs) > 1 {
-		return nodeJobs{state.Foremost(jobs), jobs}
+		return nodeJobs{seating.Foremost(jobs), jobs}
 	}
-	return nodeJobs{job: state.Foremost(jobs)}
+	return nodeJobs{job: seating.Foremost(jobs)}
 }
 
 // draws returns what each node would draw once the cluster had settled. A

@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/root/seating"
 	"wattlease/internal/root/state"
 )
 
@@ -25,7 +26,7 @@ func (d *Detail) JobsOfUser(user string) []api.Job { return d.describeJobs(d.run
 // IDsOfUser returns, in order, those of a user's running jobs that have a name, or are its parts or tasks.
 func (d *Detail) IDsOfUser(user, name string) (ids []string) {
 	own := d.runningFor(user)
-	parts := state.JobsCalled(slices.Values(own), name)
+	parts := seating.Called(slices.Values(own), name)
 	for _, j := range own {
 		if j.Title == name || slices.Contains(parts, j) {
 			ids = append(ids, j.Name)
@@ -37,7 +38,7 @@ func (d *Detail) IDsOfUser(user, name string) (ids []string) {
 
 // WhyOfUser is Why for one of a user's running jobs. It has no advice, since that says what other jobs would lose.
 func (d *Detail) WhyOfUser(user, id string) (api.Why, error) {
-	asked := state.JobsCalled(slices.Values(d.runningFor(user)), id)
+	asked := seating.Called(slices.Values(d.runningFor(user)), id)
 	if len(asked) == 0 {
 		return api.Why{}, ErrNotRunning
 	}

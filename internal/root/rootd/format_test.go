@@ -55,7 +55,7 @@ func TestOpensEveryFormat(t *testing.T) {
 			r.expectCap(234_567)
 			r.do(3, func(r *root.Root) {
 				s := r.State()
-				got := fmt.Sprint(s.Node("n004").Floor, s.Node("n005").Floor, " ", s.Node("n010").Job.Name, " ", s.Node("n011").Job.Name,
+				got := fmt.Sprint(s.Node("n004").Floor, s.Node("n005").Floor, " ", s.Node("n010").Job().Name, " ", s.Node("n011").Job().Name,
 					" ", len(s.Enclaves), " ", s.Accounts[0].Name, " ", s.History[0].Request.Reason, ", ", s.History[len(s.History)-1].Request.Reason)
 				if want := "1.5kW 1.2kW early late 2 ada cooling, the utility asked"; got != want {
 					t.Errorf("%s gave %q, want %q", path, got, want)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"wattlease/internal/base/hostlist"
+	"wattlease/internal/root/seating"
 )
 
 // A list of 9,000 jobs would take a tenth of a second to apply, and a job that started meanwhile would wait for its watts. So
@@ -119,16 +120,16 @@ func (a *Abridger) judge(find *finder, line ListedJob, deferred bool, ahead int)
 	s, old := find.state, find.state.jobs[line.Name]
 	places, refusal := find.placesOfJob(line.Name, line.Nodes)
 	a.Unregistered = a.Unregistered || find.unregistered > 0
-	crowded := func(place int) bool { return len(s.ordered[place].Sharing()) > MaxJobsPerNode/2 }
-	plain := refusal == nil && find.off == 0 && len(places) > 0 && !deferred && a.lastLine[line.Name] == a.unread && (!s.anyShared() || !slices.ContainsFunc(places, crowded))
+	crowded := func(place int) bool { return len(s.seats[place].Sharing()) > seating.MaxJobsPerNode/2 }
+	plain := refusal == nil && find.off == 0 && len(places) > 0 && !deferred && a.lastLine[line.Name] == a.unread && (!s.seating.AnyShared() || !slices.ContainsFunc(places, crowded))
 	if old == nil && plain && a.mayStartAhead(s, line.Name, places, ahead) {
 		return lineStarts
 	}
-	if j := s.jobOf(line, a.list.Ranges[line.Name], a.list.Shares[line.Name], places, a.list.At, 0, true); !j.continues(old) {
+	if j := s.jobOf(line, a.list.Ranges[line.Name], a.list.Shares[line.Name], places, a.list.At, 0, true); !j.Continues(old) {
 		for _, place := range places {
 			a.blocked[place] = true
 		}
-	} else if plain && !j.hasNewsOf(old) {
+	} else if plain && !j.HasNewsOf(old) {
 		return lineAgrees
 	}
 	return lineStays

@@ -15,7 +15,7 @@ import (
 func describeJobs(s *State) (lines []string) {
 	for n := range s.members {
 		line := n.Name
-		for _, j := range n.jobs() {
+		for _, j := range n.seat.Jobs() {
 			line += fmt.Sprint(" ", j.Name, j.Priority, j.Range, j.Title, j.At, j.RanBefore)
 		}
 		lines = append(lines, line)
@@ -110,8 +110,8 @@ func TestNoticesBetweenThePartsOfAListWin(t *testing.T) {
 		s.ask(*a.Step(s.State), "")
 	}
 	s.ask(a.Rest(), "")
-	if got := slices.Sorted(maps.Keys(s.jobs)); !slices.Equal(got, []string{"a", "late", "restarted"}) || s.Node("n001").Job.Name != "late" {
-		t.Errorf("%v run, and n001 counts for %s", got, s.Node("n001").Job.Name)
+	if got := slices.Sorted(maps.Keys(s.jobs)); !slices.Equal(got, []string{"a", "late", "restarted"}) || s.Node("n001").Job().Name != "late" {
+		t.Errorf("%v run, and n001 counts for %s", got, s.Node("n001").Job().Name)
 	}
 }
 

@@ -123,7 +123,7 @@ func (s *State) describeJobs(r *Request) []bookkeeping.JobChange {
 
 func (s *State) endOf(j *Job, r *Request) bookkeeping.JobChange {
 	changes := &s.jobChanges
-	end := bookkeeping.JobChange{Ended: true, Evidence: billing.Missing, Crowded: s.jobs[j.Name] == nil && changes.crowded[j.Name]}
+	end := bookkeeping.JobChange{Ended: true, Evidence: billing.Missing, Crowded: s.jobs[j.Name] == nil && changes.Crowded[j.Name]}
 	end.Key = billing.Key{ID: j.Name, Started: j.At}
 	if changes.Unlisted && changes.Ends[j.Name] == 0 {
 		end.Evidence = billing.Unlisted
@@ -152,24 +152,11 @@ func (s *State) evidenceOf(end *Request) billing.Evidence {
 	return billing.Cleared
 }
 
-// Label describes the job as its record does, but for its nodes.
-func (j *Job) Label() billing.Label {
-	return billing.Label{Key: billing.Key{ID: j.Name, Started: j.At}, Title: j.Title, Priority: j.Priority, Range: j.Range, Repeat: j.RanBefore != 0, Owner: j.Owner}
-}
-
 // placementOf describes a running job.
 func (s *State) placementOf(j *Job) bookkeeping.JobChange {
-	mayBeNew := j.numbered.set == nil
-	p := billing.Placement{Label: j.Label(), Tag: wire.JobTag(j.Key()), Nodes: j.numbers(), Stakes: bookkeeping.StakesOf(j.Shares, s.NumbersOf)}
-	if p.Hostlist, j.written = j.presentHostlist(), ""; mayBeNew {
-		for n := range j.AllNodes() { // a replica that started from a snapshot has them in another order
-			if n.Number == p.Nodes[0] {
-				p.Order = max(slices.Index(n.Sharing(), j), 0)
-				break
-			}
-		}
-	}
-	placed := bookkeeping.JobChange{Placement: p, Crowded: s.jobChanges.crowded[j.Name], Renamed: j.Started == s.Revision}
+	p := j.Placement()
+	p.Stakes = bookkeeping.StakesOf(j.Shares, s.NumbersOf)
+	placed := bookkeeping.JobChange{Placement: p, Crowded: s.jobChanges.Crowded[j.Name], Renamed: j.Started == s.Revision}
 	if line := s.jobChanges.crowdedLines[j.Name]; line != "" {
 		placed.Listed, placed.Within = true, s.NumbersOf(line)
 	}

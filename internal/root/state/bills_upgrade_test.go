@@ -3,6 +3,8 @@ package state
 import (
 	"bytes"
 	"testing"
+
+	"wattlease/internal/root/seating"
 )
 
 func TestAJobThatHasLostANodeIsRecordedAlikeWithOrWithoutASnapshot(t *testing.T) {
@@ -12,7 +14,7 @@ func TestAJobThatHasLostANodeIsRecordedAlikeWithOrWithoutASnapshot(t *testing.T)
 		s.Apply(s.Revision+1, Command{Format: Format3, Request: &Request{Kind: StartJob, Name: name, Nodes: nodes, At: 1_800_000_000_000}})
 	}
 	start("old", "n[1-3]")
-	for i := range MaxJobsPerNode {
+	for i := range seating.MaxJobsPerNode {
 		start(string(rune('A'+i)), "n1")
 	}
 	restored := must(Restore(s.Snapshot()))

@@ -40,7 +40,7 @@ func TestAnEntryDoesNotCollectAnArrayWhosePriorityWaits(t *testing.T) {
 	for i := range tasks {
 		a.ask(Request{Kind: EndJob, Name: fmt.Sprint("7_", i)}, "")
 	}
-	if a.Outcome(raised).ReplacedBy != a.Revision || len(a.wholes) != 0 {
-		t.Errorf("after the last task's end, the outcome is %+v, and %d arrays are known", a.Outcome(raised), len(a.wholes))
+	if a.Outcome(raised).ReplacedBy != a.Revision || a.Recount() != nil {
+		t.Errorf("after the last task's end, the outcome is %+v, and a recount gives %v", a.Outcome(raised), a.Recount())
 	}
 }

@@ -23,14 +23,14 @@ func visitsAll(s *State, _ *Request) int { return len(s.nodes) }
 
 func visitsJob(s *State, r *Request) int {
 	if j := s.jobs[r.Name]; j != nil {
-		return j.has
+		return j.Size()
 	}
 	return 0
 }
 
 func visitsParts(s *State, r *Request) (nodes int) {
 	for _, j := range s.jobsCalled(r.Name) {
-		nodes += j.has
+		nodes += j.Size()
 	}
 	return nodes
 }
@@ -59,13 +59,13 @@ func (s *State) mayEnd(a Abridgement) int {
 	if a.Part {
 		return s.sizeOf(a.Over)
 	}
-	return min(s.jobSizes-s.sizeOf(a.Kept), len(s.nodes))
+	return min(s.seating.Sizes()-s.sizeOf(a.Kept), len(s.nodes))
 }
 
 func (s *State) sizeOf(jobs []string) (nodes int) {
 	for _, name := range jobs {
 		if j := s.jobs[name]; j != nil {
-			nodes += j.has
+			nodes += j.Size()
 		}
 	}
 	return nodes

@@ -84,8 +84,8 @@ func (s *State) listOf(r *Request, ended []*Job) *bookkeeping.List {
 		list.Last = s.Runs.LastList
 	}
 	for _, j := range ended {
-		if !s.jobChanges.crowded[j.Name] || s.jobs[j.Name] != nil {
-			list.Over[j.Name] = j.dated()
+		if !s.jobChanges.Crowded[j.Name] || s.jobs[j.Name] != nil {
+			list.Over[j.Name] = forDates(j)
 		}
 	}
 	return list
@@ -139,7 +139,7 @@ func (s *State) departedJobs(list *Request) (ids []string) {
 	return slices.Compact(ids)
 }
 
-func (j *Job) dated() *bookkeeping.Job {
+func forDates(j *Job) *bookkeeping.Job {
 	return &bookkeeping.Job{Key: billing.Key{ID: j.Name, Started: j.At}, Owner: j.Owner, RanBefore: j.RanBefore}
 }
 
@@ -148,7 +148,7 @@ type datedJobs struct{ *State }
 
 func (s datedJobs) Job(id string) *bookkeeping.Job {
 	if j := s.jobs[id]; j != nil {
-		return j.dated()
+		return forDates(j)
 	}
 	return nil
 }
@@ -157,9 +157,9 @@ func (s datedJobs) EndJob(id string) { s.endJob(id) }
 
 func (s datedJobs) MoveStart(id string, at, ranBefore int64) {
 	old := s.jobs[id]
-	j := old.anew()
+	j := old.Anew()
 	j.At, j.Tag, j.RanBefore = at, s.nextTag(), ranBefore
-	s.amendJob(old, j)
+	s.editJobs().Amend(old, j)
 }
 
 func (s datedJobs) Number(list string) ranges.Set {

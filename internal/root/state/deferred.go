@@ -82,7 +82,7 @@ func (s *State) wakeJobs() {
 	for _, d := range s.takeDeferred(func(d deferredJob) bool { return d.Behind == "" && d.Held == 0 }) {
 		find := finder{state: s}
 		places, _ := find.places(d.Line.Nodes) // it was read before
-		if old := s.jobs[d.Line.Name]; old == nil || len(places) > old.has {
+		if old := s.jobs[d.Line.Name]; old == nil || len(places) > old.Size() {
 			s.startDeferred(d, places)
 		}
 		if find.off > 0 {
@@ -99,8 +99,8 @@ func (s *State) suspendJobs(suspended []deferredJob, free func(deferredJob, []in
 	for _, d := range suspended {
 		find := finder{state: s}
 		places, _ := find.places(d.Line.Nodes) // it was read before
-		if i := slices.IndexFunc(places, func(place int) bool { return s.ordered[place].Job != nil }); i >= 0 {
-			d.Behind, d.Size = s.ordered[places[i]].Job.Name, len(places)
+		if i := slices.IndexFunc(places, func(place int) bool { return s.seats[place].Job() != nil }); i >= 0 {
+			d.Behind, d.Size = s.ordered[places[i]].Job().Name, len(places)
 			behind = append(behind, d)
 		} else {
 			freeing = append(freeing, func() { free(d, places) })

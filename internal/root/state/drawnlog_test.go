@@ -151,6 +151,9 @@ func (d *drawnLog) apply(c Command) {
 		d.late, d.collector = nil, billing.NewCollector(d.s.Book(), func(q wire.Question) { d.asked = append(d.asked, q) })
 	}
 	d.collector.Applied()
+	if err := d.s.Recount(); err != nil {
+		d.t.Fatalf("after entry %d %v", d.index, err)
+	}
 	d.checkBook()
 	d.keepFile()
 	if d.IntN(25) == 0 {

@@ -6,7 +6,7 @@ import "slices"
 // that ends many jobs first ends them in parts. Each does for its jobs what the list would have done.
 
 // JobWork returns about how much work ending all jobs would be, in nodes.
-func (s *State) JobWork() int { return s.jobSizes + lineNodes*len(s.jobs) }
+func (s *State) JobWork() int { return s.seating.Sizes() + lineNodes*len(s.jobs) }
 
 // findOver returns the sorted ids of the jobs that parts may end, if they are many. Anything out of the ordinary stays for the list itself.
 func (a *Abridger) findOver(s *State) (over []string) {
@@ -23,7 +23,7 @@ func (a *Abridger) findOver(s *State) (over []string) {
 	}
 	for id, j := range s.jobs {
 		if _, listed := a.lastLine[id]; !listed && j.Started <= a.list.AsOf && !special[id] && notes.Ran[id] == 0 && notes.Began[id] == 0 {
-			over, work = append(over, id), work+j.has+lineNodes
+			over, work = append(over, id), work+j.Size()+lineNodes
 		}
 	}
 	if work <= a.step {
@@ -49,7 +49,7 @@ func (a *Abridger) endingPart(s *State) *Request {
 	part.Notes.Ended = map[string]int64{}
 	for work := 0; len(a.over) > 0 && work < a.step; a.over = a.over[1:] {
 		if j := s.jobs[a.over[0]]; j != nil && j.Started <= part.AsOf {
-			part.Notes.Abridged.Over, work = append(part.Notes.Abridged.Over, j.Name), work+j.has+lineNodes
+			part.Notes.Abridged.Over, work = append(part.Notes.Abridged.Over, j.Name), work+j.Size()+lineNodes
 			if ended, dated := a.list.Notes.Ended[j.Name]; dated {
 				part.Notes.Ended[j.Name] = ended
 				delete(a.list.Notes.Ended, j.Name)

@@ -121,7 +121,7 @@ func BenchmarkFirstList(b *testing.B) {
 	var read, applied, again loopTimes
 	for b.Loop() {
 		s := New()
-		s.Apply(1, Command{Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 500}, Cap: 2500 * MaxNodes, Nodes: fmt.Sprintf("n[0000001-%07d]", MaxNodes)}})
+		s.Apply(1, Command{Clock: billing.Clock{Now: at}, Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 500}, Cap: 2500 * MaxNodes, Nodes: fmt.Sprintf("n[0000001-%07d]", MaxNodes)}})
 		s.KeepBookAt(bookkeeping.NewDesk())
 		runtime.GC()
 		send := func(read, applied *loopTimes) {

@@ -37,7 +37,7 @@ func essence(s *State) string {
 	for _, e := range s.Enclaves {
 		fmt.Fprintln(&b, e.Name, e.Manager, e.Fence, e.Offer, e.Held, e.Size)
 		for _, n := range e.Members {
-			fmt.Fprintln(&b, n.Name, n.Addr, *n.Sheet, n.Target, n.Joined, n.Leaving, n.Floor, n.Published, n.Reserved, n.FloorVersion, n.Unconfirmed, n.Job != nil)
+			fmt.Fprintln(&b, n.Name, n.Addr, *n.Sheet, n.Target, n.Joined, n.Leaving, n.Floor, n.Published, n.Reserved, n.FloorVersion, n.Unconfirmed, n.Job() != nil)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.strays)) {

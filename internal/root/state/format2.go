@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
+	"wattlease/internal/root/seating"
 )
 
 // An entry of format 2 must do what it did when it was written. This file and format2requests.go have all that such an
@@ -23,7 +24,7 @@ func (s *State) applyOld(index uint64, c Command) Result {
 	if c.Format == Format1 {
 		return asFormat1(s).apply(index, c)
 	}
-	old := format2{s, MaxJobsPerNode}
+	old := format2{s, seating.MaxJobsPerNode}
 	if c.Genesis != nil {
 		old.begin(index, c.Genesis)
 	}

@@ -432,7 +432,7 @@ func (s format2) planStartJob(r *Request) (func(), *Refusal) {
 	if len(places) == 0 {
 		return nil, noneRegistered(r.Nodes)
 	}
-	j := &Job{Name: r.Name, Title: r.Title, Owner: r.Owner, Priority: r.Priority, At: r.At, named: s.nodesAt(places)}
+	j := (&Job{Name: r.Name, Title: r.Title, Owner: r.Owner, Priority: r.Priority, At: r.At}).On(s.seatsAt(places), "")
 	if old := s.jobs[r.Name]; old != nil {
 		j.KeepPins(old)
 	} else {
@@ -443,7 +443,7 @@ func (s format2) planStartJob(r *Request) (func(), *Refusal) {
 
 func (s format2) startJob(j *Job, asOf uint64) {
 	s.endJob(j.Name)
-	s.placeJob(j, asOf, s.jobsPerNode)
+	s.editJobs().Place(j, asOf, s.jobsPerNode)
 }
 
 func (s format2) planReconcile(r *Request) (func(), *Refusal) {
@@ -459,7 +459,7 @@ func (s format2) planReconcile(r *Request) (func(), *Refusal) {
 		s.jobChanges.Listed = true
 		s.endAll(func(j *Job) bool { return !plan.kept[j] && j.Started <= asOf })
 		for _, j := range plan.amended {
-			s.amendJob(s.jobs[j.Name], j)
+			s.editJobs().Amend(s.jobs[j.Name], j)
 		}
 		for _, j := range plan.starts {
 			s.startJob(j, min(asOf, s.Revision-1))
@@ -470,7 +470,7 @@ func (s format2) planReconcile(r *Request) (func(), *Refusal) {
 func (s format2) readList(r *Request, asOf uint64) (listPlan, *Refusal) {
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
 	ahead := make([]uint8, len(s.nodes))
-	full := func(place int) bool { return int(ahead[place])+s.ordered[place].countJobs(newer) >= s.jobsPerNode }
+	full := func(place int) bool { return int(ahead[place])+s.seats[place].Count(newer) >= s.jobsPerNode }
 	plan, settled, find := listPlan{kept: map[*Job]bool{}}, s.settledSince(asOf), finder{state: s.State}
 	for _, line := range slices.Backward(r.Jobs) {
 		places, refusal := find.placesOfJob(line.Name, line.Nodes)
@@ -485,12 +485,12 @@ func (s format2) readList(r *Request, asOf uint64) (listPlan, *Refusal) {
 			ahead[place]++
 		}
 		settled[line.Name] = true
-		j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, At: r.At, named: s.nodesAt(places)}
+		j := (&Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, At: r.At}).On(s.seatsAt(places), "")
 		if old != nil {
 			j.Title, j.Owner, j.At = cmp.Or(j.Title, old.Title), cmp.Or(j.Owner, old.Owner), old.At
 			j.KeepPins(old)
 		}
-		if !j.continues(old) || j.Priority != old.Priority || j.Title != old.Title {
+		if !j.Continues(old) || j.Priority != old.Priority || j.Title != old.Title {
 			plan.starts = append(plan.starts, j)
 			continue
 		}

@@ -7,7 +7,7 @@ package state
 const unnoticedPause = 3000
 
 // wasPaused reports whether a list shows that a running job has been suspended and resumed.
-func (j *Job) wasPaused(list *Request) bool {
+func wasPaused(j *Job, list *Request) bool {
 	ran, since := list.Notes.Ran[j.Name], j.At
 	// A job may have run before a list found it. A run of format 1 or 2 has no tag, and may also follow earlier suspensions.
 	if began := list.Notes.Began[j.Name]; began != 0 && j.RanBefore == 0 && j.Tag != 0 {

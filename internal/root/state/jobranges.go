@@ -19,35 +19,6 @@ func (c RangeChange) Of(old power.JobRange) power.JobRange {
 	return power.JobRange{Min: *cmp.Or(c.Min, &old.Min), Max: *cmp.Or(c.Max, &old.Max), Lockstep: old.Lockstep}
 }
 
-// JobRange returns the range that suits all of the node's jobs.
-func (n *Node) JobRange() power.JobRange { return CommonRange(n.Job, n.Sharing()) }
-
-// CommonRange returns the lowest maximum of a node's jobs, and the highest minimum as far as that allows. foremost may be nil.
-func CommonRange(foremost *Job, sharing []*Job) (all power.JobRange) {
-	if foremost != nil {
-		all = foremost.Range
-	}
-	for _, j := range sharing {
-		if j.givesWayTo(foremost) {
-			continue
-		}
-		all.Max = min(cmp.Or(all.Max, j.Range.Max), cmp.Or(j.Range.Max, all.Max))
-		all.Min = min(max(all.Min, j.Range.Min), cmp.Or(all.Max, power.Max))
-	}
-	return all
-}
-
-// givesWayTo reports whether a job's range does not count, as its node's foremost job has most likely preempted it. No notice tells of a suspension.
-func (j *Job) givesWayTo(foremost *Job) bool {
-	return foremost != nil && foremost.Preempts && foremost.Priority != j.Priority && foremost.At >= j.At && !j.RangePinned
-}
-
-// meetsRange reports whether a starting job has a node on which another job has a range.
-func (j *Job) meetsRange() bool {
-	hasRange := func(other *Job) bool { return other.Name != j.Name && other.Range != power.JobRange{} }
-	return slices.ContainsFunc(j.named, func(n *Node) bool { return n.countJobs(hasRange) > 0 })
-}
-
 // comingRanges has the ranges that one request gives to jobs, by their names.
 type comingRanges map[string]power.JobRange
 
@@ -60,9 +31,9 @@ func (c comingRanges) of(j *Job) power.JobRange {
 }
 
 // checkSharedNodes refuses a minimum that another job's maximum rules out.
-func (j *Job) checkSharedNodes(coming comingRanges) *Refusal {
-	for _, n := range j.named {
-		for _, other := range n.jobs() {
+func checkSharedNodes(j *Job, coming comingRanges) *Refusal {
+	for _, n := range j.Named() {
+		for _, other := range n.Jobs() {
 			if most := coming.of(other).Max; other.Name != j.Name && most != 0 && most < j.Range.Min {
 				return refuse(Conflict, "a minimum of %v cannot be met on %s, where job %s has a maximum of %v", j.Range.Min, n.Name, other.Name, most)
 			}
@@ -82,15 +53,15 @@ func (c *RangeClash) String() string {
 }
 
 // overruled returns the first minimum that the job's maximum rules out, or nil.
-func (j *Job) overruled(coming comingRanges) *RangeClash {
+func overruled(j *Job, coming comingRanges) *RangeClash {
 	if j.Range.Max == 0 {
 		return nil
 	}
-	for _, n := range j.named {
-		if j.has != 0 && (!slices.Contains(n.Sharing(), j) || j.givesWayTo(n.Job)) { // it runs, and limits no other job here
+	for _, n := range j.Named() {
+		if j.Size() != 0 && (!slices.Contains(n.Sharing(), j) || j.GivesWayTo(n.Job())) { // it runs, and limits no other job here
 			continue
 		}
-		for _, other := range n.jobs() {
+		for _, other := range n.Jobs() {
 			if least := coming.of(other).Min; other.Name != j.Name && least > j.Range.Max {
 				return &RangeClash{n.Name, other.Name, j.Name, least, j.Range.Max}
 			}
@@ -107,7 +78,7 @@ func (s *State) OverruledMinimum() (first *RangeClash) {
 	}
 	for _, j := range s.jobs {
 		if j.Range.Max < highest && (first == nil || j.Name < first.MaxJob) {
-			first = cmp.Or(j.overruled(nil), first)
+			first = cmp.Or(overruled(j, nil), first)
 		}
 	}
 	return first
@@ -141,24 +112,17 @@ func (r *Request) SetsRange() bool {
 	return r.Kind == SetJobRange || r.Kind == StartJob && r.Reason != "" && r.Ranges != nil
 }
 
-// anew returns a job that differs from j only in having no nodes yet.
-func (j *Job) anew() *Job {
-	next := *j
-	next.named, next.has, next.counted, next.changed, next.resized, next.recounted = nil, 0, 0, 0, 0, 0
-	return &next
-}
-
 func (s *State) planJobRange(r *Request) (func(), *Refusal) {
 	parts, refusal := s.jobsToChange(r.Name)
 	changed := make([]*Job, len(parts))
 	for i, old := range parts {
-		j := old.anew()
-		j.Range, j.RangePinned, j.named = r.NewRange.Of(old.Range), true, slices.Collect(old.AllNodes())
+		j := old.Anew()
+		j.Range, j.RangePinned = r.NewRange.Of(old.Range), true
 		changed[i] = j
 	}
 	return func() {
 		for i, old := range parts {
-			s.amendJob(old, changed[i])
+			s.editJobs().Amend(old, changed[i])
 		}
 	}, cmp.Or(refusal, s.checkRanges(changed...))
 }
@@ -171,17 +135,17 @@ func (s *State) checkRanges(jobs ...*Job) *Refusal {
 		coming[j.Name] = j.Range
 	}
 	for _, j := range jobs {
-		if refusal := j.checkRange(); refusal != nil {
+		if refusal := checkRange(j); refusal != nil {
 			return refusal
 		}
 		old := s.jobs[j.Name]
-		lowers := old == nil || j.Range.Max < cmp.Or(old.Range.Max, power.Max) || !j.hasNodesOf(old)
-		if clash := j.overruled(coming); clash != nil && lowers && s.Format() >= Format5 {
+		lowers := old == nil || j.Range.Max < cmp.Or(old.Range.Max, power.Max) || !j.HasNodesOf(old)
+		if clash := overruled(j, coming); clash != nil && lowers && s.Format() >= Format5 {
 			return refuse(Conflict, "%v; lower that minimum first", clash)
 		}
-		if j.Range.Min != 0 && (old == nil || j.Range.Min > old.Range.Min || !j.hasNodesOf(old)) {
+		if j.Range.Min != 0 && (old == nil || j.Range.Min > old.Range.Min || !j.HasNodesOf(old)) {
 			raises = true
-			if refusal := j.checkSharedNodes(coming); refusal != nil && s.Format() >= Format5 {
+			if refusal := checkSharedNodes(j, coming); refusal != nil && s.Format() >= Format5 {
 				return refusal
 			}
 		}
@@ -195,10 +159,10 @@ func (s *State) checkRanges(jobs ...*Job) *Refusal {
 	return nil
 }
 
-func (j *Job) checkRange() *Refusal {
+func checkRange(j *Job) *Refusal {
 	floor, highest := power.Watts(0), power.Max
-	for _, n := range j.named {
-		floor, highest = max(floor, n.TargetFloor()), min(highest, n.Range().Max)
+	for _, seat := range j.Named() {
+		floor, highest = max(floor, seat.Node.TargetFloor()), min(highest, seat.Node.Range().Max)
 	}
 	switch r := j.Range; {
 	case r.Check() != nil:
@@ -242,8 +206,8 @@ func (s *State) UnfitBeside(silent []*Node, held, withheld power.Watts, instead 
 	}
 	maps.DeleteFunc(jobs, func(_ string, j *Job) bool { return j.Range.Min == 0 })
 	for _, j := range jobs {
-		for _, n := range j.named {
-			if j.has == 0 || n.runs(j) {
+		for _, seat := range j.Named() {
+			if n := seat.Node; j.Size() == 0 || seat.Runs(j) {
 				least, _ := j.Range.Above(n.TargetFloor(), n.Range().Max-n.TargetFloor())
 				needs[n] = max(needs[n], least)
 			}

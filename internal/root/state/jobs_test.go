@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/root/seating"
 	"wattlease/internal/testutil/allocated"
 )
 
@@ -42,10 +43,10 @@ func TestReconcilingKeepsJobsThatShareANode(t *testing.T) {
 
 func TestJobsThatNeverEndAreBounded(t *testing.T) {
 	a := newAsked(t)
-	for i := range MaxSmallJobsPerNode + 1 {
+	for i := range seating.MaxSmallJobsPerNode + 1 {
 		a.ask(Request{Kind: StartJob, Name: fmt.Sprint("job", i), Nodes: "n001"}, "")
 	}
-	if a.JobCount() != MaxSmallJobsPerNode || a.Job("job0") != nil {
+	if a.JobCount() != seating.MaxSmallJobsPerNode || a.Job("job0") != nil {
 		t.Errorf("one node has %d jobs", a.JobCount())
 	}
 	for i := 0; a.JobCount() < a.NodeCount()+spareJobs; i++ {
@@ -74,7 +75,7 @@ func TestAnOperatorsPriorityLastsUntilTheJobEnds(t *testing.T) {
 		start,
 	} {
 		a.ask(notice, "")
-		if j := a.Node("n001").Job; j.Priority != power.High || !j.Pinned {
+		if j := a.Node("n001").Job(); j.Priority != power.High || !j.Pinned {
 			t.Errorf("after %+v the job is %+v", notice, j)
 		}
 	}
@@ -101,11 +102,11 @@ func TestEntriesOfFormat1TakeNodesAsTheyDid(t *testing.T) {
 func TestAJobKeepsNoListOfNodesThatItHasLost(t *testing.T) {
 	a := newAsked(t)
 	a.ask(Request{Kind: StartJob, Name: "old", Nodes: "n[001-512],elsewhere[1-9999]"}, "")
-	for i := range MaxJobsPerNode {
+	for i := range seating.MaxJobsPerNode {
 		a.ask(Request{Kind: StartJob, Name: fmt.Sprint(i), Nodes: "n[002-512]"}, "")
 	}
-	if j := a.Job("old"); j.has != 1 || cap(j.named) > 8 {
-		t.Errorf("a job of %d nodes keeps room for %d", j.has, cap(j.named))
+	if j := a.Job("old"); j.Size() != 1 || cap(j.Named()) > 8 {
+		t.Errorf("a job of %d nodes keeps room for %d", j.Size(), cap(j.Named()))
 	}
 }
 

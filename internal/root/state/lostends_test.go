@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/ranges"
 	"wattlease/internal/root/billing"
+	"wattlease/internal/root/seating"
 )
 
 func (d *dated) wantNodeSeconds(had, gap int64) {
@@ -52,7 +53,7 @@ func TestAJobThatIsCrowdedOffItsNodesIsBilledUntilItsEnd(t *testing.T) {
 			d := newDated(t)
 			d.start(10)
 			lines := []ListedJob{seven}
-			for i := range MaxJobsPerNode {
+			for i := range seating.MaxJobsPerNode {
 				if lines = append(lines, ListedJob{Name: fmt.Sprint("small", i), Nodes: nodes}); noticed {
 					d.do(20, Request{Kind: StartJob, Name: lines[i+1].Name, Nodes: nodes})
 				}
@@ -75,7 +76,7 @@ func TestACrowdedJobDoesNotPayForTheNodesThatItGivesUp(t *testing.T) {
 	d := newDated(t)
 	d.start(10)
 	lines := []ListedJob{{Name: "7", Nodes: "n[001-003]"}}
-	for i := range MaxJobsPerNode {
+	for i := range seating.MaxJobsPerNode {
 		lines = append(lines, ListedJob{Name: fmt.Sprint("small", i), Nodes: "n[001-002]"})
 	}
 	d.do(30, listOf(lines...))

@@ -25,12 +25,12 @@ func (s *State) cutRunsAtMonthsEnd() {
 		if run == nil || !book.MayCut(run, date) {
 			continue
 		}
-		if room -= old.has + lineNodes; room < 0 && room+old.has+lineNodes < cutsPerEntry {
+		if room -= old.Size() + lineNodes; room < 0 && room+old.Size()+lineNodes < cutsPerEntry {
 			return
 		}
-		j := old.anew()
+		j := old.Anew()
 		j.At, j.Tag, j.RanBefore = date, old.Key(), old.RanBefore+date-book.DateOf(run.From) // with the same tag, its nodes see no new job
-		s.amendJob(old, j)
+		s.editJobs().Amend(old, j)
 		book.GoOn(run, date)
 	}
 	book.MonthCut = date

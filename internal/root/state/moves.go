@@ -192,7 +192,7 @@ func (s *State) takeOut(nodes []*Node) {
 
 func (s *State) join(n *Node) {
 	e := s.Enclave(n.Target)
-	e.Members = append(e.Members, n)
+	e.Members, n.seat.Changed = append(e.Members, n), &e.Jobs
 	e.joinParts(n)
 	n.Enclave, n.Joined, n.MoveSince = n.Target, s.Revision, 0
 	s.touch(n)

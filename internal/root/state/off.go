@@ -136,7 +136,7 @@ func (s *State) forgetStrays(names []string) {
 func (s *State) depart(n *Node) {
 	stray := n.asStray()
 	s.unreserve(n)
-	s.setJobs(n, nil)
+	s.editJobs().Vacate(n.seat)
 	s.dropMember(n)
 	delete(s.mismatches, n.Name)
 	delete(s.overdrawn, n.Name)

@@ -16,6 +16,8 @@ func (s *State) addMember(n *Node) {
 	s.numberNode(n)
 	n.place = len(s.ordered)
 	s.nodes[n.Name], s.ordered = n, append(s.ordered, n)
+	n.seat = s.seating.NewSeat(n, n.Name)
+	n.seat.Number, s.seats = n.Number, append(s.seats, n.seat)
 	s.noteSeries(n.place)
 	n.amongReal = s.HasReal
 	s.countVersion(n, 1)
@@ -27,6 +29,8 @@ func (s *State) dropMember(n *Node) {
 	last := s.ordered[end]
 	s.ordered[n.place], last.place = last, n.place
 	s.ordered[end], s.ordered = nil, s.ordered[:end]
+	s.seats[n.place] = last.seat
+	s.seats[end], s.seats = nil, s.seats[:end]
 	s.noteSeries(end)
 	s.noteSeries(n.place)
 	s.noteSeries(n.place + 1)
@@ -110,12 +114,4 @@ func (f *finder) places(list string) ([]int, *Refusal) {
 	})
 	f.found, f.unregistered = places, named-len(places)-f.off
 	return withoutRepeats(places, cmp.Compare[int]), checkHostlist(named, err)
-}
-
-func (s *State) nodesAt(places []int) []*Node {
-	nodes := make([]*Node, len(places))
-	for i, place := range places {
-		nodes[i] = s.ordered[place]
-	}
-	return nodes
 }

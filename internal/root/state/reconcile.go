@@ -60,7 +60,9 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	}
 	start := func() {
 		for name := range plan.crowded {
-			s.noteCrowded(name)
+			if s.Format() >= Format5 { // the job is no longer served there, but its bill goes on
+				s.jobChanges.NoteCrowded(name)
+			}
 		}
 		s.jobChanges.crowdedLines = plan.crowded
 		for _, j := range plan.starts { // the last line first, so each goes behind those before it
@@ -86,7 +88,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 			s.Runs.Relisted, s.Runs.RelistedBy = s.Revision, 0
 		}
 		for _, j := range plan.amended {
-			s.amendJob(s.jobs[j.Name], j)
+			s.editJobs().Amend(s.jobs[j.Name], j)
 		}
 		start()
 		replaced := s.takeDeferred(func(d deferredJob) bool { return d.Since <= asOf })
@@ -143,15 +145,15 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 		}
 		settled[line.Name] = true
 		j := s.jobOf(line, deferred.Range, deferred.Shares, places, s.startOfListed(r, line.Name), deferred.Ran, true)
-		if old != nil && s.Format() < Format4 && old.wasPaused(r) {
+		if old != nil && s.Format() < Format4 && wasPaused(old, r) {
 			j.At, j.Tag, j.RanBefore = r.At, 0, deferred.Ran // it begins another run
 		}
-		if !j.continues(old) {
+		if !j.Continues(old) {
 			plan.starts, plan.resized[old] = append(plan.starts, j), j.Tag != 0
 			continue
 		}
 		plan.kept[old] = true
-		if j.hasNewsOf(old) {
+		if j.HasNewsOf(old) {
 			plan.amended = append(plan.amended, j)
 		}
 	}
@@ -165,28 +167,12 @@ func (s *State) endAll(over func(*Job) bool) []*Job {
 	switch {
 	case s.Format() >= Format4: // it leaves the rosters of other enclaves as they are
 		for _, j := range ended {
-			s.endJobs(j.AllNodes(), over)
+			s.editJobs().EndWith(j, over)
 		}
 	case len(ended) > 0:
-		s.endJobs(s.members, over)
+		s.editJobs().EndOn(s.memberSeats, over)
 	}
 	return ended
-}
-
-// countJobs counts the node's jobs that are wanted.
-func (n *Node) countJobs(wanted func(*Job) bool) (count int) {
-	for _, j := range n.jobs() {
-		if wanted(j) {
-			count++
-		}
-	}
-	return count
-}
-
-// hasNewsOf reports whether a listed job differs from the running one that it continues.
-func (j *Job) hasNewsOf(old *Job) bool {
-	return j.Owner != old.Owner || j.Title != old.Title || j.Priority != old.Priority || j.Range != old.Range || j.Preempts != old.Preempts ||
-		!slices.Equal(j.Shares, old.Shares)
 }
 
 // startedSince returns the names of the jobs that have been started after a revision.
@@ -215,4 +201,12 @@ func (s *State) settledSince(revision uint64) map[string]bool {
 		}
 	}
 	return settled
+}
+
+func (s *State) memberSeats(yield func(*seat) bool) {
+	for n := range s.members {
+		if !yield(n.seat) {
+			return
+		}
+	}
 }

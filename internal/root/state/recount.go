@@ -2,11 +2,12 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"wattlease/internal/base/power"
 )
 
-// Recount adds up what every machine may draw, and returns an error if the running totals of the whole or of a circuit differ.
+// Recount adds up what every machine may draw, and returns an error if the running totals of the whole or of a circuit differ, or those of the jobs.
 // It visits every node, so only tests and the simulator call it.
 func (s *State) Recount() error {
 	var whole floorSums
@@ -42,5 +43,10 @@ func (s *State) Recount() error {
 			return fmt.Errorf("circuit %s has %+v and holds %v, and a recount gives %+v and %v", c.Name, c.floors, c.held, inCircuit[c], held)
 		}
 	}
-	return nil
+	for place, n := range s.ordered {
+		if seat := s.seats[place]; seat != n.seat || seat.Node != n || seat.Number != n.Number || seat.Changed != &s.Enclave(n.Enclave).Jobs {
+			return fmt.Errorf("%s has the seat %+v", n.Name, *seat)
+		}
+	}
+	return s.seating.Check(slices.Values(s.seats))
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
-	"slices"
 
 	"wattlease/internal/base/power"
 
@@ -55,7 +54,8 @@ func (s *State) nextTag() uint64 {
 // jobOf returns the job that a start or a list's line describes, with what it takes over from the running job of its id.
 // It takes over nothing from another owner's. It is the same run if a start repeats that job's nodes, or a list keeps one.
 func (s *State) jobOf(line ListedJob, asked power.JobRange, shares []Share, places []int, at, ran int64, listed bool) *Job {
-	j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, Range: asked, Shares: shares, At: at, RanBefore: ran, named: s.nodesAt(places), written: line.Nodes}
+	j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, Range: asked, Shares: shares, At: at, RanBefore: ran}
+	j.On(s.seatsAt(places), line.Nodes)
 	old := s.jobs[j.Name]
 	if old == nil {
 		return j
@@ -67,7 +67,7 @@ func (s *State) jobOf(line ListedJob, asked power.JobRange, shares []Share, plac
 		return j
 	}
 	j.KeepPins(old)
-	sameRun := j.hasNodesOf(old) || listed && slices.ContainsFunc(j.named, func(n *Node) bool { return n.runs(old) })
+	sameRun := j.HasNodesOf(old) || listed && j.Meets(old)
 	if sameRun {
 		j.At, j.Tag, j.RanBefore = old.At, old.Key(), old.RanBefore
 	}
@@ -78,28 +78,4 @@ func (s *State) jobOf(line ListedJob, asked power.JobRange, shares []Share, plac
 		}
 	}
 	return j
-}
-
-// PinnedFor reports whether a start or a list that names this owner leaves the job's priority as it is. j may be nil.
-func (j *Job) PinnedFor(owner Owner) bool { return j != nil && j.Pinned && owner.MayBe(j.Owner) }
-
-// KeepPins gives the job what an operator chose for an earlier run of it.
-func (j *Job) KeepPins(old *Job) {
-	if old.Pinned {
-		j.Priority, j.Pinned = old.Priority, true
-	}
-	if old.RangePinned {
-		j.Range, j.RangePinned = old.Range, true
-	}
-}
-
-// continues reports whether j can take old's place on its nodes, so that managers see no new start.
-func (j *Job) continues(old *Job) bool { return old != nil && j.At == old.At && j.hasNodesOf(old) }
-
-func (j *Job) hasNodesOf(old *Job) bool {
-	if old.has != len(j.named) {
-		return false
-	}
-	// The first test visits no node, and is the one that a periodic list passes.
-	return slices.Equal(j.named, old.named) || !slices.ContainsFunc(j.named, func(n *Node) bool { return !n.runs(old) })
 }

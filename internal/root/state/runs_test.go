@@ -27,8 +27,8 @@ func TestARunKeepsItsDateItsTagAndItsPlace(t *testing.T) {
 		r.At = 5000
 		a.ask(r, "")
 		a = a.restored()
-		if j := a.Job("7"); j.Key() != first.Key() || j.At != 1000 || j.Owner != ana || a.Node("n001").Job.Name != "guest" {
-			t.Errorf("after %+v the job is %+v, and its shared node counts for %s", r, j, a.Node("n001").Job.Name)
+		if j := a.Job("7"); j.Key() != first.Key() || j.At != 1000 || j.Owner != ana || a.Node("n001").Job().Name != "guest" {
+			t.Errorf("after %+v the job is %+v, and its shared node counts for %s", r, j, a.Node("n001").Job().Name)
 		}
 	}
 	a.wantJobs(map[string]string{"7": "n[002,009]", "guest": "n001"})
@@ -121,7 +121,7 @@ func TestAllJobsThatWereSuspendedOnOneNodeResume(t *testing.T) {
 	if a.ask(Request{Kind: EndJob, Name: "urgent"}, ""); a.Job("a") == nil || a.Job("b") == nil {
 		t.Errorf("%+v still wait", a.Runs.Deferred)
 	}
-	if got := a.Node("n001").Job; got != a.Job("b") {
+	if got := a.Node("n001").Job(); got != a.Job("b") {
 		t.Errorf("the node counts for %+v, and not for the job that started last", got)
 	}
 }

@@ -48,7 +48,7 @@ func (s *State) members(yield func(*Node) bool) {
 func (n *Node) likeness(other *Node) Node {
 	like := *n
 	like.Name, like.place, like.Number, like.Addr, like.Key = "", 0, 0, netip.AddrPort{}, 0
-	like.Job, like.sharing, like.Circuit = nil, nil, nil
+	like.seat, like.Circuit = nil, nil
 	if other.Sheet != nil && *other.Sheet == *n.Sheet {
 		like.Sheet = other.Sheet
 	}
@@ -114,9 +114,9 @@ func (img *image) members() ([]Node, error) {
 func storeJobRuns(members iter.Seq[*Node], places map[string]int) (runs []jobRun) {
 	var last *Node
 	for n := range members {
-		if last == nil || n.Job != last.Job || !slices.Equal(n.Sharing(), last.Sharing()) {
+		if last == nil || n.Job() != last.Job() || !slices.Equal(n.Sharing(), last.Sharing()) {
 			var run jobRun
-			for _, j := range n.jobs() {
+			for _, j := range n.seat.Jobs() {
 				run.Jobs = append(run.Jobs, places[j.Name])
 			}
 			last, runs = n, append(runs, run)
@@ -135,7 +135,7 @@ func (s *State) restoreJobRuns(img *image) error {
 			return errColumns
 		}
 		for _, n := range rest[:run.Length] {
-			s.restoreJobsOf(n, jobs)
+			s.editJobs().Restore(n.seat, jobs)
 		}
 		rest = rest[run.Length:]
 	}

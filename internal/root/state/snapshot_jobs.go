@@ -1,5 +1,7 @@
 package state
 
+import "fmt"
+
 var jobSection = section{(*State).storeRunningJobs, (*State).restoreRunningJobs}
 
 func (s *State) storeRunningJobs(img *image) {
@@ -15,8 +17,8 @@ func (s *State) storeRunningJobs(img *image) {
 		img.Columns.Jobs = storeJobRuns(s.members, places)
 	}
 	for i := range img.Nodes {
-		if n := &img.Nodes[i]; n.Job != nil {
-			n.JobName = n.Job.Name
+		if n := &img.Nodes[i]; n.Job() != nil {
+			n.JobName = n.Job().Name
 		}
 	}
 	img.storeSharing(places)
@@ -24,7 +26,7 @@ func (s *State) storeRunningJobs(img *image) {
 
 func (s *State) restoreRunningJobs(img *image) error {
 	for _, j := range img.Jobs {
-		s.putJob(&j)
+		s.seating.Put(&j)
 	}
 	restore := s.restoreJobs
 	if img.Columns != nil {
@@ -33,4 +35,40 @@ func (s *State) restoreRunningJobs(img *image) error {
 	err := restore(img)
 	s.jobChanges = JobChanges{}
 	return err
+}
+
+// storeSharing names the jobs of shared nodes by their places in the image.
+func (img *image) storeSharing(places map[string]int) {
+	for i := range img.Nodes {
+		stored := &img.Nodes[i]
+		stored.Sharing = nil
+		for _, j := range stored.Node.Sharing() {
+			stored.Sharing = append(stored.Sharing, places[j.Name])
+		}
+	}
+}
+
+// restoreJobs is called once the image's nodes and jobs are in the state.
+func (s *State) restoreJobs(img *image) error {
+	for _, stored := range img.Nodes {
+		jobs, found := s.jobsAt(img, stored.Sharing)
+		if !found {
+			return fmt.Errorf("the snapshot lacks a job of node %q", stored.Name)
+		}
+		if j := s.jobs[stored.JobName]; jobs == nil && j != nil {
+			jobs = []*Job{j}
+		}
+		s.editJobs().Restore(s.nodes[stored.Name].seat, jobs)
+	}
+	return nil
+}
+
+func (s *State) jobsAt(img *image, places []int) (jobs []*Job, found bool) {
+	for _, place := range places {
+		if place < 0 || place >= len(img.Jobs) {
+			return nil, false
+		}
+		jobs = append(jobs, s.jobs[img.Jobs[place].Name])
+	}
+	return jobs, true
 }

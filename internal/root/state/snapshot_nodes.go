@@ -130,7 +130,7 @@ func (s *State) restoreNodes(img *image) error {
 			return fmt.Errorf("the snapshot lacks an enclave of node %q", n.Name)
 		}
 		s.addMember(n)
-		e.Members = append(e.Members, n)
+		e.Members, n.seat.Changed = append(e.Members, n), &e.Jobs
 		if target != nil {
 			target.Size++
 		}

@@ -24,6 +24,7 @@ import (
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/bookkeeping"
 	"wattlease/internal/root/feedlog"
+	"wattlease/internal/root/seating"
 )
 
 // State is the replicated state. Only Apply changes it; everyone else reads.
@@ -47,6 +48,7 @@ type State struct {
 
 	nodes      map[string]*Node // the members of enclaves
 	ordered    []*Node          // the same; see order.go
+	seats      []*seat          // theirs, in that order
 	series     []int            // the places in that order whose names no range would have after the one before
 	off        map[string]*Node
 	strays     map[string][]Stray
@@ -54,15 +56,12 @@ type State struct {
 	unusedKeys map[string]bool // those of keys under which no agent has been heard
 	versions   map[string]int  // members, by Version
 	simulated  int             // members that are Simulated
-	jobs       map[string]*Job
-	jobSizes   int                        // their sum
-	wholes     map[string]map[string]*Job // the parts and tasks among them, by the id of the whole
-	served     Served
-	running    [3]int   // the jobs, by priority
-	notices    []notice // the latest job notices, oldest first
-	readings   []notice // and the latest of meters
-	recorded   share    // all of the history
-	refused    share    // its refusals
+	seating    *seating.Table[*Node]
+	jobs       map[string]*Job // the table's
+	notices    []notice        // the latest job notices, oldest first
+	readings   []notice        // and the latest of meters
+	recorded   share           // all of the history
+	refused    share           // its refusals
 	results    map[string]Result
 	floors     floorSums           // of all members and strays
 	vacant     map[string]*Circuit // the innermost circuit of each name that no registered node has
@@ -173,13 +172,11 @@ func (s *State) LongestSettle() (settle time.Duration) {
 
 // Node is one registered node.
 type Node struct {
-	// A job notice visits only these, so they lie together in memory.
 	Name    string
-	place   int     // in State.ordered, while it is a member
-	Number  uint32  `cbor:",omitempty"` // names it in bills; 0 before format 4
-	Job     *Job    `cbor:"-"`          // the one that it counts for
-	sharing *[]*Job // all its jobs, the oldest first, if it has several; replaced whole
-	Enclave string  // it draws from this one; empty while it is off
+	place   int    // in State.ordered, while it is a member
+	Number  uint32 `cbor:",omitempty"` // names it in bills; 0 before format 4
+	seat    *seat  // has its jobs, once it is a member
+	Enclave string // it draws from this one; empty while it is off
 
 	Addr    netip.AddrPort
 	Version string `cbor:",omitempty"` // of its agent, as last announced
@@ -236,9 +233,10 @@ type Node struct {
 
 // New returns the state before the first entry.
 func New() *State {
+	table := seating.NewTable[*Node]()
 	return &State{
 		book:  new(billing.Book),
-		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{}, wholes: map[string]map[string]*Job{},
+		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, seating: table, jobs: table.ByName,
 		results: map[string]Result{}, mismatches: map[string]*Node{}, overdrawn: map[string]*Node{}, onTrial: map[string]*Node{}, hung: map[string]*Node{},
 		vacant: map[string]*Circuit{}, keys: map[string]NodeKey{}, unusedKeys: map[string]bool{}, versions: map[string]int{},
 	}

@@ -74,7 +74,7 @@ func (c *checker) survey(faulty *node) *surveyed {
 	var sheets []datasheet.Sheet
 	for _, n := range m.machines {
 		saved := c.log.state.Node(n.name)
-		job := *cmp.Or(saved.Job, &state.Job{Name: n.name})
+		job := *cmp.Or(saved.Job(), &state.Job{Name: n.name})
 		if !slices.Contains(m.jobs, job.Name) {
 			m.jobs = append(m.jobs, job.Name)
 		}

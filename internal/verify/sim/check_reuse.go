@@ -160,7 +160,7 @@ func (c *checker) shares(faulty *node) (shares []share) {
 
 // askedOf returns the range that the manual promises a node: its jobs' lowest maximum, and within that their highest minimum.
 func askedOf(n *state.Node) power.JobRange {
-	asked := cmp.Or(n.Job, &state.Job{}).Range
+	asked := cmp.Or(n.Job(), &state.Job{}).Range
 	for _, j := range n.Sharing() {
 		asked.Min = max(asked.Min, j.Range.Min)
 		if j.Range.Max != 0 && (asked.Max == 0 || j.Range.Max < asked.Max) {
@@ -204,8 +204,8 @@ func (c *checker) fillIdeals(shares []share) {
 }
 
 func classOf(n *state.Node) power.Priority {
-	if n.Job != nil {
-		return n.Job.Priority
+	if n.Job() != nil {
+		return n.Job().Priority
 	}
 	return power.Normal
 }

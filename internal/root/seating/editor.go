@@ -1,0 +1,211 @@
+package seating
+
+import (
+	"iter"
+	"slices"
+)
+
+const (
+	// MaxJobsPerNode is how many jobs may share a node. One more takes it from the oldest, whose end notice was most likely lost.
+	MaxJobsPerNode = 32
+
+	// MaxSmallJobsPerNode is how many may from format 5 on, if no more than MaxJobsPerNode of them have other nodes too.
+	// A node may run a job on each of its cores, and those cost little to keep.
+	MaxSmallJobsPerNode = 512
+)
+
+// Changes are what one entry has done.
+type Changes[N any] struct {
+	Jobs    []*Job[N]       // that it started, replaced, resized or ended
+	Crowded map[string]bool // the jobs that lost a node, or did not get one, only for want of room
+}
+
+// NoteCrowded adds a job to Crowded.
+func (c *Changes[N]) NoteCrowded(name string) {
+	if c.Crowded == nil {
+		c.Crowded = map[string]bool{}
+	}
+	c.Crowded[name] = true
+}
+
+// Editor changes a table for one entry.
+type Editor[N any] struct {
+	*Table[N]
+	*Changes[N]
+	Revision uint64
+}
+
+// Amend puts j in old's place, on its seats and with its Key, so that managers see no new start.
+func (e Editor[N]) Amend(old, j *Job[N]) {
+	j.Started, j.named = old.Started, slices.Collect(old.seats)
+	e.Put(j)
+	e.edit(slices.Values(j.named), func(jobs []*Job[N]) []*Job[N] {
+		jobs[slices.Index(jobs, old)] = j
+		return jobs
+	})
+}
+
+// Place gives j the place of the running job of its name, on the seats that it keeps. On other seats, j counts
+// as older than the jobs that started after the revision asOf, and the oldest beyond perNode lose it.
+func (e Editor[N]) Place(j *Job[N], asOf uint64, perNode int) {
+	old := e.ByName[j.Name]
+	j.Started = e.Revision
+	e.Put(j)
+	e.edit(slices.Values(j.named), func(jobs []*Job[N]) []*Job[N] {
+		if place := slices.Index(jobs, old); place >= 0 {
+			jobs[place] = j
+			return jobs
+		}
+		place := len(jobs)
+		for place > 0 && jobs[place-1].Started > asOf {
+			place--
+		}
+		return e.withoutOldest(slices.Insert(jobs, place, j), j, perNode)
+	})
+	if old != nil && old.has > 0 {
+		e.End(old)
+	}
+}
+
+// withoutOldest returns those of a seat's jobs that keep it, now that one has joined them.
+func (e Editor[N]) withoutOldest(jobs []*Job[N], joined *Job[N], most int) []*Job[N] {
+	if most <= MaxJobsPerNode { // as before format 5, when a job that lost its nodes was over
+		return jobs[max(len(jobs)-most, 0):]
+	}
+	wide := 0
+	for i, j := range slices.Backward(jobs) {
+		if j.has > 1 || j == joined && len(j.named) > 1 {
+			if wide++; wide > MaxJobsPerNode {
+				e.NoteCrowded(j.Name)
+				jobs = slices.Delete(jobs, i, i+1)
+			}
+		}
+	}
+	for ; len(jobs) > most; jobs = jobs[1:] {
+		e.NoteCrowded(jobs[0].Name)
+	}
+	return jobs
+}
+
+// End takes all of a job's seats from it.
+func (e Editor[N]) End(j *Job[N]) { e.EndWith(j, func(other *Job[N]) bool { return other == j }) }
+
+// EndWith takes one job's seats from all jobs that are over.
+func (e Editor[N]) EndWith(j *Job[N], over func(*Job[N]) bool) { e.EndOn(j.seats, over) }
+
+// EndOn takes some seats from the jobs that are over.
+func (e Editor[N]) EndOn(seats iter.Seq[*Seat[N]], over func(*Job[N]) bool) {
+	e.edit(seats, func(jobs []*Job[N]) []*Job[N] { return slices.DeleteFunc(jobs, over) })
+}
+
+// Vacate takes a seat from all its jobs, for a node that leaves the cluster.
+func (e Editor[N]) Vacate(seat *Seat[N]) { e.set(seat, nil) }
+
+// Restore gives an empty seat the jobs that a snapshot has for it, the oldest first.
+func (e Editor[N]) Restore(seat *Seat[N], jobs []*Job[N]) {
+	for _, j := range jobs {
+		j.named = append(j.named, seat)
+	}
+	e.set(seat, jobs)
+}
+
+func (e Editor[N]) set(seat *Seat[N], jobs []*Job[N]) {
+	c := changeOf(seat, jobs, nil)
+	c.apply(seat)
+	e.settle(&c)
+}
+
+// edit gives each seat the jobs that a function makes of a copy of its own. That is
+// called once for each run of seats that have the same jobs, as neighbours mostly do.
+func (e Editor[N]) edit(seats iter.Seq[*Seat[N]], edited func([]*Job[N]) []*Job[N]) {
+	var c change[N]
+	for seat := range seats {
+		if len(c.numbers) == 0 || !c.fits(seat) {
+			e.settle(&c)
+			before := seat.Jobs()
+			c = changeOf(seat, edited(append(make([]*Job[N], 0, len(before)+1), before...)), c.numbers[:0])
+		}
+		c.apply(seat)
+		*seat.Changed = e.Revision
+	}
+	e.settle(&c)
+}
+
+// change takes some seats from one list of jobs to another.
+type change[N any] struct {
+	before, after   []*Job[N]
+	counted, counts *Job[N]    // of before, and of after
+	sharing         *[]*Job[N] // after, if that has several
+	numbers         []uint32   // of the seats
+}
+
+func changeOf[N any](seat *Seat[N], after []*Job[N], room []uint32) change[N] {
+	c := change[N]{before: seat.Jobs(), after: after, counted: seat.job, counts: Foremost(after), numbers: room}
+	if len(after) > 1 {
+		c.sharing = new(after)
+	}
+	return c
+}
+
+func (c *change[N]) fits(seat *Seat[N]) bool {
+	if seat.sharing == nil {
+		return seat.job == c.counted && len(c.before) <= 1
+	}
+	return slices.Equal(*seat.sharing, c.before)
+}
+
+func (c *change[N]) apply(seat *Seat[N]) {
+	c.numbers = append(c.numbers, seat.Number)
+	seat.job, seat.sharing = c.counts, c.sharing
+}
+
+// settle resizes the jobs that the seats have gained or lost. Of a shared seat's many, that is one or two.
+func (e Editor[N]) settle(c *change[N]) {
+	e.countFor(c.counted, -len(c.numbers))
+	e.countFor(c.counts, len(c.numbers))
+	before := c.before
+	for _, j := range c.after {
+		j.changed = e.Revision
+		kept := slices.Index(before, j) // no edit changes their order
+		if kept < 0 {
+			e.resize(j, len(c.numbers))
+			j.numbered = numbered{}
+			continue
+		}
+		e.shrink(before[:kept], c.numbers)
+		before = before[kept+1:]
+	}
+	e.shrink(before, c.numbers)
+}
+
+// countFor has that many more seats count for a job, which may be nil.
+func (e Editor[N]) countFor(j *Job[N], seats int) {
+	if j != nil {
+		j.counted += seats
+		e.served[j.Priority] += seats
+	}
+}
+
+// shrink takes the seats with those numbers from each job, and ends those that have none left.
+func (e Editor[N]) shrink(jobs []*Job[N], numbers []uint32) {
+	for _, j := range jobs {
+		e.resize(j, -len(numbers))
+		if j.numbered.lose(numbers); j.has == 0 {
+			j.numbered = numbered{}
+		}
+		if j.has == 0 && e.ByName[j.Name] == j {
+			e.remove(j)
+		}
+		if j.has > 0 && j.has < len(j.named)/2 { // or thousands of jobs with one seat left could each keep a list of all
+			j.named = slices.Collect(j.seats)
+		}
+	}
+}
+
+func (e Editor[N]) resize(j *Job[N], seats int) {
+	if j.resized != e.Revision {
+		e.Jobs = append(e.Jobs, j)
+	}
+	j.has, j.changed, j.resized = j.has+seats, e.Revision, e.Revision
+	e.sizes += seats
+}
