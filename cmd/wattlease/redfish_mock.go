@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -78,7 +79,7 @@ type mockSetCommand struct {
 	mockDirFlag
 	Nodes  string       `arg:"" help:"A hostlist."`
 	Demand *power.Watts `placeholder:"POWER" help:"What each would draw if nothing limited it."`
-	Limit  *power.Watts `placeholder:"POWER" help:"Set its limit as another controller would. 0W is none."`
+	Limit  string       `placeholder:"POWER" help:"Set its limit as another controller would, or to none."`
 	Fault  string       `help:"none, silent, ignore, drop, lose, delay, blind, off, power-off or reboot."`
 }
 
@@ -87,10 +88,18 @@ func (c *mockSetCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if c.Demand == nil && c.Limit == nil && c.Fault == "" {
+	if c.Demand == nil && c.Limit == "" && c.Fault == "" {
 		return errors.New("give --demand, --limit or --fault")
 	}
-	_, err = mock.Ask(c.Dir, mock.Change{Nodes: names, Demand: c.Demand, Limit: c.Limit, Fault: mock.Fault(c.Fault)})
+	change := mock.Change{Nodes: names, Demand: c.Demand, Fault: mock.Fault(c.Fault)}
+	if c.Limit != "" {
+		limit, err := power.ParseReading(strings.Replace(c.Limit, "none", "0W", 1))
+		if err != nil {
+			return fmt.Errorf("--limit: %w", err)
+		}
+		change.Limit = &limit
+	}
+	_, err = mock.Ask(c.Dir, change)
 	return err
 }
 

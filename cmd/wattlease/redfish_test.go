@@ -162,7 +162,9 @@ func TestASilentBMCThatWasNeverCappedHasRoom(t *testing.T) {
 	s := startBMCSite(t, "enforce")
 	s.change("n1", mock.Change{Fault: mock.Silent})
 	s.startAgent(s.file("a", ""))
-	s.awaitWarning("devices_departing", "n[1-2]")
+	if w := s.awaitWarning("devices_departing", "n[1-2]"); !strings.Contains(w.Text, "the BMCs cannot be read") {
+		t.Errorf("status says %q", w.Text)
+	}
 	s.holdCap()
 	s.moveWatts()
 }

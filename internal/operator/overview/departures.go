@@ -163,7 +163,7 @@ type sightings map[*state.Circuit]state.Sighting
 // addDeparture names one departing node, and returns what it draws above its grant.
 func (s *Summary) addDeparture(n *state.Node, reading wire.Reading) power.Watts {
 	if s.sightings == nil {
-		s.sightings, s.mended = sightings{}, map[string]bool{}
+		s.sightings, s.mended, s.departingBMCs = sightings{}, map[string]bool{}, map[string]bool{}
 	}
 	var seen state.Sighting
 	switch {
@@ -178,6 +178,9 @@ func (s *Summary) addDeparture(n *state.Node, reading wire.Reading) power.Watts 
 		s.departing, seen.Excess = append(s.departing, n.Name), max(reading.Draw-reading.Setting, 0)
 	default:
 		s.departing, seen.Excess = append(s.departing, n.Name), max(n.Overdraw-reading.Setting, 0)
+	}
+	if isBehindBMC(n) && n.UnguardedDraw() == 0 && (n.Overdraw != 0 || !reading.Peaking) {
+		s.departingBMCs[n.Name] = true
 	}
 	for c := range n.Circuit.Outward() {
 		s.sightings[c] = state.Sighting{Excess: s.sightings[c].Excess + seen.Excess, Mended: s.sightings[c].Mended + seen.Mended}
@@ -219,8 +222,9 @@ func (s *Summary) warnOfDepartures(w *warning.List, status api.Status) {
 	if unnamed := status.Departing - len(s.mended) - len(s.peaking) - len(s.unguarded.names); unnamed > 0 && len(s.departing) == 0 {
 		w.Add(warning.DevicesDeparting, "%s not follow what was granted, and %s", text.Count(unnamed, "device does", "devices do"), effect)
 	}
-	w.About(s.departing, warning.DevicesDeparting, "the devices do not follow what was granted, and %s", effect)
-	w.About(slices.Sorted(maps.Keys(s.mended)), warning.DevicesDeparting, "the devices are within their grants again, and stay at their floors until they have obeyed for long enough")
+	departing, mended := s.warnOfBMCs(w, s.departing, slices.Sorted(maps.Keys(s.mended)))
+	w.About(departing, warning.DevicesDeparting, "the devices do not follow what was granted, and %s", effect)
+	w.About(mended, warning.DevicesDeparting, "the devices are within their grants again, and stay at their floors until they have obeyed for long enough")
 	w.About(s.peaking, warning.DevicesDeparting, "the draw keeps passing what was granted, in peaks too brief to show whether the devices obey, "+
 		"so nothing is set aside for them. `wattlease node test` under a steady load shows that")
 }

@@ -16,18 +16,21 @@ const howToFreeHolds = "To free those watts, bring the agents back, or power the
 type silentHolds struct {
 	names []string
 	watts power.Watts
+	hint  string // aboutBMCs, or ""
 }
 
 func copySilentHolds(holds root.SilentHolds) silentHolds {
 	copied := silentHolds{watts: holds.Watts}
 	for _, n := range holds.Nodes {
-		copied.names = append(copied.names, n.Name)
+		if copied.names = append(copied.names, n.Name); isBehindBMC(n) {
+			copied.hint = aboutBMCs
+		}
 	}
 	return copied
 }
 
 func (s *Summary) warnOfHolds(w *warning.List) {
-	w.About(s.holds.names, warning.SilentNodesHold, "silent, and may not have fallen, so %v above the floors stays reserved. %s", s.holds.watts.Round(), howToFreeHolds)
+	w.About(s.holds.names, warning.SilentNodesHold, "silent, and may not have fallen, so %v above the floors stays reserved. %s", s.holds.watts.Round(), howToFreeHolds+s.holds.hint)
 }
 
 // CaptureAwaited is like CaptureWaiting, but names only the silent nodes of an enclave whose watts those hold.

@@ -41,6 +41,7 @@ type Summary struct {
 	asides           map[string]power.Watts // what each overdrawn node can draw above its floor
 	untested         map[string]power.Watts // the same for each in quarantine
 	peaking          []string               // the nodes that keep passing their settings, each time too briefly to be overdrawn
+	departingBMCs    map[string]bool        // the departing and mended nodes that are capped through their BMCs
 	unguarded        unguarded
 	trials           trials
 	sightings        sightings
