@@ -61,6 +61,6 @@ At 100,000 nodes the runs differ too much to show an effect of 0.1 either way.
 With hardware, circuits and versions in each row, `node list` had grown to 1.0 to 1.6 s, over three runs of four calls each on 32 idle cores. Printing alone took 720 ms of CPU, mostly in putting the same few values into words.
 The command now does that once for each value, and passes plain text through unchanged, which leaves 160 ms. With that and a quicker gzip at the root, the list takes 0.8 to 1.2 s. The two were not timed apart on a cluster.
 
-The aim was 0.5 s. A list of one node takes 0.12 to 0.16 s. The rest is JSON, which is encoded, compressed, sent and decoded one step after another; streaming the steps, or an answer in columns, was not tried.
+The aim was 0.5 s. A list of one node takes 0.12 to 0.16 s. The rest is JSON, which is encoded, compressed, sent and decoded one step after another; streaming the steps was not tried. An answer in columns [came later](large-days.md#listing-nodes).
 
 An import of 2,500 circuits took 1.6 to 1.8 s until it was enforced, before and after. Its dry run takes 0.3 s of that. No enclave was left unserved.
