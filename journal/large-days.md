@@ -46,7 +46,7 @@ Half of those cores are the lab's agents, which really run on the nodes. Their p
 
 In the three runs of the campus they fell once at the double failure, once 1.5 s after a hall's return, and once under two managers before any fault. Those were not traced at that size.
 
-A campus of 32,000 nodes on four overloaded cores logged each report whose lease had under 0.8 s left. No lease fell from time zero on, and the least margin was 0.2 s.
+A campus of 32,000 nodes on four overloaded cores logged each report whose lease had under 0.8 s left. No lease fell from time zero on, and the least margin was 0.2 s. A second run lost 10, and its logs were not kept.
 
 - A manager's thread, or an agent's, did not run for 0.5 to 1.3 s at a time. A grant counts from its report, so a lease must outlast two such waits.
 - The manager could nearly always have granted. It was not waiting for the root, or for a cut.
@@ -56,7 +56,7 @@ Two changes might help, and were not built. A deposed manager could go on renewi
 
 ## Own addresses
 
-Sending is 30% of such a manager and receiving 5%. Nearly half of the sending is the receiver's side, which on loopback runs in the sender's time. At 9.3 datagrams a second, the system calls and seals alone come to about 35 µs.
+Sending is 30% of such a manager and receiving 5%. Nearly half of the sending is the receiver's side, which on loopback runs in the sender's time. The floor for 9.3 datagrams a second is 20 µs with a few peers, and about 35 with 4,000.
 
 The rise since 0.5.0 comes with 17% more datagrams and a second loop in each manager. A loop also sizes its steps by its own nodes and not the process's, so they are finer. These were not timed apart.
 The finer steps stay: that day gains 0.3% of 80 MW for 0.7 of a core.
@@ -73,5 +73,5 @@ What is left is a fresh capture of the state, with its wait for readings, and 16
 
 Do 250,000 nodes with their own addresses start with no lease lost, keep every lease when the leader and a manager die at the peak, and misplace under 1.1%?
 
-32 cores cannot answer it. They are full without own addresses, and every fall that was traced came from that. [The last such run](campus-overload.md#questions-for-separate-machines) lost 3,000 leases in its start and misplaced 1.36%,
+32 cores cannot answer it. They are full without own addresses, and the close calls that were traced came from that. [The last such run](campus-overload.md#questions-for-separate-machines) lost 3,000 leases in its start and misplaced 1.36%,
 before managers had loops, and before unheard enclaves could move. The same 69 machines would show whether those were cures. The score will probably miss, since the simulator loses 1.54% on a smaller day of that shape.
