@@ -43,6 +43,7 @@ roots prefer a notice's date that is within 1.5 s. With events at the middle of 
 - **20,000 pods on 5,000 nodes were one past the most that a list may name.** Lists now have the room for running jobs that they had for suspended ones.
 - **A maximum is not only the asker's business.** It holds back the whole node, so a tenant's tiny pod could slow another's training. I guarded the annotation; a tester then did the same with a priority class that has a `max`.
 - **A refused notice was taken as answered.** While roots were being upgraded they refused all shares, and two thirds of that time was never billed. Such notices are now sent again, with their first dates.
+- **Reaching Kubernetes does not make a good leader.** One that reached no root kept the Lease while a healthy one stood by. Giving it up on a timer would make two take turns through every outage of the roots. So a process competes only while some root answers it.
 
 ## Two at once
 

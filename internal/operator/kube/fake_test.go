@@ -201,6 +201,13 @@ func unlessLost[R any](ctx context.Context, lost *atomic.Pointer[error], change 
 	return change(ctx, request)
 }
 
+func (f flakyRoots) Accounting(ctx context.Context) (api.Accounting, error) {
+	if f.lost.Load() == &errNoRoot {
+		return api.Accounting{}, errNoRoot
+	}
+	return f.Roots.Accounting(ctx)
+}
+
 func (f flakyRoots) StartJob(ctx context.Context, r api.StartJob) (api.Saved, error) {
 	return unlessLost(ctx, f.lost, f.Roots.StartJob, r)
 }

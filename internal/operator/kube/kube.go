@@ -37,6 +37,9 @@ func Run(ctx context.Context, config Config) error {
 	var all sync.WaitGroup
 	defer all.Wait()
 	all.Go(func() { c.followClasses(ctx, classes) })
+	for name, roots := range c.Halls {
+		all.Go(func() { c.candidate.probe(ctx, roots, c.logOf(name)) })
+	}
 	for ctx.Err() == nil {
 		// One that stands by watches too, so that it can date the pods that are deleted while nobody leads.
 		c.watchUntil(ctx, true, func(context.Context) { c.Log.Info("watching pods, and standing by for the Lease") })
@@ -58,6 +61,13 @@ func (c *connector) watchUntil(ctx context.Context, leads bool, serve func(conte
 	c.candidate.campaign(ctx, leads)
 }
 
+func (c *connector) logOf(hall string) *slog.Logger {
+	if hall == "" {
+		return c.Log
+	}
+	return c.Log.With("hall", hall)
+}
+
 // lead serves each hall by itself, so that one which is down delays no other.
 func (c *connector) lead(ctx context.Context) {
 	c.Log.Info("leading")
@@ -65,11 +75,7 @@ func (c *connector) lead(ctx context.Context) {
 	var all sync.WaitGroup
 	defer all.Wait()
 	for name, roots := range c.Halls {
-		log := c.Log
-		if name != "" {
-			log = log.With("hall", name)
-		}
-		lists := make(chan []api.Job, 1)
+		log, lists := c.logOf(name), make(chan []api.Job, 1)
 		all.Go(func() { newReporter(c.jobs, roots, c.Server, log).run(ctx, lists) })
 		all.Go(func() {
 			newTeller(c.jobs, fencedRoots{roots, c.candidate}, log).run(ctx, func(known []api.Job) {

@@ -121,6 +121,7 @@ func TestALeaderWhoseTermIsOverChangesNothing(t *testing.T) {
 		paused, next := newCandidate(config, func(time.Time) {}), newCandidate(config, func(time.Time) {})
 		paused.campaign(t.Context(), true)
 		next.campaign(t.Context(), true)
+		paused.answered.Store(new(time.Now()))
 		start := api.StartJob{JobNotice: api.JobNotice{ID: "a/job/x", Nodes: "n001"}}
 		if _, err := (fencedRoots{s.cluster.Admin, paused}).StartJob(t.Context(), start); err == nil || paused.leads() {
 			t.Error("two lead")
@@ -202,6 +203,35 @@ func TestTimeInWhichNoticesAreRefusedIsBilledAfterwards(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		leader.rootless.Store(nil)
 		time.Sleep(20 * time.Second)
+		s.write(watch.Deleted, p)
+		time.Sleep(dateEvery)
+		if got := s.billedSeconds("a/job/x"); got < 39 || got > 41 {
+			t.Errorf("it pays for %.1f s of 40", got)
+		}
+	})
+}
+
+func TestALeaderThatReachesNoRootGivesWay(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		s := newSite(t)
+		s.connect().rootless.Store(&errNoRoot)
+		time.Sleep(time.Second)
+		s.connect()
+		s.start(runningPod("a", "x", "n001", 1))
+		s.awaitJobs("a/job/x normal n001 0")
+	})
+}
+
+func TestAJobThatIsEndedByHandPaysForAllItsTime(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		s := newSite(t)
+		s.startNodes()
+		s.connect()
+		p := s.start(runningPod("a", "x", "n001", 1))
+		time.Sleep(10 * time.Second)
+		_, err := s.cluster.Admin.EndJob(t.Context(), api.EndJob{ID: "a/job/x"})
+		s.check(err)
+		time.Sleep(listEvery)
 		s.write(watch.Deleted, p)
 		time.Sleep(dateEvery)
 		if got := s.billedSeconds("a/job/x"); got < 39 || got > 41 {

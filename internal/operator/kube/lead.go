@@ -21,6 +21,9 @@ const (
 	leaseName  = "wattlease-kube"
 	leaseTerm  = 6 * time.Second
 	renewEvery = time.Second
+
+	// A process that no root has answered for this long leaves the Lease to one that may do better.
+	deafAfter = 10 * time.Second
 )
 
 // candidate takes and renews the Lease. It compares no two clocks: a holder counts its term from before
@@ -32,9 +35,10 @@ type candidate struct {
 	log             *slog.Logger
 	complaints      rate.Sometimes
 
-	seen   *coordinationv1.Lease
-	seenAt time.Time
-	until  atomic.Pointer[time.Time] // the Lease is this process's until then
+	seen     *coordinationv1.Lease
+	seenAt   time.Time
+	until    atomic.Pointer[time.Time] // the Lease is this process's until then
+	answered atomic.Pointer[time.Time] // when some hall's roots last did
 }
 
 func newCandidate(config Config, contact func(time.Time)) *candidate {
@@ -44,7 +48,20 @@ func newCandidate(config Config, contact func(time.Time)) *candidate {
 		log: config.Log, complaints: rate.Sometimes{Interval: 10 * time.Second}, seen: &coordinationv1.Lease{},
 	}
 	c.until.Store(&time.Time{})
+	c.answered.Store(new(time.Now()))
 	return c
+}
+
+// probe keeps asking one hall's roots whether they hear this process and take its token.
+func (c *candidate) probe(ctx context.Context, roots Roots, log *slog.Logger) {
+	complaints := rate.Sometimes{Interval: listEvery}
+	for sleep(ctx, renewEvery) {
+		if _, err := roots.Accounting(ctx); err == nil {
+			c.answered.Store(new(time.Now()))
+		} else if ctx.Err() == nil {
+			complaints.Do(func() { log.Warn("cannot call the roots; still trying", "cause", err) })
+		}
+	}
 }
 
 func (c *candidate) leads() bool { return time.Now().Before(*c.until.Load()) }
@@ -78,6 +95,9 @@ func (c *candidate) try(ctx context.Context) error {
 	}
 	if holder := lease.Spec.HolderIdentity; holder != nil && *holder != "" && *holder != c.name && time.Since(c.seenAt) < leaseTerm {
 		c.until.Store(&time.Time{})
+		return nil
+	}
+	if time.Since(*c.answered.Load()) > deafAfter {
 		return nil
 	}
 	lease.Spec = coordinationv1.LeaseSpec{HolderIdentity: &c.name, LeaseDurationSeconds: new(int32(leaseTerm.Seconds())), RenewTime: new(metav1.NowMicro())}

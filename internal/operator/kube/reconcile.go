@@ -38,7 +38,7 @@ func (t *teller) keepRight(ctx context.Context, listed func([]api.Job)) {
 			t.catchUp(theirs.Bookmark, offset)
 		}
 		if isBehind || time.Since(lastList) >= listEvery {
-			known, err := t.list(ctx)
+			known, err := t.list(ctx, lastList)
 			if err != nil {
 				return err
 			}
@@ -59,8 +59,8 @@ func (t *teller) keepRight(ctx context.Context, listed func([]api.Job)) {
 	}
 }
 
-// list makes the roots' jobs those that run. It returns the ones that they had before.
-func (t *teller) list(ctx context.Context) ([]api.Job, error) {
+// list makes the roots' jobs those that run. It takes the time of the last list, and returns the jobs that they had before.
+func (t *teller) list(ctx context.Context, last time.Time) ([]api.Job, error) {
 	before, err := t.roots.Jobs(ctx) // first, so that a notice that is sent meanwhile wins over the list
 	if err != nil {
 		return nil, err
@@ -71,7 +71,8 @@ func (t *teller) list(ctx context.Context) ([]api.Job, error) {
 	for i, j := range before.Jobs {
 		unlisted[j.ID], list.Elsewhere = &before.Jobs[i], list.Elsewhere && isJobID(j.ID)
 	}
-	var missing, moved []string
+	var moved []string
+	missing := map[string]string{} // their nodes, by id
 	for _, id := range t.running() {
 		notice, runs := t.notice(id)
 		if !runs {
@@ -79,7 +80,7 @@ func (t *teller) list(ctx context.Context) ([]api.Job, error) {
 		}
 		switch old := unlisted[id]; {
 		case old == nil:
-			missing = append(missing, id)
+			missing[id] = notice.Nodes
 		case old.Members != notice.Nodes && !overlap(old.Members, notice.Nodes):
 			// A list would put its time since the last list in doubt, and only part of that can be dated. A notice does not.
 			notice.Nodes, notice.Shares, moved = old.Members, nil, append(moved, id)
@@ -101,7 +102,7 @@ func (t *teller) list(ctx context.Context) ([]api.Job, error) {
 	switch {
 	case hasCode(err, api.CodeInvalid) || hasCode(err, api.CodeRefused): // as when it is too long
 		t.log.Warn("the list of jobs was refused, so each missing or ended job gets a notice", "jobs", len(list.Jobs), "cause", err)
-		for _, id := range slices.AppendSeq(missing, maps.Keys(unlisted)) {
+		for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(missing)), maps.Keys(unlisted)) {
 			if isJobID(id) {
 				t.note(id, time.Now())
 			}
@@ -112,7 +113,22 @@ func (t *teller) list(ctx context.Context) ([]api.Job, error) {
 		t.log.Info("the jobs are reconciled", "jobs", len(list.Jobs)-saved.Ignored, "ignored", saved.Ignored, "note", saved.Note)
 		t.unregistered = saved.Unregistered
 	}
+	if !last.IsZero() { // or every job is dated anyway
+		t.dateMissing(missing, saved.Unregistered, last)
+	}
 	return before.Jobs, nil
+}
+
+// dateMissing is for running jobs that the roots have lost since the last list, as when someone ends one by hand. Those on other nodes are always missing.
+func (t *teller) dateMissing(missing map[string]string, unregistered string, since time.Time) {
+	elsewhere, err := hostlist.NewMatcher(unregistered) // it fails if there are none
+	t.marks.Lock()
+	defer t.marks.Unlock()
+	for id, nodes := range missing {
+		if err != nil || !elsewhere.Meets(nodes) {
+			mark(t.undated, id, since)
+		}
+	}
 }
 
 func overlap(list, other string) bool {
