@@ -42,7 +42,7 @@ func TestTheLeaderShowsAFollowersDiskAsLow(t *testing.T) {
 
 func TestADiskThatIsLowKeepsAShorterLog(t *testing.T) {
 	const snapshot, entry = 40_000, 1000
-	eachOfThree(t, func(w *world, leader, low, roomy *host) {
+	eachOfThree(t, func(w *world, _, low, roomy *host) {
 		w.snapshotPadding, w.entryPadding = snapshot, entry
 		low.run.NoteDiskLow(true)
 		w.run(time.Second)
