@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,11 +76,17 @@ func (o *resizer) wreck(steady map[*host]bool) {
 			kept = max(kept, has)
 		}
 	}
+	// Founders that are all removed and emptied, and told to create a cluster, rightly make a second one.
+	if founders := o.hosts[:o.hosts[0].config.Replicas]; !slices.ContainsFunc(founders, o.isMember) {
+		founders[0].config.Create = 0
+	}
 	o.over = true
 	o.run(3 * time.Second) // for the messages under way
 	o.beginAftermath()
 	o.over, o.sent, o.aftermath.kept = false, nil, kept
 }
+
+func (o *resizer) isMember(h *host) bool { return o.committed.Role(h.config.ID) != consensus.Outside }
 
 // recoverBlindly gives the word to any host, again and again, while invitations are lost.
 func (o *resizer) recoverBlindly() {

@@ -35,3 +35,4 @@
 - [A plan left out the energy of jobs that shared a node](plan-drops-sharers-energy.md)
 - [A supply on standby counted at its last reading](import-idle-supply-counts.md)
 - [A metered scenario began before its first cut had settled](metered-time-zero.md)
+- [A seed told removed roots to create a cluster](seed-tells-removed-roots-to-create.md)
