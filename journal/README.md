@@ -32,6 +32,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [lowering-in-doubt](lowering-in-doubt.md) | Who meets a lowering if the roots die before they know of a hang? |
 | | [halls](halls.md) | How do several clusters share one cap? |
 | | [meters](meters.md) | How is the cap held at a meter that includes the nodes? |
+| | [meter-swings](meter-swings.md) | How does a reader bound the other loads while jobs swing? |
 | | [circuit-meters](circuit-meters.md) | How do 10,000 circuits get meters and two feeds, without flooding the log? |
 | | [quarantine](quarantine.md) | What is a device worth once it has been caught? |
 | | [one-account](one-account.md) | What must a site and its halls know of each other? |
@@ -55,6 +56,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [whole-jobs](whole-jobs.md) | How does a job's part in one enclave learn of the rest? |
 | | [cost-of-a-move](cost-of-a-move.md) | Can the sharing save work by moving fewer watts? |
 | | [budgets-of-writes](budgets-of-writes.md) | How do managers keep to a device's budget of writes? |
+| | [planning-writes](planning-writes.md) | Can a trained planner spend those writes better? |
 | | [trained-policy](trained-policy.md) | Should one trained policy replace the estimator? |
 | | [synchronous-jobs](synchronous-jobs.md) | How is a job that waits for its slowest node played and scored? |
 | | [forecasting](forecasting.md) | Which controller loses the least work? This overturns the estimators' rules |
@@ -132,6 +134,8 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [bills-on-the-loop](bills-on-the-loop.md) | What bills cost the leases' loop |
 | | [draws-past](draws-past.md) | How are the draw and ended jobs kept and found? |
 | | [live-page](live-page.md) | How are 9,600 nodes shown? |
+| | [shared-nodes](shared-nodes.md) | How do jobs on one node divide its bill, and when is a service billed? |
+| | [kubernetes](kubernetes.md) | How are jobs followed whose pods come and go? |
 | | [slurm](slurm.md) | How is a job heard of without being harmed? |
 | | [slurm-accounting](slurm-accounting.md) | What dates a run? |
 | | [importing](importing.md) | How do real logs become scenarios? |

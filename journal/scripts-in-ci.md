@@ -34,7 +34,7 @@ The 21 rounds ran on 16 commits. A script was admitted if it was right 20 times 
 |---|---|---|
 | `one-held-node-pins-whole-loan` | [The product's](bugs/halls/hold-told-before-its-watts.md) | Fixed |
 | `hall-preview-denies-priority` | [The product's](bugs/halls/stalled-hall-spoils-others-preview.md) | Fixed |
-| `site-past-loses-a-second` | The site's record had 3 s unmeasured where 1 s is allowed, in a run that kills its leader | Not traced |
+| `site-past-loses-a-second` | The site's record had 3 s unmeasured where 1 s is allowed, in a run that kills its leader | [Stalled agents](bugs/bills/four-scripts-on-a-stalled-host.md), whose time is rightly unmeasured |
 | `max-held-enforced` | Eight nodes had no reading at the instant of the question, and the script could not compare them | It waits for eight readings |
 | `restart-at-another-port` | Nodes counted as silent at the instant of the question, while managers waited 1.3 s for the leader | Floors and twins are still judged at once, and the answers may take 5 s |
 | `tags-collide` | A bill had a gap of 0.3 s in 10, and said so. The script allows 2% in all | The 2% is of the measured time, and a named gap may be a tenth |
