@@ -50,6 +50,7 @@ func TestRunningClustersJoinASiteShareItsCapAndLeave(t *testing.T) {
 	reach(150, 150)
 	top.says(1, "does not fit the halls' bases", "cap", "set", "199kW")
 	top.says(2, "a site has only roots", "manager", "--id", "1", "--listen", "127.0.0.1:0")
+	top.says(2, "this is a site", "job", "list", "--since", "1h")
 	top.says(1, "has not left", "hall", "remove", "east")
 	east.says(1, "this hall's base of 100kW", "floor", "set", "east[01-64]", "2kW")
 	eventually(t, "why names the site", func() bool { return strings.Contains(east.start("why", "east01").finish(0), "limited by the site") })

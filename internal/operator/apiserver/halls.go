@@ -64,7 +64,7 @@ func (s *server) ticket(ctx context.Context, in *struct {
 
 // refuseAtSite refuses the reads to which a site would answer that there is nothing, though its halls have plenty.
 func (s *server) refuseAtSite(path string) *api.Problem {
-	ofNodes := []string{"/v1/nodes", "/v1/nodes/table", "/v1/why", "/v1/enclaves", "/v1/floors", "/v1/readings", "/v1/jobs", "/v1/jobs/check", "/v1/job", "/v1/usage"}
+	ofNodes := []string{"/v1/nodes", "/v1/nodes/table", "/v1/why", "/v1/enclaves", "/v1/floors", "/v1/readings", "/v1/jobs", "/v1/jobs/check", "/v1/job", "/v1/runs", "/v1/usage"}
 	if s.root.Cluster().IsSite && slices.Contains(ofNodes, path) {
 		return problemf(api.CodeInvalid, state.AskAHall)
 	}

@@ -83,3 +83,4 @@
 - [A restored site counted part of a stuck loan twice](stuck-loan-counted-twice.md)
 - [The simulator held a cut-off `keep` hall to a lowering that it could not hear of](checker-forgets-a-kept-loan.md)
 - [A site's meter counted its halls' loads again](hall-loads-behind-a-meter.md)
+- [A site said that no job fits](site-finds-no-jobs.md)
