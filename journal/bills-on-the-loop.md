@@ -1,7 +1,7 @@
 # What bills cost the leases' loop
 
 **Problem.** A lowering takes 145 ms on a quiet cluster of 9,600 nodes. In a flood of job notices the worst took 1,200 ms, and profiles gave about 70% of the leader's loop to bills.
-A first list of 8,200 jobs on 250,000 nodes took about 500 ms, where a model needed 17. The aims were 300 ms and 80 ms. **The list misses its aim, and the lowering has yet to be timed on an idle host.**
+A first list of 8,200 jobs on 250,000 nodes took about 500 ms, where a model needed 17. The aims were 300 ms and 80 ms. This file has the removal of waste. [The book's desk](the-books-desk.md) has the redesign that followed.
 
 ## Trials on 0.5.0
 
@@ -69,9 +69,9 @@ From the client to the answer, `BenchmarkLargestScheduler` went from 892, 945 an
 Leaving one visit out ("Skip a list's look for room while no node is shared") gained 9 ms of 170, as the next then missed instead, and was reverted.
 80 ms needs all of these: the nodes' jobs in an array by place, one parse in place of eight, one entry in place of twelve, and runs that are placed after the answer.
 
-## Bills are still in `Apply`
+## Why bills stayed in `Apply` at first
 
-A reader of the log needs facts to flow one way, and today they do not.
+A reader of the log needs facts to flow one way, and they did not.
 
 - A list's dates are laid over the book's runs inside the entry (`state/timeline.go`), and the result can end a job or move its start. So which jobs run depends on the book.
 - The book numbers the nodes, holds the clock that dates entries, and has the log of ceilings that limits' proofs read.

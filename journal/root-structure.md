@@ -9,11 +9,12 @@
 | `maydraw.go` alone says what machines may draw | A leaving, a joining and a later limit had each left out quarantined devices |
 | Each kind of request has one row, whose columns the compiler and a test demand | Two lists of urgent calls had drifted: a follower forwarded a change of a named limit behind other calls' bytes |
 | The simulator recounts every total after every entry | Nothing, in its tests and 820 fresh seeds of seven kinds. So the running totals were sound, and the bugs were in how callers combined them |
+| Dating and the following of jobs are in `bookkeeping`, and the table of jobs in `seating`; see [the book's desk](the-books-desk.md) | Nothing wrong. The table is recounted after every entry too. `state` lost 1,500 lines |
 
 The rows took the place of a dozen lists and three switches. The wording of a request stays in `overview`, since it needs the API's formats; a test demands it for each kind.
 Previews and cautions still test the kind, and the replays of formats 1 and 2 always will.
 
-## Not done: splitting by subject
+## Not done: splitting the rest by subject
 
 We measured what could leave `root/state`, by the lines that belong to each type.
 
