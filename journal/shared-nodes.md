@@ -22,8 +22,19 @@ So a question is asked in portions, each with one fraction, and answers are scal
 
 Shares have a timeline of their own beside a run's nodes, since Slurm's hook is not told them: a run's first shares count from its start. Nothing is ever subtracted from a sum. A late share has the node counted again, as a late date does.
 
-`TestSharedBillsMatchARecountOfEachMoment` plays 40 random histories with lost answers, elections and late ends. Each bill is within 10 J of a recount at every 100 ms.
+`TestSharedBillsMatchARecountOfEachMoment` plays 40 random histories with lost answers, elections and late ends. Each bill is within 10 J of a recount at every 100 ms, unless a crowded node answers for only a part of a half second.
 On a real Slurm, `shared-node-bills-the-newest` has five jobs on two nodes, and each was within 3 J of its share.
+
+## A job on every core
+
+My first design passed all of that, and failed at the size of a real node. With 128 tasks on each of 16 nodes (`array-shares-its-nodes`), 89% of their time was still a gap a minute after their end.
+A node answers six spans a grant, or about twelve a second. Before, only its newest job asked. Now each job asked about each other's start and end, with a slack of its own.
+
+- A node with ten or more jobs is asked only about whole half seconds, which all its jobs have in common. A job takes its part of such a cell as if the draw were even.
+- On other shared nodes the slack is rounded down to a few values.
+- A manager names each span once in a grant, and keeps 1,024 questions for a node in place of 64.
+
+Together these had the same tasks pay for 99.9% of the energy, with no gap, 6 s after their end. I did not time them apart.
 
 ## Months
 

@@ -15,7 +15,7 @@ I had expected the collector's turns. `BenchmarkListFlood` showed two other thin
 | A snapshot copies the jobs and the runs, and encodes them afterwards | | 93–127 |
 | The desk | 21–24 | 33–48 |
 
-The copy alone gained little: a run has 900 bytes, and 60,000 of them take about as long to copy as three threads took to encode them. It pays only at the desk, where no lease waits for it.
+The copy alone gained little: a run has 832 bytes, and 60,000 of them take about as long to copy as three threads took to encode them. It pays only at the desk, where no lease waits for it.
 
 Parts that end jobs needed two guards. A list must be known to be this cluster's before its first part, and its own parts must not make it look overtaken by a newer list.
 

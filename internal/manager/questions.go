@@ -18,8 +18,8 @@ const (
 	// questionLife is for how long a question is kept after the leader last asked it.
 	questionLife = 10 * time.Second
 
-	// questionsPerNode bounds those that wait for one node. The leader repeats any others.
-	questionsPerNode = 64
+	// questionsPerNode bounds those that wait for one node. It may have a job on each of 512 cores. The leader repeats any others.
+	questionsPerNode = 1024
 
 	// maxPartHolds is how many circuits one answer names.
 	maxPartHolds = 8

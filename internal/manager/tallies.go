@@ -144,8 +144,10 @@ func (n *member) askInGrant(now clock.Time, g *wire.Grant) {
 	n.noteMaximum(now, g)
 	t.questions = slices.DeleteFunc(t.questions, (*question).isClosed)
 	m.asks = m.asks[:0]
-	for _, q := range t.questions[:min(len(t.questions), asksPerGrant)] {
-		m.asks = append(m.asks, q.Span)
+	for _, q := range t.questions {
+		if len(m.asks) < asksPerGrant && !slices.Contains(m.asks, q.Span) { // jobs that share the node ask the same
+			m.asks = append(m.asks, q.Span)
+		}
 	}
 	g.Dating, g.Asks = t.dating.forGrant(now, m.leaderTime), m.asks
 }

@@ -44,6 +44,9 @@ type jobStartCmd struct {
 	Account   string `blank:"" help:"What its energy is charged to."`
 	QOS       string `blank:"" name:"qos" help:"Its quality of service, as the scheduler names it."`
 	Partition string `blank:"" help:"The scheduler's partition that it runs in."`
+
+	GPUs float64 `name:"gpus" placeholder:"N" help:"How many it holds on each node. Jobs that share a node divide its energy by these."`
+	CPUs float64 `name:"cpus" placeholder:"N" help:"The same, for nodes on which no job has a GPU."`
 }
 
 // byHand gets a notice into the history, which leaves out those that give no reason.
@@ -54,6 +57,9 @@ func (cmd *jobStartCmd) Run(ctx context.Context) error {
 	job := api.JobNotice{ID: cmd.ID, Name: cmd.Name, Nodes: cmd.Nodes, Priority: cmd.Priority}
 	job.JobRange = api.RangeOf(power.JobRange{Min: cmd.Min, Max: cmd.Max, Lockstep: cmd.Lockstep})
 	job.JobOwner = api.JobOwner{User: cmd.User, Account: cmd.Account, QOS: cmd.QOS, Partition: cmd.Partition}
+	if share := (api.Share{GPUs: cmd.GPUs, CPUs: cmd.CPUs}); share != (api.Share{}) {
+		job.Shares = []api.Share{share}
+	}
 	return apply(ctx, &cmd.changing, (*client.Client).StartJob, api.StartJob{Change: cmd.change(), JobNotice: job})
 }
 

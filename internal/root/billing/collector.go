@@ -153,36 +153,41 @@ func (c *Collector) Hear(now clock.Time, said *wire.Answer, circuits []Hold) {
 	if a == nil || !wire.IsAskable(said.Nodes) || region.empty() {
 		return
 	}
-	open := append(slices.Clip(a.questions), a.survey.pieces...)
-	i := slices.IndexFunc(open, func(q *question) bool { return q.Job == said.Job && q.missing.covers(region) })
-	if i < 0 {
+	taken := false
+	for _, q := range append(slices.Clip(a.questions), a.survey.pieces...) {
+		if own, fraction, ok := q.partOf(region); ok && q.Job == said.Job && (!taken || q.portions != nil) { // two may have asked about one cell
+			c.take(now, q, said, circuits, own, fraction)
+			taken = true
+		}
+	}
+	if !taken {
 		return
 	}
-	q := open[i]
-	fraction, ok := q.fractionIn(region)
-	if !ok {
-		return
-	}
-	if q.missing = q.missing.without(region); len(q.answers) == 0 {
-		q.heard = now
-	}
-	i = slices.IndexFunc(q.answers, func(other answer) bool { return other.Period == region.Period })
-	if i < 0 {
-		i, q.answers = len(q.answers), append(q.answers, answer{Region: region})
-	}
-	sum := &q.answers[i]
-	sum.Nodes, sum.known = sum.Nodes.Union(said.Nodes), append(sum.known, circuits...)
-	if said.AtMaximum > 0 && c.book.Format6 {
-		sum.known = append(sum.known, Hold{Code: cause.JobMax, Name: said.Maximum.String(), NodeMillis: said.AtMaximum})
-	}
-	if sum.tally.Join(new(q.scale(said.Tally, fraction))); fraction < 1 {
-		sum.shared += said.Millis
-	}
-	q.joinPortions()
 	for _, other := range a.questions { // nodes that have been away may be back
 		other.repeat = min(other.repeat, now.Add(leastRepeat))
 	}
 	c.wake(a.run)
+}
+
+// take gives a question its own part of an answer, of which it pays a fraction.
+func (c *Collector) take(now clock.Time, q *question, said *wire.Answer, circuits []Hold, own Region, fraction float64) {
+	if q.missing = q.missing.without(own); len(q.answers) == 0 {
+		q.heard = now
+	}
+	i := slices.IndexFunc(q.answers, func(other answer) bool { return other.Period == own.Period })
+	if i < 0 {
+		i, q.answers = len(q.answers), append(q.answers, answer{Region: own})
+	}
+	sum, part := &q.answers[i], float64(own.Length())/float64(said.Until-said.From)
+	sum.Nodes, sum.known = sum.Nodes.Union(own.Nodes), append(sum.known, circuits...)
+	if said.AtMaximum > 0 && c.book.Format6 {
+		sum.known = append(sum.known, Hold{Code: cause.JobMax, Name: said.Maximum.String(), NodeMillis: times(said.AtMaximum, part)})
+	}
+	tally := q.scale(said.Tally, part, fraction)
+	if sum.tally.Join(&tally); fraction < 1 {
+		sum.shared += tally.Millis
+	}
+	q.joinPortions()
 }
 
 // NextTurn returns when the next turn is due. That is sooner if the last one left work undone, as when thousands of jobs have ended together.
@@ -312,9 +317,9 @@ func (c *Collector) count(r *Run, q *question, owed regions) regions {
 // pursue asks a question if that is due, and returns when it next needs a visit.
 func (c *Collector) pursue(r *Run, q *question) clock.Time {
 	if c.now >= q.repeat {
-		for _, m := range q.toAsk() {
-			c.work += visitWork * (1 + m.Nodes.Size()/wire.MaxAsked)
-			c.ask(wire.Question{Run: r.Serial, Nodes: m.Nodes, Span: wire.Span{From: m.From, Until: m.Until, Slack: q.Slack, Job: q.Job, Epoch: q.Epoch}})
+		for _, asked := range q.toAsk() {
+			c.work, asked.Run = c.work+visitWork*(1+asked.Nodes.Size()/wire.MaxAsked), r.Serial
+			c.ask(asked)
 		}
 		q.repeat = c.now.Add(min(max(c.now.Sub(q.began)/8, leastRepeat), mostRepeat))
 	}

@@ -14,10 +14,29 @@ import (
 // A run pays for a fraction of a node that it shares, and the fraction changes whenever a neighbour comes or goes.
 // So a question about such nodes is asked in portions, and each answer is scaled as it comes.
 
-// portion is a region in which a run pays for one fraction of the energy.
+// A node answers about twelve different questions a second. So one with more than crowd other stakes is asked only
+// about whole cells, of that many milliseconds, which all its jobs have in common. Its draw is taken to be even within a cell.
+const crowd, cell = 8, 500
+
+// portion is some nodes for which a run pays one fraction of the energy for some time.
 type portion struct {
-	Region
+	nodes ranges.Set
+	stint
+}
+
+// stint is a time in which a run pays for one fraction of some node.
+type stint struct {
+	Period
 	fraction float64
+	crowded  bool
+}
+
+// asked returns the time to ask about for a part of the stint.
+func (s stint) asked(part Period) Period {
+	if !s.crowded {
+		return part
+	}
+	return Period{part.From / cell * cell, (part.Until + cell - 1) / cell * cell}
 }
 
 // stakeChange is a stake that one node gains at some time, or with negative numbers loses.
@@ -52,13 +71,7 @@ func (c *Collector) portionsOf(r *Run, region Region) []portion {
 	}
 	shared := ranges.Of(slices.Collect(maps.Keys(changes))...)
 	note(r, Region{shared, region.Period})
-	return append(groupPortions(shared, region.Period, changes), portion{Region{region.Nodes.Without(shared), region.Period}, 1})
-}
-
-// stint is a time in which a run pays for one fraction of some node.
-type stint struct {
-	Period
-	fraction float64
+	return append(groupPortions(shared, region.Period, changes), portion{region.Nodes.Without(shared), stint{Period: region.Period, fraction: 1}})
 }
 
 // groupPortions gathers the nodes that have the same fraction at the same time.
@@ -66,7 +79,11 @@ func groupPortions(nodes ranges.Set, p Period, changes map[uint32][]stakeChange)
 	var order []stint
 	members := map[stint][]uint32{}
 	for n := range nodes.All {
-		for _, s := range stintsOf(p, changes[n]) {
+		stints := stintsOf(p, changes[n])
+		if len(changes[n]) > 2*(crowd+1) {
+			stints = inCells(p, stints)
+		}
+		for _, s := range stints {
 			if members[s] == nil {
 				order = append(order, s)
 			}
@@ -74,7 +91,7 @@ func groupPortions(nodes ranges.Set, p Period, changes map[uint32][]stakeChange)
 		}
 	}
 	for _, s := range order {
-		portions = append(portions, portion{Region{ranges.Of(members[s]...), s.Period}, s.fraction})
+		portions = append(portions, portion{ranges.Of(members[s]...), s})
 	}
 	return portions
 }
@@ -88,7 +105,7 @@ func stintsOf(p Period, changes []stakeChange) (stints []stint) {
 		if last := len(stints) - 1; last >= 0 && stints[last].fraction == own.fractionOf(all) {
 			stints[last].Until = change.at
 		} else if change.at > from {
-			stints = append(stints, stint{Period{from, change.at}, own.fractionOf(all)})
+			stints = append(stints, stint{Period: Period{from, change.at}, fraction: own.fractionOf(all)})
 		}
 		from, all.GPUs, all.CPUs = change.at, all.GPUs+change.gpus, all.CPUs+change.cpus
 		if change.own {
@@ -109,46 +126,92 @@ func (s Stake) fractionOf(all Stake) float64 {
 	return float64(s.CPUs) / float64(all.CPUs)
 }
 
-// toAsk returns the regions that are still missing, each within one portion.
-func (q *question) toAsk() (list []Region) {
-	if q.portions == nil {
-		return q.missing
+// inCells gives each cell that has a change, or an end of the period, a stint of its own with the mean fraction.
+func inCells(p Period, stints []stint) (cells []stint) {
+	for from := p.From; from < p.Until; from = cells[len(cells)-1].Until {
+		for stints[0].Until <= from {
+			stints = stints[1:]
+		}
+		next := stint{Period{from, stints[0].Until / cell * cell}, stints[0].fraction, true}
+		if from%cell != 0 || next.Length() == 0 {
+			next.Until, next.fraction = min(from/cell*cell+cell, p.Until), 0
+			for _, s := range stints {
+				next.fraction += s.fraction * float64(s.common(next.Period).Length()) / float64(next.Length())
+			}
+		}
+		cells = append(cells, next)
+	}
+	return cells
+}
+
+// toAsk returns what to ask about the regions that are still missing, each within one portion.
+func (q *question) toAsk() (list []wire.Question) {
+	ask := func(region Region, slack uint32) {
+		list = append(list, wire.Question{Nodes: region.Nodes, Span: wire.Span{From: region.From, Until: region.Until, Slack: slack, Job: q.Job, Epoch: q.Epoch}})
 	}
 	for _, m := range q.missing {
+		if q.portions == nil {
+			ask(m, q.Slack)
+		}
 		for _, p := range q.portions {
-			if part := m.common(p.Region); !part.empty() {
-				list = append(list, part)
+			switch part := m.common(Region{p.nodes, p.Period}); {
+			case part.empty():
+			case p.crowded:
+				ask(Region{part.Nodes, p.asked(part.Period)}, cell)
+			default:
+				ask(part, commonSlack(q.Slack))
 			}
 		}
 	}
 	return list
 }
 
-// fractionIn returns false for a region that is not within one portion, as an answer to a withdrawn question may be.
-func (q *question) fractionIn(region Region) (fraction float64, ok bool) {
-	for _, p := range q.portions {
-		if (regions{p.Region}).covers(region) {
-			return p.fraction, true
-		}
+// commonSlack rounds a slack down, so that jobs of like age on one node ask the same.
+func commonSlack(slack uint32) uint32 {
+	common := uint32(leastSlack)
+	for common <= slack/4 {
+		common *= 4
 	}
-	return 1, q.portions == nil
+	return common
 }
 
-// scale returns a fraction of a tally's energy and draws. Times stay whole, since the job had its nodes throughout.
-func (q *question) scale(t wire.Tally, fraction float64) wire.Tally {
-	if fraction == 1 {
+// partOf returns the part of an answer's region that the question lacks, and the fraction that the run pays there.
+// It returns false if there is none, as for an answer to a question that has been withdrawn.
+func (q *question) partOf(said Region) (own Region, fraction float64, ok bool) {
+	if q.portions == nil {
+		return said, 1, q.missing.covers(said)
+	}
+	for _, p := range q.portions {
+		for _, m := range q.missing {
+			own = said.common(m).common(Region{p.nodes, p.Period})
+			if !own.empty() && (regions{{own.Nodes, p.asked(own.Period)}}).covers(said) {
+				return own, p.fraction, true
+			}
+		}
+	}
+	return Region{}, 0, false
+}
+
+// scale returns what a run gets of a tally, if it ran for a part of that time and paid a fraction then.
+func (q *question) scale(t wire.Tally, part, fraction float64) wire.Tally {
+	if part*fraction == 1 {
 		return t
 	}
-	exact := float64(t.Joules)*fraction + q.crumbs
-	t.Joules, t.Withheld = int64(math.Round(exact)), int64(math.Round(float64(t.Withheld)*fraction))
+	exact := float64(t.Joules)*part*fraction + q.crumbs
+	t.Joules, t.Withheld, t.Millis = int64(math.Round(exact)), times(t.Withheld, part*fraction), times(t.Millis, part)
 	q.crumbs = exact - float64(t.Joules)
+	for i, millis := range t.Throttled {
+		t.Throttled[i] = times(millis, part)
+	}
 	scaleDraws(&t, fraction)
 	return t
 }
 
+func times(n int64, factor float64) int64 { return int64(math.Round(float64(n) * factor)) }
+
 func scaleDraws(t *wire.Tally, fraction float64) {
 	for i, draw := range t.Draws {
-		t.Draws[i] = power.Watts(math.Round(float64(draw) * fraction))
+		t.Draws[i] = power.Watts(times(int64(draw), fraction))
 	}
 }
 

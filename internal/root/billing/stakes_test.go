@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"wattlease/internal/base/ranges"
+	"wattlease/internal/protocol/wire"
 )
 
 func newSharedWorld(t *testing.T) *world {
@@ -89,11 +90,17 @@ func TestSharedBillsMatchARecountOfEachMoment(t *testing.T) {
 	}
 	for seed := range uint64(40) {
 		w, random := newSharedWorld(t), rand.New(rand.NewPCG(seed, 1))
-		w.chaos = random
+		slots, tolerance := []int{6, 40}[seed%2], 10.0 // the second crowds the nodes
+		if seed%4 != 1 {
+			w.chaos = random
+		}
+		if seed%4 == 3 {
+			tolerance = 2000 // an answer for a part of a cell is divided by the whole cell's mean
+		}
 		var all []*held
 		running := map[int]*held{}
 		for range 60 {
-			slot, now := random.IntN(6), w.clock.Now
+			slot, now := random.IntN(slots), w.clock.Now
 			old, first := running[slot], 1+random.Uint32N(6)
 			next := &held{Key{fmt.Sprint(len(all)), now}, ranges.Set{first, first + 1 + random.Uint32N(4)}, nil, Period{now, Forever}}
 			next.stakes = []Stake{{GPUs: random.Int64N(3), CPUs: 1 + random.Int64N(9)}, {Nodes: ranges.Of(first), CPUs: 1 + random.Int64N(9)}}
@@ -138,9 +145,33 @@ func TestSharedBillsMatchARecountOfEachMoment(t *testing.T) {
 			}
 		}
 		for key, joules := range want {
-			if r := w.last(key); math.Abs(float64(r.Sums.Joules)-joules) > 10 || r.Sums.Gap != 0 {
+			if r := w.last(key); math.Abs(float64(r.Sums.Joules)-joules) > tolerance || r.Sums.Gap != 0 {
 				t.Errorf("seed %d: %v drew %.0f J, and its record has %+v", seed, key, joules, r.Sums)
 			}
 		}
+	}
+}
+
+func TestTheJobsOfACrowdedNodeAskTheSameFewQuestions(t *testing.T) {
+	w, spans := newSharedWorld(t), map[wire.Span]bool{}
+	w.edit = func(a *wire.Answer) { spans[a.Span] = true }
+	var keys []Key
+	for i := range 100 {
+		w.clock.Now += 7
+		keys = append(keys, w.startSharing(fmt.Sprint(i), Stake{CPUs: 1}))
+	}
+	w.pass(10_000)
+	for _, key := range keys {
+		w.clock.Now += 7
+		w.end(key, 0, Noticed)
+	}
+	drew := joules(1, Period{keys[0].Started, w.clock.Now})
+	w.pass(10_000)
+	var paid, gap int64
+	for _, key := range keys {
+		paid, gap = paid+w.last(key).Sums.Joules, gap+w.last(key).Sums.Gap
+	}
+	if len(spans) > 40 || gap != 0 || math.Abs(float64(paid)/float64(drew)-1) > 0.005 {
+		t.Errorf("after %d different questions they paid %d J of %d, with a gap of %d ms", len(spans), paid, drew, gap)
 	}
 }
