@@ -38,9 +38,12 @@ A cut within the sensor's own error still cannot be seen, and that test now allo
 | Case | Rejected | Now |
 |---|---|---|
 | First start, with no limit | Report "unsure" until the first write has landed. That cannot work: a manager grants nothing to a node that is unsure | The node claims what its BMC allows, and is cut like any other |
-| A BMC that never answers | Claim the highest setting. A manager counts a claim only from a node that it does not serve yet, so one that was watched before would go uncounted | Its readings say *ungoverned*, which counts as an overdraw, and sets its range aside |
-| The wait before that | 10 s. In a test of 8 nodes the others had taken the whole cap by then | 3 s. Of 2,000 sound BMCs, 6 missed that at a first start, and were held at their floors for 14 s |
-| A limit lost in a reboot | Inflate the reading, as the guard does. A meter's reader would take that for the nodes' draw | The same flag, with the true reading. It brings no quarantine, since no limit was ignored |
+| A BMC that never answers | Have its agent report an overdraw after a wait. That was built, and is described below | It stays silent, and the roots set aside the range of any such node that they have not heard |
+| A limit lost in a reboot | Inflate the reading, as the guard does. A meter's reader would take that for the nodes' draw | Its readings say *ungoverned*, which counts as an overdraw, and keep the true draw. It brings no quarantine, since no limit was ignored |
+
+The overdraw had no good wait. With 10 s, the other nodes of a test had taken the whole cap by then. With 3 s, 6 of 2,000 sound BMCs missed it at a first start, and were held at their floors for 14 s.
+One dead BMC also kept every cap from being called enforced. And it needed a running agent: a later trial found that nodes whose agent had never started [counted at their floors](bugs/enforced/unheard-bmc.md).
+Moving the rule to the roots mended all three, and took a timer and two flags out of the driver.
 
 A pause of 12 s in the run of 2,000 showed a bug. A raise had landed, its read-back had timed out, and a cut was wanted by the next read. The raise was then neither in doubt nor landed, so two nodes were taken for tampered with, and a restart would have claimed too little.
 The driver now counts the highest that it has sent until a later setting lands.

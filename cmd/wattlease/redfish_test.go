@@ -162,11 +162,10 @@ func TestASilentBMCThatWasNeverCappedHasRoom(t *testing.T) {
 	s := startBMCSite(t, "enforce")
 	s.change("n1", mock.Change{Fault: mock.Silent})
 	s.startAgent(s.file("a", ""))
-	if w := s.awaitWarning("devices_departing", "n[1-2]"); !strings.Contains(w.Text, "the BMCs cannot be read") {
-		t.Errorf("status says %q", w.Text)
-	}
+	s.awaitWarning("silent_nodes_hold", "n[1-2]")
 	s.holdCap()
 	s.moveWatts()
+	s.run(0, words("cap", "set", "17kW"), "enforced")
 }
 
 func TestBMCsMoveToAnotherMachineOnlyByCommand(t *testing.T) {

@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// firstAnswer is how long a node that has never been capped waits for its BMC before it is counted as uncapped. The other
-	// nodes claim nothing for a settle, so they are not raised meanwhile. One that an earlier agent has capped waits for absentAfter.
-	firstAnswer = 3 * time.Second
 	// firstLanding is how long a node may take to come down to its grant, if the cluster may not count what it has.
 	firstLanding = 10 * time.Second
 	// absentAfter is how long a BMC is silent before its node is too. Only a silent node can be switched off.
@@ -45,12 +42,10 @@ type driver struct {
 	off      bool
 	due      struct{ sample, survey clock.Time }
 
-	patience   clock.Time // until when the first life waits for the BMC
 	heard      clock.Time // since when the roots can have heard of this agent
 	firstGrant clock.Time // of the node's present life
 	// unfounded says that the node's setting is only what its BMC showed, so that the cluster may not count it.
 	unfounded       bool
-	unread          bool // its life began before its BMC had answered, so it counts as uncapped
 	ungovernedUntil clock.Time
 
 	writer
@@ -81,23 +76,19 @@ func newDriver(node Node, client *bmc.Client, shared *remote) (*driver, error) {
 
 // inherit takes over from the node's last agent.
 func (d *driver) inherit(r record) {
-	late, patience := now().Add(d.Late), firstAnswer
-	if r.Adopted || r.Setting != nil && !r.Ungoverned {
-		patience = absentAfter
-	}
-	d.patience = now().Add(patience)
+	late := now().Add(d.Late)
 	switch {
 	case !r.Owned:
 		r = record{Adopted: r.Adopted, Quiet: late}
 	case r.Boot != bootID() || r.Boot == "": // That agent died before this machine booted.
-		r = record{Owned: true, Quiet: clock.Time(0).Add(d.Late)}
+		r = record{Owned: true, Ungoverned: r.Ungoverned, Quiet: clock.Time(0).Add(d.Late)}
 	case r.Doubt != 0 && (r.Setting == nil || d.watches()):
 		r.Doubt, r.Quiet = 0, late
 	case r.Doubt != 0:
 		d.doubts = doubts{{setting: r.Doubt, until: late}}
 	}
 	if r.Boot = bootID(); d.watches() {
-		r.Setting, r.GivenUp, r.Ungoverned = nil, false, false
+		r.Setting, r.Ungoverned = nil, false
 	}
 	d.record = r
 }
@@ -144,13 +135,10 @@ func (d *driver) run(ctx context.Context) {
 }
 
 func (d *driver) nextTurn() clock.Time {
-	next := d.due.sample
-	for _, due := range []clock.Time{d.patience, d.retry.next} {
-		if due > now() {
-			next = min(next, due)
-		}
+	if d.retry.next > now() {
+		return min(d.due.sample, d.retry.next)
 	}
-	return next
+	return d.due.sample
 }
 
 // search runs beside the driver, since it may take minutes. It ends once it has succeeded.
@@ -219,13 +207,16 @@ func (d *driver) turn(ctx context.Context) {
 
 // publish saves the record first, so that the next run claims no less than the cluster has been told.
 func (d *driver) publish() {
-	// A node that is not yet counted must be heard, whatever its BMC does.
-	counted := d.record.counted() || d.firstGrant != 0 && now().Sub(d.firstGrant) > absentAfter
-	silent := counted && now().Sub(d.answered) > absentAfter
+	// A node that the cluster may not count in full must be heard for a while, whatever its BMC does.
+	uncounted := d.unfounded || now() < d.ungovernedUntil
+	told := d.firstGrant != 0 && now().Sub(d.firstGrant) > absentAfter
+	silent := (told || !uncounted) && now().Sub(d.answered) > absentAfter
 	if d.found.standing.Absent = d.off || silent; d.found.standing.Absent || d.found.life == 0 {
 		d.heard = now()
 	}
-	d.record.GivenUp = !d.watches() && (silent || d.record.GivenUp && d.found.life == 0)
+	if d.found.life > 0 {
+		d.record.Ungoverned = uncounted && !silent && d.firstGrant != 0 || d.record.Ungoverned && d.firstGrant == 0
+	}
 	_ = d.saveRecord() // What it has lost is a lower setting. No higher one is written unless it is saved.
 	d.remote.publish(d.found)
 }
@@ -237,9 +228,6 @@ func (d *driver) saveRecord() error {
 	}
 	if s := d.record.Setting; s != nil && d.sent > s.Cap {
 		s.Cap, s.Until = d.sent, clock.Never
-	}
-	if d.found.life > 0 {
-		d.record.Ungoverned = now() < d.ungovernedUntil
 	}
 	return d.file.save(d.record)
 }
@@ -288,41 +276,39 @@ func (d *driver) survey(ctx context.Context) {
 	}
 }
 
-// followLife gives the node an agent once there is something true to say of it, and a new one when the BMC first says something else.
+// followLife gives the node an agent once its BMC has been read, and a new one if that gives another range. Until then the
+// node is silent: the cluster counts what it was last granted, or its highest setting if it has never been heard.
 func (d *driver) followLife() {
-	f, known, refused := &d.found, d.record.Setting != nil, d.failure != nil && !errors.Is(d.failure, bmc.ErrSilent)
+	f := &d.found
 	switch {
 	case d.off:
 		return
-	case d.view != nil && (f.life == 0 || f.hardware.Range != d.shape.Range || d.unread):
+	case d.view != nil && (f.life == 0 || f.hardware.Range != d.shape.Range):
 		f.hardware.Range = d.shape.Range
-	case f.life > 0, now() < d.patience && !refused:
+	case f.life > 0 || !d.record.Ungoverned:
 		return
-	case d.record.counted() && !refused:
-		return // It stays silent, and its setting counted.
 	}
-	floor := device.Setting{Cap: f.hardware.Min, Floor: f.hardware.Min}
+	claim := device.Setting{Cap: f.hardware.Max, Floor: f.hardware.Min, Until: clock.Never}
 	switch {
 	case d.watches():
-		f.landed.Setting = floor
-	case known:
-		if f.landed.Setting = *d.record.Setting; d.record.Ungoverned {
-			d.ungovernedUntil = now().Add(d.timeout())
-		}
-	case d.view == nil: // Its readings have it counted.
-		f.landed.Setting, d.unfounded = floor, true
+		claim.Cap, claim.Until, d.unfounded = claim.Floor, 0, false
+	case d.record.Setting != nil:
+		claim = *d.record.Setting
 	default:
-		allowed := max(d.shape.allowed(d.view), floor.Floor)
-		f.landed.Setting, d.unfounded = device.Setting{Cap: allowed, Floor: floor.Floor, Until: clock.Never}, true
-		if !d.record.Owned && !d.record.Adopted && d.view[0].Watts == 0 { // Any earlier agent would have left a limit.
+		if d.unfounded = true; d.view != nil {
+			claim.Cap = max(d.shape.allowed(d.view), claim.Floor)
+		}
+		if !d.record.Owned && !d.record.Adopted && d.view != nil && d.view[0].Watts == 0 { // Any earlier agent would have left a limit.
 			d.record.Quiet = 0
 		}
 	}
-	f.standing = device.Standing{Foreign: !d.record.Owned, Adopted: d.record.Adopted}
-	if !d.watches() && (d.view != nil || known) { // One that has not been read counts at its highest setting anyway.
+	if d.record.Ungoverned && d.view == nil {
+		d.ungovernedUntil = now().Add(2 * d.timeout())
+	}
+	f.landed.Setting, f.standing = claim, device.Standing{Foreign: !d.record.Owned, Adopted: d.record.Adopted}
+	if !d.watches() {
 		f.standing.Quiet = d.record.Quiet
 	}
-	d.unread = d.unfounded && d.view == nil
 	f.life, d.firstGrant, d.orders = f.life+1, 0, asked{}
 }
 
@@ -335,21 +321,20 @@ func (d *driver) followGrants() {
 		d.firstGrant = now()
 	}
 	d.record.Owned, d.record.Adopted, d.found.standing.Foreign, d.found.standing.Adopted = true, false, false, false
-	d.unfounded = d.unfounded && (d.view == nil || d.orders.granted < d.found.landed.Cap)
+	d.unfounded = d.unfounded && d.orders.granted < d.found.landed.Cap
 }
 
 // ungoverned returns why the node may draw more than the cluster counts for it, or nil.
 func (d *driver) ungoverned(at clock.Time) error {
+	overdue := d.unfounded && d.firstGrant != 0 && at.Sub(d.firstGrant) > firstLanding+d.timeout()
 	switch {
-	case d.view == nil && d.unread:
-		return errors.New("their limits have never been read")
-	case d.view == nil && at < d.ungovernedUntil:
+	case d.view == nil && (overdue || at < d.ungovernedUntil):
 		return errors.New("their limits were last seen above their settings")
 	case d.view == nil:
 		return nil
 	}
 	allowed, counted := d.shape.allowed(d.view), max(d.found.landed.Cap, d.sent, d.doubts.highest())
-	if d.unfounded && d.firstGrant != 0 && at.Sub(d.firstGrant) > firstLanding+d.timeout() {
+	if overdue {
 		counted = d.orders.granted
 	}
 	switch {

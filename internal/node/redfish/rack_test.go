@@ -212,13 +212,20 @@ func TestNoSettingOutsideTheRangeIsWritten(t *testing.T) {
 	b.expect(b.truth(0).Writes == 0, "it was written to")
 }
 
-func TestASilentBMCHoldsUpNoOtherAndCountsAsUncapped(t *testing.T) {
+func TestASilentBMCHoldsUpNoOtherAndIsNotSpokenFor(t *testing.T) {
 	b := newBench(t)
 	b.fault("n1", mock.Silent)
 	b.open()
 	b.await("the other has an agent", func() bool { return b.node(1).Sense().Counted > 0 })
 	b.set(1, 2000)
-	b.await("the silent one is counted", func() bool { return b.node(0).Sense().Ungoverned && !b.node(0).Standing().Absent })
+	b.expect(b.node(0).Standing().Life == 0, "an agent speaks for a BMC that it has never read")
+}
+
+func TestAnUncappedNodeIsCountedIfItsBMCFallsSilentBeforeItsFirstCut(t *testing.T) {
+	b := newBench(t).start()
+	b.fault("n1", mock.Silent)
+	b.write(0, 2000)
+	b.await("it is counted", func() bool { return b.node(0).Sense().Ungoverned && !b.node(0).Standing().Absent })
 }
 
 func TestANodeFallsSilentWithItsBMC(t *testing.T) {

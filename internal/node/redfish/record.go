@@ -33,14 +33,10 @@ type record struct {
 	Owned      bool            // this machine was the last to have grants for the node
 	Adopted    bool            // an operator has given it the node since
 	Setting    *device.Setting // the highest that may be in force; nil if the cluster may not count it
-	Ungoverned bool            // as in device.Reading
-	GivenUp    bool            // its BMC is silent, and the cluster has had time to count all that it may draw
+	Ungoverned bool            // it may draw more than the cluster counts, so it must be heard even if its BMC is silent
 	Doubt      power.Watts     // the highest that may yet land
 	Quiet      clock.Time      // as in device.Standing
 }
-
-// counted reports whether the cluster counts all that the node may draw, even if its agent says nothing.
-func (r *record) counted() bool { return r.Setting != nil && !r.Ungoverned || r.GivenUp }
 
 var bootID = sync.OnceValue(func() string {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, no record is believed

@@ -50,8 +50,6 @@ func (d *driver) confirm() {
 	}
 	if d.watches() || d.view != nil && !d.off && d.shape.shows(d.view, d.target()) && d.doubts.highest() <= wanted.Cap {
 		d.found.landed, d.unfounded, d.sent = wanted, false, 0
-	} else if d.unread && wanted.Cap == wanted.Floor { // Its whole range is set aside, so an earlier grant would count twice.
-		d.found.landed = wanted
 	}
 }
 

@@ -43,6 +43,7 @@ type Summary struct {
 	peaking          []string               // the nodes that keep passing their settings, each time too briefly to be overdrawn
 	departingBMCs    map[string]bool        // the departing and mended nodes that are capped through their BMCs
 	unguarded        unguarded
+	unheardBMCs      unguarded // with what is set aside for them
 	trials           trials
 	sightings        sightings
 	simulations      simulations
@@ -127,6 +128,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		if view.Totals.Departing > 0 || overdrawn[e.Name] {
 			summary.addDepartures(e, fresh(now, r.Readings(e.Name)), &view.Totals)
 		}
+		summary.addUnheardBMCs(s, e, &view.Totals)
 		if view.Totals.FailedSensors > 0 {
 			summary.addFailedSensors(fresh(now, r.Readings(e.Name)))
 		}

@@ -58,7 +58,7 @@ func (n *Node) sums() floorSums {
 	if n.raiseIsPutOff() {
 		sums.putOff = min(sums.unmade, max(n.HungAt-n.Reserved, 0))
 	}
-	return sums.withOverdraw(n.Overdraw, n.Hardware).withTrial(n).watchedIf(n.watched())
+	return sums.withOverdraw(n.Overdraw, n.Hardware).withTrial(n).withUnheardBMC(n).watchedIf(n.watched())
 }
 
 // floorShift says which ways a request moves the floors of members.
