@@ -90,3 +90,4 @@
 - [A node passed its test while one of its GPUs was idle](idle-part-passes-a-test.md)
 - [A quarantine's reserve was lent out while it changed hands](reserve-lent-while-it-changes-hands.md)
 - [Quick swings took the feed over its cap](swings-pass-the-meter.md)
+- [A node behind a BMC counted at its floor until its agent was heard](unheard-bmc.md)
