@@ -86,6 +86,14 @@ func TestASuccessorAcknowledgesNothingWhileAnEarlierWriteMayLand(t *testing.T) {
 	}
 }
 
+func TestARemoteDeviceWithNoSensorTellsOfNoDraw(t *testing.T) {
+	b := newRemoteBench(device.Standing{})
+	b.reading = device.Reading{Draw: 3100, Guessed: 1600, Incomplete: true}
+	if b.keep(300, 5*time.Second); !b.last().SensorFailed || b.last().Draw != 0 {
+		t.Errorf("it reports %+v", b.last())
+	}
+}
+
 func TestALostLimitIsAnOverdrawButNoQuarantine(t *testing.T) {
 	b := newRemoteBench(device.Standing{})
 	b.reading = device.Reading{Draw: 1000, Ungoverned: true}

@@ -197,6 +197,9 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		Tallies: r.Tallies[:0], Counters: r.Counters[:0], Lapses: a.lapses.report(now, r.Lapses[:0]), Withheld: a.meter.withheld, SensorFailed: a.meter.sensorFailed(),
 	}
 	r.Unreplaced, r.Keeps, r.KeptFrom = w.unreplaced(r.Holding), w.kept() > 0, w.keptFrom()
+	if a.remote != nil && r.SensorFailed && a.meter.covers == 0 { // Its draw is all a guess, so it is told as unmeasured.
+		r.Draw = 0
+	}
 	unproven := a.unproven(now, holding)
 	r.Unreplaced = max(r.Unreplaced, unproven)
 	if !r.Obeying && a.grant.Writes != (wire.Writes{}) { // the grant may be a renewal younger than its anchor

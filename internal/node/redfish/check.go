@@ -16,6 +16,9 @@ import (
 // visitsAtOnce bounds the nodes that a command works on together.
 const visitsAtOnce = 256
 
+// absurdRange is over twice the widest ratio between a highest limit and a lowest that any BMC has been seen to give.
+const absurdRange = 20
+
 // visit calls work for each target, with a session of its own on each BMC.
 func visit(targets []*Target, work func(index int, client *bmc.Client)) {
 	clients := map[string]*bmc.Client{}
@@ -88,6 +91,12 @@ func (f *Finding) check(ctx context.Context, client *bmc.Client, t *Target, time
 	}
 	if err := errors.Join(v.unfit(), unshaped); err != nil {
 		return err
+	}
+	// An agent takes the BMC's own figure instead, since a refusal would leave the node uncapped.
+	if t.Min != 0 && t.Min < s.Min {
+		return fmt.Errorf("min is %v, but the lowest setting that the BMC takes is %v; raise min, or leave it out", t.Min, s.Min)
+	} else if s.Min < s.Max/absurdRange {
+		return fmt.Errorf("no node that draws up to %v can keep to %v; give a min that has been measured", s.Max, s.Min)
 	}
 	off, _ := s.Survey(ctx) // It only explains a missing reading.
 	for i, l := range s.Limits {

@@ -82,6 +82,8 @@ func TestCheckGivesATypeOrARemedy(t *testing.T) {
 	}{
 		{"no lowest limit", server("1", "/Chassis/1/Power", oldPower(`"LimitInWatts":null`)), Target{}, "1kW-2kW 6s [Power]"},
 		{"a range in the file", server("1", "/Chassis/1/Power", oldPower("")), Target{Min: 300, Max: 900}, "300W-900W"},
+		{"an absurd min", server("1", "/Chassis/1/Power", oldPower("")), Target{Min: 1}, "can keep to 1W"},
+		{"a min under the BMC's", twoBlades, Target{System: "B0", Min: 200}, "the BMC takes is 300W"},
 		{"a slow correction", server("1", "/Chassis/1/Power", oldPower(`"CorrectionInMs":12500`)), Target{}, "13s"},
 		{"no limit", server("1", "/Chassis/1/Power", `{"PowerControl":[{"PowerConsumedWatts":410}]}`), Target{}, "offers no power limit"},
 		{"no reading", server("1", "/Chassis/1/Power", `{"PowerControl":[{"PowerCapacityWatts":900,"PowerLimit":{}}]}`), Target{}, "gives no reading"},

@@ -41,6 +41,7 @@ func newShape(t *Target, found *bmc.Node) (*shape, error) {
 		}
 		if l.Range.Min == 0 && whole && t.Min > t.Rest {
 			l.Range.Min = t.Min - t.Rest
+			s.assumed = append(s.assumed, l.Path+" gives no lowest limit, so the file's min is believed; only `wattlease node test` under load shows that the node can keep near it")
 		} else if l.Range.Min == 0 && l.Range.Max != 0 {
 			l.Range.Min = l.Range.Max / 2
 			s.assumed = append(s.assumed, l.Path+" gives no lowest limit, so half of the highest is taken; give a measured min")
