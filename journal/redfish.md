@@ -30,6 +30,15 @@ On other devices a cut frees its watts once it reads back and `settle` has passe
 | Let a write land only once the sensor shows it | The agent then adds its own `settle`, so every cut takes twice as long. A stuck node also stays within its old setting, and is never caught |
 | Go on reporting the old watts as `Unreplaced` until a reading is within the cut | Chosen. It needs no new message, and costs a sound node nothing, since its reading has come by the end of `settle` |
 
+What that gains alone, with 16 busy nodes under 36 kW, when a job of high priority takes watts from two BMCs that ignore writes (three runs each):
+
+| | Most that the nodes could draw | Seconds over the cap | Caught after |
+|---|---|---|---|
+| Without | 36.73, 36.75, 36.75 kW | 7, 8, 8 | 8, 10, 9 s |
+| With | 36.00 kW in all | 0 | 8, 8, 7 s |
+
+It costs the watts of a node whose sensor has failed, since none of its cuts frees anything. A lowering then waits until the others have been cut in its place: 27 s in one run that also had a dropped and a delayed write.
+
 The first version allowed the reading the 2% by which real caps overshoot for moments. A test that judged from the BMCs' side failed by 1 and 5 W under stalls: most likely the stuck node had been cut by less than that. The slack is gone.
 A cut within the sensor's own error still cannot be seen, and that test now allows 33 W for it.
 

@@ -37,7 +37,6 @@ type driver struct {
 
 	shape    *shape // nil until the limits have been found
 	view     view   // nil unless the last read succeeded
-	failure  error  // of the last search or read
 	answered clock.Time
 	off      bool
 	due      struct{ sample, survey clock.Time }
@@ -109,7 +108,7 @@ func (d *driver) run(ctx context.Context) {
 	defer d.file.close()
 	searches := make(chan search)
 	go d.search(ctx, searches)
-	// Samples are spread over their period, but the first is taken at once.
+	// Samples are spread over their period.
 	phase := rand.N(d.Sheet.Sample)
 	timer := time.NewTimer(phase)
 	defer timer.Stop()
@@ -234,7 +233,7 @@ func (d *driver) saveRecord() error {
 
 // hear takes in how a search or a read has ended.
 func (d *driver) hear(err error) {
-	if d.failure = err; !errors.Is(err, bmc.ErrSilent) {
+	if !errors.Is(err, bmc.ErrSilent) {
 		d.answered = now()
 	}
 	if !errors.Is(err, context.Canceled) {
