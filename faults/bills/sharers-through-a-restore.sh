@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# Jobs a and b hold 3 GPUs and 1 of a node, and run on through a restore that keeps jobs.db. The scheduler then repeats both notices, so both are billed in full.
+# The bug: a had a gap of 10 s, all the time since the backup, and b had none.
+source "$(dirname "$0")/../lib/lib.sh"; source "$(dirname "$0")/../lib/restorelib.sh"
+start() { curl -fsS --cacert "$D/c/ca.pem" -H "Authorization: Bearer $(cat "$D/c/admin.token")" "https://$NET.1:7400/v1/jobs/start" \
+	-d "{\"id\": \"$1\", \"nodes\": \"n01\", \"shares\": [{\"gpus\": $2}]}" >/dev/null || unfit "$1 did not start"; }
+up; wl floor set n01 2.6kW >/dev/null || unfit "no floor" # so that it draws 2.5kW throughout
+start a 3; start b 1; sleep 3
+wl backup "$D/b" >/dev/null || unfit "no backup"
+sleep 10; restore_all KILL; sleep 5
+start a 3; start b 1
+sleep 5; for j in a b; do wl job end $j --no-wait >/dev/null || unfit "$j did not end"; done; sleep 6
+for j in a b; do wl job show $j --json | jq -c '{id, energy_j, measured_s, gap_s, shared_s}'; done
+is() { [ "$(wl job show "$1" --json | jq "$2")" = true ]; }
+is a '.gap_s < 2 and (.energy_j / .measured_s - 1875 | fabs) < 100' && is b '.gap_s < 2 and (.energy_j / .measured_s - 625 | fabs) < 100'
