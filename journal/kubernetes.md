@@ -44,6 +44,7 @@ roots prefer a notice's date that is within 1.5 s. With events at the middle of 
 - **A maximum is not only the asker's business.** It holds back the whole node, so a tenant's tiny pod could slow another's training. I guarded the annotation; a tester then did the same with a priority class that has a `max`.
 - **A refused notice was taken as answered.** While roots were being upgraded they refused all shares, and two thirds of that time was never billed. Such notices are now sent again, with their first dates.
 - **Reaching Kubernetes does not make a good leader.** One that reached no root kept the Lease while a healthy one stood by. Giving it up on a timer would make two take turns through every outage of the roots. So a process competes only while some root answers it.
+- **An event from a watch need not be new.** A resumed watch first replays what it missed, and a deletion in that was dated on arrival: 69 s billed for 46. And a watch with no events did not count as heard, so a vanished pod lost 16 s. An open watch now counts as current after 2 s, for as long as the Lease's calls are answered.
 
 ## Two at once
 

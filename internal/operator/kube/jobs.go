@@ -14,6 +14,9 @@ const (
 	// onTime is how soon after an event its notice must go out for the roots to need no date for it.
 	onTime = time.Second
 
+	// replayTime is how long a watch may take to deliver what it has missed.
+	replayTime = 2 * time.Second
+
 	// Ended stints are kept for as long as the roots can correct a bill, unless there are too many.
 	keepStints     = time.Hour
 	mostKeptStints = 50_000
@@ -44,7 +47,7 @@ type jobs struct {
 	since     time.Time // of the first list. Pods that were deleted before it are unknown
 	forgotten time.Time // the latest end of a stint that is no longer kept
 	heard     time.Time // the pods were as they are here until then at least
-	watching  bool      // a watch that has delivered something is still open
+	current   time.Time // from when the open watch has no backlog; zero if there is none
 
 	listeners map[*teller]bool
 }
@@ -60,7 +63,14 @@ type sighting struct {
 	undatedEnd time.Time     // stands for the date of an end that has none
 }
 
-func watched(now time.Time) sighting { return sighting{now, onTime, now} }
+// watched is for what a watch delivers. At first that may have happened at any time since the last one was heard.
+func (js *jobs) watched(now time.Time) sighting {
+	if js.current.IsZero() || now.Before(js.current) {
+		return sighting{now, onTime, js.heard}
+	}
+	js.heard = now
+	return sighting{now, onTime, now}
+}
 
 // dateOf returns the time of an event. Its stamp has only whole seconds, so a watch knows better if it is prompt.
 func (s sighting) dateOf(stamp time.Time) time.Time {
@@ -74,22 +84,23 @@ func (s sighting) dateOf(stamp time.Time) time.Time {
 func (js *jobs) put(p pod, now time.Time) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
-	js.update(p, watched(now))
-	js.heard, js.watching = now, true
+	js.update(p, js.watched(now))
 }
 
 // remove takes the last state of a pod that has been deleted.
 func (js *jobs) remove(p pod, now time.Time) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
-	js.update(p, watched(now))
-	if s := js.byPod[p.uid]; s != nil && s.terminating { // its deletion is dated from when that was first asked for
-		js.close(s, now)
+	at := js.watched(now)
+	js.update(p, at)
+	if s := js.byPod[p.uid]; s != nil && p.deletion.IsZero() {
+		js.close(s, at.undatedEnd)
+	} else if s != nil && s.terminating { // its deletion is dated from when that was first asked for
+		js.close(s, later(at.undatedEnd, at.dateOf(p.deletion)))
 	} else if s != nil {
-		js.close(s, watched(now).dateOf(p.deletion))
+		js.close(s, at.dateOf(p.deletion))
 	}
 	delete(js.byPod, p.uid)
-	js.heard, js.watching = now, true
 }
 
 // replace takes all pods. One that has vanished, or has ended with no date, ends when it was last known to run.
@@ -112,7 +123,7 @@ func (js *jobs) replace(pods []pod, now time.Time) {
 	if js.since.IsZero() {
 		js.since = now
 	}
-	js.heard, js.watching = now, true
+	js.heard = now
 }
 
 func (js *jobs) update(p pod, at sighting) {
@@ -196,18 +207,18 @@ func (js *jobs) changed(s *stint, at time.Time) {
 	}
 }
 
-// stopWatching says that a watch has ended. Until the next one delivers something, the pods may have changed unseen.
-func (js *jobs) stopWatching() {
+// setCurrent says from when a watch is up to date, or with the zero time that it has ended.
+func (js *jobs) setCurrent(from time.Time) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
-	js.watching = false
+	js.current = from
 }
 
 // noteContact says that the API server has just answered, over the connection that the watch uses. So a watch that is silent has no news.
 func (js *jobs) noteContact(asked time.Time) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
-	if js.watching {
+	if !js.current.IsZero() && asked.After(js.current) {
 		js.heard = later(js.heard, asked)
 	}
 }

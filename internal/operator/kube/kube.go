@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"wattlease/internal/operator/api"
 )
@@ -52,7 +53,7 @@ func Run(ctx context.Context, config Config) error {
 
 // watchUntil watches pods until this process leads, or until it does not. Once they are listed it starts serve.
 func (c *connector) watchUntil(ctx context.Context, leads bool, serve func(context.Context)) {
-	defer c.jobs.stopWatching()
+	defer c.jobs.setCurrent(time.Time{})
 	var all sync.WaitGroup
 	defer all.Wait()
 	ctx, stop := context.WithCancel(ctx)

@@ -239,3 +239,21 @@ func TestAJobThatIsEndedByHandPaysForAllItsTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuietWatchShowsThatPodsStillRun(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		s := newSite(t)
+		s.startNodes()
+		p := s.start(runningPod("a", "x", "n001", 1))
+		s.connect()
+		time.Sleep(20 * time.Second)
+		s.setDown(true)
+		s.write(watch.Deleted, p)
+		time.Sleep(10 * time.Second)
+		s.setDown(false)
+		time.Sleep(3 * dateEvery)
+		if got := s.billedSeconds("a/job/x"); got < 18 || got > 20.5 {
+			t.Errorf("it pays for %.1f s of 20", got)
+		}
+	})
+}

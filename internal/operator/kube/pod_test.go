@@ -98,3 +98,29 @@ func TestAPodRunsFromItsFirstContainersStartToItsLastOnesEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndWithNoDateIsWhenThePodWasLastKnownToRun(t *testing.T) {
+	began := time.Now().Add(-time.Minute)
+	at := func(second time.Duration) time.Time { return began.Add(second * time.Second) }
+	for name, c := range map[string]struct {
+		end  func(*jobs, pod)
+		want time.Duration
+	}{
+		"deleted under a watch": {func(js *jobs, p pod) { js.remove(p, at(20)) }, 20},
+		"missing from a list":   {func(js *jobs, _ pod) { js.replace(nil, at(50)) }, 10},
+		"deleted in a watch's backlog": {func(js *jobs, p pod) {
+			js.setCurrent(at(50).Add(replayTime))
+			js.put(pod{uid: "other"}, at(50))
+			js.noteContact(at(51))
+			js.remove(p, at(51))
+		}, 10},
+	} {
+		js, p := newJobs(nil), readPod(podFrom(t, ""))
+		js.replace([]pod{p}, began)
+		js.setCurrent(began)
+		js.noteContact(at(10))
+		if c.end(js, p); !js.endOf(p.job).Equal(at(c.want)) {
+			t.Errorf("%s, it ends after %v", name, js.endOf(p.job).Sub(began))
+		}
+	}
+}

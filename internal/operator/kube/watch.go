@@ -38,7 +38,6 @@ func watchPods(ctx context.Context, server Server, js *jobs, log *slog.Logger, l
 	const bound = "spec.nodeName!=" // a queue may hold far more pods than run
 	source := &cache.ListWatch{
 		ListWithContextFunc: func(ctx context.Context, options metav1.ListOptions) (runtime.Object, error) {
-			js.stopWatching()
 			// With a version, the answer could be older than that of another connector, and would not come in pages.
 			page, err := server.ListPods(ctx, metav1.ListOptions{FieldSelector: bound, Limit: pageSize, Continue: options.Continue})
 			if err != nil {
@@ -51,15 +50,51 @@ func watchPods(ctx context.Context, server Server, js *jobs, log *slog.Logger, l
 			return list, nil
 		},
 		WatchFuncWithContext: func(ctx context.Context, options metav1.ListOptions) (watch.Interface, error) {
-			js.stopWatching()
+			js.setCurrent(time.Time{})
 			options.FieldSelector = bound
-			return server.WatchPods(ctx, options)
+			opened, err := server.WatchPods(ctx, options)
+			if err != nil {
+				return nil, err
+			}
+			if options.SendInitialEvents == nil { // or Replace says when
+				js.setCurrent(time.Now().Add(replayTime))
+			}
+			return noticeEnd(opened, func() { js.setCurrent(time.Time{}) }), nil
 		},
 	}
 	// By default it would wait up to a minute after an outage, in which new jobs would have no priority.
 	backoff := &wait.Backoff{Duration: 250 * time.Millisecond, Factor: 2, Jitter: 1, Steps: 10, Cap: 2 * time.Second}
 	store := podStore{js, sync.OnceFunc(listed)}
 	cache.NewReflectorWithOptions(source, &corev1.Pod{}, store, cache.ReflectorOptions{Name: "pods", Backoff: backoff}).RunWithContext(ctx)
+}
+
+// noticeEnd passes a watch on. It calls ended as soon as that fails or closes, as the receiver may first wait for seconds.
+func noticeEnd(from watch.Interface, ended func()) watch.Interface {
+	events := make(chan watch.Event)
+	to := watch.NewProxyWatcher(events)
+	go func() {
+		defer close(events)
+		defer from.Stop()
+		for {
+			select {
+			case <-to.StopChan():
+				return
+			case event, open := <-from.ResultChan():
+				if (!open || event.Type == watch.Error) && !to.Stopping() {
+					ended()
+				}
+				if !open {
+					return
+				}
+				select {
+				case <-to.StopChan():
+					return
+				case events <- event:
+				}
+			}
+		}
+	}()
+	return to
 }
 
 // quietAfter drops what is logged once a watch has been stopped, which client-go reports as an error.
@@ -110,17 +145,12 @@ func (s podStore) Replace(objects []any, _ string) error {
 		pods[i] = podOf(object)
 	}
 	s.replace(pods, time.Now())
+	s.setCurrent(time.Now())
 	s.listed()
 	return nil
 }
 
 func (podStore) Resync() error { return nil }
-
-// Bookmark says that a watch has had no news.
-func (s podStore) Bookmark(string) error {
-	s.put(pod{}, time.Now())
-	return nil
-}
 
 // Transformer is for a list that comes as a stream.
 func (podStore) Transformer() cache.TransformFunc {
