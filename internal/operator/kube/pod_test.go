@@ -101,10 +101,10 @@ func TestAPodRunsFromItsFirstContainersStartToItsLastOnesEnd(t *testing.T) {
 
 func TestAnEndWithNoDateIsWhenThePodWasLastKnownToRun(t *testing.T) {
 	began := time.Now().Add(-time.Minute)
-	at := func(second time.Duration) time.Time { return began.Add(second * time.Second) }
+	at := func(second int) time.Time { return began.Add(time.Duration(second) * time.Second) }
 	for name, c := range map[string]struct {
 		end  func(*jobs, pod)
-		want time.Duration
+		want int
 	}{
 		"deleted under a watch": {func(js *jobs, p pod) { js.remove(p, at(20)) }, 20},
 		"missing from a list":   {func(js *jobs, _ pod) { js.replace(nil, at(50)) }, 10},
