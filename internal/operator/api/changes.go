@@ -397,5 +397,5 @@ type HistoryQuery struct {
 	Limit  int       `query:"limit" default:"50" minimum:"1" maximum:"26000"`
 	Before uint64    `query:"before" doc:"Only entries with a lower revision"`
 	Since  time.Time `query:"since" doc:"Only entries from this time on"`
-	Who    string    `query:"who" maxLength:"64" doc:"Only those of this token's name, or of 'the cluster'"`
+	Who    string    `query:"who" maxLength:"64" doc:"Only those of the token or the person with this name, or of 'the cluster'"`
 }

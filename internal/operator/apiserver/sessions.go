@@ -57,7 +57,8 @@ func (c credential) valid(seen *overview.Stamp) (state.Account, error) {
 func (c credential) checkSession(epoch uint64, endings state.Endings, now time.Time) error {
 	switch account := c.sessionAccount(); {
 	case c.session.Epoch != epoch: // the recovery may have lost its ending
-		return badSession("ended when the roots were recovered")
+		return problemf(api.CodeUnauthorized, "the session ended when the roots were recovered. Sign in again once an admin has said `wattlease confirm`; "+
+			"to say that yourself, name admin.token with --token-file, or run `wattlease logout` first")
 	case endings.Have(account.Name, account.Fingerprint(), c.session.Revision):
 		return badSession("was ended")
 	case now.IsZero():

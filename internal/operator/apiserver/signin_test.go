@@ -64,6 +64,11 @@ func TestASignInWritesNothingAndTheHistoryNamesThePerson(t *testing.T) {
 		if last := r.lastRequest(); last.Actor != "user:ana" || last.Refusal != "" {
 			t.Errorf("the history has %+v", last)
 		}
+		for who, want := range map[string]int{"ana": 1, "user:ana": 1, "user:": 0, "user:admin": 0} {
+			if entries := must(r.Admin.History(t.Context(), api.HistoryQuery{Limit: 10, Who: who})); len(entries) != want {
+				t.Errorf("the history of %s is %+v", who, entries)
+			}
+		}
 	})
 }
 

@@ -15,7 +15,7 @@ type historyCmd struct {
 	Limit  *int   `placeholder:"N" help:"Show at most this many entries: 30, or all with --since."`
 	Before uint64 `placeholder:"N" help:"Show only entries before revision N."`
 	Since  string `placeholder:"TIME" help:"Show only entries since then: 12h, 7d, 'yesterday 22:00' or 2026-12-01."`
-	Who    string `placeholder:"NAME" help:"Show only what this token did. With 'the cluster': elections, takeovers and mass falls to the floor."`
+	Who    string `placeholder:"NAME" help:"Show only what this token or person did. With 'the cluster': elections, takeovers and mass falls to the floor."`
 }
 
 func (cmd *historyCmd) query() (q api.HistoryQuery, err error) {

@@ -99,7 +99,11 @@ func (cmd *logoutCmd) Run(ctx context.Context) error {
 	done := signedOut{Found: !errors.Is(err, fs.ErrNotExist)}
 	if done.Ended = done.Found && !cmd.Forget; done.Ended {
 		if err := cmd.endSession(ctx, path); err != nil {
-			return Report(&exitError{classify(err).Code, fmt.Sprintf("the session may still work: %v. Try again, or delete only its file with --forget", err)}, cmd.JSON)
+			code, cause := classify(err).Code, err.Error()
+			if silence, silent := errors.AsType[*client.NoAnswerError](err); silent {
+				code, cause = exitUnknown, silence.Silence()
+			}
+			return Report(&exitError{code, "the session may still work: " + cause + ". Try again, or delete only its file with --forget"}, cmd.JSON)
 		}
 	}
 	if err := os.Remove(path); err != nil && done.Found {

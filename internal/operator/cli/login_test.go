@@ -2,9 +2,12 @@ package cli
 
 import (
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"wattlease/internal/config/cluster"
 )
@@ -21,10 +24,7 @@ func TestOnlyAttendedCommandsWithNoTokenOfTheirOwnUseTheSession(t *testing.T) {
 	}
 	config, admin := create()
 	other, othersAdmin := create()
-	path, err := config.SessionFile()
-	if err := errors.Join(err, os.Mkdir(filepath.Dir(path), 0o700), cluster.WriteSession(path, "session")); err != nil {
-		t.Fatal(err)
-	}
+	writeSession(t, config)
 	for flags, want := range map[Connection]string{
 		{Cluster: config.Dir}:                                     "session",
 		{Cluster: config.Dir, Unattended: true}:                   admin,
@@ -35,4 +35,37 @@ func TestOnlyAttendedCommandsWithNoTokenOfTheirOwnUseTheSession(t *testing.T) {
 			t.Errorf("%+v: got %q and %v, want %q", flags, got.Token, err, want)
 		}
 	}
+}
+
+func TestALogoutThatNoRootAnswersKeepsTheSessionAndClaimsNothing(t *testing.T) {
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	var roots []string
+	for range 3 {
+		silent, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = silent.Close() })
+		roots = append(roots, silent.Addr().String())
+	}
+	config, _, err := cluster.Create(cluster.Config{Dir: t.TempDir(), Roots: roots, Nodes: "n1", Cap: 2000, Min: 1200, Max: 3100, EnclaveSize: 64})
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := writeSession(t, config)
+	cmd := logoutCmd{common: common{Connection: Connection{Cluster: config.Dir, Timeout: 100 * time.Millisecond}}}
+	if failure := classify(cmd.Run(t.Context())); failure.Code != exitUnknown || strings.Contains(failure.Message, "nothing was changed") || existingSession(config) != path {
+		t.Errorf("got %+v, and the session's file is %q", failure, existingSession(config))
+	}
+	if cmd.Forget = true; cmd.Run(t.Context()) != nil || existingSession(config) != "" {
+		t.Error("--forget left the file")
+	}
+}
+
+func writeSession(t *testing.T, config *cluster.Config) string {
+	path, err := config.SessionFile()
+	if err := errors.Join(err, os.Mkdir(filepath.Dir(path), 0o700), cluster.WriteSession(path, "session")); err != nil {
+		t.Fatal(err)
+	}
+	return path
 }

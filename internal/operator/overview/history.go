@@ -51,7 +51,7 @@ func (s Stamp) History(q api.HistoryQuery) []api.Entry {
 }
 
 func matches(q api.HistoryQuery, r *state.Request) bool {
-	return !fromMillis(r.At).Before(q.Since) && (q.Who == "" || q.Who == actor(r))
+	return !fromMillis(r.At).Before(q.Since) && (q.Who == "" || q.Who == actor(r) || state.PersonPrefix+q.Who == r.Actor)
 }
 
 func actor(r *state.Request) string {
