@@ -14,7 +14,11 @@ import (
 
 // decideToAsk is called in each pass, before the level is found.
 func (e *enclave) decideToAsk() {
-	e.asks = len(e.whole().budgeted) > 0 && !e.guardsReserve()
+	before := e.letsStay
+	if e.letsStay = e.mayStay(); before && !e.letsStay {
+		e.reviewStays()
+	}
+	e.asks = e.letsStay || len(e.whole().budgeted) > 0 && !e.guardsReserve()
 }
 
 // guardsReserve reports whether watts may be set aside for a quarantined device. The ledger knows nothing
@@ -40,7 +44,7 @@ const leastForced = 0.02
 // forceCuts makes the offers fit. The nodes that are furthest above their shares go first, and those with no write
 // in hand go last. The others stand in for those, if a slight cut under their own shares is enough.
 func (e *enclave) forceCuts(now clock.Time) {
-	var able, unable []*member
+	able, unable := []*member(nil), slices.Collect(e.among(e.staying))
 	var covered, lacking power.Watts
 	for _, n := range e.whole().budgeted {
 		switch {
@@ -82,14 +86,20 @@ func (n *member) cutTo(now clock.Time, headroom power.Watts) {
 func (e *enclave) sumAsks() {
 	for _, l := range e.limits {
 		if l.ask = (wire.Ask{}); e.asks && l.pool.Shared() {
-			l.ask = wire.Ask{Watts: l.sumTargets() + max(l.pool.Slack(), 1), Held: l.Held()}
+			l.ask = wire.Ask{Watts: e.sumTargets(l) + max(l.pool.Slack(), 1), Held: l.Held()}
 		}
 	}
 }
 
 // sumTargets returns what the limit's nodes will have, once their raises are made and their cuts have settled.
-func (l *limit) sumTargets() power.Watts {
+func (e *enclave) sumTargets(l *limit) power.Watts {
 	sum := l.unshared()
+	if sum == 0 && l == e.whole() && len(l.budgeted) == 0 { // the usual case, which needs no walk over the members
+		for place := range e.raises.waiting.all {
+			sum += e.raises.byPlace[place].lacks
+		}
+		return sum + l.NodesOffers()
+	}
 	for _, n := range l.members {
 		if n.sharing {
 			sum += max(n.target(), n.lease.Offer()) - n.kept

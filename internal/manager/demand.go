@@ -16,6 +16,7 @@ type demand struct {
 	limitsRoom [3]*limit
 	seat       allocate.Seat
 
+	stays     bool        // see band.go
 	sharing   bool        // its watts can be moved, as of the last pass that looked at it
 	corrected bool        // its need is not its want, as under a ramp
 	stuck     power.Watts // what its limits count for it outside the sharing

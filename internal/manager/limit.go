@@ -95,6 +95,7 @@ func (e *enclave) reseat() {
 		l.sumWideMargins()
 		l.findBudgeted()
 	}
+	e.findSlow()
 	e.whole().pool.SetSteps(e.cheapness())
 }
 

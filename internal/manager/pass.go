@@ -29,13 +29,16 @@ const (
 
 // passes is what an enclave keeps from one pass to the next. A pass looks only at the members to which something has happened.
 type passes struct {
-	unreviewed places // their needs may have changed
-	reshared   places // their shares may have changed
-	raises     raises
-	tight      bool // as in wire.Offer
-	quick      bool // likewise
-	asks       bool // see asks.go
-	hadTrial   bool // some member has been on trial
+	unreviewed     places // their needs may have changed
+	reshared       places // their shares may have changed
+	staying        places // those that keep their offers, though their shares differ slightly
+	raises         raises
+	tight          bool // as in wire.Offer
+	quick          bool // likewise
+	loose          bool // likewise
+	asks           bool // see asks.go
+	slow, letsStay bool // see band.go
+	hadTrial       bool // some member has been on trial
 
 	reserveReturned clock.Time // when the roots last took over a quarantine's reserve; 0 for never
 	confirmed       clock.Time // when the newest renewal that they have confirmed was sent
@@ -136,6 +139,7 @@ func (e *enclave) pass(now clock.Time) {
 	if sweeps {
 		e.swept = now
 		e.followScarcity()
+		e.reviewStays()
 	}
 	if sweeps && (e.ramped() || !e.grants.Fitted()) { // a takeover may move on without any news of a node
 		e.listAll()
@@ -210,7 +214,7 @@ func (e *enclave) cut(now clock.Time) {
 		if !waits {
 			e.reshared.remove(n.rosterPlace)
 		}
-		if n.sharing && !waits && !n.isBudgeted() {
+		if n.decideToStay(now); n.sharing && !waits && !n.isBudgeted() && !n.stays {
 			n.lease.Lower(n.share())
 		}
 		n.awaitRoom(now)

@@ -47,7 +47,7 @@ func (r rank) place() int { return int(r & (maxRoster - 1)) }
 func (n *member) awaitRoom(now clock.Time) {
 	all, share := &n.enclave.raises, n.share()
 	r, lacks := &all.byPlace[n.rosterPlace], share-n.lease.Offer()
-	if lacks <= 0 || n.isBudgeted() {
+	if lacks <= 0 || n.isBudgeted() || n.stays {
 		*r = raise{}
 		all.waiting.remove(n.rosterPlace)
 		all.fresh.remove(n.rosterPlace)

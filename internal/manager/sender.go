@@ -26,6 +26,7 @@ const (
 
 // sender decides when a node is sent a grant or a call. Its lease decides what a grant may say.
 type sender struct {
+	written     clock.Time // when a grant last changed its setting
 	renewedLate clock.Time // when a keeping node last got a grant after it had gone unrenewed
 
 	sent     sentGrant
@@ -159,6 +160,9 @@ func (n *member) grant(now clock.Time) {
 		n.wake() // the raise that was withheld waits for room
 	}
 	n.payForGrant(now, g.Headroom)
+	if g.Headroom != n.sent.headroom {
+		n.written = now
+	}
 	pace := e.pace()
 	large := min(g.Headroom, n.want()-n.Floor) >= n.sent.headroom+largeRaise
 	busy := pace > 0 || e.manager.backlog.behind

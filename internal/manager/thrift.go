@@ -124,7 +124,7 @@ func (e *enclave) moveBudgeted(now clock.Time) {
 	}
 	for _, l := range e.limits {
 		if !l.pool.Shared() {
-			l.short = l.Offered() && l.sumTargets() > l.Offer()+l.pool.Slack()
+			l.short = l.Offered() && e.sumTargets(l) > l.Offer()+l.pool.Slack()
 		}
 	}
 	for _, n := range all {
@@ -231,7 +231,7 @@ func (n *member) isWorthRaise(now clock.Time, target power.Watts) bool {
 
 // target returns the headroom that the node is headed for.
 func (n *member) target() power.Watts {
-	if n.isBudgeted() {
+	if n.isBudgeted() || n.stays {
 		return n.lease.Offer() + n.lacks
 	}
 	return n.share()

@@ -161,7 +161,8 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 	if now < n.trough.returnsUntil {
 		need.Want = min(need.Want, n.lease.Offer()+n.enclave.returnStep())
 	}
-	if now < n.trough.pinnedUntil {
+	// While a lower floor settles, the ledger holds only a node's headroom above the old one. A neighbour that rose at its cost would draw those watts too.
+	if now < n.trough.pinnedUntil || n.underFormerFloor() > 0 {
 		need.Want = min(need.Want, max(n.lease.Offer(), n.draw-n.Floor))
 		need.Peak = need.Want
 	}

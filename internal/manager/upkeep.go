@@ -35,7 +35,7 @@ type upkeep struct {
 // renumber gives the members their places, after a new roster. Each is then looked at afresh.
 func (e *enclave) renumber(now clock.Time) {
 	count, waits := len(e.members), e.raises.byPlace
-	for _, set := range []*places{&e.unreviewed, &e.reshared, &e.raises.waiting, &e.raises.fresh, &e.unsent, &e.moving, &e.doubtful, &e.ringing} {
+	for _, set := range []*places{&e.unreviewed, &e.reshared, &e.staying, &e.raises.waiting, &e.raises.fresh, &e.unsent, &e.moving, &e.doubtful, &e.ringing} {
 		*set = newPlaces(count)
 	}
 	e.raises.byPlace, e.readings, e.alarms = make([]raise, count), make([]wire.Reading, count), slices.Repeat([]clock.Time{clock.Never}, count)

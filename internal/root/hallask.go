@@ -31,7 +31,7 @@ func (b *borrower) followAsks() {
 		return
 	}
 	machine := &b.leader.cap
-	if b.ask = (wire.Ask{}); machine.asked != 0 {
+	if b.ask = (wire.Ask{}); machine.asked != 0 && machine.someBudget {
 		b.ask = wire.Ask{Watts: max(min(machine.asked, machine.Headroom())-b.spare, 1), Held: max(machine.Held()-b.spare, 0)}
 		machine.Short = machine.Short || b.offer.Offer.Short && b.loan.Stage() == offers.Borrowing
 	}

@@ -120,6 +120,9 @@ func (b *budget) aimAt(watts power.Watts, share func(i int) (power.Watts, bool))
 			ask.Target, ask.Asks, ask.Held = target, n.use.Ask.Watts, n.use.Ask.Held
 			ask.Fixed = n.reserved()
 		}
+		if h := n.enclave.Hall; h != nil && h.Unshared { // its lower base is enforced once it is down to its share
+			ask.Asks = 0
+		}
 		b.asks = append(b.asks, ask)
 	}
 	b.asked, b.Short = allocate.Ration(b.asks, watts)

@@ -13,10 +13,11 @@ const tightnessAge = 5 * time.Second
 
 // tightness says whether the machine is tight, as in wire.Grant.
 type tightness struct {
-	tight     bool
-	under     power.Watts // the headroom under which it is
-	someQuick bool        // some node has no wide margins
-	nextLook  clock.Time
+	tight      bool
+	under      power.Watts // the headroom under which it is
+	someQuick  bool        // some node has no wide margins
+	someBudget bool        // some has a budget of writes
+	nextLook   clock.Time
 }
 
 func (e *enclave) hasWideMargins() bool {
@@ -25,14 +26,20 @@ func (e *enclave) hasWideMargins() bool {
 
 func (l *leader) followTightness(now clock.Time) {
 	t := &l.cap.tightness
-	if now >= t.nextLook && (l.cap.Scarce || allocate.WideMargins(l.state.LongestSettle())) {
-		t.under, t.someQuick, t.nextLook = 0, false, now.Add(tightnessAge)
+	if now >= t.nextLook && (l.cap.Scarce || l.cap.asked != 0 || allocate.WideMargins(l.state.LongestSettle())) {
+		t.under, t.someQuick, t.someBudget, t.nextLook = 0, false, false, now.Add(tightnessAge)
 		for _, e := range l.enclaves {
 			for _, n := range e.Members {
 				t.under += allocate.TightHeadroom(n.Published, n.Timing())
 				t.someQuick = t.someQuick || !allocate.WideMargins(n.Timing().Settle)
+				t.someBudget = t.someBudget || n.Sheet.WritesPerMin != 0
 			}
 		}
 	}
 	t.tight = l.cap.Scarce && l.headroom() < t.under
+}
+
+// isLoose returns the value for wire.Offer. Quicker devices would wait for the watts of nodes that stay, and ramps and reserves count on exact shares.
+func (l *leader) isLoose() bool {
+	return l.cap.nextLook != 0 && !l.cap.someQuick && l.state.Schedule.Ramp == 0 && len(l.reserves.byLine) == 0 && l.state.Overdraws().Machines == 0
 }

@@ -35,6 +35,9 @@ func (l *Limit) Offered() bool { return l.offered != 0 }
 // Offer returns the headroom that the limit's nodes may have together.
 func (l *Limit) Offer() power.Watts { return l.ledger.Limit() }
 
+// NodesOffers returns what they are offered together.
+func (l *Limit) NodesOffers() power.Watts { return l.ledger.Offered() }
+
 // Held returns the most that they may still have.
 func (l *Limit) Held() power.Watts { return l.ledger.Held() }
 

@@ -26,6 +26,7 @@ type Offer struct {
 	Quick     bool // some devices settle quickly; it may be left unset if all do
 	Holds     bool // some member has a Hold
 	Short     bool // raises wait for watts that some nodes have above their shares; see Use.Ask
+	Loose     bool // nodes on slow devices may stay near their shares, and ask for the difference
 
 	Wired        uint64 // the oldest roster that says which nodes are in these parts
 	First, Total uint32 // as in a Page
@@ -53,7 +54,7 @@ func (m *Offer) fields(c *codec) {
 	c.watts(&m.Held)
 	m.Confirmed.fields(c)
 	c.level(&m.Level)
-	c.flags(&m.Inspect, &m.Ramping, &m.Proving, &m.Scarce, &m.Tight, &m.Holds, &m.Quick, &m.Short)
+	c.flags(&m.Inspect, &m.Ramping, &m.Proving, &m.Scarce, &m.Tight, &m.Holds, &m.Quick, &m.Short, &m.Loose)
 	number(c, &m.Wired)
 	number(c, &m.First)
 	number(c, &m.Total)

@@ -36,3 +36,4 @@
 - [Under a ramp, `keep` nodes dip when the roots return](ramp-cuts-keeping-nodes-at-return.md)
 - [An outage that ended one lease swung another enclave's nodes](outage-of-one-lease-swings-ramp.md)
 - [Under a ramp, held nodes that came back floored their neighbours](returning-held-nodes-floor-others.md)
+- [A successor evened nodes out while their floors fell](evening-out-under-a-falling-floor.md)
