@@ -3,9 +3,11 @@ package manager
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/policy/thrift"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -37,10 +39,6 @@ func (e *enclave) budgetAtLevel(now clock.Time, l *limit, byOffer power.Watts) p
 	return byOffer
 }
 
-// leastForced is the least part of its range that a forced cut takes from a node which can pay for it.
-// A ceiling that follows a meter brings small cuts all the time, and those would otherwise cost every node a write.
-const leastForced = 0.02
-
 // forceCuts makes the offers fit. The nodes that are furthest above their shares go first, and those with no write
 // in hand go last. The others stand in for those, if a slight cut under their own shares is enough.
 func (e *enclave) forceCuts(now clock.Time) {
@@ -49,32 +47,43 @@ func (e *enclave) forceCuts(now clock.Time) {
 	for _, n := range e.whole().budgeted {
 		switch {
 		case !n.sharing:
-		case !n.thrift.Budget.Begun() || n.thrift.Budget.Affords(now):
-			able, covered = append(able, n), covered+n.slightCut()
+		case !n.thrift.Budget.Begun() || n.thrift.Budget.Affords(now, 1):
+			able, covered = append(able, n), covered+n.slightCut(now)
 		default:
 			unable, lacking = append(unable, n), lacking+max(n.lease.Offer()-n.share(), 0)
 		}
 	}
 	furthest := func(x, y *member) int { return cmp.Compare(y.aboveShare(), x.aboveShare()) }
+	if now.Sub(e.forced) > thrift.Deliberation && slices.ContainsFunc(e.limits, (*limit).OverOffered) { // one lowering may come in several offers
+		e.forced, e.forcedBefore = now, e.forced
+	}
 	slices.SortStableFunc(able, furthest)
 	slices.SortStableFunc(unable, furthest)
 	for _, n := range able {
 		if (n.aboveShare() > 0 || lacking <= covered) && slices.ContainsFunc(n.limits, (*limit).OverOffered) {
-			n.cutTo(now, min(n.share(), n.lease.Offer()-n.slightCut()))
+			n.cutTo(now, min(n.share(), n.lease.Offer()-n.slightCut(now)))
 		}
 	}
 	for _, n := range unable {
 		if n.aboveShare() > 0 && slices.ContainsFunc(n.limits, (*limit).OverOffered) {
 			n.lowered = n.lowered || slices.ContainsFunc(n.limits, func(l *limit) bool { return l.lowering })
-			n.cutTo(now, n.share())
+			if n.cutTo(now, n.share()); n.isBudgeted() && e.keepsForcing(now) {
+				n.cutTo(now, n.sent.headroom-n.slightCut(now))
+			}
 		}
 	}
 }
 
+// keepsForcing reports whether two cuts have lately been forced. More will most likely follow, as under a ramp.
+func (e *enclave) keepsForcing(now clock.Time) bool {
+	const lately = 8 * time.Second
+	return e.forcedBefore != 0 && now.Sub(e.forcedBefore) < lately
+}
+
 // slightCut takes nothing of a job's minimum.
-func (n *member) slightCut() power.Watts {
+func (n *member) slightCut(now clock.Time) power.Watts {
 	least, _ := n.JobRange.Above(n.Floor, n.lease.Most())
-	return max(min(power.Watts(leastForced*float64(n.Range.Span())), n.lease.Offer()-least-n.kept), 0)
+	return max(min(n.thrift.LeastForced(now), n.lease.Offer()-least-n.kept), 0)
 }
 
 func (n *member) cutTo(now clock.Time, headroom power.Watts) {

@@ -43,10 +43,11 @@ type passes struct {
 	reserveReturned clock.Time // when the roots last took over a quarantine's reserve; 0 for never
 	confirmed       clock.Time // when the newest renewal that they have confirmed was sent
 
-	passed, swept clock.Time
-	due           clock.Time
-	roomSince     clock.Time // when budgeted nodes first had room for their raises; 0 if they have not since the last
-	dirty         bool       // something has happened that should not wait for the next sweep
+	passed, swept        clock.Time
+	due                  clock.Time
+	forced, forcedBefore clock.Time // when lower offers last forced cuts
+	roomSince            clock.Time // when budgeted nodes first had room for their raises; 0 if they have not since the last
+	dirty                bool       // something has happened that should not wait for the next sweep
 }
 
 // list has the next pass look at the node.

@@ -226,6 +226,9 @@ func (n *member) isWorthRaise(now clock.Time, target power.Watts) bool {
 	if n.isNew() { // at a cold start, nodes get no more than their wants until all have answered
 		return target > n.want()-n.Floor || n.heldBack != 0 && now.Sub(n.heldBack) > firstWait/2
 	}
+	if n.enclave.keepsForcing(now) && !n.thrift.Budget.Affords(now, 3) { // it must leave two writes for those cuts
+		return false
+	}
 	return n.thrift.WorthRaise(now, n.Floor+target)
 }
 

@@ -74,5 +74,5 @@ func (b *Budget) Pay(now clock.Time) {
 	}
 }
 
-// Affords reports whether the node has a write in hand.
-func (b *Budget) Affords(now clock.Time) bool { return b.credit(now) >= 1 }
+// Affords reports whether the node has so many writes in hand.
+func (b *Budget) Affords(now clock.Time, writes float32) bool { return b.credit(now) >= writes }

@@ -84,11 +84,22 @@ func (n *Node) Cut(now clock.Time) power.Watts {
 	return power.Watts(math.Ceil(float64(max(size*t.depth, leastCost) * float32(n.span.Span()))))
 }
 
+// LeastForced returns the least that a forced cut should take. A meter or a ramp brings small cuts all the
+// time, and those would otherwise cost every node a write. The fewer it has in hand, the more it gives at once.
+func (n *Node) LeastForced(now clock.Time) power.Watts {
+	return power.Watts((0.02 + 0.13*dearth(max(n.Budget.credit(now), 1))) * float32(n.span.Span()))
+}
+
 func (n *Node) ahead() float32 { return n.part(n.Setting) - n.job.terms.peers*(1+n.Extra) }
 
 func (n *Node) affords(worth, cost, credit float32) bool {
-	dearth := max(plenty-credit, 0) / (plenty - 1)
-	return credit >= 1 && worth >= cost+n.job.terms.last*dearth*dearth
+	return credit >= 1 && worth >= cost+n.job.terms.last*dearth(credit)
+}
+
+// dearth is 0 with plenty of writes in hand, and 1 with one.
+func dearth(credit float32) float32 {
+	lacking := max(plenty-credit, 0) / (plenty - 1)
+	return lacking * lacking
 }
 
 // CutWait returns how long a cut of some size should wait. So the largest go first, and the others only if watts are still short.

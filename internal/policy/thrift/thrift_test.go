@@ -23,7 +23,7 @@ func TestANodeThatWritesWheneverItMayKeepsItsBudget(t *testing.T) {
 		var writes []clock.Time
 		for range 400 {
 			now = now.Add(rapid.SampledFrom([]time.Duration{0, 0, time.Second, 3 * time.Second, 5 * time.Minute}).Draw(t, "gap"))
-			if !b.Affords(now) {
+			if !b.Affords(now, 1) {
 				continue
 			}
 			if b.Pay(now); rapid.Bool().Draw(t, "takeover") {

@@ -31,7 +31,7 @@ jobs:
 		}
 		lowest, highest = min(lowest, rows[len(rows)-1].Cap), max(highest, rows[len(rows)-1].Cap)
 	}
-	if t.Log(changes/124, lowest, highest); changes/124 > 12 || lowest < 2205 || highest > 2230 {
+	if changes/124 > 6 || lowest < 2205 || highest > 2230 {
 		t.Errorf("a node of the large job was written %d times, and they end at %d to %d W", changes/124, lowest, highest)
 	}
 }

@@ -169,3 +169,25 @@ jobs:
 		t.Errorf("it ends at %d W", rows[len(rows)-1].Cap)
 	}
 }
+
+// Such cuts are outside the budget, but wear a device all the same.
+func TestACapThatFallsInSmallStepsCostsFewWrites(t *testing.T) {
+	t.Parallel()
+	events := ""
+	for i := range 120 {
+		events += fmt.Sprintf("{at: %ds, do: set_cap, cap: %d},", 1+i, 190_000-800*i)
+	}
+	day := parse(t, `
+duration: 125s
+machine: {nodes: 64, cap: 191kW, enclave_size: 64, roots: 3, managers: 1, nodes_per_process: 16, device: redfish}
+jobs: [{id: all, nodes: "n[0001-0064]", power: 3.1kW}]
+events: [`+events+`]`)
+	record, _, err := Play(day, 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := audit.Judge(record)
+	if perMinute := report.Scores.ChangesPerS * 60 / 64; err != nil || !report.OK || perMinute > 6.5 || report.Scores.StrandedPct > 1 {
+		t.Errorf("%.1f writes a minute, %+v, %v, %v", perMinute, report.Scores, report.Err(), err)
+	}
+}
