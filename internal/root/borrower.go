@@ -93,6 +93,9 @@ func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffe
 	if !b.loan.Accept(now, &m.Offer, m.From, usable) {
 		return
 	}
+	if m.Minimum != b.offer.Minimum {
+		l.due = now
+	}
 	if b.named == 0 && m.Base.Watts != 0 {
 		b.named, l.due = now, now
 	}
@@ -227,6 +230,7 @@ func (b *borrower) followDemand(claims []allocate.Claim, most power.Watts) {
 		b.spare = s.SpareOf(b.offer.Base.Watts)
 	}
 	b.demand.Sum(claims, b.spare, most)
+	b.demand.PutFirst(b.offer.Minimum - s.Floors() - b.spare)
 	var all allocate.Demand
 	all.Sum(claims, 0, power.Max)
 	b.usable = s.Floors() + all.Fixed + all.Wants.At(water.TierSpare)

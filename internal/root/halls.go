@@ -324,7 +324,7 @@ func (o hallsOutbox) Send(to netip.AddrPort, m wire.Message) {
 	e := o.root.leader.byName[offer.Enclave]
 	h := e.savedHall
 	message := wire.HallOffer{HallID: wire.HallID{Hall: offer.Enclave, Serial: h.Serial}, Declared: h.Terms.Declared, Left: h.Terms.Left, Offer: *offer, Date: o.root.dateMillis()}
-	message.Watched = h.Terms.Watched > 0
+	message.Watched, message.Minimum = h.Terms.Watched > 0, h.Minimum
 	if !h.Outside() { // an operator may remove such a hall at any moment
 		message.Base, message.From = h.Published, e.lendsFrom
 	}

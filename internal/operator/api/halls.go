@@ -7,6 +7,7 @@ type Hall struct {
 	Usage
 	Jobs      int    `json:"jobs"`
 	BaseW     int64  `json:"base_w" doc:"What the hall is sure of, as last set"`
+	MinimumW  int64  `json:"minimum_w,omitempty" doc:"What it gets before the jobs of other halls, as far as it wants that"`
 	ReservedW int64  `json:"reserved_w" doc:"The highest base that it may still have, or its floors if those are more"`
 	LoanW     int64  `json:"loan_w" doc:"What it is offered above its base"`
 	HeldW     int64  `json:"held_w" doc:"The most that it may have above its base"`
@@ -51,6 +52,13 @@ type SetBase struct {
 	Change
 	Name  string `json:"name" maxLength:"256"`
 	BaseW int64  `json:"base_w"`
+}
+
+// SetMinimum changes what a hall gets first while it hears its site.
+type SetMinimum struct {
+	Change
+	Name     string `json:"name" maxLength:"256"`
+	MinimumW int64  `json:"minimum_w" doc:"With its base; 0 for none"`
 }
 
 // RemoveHall frees a hall's base, and ends its ticket.

@@ -46,6 +46,7 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/backup", "", "a"},
 	{"/v1/ticket?hall=x", "", "a"},
 	{"/v1/halls/add", `{"name":"x","base_w":1}`, "a"},
+	{"/v1/halls/minimum", `{"name":"x","minimum_w":1}`, "oa"},
 	{"/v1/halls/base", `{"name":"x","base_w":1}`, "oa"},
 	{"/v1/halls/remove", `{"name":"x"}`, "a"},
 	{"/v1/site/join", `{"ticket":{"hall":"?","serial":1,"roots":["127.0.0.1:1"],"key":"` + strings.Repeat("0", 64) + `"}}`, "a"},

@@ -20,6 +20,9 @@ func (s *server) registerHalls() {
 	base := func(in *api.SetBase, r *state.Request) { r.Name, r.Watts = in.Name, power.Watts(in.BaseW) }
 	post(s, "/v1/halls/add", state.AddHall, "At a site: reserve a base for a new hall", base)
 	post(s, "/v1/halls/base", state.SetBase, "At a site: change a hall's base", base)
+	post(s, "/v1/halls/minimum", state.SetMinimum, "At a site: change what a hall gets first, and others may use meanwhile", func(in *api.SetMinimum, r *state.Request) {
+		r.Name, r.Watts = in.Name, power.Watts(in.MinimumW)
+	})
 	post(s, "/v1/halls/remove", state.RemoveHall, "At a site: free the base of a hall that has left", func(in *api.RemoveHall, r *state.Request) {
 		r.Name, r.Force, r.NoLoan = in.Name, in.Force, in.NoLoan
 	})

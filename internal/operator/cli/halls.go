@@ -13,11 +13,12 @@ import (
 
 // HallCommands are those for a site.
 type HallCommands struct {
-	List   hallListCmd   `cmd:"" default:"withargs" help:"Show each hall's base, loan and draw."`
-	Add    hallAddCmd    `cmd:"" help:"Reserve a base for a new hall."`
-	Ticket hallTicketCmd `cmd:"" help:"Print the secret with which a cluster joins as that hall."`
-	Base   hallBaseCmd   `cmd:"" help:"Change the power that a hall is sure of, even when it is cut off."`
-	Remove hallRemoveCmd `cmd:"" help:"Free the base of a hall that has left, and end its ticket."`
+	List    hallListCmd    `cmd:"" default:"withargs" help:"Show each hall's base, loan and draw."`
+	Add     hallAddCmd     `cmd:"" help:"Reserve a base for a new hall."`
+	Ticket  hallTicketCmd  `cmd:"" help:"Print the secret with which a cluster joins as that hall."`
+	Base    hallBaseCmd    `cmd:"" help:"Change the power that a hall is sure of, even when it is cut off."`
+	Minimum hallMinimumCmd `cmd:"" help:"Change the power that a hall gets first. Unlike a base, others may use it while the hall does not."`
+	Remove  hallRemoveCmd  `cmd:"" help:"Free the base of a hall that has left, and end its ticket."`
 }
 
 type hallListCmd struct{ common }
@@ -39,6 +40,11 @@ func printHalls(p printer, halls []api.Hall) {
 			p.row(h.Name, h.State, exact(h.BaseW), about(h.HeldW), "-", "-", "-", "-", "-")
 		} else {
 			p.row(h.Name, h.State, exact(h.BaseW), about(h.HeldW), drawOf(h.Usage), about(h.WantW), h.Nodes, h.Throttled, h.Jobs)
+		}
+	}
+	for _, h := range halls {
+		if h.MinimumW > 0 {
+			p.linef("%s has a minimum of %s.", h.Name, exact(h.MinimumW))
 		}
 	}
 }
@@ -64,6 +70,18 @@ func (cmd *hallBaseCmd) send(ctx context.Context, send sender[api.SetBase]) erro
 
 func (cmd *hallBaseCmd) Run(ctx context.Context) error {
 	return cmd.send(ctx, (*client.Client).SetBase)
+}
+
+type hallMinimumCmd struct {
+	changing
+	Name    string   `arg:""`
+	Minimum []string `arg:"" help:"Such as 11MW, which includes its base. 0W ends it."`
+}
+
+func (cmd *hallMinimumCmd) Run(ctx context.Context) error {
+	return applyPower(ctx, &cmd.changing, cmd.Minimum, (*client.Client).SetMinimum, func(watts int64) api.SetMinimum {
+		return api.SetMinimum{Change: cmd.change(), Name: cmd.Name, MinimumW: watts}
+	})
 }
 
 type hallAddCmd struct{ hallBaseCmd }

@@ -17,6 +17,11 @@ func (c *Client) SetBase(ctx context.Context, r api.SetBase) (api.Saved, error) 
 	return c.change(ctx, "/v1/halls/base", &r)
 }
 
+// SetMinimum changes a hall's minimum.
+func (c *Client) SetMinimum(ctx context.Context, r api.SetMinimum) (api.Saved, error) {
+	return c.change(ctx, "/v1/halls/minimum", &r)
+}
+
 // RemoveHall has a site forget a hall.
 func (c *Client) RemoveHall(ctx context.Context, r api.RemoveHall) (api.Saved, error) {
 	return c.change(ctx, "/v1/halls/remove", &r)

@@ -22,7 +22,7 @@ func (s *Summary) describeHalls() (halls []api.Hall) {
 	for _, e := range s.enclaves {
 		if h := e.hall; h != nil {
 			halls = append(halls, api.Hall{
-				Name: e.Name, State: e.hallState(), Usage: e.usage(), Jobs: e.Hall.Jobs, BaseW: int64(h.Base), ReservedW: int64(h.Floors()),
+				Name: e.Name, State: e.hallState(), Usage: e.usage(), Jobs: e.Hall.Jobs, BaseW: int64(h.Base), MinimumW: int64(h.Minimum), ReservedW: int64(h.Floors()),
 				LoanW: int64(e.offer), HeldW: int64(e.held), FloorsW: int64(h.Terms.Needed()), CeilingW: int64(e.Hall.Ceiling), Reclaim: h.Terms.Linger.Hold.Spec().ReclaimAfter,
 			})
 		}
@@ -284,6 +284,8 @@ func describeHallRequest(r *state.Request) (described string) {
 		described = fmt.Sprintf("add hall %s with a base of %v", r.Name, r.Watts)
 	case state.SetBase:
 		described = fmt.Sprintf("set the base of %s to %v", r.Name, r.Watts)
+	case state.SetMinimum:
+		described = fmt.Sprintf("set the minimum of %s to %v", r.Name, r.Watts)
 	case state.RemoveHall:
 		described = "remove hall " + r.Name
 	case state.JoinSite:

@@ -32,6 +32,14 @@ func (d *Demand) Sum(claims []Claim, have, most power.Watts) {
 	}
 }
 
+// PutFirst has the first so many watts of the wants met together with jobs' minimums.
+func (d *Demand) PutFirst(watts power.Watts) {
+	first := int64(min(watts-d.Fixed, d.Wants.At(water.TierPeak)))
+	for knot := range d.Wants {
+		d.Wants[knot] = max(d.Wants[knot], first*int64(min(knot+1, water.MinimumKnots))/water.MinimumKnots)
+	}
+}
+
 // Differs reports whether the level above, which is at that level, would move watts if it knew of d in place of an earlier demand.
 func (d *Demand) Differs(earlier *Demand, level water.Level) bool {
 	slack := part(d.Wants.Most(), nodeSlack)

@@ -156,6 +156,7 @@ type HallOffer struct {
 
 	Watched bool        // those terms have machines that are only watched
 	From    power.Watts // what the loan counts from, which passes Base during a lowering; 0 for whichever base the hall has
+	Minimum power.Watts // what the hall is to ask for as early as its jobs' minimums, if it wants that much
 
 	age age
 }
@@ -174,6 +175,7 @@ func (m *HallOffer) fields(c *codec) {
 	m.age.note(c)
 	number(c, &m.Date)
 	c.watts(&m.From)
+	c.watts(&m.Minimum)
 }
 
 // RootSums has a checksum of the address of each of a cluster's roots, and zeros in the other places.

@@ -39,6 +39,9 @@ type Hall struct {
 	Unshared  bool        `cbor:",omitempty"` // a freed base has gone to its loan, and it has yet to give up what is others' share
 	LeftWith  power.Watts `cbor:",omitempty"` // Reserved as it was when the hall left, once its base has been changed since
 
+	// Minimum is what it gets before any other hall's jobs, as far as it wants that. Unlike a base it is not reserved, and so is lent while unused.
+	Minimum power.Watts `cbor:",omitempty" format:"6"`
+
 	// LeftUntested says that it left with devices in quarantine. They count until it joins again or is removed.
 	LeftUntested bool `cbor:",omitempty" format:"6"`
 }
@@ -150,6 +153,21 @@ func (s *State) planBase(r *Request) (func(), *Refusal) {
 		return nil, noSuchHall(r.Name)
 	}
 	return func() { s.askBase(r, *e.Hall) }, s.checkBase(r, *e.Hall)
+}
+
+func (s *State) planMinimum(r *Request) (func(), *Refusal) {
+	e := s.Enclave(r.Name)
+	switch {
+	case e == nil:
+		return nil, noSuchHall(r.Name)
+	case r.Watts < 0 || r.Watts > s.Feed:
+		return nil, refuse(Invalid, "a minimum must be from 0 W to the feed of %v, not %v", s.Feed, r.Watts)
+	}
+	return func() {
+		h := *e.Hall
+		h.Minimum = r.Watts
+		s.setHall(r.Name, &h)
+	}, nil
 }
 
 func noSuchHall(name string) *Refusal {

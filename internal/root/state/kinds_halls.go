@@ -4,6 +4,7 @@ package state
 const (
 	AddHall    Kind = "add_hall"    // Name, Watts
 	SetBase    Kind = "set_base"    // Name, Watts
+	SetMinimum Kind = "set_minimum" // Name, Watts
 	RemoveHall Kind = "remove_hall" // Name, Force, NoLoan
 )
 
@@ -22,6 +23,10 @@ func hallKinds() kindTable {
 		SetBase: {
 			terms: terms{Operators, atSite, mayLower, unbounded, bySensors, everyNode}, format: Format4,
 			plan: (*State).planBase, bounds: boundsHall, was: wasBase,
+		},
+		SetMinimum: {
+			terms: terms{Operators, atSite, routine, unbounded, byLedger, namedNodes}, format: Format6,
+			plan: (*State).planMinimum, bounds: boundsNothing, was: wasMinimum,
 		},
 		RemoveHall: {
 			terms: terms{Admins, atSite, mayLower, unbounded, bySensors, everyNode}, format: Format4,

@@ -26,6 +26,8 @@ func wasFeed(s *State, _ *Request) string { return wattsIfAny(s.Feed) }
 
 func wasBase(s *State, r *Request) string { return s.Enclave(r.Name).Hall.Base.String() }
 
+func wasMinimum(s *State, r *Request) string { return s.Enclave(r.Name).Hall.Minimum.String() }
+
 func wasRamp(s *State, _ *Request) string {
 	if s.Schedule.Ramp == 0 {
 		return ""
