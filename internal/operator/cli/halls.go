@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
@@ -75,13 +76,17 @@ func (cmd *hallBaseCmd) Run(ctx context.Context) error {
 type hallMinimumCmd struct {
 	changing
 	Name    string   `arg:""`
-	Minimum []string `arg:"" help:"Such as 11MW, which includes its base. 0W ends it."`
+	Minimum []string `arg:"" help:"Such as 11MW, which includes its base. 'none' ends it."`
 }
 
 func (cmd *hallMinimumCmd) Run(ctx context.Context) error {
-	return applyPower(ctx, &cmd.changing, cmd.Minimum, (*client.Client).SetMinimum, func(watts int64) api.SetMinimum {
+	request := func(watts int64) api.SetMinimum {
 		return api.SetMinimum{Change: cmd.change(), Name: cmd.Name, MinimumW: watts}
-	})
+	}
+	if slices.Equal(cmd.Minimum, []string{"none"}) {
+		return apply(ctx, &cmd.changing, (*client.Client).SetMinimum, request(0))
+	}
+	return applyPower(ctx, &cmd.changing, cmd.Minimum, (*client.Client).SetMinimum, request)
 }
 
 type hallAddCmd struct{ hallBaseCmd }

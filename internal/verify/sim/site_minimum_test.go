@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 )
@@ -30,5 +31,23 @@ func TestAHallGetsItsMinimumBeforeHighJobsElsewhereAndLendsItWhileIdle(t *testin
 			s.reach(hallBase, siteCap-hallBase)
 			s.verdict()
 		})
+	}
+}
+
+// The freed base passes to the hall's loan. Were its ask still met, it would have nothing to give up, and no cut would show the device.
+func TestALowerBaseOfAHallWithBudgetsIsEnforcedOnlyByItsCuts(t *testing.T) {
+	s := newSiteScript(t, "inband", 0)
+	device, _ := datasheet.Named("inband")
+	device.WritesPerMin = 60
+	s.east.ask(state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Device: &device})
+	s.save(state.Request{Kind: state.SetBase, Name: s.east.name, Watts: siteCap - hallBase})
+	s.wait(20 * time.Second)
+	s.reach(siteCap-hallBase, hallBase)
+	for _, n := range s.east.world.nodes[:4] {
+		s.east.disobey(n)
+	}
+	lowering := s.save(state.Request{Kind: state.SetBase, Name: s.east.name, Watts: hallBase})
+	if s.await(15*time.Second, func() bool { return s.log.state.Enforced(lowering) }) {
+		t.Fatal("the base is called enforced")
 	}
 }

@@ -20,3 +20,9 @@ So the busy hall has at most 300 − 150 = 150 kW, and `reuse` owes it 185.6.
 
 A fix must therefore weaken what a base is. Lent watts return only when the borrower's leases have ended: after about 5 s, or never if its nodes have holds. Until then the lender would be held under its base, which the manual rules out.
 `hall base` lets an operator make that trade, and cuts no job whose share stays.
+
+**What was built.** `hall minimum` is that weaker base, beside the old one. The hall puts that much of its wants into the first knots of its curve, where jobs' minimums are, so the site needs no rule for it.
+A hall with a low base and a high minimum gets its watts before any job elsewhere, and lends them while it is idle. The script still fails, since its scenario has a high base, and the audit's ideal knows no bases.
+We did not teach the audit to take bases for floors: that would excuse the waste, and not end it. A hall of 0.5.0 ignores its minimum.
+
+**Test.** `TestAHallGetsItsMinimumBeforeHighJobsElsewhereAndLendsItWhileIdle`.

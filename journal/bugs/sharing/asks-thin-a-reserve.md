@@ -5,4 +5,6 @@ With a budget forced on every device, `TestAJoiningWhoseLoanCoversAQuarantineIsE
 Cuts that are not worth a write leave less for all raises alike, and cuts are called for only if a tenth of the raises is missing. A reserve counted as a raise, so it could stay 2% short for good.
 It now counts as watts that the hall or the enclave already has, so the others are cut for it at once.
 
-**Test.** `TestRation`.
+In the same trial a lower base was called enforced at once. The freed base passes to the hall's loan, and the hall went on asking for it, so it was never cut to its share. Its ask is now ignored until it has been.
+
+**Tests.** `TestRation` and `TestALowerBaseOfAHallWithBudgetsIsEnforcedOnlyByItsCuts`.
