@@ -1,7 +1,7 @@
 # How do managers keep to a device's budget of writes?
 
-A node moves only when that is worth a write, and its enclave asks the root for what its nodes then take. No node wears. On `redfish` we still lose 1.1 to 1.2 times as much
-as the best rival, against a target of 0.95, and `reuse` breaks in one file of six. All figures are simulated, one run a file.
+A node moves only when that is worth a write, and its enclave asks the root for what its nodes then take. No node wears. [A trained planner](planning-writes.md) has since replaced the wants and the prices of moves that are described here. With those we still lost 1.1 to 1.2 times as much
+as the best rival, against a target of 0.95, and `reuse` broke in one file of six. All figures are simulated, one run a file.
 
 ## The problem
 
@@ -69,4 +69,4 @@ Too high a one leaves the others owed until their watts return, which takes 16 s
 This is no proof that it cannot be done. Not tried: cut the others for a long step, give the job a short one first, and decide 6 s later who gets the rest. Free watts move in 2 s, so both answers could be in time.
 It would delay every hungry job, and cost each side another write.
 
-Of 150 seeds with `redfish` under mixed faults, none broke another promise, and 8 failed the checks of `reuse`. In one of those a hall's joining was never enforced beside a disobeying device; its cause is unknown.
+Of 150 seeds with `redfish` under mixed faults, none broke another promise, and 8 failed the checks of `reuse`. In one of those a hall's joining was never enforced beside a disobeying device; that was [a bug about removed machines](bugs/machines/removed-redfish-stays-overdrawn.md).

@@ -13,7 +13,7 @@ public:
         l.nodes = d.pick({48, 48, 64, 96}), seconds = d.pick({60, 60, 80, 90, 90, 120, 200});
         l.enclaveSize = l.nodes / d.pick({1, 2, 4, 4}), l.nodesPerProcess = d.pick({1, 1, 2, 8, 24});
         l.floor = d.pick({0.63, 0.6, d.between(0.1, 1.2)}), l.obeysEarly = d.chance(0.12);
-        slowness = d.pick({1, 1, 1, 1, 2, 4}), inStep = d.pick({0, 0.8, 0.9, 1, 1, 1, 1}), ranked = d.chance(0.5), silent = d.pick({0, 0, 0, 0, 0, 0.1, 0.1, 0.15});
+        slowness = d.pick({1, 1, 1, 1, 2, 4}), inStep = d.pick({0, 0.8, 0.9, 1, 1, 1, 1}), ranked = d.chance(0.5), silent = d.pick({0, 0, 0, 0, 0, 0.1, 0.1, 0.15, d.pick({0, 1})});
         if (d.chance(0.5)) mix = usualKinds;
         else if (d.chance(0.3)) mix = {d.below(kinds), d.below(kinds)};
 
@@ -56,11 +56,11 @@ private:
 
     // drawContest has jobs of one kind, with high peaks and no barriers, beside one that wants all that is left.
     Lesson drawContest() {
-        l.nodes = 64, l.enclaveSize = d.pick({32, 64}), l.nodesPerProcess = d.pick({1, 2, 8}), l.floor = 0.63, seconds = d.pick({60, 60, 100});
+        l.nodes = 64, l.enclaveSize = d.pick({32, 64}), l.nodesPerProcess = d.pick({1, 2, 8}), l.floor = 0.63, seconds = d.pick({60, 60, 100, 140}), silent = d.chance(0.1);
         std::vector<int> nodes(l.nodes);
         std::iota(nodes.begin(), nodes.end(), 0);
         std::vector<int> hungry = take(nodes, d.between(0.25, 0.65) * l.nodes);
-        mix = {int(d.pick({shimmering, training, training, checkpointing, drifting, sawtooth, wandering, phases, light, flat, flat, irregular, bursts}))}, highs = {0.84, 1};
+        mix = {int(d.pick({shimmering, training, training, checkpointing, drifting, sawtooth, wandering, phases, light, flat, flat, irregular, bursts, stages, stages, stages}))}, highs = {0.84, 1};
         if (dormant = d.chance(0.08); dormant) mix = {busy}, schedule(nodes, 1000, 4, d.between(1, 6));
         else if (d.chance(0.1)) mix = {light}, alike = d.bits(), schedule(nodes, d.between(4, 20), 0.4, d.pick({1, 2}));
         else schedule(nodes, 1000, 4, nodes.size() * d.pick({1, 1, 0.5, 0.125, 0.125, mix[0] == phases ? 0. : 1}));

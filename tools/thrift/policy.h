@@ -12,7 +12,7 @@ using JobNet = Network<52, 32, forecasts>;
 using NodeNet = Network<20, 12, 2>;
 constexpr float forecastUnit = 0.25, tiltUnit = 0.03;
 
-enum Lever { boldness, margin, leeway, rise, fall, tilting, hastening, byPinned, raiseCost, cutCost, lastCost, reserve, crumb, depth, evening, leverCount };
+enum Lever { boldness, margin, leeway, rise, fall, tilting, hastening, byPinned, raiseCost, cutCost, lastCost, reserve, crumb, depth, evening, hope, leverCount };
 enum Sign { width, synchronous, endsSoon, churn, young, large, ranking, held, lacking, lingering, shortOfWatts, savings, restless, satisfied, plenty, belowUsual, signs };
 
 // These are the signs that each lever heeds. With all of them, the noise of training outweighed what they told.
@@ -21,6 +21,7 @@ inline const std::vector<int> heeds[leverCount] = {
     {width, young, churn, held}, {width, young, churn, synchronous, held}, {synchronous, held}, {synchronous}, {synchronous},
     {endsSoon, churn, width, restless, large, lacking, young, belowUsual, savings}, {churn, shortOfWatts, restless, ranking, young, lacking, satisfied}, {churn, synchronous}, {churn, ranking},
     {young, large, synchronous, savings}, {churn, restless, belowUsual, lacking, ranking, satisfied}, {synchronous, endsSoon, savings},
+    {synchronous, large, ranking, plenty},
 };
 
 // Levers turn a few signs into the policy's choices.
@@ -84,7 +85,7 @@ struct Node {
 
     Mask worthRaise(float now, Vec to) const {
         Vec split = clamp(want, setting, to), cost = (setting < lowestWant() * 0.75f) & (to >= lowestWant() * 0.75f) ? all(0) : terms->raise;
-        return (to > setting) & affords(split - setting + spareWorth * (to - split) + terms->evening * clamp(-ahead(), 0.f, to - setting), cost, budget.credit(now));
+        return (to - setting >= 0.003f) & affords(split - setting + spareWorth * (to - split) + terms->evening * clamp(-ahead(), 0.f, to - setting), cost, budget.credit(now));
     }
 
     Mask worthCut(float now) const { return (share < setting) & affords(setting - share + terms->evening * clamp(ahead(), 0.f, setting - share), terms->cut, budget.credit(now) - terms->reserve); }
@@ -122,7 +123,7 @@ struct Part {
 
     Mask known = {};
     Vec last = {}, quick = {}, slow = {}, peak = {}, longPeak = {}, trough = {}, swing = {}, pinned = {}, longPinned = {}, pinnedAt = {}, freeAt = {}, stuck = {};
-    Vec read = {}, trend = {}, dipped = {}, run = {};
+    Vec read = {}, trend = {}, dipped = {}, run = {}, fallen = {}, fallenTo = {};
     Vec usualShare = {}, shareSwing = {}, gap = {}, apart = {};
     JobNet::Out forecast = {};
 
@@ -169,6 +170,7 @@ struct Part {
         known |= seen, read += rate * (beat / lap);
         Mask dips = v.draw < longPeak - 0.15f;
         dipped = dips ? all(0) : dipped + beat / lap, run = dips ? run + beat / lap : all(0);
+        fallen = dips & (v.pinned < 0.005f) ? fallen + beat / lap : all(0), fallenTo = fallen > 0.3f ? most(fallenTo, v.draw) : v.draw;
         trend = toward(trend, clamp(v.draw - last, -0.03f, 0.03f) * (1 - v.pinned), rate * over(0.7));
         swing = toward(swing, size(v.draw - last), rate * over(1)), set(last, v.draw);
         quick = toward(quick, v.draw, rate * over(0.4)), slow = toward(slow, v.draw, rate * over(2));
@@ -236,6 +238,7 @@ struct Part {
         for (int k : {q15, q35, q55}) own += (forecast[k + 1] - forecast[k]) * clamp(3 * pulls[boldness] - float(k), 0.f, 1.f);
         own = clamp(most(own, forecast[sustained] - 0.3f * pulls[leeway] * pulls[leeway]), 0.f, 1.f);
         Vec to = v.aim + own - aim, next = toward(want, to, to > want ? pulls[rise] : pulls[fall]);
+        next = fallen > 0.65f ? least(next, fallenTo + 0.04f + (fallen > 2 ? all(0.04) : 0.8f * pulls[hope] * pulls[hope])) : next;
         if (job < 0) next = (v.bound() < 0.1f) & (v.pinned > 0.5f) & (pinned > 0.5f) ? most(next, unannounced) : next;
         Mask moves = (v.seen > 0) | (inherited ? Mask{} : ~known);
         aim = moves ? own : aim, want = moves ? clamp(stuck > 1 ? most(next, v.bound() + leastClimb) : next, 0.f, 1.f) : want;

@@ -2,9 +2,9 @@
 #pragma once
 #include "lesson.h"
 
-enum Kind { busy, light, flat, training, checkpointing, phases, irregular, drifting, sawtooth, wandering, warmingUp, shimmering, bursts, kinds };
+enum Kind { busy, light, flat, training, checkpointing, phases, irregular, drifting, sawtooth, wandering, warmingUp, shimmering, bursts, stages, kinds };
 
-inline const std::vector<int> usualKinds = {busy, busy, busy, light, training, training, checkpointing, checkpointing, phases};
+inline const std::vector<int> usualKinds = {busy, busy, busy, light, training, training, checkpointing, checkpointing, phases, stages};
 
 // stepsOf makes steps until a life is over. next returns a level, and how long that lasts.
 inline Profile stepsOf(double life, auto next) {
@@ -36,6 +36,7 @@ inline Profile drawProfile(Dice& d, int kind, double life, double slowness, doub
         bool alternates = d.chance(0.5);
         return stepsOf(life, [&](int count, double) { return Next{alternates && count % 2 == 0 ? top : d.between(0.15, 0.95), usual * d.between(0.4, 1.6)}; });
     }
+    case stages: return stepsOf(life, [&](int, double) { return Next{d.pick({top, top, d.between(0, 0.3), d.between(0.1, 0.9)}), d.spread(12, 90)}; });
     case irregular:
         return stepsOf(life, [&](int count, double) { return Next{count % 2 ? d.between(0.2, 0.65) : top, slowness * (0.2 + (count % 2 ? 1 : 3) * d.waiting())}; });
     case drifting: {

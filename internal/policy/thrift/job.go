@@ -36,16 +36,20 @@ const (
 	crumb
 	depth
 	evening
+
+	hope // how far it may want more than it has drawn, once it has fallen
 	levers
 )
 
-// Three guards override the networks. The third is in termsOf.
+// These guards override the networks, and one more is in termsOf.
 const (
 	// Every node wants leastWant, or an idle one could never show that it has work. restingWant is enough once its idle reading is known.
 	leastWant, restingWant = 0.03, 0.01
 	// A job that has been pinned for a lap at its want climbs by leastClimb, since its readings say nothing of its demand.
 	// A node with no job that stays pinned near its floor wants unannounced at once, since `reuse` leaves time for only one guess.
 	leastClimb, unannounced = 0.06, 0.85
+	// A job that has drawn clearly less for so many laps, with no node pinned, wants little more than that. Its forecast may hope for much longer.
+	likelyFallen, surelyFallen, fallenMargin = 0.65, 2, 0.04
 )
 
 // A job that another manager has served wants no less than it has, until it has been read for settlingIn laps.
@@ -134,6 +138,11 @@ func (j *job) follow(v *view, pulls *[levers]float32) {
 	want := toward(j.want, to, pace)
 	if j.past.stuck > 1 {
 		want = max(want, v.bound()+leastClimb)
+	}
+	if p := &j.past; p.fallen > surelyFallen {
+		want = min(want, p.fallenTo+2*fallenMargin)
+	} else if p.fallen > likelyFallen {
+		want = min(want, p.fallenTo+fallenMargin+0.8*pulls[hope]*pulls[hope])
 	}
 	if j.key == 0 && v.bound() < 0.1 && v.pinned > 0.5 && j.past.pinned > 0.5 {
 		want = max(want, unannounced)

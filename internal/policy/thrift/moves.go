@@ -59,7 +59,7 @@ func termsOf(pulls *[levers]float32, v *view, apart, shortage float32) terms {
 
 // WorthRaise reports whether a raise to some setting is worth a write now.
 func (n *Node) WorthRaise(now clock.Time, to power.Watts) bool {
-	if to <= n.Setting {
+	if n.part(to)-n.part(n.Setting) < leastCost {
 		return false
 	}
 	from, wanted, cost := n.part(n.Setting), n.part(min(max(n.Want, n.Setting), to)), n.job.terms.raise

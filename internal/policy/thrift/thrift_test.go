@@ -123,6 +123,20 @@ func TestAWantFindsASteadyDemandFromEitherSideAndStaysNearIt(t *testing.T) {
 	}
 }
 
+func TestAWantOutlastsADipButNotALastingFall(t *testing.T) {
+	for _, job := range []uint64{7, 0} {
+		r := newRig(6, 3100)
+		r.start(job)
+		r.run(2*time.Minute, 2800)
+		if r.run(2*time.Second, 1300); r.nodes[0].Want < 2200 {
+			t.Errorf("in a dip, job %d wants %v", job, r.nodes[0].Want)
+		}
+		if r.run(24*time.Second, 1300); r.nodes[0].Want > 1500 {
+			t.Errorf("after a lasting fall, job %d wants %v", job, r.nodes[0].Want)
+		}
+	}
+}
+
 func TestAJobThatIsTakenOverInADipKeepsItsWatts(t *testing.T) {
 	r := newRig(6, 2800)
 	if r.run(5*time.Second, 1400); r.nodes[0].Want < 2750 {

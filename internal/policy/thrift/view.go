@@ -70,6 +70,7 @@ type past struct {
 	peak, longPeak, trough float32
 	swing, trend           float32 // how far its draw moves in a beat, and which way
 	sinceDip, inDip        float32 // in laps; one of them is 0
+	fallen, fallenTo       float32 // for how many laps it has dipped with no node pinned, and its highest draw since the way down
 	pinned, longPinned     float32
 	pinnedAt, freeAt       float32 // its bound when it last was pinned, and its highest recent draw when it was not
 	stuck                  float32 // for how many laps it has been pinned at its want
@@ -85,6 +86,8 @@ func (p *past) note(v *view, want float32, e *Enclave) {
 	}
 	dips := v.draw < p.longPeak-0.15
 	p.sinceDip, p.inDip = (p.sinceDip+e.laps())*is(!dips), (p.inDip+e.laps())*is(dips)
+	p.fallen = (p.fallen + e.laps()) * is(dips && v.pinned < 0.005)
+	p.fallenTo = max(v.draw, p.fallenTo*is(p.fallen > 0.3))
 	if v.seen > 0 {
 		p.noteReadings(v, e)
 	}
