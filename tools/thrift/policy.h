@@ -85,7 +85,8 @@ struct Node {
 
     Mask worthRaise(float now, Vec to) const {
         Vec split = clamp(want, setting, to), cost = (setting < lowestWant() * 0.75f) & (to >= lowestWant() * 0.75f) ? all(0) : terms->raise;
-        return (to - setting >= 0.003f) & affords(split - setting + spareWorth * (to - split) + terms->evening * clamp(-ahead(), 0.f, to - setting), cost, budget.credit(now));
+        Mask spare = (cost > 0) & (setting >= most(peak, want)) & (budget.credit(now) < 4);
+        return (to - setting >= 0.003f) & ~spare & affords(split - setting + spareWorth * (to - split) + terms->evening * clamp(-ahead(), 0.f, to - setting), cost, budget.credit(now));
     }
 
     Mask worthCut(float now) const { return (share < setting) & affords(setting - share + terms->evening * clamp(ahead(), 0.f, setting - share), terms->cut, budget.credit(now) - terms->reserve); }

@@ -66,7 +66,11 @@ func (n *Node) WorthRaise(now clock.Time, to power.Watts) bool {
 	if !n.hasMargin(from) && n.hasMargin(n.part(to)) {
 		cost = 0
 	}
-	return n.affords(wanted-from+spareWorth*(n.part(to)-wanted)+n.job.terms.evening*clamp(-n.ahead(), 0, n.part(to)-from), cost, n.Budget.credit(now))
+	credit := n.Budget.credit(now)
+	if cost > 0 && n.Setting >= max(n.Peak, n.Want) && credit < plenty { // or an idle machine would spend its writes on spare watts
+		return false
+	}
+	return n.affords(wanted-from+spareWorth*(n.part(to)-wanted)+n.job.terms.evening*clamp(-n.ahead(), 0, n.part(to)-from), cost, credit)
 }
 
 // IsCrumb reports whether a raise to some setting leaves the node too far under its Share to be made yet.
