@@ -177,7 +177,7 @@ func (e *enclave) raiseBudgeted(now clock.Time) {
 			left = max(left, l.leaves)
 		}
 		piece := n.lacks - left
-		if target := n.lease.Offer() + piece; piece > 0 && !n.thrift.IsCrumb(n.Floor+target) && !n.isWriting(now) && n.isWorthRaise(now, target) {
+		if target := n.lease.Offer() + piece; piece > 0 && !n.thrift.IsCrumb(now, n.Floor+target) && !n.isWriting(now) && n.isWorthRaise(now, target) {
 			n.lease.Raise(target)
 			n.lacks = 0
 			n.queue(now)

@@ -52,6 +52,11 @@ struct Budget {
     void pay(float now, Mask m) { paid = m ? now - unspent(now) + period : paid; }
 };
 
+inline Vec dearth(Vec credit) {
+    Vec lacking = most(4 - credit, 0.f) * (1.f / 3);
+    return lacking * lacking;
+}
+
 struct Terms {
     Vec raise, cut, last, reserve, crumb, depth, evening, peers;
 };
@@ -92,8 +97,7 @@ struct Node {
     Mask worthCut(float now) const { return (share < setting) & affords(setting - share + terms->evening * clamp(ahead(), 0.f, setting - share), terms->cut, budget.credit(now) - terms->reserve); }
 
     Mask affords(Vec worth, Vec cost, Vec credit) const {
-        Vec dearth = most(4 - credit, 0.f) * (1.f / 3);
-        return (credit >= 1) & (worth >= cost + terms->last * dearth * dearth);
+        return (credit >= 1) & (worth >= cost + terms->last * dearth(credit));
     }
 };
 

@@ -187,7 +187,7 @@ struct Tree {
             for (int i = e.first; i < e.end; i++) {
                 Device& n = nodes[i];
                 Vec piece = least(most(n.share - left, least(n.share, n.held)) - n.setting, n.lacks);
-                Mask goes = (n.lacks > 0) & (piece >= n.terms->crumb * least(n.lacks, 0.4f)) & ~n.isWriting(tick) & n.worthRaise(tick * dt, n.setting + piece);
+                Mask goes = (n.lacks > 0) & (piece >= most(n.terms->crumb, 0.8f * dearth(most(n.budget.credit(tick * dt) - 0.5f, 1.f))) * least(n.lacks, 0.4f)) & ~n.isWriting(tick) & n.worthRaise(tick * dt, n.setting + piece);
                 n.write(tick, goes, n.setting + piece), n.budget.pay(tick * dt, goes);
                 n.lacks = goes ? all(0) : n.lacks, writes += is(goes);
             }

@@ -73,10 +73,10 @@ func (n *Node) WorthRaise(now clock.Time, to power.Watts) bool {
 	return n.affords(wanted-from+spareWorth*(n.part(to)-wanted)+n.job.terms.evening*clamp(-n.ahead(), 0, n.part(to)-from), cost, credit)
 }
 
-// IsCrumb reports whether a raise to some setting leaves the node too far under its Share to be made yet.
-func (n *Node) IsCrumb(to power.Watts) bool {
+// IsCrumb reports whether a raise to some setting leaves the node too far under its Share to be made yet. Its last write must bring most of the way.
+func (n *Node) IsCrumb(now clock.Time, to power.Watts) bool {
 	from := n.part(n.Setting)
-	return n.part(to)-from < n.job.terms.crumb*min(n.part(n.Share)-from, 0.4)
+	return n.part(to)-from < max(n.job.terms.crumb, 0.8*dearth(max(n.Budget.credit(now)-0.5, 1)))*min(n.part(n.Share)-from, 0.4)
 }
 
 // Cut returns the watts that the node should give up, if another waits for them. It is 0 if that is not worth a write now.
