@@ -68,3 +68,8 @@ Finalizers would keep each deleted pod until it was billed. They were not built:
 | the first eight at once | 14 ms | 169 ms | 563 ms | 121 MB |
 
 Pods are cut down to under 1 kB as each page of 500 arrives.
+
+## What no connector can know
+
+A pod that starts and is deleted while no connector watches leaves the same cluster behind as one that never ran. With the only connector down for 50 s, a rolling Deployment paid for 237 node-seconds of 364, and its neighbour for 1,792 of 1,676.
+A gap for every shared node after every outage would throw away far more time that is right. Two connectors make the case rare, since the one that stands by watches too.
