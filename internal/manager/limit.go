@@ -124,7 +124,7 @@ const seldomRead = 500 * time.Millisecond
 // Where devices settle at once, wider steps would add a third to all that is misplaced, so there a load does not widen them.
 func (e *enclave) cheapness() float64 {
 	idleness := max(fullLoad/float64(max(len(e.manager.members), 1)), 1)
-	if !slices.ContainsFunc(e.members, func(n *member) bool { return n.Timing.Settle > 0 }) {
+	if !e.settles() {
 		return max(e.nodesPerAgent(), idleness*idleness)
 	}
 	slides := func(n *member) bool { return allocate.WideMargins(n.Timing.Settle) && n.Timing.Sample < seldomRead }
@@ -132,6 +132,10 @@ func (e *enclave) cheapness() float64 {
 		return min(e.nodesPerAgent(), idleness*idleness)
 	}
 	return idleness * idleness
+}
+
+func (e *enclave) settles() bool {
+	return slices.ContainsFunc(e.members, func(n *member) bool { return n.Timing.Settle > 0 })
 }
 
 func (e *enclave) nodesPerAgent() float64 {

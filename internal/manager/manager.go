@@ -28,6 +28,7 @@ type Config struct {
 // Stats describes a manager for monitoring.
 type Stats struct {
 	Enclaves, Nodes, Answering int
+	Settling                   int // nodes in enclaves where cuts take time to settle
 	Offer, Held                power.Watts
 	Welcomed                   clock.Time // when a root leader last answered; 0 if none has
 }
@@ -175,6 +176,9 @@ func (m *Manager) Stats() Stats {
 	s := Stats{Enclaves: len(m.enclaves), Welcomed: m.welcomed}
 	for _, e := range m.enclaves {
 		s.Nodes += len(e.members)
+		if e.settles() {
+			s.Settling += len(e.members)
+		}
 		s.Answering += int(e.summary.Totals.Answering)
 		s.Offer += e.whole().Offer()
 		s.Held += e.whole().Held()

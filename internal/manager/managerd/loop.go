@@ -35,9 +35,12 @@ type status struct {
 
 func (s *status) add(more status) {
 	s.Enclaves, s.Nodes, s.Answering = s.Enclaves+more.Enclaves, s.Nodes+more.Nodes, s.Answering+more.Answering
-	s.Offer, s.Held = s.Offer+more.Offer, s.Held+more.Held
+	s.Settling, s.Offer, s.Held = s.Settling+more.Settling, s.Offer+more.Offer, s.Held+more.Held
 	s.Welcomed, s.led = max(s.Welcomed, more.Welcomed), s.led || more.led
 }
+
+// loopsWanted counts a node that must settle as half. Its watts wait for that in any case, so a quicker loop would only cost CPU.
+func (s *status) loopsWanted() int { return (s.Nodes - s.Settling/2 + nodesPerLoop - 1) / nodesPerLoop }
 
 func (p *process) listen(addr netip.AddrPort, number uint8) (_ *loop, err error) {
 	config := p.config

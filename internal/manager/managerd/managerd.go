@@ -146,7 +146,7 @@ func (p *process) look(ctx context.Context, l *loop, own status) {
 		p.status.add(each.reported)
 	}
 	p.logChanges(old)
-	for !p.cannotGrow && p.status.Nodes > nodesPerLoop*len(p.loops) && len(p.loops) < min(p.config.Cores, mostLoops) {
+	for !p.cannotGrow && len(p.loops) < min(p.status.loopsWanted(), p.config.Cores, mostLoops) {
 		if err := p.addLoop(ctx, netip.AddrPortFrom(p.config.Addr.Addr(), 0)); err != nil {
 			p.cannotGrow = true
 			p.config.Log.Warn("cannot use another core", "cause", err)
