@@ -45,6 +45,7 @@ Half of those cores are the lab's agents, which really run on the nodes. Their p
 ## Why leases still fall on a full machine
 
 In the three runs of the campus they fell once at the double failure, once 1.5 s after a hall's return, and once under two managers before any fault. Those were not traced at that size.
+Three later runs recorded each fallen node's next manager. Of the 2,657 that they listed, 2,136 followed the killed manager, and 471 were of one enclave that changed managers with no fault. Only 50 had no takeover. So it is takeovers that a full machine cannot afford.
 
 A campus of 32,000 nodes on four overloaded cores logged each report whose lease had under 0.8 s left. No lease fell from time zero on, and the least margin was 0.2 s. A second run lost 10, and its logs were not kept.
 
@@ -58,8 +59,25 @@ Two changes might help, and were not built. A deposed manager could go on renewi
 
 Sending is 30% of such a manager and receiving 5%. Nearly half of the sending is the receiver's side, which on loopback runs in the sender's time. The floor for 9.3 datagrams a second is 20 µs with a few peers, and about 35 with 4,000.
 
-The rise since 0.5.0 comes with 17% more datagrams and a second loop in each manager. A loop also sizes its steps by its own nodes and not the process's, so they are finer. These were not timed apart.
-The finer steps stay: that day gains 0.3% of 80 MW for 0.7 of a core.
+### Each cause by itself
+
+Five variants of one trial build played the same peak day at once, each on six cores: 12,000 `inband` nodes with own addresses, and three managers. 0.5.0 played five copies in turn with them.
+
+| Three runs | A manager's µs a second for each node | Datagrams a second | `misplaced_pct` |
+|---|---|---|---|
+| 0.5.0, the median of its five | 104, 100, 91 | 8.3 to 8.5 | 2.47, 2.43, 2.30 |
+| Two loops in each manager | 125, 118, 116 | 10.1 to 10.3 | 2.32, 2.17, 2.13 |
+| That, with the networks in plain Go | 132, 123, 122 | 10.0 to 10.4 | 2.41, 2.24, 2.17 |
+| That with vectors again, and steps sized by the process's nodes, not the loop's | 121, 114, 111 | 9.5 to 9.7 | 2.29, 2.15, 2.15 |
+| Two loops, with turns 4 ms apart and not 2 | 123, 113, 115 | 10.3 to 10.6 | 2.29, 2.14, 2.14 |
+| **One loop** | 108, 103, 101 | 9.2 to 9.4 | 2.20, 2.08, 2.07 |
+
+I had expected the second loop to buy score with its CPU. Here it bought none: these cuts take 120 ms to settle, whatever the manager does. So **a node that must settle now counts as half** when loops are added.
+A manager still costs 3 to 11% more than in 0.5.0, and makes 28% more changes of setting. The table at the top is from before this change.
+
+`campus-peak` then misplaced 4.44, 3.81 and 4.02, against 7.01, 5.16 and 5.27 for 0.5.0. It dropped 2,170, 473 and 8 leases, against 2,989, 63 and 0. So the change shows nothing there, either way, and **falls are no rarer than in 0.5.0.**
+
+### The relay
 
 **The relay is not taken,** and was not built again with signed addresses. [Its trial](manager-loops.md#options) saved a quarter of a manager, which would not reach 50 µs, and it scored worse on `inband`.
 It also makes failures worse by design. A dead, paused or hostile agent would lose its neighbours' grants, and a small raise is not sent again before the next renewal.

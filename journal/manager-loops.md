@@ -1,6 +1,6 @@
 # How should one manager use several cores?
 
-It adds a loop for each 2,500 nodes. Each loop is a session of its own, with its own socket and enclaves.
+It adds a loop for each 2,500 nodes, or [each 5,000](large-days.md#each-cause-by-itself) whose cuts must settle. Each loop is a session of its own, with its own socket and enclaves.
 
 ## The problem
 

@@ -37,7 +37,7 @@ A larger sum would cost only that sameness. The rounding moves an input by at mo
 | A job's means are summed once and then divided; a device is looked up only when it changes | About 1% of the profile together |
 
 Side by side on 8,000 `ideal` nodes, on overloaded cores, managers took 0.34 cores against 0.45. That is one run, on the Xeon.
-**It was not timed alone on AMD EPYC,** where the plain loop is quicker, so the gain there may be smaller. [Whole days there](large-days.md) still cost managers more than in 0.5.0.
+**On AMD EPYC, with own addresses, it saves only 5%:** 116 to 125 µs a second for each node, against 122 to 132. [Whole days there](large-days.md#each-cause-by-itself) still cost managers a little more than in 0.5.0.
 
 The weights take twice the memory, 74 KB for a node's network. Inputs that are zero are no longer skipped, so the cost now follows the number of weights. The simulator's tests and the comparison with the trainer passed unchanged.
 
