@@ -56,6 +56,7 @@ type Collector struct {
 	entry Entry
 
 	visited map[uint64]bool // by Run.Serial
+	unseen  []*Run          // see unseenSharers
 }
 
 type staleRun struct {
@@ -201,7 +202,7 @@ func (c *Collector) NextTurn() clock.Time {
 // Turn asks the questions that are due, at one of the book's times. If it returns an entry, that must be applied before the next turn.
 func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	const inheritedPerEntry, yieldsPerEntry = 500, 100
-	c.now, c.time, c.work, c.visited = now, at, 0, map[uint64]bool{}
+	c.now, c.time, c.work, c.visited, c.unseen = now, at, 0, map[uint64]bool{}, nil
 	first := min(len(c.inherited), inheritedPerEntry)
 	c.entry, c.inherited = Entry{Inherited: c.inherited[:first]}, c.inherited[first:]
 	first = min(len(c.yielding), yieldsPerEntry)

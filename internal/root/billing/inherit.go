@@ -206,6 +206,7 @@ func (b *Book) revive(r *Run, i *Inheritance) {
 	r.Stays = []Stay{{Region: Region{Period: r.Period}, Folded: i.Sums.Had}}
 	if len(i.Stakes) > 0 {
 		r.Stakings = []staking{{Stakes: i.Stakes}}
+		r.disturb(Region{i.On, Period{r.From, Forever}})
 	}
 	if len(i.On) > 0 {
 		r.Stays = append(r.Stays, Stay{Region: Region{i.On, Period{r.Until, r.Until}}, Priority: i.Priority})

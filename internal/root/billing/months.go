@@ -17,15 +17,15 @@ func LastMonthsEnd(date int64) int64 {
 // IsMonthsEnd reports whether a run that begins at a date may have been cut from the one before for that reason.
 func IsMonthsEnd(date int64) bool { return date == LastMonthsEnd(date+1) }
 
-// MayCut reports whether a running run began before a date, and can be cut there with no loss.
+// MayCut reports whether a run spans a date, has no record yet, and can be cut there with no loss.
 func (b *Book) MayCut(r *Run, date int64) bool {
 	at := date - b.Stepped
 	countedPast := func(s Slice) bool { return s.Millis > 0 && s.Until > at+latestCut }
-	return r.From < at && r.Ended == 0 && !r.InDoubt() && !slices.ContainsFunc(r.Slices, countedPast) &&
+	return r.From < at && at < r.Until && (r.Ended == 0 || r.Saved == nil) && !r.EndGuessed && !r.InDoubt() && !slices.ContainsFunc(r.Slices, countedPast) &&
 		max(r.CopiedAt, r.Copy.Until, b.Converted) <= at && b.Find(Key{r.ID, date}) == nil
 }
 
-// GoOn ends a running run at a date, and begins another there that has all the rest of it.
+// GoOn ends a run at a date, and begins another there that has all the rest of it.
 func (b *Book) GoOn(r *Run, date int64) {
 	at := date - b.Stepped
 	b.LastRun++
@@ -40,11 +40,24 @@ func (b *Book) GoOn(r *Run, date int64) {
 			next.stay(max(s.From, at), s.Nodes, s.Priority)
 		}
 	}
+	until, ended, final := r.Until, r.Ended, r.Final
 	r.Crowded = nil
 	r.ranOn()
 	b.moveEnd(r, at, date, false)
 	b.insert(next)
-	b.note(next)
+	if b.note(next); ended != 0 {
+		b.moveEnd(next, until, ended, false)
+		next.Final = final
+	}
+}
+
+// CutEnded cuts the runs that this entry has ended after a date.
+func (b *Book) CutEnded(date int64) {
+	for _, r := range slices.Clone(b.changed) {
+		if r.Ended != 0 && b.MayCut(r, date) {
+			b.GoOn(r, date)
+		}
+	}
 }
 
 // endGapsAtMonthsEnd takes a job's runs. If a recovery has lost the cut, the job goes on as the run from before that.

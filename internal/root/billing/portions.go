@@ -66,6 +66,13 @@ func (c *Collector) portionsOf(r *Run, region Region) []portion {
 			note(other, s.common(region))
 		}
 	}
+	for _, other := range c.unseenSharers() {
+		for _, unseen := range c.book.unseenTime(other) {
+			if other.ID != r.ID {
+				note(other, unseen.common(region))
+			}
+		}
+	}
 	if len(changes) == 0 {
 		return nil
 	}

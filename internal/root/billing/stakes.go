@@ -1,6 +1,7 @@
 package billing
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -151,6 +152,30 @@ func unlessShared(region Region, a, b *Run) regions {
 		}
 	}
 	return rest
+}
+
+// unseenTime returns where a revived run has no stay, and ran or may have run. It keeps its stakes there, or its neighbours would pay for its share.
+func (b *Book) unseenTime(r *Run) (unseen []Region) {
+	if first := r.Stays[0]; r.CopiedAt != 0 && len(first.Nodes) == 0 {
+		unseen = append(unseen, Region{r.lastNodes(), first.Period})
+	}
+	if r.EndGuessed {
+		unseen = append(unseen, Region{r.lastNodes(), Period{r.Until, b.beforeNextRun(r, cmp.Or(r.Revival.Cleared, Forever))}})
+	}
+	return unseen
+}
+
+// unseenSharers returns the runs with stakes that a recovery has brought back. It looks for them once in a turn.
+func (c *Collector) unseenSharers() []*Run {
+	if c.unseen == nil && c.book.LastLost.Until != 0 {
+		c.unseen = []*Run{}
+		for _, r := range c.book.bySerial {
+			if len(r.Stakings) > 0 && (r.EndGuessed || r.CopiedAt != 0) {
+				c.unseen = append(c.unseen, r)
+			}
+		}
+	}
+	return c.unseen
 }
 
 func (r *Run) mayShareWith(other *Run) bool { return len(r.Stakings) > 0 && len(other.Stakings) > 0 }

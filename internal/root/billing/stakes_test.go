@@ -175,3 +175,22 @@ func TestTheJobsOfACrowdedNodeAskTheSameFewQuestions(t *testing.T) {
 		t.Errorf("after %d different questions they paid %d J of %d, with a gap of %d ms", len(spans), paid, drew, gap)
 	}
 }
+
+func TestASharerWhoseEndIsGuessedLeavesItsShareToNobody(t *testing.T) {
+	w := newSharedWorld(t)
+	a, b := w.startSharing("a", Stake{GPUs: 3}), w.startSharing("b", Stake{GPUs: 1})
+	w.pass(4000)
+	kept := w.clock.Now
+	w.clock.Now += 10_000
+	w.entry(func() {
+		w.book.Recover(2, kept, 0)
+		w.book.Confirm(w.book.Find(b))
+	})
+	w.elect()
+	w.pass(2000)
+	w.end(a, 0, Cleared)
+	w.endAll(b)
+	if r := w.last(b); !w.last(a).EndGuessed || r.Sums.Joules != 6000 {
+		t.Errorf("of 24 kJ, a quarter is %+v", r.Sums)
+	}
+}

@@ -40,7 +40,7 @@ func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 		}
 	}
 	neighbours, _ := c.neighbours(known, region)
-	paidForAll := kept.Ended != 0 && kept.Measured >= int64(nodes.Size())*kept.Lasted
+	paidForAll := kept.Ended != 0 && (kept.Measured >= int64(nodes.Size())*kept.Lasted || kept.Shared > 0) // or for its share
 	for _, r := range neighbours {
 		if r.Revival != nil && (rival.outranks(kept.Priority, r, r.Priority) || paidForAll && rival != known && r.ID != kept.ID) && !r.taken().covers(region) {
 			c.yielding = append(c.yielding, Recount{Run: r.Serial, Period: region.Period, Taken: nodes})

@@ -20,6 +20,7 @@ func (s *State) cutRunsAtMonthsEnd() {
 	if !s.monthEndsBy(book.Clock) {
 		return
 	}
+	book.CutEnded(date)
 	for _, old := range s.jobsByName() {
 		run := book.Find(old.Label().Key)
 		if run == nil || !book.MayCut(run, date) {

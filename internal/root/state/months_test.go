@@ -35,3 +35,13 @@ func TestAJobThatTurnsOutToHaveEndedIsNotBilledInTheNextMonth(t *testing.T) {
 		t.Fatalf("the runs are %s", d.describe())
 	}
 }
+
+func TestAJobWhoseEndIsTheMonthsFirstEntryIsCutToo(t *testing.T) {
+	d := newDated(t)
+	d.start(monthsEnd - 100)
+	d.end(monthsEnd + 20)
+	runs, end := d.Book().RunsOf("7"), billing.LastMonthsEnd(atSecond(monthsEnd+1))
+	if len(runs) != 2 || runs[0].Ended != end || runs[1].Started != end || runs[1].Ended != atSecond(monthsEnd+20) {
+		t.Fatalf("the runs are %s", d.describe())
+	}
+}

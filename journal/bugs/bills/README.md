@@ -157,3 +157,5 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Five scripts about energy failed while processes were stalled](stalls-and-five-scripts.md)
 - [A job's peak was 0.6% above anything that it drew](peak-from-the-job-before.md)
 - [Every other second left out a part of the slow sensors](slow-sensors-seconds-unmeasured.md)
+- [After a restore, a job paid for its neighbour's share](sharer-pays-for-a-lost-neighbour.md)
+- [A job whose end was a month's first entry was billed whole in that month](end-just-after-the-month.md)
