@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -117,8 +116,11 @@ func TestJobsGetTheirWattsAndBillsThroughKills(t *testing.T) {
 
 	together, after := early.Sub(started).Seconds()*floorW, late.Sub(early).Seconds()*floorW
 	want := map[string]float64{"half": together / 2, "more": together*3/8 + after*3/4, "least": together/8 + after/4}
-	got := map[string]float64{}
-	defer func() { t.Logf("the bills are %v J, and should be %v J", got, want) }()
+	// An agent that a busy machine stalls leaves its sensor unread, and the bill must then show that time as a gap.
+	const mostGap = 2
+	watts := map[string]float64{"half": floorW / 2, "more": floorW * 3 / 4, "least": floorW / 4} // at the most
+	got, gaps := map[string]float64{}, map[string]float64{}
+	defer func() { t.Logf("the bills are %v J with gaps of %v s, and should be %v J", got, gaps, want) }()
 	s.await("right bills", func() bool {
 		usage, _ := s.admin.Usage(t.Context(), api.UsageQuery{By: "account", Since: started.AddDate(0, 0, -1)}) // an error leaves it empty
 		right := 0
@@ -126,7 +128,9 @@ func TestJobsGetTheirWattsAndBillsThroughKills(t *testing.T) {
 			if row.EnergyJ == nil {
 				continue
 			}
-			if got[row.Name] = float64(*row.EnergyJ); math.Abs(got[row.Name]/want[row.Name]-1) <= 0.01 {
+			name := row.Name
+			got[name], gaps[name] = float64(*row.EnergyJ), row.GapNodeS
+			if got[name] <= 1.01*want[name] && got[name]+min(gaps[name], mostGap)*watts[name] >= 0.99*want[name] {
 				right++
 			}
 		}

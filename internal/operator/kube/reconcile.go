@@ -110,7 +110,7 @@ func (t *teller) list(ctx context.Context, last time.Time) ([]api.Job, error) {
 	case err != nil:
 		return nil, err
 	case t.bookmark == "" || saved.Unregistered != t.unregistered:
-		t.log.Info("the jobs are reconciled", "jobs", len(list.Jobs)-saved.Ignored, "ignored", saved.Ignored, "note", saved.Note)
+		t.log.Info("the jobs are reconciled", "jobs", len(list.Jobs)-saved.Ignored, "jobs_elsewhere", saved.Ignored, "nodes_elsewhere", scheduler.Shorten(saved.Unregistered, scheduler.MaxName))
 		t.unregistered = saved.Unregistered
 	}
 	if !last.IsZero() { // or every job is dated anyway
