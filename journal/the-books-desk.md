@@ -57,3 +57,17 @@ The simulator has no desk, so no seed has a book that lags.
 | Each node's jobs are in a seat of 56 bytes, and seats lie side by side | 17 | 81 |
 
 Seats gained less than the 45 ms that I had reckoned. A job's ranges have seven nodes and lie anywhere, so the list still misses the cache 36,000 times. Jobs hold lists of seats, and are ranges only for the book.
+
+From the client to the answer, `BenchmarkLargestScheduler` runs three roots in one process. **The list misses its aim of 80 ms.** These pairs ran in turn.
+
+| Load on 32 cores | Before, ms | After, ms | 1,100 ends at once: before; after |
+|---|---|---|---|
+| 45 | 702 | 504 | 185; 385 |
+| 60 | 725 | 574 | 261; 306 |
+| 83, then 100 | 867 | 1,239 | 351; 633 |
+| 167 | 639 | 466 | 354; 281 |
+| 149 | 630 | 422 | 233; 258 |
+
+The burst of ends was slower in four pairs of five. Each entry now wakes another goroutine, and that may be why; it was not traced.
+What is left of a list, in CPU time, is about 45 ms for the API to parse and check the body twice, 17 to read it, and 81 to apply it, with thirteen commits in series. A quicker JSON library would have saved 10 ms.
+80 ms needs one parse, jobs that are ranges in the table too, and parts that are under way together.

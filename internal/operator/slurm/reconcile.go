@@ -73,7 +73,7 @@ func Reconcile(ctx context.Context, roots scheduler.Roots, priorities Priorities
 	list := listOf(queue, priorities, known, asked, time.Now())
 	list.AsOf = before.Revision
 	omitKnown(&list, known)
-	saved, err := sendList(ctx, roots, list, requeues)
+	saved, err := sendList(ctx, anyRoots{roots}, list, requeues)
 	done := Reconciled{Jobs: len(list.Jobs) - saved.Ignored, Ignored: saved.Ignored, Warning: saved.Note, listed: map[string]api.JobNotice{}, known: known, queue: queue, asked: asked}
 	if done.unregistered, done.sharing = saved.Unregistered, sharing; unshared != nil {
 		done.Warning = strings.TrimPrefix(fmt.Sprintf("%s; new jobs on shared nodes have no shares yet, as %v", done.Warning, unshared), "; ")

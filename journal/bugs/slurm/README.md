@@ -49,3 +49,4 @@
 - [A suspended job's maximum held back the job that preempted it](preempted-jobs-maximum-binds-urgent-job.md)
 - [With no database, a job that shrank paid for the freed nodes](shrunk-job-overpays-no-database.md)
 - [`slurm on` failed if Slurm named thousands of nodes that are not managed](unmanaged-nodes-stall-slurm-on.md)
+- [During an upgrade, the old leader refused every list that had shares](new-connector-shares-with-old-roots.md)
