@@ -129,7 +129,7 @@ func (s *site) expectFixture() {
 	s.run(0, words("job", "list"), `running +high \(pinned\) +100 .* storm`, `guest +low +6 .* n\[099-104\]`)
 	s.run(0, words("job", "show", "running"), `user +ana`, `account +climate`, `(?i)qos +long`, `partition +batch`)
 	s.run(0, words("job", "show", "ended"), "ocean", `account +climate`, `draw +mean \d`, "throttled")
-	s.run(0, words("usage", "--since", "2020-01-01", "--until", "2040-01-01"), `climate +1 .*Wh`)
+	s.run(0, words("usage", "--since", "2020-01-01", "--until", "2039-12-30"), `climate +1 .*Wh`) // the running jobs are billed at the end of that month
 	s.run(0, words("token", "list"), `ana +operator .* 20(89|90)-`, `meter +meter`)
 	s.run(0, words("token", "whoami", "--token-file", filepath.Join(s.dir, "ana.token")), "ana")
 	s.run(0, words("history", "--limit", "100"), "cooling", "recover from lost data", `ana +saved +set the cap to 380kW, because "heat" \(was 400kW\)`,
