@@ -172,13 +172,17 @@ func TestBMCsMoveToAnotherMachineOnlyByCommand(t *testing.T) {
 	s := startBMCSite(t, "enforce")
 	first, other := s.startAgent(s.file("a", "")), s.file("b", "")
 	s.holdCap()
+	s.await("an idle node would be cut", func(states []mock.State, _ power.Watts) bool { return states[2].Limit > 1800 })
 	kill(first)
 	uninvited := s.startAgent(other)
 	uninvited.await("nodes are left alone")
 	kill(uninvited)
 
 	start(t, "device", "adopt", bmcNodes, "--redfish", other).finish(0)
+	before := s.hall.States()[2].Writes
 	s.startAgent(other)
 	s.moveWatts()
+	// Until the new agent has had a grant, the old one would rightly get its nodes back.
+	s.await("the new agent has written", func(states []mock.State, _ power.Watts) bool { return states[2].Writes > before })
 	s.startAgent(s.file("a", "")).await("nodes are left alone")
 }
