@@ -125,7 +125,7 @@ func (b *budget) aimAt(watts power.Watts, share func(i int) (power.Watts, bool))
 		}
 		b.asks = append(b.asks, ask)
 	}
-	b.asked, b.Short = allocate.Ration(b.asks, watts)
+	b.asked, b.Short = allocate.Ration(b.asks, watts, len(b.lines) > 0 && b.lines[0].enclave.leader.cap.someBudget)
 	for i, n := range b.lines {
 		n.Aim(b.asks[i].Target)
 	}

@@ -20,11 +20,14 @@ type Ask struct {
 // Ration gives the children that ask what they ask for, as far as the budget allows, and returns the sum that all would take if
 // any asks. A cut that one of them has not made leaves less for all the raises alike, and short says that such cuts are needed.
 // Only if the budget has no room even for what they have are they cut, each by the same part of what it has above its share.
-func Ration(all []Ask, budget power.Watts) (sum power.Watts, short bool) {
-	var kept, raises, excess power.Watts
+//
+// With even, the raises get only the watts that have settled. Those would otherwise go to one child after another, and a job's parts would rise unequally.
+func Ration(all []Ask, budget power.Watts, even bool) (sum power.Watts, short bool) {
+	var kept, raises, excess, settling power.Watts
 	asked := false
 	for _, a := range all {
 		kept, raises, excess = kept+a.keeps(), raises+a.takes()-a.keeps(), excess+max(a.keeps()-a.Target, 0)
+		settling += max(min(a.Held, a.Has)-a.keeps(), 0)
 		asked = asked || a.Asks != 0
 	}
 	if !asked {
@@ -32,6 +35,9 @@ func Ration(all []Ask, budget power.Watts) (sum power.Watts, short bool) {
 	}
 	ratio := func(part, whole power.Watts) float64 { return min(max(float64(part)/float64(max(whole, 1)), 0), 1) }
 	afforded, spared := ratio(budget-kept, raises), 1-ratio(kept-budget, excess)
+	if short = raises > 0 && afforded < 1-shortBy; even {
+		afforded = ratio(budget-kept-settling, raises)
+	}
 	for i, a := range all {
 		above := max(a.keeps()-a.Target, 0)
 		all[i].Target = a.keeps() - above + part(above, spared) + part(a.takes()-a.keeps(), afforded)
@@ -39,7 +45,7 @@ func Ration(all []Ask, budget power.Watts) (sum power.Watts, short bool) {
 			all[i].Target = max(all[i].Target, min(a.Held, a.Has))
 		}
 	}
-	return kept + raises, raises > 0 && afforded < 1-shortBy
+	return kept + raises, short
 }
 
 func (a Ask) takes() power.Watts {

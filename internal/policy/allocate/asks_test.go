@@ -21,7 +21,7 @@ func TestRation(t *testing.T) {
 		"a reserve is not thinned":        {[]Ask{{610, 610, 0, 500, 0}, {0, 400, 0, 500, 400}}, 1000, []power.Watts{600, 400}, false},
 		"a lowering takes the excess":     {[]Ask{{700, 700, 0, 300, 0}, {500, 500, 0, 300, 0}, {100, 400, 0, 400, 0}}, 1000, []power.Watts{500, 400, 100}, true},
 	} {
-		_, short := Ration(c.asks, c.budget)
+		_, short := Ration(c.asks, c.budget, false)
 		var got []power.Watts
 		for _, a := range c.asks {
 			got = append(got, a.Target)
@@ -29,5 +29,12 @@ func TestRation(t *testing.T) {
 		if !slices.Equal(got, c.want) || short != c.short {
 			t.Errorf("%s: the targets are %v, and short is %v", name, got, short)
 		}
+	}
+}
+
+func TestEvenRaisesShareOnlyTheWattsThatHaveSettled(t *testing.T) {
+	asks := []Ask{{600, 200, 400, 200, 0}, {200, 400, 200, 400, 0}, {200, 400, 200, 400, 0}}
+	if _, short := Ration(asks, 1000, true); short || asks[1].Target != 300 || asks[2].Target != 300 {
+		t.Errorf("the targets are %v, and short is %v", asks, short)
 	}
 }
