@@ -41,6 +41,16 @@ These are three runs in turn, in ms for each 6 s of a flood.
 | Large notices: the same | 1,064–1,298; 287–330; 541–623 | 721–890; 5–7; none |
 | Six lists of 19,600 jobs: the parts; counts; turns | 1,402–1,550; 255–291; 444–476 | 480–543; 80–92; none |
 
+On real processes, `crowd overload --only lists` ran twice in turn, on 20 shared cores at a load of about 90. It has not run on idle cores, so the aim of 300 ms is not shown.
+
+| | Before | After |
+|---|---|---|
+| The slowest lowering with no flood, ms | 244, 170 | 220, 174 |
+| In a flood of lists | 991, 190 | 310, 272 |
+| A root's peak memory in that flood, MB | 260, 187 | 351, 310 |
+
+The memory is most likely the copy of the runs, and the facts that wait.
+
 **Checks.** The released logs replay to the same states. In the random logs, a twin keeps its book at a slow desk and must match, also under the race detector. `TestABookThatIsStuckHoldsUpOnlyNoticesAndBills` stops every root's desk for over 10 s: a lowering is enforced, and the job's bill has no gap.
 
 **What it does not give.** The book still depends on the order of its facts, since that is what old logs mean. An entry with dates of running jobs still runs the dating inside `Apply`. After a panic at the desk, the running jobs are taken from the book and the facts, and not from the state.
