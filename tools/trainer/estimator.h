@@ -388,7 +388,7 @@ inline void Enclave::setContext(int now, Job &j) {
 					j.priority,
 					float(j.phase == resting),
 					squash(p.nodes, max(j.sent.nodes, 1)),
-					float(quick),
+					float(quick || !device.kind->slow),
 					squash(p.want.is, 0.015f),
 					j.ordered,
 					squash(p.top.is, 0.05f),

@@ -139,7 +139,6 @@ struct Machine {
 	int padded() const { return (count() + 15) / 16 * 16; }
 	float secondsOf(int ticks) const { return seconds(ticks * kind->tick); }
 	float lap() const { return secondsOf(device.lap()); }
-	bool hasQuickDevices() const { return mixed || !kind->slow; }
 	float budgetAt(int tick) const { return tick < granted ? 0 : otherCap.during.has(tick) ? otherCap.budget : budget; }
 	float cap() const { return budget + lowest * ranges(); }
 	float ranges() const {

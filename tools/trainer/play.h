@@ -157,11 +157,11 @@ class Play {
 	void hear(int i, const estimate::Reading &r, float inherited) {
 		int e = m.nodes[i].enclave;
 		estimate::Enclave &enclave = *enclaves[e];
-		enclave.follow(now, sharing.few, sharing.tight, m.hasQuickDevices());
+		enclave.follow(now, sharing.few, sharing.tight, m.mixed);
 		if (transcript)
 			note(e, "hear %d %d %d %g %g %g %g %g %g %g %g %g %g %g %d %d %d\n", now,
 				 int(std::find(enclave.nodes.begin(), enclave.nodes.end(), &nodes[i]) - enclave.nodes.begin()), r.at, r.draw.is, r.bound.is, r.meanDraw.is,
-				 r.meanBound.is, r.pinned.is, r.allPinned, r.error, r.doubt, r.unsteady, r.flag, inherited, sharing.few, sharing.tight, m.hasQuickDevices());
+				 r.meanBound.is, r.pinned.is, r.allPinned, r.error, r.doubt, r.unsteady, r.flag, inherited, sharing.few, sharing.tight, m.mixed);
 		enclave.hear(now, nodes[i], r, inherited);
 	}
 

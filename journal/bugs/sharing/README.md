@@ -56,3 +56,4 @@
 - [An agent's restart looked like a rise of its node](restart-looks-like-a-rise.md)
 - [Beside budgets of writes, a quarantine's reserve was thinned like a raise](asks-thin-a-reserve.md)
 - [Takeovers, moves and a meter's ceiling wore nodes](takeovers-wear-nodes.md)
+- [The networks were told that quick machines were slow](quick-flag-unset.md)
