@@ -15,16 +15,16 @@ struct Past {
 
 class Agent {
   public:
-	Agent(const Machine &m, int node, int reported) : node(node), reported(reported), deafUntil(m.deafUntil), gain(1 - m.device.bias) {}
+	Agent(const Machine &m, int node, int reported) : node(node), reported(reported), deafUntil(m.deafUntil), gain(1 - m.device.bias), foundAtFloor(m.granted > 0) {}
 
 	// restart keeps the gain, since the manager makes up for its loss.
-	void restart(const Machine &m, int tick) { inRow = 0, deafUntil = tick + m.device.window + m.device.settle + 1; }
+	void restart(const Machine &m, int tick) { foundAtFloor = false, deafUntil = tick + m.device.window + m.device.settle + 1; }
 
 	// observe takes a sample at the end of a tick. isShort says that the node has less than its manager thinks it wants.
 	void observe(const Past &past, int tick, bool isShort, Random &random) {
 		const Machine &m = past.m;
 		const Device &d = m.device;
-		if (tick < deafUntil)
+		if (tick < deafUntil && !foundAtFloor)
 			return;
 		Sample s = measure(past, tick);
 		float reads = 1 + m.nodes[node].bias + d.error * random.between(-1, 1), let = max(s.highest, past.devices.held[node]) + m.lowest;
@@ -34,13 +34,13 @@ class Agent {
 		float heed = m.kind->name == "lagging";
 		if (shown > gain)
 			gain = shown, gainId = past.tape.make(gain, {{past.devices.bounds[tick].ids[node], heed * min(s.following - s.draw / let, 0.f) / let}}).id;
+		if (tick < deafUntil)
+			return;
 		s.draw *= reads / gain, s.counted *= reads / gain, s.throttled = d.flag && s.over > watt / 2;
-		float setting = past.devices.settings[tick][node] + m.lowest;
-		bool mayHaveObeyed = s.draw < s.bound && s.draw + watt >= setting * (1 - d.error) && (s.throttled || !d.flag);
-		if (isShort && inRow >= 4 && !isAtBound(s, d) && mayHaveObeyed)
-			s.bound = s.draw;
+		if (!isAtBound(s, d) && reaches(s, s.setting, d) && (s.throttled || !d.flag))
+			s.bound = clamp(s.draw, s.setting, s.bound);
 		s.atBound = isAtBound(s, d);
-		newest = s, sampled = tick, inRow = s.atBound ? inRow + 1 : 0;
+		newest = s, sampled = tick;
 		since.count++, since.pinned += s.atBound, since.draw += s.counted, since.bound += s.bound, since.following += s.following;
 		judgeNews(m, isShort);
 	}
@@ -70,12 +70,12 @@ class Agent {
 
 	// A Sample's powers count from no watts at all.
 	struct Sample {
-		float draw = 0, counted = 0, bound = 0, unsteady = 0, highest = 0, over = -9, following = 0;
+		float draw = 0, counted = 0, bound = 0, setting = 0, unsteady = 0, highest = 0, over = -9, following = 0;
 		bool throttled = false, atBound = false;
 	};
-	int node, reported, deafUntil, sampled = -1, inRow = 0, gainId = 0;
+	int node, reported, deafUntil, sampled = -1, gainId = 0;
 	float gain, told = -9, alike = 1, spent = -9;
-	bool news = false;
+	bool foundAtFloor, news = false;
 	Sample newest, toldOf;
 	struct {
 		float count = 0, pinned = 0, draw = 0, bound = 0, following = 0;
@@ -89,6 +89,7 @@ class Agent {
 			const Usage &usage = past.usage[tick - k];
 			float bound = past.devices.believed[tick - k][node];
 			s.draw += usage.drawn[node] / (each * count), s.bound += bound / count, s.over = max(s.over, usage.over[node]);
+			s.setting += (past.devices.settings[tick - k][node] + past.m.lowest) / count;
 			lowest = min(lowest, bound), s.highest = max(s.highest, bound);
 		}
 		if (d.window == 0) {
@@ -103,8 +104,10 @@ class Agent {
 		return s;
 	}
 
+	static bool reaches(const Sample &s, float limit, const Device &d) { return s.draw + watt >= (limit - s.unsteady / 12) * (1 - d.error); }
+
 	static bool isAtBound(const Sample &s, const Device &d) {
-		bool near = s.draw + watt >= (s.bound - s.unsteady / 12) * (1 - d.error);
+		bool near = reaches(s, s.bound, d);
 		return d.flag ? s.throttled && (near || s.unsteady == 0) : near;
 	}
 

@@ -6,7 +6,6 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/policy/estimate"
 )
 
 // history is the recent changes of some watts. The first stands for all the time before it too.
@@ -66,17 +65,15 @@ func (h *history) between(from, to clock.Time) (lowest, highest power.Watts) {
 }
 
 // meanBound takes the watts as settings. It returns the mean of the node's bound over a window, and how far the bound moved within it.
-// If it did, bounds is filled in.
-func (h *history) meanBound(end clock.Time, window, settle time.Duration, bounds *[estimate.Instants]power.Watts) (mean, moved power.Watts) {
+func (h *history) meanBound(end clock.Time, window, settle time.Duration) (mean, moved power.Watts) {
 	highest, lowest := h.between(end.Add(-window-settle), end) // the wrong way round, so that the first instant replaces both
 	if lowest == highest || window == 0 {
 		return lowest, 0
 	}
-	const instants = estimate.Instants
+	const instants = 16
 	for i := range instants {
 		at := end.Add(-window * time.Duration(2*i+1) / (2 * instants))
 		_, bound := h.between(at.Add(-settle), at)
-		bounds[i] = bound
 		mean, lowest, highest = mean+bound, min(lowest, bound), max(highest, bound)
 	}
 	return mean / instants, highest - lowest

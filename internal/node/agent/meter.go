@@ -21,6 +21,9 @@ type meter struct {
 	// ceilings are the most that the node may have been let draw. They cover a write that landed
 	// and was replaced before the agent looked, which would pass for a high gain of the sensor.
 	ceilings history
+	// firstCeiling is the highest of them in the agent's first moments, if it found the device long at its floor, and otherwise the top of the range.
+	// The readings of those moments teach the sensor's gain. A node of a parallel job may never be held back so plainly again.
+	firstCeiling power.Watts
 
 	began      clock.Time
 	sampled    clock.Time // 0 until there is a reading
@@ -53,8 +56,12 @@ type meter struct {
 func newMeter(now clock.Time, dev device.Device) meter {
 	sheet := dev.Describe().Sheet
 	landed, _ := dev.Read()
+	first := sheet.Max
+	if sheet.HasTimer() && (landed.Until == 0 || landed.Until < now.Add(-lease.Settling(sheet.Settle+sheet.Window))) {
+		first = landed.Floor
+	}
 	return meter{
-		device: dev, sheet: sheet, period: sheet.Sample, gauge: estimate.NewGauge(sheet),
+		firstCeiling: first, device: dev, sheet: sheet, period: sheet.Sample, gauge: estimate.NewGauge(sheet),
 		// What came before is unknown, and may not have settled.
 		settings: history{earlier: []change{{now, sheet.Max}}, latest: change{now, landed.At(now)}}, ceilings: history{latest: change{now, sheet.Max}},
 		began: now, awaited: now, measured: now, complete: now, conduct: conduct{obedient: clock.Never},
@@ -67,6 +74,7 @@ func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts
 	window := lease.Settling(m.sheet.Window) // the device's clock may run fast
 	reach := window + lease.Settling(m.sheet.Settle)
 	m.settings.note(now, landed.At(now), reach+2*m.sheet.Sample)
+	m.firstCeiling = max(m.firstCeiling, ceiling)
 	// An earlier agent may have replaced a higher setting. What the node still draws of that would be learned as its sensor's gain.
 	if now.Sub(m.began) < lease.Settling(m.sheet.Settle) {
 		ceiling = m.sheet.Max
@@ -125,8 +133,9 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 	} else { // or the guess would be learned as the sensor's gain
 		needed = min(needed, landed.At(now))
 	}
-	sample := estimate.Sample{At: at, Draw: needed, Counted: m.counted, Throttled: m.throttled, Setting: landed.At(now)}
-	sample.Bound, sample.Unsteady = m.settings.meanBound(at, m.sheet.Window, m.sheet.Settle, &sample.Bounds)
+	sample := estimate.Sample{At: at, Draw: needed, Counted: m.counted, Throttled: m.throttled}
+	sample.Bound, sample.Unsteady = m.settings.meanBound(at, m.sheet.Window, m.sheet.Settle)
+	sample.Setting, _ = m.settings.meanBound(at, m.sheet.Window, 0)
 	_, sample.Highest = m.ceilings.between(at.Add(-window), now+1)
 	if m.ungoverned { // It counts as overdrawn, but no sensor has shown it to ignore a limit.
 		m.conduct.judge(at, m.sheet.Sample, m.sheet.Max, 0, true)
@@ -140,6 +149,8 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 		}
 		sample.Departing = m.conduct.departs()
 		m.gauge.Observe(&sample, short)
+	} else {
+		m.gauge.Calibrate(&estimate.Sample{At: at, Draw: needed, Highest: m.firstCeiling})
 	}
 	m.dips.note(at, m.evident(), m.throttled, &m.sheet.Device)
 }

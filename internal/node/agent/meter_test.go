@@ -60,6 +60,8 @@ func TestADrawIsWithinItsSettingsOnlyOnceThoseAreKnown(t *testing.T) {
 
 func TestARestartedAgentDoesNotTakeASettlingDrawForItsSensorsGain(t *testing.T) {
 	b := benchOf(datasheet.Device{Timing: datasheet.Timing{Settle: time.Second, Sample: period}, Sensor: datasheet.Sensor{Bias: 0.01}})
+	b.grant(7, 5, 1, 800)
+	b.grant(7, 5, 2, 0)
 	b.restart()
 	b.call(5)
 	b.reading.Draw = 1208
@@ -68,6 +70,20 @@ func TestARestartedAgentDoesNotTakeASettlingDrawForItsSensorsGain(t *testing.T) 
 	b.wait(2 * time.Second)
 	if !b.meter.gauge.Pinned() {
 		t.Error("a node that is throttled at its floor seems to draw less")
+	}
+}
+
+func TestAnAgentThatFindsItsDeviceLongAtItsFloorLearnsTheSensorsGainAtOnce(t *testing.T) {
+	b := benchOf(datasheet.Device{Timing: datasheet.Timing{Settle: time.Second, Sample: period}, Sensor: datasheet.Sensor{Bias: 0.05}})
+	b.restart()
+	b.reading.Draw = 1248
+	b.wait(time.Second / 2)
+	b.call(5)
+	b.grant(7, 5, 1, 1800)
+	b.reading.Draw = 2080
+	b.wait(2 * time.Second)
+	if draw := b.meter.gauge.Tell(b.now).Draw; draw > 2002 {
+		t.Errorf("a draw of 2 kW, on a sensor that reads 4%% high, is told as %v", draw)
 	}
 }
 

@@ -122,6 +122,9 @@ func (g *Guard) Admit(now clock.Time) bool {
 	if !g.serving() {
 		return false
 	}
+	if g.landed.Until == 0 { // the parts may have had any limits until just now, and readings still show those
+		g.landed.Until = now
+	}
 	g.replaced = device.Setting{}
 	g.newest = g.landed
 	if g.fits(now, now.Add(g.lead)) {
