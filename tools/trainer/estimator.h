@@ -14,7 +14,8 @@ struct Timing {
 	const Class *kind;
 	int hurried, calm, probeEnds, restBegins;
 	float write, settle, sample, window, lap;
-	float traits[6];
+	float traits[6], lowest;
+	int beat;
 
 	explicit Timing(const Machine &m) : kind(m.kind) {
 		const Device &d = m.device;
@@ -24,6 +25,7 @@ struct Timing {
 		probeEnds = min((d.write + d.settle + max(d.window + d.sample - d.settle, d.write) + 1) * kind->tick, restBegins);
 		float all[] = {write / lap, settle / lap, sample / lap, window / lap, squash(lap, 1), squash(m.lowest, 1)};
 		std::copy_n(all, 6, traits);
+		lowest = m.lowest, beat = max(d.lap() / 12 + 1, 2) * kind->tick;
 	}
 };
 
@@ -91,6 +93,70 @@ struct Rhythm {
 	}
 };
 
+struct Past {
+	float crests[2] = {}, trough = 0, unrest = 0, pinned[2] = {}, free = 0, held = 0, mean = 0, bound = 0, followed = 0, pushed = 0, sincePinned = 0, top = 0;
+	float shown[16] = {};
+
+	void begin(float level) { *this = {{level, level}, level, 0, {}, level, level, level, level}; }
+
+	void note(const Timing &d, const Reading &r, const Reading &before, float want, float since) {
+		float draw = r.draw.is, soon = squash(since, 2 * d.lap + 0.5f), late = squash(since, 4 * d.lap + 8), both = (1 - r.pinned.is) * (1 - before.pinned.is);
+		float push = both * squash(r.bound.is - before.bound.is, 0.03f), moved = draw - before.draw.is;
+		crests[0] = max(draw, toward(crests[0], draw, soon)), crests[1] = max(draw, toward(crests[1], draw, late));
+		trough = min(draw, toward(trough, draw, soon));
+		unrest = toward(unrest, both * abs(moved), soon);
+		pinned[0] = toward(pinned[0], r.allPinned, soon), pinned[1] = toward(pinned[1], r.allPinned, late);
+		free = toward(draw, free, r.pinned.is), held = toward(held, r.bound.is, r.pinned.is), sincePinned = (1 - r.pinned.is) * (sincePinned + since);
+		mean = toward(mean, r.meanDraw.is, soon), bound = toward(bound, r.meanBound.is, soon);
+		followed = (1 - late) * followed + push * squash(moved, 0.03f), pushed = (1 - late) * pushed + push * push;
+		top = max(top, draw);
+		float all[16] = {squash(crests[0] - draw, 0.05f), squash(crests[1] - draw, 0.1f), squash(draw - trough, 0.05f), squash(unrest, 0.03f), pinned[0], pinned[1],
+						 squash(free - draw, 0.05f), squash(held - r.bound.is, 0.05f), squash(sincePinned, 2 * d.lap + 1), squash(draw - mean, 0.03f), squash(crests[0] - want, 0.03f),
+						 squash(crests[1] - want, 0.05f), squash(r.bound.is - bound, 0.03f), followed / (pushed + 0.5f), squash(top - draw, 0.15f), squash(bound - mean, 0.05f)};
+		std::copy_n(all, 16, shown);
+	}
+};
+
+struct Echo {
+	static constexpr int length = 160;
+	float draws[length] = {}, misses[length] = {}; // the newest first
+	int count = 0, at = 0;
+	float crest = 0, shown[16] = {}, coming = 0;
+
+	void note(int now, const Timing &d, float draw, float pinned) {
+		if (count == 0)
+			at = now - d.beat;
+		at = max(at, now - length * d.beat);
+		float x = toward(draw, crest = max(crest, draw), 0.5f * pinned * pinned);
+		for (; at + d.beat <= now; at += d.beat) {
+			float next = at + 2 * d.beat <= now && count > 0 ? draws[0] : x;
+			std::copy_backward(draws, draws + length - 1, draws + length);
+			draws[0] = next, count++;
+			for (int lag = 1, end = min(count, length); lag < end; lag++)
+				misses[lag] += (abs(next - draws[lag]) - misses[lag]) / min<float>(count - lag, lag + 30);
+			crest = toward(crest, draw, 1.f / length);
+		}
+		int period = 0;
+		float sum = 0, best = 1;
+		for (int lag = 1; lag < min(count, length); lag++) {
+			sum += misses[lag];
+			float miss = (misses[lag] + 0.01f) / (sum / lag + 0.01f) + 0.001f * lag + 2.f / (count - lag);
+			if (miss < best)
+				best = miss, period = lag;
+		}
+		auto ahead = [&](int beats) { return period == 0 ? x : draws[(period - beats % period) % period]; };
+		float lap = d.lap * 1000 / d.beat;
+		coming = 0;
+		for (int beats = lap * 0.4f; beats <= lap * 1.01f + 1; beats++)
+			coming = max(coming, ahead(beats));
+		for (int k = 0; k < 6; k++)
+			shown[k] = squash(ahead(0.25f * (k + 1) * lap + 0.51f) - x, 0.1f) * (1 - best);
+		for (int k = 0; k < 5; k++)
+			shown[6 + k] = squash(draws[min(2 << k, min(count, length) - 1)] - x, 0.1f);
+		shown[11] = 1 - best, shown[12] = squash(period, 3 * lap), shown[13] = squash(coming - draw, 0.1f), shown[14] = squash(misses[3], 0.02f), shown[15] = squash(crest - draw, 0.1f);
+	}
+};
+
 enum Told {
 	toldDraw,
 	toldBound,
@@ -120,6 +186,8 @@ struct Job {
 	Block memory, all;
 	float context[16] = {};
 	Rhythm rhythm;
+	Echo echo;
+	Value hold;
 	Value level, draws[2], lean, pull, lift, balance, heed, aim, shift;
 	float meanWant = 0, followed = 0, pushed = 0, dipDraw = 0, falls = 0, ordered = 0;
 	Part part, sent, apart;
@@ -144,6 +212,9 @@ struct Node {
 	int began = 0, stepped = 0, freed = 0;
 	float lastJob = 0, prior = 0.5f, peak = 0, idle = 9, late = 0, size = 0;
 	Block memory, told;
+	Past past;
+	float truth = 0;
+	bool waits = false;
 	Value high, low, mean, offset, need, lean, pull, lift, own;
 	Published want{{1}}, extra;
 
@@ -303,6 +374,11 @@ inline void Enclave::step(int now, Node &n, bool moved) {
 	const Block &all = j.all;
 	Value gap = tape.minus(r.meanBound, r.meanDraw);
 	float since = n.stepped == 0 ? 1e3f : seconds(now - n.stepped);
+	if (moved || n.stepped == 0 || (r.at <= n.began + device.window * 1000 && n.began > 0))
+		n.past.begin(r.draw.is);
+	else
+		n.past.note(device, r, n.before, n.want.is, since);
+	static const float nothing[16] = {};
 	Inputs inputs = {
 		{{r.bound, r.draw},
 		 {r.draw, n.before.draw},
@@ -326,9 +402,11 @@ inline void Enclave::step(int now, Node &n, bool moved) {
 		 float(r.bound.is > 0.995f)},
 		{r.pinned.id, r.pinned.id},
 		{&j.memory},
-		j.context,
+		{j.context, KNOB(PAST, 1) ? n.past.shown : nothing},
 	};
+	if (KNOB(DUMP, 0)) dumping = true;
 	Block o = tape.run(nodeNet, inputs, n.memory, 12, 15, limitFor(max(n.stake, leastStake / j.members.size()) * n.leverage));
+	tape.charge(n.memory[15].id, KNOB(AUX, 0) * n.stake * min(since, 1.f) * (n.memory.is[15] - squash(n.truth - r.draw.is, 0.05f)));
 	float gapApart = gap.is - all.is[toldGap];
 	if (moved) {
 		n.high = n.low = n.mean = j.key != 0 ? tape.toward({n.prior}, {1.05f}, o[11])
@@ -414,9 +492,12 @@ inline void Enclave::step(int now, Job &j) {
 		tape.linkBlocks(mean.id, x.id, part);
 	};
 	Value top{-1};
+	static const float nothing[16] = {};
+	float pasts[16] = {}, truth = 0;
 	for (Node *n : j.members) {
 		if (!isLive(now, *n))
 			continue;
+		sixteen(pasts) += sixteen(n->past.shown) / size, truth += n->truth / size;
 		add(all, n->told, 1 / size), add(allMemories, n->memory, 1 / size);
 		if (n->told.is[toldFresh] > 0 || freshCount == 0) {
 			float part = 1 / (freshCount > 0 ? freshCount : size);
@@ -434,7 +515,7 @@ inline void Enclave::step(int now, Job &j) {
 	j.pushed = kept * j.pushed + fresh.is[toldPushed] * freshPart;
 	Rhythm &y = j.rhythm;
 	if (age > device.lap + 0.0005f)
-		y.listen(now, device, draw.is, all.is[toldPinned], since);
+		y.listen(now, device, draw.is, all.is[toldPinned], since), j.echo.note(now, device, draw.is, all.is[toldPinned]);
 	auto [outOfDip, inside, turn] = y.foretell(now, device);
 	float passed = float(now % device.kind->cycle) / device.kind->cycle;
 	setContext(now, j);
@@ -460,13 +541,19 @@ inline void Enclave::step(int now, Job &j) {
 		 squash(y.period, 3 * device.lap)},
 		{all[toldPinned].id, fresh[toldPinned].id},
 		{&allMemories, &freshMemories},
-		j.context,
+		{j.context, KNOB(PAST, 1) ? pasts : nothing, KNOB(ECHO, 1) ? j.echo.shown : nothing},
 	};
+	if (KNOB(DUMP, 0)) dumping = true;
 	Block o = tape.run(jobNet, inputs, j.memory, 7, 9, 2 * limitFor(max(stake, leastStake)));
 	tape.charge(all[toldNeed].id, 0.02f * stake * since * all.is[toldNeed]); // nothing else keeps the needs' mean near 0
 	forget(j.level, since);
 	j.draws[0] = tape.toward(j.draws[0], draw, o[0]), j.draws[1] = tape.toward(j.draws[1], draw, o[1]);
 	j.level = tape.clamp(tape.plus(tape.toward(tape.toward(tape.toward(j.level, all[toldHigh], o[2]), top, o[3]), newest, o[4]), o[7]), -0.05f, 1.1f);
+	if (KNOB(ECHO, 1) && j.echo.count > 0)
+		j.level = tape.toward(j.level, {j.echo.coming}, tape.sigmoid(o[13]));
+	j.hold = KNOB(PAST, 1) ? tape.sigmoid(o[12]) : Value{};
+	float aux = KNOB(AUX, 0) * stake * min(since, 1.f);
+	tape.charge(o[14].id, aux * (o.is[14] - 2 * squash(truth - draw.is, 0.05f))), tape.charge(o[15].id, aux * (o.is[15] - j.members[0]->waits));
 	j.pull = o[5], j.balance = o[6], j.lift = o[8], j.lean = o[9], j.heed = tape.sigmoid(o[10]), j.aim = tape.sigmoid(o[11]);
 	j.all = all;
 	j.ordered = max(j.ordered, 3 * (all.is[toldLateAndLarge] - 0.8f / std::sqrt(size)));
@@ -487,6 +574,8 @@ inline void Enclave::blend(Node &n) {
 																	   {n.offset.id, pull},
 																	   {n.lift.id, 2 * j.lift.is},
 																	   {j.lift.id, 2 * n.lift.is}});
+	if (float under = n.past.crests[0] + n.last.error - n.own.is; under > 0)
+		n.own = tape.make(n.own.is + j.hold.is * under, {{n.own.id, 1 - j.hold.is}, {j.hold.id, under}});
 }
 
 inline void Enclave::sumUp(int now, Job &j) {
@@ -540,7 +629,7 @@ inline float Enclave::most(const Node &n) const {
 
 inline void Enclave::publish(int now, Node &n) {
 	const Job &j = *n.job;
-	float lowest = least(now, n), band = device.kind->slight;
+	float lowest = least(now, n), band = KNOB(WB, 1) * device.kind->slight * clamp(1.6f * (n.want.is + device.lowest), 0.2f, 1);
 	Value want = tape.clamp(j.shift.id != 0 ? tape.plus(n.own, j.shift) : n.own, lowest, max(most(n), lowest), 0.01f);
 	move(n.want, want, band, n.met ? n.writeCost : 0, want.is == 0 || want.is == 1 || n.want.is < lowest);
 	if (j.key == 0 || j.members.size() == 1) {
@@ -549,8 +638,8 @@ inline void Enclave::publish(int now, Node &n) {
 	}
 	float apart = n.need.is - j.all.is[toldNeed], times = 2 * j.balance.is;
 	Value extra = tape.make(times * apart, {{j.balance.id, 2 * apart}, {n.need.id, times}, {j.all[toldNeed].id, -times}});
-	extra.is -= clamp(extra.is, -0.01f, 0.01f);
-	move(n.extra, tape.clamp(extra, -0.3f, 0.3f), 2 * band, n.met ? 0 : n.writeCost, extra.is == 0);
+	extra.is -= clamp(extra.is, -KNOB(XZ, 0.01f), KNOB(XZ, 0.01f));
+	move(n.extra, tape.clamp(extra, -0.3f, 0.3f), KNOB(XB, 2) * device.kind->slight, n.met ? 0 : n.writeCost, extra.is == 0);
 }
 
 // move lets the gradient pass as if there were no dead band. A write is charged as a smooth function of the change that caused it.

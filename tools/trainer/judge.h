@@ -5,6 +5,7 @@
 
 struct Scores {
 	double misplaced = 0, workLost = 0;						  // in percent
+	double starts = 0, waited = 0, slowStarts = 0;			  // jobs that started late, their seconds of start_ms, and those with over 2.5 laps
 	double writes = 0, runs = 0;							  // for each node and second
 	double owedToMachine = 0, owedToJob = 0, lastingDebt = 0; // 1 if that rule of reuse broke
 
@@ -19,7 +20,7 @@ class Judge {
 	Judge(const Machine &m, Tape &tape, const Water &water, const Workload &workload)
 		: stake(100 / (m.cap() * m.secondsOf(m.ticks))), m(m), tape(tape), water(water), workload(workload), padded(m.padded()), cap(m.cap()),
 		  allowance(0.005f + m.device.error + m.device.bias + 0.01f * m.lap() * (m.mixed ? 0.5f : 1)), memory(10 + std::ceil(m.lap() * 10 - 0.01f)),
-		  synchronous(m.hasSynchronousJobs()), ideals(memory, 0), lowered(memory, 0), owedToJobs(workload.jobs.size()) {}
+		  synchronous(m.hasSynchronousJobs()), ideals(memory, 0), lowered(memory, 0), owedToJobs(workload.jobs.size()), started(workload.jobs.size()) {}
 
 	// sample compares the bounds with the ideal, in an instant that stands for some hundredths of a second.
 	void sample(int tick, const PerNode &bound, float hundredths) {
@@ -32,6 +33,7 @@ class Judge {
 		}
 		if (tick >= m.zero)
 			misplaced += missed, idealEnergy += due;
+		timeStarts(tick, bound, hundredths);
 		judgeJobsWhole(ideal);
 		for (int i = 0; i < padded; i++)
 			leastIdeal[i] = min(leastIdeal[i], ideal[i]);
@@ -44,20 +46,21 @@ class Judge {
 		for (int i = 0; i < m.count(); i++) {
 			if (lacked[i] > 0 && tick >= m.zero)
 				tape.charge(bounds.ids[i], -water.weights[i] * lacked[i] * price * m.slots[m.nodes[i].slot].care);
-			lacked[i] = 0;
+			tape.charge(bounds.ids[i], -water.weights[i] * hurried[i] * stake / 100);
+			lacked[i] = hurried[i] = 0;
 		}
 		if ((tick + 1) * m.kind->tick % 100 == 0)
 			noteDebts(tick, bounds, cycleEnds);
 	}
 
 	Scores finish() {
-		Scores s;
+		Scores &s = scores;
 		s.misplaced = 100 * misplaced / idealEnergy;
 		s.workLost = synchronous ? chargeForWork() : 0;
 		float price = m.kind->price.reuse;
-		s.owedToMachine = chargeForDebts(owed, price * 300 * allowance);
+		s.owedToMachine = chargeForDebts(owed, price * 300 * allowance, 0.8f);
 		for (const vector<Value> &debts : owedToJobs)
-			if (chargeForDebts(debts, price * (m.kind->slow ? 8 : 4)))
+			if (chargeForDebts(debts, price * (m.kind->slow ? 8 : 4), KNOB(NEAR, 0.65f)))
 				s.owedToJob = 1;
 		s.lastingDebt = !synchronous && chargeForLastingDebts(price * (m.kind->slow ? 15 : 2));
 		return s;
@@ -74,7 +77,7 @@ class Judge {
 	bool synchronous;
 
 	double misplaced = 0, idealEnergy = 0;
-	PerNode ideal, lacked;
+	PerNode ideal, lacked, hurried;
 	float idealDepth = 0.5f, loweredDepth = 0.5f;
 	PerNode leastIdeal{9}, leastUnhindered{9}; // in this tenth of a second
 	Ring<PerNode> ideals, lowered;			   // those of the last tenths
@@ -84,6 +87,29 @@ class Judge {
 	vector<vector<Value>> owedToJobs;
 	vector<Value> lasting;
 	vector<char> rested; // whether that is when the policy is to pay a lasting debt
+
+	Scores scores;
+	vector<char> started;
+
+	// timeStarts charges extra for what a new job lacks until it has nearly all its ideal, and the more the longer that takes.
+	void timeStarts(int tick, const PerNode &bound, float hundredths) {
+		for (size_t k = 0; k < m.slots.size(); k++) {
+			const Progress *p = workload.running[k];
+			if (!p || started[p->key - 1] || p->job->start <= m.zero * m.kind->hundredths())
+				continue;
+			const Slot &s = m.slots[k];
+			float due = 0, drawn = 0, waited = (tick * m.kind->hundredths() - p->job->start) / 100.f, laps = waited / (m.lap() + 0.1f);
+			for (int i = s.first; i < s.end; i++)
+				due += ideal[i], drawn += min(workload.demand[i], bound[i]);
+			if (drawn >= 0.95f * due) {
+				started[p->key - 1] = true;
+				scores.starts++, scores.waited += waited, scores.slowStarts += laps > 2.5f;
+				continue;
+			}
+			for (int i = s.first; i < s.end; i++)
+				hurried[i] += hundredths * KNOB(START, 1) * min(laps, 4.f) * (ideal[i] > bound[i]);
+		}
+	}
 
 	void judgeJobsWhole(PerNode &x) const {
 		for (size_t k = 0; synchronous && k < m.slots.size(); k++) {
@@ -197,8 +223,7 @@ class Judge {
 	}
 
 	// chargeForDebts pushes against debts that come near their allowance for more than 5.5 s in 20. It reports whether they broke the rule.
-	bool chargeForDebts(const vector<Value> &debts, float price) {
-		constexpr float near = 0.8f;
+	bool chargeForDebts(const vector<Value> &debts, float price, float near) {
 		int count = debts.size();
 		vector<float> nearly(count + 1), over(count + 1); // running counts of tenths, of which the first is smooth
 		for (int t = 0; t < count; t++) {

@@ -16,13 +16,14 @@ class Lesson {
 	Lesson(const Class &kind, uint64_t seed) : r{seed * 0x2545f4914f6cdd1d}, slow(kind.slow) {
 		family = drawFamily(kind);
 		synchronous = family < scarceMachines && r.chance(kind.chance.synchronous);
+		if (KNOB(ONLY, 0)) family = hardCases, synchronous = KNOB(ONLY, 0) == 2;
 		drawHardware(kind);
 		if (family == tinyMachines)
 			drawTinyMachine();
 		else if (family == scarceMachines)
 			drawScarceMachine();
 		else if (family == hardCases)
-			synchronous ? drawHardSynchronousCase() : drawHardCase();
+			!synchronous ? drawHardCase() : r.chance(KNOB(ONLY, 0) ? 1 : 0.4f) ? drawScatteredJobs() : drawHardSynchronousCase();
 		else if (family == busyMachines)
 			drawBusyMachine();
 		else if (r.chance(kind.chance.uneven))
@@ -35,7 +36,7 @@ class Lesson {
 
   private:
 	Random r;
-	bool slow, synchronous;
+	bool slow, synchronous, fragmented = false;
 	int zero, end;		// in hundredths
 	int perAgent;		// how many nodes share the instants of their samples
 	float demanded = 0; // by the jobs so far, on average
@@ -53,21 +54,21 @@ class Lesson {
 			return scarceMachines;
 		if (r.chance(kind.chance.hard))
 			return hardCases;
-		return r.chance(0.3f) ? busyMachines : usualMachines;
+		return r.chance(0.35f) ? busyMachines : usualMachines;
 	}
 
 	// ---- Devices ----
 
 	void drawHardware(const Class &kind) {
 		m.kind = &kind, m.ticks = kind.length * 1000 / kind.tick;
-		Device &d = m.device = drawDevice(r.chance(family == tinyMachines ? 0.7f : 0.2f));
+		Device &d = m.device = drawDevice(r.chance(family == tinyMachines ? 0.7f : family == hardCases ? 0.3f : 0.17f));
 		d.answers = d.settle > 0 && r.chance(kind.tick < 50 ? 0.5f : 0.15f);
 		d.counts = r.chance(0.04f);
 		// Real devices obey well before their sheets say. A node that follows a cut then seems to have watts to spare.
 		if (r.chance(kind.chance.prompt))
 			d.obeys = d.settle * r.uniform();
-		if (r.chance(0.15f))
-			m.lowest = family == tinyMachines && r.chance(0.2f) ? r.between(1, 4) : r.between(0.15f, 1);
+		if (r.chance(0.2f))
+			m.lowest = family == tinyMachines && r.chance(0.2f) ? r.between(1, 4) : r.chance(0.4f) ? r.scale(0.02f, 0.2f) : r.between(0.15f, 1);
 		m.idle = r.chance(0.85f) ? 0 : r.between(0, 0.15f);
 		m.pools = r.chance(0.9f), m.mixed = slow && r.chance(family >= scarceMachines ? 0.3f : 0.1f);
 		if (r.chance(0.55f))
@@ -75,7 +76,7 @@ class Lesson {
 		else if (r.chance(0.85f)) // or else its jobs are running when the manager starts
 			m.zero = (d.window + d.settle + d.sample) * r.between(0.6f, 1.5f) + 2, m.deafUntil = r.between(0, 1.2f) * (d.window + d.settle);
 		zero = m.zero * kind.hundredths(), end = m.ticks * kind.hundredths();
-		perAgent = r.oneOf({1, 1, 1, 8, 8, 32});
+		perAgent = r.oneOf({1, 1, 1, 8, 8, 8, 32});
 	}
 
 	// drawDevice returns the device that the class is named after, or any other of the class.
@@ -131,14 +132,15 @@ class Lesson {
 
 	// addSlot spreads its nodes over some enclaves. Its weight makes it stand for a larger job, which would be dear to play.
 	Slot &addSlot(int size, std::optional<float> weight = {}, std::optional<int> enclave = {}) {
-		int first = m.count(), firstEnclave = enclave.value_or(r.between(0, mostEnclaves)), phase = 0;
+		int first = m.count(), firstEnclave = enclave.value_or(r.between(0, poolCount)), phase = 0;
 		int parts = enclave || size == 1 ? 1 : size < 16 ? r.oneOf({1, 1, 2}) : r.oneOf({1, 2, 2, 3, 4});
-		bool scattered = !enclave && r.chance(family == busyMachines ? 0.7f : 0.1f);
+		bool scattered = !enclave && r.chance(fragmented ? 0.8f : 0.1f);
+		float splits = min(r.between(1, 7) / size, 0.5f);
 		bool tail = !enclave && size > 4 && r.chance(0.15f); // one node is in an enclave of its own
 		for (int i = 0, part = 0; i < size; i++) {
 			phase = i % perAgent != 0 ? phase : r.between(0, m.device.sample);
 			if (scattered)
-				part = min(part + r.chance(2.5f / size), mostEnclaves - 1);
+				part = min(part + r.chance(splits), mostEnclaves - 1);
 			else
 				part = tail ? i == size - 1 : i * parts / size;
 			m.nodes.push_back({int(m.slots.size()), (firstEnclave + part) % mostEnclaves, phase, m.device.bias * r.between(-1, 1)});
@@ -267,6 +269,7 @@ class Lesson {
 		for (int k = 0; k < count; k++) {
 			bool waits = synchronous && (k == 0 || !mixed || r.chance(0.5f));
 			Slot &s = addSlot(anySize(k == 0 && count < 4, waits));
+			s.weight *= k == 0 && r.chance(0.3f) ? r.between(2, 6) : 1; // a giant
 			if (r.chance(k > 0 ? 0.15f : synchronous ? 0 : 0.06f))
 				continue; // its nodes are idle
 			if (!synchronous && r.chance(0.08f)) {
@@ -287,6 +290,7 @@ class Lesson {
 
 	// A full machine of small jobs that follow each other closely.
 	void drawBusyMachine() {
+		fragmented = true;
 		float longestGap = r.oneOf({100, 100, 800});
 		for (int k = 0; k < 8; k++) {
 			Slot &s = k == 0 ? addSlot(24, r.scale(0.25f, 1)) : addSlot(r.oneOf({2, 4, 8, 8, 12}));
@@ -309,7 +313,7 @@ class Lesson {
 			for (int k = 0; k < count; k++) {
 				Style style = plainStyle();
 				style.spread = max(style.spread, spread);
-				addShapedJob(addSlot(count > 3 ? 1 : anySize(k == 0, false)), style, zero, end, shape);
+				addShapedJob(addSlot(count > 6 ? 1 : count > 3 ? 12 : anySize(k == 0, false)), style, zero, end, shape);
 			}
 		};
 		auto addUnannounced = [&](Slot &s, Shape shape) {
@@ -322,7 +326,7 @@ class Lesson {
 		bool poorSensor = m.kind->name == "lagging" && r.chance(0.4f);
 		if (poorSensor)
 			drawPoorSensor();
-		switch (poorSensor ? calm : r.pick({calm,	calm,  loners, risesInTurn, risesInTurn, rises, swings, swings, swings, loners, loners,
+		switch (KNOB(ONLY, 0) ? swings : poorSensor ? calm : r.pick({calm,	calm,  loners, risesInTurn, risesInTurn, rises, swings, swings, swings, swings, swings, loners, loners,
 											loners, brief, brief,  uneven,		climbs,		 fades, wakes,	wakes,	wakes,	crowd,	crowd})) {
 		case calm:
 			addJobs(few, r.pick({heavy, light}));
@@ -334,7 +338,7 @@ class Lesson {
 			for (int k = 0, size = r.oneOf({2, 8, 8}); k < 6; k++)
 				addShapedJob(addSlot(size, 1), plainStyle(), zero, end, oneRise);
 			break;
-		case swings: addJobs(few, slow && r.chance(0.5f) ? training : shimmer); break;
+		case swings: addJobs(r.oneOf({1, 1, 2, 3, 6}), r.chance(slow ? 0.5f : 0.2f) ? training : shimmer); break;
 		case loners: addJobs(20, levels); break;
 		case uneven: addJobs(few, r.pick({heavy, light}), r.between(0.1f, 0.3f)); break;
 		case climbs: addJobs(few, stairs); break;
@@ -388,6 +392,21 @@ class Lesson {
 		addFiller(0.02f, 0.85f);
 		if (trial == capRises)
 			m.otherCap = {{0, int(m.ticks * r.between(0.15f, 0.45f))}, peaks * r.between(0.1f, 0.6f) + m.idle * m.ranges()};
+	}
+
+	// Small jobs in crumbs, which meet at barriers more often than a sensor reads. Each crumb's waits hide what the others lack.
+	void drawScatteredJobs() {
+		fragmented = true;
+		for (int k = 0; k < 5; k++) {
+			Style style = synchronousStyle();
+			Job &j = style.job;
+			j.sync = std::round(r.scale(5, 20 + 100 * m.lap())), j.wait = r.between(0.05f, 0.6f), j.noise = r.scale(0.005f, 0.045f);
+			j.announced = r.chance(0.7f), j.tier = r.oneOf({0, 1}), style.spread = r.between(0.01f, 0.055f);
+			addShapedJob(addSlot(r.oneOf({6, 8, 12, 20})), style, r.chance(0.3f) ? zero : toward(zero, lateStart(), 0.6f), end,
+						 r.pick({nearlyFull, nearlyFull, heavy, twoLevels, twoLevels, checkpoints}));
+			demanded += 0.15f * m.slots.back().whole();
+		}
+		addFiller(0.15f, 0.85f);
 	}
 
 	// One small job pays for all that the others leave unused. Some idle nodes may start work with no notice.

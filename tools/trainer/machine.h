@@ -36,7 +36,7 @@ inline const Class classes[] = {
 	{"quick",     10,  4000, 0.002, false, 24,  2, {0.5, 0.06, 3,   4  }, {0.12, 0.3, 0.3,  0.5 , 0.08}},
 	{"middling",  20,  4000, 0.004, false, 34,  3, {0.9, 0.1,  3,   3  }, {0.12, 0.3, 0.15, 0.55, 0.08}},
 	{"lagging",   50,  4000, 0.004, false, 45,  8, {0.4, 0.2,  8,   1  }, {0.35, 0.5, 0.12, 0.5 , 0.6 }},
-	{"slow",     100,  8000, 0.006, true,  75, 15, {0.8, 0.45, 3,   0.1}, {0.12, 0.3, 0.08, 0.5 , 0.25}},
+	{"slow",     100,  8000, 0.006, true,  75, 15, {0.8, 0.55, 3,   0.1}, {0.12, 0.3, 0.08, 0.5 , 0.25}},
 	{"sliding",  100,  8000, 0.006, true,  60, 15, {1,   0.2,  3,   0.1}, {0.12, 0.3, 0.08, 0.6 , 0.25}},
 	{"untimed",  100, 10000, 0.006, true,  90, 40, {0.5, 0,    0.3, 0.1}, {0.05, 0.3, 0.08, 0.5 , 0.08}},
 };
@@ -88,7 +88,9 @@ struct Stretch {
 	bool has(int tick) const { return from <= tick && tick < to; }
 };
 
-constexpr int mostNodes = 272, mostEnclaves = 4;
+constexpr int mostNodes = 272, mostEnclaves = 8;
+// A real enclave has many more nodes than one here, and they hand watts to each other. So in that, several here act as one.
+constexpr int poolCount = 4;
 
 // PerNode is a number for each node. Loops over it run to Machine::padded, so that they need no remainder.
 template <class T> struct alignas(64) PerNodeOf : std::array<T, mostNodes> {

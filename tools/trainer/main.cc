@@ -9,6 +9,7 @@
 #include <cstring>
 #include <deque>
 #include <fstream>
+#include <functional>
 #include <iostream>
 #include <thread>
 #include <utility>
@@ -35,16 +36,16 @@ void save(const std::string &path, const vector<float> &some) {
 // startAsPoller makes networks that follow a free reading with a margin, and climb while pinned.
 void startAsPoller() {
 	Random random{1};
-	auto cell = [](int layer, int row, int column) -> float & { return weights.forwards[layerAt(layer) + row * width + column]; };
+	auto cell = [](int layer, int row, int column) -> float & { return weights.forwards[layerAt(layer) + row * columnsOf(layer) + column]; };
 	for (int layer = 0; layer < layerCount; layer++)
 		for (int row = 0; row < rowsOf[layer]; row++)
-			for (int k = 0; k < width; k++)
+			for (int k = 0; k < columnsOf(layer); k++)
 				cell(layer, row, k) = random.between(-1, 1) * std::sqrt(6.f / rowsOf[layer]) * (layer % 3 < 2 ? 1 : k < 16 ? 0.03f : 0.5f);
 	for (int layer : {0, 1}) // the first unit of each says whether the node is pinned
 		for (int row = 0; row < rowsOf[layer]; row++)
 			cell(layer, row, 0) = row == (layer == 0 ? factsAt : 0);
 	cell(2, 0, 4) = -3, cell(2, 0, 12) = 1.5f;
-	const float ofNode[16] = {-2, -1, -3, -3, 0.5f, -1, 1, -4, -3, 0, 0, 0, 1, 0, 0, 2}, ofJob[16] = {0, -3, -1, -3, -2, -2, -1};
+	const float ofNode[16] = {-2, -1, -3, -3, 0.5f, -1, 1, -4, -3, 0, 0, 0, 1, 0, 0, 2}, ofJob[16] = {0, -3, -1, -3, -2, -2, -1, 0, 0, 0, 0, 0, -2, -3};
 	for (int k = 0; k < 16; k++) {
 		cell(2, width, k) = ofNode[k], cell(5, width, k) = ofJob[k];
 		cell(2, width, 16 + k) = 1.5f - 0.3f * k, cell(5, width, 16 + k) = 1 - 0.3f * k; // memories of many lengths
@@ -52,7 +53,7 @@ void startAsPoller() {
 }
 
 // inParallel calls a function with each number under count, and a tape. No result depends on how many threads there are.
-template <class Function> void inParallel(int count, Function function) {
+void inParallel(int count, std::function<void(int, Tape &)> function) {
 	static std::deque<Tape> tapes(getenv("THREADS") ? atoi(getenv("THREADS")) : std::thread::hardware_concurrency());
 	std::atomic<int> next = 0;
 	vector<std::jthread> threads;
@@ -71,7 +72,8 @@ class Tally {
 		bool synchronous = lesson.m.hasSynchronousJobs();
 		Sum &sum = sums[lesson.family][synchronous];
 		sum.count++, sum.loss += synchronous ? s.workLost : s.misplaced, sum.broke += s.broke();
-		count++, writes += s.writes, runs += s.runs;
+		all += synchronous ? lesson.m.kind->price.work * s.workLost + 0.2f * s.misplaced : s.misplaced;
+		starts += s.starts, waited += s.waited, slowStarts += s.slowStarts, count++, writes += s.writes, runs += s.runs;
 	}
 
 	// print gives each family's misplaced_pct, and then its work_lost_pct. In brackets is the percentage that broke reuse.
@@ -84,7 +86,8 @@ class Tally {
 				if (sum.count > 0)
 					printf(" %.2f (%.1f)", sum.loss / sum.count, 100 * sum.broke / sum.count);
 		}
-		printf("  writes %.2f  runs %.1f\n", writes / count, runs / count);
+		printf("  ALL %.3f", all / count);
+		printf("  writes %.2f  runs %.1f  start %.2f (%.1f)\n", writes / count, runs / count, waited / starts, 100 * slowStarts / starts);
 		fflush(stdout);
 	}
 
@@ -92,11 +95,11 @@ class Tally {
 	struct Sum {
 		double count = 0, loss = 0, broke = 0;
 	} sums[familyCount][2];
-	double count = 0, writes = 0, runs = 0;
+	double all = 0, starts = 0, waited = 0, slowStarts = 0, count = 0, writes = 0, runs = 0;
 };
 
 void check(const Class &kind) {
-	vector<std::optional<Lesson>> lessons(1000);
+	vector<std::optional<Lesson>> lessons(KNOB(CHECKS, 1000));
 	vector<Scores> scores(lessons.size());
 	inParallel(lessons.size(), [&](int k, Tape &tape) { scores[k] = Play(lessons[k].emplace(kind, k + 1).m, tape, k).run(); });
 	Tally tally;
@@ -130,8 +133,7 @@ class Course {
 				failed.push_back({e.seed, e.repeats + 1});
 			addClipped(e.gradient, sum);
 		}
-		for (int layer = 0; layer < layerCount; layer++)
-			optimisers[layer].step(weights.forwards + layerAt(layer), sum.data() + layerAt(layer), rate);
+		inParallel(layerCount, [&](int layer, Tape &) { optimisers[layer].step(weights.forwards + layerAt(layer), sum.data() + layerAt(layer), rate); });
 	}
 
   private:
@@ -203,7 +205,7 @@ void transcribe(const Class &kind, uint64_t seed, Tape &tape) {
 
 void score(const Class &kind, Tape &tape) {
 	Machine m = readMachine(std::cin, kind);
-	Scores s = Play(m, tape, 1).run();
+	Play play(m, tape, KNOB(SEED, 1)); if (KNOB(SHOW, 0)) play.transcript = stdout; Scores s = play.run();
 	printf("misplaced_pct %.3f\nwork_lost_pct %.3f\nchanges_per_s %.0f\nruns %.2f\n", s.misplaced, s.workLost, s.writes * m.count(), s.runs);
 }
 

@@ -3,17 +3,23 @@
 
 #include "maths.h"
 
-constexpr int width = 48; // units in a layer
+#ifndef WIDTH
+#define WIDTH 48
+#endif
+constexpr int width = WIDTH; // units in a hidden layer
+constexpr int outputs = 48;	 // a block of results, and two that update the memory
 
 enum Net { nodeNet, jobNet };
 
 // A network's inputs come in blocks of 16. Those of others are the job's memory for a node, and two means of its nodes' memories for a job.
 enum InputBlock { fineAt = 0, coarseAt = 16, factsAt = 32, memoryAt = 48, othersAt = 64 };
-constexpr int inputsOf[2] = {96, 112}; // the last block is the context
+constexpr int tracedOf[2] = {80, 96}; // the inputs after these pass no gradient
+constexpr int inputsOf[2] = {112, 144};
 
 // Each network has three layers. A layer is a matrix with a row for each input, and a last row of biases.
 constexpr int layerCount = 6, rowsOf[layerCount] = {inputsOf[nodeNet], width, width, inputsOf[jobNet], width, width};
-constexpr int layerAt(int layer) { return layer == 0 ? 0 : layerAt(layer - 1) + (rowsOf[layer - 1] + 1) * width; }
+constexpr int columnsOf(int layer) { return layer % 3 == 2 ? outputs : width; }
+constexpr int layerAt(int layer) { return layer == 0 ? 0 : layerAt(layer - 1) + (rowsOf[layer - 1] + 1) * columnsOf(layer - 1); }
 constexpr int weightCount = layerAt(layerCount);
 
 struct Weights {
@@ -22,9 +28,9 @@ struct Weights {
 
 	void transpose() {
 		for (int layer = 0; layer < layerCount; layer++)
-			for (int row = 0; row < rowsOf[layer]; row++)
-				for (int k = 0; k < width; k++)
-					backwards[layerAt(layer) + k * rowsOf[layer] + row] = forwards[layerAt(layer) + row * width + k];
+			for (int row = 0, rows = layer % 3 == 0 ? tracedOf[layer / 3] : width, at = layerAt(layer); row < rows; row++)
+				for (int k = 0; k < columnsOf(layer); k++)
+					backwards[at + k * rows + row] = forwards[at + row * columnsOf(layer) + k];
 	}
 };
 
@@ -58,7 +64,7 @@ inline void runForwards(const Weights &weights, Net net, Activations &a, float *
 	multiply<width, width>(matrix(1), a.first, a.second, true);
 	for (float &x : a.second)
 		x = max(x, 0.f);
-	multiply<width, width>(matrix(2), a.second, out, true);
+	multiply<width, outputs>(matrix(2), a.second, out, true);
 }
 
 // Backwards takes one network's runs backwards, and adds the gradient of its weights to a sum.
@@ -72,17 +78,17 @@ class Backwards {
 	void run(const Activations &a, const float *ofOutputs, float *ofInputs) {
 		auto matrix = [&](int layer) { return weights.backwards + layerAt(3 * net + layer); };
 		auto &d = ofSums[waiting];
-		std::copy_n(ofOutputs, width, d[2]);
-		multiply<width, width>(matrix(2), d[2], d[1], false);
+		std::copy_n(ofOutputs, outputs, d[2]);
+		multiply<outputs, width>(matrix(2), d[2], d[1], false);
 		for (int k = 0; k < width; k++)
 			d[1][k] = a.second[k] > 0 ? d[1][k] : 0;
 		multiply<width, width>(matrix(1), d[1], d[0], false);
 		for (int k = 0; k < width; k++)
 			d[0][k] = a.first[k] > 0 ? d[0][k] : 0;
 		if (net == nodeNet)
-			multiply<width, inputsOf[nodeNet]>(matrix(0), d[0], ofInputs, false);
+			multiply<width, tracedOf[nodeNet]>(matrix(0), d[0], ofInputs, false);
 		else
-			multiply<width, inputsOf[jobNet]>(matrix(0), d[0], ofInputs, false);
+			multiply<width, tracedOf[jobNet]>(matrix(0), d[0], ofInputs, false);
 		runs[waiting++] = &a;
 		if (waiting == batch)
 			flush();
@@ -98,29 +104,28 @@ class Backwards {
 	alignas(64) float ofSums[batch][3][width];
 
 	void flush() {
-		for (int layer = 0; layer < 3; layer++) {
-			float *matrix = gradient + layerAt(3 * net + layer);
-			int rows = rowsOf[3 * net + layer];
-			for (int row = 0; row < rows; row += 8)
-				addEightRows(layer, row, matrix + row * width);
-			for (int r = 0; r < waiting; r++)
-				for (int k = 0; k < width; k++)
-					matrix[rows * width + k] += ofSums[r][layer][k];
-		}
+		flush<width>(0), flush<width>(1), flush<outputs>(2);
 		waiting = 0;
 	}
 
-	void addEightRows(int layer, int first, float *to) {
-		constexpr int blocks = width / 16;
-		Sixteen sums[8][blocks] = {};
-		for (int r = 0; r < waiting; r++) {
-			const float *in = (layer == 0 ? runs[r]->in : layer == 1 ? runs[r]->first : runs[r]->second) + first;
-			for (int row = 0; row < 8; row++)
+	template <int columns> void flush(int layer) {
+		constexpr int blocks = columns / 16, together = blocks > 3 ? 4 : 8;
+		float *matrix = gradient + layerAt(3 * net + layer);
+		int rows = rowsOf[3 * net + layer];
+		for (int first = 0; first < rows; first += together) {
+			Sixteen sums[together][blocks] = {};
+			for (int r = 0; r < waiting; r++) {
+				const float *in = (layer == 0 ? runs[r]->in : layer == 1 ? runs[r]->first : runs[r]->second) + first;
+				for (int row = 0; row < together; row++)
+					for (int k = 0; k < blocks; k++)
+						sums[row][k] += in[row] * sixteen(ofSums[r][layer] + 16 * k);
+			}
+			for (int row = 0; row < together; row++)
 				for (int k = 0; k < blocks; k++)
-					sums[row][k] += in[row] * sixteen(ofSums[r][layer] + 16 * k);
+					sixteen(matrix + (first + row) * columns + 16 * k) += sums[row][k];
 		}
-		for (int row = 0; row < 8; row++)
-			for (int k = 0; k < blocks; k++)
-				sixteen(to + row * width + 16 * k) += sums[row][k];
+		for (int r = 0; r < waiting; r++)
+			for (int k = 0; k < columns; k++)
+				matrix[rows * columns + k] += ofSums[r][layer][k];
 	}
 };

@@ -61,15 +61,15 @@ struct Matrix {
 // Optimiser moves one layer's weights.
 class Optimiser {
   public:
-	explicit Optimiser(int layer) : rows(rowsOf[layer] + 1), left(rows), right(width), mean(rows, width), square(rows, width) {}
+	explicit Optimiser(int layer) : rows(rowsOf[layer] + 1), columns(columnsOf(layer)), left(rows), right(columns), mean(rows, columns), square(rows, columns) {}
 
 	void step(float *weights, const float *gradient, float rate) {
-		constexpr float decay = 0.08f; // of all but the biases
-		Matrix g(rows, width);
+		float decay = KNOB(DECAY, 0.08f); // of all but the biases
+		Matrix g(rows, columns);
 		std::copy_n(gradient, g.cells.size(), g.cells.begin());
 		left.moments.moveToward(g * g.transposed(), 0.01f);
 		right.moments.moveToward(g.transposed() * g, 0.01f);
-		mean.moveToward(g, 0.1f);
+		mean.moveToward(g, KNOB(MOM, 0.1f));
 		Matrix back = right.basis.transposed(), turned = left.basis * g * back, move = left.basis * mean * back;
 		steps++;
 		for (size_t k = 0; k < g.cells.size(); k++) {
@@ -77,8 +77,8 @@ class Optimiser {
 			move.cells[k] = clamp(move.cells[k] / (std::sqrt(square.cells[k]) + 1e-9f), -1, 1);
 		}
 		move = left.basis.transposed() * move * right.basis;
-		for (int k = 0; k < rows * width; k++)
-			weights[k] -= rate * (move.cells[k] + (k < (rows - 1) * width ? decay * weights[k] : 0));
+		for (int k = 0; k < rows * columns; k++)
+			weights[k] -= rate * (move.cells[k] + (k < (rows - 1) * columns ? decay * weights[k] : 0));
 		if (steps < 10 || steps % 10 == 0)
 			left.refine(), right.refine();
 	}
@@ -102,7 +102,7 @@ class Optimiser {
 			basis.orthonormalise();
 		}
 	};
-	int rows, steps = 0;
+	int rows, columns, steps = 0;
 	Side left, right;
 	Matrix mean, square;
 };

@@ -139,7 +139,7 @@ class Devices {
 		: offers(m.device.lap() + 2, {first}), bounds(m.device.lap() + 2, {first}), settings(m.device.lap() + 2, first), believed(m.device.lap() + 2, first),
 		  held(first), m(m), d(m.device), tape(tape), water(water), padded(m.padded()), ranges(m.ranges()), asked(first) {
 		for (int i = 0; i < m.count(); i++)
-			members[m.nodes[i].enclave].push_back(i), weightsIn[m.nodes[i].enclave][i] = water.weights[i];
+			members[m.nodes[i].enclave % poolCount].push_back(i), weightsIn[m.nodes[i].enclave % poolCount][i] = water.weights[i];
 	}
 
 	void step(int tick, const Powers &shares) {
@@ -158,8 +158,8 @@ class Devices {
 	float ranges;
 	PerNode asked, flying{-1}, waiting{-1}; // the newest write, the one under way and the one after it; negative for none
 	PerNodeOf<int> lands;
-	vector<int> members[mostEnclaves];
-	PerNode weightsIn[mostEnclaves], lacks;
+	vector<int> members[poolCount];
+	PerNode weightsIn[poolCount], lacks;
 	PerNodeOf<int> heldIds;
 
 	// findHighestOffer gives the places on the tape of the highest offers in some ticks. Of equal ones it takes the oldest.
@@ -187,9 +187,9 @@ class Devices {
 		findHighestOffer(tick - d.write - d.settle, tick - 1, heldIds);
 		for (int i = 0; i < padded; i++)
 			lacks[i] = max(shares.is[i] - held[i], 0.f);
-		Value needs[mostEnclaves], granted = shareRoom(shares, needs);
+		Value needs[poolCount], granted = shareRoom(shares, needs);
 		const Powers &before = offers[tick - 1];
-		for (int e = 0; e < mostEnclaves; e++) {
+		for (int e = 0; e < poolCount; e++) {
 			float slack = 5e-4f * sum(weightsIn[e], water.ones);
 			bool barred = needs[e].is < -slack;
 			Value left = barred || granted.is == 0 ? Value{1} : evenLack(e, shares, {needs[e].is + slack, needs[e].id}, granted);
@@ -207,7 +207,7 @@ class Devices {
 	// shareRoom plays the root. It fills in what each enclave needs on top of what it holds, and returns the part of that for which there is room.
 	Value shareRoom(const Powers &shares, Value *needs) {
 		Value room{water.budget - sum(water.weights, held), tape.reserve()}, needed{1e-9f, tape.reserve()};
-		for (int e = 0; e < mostEnclaves; e++) {
+		for (int e = 0; e < poolCount; e++) {
 			needs[e] = {sum(weightsIn[e], shares.is) - sum(weightsIn[e], held), tape.reserve()};
 			for (int i : members[e]) {
 				tape.link(needs[e].id, shares.ids[i], water.weights[i]);

@@ -34,9 +34,10 @@ struct Inputs {
 	float facts[16];
 	int pinnedIds[2]; // the first two facts say what is pinned, and only they pass a gradient
 	const Block *others[2];
-	const float *context;
+	const float *plain[3]; // blocks that pass no gradient
 };
 
+inline bool dumping;
 class Tape {
   public:
 	const Weights *weights = nullptr;
@@ -94,7 +95,7 @@ class Tape {
 	};
 	struct Run {
 		Activations activations;
-		float slopes[width], kept[16], excess[16], limit;
+		float slopes[::outputs], kept[16], excess[16], limit;
 		Net net;
 		int linksBefore, outputs, differences[16][2], pinned[2], memory, others[2];
 	};
@@ -132,11 +133,13 @@ inline Block Tape::run(Net net, const Inputs &inputs, Block &memory, int gates, 
 		sixteen(in + othersAt + 16 * k) = sixteen(inputs.others[k]->is);
 		r.others[k] = inputs.others[k]->id;
 	}
-	sixteen(in + inputsOf[net] - 16) = sixteen(inputs.context);
+	for (int k = 0; tracedOf[net] + 16 * k < inputsOf[net]; k++)
+		sixteen(in + tracedOf[net] + 16 * k) = sixteen(inputs.plain[k]);
 
-	float sums[width], gated[width];
+	if (KNOB(DUMP, 0) && dumping) { printf("IN %d", net); for (int k = 16; k < 48; k++) printf(" %g", in[k]); for (int k = 0; k < 16; k++) printf(" %g", in[tracedOf[net] + k]); puts(""); }
+	float sums[outputs], gated[outputs];
 	runForwards(*weights, net, r.activations, sums);
-	for (int k = 0; k < width; k++)
+	for (int k = 0; k < outputs; k++)
 		gated[k] = ::sigmoid(sums[k], r.slopes[k]);
 	Block out;
 	out.id = r.outputs, memory.id = r.outputs + 16;
@@ -177,9 +180,9 @@ inline void Tape::rewindLinks(int until) {
 }
 
 inline void Tape::rewindRun(const Run &r, Backwards &backwards) {
-	constexpr float damping = 0.9f, taming = 1e-5f; // the second pulls outputs back from where a sigmoid is flat
+	constexpr float taming = 1e-5f; float damping = KNOB(DAMP, 0.9f); // the second pulls outputs back from where a sigmoid is flat
 	auto clip = [&](float x, float times) { return ::clamp(x, -times * r.limit, times * r.limit); };
-	float *pull = pulls.get(), ofSums[width], ofMemory[16], ofInputs[inputsOf[jobNet]], ofDifferences[16];
+	float *pull = pulls.get(), ofSums[outputs], ofMemory[16], ofInputs[tracedOf[jobNet]] = {}, ofDifferences[16];
 	for (int k = 0; k < 16; k++) {
 		ofMemory[k] = clip(pull[r.outputs + 16 + k], 0.1f);
 		ofSums[k] = clip(pull[r.outputs + k], 3) * r.slopes[k] + taming * r.limit * r.excess[k];

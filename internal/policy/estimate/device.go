@@ -71,8 +71,10 @@ type device struct {
 	*policy
 	write, settle, sample, window float32 // in seconds
 	lap                           float32 // their sum
+	lowest                        float32 // its lowest setting, counted from no watts at all
 
 	hurried, calm         time.Duration // between two steps of a job, with real news and without
+	beat                  time.Duration // of its jobs' echoes
 	probeEnds, restBegins time.Duration // in each cycle
 	traits                [6]float32    // what the networks are told of it
 }
@@ -85,13 +87,14 @@ func deviceOf(t datasheet.Timing, span datasheet.Range) device {
 		policy: p, write: seconds(t.Write), settle: seconds(t.Settle), sample: seconds(t.Sample), window: seconds(t.Window), lap: seconds(t.Write + t.Settle + t.Sample + t.Window),
 		hurried: inTicks(t.Sample / 5), calm: inTicks(t.Sample * 3 / 5), restBegins: p.cycle - 3*time.Second,
 	}
+	d.beat = max((t.Write+t.Settle+t.Sample+t.Window)/(12*p.tick)+1, 2) * p.tick
 	if !p.slow { // just long enough for a cut and the raise that it pays for
 		d.restBegins = p.cycle - ((2*t.Write+t.Settle)*9/8 + 160*time.Millisecond).Truncate(time.Millisecond)
 	}
 	// A probe waits for the cuts that pay for it, and must then last through a whole reading.
 	d.probeEnds = min(t.Write+t.Settle+max(t.Window+t.Sample-t.Settle, t.Write)+p.tick, d.restBegins)
-	lowest := float32(span.Min) / float32(max(span.Span(), 1))
-	d.traits = [...]float32{d.write / d.lap, d.settle / d.lap, d.sample / d.lap, d.window / d.lap, squash(d.lap, 1), squash(lowest, 1)}
+	d.lowest = float32(span.Min) / float32(max(span.Span(), 1))
+	d.traits = [...]float32{d.write / d.lap, d.settle / d.lap, d.sample / d.lap, d.window / d.lap, squash(d.lap, 1), squash(d.lowest, 1)}
 	return d
 }
 
