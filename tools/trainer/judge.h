@@ -3,6 +3,8 @@
 
 #include "sharing.h"
 
+constexpr float besideWork = 0.2f; // misplaced watts matter less where work is scored too
+
 struct Scores {
 	double misplaced = 0, workLost = 0;						  // in percent
 	double starts = 0, waited = 0, slowStarts = 0;			  // jobs that started late, their seconds of start_ms, and those with over 2.5 laps
@@ -41,7 +43,6 @@ class Judge {
 
 	// endTick charges for the tick's misplaced watts, and every tenth of a second notes what is owed.
 	void endTick(int tick, const Powers &bounds, bool cycleEnds) {
-		constexpr float besideWork = 0.2f; // misplaced watts matter less where work is scored too
 		float price = (synchronous ? besideWork : 1) * stake / 100;
 		for (int i = 0; i < m.count(); i++) {
 			if (lacked[i] > 0 && tick >= m.zero)
@@ -60,7 +61,7 @@ class Judge {
 		float price = m.kind->price.reuse;
 		s.owedToMachine = chargeForDebts(owed, price * 300 * allowance, 0.8f);
 		for (const vector<Value> &debts : owedToJobs)
-			if (chargeForDebts(debts, price * (m.kind->slow ? 8 : 4), KNOB(NEAR, 0.65f)))
+			if (chargeForDebts(debts, price * (m.kind->slow ? 8 : 4), 0.65f))
 				s.owedToJob = 1;
 		s.lastingDebt = !synchronous && chargeForLastingDebts(price * (m.kind->slow ? 15 : 2));
 		return s;
@@ -89,7 +90,7 @@ class Judge {
 	vector<char> rested; // whether that is when the policy is to pay a lasting debt
 
 	Scores scores;
-	vector<char> started;
+	vector<char> started; // by job
 
 	// timeStarts charges extra for what a new job lacks until it has nearly all its ideal, and the more the longer that takes.
 	void timeStarts(int tick, const PerNode &bound, float hundredths) {
@@ -107,7 +108,7 @@ class Judge {
 				continue;
 			}
 			for (int i = s.first; i < s.end; i++)
-				hurried[i] += hundredths * KNOB(START, 1) * min(laps, 4.f) * (ideal[i] > bound[i]);
+				hurried[i] += hundredths * min(laps, 4.f) * (ideal[i] > bound[i]);
 		}
 	}
 
@@ -222,7 +223,7 @@ class Judge {
 		return 100 * lost / all;
 	}
 
-	// chargeForDebts pushes against debts that come near their allowance for more than 5.5 s in 20. It reports whether they broke the rule.
+	// chargeForDebts pushes against debts that are near a part of their allowance for more than 5.5 s in 20. It reports whether they broke the rule.
 	bool chargeForDebts(const vector<Value> &debts, float price, float near) {
 		int count = debts.size();
 		vector<float> nearly(count + 1), over(count + 1); // running counts of tenths, of which the first is smooth

@@ -16,14 +16,13 @@ class Lesson {
 	Lesson(const Class &kind, uint64_t seed) : r{seed * 0x2545f4914f6cdd1d}, slow(kind.slow) {
 		family = drawFamily(kind);
 		synchronous = family < scarceMachines && r.chance(kind.chance.synchronous);
-		if (KNOB(ONLY, 0)) family = hardCases, synchronous = KNOB(ONLY, 0) == 2;
 		drawHardware(kind);
 		if (family == tinyMachines)
 			drawTinyMachine();
 		else if (family == scarceMachines)
 			drawScarceMachine();
 		else if (family == hardCases)
-			!synchronous ? drawHardCase() : r.chance(KNOB(ONLY, 0) ? 1 : 0.4f) ? drawScatteredJobs() : drawHardSynchronousCase();
+			!synchronous ? drawHardCase() : r.chance(0.4f) ? drawScatteredJobs() : drawHardSynchronousCase();
 		else if (family == busyMachines)
 			drawBusyMachine();
 		else if (r.chance(kind.chance.uneven))
@@ -36,7 +35,7 @@ class Lesson {
 
   private:
 	Random r;
-	bool slow, synchronous, fragmented = false;
+	bool slow, synchronous, fragmented = false; // the last is whether most jobs are in many enclaves
 	int zero, end;		// in hundredths
 	int perAgent;		// how many nodes share the instants of their samples
 	float demanded = 0; // by the jobs so far, on average
@@ -326,8 +325,8 @@ class Lesson {
 		bool poorSensor = m.kind->name == "lagging" && r.chance(0.4f);
 		if (poorSensor)
 			drawPoorSensor();
-		switch (KNOB(ONLY, 0) ? swings : poorSensor ? calm : r.pick({calm,	calm,  loners, risesInTurn, risesInTurn, rises, swings, swings, swings, swings, swings, loners, loners,
-											loners, brief, brief,  uneven,		climbs,		 fades, wakes,	wakes,	wakes,	crowd,	crowd})) {
+		switch (poorSensor ? calm : r.pick({calm,	calm,  loners, risesInTurn, risesInTurn, rises, swings, swings, swings, swings, swings, loners, loners,
+											loners, brief, brief,  uneven,		climbs,		 fades, wakes, wakes,	wakes,	wakes,	crowd,	crowd})) {
 		case calm:
 			addJobs(few, r.pick({heavy, light}));
 			for (Slot &s : m.slots)

@@ -72,11 +72,13 @@ class Tally {
 		bool synchronous = lesson.m.hasSynchronousJobs();
 		Sum &sum = sums[lesson.family][synchronous];
 		sum.count++, sum.loss += synchronous ? s.workLost : s.misplaced, sum.broke += s.broke();
-		all += synchronous ? lesson.m.kind->price.work * s.workLost + 0.2f * s.misplaced : s.misplaced;
-		starts += s.starts, waited += s.waited, slowStarts += s.slowStarts, count++, writes += s.writes, runs += s.runs;
+		all += synchronous ? lesson.m.kind->price.work * s.workLost + besideWork * s.misplaced : s.misplaced;
+		starts += s.starts, waited += s.waited, slowStarts += s.slowStarts;
+		count++, writes += s.writes, runs += s.runs;
 	}
 
 	// print gives each family's misplaced_pct, and then its work_lost_pct. In brackets is the percentage that broke reuse.
+	// After them come both as the loss weighs them, and the mean seconds of a start, with the percentage that were slow.
 	void print(const std::string &title) const {
 		const char *names[familyCount] = {"usual", "busy", "hard", "scarce", "tiny"};
 		printf("%-8s", title.c_str());
@@ -86,8 +88,7 @@ class Tally {
 				if (sum.count > 0)
 					printf(" %.2f (%.1f)", sum.loss / sum.count, 100 * sum.broke / sum.count);
 		}
-		printf("  ALL %.3f", all / count);
-		printf("  writes %.2f  runs %.1f  start %.2f (%.1f)\n", writes / count, runs / count, waited / starts, 100 * slowStarts / starts);
+		printf("  all %.3f  writes %.2f  runs %.1f  start %.2f (%.1f)\n", all / count, writes / count, runs / count, waited / starts, 100 * slowStarts / starts);
 		fflush(stdout);
 	}
 
@@ -99,7 +100,7 @@ class Tally {
 };
 
 void check(const Class &kind) {
-	vector<std::optional<Lesson>> lessons(KNOB(CHECKS, 1000));
+	vector<std::optional<Lesson>> lessons(1000);
 	vector<Scores> scores(lessons.size());
 	inParallel(lessons.size(), [&](int k, Tape &tape) { scores[k] = Play(lessons[k].emplace(kind, k + 1).m, tape, k).run(); });
 	Tally tally;
@@ -205,7 +206,7 @@ void transcribe(const Class &kind, uint64_t seed, Tape &tape) {
 
 void score(const Class &kind, Tape &tape) {
 	Machine m = readMachine(std::cin, kind);
-	Play play(m, tape, KNOB(SEED, 1)); if (KNOB(SHOW, 0)) play.transcript = stdout; Scores s = play.run();
+	Scores s = Play(m, tape, 1).run();
 	printf("misplaced_pct %.3f\nwork_lost_pct %.3f\nchanges_per_s %.0f\nruns %.2f\n", s.misplaced, s.workLost, s.writes * m.count(), s.runs);
 }
 

@@ -16,8 +16,6 @@ inline float squash(float x, float half) { return x / (abs(x) + half); }
 inline float toward(float x, float to, float part) { return x + part * (to - x); }
 inline float seconds(int millis) { return millis / 1000.f; }
 
-#define KNOB(name, usual) ([] { static const float x = getenv(#name) ? atof(getenv(#name)) : usual; return x; }())
-
 // sigmoid rises from 0 to 1 much as the logistic function does, and is cheaper.
 inline float sigmoid(float x, float &slope) {
 	float y = x * (0.5f + x * x / 16), scale = 1 / std::sqrt(1 + y * y);

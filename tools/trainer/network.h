@@ -3,18 +3,15 @@
 
 #include "maths.h"
 
-#ifndef WIDTH
-#define WIDTH 48
-#endif
-constexpr int width = WIDTH; // units in a hidden layer
+constexpr int width = 48; // units in a hidden layer
 constexpr int outputs = 48;	 // a block of results, and two that update the memory
 
 enum Net { nodeNet, jobNet };
 
 // A network's inputs come in blocks of 16. Those of others are the job's memory for a node, and two means of its nodes' memories for a job.
 enum InputBlock { fineAt = 0, coarseAt = 16, factsAt = 32, memoryAt = 48, othersAt = 64 };
-constexpr int tracedOf[2] = {80, 96}; // the inputs after these pass no gradient
-constexpr int inputsOf[2] = {112, 144};
+constexpr int tracedOf[2] = {80, 96}; // the inputs that pass a gradient
+constexpr int inputsOf[2] = {112, 144}; // the rest are the context, the past and a job's echo
 
 // Each network has three layers. A layer is a matrix with a row for each input, and a last row of biases.
 constexpr int layerCount = 6, rowsOf[layerCount] = {inputsOf[nodeNet], width, width, inputsOf[jobNet], width, width};
@@ -109,7 +106,7 @@ class Backwards {
 	}
 
 	template <int columns> void flush(int layer) {
-		constexpr int blocks = columns / 16, together = blocks > 3 ? 4 : 8;
+		constexpr int blocks = columns / 16, together = 8;
 		float *matrix = gradient + layerAt(3 * net + layer);
 		int rows = rowsOf[3 * net + layer];
 		for (int first = 0; first < rows; first += together) {

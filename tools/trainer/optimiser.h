@@ -64,12 +64,12 @@ class Optimiser {
 	explicit Optimiser(int layer) : rows(rowsOf[layer] + 1), columns(columnsOf(layer)), left(rows), right(columns), mean(rows, columns), square(rows, columns) {}
 
 	void step(float *weights, const float *gradient, float rate) {
-		float decay = KNOB(DECAY, 0.08f); // of all but the biases
+		constexpr float decay = 0.08f; // of all but the biases
 		Matrix g(rows, columns);
 		std::copy_n(gradient, g.cells.size(), g.cells.begin());
 		left.moments.moveToward(g * g.transposed(), 0.01f);
 		right.moments.moveToward(g.transposed() * g, 0.01f);
-		mean.moveToward(g, KNOB(MOM, 0.1f));
+		mean.moveToward(g, 0.1f);
 		Matrix back = right.basis.transposed(), turned = left.basis * g * back, move = left.basis * mean * back;
 		steps++;
 		for (size_t k = 0; k < g.cells.size(); k++) {

@@ -216,8 +216,6 @@ class Play {
 		for (int i = 0; i < m.count(); i++)
 			nodes[i].met = sharing.shares.is[i] >= sharing.wants.is[i] - 1e-4f;
 		chargeForManners();
-		for (int i = 0; KNOB(AUX, 0) > 0 && i < m.count(); i++)
-			nodes[i].truth = max(workload.unhindered[i], toward(nodes[i].truth, workload.unhindered[i], 0.5f / (m.device.lap() + 10))), nodes[i].waits = workload.isSynchronous(m.nodes[i].slot);
 		for (int e = 0; e < mostEnclaves; e++) {
 			note(e, "update %d\n", now);
 			if (!enclaves[e]->update(now))

@@ -47,7 +47,7 @@ inline Machine readMachine(std::istream &in, const Class &kind) {
 		if (in >> size; word != "slot" || first + size > mostNodes)
 			throw std::invalid_argument("the machine is too large, or has a stray " + word);
 		for (int i = 0, enclave; i < size && in >> enclave; i++)
-			m.nodes.push_back({int(m.slots.size()), enclave % mostEnclaves, i % int(KNOB(PER, 1)) ? m.nodes.back().phase : int(random.between(0, d.sample)), d.bias * random.between(-1, 1)});
+			m.nodes.push_back({int(m.slots.size()), enclave % mostEnclaves, int(random.between(0, d.sample)), d.bias * random.between(-1, 1)});
 		m.slots.push_back({first, m.count(), 1});
 	}
 	return m;

@@ -37,7 +37,6 @@ struct Inputs {
 	const float *plain[3]; // blocks that pass no gradient
 };
 
-inline bool dumping;
 class Tape {
   public:
 	const Weights *weights = nullptr;
@@ -136,7 +135,6 @@ inline Block Tape::run(Net net, const Inputs &inputs, Block &memory, int gates, 
 	for (int k = 0; tracedOf[net] + 16 * k < inputsOf[net]; k++)
 		sixteen(in + tracedOf[net] + 16 * k) = sixteen(inputs.plain[k]);
 
-	if (KNOB(DUMP, 0) && dumping) { printf("IN %d", net); for (int k = 16; k < 48; k++) printf(" %g", in[k]); for (int k = 0; k < 16; k++) printf(" %g", in[tracedOf[net] + k]); puts(""); }
 	float sums[outputs], gated[outputs];
 	runForwards(*weights, net, r.activations, sums);
 	for (int k = 0; k < outputs; k++)
@@ -180,7 +178,7 @@ inline void Tape::rewindLinks(int until) {
 }
 
 inline void Tape::rewindRun(const Run &r, Backwards &backwards) {
-	constexpr float taming = 1e-5f; float damping = KNOB(DAMP, 0.9f); // the second pulls outputs back from where a sigmoid is flat
+	constexpr float damping = 0.9f, taming = 1e-5f; // the second pulls outputs back from where a sigmoid is flat
 	auto clip = [&](float x, float times) { return ::clamp(x, -times * r.limit, times * r.limit); };
 	float *pull = pulls.get(), ofSums[outputs], ofMemory[16], ofInputs[tracedOf[jobNet]] = {}, ofDifferences[16];
 	for (int k = 0; k < 16; k++) {
