@@ -366,7 +366,8 @@ inline void Enclave::step(int now, Job &j) {
 	Rhythm &y = j.rhythm;
 	if (age > device.lap + 0.0005f) {
 		y.listen(now, device, draw.is, all.is[toldPinned], since);
-		j.echo.listen(now, device, draw.is, all.is[toldPinned]);
+		if (device.kind->slow)
+			j.echo.listen(now, device, draw.is, all.is[toldPinned]);
 	}
 	auto [outOfDip, inside, turn] = y.foretell(now, device);
 	float passed = float(now % device.kind->cycle) / device.kind->cycle;

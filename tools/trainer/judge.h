@@ -108,7 +108,7 @@ class Judge {
 				continue;
 			}
 			for (int i = s.first; i < s.end; i++)
-				hurried[i] += hundredths * min(laps, 4.f) * (ideal[i] > bound[i]);
+				hurried[i] += hundredths * min(0.3f * laps * (1 + laps), 5.f) * (ideal[i] > bound[i]);
 		}
 	}
 

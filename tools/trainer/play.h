@@ -14,7 +14,7 @@ class Play {
 	// The seed decides the noise, and where in the estimator's cycle the play begins.
 	Play(const Machine &m, Tape &tape, uint64_t seed)
 		: m(m), tape(tape), random{seed}, timing(m), workload(m), water(m), sharing(m, tape, water),
-		  devices(m, tape, water, min(m.budgetAt(0) / m.ranges(), 1.f)), usage(m.device.lap() + 2, {m.kind->hundredths() * m.idle, 0, 0, -1}),
+		  devices(m, tape, water, min(m.budgetAt(0) / m.ranges(), 1.f)), usage(m.device.lap() + 2, {m.granted > 0 ? 0 : m.kind->hundredths() * m.idle, 0, 0, -1}),
 		  judge(m, tape, water, workload), past{m, tape, devices, usage, workload}, nodes(m.count()), posted(workload.jobs.size() + 1) {
 		tape.clear();
 		now = m.kind->cycle + int(random.between(0, m.kind->cycle)) / m.kind->tick * m.kind->tick;
