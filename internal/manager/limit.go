@@ -3,7 +3,6 @@ package manager
 import (
 	"net/netip"
 	"slices"
-	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/manager/grants"
@@ -117,19 +116,12 @@ func (l *limit) sumWideMargins() {
 // fullLoad is how many nodes keep a manager so busy that a grant is dear even if it shares a datagram.
 const fullLoad = 5000
 
-// seldomRead is a time between samples from which on a slow device's steps are fine, even if it is a lone node.
-const seldomRead = 500 * time.Millisecond
-
 // cheapness returns how many of the enclave's grants cost as much as one to a lone node. Its steps are that much finer, by the square root.
 // Where devices settle at once, wider steps would add a third to all that is misplaced, so there a load does not widen them.
 func (e *enclave) cheapness() float64 {
 	idleness := max(fullLoad/float64(max(len(e.manager.members), 1)), 1)
 	if !e.settles() {
 		return max(e.nodesPerAgent(), idleness*idleness)
-	}
-	slides := func(n *member) bool { return allocate.WideMargins(n.Timing.Settle) && n.Timing.Sample < seldomRead }
-	if slices.ContainsFunc(e.members, slides) { // their levels move often, and they gain nothing by fine steps
-		return min(e.nodesPerAgent(), idleness*idleness)
 	}
 	return idleness * idleness
 }
