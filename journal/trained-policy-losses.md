@@ -1,0 +1,58 @@
+# Where does the trained policy still lose, and what mends that?
+
+Mostly in what it is told, and hardly at all in the size of its networks. Two wrong inputs and a missing kind of lesson explained the cases in which it did worse than 0.5.0.
+Wider networks, a side loss and evolution strategies gained nothing. [trained-policy](trained-policy.md) has the design.
+
+Unless a section says otherwise, figures are from the trainer's model, on `make_lockstep.py` and `make_shapes.py` files of seeds 101 to 124. Two courses of one design differ by about 1%.
+
+## What oracles show
+
+Each row gives the policy one true fact, with no new training. Cells are `work_lost_pct`.
+
+| | `bmc` | `gpu` | `inband` |
+|---|---|---|---|
+| The policy | 6.47 | 5.92 | 2.61 |
+| With no tilt of a job's shares | 7.09 | | |
+| With each node's true need, where waits show in the draw | 5.55 | 4.95 | 2.00 |
+| With each sensor's true gain | 6.08 | 5.23 | 2.58 |
+| With the gain as one pinned reading would show it | 6.29 | 5.53 | 2.61 |
+| With a new job's true demand | 6.24 | | |
+| With no watts kept on idle nodes | 7.03 | | |
+
+So the largest part that can be learned is which nodes of a job need more, and on slow devices half of that is the sensors' bias.
+A node that waits at barriers is never pinned through a whole reading, so its gain is never learned, and an error of 1% in the gain hides its waits. Its tilt stayed 2% wrong, against 0.7% with the gain known.
+A third of all that `bmc` loses is in the files where jobs turn over. A new job waits 2 s for others' cuts whatever the policy does.
+
+## What each change gains alone
+
+| Change | Gain | Cost |
+|---|---|---|
+| [The input that says that devices are quick](bugs/sharing/quick-flag-unset.md) | Six files of fast swings on `inband` misplace 8.0%, not 11.7%, in the product. `reuse-on-poorest-sensor` is right | |
+| [A cut counts as obeyed](bugs/sharing/early-obeyers-sink.md) on any node | Both known seeds pass with the old weights | Two tests on slow devices failed until the weights were trained again |
+| A new agent learns the gain from its first readings, if it finds the device long at its floor | With the row above, in the product, on 12 files a device: 6.11 to 5.74 on `bmc`, and 6.51 to 5.70 on `gpu` | It helps only the first jobs after a start, and only on nodes that draw their floors. A machine that has run for a while has mostly learned its gains anyway |
+| Lessons of small parallel jobs in crumbs, and a penalty from 65% of a job's allowance, not 80% | Hard parallel lessons on `bmc` that break `reuse`: 2.5%, not 10.8% | |
+| A price on each job's start | The mean start on `bmc` lessons takes 1.85 s, not 2.13, and on `inband` 0.33 s, not 0.40 | Streams of light jobs misplace a fifth more. The price was then made to grow with the square of the wait |
+| A dead band that shrinks far down a wide range, and more such lessons | `wide-nodes-give-watts-back-late` is right. The band had been 39 W, and the promise allows 47 | |
+| A dead band twice as wide on slow devices | 9 to 14% fewer writes | None that shows |
+| Summaries of each node's past, as inputs | Nothing on all lessons after 1,200 steps. On crumbs alone 5% less work lost, and on fast swings alone 10% fewer writes | 16 more inputs to each network |
+| The echo, which foretells a cycle of any shape | On `bmc` files 6.25 against 6.39, and 3.51 against 3.59 misplaced. Nothing on the lessons, whose cycles are less exact | 90 lines. It is off on quick devices, where it gained 1% |
+
+**`lockstep-day` breaks `reuse` in the simulator too,** so stalls were a wrong guess. All five jobs had 11 to 33 nodes, in crumbs of one to eight, and met at barriers every 60 or 110 ms.
+Each crumb took its waits for noise, and left its slowest node pinned half the time. The lessons had at most four enclaves, and few such jobs.
+
+## What failed
+
+The first three are in "Try summaries of the past, an echo, wider networks and a supervised side loss". The loss is that of all `bmc` lessons together.
+
+| Trial | Result |
+|---|---|
+| 96 units in a layer, not 48 | 4.70 against 4.74 after 500 steps, and 4.66 against 4.62 without the echo after 1,000 |
+| A side loss, for telling the hidden peak demand and whether a job waits | 4.87 against 4.74 |
+| A rate of 0.003, not 0.001 | 4.94 against 4.74. The gradient's noise is the limit |
+| Evolution strategies | Not built. Moving each of the 30 outputs' biases up and down found none that gained over 0.5%, so the gradient does not mislead there |
+| Training on fast swings alone | 5.15 against 5.47, but the product's loss was the wrong input. In the trainer the policy was already within 4% of holding every peak |
+| Finer dead bands for the tilts | 1% less work lost, for 5% more writes |
+| A course from a plain poller | 5.39 after 1,000 steps, against 4.9. It was stopped for want of processors, so `start/` stays |
+
+One course was spoiled by a mistake in the model. Nodes that idle above their floors drew that before the start, so the early readings taught too high a gain.
+The old weights then scored 5.44, not 4.98, and training answered with wants that swung on idle nodes. Checking the old weights on new lessons first would have shown it.
