@@ -472,7 +472,7 @@ inline float Enclave::most(const Node &n) const {
 	float draw = max(r.draw.is, r.meanDraw.is);
 	if (n.job->key != 0 || r.at <= n.began)
 		return 1;
-	if ((scarce || n.job->phase == resting) && !device.kind->slow && draw <= r.error + 0.003f)
+	if ((scarce || (n.job->phase == resting && r.pinned.is == 0)) && !device.kind->slow && draw <= r.error + 0.003f)
 		return r.margin();
 	return r.pinned.is == 0 && draw < 0.02f ? 0.1f : 1;
 }

@@ -22,7 +22,7 @@ class Lesson {
 		else if (family == scarceMachines)
 			drawScarceMachine();
 		else if (family == hardCases)
-			!synchronous ? drawHardCase() : r.chance(0.4f) ? drawScatteredJobs() : drawHardSynchronousCase();
+			!synchronous ? drawHardCase() : r.chance(0.3f) ? drawScatteredJobs() : drawHardSynchronousCase();
 		else if (family == busyMachines)
 			drawBusyMachine();
 		else if (r.chance(kind.chance.uneven))
@@ -326,7 +326,7 @@ class Lesson {
 		if (poorSensor)
 			drawPoorSensor();
 		switch (poorSensor ? calm : r.pick({calm,	calm,  loners, risesInTurn, risesInTurn, rises, swings, swings, swings, swings, swings, loners, loners,
-											loners, brief, brief,  uneven,		climbs,		 fades, wakes, wakes,	wakes,	wakes,	crowd,	crowd})) {
+											loners, brief, brief,  uneven, climbs, climbs, climbs, crowd, climbs,		 fades, wakes, wakes,	wakes,	wakes,	crowd,	crowd})) {
 		case calm:
 			addJobs(few, r.pick({heavy, light}));
 			for (Slot &s : m.slots)
@@ -340,7 +340,7 @@ class Lesson {
 		case swings: addJobs(r.oneOf({1, 1, 2, 3, 6}), r.chance(slow ? 0.5f : 0.2f) ? training : shimmer); break;
 		case loners: addJobs(20, levels); break;
 		case uneven: addJobs(few, r.pick({heavy, light}), r.between(0.1f, 0.3f)); break;
-		case climbs: addJobs(few, stairs); break;
+		case climbs: addJobs(few, r.pick({stairs, stairsUp, stairsUp})); break;
 		case fades: addJobs(few, fading); break;
 		case brief:
 			for (int k = 0; k < few; k++) {
@@ -362,14 +362,14 @@ class Lesson {
 	// A synchronous job that gets too little waits more, and so seems to want little. In these cases it has to be found out.
 	void drawHardSynchronousCase() {
 		enum { rises, startsLate, unannounced, freed, heldBack, capRises, dips };
-		auto trial = r.pick({rises, rises, rises, startsLate, unannounced, unannounced, freed, heldBack, capRises, dips, dips});
+		auto trial = r.pick({rises, rises, rises, startsLate, unannounced, unannounced, freed, heldBack, capRises, dips, dips, dips, dips});
 		Style style = synchronousStyle();
 		if (trial != dips && r.chance(0.7f))
 			style.job.wait = r.between(0, 0.12f), style.job.sync = std::round(r.scale(5, 50)), style.job.curve = 1;
 		style.job.announced = trial != unannounced;
 		float peaks = 0;
-		for (int k = 0, count = trial == unannounced || trial == freed ? 1 : r.oneOf({1, 1, 2, 3}); k < count; k++) {
-			Slot &s = addSlot(anySize(k == 0, true));
+		for (int k = 0, count = trial == unannounced || trial == freed ? 1 : r.oneOf({1, 1, 2, 3, 8}); k < count; k++) {
+			Slot &s = addSlot(count > 3 ? r.oneOf({2, 4, 8}) : anySize(k == 0, true));
 			Job &j = addShapedJob(s, style, trial == startsLate || trial == unannounced ? lateStart() : zero, end,
 								  trial == rises  ? oneRise
 								  : trial == dips ? r.pick({training, checkpoints})

@@ -140,7 +140,7 @@ class Shaper {
 	}
 
 	void drawStairsUp() {
-		int steps = r.oneOf({0, 1, 3, 4}), from = r.between(0, 1200), each = r.between(150, 500);
+		int steps = r.oneOf({0, 1, 2, 3, 4}), from = r.between(0, 2500 * pace), each = r.scale(150, 1500);
 		float rise = r.between(0.05, 0.17), first = r.between(0.08, 0.3);
 		fill([&](int t) { return first + rise * (t < from ? 0 : min(1 + (t - from) / each, steps)); });
 	}

@@ -31,13 +31,13 @@ func (n *Node) least(now clock.Time) float32 {
 }
 
 // most is the second guard: a node with no job, which is seen to idle, holds few watts. Most of a machine can be in that state
-// at once, so a wrong guess costs most there. While watts are scarce, and in each rest, it has no more than a probe, if that finds a rise in good time.
+// at once, so a wrong guess costs most there. While watts are scarce, and in each rest that finds it free, it has no more than a probe, if that finds a rise in good time.
 func (n *Node) most() float32 {
 	r := &n.last
 	switch draw := max(r.draw, r.meanDraw); {
 	case n.job.key != 0 || r.at <= n.began:
 		return 1
-	case (n.job.enclave.scarce || n.job.phase == resting) && !n.device.slow && draw <= r.error+leastMargin:
+	case (n.job.enclave.scarce || n.job.phase == resting && r.pinned == 0) && !n.device.slow && draw <= r.error+leastMargin:
 		return r.margin()
 	case r.pinned == 0 && draw < idleDraw:
 		return idleWant
