@@ -59,7 +59,7 @@ class Judge {
 		s.misplaced = 100 * misplaced / idealEnergy;
 		s.workLost = synchronous ? chargeForWork() : 0;
 		float price = m.kind->price.reuse;
-		s.owedToMachine = chargeForDebts(owed, price * 300 * allowance, 0.8f);
+		s.owedToMachine = chargeForDebts(owed, price * 300 * allowance, m.kind->slow ? 0.6f : 0.8f);
 		for (const vector<Value> &debts : owedToJobs)
 			if (chargeForDebts(debts, price * (m.kind->slow ? 8 : 4), 0.65f))
 				s.owedToJob = 1;
@@ -93,6 +93,7 @@ class Judge {
 	vector<char> started; // by job
 
 	// timeStarts charges extra for what a new job lacks until it has nearly all its ideal, and the more the longer that takes.
+	// On a slow device, a leap for a job that came with no notice holds watts for so long that it may break reuse.
 	void timeStarts(int tick, const PerNode &bound, float hundredths) {
 		for (size_t k = 0; k < m.slots.size(); k++) {
 			const Progress *p = workload.running[k];
@@ -108,7 +109,7 @@ class Judge {
 				continue;
 			}
 			for (int i = s.first; i < s.end; i++)
-				hurried[i] += hundredths * min(0.3f * laps * (1 + laps), 5.f) * (ideal[i] > bound[i]);
+				hurried[i] += hundredths * min(0.3f * laps * (1 + laps), 5.f) * (p->job->announced || !m.kind->slow ? 1 : 0.3f) * (ideal[i] > bound[i]);
 		}
 	}
 

@@ -203,7 +203,7 @@ class Lesson {
 	void addFiller(float leastPart, float chanceOfLow) {
 		int size = r.oneOf({2, 4, 8, 16});
 		float others = demanded, level = r.chance(0.7f) ? 1 : r.between(0.8f, 1);
-		Slot &s = addSlot(size, m.ranges() * (r.chance(0.88f) ? r.between(0.3f, 1.7f) : r.scale(0.04f, 0.3f)) / size);
+		Slot &s = addSlot(size, m.ranges() * (r.chance(0.12f) ? r.scale(0.04f, 0.3f) : slow && family == hardCases ? r.scale(0.2f, 1.5f) : r.between(0.3f, 1.7f)) / size);
 		Style style;
 		style.job.tier = 1 + r.chance(chanceOfLow), style.job.noise = r.oneOf({0, 0, 0.01}), style.spread = r.oneOf({0, 0, 0, 0.03});
 		addJob(s, style, zero, end, [&](Shaper &shaper) { shaper.flat(level); });
@@ -326,7 +326,7 @@ class Lesson {
 		if (poorSensor)
 			drawPoorSensor();
 		switch (poorSensor ? calm : r.pick({calm,	calm,  loners, risesInTurn, risesInTurn, rises, swings, swings, swings, swings, swings, loners, loners,
-											loners, brief, brief,  uneven, climbs, climbs, climbs, crowd, climbs,		 fades, wakes, wakes,	wakes,	wakes,	crowd,	crowd})) {
+											loners, brief, brief,  uneven, climbs, climbs, climbs, crowd, crowd, crowd, climbs, climbs,		 fades, wakes, wakes,	wakes,	wakes,	crowd,	crowd})) {
 		case calm:
 			addJobs(few, r.pick({heavy, light}));
 			for (Slot &s : m.slots)
@@ -362,7 +362,7 @@ class Lesson {
 	// A synchronous job that gets too little waits more, and so seems to want little. In these cases it has to be found out.
 	void drawHardSynchronousCase() {
 		enum { rises, startsLate, unannounced, freed, heldBack, capRises, dips };
-		auto trial = r.pick({rises, rises, rises, startsLate, unannounced, unannounced, freed, heldBack, capRises, dips, dips, dips, dips});
+		auto trial = r.pick({rises, rises, rises, rises, rises, startsLate, unannounced, unannounced, freed, heldBack, capRises, dips, dips, dips, dips});
 		Style style = synchronousStyle();
 		if (trial != dips && r.chance(0.7f))
 			style.job.wait = r.between(0, 0.12f), style.job.sync = std::round(r.scale(5, 50)), style.job.curve = 1;

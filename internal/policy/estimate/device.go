@@ -37,7 +37,7 @@ var policies = sync.OnceValue(func() []policy {
 		quick:    {name: "quick", tick: 10 * time.Millisecond, cycle: 4 * time.Second, slight: 0.002},
 		middling: {name: "middling", tick: 20 * time.Millisecond, cycle: 4 * time.Second, slight: 0.004},
 		lagging:  {name: "lagging", tick: 50 * time.Millisecond, cycle: 4 * time.Second, slight: 0.004},
-		slow:     {name: "slow", tick: 100 * time.Millisecond, cycle: 8 * time.Second, slight: 0.012, slow: true},
+		slow:     {name: "slow", tick: 100 * time.Millisecond, cycle: 8 * time.Second, slight: 0.006, slow: true},
 		sliding:  {name: "sliding", tick: 100 * time.Millisecond, cycle: 8 * time.Second, slight: 0.012, slow: true},
 		untimed:  {name: "untimed", tick: 100 * time.Millisecond, cycle: 10 * time.Second, slight: 0.006, slow: true},
 	}
