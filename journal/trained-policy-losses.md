@@ -33,7 +33,9 @@ A third of all that `bmc` loses is in the files where jobs turn over. A new job 
 | Lessons of small parallel jobs in crumbs, and a penalty from 65% of a job's allowance, not 80% | Hard parallel lessons on `bmc` that break `reuse`: 2.5%, not 10.8% | |
 | A price on each job's start | The mean start on `bmc` lessons takes 1.85 s, not 2.13, and on `inband` 0.33 s, not 0.40 | Streams of light jobs misplace a fifth more. The price was then made to grow with the square of the wait |
 | A dead band that shrinks far down a wide range, and more such lessons | `wide-nodes-give-watts-back-late` is right. The band had been 39 W, and the promise allows 47 | |
-| A dead band twice as wide on slow devices | 9 to 14% fewer writes | None that shows |
+| A dead band twice as wide on `gpu` | 9 to 14% fewer writes | None that shows. On `bmc` it left the hard cases below too little slack, and was taken back |
+| Steps of 1/100 in the shares on `gpu`, not 1/36 | 5.28 against 5.58 in the product, on 18 files. It had gained nothing while the gains were unknown | 16% more writes |
+| Lessons of small rises and of brief dips on `bmc`, with debts priced sooner | Five hard scenarios on 12 seeds each break `reuse` 0 times, against 8 with the old weights and the new gauge. A job that checkpoints loses 2.7, not 3.6 | Starts are as slow as before |
 | Summaries of each node's past, as inputs | Nothing on all lessons after 1,200 steps. On crumbs alone 5% less work lost, and on fast swings alone 10% fewer writes | 16 more inputs to each network |
 | The echo, which foretells a cycle of any shape | On `bmc` files 6.25 against 6.39, and 3.51 against 3.59 misplaced. Nothing on the lessons, whose cycles are less exact | 90 lines. It is off on quick devices, where it gained 1% |
 
@@ -52,6 +54,7 @@ The first three are in "Try summaries of the past, an echo, wider networks and a
 | Evolution strategies | Not built. Moving each of the 30 outputs' biases up and down found none that gained over 0.5%, so the gradient does not mislead there |
 | Training on fast swings alone | 5.15 against 5.47, but the product's loss was the wrong input. In the trainer the policy was already within 4% of holding every peak |
 | Finer dead bands for the tilts | 1% less work lost, for 5% more writes |
+| Training the `quick` class again | 2 to 3% less loss, but a job that does not wait got shares up to 4% apart, against 1% with the old weights, on 8 seeds. Four times the price on tilts made it 8%. The cause was not found, so `ideal` devices keep their weights |
 | A course from a plain poller | 5.39 after 1,000 steps, against 4.9. It was stopped for want of processors, so `start/` stays |
 
 One course was spoiled by a mistake in the model. Nodes that idle above their floors drew that before the start, so the early readings taught too high a gain.

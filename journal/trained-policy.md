@@ -187,6 +187,8 @@ Every target is missed. The slowest starts are much quicker and the usual start 
 
 ## What to try next
 
+[trained-policy-losses](trained-policy-losses.md) has what came of these, and newer scores.
+
 1. **Nodes that obey early.** Of 150 seeds from 480000000000, which have real nodes' guards, about 5 break `reuse`; with 0.5.0, 2 failed, for another cause. A node that follows a small cut before its `settle` reads as free, is cut again, and sinks.
    More such lessons took 7 to 5 and then 4. The gauge's `mayHaveObeyed` applies only to nodes that are short; apply it to all, and train again.
 2. Ranges of 300 W to 10 kW are outside the lessons, and a fall there breaks `reuse` (`wide-nodes-give-watts-back-late`).

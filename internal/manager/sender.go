@@ -111,6 +111,9 @@ func (n *member) sendWhatIsDue(now clock.Time) {
 	}
 	until, ok := n.lease.Deadline(now)
 	if !ok {
+		if n.Keep && n.awaited != 0 { // a cut that the outage overtook cannot be sent again, so the node is not at fault
+			n.awaited = now
+		}
 		return
 	}
 	owed := n.owesAck()

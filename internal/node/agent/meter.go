@@ -58,7 +58,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 	landed, _ := dev.Read()
 	first := sheet.Max
 	if sheet.HasTimer() && (landed.Until == 0 || landed.Until < now.Add(-lease.Settling(sheet.Settle+sheet.Window))) {
-		first = landed.Floor
+		first = max(landed.Floor, landed.Cap) // a node that hung may have fallen only now
 	}
 	return meter{
 		firstCeiling: first, device: dev, sheet: sheet, period: sheet.Sample, gauge: estimate.NewGauge(sheet),
