@@ -57,3 +57,6 @@
 - [Beside budgets of writes, a quarantine's reserve was thinned like a raise](asks-thin-a-reserve.md)
 - [Takeovers, moves and a meter's ceiling wore nodes](takeovers-wear-nodes.md)
 - [The networks were told that quick machines were slow](quick-flag-unset.md)
+- [A node that obeyed its cuts early sank under its demand](early-obeyers-sink.md)
+- [A device that ignored its settings taught too high a gain](disobedience-taught-a-gain.md)
+- [A keeping node counted as stuck after an outage overtook its cut](outage-overtakes-a-cut.md)
