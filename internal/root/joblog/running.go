@@ -12,7 +12,8 @@ import (
 // log's end, and with it the jobs that started after the backup. A file that is put back then offers them to the leader.
 
 // copyAge is how many milliseconds the copy of a running job may be behind when the job changes, or is listed.
-const copyAge = 10_000
+// It is just under five checkpoints, or a millisecond would decide whether a copy waits for a sixth.
+const copyAge = 9_900
 
 // copyRest is how many milliseconds for each copy must pass before new runs have them all written again.
 const copyRest = 5
