@@ -137,9 +137,10 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 	sample.Bound, sample.Unsteady = m.settings.meanBound(at, m.sheet.Window, m.sheet.Settle)
 	sample.Setting, _ = m.settings.meanBound(at, m.sheet.Window, 0)
 	_, sample.Highest = m.ceilings.between(at.Add(-window), now+1)
-	if m.ungoverned { // It counts as overdrawn, but no sensor has shown it to ignore a limit.
+	switch {
+	case m.ungoverned: // It counts as overdrawn, but no sensor has shown it to ignore a limit.
 		m.conduct.judge(at, m.sheet.Sample, m.sheet.Max, 0, true)
-	} else if m.began < at.Add(-reach) { // or the settings behind the reading are unknown
+	case m.began < at.Add(-reach): // or the settings behind the reading are unknown
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.
 		mean := (m.mostDrawn(at, window, now) + m.mostDrawn(at, window/2, now) + 1) / 2
 		if known := m.sheet.LeastDrawn(m.draw - m.guessed); known > mean || m.mayClear() {
@@ -149,7 +150,7 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 		}
 		sample.Departing = m.conduct.departs()
 		m.gauge.Observe(&sample, short)
-	} else {
+	default:
 		m.gauge.Calibrate(&estimate.Sample{At: at, Draw: needed, Highest: m.firstCeiling})
 	}
 	m.dips.note(at, m.evident(), m.throttled, &m.sheet.Device)

@@ -87,7 +87,7 @@ func deviceOf(t datasheet.Timing, span datasheet.Range) device {
 		policy: p, write: seconds(t.Write), settle: seconds(t.Settle), sample: seconds(t.Sample), window: seconds(t.Window), lap: seconds(t.Write + t.Settle + t.Sample + t.Window),
 		hurried: inTicks(t.Sample / 5), calm: inTicks(t.Sample * 3 / 5), restBegins: p.cycle - 3*time.Second,
 	}
-	d.beat = max((t.Write+t.Settle+t.Sample+t.Window)/(12*p.tick)+1, 2) * p.tick
+	d.beat = max(((t.Write+t.Settle+t.Sample+t.Window)/12).Truncate(p.tick)+p.tick, 2*p.tick)
 	if !p.slow { // just long enough for a cut and the raise that it pays for
 		d.restBegins = p.cycle - ((2*t.Write+t.Settle)*9/8 + 160*time.Millisecond).Truncate(time.Millisecond)
 	}
