@@ -58,6 +58,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [budgets-of-writes](budgets-of-writes.md) | How do managers keep to a device's budget of writes? |
 | | [planning-writes](planning-writes.md) | Can a trained planner spend those writes better? |
 | | [trained-policy](trained-policy.md) | Should one trained policy replace the estimator? |
+| | [trained-policy-losses](trained-policy-losses.md) | Where does the trained policy still lose, and what mends that? |
 | | [synchronous-jobs](synchronous-jobs.md) | How is a job that waits for its slowest node played and scored? |
 | | [forecasting](forecasting.md) | Which controller loses the least work? This overturns the estimators' rules |
 | | [even-raises](even-raises.md) | Where does the work go on slow devices? |

@@ -59,3 +59,21 @@ The first three are in "Try summaries of the past, an echo, wider networks and a
 
 One course was spoiled by a mistake in the model. Nodes that idle above their floors drew that before the start, so the early readings taught too high a gain.
 The old weights then scored 5.44, not 4.98, and training answered with wants that swung on idle nodes. Checking the old weights on new lessons first would have shown it.
+
+## Scores
+
+These are the product's, simulated once a file, on ten seeds from 75001 that nothing was tuned on. Each is the mean loss, with its ratio to the best rival's.
+"Now" includes the sharing's band for slow enclaves, which came at the same time and saves most of the writes. The targets are not scaled, since 0.5.0 was not run on all ten.
+
+| | Before | Now | Target |
+|---|---|---|---|
+| Synchronous jobs, `gpu` | 6.19 (0.76) | 5.59 (0.68) | 0.75 |
+| Synchronous jobs, `bmc` | 6.49 (0.93) | 6.57 (0.94) | 0.85 |
+| Synchronous jobs, `inband` | not run | 2.78 (0.48) | 0.48 |
+| Shapes, `gpu` | not run | 2.78 (0.71) | 0.80 |
+| Shapes, `bmc` | 3.27 (0.95) | 3.24 (0.94) | 0.90 |
+| Shapes, `inband` | 0.74 on the first four seeds | 1.56 (0.60) | 0.50 |
+| Changes a second on `bmc`: synchronous jobs; shapes | 150; 173 | 92; 109 | |
+
+**`bmc` gained nothing in the end.** What the gains' calibration won went to the slack that the hard cases needed, and one file of its 170 breaks `reuse`, where none did (`turnover-bmc-75010`).
+Fast swings on `inband` misplace 6.2%, against 7.0% under an equal split and 5.4% under the best rival.
