@@ -1,6 +1,6 @@
 # Can a trained planner spend a device's few writes better?
 
-It breaks `reuse` less often, but it does not save work. Against [the rules that it replaced](budgets-of-writes.md) it misplaces a little less, loses as much on the usual mixes, and loses more where jobs turn over quickly and on workloads by another author.
+It breaks `reuse` less often on generated workloads, though not under faults, and it does not save work. Against [the rules that it replaced](budgets-of-writes.md) it misplaces a little less, loses as much on the usual mixes, and loses more where jobs turn over quickly and on workloads by another author.
 We kept it for the promise and for the metered day. The target of 0.95 times the best rival's loss is missed by far. All figures are simulated, one run a file.
 
 ## The result
@@ -16,6 +16,9 @@ The first three rows are ten seeds from 77001, which nothing was trained on. Cel
 | 12 workloads by another author, scored once | 5.76 | 4.91 | 6.10 (1.24) | **7.04 (1.43)** | 0, 0 |
 
 No node wore. The ten seeds were scored twice: the first time gave 10.71 on the mixes, which led us to [the last two changes](#where-the-model-was-wrong), and those were tuned on other files.
+
+Under the simulator's mixed faults the planner is worse. Of 53 seeds from 140000000000, whose few nodes have no jobs, the rules broke `reuse` in 5 and the planner in 11.
+A guard then had any node with no job jump to 90% of its range once it stays pinned, as the rules did. That left 8, and cost 0.03 in the model. The table is from before it.
 
 These are two seeds of `metered-day`, before those two changes. The rivals have the run's own ceilings. The planner's runs also have [the band](cost-of-a-move.md#what-was-shipped) on their `gpu` half.
 

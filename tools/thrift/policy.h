@@ -41,7 +41,7 @@ struct Weights {
 };
 
 constexpr float lap = 11, beat = 1, period = 10;  // seconds
-constexpr float leastWant = 0.03, restingWant = 0.01, leastClimb = 0.06, unannounced = 0.85, mostTilt = 0.3, farApart = 0.1, spareWorth = 0.5, settlingIn = 0.6;
+constexpr float leastWant = 0.03, restingWant = 0.01, leastClimb = 0.06, unannounced = 0.9, mostTilt = 0.3, farApart = 0.1, spareWorth = 0.5, settlingIn = 0.6;
 
 // Budget counts a node's writes from time zero.
 struct Budget {
@@ -244,7 +244,7 @@ struct Part {
         own = clamp(most(own, forecast[sustained] - 0.3f * pulls[leeway] * pulls[leeway]), 0.f, 1.f);
         Vec to = v.aim + own - aim, next = toward(want, to, to > want ? pulls[rise] : pulls[fall]);
         next = fallen > 0.65f ? least(next, fallenTo + 0.04f + (fallen > 2 ? all(0.04) : 0.8f * pulls[hope] * pulls[hope])) : next;
-        if (job < 0) next = (v.bound() < 0.1f) & (v.pinned > 0.5f) & (pinned > 0.5f) ? most(next, unannounced) : next;
+        if (job < 0) next = (v.pinned > 0.5f) & (pinned > 0.3f) ? most(next, unannounced) : next;
         Mask moves = (v.seen > 0) | (inherited ? Mask{} : ~known);
         aim = moves ? own : aim, want = moves ? clamp(stuck > 1 ? most(next, v.bound() + leastClimb) : next, 0.f, 1.f) : want;
     }

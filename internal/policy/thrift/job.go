@@ -46,8 +46,8 @@ const (
 	// Every node wants leastWant, or an idle one could never show that it has work. restingWant is enough once its idle reading is known.
 	leastWant, restingWant = 0.03, 0.01
 	// A job that has been pinned for a lap at its want climbs by leastClimb, since its readings say nothing of its demand.
-	// A node with no job that stays pinned near its floor wants unannounced at once, since `reuse` leaves time for only one guess.
-	leastClimb, unannounced = 0.06, 0.85
+	// A node with no job that stays pinned wants unannounced at once, since `reuse` leaves time for only one guess.
+	leastClimb, unannounced = 0.06, 0.9
 	// A job that has drawn clearly less for so many laps, with no node pinned, wants little more than that. Its forecast may hope for much longer.
 	likelyFallen, surelyFallen, fallenMargin = 0.65, 2, 0.04
 )
@@ -144,7 +144,7 @@ func (j *job) follow(v *view, pulls *[levers]float32) {
 	} else if p.fallen > likelyFallen {
 		want = min(want, p.fallenTo+fallenMargin+0.8*pulls[hope]*pulls[hope])
 	}
-	if j.key == 0 && v.bound() < 0.1 && v.pinned > 0.5 && j.past.pinned > 0.5 {
+	if j.key == 0 && v.pinned > 0.5 && j.past.pinned > 0.3 {
 		want = max(want, unannounced)
 	}
 	j.aim, j.want = aim, clamp(want, 0, 1)
