@@ -45,7 +45,7 @@ roots prefer a notice's date that is within 1.5 s. With events at the middle of 
 - **A refused notice was taken as answered.** While roots were being upgraded they refused all shares, and two thirds of that time was never billed. Such notices are now sent again, with their first dates.
 - **Reaching Kubernetes does not make a good leader.** One that reached no root kept the Lease while a healthy one stood by. Giving it up on a timer would make two take turns through every outage of the roots. So a process competes only while some root answers it.
 - **An event from a watch need not be new.** A resumed watch first replays what it missed, and a deletion in that was dated on arrival: 69 s billed for 46. And a watch with no events did not count as heard, so a vanished pod lost 16 s. An open watch now counts as current after 2 s, for as long as the Lease's calls are answered.
-- **The real test failed 2 of 9 times while its processes were stalled at random,** each time by exactly 0.3 s of the node. An agent that misses over 250 ms of readings reports a gap, and the test looked only at energy. It now accepts up to 2 s that the bill itself shows as a gap.
+- **The real test failed 3 of 10 times while its processes were stalled at random,** each time by 0.3 to 0.65 s of the node. An agent that misses over 250 ms of readings reports a gap, and the test looked only at energy. It now accepts up to 2 s that the bill itself shows as a gap. In 20 more runs, each shortfall was just such a gap.
 
 ## Two at once
 
@@ -66,7 +66,9 @@ Finalizers would keep each deleted pod until it was billed. They were not built:
 | a job's notices | p50 | p99 | longest | most memory |
 |---|---|---|---|---|
 | always 100 ms apart | 66, 74, 66 ms | 135, 277, 123 ms | 458, 617, 446 ms | 121, 112, 119 MB |
-| the first eight at once | 14 ms | 169 ms | 563 ms | 121 MB |
+| the first eight at once | 14, 22, 11 ms | 169, 398, 56 ms | 563, 765, 86 ms | 121, 115, 120 MB |
+
+Two of the six runs missed 200 ms at p99, and both were at the highest loads. No quiet machine was tried, so the slow tail has not been traced to any one process.
 
 Pods are cut down to under 1 kB as each page of 500 arrives.
 
