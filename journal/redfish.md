@@ -82,7 +82,7 @@ A write that it was just about to send can still go out. Nothing can fence that,
 With one thread, as other agents have, 2,000 TLS handshakes kept the lease loop from starting for 1.9 to 5 s. With four it starts in 0.5 to 1.6 s, and the agent takes 0.22 to 0.29 of a core between restarts in place of 0.18 to 0.27. The collector was loosened in the same change, so its peak went from 248 to 307 MB. Each is one run.
 The loop polls its drivers every 20 ms, since a wake-up for each of 1,000 samples a second would buy nothing beside a BMC's seconds.
 
-The run of 2,000 BMCs (`TestAHallOfBMCs`, one run) has a cap of 4.4 MW, 20 silent BMCs and 2 that ignore writes. The draw follows a cut after 5.9 s, and the BMCs' own sum is taken every 50 ms.
+The run of 2,000 BMCs (`TestAHallOfBMCs`) has a cap of 4.4 MW, 20 silent BMCs and 2 that ignore writes. The draw follows a cut after 5.9 s, and the BMCs' own sum is taken every 50 ms.
 
 | Phase | Cores | Peak MB | Most that the nodes could draw | Writes |
 |---|---|---|---|---|
@@ -93,6 +93,7 @@ The run of 2,000 BMCs (`TestAHallOfBMCs`, one run) has a cap of 4.4 MW, 20 silen
 | Paused for 12 s while watts move | 0.26 | 272 | 4.390 MW | 9,970 |
 | Killed with a manager | 0.35 | 274 | 4.387 MW | 8,340 |
 
+A second run peaked at 4.399 MW, 0.54 cores and 298 MB. It had 38 writes after the kill at rest, and 6 in the 10 s before. The sharing had not quite stopped, but whether the restart caused some was not traced.
 The mock's resources are a few hundred bytes, and its certificate is a cheap one. A real `Power` resource has several kilobytes, so reading it will cost more.
 
 ## What other people's BMCs showed
