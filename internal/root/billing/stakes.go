@@ -160,7 +160,11 @@ func (b *Book) unseenTime(r *Run) (unseen []Region) {
 		unseen = append(unseen, Region{r.lastNodes(), first.Period})
 	}
 	if r.EndGuessed {
-		unseen = append(unseen, Region{r.lastNodes(), Period{r.Until, b.beforeNextRun(r, cmp.Or(r.Revival.Cleared, Forever))}})
+		until := cmp.Or(r.Revival.Cleared, r.Revival.Lost.Until)
+		if r.CopiedAt != 0 { // only a file had it, so no end notice will come. After the recovery it counts only if it is announced again
+			until = min(until, r.Revival.Lost.Until)
+		}
+		unseen = append(unseen, Region{r.lastNodes(), Period{r.Until, b.beforeNextRun(r, until)}})
 	}
 	return unseen
 }

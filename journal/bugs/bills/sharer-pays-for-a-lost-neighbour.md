@@ -6,6 +6,8 @@
 
 **Fix.** Such a run keeps its stakes for as long as it may have run. Where it had really ended, nobody pays for its share.
 
+My first version let a job that only a file had keep them until a list came. One that had ended just before the crash then took its share from every later job (`ended-sharer-keeps-its-share`). It now keeps them only up to the recovery.
+
 **Test.** `TestASharerWhoseEndIsGuessedLeavesItsShareToNobody`; on real processes `sharer-pays-for-all-after-a-restore`.
 
 **Left.** The first job's lost time stays unwitnessed, even if its notice is repeated (`sharers-through-a-restore`). To its node, a job that ran on looks just like one that was requeued in that time, so it gets a gap and no charge.
