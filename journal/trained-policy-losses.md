@@ -70,6 +70,7 @@ These are the product's, simulated once a file, on ten seeds from 75001 that not
 | Synchronous jobs, `gpu` | 6.19 (0.76) | 5.59 (0.68) | 0.75 |
 | Synchronous jobs, `bmc` | 6.49 (0.93) | 6.57 (0.94) | 0.85 |
 | Synchronous jobs, `inband` | not run | 2.78 (0.48) | 0.48 |
+| Synchronous jobs, `ideal` | not run | 1.57 (0.35) | 0.35 |
 | Shapes, `gpu` | not run | 2.78 (0.71) | 0.80 |
 | Shapes, `bmc` | 3.27 (0.95) | 3.24 (0.94) | 0.90 |
 | Shapes, `inband` | 0.74 on the first four seeds | 1.56 (0.60) | 0.50 |
@@ -77,3 +78,15 @@ These are the product's, simulated once a file, on ten seeds from 75001 that not
 
 **`bmc` gained nothing in the end.** What the gains' calibration won went to the slack that the hard cases needed, and one file of its 170 breaks `reuse`, where none did (`turnover-bmc-75010`).
 Fast swings on `inband` misplace 6.2%, against 7.0% under an equal split and 5.4% under the best rival.
+
+The held-out jobs, scored a second time, have not moved: 0.60 / 0.75 / 1.01 / 0.88 on `ideal` / `inband` / `bmc` / `gpu`, against 0.60 / 0.74 / 1.03 / 0.87. So the gain on `gpu` does not show there.
+
+The public days were simulated once at 9,600 nodes. None was run on real processes, which lose more.
+
+| | Before | Now | Target |
+|---|---|---|---|
+| `inband-day`: misplaced; `start_ms` at p50 and p99 | 1.55; 410 and 1,650 | 1.57; 290 and 1,240 | 1.35; p99 under 1,000 |
+| `bmc-day`: misplaced; `start_ms` at p99; changes a second | 4.95; 13,310; 6,950 | 4.87; 11,530; 5,091 | 4.8; 8,000; no more than 0.5.0's 5,100 |
+| `lockstep-day`: work lost; jobs that break `reuse` | 5.46; 5 | 5.47; 2 | 5.5; 0 |
+
+Next, give `inband` the lessons and prices that made room on `bmc`, since the two jobs that still break `reuse` are of the same kind as before.
