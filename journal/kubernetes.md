@@ -76,3 +76,9 @@ Pods are cut down to under 1 kB as each page of 500 arrives.
 
 A pod that starts and is deleted while no connector watches leaves the same cluster behind as one that never ran. With the only connector down for 50 s, a rolling Deployment paid for 237 node-seconds of 364, and its neighbour for 1,792 of 1,676.
 A gap for every shared node after every outage would throw away far more time that is right. Two connectors make the case rare, since the one that stands by watches too.
+
+## A state that lasts an instant
+
+A service that replaced a pod ten times a second paid for 200.0 to 203.5 node-seconds of 199.4. I had seen the lowest of those and taken it for rounding.
+A notice could go between one pod's start and the other's end, and the job's next one had to wait 100 ms. So five nodes stood for four, and never three for four.
+Each notice now waits 5 ms before it reads its job, and twelve runs all gave 199.4. The figures for scale are from before that wait.

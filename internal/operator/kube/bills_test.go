@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -146,9 +145,6 @@ func TestABusyServiceIsBilledRightThroughAnOutage(t *testing.T) {
 		"two outages":          {time.Second, 100 * time.Second},
 	} {
 		clustertest.VirtualSubtest(t, name, func(t *testing.T) {
-			if c.outage == 0 && os.Getenv("OPEN_BUGS") == "" {
-				t.Skip("an open bug, which faults/bills/busy-service-pays-too-much.sh shows")
-			}
 			s := newSite(t)
 			s.startNodes()
 			leader := s.connect()

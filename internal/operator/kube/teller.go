@@ -23,6 +23,9 @@ const (
 	noticeGap   = 100 * time.Millisecond
 	noticeBurst = 8
 
+	// gather lets changes that come together share a notice. A state that lasted an instant could otherwise stand for a whole noticeGap.
+	gather = 5 * time.Millisecond
+
 	// mostRetries is how many refused notices are sent again in each round of dates.
 	mostRetries = 1000
 
@@ -71,6 +74,7 @@ func (t *teller) run(ctx context.Context, listed func([]api.Job)) {
 		sending.Go(func() {
 			for id, over := t.queue.Get(); !over && ctx.Err() == nil; id, over = t.queue.Get() {
 				next := t.pace(id)
+				sleep(ctx, gather)
 				if !t.tell(ctx, id) {
 					sleep(ctx, retryAfter)
 				}
