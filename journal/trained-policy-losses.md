@@ -71,6 +71,7 @@ These are the product's, simulated once a file, on ten seeds from 75001 that not
 | Synchronous jobs, `bmc` | 6.49 (0.93) | 6.57 (0.94) | 0.85 |
 | Synchronous jobs, `inband` | not run | 2.78 (0.48) | 0.48 |
 | Synchronous jobs, `ideal` | not run | 1.57 (0.35) | 0.35 |
+| Shapes, `ideal` | not run | 0.86 (0.43) | 0.32 |
 | Shapes, `gpu` | not run | 2.78 (0.71) | 0.80 |
 | Shapes, `bmc` | 3.27 (0.95) | 3.24 (0.94) | 0.90 |
 | Shapes, `inband` | 0.74 on the first four seeds | 1.56 (0.60) | 0.50 |
@@ -88,5 +89,7 @@ The public days were simulated once at 9,600 nodes. None was run on real process
 | `inband-day`: misplaced; `start_ms` at p50 and p99 | 1.55; 410 and 1,650 | 1.57; 290 and 1,240 | 1.35; p99 under 1,000 |
 | `bmc-day`: misplaced; `start_ms` at p99; changes a second | 4.95; 13,310; 6,950 | 4.87; 11,530; 5,091 | 4.8; 8,000; no more than 0.5.0's 5,100 |
 | `lockstep-day`: work lost; jobs that break `reuse` | 5.46; 5 | 5.47; 2 | 5.5; 0 |
+
+Of 150 seeds from 480000000000, which have real nodes' guards, 6 still break `reuse`, against about 5 before. The two that were traced pass; these six (24, 40, 65, 100, 111, 135) were not traced.
 
 Next, give `inband` the lessons and prices that made room on `bmc`, since the two jobs that still break `reuse` are of the same kind as before.
