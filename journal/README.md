@@ -133,6 +133,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [job-records](job-records.md) | How is a job's energy counted, and where is it kept? |
 | | [one-author](one-author.md) | Who makes a bill? This overturns job-records |
 | | [bills-on-the-loop](bills-on-the-loop.md) | What bills cost the leases' loop |
+| | [the-books-desk](the-books-desk.md) | How do bills leave that loop, when dates can end a job? |
 | | [draws-past](draws-past.md) | How are the draw and ended jobs kept and found? |
 | | [live-page](live-page.md) | How are 9,600 nodes shown? |
 | | [shared-nodes](shared-nodes.md) | How do jobs on one node divide its bill, and when is a service billed? |

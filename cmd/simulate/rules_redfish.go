@@ -5,7 +5,7 @@ var redfishRules = []rule{
 	{"a BMC's cut frees watts only once its sensor shows it", "node/agent/reports.go", "r.Unreplaced = max(r.Unreplaced, unproven)", ""},
 	{"a BMC's new agent waits out the writes of the last", "node/agent/remote.go", "max(a.writes.began, standing.Quiet)", "a.writes.began"},
 	{"a BMC moves to another agent only by command", "node/agent/remote.go", "a.config.Unmoved || standing.Foreign", "a.config.Unmoved"},
-	{"a BMC's lost limit counts as an overdraw", "node/agent/meter.go", "if m.ungoverned {", "if false {"},
+	{"a BMC's lost limit counts as an overdraw", "node/agent/meter.go", "case m.ungoverned:", "case false:"},
 	{"a BMC that has never been heard counts at its highest setting", "root/state/floors.go", ".withUnheardBMC(n)", ""},
 	{"a BMC's cut lands only once no higher write can", "node/redfish/writer.go", " && d.doubts.highest() <= wanted.Cap", ""},
 	{"a BMC's write lands only once it reads back", "node/redfish/writer.go", "d.shape.shows(d.view, d.target()) && ", ""},
