@@ -153,7 +153,7 @@ Applying a list in parts would lift the limit, but it would no longer be accepte
 
 ## Details beyond the manual
 
-No call reaches the loop that renews leases until it has passed these bounds, in this order. [The API](../docs/api.md#limits) lists the sizes and rates for each token.
+No call reaches the loop that renews leases until it has passed these bounds, in this order. [The API](../docs/reference/api.md#limits) lists the sizes and rates for each token.
 
 | What | Bound on each root | Past it |
 |---|---|---|
@@ -174,7 +174,7 @@ A root sees a token only after the TLS handshake, so a flood of handshakes could
 `HEX` is the first 8 bytes of the token's SHA-256, and is sent in the clear. An eavesdropper can only recognise that token's connections and use up its 20 handshakes a second.
 
 **A lowering goes first.** An operator's calls to `/v1/cap`, `/v1/revisions/N`, `/healthz` and `/v1/tokens/revoke` are counted apart from
-all others, at 1,000 a second for each token, so no other call can use up their room. Each call's [own rate](../docs/api.md#limits) holds too. A lowering also has its own queue to the log.
+all others, at 1,000 a second for each token, so no other call can use up their room. Each call's [own rate](../docs/reference/api.md#limits) holds too. A lowering also has its own queue to the log.
 All other calls and changes pause until it is enforced, for at most 0.2 s and at most half of the time.
 
 A denied change is in the history if its body is valid and under 4 KiB, and otherwise in the root's log. Both take 100 at once, then one a second.

@@ -12,7 +12,7 @@ Marking each section with its build was tried first, and the README still quoted
 | Overloading the API | The build of 555b88f8 |
 
 Unless a section says otherwise, figures come from real processes on one virtual machine: 32 cores of AMD EPYC, 125 GiB, Linux, loopback.
-Each is a median, with the range, or one run. Days were run on seeds that nothing was tuned on. Apart from the exceptions that the sections name, every run passed its [audit](../docs/audit.md), which also
+Each is a median, with the range, or one run. Days were run on seeds that nothing was tuned on. Apart from the exceptions that the sections name, every run passed its [audit](../docs/dev/audit.md), which also
 defines the scores, and had no `floor_drops`. `inband-day`, `rough-day`, `halcyon-day`, `wired-day` and `huge-day` had the machine to themselves. Most others
 went two at a time, on 16 cores each. The host had other tenants, and a dagger marks runs whose cores waited for it for 100 s or more in all.
 
@@ -45,7 +45,7 @@ The [journal](forecasting.md#the-result) compares the two. All have 9,600 nodes,
 
 ## Parallel jobs
 
-These jobs are a [model](../docs/scenarios.md#synchronous-jobs) of nodes that wait for each other; no real job was measured. Each figure is the mean `work_lost_pct` of
+These jobs are a [model](../docs/dev/scenarios.md#synchronous-jobs) of nodes that wait for each other; no real job was measured. Each figure is the mean `work_lost_pct` of
 60 drawn machines of 256 nodes, by `simulate compare`. The [journal](forecasting.md#the-result) has the seeds, and runs on real processes.
 
 | Device | wattlease | The best baseline on each machine | Equal split |
@@ -105,7 +105,7 @@ With every job made `normal` (`--no-priorities`), which is fairer to controllers
 
 ## Measured workloads
 
-`misplaced_pct` in the simulator, one run each, with the best 1 s poller's in brackets. They were [imported](../docs/import.md) from public data: job
+`misplaced_pct` in the simulator, one run each, with the best 1 s poller's in brackets. They were [imported](../docs/dev/import.md) from public data: job
 logs and power traces of Argonne's Theta and Aurora, and Sustainable Metal Cloud's MLPerf Training v4.0 results. The estimator was partly tuned on them.
 
 | Workload | `inband` | `bmc` | `ideal` | Equal split |
@@ -134,7 +134,7 @@ are idle. In the other, a low-priority job gets what a steady one leaves. Times 
 | 500, 0, 1000, 1000 | 0, 0, no | 5.07 | 4.74 | |
 
 On 40 devices drawn within the limits, with smaller loads, `reuse` held on every day and half-idle load. Beside a steady job it broke on 1 with 2% noise and on 4
-with none, all of which have a 3% error, and on 9 when that job's demand moved by under 3%. [Devices](../docs/device.md#what-a-poor-sensor-costs) says why.
+with none, all of which have a 3% error, and on 9 when that job's demand moved by under 3%. [Devices](../docs/dev/device.md#what-a-poor-sensor-costs) says why.
 
 ## Growth
 
@@ -152,7 +152,7 @@ Cores used, on `ideal` devices. An agent's cost includes its simulated device. T
 
 - **`lone-manager` and `huge-day` miss their musts.** A swing of 4,000 nodes takes one core about 70 ms.
 - Held to half a core, the lone manager misplaces 1.2% or more, and can break `reuse` ([journal](backlog.md)).
-- A node with an agent to itself gets [coarser steps](../docs/architecture.md#sharing), so `small-day` shows what to expect of such a machine.
+- A node with an agent to itself gets [coarser steps](../docs/dev/architecture.md#sharing), so `small-day` shows what to expect of such a machine.
 
 ## Large days on one machine
 
@@ -197,7 +197,7 @@ Floors are computed from this machine's limits. `go test -run xx -bench NAME` re
 
 ## Overloading the API
 
-`crowd overload --for 8s` ([testing](../docs/testing.md#load-on-the-api)) gives each load a new cluster of 9,600 nodes, and times a lowering twice a
+`crowd overload --for 8s` ([testing](../docs/dev/testing.md#load-on-the-api)) gives each load a new cluster of 9,600 nodes, and times a lowering twice a
 second, from a new client's start until "enforced". About 200 ms of that is the wait for the sensors. There were three runs, with no election and no floor drop.
 
 | Load | Root's peak, MB | Lowering: median, worst, ms |

@@ -84,7 +84,7 @@ It also makes failures worse by design. A dead, paused or hostile agent would lo
 
 ## Listing nodes
 
-`node list` now fetches [columns](../docs/api.md), with one row for each run of neighbours that are otherwise alike. On the Xeon that cut the client's decoding from 340 ms of CPU to 85, and the root's work from 330 to 190.
+`node list` now fetches [columns](../docs/reference/api.md), with one row for each run of neighbours that are otherwise alike. On the Xeon that cut the client's decoding from 340 ms of CPU to 85, and the root's work from 330 to 190.
 What is left is a fresh capture of the state, with its wait for readings, and 160 ms of printing. The two slow calls were not traced. A list waits for a settled capture, and loops may still have been taking over enclaves.
 
 ## A question for separate machines

@@ -43,7 +43,7 @@ agent may not claim "anything, to be safe", and the device must settle an old ag
   the run, and a run with no confirmed reading gets no grant at all.
 - **Lapsing.** A parent counts a lease as run out one term after it heard the reading, stretched by 1.05/0.95, and waits out the
   device's `settle`. A manager reuses such watts only once the root has confirmed it since; the root only once that is committed.
-- **Holding.** A node's [hold](../docs/promises.md#nodes-that-may-not-fall) lengthens that wait at both levels, perhaps for good, and only a write then shows that it has fallen.
+- **Holding.** A node's [hold](../docs/reference/promises.md#nodes-that-may-not-fall) lengthens that wait at both levels, perhaps for good, and only a write then shows that it has fallen.
   Its reboot ends the hold once the new machine answers a call.
 - **Cutting.** A cut frees watts when the child acknowledges it: a node once it has read the setting back from its device and
   `settle` has passed, a manager as its own held total falls. Each child frees its own, so a slow one delays nobody else.

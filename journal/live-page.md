@@ -79,6 +79,6 @@ names their hashes. For `halcyon-day` (a 470 MB record) the file is 679 kB, and 
 ## Details beyond the manual
 
 The certificate has what Apple asks for: SHA-256, a DNS name and the use `serverAuth`. It is dated from 1970, because Safari refuses one that
-begins after June 2019 and lasts over 825 days. One from 0.1.0 is such a one; [changing all keys](../docs/security.md#changing-all-keys) replaces it. No test runs Safari itself.
+begins after June 2019 and lasts over 825 days. One from 0.1.0 is such a one; [changing all keys](../docs/reference/security.md#changing-all-keys) replaces it. No test runs Safari itself.
 
 The plots have a sample for every 10 ms. A run of over 200 s keeps the samples nearest the cap, and those with the most misplaced power.

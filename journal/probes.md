@@ -59,7 +59,7 @@ This sweep has 40 devices with `error` to 3% and `bias` to 5%, and 64 nodes, of 
 | Mean `misplaced_pct`, before | 1.20 | 1.67 | 1.50 | 2.57 | 2.29 | 1.89 | 1.24 | 3.94 |
 | and after | 1.16 | 1.51 | 1.25 | 2.35 | 1.78 | 1.71 | 1.02 | 3.90 |
 
-All that still break have a 3% error, but for four under small changes. [Devices](../docs/device.md#what-a-poor-sensor-costs) has the arithmetic. It bounds this
+All that still break have a 3% error, but for four under small changes. [Devices](../docs/dev/device.md#what-a-poor-sensor-costs) has the arithmetic. It bounds this
 way of averaging, not every estimator: pooling a job's readings would see a small change sooner, and was not built.
 
 The days gained little. On 640 nodes and four seeds, with the changes to [turns](turns.md) of the same hour: `inband` 1.64 to 1.62, `bmc` 5.39 to 5.32, `mixed` 2.95 to 2.96,

@@ -93,7 +93,7 @@ A million nodes did not come up at 901a5f4 or 70b13d7: in 45 and 60 s, 561,000 a
 
 ## The final runs
 
-`giant-day` [across](../docs/lab.md#across-machines) 37 virtual machines at an MTU of 1,500: five of 4 cores with a root each, and 32 of 8 cores with 64
+`giant-day` [across](../docs/dev/lab.md#across-machines) 37 virtual machines at an MTU of 1,500: five of 4 cores with a root each, and 32 of 8 cores with 64
 managers and 500 agents. Traffic went through tunnels that use the machines' own cores, with round trips of 3 ms, and processors may differ
 twofold. Each cell lists the runs on three fresh seeds. Version 0.1.0 played the same files, alternately.
 

@@ -113,7 +113,7 @@ func TestRestoreUnderOldLeases(t *testing.T) {
 	}
 }
 
-// These are the steps in docs/security.md.
+// These are the steps in docs/reference/security.md.
 func TestChangingEveryKey(t *testing.T) {
 	t.Parallel()
 	c, file, dir := clustertest.Start(t), filepath.Join(t.TempDir(), "backup"), t.TempDir()

@@ -2,7 +2,7 @@
 # Needs root. Manager 1's link silently drops packets of over 1,100 bytes; manager 2 is well. Two agents serve 64 nodes each.
 # With OWN=1 MTU=600, each node has its own agent; then a floor was still not enforced after 10 s, in 1 of 2 runs.
 # Then manager 2 restarts, as in an upgrade, and a floor is changed.
-# Right: "A manager ... loses messages: its work goes to a better one in about a second" (docs/promises.md), and `status` names it.
+# Right: "A manager ... loses messages: its work goes to a better one in about a second" (docs/reference/promises.md), and `status` names it.
 [ -n "$INSIDE" ] || INSIDE=1 exec unshare -n "$0"
 NET=10.61.1 NODES='n[001-128]' CAP=250kW; . "$(dirname "$0")/../lib/lib.sh"
 bg room unshare -n sleep 200; sleep 0.3; far=(nsenter -t "$PID_room" -n)

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A job runs for 5 s on 32 nodes. Its scheduler cannot reach the roots for 30 s, and then sends the end with Wattlease-Waited-Ms, as docs/api.md says and as the CLI does.
+# A job runs for 5 s on 32 nodes. Its scheduler cannot reach the roots for 30 s, and then sends the end with Wattlease-Waited-Ms, as docs/reference/api.md says and as the CLI does.
 # The record is dated rightly. But the nodes heard of the end just over 30 s after that date, which the roots take for a wrong clock, so they take nothing off.
 # Right: 5 s of 80kW, about 400 kJ. 541ef50: 2,800 kJ in a job of 5 s, with no gap. CONTROL=1 is cut off for 28 s.
 . "$(dirname "$0")/../lib/lib.sh"

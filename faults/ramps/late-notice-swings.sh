@@ -1,6 +1,6 @@
 #!/bin/bash
 # 16 pairs of one-node jobs run for 6 to 10 s on a load that swings between 1.3 and 3.1kW; all nodes draw alike. One of each pair is ended at once. The other's end is sent 20 s late,
-# with Wattlease-Waited-Ms, as docs/api.md says, so both get the same dates. Agents remember their draw as only 8 even stretches, so the wrong energy is taken off, and no gap is shown.
+# with Wattlease-Waited-Ms, as docs/reference/api.md says, so both get the same dates. Agents remember their draw as only 8 even stretches, so the wrong energy is taken off, and no gap is shown.
 # Right (J4, J5): the two agree within 2%, as each is within 1%, or the late one has a gap. CONTROL=1 sends the late ends 1 s late.
 . "$(dirname "$0")/../lib/lib.sh"
 printf 'time,demand\n0,3100\n2,1300\n4,2800\n5,1300\n' >"$D/trace.csv"

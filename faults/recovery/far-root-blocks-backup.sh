@@ -1,5 +1,5 @@
 #!/bin/bash
-# Needs root. Each root has a network namespace. Root 3 is 200 ms away each way (DELAY), and 220 from root 2, within the 300 that docs/promises.md allows; the others are near.
+# Needs root. Each root has a network namespace. Root 3 is 200 ms away each way (DELAY), and 220 from root 2, within the 300 that docs/reference/promises.md allows; the others are near.
 # The cluster is restored from a backup. All roots run and `root list` is well, but `usage`, `backup` and `job show` of an ended job fail for good with
 # "still copying the other roots' records; start any root that is down": they need an answer from every root, and wait 300 ms for it.
 # Right: they work within 30 s. CONTROL=1 makes root 3 100 ms away.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A clean-up removes the data directories of two running roots. Both go on writing to files that no longer have a name.
-# Right: "saved" means on a majority's disks (docs/promises.md). So the roots write their files again, and the lowering outlasts
+# Right: "saved" means on a majority's disks (docs/reference/promises.md). So the roots write their files again, and the lowering outlasts
 # a restart; or else it is not called saved; or `status` warns while a restart of one root at a time would still mend it.
 # 541ef50: saved and enforced, no warning and no line in any log. After a restart no root can lead.
 . "$(dirname "$0")/../lib/lib.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Needs root. Root 3 is 200 ms away each way (DELAY), within the 300 that docs/promises.md allows. It is a follower, as `status` and both other roots say.
+# Needs root. Root 3 is 200 ms away each way (DELAY), within the 300 that docs/reference/promises.md allows. It is a follower, as `status` and both other roots say.
 # `root list` gives it 1 s for three round trips, calls it missing, and advises starting or replacing it.
 # Right: it is listed as a follower. CONTROL=1 makes it 100 ms away.
 . "$(dirname "$0")/../lib/farlib.sh"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # shellcheck disable=SC2089,SC2090
 # Root 1 is replaced by a machine with a new address, as docs/roots.md says: "The other roots need no restart". Later it leads.
-# Right: every root still serves the API (docs/api.md), and a lowering that is sent to any root is saved.
+# Right: every root still serves the API (docs/reference/api.md), and a lowering that is sent to any root is saved.
 . "$(dirname "$0")/../lib/lib.sh"
 call() { curl -sS -m 15 -o "$D/answer" -w '%{http_code}' --cacert "$D/c/ca.pem" --connect-to "root.wattlease:7400:$1:7400" "https://root.wattlease:7400$2" -H "Authorization: Bearer $(cat "$D/c/admin.token")" "${@:3}"; }
 CAP=190kW; up

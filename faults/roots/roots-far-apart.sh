@@ -1,6 +1,6 @@
 #!/bin/bash
 # Needs root. Each root has a network namespace, joined to the others by a delay line. Every packet to or from a root becomes 150 ms late (DELAY), half of what
-# docs/promises.md allows, and no lease is lost. Then the leader is restarted. It can never connect to another root again, as a dial is given 250 ms;
+# docs/reference/promises.md allows, and no lease is lost. Then the leader is restarted. It can never connect to another root again, as a dial is given 250 ms;
 # nor can the follower that is restarted 10 s later. No leader is elected, and all nodes stay at their floors for as long as the delay lasts.
 # Right: roots a round trip of 300 ms apart connect, and the nodes keep their watts. CONTROL=1 makes packets 100 ms late.
 [ -n "$INSIDE" ] || INSIDE=1 exec unshare -n "$0"

@@ -15,7 +15,7 @@
 //   - policy that only saves watts: coldstart.go, distant.go and regroup.go;
 //   - what operators see: view.go, readings.go and overdraws.go.
 //
-// docs/architecture.md explains the protocol and its words.
+// docs/dev/architecture.md explains the protocol and its words.
 package root
 
 import (

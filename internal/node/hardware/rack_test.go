@@ -110,7 +110,7 @@ func TestLayoutIsAsDocumented(t *testing.T) {
 		unsafe.Offsetof(s.floor), unsafe.Offsetof(s.until), unsafe.Offsetof(s.expires), unsafe.Offsetof(s.serial), unsafe.Offsetof(s.manager), unsafe.Offsetof(s.extra), unsafe.Offsetof(s.enclave), unsafe.Sizeof(s),
 	}
 	if want := []uintptr{8, 16, 24, 32, 128, 384, 8, 16, 24, 32, 40, 56, 64, 128}; !slices.Equal(got, want) {
-		t.Errorf("offsets are %v, but docs/device.md says %v", got, want)
+		t.Errorf("offsets are %v, but docs/dev/device.md says %v", got, want)
 	}
 }
 

@@ -31,7 +31,7 @@ const (
 // ErrBusy is returned for a device that another agent has open.
 var ErrBusy = errors.New("another agent has the device open")
 
-// registers is a device's file, as docs/device.md describes it. A write fills
+// registers is a device's file, as docs/dev/device.md describes it. A write fills
 // the slot that is not in force and then raises flips, so a writer may stop or
 // die at any instruction.
 type registers struct {

@@ -12,6 +12,6 @@ the announcements came again from an address where nobody listens, up to 8 s lat
 **Test.** `TestOffersFollowTheHeartbeatsOfAManagerThatSendsNoSummary`.
 
 **What else the seeds showed.** With the fix, no setting passed a cap in 4,000 seeds. Four missed `reuse`, about as many as do without the fault. In two, a replay confused the records of machines:
-one machine had its floor reserved twice, and one floor stayed reserved under another machine's ID. The first lasts until `node off --spare`, and [security.md](../../../docs/security.md#limits) says so.
+one machine had its floor reserved twice, and one floor stayed reserved under another machine's ID. The first lasts until `node off --spare`, and [security.md](../../../docs/reference/security.md#limits) says so.
 
 **An option that lost.** Signed addresses. A sender behind a NAT, or one that listens on every address, does not know its own.

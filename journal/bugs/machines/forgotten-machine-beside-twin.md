@@ -18,7 +18,7 @@ gave such a floor to a machine only if the name had no strays, so it saw 0 W.
 also if the node is then removed. It stops being counted only by an entry that hears another machine under that name and gives it this floor.
 
 That last step is new, and the old checker would have failed it. Two machines then have power after one `node on`, and the roots have heard only one of them since `node off`.
-[The promises](../../../docs/promises.md) leave out such a floor until its agent is heard. Had the node been released before `node on`, the checker would never have counted the machine.
+[The promises](../../../docs/reference/promises.md) leave out such a floor until its agent is heard. Had the node been released before `node on`, the checker would never have counted the machine.
 
 | Option that lost | Why; none was built |
 |---|---|

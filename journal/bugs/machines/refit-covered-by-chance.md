@@ -11,7 +11,7 @@
 | 19.012 s | The report arrives at last, and frees 1,900 W |
 | 19.378 s | The roots have probed the old port, and reserve 2,751 W |
 
-Had it been powered up 8 ms later, the checker would have called it a floor that nobody had reserved, which [the promises](../../../docs/promises.md) leave out until its agent is heard.
+Had it been powered up 8 ms later, the checker would have called it a floor that nobody had reserved, which [the promises](../../../docs/reference/promises.md) leave out until its agent is heard.
 No root can tell the two runs apart when the report is sent. No watt was leased meanwhile.
 
 **Fix.** The checker stops counting such a machine only if all of these hold: the roots' record is of other hardware, they still reserve all that the machine had under that record, and
