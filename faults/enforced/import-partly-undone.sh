@@ -9,6 +9,6 @@ wl circuit add a 'n[01-32]' 90kW >/dev/null && wl circuit add b 'n[33-64]' 90kW 
 printf 'name,nodes,limit\na,n[01-32],40kW\nb,n[33-64],40kW\n' >"$D/hall.csv"
 kill -STOP "$PID_agent2"
 wl circuit import "$D/hall.csv" & first=$!
-within 10 status_is '.pending != []' || exit 2
+within 10 status_is 'any(.pending[]; .circuits == "b")' || unfit "the import never waits for b alone"
 wl circuit set "$([ -z "${CONTROL:-}" ] && echo a || echo b)" 90kW --no-wait || exit 2
 wait $first; code=$?; echo "the import exits $code"; wl circuit list; wl history --limit 3; [ $code = 7 ]
