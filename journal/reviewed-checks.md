@@ -1,9 +1,74 @@
 # Reviews of changed tests and checkers
 
 A test that is wrong may be replaced only by one as strict. These are the verdicts of models that wrote none of the changes that they judged. They rest on reading, unless a run is named.
-They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Added tests are left out.
+[The leads](leads/checks.md) have those from before 0.4.0. Added tests are left out.
 
-## Looser
+## Since 0.5.0
+
+The review read every changed or deleted line of `faults/`, the auditor, the simulator's checkers and promises.md, and every removed line of a Go test outside the estimator and the old trainer. It compared the lists of tests' names, too.
+
+### Looser, and made strict again
+
+| Change | What was lost | Now |
+|---|---|---|
+| "Let slow nodes stay near their shares, and ask for the difference" wrote a new `sim/band_test.go` over the old one | Six tests of a ramp's band, which nobody had listed as changed. `band-on-regular-dips` ran no test and was called right, and one rule's removal named a catcher that did not exist | All six are back, unchanged, and pass. The new test is in `slowshares_test.go`. No other script or catcher names a missing test |
+| `tags-collide` forgave a gap of a tenth | A collision that cost a job a tenth of its time would have passed | A third job, with a tag of its own, shows how long the agent stalled. Only that much is forgiven |
+| `restart-at-another-port` gave the answers 5 s more | Nothing asked at once that the eight have leases | It asks their devices, which a stalled leader does not change |
+| `import-partly-undone` and `move-partly-undone` undid the change as soon as it was pending | Their case is an undoing of nodes that have already obeyed, and that had become a race | They wait until only the paused agent is awaited. Both fail on the programs that had the bugs, 8c6eea0 and the parent of b3e6e462. So did the looser versions, in one run each |
+| `without-does-not-switch` moved to 0.5.0 | That release bills without a switch, so the script passed with `--without` left out | It also demands that 0.5.0 refuses the data, and fails with the option left out |
+
+Each of the five scripts was then right once, and once with `CONTROL=1`.
+
+### Looser, and left so
+
+| Change | Verdict |
+|---|---|
+| Three tests of stored formats ask for fixtures up to `Released`, in place of `Newest` | Nothing then holds format 6 still. They must go back to `Newest` once it has fixtures |
+| `TestTheShippedNetworksLoseLessThanUntrainedOnes` and `room-hides-the-slow-network` went with the old trainer | No test took their place. By hand, the trainer's `check` gives the shipped weights 0.97 (`quick`) and 4.77 (`slow`), and weights of zero 6.17 and 12.69. The estimator's other deleted tests were of the mechanisms that went |
+| `sim/thrift_test.go` judges no `reuse` on `redfish` | The tests are new, and the bug is a known issue, but the excuse is wider than it. Without it, only one case of ten and one seed of eight failed. A seed that breaks `reuse` also ends there, so its later checks do not run |
+| `TestARestoredRunLastsForAsLongAsAWitnessVouchesForIt` lets a run be one renewal short, if that is shown as a gap | Accepted. The old bound of 1% fails today, at 32.55 s of 33. But 0.5.0 gives the same figure with one seed of eight, so the old test passed by the phase of a grant. Too much time is refused as before |
+| The first rule of `reuse` takes the ideal every 10 ms, in place of 100 | Accepted. The rule asks for the lowest ideal, and the coarse samples missed dips. It made `reuse-on-brief-peaks` right with no change of the product |
+| Kubernetes' test forgives a gap of 2 s | Accepted. It never forgives a bill that is too high, and only a gap that the bill shows. The test in virtual time has no stalls to forgive |
+| A BMC that ignores writes may pass the cap by 33 W | Accepted. That is twice its sensor's error, which promises.md excepted in 0.5.0 too, and it applies only while that BMC ignores writes |
+| `fallslib.sh` judges a change of the cap by its exit status | Accepted. Any note that a saved change printed had counted as a lost change. Failures and changes that the history lacks still count |
+| Some 25 scripts of mixed clusters run 0.5.0, in place of 0.3.0 or 0.4.0 | Their assertions are the same, and the older programs are now refused. Those about a switch of formats or going back still have their triggers. By reading, those about an older agent's or manager's ways, or about a release with no bills, have not: they only show that the mixed cluster works. `paused-old-root-crashes-after-switch` has no switch any more, and `shut-out-root-passes-for-a-follower` has its case |
+| Five scripts and several Go tests about older programs are deleted | Each demanded a refusal or a stand-in that went with those programs |
+| Four scripts clear a job with `job clear`, in place of `job end` | The bounds are the same, and one no longer accepts a refusal. The old call now bills the job, which promises.md states |
+| `sim`: `clearMended` clears a mended device as an operator would | Accepted. It does so only where no load can test the device, and the excuse `cannotProveItself` is gone from both checks of `reuse` |
+| `sim/check_holds.go`, `check_site.go`: a machine whose whole range is reserved, and a cut-off `keep` hall | Accepted. The first counts no watt twice. The second is promises.md's term for kept settings, and begins only once the hall has given its site up |
+
+### Promises
+
+No sentence of 0.5.0 is cut, but the assumptions are more.
+
+| Addition | Verdict |
+|---|---|
+| A device that has not been caught obeys; a quarantine may delay `reuse` for good | Weaker than 0.5.0's words. The first was never true of the product, and the second is the price of a safer `cap`. The [arguments](quarantine.md#a-lowering-in-a-dip) hold, and say that a spot check could part one pair. The scripts still demand the right answers |
+| Which roots are real; `job end`; a frozen meter; `node on` after a takeover | The pairs of histories do look the same, but for [one script](same-histories.md#checked) |
+| Devices with no timer, and four assumptions about BMCs | They bind only those who register such devices, which 0.5.0 refused |
+| A swing in step with the meter and the sensors may pass `feed` | A choice and no impossibility: `other_most` is always safe, and [a proof from the settings](meter-swings.md#options-that-lost) was not built. The model has 2 such cases in 10,000, of up to 0.12%. The auditor has no such excuse |
+
+### As strict, or stricter
+
+| Change | Why |
+|---|---|
+| `lib.sh`, `sitelib.sh`, `run`, `shared-mark`, `own-twin-by-family`, `roots-far-apart` | A failed set-up now exits 2, which counts as wrong. The waits come before any trigger |
+| `slurmlib.sh` | It only ends `slurmd` after the verdict |
+| `max-held-enforced`, `dead-hall-blocks-others-resume` | One waits for readings to compare, and the other for its set-up. The verdicts are the same |
+| `kept-record-ignores-resize`, `requeued-and-restarted`, `requeue-in-outage-bills-the-queue` | The bound follows the true time. On a quick host it is 237.5 kJ for 240, about 13 s for 14, and about 19 s for 20 |
+| `going-back-by-the-manual`, `going-back-leaves-kept-settings` | They follow today's steps. The first no longer ends the holds or renumbers the roots, which is harder |
+| `rename-takes-shared-node`, `upgrade-forgets-first-removal`, and two scripts that give `--gone` | They follow shared bills, an upgrade with a stop, and the new confirmation. The first now demands a figure within 5% |
+| The seeds of losses leave `Create` off one founder when none is a member | Emptied founders that are all told to create rightly make a second cluster. Every other seed is as it was |
+| `sim/check_recovery.go` | A cap that the operator named counts, though a stale load passes it, if it is no lower than the last. Nothing may pass that cap |
+| A metered run's time zero waits for the first cut | That cut gets the time of any lowering. So no run judges `feed` while a reader first starts |
+| `audit/{limits,holds,outcomes,health,ledger}.go` | They differ only with a meter, or a `write` over 2 s, and 0.5.0 had neither |
+| Tests that name three devices, in place of all | They are 0.5.0's three. The simulator's ten were also run on `gpu`, and pass |
+| The rule against importing `testing` | It is checked apart, and excepts one package of the Redfish library |
+| `spareSlowCuts` | It is the product's, and no check. It spares only a node that is heard and within its landing time, and the ledger still holds that node's watts |
+
+## From 0.4.0 to 0.5.0
+
+### Looser
 
 | Change | Verdict |
 |---|---|
@@ -25,7 +90,7 @@ They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Ad
 | plan.md no longer says that a column such as `total_node_energy_kWh` is the whole job's | The sentence was changed in answer to an independent test, whose script was not taken. No release had the sentence, and 0.4.0 reads that column as one node's too. The manual now has this example |
 | The manual gave `quick-upgrade-leaves-a-gap` and `moved-job-counts-as-none` as plain rules | It now calls each a known issue |
 
-## As strict, or stricter
+### As strict, or stricter
 
 | Change | Why |
 |---|---|
@@ -69,7 +134,7 @@ They cover changes since 0.4.0; [the leads](leads/checks.md) have older ones. Ad
 | `levelling-hall-leaves-above-its-base` accepts a refusal of `site leave` | It still demands that the devices' settings fit the site's cap |
 | `steady-noisy-slow-job-keeps-room` is its tester's first version | The corrected one is now `noisier-slow-job-keeps-room`. `dates-repeat-a-running-jobs-kept-run` had been left out too. All three passed, in one run each |
 
-## Rule removal
+### Rule removal
 
 A whole run of `simulate removals` on 41e3b054 took 26 minutes on 6 busy cores, or 117 minutes of CPU. Tests caught 519 of its 522 removals, four of them in a second run after a fault of the build cache.
 
@@ -79,7 +144,7 @@ A whole run of `simulate removals` on 41e3b054 took 26 minutes on 6 busy cores, 
 | a ramp keeps the watts of nodes that move | Another line stands in for it during a short move | `TestAMovingNodesWattsStayInTransitForAsLongAsItIsLeaving` |
 | nobody joins a succession that has overlooked a member | No test failed, and 0.4.0 listed none | `TestAReplicaThatHearsALaterMemberJoinsNoSuccessionWithoutIt` |
 
-## A test that passes by its seeds
+### A test that passes by its seeds
 
 `TestOthersMarginsDoNotStarveASmallJob` is as in 0.4.0. Its case with a large steady job demands 2,200 W of seed 1, and of the mean of the first eight.
 
@@ -91,7 +156,7 @@ A whole run of `simulate removals` on 41e3b054 took 26 minutes on 6 busy cores, 
 
 So room costs that job about 115 W a node, and the test's own group is the best of the twelve, at 2,314 W. `margins-starve-a-small-job` plays all twelve, and is expected to fail. No fix was tried.
 
-## A seed that fails
+### A seed that fails
 
 `simulate replay 400000000264` breaks the check `extension` at a3a62175. A `keep` node's agent restarts twice, and `dropKeptSetting` then moves a deadline on, though that run has had no grant.
 The setting is the floor before and after, so no watt is at stake. With that one case excused, the rest of the seed passes. Neither the agent nor the check was changed.

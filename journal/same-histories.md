@@ -45,3 +45,12 @@ Now the mark is in the log, and such roots drop every datagram and send none. It
 
 If no manager or agent kept its cache, the three running roots and everything that they hear are the same in both. Waiting for an operator in A would make every power cut need one.
 So the manual says to delete a removed root's data. `rollback-with-no-caches-raises-cap` is history B.
+
+## Checked
+
+A model that wrote none of this read the three pairs against their scripts.
+
+- The rehearsal and the rollback hold: in those three scripts, nothing that runs or can be reached differs between the histories. But both defaults serve history A, which is not the safer one for the cap. The reasons are given above, and promises.md has the assumption.
+- `rebuild-with-no-caches-raises-cap` is history B.
+- `rebuild-with-new-keys-raises-cap` is not quite. It keeps the caches of the manager and the agents, and the devices, so a program could see that another cluster had run there. Its true twin is a first day on machines that ran a trial cluster.
+  Waiting for `--cap` whenever such a cache exists would be right in both, at the cost of one command after a trial. That was not built.
