@@ -49,4 +49,4 @@ a manager's, 16 runs and 32,704 others.
 
 A message is checked before it is decoded. A refused one gets no answer, and does not spoil the others in its datagram. It is counted as `oversized`, `unknown version`, `malformed`, `misaddressed`, `bad signature` or
 `replayed`, and each reason is logged at most every 10 s with the sender's address. Steady `bad signature` lines usually mean a key
-from another `init`, or one that was replaced. The counts are among the [metrics](../docs/monitoring.md#metrics).
+from another `init`, or one that was replaced. The counts are among the [metrics](../docs/reference/metrics.md).

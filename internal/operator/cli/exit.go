@@ -10,7 +10,7 @@ import (
 	"wattlease/internal/operator/client"
 )
 
-// The exit codes, which docs/operating.md lists.
+// The exit codes, which docs/reference/cli.md lists.
 const (
 	exitRefused     = 1
 	exitBadInput    = 2

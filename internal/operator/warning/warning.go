@@ -1,5 +1,5 @@
 // Package warning declares each warning that a status can show. The declarations give the order of the warnings,
-// and say which of them tell of the same trouble. The manual and the alert rules are tested against them.
+// and say which of them tell of the same trouble. The manual's list is made from them, and the alert rules are tested against them.
 package warning
 
 import (
@@ -17,6 +17,7 @@ const maxNames = 200
 type Kind struct {
 	code     string
 	severity string
+	meaning  string
 	partOf   []*Kind // graver warnings that this one is shown under, while they are raised
 	rank     int     // its position in kinds
 }
@@ -24,10 +25,19 @@ type Kind struct {
 // kinds has every warning, the gravest first.
 var kinds []*Kind
 
-func declare(code, severity string, partOf ...*Kind) *Kind {
-	k := &Kind{code: code, severity: severity, partOf: partOf, rank: len(kinds)}
+func declare(code, severity, meaning string, partOf ...*Kind) *Kind {
+	k := &Kind{code: code, severity: severity, meaning: meaning, partOf: partOf, rank: len(kinds)}
 	kinds = append(kinds, k)
 	return k
+}
+
+// All describes every warning, the gravest first. Each one's text says what it means in general.
+func All() []api.Warning {
+	all := make([]api.Warning, len(kinds))
+	for i, k := range kinds {
+		all[i] = api.Warning{Code: k.code, Severity: k.severity, Text: k.meaning}
+	}
+	return all
 }
 
 // IsAmong reports whether a status has this warning.

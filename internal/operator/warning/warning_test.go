@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -28,21 +27,13 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func TestTheManualGivesEveryWarningItsSeverity(t *testing.T) {
-	manual, listed := string(must(os.ReadFile("../../../docs/monitoring.md"))), map[string]string{}
-	for _, row := range regexp.MustCompile(`(?m)^\| (.*) \| (page|ticket) \|`).FindAllStringSubmatch(manual, -1) {
-		for code := range strings.SplitSeq(row[1], ", ") {
-			listed[strings.Trim(code, "`")] = row[2]
+func TestEveryWarningHasItsOwnCodeAndAMeaning(t *testing.T) {
+	seen := map[string]bool{}
+	for _, w := range All() {
+		if seen[w.Code] || w.Text == "" {
+			t.Errorf("%s is declared twice, or has no meaning", w.Code)
 		}
-	}
-	for _, k := range kinds {
-		if listed[k.code] != k.severity {
-			t.Errorf("the manual has no row that calls %s a %s, or the code is declared twice", k.code, k.severity)
-		}
-		delete(listed, k.code)
-	}
-	if len(listed) > 0 {
-		t.Errorf("the manual lists warnings that are not declared: %v", listed)
+		seen[w.Code] = true
 	}
 }
 
