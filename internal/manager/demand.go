@@ -68,6 +68,9 @@ func (n *member) review(now clock.Time) {
 		need.Want, need.Peak, need.Most, need.Least = 0, 0, 0, 0
 		n.kept = n.testHeadroom()
 	}
+	if stuck < n.stuck {
+		n.enclave.loosenUnderRamp(now)
+	}
 	n.seat.Set(need)
 	n.setStuck(stuck)
 }

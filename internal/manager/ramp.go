@@ -176,6 +176,7 @@ func (n *member) followClaimUnderRamp(now clock.Time, r *wire.Report) {
 }
 
 // endTakeoverUnderRamp gives up what was left in the reserve, as far as nodes have lost it.
+// Even if none has, the reserve may have watts that the last manager gave up, so raises wait for the root.
 func (e *enclave) endTakeoverUnderRamp(now clock.Time, reserve power.Watts) {
 	t := &e.ramp.inherited
 	for _, n := range e.members {
@@ -183,9 +184,7 @@ func (e *enclave) endTakeoverUnderRamp(now clock.Time, reserve power.Watts) {
 			t.lapsed += n.lease.Most()
 		}
 	}
-	if t.lapsed > 0 {
-		e.giveUpUnclaimed(now, min(reserve, t.lapsed))
-	}
+	e.giveUpUnclaimed(now, min(reserve, t.lapsed))
 }
 
 // giveUpUnclaimed gives up at most so many of the watts that the enclave had when the takeover began, and that no node has now.
@@ -201,6 +200,14 @@ func (e *enclave) giveUp(now clock.Time, watts power.Watts) {
 	if r := &e.ramp; e.ramped() {
 		r.fallen, r.unheard.Fallen = r.fallen+watts, r.unheard.Fallen+watts
 		r.awaited, r.gaveUp, r.changed, e.urgent = true, now, now, true
+	}
+}
+
+// loosenUnderRamp comes before stuck watts rejoin the sharing. No offer is under the stuck watts, so one
+// that has nothing else may be above what the ramp allows. Nodes must not rise into it before the root has looked again.
+func (e *enclave) loosenUnderRamp(now clock.Time) {
+	if l := e.whole(); e.ramped() && l.Offer() <= max(l.outOfReach(), l.reported.Stuck) {
+		e.giveUp(now, 0)
 	}
 }
 

@@ -128,6 +128,7 @@ func (l *leader) sync() {
 			l.byName[e.Name], l.byManager = e, nil
 		}
 		if e.tenure.Fence.Revision != e.Fence {
+			e.lapsed += e.tenure.summary.OffRamp // a successor cannot know of those
 			e.tenure, l.byManager = tenure{Tenure: e.lease.Tenure()}, nil
 			e.placed.BeginTenure()
 			l.rebalanceSoon()

@@ -156,8 +156,12 @@ func (l *leader) allowance(seq uint64) wire.Allowance {
 func (l *leader) beginRamp(now clock.Time) {
 	var offers power.Watts
 	for _, e := range l.enclaves {
-		e.lapsed = e.Counted.Lapsed
-		e.drawn, e.unsure = max(e.Offer-e.lapsed, 0), true
+		if e.lapsed = e.Counted.Lapsed; e.Counted.Fence == e.Fence {
+			e.tenure.summary.OffRamp = e.Counted.OffRamp
+		} else {
+			e.lapsed += e.Counted.OffRamp
+		}
+		e.drawn, e.unsure = max(e.Offer-e.Counted.Lapsed-e.Counted.OffRamp, 0), true
 		offers += e.drawn
 	}
 	for _, e := range l.enclaves { // any of them may be the one that wants the watts which no offer has yet

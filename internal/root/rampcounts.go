@@ -21,7 +21,7 @@ func (e *enclave) count(s *wire.Summary) {
 		e.counted.Roster = s.Roster
 	}
 	if e.lease.Hold() != 0 { // other watts are soon freed
-		e.counted.Lapsed = e.lapsed
+		e.counted.Lapsed, e.counted.OffRamp = e.lapsed, s.OffRamp
 	}
 	if e.counted != before && e.leader.logsCounts() {
 		e.leader.ramp.unlogged, e.leader.news = true, true

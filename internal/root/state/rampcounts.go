@@ -10,6 +10,7 @@ type RampCount struct {
 	Fence             uint64 // of the tenure that the sums belong to
 	Fallen, Uncovered power.Watts
 	Lapsed            power.Watts // what holds keep reserved of watts that the allowance has lost
+	OffRamp           power.Watts `cbor:",omitzero" format:"6"` // more such watts, which only that tenure's manager knew of
 }
 
 // EnclaveCount is a RampCount in an Update.

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,6 +82,50 @@ func TestUnderARampHeldNodesThatReturnCutOthersOnlyToAnEvenShare(t *testing.T) {
 			s.watchUntil(s.seconds()+14, func() {
 				if now := s.node(2).limit(); now < even-200 {
 					t.Fatalf("a neighbour has %v, where an even share is %v", now, even)
+				}
+			})
+		})
+	}
+}
+
+// Held watts leave the ramp when their nodes are heard, and stay in the offer for a moment more.
+// Each case replaces the manager near that moment, and stalls some processes. A stalled leader is replaced too.
+func TestUnderARampATakeoverAsHeldNodesReturnMakesNoJump(t *testing.T) {
+	inband, _ := datasheet.Named("inband")
+	for draw := range uint64(200) {
+		t.Run(fmt.Sprint(draw), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(draw, 1))
+			millis := func(least, most int) time.Duration {
+				return time.Duration(least+random.IntN(most-least+1)) * time.Millisecond
+			}
+			l, sheet := tinyLayout("n", 3, 1, 1, 4, 10000), datasheet.Sheet{Range: usualRange, Device: inband}
+			l.genesis.Device, l.sheets = inband, slices.Repeat([]datasheet.Sheet{sheet}, len(l.nodes))
+			sheet.Hold = datasheet.NeverReclaim
+			l.genesis.Types = []state.NodeType{{Nodes: "n[1-4]", Sheet: sheet}}
+			s := newScriptIn(t, l)
+			s.demandEverywhere(2500)
+			s.wait(2 * time.Second)
+			s.enforce(state.Request{Kind: state.SetRamp, Ramp: 7500})
+			s.wait(millis(1000, 2000))
+			stall := func(length time.Duration, group []*process) {
+				for _, p := range group {
+					if p.up {
+						s.lasting(length, p.pause())
+					}
+				}
+			}
+			groups := [][]*process{processesOf(s.world.nodes[:2]), processesOf(s.world.nodes[2:4]), processesOf(s.managers), {s.leader().self()}}
+			stall(7*time.Second, groups[0])
+			s.wait(6500 * time.Millisecond)
+			for range random.IntN(5) {
+				group, at, length := groups[random.IntN(len(groups))], millis(0, 1500), millis(50, 400)
+				s.after(at, func() { stall(length, group) })
+			}
+			s.wait(millis(480, 800))
+			s.lasting(millis(10, 600), s.managers[0].self().down())
+			s.watchUntil(s.seconds()+3, func() {
+				if s.draw() > 8500 {
+					t.Fatalf("the draw rose from 7.4kW to %v", s.draw())
 				}
 			})
 		})

@@ -37,3 +37,4 @@
 - [An outage that ended one lease swung another enclave's nodes](outage-of-one-lease-swings-ramp.md)
 - [Under a ramp, held nodes that came back floored their neighbours](returning-held-nodes-floor-others.md)
 - [A successor evened nodes out while their floors fell](evening-out-under-a-falling-floor.md)
+- [A takeover spent watts that had left the ramp](takeover-spends-held-watts.md)
