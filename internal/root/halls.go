@@ -220,7 +220,7 @@ func (r *Root) answerPing(now clock.Time, from netip.AddrPort, m *wire.HallPing)
 	}
 	r.out.Send(from, &pong)
 	if m.AsksCeiling && r.leader != nil {
-		r.out.Send(from, &wire.CeilingForHall{HallID: m.HallID, SiteCeiling: siteCeiling(&r.state.Machine), SiteWord: siteWord(&r.state.Machine, m.Hall)})
+		r.out.Send(from, &wire.CeilingForHall{HallID: m.HallID, SiteCeiling: siteCeiling(&r.state.Machine), SiteWord: siteWord(r.state, m.Hall)})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -36,9 +37,10 @@ func siteCeiling(m *state.Machine) wire.SiteCeiling {
 }
 
 // siteWord returns what a hall needs if it hears no more.
-func siteWord(m *state.Machine, hall string) wire.SiteWord {
+func siteWord(m *state.State, hall string) wire.SiteWord {
 	sc := &m.Schedule
-	word := wire.SiteWord{Counts: sc.LoadsOf(hall).WhenSilent}
+	var word wire.SiteWord
+	lowest := m.Gross()
 	for i := range sc.Limits {
 		l := &sc.Limits[i]
 		period, found := l.Next(sc.Window.From)
@@ -53,8 +55,10 @@ func siteWord(m *state.Machine, hall string) wire.SiteWord {
 			falls -= l.Ramp.Seconds(m.Cap - l.Watts)
 		}
 		falls = max(falls, 1)
-		word.Falls = min(cmp.Or(word.Falls, falls), falls)
+		word.Falls, lowest = min(cmp.Or(word.Falls, falls), falls), min(lowest, l.Watts)
 	}
+	word.Unfit = sc.Unfit(hall, m.Gross()-m.Floors(), func(l *state.Load) power.Watts { return l.Most(sc.Window) })
+	word.Counts = sc.LoadsOf(hall).WhenSilent - sc.Unfit(hall, lowest-m.Floors(), (*state.Load).WhenSilent)
 	return word
 }
 
@@ -95,18 +99,18 @@ func (b *borrower) newWord() *wire.SiteWord {
 	return b.word
 }
 
-// followWord tells the loan what the site's last word means for a hall that has lost it.
+// followWord tells the loan what the site's last word means, with the site and without it.
 func (b *borrower) followWord() {
 	const lead = 10 // seconds, as for the hall's own limits
 	s := b.leader.state
 	word := cmp.Or(b.word, s.Tie.Told)
 	if word == nil {
-		b.loan.Expect(false, 0)
+		b.loan.Expect(false, 0, 0)
 		return
 	}
 	now, known := b.leader.root.Now()
 	soon := now.Until + lead + int64(s.Tie.Linger.Settle.Seconds())
-	if b.loan.Expect(word.Falls != 0 && (!known || word.Falls <= soon), max(s.Schedule.Loaded-word.Counts, 0)) {
+	if b.loan.Expect(word.Falls != 0 && (!known || word.Falls <= soon), max(s.Schedule.Loaded-word.Counts, 0), min(word.Unfit, s.Schedule.Loaded)) {
 		b.leader.due = b.leader.passed
 	}
 }

@@ -55,10 +55,11 @@ type CeilingForHall struct {
 	SiteWord
 }
 
-// SiteWord is what a hall must go by if it then loses its site.
+// SiteWord is what a hall must go by, even if it then loses its site.
 type SiteWord struct {
 	Falls  int64       // the Unix second from which a saved limit lowers the site's ceiling; 0 for never
-	Counts power.Watts // what the site will count for the hall's own loads
+	Counts power.Watts // what the site will make room for of the hall's own loads
+	Unfit  power.Watts // the part of those loads for which it has no room even now
 }
 
 // Route implements Message.
@@ -74,4 +75,5 @@ func (m *CeilingForHall) fields(c *codec) {
 	list(c, &m.Coming)
 	number(c, &m.Falls)
 	c.watts(&m.Counts)
+	c.watts(&m.Unfit)
 }

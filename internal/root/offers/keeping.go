@@ -26,10 +26,10 @@ func (l *Loan) mayKeep() bool {
 
 // Expect takes what the hall must go by without its site. limitComes says that a limit is about to lower the site's ceiling,
 // which only the base is sure to fit. uncounted is the part of the hall's own loads that the site does not know of.
-// It reports whether that changes the hall's room.
-func (l *Loan) Expect(limitComes bool, uncounted power.Watts) (changed bool) {
+// unfit is the part for which it has no room, which counts with the site too. It reports whether that changes the hall's room.
+func (l *Loan) Expect(limitComes bool, uncounted, unfit power.Watts) (changed bool) {
 	room := l.Room()
-	l.limitComes, l.uncounted = limitComes, uncounted
+	l.limitComes, l.uncounted, l.unfit = limitComes, uncounted, unfit
 	return l.Room() != room
 }
 

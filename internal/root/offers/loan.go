@@ -61,6 +61,7 @@ type Loan struct {
 	sure            answer      // what the newest offer allows in any stage; see keeping.go
 	limitComes      bool        // as Expect was told
 	uncounted       power.Watts // likewise
+	unfit           power.Watts // likewise
 	covered         uint64      // renewals from before this read barrier may be confirmed
 	withinBase      bool        // it is Alone, and its offers have fitted the base and any loan that it keeps
 	lastBorrowed    uint64      // no offer to a manager after this one has had a borrowed watt
@@ -121,10 +122,11 @@ func (l *Loan) Room() power.Watts {
 }
 
 func (l *Loan) allowed() power.Watts {
+	loads := l.unfit
 	if l.stage == Alone { // no other hall makes room for a load that the site cannot hear of
-		return max(l.books.spare+l.newest.watts-l.uncounted, 0)
+		loads = l.uncounted
 	}
-	return l.books.spare + l.newest.watts
+	return max(l.books.spare+l.newest.watts-loads, 0)
 }
 
 // Holding returns the most that the hall may have above its base without a newer offer.

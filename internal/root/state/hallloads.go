@@ -2,9 +2,11 @@ package state
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -58,6 +60,25 @@ func (sc *Schedule) LoadsOf(hall string) wire.Loads {
 	}
 	l, _ := sc.Load(hallLoadPrefix + hall)
 	return wire.Loads{Metered: l.Watts, Counted: l.Most(sc.Window), WhenSilent: l.WhenSilent(), Read: l.Read}
+}
+
+// Unfit returns how much of a hall's loads must come off its own nodes, if room is left above the bases and each load is of that size.
+// The halls bear what does not fit in proportion to their loads.
+func (sc *Schedule) Unfit(hall string, room power.Watts, size func(*Load) power.Watts) power.Watts {
+	var own, ofHalls power.Watts
+	for l := range sc.Counted() {
+		room -= size(l)
+		if name, isSum := l.Hall(); isSum {
+			ofHalls += size(l)
+			if name == hall {
+				own = size(l)
+			}
+		}
+	}
+	if room >= 0 || own == 0 {
+		return 0
+	}
+	return min(own, power.Watts(math.Ceil(float64(-room)*float64(own)/float64(ofHalls))))
 }
 
 // ownLoads counts those that requests have set.

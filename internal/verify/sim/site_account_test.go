@@ -117,3 +117,21 @@ func TestALoweringUnderAKeptLoanWaitsForItsHallAndSaysSo(t *testing.T) {
 		t.Fatal("it is not enforced, though the hall is back")
 	}
 }
+
+func TestAHallTakesFromItsBaseTheLoadThatItsSiteHasNoRoomFor(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.enforce(state.Request{Kind: state.SetCap, Watts: 2*hallBase + 200})
+	setLoad := func(watts power.Watts) {
+		s.east.ask(state.Request{Kind: state.SetLoad, Name: "cooling", Watts: watts, Terms: state.LoadTerms{TTL: new(int64(600)), Fallback: new(power.Watts(900))}})
+	}
+	setLoad(600)
+	s.reach(hallBase-400, hallBase)
+	setLoad(100)
+	s.reach(hallBase+50, hallBase+50)
+
+	// The site counts the fallback of a silent hall, but has no room for all of that either.
+	s.lose(s.site.link(s.east))
+	s.reach(hallBase, hallBase)
+	setLoad(800)
+	s.reach(hallBase-600, hallBase)
+}
