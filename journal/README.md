@@ -98,6 +98,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [root-cadence](root-cadence.md) | How often must the root rebalance, commit and hear of parts? |
 | | [a-notices-wait](a-notices-wait.md) | Where does a job notice spend its time on the largest machine? |
 | Plumbing | [event-loop](event-loop.md) | How do 1,000 processes stay cheap? |
+| | [roofline](roofline.md) | How far was 0.5.0 from the hardware's limits? |
 | | [shared-datagrams](shared-datagrams.md) | What does a message cost, and how do an agent's nodes share that? |
 | | [fewer-datagrams](fewer-datagrams.md) | Which messages does a lone node not need? |
 | | [managers-cores](managers-cores.md) | What do managers spend their cores on, and where does the loss on ideal devices go? |

@@ -24,8 +24,6 @@ None of these has a script. Each was seen once, unless it says otherwise.
 - `limit show` gave the energy of a period of 4 s as 3.5% too low, and during an upgrade as 10% too high.
 - In a hall, a circuit's limit was refused for floors that were one rack too many.
 - The script `private-data-ends-jobs` has twice hung. The second time, all its answers were right by then, and its next step was Slurm's `scancel`.
-- In one simulated site with six roots, the leader stepped down every 1 to 2 s after a hall was added, so two caps were not enforced in 10 s. It was seed 100000000003, whose timing has since changed.
-- Seed 7801183 of `TestSeedsWithRootsAddedAndRemoved` waits for a root whose removal ended just after the test had looked. The other roots commit, so this seems to be the test's race.
 - A record became `corrected` with no figure changed.
 - `keep` nodes that reboot straight into a load jump past a ramp, as in 0.4.0.
 - After a plain `--create` that notices the earlier cluster, `confirm` lists a revoked first token and admits it again.

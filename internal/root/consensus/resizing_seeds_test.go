@@ -106,13 +106,26 @@ func (w *world) settleMembers() (m consensus.Membership) {
 		isNeeded := count(m, consensus.Voter, consensus.Retiring) <= 3 // one that was down when it was removed has come back
 		return m == leader.run.Membership() && count(m, consensus.Invited, consensus.Joining, consensus.Leaving) == 0 && (count(m, consensus.Retiring) == 0 || isNeeded)
 	})
+	w.stopOutsiders(m)
+	w.progress(10 * time.Second)
+	newest, retiring := w.newest, count(m, consensus.Retiring) > 0
+	w.await("catching up", 5*time.Second, func() bool {
+		// The removal of a root that seemed to be needed may still end, and that root then gets no more entries.
+		if leader, _ := w.roles(); leader != nil && retiring {
+			m = leader.run.Status().Committed
+			w.stopOutsiders(m)
+		}
+		return w.allHave(newest)
+	})
+	return m
+}
+
+func (w *world) stopOutsiders(m consensus.Membership) {
 	for _, h := range w.hosts {
 		if m.Role(h.config.ID) == consensus.Outside {
 			h.crash()
 		}
 	}
-	w.settle()
-	return m
 }
 
 func TestSeedsWithRootsAddedAndRemoved(t *testing.T) {

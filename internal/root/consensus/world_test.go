@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -136,13 +137,13 @@ func (w *world) settle() {
 	w.t.Helper()
 	w.progress(10 * time.Second)
 	newest := w.newest
-	w.await("catching up", 5*time.Second, func() bool {
-		for _, h := range w.hosts {
-			if h.run != nil && (h.run.index < newest || h.savedIndex() < newest || h.phase() != consensus.Trusted) {
-				return false
-			}
-		}
-		return true
+	w.await("catching up", 5*time.Second, func() bool { return w.allHave(newest) })
+}
+
+// allHave reports whether every running host is trusted, and has saved and applied an entry.
+func (w *world) allHave(index uint64) bool {
+	return !slices.ContainsFunc(w.hosts, func(h *host) bool {
+		return h.run != nil && (h.run.index < index || h.savedIndex() < index || h.phase() != consensus.Trusted)
 	})
 }
 

@@ -84,3 +84,5 @@
 - [The simulator held a cut-off `keep` hall to a lowering that it could not hear of](checker-forgets-a-kept-loan.md)
 - [A site's meter counted its halls' loads again](hall-loads-behind-a-meter.md)
 - [A site said that no job fits](site-finds-no-jobs.md)
+- [A hall's load that did not fit above the bases passed the site's cap](hall-load-passes-the-site-cap.md)
+- [A hall that had to wait deposed one leader of its site after another](waiting-hall-deposes-site-leaders.md)
