@@ -160,3 +160,5 @@ So room costs that job about 115 W a node, and the test's own group is the best 
 
 `simulate replay 400000000264` breaks the check `extension` at a3a62175. A `keep` node's agent restarts twice, and `dropKeptSetting` then moves a deadline on, though that run has had no grant.
 The setting is the floor before and after, so no watt is at stake. With that one case excused, the rest of the seed passes. Neither the agent nor the check was changed.
+
+The five scripts that this review made strict again were then read by a model that had not written those changes. Each asserts at least what it did before.

@@ -33,6 +33,7 @@ type borrower struct {
 	offer wire.HallOffer // the newest
 	from  netip.AddrPort
 	heard clock.Time    // 0 for never
+	seen  clock.Time    // when a leader of the site last answered a ping; 0 for never
 	named clock.Time    // when an offer first had a base
 	roots wire.RootList // the site's, as last told, until the log has them
 	rival rival
@@ -328,6 +329,9 @@ func (b *borrower) unanswered(now clock.Time) bool {
 	due := b.asked
 	if s := b.leader.state; b.heard == 0 && s.Bound() && s.Tie.Base.Watts == 0 { // the site first listens to a restored hall for that long
 		due = due.Add(offers.GiveUpAfter)
+	}
+	if b.heard == 0 { // a leader that hears the hall has its reasons to make it wait, and a successor would begin that wait anew
+		due = max(due, b.seen)
 	}
 	return now.Sub(max(b.heard, due, b.rival.heard)) > complainAfter
 }

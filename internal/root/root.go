@@ -265,7 +265,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		return
 	case *wire.CeilingForHall:
 		if r.leader != nil {
-			r.leader.borrower.receiveCeiling(from, m)
+			r.leader.borrower.receiveCeiling(now, from, m)
 		}
 		return
 	case *wire.HallDrawn:

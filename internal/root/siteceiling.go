@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -82,8 +83,11 @@ func fewestComing(all []wire.SiteLimit) (lows []wire.SiteLimit) {
 }
 
 // receiveCeiling believes only the root whose offers the hall takes, and so no deposed leader and no rehearsal.
-func (b *borrower) receiveCeiling(from netip.AddrPort, m *wire.CeilingForHall) {
-	if b != nil && from == b.from {
+func (b *borrower) receiveCeiling(now clock.Time, from netip.AddrPort, m *wire.CeilingForHall) {
+	if b == nil {
+		return
+	}
+	if b.seen = now; from == b.from {
 		told := m.SiteCeiling
 		told.Coming, b.site = slices.Clone(told.Coming), &told
 		b.word = new(m.SiteWord)

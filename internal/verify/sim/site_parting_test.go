@@ -148,3 +148,20 @@ func TestAHallThatLeftWithAWatchedNodeJoinsAgainAtOnce(t *testing.T) {
 		t.Fatal("the site turns it away")
 	}
 }
+
+// The site makes such a hall wait until its earlier self has been silent, and each election would begin that wait anew.
+func TestASiteKeepsItsLeaderWhileAHallThatLeftUnheardJoinsAgain(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	ticket, leader := s.east.log.state.Tie.Ticket, s.leader()
+	heal := s.lose(s.site.link(s.east))
+	s.east.ask(state.Request{Kind: state.LeaveSite, Force: true})
+	s.until("east has left", func() bool { return s.east.log.state.Tie == nil })
+	s.east.ask(state.Request{Kind: state.JoinSite, Ticket: &ticket})
+	heal()
+	s.until("east has joined", func() bool {
+		if s.leader() != leader {
+			t.Fatal("the site's leader has stepped down")
+		}
+		return s.east.log.state.Bound()
+	})
+}
