@@ -36,7 +36,8 @@ func (c *checker) demandNoDebts(faulty *node) {
 			if b.Job != reuse.Machine {
 				who = m.jobs[b.Job]
 			}
-			c.fail("reuse", "%s: %s: %s", who, b.What, c.potentials())
+			c.missWatts("%s: %s: %s", who, b.What, c.potentials())
+			return
 		}
 	}
 }

@@ -48,16 +48,20 @@ func (c *checker) watchEndOf(t trouble, faulty *node) (ended func() bool) {
 	look = func() {
 		c.clearMended()
 		amiss, limit := t(faulty), reuseLimit+reuse.Delays(c.slowest())
-		if amiss == "" {
+		inOrder := amiss == ""
+		if inOrder {
 			amiss, limit = c.misallocation(faulty), limit+reuse.ReactionTime
 		}
 		switch {
 		case amiss == "":
 			over = true
-		case c.now.Sub(begun) >= limit:
-			c.fail("reuse", "after a healthy %v, %s: %s", limit, amiss, c.potentials())
-		default:
+		case c.now.Sub(begun) < limit:
 			c.after(reuse.SamplePeriod, look)
+		case inOrder:
+			c.missWatts("after a healthy %v, %s: %s", limit, amiss, c.potentials())
+			over = true
+		default:
+			c.fail("reuse", "after a healthy %v, %s: %s", limit, amiss, c.potentials())
 		}
 	}
 	look()

@@ -102,3 +102,19 @@ func TestTheCheckerSeesAForgottenMachinesFloorFreed(t *testing.T) {
 	}
 	s.failure = nil
 }
+
+func TestUnusedWattsHideNoLaterFailureOfASeed(t *testing.T) {
+	for _, want := range []string{"reuse", "cap"} {
+		s := &storm{checker: &checker{world: &world{universe: newUniverse(1)}}}
+		s.playsOn = true
+		s.missWatts("a node is short")
+		if want == "cap" {
+			s.after(time.Second, func() { s.fail("cap", "the settings pass it") })
+		}
+		s.run(2 * time.Second)
+		var failure *Failure
+		if s.conclude(&failure); failure == nil || failure.Check != want {
+			t.Errorf("the seed ends with %v, not with a failure of %s", failure, want)
+		}
+	}
+}

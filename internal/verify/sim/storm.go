@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"io"
 	"runtime/debug"
 	"time"
@@ -66,6 +67,7 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	s := &storm{checker: newChecker(newWorld(seed, draw)), wired: Wired(seed), rebooting: isRebootSeed(seed)}
 	s.holding = isHoldSeed(seed)
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
+	s.playsOn = true
 	defer s.conclude(&failure)
 	for _, n := range s.world.nodes {
 		s.note("%s takes %d to %d W on a device that is %v", n, n.sheet.Min, n.sheet.Max, datasheet.Spec(n.sheet.Device))
@@ -105,7 +107,7 @@ func (s *storm) conclude(failure **Failure) {
 	} else {
 		s.close()
 	}
-	*failure = s.failure
+	*failure = cmp.Or(s.failure, s.miss)
 }
 
 // runDrawnKind draws the kind of storm, and plays it.

@@ -137,6 +137,7 @@ func runMixed(seed uint64, trace Trace) (failure *Failure) {
 	}
 	s := &storm{checker: newChecker(newWorld(seed, func(w *world) layout { return drawn.shape(w, drawLayout(w, false, false)) }))}
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
+	s.playsOn = true
 	defer s.conclude(&failure)
 	s.note("the features are: %s", strings.Join(FeaturesOf(seed), ", "))
 	drawn.prepare(s)
@@ -163,6 +164,7 @@ func runMixedSite(seed uint64, drawn drawnFeatures, trace Trace) (failure *Failu
 		}
 		return halls
 	})
+	s.playsOn = true
 	defer s.conclude(&failure)
 	s.note("the features are: %s", strings.Join(FeaturesOf(seed), ", "))
 	drawn.prepare(s.storm)

@@ -74,6 +74,7 @@ func drawHalls(w *world) (halls []layout) {
 
 func runSite(seed uint64, trace Trace) (failure *Failure) {
 	s := newSiteStorm(seed, trace, nil, drawHalls)
+	s.playsOn = true
 	defer s.conclude(&failure)
 	if s.assemble(s.drawSiteConditions()); s.chance(0.15) {
 		s.runOneLoss()

@@ -34,7 +34,7 @@ func (s *siteStorm) demandSiteRecovery() {
 	s.keepRepairingSite()
 	s.demandSiteOrder()
 	if !s.await(reuseLimit+reuse.Delays(s.slowestHall())+reuse.ReactionTime, func() bool { return s.strandedAtSite() == "" }) {
-		s.fail("reuse", "after a healthy %v, %s", reuseLimit, s.strandedAtSite())
+		s.missWatts("after a healthy %v, %s", reuseLimit, s.strandedAtSite())
 	}
 	if s.await(reuseLimit, func() bool { return !s.unanswered() }) {
 		s.checkHistory()

@@ -66,6 +66,8 @@ type universe struct {
 	everyone  []*process
 	afterStep func()
 	failure   *Failure
+	playsOn   bool      // unused watts do not end the run
+	miss      *Failure  // the first time that they would have
 	trace     io.Writer // nil for none
 	verbose   bool      // the trace has every message
 
@@ -204,6 +206,16 @@ func (w *world) fail(check, format string, args ...any) {
 	if w.failure == nil {
 		w.failure = &Failure{time.Duration(w.now), check, fmt.Sprintf(format, args...)}
 		w.trace = nil
+	}
+}
+
+// missWatts fails `reuse` for watts that are left unused. A seed then plays on, so that this hides no broken safety promise.
+func (w *world) missWatts(format string, args ...any) {
+	if !w.playsOn {
+		w.fail("reuse", format, args...)
+	} else if w.miss == nil {
+		w.miss = &Failure{time.Duration(w.now), "reuse", "unused watts: " + fmt.Sprintf(format, args...)}
+		w.note("%v", w.miss)
 	}
 }
 
