@@ -35,13 +35,14 @@ type call struct {
 	method, path string
 	body         []byte
 	change       bool
-	download     bool         // its time starts anew whenever a part of the answer arrives
+	download     bool         // its time starts anew whenever more of the answer arrives than any try has had
 	began        time.Time    // of a change: when its caller began to try
 	open         atomic.Int32 // tries that were sent and not answered with a clear no
 	slowLeader   atomic.Int32 // the id of a root that said that it leads, shortly before the call's time was up
 
 	deadline   time.Time
 	restart    func()       // gives the call its whole time again
+	furthest   atomic.Int64 // the most bytes that a try has downloaded
 	lates      atomic.Int32 // tries that came too late
 	rootsAhead atomic.Int64 // of this machine's clock in milliseconds, by the last of their answers
 }
@@ -250,7 +251,11 @@ func (c *Client) send(ctx context.Context, r *call, root int, how route) ([]byte
 		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	body, err := io.ReadAll(watched{response.Body, r})
+	var answer io.Reader = response.Body
+	if r.download && response.StatusCode == http.StatusOK {
+		answer = &watched{body: answer, call: r}
+	}
+	body, err := io.ReadAll(answer)
 	if err != nil || response.StatusCode == http.StatusOK {
 		return body, err
 	}

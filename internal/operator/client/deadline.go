@@ -23,15 +23,17 @@ func (r *call) limit(ctx context.Context, timeout time.Duration) (context.Contex
 	return ctx, func() { timer.Stop(); cancel() }
 }
 
-// watched is an answer's body, which keeps a download going.
+// watched is an answer's body, which keeps a download going. Tries that keep failing at one place do not.
 type watched struct {
 	body io.Reader
 	call *call
+	read int64
 }
 
-func (w watched) Read(to []byte) (int, error) {
+func (w *watched) Read(to []byte) (int, error) {
 	n, err := w.body.Read(to)
-	if n > 0 && w.call.download {
+	if w.read += int64(n); w.read > w.call.furthest.Load() {
+		w.call.furthest.Store(w.read)
 		w.call.restart()
 	}
 	return n, err

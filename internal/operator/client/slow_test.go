@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -49,6 +50,36 @@ func TestABackupGoesOnForAsLongAsBytesArrive(t *testing.T) {
 			if file, err := c.Backup(t.Context(), false); (string(file) == "xxxxx") != whole || (err == nil) != whole {
 				t.Errorf("got %q and %v", file, err)
 			}
+		})
+	}
+}
+
+func TestABackupThatKeepsFailingEnds(t *testing.T) {
+	for name, fail := range map[string]http.HandlerFunc{
+		"with a reason": func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusGatewayTimeout)
+			_, _ = w.Write([]byte(`{"code": "unknown", "message": "the disk is full"}`))
+		},
+		"halfway": func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = w.Write([]byte("x"))
+			w.(http.Flusher).Flush()
+			time.Sleep(100 * time.Millisecond)
+			panic(http.ErrAbortHandler)
+		},
+	} {
+		clustertest.VirtualSubtest(t, name, func(t *testing.T) {
+			config := serve(t, leader(fail))
+			config.Timeout = 3 * time.Second
+			c, err := client.New(config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 2*config.Timeout)
+			defer cancel()
+			if _, err := c.Backup(ctx, false); err == nil || ctx.Err() != nil {
+				t.Errorf("it ended with %v, and its caller's patience with %v", err, ctx.Err())
+			}
+			time.Sleep(time.Second) // for the last try's handler
 		})
 	}
 }

@@ -11,7 +11,10 @@
 
 **What that missed.** The command still had one deadline for the whole file. When the script's file grew past 14 MB it gave up in the middle, and said that no root had replied. Its time now starts anew whenever bytes arrive.
 
-**Tests.** `TestABackupGoesOnForAsLongAsBytesArrive`, `TestABackupGoesWhereALinkLeadsOrNowhere`, `TestAStreamThatFailsDoesNotEndLikeAWholeOne` and `TestASlowCallerGetsAllOfAStream`; on real processes `backup-replaces-link`, `backup-ends-cleanly`
+**What that broke.** The bytes of an error counted too, and the command tries again after an error. So `backup` never ended while the leader could not write its records, and `records-disk-full` hung.
+A download that always broke off halfway did the same. The time now starts anew only when a try gets further into the file than any before it.
+
+**Tests.** `TestABackupThatKeepsFailingEnds`, `TestABackupGoesOnForAsLongAsBytesArrive`, `TestABackupGoesWhereALinkLeadsOrNowhere`, `TestAStreamThatFailsDoesNotEndLikeAWholeOne` and `TestASlowCallerGetsAllOfAStream`; on real processes `backup-replaces-link`, `backup-ends-cleanly`
 and `backup-slow-link`.
 
 **Cost.** A link that leads to no file is refused, even for a first backup, since that is also how unmounted storage looks.
