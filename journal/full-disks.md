@@ -34,6 +34,9 @@ The script later failed in most runs. Lists had become quicker than the measurin
 
 A larger reserve was rejected on paper: a flood can hold 60,000 runs, and every test's root would take that room too.
 
+That change asked the book whether it was flooded, on the leader's loop, for each notice while a disk was low. With a timer around the wait, three runs of the script at a load of about 160 showed waits of 35 to 111 ms there.
+Followers campaign after 160 ms, and no lease is renewed meanwhile. The book's desk now leaves the answer in a flag (`TestALowDiskHasNoNoticeWaitForTheBook`).
+
 ## Costs
 
 Each root takes 32 MiB of disk, and eight times its snapshot's size. A new file is in memory once more while it is written.

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/root/bookkeeping"
 	"wattlease/internal/root/state"
 )
 
@@ -45,4 +47,20 @@ func TestAFloodOfJobsWaitsOnlyWhileADiskIsLow(t *testing.T) {
 	if low = false; list(round, 400) != nil {
 		t.Error("jobs wait although the disks have room")
 	}
+}
+
+// The loop that takes notices also renews leases and sends Raft's heartbeats.
+func TestALowDiskHasNoNoticeWaitForTheBook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, book := newDesk(datasheet.Device{}), bookkeeping.NewDesk()
+		d.config.AnyDiskLow = func() bool { return true }
+		d.wait(time.Second)
+		d.state.KeepBookAt(book)
+		book.Post(func() { time.Sleep(time.Minute) })
+		d.Submit(state.Request{Kind: state.StartJob, Name: "7", Nodes: "n1"}, func(state.Result, error) {})
+		if _, busy := book.Lag(); !busy {
+			t.Error("the notice was taken only once the book was idle")
+		}
+		book.Wait()
+	})
 }

@@ -24,6 +24,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -122,6 +123,7 @@ type Root struct {
 	barriers   uint64      // counts those of all its leaderships
 	favour     placement.Favour
 	billClock  billClock
+	flooded    atomic.Bool // as the book was after the last entry that it has taken; the loop must not wait for it
 }
 
 // New returns a replica with an empty state.
@@ -206,6 +208,7 @@ func (r *Root) Err() error { return r.err }
 
 func (r *Root) applied() {
 	r.state.KeepBookAt(r.config.Desk) // a snapshot or a first entry makes a new state
+	r.state.WithBook(func(book *billing.Book) { r.flooded.Store(book.IsFlooded()) })
 	if r.config.Applied != nil && r.state.Created() {
 		r.config.Applied(r.state)
 	}
@@ -389,7 +392,7 @@ func (r *Root) Read(done func(error)) {
 // isCramped reports whether a request announces jobs for which the roots may have no room. A log that is full costs every lease.
 func (r *Root) isCramped(request *state.Request) bool {
 	announces := request.Kind.IsNotice() && (request.Nodes != "" || len(request.Jobs) > 0)
-	return announces && r.config.AnyDiskLow != nil && r.config.AnyDiskLow() && r.state.Book().IsFlooded()
+	return announces && r.config.AnyDiskLow != nil && r.config.AnyDiskLow() && r.flooded.Load()
 }
 
 func (r *Root) admit() error {
