@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"wattlease/internal/base/hostlist"
@@ -90,6 +91,9 @@ func (s *server) shortenLists(ctx context.Context, r *state.Request) (int, error
 	if problem := c.bill.payForNodes(ctx, r.Kind, s.weigh(r.Kind, named)); problem != nil {
 		return 0, problem
 	}
+	if err := s.checkShareNodes(ctx, r); err != nil {
+		return 0, err
+	}
 	switch nodes := c.seen.NodeCount; {
 	case r.Kind.IsNotice() && (named > nodes || length > nodes*bytesPerName):
 		err = s.keepRegistered(ctx, lists)
@@ -103,6 +107,53 @@ func (s *server) shortenLists(ctx context.Context, r *state.Request) (int, error
 	}
 	named, _, _ = countNamed(lists) // they were valid before
 	return named, s.checkSizeNow(ctx, r, named)
+}
+
+// checkShareNodes refuses a share on a node that its job does not have. The node that was meant would be billed by another share, or by none.
+func (s *server) checkShareNodes(ctx context.Context, r *state.Request) error {
+	type job struct {
+		id, nodes string
+		shares    []state.Share
+	}
+	var named []job
+	add := func(j job) {
+		if slices.ContainsFunc(j.shares, func(share state.Share) bool { return share.Nodes != "" }) {
+			named = append(named, j)
+		}
+	}
+	add(job{r.Name, r.Nodes, r.Shares[r.Name]})
+	for i, line := range r.Jobs {
+		if dates := r.Notes.Dates; dates != nil {
+			add(job{line.Name, line.Nodes, dates.Shares[i]})
+		} else {
+			add(job{line.Name, line.Nodes, r.Shares[line.Name]})
+		}
+	}
+	if len(named) == 0 {
+		return nil
+	}
+	return s.inTurn(ctx, func() error {
+		for _, j := range named {
+			if node := nodeOutside(j.nodes, j.shares); node != "" {
+				return problemf(api.CodeInvalid, "a share of job %q names %s, which is not among the job's nodes", j.id, node)
+			}
+		}
+		return nil
+	})
+}
+
+// nodeOutside returns a node that a share names and a hostlist lacks, or "". All those lists have been counted.
+func nodeOutside(list string, shares []state.Share) (outside string) {
+	has := map[string]bool{}
+	_ = hostlist.Each(list, func(name []byte) { has[string(name)] = true })
+	for _, share := range shares {
+		_ = hostlist.Each(share.Nodes, func(name []byte) {
+			if outside == "" && !has[string(name)] {
+				outside = string(name)
+			}
+		})
+	}
+	return outside
 }
 
 func (s *server) checkSizeNow(ctx context.Context, r *state.Request, named int) error {
