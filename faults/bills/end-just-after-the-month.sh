@@ -2,7 +2,7 @@
 # Jobs run from January until just after its end, by the roots' clocks. Each has a run that ends in January, so that January's bill has what they drew in it.
 # The bug: a job that ended in the first moments of February had one run, and all of it was billed in February. HOW=cut stops the roots over midnight.
 source "$(dirname "$0")/../lib/lib.sh"
-midnight=$(($(date +%s) + 15)); ahead=$(($(date -u -d "$(date -u +%Y)-02-01 + 1 year" +%s) - midnight))
+midnight=$(($(date +%s) + 45)); ahead=$(($(date -u -d "$(date -u +%Y)-02-01 + 1 year" +%s) - midnight))
 root() { local n=$1; shift; bg "root$n" python3 "$(dirname "$0")/../lib/skew.py" "$ahead" "$WL" root --id "$n" --data "$D/data-$n" "$@"; }
 until_ms() { while (($(date +%s%3N) < midnight * 1000 + $1)); do sleep 0.01; done; }
 up; for n in 0 1 2 3 4 5 6 7; do wl job start j$n n1$n --no-wait >/dev/null || unfit "no job"; done
