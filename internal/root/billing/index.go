@@ -65,12 +65,14 @@ func (x index) add(r *Run) {
 	for _, s := range r.Stays {
 		nodes = nodes.Union(s.Nodes)
 	}
-	var blocks []uint32
+	blocks := make([]uint32, 0, nodes.Size()/blockSize+1)
 	for n, bits := range eachBlock(nodes) {
-		if x[n] == nil {
-			x[n] = new(block)
+		b := x[n]
+		if b == nil {
+			b = new(block)
+			x[n] = b
 		}
-		list := x[n].listFor(r)
+		list := b.listFor(r)
 		*list, blocks = append(*list, tenant{r, bits, r.Closed, r.Period}), append(blocks, n)
 	}
 	r.blocks = ranges.Of(blocks...)
@@ -125,9 +127,9 @@ func (x index) near(region Region, mostLooks int) (runs []*Run, looks int, ok bo
 
 func withoutRun(list []*Run, r *Run) []*Run { return withoutItem(list, slices.Index(list, r)) }
 
-// withoutItem is quick for the first of a list, which is the usual case.
+// withoutItem is quick for the first of a list, which is the usual case. A list that it empties keeps its room.
 func withoutItem[T any](list []T, i int) []T {
-	if i == 0 {
+	if i == 0 && len(list) > 1 {
 		clear(list[:1])
 		return list[1:]
 	}

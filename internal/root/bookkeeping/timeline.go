@@ -266,7 +266,12 @@ func (t *timeline) add(whole stretch) {
 		from = max(from, next.Until)
 	}
 	addUntil(whole.Until)
-	slices.SortStableFunc(t.runs, func(a, b stretch) int { return cmp.Compare(a.From, b.From) })
+	for i := 1; i < len(t.runs); i++ {
+		if t.runs[i].From < t.runs[i-1].From { // thousands of suspensions add their runs in order
+			slices.SortStableFunc(t.runs, func(a, b stretch) int { return cmp.Compare(a.From, b.From) })
+			break
+		}
+	}
 	for i := len(t.runs) - 1; i > 0; i-- {
 		seam := t.runs[i].From
 		if inside := seam > whole.From && seam <= whole.Until || seam == whole.From && whole.resumed; inside {
