@@ -26,7 +26,7 @@ var writeFixture = flag.Bool("write-fixture", false, "keep what this version wri
 func forEachFixture(t *testing.T, test func(s *site, fixture string)) {
 	t.Parallel()
 	directories := must(filepath.Glob("testdata/format-*/cluster.txtar"))
-	if len(directories) <= int(state.Released-state.Format2) {
+	if len(directories) <= int(state.Newest-state.Format2) {
 		t.Fatalf("only %v are kept, and the format is %d", directories, state.Newest)
 	}
 	for _, directory := range directories {
@@ -54,16 +54,7 @@ func TestWriteFixture(t *testing.T) {
 	s.start("manager", "--id", "1", "--listen", "127.0.0.1:0")
 	s.startAgents("n[001-188]", t.TempDir())
 	r.few = s.startAgents("n[189-192]", t.TempDir(), "--max", "800W")
-	tell := func(commands ...string) {
-		for _, command := range commands {
-			s.run(0, strings.Fields(command))
-		}
-	}
-	token := func(name, role string, flags ...string) (flag string) {
-		created := ask[struct{ Token string }](s, append(words("token", "create", name, "--role", role), flags...)...)
-		must(0, os.WriteFile(filepath.Join(s.dir, name+".token"), []byte(created.Token+"\n"), 0o600))
-		return "--token-file=" + filepath.Join(s.dir, name+".token")
-	}
+	tell, token := s.runAll, s.createToken
 
 	tell("floor set n[001-004] 1.5kW --reason cooling", "circuit add rack n[001-032] 80kW")
 	r.restore(r.backUp(), "--cap", "400kW") // so the log begins with a snapshot
@@ -86,21 +77,54 @@ func TestWriteFixture(t *testing.T) {
 	must(0, os.WriteFile(must(cluster.Load(s.dir)).NodeKeyFile("n001"), []byte(key+"\n"), 0o600))
 	tell("node add spare[1-2] --to e003 --min 500W --max 1kW --device bmc --no-wait", "node off spare1", "node remove n188", "floor set spare2 600W --no-wait")
 
-	fixture := fmt.Sprintf("testdata/format-%d/", state.Newest)
+	tell("usage") // which has the leader write its records
+	s.keepFixture(fmt.Sprintf("testdata/format-%d/", state.Newest), r.roots, "ana.token", "managers/lease.key", "nodes/n001.key", "nodes/n003.key")
+}
+
+func (s *site) runAll(commands ...string) {
+	for _, command := range commands {
+		s.run(0, strings.Fields(command))
+	}
+}
+
+// createToken keeps the token in the cluster directory, and returns the flag that uses it.
+func (s *site) createToken(name, role string, flags ...string) (flag string) {
+	created := ask[struct{ Token string }](s, append(words("token", "create", name, "--role", role), flags...)...)
+	must(0, os.WriteFile(filepath.Join(s.dir, name+".token"), []byte(created.Token+"\n"), 0o600))
+	return "--token-file=" + filepath.Join(s.dir, name+".token")
+}
+
+// keepFixture takes a backup, stops the roots, and keeps their data and some more files of the cluster directory.
+func (s *site) keepFixture(fixture string, roots []*program, more ...string) {
 	must(0, os.MkdirAll(fixture, 0o750))
-	tell("usage", "backup "+fixture+"backup") // the first has the leader write its records
+	s.run(0, words("backup", fixture+"backup"))
 	leader := s.leader()
-	for _, root := range r.roots {
+	for _, root := range roots {
 		root.signal(syscall.SIGTERM)
 		root.finish(0)
 	}
 	keep := func(from, to string) { must(0, os.WriteFile(fixture+to, zip(must(os.ReadFile(from))), 0o600)) }
 	keep(filepath.Join(s.disk(leader), joblog.FileName), "jobs.db.gz")
-	for i := range r.roots {
+	for i := range roots {
 		keep(filepath.Join(s.disk(i), store.FileName), fmt.Sprintf("root-%d.db.gz", i+1))
 	}
-	s.saveDirectory(fixture+"cluster.txtar", "cluster.yaml", "ca.pem", "admin.token", "ana.token",
-		"roots/lease.key", "roots/tls.pem", "managers/lease.key", "nodes/n001.key", "nodes/n003.key")
+	s.saveDirectory(fixture+"cluster.txtar", append(words("cluster.yaml", "ca.pem", "admin.token", "roots/lease.key", "roots/tls.pem"), more...)...)
+}
+
+func (s *site) openFixtureData(fixture string) {
+	disks := must(filepath.Glob(fixture + "root*.db.gz")) // format 2 names no root, so one file serves all
+	for i := range s.addrs {
+		s.unpack(i, disks[i%len(disks)], store.FileName)
+		s.unpack(i, fixture+"jobs.db.gz", joblog.FileName)
+		s.startRoot(i, afterTheFixture)
+	}
+}
+
+func (s *site) openFixtureBackup(fixture, limit string) {
+	for i := range s.addrs {
+		s.startRestore(i, fixture+"backup", "--cap", limit, afterTheFixture)
+	}
+	s.confirm("token")
 }
 
 func (s *site) saveDirectory(path string, names ...string) {
@@ -144,12 +168,7 @@ func (s *site) expectFixture() {
 
 func TestDataOfEachFormatOpenWhole(t *testing.T) {
 	forEachFixture(t, func(s *site, fixture string) {
-		disks := must(filepath.Glob(fixture + "root*.db.gz")) // format 2 names no root, so one file serves all
-		for i := range s.addrs {
-			s.unpack(i, disks[i%len(disks)], store.FileName)
-			s.unpack(i, fixture+"jobs.db.gz", joblog.FileName)
-			s.startRoot(i, afterTheFixture)
-		}
+		s.openFixtureData(fixture)
 		s.run(0, words("status"), `feed +500kW`, `pending .* set the floor of spare2`, `version .* 191 nodes`)
 		s.expectFixture()
 	})
@@ -157,17 +176,14 @@ func TestDataOfEachFormatOpenWhole(t *testing.T) {
 
 func TestABackupOfEachFormatOpensWhole(t *testing.T) {
 	forEachFixture(t, func(s *site, fixture string) {
-		for i := range s.addrs {
-			s.startRestore(i, fixture+"backup", "--cap", "380kW", afterTheFixture)
-		}
-		s.confirm("token")
+		s.openFixtureBackup(fixture, "380kW")
 		s.expectFixture()
 	})
 }
 
 func TestAClusterDirectoryOfEachFormatCreatesItsCluster(t *testing.T) {
 	forEachFixture(t, func(s *site, _ string) {
-		s.createRoots()
+		s.createRoots(afterTheFixture)
 		s.run(0, words("status"), `none named yet`, `The file said 400kW`)
 		s.run(0, words("cap", "set", "400kW", "--no-wait"))
 		s.run(0, words("status"), `cap +400kW`, `feed +500kW`, "192 in 3 enclaves")

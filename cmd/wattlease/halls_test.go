@@ -12,17 +12,17 @@ import (
 )
 
 // startHall starts a cluster of 64 nodes that each want 3 kW, and has it join a site.
-func startHall(t *testing.T, top *site, name string) *site {
+func startHall(t *testing.T, top *site, name string) (hall *site, roots []*program) {
 	nodes := name + "[01-64]"
-	hall := newSite(t, nodes, "190kW")
-	hall.createRoots()
+	hall = newSite(t, nodes, "190kW")
+	roots = hall.createRoots()
 	hall.start("manager", "--id", "1", "--listen", "127.0.0.1:0")
 	hall.start("node", "--name", nodes, "--listen", "127.0.0.1:0", "--demand", "3kW", "--devices", t.TempDir())
 	top.start("hall", "add", name, "100kW").finish(0)
 	ticket := filepath.Join(t.TempDir(), "ticket")
 	must(0, os.WriteFile(ticket, []byte(top.start("hall", "ticket", name).finish(0)), 0o600))
 	hall.start("site", "join", ticket).finish(0)
-	return hall
+	return hall, roots
 }
 
 func (s *site) says(code int, want string, args ...string) {
@@ -32,13 +32,20 @@ func (s *site) says(code int, want string, args ...string) {
 	}
 }
 
+// newTopSite has only roots, and lends its cap to halls.
+func newTopSite(t *testing.T, limit string, addrs []string) *site {
+	top := &site{t: t, dir: filepath.Join(t.TempDir(), "site"), disks: t.TempDir(), addrs: addrs}
+	start(t, "site", "init", top.dir, "--cap", limit, "--roots", strings.Join(top.addrs, ",")).finish(0)
+	return top
+}
+
 func TestRunningClustersJoinASiteShareItsCapAndLeave(t *testing.T) {
 	ports := layout.Layout{Roots: 3}
 	t.Cleanup(must(ports.ClaimLoopback()))
-	top := &site{t: t, dir: filepath.Join(t.TempDir(), "site"), disks: t.TempDir(), addrs: ports.RootAddrs(0)}
-	start(t, "site", "init", top.dir, "--cap", "300kW", "--roots", strings.Join(top.addrs, ",")).finish(0)
+	top := newTopSite(t, "300kW", ports.RootAddrs(0))
 	top.createRoots()
-	east, west := startHall(t, top, "east"), startHall(t, top, "west")
+	east, _ := startHall(t, top, "east")
+	west, _ := startHall(t, top, "west")
 	reach := func(eastKW, westKW int64) {
 		t.Helper()
 		near := func(h api.Hall, kW int64) bool { return h.Answering == 64 && (h.SettingW/1000-kW)/3 == 0 }

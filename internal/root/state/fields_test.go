@@ -25,7 +25,7 @@ func TestEveryFieldOfEachFormatIsRead(t *testing.T) {
 		fill(reflect.ValueOf(&filled).Elem())
 		must(0, os.WriteFile(fmt.Sprintf("testdata/format-%d-fields.cbor", Newest), encode(filled), 0o600))
 	}
-	for format := Format2; format <= Released; format++ {
+	for format := Format2; format <= Newest; format++ {
 		path := fmt.Sprintf("testdata/format-%d-fields.cbor", format)
 		stored := must(os.ReadFile(path))
 		var read everyField
