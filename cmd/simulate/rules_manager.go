@@ -22,6 +22,7 @@ var managerRules = []rule{
 	{"a manager ignores an earlier leader's offer", "manager/grants/tenure.go", "o.Leader.Less(t.leader) ||", ""},
 	{"a manager acknowledges only what it really fits", "manager/grants/limit.go", "max(l.Held(), l.Offer())", "l.Offer()"},
 	{"a manager counts its unused offer as held", "manager/grants/limit.go", "max(l.Held(), l.Offer())", "l.Held()"},
+	{"a lower offer is met only with room for a quarantine", "manager/grants/limit.go", " + l.ledger.Crowded()", ""},
 	{"a restarted manager is a new one", "manager/manager.go", "o.Session != m.config.Session", "o.Manager != m.config.Session.Manager"},
 	{"a manager ignores an older roster", "manager/roster.go", "page.Version <= inUse || page.Version < p.version || page.Total > maxRoster {\n\t\treturn false\n\t}", "page.Version == inUse {\n\t\treturn false\n\t}\n\tp.version = min(p.version, page.Version-1)"},
 	{"a manager takes jobs only for the roster that it has", "manager/roster.go", "e.grants.Roster() < page.Since", "false"},

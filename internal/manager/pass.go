@@ -170,7 +170,7 @@ func (e *enclave) lower(now clock.Time) {
 			l.promised = l.Offer()
 		}
 		budget := l.promised
-		if e.hadTrial && l.stuck > 0 { // The ledger knows nothing of a trial's reserve, so neither a promise nor rounding may reach into it.
+		if e.hadTrial && l.stuck > 0 { // The ledger cuts nobody for a quarantine's reserve, so neither a promise nor rounding may reach into it.
 			budget = min(budget, l.Offer()) - l.pool.Slack()
 		}
 		l.pool.SetBudget(e.budgetAtLevel(now, l, max(budget-l.unshared()+e.leftToLapse(now, l), 0)))

@@ -117,6 +117,16 @@ func (n *Lease) OwesFloor() bool { return n.terms.FloorPending && n.floorAcked !
 // Lower cuts the node's offer to a target, if it is above that. What it was granted stays held.
 func (n *Lease) Lower(target power.Watts) { n.account.Lower(max(target, 0)) }
 
+// Distrust says whether the node's device is in quarantine. No other node is then raised into the range that it may draw.
+// A takeover's reserve does that for an unclaimed node with a hold, and may never end.
+func (n *Lease) Distrust(quarantined bool) {
+	var aside power.Watts
+	if reserved := n.Unclaimed() && n.terms.Hold != 0 && n.tenure.whole().Reserve() > 0; quarantined && !reserved {
+		aside = n.Most()
+	}
+	n.account.SetAside(aside)
+}
+
 // Raise lifts the node's offer towards a target, as far as there is room.
 func (n *Lease) Raise(target power.Watts) {
 	if n.mayRise() {

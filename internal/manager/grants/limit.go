@@ -42,7 +42,7 @@ func (l *Limit) NodesOffers() power.Watts { return l.ledger.Offered() }
 func (l *Limit) Held() power.Watts { return l.ledger.Held() }
 
 // Holding returns the most that they may come to have without a newer offer. The root must count that much.
-func (l *Limit) Holding() power.Watts { return max(l.Held(), l.Offer()) }
+func (l *Limit) Holding() power.Watts { return max(l.Held(), l.Offer()) + l.ledger.Crowded() }
 
 // Reserve returns the part of Held that a predecessor may have left with nodes which have not claimed it.
 func (l *Limit) Reserve() power.Watts { return l.takeover.reserve.Held() }

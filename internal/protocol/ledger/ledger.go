@@ -27,6 +27,8 @@ type Ledger struct {
 	limit    power.Watts
 	offered  power.Watts
 	held     power.Watts
+	aside    power.Watts // the sum of the accounts'
+	unheld   power.Watts // the part of that which they do not hold
 	accounts []*Account
 	barred   bool
 }
@@ -36,6 +38,7 @@ type Account struct {
 	ledgers []*Ledger
 	offer   power.Watts
 	held    power.Watts
+	aside   power.Watts // see SetAside
 	// steps are the leases that the child may still be using, oldest first.
 	// Watts fall along it, while sequence numbers and expiries rise.
 	steps  []step
@@ -65,6 +68,12 @@ func (l *Ledger) Offered() power.Watts { return l.offered }
 
 // Held returns the most that all children together may still have.
 func (l *Ledger) Held() power.Watts { return l.held }
+
+// Crowded returns how much more than the limit, and than Held, the children may have because watts are set aside.
+// Those count only as far as the limit has them, so it is 0 once the other children have made room.
+func (l *Ledger) Crowded() power.Watts {
+	return max(l.held+l.unheld-max(l.aside-l.limit, 0)-max(l.held, l.limit), 0)
+}
 
 // Fits reports whether all that children may have is within the limit.
 func (l *Ledger) Fits() bool { return l.held <= l.limit }
@@ -116,6 +125,7 @@ func (l *Ledger) Open() *Account {
 func (a *Account) Enter(l *Ledger) {
 	a.ledgers, l.accounts = cache.Append(a.ledgersRoom[:], a.ledgers, l), append(l.accounts, a)
 	l.offered, l.held = l.offered+a.offer, l.held+a.held
+	l.aside, l.unheld = l.aside+a.aside, l.unheld+a.unheld()
 }
 
 // Leave takes the child out from under a limit.
@@ -123,6 +133,7 @@ func (a *Account) Leave(l *Ledger) {
 	a.ledgers = slices.DeleteFunc(a.ledgers, func(other *Ledger) bool { return other == l })
 	l.accounts = slices.DeleteFunc(l.accounts, func(other *Account) bool { return other == a })
 	l.offered, l.held = l.offered-a.offer, l.held-a.held
+	l.aside, l.unheld = l.aside-a.aside, l.unheld-a.unheld()
 }
 
 // Close forgets a child that is known to hold nothing.
@@ -138,6 +149,18 @@ func (a *Account) Inherit(offer, held power.Watts, expiry clock.Time) {
 	a.record(0, held, expiry)
 	a.setOffer(offer)
 }
+
+// SetAside says that the child may take up to w whatever its leases say. No other child is raised into those watts.
+// It cuts no offer, since the limit may have no room for them.
+func (a *Account) SetAside(w power.Watts) {
+	for _, l := range a.ledgers {
+		l.aside += w - a.aside
+		l.unheld += max(w-a.held, 0) - a.unheld()
+	}
+	a.aside = w
+}
+
+func (a *Account) unheld() power.Watts { return max(a.aside-a.held, 0) }
 
 // Offer returns what the child's next lease may carry.
 func (a *Account) Offer() power.Watts { return a.offer }
@@ -182,6 +205,9 @@ func (a *Account) reach(w power.Watts) power.Watts {
 			return a.offer
 		}
 		w = min(w, a.held+l.limit-l.held)
+		if others := l.unheld - a.unheld(); others > 0 && w > a.aside {
+			w = max(min(w, a.held+l.limit-l.held-others), a.aside)
+		}
 	}
 	return w
 }
@@ -283,6 +309,7 @@ func (a *Account) setOffer(offer power.Watts) {
 	for _, l := range a.ledgers {
 		l.offered += offer - a.offer
 		l.held += held - a.held
+		l.unheld += max(a.aside-held, 0) - a.unheld()
 	}
 	a.offer, a.held = offer, held
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -51,6 +52,30 @@ func TestNoNodeGetsAQuarantinesReserveWhileThatChangesHands(t *testing.T) {
 						watch("after the change", 5*time.Second, never)
 					}
 				}
+			})
+		}
+	}
+}
+
+// The nodes that pay for a raise take seconds to obey, and the idle reserve must not stand in for their watts meanwhile.
+func TestNoRaiseBorrowsAQuarantinesReserve(t *testing.T) {
+	const room = 4000
+	for _, device := range []string{"bmc", "inband"} {
+		for place, urgent := range map[string]string{"beside it": "n2", "in another enclave": "n3"} {
+			t.Run(device+"/"+place, func(t *testing.T) {
+				sheet, _ := datasheet.Named(device)
+				s := newScriptOn(t, sheet, 3, room)
+				s.disobey(s.node(1))
+				s.wait(15 * time.Second)
+				s.setDemand(s.node(1), lowest)
+				s.await(2*time.Minute, func() bool { return s.log.state.Node("n1").Overdraw == 0 })
+				s.wait(10 * time.Second)
+				s.save(state.Request{Kind: state.StartJob, Name: "urgent", Nodes: urgent, Priority: power.High})
+				s.watchUntil(s.seconds()+6, func() {
+					if highest+s.node(2).bound()+s.node(3).bound()+s.node(4).bound() > 4*lowest+room {
+						t.Fatal(s.potentials())
+					}
+				})
 			})
 		}
 	}

@@ -91,3 +91,4 @@
 - [A quarantine's reserve was lent out while it changed hands](reserve-lent-while-it-changes-hands.md)
 - [Quick swings took the feed over its cap](swings-pass-the-meter.md)
 - [A node behind a BMC counted at its floor until its agent was heard](unheard-bmc.md)
+- [Raises borrowed a quarantine's reserve](raises-borrow-a-quarantines-reserve.md)
