@@ -3,6 +3,7 @@ package priority
 
 import (
 	"os"
+	"runtime"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -29,4 +30,14 @@ func Raise(lessNice int) {
 			_ = unix.Setpriority(unix.PRIO_PROCESS, id, 20-inverted-lessNice) // a refusal matters only on a busy machine
 		}
 	}
+}
+
+// Run calls do on a thread of its own, whose niceness is lower by so much if that is allowed.
+func Run(lessNice int, do func()) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if inverted, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil && unix.Setpriority(unix.PRIO_PROCESS, 0, 20-inverted-lessNice) == nil {
+		defer func() { _ = unix.Setpriority(unix.PRIO_PROCESS, 0, 20-inverted) }() // a thread may always become nicer
+	}
+	do()
 }

@@ -60,10 +60,17 @@ func Judge(r *record.Record) (*Report, error) {
 	var analysis *Analysis
 	w := a.sampler()
 	score := func() {
-		analysis = w.checkDebts()
-		if a.checkShortfall(analysis); a.machine.Meter != nil {
-			analysis = w.scoreFeed(analysis)
+		if a.machine.Meter == nil {
+			analysis = w.checkDebts(w.analyze)
+			a.checkShortfall(analysis)
+			return
 		}
+		byRoom := make(chan *Analysis, 1)
+		go func() { byRoom <- w.under(w.room()).analyze(nil) }()
+		byCeiling := w.checkDebts(w.sample)
+		a.checkShortfall(byCeiling)
+		analysis = <-byRoom
+		w.scoreFeed(analysis, byCeiling)
 	}
 	checks := a.clusterChecks()
 	if len(a.halls) > 0 {

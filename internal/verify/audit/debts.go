@@ -8,10 +8,10 @@ import (
 )
 
 // checkDebts checks that nobody is owed too much for 10 s of any healthy 20, in one piece or in many.
-// It takes the scores too, as they come from the same samples.
-func (w *sampler) checkDebts() *Analysis {
+// It returns what analyze makes of the same samples.
+func (w *sampler) checkDebts(analyze func(*reuse.Judge) *Analysis) *Analysis {
 	judge := w.rule.NewJudge(len(w.Scenario.Jobs), w.healthy())
-	analysis := w.analyze(judge)
+	analysis := analyze(judge)
 	for _, b := range judge.Breaches {
 		w.violatedDuring(Reuse, excess{interval: interval{w.instant(b.From), w.instant(b.To)}, certain: true}, w.nameOf(b.Job), "%s", b.What)
 	}

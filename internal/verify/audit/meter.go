@@ -90,10 +90,9 @@ func (w *sampler) under(changes []*change) *sampler {
 	return &other
 }
 
-// scoreFeed checks the promise `feed`, and returns the scores against the cap less the true other loads.
-// Those of reuse come from the analysis against the ceiling.
-func (w *sampler) scoreFeed(byCeiling *Analysis) *Analysis {
-	out := w.under(w.room()).analyze(nil)
+// scoreFeed checks the promise `feed`, and completes an analysis against the cap less the true other loads.
+// The scores of reuse come from the samples against the ceiling.
+func (w *sampler) scoreFeed(out, byCeiling *Analysis) {
 	out.Scores.OwedPct, out.Scores.OwedJobPct = byCeiling.Scores.OwedPct, byCeiling.Scores.OwedJobPct
 	l, slowest := w.theCap(), w.machine.Slowest()
 	claims := claimsOf(l.changes, w.deadlineOf(l, LoweringTime(slowest)+slowest.Settle))
@@ -127,7 +126,6 @@ func (w *sampler) scoreFeed(byCeiling *Analysis) *Analysis {
 		}
 	}
 	out.Scores.MeterScores = &MeterScores{100 * margin.value(), 100 * use.value(), 100 * peak}
-	return out
 }
 
 type mean struct{ sum, count float64 }

@@ -21,6 +21,8 @@ type nodeNow struct {
 	demandUntil int64
 	setting     int32
 	levels      int32 // how many have begun
+
+	demand, unhindered lockstep.Cursor
 }
 
 // sampler is what every replay of a record shares: the demand, and the changes that move the ideal.
@@ -97,6 +99,8 @@ type replay struct {
 	asSaved []power.Watts // the cap and the limits, by circuit
 	gauge   *reuse.Gauge
 	changed []int // scratch space
+
+	unhindered bool // it also reads what nodes would demand if none waited
 }
 
 func (w *sampler) replay() *replay {
@@ -158,18 +162,26 @@ func (r *replay) read(at int64) {
 }
 
 func (r *replay) readDemand(node int, at time.Duration) {
-	n, highest, span := &r.nodes[node], r.sheets[node].Max, r.demand.Span(node, at)
-	n.Demand, n.demandUntil = int32(span.Demand), r.instant(span.Until)
-	n.Job, n.Class, n.Synchronous = int32(span.Job), power.Normal, false
-	n.Min, n.Max, n.Lockstep = 0, 0, false
-	if span.Job >= 0 {
-		job := &r.Scenario.Jobs[span.Job]
-		n.Class, n.Synchronous, n.Lockstep = job.Class(), job.Synchronous(), job.Range.Lockstep
-		n.Min, n.Max = int32(min(job.Range.Min, highest)), int32(min(job.Range.Max, math.MaxInt32))
+	n := &r.nodes[node]
+	span := r.demand.SpanFrom(&n.demand, node, at)
+	if int32(span.Job) != n.Job || n.demandUntil == longAgo {
+		r.readJob(node, span.Job)
 	}
-	if n.Synchronous {
-		unhindered := r.demand.Unhindered(node, at)
+	n.Demand, n.demandUntil = int32(span.Demand), r.instant(span.Until)
+	if n.Synchronous && r.unhindered {
+		unhindered := r.demand.Unhindered(&n.unhindered, node, at)
 		n.Unhindered, n.demandUntil = int32(unhindered.Demand), min(n.demandUntil, r.instant(unhindered.Until))
+	}
+}
+
+func (r *replay) readJob(node, number int) {
+	n := &r.nodes[node]
+	n.Job, n.Class, n.Synchronous = int32(number), power.Normal, false
+	n.Min, n.Max, n.Lockstep = 0, 0, false
+	if number >= 0 {
+		job := &r.Scenario.Jobs[number]
+		n.Class, n.Synchronous, n.Lockstep = job.Class(), job.Synchronous(), job.Range.Lockstep
+		n.Min, n.Max = int32(min(job.Range.Min, r.sheets[node].Max)), int32(min(job.Range.Max, math.MaxInt32))
 	}
 }
 

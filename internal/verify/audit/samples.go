@@ -20,6 +20,7 @@ type totals struct {
 // the second's ticks too, unless they are nil.
 func (w *sampler) sampleSecond(number int, out *Analysis, ticks []reuse.Tick) map[int]*JobScore {
 	r, scores := w.replay(), map[int]*JobScore{}
+	r.unhindered = ticks != nil
 	groups := make([]totals, 1+len(out.Jobs)) // the idle nodes, then each job
 	for k := number * samplesPerSecond; k < min((number+1)*samplesPerSecond, len(out.Series)); k++ {
 		if r.read(w.sampleTime(k, SamplePeriod)); ticks == nil {

@@ -86,8 +86,8 @@ func (a *auditor) samplesBefore(at int64, period time.Duration) int {
 	return int((min(at, a.end) - a.zero + period.Microseconds() - 1) / period.Microseconds())
 }
 
-// analyze samples the run, and takes the scores. It hands the samples to the judge too, unless that is nil.
-func (w *sampler) analyze(judge *reuse.Judge) *Analysis {
+// sample fills in an analysis but for its scores and the jobs' work. It hands the samples to the judge too, unless that is nil.
+func (w *sampler) sample(judge *reuse.Judge) *Analysis {
 	jobs := w.Scenario.Jobs
 	out := &Analysis{Series: make([]Sample, w.samplesBefore(w.end, SamplePeriod)), Jobs: make([]JobScore, len(jobs)), jobs: make([]jobSamples, len(jobs))}
 	for i, job := range jobs {
@@ -95,9 +95,6 @@ func (w *sampler) analyze(judge *reuse.Judge) *Analysis {
 		count := w.samplesBefore(w.instant(job.End), SamplePeriod) - first
 		out.Jobs[i].ID, out.jobs[i] = job.ID, jobSamples{first: first, started: make([]bool, count), short: make([]bool, count)}
 	}
-	due, reused := make(chan *lockstep.Run, 1), make(chan Waits, 1)
-	go func() { due <- w.dueWork() }()
-	go func() { reused <- w.reuseWaits() }()
 	// Each second is replayed on its own, and they are added up in order so that
 	// the scores do not depend on the number of cores.
 	parallelThenInOrder((len(out.Series)+samplesPerSecond-1)/samplesPerSecond, func(second int) func() {
@@ -115,6 +112,15 @@ func (w *sampler) analyze(judge *reuse.Judge) *Analysis {
 			}
 		}
 	})
+	return out
+}
+
+// analyze samples the run, and takes the scores.
+func (w *sampler) analyze(judge *reuse.Judge) *Analysis {
+	due, reused := make(chan *lockstep.Run, 1), make(chan Waits, 1)
+	go func() { due <- w.dueWork() }()
+	go func() { reused <- w.reuseWaits() }()
+	out, jobs := w.sample(judge), w.Scenario.Jobs
 	ideally := <-due
 	var spread, throttled float64 // both summed over nodes and samples
 	for i := range out.Jobs {

@@ -2,20 +2,29 @@ package audit
 
 import (
 	"math"
+	"slices"
 
 	"wattlease/internal/verify/lockstep"
 )
 
 // replayWork plays the synchronous jobs under the record's bounds, which gives the demand that they had.
 func (a *auditor) replayWork() *lockstep.Run {
-	run, begun := lockstep.New(a.Scenario), make([]int, a.machine.Nodes) // how many of each node's levels have begun
+	// Most ticks change no node's level, and a look at its levels would wait for memory.
+	type place struct {
+		until        int64
+		begun, bound int32
+	}
+	run, places := lockstep.NewWithUnhindered(a.Scenario), slices.Repeat([]place{{until: longAgo}}, a.machine.Nodes)
 	for at := a.zero; at < a.end && !run.Over(); at = a.instant(run.Now()) {
 		run.Step(func(node int) float64 {
-			levels := a.levels[node]
-			for begun[node] < len(levels) && levels[begun[node]].from <= at {
-				begun[node]++
+			p := &places[node]
+			for ; p.until <= at; p.begun++ {
+				levels := a.levels[node][p.begun:]
+				if p.bound, p.until = levels[0].bound, never; len(levels) > 1 {
+					p.until = levels[1].from
+				}
 			}
-			return float64(levels[begun[node]-1].bound)
+			return float64(p.bound)
 		})
 	}
 	return run

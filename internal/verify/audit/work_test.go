@@ -26,7 +26,7 @@ func underFixedSettings(t *testing.T, jobs string, first, second int32) (Scores,
 	}
 	w := a.sampler()
 	w.checkOwed()
-	return w.checkDebts().Scores, a.promises[Reuse]
+	return w.checkDebts(w.analyze).Scores, a.promises[Reuse]
 }
 
 func TestWorkLost(t *testing.T) {

@@ -3,8 +3,11 @@ package lab
 import (
 	"context"
 	"errors"
+	"time"
 
+	"wattlease/internal/base/priority"
 	"wattlease/internal/verify/feed"
+	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/lab/pace"
 )
 
@@ -24,12 +27,20 @@ func (r *run) workCues() ([]cue, error) {
 		return nil, err
 	}
 	keeper := pace.NewKeeper(table, r.Scenario)
-	return []cue{{do: func(ctx context.Context) {
-		for sleepUntil(ctx, r.zero.Add(keeper.Due())) {
-			at := keeper.Now()
-			if draw := keeper.Step(r.zero); r.feed != nil {
-				r.feed.with(func(m *feed.Meter) { m.Add(r.zero.Add(keeper.Now()), at, draw) })
-			}
+	// The work clocks and the meter stand for the world, which waits for no process.
+	return []cue{{do: func(ctx context.Context) { priority.Run(2*priority.Root, func() { r.keepPace(ctx, keeper) }) }}}, nil
+}
+
+func (r *run) keepPace(ctx context.Context, keeper *pace.Keeper) {
+	told := time.Second / 2
+	for sleepUntil(ctx, r.zero.Add(keeper.Due())) {
+		at := keeper.Now()
+		if behind := fault.True.Now().Sub(r.zero) - at; behind > 2*told {
+			told = behind
+			r.tell("the lab is %v behind its nodes, so their demand and the meter's readings are stale; it needs a free core", behind.Round(time.Second/10))
 		}
-	}}}, nil
+		if draw := keeper.Step(r.zero); r.feed != nil {
+			r.feed.with(func(m *feed.Meter) { m.Add(r.zero.Add(keeper.Now()), at, draw) })
+		}
+	}
 }

@@ -3,6 +3,7 @@ package lockstep
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/power"
@@ -13,8 +14,9 @@ import (
 type job struct {
 	*scenario.Job
 	workers []worker
-	barrier time.Duration // the next, on the work clocks
-	lowest  time.Duration // of the work clocks
+	abreast []scenario.Phase // of each worker, at the lowest work clock; nil unless the run follows that
+	barrier time.Duration    // the next, on the work clocks
+	lowest  time.Duration    // of the work clocks
 }
 
 // worker is one node of a job.
@@ -28,19 +30,20 @@ type worker struct {
 	demand power.Watts
 	phase  scenario.Phase // the last that was looked up
 
-	unhindered scenario.Phase // at the job's lowest work clock
-
 	// gain is the work of one tick under this demand and bound, which seldom change.
 	gain       time.Duration
 	gainDemand power.Watts
 	gainBound  float64
 }
 
-func (j *job) start(traces []scenario.Trace) {
+func (j *job) start(traces []scenario.Trace, unhindered bool) {
+	if unhindered {
+		j.abreast = slices.Repeat([]scenario.Phase{{Demand: -1}}, len(j.Nodes))
+	}
 	j.barrier, j.workers = j.Sync, make([]worker, len(j.Nodes))
 	for i, number := range j.Nodes {
 		trace := &traces[number-1]
-		j.workers[i] = worker{node: number - 1, trace: trace, idle: trace.Idle(), demand: -1, unhindered: scenario.Phase{Demand: -1}}
+		j.workers[i] = worker{node: number - 1, trace: trace, idle: trace.Idle(), demand: -1}
 	}
 }
 
@@ -58,13 +61,14 @@ func (w *worker) updateDemand(j *job, now time.Duration) bool {
 	return w.demand != before
 }
 
-// updateUnhindered works out what the node would demand if it were abreast of the slowest, and reports whether that has changed.
-func (w *worker) updateUnhindered(j *job, now time.Duration) bool {
-	before := w.unhindered.Demand
-	if !w.unhindered.Holds(j.lowest, now) {
-		w.unhindered = w.trace.Phase(j.Job, j.lowest, now)
+// updateUnhindered works out what a worker would demand if it were abreast of the slowest, and reports whether that has changed.
+func (j *job) updateUnhindered(worker int, now time.Duration) bool {
+	phase := &j.abreast[worker]
+	before := phase.Demand
+	if !phase.Holds(j.lowest, now) {
+		*phase = j.workers[worker].trace.Phase(j.Job, j.lowest, now)
 	}
-	return w.unhindered.Demand != before
+	return phase.Demand != before
 }
 
 // work advances the clocks by one tick, and passes the barrier once all have reached it.

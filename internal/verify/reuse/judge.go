@@ -36,7 +36,7 @@ type Judge struct {
 	healthy  Healthy
 	now      time.Duration // when the next tick begins
 	behind   time.Duration // when a healthy account was last over its allowance
-	memory   [][]ideals    // of the ticks of the last Memory, newest first
+	memory   memory
 	accounts []account     // the machine's, then each job's
 	// unhindered has each job's second account, by the ideal in which none of its nodes waits.
 	unhindered []account
@@ -75,14 +75,13 @@ func (j *Judge) Clear() time.Duration { return j.now - j.behind }
 // addUp works out what the machine and each job are owed. The machine is owed its nodes' whole
 // ideals, and a job only the lowered ones.
 func (j *Judge) addUp(t *Tick) {
-	length := int(j.rule.Memory / TickPeriod)
-	j.memory = slices.Insert(j.memory[:min(len(j.memory), length-1)], 0, t.lowest)
+	full := j.memory.add(t.lowest, int(j.rule.Memory/TickPeriod))
 	machine := &j.accounts[0]
 	machine.base = float64(t.cap)
 	for i, n := range t.last {
 		var lowest ideals // before the run, the ideal is 0
-		if len(j.memory) == length {
-			lowest = j.lowestAbove(i, n.bound)
+		if full {
+			lowest = j.memory.lowest(i)
 		}
 		machine.watts += max(float64(lowest.whole)-float64(n.bound), 0)
 		if n.job >= 0 {
@@ -96,18 +95,6 @@ func (j *Judge) addUp(t *Tick) {
 func (a *account) add(n standing, ideal float32) {
 	a.watts += max(float64(ideal)-float64(n.bound), 0)
 	a.base += float64(n.span)
-}
-
-// lowestAbove returns a node's lowest ideals in memory. It stops looking once none is above its bound.
-func (j *Judge) lowestAbove(node int, bound float32) ideals {
-	lowest := j.memory[0][node]
-	for _, earlier := range j.memory[1:] {
-		if max(lowest.whole, lowest.lowered, lowest.unhindered) <= bound {
-			break
-		}
-		lowest = lowest.min(earlier[node])
-	}
-	return lowest
 }
 
 // noteOwed adds the tick that has just ended to the account of a job or of the Machine, and judges

@@ -55,6 +55,9 @@ func (d *Device) Bound(now clock.Time) power.Watts {
 	return bound
 }
 
+// BoundSpan returns the bound now, and when it may next change if nothing is written.
+func (d *Device) BoundSpan(now clock.Time) (power.Watts, clock.Time) { return d.bound(now) }
+
 // BoundLasts returns how long the bound is sure not to fall, whatever is written next.
 func (d *Device) BoundLasts(now clock.Time) time.Duration {
 	present, at := d.bound(now)

@@ -14,7 +14,6 @@ import (
 	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/lab/layout"
 	"wattlease/internal/verify/lab/pace"
-	"wattlease/internal/verify/lockstep"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
@@ -79,8 +78,9 @@ func (c *child) demand(trace *scenario.Trace, paced pace.Table, index int) model
 			return trace.Idle(), min(zero, at.Add(zeroPoll))
 		}
 		since := at.Sub(zero)
-		if paced != nil {
-			return paced.Demand(index, since), at.Add(lockstep.Tick - since%lockstep.Tick)
+		if c.Paced {
+			demand, until := paced.Demand(index, since)
+			return demand, zero.Add(until)
 		}
 		return trace.Span(since).On(zero, at)
 	}

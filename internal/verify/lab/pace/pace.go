@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sort"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -21,8 +22,8 @@ import (
 const (
 	file = "pace"
 
-	// ticksKept covers the oldest instant that a sensor asks about: one sample and one window ago.
-	ticksKept = 256
+	// changesKept covers the oldest instant that a sensor asks about. It is 5 s if the demand changes in every tick.
+	changesKept = 512
 
 	// settingsKept is how many settings may land on one node between two of the lab's ticks.
 	settingsKept = 32
@@ -31,11 +32,13 @@ const (
 // slot is one node's part of the shared memory. Each of its rings has a single writer, which
 // fills in an entry before it counts it.
 type slot struct {
-	landed   atomic.Uint64 // how many settings the node's hardware has written
 	settings [settingsKept]Setting
-	ticks    atomic.Int64 // how many demands the lab has written
-	demands  [ticksKept]int32
+	changed  atomic.Int64 // how many changes the lab has written
+	changes  [changesKept]change
 }
+
+// change is a node's demand from the start of a tick on.
+type change struct{ tick, demand int32 }
 
 // Setting is a write that has landed, on the true clock.
 type Setting struct {
@@ -44,36 +47,53 @@ type Setting struct {
 }
 
 // Table is the shared memory. Nodes count from 0.
-type Table []slot
+type Table struct {
+	ticks  *atomic.Int64   // of how many the lab has written the demands
+	landed []atomic.Uint64 // how many settings each node's hardware has written. The lab reads all in every tick, so they lie together
+	slots  []slot
+}
 
 // Open maps the table in dir, and creates it if need be. It stays mapped for as long as the process runs.
 func Open(dir string, nodes int) (Table, error) {
 	f, err := os.OpenFile(filepath.Join(dir, file), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, err
+		return Table{}, err
 	}
 	defer f.Close()
-	size := nodes * int(unsafe.Sizeof(slot{}))
+	const counter = 8 // bytes
+	slotsAt := counter * (1 + nodes)
+	size := slotsAt + nodes*int(unsafe.Sizeof(slot{}))
 	if err := f.Truncate(int64(size)); err != nil {
-		return nil, err
+		return Table{}, err
 	}
 	memory, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
-		return nil, fmt.Errorf("map %s: %w", f.Name(), err)
+		return Table{}, fmt.Errorf("map %s: %w", f.Name(), err)
 	}
-	return unsafe.Slice((*slot)(unsafe.Pointer(&memory[0])), nodes), nil
+	return Table{
+		ticks:  (*atomic.Int64)(unsafe.Pointer(&memory[0])),
+		landed: unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&memory[counter])), nodes),
+		slots:  unsafe.Slice((*slot)(unsafe.Pointer(&memory[slotsAt])), nodes),
+	}, nil
 }
 
 // Landed tells the lab of a node's new setting.
 func (t Table) Landed(node int, s Setting) {
-	n := &t[node]
-	n.settings[n.landed.Load()%settingsKept] = s
-	n.landed.Add(1)
+	t.slots[node].settings[t.landed[node].Load()%settingsKept] = s
+	t.landed[node].Add(1)
 }
 
-// Demand returns a node's demand at a recent time after time zero. If the lab is late, it returns the latest that there is.
-func (t Table) Demand(node int, at time.Duration) power.Watts {
-	n := &t[node]
-	tick := min(int64(at/lockstep.Tick), n.ticks.Load()-1)
-	return power.Watts(n.demands[tick%ticksKept])
+// Demand returns a node's demand at a recent time after time zero, and a later time before which that does
+// not change. If the lab is late, it returns the latest that there is.
+func (t Table) Demand(node int, at time.Duration) (_ power.Watts, until time.Duration) {
+	n, tick := &t.slots[node], int64(at/lockstep.Tick)
+	end, changed := max(t.ticks.Load(), tick+1), n.changed.Load()
+	oldest := max(changed-changesKept+1, 0)
+	next := oldest + 1 + int64(sort.Search(int(changed-oldest-1), func(i int) bool {
+		return int64(n.changes[(oldest+1+int64(i))%changesKept].tick) > tick
+	}))
+	if next < changed {
+		end = int64(n.changes[next%changesKept].tick)
+	}
+	return power.Watts(n.changes[(next-1)%changesKept].demand), time.Duration(end) * lockstep.Tick
 }
