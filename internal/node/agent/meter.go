@@ -26,8 +26,9 @@ type meter struct {
 	firstCeiling power.Watts
 
 	began      clock.Time
-	sampled    clock.Time // 0 until there is a reading
-	awaited    clock.Time // since when the next reading has been waited for, less the agent's pauses
+	cached     time.Duration // how old a reading may be when the device gives it
+	sampled    clock.Time    // 0 until there is a reading
+	awaited    clock.Time    // since when the next reading has been waited for, less the agent's pauses
 	draw       power.Watts
 	counted    power.Watts // as in device.Reading
 	withheld   power.Watts // as in device.Reading
@@ -73,7 +74,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts, short bool) {
 	window := lease.Settling(m.sheet.Window) // the device's clock may run fast
 	reach := window + lease.Settling(m.sheet.Settle)
-	m.settings.note(now, landed.At(now), reach+2*m.sheet.Sample)
+	m.settings.note(now, landed.At(now), reach+m.cached+2*m.sheet.Sample)
 	m.firstCeiling = max(m.firstCeiling, ceiling)
 	// An earlier agent may have replaced a higher setting. What the node still draws of that would be learned as its sensor's gain.
 	if now.Sub(m.began) < lease.Settling(m.sheet.Settle) {
@@ -88,7 +89,7 @@ func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts
 	if now.Sub(m.lapsed.at) <= lease.Settling(m.sheet.Settle) {
 		ceiling = max(ceiling, m.lapsed.watts)
 	}
-	m.ceilings.note(now, ceiling, window+2*m.sheet.Sample)
+	m.ceilings.note(now, ceiling, window+m.cached+2*m.sheet.Sample)
 	r := m.device.Sense()
 	if r.At == m.sampled {
 		return
@@ -120,7 +121,7 @@ func (m *meter) repeat(landed *device.Setting, short bool) clock.Time {
 // weigh sets a new reading, which was taken at a time, beside the settings.
 func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 	window := lease.Settling(m.sheet.Window)
-	reach := window + lease.Settling(m.sheet.Settle)
+	reach := window + lease.Settling(m.sheet.Settle) + m.cached
 	m.mayLack = m.mostLacked(at)
 	m.awaited, m.sampled = now, at
 	if !m.incomplete {
@@ -136,13 +137,13 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 	sample := estimate.Sample{At: at, Draw: needed, Counted: m.counted, Throttled: m.throttled}
 	sample.Bound, sample.Unsteady = m.settings.meanBound(at, m.sheet.Window, m.sheet.Settle)
 	sample.Setting, _ = m.settings.meanBound(at, m.sheet.Window, 0)
-	_, sample.Highest = m.ceilings.between(at.Add(-window), now+1)
+	_, sample.Highest = m.ceilings.between(at.Add(-window-m.cached), now+1)
 	switch {
 	case m.ungoverned: // It counts as overdrawn, but no sensor has shown it to ignore a limit.
 		m.conduct.judge(at, m.sheet.Sample, m.sheet.Max, 0, true)
 	case m.began < at.Add(-reach): // or the settings behind the reading are unknown
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.
-		mean := (m.mostDrawn(at, window, now) + m.mostDrawn(at, window/2, now) + 1) / 2
+		mean := (m.mostDrawn(at, window+m.cached, now) + m.mostDrawn(at, window/2+m.cached, now) + 1) / 2
 		if known := m.sheet.LeastDrawn(m.draw - m.guessed); known > mean || m.mayClear() {
 			m.conduct.judge(at, m.sheet.Sample, known, mean, m.possible())
 			m.conduct.suspect(m.covers, m.sensed())

@@ -10,6 +10,7 @@ import (
 func (a *Agent) beginRemote(remote device.Remote) {
 	standing := remote.Standing()
 	a.remote, a.writes.began = remote, max(a.writes.began, standing.Quiet)
+	a.meter.cached = a.hardware.Sample // A BMC reads its sensor in its own time, and answers with the last value.
 	a.config.Unmoved = !standing.Adopted && (a.config.Unmoved || standing.Foreign)
 	if a.writes.landed.Kept() { // The manager may still count a cut that no sensor has shown.
 		a.counted = a.hardware.Span()

@@ -24,8 +24,10 @@ func (b *remoteBench) Standing() device.Standing       { return b.standing }
 func (b *remoteBench) Granted(power.Watts, clock.Time) {}
 func (b *remoteBench) Disown()                         { b.standing.Absent = true }
 
-func newRemoteBench(standing device.Standing) *remoteBench {
-	b := &remoteBench{bench: benchOf(datasheet.Device{Timing: datasheet.Timing{Write: time.Second, Settle: 2 * time.Second, Sample: period}}), standing: standing}
+func newRemoteBench(standing device.Standing) *remoteBench { return remoteBenchOf(period, standing) }
+
+func remoteBenchOf(sample time.Duration, standing device.Standing) *remoteBench {
+	b := &remoteBench{bench: benchOf(datasheet.Device{Timing: datasheet.Timing{Write: time.Second, Settle: 2 * time.Second, Sample: sample}}), standing: standing}
 	b.Agent = New(Config{Node: "n1", Run: 7, Roots: []netip.AddrPort{somewhere}}, b, b)
 	b.Step()
 	b.call(5)
@@ -62,6 +64,20 @@ func TestARemoteCutFreesWattsOnlyOnceTheSensorShowsIt(t *testing.T) {
 		b.reading = device.Reading{Draw: 1500}
 		if counted := b.keep(300, 10*time.Second); counted != 300 {
 			t.Errorf("once it shows, a cut that was %s leaves %v counted", name, counted)
+		}
+	}
+}
+
+func TestABMCsCachedReadingIsNoOverdraw(t *testing.T) {
+	const settle, sample = 2 * time.Second, time.Second
+	for shows, departs := range map[time.Duration]bool{settle + sample - period: false, settle + 2*sample: true} {
+		b := remoteBenchOf(sample, device.Standing{})
+		b.reading.Draw = 3000
+		b.keep(1800, 10*time.Second)
+		b.keep(300, shows)
+		b.reading.Draw = 1500
+		if b.keep(300, sample); b.last().Departing != departs {
+			t.Errorf("if a cut shows after %v, it reports %+v", shows, b.last())
 		}
 	}
 }
