@@ -6,6 +6,7 @@ var meterRules = []rule{
 	{"a repeated reading is no news", "operator/meter/readings.go", "case !differs && !m.Steady:", "case false:"},
 	{"a meter under its own nodes is wrong", "operator/meter/estimate.go", "r.watts < underNodes*around.least", "false"},
 	{"a window allows for the swing in it", "operator/meter/windows.go", "slices.Max(means[:])+m.misplaced(&w)", "slices.Max(means[:])"},
+	{"a window allows for what sensors leave out", "operator/meter/windows.go", " + m.unseen(w)", ""},
 	{"a window allows for seconds that are misdated", "operator/meter/estimate.go", "r.ended.widened(m.misdating())", "span{r.ended.middle(), r.ended.middle()}"},
 	{"a reading's rises count from all of its sample", "operator/meter/windows.go", "return (integral(ago+m.Sample) - integral(ago)) / m.Sample.Seconds()", "return integral(ago+time.Second) - integral(ago)"},
 	{"a meter's margin waits for slow writes", "root/state/metering.go", "time.Second+2*write", "write"},

@@ -12,6 +12,7 @@ type Draw struct {
 	LoweringMS   int64 `json:"lowering_ms" doc:"How long the draw may take to follow a lower ceiling"`
 	SettleMS     int64 `json:"settle_ms" doc:"The part of that which is the longest settle"`
 	SensorMS     int64 `json:"sensor_ms" doc:"The longest sample or window of any node's sensor, over which the seconds are blurred"`
+	UnseenW      int64 `json:"unseen_w" doc:"The most by which one node's sensor can be off, if its window leaves out a part of each sample"`
 	MisdatedMS   int64 `json:"misdated_ms" doc:"By how much their ages may be wrong"`
 	ShortestTTLS int64 `json:"shortest_ttl_s" doc:"Of a load that has a fallback. Under it, a reading counts for one second"`
 }

@@ -28,7 +28,7 @@ type swing struct {
 func drawSwing(seed uint64) swing {
 	r := rand.New(rand.NewPCG(seed, 0))
 	oneOf := func(values ...float64) float64 { return values[r.IntN(len(values))] }
-	s := swing{Period: 0.3 * math.Pow(200, r.Float64()), Depth: oneOf(0.02, 0.1, 0.3, 0.6) * swingTop, Misdated: oneOf(-0.1, 0, 0.1)}
+	s := swing{Period: 0.3 * math.Pow(200, r.Float64()), Depth: oneOf(0.02, 0.1, 0.3, swingDeepest) * swingTop, Misdated: oneOf(-0.1, 0, 0.1)}
 	if r.IntN(3) == 0 { // in step with the sensors or the meter, or nearly
 		s.Period = oneOf(0.5, 1, 1.5, 2, 3, 4, 5) * oneOf(1, 1, 0.97, 1.03, 1.1)
 	}
@@ -43,7 +43,7 @@ func drawSwing(seed uint64) swing {
 	return s
 }
 
-const swingTop, swingOther, swingRise, swingMost = 240e3, 80e3, 6e3, 200e3
+const swingTop, swingOther, swingRise, swingMost, swingDeepest = 240e3, 80e3, 6e3, 200e3, 0.6
 
 // energy returns what the nodes have drawn up to a time.
 func (s *swing) energy(t float64) float64 {
@@ -73,6 +73,11 @@ func (s *swing) told(from float64) (watts float64) {
 		}
 	}
 	return watts / float64(len(s.SensorPhases))
+}
+
+// unseen returns by how much one sensor can be off because its window is shorter than its sample. Each sensor has a node of its own.
+func (s *swing) unseen() float64 {
+	return swingDeepest * swingTop / float64(len(s.SensorPhases)) * max(1-s.Window/s.Sample, 0)
 }
 
 // other climbs in whole steps, as fast as it may.
@@ -106,9 +111,10 @@ func (s *swing) play() (short float64) {
 		if i%5 != 0 {
 			continue
 		}
-		from := math.Floor(t-1.5-s.Window) + s.ClimbsAt - math.Ceil(s.ClimbsAt)
+		from := math.Floor(t-1.5-max(s.Sample, s.Window)) + s.ClimbsAt - math.Ceil(s.ClimbsAt)
 		cluster.Hear(now, api.Draw{
-			FeedW: 2 * swingTop, LoweringMS: int64(1000 * s.Lowering), SensorMS: int64(1000 * s.Window), MisdatedMS: 100, ShortestTTLS: shortestTTL,
+			FeedW: 2 * swingTop, LoweringMS: int64(1000 * s.Lowering), SensorMS: int64(1000 * max(s.Sample, s.Window)), UnseenW: int64(s.unseen()),
+			MisdatedMS: 100, ShortestTTLS: shortestTTL,
 			Seconds: []api.DrawnSecond{{AgeMS: int64(1000 * (t - from)), MeasuredW: int64(s.told(from))}}, Loads: []api.LoadTerms{saved},
 		})
 		if load, due := m.Next(now); due {
@@ -120,16 +126,15 @@ func (s *swing) play() (short float64) {
 	return short
 }
 
-func TestTheLoadCoversTheOtherLoadsInAnySwing(t *testing.T) {
+// checkSwings plays the cases that change makes of drawn ones.
+func checkSwings(t *testing.T, change func(seed int, s *swing)) {
 	const parts = 16
 	for part := range parts {
 		t.Run(fmt.Sprint(part), func(t *testing.T) {
 			t.Parallel()
-			for seed := part; seed < *swings; seed += parts {
+			for seed := *firstSwing + part; seed < *firstSwing+*swings; seed += parts {
 				s := drawSwing(uint64(seed))
-				if seed%3 == 2 && s.Late > 0.5 {
-					s.WrongLate = float64(seed%2) - 0.5
-				}
+				change(seed, &s)
 				if short := s.play(); short > 10 {
 					t.Errorf("seed %d: the load is %.0f W short; %.3g", seed, short, s)
 				}
@@ -138,4 +143,31 @@ func TestTheLoadCoversTheOtherLoadsInAnySwing(t *testing.T) {
 	}
 }
 
-var swings = flag.Int("swings", 600, "how many swings to draw")
+func TestTheLoadCoversTheOtherLoadsInAnySwing(t *testing.T) {
+	checkSwings(t, func(seed int, s *swing) {
+		if seed%3 == 2 && s.Late > 0.5 {
+			s.WrongLate = float64(seed%2) - 0.5
+		}
+	})
+}
+
+// A BMC gives a mean of 1 s every 2 s. A swing in step with that biases each node's draw for good, and on a rack the biases do not cancel.
+func TestTheLoadCoversWhatSensorsLeaveOutOfTheirSamples(t *testing.T) {
+	checkSwings(t, func(seed int, s *swing) {
+		r := rand.New(rand.NewPCG(uint64(seed), 1))
+		s.Sample, s.Window, s.Lowering, s.MeterSample = 2, 1, 11, min(s.MeterSample, 1)
+		if seed%2 == 0 {
+			period := []float64{2, 2, 4, 6, 1, 2.0 / 3}[r.IntN(6)] * []float64{1, 1, 0.99, 1.02}[r.IntN(4)]
+			s.Dip, s.Period = s.Dip/s.Period*period, period
+		}
+		s.SensorPhases = make([]float64, []int{4, 16, 16, 64}[r.IntN(4)])
+		for i := range s.SensorPhases {
+			s.SensorPhases[i] = s.Sample * r.Float64()
+		}
+	})
+}
+
+var (
+	swings     = flag.Int("swings", 600, "how many swings to draw")
+	firstSwing = flag.Int("first-swing", 0, "the seed of the first")
+)

@@ -81,7 +81,8 @@ func (t *Table) Review(now clock.Time, d api.Draw) {
 		if c.Missing = !found; c.Meter == nil {
 			continue
 		}
-		if c.cluster.LoweringMS, c.cluster.SensorMS, c.cluster.MisdatedMS = d.LoweringMS, d.SensorMS, d.MisdatedMS; found {
+		c.cluster.LoweringMS, c.cluster.SensorMS, c.cluster.MisdatedMS, c.cluster.UnseenW = d.LoweringMS, d.SensorMS, d.MisdatedMS, d.UnseenW
+		if found {
 			c.cluster.hearCircuit(now, d.Circuits, i)
 			c.cluster.FeedW = c.cluster.GrossW + int64(c.Meter.OtherMost)
 		}

@@ -25,6 +25,9 @@ const (
 
 	// hidden is the share of the feed that is kept for swings which show no more than the meter's noise does.
 	hidden = 0.001
+
+	// A swing that the sensors miss is taken to be perJump times the mean of at least fewestJumps jumps. The meter's samples blur it too.
+	perJump, fewestJumps = 3, 6
 )
 
 // window is a bound of the other loads' weighted mean over some readings that follow each other.
@@ -87,7 +90,19 @@ func (m *Meter) misplaced(w *window) float64 {
 		noise = 0
 	}
 	swing, beat := max(nodes.width(), feed.width()-noise), max(rest.width()-2*noise, 0)
-	return curved*swing*(blur*blur+sample*min(sample, 2*blur))/(half*half) + beating*beat*max(blur, sample)/half + hidden*feed.high
+	return curved*swing*(blur*blur+sample*min(sample, 2*blur))/(half*half) + beating*beat*max(blur, sample)/half + hidden*feed.high + m.unseen(w)
+}
+
+// unseen returns how much too high the nodes' mean can be because their sensors leave out a part of each sample. A swing in step with
+// those errs each node for good, so no window thins it out. It shows only as jumps from one reading's difference to the next.
+// The nodes' phases are apart, so their errors add up as the root of how many swing: a hall's sum is hardly off, and a rack's can be.
+func (m *Meter) unseen(w *window) float64 {
+	last, jumps := m.bounds[max(len(m.bounds)-max(w.count, fewestJumps+1), 0):], 0.0
+	for i, b := range last[1:] {
+		jumps += math.Abs(b.likely - last[i].likely)
+	}
+	swing := perJump * jumps / float64(max(len(last)-1, 1))
+	return min(swing, 2*math.Sqrt(swing*float64(m.cluster.UnseenW)))
 }
 
 // spreadOfMeans returns that of the other loads' likely means, over so many readings each.

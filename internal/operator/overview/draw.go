@@ -13,7 +13,7 @@ func DescribeDraw(s *state.State, recent []draws.Total, now int64) api.Draw {
 	d := api.Draw{
 		Seconds: []api.DrawnSecond{}, Loads: []api.LoadTerms{},
 		GrossW: int64(s.Gross()), FeedW: int64(s.Feed), LoweringMS: s.LoweringTime(slowest.Write).Milliseconds(), SettleMS: s.LongestSettle().Milliseconds(),
-		SensorMS: max(slowest.Sample, slowest.Window).Milliseconds(), MisdatedMS: draws.Misdated(s), ShortestTTLS: s.ShortestTTL(),
+		SensorMS: max(slowest.Sample, slowest.Window).Milliseconds(), UnseenW: int64(s.Unseen()), MisdatedMS: draws.Misdated(s), ShortestTTLS: s.ShortestTTL(),
 	}
 	for _, second := range recent {
 		if age := now - 1000*second.Number; 0 <= age && age <= 1000*draws.RecentSeconds {

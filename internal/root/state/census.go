@@ -3,8 +3,10 @@ package state
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -38,6 +40,25 @@ func (s *State) Slowest() (all datasheet.Timing) {
 		}
 	}
 	return all
+}
+
+// Unseen returns the most by which one node's sensor can be off because its window leaves out a part of each sample. A swing in step with
+// samples of a second or less hides less than it leaves unused in each second, so those do not count. It costs a step for each node.
+func (s *State) Unseen() (most power.Watts) {
+	note := func(t datasheet.Timing, span power.Watts) {
+		if t.Sample > time.Second {
+			most = max(most, power.Watts(float64(span)*(1-t.Window.Seconds()/t.Sample.Seconds())))
+		}
+	}
+	for _, e := range s.Enclaves {
+		if e.Hall != nil { // it does not tell its nodes' ranges, so each is taken to swing by their mean highest setting
+			note(e.Hall.Census.Slowest, e.Hall.Terms.Capacity/power.Watts(max(e.Hall.Census.Nodes, 1)))
+		}
+		for _, n := range e.Members {
+			note(n.Timing(), n.Sheet.Span())
+		}
+	}
+	return most
 }
 
 // SensorDoubt returns the fraction by which the poorest sensor of the cluster's own nodes may read too high.

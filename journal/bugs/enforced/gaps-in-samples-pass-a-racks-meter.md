@@ -1,0 +1,11 @@
+# A rack of BMCs could pass its meter
+
+**How it showed.** In the model of swings only: the load was short by up to 6.5% of the feed, in 65 of 1,000 cases.
+
+**Cause.** A BMC gives a mean of 1 s every 2 s. A job that swings in step with that errs each node's draw for good, so no mean of readings cancels it.
+
+**Fix.** The reader [allows for it](../../meter-swings.md#sensors-that-miss-energy), by the jumps that it sees between readings.
+
+**Test.** `TestTheLoadCoversWhatSensorsLeaveOutOfTheirSamples`.
+
+**What is left.** A meter whose own sample is 2 s or more shows no such jumps.
