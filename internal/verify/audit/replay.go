@@ -101,6 +101,7 @@ type replay struct {
 	changed []int // scratch space
 
 	unhindered bool // it also reads what nodes would demand if none waited
+	told       bool // its owner keeps the demand in synchronous jobs up to date
 }
 
 func (w *sampler) replay() *replay {
@@ -168,6 +169,9 @@ func (r *replay) readDemand(node int, at time.Duration) {
 		r.readJob(node, span.Job)
 	}
 	n.Demand, n.demandUntil = int32(span.Demand), r.instant(span.Until)
+	if n.Synchronous && r.told {
+		n.demandUntil = r.instant(r.Scenario.Jobs[span.Job].End)
+	}
 	if n.Synchronous && r.unhindered {
 		unhindered := r.demand.Unhindered(&n.unhindered, node, at)
 		n.Unhindered, n.demandUntil = int32(unhindered.Demand), min(n.demandUntil, r.instant(unhindered.Until))

@@ -36,8 +36,12 @@ func (w *sampler) dueWork() *lockstep.Run {
 	ideally := *w
 	ideally.demand = lockstep.New(w.Scenario)
 	run, r := ideally.demand, ideally.replay()
+	r.told = true
 	aboveIdle := make([]struct{ ideal, demand float64 }, 1+len(w.Scenario.Jobs)) // the idle nodes, then each job
 	for at := w.zero; at < w.end && !run.Over(); at = w.instant(run.Now()) {
+		for node, demand := range run.Changed() {
+			r.nodes[node].Demand = int32(demand)
+		}
 		r.advance(at)
 		clear(aboveIdle)
 		for i := range r.nodes {

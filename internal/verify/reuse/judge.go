@@ -37,7 +37,7 @@ type Judge struct {
 	now      time.Duration // when the next tick begins
 	behind   time.Duration // when a healthy account was last over its allowance
 	memory   memory
-	accounts []account     // the machine's, then each job's
+	accounts []account // the machine's, then each job's
 	// unhindered has each job's second account, by the ideal in which none of its nodes waits.
 	unhindered []account
 }
