@@ -97,10 +97,19 @@ func (l *Limit) followDoubt(now clock.Time) (lowered bool) {
 func (n *Lease) withholdRaise(now clock.Time) {
 	inDoubt := slices.ContainsFunc(n.limits, func(l *Limit) bool { return l.doubt.Overdue(now) })
 	if inDoubt || n.tenure.holds && n.account.MayOnlyFall() {
-		if n.Lower(n.landed); now.Sub(n.heard) >= n.lasts {
+		if !n.raiseIsLanding(now) || inDoubt {
+			n.Lower(n.landed)
+		}
+		if now.Sub(n.heard) >= n.lasts {
 			n.Lower(0)
 		}
 	}
+}
+
+// raiseIsLanding reports whether a device with a budget of writes was granted a raise too lately for a report to show it. That
+// lands whatever follows it. To withdraw it would free nothing until a second write had settled, and leave the node without writes.
+func (n *Lease) raiseIsLanding(now clock.Time) bool {
+	return n.terms.WritesPerMin != 0 && n.raised != 0 && now.Sub(n.raised) < lease.Landing(n.terms.Timing)+lease.NodeRenewal
 }
 
 // overstays reports whether a predecessor's grant may outlast its deadline on this node, and its claim does not yet prove otherwise.

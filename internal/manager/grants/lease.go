@@ -37,6 +37,8 @@ type Lease struct {
 	heard      clock.Time                // when its newest report came
 	anchors    lease.Anchors[clock.Time] // readings of its device's clock, in this run
 	seq        uint64                    // of the last grant
+	granted    power.Watts               // by that
+	raised     clock.Time                // when a grant was last above the one before; 0 for never
 	floorAcked uint64                    // the newest version of its floor that its device has taken
 	succeeded  clock.Time                // when the next machine first answered at its address; 0 for never
 	foreign    bool                      // it keeps another enclave's headroom, and is granted only its floor until that is gone
@@ -171,6 +173,10 @@ func (n *Lease) Grant(now clock.Time, g *wire.Grant) {
 	n.seq++
 	headroom := n.account.Send(n.seq, n.Most(), expiry)
 	lease.Assert(headroom <= n.account.Sent(), "granted watts are held")
+	if headroom > n.granted {
+		n.raised = now
+	}
+	n.granted = headroom
 	m := &n.terms
 	*g = wire.Grant{
 		Node: m.Node, Serial: m.Serial, Run: n.run, Fence: n.fence, Seq: n.seq, Enclave: n.tenure.name.Enclave, Manager: n.tenure.name.Manager,

@@ -56,3 +56,30 @@ func TestOnlyAFailedCutOfASlowDeviceCostsTheOthers(t *testing.T) {
 		})
 	}
 }
+
+// Node 1 is raised, and an offer that crosses that raise has node 0 cut. The limit is passed until that cut has settled.
+func TestAPassedLimitWithdrawsOnlyTheRaisesThatShouldHaveLanded(t *testing.T) {
+	for after, want := range map[time.Duration]power.Watts{time.Second: 800, 6 * time.Second: 100} {
+		b := newServingBench(2, 2000)
+		b.offer.Holds = true
+		var g wire.Grant
+		landed := []power.Watts{1000, 100}
+		for place, n := range b.whole().leases {
+			n.terms.Hold, n.terms.Timing, n.terms.WritesPerMin = datasheet.KeepSetting, datasheet.Timing{Write: 2 * time.Second, Settle: 6 * time.Second}, 6
+			n.Raise(landed[place])
+			n.Grant(b.now, &g)
+		}
+		cut, raised := b.whole().leases[0], b.whole().leases[1]
+		raised.Raise(800)
+		raised.Grant(b.now, &g)
+		b.now = b.now.Add(after)
+		for place, watts := range landed {
+			b.report(place, wire.Report{Landed: watts, Holding: watts, Until: clock.Never})
+		}
+		b.confirm(1700)
+		cut.Lower(900)
+		if raised.Grant(b.now, &g); g.Headroom != want {
+			t.Errorf("%v after its raise it is granted %v, want %v", after, g.Headroom, want)
+		}
+	}
+}
