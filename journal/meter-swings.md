@@ -69,8 +69,32 @@ The reader's state machine takes 22 ms of CPU a second, and 9 MB, for 1,000 circ
 In the other history the job is steady, and the other loads drift so. Safety would need an allowance for the nodes' whole range at all times, which is `other_most`.
 A swing that quick keeps each second's mean under the settings by more than it hides, and the model's test counts that. What is left is a swing of a few seconds that is nearly in step with the meter and with slow sensors at once. Both failures of the 10,000 were such.
 
-**Sensors that miss energy.** A BMC with no energy counter gives a mean of 1 s every 2 s. A swing in step with that biases each node's draw for good. The nodes' phases are drawn apart, so a hall's sum is hardly off, but a rack's can be. In the model, 47 of 2,000 swings of 16 such nodes left the load short, by up to 3% of the feed. The worst had periods near 2, 4 or 6 s.
-Only `node_error` covers that.
+## Sensors that miss energy
+
+A BMC with no energy counter gives a mean of 1 s every 2 s. A swing in step with that biases each node's draw for good. The nodes' phases are drawn apart, so a hall's sum is hardly off, but a rack's can be.
+`TestTheLoadCoversWhatSensorsLeaveOutOfTheirSamples` draws racks of 4 to 64 such nodes, and half of its swings are in step or nearly so.
+
+The sensors' sum is then too flat, and the meter's is not, so the differences jump from one reading to the next. The reader takes A times the mean jump for the swing R.
+Nodes that each err by up to u add up to about the root of R·u, so it allows K times that, and at most R. The roots give u, and nobody needs to count the nodes.
+
+| A, K | Cases that fail, of the 1,000 that it was tuned on | Worst shortfall, of 320 kW | Of 4,000 fresh cases |
+|---|---|---|---|
+| No allowance | 65 | 20.8 kW | |
+| 1, 1 | 5 | 3.0 kW | |
+| 2, 1 and 2, 2 | 2 | 0.7 kW | |
+| 3, 1 | 0 | | 8 fail, by up to 10.5 kW. All are the deepest swing, at about 2 s |
+| **3, 2** | 0 | | 2 of those 8 still fail, by 3.3 and 0.9 kW. None of 4,000 others does |
+
+**Cost,** worked out and not measured. A meter's noise of 1% passes for a swing of 2%, which a rack of BMCs then keeps free. On `metered-campus` the allowance is about 0.2% of the cap.
+The roots cannot tell which sensors have counters, so the lab's `redfish` nodes pay too, though they have them.
+
+| Option that lost, on paper | Why |
+|---|---|
+| Read the BMCs' energy counters | Few have one beside the limit, and nothing says how often it moves. The others would stay wrong |
+| Poll at uneven times | The bias becomes noise, but only if some gaps are shorter. That is more load on BMCs, and still no bound |
+| An allowance that needs no jumps | Four deviations of 16 nodes of 9 kW are 17% of the rack, at all times |
+
+**What is left.** A meter whose own sample is 2 s or more shows no jumps, and the load was then up to 7% short. Only `node_error` covers that.
 
 ## A steady ceiling
 
