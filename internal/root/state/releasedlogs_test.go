@@ -11,10 +11,10 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// releasedEntry is what a release made of one entry: commit 541ef50 for format 2, f1db4f7 for format 3, and 536f375
-// for format 4. Each fixture has logs of that release's making: those of some of its simulator's seeds, and random ones.
+// releasedEntry is what a release made of one entry: commit 541ef50 for format 2, f1db4f7 for format 3, 536f375 for
+// format 4, and e078e9ea for format 5. Each fixture has logs of that release's making: those of some of its simulator's seeds, and random ones.
 // That of format 4 also has those of its tests, of which some switch from format 3, and the entries of tests of
-// format 5's rules, given to the release as entries of format 4.
+// format 5's rules, given to the release as entries of format 4. Later ones have those of their tests; see journal/formats.md.
 type releasedEntry struct {
 	Index    uint64
 	Entry    []byte // nil where a log starts from a snapshot
@@ -51,7 +51,7 @@ func digest(s *State) uint32 {
 // Roots that are upgraded replay the old log from snapshots at different places, and beside roots that are
 // not. If an entry did anything else than it did then, they would differ, or undo a saved change.
 func TestReleasedLogsGiveTheStateThatTheyGave(t *testing.T) {
-	for _, format := range []Format{Format2, Format3, Format4} {
+	for _, format := range []Format{Format2, Format3, Format4, Format5} {
 		for number, log := range readReleasedLogs(releasedLogsPath(format)) {
 			t.Run(fmt.Sprintf("format %d log %d", format, number), func(t *testing.T) {
 				t.Parallel()
@@ -99,7 +99,7 @@ func replayReleased(t *testing.T, log []releasedEntry) {
 
 // A kind that a released format lacks must say so in its table, or it would reach roots that refuse it.
 func TestReleasedLogsSaveEveryKindThatIsNotNewer(t *testing.T) {
-	for _, format := range []Format{Format3, Format4} {
+	for _, format := range []Format{Format3, Format4, Format5} {
 		saved := map[Kind]bool{}
 		for _, old := range slices.Concat(readReleasedLogs(releasedLogsPath(format))...) {
 			if old.Entry == nil || old.Refusal != "" {
