@@ -25,10 +25,14 @@ func (r *Run) outlast() {
 
 // seams returns the times across which a run's slices must not be joined.
 func (b *Book) seams(r *Run) []int64 {
-	if r.Revival == nil {
-		return nil
+	var seams []int64
+	if b.Format6 {
+		seams = r.foldedSeam()
 	}
-	seams := []int64{r.Revival.LastList, r.Copy.Until, r.Listed.Until}
+	if r.Revival == nil {
+		return seams
+	}
+	seams = append(seams, r.Revival.LastList, r.Copy.Until, r.Listed.Until)
 	for _, v := range r.recoveries() {
 		seams = append(seams, v.At)
 	}

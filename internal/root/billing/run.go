@@ -163,6 +163,19 @@ func (r *Run) foldOldest() {
 	r.Stays = slices.Replace(r.Stays, 0, 2, Stay{both, r.Highest, a.nodeMillis(both.Period) + b.nodeMillis(both.Period)})
 }
 
+// foldedSeam returns the end of the last slice that has folded time, if there is one. A recount would lose that
+// time, so it is kept apart from the later slices, which dates may yet change.
+func (r *Run) foldedSeam() []int64 {
+	if first := r.Stays[0]; first.Folded != 0 && len(first.Nodes) > 0 {
+		for _, s := range slices.Backward(r.Slices) {
+			if s.Overlaps(first.Period) {
+				return []int64{s.Until}
+			}
+		}
+	}
+	return nil
+}
+
 // endAt moves the run's end, in either direction.
 func (r *Run) endAt(at int64) {
 	at, r.Final = max(at, r.From), false
