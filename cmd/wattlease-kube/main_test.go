@@ -140,3 +140,31 @@ func TestJobsGetTheirWattsAndBillsThroughKills(t *testing.T) {
 		t.Error("no connector warns of the misspelt class")
 	}
 }
+
+func TestAPodThatComesAndGoesWhileNoConnectorRunsIsBilled(t *testing.T) {
+	s := newSite(t, 1)
+	s.startControllers()
+	s.check(s.addNode("n0001", "shared"))
+	first := s.connect()
+	pod := s.submit("brief", "", "shared", 1, 1)[0]
+	s.await("a bookmark with a version", func() bool {
+		saved, err := s.admin.Accounting(t.Context())
+		return err == nil && len(strings.Fields(saved.Bookmark)) == 3
+	})
+	first.kill()
+	started := nextSecond()
+	s.check(s.report("brief", pod, started, time.Time{}))
+	time.Sleep(2 * time.Second)
+	ended := nextSecond()
+	s.check(s.report("brief", pod, started, ended))
+	s.kubectl("delete", "pod", pod, "-n", "brief") // it returns once the pod is gone
+	s.connect()
+	var job api.JobReport
+	s.await("the job's record", func() bool {
+		job, _ = s.admin.Job(t.Context(), "brief/job/train") // an error leaves it empty
+		return !job.Ended.IsZero()
+	})
+	if job.Ended.Sub(job.Started) != ended.Sub(started) || job.Account != "brief" {
+		t.Errorf("the pod ran from %v to %v, and the record is %+v", started, ended, job)
+	}
+}

@@ -82,6 +82,12 @@ func TestBillsAreRightWhilePodsComeAndGo(t *testing.T) {
 			d.pass(outage)
 			return d.connect()
 		},
+		"when the only connector is killed and pods are deleted": func(d *day, leader *link) *link {
+			d.deletes, d.remembers = true, true
+			leader.kill()
+			d.pass(outage)
+			return d.connect()
+		},
 		"when the leader of two is killed": func(d *day, leader *link) *link {
 			next := d.connect()
 			d.deletes = true
@@ -143,6 +149,7 @@ func TestABusyServiceIsBilledRightThroughAnOutage(t *testing.T) {
 	for name, c := range map[string]struct{ step, outage time.Duration }{
 		"ten changes a second": {100 * time.Millisecond, 0},
 		"two outages":          {time.Second, 100 * time.Second},
+		"two long outages":     {time.Second, 400 * time.Second},
 	} {
 		clustertest.VirtualSubtest(t, name, func(t *testing.T) {
 			s := newSite(t)
@@ -176,6 +183,30 @@ func TestABusyServiceIsBilledRightThroughAnOutage(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAJobThatWentOnElsewhereUnseenIsBilledThere(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		s := newSite(t)
+		s.startNodes()
+		first := s.connect()
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(5500 * time.Millisecond))) // a kubelet's date stands for the middle of a second
+		stays, moves := s.start(runningPod("a", "stays", "n001", 1)), s.start(runningPod("b", "moves", "n001", 1))
+		time.Sleep(20 * time.Second)
+		first.kill()
+		s.write(watch.Modified, finished(moves))
+		time.Sleep(10 * time.Second)
+		moves = s.start(runningPod("b", "moves", "n002", 1))
+		s.noticeDelay.Store(int64(100 * time.Millisecond)) // so that the dates come first
+		s.connect()
+		time.Sleep(20 * time.Second)
+		s.noticeDelay.Store(0)
+		s.write(watch.Modified, finished(stays))
+		s.write(watch.Modified, finished(moves))
+		time.Sleep(2 * dateEvery)
+		d := day{site: s, joules: map[string]float64{"a": (20/2 + 30) * clustertest.Max, "b": (20/2 + 20) * clustertest.Max}}
+		d.checkBills()
+	})
 }
 
 func TestManyChangesAreDatedInFewSteps(t *testing.T) {

@@ -32,7 +32,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// fakeServer keeps no history, so a watch that has missed anything must list again.
+// fakeServer keeps no history unless it is told to, so a watch that has missed anything must list again.
 type fakeServer struct {
 	mu      sync.Mutex
 	down    bool
@@ -42,6 +42,9 @@ type fakeServer struct {
 	lease   *coordinationv1.Lease
 	renewed int
 	events  []*corev1.Event
+
+	remembers bool
+	history   []watch.Event // one for each version
 }
 
 // link is one connector's way to the server.
@@ -79,8 +82,12 @@ func (l *link) WatchPods(_ context.Context, options metav1.ListOptions) (watch.I
 		if options.SendInitialEvents != nil {
 			return apierrors.NewBadRequest("no list comes as a stream")
 		}
-		if options.ResourceVersion != strconv.Itoa(l.version) {
+		seen, _ := strconv.Atoi(options.ResourceVersion)
+		if seen != l.version && !l.remembers {
 			return apierrors.NewResourceExpired("too old")
+		}
+		for _, missed := range l.history[seen:] {
+			w.Action(missed.Type, missed.Object)
 		}
 		l.watches, l.opened = append(l.watches, w), append(l.opened, w)
 		return nil
@@ -151,6 +158,7 @@ func (s *fakeServer) write(kind watch.EventType, p *corev1.Pod) {
 	if s.pods[p.Name] = p; kind == watch.Deleted {
 		delete(s.pods, p.Name)
 	}
+	s.history = append(s.history, watch.Event{Type: kind, Object: p})
 	for _, w := range s.watches {
 		w.Action(kind, p)
 	}
@@ -191,7 +199,8 @@ var errNoRoot = errors.New("no root replied")
 // flakyRoots loses changes while lost is set.
 type flakyRoots struct {
 	Roots
-	lost *atomic.Pointer[error]
+	lost  *atomic.Pointer[error]
+	delay *atomic.Int64 // of start notices
 }
 
 func unlessLost[R any](ctx context.Context, lost *atomic.Pointer[error], change func(context.Context, R) (api.Saved, error), request R) (api.Saved, error) {
@@ -209,6 +218,7 @@ func (f flakyRoots) Accounting(ctx context.Context) (api.Accounting, error) {
 }
 
 func (f flakyRoots) StartJob(ctx context.Context, r api.StartJob) (api.Saved, error) {
+	time.Sleep(time.Duration(f.delay.Load()))
 	return unlessLost(ctx, f.lost, f.Roots.StartJob, r)
 }
 
@@ -229,6 +239,8 @@ type site struct {
 	*fakeServer
 	cluster *clustertest.Cluster
 	token   string
+
+	noticeDelay atomic.Int64
 }
 
 func newSite(t *testing.T) *site {
@@ -239,7 +251,7 @@ func newSite(t *testing.T) *site {
 
 func (s *site) connect() *link {
 	l := &link{fakeServer: s.fakeServer}
-	roots := flakyRoots{s.cluster.Client(s.token), &l.rootless}
+	roots := flakyRoots{s.cluster.Client(s.token), &l.rootless, &s.noticeDelay}
 	ctx, stop := context.WithCancel(s.Context())
 	var running sync.WaitGroup
 	running.Go(func() {

@@ -44,16 +44,22 @@ type jobs struct {
 	byNode  map[string][]*stint  // those that last
 	past    []*stint             // of all jobs
 
-	since     time.Time // of the first list. Pods that were deleted before it are unknown
+	since     time.Time // of the first list. Pods that were deleted before it are unknown, unless they are recalled
 	forgotten time.Time // the latest end of a stint that is no longer kept
 	heard     time.Time // the pods were as they are here until then at least
 	current   time.Time // from when the open watch has no backlog; zero if there is none
+
+	version, firstVersion string             // the resource versions of the last change that was seen, and of the first list
+	recalled              map[types.UID]bool // the pods that were deleted before that list; see recall.go
 
 	listeners map[*teller]bool
 }
 
 func newJobs(classes scheduler.Classes) *jobs {
-	return &jobs{classes: classes, byID: map[string]*job{}, byPod: map[types.UID]*stint{}, byNode: map[string][]*stint{}, listeners: map[*teller]bool{}}
+	return &jobs{
+		classes: classes, byID: map[string]*job{}, byPod: map[types.UID]*stint{}, byNode: map[string][]*stint{},
+		recalled: map[types.UID]bool{}, listeners: map[*teller]bool{},
+	}
 }
 
 // sighting is when and how a pod is seen.
@@ -91,7 +97,10 @@ func (js *jobs) put(p pod, now time.Time) {
 func (js *jobs) remove(p pod, now time.Time) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
-	at := js.watched(now)
+	js.drop(p, js.watched(now))
+}
+
+func (js *jobs) drop(p pod, at sighting) {
 	js.update(p, at)
 	if s := js.byPod[p.uid]; s != nil && p.deletion.IsZero() {
 		js.close(s, at.undatedEnd)

@@ -79,7 +79,7 @@ func (c *connector) lead(ctx context.Context) {
 		log, lists := c.logOf(name), make(chan []api.Job, 1)
 		all.Go(func() { newReporter(c.jobs, roots, c.Server, log).run(ctx, lists) })
 		all.Go(func() {
-			newTeller(c.jobs, fencedRoots{roots, c.candidate}, log).run(ctx, func(known []api.Job) {
+			newTeller(c.jobs, c.Server, fencedRoots{roots, c.candidate}, log).run(ctx, func(known []api.Job) {
 				select {
 				case lists <- known:
 				default: // Events can wait for the next list

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"wattlease/internal/base/hostlist"
@@ -16,11 +17,11 @@ import (
 const (
 	listEvery = 30 * time.Second
 
-	// dateEvery is also the most that the bill of a pod can lose which is deleted while no connector runs, if its job goes on.
+	// dateEvery is also the most that a pod's bill can lose from before an outage in which it is deleted, if it cannot be recalled.
 	dateEvery = 5 * time.Second
 
-	// A bookmark is the time, by the roots' clocks, up to which they have been told everything.
-	bookmarkFormat = "kubernetes %d"
+	// A bookmark is the time, by the roots' clocks, up to which they have been told everything, and perhaps a version for recall.
+	bookmarkFormat = "kubernetes %d %s"
 )
 
 // keepRight repairs what notices have missed. A list puts right which jobs run now, and dates put right their past.
@@ -35,7 +36,7 @@ func (t *teller) keepRight(ctx context.Context, listed func([]api.Job)) {
 		offset := scheduler.ClockOffset(asked, theirs.Now, time.Now())
 		isBehind := t.bookmark == "" || theirs.Bookmark != t.bookmark // after a takeover, or a restore of the roots
 		if isBehind {
-			t.catchUp(theirs.Bookmark, offset)
+			t.catchUp(ctx, theirs.Bookmark, offset)
 		}
 		if isBehind || time.Since(lastList) >= listEvery {
 			known, err := t.list(ctx, lastList)
@@ -137,15 +138,21 @@ func overlap(list, other string) bool {
 }
 
 // catchUp has every job dated from a bookmark on. With none, bills begin when this teller first asked.
-func (t *teller) catchUp(bookmark string, offset time.Duration) {
+func (t *teller) catchUp(ctx context.Context, bookmark string, offset time.Duration) {
 	var ms int64
-	if _, err := fmt.Sscanf(bookmark, bookmarkFormat, &ms); err != nil {
+	var version string
+	if read, _ := fmt.Sscanf(bookmark, bookmarkFormat, &ms, &version); read == 0 {
 		t.floor = cmp.Or(t.floor, time.Now())
 		return
 	}
 	told := earlier(time.UnixMilli(ms).Add(-offset), time.Now())
 	since, _ := t.known()
-	t.floor = earlier(told, since)
+	t.floor, t.version, t.coming = earlier(told, since), version, versionAt{version: version}
+	if told.Before(since) && version != "" {
+		if err := t.recall(ctx, t.server, versionAt{version, told}); err != nil && ctx.Err() == nil {
+			t.log.Warn("pods that were deleted while no connector ran are not billed, and their neighbours pay for them", "from", told, "until", since, "cause", err)
+		}
+	}
 	active := t.activeSince(told)
 	t.marks.Lock()
 	defer t.marks.Unlock()
@@ -179,14 +186,24 @@ func (t *teller) date(ctx context.Context, offset time.Duration) error {
 		}
 		// This says that it had nothing else in the period, whatever the roots believe.
 		runs = append(runs, scheduler.StartOf(api.DatedRun{JobNotice: own[0].JobNotice, Started: period.From}, period.From))
-		if runs = append(runs, own...); !own[len(own)-1].Ended.IsZero() {
+		for _, run := range own {
+			if !runs[len(runs)-1].Ended.Equal(run.Started) { // or the roots would keep the nodes that they have for that time
+				runs = append(runs, scheduler.StartOf(run, run.Started))
+			}
+			runs = append(runs, run)
+		}
+		if !own[len(own)-1].Ended.IsZero() {
 			ended = append(ended, id)
 		}
 	}
 	for i := range runs {
 		runs[i].Started, runs[i].Ended = shift(runs[i].Started), shift(runs[i].Ended)
 	}
-	bookmark := fmt.Sprintf(bookmarkFormat, shift(later(told, earlier(t.floor, now))).UnixMilli())
+	version, seen := t.version, t.coming.at.Before(told)
+	if seen {
+		version = t.coming.version
+	}
+	bookmark := strings.TrimSpace(fmt.Sprintf(bookmarkFormat, shift(later(told, earlier(t.floor, now))).UnixMilli(), version))
 	err := scheduler.SendRuns(ctx, t.roots, runs, api.Period{From: shift(period.From), Until: shift(now)}, bookmark)
 	for _, id := range ended {
 		if _, runs := t.notice(id); runs { // it has started again meanwhile, and those dates may have ended it
@@ -201,7 +218,9 @@ func (t *teller) date(ctx context.Context, offset time.Duration) error {
 		}
 		return fmt.Errorf("some runs are not dated yet: %w", err)
 	}
-	t.bookmark = bookmark
+	if t.bookmark, t.version = bookmark, version; seen {
+		t.coming = t.lastVersion()
+	}
 	return nil
 }
 

@@ -38,9 +38,10 @@ const (
 // to be kept: a job that has changed is marked, and a notice that fails only marks it again.
 type teller struct {
 	*jobs
-	roots Roots
-	log   *slog.Logger
-	queue workqueue.TypedInterface[string]
+	server Server
+	roots  Roots
+	log    *slog.Logger
+	queue  workqueue.TypedInterface[string]
 
 	complaints rate.Sometimes
 
@@ -54,12 +55,15 @@ type teller struct {
 	bookmark string    // the last one that this teller saved
 	floor    time.Time // nothing earlier is dated, since the roots may know more of that time
 
+	version string    // for a bookmark: the roots know of all changes of pods up to this
+	coming  versionAt // takes its place once they know of all until then
+
 	unregistered string // the nodes that the last list named in vain
 }
 
-func newTeller(js *jobs, roots Roots, log *slog.Logger) *teller {
+func newTeller(js *jobs, server Server, roots Roots, log *slog.Logger) *teller {
 	return &teller{
-		jobs: js, roots: roots, log: log, queue: workqueue.NewTyped[string](), complaints: rate.Sometimes{Interval: 10 * time.Second},
+		jobs: js, server: server, roots: roots, log: log, queue: workqueue.NewTyped[string](), complaints: rate.Sometimes{Interval: 10 * time.Second},
 		untold: map[string]time.Time{}, telling: map[string]time.Time{}, undated: map[string]time.Time{}, refused: map[string]time.Time{}, paidUp: map[string]time.Time{},
 	}
 }

@@ -17,8 +17,13 @@ import (
 	"k8s.io/klog/v2"
 )
 
-// pageSize bounds how many whole pods are in memory at once.
-const pageSize = 500
+const (
+	// pageSize bounds how many whole pods are in memory at once.
+	pageSize = 500
+
+	// boundPods selects those that have a node. A queue may hold far more pods than run.
+	boundPods = "spec.nodeName!="
+)
 
 // slimPod stands for a pod inside client-go, which holds a whole list before it passes that on.
 type slimPod struct {
@@ -35,11 +40,10 @@ func slim(p *corev1.Pod) *slimPod {
 // watchPods keeps js up to date until ctx ends. It calls listed once js has all that had happened before this call.
 func watchPods(ctx context.Context, server Server, js *jobs, log *slog.Logger, listed func()) {
 	ctx = klog.NewContext(ctx, logr.FromSlogHandler(quietAfter{log.Handler(), ctx.Err}))
-	const bound = "spec.nodeName!=" // a queue may hold far more pods than run
 	source := &cache.ListWatch{
 		ListWithContextFunc: func(ctx context.Context, options metav1.ListOptions) (runtime.Object, error) {
 			// With a version, the answer could be older than that of another connector, and would not come in pages.
-			page, err := server.ListPods(ctx, metav1.ListOptions{FieldSelector: bound, Limit: pageSize, Continue: options.Continue})
+			page, err := server.ListPods(ctx, metav1.ListOptions{FieldSelector: boundPods, Limit: pageSize, Continue: options.Continue})
 			if err != nil {
 				return nil, err
 			}
@@ -51,7 +55,7 @@ func watchPods(ctx context.Context, server Server, js *jobs, log *slog.Logger, l
 		},
 		WatchFuncWithContext: func(ctx context.Context, options metav1.ListOptions) (watch.Interface, error) {
 			js.setCurrent(time.Time{})
-			options.FieldSelector = bound
+			options.FieldSelector = boundPods
 			opened, err := server.WatchPods(ctx, options)
 			if err != nil {
 				return nil, err
@@ -139,16 +143,19 @@ func (s podStore) Delete(object any) error {
 	return nil
 }
 
-func (s podStore) Replace(objects []any, _ string) error {
+func (s podStore) Replace(objects []any, version string) error {
 	pods := make([]pod, len(objects))
 	for i, object := range objects {
 		pods[i] = podOf(object)
 	}
 	s.replace(pods, time.Now())
+	s.setVersion(version)
 	s.setCurrent(time.Now())
 	s.listed()
 	return nil
 }
+
+func (s podStore) UpdateResourceVersion(version string) { s.setVersion(version) }
 
 func (podStore) Resync() error { return nil }
 

@@ -1,0 +1,90 @@
+package kube
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"strconv"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/watch"
+)
+
+// A pod that is deleted while no connector runs is in no later list. But the API server keeps its latest changes, those of
+// 75 s at least, and replays them for a watch from an earlier version. So each bookmark has a version from which to ask.
+
+// recallTime bounds a replay, for which the first list of jobs waits.
+const recallTime = 20 * time.Second
+
+// versionAt says that the changes of pods up to a resource version had been seen by some time.
+type versionAt struct {
+	version string
+	at      time.Time
+}
+
+// recall adds the pods that were deleted after a version, and before this process first listed them.
+func (js *jobs) recall(ctx context.Context, server Server, from versionAt) error {
+	ctx, cancel := context.WithTimeout(ctx, recallTime)
+	defer cancel()
+	replay, err := server.WatchPods(ctx, metav1.ListOptions{FieldSelector: boundPods, ResourceVersion: from.version})
+	if err != nil {
+		return err
+	}
+	defer replay.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(replayTime): // nothing marks the end of a replay
+			return nil
+		case event, open := <-replay.ResultChan():
+			if !open {
+				return io.ErrUnexpectedEOF
+			}
+			p, isPod := event.Object.(*corev1.Pod)
+			if !isPod {
+				return apierrors.FromObject(event.Object)
+			}
+			if !js.precedesFirstList(p.ResourceVersion) {
+				return nil
+			}
+			if event.Type == watch.Deleted {
+				js.addDeleted(readPod(p), from.at)
+			}
+		}
+	}
+}
+
+func (js *jobs) precedesFirstList(version string) bool {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	changed, _ := strconv.ParseUint(version, 10, 64) // versions that are no numbers precede nothing
+	listed, _ := strconv.ParseUint(js.firstVersion, 10, 64)
+	return changed != 0 && changed <= listed
+}
+
+// addDeleted takes the last state of a pod that was in no list. If that has no end, the pod ends when it was last known to run.
+func (js *jobs) addDeleted(p pod, known time.Time) {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	if !js.recalled[p.uid] { // each hall has a replay of its own
+		js.recalled[p.uid] = true
+		js.drop(p, sighting{now: time.Now(), undatedEnd: known})
+	}
+}
+
+// setVersion follows each list, and each change that a watch has delivered.
+func (js *jobs) setVersion(version string) {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	js.version, js.firstVersion = version, cmp.Or(js.firstVersion, version)
+}
+
+func (js *jobs) lastVersion() versionAt {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	return versionAt{js.version, time.Now()}
+}
