@@ -86,3 +86,19 @@ I expected `Update.Gone` to move too, since no leader of format 2 wrote it. But 
 
 A node's stage is derived, not stored. Being released is no stage of its own: a node that is entering, on or going off can each be in the middle of a move.
 The four doubts after a recovery are one set in memory, and still four flags in snapshots, which an old root must read.
+
+## The logs of formats 5 and 6
+
+Format 5 was released with no logs among its fixtures, although it is the one that runs beside this version, and the book and the table of jobs were then rebuilt. So a copy of e078e9ea got a hook in `Apply`, which wrote down every entry of
+its tests and of 30 of its simulator's seeds. **That release and this version replayed 25,733 such logs, of 278,328 entries, to the same refusals and states.**
+The fixture has 265 logs, chosen so that each stored field, and each pair of a kind and a refusal, is in three if it was seen so often. Format 6's were made in the same way.
+
+Taking a digest after every entry of every log would have needed about an hour, so the choice looks at every sixteenth snapshot. My first hook skipped clusters of over 300 nodes, and so missed nine kinds of request, which the test of kinds showed.
+
+The cluster whose files are kept is told the same in every format. So format 6 has three more: one with a meter, a quarantine, shared nodes and a researcher, a site with a hall's minimum, and that hall.
+The hall calls its site whenever it is opened, so that site had addresses on which no test listens.
+
+## A site's upgrade
+
+`upgrade-of-a-site` takes a site and two halls from e078e9ea, one process at a time, with both kinds of hold and with running jobs. One hall goes before the site and one after. In its first run, no look at the devices found a lease over or a busy node at its floor.
+Jobs of a known draw paid within 0.01% for the time that was measured. Their gaps were 248 and 267 ms, and their agents were down for at most 281 and 293.

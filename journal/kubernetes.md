@@ -29,8 +29,15 @@ Dates go through the call that `sacct`'s use, so the roots needed only `resize` 
 Without `resize` the bills stay nearly right, but 45 runs become 261, and `job show` keeps only 20 of a job's.
 Without the empty run that opens each job's dates, a job that lost a pod unseen paid for 176 node-seconds of 140.
 
-**Where 1% is missed.** Over 20 seeds, 295 of 300 bills were within 1%, and the worst was 1.8% off. The five were all with the only connector or the API server down. A kubelet's dates have whole seconds, and the
-roots prefer a notice's date that is within 1.5 s. With events at the middle of a second, the worst job was 2.3 node-seconds off. So the promise is 2 s for each start and end, which is 1% for a pod of seven minutes.
+**Where 1% was missed.** Over 20 seeds, 295 of 300 bills were within 1%, and the worst was 1.8% off. I blamed the kubelets' whole seconds, and was wrong: those explain about 0.3%.
+A dump of the book showed a job that had gone on elsewhere during the outage, and kept its old node for 5 s, so that a neighbour paid a fifth where it owed all. The roots take a dated run's nodes only if it is a resize, and
+a run that followed a pause was none. Mostly a notice moved the job first, so it depended on a race. The connector now puts an empty run before each such run. These are the worst bills, in percent.
+
+| | before | after |
+|---|---|---|
+| only connector killed | 2.6, and 6 of 36 over 1 | 0.73, of 60 |
+| API server down | 0.47, of 36 | 0.72, of 60 |
+| `TestAJobThatWentOnElsewhereUnseenIsBilledThere`, which makes the notice 1 s late | 11.8 | 1.7, which is that second; the test now takes 0.1 s |
 
 ## Wrong guesses
 
@@ -38,7 +45,8 @@ roots prefer a notice's date that is within 1.5 s. With events at the middle of 
   The list now leaves such a job where it is, and a notice moves it.
 - **Dates took only a change of nodes for a resize.** A step between two others on the same nodes kept the wrong nodes: up to 6 node-seconds a job. Other shares now count too. It showed only once events were put at the middle of a second, which takes the rounding away.
 - **A run with 62 changes took no more dates,** since the roots keep 64 and Slurm never came near that. A rolling service paid 19% too little after an outage of 20 s, and 47% after 100 s. Dates may now take a run to 256, and the connector sends at most 150.
-  After two outages of 100 s it is 0.55% off. After two of 400 s it had a gap of 1.4%: counting a slice again drops the folded time in it. That is left.
+  After two outages of 100 s it is 0.55% off. After two of 400 s it was 1.3% low: counting a slice again drops the folded time in it, and the oldest slice had by then grown into the outage.
+  A slice with folded time is no longer joined with a later one that has none, and that bill is 0.08% off.
 - **A test's bills were 1.1% low, and I blamed the test cluster's clock,** which waits for a starved root. Real processes showed the same. A pod that a *list* showed within a second of its start had been dated by the list. Only a watch is prompt.
 - **20,000 pods on 5,000 nodes were one past the most that a list may name.** Lists now have the room for running jobs that they had for suspended ones.
 - **A maximum is not only the asker's business.** It holds back the whole node, so a tenant's tiny pod could slow another's training. I guarded the annotation; a tester then did the same with a priority class that has a `max`.
@@ -72,10 +80,20 @@ Two of the six runs missed 200 ms at p99, and both were at the highest loads. No
 
 Pods are cut down to under 1 kB as each page of 500 arrives.
 
-## What no connector can know
+## Pods that no connector saw
 
-A pod that starts and is deleted while no connector watches leaves the same cluster behind as one that never ran. With the only connector down for 50 s, a rolling Deployment paid for 237 node-seconds of 364, and its neighbour for 1,792 of 1,676.
-A gap for every shared node after every outage would throw away far more time that is right. Two connectors make the case rare, since the one that stands by watches too.
+A pod that starts and is deleted while no connector watches leaves the same list behind as one that never ran. With the only connector down for 50 s, a rolling Deployment paid for 237 node-seconds of 364, and its neighbour for 1,792 of 1,676.
+
+| option | verdict |
+|---|---|
+| a gap for every shared node after every outage | Not built. It would throw away far more time that is right |
+| Events, which outlast a pod by an hour | Not built. They have no share, and no end for a pod that completes, and a kubelet drops some |
+| **a watch from the version in the bookmark** | Chosen. The API server replays what it still has, and a deletion carries the pod's last state |
+
+I had written that no connector could know of such pods, and overlooked the replay. With two outages of 40 s in which ended pods are deleted, 36 bills were within 0.72%. `TestAPodThatComesAndGoesWhileNoConnectorRunsIsBilled` has a real API server.
+The bookmark's version is one round old, so that the roots have been told of every change before it. Nothing marks a replay's end, so on a quiet cluster a restarted connector's first list is 2 s later.
+
+**What is left.** The API server keeps at least 75 s of changes, and none over its own restart. After a longer outage nothing can show such a pod, its neighbours pay for it, and the connector logs the period. Two connectors make that rare, since the one that stands by watches too.
 
 ## A state that lasts an instant
 

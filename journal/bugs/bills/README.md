@@ -159,3 +159,6 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Every other second left out a part of the slow sensors](slow-sensors-seconds-unmeasured.md)
 - [After a restore, a job paid for its neighbour's share](sharer-pays-for-a-lost-neighbour.md)
 - [A job whose end was a month's first entry was billed whole in that month](end-just-after-the-month.md)
+- [Three wrong bills after an outage of the Kubernetes connector](pods-in-an-outage.md)
+- [Five scripts of bills failed on a crowded host](scripts-on-a-crowded-host.md)
+- [A share on a node outside its job was taken](share-outside-its-job.md)

@@ -30,3 +30,5 @@ and 16 s at about 290, where the first call failed. When 0.2.0 had been given tw
 The reading did not change between the last two rows, so that difference is the host's. From the roots' start to the answer of `usage`, with little left to copy, it now takes 2.5 and 2.4 s, and took 5.4 and 4.2 s, run in turn.
 The CPU time is the same, about 3 s and 2 s, so a host with no core to spare gains little. The script has since been right five times of five, at loads of 180 to 270, so it is no longer listed as open. Most of it is bbolt's search for each key, and CBOR.
 Answering from the old file while it is converted was not built: its totals have no checksums until they have been summed anew.
+
+**Again.** With two copies of the script on two crowded cores, `usage` answered after 23 and 25 s, each time with all the jobs. The work is the same, so the script fails wherever the three roots get under about one core between them.

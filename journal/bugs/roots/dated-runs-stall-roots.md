@@ -13,3 +13,6 @@
 **Cost.** None, but the timeline still scans its runs for each suspension.
 
 **Test.** `TestTheMostSuspensionsOfALargeJobTakeLittleWorkAndAreSetAside`, and on real processes `dated-runs-stall-roots`.
+
+**On a crowded host** the script still fails. The entry takes about a second of CPU time on each root, and at a load of 200 on 32 cores that lasted over the 5 s after which a leader resigns. No root waited for the book's desk, and 0.5.0 is no quicker.
+The timeline is no longer sorted while it is in order, and the index keeps a list's room. In three runs in turn, the test went from 1.11, 1.30 and 1.22 s to 0.75, 0.90 and 0.93. What is left is mostly the filing of 4,001 runs in 300 blocks each.
