@@ -144,6 +144,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [importing](importing.md) | How do real logs become scenarios? |
 | | [plan](plan.md) | What would a cap cost a site? |
 | | [packaging](packaging.md) | What is shipped? |
+| | [manual](manual.md) | How did the manual become readable? |
 | Checks | [auditor](auditor.md) | Why believe the audit? |
 | | [one-generator](one-generator.md) | How are days drawn, and are they the same as before? |
 | | [lab](lab.md) | How are faults made below the protocol? |

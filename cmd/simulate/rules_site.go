@@ -5,6 +5,7 @@ var siteRules = []rule{
 	{"a restored site counts all of a stuck loan", "root/state/hallreports.go", "max(h.Published.Watts+r.Holding-h.Reserved, 0)", "max(h.Published.Watts-h.Reserved, 0)"},
 	{"a hall that is alone makes room for loads that its site does not count", "root/offers/loan.go", "loads = l.uncounted", ""},
 	{"a hall makes room for loads that do not fit above the bases", "root/offers/loan.go", "loads := l.unfit", "var loads power.Watts"},
+	{"a hall's load is enforced only once its site has room", "root/state/readings.go", " && (!s.AwaitsRoomAtSite() || r.Revision <= s.Tie.RoomMade)", ""},
 	{"a kept loan outlasts no limit, under any leader", "root/siteceiling.go", "cmp.Or(b.word, s.Tie.Told)", "b.word"},
 	{"site: a hall confirms only as far as the site has", "root/offers/books.go", "barrier = b.loan.confirms(barrier)", "b.loan.confirms(barrier)"},
 	{"site: a hall that was alone waits for a newer answer", "root/offers/loan.go", " && barrier >= l.books.answered", ""},

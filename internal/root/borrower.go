@@ -42,6 +42,7 @@ type borrower struct {
 	rivals   *allocate.Rivals  // as the site last told, or nil; it is replaced whole
 	site     *wire.SiteCeiling // likewise
 	word     *wire.SiteWord    // likewise
+	siteMade uint64            // the site's RoomMade, as told with the word
 	census   state.Census
 	censusAt uint64 // the state's Changed
 
@@ -199,9 +200,9 @@ func (b *borrower) update() *state.TieUpdate {
 	if b.roots.Replaces(s.Tie.Listed) {
 		u.Roots = new(b.roots)
 	}
-	u.Told = b.newWord()
+	u.Told, u.RoomMade = b.newWord(), b.roomMade()
 	next := s.Tie.After(&u, s.Revision)
-	if u.Linger == nil && u.Fit == nil && u.Roots == nil && u.Told == nil && !u.Left && !u.Parted && next.Base == s.Tie.Base && next.Awaited == s.Tie.Awaited &&
+	if u.Linger == nil && u.Fit == nil && u.Roots == nil && u.Told == nil && u.RoomMade == 0 && !u.Left && !u.Parted && next.Base == s.Tie.Base && next.Awaited == s.Tie.Awaited &&
 		next.Known == s.Tie.Known && next.Unanswered == s.Tie.Unanswered {
 		return nil
 	}

@@ -2,6 +2,7 @@ package root
 
 import (
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
@@ -41,4 +42,54 @@ func (e *enclave) loads(now clock.Time, saved wire.Loads) wire.Loads {
 		loads.Counted = loads.WhenSilent
 	}
 	return loads
+}
+
+// roomForLoads follows one ping's loads at a time, until they are saved, the site's ledger fits them, and the sensors agree.
+type roomForLoads struct {
+	made uint64 // the hall's revision in the last ping that got that far
+
+	revision uint64      // the hall's, in the ping that is followed; 0 for none
+	loads    power.Watts // in that ping
+	saved    bool
+	ceiling  power.Watts // the site's, once they were saved
+	fits     bool
+	fall     uint64 // the site's revision that the sensors must confirm, once the ledger fits
+}
+
+// followRoom returns the hall's revision up to which the site has made room for its loads. The hall finds room for unfit itself.
+func (e *enclave) followRoom(unfit power.Watts) uint64 {
+	s, ping, r := e.leader.state, &e.tenure.ping, &e.tenure.room
+	if e.Hall.Outside() || s.Format() < state.Format6 { // the site does not count them
+		return ping.Revision
+	}
+	if r.revision == 0 {
+		r.revision, r.loads = ping.Revision, ping.Loads.Counted
+	}
+	if !r.saved && s.Schedule.LoadsOf(e.Name).Counted >= min(r.loads, ping.Loads.Counted) {
+		r.saved, r.ceiling = true, s.Ceiling()
+	}
+	if r.saved && !r.fits && s.Holds(max(r.ceiling, s.Ceiling()+unfit)) {
+		r.fits, r.fall = true, s.LastFall()
+	}
+	if r.fits && s.Confirmed() >= r.fall {
+		*r = roomForLoads{made: r.revision}
+	}
+	return r.made
+}
+
+// roomMade returns the revision up to which there is room for the hall's loads, if the log waits for that word, or else 0.
+func (b *borrower) roomMade() uint64 {
+	s, made := b.leader.state, b.siteMade
+	if !s.AwaitsRoomAtSite() {
+		return 0
+	}
+	b.followWord()
+	alone := b.loan.Stage() == offers.Alone
+	if alone { // it takes what the site does not count off its own nodes
+		made = s.Revision
+	}
+	if made <= s.Tie.RoomMade || (alone || b.word.Unfit > 0) && !b.loan.Fits() {
+		return 0
+	}
+	return made
 }

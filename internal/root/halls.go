@@ -220,7 +220,11 @@ func (r *Root) answerPing(now clock.Time, from netip.AddrPort, m *wire.HallPing)
 	}
 	r.out.Send(from, &pong)
 	if m.AsksCeiling && r.leader != nil {
-		r.out.Send(from, &wire.CeilingForHall{HallID: m.HallID, SiteCeiling: siteCeiling(&r.state.Machine), SiteWord: siteWord(r.state, m.Hall)})
+		told := wire.CeilingForHall{HallID: m.HallID, SiteCeiling: siteCeiling(&r.state.Machine), SiteWord: siteWord(r.state, m.Hall)}
+		if e := r.leader.byName[m.Hall]; e != nil && e.Hall.Serial == m.Serial && e.Manager == m.Leader {
+			told.RoomMade = e.followRoom(told.Unfit)
+		}
+		r.out.Send(from, &told)
 	}
 }
 

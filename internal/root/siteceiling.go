@@ -90,7 +90,7 @@ func (b *borrower) receiveCeiling(now clock.Time, from netip.AddrPort, m *wire.C
 	if b.seen = now; from == b.from {
 		told := m.SiteCeiling
 		told.Coming, b.site = slices.Clone(told.Coming), &told
-		b.word = new(m.SiteWord)
+		b.word, b.siteMade = new(m.SiteWord), m.RoomMade
 	}
 }
 

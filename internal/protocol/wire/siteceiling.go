@@ -53,6 +53,7 @@ type CeilingForHall struct {
 	HallID
 	SiteCeiling
 	SiteWord
+	RoomMade uint64 // the site has made room for the hall's loads as of this revision of the hall, but for Unfit
 }
 
 // SiteWord is what a hall must go by, even if it then loses its site.
@@ -76,4 +77,5 @@ func (m *CeilingForHall) fields(c *codec) {
 	number(c, &m.Falls)
 	c.watts(&m.Counts)
 	c.watts(&m.Unfit)
+	number(c, &m.RoomMade)
 }

@@ -108,3 +108,17 @@ func (s *State) hearHallLoads(reports []HallLoads) {
 		s.updateCeiling()
 	}
 }
+
+// awaitRoomAtSite follows a reading that raised a hall's loads. It is not enforced until the site's feed has room for it too.
+func (s *State) awaitRoomAtSite() {
+	if s.Bound() && s.Tie.Told != nil { // a site of 0.5.0 counts no hall's loads
+		tie := *s.Tie
+		tie.LoadsRose = s.Revision
+		s.Tie = &tie
+	}
+}
+
+// AwaitsRoomAtSite reports whether the readings after the tie's RoomMade wait for the site.
+func (s *State) AwaitsRoomAtSite() bool {
+	return s.Bound() && !s.Tie.Parted && s.Tie.LoadsRose > s.Tie.RoomMade
+}

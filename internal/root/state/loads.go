@@ -187,7 +187,10 @@ func (s *State) planLoad(r *Request, l Load) (func(), *Refusal) {
 		sc.Loads = with(sc.Loads, l)
 		s.awaitReading(l)
 		s.logReading(r)
-		s.updateCeiling()
+		loaded := sc.Loaded
+		if s.updateCeiling(); sc.Loaded > loaded {
+			s.awaitRoomAtSite()
+		}
 	}, cmp.Or(checkName("a load", l.Name), checkTable(r, &before, l.TTL))
 }
 

@@ -78,3 +78,12 @@ func (s *State) followBound(p *proof, b budget) {
 		p.falls[len(p.falls)-1].revision, s.proofs.lastFall = s.Revision, s.Revision
 	}
 }
+
+// Holds reports whether the machine's ledger fits a ceiling, which then waits for nothing but the sensors.
+func (s *State) Holds(ceiling power.Watts) bool { return s.holds(ceiling, s.capBudget()) }
+
+// LastFall returns the revision of the newest fall of any limit's bound.
+func (s *State) LastFall() uint64 { return s.proofs.lastFall }
+
+// Confirmed returns the revision up to which the sensors have confirmed all cuts.
+func (s *State) Confirmed() uint64 { return s.proofs.confirmed }

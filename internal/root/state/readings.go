@@ -104,7 +104,7 @@ func (s *State) pruneReadings(machine budget) {
 	var kept []UnmetReading
 	fits := true
 	for _, r := range o.Unmet {
-		fits = fits && s.meet(s.ceilingFor(r.Revision), machine)
+		fits = fits && s.meet(s.ceilingFor(r.Revision), machine) && (!s.AwaitsRoomAtSite() || r.Revision <= s.Tie.RoomMade)
 		if r.Fitted = cmp.Or(r.Fitted, s.Revision); !fits {
 			r.Fitted = 0
 		}

@@ -42,6 +42,9 @@ type Tie struct {
 
 	Told *wire.SiteWord `cbor:",omitempty" format:"6"` // the last; nil under a site of 0.5.0
 
+	LoadsRose uint64 `cbor:",omitempty" format:"6"` // the revision of the last reading that raised the hall's loads
+	RoomMade  uint64 `cbor:",omitempty" format:"6"` // the site's feed has room for the loads up to this revision
+
 	LastWord wire.HallTerms `cbor:",omitzero"` // in a FormerTie: the terms with which it left, if the site has heard that
 }
 
@@ -57,6 +60,8 @@ type TieUpdate struct {
 	Fit     *power.Watts   `cbor:",omitempty"`            // all leases fit the loan and a Spare of this much
 	Roots   *wire.RootList `cbor:",omitempty"`            // the site's, if they have changed
 	Told    *wire.SiteWord `cbor:",omitempty" format:"6"` // likewise
+
+	RoomMade uint64 `cbor:",omitempty" format:"6"` // as in the Tie, if that waits for it
 }
 
 // LastBase returns the last base that the hall knows of, which a recovery may have outdated, or 0.
@@ -179,7 +184,7 @@ func (t Tie) After(u *TieUpdate, revision uint64) Tie {
 	if u.Roots != nil {
 		t.Listed, t.Roots = u.Roots.RootsVersion, slices.DeleteFunc(slices.Clone(u.Roots.Addresses[:]), func(a string) bool { return a == "" })
 	}
-	t.Told = cmp.Or(u.Told, t.Told)
+	t.Told, t.RoomMade = cmp.Or(u.Told, t.Told), max(t.RoomMade, u.RoomMade)
 	if u.Heard == t.Declared {
 		t.Known, t.Unanswered = t.Linger, false
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -134,4 +135,32 @@ func TestAHallTakesFromItsBaseTheLoadThatItsSiteHasNoRoomFor(t *testing.T) {
 	s.reach(hallBase, hallBase)
 	setLoad(800)
 	s.reach(hallBase-600, hallBase)
+}
+
+func TestAHallsLoadIsEnforcedOnlyOnceItsSiteHasRoomForIt(t *testing.T) {
+	for _, device := range []string{"ideal", "bmc"} {
+		t.Run(device, func(t *testing.T) {
+			s := newSiteScript(t, device, 0)
+			enforce := func(watts, siteLimit power.Watts) {
+				t.Helper()
+				s.east.ask(state.Request{Kind: state.SetLoad, Name: "cooling", Watts: watts, Terms: state.LoadTerms{TTL: new(int64(600)), Fallback: new(watts)}})
+				unmet := &s.east.log.state.Schedule.Outcomes.Unmet
+				s.until("the load is saved", func() bool { return s.east.log.state.Schedule.Loaded == watts })
+				s.until("the load is enforced", func() bool { return len(*unmet) == 0 })
+				sum := watts
+				for _, n := range slices.Concat(s.east.world.nodes[:4], s.west.world.nodes[:4]) {
+					sum += n.limit()
+				}
+				if sum > siteLimit {
+					t.Fatalf("a load of %v is enforced, but the site's feed may have %v", watts, sum)
+				}
+			}
+			enforce(1000, siteCap)
+			s.enforce(state.Request{Kind: state.SetCap, Watts: 2*hallBase + 1100})
+			enforce(1500, 2*hallBase+1100) // which does not fit above the bases
+			s.lose(s.site.link(s.east))
+			s.wait(5 * time.Second)
+			enforce(1700, 2*hallBase+1100)
+		})
+	}
 }
