@@ -202,8 +202,8 @@ func (b *borrower) update() *state.TieUpdate {
 	}
 	u.Told, u.RoomMade = b.newWord(), b.roomMade()
 	next := s.Tie.After(&u, s.Revision)
-	if u.Linger == nil && u.Fit == nil && u.Roots == nil && u.Told == nil && u.RoomMade == 0 && !u.Left && !u.Parted && next.Base == s.Tie.Base && next.Awaited == s.Tie.Awaited &&
-		next.Known == s.Tie.Known && next.Unanswered == s.Tie.Unanswered {
+	repeated := state.TieUpdate{Joined: u.Joined, Base: u.Base, Awaited: u.Awaited, Heard: u.Heard} // these are news only if they change the tie
+	if u == repeated && next.Base == s.Tie.Base && next.Awaited == s.Tie.Awaited && next.Known == s.Tie.Known && next.Unanswered == s.Tie.Unanswered {
 		return nil
 	}
 	return new(u)
