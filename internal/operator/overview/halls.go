@@ -99,6 +99,19 @@ func (s *Summary) siteModelAt(second int64) siteModel {
 	return m
 }
 
+// siteModelBeside takes the hall's own loads off a model, if they come to that much. They use up what the site lends, and then this hall's base.
+func (s *Summary) siteModelBeside(m siteModel, loads power.Watts) siteModel {
+	switch {
+	case s.Tie == nil || s.Tie.Told == nil || m.sure == power.Max:
+	case m.rivals == nil:
+		m.sure -= max(loads-s.Tie.Told.Counts, 0)
+	default:
+		room := m.rivals.Room - s.Tie.Told.Unfit - (loads - s.Schedule.Loaded)
+		m.sure, m.rivals = m.sure+max(min(room, 0), -loads), &allocate.Rivals{Room: max(room, 0), Wants: m.rivals.Wants}
+	}
+	return m
+}
+
 // keptLoanEnds returns the second at which a hall that has lost its site will give up the loan that it keeps, or 0.
 func (s *Summary) keptLoanEnds() int64 {
 	if loan := s.view.Loan; loan != nil && loan.Stage == offers.Alone && loan.Watts > 0 && s.Tie.Told != nil {
@@ -118,7 +131,7 @@ func (m siteModel) room(needs []allocate.Need, ceiling, taken power.Watts) power
 
 // withheldBySite returns by how much the site leaves the jobs' minimums less than the hall's own ceiling does.
 func (s *Summary) withheldBySite() power.Watts {
-	m := s.siteModel()
+	m := s.siteModelBeside(s.siteModel(), s.Schedule.Loaded)
 	if m.rivals != nil { // the present loan may be lower for other reasons, such as a ramp
 		m.sure += max(s.view.Loan.Watts, m.rivals.Leave(water.Minimums))
 	}

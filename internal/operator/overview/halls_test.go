@@ -59,6 +59,27 @@ func TestAHallLooksAheadToItsSitesLimits(t *testing.T) {
 	}
 }
 
+func TestAHallsAnswersCountItsOwnLoadsAtTheSite(t *testing.T) {
+	needs := []allocate.Need{{Priority: power.Normal, Span: 4000, Want: 4000, Most: 4000}}
+	for _, c := range []struct {
+		rivals                 *allocate.Rivals
+		told                   wire.SiteWord
+		loads, loadsThen, want power.Watts
+	}{
+		{&allocate.Rivals{Room: 500}, wire.SiteWord{}, 0, 200, 2300},
+		{&allocate.Rivals{Room: 500}, wire.SiteWord{}, 0, 800, 1700},
+		{&allocate.Rivals{}, wire.SiteWord{Counts: 500, Unfit: 300}, 800, 800, 1700},
+		{&allocate.Rivals{}, wire.SiteWord{Counts: 500, Unfit: 300}, 800, 0, 2500},
+		{nil, wire.SiteWord{Counts: 500}, 500, 900, 1600},
+	} {
+		s := &Summary{view: root.View{Loan: &root.LoanView{Binds: true, Rivals: c.rivals}}}
+		s.Tie, s.Schedule.Loaded = &state.Tie{Base: wire.Base{Watts: 3000}, Told: &c.told}, c.loads
+		if room := s.siteModelBeside(s.siteModel(), c.loadsThen).room(needs, 9000, 1000); room != c.want {
+			t.Errorf("with loads of %v and then %v, a job would get %v, not %v", c.loads, c.loadsThen, room, c.want)
+		}
+	}
+}
+
 func TestASitesLoweringFallsOnTheHallsThatBorrow(t *testing.T) {
 	hall := func(name string, draw power.Watts) enclave {
 		view := root.EnclaveView{Name: name, Answering: true, Totals: wire.Totals{Draw: draw, Want: draw}, Hall: root.HallView{Ceiling: 9000}}

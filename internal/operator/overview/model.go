@@ -46,7 +46,8 @@ type modelCircuit struct {
 
 // model returns the present nodes under the limits of some time.
 func (d *Detail) model(then *state.Machine) *model {
-	m := &model{cap: d.Cap, ceiling: then.Ceiling(), site: d.siteModelAt(then.Schedule.Window.From), floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
+	site := d.siteModelBeside(d.siteModelAt(then.Schedule.Window.From), then.Schedule.Loaded)
+	m := &model{cap: d.Cap, ceiling: then.Ceiling(), site: site, floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
 	m.aside, m.asides = d.overdraws.SetAside, maps.Clone(d.asides)
 	for name, watts := range d.untested {
 		m.aside += watts
@@ -122,7 +123,9 @@ func (d *Detail) after(then *state.Machine, r *state.Request, names []string) *m
 			after.circuits[c.Name] = d.newCircuit(c.Name, c.Nodes, c.Limit)
 		}
 	}
-	after.limitCircuits(&then.After(r).Schedule)
+	schedule := &then.After(r).Schedule
+	after.site = d.siteModelBeside(d.siteModelAt(then.Schedule.Window.From), schedule.Loaded)
+	after.limitCircuits(schedule)
 	if asked, _ := d.Schedule.LimitAfter(r); after.circuits[asked.Circuit] != nil {
 		after.circuits[asked.Circuit].set = true
 	}

@@ -62,7 +62,7 @@ func (s *Summary) warnOfCap(w *warning.List) {
 		w.Add(warning.CapUnnamed, "the roots were recovered and may have lost a lowering, so all nodes stay at their floors until you name the cap "+
 			"with `wattlease cap set`. The last one known was %v", s.FormerCap)
 	case s.Floors > s.Ceiling() && !s.Recovering && s.IsSite:
-		w.Add(warning.FloorsOverCap, "the halls' bases, %v, pass %s, and no hall can be held under its base: lower some with `wattlease hall base`", s.Floors, s.describeCeiling())
+		w.Add(warning.FloorsOverCap, "the halls' bases, %v, pass %s, so nothing is lent, and a hall goes under its base only for its own loads: lower some bases with `wattlease hall base`", s.Floors, s.describeCeiling())
 	case s.Floors > s.Ceiling() && !s.Recovering:
 		passed := "the cap"
 		if s.Ceiling() < s.Cap {
