@@ -55,7 +55,7 @@ func TestALimitThatIsTooNearForItsRampSaysSo(t *testing.T) {
 	s := state.New()
 	s.Apply(1, state.Command{Genesis: &state.Genesis{Epoch: 1, Limits: state.Limits{Min: 100, Max: 400}, Cap: 20_000, Nodes: "n[01-64]"}})
 	const now = 1_800_000_000
-	for minutes, want := range map[int64]string{1: "falls at once from 20kW to 14kW", 7: ""} {
+	for minutes, want := range map[int64]string{1: "falls at once from 20kW to 13.883kW", 7: "from 20kW to 19.883kW", 8: ""} {
 		r := state.Request{
 			Kind: state.AddLimit, Name: "dr", Watts: 13_000, Ramp: power.Rate(1000),
 			Now: calendar.Period{From: now, Until: now}, Times: &state.Times{From: now + 60*minutes},

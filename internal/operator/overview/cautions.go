@@ -178,8 +178,8 @@ func cautionOfNamedLimit(s *state.State, r *state.Request) string {
 		return fmt.Sprintf("a limit of %v holds nothing back while that of circuit %s is %v", l.Watts, c.Name, c.Limit)
 	case l.Watts >= s.Cap && !s.CapUnnamed():
 		return fmt.Sprintf("a limit of %v holds nothing back while the cap is %v", l.Watts, s.Cap)
-	case l.Ramp != 0 && l.Lowest(r.Now) < s.Gross():
-		return fmt.Sprintf("the limit starts too soon for its ramp, so what the machine may take falls at once from %v to %v, and only then at %v", s.Gross(), l.Lowest(r.Now), l.Ramp)
+	case l.Ramp != 0 && l.Lowest(s.WindowAt(r.Now)) < s.Gross():
+		return fmt.Sprintf("the limit starts too soon for its ramp, so what the machine may take falls at once from %v to %v, and only then at %v", s.Gross(), l.Lowest(s.WindowAt(r.Now)), l.Ramp)
 	case l.Actor != r.Actor:
 		return fmt.Sprintf("limit %s is that of %s, who may need to be told", l.Name, l.Actor)
 	}

@@ -34,3 +34,17 @@ func TestALimitThatKeepsNodesOffSaysSo(t *testing.T) {
 		t.Errorf("with two things to say, the note is %q", note)
 	}
 }
+
+func TestAHastyRampsNoteGivesTheCeilingThatFollows(t *testing.T) {
+	s := state.New()
+	s.Apply(1, state.Command{Genesis: &state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100}, Cap: 190_000, Nodes: "n[1-64]"}})
+	times, now := &state.Times{From: 1e9 + 42, Until: calendar.Forever}, calendar.Period{From: 1e9, Until: 1e9 + 1}
+	r := &state.Request{Kind: state.AddLimit, Name: "dr", Watts: 150_000, Ramp: 60_000, Times: times, Now: now}
+	note := Caution(s, r)
+	if result := s.Apply(2, state.Command{Request: r}); result.Refusal != nil || s.Ceiling() == s.Cap {
+		t.Fatalf("the ceiling is %v: %v", s.Ceiling(), result.Refusal)
+	}
+	if !strings.Contains(note, "from 190kW to "+s.Ceiling().String()) {
+		t.Errorf("the ceiling fell to %v, and the note was %q", s.Ceiling(), note)
+	}
+}

@@ -284,7 +284,7 @@ func (s format2) advanceTime(now calendar.Period) {
 	}
 	sc := &s.Schedule
 	sc.Now = sc.After(now)
-	if window := s.windowAt(sc.Now); window != sc.Window {
+	if window := s.WindowAt(sc.Now); window != sc.Window {
 		sc.Window = window
 		s.changeSchedule(s.updateCeiling)
 	}

@@ -34,7 +34,8 @@ func (s *State) leadTime() int64 {
 	return loweringTime + settle + clockError + commitTime
 }
 
-func (s *State) windowAt(now calendar.Period) calendar.Period {
+// WindowAt returns the times whose limits and fallbacks apply now.
+func (s *State) WindowAt(now calendar.Period) calendar.Period {
 	return calendar.Period{From: now.From - clockError, Until: now.Until + s.leadTime()}
 }
 
@@ -56,7 +57,7 @@ func (s *State) Covers(now calendar.Period) bool {
 		return true
 	}
 	// Each counts by itself: one that a lower limit hides would show as soon as that was removed.
-	ahead := calendar.Period{From: sc.Window.From, Until: s.windowAt(now).Until}
+	ahead := calendar.Period{From: sc.Window.From, Until: s.WindowAt(now).Until}
 	falls := func(l NamedLimit) bool { return l.Lowest(ahead) < min(l.Lowest(sc.Window), s.Feed) }
 	rises := func(l Load) bool {
 		return l.Most(ahead) > l.Most(sc.Window) || len(l.Table) > 0 && l.Silent(ahead) && !l.Silent(sc.Window)
@@ -83,7 +84,7 @@ func (s *State) advanceTime(now calendar.Period) {
 	}
 	sc := &s.Schedule
 	sc.Now = sc.After(now)
-	if window := s.windowAt(sc.Now); window != sc.Window {
+	if window := s.WindowAt(sc.Now); window != sc.Window {
 		sc.carryRamps(window)
 		s.countDown(window)
 		sc.Window = window

@@ -38,3 +38,4 @@
 - [Under a ramp, held nodes that came back floored their neighbours](returning-held-nodes-floor-others.md)
 - [A successor evened nodes out while their floors fell](evening-out-under-a-falling-floor.md)
 - [A takeover spent watts that had left the ramp](takeover-spends-held-watts.md)
+- [The note on a hasty ramp understated its jump](hasty-ramp-note-omits-the-lead.md)
