@@ -83,6 +83,8 @@ type question struct {
 	repeat  clock.Time
 	heard   clock.Time // when the first of answers came
 
+	attested Period // the run's, when it was first asked
+
 	portions []portion // nil unless the run shares some of it
 	crumbs   float64   // the joules that scaling has rounded away
 }
@@ -297,7 +299,7 @@ func (c *Collector) visit(a *account) clock.Time {
 // isOwed reports whether the question is still about time that the run has yet to be charged for.
 func (q *question) isOwed(r *Run) bool {
 	spans := func(kept Slice) bool { return q.From < kept.Until && kept.Until < q.Until } // it is asked again in two parts
-	return !spans(r.Copy) && !spans(r.Listed) && !r.Undated.Overlaps(Period{q.From, q.Until}) &&
+	return q.attested == r.attested() && !spans(r.Copy) && !spans(r.Listed) && !r.Undated.Overlaps(Period{q.From, q.Until}) &&
 		!slices.ContainsFunc(q.missing, func(m Region) bool { return !r.owes(m) }) &&
 		!slices.ContainsFunc(q.answers, func(a answer) bool { return !r.owes(a.Region) })
 }
@@ -306,6 +308,9 @@ func (q *question) isOwed(r *Run) bool {
 func (c *Collector) count(r *Run, q *question, owed regions) regions {
 	for _, a := range q.answers {
 		t := &a.tally
+		if q.Job != r.Tag { // it is of the run's front
+			t.Witness = wire.Witness{}
+		}
 		holds := HoldsOf(t.Throttled, a.known, func(circuit string) cause.Bounds { return c.book.boundsAt(a.From, circuit) })
 		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Witness: t.Witness, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), holds, a.shared}}
 		c.doubtPeak(r, &count)

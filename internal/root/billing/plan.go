@@ -148,9 +148,9 @@ func (c *Collector) questionFor(r *Run, part Region, inner bool) *question {
 		span.Slack = max(span.Slack, leastGap) // what is misplaced goes to the run's next piece
 	}
 	if r.Revival != nil && part.Overlaps(r.Revival.Lost) {
-		span.Job, span.Epoch = r.Tag, uint32(r.Revival.Epoch)
+		c.vouch(r, part, &span)
 	}
-	return &question{Span: span, missing: regions{part}, portions: portions, began: c.now, repeat: c.now}
+	return &question{Span: span, missing: regions{part}, portions: portions, attested: r.attested(), began: c.now, repeat: c.now}
 }
 
 // unasked returns what is owed, is ready to be counted, and is in no question yet.
@@ -237,6 +237,9 @@ func (c *Collector) divide(r *Run, list regions) regions {
 		if slices.ContainsFunc(list, func(part Region) bool { return part.From < at-gap/2 && at+gap/2 < part.Until }) {
 			list = list.cutAt(at)
 		}
+	}
+	if r.attested().Length() > 0 {
+		return c.cutAtFronts(r, list)
 	}
 	return list
 }

@@ -30,6 +30,8 @@ type Revival struct {
 	Doubted bool  `cbor:",omitzero" format:"6"`
 	Earlier int64 `cbor:",omitzero" format:"6"` // the node-milliseconds that earlier recoveries left unwitnessed
 
+	Attested Period `cbor:",omitzero" format:"6"` // the part of Lost that a scheduler has dated, if the run has a share; see fronts.go
+
 	wire.Witness // all that has been heard; a file's copy counts in Vouched
 
 	// Taken is where other runs have paid for its nodes, by the records in files that were kept. Grants may have named it there all the same.

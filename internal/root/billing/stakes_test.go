@@ -194,3 +194,40 @@ func TestASharerWhoseEndIsGuessedLeavesItsShareToNobody(t *testing.T) {
 		t.Errorf("of 24 kJ, a quarter is %+v", r.Sums)
 	}
 }
+
+// The node's grants name b, the newer. For the last 4 s that are lost they name a job that the book lacks.
+func TestADatedSharerPaysWhereTheGrantsNamedItsNeighbour(t *testing.T) {
+	for name, c := range map[string]struct{ datedAfter, joules, gap int64 }{
+		"in time": {0, 12_000 * 3 / 2 * 3 / 4, 4000}, "late": {4000, 16_000 * 3 / 2 * 3 / 4, 4000}, "never": {-1, 6000 * 3 / 2 * 3 / 4, 10_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newSharedWorld(t)
+			a, b := w.startSharing("a", Stake{GPUs: 3}), w.startSharing("b", Stake{GPUs: 1})
+			w.book.Find(a).Tag, w.book.Find(b).Tag = 1, 2
+			w.pass(4000)
+			kept := w.clock.Now
+			w.edit = func(said *wire.Answer) {
+				if named := (Period{said.From, min(said.Until, kept+6000)}); said.Job == 2 && named.Length() > 0 {
+					said.Millis, said.Joules, said.Witness = named.Length(), joules(1, named), wire.Witness{Vouched: named.Until}
+				} else if said.Job != 0 {
+					said.Counts = wire.Counts{}
+				}
+			}
+			w.clock.Now += 10_000
+			w.entry(func() {
+				w.book.Recover(2, kept, 0)
+				w.book.ConfirmAll()
+			})
+			w.elect()
+			if w.pass(c.datedAfter); c.datedAfter >= 0 {
+				w.entry(func() { w.book.Attest("a", kept-1000, w.date()) })
+			}
+			w.pass(2000)
+			w.endAll(a, b)
+			w.wantBill(a, c.joules, 16_000+max(c.datedAfter, 0), c.gap)
+			if vouched := w.book.Find(a).Revival.Vouched; vouched != 0 {
+				t.Errorf("its neighbour's witness has vouched for it until %d", vouched)
+			}
+		})
+	}
+}

@@ -40,12 +40,17 @@ func (r *Run) lostUnwitnessed(p Period) int64 {
 	return millis
 }
 
-// Attest takes a scheduler's account of when a job ran, which has corrected whatever a recovery had lost. A run whose end is still guessed is not in it.
-func (b *Book) Attest(id string) {
+// Attest takes a scheduler's account of when a job ran between two dates, which has corrected whatever a recovery had lost. A run whose end is still guessed is not in it.
+func (b *Book) Attest(id string, from, until int64) {
 	for _, r := range b.byID[id] {
-		if v := r.Revival; v != nil && v.Doubted && !r.EndGuessed {
+		v := r.Revival
+		if v == nil || r.EndGuessed {
+			continue
+		}
+		if v.Doubted {
 			v.Doubted, v.Earlier = false, 0
 			b.note(r)
 		}
+		b.attestShare(r, Period{b.timeOf(from), b.timeOf(until)})
 	}
 }

@@ -23,7 +23,7 @@ func TestLostTimeIsNodeTimeOnlyWithAWitness(t *testing.T) {
 		w.pass(10_000)
 		w.restore(w.backUp(), 3) // which loses nothing more
 		if w.entry(w.book.ConfirmAll); witness == "the scheduler" {
-			w.entry(func() { w.book.Attest("7") })
+			w.entry(func() { w.book.Attest("7", noon, w.date()) })
 		}
 		w.end(job, 0, Noticed)
 		if w.pass(4000); w.last(job).Unwitnessed != (Unwitnessed{Within: want}) {

@@ -25,7 +25,7 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 	for i, line := range lines {
 		if t == nil {
 			t = d.timelineOf(line)
-			d.attest(line.Name)
+			d.attest(line.Name, period)
 		}
 		t.line = t.withKnownOwner(line, dates.Runs[i])
 		run, period, follow := dates.Runs[i], period, t.follow
@@ -109,9 +109,9 @@ func (t *timeline) follow(run DatedRun, period Interval, restart int64) {
 	t.fill(between(from, t.asEnd(until)), resumed)
 }
 
-// attest says that a scheduler has accounted for a job's time, so none of it is unwitnessed.
-func (d *Dater) attest(id string) {
+// attest says that a scheduler has accounted for a job's time, so none of it is unwitnessed. It has said just when the job ran in the period.
+func (d *Dater) attest(id string, period Interval) {
 	if d.Book.LastLost.Until != 0 {
-		d.correct(func() { d.Book.Attest(id) })
+		d.correct(func() { d.Book.Attest(id, period.From, period.Until) })
 	}
 }

@@ -107,7 +107,7 @@ func (d *Dater) DateList(list *List) {
 	for _, id := range slices.Compact(slices.Sorted(list.ids)) {
 		l.dateJob(id)
 		if list.Began[id] != 0 && list.Ran[id] == 0 { // it has run ever since that start
-			d.attest(id)
+			d.attest(id, between(list.Began[id], d.At))
 		}
 	}
 	l.doubtRequeuedRuns()

@@ -10,4 +10,15 @@ My first version let a job that only a file had keep them until a list came. One
 
 **Test.** `TestASharerWhoseEndIsGuessedLeavesItsShareToNobody`; on real processes `sharer-pays-for-all-after-a-restore`.
 
-**Left.** The first job's lost time stays unwitnessed, even if its notice is repeated (`sharers-through-a-restore`). To its node, a job that ran on looks just like one that was requeued in that time, so it gets a gap and no charge.
+**Dates did not help either.** Even once its scheduler had dated the first job, its node was asked only for time in which the grants named it, which was none. It had a gap of 11.0 s, and now has 0.08 (`dated-sharers-through-a-restore`,
+`TestADatedSharerPaysWhereTheGrantsNamedItsNeighbour`). Both connectors send such dates after a restore.
+
+| option | verdict |
+|---|---|
+| Ask for all the dated time, whatever the grants named | Not built. The job would pay for a newcomer that the book lacks |
+| **Ask for the time in which they named the neighbour that the book has** | Chosen. It is just as sure as that neighbour's own bill |
+| Do that after a repeated notice too | Not built. A job that ended after the backup, and started again after the crash, sends the same notice, and would pay for time in the queue |
+| Grants name all of a node's jobs, or a hash of them | Not built. It changes rosters and grants, and a hash shows only that nothing has changed, which on a busy node lasts seconds |
+| Files vouch for running jobs at each write | Not built. It needs a sync every 3 s, and would still leave about 6 s and the outage |
+
+**Left.** With no dates, the first job's lost time stays unwitnessed, even if its notice is repeated (`sharers-through-a-restore`). To its node, a job that ran on looks just like one that was requeued in that time, so it gets a gap and no charge.
