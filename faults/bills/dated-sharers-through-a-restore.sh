@@ -14,9 +14,10 @@ started() { wl job show "$1" --json | jq .started; }
 call dates "{\"from\": \"$began\", \"until\": \"$(now)\", \"runs\": [{$(job a 3), \"started\": $(started a)}, {$(job b 1), \"started\": $(started b)}]}"
 sleep 5; for j in a b; do wl job end $j --no-wait >/dev/null || unfit "$j did not end"; done
 billed() {
-	for j in a b; do wl job show $j --json; done | jq -c '{id, running, energy_j, measured_s, gap_s}' >"$D/bills"
-	jq -se 'all(.running | not) and .[0].gap_s < .[1].gap_s + 0.5 and .[1].gap_s < 8
-		and (.[0].energy_j / .[0].measured_s - 1875 | fabs) < 100 and (.[1].energy_j / .[1].measured_s - 625 | fabs) < 100' "$D/bills" >/dev/null
+	for j in a b; do wl job show $j --json; done | jq -c '{id, running, energy_j, measured_s, gap_s, shared_s}' >"$D/bills"
+	jq -se 'def shared_w: (.energy_j - 2500 * (.measured_s - .shared_s)) / .shared_s;
+		all(.running | not) and .[0].gap_s < .[1].gap_s + 0.5 and .[1].gap_s < 8
+		and (.[0] | shared_w - 1875 | fabs) < 100 and (.[1] | shared_w - 625 | fabs) < 100' "$D/bills" >/dev/null
 }
 within 15 billed; status=$?
 cat "$D/bills"; exit $status

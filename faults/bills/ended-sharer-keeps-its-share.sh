@@ -8,5 +8,6 @@ start old 1; wl backup "$D/b" >/dev/null || unfit "no backup"
 start gone 4; sleep 5; wl job end gone --no-wait >/dev/null; sleep "${WAIT:-1.7}"
 restore_all KILL; start old 1; sleep 3; wl job end old --no-wait >/dev/null; sleep 2
 start a 1; start b 1; sleep 6; for j in a b; do wl job end $j --no-wait >/dev/null; done; sleep 4
-wl job show a --json | tee "$D/a" | jq -c '{energy_j, measured_s, gap_s}'
-[ "$(jq '.gap_s < 1 and (.energy_j / .measured_s - 1250 | fabs) < 100' "$D/a")" = true ]
+wl job show a --json | tee "$D/a" | jq -c '{energy_j, measured_s, gap_s, shared_s}'
+# It rightly pays for the whole node until b has started.
+[ "$(jq '.gap_s < 1 and .shared_s > 5 and ((.energy_j - 2500 * (.measured_s - .shared_s)) / .shared_s - 1250 | fabs) < 100' "$D/a")" = true ]
