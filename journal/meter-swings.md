@@ -92,9 +92,10 @@ The roots cannot tell which sensors have counters, so the lab's `redfish` nodes 
 |---|---|
 | Read the BMCs' energy counters | Few have one beside the limit, and nothing says how often it moves. The others would stay wrong |
 | Poll at uneven times | The bias becomes noise, but only if some gaps are shorter. That is more load on BMCs, and still no bound |
-| An allowance that needs no jumps | Four deviations of 16 nodes of 9 kW are 17% of the rack, at all times |
+| An allowance that needs no jumps, for every meter | Four deviations of 16 nodes of 9 kW are 17% of the rack, at all times |
 
-**What is left.** A meter whose own sample is 2 s or more shows no jumps, and the load was then up to 7% short. Only `node_error` covers that.
+**A slow meter** need show no jumps: with samples of 2 s the load was up to 7% short. So if its sample is over 1 s, R is all that the nodes draw. None of 3,600 cases with meters of 0.2 to 15 s then fails.
+That is dear on few nodes: 21% of a rack, 9% of 1 MW and 2% of 24 MW, by the formula. The load still stops at `other_most`, so such a meter at worst gains nothing. Leaving it to `node_error` would have been cheaper, and unsafe by default.
 
 ## A steady ceiling
 

@@ -155,7 +155,7 @@ func TestTheLoadCoversTheOtherLoadsInAnySwing(t *testing.T) {
 func TestTheLoadCoversWhatSensorsLeaveOutOfTheirSamples(t *testing.T) {
 	checkSwings(t, func(seed int, s *swing) {
 		r := rand.New(rand.NewPCG(uint64(seed), 1))
-		s.Sample, s.Window, s.Lowering, s.MeterSample = 2, 1, 11, min(s.MeterSample, 1)
+		s.Sample, s.Window, s.Lowering = 2, 1, 11
 		if seed%2 == 0 {
 			period := []float64{2, 2, 4, 6, 1, 2.0 / 3}[r.IntN(6)] * []float64{1, 1, 0.99, 1.02}[r.IntN(4)]
 			s.Dip, s.Period = s.Dip/s.Period*period, period

@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -94,15 +95,23 @@ func (m *Meter) misplaced(w *window) float64 {
 }
 
 // unseen returns how much too high the nodes' mean can be because their sensors leave out a part of each sample. A swing in step with
-// those errs each node for good, so no window thins it out. It shows only as jumps from one reading's difference to the next.
-// The nodes' phases are apart, so their errors add up as the root of how many swing: a hall's sum is hardly off, and a rack's can be.
+// those errs each node for good, so no window thins it out. The nodes' phases are apart, so their errors add up as the root of how
+// many swing: a hall's sum is hardly off, and a rack's can be.
 func (m *Meter) unseen(w *window) float64 {
-	last, jumps := m.bounds[max(len(m.bounds)-max(w.count, fewestJumps+1), 0):], 0.0
-	for i, b := range last[1:] {
-		jumps += math.Abs(b.likely - last[i].likely)
-	}
-	swing := perJump * jumps / float64(max(len(last)-1, 1))
+	swing := m.missedSwing(m.bounds[max(len(m.bounds)-max(w.count, fewestJumps+1), 0):])
 	return min(swing, 2*math.Sqrt(swing*float64(m.cluster.UnseenW)))
+}
+
+// missedSwing returns the size of a swing that the sensors do not show. It makes the differences jump from one reading to the next.
+// A slow meter may not show it either, so there it can be all that the nodes draw.
+func (m *Meter) missedSwing(bounds []bound) (watts float64) {
+	if m.Sample > time.Second {
+		return slices.MaxFunc(bounds, func(a, b bound) int { return cmp.Compare(a.high, b.high) }).high
+	}
+	for i, b := range bounds[1:] {
+		watts += perJump * math.Abs(b.likely-bounds[i].likely) / float64(len(bounds)-1)
+	}
+	return watts
 }
 
 // spreadOfMeans returns that of the other loads' likely means, over so many readings each.

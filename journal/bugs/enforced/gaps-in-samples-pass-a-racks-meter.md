@@ -8,4 +8,4 @@
 
 **Test.** `TestTheLoadCoversWhatSensorsLeaveOutOfTheirSamples`.
 
-**What is left.** A meter whose own sample is 2 s or more shows no such jumps.
+**Cost.** A meter whose sample is over 1 s may show no jumps, so it always keeps the whole allowance.
