@@ -160,14 +160,19 @@ func TestAMajorityOfTheFoundersIsNoneOnceOthersVote(t *testing.T) {
 	})
 }
 
+// The leader forgets the progress of both followers, in the order of their ids. So each takes each part.
 func TestARestartCommitsNothingThatTwoOfFourHold(t *testing.T) {
-	eachOfThree(t, func(w *world, _, _, _ *host) {
-		w.growTo(4)
-		leader, others := w.roles()
-		w.appendOnlyAmong(leader, others[0])
-		w.after(300*ms, others[1].restart)
-		w.expectNoCommit(time.Second)
-	})
+	for holder := range 2 {
+		t.Run(fmt.Sprint(holder), func(t *testing.T) {
+			eachOfThree(t, func(w *world, _, _, _ *host) {
+				w.growTo(4)
+				leader, others := w.roles()
+				w.appendOnlyAmong(leader, others[holder])
+				w.after(300*ms, others[1-holder].restart)
+				w.expectNoCommit(time.Second)
+			})
+		})
+	}
 }
 
 func TestAReplicaVotesOnlyOnceAllHaveSavedItAndIsAwaitedBefore(t *testing.T) {
