@@ -46,7 +46,8 @@ func (a *Agent) dropKeptSetting(run uint64) {
 	}
 	setting := a.writes.landed
 	setting.Cap, setting.Until = setting.Floor, now.Add(lease.NodeTerm)
-	if asked := &a.writes.granted; sameWatts(asked, &setting) && now < asked.Until { // only a grant moves a deadline on
+	asked := &a.writes.recent[len(a.writes.recent)-1].Setting
+	if sameWatts(asked, &setting) && now < asked.Until { // only a grant moves a deadline on
 		setting.Until = min(setting.Until, asked.Until)
 	}
 	a.writes.take(setting, receipt{}, now)

@@ -112,8 +112,13 @@ func TestARepeatedWordToFallMovesNoDeadline(t *testing.T) {
 		b.wait(settling.Settle / 4)
 		return b.writes[len(b.writes)-1]
 	}
-	if first, second := fall(), fall(); first != second || first.Cap != first.Floor {
+	first := fall()
+	if second := fall(); first != second || first.Cap != first.Floor {
 		t.Errorf("the setting was %+v, and is %+v", first, second)
+	}
+	b.call(6)
+	if third := fall(); first != third {
+		t.Errorf("the setting was %+v, and after another manager's call is %+v", first, third)
 	}
 }
 

@@ -6,7 +6,8 @@ Found by a review of the checkers, by a model, in 3,000 of the simulator's seeds
 
 **Cause.** Each repeat of the word that ends a kept setting gave a new deadline.
 
-**Fix.** A repeat keeps the first deadline.
+**Fix.** A repeat keeps the deadline of the last write. The first fix kept that of the newest grant, which a call under a new fence clears.
+So a word after such a call still moved the deadline (seed 400000000264 on 3e8a9341, which passes there with the second fix).
 
 **Test.** `TestARepeatedWordToFallMovesNoDeadline`.
 
