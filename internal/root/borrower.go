@@ -121,7 +121,7 @@ func (b *borrower) compareClocks(now clock.Time, m *wire.HallOffer) {
 
 func (b *borrower) receivePong(m *wire.HallPong) {
 	if b != nil && m.Others != nil {
-		b.rivals = &allocate.Rivals{Room: m.Room, Wants: *m.Others}
+		b.rivals = &allocate.Rivals{Room: m.Room, Wants: *m.Others, First: max(b.offer.Minimum-b.offer.Base.Watts, 0)}
 	}
 }
 

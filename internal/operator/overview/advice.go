@@ -201,6 +201,7 @@ func (a *attempt) raiseBase() bool {
 	rivals := *a.site.rivals
 	more := min(rivals.Room/2, a.ceiling-a.site.sure)
 	rivals.Room -= more
+	rivals.First = max(rivals.First-more, 0)
 	a.site.sure, a.site.rivals = a.site.sure+more, &rivals
 	return a.helpedBy(api.Step{Do: api.RaiseBase, AtSite: true, Name: a.d.Tie.Hall, ToW: int64(a.site.sure)})
 }

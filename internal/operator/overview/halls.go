@@ -86,6 +86,13 @@ func (s *Summary) siteModel() siteModel {
 	return siteModel{sure: power.Max}
 }
 
+// lending returns the model of a site that has so much room above its bases.
+func (m siteModel) lending(room power.Watts) siteModel {
+	m.rivals = new(*m.rivals)
+	m.rivals.Room = max(room, 0)
+	return m
+}
+
 // siteModelAt also counts the limits that the site has said it will have by some second.
 func (s *Summary) siteModelAt(second int64) siteModel {
 	m := s.siteModel()
@@ -94,7 +101,7 @@ func (s *Summary) siteModelAt(second int64) siteModel {
 	}
 	if m.rivals != nil && s.view.Loan.Site != nil {
 		site := s.view.Loan.Site
-		m.rivals = &allocate.Rivals{Room: max(m.rivals.Room-(site.Gross()-site.GrossAt(second)), 0), Wants: m.rivals.Wants}
+		m = m.lending(m.rivals.Room - (site.Gross() - site.GrossAt(second)))
 	}
 	return m
 }
@@ -107,7 +114,8 @@ func (s *Summary) siteModelBeside(m siteModel, loads power.Watts) siteModel {
 		m.sure -= max(loads-s.Tie.Told.Counts, 0)
 	default:
 		room := m.rivals.Room - s.Tie.Told.Unfit - (loads - s.Schedule.Loaded)
-		m.sure, m.rivals = m.sure+max(min(room, 0), -loads), &allocate.Rivals{Room: max(room, 0), Wants: m.rivals.Wants}
+		m = m.lending(room)
+		m.sure += max(min(room, 0), -loads)
 	}
 	return m
 }

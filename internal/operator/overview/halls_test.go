@@ -42,6 +42,11 @@ func TestAHallsAnswersFollowWhatTheSiteWouldLend(t *testing.T) {
 	if withheld := s.withheldBySite(); withheld != 1000 {
 		t.Errorf("the site is said to keep %v from the minimums", withheld)
 	}
+	rivals.First = 1500
+	low := []allocate.Need{{Priority: power.Low, Span: 2000, Want: 2000, Most: 2000}}
+	if room := s.siteModelBeside(s.siteModel(), 0).room(low, s.Cap, 1000); room != 1500 {
+		t.Errorf("a low job would get %v of its hall's minimum", room)
+	}
 }
 
 func TestAHallLooksAheadToItsSitesLimits(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 type Rivals struct {
 	Room  power.Watts // what that level shares out
 	Wants water.Curve
+	First power.Watts // what the borrower itself gets first, above its base
 }
 
 // Leave returns what the rivals leave of the room at a level.
@@ -22,6 +23,7 @@ func (r *Rivals) Loan(needs []Need, have, most power.Watts) power.Watts {
 	}
 	var all Demand
 	all.Sum([]Claim{{Zones: []*Zone{{Wants: p.Curve()}}}}, have, most)
+	all.PutFirst(r.First)
 	for knot, watts := range &r.Wants {
 		all.Wants[knot] += watts
 	}

@@ -87,3 +87,4 @@
 - [A hall's load that did not fit above the bases passed the site's cap](hall-load-passes-the-site-cap.md)
 - [A hall that had to wait deposed one leader of its site after another](waiting-hall-deposes-site-leaders.md)
 - [A hall's previews did not know that its loads count at the site](hall-load-unseen-by-previews.md)
+- [A hall's checks and previews did not know of its minimum](hall-minimum-unseen-by-job-check.md)
