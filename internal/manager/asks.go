@@ -33,10 +33,24 @@ func (e *enclave) budgetAtLevel(now clock.Time, l *limit, byOffer power.Watts) p
 	if !e.asks || !l.pool.Shared() || !e.manager.leaderAnswers(now) {
 		return byOffer
 	}
-	if atLevel := l.pool.Taken(l.level); !l.OverOffered() || atLevel < byOffer {
+	if atLevel := l.pool.Taken(l.level); !l.OverOffered() || atLevel < byOffer || l.cutsCouldFit(now) {
 		return atLevel
 	}
 	return byOffer
+}
+
+// cutsCouldFit reports whether forceCuts can make the offers fit without a lower level. That level would pay for
+// the raises that wait here from this enclave's lowest jobs alone, and cut those far under their parts elsewhere.
+func (l *limit) cutsCouldFit(now clock.Time) bool {
+	sum := l.unshared()
+	for _, n := range l.members {
+		if n.sharing && n.isBudgeted() {
+			sum += min(n.share(), n.lease.Offer()-n.slightCut(now)) - n.kept
+		} else if n.sharing {
+			sum += min(n.share(), n.lease.Offer()) - n.kept
+		}
+	}
+	return len(l.budgeted) > 0 && sum <= l.Offer()
 }
 
 // forceCuts makes the offers fit. The nodes that are furthest above their shares go first, and those with no write

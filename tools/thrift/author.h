@@ -9,8 +9,8 @@ public:
     explicit Author(uint64_t seed) : d{seed} {}
 
     Lesson draw() {
-        if (d.chance(0.3)) return drawContest();
-        l.nodes = d.pick({48, 48, 64, 96}), seconds = d.pick({60, 60, 80, 90, 90, 120, 200});
+        if (d.chance(0.22)) return drawContest();
+        l.nodes = d.pick({32, 48, 48}), seconds = d.pick({60, 90, 90, 120, 180, 240}), highs = {d.pick({0.65, 0.72, 0.82}), d.pick({0.88, 1, 1})};
         l.enclaveSize = l.nodes / d.pick({1, 2, 4, 4}), l.nodesPerProcess = d.pick({1, 1, 2, 8, 24});
         l.floor = d.pick({0.63, 0.6, d.between(0.1, 1.2)}), l.obeysEarly = d.chance(0.12);
         slowness = d.pick({1, 1, 1, 1, 2, 4}), inStep = d.pick({0, 0.8, 0.9, 1, 1, 1, 1}), ranked = d.chance(0.5), silent = d.pick({0, 0, 0, 0, 0, 0.1, 0.1, 0.15, d.pick({0, 1})});
@@ -23,10 +23,10 @@ public:
             hungry = take(nodes, d.between(0.2, 0.65) * l.nodes), ranked = ranked && d.chance(0.3);
             if (d.chance(0.7)) mix = {d.below(kinds)};
         }
-        double life = d.pick({1000, 1000, 1000, 1000, d.spread(10, 40), d.spread(20, 60), d.spread(40, 250)}), gap = d.pick({0.6, 4, 4, 4, 8});
+        double life = d.pick({1000, 1000, 1000, d.spread(12, 45), d.spread(25, 80), d.spread(40, 250), d.spread(60, 250)}), gap = d.pick({0.6, 4, 4, 4, 8});
         idle = d.pick({0, 0, 0, 0.1, 0.5}), alike = life < 300 && d.chance(0.3) ? d.bits() : 0;
         schedule(nodes, life, gap, nodes.size() * d.pick({1, 0.8, 0.6, 0.5, 0.5, 0.3, 0.15, 0.15, 0.05}));
-        double headroom = energy / seconds * d.pick({d.between(0.7, 1.05), d.between(0.7, 1.05), d.between(0.75, 0.95), d.between(0.5, 1.3)});
+        double headroom = energy / seconds * d.pick({d.between(0.7, 1.05), d.between(0.7, 1.05), d.between(0.66, 0.95), d.between(0.5, 1.3)});
         if (!hungry.empty()) {
             headroom = energy / seconds + hungry.size() * d.between(0.2, 0.65);
             Job& j = addJob(hungry, 0, seconds);
@@ -56,7 +56,7 @@ private:
 
     // drawContest has jobs of one kind, with high peaks and no barriers, beside one that wants all that is left.
     Lesson drawContest() {
-        l.nodes = 64, l.enclaveSize = d.pick({32, 64}), l.nodesPerProcess = d.pick({1, 2, 8}), l.floor = 0.63, seconds = d.pick({60, 60, 100, 140}), silent = d.chance(0.1);
+        l.nodes = 48, l.enclaveSize = d.pick({24, 48}), l.nodesPerProcess = d.pick({1, 2, 8}), l.floor = 0.63, seconds = d.pick({60, 60, 100, 140}), silent = d.chance(0.1);
         std::vector<int> nodes(l.nodes);
         std::iota(nodes.begin(), nodes.end(), 0);
         std::vector<int> hungry = take(nodes, d.between(0.25, 0.65) * l.nodes);
@@ -82,7 +82,7 @@ private:
     std::vector<int> shuffledNodes() {
         std::vector<int> nodes(l.nodes);
         std::iota(nodes.begin(), nodes.end(), 0);
-        int run = d.pick({1, 4, 48, 48});
+        int run = d.pick({1, 4, 16, 48});
         for (int i = l.nodes / run - 1; i > 0; i--) {
             int other = d.below(i + 1);
             for (int k = 0; k < run; k++) std::swap(nodes[i * run + k], nodes[other * run + k]);

@@ -4,6 +4,7 @@
 
 constexpr float machineAllowance = 0.13, jobAllowance = 0.16;
 constexpr float unbrokenAllowance = 0.04;  // of the older rule, which holds while no job is synchronous
+constexpr float near = 0.45;               // the part of an allowance from which a debt counts in the training
 constexpr int lookBack = 12, window = 20, within = 10;  // seconds
 
 // Debts are what was owed in each of the last seconds, as a share of the allowance.
@@ -13,14 +14,14 @@ struct Debts {
     // note returns the most that was owed for long enough, if that is near the allowance. It leaves half a second for the model's errors.
     Vec note(int second, Vec now) {
         owed[second % window] = now;
-        if (!any(now > 0.7f)) return all(0);
+        if (!any(now > near)) return all(0);
         Vec highest[within] = {};
         for (Vec x : owed)
             for (Vec& h : highest) {
                 Vec lower = least(h, x);
                 h = most(h, x), x = lower;
             }
-        return now > 0.7f ? (highest[within - 1] + highest[within - 2]) / 2 : all(0);
+        return now > near ? (highest[within - 1] + highest[within - 2]) / 2 : all(0);
     }
 };
 

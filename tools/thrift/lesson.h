@@ -81,6 +81,7 @@ struct Lesson {
     std::vector<float> headroom; // by tick
     std::vector<float> level;    // the ideal's
     std::vector<Job> jobs;
+    float evenLoss = 0;  // what an equal split loses
 
     int ticks() const { return headroom.size(); }
 

@@ -20,9 +20,11 @@ struct Course {
     float breakPrice;  // of `reuse`, in points of work lost
     uint64_t seed;
 
-    Vec cost(const Score& s) const {
-        constexpr float writePrice = 0.02;
-        return s.loss + writePrice * s.writes + breakPrice * (clamp((s.owed - 0.8f) / 0.25f, 0.f, 1.f) + 0.5f * clamp(s.owed - 1.05f, 0.f, 3.f));
+    // cost counts twice what is lost beyond an equal split. Breaks are too rare to learn from, so debts that come near one cost something too.
+    Vec cost(const Score& s, const Lesson& l) const {
+        constexpr float writePrice = 0.02, broken = 1.05;
+        Vec way = clamp((s.owed - near) / (broken - near), 0.f, 1.f);
+        return s.loss + most(s.loss - l.evenLoss, 0.f) + writePrice * s.writes + breakPrice * (way * way * way + 0.8f * clamp(s.owed - broken, 0.f, 1.f));
     }
 };
 
@@ -55,7 +57,8 @@ static std::unique_ptr<Weights<Vec>> inAllLanes(Plain w) {
 
 static std::vector<Lesson> drawLessons(uint64_t first, int count) {
     std::vector<Lesson> lessons(count);
-    each(count, [&](int i) { lessons[i] = Author(first + i).draw(); });
+    auto none = inAllLanes({});
+    each(count, [&](int i) { lessons[i] = Author(first + i).draw(), lessons[i].evenLoss = Play(lessons[i], *none, 1).runEven().loss[0]; });
     return lessons;
 }
 
@@ -65,7 +68,7 @@ static void examine(const Course& c, const std::vector<Lesson>& exam, const Plai
     std::vector<Score> scores(exam.size());
     each(exam.size(), [&](int i) { scores[i] = Play(exam[i], *wide, i).run(); });
     float cost = 0, loss = 0, broken = 0, writes = 0, count = exam.size();
-    for (auto& s : scores) cost += c.cost(s)[0], loss += s.loss[0], broken += s.owed[0] > 1, writes += s.writes[0];
+    for (size_t i = 0; auto& s : scores) cost += c.cost(s, exam[i++])[0], loss += s.loss[0], broken += s.owed[0] > 1, writes += s.writes[0];
     printf("cost %.3f, loss %.3f, %.1f%% broken, %.1f writes a minute\n", cost / count, loss / count, 100 * broken / count, writes / count);
     fflush(stdout);
 }
@@ -84,7 +87,7 @@ static Slope slope(const Course& c, const Lesson& l, const Plain& w, Dice dice, 
         for (int lane = 0; lane < lanes; lane++) ways[i][lane] = (bits >> lane / 2 ^ lane) & 1 ? 1 : -1;
         wide->levers[i] += c.noise * scaleOf(i) * ways[i];
     }
-    Vec cost = c.cost(Play(l, *wide, dice.bits(), examples).run());
+    Vec cost = c.cost(Play(l, *wide, dice.bits(), examples).run(), l);
     Vec rises = 10 * squash(cost - __builtin_shuffle(cost, partner), 10);  // or a few lessons would drown the rest
     Slope s;
     for (int i = 0; i < Slope::count; i++) s[i] = total(rises * ways[i]);
@@ -93,7 +96,7 @@ static Slope slope(const Course& c, const Lesson& l, const Plain& w, Dice dice, 
 
 // pull moves the levers against the sum of some slopes, by about rate.
 static void pull(Slope& levers, Slope& speed, std::vector<Slope>& slopes, float rate) {
-    constexpr float momentum = 0.8, decay = 0.03;
+    constexpr float momentum = 0.6, decay = 0.03;
     Slope sum = {};
     float square = 1e-9;
     for (auto& s : slopes)
@@ -107,7 +110,7 @@ static void pull(Slope& levers, Slope& speed, std::vector<Slope>& slopes, float 
 
 // train fits the networks to what the policy meets, and meanwhile moves the levers.
 static void train(const Course& c, Plain w, const std::string& to) {
-    constexpr int warmUp = 30;  // steps before the levers move
+    constexpr int warmUp = 10;  // steps before the levers move
     auto exam = drawLessons(0, 1000), lessons = drawLessons(c.seed << 32, 12000);
     auto began = std::chrono::steady_clock::now();
     Pupil<JobNet> ofJobs;
@@ -123,10 +126,10 @@ static void train(const Course& c, Plain w, const std::string& to) {
             slopes[i] = slope(c, l, w, dice, &examples[i]);
         });
         for (auto& e : examples) ofJobs.remember(e.jobs), ofNodes.remember(e.nodes);
-        float left = 1 - 0.95f * step / c.steps, rate = 0.04f * c.rate * left * std::min(1.f * step / warmUp, 1.f);
-        each(2, [&](int i) { losses[i] = i == 0 ? ofJobs.study(w.job, 2 * c.batch, rate, judgeForecast) : ofNodes.study(w.node, c.batch, rate, judgeTilt); });
+        float left = 1 - 0.95f * step / c.steps, rate = 0.015f * c.rate * left * std::min(1.f * step / warmUp, 1.f);
+        each(2, [&](int i) { losses[i] = i == 0 ? ofJobs.study(w.job, c.batch / 2, rate, judgeForecast) : ofNodes.study(w.node, c.batch / 3, rate, judgeTilt); });
         if (step > warmUp) pull(w.levers, speed, slopes, c.rate * left);
-        if (step % 100 == 0 || step == c.steps) {
+        if (step % 50 == 0 || step == c.steps) {
             printf("step %d, %.0f s: forecasts %.3f, tilts %.3f, ", step, std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count(), losses[0], losses[1]);
             examine(c, exam, w), save(to, w);
         }

@@ -46,6 +46,16 @@ public:
         return sumUp();
     }
 
+    // runEven plays an equal split, which follows the cap as soon as its devices can.
+    Score runEven() {
+        auto even = [&](int tick) { return all(std::min(l.headroom[std::max(tick, 0)] / l.nodes, 1.f)); };
+        for (int tick = 0; tick < l.ticks(); tick++) {
+            for (auto& n : tree.nodes) n.landed = even(tick - writeTicks), n.inForce = most(n.landed, even(tick - writeTicks - settleTicks));
+            for (size_t k = 0; k < l.jobs.size(); k++) work(tick, k);
+        }
+        return sumUp();
+    }
+
 private:
     struct Run {
         std::vector<Vec> clocks, paces;  // by the job's nodes

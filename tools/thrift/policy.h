@@ -12,16 +12,35 @@ using JobNet = Network<52, 32, forecasts>;
 using NodeNet = Network<20, 12, 2>;
 constexpr float forecastUnit = 0.25, tiltUnit = 0.03;
 
-enum Lever { boldness, margin, leeway, rise, fall, tilting, hastening, byPinned, raiseCost, cutCost, lastCost, reserve, crumb, depth, evening, hope, leverCount };
-enum Sign { width, synchronous, endsSoon, churn, young, large, ranking, held, lacking, lingering, shortOfWatts, savings, restless, satisfied, plenty, belowUsual, signs };
+enum Lever {
+    boldness, margin, leeway, rise, fall, hope, keep, tilting, hastening,
+    raiseCost, cutCost, lastRaise, lastCut, saving, reserve, patience, crumb, evening, leverCount
+};
+enum Sign {
+    width, synchronous, endsSoon, churn, young, large, ranking, held, lacking, lingering,
+    savings, restless, satisfied, plenty, belowUsual, steady, lasting, aboveEven, touched, advanced, signs
+};
 
 // These are the signs that each lever heeds. With all of them, the noise of training outweighed what they told.
 inline const std::vector<int> heeds[leverCount] = {
-    {width, synchronous, large, held, ranking, churn, plenty, young, endsSoon, satisfied, lingering}, {width, synchronous, held, churn, plenty, large, young}, {synchronous, large, held, width},
-    {width, young, churn, held}, {width, young, churn, synchronous, held}, {synchronous, held}, {synchronous}, {synchronous},
-    {endsSoon, churn, width, restless, large, lacking, young, belowUsual, savings}, {churn, shortOfWatts, restless, ranking, young, lacking, satisfied}, {churn, synchronous}, {churn, ranking},
-    {young, large, synchronous, savings}, {churn, restless, belowUsual, lacking, ranking, satisfied}, {synchronous, endsSoon, savings},
-    {synchronous, large, ranking, plenty},
+    {width, synchronous, large, held, ranking, churn, plenty, young, endsSoon, satisfied, lingering, steady, lasting},  // boldness
+    {width, synchronous, held, plenty, large, young, touched, aboveEven},  // margin
+    {synchronous, large, held, width, ranking},  // leeway
+    {width, held},  // rise
+    {width, young, churn, synchronous, held, savings},  // fall
+    {synchronous, large, ranking, plenty},  // hope
+    {synchronous, churn, young, endsSoon, large, restless, ranking},  // keep
+    {held, savings},  // tilting
+    {synchronous, churn},  // hastening
+    {young, large, lacking, belowUsual, savings, restless, synchronous},  // raiseCost
+    {young, restless, synchronous, held, aboveEven, savings},  // cutCost
+    {churn, synchronous, large, aboveEven},  // lastRaise
+    {churn, synchronous, aboveEven, satisfied},  // lastCut
+    {advanced, churn},  // saving
+    {aboveEven, satisfied, advanced},  // reserve
+    {lacking, aboveEven},  // patience
+    {young, large, savings},  // crumb
+    {synchronous, savings},  // evening
 };
 
 // Levers turn a few signs into the policy's choices.
@@ -52,17 +71,17 @@ struct Budget {
     void pay(float now, Mask m) { paid = m ? now - unspent(now) + period : paid; }
 };
 
-inline Vec dearth(Vec credit) {
-    Vec lacking = most(4 - credit, 0.f) * (1.f / 3);
+inline Vec dearth(Vec credit, Vec plenty = all(4)) {
+    Vec lacking = most(plenty - credit, 0.f) / (plenty - 1);
     return lacking * lacking;
 }
 
 struct Terms {
-    Vec raise, cut, last, reserve, crumb, depth, evening, peers;
+    Vec raise, cut, lastRaise, lastCut, plenty, reserve, crumb, evening, peers;
 };
 
 struct Node {
-    Vec want = {}, peak = {}, extra = {}, setting = {}, share = {};
+    Vec want = {}, peak = {}, extra = {}, keeps = {}, setting = {}, share = {};
     Budget budget;
     Vec draw = {}, bound = {}, pinned = {}, until = all(-1e9), tilt = {}, doubt = {}, lead = {}, oftener = {}, top = {}, bottom = {};
     Mask fresh = {}, read = {};
@@ -91,13 +110,13 @@ struct Node {
     Mask worthRaise(float now, Vec to) const {
         Vec split = clamp(want, setting, to), cost = (setting < lowestWant() * 0.75f) & (to >= lowestWant() * 0.75f) ? all(0) : terms->raise;
         Mask spare = (cost > 0) & (setting >= most(peak, want)) & (budget.credit(now) < 4);
-        return (to - setting >= 0.003f) & ~spare & affords(split - setting + spareWorth * (to - split) + terms->evening * clamp(-ahead(), 0.f, to - setting), cost, budget.credit(now));
+        return (to - setting >= 0.003f) & ~spare & affords(split - setting + spareWorth * (to - split) + terms->evening * clamp(-ahead(), 0.f, to - setting), cost, terms->lastRaise, budget.credit(now));
     }
 
-    Mask worthCut(float now) const { return (share < setting) & affords(setting - share + terms->evening * clamp(ahead(), 0.f, setting - share), terms->cut, budget.credit(now) - terms->reserve); }
+    Mask worthCut(float now) const { return (share < setting) & affords(setting - share + terms->evening * clamp(ahead(), 0.f, setting - share), terms->cut, terms->lastCut, budget.credit(now) - terms->reserve); }
 
-    Mask affords(Vec worth, Vec cost, Vec credit) const {
-        return (credit >= 1) & (worth >= cost + terms->last * dearth(credit));
+    Mask affords(Vec worth, Vec cost, Vec last, Vec credit) const {
+        return (credit >= 1) & (worth >= cost + last * dearth(credit, terms->plenty));
     }
 };
 
@@ -109,7 +128,7 @@ struct Sums {
 
 // Surroundings is what a job knows of its enclave and its machine.
 struct Surroundings {
-    float nodes = 0, turnover = 0;
+    float nodes = 0, turnover = 0, even = 0;
     Vec level = {}, shortage = {};
     Vec familiar = {}, usual = {}, variety = {};  // of the jobs that have ended
 };
@@ -212,8 +231,9 @@ struct Part {
         return {
             2 * squash(forecast[q80] - forecast[q15], 0.1) - 1, 2 * forecast[inStep] - 1, 3 * forecast[ending] - 1, 2 * squash(all(s.turnover), 0.15) - 0.5f,
             all(youth(now, 1) - 0.5f), all(2 * std::sqrt(v.nodes / s.nodes) - 1), all(1 - tier), 2 * v.pinned - 1,
-            coarse(gap), 2 * squash(stuck, 0.5) - 0.5f, 2 * s.shortage - 0.5f, v.credit / 2 - 1.5f,
+            coarse(gap), 2 * squash(stuck, 0.5) - 0.5f, v.credit / 2 - 1.5f,
             2 * squash(shareSwing, 0.1) - 0.7f, fine(v.share - want), clamp(s.level - float(tier) - 1, -1.f, 1.f), coarse(usualShare - v.share),
+            2 * longPinned - 1, all(youth(now, 5) - 1), coarse(v.setting - s.even), 2 * squash(pinned, 0.1) - 1, all(1.5f * std::clamp(2 - now / 30, 0.f, 1.f) - 0.5f),
         };
     }
 
@@ -232,6 +252,7 @@ struct Part {
             for (int k : heeds[i]) sum += w.levers.links[i][k] * shown[k];
             pulls[i] = clamp(0.5f + 0.625f * squash(sum, 1), 0.f, 1.f);
         }
+        pulls[keep] *= std::min(youth(now, 6) / 2 + 10 * s.turnover, 1.f);
         if (inherited && job >= 0) pulls[fall] = read < settlingIn ? all(0) : pulls[fall];
         follow(v, pulls), setTerms(v, pulls, s);
         if (v.nodes > 1) tilt(now, v, w.node, teacher);
@@ -251,9 +272,9 @@ struct Part {
 
     void setTerms(const View& v, const Vec* pulls, const Surroundings& s) {
         auto cost = [](Vec x) { return 0.003f + 0.4f * x * x * x; };
-        terms = {cost(pulls[raiseCost]), cost(pulls[cutCost]), cost(pulls[lastCost]), 1.5f * pulls[reserve], 0.9f * pulls[crumb], 0.3f + 0.7f * pulls[depth],
-                 8 * pulls[evening] * pulls[evening], v.seen > 0 ? v.bound() : v.setting};
-        terms.raise = apart > 1.5f ? least(terms.raise, 0.03f) : terms.raise, terms.cut = s.shortage > 0.6f ? 0.003f * is(s.shortage < 0.9f) : terms.cut;
+        terms = {cost(pulls[raiseCost]), cost(pulls[cutCost]), cost(pulls[lastRaise]), cost(pulls[lastCut]), 2.5f + 3.5f * pulls[saving],
+                 1.5f * pulls[reserve], 0.9f * pulls[crumb], 8 * pulls[evening] * pulls[evening], v.setting};
+        terms.raise = apart > 1.5f ? least(terms.raise, 0.03f) : terms.raise, terms.cut = s.shortage > 0.2f + 0.6f * pulls[patience] ? 0.003f * is(s.shortage < 0.9f) : terms.cut;
     }
 
     void tilt(float now, const View& v, const NodeNet& net, auto& teacher) {
@@ -276,9 +297,8 @@ struct Part {
     void publish(const Vec* pulls) {
         Vec hastens = 2 * pulls[hastening] / most(forecast[q80], 0.3f);
         for (Node* n : members) {
-            Vec more = n->tilt + 0.3f * (pulls[byPinned] - 0.5f) * n->oftener;
-            n->want = clamp(want + 2 * pulls[tilting] * more, n->lowestWant(), 1.f), n->extra = clamp(more * hastens, -mostTilt, mostTilt);
-            n->peak = clamp(forecast[q80] + n->tilt, n->want, 1.f);
+            n->want = clamp(want + 2 * pulls[tilting] * n->tilt, n->lowestWant(), 1.f), n->extra = clamp(n->tilt * hastens, -mostTilt, mostTilt);
+            n->peak = clamp(forecast[q80] + n->tilt, n->want, 1.f), n->keeps = pulls[keep] * (1 + n->extra);
             if (job >= 0) n->former = known ? forecast[q55] : n->former;
         }
     }
@@ -289,8 +309,8 @@ inline Weights<float> plainWeights(Dice& dice) {
     Weights<float> w = {};
     w.job.scatter(dice), w.node.scatter(dice);
     for (auto& b : w.levers.phases) {
-        b[boldness] = -0.3, b[margin] = 0.3, b[leeway] = 0.6, b[rise] = 1, b[fall] = 0.7, b[tilting] = b[hastening] = -0.4, b[byPinned] = 0.3;
-        b[raiseCost] = -0.8, b[lastCost] = 0.1, b[depth] = 2;
+        b[boldness] = -0.3, b[margin] = 0.3, b[leeway] = 0.6, b[rise] = 1, b[fall] = 0.7, b[tilting] = b[hastening] = -0.4, b[keep] = -0.3;
+        b[raiseCost] = -0.8, b[lastRaise] = b[lastCut] = 0.5, b[evening] = -0.5;
     }
     return w;
 }

@@ -20,6 +20,7 @@ struct Tree {
     std::vector<Enclave> enclaves;
     std::vector<Need> needs;
     Vec level = {}, writes = {};
+    float even = 0;
     Mask isShort = {};
     bool transcribes = false;  // prints what the first lane's policy is told and answers, for a test of the product
 
@@ -56,7 +57,7 @@ struct Tree {
             p.members.push_back(&n), p.want += clamp(n.setting, leastWant, 1.f) / float(members.size());
         }
         Sums own;
-        p.usualShare = p.aim = p.want, p.addTo(own, now), e.around.nodes = l.nodes;
+        p.usualShare = p.aim = p.want, p.addTo(own, now), e.around.nodes = l.nodes, e.around.even = even;
         p.think(now, own, e.around, weights, teacher);
     }
 
@@ -106,7 +107,7 @@ struct Tree {
                 if (p.job >= 0) p.addTo(wholes[p.job], now);
         for (auto& e : enclaves) {
             Surroundings& s = e.around;
-            s.level = level;
+            s.level = level, s.even = even;
             for (auto& p : e.parts) {
                 Sums own;
                 if (p.job < 0) p.addTo(own, now);
@@ -117,20 +118,29 @@ struct Tree {
             s.shortage = toward(s.shortage, is(isShort), Part::over(0.5));
         }
         if (!transcribes) return;
-        printf("%.1f beat %f %d\n", now, level[0], isShort[0] != 0);
-        for (auto& n : nodes) printf("%.1f wants %d %f %f %d %d\n", now, n.number, n.want[0], n.extra[0], n.worthRaise(now, n.share)[0] != 0, n.worthCut(now)[0] != 0);
+        printf("%.1f beat %f %d %f\n", now, level[0], isShort[0] != 0, even);
+        for (auto& n : nodes) printf("%.1f wants %d %f %f %d %d %f\n", now, n.number, n.want[0], n.extra[0], n.worthRaise(now, n.share)[0] != 0, n.worthCut(now)[0] != 0, n.keeps[0]);
         for (auto& p : enclaves[0].parts) printf("%.1f settles %d %f\n", now, static_cast<Device*>(p.members[0])->number, p.want[0]);
     }
 
     // pour finds the shares.
     void pour(float budget) {
-        needs.clear();
-        for (auto& n : nodes) {
-            Vec rate = 1 + n.extra, want = least(n.want, rate), peak = most(n.peak, want);
-            needs.insert(needs.end(), {{n.tier, want, rate}, {peakTier, peak - want, rate}, {spareTier, 1 - peak, rate}});
+        even = std::min(budget / l.nodes, 1.f), budget *= 0.9995f, level = all(0);
+        for (float more = 4; more > 0.0008; more /= 2) {
+            Vec taken = {}, tried = level + more;
+            for (auto& n : nodes) taken += shareAt(n, tried);
+            level = (taken <= budget) & (tried <= float(tiers)) ? tried : level;
         }
-        level = fill(needs, tiers, all(0.999f * budget));
-        for (int i = 0; i < l.nodes; i++) nodes[i].share = needs[3 * i].at(level) + needs[3 * i + 1].at(level) + needs[3 * i + 2].at(level);
+        Vec taken = all(1e-6);
+        for (auto& n : nodes) n.share = shareAt(n, level), taken += n.share;
+        for (auto& n : nodes) n.share *= least(budget / taken, 1.f);
+    }
+
+    Vec shareAt(const Device& n, Vec level) const {
+        Vec rate = 1 + n.extra, want = least(n.want, rate), peak = most(n.peak, want);
+        Vec own = clamp((level - float(n.tier)) * rate, least(n.keeps * even, want), want);
+        Vec beyond = level < float(spareTier) ? least(want + (level - float(peakTier)) * rate, peak) : least(peak + (level - float(spareTier)) * rate, 1.f);
+        return level < float(peakTier) ? own : beyond;
     }
 
     // weigh finds the raises that are worth their writes, and makes the cuts that those need.
@@ -150,14 +160,14 @@ struct Tree {
         cut(tick, missing, false);
     }
 
-    // cut makes the largest cuts, until they free some watts. Those of like sizes are made before the root can answer. A lowering's are not paid for.
+    // cut makes the largest cuts, until they free some watts. Those of like sizes are made before the root can answer. A lowering's leave no debts.
     void cut(int tick, Vec missing, bool paid) {
         if (isShort = missing > 0; !any(isShort)) return;
         needs.clear();
         for (auto& n : nodes) {
             Vec above = most(n.setting - n.share, 0.f);
             if (paid) above = n.worthCut(tick * dt) & ~n.isWriting(tick) ? above : all(0);
-            needs.push_back({0, above, paid ? most(above * n.terms->depth, least(n.setting, 0.003f) * is(above > 0)) : above});
+            needs.push_back({0, above, paid ? most(above, least(n.setting, 0.003f) * is(above > 0)) : above});
         }
         Vec bar = {};
         for (float more = 0.5; more > 0.003; more /= 2) {
@@ -168,7 +178,7 @@ struct Tree {
         for (int i = 0; i < l.nodes; i++) {
             Mask goes = isShort & (needs[i].want > 0) & (needs[i].want >= (paid ? 0.85f * bar : bar));
             nodes[i].write(tick, goes, nodes[i].setting - needs[i].rate), missing -= is(goes) * needs[i].rate;
-            if (paid) nodes[i].budget.pay(tick * dt, goes), writes += is(goes);
+            nodes[i].budget.pay(tick * dt, paid ? goes : goes & (nodes[i].budget.credit(tick * dt) >= 1)), writes += is(goes);
         }
         isShort = missing > 0;
     }

@@ -62,6 +62,14 @@ func (b *Budget) credit(now clock.Time) float32 {
 	return float32((float64(now.Sub(b.unspentSince(now))) + advanced) / float64(b.period))
 }
 
+// advanced is 1 while the next half minute will earn few writes, since they were advanced, and 0 after the first minute.
+func (b *Budget) advanced(now clock.Time) float32 {
+	if !b.Begun() {
+		return 1
+	}
+	return clamp(2*float32(b.began.Add(time.Minute).Sub(now))/float32(time.Minute), 0, 1)
+}
+
 // unspentSince lets a node save up for nearly a minute, and for at least one cut.
 func (b *Budget) unspentSince(now clock.Time) clock.Time {
 	return max(b.paid, now.Add(-max(time.Minute-b.period, 2*b.period-1)))

@@ -24,20 +24,21 @@ const (
 	leeway          // how far that may be under its sustained demand
 	rise            // how quickly the want follows upwards
 	fall            // and downwards
+	hope            // how far it may want more than it has drawn, once it has fallen
+	keep            // the part of an even share that it has whatever its priority
 
 	tilting   // how far a node's tilt counts in its want
 	hastening // and in its share of too few watts
-	byPinned  // how far being pinned more often than the others counts as a tilt
 
-	raiseCost // the rest are the terms of a move
+	raiseCost // the rest make the terms of a move
 	cutCost
-	lastCost
+	lastRaise
+	lastCut
+	saving
 	reserve
+	patience
 	crumb
-	depth
 	evening
-
-	hope // how far it may want more than it has drawn, once it has fallen
 	levers
 )
 
@@ -85,6 +86,7 @@ func (j *job) think(now clock.Time, e *Enclave) {
 	j.past.note(&v, j.want, e)
 	j.foresee(now, &v, e)
 	pulls := j.pullLevers(now, &v, e)
+	pulls[keep] *= j.restlessness(now, e) * e.roomy
 	if j.began == 0 && j.key != 0 && j.past.read < settlingIn { // its first readings may be of a dip
 		pulls[fall] = 0
 	}
@@ -100,7 +102,13 @@ func (j *job) think(now clock.Time, e *Enclave) {
 	}
 }
 
-const signs = 16
+// restlessness is 1 while the job is young or others come and go. Watts that leave a node take a lap to return, and the level
+// would often have changed by then. It falls to 0 on a machine that stands still, so there the priorities are exact.
+func (j *job) restlessness(now clock.Time, e *Enclave) float32 {
+	return min(j.youth(now, e, 6)/2+10*e.turnover, 1)
+}
+
+const signs = 20
 
 func (j *job) pullLevers(now clock.Time, v *view, e *Enclave) (pulls [levers]float32) {
 	p, f, tier := &j.past, &j.forecast, float32(water.TierOf(j.priority))
@@ -108,8 +116,9 @@ func (j *job) pullLevers(now clock.Time, v *view, e *Enclave) (pulls [levers]flo
 	shown := [signs]float32{
 		2*squash(f[q80]-f[q15], 0.1) - 1, 2*f[inStep] - 1, 3*f[ending] - 1, 2*squash(e.turnover, 0.15) - 0.5,
 		j.youth(now, e, 1) - 0.5, 2*size - 1, 1 - tier, 2*v.pinned - 1,
-		coarse(p.gap), 2*squash(p.stuck, 0.5) - 0.5, 2*e.shortage - 0.5, v.credit/2 - 1.5,
+		coarse(p.gap), 2*squash(p.stuck, 0.5) - 0.5, v.credit/2 - 1.5,
 		2*squash(p.shareSwing, 0.1) - 0.7, fine(v.share - j.want), clamp(float32(e.machine.Level)-tier-1, -1, 1), coarse(p.usualShare - v.share),
+		2*p.longPinned - 1, j.youth(now, e, 5) - 1, coarse(v.setting - e.machine.Even), 2*squash(p.pinned, 0.1) - 1, 1.5*v.advanced - 0.5,
 	}
 	phase := sensed
 	if j.key == 0 {
@@ -152,10 +161,10 @@ func (j *job) follow(v *view, pulls *[levers]float32) {
 
 func (n *Node) publish(pulls *[levers]float32) {
 	j, t := n.job, &n.traits
-	more := t.tilt + 0.3*(pulls[byPinned]-0.5)*t.oftener
-	want := clamp(j.want+2*pulls[tilting]*more, n.lowestWant(), 1)
+	want := clamp(j.want+2*pulls[tilting]*t.tilt, n.lowestWant(), 1)
 	n.Want, n.Peak = n.watts(want), n.watts(clamp(j.forecast[q80]+t.tilt, want, 1))
-	n.Extra = clamp(more*2*pulls[hastening]/max(j.forecast[q80], 0.3), -mostTilt, mostTilt)
+	n.Extra = clamp(t.tilt*2*pulls[hastening]/max(j.forecast[q80], 0.3), -mostTilt, mostTilt)
+	n.Keeps = pulls[keep] * (1 + n.Extra)
 	if j.key != 0 && j.past.known {
 		n.former = j.forecast[q55]
 	}

@@ -16,6 +16,7 @@ const clearly = 0.04
 type Node struct {
 	Want, Peak power.Watts
 	Extra      float32 // as in allocate.Need
+	Keeps      float32 // the part of an even share that it should have whatever its priority, as far as it wants that
 
 	Setting, Share power.Watts // the owner keeps these up to date
 	Budget         Budget

@@ -84,12 +84,12 @@ func (r *replay) follow(words []string) {
 		r.nodes[int(x[0])].Hear(now, &wire.Report{Clock: now, Draw: watts(x[5]), Sensed: sensed})
 	case "beat":
 		r.next = 1
-		r.Update(now, Machine{Level: water.Level(x[0]), Nodes: len(r.nodes), Short: x[1] == 1})
+		r.Update(now, Machine{Level: water.Level(x[0]), Nodes: len(r.nodes), Short: x[1] == 1, Even: float32(x[2])})
 	case "settles": // the shares follow the trainer's wants, so a slight difference would otherwise grow
 		r.nodes[int(x[0])].job.want = float32(x[1])
 	case "wants":
 		n := &r.nodes[int(x[0])]
-		near := math.Abs(float64(n.Want-watts(x[1]))) < 0.005*replaySpan && math.Abs(float64(n.Extra)-x[2]) < 0.005
+		near := math.Abs(float64(n.Want-watts(x[1]))) < 0.005*replaySpan && math.Abs(float64(n.Extra)-x[2]) < 0.005 && math.Abs(float64(n.Keeps)-x[5]) < 0.01
 		if r.compared++; !near || n.WorthRaise(now, n.Share) != (x[3] == 1) || (n.Cut(now) > 0) != (x[4] == 1) {
 			r.differ++
 		}

@@ -15,6 +15,7 @@ type view struct {
 
 	// These are means in this enclave.
 	setting, share, credit float32
+	advanced               float32 // how far its budgets still repay their advances
 	scatter, persistence   float32 // how far its nodes' draws differ, and how far those differences last
 	top, bottom            float32 // its nodes' recent extremes, less its draw
 	uneven                 float32 // how far the moves to their shares differ
@@ -49,6 +50,7 @@ func (j *job) look(now clock.Time) (v view) {
 	each, seen := 1/float32(len(j.members)), float32(0)
 	for _, n := range j.members {
 		v.setting, v.share, v.credit = v.setting+each*n.part(n.Setting), v.share+each*n.part(n.Share), v.credit+each*n.Budget.credit(now)
+		v.advanced += each * n.Budget.advanced(now)
 		if t := &n.traits; v.seen > 0 && n.isSeen(now) {
 			seen, v.scatter, v.persistence = seen+1, v.scatter+abs(n.reading.draw-v.draw), v.persistence+abs(t.lead)
 			v.top, v.bottom = v.top+t.top-v.draw, v.bottom+t.bottom-v.draw

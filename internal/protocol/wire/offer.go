@@ -39,7 +39,8 @@ type Offer struct {
 	Allowance     Allowance // zero for no ramp
 	FloorsCounted uint64    // the ramp has counted the changes of floors up to this version of the roster; 0 if that is unknown
 
-	Nodes uint32 // in the whole cluster
+	Nodes uint32   // in the whole cluster
+	Even  Fraction // of its headroom, that each would have under an equal split; 0 unless some have budgets of writes
 }
 
 // Route implements Message.
@@ -66,6 +67,7 @@ func (m *Offer) fields(c *codec) {
 	c.watts(&m.Band)
 	c.watts(&m.Excess)
 	number(c, &m.Nodes)
+	number(c, &m.Even)
 }
 
 // PartOffer is a part's lease from its circuit. Its watts mean what an Offer's do.
