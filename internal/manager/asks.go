@@ -33,7 +33,7 @@ func (e *enclave) budgetAtLevel(now clock.Time, l *limit, byOffer power.Watts) p
 	if !e.asks || !l.pool.Shared() || !e.manager.leaderAnswers(now) {
 		return byOffer
 	}
-	if atLevel := l.pool.Taken(l.level); !l.OverOffered() || atLevel < byOffer || l.cutsCouldFit(now) {
+	if atLevel := l.pool.Taken(l.level); !l.overflows() || atLevel < byOffer || l.cutsCouldFit(now) {
 		return atLevel
 	}
 	return byOffer
@@ -68,24 +68,39 @@ func (e *enclave) forceCuts(now clock.Time) {
 		}
 	}
 	furthest := func(x, y *member) int { return cmp.Compare(y.aboveShare(), x.aboveShare()) }
-	if now.Sub(e.forced) > thrift.Deliberation && slices.ContainsFunc(e.limits, (*limit).OverOffered) { // one lowering may come in several offers
+	if now.Sub(e.forced) > thrift.Deliberation && slices.ContainsFunc(e.limits, (*limit).overflows) { // one lowering may come in several offers
 		e.forced, e.forcedBefore = now, e.forced
 	}
 	slices.SortStableFunc(able, furthest)
 	slices.SortStableFunc(unable, furthest)
 	for _, n := range able {
-		if (n.aboveShare() > 0 || lacking <= covered) && slices.ContainsFunc(n.limits, (*limit).OverOffered) {
+		if (n.aboveShare() > 0 || lacking <= covered) && slices.ContainsFunc(n.limits, (*limit).overflows) {
 			n.cutTo(now, min(n.share(), n.lease.Offer()-n.slightCut(now)))
 		}
 	}
 	for _, n := range unable {
-		if n.aboveShare() > 0 && slices.ContainsFunc(n.limits, (*limit).OverOffered) {
+		if n.aboveShare() > 0 && slices.ContainsFunc(n.limits, (*limit).overflows) {
 			n.lowered = n.lowered || slices.ContainsFunc(n.limits, func(l *limit) bool { return l.lowering })
 			if n.cutTo(now, n.share()); n.isBudgeted() && e.keepsForcing(now) {
 				n.cutTo(now, n.sent.headroom-n.slightCut(now))
 			}
 		}
 	}
+}
+
+// noteUnheardCuts finds what stuck nodes hold beyond their offers. The kernel would make room for that
+// by slight cuts of all the others, and so cost each of those a write at every step of a falling cap.
+func (l *limit) noteUnheardCuts() {
+	if l.unheard = 0; len(l.Stuck) > 0 && len(l.budgeted) > 0 {
+		for _, n := range l.members {
+			l.unheard += max(l.StuckWith(&n.lease)-n.lease.Offer(), 0)
+		}
+	}
+}
+
+// overflows reports whether the kernel would lower the nodes' offers.
+func (l *limit) overflows() bool {
+	return l.OverOffered() || l.unheard > 0 && l.NodesOffers()+l.unheard > l.Offer()
 }
 
 // keepsForcing reports whether two cuts have lately been forced. More will most likely follow, as under a ramp.

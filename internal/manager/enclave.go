@@ -81,7 +81,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	e.ramp.band = o.Band
 	e.setRampRate(now, o.Ramp)
 	e.level, e.nodes, e.proving, e.tight, e.quick = o.Level, int(o.Nodes), o.Proving, o.Tight, o.Quick
-	e.loose, e.whole().even = o.Loose, min(o.Even.Float(), 1)
+	e.loose = o.Loose
 	e.followOffer(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce, Short: o.Short, Excess: o.Excess})
 	e.forgetStalePaces(now)
 	for _, p := range o.Parts {

@@ -166,7 +166,7 @@ func (e *enclave) pass(now clock.Time) {
 func (e *enclave) lower(now clock.Time) {
 	e.decideToAsk()
 	for _, l := range e.limits {
-		if l.Forfeit {
+		if l.noteUnheardCuts(); l.Forfeit {
 			l.promised = l.Offer()
 		}
 		budget := l.promised
@@ -179,7 +179,7 @@ func (e *enclave) lower(now clock.Time) {
 	e.spareKeepers(now)
 	hurried := false
 	for _, l := range e.limits {
-		if l.OverOffered() {
+		if l.overflows() {
 			l.pool.Hurry(now)
 			hurried = true
 		}

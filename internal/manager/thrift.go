@@ -9,7 +9,6 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/thrift"
-	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -37,7 +36,7 @@ type thriftyLimit struct {
 	short    bool        // as in wire.Offer. The root says so of a shared limit, and each pass of any other
 	lowering bool        // the root holds more than the limit has room for
 	lacks    power.Watts // the room that their raises need
-	even     float32     // as in wire.Offer. For a circuit, it is the enclave's part that is split
+	unheard  power.Watts // what stuck nodes hold beyond their offers
 	leaves   power.Watts // what the room leaves each of them lacking
 }
 
@@ -55,38 +54,12 @@ func (l *limit) findBudgeted() {
 
 // followThrift has this pass look at the budgeted nodes, if their wants have been renewed.
 func (e *enclave) followThrift(now clock.Time) {
-	all := e.whole()
-	if len(all.budgeted) == 0 {
-		return
+	renewed, due := e.thrift.Update(now, thrift.Machine{Ahead: e.manager.leaderAhead(), Level: e.level, Nodes: e.nodes, Short: e.whole().short})
+	if e.due = min(e.due, due); renewed {
+		for _, n := range e.whole().budgeted {
+			n.list()
+		}
 	}
-	crowded := slices.ContainsFunc(e.limits, func(l *limit) bool { return l.pool.Level() < water.Minimums })
-	renewed, due := e.thrift.Update(now, thrift.Machine{Ahead: e.manager.leaderAhead(), Level: e.level, Nodes: e.nodes, Short: all.short, Even: all.even, Crowded: crowded})
-	if e.due = min(e.due, due); !renewed {
-		return
-	}
-	for _, l := range e.limits[1:] {
-		l.even = float32(l.Offer()) / float32(max(l.most(), 1))
-	}
-	for _, n := range all.budgeted {
-		n.list()
-	}
-}
-
-// most returns the headroom that takes all the limit's nodes to their highest settings.
-func (l *limit) most() (sum power.Watts) {
-	for _, n := range l.members {
-		sum += n.lease.Most()
-	}
-	return sum
-}
-
-// keeps returns the headroom that the node has whatever its priority. That is a part of an equal split of its tightest limit.
-func (n *member) keeps() power.Watts {
-	even := float32(1)
-	for _, l := range n.limits {
-		even = min(even, l.even)
-	}
-	return power.Watts(n.thrift.Keeps * even * float32(n.lease.Most()))
 }
 
 // resumeWrites takes in a claim. The node's writes under other managers count too, and one that is still landing is not undone.

@@ -97,7 +97,7 @@ func (n *member) need(most power.Watts) allocate.Need {
 	need := allocate.Need{Priority: n.Priority, Span: max(n.Range.Span(), 1), Want: n.want() - n.Floor, Most: n.usableAtPace(most)}
 	need.Extra, need.Peak = n.estimate.Extra, n.estimate.Peak-n.Floor
 	if n.isBudgeted() {
-		need.Extra, need.Peak, need.Least = n.thrift.Extra, n.thrift.Peak-n.Floor, n.keeps()
+		need.Extra, need.Keeps, need.Peak = n.thrift.Extra, n.thrift.Keeps, n.thrift.Peak-n.Floor
 	}
 	return need
 }

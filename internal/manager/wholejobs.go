@@ -38,7 +38,7 @@ func (e *enclave) reportJobParts(now clock.Time) {
 			parts = append(parts, wire.JobPart{
 				Job: tag, Nodes: uint32(part.Nodes),
 				Want: wire.FractionOf(part.Want), Top: wire.FractionOf(part.Top), Draw: wire.FractionOf(part.Draw), Pinned: wire.FractionOf(part.Pinned),
-				Slack: wire.FractionOf(part.Slack), Unseen: wire.FractionOf(part.Unseen),
+				Slack: wire.FractionOf(part.Slack), Unseen: wire.FractionOf(part.Unseen), Lag: wire.FractionOf(part.Lag),
 			})
 		}
 	}
@@ -50,7 +50,10 @@ func (e *enclave) reportJobParts(now clock.Time) {
 func (e *enclave) receiveWholeJobs(now clock.Time, wholes wire.JobPartList) {
 	for _, w := range wholes {
 		if key, spans := e.jobParts.spanning[w.Job]; spans {
-			whole := estimate.Part{Nodes: int(w.Nodes), Want: w.Want.Float(), Top: w.Top.Float(), Draw: w.Draw.Float(), Pinned: w.Pinned.Float(), Slack: w.Slack.Float(), Unseen: w.Unseen.Float()}
+			whole := estimate.Part{
+				Nodes: int(w.Nodes), Want: w.Want.Float(), Top: w.Top.Float(), Draw: w.Draw.Float(), Pinned: w.Pinned.Float(),
+				Slack: w.Slack.Float(), Unseen: w.Unseen.Float(), Lag: w.Lag.Float(),
+			}
 			e.wants.Hear(now, key, whole)
 			e.thrift.Hear(now, key, whole)
 			e.dirty = true

@@ -180,7 +180,6 @@ func (e *enclave) sendOffer(now clock.Time, why offers.Reason) {
 	t.offer = e.lease.Send(now, t.addr, why, wire.Offer{
 		Inspect: e.inspect(now), Proving: t.evidence.waits(), Tight: l.cap.tight, Quick: l.cap.someQuick, Loose: l.isLoose(), FloorsCounted: e.countedNow().Roster,
 		Ramp: l.rampPerNode(), Band: l.ramp.band.perNode, Ramping: l.ramp.binds, Allowance: l.allowanceToKeep(), Nodes: uint32(l.state.NodeCount()),
-		Even: l.cap.even,
 	})
 	e.sendPaces(now)
 	t.offered = cmp.Or(t.offered, now)

@@ -19,7 +19,6 @@ type budget struct {
 	claims    []allocate.Claim // one for each line; kept only for the cap
 	asks      []allocate.Ask   // scratch space
 	asked     power.Watts      // what the lines would take together, if any asks; else 0
-	even      wire.Fraction    // as in wire.Offer; kept only for the cap
 	tightness                  // kept only for the cap
 }
 
@@ -105,9 +104,6 @@ func (b *budget) gather(now clock.Time) {
 func (b *budget) divide(watts power.Watts, top water.Level) {
 	b.Level = allocate.Divide(b.claims, watts, b.Level, top)
 	b.Scarce = allocate.Scarce(b.claims, b.Level, b.Scarce)
-	if b.even = 0; b.someBudget {
-		b.even = wire.FractionOf(allocate.Even(b.claims, watts))
-	}
 }
 
 // aimAtShares follows divide. A line whose wants are unknown keeps its offer.

@@ -27,10 +27,10 @@ type jobSums struct {
 	recounted clock.Time
 }
 
-// jobSum has the sums of a job's parts, each weighted by its nodes. Its top falls only at a recount.
+// jobSum has the sums of a job's parts, each weighted by its nodes. Its top and its lag fall only at a recount.
 type jobSum struct {
 	nodes, want, draw, pinned, slack, unseen int64
-	top                                      wire.Fraction
+	top, lag                                 wire.Fraction
 }
 
 // with adds a part, or with a sign of -1 takes it out again.
@@ -38,13 +38,13 @@ func (s jobSum) with(p wire.JobPart, sign int64) jobSum {
 	n := sign * int64(p.Nodes)
 	return jobSum{
 		s.nodes + n, s.want + n*int64(p.Want), s.draw + n*int64(p.Draw), s.pinned + n*int64(p.Pinned),
-		s.slack + n*int64(p.Slack), s.unseen + n*int64(p.Unseen), max(s.top, p.Top),
+		s.slack + n*int64(p.Slack), s.unseen + n*int64(p.Unseen), max(s.top, p.Top), max(s.lag, p.Lag),
 	}
 }
 
 func (s jobSum) asPart(job uint32) wire.JobPart {
 	mean := func(sum int64) wire.Fraction { return wire.Fraction((sum + s.nodes/2) / max(s.nodes, 1)) }
-	return wire.JobPart{Job: job, Nodes: uint32(s.nodes), Want: mean(s.want), Draw: mean(s.draw), Top: s.top, Pinned: mean(s.pinned), Slack: mean(s.slack), Unseen: mean(s.unseen)}
+	return wire.JobPart{Job: job, Nodes: uint32(s.nodes), Want: mean(s.want), Draw: mean(s.draw), Top: s.top, Pinned: mean(s.pinned), Slack: mean(s.slack), Unseen: mean(s.unseen), Lag: s.lag}
 }
 
 func (s *jobSums) count(parts wire.JobPartList, sign int64) {

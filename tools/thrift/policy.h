@@ -3,7 +3,7 @@
 #include "lesson.h"
 #include "network.h"
 
-enum Phase { sensed, blind, jobless, phaseCount };
+enum Phase { sensed, blind, idling, stray, phaseCount };
 // A job's network gives four quantiles of its demand once a move has landed, and a high one of the lowest demand of that time.
 // Then come the odds that it is synchronous and that it ends soon, and the mean.
 enum Forecast { q15, q35, q55, q80, sustained, inStep, ending, expected, forecasts };
@@ -18,27 +18,27 @@ enum Lever {
 };
 enum Sign {
     width, synchronous, endsSoon, churn, young, large, ranking, held, lacking, lingering,
-    savings, restless, satisfied, plenty, belowUsual, steady, lasting, aboveEven, touched, advanced, signs
+    savings, restless, satisfied, plenty, belowUsual, steady, lasting, rich, touched, advanced, signs
 };
 
 // These are the signs that each lever heeds. With all of them, the noise of training outweighed what they told.
 inline const std::vector<int> heeds[leverCount] = {
     {width, synchronous, large, held, ranking, churn, plenty, young, endsSoon, satisfied, lingering, steady, lasting},  // boldness
-    {width, synchronous, held, plenty, large, young, touched, aboveEven},  // margin
+    {width, synchronous, held, plenty, large, young, touched, rich},  // margin
     {synchronous, large, held, width, ranking},  // leeway
     {width, held},  // rise
     {width, young, churn, synchronous, held, savings},  // fall
     {synchronous, large, ranking, plenty},  // hope
-    {synchronous, churn, young, endsSoon, large, restless, ranking},  // keep
+    {synchronous, churn, young, endsSoon, large, restless},  // keep
     {held, savings},  // tilting
     {synchronous, churn},  // hastening
     {young, large, lacking, belowUsual, savings, restless, synchronous},  // raiseCost
-    {young, restless, synchronous, held, aboveEven, savings},  // cutCost
-    {churn, synchronous, large, aboveEven},  // lastRaise
-    {churn, synchronous, aboveEven, satisfied},  // lastCut
+    {young, restless, synchronous, held, rich, savings},  // cutCost
+    {churn, synchronous, large, rich},  // lastRaise
+    {churn, synchronous, rich, satisfied},  // lastCut
     {advanced, churn},  // saving
-    {aboveEven, satisfied, advanced},  // reserve
-    {lacking, aboveEven},  // patience
+    {rich, satisfied, advanced},  // reserve
+    {lacking, rich},  // patience
     {young, large, savings},  // crumb
     {synchronous, savings},  // evening
 };
@@ -60,7 +60,7 @@ struct Weights {
 };
 
 constexpr float lap = 11, beat = 1, period = 10;  // seconds
-constexpr float leastWant = 0.03, restingWant = 0.01, leastClimb = 0.06, unannounced = 0.9, mostTilt = 0.3, farApart = 0.1, spareWorth = 0.5, settlingIn = 0.6;
+constexpr float leastWant = 0.03, restingWant = 0.01, leastClimb = 0.06, unannounced = 0.9, mostTilt = 0.3, farApart = 0.1, farBehind = 0.15, spareWorth = 0.5, settlingIn = 0.6;
 
 // Budget counts a node's writes from time zero.
 struct Budget {
@@ -113,10 +113,10 @@ struct Node {
         return (to - setting >= 0.003f) & ~spare & affords(split - setting + spareWorth * (to - split) + terms->evening * clamp(-ahead(), 0.f, to - setting), cost, terms->lastRaise, budget.credit(now));
     }
 
-    Mask worthCut(float now) const { return (share < setting) & affords(setting - share + terms->evening * clamp(ahead(), 0.f, setting - share), terms->cut, terms->lastCut, budget.credit(now) - terms->reserve); }
+    Mask worthCut(float now) const { return (share < setting) & affords(setting - share + terms->evening * clamp(ahead(), 0.f, setting - share), terms->cut, terms->lastCut, budget.credit(now), terms->reserve); }
 
-    Mask affords(Vec worth, Vec cost, Vec last, Vec credit) const {
-        return (credit >= 1) & (worth >= cost + last * dearth(credit, terms->plenty));
+    Mask affords(Vec worth, Vec cost, Vec last, Vec credit, Vec reserve = all(0)) const {
+        return (credit >= 1) & (worth >= cost + last * dearth(credit - reserve, terms->plenty));
     }
 };
 
@@ -124,11 +124,12 @@ struct Node {
 struct Sums {
     float nodes = 0;
     Vec aim = {}, draw = {}, slack = {}, pinned = {}, seen = {};
+    Vec lag = {};
 };
 
 // Surroundings is what a job knows of its enclave and its machine.
 struct Surroundings {
-    float nodes = 0, turnover = 0, even = 0;
+    float nodes = 0, turnover = 0;
     Vec level = {}, shortage = {};
     Vec familiar = {}, usual = {}, variety = {};  // of the jobs that have ended
 };
@@ -164,11 +165,13 @@ struct Part {
         for (Node* n : members) {
             Vec seen = is(now < n->until);
             s.draw += seen * n->draw, s.slack += seen * (n->bound - n->draw), s.pinned += seen * n->pinned, s.seen += seen;
+            s.lag = most(s.lag, seen * n->pinned * is(n->bound < n->share - farBehind) * (1 - n->bound));
         }
     }
 
     View look(float now, const Sums& whole) const {
-        Mask seen = whole.seen > 0.02f * whole.nodes;
+        Mask waits = (2 * whole.pinned < whole.seen) & (whole.draw + whole.slack > whole.seen * (1 - whole.lag + farBehind));
+        Mask seen = (whole.seen > 0.02f * whole.nodes) & ~waits;
         Vec over = seen ? 1 / (whole.seen + 1e-9f) : all(0), others = {};
         View v{seen ? whole.draw * over : want, whole.slack * over, whole.pinned * over, is(seen) * whole.seen / whole.nodes, whole.aim / whole.nodes, whole.nodes};
         float each = 1.f / members.size();
@@ -233,7 +236,7 @@ struct Part {
             all(youth(now, 1) - 0.5f), all(2 * std::sqrt(v.nodes / s.nodes) - 1), all(1 - tier), 2 * v.pinned - 1,
             coarse(gap), 2 * squash(stuck, 0.5) - 0.5f, v.credit / 2 - 1.5f,
             2 * squash(shareSwing, 0.1) - 0.7f, fine(v.share - want), clamp(s.level - float(tier) - 1, -1.f, 1.f), coarse(usualShare - v.share),
-            2 * longPinned - 1, all(youth(now, 5) - 1), coarse(v.setting - s.even), 2 * squash(pinned, 0.1) - 1, all(1.5f * std::clamp(2 - now / 30, 0.f, 1.f) - 0.5f),
+            2 * longPinned - 1, all(youth(now, 5) - 1), coarse(v.setting - 0.55f), 2 * squash(pinned, 0.1) - 1, all(1.5f * std::clamp(2 - now / 30, 0.f, 1.f) - 0.5f),
         };
     }
 
@@ -246,9 +249,10 @@ struct Part {
         for (int k : {q15, q35, q55, q80, sustained, expected}) forecast[k] = clamp(v.draw + forecastUnit * forecast[k], 0.001f, 1.f);
         for (int k : {inStep, ending}) forecast[k] = clamp(forecast[k], 0.f, 1.f);
         Vec pulls[leverCount];
+        Mask strays = followed ? known & (most(longPeak, longPinned) > 0.05f) : ~Mask{};
         auto shown = signsOf(now, v, s);
         for (int i = 0; i < leverCount; i++) {
-            Vec sum = job < 0 ? w.levers.phases[jobless][i] : known ? w.levers.phases[sensed][i] : w.levers.phases[blind][i];
+            Vec sum = job < 0 ? (strays ? w.levers.phases[stray][i] : w.levers.phases[idling][i]) : known ? w.levers.phases[sensed][i] : w.levers.phases[blind][i];
             for (int k : heeds[i]) sum += w.levers.links[i][k] * shown[k];
             pulls[i] = clamp(0.5f + 0.625f * squash(sum, 1), 0.f, 1.f);
         }
@@ -298,7 +302,7 @@ struct Part {
         Vec hastens = 2 * pulls[hastening] / most(forecast[q80], 0.3f);
         for (Node* n : members) {
             n->want = clamp(want + 2 * pulls[tilting] * n->tilt, n->lowestWant(), 1.f), n->extra = clamp(n->tilt * hastens, -mostTilt, mostTilt);
-            n->peak = clamp(forecast[q80] + n->tilt, n->want, 1.f), n->keeps = pulls[keep] * (1 + n->extra);
+            n->peak = clamp(forecast[q80] + n->tilt, n->want, 1.f), n->keeps = pulls[keep] * float(tier == low);
             if (job >= 0) n->former = known ? forecast[q55] : n->former;
         }
     }

@@ -20,7 +20,6 @@ struct Tree {
     std::vector<Enclave> enclaves;
     std::vector<Need> needs;
     Vec level = {}, writes = {};
-    float even = 0;
     Mask isShort = {};
     bool transcribes = false;  // prints what the first lane's policy is told and answers, for a test of the product
 
@@ -57,7 +56,7 @@ struct Tree {
             p.members.push_back(&n), p.want += clamp(n.setting, leastWant, 1.f) / float(members.size());
         }
         Sums own;
-        p.usualShare = p.aim = p.want, p.addTo(own, now), e.around.nodes = l.nodes, e.around.even = even;
+        p.usualShare = p.aim = p.want, p.addTo(own, now), e.around.nodes = l.nodes;
         p.think(now, own, e.around, weights, teacher);
     }
 
@@ -107,7 +106,7 @@ struct Tree {
                 if (p.job >= 0) p.addTo(wholes[p.job], now);
         for (auto& e : enclaves) {
             Surroundings& s = e.around;
-            s.level = level, s.even = even;
+            s.level = level;
             for (auto& p : e.parts) {
                 Sums own;
                 if (p.job < 0) p.addTo(own, now);
@@ -118,27 +117,25 @@ struct Tree {
             s.shortage = toward(s.shortage, is(isShort), Part::over(0.5));
         }
         if (!transcribes) return;
-        printf("%.1f beat %f %d %f\n", now, level[0], isShort[0] != 0, even);
+        printf("%.1f beat %f %d\n", now, level[0], isShort[0] != 0);
         for (auto& n : nodes) printf("%.1f wants %d %f %f %d %d %f\n", now, n.number, n.want[0], n.extra[0], n.worthRaise(now, n.share)[0] != 0, n.worthCut(now)[0] != 0, n.keeps[0]);
         for (auto& p : enclaves[0].parts) printf("%.1f settles %d %f\n", now, static_cast<Device*>(p.members[0])->number, p.want[0]);
     }
 
     // pour finds the shares.
     void pour(float budget) {
-        even = std::min(budget / l.nodes, 1.f), budget *= 0.9995f, level = all(0);
+        level = all(0);
         for (float more = 4; more > 0.0008; more /= 2) {
             Vec taken = {}, tried = level + more;
             for (auto& n : nodes) taken += shareAt(n, tried);
-            level = (taken <= budget) & (tried <= float(tiers)) ? tried : level;
+            level = (taken <= 0.9995f * budget) & (tried <= float(tiers)) ? tried : level;
         }
-        Vec taken = all(1e-6);
-        for (auto& n : nodes) n.share = shareAt(n, level), taken += n.share;
-        for (auto& n : nodes) n.share *= least(budget / taken, 1.f);
+        for (auto& n : nodes) n.share = shareAt(n, level);
     }
 
-    Vec shareAt(const Device& n, Vec level) const {
+    static Vec shareAt(const Device& n, Vec level) {
         Vec rate = 1 + n.extra, want = least(n.want, rate), peak = most(n.peak, want);
-        Vec own = clamp((level - float(n.tier)) * rate, least(n.keeps * even, want), want);
+        Vec own = least(most(level - float(n.tier), n.keeps * clamp(level - float(normal), 0.f, 1.f)) * rate, want);
         Vec beyond = level < float(spareTier) ? least(want + (level - float(peakTier)) * rate, peak) : least(peak + (level - float(spareTier)) * rate, 1.f);
         return level < float(peakTier) ? own : beyond;
     }

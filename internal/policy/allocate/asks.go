@@ -48,14 +48,6 @@ func Ration(all []Ask, budget power.Watts, even bool) (sum power.Watts, short bo
 	return kept + raises, short
 }
 
-// Even returns the part of its headroom that each node of some divided claims would have, if they split a budget equally.
-func Even(claims []Claim, budget power.Watts) float32 {
-	for i := range claims {
-		budget -= claims[i].Fixed
-	}
-	return float32(budget) / float32(max(movable(claims), 1))
-}
-
 func (a Ask) takes() power.Watts {
 	if a.Asks != 0 {
 		return a.Asks

@@ -40,6 +40,10 @@ func (h *histogram) count(n *need, sign int64) {
 		h.minimums().add(least, n.least, sign)
 		own.add(least, n.span, -sign)
 	}
+	if kept := n.kept(n.span); kept != 0 { // likewise
+		h.tier(water.TierNormal).add(min(kept, n.want), kept, sign)
+		own.add(min(kept, n.want), n.span, -sign)
+	}
 }
 
 func (h *histogram) curve(c *water.Curve) {

@@ -25,7 +25,7 @@ func (n *need) driftFrom(old *need) Drift {
 	furthest := max(n.most, old.most)
 	if n.tier == old.tier && n.least == old.least {
 		apart := func(x, y int32) int32 { return max(x-y, y-x) }
-		furthest = max(apart(n.want, old.want), apart(n.peak, old.peak), apart(n.most, old.most)) + apart(n.span, old.span)
+		furthest = max(apart(n.want, old.want), apart(n.peak, old.peak), apart(n.most, old.most)) + apart(n.span, old.span) + apart(n.kept(n.span), old.kept(old.span))
 	}
 	return Drift{power.Watts(n.share - old.share), power.Watts(furthest)}
 }

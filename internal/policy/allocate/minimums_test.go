@@ -27,12 +27,31 @@ func TestMinimumsComeFirstAndGiveWayTogether(t *testing.T) {
 	}
 }
 
+func TestALowNodeKeepsPartOfANormalShare(t *testing.T) {
+	needs := []Need{
+		{Priority: power.High, Span: span, Want: 1000, Most: span, Keeps: 0.5},
+		{Priority: power.Normal, Span: span, Want: span, Most: span, Keeps: 0.5},
+		{Priority: power.Low, Span: span, Want: span, Most: span, Keeps: 0.5},
+		{Priority: power.Low, Span: span, Want: span, Most: span},
+	}
+	for budget, want := range map[power.Watts][]power.Watts{
+		800: {800, 0, 0, 0}, 2500: {1000, 1000, 500, 0}, 1300 + span*3/2: {1000, span, span / 2, 300}, 3400 + span: {1000, span, 1200, 1200},
+	} {
+		for i, share := range Share(needs, budget) {
+			if max(share-want[i], want[i]-share) > part(span, 2*finestStep) {
+				t.Errorf("of %v, node %d gets %v; want %v", budget, i, share, want[i])
+			}
+		}
+	}
+}
+
 func TestTheCurveTellsTheRootOfMinimums(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p, nodes := &Pool{stepless: true}, rapid.IntRange(1, 64).Draw(t, "nodes")
 		for place := range nodes {
 			n := drawNeed(t)
 			n.Least = power.Watts(rapid.IntRange(-span, span).Draw(t, "least"))
+			n.Keeps = rapid.Float32Range(0, 1).Draw(t, "keeps")
 			p.Add(place, nodes, 0).Set(n)
 		}
 		for knot := range water.TierPeak * water.KnotsPerTier {

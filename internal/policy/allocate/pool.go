@@ -18,6 +18,7 @@ type Need struct {
 	Most     power.Watts // takes it to its highest setting
 	Least    power.Watts // its job's minimum, which counts as far as it is wanted
 	Extra    float32     // the fraction by which it rises faster than others towards its want
+	Keeps    float32     // if its priority is low and it has no minimum, it rises with the normal nodes, at this part of their pace
 }
 
 // Share returns what each node gets of a budget once nothing moves any more.
@@ -133,6 +134,9 @@ func (s Seat) Set(to Need) {
 	n.span, n.tier = int32(span), water.TierOf(to.Priority)
 	n.want, n.peak, n.most = int32(want), int32(min(max(to.Peak, to.Want, 0), most)), int32(most)
 	n.least = int32(min(max(to.Least, 0), most))
+	if n.keeps = 0; n.tier == water.TierLow && n.least == 0 {
+		n.keeps = uint8(min(max(to.Keeps, 0), 1) * math.MaxUint8)
+	}
 	n.share = p.line.share(n)
 	if *n == old {
 		return

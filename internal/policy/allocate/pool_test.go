@@ -64,7 +64,7 @@ func TestNoPointOfACurveMovesFurtherThanItsDrift(t *testing.T) {
 		case 1:
 			rack.SetRoot(r.IntN(2) == 0, 0)
 		default:
-			need := Need{Priority: power.Priority(r.IntN(3)), Span: 2000, Want: watts(2000), Peak: watts(2000), Most: 2000 - 500*watts(2), Least: 300 * watts(2), Extra: float32(r.IntN(3)-1) / 8}
+			need := Need{Priority: power.Priority(r.IntN(3)), Span: 2000, Want: watts(2000), Peak: watts(2000), Most: 2000 - 500*watts(2), Least: 300 * watts(2), Keeps: float32(r.IntN(3)) / 3, Extra: float32(r.IntN(3)-1) / 8}
 			seats[r.IntN(nodes)].Set(need)
 		}
 		if moved, bound := enclave.Curve().Distance(&curve), enclave.Drift().Anywhere-drift.Anywhere; moved > bound+1 { // knots are rounded

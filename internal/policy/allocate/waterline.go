@@ -15,7 +15,11 @@ type need struct {
 	place                  int32  // in the enclave
 	dither                 uint16 // when it takes its turn at a step
 	tier                   uint8
+	keeps                  uint8 // in 256ths
 }
+
+// kept returns what the node has, while a normal node like it has some watts.
+func (n *need) kept(normal int32) int32 { return int32(int64(normal) * int64(n.keeps) >> 8) }
 
 // whole is a node's range, in the fixed point that a waterline uses.
 const whole = 1 << 16
@@ -50,10 +54,12 @@ func (p *Pool) lineAt(l water.Level) waterline {
 func (w *waterline) share(n *need) int32 {
 	var share int32
 	switch {
+	case w.tier == water.TierNormal && n.keeps != 0:
+		share = min(n.kept(w.depth(n)), n.want)
 	case w.tier < n.tier:
 		share = w.minimum(n)
 	case w.tier == n.tier:
-		share = max(min(w.depth(n), n.want), w.minimum(n))
+		share = max(min(max(w.depth(n), n.kept(n.span)), n.want), w.minimum(n))
 	case w.tier < water.TierPeak:
 		share = n.want
 	case w.tier == water.TierPeak:

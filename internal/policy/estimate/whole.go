@@ -18,7 +18,7 @@ type Part struct {
 	Want, Draw, Pinned float32 // means over the nodes
 	Top                float32 // the highest Want of any enclave's part
 
-	Slack, Unseen float32 // as in wire.JobPart
+	Slack, Unseen, Lag float32 // as in wire.JobPart
 }
 
 // others is what a job knows of its nodes in other enclaves.

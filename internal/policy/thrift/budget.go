@@ -72,7 +72,20 @@ func (b *Budget) advanced(now clock.Time) float32 {
 
 // unspentSince lets a node save up for nearly a minute, and for at least one cut.
 func (b *Budget) unspentSince(now clock.Time) clock.Time {
-	return max(b.paid, now.Add(-max(time.Minute-b.period, 2*b.period-1)))
+	return max(b.paid, now.Add(-b.mostSaved()))
+}
+
+func (b *Budget) mostSaved() time.Duration { return max(time.Minute-b.period, 2*b.period-1) }
+
+// wealth is the credit by which moves are priced. The prices were trained on a budget that saves up usualSavings
+// writes. A smaller one counts as that when it is full, or it could never afford a move.
+func (b *Budget) wealth(now clock.Time) float32 {
+	const usualSavings = 5
+	credit := b.credit(now)
+	if credit <= 1 {
+		return credit
+	}
+	return 1 + (credit-1)*max((usualSavings-1)*float32(b.period)/float32(b.mostSaved()-b.period), 1)
 }
 
 // Pay counts a write. A cut that a limit has forced may leave a debt, but of at most two writes.

@@ -23,7 +23,6 @@ type Enclave struct {
 	ended     int           // how many nodes' jobs have since the last
 	turnover  float32       // the share of its nodes whose jobs have lately ended in a lap
 	shortage  float32       // how often raises have lately found no watts
-	roomy     float32       // 0 when jobs' minimums have found none, and 1 long after
 
 	familiar       float32 // how much the next two rest on, from 0 to 1
 	usual, variety float32 // the demand of the jobs that have ended, and how far those differed
@@ -34,10 +33,7 @@ type Machine struct {
 	Ahead time.Duration // its leader's clock, less the manager's
 	Level water.Level
 	Nodes int
-	Short bool    // as in wire.Offer
-	Even  float32 // likewise
-	// Crowded says that the level under some limit is too low for all minimums, which count alike with what nodes keep.
-	Crowded bool
+	Short bool // as in wire.Offer
 }
 
 // beatsPerLap is how often a job's network runs while a move shows in the readings.
@@ -123,11 +119,10 @@ func (e *Enclave) Update(now clock.Time, m Machine) (renewed bool, due clock.Tim
 		return false, e.next
 	}
 	if e.next == 0 { // a shortage that another manager has left has lasted a while
-		e.shortage, e.roomy = is(m.Short), 1
+		e.shortage = is(m.Short)
 	}
 	const early = 50 * time.Millisecond // the two clocks' difference is not steady
 	e.next = now.Add(early + e.beat - time.Duration(uint64(now.Add(m.Ahead+early))%uint64(e.beat)))
-	e.roomy = toward(e.roomy, 1, e.over(5)) * is(!m.Crowded)
 	for _, j := range e.jobs {
 		j.think(now, e)
 	}

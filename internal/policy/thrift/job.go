@@ -11,9 +11,10 @@ import (
 
 // A job's phase says what is known of it.
 const (
-	sensed  = iota
-	blind   // it has started, and no reading shows it yet
-	jobless // it is one node with no job, which may yet run one unannounced
+	sensed = iota
+	blind  // it has started, and no reading shows it yet
+	idling // it is one node whose job has ended, and which may soon get another
+	stray  // it is one node that has had no announced job here, or that runs one unannounced
 	phases
 )
 
@@ -25,7 +26,7 @@ const (
 	rise            // how quickly the want follows upwards
 	fall            // and downwards
 	hope            // how far it may want more than it has drawn, once it has fallen
-	keep            // the part of an even share that it has whatever its priority
+	keep            // the part of a normal job's share that it keeps, if its priority is low
 
 	tilting   // how far a node's tilt counts in its want
 	hastening // and in its share of too few watts
@@ -86,7 +87,7 @@ func (j *job) think(now clock.Time, e *Enclave) {
 	j.past.note(&v, j.want, e)
 	j.foresee(now, &v, e)
 	pulls := j.pullLevers(now, &v, e)
-	pulls[keep] *= j.restlessness(now, e) * e.roomy
+	pulls[keep] *= j.restlessness(now, e)
 	if j.began == 0 && j.key != 0 && j.past.read < settlingIn { // its first readings may be of a dip
 		pulls[fall] = 0
 	}
@@ -118,12 +119,15 @@ func (j *job) pullLevers(now clock.Time, v *view, e *Enclave) (pulls [levers]flo
 		j.youth(now, e, 1) - 0.5, 2*size - 1, 1 - tier, 2*v.pinned - 1,
 		coarse(p.gap), 2*squash(p.stuck, 0.5) - 0.5, v.credit/2 - 1.5,
 		2*squash(p.shareSwing, 0.1) - 0.7, fine(v.share - j.want), clamp(float32(e.machine.Level)-tier-1, -1, 1), coarse(p.usualShare - v.share),
-		2*p.longPinned - 1, j.youth(now, e, 5) - 1, coarse(v.setting - e.machine.Even), 2*squash(p.pinned, 0.1) - 1, 1.5*v.advanced - 0.5,
+		2*p.longPinned - 1, j.youth(now, e, 5) - 1, coarse(v.setting - 0.55), 2*squash(p.pinned, 0.1) - 1, 1.5*v.advanced - 0.5,
 	}
 	phase := sensed
-	if j.key == 0 {
-		phase = jobless
-	} else if !p.known {
+	switch {
+	case j.key == 0 && (!j.followed || p.known && max(p.longPeak, p.longPinned) > 0.05):
+		phase = stray
+	case j.key == 0:
+		phase = idling
+	case !p.known:
 		phase = blind
 	}
 	for i := range pulls {
@@ -164,7 +168,7 @@ func (n *Node) publish(pulls *[levers]float32) {
 	want := clamp(j.want+2*pulls[tilting]*t.tilt, n.lowestWant(), 1)
 	n.Want, n.Peak = n.watts(want), n.watts(clamp(j.forecast[q80]+t.tilt, want, 1))
 	n.Extra = clamp(t.tilt*2*pulls[hastening]/max(j.forecast[q80], 0.3), -mostTilt, mostTilt)
-	n.Keeps = pulls[keep] * (1 + n.Extra)
+	n.Keeps = pulls[keep] * is(j.priority == power.Low)
 	if j.key != 0 && j.past.known {
 		n.former = j.forecast[q55]
 	}

@@ -27,7 +27,7 @@ type terms struct {
 	raise, cut         float32 // what a move must be worth
 	lastRaise, lastCut float32 // and how much more, if it takes the node's last write
 	plenty             float32 // the writes in hand from which nothing of that is added
-	reserve            float32 // the writes that a cut must leave, so that the node can soon rise again
+	reserve            float32 // the writes that a cut counts as spent already, so that the node can soon rise again
 	crumb              float32 // the least part of a raise that is made while the rest is missing
 	// A parallel job gains nothing from watts that only some of its nodes have. So the part of a move
 	// that brings a node towards the mean setting of its peers counts evening times more.
@@ -63,23 +63,23 @@ func (n *Node) WorthRaise(now clock.Time, to power.Watts) bool {
 	if !n.hasMargin(from) && n.hasMargin(n.part(to)) {
 		cost = 0
 	}
-	credit := n.Budget.credit(now)
+	credit := n.Budget.wealth(now)
 	if cost > 0 && n.Setting >= max(n.Peak, n.Want) && credit < plenty { // or an idle machine would spend its writes on spare watts
 		return false
 	}
-	return n.affords(wanted-from+spareWorth*(n.part(to)-wanted)+n.job.terms.evening*clamp(-n.ahead(), 0, n.part(to)-from), cost, n.job.terms.lastRaise, credit)
+	return n.affords(wanted-from+spareWorth*(n.part(to)-wanted)+n.job.terms.evening*clamp(-n.ahead(), 0, n.part(to)-from), cost, n.job.terms.lastRaise, credit, 0)
 }
 
 // IsCrumb reports whether a raise to some setting leaves the node too far under its Share to be made yet. Its last write must bring most of the way.
 func (n *Node) IsCrumb(now clock.Time, to power.Watts) bool {
 	from := n.part(n.Setting)
-	return n.part(to)-from < max(n.job.terms.crumb, 0.8*dearth(max(n.Budget.credit(now)-0.5, 1), plenty))*min(n.part(n.Share)-from, 0.4)
+	return n.part(to)-from < max(n.job.terms.crumb, 0.8*dearth(max(n.Budget.wealth(now)-0.5, 1), plenty))*min(n.part(n.Share)-from, 0.4)
 }
 
 // Cut returns the watts that the node should give up, if another waits for them. It is 0 if that is not worth a write now.
 func (n *Node) Cut(now clock.Time) power.Watts {
 	t, size := &n.job.terms, n.part(n.Setting)-n.part(n.Share)
-	if n.Share >= n.Setting || !n.affords(size+t.evening*clamp(n.ahead(), 0, size), t.cut, t.lastCut, n.Budget.credit(now)-t.reserve) {
+	if n.Share >= n.Setting || !n.affords(size+t.evening*clamp(n.ahead(), 0, size), t.cut, t.lastCut, n.Budget.wealth(now), t.reserve) {
 		return 0
 	}
 	return power.Watts(math.Ceil(float64(max(size, leastCost) * float32(n.span.Span()))))
@@ -88,13 +88,13 @@ func (n *Node) Cut(now clock.Time) power.Watts {
 // LeastForced returns the least that a forced cut should take. A meter or a ramp brings small cuts all the
 // time, and those would otherwise cost every node a write. The fewer it has in hand, the more it gives at once.
 func (n *Node) LeastForced(now clock.Time) power.Watts {
-	return power.Watts((0.02 + 0.13*dearth(max(n.Budget.credit(now), 1), plenty)) * float32(n.span.Span()))
+	return power.Watts((0.02 + 0.13*dearth(max(n.Budget.wealth(now), 1), plenty)) * float32(n.span.Span()))
 }
 
 func (n *Node) ahead() float32 { return n.part(n.Setting) - n.job.terms.peers*(1+n.Extra) }
 
-func (n *Node) affords(worth, cost, last, credit float32) bool {
-	return credit >= 1 && worth >= cost+last*dearth(credit, n.job.terms.plenty)
+func (n *Node) affords(worth, cost, last, credit, reserve float32) bool {
+	return credit >= 1 && worth >= cost+last*dearth(credit-reserve, n.job.terms.plenty)
 }
 
 // dearth is 0 with plenty of writes in hand, and 1 with one.

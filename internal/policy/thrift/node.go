@@ -14,9 +14,8 @@ const clearly = 0.04
 
 // Node is what is known of one node's demand and writes. Its watts include its floor.
 type Node struct {
-	Want, Peak power.Watts
-	Extra      float32 // as in allocate.Need
-	Keeps      float32 // the part of an even share that it should have whatever its priority, as far as it wants that
+	Want, Peak   power.Watts
+	Extra, Keeps float32 // as in allocate.Need
 
 	Setting, Share power.Watts // the owner keeps these up to date
 	Budget         Budget

@@ -169,3 +169,36 @@ func TestTwoPartsOfAJobComeToOneWant(t *testing.T) {
 		t.Errorf("the parts' wants are %.3f of the range apart, and their nodes want %v and %v", apart, light.nodes[0].Want, heavy.nodes[0].Want)
 	}
 }
+
+// One node of eight awaits its raise, and the others wait for it at their barriers.
+func TestAJobThatWaitsForAStragglerKeepsItsWant(t *testing.T) {
+	r := newRig(6, 2900)
+	r.run(time.Minute, 2700)
+	for range 15 {
+		r.now = r.now.Add(time.Second)
+		for i := range r.nodes {
+			n, sensed := &r.nodes[i], wire.Sensed{Draw: 1500, Bound: 2700}
+			if n.Share = n.Want; i == 0 {
+				n.Setting, sensed = 1300, wire.Sensed{Draw: 1300, Bound: 1300, AtBound: true}
+			}
+			n.Hear(r.now, &wire.Report{Clock: r.now, Draw: sensed.Draw, Sensed: sensed})
+		}
+		r.Update(r.now, Machine{Level: 2.5, Nodes: 100})
+	}
+	if want := r.nodes[1].Want; want < 2600 {
+		t.Errorf("it wants %v", want)
+	}
+}
+
+func TestALowJobKeepsPartOfAShareOnlyWhileItIsYoung(t *testing.T) {
+	r := newRig(6, 2200)
+	for i := range r.members {
+		r.members[i].Priority = power.Low
+	}
+	r.start(8)
+	r.run(10*time.Second, 3000)
+	young := r.nodes[0].Keeps
+	if r.run(20*time.Minute, 3000); young < 0.15 || r.nodes[0].Keeps > 0.005 {
+		t.Errorf("it keeps %.3f, and later %.3f", young, r.nodes[0].Keeps)
+	}
+}

@@ -84,7 +84,7 @@ func (r *replay) follow(words []string) {
 		r.nodes[int(x[0])].Hear(now, &wire.Report{Clock: now, Draw: watts(x[5]), Sensed: sensed})
 	case "beat":
 		r.next = 1
-		r.Update(now, Machine{Level: water.Level(x[0]), Nodes: len(r.nodes), Short: x[1] == 1, Even: float32(x[2])})
+		r.Update(now, Machine{Level: water.Level(x[0]), Nodes: len(r.nodes), Short: x[1] == 1})
 	case "settles": // the shares follow the trainer's wants, so a slight difference would otherwise grow
 		r.nodes[int(x[0])].job.want = float32(x[1])
 	case "wants":

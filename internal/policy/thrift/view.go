@@ -29,11 +29,22 @@ func (j *job) part(now clock.Time) estimate.Part {
 	for _, n := range j.members {
 		if r := &n.reading; n.isSeen(now) {
 			p.Draw, p.Slack, p.Pinned = p.Draw+each*r.draw, p.Slack+each*(r.bound-r.draw), p.Pinned+each*is(r.pinned)
+			p.Lag = max(p.Lag, is(r.pinned && r.bound < n.part(n.Share)-farBehind)*(1-r.bound))
 		} else {
 			p.Unseen += each
 		}
 	}
 	return p
+}
+
+// farBehind is how far a straggler is under its share, and under the mean bound of its job.
+const farBehind = 0.15
+
+// waitsForStragglers reports whether the job's readings say nothing of its demand. While one node awaits its
+// raise, thousands may wait for it at their barriers. If those were cut for drawing little, each would then hold up the others.
+func waitsForStragglers(all *estimate.Part) bool {
+	seen := 1 - all.Unseen
+	return 2*all.Pinned < seen && all.Draw+all.Slack > seen*(1-all.Lag+farBehind)
 }
 
 func (j *job) look(now clock.Time) (v view) {
@@ -42,14 +53,14 @@ func (j *job) look(now clock.Time) (v view) {
 		all = j.part(now)
 	}
 	v.aim, v.nodes = all.Want, float32(all.Nodes)
-	if v.seen = 1 - all.Unseen; v.seen > 0.02 {
+	if v.seen = 1 - all.Unseen; v.seen > 0.02 && !waitsForStragglers(&all) {
 		v.draw, v.slack, v.pinned = all.Draw/v.seen, all.Slack/v.seen, min(all.Pinned/v.seen, 1)
 	} else {
 		v.seen, v.draw = 0, j.want
 	}
 	each, seen := 1/float32(len(j.members)), float32(0)
 	for _, n := range j.members {
-		v.setting, v.share, v.credit = v.setting+each*n.part(n.Setting), v.share+each*n.part(n.Share), v.credit+each*n.Budget.credit(now)
+		v.setting, v.share, v.credit = v.setting+each*n.part(n.Setting), v.share+each*n.part(n.Share), v.credit+each*n.Budget.wealth(now)
 		v.advanced += each * n.Budget.advanced(now)
 		if t := &n.traits; v.seen > 0 && n.isSeen(now) {
 			seen, v.scatter, v.persistence = seen+1, v.scatter+abs(n.reading.draw-v.draw), v.persistence+abs(t.lead)

@@ -95,12 +95,13 @@ type JobPart struct {
 	// Only nodes with budgets of writes have these.
 	Slack  Fraction // the mean of what they leave of their settings
 	Unseen Fraction // of the nodes, which have no reading and count as 0 in Draw, Slack and Pinned
+	Lag    Fraction // how far under its maximum the lowest node is, of those that are pinned far under their shares; 0 if none is
 }
 
 func (p *JobPart) fields(c *codec) {
 	number(c, &p.Job)
 	number(c, &p.Nodes)
-	for _, f := range [...]*Fraction{&p.Want, &p.Draw, &p.Top, &p.Pinned, &p.Slack, &p.Unseen} {
+	for _, f := range [...]*Fraction{&p.Want, &p.Draw, &p.Top, &p.Pinned, &p.Slack, &p.Unseen, &p.Lag} {
 		number(c, f)
 		c.bad = c.bad || *f > wholeFraction
 	}

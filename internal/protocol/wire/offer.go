@@ -39,8 +39,7 @@ type Offer struct {
 	Allowance     Allowance // zero for no ramp
 	FloorsCounted uint64    // the ramp has counted the changes of floors up to this version of the roster; 0 if that is unknown
 
-	Nodes uint32   // in the whole cluster
-	Even  Fraction // of its headroom, that each would have under an equal split; 0 unless some have budgets of writes
+	Nodes uint32 // in the whole cluster
 }
 
 // Route implements Message.
@@ -67,7 +66,6 @@ func (m *Offer) fields(c *codec) {
 	c.watts(&m.Band)
 	c.watts(&m.Excess)
 	number(c, &m.Nodes)
-	number(c, &m.Even)
 }
 
 // PartOffer is a part's lease from its circuit. Its watts mean what an Offer's do.

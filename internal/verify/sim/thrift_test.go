@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,8 +23,8 @@ jobs:
 events: [%s]
 `
 
-// playOnBudgets returns the scores and the high job's mean last setting. It judges every promise but reuse, which is an open bug on these devices.
-func playOnBudgets(t *testing.T, machine, events string) (scores audit.Scores, lastSetting int32) {
+// playOnBudgets returns the scores and the high job's mean last setting.
+func playOnBudgets(t *testing.T, machine, events string, excused ...audit.Key) (scores audit.Scores, lastSetting int32) {
 	t.Helper()
 	day := parse(t, fmt.Sprintf(jobsOnBudgets, machine, events))
 	record, _, err := Play(day, 1, nil)
@@ -35,7 +36,7 @@ func playOnBudgets(t *testing.T, machine, events string) (scores audit.Scores, l
 		t.Fatal(err)
 	}
 	for key, promise := range report.Promises {
-		if !promise.OK && key != audit.Reuse {
+		if !promise.OK && !slices.Contains(excused, key) {
 			t.Errorf("%s broke %v", key, promise.Violations[0])
 		}
 	}
@@ -94,7 +95,7 @@ func TestNoLoweringWaitsForABudget(t *testing.T) {
 	for i := range 9 {
 		events += fmt.Sprintf("{at: %ds, do: set_cap, cap: %dkW, expect: ok},", 5+5*i, 280-12*i)
 	}
-	scores, _ := playOnBudgets(t, "", events)
+	scores, _ := playOnBudgets(t, "", events, audit.Reuse) // the high job finds no node with a write in hand
 	if lower := scores.LowerMS; lower.N == 0 || lower.Max > 4200 {
 		t.Errorf("lowerings take %+v ms, and a write 2,000", lower)
 	}
@@ -105,7 +106,8 @@ func TestUntimedSeedsAreSafe(t *testing.T) {
 	for seed := uint64(FirstUntimedSeed); seed < FirstUntimedSeed+8; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if failure := Run(seed, Trace{}); failure != nil && failure.Check != "reuse" {
+			outOfWrites := seed == FirstUntimedSeed+2 // a known issue
+			if failure := Run(seed, Trace{}); failure != nil && (!outOfWrites || failure.Check != "reuse") {
 				t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
 			}
 		})
@@ -172,22 +174,59 @@ jobs:
 
 // Such cuts are outside the budget, but wear a device all the same.
 func TestACapThatFallsInSmallStepsCostsFewWrites(t *testing.T) {
-	t.Parallel()
-	events := ""
-	for i := range 120 {
-		events += fmt.Sprintf("{at: %ds, do: set_cap, cap: %d},", 1+i, 190_000-800*i)
-	}
-	day := parse(t, `
+	for name, fault := range map[string]string{
+		"with all nodes":                     "",
+		"beside one that has missed its cut": "{at: 1s, do: cut, target: n0009, for: 124s},",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			events := fault
+			for i := range 120 {
+				events += fmt.Sprintf("{at: %ds, do: set_cap, cap: %d},", 1+i, 190_000-800*i)
+			}
+			day := parse(t, `
 duration: 125s
-machine: {nodes: 64, cap: 191kW, enclave_size: 64, roots: 3, managers: 1, nodes_per_process: 16, device: redfish}
+machine: {nodes: 64, cap: 198kW, enclave_size: 64, roots: 3, managers: 1, nodes_per_process: 16, device: redfish}
 jobs: [{id: all, nodes: "n[0001-0064]", power: 3.1kW}]
 events: [`+events+`]`)
-	record, _, err := Play(day, 1, nil)
-	if err != nil {
-		t.Fatal(err)
+			record, _, err := Play(day, 1, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			report, err := audit.Judge(record)
+			if perMinute := report.Scores.ChangesPerS * 60 / 64; err != nil || !report.OK || perMinute > 6.5 || report.Scores.StrandedPct > 1 {
+				t.Errorf("%.1f writes a minute, %+v, %v, %v", perMinute, report.Scores, report.Err(), err)
+			}
+		})
 	}
-	report, err := audit.Judge(record)
-	if perMinute := report.Scores.ChangesPerS * 60 / 64; err != nil || !report.OK || perMinute > 6.5 || report.Scores.StrandedPct > 1 {
-		t.Errorf("%.1f writes a minute, %+v, %v, %v", perMinute, report.Scores, report.Err(), err)
+}
+
+// The high job's enclave waits for a raise when the cap falls. The large job's part there must not pay for that alone.
+func TestALoweringCutsAJobsPartsAlike(t *testing.T) {
+	t.Parallel()
+	for _, at := range []string{"23.5s", "26s"} {
+		day := parse(t, `
+duration: 30s
+machine: {nodes: 128, cap: 290kW, enclave_size: 64, roots: 3, managers: 2, nodes_per_process: 16, device: redfish}
+jobs:
+  - {id: light, nodes: "n[0001-0040]", power: 1.5kW, end: 20s}
+  - {id: urgent, nodes: "n[0001-0040]", power: 3kW, start: 20s, priority: high}
+  - {id: large, nodes: "n[0041-0128]", power: 3kW}
+events: [{at: `+at+`, do: set_cap, cap: 265kW, expect: ok}]`)
+		record, _, err := Play(day, 1, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lowest := [2]int32{3100, 3100}
+		for _, node := range day.Jobs[2].Nodes {
+			for _, row := range record.Settings.Rows[node-1] {
+				if part := (node - 1) / 64; row.TimeUS > record.Run.ZeroUS {
+					lowest[part] = min(lowest[part], row.Cap)
+				}
+			}
+		}
+		if lowest[0] < lowest[1]-200 {
+			t.Errorf("after a lowering at %s, its parts fall to %v W", at, lowest)
+		}
 	}
 }

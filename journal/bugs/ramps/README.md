@@ -39,3 +39,4 @@
 - [A successor evened nodes out while their floors fell](evening-out-under-a-falling-floor.md)
 - [A takeover spent watts that had left the ramp](takeover-spends-held-watts.md)
 - [The note on a hasty ramp understated its jump](hasty-ramp-note-omits-the-lead.md)
+- [Under a falling cap, one silent BMC wore all the others](silent-bmc-wears-the-rest.md)

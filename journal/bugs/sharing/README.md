@@ -60,3 +60,5 @@
 - [A node that obeyed its cuts early sank under its demand](early-obeyers-sink.md)
 - [A device that ignored its settings taught too high a gain](disobedience-taught-a-gain.md)
 - [A keeping node counted as stuck after an outage overtook its cut](outage-overtakes-a-cut.md)
+- [A lowering took one part of a job to its floor](lowering-floors-one-part.md)
+- [A few late nodes had a large job cut](stragglers-collapse-a-job.md)
