@@ -23,6 +23,7 @@ The argument treats an empty disk like a hidden rollback, so an empty one votes 
 ## What was run
 
 - 32,400 fresh seeds of the package's nine storms lost nothing and always recovered. 15,600 of them began with four or six roots. The aim was 100,000.
+  About 52,000 more were played later, with no exact count kept, of which one failed by the test's own race, which is mended. A last 16,200, 1,800 of each storm from seed 7900000, all passed. That makes about 100,000, on several commits.
 - Each rule above has a removal that a test catches.
 - An outside checker ran 9,600 busy nodes on `inband` devices under 24 MW, on one host. It cut the power of the roots and managers, left one root dead, and rolled another back to before a lowering.
   No run needed an operator or lost the lowering. With `keep`, the settings dipped by 0.01 MW at most.

@@ -1,5 +1,7 @@
 # The last check of the fixes since 0.4.0
 
+This is the check of 0.5.0. [The last sweep](last-sweep.md) has the seeds and removals that were run since.
+
 ## What was run
 
 These runs used a3a62175. Three small fixes to the dating of bills came after it, each from one of these runs. The scripts that send lists of jobs were then run again. One [partial fix to the estimator](bugs/sharing/light-jobs-hold-each-other-high.md) came after it too.
@@ -28,7 +30,6 @@ None of these has a script. Each was seen once, unless it says otherwise.
 - `keep` nodes that reboot straight into a load jump past a ramp, as in 0.4.0.
 - After a plain `--create` that notices the earlier cluster, `confirm` lists a revoked first token and admits it again.
 - `job check` says that power is not short if every node that it checks is silent.
-- Seed 400000000264 fails the check `extension`: a deadline moves on for a setting that is already the floor.
 
 ## Only read in the code
 
