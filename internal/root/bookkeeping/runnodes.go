@@ -19,6 +19,9 @@ func (t *timeline) addRun(run stretch) {
 	if whole := book.Find(billing.Key{ID: t.line.Name, Started: run.key}); whole != nil && t.Format5 {
 		p = billing.Placement{Label: whole.Label, Hostlist: func() string { return whole.Members }, Stakes: whole.Stakes()}
 		stays = book.StaysBetween(whole, run.From, run.Until)
+		if last := whole.Stays[len(whole.Stays)-1]; len(stays) == 0 && len(last.Nodes) > 0 && t.Format6 { // only a root's file had that time
+			stays = []billing.Stay{last}
+		}
 	}
 	t.correct(func() {
 		if len(stays) == 0 {

@@ -140,3 +140,19 @@ func TestAReasonChoosesTheBillInFormat5Alone(t *testing.T) {
 		}
 	}
 }
+
+func TestAPieceOfARunThatOnlyAFileHadKeepsThatRunsNodes(t *testing.T) {
+	d := newDated(t)
+	d.restoreAt(60)
+	for key, on := range map[billing.Key]ranges.Set{{ID: "7", Started: atSecond(10)}: ranges.Of(1, 2, 3, 4), {ID: "7", Started: atSecond(40)}: ranges.Of(5, 6)} {
+		copied := billing.Record{Label: billing.Label{Key: key}, Nodes: on.Size(), Lasted: 15_000, Sums: billing.Sums{Had: 15_000 * int64(on.Size())}}
+		d.Apply(d.Revision-d.Base+1, Command{Bills: &billing.Entry{Inherited: []billing.Inheritance{{Record: copied, Epoch: 1, On: on}}}})
+	}
+	runs := []DatedRun{{Started: atSecond(10), Ended: atSecond(25), Suspended: []Interval{between(atSecond(15), atSecond(18))}}, {Started: atSecond(40), Ended: atSecond(55)}}
+	lines := []ListedJob{seven, {Name: "7", Nodes: "n[005-006]"}}
+	d.do(70, Request{Kind: DateRuns, Jobs: lines, Notes: ListNotes{Dates: &Dates{Period: between(atSecond(0), atSecond(70)), Runs: runs}}})
+	d.want("10-15 18-25 40-55")
+	if nodes := d.Book().RunsOf("7")[1].MostNodes; nodes != 4 {
+		t.Errorf("after its suspension the first run has %d nodes", nodes)
+	}
+}
