@@ -45,7 +45,7 @@ struct Job {
 	Rhythm rhythm;
 	Echo echo;
 	Value level, draws[2], lean, pull, lift, balance, hold, heed, aim, shift;
-	float meanWant = 0, followed = 0, pushed = 0, dipDraw = 0, falls = 0, ordered = 0;
+	float meanWant = 0, followed = 0, pushed = 0, dipDraw = 0, falls = 0, ordered = 0, freest = 0;
 	Part part, sent, apart;
 	int heard = 0;
 	bool shifted = false;
@@ -123,7 +123,9 @@ class Enclave {
 	void sumUp(int now, Job &j);
 	void publish(int now, Job &j);
 	void publish(int now, Node &n);
-	float least(int now, const Node &n) const;
+	float least(int now, const Node &n) const { return max(probe(now, n), watch(n)); }
+	float watch(const Node &n) const;
+	float probe(int now, const Node &n) const;
 	float most(const Node &n) const;
 	void move(Published &x, Value to, float band, float cost, bool forced = false);
 };
@@ -405,7 +407,7 @@ inline void Enclave::step(int now, Job &j) {
 		j.level = tape.toward(j.level, {j.echo.coming}, tape.sigmoid(o[13]));
 	j.hold = tape.sigmoid(o[12]);
 	j.pull = o[5], j.balance = o[6], j.lift = o[8], j.lean = o[9], j.heed = tape.sigmoid(o[10]), j.aim = tape.sigmoid(o[11]);
-	j.all = all;
+	j.all = all, j.freest = max(j.freest, age > device.lap + 0.0005f ? 1 - all.is[toldPinned] : 0);
 	j.ordered = max(j.ordered, 3 * (all.is[toldLateAndLarge] - 0.8f / std::sqrt(size)));
 }
 
@@ -456,7 +458,11 @@ inline void Enclave::publish(int now, Job &j) {
 	}
 }
 
-inline float Enclave::least(int now, const Node &n) const {
+inline float Enclave::watch(const Node &n) const {
+	return device.kind->slow && !device.kind->inRounds() && n.job->key == 0 && !scarce && n.job->phase != resting && n.last.draw.is < 0.02f ? n.last.margin() : 0;
+}
+
+inline float Enclave::probe(int now, const Node &n) const {
 	const Reading &r = n.last;
 	float pinnedFor = seconds(now - n.freed), probe = r.bound.is + r.margin();
 	if (r.pinned.is == 0 || pinnedFor <= device.lap)
@@ -482,7 +488,7 @@ inline void Enclave::publish(int now, Node &n) {
 	float lowest = least(now, n), band = device.kind->slight * clamp(1.6f * (n.want.is + device.lowest), 0.2f, 1);
 	Value want = tape.clamp(j.shift.id != 0 ? tape.plus(n.own, j.shift) : n.own, lowest, max(most(n), lowest), 0.01f);
 	move(n.want, want, band, n.met ? n.writeCost : 0, want.is == 0 || want.is == 1 || n.want.is < lowest);
-	if (j.key == 0 || j.members.size() == 1) {
+	if (j.key == 0 || j.members.size() == 1 || (device.kind->slow && j.freest <= 0.1f)) {
 		n.extra = {};
 		return;
 	}

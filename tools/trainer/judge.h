@@ -1,4 +1,4 @@
-// The loss: the auditor's two scores, and penalties for coming near a break of `reuse`. docs/audit.md has their rules.
+// The loss: the auditor's two scores, and penalties for coming near a break of `reuse`. docs/dev/audit.md has their rules.
 #pragma once
 
 #include "sharing.h"
@@ -61,7 +61,7 @@ class Judge {
 		float price = m.kind->price.reuse;
 		s.owedToMachine = chargeForDebts(owed, price * 300 * allowance, m.kind->slow ? 0.6f : 0.8f);
 		for (const vector<Value> &debts : owedToJobs)
-			if (chargeForDebts(debts, price * (m.kind->slow ? 8 : 4), 0.65f))
+			if (chargeForDebts(debts, price * 12, 0.65f))
 				s.owedToJob = 1;
 		s.lastingDebt = !synchronous && chargeForLastingDebts(price * (m.kind->slow ? 15 : 2));
 		return s;

@@ -3,6 +3,7 @@
 
 #include "shapes.h"
 
+#include <functional>
 #include <optional>
 
 // A Family is a kind of machine. Each has lessons with synchronous jobs and lessons without, apart from the last two.
@@ -17,12 +18,13 @@ class Lesson {
 		family = drawFamily(kind);
 		synchronous = family < scarceMachines && r.chance(kind.chance.synchronous);
 		drawHardware(kind);
+		testedTier = !r.chance(0.4f);
 		if (family == tinyMachines)
 			drawTinyMachine();
 		else if (family == scarceMachines)
 			drawScarceMachine();
 		else if (family == hardCases)
-			!synchronous ? drawHardCase() : r.chance(0.3f) ? drawScatteredJobs() : drawHardSynchronousCase();
+			!synchronous ? drawHardCase() : r.chance(0.25f) ? drawScatteredJobs() : r.chance(0.33f) ? drawLongClimb() : drawHardSynchronousCase();
 		else if (family == busyMachines)
 			drawBusyMachine();
 		else if (r.chance(kind.chance.uneven))
@@ -38,6 +40,7 @@ class Lesson {
 	bool slow, synchronous, fragmented = false; // the last is whether most jobs are in many enclaves
 	int zero, end;		// in hundredths
 	int perAgent;		// how many nodes share the instants of their samples
+	int testedTier;		// of the jobs of a hard case
 	float demanded = 0; // by the jobs so far, on average
 
 	// Style is how a job is made from a shape.
@@ -75,7 +78,7 @@ class Lesson {
 		else if (r.chance(0.85f)) // or else its jobs are running when the manager starts
 			m.zero = (d.window + d.settle + d.sample) * r.between(0.6f, 1.5f) + 2, m.deafUntil = r.between(0, 1.2f) * (d.window + d.settle);
 		zero = m.zero * kind.hundredths(), end = m.ticks * kind.hundredths();
-		perAgent = r.oneOf({1, 1, 1, 8, 8, 8, 32});
+		perAgent = r.oneOf({1, 1, 1, 8, 8, 32, 32});
 	}
 
 	// drawDevice returns the device that the class is named after, or any other of the class.
@@ -111,7 +114,7 @@ class Lesson {
 		for (;;) {
 			Device d = name == "quick"		? any({0, 0, 10, 20}, {0, 0, 30, 50}, {20, 50, 50, 100}, {0})
 					   : name == "middling" ? any({0, 0, 20, 160}, {0, 40, 100, 300, 440}, {20, 60, 100, 240}, {0, 0, 100})
-											: any({0, 0, 150, 500}, {0, 50, 200, 450}, {50, 50, 250, 500, 1000}, {0, 1000});
+											: any({0, 0, 100, 150, 500}, {0, 50, 200, 300, 450}, {50, 100, 100, 250, 500, 1000}, {0, 500, 500, 1000});
 			int lap = d.lap() * m.kind->tick;
 			if (name == (lap < 150 ? "quick" : lap < 600 ? "middling" : "lagging"))
 				return d;
@@ -197,6 +200,26 @@ class Lesson {
 			};
 			start = addJob(s, plainStyle(), start, start + lasts, fill).end + r.between(0, longestGap);
 		}
+	}
+
+	// addUnannouncedArray adds copies of one job, which start in turn and then climb some stairs.
+	void addUnannouncedArray() {
+		Style style = plainStyle();
+		style.job.announced = false, style.skew = r.chance(0.6f) * r.between(0, 250);
+		int size = r.oneOf({4, 8, 16}), perEnclave = r.oneOf({2, 4, 6}), steps = r.oneOf({1, 2, 3, 4});
+		float start = r.chance(0.4f) ? zero : toward(zero, lateStart(), 0.5f), apart = r.between(0, 300);
+		float first = r.between(0.05f, 0.3f), rise = r.between(0.05f, 0.17f), setup = r.between(500, 2000) * stretch(), each = r.scale(100, 600);
+		for (int k = 0; k < 6; k++)
+			addJob(addSlot(size, 1, k / perEnclave), style, start + k * apart, end, [&](Shaper &shaper) {
+				shaper.inTurn(0, [&](int turn) { return first + rise * min(turn, steps); }, [&](int turn) { return turn == 0 ? setup : each; });
+			});
+	}
+
+	// A new manager finds the first job pinned or just raised, and knows nothing of how that came about.
+	void takeOverInFirstChange() {
+		const Job &j = m.slots[0].jobs[0];
+		int change = std::adjacent_find(j.power.begin(), j.power.end(), std::not_equal_to()) - j.power.begin();
+		m.takeover = {int((j.start + change) / m.kind->hundredths() + r.between(-0.5f, 1.5f) * m.device.lap()), m.nodes[0].enclave};
 	}
 
 	// addFiller adds a job that wants all that is left, and sets the budget so that it gets a part of that.
@@ -311,7 +334,7 @@ class Lesson {
 		auto addJobs = [&](int count, Shape shape, float spread = 0) {
 			for (int k = 0; k < count; k++) {
 				Style style = plainStyle();
-				style.spread = max(style.spread, spread);
+				style.spread = max(style.spread, spread), style.job.tier = testedTier;
 				addShapedJob(addSlot(count > 6 ? 1 : count > 3 ? 12 : anySize(k == 0, false)), style, zero, end, shape);
 			}
 		};
@@ -325,14 +348,18 @@ class Lesson {
 		bool poorSensor = m.kind->name == "lagging" && r.chance(0.4f);
 		if (poorSensor)
 			drawPoorSensor();
-		switch (poorSensor ? calm : r.pick({calm,	calm,  loners, risesInTurn, risesInTurn, rises, swings, swings, swings, swings, swings, loners, loners,
+		switch (poorSensor ? calm : r.pick({calm,	calm,  loners, risesInTurn, risesInTurn, rises, rises, rises, rises, swings, swings, swings, swings, swings, loners, loners,
 											loners, brief, brief,  uneven, climbs, climbs, climbs, crowd, crowd, crowd, climbs, climbs,		 fades, wakes, wakes,	wakes,	wakes,	crowd,	crowd})) {
 		case calm:
 			addJobs(few, r.pick({heavy, light}));
 			for (Slot &s : m.slots)
 				s.jobs[0].noise *= r.chance(0.3f);
 			break;
-		case rises: addJobs(few, oneRise); break;
+		case rises:
+			addJobs(few, r.pick({oneRise, oneRise, stairsUp}));
+			if (r.chance(0.7f))
+				takeOverInFirstChange();
+			break;
 		case risesInTurn:
 			for (int k = 0, size = r.oneOf({2, 8, 8}); k < 6; k++)
 				addShapedJob(addSlot(size, 1), plainStyle(), zero, end, oneRise);
@@ -353,8 +380,11 @@ class Lesson {
 			addSlot(r.oneOf({8, 32, 56}), 1, 0);
 			break;
 		case crowd:
-			for (int k = 0; k < 8; k++)
-				addUnannounced(addSlot(r.oneOf({4, 8, 12}), 1, 0), stairsUp);
+			if (r.chance(0.6f))
+				addUnannouncedArray();
+			else
+				for (int k = 0; k < 8; k++)
+					addUnannounced(addSlot(r.oneOf({4, 8, 12}), 1, 0), stairsUp);
 		}
 		addFiller(0.15f, 0.85f);
 	}
@@ -362,11 +392,13 @@ class Lesson {
 	// A synchronous job that gets too little waits more, and so seems to want little. In these cases it has to be found out.
 	void drawHardSynchronousCase() {
 		enum { rises, startsLate, unannounced, freed, heldBack, capRises, dips };
-		auto trial = r.pick({rises, rises, rises, rises, rises, startsLate, unannounced, unannounced, freed, heldBack, capRises, dips, dips, dips, dips});
+		auto trial = r.pick({rises, rises, rises, rises, rises, rises, rises, startsLate, unannounced, unannounced, unannounced, unannounced, unannounced, freed, heldBack, capRises, dips, dips, dips, dips});
 		Style style = synchronousStyle();
 		if (trial != dips && r.chance(0.7f))
 			style.job.wait = r.between(0, 0.12f), style.job.sync = std::round(r.scale(5, 50)), style.job.curve = 1;
-		style.job.announced = trial != unannounced;
+		style.job.announced = trial != unannounced, style.job.tier = trial == freed ? 1 : testedTier;
+		if (trial == rises && r.chance(0.3f))
+			style.spread = r.between(0.03f, 0.12f), style.job.hinted = r.chance(0.5f);
 		float peaks = 0;
 		for (int k = 0, count = trial == unannounced || trial == freed ? 1 : r.oneOf({1, 1, 2, 3, 8}); k < count; k++) {
 			Slot &s = addSlot(count > 3 ? r.oneOf({2, 4, 8}) : anySize(k == 0, true));
@@ -376,8 +408,10 @@ class Lesson {
 												  : heavy);
 			peaks += s.whole() * (*std::max_element(j.power.begin(), j.power.end()) - m.lowest - m.idle);
 		}
-		if (trial == unannounced)
-			addSlot(r.oneOf({8, 32, 56}));
+		if (trial == unannounced) // idle nodes, mostly beside it
+			addSlot(r.oneOf({8, 32, 56}), r.between(0.5f, 3) * m.slots[0].weight, r.chance(0.7f) ? std::optional(m.nodes[0].enclave) : std::nullopt);
+		if (trial == rises && r.chance(0.15f))
+			takeOverInFirstChange();
 		if (trial == freed) { // a job of high priority has the watts at first
 			Style first = plainStyle();
 			first.job.tier = 0;
@@ -391,6 +425,29 @@ class Lesson {
 		addFiller(0.02f, 0.85f);
 		if (trial == capRises)
 			m.otherCap = {{0, int(m.ticks * r.between(0.15f, 0.45f))}, peaks * r.between(0.1f, 0.6f) + m.idle * m.ranges()};
+	}
+
+	// The nodes are alike, and draw little while they wait. So half way up, any that is ahead of the others reads as if the job had enough.
+	void drawLongClimb() {
+		Style style = synchronousStyle();
+		Job &j = style.job;
+		j.wait = r.between(0, 0.12f), j.sync = std::round(r.scale(5, 50)), j.curve = r.oneOf({1, 1, 0.75}), j.noise *= r.chance(0.5f), j.tier = testedTier;
+		style.spread = r.oneOf({0, 0, 0.01, 0.03}), perAgent = r.oneOf({1, 8, 32, 32});
+		float before = r.between(0.05f, 0.35f), after = r.between(0.6f, 0.95f), setup = r.scale(0.05f, 0.5f) * end;
+		m.ticks = min<int>(m.ticks, m.zero + (setup + 2800) / m.kind->hundredths()), end = m.ticks * m.kind->hundredths();
+		Slot &s = addSlot(r.oneOf({16, 32, 32, 48}), {}, r.chance(0.5f) ? std::optional(0) : std::nullopt);
+		j.announced = r.chance(0.55f); // or else it starts on idle nodes, with no setup
+		addJob(s, style, j.announced ? zero : zero + setup, end, [&](Shaper &shaper) {
+			shaper.inTurn(0, [&](int turn) { return turn == 0 && j.announced ? before : after; }, [&](int turn) { return turn == 0 ? setup : end; });
+		});
+		demanded = s.whole() * (after - m.idle);
+		if (!j.announced) {
+			// Some of them are held back for a moment, and so are found later than the others.
+			if (int from = (zero + setup) / m.kind->hundredths(); r.chance(0.4f))
+				m.circuit = {{from - m.device.lap(), from + int(r.between(0.3f, 1.5f) * m.device.lap())}, int(s.size() * r.between(0.1f, 0.7f)), m.idle};
+			addSlot(r.oneOf({8, 32, 32}), r.between(0.5f, 3) * s.weight, m.nodes[0].enclave);
+		}
+		addFiller(0.1f, 0.9f);
 	}
 
 	// Small jobs in crumbs, which meet at barriers more often than a sensor reads. Each crumb's waits hide what the others lack.
@@ -461,7 +518,7 @@ class Lesson {
 		}
 		if (r.chance(chance))
 			m.agentsRestart = {int(m.ticks * r.between(0.15f, 0.7f)), int(m.count() * r.uniform())};
-		if (r.chance(chance))
+		if (m.takeover.at < 0 && r.chance(chance))
 			m.takeover = {int(m.ticks * r.between(0.15f, 0.6f)), m.nodes[int(r.between(0, m.count()))].enclave};
 	}
 };

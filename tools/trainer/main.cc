@@ -16,7 +16,7 @@
 
 const char *const usage = R"(usage:
   trainer learn CLASS WEIGHTS STEPS RATE [FROM]   train, from other weights or else from those of a plain poller
-  trainer check CLASS WEIGHTS                     score the weights on lessons that training never draws
+  trainer check CLASS WEIGHTS [LESSONS]           score the weights on lessons that training never draws
   trainer transcribe CLASS WEIGHTS LESSON         print all that one enclave's estimator is told in a lesson, and what it wants
   trainer score CLASS WEIGHTS <MACHINE            play a machine in the form of scenario.h
 )";
@@ -99,8 +99,8 @@ class Tally {
 	double all = 0, starts = 0, waited = 0, slowStarts = 0, count = 0, writes = 0, runs = 0;
 };
 
-void check(const Class &kind) {
-	vector<std::optional<Lesson>> lessons(1000);
+void check(const Class &kind, int count) {
+	vector<std::optional<Lesson>> lessons(count);
 	vector<Scores> scores(lessons.size());
 	inParallel(lessons.size(), [&](int k, Tape &tape) { scores[k] = Play(lessons[k].emplace(kind, k + 1).m, tape, k).run(); });
 	Tally tally;
@@ -223,7 +223,7 @@ int run(const vector<std::string> &args) {
 	Tape tape;
 	tape.weights = &weights;
 	if (args[0] == "check")
-		check(*kind);
+		check(*kind, args.size() == 4 ? std::stoi(args[3]) : 1000);
 	else if (args[0] == "transcribe" && args.size() == 4)
 		transcribe(*kind, std::stoull(args[3]), tape);
 	else if (args[0] == "score")

@@ -70,7 +70,7 @@ class Water {
 		return {0, depth, rising, watts};
 	}
 
-	// solve finds the ideal of docs/audit.md. depth is kept from call to call, as a guess.
+	// solve finds the ideal of docs/dev/audit.md. depth is kept from call to call, as a guess.
 	void solve(const PerNode &demands, float watts, PerNode &ideal, float &depth) const {
 		for (int i = 0; i < padded; i++)
 			ideal[i] = min(demands[i], most[i]);

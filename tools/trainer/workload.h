@@ -1,4 +1,4 @@
-// What the nodes demand, and how synchronous jobs advance, by the rules of docs/scenarios.md.
+// What the nodes demand, and how synchronous jobs advance, by the rules of docs/dev/scenarios.md.
 #pragma once
 
 #include "machine.h"

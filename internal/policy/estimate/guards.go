@@ -15,7 +15,17 @@ const (
 
 // least is the first guard: a node that keeps drawing its whole setting is given more, for a moment in each cycle, and for good if
 // that does not free it. Such a node's readings say nothing of its demand, so training cannot see what a missed rise costs.
-func (n *Node) least(now clock.Time) float32 {
+func (n *Node) least(now clock.Time) float32 { return max(n.probe(now), n.watch()) }
+
+// watch lets the probe of an idle slow node last until the rest. A job that starts with no notice could otherwise go unseen
+// for a whole cycle, which leaves a parallel one too little time to climb. In the rest the node learns its sensor's gain.
+// A device with no timer has far longer, and its writes are dear.
+func (n *Node) watch() float32 {
+	j, r := n.job, &n.last
+	return is(n.device.slow && n.timing.HasTimer() && j.key == 0 && !j.enclave.scarce && j.phase != resting && r.draw < idleDraw) * r.margin()
+}
+
+func (n *Node) probe(now clock.Time) float32 {
 	d, r := &n.device, &n.last
 	pinnedFor, probe := seconds(now.Sub(n.freed)), r.bound+r.margin()
 	turns := 1 + int(is(n.job.enclave.supply.Tight)) // all at once would take the whole of such a machine's headroom
@@ -44,6 +54,10 @@ func (n *Node) most() float32 {
 	}
 	return 1
 }
+
+// mayTilt is the third guard: a job whose nodes have nearly all been pinned throughout gets equal shares. Its readings then
+// differ only by settings and by sensors' biases, and a slow device has too few readings to average those out.
+func (j *job) mayTilt() bool { return !j.device.slow || j.freest > 0.1 }
 
 // margin returns by how much a setting must be above a demand for every reading to show that.
 func (r *reading) margin() float32 { return 2*r.error + leastMargin }

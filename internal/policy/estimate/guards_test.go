@@ -65,6 +65,23 @@ func TestAPinnedNodeIsProbedAndClimbsWhateverTheNetworksSay(t *testing.T) {
 	}
 }
 
+func TestAnIdleSlowNodeHasItsMarginForMostOfACycleUnlessWattsAreScarce(t *testing.T) {
+	for _, scarce := range []bool{false, true} {
+		b := newBench(-20)
+		b.supply.Scarce = scarce
+		b.draw(1200, 24, 0)
+		seconds := 0
+		for range 8 {
+			if b.draw(1200, 1, 1) > 1200 {
+				seconds++
+			}
+		}
+		if seconds >= 5 == scarce || seconds == 8 {
+			t.Errorf("it has a margin for %d s of 8, and whether watts are scarce is %v", seconds, scarce)
+		}
+	}
+}
+
 func TestAnIdleNodeHoldsFewWattsWhateverTheNetworksSay(t *testing.T) {
 	b := newBench(20)
 	if want := b.draw(1200, 30, 25); want > 1390 {
@@ -72,5 +89,33 @@ func TestAnIdleNodeHoldsFewWattsWhateverTheNetworksSay(t *testing.T) {
 	}
 	if want := b.draw(2500, 5, 1); want < 2500 {
 		t.Errorf("once it works, it is held to %v", want)
+	}
+}
+
+func TestAJobThatHasAlwaysBeenPinnedGetsEqualSharesWhateverTheNetworksSay(t *testing.T) {
+	var e Enclave
+	var nodes [2]Node
+	now := clock.Time(time.Hour)
+	sheet, _ := datasheet.Named("bmc")
+	e.Regroup(now, func(yield func(*Node, *wire.Member) bool) {
+		member := &wire.Member{Job: 1, Range: datasheet.Range{Min: 1200, Max: 3100}, Timing: sheet.Timing}
+		_ = yield(&nodes[0], member) && yield(&nodes[1], member)
+	})
+	tiltWith := func(pinned bool) float32 {
+		for range 10 {
+			now = now.Add(time.Second)
+			nodes[0].need, nodes[1].need = 0.3, -0.3
+			for i := range nodes {
+				nodes[i].Hear(now, &wire.Report{Clock: now, Sensed: wire.Sensed{Draw: 2000, Bound: 2000, Error: 10, AtBound: pinned || i == 0}}, Supply{})
+			}
+			e.Update(now, func(int) {})
+		}
+		return nodes[0].Extra
+	}
+	if tilt := tiltWith(true); tilt != 0 {
+		t.Errorf("a node's share is %v above an equal one", tilt)
+	}
+	if tiltWith(false) == 0 {
+		t.Error("the shares stay equal though a node waits")
 	}
 }

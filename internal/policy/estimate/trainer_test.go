@@ -40,6 +40,12 @@ func TestTheTrainerIsLikeTheProduct(t *testing.T) {
 				t.Error("the two estimators are not the same")
 			}
 		})
+		t.Run("and has trained the weights/"+class, func(t *testing.T) {
+			t.Parallel()
+			if shipped, none := program.loss(t, class, "weights/"+class), program.loss(t, class, "/dev/zero"); shipped > 0.85*none {
+				t.Errorf("the shipped weights lose %.2f, and zeros %.2f", shipped, none)
+			}
+		})
 	}
 	for class, device := range map[string]string{"quick": "ideal", "middling": "inband", "slow": "bmc", "sliding": "gpu"} {
 		for name, text := range map[string]string{"swinging": swinging, "synchronous": synchronous} {
@@ -64,6 +70,17 @@ func (p trainer) run(t *testing.T, input, verb, class string, rest ...string) st
 		t.Fatalf("%v: %s", err, out)
 	}
 	return string(out)
+}
+
+// loss returns the mean over a few lessons that training never draws.
+func (p trainer) loss(t *testing.T, class, weights string) (loss float64) {
+	t.Helper()
+	out, err := exec.Command(string(p), "check", class, weights, "12").CombinedOutput()
+	_, rest, _ := strings.Cut(string(out), " all ")
+	if _, unread := fmt.Sscan(rest, &loss); err != nil || unread != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return loss
 }
 
 // replay tells an Enclave what the trainer's was told, and compares their wants.

@@ -35,3 +35,23 @@ jobs:
 		t.Errorf("a node of the large job was written %d times, and they end at %d to %d W", changes/124, lowest, highest)
 	}
 }
+
+// How soon a rise is found depends on where in the estimator's cycle of 8 s it comes.
+func TestSlowNodesFindARiseAtAnyPointOfTheCycle(t *testing.T) {
+	const machine = "duration: 42s\nmachine: {nodes: 128, cap: %s, enclave_size: 64, roots: 3, managers: 2, nodes_per_process: 32, device: bmc}\n"
+	for name, text := range map[string]string{
+		"a parallel job with no notice": fmt.Sprintf(machine, "230kW") + `jobs:
+  - {id: a, nodes: "n[0001-0032]", power: 2800, start: %ds, noise: 0.01, spread: 0.02, sync: 50ms, wait: 1300, announce: false}
+  - {id: b, nodes: "n[0097-0128]", power: 3100, priority: low}`,
+		"a parallel job after its setup": fmt.Sprintf(machine, "243kW") + `jobs:
+  - {id: a, nodes: "n[0001-0032]", power: [[0s, 1500], [%ds, 2800]], sync: 200ms, wait: 1300, priority: high}
+  - {id: b, nodes: "n[0033-0128]", power: 3000, priority: low}`,
+	} {
+		for at := 5; at < 13; at++ {
+			t.Run(fmt.Sprint(name, "/", at), func(t *testing.T) {
+				t.Parallel()
+				play(t, parse(t, fmt.Sprintf(text, at)))
+			})
+		}
+	}
+}
