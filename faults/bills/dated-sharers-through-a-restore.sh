@@ -16,7 +16,7 @@ sleep 5; for j in a b; do wl job end $j --no-wait >/dev/null || unfit "$j did no
 billed() {
 	for j in a b; do wl job show $j --json; done | jq -c '{id, running, energy_j, measured_s, gap_s, shared_s}' >"$D/bills"
 	jq -se 'def shared_w: (.energy_j - 2500 * (.measured_s - .shared_s)) / .shared_s;
-		all(.running | not) and .[0].gap_s < .[1].gap_s + 0.1 and .[1].gap_s < 8
+		all((.running | not) and .shared_s > 0.85 * .measured_s) and .[0].gap_s < .[1].gap_s + 0.1 and .[1].gap_s < 8
 		and (.[0] | shared_w - 1875 | fabs) < 100 and (.[1] | shared_w - 625 | fabs) < 100' "$D/bills" >/dev/null
 }
 within 15 billed; status=$?
