@@ -9,7 +9,7 @@ within 10 test -e "$D/mock/meters.yaml" || unfit "the mock does not run"
 can_draw() { [ "$(wl device mock show --dir "$D/mock" --json | jq "map(.bound_w) | add $1")" = true ]; }
 wl cap set 26kW || exit 1
 wl cap set 20kW --wait 8s; saved=$?; wl status | tee "$D/status"; wl why n1; wl node list
-((saved == 5)) && ! grep -q 'stay at the floor' "$D/status" && ! status_is '.standing == "enforced"' || exit 1
+((saved == 5)) && ! grep -qE 'stay at the floor|will get no lease' "$D/status" && ! status_is '.standing == "enforced"' || exit 1
 bg agent "$WL" node --redfish "$D/mock/redfish.yaml" --listen "$NET.20:0"
 within 60 status_is '.standing == "enforced"' && throughout 10 can_draw '<= 20000' || exit 1
 

@@ -174,7 +174,7 @@ func (s *Summary) warnOfSilence(w *warning.List, status api.Status) {
 		w.Add(warning.EnclavesUnserved, "no manager answers for %s yet, so those nodes' readings are old or unknown", briefList(unserved))
 	}
 	silent -= len(s.holds.names) + len(s.unheardBMCs.names)
-	w.AboutUnnamed(silent, warning.NodesSilent, "%s not answer and will stay at the floor: `wattlease node list --state silent` names them", text.Count(silent, "node does", "nodes do"))
+	w.AboutUnnamed(silent, warning.NodesSilent, "%s not answer and will get no lease: `wattlease node list --state silent` names them", text.Count(silent, "node does", "nodes do"))
 }
 
 func (s *Summary) warnOfChanges(w *warning.List, status api.Status) {

@@ -116,3 +116,13 @@ func TestSchedulerIsMissedOnlyWhileItHasAToken(t *testing.T) {
 		}
 	}
 }
+
+// A retired node is silent and uncapped, and so is not at its floor.
+func TestSilentNodesAreNotSaidToBeAtTheirFloors(t *testing.T) {
+	var w warning.List
+	s := &Summary{enclaves: []enclave{{EnclaveView: root.EnclaveView{Answering: true}, nodes: 2}}}
+	s.warnOfSilence(&w, api.Status{Managers: make([]api.Manager, 1)})
+	if got := w.Describe(); len(got) != 1 || !strings.HasPrefix(got[0].Text, "2 nodes do not answer and will get no lease:") {
+		t.Errorf("the warnings are %+v", got)
+	}
+}

@@ -77,3 +77,4 @@
 - [`job check` blamed the cap for a quarantine, and `cap set` called healthy nodes silent](two-wrong-causes.md)
 - [`why` advised a higher floor during a recovery](why-hides-a-recovery.md)
 - [`job check` left out a circuit's other loads](job-check-beside-a-circuits-meter.md)
+- [`status` said that uncapped nodes stay at their floors](retired-nodes-said-to-be-at-floors.md)
