@@ -66,6 +66,25 @@ No sentence of 0.5.0 is cut, but the assumptions are more.
 | The rule against importing `testing` | It is checked apart, and excepts one package of the Redfish library |
 | `spareSlowCuts` | It is the product's, and no check. It spares only a node that is heard and within its landing time, and the ledger still holds that node's watts |
 
+### The last changes
+
+A second model read the changes that came after that review.
+
+| Change | Verdict |
+|---|---|
+| A seed plays on after unused watts | Stricter. It still fails `reuse`, and the later checks now run |
+| `sim/thrift_test.go` excuses `reuse` in one test and one seed, in place of all | Stricter |
+| `TestACapThatFallsInSmallStepsCostsFewWrites` starts at 198 kW, in place of 191 | A changed workload. Both cases were run at 191 kW too, and pass |
+| `far-roots-shift-bill` takes the truth from the job's dates | As strict while the job ends at most 19.7 s after the agent's launch. Looser after that: its bounds widen, and a late end offsets the bug, so on a crowded host it can pass without its case |
+| `dated-sharers-through-a-restore` and `ended-sharer-keeps-its-share` leave out the time in which a job is alone | The first took that time from the bill, with no bound, so a job that was wrongly billed as alone would have passed. It now demands 85% shared. The second has its bound |
+| `records-disk-full`, `end-just-after-the-month`, `big-requeued-job-blocks-dating`, `dbdlib.sh` | Only the set-up has more room or time. The first now also demands that records are written before the disk fills |
+| The auditor's speed-ups | The same rules, by reading. The new memory of `reuse` has a test against a plain minimum |
+| The consensus seeds follow a late removal | As strict. Only a root that the committed membership has dropped is spared catching up |
+| Three tests of formats ask for `Newest` again, and shipped weights are compared with zeros | That ends two of the cases above that were left looser |
+| `swings_test.go` tells the reader of sensors' gaps | Its first test draws no sensor with a gap, so it is as it was |
+| `TestALimitThatIsTooNearForItsRampSaysSo` has other figures, and `unheard-bmc-counts-at-floor` rejects a second wording | The reviewer's own, and so not reviewed here. The old figures were not the ceiling's, which a new test compares the note with |
+| promises.md | It loses the exception for BMCs with no energy counter, which makes it stronger |
+
 ## From 0.4.0 to 0.5.0
 
 ### Looser
