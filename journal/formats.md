@@ -91,7 +91,8 @@ The four doubts after a recovery are one set in memory, and still four flags in 
 
 Format 5 was released with no logs among its fixtures, although it is the one that runs beside this version, and the book and the table of jobs were then rebuilt. So a copy of e078e9ea got a hook in `Apply`, which wrote down every entry of
 its tests and of 30 of its simulator's seeds. **That release and this version replayed 25,733 such logs, of 278,328 entries, to the same refusals and states.**
-The fixture has 265 logs, chosen so that each stored field, and each pair of a kind and a refusal, is in three if it was seen so often. Format 6's were made in the same way.
+The fixture has 265 logs, chosen so that each stored field, and each pair of a kind and a refusal, is in three if it was seen so often. Format 6's were made in the same way, and also from the simulator's scripts and from real processes, since its tests of the state reach few of the halls' new fields.
+They lack a hall's `LeftUntested` and a request's `NoLoan`, which only the fixture of every field has.
 
 Taking a digest after every entry of every log would have needed about an hour, so the choice looks at every sixteenth snapshot. My first hook skipped clusters of over 300 nodes, and so missed nine kinds of request, which the test of kinds showed.
 
@@ -102,3 +103,4 @@ The hall calls its site whenever it is opened, so that site had addresses on whi
 
 `upgrade-of-a-site` takes a site and two halls from e078e9ea, one process at a time, with both kinds of hold and with running jobs. One hall goes before the site and one after. In its first run, no look at the devices found a lease over or a busy node at its floor.
 Jobs of a known draw paid within 0.01% for the time that was measured. Their gaps were 248 and 267 ms, and their agents were down for at most 281 and 293.
+Three more runs were right at a load of 180. With one agent kept down for 4 s, the script sees its nodes fall. It is not for CI: under random stalls all three runs had gaps of 2 to 7 s, as an agent that stalls for 250 ms reads no sensor, and in one an agent came back too late for its leases.

@@ -36,6 +36,16 @@ func TestEveryFieldOfEachFormatIsRead(t *testing.T) {
 	}
 }
 
+// A field that came after the fixture would have nothing to keep it.
+func TestTheNewestFormatsFixtureHasEveryField(t *testing.T) {
+	var filled everyField
+	fill(reflect.ValueOf(&filled).Elem())
+	path := fmt.Sprintf("testdata/format-%d-fields.cbor", Newest)
+	for _, field := range lostFields("", fieldsOf(encode(filled)), fieldsOf(must(os.ReadFile(path)))) {
+		t.Errorf("%s lacks %s, which needs a new format if that one is released", path, field)
+	}
+}
+
 // An older root skips the fields that it does not know. If a newer root acted on one, their states would differ.
 func TestAnEntryOfAnOlderFormatHasOnlyTheFieldsOfThatFormat(t *testing.T) {
 	for format := Format3; format < Newest; format++ {

@@ -162,3 +162,4 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Three wrong bills after an outage of the Kubernetes connector](pods-in-an-outage.md)
 - [Five scripts of bills failed on a crowded host](scripts-on-a-crowded-host.md)
 - [A share on a node outside its job was taken](share-outside-its-job.md)
+- [After a restore, a piece of a run took the nodes of the job's next run](piece-takes-later-nodes.md)
