@@ -30,6 +30,7 @@ None of these has a script. Each was seen once, unless it says otherwise.
 - `keep` nodes that reboot straight into a load jump past a ramp, as in 0.4.0.
 - After a plain `--create` that notices the earlier cluster, `confirm` lists a revoked first token and admits it again.
 - `job check` says that power is not short if every node that it checks is silent.
+- `node on` can be called enforced just before a later raise of that node's floor is reserved. This one [is traced](last-sweep.md#seeds-that-failed-otherwise).
 
 ## Only read in the code
 
