@@ -99,6 +99,8 @@ Taking a digest after every entry of every log would have needed about an hour, 
 The cluster whose files are kept is told the same in every format. So format 6 has three more: one with a meter, a quarantine, shared nodes and a researcher, a site with a hall's minimum, and that hall.
 The hall calls its site whenever it is opened, so that site had addresses on which no test listens.
 
+The test of format 6's metered backup failed once, at a load of 530 on 32 cores: for a minute two roots said that their disks had stalled. That was not traced further. At a load of 580 it then passed six times of six, in 39 to 50 s.
+
 ## A site's upgrade
 
 `upgrade-of-a-site` takes a site and two halls from e078e9ea, one process at a time, with both kinds of hold and with running jobs. One hall goes before the site and one after. In its first run, no look at the devices found a lease over or a busy node at its floor.
