@@ -54,6 +54,7 @@ A model that had not seen the project followed the README and the tutorial word 
 | Watched nodes on BMCs "wanted" less than they drew | Open. Their wants are forecasts, which the draw does not bound |
 | Retired nodes were said to stay at their floors | [Fixed](bugs/operators/retired-nodes-said-to-be-at-floors.md) |
 
+`TestMapOfAHundredThousandNodes` gave up waiting for its browser at a load of about 800, and passed in 13 s on cores that were less crowded. Its package had failed at a load of 350 too.
 Every command of the tutorial's pilot worked as written.
 
 ### The newest features together
