@@ -62,3 +62,4 @@
 - [A keeping node counted as stuck after an outage overtook its cut](outage-overtakes-a-cut.md)
 - [A lowering took one part of a job to its floor](lowering-floors-one-part.md)
 - [A few late nodes had a large job cut](stragglers-collapse-a-job.md)
+- [On slow devices, rising jobs got their watts too late](band-swallows-probes.md)
