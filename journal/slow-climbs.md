@@ -60,6 +60,18 @@ That seed shows a fault that is still there: a budgeted node's probe of 57 W goe
 **The `bmc` weights were again chosen by tests.** Four tests of the simulator sit so near their bounds that nearly equal weights pass or fail them by chance. Of 12 means of the same three sets, 3 passed all four, and we kept the first.
 Those tests are `TestUnderARampANoticeCutsNoNodeThatStillDraws`, `TestUnderARampAHighJobGetsItsWattsBackAtOnceAfterAPlannedCut`, the flat job's, and the one of time throttled under a ramp. In `early` a job is owed up to 12.7% of its ranges, where 16% is allowed.
 
+## What it costs
+
+These are `bmc` files of seeds 91001 and 91002, which nothing was tuned on. No file broke `reuse`. The rivals were not run, so the table of targets stands as it was, with `bmc` missed.
+
+| | f7e26792 | Now |
+|---|---|---|
+| 12 mixes, `work_lost_pct` | 5.85 | 5.91 |
+| 22 shapes, `misplaced_pct` | 3.13 | 3.12 |
+| Changes a second: mixes; shapes | 90; 109 | 106; 127 |
+
+So `bmc-day` most likely has more writes than with 0.5.0 again. A half-empty machine loses about 0.3 more of its work, mostly to the idle nodes' margins. The usual files were not scored on `gpu`.
+
 ## Other devices
 
 On `gpu`, 26 such files broke `reuse` 3 times with the old weights and the new rules, and never after the same lessons. Their mean work lost fell from 6.4 to 3.8.
