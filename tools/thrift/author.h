@@ -17,7 +17,6 @@ public:
         if (d.chance(0.5)) mix = usualKinds;
         else if (d.chance(0.3)) mix = {d.below(kinds), d.below(kinds)};
 
-
         std::vector<int> nodes = shuffledNodes(), hungry;
         if (d.chance(0.15)) {  // one job wants all that the others leave
             hungry = take(nodes, d.between(0.2, 0.65) * l.nodes), ranked = ranked && d.chance(0.3);
@@ -41,14 +40,36 @@ public:
         return l;
     }
 
+    // drawStrays is for the levers of nodes with no announced jobs.
+    Lesson drawStrays() {
+        if (d.chance(0.3)) return drawStorm();
+        allSilent = d.chance(0.5);
+        return draw();
+    }
+
 private:
+    // drawStorm has a few nodes with no announced jobs. Their demands and the cap jump about at first, and later only now and then.
+    Lesson drawStorm() {
+        l.nodes = 8, l.enclaveSize = 4, l.floor = 0.63, seconds = 90, silent = 1;
+        std::vector<double> turns = {0};
+        while (turns.back() < seconds) turns.push_back(turns.back() + (turns.back() < 18 ? d.between(1, 8) : d.between(21, 30)));
+        for (int node = 0; node < l.nodes; node++) {
+            Job& j = addJob({node}, 0, seconds);
+            j.follow(stepsOf(seconds, [&](int i, double) { return std::array{d.pick({0, 1, 1, d.between(0, 1)}), turns[i + 1] - turns[i]}; }));
+            j.noise = j.spread = j.skew = 0;
+        }
+        for (double at : turns) l.headroom.resize(ticksIn(std::min(at, seconds)), at < 25 || l.headroom.empty() ? d.between(0.2, 0.9) * l.nodes : l.headroom.back());
+        l.complete(d);
+        return l;
+    }
+
     Dice d;
     Lesson l;
     double seconds = 0, slowness = 1;
     double inStep = 0, silent = 0;  // the shares of its jobs that are synchronous, and unannounced
     double idle = 0;  // the share of its sets of nodes that begin with no job
     std::array<double, 2> highs = {0.68, 1};
-    bool ranked = false;
+    bool ranked = false, allSilent = false;
     bool dormant = false;  // few nodes ever get a job
     uint64_t alike = 0;    // if not 0, most jobs follow the profile of this seed
     std::vector<int> mix;  // of kinds; empty for all
@@ -113,7 +134,7 @@ private:
 
     Job& addJob(std::vector<int> nodes, double start, double end) {
         Job& j = l.jobs.emplace_back();
-        j.nodes = nodes, j.start = ticksIn(start), j.end = ticksIn(end), j.announced = !d.chance(silent);
+        j.nodes = nodes, j.start = ticksIn(start), j.end = ticksIn(end), j.announced = !d.chance(silent) && !allSilent;
         j.spread = d.pick({0, 0.01, 0.03, 0.03, 0.05, 0.08}), j.noise = d.pick({0.005, 0.005, 0.01, 0.02, d.between(0, 0.05)});
         if (ranked && j.announced) j.tier = d.pick({high, low, normal, normal, normal});
         Dice own{alike != 0 && d.chance(0.9) ? alike : d.bits()};

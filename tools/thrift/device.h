@@ -13,7 +13,6 @@ struct Device : Node {
     Vec landed = {}, landsAt = all(-1e9), inForce = {}, held = {}, drawing = {};
     Vec earlier[2] = {}, settledAt[2] = {all(-1e9), all(-1e9)};  // the settings that it may still draw, the older first
     Vec lacks = {};                                             // the raise that it waits for
-    Mask urgent = {};
     int number = 0, tier = normal, job = -1;
     bool hadJob = false;
 

@@ -4,6 +4,7 @@
 
 constexpr float machineAllowance = 0.13, jobAllowance = 0.16;
 constexpr float unbrokenAllowance = 0.04;  // of the older rule, which holds while no job is synchronous
+constexpr float near = 0.45;               // the part of an allowance from which a debt counts in the training
 constexpr int lookBack = 12, window = 20, within = 10;  // seconds
 
 // Debts are what was owed in each of the last seconds, as a share of the allowance.
@@ -13,14 +14,14 @@ struct Debts {
     // note returns the most that was owed for long enough, if that is near the allowance. It leaves half a second for the model's errors.
     Vec note(int second, Vec now) {
         owed[second % window] = now;
-        if (!any(now > 0.45f)) return all(0);
+        if (!any(now > near)) return all(0);
         Vec highest[within] = {};
         for (Vec x : owed)
             for (Vec& h : highest) {
                 Vec lower = least(h, x);
                 h = most(h, x), x = lower;
             }
-        return now > 0.45f ? (highest[within - 1] + highest[within - 2]) / 2 : all(0);
+        return now > near ? (highest[within - 1] + highest[within - 2]) / 2 : all(0);
     }
 };
 
@@ -55,7 +56,6 @@ struct Judge {
     struct Account {
         Lowest demand, whole, lowered;  // the last two are the level: under the cap, and under the lowered one
         Debts debts;
-        float h[32][8];
     };
 
     std::vector<Account> accounts;
@@ -88,18 +88,10 @@ struct Judge {
             if (!j.runs(tick)) continue;
             Account& a = accounts[k];
             a.demand.note(tick, demands[k]), a.whole.note(tick, whole), a.lowered.note(tick, lowered);
-            static bool why = K("why", 0);
-            if (why && ends) { auto& h = a.h[second % 32]; for (float& x : h) x = 0; for (int i : j.nodes) { float e = 1.f / j.nodes.size(); auto& n = nodes[i]; h[0] += e * n.want[0], h[1] += e * n.share[0], h[2] += e * n.setting[0], h[3] += e * n.budget.credit(tick * dt)[0], h[4] += e * n.pinned[0]; } float free = l.headroom[tick]; for (auto& n : nodes) { free -= n.setting[0]; float x = std::max(n.setting[0] - n.share[0], 0.f); h[5] += x / j.nodes.size(), h[6] += x * (n.budget.credit(tick * dt)[0] < 1) / j.nodes.size(); } h[7] = free / j.nodes.size(); }
-            float before = worst[0];
             if (!ends || tick - j.start < lookBack * ticksPerSecond - 1) continue;
             Vec demand = a.demand.value();
             sum += owedTo(l, j, nodes, demand, a.whole.value());
             worst = most(worst, a.debts.note(second, owedTo(l, j, nodes, demand, a.lowered.value()) / (jobAllowance * j.nodes.size())));
-            if (why && before <= 1 && worst[0] > 1) {
-                printf("W t%d age%d n%d/%d tier%d sync%d ann%d dem %.0f lvl %.0f |", second, (tick - j.start) / 5, int(j.nodes.size()), l.nodes, j.tier, j.sync > 0, j.announced, 100 * demand[0], 100 * std::min(a.lowered.value()[0] - j.tier, 1.f));
-                for (int back : {19, 16, 13, 10, 7, 3}) { auto& h = a.h[(second + 32 - back) % 32]; printf(" w%2.0f h%2.0f s%2.0f c%.1f x%.0f/%.0f f%.0f |", 100 * h[0], 100 * h[1], 100 * h[2], h[3], 100 * h[5], 100 * h[6], 100 * h[7]); }
-                puts("");
-            }
         }
         if (ends) worst = most(worst, most(machine.note(second, sum / (machineAllowance * cap)), streak.note(second, inStep ? all(0) : sum / (unbrokenAllowance * cap))));
     }

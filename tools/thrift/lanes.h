@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <vector>
 
-inline float K(const char* n, float d) { auto v = getenv(n); return v ? atof(v) : d; }
 constexpr int lanes = 16;
 using Vec = float __attribute__((vector_size(4 * lanes)));
 using Mask = int32_t __attribute__((vector_size(4 * lanes)));

@@ -81,7 +81,7 @@ struct Lesson {
     std::vector<float> headroom; // by tick
     std::vector<float> level;    // the ideal's
     std::vector<Job> jobs;
-    float evenLoss = 0, evenLost = 0, evenMisplaced = 0;
+    float evenLoss = 0;  // what an equal split loses
 
     int ticks() const { return headroom.size(); }
 
@@ -93,11 +93,8 @@ struct Lesson {
 
     // complete tells the jobs' nodes apart, and plays the ideal.
     void complete(Dice& dice) {
-        std::vector<float> own(nodes);
-        for (float& x : own) x = dice.between(-1, 1);
-        static float ks = K("spread", 1);
         for (auto& j : jobs)
-            for (size_t i = 0; i < j.nodes.size(); i++) j.gain.push_back(1 + ks * j.spread * own[j.nodes[i]]), j.late.push_back(dice.between(0, j.skew));
+            for (size_t i = 0; i < j.nodes.size(); i++) j.gain.push_back(1 + j.spread * dice.between(-1, 1)), j.late.push_back(dice.between(0, j.skew));
         std::vector<Need> needs;
         for (int tick = 0; tick < ticks(); tick++) {
             needs.clear();

@@ -7,7 +7,6 @@ struct Score {
     Vec workLost, misplaced;  // percent, of the synchronous jobs and of the others
     Vec loss;                 // both, by their shares of the lesson
     Vec owed;                 // as Judge::worst
-    Vec by[6] = {};
     Vec writes;               // of a node, in a minute
 };
 
@@ -24,7 +23,7 @@ public:
         }
     }
 
-    Score run(bool transcribes = false, bool eq = false) {
+    Score run(bool transcribes = false) {
         tree.transcribes = transcribes;
         int first = -15 - dice.below(ticksPerSecond), takeover = 1 + dice.below(10 * l.ticks());
         for (auto& e : tree.enclaves) tree.takeOver(first, e);
@@ -32,18 +31,27 @@ public:
             float budget = l.headroom[std::max(tick, 0)];
             tree.teacher.tick = tick;
             for (auto& n : tree.nodes) n.land(tick), n.drawing = all(0);
-            if (!eq && tick > 0 && budget != l.headroom[tick - 1]) tree.pour(budget, tick * dt), tree.lower(tick, budget);
+            if (tick > 0 && budget != l.headroom[tick - 1]) tree.pour(budget), tree.lower(tick, budget);
             int sinceBeat = (tick - first) % ticksPerSecond;
-            if (eq) for (auto& n : tree.nodes) n.setting = n.landed = n.share = all(std::min(std::min(l.headroom[std::max(tick - 10, 0)], 1e9f) / l.nodes, 1.f)), n.earlier[1] = all(std::min(l.headroom[std::max(tick - 40, 0)] / l.nodes, 1.f)), n.settledAt[1] = all(1e9);
-            if (!eq && tick >= 0 && tick == weighs) tree.weigh(tick, budget);
-            if (!eq && tick >= 0 && (tick == weighs || sinceBeat == 4)) tree.raise(tick, budget);
+            if (tick >= 0 && tick == weighs) tree.weigh(tick, budget);
+            if (tick >= 0 && (tick == weighs || sinceBeat == 4)) tree.raise(tick, budget);
             bool changed = tree.followJobs(tick);
             if (tick == takeover && !transcribes) tree.takeOver(tick, tree.enclaves[dice.below(tree.enclaves.size())]);
-            if (!eq && sinceBeat == 0) tree.think(tick * dt);
-            if (!eq && (changed || sinceBeat == 0)) tree.pour(budget, tick * dt), weighs = tick + 1;
+            if (sinceBeat == 0) tree.think(tick * dt);
+            if (changed || sinceBeat == 0) tree.pour(budget), weighs = tick + 1;
             for (size_t k = 0; k < l.jobs.size(); k++) work(tick, k);
             for (int i = 0; i < l.nodes; i++) tree.nodes[i].sense(tick, l.floor, noises[(i * 53 + tick * 11) & 1023], tree.transcribes);
             if (tick >= 0) judge.note(l, tick, tree.nodes, levels);
+        }
+        return sumUp();
+    }
+
+    // runEven plays an equal split, which follows the cap as soon as its devices can.
+    Score runEven() {
+        auto even = [&](int tick) { return all(std::min(l.headroom[std::max(tick, 0)] / l.nodes, 1.f)); };
+        for (int tick = 0; tick < l.ticks(); tick++) {
+            for (auto& n : tree.nodes) n.landed = even(tick - writeTicks), n.inForce = most(n.landed, even(tick - writeTicks - settleTicks));
+            for (size_t k = 0; k < l.jobs.size(); k++) work(tick, k);
         }
         return sumUp();
     }
@@ -119,9 +127,7 @@ private:
             whole += count * (j.end - j.start);
             if (j.sync > 0) lost += count * most(j.due - runs[k].work, 0.f), due += count * j.due, inStep += count * (j.end - j.start);
         }
-        Score s{100 * lost / due, 100 * misplaced / (ideal + 0.6f * (l.nodes * l.ticks() - inStep) + 1), {}, judge.worst, {}, tree.writes / (l.nodes * l.ticks() * dt / 60)};
-        for (size_t k = 0; k < l.jobs.size(); k++)
-            if (const Job& j = l.jobs[k]; j.sync > 0) { Vec d = 100.f * j.nodes.size() * (j.due - runs[k].work) / due; s.by[j.tier] += most(d, 0.f), s.by[3 + j.tier] += most(-d, 0.f); }
+        Score s{100 * lost / due, 100 * misplaced / (ideal + 0.6f * (l.nodes * l.ticks() - inStep) + 1), {}, judge.worst, tree.writes / (l.nodes * l.ticks() * dt / 60)};
         s.loss = toward(misplacedPrice * s.misplaced, s.workLost, inStep / whole);
         return s;
     }

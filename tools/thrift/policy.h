@@ -3,7 +3,7 @@
 #include "lesson.h"
 #include "network.h"
 
-enum Phase { sensed, blind, jobless, phaseCount };
+enum Phase { sensed, blind, idling, stray, phaseCount };
 // A job's network gives four quantiles of its demand once a move has landed, and a high one of the lowest demand of that time.
 // Then come the odds that it is synchronous and that it ends soon, and the mean.
 enum Forecast { q15, q35, q55, q80, sustained, inStep, ending, expected, forecasts };
@@ -12,33 +12,35 @@ using JobNet = Network<52, 32, forecasts>;
 using NodeNet = Network<20, 12, 2>;
 constexpr float forecastUnit = 0.25, tiltUnit = 0.03;
 
-enum Lever { boldness, margin, leeway, rise, fall, tilting, hastening, raiseCost, cutCost, lastCost, reserve, crumb, evening, hope, favour, keep, lastCut, patience, ceiling, pace, urgency, direCost, leverCount };
-enum Sign { width, synchronous, endsSoon, churn, young, large, ranking, held, lacking, lingering, savings, restless, satisfied, plenty, belowUsual, steady, lasting, aboveEven, touched, advanced, signs };
+enum Lever {
+    boldness, margin, leeway, rise, fall, hope, keep, tilting, hastening,
+    raiseCost, cutCost, lastRaise, lastCut, saving, reserve, patience, crumb, evening, leverCount
+};
+enum Sign {
+    width, synchronous, endsSoon, churn, young, large, ranking, held, lacking, lingering,
+    savings, restless, satisfied, plenty, belowUsual, steady, lasting, rich, touched, advanced, signs
+};
 
 // These are the signs that each lever heeds. With all of them, the noise of training outweighed what they told.
 inline const std::vector<int> heeds[leverCount] = {
-    {width, synchronous, large, held, ranking, churn, plenty, young, endsSoon, satisfied, lingering, steady, lasting},
-    {width, synchronous, held, plenty, large, young, touched, aboveEven},
-    {synchronous, large, held, width, ranking},
-    {width, held},
-    {width, young, churn, synchronous, held, savings},
-    {held},
-    {synchronous, churn},
-    {young, large, lacking, belowUsual, savings, restless, synchronous},
-    {young, restless, lacking, satisfied, synchronous, held, aboveEven, savings},
-    {churn, synchronous, large, aboveEven, advanced},
-    {aboveEven, satisfied, advanced},
-    {young, large, savings, advanced},
-    {synchronous, savings},
-    {synchronous, large, ranking, plenty},
-    {synchronous, steady, width},
-    {synchronous, churn, lasting, young, endsSoon, large, restless},
-    {churn, synchronous, aboveEven, satisfied, advanced},
-    {synchronous, lacking, aboveEven, advanced},
-    {large, lasting, lingering, ranking, synchronous},
-    {advanced, churn},
-    {synchronous, large, ranking, young},
-    {savings, aboveEven},
+    {width, synchronous, large, held, ranking, churn, plenty, young, endsSoon, satisfied, lingering, steady, lasting},  // boldness
+    {width, synchronous, held, plenty, large, young, touched, rich},  // margin
+    {synchronous, large, held, width, ranking},  // leeway
+    {width, held},  // rise
+    {width, young, churn, synchronous, held, savings},  // fall
+    {synchronous, large, ranking, plenty},  // hope
+    {synchronous, churn, young, endsSoon, large, restless},  // keep
+    {held, savings},  // tilting
+    {synchronous, churn},  // hastening
+    {young, large, lacking, belowUsual, savings, restless, synchronous},  // raiseCost
+    {young, restless, synchronous, held, rich, savings},  // cutCost
+    {churn, synchronous, large, rich},  // lastRaise
+    {churn, synchronous, rich, satisfied},  // lastCut
+    {advanced, churn},  // saving
+    {rich, satisfied, advanced},  // reserve
+    {lacking, rich},  // patience
+    {young, large, savings},  // crumb
+    {synchronous, savings},  // evening
 };
 
 // Levers turn a few signs into the policy's choices.
@@ -58,7 +60,7 @@ struct Weights {
 };
 
 constexpr float lap = 11, beat = 1, period = 10;  // seconds
-constexpr float leastWant = 0.03, restingWant = 0.01, leastClimb = 0.06, unannounced = 0.9, mostTilt = 0.3, farApart = 0.1, spareWorth = 0.5, settlingIn = 0.6;
+constexpr float leastWant = 0.03, restingWant = 0.01, leastClimb = 0.06, unannounced = 0.9, mostTilt = 0.3, farApart = 0.1, farBehind = 0.15, spareWorth = 0.5, settlingIn = 0.6;
 
 // Budget counts a node's writes from time zero.
 struct Budget {
@@ -75,11 +77,11 @@ inline Vec dearth(Vec credit, Vec plenty = all(4)) {
 }
 
 struct Terms {
-    Vec raise, cut, last, reserve, crumb, depth, evening, peers, lastCut, plenty, urgent, dire;
+    Vec raise, cut, lastRaise, lastCut, plenty, reserve, crumb, evening, peers;
 };
 
 struct Node {
-    Vec want = {}, peak = {}, extra = {}, tilted = {}, floor = {}, setting = {}, share = {};
+    Vec want = {}, peak = {}, extra = {}, keeps = {}, setting = {}, share = {};
     Budget budget;
     Vec draw = {}, bound = {}, pinned = {}, until = all(-1e9), tilt = {}, doubt = {}, lead = {}, oftener = {}, top = {}, bottom = {};
     Mask fresh = {}, read = {};
@@ -103,24 +105,18 @@ struct Node {
 
     Vec lowestWant() const { return idle ? resting > 0 ? all(restingWant) : all(leastWant) : all(leastWant); }
 
-    Vec ahead() const { return setting - terms->peers * (1 + tilted); }
-
-    Mask isUrgent() const { static bool u = K("urgent", 0); return u ? least(share, want) - setting > terms->urgent : Mask{}; }
-    Mask worthUrgentCut(float now) const { return (share - setting < -0.003f) & affords(setting - share, all(0), terms->dire, now, all(0)); }
+    Vec ahead() const { return setting - terms->peers * (1 + extra); }
 
     Mask worthRaise(float now, Vec to) const {
         Vec split = clamp(want, setting, to), cost = (setting < lowestWant() * 0.75f) & (to >= lowestWant() * 0.75f) ? all(0) : terms->raise;
-        static float ur = K("ur", 0.7);
-        cost = isUrgent() ? all(0) : cost;
         Mask spare = (cost > 0) & (setting >= most(peak, want)) & (budget.credit(now) < 4);
-        return (to - setting >= 0.003f) & ~spare & affords((split - setting + spareWorth * (to - split)) + terms->evening * clamp(-ahead(), 0.f, to - setting), cost, isUrgent() ? ur * terms->last : terms->last, now, all(0));
+        return (to - setting >= 0.003f) & ~spare & affords(split - setting + spareWorth * (to - split) + terms->evening * clamp(-ahead(), 0.f, to - setting), cost, terms->lastRaise, budget.credit(now));
     }
 
-    Mask worthCut(float now) const { return (share < setting) & affords(setting - share + terms->evening * clamp(ahead(), 0.f, setting - share), terms->cut, terms->lastCut, now, terms->reserve); }
+    Mask worthCut(float now) const { return (share < setting) & affords(setting - share + terms->evening * clamp(ahead(), 0.f, setting - share), terms->cut, terms->lastCut, budget.credit(now), terms->reserve); }
 
-    Mask affords(Vec worth, Vec cost, Vec last, float now, Vec reserve) const {
-        Vec credit = budget.credit(now);
-        return (credit - reserve >= 1) & (worth >= cost + last * dearth(credit - reserve, terms->plenty));
+    Mask affords(Vec worth, Vec cost, Vec last, Vec credit, Vec reserve = all(0)) const {
+        return (credit >= 1) & (worth >= cost + last * dearth(credit - reserve, terms->plenty));
     }
 };
 
@@ -128,11 +124,12 @@ struct Node {
 struct Sums {
     float nodes = 0;
     Vec aim = {}, draw = {}, slack = {}, pinned = {}, seen = {};
+    Vec lag = {};
 };
 
 // Surroundings is what a job knows of its enclave and its machine.
 struct Surroundings {
-    float nodes = 0, turnover = 0, even = 0;
+    float nodes = 0, turnover = 0;
     Vec level = {}, shortage = {};
     Vec familiar = {}, usual = {}, variety = {};  // of the jobs that have ended
 };
@@ -153,7 +150,7 @@ struct Part {
     Vec last = {}, quick = {}, slow = {}, peak = {}, longPeak = {}, trough = {}, swing = {}, pinned = {}, longPinned = {}, pinnedAt = {}, freeAt = {}, stuck = {};
     Vec read = {}, trend = {}, dipped = {}, run = {}, fallen = {}, fallenTo = {};
     Vec usualShare = {}, shareSwing = {}, gap = {}, apart = {};
-    JobNet::Out forecast = {}, own = {};
+    JobNet::Out forecast = {};
 
     struct View {
         Vec draw, slack, pinned, seen, aim;
@@ -168,11 +165,13 @@ struct Part {
         for (Node* n : members) {
             Vec seen = is(now < n->until);
             s.draw += seen * n->draw, s.slack += seen * (n->bound - n->draw), s.pinned += seen * n->pinned, s.seen += seen;
+            s.lag = most(s.lag, seen * n->pinned * is(n->bound < n->share - farBehind) * (1 - n->bound));
         }
     }
 
     View look(float now, const Sums& whole) const {
-        Mask seen = whole.seen > 0.02f * whole.nodes;
+        Mask waits = (2 * whole.pinned < whole.seen) & (whole.draw + whole.slack > whole.seen * (1 - whole.lag + farBehind));
+        Mask seen = (whole.seen > 0.02f * whole.nodes) & ~waits;
         Vec over = seen ? 1 / (whole.seen + 1e-9f) : all(0), others = {};
         View v{seen ? whole.draw * over : want, whole.slack * over, whole.pinned * over, is(seen) * whole.seen / whole.nodes, whole.aim / whole.nodes, whole.nodes};
         float each = 1.f / members.size();
@@ -237,8 +236,7 @@ struct Part {
             all(youth(now, 1) - 0.5f), all(2 * std::sqrt(v.nodes / s.nodes) - 1), all(1 - tier), 2 * v.pinned - 1,
             coarse(gap), 2 * squash(stuck, 0.5) - 0.5f, v.credit / 2 - 1.5f,
             2 * squash(shareSwing, 0.1) - 0.7f, fine(v.share - want), clamp(s.level - float(tier) - 1, -1.f, 1.f), coarse(usualShare - v.share),
-            2 * longPinned - 1, all(youth(now, 5) - 1), coarse(v.setting - s.even),
-            2 * squash(pinned, 0.1) - 1, all(1.5f * std::clamp((60 - now) / 30, 0.f, 1.f) - 0.5f),
+            2 * longPinned - 1, all(youth(now, 5) - 1), coarse(v.setting - 0.55f), 2 * squash(pinned, 0.1) - 1, all(1.5f * std::clamp(2 - now / 30, 0.f, 1.f) - 0.5f),
         };
     }
 
@@ -250,26 +248,25 @@ struct Part {
         teacher.seeJob(*this, in, v.draw), forecast = w.job.run(in);
         for (int k : {q15, q35, q55, q80, sustained, expected}) forecast[k] = clamp(v.draw + forecastUnit * forecast[k], 0.001f, 1.f);
         for (int k : {inStep, ending}) forecast[k] = clamp(forecast[k], 0.f, 1.f);
-        teacher.foresight(*this);
         Vec pulls[leverCount];
+        Mask strays = followed ? known & (most(longPeak, longPinned) > 0.05f) : ~Mask{};
         auto shown = signsOf(now, v, s);
         for (int i = 0; i < leverCount; i++) {
-            Vec sum = job < 0 ? w.levers.phases[jobless][i] : known ? w.levers.phases[sensed][i] : w.levers.phases[blind][i];
+            Vec sum = job < 0 ? (strays ? w.levers.phases[stray][i] : w.levers.phases[idling][i]) : known ? w.levers.phases[sensed][i] : w.levers.phases[blind][i];
             for (int k : heeds[i]) sum += w.levers.links[i][k] * shown[k];
             pulls[i] = clamp(0.5f + 0.625f * squash(sum, 1), 0.f, 1.f);
         }
+        pulls[keep] *= std::min(youth(now, 6) / 2 + 10 * s.turnover, 1.f);
         if (inherited && job >= 0) pulls[fall] = read < settlingIn ? all(0) : pulls[fall];
         follow(v, pulls), setTerms(v, pulls, s);
         if (v.nodes > 1) tilt(now, v, w.node, teacher);
-        teacher.oracle(*this);
-        publish(pulls, s);
+        publish(pulls);
     }
 
     void follow(const View& v, const Vec* pulls) {
         Vec own = forecast[q15] + 0.1f * (pulls[margin] - 0.5f);
         for (int k : {q15, q35, q55}) own += (forecast[k + 1] - forecast[k]) * clamp(3 * pulls[boldness] - float(k), 0.f, 1.f);
         own = clamp(most(own, forecast[sustained] - 0.3f * pulls[leeway] * pulls[leeway]), 0.f, 1.f);
-        own = least(own, most(0.75f + 0.3f * pulls[ceiling], v.bound() + leastClimb));
         Vec to = v.aim + own - aim, next = toward(want, to, to > want ? pulls[rise] : pulls[fall]);
         next = fallen > 0.65f ? least(next, fallenTo + 0.04f + (fallen > 2 ? all(0.04) : 0.8f * pulls[hope] * pulls[hope])) : next;
         if (job < 0) next = (v.pinned > 0.5f) & (pinned > 0.3f) ? most(next, unannounced) : next;
@@ -279,9 +276,9 @@ struct Part {
 
     void setTerms(const View& v, const Vec* pulls, const Surroundings& s) {
         auto cost = [](Vec x) { return 0.003f + 0.4f * x * x * x; };
-        terms = {cost(pulls[raiseCost]), cost(pulls[cutCost]), cost(pulls[lastCost]), 1.5f * pulls[reserve], 0.9f * pulls[crumb], all(1),
-                 8 * pulls[evening] * pulls[evening], v.setting, cost(pulls[lastCut]), 2.5f + 3.5f * pulls[pace], 0.05f + 0.25f * pulls[urgency], cost(pulls[direCost])};
-        terms.raise = apart > 1.5f ? least(terms.raise, 0.03f) : terms.raise, terms.cut = s.shortage > 0.2f + 0.7f * pulls[patience] ? 0.003f * is(s.shortage < 0.9f) : terms.cut;
+        terms = {cost(pulls[raiseCost]), cost(pulls[cutCost]), cost(pulls[lastRaise]), cost(pulls[lastCut]), 2.5f + 3.5f * pulls[saving],
+                 1.5f * pulls[reserve], 0.9f * pulls[crumb], 8 * pulls[evening] * pulls[evening], v.setting};
+        terms.raise = apart > 1.5f ? least(terms.raise, 0.03f) : terms.raise, terms.cut = s.shortage > 0.2f + 0.6f * pulls[patience] ? 0.003f * is(s.shortage < 0.9f) : terms.cut;
     }
 
     void tilt(float now, const View& v, const NodeNet& net, auto& teacher) {
@@ -301,13 +298,11 @@ struct Part {
         }
     }
 
-    void publish(const Vec* pulls, const Surroundings& s) {
+    void publish(const Vec* pulls) {
         Vec hastens = 2 * pulls[hastening] / most(forecast[q80], 0.3f);
         for (Node* n : members) {
-            Vec more = n->tilt;
-            n->want = clamp(want + 2 * pulls[tilting] * more, n->lowestWant(), 1.f), n->tilted = clamp(more * hastens, -mostTilt, mostTilt);
-            n->extra = n->tilted + 0.4f * pulls[favour], n->floor = least(s.even * pulls[keep] * (1 + n->tilted), n->want);
-            n->peak = clamp(forecast[q80] + n->tilt, n->want, 1.f);
+            n->want = clamp(want + 2 * pulls[tilting] * n->tilt, n->lowestWant(), 1.f), n->extra = clamp(n->tilt * hastens, -mostTilt, mostTilt);
+            n->peak = clamp(forecast[q80] + n->tilt, n->want, 1.f), n->keeps = pulls[keep] * float(tier == low);
             if (job >= 0) n->former = known ? forecast[q55] : n->former;
         }
     }
@@ -318,8 +313,8 @@ inline Weights<float> plainWeights(Dice& dice) {
     Weights<float> w = {};
     w.job.scatter(dice), w.node.scatter(dice);
     for (auto& b : w.levers.phases) {
-        b[boldness] = -0.3, b[margin] = 0.3, b[leeway] = 0.6, b[rise] = 1, b[fall] = 0.7, b[tilting] = b[hastening] = -0.4;
-        b[raiseCost] = -0.8, b[lastCost] = 0.1;
+        b[boldness] = -0.3, b[margin] = 0.3, b[leeway] = 0.6, b[rise] = 1, b[fall] = 0.7, b[tilting] = b[hastening] = -0.4, b[keep] = -0.3;
+        b[raiseCost] = -0.8, b[lastRaise] = b[lastCut] = 0.5, b[evening] = -0.5;
     }
     return w;
 }

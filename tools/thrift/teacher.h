@@ -39,26 +39,6 @@ struct Teacher {
         examples->jobs.emplace_back(in, truth, dice.below(lanes));
     }
 
-    void oracle(Part& p) {
-        static int mode = K("tilt", 0);
-        if (!mode || p.job < 0) return;
-        const Job& j = l.jobs[p.job];
-        if ((mode == 3 && j.wait > 0.4) || (mode == 4 && j.wait < 0.4)) return;
-        float mean = 0, level = *std::ranges::max_element(j.levels) * 0.9f + l.floor;
-        for (float g : j.gain) mean += g / j.gain.size();
-        for (Node* n : p.members) n->oftener = all(0), n->tilt = all(mode == 1 || !any(p.known) ? 0 : 1.3f * level * (j.gain[std::ranges::find(j.nodes, static_cast<Device*>(n)->number) - j.nodes.begin()] - mean));
-    }
-
-    void foresight(Part& p) {
-        static float from = K("from", 0), to = K("to", 0), q = K("q", 0.6);
-        if (!to || p.job < 0 || !any(p.known)) return;
-        Vec x[12];
-        for (int i = 0; i < 12; i++) x[i] = demandOf(p, 0, from + (to - from) * (i + noises[i] * 0.5f + 0.5f) / 12);
-        for (int i = 0; i < 12; i++) for (int k = 0; k < 11 - i; k++) { Vec a = least(x[k], x[k + 1]); x[k + 1] = most(x[k], x[k + 1]), x[k] = a; }
-        Vec v = x[int(q * 12)];
-        p.forecast[q15] = p.forecast[q35] = p.forecast[q55] = p.forecast[sustained] = v, p.forecast[q80] = x[10], p.fallen = p.stuck = all(0);
-    }
-
     void seeNode(const Part& p, const Node& n, const NodeNet::In& in, Mask fresh) {
         int lane = examples && dice.chance(0.04) ? dice.below(lanes) : -1;
         if (lane < 0 || !fresh[lane]) return;

@@ -20,7 +20,6 @@ struct Tree {
     std::vector<Enclave> enclaves;
     std::vector<Need> needs;
     Vec level = {}, writes = {};
-    float even = 0;
     Mask isShort = {};
     bool transcribes = false;  // prints what the first lane's policy is told and answers, for a test of the product
 
@@ -57,7 +56,7 @@ struct Tree {
             p.members.push_back(&n), p.want += clamp(n.setting, leastWant, 1.f) / float(members.size());
         }
         Sums own;
-        p.usualShare = p.aim = p.want, p.addTo(own, now), e.around.nodes = l.nodes, e.around.even = even;
+        p.usualShare = p.aim = p.want, p.addTo(own, now), e.around.nodes = l.nodes;
         p.think(now, own, e.around, weights, teacher);
     }
 
@@ -107,7 +106,7 @@ struct Tree {
                 if (p.job >= 0) p.addTo(wholes[p.job], now);
         for (auto& e : enclaves) {
             Surroundings& s = e.around;
-            s.level = level, s.even = even;
+            s.level = level;
             for (auto& p : e.parts) {
                 Sums own;
                 if (p.job < 0) p.addTo(own, now);
@@ -119,40 +118,35 @@ struct Tree {
         }
         if (!transcribes) return;
         printf("%.1f beat %f %d\n", now, level[0], isShort[0] != 0);
-        for (auto& n : nodes) printf("%.1f wants %d %f %f %d %d\n", now, n.number, n.want[0], n.extra[0], n.worthRaise(now, n.share)[0] != 0, n.worthCut(now)[0] != 0);
+        for (auto& n : nodes) printf("%.1f wants %d %f %f %d %d %f\n", now, n.number, n.want[0], n.extra[0], n.worthRaise(now, n.share)[0] != 0, n.worthCut(now)[0] != 0, n.keeps[0]);
         for (auto& p : enclaves[0].parts) printf("%.1f settles %d %f\n", now, static_cast<Device*>(p.members[0])->number, p.want[0]);
     }
 
     // pour finds the shares.
-    void pour(float budget, float now) {
-        even = std::min(budget / l.nodes, 1.f);
-        auto at = [](const Device& n, Vec level) {
-            Vec rate = 1 + n.extra, want = least(n.want, rate), peak = most(n.peak, want);
-            Vec own = clamp((level - float(n.tier)) * rate, least(n.floor, want), want);
-            return level < float(peakTier) ? own : level < float(spareTier) ? least(want + (level - float(peakTier)) * rate, peak) : least(peak + (level - float(spareTier)) * rate, 1.f);
-        };
+    void pour(float budget) {
         level = all(0);
         for (float more = 4; more > 0.0008; more /= 2) {
             Vec taken = {}, tried = level + more;
-            for (auto& n : nodes) taken += at(n, tried);
+            for (auto& n : nodes) taken += shareAt(n, tried);
             level = (taken <= 0.9995f * budget) & (tried <= float(tiers)) ? tried : level;
         }
-        Vec taken = {};
-        for (auto& n : nodes) n.share = at(n, level), taken += n.share;
-        for (auto& n : nodes) n.share *= least(0.9995f * budget / (taken + 1e-6f), 1.f);
+        for (auto& n : nodes) n.share = shareAt(n, level);
+    }
+
+    static Vec shareAt(const Device& n, Vec level) {
+        Vec rate = 1 + n.extra, want = least(n.want, rate), peak = most(n.peak, want);
+        Vec own = least(most(level - float(n.tier), n.keeps * clamp(level - float(normal), 0.f, 1.f)) * rate, want);
+        Vec beyond = level < float(spareTier) ? least(want + (level - float(peakTier)) * rate, peak) : least(peak + (level - float(spareTier)) * rate, 1.f);
+        return level < float(peakTier) ? own : beyond;
     }
 
     // weigh finds the raises that are worth their writes, and makes the cuts that those need.
     void weigh(int tick, float budget) {
-        Vec room = all(budget), raises = {}, urgent = {};
-        static float soon = K("soon", 1);
+        Vec room = all(budget), raises = {};
         for (auto& n : nodes) {
-            n.urgent = n.isUrgent() & (n.budget.credit(tick * dt + 8 * soon) >= 1);
-            n.lacks = n.worthRaise(tick * dt, n.share) | n.urgent ? n.share - n.setting : all(0);
-            room -= n.setting, raises += n.lacks, urgent += is(n.urgent) * n.lacks;
+            n.lacks = n.worthRaise(tick * dt, n.share) ? n.share - n.setting : all(0);
+            room -= n.setting, raises += n.lacks;
         }
-        static float cover = K("cover", 0.7);
-        room += cut(tick, urgent > 0 ? cover * urgent - room : all(0), true, true);
         Vec missing = raises > 0 ? 0.9f * raises - room : all(0);
         cut(tick, missing, true);
     }
@@ -163,15 +157,14 @@ struct Tree {
         cut(tick, missing, false);
     }
 
-    // cut makes the largest cuts, until they free some watts. Those of like sizes are made before the root can answer. A lowering's are not paid for.
-    Vec cut(int tick, Vec missing, bool paid, bool dire = false) {
-        Vec was = missing;
-        if (isShort = missing > 0; !any(isShort)) return all(0);
+    // cut makes the largest cuts, until they free some watts. Those of like sizes are made before the root can answer. A lowering's leave no debts.
+    void cut(int tick, Vec missing, bool paid) {
+        if (isShort = missing > 0; !any(isShort)) return;
         needs.clear();
         for (auto& n : nodes) {
             Vec above = most(n.setting - n.share, 0.f);
-            if (paid) above = (dire ? n.worthUrgentCut(tick * dt) : n.worthCut(tick * dt)) & ~n.isWriting(tick) ? above : all(0);
-            needs.push_back({0, above, paid ? most(above * (dire ? all(1) : n.terms->depth), least(n.setting, 0.003f) * is(above > 0)) : above});
+            if (paid) above = n.worthCut(tick * dt) & ~n.isWriting(tick) ? above : all(0);
+            needs.push_back({0, above, paid ? most(above, least(n.setting, 0.003f) * is(above > 0)) : above});
         }
         Vec bar = {};
         for (float more = 0.5; more > 0.003; more /= 2) {
@@ -185,23 +178,14 @@ struct Tree {
             nodes[i].budget.pay(tick * dt, paid ? goes : goes & (nodes[i].budget.credit(tick * dt) >= 1)), writes += is(goes);
         }
         isShort = missing > 0;
-        return was - missing;
     }
 
     // raise divides the room among the enclaves by what they lack. In each, the nodes that lack most rise until they lack as little as the others.
     void raise(int tick, float budget) {
-        static bool first = K("first", 1);
-        Mask served = {};
-        if (first) served = raise(tick, budget, true, Mask{});
-        raise(tick, budget, false, served);
-    }
-
-    Mask raise(int tick, float budget, bool onlyUrgent, Mask skip) {
         Vec room = all(budget), lacks = {}, wished = {};
-        auto counts = [&](const Device& n) { return (n.lacks > 0) & ~skip & (onlyUrgent ? n.urgent : ~Mask{}); };
-        auto needed = [&](const Device& n) { return counts(n) ? most(n.share - n.held, 0.f) : all(0); };
-        for (auto& n : nodes) room -= n.held, lacks += needed(n), wished += is(counts(n));
-        if (!any(wished > 0)) return Mask{};
+        auto needed = [](const Device& n) { return n.lacks > 0 ? most(n.share - n.held, 0.f) : all(0); };
+        for (auto& n : nodes) room -= n.held, lacks += needed(n), wished += n.lacks;
+        if (!any(wished > 0)) return;
         Vec unmet = clamp(1 - room / (lacks + 1e-6f), 0.f, 1.f);
         for (auto& e : enclaves) {
             needs.clear(), lacks = all(0);
@@ -210,11 +194,10 @@ struct Tree {
             for (int i = e.first; i < e.end; i++) {
                 Device& n = nodes[i];
                 Vec piece = least(most(n.share - left, least(n.share, n.held)) - n.setting, n.lacks);
-                Mask goes = counts(n) & (piece >= most(n.terms->crumb, 0.8f * dearth(most(n.budget.credit(tick * dt) - 0.5f, 1.f))) * least(n.lacks, 0.4f)) & ~n.isWriting(tick) & n.worthRaise(tick * dt, n.setting + piece);
+                Mask goes = (n.lacks > 0) & (piece >= most(n.terms->crumb, 0.8f * dearth(most(n.budget.credit(tick * dt) - 0.5f, 1.f))) * least(n.lacks, 0.4f)) & ~n.isWriting(tick) & n.worthRaise(tick * dt, n.setting + piece);
                 n.write(tick, goes, n.setting + piece), n.budget.pay(tick * dt, goes);
                 n.lacks = goes ? all(0) : n.lacks, writes += is(goes);
             }
         }
-        return (wished > 0) & (unmet > 0);
     }
 };
