@@ -14,24 +14,24 @@ Those that were new, or whose files had changed, ran again: 114 on fd57fb75 and 
 
 ## Seeds
 
-**The aim was missed:** 1,720 seeds ran on the final code, and 22,165 on four commits together. Each thousand was spread over all [the ranges](../internal/verify/sim/README.md#seeds).
+**The aim was missed:** 3,900 seeds ran on the final code, and 24,345 on four commits together. Each thousand was spread over all [the ranges](../internal/verify/sim/README.md#seeds).
 
 | Commit | Offset in each range, in millions | Seeds | Left watts unused | Failed otherwise |
 |---|---|---|---|---|
 | 175f8499, playing on as below | 820 | 5,900 | 29 | 1 |
 | 7625480a | 821 | 3,695 | 25 | 1 |
 | f66add2a | 823 | 10,850 | 41 | 2 |
-| 297b7e59, the final code | 824 | 1,720 | 3 | 0 |
+| 297b7e59, the final code | 824 | 3,900 | 12 | 0 |
 
 Unused watts by range. The final code has [other probes and weights](../internal/policy/estimate/guards.go), and too few seeds to show what they gain.
 
 | Range | The first three commits | The final code |
 |---|---|---|
-| Plain | 13 of 6,000 | 0 of 500 |
-| Mixed | 4 of 3,360 | 0 of 200 |
-| `redfish` | 52 of 580 | 3 of 40 |
-| Parts that fail singly | 13 of 345 | 0 of 30 |
-| All others | 13 of 10,160 | 0 of 950 |
+| Plain | 13 of 6,000 | 0 of 1,200 |
+| Mixed | 4 of 3,360 | 0 of 550 |
+| `redfish` | 52 of 580 | 10 of 80 |
+| Parts that fail singly | 13 of 345 | 1 of 60 |
+| All others | 13 of 10,160 | 1 of 2,010 |
 
 Only two of those were read. In 820000147 and 820000276, a `bmc` node with no job stayed at its floor for 12 s after its demand rose, since its probes were of a few watts.
 
