@@ -33,6 +33,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [halls](halls.md) | How do several clusters share one cap? |
 | | [meters](meters.md) | How is the cap held at a meter that includes the nodes? |
 | | [meter-swings](meter-swings.md) | How does a reader bound the other loads while jobs swing? |
+| | [metered-campus](metered-campus.md) | Does it hold a campus at its meter? |
 | | [circuit-meters](circuit-meters.md) | How do 10,000 circuits get meters and two feeds, without flooding the log? |
 | | [quarantine](quarantine.md) | What is a device worth once it has been caught? |
 | | [one-account](one-account.md) | What must a site and its halls know of each other? |
@@ -57,6 +58,8 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [cost-of-a-move](cost-of-a-move.md) | Can the sharing save work by moving fewer watts? |
 | | [budgets-of-writes](budgets-of-writes.md) | How do managers keep to a device's budget of writes? |
 | | [planning-writes](planning-writes.md) | Can a trained planner spend those writes better? |
+| | [planning-writes-again](planning-writes-again.md) | Where does that planner lose its work? |
+| | [slow-climbs](slow-climbs.md) | Why did jobs on slow devices rise too late? |
 | | [trained-policy](trained-policy.md) | Should one trained policy replace the estimator? |
 | | [trained-policy-losses](trained-policy-losses.md) | Where does the trained policy still lose, and what mends that? |
 | | [synchronous-jobs](synchronous-jobs.md) | How is a job that waits for its slowest node played and scored? |
@@ -167,6 +170,8 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [promise-check-fixes](promise-check-fixes.md) | Do they after the fixes, with failing disks and rolled-back machines? |
 | | [promise-check-roots](promise-check-roots.md) | Do they while roots restart, join and leave? |
 | | [promise-check-halls](promise-check-halls.md) | Do they at a site with halls? |
+| | [promise-check-0.6](promise-check-0.6.md) | Do they with even roots, meters, BMCs and quarantines? |
+| | [last-sweep](last-sweep.md) | What did the last sweep of seeds and removals find? |
 | | [reviewed-checks](reviewed-checks.md) | Are the tests and checkers that fixes changed as strict as before? |
 
 ## Bugs
