@@ -2,11 +2,11 @@
 
 Mostly to a lack of CPU. The simulator loses a quarter of what `giant-day` does, and two fifths of what `campus-peak` does.
 
-All real runs here took turns with 0.5.0 on 32 cores of AMD EPYC, three times each, with the same file. The later builds have the trained estimator, [loops](manager-loops.md) and [vectors](vector-networks.md).
+[The last section](#the-aims-on-fresh-seeds) has the latest figures. All real runs on one machine took turns with 0.5.0 on 32 cores of AMD EPYC, three times each, with the same file. The later builds have the trained estimator, [loops](manager-loops.md) and [vectors](vector-networks.md).
 
-## Against the aims
+## Against the aims, at first
 
-| | 0.5.0 | Now | Aim | |
+| | 0.5.0 | Then | Aim | |
 |---|---|---|---|---|
 | A 4,000-node job's end to nine tenths landed, ms: one manager | 761, 814, 700 | 43, 46, 49 | 80 | met |
 | The same with 20 managers | 24, 25, 23 | 26, 25, 27 | 30 | met, as before |
@@ -93,3 +93,82 @@ Do 250,000 nodes with their own addresses start with no lease lost, keep every l
 
 32 cores cannot answer it. They are full without own addresses, and the close calls that were traced came from that. [The last such run](campus-overload.md#questions-for-separate-machines) lost 3,000 leases in its start and misplaced 1.36%,
 before managers had loops, and before unheard enclaves could move. The same 69 machines would show whether those were cures. The score will probably miss, since the simulator loses 1.54% on a smaller day of that shape.
+
+### The answer
+
+**At the peak every lease is kept. One start of two lost 948 leases, and the score misses: 1.92 and 1.85 against 1.1.**
+
+f7e26792 played `giant-peak` on seed 90417, with `own_addresses`, on 69 virtual machines of 4 cores (AMD EPYC) at an MTU of 1,500. Five ran a root, and each of the others a manager and about 3,900 nodes.
+Traffic went through tunnels that use the machines' own cores, and processors may differ twofold. The median machine was 37% busy in the second run. The machines were held for twelve minutes, and 64 of them for seven.
+
+The day was played twice, since its own events kill only processes. In the second run the leader's machine and one manager's were cut off without a sound at 15.1 to 16.2 s, and then lost power. Their labs were back at 22 and 26 s.
+
+| One run each | The processes die | Their machines are lost | d6123d9c, on seed 7: the processes die |
+|---|---|---|---|
+| Promises | held | held | held |
+| Leases lost before time zero | **948** | 0 | about 3,000 |
+| `floor_drops` | 0 | 3,682, all of nodes on the lost machine | 0 |
+| `misplaced_pct`; `stranded_pct` | **1.92**; 1.30 | **1.85**; 1.42 | 1.36 |
+| `start_ms`: p50; p99 | 370; 2,470 | 400; 6,830 | 270; 1,940 |
+| `lower_ms`; until it was reported as enforced | 183; 2,872 | 145; 2,382 | 270 |
+| Single notices: p50; p99, ms | 80; 2,195 | 93; 1,947 | 47; 590 |
+| Cores of managers; agents; roots | 22.9; 28.8; 2.8 | 23.1; 29.3; 2.7 | 18; 28; 2.5 |
+| Datagrams to and from a node each second, on one machine | 8.7 | 8.5 | 8.9 |
+| Seconds from the last machine's start until all had joined | 28 | 32 | |
+| A root's peak, MiB | 949 | 817 | |
+
+Each machine's own rows were searched for leases that ran out, so these counts include the start, which the audit leaves out. After time zero, the least time left on any surviving node's lease was 0.7 s in the first run, and over 0.8 s in the second.
+
+**The score is worse than last time,** on another seed, so the two cannot be told apart from their days. The simulator's 1.54 on a smaller day had foretold the miss. The double failure costs little: seconds 15 and 16 lose 0.13 points.
+Seconds 30 to 33, in which `training` starts and swings under the lowered cap, lose 0.65 and 0.46. The first second loses 0.12. That leaves about 1.0 in the other 38 s, so 1.1 would need both the start of a large job and the steady loss to shrink.
+
+### The 948 leases
+
+I had expected a pile of enclaves on a few managers, as last time. That is cured: all 948 were on one machine of the 64, and fell five seconds after its last node had its first lease.
+
+- For about 5 s, that machine's traffic was slow. Its clock probes took up to 270 ms and some were lost, where 7 ms was usual. Its lab kept its beat of 100 ms, so the machine was not paused, and its sockets overflowed only 14 times.
+- Its nodes were idle, and no setting had changed for three seconds. Their renewals fell from 7,600 a second to 1,750, and those that came were 0.75 s old. The next machine's stayed at 7,000. So the product's own traffic did not begin it. Why the link slowed is not known.
+- The root took the silence for a fault of the managers, and moved five of the machine's eight enclaves, three of them more than once. 800 of the leases ran out across such a move, and 148 under one manager.
+  The three enclaves that were left alone lost none, though they may simply have suffered less. The worst lease was renewed 0.98 s late.
+
+So **a takeover may make a slow link worse:** the new manager must first reach the nodes over that link. The root cannot yet tell a deaf manager from an enclave that nobody hears well. It could look at whether the same manager hears its other enclaves. That was not tried.
+
+Two other things showed. While nodes announced themselves, a root's socket lost 437,000 datagrams and the roots' probes took up to 4.3 s. That is probably why joining took twice as long as on one machine, and the second start changed its leader once in that time.
+And the lab's own `status` once got no answer in time, at 31.5 s of the first run, when no election took place.
+
+## The aims on fresh seeds
+
+Each figure has three runs in turn with 0.5.0, on 32 cores of AMD EPYC, and each pair has a seed of its own. The two largest days are of 175f8499, on seeds 90431 to 90433, and had the machine to themselves. The rest are of 0c4f84d2, on 90441 to 90443.
+
+| | 0.5.0 | Now | Aim | |
+|---|---|---|---|---|
+| `lone-manager`, `misplaced_pct` | 0.70, 0.68, 0.69 | 0.46, 0.44, 0.42 | 0.55 | met |
+| Its manager's cores | 0.82, 0.78, 0.80 | **1.41, 1.26, 1.21** | | |
+| A 4,000-node job's end to nine tenths landed, ms: one manager | 989, 316, 751 | 56, 52, 56 | 80 | met |
+| The same with 20 managers | 69, 61, 54 | 55, 51, 63 | 30 | **missed** |
+| The worst lowering in a flood, ms: small notices | 523, 551, 526 | 219, 239, 216 | 300 | met |
+| Large notices | 746, 1,040, 608 | 188, 244, 198 | 300 | met |
+| Lists | 288, 180, 136 | 171, 154, 162 | 300 | met |
+| No flood | 175, 157, 143 | 159, 157, 152 | | |
+| A first list of 8,200 jobs, ms | 516, 689, 549 | 326, 398, 412 | 80 | **missed** |
+| 1,100 of them end at once, ms | 144, 135, 144 | **175, 153, 148** | | |
+| A manager's µs a second for a node with its own address | 91, 86, 88 | **111, 100, 97** | 50 | **missed, and worse** |
+| An agent's, with the simulated device | 108, 103, 106 | **128, 117, 113** | | |
+| `misplaced_pct` on that day | 2.07, 1.90, 1.93 | 1.91, 1.80, 1.74 | | |
+| `node list` of 100,000 nodes, s, twelve calls | 1.23 to 1.58 | 0.80 to 1.14, **and 3.01** | 0.5 | **missed** |
+| `circuit import` of 2,500 racks, s | 1.23, 1.72, 1.27 | **1.64**, 1.16, 1.28 | 1.5 | met in two runs of three, as before |
+| Leases lost in six cold starts of 250,000 nodes | 0 | 0 | 0 | met |
+| Seconds until all had joined: `giant-day` | 22.2, 15.1, 12.2 | 14.1, 13.8, **15.8** | 15 | met in two runs of three |
+| `campus-peak` | 15.5, 16.8, 18.0 | 12.5, 12.1, 11.9 | 15 | met |
+| `giant-day`, `misplaced_pct` | 2.44, 2.30 (`reuse` broke), 1.76 | 1.68, 1.70, 1.63 | 0.8 | **missed** |
+| Its `start_ms` p99 | 2,140, 1,460, 1,260 | **2,370, 2,110, 2,030** | | |
+| Its managers' cores | 11.3, 12.0, 12.3 | **13.1, 13.2, 13.2** | | |
+| Its roots' peak, MiB | 759, 743, 784 | **828, 826, 867** | 750 | **missed, and worse** |
+| `campus-peak`, `misplaced_pct` | 4.20, 4.49, 5.72 | 3.62, 3.37, 4.17 | 2.5 | **missed** |
+| Its `floor_drops` | 2,053, 0, 368 | 782, 3, 0 | 0 | **missed** |
+
+- **The host flatters the two largest days.** In 0.5.0's turns the cores waited 202, 153 and 91 s for it, and in the others 16, 2 and 4. For the other rows it was 98, 99 and 7 s, against 415, 4 and 12.
+- The job's end, `lone-manager` and the day of 32,000 nodes with own addresses each had 16 cores, beside another run. On all 32, twenty managers had taken 23 to 27 ms in either build. So that aim needs the cores: 9,600 simulated nodes share them with the managers.
+- 0.5.0 did not break `reuse` on these three seeds of `lone-manager`, as it had on others.
+- Playing and auditing `campus-peak` takes 146 to 149 s, against 109 to 117 for 0.5.0. That was not traced.
+- No cheap gain was tried for the missed aims. The sections above have their floors.
