@@ -101,7 +101,7 @@ before managers had loops, and before unheard enclaves could move. The same 69 m
 f7e26792 played `giant-peak` on seed 90417, with `own_addresses`, on 69 virtual machines of 4 cores (AMD EPYC) at an MTU of 1,500. Five ran a root, and each of the others a manager and about 3,900 nodes.
 Traffic went through tunnels that use the machines' own cores, and processors may differ twofold. The median machine was 37% busy in the second run. The machines were held for twelve minutes, and 64 of them for seven.
 
-The day was played twice, since its own events kill only processes. In the second run the leader's machine and one manager's were cut off without a sound at 15.1 to 16.2 s, and then lost power. Their labs were back at 22 and 26 s.
+The day was played twice, since its own events kill only processes. In the second run the leader's machine and one manager's were cut off without a sound at 15.1 to 16.2 s, and then lost power. Their processes were back at 27 and 31 s.
 
 | One run each | The processes die | Their machines are lost | d6123d9c, on seed 7: the processes die |
 |---|---|---|---|
@@ -120,7 +120,7 @@ The day was played twice, since its own events kill only processes. In the secon
 Each machine's own rows were searched for leases that ran out, so these counts include the start, which the audit leaves out. After time zero, the least time left on any surviving node's lease was 0.7 s in the first run, and over 0.8 s in the second.
 
 **The score is worse than last time,** on another seed, so the two cannot be told apart from their days. The simulator's 1.54 on a smaller day had foretold the miss. The double failure costs little: seconds 15 and 16 lose 0.13 points.
-Seconds 30 to 33, in which `training` starts and swings under the lowered cap, lose 0.65 and 0.46. The first second loses 0.12. That leaves about 1.0 in the other 38 s, so 1.1 would need both the start of a large job and the steady loss to shrink.
+Seconds 30 to 33, in which `training` starts and swings under the lowered cap, lose 0.65 and 0.46. The first second loses 0.12. That leaves 1.0 to 1.15 in the other 38 s, so 1.1 would need both the start of a large job and the steady loss to shrink.
 
 ### The 948 leases
 
@@ -128,8 +128,8 @@ I had expected a pile of enclaves on a few managers, as last time. That is cured
 
 - For about 5 s, that machine's traffic was slow. Its clock probes took up to 270 ms and some were lost, where 7 ms was usual. Its lab kept its beat of 100 ms, so the machine was not paused, and its sockets overflowed only 14 times.
 - Its nodes were idle, and no setting had changed for three seconds. Their renewals fell from 7,600 a second to 1,750, and those that came were 0.75 s old. The next machine's stayed at 7,000. So the product's own traffic did not begin it. Why the link slowed is not known.
-- The root took the silence for a fault of the managers, and moved five of the machine's eight enclaves, three of them more than once. 800 of the leases ran out across such a move, and 148 under one manager.
-  The three enclaves that were left alone lost none, though they may simply have suffered less. The worst lease was renewed 0.98 s late.
+- The root took the silence for a fault of the managers, and moved six of the machine's eight enclaves, four of them twice. 800 of the leases ran out across such a move, and 148 under one manager.
+  Two of the six lost none, and neither did the two that were left alone, which may simply have suffered less. The worst lease was renewed 0.98 s late.
 
 So **a takeover may make a slow link worse:** the new manager must first reach the nodes over that link. The root cannot yet tell a deaf manager from an enclave that nobody hears well. It could look at whether the same manager hears its other enclaves. That was not tried.
 

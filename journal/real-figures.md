@@ -168,3 +168,38 @@ The simulator's drawn machines, on seeds 88201 to 88210, show the same. Of those
 |---|---|---|
 | `work_lost_pct` | 2.38; 3.70; 7.24 | 2.35; 3.81; 7.30 |
 | `misplaced_pct` | 0.71; 1.38; 3.49 | 0.71; 1.67; 3.67 |
+
+## Beside the first whole version
+
+0c4f84d2 took turns with 0.5.0 on `halcyon-day`, as `make_scenarios.py` draws it from seeds 90441 to 90443. Each had 16 of 32 cores, and [8671343](baseline.md) played the same file on the other 16 in every turn. Each build audited its own runs, and all twelve kept every promise and lease.
+The cores waited 98, 99 and 7 s for the host in 0.5.0's turns, and 415, 4 and 12 s in the others. A turn lasted 305 s, and also gave [the figures of scale](large-days.md#the-aims-on-fresh-seeds).
+
+| | 8671343, beside 0.5.0 | 0.5.0 | 8671343, beside 0c4f84d2 | 0c4f84d2 |
+|---|---|---|---|---|
+| `misplaced_pct` | 0.54, 0.53, 0.49 | 0.42, 0.42, 0.41 | 0.62, 0.49, 0.50 | 0.48, 0.42, 0.43 |
+| `start_ms` p99 | 170, 200, 280 | 120, 140, 150 | 280, 180, 210 | **220, 190, 150** |
+| `start_ms` max | 260, 290, 920 | 200, 440, 430 | 530, 440, 430 | **660, 600, 610** |
+| `reuse_ms` max | 84, 85, 74 | 87, 66, 48 | 137, 55, 67 | 60, 50, 45 |
+| Cores of roots | 1.69, 1.60, 1.64 | 1.50, 1.49, 1.37 | 1.55, 1.56, 1.60 | 1.59, 1.31, 1.35 |
+| Cores of managers | 3.05, 2.88, 2.89 | 2.04, 2.00, 1.91 | 2.92, 2.69, 2.84 | 2.35, 1.84, 1.97 |
+| Cores of agents | 5.58, 5.38, 5.28 | 3.85, 3.72, 3.68 | 5.46, 5.02, 5.18 | 4.03, 3.41, 3.63 |
+| A root's peak, MiB | 83, 86, 87 | 110, 109, 108 | 84, 89, 87 | **115, 117, 117** |
+
+On `ideal` devices the first version was already close to the floor. Since then the day misplaces about a sixth less, on about a quarter less CPU, and all of that was there in 0.5.0. The slowest starts have grown since 0.5.0.
+
+## What left the manual
+
+The manual now has only what was measured on this version. These rows were not measured again. `huge-peak`, and `giant-peak` on one machine, are above.
+
+| | Measured | Runs | Benchmark or day, and version |
+|---|---|---|---|
+| A commit on five roots, ms | 1.3 to 2.3; the floor is 0.32 | 3 | `Commit`, 0.4.0 or earlier |
+| `audit` of a heavy day of 100,000 nodes, s | 13.0 to 14.0 | 3 | `Dir`, with `BENCH_DAY=huge-day`, 0.4.0 or earlier |
+| A manager's µs a second for a node that shares an address; an agent's | 57 to 68; 64 to 78. The floors are 8 and 28 | 3 | `huge-peak`, 0.4.0 |
+| One node's agent; its guard, on plain files with two parts sampled every 100 ms | 0.25% and 0.5% of a core | 3 | 20 s on a busy host |
+| `campus-peak` on 69 machines: `misplaced_pct`; `start_ms` p50 and p99; `lower_ms` | 1.35; 210 and 5,350; 61 | 1 | d6123d9c |
+| Its single notices, p50 and p99 in ms; its cores of managers, agents and roots | 7 and 95; 17, 20 and 8.8 | 1 | |
+| Kubernetes, 5,000 nodes and 20,000 pods: a start until the roots show it, p50 and p99 in ms | 11 to 22, and 56 to 398 | 3 | `Scale` in `cmd/wattlease-kube`, on a busy Xeon. A notice now waits 5 ms more |
+| The connector's memory, MB; from its leader's death until a new pod is saved, s | 115 to 121; 10 to 12 | 3 | |
+| An agent of 2,000 mock BMCs | 0.23 to 0.56 of a core, and at most 368 MB | 2 | `TestAHallOfBMCs` with `-bmcs 2000` |
+| One reader of meters, at 2,000 readings a second | about 0.2 of a core | | Modbus and SNMP v2c |
