@@ -203,3 +203,38 @@ The manual now has only what was measured on this version. These rows were not m
 | The connector's memory, MB; from its leader's death until a new pod is saved, s | 115 to 121; 10 to 12 | 3 | |
 | An agent of 2,000 mock BMCs | 0.23 to 0.56 of a core, and at most 368 MB | 2 | `TestAHallOfBMCs` with `-bmcs 2000` |
 | One reader of meters, at 2,000 readings a second | about 0.2 of a core | | Modbus and SNMP v2c |
+
+## The days of 9,600 nodes with the trained estimator
+
+A build that merged 1765bc01 and d953c929, the last candidates for slow devices and for `redfish`, took turns with 0.5.0 on `make_scenarios.py`'s seeds 90451 to 90453. Three days ran at a time, on 7 to 13 cores each. No lease ran out.
+[The manual](../docs/performance.md#9600-nodes) has the new build's runs. Afterwards **`inband` went back to its earlier weights,** and one guard changed. With those weights, on other seeds, `inband-day` had misplaced 1.74, 1.79 and 2.01, and `lockstep-day` had lost 6.29, 6.51 and 14.16 and broken `reuse` each time.
+
+| | 0.5.0 | Now | Aim | |
+|---|---|---|---|---|
+| Wait for the host, s | 1,038, 888, 2 | 186, 180, 2 | | only the third pair is fair |
+| `inband-day`, `misplaced_pct` | 2.06, 2.27, 1.80 | 1.76, 1.83, 1.63 | 1.35 | **missed** |
+| Its `start_ms` p99 | 2,470, 4,570, 3,540 | 1,290, 1,120, 1,100 | 1,000 | **missed** |
+| Its managers' cores | 2.01, 1.93, 1.61 | 2.17, 2.25, 1.87 | no more | **missed** |
+| `bmc-day`, `misplaced_pct` | 5.74, 5.67, 5.58 | 5.31, 5.43, 5.31 | 4.8 | **missed** |
+| Its `start_ms` p99 | 13,350, 17,010, 24,880 | 13,400, 11,970, 13,320 | 8,000 | **missed** |
+| Its `changes_per_s` | 5,901, 5,592, 5,493 | 6,083, 5,569, 5,562 | no more | 1% more |
+| `lockstep-day`, `work_lost_pct` | none | 5.89, 5.05, 6.24 | 5.5 | **missed** in two; `reuse` broke in all |
+| The same on `gpu` | 15.53, 18.60, 17.89 | 12.15, 11.75, 12.96 | | |
+| Its violations of `reuse` | 5, 11, 24 | 1, 1, 0 | 0 | **missed** |
+| `site-day`, `misplaced_pct` | none, none, 4.55 | 4.68, 4.29, 4.32 | every promise | met |
+
+I allowed a turn 240 s, which was too little: all three of 0.5.0's were stopped before `lockstep-day` was judged, and two before `site-day` was.
+
+## Against the rivals on fresh seeds
+
+[The manual](../docs/performance.md#against-other-controllers) has the runs, of `make_lockstep.py` and `make_shapes.py` on seeds from 93101, and of 15 machines that another model wrote.
+`gpu` was played at 814675c7, `bmc` at 1765bc01, and `redfish` by the merged build above. `ideal` and `inband` were played at f7e26792, whose weights they keep, and on only seven or eight seeds for lack of CPU.
+
+| Ratio to the best rival: `ideal`; `inband`; `bmc`; `gpu`; `redfish` | Now | Aim |
+|---|---|---|
+| Parallel jobs | 0.32; **0.49**; **0.99**; 0.69; **1.16** | 0.35; 0.48; 0.85; 0.75; 0.95 |
+| Shapes | **0.36**; **0.53**; **0.93**; 0.70; **1.15** | 0.32; 0.50; 0.90; 0.80; 0.95 |
+| Unseen jobs | **0.59**; **0.82**; **1.09**; 0.94; **1.19** | 0.55; 0.65; 1.0; 0.95; 0.95 |
+
+Bold misses its aim. 0.5.0 had time for only ten or eleven of the unseen machines, so no aim was scaled. It scored 0.69, 0.96, 1.26 and 1.12 on them, and cannot play `redfish`.
+At f7e26792, unseen jobs scored 1.08 on `bmc`, 0.92 on `gpu` and 1.27 on `redfish`. So the last weights gained nothing on them, and the last changes for `redfish` did.
