@@ -3,9 +3,9 @@
 A model that wrote none of the code listed the promises of the brief and the manual. It then ran the real program as separate processes under load and faults,
 recorded what clients sent and got back and what every device was set to, and held that record to each promise. The program that does this, `promisecheck`, shares no code with the product, and is not in this repository.
 
-There were 87 runs, with 8,807 faults and 316,733 calls. They showed four new bugs and a known one, which are fixed, and two wrong answers that are open.
+There were 91 runs, with 9,165 faults and 334,376 calls. They showed four new bugs and a known one, which are fixed, and two wrong answers that are open.
 Apart from those, none passed a cap, a circuit's limit or a meter's, kept a node above its floor too long, or lost or reordered a change.
-**Only 4 runs were of the final program, 297b7e59,** on a host so busy that they say nothing of `reuse`.
+**Only 8 runs were of the final program, 297b7e59,** on a host so busy that they say little of `reuse` or bills. None of those had 9,600 nodes.
 
 ## What was found
 
@@ -82,6 +82,8 @@ So findings of those two kinds say little here. They are listed below, and every
 | Leases ran out while disks were full or slow | `outages` 20041 and 20163, `ops-disks` 20203 | The checker itself was stalled for seconds. In `outages` 20161 no lease ran out |
 | Watts stayed unused in a calm | `ops-full` 20172 (0.6% of the cap), `ops-full-holds` 9156 (14%), `chaos` 20331 (7%), `halls` 20313 (0.7%) | The first was starved through its calm, and the others ran at a load of 400 to 700. None is traced further |
 | Lowerings had no outcome at the end | `ops-full-holds` 9156 | They waited for two released devices that were still called departing, while hundreds of healthy nodes were silent. Not traced further |
+| Healthy nodes were still silent long after the last fault | `ops-holds` 20332 | A manager waited up to 11 s at a time for a CPU |
+| Seven bills were off, one with no gap by 7.4% | `chaos-site` 20333, on 297b7e59 | **Not traced.** The checker was stalled for up to 2.4 s, and this case takes a trace to begin when it is handed over, so its own figure may be the wrong one |
 
 ### After a power cut, at 9,600 nodes
 
@@ -100,11 +102,11 @@ So the target of 5 s was met in five of six tries on a busy host, and in none on
 ## The runs
 
 A number in brackets is that of the roots, where it was set. `-full` and `outages*` have 9,600 nodes, and the others 384 to 512. `outages*` played only the power cuts and the disks.
-Eight more runs of the final program were cut short or could not start, because the host's disk stalled. The later ones kept their roots' data in memory.
+Eight more runs of the final program could not start or were cut short, because the host's disk stalled. The later ones kept their roots' data in memory. Of those, `ops-full` 20301 did not end in its time, and the last three were stopped.
 
 | Commit | No finding | Some finding, as above |
 |---|---|---|
 | f7e26792 | `books` 20033 (4), `chaos-roots` 20030 (4), `ops` 20031 (4), `books-restore` 20143 (6), `chaos-roots` 20141 (6), `ops` 20142 (6), `ops-resize` 20144 (6), `bmcs` 20111, `bmcs-calm` 20110, `books` 9156, `books-calm` 20002, `books-dead` 20014, `books-flood` 20018, `books-gentle` 20013, `books-mixed` 20035, `books-upgrade` 20017, `chaos` 20021, `chaos-roots5` 20024, `chaos-site` 20022, `cutoff` 20025, `feed` 20100, `feed` 20131, `feed` 20133, `feed-bmcs` 20112, `feed-chaos` 20107, `feed-chaos` 20135, `halls` 20101, `lower` 20026, `move-cut` 20027, `ops-delay` 20006, `ops-holds` 20004, `ops-mixed` 20034, `ops-resize` 20005, `rehearse` 20106, `rehearse` 20127, `selftest` 20020, `shares` 20105, `shares` 20132, `shares` 20134, `upgrade-half` 20023 | `outages` 20041 (4), `bmcs-calm` 20102, `books` 20012, `books-restore` 20015, `books-restore` 20016, `halls` 20121, `halls` 20122, `halls` 20124, `halls` 20125, `ops` 20003, `ops-calm` 20001, `quarantine` 20104, `bmcs-calm` 20102 |
 | 82de471e | `outages` 20166 (6), `outages-keep` 20164 (6), `bmcs-stuck` 20152, `feed-full` 20167, `quarantine` 20104, `quarantine` 20151, `quarantine` 20153 | `outages` 20161 (4), `outages` 20163 (6), `ops-full` 20172, `shares-full` 20171 |
 | fd57fb75 | `bmcs` 20202, `bmcs-calm` 20102, `books` 9104, `books-disks` 20204, `books-upgrade` 20216, `feed` 20209, `feed-bmcs` 20213, `feed-chaos` 20212, `halls` 20121, `halls` 20125, `halls` 20201, `halls-full` 20222, `ops` 20217 | `books` 9105, `books-restore` 20215, `books-restore` 20219, `feed` 20208, `ops-disks` 20203, `ops-full-holds` 9156 |
-| 297b7e59 | `feed` 20312 | `chaos` 20331 (4), `books-restore` 20215, `halls` 20313 |
+| 297b7e59 | `bmcs` 20314, `feed` 20312, `quarantine` 20325 | `chaos` 20331 (4), `chaos-site` 20333 (4), `ops-holds` 20332 (4), `books-restore` 20215, `halls` 20313 |
