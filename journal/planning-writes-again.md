@@ -1,7 +1,7 @@
 # Why did the planner of writes lose to an equal split?
 
 Not for the reason that we had guessed. A job's parts do drift apart, but moving them together gains nothing. What helped most was to stop cutting low jobs to their floors while jobs come and go.
-The gain is 3 to 6% of the loss. We still lose 1.13 times as much as the best rival, against a target of 0.95, and `reuse` breaks about as often as before. All figures are simulated, one run a file.
+The gain is 3 to 6% of the loss. We still lose 1.13 to 1.19 times as much as the best rival, against a target of 0.95. **On another author's workloads we still lose more than an equal split,** and `reuse` breaks about as often as before. All figures are simulated, one run a file.
 
 ## The result
 
@@ -16,7 +16,7 @@ Nothing was tuned on these. The 225 machines have 32 or 48 nodes in four enclave
 | The 30 shapes, misplaced | 7.20 | 4.77 | 5.82 | 5.36 | **5.52** |
 | Files that break `reuse` | | | 37 | 12 | 11 |
 | Files over a point worse than an equal split | | | 32 | 46 | 38 |
-| 15 workloads by another author, work lost | not finished | not finished | not finished | 12.66 | 11.90 |
+| 15 workloads by another author, work lost | 10.38 | 9.96 | not finished | 12.66 | **11.90** |
 | Those that break `reuse` | | | | 1 | 0 |
 | 100 seeds from 140000005000 that break `reuse` | | | not run | 14 | 14 |
 
@@ -26,7 +26,7 @@ We kept the new planner, since it loses least and breaks `reuse` no more often. 
 **One more of the 100 seeds breaks `cap`, and that is open.** In 140000005006 a circuit of three nodes is 401 W over, 5 s after its lowering. One node hears no cuts, and 30% of messages are lost, so the others' second cut is not in by then.
 The seed does not break `cap` with the first planner. The kernel was not changed, and may find the stuck node too late under any policy, but that is not traced.
 
-Behind a meter the result is mixed, and was measured only with earlier weights. Three sites of 2,048 nodes went from 21.96 to 20.61. Eight of 128 nodes, without the guard for stragglers, went from 17.95 to 18.54, because their `gpu` halves lost more.
+Behind a meter the result is mixed. `metered-day` went from 15.06 to 14.84, and from two breaks of `reuse` to none. With earlier weights, three sites of 2,048 nodes went from 21.96 to 20.61. Eight of 128 nodes, without the guard for stragglers, went from 17.95 to 18.54, because their `gpu` halves lost more.
 
 ## Wrong guesses
 
