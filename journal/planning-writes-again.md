@@ -16,15 +16,16 @@ Nothing was tuned on these. The 225 machines have 32 or 48 nodes in four enclave
 | The 30 shapes, misplaced | 7.20 | 4.77 | 5.82 | 5.36 | **5.52** |
 | Files that break `reuse` | | | 37 | 12 | 11 |
 | Files over a point worse than an equal split | | | 32 | 46 | 38 |
-| 15 workloads by another author, work lost | 10.38 | 9.96 | not finished | 12.66 | **11.90** |
-| Those that break `reuse` | | | | 1 | 0 |
+| 15 workloads by another author, work lost | 10.38 | 9.96 | 10.50 | 12.66 | **11.90** |
+| Those that break `reuse` | | | 0 | 1 | 0 |
 | 100 seeds from 140000005000 that break `reuse` | | | not run | 14 | 14 |
 
 No node wore in the files. The rules ran on their own old commit, and so lack the mends since, of which one stopped the kernel from withdrawing raises. The first planner has that one.
-We kept the new planner, since it loses least and breaks `reuse` no more often. Under quick turnover it is still worse than an equal split, and than the rules.
+**On the other author's workloads the rules beat both planners,** by 1.4 points, and break nothing. That figure came after we had chosen. We keep the new planner, since the rules break `reuse` in 37 of the 225 files against 11.
+Why they win there is unknown, as those files were not read. Under quick turnover it is still worse than an equal split, and than the rules.
 
 **One more of the 100 seeds breaks `cap`, and that is open.** In 140000005006 a circuit of three nodes is 401 W over, 5 s after its lowering. One node hears no cuts, and 30% of messages are lost, so the others' second cut is not in by then.
-The seed does not break `cap` with the first planner. The kernel was not changed, and may find the stuck node too late under any policy, but that is not traced.
+The seed does not break `cap` with the first planner. The kernel was not changed. From the trace, the others' first write takes 2.1 s, so their second cannot land in time. That is not confirmed by a fix.
 
 Behind a meter the result is mixed. `metered-day` went from 15.06 to 14.84, and from two breaks of `reuse` to none. With earlier weights, three sites of 2,048 nodes went from 21.96 to 20.61. Eight of 128 nodes, without the guard for stragglers, went from 17.95 to 18.54, because their `gpu` halves lost more.
 
@@ -84,6 +85,6 @@ The shipped weights come from a chain of courses that began at the first planner
 
 ## What to try next
 
-1. Trace seed 140000005006.
+1. Mend seed 140000005006, and find what the rules do better on long jobs by another author.
 2. Have forced cuts spare a node's last write, since a job that starts on it waits for the next.
 3. For `redfish-breaks-reuse`: cut the others for a long step, raise a few nodes first, and hold the rest of the watts until those have been read.
