@@ -62,21 +62,24 @@ Those tests are `TestUnderARampANoticeCutsNoNodeThatStillDraws`, `TestUnderARamp
 
 ## What it costs
 
-These are `bmc` files of seeds 91001 and 91002, which nothing was tuned on. No file broke `reuse`. The rivals were not run, so the table of targets stands as it was, with `bmc` missed.
+The mixes and shapes are `bmc` files of seeds 91001 and 91002, which nothing was tuned on. None of them broke `reuse`. The rivals were not run, so the table of targets stands as it was, with `bmc` missed.
 
 | | f7e26792 | Now |
 |---|---|---|
 | 12 mixes, `work_lost_pct` | 5.85 | 5.91 |
 | 22 shapes, `misplaced_pct` | 3.13 | 3.12 |
-| Changes a second: mixes; shapes | 90; 109 | 106; 127 |
+| 15 machines by another author, scored once: `work_lost_pct`; breaks of `reuse` | 9.57; 1 | 9.67; 0 |
+| Changes a second: mixes; shapes; those machines | 90; 109; 160 | 106; 127; 186 |
 
+`turnover-bmc-75010` still breaks `reuse`, and was not traced.
 So `bmc-day` most likely has more writes than with 0.5.0 again. A half-empty machine loses about 0.3 more of its work, mostly to the idle nodes' margins. The usual files were not scored on `gpu`.
 
 ## Other devices
 
 On `gpu`, 26 such files broke `reuse` 3 times with the old weights and the new rules, and never after the same lessons. Their mean work lost fell from 6.4 to 3.8.
 
-The six seeds from 480000000000 that broke `reuse` pass with new `lagging` weights. Their idle nodes had leapt at false signs of a rise, and no lesson had had their sensor's window of 500 ms. Any change redraws seeds, and no fresh sweep of that range was run.
+The six seeds from 480000000000 that broke `reuse` passed with new `lagging` weights. Their idle nodes had leapt at false signs of a rise, and no lesson had had their sensor's window of 500 ms.
+But those weights failed `reuse-on-poorest-sensor`, so "Go back to the lagging weights from before" took them out, and the six are open again. The next course should have more poor sensors too.
 
 ## Courses
 
@@ -87,6 +90,6 @@ Each is steps and a rate, from the weights of f7e26792. The lessons grew between
 | `slow` | 2,000 and 1,000 at 0.0008; 2,000 and 2,000 at 0.0007; 1,000 at 0.0006; 800 at 0.0005. The shipped weights are the mean of the last three results, weighted 1, 2 and 2 |
 | `sliding` | 900 at 0.0006 |
 | `middling`, not shipped | 1,000 at 0.0006; 200 at 0.0002 |
-| `lagging` | 1,000 at 0.0007, with windows of 500 ms among its devices |
+| `lagging`, not shipped | 1,000 at 0.0007, with windows of 500 ms among its devices |
 
 `start/` is gone. It let a command repeat only the last short course, and only until a lesson changed.
