@@ -54,3 +54,17 @@ Seed 400000000264, from the check of 0.5.0, was traced on its own commit, and [i
 ## Consensus
 
 [16,200 more seeds](even-roots.md#what-was-run) passed, from 7900000, on 95b69fd9.
+
+## The scripts
+
+`faults/run` ran whole at "Do not say that a silent node stays at its floor", 72 scripts at a time. Other work kept the 32 cores at a load of 400 to 800, and disks stalled, so this run shows little about timing.
+About 100 of 1,160 scripts were wrong. The 77 of them that are neither known issues nor need a whole machine were run once more on a quieter host, to tell starvation from bugs. Four were wrong again:
+
+| Script | Finding |
+|---|---|
+| `reuse-on-poorest-sensor` | The new weights for lagging sensors broke it, so they were withdrawn, and it is right |
+| `lone-job` | The job had 1,982 and 2,162 W, where it needs 2,200. The weights from before give 2,191, so it was marginal already. It is now a known issue |
+| `noisy-small-step-earns-leaps` | One of its three plays broke `reuse`, and none did in a later run. It is now a known issue |
+| `striped-elections` | It needs 16 idle cores, and had one election beside 39 other scripts. It was right with few others |
+
+The rest were not traced one by one. `TestNoLoweringWaitsForABudget` does not judge `reuse`, which the present planner breaks there and the one before did not.
