@@ -67,4 +67,4 @@ About 100 of 1,160 scripts were wrong. The 77 of them that are neither known iss
 | `noisy-small-step-earns-leaps` | One of its three plays broke `reuse`, and none did in a later run. It is now a known issue |
 | `striped-elections` | It needs 16 idle cores, and had one election beside 39 other scripts. It was right with few others |
 
-The rest were not traced one by one. `TestNoLoweringWaitsForABudget` does not judge `reuse`, which the present planner breaks there and the one before did not.
+`backup-slow-link` was still downloading, in one try, after 210 s and 17 MB, where its header expects 11 MB. The rest were right, and were not traced one by one. `TestNoLoweringWaitsForABudget` does not judge `reuse`, which the present planner breaks there and the one before did not.
