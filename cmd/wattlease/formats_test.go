@@ -26,7 +26,7 @@ var writeFixture = flag.Bool("write-fixture", false, "keep what this version wri
 func forEachFixture(t *testing.T, test func(s *site, fixture string)) {
 	t.Parallel()
 	directories := must(filepath.Glob("testdata/format-*/cluster.txtar"))
-	if len(directories) <= int(state.Newest-state.Format2) {
+	if len(directories) <= int(state.Released-state.Format2) {
 		t.Fatalf("only %v are kept, and the format is %d", directories, state.Newest)
 	}
 	for _, directory := range directories {

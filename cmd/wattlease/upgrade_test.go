@@ -21,7 +21,7 @@ import (
 )
 
 // lastRelease is the commit from which a cluster is upgraded while it runs.
-const lastRelease = "e078e9ea"
+const lastRelease = "7d1bbada"
 
 // The roots go first in the manual's order, and last in its reverse. Between them, the two have every pair of versions.
 func TestAnUpgradeLosesNoLeaseAndNoRecord(t *testing.T) {
@@ -222,8 +222,6 @@ func (u *upgradingSite) upgradeRoots() {
 		if i == 1 {
 			u.awaitHeldUpBy("restart root 3")
 		}
-		u.writeSignIn("client_id: wattlease\nissuer: https://" + u.addrs[0]) // which is never asked
-		u.run(exitRefused, words("login"), "sign-in needs every root to run the new version")
 		u.disturb()
 	}
 	u.restart(u.roots[0], syscall.SIGTERM, u.released)

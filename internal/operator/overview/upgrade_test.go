@@ -11,7 +11,7 @@ import (
 )
 
 func TestTheUpgradeWarningNamesWhatHoldsItUp(t *testing.T) {
-	roots := []api.Root{{ID: 1, Format: 6}, {ID: 2, Format: 5}, {ID: 3}}
+	roots := []api.Root{{ID: 1, Format: 7}, {ID: 2, Format: 6}, {ID: 3}}
 	older := []root.ManagerView{{Session: wire.Session{Manager: 7}, Up: true, Outdated: true}}
 	replaced := []root.ManagerView{{Session: wire.Session{Manager: 7}, Outdated: true}, {Session: wire.Session{Manager: 7}, Up: true}}
 	for want, view := range map[string]root.View{

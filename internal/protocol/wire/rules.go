@@ -9,6 +9,8 @@ type Rules uint8
 const (
 	// Format6Rules are those of the programs that came with the roots' format 6.
 	Format6Rules Rules = 3
+	// Format7Rules are those of the programs that came with format 7.
+	Format7Rules Rules = 4
 
-	NewestRules = Format6Rules
+	NewestRules = Format7Rules
 )

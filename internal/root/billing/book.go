@@ -38,6 +38,7 @@ type Head struct {
 	// Format5 says that the log has reached that format. Older entries are replayed by the rules that they were written for.
 	Format5 bool `cbor:",omitempty"`
 	Format6 bool `cbor:",omitempty"` // likewise
+	Format7 bool `cbor:",omitempty"`
 
 	LastNode   uint32 // the highest number that a node has been given
 	LastRun    uint64 // the highest Run.Serial

@@ -20,7 +20,7 @@ import (
 )
 
 // Rules says by which of the log's formats an entry is applied.
-type Rules struct{ Format5, Format6 bool }
+type Rules struct{ Format5, Format6, Format7 bool }
 
 // Facts is all that the book learns from one entry.
 type Facts struct {
@@ -92,7 +92,7 @@ func Begin(book *billing.Book, f *Facts) {
 }
 
 func (f *Facts) advance(book *billing.Book) {
-	book.Format5, book.Format6, book.LastNode = f.Format5, f.Format6, f.LastNode
+	book.Format5, book.Format6, book.Format7, book.LastNode = f.Format5, f.Format6, f.Format7, f.LastNode
 	if book.Advance(f.Clock, f.At); f.Created != 0 {
 		book.Advance(f.Clock, f.Created)
 	}

@@ -38,7 +38,7 @@ func TestOpensEveryFormat(t *testing.T) {
 		}
 		paths, err := filepath.Glob("testdata/format-*.db.gz")
 		check(t, err)
-		if len(paths) < int(state.Newest) {
+		if len(paths) < int(state.Released) {
 			t.Fatalf("only %v are kept, and the format is %d", paths, state.Newest)
 		}
 		for _, path := range paths {

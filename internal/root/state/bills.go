@@ -12,7 +12,7 @@ import (
 // This file tells the book what each entry has done, as bookkeeping.Facts. All dates here are Unix milliseconds.
 
 func (s *State) rules() bookkeeping.Rules {
-	return bookkeeping.Rules{Format5: s.Format() >= Format5, Format6: s.Format() >= Format6}
+	return bookkeeping.Rules{Format5: s.Format() >= Format5, Format6: s.Format() >= Format6, Format7: s.Format() >= Format7}
 }
 
 // keepBook comes at the end of each entry. It waits for the book only if that may change the jobs, or needs all of them.

@@ -25,7 +25,7 @@ func TestEveryFieldOfEachFormatIsRead(t *testing.T) {
 		fill(reflect.ValueOf(&filled).Elem())
 		must(0, os.WriteFile(fmt.Sprintf("testdata/format-%d-fields.cbor", Newest), encode(filled), 0o600))
 	}
-	for format := Format2; format <= Newest; format++ {
+	for format := Format2; format <= Released; format++ {
 		path := fmt.Sprintf("testdata/format-%d-fields.cbor", format)
 		stored := must(os.ReadFile(path))
 		var read everyField
@@ -38,6 +38,9 @@ func TestEveryFieldOfEachFormatIsRead(t *testing.T) {
 
 // A field that came after the fixture would have nothing to keep it.
 func TestTheNewestFormatsFixtureHasEveryField(t *testing.T) {
+	if Newest != Released {
+		t.Skip("a format gets its fixtures when it is released")
+	}
 	var filled everyField
 	fill(reflect.ValueOf(&filled).Elem())
 	path := fmt.Sprintf("testdata/format-%d-fields.cbor", Newest)

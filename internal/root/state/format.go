@@ -14,14 +14,14 @@ import (
 // writes entries of the newest format that every root knows. The first entry of a newer format switches
 // every replica to that format's rules at the same index, and the state never goes back.
 //
-// A feature that is new in format 6 passes this gate in up to four ways:
+// A feature that is new in format 7 passes this gate in up to four ways:
 //
-//   - A kind of request has `format: Format6` in its table; see kinds.go. It is refused until the switch.
-//   - A field anywhere in an entry has the tag `format:"6"`. It is dropped from entries of an older format,
+//   - A kind of request has `format: Format7` in its table; see kinds.go. It is refused until the switch.
+//   - A field anywhere in an entry has the tag `format:"7"`. It is dropped from entries of an older format,
 //     as an older root drops it. A struct that is stored as an array can never gain a field.
-//   - A rule that changes what an older entry would do asks `s.Format() >= Format6`.
+//   - A rule that changes what an older entry would do asks `s.Format() >= Format7`.
 //   - What it stores stays zero until the switch, and is left out of snapshots while it is zero. If it has a
-//     first value, enterFormat6 sets that.
+//     first value, enterFormat7 sets that.
 type Format uint8
 
 // The formats that this version reads.
@@ -32,12 +32,13 @@ const (
 	Format4
 	Format5
 	Format6
+	Format7
 
 	// OldestRunning is that of wire.OldestRelease. A root that does not know it takes no part, so no older entry is written.
-	OldestRunning = Format5
+	OldestRunning = Format6
 	// Released is the newest format that a release has written. Its rules and its fields never change.
-	Released = Format5
-	Newest   = Format6
+	Released = Format6
+	Newest   = Format7
 )
 
 // Format returns the format whose rules are in force, and in which the state's snapshots are written.
@@ -60,8 +61,11 @@ func (s *State) raiseFormat(to Format) {
 	if from < Format5 && to >= Format5 {
 		s.enterFormat5()
 	}
-	if to >= Format6 {
+	if from < Format6 && to >= Format6 {
 		s.enterFormat6()
+	}
+	if to >= Format7 {
+		s.enterFormat7()
 	}
 }
 
@@ -74,6 +78,10 @@ func (s *State) enterFormat5() {
 // enterFormat6 does the same for format 6.
 func (s *State) enterFormat6() {
 	s.findReal()
+}
+
+// enterFormat7 does the same for format 7.
+func (s *State) enterFormat7() {
 }
 
 // CheckFormat refuses a request that some root would not understand. The leader asks before it writes

@@ -21,7 +21,7 @@ const (
 	tailFormat   = 4 // the first in which writes are appended
 
 	// Format is the highest that this version reads.
-	Format = 6
+	Format = 7
 )
 
 var (
