@@ -37,11 +37,32 @@ func holdRoom(path string, room int64) (full bool) {
 	return isFull(unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, room))
 }
 
-// hasReserve reports whether the reserve is worth using, and is no other name of a file that somebody keeps.
-func (s *Store) hasReserve() bool {
+// lengthen comes before every write that would pass a file's end. If such a write is cut short, as is usual when ext4 is
+// nearly full, the kernel frees all the blocks that holdRoom gave the file past its end.
+func lengthen(file *os.File, length int64) error {
+	info, err := file.Stat()
+	if err != nil || info.Size() >= length {
+		return err
+	}
+	return file.Truncate(length)
+}
+
+// hasReserve reports whether the reserve is worth using.
+func (s *Store) hasReserve() bool { return s.roomIn(reserveName) >= leastRoom }
+
+// roomIn returns the bytes that a file has on the disk, or 0 if it has another name too, under which somebody may keep it.
+func (s *Store) roomIn(name string) int64 {
 	const blockSize = 512
 	var stat unix.Stat_t
-	return unix.Lstat(s.name(reserveName), &stat) == nil && stat.Blocks*blockSize >= leastRoom && stat.Nlink == 1
+	if unix.Lstat(s.name(name), &stat) != nil || stat.Nlink != 1 {
+		return 0
+	}
+	return stat.Blocks * blockSize
+}
+
+// reserveHasMoreRoom is asked when the data file cannot grow. That file lacks its room if something has freed its blocks.
+func (s *Store) reserveHasMoreRoom() bool {
+	return s.hasReserve() && s.roomIn(reserveName) > s.roomIn(FileName)+growth
 }
 
 // chooseDraft returns the file in which the next data file is written.

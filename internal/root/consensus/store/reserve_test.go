@@ -2,38 +2,63 @@ package store
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"wattlease/internal/root/consensus"
+	"wattlease/internal/testutil/installed"
 )
 
-// smallDisk returns a directory on a file system of that size, which only the calling goroutine sees.
-func smallDisk(t *testing.T, size string) string {
-	dir := t.TempDir()
+// ownMounts keeps the calling goroutine's mounts from all others.
+func ownMounts(t *testing.T) {
 	runtime.LockOSThread() // for good, so that the thread ends with the test
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		t.Skip("it needs a mount namespace:", err)
 	}
 	check(t, unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
+}
+
+// smallDisk returns a directory on a file system of that size, which only the calling goroutine sees.
+func smallDisk(t *testing.T, size string) string {
+	dir := t.TempDir()
+	ownMounts(t)
 	check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "size="+size))
 	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
 	return dir
 }
+
+// realDisk is like smallDisk, for a file system in an image.
+func realDisk(t *testing.T, kind, size string) string {
+	dir, image := t.TempDir(), filepath.Join(t.TempDir(), "image")
+	ownMounts(t)
+	check(t, exec.Command("truncate", "-s", size, image).Run())
+	check(t, exec.Command(installed.Program(t, "mkfs."+kind), "-q", image).Run())
+	if out, err := exec.Command("mount", "-o", "loop", image, dir).CombinedOutput(); err != nil {
+		t.Skipf("it needs a loop device: %s", out)
+	}
+	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	return dir
+}
+
+var filling = make([]byte, 1<<20)
 
 // fill takes every block that is free.
 func fill(t *testing.T, dir string) {
 	file, err := os.OpenFile(filepath.Join(dir, "filler"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	check(t, err)
 	defer file.Close()
-	for block := make([]byte, 64<<10); err == nil; {
-		_, err = file.Write(block)
-	}
-	if !isFull(err) {
-		t.Fatal(err)
+	for _, size := range []int{1 << 20, 4 << 10} {
+		for err = nil; err == nil; {
+			_, err = file.Write(filling[:size])
+		}
+		if !isFull(err) {
+			t.Fatal(err)
+		}
 	}
 }
 
@@ -71,6 +96,35 @@ func TestAFullDiskTakesWritesSnapshotsAndRestarts(t *testing.T) {
 		t.Error("a full disk is not low")
 	}
 	writeRounds(t, s, func() { fill(t, dir) })
+}
+
+func TestAFullExt4OrXFSTakesThemToo(t *testing.T) {
+	for kind, size := range map[string]string{"ext4": "512M", "xfs": "300M"} { // a smaller ext4 has blocks of 1 KiB
+		t.Run(kind, func(t *testing.T) {
+			dir := realDisk(t, kind, size)
+			s := openIn(t, dir, tailFormat)
+			fill(t, dir)
+			for range 10 {
+				debug.FreeOSMemory() // so that the zeros come from pages that were never touched, and their copy is cut short
+				check(t, s.Write(next(s, 1, 300<<10)))
+				if room := min(s.roomIn(FileName), s.roomIn(reserveName)); room < leastRoom {
+					t.Fatalf("a file has only %d bytes left", room)
+				}
+			}
+			writeRounds(t, s, func() { fill(t, dir) })
+		})
+	}
+}
+
+func TestADataFileThatHasLostItsRoomMovesToTheReserve(t *testing.T) {
+	dir := smallDisk(t, "64m")
+	s := openIn(t, dir, tailFormat)
+	check(t, os.Truncate(s.name(FileName), s.tail.size))
+	for range 100 {
+		fill(t, dir)
+		check(t, s.Write(next(s, 1, 60<<10)))
+	}
+	check(t, s.Close())
 }
 
 func TestADiskThatIsTooSmallForAReserveStillWorks(t *testing.T) {

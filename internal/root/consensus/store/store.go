@@ -236,6 +236,9 @@ func (s *Store) Write(w consensus.Write) error {
 		return s.renew(w)
 	}
 	harmless, err := s.change(w)
+	if errors.Is(err, errNoRoom) && s.reserveHasMoreRoom() {
+		return s.renew(w)
+	}
 	if refusal, ok := errors.AsType[*fs.PathError](err); ok {
 		refusal.Path = s.name(FileName) // it was opened under its first name
 		err = refusal

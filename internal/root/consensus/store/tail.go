@@ -80,7 +80,7 @@ func beginTail(path string, stored consensus.Stored) (*tail, error) {
 }
 
 // writePages has bbolt lay out the records in memory, since it could not do so over a file's old contents.
-func writePages(to io.Writer, stored consensus.Stored) (size int64, _ error) {
+func writePages(to *os.File, stored consensus.Stored) (size int64, _ error) {
 	fd, err := unix.MemfdCreate(FileName, unix.MFD_CLOEXEC)
 	if err != nil {
 		return 0, err
@@ -96,6 +96,9 @@ func writePages(to io.Writer, stored consensus.Stored) (size int64, _ error) {
 		return 0, err
 	}
 	if err := db.View(func(tx *bbolt.Tx) error { size = tx.Size(); return nil }); err != nil {
+		return 0, err
+	}
+	if err := lengthen(to, size); err != nil {
 		return 0, err
 	}
 	return io.CopyN(to, io.NewSectionReader(memory, 0, size), size)
@@ -140,6 +143,9 @@ func (t *tail) makeRoom(length int) error {
 	lacking := t.start + slotSize + t.records.Size() + int64(length+length/framing+framing) - t.size
 	if lacking <= 0 {
 		return nil
+	}
+	if err := lengthen(t.file, t.size+lacking+growth); err != nil {
+		return err
 	}
 	n, err := t.file.WriteAt(make([]byte, lacking+growth), t.size)
 	t.size += int64(n)
