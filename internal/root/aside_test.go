@@ -1,6 +1,7 @@
 package root
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -99,6 +100,43 @@ func TestNoLeaseIsRenewedIntoALimitThatComesDuringAnEntry(t *testing.T) {
 		if time.Duration(d.now) > 8*time.Second {
 			t.Fatal("a lease outlasts the start of the limit")
 		}
+	}
+}
+
+// busyHelper does its work on another goroutine, as the daemon's does.
+type busyHelper struct{ finished chan func() }
+
+func (busyHelper) Takes(cost time.Duration) bool { return cost > time.Millisecond }
+func (h busyHelper) Run(work, done func())       { go func() { work(); h.finished <- done }() }
+
+// The race detector fails this if the renewer, or a snapshot that is being encoded, shares memory with the state.
+func TestNothingReadsTheStateWhileManyNodesLeaveIt(t *testing.T) {
+	const nodes = 8192
+	d := newDeskFor(state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1, MaxEnclave: nodes, EnclaveSize: nodes}, Cap: nodes * 2000, Nodes: "n[1-8192]"})
+	d.renews()
+	d.leadership.propose(state.Command{Request: &state.Request{Kind: state.NodesOff, Nodes: "n[2-8000]"}}, nil)
+	d.commit()
+	d.renews()
+	d.commit()
+	var encoding sync.WaitGroup
+	defer encoding.Wait()
+	encode := d.Snapshot()
+	encoding.Go(func() { encode() })
+
+	var leaving state.Update
+	for _, n := range d.state.Enclaves[0].Members[1:8000] {
+		leaving.Progress = append(leaving.Progress, state.Progress{Fence: d.state.Enclaves[0].Fence, Step: wire.Step{Node: n.Name, Released: n.Leaving}})
+	}
+	d.save(longEntry) // so the enclave's holds have yet to be looked up
+	helper := busyHelper{make(chan func(), 1)}
+	d.config.Helper = helper
+	d.leadership.propose(state.Command{Update: &leaving}, nil)
+	d.commit()
+	if d.step(); !d.aside.lent || !d.renews() {
+		t.Errorf("lent: %v, and offered %+v", d.aside.lent, d.offer)
+	}
+	if (<-helper.finished)(); len(d.state.Enclaves[0].Members) != nodes-7999 {
+		t.Errorf("%d members are left", len(d.state.Enclaves[0].Members))
 	}
 }
 

@@ -17,7 +17,7 @@ func (b *Books) Detach(wall calendar.Period) (reattach func()) {
 	attached, enclaves, lines := b.state, []*state.Enclave{}, []*state.Line{}
 	b.state = nil
 	for _, e := range b.enclaves {
-		enclaves, e.saved = append(enclaves, e.saved), new(*e.saved)
+		enclaves, e.saved = append(enclaves, e.saved), e.copyOfSaved()
 		for _, n := range e.lines {
 			lines, n.saved = append(lines, n.saved), new(*n.saved)
 		}
@@ -31,6 +31,17 @@ func (b *Books) Detach(wall calendar.Period) (reattach func()) {
 			}
 		}
 	}
+}
+
+// copyOfSaved returns what detached books read of the saved enclave, and shares no memory with it. It has no members,
+// so their longest hold is worked out first.
+func (e *Enclave) copyOfSaved() *state.Enclave {
+	e.Hold()
+	own := &state.Enclave{Roster: e.saved.Roster, Wired: e.saved.Wired, LongestSettle: e.saved.LongestSettle}
+	if e.saved.Hall != nil {
+		own.Hall = &state.Hall{Terms: e.saved.Hall.Terms}
+	}
+	return own
 }
 
 func (b *Books) detached() bool { return b.state == nil }
