@@ -22,6 +22,17 @@ func TestAnEndedKeyFreesNothingAndIsGrantedNothing(t *testing.T) {
 	}
 }
 
+func TestAnUntoldAgentIsServedOnlyOnceTheRootsKnowOfIt(t *testing.T) {
+	for _, told := range []bool{true, false} {
+		d := newServingDesk(0)
+		d.list(3, wire.Member{Floor: 1200, Told: told})
+		d.reportThat(wire.Report{Run: 2, Untold: true, Renew: true})
+		if d.wait(time.Second); d.granted().Run == 2 == told {
+			t.Errorf("with Told %v, the last grant is %+v", told, d.granted())
+		}
+	}
+}
+
 func TestAnEndedKeyClaimsNothingFromASuccessor(t *testing.T) {
 	d := newInheritingDesk(1900)
 	d.list(2, wire.Member{Floor: 1200, Serial: 1})

@@ -42,6 +42,9 @@ func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, 
 	}
 	r.agents.RenameCopy(from, m)
 	m.Hardware.Untold = m.Hardware.Untold && r.state.Format() >= state.Format6 // or it would be news for ever
+	if r.state.Format() < state.Format7 {                                      // likewise
+		m.Hardware.Boost = 0
+	}
 	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor, Serial: m.Serial, Version: m.Version}
 	a.OwnID = m.Hardware.ID == m.Run && r.state.Format() >= state.Format6
 	if r.state.HasEndedKey(&a) {

@@ -68,7 +68,8 @@ func (l *leader) noteAnnouncedOverdraw(from netip.AddrPort, m *wire.Announce) {
 		if l.state.IsUnguardedStray(stray) {
 			draw = m.Hardware.Max
 		}
-		if announced(stray.Hardware) && stray.IsBelieved() && draw != stray.Overdraw && len(u.Strays) < maxOverdraws {
+		provesLimit := stray.Unlimited != 0 && m.Within && l.state.StrayAppliesLimits(stray)
+		if announced(stray.Hardware) && stray.IsBelieved() && (draw != stray.Overdraw || provesLimit) && len(u.Strays) < maxOverdraws {
 			u.Strays, l.news = append(u.Strays, state.StrayOverdraw{Node: m.Node, ID: m.Hardware.ID, Draw: draw}), true
 		}
 		if announced(stray.Hardware) && stray.IsBelieved() {

@@ -49,6 +49,8 @@ type Sheet struct {
 	Mode Mode `cbor:",omitempty" json:",omitempty" format:"4"`
 	// Only an agent sets this. It simulates because nobody gave it a mode, so it may be running on a real machine that nothing caps.
 	Untold bool `cbor:",omitempty" json:",omitempty" format:"6"`
+	// Only a guard that watches sets this. It is how far above Max the machine may draw under limits that no guard wrote.
+	Boost power.Watts `cbor:",omitempty" json:",omitempty" format:"7"`
 }
 
 // Hardware is one machine's device, as its agent describes it.

@@ -18,6 +18,7 @@ type remoteBench struct {
 	*bench
 	standing device.Standing
 	seq      uint64
+	floor    power.Watts // of its grants, and their FloorVersion
 }
 
 func (b *remoteBench) Standing() device.Standing       { return b.standing }
@@ -27,7 +28,7 @@ func (b *remoteBench) Disown()                         { b.standing.Absent = tru
 func newRemoteBench(standing device.Standing) *remoteBench { return remoteBenchOf(period, standing) }
 
 func remoteBenchOf(sample time.Duration, standing device.Standing) *remoteBench {
-	b := &remoteBench{bench: benchOf(datasheet.Device{Timing: datasheet.Timing{Write: time.Second, Settle: 2 * time.Second, Sample: sample}}), standing: standing}
+	b := &remoteBench{bench: benchOf(datasheet.Device{Timing: datasheet.Timing{Write: time.Second, Settle: 2 * time.Second, Sample: sample}}), standing: standing, floor: 1200}
 	b.Agent = New(Config{Node: "n1", Run: 7, Roots: []netip.AddrPort{somewhere}}, b, b)
 	b.Step()
 	b.call(5)
@@ -40,7 +41,7 @@ func (b *remoteBench) keep(headroom power.Watts, lasts time.Duration) (least pow
 	for range lasts / period {
 		b.seq++
 		b.Receive(somewhere, &wire.Grant{
-			Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: b.seq, Floor: 1200, Headroom: headroom,
+			Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: b.seq, Floor: b.floor, FloorVersion: uint64(b.floor), Headroom: headroom,
 			Anchor: b.now.Add(-lease.NodeRenewal), Until: b.now.Add(time.Second), Ack: true, Keep: true,
 		})
 		b.tick()
@@ -64,6 +65,24 @@ func TestARemoteCutFreesWattsOnlyOnceTheSensorShowsIt(t *testing.T) {
 		b.reading = device.Reading{Draw: 1500}
 		if counted := b.keep(300, 10*time.Second); counted != 300 {
 			t.Errorf("once it shows, a cut that was %s leaves %v counted", name, counted)
+		}
+	}
+}
+
+func TestARemoteFloorIsFreedOnlyOnceTheSensorShowsIt(t *testing.T) {
+	for name, reading := range map[string]device.Reading{"ignored": {Draw: 3000}, "unread": {Incomplete: true}, "lost": {Draw: 1000, Ungoverned: true}} {
+		b := newRemoteBench(device.Standing{})
+		b.floor, b.reading.Draw = 3000, 3000
+		if b.keep(0, 5*time.Second); b.last().FloorVersion != 3000 {
+			t.Fatalf("it reports %+v", b.last())
+		}
+		b.floor, b.reading = 1200, reading
+		if b.keep(300, 10*time.Second); b.last().FloorVersion == 1200 {
+			t.Errorf("a lower floor that is %s is acknowledged", name)
+		}
+		b.reading = device.Reading{Draw: 1500}
+		if b.keep(300, 10*time.Second); b.last().FloorVersion != 1200 {
+			t.Errorf("once it shows, a floor that was %s is not acknowledged", name)
 		}
 	}
 }

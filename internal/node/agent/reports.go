@@ -186,8 +186,8 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	defer drafts.Put(r)
 	*r = wire.Report{
 		Rules: wire.NewestRules,
-		Node:  a.config.Node, Serial: a.config.Serial, Handle: a.grant.Handle, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
-		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: holding, Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
+		Node:  a.config.Node, Serial: a.config.Serial, Handle: a.grant.Handle, Run: a.config.Run, Hardware: a.hardwareKey, Untold: a.hardware.Untold, Fence: a.fence, Clock: now,
+		Acked: w.acked.seq, FloorVersion: a.provenFloorVersion(now, holding), Holding: holding, Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
 		Draw: a.meter.told(), Want: a.hardware.Max, Sensed: a.meter.gauge.Tell(now), Renew: renew,
 		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: fallUnheard,
 		Departing: departing, Excused: departing && !a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, OnTrial: a.OnTrial(),

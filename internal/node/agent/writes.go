@@ -41,6 +41,8 @@ type writes struct {
 	acked    receipt
 	behind   clock.Time // since when the device has owed the oldest grant that it lacks; Never if it has the newest
 	overdue  overdue
+
+	provenFloor power.Watts // the last that a report could acknowledge; 0 for none
 }
 
 // receipt names a grant. Its seq is 0 for none.

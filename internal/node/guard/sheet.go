@@ -57,7 +57,9 @@ func (c Config) Sheet() (datasheet.Sheet, error) {
 	}
 	for _, p := range c.Parts {
 		node.Min, node.Max = node.Min+p.Min, node.Max+p.Max
-		include(p.Device)
+		if include(p.Device); c.Watch {
+			node.Boost += p.Boost
+		}
 	}
 	if c.Meter != nil {
 		include(*c.Meter)

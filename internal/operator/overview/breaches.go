@@ -20,7 +20,7 @@ type breach struct {
 // captureBreaches costs a step for each circuit. The limit that is passed by the largest share comes first.
 func (s *Summary) captureBreaches(saved *state.State) (found []breach) {
 	check := func(circuit string, limit, floors power.Watts, overdraws state.Overdraws, mended int) {
-		if most := floors + overdraws.SetAside; floors <= limit && most > limit && (mended < overdraws.Machines || len(s.unheardBMCs.names) > 0) {
+		if most := floors + overdraws.SetAside; floors <= limit && most > limit && (mended < overdraws.Machines || len(s.unlimited.names) > 0) {
 			found = append(found, breach{circuit, limit, most})
 		}
 	}
@@ -42,8 +42,8 @@ func (s *Summary) explainBreaches() string {
 		nothingCaps += "some machines in "
 	}
 	var causes, remedies []string
-	if unheard := s.unheardBMCs.names; len(unheard) > 0 {
-		causes, remedies = append(causes, "no agent caps "+briefList(unheard)), append(remedies, "start `wattlease node --redfish`")
+	if unheard := s.unlimited.names; len(unheard) > 0 {
+		causes, remedies = append(causes, "no agent caps "+briefList(unheard)), append(remedies, startAgents)
 	}
 	if len(disobeying) > 0 || len(uncapped)+len(causes) == 0 {
 		causes, remedies = append(causes, "the devices of "+briefList(disobeying)+" ignore their grants"), append(remedies, "mend them")

@@ -30,7 +30,7 @@ func copySilentHolds(holds root.SilentHolds) silentHolds {
 }
 
 func (s *Summary) warnOfHolds(w *warning.List) {
-	s.warnOfUnheardBMCs(w)
+	s.warnOfUnlimited(w)
 	w.About(s.holds.names, warning.SilentNodesHold, "silent, and may not have fallen, so %v above the floors stays reserved. %s", s.holds.watts.Round(), howToFreeHolds+s.holds.hint)
 }
 

@@ -43,7 +43,7 @@ type Summary struct {
 	peaking          []string               // the nodes that keep passing their settings, each time too briefly to be overdrawn
 	departingBMCs    map[string]bool        // the departing and mended nodes that are capped through their BMCs
 	unguarded        unguarded
-	unheardBMCs      unguarded // with what is set aside for them
+	unlimited        unlimited
 	trials           trials
 	sightings        sightings
 	simulations      simulations
@@ -121,6 +121,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	summary.trials = captureTrials(s, summary.strays)
 	summary.simulations = captureSimulations(s, summary.strays)
 	summary.addStraysDepartures(s)
+	summary.addUnlimitedStrays()
 	overdrawn := withOverdraws(s)
 	for i, e := range s.Enclaves {
 		view := viewOf(e, i, summary.view)
@@ -128,7 +129,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		if view.Totals.Departing > 0 || overdrawn[e.Name] {
 			summary.addDepartures(e, fresh(now, r.Readings(e.Name)), &view.Totals)
 		}
-		summary.addUnheardBMCs(s, e, &view.Totals)
+		summary.addUnlimited(s, e, &view.Totals)
 		if view.Totals.FailedSensors > 0 {
 			summary.addFailedSensors(fresh(now, r.Readings(e.Name)))
 		}

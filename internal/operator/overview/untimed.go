@@ -7,7 +7,6 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/operator/warning"
-	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -47,33 +46,4 @@ func (s *Summary) warnOfBMCs(w *warning.List, departing, mended []string) (other
 	w.About(slices.Sorted(maps.Keys(s.departingBMCs)), warning.DevicesDeparting, "the BMCs cannot be read, do not take their limits or do not hold them, or lately did not. "+
 		"The log of their agent names the cause; if it names none, the limits read back and the nodes draw more")
 	return slices.DeleteFunc(slices.Clone(departing), isSuch), slices.DeleteFunc(mended, isSuch)
-}
-
-// addUnheardBMCs counts an enclave's nodes that may have no limit. It looks at them only if some are silent, and watts are set aside.
-func (s *Summary) addUnheardBMCs(saved *state.State, e *state.Enclave, totals *wire.Totals) {
-	if saved.Overdraws().SetAside == 0 || int(totals.Answering) >= len(e.Members) {
-		return
-	}
-	for _, n := range e.Members {
-		if n.AwaitsLimit() {
-			s.asides[n.Name] = n.SetAside()
-			s.unheardBMCs.add(n.Name, n.SetAside())
-			totals.Unmeasured += n.SetAside()
-		}
-	}
-}
-
-const howToHearBMCs = "start `wattlease node --redfish` for them and read its log, or power them down and say `wattlease node off`"
-
-func (s *Summary) warnOfUnheardBMCs(w *warning.List) {
-	w.About(s.unheardBMCs.names, warning.SilentNodesHold, "no agent has said what limits their BMCs have, so they count at their highest settings, %v above the floors; %s",
-		s.unheardBMCs.excess.Round(), howToHearBMCs)
-}
-
-// aboutUnheardBMCs follows the word that a silent node is at its floor.
-func (s *Summary) aboutUnheardBMCs() string {
-	if len(s.unheardBMCs.names) == 0 {
-		return ""
-	}
-	return ". That is not so for " + briefList(s.unheardBMCs.names) + ", whose BMCs may have no limits; " + howToHearBMCs
 }

@@ -173,7 +173,7 @@ func (s *Summary) warnOfSilence(w *warning.List, status api.Status) {
 	} else if len(unserved) > 0 {
 		w.Add(warning.EnclavesUnserved, "no manager answers for %s yet, so those nodes' readings are old or unknown", briefList(unserved))
 	}
-	silent -= len(s.holds.names) + len(s.unheardBMCs.names)
+	silent -= len(s.holds.names) + s.unlimited.unheard
 	w.AboutUnnamed(silent, warning.NodesSilent, "%s not answer and will get no lease: `wattlease node list --state silent` names them", text.Count(silent, "node does", "nodes do"))
 }
 

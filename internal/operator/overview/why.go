@@ -292,7 +292,7 @@ func (d *Detail) explain(l limit) string {
 		"stalled":       "at the floor, or about to be, because a limit is due and the roots cannot write their log, unless it keeps its setting; see `wattlease status`",
 		"held":          "the agent does not answer and the node may not have fallen, so its last grant stays reserved. " + howToFreeHolds + d.holds.hint,
 		"moving":        "at the floor while moving to another enclave",
-		"silent":        "at the floor because the agent does not answer; check `wattlease node` there, and the network" + d.aboutUnheardBMCs(),
+		"silent":        "at the floor because the agent does not answer; check `wattlease node` there, and the network" + d.aboutUnlimited(),
 		"key":           "at the floor because its key was revoked or replaced, and no agent runs with a new one; see `wattlease node rotate-key`",
 		"hardware":      fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", l.limits.Max),
 		"minimums":      "at the floor because other jobs' minimums take all that the floors leave" + d.minimumsAmong(d.all),

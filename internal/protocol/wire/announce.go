@@ -69,6 +69,7 @@ func (m *Announce) fields(c *codec) {
 	number(c, &m.Clock)
 	number(c, &m.Rules)
 	c.flags(&m.Hardware.Untold)
+	c.watts(&m.Hardware.Boost)
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.

@@ -15,6 +15,7 @@ type Report struct {
 	Handle       Handle
 	Run          uint64
 	Hardware     uint32 // datasheet.Hardware.Key
+	Untold       bool   // as in datasheet.Sheet, since that key leaves it out
 	Fence        lease.Fence
 	Clock        clock.Time  // the device's, now
 	Acked        uint64      // newest grant under Fence that has landed in this run, with all before it settled
@@ -85,7 +86,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Want)
 	c.skipNumbers(3)
 	counted := m.Writes != Writes{} || m.Granted != 0
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, new(bool), new(bool), &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps, &m.OnTrial, &m.SensorFailed, &m.Passed, &m.Peaking, &m.Partly, &counted)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, new(bool), new(bool), &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps, &m.OnTrial, &m.SensorFailed, &m.Passed, &m.Peaking, &m.Partly, &counted, &m.Untold)
 	c.skipList()
 	number(c, &m.Awaits)
 	c.watts(&m.Above)
@@ -117,7 +118,7 @@ func (m *Report) packed(c *codec) {
 		fixed(b, 66, 1, &s.Count)|fixed(b, 67, 1, &s.Pinned)|fixed(b, 68, 4, &s.Age)|fixed(b, 72, 2, &s.Draw)|fixed(b, 74, 2, &s.Bound)|
 		fixed(b, 76, 2, &s.MeanDraw)|fixed(b, 78, 2, &s.MeanBound)|fixed(b, 80, 2, &s.Unsteady)|fixed(b, 82, 2, &s.Error)|fixed(b, 84, 2, &s.Doubt))
 	counted := m.Writes != Writes{} || m.Granted != 0
-	c.flags(&metered, &m.Renew, &m.Obeying, &m.Within, &s.Flag, &s.AtBound, &unusual, &m.Departing, &m.Unsure, &m.Fell, &m.Excused, &m.Missed, &m.Keeps, &m.OnTrial, &m.SensorFailed, &m.Passed, &m.Peaking, &m.Partly, &counted)
+	c.flags(&metered, &m.Renew, &m.Obeying, &m.Within, &s.Flag, &s.AtBound, &unusual, &m.Departing, &m.Unsure, &m.Fell, &m.Excused, &m.Missed, &m.Keeps, &m.OnTrial, &m.SensorFailed, &m.Passed, &m.Peaking, &m.Partly, &counted, &m.Untold)
 	if metered {
 		m.Seconds.fields(c)
 		list(c, &m.Tallies)

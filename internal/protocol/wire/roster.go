@@ -58,6 +58,7 @@ type Member struct {
 	Testing      bool // an operator wants its device tested
 	OddTest      bool // flips with each new test
 	Cleared      bool // as in Grant
+	Told         bool // the roots take it to simulate on purpose, so an agent that is Untold must first announce itself
 
 	// Only the agent whose Report has this key is served, so one name has one lease.
 	// It is 0 until an agent has announced itself.
@@ -88,7 +89,7 @@ func (m *Member) fields(c *codec) {
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
 	budgeted := m.WritesPerMin != 0
 	held, narrowed := m.Hold != 0, m.Whole != datasheet.Range{}
-	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial, &narrowed, &m.Testing, &m.Cleared, &m.OddTest, &budgeted)
+	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial, &narrowed, &m.Testing, &m.Cleared, &m.OddTest, &budgeted, &m.Told)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)

@@ -181,7 +181,8 @@ func (s *State) hearMachine(a *Announcement) *Node {
 func (s *State) describe(n *Node, a *Announcement) (floor power.Watts) {
 	floor, n.OwnID = a.leastDraw(), a.OwnID
 	if i := s.findStray(a.Node, a.Hardware.ID, a.Addr); i >= 0 && n.Hardware == nil {
-		floor = s.dropStray(a.Node, i).floorWith(floor)
+		stray := s.dropStray(a.Node, i)
+		floor, n.Unlimited = stray.floorWith(floor), max(n.Unlimited, stray.Unlimited)
 	}
 	if n.Hardware == nil && n.hasHoldOnRecord() { // it may keep a setting that is in no ledger
 		s.awaitConfirmation(n)
@@ -201,6 +202,7 @@ func (s *State) followDevice(n *Node, a *Announcement, floor power.Watts) {
 		s.publishFloor(n, min(n.TargetFloor(), a.leastDraw()))
 	}
 	s.publishIfReserved(n)
+	s.followLimit(n)
 	s.noteMismatch(n)
 	s.touch(n)
 }

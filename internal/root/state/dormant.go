@@ -37,11 +37,13 @@ func (s *State) explainDormant(refusal *Refusal, nodes []*Node) *Refusal {
 // forgetMachine is for a node that was switched on before it had left its enclave, and has now been released.
 // The word that its machine was powered down still holds, so the next one to be heard is its own, at any address.
 func (s *State) forgetMachine(n *Node) {
+	n.Unlimited = s.unlimitedOf(n, true)
 	s.setVersion(n, "")
 	s.setOverdraw(n, 0)
 	s.setTrial(n, false)
 	s.setHardware(n, nil)
 	n.Addr, n.FoundFloor, n.WasDown = netip.AddrPort{}, 0, false
 	s.reserve(n, n.Reserved)
+	s.followLimit(n)
 	s.noteMismatch(n)
 }

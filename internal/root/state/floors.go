@@ -58,7 +58,7 @@ func (n *Node) sums() floorSums {
 	if n.raiseIsPutOff() {
 		sums.putOff = min(sums.unmade, max(n.HungAt-n.Reserved, 0))
 	}
-	return sums.withOverdraw(n.Overdraw, n.Hardware).withTrial(n).withUnheardBMC(n).watchedIf(n.watched())
+	return sums.withOverdraw(n.Overdraw, n.Hardware).withTrial(n).withUnlimited(n.UnlimitedDraw()).watchedIf(n.watched())
 }
 
 // floorShift says which ways a request moves the floors of members.
@@ -194,6 +194,9 @@ func (s *State) awaitConfirmation(n *Node) {
 func (s *State) confirmFloor(n *Node) {
 	n.Unconfirmed, n.Guessed, n.FoundFloor, n.Dormant = false, false, 0, 0
 	n.FormerHold, n.FloorOnly, n.WasWatched = 0, 0, false
+	if n.appliesGrants() {
+		n.Unlimited = 0
+	}
 	s.reserve(n, min(n.Reserved, n.Published)) // a new node's floor still waits for room
 	n.noteFloorDone()
 	s.touch(n)

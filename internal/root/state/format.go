@@ -82,6 +82,8 @@ func (s *State) enterFormat6() {
 
 // enterFormat7 does the same for format 7.
 func (s *State) enterFormat7() {
+	s.findUnlimited()
+	s.findLongestWrites()
 }
 
 // CheckFormat refuses a request that some root would not understand. The leader asks before it writes

@@ -230,6 +230,7 @@ func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
 	}
 	s.floorAsked(n)
 	s.noteReal(n)
+	s.followLimit(n)
 	s.noteMismatch(n)
 	s.touch(n)
 }

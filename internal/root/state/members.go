@@ -65,12 +65,17 @@ func (s *State) enter(n *Node, enclave string) {
 	n.Published, n.Entering = n.Sheet.Min, true
 	s.setTarget(n, enclave)
 	s.join(n)
+	if i := s.adoptable(n.Name); i < 0 || !s.strays[n.Name][i].Heard { // one that has been heard has taken that over
+		n.Unlimited = s.unlimitedIfOn[n.Name]
+	}
+	delete(s.unlimitedIfOn, n.Name)
 	if i := s.adoptable(n.Name); i >= 0 { // its device may still have the floor that it had
 		s.adopt(n, s.dropStray(n.Name, i))
 		s.touch(n) // that device may settle more slowly than any that the enclave has had
 	}
 	s.reserve(n, n.Reserved)
 	s.noteReal(n)
+	s.followLimit(n)
 }
 
 // planRemove forgets nodes. The floor of one that is not off stays reserved.

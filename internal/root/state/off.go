@@ -62,6 +62,11 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 		return func() { s.forgetSpares(names, succeeded) }, nil
 	}
 	return s.pursue(Pending{Kind: NodesOff}, names, func() {
+		for _, name := range names {
+			for _, stray := range s.strays[name] {
+				s.rememberUnlimited(name, stray.Unlimited)
+			}
+		}
 		s.forgetStrays(names)
 		for _, n := range members {
 			n.Down, n.Home = true, cmp.Or(n.Target, n.Home)
@@ -135,6 +140,7 @@ func (s *State) forgetStrays(names []string) {
 // depart takes a released node out of the cluster.
 func (s *State) depart(n *Node) {
 	stray := n.asStray()
+	stray.Unlimited = s.unlimitedOf(n, n.Down)
 	s.unreserve(n)
 	s.editJobs().Vacate(n.seat)
 	s.dropMember(n)
@@ -153,6 +159,8 @@ func (s *State) depart(n *Node) {
 	}
 	if !n.Down && stray.Floor > 0 { // nobody has said that it is powered down, so it may draw its floor for good
 		s.addStray(stray)
+	} else {
+		s.rememberUnlimited(n.Name, stray.Unlimited)
 	}
 }
 

@@ -80,7 +80,7 @@ func (s *State) recordOverdraws(overdraws []Overdraw) {
 	}
 }
 
-// StrayOverdraw is like Overdraw, for one of the machines under a name that get no lease.
+// StrayOverdraw is like Overdraw, for one of the machines under a name that get no lease. A Draw of 0 also confirms its limit.
 type StrayOverdraw struct {
 	_    struct{} `cbor:",toarray"`
 	Node string
@@ -92,7 +92,9 @@ func (s *State) recordStrayOverdraws(overdraws []StrayOverdraw) {
 	for _, o := range overdraws {
 		if i := s.strayWithID(o.Node, o.ID); i >= 0 {
 			stray := s.dropStray(o.Node, i)
-			stray.Overdraw = o.Draw
+			if stray.amongReal, stray.Overdraw = s.HasReal, o.Draw; o.Draw == 0 && s.StrayAppliesLimits(stray) {
+				stray.Unlimited = 0
+			}
 			s.addStray(stray)
 		}
 	}

@@ -99,7 +99,7 @@ func (s *State) distrustMachines(widest power.Watts) {
 	s.distrustStrays(widest)
 	for _, e := range s.Enclaves {
 		holder := e.Manager.Manager
-		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Parts: e.Parts, LastPart: e.LastPart, LongestSettle: e.LongestSettle, Hall: e.Hall}
+		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Parts: e.Parts, LastPart: e.LastPart, LongestSettle: e.LongestSettle, LongestWrite: e.LongestWrite, Hall: e.Hall}
 		if e.Hall != nil {
 			s.doubtHall(e, holder)
 		}

@@ -12,6 +12,11 @@ import (
 // Simulated reports whether the node's agent has said that its device is simulated.
 func (n *Node) Simulated() bool { return n.Hardware != nil && n.Hardware.Mode == datasheet.Simulate }
 
+// SimulatesOnPurpose reports whether the node is Simulated, and the log would record an agent that was Untold.
+func (s *State) SimulatesOnPurpose(n *Node) bool {
+	return n.Simulated() && !n.Hardware.Untold && s.Format() >= Format6
+}
+
 // SimulatedCount returns how many members are Simulated.
 func (s *State) SimulatedCount() int { return s.simulated }
 
@@ -88,8 +93,9 @@ func (s *State) becomeReal() {
 		if n.MayBeReal() {
 			s.reserve(n, n.Reserved)
 		}
+		if !n.appliesGrants() {
+			s.followLimit(n)
+		}
 	}
-	for _, stray := range s.storedStrays() { // each name's strays go round once, and so keep their order
-		s.addStray(s.dropStray(stray.Node, 0))
-	}
+	s.recountStrays()
 }

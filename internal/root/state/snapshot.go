@@ -8,35 +8,37 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
 )
 
 // image is a State as it is stored.
 type image struct {
-	Format   Format
-	Machine  storedMachine
-	Enclaves []Enclave
-	Sheets   []datasheet.Sheet // each once
-	Nodes    []storedNode      // by enclave, in order of joining; before format 4
-	Columns  *columns          `cbor:",omitempty"` // the same, from format 4 on
-	Off      []storedNode      `cbor:",omitempty"` // by name
-	Strays   []Stray           `cbor:",omitempty"` // by name
-	Departed []storedFloor     `cbor:",omitempty"` // only in format 1
-	Gaps     []Gap             `cbor:",omitempty"`
-	Wiring   storedWiring      `cbor:",omitempty"`
-	Keys     []storedKey       `cbor:",omitempty"` // by name
-	Jobs     []Job
-	Pending  []Pending
-	History  []*Change
-	Denials  []*Change
-	Events   []*Change `cbor:",omitempty"`
-	Notices  []notice
-	Readings []notice `cbor:",omitempty"`
-	Fitted   []uint64 `cbor:",omitempty"` // of the unmet readings, up to the last that has one
-	Accounts []Account
-	Endings  Endings       `cbor:",omitempty" format:"6"`
-	Bills    billing.Image `cbor:",omitzero"`
+	Format        Format
+	Machine       storedMachine
+	Enclaves      []Enclave
+	Sheets        []datasheet.Sheet      // each once
+	Nodes         []storedNode           // by enclave, in order of joining; before format 4
+	Columns       *columns               `cbor:",omitempty"` // the same, from format 4 on
+	Off           []storedNode           `cbor:",omitempty"` // by name
+	Strays        []Stray                `cbor:",omitempty"` // by name
+	UnlimitedIfOn map[string]power.Watts `cbor:",omitempty" format:"7"`
+	Departed      []storedFloor          `cbor:",omitempty"` // only in format 1
+	Gaps          []Gap                  `cbor:",omitempty"`
+	Wiring        storedWiring           `cbor:",omitempty"`
+	Keys          []storedKey            `cbor:",omitempty"` // by name
+	Jobs          []Job
+	Pending       []Pending
+	History       []*Change
+	Denials       []*Change
+	Events        []*Change `cbor:",omitempty"`
+	Notices       []notice
+	Readings      []notice `cbor:",omitempty"`
+	Fitted        []uint64 `cbor:",omitempty"` // of the unmet readings, up to the last that has one
+	Accounts      []Account
+	Endings       Endings       `cbor:",omitempty" format:"6"`
+	Bills         billing.Image `cbor:",omitzero"`
 }
 
 // section copies one feature's part of the state to its fields of an image, and back. A single value needs
@@ -76,7 +78,7 @@ func must[T any](v T, err error) T {
 func (img *image) roomNeeded() int {
 	const changeSize, jobSize, noticeSize = 200, 80, 48 // without their texts
 	const columnsSize = 56                              // of a node with a usual name
-	room := (len(img.Nodes) + len(img.Off) + len(img.Strays) + len(img.Keys)) * storedNodeSize
+	room := (len(img.Nodes) + len(img.Off) + len(img.Strays) + len(img.Keys) + len(img.UnlimitedIfOn)) * storedNodeSize
 	for _, n := range img.Nodes {
 		room += len(n.Name) - wire.MaxName + len(n.Version) + len(n.JobName) + 3*len(n.Sharing)
 	}

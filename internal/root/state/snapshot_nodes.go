@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"wattlease/internal/base/datasheet"
@@ -25,6 +26,7 @@ type storedNode struct {
 
 func (s *State) storeMembership(img *image) {
 	img.Strays, img.Keys = s.storedStrays(), s.storeKeys()
+	img.UnlimitedIfOn = s.unlimitedIfOn
 	for _, e := range s.Enclaves {
 		img.Enclaves = append(img.Enclaves, *e)
 	}
@@ -61,6 +63,7 @@ func (s *State) restoreMembership(img *image) error {
 		return err
 	}
 	s.restoreKeys(img.Keys)
+	maps.Copy(s.unlimitedIfOn, img.UnlimitedIfOn)
 	for _, stray := range img.Strays {
 		s.addStray(stray)
 	}

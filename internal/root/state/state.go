@@ -76,6 +76,8 @@ type State struct {
 	format     Format              // see State.Format
 	proofs     proofs
 	leasesFit  bool // the entry being applied says that a hall's leases fit its base and its loan
+
+	unlimitedIfOn map[string]power.Watts // the Unlimited of machines that are said to be off, by name
 }
 
 // Machine holds the state's single values.
@@ -155,6 +157,7 @@ type Enclave struct {
 	Counted RampCount `cbor:",omitzero"` // zero without a ramp, or before format 4
 
 	LongestSettle time.Duration // of all the members that it has had
+	LongestWrite  time.Duration `cbor:",omitempty" format:"7"` // likewise, if that is above quickWrite
 
 	Hall *Hall `cbor:",omitempty"` // nil unless the cluster is a site
 }
@@ -218,6 +221,7 @@ type Node struct {
 	FloorOnly    uint64      `cbor:",omitempty" format:"5"` // the last FloorVersion that it has confirmed but for keeping its setting; 0 once it confirms all
 	FoundFloor   power.Watts `cbor:",omitempty"`            // a higher floor that its device was found with, until it is gone
 	Overdraw     power.Watts `cbor:",omitempty"`            // what it drew when last seen above its grant, until it is seen within one
+	Unlimited    power.Watts `cbor:",omitempty" format:"7"` // the most that it can draw, while it may have no limit; see unlimited.go
 	OnTrial      bool        `cbor:",omitempty" format:"5"` // it is in quarantine; see quarantine.go
 	OwnID        bool        `cbor:",omitempty" format:"6"` // its agent made its ID up, so each new run has another, with no reboot
 	Testing      bool        `cbor:",omitempty" format:"6"` // an operator wants its device tested
@@ -239,6 +243,7 @@ func New() *State {
 		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, seating: table, jobs: table.ByName,
 		results: map[string]Result{}, mismatches: map[string]*Node{}, overdrawn: map[string]*Node{}, onTrial: map[string]*Node{}, hung: map[string]*Node{},
 		vacant: map[string]*Circuit{}, keys: map[string]NodeKey{}, unusedKeys: map[string]bool{}, versions: map[string]int{},
+		unlimitedIfOn: map[string]power.Watts{},
 	}
 }
 
@@ -283,5 +288,6 @@ func (s *State) findEnclave(name string) (int, bool) {
 func (s *State) touch(n *Node) {
 	e := s.Enclave(n.Enclave)
 	e.Roster, e.LongestSettle = s.Revision, max(e.LongestSettle, n.Timing().Settle)
+	s.noteWrite(e, n)
 	s.touchCircuits(n.Circuit)
 }

@@ -28,10 +28,11 @@ type Stray struct {
 
 	Known power.Watts `cbor:",omitempty"` // while Floor is Assumed: the last that it was known to have, if any
 
-	Overdraw power.Watts `cbor:",omitempty"`            // as in Node
-	OnTrial  bool        `cbor:",omitempty" format:"5"` // likewise
-	OwnID    bool        `cbor:",omitempty" format:"6"` // likewise
-	Cleared  bool        `cbor:",omitempty" format:"6"` // likewise
+	Overdraw  power.Watts `cbor:",omitempty"`            // as in Node
+	Unlimited power.Watts `cbor:",omitempty" format:"7"` // likewise
+	OnTrial   bool        `cbor:",omitempty" format:"5"` // likewise
+	OwnID     bool        `cbor:",omitempty" format:"6"` // likewise
+	Cleared   bool        `cbor:",omitempty" format:"6"` // likewise
 
 	amongReal bool // as in Node, while the state counts it
 }
@@ -106,6 +107,7 @@ func (s *State) isNewsOfStray(a *Announcement) bool {
 	}
 	stray := &s.strays[a.Node][i]
 	known := stray.Heard && stray.Addr == a.Addr && stray.Hardware.Key() == a.Hardware.Key()
+	known = known && (*stray.Hardware == a.Hardware || s.Format() < Format7) // the key leaves some fields out
 	endsGuess := stray.Assumed && !s.Recovering
 	return !known || s.strayFloor(a) > stray.Floor || endsGuess
 }
@@ -120,8 +122,13 @@ func (s *State) strayFrom(a *Announcement) Stray {
 
 func (s *State) hearStray(a *Announcement) {
 	heard, i := s.strayFrom(a), s.findStray(a.Node, a.Hardware.ID, a.Addr)
+	heard.Unlimited = s.unlimitedIfOn[a.Node]
 	if i >= 0 {
 		before := s.dropStray(a.Node, i)
+		if before.Heard {
+			heard.Unlimited = 0
+		}
+		heard.Unlimited = max(heard.Unlimited, before.Unlimited)
 		heard.Floor, heard.FoundIn = before.floorWith(heard.Floor), before.FoundIn
 		heard.Overdraw, heard.OnTrial = before.Overdraw, before.handsQuarantineTo(heard)
 		heard.Cleared = before.Cleared && before.Hardware != nil && before.Hardware.ID == a.Hardware.ID
@@ -133,6 +140,8 @@ func (s *State) hearStray(a *Announcement) {
 	if !s.servable(a) {
 		heard.Cause = StrayRefused
 	}
+	heard.amongReal = s.HasReal
+	heard.Unlimited = s.unlimitedOfStray(heard, heard.Unlimited)
 	if s.Recovering {
 		// A manager of the old epoch may raise its floor just after this announcement, and it
 		// may then be cut off. So its word counts only once the recovery is over.
@@ -186,7 +195,8 @@ func (stray Stray) knownFloor() power.Watts {
 
 func (stray Stray) sums() floorSums {
 	sums := floorSums{reserved: stray.Floor, needed: stray.Floor, found: stray.knownFloor(), aside: stray.Untested()}
-	return sums.withOverdraw(stray.Overdraw, stray.Hardware).watchedIf(stray.Hardware != nil && stray.Hardware.Mode == datasheet.Watch || stray.MayBeReal())
+	sums = sums.withOverdraw(stray.Overdraw, stray.Hardware).withUnlimited(stray.UnlimitedDraw())
+	return sums.watchedIf(stray.Hardware != nil && stray.Hardware.Mode == datasheet.Watch || stray.MayBeReal())
 }
 
 func (s *State) addStray(stray Stray) {
@@ -218,7 +228,7 @@ func (s *State) dropStrays(name string) {
 func (n *Node) asStray() Stray {
 	return Stray{
 		Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Version: n.Version, Floor: n.Reserved, Cause: StrayRemoved,
-		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn, Overdraw: n.Overdraw, OnTrial: n.OnTrial, Cleared: n.Cleared, OwnID: n.OwnID,
+		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn, Overdraw: n.Overdraw, Unlimited: n.Unlimited, OnTrial: n.OnTrial, Cleared: n.Cleared, OwnID: n.OwnID,
 	}
 }
 
@@ -235,7 +245,7 @@ func (s *State) adoptable(name string) int {
 // adopt makes a stray the machine of a node that holds no lease. Its reserve goes with it.
 func (s *State) adopt(n *Node, stray Stray) {
 	n.Addr, n.FoundFloor = stray.Addr, 0
-	n.Guessed, n.FoundIn = stray.Assumed, stray.FoundIn
+	n.Guessed, n.FoundIn, n.Unlimited = stray.Assumed, stray.FoundIn, max(n.Unlimited, stray.Unlimited)
 	s.setVersion(n, stray.Version)
 	s.setHardware(n, stray.Hardware)
 	if stray.Heard {
@@ -258,5 +268,6 @@ func (s *State) adopt(n *Node, stray Stray) {
 	if stray.Floor > n.Published || n.hasHoldOnRecord() {
 		s.awaitConfirmation(n)
 	}
+	s.followLimit(n)
 	s.noteMismatch(n)
 }

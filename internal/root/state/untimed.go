@@ -30,17 +30,3 @@ func (stray Stray) IsBelieved() bool {
 	h := stray.Hardware
 	return stray.Cause != StrayRefused || h != nil && h.ID != 0 && h.Check() == nil && !h.HasTimer()
 }
-
-// AwaitsLimit reports whether the node is capped through its BMC, and its agent has not been heard since it was added or switched on.
-// Nothing puts such a node at its floor, so until then it may have no limit at all. Only format 6 has such devices.
-func (n *Node) AwaitsLimit() bool {
-	return n.Hardware == nil && n.Sheet.Mode == datasheet.Enforce && !n.Sheet.HasTimer()
-}
-
-// withUnheardBMC sets aside the range of such a node. It has broken no promise, so a limit that has room for it is enforced.
-func (f floorSums) withUnheardBMC(n *Node) floorSums {
-	if n.AwaitsLimit() {
-		f.aside, f.unheld = f.capacity-f.needed, f.needed-f.reserved
-	}
-	return f
-}

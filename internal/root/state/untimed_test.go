@@ -2,12 +2,14 @@ package state
 
 import (
 	"testing"
+	"time"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
-func TestANodeBehindABMCCountsAtItsHighestUntilItIsHeard(t *testing.T) {
+func TestANodeBehindABMCCountsAtItsHighestUntilItShowsALimit(t *testing.T) {
 	redfish, _ := datasheet.Named("redfish")
 	for mode, want := range map[string]power.Watts{"enforce": 200, "watch": 0, "simulate": 0} {
 		a := newAsked(t)
@@ -17,8 +19,22 @@ func TestANodeBehindABMCCountsAtItsHighestUntilItIsHeard(t *testing.T) {
 		}
 		heard := machine("n001", 1, 1, 100)
 		heard.Hardware.Timing, heard.Hardware.Mode = redfish.Timing, a.Node("n001").Sheet.Mode
-		if a.hear(heard); a.Overdraws().SetAside != 0 {
+		if a.hear(heard); a.Overdraws().SetAside != want {
 			t.Errorf("once it is heard in the mode %s: %+v", mode, a.Overdraws())
 		}
+		if a.confirm("n001"); a.Overdraws().SetAside != 0 {
+			t.Errorf("once it has obeyed in the mode %s: %+v", mode, a.Overdraws())
+		}
+	}
+}
+
+func TestALimitIsAppliedAsEarlyAsTheSlowestWriteNeeds(t *testing.T) {
+	slow, _ := datasheet.Named("redfish")
+	slow.Write = 10 * time.Second
+	a := newAsked(t)
+	a.ask(Request{Kind: SetHardware, Nodes: "n001", Device: &slow}, "")
+	const want = 1 + 2*10 + 6 + clockError + commitTime
+	if got := a.restored().WindowAt(calendar.Period{From: 100, Until: 100}).Until - 100; got != want {
+		t.Errorf("it is applied %d s ahead, want %d s", got, want)
 	}
 }

@@ -22,6 +22,9 @@ const (
 	waver = 2
 )
 
+// quickWrite is the longest write that fits in loweringTime behind another.
+const quickWrite = 2 * time.Second
+
 // NeedsTime reports whether the request must carry Now.
 func (r *Request) NeedsTime() bool {
 	return (r.Kind.has(needsTime) || r.Ramp != 0) && r.Denied == ""
@@ -30,8 +33,34 @@ func (r *Request) NeedsTime() bool {
 // leadTime returns how long before its start a limit is applied. A lease that is renewed 4 s before
 // would otherwise still be drawn after the start, if the roots or its manager died in between.
 func (s *State) leadTime() int64 {
-	settle := int64((s.LongestSettle() + time.Second - 1) / time.Second)
-	return loweringTime + settle + clockError + commitTime
+	lowering := s.LoweringTime(s.LongestWrite())
+	return int64((lowering+time.Second-1)/time.Second) + clockError + commitTime
+}
+
+// LongestWrite returns at least the longest that a write takes on any device, in halls too. It may leave out quick ones, and is 0 before format 7.
+func (s *State) LongestWrite() (write time.Duration) {
+	for _, e := range s.Enclaves {
+		if write = max(write, e.LongestWrite); e.Hall != nil && s.Format() >= Format7 {
+			write = max(write, e.Hall.Census.Slowest.Write)
+		}
+	}
+	return write
+}
+
+// noteWrite takes a member of the enclave.
+func (s *State) noteWrite(e *Enclave, n *Node) {
+	if write := n.Timing().Write; write > quickWrite && s.Format() >= Format7 {
+		e.LongestWrite = max(e.LongestWrite, write)
+	}
+}
+
+// findLongestWrites gives LongestWrite its first values.
+func (s *State) findLongestWrites() {
+	for _, e := range s.Enclaves {
+		for _, n := range e.Members {
+			s.noteWrite(e, n)
+		}
+	}
 }
 
 // WindowAt returns the times whose limits and fallbacks apply now.

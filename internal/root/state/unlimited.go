@@ -1,0 +1,141 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+)
+
+// Some machines may have no limit at all: one that is watched, retired or simulated beside real nodes, and one behind a BMC that has
+// been off. Its record then has Unlimited, which is the most that it can draw, and it counts at that much. No request and no
+// announcement lowers the figure. Only the machine's own confirmation of a limit ends it:
+//
+//	                                          the figure is in       and is counted
+//	a node's guard is retired                 Node.Unlimited         yes
+//	the node is removed                       Stray.Unlimited        yes
+//	an operator says that it is off           State.unlimitedIfOn    no
+//	it is added again                         Node.Unlimited         yes
+//	its agent announces a guard               Node.Unlimited         yes
+//	it acknowledges a grant from after that   nowhere
+
+// UnlimitedDraw returns what the node counts at for want of a proven limit, or 0. No limit over a node that is meant to be watched
+// is called enforced, so no other node is cut for it.
+func (n *Node) UnlimitedDraw() power.Watts {
+	switch {
+	case n.Sheet.Mode == datasheet.Watch:
+		return 0
+	case n.Hardware == nil && n.Sheet.Mode == datasheet.Enforce && !n.Sheet.HasTimer(): // format 6 knew only this case, and stored nothing
+		return max(n.Unlimited, n.Sheet.Max)
+	}
+	return n.Unlimited
+}
+
+// UnlimitedDraw is as for a node. The leader records a stray that watches as overdrawn, unless it is meant to watch.
+func (stray Stray) UnlimitedDraw() power.Watts {
+	if stray.Overdraw == 0 && stray.Hardware != nil && stray.Hardware.Mode == datasheet.Watch {
+		return 0
+	}
+	return stray.Unlimited
+}
+
+// withUnlimited completes the sums of a node or a stray, given its UnlimitedDraw. It has broken no promise, so a limit that has room for it is enforced.
+func (f floorSums) withUnlimited(draw power.Watts) floorSums {
+	if draw != 0 {
+		f.capacity = max(f.capacity, draw)
+		f.aside, f.unheld = f.capacity-f.needed-f.untested, f.needed-f.reserved
+	}
+	return f
+}
+
+// mostDrawn returns the highest of the registered and the reported figures for a machine with no limit. h may be nil.
+func (s *State) mostDrawn(name string, h *datasheet.Hardware) (most power.Watts) {
+	if n := s.registered(name); n != nil {
+		most = n.Sheet.Max
+	}
+	if h != nil {
+		most = max(most, h.Max+min(h.Boost, s.credibleFloor(name)))
+	}
+	return most
+}
+
+// appliesGrants reports whether the node's agent says that its grants limit the machine.
+func (n *Node) appliesGrants() bool {
+	return n.Hardware != nil && (n.Hardware.Mode == datasheet.Enforce || !n.watched())
+}
+
+// isBehindBMC reports whether nothing puts the node at its floor when it boots. Beside real nodes, one that has no mode may be real too.
+func (s *State) isBehindBMC(n *Node) bool {
+	return !n.Timing().HasTimer() && (n.isReal() || s.HasReal && n.Hardware == nil)
+}
+
+// followLimit comes after each change of a member's sheet or machine.
+func (s *State) followLimit(n *Node) {
+	switch {
+	case s.Format() < Format7:
+	case n.appliesGrants():
+		if n.Unlimited != 0 { // an acknowledgement on its way may be from before
+			s.awaitConfirmation(n)
+		}
+	case n.Unlimited != 0 || n.watched() || s.isBehindBMC(n):
+		n.Unlimited = max(n.Unlimited, s.mostDrawn(n.Name, n.Hardware))
+		s.reserve(n, n.Reserved)
+	}
+}
+
+// unlimitedOf returns the Unlimited that a node's machine takes along when it loses the node's lease.
+func (s *State) unlimitedOf(n *Node, isDown bool) power.Watts {
+	if s.Format() >= Format7 && (n.WasWatched || isDown && s.isBehindBMC(n)) {
+		return max(n.Unlimited, s.mostDrawn(n.Name, n.Hardware))
+	}
+	return n.Unlimited
+}
+
+// unlimitedOfStray returns the Unlimited of a stray that has just been heard, given that of its earlier record.
+func (s *State) unlimitedOfStray(stray Stray, before power.Watts) power.Watts {
+	if s.Format() < Format7 || s.StrayAppliesLimits(stray) || !stray.IsBelieved() {
+		return before
+	}
+	return max(before, s.mostDrawn(stray.Node, stray.Hardware))
+}
+
+// StrayAppliesLimits reports whether a stray's agent says that its setting limits the machine.
+func (s *State) StrayAppliesLimits(stray Stray) bool {
+	return stray.Hardware != nil && stray.Hardware.Mode != datasheet.Watch && !s.IsUnguardedStray(stray)
+}
+
+// rememberUnlimited keeps the figure of a machine that is said to be powered down. Names that are not registered give way if there are too many.
+func (s *State) rememberUnlimited(name string, draw power.Watts) {
+	if draw == 0 {
+		return
+	}
+	if len(s.unlimitedIfOn) >= 2*MaxNodes {
+		maps.DeleteFunc(s.unlimitedIfOn, func(name string, _ power.Watts) bool { return s.registered(name) == nil })
+	}
+	s.unlimitedIfOn[name] = max(s.unlimitedIfOn[name], draw)
+}
+
+// findUnlimited gives Unlimited its first values.
+func (s *State) findUnlimited() {
+	for n := range s.members {
+		s.followLimit(n)
+	}
+	for _, n := range slices.Collect(s.OffNodes()) {
+		if n.watched() {
+			s.rememberUnlimited(n.Name, n.Sheet.Max)
+		}
+	}
+	s.recountStrays()
+}
+
+// recountStrays follows a change of what counts as uncapped. Each name's strays go round once, and so keep their order.
+func (s *State) recountStrays() {
+	for _, stored := range s.storedStrays() {
+		stray := s.dropStray(stored.Node, 0)
+		if stray.amongReal = s.HasReal; stray.Hardware != nil {
+			stray.Unlimited = s.unlimitedOfStray(stray, stray.Unlimited)
+		}
+		s.addStray(stray)
+	}
+}
