@@ -91,7 +91,7 @@ func (s *site) startRoots() {
 	s.Setenv("WATTLEASE_CLUSTER", s.cluster)
 	s.Setenv("WATTLEASE_TIMEOUT", poll.Patience.String())
 	for _, id := range []string{"1", "2", "3"} {
-		s.roots = append(s.roots, s.start("root"+id, s.binary, "root", "--id", id, "--create", "--data", filepath.Join(s.dir, "root"+id)))
+		s.roots = append(s.roots, s.start("root"+id, s.binary, "root", "--id", id, "--create", "--cap", "150kW", "--data", filepath.Join(s.dir, "root"+id)))
 	}
 	run(s.T, s.binary, "token", "whoami")
 }

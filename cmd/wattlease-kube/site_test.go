@@ -26,7 +26,7 @@ func newSite(tb testing.TB, nodes int) *site {
 	roots := []string{clustertest.FreeAddress(tb), clustertest.FreeAddress(tb), clustertest.FreeAddress(tb)}
 	s.run(s.bin+"/wattlease", "init", s.cluster, fmt.Sprintf("--nodes=n[0001-%04d]", nodes), fmt.Sprintf("--cap=%dW", nodes*mostW), "--roots="+strings.Join(roots, ","))
 	for id := 1; id <= len(roots); id++ {
-		s.wattlease("root", "--create", fmt.Sprint("--id=", id), fmt.Sprint("--data=root-", id))
+		s.wattlease("root", "--create", fmt.Sprintf("--cap=%dW", nodes*mostW), fmt.Sprint("--id=", id), fmt.Sprint("--data=root-", id))
 	}
 	var err error
 	s.admin, err = (&cli.Connection{Cluster: s.cluster, Timeout: poll.Patience}).Client()

@@ -33,7 +33,7 @@ func TestRolesStartByHandWithOnlyTheirOwnKeys(t *testing.T) {
 	agent := node("gpu-a")
 	start(t, "manager", "--id", "1", "--listen", "127.0.0.1:0", "--cluster", machine(t, dir, "managers/lease.key"))
 	for i := range s.addrs {
-		start(t, "root", "--id", strconv.Itoa(i+1), "--create", "--data", t.TempDir(),
+		start(t, "root", "--id", strconv.Itoa(i+1), "--create", "--cap", "100kW", "--data", t.TempDir(),
 			"--cluster", machine(t, dir, "ca.pem", "roots/lease.key", "roots/tls.pem"))
 	}
 	agent.await("agent started")

@@ -183,7 +183,7 @@ func TestABackupOfEachFormatOpensWhole(t *testing.T) {
 
 func TestAClusterDirectoryOfEachFormatCreatesItsCluster(t *testing.T) {
 	forEachFixture(t, func(s *site, _ string) {
-		s.createRoots(afterTheFixture)
+		s.createWithoutCap(afterTheFixture)
 		s.run(0, words("status"), `none named yet`, `The file said 400kW`)
 		s.run(0, words("cap", "set", "400kW", "--no-wait"))
 		s.run(0, words("status"), `cap +400kW`, `feed +500kW`, "192 in 3 enclaves")

@@ -77,7 +77,7 @@ func TestTheFirstReleasesDirectoryRunsACluster(t *testing.T) {
 	if want := (datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}, Device: datasheet.Ideal}); c.Sheet("n01") != want || c.Feed != 150_000 {
 		t.Errorf("read %+v", c)
 	}
-	s.createRoots("--cap", "150kW")
+	s.createWithoutCap("--cap", "150kW")
 	s.start("manager", "--id", "1", "--listen", "127.0.0.1:0")
 	s.start("node", "--name", "n01", "--listen", "127.0.0.1:0", "--devices", t.TempDir())
 	eventually(t, "the old token sees the old key's node", func() bool {

@@ -62,7 +62,7 @@ func (s *site) confirm(nouns ...string) {
 }
 
 func (s *site) startRestore(i int, file string, flags ...string) *program {
-	return s.start(append(words("restore", file, "--id", fmt.Sprint(i+1), "--data", s.disk(i)), flags...)...)
+	return s.start(append(words("restore", file, "--live", "--id", fmt.Sprint(i+1), "--data", s.disk(i)), flags...)...)
 }
 
 func TestRootsThatRebootWithTheThirdDeadGoOnAtTheOperatorsWord(t *testing.T) {

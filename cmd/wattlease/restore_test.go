@@ -65,7 +65,7 @@ func TestRestoreUnderOldLeases(t *testing.T) {
 		c.StopRoot(id)
 	}
 	for id := range c.Roots {
-		wattlease("restore", file, "--cap", limit.String(), "--id", fmt.Sprint(id), "--data", t.TempDir())
+		wattlease("restore", file, "--live", "--cap", limit.String(), "--id", fmt.Sprint(id), "--data", t.TempDir())
 	}
 	wattlease("token", "list", "--timeout", "1m").finish(0)
 	if _, err := viewer.Status(ctx); err == nil || !strings.Contains(err.Error(), "wattlease confirm") {
@@ -124,7 +124,7 @@ func TestChangingEveryKey(t *testing.T) {
 		c.StopRoot(id)
 	}
 	for id := range c.Roots {
-		start(t, "restore", file, "--new-tokens", "--id", fmt.Sprint(id), "--data", t.TempDir(), "--cluster", dir)
+		start(t, "restore", file, "--live", "--new-tokens", "--id", fmt.Sprint(id), "--data", t.TempDir(), "--cluster", dir)
 	}
 	history := start(t, "history", "--cluster", dir).finish(0)
 	if !strings.Contains(history, "set the cap to 500kW") || !strings.Contains(history, "every earlier token was dropped") {
@@ -151,7 +151,7 @@ func TestABackupHoldsTheRecordsOfJobs(t *testing.T) {
 		c.StopRoot(id)
 	}
 	for id := range c.Roots {
-		wattlease("restore", file, "--id", fmt.Sprint(id), "--data", t.TempDir())
+		wattlease("restore", file, "--live", "--id", fmt.Sprint(id), "--data", t.TempDir())
 	}
 	c.Await("a leader", func(api.Status) bool { return true })
 	job := must(c.Admin.Job(ctx, "7"))

@@ -87,7 +87,7 @@ type rootCommand struct {
 	Exit       bool        `help:"With --create: exit once every root has the cluster, instead of serving it."`
 	Without    []int       `help:"If restarted roots wait for these roots, go on without them. It is your word that no running root's machine was rolled back. Give it to one root, for one start." placeholder:"N"`
 	AcceptLoss bool        `help:"After most roots' disks are lost, go on from the longest log, which may lack saved changes, as if it were a backup. Give it to one root, for one start. If no disk is left, give it with --create to every root."`
-	Cap        power.Watts `help:"Today's cap, for --create or --accept-loss; after a loss it is also the new feed. Without it, every node stays at its floor until 'cap set', unless this is a first --create within a day of init." placeholder:"POWER"`
+	Cap        power.Watts `help:"Today's cap, for --create or --accept-loss; after a loss it is also the new feed. Without it, every node stays at its floor until 'cap set'." placeholder:"POWER"`
 }
 
 func (c *rootCommand) Run(ctx context.Context) error {

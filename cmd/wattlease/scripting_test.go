@@ -34,7 +34,7 @@ func TestCreatingAndRestoringCanExit(t *testing.T) {
 	var restores []*program
 	for i := range fresh.addrs {
 		id := fmt.Sprint(i + 1)
-		restores = append(restores, fresh.start("restore", file, "--new-tokens", "--cap", "150kW", "--exit", "--id", id, "--data", filepath.Join(fresh.disks, id)))
+		restores = append(restores, fresh.start("restore", file, "--live", "--new-tokens", "--cap", "150kW", "--exit", "--id", id, "--data", filepath.Join(fresh.disks, id)))
 	}
 	finishAll(restores)
 	fresh.startRoot(0)

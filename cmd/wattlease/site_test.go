@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"wattlease/internal/config/cluster"
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/cli"
@@ -46,7 +47,11 @@ func (s *site) startRoot(i int, flags ...string) *program {
 }
 
 // createRoots returns once all have joined. If one stalls as the cluster is created, it has an older format until then.
-func (s *site) createRoots(options ...string) (roots []*program) {
+func (s *site) createRoots(options ...string) []*program {
+	return s.createWithoutCap(append(options, "--cap", must(cluster.Load(s.dir)).Cap.String())...)
+}
+
+func (s *site) createWithoutCap(options ...string) (roots []*program) {
 	for i := range s.addrs {
 		roots = append(roots, s.startRoot(i, append(options, "--create")...))
 	}

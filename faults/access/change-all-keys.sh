@@ -11,7 +11,7 @@ wl init new --roots "$NET.1,$NET.2,$NET.3" --nodes "$NODES" --cap 80kW --min 1W 
 hash=$(grep ^admin_token_sha256 new/cluster.yaml)
 sed "s/^admin_token_sha256.*/$hash/" c/cluster.yaml >new/cluster.yaml
 halt; mv c old; mv new c; restoring=()
-for n in 1 2 3; do mv "data-$n" "lost-$n"; wl restore b --id $n --data "data-$n" --new-tokens --cap 80kW --exit 2>/dev/null & restoring+=($!); done
+for n in 1 2 3; do mv "data-$n" "lost-$n"; wl restore --live b --id $n --data "data-$n" --new-tokens --cap 80kW --exit 2>/dev/null & restoring+=($!); done
 for pid in "${restoring[@]}"; do wait "$pid" || exit 1; done
 for n in 1 2 3; do root $n; done; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"
 confirm; wl feed set 100kW || exit 1; sleep 20; try status

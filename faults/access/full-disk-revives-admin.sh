@@ -11,6 +11,6 @@ up; wl token create ana --role admin --out "$D/ana" && wl backup "$D/b" || exit 
 wl token revoke admin --token-file "$D/ana" || exit 2
 sleep 1; rm -f "$D/c/fill"; sleep 6; ls "$D/c/roots"
 for n in 1 2 3; do stop "root$n"; rm -rf "$D/data-$n"; done
-for n in 1 2 3; do bg "root$n" "$WL" restore "$D/b" --id "$n" --data "$D/data-$n" --cap 200kW; done
+for n in 1 2 3; do bg "root$n" "$WL" restore --live "$D/b" --id "$n" --data "$D/data-$n" --cap 200kW; done
 sleep 2; tail -n 1 "$D/root1.log"
 ! wl confirm --yes --no-wait

@@ -9,7 +9,7 @@ wl backup "$D/backup"
 R=$(wl cap set 100kW | awk '/^saved/ { print $4 }')
 for n in 1 2 3; do stop root$n; rm -rf "$D/data-$n"; done
 [ -z "${CONTROL:-}" ] && flag=--new-tokens
-for n in 1 2 3; do bg root$n "$WL" restore "$D/backup" --id $n --data "$D/data-$n" --cap 200kW $flag; done
+for n in 1 2 3; do bg root$n "$WL" restore --live "$D/backup" --id $n --data "$D/data-$n" --cap 200kW $flag; done
 confirm
 for i in $(seq 30); do [ "$(sum)" -gt 150000 ] && break; sleep 1; done
 try history

@@ -8,5 +8,5 @@ roots; copy safe; mkdir "$D/laptop"; cp -p "$D"/c/{cluster.yaml,ca.pem,admin.tok
 wl backup "$D/early" && wl token create ana --role admin --out "$D/ana" && wl token revoke admin && wl backup "$D/late" --token-file "$D/ana" || exit 2
 how=("$D/late" --new-tokens); [ -z "${CONTROL:-}" ] || how=("$D/early")
 for n in 1 2 3; do stop "root$n"; done
-for n in 1 2 3; do bg "root$n" "$WL" restore "${how[@]}" --cluster "$D/safe" --id "$n" --data "$D/new-$n" --cap 200kW; done
+for n in 1 2 3; do bg "root$n" "$WL" restore --live "${how[@]}" --cluster "$D/safe" --id "$n" --data "$D/new-$n" --cap 200kW; done
 sleep 3; wl confirm --yes --no-wait --cluster "$D/laptop" --timeout 30s; [ $? = 6 ]

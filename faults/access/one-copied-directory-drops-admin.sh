@@ -5,7 +5,7 @@
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/lib.sh"
 wl init "$D/c" --nodes "$NODES" --cap 190kW --roots "$NET.1,$NET.2,$NET.3" >/dev/null
-for n in 1 2 3; do copy "etc-$n"; root "$n" --cluster "$D/etc-$n" --create; done; wl token whoami --timeout 30s >/dev/null || exit 2
+for n in 1 2 3; do copy "etc-$n"; root "$n" --cluster "$D/etc-$n" --create $(first_cap "$D/etc-$n"); done; wl token whoami --timeout 30s >/dev/null || exit 2
 for round in $(seq 14); do
 	sleep 1; for n in 1 2 3; do stop "root$n"; rm -rf "$D/data-$n"; done
 	copied=$((round % 3 + 1)); [ -n "${CONTROL:-}" ] || { rm -rf "$D/etc-$copied"; copy "etc-$copied"; }

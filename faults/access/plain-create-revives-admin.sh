@@ -7,5 +7,5 @@
 up; copy safe; rm -f "$D"/safe/roots/{created,admins}; mkdir "$D/laptop"; cp -p "$D"/c/{cluster.yaml,ca.pem,admin.token} "$D/laptop"
 wl token create ana --role admin --out "$D/ana" && wl token revoke admin || exit 2
 for n in 1 2 3; do stop "root$n"; done
-for n in 1 2 3; do bg "root$n" "$WL" root --create ${CONTROL:+--accept-loss} --cluster "$D/safe" --id "$n" --data "$D/new-$n"; done
+for n in 1 2 3; do bg "root$n" "$WL" root --create $([ -n "${CONTROL:-}" ] && echo --accept-loss || first_cap "$D/safe") --cluster "$D/safe" --id "$n" --data "$D/new-$n"; done
 sleep 6; wl confirm --yes --cap 190kW --feed 190kW --no-wait --cluster "$D/laptop" --timeout 30s; [ $? = 6 ]

@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../lib/lib.sh"
 wl init "$D/c" --nodes "$NODES" --cap 190kW --roots "$NET.1,$NET.2,$NET.3" >/dev/null
 mkdir "$D/laptop"; cp -p "$D"/c/{cluster.yaml,ca.pem,admin.token} "$D/laptop"
-for n in 1 2 3; do copy "own$n"; copy "safe$n"; root "$n" --create --cluster "$D/own$n"; done
+for n in 1 2 3; do copy "own$n"; copy "safe$n"; root "$n" --create $(first_cap "$D/own$n") --cluster "$D/own$n"; done
 wl token create ana --role admin --out "$D/ana" --timeout 30s || exit 2
 sleep 1; stop root3; wl token revoke admin --token-file "$D/ana" --timeout 30s || exit 2
 sleep 1; stop root1; stop root2; rm -r "$D"/data-[12]; rebooted

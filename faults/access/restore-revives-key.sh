@@ -8,5 +8,5 @@ CAP=190kW; up
 [ -n "$CONTROL" ] && try node revoke-key n01; wl backup "$D/b" >/dev/null; [ -z "$CONTROL" ] && try node revoke-key n01
 echo "n01 is at $(setting) W"
 for n in 1 2 3; do stop root$n; mv "$D/data-$n" "$D/data-$n.lost"; done
-for n in 1 2 3; do bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done; wl circuit confirm; wl limit confirm; sleep 25
+for n in 1 2 3; do bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done; wl circuit confirm; wl limit confirm; sleep 25
 echo "after the restore n01 is at $(setting) W"; wl status | grep '^warning.*key' && [ "$(setting)" = 1200 ]

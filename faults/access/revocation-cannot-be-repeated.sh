@@ -7,7 +7,7 @@
 CAP=190kW; up; cd "$D" || exit 2
 { wl backup b; wl node-key n65; wl node add n65; [ -z "$CONTROL" ] || wl backup b; wl node revoke-key n65; wl node remove n65; wl node off n65 --timeout 40s; } >/dev/null || exit 2
 for n in 1 2 3; do stop root$n; rm -r "data-$n"; done
-for n in 1 2 3; do bg root$n "$WL" restore b --id $n --data "data-$n" --cap 190kW; done
+for n in 1 2 3; do bg root$n "$WL" restore --live b --id $n --data "data-$n" --cap 190kW; done
 sleep 2; try node revoke-key n65 --no-wait; wl token confirm --gone n65 --timeout 20s >/dev/null || exit 2; confirm; sleep 16
 wl node add n65; agent n65 2; sleep 6; try node list n65
 wl device show n65 --json | python3 -c 'import json, sys; sys.exit(json.load(sys.stdin)[0]["setting_w"] > 1200)'

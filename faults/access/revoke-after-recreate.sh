@@ -9,7 +9,7 @@ for i in $(seq 60); do wl cap set $((180 + i % 2))kW --no-wait >/dev/null; done 
 (umask 077; wl node rotate-key n01 >"$D/k") && mv "$D/k" "$D/c/nodes/n01.key"; agent n01 1; sleep 3
 for n in 1 2 3; do stop root$n; done
 [ -z "$CONTROL" ] && rm -r "$D"/data-? "$D/c/roots/created"
-for n in 1 2 3; do root $n --create; done; confirm; sleep 25
+for n in 1 2 3; do root $n --create $(first_cap); done; confirm; sleep 25
 try node revoke-key n01; sleep 10
 wl device show n01; wl node list n01; wl status | grep warning
 [ "$(wl device show n01 --json | python3 -c 'import json, sys; print(json.load(sys.stdin)[0]["setting_w"])')" = 1200 ]

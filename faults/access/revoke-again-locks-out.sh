@@ -6,6 +6,6 @@
 . "$(dirname "$0")/../lib/lib.sh"
 CAP=190kW; up; copy safe; (umask 077; wl token create ana --role admin >"$D/ana" 2>/dev/null); wl backup "$D/b" >/dev/null; wl token revoke admin --token-file "$D/ana" >/dev/null || exit 2
 for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done; rm -r "$D/c"; mv "$D/safe" "$D/c"
-for n in 1 2 3; do bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done
+for n in 1 2 3; do bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done
 wl token list --timeout 20s || exit 2; [ -z "$CONTROL" ] || wl token confirm; try token revoke admin
 wl token confirm || wl token confirm --token-file "$D/ana"

@@ -5,7 +5,7 @@
 roots; cd "$D" || exit 2; sleep 1; copy safe; mkdir thief; cp -p c/{cluster.yaml,ca.pem,admin.token} thief
 wl backup b && wl token create ana --role admin --out ana && wl token revoke admin --token-file ana || exit 2
 halt; rm -r data-? c; mv safe c
-for n in 1 2 3; do bg root$n "$WL" restore b --id $n --data "data-$n" --cap 190kW --exit; done; wait
+for n in 1 2 3; do bg root$n "$WL" restore --live b --id $n --data "data-$n" --cap 190kW --exit; done; wait
 for n in 1 2 3; do root $n; done
 [ -n "$CONTROL" ] || ! wl token create thief --role admin --cluster thief --timeout 20s || exit 1
 wl token create bo --role admin --recover --out bo --timeout 20s && wl token revoke admin --token-file bo && wl confirm --yes --no-wait --token-file bo || exit 1

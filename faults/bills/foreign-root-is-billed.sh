@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../lib/lib.sh"
 CAP=190kW; up; wl backup "$D/b" >/dev/null || exit 2
 copy drill; listed "$D/drill" "$NET".3{1,2,3}
-for n in 1 2 3; do bg "drill$n" "$WL" restore "$D/b" --cluster "$D/drill" --id "$n" --data "$D/drill-$n" --cap 190kW; done
+for n in 1 2 3; do bg "drill$n" "$WL" restore --live "$D/b" --cluster "$D/drill" --id "$n" --data "$D/drill-$n" --cap 190kW; done
 confirm --cluster "$D/drill"
 { wl job start trial 'n[01-64]' --account ana --no-wait --cluster "$D/drill"; sleep 3; wl job end trial --no-wait --cluster "$D/drill"; } >/dev/null || exit 2
 sleep 3; for n in 1 2 3; do stop "drill$n"; done

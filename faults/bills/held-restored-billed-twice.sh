@@ -11,7 +11,7 @@ queue "$job SUSPENDED"; list; wl backup b >/dev/null; for _ in $(seq 10); do sle
 queue "$job"; list; began=$SECONDS; sleep 32
 if [ -z "$CONTROL" ]; then
 for n in 1 2 3; do stop root$n; done; restoring=()
-for n in 1 2 3; do mv "data-$n" "lost-$n"; mkdir "data-$n"; cp "lost-$n/jobs.db" "data-$n"; wl restore b --id $n --data "data-$n" --cap 190kW --exit 2>/dev/null & restoring+=($!); done
+for n in 1 2 3; do mv "data-$n" "lost-$n"; mkdir "data-$n"; cp "lost-$n/jobs.db" "data-$n"; wl restore --live b --id $n --data "data-$n" --cap 190kW --exit 2>/dev/null & restoring+=($!); done
 wait "${restoring[@]}"; for n in 1 2 3; do root $n; done; confirm; fi
 list; sleep 15; queue; hook epilog $job; ran=$((SECONDS - began + 3)); list; sleep 7; try job show 31; try usage
 had=$(($(billed filler node_s) / 16)); echo "31 ran for $ran s, and usage has $had s"; ((had < ran + 10))

@@ -11,7 +11,7 @@ hash=$(grep ^admin_token_sha256 new/cluster.yaml); sed "s/^admin_token_sha256.*/
 halt; mv c old; mv new c; restoring=()
 for n in 1 2 3; do mv "data-$n" "lost-$n"; done
 for n in 1 2 3; do mkdir -m 700 "data-$n"; cp -p "lost-$n/jobs.db" "data-$n"; done
-for n in 1 2 3; do wl restore b --id $n --data "data-$n" --new-tokens --cap 190kW --exit >/dev/null 2>&1 & restoring+=($!); done
+for n in 1 2 3; do wl restore --live b --id $n --data "data-$n" --new-tokens --cap 190kW --exit >/dev/null 2>&1 & restoring+=($!); done
 for pid in "${restoring[@]}"; do wait "$pid" || exit 2; done
 for n in 1 2 3; do root $n; done; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"
 confirm; sleep 20; wl job end 1 >/dev/null; sleep 3; try job show 1

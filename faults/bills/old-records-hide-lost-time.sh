@@ -11,7 +11,7 @@ job 1 ana; wl backup b || exit 2; for n in 3 1 2; do stop root$n; done
 WL=$NEW; root 1 --without 3; root 2; stop manager; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; stop agent; agent "$NODES"; sleep 3
 job 2 bob; try usage; stop root1; stop root2; rm -r data-1 data-2; mv data-3 lost-3; restoring=()
 [ -n "${CONTROL:-}" ] || { mkdir data-3; cp lost-3/jobs.db data-3; }
-for n in 1 2 3; do wl restore b --id $n --data "data-$n" --cap 190kW --exit >/dev/null 2>&1 & restoring+=($!); done
+for n in 1 2 3; do wl restore --live b --id $n --data "data-$n" --cap 190kW --exit >/dev/null 2>&1 & restoring+=($!); done
 for pid in "${restoring[@]}"; do wait "$pid" || exit 2; done
 for n in 1 2 3; do root $n; done; confirm; sleep 5; try usage
 wl usage --json | grep -q '"lost"'

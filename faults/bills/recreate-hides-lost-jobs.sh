@@ -7,5 +7,5 @@ CAP=190kW; up; cd "$D" || exit 2
 job() { wl job start "$1" 'n[01-16]' --account ana; sleep 3; wl job end "$1"; sleep 2; }
 { wl backup b; job A; } >/dev/null; try usage
 for n in 1 2 3; do stop root$n; rm -r "data-$n"; done
-for n in 1 2 3; do if [ -n "$CONTROL" ]; then bg root$n "$WL" restore b --id $n --data "data-$n" --cap 190kW; else root $n --create --accept-loss --cap 190kW; fi; done
+for n in 1 2 3; do if [ -n "$CONTROL" ]; then bg root$n "$WL" restore --live b --id $n --data "data-$n" --cap 190kW; else root $n --create --accept-loss --cap 190kW; fi; done
 confirm; sleep 16; job B >/dev/null; try usage; wl usage --json | grep -q '"lost"'

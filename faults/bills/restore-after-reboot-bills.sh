@@ -11,7 +11,7 @@ for n in 1 2 3; do stop root$n; done; rebooted; [ -n "$CONTROL" ] || stop agent
 sleep 10; [ -n "$CONTROL" ] || agent "$NODES"; restoring=()
 for n in 1 2 3; do
 	mv "data-$n" "lost-$n"; [ -z "$KEEP" ] || { mkdir "data-$n"; cp "lost-$n/jobs.db" "data-$n"; }
-	wl restore b --id $n --data "data-$n" --cap 190kW --exit 2>/dev/null & restoring+=($!)
+	wl restore --live b --id $n --data "data-$n" --cap 190kW --exit 2>/dev/null & restoring+=($!)
 done
 wait "${restoring[@]}"; for n in 1 2 3; do root $n; done
 confirm; sleep 22

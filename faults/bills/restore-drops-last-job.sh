@@ -7,6 +7,6 @@ up; cd "$D" || exit 2; wl backup b >/dev/null && wl job start 1 'n[01-08]' --acc
 kill -STOP "$PID_agent"; wl job end 1 --no-wait >/dev/null || exit 2; sleep 0.5 # the record waits 3 s for silent nodes
 kill "$PID_root1" "$PID_root2" "$PID_root3"; wait "$PID_root1" "$PID_root2" "$PID_root3"; kill -CONT "$PID_agent"; restoring=()
 for n in 1 2 3; do mv "data-$n" "lost-$n"; mkdir -m 700 "data-$n"; cp -p "lost-$n/jobs.db" "data-$n"; done
-for n in 1 2 3; do wl restore b --id $n --data "data-$n" --cap 200kW --exit &>/dev/null & restoring+=($!); done
+for n in 1 2 3; do wl restore --live b --id $n --data "data-$n" --cap 200kW --exit &>/dev/null & restoring+=($!); done
 wait "${restoring[@]}"; for n in 1 2 3; do root $n; done; confirm; sleep 10; try job show 1; try usage
 wl usage --json | python3 -c 'import json, sys; sys.exit(not 310 < sum(r["node_s"] for r in json.load(sys.stdin)["rows"]) < 360)'

@@ -3,7 +3,7 @@
 # Right: the step does not show in the job's length. Wrong: it is billed an hour too much. CONTROL=1 has no step.
 source "$(dirname "$0")/../lib/lib.sh"; source "$(dirname "$0")/../lib/restorelib.sh"
 wl init "$D/c" --nodes "$NODES" --cap 200kW --roots "$NET.1,$NET.2,$NET.3" >/dev/null
-for n in 1 2 3; do bg "root$n" python3 "$(dirname "$0")/../lib/skew.py" "$([ -n "$CONTROL" ] && echo 0 || echo "${BY:--3600}"),0" "$WL" root --create --id $n --data "$D/data-$n"; done
+for n in 1 2 3; do bg "root$n" python3 "$(dirname "$0")/../lib/skew.py" "$([ -n "$CONTROL" ] && echo 0 || echo "${BY:--3600}"),0" "$WL" root --create $(first_cap) --id $n --data "$D/data-$n"; done
 wl token whoami --timeout 30s >/dev/null || exit 2; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"; sleep 4
 wl job start 1 'n[01-16]' --account ana >/dev/null || exit 2; began=$SECONDS; sleep 5; wl backup "$D/b" >/dev/null || exit 2; sleep 2
 kill -USR1 "$PID_root1" "$PID_root2" "$PID_root3"; sleep 8

@@ -8,7 +8,7 @@ host='{"id": "host", "nodes": "n[01-16]"}' guest='{"id": "guest", "nodes": "n[01
 began=$EPOCHREALTIME; wl job start host 'n[01-16]' >/dev/null; list "{\"jobs\": [$host]}"; sleep 2; wl backup b >/dev/null; sleep 11
 list "{\"jobs\": [$host, $guest], \"started\": [{\"id\": \"guest\", \"ago_ms\": 9000}]}"; sleep 1; wl job end guest >/dev/null; sleep 3
 for n in 1 2 3; do stop root$n; done; restoring=()
-for n in 1 2 3; do mv "data-$n" "lost-$n"; mkdir "data-$n"; cp "lost-$n/jobs.db" "data-$n"; wl restore b --id $n --data "data-$n" --cap 200kW --exit 2>/dev/null & restoring+=($!); done
+for n in 1 2 3; do mv "data-$n" "lost-$n"; mkdir "data-$n"; cp "lost-$n/jobs.db" "data-$n"; wl restore --live b --id $n --data "data-$n" --cap 200kW --exit 2>/dev/null & restoring+=($!); done
 wait "${restoring[@]}"; for n in 1 2 3; do root $n; done; confirm
 list "{\"jobs\": [$host]}"; sleep 5; wl job end host >/dev/null; ended=$EPOCHREALTIME; sleep 4; try job show host; try job show guest
 { wl job show host --json; wl job show guest --json; } | python3 -c '

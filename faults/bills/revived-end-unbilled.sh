@@ -8,7 +8,7 @@ CAP=190kW; up; cd "$D" || exit 2
 for n in 1 2 3; do stop root$n; done; [ -n "$CONTROL" ] || { stop agent; agent "$NODES"; }
 restoring=()
 for n in 1 2 3; do
-	mv "data-$n" "lost-$n"; wl restore b --id $n --data "data-$n" --cap 190kW --exit 2>/dev/null & restoring+=($!)
+	mv "data-$n" "lost-$n"; wl restore --live b --id $n --data "data-$n" --cap 190kW --exit 2>/dev/null & restoring+=($!)
 done
 wait "${restoring[@]}"; for n in 1 2 3; do root $n; done
 confirm; sleep 15; try job show A

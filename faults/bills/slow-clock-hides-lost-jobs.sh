@@ -7,7 +7,7 @@ CAP=190kW; up
 { wl backup "$D/b"; wl job start B 'n[01-16]' --account bob; sleep 5; wl job end B; } >/dev/null || exit 2
 for n in 1 2 3; do stop "root$n"; mv "$D/data-$n" "$D/lost-$n"; done
 off=(0 0 0 -3600); [ -z "$CONTROL" ] || off[3]=0; restoring=()
-for n in 1 2 3; do python3 "$(dirname "$0")/../lib/skew.py" "${off[n]}" "$WL" restore "$D/b" --id "$n" --data "$D/data-$n" --cap 190kW --exit 2>/dev/null & restoring+=($!); done
+for n in 1 2 3; do python3 "$(dirname "$0")/../lib/skew.py" "${off[n]}" "$WL" restore --live "$D/b" --id "$n" --data "$D/data-$n" --cap 190kW --exit 2>/dev/null & restoring+=($!); done
 for pid in "${restoring[@]}"; do wait "$pid" || exit 2; done
 for n in 1 2 3; do root "$n"; done # all clocks are right from here on
 confirm; sleep 8; try usage

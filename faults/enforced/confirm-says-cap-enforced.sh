@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../lib/lib.sh"
 up; (($(sum) > 150000)) && wl backup "$D/b" >/dev/null || exit 2
 for n in 1 2 3; do stop "root$n"; rm -r "$D/data-$n"; done
-for n in 1 2 3; do bg "root$n" "$WL" restore "$D/b" --id "$n" --data "$D/data-$n"; done
+for n in 1 2 3; do bg "root$n" "$WL" restore --live "$D/b" --id "$n" --data "$D/data-$n"; done
 wl token whoami --timeout 30s >/dev/null || exit 2
 if [ -z "$CONTROL" ]; then wl confirm --yes --cap 100kW --feed 200kW; else wl cap set 100kW; fi | tee "$D/said"
 has=$(sum); echo "the settings come to $has W"; wl cap | tee "$D/cap"

@@ -7,6 +7,6 @@
 CAP=190kW up --when-cut-off keep; wl backup "$D/b" && (($(sum) > 180000)) || exit 2
 named=(--cap 100kW); [ -z "${CONTROL:-}" ] || named=()
 for n in 1 2 3; do stop "root$n"; rm -rf "$D/data-$n"; done; sleep 5
-for n in 1 2 3; do bg "root$n" "$WL" restore "$D/b" --id "$n" --data "$D/data-$n" "${named[@]}"; done
+for n in 1 2 3; do bg "root$n" "$WL" restore --live "$D/b" --id "$n" --data "$D/data-$n" "${named[@]}"; done
 wl confirm --cap 100kW --feed 190kW --yes --wait 60s || exit 2
 s=$(sum); wl status | grep -E '^(cap|pending)'; echo "the settings are $s W"; ((s <= 100000))

@@ -5,7 +5,7 @@ source "$(dirname "$0")/../lib/sitelib.sh"; source "$(dirname "$0")/../lib/guard
 site 2kW; guard r1 watch
 wl init "$D/east" --nodes r1 --cap 3kW --roots "$NET.11,$NET.12,$NET.13" >/dev/null; sed -i '/^types:/d' "$D/east/cluster.yaml"
 "$D/guard" check --sysfs "$D/r1/sys" --boot 1.2kW | sed -n 's/nodes: .*/nodes: r1/; /^types:/,$p' >>"$D/east/cluster.yaml"
-run_roots east root --create
+create_roots east
 bg manager "$WL" manager --cluster "$D/east" --id 1 --listen "$NET.14:0"
 bg agent "$WL" node --cluster "$D/east" --name r1 --listen "$NET.15:0" --guard "$D/r1/socket"
 watched() { at "$@" --json | grep '"watched":true' || { echo "not called watched: $*"; wrong=1; }; }

@@ -4,6 +4,6 @@
 # shellcheck source=/dev/null
 source "$(dirname "$0")/../lib/sitelib.sh"
 host='[::1]'; [ -z "${CONTROL:-}" ] || host=$NET.1
-wl site init "$D/site" --cap 150kW --roots "$host:7461,$host:7462,$host:7463" >/dev/null && run_roots site root --create || exit 2
+wl site init "$D/site" --cap 150kW --roots "$host:7461,$host:7462,$host:7463" >/dev/null && create_roots site || exit 2
 cluster east 1; at site hall add east 100kW && at site hall ticket east | at east site join - --no-wait || exit 2
 sleep 5; reach east 150

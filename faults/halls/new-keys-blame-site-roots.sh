@@ -6,7 +6,7 @@
 source "$(dirname "$0")/../lib/sitelib.sh"
 site 150kW; cluster a 1; sleep 3; admit a 90kW; cd "$D" && at a backup b || exit 2
 wl init new --roots "$NET.11,$NET.12,$NET.13" --nodes 'a[01-64]' --cap 190kW >/dev/null
-signal KILL a; stop amanager; stop aagent; rm -rf a a-data-?; mv new a; run_roots a restore b --cap 190kW --new-tokens
+signal KILL a; stop amanager; stop aagent; rm -rf a a-data-?; mv new a; run_roots a restore --live b --cap 190kW --new-tokens
 bg amanager "$WL" manager --cluster "$D/a" --id 1 --listen "$NET.14:0"; bg aagent "$WL" node --cluster "$D/a" --name 'a[01-64]' --listen "$NET.15:0" --demand 3kW
 at a confirm --yes >/dev/null || exit 2
 [ -n "${CONTROL:-}" ] || sleep 20

@@ -6,7 +6,7 @@ source "$(dirname "$0")/../lib/sitelib.sh"
 site 150kW; cluster east 1; admit east 100kW; (reach east 150) || exit 2
 at east backup "$D/backup" || exit 2
 cp -a "$D/east" "$D/trial"; rm -f "$D"/trial/roots/mark-*; listed "$D/trial" "$NET.5" "$NET.6" "$NET.7"
-run_roots trial restore "$D/backup" --cap 190kW
+run_roots trial restore --live "$D/backup" --cap 190kW
 CACHE_DIRECTORY=$D/trial-cache bg spare "$WL" node --cluster "$D/trial" --name east01 --listen "$NET.8:0" --devices "$D/trial-devices"
 [ -n "$CONTROL" ] || at trial confirm --yes --timeout 20s || exit 2
 sleep 20; (reach east 150) || exit 1

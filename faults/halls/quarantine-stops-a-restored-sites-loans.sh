@@ -6,7 +6,7 @@
 source "$(dirname "$0")/../lib/sitelib.sh"
 sixteen() { bg sixteen "$WL" node --cluster "$D/a" --name 'a[01-16]' --listen "$NET.16:7401" --demand "$1"; }
 site 240kW; cluster b 2
-wl init "$D/a" --nodes 'a[01-64]' --cap 190kW --roots "$NET.11,$NET.12,$NET.13" --device inband >/dev/null; run_roots a root --create || exit 2
+wl init "$D/a" --nodes 'a[01-64]' --cap 190kW --roots "$NET.11,$NET.12,$NET.13" --device inband >/dev/null; create_roots a || exit 2
 bg amanager "$WL" manager --cluster "$D/a" --id 1 --listen "$NET.14:0"; bg rest "$WL" node --cluster "$D/a" --name 'a[17-64]' --listen "$NET.15:0" --demand 3kW; sixteen 3kW
 sleep 4; admit a 80kW; admit b 80kW; (reach b 120 30) && at site backup "$D/backup" || exit 2
 [ -n "${CONTROL:-}" ] || wl device hold 'a[01-16]' 3.1kW >/dev/null; sleep 6; stop sixteen; sixteen 1kW

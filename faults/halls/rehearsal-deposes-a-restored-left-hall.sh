@@ -9,7 +9,7 @@ at east node set 'east[01-08]' --mode watch; sleep 2; at east site leave --wait 
 at east backup "$D/backup" || exit 2
 if [ -z "${CONTROL:-}" ]; then restore east "$D/backup" 100kW; at east confirm --yes || exit 2; sleep 22; fi
 cp -a "$D/east" "$D/trial"; rm -f "$D"/trial/roots/mark-*; listed "$D/trial" "$NET.5" "$NET.6" "$NET.7"
-CACHE_DIRECTORY=$D/trial-cache run_roots trial restore "$D/backup" --cap 100kW
+CACHE_DIRECTORY=$D/trial-cache run_roots trial restore --live "$D/backup" --cap 100kW
 CACHE_DIRECTORY=$D/trial-cache bg spare "$WL" node --cluster "$D/trial" --name east64 --listen "$NET.8:0" --devices "$D/trial-devices"
 CACHE_DIRECTORY=$D/trial-cache at trial confirm --yes --timeout 30s || exit 2
 sleep 25; signal KILL trial; stop spare; sleep 6

@@ -9,7 +9,8 @@ at site root add "$NET.4" || exit 2; bg site4 "$WL" root --cluster site --id 4 -
 at site root remove 1 && at site backup b && at site cap set 120kW || exit 2
 cp -a site drill; rm -f drill/roots/mark-*; listed drill "$NET.$([ -n "${CONTROL:-}" ] && echo 31 || echo 1)" "$NET.32" "$NET.33"; sleep 3
 for n in 2 3 4; do v=PID_site$n; kill -STOP "${!v}"; done
-for n in 1 2 3; do bg "drill$n" "$WL" restore b --cluster drill --id $n --data "drill-$n" --cap 180kW; done; at drill confirm --yes --no-wait --timeout 20s || exit 2
+asked=$(wl restore b 2>&1 | grep -o -m 1 -e --rehearse) # the operator says that it is for practice only if restore asks
+for n in 1 2 3; do bg "drill$n" "$WL" restore b $asked --cluster drill --id $n --data "drill-$n" --cap 180kW; done; at drill confirm --yes --no-wait --timeout 20s || exit 2
 for _ in {1..20}; do # until the retired machine leads the rehearsal
 	n=$(WATTLEASE_CLUSTER=drill leader); [ "$n" != 1 ] || break
 	[ -z "$n" ] || { stop "drill$n"; bg "drill$n" "$WL" root --cluster drill --id "$n" --data "drill-$n"; }; sleep 2

@@ -6,7 +6,7 @@
 source "$(dirname "$0")/../lib/sitelib.sh"
 site 150kW; cluster east 1; admit east 100kW; (reach east 150) && at east backup "$D/b" || exit 2
 cp -a "$D/east" "$D/drill"; rm -f "$D"/drill/roots/mark-*; listed "$D/drill" "$NET".{5,6,7}
-run_roots drill restore "$D/b" --cap 190kW
+run_roots drill restore --live "$D/b" --cap 190kW
 CACHE_DIRECTORY=$D/drill-cache bg spare "$WL" node --cluster "$D/drill" --name east01 --listen "$NET.8:0" --devices "$D/drill-devices"
 [ -n "${CONTROL:-}" ] || at drill confirm --yes --no-wait --timeout 20s || exit 2
 sleep 18; (reach east 150) && at site backup "$D/site-backup" || exit 2

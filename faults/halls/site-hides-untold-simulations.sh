@@ -5,7 +5,7 @@
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/sitelib.sh"; . "$(dirname "$0")/../lib/partslib.sh"
 meter r1 caps; CAP=40kW cluster 1 enforce --boot 1.2kW; all_answer
-wl site init "$D/site" --cap 40kW --roots "$NET.51,$NET.52,$NET.53" >/dev/null; run_roots site root --create || unfit "the site does not serve"
+wl site init "$D/site" --cap 40kW --roots "$NET.51,$NET.52,$NET.53" >/dev/null; create_roots site || unfit "the site does not serve"
 at site hall add east 30kW >/dev/null && at site hall ticket east | wl site join - >/dev/null || exit 2
 wl node add 's[1-8]' --min 1.2kW --max 3.1kW --no-wait >/dev/null && wl node-key 's[1-8]' >/dev/null || exit 2
 bg simulated "$WL" node --name 's[1-8]' --listen "$NET.40:0" ${CONTROL:+--simulate}; all_answer; sleep 4

@@ -10,7 +10,7 @@ at site root add "$NET.4" >/dev/null 2>&1 || exit 2; bg site4 "$WL" root --clust
 at site root remove 1 >/dev/null 2>&1 && at site backup b && at site cap set 250kW || exit 2
 cp -a site drill; rm -f drill/roots/mark-*; listed drill "$NET.$([ -n "$CONTROL" ] && echo 31 || echo 1)" "$NET.32" "$NET.33"
 sleep 15 # until the live roots have stopped calling the retired one
-for n in 1 2 3; do bg drill$n "$WL" restore b --cluster drill --id $n --data "drill-$n" --cap 380kW; done; at drill confirm --yes --no-wait --timeout 20s >/dev/null || exit 2
+for n in 1 2 3; do bg drill$n "$WL" restore --live b --cluster drill --id $n --data "drill-$n" --cap 380kW; done; at drill confirm --yes --no-wait --timeout 20s >/dev/null || exit 2
 for _ in {1..10}; do # until the retired machine leads the rehearsal
 	n=$(WATTLEASE_CLUSTER=drill leader); [ "$n" != 1 ] || break
 	[ -z "$n" ] || { stop "drill$n"; bg "drill$n" "$WL" root --cluster drill --id "$n" --data "drill-$n"; }; sleep 2

@@ -82,7 +82,7 @@ def build():
         init = "site init --cap 420kW" if c == "site" else f"init --nodes {c}[01-64] --cap 190kW"
         subprocess.run([BINARY, *init.split(), D / c, "--roots", f"{net}.1,{net}.2,{net}.3"], check=True, capture_output=True)
         for n in roots[c]:
-            start_root(c, n, "root --create")
+            start_root(c, n, f"root --create --cap {'420kW' if c == 'site' else '190kW'}")
     for h in HALLS:
         insist(h, "token whoami")
         start(h, "manager", f"manager --id 1 --listen {NETS[h]}.100:0")
@@ -198,7 +198,7 @@ def restore(cluster):
             kill(cluster, n)
             shutil.rmtree(disk(cluster, n))
         for n in roots[cluster]:
-            start_root(cluster, n, f"restore {D}/backup-{cluster} --cap {'420kW' if cluster == 'site' else '190kW'}")
+            start_root(cluster, n, f"restore --live {D}/backup-{cluster} --cap {'420kW' if cluster == 'site' else '190kW'}")
         insist(cluster, "confirm --yes")
     time.sleep(20)
 

@@ -11,7 +11,7 @@ agents() {
 }
 known() { bg "$1known" "$WL" node --cluster "$D/$1" --name "$1[49-64]" --listen "$NET.${2}5:0" --demand 2.5kW; }
 hall() {
-	wl init "$D/$1" --nodes "$1[01-64]" --cap 190kW --roots "$NET.${2}1,$NET.${2}2,$NET.${2}3" >/dev/null; run_roots "$1" root --create || unfit "$1 does not serve"
+	wl init "$D/$1" --nodes "$1[01-64]" --cap 190kW --roots "$NET.${2}1,$NET.${2}2,$NET.${2}3" >/dev/null; create_roots "$1" || unfit "$1 does not serve"
 	manager "$@" 1; manager "$@" 2; agents "$@"
 	{ within 30 answer "$1" && at "$1" floor set "$1[49-64]" 2.6kW && at "$1" node set "$1[01-16]" --when-cut-off keep && at "$1" node set "$1[17-32]" --reclaim-after 1m; } >/dev/null || unfit "$1 has no holds"
 	admit "$1" 110kW

@@ -5,5 +5,5 @@
 . "$(dirname "$0")/../lib/lib.sh"
 CAP=190kW; up; wl backup "$D/b" >/dev/null
 for n in 1 2 3; do stop root$n; mv "$D/data-$n" "$D/data-$n.lost"; done
-for n in 1 2 3; do bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" ${CONTROL:+--cap 190kW}; done; sleep 3
+for n in 1 2 3; do bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" ${CONTROL:+--cap 190kW}; done; sleep 3
 wl audit --watch --for 9s; code=$?; echo "[exit $code]"; ((code != 1))

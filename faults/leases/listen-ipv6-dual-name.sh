@@ -6,7 +6,7 @@
 ip link set lo up; . "$(dirname "$0")/../lib/lib.sh"
 for i in 1 2 3 20; do ip addr add fd00::$i/128 dev lo nodad || exit 2; done
 for i in 1 2 3; do echo "fd00::$i r$i"; [ -n "${CONTROL:-}" ] || echo "$NET.$i r$i"; done >"$D/hosts"; mount --bind "$D/hosts" /etc/hosts || exit 2
-wl init "$D/c" --nodes "$NODES" --cap 190kW --roots r1:7401,r2:7402,r3:7403 >/dev/null; for n in 1 2 3; do root $n --create; done; wl token whoami --timeout 30s >/dev/null || exit 2
+wl init "$D/c" --nodes "$NODES" --cap 190kW --roots r1:7401,r2:7402,r3:7403 >/dev/null; for n in 1 2 3; do root $n --create $(first_cap); done; wl token whoami --timeout 30s >/dev/null || exit 2
 bg manager "$WL" manager --id 1; bg agent "$WL" node --name "$NODES" --listen '[fd00::20]:0' --demand 2.5kW; sleep 12
 s=$(sum); echo "the settings are $s W; the floors are 76800 W"; wl status | grep -E '^(nodes|warning)'; grep WARN "$D/agent.log"
 ((s > 150000))

@@ -8,7 +8,7 @@ CAP=120kW; up; cp -a "$D/dev" "$D/copies"; wl backup "$D/b" >/dev/null || exit 2
 for n in 1 2 3; do stop "root$n"; mv "$D/data-$n" "$D/lost-$n"; done
 [ -n "$CONTROL" ] || copies
 sleep "${DOWN:-1}"
-for n in 1 2 3; do bg "root$n" "$WL" restore "$D/b" --id "$n" --data "$D/data-$n" --cap 120kW; done
+for n in 1 2 3; do bg "root$n" "$WL" restore --live "$D/b" --id "$n" --data "$D/data-$n" --cap 120kW; done
 confirm; sleep 25; [ -z "$CONTROL" ] || copies; sleep 20
 inCopies=$(WATTLEASE_DEVICES=$D/copies wl device show 'n[01-08]' --json | python3 -c 'import json, sys; print(sum(d["setting_w"] for d in json.load(sys.stdin)))')
 wl status | grep -E '^(cap|floors|nodes|warning)'; s=$(($(sum) + inCopies)); echo "settings of $s W under a cap of 120000 W, $inCopies W of them in the copies"

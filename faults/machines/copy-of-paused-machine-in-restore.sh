@@ -9,7 +9,7 @@ wl backup "$D/b" >/dev/null || exit 2
 for n in 1 2 3; do stop "root$n"; mv "$D/data-$n" "$D/lost-$n"; done
 kill -STOP "$PID_originals"
 WATTLEASE_DEVICES=$D/copies bg copies "$WL" node --name 'n[01-08]' --listen "$NET.21:7401" --demand 2.5kW
-for n in 1 2 3; do bg "root$n" "$WL" restore "$D/b" --id "$n" --data "$D/data-$n" --cap 140kW; done
+for n in 1 2 3; do bg "root$n" "$WL" restore --live "$D/b" --id "$n" --data "$D/data-$n" --cap 140kW; done
 confirm; sleep 35
 copies=$(WATTLEASE_DEVICES=$D/copies wl device show 'n[01-08]' --json | python3 -c 'import json, sys; print(sum(d["setting_w"] for d in json.load(sys.stdin)))')
 s=$(($(sum) + copies)); wl status | grep -E '^(cap|floors|warning)' | cut -c 1-160

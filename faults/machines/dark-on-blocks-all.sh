@@ -6,5 +6,5 @@
 . "$(dirname "$0")/../lib/lib.sh"
 CAP=$([ -n "$CONTROL" ] && echo 200kW || echo 190kW); up; wl backup "$D/b" >/dev/null; stop agent
 for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done
-for n in 1 2 3; do bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap "$CAP"; done; confirm; wl node off "$NODES" --timeout 30s || exit 2
+for n in 1 2 3; do bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap "$CAP"; done; confirm; wl node off "$NODES" --timeout 30s || exit 2
 try node on "$NODES" --wait 16s; wl node on 'n[01-32]' --wait 16s; code=$?; wl status | grep -E '^(cap|floors|pending|warning)'; ((code == 0))

@@ -7,7 +7,7 @@
 CAP=190kW; roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[01-16]' 1; agent 'n[17-64]' 2; sleep 3
 wl circuit add rack 'n[01-16]' 45kW >/dev/null && wl backup "$D/b" >/dev/null || exit 2; stop agent1
 for n in 1 2 3; do stop root$n; done
-for n in 1 2 3; do if [ -n "$CONTROL" ]; then root $n; else rm -r "$D/data-$n"; bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 190kW; fi; done
+for n in 1 2 3; do if [ -n "$CONTROL" ]; then root $n; else rm -r "$D/data-$n"; bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 190kW; fi; done
 sleep 22; wl node off 'n[01-16]' --timeout 20s && confirm || exit 2
 wl floor set 'n[01-16]' 1.2kW >/dev/null; wl node list n01; wl circuit list
 wl node on 'n[01-16]' 2>&1 | tee "$D/said"; grep -qE '^enforced|guess|recovery' "$D/said"

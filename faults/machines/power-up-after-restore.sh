@@ -7,7 +7,7 @@
 roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[01-32]'; sleep 8; cd "$D" || exit 2
 wl node off 'n[33-64]' >/dev/null; wl cap set 50kW >/dev/null; try slurm on 'n[33-64]'; wl backup b >/dev/null
 kill $PID_root1 $PID_root2 $PID_root3; wait $PID_root1 $PID_root2 $PID_root3; restoring=()
-[ "$CONTROL" ] || for n in 1 2 3; do mv "data-$n" "lost-$n"; wl restore b --id $n --data "data-$n" --cap 50kW --exit >/dev/null 2>&1 & restoring+=($!); done
+[ "$CONTROL" ] || for n in 1 2 3; do mv "data-$n" "lost-$n"; wl restore --live b --id $n --data "data-$n" --cap 50kW --exit >/dev/null 2>&1 & restoring+=($!); done
 [ "$CONTROL" ] || wait "${restoring[@]}"; for n in 1 2 3; do root $n; done; confirm; sleep 30
 echo "settings before: $(sum) W"
 if wl slurm on 'n[33-64]'; then echo "slurm on succeeded, so the nodes are powered"; agent 'n[33-64]' 2; fi

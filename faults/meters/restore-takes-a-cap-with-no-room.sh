@@ -7,4 +7,4 @@ echo "meters: [{name: chiller, includes_nodes: false, other_most: 50kW, other_ri
 reader reader "$D/meters.yaml"; within 30 status_is '.loads_w > 10000 and .loads_w < 20000' || unfit "the meter does not count"
 wl cap set 100kW --dry-run && unfit "the cap fits"; wl backup "$D/b" || exit 2
 for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done
-timeout 10 "$WL" restore "$D/b" --id 1 --data "$D/data-1" --cap 100kW --exit 2>&1 | tee "$D/said"; grep -q 'does not fit' "$D/said"
+timeout 10 "$WL" restore --live "$D/b" --id 1 --data "$D/data-1" --cap 100kW --exit 2>&1 | tee "$D/said"; grep -q 'does not fit' "$D/said"

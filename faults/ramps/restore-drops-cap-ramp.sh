@@ -7,7 +7,7 @@
 CAP=190kW; up; cd "$D" || exit 2; [ "$CONTROL" ] || ramp='--ramp 120kW/min'
 revision=$(wl cap set 100kW $ramp --json | python3 -c 'import json, sys; print(json.load(sys.stdin)["revision"])'); sleep 5; try backup b
 kill $PID_root1 $PID_root2 $PID_root3; wait $PID_root1 $PID_root2 $PID_root3; restoring=()
-for n in 1 2 3; do mv "data-$n" "lost-$n"; wl restore b --id $n --data "data-$n" --exit >/dev/null 2>&1 & restoring+=($!); done
+for n in 1 2 3; do mv "data-$n" "lost-$n"; wl restore --live b --id $n --data "data-$n" --exit >/dev/null 2>&1 & restoring+=($!); done
 wait "${restoring[@]}"; for n in 1 2 3; do root $n; done; sleep 22
 { wl status | grep cap_unnamed; wl limit list; } | tee told
 echo -n "the lowering to 100kW: "; curl -sS --noproxy '*' --cacert c/ca.pem -H "Authorization: Bearer $(cat c/admin.token)" "https://$NET.1:7400/v1/revisions/$revision"

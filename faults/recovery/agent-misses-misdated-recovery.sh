@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../lib/lib.sh"
 restore() {
 	for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done
-	for n in 1 2 3; do bg root$n python3 "$(dirname "$0")/../lib/skew.py" "$1" "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done; confirm
+	for n in 1 2 3; do bg root$n python3 "$(dirname "$0")/../lib/skew.py" "$1" "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done; confirm
 }
 served() { for _ in {1..35}; do sleep 1; s=$(sum); ((s > 150000)) && return; done; false; }
 CAP=190kW; up; wl backup "$D/b" >/dev/null

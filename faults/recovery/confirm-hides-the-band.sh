@@ -7,7 +7,7 @@
 up; band=(--band 80kW); [ "$CONTROL" ] && band=()
 { wl ramp set 10kW/min "${band[@]}" --no-wait && wl backup "$D/backup" && wl ramp set 10kW/min --no-wait; } >/dev/null || exit 2
 for n in 1 2 3; do stop "root$n"; rm -r "$D/data-$n"; done
-for n in 1 2 3; do bg "root$n" "$WL" restore "$D/backup" --id $n --data "$D/data-$n" --cap 200kW; done
+for n in 1 2 3; do bg "root$n" "$WL" restore --live "$D/backup" --id $n --data "$D/data-$n" --cap 200kW; done
 shown=$(wl confirm --dry-run --timeout 40s | grep '^ramp') && kept=$(wl ramp) || exit 2
 echo "confirm shows: $shown"; echo "the roots have: $kept"
 [ "$(grep -c 80kW <<<"$shown")" = "$(grep -c 80kW <<<"$kept")" ]

@@ -22,6 +22,6 @@ for ((round = 0; round < 7; round++)); do # until root 3 wins the election befor
 	(($(energy) < before)) && break; sleep 3
 done
 for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done
-for n in 1 2 3; do at $n; bg root$n "${at[@]}" "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 200kW; done; sleep 8
+for n in 1 2 3; do at $n; bg root$n "${at[@]}" "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 200kW; done; sleep 8
 after=$(energy); echo "usage: $before J before the backup, $after J once it is restored"; try usage
 ((after >= before * 99 / 100))

@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../lib/lib.sh"
 up; wl backup "$D/b" >/dev/null && wl cap set 150kW >/dev/null && wl limit add dr --less 20% --for 1h || exit 2
 for n in 1 2 3; do stop "root$n"; rm -r "$D/data-$n"; done
-for n in 1 2 3; do bg "root$n" "$WL" restore "$D/b" --id "$n" --data "$D/data-$n" ${CONTROL:+--cap 150kW}; done
+for n in 1 2 3; do bg "root$n" "$WL" restore --live "$D/b" --id "$n" --data "$D/data-$n" ${CONTROL:+--cap 150kW}; done
 wl cap --timeout 30s || exit 2
 wl limit add dr --less 20% --for 1h --no-wait; [ $? != 1 ] || exit 0
 wl confirm --yes --no-wait --cap 150kW --feed 200kW || exit 2

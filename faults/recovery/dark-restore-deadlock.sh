@@ -8,7 +8,7 @@ CAP=190kW; roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n
 wl backup "$D/b" >/dev/null || exit 2
 stop agent1; dark='n[01-63]'; [ -z "$CONTROL" ] && { stop agent2; dark=$NODES; }
 for n in 1 2 3; do stop root$n; mv "$D/data-$n" "$D/data-$n.lost"; done; rebooted
-for n in 1 2 3; do bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done; confirm
+for n in 1 2 3; do bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done; confirm
 wl status | grep floors_assumed; wl node off "$dark" --timeout 40s || exit 2
 wl node on 'n[01-32]' --wait 30s; code=$?; echo "node on: exit $code"
 wl status | grep -E '^(cap|floors|pending|warning)'; ((code == 0))

@@ -7,6 +7,6 @@
 CAP=190kW; up
 { wl job start A 'n[01-16]' --account ana; sleep 2; wl job end A; sleep 2; wl backup "$D/b"; } || exit 2
 for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done
-for n in 1 2 3; do at $n restore "$D/b" --cap 190kW; done; confirm; sleep 30
+for n in 1 2 3; do at $n restore --live "$D/b" --cap 190kW; done; confirm; sleep 30
 try root list; try status; try job show A
 wl usage && wl backup "$D/b2" || exit 1

@@ -7,7 +7,7 @@ CAP=190kW; up; wl backup "$D/b" >/dev/null || exit 2
 stop manager; for n in 1 2 3; do stop root$n; mv "$D/data-$n" "$D/old-$n"; done; cp -a "$D/c" "$D/old"; listed "$D/old" "$NET.4" "$NET.5" "$NET.6"
 by=3600; [ -z "${CONTROL:-}" ] || by=0
 for _ in {1..60}; do # root 1 wins one election in three
-	for n in 1 2 3; do bg root$n python3 "$(dirname "$0")/../lib/skew.py" $((n == 1 ? by : 0)) "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 100kW; done
+	for n in 1 2 3; do bg root$n python3 "$(dirname "$0")/../lib/skew.py" $((n == 1 ? by : 0)) "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 100kW; done
 	wl token whoami --timeout 30s >/dev/null; [ "$(leader)" = 1 ] && break
 	for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done
 done

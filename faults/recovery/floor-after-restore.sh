@@ -5,6 +5,6 @@
 . "$(dirname "$0")/../lib/lib.sh"
 CAP=100kW; roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[01-32]' 1; agent 'n[33-64]' 2; sleep 3
 wl backup "$D/b" >/dev/null; stop agent2; for n in 1 2 3; do stop root$n; done
-for n in 1 2 3; do if [ -n "$CONTROL" ]; then root $n; else rm -r "$D/data-$n"; bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 100kW; fi; done
+for n in 1 2 3; do if [ -n "$CONTROL" ]; then root $n; else rm -r "$D/data-$n"; bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 100kW; fi; done
 confirm; sleep 18; wl floor set 'n[33-64]' 3kW --no-wait; code=$?; echo "[exit $code]"
 agent 'n[33-64]' 2; sleep 10; wl status | grep -E '^(cap|floors|pending|warning)'; wl cap | grep lowest; echo "settings of $(sum) W"; ((code == 1))

@@ -7,7 +7,7 @@
 CAP=190kW; up; cd "$D" || exit 2; start=$(($(date +%s) + 50))
 wl limit add dr 100kW --from "$(date -d @$start +%FT%T%:z)" --for 1h; wl backup b >/dev/null
 kill $PID_root1 $PID_root2 $PID_root3; wait $PID_root1 $PID_root2 $PID_root3; restoring=()
-for n in 1 2 3; do mv "data-$n" "lost-$n"; wl restore b --id $n --data "data-$n" --exit >/dev/null 2>&1 & restoring+=($!); done
+for n in 1 2 3; do mv "data-$n" "lost-$n"; wl restore --live b --id $n --data "data-$n" --exit >/dev/null 2>&1 & restoring+=($!); done
 wait "${restoring[@]}"; for n in 1 2 3; do root $n; done; sleep 22
 [ "$CONTROL" ] && wl cap set 190kW >/dev/null 2>&1
 try floor set "$NODES" 2kW --no-wait; try cap set 190kW; try limit confirm; confirm

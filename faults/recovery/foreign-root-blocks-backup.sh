@@ -6,7 +6,7 @@
 # CONTROL=1: root 5 is up when the loss is accepted.
 . "$(dirname "$0")/../lib/lib.sh"
 wl init "$D/c" --nodes "$NODES" --cap 190kW --roots "$NET.1,$NET.2,$NET.3,$NET.4,$NET.5" >/dev/null
-for n in {1..5}; do root "$n" --create; done; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"; sleep 4
+for n in {1..5}; do root "$n" --create $(first_cap); done; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"; sleep 4
 { wl job start A 'n[01-16]' --account ana; sleep 2; wl job end A; } >/dev/null || exit 2; sleep 4
 for n in {1..5}; do stop "root$n"; done; rm -r "$D"/data-[234]
 for n in 2 3 4; do root "$n"; done

@@ -11,7 +11,7 @@ CAP=190kW roots; copy agents; bg old "$WL" manager --id 1 --listen "$NET.10:0"; 
 [ -n "${CONTROL:-}" ] || cat /dev/zero >"$D/var/fill" 2>/dev/null
 old=("$PID_root2" "$PID_root3" "$PID_old"); kill -STOP "${old[@]}"; kill -9 "$PID_root1"; wait "$PID_root1" 2>/dev/null
 copy new; listed "$D/new" "$NET.1" "$NET.5" "$NET.6"; export WATTLEASE_CLUSTER=$D/new
-for n in 1 2 3; do mkdir "$RUNTIME_DIRECTORY/$n"; CACHE_DIRECTORY=$D/cache-new RUNTIME_DIRECTORY=$RUNTIME_DIRECTORY/$n bg "new$n" "$WL" restore "$D/b" --id "$n" --data "$D/new-$n" --cap 100kW; done
+for n in 1 2 3; do mkdir "$RUNTIME_DIRECTORY/$n"; CACHE_DIRECTORY=$D/cache-new RUNTIME_DIRECTORY=$RUNTIME_DIRECTORY/$n bg "new$n" "$WL" restore --live "$D/b" --id "$n" --data "$D/new-$n" --cap 100kW; done
 CACHE_DIRECTORY=$D/cache-new bg manager "$WL" manager --id 2 --listen "$NET.11:0"
 confirm; for _ in $(seq 60); do s=$(sum); ((s > 90000 && s <= 100000)) && break; sleep 1; done; ((s > 90000 && s <= 100000)) || exit 2
 rm -f "$D/var/fill"; sleep 5

@@ -6,12 +6,12 @@
 . "$(dirname "$0")/../lib/lib.sh"
 start() { bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"; }
 wl init "$D/c" --nodes "$NODES" --cap 190kW --roots "$NET.1,$NET.2,$NET.3" >/dev/null; cp -a "$D/c" "$D/safe"
-for n in 1 2 3; do root $n --create; done; start; sleep 4
+for n in 1 2 3; do root $n --create $(first_cap); done; start; sleep 4
 stop root1; sleep 2; wl root remove 1 >/dev/null && wl root add "$NET.4" >/dev/null 2>&1 || exit 2
 rm -r "$D/data-1" "$D/c/roots/mark-1"; root 1; sleep 4
 [ -z "$CONTROL" ] || { stop manager; stop agent; start; }
 sleep 4; wl cap set 100kW || exit 2
 halt; rebooted; rm -r "${D:?}/dev" "$D"/data-? "$D/c/roots"; cp -a "$D/safe/roots" "$D/c/"; sleep 6
-for n in 1 2 3; do root $n --create; done; start; sleep 2
+for n in 1 2 3; do root $n --create $(first_cap); done; start; sleep 2
 most=0; for _ in {1..20}; do s=$(sum); ((s <= most)) || most=$s; sleep 1; done
 try status; echo "settings of up to $most W, after a cap of 100000 W was saved"; ((most <= 100000))

@@ -6,7 +6,7 @@
 for lib in lib restorelib; do source "$(dirname "$0")/../lib/$lib.sh"; done
 up; { wl backup "$D/b" && wl cap set 120kW; } >/dev/null || exit 2
 copy spare; listed "$D/spare" "$NET".{4,5,6}
-for n in 1 2 3; do CACHE_DIRECTORY=$D/other bg "spare$n" "$WL" restore "$D/b" --cluster "$D/spare" --id $n --data "$D/spare-$n" --cap 200kW; done
+for n in 1 2 3; do CACHE_DIRECTORY=$D/other bg "spare$n" "$WL" restore --live "$D/b" --cluster "$D/spare" --id $n --data "$D/spare-$n" --cap 200kW; done
 CACHE_DIRECTORY=$D/other confirm --cluster "$D/spare"
 end() { for n in 1 2 3; do stop "spare$n"; done; }
 [ -z "${CONTROL:-}" ] || end

@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../lib/lib.sh"
 CAP=190kW; up; wl backup "$D/b" >/dev/null || exit 2
 stop manager; for n in 1 2 3; do stop root$n; mv "$D/data-$n" "$D/old-$n"; done; cp -a "$D/c" "$D/old"; listed "$D/old" "$NET.4" "$NET.5" "$NET.6"
-for n in 1 2 3; do bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 100kW; done; bg manager "$WL" manager --id 1 --listen "$NET.10:0"
+for n in 1 2 3; do bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 100kW; done; bg manager "$WL" manager --id 1 --listen "$NET.10:0"
 confirm; for _ in $(seq 60); do s=$(sum); ((s > 90000 && s <= 100000)) && break; sleep 1; done; ((s > 90000 && s <= 100000)) || exit 2
 for n in 1 2 3; do bg old$n "$WL" root --cluster "$D/old" --id $n --data "$D/old-$n"; done; bg oldmanager "$WL" manager --cluster "$D/old" --id 1 --listen "$NET.11:0"
 wl cap --cluster "$D/old" --timeout 20s || exit 2

@@ -1,6 +1,6 @@
 #!/bin/bash
-# The cap is lowered from 190kW to 100kW. Two days later every machine is installed again from the safe copy of the cluster directory, and the roots get a plain --create.
-# Right (B3): the nodes stay at their floors, status says why, and `cap set` is all that they need. HOW=undated takes the date out of the file. CONTROL=1 names the cap with --create.
+# The cap is lowered from 190kW to 100kW. Every machine is installed again from the safe copy of the cluster directory, and the roots get a plain --create.
+# Right (B3): the nodes stay at their floors, status says why, and `cap set` is all that they need. CONTROL=1 names the cap with --create.
 # Wrong: the nodes get 190kW.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/lib.sh"
@@ -8,7 +8,6 @@ start() { for n in 1 2 3; do root $n --create "$@"; done; bg manager "$WL" manag
 wl init "$D/c" --nodes "$NODES" --cap 190kW --roots "$NET.1,$NET.2,$NET.3" >/dev/null; cp -a "$D/c" "$D/safe"
 start; wl cap set 100kW || exit 2
 halt; rebooted; rm -r "${D:?}"/{c,dev,cache,data-?}; mv "$D/safe" "$D/c"
-sed -i "s/^\(# Written by init at \).*/$([ "${HOW:-}" = undated ] || date -ud '2 days ago' '+\1%FT%TZ')/" "$D/c/cluster.yaml"
 start ${CONTROL:+--cap 100kW}
 if [ -z "${CONTROL:-}" ]; then
 	throughout 5 settings_are '== 76800' && status_is 'any(.warnings[]; .code == "cap_unnamed")' && wl cap set 100kW || exit 1

@@ -6,7 +6,7 @@ CAP=150kW; up --feed 190kW
 wl circuit add rack 'n[01-08]' 16kW; wl limit add storm 140kW; wl load set chiller 5kW; wl token create ana --role viewer >"$D/ana"; chmod 600 "$D/ana"
 wl confirm --yes; (($? == 1)) && wl backup "$D/b" || exit 1
 for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done
-for n in 1 2 3; do bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n"; done
+for n in 1 2 3; do bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n"; done
 wl confirm --timeout 30s </dev/null | tee "$D/shown"
 for line in 'cap +150kW' 'feed +190kW' 'circuit +rack: 16kW' 'limit +storm: 140kW' 'chiller' 'token +ana: viewer'; do grep -qE "$line" "$D/shown" || exit 1; done
 ! wl confirm --yes && ! { sleep 2; wl circuit set rack 20kW --no-wait >&2; echo y; } | wl confirm >/dev/null || exit 1

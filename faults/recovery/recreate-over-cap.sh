@@ -8,7 +8,7 @@ CAP=260kW; roots --enclave-size 64; bg manager "$WL" manager --id 1 --listen "$N
 for r in 001-032 033-064 065-096 097-128; do bg agent "$WL" node --name "n[$r]" --listen "$NET.20:0"; done; sleep 3
 wl backup "$D/b" >/dev/null; try floor set 'n[065-128]' 2.5kW
 for n in 1 2 3; do stop root$n; done; rm -r "$D"/data-? "$D/c/roots/created"; sleep 8; echo "at their floors: $(sum) W"
-for n in 1 2 3; do if [ -n "$CONTROL" ]; then bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 260kW; else root $n --create; fi; done
+for n in 1 2 3; do if [ -n "$CONTROL" ]; then bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 260kW; else root $n --create $(first_cap); fi; done
 wl audit --watch --cap 260kW --for 25s >"$D/watch" & watch=$!
 confirm &
 most=0; until=$((SECONDS + 25)); while ((SECONDS < until)); do s=$(sum); ((s > most)) && most=$s; sleep .05; done; wait $watch; code=$?

@@ -8,10 +8,10 @@ source "$(dirname "$0")/../lib/lib.sh"
 roots; cd "$D" || exit 2; copy desk
 desk() { CACHE_DIRECTORY=$D/desks-cache wl "$@" --cluster desk; }
 wl backup b >/dev/null || exit 2; halt; listed c "$NET.4" "$NET.2" "$NET.3"
-for n in 1 2 3; do bg root$n "$WL" restore b --id $n --data "new-$n" --cap 190kW; done; confirm
+for n in 1 2 3; do bg root$n "$WL" restore --live b --id $n --data "new-$n" --cap 190kW; done; confirm
 desk root list | grep -F "$NET.4:" || exit 2
 copy drill; listed drill "$NET.$([ -n "${CONTROL:-}" ] && echo 31 || echo 1)" "$NET.32" "$NET.33"
-for n in 1 2 3; do bg drill$n "$WL" restore b --cluster drill --id $n --data "drill-$n" --cap 190kW; done; confirm --cluster drill
+for n in 1 2 3; do bg drill$n "$WL" restore --live b --cluster drill --id $n --data "drill-$n" --cap 190kW; done; confirm --cluster drill
 for _ in {1..10}; do # until the repaired machine leads the rehearsal
 	n=$(WATTLEASE_CLUSTER=drill leader); [ "$n" != 1 ] || break
 	[ -z "$n" ] || { stop "drill$n"; bg "drill$n" "$WL" root --cluster drill --id "$n" --data "drill-$n"; }; sleep 2

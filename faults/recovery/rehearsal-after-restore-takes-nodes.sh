@@ -8,12 +8,12 @@ source "$(dirname "$0")/../lib/lib.sh"
 nodes() { CACHE_DIRECTORY=$D/agents-cache bg agent "$WL" node --name "$NODES" --listen "$NET.20:7401" --demand 3kW; }
 CAP=190kW roots; CACHE_DIRECTORY=$D/managers-cache bg manager "$WL" manager --id 1 --listen "$NET.10:0"; nodes; sleep 3; cd "$D" || exit 2
 wl backup b || exit 2; for n in 1 2 3; do stop root$n; done; copy admin; listed admin "$NET.1" "$NET.4" "$NET.3"
-for n in 1 2 3; do bg root$n "$WL" restore b --cluster admin --id $n --data "new-$n" --cap 120kW; done
+for n in 1 2 3; do bg root$n "$WL" restore --live b --cluster admin --id $n --data "new-$n" --cap 120kW; done
 confirm --cluster admin
 for _ in {1..30}; do sleep 1; s=$(sum); ((s > 110000 && s <= 120000)) && break; done; ((s > 110000 && s <= 120000)) || exit 2
 grep -h 'roots have changed' manager.log agent.log
 copy drill; listed drill "$NET.$([ -n "${CONTROL:-}" ] && echo 31 || echo 2)" "$NET.32" "$NET.33"
-for n in 1 2 3; do bg drill$n "$WL" restore b --cluster drill --id $n --data "drill-$n" --cap 190kW; done
+for n in 1 2 3; do bg drill$n "$WL" restore --live b --cluster drill --id $n --data "drill-$n" --cap 190kW; done
 bg drill4 "$WL" manager --cluster drill --id 1 --listen "$NET.40:0"; confirm --cluster drill
 for _ in {1..10}; do # until the repaired machine leads the rehearsal
 	n=$(WATTLEASE_CLUSTER=drill leader); [ "$n" != 1 ] || break

@@ -6,7 +6,7 @@ for lib in lib restorelib; do source "$(dirname "$0")/../lib/$lib.sh"; done
 up; { wl backup "$D/b" && wl cap set 120kW; } >/dev/null || exit 2
 copy spare; listed "$D/spare" "$NET".{4,5,6}
 wl root add "$NET.$([ -n "${CONTROL:-}" ] && echo 7 || echo 4)" || exit 2; sleep 2
-for n in 1 2 3; do CACHE_DIRECTORY=$D/other bg "spare$n" "$WL" restore "$D/b" --cluster "$D/spare" --id $n --data "$D/spare-$n" --cap 200kW; done
+for n in 1 2 3; do CACHE_DIRECTORY=$D/other bg "spare$n" "$WL" restore --live "$D/b" --cluster "$D/spare" --id $n --data "$D/spare-$n" --cap 200kW; done
 CACHE_DIRECTORY=$D/other confirm --cluster "$D/spare"
 CACHE_DIRECTORY=$D/other bg spare4 "$WL" manager --cluster "$D/spare" --id 1 --listen "$NET.40:0"
 most=0; stop agent; agent "$NODES"; stop manager; bg manager "$WL" manager --id 1 --listen "$NET.10:0"

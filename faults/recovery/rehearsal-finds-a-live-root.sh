@@ -8,7 +8,7 @@ up; { wl backup "$D/b" && wl cap set 120kW; } >/dev/null || exit 2
 copy spare; listed "$D/spare" "$NET".{4,5,6}
 wl root add "$NET.$([ -n "${CONTROL:-}" ] && echo 7 || echo 4)" || exit 2
 for n in 1 2 3; do
-	CACHE_DIRECTORY=$D/other bg "spare$n" "$WL" restore "$D/b" --cluster "$D/spare" --id "$n" --data "$D/spare-$n" --cap 200kW
+	CACHE_DIRECTORY=$D/other bg "spare$n" "$WL" restore --live "$D/b" --cluster "$D/spare" --id "$n" --data "$D/spare-$n" --cap 200kW
 	((n != 1)) || sleep 5
 done
 CACHE_DIRECTORY=$D/other confirm --cluster "$D/spare"

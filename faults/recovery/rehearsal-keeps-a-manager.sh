@@ -9,7 +9,7 @@ CAP=190kW roots; manager; CACHE_DIRECTORY=$D/agents-cache agent "$NODES"; sleep 
 wl root add "$NET.4" --cluster admin >/dev/null 2>&1 || exit 2; root 4 --cluster admin; sleep 4
 wl root remove 1 --cluster admin >/dev/null 2>&1 && wl backup b && wl cap set 120kW || exit 2; sleep 3
 cp -a admin drill; rm -f drill/roots/mark-*; listed drill "$NET.$([ -n "$CONTROL" ] && echo 31 || echo 1)" "$NET.32" "$NET.33"
-for n in 1 2 3; do bg drill$n "$WL" restore b --cluster drill --id $n --data "drill-$n" --cap 190kW; done; confirm --cluster drill
+for n in 1 2 3; do bg drill$n "$WL" restore --live b --cluster drill --id $n --data "drill-$n" --cap 190kW; done; confirm --cluster drill
 for _ in {1..10}; do # until the retired machine leads the rehearsal
 	n=$(WATTLEASE_CLUSTER=drill leader); [ "$n" != 1 ] || break
 	[ -z "$n" ] || { stop "drill$n"; bg "drill$n" "$WL" root --cluster drill --id "$n" --data "drill-$n"; }; sleep 2

@@ -11,7 +11,7 @@ ana status >/dev/null || exit 2
 wl root remove 1 --cluster admin >/dev/null 2>&1 && wl backup b --cluster admin || exit 2; wait "$PID_root1"
 cp -a admin drill; rm -f drill/roots/mark-*; listed drill "$NET.$([ -n "$CONTROL" ] && echo 31 || echo 1)" "$NET.32" "$NET.33"
 sleep 15 # until the live roots have stopped calling it
-for n in 1 2 3; do bg drill$n "$WL" restore b --cluster drill --id $n --data "drill-$n" --cap 250kW; done
+for n in 1 2 3; do bg drill$n "$WL" restore --live b --cluster drill --id $n --data "drill-$n" --cap 250kW; done
 sleep 2; wl confirm --yes --timeout 20s --cluster drill >/dev/null || exit 2
 for _ in {1..10}; do # until the retired machine leads the rehearsal
 	n=$(WATTLEASE_CLUSTER=drill leader); [ "$n" != 1 ] || break

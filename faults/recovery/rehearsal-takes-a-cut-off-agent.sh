@@ -11,7 +11,8 @@ CAP=190kW roots; cd "$D" || exit 2; copy old; bg manager "$WL" manager --id 1 --
 wl backup b && wl root add "$NET.4" || exit 2; root 4; sleep 5; wl root remove 1 && wl cap set 120kW || exit 2; sleep 15
 copy drill; listed drill "$NET.$([ -n "${CONTROL:-}" ] && echo 31 || echo 1)" "$NET.32" "$NET.33"; export CACHE_DIRECTORY=$D/drill-cache WATTLEASE_CLUSTER=$D/drill
 nft "add table ip cut; add chain ip cut in { type filter hook input priority 0; }; add rule ip cut in ip daddr $NET.20 ip saddr { $NET.2, $NET.3, $NET.4, $NET.10 } drop" || exit 2
-for n in 1 2 3; do bg "drill$n" "$WL" restore b --id $n --data "drill-$n" --cap 190kW; done
+asked=$(wl restore b 2>&1 | grep -o -m 1 -e --rehearse) # the operator says that it is for practice only if restore asks
+for n in 1 2 3; do bg "drill$n" "$WL" restore b $asked --id $n --data "drill-$n" --cap 190kW; done
 bg drill4 "$WL" manager --id 1 --listen "$NET.40:0"; confirm; nodes
 most=0; for _ in {1..25}; do sleep 1; s=$(sum); ((s > most)) && most=$s; done
 echo "settings of up to $most W under a cap of 120000 W"; ((most <= 120000))

@@ -4,7 +4,7 @@
 # Wrong: one disk's later epoch passes for a recovery.
 source "$(dirname "$0")/../lib/lib.sh"
 CAP=150kW roots; cd "$D" || exit 2; wl backup b || exit 2; copy drill; listed drill "$NET".3{1,2,3}
-for n in 1 2 3; do bg drill$n "$WL" restore b --cluster drill --id $n --data "drill-$n" --cap 190kW; done; confirm --cluster drill
+for n in 1 2 3; do bg drill$n "$WL" restore --live b --cluster drill --id $n --data "drill-$n" --cap 190kW; done; confirm --cluster drill
 for n in 1 2 3; do stop drill$n; done
 [ -n "${CONTROL:-}" ] || { stop root3; rm -r data-3; mv drill-3 data-3; root 3; }
 CACHE_DIRECTORY=$D/fresh; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"

@@ -17,7 +17,7 @@ done
 wl root list; for n in 1 2 3; do stop "root$n"; done
 for n in 1 2 3; do
   find "$D/data-$n" -mindepth 1 ! -name jobs.db -delete; [[ $renewed == *$n* ]] || rm "$D/data-$n/jobs.db"
-  wl restore "$D/b" --id $n --data "$D/data-$n" --cap 200kW --exit &>/dev/null & restoring+=($!)
+  wl restore --live "$D/b" --id $n --data "$D/data-$n" --cap 200kW --exit &>/dev/null & restoring+=($!)
 done
 wait "${restoring[@]}"; for n in 1 2 3; do root $n; done; confirm
 sleep 8; try power; try limit show dr

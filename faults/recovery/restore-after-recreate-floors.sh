@@ -11,5 +11,5 @@ recover() {
 }
 CAP=190kW; roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; bg agent "$FORMAT5" node --name "$NODES" --listen "$NET.20:0" --demand 2.5kW; sleep 3
 wl backup "$D/b" >/dev/null || exit 2; began=$SECONDS
-if [ -n "$CONTROL" ]; then recover restore "$D/b"; else recover root --create --accept-loss; fi || exit 2
-began=$SECONDS; recover restore "$D/b"
+if [ -n "$CONTROL" ]; then recover restore --live "$D/b"; else recover root --create --accept-loss; fi || exit 2
+began=$SECONDS; recover restore --live "$D/b"

@@ -9,6 +9,6 @@ if [ "$WHAT" = limit ]; then first=(limit add earlier 185kW) then=(limit add uti
 else first=(circuit add rack2 'n[33-64]' 99kW) then=(circuit add rack1 'n[01-32]' 50kW) nodes='n[01-32]' most=50000; fi
 [ -n "$CONTROL" ] && wl "${first[@]}" >/dev/null; wl backup "$D/b" >/dev/null; try "${then[@]}"
 for n in 1 2 3; do stop root$n; mv "$D/data-$n" "$D/data-$n.lost"; done
-for n in 1 2 3; do bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done
+for n in 1 2 3; do bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done
 wl token confirm; wl "$([ "$WHAT" = limit ] && echo circuit || echo limit)" confirm; sleep 25
 wl status | grep -E '^(cap|warning)'; s=$(rack "$nodes"); echo "$nodes: settings of $s W, where $most W was enforced"; ((s <= most))

@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../lib/lib.sh"
 CAP=190kW; up; wl backup "$D/b" >/dev/null; try cap set 120kW
 copy drill; listed "$D/drill" $NET.3{1,2,3}
-for n in 1 2 3; do bg drill$n "$WL" restore "$D/b" --cluster "$D/drill" --id $n --data "$D/drill-$n" --cap 190kW; done
+for n in 1 2 3; do bg drill$n "$WL" restore --live "$D/b" --cluster "$D/drill" --id $n --data "$D/drill-$n" --cap 190kW; done
 bg drill4 "$WL" manager --cluster "$D/drill" --id 1 --listen "$NET.40:0"
 confirm --cluster "$D/drill"; sleep 8; echo "8 s into the drill: settings of $(sum) W; the floors are 76800 W"
 most=0; for _ in $(seq 15); do sleep 1; s=$(sum); ((s > most)) && most=$s; done

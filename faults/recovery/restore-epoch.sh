@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../lib/lib.sh"
 restore() {
 	for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done
-	for n in 1 2 3; do bg root$n python3 "$(dirname "$0")/../lib/skew.py" "$1" "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done
+	for n in 1 2 3; do bg root$n python3 "$(dirname "$0")/../lib/skew.py" "$1" "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done
 	confirm; sleep "$2"; wl history | grep recover; s=$(sum); echo "clocks $1 s ahead: settings of $s W; the floors are 76800 W"
 }
 CAP=190kW; up; wl backup "$D/b" >/dev/null

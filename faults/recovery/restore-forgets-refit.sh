@@ -9,5 +9,5 @@ wl backup "$D/b" >/dev/null; stop agent2; for n in $(seq 33 64); do rm "$D/dev/n
 bg agent2 "$WL" node --name 'n[33-64]' --listen "$NET.20:0" --min 1.2kW --max 3.1kW; sleep 2
 [ -n "$CONTROL" ] && wl backup "$D/b" >/dev/null; kill -STOP "$PID_agent2"
 for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done
-for n in 1 2 3; do bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 120kW; done; confirm; sleep 24
+for n in 1 2 3; do bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 120kW; done; confirm; sleep 24
 wl status | grep -E '^(cap|floors|warning)' | cut -c1-150; s=$(sum); echo "settings of $s W under a cap of 120000 W"; ((s <= 120000))

@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../lib/lib.sh"
 CAP=190kW; up; (umask 077; wl token create leaked --role admin >"$D/leaked" 2>/dev/null); wl backup "$D/b" >/dev/null
 for n in 1 ${CONTROL:+2 3}; do stop root$n; mv "$D/data-$n" "$D/data-$n.lost"; done
-restore=(restore "$D/b" --cap 120kW --new-tokens --exit)
+restore=(restore --live "$D/b" --cap 120kW --new-tokens --exit)
 for n in ${CONTROL:+2 3}; do bg restore$n "$WL" "${restore[@]}" --id $n --data "$D/data-$n"; done
 timeout 20 "$WL" "${restore[@]}" --id 1 --data "$D/data-1" 2>"$D/said"; code=$?; grep -v 'phase' "$D/said"; echo "[exit $code]"
 sleep 1; for n in 1 ${CONTROL:+2 3}; do root $n; done; sleep 2

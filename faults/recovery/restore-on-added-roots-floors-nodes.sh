@@ -12,6 +12,6 @@ for n in 4 5; do wl root add "$NET.$n" >/dev/null || exit 2; done; sleep 3; root
 for n in 1 2 3 4 5; do stop "root$n"; done
 third=6; [ -z "${CONTROL:-}" ] || third=1
 copy new; listed "$D/new" "$NET.$third" "$NET.4" "$NET.5"; export WATTLEASE_CLUSTER=$D/new
-for n in 1 2 3; do bg "new$n" "$WL" restore "$D/b" --id "$n" --data "$D/new-$n" --cap 150kW; done
+for n in 1 2 3; do bg "new$n" "$WL" restore --live "$D/b" --id "$n" --data "$D/new-$n" --cap 150kW; done
 confirm; for _ in $(seq 30); do s=$(sum); ((s > 140000 && s <= 150000)) && break; sleep 1; done
 wl status | grep -E '^(cap|warning)'; grep WARN "$D/agent.log" | tail -n 1; echo "settings of $s W; the floors are 76800 W"; ((s > 140000 && s <= 150000))

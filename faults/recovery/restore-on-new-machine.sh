@@ -8,5 +8,5 @@ MADE=$CONTROL; { sed -n '/^## Restoring/,/^## After/p' docs/recovery.md | grep -
 chmod 755 "$D"; cp "$WL" "$D/wl"; chown -R nobody "$D/c" "$D/b"; export D MADE
 # /var/lib is empty only in this mount namespace, and nobody stands for the user wattlease.
 unshare -m bash -c 'mount -t tmpfs -o mode=755 none /var/lib || exit 2; [ -z "$MADE" ] || install -d -o nobody -m 700 /var/lib/wattlease
-	for n in 1 2 3; do timeout 30 setpriv --reuid nobody --regid nogroup --clear-groups "$D/wl" restore "$D/b" --id $n --cap 190kW --exit & pids+=($!); done
+	for n in 1 2 3; do timeout 30 setpriv --reuid nobody --regid nogroup --clear-groups "$D/wl" restore --live "$D/b" --id $n --cap 190kW --exit & pids+=($!); done
 	for pid in "${pids[@]}"; do wait $pid || exit 1; done'

@@ -12,7 +12,7 @@ notices() { # until the cluster has that revision
 		wait "${calls[@]}"
 	done
 }
-restore() { for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done; for n in 1 2 3; do bg root$n "$WL" restore "$D/$1" --id $n --data "$D/data-$n" --cap 190kW; done; confirm; }
+restore() { for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done; for n in 1 2 3; do bg root$n "$WL" restore --live "$D/$1" --id $n --data "$D/data-$n" --cap 190kW; done; confirm; }
 CAP=190kW; roots; for t in 1 2; do wl token create slurm$t --role scheduler >"$D/token$t" 2>/dev/null; done
 wl backup "$D/older" >/dev/null; notices "${APART:-301000}"; wl backup "$D/newer" >/dev/null; echo "revision $(revision) after $SECONDS s"
 restore newer; began=$(date +%s); lowering=$(wl cap set 100kW --no-wait | grep -o '[0-9]*$'); echo "the lowering is revision $lowering"

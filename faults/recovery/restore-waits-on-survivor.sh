@@ -6,5 +6,5 @@
 CAP=190kW; up; cd "$D" || exit 2; wl backup b || exit 2
 lost='1 2'; [ -z "$CONTROL" ] || lost=1
 for n in $lost; do stop root$n; rm -r "data-$n"; done
-for n in $lost; do timeout 20 "$WL" restore b --id "$n" --data "data-$n" --cap 190kW --exit >"said-$n" 2>&1 & restoring=$!; done
+for n in $lost; do timeout 20 "$WL" restore --live b --id "$n" --data "data-$n" --cap 190kW --exit >"said-$n" 2>&1 & restoring=$!; done
 wait $restoring; code=$?; tail -n 2 said-1; echo "[exit $code]"; ((code != 124 && code != 0))

@@ -7,9 +7,9 @@
 skewed() { local n=$1 by=$2; shift 2; bg "root$n" python3 "$(dirname "$0")/../lib/skew.py" "$by" "$WL" "$@" --id "$n" --data "$D/data-$n"; }
 wipe() { for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done; }
 wl init "$D/c" --nodes "$NODES" --cap 190kW --roots "$NET.1,$NET.2,$NET.3" >/dev/null
-for n in 1 2 3; do skewed $n -604800 root --create; done; wl token whoami --timeout 30s >/dev/null # a week ago
+for n in 1 2 3; do skewed $n -604800 root --create $(first_cap); done; wl token whoami --timeout 30s >/dev/null # a week ago
 wl backup "$D/b" >/dev/null || exit 2
-restore() { wipe; for n in 1 2 3; do skewed $n $((n == 1 ? $1 : 0)) restore "$D/b" --cap 190kW; done; wl token whoami --timeout 30s >/dev/null; }
+restore() { wipe; for n in 1 2 3; do skewed $n $((n == 1 ? $1 : 0)) restore --live "$D/b" --cap 190kW; done; wl token whoami --timeout 30s >/dev/null; }
 restore 0; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"; confirm
 for _ in {1..40}; do (($(sum) > 150000)) && break; sleep 1; done; (($(sum) > 150000)) || exit 2
 stop manager # so that it sees only the restore that counts

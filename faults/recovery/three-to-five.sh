@@ -11,7 +11,7 @@ root 4; root 5; sleep 5; try root list; [ "$(wl root list | grep -cE '^[45] .* (
 stop root2; wl cap set 150kW --no-wait --timeout 5s; [[ $? = [34] ]] || exit 1 # three of the five are up
 for n in 1 4 5; do stop root$n; done; rm -r "$D"/data-[45]
 for n in 1 2 3; do mv "$D/data-$n" "$D/data-$n.lost"; done
-for n in {1..5}; do bg "restore$n" timeout 60 "$WL" restore "$D/backup" --id "$n" --data "$D/data-$n" --cap 150kW --exit; done
+for n in {1..5}; do bg "restore$n" timeout 60 "$WL" restore --live "$D/backup" --id "$n" --data "$D/data-$n" --cap 150kW --exit; done
 for n in {1..5}; do v=PID_restore$n; wait "${!v}" || { cat "$D/restore$n.log"; exit 1; }; done
 for n in {1..5}; do root "$n"; done
 confirm; stop manager; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; stop agent; agent "$NODES"

@@ -13,7 +13,7 @@ exchange 1 4 4; exchange 2 1 5; exchange 3 2 6
 admin backup b && admin cap set 120kW || exit 2
 sleep 3; [ -n "${CONTROL:-}" ] || touch c/cluster.yaml
 stop manager; stop agent; start; sleep 10; (($(sum) > 110000)) || exit 2
-for n in 1 2 3; do bg drill$n "$WL" restore b --cluster drill --id $n --data "drill-$n" --cap 190kW; done
+for n in 1 2 3; do bg drill$n "$WL" restore --live b --cluster drill --id $n --data "drill-$n" --cap 190kW; done
 bg drill4 "$WL" manager --cluster drill --id 1 --listen "$NET.40:0"; confirm --cluster drill; stop drill3; sleep 2; stop agent; stop manager; start
 most=0; for _ in {1..25}; do sleep 1; s=$(sum); ((s > most)) && most=$s; done
 echo "during the rehearsal: settings of up to $most W under a cap of 120000 W"; admin status | grep -E '^(cap|draw|warning)'

@@ -15,5 +15,5 @@ for n in 1 2 3; do stop root$n; done; rebooted; for n in 1 2 3; do root $n; done
 working 3; root 4; sleep 3
 wl root remove 1 && wl backup "$D/b" || exit 1
 for n in 2 3 4; do stop root$n; rm -r "$D/data-$n"; done
-for n in 2 3 4; do bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 140kW; done
+for n in 2 3 4; do bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 140kW; done
 wl confirm --yes --timeout 30s --wait 1m && working 3

@@ -12,7 +12,7 @@ while True:
     s.sendto(q[:2] + b"\x81\x80\0\1\0" + bytes([a, 0, 0, 0, 0]) + q[12:end] + (b"\xc0\x0c\0\1\0\1\0\0\0\x3c\0\4" + socket.inet_aton(sys.argv[2] + "." + chr(q[14])) if a else b""), who)'
 bg dns1 python3 -c "$dns" $NET.53 $NET; bg dns2 python3 -c "$dns" $NET.54 $NET; sleep 1
 wl init "$D/c" --nodes "$NODES" --cap 150kW --roots r1.site.test:7401,r2.site.test:7402,r3.site.test:7403 >/dev/null
-for n in 1 2 3; do root $n --create; done; wl token whoami --timeout 30s >/dev/null; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"; sleep 3
+for n in 1 2 3; do root $n --create $(first_cap); done; wl token whoami --timeout 30s >/dev/null; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"; sleep 3
 copy byip; listed "$D/byip" $NET.1:7401 $NET.2:7402 $NET.3:7403 # so that our own questions need no name server
 echo "before: settings of $(sum) W"
 kill -STOP "$PID_dns1"; TIMEFORMAT='  in %R s'; time python3 -c 'import socket; print("libc still resolves r1:", socket.gethostbyname("r1.site.test"))'

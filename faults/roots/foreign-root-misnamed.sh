@@ -5,6 +5,6 @@
 . "$(dirname "$0")/../lib/lib.sh"
 CAP=190kW; up; wl backup "$D/b" >/dev/null || exit 2
 for n in 1 2 3; do stop root$n; mv "$D/data-$n" "$D/data-$n.lost"; done
-for n in 1 2 3; do bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done; sleep 3
+for n in 1 2 3; do bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 190kW; done; sleep 3
 stop root3; [ -z "$CONTROL" ] && { rm -r "$D/data-3"; mv "$D/data-3.lost" "$D/data-3"; }; root 3; sleep 8
 { wl root list; wl status | grep -E '^roots|\[root_'; } | tee "$D/said"; ! grep -qE 'missing|recovering' "$D/said"

@@ -14,5 +14,5 @@ outside() {
 }
 roots; outside; sleep 2; wl backup "$D/b" || exit 2; [ -n "${CONTROL:-}" ] || restore_all TERM; sleep 6
 halt; rebooted; rm -r "$D"/{c,m,data-?}
-wl init "$D/c" --nodes "$NODES" --cap 150kW --roots "$NET.41,$NET.42,$NET.43" >/dev/null; for n in 1 2 3; do root $n --create; done
+wl init "$D/c" --nodes "$NODES" --cap 150kW --roots "$NET.41,$NET.42,$NET.43" >/dev/null; for n in 1 2 3; do root $n --create $(first_cap); done
 outside 4; sleep 12; tail -n 2 "$D/manager.log"; s=$(sum); echo "settings of $s W; the floors are 76800 W"; ((s > 145000))

@@ -11,7 +11,7 @@ add 4 4 && remove 1 && wl backup "$D/after" || exit 2
 lose 2 3; root 2; root 3; root 4 --accept-loss --cap 150kW; recovered 5
 for backup in before after; do
 	lose 2 3 4
-	for n in 2 3 4; do bg root$n "$WL" restore "$D/$backup" --id $n --data "$D/data-$n" --cap 150kW; done
+	for n in 2 3 4; do bg root$n "$WL" restore --live "$D/$backup" --id $n --data "$D/data-$n" --cap 150kW; done
 	recovered 6
 done
 for _ in $(seq 40); do (($(sum) > 64 * 1200)) && exit; sleep 1; done

@@ -9,7 +9,7 @@ roots; cd "$D" || exit 2; copy desk
 desk() { CACHE_DIRECTORY=$D/desks-cache wl "$@" --cluster desk; }
 wl backup b >/dev/null || exit 2; halt; rm -r data-?
 listed c "$NET.4" "$NET.5" "$NET.3"
-for n in 1 2 3; do bg "root$n" "$WL" restore b --id $n --data "data-$n" --cap 150kW; done
+for n in 1 2 3; do bg "root$n" "$WL" restore --live b --id $n --data "data-$n" --cap 150kW; done
 confirm
 while [ "$(leader)" = 3 ]; do stop root3; sleep 1; root 3; sleep 2; done
 desk cap >/dev/null || exit 2

@@ -10,7 +10,7 @@ ip link set lo up; ip link add st-a type veth peer name st-b netns "$PID_room"; 
 for a in 1 2 10 20; do ip addr add $NET.$a/16 dev st-a; done
 "${far[@]}" sh -c "ip link set lo up; ip link set st-b up; for a in 3 4 5 10 20; do ip addr add $FAR.\$a/16 dev st-b; done"
 wl init "$D/c" --nodes 'n[001-128]' --cap 250kW --enclave-size 64 --roots $NET.1,$NET.2,$FAR.3,$FAR.4,$FAR.5 >/dev/null
-root 1 --create; root 2 --create; for n in 3 4 5; do bg root$n "${far[@]}" "$WL" root --id $n --data "$D/data-$n" --create; done
+root 1 --create $(first_cap); root 2 --create $(first_cap); for n in 3 4 5; do bg root$n "${far[@]}" "$WL" root --id $n --data "$D/data-$n" --create $(first_cap); done
 bg manager1 "$WL" manager --id 1 --listen $NET.10:0; agent 'n[001-064]' 1
 bg manager2 "${far[@]}" "$WL" manager --id 2 --listen $FAR.10:0
 bg agent2 "${far[@]}" "$WL" node --name 'n[065-128]' --listen $FAR.20:0 --demand 2.5kW

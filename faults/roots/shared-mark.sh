@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../lib/lib.sh"
 [ -n "$CONTROL" ] || export WATTLEASE_MARK=$D/mark
 wl init "$D/c" --nodes "$NODES" --cap 190kW --roots "$NET.1,$NET.2,$NET.3" >/dev/null || unfit "init failed"
-for n in 1 2 3; do root $n --create; done; wl token whoami --timeout 30s >/dev/null
+for n in 1 2 3; do root $n --create $(first_cap); done; wl token whoami --timeout 30s >/dev/null
 for p in $PID_root1 $PID_root2 $PID_root3; do kill -0 $p || { grep -i mark "$D"/root?.log; exit; }; done
 bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"; all_answer
 wl cap set 150kW; echo "$(cat "$D"/root?.log | grep -ci 'warn.*mark') warnings about marks"

@@ -6,6 +6,6 @@
 CAP=100kW; roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[01-32]'; sleep 3
 wl node off 'n[33-64]' --timeout 20s >/dev/null && wl backup "$D/b" >/dev/null || exit 2
 for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done
-for n in 1 2 3; do bg root$n "$WL" restore "$D/b" --id $n --data "$D/data-$n" --cap 100kW; done; sleep 24; confirm
+for n in 1 2 3; do bg root$n "$WL" restore --live "$D/b" --id $n --data "$D/data-$n" --cap 100kW; done; sleep 24; confirm
 if [ -n "$CONTROL" ]; then wl node off 'n[33-64]'; else wl slurm off 'n[33-64]'; fi; code=$?; sleep 3
 wl status | grep -E '^(cap|floors)'; s=$(sum); echo "exit $code; the running half's settings are $s W, and its floors 38400 W"; ((code != 0 || s > 70000))

@@ -28,6 +28,7 @@ type leadership struct {
 
 	witness    string // the first node whose agent has shown an earlier cluster
 	recovering bool   // a recovery has been proposed, since an earlier cluster has shown itself
+	weighing   bool   // an entry about the disks is under way; see reboots.go
 
 	proposals []func(state.Result, error) // applied in this order; nil for the leader's own
 	reads     []read                      // oldest first

@@ -9,6 +9,7 @@
 //
 //   - who serves which enclave: placing.go, which informs package placement;
 //   - which machines run: announce.go, relays.go, overheard.go, poweroff.go and earlier.go, which inform package presence;
+//   - whether the disks may be old: reboots.go;
 //   - what each enclave should have: shares.go, circuits.go, dividing.go, division.go and ramp.go;
 //   - how often all that is worth doing: stakes.go and spacing.go;
 //   - a site and its halls: halls.go at the site, and borrower.go and uplink.go in a hall;
@@ -93,6 +94,9 @@ type Config struct {
 	// Roots returns the cluster's own, by which a site knows its restores. Only a hall needs it.
 	Roots func() wire.RootSums
 
+	// AllRebooted, if set, reports whether this replica had no ticket and found no leader, as after a power cut; see reboots.go.
+	AllRebooted func() bool
+
 	// AnyDiskLow, if set, reports whether some root's disk is nearly full.
 	AnyDiskLow func() bool
 
@@ -117,6 +121,7 @@ type Root struct {
 	keepers    keepers
 	complaints complaints
 	uplink     uplink
+	reboot     reboot
 
 	leadership *leadership // nil unless it leads
 	leader     *leader     // nil until its first Step as the leader of a created cluster
@@ -254,6 +259,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	if fromHall := m.Route().From == wire.RoleHall; fromHall != r.state.IsSite || r.holdsBack(m) { // a hall's key could sign a node's messages too
 		return
 	}
+	r.reboot.hear(m)
 	switch m := m.(type) {
 	case *wire.HallSummary:
 		r.hearComplaint(now, m)
@@ -288,7 +294,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	if isHello {
 		r.hearHello(now, from, hello)
 	}
-	if r.leader != nil {
+	if r.leader != nil && !r.turnsAway(m) {
 		r.leader.receive(now, from, m)
 	}
 }
@@ -333,6 +339,7 @@ func (r *Root) step(now clock.Time) clock.Time {
 		r.leader.placer.Managers.Before = r.favour.Silences(now)
 		r.agents.Lead(listeningLeader{r.leader})
 	}
+	r.weighReboot()
 	return min(r.leader.step(now), s.step(now))
 }
 

@@ -48,7 +48,7 @@ func bootSite(t *testing.T, m model, mode string) *site {
 	s.operate("init", s.in("cluster"), "--nodes", "n[1-2]", "--roots", strings.Join(ports.RootAddrs(0), ","), "--cap", s.cap.String(),
 		"--max", (neighbourFloor + m.max - m.floor).String(), "--type", fmt.Sprintf("name=real nodes=n1 min=%v max=%v mode=%s", m.floor, m.max, mode))
 	for _, id := range []string{"1", "2", "3"} {
-		start(t, s.in("root"+id+".log"), s.command("root", "--id", id, "--create", "--data", s.in("root"+id))...)
+		start(t, s.in("root"+id+".log"), s.command("root", "--id", id, "--create", "--cap", s.cap.String(), "--data", s.in("root"+id))...)
 	}
 	start(t, s.in("manager.log"), s.command("manager", "--id", "1", "--listen", "127.0.0.2:0")...)
 	start(t, s.in("n2.log"), s.command("node", "--name", "n2", "--listen", "127.0.0.2:0")...)

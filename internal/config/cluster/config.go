@@ -14,7 +14,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
@@ -45,7 +44,6 @@ type Config struct {
 	FollowJobs  bool
 	IsSite      bool // it has halls and no nodes, so of the fields above only Roots, Cap and Feed count
 	AdminHash   TokenHash
-	Written     time.Time // by `init`; zero if the file does not say
 
 	// Dir holds the cluster file, and the keys that this machine needs.
 	Dir       string

@@ -5,13 +5,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"wattlease/internal/protocol/seal"
 )
 
 // Create writes a new cluster into c.Dir, which must be empty or absent, and
-// returns it with the first admin token. It sets AdminHash and Written. Nodes' keys are left
+// returns it with the first admin token. It sets AdminHash. Nodes' keys are left
 // to WriteNodeKeys.
 func Create(c Config) (created *Config, adminToken string, err error) {
 	if n := len(c.Roots) - len(c.Vacant()); n < 3 || n != len(c.Roots) {
@@ -24,7 +23,6 @@ func Create(c Config) (created *Config, adminToken string, err error) {
 		return nil, "", err
 	}
 	adminToken, c.AdminHash = NewToken()
-	c.Written = time.Now().UTC().Truncate(time.Second)
 	document, err := c.marshal()
 	if err != nil {
 		return nil, "", err

@@ -46,7 +46,7 @@ func (c *Config) fields() []field {
 
 func (c *Config) clusterFields() []field {
 	return []field{
-		{key: "version", value: new(version(formatVersion)), comment: c.writtenComment() + " for every machine. It holds no secret."},
+		{key: "version", value: new(version(formatVersion)), comment: "Written by init for every machine. It holds no secret."},
 		{key: "roots", value: &c.Roots, comment: "Each root serves UDP and TCP on its one port."},
 		{key: "nodes", value: &c.Nodes, comment: "The roots read the rest once, when the cluster is created. Later changes go\nthrough commands such as `wattlease cap set`."},
 		{key: "cap", value: &c.Cap},
@@ -84,7 +84,7 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Config{Dir: filepath.Dir(path), Written: readWritten(data)}
+	c := &Config{Dir: filepath.Dir(path)}
 	if name := filepath.Base(path); name != fileName {
 		c.otherName = name
 	}

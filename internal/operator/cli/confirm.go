@@ -27,7 +27,7 @@ type confirmCmd struct {
 
 // Help is kong's longer description.
 func (*confirmCmd) Help() string {
-	return `A restore or an accepted loss may have lost a lowering or a revocation, so nodes stay at their floors until an admin confirms what was kept. If anything shown is wrong or missing, answer no, correct it as usual, and run this again. Nodes' keys are not shown: first repeat any revocation of one. With --dry-run it only shows that, and any refusal.`
+	return `A restore, an accepted loss or a reboot of all roots that no cache vouches for may have lost a lowering or a revocation, so nodes stay at their floors until an admin confirms what was kept. If anything shown is wrong or missing, answer no, correct it as usual, and run this again. Nodes' keys are not shown: first repeat any revocation of one. With --dry-run it only shows that, and any refusal.`
 }
 
 // trusted is what a cluster will go by once its recovery is confirmed.
@@ -93,7 +93,7 @@ func (cmd *confirmCmd) read(ctx context.Context, c *client.Client) (trusted, err
 	switch err = cmp.Or(statusErr, circuitsErr, tokensErr); {
 	case err != nil:
 		return t, err
-	case !slices.ContainsFunc([]*warning.Kind{warning.CapUnnamed, warning.CircuitsInDoubt, warning.LimitsInDoubt, warning.TokensInDoubt}, t.awaits):
+	case !slices.ContainsFunc([]*warning.Kind{warning.CapUnnamed, warning.CircuitsInDoubt, warning.LimitsInDoubt, warning.TokensInDoubt, warning.DisksInDoubt}, t.awaits):
 		return t, &exitError{exitRefused, "no recovery waits to be confirmed; `wattlease status` shows what holds now"}
 	case t.CapW > t.FeedW:
 		return t, &exitError{exitRefused, fmt.Sprintf("a cap of %s is above the feed of %s; name another with --cap or --feed", exact(t.CapW), exact(t.FeedW))}
@@ -178,7 +178,9 @@ func (t trusted) save(ctx context.Context, c *client.Client, change api.Change, 
 	step(t.CapW != t.now.CapW, func() (api.Saved, error) { return c.SetCap(ctx, api.SetCap{Change: change, CapW: t.CapW}) })
 	step(newFeed && t.FeedW < t.now.CapW, setFeed) // no feed may be under the cap
 	step(t.awaits(warning.CircuitsInDoubt), func() (api.Saved, error) { return c.ConfirmCircuits(ctx, api.ConfirmCircuits{Change: change}) })
-	step(t.awaits(warning.LimitsInDoubt), func() (api.Saved, error) { return c.ConfirmLimits(ctx, api.ConfirmLimits{Change: change}) })
+	step(t.awaits(warning.LimitsInDoubt) || t.awaits(warning.DisksInDoubt), func() (api.Saved, error) {
+		return c.ConfirmLimits(ctx, api.ConfirmLimits{Change: change})
+	})
 	step(t.awaits(warning.TokensInDoubt), func() (api.Saved, error) {
 		return c.ConfirmTokens(ctx, api.ConfirmTokens{Change: change, Gone: t.gone})
 	})

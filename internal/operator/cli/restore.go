@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 
@@ -15,20 +16,27 @@ type Restore struct {
 	File      string      `arg:"" help:"What backup wrote. Give every root the same file."`
 	Cap       power.Watts `placeholder:"POWER" help:"The cap to start under, and the new feed. Without it, nodes stay at their floors until 'cap set'. Give every root the same."`
 	NewTokens bool        `help:"Drop the backup's tokens, and admit only this cluster directory's admin.token, as after a change of keys. Give it to every root."`
-	Rehearse  bool        `help:"Restore for practice, as a cluster that no manager, agent, hall or site can follow or hear. Give it to every root."`
+	Live      bool        `xor:"purpose" help:"Restore the real cluster, which managers, agents, halls and a site will follow. Give this or --rehearse to every root."`
+	Rehearse  bool        `xor:"purpose" help:"Restore for practice, as a cluster that no manager, agent, hall or site can follow or hear."`
 	DryRun    bool        `short:"n" help:"Only check the file, and say what it holds."`
 	JSON      bool        `help:"Say what it holds as one line of JSON."`
 }
 
 // Help is kong's longer description.
 func (*Restore) Help() string {
-	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for at least 16 seconds, while the roots listen for them. Later starts are plain "wattlease root".
+	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this with --live on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for at least 16 seconds, while the roots listen for them. Later starts are plain "wattlease root".
 
 Changes made after the backup are lost. So the backup's cap is not trusted: name today's with --cap. Nor is the rest: nodes stay at their floors until you have said "wattlease confirm". Until then, only admin.token works.`
 }
 
+// errNoPurpose asks what only the operator knows. To an agent that has missed a root's removal, a practice on that machine looks like a true restore.
+var errNoPurpose = errors.New("say what this restore is for: --live if the machine is to follow it, or --rehearse if it is for practice")
+
 // Open says what the backup holds, and returns it as it is to be restored.
 func (cmd *Restore) Open() (*backup.Backup, error) {
+	if !cmd.Live && !cmd.Rehearse && !cmd.DryRun {
+		return nil, errNoPurpose
+	}
 	file, err := os.ReadFile(cmd.File)
 	if err != nil {
 		return nil, err

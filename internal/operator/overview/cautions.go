@@ -152,7 +152,7 @@ func namesMember(s *state.State, nodes string) (found bool) {
 func cautionOfSchedule(s *state.State, r *state.Request) string {
 	load, _ := s.Schedule.Load(r.Name)
 	switch {
-	case r.Kind == state.ConfirmLimits && !s.Doubts.Has(state.DoubtLimits):
+	case r.Kind == state.ConfirmLimits && !s.Doubts.Has(state.DoubtLimits|state.DoubtDisks):
 		return "no recovery has put the limits in doubt"
 	case r.Kind == state.SetRamp && r.Ramp != 0 && r.Band == 0 && (s.Schedule.Ramp == 0 || s.Schedule.Band != 0):
 		return "under a ramp with no --band, a job whose draw swings stays near the level of its dips, and a new job gets its power only at that rate"

@@ -139,6 +139,9 @@ func (w *Watcher) takeovers(s *Summary) string {
 // falls takes a node to be at its floor if it has said for a whole lease that it has none, or has been silent for that long and does not keep its setting.
 func (w *Watcher) falls(s *Summary) state.Request {
 	u := s.Usage()
+	if s.capUnnamed && s.RecoveredIn == 0 { // a new cluster, whose nodes have had nothing to lose
+		return state.Request{}
+	}
 	if s.heldByRecovery() { // its nodes may have leases, but only of their floors
 		return w.recoveryFall(u.Nodes)
 	}

@@ -170,6 +170,10 @@ func (s *Summary) warnOfSchedule(w *warning.List) {
 		w.Add(warning.LimitsInDoubt, "the roots were recovered and may have lost a limit or a load, so all nodes stay at their floors "+
 			"until you have checked `wattlease limit list` and `wattlease load list`, and said `wattlease confirm`")
 	}
+	if s.Doubts.Has(state.DoubtDisks) {
+		w.Add(warning.DisksInDoubt, "all roots have rebooted, and no manager or agent that remembers the cluster has been heard since, so nodes stay at their floors. "+
+			"If none has kept its cache, check with `wattlease root list` that these are today's roots, and say `wattlease confirm`")
+	}
 	if !sc.Active() {
 		return
 	}

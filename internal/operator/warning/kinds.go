@@ -39,7 +39,7 @@ var (
 
 	// The roots were recovered, and all nodes are held at their floors.
 	CapUnnamed = declare("cap_unnamed", page,
-		"The roots were recovered, or created from an old file, and nodes stay at their floors until you name the cap")
+		"The roots were recovered, or created with no `--cap`, and nodes stay at their floors until you name the cap")
 	TokensInDoubt = declare("tokens_in_doubt", page,
 		"After a recovery, the tokens and keys wait for `confirm`, and only one token works",
 		CapUnnamed)
@@ -49,6 +49,9 @@ var (
 	LimitsInDoubt = declare("limits_in_doubt", page,
 		"After a recovery, the limits and loads wait for `confirm`",
 		CapUnnamed, TokensInDoubt, CircuitsInDoubt)
+	DisksInDoubt = declare("disks_in_doubt", page,
+		"All roots have rebooted, and take no manager until a manager or an agent shows its cache, or you say `confirm`",
+		CapUnnamed, TokensInDoubt, CircuitsInDoubt, LimitsInDoubt)
 	HoldOff = declare("hold_off", page,
 		"After a recovery, nodes stay at their floors until no new agent has been heard for about 12 s",
 		CapUnnamed, TokensInDoubt, CircuitsInDoubt, LimitsInDoubt)

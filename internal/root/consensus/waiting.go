@@ -94,7 +94,7 @@ func (r *Replica) awaitedDisks(members []Member) string {
 	case all.create || r.enough(all):
 		return "waiting for a leader: check that the roots can reach each other"
 	case !all.hasLineage && r.config.Create != 0:
-		return "the roots would not create the same cluster: give every one --create and the same cluster file, or the same backup and options"
+		return "the roots would not create the same cluster: give every one --create, the same cluster file and the same --cap, or the same backup and options"
 	case !all.hasLineage:
 		return "every root is empty: restore a backup or, to make a new cluster, start them all with --create and the same cluster file"
 	case r.pendingAcceptance() != nil && len(r.absentNewcomers()) > 0:

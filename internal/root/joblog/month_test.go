@@ -75,7 +75,7 @@ func BenchmarkLookingBack(b *testing.B) {
 	fillDisks(b, disks, 3)
 	must(0, exec.Command(*program, "init", cluster, "--nodes", "n[0001-9600]", "--cap", "24MW", "--roots", "127.0.77.1,127.0.77.2,127.0.77.3").Run())
 	for _, id := range []string{"1", "2", "3"} {
-		root := exec.CommandContext(b.Context(), *program, "root", "--cluster", cluster, "--create", "--id", id, "--data", filepath.Join(disks, "root-"+id))
+		root := exec.CommandContext(b.Context(), *program, "root", "--cluster", cluster, "--create", "--cap", "24MW", "--id", id, "--data", filepath.Join(disks, "root-"+id))
 		must(0, root.Start())
 		b.Cleanup(func() { _ = root.Wait() }) // it has been killed
 	}

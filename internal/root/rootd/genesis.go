@@ -30,7 +30,7 @@ func (c Config) genesis(now time.Time) state.Genesis {
 		for _, c := range file.Circuits {
 			g.Circuits = append(g.Circuits, state.ListedCircuit{Name: c.Name, Nodes: c.Nodes, Limit: c.Limit})
 		}
-		switch named := c.firstCap(now); {
+		switch named := c.firstCap(); {
 		case c.AcceptLoss || c.servedBefore:
 			g.Again, g.NamedCap = true, named
 		case named == 0:
@@ -42,12 +42,13 @@ func (c Config) genesis(now time.Time) state.Genesis {
 	return g
 }
 
-// firstCap returns the cap of a cluster that is created from its file, or 0 if it must wait for one.
-func (c Config) firstCap(now time.Time) power.Watts {
-	if c.AcceptLoss || !c.Disposable && !c.Cluster.IsFresh(now) {
-		return c.Cap
+// firstCap returns the cap of a cluster that is created from its file, or 0 if it must wait for one. The file's own cap
+// counts only in a lab: an earlier cluster may have been made from the same file, and its cap may have been lowered.
+func (c Config) firstCap() power.Watts {
+	if c.Disposable && !c.AcceptLoss {
+		return cmp.Or(c.Cap, c.Cluster.Cap)
 	}
-	return cmp.Or(c.Cap, c.Cluster.Cap)
+	return c.Cap
 }
 
 // epochTime is called on the loop, and goes by the majority's clocks. Managers and agents judge an epoch by
@@ -103,8 +104,7 @@ func (s *Server) creation(stored consensus.Stored, mark uint64) (uint64, error) 
 		s.config.Log.Warn("a cluster was here before, so a new one begins as after a restore; if the roots wait, give --accept-loss and the same --cap to all")
 	}
 	if g.CapUnnamed {
-		s.config.Log.Warn("the cluster file is over a day old or has no date, so its cap is not used; " +
-			"nodes stay at their floors until `wattlease cap set`, unless every root is given --cap")
+		s.config.Log.Warn("no --cap was given, so nodes stay at their floors until `wattlease cap set`")
 	}
 	err := s.config.CheckCreation()
 	if err == nil && s.config.notesCreation() {
@@ -114,7 +114,7 @@ func (s *Server) creation(stored consensus.Stored, mark uint64) (uint64, error) 
 		return 0, fmt.Errorf("cannot create the cluster: %w", err)
 	}
 	s.mayCreate = true
-	g.Epoch, g.CapUnnamed = 0, false // these follow from the time, on which the roots agree only later
+	g.Epoch = 0 // it follows from the time, on which the roots agree only later
 	digest := sha256.New()
 	err = json.NewEncoder(digest).Encode(g)
 	return binary.BigEndian.Uint64(digest.Sum(nil)) | 1, err

@@ -59,7 +59,7 @@ func newRoots(t testing.TB, count int, adjust func(*rootd.Config)) *roots {
 	}
 	file := createCluster(t, addresses)
 	for id := 1; id <= count; id++ {
-		r.configs[id] = clustertest.HostOf(t).Root(rootd.Config{Cluster: file, ID: id, DataDir: t.TempDir(), Create: true, Log: r.log.Root(id)})
+		r.configs[id] = clustertest.HostOf(t).Root(rootd.Config{Cluster: file, ID: id, DataDir: t.TempDir(), Create: true, Cap: file.Cap, Log: r.log.Root(id)})
 		if adjust != nil {
 			adjust(r.configs[id])
 		}

@@ -17,6 +17,7 @@ type Command struct {
 	Update  *Update  `cbor:",omitempty"`
 
 	Proofs []LimitProof `cbor:",omitzero" format:"5"` // in place of a pointer
+	Disks  DiskVerdict  `cbor:",omitzero" format:"7"` // likewise
 
 	Bills *billing.Entry `cbor:",omitempty" format:"4"`
 	Clock billing.Clock  `cbor:",omitzero" format:"4"` // zero if the leader had not heard the time
@@ -84,6 +85,8 @@ func (s *State) ApplyOutliving(fault bookkeeping.Fault, index uint64, c Command)
 		s.update(c.Update)
 	case len(c.Proofs) > 0:
 		s.takeProofs(c.Proofs)
+	case c.Disks != 0:
+		s.judgeDisks(c.Disks)
 	}
 	s.resumeRaises()
 	s.followTie(before.reserved)

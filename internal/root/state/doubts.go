@@ -11,6 +11,7 @@ const (
 	DoubtCircuits                    // ConfirmCircuits ends it
 	DoubtLimits                      // it covers the whole Schedule, and ConfirmLimits ends it
 	DoubtKeys                        // it covers tokens and nodes' keys, and ConfirmTokens ends it
+	DoubtDisks                       // all roots have rebooted, and may have been rolled back; ConfirmLimits or a DiskVerdict ends it
 
 	// DoubtsThatFreeze are those under which nothing is leased.
 	DoubtsThatFreeze = DoubtCircuits | DoubtLimits | DoubtKeys
@@ -22,7 +23,7 @@ func (d Doubts) Has(things Doubts) bool { return d&things != 0 }
 // storedMachine is a Machine as snapshots have it, with a flag for each of its Doubts.
 type storedMachine struct {
 	Machine
-	FeedInDoubt, CircuitsInDoubt, KeysInDoubt bool `cbor:",omitempty"`
+	FeedInDoubt, CircuitsInDoubt, KeysInDoubt, DisksInDoubt bool `cbor:",omitempty"`
 
 	Schedule struct {
 		Schedule
@@ -31,7 +32,9 @@ type storedMachine struct {
 }
 
 func (m *storedMachine) flags() map[Doubts]*bool {
-	return map[Doubts]*bool{DoubtFeed: &m.FeedInDoubt, DoubtCircuits: &m.CircuitsInDoubt, DoubtLimits: &m.Schedule.InDoubt, DoubtKeys: &m.KeysInDoubt}
+	return map[Doubts]*bool{
+		DoubtFeed: &m.FeedInDoubt, DoubtCircuits: &m.CircuitsInDoubt, DoubtLimits: &m.Schedule.InDoubt, DoubtKeys: &m.KeysInDoubt, DoubtDisks: &m.DisksInDoubt,
+	}
 }
 
 func (m *storedMachine) store(machine Machine) {
@@ -56,7 +59,8 @@ func (m *storedMachine) restore() Machine {
 // A state with no circuit, limit or revocation is doubted like any other, since the first of each may have been lost.
 func (s *State) doubtWhatWasKept() {
 	s.Doubts |= DoubtsThatFreeze
-	if s.IsSite { // it can have had no circuit
+	s.judgeDisks(DisksTrusted) // those doubts cover it, and the managers must now be heard
+	if s.IsSite {              // it can have had no circuit
 		s.Doubts &^= DoubtCircuits
 	}
 	s.setAccountsInDoubt(true)
@@ -64,6 +68,29 @@ func (s *State) doubtWhatWasKept() {
 		key.Latest = false
 		s.keys[name] = key
 	}
+}
+
+// DiskVerdict is a leader's word on the disks of roots that have all rebooted.
+type DiskVerdict uint8
+
+// The verdicts.
+const (
+	DisksDoubted DiskVerdict = iota + 1 // no manager or agent has shown a cache
+	DisksTrusted                        // one has by now
+)
+
+func (s *State) judgeDisks(verdict DiskVerdict) {
+	if s.Doubts &^= DoubtDisks; verdict == DisksDoubted {
+		s.Doubts |= DoubtDisks
+	}
+}
+
+// planConfirmLimits takes an operator's word that the cap and the schedule are today's.
+func (s *State) planConfirmLimits(*Request) (func(), *Refusal) {
+	return func() {
+		s.confirmLimits()
+		s.judgeDisks(DisksTrusted)
+	}, nil
 }
 
 // confirmTokens takes an admin's word that no token or node's key is left that had been revoked.

@@ -30,7 +30,7 @@ type Genesis struct {
 	// Rehearsal is for a Backup; see Machine.Rehearsal.
 	Rehearsal bool `cbor:",omitempty" json:",omitempty" format:"6"`
 
-	// CapUnnamed says that Cap is an old file's. Nothing is leased until an operator sets one.
+	// CapUnnamed says that Cap is only the cluster file's. Nothing is leased until an operator sets one.
 	CapUnnamed bool `cbor:",omitempty" json:",omitempty" format:"6"`
 
 	// Again says that an earlier cluster had these keys and nodes. The new one begins with

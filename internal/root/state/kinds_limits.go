@@ -9,7 +9,7 @@ const (
 	AddLimit      Kind = "add_limit"      // Name, Watts, Share, Times, Ramp, Circuit
 	ChangeLimit   Kind = "change_limit"   // Name, and any of Watts, Share, Times and Ramp
 	RemoveLimit   Kind = "remove_limit"   // Name
-	ConfirmLimits Kind = "confirm_limits" // after a recovery
+	ConfirmLimits Kind = "confirm_limits" // after a recovery, or a reboot with no caches
 	SetLoad       Kind = "set_load"       // Name, Watts, Terms
 	RemoveLoad    Kind = "remove_load"    // Name
 	SetRamp       Kind = "set_ramp"       // Ramp, Band
@@ -40,7 +40,7 @@ func limitKinds() kindTable {
 		},
 		ConfirmLimits: {
 			terms: terms{Operators, atEither, mayLower, unbounded, bySensors, everyNode},
-			plan:  (*State).planSchedule, bounds: boundsNothing,
+			plan:  (*State).planConfirmLimits, bounds: boundsNothing,
 		},
 		SetLoad: {
 			terms: terms{Meters, atEither, mayLower, unbounded, bySensors, everyNode}, traits: needsTime,

@@ -18,7 +18,7 @@ type Gap struct {
 	Recovery uint64   // the recovery's own
 }
 
-// CapUnnamed reports whether all nodes stay at their floors until an operator sets a cap, after a recovery or a creation from an old file.
+// CapUnnamed reports whether all nodes stay at their floors until an operator sets a cap, after a recovery or a creation that named none.
 func (s *State) CapUnnamed() bool { return s.Cap == 0 && s.FormerCap != 0 }
 
 // LostEverything reports whether the last recovery began from the cluster file alone.

@@ -72,7 +72,7 @@ func StartSized(tb testing.TB, nodes int) *Cluster {
 	})
 	c.check(err)
 	for id := 1; id <= len(c.Config.Roots); id++ {
-		c.Roots[id] = c.Host.Root(rootd.Config{Cluster: c.Config, ID: id, DataDir: tb.TempDir(), Create: true, Handler: apiserver.Handler, Log: c.Log.Root(id)})
+		c.Roots[id] = c.Host.Root(rootd.Config{Cluster: c.Config, ID: id, DataDir: tb.TempDir(), Create: true, Cap: c.Config.Cap, Handler: apiserver.Handler, Log: c.Log.Root(id)})
 		c.StartRoot(id)
 	}
 	c.Admin = c.Client(c.AdminToken)

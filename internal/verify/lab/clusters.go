@@ -72,7 +72,7 @@ func (r *run) loadClusters(top string) (err error) {
 			return err
 		}
 		want := clusterConfig(top, r.Scenario, r.layout, number)
-		want.Dir, want.AdminHash, want.Written = g.config.Dir, g.config.AdminHash, g.config.Written
+		want.Dir, want.AdminHash = g.config.Dir, g.config.AdminHash
 		if err := want.Complete(); err != nil {
 			return err
 		}

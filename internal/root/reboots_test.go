@@ -1,0 +1,64 @@
+package root
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// restart replaces the root with a new process that has the same state, and makes that the leader.
+func (d *desk) restart(allRebooted bool, heard ...wire.Message) {
+	saved := d.state.Snapshot()
+	d.Root = New(Config{AllRebooted: func() bool { return allRebooted }}, d, d)
+	if err := d.Restore(saved); err != nil {
+		panic(err)
+	}
+	for _, m := range heard {
+		d.Receive(d.now, agentAddr, m)
+	}
+	d.index++
+	d.Lead(d.index)
+	d.step()
+}
+
+// takesNewManager reports whether the leader hears a manager that has no cache.
+func (d *desk) takesNewManager() bool {
+	d.Receive(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &wire.Hello{Session: wire.Session{Manager: 2, Run: 1}})
+	d.wait(100 * time.Millisecond)
+	return len(d.View(d.now).Managers) > 0
+}
+
+func TestRebootedRootsTakeNoManagerUntilACacheOrAnOperatorVouches(t *testing.T) {
+	const epoch = 2000
+	genesis := state.Genesis{Epoch: epoch, Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"}
+	manager := &wire.Hello{Session: wire.Session{Manager: 1, Run: 2}, Leader: lease.Fence{Epoch: epoch}}
+	agent := &wire.Announce{Node: "unknown", Followed: epoch, Hardware: datasheet.Hardware{ID: 7}}
+	for name, vouch := range map[string]func(*desk){
+		"a manager":   func(d *desk) { d.Receive(d.now, agentAddr, manager) },
+		"an agent":    func(d *desk) { d.Receive(d.now, agentAddr, agent) },
+		"an operator": func(d *desk) { d.save(state.Request{Kind: state.ConfirmLimits}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDeskFor(genesis)
+			if d.restart(true); d.takesNewManager() || d.takesNewManager() {
+				t.Fatal("a manager was taken after the reboot")
+			}
+			if d.restart(false); d.takesNewManager() {
+				t.Fatal("a plain restart ended the doubt")
+			}
+			if vouch(d); !d.takesNewManager() || d.state.Doubts != 0 {
+				t.Errorf("afterwards the doubts are %b", d.state.Doubts)
+			}
+		})
+	}
+
+	d := newDeskFor(genesis)
+	if d.restart(true, agent); d.hasNewDoubt() || !d.takesNewManager() {
+		t.Error("a plain power cut needs an operator")
+	}
+}
