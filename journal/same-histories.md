@@ -54,3 +54,26 @@ A model that wrote none of this read the three pairs against their scripts.
 - `rebuild-with-no-caches-raises-cap` is history B.
 - `rebuild-with-new-keys-raises-cap` is not quite. It keeps the caches of the manager and the agents, and the devices, so a program could see that another cluster had run there. Its true twin is a first day on machines that ran a trial cluster.
   Waiting for `--cap` whenever such a cache exists would be right in both, at the cost of one command after a trial. That was not built.
+
+## The safer answers became the defaults
+
+All three defaults served history A, so five scripts stood as an assumption. Each pair is still the same to a program, but the operator can be asked.
+
+| Pair | Now | What it costs |
+|---|---|---|
+| Rebuild | No file sets the cap. Without `--cap`, new roots wait for `cap set`. The date in the cluster file is gone | One option or one command on the first day |
+| Rehearsal | `restore` refuses until it has `--live` or `--rehearse` | One option in every runbook |
+| Rollback | Roots that have all rebooted answer managers only as followers would, until a manager or an agent shows a cache, or an operator confirms | A `confirm` after a power cut in which every cache was lost |
+
+Refusing `--create` without `--cap` lost to waiting: the wait was already built for old files, and a unit that still has `--create` must go on starting.
+
+For the rollback, I weighed three places for the doubt.
+
+| Option | Outcome |
+|---|---|
+| Begin a recovery, as for a rebuilt cluster | Not built. It cannot be taken back when an agent with a cache boots a minute later, and the old roots would get an epoch above the true ones' |
+| A flag in each root's memory | Not built. A restart of the stuck root finds its ticket, and forgets the doubt |
+| **A doubt in the log, which a cache or `confirm` ends** | Chosen. In a usual power cut a cache is heard before the election, and nothing is written |
+
+My first version ignored such managers altogether. They then rated the leader as slower than its followers, and the lead was handed on every second.
+A leader cannot simply welcome them and lease nothing either, since they would show that welcome as their cache a moment later.

@@ -32,7 +32,7 @@ func (r *Root) hasNewDoubt() bool {
 	return rebooted && !s.IsSite && !s.CapUnnamed() && !s.Doubts.Has(state.DoubtLimits|state.DoubtDisks) && r.leadership.entryFormat() >= state.Format7
 }
 
-// turnsAway reports whether a leader must not answer a manager, which would then show a cache that it had only just been given.
+// turnsAway reports whether a leader must answer a manager as a follower would. The manager would otherwise show a cache that it had only just been given.
 func (r *Root) turnsAway(m wire.Message) bool {
 	_, isHello := m.(*wire.Hello)
 	return isHello && !r.reboot.heardCache && (r.state.Doubts.Has(state.DoubtDisks) || r.hasNewDoubt())

@@ -299,12 +299,12 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	}
 }
 
-// hearHello does what every replica does for a manager's heartbeat, and answers for one that does not lead.
+// hearHello does what every replica does for a manager's heartbeat, and answers for one that does not lead it.
 func (r *Root) hearHello(now clock.Time, from netip.AddrPort, hello *wire.Hello) {
 	r.favour.Hear(now, hello)
 	r.billClock.reached = max(r.billClock.reached, hello.Millis)
 	r.log.Remind(consensus.Commit(hello.Saved)) // or roots that were rolled back could elect a log without a saved lowering
-	if r.leader == nil {
+	if r.leader == nil || r.turnsAway(hello) {
 		r.out.Send(from, &wire.Welcome{Session: hello.Session, Beat: hello.Beat, Follower: true})
 	}
 }

@@ -56,7 +56,7 @@ func (s *Summary) warnOfCap(w *warning.List) {
 	}
 	switch {
 	case s.capUnnamed && s.RecoveredIn == 0:
-		w.Add(warning.CapUnnamed, "the cluster was created from a file that was over a day old or had no date, so all nodes stay at their floors until you name the cap "+
+		w.Add(warning.CapUnnamed, "the cluster was created with no --cap, so all nodes stay at their floors until you name the cap "+
 			"with `wattlease cap set`. The file said %v", s.FormerCap)
 	case s.capUnnamed:
 		w.Add(warning.CapUnnamed, "the roots were recovered and may have lost a lowering, so all nodes stay at their floors until you name the cap "+

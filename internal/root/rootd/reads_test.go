@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/apiserver"
+	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/lease"
@@ -76,6 +77,8 @@ func TestALongReadHoldsUpNoHeartbeatOrRenewal(t *testing.T) {
 			watchLongReads(t, c.Roots[id])
 			c.StartRoot(id)
 		}
+		_, err := c.Admin.ConfirmLimits(t.Context(), api.ConfirmLimits{}) // these roots keep no tickets, so all have rebooted
+		check(t, err)
 		c.StartNodes()
 		ca, err := c.Config.CA()
 		check(t, err)
