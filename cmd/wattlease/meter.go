@@ -121,7 +121,8 @@ func printChecked(checked []*meterd.Checked, draw api.Draw) error {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", name, reads, nodes, other, text.Printable(cmp.Or(m.Problem, "ok")))
 	}
 	if draw.Circuits != nil && slices.ContainsFunc(checked, func(m *meterd.Checked) bool { return m.Feed != "" }) {
-		fmt.Fprintf(table, "\nonce a feed's loss can be read, its circuit's settings fit the other within %v, and its draw within %v\n", meter.FeedCut, meterd.DrawFitsOneFeed(draw))
+		settings, all := meterd.FitsOneFeed(draw)
+		fmt.Fprintf(table, "\nonce a feed's loss can be read, its circuit's settings fit the other within %v, and its draw within %v\n", settings, all)
 	}
 	return table.Flush()
 }

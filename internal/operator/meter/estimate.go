@@ -3,17 +3,15 @@ package meter
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 )
 
 const (
-	// underNodes is the share of the nodes' lowest draw under which a meter that includes them must be wrong.
-	underNodes = 0.9
+	// briefest is the shortest time that a scraped value is taken to be a mean over. Meters measure in ten or twelve cycles of the mains.
+	briefest = 200 * time.Millisecond
 
 	// misdated is by how much Terms.Late may be wrong before a swing of the nodes is taken for one of the other loads.
 	misdated = time.Second
@@ -39,36 +37,59 @@ type estimates struct {
 	bounds   []bound  // the oldest first
 	unbroken int      // how many of the last bounds follow each other with no reading missed
 	windows  []window // in the order of their ends
+	latest   []window // those that end with the last bound, which may yet be taken back
+	before   float64  // the lowest of those that ended shortly before, less the noise of a reading
 }
 
 // lineUp turns the readings whose time the roots have told of into bounds.
 func (m *Meter) lineUp(now clock.Time) {
-	for len(m.waiting) > 0 && (!m.IncludesNodes || m.waiting[0].ended.to.Add(m.misdating()) <= m.cluster.knownUntil()) {
-		switch b, err := m.boundOf(m.waiting[0]); {
-		case errors.Is(err, errNoDraw):
-			m.complaint = err
-		case err != nil:
-			m.disbelieve(err)
-		case m.distrust > 0:
-			m.distrust--
-		default:
-			m.complaint = nil
-			m.addBound(b)
-		}
+	for len(m.waiting) > 0 && (!m.IncludesNodes || m.waiting[0].ended.to.Add(m.bearing(m.waiting[0])) <= m.cluster.knownUntil()) {
+		m.weigh(m.waiting[0])
 		m.waiting = m.waiting[1:]
 	}
 	for len(m.bounds) > newest && now.Sub(m.bounds[0].ended.to) > m.Late+m.longestWindow()+m.Sample {
 		m.bounds = m.bounds[1:]
 	}
-	for len(m.windows) > 0 && now.Sub(m.windows[0].end) > m.Late+m.staleAfter()+RiseWithin {
+	for len(m.windows) > 0 && now.Sub(m.windows[0].end) > m.Late+m.StaleAfter()+RiseWithin {
 		m.windows = m.windows[1:]
+	}
+}
+
+// weigh adds a reading's bound, if that can be believed.
+func (m *Meter) weigh(r reading) {
+	b, err := m.boundOf(r)
+	switch {
+	case r.fault != nil:
+		m.disbelieve(r.fault)
+	case err != nil:
+		m.complaint = err
+	case m.isUnderNodes(b):
+	case m.distrust > 0:
+		m.distrust--
+	default:
+		m.complaint = nil
+		m.addBound(b)
 	}
 }
 
 // misdating returns by how much a reading's time may be off from the roots' seconds.
 func (m *Meter) misdating() time.Duration { return m.cluster.misdated() + m.LateError }
 
+// bearing returns how far from a reading's end the roots' seconds bear on it. A sensor smears a brief dip over its whole window.
+func (m *Meter) bearing(r reading) time.Duration {
+	if r.scraped {
+		return m.misdating() + time.Second + time.Duration(m.cluster.SensorMS)*time.Millisecond
+	}
+	return m.misdating()
+}
+
 func (s span) middle() clock.Time { return s.from.Add(s.length() / 2) }
+
+// possible returns all the time that a reading may cover.
+func (m *Meter) possible(r reading) span { return span{r.ended.from.Add(-m.Sample), r.ended.to} }
+
+// atLeast returns the least that the meter sees of nodes whose sensors read some watts.
+func (m *Meter) atLeast(nodes float64) float64 { return nodes * (1 + m.Overhead) * (1 - m.NodeError) }
 
 func (m *Meter) boundOf(r reading) (bound, error) {
 	most := r.watts / (1 - m.Error)
@@ -81,29 +102,44 @@ func (m *Meter) boundOf(r reading) (bound, error) {
 	if !known {
 		return b, errNoDraw
 	}
-	possible := span{r.ended.from.Add(-m.Sample), r.ended.to}
-	around := m.cluster.extremes(possible.widened(misdated))
-	if r.watts < underNodes*around.least {
-		return b, fmt.Errorf("it reads %v, while the nodes behind it draw %v", power.Watts(r.watts).Round(), power.Watts(mean.least).Round())
-	}
-	seen := 1 + m.Overhead
-	b.least -= around.most * seen * (1 + m.NodeError)
+	b.least -= m.cluster.extremes(m.possible(r).widened(misdated)).most * (1 + m.Overhead) * (1 + m.NodeError)
 	b.likely -= mean.least
-	b.low, b.high = m.cluster.measuredRange(possible)
+	b.low, b.high = m.cluster.measuredRange(m.possible(r))
+	// The nodes' mean counts only for a reading that is a mean, and whose time is known to less than its length.
+	isMean, lowest := !r.scraped && r.ended.length() < max(m.nearlySample(), time.Second/2), m.lowestDraw(r)
 	ends := r.ended.widened(m.misdating())
 	for i, end := range [...]clock.Time{ends.from, ends.middle(), ends.to} {
 		nodes, known := until(end)
-		if !known {
-			nodes.least = b.low
+		if !known || !isMean {
+			nodes.least = lowest
 		}
-		b.most[i] -= nodes.least * seen * (1 - m.NodeError)
+		b.most[i] -= m.atLeast(nodes.least)
 	}
 	return b, nil
 }
 
+// lowestDraw returns the least that the nodes can have drawn in a reading, wherever that lies in its possible time.
+// A scrape may fall into a dip that is briefer than any second. All the energy that the seconds around it lack may belong to that dip.
+func (m *Meter) lowestDraw(r reading) float64 {
+	lowest, _ := m.cluster.measuredRange(m.possible(r).widened(m.misdating()))
+	if !r.scraped {
+		return lowest
+	}
+	near := r.ended.widened(m.bearing(r))
+	if _, known := m.cluster.during(near); !known {
+		return 0
+	}
+	_, high := m.cluster.measuredRange(near)
+	var lacking float64 // in joules
+	for _, d := range m.cluster.touching(near) {
+		lacking += (high - d.least) * d.length().Seconds()
+	}
+	return max(min(lowest, high-lacking/briefest.Seconds()), 0)
+}
+
 // Believed reports whether a reading has lately been believed.
 func (m *Meter) Believed(now clock.Time) bool {
-	return len(m.bounds) > 0 && now.Sub(m.bounds[len(m.bounds)-1].ended.to) <= m.Late+m.staleAfter()
+	return len(m.bounds) > 0 && now.Sub(m.bounds[len(m.bounds)-1].ended.to) <= m.Late+m.StaleAfter()
 }
 
 // likely returns the other loads with no margin. It is the median of so many readings, since one in a swing is far off.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// FeedPoll is how often each feed is read.
+	// FeedPoll is how often each feed is read. A server that scrapes it is asked twice as often.
 	FeedPoll = time.Second
 
 	// unreadAfter lets one poll go unanswered.
@@ -22,8 +22,8 @@ const (
 	// FeedCut is by when the settings fit one feed, from the moment at which the other's loss can be read.
 	FeedCut = 6 * time.Second
 
-	// oldestFeedSample is for a value that says how old it is.
-	oldestFeedSample = 30 * time.Second
+	// slowestScrape is the longest time between two scrapes under which a sound feed stays read.
+	slowestScrape = unreadAfter - FeedPoll
 
 	// mostOfAFeed is above any feed's volts or watts. Sources give larger numbers for "no value".
 	mostOfAFeed = 1e9
@@ -38,13 +38,14 @@ type Feeds struct {
 }
 
 type side struct {
-	well      clock.Time // when it was last read and found so; 0 for never
+	well      clock.Time // when it last showed that, at the earliest; 0 for never
+	stamp     int64      // of that sample, if it was scraped. A server whose clock is set back gives older ones as new
 	back      clock.Time // when it counts again
 	complaint error
 }
 
-// Check returns why some values show no live feed, or nil.
-func (f *Feeds) Check(values []Value) error {
+// Check returns why the values of a poll that began at some time show no live feed, or nil.
+func (f *Feeds) Check(began clock.Time, values []Value) error {
 	for _, v := range values {
 		if !(v.Watts >= f.LostUnder) { // so written, it takes NaN too
 			return fmt.Errorf("it reads %.6g, which is under %.6g", v.Watts, f.LostUnder)
@@ -52,26 +53,51 @@ func (f *Feeds) Check(values []Value) error {
 		if v.Watts > mostOfAFeed {
 			return fmt.Errorf("it reads %.6g, which no feed can give", v.Watts)
 		}
-		if v.Age > oldestFeedSample {
-			return fmt.Errorf("its reading is %v old", v.Age.Round(time.Second))
+	}
+	if age := began.Sub(oldest(began, values)); age > unreadAfter {
+		return fmt.Errorf("its reading is %v old, and a feed must be read every %v", age.Round(time.Second/10), FeedPoll)
+	}
+	return nil
+}
+
+// CheckScrapes returns why a sound feed that gave those values would count as lost, or nil.
+func CheckScrapes(values []Value) error {
+	for _, v := range values {
+		if v.Scrape.Every > slowestScrape {
+			return fmt.Errorf("it is scraped every %v, so it would count as lost; a feed must be scraped every %v", v.Scrape.Every.Round(time.Second/10), FeedPoll)
 		}
 	}
 	return nil
 }
 
-// Read takes the result of a poll of feed 0 or 1.
-func (f *Feeds) Read(now clock.Time, feed int, values []Value, failure error) {
+// Read takes the result of a poll of feed 0 or 1, which began and ended at those times. A server goes on
+// giving a dead source's last sample, so a feed has been read only as of the time of that sample.
+func (f *Feeds) Read(began, now clock.Time, feed int, values []Value, failure error) {
 	s := &f.sides[feed]
 	if failure != nil {
 		s.complaint = failure
-	} else if err := f.Check(values); err != nil {
-		s.complaint, s.back = err, now.Add(backAfter)
-	} else {
-		if s.well != 0 && now.Sub(s.well) > unreadAfter {
-			s.back = max(s.back, now.Add(backAfter))
-		}
-		s.well = now
+		return
 	}
+	if err := f.Check(began, values); err != nil {
+		s.complaint, s.back = err, now.Add(backAfter)
+		return
+	}
+	if s.well != 0 && now.Sub(s.well) > unreadAfter {
+		s.back = max(s.back, now.Add(backAfter))
+	}
+	if stamp := oldestStamp(values); stamp == 0 || stamp > s.stamp {
+		s.well, s.stamp = oldest(began, values), stamp
+	}
+}
+
+// oldestStamp returns 0 if no value was scraped.
+func oldestStamp(values []Value) (stamp int64) {
+	for _, v := range values {
+		if v.isScraped() && (stamp == 0 || v.Scrape.Stamp < stamp) {
+			stamp = v.Scrape.Stamp
+		}
+	}
+	return stamp
 }
 
 // Loss returns why a feed counts as lost, or nil.

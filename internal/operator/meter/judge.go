@@ -11,20 +11,17 @@ import (
 
 // Judge holds a single reading, which came at that time, against the terms and the nodes' draw, which it returns too if it matters and is known.
 func (m *Meter) Judge(now clock.Time, values []Value) (nodes *power.Watts, _ error) {
-	var age time.Duration
-	for _, v := range values {
-		age = max(age, v.Age)
-	}
-	if age > m.staleAfter() {
+	age := now.Sub(oldest(now, values))
+	if age > m.StaleAfter() {
 		return nil, fmt.Errorf("its reading is %v old; if it is scraped that seldom, say so with sample", age.Round(time.Second))
 	}
 	ended := now.Add(-m.Late - age)
-	b, err := m.boundOf(reading{Sum(values), span{ended.Add(-m.Sample), ended}})
+	b, err := m.boundOf(reading{watts: Sum(values), ended: span{ended.Add(-m.Sample), ended}})
 	if errors.Is(err, errNoDraw) {
 		return nil, nil
 	}
-	if err != nil {
-		return nil, err
+	if m.isUnderNodes(b) {
+		return nil, m.complaint
 	}
 	if m.IncludesNodes {
 		nodes = new(power.Watts(b.watts - b.likely))

@@ -3,7 +3,7 @@
 //
 // A reading, less what the nodes drew in the same time, shows the other loads at that time (estimate.go), and a few readings bound them (windows.go).
 // The load is that bound, plus what they can rise before a later cut would take effect, and it is kept still (steady.go). A reading that cannot be believed is
-// dropped (readings.go). With none left the reader sends nothing, and the roots apply the load's fallback by themselves.
+// dropped (readings.go, undernodes.go). With none left the reader sends nothing, and the roots apply the load's fallback by themselves.
 package meter
 
 import (
@@ -65,6 +65,7 @@ type Meter struct {
 	cluster *Cluster
 	readings
 	estimates
+	suspicions
 	steadier
 	turns
 }

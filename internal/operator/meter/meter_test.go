@@ -3,7 +3,6 @@ package meter_test
 import (
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +30,7 @@ type building struct {
 	now     clock.Time
 	sheet   scenario.Meter
 	meter   *feed.Meter
+	server  *feed.Server // nil if the readers poll the meter itself
 	readers []*reader
 	demand  func(at time.Duration) power.Watts
 	losses  float64 // of the nodes' supplies
@@ -106,6 +106,9 @@ func (b *building) run(length time.Duration) (lowest, highest, peak power.Watts)
 		b.draws, b.feeds = append(b.draws, draw), append(b.feeds, metered+b.sheet.OtherAt(at))
 		peak = max(peak, mean(b.feeds[max(len(b.feeds)-perSecond, 0):]))
 		b.meter.Add(b.now, at, metered)
+		if b.server != nil && at%b.readers[0].Sample == 0 {
+			b.server.Scrape(b.now)
+		}
 		for i, r := range b.readers {
 			if !r.dead && (len(b.draws)+2*i)%int(meter.Turn/tick) == 0 {
 				b.serve(i, r)
@@ -116,8 +119,12 @@ func (b *building) run(length time.Duration) (lowest, highest, peak power.Watts)
 }
 
 func (b *building) serve(number int, r *reader) {
-	if bits, answers := b.meter.Register(b.now); answers && !r.blind {
-		r.Read(b.now, b.now, []meter.Value{{Watts: float64(math.Float32frombits(bits))}})
+	values := b.meter.Poll(b.now)
+	if b.server != nil {
+		values = b.server.Poll(b.now)
+	}
+	if values != nil && !r.blind {
+		r.Read(b.now, b.now, values)
 	} else {
 		r.Failed(errors.New("no answer"))
 	}
@@ -275,27 +282,42 @@ func TestOneOfTwoReadersSendsAndTheOtherTakesOver(t *testing.T) {
 
 // follow gives a meter that has no nodes behind it a reading each second, and returns the last load that it sent.
 func follow(terms meter.Terms, values func(second int) []meter.Value) (load power.Watts, doubt error) {
+	doubt = followEach(terms, values, func(_ int, sent power.Watts) { load = sent })
+	return load, doubt
+}
+
+// followEach is told of every load. A second that has no values has no answer.
+func followEach(terms meter.Terms, values func(second int) []meter.Value, each func(second int, load power.Watts)) (doubt error) {
 	terms.Name, terms.OtherMost, terms.OtherRise = "m", most, rise
 	cluster := meter.Cluster{Draw: api.Draw{FeedW: int64(limit), LoweringMS: 6000, ShortestTTLS: 12}}
 	m := meter.New(0, terms, &cluster)
 	var now clock.Time
 	for second := range 120 {
 		now = now.Add(time.Second)
-		m.Read(now, now, values(second))
+		if answer := values(second); answer != nil {
+			m.Read(now, now, answer)
+		}
 		if sent, due := m.Next(now); due {
-			load, cluster.Loads = power.Watts(sent.LoadW), []api.LoadTerms{{Name: "m", LoadW: sent.LoadW, TTLS: *sent.TTLS, FallbackW: *sent.FallbackW}}
+			each(second, power.Watts(sent.LoadW))
+			cluster.Loads = []api.LoadTerms{{Name: "m", LoadW: sent.LoadW, TTLS: *sent.TTLS, FallbackW: *sent.FallbackW}}
 		}
 	}
-	return load, m.Doubt(now)
+	return m.Doubt(now)
+}
+
+// scrapedAt returns a sample of some second, from a server whose clock was then so many seconds ahead of its first setting.
+func scrapedAt(watts float64, second, ahead int) meter.Value {
+	taken := clock.Time(time.Duration(second) * time.Second)
+	return meter.Value{Watts: watts, Scrape: meter.Scrape{Stamp: 1e12 + 1000*int64(second+ahead), From: taken, To: taken}}
 }
 
 func TestWhichValuesCountAsNew(t *testing.T) {
 	moving := func(second int) meter.Value { return meter.Value{Watts: 10_000 + float64(second%2)} }
 	scraped := func(second int) meter.Value {
-		return meter.Value{Watts: 10_000, Age: time.Duration(second%5) * time.Second, Dated: true}
+		return scrapedAt(10_000, second/5*5, 0)
 	}
-	stuck := func(second int) meter.Value {
-		return meter.Value{Watts: 10_000, Age: time.Duration(second) * time.Second, Dated: true}
+	stuck := func(int) meter.Value {
+		return scrapedAt(10_000, 0, 0)
 	}
 	for name, c := range map[string]struct {
 		steady, believed bool

@@ -21,30 +21,17 @@ const (
 	beyondFeed = 2
 )
 
-// Value is one of the figures that add up to a reading, such as that of one transformer or one phase.
-type Value struct {
-	Watts float64
-	Age   time.Duration // since the meter gave it, if Dated
-	Dated bool
-}
-
-// Sum adds up a reading.
-func Sum(values []Value) (watts float64) {
-	for _, v := range values {
-		watts += v.Watts
-	}
-	return watts
-}
-
-// reading is the meter's mean over one Sample, which ended within a span.
+// reading is what the meter gave for a time that ended within a span.
 type reading struct {
-	watts float64
-	ended span
+	watts   float64
+	ended   span
+	scraped bool  // it may be a mean over much less than one Sample
+	fault   error // of the poll after it. The meter may have failed within this reading's time
 }
 
-// part is the last of one of a meter's values, and when that first became readable. A repeat says nothing new, as the meter may have frozen.
+// part is the last of one of a meter's values, and the widest span in which the meter can first have given that.
 type part struct {
-	watts    float64
+	Value
 	appeared span
 }
 
@@ -53,68 +40,124 @@ type readings struct {
 	parts     []part
 	polled    clock.Time // when the last poll that was answered began
 	ended     span       // of the last reading
+	slides    bool       // since then, the meter has given a new value in less than one Sample
 	waiting   []reading  // for the roots to tell of the draw in their time
 	distrust  int        // how many more readings are dropped
 	complaint error      // of the last poll or reading, if something was wrong with it
 }
 
-var errFrozen = errors.New("its reading has stopped changing")
+var (
+	errFrozen  = errors.New("its reading has stopped changing")
+	errSetBack = errors.New("its samples are dated before those that it gave earlier; check the server's clock, and restart this reader if those were dated wrongly")
+)
 
 // Failed takes a poll that got no reading.
 func (m *Meter) Failed(err error) { m.complaint = err }
 
-// Read takes the answer to a poll that began and ended at those times.
+// Read takes the answer to a poll that began and ended at those times. Every reading passes through here.
 func (m *Meter) Read(began, now clock.Time, values []Value) {
-	changed, news := span{max(m.polled, began.Add(-m.Sample)), now}, false
-	if m.polled = began; len(m.parts) != len(values) { // nobody knows for how long the first have stood
+	if len(m.parts) != len(values) { // nobody knows for how long the first have stood
 		m.parts = make([]part, len(values))
 		for i, v := range values {
-			m.parts[i] = part{v.Watts, span{now.Add(-remembered), now}}
+			m.parts[i] = part{v, span{now.Add(-remembered), now.Add(-remembered)}}
 		}
 	}
-	all := span{clock.Never, math.MinInt64}
+	r, news := reading{watts: Sum(values), ended: span{clock.Never, math.MinInt64}}, false
 	for i, v := range values {
 		p := &m.parts[i]
-		switch differs := math.Float64bits(v.Watts) != math.Float64bits(p.watts); {
-		case !differs && !m.Steady:
-		case v.Dated:
-			if given := (span{began.Add(-v.Age), now.Add(-v.Age)}); differs || given.from > p.appeared.to || p.appeared.length() >= remembered {
-				p.appeared, news = given, true
-			}
-		case differs:
-			p.appeared, news = changed, true
-		default:
-			p.appeared, news = span{began.Add(-m.Sample), now}, true
+		if v.Scrape.Stamp < p.Scrape.Stamp {
+			m.complaint = errSetBack
+			return
 		}
-		p.watts, all = v.Watts, span{min(all.from, p.appeared.from), max(all.to, p.appeared.to)}
+		before := p.appeared
+		if v.isScraped() {
+			m.followScraped(p, v, now)
+		} else {
+			m.followPolled(p, v, span{began, now})
+		}
+		news, r.scraped = news || p.appeared != before, r.scraped || v.isScraped()
+		r.ended = span{min(r.ended.from, p.appeared.from.Add(-m.Late)), max(r.ended.to, p.appeared.to.Add(-m.Late))}
 	}
-	switch err := m.Check(values); {
+	m.polled = began
+	switch err, age := m.Check(values), now.Sub(r.ended.from)-m.Late; {
+	case err != nil && len(m.waiting) > 0:
+		m.waiting[len(m.waiting)-1].fault, m.complaint = err, err
 	case err != nil:
 		m.disbelieve(err)
-	case !news || all.length() > m.staleAfter():
-		if m.distrust == 0 && now.Sub(all.from) > 3*m.Sample { // between two samples a repeat is no fault
+	case !news || r.ended.length() > m.StaleAfter():
+		if m.distrust == 0 && m.caught == nil && age > 3*m.Sample { // between two samples a repeat is no fault
 			m.complaint = errFrozen
 		}
-	case now.Sub(all.from) > m.staleAfter():
-		m.complaint = fmt.Errorf("its reading is %v old", now.Sub(all.from).Round(time.Second))
+	case age > m.StaleAfter():
+		m.complaint = fmt.Errorf("its reading is %v old", age.Round(time.Second))
 	default:
-		m.waiting = append(m.waiting, reading{Sum(values), m.inStep(span{all.from.Add(-m.Late), all.to.Add(-m.Late)})})
+		m.queue(r)
 	}
-	for len(m.waiting) > 0 && now.Sub(m.waiting[0].ended.to) > m.Late+m.staleAfter() {
+	for len(m.waiting) > 0 && now.Sub(m.waiting[0].ended.to) > m.Late+m.StaleAfter() {
 		m.waiting, m.complaint = m.waiting[1:], errNoDraw
 	}
 }
 
-// inStep narrows the time in which a reading ended, if that was one Sample after the last. Polls that date
+// followPolled dates a value that comes straight from the meter. A new one appeared at some time since the last answer, however
+// long ago that was. A repeat is no news, as the meter may have frozen. If that is steady, a repeat is up to one Sample old.
+func (m *Meter) followPolled(p *part, v Value, poll span) {
+	switch {
+	case p.differsFrom(v):
+		p.appeared = span{m.polled, poll.to}
+	case m.Steady && (!m.IncludesNodes || poll.from.Sub(p.appeared.to) >= m.nearlySample()): // against the nodes, each sample counts once
+		p.appeared = span{poll.from.Add(-m.Sample), poll.to}
+	}
+	p.Value = v
+}
+
+// followScraped dates a sample in two ways, by its age and by the sample before. A step of the server's clock spoils only one of those.
+func (m *Meter) followScraped(p *part, v Value, now clock.Time) {
+	since := time.Duration(v.Scrape.Stamp-p.Scrape.Stamp) * time.Millisecond
+	if since == 0 {
+		return
+	}
+	if m.Steady || p.differsFrom(v) {
+		p.appeared = span{min(v.Scrape.From, p.Scrape.From.Add(since)), min(max(v.Scrape.To, p.Scrape.To.Add(since)), now)}
+		if since > m.Sample*3/2 && p.differsFrom(v) { // the meter may have given it before a scrape that was missed
+			p.appeared.from = min(p.appeared.from, p.Scrape.From)
+		}
+	}
+	p.Value = v
+}
+
+func (p *part) differsFrom(v Value) bool {
+	return math.Float64bits(v.Watts) != math.Float64bits(p.Watts)
+}
+
+// nearlySample is the least time between two samples, on a meter whose timing wavers.
+func (m *Meter) nearlySample() time.Duration { return m.Sample * 9 / 10 }
+
+// queue drops a reading that cannot have ended one Sample after the last. A window would count its time twice.
+func (m *Meter) queue(r reading) {
+	if last := m.ended; last != (span{}) {
+		due := last.from.Add(m.nearlySample())
+		switch {
+		case r.ended.from <= last.from:
+			return
+		case r.ended.to < due || m.slides && r.ended.from < due:
+			m.slides = true
+			return
+		case !m.slides && len(m.parts) == 1 && !r.scraped:
+			r.ended = m.inStep(r.ended)
+		}
+	}
+	m.waiting, m.ended, m.slides = append(m.waiting, r), r.ended, false
+}
+
+// inStep narrows the time in which a reading ended, if that must have been one Sample after the last. Polls that date
 // neighbours wrongly by different amounts would count some of the nodes' energy twice.
 func (m *Meter) inStep(ended span) span {
 	const drift = 100 // a meter's clock is right to one part in so many
 	due := span{m.ended.from.Add(m.Sample), m.ended.to.Add(m.Sample)}.widened(m.Sample / drift)
-	if len(m.parts) == 1 && due.overlap(ended) > 0 {
-		ended = span{max(due.from, ended.from), min(due.to, ended.to)}
+	if max(m.ended.length(), ended.length()) >= m.Sample || due.overlap(ended) <= 0 {
+		return ended
 	}
-	m.ended = ended
-	return ended
+	return span{max(due.from, ended.from), min(due.to, ended.to)}
 }
 
 // Check returns why a reading cannot be true, whatever the nodes draw.
@@ -139,14 +182,16 @@ func (m *Meter) Check(values []Value) error {
 	return nil
 }
 
-func (m *Meter) disbelieve(cause error) { m.complaint, m.distrust = cause, probation }
+// disbelieve also takes back the reading before, in whose time the meter may have begun to fail.
+func (m *Meter) disbelieve(cause error) { m.complaint, m.distrust, m.latest = cause, probation, nil }
 
-func (m *Meter) staleAfter() time.Duration { return 2*m.Sample + patience }
+// StaleAfter returns for how long a reading counts once it can be read.
+func (t *Terms) StaleAfter() time.Duration { return 2*t.Sample + patience }
 
 // Doubt returns why the meter is not believed, or nil. A meter that has only just been opened is in no doubt yet.
 func (m *Meter) Doubt(now clock.Time) error {
 	switch {
-	case m.Believed(now) || now.Sub(m.began) < m.Late+m.staleAfter() && len(m.bounds) == 0:
+	case m.Believed(now) || now.Sub(m.began) < m.Late+m.StaleAfter() && len(m.bounds) == 0:
 		return nil
 	case m.complaint == nil:
 		return errors.New("it does not answer")

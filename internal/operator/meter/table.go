@@ -62,7 +62,7 @@ func NewCircuit(now clock.Time, name string, terms *Terms, feeds *Feeds) *Circui
 	}
 	if terms != nil {
 		c.Meter = New(now, *terms, &c.cluster)
-		c.cluster.kept = 2*terms.Late + 2*c.Meter.staleAfter()
+		c.cluster.kept = 2*terms.Late + 2*c.Meter.StaleAfter()
 	}
 	return c
 }
@@ -109,12 +109,20 @@ func (c *Circuit) review(now clock.Time) {
 	line.LoadW = int64(m.steady(now, need, manner{spare, fallback, func(gain float64, after time.Duration) bool {
 		return gain > spare && (after >= easeAfter || now.Sub(c.trusted) < firstReadings)
 	}}))
-	// The figure with no margin goes along with a change of the line. By itself it moves only for a change that has lasted, and is beyond the meter's error.
-	switch lately, usually, told := m.likely(newest), m.likely(len(m.bounds)), float64(line.OtherW); {
-	case line.LoadW != before && math.Abs(lately-usually) > 2*spare: // a step, which the older readings lack
-		line.OtherW = int64(lately)
-	case !believed || line.LoadW != before || min(lately, usually) > told+2*spare || max(lately, usually) < told-2*spare:
-		line.OtherW = int64(usually)
+	c.followOther(!believed || line.LoadW != before)
+}
+
+// followOther sets the figure with no margin, which a limit's proof counts. It goes along with a change of the line.
+// By itself it moves only for a change that has lasted, and is beyond the meter's error.
+func (c *Circuit) followOther(lineChanged bool) {
+	m := c.Meter
+	noise, told := m.Error*m.bounds[len(m.bounds)-1].watts, float64(c.line.OtherW)
+	lately, usually, recent := m.likely(newest), m.likely(len(m.bounds)), spreadOfMeans(m.bounds[max(len(m.bounds)-provenFor, 0):], 1)
+	switch {
+	case max(recent.low, 0) > told+noise || max(recent.high, 0) < told-noise, lineChanged && math.Abs(lately-usually) > 2*noise: // a step, which the older readings lack
+		c.line.OtherW = int64(lately)
+	case lineChanged || min(lately, usually) > told+noise || max(lately, usually) < told-noise:
+		c.line.OtherW = int64(usually)
 	}
 }
 

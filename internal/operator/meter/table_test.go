@@ -20,6 +20,7 @@ type hall struct {
 	draws   api.CircuitDraws
 	readers []*tableReader
 	volts   map[string]float64 // of feed b, where that is not 230
+	other   float64            // what the switches draw
 	zero    map[string]bool    // the meters that read so
 
 	load                   api.LoadTerms
@@ -36,7 +37,7 @@ type tableReader struct {
 }
 
 func newHall(t *testing.T, racks, readers int) *hall {
-	h := &hall{t: t, now: clock.Time(time.Hour), random: rand.New(rand.NewPCG(1, 2)), volts: map[string]float64{}, zero: map[string]bool{}}
+	h := &hall{t: t, now: clock.Time(time.Hour), other: 5000, random: rand.New(rand.NewPCG(1, 2)), volts: map[string]float64{}, zero: map[string]bool{}}
 	second := api.CircuitSecond{AgeMS: 1500, UnmeasuredW: make([]int64, racks)}
 	for i := range racks {
 		h.draws.Names, h.draws.LimitW, second.MeasuredW = append(h.draws.Names, fmt.Sprintf("r%03d", i)), append(h.draws.LimitW, 100_000), append(second.MeasuredW, 80_000)
@@ -97,7 +98,7 @@ func (h *hall) serve(number int, r *tableReader) {
 }
 
 func (h *hall) poll(r *tableReader, c *meter.Circuit) {
-	watts, volts := 85_000*(0.99+0.02*h.random.Float64()), 230.0
+	watts, volts := (80_000+h.other)*(0.99+0.02*h.random.Float64()), 230.0
 	if h.zero[c.Name] {
 		watts = 0
 	}
@@ -105,11 +106,11 @@ func (h *hall) poll(r *tableReader, c *meter.Circuit) {
 		volts = low
 	}
 	c.Meter.Read(h.now, h.now, []meter.Value{{Watts: watts}})
-	c.Feeds.Read(h.now, 0, []meter.Value{{Watts: 230}}, nil)
+	c.Feeds.Read(h.now, h.now, 0, []meter.Value{{Watts: 230}}, nil)
 	if r.blind[c.Name] {
-		c.Feeds.Read(h.now, 1, nil, errors.New("no answer"))
+		c.Feeds.Read(h.now, h.now, 1, nil, errors.New("no answer"))
 	} else {
-		c.Feeds.Read(h.now, 1, []meter.Value{{Watts: 230}, {Watts: volts}}, nil)
+		c.Feeds.Read(h.now, h.now, 1, []meter.Value{{Watts: 230}, {Watts: volts}}, nil)
 	}
 }
 
@@ -161,6 +162,16 @@ func TestALineFallsSoonAfterItsNeed(t *testing.T) {
 	h.run(time.Minute)
 	if held, eased := silently(40*time.Second, 20*time.Second), silently(0, 20*time.Second); held != 15_000 || eased > 8500 {
 		t.Errorf("after a silence of the nodes the load is %d W, and then %d W", held, eased)
+	}
+}
+
+func TestTheFigureForProofsFollowsTheMeterThoughTheLineCannot(t *testing.T) {
+	h := newHall(t, 1, 1)
+	h.readers[0].Circuits[0].Meter.OtherRise = 15 * kW
+	h.run(time.Minute)
+	h.other = 9000
+	if h.run(15 * time.Second); h.lines["r000"].LoadW != 15_000 || h.lines["r000"].OtherW < 8000 {
+		t.Errorf("%+v", h.lines["r000"])
 	}
 }
 

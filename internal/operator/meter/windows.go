@@ -34,7 +34,7 @@ const (
 // window is a bound of the other loads' weighted mean over some readings that follow each other.
 type window struct {
 	watts float64
-	end   clock.Time // of the last reading, at the earliest
+	end   clock.Time // of the last reading, at the earliest. No other ended more than one Sample earlier for each that follows it
 	count int
 }
 
@@ -54,18 +54,33 @@ func (m *Meter) addBound(b bound) {
 		m.unbroken = 0
 	}
 	m.bounds, m.unbroken = append(m.bounds, b), min(m.unbroken, len(m.bounds))+1
+	for _, w := range m.latest {
+		m.windows = append(slices.DeleteFunc(m.windows, func(older window) bool { return older.count >= w.count && older.watts >= w.watts && older.end <= w.end }), w)
+	}
+	m.latest, m.before = m.latest[:0], math.Inf(1)
+	for _, w := range m.windows {
+		if b.ended.from.Sub(w.end) < RiseWithin/2+2*m.Sample {
+			m.before = min(m.before, w.watts-m.Error*b.watts)
+		}
+	}
 	for count := 1; count <= m.unbroken; count += 1 + count/3 {
-		w := window{end: b.ended.from.Add(-m.LateError), count: count}
+		w := window{end: clock.Never, count: count}
 		var means [len(b.most)]float64
+		var shown showing
 		for back := range count {
-			for i, watts := range m.bounds[len(m.bounds)-1-back].most {
+			b := &m.bounds[len(m.bounds)-1-back]
+			for i, watts := range b.most {
 				means[i] += w.weight(back) * watts
 			}
+			w.end = min(w.end, b.ended.from.Add(time.Duration(back)*m.Sample-m.LateError))
+			shown = showing{shown.meter + w.weight(back)*b.watts, shown.nodes + w.weight(back)*(b.watts-b.likely)}
 		}
-		w.watts = max(slices.Max(means[:])+m.misplaced(&w), 0)
-		m.windows = slices.DeleteFunc(m.windows, func(older window) bool { return older.count >= count && older.watts >= w.watts })
-		if !slices.ContainsFunc(m.windows, func(shorter window) bool { return shorter.end == w.end && shorter.watts <= w.watts }) {
-			m.windows = append(m.windows, w)
+		if w.watts = slices.Max(means[:]) + m.misplaced(&w); w.watts < 0 {
+			m.catch(shown)
+			return
+		}
+		if !slices.ContainsFunc(m.latest, func(shorter window) bool { return shorter.watts <= w.watts }) {
+			m.latest = append(m.latest, w)
 		}
 	}
 }
@@ -133,17 +148,27 @@ func (s spread) with(watts float64) spread { return spread{min(s.low, watts), ma
 
 func (s spread) width() float64 { return s.high - s.low }
 
-// reach returns the most that the other loads can reach by some time.
+// reach returns the most that the other loads can reach by some time. The last reading lowers no
+// bound yet: a meter that fails within a sample reads too low, and only the next reading shows that.
 func (m *Meter) reach(until clock.Time) float64 {
 	lowest, rise := math.Inf(1), float64(m.OtherRise)
-	for _, w := range slices.Backward(m.windows) {
+	try := func(w window) {
 		if w.watts+rise >= lowest {
-			continue
+			return
 		}
 		for back := range w.count {
 			w.watts += w.weight(back) * rise * m.risesSince(until.Sub(w.end)+time.Duration(back)*m.Sample)
 		}
 		lowest = min(lowest, w.watts)
+	}
+	for _, w := range m.latest {
+		if !math.IsInf(m.before, 1) {
+			w.watts = max(w.watts, m.before)
+		}
+		try(w)
+	}
+	for _, w := range slices.Backward(m.windows) {
+		try(w)
 	}
 	return lowest
 }

@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"errors"
-	"math"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -27,6 +26,8 @@ const sumPeriod = 500 * time.Millisecond
 type metering struct {
 	*playback
 	feed  *feed.Meter
+	poll  func(clock.Time) []meter.Value // nil stands for no answer
+	terms meter.Terms
 	heard map[*rootProcess]*heardDraws
 
 	reader  *meter.Meter
@@ -44,6 +45,7 @@ type heardDraws struct {
 // newMetering must come before the roots start.
 func (p *playback) newMetering() *metering {
 	m := &metering{playback: p, feed: feed.New(p.scenario.Machine.Meter, p.rng.Uint64(), p.now), heard: map[*rootProcess]*heardDraws{}}
+	m.poll, m.terms = m.feed.Poll, feed.Terms(&p.scenario.Machine)
 	for _, c := range p.clusters {
 		for _, r := range c.roots {
 			r.equip = func(config *root.Config) {
@@ -61,7 +63,7 @@ func (p *playback) newMetering() *metering {
 func (m *metering) warmUp() bool {
 	m.run(m.scenario.Machine.Meter.Late + m.scenario.Machine.Meter.Sample) // until the meter shows that time
 	m.startReader()
-	m.every(m.reader.PollEvery(), m.poll)
+	m.every(m.reader.PollEvery(), m.read)
 	m.every(meter.Turn, m.turn)
 	up := m.await(m.scenario.Machine.Meter.WarmUp(), m.isUp)
 	m.run(feed.Settling(&m.scenario.Machine))
@@ -104,19 +106,19 @@ func (m *metering) measure() {
 	for _, n := range m.allNodes {
 		nodes += n.draw()
 	}
-	m.feed.Add(m.now, m.now.Sub(cmp.Or(m.zero, clock.Never)), nodes)
+	m.feed.Add(m.now, m.now.Sub(cmp.Or(m.zero, clock.Never)), power.Watts(float64(nodes)*(1+m.terms.Overhead)))
 }
 
 func (m *metering) startReader() {
 	m.cluster = &meter.Cluster{}
-	m.reader = meter.New(m.now, feed.Terms(&m.scenario.Machine), m.cluster)
+	m.reader = meter.New(m.now, m.terms, m.cluster)
 }
 
-func (m *metering) poll() {
-	switch bits, answers := m.feed.Register(m.now); {
+func (m *metering) read() {
+	switch values := m.poll(m.now); {
 	case m.stops > 0:
-	case answers:
-		m.reader.Read(m.now, m.now, []meter.Value{{Watts: float64(math.Float32frombits(bits))}})
+	case values != nil:
+		m.reader.Read(m.now, m.now, values)
 	default:
 		m.reader.Failed(errors.New("no answer"))
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -18,11 +19,21 @@ func isMeterSeed(seed uint64) bool { return seed-FirstMeterSeed < 1_000_000_000 
 
 // runMetered leaves out `reuse`, which other seeds have for their subject.
 func runMetered(seed uint64, trace Trace) *Failure {
-	text := drawMetered(rand.New(rand.NewPCG(seed, 0)))
+	random, prepare := rand.New(rand.NewPCG(seed, 0)), func(*playback) {}
+	var text string
+	if seed < FirstPlantSeed {
+		text = drawMetered(random)
+	} else {
+		plant := drawPlant(random)
+		text, prepare = plant.text(), plant.install
+	}
 	if trace.To != nil {
 		fmt.Fprintln(trace.To, text)
 	}
-	report, err := judgeText(text, seed, trace)
+	report, err := judgeText(text, seed, trace, prepare)
+	if failure, ok := errors.AsType[*Failure](err); ok {
+		return failure
+	}
 	if err != nil {
 		return &Failure{Check: "scenario", Detail: err.Error()}
 	}
@@ -35,12 +46,14 @@ func runMetered(seed uint64, trace Trace) *Failure {
 	return nil
 }
 
-func judgeText(text string, seed uint64, trace Trace) (*audit.Report, error) {
+func judgeText(text string, seed uint64, trace Trace, prepare func(*playback)) (*audit.Report, error) {
 	s, err := scenario.Parse([]byte(text))
 	if err != nil {
 		return nil, err
 	}
-	record, _, err := Play(s, seed, trace.To)
+	p := newPlayback(s, seed, trace.To)
+	prepare(p)
+	record, _, err := p.play()
 	if err != nil {
 		return nil, err
 	}

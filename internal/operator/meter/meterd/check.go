@@ -20,6 +20,9 @@ import (
 // checksAtOnce keeps a check of thousands of meters from losing datagrams.
 const checksAtOnce = 500
 
+// checkedBack is long enough to show how often a series is scraped, at the usual intervals.
+const checkedBack = 2 * time.Minute
+
 // drawWait is longer than a site takes to tell of a second.
 const drawWait = 8 * time.Second
 
@@ -37,13 +40,16 @@ type Checked struct {
 // polled is a Checked that has yet to be judged.
 type polled struct {
 	Checked
-	at     clock.Time
-	values []meter.Value
-	err    error
+	began, at clock.Time
+	values    []meter.Value
+	err       error
 }
 
 // Check reads each meter and each feed once. It then asks for the draw of that time, which is zero if the roots cannot be asked.
 func Check(ctx context.Context, f *File, ask func() api.Draw) (all []*Checked) {
+	for _, server := range f.servers {
+		server.LookBack = checkedBack
+	}
 	var reading errgroup.Group
 	reading.SetLimit(checksAtOnce)
 	var cluster meter.Cluster
@@ -53,6 +59,7 @@ func Check(ctx context.Context, f *File, ask func() api.Draw) (all []*Checked) {
 	check := func(c Checked, sources Sources, judge func(*polled) error) {
 		p := &polled{Checked: c}
 		reading.Go(func() error {
+			p.began = clock.Uptime{}.Now()
 			p.values, p.err = sources.Read(ctx)
 			p.at = clock.Uptime{}.Now()
 			return nil
@@ -133,5 +140,5 @@ func (p *polled) judgeFeed(feeds *meter.Feeds) error {
 	if !math.IsNaN(lowest) && !math.IsInf(lowest, 0) {
 		p.Value = &lowest
 	}
-	return cmp.Or(p.err, feeds.Check(p.values))
+	return cmp.Or(p.err, meter.CheckScrapes(p.values), feeds.Check(p.began, p.values))
 }

@@ -33,12 +33,22 @@ func (r *reader) followCircuits(ctx context.Context, f *File, running *sync.Wait
 		}
 		for feed, sources := range e.FeedSources {
 			running.Go(func() {
-				r.poll(ctx, sources, meter.FeedPoll, phase, func(_, now clock.Time, values []meter.Value, err error) { c.Feeds.Read(now, feed, values, err) })
+				r.poll(ctx, sources, feedPeriod(sources), phase, func(began, now clock.Time, values []meter.Value, err error) {
+					c.Feeds.Read(began, now, feed, values, err)
+				})
 			})
 		}
 	}
 	r.table = &table{Table: meter.NewTable(f.Group, circuits, &r.cluster), doubted: map[*meter.Circuit]bool{}, lost: map[*meter.Circuit]bool{}}
 	running.Go(func() { r.review(ctx) })
+}
+
+// feedPeriod is shorter for a scraped feed, whose samples are already old when they come.
+func feedPeriod(sources Sources) time.Duration {
+	if sources.areScraped() {
+		return meter.FeedPoll / 2
+	}
+	return meter.FeedPoll
 }
 
 // follow returns the state machine of a circuit that has not been read.
@@ -74,15 +84,18 @@ func (r *reader) review(ctx context.Context) {
 func (r *reader) logFeeds(draw api.Draw) {
 	for _, c := range r.table.Circuits {
 		if c.Feeds != nil {
-			r.log.Info("once a feed's loss can be read, its circuit fits the other in time", "settings", meter.FeedCut, "draw", DrawFitsOneFeed(draw))
+			settings, all := FitsOneFeed(draw)
+			r.log.Info("once a feed's loss can be read, its circuit fits the other in time", "settings", settings, "draw", all)
 			return
 		}
 	}
 }
 
-// DrawFitsOneFeed returns how long one feed may have to carry more than its limit.
-func DrawFitsOneFeed(draw api.Draw) time.Duration {
-	return meter.FeedCut + time.Duration(draw.SettleMS)*time.Millisecond
+// FitsOneFeed returns by when a circuit's settings, and its draw, fit one feed once the other's loss can be read. Slow writes make that later.
+func FitsOneFeed(d api.Draw) (settings, draw time.Duration) {
+	settle := time.Duration(d.SettleMS) * time.Millisecond
+	settings = max(meter.FeedCut, meter.FeedPoll+time.Duration(d.LoweringMS)*time.Millisecond-settle)
+	return settings, settings + settle
 }
 
 // turnOfTable sends the table if that is due.

@@ -26,6 +26,8 @@ type File struct {
 	Meters   []Entry
 	Circuits []CircuitEntry
 	Group    string // the name of the circuits' load
+
+	servers map[serverKey]*source.Server
 }
 
 // Entry is one meter of the file.
@@ -43,6 +45,8 @@ type CircuitEntry struct {
 }
 
 var feedNames = []string{"a", "b"}
+
+var askingOfFeeds = source.Asking{Within: 3 * meter.FeedPoll, Fresh: meter.FeedPoll / 4}
 
 // Close ends all connections.
 func (f *File) Close() {
@@ -65,7 +69,7 @@ func Load(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := parser{dir: filepath.Dir(path), gateways: map[string]*source.Gateway{}}
+	p := parser{dir: filepath.Dir(path), gateways: map[string]*source.Gateway{}, servers: map[serverKey]*source.Server{}}
 	f := p.file(data)
 	if p.first != nil {
 		return nil, fmt.Errorf("%s: %w", path, p.first)
@@ -77,6 +81,8 @@ type parser struct {
 	mistakes
 	dir      string // that relative paths start from
 	gateways map[string]*source.Gateway
+	servers  map[serverKey]*source.Server
+	sockets  source.Sockets
 }
 
 func (p *parser) file(data []byte) *File {
@@ -95,7 +101,7 @@ func (p *parser) file(data []byte) *File {
 		return nil
 	}
 	s := p.section(documents[0].Content[0], "the file", "meters", "circuits", "circuits_load", "templates")
-	f := &File{Group: read(s, "circuits_load", name, "circuits")}
+	f := &File{Group: read(s, "circuits_load", name, "circuits"), servers: p.servers}
 	meters, circuits := s.items("meters"), s.items("circuits")
 	s.require(len(meters)+len(circuits) > 0, "meters", "must list at least one, unless circuits does")
 	s.require(len(meters)+min(len(circuits), 1) <= state.MaxLoads, "meters", "a cluster has at most %d loads; one meter may add up several registers", state.MaxLoads)
@@ -149,7 +155,7 @@ func (p *parser) meter(s *section, name string) (e Entry) {
 	for _, key := range []string{"node_error", "overhead"} {
 		s.require(e.IncludesNodes || !s.has(key), key, "means nothing unless the meter includes the nodes")
 	}
-	e.Sources = p.sources(s, e.Sample, true)
+	e.Sources = p.sources(s, source.Asking{Within: e.StaleAfter(), Fresh: e.PollEvery() / 2}, true)
 	return e
 }
 
@@ -166,7 +172,7 @@ func (p *parser) circuit(node *yaml.Node, named map[string]bool) (c CircuitEntry
 		c.Feeds = &meter.Feeds{Alone: read(feeds, "alone", power.Parse), LostUnder: read(feeds, "lost_under", aboveZero)}
 		for _, feed := range feedNames {
 			feeds.require(feeds.has(feed), feed, "is missing")
-			c.FeedSources = append(c.FeedSources, p.sources(p.section(new(feeds.values[feed]), s.what+": feed "+feed, sourceKeys...), meter.FeedPoll, false))
+			c.FeedSources = append(c.FeedSources, p.sources(p.section(new(feeds.values[feed]), s.what+": feed "+feed, sourceKeys...), askingOfFeeds, false))
 		}
 	}
 	return c

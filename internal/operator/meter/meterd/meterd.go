@@ -17,6 +17,9 @@ import (
 // linesPerCall is how many lines of a table add one CallTimeout to their call.
 const linesPerCall = 4000
 
+// togetherAfter is by when the polls of thousands of sources have all been started.
+const togetherAfter = 250 * time.Millisecond
+
 // Roots is the part of a client that a reader uses.
 type Roots interface {
 	Draw(ctx context.Context, seconds int, circuits bool) (api.Draw, error)
@@ -108,10 +111,14 @@ func readInto(m *meter.Meter) take {
 	}
 }
 
-// poll begins after a share of its period.
+// poll begins after a share of its period, unless its sources are read together with others.
 func (r *reader) poll(ctx context.Context, sources Sources, period time.Duration, phase float64, take take) {
+	first := time.Duration(phase * float64(period))
+	if sources.areScraped() {
+		first = r.began.Add(togetherAfter).Sub(r.clock.Now())
+	}
 	select {
-	case <-time.After(time.Duration(phase * float64(period))):
+	case <-time.After(first):
 	case <-ctx.Done():
 	}
 	for range ticks(ctx, period) {

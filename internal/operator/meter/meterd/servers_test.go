@@ -195,5 +195,10 @@ func TestARealPrometheus(t *testing.T) {
 		} {
 			expect(t, server(c[0]), c[1])
 		}
+		at := func(query, scale string) string {
+			return fmt.Sprintf(`{url: "http://127.0.0.1:9090", query: '%s', scale: %s}`, query, scale)
+		}
+		merged := []string{at(`power_kw{feed="a",job!="x"}`, "2W"), at(`power_kw{feed=~"b|c",job!="x"}`, "1kW")}
+		expect(t, sourcesIn(t, dir, "prometheus: ["+strings.Join(merged, ", ")+"]"), "reads 802.401kW.")
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -42,6 +43,14 @@ func (sources Sources) Read(ctx context.Context) (all []meter.Value, _ error) {
 	return all, nil
 }
 
+// areScraped reports whether all are a server's. Those of many circuits share queries, so they are best read at one moment.
+func (sources Sources) areScraped() bool {
+	return !slices.ContainsFunc(sources, func(s source.Source) bool {
+		_, scraped := s.(*source.Prometheus)
+		return !scraped
+	})
+}
+
 // Close ends their connections.
 func (sources Sources) Close() {
 	for _, s := range sources {
@@ -50,7 +59,7 @@ func (sources Sources) Close() {
 }
 
 // sources reads those of a meter, which give watts, or of a feed, whose values have no scale.
-func (p *parser) sources(s *section, sample time.Duration, watts bool) (all Sources) {
+func (p *parser) sources(s *section, asking source.Asking, watts bool) (all Sources) {
 	each := func(key string, parse func(*section, float64) source.Source, keys ...string) {
 		for _, node := range s.items(key) {
 			own := p.section(node, s.what+": "+key, append(keys, "scale")...)
@@ -61,7 +70,7 @@ func (p *parser) sources(s *section, sample time.Duration, watts bool) (all Sour
 			}
 		}
 	}
-	prometheus := func(s *section, scale float64) source.Source { return p.prometheus(s, scale, sample) }
+	prometheus := func(s *section, scale float64) source.Source { return p.prometheus(s, scale, asking) }
 	each("modbus", p.modbus, "address", "unit", "register", "table", "type", "words")
 	each("snmp", p.snmp, "address", "oid", "community_file", "user", "auth", "auth_secret_file", "privacy", "privacy_secret_file")
 	each("prometheus", prometheus, "url", "query", "series", "token_file", "user", "password_file", "ca_file")
@@ -115,7 +124,7 @@ func oid(s string) (string, error) {
 
 func (p *parser) snmp(s *section, scale float64) source.Source {
 	at := read(s, "address", address(161))
-	agent := &source.SNMP{Host: at.host, Port: at.port, OID: read(s, "oid", oid), Scale: scale, User: read(s, "user", plain, "")}
+	agent := &source.SNMP{Sockets: &p.sockets, Host: at.host, Port: at.port, OID: read(s, "oid", oid), Scale: scale, User: read(s, "user", plain, "")}
 	s.require(s.has("community_file") != s.has("user"), "community_file", "give either that, for v2c, or a user, for v3")
 	if agent.User == "" {
 		for _, key := range []string{"auth", "auth_secret_file", "privacy", "privacy_secret_file"} {
@@ -142,19 +151,24 @@ func serverURL(s string) (string, error) {
 	return s, nil
 }
 
-func (p *parser) prometheus(s *section, scale float64, sample time.Duration) source.Source {
-	server := &source.Prometheus{
-		URL: read(s, "url", serverURL), Query: read(s, "query", plain), Series: read(s, "series", wholeNumber(1, 100_000), 1),
-		Scale: scale, Within: max(3*sample, time.Minute), CA: read(s, "ca_file", p.authority, nil),
+// serverKey is what the sources that share connections have in common.
+type serverKey struct{ url, caFile string }
+
+func (p *parser) prometheus(s *section, scale float64, asking source.Asking) source.Source {
+	key, query := serverKey{read(s, "url", serverURL), read(s, "ca_file", plain, "")}, read(s, "query", plain)
+	if p.servers[key] == nil {
+		p.servers[key] = source.NewServer(key.url, read(s, "ca_file", p.authority, nil))
 	}
 	switch basic := s.has("user") || s.has("password_file"); {
 	case s.has("token_file"):
 		s.require(!basic, "token_file", "give either that, or a user and a password")
-		server.Authorization = "Bearer " + read(s, "token_file", p.secret)
+		asking.Authorization = "Bearer " + read(s, "token_file", p.secret)
 	case basic:
-		server.Authorization = "Basic " + base64.StdEncoding.EncodeToString([]byte(read(s, "user", plain)+":"+read(s, "password_file", p.secret)))
+		asking.Authorization = "Basic " + base64.StdEncoding.EncodeToString([]byte(read(s, "user", plain)+":"+read(s, "password_file", p.secret)))
 	}
-	return server
+	series := p.servers[key].Source(query, asking)
+	series.Series, series.Scale = read(s, "series", wholeNumber(1, 100_000), 1), scale
+	return series
 }
 
 func (p *parser) path(s string) string {
