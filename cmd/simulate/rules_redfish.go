@@ -15,5 +15,7 @@ var redfishRules = []rule{
 	{"a BMC's agent writes nothing before it could be told that it is a copy", "node/redfish/writer.go", "d.record.Owned && d.unchallenged(at)", "d.record.Owned"},
 	{"a BMC that would switch its node off is not written to", "node/redfish/writer.go", "case d.view.unfit() != nil:", "case false:"},
 	{"a BMC's limit is lifted only once the cluster has room", "node/redfish/writer.go", " || !d.found.landed.Counted", ""},
-	{"a BMC's refused password is tried only twice", "node/redfish/bmc/login.go", "case l.kept.Refusals >= maxRefusals:", "case false:"},
+	{"a BMC's error is no answer", "node/redfish/driver.go", "if err == nil {\n\t\td.answered", "if !errors.Is(err, bmc.ErrSilent) {\n\t\td.answered"},
+	{"parts that a BMC may not list count in the floor", "node/redfish/scout.go", "found.allowForUnlisted(expected)", ""},
+	{"a BMC's refused password is tried only twice", "node/redfish/bmc/login.go", "l.kept.Refusals >= maxRefusals, ", ""},
 }

@@ -93,6 +93,7 @@ func (c *nodeAgentCommand) driveBMCs(ctx context.Context, config *cluster.Config
 }
 
 type deviceAdoptCommand struct {
+	clusterFlag
 	redfishFlag
 	Nodes string `arg:"" help:"A hostlist."`
 }
@@ -102,7 +103,10 @@ func (c *deviceAdoptCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	noOriginals, err := redfish.Adopt(file.State, targets)
+	config, unknown := cluster.LoadForNodes(c.Cluster) // Without the types, any node may have been enforced.
+	noOriginals, err := redfish.Adopt(file.State, targets, func(t *redfish.Target) bool {
+		return unknown == nil && config.Sheet(t.Name).Mode == datasheet.Watch && !t.Enforce && !t.Retired
+	})
 	if errors.Is(err, redfish.ErrServed) {
 		return fmt.Errorf("%w; stop that agent first, which changes no limit", err)
 	} else if err != nil {

@@ -98,7 +98,7 @@ func (f *Finding) check(ctx context.Context, client *bmc.Client, t *Target, time
 	} else if s.Min < s.Max/absurdRange {
 		return fmt.Errorf("no node that draws up to %v can keep to %v; give a min that has been measured", s.Max, s.Min)
 	}
-	off, _ := s.Survey(ctx) // It only explains a missing reading.
+	off := s.Off
 	for i, l := range s.Limits {
 		if v[i].Draw == 0 && !off {
 			return fmt.Errorf("%s gives no reading, and only a sensor can show that a limit holds", l.Path)

@@ -13,16 +13,8 @@ import (
 	"wattlease/internal/node/redfish/bmc"
 )
 
-const (
-	// firstLanding is how long a node may take to come down to its grant, if the cluster may not count what it has.
-	firstLanding = 10 * time.Second
-	// absentAfter is how long a BMC is silent before its node is too. Only a silent node can be switched off.
-	absentAfter = 30 * time.Second
-	// surveyGap spaces the reads of what changes seldom.
-	surveyGap = 30 * time.Second
-	// A search for a node's limits is repeated after silentGap if the BMC gave no answer, and otherwise after refusedGap.
-	silentGap, refusedGap = 2 * time.Second, 10 * time.Second
-)
+// absentAfter is how long a BMC is silent before its node is too. Only a silent node can be switched off.
+const absentAfter = 30 * time.Second
 
 // driver is one node's goroutine. It makes one call at a time, so each read shows all that was answered before it.
 type driver struct {
@@ -35,11 +27,13 @@ type driver struct {
 	file   *recordFile
 	record record
 
-	shape    *shape // nil until the limits have been found
-	view     view   // nil unless the last read succeeded
-	answered clock.Time
-	off      bool
-	due      struct{ sample, survey clock.Time }
+	shape     *shape     // nil until the limits have been found
+	view      view       // nil unless the last read succeeded
+	looked    clock.Time // when that read began
+	answered  clock.Time
+	off       bool
+	gone      bool // it has been off or out of reach since its agent began, so all that the agent knows is old
+	sampleDue clock.Time
 
 	heard      clock.Time // since when the roots can have heard of this agent
 	firstGrant clock.Time // of the node's present life
@@ -48,7 +42,8 @@ type driver struct {
 	ungovernedUntil clock.Time
 
 	writer
-	reading, writing, sensing, governing trouble
+	scout
+	reading, writing, sensing, governing, listing trouble
 }
 
 func newDriver(node Node, client *bmc.Client, shared *remote) (*driver, error) {
@@ -62,6 +57,8 @@ func newDriver(node Node, client *bmc.Client, shared *remote) (*driver, error) {
 		writing:   trouble{begins: "BMCs do not take their settings; the higher ones stay counted", ends: "BMCs take their settings again"},
 		sensing:   trouble{begins: "BMCs give no reading, so their cuts free nothing", ends: "BMCs give readings again"},
 		governing: trouble{begins: "nodes count at their highest settings until their limits hold again", ends: "limits hold again"},
+		listing:   trouble{begins: "BMCs may not list all parts, so their nodes' floors cover the others", ends: "BMCs list all parts again"},
+		scout:     scout{results: make(chan func(), 2)},
 	}
 	d.found.hardware = node.Sheet.Described(idOf(node.Name))
 	d.found.landed.Setting = device.Setting{Cap: node.Sheet.Min, Floor: node.Sheet.Min}
@@ -99,29 +96,19 @@ func (d *driver) timeout() time.Duration { return 2 * max(d.Sheet.Write, d.Sheet
 
 func (d *driver) tell(t *trouble, err error) { t.follow(&d.remote.rack.notices, d.Name, err) }
 
-type search struct {
-	shape *shape
-	err   error
-}
-
 func (d *driver) run(ctx context.Context) {
 	defer d.file.close()
-	searches := make(chan search)
-	go d.search(ctx, searches)
+	d.sendScouts(ctx)
 	// Samples are spread over their period.
 	phase := rand.N(d.Sheet.Sample)
 	timer := time.NewTimer(phase)
 	defer timer.Stop()
-	for d.due.sample = now().Add(phase); ; timer.Reset(d.nextTurn().Sub(now())) {
+	for d.sampleDue = now().Add(phase); ; timer.Reset(d.nextTurn().Sub(now())) {
 		select {
 		case <-ctx.Done():
 			return
-		case s := <-searches:
-			d.shape = s.shape
-			if d.hear(s.err); d.shape != nil {
-				d.survey(ctx)
-				d.look(ctx)
-			}
+		case take := <-d.results:
+			take()
 		case <-d.remote.wake:
 		case <-timer.C:
 		}
@@ -135,31 +122,9 @@ func (d *driver) run(ctx context.Context) {
 
 func (d *driver) nextTurn() clock.Time {
 	if d.retry.next > now() {
-		return min(d.due.sample, d.retry.next)
+		return min(d.sampleDue, d.retry.next)
 	}
-	return d.due.sample
-}
-
-// search runs beside the driver, since it may take minutes. It ends once it has succeeded.
-func (d *driver) search(ctx context.Context, results chan<- search) {
-	for ctx.Err() == nil {
-		s, err := find(ctx, d.client, d.Target)
-		if err != nil {
-			s = nil
-		}
-		select {
-		case results <- search{s, err}:
-		case <-ctx.Done():
-		}
-		switch {
-		case err == nil:
-			return
-		case errors.Is(err, bmc.ErrSilent):
-			sleep(ctx, silentGap)
-		default:
-			sleep(ctx, refusedGap)
-		}
-	}
+	return d.sampleDue
 }
 
 // find returns what it has of the shape even with an error.
@@ -183,9 +148,12 @@ func (d *driver) giveUp() {
 
 func (d *driver) turn(ctx context.Context) {
 	began := now()
-	sampleDue := began >= d.due.sample
+	sampleDue := began >= d.sampleDue
 	if sampleDue {
-		d.due.sample = max(d.due.sample.Add(d.Sheet.Sample), began.Add(d.Sheet.Sample/2))
+		d.sampleDue = max(d.sampleDue.Add(d.Sheet.Sample), began.Add(d.Sheet.Sample/2))
+	}
+	// A write that has landed must not be sent again, or its twin would keep every cut in doubt.
+	if retryDue := len(d.doubts) > 0 && d.looked < d.retry.next && d.retry.next <= began; sampleDue || retryDue {
 		d.look(ctx)
 	}
 	life := d.found.life
@@ -199,9 +167,7 @@ func (d *driver) turn(ctx context.Context) {
 		d.confirm()
 	}
 	d.publish()
-	if sampleDue && d.view != nil && (d.off || began >= d.due.survey) {
-		d.survey(ctx)
-	}
+	d.sendScouts(ctx)
 }
 
 // publish saves the record first, so that the next run claims no less than the cluster has been told.
@@ -210,7 +176,8 @@ func (d *driver) publish() {
 	uncounted := d.unfounded || now() < d.ungovernedUntil
 	told := d.firstGrant != 0 && now().Sub(d.firstGrant) > absentAfter
 	silent := (told || !uncounted) && now().Sub(d.answered) > absentAfter
-	if d.found.standing.Absent = d.off || silent; d.found.standing.Absent || d.found.life == 0 {
+	d.gone = d.gone || d.off || silent
+	if d.found.standing.Absent = d.gone; d.found.standing.Absent || d.found.life == 0 {
 		d.heard = now()
 	}
 	if d.found.life > 0 {
@@ -231,9 +198,9 @@ func (d *driver) saveRecord() error {
 	return d.file.save(d.record)
 }
 
-// hear takes in how a search or a read has ended.
+// hear takes in how a search or a read has ended. An error says no more of a limit than silence does.
 func (d *driver) hear(err error) {
-	if !errors.Is(err, bmc.ErrSilent) {
+	if err == nil {
 		d.answered = now()
 	}
 	if !errors.Is(err, context.Canceled) {
@@ -247,100 +214,20 @@ func (d *driver) look(ctx context.Context) {
 		return
 	}
 	began := now()
+	d.looked = began
 	var err error
 	d.view, err = d.shape.read(ctx, d.timeout())
 	if d.hear(err); err != nil {
-		if !errors.Is(err, bmc.ErrSilent) && began >= d.due.survey { // Some BMCs hide the limits of a node that is off.
-			d.survey(ctx)
+		if bmc.IsMissing(err) && !d.off { // Some BMCs hide the limits of a node that is off.
+			d.survey.due = min(d.survey.due, began.Add(d.Sheet.Sample))
+		}
+		if !errors.Is(err, bmc.ErrSilent) && !d.off {
+			d.doubtShape()
 		}
 		return
 	}
 	d.doubts = d.doubts.afterRead(began, func(setting power.Watts) bool { return d.shape.shows(d.view, setting) })
 	if draw, _ := d.shape.measured(d.view); draw < d.shape.Min/8 { // It may have been switched off.
-		d.due.survey = min(d.due.survey, began.Add(2*d.Sheet.Sample))
+		d.survey.due = min(d.survey.due, began.Add(2*d.Sheet.Sample))
 	}
-}
-
-func (d *driver) survey(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, d.timeout())
-	defer cancel()
-	off, err := d.shape.Survey(ctx)
-	d.due.survey = now().Add(surveyGap/2 + rand.N(surveyGap/2))
-	if err == nil && off != d.off {
-		d.off, d.retry = off, retry{}
-		d.remote.rack.notices.add(d.Name, map[bool]string{true: "nodes are off", false: "nodes are on again"}[off], nil)
-	}
-	if d.off {
-		d.due.survey = 0
-	}
-}
-
-// followLife gives the node an agent once its BMC has been read, and a new one if that gives another range. Until then the
-// node is silent: the cluster counts what it was last granted, or its highest setting if it has never been heard.
-func (d *driver) followLife() {
-	f := &d.found
-	switch {
-	case d.off:
-		return
-	case d.view != nil && (f.life == 0 || f.hardware.Range != d.shape.Range):
-		f.hardware.Range = d.shape.Range
-	case f.life > 0 || !d.record.Ungoverned:
-		return
-	}
-	claim := device.Setting{Cap: f.hardware.Max, Floor: f.hardware.Min, Until: clock.Never}
-	switch {
-	case d.watches():
-		claim.Cap, claim.Until, d.unfounded = claim.Floor, 0, false
-	case d.record.Setting != nil:
-		claim = *d.record.Setting
-	default:
-		if d.unfounded = true; d.view != nil {
-			claim.Cap = max(d.shape.allowed(d.view), claim.Floor)
-		}
-		if !d.record.Owned && !d.record.Adopted && d.view != nil && d.view[0].Watts == 0 { // Any earlier agent would have left a limit.
-			d.record.Quiet = 0
-		}
-	}
-	if d.record.Ungoverned && d.view == nil {
-		d.ungovernedUntil = now().Add(2 * d.timeout())
-	}
-	f.landed.Setting, f.standing = claim, device.Standing{Foreign: !d.record.Owned, Adopted: d.record.Adopted}
-	if !d.watches() {
-		f.standing.Quiet = d.record.Quiet
-	}
-	f.life, d.firstGrant, d.orders = f.life+1, 0, asked{}
-}
-
-// followGrants notes that the roots have taken this machine for the node's.
-func (d *driver) followGrants() {
-	if d.orders.raiseUntil == 0 {
-		return
-	}
-	if d.firstGrant == 0 {
-		d.firstGrant = now()
-	}
-	d.record.Owned, d.record.Adopted, d.found.standing.Foreign, d.found.standing.Adopted = true, false, false, false
-	d.unfounded = d.unfounded && d.orders.granted < d.found.landed.Cap
-}
-
-// ungoverned returns why the node may draw more than the cluster counts for it, or nil.
-func (d *driver) ungoverned(at clock.Time) error {
-	overdue := d.unfounded && d.firstGrant != 0 && at.Sub(d.firstGrant) > firstLanding+d.timeout()
-	switch {
-	case d.view == nil && (overdue || at < d.ungovernedUntil):
-		return errors.New("their limits were last seen above their settings")
-	case d.view == nil:
-		return nil
-	}
-	allowed, counted := d.shape.allowed(d.view), max(d.found.landed.Cap, d.sent, d.doubts.highest())
-	if overdue {
-		counted = d.orders.granted
-	}
-	switch {
-	case allowed <= counted:
-		return nil
-	case d.view[0].Watts == 0:
-		return errors.New("no limit is in force, as after a reboot")
-	}
-	return errors.New("a limit is above its setting, as if someone else had changed it")
 }

@@ -184,11 +184,11 @@ func TestASuccessorWaitsOutItsPredecessorsWrites(t *testing.T) {
 	b.setByHand("n1", 2000)
 	b.start()
 	b.expect(b.node(0).Standing().Quiet > b.rack.Now() && b.node(1).Standing().Quiet == 0, "only a BMC with no limit can have had no agent")
-	_, err := Adopt(b.file.State, must(b.file.Select(nil)))
+	_, err := Adopt(b.file.State, must(b.file.Select(nil)), func(*Target) bool { return false })
 	b.expect(errors.Is(err, ErrServed), "nodes were adopted under a running agent")
 	b.rack.Close()
 	b.rack.drivers.Wait()
-	must(Adopt(b.file.State, must(b.file.Select(nil))))
+	must(Adopt(b.file.State, must(b.file.Select(nil)), func(*Target) bool { return false }))
 	b.start()
 	b.expect(b.node(1).Standing().Adopted && b.node(1).Standing().Quiet > b.rack.Now(), "an adopted node may free watts at once")
 }
@@ -297,7 +297,7 @@ func TestAWrongPasswordIsNotRetriedIntoALockout(t *testing.T) {
 				b.rack.Close()
 				b.rack.drivers.Wait()
 			}
-			b.expect(b.truth(0).Refusals == 2, "it was not tried just twice")
+			b.expect(b.truth(0).Refusals == 1, "it was tried again within a minute")
 			b.open()
 			must(0, os.WriteFile(file, right, 0o600))
 			b.await("the right one is tried", func() bool { return b.node(0).Sense().Draw > 0 })

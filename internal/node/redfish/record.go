@@ -140,7 +140,8 @@ func (o originals) keep(dir, node string) error {
 }
 
 // Adopt gives nodes to this machine's next agent. If their original limits have not been copied here, it returns their names.
-func Adopt(dir string, targets []*Target) (noOriginals []string, err error) {
+// One that was only watched still has its own limits.
+func Adopt(dir string, targets []*Target, watched func(*Target) bool) (noOriginals []string, err error) {
 	var files []*recordFile
 	for _, t := range targets { // so that a refusal changes nothing
 		file, _, err := openRecord(dir, t.Name)
@@ -152,10 +153,10 @@ func Adopt(dir string, targets []*Target) (noOriginals []string, err error) {
 	}
 	for i, t := range targets {
 		kept, err := loadOriginals(dir, t.Name)
-		if len(kept) == 0 {
-			noOriginals = append(noOriginals, t.Name)
+		if err == nil && len(kept) == 0 && !watched(t) {
+			noOriginals, err = append(noOriginals, t.Name), originals{}.keep(dir, t.Name)
 		}
-		if err := errors.Join(err, originals{}.keep(dir, t.Name), files[i].save(record{Adopted: true})); err != nil {
+		if err := errors.Join(err, files[i].save(record{Adopted: true})); err != nil {
 			return nil, err
 		}
 	}

@@ -18,6 +18,7 @@ type shape struct {
 	*bmc.Node
 	datasheet.Range // of its settings, which include rest
 	rest            power.Watts
+	unlisted        power.Watts // the part of rest that stands for parts which the BMC may not be listing
 	assumed         []string
 }
 
@@ -59,6 +60,19 @@ func newShape(t *Target, found *bmc.Node) (*shape, error) {
 	}
 	s.Min = max(s.Min, t.Min)
 	return s, nil
+}
+
+// allowForUnlisted takes what the node is known to draw at most. If the limits of its parts cover less, the difference
+// may be parts that its BMC does not list just now, and that nothing caps. A fiftieth is allowed for rounding.
+func (s *shape) allowForUnlisted(most power.Watts) {
+	if lacking := most - s.Max; lacking > most/50 && s.Limits[0].Covers != bmc.WholeNode {
+		s.unlisted, s.rest, s.Min, s.Max = lacking, s.rest+lacking, s.Min+lacking, most
+	}
+}
+
+// isLike reports whether two searches have found the same.
+func (s *shape) isLike(o *shape) bool {
+	return s.Range == o.Range && s.IsSystemOf(o.Node) && slices.EqualFunc(s.Limits, o.Limits, (*bmc.Limit).IsLike)
 }
 
 // share returns one limit's part of a setting. All move together, so no limit rises in a cut.

@@ -26,6 +26,8 @@ type Timed struct {
 	To       power.Watts `json:"to_w"`
 	WriteMS  int64       `json:"write_ms"`  // until the cut read back
 	SettleMS int64       `json:"settle_ms"` // from then until the sensor showed it
+
+	underWay map[*bmc.Limit]power.Watts // the writes that may yet land
 }
 
 // timeWrite cuts a node halfway to its lowest setting, and then puts its limits back. It gives the sheet half as much again as it has
@@ -53,9 +55,11 @@ func timeWrite(ctx context.Context, dir string, t *Target, s *shape, sheet *data
 	if err := errors.Join(err, own.keep(dir, t.Name)); err != nil { // for `device restore`, if this process is killed
 		return nil, err
 	}
+	cut := timed
 	defer func() {
+		cut.awaitLanding(context.WithoutCancel(ctx), t.Late)
 		if undone := undoTiming(context.WithoutCancel(ctx), dir, t.Name, s, own, earlier == nil); undone != nil {
-			err = errors.Join(err, fmt.Errorf("it may still be cut to %v: %w", timed.To, undone))
+			err = errors.Join(err, fmt.Errorf("it may still be cut to %v: %w", cut.To, undone))
 		}
 	}()
 	if err := timed.cut(ctx, s, before, sheet.Sensor); err != nil {
@@ -67,6 +71,19 @@ func timeWrite(ctx context.Context, dir string, t *Target, s *shape, sheet *data
 		sheet.Settle = max(sheet.Settle, roundUp(l.Delay))
 	}
 	return timed, nil
+}
+
+// awaitLanding returns once each write of the cut has read back, or can no longer land. One that landed later would undo the undoing.
+func (t *Timed) awaitLanding(ctx context.Context, late time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, late)
+	defer cancel()
+	for l, watts := range t.underWay {
+		for ; ctx.Err() == nil; sleep(ctx, timingGap) {
+			if state, err := l.Read(ctx); err == nil && holds(state, watts) {
+				break
+			}
+		}
+	}
 }
 
 // undoTiming forgets the original limits again if it was the first to save them.
@@ -82,9 +99,14 @@ func undoTiming(ctx context.Context, dir, node string, s *shape, own originals, 
 
 func (t *Timed) cut(ctx context.Context, s *shape, before view, sensor datasheet.Sensor) error {
 	began := time.Now()
+	t.underWay = map[*bmc.Limit]power.Watts{}
 	for i, l := range s.Limits {
 		call, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestTiming)
-		_, err := l.Set(call, min(s.share(l, t.To), allows(l, before[i])))
+		watts := min(s.share(l, t.To), allows(l, before[i]))
+		fate, err := l.Set(call, watts)
+		if fate != bmc.Void {
+			t.underWay[l] = watts
+		}
 		if cancel(); err != nil {
 			return err
 		}
@@ -96,7 +118,7 @@ func (t *Timed) cut(ctx context.Context, s *shape, before view, sensor datasheet
 			return err
 		}
 		if landed.IsZero() && s.allowed(v) <= t.To {
-			landed = time.Now()
+			landed, t.underWay = time.Now(), nil
 		}
 		r := s.reading(v, sensor.MostDrawn)
 		switch within := !landed.IsZero() && sensor.LeastDrawn(r.Draw) <= t.To; {

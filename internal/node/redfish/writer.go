@@ -72,10 +72,12 @@ func (d *driver) unchallenged(at clock.Time) bool {
 // write moves the limits to their target, and reports whether it has sent anything.
 func (d *driver) write(ctx context.Context) (sent bool) {
 	switch {
-	case d.view == nil || ctx.Err() != nil:
+	case ctx.Err() != nil:
 		return false
 	case d.watches():
 		return d.retire(ctx)
+	case d.view == nil:
+		return false
 	case d.view.unfit() != nil:
 		d.tell(&d.writing, d.view.unfit())
 		return false
@@ -95,8 +97,14 @@ func (d *driver) write(ctx context.Context) (sent bool) {
 	if err == nil {
 		err = d.send(ctx, setting)
 	}
+	if err == nil { // It has its time to show from its answer on.
+		d.retry.next = d.retry.next.Add(now().Sub(d.retry.last))
+	}
 	if err == nil && d.retry.tries > 2 {
 		err = errors.New("writes are accepted, but do not read back")
+	}
+	if (err != nil || d.retry.tries > 1) && !d.off { // Its range may have changed, or it may have rebooted.
+		d.doubtShape()
 	}
 	if err != nil && !d.off {
 		d.tell(&d.writing, err)
@@ -158,7 +166,11 @@ func (d *driver) send(ctx context.Context, setting power.Watts) (err error) {
 // retire gives the node its own limits once the cluster has room, and no earlier write can undo that.
 func (d *driver) retire(ctx context.Context) (sent bool) {
 	config := &d.remote.rack.config
-	if config.Retired == nil || d.retired || !d.found.landed.Counted || now() < d.record.Quiet {
+	if config.Retired != nil && !d.retired && d.off { // No agent speaks for it, so the cluster would never answer.
+		d.retired = true
+		config.Retired(d.Name, errors.New("it is off, so the cluster cannot be told; power it, or say `wattlease node off` and then give --no-notice"))
+	}
+	if config.Retired == nil || d.retired || d.view == nil || !d.found.landed.Counted || now() < d.record.Quiet {
 		return false
 	}
 	d.retired = true

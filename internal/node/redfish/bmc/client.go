@@ -43,6 +43,7 @@ type Access struct {
 	PasswordFile string
 	Basic        bool // the password goes with each request, and there is no session
 	TLS          *tls.Config
+	Dial         func(ctx context.Context, network, address string) (net.Conn, error) // if set, it takes the place of TCP
 }
 
 // Client is safe for concurrent use. The nodes behind one BMC share it.
@@ -50,13 +51,32 @@ type Client struct {
 	access Access
 	http   *http.Client
 	login  login
+
+	calls, leisurely turns // see attempt and getAtLeisure
 }
+
+// turns lets only so many goroutines go on at once.
+type turns chan struct{}
+
+func (t turns) take(ctx context.Context) error {
+	select {
+	case t <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return explain(ctx.Err())
+	}
+}
+
+func (t turns) end() { <-t }
 
 // NewClient connects to nothing yet. If loginFile is not "", a session or a refused password outlives the process in it.
 func NewClient(access Access, loginFile string) *Client {
 	transport := &http.Transport{
 		DialContext: dial, TLSClientConfig: access.TLS, TLSHandshakeTimeout: SlowCall, DisableCompression: true,
 		MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, MaxResponseHeaderBytes: 64 << 10,
+	}
+	if access.Dial != nil {
+		transport.DialContext = access.Dial
 	}
 	// A redirect would take the password or the token elsewhere.
 	stayHere := func(r *http.Request, before []*http.Request) error {
@@ -66,6 +86,7 @@ func NewClient(access Access, loginFile string) *Client {
 		return nil
 	}
 	c := &Client{access: access, http: &http.Client{Transport: bounded{transport}, CheckRedirect: stayHere}}
+	c.calls, c.leisurely = make(turns, maxConnections), make(turns, maxConnections-1)
 	c.login.load(loginFile)
 	return c
 }
@@ -79,15 +100,20 @@ func dial(ctx context.Context, network, address string) (net.Conn, error) {
 	return conn, err
 }
 
-// bounded ends every answer at maxBody.
+// bounded ends every answer at maxBody. That of an error ends where it breaks off, or gofish would drop its status.
 type bounded struct{ *http.Transport }
 
 func (b bounded) RoundTrip(r *http.Request) (*http.Response, error) {
 	response, err := b.Transport.RoundTrip(r)
-	if err == nil {
-		response.Body = http.MaxBytesReader(nil, response.Body, maxBody)
+	if err != nil {
+		return nil, err
 	}
-	return response, err
+	if response.Body = http.MaxBytesReader(nil, response.Body, maxBody); response.StatusCode >= http.StatusMultipleChoices {
+		message, _ := io.ReadAll(response.Body)
+		response.Body.Close()
+		response.Body = io.NopCloser(bytes.NewReader(message))
+	}
+	return response, nil
 }
 
 // StatusError is an answer other than a success.
@@ -152,6 +178,18 @@ func (c *Client) Get(ctx context.Context, path string, into any) (etag string, e
 	return etag, nil
 }
 
+// getAtLeisure is Get for a resource that nothing urgent waits for, and that may be slow. One connection stays free for the limits.
+func (c *Client) getAtLeisure(ctx context.Context, path string, into any) error {
+	if err := c.leisurely.take(ctx); err != nil {
+		return err
+	}
+	defer c.leisurely.end()
+	ctx, cancel := context.WithTimeout(ctx, SlowCall)
+	defer cancel()
+	_, err := c.Get(ctx, path, into)
+	return err
+}
+
 func decode(response *http.Response, into any) error {
 	var body bytes.Buffer
 	body.Grow(int(min(max(response.ContentLength, 0), maxBody)) + bytes.MinRead)
@@ -173,7 +211,7 @@ type Fate int
 // The fates, from the least that may follow to the most.
 const (
 	Void     Fate = iota // it was not sent, or was refused, so it never lands
-	Accepted             // the BMC has said that it took it. It may still show it only later, or never
+	Accepted             // the BMC has said that it took it. It may still show it only later, as a task does, or never
 	Unknown              // it may land at any time
 )
 
@@ -188,9 +226,7 @@ func (c *Client) patch(ctx context.Context, path string, body any, ifMatch strin
 		response, err := api.WithContext(traced).PatchWithHeaders(path, body, headers)
 		if err == nil {
 			_, _ = io.Copy(io.Discard, response.Body) // only so that the connection can be used again
-			if fate = Accepted; response.StatusCode == http.StatusAccepted {
-				fate = Unknown // it has become a task
-			}
+			fate = Accepted
 			return response.Body.Close()
 		}
 		err = explain(err)

@@ -23,6 +23,7 @@ const maxMembers = 256
 // Node is what a BMC offers for one of its nodes.
 type Node struct {
 	Model   string
+	Off     bool     // when the search began
 	Limits  []*Limit // one for the whole node, or some for parts that do not overlap
 	LeftOut []string // other limits, each with the reason
 
@@ -30,16 +31,36 @@ type Node struct {
 	systemPath string
 }
 
-// Survey reads what changes seldom: whether the node is off, and whether its limits are activated.
-func (n *Node) Survey(ctx context.Context) (off bool, err error) {
+// IsSystemOf reports whether two searches have found the same system.
+func (n *Node) IsSystemOf(o *Node) bool { return n.systemPath == o.systemPath }
+
+// Survey is what changes seldom: whether a node is off, and whether its limits are activated.
+type Survey struct {
+	Off         bool
+	switchedOff map[*Limit]bool
+}
+
+// Survey may run beside other calls on the node's limits. It changes nothing until Note is called.
+func (n *Node) Survey(ctx context.Context) (Survey, error) {
 	var s system
-	if _, err := n.client.Get(ctx, n.systemPath, &s); err != nil {
-		return false, err
+	if err := n.client.getAtLeisure(ctx, n.systemPath, &s); err != nil {
+		return Survey{}, err
 	}
+	seen := Survey{s.PowerState == "Off", map[*Limit]bool{}}
 	for _, l := range n.Limits {
-		err = errors.Join(err, l.readSwitch(ctx))
+		var d dellAttributes // That is a large resource, so Read leaves it out.
+		if l.switchPath != "" && n.client.getAtLeisure(ctx, l.switchPath, &d) == nil {
+			seen.switchedOff[l] = d.Attributes.Setting == "Disabled"
+		}
 	}
-	return s.PowerState == "Off", err
+	return seen, nil
+}
+
+// Note has later reads of the limits go by the survey.
+func (s Survey) Note() {
+	for l, off := range s.switchedOff {
+		l.switchedOff = off
+	}
 }
 
 // finder keeps the first error of a search. A resource that is merely missing is none, but one
@@ -59,7 +80,7 @@ func (c *Client) Find(ctx context.Context, systemID string, paths []string) (*No
 	if err := f.chooseSystem(hosts, systemID); f.err != nil || err != nil {
 		return nil, cmp.Or(f.err, err)
 	}
-	f.node = Node{Model: text.Printable(f.system.Model), client: c, systemPath: f.system.path}
+	f.node = Node{Model: text.Printable(f.system.Model), Off: f.system.PowerState == "Off", client: c, systemPath: f.system.path}
 	if len(paths) > 0 {
 		f.takeNamed(paths, len(hosts))
 	} else {
@@ -75,10 +96,8 @@ func (f *finder) get(path string, into any) (found bool) {
 	if path == "" || f.err != nil {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(f.ctx, SlowCall)
-	defer cancel()
-	_, err := f.client.Get(ctx, path, into)
-	if !isMissing(err) {
+	err := f.client.getAtLeisure(f.ctx, path, into)
+	if !IsMissing(err) {
 		f.err = err
 	}
 	return err == nil

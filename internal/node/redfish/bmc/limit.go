@@ -96,17 +96,9 @@ func (l *Limit) notActivated() error {
 	return fmt.Errorf("its limit is not activated; set ServerPwr.1.PowerCapSetting to Enabled in %s", l.switchPath)
 }
 
-// readSwitch reads whether the limit is activated, where another resource says so. That is a large one, so Read leaves it out.
-func (l *Limit) readSwitch(ctx context.Context) error {
-	if l.switchPath == "" {
-		return nil
-	}
-	var d dellAttributes
-	_, err := l.client.Get(ctx, l.switchPath, &d)
-	if err == nil {
-		l.switchedOff = d.Attributes.Setting == "Disabled"
-	}
-	return err
+// IsLike reports whether two searches have found the same limit.
+func (l *Limit) IsLike(o *Limit) bool {
+	return l.Path == o.Path && l.Kind == o.Kind && l.Range == o.Range && l.Step == o.Step && l.sensorPath == o.sensorPath && l.switchPath == o.switchPath
 }
 
 // Set asks for a limit. It refuses 0 and anything under the range, which many BMCs take for no limit at all.

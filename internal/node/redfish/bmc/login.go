@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
 	"github.com/stmcginnis/gofish"
 	"github.com/stmcginnis/gofish/schemas"
 
-	"wattlease/internal/base/clock"
 	"wattlease/internal/base/text"
 )
 
@@ -29,27 +29,29 @@ const (
 
 // login is a client's credentials. They change only under its lock.
 type login struct {
-	lock chan struct{}
+	lock turns
 	api  *gofish.APIClient // nil until the service root has been read
 	file string
 
-	header, value string // that go with each request; "" until a login
-	inherited     bool   // from the last run, and not yet tried
-	proven        bool   // a request has got through with them
-	next          clock.Time
-	failure       error // of the last login
+	header, value string    // that go with each request; "" until a login
+	inherited     bool      // from the last run, and not yet tried
+	proven        bool      // a request has got through with them
+	next          time.Time // before which a login that has failed is not repeated
+	forbidden     time.Time // when a session was last given up for a 403
+	failure       error     // of the last login
 	kept          keptLogin
 }
 
 // keptLogin outlives the process, since an agent that keeps being restarted must use up neither sessions nor tries.
 type keptLogin struct {
 	Token, Session string
-	Refusals       int    // in a row
-	Password       string // which they were of: its user, how it is sent, and its file's time of change
+	Refusals       int       // in a row
+	Refused        time.Time `json:",omitzero"` // the last of them
+	Password       string    // that the token or the refusals are of: its user, how it is sent, and its file's time of change
 }
 
 func (l *login) load(file string) {
-	l.lock, l.file = make(chan struct{}, 1), file
+	l.lock, l.file = make(turns, 1), file
 	if data, err := os.ReadFile(file); err == nil && json.Unmarshal(data, &l.kept) != nil {
 		l.kept = keptLogin{}
 	}
@@ -83,20 +85,23 @@ func ReadPassword(path string) (string, error) {
 // authorized makes a call with credentials, and once more with new ones if the session has ended.
 func (c *Client) authorized(ctx context.Context, call func(api *gofish.APIClient, headers map[string]string) error) error {
 	err := c.attempt(ctx, call)
-	if statusOf(err) == http.StatusUnauthorized {
+	if errors.Is(err, errSessionEnded) {
 		err = c.attempt(ctx, call)
 	}
 	return err
 }
 
+var errSessionEnded = errors.New("the session has ended")
+
 // attempt keeps the lock through the first call with new credentials, or each node behind the BMC would try a wrong password.
+// For the same reason, it takes them only once a connection is free.
 func (c *Client) attempt(ctx context.Context, call func(*gofish.APIClient, map[string]string) error) error {
 	l := &c.login
-	select {
-	case l.lock <- struct{}{}:
-		defer func() { <-l.lock }()
-	case <-ctx.Done():
-		return explain(ctx.Err())
+	for _, t := range []turns{c.calls, l.lock} {
+		if err := t.take(ctx); err != nil {
+			return err
+		}
+		defer t.end()
 	}
 	if err := c.logIn(ctx); err != nil {
 		return err
@@ -109,12 +114,24 @@ func (c *Client) attempt(ctx context.Context, call func(*gofish.APIClient, map[s
 	if proven {
 		l.lock <- struct{}{}
 	}
+	unauthorized, forbidden := statusOf(err) == http.StatusUnauthorized, statusOf(err) == http.StatusForbidden
 	switch {
+	case l.value != value && (unauthorized || forbidden):
+		return fmt.Errorf("%w: %w", errSessionEnded, err)
 	case l.value != value:
-	case statusOf(err) == http.StatusUnauthorized && proven && l.kept.Token != "",
-		l.inherited && (statusOf(err) == http.StatusUnauthorized || statusOf(err) == http.StatusForbidden):
-		l.value, l.next, l.inherited = "", 0, false
-	case statusOf(err) == http.StatusUnauthorized:
+	case forbidden && l.kept.Token != "" && time.Since(l.forbidden) > refusalGap:
+		// Some BMCs answer so for a session that has ended, and others keep an account's old rights in its sessions.
+		l.forbidden = time.Now()
+		c.endSession(ctx)
+		return fmt.Errorf("%w: %w", errSessionEnded, err)
+	case unauthorized && (proven || l.inherited) && l.kept.Token != "":
+		l.forgetSession()
+		return fmt.Errorf("%w: %w", errSessionEnded, err)
+	case unauthorized && l.kept.Token != "": // The password has just been taken, so this is no refusal of it.
+		l.forgetSession()
+		l.next, l.failure = time.Now().Add(refusalGap), fmt.Errorf("a new session was refused (%w); if that goes on, give `auth: basic`", err)
+		return l.failure
+	case unauthorized:
 		return c.refused(err)
 	case err == nil && !proven:
 		l.proven, l.inherited, l.kept.Refusals = true, false, 0
@@ -123,9 +140,13 @@ func (c *Client) attempt(ctx context.Context, call func(*gofish.APIClient, map[s
 	return err
 }
 
+func (l *login) forgetSession() {
+	l.value, l.kept.Token, l.next, l.inherited = "", "", time.Time{}, false
+}
+
 func (c *Client) refused(cause error) error {
 	l := &c.login
-	l.value, l.kept.Token, l.kept.Refusals, l.next = "", "", l.kept.Refusals+1, clock.Uptime{}.Now().Add(refusalGap)
+	l.value, l.kept.Token, l.kept.Refusals, l.kept.Refused = "", "", l.kept.Refusals+1, time.Now()
 	l.failure = c.refusal(cause.Error())
 	l.save()
 	return l.failure
@@ -146,6 +167,9 @@ func (c *Client) logIn(ctx context.Context) (err error) {
 			return explain(err)
 		}
 	}
+	if l.inherited && c.stamp() != l.kept.Password { // The last run had another account.
+		c.endSession(ctx)
+	}
 	if l.value != "" {
 		return nil
 	}
@@ -153,19 +177,16 @@ func (c *Client) logIn(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if info, err := os.Stat(c.access.PasswordFile); err == nil {
-		if stamp := fmt.Sprintln(c.access.User, c.access.Basic, info.ModTime().UnixNano()); stamp != l.kept.Password {
-			l.kept, l.next = keptLogin{Password: stamp}, 0
-		}
+	if stamp := c.stamp(); stamp != l.kept.Password {
+		l.kept, l.next = keptLogin{Password: stamp}, time.Time{}
 	}
-	now := clock.Uptime{}.Now()
 	switch {
-	case l.kept.Refusals >= maxRefusals:
+	case l.kept.Refusals >= maxRefusals, l.kept.Refusals > 0 && time.Since(l.kept.Refused).Abs() < refusalGap:
 		return cmp.Or(l.failure, c.refusal("before this run"))
-	case now < l.next && l.failure != nil:
+	case time.Now().Before(l.next) && l.failure != nil:
 		return l.failure
 	}
-	l.next, l.proven, l.kept.Token = now.Add(loginGap), false, ""
+	l.next, l.proven, l.kept.Token = time.Now().Add(loginGap), false, ""
 	if l.failure = nil; !c.access.Basic {
 		l.failure = c.openSession(ctx, password)
 	}
@@ -175,6 +196,18 @@ func (c *Client) logIn(ctx context.Context) (err error) {
 	return l.failure
 }
 
+// stamp is as keptLogin.Password. It stays as it was while the file cannot be found.
+func (c *Client) stamp() string {
+	info, err := os.Stat(c.access.PasswordFile)
+	if err != nil {
+		return c.login.kept.Password
+	}
+	return fmt.Sprintln(c.access.User, c.access.Basic, info.ModTime().UnixNano())
+}
+
+// isBusy matches the messages of a BMC that has no session to spare, in the words of the DMTF's registry and of the vendors.
+var isBusy = regexp.MustCompile(`(?i)limit ?(reached|exceeded)|(reached|exceeding) the limit|temporarily ?unavailable|(maximum|too many|no more|number of).{0,30}sessions?`).MatchString
+
 // openSession leaves the token empty if the BMC has no sessions. It takes its time, since a login that is cut short wastes one.
 func (c *Client) openSession(ctx context.Context, password string) error {
 	l := &c.login
@@ -182,10 +215,8 @@ func (c *Client) openSession(ctx context.Context, password string) error {
 	defer cancel()
 	session, err := schemas.CreateSession(l.api.WithContext(ctx), serviceRoot+"SessionService/Sessions", c.access.User, password)
 	switch err = explain(err); statusOf(err) {
-	case http.StatusUnauthorized, http.StatusForbidden:
-		return c.refused(err)
-	case http.StatusBadRequest: // which some BMCs say of a wrong password, and others when they have no session to spare
-		if !strings.Contains(strings.ToLower(err.Error()), "session") {
+	case http.StatusUnauthorized, http.StatusForbidden, http.StatusBadRequest: // BMCs say each of a wrong password, and when they are full
+		if !isBusy(err.Error()) {
 			return c.refused(err)
 		}
 	case http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented:
@@ -195,6 +226,7 @@ func (c *Client) openSession(ctx context.Context, password string) error {
 		return fmt.Errorf("logging in: %w", err)
 	}
 	l.header, l.value, l.kept.Token, l.kept.Session = "X-Auth-Token", session.Token, session.Token, session.Session
+	l.kept.Refusals = 0
 	l.save()
 	return nil
 }
@@ -204,20 +236,25 @@ func (c *Client) CloseIdle() { c.http.CloseIdleConnections() }
 
 // LogOut ends the session. No call may be under way.
 func (c *Client) LogOut() {
-	defer c.CloseIdle()
+	c.endSession(context.Background())
+	c.CloseIdle()
+}
+
+// endSession frees one of the BMC's few sessions. If that fails, it expires.
+func (c *Client) endSession(ctx context.Context) {
 	l := &c.login
+	defer l.forgetSession()
 	if l.api == nil || l.kept.Token == "" || !strings.HasPrefix(l.kept.Session, "/redfish/") {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), loginGap)
+	ctx, cancel := context.WithTimeout(ctx, loginGap)
 	defer cancel()
-	// If this fails, the session expires.
 	if response, err := l.api.WithContext(ctx).DeleteWithHeaders(l.kept.Session, map[string]string{l.header: l.value}); err == nil {
 		response.Body.Close()
 	}
 }
 
-// isMissing reports whether an error only says that the BMC lacks a resource.
-func isMissing(err error) bool {
+// IsMissing reports whether an error only says that the BMC lacks a resource.
+func IsMissing(err error) bool {
 	return err != nil && !errors.Is(err, ErrSilent) && (statusOf(err) == http.StatusNotFound || statusOf(err) == http.StatusNotImplemented)
 }
