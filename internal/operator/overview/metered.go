@@ -16,12 +16,15 @@ func describeAtMeter(span feedlog.Span, millis int64) *api.AtMeter {
 }
 
 func highestQuarter(log *feedlog.Log, from, until int64) *api.Quarter {
-	span := log.Highest(from, until)
+	return describeQuarter(log, log.Highest(from, until))
+}
+
+func describeQuarter(log *feedlog.Log, span feedlog.Span) *api.Quarter {
 	if span.Millis == 0 {
 		return nil
 	}
 	end := span.From + feedlog.Quarter
-	if span == log.Quarters.Open {
+	if span.From == log.Quarters.Open.From {
 		end = min(end, log.Until)
 	}
 	return &api.Quarter{Period: api.Period{From: fromMillis(span.From), Until: fromMillis(end)}, AtMeter: *describeAtMeter(span, end-span.From)}
@@ -53,13 +56,13 @@ func (s Stamp) addMeterToPeriod(p *api.LimitPeriod, end int64) {
 		until = p.Until.UnixMilli() / feedlog.Minute * feedlog.Minute
 	}
 	if first := (from + feedlog.Minute - 1) / feedlog.Minute * feedlog.Minute; p.Circuit == "" && first < until {
-		p.Meter = describeAtMeter(s.FeedLog.Sum(first, until)[0], until-first)
+		p.Meter = describeAtMeter(s.FeedLog.Inside(first, until), until-first)
 	}
 	// A quarter hour that began before the limit, or ended after it, says nothing of the limit.
 	if p.State == api.LimitEnded {
 		until = until / feedlog.Quarter * feedlog.Quarter
 	}
 	if first := (from + feedlog.Quarter - 1) / feedlog.Quarter * feedlog.Quarter; p.Circuit == "" && first < until {
-		p.HighestQuarter = highestQuarter(&s.FeedLog, first, until)
+		p.HighestQuarter = describeQuarter(&s.FeedLog, s.FeedLog.HighestInside(first, until))
 	}
 }

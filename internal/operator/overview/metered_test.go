@@ -18,7 +18,7 @@ func TestALimitsProofHasOnlyTheMetersTimeWithinIt(t *testing.T) {
 		if from < date && date <= until {
 			watts = 18_000
 		}
-		s.FeedLog.Add(date, 1000, watts, 0)
+		s.FeedLog.Add(feedlog.Reading{Ended: date, Stands: 1000, Watts: watts})
 	}
 	p := api.LimitPeriod{State: api.LimitEnded, From: fromMillis(from), Until: fromMillis(until)}
 	s.addMeterToPeriod(&p, noon+60*minute)

@@ -84,7 +84,7 @@ type contents struct {
 	totals table // totalsKey to storedTotals
 	feed   table // a place to 'j' and a jobKey, 't' and a totalsKey, or 'p' and a pageKey
 	book   table // a sequence number to one of formerBook.pieces
-	meta   table // headKey to the head, runningKey to the running jobs, a movedKey to nothing, the keys of proofs to those, and openPageKey or a pageKey to a drawlog.Page
+	meta   table // headKey to the head, runningKey to the running jobs, a movedKey to nothing, the keys of proofs and of the meter's readings to those, and openPageKey or a pageKey to a drawlog.Page
 }
 
 func (c *contents) tables() map[string]*table {
@@ -349,6 +349,7 @@ func (a *archive) save(n news, now int64) (refused int, _ error) {
 			c.Format = format
 		}
 		c.copyOpenPage(n.openPage, n.newEpoch)
+		c.copyReadings(&n.readings)
 		if c.putProofs(n.proofs); n.newEpoch {
 			c.noteRecovery(n.resumed)
 		}

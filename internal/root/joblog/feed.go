@@ -12,6 +12,7 @@ import (
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/boltfile"
 	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/feedlog"
 	"wattlease/internal/root/state"
 )
 
@@ -31,13 +32,14 @@ var standingOnly, runningOnly = Cursor{math.MaxUint64, 0}, Cursor{math.MaxUint64
 
 // batchOf is one read of a feed.
 type batchOf[Record, Totals, Page any] struct {
-	Next    Cursor
-	More    bool
-	Records []Record
-	Totals  []sealed[Totals]
-	Pages   []Page                `cbor:",omitempty"`
-	Running []billing.Inheritance `cbor:",omitempty"`
-	Proofs  []state.LimitProof    `cbor:",omitempty"` // they come with Running
+	Next     Cursor
+	More     bool
+	Records  []Record
+	Totals   []sealed[Totals]
+	Pages    []Page                `cbor:",omitempty"`
+	Running  []billing.Inheritance `cbor:",omitempty"`
+	Proofs   []state.LimitProof    `cbor:",omitempty"` // they come with Running
+	Readings feedlog.Copy          `cbor:",omitzero"`  // and so do these
 	standing
 
 	anew bool // it begins at the start of the feed, whatever the cursor was

@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/feedlog"
 	"wattlease/internal/root/state"
 )
 
@@ -43,15 +44,16 @@ type follower struct {
 	copiesAdded bool  // a run has had its first since copied
 	copied      int64 // when new runs last made them due
 
-	heardProofs proofs // from other roots
-	jumps       int    // how often it has skipped entries, and so perhaps proofs
+	heardProofs   proofs               // from other roots
+	heardReadings map[int]feedlog.Copy // by root
+	jumps         int                  // how often it has skipped entries, and so perhaps proofs
 
 	former      formerBook
 	formerSpent bool // the switch to format 4 was over a day ago
 }
 
 func newFollower() follower {
-	return follower{former: newFormerBook(), running: runningCopies{}, heard: runningCopies{}}
+	return follower{former: newFormerBook(), running: runningCopies{}, heard: runningCopies{}, heardReadings: map[int]feedlog.Copy{}}
 }
 
 // news is what the archive has yet to be told.
@@ -61,6 +63,7 @@ type news struct {
 	pages    []drawlog.Page
 	openPage drawlog.Page
 	proofs   proofs
+	readings feedlog.Log
 	missed   lack
 	newEpoch bool
 	resumed  int64                 // as State.Resumed

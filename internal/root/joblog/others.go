@@ -86,6 +86,9 @@ func (k *Keeper) Feed(after Cursor) []byte {
 		if b.Proofs, err = k.Proofs(); err != nil {
 			b.Problem = err.Error()
 		}
+		if err = k.view(func(c *contents) { b.Readings = c.storedReadings() }); err != nil {
+			b.Problem = err.Error()
+		}
 	}
 	return encode(b)
 }
@@ -173,6 +176,9 @@ func (k *Keeper) CopyFrom(id int, fetch Fetch) error {
 		f.heard.add(status.Running...)
 		f.heardProofs.add(status.Proofs...)
 		f.proofs.add(status.Proofs...)
+		if !status.Readings.IsEmpty() {
+			f.heardReadings[id] = status.Readings
+		}
 	})
 	o.lack, o.standing, o.foreign = h.Lacks, status.standing, errors.Is(err, ErrForeign)
 	o.unreachable = err != nil || status.Problem != ""

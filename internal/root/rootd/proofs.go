@@ -8,6 +8,7 @@ import (
 	"wattlease/internal/root"
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/drawlog"
+	"wattlease/internal/root/feedlog"
 	"wattlease/internal/root/state"
 )
 
@@ -48,5 +49,22 @@ func (s *Server) offerProofs(taken *takenProofs) {
 				}
 			})
 		})
+	}
+}
+
+// offerReadings hands on the meter's readings that a recovery has lost from the log. One entry has a few days of them, and the next call goes on.
+func (s *Server) offerReadings() {
+	const most = 1000
+	var log feedlog.Log
+	if s.Do(s.ctx, func(_ clock.Time, r *root.Root) { log = r.State().FeedLog }) != nil {
+		return
+	}
+	copies, _ := s.jobs.Readings() // it is tried again
+	for _, c := range copies {
+		if lost := log.Lacks(c); !lost.IsEmpty() {
+			lost.Minutes, lost.Quarters = lost.Minutes[max(len(lost.Minutes)-most, 0):], lost.Quarters[max(len(lost.Quarters)-most, 0):]
+			_ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { r.PutBackReadings(lost) })
+			return
+		}
 	}
 }

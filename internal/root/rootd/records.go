@@ -170,6 +170,7 @@ func (s *Server) offerInheritances() {
 		if began := time.Now(); wanted && began.After(nextYield) {
 			s.offerKeptRecords()
 			s.offerProofs(&taken)
+			s.offerReadings()
 			nextYield = time.Now().Add(restPerWork * time.Since(began))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/bookkeeping"
+	"wattlease/internal/root/feedlog"
 )
 
 // Command is one log entry. One of its pointers is set.
@@ -16,8 +17,9 @@ type Command struct {
 	Request *Request `cbor:",omitempty"`
 	Update  *Update  `cbor:",omitempty"`
 
-	Proofs []LimitProof `cbor:",omitzero" format:"5"` // in place of a pointer
-	Disks  DiskVerdict  `cbor:",omitzero" format:"7"` // likewise
+	Proofs       []LimitProof  `cbor:",omitzero" format:"5"` // in place of a pointer
+	LostReadings *feedlog.Copy `cbor:",omitempty" format:"7"`
+	Disks        DiskVerdict   `cbor:",omitzero" format:"7"` // likewise
 
 	Bills *billing.Entry `cbor:",omitempty" format:"4"`
 	Clock billing.Clock  `cbor:",omitzero" format:"4"` // zero if the leader had not heard the time
@@ -85,6 +87,8 @@ func (s *State) ApplyOutliving(fault bookkeeping.Fault, index uint64, c Command)
 		s.update(c.Update)
 	case len(c.Proofs) > 0:
 		s.takeProofs(c.Proofs)
+	case c.LostReadings != nil:
+		s.FeedLog.PutBack(*c.LostReadings)
 	case c.Disks != 0:
 		s.judgeDisks(c.Disks)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
+	"wattlease/internal/root/feedlog"
 )
 
 // Metered is what `wattlease meter` says of a load besides its watts, which include a margin.
@@ -44,7 +45,11 @@ func (s *State) logReading(r *Request) {
 	const slack = 5 // seconds by which the leader's own clock may be off
 	m := &r.Meter
 	if m.IncludesNodes && m.Watts != 0 && !s.CannotDeliver(m.Watts) && !disagree(r.Now) && r.Now.From-slack <= r.At/1000 && r.At/1000 <= r.Now.Until+slack {
-		s.FeedLog.Add(r.At-m.Age, m.Stands, m.Watts, m.Peak)
+		reading := feedlog.Reading{Ended: r.At - m.Age, Stands: m.Stands, Watts: m.Watts, Peak: m.Peak}
+		if s.Format() >= Format7 { // a reader dates a reading to half the time between its polls, and `late` may be off
+			reading.Misdated = m.Stands/8 + 500
+		}
+		s.FeedLog.Add(reading)
 	}
 }
 
