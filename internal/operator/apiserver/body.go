@@ -32,8 +32,8 @@ const (
 	spareObjects = 32
 	jobFields    = 8
 
-	// objectsPerJob is for a reconciliation: a job's line, its start or its time run, and the end of one before it.
-	objectsPerJob = 3
+	// objectsPerJob is for a reconciliation: a job's line, its start or its time run, the end of one before it, and a list with two shares.
+	objectsPerJob = 6
 )
 
 // screenBody reads a change's body, and keeps from the parser one that would cost

@@ -53,6 +53,21 @@ func TestABodyOfEmptyObjectsIsRefusedUnparsed(t *testing.T) {
 	})
 }
 
+func TestAFullListWithSharesAndDatesIsTaken(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		var list api.ReconcileJobs
+		for i := range state.MostJobs(256) {
+			id := fmt.Sprint(i)
+			list.Jobs = append(list.Jobs, api.JobNotice{ID: id, Nodes: "elsewhere", Shares: []api.Share{{GPUs: 1, CPUs: 1}}})
+			list.Started, list.Ended = append(list.Started, api.StartedJob{ID: id, AgoMS: 1}), append(list.Ended, api.EndedJob{ID: id, AgoMS: 2})
+		}
+		if _, err := r.Admin.ReconcileJobs(t.Context(), list); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // awaitForwarding returns once a follower knows the leader, and passes calls on to it.
 func (r rig) awaitForwarding(follower int) {
 	if !poll.Until(func() bool {

@@ -86,6 +86,17 @@ func (s sighting) dateOf(stamp time.Time) time.Time {
 	return s.now
 }
 
+// endOf dates the end of a pod. Only an exact stamp can put that before the pod was last seen to run.
+func (s sighting) endOf(p pod) time.Time {
+	switch {
+	case p.endIsExact:
+		return s.dateOf(p.end)
+	case p.end.IsZero():
+		return s.undatedEnd
+	}
+	return later(s.undatedEnd, s.dateOf(p.end))
+}
+
 // put takes a pod that is new or has changed.
 func (js *jobs) put(p pod, now time.Time) {
 	js.mu.Lock()
@@ -154,11 +165,8 @@ func (js *jobs) update(p pod, at sighting) {
 	if !p.ended {
 		return
 	}
-	if js.byPod[p.uid] = nil; p.end.IsZero() {
-		js.close(s, at.undatedEnd)
-	} else {
-		js.close(s, at.dateOf(p.end))
-	}
+	js.byPod[p.uid] = nil
+	js.close(s, at.endOf(p))
 }
 
 func (js *jobs) open(p pod, at time.Time) *stint {

@@ -37,6 +37,7 @@ type pod struct {
 
 	started, ended bool
 	start, end     time.Time // in whole seconds, by the kubelet's clock; zero if it gave none
+	endIsExact     bool      // or the pod lasted until end at least
 	deletion       time.Time // when it was deleted with no time to stop
 	terminating    bool      // it was deleted, and given time to stop
 }
@@ -76,7 +77,8 @@ func readPod(p *corev1.Pod) pod {
 		read.owner = owner{o.APIVersion, o.Kind, o.Name, o.UID}
 	}
 	read.asked, read.mistake = rangeOf(p.Annotations)
-	read.start, read.end = timesOf(p)
+	read.start = startOf(p)
+	read.end, read.endIsExact = endOf(p)
 	read.started = !read.start.IsZero() || p.Status.Phase == corev1.PodRunning
 	if read.started && read.start.IsZero() && p.Status.StartTime != nil {
 		read.start = p.Status.StartTime.Time
@@ -137,38 +139,6 @@ func rangeOf(annotations map[string]string) (asked power.JobRange, mistake strin
 		}
 	}
 	return asked, mistake
-}
-
-// timesOf returns when a pod's first container started, and when its last one ended.
-func timesOf(p *corev1.Pod) (start, end time.Time) {
-	began := func(at metav1.Time) {
-		if at.Unix() > 0 && (start.IsZero() || at.Time.Before(start)) { // a container that could not start is dated 1970
-			start = at.Time
-		}
-	}
-	unfinished := false
-	for _, statuses := range [][]corev1.ContainerStatus{p.Status.InitContainerStatuses, p.Status.ContainerStatuses} {
-		for _, c := range statuses {
-			if c.State.Running != nil {
-				began(c.State.Running.StartedAt)
-				unfinished = true
-			}
-			for _, over := range []*corev1.ContainerStateTerminated{c.State.Terminated, c.LastTerminationState.Terminated} {
-				if over != nil {
-					began(over.StartedAt)
-					end = later(end, over.FinishedAt.Time)
-				}
-			}
-			unfinished = unfinished || c.State.Terminated != nil && c.State.Terminated.FinishedAt.Unix() <= 0
-			if c.RestartCount > 1 && p.Status.StartTime != nil { // its first start is forgotten
-				began(*p.Status.StartTime)
-			}
-		}
-	}
-	if unfinished {
-		return start, time.Time{}
-	}
-	return start, end
 }
 
 // boundAt returns when a pod was given its node, by the API server's clock.

@@ -88,7 +88,7 @@ func TestAPodRunsFromItsFirstContainersStartToItsLastOnesEnd(t *testing.T) {
 		`"phase": "Failed", "startTime": ` + at(150):                                                                   "false 0 0",
 		`"phase": "Failed", "containerStatuses": [{"state": ` + ran(0, 300) + `}]`:                                     "false 0 300",
 		`"phase": "Pending", "initContainerStatuses": [{"state": ` + runs + `}]`:                                       "true 500 0",
-		`"containerStatuses": [{"state": ` + runs + `, "lastState": ` + ran(200, 300) + `}]`:                           "true 200 0",
+		`"containerStatuses": [{"state": ` + runs + `, "lastState": ` + ran(200, 300) + `}]`:                           "true 200 300",
 		`"startTime": ` + at(150) + `, "containerStatuses": [{"restartCount": 2, "state": ` + runs + `}]`:              "true 150 0",
 		`"phase": "Succeeded", "containerStatuses": [{"state": ` + ran(50, 400) + `}, {"state": ` + ran(9, 300) + `}]`: "true 100 400",
 	} {
@@ -121,6 +121,39 @@ func TestAnEndWithNoDateIsWhenThePodWasLastKnownToRun(t *testing.T) {
 		js.noteContact(at(10))
 		if c.end(js, p); !js.endOf(p.job).Equal(at(c.want)) {
 			t.Errorf("%s, it ends after %v", name, js.endOf(p.job).Sub(began))
+		}
+	}
+}
+
+func TestAPodDoesNotEndAtItsLastCrash(t *testing.T) {
+	began := time.Now().Add(-time.Minute).Truncate(time.Second)
+	at := func(second int) time.Time { return began.Add(time.Duration(second) * time.Second) }
+	stamp := func(second int) string { return `"` + at(second).Format(time.RFC3339) + `"` }
+	crash := `{"terminated": {"exitCode": 1, "startedAt": ` + stamp(0) + `, "finishedAt": ` + stamp(5) + `}}`
+	failed := func(policy, more string) string {
+		return `"spec": {"restartPolicy": "` + policy + `"}, "status": {"phase": "Failed", "startTime": ` + stamp(0) + `, ` + more + `}`
+	}
+	crashed, unknown := `"containerStatuses": [{"state": `+crash+`}]`, `{"terminated": {"exitCode": 137}}`
+	deleted := func(grace int) string {
+		return fmt.Sprintf(`, "metadata": {"deletionTimestamp": %s, "deletionGracePeriodSeconds": %d}`, stamp(40+grace), grace)
+	}
+	evicted := `"reason": "Evicted", "conditions": [{"type": "DisruptionTarget", "status": "True", "lastTransitionTime": ` + stamp(30) + `}], `
+	for name, c := range map[string]struct {
+		last            string
+		watched, listed int // its end if a watch has that at 50 s, and if the pod was last seen at 10 s
+	}{
+		"never restarted":     {failed("Never", crashed) + deleted(0), 5, 5},
+		"deleted":             {failed("OnFailure", crashed) + deleted(30), 50, 40},
+		"deleted and gone":    {failed("Always", crashed) + deleted(0), 50, 40},
+		"stopped at no date":  {failed("Always", crashed), 50, 10},
+		"evicted, then swept": {failed("Always", evicted+crashed) + deleted(0), 50, 30},
+		"evicted and lost":    {failed("Never", evicted+`"containerStatuses": [{"restartCount": 1, "state": `+unknown+`, "lastState": `+unknown+`}]`), 50, 30},
+		"awaiting its image":  {failed("Never", `"initContainerStatuses": [{"state": `+crash+`}], "containerStatuses": [{"state": {"waiting": {}}}]`) + deleted(30), 50, 40},
+	} {
+		last := readPod(podFrom(t, c.last))
+		watched, listed := sighting{at(50), onTime, at(50)}.endOf(last), sighting{now: at(50), undatedEnd: at(10)}.endOf(last)
+		if !last.started || watched.Unix() != at(c.watched).Unix() || listed.Unix() != at(c.listed).Unix() {
+			t.Errorf("%s, it has started is %v, and it ends after %v or %v", name, last.started, watched.Sub(began), listed.Sub(began))
 		}
 	}
 }

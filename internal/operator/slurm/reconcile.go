@@ -65,7 +65,7 @@ func Reconcile(ctx context.Context, roots scheduler.Roots, priorities Priorities
 		return Reconciled{}, err
 	}
 	for i := range queue {
-		queue[i].share = sharing.shares[queue[i].number]
+		queue[i].share = sharing.shareOf(queue[i].nodes, sharing.allocations[queue[i].number])
 	}
 	allowForFastClock(ctx, roots, queue, known)
 	readSwitches(ctx, queue, known)

@@ -21,16 +21,20 @@ var allocationFields = []string{"JobID", "NodeList", "tres-alloc", "tres-per-nod
 
 // These find counts in lists such as "cpu=8,node=2,gres/gpu=4,gres/gpu:a100=4", and in requests such as "gres:gpu:a100:2".
 var (
-	allocatedCPUs = regexp.MustCompile(`(?:^|,)cpu=(\d+)`)
-	allocatedGPUs = regexp.MustCompile(`(?:^|,)gres/gpu=(\d+)`)
-	askedGPUs     = regexp.MustCompile(`^(?:gres[:/])?gpu(?::[^:=]*[^:=\d][^:=]*)?(?:[:=](\d+))?$`)
+	allocatedNodes = regexp.MustCompile(`(?:^|,)node=(\d+)`)
+	allocatedCPUs  = regexp.MustCompile(`(?:^|,)cpu=(\d+)`)
+	allocatedGPUs  = regexp.MustCompile(`(?:^|,)gres/gpu=(\d+)`)
+	askedGPUs      = regexp.MustCompile(`^(?:gres[:/])?gpu(?::[^:=]*[^:=\d][^:=]*)?(?:[:=](\d+))?$`)
 )
 
 // sharing says what jobs hold of their nodes. It is empty if Slurm gives out only whole nodes.
 type sharing struct {
-	cpus   map[string]int       // of each node
-	shares map[string]api.Share // by job number; a job with all its nodes' CPUs has none
+	cpus        map[string]int        // of each node
+	allocations map[string]allocation // by job number
 }
+
+// allocation is what a job has of all its nodes together, and what it asked for, in Slurm's words.
+type allocation struct{ allocated, perNode, perJob string }
 
 // readShares asks Slurm, if that gives out parts of nodes.
 func readShares(ctx context.Context) (s sharing, _ error) {
@@ -39,7 +43,7 @@ func readShares(ctx context.Context) (s sharing, _ error) {
 	if config, _ := readConfig(ctx, "SelectType"); !strings.HasPrefix(config["SelectType"], "select/cons_") {
 		return s, nil // if scontrol has failed, the next reconciliation asks again
 	}
-	s.cpus, s.shares = map[string]int{}, map[string]api.Share{}
+	s.cpus, s.allocations = map[string]int{}, map[string]allocation{}
 	err := command{args: []string{"sinfo", "--all", "--local", "--exact", "--noheader", "--format=%c %N"}}.read(ctx, func(line string) error {
 		count, nodes, _ := strings.Cut(line, " ")
 		cpus, _ := strconv.Atoi(count)
@@ -51,8 +55,8 @@ func readShares(ctx context.Context) (s sharing, _ error) {
 	separator := "|" + newSecret()
 	format := "SQUEUE_FORMAT2=" + strings.Join(allocationFields, ":"+separator+",") + ":" + separator
 	err = command{args: squeueArgs, variables: []string{format}, recordEnd: separator + "\n"}.read(ctx, func(line string) error {
-		if f := strings.Split(line, separator); len(f) == len(allocationFields) {
-			s.shares[f[0]] = s.shareOf(f[1], f[2], f[3], f[4])
+		if f := strings.Split(line, separator); len(f) == len(allocationFields) && f[1] != "" { // or it waits
+			s.allocations[f[0]] = allocation{f[2], f[3], f[4]}
 		}
 		return nil
 	})
@@ -63,14 +67,15 @@ func readShares(ctx context.Context) (s sharing, _ error) {
 }
 
 // shareOf returns what a job holds of its average node. Slurm counts GPUs among what it has allocated only if it accounts for them, so otherwise the job's request serves.
-func (s sharing) shareOf(nodes, allocated, perNode, perJob string) api.Share {
-	var count, all float64
-	_ = hostlist.Each(nodes, func(name []byte) { count, all = count+1, all+float64(s.cpus[string(name)]) }) // one that waits has none
-	cpus := numberIn(allocated, allocatedCPUs)
-	if cpus == 0 || cpus >= all {
+// A job with all its nodes' CPUs has no share. The allocation may be for more nodes than are named, since squeue leaves out those whose epilogs are over.
+func (s sharing) shareOf(nodes string, a allocation) api.Share {
+	var named, theirCPUs float64
+	_ = hostlist.Each(nodes, func(name []byte) { named, theirCPUs = named+1, theirCPUs+float64(s.cpus[string(name)]) }) // one that waits has none
+	count, cpus := max(numberIn(a.allocated, allocatedNodes), named), numberIn(a.allocated, allocatedCPUs)
+	if cpus == 0 || cpus*named >= theirCPUs*count {
 		return api.Share{}
 	}
-	gpus := cmp.Or(numberIn(allocated, allocatedGPUs), gpusIn(perNode)*count, gpusIn(perJob))
+	gpus := cmp.Or(numberIn(a.allocated, allocatedGPUs), gpusIn(a.perNode)*count, gpusIn(a.perJob))
 	return api.Share{GPUs: gpus / count, CPUs: cpus / count}
 }
 
@@ -95,14 +100,14 @@ func (d *dater) addShares(ctx context.Context, records []record) {
 	for i := range records {
 		r := &records[i]
 		if listed, known := d.queue[r.id()]; known && listed.start.Unix() == r.start {
-			r.share = listed.share
+			r.share = d.sharing.shareOf(r.nodes, d.sharing.allocations[listed.number])
 		} else if d.sharing.cpus != nil {
 			forgotten[r.key], keys = r, append(keys, r.key)
 		}
 	}
 	_ = readSacctOf(ctx, keys, []string{"AllocTRES%1000"}, nil, func(key recordKey, f []string) { // without them, the dates are still right
 		if r := forgotten[key]; r != nil {
-			r.share = d.sharing.shareOf(r.nodes, f[0], "", "")
+			r.share = d.sharing.shareOf(r.nodes, allocation{allocated: f[0]})
 		}
 	})
 }

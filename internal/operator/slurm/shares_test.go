@@ -18,9 +18,12 @@ func TestAJobsShareIsWhatItHoldsOfItsAverageNode(t *testing.T) {
 		{"n1", "cpu=2,node=1", "gres/gpu", "N/A", api.Share{GPUs: 1, CPUs: 2}},
 		{"n1", "cpu=2,node=1,gres/gpumem=9", "N/A", "N/A", api.Share{CPUs: 2}},
 		{"n[1-2]", "cpu=16,node=2,gres/gpu=3", "N/A", "N/A", api.Share{}},
+		{"n2", "cpu=4,node=4,gres/gpu=8", "gres:gpu:2", "N/A", api.Share{GPUs: 2, CPUs: 1}}, // the other nodes' epilogs are over
+		{"n2", "cpu=12,node=4", "gres:gpu:2", "N/A", api.Share{GPUs: 2, CPUs: 3}},
+		{"n2", "cpu=32,node=4", "N/A", "N/A", api.Share{}},
 		{"", "cpu=2,node=1", "N/A", "N/A", api.Share{}},
 	} {
-		if got := s.shareOf(c.nodes, c.allocated, c.perNode, c.perJob); got != c.want {
+		if got := s.shareOf(c.nodes, allocation{c.allocated, c.perNode, c.perJob}); got != c.want {
 			t.Errorf("%+v gives %+v", c, got)
 		}
 	}
